@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/connlimit"
 	"puddlewick.example/puddlewick/clients/teal/internal/events"
 	"puddlewick.example/puddlewick/clients/teal/internal/jsontext"
 	"puddlewick.example/puddlewick/clients/teal/internal/p2p"
@@ -161,7 +162,7 @@ func (c *call) streamEvents() error {
 	}
 	isAdmitted := c.eventStreams.TryAcquire(1)
 	if !isAdmitted {
-		return newHTTPError(http.StatusTooManyRequests, types.CodeRateLimited, "%d event streams are open (API-LIMIT-2)", maxEventStreams)
+		return newHTTPError(http.StatusTooManyRequests, types.CodeRateLimited, "%d event streams are open (API-LIMIT-2)", connlimit.ScaleLimit(maxEventStreams))
 	}
 	defer c.eventStreams.Release(1)
 	subscription, unsubscribe := c.node.Events.Subscribe(topics)

@@ -83,10 +83,10 @@ func Listen(served *node.Node) (*Server, error) {
 	s := &Server{
 		node: served, mux: http.NewServeMux(), hasTLS: settings.TLSCertificateFile != "", memberLimits: map[uint64]*memberLimits{},
 		metrics:     promhttp.HandlerFor(served.Metrics.Registry, promhttp.HandlerOpts{DisableCompression: true}),
-		connections: connlimit.New[net.Conn](maxConnections), responseBudget: semaphore.NewWeighted(responseBudgetBytes),
+		connections: connlimit.New[net.Conn](connlimit.ScaleLimit(maxConnections)), responseBudget: semaphore.NewWeighted(responseBudgetBytes),
 		answerBudget:        semaphore.NewWeighted(answerBudgetBytes),
 		smallResponseBudget: semaphore.NewWeighted(smallResponseBudgetBytes),
-		stateCopies:         semaphore.NewWeighted(maxStateCopies), eventStreams: semaphore.NewWeighted(maxEventStreams),
+		stateCopies:         semaphore.NewWeighted(maxStateCopies), eventStreams: semaphore.NewWeighted(int64(connlimit.ScaleLimit(maxEventStreams))),
 		feedBlocks: newBlockCache(), blockReads: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 	}
 	s.server = &http.Server{

@@ -7,6 +7,7 @@ import (
 	"container/list"
 	"io"
 	"sync"
+	"syscall"
 )
 
 type entry[K comparable] struct {
@@ -69,4 +70,15 @@ func (s *Set[K]) removeLocked(key K) {
 		element.Value.(entry[K]).queue.Remove(element)
 		delete(s.elements, key)
 	}
+}
+
+// fullDescriptorCount is twice the sum of the limits of the peer port, the direct port and the API.
+const fullDescriptorCount = 8192
+
+// ScaleLimit lowers one of those limits so that together they take at most half of the process's file
+// descriptors, and the store always has enough (NET-TRANSPORT-1).
+func ScaleLimit(limit int) int {
+	descriptors := syscall.Rlimit{Cur: fullDescriptorCount}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // It fails only for an invalid argument.
+	return max(1, limit*int(min(descriptors.Cur, fullDescriptorCount))/fullDescriptorCount)
 }

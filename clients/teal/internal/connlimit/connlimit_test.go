@@ -2,7 +2,10 @@ package connlimit
 
 import (
 	"slices"
+	"syscall"
 	"testing"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 )
 
 type closerFunc func()
@@ -26,5 +29,16 @@ func TestOldestIdleConnectionIsClosedFirst(t *testing.T) {
 	put("new", false)
 	if expected := []string{"idle", "active"}; !slices.Equal(closed, expected) {
 		t.Errorf("closed=%q, expected %q", closed, expected)
+	}
+}
+
+func TestLimitsLeaveHalfOfTheDescriptors(t *testing.T) {
+	var original syscall.Rlimit
+	testchain.Check(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
+	testchain.Check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 256, Max: original.Max}))
+	connectionCount := 2*ScaleLimit(1024) + ScaleLimit(2048)
+	testchain.Check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original))
+	if connectionCount != 128 {
+		t.Errorf("connection_count=%d with 256 descriptors, expected 128", connectionCount)
 	}
 }

@@ -77,7 +77,7 @@ func Listen(address string, key ed25519.PrivateKey, network *types.Network, hand
 	}
 	return &Port{
 		network: network, handler: handler, logger: logger, listener: listener, versionWarner: wire.NewVersionWarner(&network.Config, logger),
-		handshakes: connlimit.New[*Connection](maxHandshakes), connections: map[*Connection]struct{}{},
+		handshakes: connlimit.New[*Connection](connlimit.ScaleLimit(maxHandshakes)), connections: map[*Connection]struct{}{},
 		tlsConfig: &tls.Config{
 			Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 			MinVersion:   tls.VersionTLS13, NextProtos: []string{applicationProtocol}, ClientAuth: tls.RequireAnyClientCert,

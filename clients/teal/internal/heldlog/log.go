@@ -37,6 +37,9 @@ type Record [RecordSize]byte
 // GetTransfer returns the transfer, in place.
 func (r *Record) GetTransfer() *types.TransferRecord { return (*types.TransferRecord)(r[:]) }
 
+// IsVerified reports whether the record names a key.
+func (r *Record) IsVerified() bool { return types.EdKey(r[types.TransferSize:]) != types.EdKey{} }
+
 // IsVerifiedUnder reports whether the signature is known to verify under key.
 func (r *Record) IsVerifiedUnder(key *types.EdKey) bool {
 	return types.EdKey(r[types.TransferSize:]) == *key && *key != types.EdKey{}

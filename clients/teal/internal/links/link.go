@@ -34,7 +34,7 @@ func (l *link) Ban(cause error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	banned := m.getRemote(l.origin.Entry.GetID())
-	banned.bannedUntil = time.Now().Add(banSlots * m.slotDuration)
+	banned.bannedUntil, banned.bannedClient = time.Now().Add(banSlots*m.slotDuration), wire.GetClientName(l.origin.Entry.Client)
 	if banned.link != nil {
 		m.closeLink(banned.link, wire.NewGoodbye(wire.ReasonProtocolViolation, cause.Error()))
 	}
@@ -94,7 +94,7 @@ func (m *Manager) attachConnection(connection *direct.Connection, sent, received
 	m.Book.AddFromHello(entry)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if goodbye := m.checkAdmission(entry.GetID(), connection.IsInbound); goodbye != nil {
+	if goodbye := m.checkAdmission(&entry, connection.IsInbound); goodbye != nil {
 		return nil, goodbye
 	}
 	if connection.IsInbound && entry.Member != m.OwnMember {
@@ -125,7 +125,7 @@ func (m *Manager) createLink(other *remote, origin *grid.Origin) {
 	if other.failureCount > 0 {
 		m.recovered = &origin.Entry
 	}
-	if m.isRateLimited(origin.Entry.Member) {
+	if m.isRateLimited(&origin.Entry) {
 		m.admittedAt[origin.Entry.Member] = time.Now()
 	}
 	other.retryAt = time.Time{}

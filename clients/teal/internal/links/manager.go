@@ -53,9 +53,10 @@ type Parameters struct {
 
 // remote is what the manager knows of one node key.
 type remote struct {
-	member    uint64
-	link      *link
-	isDialing bool
+	member       uint64
+	bannedClient string
+	link         *link
+	isDialing    bool
 	// failureCount is the number of consecutive failures, the last of which set retryAt.
 	failureCount         int
 	retryAt, bannedUntil time.Time
@@ -188,7 +189,8 @@ func hasReason(err error, reason uint8) bool {
 }
 
 // checkAdmission returns why a connection may not become a link, or nil.
-func (m *Manager) checkAdmission(id wire.PeerID, isInbound bool) *wire.Goodbye {
+func (m *Manager) checkAdmission(entry *wire.PeerEntry, isInbound bool) *wire.Goodbye {
+	id := entry.GetID()
 	member, inboundCount := id.Member, 0
 	m.acceptedAt[member] = slices.DeleteFunc(m.acceptedAt[member], func(at time.Time) bool { return time.Since(at) > churnSlots*m.slotDuration })
 	for otherID, other := range m.remotes {
@@ -203,18 +205,18 @@ func (m *Manager) checkAdmission(id wire.PeerID, isInbound bool) *wire.Goodbye {
 		return wire.NewGoodbye(wire.ReasonProtocolViolation, "this node key is banned (GRID-BAN-1)")
 	case isInbound && (inboundCount >= maxInboundPerMember || len(m.acceptedAt[member]) >= maxNewLinks):
 		return wire.NewGoodbye(wire.ReasonTooManyPeers, "this member has too many links (GRID-LINK-1)")
-	case m.isRateLimited(member) && !m.remotes[id].hasLink() && time.Since(m.admittedAt[member]) < m.Config.GetDuration(int64(m.Config.SlotsPerEpoch)):
+	case m.isRateLimited(entry) && !m.remotes[id].hasLink() && time.Since(m.admittedAt[member]) < m.Config.GetDuration(int64(m.Config.SlotsPerEpoch)):
 		return wire.NewGoodbye(wire.ReasonTooManyPeers, "this member has banned keys and has had its new link for this epoch (GRID-BAN-1)")
 	}
 	return nil
 }
 
-func (m *Manager) isRateLimited(member uint64) bool {
-	banCount := 0
+func (m *Manager) isRateLimited(entry *wire.PeerEntry) bool {
+	var bannedClients []string
 	for _, other := range m.remotes {
-		if other.member == member && other.isBanned() {
-			banCount++
+		if other.member == entry.Member && other.isBanned() {
+			bannedClients = append(bannedClients, other.bannedClient)
 		}
 	}
-	return member != m.OwnMember && banCount >= minBansForRationing
+	return entry.Member != m.OwnMember && wire.IsPenaltyExtended(bannedClients, minBansForRationing, wire.GetClientName(entry.Client))
 }

@@ -114,7 +114,7 @@ func (m *Manager) applySelection(ctx context.Context, selected []*addressbook.En
 	for _, entry := range selected {
 		current := m.getRemote(entry.GetID())
 		hasAllLinks = hasAllLinks && current.hasLink()
-		if !current.hasLink() && !current.isDialing && m.checkAdmission(entry.GetID(), false) == nil {
+		if !current.hasLink() && !current.isDialing && m.checkAdmission(&entry.PeerEntry, false) == nil {
 			current.isDialing = true
 			go m.dialNode(ctx, entry.PeerEntry, current)
 		}

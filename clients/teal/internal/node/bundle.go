@@ -112,6 +112,10 @@ func (l *Ledger) adoptBundle(bundle *types.CheckpointBundle, pinned *types.Block
 		}
 		if err == nil && pinned != nil {
 			err = sets.CheckPin(record, pinned)
+			if epoch := n.Network.GetEpoch(record.GetHorizon(&n.Network.Config)); err != nil && epoch < n.pin.Epoch {
+				n.Logger.Warn("checkpoint-bundle is ignored: it is older than wss-checkpoint and does not lead to it (SYNC-PIN-1)", "epoch", epoch, "error", err)
+				return nil
+			}
 		}
 		if err == nil {
 			err = tree.AddHandoffs(bundle.Handoffs.Records[:record.SetNumber]...)

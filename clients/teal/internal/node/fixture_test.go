@@ -71,8 +71,8 @@ type fixture struct {
 	clockSlot atomic.Int64
 }
 
-func newFixture(t *testing.T, clockSlot int64) *fixture {
-	f := &fixture{builder: testchain.New(t, 4, 1, 8)}
+func newFixture(t *testing.T, clockSlot int64, edits ...func(*types.Genesis)) *fixture {
+	f := &fixture{builder: testchain.New(t, 4, 1, 8, edits...)}
 	testchain.Check(t, f.openNode(t, f.builder.WriteOptions(t.TempDir()))) // In slot 0, which writes no synced marker.
 	f.clockSlot.Store(clockSlot)
 	f.lastTickSlot.Store(clockSlot)

@@ -100,7 +100,7 @@ func (f *forwardingService) updateConnections(slot uint64, isSending bool) (targ
 func (f *forwardingService) forwardTransfers(isDue bool) {
 	n, ledger := f.node, f.node.Ledger
 	slot, phase := f.getPhase()
-	queuedCount := ledger.pool.CountQueued()
+	queuedCount := ledger.pool.CountForwardable()
 	isSending := (queuedCount > 0 || f.isActive()) && ledger.machine.State != syncer.StateSyncing
 	targets, hasRoute := f.updateConnections(slot, isSending)
 	if queuedCount == 0 && f.plan != nil && f.plan.Slot <= slot {

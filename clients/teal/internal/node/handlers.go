@@ -7,7 +7,6 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/direct"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
-	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -49,8 +48,8 @@ func (h peerHandler) GetLooseCertificate() *types.Certificate {
 	return highest
 }
 
-func (h peerHandler) IsSyncing() bool                          { return h.node.snapshot.Load().State == syncer.StateSyncing }
-func (h peerHandler) HasSyncedMarker() bool                    { return h.node.hasSyncedMarker.Load() }
+func (h peerHandler) IsSyncing() bool                          { return h.node.snapshot.Load().State.IsCatchingUp() }
+func (h peerHandler) HasSyncedMarker() bool                    { return h.node.countsAsSynced() }
 func (h peerHandler) GetTimeMs() int64                         { return h.node.GetTimeMs() }
 func (h peerHandler) IsUnresponsive() bool                     { return h.node.Faults.IsUnresponsive() }
 func (h peerHandler) HandleStatus()                            { h.node.Syncer.Wake() }

@@ -10,7 +10,6 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
-	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -154,7 +153,7 @@ func (i *Identity) selectCredential() {
 	if err != nil {
 		n.Logger.Warn("no credential of this node passes on its head state", "error", err)
 	}
-	if n.snapshot.Load().State != syncer.StateSyncing {
+	if !n.snapshot.Load().State.IsCatchingUp() {
 		i.refusalCount = 0
 	}
 	i.resetPeerRefusals(i.credentials[selected].Credential.Member)

@@ -127,6 +127,8 @@ type Node struct {
 	// lastLockedSlot is the clock slot in which the Ledger's lock was last taken.
 	lastLockedSlot  atomic.Int64
 	hasSyncedMarker atomic.Bool
+	// earlyStart is nil unless the process started before genesis, by a clock that has not proved wrong.
+	earlyStart atomic.Pointer[clockReading]
 	// readinessMutex makes a test of the monitor and the resulting expiry one step.
 	readinessMutex sync.Mutex
 	monitor        syncer.Monitor

@@ -172,7 +172,10 @@ func (l *Ledger) loadSyncSettings() error {
 	l.isPinned = n.pin == nil || *n.pin == established && established.Root != (types.Root{})
 	l.publishSnapshot()
 	n.hasSyncedMarker.Store(hasSynced)
-	if n.Options.AssumeSynced || n.GetClockSlot() < 0 {
+	if nowMs := n.GetTimeMs(); n.Network.GetSlotAt(nowMs) < 0 {
+		n.earlyStart.Store(&clockReading{time.Now(), nowMs})
+	}
+	if n.Options.AssumeSynced {
 		return l.writeSyncedMarker()
 	}
 	return nil

@@ -49,7 +49,7 @@ func TestPauseStaysDetectableAfterTheTickThatFindsIt(t *testing.T) {
 func TestPassFromBeforeAPauseDoesNotEndSyncing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 100)
-		f.Ledger.machine.HasSynced = true
+		f.hasSyncedMarker.Store(true)
 		pass := f.newPass()
 		if f.Ledger.hasPausedWhileSyncing() {
 			t.Fatal("has_paused=true at the start, expected false")

@@ -46,3 +46,16 @@ func TestDelayedStatusesDoNotKeepANodeReady(t *testing.T) {
 		}
 	}
 }
+
+func TestStartBeforeGenesisCountsAsSyncedOnlyUntilTheClockSteps(t *testing.T) {
+	f := newFixture(t, -100_000)
+	f.restartNode(t)
+	actual := []bool{f.countsAsSynced()}
+	f.clockSlot.Store(100)
+	actual = append(actual, f.countsAsSynced())
+	f.restartNode(t)
+	actual = append(actual, f.countsAsSynced())
+	if expected := []bool{true, false, false}; !slices.Equal(actual, expected) {
+		t.Errorf("counts_as_synced=%t, expected %t", actual, expected)
+	}
+}

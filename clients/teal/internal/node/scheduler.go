@@ -83,6 +83,9 @@ func (s *scheduler) startSlot(slot int64) {
 		ledger.orphans.expireBlocks(slot)
 		if ledger.machine.State.IsHalted() {
 			s.ExitOnError(ledger.pool.LoadQueues(ledger.chain.GetHeadState()))
+			s.ExitOnError(ledger.pool.LoadPassed(ledger.chain.GetHeadState(), ledger.chain.GetFinalizedState()))
+		} else {
+			ledger.pool.DropPassed()
 		}
 		s.forwarding.startSlot()
 		s.previews.expirePreviews()

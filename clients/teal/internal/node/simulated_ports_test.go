@@ -51,7 +51,7 @@ func (s *simulatedPorts) updateStatus(peer int, status *wire.Status) {
 	defer s.mutex.Unlock()
 	current := s.peers[peer]
 	current.Key, current.IsLive = s.process.Peers[peer].PublicKey, true
-	current.Member = s.process.Peers[peer].Member
+	current.Member, current.Client = s.process.Peers[peer].Member, s.process.Peers[peer].Client
 	current.Update(status, time.Now())
 }
 

@@ -27,6 +27,7 @@ func (l *Ledger) tickMachine() {
 	// After a pause the old value keeps GetSnapshot from being ready until the syncing state is published.
 	if l.isReady() {
 		n.lastTickSlot.Store(clockSlot)
+		l.markSynced(clockSlot)
 	}
 }
 
@@ -95,7 +96,8 @@ func (l *Ledger) FinishPass(pass syncer.Pass) (verdict syncer.Verdict) {
 func (l *Ledger) judgePass(pass syncer.Pass) syncer.Verdict {
 	n := l.node
 	l.checkPin()
-	hadSynced, observation := l.machine.HasSynced, n.observeChain(n.snapshot.Load())
+	l.machine.HasSynced = n.countsAsSynced()
+	observation := n.observeChain(n.snapshot.Load())
 	// An interrupted pass ends nothing (SYNC-ROUND-4). If no tick has started the new period, publishChanges does.
 	if !l.isPinned || syncer.IsClockStep(n.lastTickSlot.Load(), observation.ClockSlot) || !pass.SyncingSince.Equal(n.snapshot.Load().StateSince) {
 		return syncer.VerdictSyncing
@@ -112,11 +114,32 @@ func (l *Ledger) judgePass(pass syncer.Pass) syncer.Verdict {
 	}
 	n.lastTickSlot.Store(observation.ClockSlot)
 	n.expiry.Store(nil)
-	if !hadSynced {
-		n.ExitOnError(l.writeSyncedMarker())
-	}
+	l.markSynced(observation.ClockSlot)
 	l.followExpiry() // After a pause during the write, the ready state must not be published.
 	return verdict
+}
+
+// clockReading is one instant on the monotonic clock and on the system clock.
+type clockReading struct {
+	monotonic time.Time
+	unixMs    int64
+}
+
+// countsAsSynced reports whether the store has the synced marker, or a start before genesis stands in for it (SYNC-ROUND-2).
+func (n *Node) countsAsSynced() bool {
+	const maxClockGainSlots = 4
+	start := n.earlyStart.Load()
+	if start != nil && n.GetTimeMs()-start.unixMs > (time.Since(start.monotonic)+n.Network.GetDuration(maxClockGainSlots)).Milliseconds() {
+		n.earlyStart.Store(nil)
+	}
+	return n.hasSyncedMarker.Load() || n.earlyStart.Load() != nil
+}
+
+// markSynced writes the synced marker for a node that was ready in clockSlot, unless that is before genesis.
+func (l *Ledger) markSynced(clockSlot int64) {
+	if clockSlot >= 0 && !l.node.hasSyncedMarker.Load() {
+		l.node.ExitOnError(l.writeSyncedMarker())
+	}
 }
 
 func (l *Ledger) writeSyncedMarker() error {

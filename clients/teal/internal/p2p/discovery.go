@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peerstore"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -277,8 +277,9 @@ func (h *Host) dialAddresses(key types.EdKey, addresses []string) error {
 			h.host.Peerstore().AddAddr(id, address, peerstore.TempAddrTTL)
 		}
 	}
-	// A forced direct dial bypasses libp2p's own backoff.
-	ctx, cancel := context.WithTimeout(network.WithForceDirectDial(h.ctx, "NET-PEERS-2"), dialTimeout)
+	// This package has its own backoff. A forced direct dial would also bypass libp2p's, but panics if the host closes meanwhile.
+	h.host.Network().(*swarm.Swarm).Backoff().Clear(id)
+	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	defer cancel()
 	_, err := h.host.Network().DialPeer(ctx, id)
 	return err

@@ -144,7 +144,7 @@ func New(parameters Parameters) (*Host, error) {
 	h := &Host{
 		Parameters: parameters, ownKey: types.EdKey(parameters.Key[ed25519.SeedSize:]), slotDuration: parameters.Network.GetDuration(1),
 		serveSlots: make(chan struct{}, maxServedRequests), serveLimiter: rate.NewLimiter(rate.Limit(parameters.ServeRate), getWriteSize(parameters.ServeRate)),
-		unauthenticated: connlimit.New[string](maxUnauthenticatedConnections),
+		unauthenticated: connlimit.New[string](connlimit.ScaleLimit(maxUnauthenticatedConnections)),
 		wakeDialer:      make(chan struct{}, 1), peers: map[libp2ppeer.ID]*peer{}, penalties: map[types.EdKey]*penalty{},
 	}
 	h.BootNodes = slices.DeleteFunc(slices.Clone(h.BootNodes), func(boot wire.PeerEntry) bool { return boot.PublicKey == h.ownKey })

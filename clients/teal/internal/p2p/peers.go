@@ -23,6 +23,7 @@ type penalty struct {
 	zeroAt, bannedUntil time.Time
 	// member is nil unless the peer was authenticated.
 	member *uint64
+	client string
 }
 
 func (h *Host) countPeers(matches func(*peer) bool) (count int) {
@@ -143,7 +144,7 @@ func (h *Host) addPenalty(key types.EdKey, amount int, cause error) {
 		h.penalties[key] = score
 	}
 	if current := h.findPeer(key); current != nil && current.state == peerAuthenticated {
-		score.member = new(current.getMember())
+		score.member, score.client = new(current.getMember()), current.status.Client
 	}
 	if now.Before(score.bannedUntil) {
 		return
@@ -177,11 +178,11 @@ func (h *Host) CountBans() int {
 	return h.bannedCount
 }
 
-func (h *Host) countBans(member uint64) (count int) {
+func (h *Host) listBannedClients(member uint64) (clients []string) {
 	for _, score := range h.penalties {
 		if score.member != nil && *score.member == member && time.Now().Before(score.bannedUntil) {
-			count++
+			clients = append(clients, score.client)
 		}
 	}
-	return count
+	return clients
 }

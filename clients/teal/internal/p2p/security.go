@@ -2,15 +2,22 @@ package p2p
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"net"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/network"
 	libp2ppeer "github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/core/sec"
-	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
+	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/rawsocket"
@@ -20,23 +27,44 @@ import (
 // yamux would otherwise buffer a full window for each stream.
 const maxUnauthenticatedBytes = 128 << 10
 
-// securityTransport is libp2p's TLS over rawsocket. It returns meteredConnections.
+// securityTransport is libp2p's TLS handshake over rawsocket. It returns meteredConnections. libp2p's own
+// transport dates its certificate by the clock at start-up, which may be wrong (NET-TRANSPORT-1).
 type securityTransport struct {
-	*libp2ptls.Transport
-	host *Host
+	identity *libp2ptls.Identity
+	host     *Host
 }
 
-func (h *Host) newSecurityTransport(id protocol.ID, key crypto.PrivKey, multiplexers []upgrader.StreamMuxer) (*securityTransport, error) {
-	transport, err := libp2ptls.New(id, key, multiplexers)
-	return &securityTransport{transport, h}, err
+func (h *Host) newSecurityTransport(_ protocol.ID, key crypto.PrivKey) (*securityTransport, error) {
+	identity, err := libp2ptls.NewIdentity(key, libp2ptls.WithCertTemplate(&x509.Certificate{
+		SerialNumber: big.NewInt(1), Subject: pkix.Name{SerialNumber: "1"}, NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
+	}))
+	return &securityTransport{identity, h}, err
 }
+
+func (*securityTransport) ID() protocol.ID { return libp2ptls.ID }
 
 func (t *securityTransport) SecureInbound(ctx context.Context, socket net.Conn, id libp2ppeer.ID) (sec.SecureConn, error) {
-	return t.meterConnection(t.Transport.SecureInbound(ctx, rawsocket.Wrap(socket), id))
+	return t.runHandshake(ctx, socket, id, tls.Server)
 }
 
 func (t *securityTransport) SecureOutbound(ctx context.Context, socket net.Conn, id libp2ppeer.ID) (sec.SecureConn, error) {
-	return t.meterConnection(t.Transport.SecureOutbound(ctx, rawsocket.Wrap(socket), id))
+	return t.runHandshake(ctx, socket, id, tls.Client)
+}
+
+// runHandshake accepts any peer if id is empty.
+func (t *securityTransport) runHandshake(ctx context.Context, socket net.Conn, id libp2ppeer.ID, newConnection func(net.Conn, *tls.Config) *tls.Conn) (sec.SecureConn, error) {
+	config, verifiedKeys := t.identity.ConfigForPeer(id)
+	config.NextProtos = append([]string{yamux.ID}, config.NextProtos...)
+	secured := &securedConnection{Conn: newConnection(rawsocket.Wrap(socket), config), localID: toPeerID(t.host.ownKey)}
+	err := secured.HandshakeContext(ctx)
+	if err == nil {
+		secured.remoteKey = <-verifiedKeys // Sessions are never resumed, so each handshake verifies a key.
+		secured.remoteID, err = libp2ppeer.IDFromPublicKey(secured.remoteKey)
+	}
+	if err != nil {
+		err = errors.Join(err, socket.Close())
+	}
+	return t.meterConnection(secured, err)
 }
 
 func (t *securityTransport) meterConnection(secured sec.SecureConn, err error) (sec.SecureConn, error) {
@@ -44,6 +72,24 @@ func (t *securityTransport) meterConnection(secured sec.SecureConn, err error) (
 		return nil, err
 	}
 	return &meteredConnection{SecureConn: secured, host: t.host, remainingBytes: maxUnauthenticatedBytes}, nil
+}
+
+// securedConnection implements sec.SecureConn.
+type securedConnection struct {
+	*tls.Conn
+	localID, remoteID libp2ppeer.ID
+	remoteKey         crypto.PubKey
+}
+
+func (c *securedConnection) LocalPeer() libp2ppeer.ID       { return c.localID }
+func (c *securedConnection) RemotePeer() libp2ppeer.ID      { return c.remoteID }
+func (c *securedConnection) RemotePublicKey() crypto.PubKey { return c.remoteKey }
+
+func (c *securedConnection) ConnState() network.ConnectionState {
+	if c.ConnectionState().NegotiatedProtocol != yamux.ID {
+		return network.ConnectionState{}
+	}
+	return network.ConnectionState{StreamMultiplexer: yamux.ID, UsedEarlyMuxerNegotiation: true}
 }
 
 // meteredConnection enforces maxUnauthenticatedBytes (NET-TRANSPORT-1). One goroutine at a time reads it.

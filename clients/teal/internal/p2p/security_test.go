@@ -2,11 +2,15 @@ package p2p
 
 import (
 	"bytes"
+	"crypto/x509"
 	"io"
 	"testing"
+	"time"
 
 	libp2ppeer "github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/sec"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 )
 
 type bufferedConnection struct {
@@ -31,5 +35,17 @@ func TestOnlyAcceptedPeerIsReadPastTheByteLimit(t *testing.T) {
 		if unread.Len() > 0 {
 			t.Errorf("state=%d: reading ended %d bytes before the peer closed, expected 0", state, unread.Len())
 		}
+	}
+}
+
+func TestCertificateDatesDoNotDependOnTheClock(t *testing.T) {
+	host := startHost(t, time.Hour, &testHandler{})
+	transport, err := host.newSecurityTransport("", host.host.Peerstore().PrivKey(host.host.ID()))
+	testchain.Check(t, err)
+	config, _ := transport.identity.ConfigForPeer("")
+	certificate, err := x509.ParseCertificate(config.Certificates[0].Certificate[0])
+	testchain.Check(t, err)
+	if certificate.NotBefore.Year() != 1970 || certificate.NotAfter.Year() != 9999 {
+		t.Errorf("validity=%s to %s, expected 1970 to 9999", certificate.NotBefore, certificate.NotAfter)
 	}
 }

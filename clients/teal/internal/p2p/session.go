@@ -287,12 +287,13 @@ func (h *Host) handleHello(current *peer, hello *wire.Hello) {
 	}
 	isFirst := current.state == peerPending
 	current.hello, current.status.Member = hello, hello.GetMember()
+	current.status.Client = wire.GetClientName(hello.Client)
 	h.checkCredential(current)
 	if !current.isKept() || !isFirst {
 		return
 	}
 	switch member := current.getMember(); {
-	case member != h.Handler.GetHello().GetMember() && h.countBans(member) >= maxBansPerMember:
+	case member != h.Handler.GetHello().GetMember() && wire.IsPenaltyExtended(h.listBannedClients(member), maxBansPerMember, current.status.Client):
 		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonProtocolViolation, "four keys of this member are banned (NET-SCORE-1)"))
 	case current.isOutbound && len(current.dialedMembers) > 0 && !slices.Contains(current.dialedMembers, member) && h.findBootAddress(current.key) == "":
 		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonNotNeeded, "this node was listed under another member (NET-PEERS-1)"))

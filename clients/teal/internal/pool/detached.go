@@ -28,11 +28,21 @@ func (d detachments) merge(sender uint64, added detachment) {
 	}
 }
 
-func (d detachments) addRecord(head *state.State, record *heldlog.Record) {
+// detachmentScan collects detachments during one scan of the log, which has a record for each signature of a transfer.
+type detachmentScan struct {
+	detachments
+	staleDigests map[hashDigest]bool
+}
+
+func newDetachmentScan() detachmentScan { return detachmentScan{detachments{}, map[hashDigest]bool{}} }
+
+func (d detachmentScan) addRecord(head *state.State, record *heldlog.Record) {
 	position := record.GetTransfer().GetPosition()
 	added := detachment{account: getSequence(head.GetAccount(position.Sender)), minNonce: position.Nonce, maxNonce: position.Nonce}
 	if !record.IsVerifiedUnder(&added.account.key) {
-		added.staleCount = 1
+		if digest := digestHash(record.GetTransfer().ComputeHash()); !d.staleDigests[digest] {
+			added.staleCount, d.staleDigests[digest] = 1, true
+		}
 	}
 	d.merge(position.Sender, added)
 }
@@ -50,7 +60,7 @@ func (p *Pool) discountSuperseded(current *Chain) error {
 	if err != nil || len(superseded) == 0 {
 		return err
 	}
-	remaining := detachments{}
+	remaining := newDetachmentScan()
 	err = p.scanPending(current.Head, func(record *heldlog.Record) {
 		transfer := record.GetTransfer()
 		if _, isAffected := highestNonces[transfer.GetSender()]; isAffected && !superseded[types.NewTransferID(transfer, transfer.ComputeHash())] {
@@ -59,7 +69,7 @@ func (p *Pool) discountSuperseded(current *Chain) error {
 	})
 	for sender := range highestNonces {
 		detached := p.detached[sender]
-		detached.staleCount = min(detached.staleCount, remaining[sender].staleCount)
+		detached.staleCount = min(detached.staleCount, remaining.detachments[sender].staleCount)
 		p.detached[sender] = detached
 	}
 	return err

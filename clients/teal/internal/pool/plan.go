@@ -101,6 +101,9 @@ func (p *Pool) UpdatePlan(plan *Plan, slot uint64, phase Phase, memberCount int,
 
 func (p *Pool) startPlan(previous *Plan, slot uint64, isResuming bool) *Plan {
 	plan := &Plan{Slot: slot, generation: p.generation}
+	if isResuming {
+		plan.Batches, plan.count = slices.Collect(slices.Chunk(p.passed, maxBatchTransfers*types.TransferSize)), p.passed.Len()
+	}
 	isSuccessor := previous != nil && previous.generation == p.generation && (previous.Slot+1 == slot || isResuming)
 	hasRemainder := false
 	for _, held := range p.queues {

@@ -85,3 +85,18 @@ func TestStallBacklogKeepsOneWholePlanLoaded(t *testing.T) {
 		f.setHead(branch, true, nil)
 	}
 }
+
+func TestDivergedNodeForwardsWhatItsHeadIncludes(t *testing.T) {
+	f := newFixture(t, 100)
+	transfers := f.genesis.SignSequence(f.random, make([]uint64, 10)...)
+	f.checkSubmit(transfers, strings.Repeat("pending ", 9)+"pending")
+	f.include(transfers[:6*types.TransferSize], true)
+	var plan *Plan
+	for slot, expected := range [][]uint64{{0, 1, 2, 3, 6, 7, 8, 9}, {4, 5, 6, 7, 8, 9}, {0, 1, 2, 3, 6, 7, 8, 9}} {
+		testchain.Check(t, f.LoadPassed(f.current.Head, f.current.Finalized))
+		plan = f.UpdatePlan(plan, uint64(slot), PhaseAfterBlock, testchain.MemberCount, true)
+		if actual := listNonces(plan); !slices.Equal(actual, expected) {
+			t.Errorf("slot=%d: nonces=%d, expected %d", slot, actual, expected)
+		}
+	}
+}

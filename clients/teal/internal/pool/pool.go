@@ -53,6 +53,10 @@ type Pool struct {
 	unplanned    []uint64
 	recentBlocks [recentBlockCount]recentBlock // Newest first.
 
+	// passed is the selection of LoadPassed, and passedCursor the number of such records before the next one.
+	passed       types.Transfers
+	passedCursor int
+
 	candidates     map[uint64]*candidateList
 	candidateCount int
 }

@@ -348,3 +348,16 @@ func TestBacklogStarvesNoSender(t *testing.T) {
 		t.Errorf("served senders=%d in %d slots, expected %d", len(isServed), slotCount, senderCount)
 	}
 }
+
+func TestReplacedSignaturesTakeNoRoom(t *testing.T) {
+	f := newFixture(t, 4)
+	rotated := f.genesis.Fork()
+	for index := range 6 {
+		f.checkSubmit(rotated.SignTransfer(types.Transfer{Sender: 1})[:], "pending")
+		rotation := rotated.SignOperation(types.KindRotateAccountKey, 1, &types.RotateAccountKey{Account: 1, PublicKey: rotated.NewKey(fmt.Sprint("key ", index))})
+		rotated.Extend(1, state.Candidates{Operations: []types.SignedOperation{rotation}}, nil)
+		f.setHead(rotated, true, nil)
+	}
+	f.checkSubmit(rotated.SignSequence(f.random, 5, 5), "pending pool_full")
+	f.checkSubmit(rotated.SignTransfer(types.Transfer{Sender: 1})[:], "pending")
+}

@@ -28,7 +28,7 @@ func (p *Pool) Reload(head *state.State) error {
 func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.Position) bool) error {
 	var batch []heldlog.Record
 	for {
-		unqueued, batchCount, startCount := detachments{}, 1, p.count
+		unqueued, batchCount, startCount := newDetachmentScan(), 1, p.count
 		err := p.scanPending(head, func(record *heldlog.Record) {
 			switch position := record.GetTransfer().GetPosition(); {
 			case p.hasOverflow || !isSelected(position):
@@ -47,16 +47,16 @@ func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.Position)
 		}
 		p.extendQueues(head, batch, unqueued)
 		batch = batch[:0]
-		if batchCount == 1 || len(unqueued) == 0 || p.hasOverflow || p.count == startCount {
-			for sender, detached := range unqueued {
+		if batchCount == 1 || len(unqueued.detachments) == 0 || p.hasOverflow || p.count == startCount {
+			for sender, detached := range unqueued.detachments {
 				detached.staleCount = max(0, detached.staleCount-p.detached[sender].staleCount) // Some were counted before.
 				p.detached.merge(sender, detached)
 			}
 			return nil
 		}
-		if len(unqueued) < maxDetachedSenders {
+		if len(unqueued.detachments) < maxDetachedSenders {
 			isSelected = func(position types.Position) bool {
-				detached, found := unqueued[position.Sender]
+				detached, found := unqueued.detachments[position.Sender]
 				return found && position.Nonce >= detached.minNonce
 			}
 		}
@@ -90,7 +90,7 @@ func getSuccessorKey(position types.Position, hash types.Root) predecessorKey {
 
 // extendQueues appends to each queue the longest chain in records that continues it, and adds the
 // other records to unqueued.
-func (p *Pool) extendQueues(head *state.State, records []heldlog.Record, unqueued detachments) {
+func (p *Pool) extendQueues(head *state.State, records []heldlog.Record, unqueued detachmentScan) {
 	batch := verifyRecords(p.network, head, records)
 	indices := batch.listValid()
 	slices.SortStableFunc(indices, func(a, b int) int {

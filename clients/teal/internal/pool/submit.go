@@ -12,9 +12,6 @@ import (
 // bulkQueueTransfers is the length from which a queue must leave an eighth of the pool to others.
 const bulkQueueTransfers = 1024
 
-// maxHeldCopies bounds how often key rotations let one transfer into a full pool's log.
-const maxHeldCopies = 4
-
 // submission is the processing of one batch.
 type submission struct {
 	*Pool
@@ -137,14 +134,14 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 		return newRejection("SUBMIT-8", types.CodeWrongPreviousHash, "previous_hash=%#x, expected %#x", transfer.GetPreviousHash(), expectedHash)
 	}
 	// A stale transfer that is signed again keeps its room.
-	isRenewal := len(s.held[id]) > 0 && len(s.held[id]) < maxHeldCopies
+	isRenewal := len(s.held[id]) > 0
 	if err := s.checkCapacity(account.GetMember(), expectedNonce-account.GetNonce()); err != nil && !isRenewal {
 		return Answer{Err: err}
 	}
 	s.log.Append(transfer, account.GetKey())
 	s.enqueue(account, transfer, id.GetHash(), true)
 	if detached, isDetached := s.detached[position.Sender]; isDetached {
-		renewedCount := min(len(s.held[id]), detached.staleCount)
+		renewedCount := min(len(s.held[id]), 1, detached.staleCount)
 		detached.staleCount -= renewedCount
 		s.staleCount -= renewedCount
 		s.memberStaleCounts[account.GetMember()] -= renewedCount

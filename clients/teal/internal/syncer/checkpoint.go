@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/proof"
@@ -20,6 +21,10 @@ func (s *Syncer) syncFromCheckpoint(ctx context.Context, isReplayImpossible bool
 		return slices.DeleteFunc(s.listUsable(), func(status wire.PeerStatus) bool { return status.FinalizedHorizon <= horizon })
 	}}
 	for anchor := anchors.fetchNext(ctx); anchor != nil; anchor = anchors.fetchNext(ctx) {
+		isSupported := anchor.Manifest.Core.GetUpgrade().GetVersion(anchor.GetAnchorHeader().Slot) <= types.LatestVersion
+		if state, _ := s.node.GetSyncState(); state == StateUpgradeRequired && !isSupported {
+			continue
+		}
 		s.anchorRoot.Store(new(anchor.GetAnchorHeader().ComputeRoot()))
 		if !inspect(s, func(tree *chain.Chain) bool { return tree.CanAdoptAnchor(anchor.GetAnchorHeader(), isReplayImpossible) }) {
 			continue
@@ -34,6 +39,19 @@ func (s *Syncer) syncFromCheckpoint(ctx context.Context, isReplayImpossible bool
 			s.adoptAnchor(anchor, block, data, isReplayImpossible)
 			return
 		}
+	}
+}
+
+// syncPastUpgrade applies SYNC-JUMP-1 in the state upgrade_required, because a block that the node lacks may
+// have moved the upgrade (FC-UPGRADE-1).
+func (s *Syncer) syncPastUpgrade(ctx context.Context, isReplayImpossible bool) {
+	const intervalSlots = 4
+	if state, _ := s.node.GetSyncState(); state != StateUpgradeRequired || time.Since(s.anchorAskedAt) < intervalSlots*s.slotDuration {
+		return
+	}
+	if inspect(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, isReplayImpossible) }) {
+		s.syncFromCheckpoint(ctx, isReplayImpossible)
+		s.anchorAskedAt = time.Now()
 	}
 }
 

@@ -3,6 +3,7 @@
 package syncer
 
 import (
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
@@ -24,6 +25,9 @@ const (
 
 // IsHalted reports whether the node cannot follow the chain, and only serves and forwards what it has.
 func (s State) IsHalted() bool { return s == StateDiverged || s == StateUpgradeRequired }
+
+// IsCatchingUp reports whether the node seeks later blocks with credentials that its state cannot verify (NET-SESSION-4, FC-UPGRADE-1).
+func (s State) IsCatchingUp() bool { return s == StateSyncing || s == StateUpgradeRequired }
 
 func (s State) String() string {
 	return [...]string{"syncing", "ready", "diverged", "upgrade_required"}[s]
@@ -91,11 +95,23 @@ type Pass struct {
 	// VouchingMembers has those of which such a peer also vouched, as of EndedAt.
 	VouchingMembers map[uint64]bool
 	EndedAt         time.Time
-	// AheadMembers has the members with an authenticated peer, live or not, that calls for a fetch.
-	AheadMembers map[uint64]bool
 	// SampledStake is that of the members with a live peer. Of it, UnusableStake announces only heads that
 	// this node cannot use.
 	SampledStake, UnusableStake uint64
+	// Claims are those of all peers, and Alternatives those without each client that can be disregarded.
+	Claims
+	Alternatives []Claims
+}
+
+// isObjectionUpheld reports whether hasObjection is true with all peers, and also with any one client disregarded (SYNC-ROUND-5).
+func (p *Pass) isObjectionUpheld(hasObjection func(Claims) bool) bool {
+	return hasObjection(p.Claims) && !slices.ContainsFunc(p.Alternatives, func(claims Claims) bool { return !hasObjection(claims) })
+}
+
+// Claims is what some peers say, without proof, about a better chain.
+type Claims struct {
+	// AheadMembers has the members with an authenticated peer, live or not, that calls for a fetch.
+	AheadMembers map[uint64]bool
 	// ReadyHorizons has, for each member, the highest finalized_horizon of its live peers that are ready.
 	ReadyHorizons map[uint64]uint64
 }
@@ -150,18 +166,21 @@ func (m *Machine) HandlePass(pass Pass, observation Observation) Verdict {
 	if pass.IsConfigured && len(pass.CompletedMembers) == 0 {
 		return VerdictSyncing
 	}
-	if observation.IsIsolated || observation.IsThirdAhead || isFinalityBehind(pass, observation) {
+	if observation.IsIsolated || observation.IsThirdAhead || pass.isObjectionUpheld(func(claims Claims) bool { return isFinalityBehind(claims, observation) }) {
 		return VerdictLacksStake
 	}
 	isRecent := int64(observation.Head.Slot) >= observation.ClockSlot-maxHeadAgeSlots
 	isCertified := isRecent && int64(observation.Head.JustifiedSlot) >= observation.ClockSlot-maxJustifiedAgeSlots
 	isSettled := m.HasSynced && !pass.HasImported && !pass.HasOpenFirstFetch
+	voters := observation.Voters
+	lacksVouchers := func(claims Claims) bool { return !m.isVouchedFor(pass, claims, voters, isRecent) }
+	isThirdAhead := func(claims Claims) bool { return 3*SumStake(voters, claims.AheadMembers) >= voters.GetActiveStake() }
 	switch {
 	case isCertified:
 	case !isRecent && !isSettled, pass.IsConfigured && pass.Delay < m.SlotDuration:
 		return VerdictSyncing
-	case pass.IsConfigured && !m.AssumesSynced && !m.isVouchedFor(pass, observation.Voters, isRecent),
-		!isRecent && 3*SumStake(observation.Voters, pass.AheadMembers) >= observation.Voters.GetActiveStake():
+	case pass.IsConfigured && !m.AssumesSynced && pass.isObjectionUpheld(lacksVouchers),
+		!isRecent && pass.isObjectionUpheld(isThirdAhead):
 		return VerdictLacksStake
 	}
 	m.State, m.HasSynced, m.AssumesSynced = StateReady, true, false
@@ -169,9 +188,9 @@ func (m *Machine) HandlePass(pass Pass, observation Observation) Verdict {
 }
 
 // isFinalityBehind reports whether the chain is live and more than half of the ready members' stake has finalized further.
-func isFinalityBehind(pass Pass, observation Observation) bool {
+func isFinalityBehind(claims Claims, observation Observation) bool {
 	var readyStake, aheadStake uint64
-	for member, horizon := range pass.ReadyHorizons {
+	for member, horizon := range claims.ReadyHorizons {
 		stake := observation.Voters.GetMemberStake(member)
 		readyStake += stake
 		if horizon > observation.FinalizedHorizon {
@@ -183,11 +202,11 @@ func isFinalityBehind(pass Pass, observation Observation) bool {
 
 // isVouchedFor reports whether more than a third of the stake vouches for the head. For one that is not
 // recent, a member with a peer that knows better does not count.
-func (m *Machine) isVouchedFor(pass Pass, voters *committee.Committee, isRecent bool) bool {
+func (m *Machine) isVouchedFor(pass Pass, claims Claims, voters *committee.Committee, isRecent bool) bool {
 	isCounted := map[uint64]bool{}
 	for _, member := range voters.ListStakedMembers() {
 		vouches := pass.VouchingMembers[member] || member == m.OwnMember && m.HasSynced
-		isCounted[member] = vouches && (isRecent || !pass.AheadMembers[member])
+		isCounted[member] = vouches && (isRecent || !claims.AheadMembers[member])
 	}
 	return ExceedsThird(SumStake(voters, isCounted), voters.GetActiveStake())
 }

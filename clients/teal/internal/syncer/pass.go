@@ -121,20 +121,21 @@ func (s *Syncer) checkDelivery(status *wire.PeerStatus, needBefore Need) {
 func (s *Syncer) describePass(statuses []wire.PeerStatus, syncingSince time.Time) Pass {
 	view, nowMs, network := inspect(s, (*chain.Chain).GetView), s.node.GetTimeMs(), s.verifier.Network
 	pass := Pass{
-		IsConfigured: s.node.ArePeersConfigured(), SyncingSince: syncingSince, EndedAt: time.Now(), ReadyHorizons: map[uint64]uint64{},
-		CompletedMembers: map[uint64]bool{}, VouchingMembers: map[uint64]bool{}, AheadMembers: map[uint64]bool{},
+		IsConfigured: s.node.ArePeersConfigured(), SyncingSince: syncingSince, EndedAt: time.Now(),
+		CompletedMembers: map[uint64]bool{}, VouchingMembers: map[uint64]bool{},
 	}
 	usable, hasUsableHead := s.listUsable(), map[uint64]bool{}
-	for _, status := range listAuthenticated(s.peers) {
+	authenticated := listAuthenticated(s.peers)
+	pass.Claims = s.collectClaims(authenticated, view, nowMs)
+	for _, subset := range omitEachClient(authenticated, view.HeadSchedule.Committee) {
+		pass.Alternatives = append(pass.Alternatives, s.collectClaims(subset, view, nowMs))
+	}
+	for _, status := range authenticated {
 		need, member := GetNeed(network, view, &status.Status, nowMs), status.Member
-		pass.AheadMembers[member] = pass.AheadMembers[member] || need.CallsForFetch()
 		if !status.IsLive {
 			continue
 		}
 		hasUsableHead[member] = hasUsableHead[member] || !need.IsHeadUnusable
-		if status.IsReady {
-			pass.ReadyHorizons[member] = max(pass.ReadyHorizons[member], status.FinalizedHorizon)
-		}
 		hasKey := func(other wire.PeerStatus) bool { return other.Key == status.Key }
 		index := slices.IndexFunc(statuses, hasKey)
 		if index < 0 || !slices.ContainsFunc(usable, hasKey) {
@@ -160,6 +161,19 @@ func (s *Syncer) describePass(statuses []wire.PeerStatus, syncingSince time.Time
 	return pass
 }
 
+func (s *Syncer) collectClaims(statuses []wire.PeerStatus, view *chain.View, nowMs int64) Claims {
+	claims := Claims{AheadMembers: map[uint64]bool{}, ReadyHorizons: map[uint64]uint64{}}
+	for _, status := range statuses {
+		if GetNeed(s.verifier.Network, view, &status.Status, nowMs).CallsForFetch() {
+			claims.AheadMembers[status.Member] = true
+		}
+		if status.IsLive && status.IsReady {
+			claims.ReadyHorizons[status.Member] = max(claims.ReadyHorizons[status.Member], status.FinalizedHorizon)
+		}
+	}
+	return claims
+}
+
 // followPeers fetches the blocks that peers report and gossip has not delivered (SYNC-FETCH-3). It acts once on each status, and returns how long the next
 // one must still wait for gossip, or 0.
 func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
@@ -180,7 +194,8 @@ func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
 			continue
 		}
 		last.statusAt, last.certificate = status.ReceivedAt, status.Certificate
-		_ = s.runFetchAndPoll(ctx, status, (*fetch).fetchAnnounced, s.fetchNewRecords)
+		err := s.runFetchAndPoll(ctx, status, (*fetch).fetchAnnounced, s.fetchNewRecords)
+		s.syncPastUpgrade(ctx, errors.Is(err, wire.ErrUnavailable))
 		if state, _ := s.node.GetSyncState(); state == StateSyncing {
 			return time.Nanosecond
 		}

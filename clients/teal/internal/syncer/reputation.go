@@ -39,6 +39,7 @@ func getQuotaOwner(status *wire.PeerStatus) quotaOwner {
 
 type exclusion struct {
 	quotaOwner         quotaOwner
+	client             string
 	until              time.Time
 	hasSentInvalidData bool
 }
@@ -65,7 +66,7 @@ func newReputation(slotDuration time.Duration) *reputation {
 func (r *reputation) excludePeer(status *wire.PeerStatus, hasSentInvalidData bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.exclusions[status.Key] = exclusion{getQuotaOwner(status), time.Now().Add(exclusionSlots * r.slotDuration), hasSentInvalidData}
+	r.exclusions[status.Key] = exclusion{getQuotaOwner(status), status.Client, time.Now().Add(exclusionSlots * r.slotDuration), hasSentInvalidData}
 }
 
 // readmitSlowPeers ends the exclusions that were not for invalid data.
@@ -88,13 +89,13 @@ func (r *reputation) selectUsable(statuses []wire.PeerStatus) []wire.PeerStatus 
 	if len(r.exclusions) == 0 {
 		return statuses
 	}
-	counts := map[quotaOwner]int{}
+	clients := map[quotaOwner][]string{}
 	for _, current := range r.exclusions {
-		counts[current.quotaOwner]++
+		clients[current.quotaOwner] = append(clients[current.quotaOwner], current.client)
 	}
 	return slices.DeleteFunc(slices.Clone(statuses), func(status wire.PeerStatus) bool {
 		_, isExcluded := r.exclusions[status.Key]
-		return isExcluded || counts[getQuotaOwner(&status)] >= maxExcludedPeers
+		return isExcluded || wire.IsPenaltyExtended(clients[getQuotaOwner(&status)], maxExcludedPeers, status.Client)
 	})
 }
 

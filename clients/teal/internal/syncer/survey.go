@@ -15,6 +15,8 @@ const minAheadDistance = 3
 // Survey is what the peers' statuses say at one moment (NET-STATUS-5).
 type Survey struct {
 	HasCurrentPeer bool
+	// IsThirdAhead is true if AheadStake exceeds a third also with any one client disregarded (SYNC-ROUND-5).
+	IsThirdAhead bool
 	// ClockStake and ReachedStake include the node's own member. SampledStake is that of the members with a live peer.
 	ClockStake, ReachedStake, AheadStake, SampledStake, TotalStake uint64
 	// ReachedPeers has the member of each peer that is current, established and not ahead.
@@ -23,25 +25,53 @@ type Survey struct {
 
 // SurveyPeers compares the authenticated peers with view. It takes no lock of the chain or the store.
 func SurveyPeers(network *types.Network, view *chain.View, peers Peers, ownMember uint64, nowMs int64) Survey {
-	survey, head := Survey{ReachedPeers: map[types.EdKey]uint64{}}, &view.GetHead().Header
-	current, reached, ahead, sampled := map[uint64]bool{ownMember: true}, map[uint64]bool{ownMember: true}, map[uint64]bool{}, map[uint64]bool{}
-	for _, status := range listAuthenticated(peers) {
+	voters, head, statuses := view.HeadSchedule.Committee, &view.GetHead().Header, listAuthenticated(peers)
+	survey := Survey{ReachedPeers: map[types.EdKey]uint64{}, TotalStake: voters.GetActiveStake()}
+	current, reached, sampled, isAhead := map[uint64]bool{ownMember: true}, map[uint64]bool{ownMember: true}, map[uint64]bool{}, map[types.EdKey]bool{}
+	for _, status := range statuses {
 		hasLead := status.Head.Outranks(head) && status.Head.Height >= head.Height+minAheadDistance || status.FinalizedHorizon >= head.Slot+minAheadDistance
-		isAhead := hasLead && GetNeed(network, view, &status.Status, nowMs).CallsForFetch()
-		ahead[status.Member] = ahead[status.Member] || isAhead
+		if hasLead && GetNeed(network, view, &status.Status, nowMs).CallsForFetch() {
+			isAhead[status.Key] = true
+		}
 		sampled[status.Member] = sampled[status.Member] || status.IsLive
 		if !status.IsCurrent(&network.Config, nowMs) {
 			continue
 		}
 		survey.HasCurrentPeer, current[status.Member] = true, true
-		if status.IsEstablished && !isAhead {
+		if status.IsEstablished && !isAhead[status.Key] {
 			survey.ReachedPeers[status.Key], reached[status.Member] = status.Member, true
 		}
 	}
-	voters := view.HeadSchedule.Committee
+	sumAheadStake := func(subset []wire.PeerStatus) uint64 {
+		ahead := map[uint64]bool{}
+		for _, status := range subset {
+			ahead[status.Member] = ahead[status.Member] || isAhead[status.Key]
+		}
+		return SumStake(voters, ahead)
+	}
 	survey.ClockStake, survey.ReachedStake = SumStake(voters, current), SumStake(voters, reached)
-	survey.AheadStake, survey.SampledStake, survey.TotalStake = SumStake(voters, ahead), SumStake(voters, sampled), voters.GetActiveStake()
+	survey.AheadStake, survey.SampledStake = sumAheadStake(statuses), SumStake(voters, sampled)
+	survey.IsThirdAhead = ExceedsThird(survey.AheadStake, survey.TotalStake) && !slices.ContainsFunc(omitEachClient(statuses, voters), func(subset []wire.PeerStatus) bool {
+		return !ExceedsThird(sumAheadStake(subset), survey.TotalStake)
+	})
 	return survey
+}
+
+// omitEachClient returns, for each client that can be disregarded, the statuses of the other clients (SYNC-ROUND-5).
+func omitEachClient(statuses []wire.PeerStatus, voters *committee.Committee) (subsets [][]wire.PeerStatus) {
+	clients := map[string]bool{}
+	for _, status := range statuses {
+		clients[status.Client] = true
+	}
+	for client := range clients {
+		subset := slices.DeleteFunc(slices.Clone(statuses), func(status wire.PeerStatus) bool { return status.Client == client })
+		if slices.ContainsFunc(subset, func(status wire.PeerStatus) bool {
+			return status.IsLive && status.IsEstablished && voters.GetMemberStake(status.Member) > 0
+		}) {
+			subsets = append(subsets, subset)
+		}
+	}
+	return subsets
 }
 
 // listAuthenticated returns the latest status of each authenticated peer, live or not.

@@ -91,6 +91,7 @@ type Syncer struct {
 	firstStatusAt      time.Time
 	attempts           map[types.EdKey]*attempt
 	backgroundFetch    *fetch // The latest that was slow from its start.
+	anchorAskedAt      time.Time
 	handoffsAskedAt    time.Time
 	handlePinnedHeader func(*types.BlockHeader)
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -80,5 +81,41 @@ func TestOnlyAFreshStatusOfAnEstablishedPeerVouches(t *testing.T) {
 	pass := New(&passRecorder{tree: tree}, fixedStatusPeers{statuses: statuses}, nil, builder.Verifier, slog.New(slog.DiscardHandler)).describePass(statuses, time.Time{})
 	if len(pass.CompletedMembers) != 3 || !maps.Equal(pass.VouchingMembers, map[uint64]bool{0: true}) {
 		t.Errorf("completed=%v and vouching=%v, expected all three and only member 0", pass.CompletedMembers, pass.VouchingMembers)
+	}
+}
+
+func TestOneClientAloneCannotClaimABetterChain(t *testing.T) {
+	builder := testchain.New(t, 4, 1, 8)
+	tree := newGenesisChain(t, builder)
+	for aheadClientCount := 1; aheadClientCount <= 2; aheadClientCount++ {
+		var peers fixedStatusPeers
+		for index := range 3 * testchain.MemberCount {
+			status := wire.PeerStatus{Key: types.EdKey{byte(index)}, Member: uint64(index / 3), Client: strconv.Itoa(index % 3), IsLive: true, IsEstablished: true, ReceivedAt: time.Now()}
+			status.Head = tree.GetHead().Header
+			if index%3 < aheadClientCount {
+				status.FinalizedHorizon = 50
+			}
+			peers.statuses = append(peers.statuses, status)
+		}
+		pass := New(&passRecorder{tree: tree}, peers, nil, builder.Verifier, slog.New(slog.DiscardHandler)).describePass(peers.statuses, time.Time{})
+		verdict := (&Machine{HasSynced: true}).HandlePass(pass, Observation{ClockSlot: 100, Head: &tree.GetHead().Header, Voters: builder.State.GetCommittee()})
+		isThirdAhead := SurveyPeers(builder.Verifier.Network, tree.GetView(), peers, 0, 0).IsThirdAhead
+		if isThirdAhead != (aheadClientCount == 2) || (verdict == VerdictReady) == isThirdAhead {
+			t.Errorf("ahead_client_count=%d: is_third_ahead=%t and verdict=%d, expected ready only for one client", aheadClientCount, isThirdAhead, verdict)
+		}
+	}
+}
+
+func TestExclusionsOfOneClientSpareTheMembersOtherClients(t *testing.T) {
+	var statuses []wire.PeerStatus
+	for index, client := range []string{"a", "a", "b", "a", "c"} {
+		statuses = append(statuses, wire.PeerStatus{Key: types.EdKey{byte(index)}, Client: client, IsLive: true})
+	}
+	peers := newReputation(time.Hour)
+	for index, expectedCount := range []int{4, 2, 0} {
+		peers.excludePeer(&statuses[index], true)
+		if count := len(peers.selectUsable(statuses)); count != expectedCount {
+			t.Errorf("usable peers=%d after %d exclusions, expected %d", count, index+1, expectedCount)
+		}
 	}
 }

@@ -35,6 +35,8 @@ type PeerStatus struct {
 	IsEstablished bool
 	// Member is not authenticated for an unverified peer.
 	Member uint64
+	// Client is the name in the peer's Hello, without the version.
+	Client string
 	// Certificate is the unverified one that followed the status (NET-STATUS-3), or nil.
 	Certificate *types.Certificate
 	// ReceivedAt is when the status arrived; ChangedAt is when its head or horizon last changed.

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/options"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// servingPorts has one live peer, which server answers for.
+type servingPorts struct {
+	idlePorts
+	server *fixture
+}
+
+func (p servingPorts) ListStatuses() []wire.PeerStatus {
+	return []wire.PeerStatus{{Status: *newPeerHandler(p.server.Node).GetStatus(), Member: 1, IsLive: true, ReceivedAt: time.Now()}}
+}
+
+func (p servingPorts) Request(_ context.Context, _ types.EdKey, kind uint8, request any, receive func([]byte) error) error {
+	var payload []byte
+	if request != nil {
+		payload = ssz.Encode(request)
+	}
+	err := newPeerHandler(p.server.Node).ServeRequest(kind, payload, func(source io.Reader, _ int) error {
+		frame, err := io.ReadAll(source)
+		return cmp.Or(err, receive(frame))
+	})
+	if errors.Is(err, wire.ErrStopReading) {
+		return nil
+	}
+	return err
+}
+
+func TestNodeThatMissedAPostponedUpgradeSyncsFromAPrunedPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, returning := newFixture(t, 2, testchain.UseVersion2), newFixture(t, 2, testchain.UseVersion2)
+		for index, epoch := range []uint64{3, 100} {
+			upgrade := server.builder.SignOperation(types.KindScheduleUpgrade, 0, &types.ScheduleUpgrade{Version: types.LatestVersion + 1, Epoch: epoch})
+			block := server.builder.Extend(1, state.Candidates{Operations: []types.SignedOperation{upgrade}}, nil)
+			for _, f := range []*fixture{returning, server}[index:] {
+				testchain.Check(t, f.Ledger.ImportFetched(block))
+			}
+		}
+		server.importBlocks(t, 40, true)
+		testchain.Check(t, server.store.Prune(16))
+		returning.clockSlot.Store(server.GetClockSlot())
+		returning.restartNode(t)
+		if actual := returning.GetSnapshot().State; actual != syncer.StateUpgradeRequired {
+			t.Fatalf("state=%s at the start, expected upgrade_required", actual)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), server.Network.GetDuration(8))
+		defer cancel()
+		syncer.New(returning.Ledger, servingPorts{server: server}, returning.store, returning.verifier, returning.Logger).Run(ctx)
+		if head := returning.GetSnapshot().GetHead().Header; head != server.builder.Block.Header {
+			t.Errorf("head slot=%d, expected %d", head.Slot, server.builder.Block.Header.Slot)
+		}
+	})
+}
+
+func TestBundleThatFailsThePinIsIgnoredOnlyIfItIsOlder(t *testing.T) {
+	server := newFixture(t, 1)
+	server.importBlocks(t, 12, true)
+	anchor, err := server.GetSnapshot().GetAnchor()
+	testchain.Check(t, err)
+	block, err := server.store.GetBlock(anchor.GetAnchorHeader().ComputeRoot())
+	testchain.Check(t, err)
+	bundle := &types.CheckpointBundle{Version: 1, Anchor: *anchor, Block: *block}
+	for index := range anchor.Manifest.GetChunkCount() {
+		chunk, err := server.ReadCheckpointChunk(block.Header.StateRoot, index)
+		testchain.Check(t, err)
+		bundle.Chunks = append(bundle.Chunks, chunk)
+	}
+	joiner := newFixture(t, 20)
+	for epoch, expected := range map[uint64]types.Code{1: types.CodeWrongSetsRoot, 2: ""} {
+		joiner.pin = &options.Pin{Epoch: epoch}
+		err := joiner.Ledger.adoptBundle(bundle, new(types.BlockHeader))
+		if slot := joiner.GetSnapshot().GetHead().Header.Slot; types.GetCode(err) != expected || slot != 0 {
+			t.Errorf("pin epoch=%d: error=%v and head slot=%d, expected code=%q and 0", epoch, err, slot, expected)
+		}
+	}
+}
