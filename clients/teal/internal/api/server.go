@@ -96,7 +96,7 @@ func Listen(served *node.Node) (*Server, error) {
 	}
 	s.server.Protocols.SetHTTP1(true) // With HTTP/2, the limit on connections would not bound requests.
 	if s.hasTLS {
-		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificateFile, settings.TLSKeyFile)
+		certificate, err := settings.ReadTLSCertificate()
 		if err != nil {
 			return nil, fmt.Errorf("read http-tls-cert and http-tls-key: %w", err)
 		}

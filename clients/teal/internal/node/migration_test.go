@@ -22,8 +22,13 @@ func decodeHex(t *testing.T, text string) []byte {
 
 // A program of wire version 1 wrote the store. It is finalized up to slot 12, has its head at slot 14,
 // and has one settled and one held transfer.
-func TestStoreOfFormat2OpensWhole(t *testing.T) {
-	archive, err := zip.OpenReader("testdata/store-format-2.zip")
+func TestStoreOfFormat2OpensWhole(t *testing.T) { checkMigration(t, "testdata/store-format-2.zip") }
+
+// This is the same store after the last program of format 3 has run on it.
+func TestStoreOfFormat3OpensWhole(t *testing.T) { checkMigration(t, "testdata/store-format-3.zip") }
+
+func checkMigration(t *testing.T, archivePath string) {
+	archive, err := zip.OpenReader(archivePath)
 	testchain.Check(t, err)
 	defer archive.Close()
 	directory := t.TempDir()

@@ -1,7 +1,9 @@
 package options
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"crypto/tls"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -30,18 +32,37 @@ func DecodeHex(text string) ([]byte, error) {
 	return data, nil
 }
 
-// ReadNodeKey reads a key file that only its owner can read.
-func ReadNodeKey(path string) (ed25519.PrivateKey, error) {
+// readSecretFile reads the file of a flag, which only its owner may read or write.
+func readSecretFile(flagName, path string) ([]byte, error) {
 	information, err := os.Stat(path)
 	if err != nil {
-		return nil, fmt.Errorf("read node-key: %w", err)
+		return nil, fmt.Errorf("read %s: %w", flagName, err)
 	}
-	if mode := information.Mode().Perm(); mode&0o044 != 0 {
-		return nil, fmt.Errorf("node-key=%s has mode=%#o, expected no read permission for group or others", path, mode)
+	if mode := information.Mode().Perm(); mode&0o066 != 0 {
+		return nil, fmt.Errorf("%s=%s has mode=%#o, expected no read or write permission for group or others (chmod 600)", flagName, path, mode)
 	}
-	text, err := os.ReadFile(path)
+	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("read node-key: %w", err)
+		return nil, fmt.Errorf("read %s: %w", flagName, err)
+	}
+	return data, nil
+}
+
+// ReadTLSCertificate reads the API's certificate with its key.
+func (o *Options) ReadTLSCertificate() (tls.Certificate, error) {
+	key, keyErr := readSecretFile("http-tls-key", o.TLSKeyFile)
+	certificate, err := os.ReadFile(o.TLSCertificateFile)
+	if err := cmp.Or(keyErr, err); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
+// ReadNodeKey reads a key file that only its owner can access.
+func ReadNodeKey(path string) (ed25519.PrivateKey, error) {
+	text, err := readSecretFile("node-key", path)
+	if err != nil {
+		return nil, err
 	}
 	seed, err := DecodeHex(string(text))
 	if err != nil || len(seed) != ed25519.SeedSize {

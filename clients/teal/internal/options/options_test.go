@@ -1,6 +1,8 @@
 package options
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -75,5 +77,17 @@ func TestSpellingsOfASettingAreEquivalent(t *testing.T) {
 	parsed, err := parseOptions(t, "debug-level: INFO\r\nassume-synced: Yes\r\nadvertise-address: '[::1]'\r\ndeny-members: [1, 20]\r\n---\r\n")
 	if err != nil || parsed.DebugLevel != "info" || !parsed.AssumeSynced || parsed.AdvertiseAddress != "::1" || parsed.DeniedMembers.String() != "1,20" {
 		t.Errorf("options=%+v, error=%v", parsed, err)
+	}
+}
+
+func TestTLSKeyThatOthersCanAccessIsRefused(t *testing.T) {
+	settings := Options{TLSKeyFile: filepath.Join(t.TempDir(), "tls.key")}
+	for mode, isRefused := range map[os.FileMode]bool{0o600: false, 0o640: true, 0o602: true} {
+		if err := errors.Join(os.WriteFile(settings.TLSKeyFile, nil, mode), os.Chmod(settings.TLSKeyFile, mode)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := settings.ReadTLSCertificate(); strings.Contains(fmt.Sprint(err), "has mode=") != isRefused {
+			t.Errorf("mode=%#o: error=%v, expected is_refused=%t", mode, err, isRefused)
+		}
 	}
 }
