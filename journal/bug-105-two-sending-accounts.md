@@ -22,7 +22,7 @@ A gateway stored a payment while its node was down. The other gateway had paid t
 
 ## Cost
 
-A payment that is released before its slot's block is final is acknowledged only after that. It still makes the next block; `TestConcurrentCallsShareRequestsAndLearnResultsAtOnce` does not measure this wait. By the design, a slot without a block costs its payments one more slot, finality that lags by up to 7 slots adds that lag, and the first 8 slots of a stall acknowledge nothing. The load generator turns the check off, so that cut-off nodes get load, and its figures leave this cost out. A transfer that the outbox did not queue costs one index lookup.
+A payment that is released before its slot's block is final is acknowledged only after that. It still makes the next block. Two gateways ran side by side on one node, with 6 s slots and 20 payments a second each, on a busy machine. In three runs of 12 s the slowest acknowledgement took 0.11, 2.7 and 0.04 s before, and 0.29, 6.1 and 0.07 s after. The median times to finality differed by at most 0.04 s. By the design, a slot without a block costs its payments one more slot, finality that lags by up to 7 slots adds that lag, and the first 8 slots of a stall acknowledge nothing. The load generator turns the check off, so that cut-off nodes get load, and its figures leave this cost out. A transfer that the outbox did not queue costs one index lookup.
 
 ## The attempt at the simultaneous case
 

@@ -12,7 +12,7 @@ A syncing node's state, even the genesis, counted as proof that an account or a 
 
 ## Fix
 
-An unknown account or member is refused only if `CheckAbsence` accepts the slot of the owners. A failed key query is returned, and retried.
+An unknown account or member is refused only if `CheckAbsence` accepts the slot of the owners. A failed key query is returned, and retried. `account show` had the same mistake, and has the same check.
 
 ## Test
 

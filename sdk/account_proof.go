@@ -26,7 +26,8 @@ type AccountHistory struct {
 }
 
 // GetAccount returns an account as of the node's latest finality proof. It applies the blocks since the
-// epoch checkpoint to GetCheckpointAccount. A node cannot falsify it but can serve an old one: check Slot.
+// epoch checkpoint to GetCheckpointAccount. A node cannot falsify it but can serve an old one: check Slot,
+// which is set with ErrNotFound too.
 func (v *Verifier) GetAccount(ctx context.Context, client *Client, index uint64) (Account, error) {
 	history, err := v.GetAccountHistory(ctx, client, index, math.MaxUint64)
 	return history.Account, err
@@ -124,7 +125,7 @@ func (r *accountReplay) setAccount(value types.Account) {
 
 func (r *accountReplay) getAccount() (Account, error) {
 	if r.account.Index >= r.accountCount {
-		return Account{}, fmt.Errorf("%w: account=%d, expected an index below %d at the finalized slot=%d", ErrNotFound, r.account.Index, r.accountCount, r.account.Slot)
+		return Account{Slot: r.account.Slot}, fmt.Errorf("%w: account=%d, expected an index below %d at the finalized slot=%d", ErrNotFound, r.account.Index, r.accountCount, r.account.Slot)
 	}
 	return r.account, nil
 }

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,7 +30,7 @@ func newAccountShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		nodes, verifier, err := c.openAccountPool(index)
+		nodes, _, err := c.openAccountPool(index)
 		if err != nil {
 			return err
 		}
@@ -36,7 +40,7 @@ func newAccountShowCommand() *cobra.Command {
 			account, err = nodes.GetHeadAccount(ctx, index)
 			account.Finalized, label = false, "head, not proved"
 		} else {
-			account, err = sdk.Call(ctx, nodes, func(client *sdk.Client) (sdk.Account, error) { return verifier.GetAccount(ctx, client, index) })
+			account, err = getProvedAccount(ctx, nodes, index)
 		}
 		if err != nil {
 			return err
@@ -49,4 +53,21 @@ func newAccountShowCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// getProvedAccount says that an account does not exist only if a current state lacks it.
+func getProvedAccount(ctx context.Context, nodes *sdk.Pool, index uint64) (account sdk.Account, err error) {
+	coverage := sdk.Coverage{RequestTime: time.Now()}
+	err = nodes.RetryInconclusive(ctx, func() (err error) {
+		account, err = sdk.Call(ctx, nodes, func(client *sdk.Client) (sdk.Account, error) {
+			account, err := nodes.GetVerifier().GetAccount(ctx, client, index)
+			coverage.FinalizedSlot = max(coverage.FinalizedSlot, account.Slot)
+			return account, err
+		})
+		if errors.Is(err, sdk.ErrNotFound) {
+			return cmp.Or(nodes.CheckAbsence(ctx, coverage), err)
+		}
+		return err
+	})
+	return account, err
 }

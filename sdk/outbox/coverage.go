@@ -140,7 +140,9 @@ func (o *Outbox) checkChains(ctx context.Context) error {
 		err := o.update(ctx, func() {
 			o.resumeCheckedChains()
 			for _, c := range o.unchecked {
-				members[o.getChainMember(c)] = true
+				member := o.getChainMember(c) // The proved owner may have replaced the stored one.
+				o.followMember(member)
+				members[member] = true
 			}
 			if len(o.unchecked) > 0 {
 				requestTime = slices.MinFunc(o.unchecked, func(a, b *chain) int { return a.pendingTime.Compare(b.pendingTime) }).pendingTime
