@@ -16,7 +16,7 @@ There is no timeout. `Retry` gives up only if every node had answered, before th
 
 ## Test
 
-`TestFollowFeedOutlastsADelayedBackfill` in `sdk` fails without the fix. Two older tests now mark their nodes as backfilling, and two advance the chain first, because they had relied on the 15 s to get a checkpoint after the pruned slots. `feed_follow_exits_during_backfill.py` passes. `outage_ends_backfill_wait.py` starts on a pruned node, which now ends the feed at once, so its set-up fails. In a copy the proxy reports `backfill_slot` 0; that passes, and fails with the earlier programs.
+`TestFollowFeedOutlastsADelayedBackfill` in `sdk` fails without the fix. Two older tests now mark their nodes as backfilling, and two advance the chain first, because they had relied on the 15 s to get a checkpoint after the pruned slots. `feed_follow_exits_during_backfill.py` passes. `outage_ends_backfill_wait.py` starts on a pruned node, which now ends the feed at once, so its set-up fails. In a copy the proxy reports `backfill_slot` 0; that passes. With the earlier programs its feed exits before the restart, which the script counts as a failed set-up.
 
 ## Cost
 
