@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
@@ -75,11 +77,13 @@ func (g *Gateway) parseFileOptions(p *parameters) paymentfile.Options {
 
 // acquireFile parses the body. Its payments count against a limit until releaseFile is called.
 func (g *Gateway) acquireFile(writer http.ResponseWriter, request *http.Request, options paymentfile.Options) (*paymentfile.File, error) {
-	setReadTimeout(writer, fileTimeout)
-	file, err := g.parseFile(request, options)
+	body := &uploadReader{writer: writer, body: request.Body}
+	file, err := g.parseFile(request, body, options)
 	switch {
 	case request.Context().Err() != nil:
 		return nil, context.Cause(request.Context())
+	case errors.Is(body.err, os.ErrDeadlineExceeded):
+		return nil, fmt.Errorf("less than %d bytes of the file arrived in %s", minProgressBytes, transferTimeout)
 	case errors.Is(err, paymentfile.ErrFileTooLarge):
 		return nil, gatewayapi.NewError(gatewayapi.ErrTooLarge, "%v", err)
 	case err != nil:
@@ -97,20 +101,49 @@ func (g *Gateway) releaseFile(file *paymentfile.File) {
 }
 
 // parseFile makes only large files wait for each other, so that they never delay a single message.
-func (g *Gateway) parseFile(request *http.Request, options paymentfile.Options) (*paymentfile.File, error) {
+func (g *Gateway) parseFile(request *http.Request, body *uploadReader, options paymentfile.Options) (*paymentfile.File, error) {
 	if request.ContentLength > paymentfile.MaxFileBytes {
 		return nil, paymentfile.ErrFileTooLarge
 	}
-	prefix, err := io.ReadAll(io.LimitReader(request.Body, largeFileBytes))
+	prefix, err := io.ReadAll(io.LimitReader(body, largeFileBytes))
 	if err != nil {
 		return nil, err
 	}
 	if len(prefix) == largeFileBytes {
+		body.suspendTimeout()
 		err = g.largeFilePermits.Acquire(request.Context(), 1)
 		if err != nil {
 			return nil, err
 		}
 		defer g.largeFilePermits.Release(1)
 	}
-	return paymentfile.Read(io.MultiReader(bytes.NewReader(prefix), request.Body), options)
+	return paymentfile.Read(io.MultiReader(bytes.NewReader(prefix), body), options)
+}
+
+// uploadReader restarts the read timeout after each minProgressBytes, so that a slow upload
+// completes and a stalled one releases its permit.
+type uploadReader struct {
+	writer         http.ResponseWriter
+	body           io.Reader
+	remainingBytes int   // Until the timeout restarts.
+	err            error // In HTTP/1, a timeout that is set after the body's end would cancel the request.
+}
+
+func (r *uploadReader) Read(buffer []byte) (count int, err error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	if r.remainingBytes <= 0 {
+		setReadTimeout(r.writer, transferTimeout)
+		r.remainingBytes = minProgressBytes
+	}
+	count, r.err = r.body.Read(buffer)
+	r.remainingBytes -= count
+	return count, r.err
+}
+
+// suspendTimeout lifts the timeout until the next Read.
+func (r *uploadReader) suspendTimeout() {
+	_ = http.NewResponseController(r.writer).SetReadDeadline(time.Time{}) // It fails on a closed connection.
+	r.remainingBytes = 0
 }

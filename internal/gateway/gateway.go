@@ -106,6 +106,9 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if !g.Tokens.isAuthorized(request) {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		writer.Header().Set("Connection", "close") // Only callers may keep a connection.
+		if request.ProtoMajor == 2 {
+			request.Body.Close() // Only callers may fill the receive window. In HTTP/1, Close would wait for the body.
+		}
 		g.writeError(writer, gatewayapi.NewError(gatewayapi.ErrUnauthorized, "expected Authorization: Bearer with the caller token"))
 		return
 	}

@@ -25,6 +25,15 @@ const (
 	largeFileBytes    = 64 << 10
 	maxLargeFileCount = 4
 
+	// An HTTP/2 connection's receive window exceeds those of all its streams together. Otherwise the
+	// unread bodies of files that wait for their turn would block the files that are being read.
+	maxStreamCount        = 250
+	streamWindowBytes     = 128 << 10
+	connectionWindowBytes = (maxStreamCount + 1) * streamWindowBytes
+
+	// An upload times out unless minProgressBytes arrive in each transferTimeout.
+	minProgressBytes = 64 << 10
+
 	// maxFeedReaderCount bounds the readers of /v1/incoming, each of which holds a page of blocks.
 	maxFeedReaderCount = 64
 	defaultPageSize    = 1000
@@ -34,7 +43,7 @@ const (
 
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
-	// transferTimeout bounds the transfer of a JSON body, and fileTimeout that of a file or a report.
+	// transferTimeout bounds the transfer of a JSON body, and fileTimeout that of a report.
 	transferTimeout = 30 * time.Second
 	fileTimeout     = 10 * time.Minute
 	// nodeTimeout bounds an answer that needs a node but no block, so that a caller can switch gateways.

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/net/http2"
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -72,15 +73,21 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    log.New(&connectionLog{logger: g.Logger, throttle: rate.Sometimes{Interval: time.Second}}, "", 0),
 		Protocols:   new(http.Protocols),
+		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: connectionWindowBytes},
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
+	//nolint:staticcheck // Any client can crash the HTTP/2 server in net/http of Go 1.26.8 (GO-2026-6617).
+	err := http2.ConfigureServer(server, nil)
+	if err != nil {
+		return err
+	}
 	group.Go(func() error { return g.monitorNodes(ctx) })
 	group.Go(func() error { return server.Serve(listener) })
 	<-ctx.Done()
 	stopError := stopServer(server)
-	err := group.Wait()
+	err = group.Wait()
 	if errors.Is(err, http.ErrServerClosed) {
 		return stopError
 	}

@@ -65,6 +65,8 @@ func TestRealNetworkNeedsLongPrivateTokens(t *testing.T) {
 		expectedCount int
 	}{
 		{token + "\r\n\nb" + token, 0o600, false, 2}, {token, 0o640, false, 0}, {token[1:], 0o600, false, 0}, {"short", 0o644, true, 1}, {"\n", 0o600, true, 0},
+		{"#" + token + "\n" + token, 0o600, false, 1}, {" # a comment\n" + token, 0o600, false, 1}, {strings.Repeat("#", 40), 0o600, false, 0},
+		{"//" + token, 0o600, false, 0}, {";" + token, 0o600, false, 0}, {token + "\n" + strings.Repeat("-", 40), 0o600, false, 0},
 	} {
 		path := filepath.Join(t.TempDir(), "token")
 		requireNoError(t, errors.Join(os.WriteFile(path, []byte(test.content), 0o600), os.Chmod(path, test.mode)))

@@ -9,19 +9,24 @@ import (
 	"slices"
 	"strings"
 
+	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
 	"puddlewick.example/puddlewick/protocol/keys"
 )
 
 // minTokenLength is 128 bits in hex.
 const minTokenLength = 32
 
-var tokenPattern = regexp.MustCompile(`^[[:graph:]]+$`)
+var (
+	tokenPattern = regexp.MustCompile(`^[[:graph:]]+$`)
+	// markupPattern matches separator lines and the comments of other formats. As tokens, they could be guessed.
+	markupPattern = regexp.MustCompile(`^(//|;|[[:punct:]]+$)`)
+)
 
 // CallerTokens are the SHA-256 hashes of the valid tokens. The time to compare hashes reveals nothing about a token.
 type CallerTokens [][sha256.Size]byte
 
-// ReadCallerTokens reads one token from each line. Unless isDevelopment is set, it refuses short
-// tokens and a file that others can read.
+// ReadCallerTokens reads one token from each line that does not start with #. Unless isDevelopment
+// is set, it refuses short tokens and a file that others can read.
 func ReadCallerTokens(path string, isDevelopment bool) (tokens CallerTokens, err error) {
 	readFile := keys.ReadSecretFile
 	if isDevelopment {
@@ -32,9 +37,12 @@ func ReadCallerTokens(path string, isDevelopment bool) (tokens CallerTokens, err
 		return nil, fmt.Errorf("read caller tokens: %w", err)
 	}
 	for index, line := range strings.Split(string(content), "\n") {
-		token := strings.TrimSpace(line)
+		token := gatewayapi.ParseTokenLine(line)
 		if token == "" {
 			continue
+		}
+		if markupPattern.MatchString(token) {
+			return nil, fmt.Errorf("%s: line %d looks like a comment or a separator, expected # at its start, or a token as from `openssl rand -hex 32`", path, index+1)
 		}
 		if !tokenPattern.MatchString(token) || !isDevelopment && len(token) < minTokenLength {
 			return nil, fmt.Errorf("%s: line %d is not a caller token, expected at least %d ASCII characters without spaces, as from `openssl rand -hex 32`", path, index+1, minTokenLength)
@@ -42,7 +50,7 @@ func ReadCallerTokens(path string, isDevelopment bool) (tokens CallerTokens, err
 		tokens = append(tokens, sha256.Sum256([]byte(token)))
 	}
 	if len(tokens) == 0 {
-		return nil, fmt.Errorf("%s is empty, expected a caller token", path)
+		return nil, fmt.Errorf("%s is empty or has only comments, expected a caller token", path)
 	}
 	return tokens, nil
 }

@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"strings"
 
+	"golang.org/x/net/http2"
+
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -43,10 +45,34 @@ func NewClient(gatewayURL string, options sdk.Options) (*Client, error) {
 	}
 	transport := options.Transport
 	if transport == nil {
-		transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: options.RootCAs, MinVersion: tls.VersionTLS12}, ForceAttemptHTTP2: true}
+		defaultTransport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: options.RootCAs, MinVersion: tls.VersionTLS12}}
+		//nolint:staticcheck // The HTTP/2 client in net/http of Go 1.26.8 has GO-2026-6611.
+		err = http2.ConfigureTransport(defaultTransport)
+		if err != nil {
+			return nil, err
+		}
+		transport = defaultTransport
 	}
-	token, _, _ := strings.Cut(options.Token, "\n") // The gateway's own file has two during a rotation.
-	return &Client{strings.TrimRight(gatewayURL, "/"), strings.TrimSpace(token), transport}, nil
+	return &Client{strings.TrimRight(gatewayURL, "/"), findFirstToken(options.Token), transport}, nil
+}
+
+// ParseTokenLine returns the token on a line of a caller token file, or "" for a blank line or a comment.
+func ParseTokenLine(line string) string {
+	token := strings.TrimSpace(line)
+	if strings.HasPrefix(token, "#") {
+		return ""
+	}
+	return token
+}
+
+// findFirstToken accepts the gateway's own file, which has two tokens during a rotation.
+func findFirstToken(content string) string {
+	for line := range strings.Lines(content) {
+		if token := ParseTokenLine(line); token != "" {
+			return token
+		}
+	}
+	return ""
 }
 
 // PutPayment pays once. After any error, call it again with the same UETR.
