@@ -6,7 +6,7 @@
 
 **Cause.** The four slots that may pass without a vote counted from the start of the process, which lived for three.
 
-**Fix.** From the chain's slot 4 on, `/health` is 503 until the process has voted. `PuddlewickSignerNotVoting` looks back 24 s for a signer that has not voted, so one restart raises no alert and a loop raises a lasting one.
+**Fix.** Unless the signer was connected before genesis, `/health` is 503 until the process has voted. `PuddlewickSignerNotVoting` looks back 24 s for a signer that has not voted, so one restart raises no alert and a loop raises a lasting one.
 
 **Test.** `TestSignerIsUnhealthyUntilItsFirstVote`, which failed before the fix, and a case in `deploy/prometheus/alerts_test.yaml`.
 

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Rejected, and what remains.** A file that 0.2.0 has already reversed stays so; the changelog says to keep both of its lines. No command removes retired lines, because a state does not tell a retired key from a next one.
+
+The finder's script passes in a copy that also signs the rotation with the next key, as `governance submit` now requires.

@@ -13,3 +13,5 @@
 **Cost.** Signing the readmission of a removed founder needs `--node` or `--checkpoint-bundle`.
 
 **Rejected, and what remains.** The chain still accepts a repeated name: a new rule there could invalidate finalized blocks.
+
+The finder's script passes in a copy that also signs the rotation with the next key, as `governance submit` now requires.

@@ -11,3 +11,5 @@
 **Test.** `TestSignerIsUnhealthyUntilItsFirstVote`, which failed before the fix.
 
 **Cost.** Each step of a rolling restart takes three slots longer.
+
+**A wrong guess.** The first fix exempted the chain's first four slots, so that a launch would stay healthy. The finder's script restarts its signers in those slots, and still showed the bug. The exemption now covers only a signer whose fence skips nothing.

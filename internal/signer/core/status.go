@@ -37,7 +37,8 @@ func (c *Core) GetStatus() Status {
 	if c.agreedHead != nil {
 		status.AgreedHeadSlot = c.agreedHead.Slot
 	}
-	isFirstVotePending := c.activity.Votes.Count == 0 && c.clockSlot >= maxVoteGapSlots
+	// Only a signer that was fenced before genesis misses no slot.
+	isFirstVotePending := c.activity.Votes.Count == 0 && (!c.isFenced || c.inheritedVoteSlot > 0)
 	switch {
 	case c.isDiskSlow():
 		status.Problem = c.describeSlowDisk()

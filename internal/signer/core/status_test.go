@@ -52,6 +52,9 @@ func TestSignerIsUnhealthyUntilItsFirstVote(t *testing.T) {
 		}
 		h.produceBlocks(1)
 	}
+	if justAfterGenesis := newHarness(t, 3, 3, func(h *harness) { h.timeMs -= 8 * testSlotMs }); justAfterGenesis.core.GetStatus().Problem == "" {
+		t.Error("a signer that started in slot 2 has no problem, expected the fence")
+	}
 	beforeGenesis := newHarness(t, 3, 3, func(h *harness) { h.timeMs -= 12 * testSlotMs })
 	for _, status := range []Status{h.core.GetStatus(), beforeGenesis.core.GetStatus()} {
 		if status.Problem != "" {
