@@ -6,11 +6,14 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/miekg/pkcs11"
 )
 
 const (
@@ -23,12 +26,14 @@ const (
 type Token struct {
 	t         testing.TB
 	directory string
+	// storeDirectory has the library's files.
+	storeDirectory string
 }
 
 // CreateToken sets SOFTHSM2_CONF for the test and its child processes. It needs the softhsm2 package.
 func CreateToken(t testing.TB) *Token {
-	token := &Token{t, t.TempDir()}
-	t.Setenv("SOFTHSM2_CONF", token.writeFile("softhsm2.conf", []byte("directories.tokendir = "+t.TempDir()+"\n")))
+	token := &Token{t, t.TempDir(), t.TempDir()}
+	t.Setenv("SOFTHSM2_CONF", token.writeFile("softhsm2.conf", []byte("directories.tokendir = "+token.storeDirectory+"\n")))
 	token.runUtility("--init-token", "--free", "--label", tokenLabel, "--so-pin", pin)
 	return token
 }
@@ -43,6 +48,36 @@ func (token *Token) ImportKey(label string, key ed25519.PrivateKey) string {
 	token.runUtility("--import", keyPath, "--token", tokenLabel, "--label", label, "--id", hex.EncodeToString([]byte(label)))
 	pinPath := token.writeFile("pin", []byte(pin+"\n"))
 	return fmt.Sprintf("pkcs11:token=%s;object=%s?module-path=%s&pin-source=%s", tokenLabel, label, modulePath, pinPath)
+}
+
+// Detach makes the token absent until attach is called.
+func (token *Token) Detach() (attach func()) {
+	detachedPath := filepath.Join(token.directory, "detached")
+	err := errors.Join(os.Rename(token.storeDirectory, detachedPath), os.Mkdir(token.storeDirectory, 0o700))
+	if err != nil {
+		token.t.Fatal(err)
+	}
+	return func() {
+		err := errors.Join(os.Remove(token.storeDirectory), os.Rename(detachedPath, token.storeDirectory))
+		if err != nil {
+			token.t.Fatal(err)
+		}
+	}
+}
+
+// ChangePIN also ends all sessions, of which this process must have one. It leaves the previous PIN in the pin-source file.
+func (token *Token) ChangePIN(newPIN string) {
+	module := pkcs11.New(modulePath)
+	defer module.Destroy()
+	slots, err := module.GetSlotList(true)
+	if err != nil {
+		token.t.Fatal(err)
+	}
+	session, err := module.OpenSession(slots[0], pkcs11.CKF_SERIAL_SESSION|pkcs11.CKF_RW_SESSION)
+	err = errors.Join(err, module.SetPIN(session, pin, newPIN), module.CloseAllSessions(slots[0]))
+	if err != nil {
+		token.t.Fatal(err)
+	}
 }
 
 func (token *Token) writeFile(name string, content []byte) string {

@@ -18,19 +18,16 @@ const (
 	mechanismEdDSA = 0x1057 // CKM_EDDSA
 )
 
-// moduleMutex serializes C_Initialize and C_Login, whose state belongs to the whole process.
-var moduleMutex sync.Mutex
-
 // deviceKey is an Ed25519 key in a PKCS#11 token. It keeps one session until the process exits.
 type deviceKey struct {
 	location  deviceLocation
-	module    *pkcs11.Ctx
+	module    *deviceModule
 	publicKey ed25519.PublicKey
 
 	mutex      sync.Mutex           // Guards the fields below. A session runs one operation at a time.
 	session    pkcs11.SessionHandle // Zero if there is none.
 	privateKey pkcs11.ObjectHandle
-	pinError   error // It ends all further logins, because a few wrong PINs lock a token.
+	generation uint64 // That of module when session was opened.
 }
 
 func openDeviceKey(uri string) (crypto.Signer, error) {
@@ -38,16 +35,13 @@ func openDeviceKey(uri string) (crypto.Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	key := &deviceKey{location: location, module: pkcs11.New(location.modulePath)}
-	if key.module == nil {
-		return nil, fmt.Errorf("module-path=%q cannot be loaded, expected a PKCS#11 library", location.modulePath)
-	}
-	err = key.openSession()
-	if err == nil {
-		key.publicKey, err = key.readPublicKey()
-	}
+	module, err := loadModule(location.modulePath)
 	if err != nil {
-		key.closeSession()
+		return nil, err
+	}
+	key := &deviceKey{location: location, module: module}
+	key.publicKey, err = key.runOperation(key.readPublicKey)
+	if err != nil {
 		return nil, err
 	}
 	return key, nil
@@ -56,17 +50,12 @@ func openDeviceKey(uri string) (crypto.Signer, error) {
 // Public implements crypto.Signer.
 func (k *deviceKey) Public() crypto.PublicKey { return k.publicKey }
 
-// Sign implements crypto.Signer. It retries once in a new session, since a device ends its sessions when it restarts.
+// Sign implements crypto.Signer.
 func (k *deviceKey) Sign(_ io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
 	if options.HashFunc() != 0 {
 		return nil, fmt.Errorf("hash=%s, expected an unhashed message", options.HashFunc())
 	}
-	k.mutex.Lock()
-	signature, err := k.signInSession(message)
-	if err != nil {
-		signature, err = k.signInSession(message)
-	}
-	k.mutex.Unlock()
+	signature, err := k.runOperation(func() ([]byte, error) { return k.signInSession(message) })
 	if err != nil {
 		return nil, fmt.Errorf("sign with PKCS#11 key %#x: %w", []byte(k.publicKey), err)
 	}
@@ -76,48 +65,52 @@ func (k *deviceKey) Sign(_ io.Reader, message []byte, options crypto.SignerOpts)
 	return signature, nil
 }
 
-func (k *deviceKey) signInSession(message []byte) (signature []byte, err error) {
-	if k.session == 0 {
+func (k *deviceKey) signInSession(message []byte) ([]byte, error) {
+	err := k.module.SignInit(k.session, []*pkcs11.Mechanism{pkcs11.NewMechanism(mechanismEdDSA, nil)}, k.privateKey)
+	if err != nil {
+		return nil, err
+	}
+	return k.module.Sign(k.session, message)
+}
+
+// runOperation retries in a new session, since a device ends its sessions when it restarts,
+// and after a reset of the library if the token is unreachable.
+func (k *deviceKey) runOperation(operation func() ([]byte, error)) ([]byte, error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	hadSession := k.session != 0
+	result, err := k.runInSession(operation)
+	if err != nil && hadSession {
+		result, err = k.runInSession(operation)
+	}
+	if _, isUnreachable := errors.AsType[unreachableTokenError](err); isUnreachable {
+		k.module.resetLibrary()
+		result, err = k.runInSession(operation)
+	}
+	return result, err
+}
+
+func (k *deviceKey) runInSession(operation func() ([]byte, error)) (result []byte, err error) {
+	k.module.resetMutex.RLock()
+	defer k.module.resetMutex.RUnlock()
+	if k.session == 0 || k.generation != k.module.generation {
 		err = k.openSession()
 	}
 	if err == nil {
-		err = k.module.SignInit(k.session, []*pkcs11.Mechanism{pkcs11.NewMechanism(mechanismEdDSA, nil)}, k.privateKey)
-	}
-	if err == nil {
-		signature, err = k.module.Sign(k.session, message)
+		result, err = operation()
 	}
 	if err != nil {
 		k.closeSession()
 	}
-	return signature, err
+	return result, err
 }
 
-func (k *deviceKey) openSession() error {
-	if k.pinError != nil {
-		return k.pinError
+func (k *deviceKey) openSession() (err error) {
+	k.generation = k.module.generation
+	k.session, err = k.module.openSession(&k.location)
+	if err == nil {
+		k.privateKey, err = k.findObject(pkcs11.CKO_PRIVATE_KEY, "private")
 	}
-	moduleMutex.Lock()
-	defer moduleMutex.Unlock()
-	err := k.module.Initialize()
-	if err != nil && !errors.Is(err, pkcs11.Error(pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED)) {
-		return fmt.Errorf("initialize %s: %w", k.location.modulePath, err)
-	}
-	slot, err := k.findSlot()
-	if err != nil {
-		return err
-	}
-	k.session, err = k.module.OpenSession(slot, pkcs11.CKF_SERIAL_SESSION)
-	if err != nil {
-		return fmt.Errorf("open a session: %w", err)
-	}
-	err = k.module.Login(k.session, pkcs11.CKU_USER, k.location.pin)
-	if errors.Is(err, pkcs11.Error(pkcs11.CKR_PIN_INCORRECT)) {
-		k.pinError = err
-	}
-	if err != nil && !errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN)) {
-		return fmt.Errorf("log in to the token: %w", err)
-	}
-	k.privateKey, err = k.findObject(pkcs11.CKO_PRIVATE_KEY, "private")
 	return err
 }
 
@@ -126,25 +119,6 @@ func (k *deviceKey) closeSession() {
 		_ = k.module.CloseSession(k.session) // It fails if the device has closed the session already.
 		k.session = 0
 	}
-}
-
-func (k *deviceKey) findSlot() (uint, error) {
-	slots, err := k.module.GetSlotList(true)
-	if err != nil {
-		return 0, fmt.Errorf("list the tokens: %w", err)
-	}
-	label, serial := k.location.tokenLabel, k.location.tokenSerial
-	var matches []uint
-	for _, slot := range slots {
-		token, err := k.module.GetTokenInfo(slot)
-		if err == nil && (label == "" || label == token.Label) && (serial == "" || serial == token.SerialNumber) {
-			matches = append(matches, slot)
-		}
-	}
-	if len(matches) != 1 {
-		return 0, fmt.Errorf("%d tokens match token=%q serial=%q, expected 1", len(matches), label, serial)
-	}
-	return matches[0], nil
 }
 
 func (k *deviceKey) findObject(class uint, className string) (pkcs11.ObjectHandle, error) {
@@ -164,7 +138,7 @@ func (k *deviceKey) findObject(class uint, className string) (pkcs11.ObjectHandl
 	return objects[0], nil
 }
 
-func (k *deviceKey) readPublicKey() (ed25519.PublicKey, error) {
+func (k *deviceKey) readPublicKey() ([]byte, error) {
 	object, err := k.findObject(pkcs11.CKO_PUBLIC_KEY, "public")
 	if err != nil {
 		return nil, err

@@ -20,11 +20,12 @@ var errDeviceURI = errors.New("invalid PKCS#11 URI, expected pkcs11:token=LABEL;
 type deviceLocation struct {
 	modulePath, tokenLabel, tokenSerial, pin string
 	keyAttributes                            []*pkcs11.Attribute
+	uri                                      *pkcs11uri.Pkcs11URI
 }
 
 func parseDeviceURI(text string) (deviceLocation, error) {
-	var location deviceLocation
 	uri := pkcs11uri.New()
+	location := deviceLocation{uri: uri}
 	err := uri.Parse(text)
 	if err != nil {
 		return location, errDeviceURI
