@@ -43,6 +43,12 @@ func (s *Syncer) listVouchingMembers(finished *pass, latest []wire.PeerStatus) m
 	return vouching
 }
 
+// isBehindRecentCertificate reports whether the node has proof that its head is not the network's.
+func (s *Syncer) isBehindRecentCertificate() bool {
+	data := s.Chain.GetHighestCertified()
+	return !s.Chain.Network.IsOlderThan(data.Slot, types.MaxCertificateAge, s.Clock.Now()) && !s.hasCaughtUp(proofDeadline{data: data, isCertificate: true})
+}
+
 // findExit evaluates SYNC-ROUND-2. It returns the cause for becoming ready, or else whether only a condition on stake is unmet.
 func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacksStake bool) {
 	authenticated, survey := s.listAuthenticatedPeers(), s.SurveyPeers()
@@ -67,9 +73,14 @@ func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacks
 
 	// No recent certificate vouches for the head, so members must.
 	vouching := s.listVouchingMembers(finished, live)
+	// If no ready peer's status arrives in time, the syncing nodes that vouch may be behind the same congestion as this one.
+	hasFreshReadyPeer := slices.ContainsFunc(live, func(peer wire.PeerStatus) bool { return peer.IsReady && s.isFresh(&peer) && s.completesPass(peer) })
+	mayHaveBetterHead := func(peer *wire.PeerStatus) bool {
+		return s.needsFetch(peer) || !hasFreshReadyPeer && peer.IsReady && !s.isFresh(peer)
+	}
 	lacksVouchingStake := func(peers []wire.PeerStatus) bool {
 		undisputed := maps.Clone(vouching)
-		for member := range selectMembers(peers, s.needsFetch) {
+		for member := range selectMembers(peers, mayHaveBetterHead) {
 			delete(undisputed, member)
 		}
 		return isConfigured && committee.SumMemberStakes(undisputed) <= committee.GetTotalStake()/3 && !s.isVouchingWaived()
@@ -86,12 +97,12 @@ func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacks
 	if holdsWithoutEachClient(authenticated, committee, lacksVouchingStake) {
 		return "", true
 	}
-	if !s.HasSyncedMarker() || hasImported || slices.ContainsFunc(s.fetches, s.delaysExit) {
+	if !s.HasSyncedMarker() || hasImported || s.isBehindRecentCertificate() || slices.ContainsFunc(s.fetches, s.delaysExit) {
 		return "", false
 	}
 
 	isThirdBetter := func(peers []wire.PeerStatus) bool {
-		return 3*committee.SumMemberStakes(selectMembers(peers, s.needsFetch)) >= committee.GetTotalStake()
+		return 3*committee.SumMemberStakes(selectMembers(peers, mayHaveBetterHead)) >= committee.GetTotalStake()
 	}
 	if holdsWithoutEachClient(authenticated, committee, isThirdBetter) {
 		return "", true

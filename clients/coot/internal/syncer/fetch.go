@@ -27,6 +27,8 @@ type fetch struct {
 	// waited is the time spent waiting since the last frame with new content. The frame's handler sets isFrameRedundant.
 	waited           time.Duration
 	isFrameRedundant bool
+	// hasTimedOut ends its later requests at once, because its member has no other fetch meanwhile.
+	hasTimedOut bool
 	isDone           atomic.Bool
 	// startedSlow says that it delays no other fetch, because its member was slow recently.
 	startedSlow bool
@@ -110,6 +112,9 @@ func (s *Syncer) startFetch(ctx context.Context, peer wire.PeerStatus, job func(
 
 // sendRequest excludes the peer if it times out or sends invalid data. message may be nil.
 func (f *fetch) sendRequest(ctx context.Context, kind uint8, message any, handleData func([]byte) error) error {
+	if f.hasTimedOut {
+		return wire.ErrTimeout
+	}
 	noteProgress := func() { f.progressAt.Store(int64(f.Clock.Elapsed() - f.waited)) }
 	request := &wire.Request{Frame: wire.Frame{Kind: kind}, Peer: f.peer.Key, HandleData: func(payload []byte) error {
 		f.waited, f.isFrameRedundant = f.Clock.Elapsed()-time.Duration(f.progressAt.Swap(processingLocally)), false
@@ -129,6 +134,7 @@ func (f *fetch) sendRequest(ctx context.Context, kind uint8, message any, handle
 	f.progressAt.Store(processingLocally)
 	// A timeout that spans this node's own pause is not the peer's.
 	if errors.Is(err, wire.ErrInvalid) || errors.Is(err, wire.ErrTimeout) && startedAt >= f.getPeriodStart() {
+		f.hasTimedOut = errors.Is(err, wire.ErrTimeout)
 		f.excludePeer(&f.peer, errors.Is(err, wire.ErrInvalid), fmt.Errorf("request kind=%d: %w", kind, err))
 	} else if err != nil {
 		f.Logger.Debug("a request failed", "peer", f.peer.Key, "request_kind", kind, "error", err)

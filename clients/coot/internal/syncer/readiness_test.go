@@ -83,10 +83,9 @@ func TestReadinessEndsWithItsEvidence(t *testing.T) {
 }
 
 func TestCertificateEndsReadinessWithoutATick(t *testing.T) {
-	f, network := newReadinessFixture(t), testchain.New(t, 1, 1)
+	f := newReadinessFixture(t)
 	f.runSlots(2, keepStatus, 1)
-	missing := network.Extend(network.Genesis, pauseSlots, types.BlockBody{})
-	f.syncer.Chain.HandleCertificate(&network.ExtendCertified(missing).Body.Certificates[0], missing.State.Committee)
+	f.receiveCertificateOfMissingBlock()
 	f.expectState(Ready)
 	f.advanceClock(proofTimeoutSlots)
 	f.expectState(Syncing)
@@ -149,4 +148,32 @@ func TestMarkerIsWrittenOnlyIfReadyAfterGenesis(t *testing.T) {
 			t.Errorf("SYNC-ROUND-2: has_marker=%t with is_clock_stepped=%t, expected the opposite", hasMarker, isClockStepped)
 		}
 	}
+}
+
+func TestLaggingPeersDoNotOutvoteDelayedReadyOnes(t *testing.T) {
+	f := newReadinessFixture(t)
+	f.runSlots(4, func(peer *wire.PeerStatus) {
+		if peer.Member > 1 {
+			peer.IsReady = true
+			delayBySlots(8)(peer)
+		}
+	}, 1, 2, 3)
+	f.expectState(Syncing)
+	f.runSlots(1, keepStatus, 1, 2, 3)
+	f.expectState(Ready)
+}
+
+func TestRecentCertificateAboveTheHeadKeepsTheNodeSyncing(t *testing.T) {
+	f := newReadinessFixture(t)
+	f.receiveCertificateOfMissingBlock()
+	f.runSlots(types.MaxCertificateAge, keepStatus, 1)
+	f.expectState(Syncing)
+	f.runSlots(1, keepStatus, 1)
+	f.expectState(Ready)
+}
+
+func (f readinessFixture) receiveCertificateOfMissingBlock() {
+	network := testchain.New(f.t, 1, 1)
+	missing := network.Extend(network.Genesis, pauseSlots, types.BlockBody{})
+	f.syncer.Chain.HandleCertificate(&network.ExtendCertified(missing).Body.Certificates[0], missing.State.Committee)
 }
