@@ -24,6 +24,8 @@ A gateway stored a payment while its node was down. The other gateway had paid t
 
 A payment that is released before its slot's block is final is acknowledged only after that. It still makes the next block. Two gateways ran side by side on one node, with 6 s slots and 20 payments a second each, on a busy machine. In three runs of 12 s the slowest acknowledgement took 0.11, 2.7 and 0.04 s before, and 0.29, 6.1 and 0.07 s after. The median times to finality differed by at most 0.04 s. By the design, a slot without a block costs its payments one more slot, finality that lags by up to 7 slots adds that lag, and the first 8 slots of a stall acknowledge nothing. The load generator turns the check off, so that cut-off nodes get load, and its figures leave this cost out. A transfer that the outbox did not queue costs one index lookup.
 
+The check exposed a slow failover, as an occasional failure of `TestUselessNodeIsLeftWithinTwoSeconds`. A reader that had waited for another's download of a block repeated it at the same silent node, which cost a second timeout, and submissions now wait for that reader. It now shares the error (`TestFailedBlockDownloadIsNotRepeatedAtTheSameNode`).
+
 ## The attempt at the simultaneous case
 
 A claim from one designated account needs that account's key in every outbox, which banks do not have today. So the prototype sent an intent from the paying account itself: a transfer of 0 under a UETR derived from the payment's. The member's first intent on the chain wins. Two outboxes, on the test network with 1 s slots and finality after 0.2 s, in simulated time:

@@ -21,7 +21,13 @@ type blockCache struct {
 	mutex         sync.Mutex
 	blocks        []Block // In order of insertion.
 	transferCount int
-	downloads     map[types.Root]chan struct{} // Closed when the download has ended.
+	downloads     map[types.Root]*blockDownload
+}
+
+type blockDownload struct {
+	client *Client
+	done   chan struct{} // Closed when the download has ended.
+	err    error         // Nil also if its caller has cancelled it.
 }
 
 // findBlock does not wait for a download.
@@ -39,16 +45,19 @@ func (c *blockCache) findBlockLocked(root types.Root) (block Block, exists bool)
 	return c.blocks[index], true
 }
 
-// getBlock waits for another caller's download of root. If there is none, or it fails, it calls download.
-func (c *blockCache) getBlock(ctx context.Context, root types.Root, download func() (Block, error)) (Block, error) {
+// getBlock waits for another caller's download of root. If there is none, or it fails at another node, it calls download.
+func (c *blockCache) getBlock(ctx context.Context, client *Client, root types.Root, download func() (Block, error)) (Block, error) {
 	c.mutex.Lock()
 	for c.downloads[root] != nil {
-		done := c.downloads[root]
+		other := c.downloads[root]
 		c.mutex.Unlock()
 		select {
-		case <-done:
+		case <-other.done:
 		case <-ctx.Done():
 			return Block{}, context.Cause(ctx)
+		}
+		if other.err != nil && other.client == client {
+			return Block{}, other.err
 		}
 		c.mutex.Lock()
 	}
@@ -57,18 +66,21 @@ func (c *blockCache) getBlock(ctx context.Context, root types.Root, download fun
 		return block, nil
 	}
 	if c.downloads == nil {
-		c.downloads = map[types.Root]chan struct{}{}
+		c.downloads = map[types.Root]*blockDownload{}
 	}
-	done := make(chan struct{})
-	c.downloads[root] = done
+	own := &blockDownload{client: client, done: make(chan struct{})}
+	c.downloads[root] = own
 	c.mutex.Unlock()
 
 	block, err := download()
+	if ctx.Err() == nil {
+		own.err = err
+	}
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.downloads, root)
-	close(done)
+	close(own.done)
 	if err == nil {
 		c.addBlockLocked(block)
 	}

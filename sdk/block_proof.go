@@ -37,7 +37,7 @@ type Block struct {
 
 // GetBlock returns the block with root, which need not be finalized.
 func (v *Verifier) GetBlock(ctx context.Context, client *Client, root types.Root) (Block, error) {
-	return v.blocks.getBlock(ctx, root, func() (Block, error) {
+	return v.blocks.getBlock(ctx, client, root, func() (Block, error) {
 		signed, err := client.GetBlockByRoot(ctx, root)
 		if err != nil {
 			return Block{}, err

@@ -301,3 +301,22 @@ func TestPoolBacksOffWhenEveryNodeIsSlow(t *testing.T) {
 		}
 	})
 }
+
+// A second request to a silent node would delay the failover by another timeout.
+func TestFailedBlockDownloadIsNotRepeatedAtTheSameNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := sdktest.NewNetwork(1, 1)
+		network.Nodes[0].SetBehavior(sdktest.Behavior{IsPaused: true})
+		verifier, client, startTime := network.NewPool(0, network).GetVerifier(), network.Nodes[0].NewClient(), time.Now()
+		failures := make(chan error)
+		for range 2 {
+			go func() {
+				_, err := verifier.GetBlock(t.Context(), client, network.GenesisRoot)
+				failures <- err
+			}()
+		}
+		if first, second := <-failures, <-failures; first == nil || second == nil || time.Since(startTime) > sdk.DefaultTimeout {
+			t.Errorf("errors %v and %v after %s, expected both after %s", first, second, time.Since(startTime), sdk.DefaultTimeout)
+		}
+	})
+}

@@ -234,6 +234,9 @@ func (f *batchFlags) admitBatch(ctx context.Context, c *connection, box *outbox.
 		admit = batch.Check
 	}
 	counts, err := admit(ctx, box)
+	if isDryRun && errors.Is(err, sdk.ErrInconclusive) && ctx.Err() == nil { // A node answers, but the proof may take epochs.
+		counts, err = batch.CheckWithRetry(ctx, box)
+	}
 	summary.NewCount, summary.KnownCount, summary.LateCount = counts.NewCount, summary.PaymentCount-counts.NewCount, counts.LateCount
 	return summary, err
 }

@@ -53,3 +53,14 @@ func TestOnlyAnOutgoingGapFailsTheHealthCheck(t *testing.T) {
 		receiver.checkResponse("POST /v1/matches", formatMessage(), 200, `"match":"settled"`)
 	})
 }
+
+func TestPaidFileWithAPastDateOutlastsAnOutage(t *testing.T) {
+	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
+		message := formatMessage(time.Now().Format(time.DateOnly), "2020-01-02")
+		newFixture(t, network, 0, DefaultLimits).checkResponse("POST /v1/payment-files?allow_past_dates=true", message, 200, "ACSC")
+		network.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
+		time.AfterFunc(3*time.Second, func() { network.Nodes[0].SetBehavior(sdktest.Behavior{}) })
+		newFixture(t, network, 0, DefaultLimits).checkResponse("POST /v1/payment-files", message, 200, "ACSC")
+		checkTransferCount(t, network, 0, 1)
+	})
+}

@@ -59,9 +59,17 @@ func FromQueue(queued []outbox.Payment, config types.Config) *Batch {
 	return &Batch{File: &paymentfile.File{Format: paymentfile.FormatCSV}, Payments: queued, config: config}
 }
 
-// Check does what Enqueue does, but stores nothing.
+// Check does what Enqueue does, but stores nothing, and does not wait through an outage.
 func (b *Batch) Check(ctx context.Context, box *outbox.Outbox) (Counts, error) {
-	results, err := box.Check(ctx, b.Payments)
+	return b.checkResults(box.Check(ctx, b.Payments))
+}
+
+// CheckWithRetry is Check, but retries until ctx ends.
+func (b *Batch) CheckWithRetry(ctx context.Context, box *outbox.Outbox) (Counts, error) {
+	return b.checkResults(box.CheckWithRetry(ctx, b.Payments))
+}
+
+func (b *Batch) checkResults(results []outbox.Result, err error) (Counts, error) {
 	if err != nil {
 		return Counts{}, b.addLineNumbers(err)
 	}
@@ -80,7 +88,7 @@ func (b *Batch) Check(ctx context.Context, box *outbox.Outbox) (Counts, error) {
 // Enqueue stores all payments or none. Refusals are returned as paymentfile.ValidationErrors.
 func (b *Batch) Enqueue(ctx context.Context, box *outbox.Outbox) (Counts, error) {
 	if slices.ContainsFunc(b.File.Payments, func(payment paymentfile.Payment) bool { return payment.Restriction != nil }) {
-		_, err := b.Check(ctx, box)
+		_, err := b.CheckWithRetry(ctx, box)
 		if err != nil {
 			return Counts{}, err
 		}

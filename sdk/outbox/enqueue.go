@@ -21,6 +21,11 @@ func (o *Outbox) Check(ctx context.Context, batch []Payment) ([]Result, error) {
 	return (&admission{Outbox: o, batch: batch}).collectResults(ctx)
 }
 
+// CheckWithRetry is Check, but retries until ctx ends, as Enqueue does.
+func (o *Outbox) CheckWithRetry(ctx context.Context, batch []Payment) ([]Result, error) {
+	return (&admission{Outbox: o, batch: batch, isRetried: true}).collectResults(ctx)
+}
+
 // Enqueue checks the payments and stores them durably, all or none. Without Options.DeliverAll it sends nothing.
 // A payment that the outbox or the finalized chain has already gets its current result; the same UETR with
 // another sender, recipient, amount or digest gives ErrConflict. Both accounts must exist in the finalized
@@ -54,6 +59,7 @@ type admission struct {
 	*Outbox
 	batch                 []Payment
 	isStored, isKnownOnly bool
+	isRetried             bool // isStored implies it.
 	requestTime           time.Time
 
 	// What the loop lacks before it can decide.

@@ -31,7 +31,7 @@ func (a *admission) fetchNeeds(ctx context.Context) error {
 		}
 		return a.deriveTagKeys()
 	}
-	if !a.isStored {
+	if !a.isStored && !a.isRetried {
 		return fetch()
 	}
 	return a.nodes.Retry(ctx, a.warnings.addRetry, fetch)

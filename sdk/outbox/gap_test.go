@@ -201,7 +201,8 @@ func TestIncomingGapIsReadOnceANodeHasIt(t *testing.T) {
 			later := newPayments(2, 8, 1)
 			f.finalize(f.open(f.newPath(), 0), later)
 			time.Sleep(time.Minute)
-			f.requireLookup(box, later, nil)
+			_, err := box.LookupFiltered(f.t.Context(), later[0].UETR, outbox.Filter{IsIncoming: true, Sender: &later[0].Sender})
+			f.requireNoError(err)
 			f.requireLookup(box, incomingPayments, expected)
 			f.requireNoError(box.Close())
 
@@ -225,5 +226,27 @@ func TestFalseEarliestSlotSkipsNoIncomingPayment(t *testing.T) {
 		f.Nodes[0].SetBehavior(sdktest.Behavior{})
 		f.finalize(f.open(f.newPath(), 0), incomingPayments)
 		f.requireLookup(f.openWith(path, outbox.Options{Members: []uint64{0}}), incomingPayments, nil)
+	})
+}
+
+func TestTransferAfterAGapIsKnownAndEndsItsQueuedPayment(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.payAndAge()
+		current, later := f.open(f.newPath(), 0), newPayments(0, 2, 2)
+		f.requireConflict(current, repeatedPayments)
+		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
+		path := f.newPath()
+		box := f.openWith(path, outbox.Options{AllowHistoryGap: true})
+		_, err := box.Enqueue(f.t.Context(), later[1:])
+		f.requireNoError(err)
+		f.finalize(current, later)
+		f.requireNoError(box.CatchUp(f.t.Context()))
+		f.requireConflict(box, newPayments(sdktest.MemberCount, 2, 1))
+		for _, box := range []*outbox.Outbox{box, f.open(path, 0)} {
+			if queued, err := box.ListQueued(); err != nil || len(queued) > 0 {
+				f.t.Fatalf("queued=%v and error=%v, expected an empty queue", queued, err)
+			}
+			f.finalize(box, later)
+		}
 	})
 }

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -97,7 +98,8 @@ type search struct {
 	// synced, unless nil, is closed when a queued payment among results is durable.
 	synced <-chan struct{}
 	// hasUnknownOwner is set if the direction of a payment is uncertain.
-	hasUnknownOwner, hasMembers, isCurrent bool
+	hasUnknownOwner                       bool
+	hasMembers, hasOutgoingGap, isCurrent bool
 }
 
 func (s *search) readResults() (err error) {
@@ -117,7 +119,8 @@ func (s *search) readResults() (err error) {
 		}
 	}
 	s.coverage = s.getOutgoingCoverage(members, s.requestTime, nil)
-	if needsIncoming && len(s.results) == 0 {
+	s.hasOutgoingGap = len(s.coverage.Gaps) > 0
+	if needsIncoming {
 		s.coverage = s.addIncomingCoverage(s.coverage)
 	}
 	if s.hasUnknownOwner {
@@ -126,14 +129,19 @@ func (s *search) readResults() (err error) {
 	return err
 }
 
-// isFound is false for only incoming payments without a filter, because that answer says that there is no outgoing one.
+// isFound is false if the results also say that something is absent: a list of incoming
+// payments that it has no other, and a rejected one that its sender has not settled the UETR since.
 func (s *search) isFound() bool {
-	return len(s.results) > 0 && (s.filter != Filter{} || s.results[0].IsOutgoing)
+	return len(s.results) > 0 && (s.results[0].IsOutgoing && !s.filter.IsIncoming || s.filter.Sender != nil && s.hasSettledResult())
 }
 
-// isSufficient is false if a queued payment may be final, or another sender's incoming one may be unread.
+func (s *search) hasSettledResult() bool {
+	return slices.ContainsFunc(s.results, func(result Result) bool { return result.Status == sdk.StatusSettled })
+}
+
+// isSufficient is false if a queued payment may be final.
 func (s *search) isSufficient() bool {
-	return s.isFound() && !s.hasUnknownOwner && (s.isCurrent || s.results[0].Finalized && (s.results[0].IsOutgoing || s.filter.Sender != nil))
+	return s.isFound() && !s.hasUnknownOwner && (s.isCurrent || s.results[0].Finalized)
 }
 
 func (s *search) searchChain(ctx context.Context) error {
@@ -150,7 +158,13 @@ func (s *search) searchChain(ctx context.Context) error {
 	if err != nil || s.isFound() || !s.hasMembers {
 		return err
 	}
-	return s.nodes.CheckAbsence(ctx, s.coverage)
+	err = s.nodes.CheckAbsence(ctx, s.coverage)
+	// Pruned blocks must not hide every later incoming payment for good.
+	if errors.Is(err, sdk.ErrHistoryUnavailable) && s.hasSettledResult() && (s.filter.IsIncoming || !s.hasOutgoingGap) {
+		s.coverage.Gaps = nil
+		err = s.nodes.CheckAbsence(ctx, s.coverage)
+	}
+	return err
 }
 
 func (o *Outbox) refreshOwners(ctx context.Context) error {

@@ -117,3 +117,37 @@ func TestOtherMemberIsNeverAdopted(t *testing.T) {
 		})
 	}
 }
+
+// Other software may repeat a UETR after a rejection.
+func TestRejectedIncomingTransferDoesNotHideASettledOne(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		transfer := types.Transfer{Sender: 1, Amount: 2 * sdktest.InitialBalance, ExpirySlot: 1000, Reference: outbox.UETR{1}}
+		submitTransfer := func() {
+			_, err := f.Nodes[0].NewClient().SubmitTransfers(f.t.Context(), []types.SignedTransfer{sdk.SignTransfer(f.GetAccountKey(1), transfer, f.GenesisRoot)})
+			f.requireNoError(err)
+			f.advanceSlots(2)
+		}
+		submitTransfer()
+		box := f.openWith(f.newPath(), outbox.Options{Members: []uint64{0}})
+		requireStatus := func(expected sdk.Status, expectedError error) {
+			f.t.Helper()
+			for _, sender := range []*uint64{&transfer.Sender, nil} {
+				results, err := box.LookupFiltered(f.t.Context(), transfer.Reference, outbox.Filter{IsIncoming: true, Sender: sender})
+				if !errors.Is(err, expectedError) || err == nil && results[0].Status != expected {
+					f.t.Fatalf("results=%+v and error=%v, expected status=%q and error=%v", results, err, expected, expectedError)
+				}
+			}
+		}
+		requireStatus(sdk.StatusRejected, nil)
+		_, err := box.Check(f.t.Context(), unpaidPayments) // The outgoing transfers are current from here on.
+		f.requireNoError(err)
+		partitioned := f.withholdLaterProofs()
+		partitioned.IsPartitioned = true
+		f.setEveryBehavior(partitioned)
+		transfer.Nonce, transfer.PreviousHash, transfer.Amount = 1, transfer.ID().NextPreviousHash(), 5
+		submitTransfer()
+		requireStatus("", sdk.ErrInconclusive)
+		f.setEveryBehavior(sdktest.Behavior{})
+		requireStatus(sdk.StatusSettled, nil)
+	})
+}

@@ -30,7 +30,7 @@ const snapshotFramePayments = 8192
 // storeObserver is told of changes, whether this process or another has made them.
 type storeObserver interface {
 	handleQueued(*entry)
-	// handleFinalized follows a move of the sender's tip. queued is the payment that has left the queue, or nil.
+	// handleFinalized follows a move of the sender's tip, or a result after a gap. queued is the payment that has left the queue, or nil.
 	handleFinalized(r *record, queued *entry)
 }
 
@@ -225,9 +225,7 @@ func (s *store) applyFrame(offset int64, f frame) error {
 	case recordsFrame:
 		for r := range decodeRecords(f.getPayload(), nil) {
 			s.index.addRecord(r.UETR, offset)
-			if r.movesTip {
-				s.moveTip(&r)
-			}
+			s.applyRecord(&r)
 		}
 	case metadataFrame, snapshotFrame, metadataV2Frame, snapshotV2Frame:
 		value, err := decodeMetadata(f)
@@ -255,12 +253,16 @@ func (s *store) applyPayment(payment Payment) *entry {
 	return e
 }
 
-// moveTip removes the payment of r, the sender's next transfer, from the queue. r takes its
-// digest if it has that payment's tag.
-func (s *store) moveTip(r *record) {
-	account := s.getAccount(r.Sender)
-	account.Nonce, account.PreviousHash, account.Slot = r.id.Nonce()+1, r.id.NextPreviousHash(), r.block.Slot
+// applyRecord removes the payment of r from the queue if r is the sender's next transfer,
+// or follows a gap. r takes its digest if it has that payment's tag.
+func (s *store) applyRecord(r *record) {
 	queued := s.findQueued(r.UETR, r.Sender)
+	if r.movesTip {
+		account := s.getAccount(r.Sender)
+		account.Nonce, account.PreviousHash, account.Slot = r.id.Nonce()+1, r.id.NextPreviousHash(), r.block.Slot
+	} else if queued == nil {
+		return
+	}
 	if queued != nil {
 		delete(s.queue, r.UETR)
 		delete(s.cancelled, r.UETR)
@@ -377,9 +379,7 @@ func (w *recordWriter) putRecord(r record) {
 		w.flush()
 	}
 	w.records = append(w.records, r)
-	if r.movesTip {
-		w.store.moveTip(&w.records[len(w.records)-1])
-	}
+	w.store.applyRecord(&w.records[len(w.records)-1])
 }
 
 func (w *recordWriter) flush() {
