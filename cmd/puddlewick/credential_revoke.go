@@ -15,17 +15,23 @@ func newRevokeCredentialCommand(name string) *cobra.Command {
 		Use:   name + " FILE|SERIAL",
 		Short: "Revoke one of a member's credentials or API tokens",
 		Long: `Revoke the credential or token in FILE, or the one with SERIAL. The chain accepts any serial, so
-this command first checks that the member issued it: by the file's signature, or the serial's checksum.`,
+this command first checks that the member issued it: by the file's signature, or the serial's checksum.
+Revoking a node's or signer's credential revokes its key: every renewal has the same serial.`,
 		Args: cobra.ExactArgs(1),
 	}
 	shouldSkipChecksum := command.Flags().Bool("skip-checksum", false, "accept a serial without a checksum, such as one that version 0.1.0 or a devnet issued")
+	shouldRevokeKey := command.Flags().Bool("revoke-key", false, "accept the serial of a node or signer key, which must then be replaced")
 	return newDraftCommand(command, memberAuthority, func(input draftInput) (types.Payload, error) {
 		serial, err := strconv.ParseUint(input.arguments[0], 10, 64)
 		if err != nil {
 			serial, err = credential.ReadSerialToRevoke(input.arguments[0], input.member, input.genesisRoot, &input.head.Core)
 			return types.RevokeCredential{Serial: serial}, err
 		}
-		if !*shouldSkipChecksum && !credential.HasValidChecksum(serial, input.member, input.genesisRoot) {
+		isKeySerial := credential.IsKeySerial(serial, input.member, input.genesisRoot)
+		if isKeySerial && !*shouldRevokeKey {
+			return nil, fmt.Errorf("serial=%d belongs to every credential of one node or signer key, the renewed ones too, so revoking it disconnects that process; add --revoke-key if the key is compromised or retired", serial)
+		}
+		if !isKeySerial && !*shouldSkipChecksum && !credential.HasValidChecksum(serial, input.member, input.genesisRoot) {
 			return nil, fmt.Errorf("serial=%d fails the checksum of member %d's serials, so it may be mistyped or another member's; give the credential's file, or add --skip-checksum", serial, input.member)
 		}
 		return types.RevokeCredential{Serial: serial}, nil

@@ -98,3 +98,29 @@ func TestContributionOfAFormerKeyIsNotAdmitted(t *testing.T) {
 	f.network.Advance()
 	f.requireNoError(f.tryCommand("governance sign DIR/admit.json --yes --member-key DIR/member.key --member 0"))
 }
+
+func TestSerialOfAKeyIsRevokedOnlyOnRequest(t *testing.T) {
+	f := newOperatorFixture(t)
+	key, err := member.GenerateKeyFile(filepath.Join(f.directory, "node.key"))
+	f.requireNoError(err)
+	f.requireNoError(f.tryCommand("credential issue node --member-key DIR/member.key --output DIR/node.credential --public-key " + keys.GetPublicKey(key).String()))
+	credentials, err := keys.ReadCredentialFile(filepath.Join(f.directory, "node.credential"))
+	f.requireNoError(err)
+	line := fmt.Sprintf("credential revoke %d --member-key DIR/member.key --output DIR/revoke.json", credentials[0].Credential.Serial)
+	f.expectFailure(line, "--revoke-key")
+	f.expectFailure(line+" --skip-checksum", "--revoke-key")
+	f.requireNoError(f.tryCommand(strings.Replace(line, "revoke.json", "key.json", 1) + " --revoke-key"))
+}
+
+func TestNextKeySignsOnlyItsOwnMembersRotation(t *testing.T) {
+	f := newOperatorFixture(t)
+	key, err := member.GenerateKeyFile(filepath.Join(f.directory, "next.key"))
+	f.requireNoError(err)
+	file, err := governance.NewFile(f.network.GenesisRoot, f.core, types.RotateMemberKey{Member: 0, PublicKey: keys.GetPublicKey(key)}, 0, 1000)
+	f.requireNoError(err)
+	f.requireNoError(file.Write(filepath.Join(f.directory, "rotate.json")))
+	const line = "governance sign DIR/rotate.json --yes --member-key DIR/next.key"
+	f.expectFailure(line, "replaces the key of member 0")
+	f.expectFailure(line+" --member 1", "replaces the key of member 0")
+	f.requireNoError(f.tryCommand(line + " --member 0"))
+}

@@ -57,3 +57,11 @@ func ReadSerialToRevoke(path string, member uint64, genesisRoot types.Root, core
 		return 0, fmt.Errorf("%s has serials=%v, with those for another key of the member, expected one; revoke each by its serial", path, serials)
 	}
 }
+
+// HasUnattributedRevocation reports whether the member has revoked a serial that is not derived from a
+// key. It is a token's, or that of a key's credential by an earlier version, which CheckKey finds only in its file.
+func (i Issuer) HasUnattributedRevocation(core *types.StateCore) bool {
+	return slices.ContainsFunc(core.Revocations, func(revocation types.Revocation) bool {
+		return revocation.Member == i.Member && !IsKeySerial(revocation.Serial, i.Member, i.GenesisRoot)
+	})
+}

@@ -14,6 +14,8 @@ import (
 const (
 	serialRandomBits   = 37
 	serialChecksumBits = 16
+	// keySerialMask alters the checksum of a derived serial, so that no random one equals it.
+	keySerialMask = 0x5a5a
 )
 
 func (i Issuer) generateSerial() uint64 {
@@ -24,7 +26,12 @@ func (i Issuer) generateSerial() uint64 {
 // covers its renewals and those by the member's next key, and the chain shows that the key is revoked.
 func (i Issuer) deriveSerial(subject [32]byte) uint64 {
 	digest := sha256.Sum256(subject[:])
-	return appendChecksum(binary.BigEndian.Uint64(digest[:])>>(64-serialRandomBits), i.Member, i.GenesisRoot)
+	return appendChecksum(binary.BigEndian.Uint64(digest[:])>>(64-serialRandomBits), i.Member, i.GenesisRoot) ^ keySerialMask
+}
+
+// IsKeySerial reports whether serial has the checksum of one that is derived from a node or signer key of member.
+func IsKeySerial(serial, member uint64, genesisRoot types.Root) bool {
+	return HasValidChecksum(serial^keySerialMask, member, genesisRoot)
 }
 
 // HasValidChecksum reports whether serial can have been generated for member on this chain. A

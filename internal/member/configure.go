@@ -124,7 +124,7 @@ func (c *configurator) configureNode(result *ConfiguredNode, spec NodeSpec) erro
 	if err != nil {
 		return err
 	}
-	err = c.ensureCredential(result, nodeconfig.NodeCredentialFileName, types.RoleNode, keys.GetPublicKey(nodeKey))
+	err = c.ensureCredential(result, nodeconfig.NodeCredentialFileName, nodeconfig.NodeFileName, types.RoleNode, keys.GetPublicKey(nodeKey))
 	if err != nil || hasContent(filepath.Join(result.Path, nodeconfig.NodeFileName)) {
 		return err
 	}
@@ -135,7 +135,7 @@ func (c *configurator) configureNode(result *ConfiguredNode, spec NodeSpec) erro
 }
 
 // ensureCredential only warns of a revoked key, so that the member's other nodes are still configured.
-func (c *configurator) ensureCredential(result *ConfiguredNode, fileName string, role uint8, subject types.EdKey) error {
+func (c *configurator) ensureCredential(result *ConfiguredNode, fileName, configFileName string, role uint8, subject types.EdKey) error {
 	path := filepath.Join(result.Path, fileName)
 	err := c.issuer.CheckKey(path, subject, c.Head)
 	if errors.Is(err, credential.ErrKeyRevoked) {
@@ -144,6 +144,10 @@ func (c *configurator) ensureCredential(result *ConfiguredNode, fileName string,
 	}
 	if err != nil {
 		return err
+	}
+	if mayHaveBeenRevoked(path, configFileName, c.issuer, c.Head) {
+		result.addWarning("%s was not written: %v", fileName, errCredentialDeleted)
+		return nil
 	}
 	shouldKeep := func(signed types.SignedCredential) bool {
 		isDue := credential.GetExpiryTime(signed.Credential).Sub(c.Now) < credential.RenewalPeriod

@@ -60,6 +60,8 @@ func (c *configurator) configureSigner(result *ConfiguredNode, nodeIndex int, va
 		return nil
 	case c.nodeKeys.unknownKeyErr != nil:
 		return c.nodeKeys.unknownKeyErr
+	case c.nodeKeys.uncheckedKeyErr != nil:
+		return c.nodeKeys.uncheckedKeyErr
 	}
 	return nodeconfig.WriteDurableFile(path, config)
 }
@@ -69,7 +71,7 @@ func (c *configurator) ensureSignerCredential(result *ConfiguredNode) error {
 	if err != nil {
 		return err
 	}
-	return c.ensureCredential(result, nodeconfig.SignerCredentialFileName, types.RoleSigner, keys.GetPublicKey(signerKey))
+	return c.ensureCredential(result, nodeconfig.SignerCredentialFileName, nodeconfig.SignerFileName, types.RoleSigner, keys.GetPublicKey(signerKey))
 }
 
 // updateSignerFile compares the existing file at path with the one that would be written now.

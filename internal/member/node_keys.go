@@ -14,9 +14,10 @@ import (
 )
 
 var (
-	errNodeKeyMissing   = errors.New("it has neither node.key nor node.credential; copy node.credential from the node's host")
-	errNodeKeyRevoked   = errors.New("its node.credential is revoked; copy the current node.key and node.credential from the node's host, or replace the key")
-	errNodeKeyUnchecked = errors.New("it may have been revoked since the genesis; add --node or a recent --checkpoint-bundle")
+	errNodeKeyMissing    = errors.New("it has neither node.key nor node.credential; copy node.credential from the node's host")
+	errNodeKeyRevoked    = errors.New("its node.credential is revoked; copy the current node.key and node.credential from the node's host, or replace the key")
+	errCredentialDeleted = errors.New("its credential file is gone, and may have had one of the member's revoked serials; copy that file from its host, replace a revoked key, or else run `credential issue` for the key")
+	errNodeKeyUnchecked  = errors.New("it may have been revoked since the genesis; add --node or a recent --checkpoint-bundle")
 )
 
 // nodeKeys is what the member directory shows about the keys that its signers should trust.
@@ -27,6 +28,8 @@ type nodeKeys struct {
 	// unknownKeyErr is set if a node's current key is unknown. Then candidates must not be written.
 	// Omitting that node would be unsafe too, because it can lower required-clients.
 	unknownKeyErr error
+	// uncheckedKeyErr is set if the state is too old to show whether a key is revoked.
+	uncheckedKeyErr error
 }
 
 // readNodeKeys takes no key from the contribution, which keeps a compromised key after it was replaced.
@@ -35,9 +38,13 @@ func (d *Directory) readNodeKeys(issuer credential.Issuer, options ConfigureOpti
 	for index, node := range d.Contribution.Nodes {
 		publicKey, err := readNodePublicKey(d.GetNodePath(index), issuer, options)
 		isMissing, isRevoked := errors.Is(err, errNodeKeyMissing), errors.Is(err, errNodeKeyRevoked)
-		if isMissing || isRevoked || errors.Is(err, errNodeKeyUnchecked) {
-			result.unknownKeyErr = fmt.Errorf("%s needs the current key of %s, but %w", nodeconfig.SignerFileName, d.GetNodePath(index), err)
-		} else if err != nil {
+		const errorFormat = nodeconfig.SignerFileName + " needs the current key of %s, but %w"
+		switch {
+		case isMissing || isRevoked || errors.Is(err, errCredentialDeleted):
+			result.unknownKeyErr = fmt.Errorf(errorFormat, d.GetNodePath(index), err)
+		case errors.Is(err, errNodeKeyUnchecked):
+			result.uncheckedKeyErr = fmt.Errorf(errorFormat, d.GetNodePath(index), err)
+		case err != nil:
 			return nodeKeys{}, err
 		}
 		if isRevoked {
@@ -74,8 +81,16 @@ func readNodePublicKey(nodePath string, issuer credential.Issuer, options Config
 	if errors.Is(err, credential.ErrKeyRevoked) {
 		return publicKey, errNodeKeyRevoked
 	}
+	if mayHaveBeenRevoked(credentialPath, nodeconfig.NodeFileName, issuer, options.Head) {
+		return publicKey, errCredentialDeleted
+	}
 	if err == nil && options.MayLackRevocations && len(credentials) > 0 {
 		return publicKey, errNodeKeyUnchecked
 	}
 	return publicKey, err
+}
+
+// mayHaveBeenRevoked reports whether a configured process has lost the only file that could tie its key to a revocation in core.
+func mayHaveBeenRevoked(credentialPath, configFileName string, issuer credential.Issuer, core *types.StateCore) bool {
+	return !isPresent(credentialPath) && isPresent(filepath.Join(filepath.Dir(credentialPath), configFileName)) && issuer.HasUnattributedRevocation(core)
 }

@@ -23,6 +23,10 @@ func (c *configurator) restrictSignerFile(path string, expected signerconfig.Fil
 	if c.nodeKeys.unknownKeyErr != nil {
 		return false, c.nodeKeys.unknownKeyErr
 	}
+	// The upgrade from the first format runs while the member's nodes are stopped.
+	if c.nodeKeys.uncheckedKeyErr != nil && previous.FormatVersion >= signerconfig.FormatVersion {
+		return false, c.nodeKeys.uncheckedKeyErr
+	}
 	values := map[string]any{
 		"format-version": signerconfig.FormatVersion, "member": *expected.Member, "nodes": mergeOwnNodes(previous.Nodes, expected.Nodes),
 		"required-clients": max(expected.RequiredClients, min(previous.RequiredClients, signerconfig.CountClients(expected.Nodes))),

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/nodeconfig"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -43,5 +44,47 @@ func TestOfflineConfigurePinsNoKeyOfARunningNetwork(t *testing.T) {
 	options.MayLackRevocations = false
 	if _, err := alder.Configure(options); err != nil || !isPresent(path) {
 		t.Errorf("error=%v has signer.yaml=%v, expected the file", err, isPresent(path))
+	}
+}
+
+func TestOfflineConfigureUpgradesAnOldSignerFile(t *testing.T) {
+	alder := createMember(t, "alder", "heron")
+	network, core := assembleNetwork(t, alder)
+	options := newConfigureOptions(network, core, 1)
+	options.MayLackRevocations = true
+	_, err := alder.Configure(options)
+	must(t, err)
+	path := filepath.Join(alder.GetNodePath(0), nodeconfig.SignerFileName)
+	signer, err := signerconfig.ReadFile(path)
+	must(t, err)
+	signer.FormatVersion, signer.Member, signer.Nodes[0].Member = 0, nil, nil
+	must(t, nodeconfig.WriteSigner(alder.GetNodePath(0), *signer))
+	_, err = alder.Configure(options)
+	must(t, err)
+	signer, err = signerconfig.ReadFile(path)
+	must(t, err)
+	must(t, signer.CheckTrust(false))
+}
+
+// Version 0.2.0 gave each credential a random serial, so the chain does not show whose key is revoked.
+func TestConfigureDoesNotReplaceADeletedCredentialThatMayBeRevoked(t *testing.T) {
+	alder := createMember(t, "alder", "heron")
+	network, core := assembleNetwork(t, alder)
+	options := newConfigureOptions(network, core, 0)
+	core.Revocations = []types.Revocation{{Serial: 77}}
+	_, err := alder.Configure(options)
+	must(t, err)
+	for _, name := range []string{nodeconfig.SignerCredentialFileName, nodeconfig.NodeCredentialFileName} {
+		path := filepath.Join(alder.GetNodePath(0), name)
+		must(t, os.Remove(path))
+		configuration, err := alder.Configure(options)
+		must(t, err)
+		if warnings := strings.Join(configuration.Nodes[0].Warnings, "\n"); isPresent(path) || !strings.Contains(warnings, name) {
+			t.Errorf("%s: has credential=%v warnings=%q, expected none and a warning", name, isPresent(path), warnings)
+		}
+	}
+	must(t, os.Remove(filepath.Join(alder.GetNodePath(0), nodeconfig.SignerFileName)))
+	if _, err := alder.Configure(options); err == nil || !strings.Contains(err.Error(), "credential issue") {
+		t.Errorf("error=%v, expected a refusal to list that node, with the cure", err)
 	}
 }

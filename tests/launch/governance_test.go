@@ -110,7 +110,7 @@ func TestNodesRejoinAfterMemberKeyRotation(t *testing.T) {
 	c.Run("credential renew alder --network-dir network --member-key next.key --member 0")
 	rotation := c.ApproveOperation("rotate", "rotate-member-key 0 --public-key "+nextKey, birch, cedar, dogwood)
 	c.ExpectFailure("governance submit "+rotation+" "+c.Members[birch].GetOnlineFlags(), "has not signed")
-	c.Run("governance sign " + rotation + " --network-dir network --member-key next.key")
+	c.Run("governance sign " + rotation + " --network-dir network --member-key next.key --member 0")
 	c.Run("governance submit " + rotation + " " + c.Members[birch].GetOnlineFlags())
 	c.ExpectFailure("credential issue token --member-key alder/member.key --output retired.token "+c.Members[birch].GetOnlineFlags(), "no active member has the key")
 	c.Must(os.Rename(c.GetPath("next.key"), c.GetPath(member.KeyPath)))
