@@ -29,7 +29,7 @@ type fetch struct {
 	isFrameRedundant bool
 	// hasTimedOut ends its later requests at once, because its member has no other fetch meanwhile.
 	hasTimedOut bool
-	isDone           atomic.Bool
+	isDone      atomic.Bool
 	// startedSlow says that it delays no other fetch, because its member was slow recently.
 	startedSlow bool
 

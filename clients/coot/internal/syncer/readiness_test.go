@@ -177,3 +177,17 @@ func (f readinessFixture) receiveCertificateOfMissingBlock() {
 	missing := network.Extend(network.Genesis, pauseSlots, types.BlockBody{})
 	f.syncer.Chain.HandleCertificate(&network.ExtendCertified(missing).Body.Certificates[0], missing.State.Committee)
 }
+
+func TestClockStakeCountsOnlyTheNodesThatAgree(t *testing.T) {
+	f := newReadinessFixture(t)
+	// Peer 6 is a second node of member 2, whose stake of 1 is then rounded down to 0.
+	f.runSlots(1, func(peer *wire.PeerStatus) {
+		if peer.Member == 6 {
+			peer.Member = 2
+			delayBySlots(600)(peer)
+		}
+	}, 1, 2, 6)
+	if survey := f.syncer.SurveyPeers(); survey.ClockStake != 2 || survey.ReachedStake != 3 || survey.TotalStake != 4 {
+		t.Fatalf("NET-STATUS-5: survey=%+v, expected clock_stake=2 reached_stake=3 total_stake=4", survey)
+	}
+}

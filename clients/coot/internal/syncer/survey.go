@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"math/bits"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
@@ -41,21 +42,31 @@ func (s *Syncer) SurveyPeers() *PeerSurvey {
 	statuses := s.listAuthenticatedPeers()
 	now, committee := s.Clock.Now(), s.Chain.GetView().HeadState.Committee
 	survey := &PeerSurvey{ReachedPeers: map[types.EdKey]uint64{}}
-	current, reached := map[uint64]bool{s.OwnMember: true}, map[uint64]bool{s.OwnMember: true}
+	liveCounts, currentCounts, reached := map[uint64]uint64{s.OwnMember: 1}, map[uint64]uint64{s.OwnMember: 1}, map[uint64]bool{s.OwnMember: true}
 	sampled, ahead := map[uint64]bool{}, map[types.EdKey]bool{}
 	for index := range statuses {
 		peer := &statuses[index]
 		ahead[peer.Key] = s.isAhead(peer)
-		sampled[peer.Member] = sampled[peer.Member] || peer.IsLive()
-		if !peer.IsLive() || peer.GetAge(now) > s.getDuration(maxCurrentAgeSlots) {
+		if !peer.IsLive() {
 			continue
 		}
-		current[peer.Member], survey.hasCurrentPeer = true, true
+		sampled[peer.Member] = true
+		liveCounts[peer.Member]++
+		if peer.GetAge(now) > s.getDuration(maxCurrentAgeSlots) {
+			continue
+		}
+		currentCounts[peer.Member]++
+		survey.hasCurrentPeer = true
 		if peer.IsEstablished && !ahead[peer.Key] {
 			reached[peer.Member], survey.ReachedPeers[peer.Key] = true, peer.Member
 		}
 	}
-	survey.NodeClock = types.NodeClock{ClockMs: uint64(now.UnixMilli()), ClockStake: committee.SumMemberStakes(current), TotalStake: committee.GetTotalStake()}
+	survey.NodeClock = types.NodeClock{ClockMs: uint64(now.UnixMilli()), TotalStake: committee.GetTotalStake()}
+	for member, currentCount := range currentCounts {
+		high, low := bits.Mul64(committee.GetMemberStake(member), currentCount)
+		share, _ := bits.Div64(high, low, liveCounts[member])
+		survey.ClockStake += share
+	}
 	survey.ReachedStake = committee.SumMemberStakes(reached)
 	sumAheadStake := func(peers []wire.PeerStatus) uint64 {
 		return committee.SumMemberStakes(selectMembers(peers, func(peer *wire.PeerStatus) bool { return ahead[peer.Key] }))
