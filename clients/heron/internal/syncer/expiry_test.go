@@ -3,6 +3,10 @@ package syncer
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -113,5 +117,17 @@ func TestOneClientAloneNeitherKeepsNorMakesTheNodeSyncing(t *testing.T) {
 			return []*wire.Status{f.buildStatus(5, 0), f.buildStatus(5, 0)}
 		})
 		f.checkState(step.expected)
+	}
+}
+
+func TestMemberWhoseClocksDisagreeCountsInPartTowardTheClockStake(t *testing.T) {
+	network := fixture.NewNetworkOf(t, fixture.NewConfig(), fixture.Shape{MemberCount: 2, GroupCount: 12, AccountCount: 1, Version: 1})
+	machine := NewMachine(Options{Chain: network.OpenChain(t, vfs.NewMem(), chain.Options{})})
+	for index, member := range []uint64{0, 1, 1} {
+		machine.RecordStatus(Peer{Key: types.EdKey{byte(index)}, Member: member}, new(wire.Status))
+	}
+	machine.RecordStatus(Peer{Key: types.EdKey{3}, Member: 1}, &wire.Status{ClockMs: uint64(network.Clock.NowMs())})
+	if stake := machine.SurveyStakes().ClockStake; stake != 6/2+6/3 {
+		t.Fatalf("clock stake=%d, expected half of the own member's 6 and a third of the other's 6", stake)
 	}
 }

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"math/bits"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
@@ -79,13 +80,32 @@ func (m *Machine) SurveyStakes(omittedKeys ...types.EdKey) StakeSurvey {
 func (m *Machine) surveyStakes(omittedKeys []types.EdKey) StakeSurvey {
 	nowMs, committee := m.Chain.Clock.NowMs(), m.Chain.GetView().HeadState.Committee
 	isCurrent := func(peer *peerState) bool { return m.isCurrent(peer, nowMs) && !slices.Contains(omittedKeys, peer.Key) }
-	current := m.findMembers(isCurrent)
 	reached := m.findMembers(func(peer *peerState) bool { return isCurrent(peer) && m.isEstablished[peer.Key] && !m.isAhead(peer) })
-	current[m.Member], reached[m.Member] = true, true
+	reached[m.Member] = true
 	return StakeSurvey{
-		NodeClock:    wire.NodeClock{ClockMs: uint64(max(nowMs, 0)), ClockStake: current.sumStakes(committee), TotalStake: committee.GetTotalStake()},
+		NodeClock:    wire.NodeClock{ClockMs: uint64(max(nowMs, 0)), ClockStake: m.computeClockStake(nowMs, committee), TotalStake: committee.GetTotalStake()},
 		ReachedStake: reached.sumStakes(committee), IsReached: reached,
 	}
+}
+
+// computeClockStake weights each member's stake by the share of its live nodes, this one included, that are current.
+func (m *Machine) computeClockStake(nowMs int64, committee *state.Committee) (stake uint64) {
+	var liveCounts, currentCounts [types.MaxMembers]uint64
+	liveCounts[m.Member], currentCounts[m.Member] = 1, 1
+	for _, peer := range m.listLivePeers() {
+		liveCounts[peer.Member]++
+		if m.isCurrent(peer, nowMs) {
+			currentCounts[peer.Member]++
+		}
+	}
+	for member, currentCount := range currentCounts {
+		if currentCount > 0 {
+			high, low := bits.Mul64(committee.GetMemberStake(uint64(member)), currentCount)
+			share, _ := bits.Div64(high, low, liveCounts[member])
+			stake += share
+		}
+	}
+	return stake
 }
 
 // peerFilter selects the peers whose announcements count.
