@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"math/bits"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
@@ -27,17 +28,22 @@ type Survey struct {
 func SurveyPeers(network *types.Network, view *chain.View, peers Peers, ownMember uint64, nowMs int64) Survey {
 	voters, head, statuses := view.HeadSchedule.Committee, &view.GetHead().Header, listAuthenticated(peers)
 	survey := Survey{ReachedPeers: map[types.EdKey]uint64{}, TotalStake: voters.GetActiveStake()}
-	current, reached, sampled, isAhead := map[uint64]bool{ownMember: true}, map[uint64]bool{ownMember: true}, map[uint64]bool{}, map[types.EdKey]bool{}
+	liveCounts, currentCounts := map[uint64]uint64{ownMember: 1}, map[uint64]uint64{ownMember: 1}
+	reached, sampled, isAhead := map[uint64]bool{ownMember: true}, map[uint64]bool{}, map[types.EdKey]bool{}
 	for _, status := range statuses {
 		hasLead := status.Head.Outranks(head) && status.Head.Height >= head.Height+minAheadDistance || status.FinalizedHorizon >= head.Slot+minAheadDistance
 		if hasLead && GetNeed(network, view, &status.Status, nowMs).CallsForFetch() {
 			isAhead[status.Key] = true
 		}
-		sampled[status.Member] = sampled[status.Member] || status.IsLive
+		if status.IsLive {
+			sampled[status.Member] = true
+			liveCounts[status.Member]++
+		}
 		if !status.IsCurrent(&network.Config, nowMs) {
 			continue
 		}
-		survey.HasCurrentPeer, current[status.Member] = true, true
+		survey.HasCurrentPeer = true
+		currentCounts[status.Member]++
 		if status.IsEstablished && !isAhead[status.Key] {
 			survey.ReachedPeers[status.Key], reached[status.Member] = status.Member, true
 		}
@@ -49,7 +55,12 @@ func SurveyPeers(network *types.Network, view *chain.View, peers Peers, ownMembe
 		}
 		return SumStake(voters, ahead)
 	}
-	survey.ClockStake, survey.ReachedStake = SumStake(voters, current), SumStake(voters, reached)
+	for member, currentCount := range currentCounts {
+		high, low := bits.Mul64(voters.GetMemberStake(member), currentCount)
+		share, _ := bits.Div64(high, low, liveCounts[member])
+		survey.ClockStake += share
+	}
+	survey.ReachedStake = SumStake(voters, reached)
 	survey.AheadStake, survey.SampledStake = sumAheadStake(statuses), SumStake(voters, sampled)
 	survey.IsThirdAhead = ExceedsThird(survey.AheadStake, survey.TotalStake) && !slices.ContainsFunc(omitEachClient(statuses, voters), func(subset []wire.PeerStatus) bool {
 		return !ExceedsThird(sumAheadStake(subset), survey.TotalStake)

@@ -119,3 +119,11 @@ func TestExclusionsOfOneClientSpareTheMembersOtherClients(t *testing.T) {
 		}
 	}
 }
+
+func TestClockStakeCountsTheShareOfAMembersCurrentNodes(t *testing.T) {
+	builder := testchain.New(t, 4, 1, 8, func(genesis *types.Genesis) { genesis.Validators[0].Stake = 30 })
+	peers := fixedStatusPeers{statuses: []wire.PeerStatus{{IsLive: true}, {IsLive: true, Status: wire.Status{ClockMs: 60_000}}}}
+	if stake := SurveyPeers(builder.Verifier.Network, newGenesisChain(t, builder).GetView(), peers, 0, 0).ClockStake; stake != 20 {
+		t.Errorf("clock_stake=%d with two of three nodes current, expected 20 of 30", stake)
+	}
+}
