@@ -6,8 +6,8 @@
 
 **Cause.** An atomic replacement keeps the existing file's mode, and `tls.LoadX509KeyPair` checks none.
 
-**Fix.** A renewal sets mode 0600 before it replaces a token. The refusal of a TLS key is a change in each server.
+**Fix.** A renewal sets mode 0600 before it replaces a token. Each client and the gateway refuse a TLS key that group or others can read.
 
-**Test.** `TestRenewedTokenIsReadableOnlyByItsOwner`, which failed before the fix.
+**Test.** `TestRenewedTokenIsReadableOnlyByItsOwner`, which failed before the fix. For the TLS key: `TestTLSKeyMustBePrivate` (heron), `TestTLSKeyWithLooseModeIsRefused` (coot), `TestTLSKeyThatOthersCanAccessIsRefused` (teal) and `TestListenRefusesAReadableTLSKey` (gateway).
 
 **Cost.** A token that another user read through its group needs a copy of its own.

@@ -13,3 +13,5 @@
 **Cost.** Each step of a rolling restart takes three slots longer.
 
 **A wrong guess.** The first fix exempted the chain's first four slots, so that a launch would stay healthy. The finder's script restarts its signers in those slots, and still showed the bug. The exemption now covers only a signer whose fence skips nothing.
+
+The script's set-up failed in three runs, because `doctor` never passed. In the one whose logs were kept, the signer had read an empty `signer.yaml`: the harness rewrites that file in place just after the start.
