@@ -80,7 +80,7 @@ func (n *Node) observeChain(snapshot *Snapshot) syncer.Observation {
 	return syncer.Observation{
 		ClockSlot: clockSlot, Head: head, IsProofWaiting: snapshot.IsProofWaiting, FinalizedHorizon: snapshot.FinalizedHorizon, Voters: snapshot.HeadSchedule.Committee,
 		IsIsolated:   (!survey.HasCurrentPeer || lacksStakeInStall) && n.Ledger.ArePeersConfigured(),
-		IsThirdAhead: survey.IsThirdAhead,
+		IsThirdAhead: survey.IsThirdAhead, MissingCertificateSlot: n.monitor.GetMissingCertificateSlot(),
 	}
 }
 

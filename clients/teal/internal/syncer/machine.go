@@ -34,10 +34,11 @@ func (s State) String() string {
 }
 
 const (
-	maxHeadAgeSlots      = 2
-	maxJustifiedAgeSlots = 4
-	maxTickGapSlots      = 4
-	maxReplaySlots       = 64
+	maxHeadAgeSlots               = 2
+	maxJustifiedAgeSlots          = 4
+	maxTickGapSlots               = 4
+	maxMissingCertificateAgeSlots = 32
+	maxReplaySlots                = 64
 	// Only a live chain has correct ready members to outweigh a false horizon.
 	maxLiveChainAgeSlots = 8
 )
@@ -123,6 +124,8 @@ type Observation struct {
 	IsProofWaiting   bool
 	FinalizedHorizon uint64
 	Voters           *committee.Committee
+	// MissingCertificateSlot is the result of Monitor.GetMissingCertificateSlot.
+	MissingCertificateSlot uint64
 	// IsIsolated is the condition of SYNC-RETURN-1 (b), and IsThirdAhead that of (d) without its wait.
 	IsIsolated, IsThirdAhead bool
 }
@@ -171,7 +174,9 @@ func (m *Machine) HandlePass(pass Pass, observation Observation) Verdict {
 	}
 	isRecent := int64(observation.Head.Slot) >= observation.ClockSlot-maxHeadAgeSlots
 	isCertified := isRecent && int64(observation.Head.JustifiedSlot) >= observation.ClockSlot-maxJustifiedAgeSlots
-	isSettled := m.HasSynced && !pass.HasImported && !pass.HasOpenFirstFetch
+	missingSlot := observation.MissingCertificateSlot
+	lacksCertifiedBlock := missingSlot > observation.Head.Slot && int64(missingSlot) >= observation.ClockSlot-maxMissingCertificateAgeSlots
+	isSettled := m.HasSynced && !pass.HasImported && !pass.HasOpenFirstFetch && !lacksCertifiedBlock
 	voters := observation.Voters
 	lacksVouchers := func(claims Claims) bool { return !m.isVouchedFor(pass, claims, voters, isRecent) }
 	isThirdAhead := func(claims Claims) bool { return 3*SumStake(voters, claims.AheadMembers) >= voters.GetActiveStake() }

@@ -45,6 +45,8 @@ type Monitor struct {
 	mutex                      sync.Mutex
 	targets                    []Target
 	proofSlot, certificateSlot uint64 // The highest so far.
+	// missingCertificate is the highest certificate until its block is in the tree, and then zero.
+	missingCertificate Target
 	// aheadSince is zero unless more than a third of the stake was ahead at the last observation.
 	aheadSince time.Time
 }
@@ -60,6 +62,9 @@ func (m *Monitor) AddTarget(target Target) {
 	if target.Slot > *highestSlot {
 		*highestSlot, target.deadline = target.Slot, time.Now().Add(catchUpTimeoutSlots*m.SlotDuration)
 		m.targets = append(m.targets, target)
+		if target.Kind == TargetCertificate {
+			m.missingCertificate = target
+		}
 	}
 }
 
@@ -68,6 +73,16 @@ func (m *Monitor) DropImportedTargets(isInTree func(types.Root) bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.targets = slices.DeleteFunc(m.targets, func(target Target) bool { return target.Kind == TargetCertificate && isInTree(target.BlockRoot) })
+	if isInTree(m.missingCertificate.BlockRoot) {
+		m.missingCertificate = Target{}
+	}
+}
+
+// GetMissingCertificateSlot returns the slot of the highest verified certificate if its block is not in the tree, or 0.
+func (m *Monitor) GetMissingCertificateSlot() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.missingCertificate.Slot
 }
 
 // FindReturnCause returns why a ready node must return to syncing, or "". It reports a missed deadline once.

@@ -163,8 +163,13 @@ func (s *Syncer) describePass(statuses []wire.PeerStatus, syncingSince time.Time
 
 func (s *Syncer) collectClaims(statuses []wire.PeerStatus, view *chain.View, nowMs int64) Claims {
 	claims := Claims{AheadMembers: map[uint64]bool{}, ReadyHorizons: map[uint64]uint64{}}
+	isHeadConfirmed := slices.ContainsFunc(statuses, func(status wire.PeerStatus) bool {
+		return status.IsLive && status.IsReady && status.IsFresh(&s.verifier.Config, nowMs) && GetNeed(s.verifier.Network, view, &status.Status, nowMs) == Need{}
+	})
 	for _, status := range statuses {
-		if GetNeed(s.verifier.Network, view, &status.Status, nowMs).CallsForFetch() {
+		// A ready peer's later statuses may be waiting behind the blocks that this node lacks (SYNC-ROUND-6).
+		mayBeAhead := !isHeadConfirmed && status.IsReady && !status.IsFresh(&s.verifier.Config, nowMs)
+		if mayBeAhead || GetNeed(s.verifier.Network, view, &status.Status, nowMs).CallsForFetch() {
 			claims.AheadMembers[status.Member] = true
 		}
 		if status.IsLive && status.IsReady {

@@ -127,3 +127,26 @@ func TestClockStakeCountsTheShareOfAMembersCurrentNodes(t *testing.T) {
 		t.Errorf("clock_stake=%d with two of three nodes current, expected 20 of 30", stake)
 	}
 }
+
+func TestLaggingPeersDoNotMakeEachOtherReady(t *testing.T) {
+	builder := testchain.New(t, 4, 1, 8)
+	tree := newGenesisChain(t, builder)
+	head := tree.GetHead().Header
+	for _, test := range []struct {
+		certificateSlot                       uint64
+		areDelayedPeersReady, isReadyExpected bool
+	}{{67, false, true}, {68, false, false}, {0, true, false}} {
+		var peers fixedStatusPeers
+		delayed := wire.Status{Head: head, ClockMs: 9000, IsReady: test.areDelayedPeersReady}
+		for index, status := range []wire.Status{{Head: head}, delayed, delayed} {
+			peers.statuses = append(peers.statuses, wire.PeerStatus{Status: status, Key: types.EdKey{byte(index)}, Member: uint64(index + 1), IsLive: true, IsEstablished: true, ReceivedAt: time.Now()})
+		}
+		var monitor Monitor
+		monitor.AddTarget(Target{Kind: TargetCertificate, Slot: test.certificateSlot})
+		pass := New(&passRecorder{tree: tree}, peers, nil, builder.Verifier, slog.New(slog.DiscardHandler)).describePass(peers.statuses, time.Time{})
+		observation := Observation{ClockSlot: 100, Head: &head, Voters: builder.State.GetCommittee(), MissingCertificateSlot: monitor.GetMissingCertificateSlot()}
+		if verdict := (&Machine{HasSynced: true}).HandlePass(pass, observation); (verdict == VerdictReady) != test.isReadyExpected {
+			t.Errorf("%+v: verdict=%d", test, verdict)
+		}
+	}
+}
