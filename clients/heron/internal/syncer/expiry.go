@@ -21,12 +21,13 @@ type proofDeadline struct {
 // deadlineList holds the verified proofs, or certificates, with which the node has yet to catch up.
 type deadlineList struct {
 	highestSlot uint64
+	highestRoot types.Root
 	deadlines   []proofDeadline
 }
 
 func (l *deadlineList) addDeadline(slot uint64, added proofDeadline) {
 	if slot > l.highestSlot {
-		l.highestSlot = slot
+		l.highestSlot, l.highestRoot = slot, added.data.BlockRoot
 		l.deadlines = append(l.deadlines[:min(len(l.deadlines), maxProofDeadlines-1)], added)
 	}
 }
@@ -78,9 +79,7 @@ func (m *Machine) expireReadiness() {
 		}
 		return view.Head.Header.JustifiedSlot >= data.Source.Slot
 	})
-	isCertificateMissed := m.certificates.takeExpired(now, func(data *types.VoteData) bool {
-		return view.Head.Header.Slot >= data.Slot || m.Chain.FindInTree(data.BlockRoot) != nil
-	})
+	isCertificateMissed := m.certificates.takeExpired(now, func(data *types.VoteData) bool { return m.hasReachedBlock(data.Slot, data.BlockRoot) })
 	isBehind := m.behindThird.updateCondition(m.state == Ready && m.isThirdAhead(), now, m.config.Slots(maxAheadSlots))
 	switch {
 	case m.state != Ready:
@@ -93,6 +92,17 @@ func (m *Machine) expireReadiness() {
 	case m.isIsolated():
 		m.setState(Syncing, "SYNC-RETURN-1: no peer, or none with stake, has a current status")
 	}
+}
+
+func (m *Machine) hasReachedBlock(slot uint64, root types.Root) bool {
+	return m.Chain.GetView().Head.Header.Slot >= slot || m.Chain.FindInTree(root) != nil
+}
+
+// isBehindRecentCertificate reports whether a quorum has lately certified a block that the node has not reached (SYNC-ROUND-2).
+func (m *Machine) isBehindRecentCertificate(clockSlot int64) bool {
+	const maxAgeSlots = 32
+	slot := m.certificates.highestSlot
+	return !types.IsOlder(slot, clockSlot, maxAgeSlots) && !m.hasReachedBlock(slot, m.certificates.highestRoot)
 }
 
 func (m *Machine) isThirdAhead() bool {

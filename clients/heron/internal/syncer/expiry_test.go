@@ -131,3 +131,24 @@ func TestMemberWhoseClocksDisagreeCountsInPartTowardTheClockStake(t *testing.T) 
 		t.Fatalf("clock stake=%d, expected half of the own member's 6 and a third of the other's 6", stake)
 	}
 }
+
+func TestRecentCertificateOfAMissingBlockKeepsTheNodeSyncing(t *testing.T) {
+	f := newExitFixture(t)
+	f.machine.RecordVerifiedCertificate(&types.VoteData{Slot: f.machine.Chain.GetCurrentSlot()})
+	f.runSlots(32, func() []*wire.Status { return []*wire.Status{f.buildStatus(5, 0)} })
+	f.checkState(Syncing)
+	f.becomeReady()
+}
+
+func TestLaggingPeersDoNotOutweighReadyPeersWithDelayedStatuses(t *testing.T) {
+	f := newExitFixture(t)
+	f.machine.RecordSynced(types.EdKey{1})
+	for _, expected := range []State{Syncing, Ready} {
+		f.runSlots(4, func() []*wire.Status {
+			fresh := f.buildStatus(5, 0)
+			fresh.IsReady = expected == Ready
+			return []*wire.Status{fresh, f.buildStatus(5, 3), f.buildStatus(5, 3)}
+		})
+		f.checkState(expected)
+	}
+}

@@ -126,8 +126,15 @@ func (m *Machine) findExit(finished *pass) (cause string, isStakeUnmet bool) {
 	// No recent certificate vouches for the head, so members must.
 	wasSynced := m.HasSyncedMarker()
 	committee := view.HeadState.Committee
+	hasFreshReadyPeer := slices.ContainsFunc(live, func(peer *peerState) bool {
+		return peer.status.IsReady && !peer.isStale && m.isFresh(&peer.status) && !m.requiresFetch(&peer.announcement) && m.isHeadUsable(&peer.announcement)
+	})
+	// A ready peer's later statuses may be waiting behind the blocks that this node lacks (SYNC-ROUND-6).
+	mayBeBetter := func(peer *peerState) bool {
+		return m.requiresFetch(&peer.announcement) || peer.status.IsReady && !m.isFresh(&peer.status) && !hasFreshReadyPeer
+	}
 	findBetterMembers := func(isCounted peerFilter) memberSet {
-		return m.findMembers(func(peer *peerState) bool { return !isRecent && isCounted(peer) && m.requiresFetch(&peer.announcement) })
+		return m.findMembers(func(peer *peerState) bool { return !isRecent && isCounted(peer) && mayBeBetter(peer) })
 	}
 	isThirdBetter := func(isCounted peerFilter) bool {
 		return 3*findBetterMembers(isCounted).sumStakes(committee) >= committee.GetTotalStake()
@@ -136,7 +143,7 @@ func (m *Machine) findExit(finished *pass) (cause string, isStakeUnmet bool) {
 		return !IsAboveOneThird(m.findVouchers(finished, wasSynced, findBetterMembers(isCounted)).sumStakes(committee), committee.GetTotalStake())
 	}
 	switch {
-	case !isRecent && (!wasSynced || finished.hasImported || slices.ContainsFunc(m.running, m.isDelayingExit)):
+	case !isRecent && (!wasSynced || finished.hasImported || m.isBehindRecentCertificate(clockSlot) || slices.ContainsFunc(m.running, m.isDelayingExit)):
 		return "", false
 	case m.holdsWithoutAnyClient(isThirdBetter): // They cannot all be faulty.
 		return "", true
