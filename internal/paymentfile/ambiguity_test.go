@@ -79,8 +79,6 @@ func TestRefuseEveryCutOfLastRow(t *testing.T) {
 			}
 		}
 	}
-	_, err := ReadMapping(strings.NewReader(testMapping + "CCCCDEFF,1"))
-	requireError(t, err, "no line end")
 }
 
 func TestReadCompleteRowWithoutLineEnd(t *testing.T) {
@@ -178,5 +176,32 @@ func TestUnknownTimeZoneRefusesDatedPayments(t *testing.T) {
 	for zone, expected := range map[string]string{"AOE12": "TZ=", "America/NewYork": "TZ=", "/missing": "TZ=", ":America/New_York": "", "UTC0": "", "": ""} {
 		t.Setenv("TZ", zone)
 		checkRefusals(t, options, map[string]string{dateHeader + "U1,1,2,1.00,,2020-01-01,\n": expected, cleanCSV: ""})
+	}
+}
+
+func TestRefuseMessageThatAnotherOneQuotesOrAccompanies(t *testing.T) {
+	formatDocument := func(name, content string) string {
+		return `<Document xmlns="` + isoNamespacePrefix + name + `">` + content + "</Document>"
+	}
+	const expected = "expected only pacs.008 or pacs.009"
+	checkRefusals(t, newOptions(t), map[string]string{
+		formatDocument("camt.025.001.05", "<Rct>"+envelopedPacs+"</Rct>"):                                            expected,
+		editPacs("<!--envelope-->", formatDocument("camt.008.001.08", "<CclTx/>")):                                   expected,
+		"<DataPDU><Header><TransmissionReport/></Header><Body>" + envelopedPacs + "</Body></DataPDU>":                expected,
+		"<Reply><OriginalMessage>" + envelopedPacs + "</OriginalMessage></Reply>":                                    expected,
+		"<DataPDU><Header><Message><OriginalSender/></Message></Header><Body>" + envelopedPacs + "</Body></DataPDU>": "",
+		formatDocument("head.002.001.01", "<Pyld>"+envelopedPacs+"</Pyld>"):                                          "",
+	})
+}
+
+func TestRefuseCutMapping(t *testing.T) {
+	for _, text := range []string{"identifier,account\nAAAADEFF,123", "account,identifier\n1,AAAADEFF002", "account,identifier\n1,USABA:011104238"} {
+		for length := range len(text) {
+			if _, err := ReadMapping(strings.NewReader(text[:length])); err == nil {
+				t.Errorf("%q is accepted, expected a refusal", text[:length])
+			}
+		}
+		_, err := ReadMapping(strings.NewReader(text + "\n"))
+		requireNoError(t, err)
 	}
 }

@@ -172,16 +172,21 @@ func (c *ambiguityChecker) canBeCut() bool {
 		return false
 	}
 	switch slices.Index(rows.columnIndices, lastIndex) {
-	case senderColumn, recipientColumn: // An IBAN has a fixed length, and a BIC with its branch the maximum.
-		identifier := strings.ToUpper(strings.ReplaceAll(cell, " ", ""))
-		isFullBIC := len(identifier) == 11 && bicPattern.MatchString(identifier)
-		return !isFullBIC && !getIBANPattern().MatchString(identifier)
+	case senderColumn, recipientColumn:
+		return canAccountBeCut(cell)
 	case amountColumn:
 		return c.canAmountBeCut(cell)
 	}
 	return slices.ContainsFunc(c.conditions, func(column extraColumn) bool {
 		return column.index == lastIndex && (cell == "" || column.kind == columnDate && len(listDateReadings(cell+"0")) > 0)
 	})
+}
+
+// canAccountBeCut takes an account index or an identifier. An IBAN has a fixed length, and a BIC with its branch the maximum.
+func canAccountBeCut(text string) bool {
+	identifier := strings.ToUpper(strings.ReplaceAll(text, " ", ""))
+	isFullBIC := len(identifier) == 11 && bicPattern.MatchString(identifier)
+	return !isFullBIC && !getIBANPattern().MatchString(identifier)
 }
 
 func (c *ambiguityChecker) canAmountBeCut(text string) bool {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -31,7 +32,9 @@ func ReadMapping(input io.Reader) (*Mapping, error) {
 	var validationErrors ValidationErrors
 	rows.readRows(&validationErrors, func(line int, cells []string) {
 		validationErrors.addError(line, mapping.addRow(cells[0], cells[1]))
-		if lastIndex := len(rows.record) - 1; rows.lines.isUnterminated && lastIndex == rows.columnIndices[1] && !rows.isQuoted(lastIndex) {
+		lastIndex := len(rows.record) - 1
+		isLastUnclosed := rows.lines.isUnterminated && !rows.isQuoted(lastIndex)
+		if isLastUnclosed && slices.Contains(rows.columnIndices[:2], lastIndex) && canAccountBeCut(rows.record[lastIndex]) {
 			validationErrors.addError(line, errUnterminatedRow)
 		}
 	})

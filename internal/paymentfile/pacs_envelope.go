@@ -2,7 +2,9 @@ package paymentfile
 
 import (
 	"cmp"
+	"encoding/xml"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +13,29 @@ import (
 
 // relatedHeaderName is the child of an application header that describes another message.
 const relatedHeaderName = "Rltd"
+
+var (
+	// getMessageNamespacePattern captures the business area and the number of an ISO 20022 message, also in a scheme's namespace.
+	getMessageNamespacePattern = compileLazyPattern(`:([a-z]{4})\.([0-9]{3})\.[0-9]{3}\.[0-9]{2}`)
+	// quotingElementPattern matches the name of an element in which a message is the subject of a report or a request.
+	quotingElementPattern = regexp.MustCompile(`(?i)^SplmtryData$|^N?ac?k$|Nack|Orgnl|Original|Rjct|Reject|Cxl|Cancel|Acknowledg`)
+	// otherMessageElements are parts of ISO 20022 messages, and the reports of SWIFT's Alliance Access, whose body is the original.
+	otherMessageElements = strings.Fields("GrpHdr CdtTrfTxInf Assgnmt TransmissionReport DeliveryReport DeliveryNotification HistoryReport MessageStatus")
+)
+
+// isOtherMessage reports whether an element outside the payment message is more than an envelope.
+func isOtherMessage(name xml.Name) bool {
+	if slices.Contains(otherMessageElements, name.Local) {
+		return true
+	}
+	match := getMessageNamespacePattern().FindStringSubmatch(name.Space)
+	if match == nil {
+		return false
+	}
+	area, number := match[1], match[2]
+	isPayment := area == "pacs" && (number == "008" || number == "009")
+	return !isPayment && area != "head" && area != "nvlp"
+}
 
 // markerChecks apply anywhere outside the message, because each scheme names and nests its headers
 // in its own way. PssblDplct needs no rule, because a UETR is paid once.

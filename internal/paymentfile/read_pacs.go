@@ -71,11 +71,17 @@ func (r *pacsReader) readEnvelope(start xml.StartElement) error {
 		return r.readChildren(nil, r.readMessagePart)
 	case "AppHdr":
 		return r.checkEnvelopeElement(start, r.readApplicationHeader)
-	case "GrpHdr", "CdtTrfTxInf", "Assgnmt":
-		// Another message in the same envelope, such as a cancellation, must not be dropped.
-		return fmt.Errorf("element %s with namespace=%.80q is outside FIToFICstmrCdtTrf and FICdtTrf, expected only pacs.008 or pacs.009", start.Name.Local, start.Name.Space)
 	}
-	return r.readChildren(nil, r.readEnvelope)
+	if isOtherMessage(start.Name) {
+		// Another message in the same envelope, such as a cancellation, must not be dropped.
+		return fmt.Errorf("element %.80s with namespace=%.80q is outside FIToFICstmrCdtTrf and FICdtTrf, expected only pacs.008 or pacs.009", start.Name.Local, start.Name.Space)
+	}
+	earlierHeader := r.header
+	err := r.readChildren(nil, r.readEnvelope)
+	if err == nil && r.header != earlierHeader && quotingElementPattern.MatchString(start.Name.Local) {
+		return fmt.Errorf("element %.80s quotes the message, expected only pacs.008 or pacs.009 as a payment order", start.Name.Local)
+	}
+	return err
 }
 
 func (r *pacsReader) checkEnvelopeElement(start xml.StartElement, check func(*xmlElement) error) error {
