@@ -178,6 +178,9 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 	defer cancel()
 	// A run that ends without results must not leave those of an earlier file in --output.
 	failRun := func(cause error) error {
+		if _, isInvalid := errors.AsType[paymentfile.ValidationErrors](cause); isInvalid { // Its rows may be misread.
+			return cause
+		}
 		return errors.Join(cause, f.commitResults(output, c, batch, listUnknownResults(batch.Payments)))
 	}
 	summary, err := f.admitBatch(ctx, c, box, batch, isDryRun)

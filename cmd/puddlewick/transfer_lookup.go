@@ -148,8 +148,12 @@ func (f *lookupFlags) findOutboxPayments(ctx context.Context, command *cobra.Com
 	if err != nil || wait == "" || !f.isFirstSelected(results) {
 		return results, err
 	}
-	results, err = box.WaitFor(ctx, []outbox.Payment{results[0].Payment}, stageByName[wait])
-	if err == nil && (results[0].Reason == outbox.ReasonConflict || results[0].Status == outbox.StatusUnverified) {
+	awaited, err := box.WaitFor(ctx, []outbox.Payment{results[0].Payment}, stageByName[wait])
+	if err != nil {
+		return nil, err
+	}
+	results[0].TransferStatus = awaited[0].TransferStatus
+	if results[0].Reason == outbox.ReasonConflict || results[0].Status == outbox.StatusUnverified {
 		err = lookUp() // The question is about the UETR, not about the queued order that another transfer has replaced.
 	}
 	return results, err

@@ -36,3 +36,10 @@ func TestStatusOfIncomingTransferNeedsItsSender(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestStatusWaitsForOutgoingPaymentWithoutSender(t *testing.T) {
+	f := newBankFixture(t)
+	const uetr = "11111111-1111-4111-8111-111111111111"
+	f.runCommand("transfer send --from 0 --to 1 --amount 7 --uetr " + uetr)
+	f.runCommand("transfer status --wait finalized "+uetr, "settled")
+}
