@@ -18,8 +18,11 @@ func getReadinessCases() []testCase {
 		{"sync/third_of_stake", "SYNC-ROUND-2", checkThirdOfStake},
 		{"sync/delayed_statuses", "SYNC-ROUND-1 NET-STATUS-5", checkDelayedStatuses},
 		{"sync/joining_peers", "SYNC-ROUND-1 NET-STATUS-4", checkJoiningPeers},
+		{"sync/lagging_peers", "SYNC-ROUND-6", checkLaggingPeers},
 		{"sync/no_current_peer", "SYNC-RETURN-1 NET-STATUS-5", checkNoCurrentPeer},
 		{"sync/members_ahead", "SYNC-RETURN-1 NET-STATUS-5", checkMembersAhead},
+		{"sync/one_client_ahead", "SYNC-ROUND-5 SYNC-RETURN-1 SYNC-ROUND-2", checkOneClientAhead},
+		{"sync/start_before_genesis", "SYNC-ROUND-2 NET-STATUS-4", checkStartBeforeGenesis},
 		{"sync/reached_stake", "API-SYNC-1 NET-STATUS-5 SERVE-1", checkReachedStake},
 		{"sync/pruned_peer", "SYNC-FETCH-2", checkPrunedPeer},
 	}
@@ -78,6 +81,22 @@ func checkJoiningPeers(h *harness) {
 	expectEqual(h, "NET-STATUS-4: count of Synced frames from a new node", h.connectPeer().Observe().SyncedCount, 0)
 }
 
+// checkLaggingPeers has a syncing member vouch for the old head, while the ready member's statuses are 10 slots old.
+func checkLaggingPeers(h *harness) {
+	h.controlsVouchers = true
+	h.startReadyNode(20)
+	h.node.stop()
+	h.peer.Mute()
+	h.node.start()
+	options := h.newMemberOptions(2)
+	options.ClockOffset = -10 * slotDuration
+	delayed := h.connect(h.startPeer(h.chain, options))
+	h.sendSynced(h.connectJoiningPeer(1))
+	h.expectStaysSyncing("a node whose only ready peer's statuses are delayed")
+	delayed.Close()
+	h.waitUntilSynced()
+}
+
 func checkNoCurrentPeer(h *harness) {
 	h.startReadyNode(0)
 	options := h.newMemberOptions(1)
@@ -110,6 +129,40 @@ func checkMembersAhead(h *harness) {
 	h.waitUntilSynced()
 }
 
+// checkOneClientAhead has one client's nodes at every member announce blocks that they do not serve.
+func checkOneClientAhead(h *harness) {
+	h.startReadyNode(20)
+	ahead := buildBlocks(h.chain, 10, (*testpeer.Chain).ExtendCertified)
+	connectFaultyClient := func() {
+		for member := range uint64(3) {
+			options := h.newMemberOptions(member)
+			options.Hello.Client = []byte("faulty/1")
+			options.Intercept = func(context.Context, testpeer.Frame, []testpeer.Frame) []testpeer.Frame {
+				return testpeer.Unavailable()
+			}
+			h.connect(h.startPeer(ahead, options))
+		}
+	}
+	connectFaultyClient()
+	h.waitSlots(4)
+	expectEqual(h, "state while one client is ahead", must(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeReady)
+	h.node.stop()
+	h.node.start()
+	connectFaultyClient()
+	h.waitUntilSynced()
+}
+
+// checkStartBeforeGenesis stops the node before genesis, as when its clock was unset. Its store is then as good as new.
+func checkStartBeforeGenesis(h *harness) {
+	h.createNetwork(networkOptions{clockSlot: -15})
+	h.joinNetwork()
+	h.node.stop()
+	h.waitForSlot(5)
+	h.node.start()
+	h.connectVoucher()
+	h.expectStaysSyncing("a store that was opened only before genesis")
+}
+
 func checkReachedStake(h *harness) {
 	h.startReadyNode(20)
 	memberStake, signer := 2*h.getState().Core.Sets.Active[0].Stake, h.attachSigner(0)
@@ -133,6 +186,12 @@ func checkReachedStake(h *harness) {
 	expectMemberCounts("with an established and a joining member", 2, 3)
 	established.Mute()
 	expectMemberCounts("after the established member falls silent", 1, 2)
+	for _, member := range []uint64{0, 0, 2} {
+		options := h.newMemberOptions(member)
+		options.ClockOffset = -time.Hour
+		h.connect(h.startServer(options))
+	}
+	expectMemberCounts("when half of each member's nodes have another clock", 1, 1)
 }
 
 // checkPrunedPeer puts the node on a long branch. Its peer has pruned the older common blocks, so

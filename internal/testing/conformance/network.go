@@ -186,9 +186,9 @@ func (h *harness) waitUntilSynced() {
 }
 
 // ensureVoucher lets a node that was ready before return although its head is old: its own member
-// has only a third of the stake. The voucher has no blocks, so the node must still get them elsewhere.
+// has only a third of the stake. The voucher has no blocks, and waits until the node has reached a server.
 func (h *harness) ensureVoucher() {
-	if h.node.wasReady && !h.node.hasVoucher && !h.controlsVouchers && !h.isPlaying {
+	if h.node.wasReady && !h.node.hasVoucher && !h.controlsVouchers && !h.isPlaying && slices.ContainsFunc(h.servers, (*testpeer.Peer).IsConnected) {
 		h.node.hasVoucher = true
 		h.connectVoucher()
 	}
