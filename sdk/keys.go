@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"crypto"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/singleflight"
 
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/keys/keyloader"
@@ -37,37 +40,75 @@ type KeyLister interface {
 type KeyFiles struct {
 	paths []string
 
-	mutex      sync.Mutex
-	keys       map[types.EdKey]crypto.Signer
-	isFileRead map[string]bool
+	reads singleflight.Group // By file path.
+
+	mutex     sync.Mutex // It is never held while a file or a device is read.
+	keys      map[types.EdKey]crypto.Signer
+	readFiles map[string]os.FileInfo
 }
 
 // OpenKeyFiles reads key files, and every *.key file of the paths that are directories. A
 // file has a seed, an encrypted keystore or a PKCS#11 URI (package keyloader). A key that
-// is not found later makes it read the files that are new in those directories.
+// is not found later makes it read the files that are new or have changed.
 func OpenKeyFiles(paths ...string) (*KeyFiles, error) {
-	files := &KeyFiles{paths: paths, keys: map[types.EdKey]crypto.Signer{}, isFileRead: map[string]bool{}}
-	return files, files.readNewFiles()
+	files := &KeyFiles{paths: paths, keys: map[types.EdKey]crypto.Signer{}, readFiles: map[string]os.FileInfo{}}
+	filePaths, err := files.listUnreadFiles()
+	for index := 0; err == nil && index < len(filePaths); index++ {
+		err = files.readFile(filePaths[index])
+	}
+	return files, err
 }
 
-func (f *KeyFiles) readNewFiles() error {
+// listUnreadFiles also returns, with an error, the files of the other paths.
+func (f *KeyFiles) listUnreadFiles() (unread []string, failure error) {
 	for _, path := range f.paths {
 		filePaths, err := listKeyFiles(path)
 		if err != nil {
-			return fmt.Errorf("read keys: %w", err)
+			failure = cmp.Or(failure, fmt.Errorf("read keys: %w", err))
+			continue
 		}
-		for _, filePath := range filePaths {
-			if f.isFileRead[filePath] {
-				continue
-			}
-			key, err := keyloader.Open(filePath)
-			if err != nil {
-				return err
-			}
-			f.keys[keys.GetPublicKey(key)], f.isFileRead[filePath] = key, true
-		}
+		unread = append(unread, slices.DeleteFunc(filePaths, f.isFileRead)...)
 	}
+	return unread, failure
+}
+
+func (f *KeyFiles) isFileRead(path string) bool {
+	info, err := os.Stat(path)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	previous := f.readFiles[path]
+	return err == nil && os.SameFile(info, previous) && info.ModTime().Equal(previous.ModTime())
+}
+
+func (f *KeyFiles) readFile(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return fmt.Errorf("read key: %w", err)
+	}
+	key, err := keyloader.Open(path)
+	if err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.keys[keys.GetPublicKey(key)], f.readFiles[path] = key, info
 	return nil
+}
+
+// searchFiles reads concurrently until it has publicKey, so that a device that does not answer hides no other key.
+func (f *KeyFiles) searchFiles(publicKey types.EdKey) error {
+	filePaths, err := f.listUnreadFiles()
+	readErrors := make(chan error, len(filePaths))
+	for _, path := range filePaths {
+		go func() {
+			_, err, _ := f.reads.Do(path, func() (any, error) { return nil, f.readFile(path) })
+			readErrors <- err
+		}()
+	}
+	for index := 0; index < len(filePaths) && !f.HasKey(publicKey); index++ {
+		err = cmp.Or(err, <-readErrors)
+	}
+	return err
 }
 
 func listKeyFiles(path string) (filePaths []string, err error) {
@@ -99,15 +140,17 @@ func (f *KeyFiles) ListKeys() []crypto.Signer {
 
 // GetKey implements Keys.
 func (f *KeyFiles) GetKey(account uint64, publicKey types.EdKey) (crypto.Signer, error) {
+	var err error
+	if !f.HasKey(publicKey) {
+		err = f.searchFiles(publicKey)
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.keys[publicKey] == nil {
-		if err := f.readNewFiles(); err != nil {
-			return nil, err
-		}
-	}
 	if key := f.keys[publicKey]; key != nil {
 		return key, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("no readable file has the key of account=%d: %w", account, err)
 	}
 	return nil, fmt.Errorf("%w for account=%d with public_key=%s in the key paths %q", ErrKeyNotFound, account, publicKey, f.paths)
 }
