@@ -16,6 +16,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/keys"
@@ -24,11 +25,14 @@ import (
 )
 
 const (
-	// DefaultTimeout bounds a request, including the transfer of its response.
+	// DefaultTimeout is the default of Options.Timeout.
 	DefaultTimeout = 30 * time.Second
 
 	// NoOwnNodes is the Options.OwnNodeCount of a bank that uses only other members' nodes.
 	NoOwnNodes = -1
+
+	// nextTokenSuffix names the file of a token that works only after a rotation of its member's key.
+	nextTokenSuffix = ".next"
 
 	maxJSONBytes  = 64 << 20  // A batch of 10,000 statuses takes about 3 MiB.
 	maxSSZBytes   = 1 << 30   // A state with 10 million accounts takes 640 MB.
@@ -46,7 +50,8 @@ type Options struct {
 	Token string
 	// RootCAs verifies the node's certificate. Nil means the system's roots.
 	RootCAs *x509.CertPool
-	// Timeout bounds each request except an event stream. Zero means DefaultTimeout.
+	// Timeout bounds the wait for each 256 KiB of a response. A whole one, except an event stream, may take 20 times as long.
+	// Zero means DefaultTimeout.
 	Timeout time.Duration
 	// GenesisRoot, unless zero, makes a Pool refuse a node of another chain.
 	GenesisRoot types.Root
@@ -59,10 +64,13 @@ type Options struct {
 	OnFailover func(previous, next *Client, cause error)
 	// Transport replaces the default transport, which uses RootCAs and no proxy.
 	Transport http.RoundTripper
+
+	// tokenPath is the regular file from which ReadOptions has read Token, or empty.
+	tokenPath string
 }
 
 // ReadOptions reads a token file, which only its owner may read, and a PEM file of certificates.
-// Either path may be empty.
+// Either path may be empty. When a node refuses the token, a Client reads that file again, and then its successor.
 func ReadOptions(tokenPath, certificatePath string) (options Options, err error) {
 	if tokenPath != "" {
 		content, err := keys.ReadSecretFile(tokenPath)
@@ -72,6 +80,9 @@ func ReadOptions(tokenPath, certificatePath string) (options Options, err error)
 		options.Token = strings.TrimSpace(string(content))
 		if options.Token == "" {
 			return options, fmt.Errorf("token file %s is empty, expected 306 hex digits", tokenPath)
+		}
+		if info, err := os.Stat(tokenPath); err == nil && info.Mode().IsRegular() { // A pipe can be read only once.
+			options.tokenPath = tokenPath
 		}
 	}
 	if certificatePath != "" {
@@ -88,12 +99,14 @@ func ReadOptions(tokenPath, certificatePath string) (options Options, err error)
 	return options, nil
 }
 
-// Client calls the API of one node. It never retries, and is safe for concurrent use.
+// Client calls the API of one node. It retries only with a renewed token, and is safe for concurrent use.
 type Client struct {
-	baseURL string
-	token   string
-	timeout time.Duration
-	http    *http.Client
+	baseURL   string
+	token     atomic.Pointer[string]
+	tokenPath string
+	timeout   time.Duration
+	http      *http.Client
+	isHedged  atomic.Bool // It belongs to a Pool: see downloadHedged.
 
 	mutex sync.Mutex
 	// session ends the requests in flight when endSession is called. It is nil until the next request.
@@ -125,15 +138,17 @@ func NewClient(nodeURL string, options Options) (*Client, error) {
 			DisableCompression:  true,
 		}
 	}
-	return &Client{
-		baseURL: strings.TrimRight(nodeURL, "/"),
-		token:   options.Token,
-		timeout: cmp.Or(options.Timeout, DefaultTimeout),
+	client := &Client{
+		baseURL:   strings.TrimRight(nodeURL, "/"),
+		tokenPath: options.tokenPath,
+		timeout:   cmp.Or(options.Timeout, DefaultTimeout),
 		http: &http.Client{
 			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
-	}, nil
+	}
+	client.token.Store(&options.Token)
+	return client, nil
 }
 
 // IsLoopback reports whether host is localhost or a loopback address.
@@ -178,6 +193,28 @@ type request struct {
 
 // open sends a request and returns a response with a 2xx status, or an error.
 func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
+	token := *c.token.Load()
+	response, err := c.sendRequest(ctx, r, token)
+	for _, suffix := range []string{"", nextTokenSuffix} {
+		if c.tokenPath == "" || !errors.Is(err, ErrUnauthorized) {
+			break
+		}
+		renewed, readError := ReadOptions(c.tokenPath+suffix, "")
+		if readError != nil && suffix == "" {
+			err = fmt.Errorf("%w; %w", err, readError)
+		}
+		if readError != nil || renewed.Token == token {
+			continue
+		}
+		response, err = c.sendRequest(ctx, r, renewed.Token)
+		if err == nil {
+			c.token.Store(&renewed.Token)
+		}
+	}
+	return response, err
+}
+
+func (c *Client) sendRequest(ctx context.Context, r request, token string) (*http.Response, error) {
 	method := http.MethodGet
 	if r.contentType != "" {
 		method = http.MethodPost
@@ -192,8 +229,8 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
 		// Every POST is idempotent. This lets net/http repeat one that met a closed idle connection.
 		httpRequest.Header["Idempotency-Key"] = nil
 	}
-	if c.token != "" {
-		httpRequest.Header.Set("Authorization", "Bearer "+c.token)
+	if token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+token)
 	}
 	response, err := c.http.Do(httpRequest)
 	if err != nil {
@@ -204,34 +241,6 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
 		return nil, readError(response)
 	}
 	return response, nil
-}
-
-// reply is a complete successful response.
-type reply struct {
-	statusCode int
-	header     http.Header
-	body       []byte
-}
-
-func (c *Client) fetch(ctx context.Context, r request, maxBytes int64) (reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	ctx, abort := context.WithCancelCause(ctx)
-	defer abort(nil)
-	session := c.getSession()
-	unregister := context.AfterFunc(session, func() { abort(context.Cause(session)) })
-	defer unregister()
-	response, err := c.open(ctx, r)
-	if err != nil {
-		return reply{}, err
-	}
-	defer response.Body.Close()
-	var body bytes.Buffer
-	body.Grow(int(min(max(response.ContentLength, 0), maxBytes, maxBlockBytes)) + bytes.MinRead)
-	if _, err := body.ReadFrom(http.MaxBytesReader(nil, response.Body, maxBytes)); err != nil {
-		return reply{}, c.wrapResponseError(r.path, err)
-	}
-	return reply{response.StatusCode, response.Header, body.Bytes()}, nil
 }
 
 func (c *Client) wrapResponseError(path string, cause error) error {

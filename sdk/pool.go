@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,8 @@ type poolNode struct {
 	isOwn          bool // See Options.OwnNodeCount.
 	isChainChecked atomic.Bool
 	failedAt       time.Time
+	// wasDown is set when a connection is refused or reset, and cleared by compareNodes.
+	wasDown atomic.Bool
 }
 
 // NewPool returns a pool of the nodes at nodeURLs, in order of preference.
@@ -67,6 +70,7 @@ func NewPoolFromClients(clients []*Client, options Options) (*Pool, error) {
 	}
 	pool := &Pool{options: options, changed: make(chan struct{}), sampler: finalitySampler{semaphore: make(chan struct{}, 1)}}
 	for index, client := range clients {
+		client.isHedged.Store(true)
 		pool.nodes = append(pool.nodes, &poolNode{client: client, isOwn: index < options.OwnNodeCount})
 	}
 	pool.current, pool.preferred = pool.nodes[0], pool.nodes[0]
@@ -102,6 +106,9 @@ func (p *Pool) ReportFailure(client *Client, cause error) {
 
 func (p *Pool) markFailed(node *poolNode, cause error) {
 	node.isChainChecked.Store(false) // Another program may be started at its address.
+	if _, isTransportError := errors.AsType[*url.Error](cause); isTransportError && !isSlowness(cause) {
+		node.wasDown.Store(true)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	node.failedAt = time.Now()

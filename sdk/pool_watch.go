@@ -24,6 +24,9 @@ const (
 	// backlogReturnSlots replaces it during a backlog, which the preferred node would have to verify again.
 	// It is finite, because too many banks on one node may be what causes the backlog.
 	backlogReturnSlots = 32
+	// The interval doubles with each return, up to maxReturnSlots. After stableSlots on the preferred node it starts over.
+	maxReturnSlots = 16 * returnSlots
+	stableSlots    = 32
 	// maxPreferCandidates bounds the requests of PreferNode.
 	maxPreferCandidates = 16
 )
@@ -148,7 +151,7 @@ func (p *Pool) compareNodes(ctx context.Context, latest *atomic.Pointer[probe]) 
 	slotDuration := time.Duration(p.options.Verifier.chain.Config.SlotDurationMs) * time.Millisecond
 	var previous SyncStatus
 	progressAt, comparedAt, returnProbedAt := time.Now(), time.Now(), time.Now()
-	returnInterval := returnSlots * slotDuration
+	returnInterval, returnedAt := returnSlots*slotDuration, time.Now()
 	for len(p.nodes) > 1 && Sleep(ctx, statusInterval) == nil {
 		own := latest.Load()
 		if own == nil {
@@ -169,10 +172,17 @@ func (p *Pool) compareNodes(ctx context.Context, latest *atomic.Pointer[probe]) 
 			p.leaveIfBehind(ctx, *own, latest)
 			comparedAt = time.Now()
 		}
+		// A return to a node that is down again fails at once, and so needs no backoff.
+		preferred := p.getPreferred()
+		wasDown := preferred.wasDown.Swap(false)
+		if wasDown || own.node == preferred && time.Since(returnedAt) >= stableSlots*slotDuration {
+			returnInterval = returnSlots * slotDuration
+		}
 		isPostponed := p.hasBacklog.Load() && time.Since(returnProbedAt) < backlogReturnSlots*slotDuration
 		if time.Since(returnProbedAt) >= returnInterval && !isPostponed && p.GetBackoffFactor() == 1 {
 			if p.returnToPreferred(ctx, *own) {
-				returnInterval *= 2 // A node may answer the probe and still be useless.
+				returnedAt = time.Now()
+				returnInterval = min(2*returnInterval, maxReturnSlots*slotDuration) // A node may answer the probe and still be useless.
 			}
 			returnProbedAt = time.Now()
 		}
@@ -237,11 +247,15 @@ func (p *Pool) checkFinalizedSlot(ctx context.Context, result probe) error {
 // SetBacklog tells the pool whether transfers are waiting for room in blocks. Meanwhile it postpones the return to its preferred node.
 func (p *Pool) SetBacklog(hasBacklog bool) { p.hasBacklog.Store(hasBacklog) }
 
+func (p *Pool) getPreferred() *poolNode {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.preferred
+}
+
 // returnToPreferred keeps the load from collecting on the nodes that never fail.
 func (p *Pool) returnToPreferred(ctx context.Context, own probe) (hasReturned bool) {
-	p.mutex.Lock()
-	preferred := p.preferred
-	p.mutex.Unlock()
+	preferred := p.getPreferred()
 	if preferred == own.node {
 		return false
 	}
