@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto"
 	"crypto/ed25519"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -177,7 +179,7 @@ func (c *connection) newOutboxOptions(account uint64, log io.Writer) (options ou
 }
 
 // openOutbox opens the outbox for sending, with newOutboxOptions. The caller closes it.
-func (c *connection) openOutbox(account uint64, log io.Writer) (*outbox.Outbox, error) {
+func (c *connection) openOutbox(applyTimeout func() (context.Context, context.CancelFunc), account uint64, log io.Writer) (*outbox.Outbox, error) {
 	if c.devnet == nil && (c.outboxPath == "" || len(c.keyPaths) == 0) {
 		return nil, errors.New("--key and --outbox are required without --devnet")
 	}
@@ -185,7 +187,34 @@ func (c *connection) openOutbox(account uint64, log io.Writer) (*outbox.Outbox, 
 	if err != nil {
 		return nil, err
 	}
-	return outbox.Open(c.getOutboxPath(), options)
+	ctx, cancel := applyTimeout()
+	defer cancel()
+	return c.openOutboxFile(ctx, options)
+}
+
+// minOpenTimeout lets a command with a short --timeout still open its outbox and report what it has.
+const minOpenTimeout = 5 * time.Second
+
+// openOutboxFile abandons outbox.Open when ctx ends. The command then exits, which the file survives like a crash.
+func (c *connection) openOutboxFile(ctx context.Context, options outbox.Options) (*outbox.Outbox, error) {
+	var box *outbox.Outbox
+	openError := make(chan error, 1)
+	go func() {
+		var err error
+		box, err = outbox.Open(c.getOutboxPath(), options)
+		openError <- err
+	}()
+	select {
+	case err := <-openError:
+		return box, err
+	case <-time.After(minOpenTimeout):
+	}
+	select {
+	case err := <-openError:
+		return box, err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("open outbox %s: %w; a suspended process may hold its lock", c.getOutboxPath(), context.Cause(ctx))
+	}
 }
 
 func (c *connection) getCurrency() paymentfile.Currency {

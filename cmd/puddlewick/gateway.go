@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,7 +14,6 @@ import (
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/gateway"
 	"puddlewick.example/puddlewick/sdk"
-	"puddlewick.example/puddlewick/sdk/outbox"
 )
 
 type gatewayServerFlags struct {
@@ -76,7 +76,7 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 	}
 	outboxOptions.Members, outboxOptions.DeliverAll = options.Members, true
 	options.Nodes = outboxOptions.Nodes
-	options.Outbox, err = outbox.Open(c.getOutboxPath(), outboxOptions)
+	options.Outbox, err = c.openOutboxFile(command.Context(), outboxOptions)
 	if err != nil {
 		return err
 	}
@@ -104,10 +104,22 @@ func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) 
 		}
 	}
 	var tokenError, mappingError, expiryError error
-	options.APITokenExpiry, expiryError = readTokenExpiry(c.getTokenPath(c.getPreferredMember(options.Members[0])))
+	options.APITokenExpiry, expiryError = watchTokenExpiry(c.getTokenPath(c.getPreferredMember(options.Members[0])))
 	options.Tokens, tokenError = gateway.ReadCallerTokens(f.callerTokenPath, c.network.Config.IsDevelopment)
 	options.Mapping, mappingError = readMappingFile(*f.mappingPath)
 	return options, errors.Join(tokenError, mappingError, expiryError)
+}
+
+// watchTokenExpiry returns a function that reads path at each call, or nil if readTokenExpiry has no expiry.
+func watchTokenExpiry(path string) (func() time.Time, error) {
+	initial, err := readTokenExpiry(path)
+	if initial.IsZero() {
+		return nil, err
+	}
+	return func() time.Time {
+		expiry, _ := readTokenExpiry(path) // An unreadable file renews no token.
+		return cmp.Or(expiry, initial)
+	}, nil
 }
 
 // readTokenExpiry returns the zero time unless path is a regular file: a pipe can be read only once, by selectNodes.

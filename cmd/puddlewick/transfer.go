@@ -70,7 +70,7 @@ func newTransferSendCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		box, err := c.openOutbox(payment.Sender, command.ErrOrStderr())
+		box, err := c.openOutbox(applyTimeout, payment.Sender, command.ErrOrStderr())
 		if err != nil {
 			return err
 		}

@@ -94,7 +94,7 @@ func newTransferImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		box, err := c.openOutbox(file.Payments[0].Sender, command.ErrOrStderr())
+		box, err := c.openOutbox(flags.applyTimeout, file.Payments[0].Sender, command.ErrOrStderr())
 		if err != nil {
 			return err
 		}
@@ -147,7 +147,7 @@ func newTransferResumeCommand() *cobra.Command {
 		if _, err := os.Stat(c.outboxPath); c.outboxPath != "" && err != nil { // A new outbox would report that nothing is queued.
 			return fmt.Errorf("--outbox must name an existing outbox: %w", err)
 		}
-		box, err := c.openOutbox(0, command.ErrOrStderr())
+		box, err := c.openOutbox(flags.applyTimeout, 0, command.ErrOrStderr())
 		if err != nil {
 			return err
 		}

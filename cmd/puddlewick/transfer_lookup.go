@@ -131,7 +131,7 @@ func (f *lookupFlags) findOutboxPayments(ctx context.Context, command *cobra.Com
 	if err != nil {
 		return nil, err
 	}
-	box, err := outbox.Open(c.getOutboxPath(), options)
+	box, err := c.openOutboxFile(ctx, options)
 	if err != nil {
 		return nil, err
 	}

@@ -32,8 +32,8 @@ type Options struct {
 	Tokens  CallerTokens
 	Limits  Limits
 	Logger  *slog.Logger
-	// APITokenExpiry is when nodes start to refuse the token of Nodes. It is zero without a token.
-	APITokenExpiry time.Time
+	// APITokenExpiry returns when nodes start to refuse the token of Nodes. It is nil without a token.
+	APITokenExpiry func() time.Time
 }
 
 // Gateway is an http.Handler.

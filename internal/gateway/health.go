@@ -14,7 +14,7 @@ import (
 
 const probeInterval = 500 * time.Millisecond
 
-// outageMonitor ends all waits while the gateway has no ready node. Otherwise its callers
+// outageMonitor ends all waits while the gateway has no ready node, or its outbox is stalled. Otherwise its callers
 // would wait without end, although another gateway could settle their payments.
 type outageMonitor struct {
 	mutex sync.Mutex
@@ -58,6 +58,10 @@ func (g *Gateway) monitorNodes(ctx context.Context) error {
 		if failure := g.Outbox.GetStatistics().Failure; failure != nil {
 			return failure
 		}
+		if stall := g.Outbox.CheckFile(); stall != nil {
+			g.monitor.setOutage(stall)
+			continue
+		}
 		err := g.probeNodes(ctx)
 		if err == nil {
 			lastReadyAt = time.Now()
@@ -97,7 +101,13 @@ func (g *Gateway) getLagLimit() time.Time {
 func (g *Gateway) getHealth(writer http.ResponseWriter, request *http.Request) error {
 	ctx, cancel := context.WithTimeout(request.Context(), nodeTimeout)
 	defer cancel()
-	err := g.probeNodes(ctx)
+	err := g.Outbox.CheckFile()
+	if err == nil {
+		err = g.probeNodes(ctx)
+	}
+	if err == nil {
+		err = g.Outbox.CheckSigning(ctx)
+	}
 	if err == nil {
 		err = g.Outbox.CheckCurrent(ctx, g.getLagLimit())
 	}

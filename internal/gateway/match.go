@@ -79,6 +79,8 @@ func (g *Gateway) matchPayment(ctx context.Context, claimed paymentfile.Payment)
 // bindDetails stores the first matching transaction's digest, so that one transfer cannot cover two customers.
 func (g *Gateway) bindDetails(ctx context.Context, payment outbox.Payment, details paymentfile.Details) (gatewayapi.MatchOutcome, error) {
 	payment.Digest = details.Digest
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
 	err := g.Outbox.BindDigests(ctx, []outbox.Payment{payment})
 	if errors.Is(err, outbox.ErrConflict) {
 		return gatewayapi.MatchDuplicate, nil

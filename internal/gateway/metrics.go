@@ -38,9 +38,9 @@ func newMetrics(options Options) *metrics {
 		func() float64 { return float64(getStatistics().BackpressureCount) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "duplicate_payments_total", Help: "Settled transfers whose UETR another account of the member had settled."},
 		func() float64 { return float64(getStatistics().DuplicateCount) })
-	if !options.APITokenExpiry.IsZero() {
-		expiry := factory.NewGauge(prometheus.GaugeOpts{Name: "api_token_expiry_timestamp_seconds", Help: "Expiry of the API token that the gateway presents to nodes."})
-		expiry.Set(float64(options.APITokenExpiry.Unix()))
+	if options.APITokenExpiry != nil {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "api_token_expiry_timestamp_seconds", Help: "Expiry of the API token in the gateway's token file."},
+			func() float64 { return float64(options.APITokenExpiry().Unix()) })
 	}
 	return &metrics{
 		handler:        promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
@@ -33,7 +35,11 @@ func (l pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 func (f *fixture) startServer(listener net.Listener) {
 	serverError := make(chan error, 1)
 	go func() { serverError <- f.Serve(f.t.Context(), listener) }()
-	f.t.Cleanup(func() { requireNoError(f.t, <-serverError) })
+	f.t.Cleanup(func() {
+		if err := <-serverError; !errors.Is(err, outbox.ErrClosed) { // A test may close the outbox.
+			requireNoError(f.t, err)
+		}
+	})
 }
 
 // connectHTTP2 returns a client with one unencrypted HTTP/2 connection.

@@ -119,7 +119,7 @@ func TestTokenExpiryMetricExistsOnlyWithToken(t *testing.T) {
 	if strings.Contains(f.checkResponse("GET /metrics", "", 200).Body.String(), name) {
 		t.Errorf("%s is exported without a token, expected no series", name)
 	}
-	f.APITokenExpiry = time.Unix(1_900_000_000, 0)
+	f.APITokenExpiry = func() time.Time { return time.Unix(1_900_000_000, 0) }
 	f.Gateway = New(f.Options)
 	f.checkResponse("GET /metrics", "", 200, name+" 1.9e+09")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -117,6 +118,8 @@ func (o *Outbox) applyKey(q *accountQuery) {
 		o.store.putMetadata(metadata{Accounts: []accountState{account}})
 	}
 	switch {
+	case q.keyError != nil && !errors.Is(q.keyError, sdk.ErrKeyNotFound):
+		o.handleSignError(c, time.Now(), q.keyError)
 	case q.keyError != nil:
 		c.failure = fmt.Errorf("sign the queued payments: %w", q.keyError)
 		o.warnings.addWarning("an account's key is missing", c.failure)

@@ -67,7 +67,8 @@ type chain struct {
 	// isBehind is set if a node reports that the finalized account is ahead of the tip.
 	isBehind bool
 	// failure is why its payments cannot be delivered for now.
-	failure error
+	failure   error
+	keyOutage keyOutage
 }
 
 // getPosition returns the index in links that nonce has or would have, which is negative before the tip.

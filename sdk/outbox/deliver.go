@@ -8,6 +8,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/sdk"
@@ -132,6 +133,8 @@ type delivery struct {
 	// unwatchContext ends the wait for the caller's context. Callers do not select on it, because thousands may share one.
 	unwatchContext func() bool
 
+	// isClaimed is set by finish, or by a caller that returns while the loop is stalled. The loop then reads batch no more.
+	isClaimed  atomic.Bool
 	isFinished bool
 	done       chan struct{}
 	statuses   []sdk.TransferStatus // Nil if every payment is finalized.
@@ -169,6 +172,9 @@ func (d *delivery) finish(err error) {
 		return
 	}
 	d.isFinished, d.progress, d.err = true, d.getProgress(), err
+	if isAbandoned := d.isClaimed.Swap(true); isAbandoned {
+		return
+	}
 	// A finalized entry no longer changes, so the caller can read it. The loop may have thousands more to finish.
 	if d.progress.Finalized < len(d.batch) {
 		d.statuses = make([]sdk.TransferStatus, len(d.entries))
@@ -228,7 +234,7 @@ func (d *delivery) checkFailures() {
 
 // Deliver sends enqueued payments, after those queued before them by the same senders, and returns when all
 // have reached stage. It retries after failures of the nodes until ctx ends. With an error it still returns
-// the results so far. In either case the outbox goes on delivering them until it is closed. onProgress may be nil.
+// the results so far, unless the file is stalled (CheckFile). In either case the outbox goes on delivering them until it is closed. onProgress may be nil.
 func (o *Outbox) Deliver(ctx context.Context, batch []Payment, stage Stage, onProgress func(Progress)) ([]Result, error) {
 	return collectResults(o.waitForStage(ctx, batch, stage, true, onProgress))
 }
@@ -256,7 +262,9 @@ func (o *Outbox) WaitFor(ctx context.Context, batch []Payment, stage Stage) ([]R
 
 func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage, isReleased bool, onProgress func(Progress)) (iter.Seq2[int, Result], error) {
 	d := &delivery{outbox: o, batch: batch, stage: stage, entries: make([]*entry, len(batch)), done: make(chan struct{})}
-	if err := o.execute(o.ctx, func() error { return o.startDelivery(ctx, d, isReleased) }); err != nil {
+	deferred, release := o.deferCancellation(ctx)
+	defer release()
+	if err := o.execute(deferred, func() error { return o.startDelivery(ctx, d, isReleased) }); err != nil {
 		return nil, err
 	}
 	if d.entries == nil {
@@ -266,8 +274,14 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 	if onProgress != nil {
 		ticks = time.Tick(progressInterval)
 	}
+	stalled := deferred.Done()
 	for {
 		select {
+		case <-stalled:
+			if isFinished := d.isClaimed.Swap(true); !isFinished {
+				return nil, context.Cause(deferred)
+			}
+			stalled, ticks = nil, nil
 		case <-d.done:
 			if d.err != nil && o.ctx.Err() != nil {
 				return nil, d.err
@@ -279,10 +293,9 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 			return d.yieldResults, d.err
 		case <-ticks:
 			var progress Progress
-			if err := o.update(o.ctx, func() { progress = d.getProgress() }); err != nil {
-				return nil, err
+			if err := o.update(deferred, func() { progress = d.getProgress() }); err == nil { // Otherwise another case follows.
+				onProgress(progress)
 			}
-			onProgress(progress)
 		}
 	}
 }

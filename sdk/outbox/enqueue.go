@@ -120,8 +120,8 @@ func (a *admission) admitPayments(ctx context.Context) error {
 	if a.synced == nil {
 		return err
 	}
-	if err == nil { // ctx does not end this wait, so that its error means that nothing was stored.
-		err = a.waitForSync(a.synced)
+	if err == nil {
+		err = a.waitForSync(ctx, a.synced)
 	}
 	if err != nil && !a.isKnownOnly {
 		return fmt.Errorf("%w; %w", err, ErrPossiblyQueued)

@@ -1,11 +1,13 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,8 +36,25 @@ func (a *admission) fetchNeeds(ctx context.Context) error {
 	if !a.isStored && !a.isRetried {
 		return fetch()
 	}
-	return a.nodes.Retry(ctx, a.warnings.addRetry, fetch)
+	var outage keyOutage
+	err := a.nodes.Retry(ctx, a.warnings.addRetry, func() error {
+		attemptedAt := time.Now()
+		err := fetch()
+		if _, isKeyError := errors.AsType[keyAccessError](err); isKeyError && a.options.DeliverAll { // As in handleSignError.
+			outage.addFailure(attemptedAt, err)
+		}
+		if outage.failure != nil {
+			return nil
+		}
+		return err
+	})
+	return cmp.Or(outage.failure, err)
 }
+
+// keyAccessError is a failure of a key's file or device. It does not show that the bank lacks the key.
+type keyAccessError struct{ error }
+
+func (e keyAccessError) Unwrap() error { return e.error }
 
 func (a *admission) fetchOwners(ctx context.Context) error {
 	if !a.needsOwners {
@@ -103,6 +122,9 @@ func (a *admission) fetchKeys(ctx context.Context) error {
 				return nil
 			}
 			_, err := sdk.Call(ctx, a.nodes, func(client *sdk.Client) (struct{}, error) { return struct{}{}, a.runQuery(ctx, client, query) })
+			if query.keyError != nil && !errors.Is(query.keyError, sdk.ErrKeyNotFound) {
+				return keyAccessError{errors.Join(query.keyError, err)}
+			}
 			return err
 		})
 	}
@@ -120,7 +142,7 @@ func (a *admission) deriveTagKeys() (err error) {
 		}
 		query.signer.tagKey, err = deriveTagKey(query.signer, a.nodes.GetGenesisRoot())
 		if err != nil {
-			return fmt.Errorf("account=%d: %w", sender, err)
+			return keyAccessError{fmt.Errorf("account=%d: %w", sender, err)}
 		}
 	}
 	return nil

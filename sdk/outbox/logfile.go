@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -30,7 +31,7 @@ const (
 	readAheadBytes = 4096
 	maxBufferBytes = 1 << 20
 
-	// lockTimeout bounds the wait for another process's transaction.
+	// lockTimeout bounds the wait for another process's transaction where the caller has no context.
 	lockTimeout      = time.Minute
 	lockPollInterval = time.Millisecond
 )
@@ -129,15 +130,23 @@ type logFile struct {
 	readOffset int64
 }
 
+var errLocked = errors.New("another process has held its lock")
+
 // lock excludes other processes.
 func (l *logFile) lock() error {
-	for deadline := time.Now().Add(lockTimeout); time.Now().Before(deadline); time.Sleep(lockPollInterval) {
+	ctx, cancel := context.WithTimeoutCause(context.Background(), lockTimeout, fmt.Errorf("%w for %s", errLocked, lockTimeout))
+	defer cancel()
+	return l.waitForLock(ctx)
+}
+
+func (l *logFile) waitForLock(ctx context.Context) error {
+	for ; ctx.Err() == nil; time.Sleep(lockPollInterval) {
 		err := unix.Flock(int(l.file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 		if !errors.Is(err, unix.EWOULDBLOCK) {
 			return err
 		}
 	}
-	return fmt.Errorf("another process has held its lock for %s", lockTimeout)
+	return context.Cause(ctx)
 }
 
 func (l *logFile) unlock() error { return unix.Flock(int(l.file.Fd()), unix.LOCK_UN) }

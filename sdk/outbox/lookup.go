@@ -75,7 +75,7 @@ func (o *Outbox) LookupFiltered(ctx context.Context, uetr UETR, filter Filter) (
 		err = o.nodes.RetryInconclusive(ctx, func() error { return s.searchChain(ctx) })
 	}
 	if err == nil && s.synced != nil {
-		err = o.waitForSync(s.synced)
+		err = o.waitForSync(ctx, s.synced)
 	}
 	if err == nil && len(s.results) == 0 {
 		err = ErrUnknownUETR

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -74,20 +75,30 @@ func newLoopState() loopState {
 type command struct {
 	run  func() error
 	done chan error
+	// isClaimed is set by the loop when it starts the command, or by the caller when it withdraws it.
+	isClaimed atomic.Bool
 }
 
 // execute runs a function on the loop, and returns when its changes are written. The function
 // returns only failures of the file, which stop the outbox. Once it has started, ctx has no effect.
 func (o *Outbox) execute(ctx context.Context, run func() error) error {
-	c := &command{run, make(chan error, 1)}
+	c := &command{run: run, done: make(chan error, 1)}
 	select {
 	case o.commands <- c:
-		return <-c.done
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return o.describeCancellation(ctx)
 	case <-o.ctx.Done():
 		return context.Cause(o.ctx)
 	}
+	select {
+	case err := <-c.done:
+		return err
+	case <-ctx.Done(): // The loop may be waiting for the file's lock.
+	}
+	if isWithdrawn := c.isClaimed.CompareAndSwap(false, true); isWithdrawn {
+		return o.describeCancellation(ctx)
+	}
+	return <-c.done
 }
 
 // update is execute for a function that cannot fail.
@@ -116,11 +127,20 @@ func (o *Outbox) runLoop() {
 // runTransaction runs first and the commands that are waiting, with one lock and one write.
 func (o *Outbox) runTransaction(first *command) {
 	group := []*command{first}
+	err := o.lockFile()
+	if err != nil && errors.Is(err, context.Cause(o.ctx)) {
+		first.done <- err
+		return
+	}
 	o.commandTime = time.Now()
-	err := o.store.begin()
+	if err == nil {
+		err = o.store.beginLocked()
+	}
 	for index := 0; err == nil && index < len(group); index++ {
 		o.commandTime = time.Now()
-		err = group[index].run()
+		if isStarted := group[index].isClaimed.CompareAndSwap(false, true); isStarted {
+			err = group[index].run()
+		}
 		if len(group) < maxGroupedCommands {
 			select {
 			case next := <-o.commands:
@@ -145,6 +165,16 @@ func (o *Outbox) runTransaction(first *command) {
 	for _, c := range group {
 		c.done <- err
 	}
+}
+
+// lockFile has a timeout only during Open. Later the outbox outlasts a suspended process that holds the lock.
+func (o *Outbox) lockFile() error {
+	o.fileStalls.startCall(lockOperation)
+	defer o.fileStalls.endCall(lockOperation)
+	if !o.store.isLoaded {
+		return o.store.log.lock()
+	}
+	return o.store.log.waitForLock(o.ctx)
 }
 
 // failFile stops the outbox after a failure of its file, and returns the cause.
@@ -188,9 +218,13 @@ func (o *Outbox) requestSync() <-chan struct{} {
 	return o.nextSync
 }
 
-// waitForSync waits for a channel of requestSync. It fails only if the outbox has stopped.
-func (o *Outbox) waitForSync(synced <-chan struct{}) error {
+// waitForSync waits for a channel of requestSync. It fails if the outbox has stopped, or as in deferCancellation.
+func (o *Outbox) waitForSync(ctx context.Context, synced <-chan struct{}) error {
+	ctx, release := o.deferCancellation(ctx)
+	defer release()
 	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	case <-synced:
 		return nil
 	case <-o.ctx.Done():

@@ -92,6 +92,8 @@ type Outbox struct {
 	warnings               warningLog
 	// tagKeyCache maps a types.EdKey to its *tagKey.
 	tagKeyCache sync.Map
+	fileStalls  stallMonitor[fileOperation]
+	keyStalls   stallMonitor[types.EdKey]
 
 	loopState
 }
@@ -122,6 +124,7 @@ func Open(path string, options Options) (*Outbox, error) {
 	if options.Testing.wrapFile != nil {
 		o.store.log.file = options.Testing.wrapFile(o.store.log.file)
 	}
+	o.store.log.file = monitoredFile{o.store.log.file, &o.fileStalls}
 	o.goroutines.Go(o.runLoop)
 	o.goroutines.Go(o.syncFile)
 	var synced <-chan struct{}
@@ -130,7 +133,7 @@ func Open(path string, options Options) (*Outbox, error) {
 		return o.initializeState()
 	})
 	if err == nil {
-		err = o.waitForSync(synced)
+		err = o.waitForSync(o.ctx, synced)
 	}
 	if err != nil {
 		return nil, errors.Join(err, o.Close())
@@ -167,8 +170,11 @@ func (o *Outbox) initializeState() error {
 func (o *Outbox) wrapFileError(err error) error { return fmt.Errorf("outbox %s: %w", o.path, err) }
 
 // Close stops the outbox, and fails the calls that wait with ErrClosed. Queued payments stay in the file.
-// It returns the failure of a write that was in progress.
-func (o *Outbox) Close() error { return o.close() }
+// It returns the failure of a write that was in progress, and does not wait for a stalled file (CheckFile).
+func (o *Outbox) Close() error {
+	_, err := runAbandonable(func() (struct{}, error) { return struct{}{}, o.close() }, o.CheckFile)
+	return err
+}
 
 func (o *Outbox) closeFile() error {
 	o.cancel(ErrClosed)
@@ -181,7 +187,10 @@ func (o *Outbox) closeFile() error {
 		err = *failure
 		o.warnings.addWarning("the last write failed; queued payments are kept, and results will be read from the chain again", err)
 	case o.store.replayOffset > o.syncedReplayOffset: // The next process would replay everything since the previous snapshot.
-		err = errors.Join(log.file.Sync(), log.lock())
+		err = log.file.Sync()
+		o.fileStalls.startCall(lockOperation)
+		err = errors.Join(err, log.lock())
+		o.fileStalls.endCall(lockOperation)
 		if err == nil {
 			err = log.publishSync(log.length, o.store.replayOffset)
 		}
@@ -205,7 +214,9 @@ func (o *Outbox) Pay(ctx context.Context, payment Payment) (Result, error) {
 // ListQueued returns the payments without a final result, by sender and in order.
 // Pass them to Deliver after a restart.
 func (o *Outbox) ListQueued() (queued []Payment, err error) {
-	err = o.update(o.ctx, func() {
+	ctx, cancel := context.WithTimeout(o.ctx, lockTimeout)
+	defer cancel()
+	err = o.update(ctx, func() {
 		for _, e := range o.store.listQueue() {
 			if !e.isClaim() { // It is sent with its payment.
 				queued = append(queued, e.Payment)

@@ -1,11 +1,14 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/ed25519"
 	"fmt"
+	"io"
 	"sync"
+	"time"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -30,14 +33,49 @@ func (o *Outbox) isSignedByOwnKey(signed *types.SignedTransfer) bool {
 	return signer != nil && types.VerifyEd(signer.publicKey, signed.Transfer, o.nodes.GetGenesisRoot(), signed.Signature)
 }
 
+// callKey does not wait for a key that has stalled, and starts no further call until it answers.
+func callKey[T any](o *Outbox, publicKey types.EdKey, call func() (T, error)) (T, error) {
+	checkProgress := func() error {
+		if o.keyStalls.isStalled(publicKey) {
+			return fmt.Errorf("the device or file of public_key=%s has not answered for %s; if it works again, restart this program", publicKey, stallTimeout)
+		}
+		return context.Cause(o.ctx)
+	}
+	if err := checkProgress(); err != nil {
+		return *new(T), err
+	}
+	o.keyStalls.startCall(publicKey)
+	return runAbandonable(func() (T, error) {
+		defer o.keyStalls.endCall(publicKey)
+		return call()
+	}, checkProgress)
+}
+
+// monitoredSigner signs through callKey.
+type monitoredSigner struct {
+	crypto.Signer
+	outbox    *Outbox
+	publicKey types.EdKey
+}
+
+func (s monitoredSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	return callKey(s.outbox, s.publicKey, func() ([]byte, error) { return s.Signer.Sign(random, message, options) })
+}
+
+func (o *Outbox) getKey(account uint64, publicKey types.EdKey) (crypto.Signer, error) {
+	return callKey(o, publicKey, func() (crypto.Signer, error) { return o.options.Keys.GetKey(account, publicKey) })
+}
+
 // findSigner may read a file or a device, so the loop never calls it.
 func (o *Outbox) findSigner(account uint64, publicKey types.EdKey) (*accountSigner, error) {
-	signer, err := o.options.Keys.GetKey(account, publicKey)
+	signer, err := o.getKey(account, publicKey)
 	if err != nil {
 		return nil, err
 	}
 	if key, isInMemory := signer.(ed25519.PrivateKey); isInMemory {
 		signer = voi.PrivateKey(key) // The same signatures in less time (journal/load-generator.md).
+	} else {
+		signer = monitoredSigner{signer, o, publicKey}
 	}
 	return &accountSigner{Signer: signer, publicKey: publicKey}, nil
 }
@@ -69,9 +107,42 @@ func (o *Outbox) signBatch(ctx context.Context, b *batch) (failures map[*chain]e
 	return failures
 }
 
-// handleSignError retries later: a device may fail for a while.
-func (o *Outbox) handleSignError(c *chain, cause error) {
-	o.warnings.addWarning("retrying after a failure to sign", fmt.Errorf("account=%d: %w", c.account.Index, cause))
+// keyOutage is a series of failures of a key, without a success between them.
+type keyOutage struct {
+	startedAt time.Time
+	// failure is the latest error, once the series has lasted for stallTimeout.
+	failure error
+}
+
+func (k *keyOutage) addFailure(attemptedAt time.Time, cause error) {
+	if k.startedAt.IsZero() {
+		k.startedAt = attemptedAt
+	}
+	if time.Since(k.startedAt) >= stallTimeout {
+		k.failure = cause
+	}
+}
+
+// handleSignError retries later: a device may fail for a while. Only a service's callers get the
+// error, since they can turn to another. A command would exit, and leave its payments unsent.
+func (o *Outbox) handleSignError(c *chain, attemptedAt time.Time, cause error) {
+	cause = fmt.Errorf("sign for account=%d: %w", c.account.Index, cause)
+	o.warnings.addWarning("retrying after a failure to sign", cause)
+	c.keyOutage.addFailure(attemptedAt, cause)
+	if o.options.DeliverAll && c.keyOutage.failure != nil {
+		c.failure = cause
+	}
 	delete(o.signers, c.account.Index)
 	o.blockChain(c)
+}
+
+// CheckSigning fails while the key of an account with queued payments has failed, or not answered, for 5 s.
+func (o *Outbox) CheckSigning(ctx context.Context) error {
+	var failure error
+	err := o.update(ctx, func() {
+		for _, c := range o.chains {
+			failure = cmp.Or(failure, c.keyOutage.failure)
+		}
+	})
+	return cmp.Or(err, failure)
 }

@@ -121,6 +121,11 @@ func (s *store) begin() error {
 	if err := s.log.lock(); err != nil {
 		return err
 	}
+	return s.beginLocked()
+}
+
+// beginLocked is begin for a caller that has the lock.
+func (s *store) beginLocked() error {
 	if err := s.readNewFrames(); err != nil {
 		return err
 	}

@@ -104,6 +104,7 @@ func (o *Outbox) submitRound(ctx context.Context, client *sdk.Client) (batches [
 }
 
 func (o *Outbox) submitBatch(ctx context.Context, client *sdk.Client, b batch) (err error) {
+	signedAt := time.Now()
 	signErrors := o.signBatch(ctx, &b)
 	timeout := max(submitTimeoutSlots*o.slotDuration, minSubmitTimeout) + time.Duration(len(b.items))*submitTimeoutPerTransfer
 	requestContext, cancel := context.WithTimeout(ctx, timeout*time.Duration(o.nodes.GetBackoffFactor()))
@@ -120,11 +121,13 @@ func (o *Outbox) submitBatch(ctx context.Context, client *sdk.Client, b batch) (
 			o.statistics.BackpressureCount++
 		}
 		for c, cause := range signErrors {
-			o.handleSignError(c, cause)
+			o.handleSignError(c, signedAt, cause)
 		}
 		o.applySubmissionAnswers(b.items, answers)
 		for _, item := range b.items {
-			item.link.isSigned = item.link.isSigned || len(signErrors) == 0
+			if len(signErrors) == 0 {
+				item.link.isSigned, item.chain.keyOutage = true, keyOutage{}
+			}
 			if err != nil && !errors.Is(err, sdk.ErrRateLimited) {
 				o.resetCheck(item.chain)
 			}

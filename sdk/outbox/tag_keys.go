@@ -63,16 +63,16 @@ func (a *admission) fetchTagKeys(ctx context.Context) error {
 		}
 		var signers []crypto.Signer
 		for _, publicKey := range publicKeys {
-			signer, err := a.options.Keys.GetKey(sender, publicKey)
+			signer, err := a.getKey(sender, publicKey)
 			if err == nil {
 				signers = append(signers, signer)
 			} else if !errors.Is(err, sdk.ErrKeyNotFound) {
-				return err
+				return keyAccessError{err}
 			}
 		}
 		derived, err := a.getTagKeys(signers)
 		if err != nil {
-			return fmt.Errorf("account=%d: %w", sender, err)
+			return keyAccessError{fmt.Errorf("account=%d: %w", sender, err)}
 		}
 		search.accountKeys = setElement(search.accountKeys, sender, derived)
 	}
@@ -94,7 +94,7 @@ func (o *Outbox) getTagKeys(signers []crypto.Signer) (derived []*tagKey, failure
 			derived = append(derived, cached.(*tagKey))
 			continue
 		}
-		key, err := deriveTagKey(signer, o.nodes.GetGenesisRoot())
+		key, err := deriveTagKey(monitoredSigner{signer, o, publicKey}, o.nodes.GetGenesisRoot())
 		if err != nil {
 			failure = err
 			continue

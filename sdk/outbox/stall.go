@@ -1,0 +1,141 @@
+package outbox
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/sdk"
+)
+
+const (
+	// stallTimeout without progress, the file, its lock or an account's key counts as stalled.
+	stallTimeout      = 5 * time.Second
+	stallPollInterval = 100 * time.Millisecond
+)
+
+// stallMonitor times the calls that cannot be interrupted. It is safe for concurrent use.
+type stallMonitor[Resource comparable] struct {
+	mutex sync.Mutex
+	calls map[Resource]activeCalls
+}
+
+type activeCalls struct {
+	count      int
+	progressAt time.Time // When the first started, or the latest ended.
+}
+
+func (m *stallMonitor[Resource]) startCall(resource Resource) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.calls == nil {
+		m.calls = map[Resource]activeCalls{}
+	}
+	calls := m.calls[resource]
+	if calls.count == 0 {
+		calls.progressAt = time.Now()
+	}
+	calls.count++
+	m.calls[resource] = calls
+}
+
+func (m *stallMonitor[Resource]) endCall(resource Resource) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if count := m.calls[resource].count - 1; count > 0 {
+		m.calls[resource] = activeCalls{count, time.Now()}
+	} else {
+		delete(m.calls, resource)
+	}
+}
+
+func (m *stallMonitor[Resource]) isStalled(resource Resource) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	calls := m.calls[resource]
+	return calls.count > 0 && time.Since(calls.progressAt) >= stallTimeout
+}
+
+type fileOperation uint8
+
+const (
+	lockOperation fileOperation = iota
+	writeOperation
+	syncOperation
+)
+
+// monitoredFile reports its writes and fsyncs to stalls.
+type monitoredFile struct {
+	storageFile
+	stalls *stallMonitor[fileOperation]
+}
+
+func (f monitoredFile) WriteAt(content []byte, offset int64) (int, error) {
+	f.stalls.startCall(writeOperation)
+	defer f.stalls.endCall(writeOperation)
+	return f.storageFile.WriteAt(content, offset)
+}
+
+func (f monitoredFile) Sync() error {
+	f.stalls.startCall(syncOperation)
+	defer f.stalls.endCall(syncOperation)
+	return f.storageFile.Sync()
+}
+
+// CheckFile fails while the outbox has waited for 5 s for its file's lock or its disk. It does not block.
+func (o *Outbox) CheckFile() error {
+	switch {
+	case o.fileStalls.isStalled(lockOperation):
+		return o.wrapFileError(fmt.Errorf("%w for %s; resume or end that process", errLocked, stallTimeout))
+	case o.fileStalls.isStalled(writeOperation) || o.fileStalls.isStalled(syncOperation):
+		return o.wrapFileError(fmt.Errorf("a write or an fsync has not returned for %s; check its disk", stallTimeout))
+	}
+	return nil
+}
+
+func (o *Outbox) describeCancellation(ctx context.Context) error {
+	cause, stall := context.Cause(ctx), o.CheckFile()
+	if stall == nil || stall.Error() == cause.Error() {
+		return cause
+	}
+	return fmt.Errorf("%w; %w", cause, stall)
+}
+
+// deferCancellation returns a context that ends once ctx has ended and the file is stalled.
+// With a working file, a caller whose ctx has ended still learns the outcome of its call.
+func (o *Outbox) deferCancellation(ctx context.Context) (_ context.Context, release func()) {
+	deferred, cancel := context.WithCancelCause(context.Background())
+	unregister := context.AfterFunc(ctx, func() {
+		for sdk.Sleep(deferred, stallPollInterval) == nil {
+			if o.CheckFile() != nil {
+				cancel(o.describeCancellation(ctx))
+			}
+		}
+	})
+	return deferred, func() {
+		unregister()
+		cancel(nil)
+	}
+}
+
+// runAbandonable returns the result of call, or the first error of checkProgress. call then goes on in the background.
+func runAbandonable[T any](call func() (T, error), checkProgress func() error) (T, error) {
+	var result T
+	callError := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = call()
+		callError <- err
+	}()
+	for {
+		select {
+		case err := <-callError:
+			return result, err
+		case <-time.After(stallPollInterval):
+			if err := checkProgress(); err != nil {
+				return *new(T), err
+			}
+		}
+	}
+}
