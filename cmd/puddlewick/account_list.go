@@ -23,7 +23,7 @@ func newAccountListCommand() *cobra.Command {
 "account show" proves an account from the genesis, with its balance.`,
 		Args: cobra.NoArgs,
 	}
-	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+	flags, isJSON := addOperatorFlags(command), addJSONFlag(command)
 	var member uint64
 	addDecimalFlag(command, &member, "member", "the member's `index`")
 	requireFlags(command, "member")
@@ -32,7 +32,7 @@ func newAccountListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		state, err := c.fetchState(command.Context(), sdk.Finalized)
+		state, err := c.fetchCurrentState(command.Context(), sdk.Finalized)
 		if err != nil {
 			return err
 		}

@@ -48,15 +48,6 @@ func (f *registryFlags) openRegistry(ctx context.Context) (c *connection, state 
 	return c, state, err
 }
 
-func (c *connection) fetchState(ctx context.Context, id sdk.ID) (*types.State, error) {
-	pool, err := c.openPool(0)
-	if err != nil {
-		return nil, err
-	}
-	defer pool.Close()
-	return governance.GetState(ctx, pool, id)
-}
-
 // openOperatorPool opens a pool for governance.CallCurrentNode. Unless --own-nodes says otherwise, each
 // node may confirm a stall: an operator's commands take the whole state on its word anyway.
 func (c *connection) openOperatorPool() (*sdk.Pool, error) {
@@ -76,7 +67,7 @@ func addOperatorFlags(command *cobra.Command) *connectionFlags {
 	return flags
 }
 
-// fetchCurrentState is fetchState from a node that has every finalized block.
+// fetchCurrentState returns the state from a node that has every finalized block.
 func (c *connection) fetchCurrentState(ctx context.Context, id sdk.ID) (*types.State, error) {
 	pool, err := c.openOperatorPool()
 	if err != nil {

@@ -66,6 +66,7 @@ func TestOperatorCommandsRefuseAStateThatMayBeOld(t *testing.T) {
 		"issue":  "credential issue token --member-key DIR/member.key --output DIR/output",
 		"export": "checkpoint export --output DIR/output",
 		"status": "governance status",
+		"list":   "account list --member 0",
 	} {
 		for _, isSyncing := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s/syncing=%t", name, isSyncing), func(t *testing.T) {
