@@ -12,3 +12,141 @@ One file for each key decision: the problem, the options with their numbers, wha
 | Banks and operators | [Outbox](outbox.md), [its file](outbox-store.md), [its delivery loop](outbox-delivery.md), [node failover](node-failover.md), [proved feed](proved-feed.md), [gateway](gateway.md), [payment files](payment-files.md), [dashboard](dashboard.md), [monitoring](monitoring.md), [credentials and drafts](credentials-and-drafts.md), [devnet processes](devnet-processes.md), [review of the tools](operator-review.md) |
 | Testing | [Vectors](reference-vectors.md), [oracles for version 2](version-2-oracles.md), [conformance](conformance.md), [differential fuzzing](differential-fuzzing.md), [simulation](simulation.md), [scenario runner](scenario-runner.md), [history checker](history-checker.md), [fault campaigns](fault-campaigns.md), [independent check](independent-check.md) |
 | Speed | [Version 2 at full size](version-2-measurements.md), [figures of 0.1.0](figures-0.1.0.md), [baseline](baseline.md), [the full network](full-network.md), [overload](overload.md), [epoch writes](epoch-writes.md), [capacity](capacity.md), [growth](growth.md), [audits](audit-speed.md), [CometBFT](peer-comparison.md), [load generator](load-generator.md) |
+
+## Bugs
+
+One file for each: who found it, how it showed, its cause, its fix and its test. The scripts that they name are the finders', and are not part of the project.
+
+| Bug | Subject |
+|---|---|
+| [101](bug-101-backfill-taken-for-pruning.md) | a backfilling node was taken for a pruned one |
+| [102](bug-102-gap-erased.md) | a syncing node erased the record of a gap |
+| [103](bug-103-pruned-uetr.md) | a UETR in pruned history was paid again |
+| [104](bug-104-first-node-believed.md) | the first node was believed about a stall |
+| [105](bug-105-two-sending-accounts.md) | two outboxes paid one UETR from different accounts |
+| [106](bug-106-operation-issued-twice.md) | `governance submit` had money issued twice |
+| [107](bug-107-other-member-adopted.md) | another member's accounts were taken for the bank's own |
+| [108](bug-108-own-payment-matched.md) | the bank's own payment matched as incoming |
+| [109](bug-109-shifted-cells.md) | an unquoted comma changed the amount and the accounts |
+| [110](bug-110-cut-csv.md) | a CSV file that was cut in its last cell paid a shorter amount |
+| [111](bug-111-stray-quotes.md) | two stray quotes dropped the payments between them |
+| [112](bug-112-pacs-markers.md) | messages marked as a test or a copy were paid |
+| [113](bug-113-utc-times.md) | times in UTC applied on the wrong day |
+| [114](bug-114-unknown-tz.md) | a POSIX or misspelt `TZ` was read as UTC |
+| [115](bug-115-unverified-exit-status.md) | exit status 3 for a settled payment |
+| [116](bug-116-inherited-conflict.md) | a request without details inherited another request's conflict |
+| [117](bug-117-foreign-transfer-status.md) | a lookup reported another sender's rejected transfer |
+| [118](bug-118-sent-nothing.md) | "this run sent nothing" for payments that then settled |
+| [119](bug-119-refusal-of-applied-operation.md) | `governance submit` reported a refusal of an applied operation |
+| [120](bug-120-false-not-found.md) | 404 for a settled payment while the node was syncing or cut off |
+| [121](bug-121-false-invalid-payment.md) | 400 for the repetition of a settled payment |
+| [122](bug-122-gap-hidden-by-other-leg.md) | 404 in place of 410 for a payment in a gap |
+| [123](bug-123-pending-match.md) | a match was `rejected` for a pending payment |
+| [124](bug-124-incoming-gap-permanent.md) | incoming payments were skipped for good |
+| [125](bug-125-false-earliest-slot.md) | another member's node stopped the recording of incoming payments |
+| [126](bug-126-stuck-after-failover.md) | an acknowledged payment was never sent again |
+| [127](bug-127-match-after-rotation.md) | after a key rotation, one transfer matched for any number of creditors |
+| [128](bug-128-unverified-after-rotation.md) | `unverified` after a rotation, although every key was there |
+| [129](bug-129-feed-cursor.md) | `feed --cursor-file` skipped payments after a power loss |
+| [130](bug-130-empty-outbox.md) | an empty or mistyped outbox passed for one without payments |
+| [131](bug-131-onstatus-replay.md) | `OnStatus` repeated old results at every `Open` |
+| [132](bug-132-statement-midnight.md) | a daily statement omitted or repeated an hour |
+| [133](bug-133-pin-and-audit.md) | `receipt pin` printed a retired set, and `audit` passed a diverged node |
+| [134](bug-134-stale-output.md) | after a timeout, `--output` kept the previous file's rows |
+| [135](bug-135-failed-snapshot-published.md) | a full disk at the end of an import lost queued payments |
+| [136](bug-136-failed-fsync-trusted.md) | payments were lost after a failed fsync, a restart and a power loss |
+| [137](bug-137-conversion-forgets-gap.md) | the conversion of a 0.1.0 outbox forgot skipped history |
+| [138](bug-138-match-before-fsync.md) | a repeated match said `settled` before its fsync |
+| [139](bug-139-header-lags-fsync.md) | after a power loss, a truncated outbox dropped payments without an error |
+| [201](bug-201-backfill-before-fsync.md) | backfilled history was served before it was durable |
+| [202](bug-202-manifest-bit-flip.md) | one flipped bit silently lost stored data |
+| [203](bug-203-cut-held-log.md) | a cut or missing log silently lost acknowledged transfers |
+| [204](bug-204-stall-results-pruned.md) | a stall's results were pruned as they became final |
+| [205](bug-205-pending-before-fsync.md) | a status said `pending` before the fsync |
+| [206](bug-206-index-bit-flip.md) | one flipped bit gave wrong answers or reset a store |
+| [207](bug-207-ready-on-congested-link.md) | a node on a congested link was ready far behind |
+| [208](bug-208-ready-on-slow-disk.md) | a node on a slow disk stayed ready far behind |
+| [209](bug-209-stale-quarter.md) | a stale quarter of the stake made a node ready |
+| [210](bug-210-joiners-vouch.md) | joining nodes vouched for their members |
+| [211](bug-211-missed-key-rotation.md) | a member that missed its key rotation never rejoined |
+| [212](bug-212-wrong-clock-silences-signers.md) | a wrong clock at a restart silenced signers for its whole offset |
+| [213](bug-213-minority-behind-pruned-peers.md) | a minority behind pruning peers never caught up |
+| [214](bug-214-mistyped-member-key.md) | a mistyped member key stopped finality for good |
+| [215](bug-215-starved-accounts.md) | a member's highest accounts were never served |
+| [216](bug-216-superseded-fill-pool.md) | superseded transfers kept their room in the pool |
+| [217](bug-217-pending-after-superseded.md) | a transfer stayed `pending` behind a superseded predecessor |
+| [218](bug-218-closing-statement.md) | a removed member's closing statement omitted payments |
+| [219](bug-219-tokens-on-old-state.md) | a node with an old store judged tokens on it |
+| [220](bug-220-revoked-key-returns.md) | a revoked node returned at a prepared rotation |
+| [221](bug-221-revoked-key-readmitted.md) | the tools issued a credential for a revoked key |
+| [222](bug-222-stream-outlives-token.md) | an event stream outlived its token |
+| [223](bug-223-api-lockout.md) | callers without a token locked others out |
+| [224](bug-224-known-vulnerabilities.md) | known vulnerabilities in code that the programs can reach |
+| [225](bug-225-double-vote-on-delayed-link.md) | a signer without its record voted twice |
+| [226](bug-226-power-loss-after-restore.md) | a power loss after a restore lost the store |
+| [227](bug-227-two-clients-one-directory.md) | two clients claimed one directory |
+| [228](bug-228-foreign-directory-truncated.md) | another client truncated a repaired store |
+| [301](bug-301-last-snapshot-deleted.md) | teal deleted its last usable snapshot |
+| [302](bug-302-stale-index-crash.md) | heron exited at a query after a prune and a backfill |
+| [303](bug-303-json-memory.md) | JSON submissions took gigabytes |
+| [304](bug-304-malformed-items-memory.md) | malformed items took gigabytes |
+| [305](bug-305-row-limit.md) | line breaks passed the row limit |
+| [306](bug-306-operation-flood.md) | invalid operations held teal's lock |
+| [307](bug-307-large-block-timeout.md) | a large block on a slow link was never fetched |
+| [308](bug-308-known-blocks-timeout.md) | known blocks timed out a fetch |
+| [310](bug-310-isolated-nodes.md) | a signer stayed on nodes that were cut off |
+| [311](bug-311-node-clock-ahead.md) | a signer stayed on nodes whose clocks were ahead |
+| [312](bug-312-bundle-blocks-start.md) | a bundle server kept a synced node from starting |
+| [313](bug-313-boot-nodes-not-redialled.md) | two new nodes that reached only each other never joined |
+| [314](bug-314-parallel-uploads.md) | parallel uploads on one HTTP/2 connection hang the gateway |
+| [317](bug-317-refused-pin.md) | a refused PIN is tried again |
+| [318](bug-318-absent-token.md) | a key device that was absent once is never used again |
+| [322](bug-322-backfill-timeout.md) | feeds and imports gave up on a backfill |
+| [324](bug-324-resigned-operation-ignored.md) | an operation that was approved again was never included |
+| [325](bug-325-conviction-lost.md) | a conviction in an orphaned block was lost |
+| [326](bug-326-damage-never-repaired.md) | damage was neither repaired nor reported |
+| [327](bug-327-disk-error-messages.md) | a disk error gave a panic or a wrong message |
+| [328](bug-328-configure-not-durable.md) | a power loss left empty configuration files |
+| [329](bug-329-loose-secret-mode.md) | secrets with mode 0644 were accepted and written |
+| [330](bug-330-doctor-false-pass.md) | `doctor` passed lost failover and a syncing node's old finality |
+| [332](bug-332-signer-expiry-metric.md) | a prepared rotation hid the expiry of a signer's credential |
+| [333](bug-333-missing-reorg-event.md) | a reorg while syncing had no event |
+| [335](bug-335-api-differences.md) | the clients answered some requests differently |
+| [336](bug-336-gossip-into-dead-connection.md) | gossip went into a dead connection |
+| [337](bug-337-ordinary-csv.md) | four ordinary forms of CSV were refused |
+| [341](bug-341-conversion-resets-tip.md) | the conversion stopped an account that had used a reference twice |
+| [342](bug-342-conversion-owner.md) | a query by root took the outbox from its user |
+| [343](bug-343-restart-loop.md) | a signer in a restart loop was mostly healthy |
+| [344](bug-344-slow-disk.md) | on a slow disk a signer fell behind and blamed the clock |
+| [345](bug-345-read-only-export.md) | an export needed a writable `datadir` |
+| [405](bug-405-far-certificate.md) | one wrong header stopped a signer until its record was removed |
+| [409](bug-409-operator-documents.md) | the operator's documents contradicted the specification |
+| [410](bug-410-dropped-queued-blocks.md) | coot dropped queued blocks |
+| [501](bug-501-certificate-from-the-future.md) | a wrong clock at start-up cut a node off |
+| [502](bug-502-one-client-blocks-readiness.md) | one client's false statuses kept correct nodes syncing |
+| [503](bug-503-marker-before-genesis.md) | a start with an unset clock marked an empty store as synced |
+| [504](bug-504-diverged-node-forwarding.md) | a diverged node never forwarded the transfers of its orphaned head |
+| [505](bug-505-orphaned-rotation.md) | a rotation in an orphaned block stranded its member |
+| [506](bug-506-replaced-signatures-fill-pool.md) | teal counted replaced signatures against its pool |
+| [507](bug-507-one-client-rations-links.md) | one client's invalid sums rationed every member's links |
+| [508](bug-508-descriptor-limit.md) | idle connections ended a node under a low descriptor limit |
+| [509](bug-509-sigterm-during-start.md) | SIGTERM during start-up gave an error or a panic |
+| [510](bug-510-postponed-upgrade.md) | a node that missed a postponement stayed `upgrade_required` |
+| [511](bug-511-surviving-store-refused.md) | the only surviving store is refused (open) |
+| [512](bug-512-old-registry.md) | the tools used a syncing node's old state |
+| [513](bug-513-credential-order.md) | a renewal reversed the lines of a prepared rotation |
+| [514](bug-514-retired-key-admitted.md) | a retired member key could be admitted under the member's name |
+| [515](bug-515-another-signers-health.md) | `doctor` read another signer's health |
+| [516](bug-516-old-bundle-new-pin.md) | a valid bundle with a newer pin was fatal |
+| [517](bug-517-health-during-fence.md) | the rolling upgrade's gate passed before the first vote |
+| [518](bug-518-transfers-after-a-gap.md) | transfers after a pruned one were discarded |
+| [519](bug-519-quoted-message.md) | a pacs.008 inside a rejection or beside its cancellation was paid |
+| [520](bug-520-cut-mapping.md) | a cut mapping file paid another member |
+| [521](bug-521-rejected-match-hides-settlement.md) | a match was `rejected` for a payment that had settled |
+| [524](bug-524-old-file-does-not-wait.md) | importing yesterday's paid file did not wait |
+| [525](bug-525-comments-as-tokens.md) | comment lines in the caller token file are valid tokens |
+| [526](bug-526-offline-upgrade.md) | the offline upgrade of a 0.1.0 `signer.yaml` was refused |
+| [527](bug-527-previous-serial.md) | revoking the serial from before a renewal revoked the renewal |
+| [528](bug-528-lone-site-with-wrong-clock.md) | a lone site with a wrong clock silences its signers (open) |
+| [529](bug-529-deleted-credential.md) | a key whose 0.2.0 credential was revoked got a new one |
+| [530](bug-530-rotation-of-wrong-member.md) | the next key signed another member's rotation |

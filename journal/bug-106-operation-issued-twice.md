@@ -1,0 +1,13 @@
+# Bug 106: `governance submit` had money issued twice
+
+Found by an independent test of the operator's tools (model-labelled).
+
+**How it showed.** Money issued twice. `governance submit --wait included` says to create a finalized operation again.
+
+**Cause.** With `--wait included`, the search decided failures on the head's chain, which may be a minority's.
+
+**Fix.** A lost nonce and an expiry are decided only on the finalized chain.
+
+**Test.** `TestUnfinalizedBranchDecidesNoFailure` failed for both before. The script and its control pass, with one issuance.
+
+**Cost.** In a stall such a failure becomes a timeout, which says that the operation may still take effect.

@@ -1,0 +1,21 @@
+# Bug 207: a node on a congested link was ready far behind
+
+Found by an independent test of joining and syncing (model-labelled).
+
+**How it showed.** A node on a congested link becomes ready up to 27 slots behind.
+
+The specification counted a status as fresh from its arrival. Its age is now measured by its `clock_ms` (NET-STATUS-5), only a fresh one vouches, and readiness ends when no peer is current, when a certificate stays ahead, or when over a third of the stake is ahead (SYNC-RETURN-1). `sync/delayed_statuses`, `sync/no_current_peer` and `sync/members_ahead` failed on all three clients before.
+
+That first rule was wrong in two ways. Lagging nodes vouched for each other with fresh statuses, which SYNC-ROUND-6 and `sync/lagging_peers` now cover. And it let one client's false statuses stop every ready node ([bug 502](bug-502-one-client-blocks-readiness.md)).
+
+## heron
+
+heron dated a status by its arrival, and a ready node never compared its head with its peers'. It now uses the status's own clock for vouching and for SYNC-RETURN-1 (b), and implements (d), the certificate case of (c), the certificate test of exit (b) and SYNC-ROUND-6. These tests failed without their rules: `TestDelayedStatusesDoNotVouch`, `TestReadinessEndsWithoutACurrentPeer`, `TestReadinessEndsOnlyIfMoreThanAThirdIsAhead`, `TestRecentCertificateOfAMissingBlockKeepsTheNodeSyncing` and `TestLaggingPeersDoNotOutweighReadyPeersWithDelayedStatuses`. `congested_link_becomes_ready.py` and its control passed before the last two rules. With them, `slow_link_stays_ready.py` passed 3 of 3 runs and its control. An older test fixture sent statuses with a clock of 0; it now sends the right clock and the `Synced` frame.
+
+## coot
+
+coot counted a status as fresh from its arrival. It now uses the status's own clock, both for vouching and for staying ready, and counts silent peers whose last status was ahead. `TestOnlyFreshEstablishedStakeVouches` and `TestReadinessEndsWithItsEvidence` failed before, and `congested_link_becomes_ready.py` and its control pass.
+
+That was not enough: `slow_link_stays_ready.py` still failed 5 of 5 runs, with coot up to 22 slots behind. A dump of coot's peers at the exit showed that the other lagging nodes vouched with fresh statuses, while those of the up-to-date peers were 7 to 20 s old and so disputed nothing. Exit (b) now counts a ready peer whose status is not fresh as having a better head, unless a ready peer with a fresh status agrees with the node. It also waits while a verified certificate of the last 32 slots is above the head. Without the "unless", three conformance cases failed, because one silent peer blocked the exit. `TestLaggingPeersDoNotOutvoteDelayedReadyOnes` and `TestRecentCertificateAboveTheHeadKeepsTheNodeSyncing` failed before. With coot as every node, 4 of 4 runs of about 40 slots then passed, at most 4 slots behind.
+
+Cost: a node whose clock is over 5 slots from all of its peers' is not ready, and after an outage dead connections or an unavailable certified block can delay exit (b).

@@ -1,0 +1,15 @@
+# Bug 504: a diverged node never forwarded the transfers of its orphaned head
+
+Found by an independent test of the core (model-labelled).
+
+**How it showed.** 600 acknowledged transfers in an orphaned block never settled while their node was diverged.
+
+By FORWARD-3 it now forwards from the finalized nonce.
+
+## heron
+
+heron's queues always continued the head. While the node is diverged or needs an upgrade they now start at the finalized nonces. Such a queue may begin with signatures of an earlier key, so it is then used neither for proposals nor to skip a verification. `TestDivergedNodeForwardsWhatItsOrphanedHeadIncludes` failed without the fix. The script with `--client heron` and its control pass. Of competing held chains only the longest is sent, up to `--pool-transfers`.
+
+## coot
+
+A halted coot forwarded its queues, which continue its head. It now pages through its log from the finalized nonces, without stale and superseded transfers. `TestHaltedNodeForwardsWhatItsHeadIncludes` failed before. The script with `--client coot` and its control pass. Cost: a halted node reads its log in each slot.
