@@ -6,6 +6,6 @@
 
 **Fix.** The outbox times its writes and fsyncs, as it does the lock (bug 315). After 5 s, health is 503, calls whose context has ended return, with `ErrPossiblyQueued` where it applies, and `Close` returns an error.
 
-**Tests.** `TestHungFsyncBlocksNeitherCallersNorClose`, which failed before.
+**Tests.** `TestHungFsyncBlocksNeitherCallersNorClose`, which failed before. In the script, the program exits on SIGTERM, but stays a zombie while strace holds its thread.
 
 **Cost.** An fsync of more than 5 s gives the waiting callers 503. If a read or a write itself hangs, the callers of that one transaction still wait, because it is using their memory.

@@ -37,10 +37,15 @@ func (a *admission) fetchNeeds(ctx context.Context) error {
 		return fetch()
 	}
 	var outage keyOutage
+	var keyError error
 	err := a.nodes.Retry(ctx, a.warnings.addRetry, func() error {
 		attemptedAt := time.Now()
 		err := fetch()
-		if _, isKeyError := errors.AsType[keyAccessError](err); isKeyError && a.options.DeliverAll { // As in handleSignError.
+		if _, isKeyError := errors.AsType[keyAccessError](err); !isKeyError {
+			return err
+		}
+		keyError = err
+		if a.options.DeliverAll { // As in handleSignError.
 			outage.addFailure(attemptedAt, err)
 		}
 		if outage.failure != nil {
@@ -48,6 +53,9 @@ func (a *admission) fetchNeeds(ctx context.Context) error {
 		}
 		return err
 	})
+	if _, isReported := errors.AsType[keyAccessError](err); err != nil && keyError != nil && !isReported {
+		return fmt.Errorf("%w; earlier error: %w", err, keyError) // ctx may have ended the last attempt before it reached the key.
+	}
 	return cmp.Or(outage.failure, err)
 }
 
