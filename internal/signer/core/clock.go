@@ -30,7 +30,7 @@ func hasClockQuorum(conn *connection) bool {
 // getClockOffsetMs changes only when the system clock steps.
 func (c *Core) getClockOffsetMs() int64 { return c.now.UnixMs - c.now.MonotonicMs }
 
-// confirmClock notes that a recent block, or two thirds of the stake, shows the clock not to be far ahead (SIGNER-CLOCK-2).
+// confirmClock notes that a recent block, or three fifths of the stake, shows the clock not to be far ahead (SIGNER-CLOCK-2).
 func (c *Core) confirmClock() {
 	if c.agreedHead == nil {
 		return

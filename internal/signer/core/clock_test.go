@@ -62,7 +62,7 @@ func TestMinorityWithWrongClockMovesNoWatermark(t *testing.T) {
 	for _, hasRestart := range []bool{false, true} {
 		h := newVotingHarness(t, 3, 3)
 		record := h.disk
-		h.setAllClocks(skewSlots*testSlotMs, testTotalStake*2/3-1)
+		h.setAllClocks(skewSlots*testSlotMs, testTotalStake*3/5-1)
 		h.nodes[0].clockStake = testTotalStake // One client's word is not enough.
 		if hasRestart {
 			h.restartSigner()
@@ -80,10 +80,11 @@ func TestMinorityWithWrongClockMovesNoWatermark(t *testing.T) {
 	}
 }
 
-func TestTwoThirdsConfirmClockAfterLongOutage(t *testing.T) {
+// A quorum's clock stake is below two thirds if some of its members' nodes have a wrong clock.
+func TestThreeFifthsConfirmClockAfterLongOutage(t *testing.T) {
 	h := newVotingHarness(t, 3, 3)
 	h.timeMs += 600 * testSlotMs
-	h.setAllClocks(0, testTotalStake*2/3)
+	h.setAllClocks(0, testTotalStake*3/5)
 	h.restartSigner()
 	h.scheduleProposal(616)
 	h.advanceTime(3 * testSlotMs)

@@ -105,10 +105,18 @@ func (c *Core) getHealth(conn *connection) health {
 	}
 }
 
-// isIsolated reports whether a usable node sees no certificates and reaches too little stake to form one.
+// isIsolated reports whether a usable node sees no certificates, and either sees blocks or reaches little stake.
 // Nodes that are cut off together agree with each other, so getHealth does not show it.
 func (c *Core) isIsolated(conn *connection) bool {
-	return c.isUsable(conn) && conn.clock != nil && !hasClockQuorum(conn) && c.clockSlot > int64(conn.status.Head.JustifiedSlot)+maxCertificateAgeSlots
+	if !c.isUsable(conn) {
+		return false
+	}
+	dueSlot := conn.status.Head.JustifiedSlot + maxCertificateAgeSlots
+	// The first block after empty slots has an old certificate too, so it takes a second one.
+	hasUncertifiedBlocks := slices.ContainsFunc(conn.reports, func(reported *report) bool {
+		return dueSlot < reported.header.Slot && reported.header.Slot < conn.status.Head.Slot
+	})
+	return hasUncertifiedBlocks || conn.clock != nil && !hasClockQuorum(conn) && c.clockSlot > int64(dueSlot)
 }
 
 func (c *Core) advanceFailover(l *failoverList) {

@@ -224,3 +224,18 @@ func TestSearchAmongIsolatedNodesBacksOff(t *testing.T) {
 		t.Errorf("dial count=%d in 80 slots, expected 4 and then one in 8 slots", dialCount)
 	}
 }
+
+// A site that is cut off has nodes of most members, so its clock stake does not show it.
+func TestNodesOnUncertifiedBranchAreReplaced(t *testing.T) {
+	h := newVotingHarness(t, 6, 3)
+	branch := h.head
+	for _, node := range h.nodes[:3] {
+		node.isStuck = true
+	}
+	for range 8 {
+		h.produceBlocks(1)
+		branch = branch.Extend(h.getSlot(), 12, 7)
+		h.importBlock(branch, 0, 1, 2)
+	}
+	h.requireCurrentNodes(3, 4, 5)
+}

@@ -35,9 +35,10 @@ func IsCertificatePlausible(certifiedSlot uint64, clockSlot int64) bool {
 	return int64(certifiedSlot) <= max(clockSlot, 0)+maxCertificateLeadSlots
 }
 
-// IsClockQuorum reports whether clockStake, which is at most totalStake, is two thirds of it (SIGNER-CLOCK-2).
+// IsClockQuorum reports whether clockStake, which is at most totalStake, is three fifths of it (SIGNER-CLOCK-2).
+// That is less than a quorum, some of whose nodes may have a wrong clock.
 func IsClockQuorum(clockStake, totalStake uint64) bool {
-	return totalStake > 0 && totalStake-clockStake <= clockStake/2
+	return totalStake > 0 && totalStake-clockStake <= 2*clockStake/3
 }
 
 // FenceInput is what a starting signer knows about the slots that it may have signed.
