@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
@@ -25,9 +27,12 @@ func AddRemedy(err error, dataDirectory string) error {
 	return fmt.Errorf("%w (NODE-STORE-3; to resync, delete everything in datadir=%s except the file client and the directory held)", err, dataDirectory)
 }
 
-// ExitOnDamage ends the process if a read for a caller or a peer has found damaged data (NODE-STORE-3).
+// ExitOnDamage ends the process if a read for a caller or a peer has found damaged data or an unreadable
+// file (NODE-STORE-3). A shortage of descriptors or memory says nothing about the file.
 func (n *Node) ExitOnDamage(err error) {
-	if errors.Is(err, durable.ErrDamaged) {
+	_, isFileError := errors.AsType[*fs.PathError](err)
+	isShortage := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+	if errors.Is(err, durable.ErrDamaged) || isFileError && !isShortage {
 		n.Exit(err)
 	}
 }

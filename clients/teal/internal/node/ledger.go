@@ -41,6 +41,7 @@ type Ledger struct {
 // withLock calls action with the lock, after ending a readiness that has expired. action must not change
 // the chain or the sync state. Timers and connections may outlive Close, after which nothing is called.
 func (l *Ledger) withLock(action func()) {
+	requestSlot := l.node.GetClockSlot()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isStopped {
@@ -50,7 +51,7 @@ func (l *Ledger) withLock(action func()) {
 	if hasExpired {
 		l.publishChanges()
 	}
-	l.node.lastLockedSlot.Store(l.node.GetClockSlot())
+	l.node.lastLockedSlot.Store(requestSlot)
 	action()
 }
 

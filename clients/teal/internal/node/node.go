@@ -124,7 +124,8 @@ type Node struct {
 
 	snapshot     atomic.Pointer[Snapshot]
 	lastTickSlot atomic.Int64
-	// lastLockedSlot is the clock slot in which the Ledger's lock was last taken.
+	// lastLockedSlot is the clock slot in which the last holder of the Ledger's lock began to wait for it. A long
+	// queue of short holds delays an import as much as one long hold.
 	lastLockedSlot  atomic.Int64
 	hasSyncedMarker atomic.Bool
 	// earlyStart is nil unless the process started before genesis, by a clock that has not proved wrong.

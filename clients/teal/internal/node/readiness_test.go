@@ -2,9 +2,12 @@ package node
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
@@ -57,5 +60,28 @@ func TestStartBeforeGenesisCountsAsSyncedOnlyUntilTheClockSteps(t *testing.T) {
 	actual = append(actual, f.countsAsSynced())
 	if expected := []bool{true, false, false}; !slices.Equal(actual, expected) {
 		t.Errorf("counts_as_synced=%t, expected %t", actual, expected)
+	}
+}
+
+func TestLongWaitBehindShortHoldsOfTheLedgerEndsReadiness(t *testing.T) {
+	f := newFixture(t, 0)
+	f.becomeReady()
+	var isWaiting atomic.Bool
+	readClock := f.Clock
+	f.Clock = func() int64 {
+		defer isWaiting.Store(true)
+		return readClock()
+	}
+	f.Ledger.mutex.Lock()
+	var waiter sync.WaitGroup
+	waiter.Go(func() { f.Ledger.withLock(func() {}) })
+	testchain.WaitUntil(t, "the waiter has read the clock", isWaiting.Load)
+	for _, slot := range []*atomic.Int64{&f.clockSlot, &f.lastTickSlot, &f.lastLockedSlot} {
+		slot.Store(5)
+	}
+	f.Ledger.mutex.Unlock()
+	waiter.Wait()
+	if f.GetSnapshot().IsReady() {
+		t.Error("is_ready=true after a wait of 5 slots, expected false")
 	}
 }

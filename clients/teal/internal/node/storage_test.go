@@ -2,9 +2,11 @@ package node
 
 import (
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
@@ -86,5 +88,16 @@ func TestMissingHeldDirectoryIsDamage(t *testing.T) {
 	testchain.Check(t, errors.Join(f.Close(), os.RemoveAll(filepath.Join(settings.DataDirectory, "held"))))
 	if err := f.openNode(t, settings); !errors.Is(err, durable.ErrDamaged) {
 		t.Errorf("error=%v, expected %v", err, durable.ErrDamaged)
+	}
+}
+
+func TestUnreadableFileEndsTheProcessAndAShortageDoesNot(t *testing.T) {
+	for errno, isExitExpected := range map[syscall.Errno]bool{syscall.EIO: true, syscall.EMFILE: false} {
+		hasExited := false
+		n := &Node{Parameters: Parameters{Exit: func(error) { hasExited = true }}}
+		n.ExitOnDamage(&fs.PathError{Op: "read", Err: errno})
+		if hasExited != isExitExpected {
+			t.Errorf("errno=%v: has_exited=%t, expected %t", errno, hasExited, isExitExpected)
+		}
 	}
 }

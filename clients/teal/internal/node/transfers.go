@@ -2,9 +2,11 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
@@ -84,7 +86,6 @@ func (s *inclusionSearch) checkUnfinalizedFound(finalized *state.State) error {
 func (s *inclusionSearch) finish(ledger *Ledger) (current *pool.Chain, err error) {
 	current = &pool.Chain{Head: ledger.chain.GetHeadState(), Finalized: ledger.chain.GetFinalizedState(), Inclusions: s.inclusions}
 	latest := ledger.node.snapshot.Load()
-	current.FindTransfers = latest.FindTransfers
 	if latest.GetHead() == s.snapshot.GetHead() {
 		return current, s.checkUnfinalizedFound(current.Finalized)
 	}
@@ -122,8 +123,29 @@ func (t *TransferService) acceptTransfers(transfers types.Transfers) (answers []
 	if err := search.readBlocks(); err != nil {
 		return nil, err
 	}
-	ledger.withLock(func() { answers, err = t.enqueueBatch(search, batch) })
-	return answers, err
+	return t.enqueueWithPredecessors(search, batch)
+}
+
+// enqueueWithPredecessors reads the predecessors without the Ledger's lock. Finality may delete their branch
+// meanwhile, and the batch is then submitted again.
+func (t *TransferService) enqueueWithPredecessors(search *inclusionSearch, batch *pool.Batch) (answers []pool.Answer, err error) {
+	for n, ledger := t.node, t.node.Ledger; ; {
+		var snapshot *Snapshot
+		ledger.withLock(func() {
+			snapshot = n.snapshot.Load()
+			answers, err = t.enqueueBatch(search, batch)
+		})
+		if err != nil || !batch.NeedsPredecessors() {
+			return answers, err
+		}
+		err = ledger.pool.HoldPredecessors(batch, snapshot)
+		if errors.Is(err, durable.ErrDamaged) && ledger.GetView().GetFinalized() != snapshot.GetFinalized() {
+			continue
+		}
+		n.ExitOnError(err)
+		ledger.withLock(func() { n.ExitOnError(ledger.pool.FinishPredecessors(ledger.chain.GetHeadState(), batch)) })
+		return answers, nil
+	}
 }
 
 func (t *TransferService) enqueueBatch(search *inclusionSearch, batch *pool.Batch) ([]pool.Answer, error) {

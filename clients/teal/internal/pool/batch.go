@@ -17,6 +17,8 @@ type Batch struct {
 	hashes    []types.Root
 	checks    []signatureCheck
 	scheduled []int
+	// predecessors is set by Submit, for each sender.
+	predecessors map[uint64]predecessorRange
 }
 
 type signatureCheck struct {

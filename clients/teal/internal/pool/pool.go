@@ -6,8 +6,10 @@ package pool
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
+	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -45,6 +47,9 @@ type Pool struct {
 	// heldChainTags has, by sender modulo maxHeldChainTags, 4 bytes of the hash of a transfer that is held with all
 	// its unfinalized predecessors. It spares most submissions the search of HOLD-5.
 	heldChainTags []uint32
+	// predecessorMutex admits one HoldPredecessors at a time, so that the next finds its result in heldPrefixes.
+	predecessorMutex sync.Mutex
+	heldPrefixes     *lru.Cache[uint64, heldPrefix]
 	// hasOverflow is set while the log has transfers of the queues that exceed limit (HOLD-2).
 	hasOverflow bool
 	// generation changes whenever a reorg or a reload discards a queue.
@@ -78,7 +83,7 @@ func getSequence(account *types.AccountRecord) sequence {
 // New returns a pool that queues at most limit transfers, or the default of node.md for 0.
 // Reload must precede its use.
 func New(network *types.Network, log *heldlog.Log, limit int) *Pool {
-	return &Pool{network: network, log: log, configuredLimit: limit, candidates: map[uint64]*candidateList{}}
+	return &Pool{network: network, log: log, configuredLimit: limit, candidates: map[uint64]*candidateList{}, heldPrefixes: lru.New[uint64, heldPrefix](maxHeldPrefixes)}
 }
 
 func (p *Pool) updateLimits(head *state.State) {

@@ -21,15 +21,24 @@ type fixture struct {
 	random  *rand.Rand
 	genesis *testchain.Builder
 	current Chain
+	lookupCount int
+	// reorgCount stands for the roots of the head's chain.
+	reorgCount byte
 }
+
+func (f *fixture) FindTransfers(positions []types.Position) (map[types.Position]*history.Inclusion, error) {
+	f.lookupCount += len(positions)
+	return f.current.Inclusions, nil
+}
+
+func (f *fixture) GetRootAtSlot(uint64) (types.Root, error) { return types.Root{f.reorgCount}, nil }
 
 func newFixture(t *testing.T, limit int) *fixture {
 	builder := testchain.New(t, 12, 1, 8)
 	log, err := heldlog.Open(t.TempDir())
 	testchain.Check(t, err)
 	t.Cleanup(func() { _ = log.Close() })
-	f := &fixture{New(builder.Verifier.Network, log, limit), t, rand.New(rand.NewPCG(1, 2)), builder, Chain{Head: builder.State, Finalized: builder.State}}
-	f.current.FindTransfers = func([]types.Position) (map[types.Position]*history.Inclusion, error) {
+	f := &fixture{New(builder.Verifier.Network, log, limit), t, rand.New(rand.NewPCG(1, 2)), builder, Chain{Head: builder.State, Finalized: builder.State}, 0, 0}
 		return f.current.Inclusions, nil
 	}
 	testchain.Check(t, f.Reload(builder.State))
@@ -38,9 +47,12 @@ func newFixture(t *testing.T, limit int) *fixture {
 
 // setHead makes the branch of builder, whose transfers are included, the head's chain.
 func (f *fixture) setHead(builder *testchain.Builder, isDescendant bool, included types.Transfers) {
+	if !isDescendant {
+f.reorgCount++
+}
 	f.current.Head, f.current.Inclusions = builder.State.Clone(), map[types.Position]*history.Inclusion{}
 	for index, hash := range included.ComputeHashes() {
-		f.current.Inclusions[included.Get(index).GetPosition()] = &history.Inclusion{Transfer: *included.Get(index), Hash: hash}
+		f.current.Inclusions[included.Get(index).GetPosition()] = &history.Inclusion{Transfer: *included.Get(index), Hash: hash, BlockRoot: types.Root{f.reorgCount}}
 	}
 	var ancestorHeight uint64
 	if isDescendant {
@@ -74,8 +86,9 @@ func (f *fixture) checkAnswers(answers []Answer, err error, expected string) {
 
 func (f *fixture) checkSubmit(transfers types.Transfers, expected string) {
 	f.t.Helper()
-	answers, err := f.Submit(&f.current, NewBatch(f.network, transfers))
-	f.checkAnswers(answers, err, expected)
+	batch := NewBatch(f.network, transfers)
+	answers, err := f.Submit(&f.current, batch)
+	f.checkAnswers(answers, errors.Join(err, f.HoldPredecessors(batch, f), f.FinishPredecessors(f.current.Head, batch)), expected)
 }
 
 func (f *fixture) checkStatuses(transfers types.Transfers, expected string) {
@@ -277,8 +290,9 @@ func TestOneSendersGapOrReorgLeavesOtherQueuesInPlace(t *testing.T) {
 	f.checkSubmit(f.genesis.SignSequence(f.random, 1), "pending")
 	expected, transfers := f.queues[1], f.genesis.SignSequence(f.random, 2, 2)
 	f.include(pick(transfers, 0), true)
-	f.checkSubmit(pick(transfers, 1), "pending")
+	f.submitWithoutPredecessors(pick(transfers, 1))
 	f.setHead(f.genesis, false, nil)
+	f.checkQueued(1)
 	f.checkSubmit(pick(transfers, 0), "pending")
 	f.checkQueued(3)
 	if f.queues[1] != expected {

@@ -1,24 +1,52 @@
 package pool
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
 const (
 	maxHeldChainTags = 1 << 20
-	// predecessorBatchTransfers bounds the working memory of holdPredecessors.
+	maxHeldPrefixes  = 4096
+	// predecessorBatchTransfers bounds the working memory of HoldPredecessors.
 	predecessorBatchTransfers = 16384
 )
+
+// History is the head's chain as of a submission. history.Reader implements it.
+type History interface {
+	FindTransfers(positions []types.Position) (map[types.Position]*history.Inclusion, error)
+	GetRootAtSlot(slot uint64) (types.Root, error)
+}
+
+// predecessorRange has the nonces of a sender's included transfers that must be held, and may not be (HOLD-5).
+type predecessorRange struct {
+	firstNonce, endNonce uint64
+	// chainTag, if not 0, is the sender's entry of heldChainTags once they are held.
+	chainTag uint32
+}
+
+// heldPrefix says that on any chain with a block, a sender's unfinalized transfers below endNonce are held.
+type heldPrefix struct {
+	endNonce, blockSlot uint64
+	blockRoot           types.Root
+}
 
 // getChainTag identifies the transfer that a sender's next one must continue. It is never 0.
 func (s *submission) getChainTag(sender uint64) uint32 {
 	_, previousHash := s.getExpected(sender, s.Head.GetAccount(sender))
 	return binary.LittleEndian.Uint32(previousHash[:]) | 1
+}
+
+func (p *Pool) setChainTag(sender uint64, tag uint32) {
+	index := int(sender % maxHeldChainTags)
+	p.heldChainTags = append(p.heldChainTags, make([]uint32, max(0, index+1-len(p.heldChainTags)))...)
+	p.heldChainTags[index] = cmp.Or(tag, p.heldChainTags[index])
 }
 
 // isChainHeld reports whether all of a sender's unfinalized transfers up to the end of its queue are known to be held.
@@ -27,30 +55,44 @@ func (s *submission) isChainHeld(sender uint64) bool {
 	return index < len(s.heldChainTags) && s.Head.GetAccount(sender) != nil && s.heldChainTags[index] == s.getChainTag(sender)
 }
 
-// trackPredecessors schedules the predecessors of an accepted transfer for holdPredecessors. wasChainHeld is
+// trackPredecessors schedules the predecessors of an accepted transfer for HoldPredecessors. wasChainHeld is
 // the result of isChainHeld before it was submitted.
 func (s *submission) trackPredecessors(answer *Answer, wasChainHeld bool) {
 	if answer.Err != nil || answer.Status == StatusFinal {
 		return
 	}
 	position := answer.ID.GetPosition()
-	if !wasChainHeld {
-		s.unheldEnds[position.Sender] = max(s.unheldEnds[position.Sender], min(position.Nonce, s.Head.GetNonce(position.Sender)))
-	}
+	needed := s.batch.predecessors[position.Sender]
+	needed.firstNonce, needed.endNonce = s.Finalized.GetNonce(position.Sender), max(needed.endNonce, min(position.Nonce, s.Head.GetNonce(position.Sender)))
 	if answer.Status == StatusPending {
-		index := int(position.Sender % maxHeldChainTags)
-		s.heldChainTags = append(s.heldChainTags, make([]uint32, max(0, index+1-len(s.heldChainTags)))...)
-		s.heldChainTags[index] = s.getChainTag(position.Sender)
+		needed.chainTag = s.getChainTag(position.Sender)
+	}
+	if wasChainHeld || needed.endNonce <= needed.firstNonce {
+		s.setChainTag(position.Sender, needed.chainTag)
+	} else {
+		s.batch.predecessors[position.Sender] = needed
 	}
 }
 
-// holdPredecessors appends to the log the unfinalized transfers of the head's chain that accepted ones continue (HOLD-5).
-func (s *submission) holdPredecessors() error {
+// NeedsPredecessors reports whether HoldPredecessors and FinishPredecessors must follow the batch's Submit.
+func (b *Batch) NeedsPredecessors() bool { return len(b.predecessors) > 0 }
+
+// HoldPredecessors appends to the log the unfinalized transfers that the accepted ones of batch continue (HOLD-5).
+// In a stall that takes long, so it needs no exclusive access to the pool.
+func (p *Pool) HoldPredecessors(batch *Batch, source History) error {
+	p.predecessorMutex.Lock()
+	defer p.predecessorMutex.Unlock()
 	var positions []types.Position
-	for _, sender := range slices.Sorted(maps.Keys(s.unheldEnds)) {
-		for nonce := s.Finalized.GetNonce(sender); nonce < s.unheldEnds[sender]; nonce++ {
+	for _, sender := range slices.Sorted(maps.Keys(batch.predecessors)) {
+		needed := batch.predecessors[sender]
+		if prefix, found := p.heldPrefixes.Get(sender); found {
+			if root, err := source.GetRootAtSlot(prefix.blockSlot); err == nil && root == prefix.blockRoot {
+				needed.firstNonce = max(needed.firstNonce, prefix.endNonce)
+			}
+		}
+		for nonce := needed.firstNonce; nonce < needed.endNonce; nonce++ {
 			if len(positions) == predecessorBatchTransfers {
-				if err := s.holdPositions(positions); err != nil {
+				if err := p.holdPositions(positions, source); err != nil {
 					return err
 				}
 				positions = positions[:0]
@@ -58,11 +100,11 @@ func (s *submission) holdPredecessors() error {
 			positions = append(positions, types.Position{Sender: sender, Nonce: nonce})
 		}
 	}
-	return s.holdPositions(positions)
+	return p.holdPositions(positions, source)
 }
 
-func (s *submission) holdPositions(positions []types.Position) error {
-	inclusions, err := s.FindTransfers(positions)
+func (p *Pool) holdPositions(positions []types.Position, source History) error {
+	inclusions, err := source.FindTransfers(positions)
 	if err != nil {
 		return err
 	}
@@ -74,11 +116,29 @@ func (s *submission) holdPositions(positions []types.Position) error {
 		}
 		ids[index] = types.NewTransferID(&inclusion.Transfer, inclusion.Hash)
 	}
-	held, err := s.findHeld(ids)
-	for _, id := range ids {
-		if held[id] == nil { // The sender's key may have changed since its block.
-			s.log.Append(&inclusions[id.GetPosition()].Transfer, &types.EdKey{})
+	held, err := p.findHeld(ids)
+	if err != nil {
+		return err
+	}
+	for index, position := range positions {
+		inclusion := inclusions[position]
+		if held[ids[index]] == nil { // The sender's key may have changed since its block.
+			p.log.Append(&inclusion.Transfer, &types.EdKey{})
+		}
+		p.heldPrefixes.Put(position.Sender, heldPrefix{position.Nonce + 1, inclusion.BlockSlot, inclusion.BlockRoot})
+	}
+	return nil
+}
+
+// FinishPredecessors records that HoldPredecessors has succeeded for batch, and queues those that a reorg has
+// returned since Submit. The returned error is fatal.
+func (p *Pool) FinishPredecessors(head *state.State, batch *Batch) error {
+	firstNonces := map[uint64]uint64{}
+	for sender, needed := range batch.predecessors {
+		p.setChainTag(sender, needed.chainTag)
+		if head.GetNonce(sender) < needed.endNonce {
+			p.resetSender(sender, firstNonces)
 		}
 	}
-	return err
+	return p.enqueueSenders(head, firstNonces)
 }

@@ -36,8 +36,6 @@ type Chain struct {
 	Head, Finalized *state.State
 	// Inclusions has what history.Reader.FindTransfers returned for ListUsedPositions.
 	Inclusions map[types.Position]*history.Inclusion
-	// FindTransfers is that of history.Reader.
-	FindTransfers func([]types.Position) (map[types.Position]*history.Inclusion, error)
 }
 
 // ListUsedPositions returns the positions among ids that the chain of current has used.

@@ -21,8 +21,6 @@ type submission struct {
 	held map[types.TransferID][]heldlog.Record
 	// extended has the detached senders whose queues the batch has extended, each with its next nonce.
 	extended map[uint64]uint64
-	// unheldEnds has for a sender the nonce below which included transfers must be held, and may not be (HOLD-5).
-	unheldEnds map[uint64]uint64
 
 	staleCount        int
 	memberStaleCounts map[uint64]int
@@ -50,8 +48,8 @@ func (s *submission) checkCapacity(member, queueLength uint64) error {
 	return nil
 }
 
-// Submit validates transfers and holds the accepted ones (SUBMIT-2 to SUBMIT-9). The caller must sync the log before it passes on an answer
-// (HOLD-1). The returned error is fatal.
+// Submit validates transfers and holds the accepted ones (SUBMIT-2 to SUBMIT-9). Before it passes on an answer, the caller must
+// hold the predecessors that the batch needs (HOLD-5) and sync the log (HOLD-1). The returned error is fatal.
 func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	p.ScheduleChecks(batch, current.Head, current.Finalized)
 	batch.Verify()
@@ -66,7 +64,8 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	if err := cmp.Or(err, p.discountSuperseded(current)); err != nil {
 		return nil, err
 	}
-	s := &submission{Pool: p, Chain: current, batch: batch, held: held, extended: map[uint64]uint64{}, memberStaleCounts: map[uint64]int{}, unheldEnds: map[uint64]uint64{}}
+	s := &submission{Pool: p, Chain: current, batch: batch, held: held, extended: map[uint64]uint64{}, memberStaleCounts: map[uint64]int{}}
+	batch.predecessors = map[uint64]predecessorRange{}
 	s.countStale()
 	answers := make([]Answer, len(ids))
 	for index, id := range ids {
@@ -74,9 +73,6 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 		answers[index] = s.submitTransfer(index, id)
 		answers[index].ID = id
 		s.trackPredecessors(&answers[index], wasChainHeld)
-	}
-	if err := s.holdPredecessors(); err != nil {
-		return nil, err
 	}
 	maps.DeleteFunc(s.extended, func(sender, nonce uint64) bool {
 		return nonce < p.detached[sender].minNonce || nonce > p.detached[sender].maxNonce

@@ -1,0 +1,45 @@
+package pool
+
+// submitWithoutPredecessors leaves the log as a crash before HoldPredecessors does, or as a migrated store has it.
+func (f *fixture) submitWithoutPredecessors(transfer types.Transfers) *Batch {
+	batch := NewBatch(f.network, transfer)
+	answers, err := f.Submit(&f.current, batch)
+	f.checkAnswers(answers, err, "pending")
+	return batch
+}
+
+func TestTransferAfterAnOrphanedForeignOneIsQueuedAgain(t *testing.T) {
+	for _, event := range []string{"submission", "inclusion", "late hold"} {
+		f := newFixture(t, 100)
+		transfers := f.genesis.SignSequence(f.random, 2, 2)
+		f.include(pick(transfers, 0), true)
+		batch, orphaned := f.submitWithoutPredecessors(pick(transfers, 1)), *f
+		f.setHead(f.genesis, false, nil)
+		f.checkQueued(0)
+		switch event {
+		case "submission":
+			f.checkSubmit(pick(transfers, 0), "pending")
+			f.checkQueued(2)
+		case "inclusion":
+			f.include(pick(transfers, 0), true)
+			f.checkQueued(1)
+		default:
+			testchain.Check(t, errors.Join(f.HoldPredecessors(batch, &orphaned), f.FinishPredecessors(f.current.Head, batch)))
+			f.checkQueued(2)
+		}
+	}
+}
+
+func TestEachPredecessorIsLookedUpOnceOnABranch(t *testing.T) {
+	f := newFixture(t, 100)
+	for branchCount := 1; branchCount <= 2; branchCount++ {
+		transfers := f.genesis.SignSequence(f.random, make([]uint64, 8)...)
+		f.include(transfers, false)
+		for _, index := range []int{5, 7, 6, 7} {
+			f.checkSubmit(pick(transfers, index), "included")
+		}
+		if f.lookupCount != 7*branchCount {
+			t.Errorf("lookups=%d on %d branches, expected 7 on each", f.lookupCount, branchCount)
+		}
+	}
+}
