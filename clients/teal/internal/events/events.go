@@ -77,12 +77,12 @@ func (b *Broker) publish(topic string, data fields) {
 	}
 }
 
-// CloseReorgStreams ends the subscriptions to chain_reorg, whose readers may have missed one.
+// CloseReorgStreams ends the subscriptions to head and chain_reorg, whose readers may have missed a reorg.
 func (b *Broker) CloseReorgStreams() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for channel, topics := range b.subscribers {
-		if slices.Contains(topics, topicReorg) {
+		if slices.Contains(topics, topicReorg) || slices.Contains(topics, topicHead) {
 			close(channel)
 			delete(b.subscribers, channel)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
@@ -53,6 +54,9 @@ func (l *Ledger) publishChanges() {
 	current := l.publishSnapshot()
 	hasNewState, hasNewHead := old.State != current.State, old.GetHead() != current.GetHead()
 	n.Votes.updateChain(current)
+	if !slices.EqualFunc(old.HeadCore.Members, current.HeadCore.Members, func(a, b types.Member) bool { return a.IsActive == b.IsActive }) {
+		n.Host.CheckPeers(true, n.GetTimeMs()) // By the scheduler's next check, sync may be far past a removal (CRED-6).
+	}
 	n.signers.reportChanges(old, current, chainEvents)
 	if hasNewState {
 		l.handleNewState(current)

@@ -72,7 +72,7 @@ func (i *Identity) IsDeparting(credential *wire.SignedCredential, key types.EdKe
 	n, member := i.node, credential.Credential.Member
 	snapshot := n.snapshot.Load()
 	hasDeparted := snapshot.IsRemovalFinalized(member) && time.Since(snapshot.removalTimes[member]) > n.Network.GetDuration(departureSlots)
-	return !hasDeparted && i.checkOnHead(credential, wire.RoleNode, key, true) == nil
+	return snapshot.IsReady() && !hasDeparted && i.checkOnHead(credential, wire.RoleNode, key, true) == nil
 }
 
 // IsRemovalFinalized reports whether the finalized state has member, and has it as not active.
@@ -82,6 +82,9 @@ func (s *Snapshot) IsRemovalFinalized(member uint64) bool {
 
 // updateRemovalTimes continues the removalTimes of old in a snapshot that is not published yet.
 func (s *Snapshot) updateRemovalTimes(old *Snapshot) {
+	if !old.IsReady() || !s.IsReady() { // A removal that sync passes may be old.
+		return
+	}
 	s.removalTimes = map[uint64]time.Time{}
 	maps.Copy(s.removalTimes, old.removalTimes)
 	for member := range uint64(len(s.FinalizedMembers)) {

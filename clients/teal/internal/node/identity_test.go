@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
@@ -33,6 +34,7 @@ func TestRemovedMemberDepartsEightSlotsAfterFinality(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, key := newFixture(t, 1), types.EdKey{1}
 		credential := f.builder.SignCredential(1, wire.RoleNode, key)
+		f.becomeReady()
 		active := f.snapshot.Load()
 		removed := *active
 		removed.View = new(*active.View)
@@ -41,12 +43,14 @@ func TestRemovedMemberDepartsEightSlotsAfterFinality(t *testing.T) {
 		f.snapshot.Store(&removed)
 		actual := []bool{f.IsDeparting(credential, key), f.IsDeparting(credential, types.EdKey{2})}
 		removed.FinalizedMembers = removed.HeadCore.Members
+		removed.updateRemovalTimes(&Snapshot{Reader: active.Reader, State: syncer.StateSyncing})
+		actual = append(actual, f.IsDeparting(credential, key))
 		removed.updateRemovalTimes(active)
 		for _, slotCount := range []int64{departureSlots, 1} {
 			time.Sleep(f.Network.GetDuration(slotCount))
 			actual = append(actual, f.IsDeparting(credential, key))
 		}
-		if expected := []bool{true, false, true, false}; !slices.Equal(actual, expected) {
+		if expected := []bool{true, false, false, true, false}; !slices.Equal(actual, expected) {
 			t.Errorf("is_departing=%t, expected %t", actual, expected)
 		}
 	})

@@ -58,7 +58,7 @@ type Snapshot struct {
 	StateSince time.Time
 	// IsPinned is false until the checkpoint of --wss-checkpoint is established (SYNC-PIN-1).
 	IsPinned bool
-	// removalTimes tells when this process finalized the removal of a member.
+	// removalTimes tells when the node finalized the removal of a member, in this period of readiness.
 	removalTimes map[uint64]time.Time
 }
 

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -17,10 +18,10 @@ import (
 
 type fixture struct {
 	*Pool
-	t       *testing.T
-	random  *rand.Rand
-	genesis *testchain.Builder
-	current Chain
+	t           *testing.T
+	random      *rand.Rand
+	genesis     *testchain.Builder
+	current     Chain
 	lookupCount int
 	// reorgCount stands for the roots of the head's chain.
 	reorgCount byte
@@ -39,8 +40,6 @@ func newFixture(t *testing.T, limit int) *fixture {
 	testchain.Check(t, err)
 	t.Cleanup(func() { _ = log.Close() })
 	f := &fixture{New(builder.Verifier.Network, log, limit), t, rand.New(rand.NewPCG(1, 2)), builder, Chain{Head: builder.State, Finalized: builder.State}, 0, 0}
-		return f.current.Inclusions, nil
-	}
 	testchain.Check(t, f.Reload(builder.State))
 	return f
 }
@@ -48,8 +47,8 @@ func newFixture(t *testing.T, limit int) *fixture {
 // setHead makes the branch of builder, whose transfers are included, the head's chain.
 func (f *fixture) setHead(builder *testchain.Builder, isDescendant bool, included types.Transfers) {
 	if !isDescendant {
-f.reorgCount++
-}
+		f.reorgCount++
+	}
 	f.current.Head, f.current.Inclusions = builder.State.Clone(), map[types.Position]*history.Inclusion{}
 	for index, hash := range included.ComputeHashes() {
 		f.current.Inclusions[included.Get(index).GetPosition()] = &history.Inclusion{Transfer: *included.Get(index), Hash: hash, BlockRoot: types.Root{f.reorgCount}}

@@ -1,5 +1,13 @@
 package pool
 
+import (
+	"errors"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
 // submitWithoutPredecessors leaves the log as a crash before HoldPredecessors does, or as a migrated store has it.
 func (f *fixture) submitWithoutPredecessors(transfer types.Transfers) *Batch {
 	batch := NewBatch(f.network, transfer)

@@ -161,6 +161,13 @@ func (s *Syncer) describePass(statuses []wire.PeerStatus, syncingSince time.Time
 	return pass
 }
 
+// hadRecentHead reports whether blocks were being made when status was written, by its writer's clock.
+func (s *Syncer) hadRecentHead(status *wire.Status) bool {
+	const maxDistanceSlots = 4
+	slot := uint64(max(0, s.verifier.GetSlotAt(int64(min(status.ClockMs, 1<<62)))))
+	return max(slot, status.Head.Slot)-min(slot, status.Head.Slot) <= maxDistanceSlots
+}
+
 func (s *Syncer) collectClaims(statuses []wire.PeerStatus, view *chain.View, nowMs int64) Claims {
 	claims := Claims{AheadMembers: map[uint64]bool{}, ReadyHorizons: map[uint64]uint64{}}
 	isHeadConfirmed := slices.ContainsFunc(statuses, func(status wire.PeerStatus) bool {
@@ -168,7 +175,7 @@ func (s *Syncer) collectClaims(statuses []wire.PeerStatus, view *chain.View, now
 	})
 	for _, status := range statuses {
 		// A ready peer's later statuses may be waiting behind the blocks that this node lacks (SYNC-ROUND-6).
-		mayBeAhead := !isHeadConfirmed && status.IsReady && !status.IsFresh(&s.verifier.Config, nowMs)
+		mayBeAhead := !isHeadConfirmed && status.IsReady && !status.IsFresh(&s.verifier.Config, nowMs) && s.hadRecentHead(&status.Status)
 		if mayBeAhead || GetNeed(s.verifier.Network, view, &status.Status, nowMs).CallsForFetch() {
 			claims.AheadMembers[status.Member] = true
 		}

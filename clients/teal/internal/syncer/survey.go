@@ -32,7 +32,8 @@ func SurveyPeers(network *types.Network, view *chain.View, peers Peers, ownMembe
 	reached, sampled, isAhead := map[uint64]bool{ownMember: true}, map[uint64]bool{}, map[types.EdKey]bool{}
 	for _, status := range statuses {
 		hasLead := status.Head.Outranks(head) && status.Head.Height >= head.Height+minAheadDistance || status.FinalizedHorizon >= head.Slot+minAheadDistance
-		if hasLead && GetNeed(network, view, &status.Status, nowMs).CallsForFetch() {
+		isInFuture := status.IsCurrent(&network.Config, nowMs) && network.IsFuture(status.Head.Slot, nowMs)
+		if hasLead && (isInFuture || GetNeed(network, view, &status.Status, nowMs).CallsForFetch()) {
 			isAhead[status.Key] = true
 		}
 		if status.IsLive {

@@ -134,10 +134,11 @@ func TestLaggingPeersDoNotMakeEachOtherReady(t *testing.T) {
 	head := tree.GetHead().Header
 	for _, test := range []struct {
 		certificateSlot                       uint64
+		statusSlot                            int64
 		areDelayedPeersReady, isReadyExpected bool
-	}{{67, false, true}, {68, false, false}, {0, true, false}} {
+	}{{67, 4, false, true}, {68, 4, false, false}, {0, 4, true, false}, {0, 5, true, true}} {
 		var peers fixedStatusPeers
-		delayed := wire.Status{Head: head, ClockMs: 9000, IsReady: test.areDelayedPeersReady}
+		delayed := wire.Status{Head: head, ClockMs: uint64(builder.Verifier.GetSlotStartMs(test.statusSlot)), IsReady: test.areDelayedPeersReady}
 		for index, status := range []wire.Status{{Head: head}, delayed, delayed} {
 			peers.statuses = append(peers.statuses, wire.PeerStatus{Status: status, Key: types.EdKey{byte(index)}, Member: uint64(index + 1), IsLive: true, IsEstablished: true, ReceivedAt: time.Now()})
 		}
@@ -147,6 +148,18 @@ func TestLaggingPeersDoNotMakeEachOtherReady(t *testing.T) {
 		observation := Observation{ClockSlot: 100, Head: &head, Voters: builder.State.GetCommittee(), MissingCertificateSlot: monitor.GetMissingCertificateSlot()}
 		if verdict := (&Machine{HasSynced: true}).HandlePass(pass, observation); (verdict == VerdictReady) != test.isReadyExpected {
 			t.Errorf("%+v: verdict=%d", test, verdict)
+		}
+	}
+}
+
+func TestCurrentPeerWithAFutureHeadIsAhead(t *testing.T) {
+	builder := testchain.New(t, 4, 1, 8)
+	network, view := builder.Verifier.Network, newGenesisChain(t, builder).GetView()
+	for slot, expected := range map[int64]uint64{13: 1, 16: 0} {
+		status := wire.Status{ClockMs: uint64(network.GetSlotStartMs(slot)), Head: types.BlockHeader{Slot: uint64(slot), Height: 3}}
+		survey := SurveyPeers(network, view, fixedStatusPeers{statuses: []wire.PeerStatus{{Status: status, Member: 1, IsLive: true}}}, 0, network.GetSlotStartMs(10))
+		if survey.AheadStake != expected {
+			t.Errorf("peer slot=%d: ahead_stake=%d, expected %d", slot, survey.AheadStake, expected)
 		}
 	}
 }
