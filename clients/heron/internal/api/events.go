@@ -94,7 +94,12 @@ func (h *eventHub) publishChange(previous, current *chain.View, imported *chain.
 func (h *eventHub) publishHead(head *store.Entry) {
 	oldHead, forkSlot, config, genesisRoot := h.lastHead, h.forkSlot, h.Core.Config, h.Core.Chain.Rules.GenesisRoot
 	h.lastHead, h.forkSlot = head, head.Header.Slot
-	if forkSlot < oldHead.Header.Slot && !h.Core.Chain.Store.IsCanonical(oldHead.Root, oldHead.Header.Slot) {
+	isOrphaned, isKnown := h.Core.Chain.IsOrphaned(oldHead, forkSlot)
+	if !isKnown {
+		h.closeHeadStreams()
+		return
+	}
+	if isOrphaned {
 		h.publish("chain_reorg", object{
 			"slot": formatNumber(head.Header.Slot), "depth": formatNumber(oldHead.Header.Slot - forkSlot),
 			"old_head_block": oldHead.Root, "new_head_block": head.Root, "old_head_state": oldHead.Header.StateRoot,
@@ -107,6 +112,18 @@ func (h *eventHub) publishHead(head *store.Entry) {
 		"epoch_transition":             parent != nil && config.Epoch(parent.Header.Slot) != config.Epoch(head.Header.Slot),
 		"previous_duty_dependent_root": genesisRoot, "current_duty_dependent_root": genesisRoot, "execution_optimistic": false,
 	})
+}
+
+// closeHeadStreams ends the streams that have the topic head or chain_reorg.
+func (h *eventHub) closeHeadStreams() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for queue, topics := range h.subscribers {
+		if slices.Contains(topics, "head") || slices.Contains(topics, "chain_reorg") {
+			close(queue)
+			delete(h.subscribers, queue)
+		}
+	}
 }
 
 func (h *eventHub) addSubscriber(remoteAddress string, topics []string) (chan *[]byte, error) {

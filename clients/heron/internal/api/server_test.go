@@ -169,6 +169,32 @@ func TestReorgWhileSyncingIsReportedBeforeTheNextHead(t *testing.T) {
 	}
 }
 
+func TestCheckpointSyncPastAnUnfinalizedHeadEndsHeadStreams(t *testing.T) {
+	s := newTestServer(t)
+	s.becomeReady()
+	oldHead := s.network.Extend(s.network.Genesis, 1, true)[0]
+	fixture.Import(t, s.Core.Chain, oldHead)
+	queues := map[string]chan *[]byte{}
+	for _, topic := range eventTopics {
+		queue, err := s.events.addSubscriber("", []string{topic})
+		fixture.Check(t, err)
+		queues[topic] = queue
+	}
+	blocks := append([]*fixture.Node{oldHead}, s.network.Extend(oldHead, 18, true)...)
+	peer := s.network.OpenChain(t, vfs.NewMem(), chain.Options{})
+	fixture.Import(t, peer, blocks[:18]...)
+	fixture.Check(t, s.Core.Chain.AdoptAnchor(peer.GetView().Record, blocks[15].Block, blocks[15].State))
+	fixture.Import(t, s.Core.Chain, blocks[16:18]...)
+	s.becomeReady()
+	fixture.Import(t, s.Core.Chain, blocks[18])
+	for topic, queue := range queues {
+		_, isOpen := s.events.subscribers[queue]
+		if isHeadTopic := topic == "head" || topic == "chain_reorg"; isOpen == isHeadTopic || isHeadTopic && len(queue) > 0 {
+			t.Errorf("topic=%s: is_open=%t with %d events, expected only head and chain_reorg to end, without an event", topic, isOpen, len(queue))
+		}
+	}
+}
+
 func TestEdgeCasesOfRequests(t *testing.T) {
 	s := newTestServer(t)
 	s.becomeReady()

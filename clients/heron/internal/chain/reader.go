@@ -28,9 +28,9 @@ type View struct {
 	Checkpoint *store.Entry
 	// Earliest is the first block from which the head's chain has no gap.
 	Earliest *store.Entry
-	// ReorgCount rises whenever the head moves to a block that does not descend from the old head.
+	// ReorgCount rises whenever the head moves to a block that does not descend from the old head, and at a checkpoint sync.
 	ReorgCount uint64
-	// ForkSlot is the slot of the common ancestor in the latest reorg.
+	// ForkSlot is the slot of the common ancestor in the latest reorg. A checkpoint sync sets a lower bound of it.
 	ForkSlot uint64
 	// IsPinPending is set until the pinned checkpoint is established (SYNC-PIN-1).
 	IsPinPending bool
@@ -110,6 +110,16 @@ func (r *Reader) FindBlockAtOrBefore(slot uint64) *store.Entry {
 		return entry
 	}
 	return nil
+}
+
+// IsOrphaned reports whether a former head has left the head's chain, which has since been cut to
+// forkSlot at the lowest. isKnown is false if the history has a gap at its slot, as after a checkpoint sync.
+func (r *Reader) IsOrphaned(oldHead *store.Entry, forkSlot uint64) (isOrphaned, isKnown bool) {
+	if forkSlot >= oldHead.Header.Slot {
+		return false, true
+	}
+	entry := r.FindBlockAtOrBefore(oldHead.Header.Slot)
+	return entry != nil && entry.Root != oldHead.Root, entry != nil
 }
 
 // FindCheckpoint returns the checkpoint of a finalized epoch (FC-FINAL-4), or nil if the node lacks

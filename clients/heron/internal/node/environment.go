@@ -55,9 +55,11 @@ func (n *node) OnChainChange(previous, current *chain.View, imported *chain.Impo
 	if slot := current.Finalized.Header.Slot; slot != previous.Finalized.Header.Slot {
 		n.logger.Debug("finalized a block", "slot", slot, "slot_offset_ms", n.core.Chain.Clock.NowMs()-n.core.Config.SlotStartMs(int64(slot)))
 	}
-	if current.ReorgCount != previous.ReorgCount && current.ForkSlot < previous.Head.Header.Slot {
-		n.metrics.Reorgs.Inc()
-		n.logger.Info("the head moved to another branch", "old_slot", previous.Head.Header.Slot, "new_slot", current.Head.Header.Slot, "fork_slot", current.ForkSlot)
+	if current.ReorgCount != previous.ReorgCount {
+		if isOrphaned, _ := n.core.Chain.IsOrphaned(previous.Head, current.ForkSlot); isOrphaned {
+			n.metrics.Reorgs.Inc()
+			n.logger.Info("the head moved to another branch", "old_slot", previous.Head.Header.Slot, "new_slot", current.Head.Header.Slot, "fork_slot", current.ForkSlot)
+		}
 	}
 	n.api.HandleChainChange(previous, current, imported)
 }
