@@ -87,13 +87,11 @@ type logFile struct {
 
 func (f *logFile) Write(data []byte) (int, error) {
 	f.written.appendBytes(data)
-	count, err := f.File.Write(data)
-	f.store.check("write the log", err)
-	return count, nil
+	return f.checkedFile.Write(data)
 }
 
 func (f *logFile) Close() error {
 	f.store.check("fsync the log", f.File.SyncData())
 	f.store.logs.addLog(f.written)
-	return f.File.Close()
+	return f.checkedFile.Close()
 }

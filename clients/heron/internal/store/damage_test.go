@@ -77,11 +77,12 @@ func TestLossOfHeldSegmentsAfterPowerLossIsReported(t *testing.T) {
 	}
 }
 
-// Pebble panics at this error, and the panic's value would not be the one that Fatal raises.
-func TestFailedFsyncOfTheIndexDirectoryCallsFatal(t *testing.T) {
+// checkFailureCallsFatal opens a store while operations of kind fail on the paths that end in pathSuffix.
+// The value of a panic in Pebble would not be the one that Fatal raises.
+func checkFailureCallsFatal(t *testing.T, kind errorfs.OpKind, pathSuffix string) {
 	type fatalError struct{ error }
 	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSync && operation.Path == "/store/index" {
+		if operation.Kind == kind && strings.HasSuffix(operation.Path, pathSuffix) {
 			return syscall.EIO
 		}
 		return nil
@@ -89,11 +90,22 @@ func TestFailedFsyncOfTheIndexDirectoryCallsFatal(t *testing.T) {
 	defer func() {
 		value := recover()
 		if _, isFatal := value.(fatalError); !isFatal {
-			t.Fatalf("recovered=%v, expected a call of Fatal", value)
+			t.Errorf("kind=%v on %s: recovered=%v, expected a call of Fatal", kind, pathSuffix, value)
 		}
 	}()
 	_, err := Open(Options{FS: fileSystem, Directory: "/store", Fatal: func(err error) { panic(fatalError{err}) }})
 	panic(err)
+}
+
+func TestFailedFsyncOfTheIndexDirectoryCallsFatal(t *testing.T) {
+	checkFailureCallsFatal(t, errorfs.OpFileSync, "/store/index")
+}
+
+func TestFailedWriteWhileOpeningTheIndexCallsFatal(t *testing.T) {
+	checkFailureCallsFatal(t, errorfs.OpCreate, ".log")
+	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpRename} {
+		checkFailureCallsFatal(t, kind, ".dbtmp")
+	}
 }
 
 // The first memtable is small, so Pebble starts a second log long before its first flush.

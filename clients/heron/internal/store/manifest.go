@@ -57,7 +57,8 @@ func (s *Store) checkDatabaseFiles() (err error) {
 	return s.checkPrefix(fmt.Sprintf("%s%06d", manifestPrefix, synced.FileNumber), synced)
 }
 
-// databaseFS is Pebble's view of the file system.
+// databaseFS is Pebble's view of the file system, in which a failed write is fatal (NODE-STORE-2).
+// Pebble panics at some such errors, and after others its Open frees what its background jobs still use.
 type databaseFS struct {
 	vfs.FS
 	store *Store
@@ -65,9 +66,7 @@ type databaseFS struct {
 
 func (d databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.FS.Create(path, category)
-	if err != nil {
-		return nil, err
-	}
+	d.store.check("create a file of the index", err)
 	checked := checkedFile{file, d.store}
 	if fileNumber, isManifest := parseManifestName(d.PathBase(path)); isManifest {
 		return &manifestFile{checked, filePrefix{FileNumber: fileNumber}}, nil
@@ -78,10 +77,13 @@ func (d databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 func (d databaseFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	d.store.logs.forgetLog(oldPath)
 	file, err := d.FS.ReuseForWrite(oldPath, newPath, category)
-	if err != nil {
-		return nil, err
-	}
+	d.store.check("reuse a log", err)
 	return d.store.logs.wrapIfLog(checkedFile{file, d.store}, newPath), nil
+}
+
+func (d databaseFS) Rename(oldPath, newPath string) error {
+	d.store.check("rename a file of the index", d.FS.Rename(oldPath, newPath))
+	return nil
 }
 
 func (d databaseFS) Remove(path string) error {
@@ -97,10 +99,21 @@ func (d databaseFS) OpenDir(path string) (vfs.File, error) {
 	return checkedFile{directory, d.store}, nil
 }
 
-// checkedFile makes a failed fsync fatal (NODE-STORE-2). Pebble would panic at some of them.
+// checkedFile makes a failed write, fsync or close fatal.
 type checkedFile struct {
 	vfs.File
 	store *Store
+}
+
+func (f checkedFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	f.store.check("write the index", err)
+	return count, nil
+}
+
+func (f checkedFile) Close() error {
+	f.store.check("close a file of the index", f.File.Close())
+	return nil
 }
 
 func (f checkedFile) Sync() error {
@@ -121,9 +134,7 @@ type manifestFile struct {
 
 func (f *manifestFile) Write(data []byte) (int, error) {
 	f.written.appendBytes(data)
-	count, err := f.File.Write(data)
-	f.store.check("write the manifest", err)
-	return count, nil
+	return f.checkedFile.Write(data)
 }
 
 func (f *manifestFile) Sync() error {
