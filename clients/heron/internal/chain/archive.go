@@ -142,6 +142,9 @@ func (a *Archive) RepairBlock(root types.Root, block *types.Block) error {
 	defer a.mutex.Unlock()
 	// If the segment was cut, other blocks may have the old range by now.
 	appended := a.Store.AppendBlock(block)
+	if _, err := a.Store.ReadBlock(appended); err != nil && !store.IsResourceError(err) {
+		a.Store.Fatal(a.describeDiskFailure("the new copy of a damaged block is unreadable too", err))
+	}
 	a.editHistory(func(batch *store.Batch, next *View) {
 		entry := a.Store.GetEntry(root)
 		if entry == nil {
@@ -160,4 +163,36 @@ func (a *Archive) RepairBlock(root types.Root, block *types.Block) error {
 	})
 	a.Store.Sync()
 	return nil
+}
+
+func (a *Archive) describeDiskFailure(reason string, cause error) error {
+	return fmt.Errorf("NODE-STORE-3: %s: %w; repair the disk of %s, or copy that directory to another disk", reason, cause, a.Store.Directory)
+}
+
+// DiscardDamagedBlock turns a block that no peer serves into a gap in the history, which the backfill
+// closes once a peer has it (NODE-STORE-3). It keeps a block that a snapshot or a replay still needs.
+// An unreadable block may be the only intact copy, so it stays and the node exits.
+func (a *Archive) DiscardDamagedBlock(damaged store.DamagedBlock) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	slot := damaged.Header.Slot
+	if slot >= a.GetView().Checkpoint.Header.Slot || a.hasSnapshotBefore(slot+1) || !a.Store.IsCanonical(damaged.Root, slot) {
+		return
+	}
+	if store.IsSystemError(damaged.Cause) {
+		a.Store.Fatal(a.describeDiskFailure("no peer serves an unreadable block", damaged.Cause))
+	}
+	a.editHistory(func(batch *store.Batch, next *View) { a.deleteFromHistory(batch, next, damaged.Entry) })
+	a.Store.Sync()
+	a.Logger.Error("discarded a damaged block that no peer serves; the history has a gap until one does", "rule", "NODE-STORE-3", "slot", slot, "root", damaged.Root)
+}
+
+// deleteFromHistory deletes a canonical block before the finalized one, and moves Earliest past it.
+func (a *Archive) deleteFromHistory(batch *store.Batch, next *View, entry *store.Entry) {
+	batch.DeleteCanonical(entry.Header.Slot)
+	batch.DeleteEntry(entry)
+	batch.DeleteRecords(entry.Header.Slot)
+	if next.Earliest.Header.Slot <= entry.Header.Slot {
+		_, next.Earliest = a.Store.FindCanonical(entry.Header.Slot)
+	}
 }

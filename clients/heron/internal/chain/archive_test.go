@@ -1,10 +1,14 @@
 package chain_test
 
 import (
+	"errors"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
@@ -93,5 +97,29 @@ func TestSnapshotThatARequestFindsDamagedIsWrittenAgain(t *testing.T) {
 		}
 		fixture.Check(t, source.Close())
 		c.Archive.MaintainStorage()
+	}
+}
+
+func TestUnreadableSnapshotIsDeletedUnlessItIsTheOldest(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+	blocks := network.Extend(network.Genesis, 21, true)
+	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, "/states/") {
+			return syscall.EIO
+		}
+		return nil
+	})}
+	c := network.OpenChain(t, errorfs.Wrap(vfs.NewMem(), injector), chain.Options{})
+	fixture.Import(t, c, append(blocks, network.Extend(blocks[20], 1, true, network.MakeTransfers(1, nil, 1, 5)...)...)...)
+	injector.On()
+	checkpoints := c.ListCheckpoints(c.GetView())
+	defer func() {
+		fatalError, _ := recover().(error)
+		if ids := c.Store.ListSnapshots(); !errors.Is(fatalError, syscall.EIO) || len(ids) != 1 || ids[0] != checkpoints[1].GetSnapshotID() {
+			t.Fatalf("fatal error=%v with %d snapshots, expected EIO with only the oldest", fatalError, len(ids))
+		}
+	}()
+	for _, checkpoint := range checkpoints {
+		c.States.OpenState(checkpoint)
 	}
 }

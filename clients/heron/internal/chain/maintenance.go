@@ -120,7 +120,6 @@ func (a *Archive) pruneHistory(slot uint64) {
 		if oldest == nil || oldest.Header.Slot >= kept.Header.Slot {
 			break
 		}
-		_, following := a.Store.FindCanonical(oldest.Header.Slot)
 		var block *types.Block
 		if needsDeleteIndex() {
 			block, _ = a.Store.ReadBlock(oldest) // The index entries of an unreadable block stay, and lookups skip them.
@@ -129,12 +128,7 @@ func (a *Archive) pruneHistory(slot uint64) {
 			if block != nil {
 				batch.DeleteIndex(block)
 			}
-			batch.DeleteCanonical(oldest.Header.Slot)
-			batch.DeleteEntry(oldest)
-			batch.DeleteRecords(oldest.Header.Slot)
-			if next.Earliest.Header.Slot <= oldest.Header.Slot {
-				next.Earliest = following
-			}
+			a.deleteFromHistory(batch, next, oldest)
 		})
 		a.Store.FreePrunedBlock(oldest, kept.Header.Slot)
 	}

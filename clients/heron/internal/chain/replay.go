@@ -121,11 +121,20 @@ func (s *StateCache) OpenState(entry *store.Entry) state.Source {
 }
 
 // discardIfDamaged deletes a snapshot if cause shows damage. MaintainStorage writes it again if an older one remains.
+// An unreadable snapshot may be intact, so without an older one it stays and the node exits.
 func (s *StateCache) discardIfDamaged(entry *store.Entry, cause error) {
-	if !store.IsSystemError(cause) && !errors.Is(cause, fs.ErrNotExist) {
-		s.Logger.Warn("discarding a snapshot", "rule", "NODE-STORE-3", "error", cause)
-		s.Store.DeleteSnapshot(entry.GetSnapshotID())
+	if store.IsResourceError(cause) || errors.Is(cause, fs.ErrNotExist) {
+		return
 	}
+	if store.IsSystemError(cause) && !s.hasSnapshotBefore(entry.Header.Slot) {
+		s.Store.Fatal(s.describeDamage(cause))
+	}
+	s.Logger.Warn("discarding a snapshot", "rule", "NODE-STORE-3", "error", cause)
+	s.Store.DeleteSnapshot(entry.GetSnapshotID())
+}
+
+func (r *Reader) hasSnapshotBefore(slot uint64) bool {
+	return slices.ContainsFunc(r.Store.ListSnapshots(), func(id store.SnapshotID) bool { return id.Slot < slot })
 }
 
 // servedSnapshot calls onError for each chunk that it cannot read.

@@ -59,6 +59,12 @@ func IsSystemError(err error) bool {
 	return isErrno && !errors.Is(err, fs.ErrNotExist)
 }
 
+// IsResourceError reports whether a read failed for lack of file descriptors or memory. Unlike
+// another system error, such as EIO, that ends without a repair of the data.
+func IsResourceError(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
 func (s *Store) listDirectory(name string) []string {
 	names, err := s.FS.List(s.getPath(name))
 	s.check("list a directory", err)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -176,14 +177,11 @@ func (r *TransferReader) readInclusion(entry *Entry, item []byte) *Inclusion {
 	if err == nil {
 		_, err = readRange(file, entry.getTransferOffset(entry.TransferCount)+position, 1, computeChecksum([]byte{inclusion.Result}))
 	}
-	if err != nil && !IsSystemError(err) {
-		_, err = r.store.ReadBlock(entry) // It records any damage.
-		if !IsSystemError(err) {
-			return nil
-		}
-	}
 	if err != nil {
-		r.store.check(fmt.Sprintf("read block %s", entry.Root), err)
+		_, blockErr := r.store.ReadBlock(entry) // It records any damage.
+		if IsResourceError(blockErr) || blockErr == nil && IsSystemError(err) {
+			r.store.check(fmt.Sprintf("read block %s", entry.Root), errors.Join(err, blockErr))
+		}
 		return nil
 	}
 	inclusion.Transfer = ssz.FromBytes[types.SignedTransfer](data)[0]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
@@ -41,6 +42,8 @@ type Fetcher struct {
 	isUpgradeFinalized atomic.Bool
 	// bundle is a verified bundle that waits for pinnedHeader.
 	bundle atomic.Pointer[Bundle]
+	// repairDeadlines maps each damaged block to the monotonic time at which its repair times out. It belongs to RepairBlocks.
+	repairDeadlines map[types.Root]time.Duration
 }
 
 // NewFetcher returns a fetcher for machine's chain.
@@ -97,30 +100,6 @@ func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
 	}
 	source.fetchCertifiedChain(&result)
 	return result
-}
-
-// RepairBlocks requests each damaged block from one peer, which it chooses by attempt (NODE-STORE-3).
-func (f *Fetcher) RepairBlocks(ctx context.Context, attempt int) {
-	for _, entry := range f.chain.Store.ListDamagedBlocks() {
-		if err := f.repairBlock(ctx, entry.Root, attempt); err != nil {
-			f.chain.Logger.Error("a stored block is damaged, and no peer has served it yet", "rule", "NODE-STORE-3", "slot", entry.Header.Slot, "root", entry.Root, "error", err)
-		} else {
-			f.chain.Logger.Warn("replaced a damaged block with a peer's copy", "rule", "NODE-STORE-3", "slot", entry.Header.Slot, "root", entry.Root)
-		}
-	}
-}
-
-func (f *Fetcher) repairBlock(ctx context.Context, root types.Root, attempt int) error {
-	peers := f.machine.ListPeers(func(*wire.Status) bool { return true })
-	if len(peers) == 0 {
-		return wire.ErrUnavailable
-	}
-	source := &server{Fetcher: f, ctx: ctx, peer: peers[attempt%len(peers)]}
-	block, err := source.fetchBlock(root)
-	if err != nil {
-		return err
-	}
-	return source.reject(f.chain.Archive.RepairBlock(root, block))
 }
 
 // RunBackfill makes one request of SYNC-BACKFILL-1. It reports whether it made progress, and

@@ -1,0 +1,50 @@
+package syncer
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// repairTimeoutSlots bounds the time for which requests for a damaged block of the history fail.
+const repairTimeoutSlots = 8
+
+// RepairBlocks requests each damaged block from one peer, which it chooses by attempt, and discards
+// the block after repairTimeoutSlots (NODE-STORE-3). Calls must not overlap.
+func (f *Fetcher) RepairBlocks(ctx context.Context, attempt int) {
+	now, deadlines := f.chain.Clock.Monotonic(), map[types.Root]time.Duration{}
+	for _, damaged := range f.chain.Store.ListDamagedBlocks() {
+		logger := f.chain.Logger.With("rule", "NODE-STORE-3", "slot", damaged.Header.Slot, "root", damaged.Root, "cause", damaged.Cause)
+		err := f.repairBlock(ctx, damaged.Entry, attempt)
+		if ctx.Err() != nil {
+			return
+		}
+		if err == nil {
+			logger.Warn("replaced a damaged block with a peer's copy")
+			continue
+		}
+		logger.Error("a stored block is damaged, and no peer has served it yet", "error", err)
+		deadlines[damaged.Root] = cmp.Or(f.repairDeadlines[damaged.Root], now+f.machine.config.Slots(repairTimeoutSlots))
+		if now >= deadlines[damaged.Root] {
+			f.chain.Archive.DiscardDamagedBlock(damaged)
+		}
+	}
+	f.repairDeadlines = deadlines
+}
+
+func (f *Fetcher) repairBlock(ctx context.Context, entry *store.Entry, attempt int) error {
+	peers := f.machine.ListPeers(func(status *wire.Status) bool { return status.EarliestSlot <= entry.Header.Slot })
+	if len(peers) == 0 {
+		return wire.ErrUnavailable
+	}
+	source := &server{Fetcher: f, ctx: ctx, peer: peers[attempt%len(peers)]}
+	block, err := source.fetchBlock(entry.Root)
+	if err != nil {
+		return err
+	}
+	return source.reject(f.chain.Archive.RepairBlock(entry.Root, block))
+}
