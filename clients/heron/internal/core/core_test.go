@@ -252,6 +252,56 @@ func TestMinorityBranchRejoinsThroughAPruningPeer(t *testing.T) {
 	n.check(t, syncer.Syncing, majority[3])
 }
 
+// SYNC-FETCH-2: a response without a later block ends the fetch.
+func TestRepeatedKnownBlockEndsTheFetch(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 21, false)
+	slow, requestCount := newTestNode(t, network, chain.Options{}, blocks), 0
+	slow.onRequest = func(byte, []byte) []byte {
+		requestCount++
+		if requestCount > 4 {
+			t.Fatalf("request count=%d, expected at most 2 in each of the two passes", requestCount)
+		}
+		network.Clock.Elapsed += 2 * time.Second
+		return ssz.Marshal(&wire.BlocksAfterRequest{Count: 1, Locator: []types.Root{network.Genesis.Root}})
+	}
+	n := newTestNode(t, network, chain.Options{}, blocks[:19], slow, newTestNode(t, network, chain.Options{}, blocks[:20]))
+	n.runSlots(1)
+	n.check(t, syncer.Syncing, blocks[19]) // Without a recent certificate, readiness takes another slot.
+	if requestCount == 0 || len(n.banned) != 0 {
+		t.Fatalf("the slow peer got %d requests and %d bans, expected at least 1 and none", requestCount, len(n.banned))
+	}
+}
+
+// SYNC-FETCH-3: a fetch of ascending known blocks stays open, and another member has delivered by its third request.
+func TestPeerThatSendsOnlyKnownBlocksDelaysNoOtherPeer(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 21, false)
+	slow, requestCount := newTestNode(t, network, chain.Options{}, blocks), 0
+	n := newTestNode(t, network, chain.Options{}, blocks[:19], slow, newTestNode(t, network, chain.Options{}, blocks[:20]))
+	slow.onRequest = func(_ byte, _ []byte) []byte {
+		n.runTasks() // A node's task loop runs concurrently with each fetch.
+		parent := network.Genesis
+		if requestCount > 0 {
+			parent = blocks[min(requestCount, 18)-1]
+		}
+		requestCount++
+		if requestCount >= 3 {
+			n.check(t, syncer.Syncing, blocks[19])
+		}
+		if requestCount > 20 {
+			t.Fatalf("request count=%d, expected the fetch to end at the first repeated block", requestCount)
+		}
+		network.Clock.Elapsed += 2 * time.Second
+		return ssz.Marshal(&wire.BlocksAfterRequest{Count: 1, Locator: []types.Root{parent.Root}})
+	}
+	n.runSlots(1)
+	n.check(t, syncer.Syncing, blocks[19]) // Without a recent certificate, readiness takes another slot.
+	if requestCount < 3 || len(n.banned) != 0 {
+		t.Fatalf("the slow peer got %d requests and %d bans, expected at least 3 and none", requestCount, len(n.banned))
+	}
+}
+
 func FuzzServeRequest(f *testing.F) {
 	network := fixture.NewNetwork(f, fixture.NewConfig(), 1)
 	n := &testNode{}
