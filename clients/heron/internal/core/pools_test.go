@@ -12,23 +12,14 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-func signOperation(network *fixture.Network, operation types.Operation, keyRole string, members ...uint64) *types.SignedOperation {
-	signed := &types.SignedOperation{Operation: operation}
-	for _, member := range members {
-		signature := fixture.Sign(network.GetKey(keyRole, member), network.Rules.Domains.Operation, &operation)
-		signed.Approvals = append(signed.Approvals, types.Approval{Member: member, Signature: signature})
-	}
-	return signed
-}
-
 func TestOperationWithNewApprovalsReplacesItsInvalidCopy(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
 	n := newTestNode(t, network, chain.Options{}, nil)
 	operation := types.Operation{Kind: types.KindRevokeCredential, Member: 1, ExpirySlot: 9, Payload: ssz.Marshal(&types.RevokeCredential{Serial: 1})}
-	fixture.Check(t, n.Gossip.Operations.Add(signOperation(network, operation, "member", 1)))
+	fixture.Check(t, n.Gossip.Operations.Add(network.SignOperation(operation, "member", 1)))
 	rotation := types.Operation{Kind: types.KindRotateMemberKey, ExpirySlot: 9, Payload: ssz.Marshal(&types.RotateMemberKey{Member: 1, PublicKey: network.GetPublicKey("rotated", 1)})}
-	fixture.Import(t, n.Chain, network.Propose(network.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{signOperation(network, rotation, "member", 0, 1)}}))
-	resigned := signOperation(network, operation, "rotated", 1)
+	fixture.Import(t, n.Chain, network.Propose(network.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{network.SignOperation(rotation, "member", 0, 1)}}))
+	resigned := network.SignOperation(operation, "rotated", 1)
 	fixture.Check(t, n.Gossip.Operations.Add(resigned))
 	if pooled := n.Gossip.Operations.List(2); !slices.Equal(pooled, []*types.SignedOperation{resigned}) {
 		t.Fatalf("%d operations are pooled, expected only the copy with the new approval", len(pooled))

@@ -17,7 +17,7 @@ func TestNodeThatMissedThePostponementOfAnUpgradeSyncsFromACheckpoint(t *testing
 	parent := network.Genesis
 	for nonce, epoch := range []uint64{2, 100} {
 		operation := types.Operation{Kind: types.KindScheduleUpgrade, Nonce: uint64(nonce), ExpirySlot: 9, Payload: ssz.Marshal(&types.ScheduleUpgrade{Version: 3, Epoch: epoch})}
-		parent = network.Propose(parent, uint64(nonce+1), transition.Proposal{Operations: []*types.SignedOperation{signOperation(network, operation, "member", 0, 1)}})
+		parent = network.Propose(parent, uint64(nonce+1), transition.Proposal{Operations: []*types.SignedOperation{network.SignOperation(operation, "member", 0, 1)}})
 		blocks = append(blocks, parent)
 	}
 	blocks = append(blocks, network.Extend(parent, 40, true)...)

@@ -1,20 +1,34 @@
 package p2p
 
 import (
+	"time"
+
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 // departureSlots is how long a member's nodes are served after its removal is finalized (CRED-6).
 const departureSlots = 8
 
+// departureEnd is the monotonic time until which a member's nodes may be departing peers, unless the sync state changes first.
+type departureEnd struct {
+	deadline     time.Duration
+	stateVersion uint64
+}
+
 // recordActiveMembers runs at least once a slot, so a member that is active now may be so for one more.
 func (n *Network) recordActiveMembers() {
-	finalized, endsAt := n.Core.Chain.GetView().FinalizedState, n.Core.Chain.Clock.Monotonic()+n.Core.Config.Slots(departureSlots+1)
+	state, stateVersion := n.Core.Sync.RefreshStateVersion()
+	if state != syncer.Ready { // Its finalized state may be from long before a removal.
+		return
+	}
+	finalized := n.Core.Chain.GetView().FinalizedState
+	end := &departureEnd{n.Core.Chain.Clock.Monotonic() + n.Core.Config.Slots(departureSlots+1), stateVersion}
 	for member := range uint64(len(finalized.Core.Members)) {
 		if finalized.IsActiveMember(member) {
-			n.departureEnds[member].Store(int64(endsAt))
+			n.departureEnds[member].Store(end)
 		}
 	}
 }
@@ -26,7 +40,9 @@ func (n *Network) isDeparting(checker wire.CredentialChecker) bool {
 		return false
 	}
 	n.recordActiveMembers()
-	return int64(n.Core.Chain.Clock.Monotonic()) < n.departureEnds[checker.Signed.Credential.Member].Load()
+	_, stateVersion := n.Core.Sync.RefreshStateVersion()
+	end := n.departureEnds[checker.Signed.Credential.Member].Load()
+	return end != nil && end.stateVersion == stateVersion && n.Core.Chain.Clock.Monotonic() < end.deadline
 }
 
 // markDeparting reports whether the peer was not departing already. The caller holds s.mutex.

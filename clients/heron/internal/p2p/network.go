@@ -64,8 +64,7 @@ type Network struct {
 	// peersChanged follows a change of the sessions or the end of a dial.
 	peersChanged       wake.Signal
 	waitingStreamCount atomic.Int64
-	// departureEnds holds the monotonic time until which each member's nodes may be departing peers.
-	departureEnds [types.MaxMembers]atomic.Int64
+	departureEnds      [types.MaxMembers]atomic.Pointer[departureEnd]
 
 	// admissionMutex lets each of several simultaneous newcomers dismiss a different peer. It is taken before mutex.
 	admissionMutex sync.Mutex

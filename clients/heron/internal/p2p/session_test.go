@@ -44,10 +44,12 @@ func TestNewConnectionReplacesAnOldOneButNotASimultaneousOne(t *testing.T) {
 	}
 }
 
-// isolatedEnvironment is that of a core without peers that imports nothing.
+// isolatedEnvironment is that of a core without peers.
 type isolatedEnvironment struct{ core.Environment }
 
 func (isolatedEnvironment) GetPeerSources() (hasBootNode, hasBookEntry bool) { return false, false }
+
+func (isolatedEnvironment) OnChainChange(_, _ *chain.View, _ *chain.Import) {}
 
 func TestReadyNodePresentsItsNextCredentialOnlyToThePeerThatRefused(t *testing.T) {
 	keys := fixture.NewNetwork(t, fixture.NewConfig(), 1)

@@ -147,7 +147,35 @@ func TestLaggingPeersDoNotOutweighReadyPeersWithDelayedStatuses(t *testing.T) {
 		f.runSlots(4, func() []*wire.Status {
 			fresh := f.buildStatus(5, 0)
 			fresh.IsReady = expected == Ready
-			return []*wire.Status{fresh, f.buildStatus(5, 3), f.buildStatus(5, 3)}
+			delayed := f.buildStatus(5, 0)
+			delayed.ClockMs = uint64(f.machine.config.SlotStartMs(int64(delayed.Head.Slot) + 4))
+			return []*wire.Status{fresh, delayed, delayed}
+		})
+		f.checkState(expected)
+	}
+}
+
+func TestReadyPeersWithWrongClocksDoNotKeepTheNodeSyncingAfterAnOutage(t *testing.T) {
+	for _, ageSlots := range []int{3, -600} {
+		f := newExitFixture(t)
+		f.machine.RecordSynced(types.EdKey{1})
+		f.runSlots(4, func() []*wire.Status {
+			restarted := f.buildStatus(5, 0)
+			restarted.IsReady = false
+			return []*wire.Status{restarted, f.buildStatus(5, ageSlots), f.buildStatus(5, ageSlots)}
+		})
+		f.checkState(Ready)
+	}
+}
+
+func TestOnlyCurrentPeersWithFutureHeadsAreAhead(t *testing.T) {
+	for offsetSlots, expected := range map[int]State{3: Syncing, 600: Ready} {
+		f := newExitFixture(t)
+		f.becomeReady()
+		f.runSlots(4, func() []*wire.Status {
+			future := f.buildStatus(8, -offsetSlots)
+			future.Head.Slot = f.machine.Chain.GetCurrentSlot() + uint64(offsetSlots)
+			return []*wire.Status{f.buildStatus(5, 0), future, future}
 		})
 		f.checkState(expected)
 	}

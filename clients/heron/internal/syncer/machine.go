@@ -90,6 +90,7 @@ type Machine struct {
 	// behindThird times SYNC-RETURN-1 (d), and behindMajority the last case of NET-PEERS-6.
 	behindThird, behindMajority conditionTimer
 	period                      syncingPeriod
+	stateChangeCount            uint64
 }
 
 // NewMachine returns a machine in the syncing state.
@@ -122,6 +123,7 @@ func (m *Machine) setState(state State, cause string) {
 		return
 	}
 	m.state, m.period = state, syncingPeriod{}
+	m.stateChangeCount++
 	m.IsSyncAssumed = m.IsSyncAssumed && state != Ready
 	m.Chain.Logger.Info("sync state changed", "state", state.String(), "cause", cause, "head_slot", m.Chain.GetView().Head.Header.Slot)
 	m.OnStateChange()
@@ -130,12 +132,18 @@ func (m *Machine) setState(state State, cause string) {
 // RefreshState applies SYNC-RETURN-1 and a required upgrade, and returns the state. No write to disk
 // and no import runs under m.mutex, so neither delays it (SYNC-RETURN-2).
 func (m *Machine) RefreshState() State {
+	state, _ := m.RefreshStateVersion()
+	return state
+}
+
+// RefreshStateVersion is RefreshState, with a version that rises at each change of the state.
+func (m *Machine) RefreshStateVersion() (state State, version uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.detectClockGap()
 	m.updateUpgradeState()
 	m.expireReadiness()
-	return m.state
+	return m.state, m.stateChangeCount
 }
 
 // detectClockGap starts a new period of syncing after a pause or a clock step (SYNC-RETURN-1 a,

@@ -131,7 +131,7 @@ func (m *Machine) findExit(finished *pass) (cause string, isStakeUnmet bool) {
 	})
 	// A ready peer's later statuses may be waiting behind the blocks that this node lacks (SYNC-ROUND-6).
 	mayBeBetter := func(peer *peerState) bool {
-		return m.requiresFetch(&peer.announcement) || peer.status.IsReady && !m.isFresh(&peer.status) && !hasFreshReadyPeer
+		return m.requiresFetch(&peer.announcement) || peer.status.IsReady && !m.isFresh(&peer.status) && m.wasHeadRecent(&peer.status) && !hasFreshReadyPeer
 	}
 	findBetterMembers := func(isCounted peerFilter) memberSet {
 		return m.findMembers(func(peer *peerState) bool { return !isRecent && isCounted(peer) && mayBeBetter(peer) })

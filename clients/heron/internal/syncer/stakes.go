@@ -30,6 +30,13 @@ func (m *Machine) isFresh(status *wire.Status) bool {
 	return m.isAgeWithin(status, m.Chain.Clock.NowMs(), maxFreshAgeSlots)
 }
 
+// wasHeadRecent reports whether blocks were being made when status was written, by its sender's clock (SYNC-ROUND-6).
+func (m *Machine) wasHeadRecent(status *wire.Status) bool {
+	const maxDistanceSlots = 4
+	clockSlot, headSlot := m.config.SlotAt(int64(min(status.ClockMs, 1<<62))), int64(min(status.Head.Slot, 1<<62))
+	return max(clockSlot-headSlot, headSlot-clockSlot) <= maxDistanceSlots
+}
+
 func (m *Machine) isCurrent(peer *peerState, nowMs int64) bool {
 	return !peer.IsUnverified && m.isRecent(peer) && m.isAgeWithin(&peer.status, nowMs, maxCurrentAgeSlots)
 }
@@ -37,7 +44,11 @@ func (m *Machine) isCurrent(peer *peerState, nowMs int64) bool {
 func (m *Machine) isAhead(peer *peerState) bool {
 	head, status := &m.Chain.GetView().Head.Header, &peer.status
 	isFar := status.Head.Height >= head.Height+minAheadBlocks && status.Head.Outranks(head) || status.FinalizedHorizon >= head.Slot+minAheadBlocks
-	return isFar && m.requiresFetch(&peer.announcement)
+	if !isFar {
+		return false
+	}
+	nowMs := m.Chain.Clock.NowMs()
+	return m.requiresFetch(&peer.announcement) || m.isCurrent(peer, nowMs) && m.config.IsFuture(status.Head.Slot, nowMs)
 }
 
 // memberSet marks members by index.
