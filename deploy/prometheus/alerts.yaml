@@ -99,7 +99,7 @@ groups:
         expr: puddlewick_gateway_api_token_expiry_timestamp_seconds < time() + 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The API token of the gateway {{ $labels.instance }} expires at {{ $value | humanizeTimestamp }}; renew it and restart the gateway"
+          summary: "The API token of the gateway {{ $labels.instance }} expires at {{ $value | humanizeTimestamp }}; renew it"
       - alert: PuddlewickSyncing
         expr: puddlewick_syncing == 1
         for: 5m

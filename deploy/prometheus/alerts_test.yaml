@@ -146,7 +146,7 @@ tests:
         alertname: PuddlewickGatewayTokenExpiring
         exp_alerts:
           - exp_labels: {severity: warning, instance: bad}
-            exp_annotations: {summary: "The API token of the gateway bad expires at 1970-01-31 00:05:00 +0000 UTC; renew it and restart the gateway"}
+            exp_annotations: {summary: "The API token of the gateway bad expires at 1970-01-31 00:05:00 +0000 UTC; renew it"}
   - input_series:
       - {series: 'puddlewick_upgrade_version{instance="bad"}', values: '3x10'}
       - {series: 'puddlewick_upgrade_version{instance="good"}', values: '3x10'}
