@@ -4,8 +4,8 @@ Found by an independent test of the bank's programs (model-labelled). A camt.025
 
 **Cause.** Another message was recognized only by three element names.
 
-**Fix.** The envelope may have no ISO 20022 namespace except those of headers and of the payment, no delivery report, and no enclosing element whose name marks a quotation.
+**Fix.** The envelope may have no ISO 20022 namespace except those of headers and of the payment, no delivery report, and only known envelopes around the message. A first version refused by name, and an independent test of the files' fixes (model-labelled) paid a message in `PaymentReturn`.
 
-**Test.** `TestRefuseMessageThatAnotherOneQuotesOrAccompanies`.
+**Test.** `TestRefuseMessageThatAnotherOneQuotesOrAccompanies`, `TestReadOnlyKnownEnvelopes`.
 
-**Cost.** None known. A proprietary report with neutral element names still looks like an envelope.
+**Cost.** A bank with its own envelope must extract the `Document`. The list was not checked against the schemes' schemas. A rejection that is stated only within a header or an attribute of a known envelope is not recognized.

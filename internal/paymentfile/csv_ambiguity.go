@@ -17,9 +17,6 @@ const (
 	requiredColumnCount
 )
 
-// maxSplitCount unquoted delimiters in one value are considered.
-const maxSplitCount = 4
-
 // ambiguityChecker finds valid rows that may stand for another payment, because their cells are shifted or cut.
 type ambiguityChecker struct {
 	rows    *table
@@ -27,18 +24,17 @@ type ambiguityChecker struct {
 	// conditions are the optional columns that decide whether or when to pay.
 	conditions        []extraColumn
 	lastRequiredIndex int
-	// decimalSeparator is that of the last amount that had all its decimals, or 0.
-	decimalSeparator byte
+	// decimalSeparators has each separator without which an earlier amount would be invalid.
+	decimalSeparators map[byte]bool
 
-	// splitTexts has the restrictions for descriptions that may be split, by payment index.
-	splitTexts map[int]error
-	// integerCount rows have an integer after the last required column. An irregular row has other text there, or omits cells.
-	integerCount    int
-	hasIrregularRow bool
+	splitReadings []splitReading
+	// regularRowCounts counts, by shift, the rows that have a splitReading but no sign of a split value.
+	regularRowCounts [maxSplitCount + 1]int
+	hasShortRow      bool
 }
 
 func newAmbiguityChecker(rows *table, extraColumns []extraColumn, options Options) *ambiguityChecker {
-	c := &ambiguityChecker{rows: rows, options: options, lastRequiredIndex: slices.Max(rows.columnIndices[:requiredColumnCount]), splitTexts: map[int]error{}}
+	c := &ambiguityChecker{rows: rows, options: options, lastRequiredIndex: slices.Max(rows.columnIndices[:requiredColumnCount]), decimalSeparators: map[byte]bool{}}
 	c.conditions = slices.DeleteFunc(slices.Clone(extraColumns), func(column extraColumn) bool { return column.kind == columnRowNumber })
 	for _, index := range rows.columnIndices[requiredColumnCount:] {
 		if index >= 0 {
@@ -51,66 +47,34 @@ func newAmbiguityChecker(rows *table, extraColumns []extraColumn, options Option
 // checkRow returns the Payment.Restriction of the current row, which is valid.
 func (c *ambiguityChecker) checkRow(paymentIndex int) error {
 	rows := c.rows
-	if next := rows.getCell(c.lastRequiredIndex + 1); len(rows.record) < len(rows.header) || !containsOnlyDigits(next) {
-		c.hasIrregularRow = true
-	} else if next != "" {
-		c.integerCount++
-	}
+	c.hasShortRow = c.hasShortRow || len(rows.record) < len(rows.header)
 	if rows.lines.isUnterminated && c.canBeCut() {
 		return errUnterminatedRow
 	}
-	amountIndex := rows.columnIndices[amountColumn]
-	if _, separator := c.splitCompleteAmount(rows.record[amountIndex]); separator != 0 {
-		c.decimalSeparator = separator
-	}
-	if len(rows.record) < len(rows.header) && c.canLackInnerCell() {
+	c.addDecimalSeparator(rows.record[rows.columnIndices[amountColumn]])
+	if len(rows.record) < len(rows.header) && (c.canLackInnerCell() || c.canHaveStrayQuotes()) {
 		return fmt.Errorf("cell count=%d, expected %d, because the values also fit other columns; write every cell, also an empty one, and check the row's quotes", len(rows.record), len(rows.header))
 	}
-	for index := rows.columnIndices[uetrColumn] + 1; index < c.lastRequiredIndex; index++ {
-		if slices.Contains(rows.columnIndices, index) {
-			continue
-		}
-		if err := c.checkSplitValue(index); err != nil {
-			c.splitTexts[paymentIndex] = err
-			break
-		}
-	}
-	if !strings.ContainsAny(rows.getCell(amountIndex+1), "0123456789") { // "12," and "12,EUR" would still be 12.
-		return nil
-	}
-	return c.checkSplitValue(amountIndex)
+	c.addSplitReadings(paymentIndex)
+	return nil
 }
 
-// restrictSplitTexts follows the last row. It accepts a file whose complete rows show
-// that the numbers after the required columns are a column of their own.
-func (c *ambiguityChecker) restrictSplitTexts(payments []Payment) {
-	if c.integerCount >= 2 && !c.hasIrregularRow {
+// addDecimalSeparator records the decimal separator that a valid amount has or, like 2.000.000, implies.
+func (c *ambiguityChecker) addDecimalSeparator(amount string) {
+	index := strings.LastIndexAny(amount, ".,")
+	if index < 0 {
 		return
 	}
-	for index, restriction := range c.splitTexts {
-		payments[index].Restriction = restriction
+	if isRepeated := strings.IndexByte(amount, amount[index]) < index; isRepeated == (amount[index] == '.') {
+		c.decimalSeparators[','] = true
+	} else {
+		c.decimalSeparators['.'] = true
 	}
-}
-
-// checkSplitValue fails if the row is also a payment when the cell at start is joined with the next ones.
-func (c *ambiguityChecker) checkSplitValue(start int) error {
-	rows := c.rows
-	for count := 1; count <= maxSplitCount && c.lastRequiredIndex+count < len(rows.record); count++ {
-		if rows.isQuoted(start) || rows.isQuoted(start+count) {
-			return nil
-		}
-		joined := strings.Join(rows.record[start:start+count+1], string(rows.reader.Comma))
-		if c.isPaymentAfterShift(start, joined, count) {
-			return fmt.Errorf("ambiguous: %s=%.80q, or %.80q with an unquoted %q; quote the value, or write every amount with a decimal point",
-				rows.header[start], rows.record[start], joined, rows.reader.Comma)
-		}
-	}
-	return nil
 }
 
 // isPaymentAfterShift reads the row with value in column start, and each later column from shift cells further right.
 func (c *ambiguityChecker) isPaymentAfterShift(start int, value string, shift int) bool {
-	getCell := func(column int) string {
+	return c.isPayment(func(column int) string {
 		index := c.rows.columnIndices[column]
 		switch {
 		case index == start:
@@ -119,16 +83,27 @@ func (c *ambiguityChecker) isPaymentAfterShift(start int, value string, shift in
 			index += shift
 		}
 		return c.rows.getCell(index)
-	}
+	})
+}
+
+func (c *ambiguityChecker) isPayment(getCell func(column int) string) bool {
 	isAccount := func(text string) bool {
 		_, isMapped := c.options.Mapping.GetAccount(text)
 		return isMapped || isInteger(text)
 	}
-	isAmount := func(separator DecimalSeparator) bool {
-		_, err := parseSpreadsheetAmount(getCell(amountColumn), c.options.Currency, separator)
-		return err == nil
+	return c.isAmount(getCell(amountColumn)) && isAccount(getCell(senderColumn)) && isAccount(getCell(recipientColumn)) && isUETR(getCell(uetrColumn))
+}
+
+// isAmount accepts either decimal separator, since a row may violate --decimal-separator, but not also by excess zeros as in 100,4700.
+func (c *ambiguityChecker) isAmount(text string) bool {
+	if _, err := parseSpreadsheetAmount(text, c.options.Currency, DecimalPoint); err == nil {
+		return true
 	}
-	return (isAmount(DecimalPoint) || isAmount(DecimalComma)) && isAccount(getCell(senderColumn)) && isAccount(getCell(recipientColumn)) && isUETR(getCell(uetrColumn))
+	if _, fraction, _ := strings.Cut(text, ","); c.options.DecimalSeparator == DecimalPoint && isInteger(fraction) && len(fraction) > int(c.options.Currency.Decimals) {
+		return false
+	}
+	_, err := parseSpreadsheetAmount(text, c.options.Currency, DecimalComma)
+	return err == nil
 }
 
 func isInteger(text string) bool { return text != "" && containsOnlyDigits(text) }
@@ -191,15 +166,17 @@ func canAccountBeCut(text string) bool {
 
 func (c *ambiguityChecker) canAmountBeCut(text string) bool {
 	number := strings.TrimLeft(text, c.options.Currency.Code+currencySymbols[c.options.Currency.Code]+"+"+groupSeparators)
-	if strings.Trim(number, "0123456789.,"+groupSeparators) != "" { // The currency follows the number.
+	number = strings.TrimSpace(number)
+	if strings.TrimRight(number, "0123456789.,"+groupSeparators) == number { // The currency follows the number.
 		return false
 	}
 	integer, separator := c.splitCompleteAmount(number)
 	if separator == 0 {
 		return true
 	}
-	// 1.23 may be the start of 1.234,50, unless the decimal separator is known or that amount would need quotes.
-	isSeparatorKnown := c.options.DecimalSeparator != DecimalUnspecified || separator == c.decimalSeparator || c.rows.reader.Comma == ','
+	// 1.23 may be the start of 1.234,50 or 1.234.567. Without earlier amounts, a comma as the delimiter indicates a decimal point.
+	isSeparatorKnown := c.options.DecimalSeparator != DecimalUnspecified ||
+		len(c.decimalSeparators) == 1 && c.decimalSeparators[separator] || len(c.decimalSeparators) == 0 && c.rows.reader.Comma == ','
 	return !isSeparatorKnown && isValidGrouping([]string{integer, "000"})
 }
 

@@ -35,6 +35,12 @@ func parseISODateTime(text string) (value time.Time, hasZone bool, err error) {
 	return value, false, err
 }
 
+// parseInstant reports whether text is an xs:dateTime with a time zone, other than midnight.
+func parseInstant(text string) (_ time.Time, isInstant bool) {
+	instant, hasZone, _ := parseISODateTime(text)
+	return instant, hasZone && instant.Format(time.TimeOnly) != "00:00:00"
+}
+
 // listDateReadings returns each YYYY-MM-DD that a spreadsheet's cell can mean.
 func listDateReadings(cell string) (dates []string) {
 	text := midnightPattern.ReplaceAllString(cell, "")

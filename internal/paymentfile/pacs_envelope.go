@@ -17,8 +17,15 @@ const relatedHeaderName = "Rltd"
 var (
 	// getMessageNamespacePattern captures the business area and the number of an ISO 20022 message, also in a scheme's namespace.
 	getMessageNamespacePattern = compileLazyPattern(`:([a-z]{4})\.([0-9]{3})\.[0-9]{3}\.[0-9]{2}`)
-	// quotingElementPattern matches the name of an element in which a message is the subject of a report or a request.
-	quotingElementPattern = regexp.MustCompile(`(?i)^SplmtryData$|^N?ac?k$|Nack|Orgnl|Original|Rjct|Reject|Cxl|Cancel|Acknowledg`)
+	// getSchemeEnvelopePattern matches the elements that enclose a payment order in head.002, nvlp.001,
+	// SWIFT's Alliance Access, Fedwire, FedNow, STEP2 and the Bundesbank's SEPA-Clearer.
+	getSchemeEnvelopePattern = compileLazyPattern(`^(Xchg|BizMsgEnvlp|DataPDU|(FedwireFunds|FedNow)((Incoming|Outgoing)(Message)?|(Customer|(Financial)?Institution)CreditTransfer)|` +
+		`SCT(Icf|Scf)BlkCredTrf|BBk(ICF|SCF)BlkCdtTrf)$`)
+	// genericEnvelopes do not say what they carry, so they may have only headers beside the message.
+	genericEnvelopes  = strings.Fields("Document Doc Envelope Body Pyld Payload RequestPayload BizData BizMsg BusMsg BusinessMessage Message CreditTransfer File")
+	headerNamePattern = regexp.MustCompile(`(Hdr|Header)$|^(Signature|Sgntr|` + relatedHeaderName + `)$`)
+	// ordinaryWordPattern matches words that only happen to start or end with "test".
+	ordinaryWordPattern = regexp.MustCompile(`^test(ament|at|imon|if)|^(la|fas|grea|shor|con|pro|at)test$`)
 	// otherMessageElements are parts of ISO 20022 messages, and the reports of SWIFT's Alliance Access, whose body is the original.
 	otherMessageElements = strings.Fields("GrpHdr CdtTrfTxInf Assgnmt TransmissionReport DeliveryReport DeliveryNotification HistoryReport MessageStatus")
 )
@@ -37,10 +44,37 @@ func isOtherMessage(name xml.Name) bool {
 	return !isPayment && area != "head" && area != "nvlp"
 }
 
+// readEnvelopeChildren refuses an element that encloses the message, unless it is a known envelope of a payment order.
+func (r *pacsReader) readEnvelopeChildren(name string) error {
+	hasMessage, otherChild := false, ""
+	err := r.readChildren(nil, func(child xml.StartElement) error {
+		earlierHeader, childName := r.header, child.Name.Local
+		err := r.readEnvelope(child)
+		if r.header != earlierHeader {
+			hasMessage = true
+		} else if markerChecks[childName] == nil && !headerNamePattern.MatchString(childName) {
+			otherChild = childName
+		}
+		return err
+	})
+	if err != nil || !hasMessage {
+		return err
+	}
+	if slices.Contains(genericEnvelopes, name) {
+		if otherChild == "" {
+			return nil
+		}
+		name += "/" + otherChild
+	} else if getSchemeEnvelopePattern().MatchString(name) {
+		return nil
+	}
+	return fmt.Errorf("element %.80s is not part of a known envelope and may mark a report, expected only pacs.008 or pacs.009; if the message is a payment order, import its Document alone", name)
+}
+
 // markerChecks apply anywhere outside the message, because each scheme names and nests its headers
 // in its own way. PssblDplct needs no rule, because a UETR is paid once.
 var markerChecks = map[string]func(*pacsReader, *xmlElement) error{
-	"CpyDplct": refuseCopy, "CpyInd": refuseCopy,
+	"CpyDplct": refuseCopy, "CpyInd": checkCopyIndicator,
 	"TstCode": checkTestCode, "TestCode": checkTestCode,
 	"TstInd": checkTestIndicator, "TestInd": checkTestIndicator,
 	"BizSvc":    func(_ *pacsReader, element *xmlElement) error { return checkServiceName(element.name, element.text) },
@@ -72,6 +106,15 @@ func refuseCopy(_ *pacsReader, element *xmlElement) error {
 	return fmt.Errorf("%s=%.20q marks a message that is for information only, expected the original", element.name, element.text)
 }
 
+func checkCopyIndicator(r *pacsReader, element *xmlElement) error {
+	if isFalse(element.text) {
+		return nil
+	}
+	return refuseCopy(r, element)
+}
+
+func isFalse(text string) bool { return text == "false" || text == "0" }
+
 // checkTestCode checks the element with which SEPA clearing houses' envelopes mark test files.
 func checkTestCode(_ *pacsReader, element *xmlElement) error {
 	if element.text != "P" {
@@ -81,7 +124,7 @@ func checkTestCode(_ *pacsReader, element *xmlElement) error {
 }
 
 func checkTestIndicator(_ *pacsReader, element *xmlElement) error {
-	if element.text != "false" && element.text != "0" {
+	if !isFalse(element.text) {
 		return fmt.Errorf("%s=%.20q marks a test file, expected false", element.name, element.text)
 	}
 	return nil
@@ -90,7 +133,7 @@ func checkTestIndicator(_ *pacsReader, element *xmlElement) error {
 // checkServiceName refuses a free-form code with a word that marks an advice or a test.
 func checkServiceName(name, text string) error {
 	for word := range strings.FieldsFuncSeq(strings.ToLower(text), func(character rune) bool { return !unicode.IsLetter(character) }) {
-		isTest := strings.HasPrefix(word, "test") || strings.HasSuffix(word, "test") && word != "latest" && word != "fastest"
+		isTest := (strings.HasPrefix(word, "test") || strings.HasSuffix(word, "test")) && !ordinaryWordPattern.MatchString(word)
 		if isTest || slices.Contains([]string{"adv", "advice", "tst", "uat"}, word) {
 			return fmt.Errorf("%s=%.40q marks an advice or a test, expected a payment order", name, text)
 		}
@@ -113,7 +156,7 @@ func (r *pacsReader) readProcessingDate(element *xmlElement) error {
 // getLocalDate returns the date of an xs:dateTime in the bank's time zone. Midnight
 // is how a plain date is written in that type, so it keeps its date in every zone.
 func (o Options) getLocalDate(text string) string {
-	if instant, hasZone, _ := parseISODateTime(text); hasZone && instant.Format(time.TimeOnly) != "00:00:00" {
+	if instant, isInstant := parseInstant(text); isInstant {
 		return instant.In(o.Now.Location()).Format(time.DateOnly)
 	}
 	return text[:min(len(text), len(time.DateOnly))]

@@ -76,12 +76,7 @@ func (r *pacsReader) readEnvelope(start xml.StartElement) error {
 		// Another message in the same envelope, such as a cancellation, must not be dropped.
 		return fmt.Errorf("element %.80s with namespace=%.80q is outside FIToFICstmrCdtTrf and FICdtTrf, expected only pacs.008 or pacs.009", start.Name.Local, start.Name.Space)
 	}
-	earlierHeader := r.header
-	err := r.readChildren(nil, r.readEnvelope)
-	if err == nil && r.header != earlierHeader && quotingElementPattern.MatchString(start.Name.Local) {
-		return fmt.Errorf("element %.80s quotes the message, expected only pacs.008 or pacs.009 as a payment order", start.Name.Local)
-	}
-	return err
+	return r.readEnvelopeChildren(start.Name.Local)
 }
 
 func (r *pacsReader) checkEnvelopeElement(start xml.StartElement, check func(*xmlElement) error) error {

@@ -117,10 +117,19 @@ func (t *table) getCell(index int) string {
 
 // isQuoted reports whether a cell of the current row is written in quotes.
 func (t *table) isQuoted(index int) bool {
+	offset := t.getCellOffset(index)
+	return offset < len(t.lines.record) && t.lines.record[offset] == '"'
+}
+
+// hasLeadingSpace reports whether a space follows the delimiter before a cell of the current row.
+func (t *table) hasLeadingSpace(index int) bool {
+	return bytes.HasSuffix(t.lines.record[:min(t.getCellOffset(index), len(t.lines.record))], []byte(" "))
+}
+
+func (t *table) getCellOffset(index int) int {
 	firstLine, _ := t.reader.FieldPos(0)
 	line, column := t.reader.FieldPos(index)
-	offset := t.lines.lineOffsets[line-firstLine] + column - 1
-	return offset < len(t.lines.record) && t.lines.record[offset] == '"'
+	return t.lines.lineOffsets[line-firstLine] + column - 1
 }
 
 // newCSVReader keeps quoting strict: with LazyQuotes an unclosed quote would
