@@ -102,6 +102,9 @@ func newFeedCommand() *cobra.Command {
 		if err := verifier.AddPin(position.Pin); err != nil {
 			return err
 		}
+		if err := terminatePartialLine(command.OutOrStdout()); err != nil {
+			return err
+		}
 		handlePage := func(page sdk.FeedPage) error {
 			err := c.printFeedPage(command.OutOrStdout(), page, *isJSON)
 			if err != nil || *cursorPath == "" || page.NextCursor == position.Cursor {
@@ -126,6 +129,28 @@ func newFeedCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// terminatePartialLine ends the line that a full disk or a crash has cut in a regular file, so that the next line is valid.
+// A file that cannot be read gets a line end in any case.
+func terminatePartialLine(output io.Writer) error {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return err
+	}
+	if reader, err := os.Open(file.Name()); err == nil { // A shell opens standard output for writing only.
+		defer reader.Close()
+		var lastByte [1]byte
+		if _, err := reader.ReadAt(lastByte[:], info.Size()-1); err == nil && lastByte[0] == '\n' {
+			return nil
+		}
+	}
+	_, err = file.WriteString("\n")
+	return err
 }
 
 // syncOutput makes output durable if it is a regular file, so that a power loss cannot leave the cursor ahead of it.

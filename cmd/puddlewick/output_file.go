@@ -66,12 +66,13 @@ func writeOutput(command *cobra.Command, path string, write func(io.Writer) erro
 
 // checkDistinctOutput refuses to replace an input or the outbox.
 func checkDistinctOutput(outputPath string, inputPaths ...string) error {
-	output, err := os.Stat(outputPath)
-	if err != nil {
-		return nil // It does not exist, or createOutput reports why it is unusable.
+	if outputPath == "" {
+		return nil
 	}
+	output, outputError := os.Stat(outputPath) // createOutput reports why it is unusable.
 	for _, path := range inputPaths {
-		if input, err := os.Stat(path); err == nil && os.SameFile(input, output) {
+		input, err := os.Stat(path)
+		if filepath.Clean(path) == filepath.Clean(outputPath) || outputError == nil && err == nil && os.SameFile(input, output) {
 			return fmt.Errorf("--output=%q would replace %s, expected another file", outputPath, path)
 		}
 	}

@@ -94,12 +94,13 @@ func newTransferImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		inputPaths := []string{c.getOutboxPath(), arguments[0], *mappingPath}
 		box, err := c.openOutbox(flags.applyTimeout, file.Payments[0].Sender, command.ErrOrStderr())
 		if err != nil {
-			return err
+			return errors.Join(describeUnsentRun(err), flags.writeUnknownResults(command, c, file, inputPaths))
 		}
 		defer box.Close()
-		if err := checkDistinctOutput(*flags.outputPath, c.getOutboxPath(), arguments[0], *mappingPath); err != nil {
+		if err := checkDistinctOutput(*flags.outputPath, inputPaths...); err != nil {
 			return err
 		}
 		return flags.runBatch(command, c, box, paymentbatch.New(file, c.network.Config, time.Now()), *isDryRun)
@@ -188,7 +189,7 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 		return failRun(fmt.Errorf("%w\nrun the command again to continue", err))
 	}
 	if err != nil {
-		return failRun(fmt.Errorf("this run sent nothing, but an earlier one may have:\n%w", err))
+		return failRun(describeUnsentRun(err))
 	}
 	if isDryRun {
 		return f.printSummary(command, summary)
@@ -242,6 +243,21 @@ func (f *batchFlags) admitBatch(ctx context.Context, c *connection, box *outbox.
 	}
 	summary.NewCount, summary.KnownCount, summary.LateCount = counts.NewCount, summary.PaymentCount-counts.NewCount, counts.LateCount
 	return summary, err
+}
+
+func describeUnsentRun(cause error) error {
+	return fmt.Errorf("this run sent nothing, but an earlier one may have:\n%w", cause)
+}
+
+// writeUnknownResults replaces the results of an earlier file in --output when runBatch cannot start.
+func (f *batchFlags) writeUnknownResults(command *cobra.Command, c *connection, file *paymentfile.File, inputPaths []string) error {
+	if err := checkDistinctOutput(*f.outputPath, inputPaths...); err != nil || *f.outputPath == "" {
+		return err
+	}
+	batch := paymentbatch.New(file, c.network.Config, time.Now())
+	return writeOutput(command, *f.outputPath, func(output io.Writer) error {
+		return f.writeResults(output, c, batch, listUnknownResults(batch.Payments))
+	})
 }
 
 func listUnknownResults(payments []outbox.Payment) iter.Seq2[int, outbox.Result] {
