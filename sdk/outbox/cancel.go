@@ -1,11 +1,15 @@
 package outbox
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"fmt"
 	"math"
+	"slices"
 
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 )
 
 // A queued payment whose UETR another account of its member has finalized cannot just be dropped: some process may have
@@ -64,4 +68,52 @@ func (o *Outbox) checkOtherAccounts(r *record, writer *recordWriter) error {
 		}
 	}
 	return err
+}
+
+// compareStoredQueue cancels those of uncomparedPayments whose UETR has a record from another account of
+// the member, which format versions 1 and 2 stored without a cancellation. It leaves those that need an owner.
+func (o *Outbox) compareStoredQueue() error {
+	entries := o.uncomparedPayments
+	o.uncomparedPayments = nil
+	for _, e := range entries {
+		records, err := o.store.findRecords(e.UETR)
+		if err != nil {
+			return err
+		}
+		for index := range records {
+			r := &records[index]
+			owner, _ := o.findOwner(e.Sender)
+			other, isKnown := o.findOwner(r.Sender)
+			switch {
+			case e.isCancelled || e.stage == StageFinalized || r.Sender == e.Sender || r.Amount == 0:
+			case !isKnown:
+				o.uncomparedPayments = append(o.uncomparedPayments, e)
+			case other.Member == owner.Member:
+				o.store.putMetadata(metadata{Cancelled: []UETR{e.UETR}})
+			}
+		}
+	}
+	o.uncomparedPayments = slices.Compact(o.uncomparedPayments)
+	return nil
+}
+
+// resolveUncomparedPayments fetches the owners that compareStoredQueue lacks, and fails unless that leaves none.
+func (o *Outbox) resolveUncomparedPayments(ctx context.Context) error {
+	for hasRefreshed := false; ; hasRefreshed = true {
+		var remainingCount int
+		err := o.execute(ctx, func() error {
+			err := o.compareStoredQueue()
+			remainingCount = len(o.uncomparedPayments)
+			return err
+		})
+		if err != nil || remainingCount == 0 {
+			return err
+		}
+		if hasRefreshed {
+			return fmt.Errorf("%w: %d queued UETRs were used by accounts that the node does not have yet; wait for a node that is current", sdk.ErrInconclusive, remainingCount)
+		}
+		if err := o.refreshOwners(ctx); err != nil {
+			return err
+		}
+	}
 }

@@ -1,15 +1,18 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/sdk"
 )
+
+// maxReadAgeSlots is the longest time between the end of a read and a sendCheck that relies on it.
+const maxReadAgeSlots = 2
 
 // outgoingGapError reports transfers of a member that neither the outbox nor any node has.
 type outgoingGapError struct{ error }
@@ -95,8 +98,14 @@ func (o *Outbox) advanceCheck(c *chain) (hasAdvanced bool) {
 		if c.pendingSequence == c.checkedSequence || c.pendingTime.Equal(c.releaseTime) {
 			c.pendingSequence, c.pendingTime = c.releasedSequence, c.releaseTime
 		}
-		coverage := o.getOutgoingCoverage([]uint64{o.getChainMember(c)}, c.pendingTime, gapAttempt.isFinal)
-		isChecked := len(coverage.Gaps) == 0 && o.nodes.IsCurrent(coverage.FinalizedSlot, c.pendingTime)
+		coverage := o.getOutgoingCoverage([]uint64{o.getChainMember(c)}, c.pendingTime, o.isGapAccepted)
+		if _, isGapError := errors.AsType[outgoingGapError](c.failure); isGapError && len(coverage.Gaps) == 0 {
+			c.failure = nil
+			o.checkSignal.notify()
+		}
+		// After an outage pendingTime is old, so a read that has passed it may still be far from the end of the chain.
+		isReadRecent := o.commandTime.Sub(o.readEndTime) <= maxReadAgeSlots*o.slotDuration
+		isChecked := isReadRecent && len(o.uncomparedPayments) == 0 && len(coverage.Gaps) == 0 && o.nodes.IsCurrent(coverage.FinalizedSlot, c.pendingTime)
 		if !isChecked && !o.options.Testing.DisableSendCheck {
 			break
 		}
@@ -134,25 +143,34 @@ func (o *Outbox) resumeCheckedChains() {
 
 // checkChains reads the chain for the sender that has waited longest. In a healthy network the next finality proof does the same.
 func (o *Outbox) checkChains(ctx context.Context) error {
+	if err := o.resolveUncomparedPayments(ctx); err != nil {
+		return err
+	}
+	gapErrors := map[uint64]error{} // By member.
 	for {
-		var members memberSet
+		var member uint64
 		var requestTime time.Time
 		err := o.update(ctx, func() {
+			for _, c := range o.unchecked {
+				c.failure = cmp.Or(c.failure, gapErrors[o.getChainMember(c)])
+			}
 			o.resumeCheckedChains()
 			for _, c := range o.unchecked {
-				member := o.getChainMember(c) // The proved owner may have replaced the stored one.
-				o.followMember(member)
-				members[member] = true
-			}
-			if len(o.unchecked) > 0 {
-				requestTime = slices.MinFunc(o.unchecked, func(a, b *chain) int { return a.pendingTime.Compare(b.pendingTime) }).pendingTime
+				chainMember := o.getChainMember(c) // The proved owner may have replaced the stored one.
+				o.followMember(chainMember)
+				if gapErrors[chainMember] == nil && (requestTime.IsZero() || c.pendingTime.Before(requestTime)) {
+					member, requestTime = chainMember, c.pendingTime
+				}
 			}
 		})
-		if err != nil || members == (memberSet{}) {
+		if err != nil || requestTime.IsZero() {
 			return err
 		}
-		err = o.nodes.RetryInconclusive(ctx, func() error { return o.checkOutgoing(ctx, members.listMembers(), requestTime, gapAttempt.isFinal) })
-		if err != nil {
+		err = o.nodes.RetryInconclusive(ctx, func() error { return o.checkOutgoing(ctx, []uint64{member}, requestTime, o.isGapAccepted) })
+		if _, isGapError := errors.AsType[outgoingGapError](err); isGapError {
+			gapErrors[member] = fmt.Errorf("the payment stays queued, and is sent once the gap is read or accepted: %w", err)
+			o.warnings.addWarning("a gap in the history delays queued payments", errors.New(err.Error())) // Its code must not classify another member's error.
+		} else if err != nil {
 			return err
 		}
 	}

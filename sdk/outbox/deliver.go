@@ -334,6 +334,7 @@ func (o *Outbox) startDelivery(ctx context.Context, d *delivery, isReleased bool
 		o.followMember(o.getChainMember(c))
 		if isReleased && c.failure != nil {
 			c.failure, c.isBlocked = nil, false
+			o.checkSignal.notify()
 		}
 		if isReleased {
 			o.releasePayment(e)

@@ -118,10 +118,27 @@ func (o *Outbox) readOutgoingBlocks(ctx context.Context, client *sdk.Client, can
 	if canSkip && checkpointSlot > fromSlot && checkpointSlot-fromSlot >= minSkippedSlots {
 		return true, nil
 	}
-	if err := o.applyFinalizedBlocks(ctx, client, finalized, fromSlot, &members); err != nil {
+	finalized, err = o.applyLatestBlocks(ctx, client, finalized, fromSlot, &members)
+	if err != nil {
 		return false, err
 	}
 	return false, o.update(ctx, func() { o.markRead(states, finalized) })
+}
+
+// applyLatestBlocks is applyFinalizedBlocks, and returns the last header. After a pass that took more than a slot it also
+// applies what was finalized meanwhile, provided that this is fewer slots, so that it ends on a slow link.
+func (o *Outbox) applyLatestBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, fromSlot uint64, members *memberSet) (types.BlockHeader, error) {
+	for {
+		startTime := time.Now()
+		if err := o.applyFinalizedBlocks(ctx, client, finalized, fromSlot, members); err != nil || time.Since(startTime) <= o.slotDuration {
+			return finalized, err
+		}
+		latest, err := o.verifier.GetFinalizedHeader(ctx, client)
+		if err != nil || latest.Slot <= finalized.Slot || latest.Slot-finalized.Slot > finalized.Slot-fromSlot {
+			return finalized, err
+		}
+		finalized, fromSlot = latest, finalized.Slot+1
+	}
 }
 
 // applyFinalizedBlocks applies every block from fromSlot to finalized.
@@ -227,5 +244,6 @@ func (o *Outbox) markRead(initial []memberState, finalized types.BlockHeader) {
 	case o.finalized.Slot == 0:
 		o.finalized.Root = o.nodes.GetGenesisRoot()
 	}
+	o.readEndTime = time.Now()
 	o.resumeCheckedChains()
 }

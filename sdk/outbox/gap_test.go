@@ -91,15 +91,26 @@ func TestPrunedTransferBlocksNewPaymentsUntilItIsRead(t *testing.T) {
 	})
 }
 
-func TestQueuedPaymentIsSentInSpiteOfAGap(t *testing.T) {
+func TestQueuedPaymentWaitsUntilAGapIsReadOrAccepted(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		path := f.newPath()
 		box := f.open(path, 0)
 		_, err := box.Enqueue(f.t.Context(), unpaidPayments)
 		f.requireNoError(errors.Join(err, box.Close()))
+		repeatedPath, otherMemberPayments := f.newPath(), newPayments(2, 31, 1)
+		box = f.open(repeatedPath, 0)
+		_, err = box.Enqueue(f.t.Context(), slices.Concat(repeatedPayments, otherMemberPayments))
+		f.requireNoError(errors.Join(err, box.Close()))
 		f.payAndAge()
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
-		f.finalize(f.open(path, 0), unpaidPayments)
+		box = f.open(repeatedPath, 0)
+		for range 2 {
+			f.requireGapRefusal(box, repeatedPayments)
+		}
+		f.finalize(box, otherMemberPayments)
+		f.finalize(f.openWith(path, outbox.Options{AllowHistoryGap: true}), unpaidPayments)
+		f.Nodes[2].SetBehavior(sdktest.Behavior{})
+		f.requireCancellation(box, repeatedPayments)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -48,7 +49,7 @@ func (m *missingHistory) updateRange(s *store, sender uint64) (hasShrunk bool) {
 // with transfers that it lacks. So an idle outbox needs no history at all, however old the chain is.
 func (o *Outbox) skipToCheckpoint(ctx context.Context) error {
 	var members memberSet
-	if err := o.update(ctx, func() { members = o.followed }); err != nil {
+	if err := o.update(ctx, func() { members, o.readEndTime = o.followed, time.Time{} }); err != nil {
 		return err
 	}
 	histories, err := o.readCheckpointHistories(ctx, &members)
@@ -91,23 +92,47 @@ func (o *Outbox) readCheckpointNonces(ctx context.Context, client *sdk.Client, m
 // skipMemberToCheckpoint stores a gap for history that the nodes lack. A tip never moves over a gap,
 // and the queued payments of the accounts that sent nothing in that time get their results.
 func (o *Outbox) skipMemberToCheckpoint(ctx context.Context, missing *missingHistory, members *memberSet) error {
-	skipped := sdk.SlotRange{EndSlot: missing.toSlot + 1}
-	err := o.update(ctx, func() { skipped.FromSlot = max(o.store.getMember(missing.member).OutgoingSlot, 1) })
+	var initial memberState
+	err := o.update(ctx, func() { initial = o.store.getMember(missing.member) })
+	skipped := sdk.SlotRange{FromSlot: max(initial.OutgoingSlot, 1), EndSlot: missing.toSlot + 1}
 	if err != nil || skipped.IsEmpty() {
 		return err
 	}
 	missing.fromSlot = skipped.FromSlot
-	if err := o.readMissingHistory(ctx, missing, members); err != nil && !errors.Is(err, sdk.ErrHistoryUnavailable) {
+	if initial.OutgoingGap.IsEmpty() {
+		err = o.readMissingHistory(ctx, missing, members)
+	} else { // The nonce of an account whose tip is behind does not show what it has sent since the gap.
+		err = o.readEveryBlock(ctx, missing.fromSlot, missing.toSlot, members)
+	}
+	if err != nil && !errors.Is(err, sdk.ErrHistoryUnavailable) {
 		return err
 	}
 	return o.update(ctx, func() {
 		state := o.store.getMember(missing.member)
+		if !initial.OutgoingGap.IsEmpty() && state.OutgoingGap.IsEmpty() { // As in markRead, the blocks are read again.
+			return
+		}
 		state.OutgoingSlot = max(state.OutgoingSlot, skipped.EndSlot)
-		if gap := state.OutgoingGap; len(missing.ranges) > 0 {
+		if gap := state.OutgoingGap; err != nil && len(missing.ranges) > 0 {
 			state.OutgoingGap = sdk.SlotRange{FromSlot: min(cmp.Or(gap.FromSlot, skipped.FromSlot), skipped.FromSlot), EndSlot: max(gap.EndSlot, skipped.EndSlot)}
 		}
 		o.store.putMetadata(metadata{Members: []memberState{state}})
 	})
+}
+
+// readEveryBlock applies every finalized block from fromSlot to at least toSlot.
+func (o *Outbox) readEveryBlock(ctx context.Context, fromSlot, toSlot uint64, members *memberSet) error {
+	_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
+		finalized, err := o.verifier.GetFinalizedHeader(ctx, client)
+		if err == nil && finalized.Slot < toSlot {
+			err = fmt.Errorf("%s proves finalized slot=%d, expected at least the checkpoint's slot=%d", client.URL(), finalized.Slot, toSlot)
+		}
+		if err == nil {
+			err = o.applyFinalizedBlocks(ctx, client, finalized, fromSlot, members)
+		}
+		return struct{}{}, err
+	})
+	return err
 }
 
 // readMissingHistory fails unless it finds every missing transfer.

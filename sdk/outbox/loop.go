@@ -34,6 +34,10 @@ type loopState struct {
 	commandTime time.Time
 	// followedTime is that of the last change of followed.
 	followedTime time.Time
+	// readEndTime is when a read last reached the end of a node's finalized chain. It is zero during a skip to a checkpoint.
+	readEndTime time.Time
+	// uncomparedPayments were queued at Open, and have the UETR of a record whose sender's member is not known yet.
+	uncomparedPayments []*entry
 	// scannedAccountCount accounts were in the store when followOwnMembers last visited them.
 	scannedAccountCount int
 	gapAttempts         map[uint64]gapAttempt // By member.

@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -164,7 +165,8 @@ func (o *Outbox) initializeState() error {
 	for _, member := range o.options.Members {
 		o.followMember(member)
 	}
-	return o.verifier.AddPin(o.store.pin)
+	o.uncomparedPayments = slices.Collect(maps.Values(o.store.queue))
+	return errors.Join(o.compareStoredQueue(), o.verifier.AddPin(o.store.pin))
 }
 
 func (o *Outbox) wrapFileError(err error) error { return fmt.Errorf("outbox %s: %w", o.path, err) }

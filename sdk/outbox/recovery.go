@@ -13,7 +13,14 @@ import (
 // createFile gives path a file with only a header, unless another process does so first. The name
 // appears after the header is durable, so an empty file is always one that has lost its content.
 func createFile(path string, genesisRoot types.Root) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
+	directory, name := filepath.Split(path) // Dir and Join would remove a ".." that follows a linked directory.
+	if target, err := os.Readlink(path); err == nil {
+		if !filepath.IsAbs(target) {
+			target = directory + target
+		}
+		return createFile(target, genesisRoot)
+	}
+	file, err := os.CreateTemp(directory+".", "."+name)
 	if err != nil {
 		return err
 	}

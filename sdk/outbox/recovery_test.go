@@ -73,3 +73,13 @@ func TestTruncatedBackupOfUnsyncedFramesIsDamage(t *testing.T) {
 		t.Errorf("error=%v, expected ErrDamaged", err)
 	}
 }
+
+func TestFileIsCreatedThroughSymbolicLinks(t *testing.T) {
+	t.Chdir(t.TempDir())
+	target := filepath.Join(t.TempDir(), "outbox")
+	requireNoError(t, errors.Join(os.MkdirAll("a/b", 0o700), os.Symlink("a/b", "directory"), os.Symlink("../second", "a/b/first"), os.Symlink(target, "a/second")))
+	openTestStore(t, "directory/first")
+	if !hasCurrentFormat(target) {
+		t.Errorf("target=%s is not an outbox file", target)
+	}
+}

@@ -25,6 +25,11 @@ func (o *Outbox) WriteSnapshot() error {
 	return err
 }
 
+// EnqueueUnchecked queues payment without comparing it with the records.
+func (o *Outbox) EnqueueUnchecked(payment Payment) error {
+	return o.update(o.ctx, func() { o.store.appendPayments([]*entry{o.store.applyPayment(payment)}) })
+}
+
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
