@@ -15,6 +15,8 @@ const (
 	maxJustifiedAgeSlots = 4
 	// Peers' horizons count only while the justified slot is within maxHorizonAgeSlots. After an outage, a false one could not be refuted.
 	maxHorizonAgeSlots = 8
+	// A status shows block production if its head is within maxStatusHeadAgeSlots of its own clock (SYNC-ROUND-6).
+	maxStatusHeadAgeSlots = 4
 )
 
 // completesPass implements step 2 of SYNC-ROUND-1. A status from before a pause or a clock step says nothing about the present (SYNC-ROUND-4).
@@ -49,6 +51,12 @@ func (s *Syncer) isBehindRecentCertificate() bool {
 	return !s.Chain.Network.IsOlderThan(data.Slot, types.MaxCertificateAge, s.Clock.Now()) && !s.hasCaughtUp(proofDeadline{data: data, isCertificate: true})
 }
 
+// hadRecentHead reports whether blocks were being made when the peer wrote its status (SYNC-ROUND-6).
+func (s *Syncer) hadRecentHead(peer *wire.PeerStatus) bool {
+	ageSlots := s.Chain.Network.GetSlotAt(peer.GetClockTime()) - int64(min(peer.Head.Slot, types.MaxSlot))
+	return -maxStatusHeadAgeSlots <= ageSlots && ageSlots <= maxStatusHeadAgeSlots
+}
+
 // findExit evaluates SYNC-ROUND-2. It returns the cause for becoming ready, or else whether only a condition on stake is unmet.
 func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacksStake bool) {
 	authenticated, survey := s.listAuthenticatedPeers(), s.SurveyPeers()
@@ -76,7 +84,7 @@ func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacks
 	// If no ready peer's status arrives in time, the syncing nodes that vouch may be behind the same congestion as this one.
 	hasFreshReadyPeer := slices.ContainsFunc(live, func(peer wire.PeerStatus) bool { return peer.IsReady && s.isFresh(&peer) && s.completesPass(peer) })
 	mayHaveBetterHead := func(peer *wire.PeerStatus) bool {
-		return s.needsFetch(peer) || !hasFreshReadyPeer && peer.IsReady && !s.isFresh(peer)
+		return s.needsFetch(peer) || !hasFreshReadyPeer && peer.IsReady && !s.isFresh(peer) && s.hadRecentHead(peer)
 	}
 	lacksVouchingStake := func(peers []wire.PeerStatus) bool {
 		undisputed := maps.Clone(vouching)

@@ -25,9 +25,14 @@ func (s *Syncer) needsRecord(peer *wire.PeerStatus) bool {
 	return peer.FinalizedHorizon > view.Horizon && (view.Waiting == nil || peer.FinalizedHorizon > s.Chain.Network.GetHorizon(&view.Waiting.Proof.Data))
 }
 
-// isUnusableHead reports whether a head is in the future, failed or a failed descendant. The genesis block never is, even before its slot.
+// isFutureHead is false for the genesis block, even before its slot.
+func (s *Syncer) isFutureHead(head *types.BlockHeader) bool {
+	return head.Slot > 0 && s.Chain.Network.IsFuture(head.Slot, s.Clock.Now())
+}
+
+// isUnusableHead reports whether a head is in the future, failed or a failed descendant.
 func (s *Syncer) isUnusableHead(head *types.BlockHeader) bool {
-	return head.Slot > 0 && s.Chain.Network.IsFuture(head.Slot, s.Clock.Now()) || s.Chain.Failures.FindFailure(types.ComputeRoot(head)) != nil
+	return s.isFutureHead(head) || s.Chain.Failures.FindFailure(types.ComputeRoot(head)) != nil
 }
 
 func (s *Syncer) needsWaitingSource(peer *wire.PeerStatus) bool {

@@ -155,7 +155,7 @@ func TestLaggingPeersDoNotOutvoteDelayedReadyOnes(t *testing.T) {
 	f.runSlots(4, func(peer *wire.PeerStatus) {
 		if peer.Member > 1 {
 			peer.IsReady = true
-			delayBySlots(8)(peer)
+			delayBySlots(pauseSlots)(peer)
 		}
 	}, 1, 2, 3)
 	f.expectState(Syncing)
@@ -189,5 +189,34 @@ func TestClockStakeCountsOnlyTheNodesThatAgree(t *testing.T) {
 	}, 1, 2, 6)
 	if survey := f.syncer.SurveyPeers(); survey.ClockStake != 2 || survey.ReachedStake != 3 || survey.TotalStake != 4 {
 		t.Fatalf("NET-STATUS-5: survey=%+v, expected clock_stake=2 reached_stake=3 total_stake=4", survey)
+	}
+}
+
+func TestReadyPeersWithWrongClocksDoNotProlongAnOutage(t *testing.T) {
+	for name, offsetSlots := range map[string]int64{"behind": -3, "ahead": 600, "before the head": -600} {
+		t.Run(name, func(t *testing.T) {
+			f := newReadinessFixture(t)
+			f.runSlots(2, func(peer *wire.PeerStatus) {
+				if peer.Member > 1 {
+					peer.IsReady, peer.ClockMs = true, uint64(int64(peer.ClockMs)+offsetSlots*6000)
+				}
+			}, 1, 2, 3)
+			f.expectState(Ready)
+		})
+	}
+}
+
+func TestFutureHeadIsAheadOnlyFromACurrentPeer(t *testing.T) {
+	for offsetSlots, expected := range map[uint64]State{3: Syncing, 600: Ready} {
+		f := newReadinessFixture(t)
+		f.runSlots(2, keepStatus, 1)
+		f.expectState(Ready)
+		f.runSlots(3, func(peer *wire.PeerStatus) {
+			if peer.Member > 1 {
+				peer.ClockMs += offsetSlots * 6000
+				peer.Head = types.BlockHeader{Slot: uint64(f.syncer.getClockSlot()) + offsetSlots, Height: minAheadDistance}
+			}
+		}, 1, 2, 3)
+		f.expectState(expected)
 	}
 }

@@ -34,7 +34,9 @@ func (s *Syncer) isAhead(peer *wire.PeerStatus) bool {
 	head := &s.Chain.GetView().Head.Header
 	isBetter := types.CompareRank(&peer.Head, head) > 0
 	isDistant := isBetter && peer.Head.Height >= head.Height+minAheadDistance || peer.FinalizedHorizon >= head.Slot+minAheadDistance
-	return isDistant && (s.needsRecord(peer) || s.needsWaitingSource(peer) || isBetter && !s.isUnusableHead(&peer.Head))
+	// A current peer's head is in the future if this node's clock is slightly behind.
+	hasFutureHead := s.isCurrent(peer) && s.isFutureHead(&peer.Head)
+	return isDistant && (hasFutureHead || s.needsRecord(peer) || s.needsWaitingSource(peer) || isBetter && !s.isUnusableHead(&peer.Head))
 }
 
 // SurveyPeers takes no lock that a write or an import can hold (SYNC-RETURN-2).
@@ -52,7 +54,7 @@ func (s *Syncer) SurveyPeers() *PeerSurvey {
 		}
 		sampled[peer.Member] = true
 		liveCounts[peer.Member]++
-		if peer.GetAge(now) > s.getDuration(maxCurrentAgeSlots) {
+		if !s.isCurrent(peer) {
 			continue
 		}
 		currentCounts[peer.Member]++
@@ -80,6 +82,10 @@ func (s *Syncer) SurveyPeers() *PeerSurvey {
 func (s *Syncer) listAuthenticatedPeers() []wire.PeerStatus {
 	live := slices.DeleteFunc(s.Network.ListStatuses(), func(peer wire.PeerStatus) bool { return !peer.IsLive() })
 	return append(live, s.Network.ListSilentStatuses()...)
+}
+
+func (s *Syncer) isCurrent(peer *wire.PeerStatus) bool {
+	return peer.IsLive() && peer.GetAge(s.Clock.Now()) <= s.getDuration(maxCurrentAgeSlots)
 }
 
 func (s *Syncer) isFresh(peer *wire.PeerStatus) bool {

@@ -43,7 +43,12 @@ func (p PeerStatus) IsLive() bool { return p.Member < types.MaxMembers && !p.IsS
 
 // GetAge returns the distance between the status's clock and now, which includes the time that it waited in a queue (NET-STATUS-5).
 func (p PeerStatus) GetAge(now time.Time) time.Duration {
-	return time.UnixMilli(int64(min(p.ClockMs, math.MaxInt64/2))).Sub(now).Abs()
+	return p.GetClockTime().Sub(now).Abs()
+}
+
+// GetClockTime returns the peer's clock when it wrote the status.
+func (p PeerStatus) GetClockTime() time.Time {
+	return time.UnixMilli(int64(min(p.ClockMs, math.MaxInt64/2)))
 }
 
 // ClockSample is a clock in Unix milliseconds with its weight in a median.
