@@ -44,12 +44,14 @@ func (t *Tree) readBlock(entry *Entry) (*types.Block, error) {
 }
 
 // UseEncodedBlock passes a reader of a block's SSZ bytes to use, without a lock, and returns its error.
-// Damage to a block that the chain still has is fatal (NODE-STORE-3).
+// Damage to a block that the chain still has is fatal, as is an unreadable file (NODE-STORE-3).
 func (t *Tree) UseEncodedBlock(entry *Entry, use func(*io.SectionReader) error) error {
 	err := t.useEncodedBlock(entry, use)
 	isReferenced := func(*View) bool { return t.index.hasBlockAt(entry.Root, entry.Location) }
 	if (errors.Is(err, pagefile.ErrDamaged) || errors.Is(err, ErrHistoryUnavailable)) && readTree(t, isReferenced) {
 		t.store.Fail(fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, errors.Join(err, pagefile.ErrDamaged)))
+	} else if pagefile.IsUnreadable(err) {
+		t.store.Fail(fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, err))
 	}
 	return err
 }

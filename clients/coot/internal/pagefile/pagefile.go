@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 )
 
 // The sizes of a page on disk and of its payload.
@@ -24,6 +25,16 @@ const batchPages = 64
 
 // ErrDamaged reports a wrong checksum or a missing page.
 var ErrDamaged = errors.New("damaged data")
+
+// IsUnreadable reports whether err is a failure to open or read an existing file, other than a lack of descriptors or memory.
+// The data may be intact, so unlike ErrDamaged it is no reason to truncate or delete a file.
+func IsUnreadable(err error) bool {
+	var failure *os.PathError
+	if !errors.As(err, &failure) || failure.Op != "open" && failure.Op != "read" {
+		return false
+	}
+	return !errors.Is(failure, os.ErrNotExist) && !errors.Is(failure, syscall.EMFILE) && !errors.Is(failure, syscall.ENFILE) && !errors.Is(failure, syscall.ENOMEM)
+}
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)

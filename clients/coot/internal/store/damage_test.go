@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
@@ -15,6 +16,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 func truncateTo(length int64) func(string) error {
@@ -123,5 +125,38 @@ func TestDamagedSnapshotIsReportedWhenServed(t *testing.T) {
 	}()
 	if source, err := f.chain.States.OpenSnapshot(older); err == nil {
 		_ = state.WriteSSZ(io.Discard, source)
+	}
+}
+
+func TestUnreadableFileIsFatalWhenServed(t *testing.T) {
+	for name, read := range map[string]func(*fixture, *testchain.Tip){
+		"block": func(f *fixture, block *testchain.Tip) {
+			_, _ = f.chain.Tree.ReadPart(f.chain.Tree.GetEntry(block.Root), 0)
+		},
+		"transfer": func(f *fixture, block *testchain.Tip) {
+			_, _ = f.chain.Tree.FindTransfers([]types.TransferID{testchain.GetID(block.Body.Transfers[0])})
+		},
+		"snapshot": func(f *fixture, _ *testchain.Tip) {
+			_, _ = f.chain.States.OpenSnapshot(f.chain.Tree.GetServedCheckpoints()[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+			blocks := f.extend(f.Genesis, f.newSenders(), 20, true, 1)
+			f.store.SyncSnapshots()
+			older := f.chain.Tree.GetServedCheckpoints()[0]
+			snapshotPath := f.store.getPath(chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root})
+			// A directory opens like a file, and each read of it fails.
+			for _, path := range []string{snapshotPath, filepath.Join(f.directory, "chain", "blocks", "00000001.log")} {
+				mustSucceed(t, errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
+			}
+			defer func() {
+				failure, _ := recover().(error)
+				if _, err := os.Stat(snapshotPath); !errors.Is(failure, syscall.EISDIR) || err != nil {
+					t.Fatalf("NODE-STORE-3: failure=%v stat_error=%v, expected a fatal EISDIR and no deletion", failure, err)
+				}
+			}()
+			read(f, blocks[0])
+		})
 	}
 }

@@ -5,8 +5,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/gofrs/flock"
@@ -109,6 +111,10 @@ func (s *Store) openChain() error {
 func (s *Store) ExplainDamage(err error) error {
 	if errors.Is(err, pagefile.ErrDamaged) {
 		return fmt.Errorf("%w; delete %s to sync again, which keeps the held transfers", err, s.chainDirectory)
+	}
+	var failure *os.PathError
+	if pagefile.IsUnreadable(err) && errors.As(err, &failure) && strings.HasPrefix(failure.Path, s.chainDirectory) {
+		return fmt.Errorf("%w; make the file readable and start again, or delete %s to sync again, which keeps the held transfers", err, s.chainDirectory)
 	}
 	return err
 }

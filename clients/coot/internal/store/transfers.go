@@ -41,7 +41,7 @@ func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(slot, loc
 	for location, blockMatches := range matchesByLocation {
 		useUnlessPruned(location, func(block *blockRecord) error { return block.readTransfers(blockMatches, records) })
 	}
-	if errors.Is(readErr, pagefile.ErrDamaged) {
+	if errors.Is(readErr, pagefile.ErrDamaged) || pagefile.IsUnreadable(readErr) {
 		s.Fail(readErr)
 	} else if readErr != nil {
 		return nil, readErr
