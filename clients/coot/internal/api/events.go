@@ -36,6 +36,8 @@ type Events struct {
 	// lastHead is the head at the last update of a ready node, or nil. forkSlot is the lowest slot at which a later head has left its chain.
 	lastHead *chain.Entry
 	forkSlot uint64
+	// hasCheckpointSync says that there was a checkpoint sync after lastHead.
+	hasCheckpointSync bool
 }
 
 func (e *Events) getUsage() limits.Usage {
@@ -69,6 +71,20 @@ func (e *Events) publish(topic string, fields object) {
 	}
 }
 
+// endHeadStreams ends the streams that have head or chain_reorg, after their queued events.
+// It is for a node that cannot tell whether, or where, its chain has left the previous head.
+func (e *Events) endHeadStreams() {
+	var remaining []*subscriber
+	for _, current := range e.subscribers {
+		if slices.Contains(current.topics, "head") || slices.Contains(current.topics, "chain_reorg") {
+			close(current.queue)
+		} else {
+			remaining = append(remaining, current)
+		}
+	}
+	e.subscribers = remaining
+}
+
 func isCanonical(blockChain *chain.Chain, entry *chain.Entry) bool {
 	isOnChain, _ := blockChain.Tree.ClassifyEntry(entry)
 	return isOnChain
@@ -78,13 +94,13 @@ func isCanonical(blockChain *chain.Chain, entry *chain.Entry) bool {
 func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isReady bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	old, head, forkSlot := update.Old.Head, update.New.Head, update.ForkSlot
+	old, head, forkSlot, hasCheckpointSync := update.Old.Head, update.New.Head, update.ForkSlot, update.IsCheckpointSync
 	if e.lastHead != nil {
-		old, forkSlot = e.lastHead, min(forkSlot, e.forkSlot)
+		old, forkSlot, hasCheckpointSync = e.lastHead, min(forkSlot, e.forkSlot), hasCheckpointSync || e.hasCheckpointSync
 	}
-	e.forkSlot = forkSlot
+	e.forkSlot, e.hasCheckpointSync = forkSlot, hasCheckpointSync
 	if isReady {
-		e.lastHead, e.forkSlot = head, head.Header.Slot
+		e.lastHead, e.forkSlot, e.hasCheckpointSync = head, head.Header.Slot, false
 	}
 	if len(e.subscribers) == 0 || !blockChain.IsPinEstablished() {
 		return
@@ -93,7 +109,10 @@ func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isR
 		e.publish("block", object{"slot": formatNumber(block.Header.Slot), "block": block.Root})
 	}
 	epoch := blockChain.Network.GetEpoch(head.Header.Slot)
-	if isReady && forkSlot < old.Header.Slot && !isCanonical(blockChain, old) {
+	mayBeReorg := isReady && forkSlot < old.Header.Slot && !isCanonical(blockChain, old)
+	if mayBeReorg && (hasCheckpointSync || old.Header.Slot < update.New.Earliest.Header.Slot) {
+		e.endHeadStreams()
+	} else if mayBeReorg {
 		e.publish("chain_reorg", object{
 			"slot": formatNumber(head.Header.Slot), "depth": formatNumber(old.Header.Slot - forkSlot), "epoch": formatNumber(epoch),
 			"old_head_block": old.Root, "new_head_block": head.Root, "old_head_state": old.Header.StateRoot, "new_head_state": head.Header.StateRoot,
@@ -157,7 +176,10 @@ func (c *call) streamEvents() error {
 			if c.authorize() != nil {
 				return nil // The token has expired or is revoked.
 			}
-		case queued := <-current.queue:
+		case queued, isOpen := <-current.queue:
+			if !isOpen {
+				return nil
+			}
 			event = *queued
 		}
 		if _, err := c.Write(event); err != nil {

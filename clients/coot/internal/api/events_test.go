@@ -39,3 +39,42 @@ func TestReorgWhileSyncingIsPublishedOnce(t *testing.T) {
 		t.Fatalf("event=%q, expected depth 1 and old_head_block=%s", event, orphan.Root)
 	}
 }
+
+func TestCheckpointSyncEndsHeadStreamsWithoutAReorg(t *testing.T) {
+	network, observer := testchain.New(t, 1, 1), &eventObserver{isReady: true}
+	observer.chain = network.Open(new(memstore.Store), chain.Options{Observer: observer})
+	server, tip := network.Open(new(memstore.Store), chain.Options{}), network.ExtendCertified(network.Genesis)
+	network.Import(observer.chain, tip)
+	for server.GetView().Finalized.Header.Slot < 2*network.SlotsPerEpoch {
+		network.Import(server, tip)
+		tip = network.ExtendCertified(tip)
+	}
+	queues := map[string]chan *[]byte{}
+	for _, topic := range []string{"head", "chain_reorg", "block"} {
+		queues[topic] = make(chan *[]byte, 8)
+		observer.events.subscribe(&subscriber{topics: []string{topic}, queue: queues[topic]})
+	}
+	view, anchor := server.GetView(), network.Genesis
+	for anchor.Root != view.Finalized.Root {
+		anchor = network.ExtendCertified(anchor)
+	}
+	observer.isReady = false
+	if err := observer.chain.ApplyAnchor(&types.CheckpointAnchor{Record: *view.Record}, anchor.Block, anchor.State); err != nil {
+		t.Fatal(err)
+	}
+	observer.isReady = true
+	network.Import(observer.chain, network.ExtendCertified(anchor))
+	if len(queues["block"]) != 1 {
+		t.Errorf("block_event_count=%d, expected 1", len(queues["block"]))
+	}
+	for _, topic := range []string{"head", "chain_reorg"} {
+		select {
+		case event, isOpen := <-queues[topic]:
+			if isOpen {
+				t.Errorf("event=%q, expected the end of the stream", *event)
+			}
+		default:
+			t.Errorf("the stream of topic=%s is open, expected its end", topic)
+		}
+	}
+}

@@ -46,6 +46,8 @@ type Update struct {
 	Old, New *View
 	// ForkSlot is the slot of the common ancestor of the two heads if ReorgCount rose.
 	ForkSlot uint64
+	// IsCheckpointSync says that an anchor replaced the tree. ForkSlot is then only a lower bound, and there may be no fork.
+	IsCheckpointSync bool
 	// Imported is the block that caused the change, if any.
 	Imported       *types.Block
 	ImportedState  *state.State

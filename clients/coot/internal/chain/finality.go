@@ -179,6 +179,7 @@ func (c *Chain) ApplyAnchor(anchor *types.CheckpointAnchor, block *types.Block, 
 	c.States.recent.Purge()
 	c.States.addState(entry.Root, post)
 	c.applyEdit(func(edit *edit) {
+		edit.update.IsCheckpointSync = true
 		edit.setHead(edit.Finalized)
 		c.index.addCanonical(entry)
 		record := anchor.Record // A copy, so that the view does not retain the manifest.

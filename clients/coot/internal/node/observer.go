@@ -23,7 +23,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 		n.metrics.ImportSeconds.Observe(update.ImportDuration.Seconds())
 		n.logger.Debug("imported a block", "slot", block.Header.Slot, "root", block.Root, "transfer_count", len(block.Body.Transfers), "duration", update.ImportDuration)
 	}
-	if view.ReorgCount != old.ReorgCount {
+	if view.ReorgCount != old.ReorgCount && !update.IsCheckpointSync {
 		n.metrics.Reorgs.Inc()
 		n.logger.Info("reorg", "old_head_slot", old.Head.Header.Slot, "head_slot", view.Head.Header.Slot, "fork_slot", update.ForkSlot)
 	}
