@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -14,6 +16,11 @@ func (n *core) GetState() syncer.State { return n.syncer.GetState() }
 func (n *core) IsSyncing() bool { return n.syncer.IsCatchingUp() }
 
 func (n *core) IsReady() bool { return n.GetState() == syncer.Ready }
+
+func (n *core) GetReadyPeriod() (isReady bool, periodStart time.Duration) {
+	current, periodStart := n.syncer.GetPeriod()
+	return current == syncer.Ready, periodStart
+}
 
 func (n *core) IsWithholding() bool { return n.faults.IsLyingToPeers() }
 

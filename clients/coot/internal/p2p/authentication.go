@@ -14,13 +14,24 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
+// syncState is the node's state, which is read before the network's lock is taken.
+type syncState struct {
+	isSyncing, isReady bool
+	periodStart        time.Duration
+}
+
+func (n *Network) getSyncState() syncState {
+	isReady, periodStart := n.Node.GetReadyPeriod()
+	return syncState{n.Node.IsSyncing(), isReady, periodStart}
+}
+
 // handleHello checks the peer's network and credential, and admits or refuses it (NET-SESSION-2).
 func (n *Network) handleHello(current *remote, payload []byte) error {
 	hello, err := wire.Decode[types.Hello](payload)
 	if err != nil {
 		return err
 	}
-	goodbye, isSyncing := n.Identity.CheckNetwork(hello), n.Node.IsSyncing()
+	goodbye, own := n.Identity.CheckNetwork(hello), n.getSyncState()
 	defer n.lock()()
 	current.helloStreams++
 	if goodbye != nil {
@@ -30,12 +41,12 @@ func (n *Network) handleHello(current *remote, payload []byte) error {
 	}
 	current.hello, current.holder = hello, verify.CredentialHolder{Signed: hello.Credential, Role: types.RoleNode, Subject: current.key}
 	current.client = wire.GetClientName(hello)
-	n.checkCredential(current, isSyncing)
+	n.checkCredential(current, own)
 	return nil
 }
 
 // checkCredential sets the state of a peer whose Hello is for this network.
-func (n *Network) checkCredential(current *remote, isSyncing bool) {
+func (n *Network) checkCredential(current *remote, own syncState) {
 	if current.state == sessionClosing {
 		return
 	}
@@ -43,11 +54,11 @@ func (n *Network) checkCredential(current *remote, isSyncing bool) {
 	switch code := types.GetCode(err); {
 	case err == nil && current.state != sessionAuthenticated:
 		n.admit(current)
-	case code == types.CodeUnknownMember && n.isDeparting(current):
+	case code == types.CodeUnknownMember && n.isDeparting(current, own):
 		current.member = current.holder.Signed.Credential.Member
 		n.setSessionState(current, sessionDeparting)
 		n.cancelAuthenticationTimeouts(current)
-	case isSyncing && current.isOutbound && !n.Identity.IsDenied(current.hello.Credential.Credential.Member) && (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature):
+	case own.isSyncing && current.isOutbound && !n.Identity.IsDenied(current.hello.Credential.Credential.Member) && (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature):
 		current.member = wire.GetUnverifiedMember(current.key)
 		if current.state == sessionPending {
 			go n.requestPeers(current.key, current.member)
@@ -66,9 +77,17 @@ func (n *Network) cancelAuthenticationTimeouts(current *remote) {
 	}
 }
 
-// updateDepartures starts the grace period of each member whose removal has been finalized (CRED-6).
-func (n *Network) updateDepartures() {
+// updateDepartures starts the grace period of each member whose removal the node has finalized while ready (CRED-6).
+// The end of readiness ends all of them.
+func (n *Network) updateDepartures(own syncState) {
 	const departureSlots = 8
+	if !own.isReady || own.periodStart != n.servedPeriodStart {
+		clear(n.servedUntil[:])
+		n.servedPeriodStart = own.periodStart
+	}
+	if !own.isReady {
+		return
+	}
 	for member, registered := range n.Identity.Chain.GetView().FinalizedState.Members {
 		if registered.IsActive {
 			n.servedUntil[member] = clock.Never
@@ -79,8 +98,8 @@ func (n *Network) updateDepartures() {
 }
 
 // isDeparting reports whether a credential fails only because of its member's recent removal (CRED-6).
-func (n *Network) isDeparting(current *remote) bool {
-	n.updateDepartures()
+func (n *Network) isDeparting(current *remote, own syncState) bool {
+	n.updateDepartures(own)
 	holder := current.holder
 	member := holder.Signed.Credential.Member
 	holder.AllowsInactive = true
@@ -162,15 +181,15 @@ func (n *Network) findAuthenticated(id peer.ID) (current *remote, member uint64)
 
 // CheckPeers checks the credentials again, and disconnects unverified peers unless the node is syncing, blocked keys and long silent peers.
 func (n *Network) CheckPeers() {
-	isSyncing := n.Node.IsSyncing()
+	own := n.getSyncState()
 	defer n.lock()()
-	n.updateDepartures()
+	n.updateDepartures(own)
 	for _, current := range n.peers {
 		isSilent := current.state != sessionDeparting && n.getElapsed() > max(current.connectedAt, current.statusAt)+n.config.GetDuration(maxSilentSlots)
 		if n.Identity.IsBlocked(current.key) || isSilent {
 			n.disconnect(current)
 		} else if current.hello != nil {
-			n.checkCredential(current, isSyncing)
+			n.checkCredential(current, own)
 		}
 	}
 }

@@ -58,6 +58,8 @@ type Node interface {
 	GetStatus() *types.Status
 	// IsSyncing is also true while an upgrade is required (FC-UPGRADE-1).
 	IsSyncing() bool
+	// GetReadyPeriod returns whether the node is ready, and a value that changes whenever it returns to syncing.
+	GetReadyPeriod() (isReady bool, periodStart time.Duration)
 	HasSyncedMarker() bool
 	// HandleStatus is called after a status has arrived. It must not block.
 	HandleStatus(status *types.Status)
@@ -122,6 +124,8 @@ type Network struct {
 	lastStatusSlot    int64
 	// servedUntil has, for each member, the monotonic time at which its nodes stop being departing peers.
 	servedUntil [types.MaxMembers]time.Duration
+	// servedPeriodStart identifies the period of readiness for which servedUntil is valid.
+	servedPeriodStart time.Duration
 }
 
 // New creates the host. It neither listens nor dials before Start.

@@ -37,6 +37,8 @@ func (*testNode) GetStatus() *types.Status { return &types.Status{IsReady: true}
 
 func (*testNode) IsSyncing() bool { return false }
 
+func (*testNode) GetReadyPeriod() (bool, time.Duration) { return true, 0 }
+
 func (*testNode) HasSyncedMarker() bool { return true }
 
 func (*testNode) HandleStatus(*types.Status) {}
