@@ -21,3 +21,5 @@ While the member's own transfers have a gap, a new payment gets `history_unavail
 ## Cost
 
 A bank that loses its outbox and has only pruning nodes cannot pay until it applies a cure.
+
+Sending the queued payments was unsafe too: see [bug 552](bug-552-queued-payment-crosses-gap.md).

@@ -15,7 +15,7 @@ const (
 	minInconclusiveRetry = 5 * time.Second
 )
 
-var errStallPending = fmt.Errorf("repeat the request after the next proof, or %d slots after that one, when an own node can confirm a stall", StallSlots)
+var errStallPending = fmt.Errorf("repeat the request after the next proof, or %d slots after that was due, when an own node can confirm a stall", StallSlots)
 
 // ErrStaleProof accompanies ErrInconclusive if a node proves a block after those that were searched.
 var ErrStaleProof = errors.New("another node proves a later block")
@@ -44,13 +44,16 @@ type Coverage struct {
 // if no node will ever have a gap, and else ErrInconclusive, after which the caller searches again.
 //
 // An old finality proof is valid but omits every later block, and a stall has no proof. So the end of the chain
-// needs either a proof for the slot of RequestTime, or the word of an own node (Options.OwnNodeCount).
+// needs either a proof for the slot of RequestTime (on protocol version 1, for its checkpoint), or the word of an own node (Options.OwnNodeCount).
 func (p *Pool) CheckAbsence(ctx context.Context, coverage Coverage) error {
 	if p.options.Verifier == nil {
 		return ErrNoVerifier
 	}
 	if len(coverage.Gaps) > 0 {
 		return p.GetHistory(ctx).describeGaps(coverage.Gaps)
+	}
+	if !p.isProvedCurrent(coverage.FinalizedSlot, coverage.RequestTime) {
+		p.refreshVersion1EndSlot(ctx, coverage)
 	}
 	if p.isProvedCurrent(coverage.FinalizedSlot, coverage.RequestTime) {
 		return nil
@@ -61,7 +64,7 @@ func (p *Pool) CheckAbsence(ctx context.Context, coverage Coverage) error {
 		return err
 	case sample.HighestSlot > coverage.FinalizedSlot:
 		return fmt.Errorf("%w: the chain was read to finalized slot=%d, and %w, with slot=%d", ErrInconclusive, coverage.FinalizedSlot, ErrStaleProof, sample.HighestSlot)
-	case sample.HasOwnNode:
+	case sample.HasOwnNode || sample.isStallPending && p.IsCurrent(coverage.FinalizedSlot, coverage.RequestTime):
 		return nil
 	}
 	var cure error
@@ -87,8 +90,14 @@ func (p *Pool) IsCurrent(finalizedSlot uint64, requestTime time.Time) bool {
 
 // isProvedCurrent refuses a proof from the future, which shows that the clock is wrong.
 func (p *Pool) isProvedCurrent(finalizedSlot uint64, requestTime time.Time) bool {
-	slot := int64(finalizedSlot)
-	return p.options.Verifier != nil && p.getSlotAt(requestTime) <= slot && slot <= p.getSlotAt(time.Now())
+	if p.options.Verifier == nil {
+		return false
+	}
+	slot, requiredSlot := int64(finalizedSlot), p.getSlotAt(requestTime)
+	if 0 <= requiredSlot && requiredSlot < p.sampler.version1EndSlot.Load() {
+		requiredSlot = int64(p.options.Verifier.chain.Config.Boundary(uint64(requiredSlot)))
+	}
+	return requiredSlot <= slot && slot <= p.getSlotAt(time.Now())
 }
 
 func (p *Pool) getSlotAt(instant time.Time) int64 {

@@ -35,7 +35,7 @@ func TestCheckAbsence(t *testing.T) {
 		"stall":                {clockSlot: 99, ownNodeCount: 1},
 		"recent_block_proof":   {clockSlot: 27, ownNodeCount: 1, hasBlockProof: true, expected: sdk.ErrInconclusive, expectedCure: "next proof"},
 		"old_block_proof":      {clockSlot: 28, ownNodeCount: 1, hasBlockProof: true},
-		"recent_epoch_proof":   {clockSlot: 27, ownNodeCount: 1},
+		"recent_epoch_proof":   {clockSlot: 27, ownNodeCount: 1, expected: sdk.ErrInconclusive, expectedCure: "next proof"},
 		"later_proof":          {clockSlot: 99, ownNodeCount: 1, slotsLate: 1, expected: sdk.ErrStaleProof},
 		"syncing_own_node":     {clockSlot: 99, ownNodeCount: 1, behavior: sdktest.Behavior{IsSyncing: true}, expected: sdk.ErrInconclusive},
 		"partitioned_own_node": {clockSlot: 99, ownNodeCount: 1, behavior: sdktest.Behavior{IsPartitioned: true}, expected: sdk.ErrInconclusive, expectedCure: "connections"},

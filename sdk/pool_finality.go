@@ -9,8 +9,8 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// StallSlots after the last block proof, an own node can confirm a stall. Until then it may have been
-// cut off without knowing: its reached_stake counts statuses of up to six slots ago (NET-STATUS-5, API-SYNC-1).
+// StallSlots after the last block proof, or after the slot before the next checkpoint, an own node can confirm a stall. Until
+// then it may have been cut off without knowing: its reached_stake counts statuses of up to six slots ago (NET-STATUS-5, API-SYNC-1).
 const StallSlots = 8
 
 // FinalitySample is what several nodes of a pool prove about finality.
@@ -19,7 +19,7 @@ type FinalitySample struct {
 	// HasOwnNode is set if one of them is a ready node of the bank's own member that reaches more than a third of the
 	// stake. Without one, all may be withholding later proofs, or be cut off from the members that finalize.
 	HasOwnNode bool
-	// isStallPending is set in its place if that node has a block proof from the last StallSlots.
+	// isStallPending is set in its place during the StallSlots in which that node's next proof is due.
 	isStallPending bool
 }
 
@@ -32,7 +32,10 @@ type timedSample struct {
 type finalitySampler struct {
 	semaphore chan struct{} // Guards latest.
 	latest    timedSample
-	confirmed atomic.Pointer[timedSample] // The latest one with HasOwnNode.
+	confirmed atomic.Pointer[timedSample] // Its startTime is the latest for which an own node has confirmed HighestSlot.
+	// The slots before version1EndSlot are proved to have protocol version 1, which finalizes only checkpoints.
+	version1EndSlot  atomic.Int64
+	hasVersion1Ended atomic.Bool
 }
 
 // getSharedSample returns a sample that started during the call.
@@ -53,8 +56,12 @@ func (p *Pool) getSharedSample(ctx context.Context) (FinalitySample, error) {
 		return sample, err
 	}
 	s.latest = timedSample{sample, startTime}
-	if sample.HasOwnNode {
-		s.confirmed.Store(new(s.latest))
+	confirmed := s.latest
+	if !sample.HasOwnNode { // A node with isStallPending would have noticed a partition of that age.
+		confirmed.startTime = startTime.Add(-StallSlots * time.Duration(p.options.Verifier.chain.Config.SlotDurationMs) * time.Millisecond)
+	}
+	if previous := s.confirmed.Load(); sample.HasOwnNode || sample.isStallPending && (previous == nil || previous.startTime.Before(confirmed.startTime)) {
+		s.confirmed.Store(&confirmed)
 	}
 	return sample, nil
 }
@@ -92,7 +99,39 @@ func (p *Pool) readFinality(ctx context.Context, node *poolNode) FinalitySample 
 	if err != nil {
 		return FinalitySample{}
 	}
-	ageSlots := p.getSlotAt(time.Now()) - int64(record.SourceHeader.Slot)
-	isRecent := record.SourceHeader.Slot > 0 && record.Proof.GetKind() == types.BlockProof && 0 <= ageSlots && ageSlots < StallSlots
+	isRecent := record.SourceHeader.Slot > 0 && p.isNextProofDue(record.Proof)
 	return FinalitySample{record.SourceHeader.Slot, isBelieved && !isRecent, isBelieved && isRecent}
+}
+
+// isNextProofDue reports whether a node with proof may have missed its successor in a partition that it cannot have noticed yet.
+func (p *Pool) isNextProofDue(proof types.FinalityProof) bool {
+	config := p.options.Verifier.chain.Config
+	ageSlots := p.getSlotAt(time.Now()) - int64(proof.GetHorizon(config))
+	if proof.GetKind() == types.BlockProof {
+		return 0 <= ageSlots && ageSlots < StallSlots
+	}
+	overdueSlots := ageSlots - int64(config.SlotsPerCheckpoint)
+	return 0 <= overdueSlots && overdueSlots < StallSlots-1
+}
+
+// refreshVersion1EndSlot reads the protocol version from a proved checkpoint, if that could make coverage current.
+func (p *Pool) refreshVersion1EndSlot(ctx context.Context, coverage Coverage) {
+	config, requestSlot := p.options.Verifier.chain.Config, p.getSlotAt(coverage.RequestTime)
+	if requestSlot <= int64(coverage.FinalizedSlot) || config.Boundary(uint64(requestSlot)) != coverage.FinalizedSlot || p.sampler.hasVersion1Ended.Load() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.getProbeTimeout())
+	defer cancel()
+	state, err := p.options.Verifier.GetCheckpointState(ctx, p.GetCurrent())
+	switch {
+	case err != nil: // The sample of the nodes decides.
+	case state.Core.GetVersion(state.Slot) != types.Version1:
+		p.sampler.hasVersion1Ended.Store(true)
+	default:
+		endSlot := (state.Slot/config.SlotsPerEpoch + 2) * config.SlotsPerEpoch // GOV-UPGRADE-2
+		if state.Core.GetVersion(endSlot) != types.Version1 {
+			endSlot = state.Core.UpgradeSlot
+		}
+		p.sampler.version1EndSlot.Store(int64(endSlot))
+	}
 }

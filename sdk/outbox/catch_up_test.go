@@ -130,3 +130,29 @@ func TestOutboxWithAnAcceptedGapReadsOnlyNewBlocks(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedReadRenewsTheSendCheck(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.sleepUntilSlot(1)
+		nodes, err := sdk.NewPoolFromClients([]*sdk.Client{f.Nodes[0].NewClient()}, sdk.Options{GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, f.Network).GetVerifier(), OwnNodeCount: 1})
+		f.requireNoError(err)
+		box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Nodes: nodes})
+		f.finalize(box, unpaidPayments)
+		f.sleepUntilSlot(30)
+		f.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
+		_, err = box.Enqueue(f.t.Context(), repeatedPayments)
+		f.requireNoError(err)
+		f.sleepUntilSlot(60)
+		f.advanceSlots(36 - len(f.GetFinalizedChain()))
+
+		// The node returns with a proof from after the release, and from before the other payment.
+		behind := f.withholdProofsAfter(f.Nodes[1])
+		behind.IsPartitioned = true
+		f.acknowledge(f.open(f.newPath(), 1), outgoingPayments)
+		f.advanceSlots(2)
+		f.Nodes[0].SetBehavior(behind)
+		time.Sleep(10 * time.Second)
+		f.Nodes[0].SetBehavior(sdktest.Behavior{})
+		f.requireCancellation(box, repeatedPayments)
+	})
+}

@@ -92,6 +92,13 @@ func (o *Outbox) resetCheck(c *chain) {
 	o.requestCheck(c)
 }
 
+// renewPendingChecks follows a read that failed at every node. The first node to return may be behind.
+func (o *Outbox) renewPendingChecks() {
+	for _, c := range o.unchecked {
+		c.pendingTime, c.releaseTime = o.commandTime, o.commandTime
+	}
+}
+
 // advanceCheck raises c.checkedSequence as far as the blocks that were read allow.
 func (o *Outbox) advanceCheck(c *chain) (hasAdvanced bool) {
 	for c.checkedSequence < c.releasedSequence {

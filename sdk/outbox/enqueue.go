@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -102,6 +103,9 @@ func (a *admission) admitPayments(ctx context.Context) error {
 	}
 	if len(a.batch) > maxBatchPayments {
 		return fmt.Errorf("the batch has %d payments, expected at most %d", len(a.batch), maxBatchPayments)
+	}
+	if a.isStored && a.options.IsQueryOnly {
+		return errors.New("an outbox with Options.IsQueryOnly stores no payment")
 	}
 	a.requestTime = time.Now()
 	err := a.execute(ctx, a.decideBatch)

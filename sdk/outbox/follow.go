@@ -77,7 +77,12 @@ func (o *Outbox) repeatTask(trigger signal, task func(context.Context) error) {
 }
 
 // readOutgoing brings the tips of the followed members' accounts up to the end of a node's finalized chain.
-func (o *Outbox) readOutgoing(ctx context.Context) error {
+func (o *Outbox) readOutgoing(ctx context.Context) (err error) {
+	defer func() {
+		if err != nil && ctx.Err() == nil {
+			_ = o.update(ctx, o.renewPendingChecks) // The caller gets the error of the read.
+		}
+	}()
 	isFarBehind, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (bool, error) {
 		isFarBehind, err := o.readOutgoingBlocks(ctx, client, true)
 		if errors.Is(err, sdk.ErrHistoryUnavailable) {

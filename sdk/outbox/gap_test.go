@@ -152,8 +152,10 @@ func TestFirstNodeIsNotOwnByDefault(t *testing.T) {
 }
 
 // withholdLaterProofs returns the behavior of a node whose latest finality proof stays the present one.
-func (f *fixture) withholdLaterProofs() sdktest.Behavior {
-	oldProof, _, err := f.Nodes[0].NewClient().GetBytes(f.t.Context(), "/puddlewick/v1/finality_proofs/latest")
+func (f *fixture) withholdLaterProofs() sdktest.Behavior { return f.withholdProofsAfter(f.Nodes[0]) }
+
+func (f *fixture) withholdProofsAfter(source *sdktest.Node) sdktest.Behavior {
+	oldProof, _, err := source.NewClient().GetBytes(f.t.Context(), "/puddlewick/v1/finality_proofs/latest")
 	f.requireNoError(err)
 	return sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
 		if strings.Contains(path, "/finality_proofs/") {
@@ -258,6 +260,23 @@ func TestTransferAfterAGapIsKnownAndEndsItsQueuedPayment(t *testing.T) {
 				f.t.Fatalf("queued=%v and error=%v, expected an empty queue", queued, err)
 			}
 			f.finalize(box, later)
+		}
+	})
+}
+
+func TestQueryLeavesAFormat2FileUnchanged(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.payAndAge()
+		path := f.copyFile("testdata/format-2-gaps.outbox", f.newPath())
+		content := f.readFile(path)
+		box := f.openWith(path, outbox.Options{IsQueryOnly: true})
+		f.requireLookup(box, unpaidPayments, nil)
+		f.requireLookup(box, outgoingPayments, nil)
+		if !slices.Equal(f.readFile(path), content) {
+			f.t.Error("the query changed the file")
+		}
+		if _, err := box.Enqueue(f.t.Context(), newPayments(0, 2, 1)); err == nil {
+			f.t.Error("Enqueue succeeded with IsQueryOnly, expected an error")
 		}
 	})
 }

@@ -52,6 +52,9 @@ type Options struct {
 	// the outbox has not read. It is off because another account then pays such a UETR again
 	// (journal/bug-103-pruned-uetr.md). Turn it on only if no node and no backup has that history, and the bank's own systems never repeat a UETR.
 	AllowHistoryGap bool
+	// IsQueryOnly makes Enqueue and BindDigests fail, and leaves a file of format version 2 unchanged,
+	// because an earlier program may have it open. The outbox then uses a temporary copy.
+	IsQueryOnly bool
 	// OnStatus, unless nil, is called when a queued payment is included in a block, and when it is
 	// finalized. Results that the file has at Open are not reported. After a crash, the latest may be reported again.
 	// It must return quickly, and must not call the outbox.
@@ -111,6 +114,13 @@ func Open(path string, options Options) (*Outbox, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.IsQueryOnly {
+		return openForQuery(path, options)
+	}
+	return openFile(path, options)
+}
+
+func openFile(path string, options Options) (_ *Outbox, err error) {
 	o := newOutbox(path, options)
 	o.store, err = openStore(path, o.nodes.GetGenesisRoot(), o)
 	if errors.Is(err, errUnknownFormat) {

@@ -1,6 +1,11 @@
 package outbox
 
 import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -54,4 +59,39 @@ func (l *logFile) upgradeHeader(header fileHeader) error {
 		return err
 	}
 	return l.file.Sync()
+}
+
+// openForQuery implements Options.IsQueryOnly.
+func openForQuery(path string, options Options) (*Outbox, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	log := &logFile{file: file}
+	if err := log.lock(); err != nil {
+		return nil, fmt.Errorf("outbox %s: %w", path, err)
+	}
+	header, headerError := readFileHeader(file)
+	if err := log.unlock(); err != nil {
+		return nil, err
+	}
+	if headerError != nil || header.FormatVersion == formatVersion {
+		return openFile(path, options)
+	}
+	temporary, err := os.CreateTemp("", "puddlewick-outbox-")
+	if err != nil {
+		return nil, err
+	}
+	var o *Outbox
+	// A payment that Lookup reports as pending must be durable in the original.
+	err = errors.Join(Backup(path, temporary), file.Sync(), temporary.Close())
+	if err == nil {
+		o, err = openFile(temporary.Name(), options)
+	}
+	if err != nil {
+		return nil, errors.Join(err, os.Remove(temporary.Name()))
+	}
+	o.close = sync.OnceValue(func() error { return errors.Join(o.closeFile(), os.Remove(temporary.Name())) })
+	return o, nil
 }

@@ -46,10 +46,26 @@ type Network struct {
 
 // NewNetwork returns a network at its genesis, with slots of one second, that finalizes single blocks.
 func NewNetwork(seed uint64, nodeCount int) *Network {
+	return buildNetwork(seed, nodeCount, newLayout())
+}
+
+// NewEpochNetwork returns a network of one node, with one checkpoint in each epoch. Only
+// a call of Finalize that directly follows a checkpoint's child gives a proof as real nodes do.
+func NewEpochNetwork(protocolVersion, slotsPerEpoch uint64) *Network {
+	layout := newLayout()
+	layout.ProtocolVersion, layout.Config.SlotsPerEpoch, layout.Config.SlotsPerCheckpoint = protocolVersion, slotsPerEpoch, slotsPerEpoch
+	return buildNetwork(1, 1, layout)
+}
+
+func newLayout() builder.Layout {
 	layout := builder.NewSmallLayout()
 	layout.MemberCount, layout.Balances = MemberCount, slices.Repeat([]uint64{InitialBalance}, AccountCount)
 	layout.Config.SlotsPerCheckpoint, layout.Config.MaxTransfersPerBlock = 1, 10_000
 	layout.Config.Currency, layout.Config.CurrencyDecimals = [3]byte([]byte("EUR")), 2
+	return layout
+}
+
+func buildNetwork(seed uint64, nodeCount int, layout builder.Layout) *Network {
 	b := builder.New(seed, layout)
 	n := &Network{Chain: b.Chain, Genesis: b.Genesis, builder: b, chain: []consensus.Snapshot{b.Origin}}
 	for index := range nodeCount {

@@ -1,0 +1,65 @@
+package sdk_test
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+func TestCheckAbsenceWithAnEpochProof(t *testing.T) {
+	const checkpointSlot = 16
+	for name, test := range map[string]struct {
+		version, requestSlot, clockSlot uint64
+		ownNodeCount                    int
+		expected                        error
+	}{
+		"before_the_next_checkpoint":   {types.Version1, 31, 31, 0, nil},
+		"at_the_next_checkpoint":       {types.Version1, 32, 32, 0, sdk.ErrInconclusive},
+		"block_proofs_may_be_withheld": {types.Version2, 31, 31, 0, sdk.ErrInconclusive},
+		"own_node_may_be_partitioned":  {types.Version1, 38, 38, 1, sdk.ErrInconclusive},
+		"request_precedes_a_partition": {types.Version2, 30, 38, 1, nil},
+		"own_node_can_confirm_a_stall": {types.Version1, 39, 39, 1, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := sdktest.NewEpochNetwork(test.version, checkpointSlot)
+				advanceSlots(network, checkpointSlot+1)
+				time.Sleep(time.Until(time.UnixMilli(network.Config.SlotStartMs(test.clockSlot))))
+				options := sdk.Options{Transport: network, Verifier: network.NewPool(0, network).GetVerifier(), OwnNodeCount: test.ownNodeCount}
+				pool, err := sdk.NewPool([]string{network.Nodes[0].URL()}, options)
+				requireNoError(t, err)
+				coverage := sdk.Coverage{RequestTime: time.UnixMilli(network.Config.SlotStartMs(test.requestSlot)), FinalizedSlot: checkpointSlot}
+				if err := pool.CheckAbsence(t.Context(), coverage); !errors.Is(err, test.expected) {
+					t.Errorf("error=%v, expected %v", err, test.expected)
+				}
+			})
+		})
+	}
+}
+
+// It is expected to fail: a node's reached_stake counts statuses of up to six slots ago (docs/bank/payments.md).
+func TestNodePartitionedAsAStallEndsConfirmsNoAbsence(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		majority, minority := sdktest.NewNetwork(1, 1), sdktest.NewNetwork(1, 1)
+		advanceSlots(minority, 21)
+		time.Sleep(time.Until(time.UnixMilli(minority.Config.SlotStartMs(99))))
+		advanceSlots(majority, 22)
+		coverage := sdk.Coverage{RequestTime: time.Now(), FinalizedSlot: 20}
+		if err := majority.NewPool(0, majority).CheckAbsence(t.Context(), coverage); !errors.Is(err, sdk.ErrStaleProof) {
+			t.Fatalf("the majority gives error=%v, expected ErrStaleProof", err)
+		}
+		detection := time.AfterFunc(6*time.Second, func() { minority.Nodes[0].SetBehavior(sdktest.Behavior{IsPartitioned: true}) })
+		defer detection.Stop()
+		err = minority.NewPool(0, minority).CheckAbsence(t.Context(), coverage)
+	})
+	if err != nil {
+		t.Fatalf("error=%v, expected the known nil; if it is ErrInconclusive, make this an ordinary test", err)
+	}
+	t.Skip("expected failure: the absence is confirmed, expected ErrInconclusive")
+}
