@@ -12,7 +12,7 @@ ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 VERIFIER := $(abspath tests/interop/verifier)
 LINTER   := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build programs devnet test test-race test-alerts test-interop test-differential test-browser test-install test-upgrade bench \
+.PHONY: build programs devnet test test-race test-alerts test-interop test-differential test-browser test-install test-upgrade test-known-bugs bench \
 	campaign-differential campaign-simulation campaign-generated lint install dist clean
 
 # Writes the programs and their fault-injection builds (NAME-faults) to bin/.
@@ -72,6 +72,11 @@ test-install:
 test-upgrade: programs
 	PUDDLEWICK_UPGRADE_FROM='$(FROM)' go test -tags upgrade -count=1 -timeout 30m ./tests/upgrade
 
+# Runs the slow expected failures of open bugs, and fails if one no longer shows. Needs ../shared/findings.
+# BUG=NUMBER selects one bug, also one that needs an hour, 120 nodes or several runs.
+test-known-bugs:
+	PUDDLEWICK_BUG='$(BUG)' go test -tags knownbugs -count=1 -parallel 4 -timeout 0 -v ./tests/knownbugs
+
 # Needs chromium on PATH.
 test-browser: build
 	go test -tags browser -count=1 ./tests/dashboard
@@ -90,7 +95,7 @@ campaign-generated: build
 lint: $(LINTER)
 	$(LINTER) run ./...
 	cd bench/cometbft && $(abspath $(LINTER)) run ./...
-	$(LINTER) run --build-tags faults,interop,browser,install,upgrade,alerts ./...
+	$(LINTER) run --build-tags faults,interop,browser,install,upgrade,alerts,knownbugs ./...
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

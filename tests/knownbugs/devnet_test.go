@@ -1,0 +1,73 @@
+//go:build knownbugs
+
+package knownbugs
+
+import (
+	"math"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/tests/shell"
+)
+
+// testDevnet is a development network of fault-injection builds, with slots of one second.
+type testDevnet struct {
+	*shell.Shell
+	network *devnet.Network
+	clients []*sdk.Client
+}
+
+// startDevnet returns once every node has finalized slot 4.
+func startDevnet(t *testing.T, nodeCount int, memberCount uint64) *testDevnet {
+	d := &testDevnet{Shell: shell.New(t)}
+	options := devnet.NewOptions()
+	options.NodeCount, options.MemberCount, options.ValidatorCount, options.AccountCount = nodeCount, memberCount, uint64(10*nodeCount), 500
+	options.SlotDuration, options.SlotsPerEpoch, options.UsesFaultBuilds = time.Second, 8, true
+	var err error
+	d.network, err = devnet.Create(d.Ctx, filepath.Join(d.Directory, "devnet"), options, devnet.RunOptions{BinDirectory: shell.PrepareBinDirectory(t)})
+	d.Must(err)
+	t.Cleanup(func() { d.Must(d.network.StopAll()) })
+	d.Must(d.network.StartAll(d.Ctx))
+	directory := d.network.GetDirectory()
+	for _, node := range directory.Nodes {
+		client, err := directory.NewClient(node)
+		d.Must(err)
+		t.Cleanup(client.Close)
+		d.clients = append(d.clients, client)
+	}
+	if slot := waitForFinalizedSlot(d.Shell, d.clients, 4, 2*time.Minute); slot < 4 {
+		t.Fatalf("finalized_slot=%d before any fault, expected at least 4", slot)
+	}
+	return d
+}
+
+func (d *testDevnet) getClockSlot() uint64 {
+	return uint64(d.network.GetDirectory().Network.Config.SlotAt(time.Now().UnixMilli()))
+}
+
+func (d *testDevnet) startTargets(targets []devnet.Target) {
+	d.Must(d.network.Start(targets))
+	d.Must(d.network.WaitUntilStarted(d.Ctx, targets))
+}
+
+// waitForFinalizedSlot returns the lowest finalized slot of clients once it reaches targetSlot, or after
+// timeout. A node that never answers fails the test.
+func waitForFinalizedSlot(s *shell.Shell, clients []*sdk.Client, targetSlot uint64, timeout time.Duration) (lowestSlot uint64) {
+	s.Helper()
+	deadline := time.Now().Add(timeout)
+	s.WaitUntil("every node answers", func() bool {
+		lowestSlot = math.MaxUint64
+		for _, client := range clients {
+			status, err := client.GetSyncStatus(s.Ctx)
+			if err != nil {
+				return false
+			}
+			lowestSlot = min(lowestSlot, status.FinalizedSlot)
+		}
+		return lowestSlot >= targetSlot || time.Now().After(deadline)
+	})
+	return lowestSlot
+}

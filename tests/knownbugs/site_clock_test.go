@@ -1,0 +1,77 @@
+//go:build knownbugs
+
+package knownbugs
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// testSiteWithWrongClock restarts one site first after an outage, with its clocks an hour ahead. It has half
+// of the nodes of three of the four members, which is 37.5% of the stake. Then its clocks are corrected,
+// and all other processes start.
+func testSiteWithWrongClock(t *testing.T) {
+	const wrongClockDuration, recoveryTimeout = 20 * time.Second, 40 * time.Second
+	d := startDevnet(t, 24, 4)
+	var site, others []devnet.Target
+	nodeCountByMember := map[uint64]int{}
+	for _, node := range d.network.GetDirectory().Nodes {
+		targets, err := d.network.GetTargets(node.Index)
+		d.Must(err)
+		nodeCountByMember[node.Member]++
+		if node.Member < 3 && nodeCountByMember[node.Member] <= 3 {
+			site = append(site, targets...)
+		} else {
+			others = append(others, targets...)
+		}
+	}
+	setSiteClockOffset := func(offset time.Duration) {
+		for _, target := range site {
+			d.Must(d.network.SetFaults(target, devnet.Faults{ClockOffsetMs: offset.Milliseconds()}))
+		}
+	}
+	d.Must(d.network.Kill(slices.Concat(site, others)))
+	setSiteClockOffset(time.Hour)
+	d.startTargets(site)
+	d.Must(sdk.Sleep(d.Ctx, wrongClockDuration))
+	setSiteClockOffset(0)
+	d.Must(sdk.Sleep(d.Ctx, time.Second)) // The processes poll their fault files.
+	d.startTargets(others)
+
+	restartSlot := d.getClockSlot()
+	finalizedSlot := waitForFinalizedSlot(d.Shell, d.clients, restartSlot, recoveryTimeout)
+	futureSignerCount := 0
+	for index := range d.clients {
+		if d.readHighestSignedSlot(index) > d.getClockSlot()+1 {
+			futureSignerCount++
+		}
+	}
+	if finalizedSlot < restartSlot && futureSignerCount == 0 {
+		t.Fatalf("finalized_slot=%d, expected at least %d, because no signer has signed for a future slot", finalizedSlot, restartSlot)
+	}
+	ExpectFailure(t, futureSignerCount > 0, "%d signers have signed for a future slot, expected 0; finalized_slot=%d at clock_slot=%d",
+		futureSignerCount, finalizedSlot, d.getClockSlot())
+}
+
+func (d *testDevnet) readHighestSignedSlot(index int) (highestSlot uint64) {
+	content, err := os.ReadFile(d.network.GetDirectory().GetSignatureLogPath(index))
+	d.Must(err)
+	for line := range strings.Lines(string(content)) {
+		if !strings.HasSuffix(line, "\n") { // The signer is appending it.
+			break
+		}
+		var entry struct {
+			Slot uint64 `json:"slot,string"`
+		}
+		d.Must(json.Unmarshal([]byte(line), &entry))
+		highestSlot = max(highestSlot, entry.Slot)
+	}
+	return highestSlot
+}
