@@ -13,3 +13,5 @@ Found by an independent test of the bank-side leads (model-labelled). `1234.50`,
 **Alternatives and mistakes.** Two decimals do not always show that an amount is whole: between semicolons, `1.23` can be the start of `1.234,50`.
 
 The first fix still paid a cut `1.23` after an earlier `2.000.000` or after mixed separators, and a cut amount after `EUR` and an em space. `TestRefuseAmountCutAtThousandsSeparator` has these. Between commas, `1.23` is still read as whole if no earlier amount has a separator.
+
+`TestRefuseFaultyFilesThatLookOrdinary` has the remaining case, as an expected failure.

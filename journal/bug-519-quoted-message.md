@@ -9,3 +9,5 @@ Found by an independent test of the bank's programs (model-labelled). A camt.025
 **Test.** `TestRefuseMessageThatAnotherOneQuotesOrAccompanies`, `TestReadOnlyKnownEnvelopes`.
 
 **Cost.** A bank with its own envelope must extract the `Document`. The list was not checked against the schemes' schemas. A rejection that is stated only within a header or an attribute of a known envelope is not recognized.
+
+`TestRefuseFaultyFilesThatLookOrdinary` has the remaining case, as an expected failure.

@@ -9,3 +9,5 @@ Found by an independent test of the files' fixes (model-labelled). Stray quotes 
 **Test.** `TestRefuseAnotherCellAsTheAmount`.
 
 **Cost.** A file in which nearly every description ends in a number, before a whole amount and a numeric column, needs quotes or decimals. `Rent,2027,1250` in every row has no sign and remains undetected.
+
+`TestRefuseFaultyFilesThatLookOrdinary` has the remaining case, as an expected failure.
