@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// thirdNodeCount nodes, with their signers, are upgraded together. A third of the stake is over the quarter that a node needs to become ready.
+	// thirdNodeCount nodes, with their signers, are upgraded together.
 	thirdNodeCount = nodeCount / 3
 	// thirdIntervalSlots is longer than a certificate's age limit, and than the distance at which a node uses checkpoint sync.
 	thirdIntervalSlots = 100
@@ -88,7 +88,12 @@ func (n *network) replaceNode(index int, stop func([]devnet.Target) error, saved
 	before := n.getSyncStatus(index)
 	n.Must(stop(targets))
 	n.Must(n.upgraded.Signal(upgradedNodes, syscall.SIGSTOP))
+	// The first third has too little stake to become ready by itself (SYNC-ROUND-2), and must be for checkPending.
+	path := fmt.Sprintf("net/nodes/%d/node.yaml", index)
+	configuration := n.ReadFile(path)
+	n.WriteFile(path, fmt.Sprintf("%sassume-synced: %t\n", configuration, index < thirdNodeCount))
 	n.startUpgraded(targets)
+	n.WriteFile(path, configuration)
 	if after := n.getSyncStatus(index); after.FinalizedSlot < before.FinalizedSlot || after.EarliestSlot > before.EarliestSlot {
 		n.Fatalf("node=%d has the finalized slots %d..%d, expected at least %d..%d", index, after.EarliestSlot, after.FinalizedSlot, before.EarliestSlot, before.FinalizedSlot)
 	}
