@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/direct"
@@ -81,7 +82,8 @@ func checkJoiningPeers(h *harness) {
 	expectEqual(h, "NET-STATUS-4: count of Synced frames from a new node", h.connectPeer().Observe().SyncedCount, 0)
 }
 
-// checkLaggingPeers has a syncing member vouch for the old head, while the ready member's statuses are 10 slots old.
+// checkLaggingPeers has a syncing member vouch for the old head, while the ready member's statuses date from that
+// head's slot. Afterwards that member merely has a clock that is 10 slots behind.
 func checkLaggingPeers(h *harness) {
 	h.controlsVouchers = true
 	h.startReadyNode(20)
@@ -90,10 +92,16 @@ func checkLaggingPeers(h *harness) {
 	h.node.start()
 	options := h.newMemberOptions(2)
 	options.ClockOffset = -10 * slotDuration
-	delayed := h.connect(h.startPeer(h.chain, options))
+	var hasCaughtUp atomic.Bool
+	options.EditStatus = func(status *types.Status) {
+		if !hasCaughtUp.Load() {
+			status.ClockMs = uint64(h.Config.SlotStartMs(status.Head.Slot))
+		}
+	}
+	h.connect(h.startPeer(h.chain, options))
 	h.sendSynced(h.connectJoiningPeer(1))
 	h.expectStaysSyncing("a node whose only ready peer's statuses are delayed")
-	delayed.Close()
+	hasCaughtUp.Store(true)
 	h.waitUntilSynced()
 }
 
