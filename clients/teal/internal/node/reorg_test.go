@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
@@ -31,6 +32,61 @@ func TestReorgWhileSyncingIsReportedWithTheNextHead(t *testing.T) {
 			t.Errorf("is_reorg=%t: expected one event of depth 1 exactly after a reorg", isReorg)
 		}
 		unsubscribe()
+	}
+}
+
+// adoptCheckpoint performs a checkpoint sync to the latest checkpoint of source.
+func (f *fixture) adoptCheckpoint(t *testing.T, source *fixture) (anchorSlot uint64) {
+	anchor, err := source.GetSnapshot().GetAnchor()
+	testchain.Check(t, err)
+	block, err := source.store.GetBlock(anchor.GetAnchorHeader().ComputeRoot())
+	testchain.Check(t, err)
+	var chunks []byte
+	for index := range anchor.Manifest.GetChunkCount() {
+		chunk, err := source.ReadCheckpointChunk(block.Header.StateRoot, index)
+		testchain.Check(t, err)
+		chunks = append(chunks, chunk...)
+	}
+	testchain.Check(t, f.Ledger.UpdateChain(func(tree *chain.Chain) error {
+		_, err := tree.AdoptAnchor(&anchor.Record, block, state.NewFromChunks(&anchor.Manifest, chunks), true)
+		return err
+	}))
+	if slot := f.store.GetEarliestSlot(); slot != block.Header.Slot {
+		t.Fatalf("earliest_slot=%d, expected anchor_slot=%d", slot, block.Header.Slot)
+	}
+	return block.Header.Slot
+}
+
+func TestCheckpointSyncClosesTheHeadAndReorgStreams(t *testing.T) {
+	source, f := newFixture(t, 1), newFixture(t, 1)
+	source.importBlocks(t, 12, true)
+	f.becomeReady()
+	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil))) // source has another block in slot 1.
+	f.Ledger.withLockAndPublish(func() { f.Ledger.machine.State = syncer.StateSyncing })
+	subscriptions := map[string]<-chan string{}
+	for _, topic := range []string{"head", "chain_reorg", "block"} {
+		subscription, unsubscribe := f.Events.Subscribe([]string{topic})
+		t.Cleanup(unsubscribe)
+		subscriptions[topic] = subscription
+	}
+	f.clockSlot.Store(12)
+	f.lastTickSlot.Store(12)
+	anchorSlot := f.adoptCheckpoint(t, source)
+	childRoot, err := source.GetSnapshot().GetRootAtSlot(anchorSlot + 1)
+	testchain.Check(t, err)
+	child, err := source.store.GetBlock(childRoot)
+	testchain.Check(t, err)
+	f.becomeReady()
+	testchain.Check(t, f.Ledger.ImportFetched(child))
+	for topic, subscription := range subscriptions {
+		select {
+		case event, isOpen := <-subscription:
+			if isOpenExpected := topic == "block"; isOpen != isOpenExpected {
+				t.Errorf("topic=%s: is_open=%t with event=%q, expected is_open=%t", topic, isOpen, event, isOpenExpected)
+			}
+		default:
+			t.Errorf("topic=%s: the stream is open and empty, expected an event or its end", topic)
+		}
 	}
 }
 

@@ -26,10 +26,17 @@ type testHandler struct {
 	hello      wire.Hello
 	assembled  chan *types.SignedBlock
 	validate   func()
+	onGetHello func()
 	hasDropped atomic.Bool
 }
 
-func (h *testHandler) GetHello() *wire.Hello                    { return &h.hello }
+func (h *testHandler) GetHello() *wire.Hello {
+	if h.onGetHello != nil {
+		h.onGetHello()
+	}
+	return &h.hello
+}
+
 func (h *testHandler) ImportAssembled(block *types.SignedBlock) { h.assembled <- block }
 func (h *testHandler) ValidateGossip(string, []byte) error      { h.validate(); return nil }
 func (*testHandler) GetStatus() *wire.Status                    { return &wire.Status{IsReady: true} }
