@@ -142,7 +142,7 @@ Read, and left as they are:
 | The checker's new checks of statuses, stale heads, records and feeds; the finality delay less one slot in version 2 | Stricter |
 | A stale head is a violation only while a ready node has the newer block | The old check was wrong: in generated scenarios 7116 and 7124 every node with the block was killed, and SYNC-ROUND-2 (b) lets the others become ready. **The replacement exempted too much**: a holder that is syncing, holders that restart in turn, and a holder of only some of the missing blocks. All three are violations again |
 | Unproved answers of a node that lies to banks are exempt | Right: what a bank accepts as proved is still checked |
-| A vote for a forged block is exempt if one of the signer's nodes lied | **Wider than it had to be**: one lying client must not obtain a vote. Not yet narrowed |
+| A vote for a forged block is exempt if one of the signer's nodes lied | **Wider than it had to be**: one lying client must not obtain a vote. Narrowed in ad9c73d |
 | The simulation's checks | Stricter: a quarter of the stake, finality in each slot, and the grid's frames. The timeouts are unchanged. Seeds now select among 11 profiles instead of 8 |
 | heron's `maxVoteBytesPerSlot`, from 5,120 to 16,666 | **A higher limit for a different structure.** It is the bound for two rounds and eight nodes, and the highest value in 11 seeds was 10,254. The check of the window's span, which is what detects growth in a stall, is unchanged |
 | The upgrade test | **Less strict.** It replaces thirds instead of single processes and declares partitions, because the wire versions refuse each other. It gains the protocol upgrade, joiners and an old outbox. It no longer compares `earliest_slot` before and after a replacement, although it still reads an old receipt at once |

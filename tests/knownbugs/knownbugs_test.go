@@ -32,6 +32,7 @@ var defaultReproductions = []reproduction{
 // optInReproductions need an hour or the whole machine, or show their bug only in some runs, so that one
 // unexpected pass does not prove a fix. They run sequentially, and only if PUDDLEWICK_BUG selects them.
 var optInReproductions = []reproduction{
+	{"207", "slow_link", newScriptTest("sync", "slow_link_stays_ready.py")},
 	{"401", "ready_with_old_head", newScriptTest("node-leads", "scenario_7204_old_head.py")},
 	// --rate must almost fill one core. 1500 suits a busy machine; raise it on an idle one.
 	{"403", "cpu_shortage", newScriptTest("sync", "cpu_shortage_after_partition.py --rate 1500")},

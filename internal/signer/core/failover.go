@@ -21,7 +21,9 @@ const (
 	maxSilenceSlots = 4
 	// maxCertificateAgeSlots without a certificate are normal, because proposers miss slots.
 	maxCertificateAgeSlots = 4
-	distantPastMs          = math.MinInt64 / 2
+	// maxEmptySlots without a block are no reason to try other nodes.
+	maxEmptySlots = 32
+	distantPastMs = math.MinInt64 / 2
 )
 
 // health orders connections by how well they serve the signer.
@@ -105,7 +107,7 @@ func (c *Core) getHealth(conn *connection) health {
 	}
 }
 
-// isIsolated reports whether a usable node sees no certificates, and either sees blocks or reaches little stake.
+// isIsolated reports whether a usable node sees no certificates, although it sees blocks, while it reaches little stake, or for long.
 // Nodes that are cut off together agree with each other, so getHealth does not show it.
 func (c *Core) isIsolated(conn *connection) bool {
 	if !c.isUsable(conn) {
@@ -116,7 +118,8 @@ func (c *Core) isIsolated(conn *connection) bool {
 	hasUncertifiedBlocks := slices.ContainsFunc(conn.reports, func(reported *report) bool {
 		return dueSlot < reported.header.Slot && reported.header.Slot < conn.status.Head.Slot
 	})
-	return hasUncertifiedBlocks || conn.clock != nil && !hasClockQuorum(conn) && c.clockSlot > int64(dueSlot)
+	isLongStall := c.clockSlot > int64(conn.status.Head.JustifiedSlot)+maxEmptySlots
+	return hasUncertifiedBlocks || isLongStall || conn.clock != nil && !hasClockQuorum(conn) && c.clockSlot > int64(dueSlot)
 }
 
 func (c *Core) advanceFailover(l *failoverList) {

@@ -239,3 +239,12 @@ func TestNodesOnUncertifiedBranchAreReplaced(t *testing.T) {
 	}
 	h.requireCurrentNodes(3, 4, 5)
 }
+
+func TestNodesWithoutBlocksForAnEpochAreReplaced(t *testing.T) {
+	h := newVotingHarness(t, 6, 3)
+	for _, node := range h.nodes[:3] {
+		node.isStuck = true
+	}
+	h.produceBlocks(35)
+	h.requireCurrentNodes(3, 4, 5)
+}
