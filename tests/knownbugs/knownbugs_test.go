@@ -17,6 +17,8 @@ type reproduction struct {
 // defaultReproductions run in parallel, for a few minutes each.
 var defaultReproductions = []reproduction{
 	{"105", "simultaneous_payments", newScriptTest("outbox", "known_k4_two_sending_accounts.py")},
+	{"316", "false_rotation", newScriptTest("outbox", "lying_node_false_rotation.py")},
+	{"316", "hidden_head", newScriptTest("outbox", "lying_node_hides_head.py")},
 	{"331", "pending_set_stall", newScriptTest("operator-leads", "pending_set_stall_is_silent.py")},
 	{"334", "pruned_headers", newScriptTest("history", "status_needs_pruned_headers.py")},
 	{"340", "small_order_key", testSmallOrderKey},
@@ -33,6 +35,7 @@ var defaultReproductions = []reproduction{
 // unexpected pass does not prove a fix. They run sequentially, and only if PUDDLEWICK_BUG selects them.
 var optInReproductions = []reproduction{
 	{"207", "slow_link", newScriptTest("sync", "slow_link_stays_ready.py")},
+	{"309", "long_delay", newScriptTest("consensus", "long_delay_skips_epochs.py")},
 	{"401", "ready_with_old_head", newScriptTest("node-leads", "scenario_7204_old_head.py")},
 	// --rate must almost fill one core. 1500 suits a busy machine; raise it on an idle one.
 	{"403", "cpu_shortage", newScriptTest("sync", "cpu_shortage_after_partition.py --rate 1500")},

@@ -107,19 +107,24 @@ func (c *Core) getHealth(conn *connection) health {
 	}
 }
 
-// isIsolated reports whether a usable node sees no certificates, although it sees blocks, while it reaches little stake, or for long.
+// isIsolated reports whether a usable node sees no certificates and reaches too little stake to form one.
 // Nodes that are cut off together agree with each other, so getHealth does not show it.
 func (c *Core) isIsolated(conn *connection) bool {
+	return c.isUsable(conn) && conn.clock != nil && !hasClockQuorum(conn) && c.clockSlot > int64(conn.status.Head.JustifiedSlot)+maxCertificateAgeSlots
+}
+
+// mayBeCutOff reports whether a usable node lacks certificates for another reason than a few empty slots.
+// A stall of the whole network looks the same, so this only starts a search.
+func (c *Core) mayBeCutOff(conn *connection) bool {
 	if !c.isUsable(conn) {
 		return false
 	}
-	dueSlot := conn.status.Head.JustifiedSlot + maxCertificateAgeSlots
+	head := &conn.status.Head
 	// The first block after empty slots has an old certificate too, so it takes a second one.
 	hasUncertifiedBlocks := slices.ContainsFunc(conn.reports, func(reported *report) bool {
-		return dueSlot < reported.header.Slot && reported.header.Slot < conn.status.Head.Slot
+		return head.JustifiedSlot+maxCertificateAgeSlots < reported.header.Slot && reported.header.Slot < head.Slot
 	})
-	isLongStall := c.clockSlot > int64(conn.status.Head.JustifiedSlot)+maxEmptySlots
-	return hasUncertifiedBlocks || isLongStall || conn.clock != nil && !hasClockQuorum(conn) && c.clockSlot > int64(dueSlot)
+	return hasUncertifiedBlocks || c.clockSlot > int64(head.JustifiedSlot)+maxEmptySlots || c.isIsolated(conn)
 }
 
 func (c *Core) advanceFailover(l *failoverList) {
@@ -133,7 +138,7 @@ func (c *Core) advanceFailover(l *failoverList) {
 	// isSearching also sets the timer, so it runs even while a candidate is being tried.
 	isSearching := c.isSearching(l)
 	if l.candidate == nil {
-		if isSearching || c.isIsolated(l.current) && c.hasReached(l.searchBudget.getNextTokenTimeMs()) {
+		if isSearching || c.mayBeCutOff(l.current) && c.hasReached(l.searchBudget.getNextTokenTimeMs()) {
 			c.dialSearchCandidate(l)
 		} else if l.current.entryIndex > 0 && c.hasReached(l.lastDialTimeMs+c.slotMs) {
 			c.dialCandidate(l, l.current.entryIndex) // A probe of the earlier entries.
@@ -203,9 +208,14 @@ func (c *Core) getCandidateDeadlineMs(candidate *connection) int64 {
 	return candidate.startTimeMs + c.slotMs
 }
 
-// isCutOffFrom reports whether conn is isolated while other is not, and has at least its certificate.
+// isCutOffFrom reports whether other is not isolated, and has a much later certificate than conn, or at
+// least its certificate if conn is isolated.
 func (c *Core) isCutOffFrom(conn, other *connection) bool {
-	return c.isIsolated(conn) && c.isUsable(other) && !c.isIsolated(other) && other.status.Head.JustifiedSlot >= conn.status.Head.JustifiedSlot
+	if !c.mayBeCutOff(conn) || !c.isUsable(other) || c.isIsolated(other) {
+		return false
+	}
+	slot, otherSlot := conn.status.Head.JustifiedSlot, other.status.Head.JustifiedSlot
+	return otherSlot > slot+maxCertificateAgeSlots || c.isIsolated(conn) && otherSlot >= slot
 }
 
 func (c *Core) isCandidateBetter(l *failoverList) bool {

@@ -248,3 +248,14 @@ func TestNodesWithoutBlocksForAnEpochAreReplaced(t *testing.T) {
 	h.produceBlocks(35)
 	h.requireCurrentNodes(3, 4, 5)
 }
+
+func TestStallIsNoReasonToPreferAStaleNode(t *testing.T) {
+	h := newVotingHarness(t, 6, 3)
+	branch := h.head
+	for range 50 {
+		h.advanceTime(testSlotMs)
+		branch = branch.Extend(h.getSlot(), 12, 0)
+		h.importBlock(branch, 0, 1, 2)
+		h.requireCurrentNodes(0, 1, 2)
+	}
+}
