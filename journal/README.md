@@ -64,7 +64,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [204](bug-204-stall-results-pruned.md) | a stall's results were pruned as they became final |
 | [205](bug-205-pending-before-fsync.md) | a status said `pending` before the fsync |
 | [206](bug-206-index-bit-flip.md) | one flipped bit gave wrong answers or reset a store |
-| [207](bug-207-ready-on-congested-link.md) | a node on a congested link was ready far behind |
+| [207](bug-207-ready-on-congested-link.md) | a node on a congested link was ready far behind (a rare case is open) |
 | [208](bug-208-ready-on-slow-disk.md) | a node on a slow disk stayed ready far behind |
 | [209](bug-209-stale-quarter.md) | a stale quarter of the stake made a node ready |
 | [210](bug-210-joiners-vouch.md) | joining nodes vouched for their members |
@@ -99,9 +99,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [312](bug-312-bundle-blocks-start.md) | a bundle server kept a synced node from starting |
 | [313](bug-313-boot-nodes-not-redialled.md) | two new nodes that reached only each other never joined |
 | [314](bug-314-parallel-uploads.md) | parallel uploads on one HTTP/2 connection hang the gateway |
+| [315](bug-315-suspended-lock-holder.md) | a suspended command that shares the outbox makes the gateway hang and exit |
 | [317](bug-317-refused-pin.md) | a refused PIN is tried again |
 | [318](bug-318-absent-token.md) | a key device that was absent once is never used again |
+| [319](bug-319-hung-key-device.md) | a hung or failed key device blocks requests, other accounts and SIGTERM |
+| [320](bug-320-rotated-key-not-found.md) | a running gateway does not find a rotated key |
+| [321](bug-321-token-after-rotation.md) | a running gateway pays nothing after a member key rotation |
 | [322](bug-322-backfill-timeout.md) | feeds and imports gave up on a backfill |
+| [323](bug-323-return-interval.md) | a long-running gateway stops returning to its own node |
 | [324](bug-324-resigned-operation-ignored.md) | an operation that was approved again was never included |
 | [325](bug-325-conviction-lost.md) | a conviction in an orphaned block was lost |
 | [326](bug-326-damage-never-repaired.md) | damage was neither repaired nor reported |
@@ -119,6 +124,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [343](bug-343-restart-loop.md) | a signer in a restart loop was mostly healthy |
 | [344](bug-344-slow-disk.md) | on a slow disk a signer fell behind and blamed the clock |
 | [345](bug-345-read-only-export.md) | an export needed a writable `datadir` |
+| [402](bug-402-forged-vote-exemption.md) | the checker exempted a vote for a forged block |
 | [405](bug-405-far-certificate.md) | one wrong header stopped a signer until its record was removed |
 | [409](bug-409-operator-documents.md) | the operator's documents contradicted the specification |
 | [410](bug-410-dropped-queued-blocks.md) | coot dropped queued blocks |
@@ -143,6 +149,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [519](bug-519-quoted-message.md) | a pacs.008 inside a rejection or beside its cancellation was paid |
 | [520](bug-520-cut-mapping.md) | a cut mapping file paid another member |
 | [521](bug-521-rejected-match-hides-settlement.md) | a match was `rejected` for a payment that had settled |
+| [522](bug-522-dead-connection.md) | one dead connection withholds all results for 30 s |
+| [523](bug-523-hung-fsync.md) | a hung fsync hangs PUT and SIGTERM, with health 200 |
 | [524](bug-524-old-file-does-not-wait.md) | importing yesterday's paid file did not wait |
 | [525](bug-525-comments-as-tokens.md) | comment lines in the caller token file are valid tokens |
 | [526](bug-526-offline-upgrade.md) | the offline upgrade of a 0.1.0 `signer.yaml` was refused |
@@ -150,3 +158,31 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [528](bug-528-lone-site-with-wrong-clock.md) | a lone site with a wrong clock silences its signers (open) |
 | [529](bug-529-deleted-credential.md) | a key whose 0.2.0 credential was revoked got a new one |
 | [530](bug-530-rotation-of-wrong-member.md) | the next key signed another member's rotation |
+| [531](bug-531-slow-link-downloads.md) | after a burst of large blocks, a gateway on a slow link stops reading |
+| [532](bug-532-resubmission-holds-lock.md) | resubmissions in a stall held teal's lock |
+| [533](bug-533-false-reorg-event.md) | a checkpoint sync gave a false `chain_reorg` |
+| [534](bug-534-panic-at-failed-rename.md) | heron panicked when a rename failed at start-up |
+| [535](bug-535-wrong-clocks-block-restart.md) | a few ready nodes with a wrong clock kept all others syncing |
+| [536](bug-536-clock-stake-below-quorum.md) | one node with a wrong clock kept a returning quorum from signing |
+| [537](bug-537-removed-member-served-again.md) | a removed member got the current chain from a node that had synced |
+| [538](bug-538-slow-clock-stays-ready.md) | a node with a slow clock stayed ready far behind in a stall |
+| [539](bug-539-restart-across-genesis.md) | a network that was down at its genesis time did not start |
+| [540](bug-540-time-before-creation.md) | a time applied on the day before the message was created |
+| [541](bug-541-ordinary-csv-refused.md) | well-formed CSV files were refused as ambiguous |
+| [542](bug-542-another-cell-paid.md) | another cell was paid as the amount |
+| [543](bug-543-ordinary-messages-refused.md) | ordinary messages were refused |
+| [544](bug-544-query-converts-outbox.md) | a query stopped a running gateway of version 0.2.0 |
+| [545](bug-545-output-after-failed-open.md) | `--output` kept an earlier file's results if the outbox did not open |
+| [546](bug-546-outbox-through-symbolic-link.md) | no outbox was created through a symbolic link |
+| [547](bug-547-conversion-with-foreign-group.md) | the owner could not convert a 0.1.0 outbox that had another group |
+| [548](bug-548-feed-joins-lines.md) | after a full disk, a transfer was on no valid line of the feed |
+| [549](bug-549-drifting-site.md) | a site whose clocks drift ahead silences its signers (open) |
+| [550](bug-550-sent-during-catch-up.md) | a queued payment was sent before the latest blocks were read |
+| [551](bug-551-gap-blocks-catch-up.md) | with an accepted gap, 16 unread slots stopped all payments |
+| [552](bug-552-queued-payment-crosses-gap.md) | a queued payment was sent across a gap that nobody had accepted |
+| [553](bug-553-converted-queue.md) | a converted outbox sent a UETR that its own records had as settled |
+| [554](bug-554-cut-off-node-on-version-1.md) | 404 for a settled payment just after the own nodes were cut off |
+| [555](bug-555-gap-rereads-history.md) | with a gap, each catch-up downloaded all retained blocks again |
+| [556](bug-556-incoming-lookup-on-version-1.md) | 503 for a settled incoming payment on protocol version 1 |
+| [559](bug-559-false-damage-exit.md) | teal took a deleted branch for damage |
+| [580](bug-580-signer-prefers-stale-node.md) | in a stall a signer left working nodes for a cut-off one |

@@ -13,3 +13,7 @@ heron published a backfilled block with a Pebble batch that nothing fsynced. An 
 ## coot
 
 coot published each backfilled block at once and committed every 32 blocks. It now verifies the blocks of a response, commits them together (at most about 1 MiB at a time), and only then serves them and lowers `earliest_slot`. `TestBackfilledBlockIsDurableWhenVisible` failed before. `backfill_lost_in_power_loss.py` and its control pass. Cost: one commit for each response or MiB, and that much memory.
+
+## teal
+
+teal made each backfilled block readable and lowered `earliest_slot` at once, but committed only after the whole response. It now collects up to 1 MiB of blocks, and inserts and commits them under the store's lock. After a failed commit no read succeeds. Handoffs had the same mistake and are committed at once. Test: `TestCheckpointSyncBackfillAndRetention`, seen failing with the fix taken out. The scripts and their controls pass. They had never hit teal's window. Cost: a commit for each MiB and each handoff.

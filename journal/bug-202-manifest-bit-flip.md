@@ -17,3 +17,7 @@ The first fix left out the loss of an older, unflushed log, on the wrong guess t
 ## coot
 
 coot has no Pebble, but its table had the same mistake: bbolt takes a damaged meta page for a torn write and opens the previous commit. The fix and its tests are those of bug 206, and for held transfers those of bug 203. The script damages heron only.
+
+## teal
+
+teal has no Pebble, but took a missing write-ahead log for an earlier state and a missing database for a new store. The database now counts its commits, and two small files beside it repeat the count after each one. A lower count in the database is fatal. An older test required a lost database to look like an empty store, and was replaced. Test: `TestLostCommitsAreDamage`, seen failing with the fix taken out. The script concerns heron only. Cost: one more synchronous write for each commit (not timed), and database format 4, migrated at the first start.

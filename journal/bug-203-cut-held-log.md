@@ -17,3 +17,7 @@ coot's watermark covered only the last segment, was never fsynced, and counted a
 Eight of the ten cases of `TestLostHeldRecordsAreRefused` failed before. `TestFormat2HeldLogIsMigrated` and `TestFormat1StoreOpensWhole` cover the upgrade, and four stores of e735fb4 written under load resumed with the new program. `held_log_truncation.py --client coot` passes for a cut and for a missing segment (coot refuses to start and names the file), and so do the controls.
 
 Cost: a second fsync for each acknowledgement. `BenchmarkAcknowledge100` went from 2.27 ms (2.07 to 2.57) to 2.54 ms (2.39 to 2.77) in three alternating runs; a slower disk pays more. Damage to the manifest alone is fatal although no transfer is lost.
+
+## teal
+
+In teal the marker that proved an fsync was in the tail of the same file, and nothing listed the segments. An inventory, written in turn to two files, now has each segment's number of records. It grows after the data's fsync and before the acknowledgement, and shrinks before a compaction. The database records that `held/` exists. A shortfall is fatal, and the damaged log is left as it is. Test: `TestLossOfAcknowledgedRecordsIsFatal`, `TestMissingHeldDirectoryIsDamage`, seen failing with the fix taken out. The scripts and their controls pass. Cost: a second synchronous write for each group of acknowledgements (not timed), and segment format 2, migrated at the first start. The test of torn writes had cut an acknowledged record, and now cuts an unacknowledged one.

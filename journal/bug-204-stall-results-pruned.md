@@ -13,3 +13,7 @@ heron pruned by the finalized epoch alone. With `--retain-epochs` it now stores,
 ## coot
 
 coot pruned by the finalized epoch alone. Its table now has one row for each epoch of the clock, with the finalized slot and the time, and a block is deleted only when its row is `--retain-epochs` old. `TestRetentionCountsFromFinalization`, which includes restarts, failed before. The script and its control pass. Cost: a block stays up to about an epoch longer, so `TestRetentionPrunesOldHistory` now expects slot 21 instead of 24. A first version pruned only when the finalized epoch rose, so it deleted nothing during a second stall; it now also prunes when the head's epoch changes.
+
+## teal
+
+teal pruned by a block's slot alone. It now stores the finalized slot with the clock slot once an epoch, and prunes only what was final the whole period ago. It keeps the block before an empty cutoff slot, which the backfill would otherwise fetch again. Test: `TestRetentionCountsFromFinalizationAcrossARestart`, seen failing with the fix taken out. The scripts and their controls pass. Cost: a stall's blocks stay for the retention period after it.

@@ -13,3 +13,7 @@ Pebble checksums heron's keys, so the index faults do not apply. The same mistak
 ## coot
 
 coot created a missing bucket or table, and accepted bbolt's fallback to the previous commit. Each commit now raises a counter in the table, which `chain/watermark` repeats before anything is published. A lower counter, a missing bucket or an empty table beside stored blocks, and a missing block segment that the table refers to, are fatal errors that name the cure. `TestLostChainDataIsRefused` and `TestMissingBlockSegmentIsRefused` failed before. Both coot cases of `bit_flip_resets_store.py` and their control pass. Cost: one more fsync for each commit. The table as a whole still has no checksum; each row has one.
+
+## teal
+
+SQLite's indices have no checksums, and teal took a miss for an absence. A start now checks the small tables, and a missing genesis beside blocks or states is damage. A range of blocks is checked by its headers' links. A missing block and each record are confirmed in a second index. A transfer that the sender index lacks is damage if it is unfinalized or the history is complete. An integrity check of the whole database at each start was rejected, because its time grows with the chain. Test: `TestFlippedBitInAnIndexGivesNoWrongAnswer`, seen failing with the fix taken out. The scripts and their controls pass. Cost: two more indices, built once in the migration. `TestDamagedSenderIndexRowIsReported` changes one bit of a row of the sender index; each of its two cases was seen failing with its check taken out. Still open: while `earliest_slot` is above 0, a damaged row of a finalized transfer gives `history_unavailable`, not an exit. To tell that row from pruned history, teal would need each account's nonce at `earliest_slot`, a second copy of the index, or a scan of all stored blocks for each miss; none was tried. Taking every miss for damage was tried, and refuses a healthy pruned store, which `TestPrunedTransferIsUnavailableAndNotDamage` shows. `TestDamagedSenderIndexRowOfAFinalizedTransferIsReportedAfterPruning` skips with "known bug 206" while the bug shows, and fails once it does not.

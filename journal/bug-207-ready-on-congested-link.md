@@ -1,4 +1,4 @@
-# Bug 207: a node on a congested link was ready far behind
+# Bug 207: a node on a congested link was ready far behind (a rare case is open)
 
 Found by an independent test of joining and syncing (model-labelled).
 
@@ -7,6 +7,8 @@ Found by an independent test of joining and syncing (model-labelled).
 The specification counted a status as fresh from its arrival. Its age is now measured by its `clock_ms` (NET-STATUS-5), only a fresh one vouches, and readiness ends when no peer is current, when a certificate stays ahead, or when over a third of the stake is ahead (SYNC-RETURN-1). `sync/delayed_statuses`, `sync/no_current_peer` and `sync/members_ahead` failed on all three clients before.
 
 That first rule was wrong in two ways. Lagging nodes vouched for each other with fresh statuses, which SYNC-ROUND-6 and `sync/lagging_peers` now cover. And it let one client's false statuses stop every ready node ([bug 502](bug-502-one-client-blocks-readiness.md)).
+
+One later run of `slow_link_stays_ready.py` still had teal answer briefly 45 slots behind, while coot lacked the fix of bug 535. The cause is not known; the lagging nodes there belong to members with three quarters of the stake, which is outside A4 once they lose their other peers. `make test-known-bugs BUG=207` repeats it.
 
 ## heron
 
@@ -19,3 +21,7 @@ coot counted a status as fresh from its arrival. It now uses the status's own cl
 That was not enough: `slow_link_stays_ready.py` still failed 5 of 5 runs, with coot up to 22 slots behind. A dump of coot's peers at the exit showed that the other lagging nodes vouched with fresh statuses, while those of the up-to-date peers were 7 to 20 s old and so disputed nothing. Exit (b) now counts a ready peer whose status is not fresh as having a better head, unless a ready peer with a fresh status agrees with the node. It also waits while a verified certificate of the last 32 slots is above the head. Without the "unless", three conformance cases failed, because one silent peer blocked the exit. `TestLaggingPeersDoNotOutvoteDelayedReadyOnes` and `TestRecentCertificateAboveTheHeadKeepsTheNodeSyncing` failed before. With coot as every node, 4 of 4 runs of about 40 slots then passed, at most 4 slots behind.
 
 Cost: a node whose clock is over 5 slots from all of its peers' is not ready, and after an outage dead connections or an unavailable certified block can delay exit (b).
+
+## teal
+
+teal counted a status as fresh from its arrival. Only a status written within two slots now vouches, and a node without a current peer returns to syncing. That was not enough: the slow-link script still showed teal 23 slots behind. A log of its passes showed the lagging nodes, of different staked members, vouching for each other, because their own connections carried no blocks. A recent certificate without its block, and late statuses of ready peers, now block that exit. Test: `TestOnlyAFreshStatusOfAnEstablishedPeerVouches`, `TestDelayedStatusesDoNotKeepANodeReady`, `TestLaggingPeersDoNotMakeEachOtherReady`, seen failing with the fix taken out. In three later runs teal was at most 4 slots behind. The congested-link script passed with the first part. The controls were not run. Cost: a node on such a link answers 503 for longer.

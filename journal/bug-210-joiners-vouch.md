@@ -13,3 +13,7 @@ heron counted any peer that completed a pass. It now sends and reads the `Synced
 ## coot
 
 coot let any live peer vouch. It now sends and reads `Synced`, and only established peers vouch. The case `joining peer` of `TestOnlyFreshEstablishedStakeVouches` failed before. The script and its control pass. The conformance case `sync/pause` then failed once: a vouching peer without blocks kept the only server excluded for 32 slots. An excluded peer is now used again if no other has the waiting proof's source (`TestExcludedPeerIsUsedIfNoOtherHasTheWaitingSource`, which failed before).
+
+## teal
+
+teal let any live peer count for its member. Only one that has sent `Synced` or a ready status now vouches. Test: `TestOnlyAFreshStatusOfAnEstablishedPeerVouches`, seen failing with the fix taken out. The script passes with teal as the returning node.

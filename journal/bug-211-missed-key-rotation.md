@@ -13,3 +13,7 @@ heron tried another credential only while syncing. It now remembers, for 1,024 p
 ## coot
 
 coot tried its next credential only while syncing. It now remembers, for 1,024 peers, which credentials each has refused, presents the next to that peer, and dials it again. `TestRefusalChangesTheCredentialForThatPeerOnly` tests the new functions, so it could not run before; the conformance case `session/missed_key_rotation` is the test that shows the bug. `key_rotation_strands_ready_nodes.py` with its control, and `rotation_on_slow_link.py`, pass.
+
+## teal
+
+teal tried another credential only while syncing. It now remembers each peer's refusal, presents that peer the next credential in any state, and dials it again after half a slot. It heeds only peers that it dialled or had accepted. Test: `TestReadyNodePresentsItsNextCredentialToAPeerThatRefused`, seen failing with the fix taken out. Three scripts and their controls pass. The fourth failed its set-up, because a rotation now needs the new key's signature.

@@ -13,3 +13,7 @@ heron's locator skipped the common blocks that its peers still had, and checkpoi
 ## coot
 
 coot's locator now also has the oldest block of its chain at or above the peer's `earliest_slot`, and a verified anchor block that is already in its tree. `TestLocatorHasTheOldestBlockOfAPruningPeer` failed before; the anchor entry has no test of its own. The script's first pass proved nothing, because after the first fix of bug 204 the coot peers had not pruned. With that corrected all peers had `earliest_slot` 32, and finality was back within 10 slots. The control passes.
+
+## teal
+
+teal's locator skipped the common blocks that a pruned peer still had, and it refused an anchor in its tree. The locator now lists that anchor and the oldest block that the peer can have. Test: `TestLocatorListsTheOldestBlockOfAPrunedPeerAndTheAnchor`, seen failing with the fix taken out. The script passes; its control was not run.

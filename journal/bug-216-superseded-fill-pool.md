@@ -13,3 +13,7 @@ heron counted stale transfers when the head changed, and did not lower the count
 ## coot
 
 coot counted stale transfers only when the head changed the account. It now reads a sender's transfers again when finality changes an account that has stale ones. `TestSupersededStaleTransfersFreeTheirRoom` failed before. The script and its control pass. Cost: one more scan of the log in that case.
+
+## teal
+
+teal counted stale transfers without testing whether they were superseded. A submission now recounts each sender with stale transfers whose finalized account has changed, also after a reload. Test: `TestSupersededStaleTransfersFreeTheirRoom`, seen failing with the fix taken out. The scripts and their controls pass.

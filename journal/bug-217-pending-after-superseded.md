@@ -13,3 +13,7 @@ heron now holds the head's unfinalized predecessors of an accepted transfer (HOL
 ## coot
 
 coot now reads a transfer's unfinalized predecessors from its blocks, checks their links and signatures, and logs them before it. For each sender it remembers how far the log is complete, so that they are written once; after a restart they may be written once more. `TestPredecessorsAreHeld` failed before. `TestQueueIsTheLongestChain` relied on a submission without its predecessor, and now writes that entry to the log directly. The script and its control pass. Cost: about 48 bytes for each sender with an unfinalized transfer, and that read under the pool's lock when a sender changes nodes.
+
+## teal
+
+teal could follow `previous_hash` only through transfers that it held. It now also holds an accepted transfer's included predecessors. A 4-byte tag for each sender spares the search when the chain is known to be held. Test: `TestIncludedPredecessorsAreHeldWithATransfer`, seen failing with the fix taken out. The scripts and their controls pass. Cost: up to 4 MiB, and a search of the unfinalized blocks when a sender changes node or the node restarts. The first version searched under the ledger's lock, which caused bug 532.

@@ -13,3 +13,7 @@ heron dropped a removed member's nodes as soon as its head had the removal. It n
 ## coot
 
 coot closed a removed member's sessions as soon as its head had the removal. Such a peer is now in a state of its own, in which it gets statuses and responses only, until 8 slots after the removal is finalized. The conformance case `session/departing_peer` is its test. The script and its control pass.
+
+## teal
+
+teal disconnected a removed member at its next check of credentials. It now keeps such a peer for statuses and requests until eight slots after the removal is final. Test: `TestRemovedMemberDepartsEightSlotsAfterFinality`, seen failing with the fix taken out. The scripts and their controls pass.

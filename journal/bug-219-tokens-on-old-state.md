@@ -13,3 +13,7 @@ heron checked tokens on its head state in every sync state. It now follows API-A
 ## coot
 
 coot judged tokens on any head state. A node that is not ready now answers by API-AUTH-2, and reads its state before it checks the token. `TestSyncingNodeJudgesNoToken` failed before with both a wrong 200 and a wrong 401. `syncing_node_accepts_revoked_token.py` and its control pass. Cost: with TLS, a node that is not ready serves no history and ends its event streams.
+
+## teal
+
+teal judged tokens on its head state, however old. While it is not ready it now answers 503, except for diagnostic paths and faults that need no state. Test: `TestSyncingNodeDoesNotJudgeTokens`, seen failing with the fix taken out. The scripts and their controls pass. Cost: with TLS, a syncing node serves no history.

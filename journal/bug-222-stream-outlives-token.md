@@ -13,3 +13,7 @@ heron authenticated an event stream once. It now does so in every slot. `TestEve
 ## coot
 
 coot already checked a stream's token in each slot, and needed no change. `event_stream_outlives_token.py` and its control pass.
+
+## teal
+
+teal checked a stream's token once. It now checks it in each slot. Test: `TestEventStreamEndsWithItsToken`, seen failing with the fix taken out. The scripts and their controls pass. Cost: a signature check for each stream and slot; with TLS a stream also ends when the node stops being ready.

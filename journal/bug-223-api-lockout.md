@@ -13,3 +13,7 @@ heron protected a connection from the first byte of a request, and net/http wait
 ## coot
 
 coot protected a connection only after authorization, so it could not be locked out. It did wait for the declared body before it sent a 401; it now answers at once with `Connection: close`. `TestSyncingNodeJudgesNoToken` checks that header, and failed before. The script and its control pass.
+
+## teal
+
+teal protected every connection with a request in progress, and waited for the body of a refused one. Only an authenticated request now protects its connection, and a refused one is answered at once and closed. Test: `TestUnauthorizedRequestIsAnsweredWithoutItsBody`, seen failing with the fix taken out. The scripts and their controls pass.

@@ -19,3 +19,7 @@ heron's part is the node's own clock in `NodeClock` (bug 212). It has no test of
 ## coot
 
 coot now reports its own clock in `NodeClock` (see bug 212); the rest of the fix is the signer's. The script and its control pass.
+
+## teal
+
+The cause is in the signer. teal's part is to send `NodeClock` before each status, with the clock stake measured against the same reading, taken after any fsync. Test: `TestClockStakeCountsTheShareOfAMembersCurrentNodes`, seen failing with the fix taken out. The script passed before the clock stake was weighted by nodes; its control was not run.

@@ -13,3 +13,7 @@ heron fsynced only what it wrote. It now fsyncs every file and directory of the 
 ## coot
 
 coot fsynced only what it wrote. After taking the lock it now fsyncs every file and directory of the store, and the parent. `TestRestoredFilesAreSyncedAtOpen` asks the file system whether a copied file has disk space yet; it failed before, and skips on a file system without delayed allocation. The script and its control pass. Cost: one fsync for each file at start-up.
+
+## teal
+
+teal took the files that it found for durable. It now fsyncs them all after taking the lock, and checkpoints SQLite's log, which writes again what a failed fsync may have left in the page cache. A state file whose fsync fails is deleted if an older one exists. Test: `TestStartSyncsEveryFileAndDirectory`, seen failing with the fix taken out. The scripts and their controls pass. Cost: an fsync for each file at each start.

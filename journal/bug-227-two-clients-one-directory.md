@@ -13,3 +13,7 @@ heron's only lock was Pebble's, taken after it had written `client`. It now take
 ## coot
 
 coot wrote `client` before it took the lock; the order is now reversed. `TestLockedDirectoryIsNotClaimed` failed before. The script read `client` 0.1 s after the loser's exit, which can now be before the winner has written it. A copy that waits for the file found no mismatch in 100 starts, and its control passes.
+
+## teal
+
+teal wrote `client` before it took the lock. It now locks first. Test: `TestOnlyANewUnlockedDirectoryIsClaimed`, seen failing with the fix taken out. The scripts and their controls pass.

@@ -13,3 +13,7 @@ heron reserved memory for parsed items after an unlimited number of parses, and 
 ## coot
 
 coot parsed any number of JSON submissions at once, before it reserved their answers. Parsing now takes one of the two worker slots until the answer is reserved. `TestJSONSubmissionWaitsForAWorker` failed before. In the script coot adds 73 MiB, against 1,357 to 1,727; the control passes. Cost: at most two JSON submissions are parsed at a time.
+
+## teal
+
+teal built an error for each malformed item, and reserved nothing for it. It now reserves for an upper bound of the items before parsing, with half of the budget for one member, and equal errors share one value. Test: `TestMalformedItemsNeedTheAnswerBudget`, seen failing with the fix taken out. The scripts and their controls pass. teal added 72 and 61 MiB.

@@ -13,3 +13,7 @@ heron had one deadline for a whole frame. Each 32 KiB now extends it. `TestFrame
 ## coot
 
 coot's timeout covered a whole frame; each further 32 KiB now restarts it. Two more causes showed in its code. Its server released 64 KiB at a time under `--serve-rate`, and now releases 16 KiB. And a checkpoint sync asked every slow server for the same first chunks; it now repeats a chunk only after all have been requested. `TestProgressReaderRestartsTheTimeoutOnlyAfterEnoughBytes` tests only the new reader, and the other two changes have no Go test. All three scripts pass, and the controls of the two that join; coot joined from slow servers in 38 s where the rate allows 32. Cost: a peer that sends just enough can hold a fetch open for a whole frame.
+
+## teal
+
+teal timed whole frames, and had a second timer on a member's first fetch. Each 32 KiB now restarts the timeout, and the second timer is gone. Test: `TestProgressWithinAFrameRestartsTheTimeout`, seen failing with the fix taken out. The scripts pass; their controls were not run. Cost: a slow peer's first fetch can delay readiness for longer.

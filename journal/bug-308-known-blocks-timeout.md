@@ -15,3 +15,7 @@ heron aborted a fetch that delivered only known blocks for one timeout, and star
 ## coot
 
 coot ended a fetch that brought only known blocks for one timeout. Known blocks with rising slots now count as progress, and the next locator for that peer starts where an incomplete fetch ended. `TestKnownBlockIsProgressAndTheNextFetchResumesAfterIt` failed before. It and `TestFirstFetchDelaysExitWhileItMakesProgress` replace two tests of the old rule. In the script coot switches after 28 slots without an exclusion, against 96 to 119; the control passes.
+
+## teal
+
+The report did not name teal, but its first fetch while syncing was also timed by new blocks only. Known blocks now count, and the next locator for a peer starts where an aborted fetch ended. The test of the first fetch required the old timeout, and now requires the new one. `TestNextFetchResumesAfterTheKnownBlocksOfAnAbortedOne` tests the resumption, and was seen failing with it taken out. The script passes; its control was not run.

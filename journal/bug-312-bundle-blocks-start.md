@@ -13,3 +13,7 @@ heron waited up to 30 minutes for a bundle, and a decoding error was always fata
 ## coot
 
 coot waited up to 30 minutes for a bundle, and treated an undecodable one as invalid. The download now has the idle timeout of SYNC-BUNDLE-1, and past genesis an undecodable bundle is a warning. `TestStalledBundleDownloadTimesOut` tests the new parameter, so it could not run before; the error page has no Go test. Both scripts and their controls pass.
+
+## teal
+
+teal waited up to 30 minutes for a bundle, and one that did not decode was fatal. A download now ends after 5 s without progress (60 s at genesis), and past genesis either failure is a warning. Test: `TestFaultyBundleServerDoesNotStopASyncedNode`, seen failing with the fix taken out. The scripts and their controls pass.

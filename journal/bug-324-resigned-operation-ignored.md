@@ -13,3 +13,7 @@ heron followed the old GOSSIP-OPERATION-2. A copy with other approvals now repla
 ## coot
 
 A pooled operation with other approvals that fails on the head is now replaced, also in the list of submitted operations. `TestResignedOperationReplacesAnInvalidCopy` failed before. The script and its control pass. Cost: one more check for a copy with other approvals.
+
+## teal
+
+teal called an operation a duplicate by its root alone. A pooled copy that has other approvals and fails on the head is now replaced. Test: `TestOperationApprovedAgainReplacesItsInvalidCopy`, seen failing with the fix taken out. The scripts and their controls pass.

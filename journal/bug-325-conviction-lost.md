@@ -13,3 +13,7 @@ heron pooled only gossiped evidence. It now pools that of each imported block. A
 ## coot
 
 coot now pools the evidence of each imported block. At start-up it reads the head's unfinalized blocks for evidence, if the head's convictions differ from the finalized ones. `TestEvidenceOfAnUnfinalizedBlockIsPooled` failed before. The script and its control pass.
+
+## teal
+
+teal pooled only gossiped evidence. It now also pools that of imported blocks, and of its head's unfinalized chain at start-up. Test: `TestEvidenceOfAnUnfinalizedBlockIsPooledAcrossARestart`, seen failing with the fix taken out. The scripts and their controls pass.

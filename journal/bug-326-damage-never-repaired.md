@@ -8,10 +8,24 @@ NODE-STORE-3 now covers damage that a request finds.
 
 ## heron
 
-heron only logged a damaged block, and exited if a status query met it. An exit's only cure would also drop the held transfers, so heron now repairs: each failed read lists the block, and the node asks one peer for it in each slot. It appends the copy, because another block may have the old range of a cut segment. Until then the block gives 500, its transfers `history_unavailable`, and the log an error; that lasts if no peer has the block. A snapshot that a request finds damaged is now deleted, and written again if an older one remains.
+heron only logged a damaged block, and exited if a status query met it. An exit's only cure would also drop the held transfers, so heron repairs: each failed read lists the block, and the node asks one peer for it in each slot. It appends the copy, because another block may have the old range of a cut segment. A damaged snapshot is deleted, and written again if an older one remains.
 
-`TestDamagedFinalizedBlockIsFetchedAgain` and `TestSnapshotThatARequestFindsDamagedIsWrittenAgain` failed without the fixes. With `--client heron` the script passes, with 500 at the first request and 200 at the next, and so does its control.
+The first fix wrongly took every system error for a temporary one, and retried without limit. Now only a lack of descriptors or memory is temporary. If the new copy is unreadable too, the node exits. A damaged block that no peer serves for 8 slots becomes a gap: `earliest_slot` rises past it, requests get 410, and the backfill fetches it once a peer has it. An exit there would have let each request stop the node. An unreadable block or oldest snapshot may be the only intact copy, so it stays and the node exits.
+
+Five tests failed without their fixes: `TestDamagedFinalizedBlockIsFetchedAgain`, `TestSnapshotThatARequestFindsDamagedIsWrittenAgain`, `TestUnreadableBlockIsFetchedAgainOrFatal`, `TestDamagedBlockThatNoPeerHasBecomesAGapUntilItIsBackfilled` and `TestUnreadableSnapshotIsDeletedUnlessItIsTheOldest`. `damaged_block_never_repaired.py` passes. So does `unreadable_block_is_never_repaired.py` with its controls: by an exit where the whole file is unreadable, and by the gap with pruned peers.
+
+The cost: a gap also removes the intact transfers and the finality proof of its block. A block that is not older than both finalized snapshots cannot become a gap. If no peer has it, it gives 500 until finality moves on, which in a stall has no limit.
+
+That case is still open, and breaks NODE-STORE-3 step 3. An exit after the repair timeout takes one line, but a partition of 8 slots would then cost the store. In an experiment with snapshots at slots 8 and 16 and finality at 19, a store with a damaged block 17 did not open again. Its only cure drops the held transfers, whereas the running node has the state in memory and repairs the block once a peer returns. With block 10 damaged the store opened, so each request could stop the node again. A gap removes a block that a replay needs. A full fix would first write a snapshot past a finalized block and delete the older ones, and needs another path for an unfinalized block; that was not tried.
+
+`TestDamagedRecentBlockThatNoPeerServesStopsGiving500` shows the case through the API handler, for a block between the snapshots, one after both and an unfinalized one. Each gives 500 for 64 slots and 200 after a repair with an intact copy, and skips with "known bug 326". It fails once the 500 ends: all three cases failed with a trial exit, and the first with a trial gap.
 
 ## coot
 
 coot aborted each download of a damaged snapshot and kept the file. It now deletes the file, saves its finalized state in its place, and exits with an error that says to start again. Rebuilding the older state was rejected, since it can need a replay from genesis under the chain's lock. `TestDamagedSnapshotIsReportedWhenServed` failed before. `coot_damaged_snapshot.py` and its control pass. Cost: a restart, after which the older checkpoint's state gives 404 until the next epoch.
+
+A second test found that coot still answered 500 indefinitely when reads of a block file failed with EIO, since only wrong or missing data was fatal. Now any failure to open or read an existing block file or snapshot for a request is fatal, other than a lack of descriptors or memory, and the error names the file and both cures. Counting EIO as damage was rejected: recovery truncates a damaged tail and deletes a damaged snapshot, and unreadable data may be intact. `TestUnreadableFileIsFatalWhenServed` failed before for a block, a transfer and a snapshot. `unreadable_block_is_never_repaired.py --client coot` and its control pass. Cost: one transient EIO stops the node.
+
+## teal
+
+teal turned damage that a request found into a 500. It now exits with the remedy, for the API and for peers, and a start deletes damaged state files. Test: `TestDamageThatARequestFindsEndsTheProcess`, seen failing with the fix taken out. The scripts and their controls pass. A later test showed that a read error such as EIO still gave 500. That now exits too (`TestUnreadableFileEndsTheProcessAndAShortageDoesNot`, seen failing), and its script passes. Cost: it does not fetch the one block again; the remedy is a resync.

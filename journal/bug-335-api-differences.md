@@ -13,3 +13,7 @@ heron kept empty query values, routed before it parsed the query, allowed `HEAD`
 ## coot
 
 coot now parses the query before it routes, counts the 10,001st item only if it is complete, and answers a status query with item errors while a pin is not established. `TestMalformedRequestsPrecedeOtherErrors` failed before for the first two. `api_edge_differences.py` passes. In `api_answers_after_checkpoint_sync.py` the clients now agree, but it still exits with 1 for the 404 of a state before the anchor, which the spec now allows. Both controls pass.
+
+## teal
+
+teal already gave the answers that the specification now lists, and is unchanged. The first script passes. The second still reports the 404 for a state before the anchor, which teal does not rebuild and the specification now allows.

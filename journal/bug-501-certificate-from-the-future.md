@@ -13,3 +13,7 @@ go-libp2p's TLS transport takes no certificate template, so heron now runs that 
 ## coot
 
 libp2p's TLS transport takes no certificate template, so coot now runs the handshake itself on libp2p's identity, with fixed dates. `TestCertificateDatesDoNotDependOnTheClock` failed before, and `TestDialRefusesAnotherKey` checks that the key is still verified. The direct port already had fixed dates. The script and its control pass.
+
+## teal
+
+libp2p's TLS transport dated teal's certificate by the clock at start-up, and takes no template. teal now runs the handshake itself, on libp2p's identity and verification, with fixed dates. Test: `TestCertificateDatesDoNotDependOnTheClock`, seen failing with the fix taken out. The script passes; its control was not run.

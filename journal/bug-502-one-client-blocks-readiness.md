@@ -13,3 +13,7 @@ heron counted a member as ahead on the word of any one of its nodes. One functio
 ## coot
 
 coot now applies SYNC-ROUND-5 in one function. An excluded peer that is used again comes last, and is skipped once a pass has imported, because a false head would otherwise take its member's only fetch. `TestOneClientsFalseHeadsStopNoNode` failed before. Both cases of the script pass, with all three clients and with coot under all three names. They recovered in 13 to 16 s at first, and in 6 to 8 s once a fetch ended at its first timeout.
+
+## teal
+
+teal counted a member as ahead if any one of its peers claimed so. Each such test now also has to hold with any one client disregarded. Test: `TestOneClientAloneCannotClaimABetterChain`, seen failing with the fix taken out. Both cases of the script pass; the controls were not run.

@@ -13,3 +13,7 @@ heron wrote the synced marker at a start before genesis. It now only assumes it 
 ## coot
 
 coot now writes the marker only while ready at or after genesis, and reads the clock before the state, so that a step across the genesis cannot write it. `TestMarkerIsWrittenOnlyIfReadyAfterGenesis` failed before. The script passes with all three clients, and with coot as every node.
+
+## teal
+
+teal wrote the synced marker at any start before genesis. Such a start now counts only in memory, until the clock gains four slots. Test: `TestStartBeforeGenesisCountsAsSyncedOnlyUntilTheClockSteps`, seen failing with the fix taken out. The script passes; its control was not run.

@@ -13,3 +13,7 @@ heron's fix of bug 211 goes through the file in a cycle, so it also returns to t
 ## coot
 
 The fix of bug 211 wraps around to the earlier credential, which `TestRefusalChangesTheCredentialForThatPeerOnly` checks, so coot needed no further change. The script and its control pass.
+
+## teal
+
+The fix of bug 211 covers this in teal, because its choice for a peer wraps around to the earlier credential, as that test checks. The script passes; its control was not run.

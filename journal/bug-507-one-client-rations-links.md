@@ -13,3 +13,7 @@ heron extended bans and exclusions to all of a member's nodes. One function now 
 ## coot
 
 coot's three penalties for a whole member now share one function for NET-MEMBER-2. `TestExclusionExtendsToOtherClientsOnlyFromTwo` failed before; it tests that function through the sync exclusions, not through the links. The script and its control pass. Cost: a node whose client is not known yet is dialled, and refused after its Hello.
+
+## teal
+
+teal extended link bans, peer bans and exclusions to a whole member. All three now use one function that spares the member's other clients. Test: `TestExclusionsOfOneClientSpareTheMembersOtherClients`, seen failing with the fix taken out. The script passes; its control was not run.

@@ -13,3 +13,7 @@ In `upgrade_required` heron fetched like a ready node. It now runs passes, with 
 ## coot
 
 In `upgrade_required` coot now syncs from a checkpoint of a version that it implements when a peer lacks the blocks, rotates its credentials and keeps unverified peers. `TestCheckpointSyncPassesAPostponedUpgrade` failed before. In the script's case with pruned peers coot becomes ready. So it does with `--rotation`, in a copy of the script that also signs with the new key.
+
+## teal
+
+teal used checkpoint sync, unverified peers and its next credential only while syncing. It now does so in `upgrade_required` too. Test: `TestNodeThatMissedAPostponedUpgradeSyncsFromAPrunedPeer`, seen failing with the fix taken out. The script passes, and so does its rotation case in a copy that adds the new key's signature. The controls were not run.

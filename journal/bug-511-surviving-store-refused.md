@@ -6,4 +6,4 @@ Found by an independent test of the operator's tools (model-labelled).
 
 **Cause.** NET-SESSION-4 accepts a credential that a node cannot verify only on a connection that it dialled, and only while it is syncing.
 
-No fix was tried. Dialling back would let anyone make a node dial any address, and keeping inbound strangers needs bounds that the specification does not have yet.
+No fix was tried. Dialling back would let anyone make a node dial any address, and keeping inbound strangers needs bounds that the specification does not have yet. `make test-known-bugs BUG=511` shows it.

@@ -13,3 +13,7 @@ heron now ignores a bundle that fails against the pin and is older than it, with
 ## coot
 
 coot now only warns if a bundle from before the pin's epoch lacks the pinned sets. `TestBundleWithoutThePinnedSetsIsIgnoredOnlyIfOlder` failed before, and in the script coot joins.
+
+## teal
+
+teal exited for any bundle that did not lead to the pin. It now ignores one of an earlier epoch, with a warning. Test: `TestBundleThatFailsThePinIsIgnoredOnlyIfItIsOlder`, seen failing with the fix taken out. The script passes; its control was not run.
