@@ -10,4 +10,6 @@ Found by an independent test of payment files and reports (model-labelled). `1,2
 
 **Cost.** An integer amount before a short number, such as `100,17` under `amount,invoice`, needs decimals or quotes. `TestCheckExtraColumns` had such rows and now writes `3.00`.
 
-**Alternatives and mistakes.** The first version refused `12,EUR`. One case remains undetected: every row has an integer amount, omits its last cell and has a split description. That file equals an ordinary export with a column of numbers.
+**Alternatives and mistakes.** The first version refused `12,EUR`. One case remains open: a row that omits its last cell and has a split description without a sign, such as `Rent,2027,1250`, in a file where another row has a number in that column. That file equals an ordinary export with a column of numbers.
+
+`TestRefuseFaultyFilesThatLookOrdinary` has the remaining case, as an expected failure.

@@ -8,4 +8,4 @@ Found by an independent test of the files' fixes (model-labelled). Without `Intr
 
 **Test.** `TestTimesWithoutSettlementDateApplyOnTheCreationDate`.
 
-**Cost.** If the zones disagree, `FrTm` waits for the later reading, and a deadline may be refused as ambiguous.
+**Cost.** If the zones disagree, the time is refused as ambiguous until its later reading (see bug 564).

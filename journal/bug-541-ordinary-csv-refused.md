@@ -10,4 +10,4 @@ Found by an independent test of the files' fixes (model-labelled). `Bob,100.50,E
 
 **Cost.** An unquoted `Lease,12.05` before the amount 1250 pays 12.05 if every row omits as many cells as it splits: it equals an ordinary row. A single row `Bob,100,4711` is still refused, as is `12,50` with `--decimal-separator point`.
 
-`TestRefuseFaultyFilesThatLookOrdinary` has the remaining case, as an expected failure.
+`TestRefuseFaultyFilesThatLookOrdinary` has the wrong payment and `TestReadOrdinaryFilesThatLookFaulty` the refused single row, as expected failures.

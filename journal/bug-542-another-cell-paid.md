@@ -4,10 +4,10 @@ Found by an independent test of the files' fixes (model-labelled). Stray quotes 
 
 **Cause.** Stray quotes were considered only after the last required column. Suspect rows counted as evidence for each other.
 
-**Fix.** A short row is read again without a cell's quotes. A row with a sign of a split description is no evidence.
+**Fix.** A short row is read again without a cell's quotes. A row with a sign of a split description is refused (see bug 563).
 
 **Test.** `TestRefuseAnotherCellAsTheAmount`.
 
-**Cost.** A file in which nearly every description ends in a number, before a whole amount and a numeric column, needs quotes or decimals. `Rent,2027,1250` in every row has no sign and remains undetected.
+**Cost.** A description that ends in a number, before a whole amount and a numeric column, needs quotes (bug 565). `Rent,2027,1250` has no sign, and remains undetected if another row has a number in the last column.
 
 `TestRefuseFaultyFilesThatLookOrdinary` has the remaining case, as an expected failure.

@@ -4,7 +4,7 @@ Found by an independent test of the files' fixes (model-labelled). `CpyInd` with
 
 **Cause.** The rules ignored the indicator's value, matched any prefix, and read the end of a day as 00:59.
 
-**Fix.** The value counts, ordinary words are exempt, and a deadline of 23:59 keeps its date.
+**Fix.** The value counts, and ordinary words are exempt. An exemption for deadlines of 23:59 caused bug 566 and was undone, so that refusal remains: `TestReadOrdinaryFilesThatLookFaulty` has it as an expected failure.
 
 **Test.** `TestReadValuesThatResembleMarkers`. The ambiguous time in `TestTimesApplyOnTheLocalSettlementDate` is now 23:58:59Z.
 

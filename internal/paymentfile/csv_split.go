@@ -25,8 +25,7 @@ const (
 	splitImpossible     splitLikelihood = iota
 	splitNeedsShortRows                 // The row is read as written, unless a row of the file omits cells.
 	splitPossible                       // It also needs minRegularRowCount regular rows, and is one itself.
-	splitLikely                         // It needs them too, and is not one.
-	splitEvident                        // The row is refused.
+	splitEvident                        // The row is refused, regardless of the other rows.
 )
 
 // splitReading is another payment for which a row may stand, with its cells shifted.
@@ -43,15 +42,13 @@ func (c *ambiguityChecker) addSplitReadings(paymentIndex int) {
 	for shift := 1; shift <= maxSplitCount && c.lastRequiredIndex+shift < len(rows.record); shift++ {
 		reading := splitReading{paymentIndex: paymentIndex, shift: shift}
 		for start := range c.lastRequiredIndex + 1 {
-			likelihood := c.rateSplit(start, shift)
-			if likelihood != splitImpossible && reading.restriction == nil {
-				reading.restriction = c.describeSplit(start, shift)
+			if likelihood := c.rateSplit(start, shift); likelihood > reading.likelihood {
+				reading.likelihood, reading.restriction = likelihood, c.describeSplit(start, shift)
 			}
-			reading.likelihood = max(reading.likelihood, likelihood)
 		}
 		if reading.likelihood != splitImpossible {
 			c.splitReadings = append(c.splitReadings, reading)
-			isRegular = isRegular && reading.likelihood < splitLikely
+			isRegular = isRegular && reading.likelihood < splitEvident
 		}
 	}
 	if isRegular {
@@ -78,11 +75,12 @@ func (c *ambiguityChecker) joinCells(start, shift int) string {
 }
 
 func (c *ambiguityChecker) describeSplit(start, shift int) error {
-	rows, cure := c.rows, "quote the value"
-	if isInteger(rows.record[rows.columnIndices[amountColumn]]) {
-		cure += ", or write every amount with a decimal point"
+	rows := c.rows
+	cure := "make " + rows.header[start] + " the last column"
+	if start == rows.columnIndices[amountColumn] {
+		cure = "write every amount with a decimal point"
 	}
-	return fmt.Errorf("ambiguous: %s=%.80q, or %.80q with an unquoted %q; %s", rows.header[start], rows.record[start], c.joinCells(start, shift), rows.reader.Comma, cure)
+	return fmt.Errorf("ambiguous: %s=%.80q, or %.80q with an unquoted %q; quote the value, or %s", rows.header[start], rows.record[start], c.joinCells(start, shift), rows.reader.Comma, cure)
 }
 
 // rateSplit rates the reading in which the cell at start and the next shift cells are one value.
@@ -127,14 +125,13 @@ func (c *ambiguityChecker) rateSplitDescription(start, shift int) splitLikelihoo
 	amountIndex := rows.columnIndices[amountColumn]
 	hasDecimals := amountIndex > start && !isInteger(rows.record[amountIndex])
 	hasShiftedDecimals := amountIndex > start && !isInteger(rows.record[amountIndex+shift])
+	isOnlyDecimalNumber := hasDecimals && !hasShiftedDecimals
+	isAlignedAmount := isOnlyDecimalNumber && rows.hasPadding(start+1)
+	canContinueNumber := number != nil && (!hasDecimals || c.isAmount(number[1]+string(rows.reader.Comma)+rows.record[start+1]))
 	switch {
-	case hasSpace && !hasDecimals:
+	case hasSpace && !isAlignedAmount, hasShiftedDecimals && !hasDecimals, canContinueNumber:
 		return splitEvident
-	case hasSpace, hasShiftedDecimals && !hasDecimals:
-		return splitLikely
-	case number != nil && (!hasDecimals || c.isAmount(number[1]+string(rows.reader.Comma)+rows.record[start+1])):
-		return splitLikely
-	case hasDecimals && !hasShiftedDecimals:
+	case isOnlyDecimalNumber:
 		return splitNeedsShortRows
 	}
 	return splitPossible

@@ -2,6 +2,7 @@ package paymentfile
 
 import (
 	"testing"
+	"time"
 
 	"puddlewick.example/puddlewick/tests/knownbugs"
 )
@@ -9,6 +10,7 @@ import (
 func TestRefuseFaultyFilesThatLookOrdinary(t *testing.T) {
 	for name, text := range map[string]string{
 		"split description in every row":    describedHeader + "note\nU1,1,2,Rent,2027,1250\nU2,1,2,Rent,2027,1275\n",
+		"split description without a sign":  describedHeader + "note\nU1,1,2,Ann,5,4711\nU2,1,2,Rent,2027,1275\n",
 		"description that ends in decimals": describedHeader + "note\nU1,1,2,Lease,12.05,1250\n",
 		"1.234.567 cut in the only row":     csvHeader + "U1,1,2,1.23",
 		"rejection within a header":         editPacs("<!--envelope-->", "<Header><Outcome>REJECTED</Outcome></Header>"),
@@ -16,6 +18,25 @@ func TestRefuseFaultyFilesThatLookOrdinary(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			err := findRefusal(text, newOptions(t))
 			knownbugs.ExpectFailure(t, err == nil, "error=%v, expected a refusal", err)
+		})
+	}
+}
+
+func TestReadOrdinaryFilesThatLookFaulty(t *testing.T) {
+	options := newOptions(t)
+	options.Now = options.Now.In(time.FixedZone("", 3600))
+	for name, text := range map[string]string{
+		"number before a decimal amount":  describedHeader + "invoice\nU1,1,2,Invoice 12,100.50,4700\nU2,1,2,Invoice 13,260.00,4700\n",
+		"number before an integer amount": "uetr;sender;recipient;name;amount;invoice\nU1;1;2;Salary 2027;2500;4700\nU2;1;2;Salary 2027;2600;4700\n",
+		"integer amount in the only row":  describedHeader + "invoice\nU1,1,2,Bob,100,4711\n",
+		"end of the UTC day, east of UTC": editPacs("<!--transaction-->", formatTimeLimit("TillTm", "23:59:59Z")),
+	} {
+		t.Run(name, func(t *testing.T) {
+			err := findRefusal(text, options)
+			if err != nil {
+				requireError(t, err, "ambiguous")
+			}
+			knownbugs.ExpectFailure(t, err != nil, "error=%v, expected none", err)
 		})
 	}
 }

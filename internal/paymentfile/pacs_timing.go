@@ -60,9 +60,6 @@ func (r *pacsReader) readTiming(query *xmlQuery, transaction *xmlElement) (resul
 // The two can be a day apart. UTC says nothing about the sender's calendar, so the bank's counts, unless that alone
 // would make the payment expire. Any other offset may be that of the sender's calendar, so the time is ambiguous.
 func (o Options) moveToLocalDate(element *xmlElement, limit time.Time, date string) (_ time.Time, restriction error) {
-	if isEndOfDay(element, limit) {
-		return limit, nil
-	}
 	dayCount := cmp.Compare(date, limit.In(o.Now.Location()).Format(time.DateOnly))
 	moved := limit.Add(time.Duration(dayCount) * 24 * time.Hour)
 	_, offsetSeconds := limit.Zone()
@@ -74,28 +71,29 @@ func (o Options) moveToLocalDate(element *xmlElement, limit time.Time, date stri
 	return moved, restriction
 }
 
-// isEndOfDay reports whether a deadline is 23:59, which ends the date in its own offset.
-func isEndOfDay(element *xmlElement, limit time.Time) bool {
-	return element.name != "FrTm" && limit.Hour() == 23 && limit.Minute() == 59
-}
-
 // moveToCreationDate returns the instant on the date of creation that has the time of day of limit: either the first
 // from creation on, or the last before it. The date depends on the zone, which may be the bank's or that of either time.
+// A creation time in UTC names no zone, because programs write timestamps in UTC everywhere; only its written date counts.
 func (o Options) moveToCreationDate(element *xmlElement, limit, creation time.Time) (_ time.Time, restriction error) {
 	const day = 24 * time.Hour
 	_, limitOffset := limit.Zone()
 	_, creationOffset := creation.Zone()
-	zones := []*time.Location{o.Now.Location(), time.FixedZone("", limitOffset), time.FixedZone("", creationOffset)}
-	if limitOffset == creationOffset && limitOffset != 0 { // The message states the sender's zone.
+	limitZone := time.FixedZone("", limitOffset)
+	zones := []*time.Location{o.Now.Location(), limitZone, time.FixedZone("", creationOffset)}
+	switch creationOffset {
+	case 0:
+		zones = zones[:2]
+	case limitOffset: // The message states the sender's zone.
 		zones = zones[1:]
 	}
 	next := creation.Add((limit.Sub(creation)%day + day) % day).In(limit.Location())
 	previous := next.Add(-day)
 	zoneIndex := slices.IndexFunc(zones, func(zone *time.Location) bool { return next.In(zone).Day() == creation.In(zone).Day() })
-	if zoneIndex < 0 {
+	isOnWrittenDate := next.In(limitZone).Day() == creation.Day()
+	if zoneIndex < 0 && !isOnWrittenDate {
 		return previous, nil
 	}
-	if zoneIndex > 0 && element.name != "FrTm" && !isEndOfDay(element, limit) && next.After(o.Now) {
+	if zoneIndex != 0 && next.After(o.Now) {
 		restriction = describeValue(element.name, element.text, fmt.Errorf("ambiguous: %s or %s; add IntrBkSttlmDt", previous.Format(time.RFC3339), next.Format(time.RFC3339)))
 	}
 	return next, restriction

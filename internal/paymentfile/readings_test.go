@@ -14,16 +14,22 @@ func TestTimesWithoutSettlementDateApplyOnTheCreationDate(t *testing.T) {
 		creation, name, limit, deadline, refusedAs string
 	}{
 		{0, "10T00:30:00+01:00", "FrTm", "23:30:00+01:00", "", "in the future"},
-		{0, "10T00:30:00+01:00", "FrTm", "16:00:00Z", "", "in the future"},
-		{0, "09T23:30:00Z", "FrTm", "16:00:00+01:00", "", "in the future"},
-		{-5, "10T00:30:00Z", "FrTm", "16:00:00Z", "", "in the future"},
+		{0, "10T00:30:00+01:00", "FrTm", "16:00:00Z", "", "add IntrBkSttlmDt"},
+		{0, "09T23:30:00Z", "FrTm", "16:00:00+01:00", "", "add IntrBkSttlmDt"},
+		{-5, "10T00:30:00Z", "FrTm", "16:00:00Z", "", "add IntrBkSttlmDt"},
+		{-5, "10T01:00:00Z", "FrTm", "09:00:00-05:00", "", "add IntrBkSttlmDt"},
+		{1, "10T09:00:00Z", "FrTm", "00:00:00+01:00", "", ""},
+		{9, "10T01:00:00Z", "FrTm", "08:00:00+09:00", "", ""},
+		{9, "09T23:00:00Z", "FrTm", "22:00:00+09:00", "", "in the future"},
+		{9, "10T01:00:00Z", "RjctTm", "08:00:00+09:00", "09T23:00:00", ""},
+		{9, "10T10:00:00+09:00", "RjctTm", "23:59:59Z", "", "ambiguous"},
 		{0, "10T00:30:00+01:00", "FrTm", "08:00:00+01:00", "", ""},
 		{1, "10T09:00:00Z", "FrTm", "08:00:00Z", "", ""},
 		{0, "10T00:30:00+01:00", "RjctTm", "23:30:00+01:00", "10T22:30:00", ""},
 		{1, "10T09:00:00Z", "RjctTm", "16:00:00+01:00", "10T15:00:00", ""},
 		{1, "10T09:00:00Z", "RjctTm", "08:00:00Z", "10T08:00:00", ""},
 		{1, "10T09:00:00", "RjctTm", "16:00:00Z", "10T16:00:00", ""},
-		{1, "10T09:00:00Z", "TillTm", "23:59:59Z", "10T23:59:59", ""},
+		{0, "10T09:00:00Z", "TillTm", "23:59:59Z", "10T23:59:59", ""},
 		{9, "09T23:00:00Z", "RjctTm", "13:00:00Z", "10T13:00:00", ""},
 		{-5, "10T00:30:00Z", "RjctTm", "16:00:00Z", "", "ambiguous"},
 	} {
@@ -70,21 +76,54 @@ func TestRefuseAnotherCellAsTheAmount(t *testing.T) {
 		describedHeader + "note\nU1,1,2,Rent,2027,1250.00\nU2,1,2,Rent,2027,1275.00\n":         "ambiguous",
 		describedHeader + "note\nU1,1,2,Rent 1,250.00,1250\nU2,1,2,Rent €1,275.00,1275\n":      "ambiguous",
 		describedHeader + "note\nU1,1,2,Rent January, 2027,1250\n" + numberedRows:              "ambiguous",
-		describedHeader + "note\nU1,1,2,Flat 3,100,4710\n" + numberedRows:                      "",
 		nameHeader + "U1,Flat 3,4,1,2,1234\nU2,Flat 5,6,1,2,2345\n":                            "ambiguous",
 	})
+}
+
+func TestRefuseSplitDescriptionAmongRegularRows(t *testing.T) {
+	regularRows := describedHeader + "invoice\nU2,1,2,Ann,5.00,4711\n" + generateUETR(3) + ",1,2,Bob,6.00,4712\nU1,1,2,"
+	for _, test := range []struct{ description, amount string }{
+		{"Invoices 4713,4714", "12.50"}, {"Invoices 4713,4714", "12"}, {"Rent,2027", "12.50"}, {"Flat 3,100", "4710"}, {"Rent 1,250.00", "1250"},
+		{"Loan, 9000.00", "12.50"}, {"Loan, 9000.00", "12"}, {"Loan , 9000.00", "12"}, {"Loan,  9000.00", "12.50"}, {"Rent,  2027", "12"},
+	} {
+		checkRefusals(t, newOptions(t), map[string]string{
+			regularRows + test.description + "," + test.amount + "\n":         "quote the value, or make name the last column",
+			regularRows + `"` + test.description + `",` + test.amount + ",\n": "",
+		})
+	}
+}
+
+func TestReadAlignedAmounts(t *testing.T) {
+	for _, delimiter := range ",;|" {
+		text := describedHeader + "invoice\nU1,1,2,Robert,  100.50,4700\nU2,1,2,Ann   , 2600.00,4700\n"
+		text = strings.ReplaceAll(text, ",", string(delimiter))
+		requirePayments(t, text, newOptions(t), firstUETR+" 1 2 10050", secondUETR+" 1 2 260000")
+		requireNoError(t, findRefusal(text, newOptions(t)))
+	}
+}
+
+func TestReadAmbiguousRowAfterCorrection(t *testing.T) {
+	checkRefusals(t, newOptions(t), map[string]string{
+		describedHeader + "invoice\nU1,1,2,\"Invoice 12\",100.50,4700\n":             "",
+		"uetr,sender,recipient,amount,invoice,name\nU1,1,2,100.50,4700,Invoice 12\n": "",
+	})
+}
+
+func TestRefuseEndOfDayDeadlineThatMayHavePassed(t *testing.T) {
+	options := newOptions(t)
+	for offsetHours, expected := range map[int]string{9: "ambiguous", 0: "", -5: ""} {
+		options.Now = options.Now.In(time.FixedZone("", offsetHours*3600))
+		checkRefusals(t, options, map[string]string{editPacs("<!--transaction-->", formatTimeLimit("RjctTm", "23:59:59Z")): expected})
+	}
 }
 
 func TestReadValuesThatResembleMarkers(t *testing.T) {
 	addPurpose := func(code string) string {
 		return editPacs("<!--transaction-->", "<PmtTpInf><CtgyPurp><Prtry>"+code+"</Prtry></CtgyPurp></PmtTpInf>")
 	}
-	options := newOptions(t)
-	options.Now = options.Now.In(time.FixedZone("", 3600))
-	checkRefusals(t, options, map[string]string{
+	checkRefusals(t, newOptions(t), map[string]string{
 		editPacs("<!--envelope-->", "<CpyInd>false</CpyInd>"): "", editPacs("<!--envelope-->", "<CpyInd>true</CpyInd>"): "CpyInd",
 		addPurpose("TESTAMENT"): "", addPurpose("CONTEST PRIZE"): "", addPurpose("TESTPAYMENT"): "a test", addPurpose("PENNYTEST"): "a test",
-		editPacs("<!--transaction-->", formatTimeLimit("TillTm", "23:59:59Z")): "",
 	})
 }
 
