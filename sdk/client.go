@@ -214,6 +214,24 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
 	return response, err
 }
 
+// FindUsableToken returns the token in the file of ReadOptions if the node accepts it now,
+// and otherwise the token in use. It does not change the token in use.
+func (c *Client) FindUsableToken(ctx context.Context) string {
+	token := *c.token.Load()
+	renewed, err := ReadOptions(c.tokenPath, "")
+	if err != nil || renewed.Token == "" || renewed.Token == token {
+		return token
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	response, err := c.sendRequest(ctx, request{path: "/eth/v1/node/syncing", accept: mediaTypeJSON}, renewed.Token)
+	if err != nil {
+		return token
+	}
+	defer response.Body.Close()
+	return renewed.Token
+}
+
 func (c *Client) sendRequest(ctx context.Context, r request, token string) (*http.Response, error) {
 	method := http.MethodGet
 	if r.contentType != "" {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,9 @@ import (
 	"puddlewick.example/puddlewick/internal/gateway"
 	"puddlewick.example/puddlewick/sdk"
 )
+
+// tokenProbeTimeout is well below Prometheus's default scrape timeout of 10 s.
+const tokenProbeTimeout = 2 * time.Second
 
 type gatewayServerFlags struct {
 	*connectionFlags
@@ -57,6 +61,11 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 		return err
 	}
 	options, err := f.readOptions(command, c)
+	if err != nil {
+		return err
+	}
+	getClient := func() *sdk.Client { return options.Nodes.GetCurrent() } // Nodes is set before the first scrape.
+	options.APITokenExpiry, err = watchTokenExpiry(command.Context(), c.getTokenPath(c.getPreferredMember(options.Members[0])), getClient)
 	if err != nil {
 		return err
 	}
@@ -103,21 +112,22 @@ func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) 
 			options.Members = append(options.Members, member)
 		}
 	}
-	var tokenError, mappingError, expiryError error
-	options.APITokenExpiry, expiryError = watchTokenExpiry(c.getTokenPath(c.getPreferredMember(options.Members[0])))
+	var tokenError, mappingError error
 	options.Tokens, tokenError = gateway.ReadCallerTokens(f.callerTokenPath, c.network.Config.IsDevelopment)
 	options.Mapping, mappingError = readMappingFile(*f.mappingPath)
-	return options, errors.Join(tokenError, mappingError, expiryError)
+	return options, errors.Join(tokenError, mappingError)
 }
 
-// watchTokenExpiry returns a function that reads path at each call, or nil if readTokenExpiry has no expiry.
-func watchTokenExpiry(path string) (func() time.Time, error) {
+// watchTokenExpiry returns a function that gives the expiry of the client's usable token, or nil if readTokenExpiry has no expiry.
+func watchTokenExpiry(ctx context.Context, path string, getClient func() *sdk.Client) (func() time.Time, error) {
 	initial, err := readTokenExpiry(path)
 	if initial.IsZero() {
 		return nil, err
 	}
 	return func() time.Time {
-		expiry, _ := readTokenExpiry(path) // An unreadable file renews no token.
+		ctx, cancel := context.WithTimeout(ctx, tokenProbeTimeout)
+		defer cancel()
+		expiry := credential.GetTokenExpiry(getClient().FindUsableToken(ctx))
 		return cmp.Or(expiry, initial)
 	}, nil
 }

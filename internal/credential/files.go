@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/durable"
 	"puddlewick.example/puddlewick/protocol/keys"
@@ -95,6 +96,15 @@ func readVerified(path string, member uint64, genesisRoot types.Root, memberKeys
 		return nil, fmt.Errorf("%s has no credential for this network with a signature by %s", path, slices.Compact(memberKeys))
 	}
 	return verified, nil
+}
+
+// GetTokenExpiry returns the zero time if token is not an API token.
+func GetTokenExpiry(token string) time.Time {
+	signed, isToken := parseToken(token)
+	if !isToken {
+		return time.Time{}
+	}
+	return GetExpiryTime(signed.Credential)
 }
 
 func parseToken(text string) (signed types.SignedCredential, isToken bool) {

@@ -39,7 +39,7 @@ func newMetrics(options Options) *metrics {
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "duplicate_payments_total", Help: "Settled transfers whose UETR another account of the member had settled."},
 		func() float64 { return float64(getStatistics().DuplicateCount) })
 	if options.APITokenExpiry != nil {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "api_token_expiry_timestamp_seconds", Help: "Expiry of the API token in the gateway's token file."},
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "api_token_expiry_timestamp_seconds", Help: "Expiry of the API token in use, or of a renewed one that the current node accepts."},
 			func() float64 { return float64(options.APITokenExpiry().Unix()) })
 	}
 	return &metrics{
