@@ -14,7 +14,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
@@ -32,12 +31,13 @@ func (l pipeListener) Accept() (net.Conn, error) {
 func (l pipeListener) Close() error   { close(l); return nil }
 func (l pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
-func (f *fixture) startServer(listener net.Listener) {
+// startServer requires that Serve returns expectedError, which may be nil, by the end of the test.
+func (f *fixture) startServer(listener net.Listener, expectedError error) {
 	serverError := make(chan error, 1)
 	go func() { serverError <- f.Serve(f.t.Context(), listener) }()
 	f.t.Cleanup(func() {
-		if err := <-serverError; !errors.Is(err, outbox.ErrClosed) { // A test may close the outbox.
-			requireNoError(f.t, err)
+		if err := <-serverError; !errors.Is(err, expectedError) {
+			f.t.Errorf("Serve returned error=%v, expected %v", err, expectedError)
 		}
 	})
 }
@@ -46,7 +46,7 @@ func (f *fixture) startServer(listener net.Listener) {
 func (f *fixture) connectHTTP2() *http.Client {
 	listener := make(pipeListener)
 	f.t.Cleanup(func() { time.Sleep(time.Minute) }) // Simulated. It ends the connection's timers.
-	f.startServer(listener)
+	f.startServer(listener, nil)
 	transport := &http.Transport{MaxConnsPerHost: 1, Protocols: new(http.Protocols), DialContext: func(context.Context, string, string) (net.Conn, error) {
 		client, server := net.Pipe()
 		listener <- server
@@ -91,7 +91,7 @@ func TestHTTP2IsServedByXNet(t *testing.T) {
 			transport = &http.Transport{Protocols: new(http.Protocols)}
 			transport.Protocols.SetUnencryptedHTTP2(true)
 		}
-		f.startServer(listener)
+		f.startServer(listener, nil)
 		checkPost(t, &http.Client{Transport: transport}, scheme+"://"+listener.Addr().String()+"/stack", nil, 200, "golang.org/x/net/http2.")
 		transport.CloseIdleConnections()
 	}

@@ -20,14 +20,14 @@ import (
 )
 
 // newServingFixture runs a gateway of member 0 with its monitor, and returns the path of its outbox.
-func newServingFixture(t *testing.T, network *sdktest.Network, keys sdk.Keys) (*fixture, string) {
+func newServingFixture(t *testing.T, network *sdktest.Network, keys sdk.Keys, expectedServeError error) (*fixture, string) {
 	f, path := newFixture(t, network, 0, DefaultLimits), filepath.Join(t.TempDir(), "outbox.db")
 	requireNoError(t, f.Outbox.Close())
 	box, err := outbox.Open(path, outbox.Options{Config: f.Config, Nodes: f.Nodes, Keys: keys, Members: f.Members, DeliverAll: true})
 	requireNoError(t, err)
 	t.Cleanup(func() { box.Close() })
 	f.Outbox = box
-	f.startServer(make(pipeListener))
+	f.startServer(make(pipeListener), expectedServeError)
 	return f, path
 }
 
@@ -42,7 +42,7 @@ func (f *fixture) checkTimelyResponse(line, body string, expectedStatus int, exp
 
 func TestGatewayAnswersAndRecoversWhileItsOutboxIsLocked(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		f, path := newServingFixture(t, network, network)
+		f, path := newServingFixture(t, network, network, nil)
 		putPayment := func(number, expectedStatus int, expectedText string) {
 			f.checkTimelyResponse("PUT /v1/payments/"+formatUETR(number)+"?wait=finalized", formatOrder(0, 1, 5), expectedStatus, expectedText)
 		}
@@ -99,7 +99,7 @@ func TestFaultyKeyDeviceStopsOnlyItsAccount(t *testing.T) {
 				device.recoveryTime.Store(new(time.Now().Add(40 * time.Second)))
 				waitForRecovery := func() { time.Sleep(time.Until(*device.recoveryTime.Load()) + 2*time.Second) }
 				defer waitForRecovery()
-				f, _ := newServingFixture(t, network, device)
+				f, _ := newServingFixture(t, network, device, outbox.ErrClosed)
 				time.Sleep(3 * time.Second)
 				f.checkTimelyResponse("PUT /v1/payments/"+formatUETR(2), formatOrder(0, 1, 5), 503, "device")
 				f.checkTimelyResponse("PUT /v1/payments/"+formatUETR(3), formatOrder(4, 1, 5), 200)
@@ -128,7 +128,7 @@ func (unreadableKeys) GetKey(uint64, types.EdKey) (crypto.Signer, error) {
 
 func TestUnreadableKeyDoesNotMakeAPaymentInvalid(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		f, _ := newServingFixture(t, network, unreadableKeys{})
+		f, _ := newServingFixture(t, network, unreadableKeys{}, nil)
 		f.checkTimelyResponse("PUT /v1/payments/"+formatUETR(1), formatOrder(0, 1, 5), 503, "device error")
 	})
 }
