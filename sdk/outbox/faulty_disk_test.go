@@ -23,6 +23,8 @@ type DiskFaults struct {
 	OnFull        func()
 	// OnSync, unless nil, runs during each fsync and gives its result.
 	OnSync func() error
+	// OnWrite, unless nil, runs before each write returns.
+	OnWrite func()
 }
 
 type diskWrite struct {
@@ -67,6 +69,9 @@ func (f faultyFile) WriteAt(content []byte, offset int64) (int, error) {
 	count, err := f.storageFile.WriteAt(accepted, offset)
 	f.disk.dirty = append(f.disk.dirty, diskWrite{offset, bytes.Clone(accepted)})
 	f.disk.mutex.Unlock()
+	if faults.OnWrite != nil {
+		faults.OnWrite()
+	}
 	if len(accepted) == len(content) {
 		return count, err
 	}
