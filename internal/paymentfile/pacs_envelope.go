@@ -44,7 +44,7 @@ func isOtherMessage(name xml.Name) bool {
 	return !isPayment && area != "head" && area != "nvlp"
 }
 
-// readEnvelopeChildren refuses an element that encloses the message, unless it is a known envelope of a payment order.
+// readEnvelopeChildren restricts the payments if the element encloses the message and is not a known envelope of a payment order.
 func (r *pacsReader) readEnvelopeChildren(name string) error {
 	hasMessage, otherChild := false, ""
 	err := r.readChildren(nil, func(child xml.StartElement) error {
@@ -68,7 +68,10 @@ func (r *pacsReader) readEnvelopeChildren(name string) error {
 	} else if getSchemeEnvelopePattern().MatchString(name) {
 		return nil
 	}
-	return fmt.Errorf("element %.80s is not part of a known envelope and may mark a report, expected only pacs.008 or pacs.009; if the message is a payment order, import its Document alone", name)
+	r.finishValidation()
+	err = fmt.Errorf("element %.80s is not part of a known envelope and may mark a report, expected only pacs.008 or pacs.009; if the message is a payment order, import its Document alone", name)
+	r.envelopeRestriction = cmp.Or(r.envelopeRestriction, err)
+	return nil
 }
 
 // markerChecks apply anywhere outside the message, because each scheme names and nests its headers

@@ -155,3 +155,8 @@ func TestRefuseAmountCutAtThousandsSeparator(t *testing.T) {
 		csvHeader + "U1,1,2,5\nU2,1,2,1.23":                                                            "",
 	})
 }
+
+func TestUnknownEnvelopeRefusesOnlyNewPayments(t *testing.T) {
+	payment := readEdited(t, "<!--envelope-->", "<Routing/>")
+	requireError(t, payment.Restriction, "import its Document alone")
+}
