@@ -163,7 +163,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [533](bug-533-false-reorg-event.md) | a checkpoint sync gave a false `chain_reorg` |
 | [534](bug-534-panic-at-failed-rename.md) | heron panicked when a rename failed at start-up |
 | [535](bug-535-wrong-clocks-block-restart.md) | a few ready nodes with a wrong clock kept all others syncing |
-| [536](bug-536-clock-stake-below-quorum.md) | one node with a wrong clock kept a returning quorum from signing |
+| [536](bug-536-clock-stake-below-quorum.md) | one node with a wrong clock kept a returning quorum from signing (partly open) |
 | [537](bug-537-removed-member-served-again.md) | a removed member got the current chain from a node that had synced |
 | [538](bug-538-slow-clock-stays-ready.md) | a node with a slow clock stayed ready far behind in a stall |
 | [539](bug-539-restart-across-genesis.md) | a network that was down at its genesis time did not start |
@@ -185,4 +185,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [555](bug-555-gap-rereads-history.md) | with a gap, each catch-up downloaded all retained blocks again |
 | [556](bug-556-incoming-lookup-on-version-1.md) | 503 for a settled incoming payment on protocol version 1 |
 | [559](bug-559-false-damage-exit.md) | teal took a deleted branch for damage |
+| [560](bug-560-hung-device-delays-other-accounts.md) | a hung key device blocks all accounts for 5 s for each of its keys |
+| [561](bug-561-unusable-token-clears-expiry.md) | a renewed token that the gateway cannot use clears the expiry metric |
+| [562](bug-562-hung-write-blocks-request.md) | a request whose write to the outbox hangs gets no 503 |
+| [563](bug-563-split-description-paid.md) | two regular rows let a split description be paid |
+| [564](bug-564-from-time-after-deadline.md) | a FrTm of this morning moved to tomorrow |
+| [565](bug-565-well-formed-csv-refused.md) | complete CSV files were refused as ambiguous |
+| [566](bug-566-passed-deadline-paid.md) | a payment settled after a deadline of 23:59:59Z |
+| [567](bug-567-paid-envelope-without-result.md) | a paid message in an unknown envelope had no result after the upgrade |
 | [580](bug-580-signer-prefers-stale-node.md) | in a stall a signer left working nodes for a cut-off one |

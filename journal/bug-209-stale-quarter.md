@@ -10,6 +10,8 @@ The cost is that a restarted node that reaches at most a third stays syncing. `f
 
 The script failed once, beside many other test networks, and then passed six times in a row. In that run its nodes reported a head that they cannot have had, so another network had probably taken their ports while they were stopped. The logs were not kept.
 
+Two objections by later readers (model-labelled) stand. That peer also returns a node that left the ready state without a restart, as its own member's third did before. And the upgrade test starts its first third with `--assume-synced`, to read their held transfers, which the runbook does not do.
+
 ## heron
 
 heron followed the old rule of a quarter. It now needs more than a third. `TestQuarterOfTheStakeDoesNotEndSyncing` failed with the old threshold. In the script heron stays syncing and answers 503; the script and its control pass. A node that reaches at most a third of the stake stays syncing.

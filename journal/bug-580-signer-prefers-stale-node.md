@@ -8,6 +8,6 @@ Found by an independent test of the nodes' later fixes (model-labelled).
 
 **Fix.** They now only start a search. The signer moves for a certificate that is over four slots later.
 
-**Test.** `TestStallIsNoReasonToPreferAStaleNode` failed before.
+**Test.** `TestStallIsNoReasonToPreferAStaleNode` failed before. Both scripts pass, and so do those of bug 310.
 
 **Cost.** None.

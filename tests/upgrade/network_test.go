@@ -54,13 +54,9 @@ func startOldNetwork(t *testing.T) *network {
 	n := &network{Shell: shell.NewWithPrograms(t, binDirectory, testTimeout), oldShell: oldShell}
 	oldShell.Directory = n.Directory
 	n.RunAtCleanup("devnet down --dir net")
-	versionFlag := ""
-	if strings.Contains(oldShell.Run("devnet up --help"), "--protocol-version") {
-		versionFlag = " --protocol-version 1"
-	}
 	// The validators divide evenly, so that any two thirds of the nodes are a quorum.
 	oldShell.Run(fmt.Sprintf("devnet up --dir net --nodes %d --members %[1]d --validators 630 --accounts %d "+
-		"--slot-duration 1s --slots-per-epoch 8 --slots-per-checkpoint 4 --skip-resource-check --detach", nodeCount, accountCount) + versionFlag)
+		"--slot-duration 1s --slots-per-epoch 8 --slots-per-checkpoint 4 --skip-resource-check --detach", nodeCount, accountCount))
 	var err error
 	n.upgraded, err = devnet.Open(filepath.Join(n.Directory, "net"), devnet.RunOptions{BinDirectory: binDirectory})
 	n.Must(err)

@@ -108,10 +108,14 @@ func (n *network) checkPending(index int, id types.TransferID) {
 	}
 }
 
-// upgradeProtocol schedules version 2, and kills a node in its first slot.
+// upgradeProtocol schedules version 2, unless the chain began with it, and kills a node in that epoch's first slot.
 func (n *network) upgradeProtocol() {
 	epoch := n.getClockSlot()/slotsPerEpoch + 4
-	n.Run(fmt.Sprintf("governance create schedule-upgrade --protocol-version 2 --epoch %d --devnet net --submit", epoch))
+	manifest, err := n.clients[0].GetManifest(n.Ctx, sdk.Finalized)
+	n.Must(err)
+	if manifest.Core.GetVersion(manifest.Core.Slot) < types.Version2 {
+		n.Run(fmt.Sprintf("governance create schedule-upgrade --protocol-version 2 --epoch %d --devnet net --submit", epoch))
+	}
 	n.waitForSlot(epoch * slotsPerEpoch)
 	killed := []devnet.Target{{Index: 4, Process: devnetdir.NodeProcess}}
 	n.Must(n.upgraded.Kill(killed))

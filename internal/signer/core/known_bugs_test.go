@@ -18,3 +18,14 @@ func TestDriftingMinorityMovesNoWatermarkFarAhead(t *testing.T) {
 	}
 	knownbugs.ExpectFailure(t, h.disk.LastVoteSlot > h.getSlot()+maxLeadSlots, "last_vote_slot=%d in slot %d", h.disk.LastVoteSlot, h.getSlot())
 }
+
+// Three of four members return, and two of their nine nodes have a wrong clock.
+func TestQuorumWithTwoWrongNodeClocksProposesAfterLongOutage(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	h.timeMs += 600 * testSlotMs
+	h.setAllClocks(0, testTotalStake*7/12)
+	h.restartSigner()
+	h.scheduleProposal(616)
+	h.advanceTime(3 * testSlotMs)
+	knownbugs.ExpectFailure(t, h.core.GetStatus().Blocks.Count == 0, "problem=%q", h.core.GetStatus().Problem)
+}
