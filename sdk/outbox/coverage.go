@@ -11,7 +11,8 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// maxReadAgeSlots is the longest time between the end of a read and a sendCheck that relies on it.
+// maxReadAgeSlots is the longest time between the end of a read and a sendCheck that relies on it,
+// and between that check and a submission.
 const maxReadAgeSlots = 2
 
 // outgoingGapError reports transfers of a member that neither the outbox nor any node has.
@@ -84,18 +85,44 @@ type sendCheck struct {
 	pendingTime, releaseTime time.Time
 	// isUnchecked is set while the chain is in loopState.unchecked.
 	isUnchecked bool
+	// isRepeated is set if the pending check has already passed once, for a pendingTime older than maxReadAgeSlots.
+	isRepeated bool
 }
 
 // resetCheck precedes a resubmission after a failure, which may last any time.
 func (o *Outbox) resetCheck(c *chain) {
-	c.checkedSequence, c.pendingSequence, c.releaseTime = 0, 0, o.commandTime
+	c.checkedSequence, c.pendingSequence, c.releaseTime, c.isRepeated = 0, 0, o.commandTime, false
 	o.requestCheck(c)
+}
+
+// expireCheck precedes each submission for c. The wait for a node, a key or room in a pool may last any time.
+func (o *Outbox) expireCheck(c *chain) {
+	if c.checkedSequence == 0 {
+		return
+	}
+	coverage := o.getOutgoingCoverage([]uint64{o.getChainMember(c)}, o.commandTime, o.isGapAccepted)
+	if !o.isWithinReadAge(o.sendCheckTime) || len(coverage.Gaps) > 0 {
+		o.resetCheck(c)
+	}
+}
+
+func (o *Outbox) isWithinReadAge(instant time.Time) bool {
+	return o.commandTime.Sub(instant) <= maxReadAgeSlots*o.slotDuration
+}
+
+// recordReadEnd sets readEndTime for a read whose proof was requested at proofTime. Only a delay that the two previous
+// reads make plausible counts as part of the read, so a slow link passes a sendCheck, and an interrupted read does not.
+func (o *Outbox) recordReadEnd(proofTime time.Time) {
+	age := time.Since(proofTime)
+	o.readEndTime = proofTime.Add(min(age, 2*o.proofAges[0], 2*o.proofAges[1]))
+	o.proofAges = [2]time.Duration{age, o.proofAges[0]}
 }
 
 // renewPendingChecks follows a read that failed at every node. The first node to return may be behind.
 func (o *Outbox) renewPendingChecks() {
+	o.sendCheckTime = time.Time{}
 	for _, c := range o.unchecked {
-		c.pendingTime, c.releaseTime = o.commandTime, o.commandTime
+		c.pendingTime, c.releaseTime, c.isRepeated = o.commandTime, o.commandTime, false
 	}
 }
 
@@ -111,12 +138,18 @@ func (o *Outbox) advanceCheck(c *chain) (hasAdvanced bool) {
 			o.checkSignal.notify()
 		}
 		// After an outage pendingTime is old, so a read that has passed it may still be far from the end of the chain.
-		isReadRecent := o.commandTime.Sub(o.readEndTime) <= maxReadAgeSlots*o.slotDuration
+		isReadRecent := o.isWithinReadAge(o.readEndTime)
 		isChecked := isReadRecent && len(o.uncomparedPayments) == 0 && len(coverage.Gaps) == 0 && o.nodes.IsCurrent(coverage.FinalizedSlot, c.pendingTime)
 		if !isChecked && !o.options.Testing.DisableSendCheck {
 			break
 		}
-		c.checkedSequence, hasAdvanced = c.pendingSequence, true
+		// A node that leaves a partition proves old slots first. There is one repetition only, because finality may lag by any time.
+		if !c.isRepeated && !o.isWithinReadAge(c.pendingTime) {
+			c.pendingTime, c.releaseTime, c.isRepeated = o.commandTime, o.commandTime, true
+			continue
+		}
+		c.checkedSequence, c.isRepeated, hasAdvanced = c.pendingSequence, false, true
+		o.sendCheckTime = o.commandTime
 	}
 	return hasAdvanced
 }

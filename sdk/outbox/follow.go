@@ -102,6 +102,7 @@ func (o *Outbox) readOutgoing(ctx context.Context) (err error) {
 
 // readOutgoingBlocks reads every block that is unread for a followed member, unless there are many and canSkip is set.
 func (o *Outbox) readOutgoingBlocks(ctx context.Context, client *sdk.Client, canSkip bool) (isFarBehind bool, err error) {
+	proofTime := time.Now()
 	finalized, err := o.verifier.GetFinalizedHeader(ctx, client)
 	if err != nil {
 		return false, err
@@ -123,26 +124,27 @@ func (o *Outbox) readOutgoingBlocks(ctx context.Context, client *sdk.Client, can
 	if canSkip && checkpointSlot > fromSlot && checkpointSlot-fromSlot >= minSkippedSlots {
 		return true, nil
 	}
-	finalized, err = o.applyLatestBlocks(ctx, client, finalized, fromSlot, &members)
+	finalized, proofTime, err = o.applyLatestBlocks(ctx, client, finalized, proofTime, fromSlot, &members)
 	if err != nil {
 		return false, err
 	}
-	return false, o.update(ctx, func() { o.markRead(states, finalized) })
+	return false, o.update(ctx, func() { o.markRead(states, finalized, proofTime) })
 }
 
-// applyLatestBlocks is applyFinalizedBlocks, and returns the last header. After a pass that took more than a slot it also
-// applies what was finalized meanwhile, provided that this is fewer slots, so that it ends on a slow link.
-func (o *Outbox) applyLatestBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, fromSlot uint64, members *memberSet) (types.BlockHeader, error) {
+// applyLatestBlocks is applyFinalizedBlocks, and returns the last header and the time of its request. After a pass that took more than
+// a slot it also applies what was finalized meanwhile, provided that this is fewer slots, so that it ends on a slow link.
+func (o *Outbox) applyLatestBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, proofTime time.Time, fromSlot uint64, members *memberSet) (types.BlockHeader, time.Time, error) {
 	for {
 		startTime := time.Now()
 		if err := o.applyFinalizedBlocks(ctx, client, finalized, fromSlot, members); err != nil || time.Since(startTime) <= o.slotDuration {
-			return finalized, err
+			return finalized, proofTime, err
 		}
+		latestTime := time.Now()
 		latest, err := o.verifier.GetFinalizedHeader(ctx, client)
 		if err != nil || latest.Slot <= finalized.Slot || latest.Slot-finalized.Slot > finalized.Slot-fromSlot {
-			return finalized, err
+			return finalized, proofTime, err
 		}
-		finalized, fromSlot = latest, finalized.Slot+1
+		finalized, proofTime, fromSlot = latest, latestTime, finalized.Slot+1
 	}
 }
 
@@ -223,7 +225,7 @@ func (o *Outbox) publishResults(view *blockView) {
 }
 
 // markRead records that the outgoing transfers of some members are read up to finalized. initial has their states before the read.
-func (o *Outbox) markRead(initial []memberState, finalized types.BlockHeader) {
+func (o *Outbox) markRead(initial []memberState, finalized types.BlockHeader, proofTime time.Time) {
 	change := metadata{Pin: o.verifier.GetPin(), AccountCount: uint64(len(o.verifier.GetOwners()))}
 	for _, previous := range initial {
 		state := o.store.getMember(previous.Index)
@@ -249,6 +251,6 @@ func (o *Outbox) markRead(initial []memberState, finalized types.BlockHeader) {
 	case o.finalized.Slot == 0:
 		o.finalized.Root = o.nodes.GetGenesisRoot()
 	}
-	o.readEndTime = time.Now()
+	o.recordReadEnd(proofTime)
 	o.resumeCheckedChains()
 }

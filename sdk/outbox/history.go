@@ -49,7 +49,7 @@ func (m *missingHistory) updateRange(s *store, sender uint64) (hasShrunk bool) {
 // with transfers that it lacks. So an idle outbox needs no history at all, however old the chain is.
 func (o *Outbox) skipToCheckpoint(ctx context.Context) error {
 	var members memberSet
-	if err := o.update(ctx, func() { members, o.readEndTime = o.followed, time.Time{} }); err != nil {
+	if err := o.update(ctx, func() { members, o.readEndTime, o.sendCheckTime = o.followed, time.Time{}, time.Time{} }); err != nil {
 		return err
 	}
 	histories, err := o.readCheckpointHistories(ctx, &members)

@@ -36,6 +36,11 @@ type loopState struct {
 	followedTime time.Time
 	// readEndTime is when a read last reached the end of a node's finalized chain. It is zero during a skip to a checkpoint.
 	readEndTime time.Time
+	// proofAges are those of the last two reads, from the request for the proof to the end of the read.
+	proofAges [2]time.Duration
+	// sendCheckTime is when a sendCheck last passed. It is zero after a failure of every node, and after a skip.
+	// All chains share it, so that a busy sender's slow submissions cannot keep expiring another's check.
+	sendCheckTime time.Time
 	// uncomparedPayments were queued at Open, and have the UETR of a record whose sender's member is not known yet.
 	uncomparedPayments []*entry
 	// scannedAccountCount accounts were in the store when followOwnMembers last visited them.

@@ -79,6 +79,9 @@ func (o *Outbox) unblockChains() {
 func (o *Outbox) submitBatches(ctx context.Context) error {
 	for {
 		batches, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) ([]batch, error) { return o.submitRound(ctx, client) })
+		if err != nil && !errors.Is(err, sdk.ErrRateLimited) {
+			_ = o.update(ctx, func() { o.sendCheckTime = time.Time{} }) // The caller gets the error of the round.
+		}
 		if err != nil || len(batches) == 0 {
 			return err
 		}
@@ -178,6 +181,7 @@ func (o *Outbox) takeBatch() (b batch) {
 		o.scheduled[0] = nil
 		o.scheduled = o.scheduled[1:]
 		o.applyBranch(c)
+		o.expireCheck(c)
 		c.isScheduled = false
 		signer := o.signers[c.account.Index]
 		switch {

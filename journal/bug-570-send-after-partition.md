@@ -1,0 +1,25 @@
+# Bug 570: a queued payment was sent while its node caught up after a partition
+
+Found by an independent test of the outbox's later fixes (model-labelled).
+
+## How it showed
+
+A gateway stored a payment while its node was partitioned, and another account settled the UETR. When the partition ended, the gateway paid it again.
+
+## Cause
+
+No read failed, so the send check still asked for the chain as of the payment's release. The first old proof that the node fetched satisfied it.
+
+## Fix
+
+A check that would pass more than two slots after its time is repeated once, as of the present. Always requiring a proof of the last two slots was rejected: without an own node, nothing would be sent while finality lags by more.
+
+**Open:** a second partition of the node during the repeated check has the old effect.
+
+## Test
+
+`TestOldSendCheckIsRenewedAfterAPartition` in `sdk/outbox` pays twice without the fix. The script passes, with 409. `TestPaymentQueuedAcrossTwoPartitionsSettlesOnce` is the expected failure.
+
+## Cost
+
+When finality lags by more than two slots, a submission waits for that lag twice.
