@@ -23,3 +23,4 @@ A check that would pass more than two slots after its time is repeated once, as 
 ## Cost
 
 When finality lags by more than two slots, a submission waits for that lag twice.
+In a stall of a devnet, acknowledgements took the same time before and after, on both protocol versions.
