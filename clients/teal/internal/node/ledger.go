@@ -79,6 +79,15 @@ func (l *Ledger) ReadChain(read func(*chain.Chain, *Snapshot)) {
 	l.withLock(func() { read(l.chain, l.node.loadSnapshot()) })
 }
 
+// HasAllEntries reports whether no entry of view has left the block tree. It asks the tree under the lock, because blocks
+// are deleted before the next snapshot is published. A block that is deleted and imported again has a new entry.
+func (l *Ledger) HasAllEntries(view *chain.View) (hasAll bool) {
+	l.withLock(func() {
+		hasAll = l.chain.GetFinalized() == view.GetFinalized() && l.chain.GetEntry(view.GetHead().Root) == view.GetHead()
+	})
+	return hasAll
+}
+
 // addCertificate takes a verified certificate or block proof, unless its sets were retired meanwhile.
 func (l *Ledger) addCertificate(certificate *types.Certificate) {
 	n := l.node

@@ -126,11 +126,12 @@ func (t *TransferService) acceptTransfers(transfers types.Transfers) (answers []
 	return t.enqueueWithPredecessors(search, batch)
 }
 
-// enqueueWithPredecessors reads the predecessors without the Ledger's lock. Finality may delete their branch
-// meanwhile, and the batch is then submitted again.
+// enqueueWithPredecessors reads the predecessors without the Ledger's lock. If their branch is deleted
+// meanwhile, the batch is submitted again.
 func (t *TransferService) enqueueWithPredecessors(search *inclusionSearch, batch *pool.Batch) (answers []pool.Answer, err error) {
 	for n, ledger := t.node, t.node.Ledger; ; {
 		var snapshot *Snapshot
+		answers, err = nil, errStopped // The result if withLock does not call its action.
 		ledger.withLock(func() {
 			snapshot = n.snapshot.Load()
 			answers, err = t.enqueueBatch(search, batch)
@@ -138,14 +139,22 @@ func (t *TransferService) enqueueWithPredecessors(search *inclusionSearch, batch
 		if err != nil || !batch.NeedsPredecessors() {
 			return answers, err
 		}
-		err = ledger.pool.HoldPredecessors(batch, snapshot)
-		if errors.Is(err, durable.ErrDamaged) && ledger.GetView().GetFinalized() != snapshot.GetFinalized() {
-			continue
+		if t.holdPredecessors(batch, snapshot) {
+			return answers, nil
 		}
-		n.ExitOnError(err)
-		ledger.withLock(func() { n.ExitOnError(ledger.pool.FinishPredecessors(ledger.chain.GetHeadState(), batch)) })
-		return answers, nil
 	}
+}
+
+// holdPredecessors reports false if a predecessor is missing because a block of snapshot may have been deleted.
+func (t *TransferService) holdPredecessors(batch *pool.Batch, snapshot *Snapshot) bool {
+	n, ledger := t.node, t.node.Ledger
+	err := ledger.pool.HoldPredecessors(batch, snapshot)
+	if errors.Is(err, durable.ErrDamaged) && !ledger.HasAllEntries(snapshot.View) {
+		return false
+	}
+	n.ExitOnError(err)
+	ledger.withLock(func() { n.ExitOnError(ledger.pool.FinishPredecessors(ledger.chain.GetHeadState(), batch)) })
+	return true
 }
 
 func (t *TransferService) enqueueBatch(search *inclusionSearch, batch *pool.Batch) ([]pool.Answer, error) {

@@ -68,20 +68,23 @@ func (s *Store) GetHeader(root types.Root) (*types.SignedBlockHeader, error) {
 	return &entry.Signed, nil
 }
 
-// accessBlock calls access with a stored block's entry. It repeats that once if the file is gone, because
-// retention may have deleted the block, or compaction moved it, since its row was read.
+// accessBlock calls access with a stored block's entry. It repeats that if the file is gone, because retention may have
+// deleted the block, or compaction moved it, since its row was read. A second failure at one location is damage.
 func (s *Store) accessBlock(root types.Root, access func(*blockEntry) error) error {
-	for attempt := 0; ; attempt++ {
+	var failedEntry *blockEntry
+	for {
 		entry, err := s.lockAndGetEntry(root)
-		if err == nil {
-			err = access(entry)
+		if err != nil {
+			return err
 		}
+		err = access(entry)
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if attempt > 0 {
+		if failedEntry != nil && failedEntry.Location == entry.Location {
 			return fmt.Errorf("%w: read the file of block_root=%#x: %w", durable.ErrDamaged, root, err)
 		}
+		failedEntry = entry
 	}
 }
 

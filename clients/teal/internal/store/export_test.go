@@ -1,5 +1,7 @@
 package store
 
+import "puddlewick.example/puddlewick/clients/teal/internal/types"
+
 // Crash closes the store without committing.
 func (s *Store) Crash() error { return s.release() }
 
@@ -7,4 +9,13 @@ func (s *Store) Crash() error { return s.release() }
 func (s *Store) RunFailingQuery() error {
 	_, err := queryColumn[int](s.database, "SELECT missing FROM blocks")
 	return err
+}
+
+// ReadBlockWithHook reads a block, and calls hook between each read of its row and of its file.
+func (s *Store) ReadBlockWithHook(root types.Root, hook func()) error {
+	return s.accessBlock(root, func(entry *blockEntry) error {
+		hook()
+		_, err := s.files.Read(entry.Location)
+		return err
+	})
 }

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+	"puddlewick.example/puddlewick/clients/teal/internal/pool"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// submissionFixture has a submission that has yet to read its predecessor from the head of submittedAt.
+type submissionFixture struct {
+	*fixture
+	batch       *pool.Batch
+	submittedAt *Snapshot
+	exitErr     error
+}
+
+func newSubmissionFixture(t *testing.T) *submissionFixture {
+	f := &submissionFixture{fixture: newFixture(t, 4)}
+	f.Exit = func(err error) { f.exitErr = err }
+	transfers := f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), 0, 0)
+	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Fork().Extend(1, state.Candidates{}, transfers[:types.TransferSize])))
+	f.becomeReady()
+	f.batch = pool.NewBatch(f.Network, transfers[types.TransferSize:])
+	search := &inclusionSearch{ids: f.batch.GetIDs()}
+	f.Ledger.withLock(func() {
+		search.start(f.Ledger)
+		_, err := f.Transfers.enqueueBatch(search, f.batch)
+		testchain.Check(t, err)
+	})
+	f.submittedAt = search.snapshot
+	return f
+}
+
+func (f *submissionFixture) checkRetried(t *testing.T) {
+	if isHeld := f.Transfers.holdPredecessors(f.batch, f.submittedAt); isHeld || f.exitErr != nil {
+		t.Errorf("is_held=%t and exit error=%v, expected a retry and no exit", isHeld, f.exitErr)
+	}
+}
+
+func TestSubmissionIsRetriedWhileFinalityDeletesItsBranch(t *testing.T) {
+	f, done := newSubmissionFixture(t), make(chan struct{})
+	testchain.Check(t, f.Ledger.UpdateChain(func(tree *chain.Chain) error {
+		for range 4 {
+			testchain.Check(t, tree.Import(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, nil), f.GetTimeMs()))
+		}
+		go func() {
+			defer close(done)
+			f.checkRetried(t)
+		}()
+		time.Sleep(50 * time.Millisecond) // The branch is deleted, and the next snapshot is not published yet.
+		return nil
+	}))
+	<-done
+}
+
+func TestSubmissionIsRetriedAfterItsBranchExpires(t *testing.T) {
+	f := newSubmissionFixture(t)
+	for range 2 {
+		testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(2, state.Candidates{}, nil)))
+	}
+	testchain.Check(t, f.Ledger.UpdateChain(func(tree *chain.Chain) error { return tree.PruneBranches(f.Network.GetSlotStartMs(100)) }))
+	f.checkRetried(t)
+}
+
+func TestSubmissionIsRetriedAfterACheckpointSync(t *testing.T) {
+	source, f := newFixture(t, 1), newSubmissionFixture(t)
+	source.importBlocks(t, 12, true)
+	f.adoptCheckpoint(t, source)
+	f.checkRetried(t)
+}
+
+func TestMissingPredecessorOfABlockInTheTreeIsDamage(t *testing.T) {
+	f := newSubmissionFixture(t)
+	testchain.Check(t, f.store.DeleteBlocks([]types.Root{f.submittedAt.GetHead().Root}))
+	f.Transfers.holdPredecessors(f.batch, f.submittedAt)
+	if !errors.Is(f.exitErr, durable.ErrDamaged) {
+		t.Errorf("exit error=%v, expected %v", f.exitErr, durable.ErrDamaged)
+	}
+}
