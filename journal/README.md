@@ -184,6 +184,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [554](bug-554-cut-off-node-on-version-1.md) | 404 for a settled payment just after the own nodes were cut off |
 | [555](bug-555-gap-rereads-history.md) | with a gap, each catch-up downloaded all retained blocks again |
 | [556](bug-556-incoming-lookup-on-version-1.md) | 503 for a settled incoming payment on protocol version 1 |
+| [557](bug-557-send-check-survives-outage.md) | a payment stored in the first slot of an outage was not checked again |
+| [558](bug-558-interrupted-read-counts-as-recent.md) | a read that a pause had interrupted counted as recent |
 | [559](bug-559-false-damage-exit.md) | teal took a deleted branch for damage |
 | [560](bug-560-hung-device-delays-other-accounts.md) | a hung key device blocks all accounts for 5 s for each of its keys |
 | [561](bug-561-unusable-token-clears-expiry.md) | a renewed token that the gateway cannot use clears the expiry metric |
@@ -193,4 +195,5 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [565](bug-565-well-formed-csv-refused.md) | complete CSV files were refused as ambiguous |
 | [566](bug-566-passed-deadline-paid.md) | a payment settled after a deadline of 23:59:59Z |
 | [567](bug-567-paid-envelope-without-result.md) | a paid message in an unknown envelope had no result after the upgrade |
+| [570](bug-570-send-after-partition.md) | a queued payment was sent while its node caught up after a partition |
 | [580](bug-580-signer-prefers-stale-node.md) | in a stall a signer left working nodes for a cut-off one |
