@@ -16,6 +16,8 @@ type link struct {
 	entry *entry
 	// foreign, unless nil, has the terms of a transfer that this outbox did not derive from its queue, and must never sign.
 	foreign *Payment
+	// deviceSignature is nil for a key in memory, which signs each submission again.
+	deviceSignature *deviceSignature
 	// block, unless nil, includes the transfer at index.
 	block *sdk.BlockID
 	index uint32
@@ -53,14 +55,14 @@ type chain struct {
 
 	// The head includes the first includedCount links, and the current node has the first heldCount.
 	includedCount, heldCount int
-	// resumeNonce, if it is after those, is the nonce that the node last said it expects.
+	// resumeNonce, if it is after those, is the nonce that the node last said it expects, or that of a probe that waits for its signature.
 	resumeNonce uint64
 	// checkedAt is the time of the last sign that the node still has what it acknowledged.
 	checkedAt time.Time
 	// queryCount status queries were made since its last inclusion.
 	queryCount int
 
-	isScheduled, isBlocked bool
+	isScheduled, isBlocked, hasDeviceJob bool
 	// What must precede its next submission: applying the head's blocks, reading the node's
 	// queue or the account's key, and finding out how many of many transfers the node has.
 	needsBranch, needsQueue, needsKey, needsProbe bool

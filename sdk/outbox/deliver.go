@@ -8,7 +8,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/sdk"
@@ -133,8 +133,10 @@ type delivery struct {
 	// unwatchContext ends the wait for the caller's context. Callers do not select on it, because thousands may share one.
 	unwatchContext func() bool
 
-	// isClaimed is set by finish, or by a caller that returns while the loop is stalled. The loop then reads batch no more.
-	isClaimed  atomic.Bool
+	// isAbandoned is set by a caller that returns while the loop is stalled. The loop then reads batch no more.
+	isAbandoned  bool
+	abandonMutex sync.Mutex
+
 	isFinished bool
 	done       chan struct{}
 	statuses   []sdk.TransferStatus // Nil if every payment is finalized.
@@ -172,7 +174,9 @@ func (d *delivery) finish(err error) {
 		return
 	}
 	d.isFinished, d.progress, d.err = true, d.getProgress(), err
-	if isAbandoned := d.isClaimed.Swap(true); isAbandoned {
+	d.abandonMutex.Lock()
+	defer d.abandonMutex.Unlock()
+	if d.isAbandoned {
 		return
 	}
 	// A finalized entry no longer changes, so the caller can read it. The loop may have thousands more to finish.
@@ -183,6 +187,12 @@ func (d *delivery) finish(err error) {
 		}
 	}
 	d.outbox.wakeCaller(d)
+}
+
+func (d *delivery) markAbandoned() {
+	d.abandonMutex.Lock()
+	defer d.abandonMutex.Unlock()
+	d.isAbandoned = true
 }
 
 func (d *delivery) getStatus(index int) sdk.TransferStatus {
@@ -265,6 +275,7 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 	deferred, release := o.deferCancellation(ctx)
 	defer release()
 	if err := o.execute(deferred, func() error { return o.startDelivery(ctx, d, isReleased) }); err != nil {
+		d.markAbandoned()
 		return nil, err
 	}
 	if d.entries == nil {
@@ -274,14 +285,11 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 	if onProgress != nil {
 		ticks = time.Tick(progressInterval)
 	}
-	stalled := deferred.Done()
 	for {
 		select {
-		case <-stalled:
-			if isFinished := d.isClaimed.Swap(true); !isFinished {
-				return nil, context.Cause(deferred)
-			}
-			stalled, ticks = nil, nil
+		case <-deferred.Done(): // Even if d has finished, done is closed only after that transaction's write.
+			d.markAbandoned()
+			return nil, context.Cause(deferred)
 		case <-d.done:
 			if d.err != nil && o.ctx.Err() != nil {
 				return nil, d.err

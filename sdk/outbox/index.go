@@ -149,6 +149,7 @@ func (x *recordIndex) insertEntries(offset int64, depth int, added []indexEntry)
 }
 
 func (x *recordIndex) writeNode(node indexNode) int64 {
+	x.log.flushLargeBuffer()
 	return x.log.appendFrame(indexFrame, 8*fanOut+16*len(node.entries), func(output []byte) []byte {
 		for _, child := range node.children {
 			output = appendIntegers(output, uint64(child))

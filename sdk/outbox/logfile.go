@@ -164,9 +164,6 @@ func (l *logFile) reserveBytes(count int) { l.buffer = slices.Grow(l.buffer, cou
 
 // appendFrame buffers a frame with the payloadBytes bytes that appendPayload appends, and returns its offset.
 func (l *logFile) appendFrame(kind frameKind, payloadBytes int, appendPayload func([]byte) []byte) int64 {
-	if len(l.buffer) > maxBufferBytes/2 {
-		_ = l.flush() // The flush that ends the transaction returns writeError.
-	}
 	offset, start := l.getEnd(), len(l.buffer)
 	l.reserveBytes(framePrefixBytes + payloadBytes)
 	l.buffer = appendPayload(l.buffer[:start+framePrefixBytes])
@@ -192,18 +189,23 @@ func (l *logFile) flush() error {
 	return nil
 }
 
+// flushLargeBuffer bounds the buffer. No command calls it: a caller cannot abandon a command that hangs in a write.
+func (l *logFile) flushLargeBuffer() {
+	if len(l.buffer) > maxBufferBytes/2 {
+		_ = l.flush() // The flush that ends the transaction returns writeError.
+	}
+}
+
 // truncate removes an interrupted write.
 func (l *logFile) truncate(length int64) error {
 	l.length, l.readBuffer = length, nil
 	return l.file.Truncate(length)
 }
 
-// readBytes returns bytes that are valid until its next call.
+// readBytes returns bytes that are valid until its next call, or the next flush.
 func (l *logFile) readBytes(offset, count int64) ([]byte, error) {
-	if offset+count > l.length {
-		if err := l.flush(); err != nil {
-			return nil, err
-		}
+	if offset >= l.length && offset+count <= l.getEnd() {
+		return l.buffer[offset-l.length:][:count], nil
 	}
 	if offset < headerBytes || offset+count > l.length {
 		return nil, describeDamage("the frame at offset=%d has %d bytes, but the file has %d", offset, count, l.length)

@@ -86,10 +86,13 @@ type command struct {
 	done chan error
 	// isClaimed is set by the loop when it starts the command, or by the caller when it withdraws it.
 	isClaimed atomic.Bool
+	// hasRun is set when run has returned, so that the caller may read what it shares with run.
+	hasRun atomic.Bool
 }
 
 // execute runs a function on the loop, and returns when its changes are written. The function
-// returns only failures of the file, which stop the outbox. Once it has started, ctx has no effect.
+// returns only failures of the file, which stop the outbox. Once it has started, ctx has an effect only
+// if the file is stalled. The function has then run to its end, and its changes are written when the stall ends.
 func (o *Outbox) execute(ctx context.Context, run func() error) error {
 	c := &command{run: run, done: make(chan error, 1)}
 	select {
@@ -107,7 +110,13 @@ func (o *Outbox) execute(ctx context.Context, run func() error) error {
 	if isWithdrawn := c.isClaimed.CompareAndSwap(false, true); isWithdrawn {
 		return o.describeCancellation(ctx)
 	}
-	return <-c.done
+	_, err := runAbandonable(func() (struct{}, error) { return struct{}{}, <-c.done }, func() error {
+		if c.hasRun.Load() && o.CheckFile() != nil {
+			return o.describeCancellation(ctx)
+		}
+		return nil
+	})
+	return err
 }
 
 // update is execute for a function that cannot fail.
@@ -149,6 +158,8 @@ func (o *Outbox) runTransaction(first *command) {
 		o.commandTime = time.Now()
 		if isStarted := group[index].isClaimed.CompareAndSwap(false, true); isStarted {
 			err = group[index].run()
+			group[index].hasRun.Store(true)
+			o.store.log.flushLargeBuffer()
 		}
 		if len(group) < maxGroupedCommands {
 			select {

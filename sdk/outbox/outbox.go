@@ -98,6 +98,7 @@ type Outbox struct {
 	tagKeyCache sync.Map
 	fileStalls  stallMonitor[fileOperation]
 	keyStalls   stallMonitor[types.EdKey]
+	deviceJobs  deviceJobLimiter
 
 	loopState
 }
@@ -159,6 +160,7 @@ func newOutbox(path string, options Options) *Outbox {
 		commands:     make(chan *command), loopState: newLoopState(),
 	}
 	o.warnings.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	o.deviceJobs.permits = make(chan struct{}, maxDeviceJobs)
 	o.ctx, o.cancel = context.WithCancelCause(context.Background())
 	o.close = sync.OnceValue(o.closeFile)
 	for _, s := range []*signal{&o.syncSignal, &o.submitSignal, &o.headSignal, &o.outgoingSignal, &o.incomingSignal, &o.repairSignal, &o.contentionSignal, &o.checkSignal} {

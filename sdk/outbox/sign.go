@@ -7,7 +7,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -80,31 +79,22 @@ func (o *Outbox) findSigner(account uint64, publicKey types.EdKey) (*accountSign
 	return &accountSigner{Signer: signer, publicKey: publicKey}, nil
 }
 
-// signBatch returns the chains whose signer failed.
-func (o *Outbox) signBatch(ctx context.Context, b *batch) (failures map[*chain]error) {
-	var mutex sync.Mutex
-	signTransfer := func(index int) error {
-		signed := &b.transfers[index]
-		signature, err := keys.SignMessage(b.items[index].signer, signed.Transfer, o.nodes.GetGenesisRoot())
-		signed.Signature = signature
-		if err != nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			if failures == nil {
-				failures = map[*chain]error{}
-			}
-			failures[b.items[index].chain] = err
+// signBatch signs the transfers that have no signature yet, and calls reportSignature after each attempt.
+func (o *Outbox) signBatch(ctx context.Context, b *batch, reportSignature func()) (err error) {
+	signTransfer := func(index int) (err error) {
+		if signed := &b.transfers[index]; signed.Signature == (types.EdSignature{}) {
+			signed.Signature, err = keys.SignMessage(b.items[index].signer, signed.Transfer, o.nodes.GetGenesisRoot())
+			reportSignature()
 		}
 		return err
 	}
 	if len(b.items) >= minParallelSignatures {
-		_ = parallel.Run(ctx, len(b.items), signTransfer) // failures has the error, or the request meets the end of ctx.
-		return failures
+		return parallel.Run(ctx, len(b.items), signTransfer)
 	}
-	for index := range b.items {
-		_ = signTransfer(index) // failures has the error.
+	for index := 0; err == nil && index < len(b.items); index++ {
+		err = signTransfer(index)
 	}
-	return failures
+	return err
 }
 
 // keyOutage is a series of failures of a key, without a success between them.

@@ -5,13 +5,14 @@ import (
 	"crypto"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
-	"puddlewick.example/puddlewick/tests/knownbugs"
+	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
 func TestHungFsyncBlocksNeitherCallersNorClose(t *testing.T) {
@@ -63,10 +64,38 @@ func TestHungWriteDoesNotBlockEnqueue(t *testing.T) {
 		waitForRecovery()
 		f.finalize(box, newPayments(0, 1, 1))
 	})
-	knownbugs.ExpectFailure(t, duration > 6*time.Second, "Enqueue returned after %s, expected at most 6s", duration)
+	if duration > 6*time.Second {
+		t.Errorf("Enqueue returned after %s, expected at most 6s", duration)
+	}
 }
 
-// hungDevice has every key but that of account 0. Its signatures block until recoveryTime.
+// The transaction that finishes the delivery is the one whose write hangs. With a claim, it also reads a frame that it has appended.
+func TestHungWriteOfResultDoesNotBlockDeliver(t *testing.T) {
+	for _, digest := range []outbox.Digest{{}, {1}} {
+		runFixture(t, func(f *fixture) {
+			var disk outbox.FaultyDisk
+			box, batch := f.openWith(f.newPath(), disk.GetOptions()), newPayments(0, 1, 1)
+			batch[0].Digest, batch[0].ExpirySlot = digest, 900
+			f.acknowledge(box, batch)
+			time.Sleep(time.Second)
+			startTime := time.Now()
+			waitForRecovery := func() { time.Sleep(time.Minute - time.Since(startTime)) }
+			disk.SetFaults(outbox.DiskFaults{OnWrite: waitForRecovery})
+			ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
+			defer cancel()
+			stop := f.runHealthySlots()
+			_, err := box.Deliver(ctx, batch, outbox.StageFinalized, nil)
+			if duration := time.Since(startTime); duration > 11*time.Second {
+				f.t.Errorf("Deliver returned error=%v after %s, expected at most 11s", err, duration)
+			}
+			stop()
+			waitForRecovery()
+			f.finalize(box, batch)
+		})
+	}
+}
+
+// hungDevice has every key but that of account 0. Its signatures block until recoveryTime, except those of account 1.
 type hungDevice struct {
 	crypto.Signer
 	keys         sdk.Keys
@@ -79,6 +108,9 @@ func (d hungDevice) GetKey(account uint64, publicKey types.EdKey) (crypto.Signer
 		return signer, err
 	}
 	d.Signer = signer
+	if account == 1 {
+		d.recoveryTime = time.Time{}
+	}
 	return d, nil
 }
 
@@ -87,25 +119,30 @@ func (d hungDevice) Sign(random io.Reader, message []byte, options crypto.Signer
 	return d.Signer.Sign(random, message, options)
 }
 
-func TestHungDeviceDelaysOtherAccountsOnlyOnce(t *testing.T) {
-	const hungKeyCount = 8
-	var duration time.Duration
+func newPaymentPerAccount(firstAccount int) (batch []outbox.Payment) {
+	for account := firstAccount; account < sdktest.AccountCount; account++ {
+		batch = append(batch, newPayments(uint64(account), account, 1)...)
+	}
+	return batch
+}
+
+func TestHungDeviceDoesNotDelayOtherAccounts(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		device := hungDevice{keys: f.keys, recoveryTime: time.Now().Add(2 * time.Minute)}
-		box, err := outbox.Open(f.newPath(), outbox.Options{Config: f.Config, Nodes: f.NewPool(0, f.Network), Keys: device, DeliverAll: true})
+		f.keys = hungDevice{keys: f.keys, recoveryTime: time.Now().Add(time.Minute)}
+		box, hung, working := f.openWith(f.newPath(), outbox.Options{DeliverAll: true}), newPaymentPerAccount(2), newPaymentPerAccount(0)[:2]
+		stop := f.runHealthySlots()
+		_, err := box.Enqueue(f.t.Context(), slices.Concat(hung, working))
 		f.requireNoError(err)
-		defer time.Sleep(5 * time.Minute) // Simulated. The abandoned goroutines end.
-		defer box.Close()
-		var batch []outbox.Payment
-		for account := 1; account <= hungKeyCount; account++ {
-			batch = append(batch, newPayments(uint64(account), account, 1)...)
-		}
-		_, err = box.Enqueue(f.t.Context(), batch)
-		f.requireNoError(err)
-		time.Sleep(7 * time.Second)
 		startTime := time.Now()
-		f.acknowledge(box, newPayments(0, 0, 1))
-		duration = time.Since(startTime)
+		f.acknowledge(box, working)
+		if duration := time.Since(startTime); duration > 4*time.Second {
+			f.t.Errorf("working keys waited %s behind %d hung keys, expected at most 4s", duration, len(hung))
+		}
+		if _, err := box.WaitFor(f.t.Context(), hung, outbox.StageAcknowledged); err == nil || time.Since(startTime) > 10*time.Second {
+			f.t.Errorf("the hung keys gave error=%v after %s, expected an error within 10s", err, time.Since(startTime))
+		}
+		time.Sleep(time.Minute)
+		stop()
+		f.finalize(box, hung)
 	})
-	knownbugs.ExpectFailure(t, duration > 6*time.Second, "an account with a working key waited %s behind %d hung keys, expected at most 6s", duration, hungKeyCount)
 }

@@ -201,6 +201,7 @@ func (s *store) writeSnapshot() error {
 	s.replayOffset = s.appendMetadata(snapshotFrame, &snapshot)
 	s.snapshotOffset = s.replayOffset
 	for entries := range slices.Chunk(s.listQueue(), snapshotFramePayments) {
+		s.log.flushLargeBuffer()
 		s.appendPayments(entries)
 	}
 	return nil

@@ -107,13 +107,12 @@ func (o *Outbox) submitRound(ctx context.Context, client *sdk.Client) (batches [
 }
 
 func (o *Outbox) submitBatch(ctx context.Context, client *sdk.Client, b batch) (err error) {
-	signedAt := time.Now()
-	signErrors := o.signBatch(ctx, &b)
+	err = o.signBatch(ctx, &b, func() {}) // Only keys in memory are left to sign.
 	timeout := max(submitTimeoutSlots*o.slotDuration, minSubmitTimeout) + time.Duration(len(b.items))*submitTimeoutPerTransfer
 	requestContext, cancel := context.WithTimeout(ctx, timeout*time.Duration(o.nodes.GetBackoffFactor()))
 	defer cancel()
 	var answers []sdk.TransferStatus
-	if len(b.items) > 0 && len(signErrors) == 0 {
+	if len(b.items) > 0 && err == nil {
 		answers, err = o.postBatch(requestContext, client, &b)
 	}
 	if err == nil {
@@ -123,14 +122,9 @@ func (o *Outbox) submitBatch(ctx context.Context, client *sdk.Client, b batch) (
 		if errors.Is(err, sdk.ErrRateLimited) {
 			o.statistics.BackpressureCount++
 		}
-		for c, cause := range signErrors {
-			o.handleSignError(c, signedAt, cause)
-		}
 		o.applySubmissionAnswers(b.items, answers)
 		for _, item := range b.items {
-			if len(signErrors) == 0 {
-				item.link.isSigned, item.chain.keyOutage = true, keyOutage{}
-			}
+			item.link.isSigned, item.chain.keyOutage = true, keyOutage{}
 			if err != nil && !errors.Is(err, sdk.ErrRateLimited) {
 				o.resetCheck(item.chain)
 			}
@@ -228,12 +222,27 @@ func (o *Outbox) takeTransfers(b *batch, c *chain, signer *accountSigner) {
 			o.blockChain(c)
 			return
 		}
+		if signer.isInDevice() && !l.hasSignatureOf(signer) {
+			if position == start && start > c.heldCount {
+				c.resumeNonce = c.getNonce(start)
+			}
+			o.startDeviceJob(c, signer, position)
+			return
+		}
 		if l.isAcknowledged {
 			o.resendWindow--
 		}
-		b.items = append(b.items, batchItem{c, l, l.entry.UETR, signer, l.isSigned})
-		b.transfers = append(b.transfers, types.SignedTransfer{Transfer: c.buildLinkTransfer(l, position)})
+		b.addTransfer(c, position, signer)
 	}
+}
+
+func (b *batch) addTransfer(c *chain, position int, signer *accountSigner) {
+	l := c.links[position]
+	signed := types.SignedTransfer{Transfer: c.buildLinkTransfer(l, position)}
+	if l.hasSignatureOf(signer) {
+		signed.Signature = l.deviceSignature.value
+	}
+	b.items, b.transfers = append(b.items, batchItem{c, l, l.entry.UETR, signer, l.isSigned}), append(b.transfers, signed)
 }
 
 func (o *Outbox) applySubmissionAnswers(items []batchItem, answers []sdk.TransferStatus) {
