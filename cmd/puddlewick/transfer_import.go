@@ -77,7 +77,8 @@ func newTransferImportCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&options.ClearingSystems, "clearing-system", nil, "`code` in ClrSys or ClrChanl that your bank routes to this network; may be repeated")
 	command.MarkFlagsMutuallyExclusive("dry-run", "output")
 
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		defer flags.guardOutput(command, arguments[0], *mappingPath)(&err)
 		c, err := flags.openConnection()
 		if err != nil {
 			return err
@@ -140,7 +141,8 @@ func readInputFile[T any](path string, read func(io.Reader) (T, error)) (value T
 func newTransferResumeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "resume", Short: "Send every payment of the outbox that has no final result", Args: cobra.NoArgs}
 	flags := addBatchFlags(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		defer flags.guardOutput(command)(&err)
 		c, err := flags.openConnection()
 		if err != nil {
 			return err

@@ -10,13 +10,15 @@ import (
 	"unicode"
 )
 
+var resultColumns = []string{"uetr", "sender", "recipient", "amount", "currency", "transfer_id", "status", "reason", "block_slot", "time", versionColumn}
+
 // WriteResultsCSV writes a header and one row for each result. It iterates more than once.
 func WriteResultsCSV(output io.Writer, currency Currency, results iter.Seq[Result]) error {
 	if err := validateResults(results, currency); err != nil {
 		return err
 	}
 	writer := csv.NewWriter(output) // Its Error method returns the first error of Write.
-	_ = writer.Write([]string{"uetr", "sender", "recipient", "amount", "currency", "transfer_id", "status", "reason", "block_slot", "time", versionColumn})
+	_ = writer.Write(resultColumns)
 	for result := range results {
 		blockSlot := ""
 		if result.BlockSlot != 0 {

@@ -13,13 +13,15 @@ import (
 // maxAdditionalInformationLength is the limit of one StsRsnInf/AddtlInf (Max105Text).
 const maxAdditionalInformationLength = 105
 
+const resultsMessageName = "pacs.002.001.10"
+
 // WriteResultsPacs002 writes a pacs.002.001.10 status report. original is the
 // file that the results answer, or nil. It iterates more than once.
 func WriteResultsPacs002(output io.Writer, currency Currency, header MessageHeader, original *File, results iter.Seq[Result]) error {
 	if err := validateResults(results, currency); err != nil {
 		return err
 	}
-	return writeDocument(output, "pacs.002.001.10", "FIToFIPmtStsRpt", header, currency, func(w *xmlWriter) {
+	return writeDocument(output, resultsMessageName, "FIToFIPmtStsRpt", header, currency, func(w *xmlWriter) {
 		if original != nil && original.MessageID != "" {
 			w.writeGroup("OrgnlGrpInfAndSts", func() {
 				w.writeIdentifier("OrgnlMsgId", original.MessageID)
