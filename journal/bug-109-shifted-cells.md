@@ -13,3 +13,13 @@ Found by an independent test of payment files and reports (model-labelled). `1,2
 **Alternatives and mistakes.** The first version refused `12,EUR`. One case remains open: a row that omits its last cell and has a split description without a sign, such as `Rent,2027,1250`, in a file where another row has a number in that column. That file equals an ordinary export with a column of numbers.
 
 `TestRefuseFaultyFilesThatLookOrdinary` has the remaining case, as an expected failure.
+
+**Why no reader can fix it.** Each file below is what a correct exporter writes for one payment, and what an exporter that neither quotes nor writes an empty last cell writes for another. The columns are `description,amount,note`, after the UETR and the accounts.
+
+| Rows | Correct file | Faulty file |
+|---|---|---|
+| `Rent,2027,1250` and `Rent,2027,1275` | 2027.00 twice, with the notes 1250 and 1275 | 1250.00 and 1275.00 for `Rent,2027` |
+| `Ann,5,4711` and `Rent,2027,1275` | The second is 2027.00, with the note 1275 | It is 1275.00 for `Rent,2027` |
+| `Lease,12.05,1250` | 12.05, with the note 1250 | 1250.00 for `Lease,12.05` |
+
+A reader gets only the bytes, so it pays both or refuses both. The correct files are plain RFC 4180, as a spreadsheet saves them. Taking the name `note` as evidence against a number was considered and dropped: notes often hold an invoice number, and the same pairs exist under `invoice`. `TestReadEachMeaningOfAmbiguousRow` shows that quotes or a `Total` row decide such a pair.

@@ -15,3 +15,5 @@ Found by an independent test of the bank-side leads (model-labelled). `1234.50`,
 The first fix still paid a cut `1.23` after an earlier `2.000.000` or after mixed separators, and a cut amount after `EUR` and an em space. `TestRefuseAmountCutAtThousandsSeparator` has these. Between commas, `1.23` is still read as whole if no earlier amount has a separator.
 
 `TestRefuseFaultyFilesThatLookOrdinary` has the remaining case, as an expected failure.
+
+**Why no reader can fix it.** `uetr,sender,recipient,amount`, a line end and `UETR,1,2,1.23` is a complete RFC 4180 file that pays 1.23. It is also the start of a file that pays `1.234.567`. Refusing it means refusing ordinary files whose exporter writes no last line end.

@@ -11,3 +11,5 @@ Found by an independent test of the files' fixes (model-labelled). Stray quotes 
 **Cost.** A description that ends in a number, before a whole amount and a numeric column, needs quotes (bug 565). `Rent,2027,1250` has no sign, and remains undetected if another row has a number in the last column.
 
 `TestRefuseFaultyFilesThatLookOrdinary` has the remaining case, as an expected failure.
+
+**Why no reader can fix it.** Two rows `Rent,2027,1250` under `description,amount,note` are a correct file that pays 2027.00 twice, and a faulty one that means 1250.00 twice for `Rent,2027`. The entry of bug 109 has all the pairs.

@@ -9,3 +9,5 @@ Found by an independent test of the files' fixes (model-labelled). `CpyInd` with
 **Test.** `TestReadValuesThatResembleMarkers`. The ambiguous time in `TestTimesApplyOnTheLocalSettlementDate` is now 23:58:59Z.
 
 **Cost.** Matching whole words only would pay `TESTPAYMENT`, so the exempt words are a list. A mapping file still needs its last line end, since a cut one pays another member.
+
+**Why no reader can fix it.** In Berlin, take `IntrBkSttlmDt` 2026-03-10 and `TillTm` `23:59:59Z`, imported at noon. A sender that means the end of the UTC day writes these bytes, and the payment is due. So does one that converts a limit of 00:59:59 local time to UTC, and then the limit has passed. `CreDtTm` does not decide: both can create the message on the day before, as in the test, and a message can be created after its limit. Paying and expiring are both final, so it is refused.

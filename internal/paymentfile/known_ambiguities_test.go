@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +14,6 @@ func TestRefuseFaultyFilesThatLookOrdinary(t *testing.T) {
 		"split description without a sign":  describedHeader + "note\nU1,1,2,Ann,5,4711\nU2,1,2,Rent,2027,1275\n",
 		"description that ends in decimals": describedHeader + "note\nU1,1,2,Lease,12.05,1250\n",
 		"1.234.567 cut in the only row":     csvHeader + "U1,1,2,1.23",
-		"rejection within a header":         editPacs("<!--envelope-->", "<Header><Outcome>REJECTED</Outcome></Header>"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			err := findRefusal(text, newOptions(t))
@@ -38,5 +38,22 @@ func TestReadOrdinaryFilesThatLookFaulty(t *testing.T) {
 			}
 			knownbugs.ExpectFailure(t, err != nil, "error=%v, expected none", err)
 		})
+	}
+}
+
+// Each row is a correct one that pays firstAmount, and a faulty one that means secondAmount.
+func TestReadEachMeaningOfAmbiguousRow(t *testing.T) {
+	const prefix = describedHeader + "note\nU1,1,2,"
+	options := newOptions(t)
+	for _, test := range []struct{ description, firstAmount, secondAmount, firstMinorUnits string }{
+		{"Rent", "2027", "1250", "202700"}, {"Lease", "12.05", "1250", "1205"}, {"Bob", "100", "4711", "10000"}, {"Invoice 12", "100.50", "4700", "10050"},
+	} {
+		formatFile := func(layout string) string {
+			return prefix + fmt.Sprintf(layout, test.description, test.firstAmount, test.secondAmount)
+		}
+		for layout, expected := range map[string]string{"%q,%q,%s\n": test.firstMinorUnits, "\"%s,%s\",%s,\n": test.secondAmount + "00"} {
+			requireNoError(t, requirePayments(t, formatFile(layout), options, firstUETR+" 1 2 "+expected).Payments[0].Restriction)
+		}
+		requireError(t, findRefusal(formatFile("%s,%s,%s\nTotal,,,,%[3]s,\n"), options), "control sum")
 	}
 }

@@ -19,19 +19,29 @@ var (
 // indices. A nil Mapping is empty.
 type Mapping struct {
 	accountByIdentifier map[string]uint64
+	// lineByCurrency has the first line of each value in a currency column.
+	lineByCurrency map[string]int
 }
 
 // ReadMapping validates a whole CSV file with the columns identifier and account.
+// Read compares its currency column, if any, with the network's currency.
 func ReadMapping(input io.Reader) (*Mapping, error) {
 	isIdentifier := func(text string) bool { return validateIdentifier(strings.ReplaceAll(text, " ", "")) == nil }
 	rows, err := openTable(openText(input, MaxFileBytes), isIdentifier, []string{"identifier", "account"})
 	if err != nil {
 		return nil, err
 	}
-	mapping := &Mapping{accountByIdentifier: map[string]uint64{}}
+	mapping := &Mapping{accountByIdentifier: map[string]uint64{}, lineByCurrency: map[string]int{}}
 	var validationErrors ValidationErrors
+	for index, title := range rows.titleLines {
+		if isMappingRow(title) {
+			validationErrors.addError(index+1, errors.New("a row with an identifier and an account precedes the header, expected it below the header"))
+		}
+	}
+	extraColumns := listMappingColumns(rows)
 	rows.readRows(&validationErrors, func(line int, cells []string) {
 		validationErrors.addError(line, mapping.addRow(cells[0], cells[1]))
+		validationErrors.addError(line, mapping.addExtraCells(rows, extraColumns, line))
 		lastIndex := len(rows.record) - 1
 		isLastUnclosed := rows.lines.isUnterminated && !rows.isQuoted(lastIndex)
 		if isLastUnclosed && slices.Contains(rows.columnIndices[:2], lastIndex) && canAccountBeCut(rows.record[lastIndex]) {

@@ -47,16 +47,18 @@ func isOtherMessage(name xml.Name) bool {
 // readEnvelopeChildren restricts the payments if the element encloses the message and is not a known envelope of a payment order.
 func (r *pacsReader) readEnvelopeChildren(name string) error {
 	hasMessage, otherChild := false, ""
-	err := r.readChildren(nil, func(child xml.StartElement) error {
+	var text []byte
+	err := r.readChildren(&text, func(child xml.StartElement) error {
 		earlierHeader, childName := r.header, child.Name.Local
 		err := r.readEnvelope(child)
 		if r.header != earlierHeader {
 			hasMessage = true
-		} else if markerChecks[childName] == nil && !headerNamePattern.MatchString(childName) {
+		} else if getMarkerCheck(childName) == nil && !headerNamePattern.MatchString(childName) {
 			otherChild = childName
 		}
 		return err
 	})
+	r.checkEnvelopeField(name, string(text))
 	if err != nil || !hasMessage {
 		return err
 	}
@@ -68,10 +70,14 @@ func (r *pacsReader) readEnvelopeChildren(name string) error {
 	} else if getSchemeEnvelopePattern().MatchString(name) {
 		return nil
 	}
-	r.finishValidation()
-	err = fmt.Errorf("element %.80s is not part of a known envelope and may mark a report, expected only pacs.008 or pacs.009; if the message is a payment order, import its Document alone", name)
-	r.envelopeRestriction = cmp.Or(r.envelopeRestriction, err)
+	r.restrictEnvelope(fmt.Errorf("element %.80s is not part of a known envelope and may mark a report, expected only pacs.008 or pacs.009; if the message is a payment order, import its Document alone", name))
 	return nil
+}
+
+// restrictEnvelope applies restriction, which may be nil, to every payment.
+func (r *pacsReader) restrictEnvelope(restriction error) {
+	r.finishValidation()
+	r.envelopeRestriction = cmp.Or(r.envelopeRestriction, restriction)
 }
 
 // markerChecks apply anywhere outside the message, because each scheme names and nests its headers
@@ -84,16 +90,27 @@ var markerChecks = map[string]func(*pacsReader, *xmlElement) error{
 	"BizPrcgDt": (*pacsReader).readProcessingDate,
 }
 
+// getMarkerCheck ignores letter case, and returns nil if name is not a marker.
+func getMarkerCheck(name string) func(*pacsReader, *xmlElement) error {
+	for marker, check := range markerChecks {
+		if strings.EqualFold(marker, name) {
+			return check
+		}
+	}
+	return nil
+}
+
 // readApplicationHeader checks a business application header (head.001).
 func (r *pacsReader) readApplicationHeader(header *xmlElement) error {
 	query := &xmlQuery{}
 	r.builder.file.BusinessMessageID = query.getIdentifier(header, "BizMsgIdr")
+	r.restrictEnvelope(checkApplicationHeaderChildren(header))
 	return cmp.Or(r.checkMarkers(header), query.err)
 }
 
 // checkMarkers applies markerChecks to element and its descendants.
 func (r *pacsReader) checkMarkers(element *xmlElement) (err error) {
-	if check := markerChecks[element.name]; check != nil {
+	if check := getMarkerCheck(element.name); check != nil {
 		return check(r, element)
 	}
 	if element.name == relatedHeaderName {

@@ -33,6 +33,9 @@ func checkInstruction(query *xmlQuery, element *xmlElement) error {
 	}
 	if paymentType := query.getElement(element, "PmtTpInf"); paymentType != nil {
 		for _, field := range paymentType.children {
+			if err := checkServiceName(field.name, field.text); err != nil {
+				return err
+			}
 			for _, choice := range field.children {
 				if err := checkServiceName(field.name+"/"+choice.name, choice.text); err != nil {
 					return err

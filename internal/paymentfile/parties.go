@@ -88,13 +88,18 @@ func checkGroupAgent(query *xmlQuery, role partyRole, transaction, header *xmlEl
 	return fmt.Errorf("%s is ambiguous: the transaction has %s and the group header %s, expected one %s", role.name, identifiers, groupIdentifiers, name)
 }
 
-// getAgentIdentifiers uses the first agent that is present, mapped or not:
+// getAgent returns the first agent that is present, mapped or not:
 // continuing to the next would pay a different bank than the message instructs.
-func getAgentIdentifiers(query *xmlQuery, role partyRole, transaction, header *xmlElement) []partyIdentifier {
+func getAgent(query *xmlQuery, role partyRole, transaction, header *xmlElement) *xmlElement {
 	agent := cmp.Or(query.getElement(transaction, role.agents[0]), query.getElement(header, role.agents[0]))
 	for _, name := range role.agents[1:] {
 		agent = cmp.Or(agent, query.getElement(transaction, name))
 	}
+	return agent
+}
+
+func getAgentIdentifiers(query *xmlQuery, role partyRole, transaction, header *xmlElement) []partyIdentifier {
+	agent := getAgent(query, role, transaction, header)
 	var identifiers []partyIdentifier
 	// Version 001.02 has BIC, and later ones BICFI.
 	if bic := cmp.Or(query.getText(agent, "FinInstnId", "BICFI"), query.getText(agent, "FinInstnId", "BIC")); bic != "" {

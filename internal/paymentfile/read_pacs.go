@@ -60,7 +60,8 @@ func readPacs(text *bufio.Reader, builder *fileBuilder) error {
 }
 
 func (r *pacsReader) readEnvelope(start xml.StartElement) error {
-	if markerChecks[start.Name.Local] != nil || start.Name.Local == relatedHeaderName {
+	r.checkEnvelopeAttributes(start)
+	if getMarkerCheck(start.Name.Local) != nil || start.Name.Local == relatedHeaderName {
 		return r.checkEnvelopeElement(start, r.checkMarkers)
 	}
 	switch start.Name.Local {
@@ -165,6 +166,7 @@ func (r *pacsReader) addTransaction(transaction *xmlElement) {
 		Digest:                  computeDigest(transaction, timing.date),
 	}
 	payment := Payment{Line: transaction.line, Restriction: cmp.Or(timing.restriction, options.checkRouting(query, transaction)), details: details}
+	payment.Restriction = cmp.Or(payment.Restriction, options.checkStructure(query, transaction, r.header))
 	for _, role := range []partyRole{senderRole, recipientRole} {
 		payment.Restriction = cmp.Or(payment.Restriction, checkGroupAgent(query, role, transaction, r.header, options))
 	}

@@ -1,0 +1,62 @@
+package paymentfile
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+var (
+	// getOwnerColumnPattern matches the names that are descriptive only in a mapping, without their separators.
+	getOwnerColumnPattern = compileLazyPattern(`^((bank|member|institution|participant|branch|owner)(name|id|code|number|no)?|label|alias|lei|(identifier)?(type|kind))$`)
+	// getTitleWordPattern matches a word such as "Accounts", which has the syntax of a BIC.
+	getTitleWordPattern = compileLazyPattern(`^[A-Z][a-z]+( [A-Za-z]+)*$`)
+)
+
+// isMappingRow reports whether a line has an identifier and an account, in any order and with any delimiter.
+func isMappingRow(line string) bool {
+	hasIdentifier, hasAccount := false, false
+	for cell := range strings.FieldsFuncSeq(line, func(character rune) bool { return strings.ContainsRune(csvDelimiters+`"`, character) }) {
+		cell = trimCell(cell)
+		_, accountError := parseAccountIndex(cell, DecimalUnspecified)
+		hasAccount = hasAccount || accountError == nil
+		hasIdentifier = hasIdentifier || validateIdentifier(normalizeIdentifier(cell)) == nil && !getTitleWordPattern().MatchString(cell)
+	}
+	return hasIdentifier && hasAccount
+}
+
+// listMappingColumns returns the extra columns that may decide whether a row applies.
+func listMappingColumns(rows *table) []extraColumn {
+	return slices.DeleteFunc(listExtraColumns(rows, nil), func(column extraColumn) bool {
+		return getOwnerColumnPattern().MatchString(nameSeparatorPattern.ReplaceAllString(column.name, ""))
+	})
+}
+
+// addExtraCells records the current row's currency, and refuses any other condition.
+func (m *Mapping) addExtraCells(rows *table, columns []extraColumn, line int) error {
+	for _, column := range columns {
+		switch cell := rows.getCell(column.index); {
+		case cell == "", column.kind == columnRowNumber && isInteger(cell), column.name == "status" && strings.EqualFold(cell, "active"):
+		case column.kind == columnCurrency:
+			m.lineByCurrency[cell] = cmp.Or(m.lineByCurrency[cell], line)
+		default:
+			return fmt.Errorf("column %.80q: value=%.80q may decide whether the row applies; delete the rows that do not apply, and remove the column or name it note", column.name, cell)
+		}
+	}
+	return nil
+}
+
+func (o Options) checkMappingCurrency() error {
+	if o.Mapping == nil {
+		return nil
+	}
+	builder := fileBuilder{options: o}
+	for _, cell := range slices.Sorted(maps.Keys(o.Mapping.lineByCurrency)) {
+		if err := builder.checkCurrencyCell(cell); err != nil {
+			return fmt.Errorf("line %d of the --mapping file: %w; delete the rows of other currencies", o.Mapping.lineByCurrency[cell], err)
+		}
+	}
+	return nil
+}
