@@ -140,7 +140,33 @@ func (v *Verifier) ListFinalizedBlocks(ctx context.Context, client *Client, fina
 			end = nearer
 		}
 	}
-	return v.listAncestors(ctx, client, fromSlot, end)
+	ids, err := v.listAncestors(ctx, client, fromSlot, end)
+	if errors.Is(err, ErrHistoryUnavailable) {
+		return v.listBlocksBeforeGap(ctx, client, fromSlot, end.Slot, err)
+	}
+	return ids, err
+}
+
+// listBlocksBeforeGap halves the range from fromSlot to endSlot, which gave gapError, until its last block has a proof before the gap.
+func (v *Verifier) listBlocksBeforeGap(ctx context.Context, client *Client, fromSlot, endSlot uint64, gapError error) ([]BlockID, error) {
+	if _, err := client.GetHeaders(ctx, fromSlot, 1); err != nil {
+		return nil, err
+	}
+	for distance := min(endSlot-fromSlot, maxListedBlocks); distance > 0; distance /= 2 {
+		end, err := v.findProvedBlock(ctx, client, fromSlot+distance/2)
+		if err != nil && !errors.Is(err, ErrHistoryUnavailable) {
+			return nil, err
+		}
+		if err != nil || end.Slot >= endSlot {
+			continue
+		}
+		ids, err := v.listAncestors(ctx, client, fromSlot, end)
+		if !errors.Is(err, ErrHistoryUnavailable) {
+			return ids, err
+		}
+		endSlot = end.Slot
+	}
+	return nil, fmt.Errorf("%w; the node cannot link slot=%d to a block that the latest validator set has finalized, so add a node that has the missing blocks", gapError, fromSlot)
 }
 
 // CheckAncestry proves that the latest validator set has finalized block or a descendant of it.

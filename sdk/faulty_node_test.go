@@ -320,3 +320,25 @@ func TestFailedBlockDownloadIsNotRepeatedAtTheSameNode(t *testing.T) {
 		}
 	})
 }
+
+// A node with a hung disk still answers node/syncing, so it is behind but not silent.
+func TestRequestToANodeThatFallsBehindIsAborted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, stalled := sdktest.NewNetwork(1, 2), sdktest.NewNetwork(1, 1)
+		pool := network.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+			if !strings.HasPrefix(request.URL.String(), network.Nodes[0].URL()) {
+				return network.RoundTrip(request)
+			}
+			if strings.Contains(request.URL.Path, "/accounts/") {
+				<-request.Context().Done()
+			}
+			return stalled.RoundTrip(request)
+		}))
+		defer network.RunSlots(func(int) { network.Advance() })()
+		defer pool.Watch(func(sdk.Event) {})()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := pool.GetAccount(ctx, 0)
+		requireNoError(t, err)
+	})
+}

@@ -224,6 +224,7 @@ func (p *Pool) leaveIfBehind(ctx context.Context, own probe, latest *atomic.Poin
 			errBehind, now.status.State, now.status.HeadSlot, now.status.FinalizedSlot, ahead.node.client.URL(), ahead.status.HeadSlot, ahead.status.FinalizedSlot)
 		p.markFailed(own.node, cause)
 		p.switchNode(own.node, ahead.node, cause)
+		own.node.client.abortRequests(cause) // With a hung disk it answers probes, so the watchdog would not end them.
 	}
 }
 

@@ -84,6 +84,9 @@ func (v *Verifier) GetTransferStatus(ctx context.Context, client *Client, id typ
 		return TransferStatus{}, fmt.Errorf("%s: %w: it reports that another transfer took nonce=%d of account=%d", client.URL(), ErrSuperseded, id.Nonce(), id.Sender())
 	case status.Finalized:
 		_, proven, err := v.GetReceipt(ctx, client, id)
+		if errors.Is(err, errMissingLink) {
+			return v.findInFinalizedBlock(ctx, client, id, status.BlockSlot)
+		}
 		return proven.TransferStatus, err
 	case status.Status != StatusPending && status.Status != StatusIncluded || status.Reason != "":
 		return TransferStatus{}, fmt.Errorf("STATUS-1: %s reports status=%q reason=%q without finality, expected pending or included", client.URL(), status.Status, status.Reason)
@@ -128,7 +131,7 @@ func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.Tr
 	if err != nil {
 		return nil, err
 	}
-	record, err := client.GetFinalityProof(ctx, manifest.Block.Header.Slot)
+	record, links, err := client.linkToRecord(ctx, manifest.Block.Header)
 	if err != nil {
 		return nil, err
 	}
@@ -141,8 +144,31 @@ func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.Tr
 			return nil, err
 		}
 	}
-	return proofs.BuildReceiptFromPart(v.chain, handoffs, *record, manifest, part, int(*status.Index), func(root types.Root) (types.BlockHeader, error) {
-		header, err := client.GetHeader(ctx, AtRoot(root))
-		return header.Header, err
+	// With the block itself as the source, it builds only the branches in that block.
+	receipt, err := proofs.BuildReceiptFromPart(v.chain, handoffs, types.FinalizedRecord{SourceHeader: manifest.Block.Header}, manifest, part, int(*status.Index), nil)
+	if err != nil {
+		return nil, err
+	}
+	receipt.Handoffs, receipt.Record, receipt.Links = handoffs, *record, links
+	return receipt, nil
+}
+
+// findInFinalizedBlock proves the result of id with the whole block at slot, and so needs no earlier header.
+func (v *Verifier) findInFinalizedBlock(ctx context.Context, client *Client, id types.TransferID, slot uint64) (status TransferStatus, err error) {
+	finalized, err := v.GetFinalizedHeader(ctx, client)
+	if err != nil {
+		return status, err
+	}
+	err = v.visitFinalizedBlocks(ctx, client, finalized, slot, slot, func(block Block) error {
+		for index, signed := range block.Body.Transfers {
+			if signed.Transfer.Nonce == id.Nonce() && signed.Transfer.ID() == id {
+				status = newFeedItem(signed.Transfer, block.Slot, block.Root, uint64(index), block.Body.Results[index]).TransferStatus
+			}
+		}
+		return nil
 	})
+	if err == nil && !status.Finalized {
+		err = fmt.Errorf("%s reports block_slot=%d for id=%s, but proves no such transfer", client.URL(), slot, id)
+	}
+	return status, err
 }

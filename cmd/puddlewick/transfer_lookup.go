@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,12 +102,17 @@ func (f *lookupFlags) findGatewayPayments(ctx context.Context, gateway *gatewaya
 	} else {
 		payments[0], err = gateway.GetSenderPayment(ctx, uetr, *f.sender, wait)
 	}
-	isIncoming := errors.Is(err, gatewayapi.ErrPaymentNotFound)
+	// A finalized incoming transfer of --sender is an answer, although the gateway cannot rule out an outgoing one.
+	var inconclusiveError error
+	if f.sender != nil && (errors.Is(err, gatewayapi.ErrNoHistory) || errors.Is(err, gatewayapi.ErrUnavailable)) {
+		inconclusiveError = err
+	}
+	isIncoming := inconclusiveError != nil || errors.Is(err, gatewayapi.ErrPaymentNotFound)
 	if isIncoming {
 		payments, err = gateway.GetIncomingPayments(ctx, uetr)
 	}
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(inconclusiveError, err)
 	}
 	for _, found := range payments {
 		if f.sender == nil || found.Sender == *f.sender {
@@ -115,7 +121,7 @@ func (f *lookupFlags) findGatewayPayments(ctx context.Context, gateway *gatewaya
 		}
 	}
 	if len(results) == 0 {
-		return nil, fmt.Errorf("the gateway lists only other senders' transfers with uetr=%s; this does not show that the payment was not made", uetr)
+		return nil, cmp.Or(inconclusiveError, fmt.Errorf("the gateway lists only other senders' transfers with uetr=%s; this does not show that the payment was not made", uetr))
 	}
 	return results, nil
 }

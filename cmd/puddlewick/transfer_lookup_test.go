@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,8 +13,8 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-func TestStatusOfIncomingTransferNeedsItsSender(t *testing.T) {
-	f := newBankFixture(t)
+// startIncomingGateway returns the command line that asks a gateway whose outgoing lookup gives outgoingCode.
+func startIncomingGateway(t *testing.T, f *bankFixture, outgoingCode gatewayapi.Code) string {
 	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var body any = gatewayapi.Response[[]gatewayapi.Payment]{Data: []gatewayapi.Payment{
 			{Sender: 1, TransferStatus: sdk.TransferStatus{Status: sdk.StatusRejected, Finalized: true}},
@@ -21,12 +22,17 @@ func TestStatusOfIncomingTransferNeedsItsSender(t *testing.T) {
 		}}
 		if strings.HasPrefix(request.URL.Path, "/v1/payments/") {
 			writer.WriteHeader(http.StatusNotFound)
-			body = gatewayapi.NewError(gatewayapi.ErrPaymentNotFound, "no outgoing payment")
+			body = gatewayapi.NewError(outgoingCode, "no outgoing payment")
 		}
 		_ = json.NewEncoder(writer).Encode(body)
 	}))
-	defer gateway.Close()
-	line := "transfer status 11111111-1111-4111-8111-111111111111 --gateway " + gateway.URL + " --caller-token-file " + f.writeFile(strings.Repeat("a", 32))
+	t.Cleanup(gateway.Close)
+	return "transfer status 11111111-1111-4111-8111-111111111111 --gateway " + gateway.URL + " --caller-token-file " + f.writeFile(strings.Repeat("a", 32))
+}
+
+func TestStatusOfIncomingTransferNeedsItsSender(t *testing.T) {
+	f := newBankFixture(t)
+	line := startIncomingGateway(t, f, gatewayapi.ErrPaymentNotFound)
 	for option, expected := range map[string]int{"": exitFailure, " --sender 1": exitRejected, " --sender 3": exitFailure} {
 		if err := f.executeLine(t.Context(), &bytes.Buffer{}, line+option); err == nil || getExitStatus(err) != expected {
 			t.Errorf("option=%q gave error=%v, expected exit status %d", option, err, expected)
@@ -42,4 +48,17 @@ func TestStatusWaitsForOutgoingPaymentWithoutSender(t *testing.T) {
 	const uetr = "11111111-1111-4111-8111-111111111111"
 	f.runCommand("transfer send --from 0 --to 1 --amount 7 --uetr " + uetr)
 	f.runCommand("transfer status --wait finalized "+uetr, "settled")
+}
+
+func TestIncomingTransferIsFoundIfTheOutgoingLookupIsInconclusive(t *testing.T) {
+	f := newBankFixture(t)
+	for _, code := range []gatewayapi.Code{gatewayapi.ErrNoHistory, gatewayapi.ErrUnavailable} {
+		line := startIncomingGateway(t, f, code)
+		if err := f.executeLine(t.Context(), &bytes.Buffer{}, line+" --sender 2"); err != nil {
+			t.Errorf("error=%v, expected the incoming transfer", err)
+		}
+		if err := f.executeLine(t.Context(), &bytes.Buffer{}, line+" --sender 3"); !errors.Is(err, code) {
+			t.Errorf("error=%v for a sender without an incoming transfer, expected %s", err, code)
+		}
+	}
 }

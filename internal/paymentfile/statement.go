@@ -75,7 +75,7 @@ func (s Statement) computePostings(currency Currency) ([]posting, error) {
 			balance, carry = bits.Add64(balance, entry.Amount, 0)
 			postings = append(postings, posting{entry, true, balance})
 		}
-		// A transfer to oneself changes no balance, so it need not be funded.
+		// A transfer to oneself changes no balance, so both postings show the same one.
 		if isDebit && isCredit {
 			postings[len(postings)-2].balance = balance
 		} else if borrow+carry != 0 {

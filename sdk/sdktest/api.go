@@ -165,7 +165,7 @@ func (n *Node) withSnapshot(serve func(request *http.Request, snapshot consensus
 			return sdk.ErrNotFound
 		case n.behavior.IsSyncing && (id == "head" || !isFinalized):
 			return sdk.ErrSyncing
-		case !isNamed && chain[index].Block.Header.Slot < n.behavior.EarliestSlot:
+		case !isNamed && n.behavior.lacksSlot(chain[index].Block.Header.Slot):
 			return sdk.ErrHistoryUnavailable
 		}
 		request.SetPathValue("finalized", strconv.FormatBool(isFinalized))
@@ -253,7 +253,7 @@ func (n *Node) serveCheckpoint(*http.Request) any {
 
 func (n *Node) serveHeaders(request *http.Request) any {
 	fromSlot, count := parseUint(request.URL.Query().Get("from_slot")), parseUint(request.URL.Query().Get("count"))
-	if max(fromSlot, 1) < n.behavior.EarliestSlot {
+	if max(fromSlot, 1) < n.behavior.EarliestSlot && fromSlot+count > n.behavior.GapFromSlot {
 		return sdk.ErrHistoryUnavailable
 	}
 	var headers types.Headers

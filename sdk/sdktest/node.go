@@ -29,6 +29,8 @@ type Behavior struct {
 	PoolSize int
 	// EarliestSlot is where its history starts.
 	EarliestSlot uint64
+	// GapFromSlot keeps the blocks before it in spite of EarliestSlot, as a node does that was restored from a backup.
+	GapFromSlot uint64
 	// IsBackfilling reports that it will fetch the blocks before EarliestSlot. Otherwise it has pruned them.
 	IsBackfilling bool
 	// IsPartitioned reports that it reaches only a quarter of the stake.
@@ -36,6 +38,8 @@ type Behavior struct {
 	// AlterResponse may replace the body of a successful response.
 	AlterResponse func(path string, body []byte) []byte
 }
+
+func (b *Behavior) lacksSlot(slot uint64) bool { return b.GapFromSlot <= slot && slot < b.EarliestSlot }
 
 // Node is one node. It is an http.Handler; Network.NewPool reaches it without sockets.
 type Node struct {
@@ -121,7 +125,7 @@ func (n *Node) getStatus(id types.TransferID) sdk.TransferStatus {
 	if blockIndex, position, exists := n.network.findTransfer(id.Sender(), id.Nonce()); exists {
 		status := n.network.describeTransfer(blockIndex, position).TransferStatus
 		switch {
-		case status.Finalized && status.BlockSlot < n.behavior.EarliestSlot:
+		case status.Finalized && n.behavior.lacksSlot(status.BlockSlot):
 			return refuseTransfer(id, sdk.ErrHistoryUnavailable)
 		case status.Finalized && status.ID != id:
 			return sdk.TransferStatus{ID: id, Status: sdk.StatusRejected, Reason: sdk.ReasonSuperseded, Finalized: true}
