@@ -17,7 +17,6 @@ import (
 	"github.com/google/renameio/v2"
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
-	"golang.org/x/sys/unix"
 
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -201,7 +200,7 @@ func (m *migration) replaceFile(path string, genesisRoot types.Root) error {
 		return err
 	}
 	defer pending.Cleanup() //nolint:errcheck // At worst a temporary file remains.
-	if err := copyOwner(path, pending.File); err != nil {
+	if err := keys.CopyOwner(path, pending.File); err != nil {
 		return err
 	}
 	if _, err := pending.Write(newFileHeader(genesisRoot).encode()); err != nil {
@@ -220,22 +219,6 @@ func (m *migration) replaceFile(path string, genesisRoot types.Root) error {
 		}
 	}
 	return keys.SyncDirectory(filepath.Dir(path))
-}
-
-// copyOwner gives target the owner and the group of the file at path. A group that does not affect access is optional.
-func copyOwner(path string, target *os.File) error {
-	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return err
-	}
-	if err := target.Chown(int(status.Uid), -1); err != nil {
-		return fmt.Errorf("the converted file must keep uid=%d; open it once as that user or as root: %w", status.Uid, err)
-	}
-	groupPermissions, otherPermissions := status.Mode>>3&0o7, status.Mode&0o7
-	if err := target.Chown(-1, int(status.Gid)); err != nil && groupPermissions != otherPermissions {
-		return fmt.Errorf("the converted file must keep gid=%d, because it has mode=%#o; open it once as root, or give it a group of its owner: %w", status.Gid, status.Mode&0o777, err)
-	}
-	return nil
 }
 
 // copyRecords also copies the queue, which version 1 has both among the records and in a bucket of its own.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"puddlewick.example/puddlewick/protocol/keys"
@@ -75,4 +76,20 @@ func TestEncryptedKeyNeedsItsPassword(t *testing.T) {
 	requireRefusal(t, path, PasswordFileVariable+" is unset")
 	requireNoError(t, os.Chmod(path, 0o640))
 	requireRefusal(t, path, "mode=0640")
+}
+
+func TestEncryptedKeyKeepsItsOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a file to another user")
+	}
+	path := writeSecret(t, hex.EncodeToString(testKey.Seed()))
+	t.Setenv(PasswordFileVariable, writeSecret(t, "password"))
+	requireNoError(t, os.Chown(path, 1234, 5678))
+	_, err := EncryptFile(path)
+	requireNoError(t, err)
+	var status syscall.Stat_t
+	requireNoError(t, syscall.Stat(path, &status))
+	if status.Uid != 1234 || status.Gid != 5678 || status.Mode&0o777 != 0o600 {
+		t.Errorf("uid=%d, gid=%d and mode=%#o, expected 1234, 5678 and 0600", status.Uid, status.Gid, status.Mode&0o777)
+	}
 }

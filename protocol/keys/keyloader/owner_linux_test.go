@@ -1,4 +1,4 @@
-package outbox
+package keyloader
 
 import (
 	"errors"
@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"puddlewick.example/puddlewick/protocol/keys"
 )
 
 func TestOwnerNeedsTheGroupOnlyIfItAffectsAccess(t *testing.T) {
@@ -25,7 +27,7 @@ func TestOwnerNeedsTheGroupOnlyIfItAffectsAccess(t *testing.T) {
 	defer func() { requireNoError(t, unix.Setfsuid(0)) }()
 	for mode, expected := range map[os.FileMode]error{0o600: nil, 0o644: nil, 0o660: os.ErrPermission} {
 		requireNoError(t, os.Chmod("source", mode))
-		if err := copyOwner("source", target); !errors.Is(err, expected) {
+		if err := keys.CopyOwner("source", target); !errors.Is(err, expected) {
 			t.Errorf("mode=%o gives error=%v, expected %v", mode, err, expected)
 		}
 	}
