@@ -4,10 +4,18 @@ Found by an independent test of the bank's stored data (model-labelled). On prun
 
 **Cause.** Format 1 has one record for each UETR and sender. A repeated reference therefore looks like a lost record, and the conversion reset the tip.
 
-**Fix.** The tip is reset only if a node has all history. Otherwise the conversion is refused, and the file is unchanged. With `--allow-history-gap` it keeps the tip, once, and the account pays. **This is partial:** it needs that option, and a file that 0.2.0 has already converted still needs a node with the history.
+**Fix.** The tip is reset only if a node has all history. Otherwise the conversion is refused, and the file is unchanged. With `--allow-history-gap` it keeps the tip, once, and the account pays. A file that 0.2.0 has already converted still starts with the converted records. Once its gap is accepted, the tip moves to the account's last one, and the gap closes.
 
-**Test.** `TestFormat1KeepsTipThatPrunedNodesCannotRestore`. The script's gateway was given the option.
+**Still open:** both need the option once. And if the account's very last transfer before 0.2.0's conversion was a repetition without a record, its hash is lost, and only a node with the history helps.
+
+**Test.** `TestFormat1KeepsTipThatPrunedNodesCannotRestore` and `TestTipThatConversionResetIsRestoredWithAcceptedGap`. The script's gateway was given the option. Another copy lets 0.2.0 convert the file first.
 
 **Cost.** Converting such a file needs a node.
 
-**Alternatives and mistakes.** Keeping the tip by default was rejected. The file cannot tell the two causes apart, and after a lost record the account would pay that UETR again.
+**Alternatives and mistakes.** Keeping the tip by default was rejected. The file cannot tell the two causes apart, and after a lost record the account would pay that UETR again. Three sources of evidence were considered, and none decides it:
+
+- bbolt's structure. Once 0.1.0 rewrites a page that has lost a record, the page is consistent again.
+- The hash chain. A record has its own transfer's hash, but not its `previous_hash`. The missing transfer's amount, recipient and expiry are unknown, so no candidate reference can be tested.
+- The account's state. It has a nonce and the last hash, which are the same in both cases.
+
+A refusal that one option cures is better than a second payment by default.

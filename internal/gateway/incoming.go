@@ -109,7 +109,7 @@ func (g *Gateway) readCreditPage(ctx context.Context, member uint64, cursor sdk.
 }
 
 // selectCredits keeps the transfers that raised a balance of the member. A transfer to the
-// sending account itself settles even without funds, and raises none.
+// sending account itself raises none.
 func (g *Gateway) selectCredits(feedPage sdk.FeedPage, limit int) gatewayapi.CreditPage {
 	page := gatewayapi.CreditPage{Data: []gatewayapi.Credit{}, NextCursor: feedPage.NextCursor, IsComplete: feedPage.IsComplete}
 	for _, item := range feedPage.Items {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
@@ -55,15 +56,13 @@ func (g *Gateway) matchPayment(ctx context.Context, claimed paymentfile.Payment)
 		Outcome: gatewayapi.MatchNotFound, UETR: uuid.UUID(claimed.UETR),
 		InstructionID: details.InstructionID, EndToEndID: details.EndToEndID, TransactionID: details.TransactionID,
 	}
-	// Any member can put any UETR on a transfer, so only the named sender's counts.
-	results, err := g.findPayments(ctx, claimed.UETR, outbox.Filter{IsIncoming: true, Sender: &claimed.Sender})
+	actual, err := g.findClaimedTransfer(ctx, claimed)
 	if errors.Is(err, gatewayapi.ErrPaymentNotFound) {
 		return match, nil
 	}
 	if err != nil {
 		return match, err
 	}
-	actual := results[0]
 	match.Payment = new(g.describePayment(actual))
 	switch {
 	case actual.Recipient != claimed.Recipient || actual.Amount != claimed.Amount:
@@ -74,6 +73,27 @@ func (g *Gateway) matchPayment(ctx context.Context, claimed paymentfile.Payment)
 		match.Outcome, err = g.bindDetails(ctx, actual.Payment, details)
 	}
 	return match, err
+}
+
+// findClaimedTransfer returns the sender's transfer with the claimed recipient and amount, or else its first.
+// Any member can put any UETR on a transfer, so only the named sender's counts.
+func (g *Gateway) findClaimedTransfer(ctx context.Context, claimed paymentfile.Payment) (outbox.Result, error) {
+	hasClaimedTerms := func(result outbox.Result) bool {
+		return result.Sender == claimed.Sender && result.Recipient == claimed.Recipient && result.Amount == claimed.Amount
+	}
+	results, err := g.findPayments(ctx, claimed.UETR, outbox.Filter{IsIncoming: true, Sender: &claimed.Sender})
+	if err != nil {
+		return outbox.Result{}, err
+	}
+	first := results[0]
+	if first.Status == sdk.StatusSettled && !slices.ContainsFunc(results, hasClaimedTerms) {
+		// A lookup for one sender ends at a settled transfer. Only the whole list shows that no later one exists.
+		results, err = g.findPayments(ctx, claimed.UETR, outbox.Filter{IsIncoming: true})
+	}
+	if index := slices.IndexFunc(results, hasClaimedTerms); index >= 0 {
+		return results[index], nil
+	}
+	return first, err
 }
 
 // bindDetails stores the first matching transaction's digest, so that one transfer cannot cover two customers.

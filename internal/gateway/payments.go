@@ -73,17 +73,31 @@ func (g *Gateway) getPayment(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	if len(results) > 1 {
-		return gatewayapi.NewError(gatewayapi.ErrConflict, "uetr=%s was used by sender=%d and sender=%d; add the parameter sender", uetr, results[0].Sender, results[1].Sender)
-	}
-	if p.query.Has("wait") && !results[0].Finalized {
-		results[0].Digest = outbox.Digest{} // The request has no business details, so it has no conflict of them.
-		results, err = g.waitForStage(request.Context(), []outbox.Payment{results[0].Payment}, stage)
+	if p.query.Has("wait") && !results[0].Finalized { // A queued order is listed first.
+		results, err = g.waitForUETR(request.Context(), results, filter, stage)
 	}
 	if err != nil {
 		return err
 	}
+	if len(results) > 1 {
+		return gatewayapi.NewError(gatewayapi.ErrConflict, "uetr=%s was used by sender=%d and sender=%d; add the parameter sender", uetr, results[0].Sender, results[1].Sender)
+	}
 	return g.writePayment(writer, results[0], receivedAt)
+}
+
+// waitForUETR waits for the queued order in known[0]. If another transfer has replaced that order, it returns that transfer.
+func (g *Gateway) waitForUETR(ctx context.Context, known []outbox.Result, filter outbox.Filter, stage outbox.Stage) ([]outbox.Result, error) {
+	queued := known[0].Payment
+	queued.Digest = outbox.Digest{} // The request has no business details, so it has no conflict of them.
+	awaited, err := g.waitForStage(ctx, []outbox.Payment{queued}, stage)
+	if err != nil || len(known) == 1 && awaited[0].Reason != outbox.ReasonConflict {
+		return awaited, err
+	}
+	results, err := g.findPayments(ctx, queued.UETR, filter)
+	if errors.Is(err, gatewayapi.ErrPaymentNotFound) { // filter.Sender is that of the cancelled order.
+		return awaited, nil
+	}
+	return results, err
 }
 
 // findPayments returns at least one result, or gatewayapi.ErrPaymentNotFound.

@@ -21,8 +21,9 @@ type outgoingGapError struct{ error }
 func (e outgoingGapError) Unwrap() error { return e.error }
 
 // isGapAccepted reports whether new payments are admitted in spite of the gap that attempt has left.
+// Once a gap was confirmed, a node that is down or syncing delays nothing. One that backfills may be about to have it.
 func (o *Outbox) isGapAccepted(attempt gapAttempt) bool {
-	return o.options.AllowHistoryGap && attempt.isConfirmed()
+	return o.options.AllowHistoryGap && (attempt.isConfirmed() || attempt.wasConfirmed && !attempt.history.IsAnyBackfilling)
 }
 
 // getOutgoingCoverage leaves out the gaps for which isTolerated, which may be nil, returns true.

@@ -240,3 +240,50 @@ func TestFormat1KeepsItsOwner(t *testing.T) {
 		}
 	})
 }
+
+// Version 0.2.0 reset such a tip whatever the nodes kept.
+func TestTipThatConversionResetIsRestoredWithAcceptedGap(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		path, finalized := f.restoreFormat1WithoutRecord()
+		f.requireNoError(f.open(path, 0).Close())
+		f.advanceSlots(40)
+		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: 10})
+		box := f.open(path, 0)
+		f.requireGapRefusal(box, newPayments(0, 200, 1))
+		f.requireNoError(box.Close())
+		f.finalize(f.openWith(path, outbox.Options{AllowHistoryGap: true}), newPayments(0, 200, 1))
+		f.finalize(f.open(path, 0), slices.Concat(finalized[8:], newPayments(0, 201, 1)))
+	})
+}
+
+func TestDroppedPaymentsAreListedUntilTheyAreEnqueuedAgain(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		path, batch := f.newPath(), newPayments(0, 1, 3)
+		box := f.open(path, 0)
+		f.finalize(box, newPayments(0, 0, 1))
+		_, err := box.Enqueue(f.t.Context(), batch)
+		f.requireNoError(errors.Join(err, box.Close()))
+		outbox.DropQueue(f.t, path, f.GenesisRoot)
+		requireDropped := func(expected []outbox.Payment) {
+			f.t.Helper()
+			f.requireNoError(box.Close())
+			box = f.open(path, 0)
+			if dropped, err := box.ListDropped(f.t.Context()); err != nil || !slices.Equal(dropped, expected) {
+				f.t.Fatalf("dropped=%v and error=%v, expected %v", dropped, err, expected)
+			}
+			f.requireNoError(box.WriteSnapshot())
+		}
+		requireDropped(batch)
+		requireDropped(batch)
+		f.finalize(box, newPayments(sdktest.MemberCount, 1, 1)) // Another account pays the first UETR.
+		f.acknowledge(box, batch[1:2])
+		requireDropped(batch[2:])
+		f.finalize(box, batch[1:])
+		requireDropped(nil)
+		f.requireNoError(box.Close())
+		content := f.readFile(path)
+		content[600] ^= 1 // Only a further scan of the whole file would read it.
+		f.writeFile(path, content)
+		requireDropped(nil)
+	})
+}

@@ -10,9 +10,10 @@ import (
 
 // The encoded sizes. Integers take 8 bytes and are little-endian.
 const (
-	paymentBytes = 64
-	recordBytes  = paymentBytes + 50
-	blockIDBytes = 40
+	paymentBytes      = 64
+	recordBytes       = paymentBytes + 50
+	blockIDBytes      = 40
+	confirmedGapBytes = 24
 	// maxFrameRecords keeps a frame, which a lookup reads whole, within readAheadBytes.
 	maxFrameRecords = 32
 )

@@ -150,6 +150,10 @@ func (a *admission) decideBatch() error {
 		}
 		if first := a.batch[firstIndex]; !first.hasSameTerms(payment) || first.Digest != payment.Digest {
 			a.refusals.addError(index, payment, describeConflict(payment, first))
+		} else if a.isNew[firstIndex] {
+			a.checkExpiry(index, first)
+		} else if queued := a.store.queue[payment.UETR]; queued != nil {
+			a.checkExpiry(index, queued.Payment)
 		}
 		if a.results != nil {
 			a.setResult(index, a.results[firstIndex].TransferStatus, false)
@@ -175,6 +179,19 @@ func describeConflict(payment, first Payment) error {
 	return fmt.Errorf("%w, with sender=%d recipient=%d amount=%d minor units", ErrConflict, first.Sender, first.Recipient, first.Amount)
 }
 
+// checkExpiry refuses a payment that would expire before first, which has no final result, and whose expiry cannot change.
+// A later expiry is accepted, because first settles within it too, and a caller may compute one for each retry.
+func (a *admission) checkExpiry(index int, first Payment) {
+	payment, limit := a.batch[index], "no expiry"
+	if !payment.hasTimeLimit() || first.hasTimeLimit() && first.ExpirySlot <= payment.ExpirySlot {
+		return
+	}
+	if first.hasTimeLimit() {
+		limit = fmt.Sprintf("expiry_slot=%d", first.ExpirySlot)
+	}
+	a.refusals.addError(index, payment, fmt.Errorf("%w, with the same accounts and amount but %s; it may still settle, also after slot=%d", ErrConflict, limit, payment.ExpirySlot))
+}
+
 func (a *admission) decidePayment(index int) error {
 	payment := a.batch[index]
 	if payment.UETR == (UETR{}) {
@@ -187,6 +204,9 @@ func (a *admission) decidePayment(index int) error {
 	}
 	var refusal error
 	position := slices.IndexFunc(known, func(other Result) bool { return other.Sender == payment.Sender })
+	if a.isKnownOnly { // The sender may have settled the UETR again, with other terms.
+		position = max(position, slices.IndexFunc(known, func(other Result) bool { return other.hasSameTerms(payment) }))
+	}
 	switch {
 	case position >= 0:
 		return a.decideKnownPayment(index, known[position])
@@ -215,7 +235,7 @@ func (a *admission) decideKnownPayment(index int, known Result) error {
 	isOwn := slices.Contains(a.options.Members, owner.Member)
 	isCompared := isFirstDigest && payment.hasSameTerms(known.Payment) && (!a.isKnownOnly || isOwn)
 	if a.isKnownOnly && isOwn {
-		match, err := a.store.findSenderRecord(payment.deriveMatchUETR(), payment.Sender)
+		match, err := a.store.findRecordByTerms(payment.deriveMatchUETR(), payment)
 		if err != nil {
 			return err
 		}
@@ -240,6 +260,9 @@ func (a *admission) decideKnownPayment(index int, known Result) error {
 		a.refusals.addError(index, payment, describeConflict(payment, known.Payment))
 		a.setResult(index, conflictStatus, false)
 		return nil
+	}
+	if !known.Finalized {
+		a.checkExpiry(index, known.Payment)
 	}
 	if isFirstDigest && (isConfirmed || a.isKnownOnly) {
 		known.Digest = payment.Digest
@@ -341,16 +364,15 @@ func (a *admission) storeBatch() error {
 	writer := recordWriter{store: a.store}
 	for _, index := range a.digests {
 		payment := a.batch[index]
-		records, err := a.store.findRecords(payment.UETR)
+		r, err := a.store.findRecordByTerms(payment.UETR, payment)
 		if err != nil {
 			return err
 		}
-		r := records[slices.IndexFunc(records, func(r record) bool { return r.Sender == payment.Sender })]
 		r.Digest, r.movesTip = payment.Digest, false
 		if a.matchIndices[uint64(index)] {
 			r.UETR = payment.deriveMatchUETR()
 		}
-		writer.putRecord(r)
+		writer.putRecord(*r)
 	}
 	writer.flush()
 	if len(entries) > 0 {

@@ -280,3 +280,27 @@ func TestQueryLeavesAFormat2FileUnchanged(t *testing.T) {
 		}
 	})
 }
+
+func TestAcceptedGapSurvivesRestartWithUnreachableNode(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.payAndAge()
+		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
+		path, options := f.newPath(), outbox.Options{AllowHistoryGap: true}
+		for index := range 3 {
+			box := f.openWith(path, options)
+			f.finalize(box, newPayments(sdktest.MemberCount, 7+index, 1))
+			if index == 1 {
+				f.requireNoError(box.WriteSnapshot())
+			}
+			f.requireNoError(box.Close())
+			f.Nodes[2].SetBehavior(sdktest.Behavior{IsDown: true})
+		}
+		f.requireEnqueueTimeout(f.openWith(f.newPath(), options), repeatedPayments) // No node has confirmed this file's gap.
+		f.requireEnqueueTimeout(f.open(f.copyFile(path, f.newPath()), 0), repeatedPayments)
+		f.Nodes[2].SetBehavior(sdktest.Behavior{EarliestSlot: prunedSlot, IsBackfilling: true})
+		box := f.openWith(path, options)
+		f.requireEnqueueTimeout(box, repeatedPayments)
+		f.Nodes[2].SetBehavior(sdktest.Behavior{})
+		f.requireConflict(box, repeatedPayments)
+	})
+}

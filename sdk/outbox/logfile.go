@@ -45,9 +45,10 @@ const (
 	recordsFrame                         // Finalized transfers of one block.
 	metadataV2Frame                      // Those of format version 2 are only read.
 	snapshotV2Frame
-	indexFrame    // A node of the index.
-	metadataFrame // Changes of the metadata.
-	snapshotFrame // All the metadata. The whole queue follows, in frames of payments.
+	indexFrame        // A node of the index.
+	metadataFrame     // Changes of the metadata.
+	snapshotFrame     // All the metadata. The whole queue follows, in frames of payments.
+	confirmedGapFrame // A member, and its outgoing gap that every node has pruned. Those of a snapshot follow its queue.
 )
 
 // fileHeader is the only part of the file that is overwritten. A checksum follows it.
@@ -61,10 +62,12 @@ type fileHeader struct {
 	SyncedLength int64
 	// ReplayOffset is that of the latest fsynced snapshot, or of the first frame.
 	ReplayOffset int64
+	// IsQueueComplete is set in a new file, and in an earlier one once ListDropped has found nothing.
+	IsQueueComplete bool
 }
 
 func newFileHeader(genesisRoot types.Root) fileHeader {
-	header := fileHeader{FormatVersion: formatVersion, GenesisRoot: genesisRoot, SyncedLength: headerBytes, ReplayOffset: headerBytes}
+	header := fileHeader{FormatVersion: formatVersion, GenesisRoot: genesisRoot, SyncedLength: headerBytes, ReplayOffset: headerBytes, IsQueueComplete: true}
 	copy(header.Magic[:], fileMagic)
 	rand.Read(header.Salt[:])
 	return header
@@ -128,6 +131,8 @@ type logFile struct {
 	// readBuffer has the bytes at readOffset that the last read returned.
 	readBuffer []byte
 	readOffset int64
+	// isQueueComplete is written to the header by the next publishSync.
+	isQueueComplete bool
 }
 
 var errLocked = errors.New("another process has held its lock")
@@ -284,6 +289,7 @@ func (l *logFile) publishSync(length, replayOffset int64) error {
 		return err
 	}
 	header.SyncedLength, header.ReplayOffset = max(header.SyncedLength, length), max(header.ReplayOffset, replayOffset)
+	header.IsQueueComplete = header.IsQueueComplete || l.isQueueComplete
 	return l.writeHeader(header)
 }
 

@@ -68,6 +68,7 @@ func (o *Outbox) Lookup(ctx context.Context, uetr UETR) ([]Result, error) {
 }
 
 // LookupFiltered is Lookup for the payments that filter selects. It needs only the history that could have one.
+// With filter.IsIncoming it returns every settled transfer of a sender that has repeated uetr, oldest first.
 func (o *Outbox) LookupFiltered(ctx context.Context, uetr UETR, filter Filter) ([]Result, error) {
 	s := &search{Outbox: o, uetr: uetr, filter: filter, requestTime: time.Now()}
 	err := o.execute(ctx, s.readResults)
@@ -106,6 +107,9 @@ func (s *search) readResults() (err error) {
 	ownersSlot := s.verifier.GetOwnersSlot()
 	s.results, s.hasUnknownOwner, err = s.findResults(s.uetr)
 	s.results = slices.DeleteFunc(s.results, s.filter.isExcluded)
+	if !s.filter.IsIncoming {
+		s.results = slices.CompactFunc(s.results, func(a, b Result) bool { return a.Sender == b.Sender })
+	}
 	if len(s.results) > 0 && !s.results[0].Finalized {
 		s.synced = s.requestSync()
 	}
@@ -177,7 +181,7 @@ func (o *Outbox) findKnown(uetr UETR) (known []Result, err error) {
 	if e := o.store.queue[uetr]; e != nil {
 		known = append(known, Result{Payment: e.Payment, TransferStatus: e.getStatus()})
 	}
-	records, err := o.store.findRecords(uetr)
+	records, err := o.store.findRepeatedRecords(uetr)
 	for index := range records {
 		if r := &records[index]; o.store.findQueued(uetr, r.Sender) == nil && !r.isCancellation() {
 			known = append(known, Result{Payment: r.Payment, TransferStatus: r.getStatus()})

@@ -41,7 +41,7 @@ type Options struct {
 	// Nodes must have a GenesisRoot and a Verifier.
 	Nodes *sdk.Pool
 	Keys  sdk.Keys
-	// Logger is told why a delivery is delayed. It may be nil.
+	// Logger is told why a delivery is delayed. It may be nil. While its handler blocks, so does the outbox.
 	Logger *slog.Logger
 	// DeliverAll sends every queued payment, from Open on, without a call of Deliver.
 	DeliverAll bool

@@ -19,6 +19,8 @@ type gapAttempt struct {
 	// history is from before the attempt, because a backfill may end just after it.
 	history sdk.History
 	endTime time.Time
+	// wasConfirmed is set if an earlier attempt, perhaps of another process, has confirmed gap.
+	wasConfirmed bool
 }
 
 func (a gapAttempt) isFinal() bool { return !a.gap.IsEmpty() && a.history.IsFinal() }
@@ -35,7 +37,8 @@ func (a gapAttempt) isOutdatedBy(history sdk.History, retryInterval time.Duratio
 	case history.IsFinal():
 		return hasGrown || !a.isFinal() || history.HasOwnNode && !a.isConfirmed()
 	}
-	return a.gap.IsEmpty() || hasGrown && time.Since(a.endTime) >= retryInterval
+	hasBackfillEnded := a.wasConfirmed && a.history.IsAnyBackfilling && !history.IsAnyBackfilling
+	return a.gap.IsEmpty() || hasBackfillEnded || hasGrown && time.Since(a.endTime) >= retryInterval
 }
 
 // getGapAttempt returns the zero value unless the member's present gap was attempted.
@@ -93,10 +96,26 @@ func (o *Outbox) readOutgoingGap(ctx context.Context, state memberState, history
 		})
 		return err
 	}
-	return o.update(ctx, func() {
-		o.gapAttempts[state.Index] = gapAttempt{remaining, history, time.Now()}
+	hasRestoredTips := false
+	err = o.execute(ctx, func() (err error) {
+		attempt := gapAttempt{remaining, history, time.Now(), o.store.confirmedGaps[state.Index] == remaining}
+		if o.isGapAccepted(attempt) {
+			hasRestoredTips, err = o.store.restoreConvertedTips(missing.ranges)
+		}
+		if err != nil || hasRestoredTips {
+			return err
+		}
+		if attempt.isConfirmed() && !attempt.wasConfirmed {
+			o.store.putConfirmedGap(state.Index, remaining)
+		}
+		o.gapAttempts[state.Index] = attempt
 		o.replaceOutgoingGap(state, remaining)
+		return nil
 	})
+	if err != nil || !hasRestoredTips {
+		return err
+	}
+	return o.readOutgoingGap(ctx, state, history, members)
 }
 
 // readRemainingHistory reads what the nodes still keep of gap, and returns the rest of it.

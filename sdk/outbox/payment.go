@@ -24,8 +24,8 @@ type Payment struct {
 	UETR                      UETR
 	Sender, Recipient, Amount uint64
 	// ExpirySlot is the last slot in which the payment may settle. Zero means that it
-	// never expires. A payment that the outbox knows keeps its first ExpirySlot. In a payment that
-	// the outbox returns, a value of 2^63 or more never expires either: it is a tag of Digest.
+	// never expires. A payment that the outbox knows keeps its first ExpirySlot, so until it is finalized an earlier
+	// one gives ErrConflict. In a payment that the outbox returns, a value of 2^63 or more never expires either: it is a tag of Digest.
 	ExpirySlot uint64
 	// Digest identifies the payment's business details, which stay off the chain. Zero means none.
 	// The same UETR with two different non-zero digests gives ErrConflict, also in another

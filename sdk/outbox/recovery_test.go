@@ -16,6 +16,19 @@ func writeTestFile(t *testing.T, content []byte) string {
 	return path
 }
 
+// DropQueue leaves the file at path as version 0.2.0 did: its last snapshot lacks the queue, and a synced frame follows it.
+func DropQueue(t *testing.T, path string, genesisRoot types.Root) {
+	s, err := openStore(path, genesisRoot, &migration{})
+	requireNoError(t, err)
+	requireNoError(t, s.begin())
+	clear(s.queue)
+	requireNoError(t, s.writeSnapshot())
+	s.putMetadata(metadata{})
+	header, err := readFileHeader(s.log.file)
+	header.SyncedLength, header.ReplayOffset, header.IsQueueComplete = s.log.getEnd(), s.replayOffset, false
+	requireNoError(t, errors.Join(err, s.commit(), s.log.writeHeader(header), s.log.file.Close()))
+}
+
 func newQueuedStore(t *testing.T, paymentCount int) *store {
 	s := openTestStore(t, filepath.Join(t.TempDir(), "outbox"))
 	putBlock(t, s, 10)

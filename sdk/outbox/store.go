@@ -58,6 +58,8 @@ type store struct {
 	lastSequence uint64
 	// cancelled has metadata.Cancelled, which a snapshot lists before its queue.
 	cancelled map[UETR]bool
+	// confirmedGaps has, by member, the gap of the last gapAttempt that was confirmed.
+	confirmedGaps map[uint64]sdk.SlotRange
 }
 
 // openStore creates the file if it is missing. The first call of begin reads its frames.
@@ -73,7 +75,7 @@ func openStore(path string, genesisRoot types.Root, observer storeObserver) (*st
 		return nil, err
 	}
 	s := &store{log: &logFile{file: file}, observer: observer, members: map[uint64]memberState{}, accounts: map[uint64]*accountState{}, queue: map[UETR]*entry{}, cancelled: map[UETR]bool{}}
-	s.index = newRecordIndex(s.log)
+	s.index, s.confirmedGaps = newRecordIndex(s.log), map[uint64]sdk.SlotRange{}
 	if err := s.loadHeader(genesisRoot); err != nil {
 		file.Close()
 		return nil, err
@@ -204,7 +206,15 @@ func (s *store) writeSnapshot() error {
 		s.log.flushLargeBuffer()
 		s.appendPayments(entries)
 	}
+	for member, gap := range s.confirmedGaps {
+		s.putConfirmedGap(member, gap)
+	}
 	return nil
+}
+
+func (s *store) putConfirmedGap(member uint64, gap sdk.SlotRange) {
+	s.log.appendFrame(confirmedGapFrame, confirmedGapBytes, func(output []byte) []byte { return appendIntegers(output, member, gap.FromSlot, gap.EndSlot) })
+	s.confirmedGaps[member] = gap
 }
 
 func (s *store) appendMetadata(kind frameKind, value *metadata) int64 {
@@ -233,6 +243,10 @@ func (s *store) applyFrame(offset int64, f frame) error {
 			s.index.addRecord(r.UETR, offset)
 			s.applyRecord(&r)
 		}
+	case confirmedGapFrame:
+		input := decoder(f.getPayload())
+		member := input.readInteger()
+		s.confirmedGaps[member] = sdk.SlotRange{FromSlot: input.readInteger(), EndSlot: input.readInteger()}
 	case metadataFrame, snapshotFrame, metadataV2Frame, snapshotV2Frame:
 		value, err := decodeMetadata(f)
 		if err != nil {
@@ -339,14 +353,32 @@ func (s *store) findQueued(uetr UETR, sender uint64) *entry {
 
 // listQueue returns the queued payments by sender and in order.
 func (s *store) listQueue() []*entry {
-	return slices.SortedFunc(maps.Values(s.queue), func(a, b *entry) int {
-		return cmp.Or(cmp.Compare(a.Sender, b.Sender), cmp.Compare(a.sequence, b.sequence))
-	})
+	return slices.SortedFunc(maps.Values(s.queue), compareEntries)
+}
+
+func compareEntries(a, b *entry) int {
+	return cmp.Or(cmp.Compare(a.Sender, b.Sender), cmp.Compare(a.sequence, b.sequence))
 }
 
 // findRecords returns one record for each sender that has used uetr. If other software has
 // used it twice, that is the first settled transfer, or else the first.
-func (s *store) findRecords(uetr UETR) (records []record, err error) {
+func (s *store) findRecords(uetr UETR) ([]record, error) {
+	records, err := s.findRepeatedRecords(uetr)
+	return slices.CompactFunc(records, func(a, b record) bool { return a.Sender == b.Sender }), err
+}
+
+// findRecordByTerms returns the first of findRepeatedRecords that has the accounts and the amount of terms, or nil.
+func (s *store) findRecordByTerms(uetr UETR, terms Payment) (*record, error) {
+	records, err := s.findRepeatedRecords(uetr)
+	index := slices.IndexFunc(records, func(r record) bool { return r.hasSameTerms(terms) })
+	if index < 0 {
+		return nil, err
+	}
+	return &records[index], nil
+}
+
+// findRepeatedRecords is findRecords, with each sender's later settled transfers after its first.
+func (s *store) findRepeatedRecords(uetr UETR) (records []record, err error) {
 	offsets, err := s.index.findOffsets(uetr)
 	if err != nil {
 		return nil, err
@@ -366,7 +398,9 @@ func (s *store) findRecords(uetr UETR) (records []record, err error) {
 			slices.Compare(b.Digest[:], a.Digest[:]), // The copy with a digest comes first.
 		)
 	})
-	return slices.CompactFunc(records, func(a, b record) bool { return a.Sender == b.Sender }), nil
+	return slices.CompactFunc(records, func(a, b record) bool {
+		return a.Sender == b.Sender && (a.id == b.id || a.result != types.ResultSettled || b.result != types.ResultSettled)
+	}), nil
 }
 
 func (s *store) putMetadata(change metadata) {
