@@ -8,6 +8,8 @@ Found by an independent test of the bank's stored data (model-labelled). An impo
 
 **Test.** `TestCloseDuringFailedSnapshotKeepsTheQueue`, and `TestHeaderThatNamesIncompleteSnapshotIsRepaired` with eight positions of the failed write. The script was run with `--own-nodes 1`, the former default. With the imports run by the released program, all six of its broken files opened, and their queued payments settled.
 
-**Cost.** One full replay of an affected file. A file that lost its queue, and in which the old program has since fsynced further frames, looks intact and is not repaired: import those payments again.
+**Cost.** One full replay of an affected file.
+
+**A file that 0.2.0 went on using.** A second independent test made one more payment with the old program. The snapshot then looks complete, and `transfer resume` exited 0 without the 1,000 payments. Their first frames are still in the file, so `ListDropped` reads all of it, and returns each payment that has no record and is not queued. `transfer resume` lists them and fails; a gateway logs an error. A flag in a spare byte of the header ends the scans once one finds nothing. `TestDroppedPaymentsAreListedUntilTheyAreEnqueuedAgain` shows it. That test's script expects them to be sent, so a copy was run that requires exactly those UETRs in the list, and an empty list after they were sent again.
 
 **Alternatives and mistakes.** Starting from the previous snapshot looked cheaper. But a snapshot has no count of its queue, so an interrupted one that other frames follow looks complete. Replaying every old file whole was rejected too: it could revive payments that the bank has since made in another way.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"os"
@@ -64,6 +65,9 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	log := startLogQueue(command.ErrOrStderr(), maxQueuedLogLines)
+	defer log.flushLines()
+	options.Logger = slog.New(slog.NewTextHandler(log, nil))
 	getClient := func() *sdk.Client { return options.Nodes.GetCurrent() } // Nodes is set before the first scrape.
 	options.APITokenExpiry, err = watchTokenExpiry(command.Context(), c.getTokenPath(c.getPreferredMember(options.Members[0])), getClient)
 	if err != nil {
@@ -74,7 +78,7 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 		return err
 	}
 	defer listener.Close()
-	outboxOptions, err := c.newOutboxOptions(options.Members[0], command.ErrOrStderr()) // In a devnet, account i belongs to member i.
+	outboxOptions, err := c.newOutboxOptions(options.Members[0], log) // In a devnet, account i belongs to member i.
 	if err != nil {
 		return err
 	}
@@ -91,12 +95,17 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 	}
 	defer options.Outbox.Close()
 	options.Logger.Info("listening", "address", listener.Addr(), "tls", f.certificatePath != "")
+	go func() {
+		if err := checkDroppedPayments(command.Context(), options.Outbox, io.Discard); err != nil && command.Context().Err() == nil {
+			options.Logger.Error("the check of the outbox's queue failed", "error", err)
+		}
+	}()
 	return gateway.New(options).Serve(command.Context(), listener)
 }
 
 func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) (gateway.Options, error) {
 	options := gateway.Options{
-		Config: c.network.Config, Currency: c.getCurrency(), Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
+		Config: c.network.Config, Currency: c.getCurrency(),
 		Limits: gateway.Limits{RequestCount: int64(f.maxRequests), QueuedCount: int64(f.maxQueued)},
 	}
 	if min(f.maxRequests, f.maxQueued) == 0 || max(f.maxRequests, f.maxQueued) > math.MaxInt32 {

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -43,4 +45,17 @@ func newOutboxBackupCommand() *cobra.Command {
 		return writeOutput(command, *outputPath, func(output io.Writer) error { return outbox.Backup(path, output) })
 	}
 	return command
+}
+
+// checkDroppedPayments writes the payments of Outbox.ListDropped to list, and fails if there are any.
+func checkDroppedPayments(ctx context.Context, box *outbox.Outbox, list io.Writer) error {
+	dropped, err := box.ListDropped(ctx)
+	if err != nil || len(dropped) == 0 {
+		return err
+	}
+	for _, payment := range dropped {
+		fmt.Fprintf(list, "dropped: uetr=%s sender=%d recipient=%d amount=%d\n", payment.UETR, payment.Sender, payment.Recipient, payment.Amount)
+	}
+	return fmt.Errorf("version 0.2.0 dropped %d stored payments from the queue, which `transfer resume` lists but does not send; "+
+		"send each again with its UETR or, if it must not settle, with `transfer send --uetr UETR --expiry-slot 1`", len(dropped))
 }

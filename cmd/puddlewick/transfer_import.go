@@ -96,6 +96,7 @@ func newTransferImportCommand() *cobra.Command {
 			return err
 		}
 		inputPaths := []string{c.getOutboxPath(), arguments[0], *mappingPath}
+		c.isQueryOnly = *isDryRun
 		box, err := c.openOutbox(flags.applyTimeout, file.Payments[0].Sender, command.ErrOrStderr())
 		if err != nil {
 			return errors.Join(describeUnsentRun(err), flags.writeUnknownResults(command, c, file, inputPaths))
@@ -159,7 +160,10 @@ func newTransferResumeCommand() *cobra.Command {
 		if err := errors.Join(err, checkDistinctOutput(*flags.outputPath, c.getOutboxPath())); err != nil {
 			return err
 		}
-		return flags.runBatch(command, c, box, paymentbatch.FromQueue(queued, c.network.Config), false)
+		err = flags.runBatch(command, c, box, paymentbatch.FromQueue(queued, c.network.Config), false)
+		ctx, cancel := flags.applyTimeout()
+		defer cancel()
+		return errors.Join(err, checkDroppedPayments(ctx, box, command.ErrOrStderr()))
 	}
 	return command
 }

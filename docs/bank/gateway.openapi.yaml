@@ -199,7 +199,7 @@ components:
       type: object
       additionalProperties: false
       required: [sender, recipient, amount]
-      description: Two account indices and a positive amount. After expiry_slot the payment expires; a known UETR keeps its first one.
+      description: Two account indices and a positive amount. After expiry_slot the payment expires; a known UETR keeps its first one, and until it is final an earlier one gives 409.
       properties:
         sender: {$ref: "#/components/schemas/Integer"}
         recipient: {$ref: "#/components/schemas/Integer"}

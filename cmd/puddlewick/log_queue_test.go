@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestLogQueueCountsDroppedLines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		queue := startLogQueue(writer, 2)
+		for number := range 8 {
+			fmt.Fprintln(queue, number)
+			synctest.Wait()
+		}
+		go func() {
+			queue.flushLines()
+			writer.Close()
+		}()
+		if log, err := io.ReadAll(reader); err != nil || !strings.HasPrefix(string(log), "0\n") || !strings.HasSuffix(string(log), "count=5\n1\n2\n") {
+			t.Errorf("log=%q and error=%v, expected lines 0 to 2 and count=5", log, err)
+		}
+	})
+}
+
+func TestBlockedStandardErrorDoesNotBlockGateway(t *testing.T) {
+	f := newBankFixture(t)
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	root, exitError := newRootCommand(), make(chan error, 1)
+	root.SetArgs([]string{
+		"gateway", "--listen", "127.0.0.1:0", "--caller-token-file", f.writeFile(strings.Repeat("a", 32)), "--member", "0",
+		"--network-dir", f.NetworkPath, "--node", f.NodeURLs[1], "--key", f.KeyPath, "--outbox", f.OutboxPath,
+	})
+	root.SetErr(writer)
+	go func() {
+		exitError <- root.ExecuteContext(ctx)
+		writer.Close()
+	}()
+	if _, err := reader.Read(make([]byte, 1)); err != nil { // The rest of the first line stays unread.
+		t.Fatalf("the gateway exited with error=%v, expected a log line", <-exitError)
+	}
+	cancel()
+	select {
+	case <-exitError:
+	case <-time.After(time.Minute):
+		t.Error("the gateway did not stop within 1m while its log was blocked")
+	}
+}
