@@ -15,6 +15,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/gateway"
+	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -124,7 +125,7 @@ func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) 
 	var tokenError, mappingError error
 	options.Tokens, tokenError = gateway.ReadCallerTokens(f.callerTokenPath, c.network.Config.IsDevelopment)
 	options.Mapping, mappingError = readMappingFile(*f.mappingPath)
-	return options, errors.Join(tokenError, mappingError)
+	return options, errors.Join(tokenError, mappingError, paymentfile.Options{Currency: options.Currency, Mapping: options.Mapping}.CheckMappingCurrency())
 }
 
 // watchTokenExpiry returns a function that gives the expiry of the client's usable token, or nil if readTokenExpiry has no expiry.

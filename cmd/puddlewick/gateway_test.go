@@ -21,6 +21,7 @@ func TestGatewayRefusesUnsafeOptions(t *testing.T) {
 	f.requireFailure(line, "--member")
 	f.requireFailure(line+" --member 1", "--member=1, expected 0")
 	f.requireFailure(line+" --member 0 --max-requests 0", "--max-requests=0")
+	f.requireFailure(line+" --member 1 --mapping "+f.writeFile("identifier,account,currency\nAAAADEFF,0,USD\n"), "other currencies")
 }
 
 func TestTokenExpiryIsReadFromTokenFile(t *testing.T) {

@@ -48,7 +48,8 @@ func (m *Mapping) addExtraCells(rows *table, columns []extraColumn, line int) er
 	return nil
 }
 
-func (o Options) checkMappingCurrency() error {
+// CheckMappingCurrency fails if a row of o.Mapping names a currency other than o.Currency.
+func (o Options) CheckMappingCurrency() error {
 	if o.Mapping == nil {
 		return nil
 	}

@@ -87,7 +87,7 @@ func (o Options) validate() error {
 	if !slices.Contains([]Parties{PartiesUnspecified, PartiesAgents, PartiesAccounts}, o.Parties) {
 		return fmt.Errorf("--parties=%q, expected agents or accounts", o.Parties)
 	}
-	return cmp.Or(o.Currency.Validate(), o.checkMappingCurrency())
+	return cmp.Or(o.Currency.Validate(), o.CheckMappingCurrency())
 }
 
 // Read validates a whole CSV, pacs.008 or pacs.009 file; input that starts with
