@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/http"
 	"sync"
@@ -68,7 +69,7 @@ With --outbox or --gateway, its search also finds UETRs.`,
 
 func (c *connection) openInventory(contributionPaths []string) (func() (dashboard.Inventory, error), error) {
 	if c.devnet != nil && len(c.nodeURLs) == 0 {
-		return dashboard.FollowDevnet(c.devnet.Path), nil
+		return dashboard.FollowDevnet(c.devnet.Path, c.devnet.GenesisRoot), nil
 	}
 	nodeURLs, options, optionsErr := c.selectNodes(0)
 	contributions, err := c.readContributions(contributionPaths)
@@ -85,12 +86,20 @@ func (f *lookupFlags) newPaymentFinder(command *cobra.Command, c *connection) da
 		return nil
 	}
 	lookups := semaphore.NewWeighted(1) // A lookup in an outbox opens it and computes the genesis state.
-	return func(ctx context.Context, uetr sdk.UETR) ([]outbox.Result, error) {
+	return func(ctx context.Context, uetr sdk.UETR, sender *uint64) ([]outbox.Result, error) {
 		if err := lookups.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
 		defer lookups.Release(1)
-		results, err := f.findPayments(ctx, command, c, uetr, "")
+		flags := *f
+		flags.sender = sender
+		results, err := flags.findPayments(ctx, command, c, uetr, "")
+		if failure, ok := errors.AsType[*gatewayapi.Error](err); ok && failure.Code == gatewayapi.ErrConflict {
+			return nil, fmt.Errorf("%s by searching for “%s sender INDEX”", failure.Message, uetr)
+		}
+		if pathErr, ok := errors.AsType[*fs.PathError](err); ok && pathErr.Path == c.getOutboxPath() && errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("no payment has been sent through this outbox, or --outbox is wrong: %s does not exist", pathErr.Path)
+		}
 		if errors.Is(err, outbox.ErrUnknownUETR) || errors.Is(err, gatewayapi.ErrPaymentNotFound) {
 			err = dashboard.ErrUnknownUETR
 		}

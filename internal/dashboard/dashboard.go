@@ -56,13 +56,14 @@ type Dashboard struct {
 	latest atomic.Pointer[publication]
 
 	// Only Poll uses these fields.
-	nodes        map[string]nodeState
-	tree         blockTree
-	core         *types.StateCore
-	survey       health.Survey
-	finality     finalityWatcher
-	delayHistory []int64
-	pollCount    int
+	nodes           map[string]nodeState
+	tree            blockTree
+	core            *types.StateCore
+	survey          health.Survey
+	finality        finalityWatcher
+	delayHistory    []int64
+	pollCount       int
+	unresolvedNodes map[string]bool
 }
 
 // publication is what viewers get from the last successful poll.
@@ -74,6 +75,11 @@ type publication struct {
 	startTime, endTime time.Time
 	// searchClients are the nodes that a search asks, in order.
 	searchClients []*sdk.Client
+	// allClients are the nodes that answered, in the same order. Any one of them may alone hold a pending transfer.
+	allClients []*sdk.Client
+	forkBlocks map[types.Root]block
+	// searchWarning is set if the network may have finalized more than these nodes.
+	searchWarning string
 	pollInterval  time.Duration
 	// pollErr is the failure of a later poll.
 	pollErr error
@@ -81,7 +87,7 @@ type publication struct {
 
 // New returns a dashboard that calls readInventory before each poll. findPayment may be nil.
 func New(network *sdk.Network, readInventory func() (Inventory, error), findPayment PaymentFinder) *Dashboard {
-	d := &Dashboard{network: network, readInventory: readInventory, findPayment: findPayment, tree: blockTree{}}
+	d := &Dashboard{network: network, readInventory: readInventory, findPayment: findPayment, tree: blockTree{}, unresolvedNodes: map[string]bool{}}
 	d.latest.Store(&publication{startTime: time.Now(), endTime: time.Now()})
 	return d
 }
@@ -134,12 +140,16 @@ func (d *Dashboard) buildPublication(ctx context.Context, getTime func() time.Ti
 	}
 	d.pollCount++
 	// The time precedes the answers, so that waiting for an unreachable node does not look like a stall.
-	o := &observation{network: d.network, inventory: inventory, time: getTime(), tree: d.tree}
+	o := &observation{network: d.network, inventory: inventory, time: getTime(), tree: d.tree, unresolvedNodes: d.unresolvedNodes}
 	o.clockSlot = d.network.Config.SlotAt(o.time.UnixMilli())
 	o.nodes = d.pollNodes(ctx, inventory.Nodes)
 	o.selectTips(d.pollCount)
 	d.readChain(ctx, o)
+	o.selectTips(d.pollCount) // The new blocks show which heads extend the finalized block.
+	d.readRegistry(ctx, o)
 	o.core = d.core
+	o.ancestry = o.fetchAncestry(ctx)
+	o.updateUnresolvedNodes()
 	o.voting = o.fetchVoting(ctx, d.pollCount)
 	d.updateSurvey(ctx, o)
 	d.finality.updateSubscription(ctx, o)
@@ -151,6 +161,7 @@ func (d *Dashboard) buildPublication(ctx context.Context, getTime func() time.Ti
 	overview, err := renderTemplate("overview", buildView(o))
 	return publication{
 		overview: template.HTML(overview), core: o.core, startTime: o.time, endTime: time.Now(), searchClients: o.selectSearchClients(),
+		allClients: listClients(o.rankSearchNodes()), forkBlocks: o.copyForkBlocks(), searchWarning: o.getSearchWarning(),
 		pollInterval: time.Duration(d.getPollIntervalMs()) * time.Millisecond,
 	}, err
 }

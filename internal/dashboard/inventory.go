@@ -11,13 +11,17 @@ import (
 )
 
 // FollowDevnet returns a reader of a devnet's or a deployment's manifest, which notices added nodes.
-func FollowDevnet(path string) func() (Inventory, error) {
+// It fails if the manifest no longer has genesisRoot.
+func FollowDevnet(path string, genesisRoot types.Root) func() (Inventory, error) {
 	clientsByURL := map[string]*sdk.Client{}
 	return func() (Inventory, error) {
 		inventory := Inventory{HostsByGroupID: map[uint64]Host{}}
 		directory, err := devnetdir.Open(path)
 		if err != nil {
 			return inventory, err
+		}
+		if directory.GenesisRoot != genesisRoot {
+			return inventory, fmt.Errorf("%s has a new network with genesis_root=%s, expected %s; restart the dashboard", path, abbreviateRoot(directory.GenesisRoot), abbreviateRoot(genesisRoot))
 		}
 		for _, node := range directory.Nodes {
 			if clientsByURL[node.APIURL] == nil {

@@ -28,11 +28,18 @@ type nodeState struct {
 	sdk.Position
 	// publicKey is set once the node has proved to be on this chain.
 	publicKey types.EdKey
+	// hasNoPeer is known only for a syncing node.
+	hasNoPeer bool
 	err       error
 }
 
 func (n *nodeState) hasHead() bool      { return n.Head.Root != types.Root{} }
 func (n *nodeState) hasFinalized() bool { return n.Finalized.Root != types.Root{} }
+
+// isIsolated reports whether a ready node reaches so little stake that the rest can finalize without it (NET-STATUS-5).
+func (n *nodeState) isIsolated() bool {
+	return n.State == sdk.NodeReady && n.TotalStake > 0 && n.ReachedStake <= n.TotalStake/3
+}
 
 // observation is the input of one view.
 type observation struct {
@@ -41,7 +48,7 @@ type observation struct {
 	time      time.Time
 	clockSlot int64
 	nodes     []nodeState
-	// head is a node with the best head (FC-HEAD-1), and finalized one with the latest finalized block. Either may be nil.
+	// head is a node with the best head (see selectTips), and finalized one with the latest finalized block. Either may be nil.
 	head, finalized *nodeState
 	tree            blockTree
 	// core is from the latest head state that a node has served, or nil.
@@ -51,6 +58,10 @@ type observation struct {
 	survey       health.Survey
 	delayHistory []int64
 	latencies    []time.Duration
+	// ancestry compares the nodes' finalized blocks that precede the tree with the finalized chain.
+	ancestry map[types.Root]agreement
+	// unresolvedNodes names the nodes of an earlier conflict that have not agreed since.
+	unresolvedNodes map[string]bool
 }
 
 func (d *Dashboard) pollNodes(ctx context.Context, nodes []Node) []nodeState {
@@ -84,6 +95,10 @@ func pollNode(ctx context.Context, node Node, previous nodeState, genesisRoot ty
 	if state.err == nil {
 		state.Position, state.err = node.Client.GetPosition(ctx)
 	}
+	if state.State == sdk.NodeSyncing {
+		peerCount, err := node.Client.GetPeerCount(ctx)
+		state.hasNoPeer = err == nil && peerCount == 0
+	}
 	return state
 }
 
@@ -111,15 +126,42 @@ func (n *nodeState) fetchIdentity(ctx context.Context, genesisRoot types.Root) e
 
 // selectTips sets head and finalized. Among equals it starts at another node for each rotation, which spreads the downloads.
 func (o *observation) selectTips(rotation int) {
+	o.head, o.finalized = nil, nil
 	for offset := range o.nodes {
 		node := &o.nodes[(rotation+offset)%len(o.nodes)]
-		if node.hasHead() && (o.head == nil || node.Head.Header.Outranks(o.head.Head.Header)) {
-			o.head = node
-		}
 		if node.hasFinalized() && (o.finalized == nil || node.FinalizedSlot > o.finalized.FinalizedSlot) {
 			o.finalized = node
 		}
 	}
+	for offset := range o.nodes {
+		node := &o.nodes[(rotation+offset)%len(o.nodes)]
+		if node.hasHead() && (o.head == nil || o.hasBetterHead(node, o.head)) {
+			o.head = node
+		}
+	}
+}
+
+// hasBetterHead applies FC-HEAD-1 only among descendants of the finalized block, as a node's own tree does.
+func (o *observation) hasBetterHead(node, other *nodeState) bool {
+	if o.lacksFinalizedBlock(node) != o.lacksFinalizedBlock(other) {
+		return o.lacksFinalizedBlock(other)
+	}
+	if node.isIsolated() != other.isIsolated() {
+		return other.isIsolated()
+	}
+	return node.Head.Header.Outranks(other.Head.Header)
+}
+
+// lacksFinalizedBlock reports whether the chain of node's head is known to lack the latest finalized block.
+func (o *observation) lacksFinalizedBlock(node *nodeState) bool {
+	if o.finalized == nil {
+		return false
+	}
+	root, slot := node.Head.Root, node.HeadSlot
+	for known := o.tree[root]; known != nil && slot > o.finalized.FinalizedSlot; known = o.tree[known.ParentRoot] {
+		root, slot = known.root, known.Slot
+	}
+	return slot <= o.finalized.FinalizedSlot && root != o.finalized.Finalized.Root
 }
 
 // getDelaySlots returns the age of the finalized block, which must be known.
@@ -137,13 +179,17 @@ func (o *observation) getWindow() (firstSlot, lastSlot uint64) {
 	return lastSlot - min(lastSlot, windowSlots-1), lastSlot
 }
 
-// isFollowingHead reports whether node is ready and at most two slots from the best head.
+// isFollowingHead reports whether node is ready, at most two slots from the best head, and on that head's side of any partition.
 func (o *observation) isFollowingHead(node *nodeState) bool {
-	return node.hasHead() && node.HeadSlot+2 >= o.head.HeadSlot
+	if !node.hasHead() || node.isIsolated() && !o.head.isIsolated() {
+		return false
+	}
+	isOnFork := o.lacksFinalizedBlock(node) && node.HeadSlot >= o.finalized.FinalizedSlot
+	return !isOnFork && node.HeadSlot+2 >= o.head.HeadSlot
 }
 
-// selectSearchClients prefers nodes that follow the head, then those with the longest history.
-func (o *observation) selectSearchClients() (clients []*sdk.Client) {
+// rankSearchNodes returns the nodes that answer: first those that follow the head, then by finalized slot and length of history.
+func (o *observation) rankSearchNodes() []nodeState {
 	nodes := slices.DeleteFunc(slices.Clone(o.nodes), func(node nodeState) bool { return node.err != nil })
 	getRank := func(node *nodeState) int {
 		if o.isFollowingHead(node) {
@@ -152,9 +198,30 @@ func (o *observation) selectSearchClients() (clients []*sdk.Client) {
 		return 1
 	}
 	slices.SortStableFunc(nodes, func(first, second nodeState) int {
-		return cmp.Or(cmp.Compare(getRank(&first), getRank(&second)), cmp.Compare(first.EarliestSlot, second.EarliestSlot))
+		return cmp.Or(cmp.Compare(getRank(&first), getRank(&second)), cmp.Compare(second.FinalizedSlot, first.FinalizedSlot), compareHistory(first, second))
 	})
-	for _, node := range nodes[:min(len(nodes), maxSearchClients)] {
+	return nodes
+}
+
+func compareHistory(first, second nodeState) int {
+	return cmp.Compare(first.EarliestSlot, second.EarliestSlot)
+}
+
+// selectSearchClients returns the best-ranked nodes, and the one with the longest history.
+func (o *observation) selectSearchClients() []*sdk.Client {
+	nodes := o.rankSearchNodes()
+	if len(nodes) <= maxSearchClients {
+		return listClients(nodes)
+	}
+	clients := listClients(nodes[:maxSearchClients])
+	if archive := slices.MinFunc(nodes, compareHistory); !slices.Contains(clients, archive.Client) {
+		clients = append(clients, archive.Client)
+	}
+	return clients
+}
+
+func listClients(nodes []nodeState) (clients []*sdk.Client) {
+	for _, node := range nodes {
 		clients = append(clients, node.Client)
 	}
 	return clients

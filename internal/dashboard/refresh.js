@@ -2,8 +2,6 @@
 // into the document, because a reload would reset the selection, the focus and the scroll positions.
 "use strict";
 
-const requestTimeoutMs = 5000;
-
 /**
  * Returns a key for each child, which identifies it across refreshes: its id, or else its position
  * among the siblings of its type that have none.
@@ -79,7 +77,7 @@ function patchNode(current, next) {
 
 /** @returns {Promise<HTMLElement>} */
 async function fetchBody() {
-  const response = await fetch(location.href, { signal: AbortSignal.timeout(requestTimeoutMs) });
+  const response = await fetch(location.href, { signal: AbortSignal.timeout(Number(document.body.dataset.timeoutMs)) });
   const { body } = new DOMParser().parseFromString(await response.text(), "text/html");
   if (!response.ok || body.dataset.refreshMs === undefined) {
     throw new Error(`status=${String(response.status)}, expected 200 with the dashboard's page`);
@@ -87,9 +85,21 @@ async function fetchBody() {
   return body;
 }
 
+/** @param {HTMLElement} next */
+function patchBody(next) {
+  const { refreshMs } = document.body.dataset;
+  const pageTime = document.getElementById("page-time")?.cloneNode(true);
+  patchNode(document.body, next);
+  // A paused result is still the previous answer, so it keeps that answer's time and needs another refresh.
+  if (pageTime && document.querySelector(".paused")) {
+    document.body.dataset.refreshMs = refreshMs;
+    document.getElementById("page-time")?.replaceWith(pageTime);
+  }
+}
+
 async function refreshPage() {
   try {
-    patchNode(document.body, await fetchBody());
+    patchBody(await fetchBody());
   } catch {
     document.body.classList.add("stale");
   }

@@ -1,12 +1,15 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -19,7 +22,9 @@ var numberQueryPattern = regexp.MustCompile(`^(account|slot|block)? ?(\d+|\d{1,3
 type card struct {
 	Title string
 	// Notice explains why there is no result, or what the result does not mean.
-	Notice    string
+	Notice string
+	// Warning says why the result may be out of date.
+	Warning   string
 	Fields    []field
 	Transfers *transferPage
 	// canChange makes the page refresh itself.
@@ -36,6 +41,8 @@ type searcher struct {
 	// core names the members, and may be nil.
 	core        *types.StateCore
 	clients     []*sdk.Client
+	allClients  []*sdk.Client
+	forkBlocks  map[types.Root]block
 	findPayment PaymentFinder
 	// pageNumber selects among a block's transfers, from 1.
 	pageNumber int
@@ -43,20 +50,20 @@ type searcher struct {
 
 // search takes a number as both a slot and an account index, unless "slot" or "account" precedes it.
 func (s searcher) search(query string) []card {
-	query = strings.ToLower(strings.Join(strings.Fields(query), " "))
+	query = normalizeQuery(query)
 	kind, number, isNumber := parseNumberQuery(query)
-	uetr, uetrErr := sdk.ParseUETR(query)
+	uetr, sender, isUETR := parseUETRQuery(query)
 	hexText := []byte("0x" + strings.TrimPrefix(query, "0x"))
 	var root types.Root
 	var id types.TransferID
 	rootErr, idErr := root.UnmarshalText(hexText), id.UnmarshalText(hexText)
 	switch {
 	case rootErr == nil:
-		return []card{s.findBlock(sdk.AtRoot(root))}
+		return []card{s.findBlockByRoot(root)}
 	case idErr == nil:
 		return []card{s.findTransfer(id)}
-	case uetrErr == nil:
-		return []card{s.findUETR(uetr)}
+	case isUETR:
+		return []card{s.findUETR(uetr, sender)}
 	case query == string(sdk.Head) || query == string(sdk.Finalized):
 		return []card{s.findBlock(sdk.ID(query))}
 	case isNumber && kind == "":
@@ -67,6 +74,21 @@ func (s searcher) search(query string) []card {
 		return []card{s.findBlock(sdk.AtSlot(number))}
 	}
 	return []card{{Title: "No result", Notice: "Search for “account 7”, “slot 1,024”, a UETR, a whole block root (64 hex digits) or a whole transfer id (96 hex digits)."}}
+}
+
+func normalizeQuery(query string) string {
+	return strings.ToLower(strings.Join(strings.Fields(query), " "))
+}
+
+// parseUETRQuery accepts "UETR" and "UETR sender INDEX".
+func parseUETRQuery(query string) (uetr sdk.UETR, sender *uint64, isUETR bool) {
+	uetrText, senderText, hasSender := strings.Cut(query, " sender ")
+	uetr, err := sdk.ParseUETR(uetrText)
+	if err != nil || !hasSender {
+		return uetr, nil, err == nil
+	}
+	index, err := strconv.ParseUint(senderText, 10, 64)
+	return uetr, &index, err == nil
 }
 
 func parseNumberQuery(query string) (kind string, number uint64, isNumber bool) {
@@ -91,19 +113,54 @@ func (s searcher) queryNodes(title, notFoundNotice string, fetchCard func(contex
 		failures = errors.Join(failures, err)
 	}
 	switch {
+	case s.ctx.Err() != nil:
+		return card{Title: title, Notice: "The nodes have not answered yet. The page keeps asking.", canChange: true}
 	case errors.Is(failures, sdk.ErrHistoryUnavailable):
-		return card{Title: title, Notice: "The nodes do not have that part of the history, so they cannot say what happened in it. Ask a node that keeps all history."}
+		return card{Title: title, Notice: "The nodes do not have that part of the history, so they cannot say what happened in it. Ask a node that keeps all history.", canChange: true}
 	case errors.Is(failures, sdk.ErrNotFound) || errors.Is(failures, sdk.ErrTransferNotFound):
-		return card{Title: title, Notice: notFoundNotice}
+		return card{Title: title, Notice: notFoundNotice, canChange: true}
 	}
 	return card{Title: title, Notice: "No node can answer at the moment. The overview shows each node's problem.", canChange: true}
 }
 
+// rankClients calls fetchScore for all clients concurrently, and returns those without an error, by descending score.
+func (s searcher) rankClients(clients []*sdk.Client, fetchScore func(context.Context, *sdk.Client) (uint64, error)) []*sdk.Client {
+	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	scores := map[*sdk.Client]uint64{} // Guarded by mutex.
+	for _, client := range clients {
+		group.Go(func() {
+			if score, err := fetchScore(ctx, client); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				scores[client] = score
+			}
+		})
+	}
+	group.Wait()
+	ranked := slices.DeleteFunc(slices.Clone(clients), func(client *sdk.Client) bool {
+		_, hasScore := scores[client]
+		return !hasScore
+	})
+	slices.SortStableFunc(ranked, func(first, second *sdk.Client) int { return cmp.Compare(scores[second], scores[first]) })
+	return ranked
+}
+
 func (s searcher) findAccount(index uint64) card {
+	// A node may have been cut off since the last poll.
+	ranked := s.rankClients(s.clients, func(ctx context.Context, client *sdk.Client) (uint64, error) {
+		account, err := client.GetAccount(ctx, index)
+		return account.Slot, err
+	})
+	if len(ranked) > 0 {
+		s.clients = ranked
+	}
 	title := fmt.Sprintf("Account %d", index)
 	return s.queryNodes(title, "No finalized account has this index.", func(ctx context.Context, client *sdk.Client) (card, error) {
 		account, err := client.GetAccount(ctx, index)
-		return card{Title: title, Fields: []field{
+		return card{Title: title, canChange: true, Fields: []field{
 			{Name: "Finalized balance", Value: formatMoney(s.config, account.Balance)},
 			newSlotField("As of slot", account.Slot),
 			{Name: "Member", Value: formatMember(s.core, account.Member)},

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -27,6 +28,31 @@ type transferRow struct {
 	ID, UETR, Amount, Result string
 	Index                    int
 	Sender, Recipient        uint64
+}
+
+// findBlockByRoot also finds the timeline's fork blocks, which a node need not serve (API-ID-1).
+func (s searcher) findBlockByRoot(root types.Root) card {
+	fork, isFork := s.forkBlocks[root]
+	if isFork {
+		s.clients = append(slices.Clone(s.clients), fork.source)
+	}
+	result := s.findBlock(sdk.AtRoot(root))
+	if !isFork {
+		return result
+	}
+	result.Notice = "This block is on a fork. Search for a transfer's id to see its status on the chain."
+	if result.Fields == nil {
+		result.Title = fmt.Sprintf("Block at slot %d", fork.Slot)
+		result.Fields = []field{
+			{Name: "Status", Value: "not on the chain; the nodes no longer serve its content"},
+			{Name: "Time", Value: formatSlotTime(s.config, fork.Slot)},
+			{Name: "Root", Value: root.String()},
+			{Name: "Parent", Value: fork.ParentRoot.String(), Query: fork.ParentRoot.String()},
+			{Name: "Content", Value: formatQuantity(fork.transferCount, "transfer")},
+		}
+	}
+	result.canChange = true // The fork may become the best chain.
+	return result
 }
 
 func (s searcher) findBlock(id sdk.ID) card {

@@ -24,10 +24,29 @@ const (
 var ErrUnknownUETR = errors.New("unknown UETR")
 
 // PaymentFinder looks a UETR up in an outbox or a gateway, because nodes do not index UETRs. It never pays.
-// It returns one payment for each sending account, and at least one.
-type PaymentFinder func(context.Context, sdk.UETR) ([]outbox.Result, error)
+// It returns one payment for each sending account, and at least one. sender, unless nil, selects that account.
+type PaymentFinder func(ctx context.Context, uetr sdk.UETR, sender *uint64) ([]outbox.Result, error)
 
+// findTransfer asks every node if the first few have no answer: until a block has a transfer, only the nodes that admitted it know it.
 func (s searcher) findTransfer(id types.TransferID) card {
+	result := s.queryTransfer(id)
+	if result.Fields != nil || !result.canChange {
+		return result
+	}
+	s.clients = s.rankClients(s.allClients, func(ctx context.Context, client *sdk.Client) (uint64, error) {
+		status, err := client.GetTransferStatus(ctx, id)
+		if status.Finalized {
+			return 1, err
+		}
+		return 0, err
+	})
+	if len(s.clients) == 0 && s.ctx.Err() == nil {
+		return result
+	}
+	return s.queryTransfer(id)
+}
+
+func (s searcher) queryTransfer(id types.TransferID) card {
 	return s.queryNodes("Transfer", "These nodes know no transfer with this id. "+repeatWarning, func(ctx context.Context, client *sdk.Client) (card, error) {
 		status, err := client.GetTransferStatus(ctx, id)
 		if err != nil {
@@ -58,19 +77,22 @@ func (s searcher) findTransfer(id types.TransferID) card {
 	})
 }
 
-func (s searcher) findUETR(uetr sdk.UETR) card {
+func (s searcher) findUETR(uetr sdk.UETR, sender *uint64) card {
 	const title = "Payment"
 	if s.findPayment == nil {
 		return card{Title: title, Notice: "Nodes cannot look up a UETR. Start the dashboard with --outbox or --gateway, or search for the transfer id."}
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
 	defer cancel()
-	payments, err := s.findPayment(ctx, uetr)
+	payments, err := s.findPayment(ctx, uetr, sender)
 	if errors.Is(err, ErrUnknownUETR) {
-		return card{Title: title, Notice: "The dashboard's outbox or gateway knows no payment with this UETR. " + repeatWarning}
+		return card{Title: title, Notice: "The dashboard's outbox or gateway knows no payment with this UETR. " + repeatWarning, canChange: true}
+	}
+	if err != nil && ctx.Err() != nil {
+		return card{Title: title, Notice: fmt.Sprintf("The outbox or gateway has not answered yet (%.240s). The page keeps asking. %s", err, repeatWarning), canChange: true}
 	}
 	if err != nil {
-		return card{Title: title, Notice: fmt.Sprintf("The outbox or gateway cannot answer (%.240s). %s", err, repeatWarning)}
+		return card{Title: title, Notice: fmt.Sprintf("The outbox or gateway cannot answer (%.240s). %s", err, repeatWarning), canChange: true}
 	}
 	result := card{Title: title}
 	for _, payment := range payments {
@@ -101,6 +123,8 @@ func explainStatus(status sdk.TransferStatus) string {
 	switch {
 	case status.Status == sdk.StatusIncluded:
 		return "It is in a block that is not finalized, so it may still be reverted. Do not book it yet, and do not pay again."
+	case status.Status == outbox.StatusUnverified:
+		return "A transfer with this UETR, accounts and amount has settled, but its business details could not be compared. Do not pay again."
 	case !status.Finalized:
 		return "It is in no block yet, and may still settle. Do not pay again."
 	case status.Status == sdk.StatusSettled:

@@ -22,7 +22,13 @@ const (
 	overviewRefreshMs = 1000
 	searchRefreshMs   = 2000
 	// maxPollDuration covers a poll in which each of its steps times out.
-	maxPollDuration = 4 * requestTimeout
+	maxPollDuration = 6 * requestTimeout
+	// searchTimeout lets a search pass two nodes that hang.
+	searchTimeout = 3 * requestTimeout
+	// navigationTimeout bounds the search for which a user waits. The page's refresh repeats it with the full timeout.
+	navigationTimeout = 4 * time.Second
+	// responseTimeout is how long the page waits for the dashboard, beyond the time that a search may take.
+	responseTimeout = 5 * time.Second
 )
 
 var (
@@ -41,6 +47,8 @@ type page struct {
 	IsDevelopment            bool
 	// RefreshMs is 0 for content that cannot change.
 	RefreshMs int
+	// TimeoutMs is the timeout of a refresh.
+	TimeoutMs int64
 	// StaleCause is empty if the content is current.
 	StaleCause string
 	Cards      []card
@@ -68,7 +76,13 @@ func (d *Dashboard) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	switch request.URL.Path {
 	case "/":
 		header.Set("Content-Type", "text/html; charset=utf-8")
-		body, err = renderTemplate("page", d.buildPage(request.Context(), request.URL.Query(), time.Now()))
+		ctx := request.Context()
+		if request.Header.Get("Sec-Fetch-User") == "?1" {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, navigationTimeout)
+			defer cancel()
+		}
+		body, err = renderTemplate("page", d.buildPage(ctx, request.URL.Query(), time.Now()))
 	case "/style.css":
 		header.Set("Content-Type", "text/css; charset=utf-8")
 		body = styleSheet
@@ -90,7 +104,7 @@ func (d *Dashboard) buildPage(ctx context.Context, parameters url.Values, now ti
 	latest := d.latest.Load()
 	result := page{
 		Query: strings.TrimSpace(parameters.Get("q")), GenesisRoot: abbreviateRoot(d.network.GenesisRoot),
-		IsDevelopment: d.network.Config.IsDevelopment, Time: formatTime(now),
+		IsDevelopment: d.network.Config.IsDevelopment, Time: formatTime(now), TimeoutMs: responseTimeout.Milliseconds(),
 	}
 	if result.Query == "" {
 		result.Overview, result.Time, result.RefreshMs = latest.overview, formatTime(latest.startTime), overviewRefreshMs
@@ -98,11 +112,21 @@ func (d *Dashboard) buildPage(ctx context.Context, parameters url.Values, now ti
 		return result
 	}
 	pageNumber, _ := strconv.Atoi(parameters.Get("page")) // An invalid number selects the nearest page.
-	s := searcher{ctx: ctx, config: d.network.Config, core: latest.core, clients: latest.searchClients, findPayment: d.findPayment, pageNumber: pageNumber}
+	timeout := searchTimeout
+	if _, _, isUETR := parseUETRQuery(normalizeQuery(result.Query)); isUETR {
+		timeout += lookupTimeout
+	}
+	result.TimeoutMs += timeout.Milliseconds()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	s := searcher{
+		ctx: ctx, config: d.network.Config, core: latest.core, clients: latest.searchClients, allClients: latest.allClients,
+		forkBlocks: latest.forkBlocks, findPayment: d.findPayment, pageNumber: pageNumber,
+	}
 	result.Cards = s.search(result.Query)
-	for _, found := range result.Cards {
+	for index, found := range result.Cards {
 		if found.canChange {
-			result.RefreshMs = searchRefreshMs
+			result.RefreshMs, result.Cards[index].Warning = searchRefreshMs, latest.searchWarning
 		}
 	}
 	return result

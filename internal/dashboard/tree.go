@@ -14,6 +14,8 @@ type block struct {
 	types.BlockHeader
 	root          types.Root
 	transferCount int
+	// source is the node that served the block.
+	source *sdk.Client
 	// nextProposers has the groups that were to propose a child in the following slots. It is set only
 	// if a poll read this block's state, on which the schedule depends (SET-3).
 	nextProposers []uint64
@@ -23,7 +25,7 @@ type block struct {
 // the last block before the window.
 type blockTree map[types.Root]*block
 
-// readChain downloads each new block's manifest once, from one node, and the registry from one node.
+// readChain downloads each new block's manifest once, from one node.
 func (d *Dashboard) readChain(ctx context.Context, o *observation) {
 	source := cmp.Or(o.head, o.finalized)
 	if source == nil {
@@ -31,14 +33,6 @@ func (d *Dashboard) readChain(ctx context.Context, o *observation) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // The next poll continues an unfinished download.
 	defer cancel()
-	state := sdk.Finalized
-	if source.hasHead() {
-		state = sdk.Head
-	}
-	if manifest, err := source.Client.GetManifest(ctx, state); err == nil {
-		d.core = &manifest.Core
-	}
-
 	firstSlot, _ := o.getWindow()
 	maps.DeleteFunc(d.tree, func(_ types.Root, known *block) bool { return known.Slot+windowSlots < firstSlot })
 	isVisited := map[types.Root]bool{}
@@ -54,6 +48,23 @@ func (d *Dashboard) readChain(ctx context.Context, o *observation) {
 	}
 	for _, node := range o.nodes {
 		visit(node.Client, node.Head)
+	}
+}
+
+// readRegistry downloads the state's core from the best node.
+func (d *Dashboard) readRegistry(ctx context.Context, o *observation) {
+	source := cmp.Or(o.head, o.finalized)
+	if source == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	state := sdk.Finalized
+	if source.hasHead() {
+		state = sdk.Head
+	}
+	if manifest, err := source.Client.GetManifest(ctx, state); err == nil {
+		d.core = &manifest.Core
 	}
 	head := d.tree[source.Head.Root]
 	if head != nil && head.nextProposers == nil && d.core != nil && d.core.Slot == head.Slot {
@@ -71,7 +82,7 @@ func (t blockTree) addBranch(ctx context.Context, client *sdk.Client, root types
 			if err != nil || manifest.Block.Root() != root {
 				return
 			}
-			t[root] = &block{BlockHeader: manifest.Block.Header, root: root, transferCount: int(min(manifest.TransferCount, types.MaxTransfers))}
+			t[root] = &block{BlockHeader: manifest.Block.Header, root: root, source: client, transferCount: int(min(manifest.TransferCount, types.MaxTransfers))}
 		}
 		if t[root].Slot <= firstSlot {
 			return
@@ -96,13 +107,25 @@ func (t blockTree) getBranch(tip sdk.Header) branch {
 
 func (b branch) contains(known *block) bool { return b.blocksBySlot[known.Slot] == known }
 
-// getBranches returns the best head's chain and the finalized chain. Without a ready node they are the same.
+// copyForkBlocks returns the blocks that are known to be outside the best chain.
+func (o *observation) copyForkBlocks() map[types.Root]block {
+	canonical, _ := o.getBranches()
+	forkBlocks := map[types.Root]block{}
+	for root, known := range o.tree {
+		if known.Slot >= canonical.firstKnownSlot && !canonical.contains(known) {
+			forkBlocks[root] = *known
+		}
+	}
+	return forkBlocks
+}
+
+// getBranches returns the best head's chain and the finalized chain. They are the same unless a head extends the finalized block.
 func (o *observation) getBranches() (canonical, finalized branch) {
 	finalized.firstKnownSlot = ^uint64(0)
 	if o.finalized != nil {
 		finalized = o.tree.getBranch(o.finalized.Finalized)
 	}
-	if o.head == nil {
+	if o.head == nil || o.lacksFinalizedBlock(o.head) {
 		return finalized, finalized
 	}
 	return o.tree.getBranch(o.head.Head), finalized

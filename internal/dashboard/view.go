@@ -48,7 +48,7 @@ func buildView(o *observation) *view {
 	canonical, finalized := o.getBranches()
 	v := &view{
 		Time: formatTime(o.time), ClockSlot: o.clockSlot, Timeline: buildTimeline(o, canonical, finalized),
-		nodesView: buildNodesView(o, finalized), stakeView: buildStakeView(o, canonical),
+		nodesView: buildNodesView(o), stakeView: buildStakeView(o, canonical),
 		ProtocolVersion: o.getProtocol().Version, Upgrade: buildUpgradeView(o),
 	}
 	v.Verdict = evaluateNetwork(o, v)
@@ -109,7 +109,7 @@ func plotHistory(values []int64, minScale int64) string {
 // getCompleteSlots returns the window's slots whose block or absence is known. There are none if endSlot <= firstSlot.
 func (o *observation) getCompleteSlots(canonical branch) (firstSlot, endSlot uint64) {
 	firstSlot, endSlot = o.getWindow()
-	if o.head == nil {
+	if o.head == nil || o.lacksFinalizedBlock(o.head) {
 		return 0, 0
 	}
 	if canonical.blocksBySlot[endSlot] != nil {
@@ -141,6 +141,10 @@ func buildThroughputFigure(o *observation, canonical branch) figure {
 
 func buildLatencyFigure(o *observation) figure {
 	result := figure{ID: "latency", Label: "Slot start to finality", Value: missingValue, Detail: "no finalization observed yet"}
+	if o.head == nil {
+		result.Detail = "no node is ready"
+		return result
+	}
 	if o.isStalled() {
 		result.Value, result.Level, result.Detail = "> "+o.formatSlots(o.getDelaySlots()-1), levelBad, "the oldest slot still waits"
 	} else if count := len(o.latencies); count > 0 {

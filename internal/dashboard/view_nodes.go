@@ -10,7 +10,7 @@ import (
 	"slices"
 	"syscall"
 
-	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -23,18 +23,19 @@ const (
 	conditionDiverged    = "diverged"
 	conditionOutdated    = "outdated"
 	conditionUnreachable = "unreachable"
+	conditionIsolated    = "isolated"
 	conditionBehind      = "behind"
 	conditionSyncing     = "syncing"
 	conditionReady       = "ready"
 )
 
-var conditionOrder = []string{conditionConflict, conditionDiverged, conditionOutdated, conditionUnreachable, conditionBehind}
+var conditionOrder = []string{conditionConflict, conditionDiverged, conditionOutdated, conditionUnreachable, conditionIsolated, conditionBehind}
 
 type nodesView struct {
 	Clients                                                                  []*clientRow
 	Joining, Problems                                                        []nodeRow
 	ReadyCount, SyncingCount, UnreachableCount, DivergedCount, ConflictCount int
-	OutdatedCount                                                            int
+	OutdatedCount, IsolatedCount, BehindCount                                int
 	HiddenJoiningCount, HiddenProblemCount                                   int
 }
 
@@ -56,16 +57,8 @@ type nodeRow struct {
 	ProgressPercent                                 uint64
 }
 
-func buildNodesView(o *observation, finalized branch) (v nodesView) {
-	rootsBySlot := map[uint64]map[types.Root]bool{}
-	for _, node := range o.nodes {
-		if node.hasFinalized() {
-			if rootsBySlot[node.FinalizedSlot] == nil {
-				rootsBySlot[node.FinalizedSlot] = map[types.Root]bool{}
-			}
-			rootsBySlot[node.FinalizedSlot][node.Finalized.Root] = true
-		}
-	}
+func buildNodesView(o *observation) (v nodesView) {
+	agreements := o.compareFinalizedBlocks()
 	clients := map[string]*clientRow{}
 	for _, node := range o.nodes {
 		if clients[node.ClientName] == nil {
@@ -76,12 +69,9 @@ func buildNodesView(o *observation, finalized branch) (v nodesView) {
 			if client.StateRoot == "" || node.FinalizedSlot > client.FinalizedSlot {
 				client.FinalizedSlot, client.StateRoot = node.FinalizedSlot, abbreviateRoot(node.Finalized.Header.StateRoot)
 			}
-			// P2. A block that is older than the downloaded chain is compared only with other nodes' at the same slot.
-			expected := finalized.blocksBySlot[node.FinalizedSlot]
-			isOnChain := node.Finalized.Root == o.finalized.Finalized.Root || expected != nil && expected.root == node.Finalized.Root
-			if !isOnChain && (node.FinalizedSlot >= finalized.firstKnownSlot || len(rootsBySlot[node.FinalizedSlot]) > 1) {
+			if agreements[node.Name] == agreementConflict {
 				row.Condition, row.Detail = conditionConflict, fmt.Sprintf("finalized %s at slot %d", abbreviateRoot(node.Finalized.Root), node.FinalizedSlot)
-			} else if isOnChain && row.Condition != conditionDiverged {
+			} else if agreements[node.Name] == agreementMatch && row.Condition != conditionDiverged {
 				client.MatchCount++
 			}
 		}
@@ -109,6 +99,8 @@ func (v *nodesView) describeUnready() string {
 		return fmt.Sprintf("%d disagreeing", v.DivergedCount+v.ConflictCount)
 	case v.OutdatedCount > 0:
 		return fmt.Sprintf("%d outdated", v.OutdatedCount)
+	case v.UnreachableCount == 0 && v.IsolatedCount+v.BehindCount > 0:
+		return fmt.Sprintf("%d isolated · %d behind", v.IsolatedCount, v.BehindCount)
 	case v.SyncingCount+v.UnreachableCount > 0:
 		return fmt.Sprintf("%d syncing · %d unreachable", v.SyncingCount, v.UnreachableCount)
 	}
@@ -129,7 +121,9 @@ func (v *nodesView) addNode(row nodeRow) {
 		v.Joining = append(v.Joining, row)
 		return
 	case conditionBehind:
-		v.ReadyCount++
+		v.BehindCount++
+	case conditionIsolated:
+		v.IsolatedCount++
 	case conditionUnreachable:
 		v.UnreachableCount++
 	case conditionOutdated:
@@ -154,6 +148,13 @@ func describeNode(o *observation, node *nodeState) nodeRow {
 		row.Condition, row.Detail = conditionOutdated, "it lacks the network's protocol version"
 	case node.State == sdk.NodeDiverged:
 		row.Condition = conditionDiverged
+	case node.hasNoPeer:
+		row.Condition, row.Detail = conditionIsolated, "it has no peer"
+	case node.Phase == "connecting":
+		row.Condition, row.Detail = conditionIsolated, "it lacks the peers that it needs to sync"
+	case node.isIsolated():
+		row.Condition = conditionIsolated
+		row.Detail = fmt.Sprintf("it reaches %.1f%% of the stake; %s", health.GetPercent(node.ReachedStake, node.TotalStake), row.Detail)
 	case node.State != sdk.NodeReady:
 		row.Condition, row.ProgressPercent = conditionSyncing, min(node.ProgressPercent, 100)
 		row.Detail = fmt.Sprintf("%.24s, %d%%, %d s left", node.Phase, row.ProgressPercent, node.SecondsLeft)

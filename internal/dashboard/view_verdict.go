@@ -2,7 +2,9 @@ package dashboard
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/internal/health"
@@ -46,18 +48,41 @@ func (o *observation) isStalled() bool {
 	return o.finalized != nil && o.getHealth().EvaluateFinality() == health.Stalled
 }
 
+// isQuorumAbsent reports whether the groups whose votes do not arrive could finalize by themselves.
+func (o *observation) isQuorumAbsent() bool {
+	return o.voting != nil && o.voting.AbsentStake > 0 && 3*o.voting.AbsentStake >= 2*o.voting.TotalStake
+}
+
+// getSearchWarning is empty unless the network may have finalized blocks that no polled node has.
+func (o *observation) getSearchWarning() string {
+	if o.head == nil || o.head.isIsolated() || o.isQuorumAbsent() {
+		return "This may be out of date: the dashboard's nodes do not hear from most of the stake, which may have finalized later blocks."
+	}
+	return ""
+}
+
 // evaluateNetwork returns the most serious finding.
 func evaluateNetwork(o *observation, v *view) verdict {
-	if o.finalized == nil {
+	const conflictTitle, conflictDetail = "Finalized roots conflict", "Nodes have finalized different chains. Stop booking payments, and follow the root mismatch runbook."
+	switch {
+	case v.ConflictCount > 0:
+		return verdict{levelBad, conflictTitle, conflictDetail}
+	case len(o.unresolvedNodes) > 0:
+		names := strings.Join(slices.Sorted(maps.Keys(o.unresolvedNodes)), ", ")
+		return verdict{levelBad, conflictTitle, fmt.Sprintf("%s These nodes can no longer be compared: %.240s.", conflictDetail, names)}
+	case o.finalized == nil:
 		return verdict{levelBad, "No node answers", "The list of nodes below has each error."}
 	}
 	observed := o.getHealth()
 	age := fmt.Sprintf("The finalized block is %s old.", o.formatSlots(observed.GetDelaySlots()))
 	switch {
-	case v.ConflictCount > 0:
-		return verdict{levelBad, "Finalized roots conflict", "Nodes have finalized different chains. Stop booking payments, and follow the root mismatch runbook."}
 	case o.head == nil:
 		return verdict{levelBad, "No node is ready", "The network may be further than these nodes. The list below has each one's state."}
+	case o.head.isIsolated():
+		return verdict{levelBad, "Nodes are isolated", fmt.Sprintf("They reach only %.1f%% of the stake. %s Either they are cut off and the network finalizes without them, or the other members' nodes are down. Check their peers with `doctor`.",
+			health.GetPercent(o.head.ReachedStake, o.head.TotalStake), age)}
+	case o.isStalled() && o.isQuorumAbsent():
+		return verdict{levelBad, "Finality has stalled", o.describeAbsence() + age + " If these nodes are cut off, the network may finalize without them: compare with another member's node, then see the stall runbook."}
 	case o.isStalled():
 		return verdict{levelBad, "Finality has stalled", o.describeAbsence() + age + " Transfers wait until two thirds of the stake vote; see the stall runbook."}
 	case v.DivergedCount > 0:
@@ -74,6 +99,8 @@ func evaluateNetwork(o *observation, v *view) verdict {
 		return verdict{levelWarning, "Nodes do not answer", fmt.Sprintf("%d of %d are unreachable. Finality continues, but their signers have less failover.", v.UnreachableCount, len(o.nodes))}
 	case o.clockSlot < 0:
 		return verdict{levelGood, "Waiting for genesis", "The chain starts in " + o.formatSlots(-o.clockSlot) + "."}
+	case v.IsolatedCount+v.BehindCount > 0:
+		return verdict{levelWarning, "Nodes do not follow the chain", fmt.Sprintf("%d of %d are isolated or behind. Check their peers with `doctor`.", v.IsolatedCount+v.BehindCount, len(o.nodes))}
 	case o.finalized.FinalizedSlot == 0:
 		return verdict{levelGood, "Starting", "The first finalized block is not due yet."}
 	}
