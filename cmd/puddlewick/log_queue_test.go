@@ -49,7 +49,10 @@ func TestBlockedStandardErrorDoesNotBlockGateway(t *testing.T) {
 	}
 	cancel()
 	select {
-	case <-exitError:
+	case err := <-exitError:
+		if err != nil {
+			t.Errorf("error=%v after the cancellation, expected nil", err)
+		}
 	case <-time.After(time.Minute):
 		t.Error("the gateway did not stop within 1m while its log was blocked")
 	}
