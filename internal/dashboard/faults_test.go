@@ -259,3 +259,12 @@ func TestSearchFindsAForkBlockThatNoNodeServes(t *testing.T) {
 	fork.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
 	expectEqual(t, "the page has the block", strings.Contains(pollAndSearch(header.Root.String()), "Block at slot 1"), true)
 }
+
+func TestRejectedTransferDoesNotAnswerForItsUETR(t *testing.T) {
+	s := searcher{ctx: t.Context(), findPayment: func(context.Context, sdk.UETR, *uint64) ([]outbox.Result, error) {
+		return []outbox.Result{{TransferStatus: sdk.TransferStatus{Status: sdk.StatusRejected, Finalized: true}, IsOutgoing: true}}, nil
+	}}
+	if result := s.findUETR(sdk.NewUETR(), nil); !result.canChange || !strings.Contains(result.Notice, "Another account") {
+		t.Errorf("card=%+v, expected a refresh and a notice about other accounts", result)
+	}
+}

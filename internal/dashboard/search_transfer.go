@@ -103,6 +103,9 @@ func (s searcher) findUETR(uetr sdk.UETR, sender *uint64) card {
 	if len(payments) > 1 || !payments[0].IsOutgoing {
 		result.Notice = "Any account can use a UETR, so each status concerns only the transfer of its sender. Another may be on its way. " + repeatWarning
 		result.canChange = true
+	} else if payment := payments[0]; payment.Status == sdk.StatusRejected {
+		result.Notice += fmt.Sprintf(" That concerns only account %d. Another account may have paid with this UETR, and the outbox or gateway knows only the transfers of the members that it follows.", payment.Sender)
+		result.canChange = true
 	}
 	return result
 }
