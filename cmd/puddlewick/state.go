@@ -37,7 +37,8 @@ func newStateDiffCommand() *cobra.Command {
 		Short: "Name the first fields in which two states differ",
 		Long: `A and B are each a node's URL, an SSZ state file, or a directory DATADIR/diverged/ROOT, which
 stands for the post-state that the diverged node computed. Two nodes are compared at the latest
-epoch checkpoint that both have finalized, and a node and a file at the file's slot.
+epoch checkpoint that both have finalized, and a node and a file at the file's slot. If two nodes'
+finalized blocks conflict only after that checkpoint, their finalized states are compared.
 
 With --network-dir and no B, the diverged directory A is compared with the post-state that the
 executable spec computes from the pre-state and the block saved there.
@@ -69,9 +70,10 @@ The exit status is 0 only if the states are equal.`,
 		} else {
 			states, err = loadDivergence(*networkPath, arguments[0])
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, statediff.ErrFinalityConflict) {
 			return err
 		}
+		conflictErr := err
 
 		report := stateDiffReport{Result: statediff.Compare(states[0], states[1], int(*limit))}
 		for index, state := range states {
@@ -85,7 +87,7 @@ The exit status is 0 only if the states are equal.`,
 		if err == nil && report.DifferenceCount > 0 {
 			err = fmt.Errorf("the states differ in %d fields", report.DifferenceCount)
 		}
-		return err
+		return errors.Join(conflictErr, err)
 	}
 	return command
 }

@@ -2,6 +2,7 @@ package statediff
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,10 +22,14 @@ const (
 	postStateFileName = "post_state.ssz"
 )
 
+// ErrFinalityConflict reports that neither node's finalized block is on the other node's chain.
+var ErrFinalityConflict = errors.New("the nodes' finalized blocks conflict")
+
 // LoadPair returns the states of two sources. A source is a node's URL, an SSZ
 // file, or a directory that a diverged node saved, which stands for its post-state.
 // Nodes are asked for stateID. If that is empty, two nodes are asked for the latest
 // epoch checkpoint that both have finalized, and one node for the slot of the file.
+// With ErrFinalityConflict it also returns two states that show the conflict.
 func LoadPair(ctx context.Context, sources [2]string, stateID sdk.ID, options sdk.Options) (states [2]*types.State, err error) {
 	var clients [2]*sdk.Client
 	for index, source := range sources {
@@ -49,7 +54,7 @@ func LoadPair(ctx context.Context, sources [2]string, stateID sdk.ID, options sd
 		case other != nil:
 			stateID = sdk.AtSlot(other.Core.Slot)
 		default:
-			return loadCommonCheckpoint(ctx, clients)
+			return loadFinalizedPair(ctx, clients)
 		}
 		states[index], err = downloadState(ctx, client, stateID)
 		if err != nil {
@@ -65,6 +70,50 @@ func downloadState(ctx context.Context, client *sdk.Client, stateID sdk.ID) (*ty
 		return nil, fmt.Errorf("get state=%s (a node may keep only its head, its finalized block and two checkpoints): %w", stateID, err)
 	}
 	return state, nil
+}
+
+// loadFinalizedPair returns the states of the common checkpoint, or the finalized ones if the chains fork after it.
+func loadFinalizedPair(ctx context.Context, clients [2]*sdk.Client) ([2]*types.State, error) {
+	states, err := loadCommonCheckpoint(ctx, clients)
+	if err != nil {
+		return states, err
+	}
+	conflictErr := checkFinalizedBlocks(ctx, clients)
+	if !errors.Is(conflictErr, ErrFinalityConflict) || Compare(states[0], states[1], 0).DifferenceCount > 0 {
+		return states, conflictErr
+	}
+	for index, client := range clients {
+		states[index], err = downloadState(ctx, client, sdk.Finalized)
+		if err != nil {
+			return states, fmt.Errorf("%s; %w", conflictErr.Error(), err)
+		}
+	}
+	return states, conflictErr
+}
+
+// checkFinalizedBlocks looks for the earlier finalized block on the other node's chain.
+func checkFinalizedBlocks(ctx context.Context, clients [2]*sdk.Client) (err error) {
+	var finalized [2]sdk.Header
+	for index, client := range clients {
+		finalized[index], err = client.GetHeader(ctx, sdk.Finalized)
+		if err != nil {
+			return err
+		}
+	}
+	earlier, laterClient := finalized[0], clients[1]
+	if finalized[1].Header.Slot < earlier.Header.Slot {
+		earlier, laterClient = finalized[1], clients[0]
+	}
+	headers, err := laterClient.GetHeaders(ctx, earlier.Header.Slot, 1)
+	switch {
+	case err != nil:
+		return err
+	case len(headers) == 0:
+		return fmt.Errorf("%s has no header from slot=%d on, expected its finalized block", laterClient.URL(), earlier.Header.Slot)
+	case ssz.HashTreeRoot(headers[0].Header) != earlier.Root:
+		return fmt.Errorf("%w: block_root=%s of slot=%d is not on the chain of %s", ErrFinalityConflict, earlier.Root, earlier.Header.Slot, laterClient.URL())
+	}
+	return nil
 }
 
 // loadCommonCheckpoint asks for the states by slot, because two nodes that disagree have different roots.

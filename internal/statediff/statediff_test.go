@@ -63,8 +63,22 @@ func writeFile(t *testing.T, path string, value any) string {
 }
 
 // startNode serves, for any slot, a state whose height is the node's finalized epoch. Epochs have 8 slots.
-func startNode(t *testing.T, finalizedEpoch uint64) string {
+// Its finalized chain is an empty genesis header followed by headers.
+func startNode(t *testing.T, finalizedEpoch uint64, headers ...types.BlockHeader) string {
+	headers = append([]types.BlockHeader{{}}, headers...)
+	finalized := headers[len(headers)-1]
 	mux := http.NewServeMux()
+	mux.HandleFunc("/eth/v1/beacon/headers/finalized", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprintf(w, `{"finalized":true,"data":{"root":"%s","header":{"message":{"slot":"%d"}}}}`, ssz.HashTreeRoot(finalized), finalized.Slot)
+	})
+	mux.HandleFunc("/puddlewick/v1/headers", func(w http.ResponseWriter, r *http.Request) {
+		fromSlot, _ := strconv.ParseUint(r.FormValue("from_slot"), 10, 64)
+		index := slices.IndexFunc(headers, func(header types.BlockHeader) bool { return header.Slot >= fromSlot })
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Puddlewick-Finalized", "true")
+		_, _ = w.Write(ssz.MarshalUnchecked(types.Headers{Headers: []types.SignedBlockHeader{{Header: headers[index]}}}))
+	})
 	mux.HandleFunc("/puddlewick/v1/checkpoints/{epoch}", func(w http.ResponseWriter, r *http.Request) {
 		epoch, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
 		if err != nil {
@@ -74,7 +88,10 @@ func startNode(t *testing.T, finalizedEpoch uint64) string {
 		fmt.Fprintf(w, `{"finalized":true,"data":{"epoch":"%d","slot":"%d","block_root":"%s","state_root":"%[3]s"}}`, epoch, 8*epoch, types.Root{})
 	})
 	mux.HandleFunc("/puddlewick/v1/states/{slot}", func(w http.ResponseWriter, r *http.Request) {
-		slot, _ := strconv.ParseUint(r.PathValue("slot"), 10, 64)
+		slot, err := strconv.ParseUint(r.PathValue("slot"), 10, 64)
+		if err != nil {
+			slot = finalized.Slot
+		}
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Puddlewick-Finalized", "true")
 		_, _ = w.Write(ssz.MarshalUnchecked(types.State{Core: types.StateCore{Slot: slot, Height: finalizedEpoch}}))
@@ -109,6 +126,23 @@ func TestLoadPairSelectsComparableStates(t *testing.T) {
 	notAState := writeFile(t, filepath.Join(directory, blockFileName), types.SignedBlock{})
 	if _, err := LoadPair(t.Context(), [2]string{file, notAState}, "", sdk.Options{}); !strings.Contains(fmt.Sprint(err), notAState) {
 		t.Errorf("error=%v, expected it to name %s", err, notAState)
+	}
+}
+
+func TestLoadPairDetectsAConflictAfterTheCommonCheckpoint(t *testing.T) {
+	reference := startNode(t, 2, types.BlockHeader{Slot: 17}, types.BlockHeader{Slot: 19})
+	for finalized, hasConflict := range map[types.BlockHeader]bool{
+		{Slot: 17}: false, {Slot: 19}: false,
+		{Slot: 17, Proposer: 1}: true, {Slot: 18}: true, {Slot: 19, Proposer: 1}: true, {Slot: 20}: true,
+	} {
+		states, err := LoadPair(t.Context(), [2]string{reference, startNode(t, 2, finalized)}, "", sdk.Options{})
+		expectedError, expectedSlot := "<nil>", uint64(16)
+		if hasConflict {
+			expectedError, expectedSlot = "finalized blocks conflict", finalized.Slot
+		}
+		if !strings.Contains(fmt.Sprint(err), expectedError) || states[1].Core.Slot != expectedSlot {
+			t.Errorf("slot=%d proposer=%d: error=%v, expected %s and the state of slot %d", finalized.Slot, finalized.Proposer, err, expectedError, expectedSlot)
+		}
 	}
 }
 
