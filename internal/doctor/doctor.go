@@ -68,10 +68,12 @@ type observation struct {
 // Examine runs every check that options allow.
 func Examine(ctx context.Context, options Options) (findings []Finding) {
 	files := fileExaminer{network: options.Network, now: time.Now()}
+	isTokenRefused := false
 	if options.Client != nil {
 		observed, err := observeNode(ctx, options.Network, options.Client)
 		if err != nil {
 			findings = append(findings, describeAPIError(err))
+			isTokenRefused = errors.Is(err, sdk.ErrUnauthorized)
 		} else {
 			files.core, files.voting = observed.core, observed.Voting
 			files.isNodeReady = observed.Head != nil
@@ -79,7 +81,11 @@ func Examine(ctx context.Context, options Options) (findings []Finding) {
 		}
 	}
 	if options.TokenPath != "" {
-		findings = append(findings, files.checkToken(options.TokenPath))
+		finding := files.checkToken(options.TokenPath)
+		if isTokenRefused && finding.Severity != Failure {
+			finding = newFinding("token", Failure, tokenAdvice, "the node refuses %s: it may be revoked, signed by a former member key, or another member's", options.TokenPath)
+		}
+		findings = append(findings, finding)
 	}
 	if options.NodePath != "" {
 		findings = append(findings, files.examineDirectory(ctx, options.NodePath)...)

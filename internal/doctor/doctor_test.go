@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -66,8 +67,8 @@ func TestNodeChecks(t *testing.T) {
 		change                         func(*observation)
 	}{
 		{"", "none of the 12 groups is absent", func(*observation) {}},
-		{"sync:warning", "syncing", func(o *observation) { o.status.State = sdk.NodeSyncing }},
-		{"sync:warning finality:warning", "12 slots ago", func(o *observation) { o.status.State, o.Head, o.FinalizedSlot = sdk.NodeSyncing, nil, 88 }},
+		{"sync:failure", "syncing", func(o *observation) { o.status.State = sdk.NodeSyncing }},
+		{"sync:failure finality:warning", "12 slots ago", func(o *observation) { o.status.State, o.Head, o.FinalizedSlot = sdk.NodeSyncing, nil, 88 }},
 		{"sync:failure", "diverged", func(o *observation) { o.status.State = sdk.NodeDiverged }},
 		{"sync:failure", "upgrade required", func(o *observation) { o.status.State = sdk.NodeUpgradeRequired }},
 		{"finality:failure votes:warning", "100 slots ago", func(o *observation) { o.FinalizedSlot = 0 }},
@@ -118,7 +119,7 @@ func TestSyncingNodeThatServesOnlyItsStatus(t *testing.T) {
 		t.Fatal(err, directoryErr)
 	}
 	findings := Examine(t.Context(), Options{Network: directory, Client: client})
-	if problems := listProblems(t, findings...); len(problems) == 0 || problems[0] != "sync:warning" || findings[1].Check != "finality" {
+	if problems := listProblems(t, findings...); len(problems) == 0 || problems[0] != "sync:failure" || findings[1].Check != "finality" {
 		t.Errorf("findings=%v, expected the sync and finality checks", findings)
 	}
 }
@@ -197,4 +198,33 @@ func TestFileChecks(t *testing.T) {
 	}
 	voting.AbsentGroups = []sdk.AbsentGroup{{GroupID: 2}}
 	expectProblems(2, "signer credential:warning", "key group:failure")
+}
+
+func TestRevokedTokenFails(t *testing.T) {
+	directory, path := createDevnet(t), filepath.Join(t.TempDir(), "api.token")
+	_, origin, err := directory.Network.BuildGenesis()
+	if err := errors.Join(err, os.WriteFile(path, []byte(devnet.NewIssuer(directory, 0).IssueToken(77)), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	examiner := fileExaminer{network: directory.Network, core: &origin.State.Core, isNodeReady: true, now: time.Unix(0, 0)}
+	for revokedSerial, expected := range map[uint64]Severity{76: Passed, 77: Failure} {
+		examiner.core.Revocations = []types.Revocation{{Serial: revokedSerial}}
+		if finding := examiner.checkToken(path); finding.Severity != expected {
+			t.Errorf("revoked serial=%d: finding=%+v, expected %s", revokedSerial, finding, expected)
+		}
+	}
+
+	// A node with TLS serves no state to the holder of a revoked token.
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		http.Error(writer, `{"code":401,"error":"unauthorized"}`, http.StatusUnauthorized)
+	}))
+	defer server.Close()
+	client, err := sdk.NewClient(server.URL, sdk.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	findings := Examine(t.Context(), Options{Network: directory.Network, Client: client, TokenPath: path})
+	if !slices.Equal(listProblems(t, findings...), []string{"api:failure", "token:failure"}) {
+		t.Errorf("findings=%v, expected the api and token checks to fail", findings)
+	}
 }

@@ -28,6 +28,8 @@ import (
 
 const (
 	renewalAdvice    = "Run `puddlewick credential renew` where the member key is, and copy the new file here."
+	tokenAdvice      = "Issue one with `puddlewick credential issue token`."
+	issueAdvice      = "Issue a new one with `puddlewick credential issue`."
 	diskWarningBytes = 10 << 30
 	diskFailureBytes = 1 << 30
 )
@@ -71,9 +73,9 @@ func (e fileExaminer) examineNodeFiles(config nodeconfig.Node) []Finding {
 func (e fileExaminer) checkToken(path string) Finding {
 	tokens, err := credential.ReadFile(path)
 	if err != nil {
-		return newFinding("token", Failure, "Issue one with `puddlewick credential issue token`.", "%v", err)
+		return newFinding("token", Failure, tokenAdvice, "%v", err)
 	}
-	return e.checkExpiry("token", renewalAdvice, credential.GetExpiryTime(tokens[0].Credential))
+	return e.checkCredentials("token", path, tokens, credentialrules.Holder{Role: types.RoleAPIToken, Subject: tokens[0].Credential.Subject})
 }
 
 func checkSecretMode(paths ...string) error {
@@ -90,7 +92,6 @@ func checkSecretMode(paths ...string) error {
 }
 
 func (e fileExaminer) checkIdentity(check string, role uint8, keyPath, credentialPath string) Finding {
-	const advice = "Issue a new one with `puddlewick credential issue`."
 	key, err := genesis.ReadKeyFile(keyPath, e.network.Config)
 	if err == nil {
 		err = checkSecretMode(keyPath)
@@ -100,12 +101,16 @@ func (e fileExaminer) checkIdentity(check string, role uint8, keyPath, credentia
 	}
 	credentials, err := keys.ReadCredentialFile(credentialPath)
 	if err != nil {
-		return newFinding(check, Failure, advice, "%v", err)
+		return newFinding(check, Failure, issueAdvice, "%v", err)
 	}
+	return e.checkCredentials(check, credentialPath, credentials, credentialrules.Holder{Role: role, Subject: ed25519.GetPublicKey(key)})
+}
+
+// checkCredentials passes if one of a file's credentials is valid for holder.
+func (e fileExaminer) checkCredentials(check, credentialPath string, credentials []types.SignedCredential, holder credentialrules.Holder) Finding {
 	if e.core == nil {
 		return e.checkExpiryWithoutState(check, credentials)
 	}
-	holder := credentialrules.Holder{Role: role, Subject: ed25519.GetPublicKey(key)}
 	var lastErr error // That of the last credential, which a node presents if none passes.
 	for _, signed := range slices.Backward(credentials) {
 		finding := e.checkExpiry(check, renewalAdvice, credential.GetExpiryTime(signed.Credential))
@@ -120,10 +125,10 @@ func (e fileExaminer) checkIdentity(check string, role uint8, keyPath, credentia
 		return newFinding(check, Warning, "That is expected until the node has synced the member's admission or key rotation. Otherwise issue a new one.",
 			"%s does not pass on the state of slot %d: %v", credentialPath, e.core.Slot, lastErr)
 	}
-	if slices.ContainsFunc(credentials, func(signed types.SignedCredential) bool { return credential.IsRevoked(signed.Credential, e.core) }) {
+	if holder.Role != types.RoleAPIToken && slices.ContainsFunc(credentials, func(signed types.SignedCredential) bool { return credential.IsRevoked(signed.Credential, e.core) }) {
 		return newFinding(check, Failure, "Replace the key (docs/operator/runbooks.md, \"A compromised key\"). A new credential would admit the revoked one again.", "%s: %v", credentialPath, lastErr)
 	}
-	return newFinding(check, Failure, advice, "%s: %v", credentialPath, lastErr)
+	return newFinding(check, Failure, issueAdvice, "%s: %v", credentialPath, lastErr)
 }
 
 // checkExpiryWithoutState cannot tell which line is by the member's current key, so it passes only if each does.
@@ -176,7 +181,7 @@ func checkDisk(dataPath string) Finding {
 func evaluateFreeSpace(dataPath string, freeBytes uint64) Finding {
 	finding := newFinding("disk", Passed, "", "%.1f GiB free at %s", float64(freeBytes)/(1<<30), dataPath)
 	if freeBytes < diskWarningBytes {
-		finding.Severity, finding.Advice = Warning, "Add space or set retain-epochs. A node exits when a write fails."
+		finding.Severity, finding.Advice = Warning, "Add space, or set a node's retain-epochs. When a write fails, a node exits and a signer stops voting."
 	}
 	if freeBytes < diskFailureBytes {
 		finding.Severity = Failure

@@ -22,7 +22,7 @@ func checkSync(observed observation) Finding {
 	case status.State == sdk.NodeUpgradeRequired:
 		return newFinding("sync", Failure, "Install a newer client, and restart the node on the same store.", "upgrade required: the network has moved to a protocol version that this node lacks")
 	case status.State != sdk.NodeReady:
-		return newFinding("sync", Warning, "Wait. If the phase stays \"connecting\", fix the peers first.", "syncing: phase %s, %d%% done, about %d s left", status.Phase, status.ProgressPercent, status.SecondsLeft)
+		return newFinding("sync", Failure, "It serves neither signers nor payments until it is ready. Wait. If the phase stays \"connecting\", fix the peers first.", "syncing: phase %s, %d%% done, about %d s left", status.Phase, status.ProgressPercent, status.SecondsLeft)
 	case status.SyncDistance > health.MaxEmptySlots:
 		return newFinding("sync", Failure, "Compare with another member's node: either this node is cut off, or no signer is proposing.", "the head is at slot %d, %d slots behind the clock", status.HeadSlot, status.SyncDistance)
 	case config.SlotAt(status.ClockMs) < 0:

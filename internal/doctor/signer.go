@@ -26,7 +26,7 @@ func (e fileExaminer) examineSigner(ctx context.Context, signer *signerconfig.Fi
 	if err := cmp.Or(signer.Validate(), signer.CheckTrust(e.network.Config.IsDevelopment)); err != nil {
 		return []Finding{newFinding("configuration", Failure, "Correct the signer's file.", "%v", err)}
 	}
-	findings := []Finding{e.checkIdentity("signer credential", types.RoleSigner, signer.SignerKey, signer.Credential), e.checkGroup(signer)}
+	findings := []Finding{e.checkIdentity("signer credential", types.RoleSigner, signer.SignerKey, signer.Credential), e.checkGroup(signer), checkDisk(signer.DataDirectory)}
 	if signer.MetricsPort != 0 {
 		failover, process := e.examineSignerProcess(ctx, signer)
 		return append(findings, failover, process)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,5 +61,19 @@ func TestNextKeyDoesNotHideAnExpiringCredential(t *testing.T) {
 	examiner := fileExaminer{network: directory.Network, now: time.Unix(int64(current.ExpiryTime)-60, 0)}
 	if finding := examiner.checkIdentity("signer credential", types.RoleSigner, keyPath, path); finding.Severity != Warning {
 		t.Errorf("finding=%+v, expected a warning", finding)
+	}
+}
+
+func TestSignerDataDirectoryHasADiskCheck(t *testing.T) {
+	directory := createDevnet(t)
+	signer, err := signerconfig.ReadFile(filepath.Join(directory.GetNodePath(0), nodeconfig.SignerFileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	signer.DataDirectory = t.TempDir()
+	findings := fileExaminer{network: directory.Network}.examineSigner(t.Context(), signer)
+	index := slices.IndexFunc(findings, func(finding Finding) bool { return finding.Check == "disk" })
+	if index < 0 || !strings.HasSuffix(findings[index].Message, signer.DataDirectory) {
+		t.Errorf("findings=%v, expected a disk check of datadir=%s", findings, signer.DataDirectory)
 	}
 }
