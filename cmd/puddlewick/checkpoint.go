@@ -31,7 +31,7 @@ func newCheckpointExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		pool, err := c.openOperatorPool()
+		pool, err := c.openOperatorPool(0)
 		if err != nil {
 			return err
 		}

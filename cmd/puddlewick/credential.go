@@ -90,12 +90,16 @@ func newProcessCredentialCommand(role uint8) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: "Add a " + name + " credential to a file, replacing this key's earlier one", Args: cobra.NoArgs}
 	var subject types.EdKey
 	addPublicKeyFlag(command, &subject, "the "+name+"'s key, from \"keys show\"")
+	isNeverRevoked := command.Flags().Bool("never-revoked", false, "confirm that no credential for this key was revoked, where the chain cannot show it")
 	return newIssueCommand(command, func(issuer openedIssuer, path string) error {
 		if err := genesis.CheckPublicKeys(issuer.config, subject); err != nil {
 			return err
 		}
 		if err := issuer.CheckKey(path, subject, issuer.core); err != nil {
 			return err
+		}
+		if !*isNeverRevoked && issuer.MayBeRevoked(path, subject, issuer.core) {
+			return fmt.Errorf("member %d has revoked a token or a credential of version 0.2.0 or earlier, which may have been for public_key=%s; give that key's existing credential file as --output, or add --never-revoked if the key is new", issuer.Member, subject)
 		}
 		return issuer.Install(path, role, subject)
 	})

@@ -13,10 +13,10 @@ import (
 
 // draftInput is what an operation is drafted from.
 type draftInput struct {
-	arguments             []string
-	genesisRoot           types.Root
-	head                  *types.State
-	finalizedAccountCount uint64
+	arguments []string
+	network   *sdk.Network
+	head      *types.State
+	finalized *types.StateManifest
 	// member is the active member whose operation it is, or 0 for one of the consortium.
 	member uint64
 }
@@ -46,7 +46,7 @@ type draftFlags struct {
 // newDraftCommand completes a command that drafts one kind of operation.
 func newDraftCommand(command *cobra.Command, authority authority, buildPayload payloadBuilder) *cobra.Command {
 	flags := &draftFlags{
-		connectionFlags: addConnectionFlags(command), authority: authority, signer: addMemberKeyFlags(command),
+		connectionFlags: addOperatorFlags(command), authority: authority, signer: addMemberKeyFlags(command),
 		submission: addSubmitFlags(command), lifetime: addLifetimeFlag(command, defaultOperationLifetime),
 	}
 	addDecimalFlag(command, &flags.nonce, "nonce", "to draft several operations ahead (default: the authority's next nonce)")
@@ -64,7 +64,7 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 	if err != nil {
 		return err
 	}
-	pool, err := c.openPool(f.signer.index)
+	pool, err := c.openOperatorPool(f.signer.index)
 	if err != nil {
 		return err
 	}
@@ -95,22 +95,24 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 }
 
 func (f *draftFlags) fetchInput(ctx context.Context, c *connection, pool *sdk.Pool, arguments []string) (draftInput, error) {
-	finalized, err := governance.GetManifest(ctx, pool, sdk.Finalized)
-	if err != nil {
-		return draftInput{}, err
-	}
-	head, err := governance.GetState(ctx, pool, sdk.Head)
-	input := draftInput{arguments: arguments, genesisRoot: c.network.GenesisRoot, head: head, finalizedAccountCount: finalized.AccountCount}
+	input, err := governance.CallCurrentNode(ctx, pool, func(client *sdk.Client) (draftInput, error) {
+		finalized, err := client.GetManifest(ctx, sdk.Finalized)
+		if err != nil {
+			return draftInput{}, err
+		}
+		head, _, err := client.GetState(ctx, sdk.Head)
+		return draftInput{arguments: arguments, network: c.network, head: head, finalized: finalized}, err
+	})
 	switch {
 	case err != nil || f.authority == consortiumAuthority:
 		return input, err
 	case f.signer.hasIndex():
 		input.member = f.signer.index
-		return input, governance.CheckActiveMember(&head.Core, input.member)
+		return input, governance.CheckActiveMember(&input.head.Core, input.member)
 	case f.signer.keyPath == "":
 		return input, errors.New("this operation belongs to one member, expected --member INDEX or --member-key FILE")
 	}
-	input.member, _, err = f.signer.readMemberKey(c, &head.Core)
+	input.member, _, err = f.signer.readMemberKey(c, &input.head.Core)
 	return input, err
 }
 
@@ -120,7 +122,7 @@ func (f *draftFlags) draftOperation(command *cobra.Command, c *connection, input
 		return nil, err
 	}
 	expirySlot := uint64(max(c.network.Config.SlotAt(expiryTime.UnixMilli()), 0))
-	file, err := governance.NewFile(input.genesisRoot, &input.head.Core, payload, input.member, expirySlot)
+	file, err := governance.NewFile(c.network.GenesisRoot, &input.head.Core, payload, input.member, expirySlot)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +133,7 @@ func (f *draftFlags) draftOperation(command *cobra.Command, c *connection, input
 	if command.Flags().Changed("nonce") {
 		file.Operation.Nonce = min(f.nonce, nextNonce)
 	}
-	err = file.CheckDraft(c.network.GetChain(), input.head, input.finalizedAccountCount)
+	err = file.CheckDraft(c.network.GetChain(), input.head, input.finalized)
 	if f.nonce <= nextNonce {
 		return file, err
 	}

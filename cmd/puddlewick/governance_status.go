@@ -42,7 +42,7 @@ It also lists the nodes that lack the latest version, among those of --node and 
 		if err != nil {
 			return err
 		}
-		pool, err := c.openOperatorPool()
+		pool, err := c.openOperatorPool(0)
 		if err != nil {
 			return err
 		}

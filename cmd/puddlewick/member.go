@@ -88,7 +88,11 @@ func newMemberAddNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := directory.AddNodes(options); err != nil {
+		err = directory.AddNodes(options)
+		for _, unlistedPath := range directory.UnlistedPaths {
+			printWarning(command, "keys that the contribution does not list were moved to %s. If an interrupted add-node left them, delete that directory.", unlistedPath)
+		}
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s now has %d nodes. `governance create change-set --add` registers their key groups, and `member configure` makes them runnable.\n",

@@ -50,13 +50,13 @@ func (f *registryFlags) openRegistry(ctx context.Context) (c *connection, state 
 
 // openOperatorPool opens a pool for governance.CallCurrentNode. Unless --own-nodes says otherwise, each
 // node may confirm a stall: an operator's commands take the whole state on its word anyway.
-func (c *connection) openOperatorPool() (*sdk.Pool, error) {
-	nodeURLs, _, err := c.selectNodes(0)
+func (c *connection) openOperatorPool(member uint64) (*sdk.Pool, error) {
+	nodeURLs, _, err := c.selectNodes(member)
 	if err != nil {
 		return nil, err
 	}
 	c.ownNodeCount = cmp.Or(c.ownNodeCount, len(nodeURLs))
-	pool, _, err := c.openVerifyingPool(0)
+	pool, _, err := c.openVerifyingPool(member)
 	return pool, err
 }
 
@@ -69,7 +69,7 @@ func addOperatorFlags(command *cobra.Command) *connectionFlags {
 
 // fetchCurrentState returns the state from a node that has every finalized block.
 func (c *connection) fetchCurrentState(ctx context.Context, id sdk.ID) (*types.State, error) {
-	pool, err := c.openOperatorPool()
+	pool, err := c.openOperatorPool(0)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/internal/member"
 	"puddlewick.example/puddlewick/protocol/keys"
@@ -66,6 +67,7 @@ func TestOperatorCommandsRefuseAStateThatMayBeOld(t *testing.T) {
 		"issue":  "credential issue token --member-key DIR/member.key --output DIR/output",
 		"export": "checkpoint export --output DIR/output",
 		"status": "governance status",
+		"draft":  "governance create issue --account 1 --amount 5 --output DIR/output",
 		"list":   "account list --member 0",
 	} {
 		for _, isSyncing := range []bool{true, false} {
@@ -124,4 +126,56 @@ func TestNextKeySignsOnlyItsOwnMembersRotation(t *testing.T) {
 	f.expectFailure(line, "replaces the key of member 0")
 	f.expectFailure(line+" --member 1", "replaces the key of member 0")
 	f.requireNoError(f.tryCommand(line + " --member 0"))
+}
+
+func TestDraftRefusesAMemberIndexThatIsNotFinalized(t *testing.T) {
+	f := newOperatorFixture(t)
+	nodes := member.NodeOptions{Specs: []member.NodeSpec{{Client: "heron", Host: "fir.example", PeerPort: 9000}}, ValidatorCount: 1, Stake: 1, AllowsFewerClients: true}
+	fir, err := member.Create(filepath.Join(f.directory, "fir"), member.Options{Name: "Fir", Nodes: nodes})
+	f.requireNoError(err)
+	f.network.ApplyOperation(0, types.AdmitMember{PublicKey: fir.Contribution.PublicKey, Name: [32]byte{'F', 'i', 'r'}})
+	lines := []string{
+		"governance create remove-member 5 --output DIR/remove.json",
+		"governance create change-set --add DIR/fir/contribution.json --output DIR/change.json",
+		"governance create rotate-member-key 5 --output DIR/rotate.json --public-key " + fir.Contribution.Nodes[0].PublicKey.String(),
+	}
+	for _, line := range lines {
+		f.expectFailure(line, "member=5 is not finalized")
+	}
+	f.network.Advance()
+	for _, line := range lines {
+		f.requireNoError(f.tryCommand(line))
+	}
+}
+
+func TestTokenSerialAfterARotationIsRevokedOnlyOnRequest(t *testing.T) {
+	f := newOperatorFixture(t)
+	key, err := member.GenerateKeyFile(filepath.Join(f.directory, "next.key"))
+	f.requireNoError(err)
+	f.requireNoError(f.tryCommand("credential issue token --member 1 --member-key DIR/next.key --output DIR/api.token"))
+	tokens, err := credential.ReadFile(filepath.Join(f.directory, "api.token"))
+	f.requireNoError(err)
+	line := fmt.Sprintf("credential revoke %d --member 1 --output DIR/", tokens[0].Credential.Serial)
+	f.requireNoError(f.tryCommand(line + "before.json"))
+	f.network.ApplyOperation(0, types.RotateMemberKey{Member: 1, PublicKey: keys.GetPublicKey(key)})
+	f.network.Advance()
+	f.expectFailure(line+"after.json", "--revoke-successor")
+	f.requireNoError(f.tryCommand(line + "after.json --revoke-successor"))
+	f.requireNoError(f.tryCommand("credential revoke DIR/api.token --member 1 --output DIR/file.json"))
+}
+
+// Serial 77 stands for a credential of version 0.2.0, which only its file ties to a key.
+func TestIssueRefusesAKeyThatMayBeRevoked(t *testing.T) {
+	f := newOperatorFixture(t)
+	memberKey, err := member.GenerateKeyFile(filepath.Join(f.directory, "next.key"))
+	f.requireNoError(err)
+	nodeKey, err := member.GenerateKeyFile(filepath.Join(f.directory, "node.key"))
+	f.requireNoError(err)
+	f.network.ApplyOperation(1, types.RevokeCredential{Serial: 77})
+	f.network.ApplyOperation(0, types.RotateMemberKey{Member: 1, PublicKey: keys.GetPublicKey(memberKey)})
+	f.network.Advance()
+	line := "credential issue node --member-key DIR/next.key --output DIR/node.credential --public-key " + keys.GetPublicKey(nodeKey).String()
+	f.expectFailure(line, "--never-revoked")
+	f.requireNoError(f.tryCommand(line + " --never-revoked"))
+	f.requireNoError(f.tryCommand(line)) // The file now has a credential for the key.
 }

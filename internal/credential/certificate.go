@@ -62,7 +62,7 @@ func EnsureCertificate(certificatePath, keyPath, host string, notAfter time.Time
 		if err := writeSecret(keyPath, certificate.KeyPEM); err != nil {
 			return err
 		}
-		return durable.WriteFile(certificatePath, certificate.CertificatePEM, 0o644)
+		return durable.UpdateFile(certificatePath, certificate.CertificatePEM, 0o644)
 	}
 	pair, err := tls.LoadX509KeyPair(certificatePath, keyPath)
 	if err == nil {

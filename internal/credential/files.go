@@ -22,7 +22,7 @@ func writeSecret(path string, content []byte) error {
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return &fs.PathError{Op: "write", Path: path, Err: cmp.Or(err, fs.ErrExist)}
 	}
-	return durable.WriteFile(path, content, 0o600)
+	return durable.UpdateFile(path, content, 0o600)
 }
 
 // WriteToken writes a new API token to path, which must not exist.
@@ -61,7 +61,7 @@ func (i Issuer) Install(path string, role uint8, subject [32]byte) error {
 	for _, line := range slices.Insert(slices.DeleteFunc(existing, i.HasSigned), index, signed) {
 		content = fmt.Appendf(content, "%x\n", ssz.MarshalUnchecked(line))
 	}
-	return durable.WriteFile(path, content, 0o600)
+	return durable.UpdateFile(path, content, 0o600)
 }
 
 // ReadFile returns the credentials in a credential file or a token file, without a token's secret.

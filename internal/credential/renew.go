@@ -49,13 +49,9 @@ const nextTokenSuffix = ".next"
 // signed by the issuer's key or the member's key in core, and that core has not revoked: the files
 // may come from the hosts, and a compromised host must not choose what the member key signs.
 func (i Issuer) Renew(paths []string, core *types.StateCore) (writtenPaths []string, err error) {
-	memberKeys := []types.EdKey{keys.GetPublicKey(i.Key)}
-	if i.Member < uint64(len(core.Members)) {
-		memberKeys = append(memberKeys, core.Members[i.Member].PublicKey)
-	}
 	credentials := make([]types.Credential, len(paths))
 	for index, path := range paths {
-		verified, err := readVerified(path, i.Member, i.GenesisRoot, memberKeys...)
+		verified, err := readVerified(path, i.Member, i.GenesisRoot, i.listMemberKeys(core)...)
 		if err != nil {
 			return nil, err
 		}
@@ -85,6 +81,15 @@ func (i Issuer) Renew(paths []string, core *types.StateCore) (writtenPaths []str
 	return writtenPaths, nil
 }
 
+// listMemberKeys returns the issuer's key and the member's key in core.
+func (i Issuer) listMemberKeys(core *types.StateCore) []types.EdKey {
+	memberKeys := []types.EdKey{keys.GetPublicKey(i.Key)}
+	if i.Member < uint64(len(core.Members)) {
+		memberKeys = append(memberKeys, core.Members[i.Member].PublicKey)
+	}
+	return memberKeys
+}
+
 // renewToken keeps a token by another key, which is the one that works until the rotation.
 // Its successor has the same serial, so that one revocation covers both.
 func (i Issuer) renewToken(path string) (writtenPath string, err error) {
@@ -95,6 +100,10 @@ func (i Issuer) renewToken(path string) (writtenPath string, err error) {
 	serial := i.generateSerial()
 	if !i.HasSigned(previous[0]) {
 		path, serial = path+nextTokenSuffix, previous[0].Credential.Serial
+		// Nothing has validated that path, so it must not be followed if it is a symbolic link.
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
 	}
 	token, err := i.signToken(serial)
 	if err != nil {
@@ -104,5 +113,5 @@ func (i Issuer) renewToken(path string) (writtenPath string, err error) {
 	if err := os.Chmod(path, 0o600); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	return path, durable.WriteFile(path, []byte(token+"\n"), 0o600)
+	return path, durable.UpdateFile(path, []byte(token+"\n"), 0o600)
 }

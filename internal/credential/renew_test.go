@@ -173,3 +173,31 @@ func TestRenewedTokenIsReadableOnlyByItsOwner(t *testing.T) {
 		t.Errorf("mode=%04o, expected 0600", info.Mode().Perm())
 	}
 }
+
+func TestRenewWritesTheTargetOfASymbolicLink(t *testing.T) {
+	issuer := newTestIssuer(1)
+	paths, core := writeMemberFiles(t, issuer)
+	issuer.ExpiryTime = 200
+	for _, path := range paths {
+		linkPath := filepath.Join(t.TempDir(), "link")
+		must(t, os.Symlink(path, linkPath))
+		_, err := issuer.Renew([]string{linkPath}, core)
+		must(t, err)
+		_, err = os.Readlink(linkPath)
+		if expiryTime := readCredentials(t, path)[0].Credential.ExpiryTime; err != nil || expiryTime != 200 {
+			t.Errorf("%s: expiry_time=%d and readlink error=%v, expected 200 and a link", path, expiryTime, err)
+		}
+	}
+}
+
+func TestSuccessorTokenOverwritesNoLinkTarget(t *testing.T) {
+	paths, core := writeMemberFiles(t, newTestIssuer(1))
+	keyPath := filepath.Join(t.TempDir(), "member.key")
+	must(t, os.WriteFile(keyPath, []byte("secret"), 0o600))
+	must(t, os.Symlink(keyPath, paths[0]+nextTokenSuffix))
+	_, err := newTestIssuer(2).Renew(paths, core)
+	must(t, err)
+	if content, err := os.ReadFile(keyPath); err != nil || string(content) != "secret" {
+		t.Errorf("content=%.20q and error=%v, expected the link's target to be unchanged", content, err)
+	}
+}

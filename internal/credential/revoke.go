@@ -31,31 +31,55 @@ func (i Issuer) CheckKey(path string, subject [32]byte, core *types.StateCore) e
 
 // ReadSerialToRevoke returns the serial whose revocation leaves a file, and a token's successor, without
 // a credential that is valid now or after a rotation of the member's key. member must exist in core.
+// The file may come from a compromised host, so the serial is one that the member has signed for that key or token.
 func ReadSerialToRevoke(path string, member uint64, genesisRoot types.Root, core *types.StateCore) (uint64, error) {
 	verified, err := readVerified(path, member, genesisRoot, core.Members[member].PublicKey)
 	if err != nil {
 		return 0, err
 	}
-	var serials []uint64
-	for _, name := range []string{path, path + nextTokenSuffix} {
-		credentials, err := ReadFile(name)
+	credentials, err := ReadFile(path)
+	if err != nil {
+		return 0, err
+	}
+	holder := verified[0]
+	if slices.ContainsFunc(verified, func(line types.Credential) bool { return line.Subject != holder.Subject }) {
+		return 0, fmt.Errorf("%s has credentials for several keys, expected one key; use the member directory's copy of the file", path)
+	}
+	if holder.Role == types.RoleAPIToken {
+		successors, err := ReadFile(path + nextTokenSuffix)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return 0, err
 		}
-		for _, signed := range credentials {
-			if !IsRevoked(signed.Credential, core) && !slices.Contains(serials, signed.Credential.Serial) {
-				serials = append(serials, signed.Credential.Serial)
-			}
+		credentials = append(credentials, successors...)
+	}
+	keySerial := Issuer{Member: member, GenesisRoot: genesisRoot}.deriveSerial(holder.Subject)
+	var serials, unverifiedSerials []uint64
+	for _, signed := range credentials {
+		switch line := signed.Credential; {
+		case IsRevoked(line, core) || slices.Contains(serials, line.Serial):
+		case line.Serial == keySerial || slices.ContainsFunc(verified, func(other types.Credential) bool { return other.Serial == line.Serial }):
+			serials = append(serials, line.Serial)
+		case !IsKeySerial(line.Serial, member, genesisRoot): // No version gives a credential the serial of another key.
+			unverifiedSerials = append(unverifiedSerials, line.Serial)
 		}
 	}
-	switch len(serials) {
-	case 0:
-		return 0, fmt.Errorf("%s: serial=%d is already revoked", path, verified[0].Serial)
-	case 1:
-		return serials[0], nil
-	default:
+	switch {
+	case len(unverifiedSerials) > 0:
+		return 0, fmt.Errorf("%s has unrevoked serials=%v, and unverified_serials=%v that the member's current key did not sign; revoke each by its serial, but an unverified one only if the member directory's copy of the file has it too",
+			path, serials, unverifiedSerials)
+	case len(serials) == 0:
+		return 0, fmt.Errorf("%s: serial=%d is already revoked", path, holder.Serial)
+	case len(serials) > 1:
 		return 0, fmt.Errorf("%s has serials=%v, with those for another key of the member, expected one; revoke each by its serial", path, serials)
 	}
+	return serials[0], nil
+}
+
+// MayBeRevoked reports whether one of core's revocations may be for subject although CheckKey passes,
+// because the file at path has no credential of the member for that key.
+func (i Issuer) MayBeRevoked(path string, subject [32]byte, core *types.StateCore) bool {
+	verified, err := readVerified(path, i.Member, i.GenesisRoot, i.listMemberKeys(core)...)
+	return i.HasUnattributedRevocation(core) && (err != nil || verified[0].Subject != subject)
 }
 
 // HasUnattributedRevocation reports whether the member has revoked a serial that is not derived from a

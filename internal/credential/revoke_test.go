@@ -1,9 +1,12 @@
 package credential
 
 import (
+	"fmt"
+	"os"
 	"strings"
 	"testing"
 
+	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -31,5 +34,38 @@ func TestRevocationRefusesFileWithSecondSerial(t *testing.T) {
 	appendCredential(t, next, paths[1], next.generateSerial())
 	if _, err := ReadSerialToRevoke(paths[1], current.Member, current.GenesisRoot, core); err == nil || !strings.Contains(err.Error(), "revoke each") {
 		t.Errorf("error=%v, expected a refusal that lists both serials", err)
+	}
+}
+
+func TestRevocationTakesNoSerialOfAnotherKeyFromAFile(t *testing.T) {
+	issuer, forger := newTestIssuer(1), newTestIssuer(2)
+	otherKeySerial, otherTokenSerial := issuer.deriveSerial([32]byte{8}), issuer.generateSerial()
+	for name, line := range map[string]types.SignedCredential{
+		"forged key serial":   forger.Issue(types.RoleNode, [32]byte{7}, otherKeySerial),
+		"forged token serial": forger.Issue(types.RoleNode, [32]byte{7}, otherTokenSerial),
+		"copied credential":   issuer.Issue(types.RoleNode, [32]byte{8}, otherKeySerial),
+	} {
+		for _, target := range []struct {
+			pathIndex int
+			suffix    string
+		}{{0, nextTokenSuffix}, {1, nextTokenSuffix}, {1, ""}} {
+			paths, core := writeMemberFiles(t, issuer)
+			path := paths[target.pathIndex]
+			core.Revocations = []types.Revocation{{Member: issuer.Member, Serial: readCredentials(t, path)[0].Credential.Serial}}
+			content, _ := os.ReadFile(path + target.suffix) // A successor's file does not exist yet.
+			must(t, os.WriteFile(path+target.suffix, fmt.Appendf(content, "%x\n", ssz.MarshalUnchecked(line)), 0o600))
+			if serial, err := ReadSerialToRevoke(path, issuer.Member, issuer.GenesisRoot, core); err == nil {
+				t.Errorf("%s in %s: serial=%d, expected an error", name, path+target.suffix, serial)
+			}
+		}
+	}
+}
+
+func TestForgedKeySerialDoesNotBlockARevocation(t *testing.T) {
+	issuer := newTestIssuer(1)
+	paths, core := writeMemberFiles(t, issuer)
+	appendCredential(t, newTestIssuer(2), paths[1], issuer.deriveSerial([32]byte{8}))
+	if serial, err := ReadSerialToRevoke(paths[1], issuer.Member, issuer.GenesisRoot, core); err != nil || serial != issuer.deriveSerial([32]byte{7}) {
+		t.Errorf("serial=%d and error=%v, expected the serial of the file's own key", serial, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 
@@ -20,6 +21,44 @@ func WriteFile(path string, content []byte, mode fs.FileMode) error {
 		return err
 	}
 	return keys.SyncDirectory(directory)
+}
+
+// UpdateFile is WriteFile for an operator's file that a service reads. It writes the target of a
+// symbolic link, so the caller must have validated the existing content. Run as root, it gives the
+// file its previous owner, or a new file that of its directory.
+func UpdateFile(path string, content []byte, mode fs.FileMode) error {
+	ownerPath := filepath.Dir(path)
+	if targetPath, err := filepath.EvalSymlinks(path); err == nil {
+		path, ownerPath = targetPath, targetPath
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	directory := filepath.Dir(path)
+	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(mode), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = pending.Cleanup() }() // It can fail only after an error that is returned.
+	if os.Geteuid() == 0 {
+		if err := copyOwner(ownerPath, pending.File); err != nil {
+			return err
+		}
+	}
+	if _, err := pending.Write(content); err != nil {
+		return err
+	}
+	if err := pending.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return keys.SyncDirectory(directory)
+}
+
+func copyOwner(sourcePath string, target *os.File) error {
+	var status syscall.Stat_t
+	if err := syscall.Stat(sourcePath, &status); err != nil {
+		return &fs.PathError{Op: "stat", Path: sourcePath, Err: err}
+	}
+	return target.Chown(int(status.Uid), int(status.Gid))
 }
 
 // CreateDirectory creates a directory with mode 0700. It fails with fs.ErrExist if path exists.

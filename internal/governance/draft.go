@@ -45,9 +45,9 @@ func (f *File) CheckAdmission(core *types.StateCore) error {
 }
 
 // CheckDraft fails if the block after head could not include the operation, whatever its approvals.
-// It also refuses an account that is not finalized, because a reorg can give its index to another member,
+// It also refuses an account or member that is not finalized, because a reorg can give its index to another,
 // and applies CheckAdmission.
-func (f *File) CheckDraft(chain consensus.Chain, head *types.State, finalizedAccountCount uint64) error {
+func (f *File) CheckDraft(chain consensus.Chain, head *types.State, finalized *types.StateManifest) error {
 	if err := transition.CheckDraftedOperation(chain, head, head.Core.Slot+1, f.Operation); err != nil {
 		return fmt.Errorf("no block could include this operation: %w", err)
 	}
@@ -55,19 +55,33 @@ func (f *File) CheckDraft(chain consensus.Chain, head *types.State, finalizedAcc
 	if err != nil {
 		return err
 	}
-	var account uint64
+	accountCount, memberCount := finalized.AccountCount, uint64(len(finalized.Core.Members))
 	switch payload := payload.(type) {
 	case *types.Issue:
-		account = payload.Account
+		return checkFinalizedIndex("account", payload.Account, accountCount)
 	case *types.Redeem:
-		account = payload.Account
+		return checkFinalizedIndex("account", payload.Account, accountCount)
 	case *types.RotateAccountKey:
-		account = payload.Account
-	default:
-		return f.CheckAdmission(&head.Core)
+		return checkFinalizedIndex("account", payload.Account, accountCount)
+	case *types.RemoveMember:
+		return checkFinalizedIndex("member", payload.Member, memberCount)
+	case *types.RotateMemberKey:
+		return checkFinalizedIndex("member", payload.Member, memberCount)
+	case *types.SetAccountAllowance:
+		return checkFinalizedIndex("member", payload.Member, memberCount)
+	case *types.ChangeSet: // A removed group is active (GOV-SET-3), so the change that added it is finalized.
+		for _, group := range payload.Added {
+			if err := checkFinalizedIndex("member", group.Member, memberCount); err != nil {
+				return err
+			}
+		}
 	}
-	if account >= finalizedAccountCount {
-		return fmt.Errorf("account=%d is not finalized yet, expected an index below %d", account, finalizedAccountCount)
+	return f.CheckAdmission(&head.Core)
+}
+
+func checkFinalizedIndex(name string, index, finalizedCount uint64) error {
+	if index >= finalizedCount {
+		return fmt.Errorf("%s=%d is not finalized yet, expected an index below %d", name, index, finalizedCount)
 	}
 	return nil
 }

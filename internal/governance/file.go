@@ -122,7 +122,7 @@ func (f *File) Write(path string) error {
 	if err := json.Indent(&content, ssz.MarshalJSON(f), "", "  "); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, append(content.Bytes(), '\n'), 0o644)
+	return durable.UpdateFile(path, append(content.Bytes(), '\n'), 0o644)
 }
 
 // GetRoot returns root(operation), which members compare over a second channel before they sign.

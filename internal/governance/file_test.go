@@ -159,7 +159,7 @@ func TestWeakKeyIsRefusedOnEveryNetwork(t *testing.T) {
 func TestImpossibleDraftIsRefused(t *testing.T) {
 	chain := newTestChain()
 	checkDraft := func(payload types.Payload) error {
-		return chain.draftFile(t, payload, 9).CheckDraft(chain.Chain, chain.state, sdktest.AccountCount-1)
+		return chain.draftFile(t, payload, 9).CheckDraft(chain.Chain, chain.state, &types.StateManifest{Core: chain.state.Core, AccountCount: sdktest.AccountCount - 1})
 	}
 	must(t, checkDraft(types.Redeem{Account: 1, Amount: sdktest.InitialBalance}))
 	for expected, payload := range map[string]types.Payload{

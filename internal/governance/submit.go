@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
-	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
@@ -31,14 +29,6 @@ type Result struct {
 // GetManifest returns a state without its validators and accounts, from the first node that has it.
 func GetManifest(ctx context.Context, pool *sdk.Pool, state sdk.ID) (*types.StateManifest, error) {
 	return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.StateManifest, error) { return client.GetManifest(ctx, state) })
-}
-
-// GetState returns a whole state from the first node that has it.
-func GetState(ctx context.Context, pool *sdk.Pool, id sdk.ID) (*types.State, error) {
-	return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.State, error) {
-		state, _, err := client.GetState(ctx, id)
-		return state, err
-	})
 }
 
 // WaitForState polls a state until isReached accepts it. It retries after failures of the nodes.
@@ -71,7 +61,8 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 	if transition.IsNonceUsed(&finalized.Core, file.Operation) {
 		return Result{}, fmt.Errorf("GOV-3: nonce=%d is already used in the finalized state, by this operation or by another; this run submitted nothing. Check its effect before you draft a new one", file.Operation.Nonce)
 	}
-	if err := submitUnlessIncluded(ctx, pool, file); err != nil {
+	sender := operationSender{pool: pool, file: file}
+	if err := sender.submitUnlessIncluded(ctx); err != nil {
 		return Result{}, err
 	}
 	search := chainSearch{operation: file.Operation, afterSlot: finalized.Core.Slot, examined: map[types.Root]bool{}}
@@ -86,44 +77,19 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 			return outcome.result, outcome.failure
 		}
 		if sdk.IsPermanent(err) { // The operation itself may have invalidated the token.
-			return Result{}, fmt.Errorf("operation %s was submitted and may have taken effect; check `governance status` with a valid token: %w", file.GetRoot(), err)
+			return Result{}, fmt.Errorf("%s and may have taken effect; check `governance status` with a valid token: %w", sender.describeSubmission(), err)
 		}
 		if time.Since(lastSubmission) >= resubmitInterval {
-			_ = submitUnlessIncluded(ctx, pool, file) // The search reports the outcome.
+			// After an acknowledgement, a refusal may come from an unfinalized branch, so only the search decides.
+			if err := sender.submitUnlessIncluded(ctx); err != nil && sender.refusal != nil && !sender.isAcknowledged {
+				return Result{}, err
+			}
 			lastSubmission = time.Now()
 		}
 		if sleepErr := sdk.Sleep(ctx, sdk.PollInterval); sleepErr != nil {
-			return Result{}, fmt.Errorf("operation %s was submitted, and can take effect until slot %d: %w", file.GetRoot(), file.Operation.ExpirySlot, errors.Join(sleepErr, err))
+			return Result{}, sender.wrapUndecidedError(errors.Join(sleepErr, err, sender.lastErr))
 		}
 	}
-}
-
-// submitUnlessIncluded does nothing if the head has already used the operation's nonce. It returns
-// an error only if no node can have accepted the operation, and the refusal leaves nothing to search for.
-func submitUnlessIncluded(ctx context.Context, pool *sdk.Pool, file *File) error {
-	head, err := GetManifest(ctx, pool, sdk.Head)
-	if err != nil || transition.IsNonceUsed(&head.Core, file.Operation) {
-		return err
-	}
-	signed, err := file.SelectApprovals(&head.Core)
-	if err != nil {
-		return err
-	}
-	mayBeAccepted := false
-	_, err = sdk.Call(ctx, pool, func(client *sdk.Client) (types.Root, error) {
-		root, err := client.SubmitOperation(ctx, signed)
-		refusal, isAnswer := errors.AsType[*sdk.Error](err)
-		if !isAnswer || refusal.StatusCode >= http.StatusInternalServerError {
-			mayBeAccepted = true
-		}
-		return root, err
-	})
-	// The node may have imported a block with the operation since, or be on a branch that lacks it.
-	isNonceTaken := errors.Is(err, sdk.Code(rule.WrongOperationNonce)) && file.Operation.Nonce == getNextNonce(&head.Core, file.Operation.Kind, file.Operation.Member)
-	if mayBeAccepted || isNonceTaken || errors.Is(err, sdk.Code(rule.OperationExpired)) {
-		return nil
-	}
-	return err
 }
 
 // chainSearch looks for the use of an operation's nonce in the blocks after afterSlot.

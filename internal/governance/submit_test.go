@@ -3,6 +3,7 @@ package governance
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -191,4 +192,45 @@ func TestRotationNeedsSignatureByNewKey(t *testing.T) {
 	must(t, file.Approve(payload.Member, nextKey))
 	_, err = chain.submitFile(t, file, sdk.Head, func(int) { chain.ApplyOperation(0, payload) })
 	must(t, err)
+}
+
+func TestFailedRequestDoesNotHideARefusal(t *testing.T) {
+	identifiers := map[int]string{400: "insufficient_funds", 500: "internal", 503: "syncing"}
+	for _, testCase := range []struct {
+		nodeCount int
+		// statusCodes answer the submissions in order. The last one repeats.
+		statusCodes              []int
+		expectedText             string
+		isTimeout, mayTakeEffect bool
+	}{
+		{2, []int{500, 400}, "insufficient_funds", false, true},
+		{1, []int{500, 400}, "insufficient_funds", false, true},
+		{2, []int{503, 400}, "insufficient_funds", false, false},
+		{1, []int{200, 400}, "insufficient_funds", true, true},
+		{1, []int{500}, "may have been submitted", true, true},
+	} {
+		chain := newTestChain()
+		chain.Network = sdktest.NewNetwork(1, testCase.nodeCount)
+		file, statusCodes := chain.newIssueFile(t), testCase.statusCodes
+		synctest.Test(t, func(t *testing.T) {
+			pool := chain.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+				if request.Method != http.MethodPost {
+					return chain.RoundTrip(request)
+				}
+				statusCode := statusCodes[0]
+				if len(statusCodes) > 1 {
+					statusCodes = statusCodes[1:]
+				}
+				body := fmt.Sprintf(`{"code":%d,"error":%q,"data":{"root":%q}}`, statusCode, identifiers[statusCode], file.GetRoot())
+				return &http.Response{Request: request, StatusCode: statusCode, Body: io.NopCloser(strings.NewReader(body))}, nil
+			}))
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			_, err := Submit(ctx, pool, chain.Config, file, sdk.Finalized)
+			text := fmt.Sprint(err)
+			if !strings.Contains(text, testCase.expectedText) || errors.Is(err, context.DeadlineExceeded) != testCase.isTimeout || strings.Contains(text, "can take effect") != testCase.mayTakeEffect {
+				t.Errorf("error=%v, expected %+v", err, testCase)
+			}
+		})
+	}
 }

@@ -154,10 +154,12 @@ func (c *configurator) ensureCredential(result *ConfiguredNode, fileName, config
 		return c.issuer.HasSigned(signed) && signed.Credential.Subject == subject && !isDue
 	}
 	existing, err := keys.ReadCredentialFile(path)
-	if err == nil && slices.ContainsFunc(existing, shouldKeep) {
-		return nil
+	if err != nil || !slices.ContainsFunc(existing, shouldKeep) {
+		if err := c.issuer.Install(path, role, subject); err != nil {
+			return err
+		}
 	}
-	return c.issuer.Install(path, role, subject)
+	return os.RemoveAll(path + unissuedSuffix)
 }
 
 func isPresent(path string) bool {

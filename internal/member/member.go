@@ -76,6 +76,8 @@ type Directory struct {
 	Path         string
 	Key          crypto.Signer
 	Contribution *genesis.Contribution
+	// UnlistedPaths are the directories to which AddNodes has moved the keys of an interrupted call.
+	UnlistedPaths []string
 }
 
 // GenerateKeyFile writes a new random Ed25519 key to path, which must not exist.
@@ -118,7 +120,7 @@ func Create(path string, options Options) (directory *Directory, err error) {
 		}
 		directory.Contribution.Accounts = append(directory.Contribution.Accounts, genesis.Account{PublicKey: ed25519.GetPublicKey(key), Balance: options.InitialBalance})
 	}
-	return directory, directory.AddNodes(options.Nodes)
+	return directory, directory.generateNodes(options.Nodes)
 }
 
 // Open reads a member directory.
@@ -194,11 +196,7 @@ func (d *Directory) listNodeSpecs() (specs []NodeSpec, err error) {
 	return specs, nil
 }
 
-// AddNodes generates the keys of more nodes, and rewrites the contribution.
-func (d *Directory) AddNodes(options NodeOptions) error {
-	if err := d.checkNewNodes(options); err != nil {
-		return err
-	}
+func (d *Directory) generateNodes(options NodeOptions) error {
 	for _, spec := range options.Specs {
 		node, err := generateNode(d.GetNodePath(len(d.Contribution.Nodes)), spec, options)
 		if err != nil {
@@ -217,6 +215,15 @@ func (d *Directory) writeContribution() error {
 	return d.Contribution.Write(d.GetContributionPath())
 }
 
+// generateProcessKey writes a node's or signer's key, with the marker that it has had no credential.
+func generateProcessKey(nodePath, keyFileName, credentialFileName string) (ed25519.PrivateKey, error) {
+	key, err := GenerateKeyFile(filepath.Join(nodePath, keyFileName))
+	if err != nil {
+		return key, err
+	}
+	return key, durable.WriteFile(filepath.Join(nodePath, credentialFileName+unissuedSuffix), nil, 0o600)
+}
+
 // generateNode keeps only the sum of the validators' secret keys, which is all that a signer needs.
 func generateNode(nodePath string, spec NodeSpec, options NodeOptions) (genesis.Node, error) {
 	node := genesis.Node{
@@ -226,12 +233,12 @@ func generateNode(nodePath string, spec NodeSpec, options NodeOptions) (genesis.
 	if err := durable.EnsureDirectory(nodePath); err != nil {
 		return node, err
 	}
-	nodeKey, err := GenerateKeyFile(filepath.Join(nodePath, nodeconfig.NodeKeyFileName))
+	nodeKey, err := generateProcessKey(nodePath, nodeconfig.NodeKeyFileName, nodeconfig.NodeCredentialFileName)
 	node.PublicKey = ed25519.GetPublicKey(nodeKey)
 	if err != nil || options.ValidatorCount == 0 {
 		return node, err
 	}
-	if _, err := GenerateKeyFile(filepath.Join(nodePath, nodeconfig.SignerKeyFileName)); err != nil {
+	if _, err := generateProcessKey(nodePath, nodeconfig.SignerKeyFileName, nodeconfig.SignerCredentialFileName); err != nil {
 		return node, err
 	}
 	seed := generateSeed()

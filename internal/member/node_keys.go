@@ -13,10 +13,13 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
+// unissuedSuffix follows the name of a credential file. That empty file exists from the generation of a key until its first credential.
+const unissuedSuffix = ".unissued"
+
 var (
 	errNodeKeyMissing    = errors.New("it has neither node.key nor node.credential; copy node.credential from the node's host")
 	errNodeKeyRevoked    = errors.New("its node.credential is revoked; copy the current node.key and node.credential from the node's host, or replace the key")
-	errCredentialDeleted = errors.New("its credential file is gone, and may have had one of the member's revoked serials; copy that file from its host, replace a revoked key, or else run `credential issue` for the key")
+	errCredentialDeleted = errors.New("its credential file is missing, and may have had one of the member's revoked serials; copy that file from its host, replace a revoked key, or else run `credential issue --never-revoked` for the key")
 	errNodeKeyUnchecked  = errors.New("it may have been revoked since the genesis; add --node or a recent --checkpoint-bundle")
 )
 
@@ -90,7 +93,8 @@ func readNodePublicKey(nodePath string, issuer credential.Issuer, options Config
 	return publicKey, err
 }
 
-// mayHaveBeenRevoked reports whether a configured process has lost the only file that could tie its key to a revocation in core.
+// mayHaveBeenRevoked reports whether a key that is not known to be new lacks the only file that could tie it to a revocation in core.
 func mayHaveBeenRevoked(credentialPath, configFileName string, issuer credential.Issuer, core *types.StateCore) bool {
-	return !isPresent(credentialPath) && isPresent(filepath.Join(filepath.Dir(credentialPath), configFileName)) && issuer.HasUnattributedRevocation(core)
+	isNewKey := isPresent(credentialPath+unissuedSuffix) && !isPresent(filepath.Join(filepath.Dir(credentialPath), configFileName))
+	return !isPresent(credentialPath) && !isNewKey && issuer.HasUnattributedRevocation(core)
 }

@@ -45,7 +45,7 @@ func (c *configurator) restrictSignerFile(path string, expected signerconfig.Fil
 	if err := durable.WriteFile(path+".old", content, 0o644); err != nil {
 		return false, err
 	}
-	return true, durable.WriteFile(path, restricted, 0o644)
+	return true, durable.UpdateFile(path, restricted, 0o644)
 }
 
 // mergeOwnNodes returns the listed entries that are among ownNodes, in their order and with their

@@ -68,7 +68,7 @@ func EnableTLS(nodePath, httpAddress string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return durable.WriteFile(path, content, 0o644)
+	return durable.UpdateFile(path, content, 0o644)
 }
 
 // SetKeys sets top-level keys in the content of a YAML file. Its other keys and its comments stay.

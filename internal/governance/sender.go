@@ -1,0 +1,77 @@
+package governance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// operationSender submits one operation repeatedly, and records what the nodes have answered.
+type operationSender struct {
+	pool *sdk.Pool
+	file *File
+	// isAcknowledged is true once a node has accepted the operation, and mayBeAccepted also after a lost response.
+	isAcknowledged, mayBeAccepted bool
+	// lastErr is the failure of the latest submission. refusal is set if a node then found the operation invalid.
+	lastErr, refusal error
+}
+
+// submitUnlessIncluded does nothing if the head has already used the operation's nonce. It returns
+// an error if a node finds the operation invalid, or if none can have accepted it.
+func (s *operationSender) submitUnlessIncluded(ctx context.Context) error {
+	operation := s.file.Operation
+	head, err := GetManifest(ctx, s.pool, sdk.Head)
+	if err != nil || transition.IsNonceUsed(&head.Core, operation) {
+		return err
+	}
+	signed, err := s.file.SelectApprovals(&head.Core)
+	if err != nil {
+		s.lastErr = err
+		return err
+	}
+	isNextNonce := operation.Nonce == getNextNonce(&head.Core, operation.Kind, operation.Member)
+	mayBeIncluded := false
+	s.refusal = nil
+	_, s.lastErr = sdk.Call(ctx, s.pool, func(client *sdk.Client) (types.Root, error) {
+		root, err := client.SubmitOperation(ctx, signed)
+		answer, isAnswer := errors.AsType[*sdk.Error](err)
+		switch {
+		case errors.Is(err, sdk.ErrSyncing) || errors.Is(err, sdk.ErrDiverged) || errors.Is(err, sdk.ErrUpgradeRequired):
+		case !isAnswer || answer.StatusCode >= http.StatusInternalServerError:
+			s.mayBeAccepted = true
+		case isNextNonce && errors.Is(err, sdk.Code(rule.WrongOperationNonce)), errors.Is(err, sdk.Code(rule.OperationExpired)):
+			mayBeIncluded = true // The node may have imported a block with the operation since head.
+		case answer.StatusCode == http.StatusBadRequest:
+			s.refusal = err
+		}
+		return root, err
+	})
+	switch {
+	case s.lastErr == nil:
+		s.isAcknowledged = true
+	case mayBeIncluded:
+		s.refusal = nil
+	case !s.mayBeAccepted:
+		return s.lastErr
+	case s.refusal != nil:
+		return s.wrapUndecidedError(fmt.Errorf("a node refuses it: %w", s.refusal))
+	}
+	return nil
+}
+
+func (s *operationSender) describeSubmission() string {
+	if s.isAcknowledged || s.lastErr == nil {
+		return fmt.Sprintf("operation %s was submitted", s.file.GetRoot())
+	}
+	return fmt.Sprintf("operation %s may have been submitted", s.file.GetRoot())
+}
+
+func (s *operationSender) wrapUndecidedError(cause error) error {
+	return fmt.Errorf("%s, and can take effect until slot %d: %w", s.describeSubmission(), s.file.Operation.ExpirySlot, cause)
+}
