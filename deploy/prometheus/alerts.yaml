@@ -35,10 +35,12 @@ groups:
           summary: "No block has been finalized for {{ $value }} slots"
           absent_members: *absent_members
       - alert: PuddlewickFinalityStalled
-        # Too few votes, no block to vote for, or no epoch finality, whose healthy distance reaches 33 slots.
+        # Too few votes, no block to vote for, no certificate, or no epoch finality, whose healthy distance reaches 33 slots.
+        # A vote raises its signer's lock to the slot of the chain's latest certificate.
         expr: |
           network:puddlewick_voting_stake_ratio:median < 0.66666
           or min((puddlewick_clock_slot - beacon_head_slot) and instance:puddlewick_ready:bool) > 16
+          or min((puddlewick_signer_last_vote_slot - puddlewick_signer_lock_slot) and puddlewick_signer_healthy == 1) > 16
           or min(puddlewick_clock_slot - puddlewick_finalized_slot) > 72
         labels: {severity: critical}
         annotations:

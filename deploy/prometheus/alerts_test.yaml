@@ -241,3 +241,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: bad, group_id: "7"}
             exp_annotations: {summary: "The signer bad of group 7 is not voting; its /health says why"}
+  # All of the active set votes, but no certificate follows slot 10, as when a pending set lacks two thirds.
+  # The signer "stopped" has not voted since before the stall.
+  - input_series:
+      - {series: 'puddlewick_signer_healthy{instance="voting"}', values: '1x3'}
+      - {series: 'puddlewick_signer_last_vote_slot{instance="voting"}', values: '10 26 27 29'}
+      - {series: 'puddlewick_signer_lock_slot{instance="voting"}', values: '10 10 10 28'}
+      - {series: 'puddlewick_signer_healthy{instance="stopped"}', values: '0x3'}
+      - {series: 'puddlewick_signer_last_vote_slot{instance="stopped"}', values: '5x3'}
+      - {series: 'puddlewick_signer_lock_slot{instance="stopped"}', values: '5x3'}
+    interval: 1m
+    alert_rule_test:
+      - {eval_time: 1m, alertname: PuddlewickFinalityStalled, exp_alerts: []}
+      - eval_time: 2m
+        alertname: PuddlewickFinalityStalled
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Finality has stalled; see the stall runbook", absent_members: ""}
+      - {eval_time: 3m, alertname: PuddlewickFinalityStalled, exp_alerts: []}

@@ -78,6 +78,11 @@ func TestNodeChecks(t *testing.T) {
 		{"votes:warning", "only 0.0 points above", func(o *observation) { o.stopGroups(1, 2, 3, 4) }},
 		{"votes:failure", "Your own groups [0]", func(o *observation) { o.stopGroups(0, 5) }},
 		{"finality:failure votes:failure", `less than two thirds; 5 of 12 groups are absent, of "B"`, func(o *observation) { o.stopGroups(1, 2, 3, 4, 5) }},
+		{"finality:failure votes:warning", `the pending set, which adds groups of "L"`, func(o *observation) {
+			o.stopGroups(1)
+			o.FinalizedSlot, o.core.Justified.Slot = 80, 80
+			o.core.Sets.Pending = append(slices.Clone(o.core.Sets.Active), types.SetEntry{GroupID: 12, Member: 11, Stake: 6})
+		}},
 		{"protocol:warning", `version 3 is scheduled for epoch 10 (1970-01-01T00:05:20Z); 1 of 3 peers lack version 3, of "C"`, (*observation).scheduleUpgrade},
 		{"protocol:failure", "this node implements only version 2", func(o *observation) {
 			o.scheduleUpgrade()

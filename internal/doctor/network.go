@@ -9,6 +9,8 @@ import (
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/internal/health"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func checkFinality(observed observation) Finding {
@@ -29,7 +31,25 @@ func checkFinality(observed observation) Finding {
 	case finality == health.Late:
 		return newFinding("finality", Warning, "Transfers take longer than a slot. If that lasts, check the votes, the clocks and the links between the sites.", "late: %s", message)
 	}
-	return newFinding("finality", Failure, "Follow the stall runbook. Transfers wait until two thirds of the stake vote.", "stalled: %s", message)
+	return newFinding("finality", Failure, "Follow the stall runbook. Transfers wait until two thirds of the stake vote.", "stalled: %s%s", message, describePendingSet(observed.core))
+}
+
+// describePendingSet names the members whose new groups a certificate may need. It is empty if no set is pending.
+func describePendingSet(core *types.StateCore) string {
+	if len(core.Sets.Pending) == 0 {
+		return ""
+	}
+	var members []uint64
+	for _, entry := range core.Sets.Pending {
+		if _, isActive := consensus.FindEntry(core.Sets.Active, entry.GroupID); !isActive && !slices.Contains(members, entry.Member) {
+			members = append(members, entry.Member)
+		}
+	}
+	description := "; finality also needs two thirds of the pending set"
+	if len(members) > 0 {
+		description += ", which adds groups of " + health.FormatMembers(core, members...)
+	}
+	return description
 }
 
 func checkVotes(observed observation) Finding {
@@ -41,7 +61,7 @@ func checkVotes(observed observation) Finding {
 		if observed.EvaluateFinality() == health.Stalled {
 			return newFinding("votes", Warning, "Without a recent block there is nothing to vote for. Check the signers' logs.", "no group is known to be absent, although finality has stalled")
 		}
-		return newFinding("votes", Passed, "", "none of the %d groups is absent", len(observed.core.Sets.Active))
+		return newFinding("votes", Passed, "", "none of the %d groups is absent", len(consensus.GetCommittee(observed.core.Sets)))
 	}
 	absentMembers := voting.ListAbsentMembers()
 	margin := fmt.Sprintf("%.1f points above two thirds", voting.GetMarginPercent())
@@ -57,7 +77,7 @@ func checkVotes(observed observation) Finding {
 		severity, advice = Failure, fmt.Sprintf("Your own groups %v are among them. Run `puddlewick doctor` in their signers' directories.", listOwnAbsentGroups(observed))
 	}
 	return newFinding("votes", severity, advice, "%.1f%% of the stake votes, %s; %d of %d groups are absent, of %s",
-		voting.GetPercent(), margin, len(voting.AbsentGroups), len(observed.core.Sets.Active), health.FormatMembers(observed.core, absentMembers...))
+		voting.GetPercent(), margin, len(voting.AbsentGroups), len(consensus.GetCommittee(observed.core.Sets)), health.FormatMembers(observed.core, absentMembers...))
 }
 
 func listOwnAbsentGroups(observed observation) (groupIDs []uint64) {

@@ -19,7 +19,7 @@ var defaultReproductions = []reproduction{
 	{"105", "simultaneous_payments", newScriptTest("outbox", "known_k4_two_sending_accounts.py")},
 	{"316", "false_rotation", newScriptTest("outbox", "lying_node_false_rotation.py")},
 	{"316", "hidden_head", newScriptTest("outbox", "lying_node_hides_head.py")},
-	{"331", "pending_set_stall", newScriptTest("operator-leads", "pending_set_stall_is_silent.py")},
+	{"331", "pending_set_stall", testPendingSetStall},
 	{"340", "small_order_key", testSmallOrderKey},
 	{"341", "repeated_reference", testRepeatedReference},
 	{"346", "backfill_without_proofs", newScriptTest("procedures", "switch_loses_finality_proofs.py")},
