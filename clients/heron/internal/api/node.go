@@ -37,18 +37,21 @@ func (s *Server) getSyncing(r *request) error {
 	if state == syncer.Syncing {
 		progress = s.Core.Fetcher.GetProgress()
 	}
-	stakes := s.Core.Sync.SurveyStakes()
-	if state != syncer.Ready {
-		stakes.ReachedStake = 0
-	}
 	finalizedSlot, finalizedEpoch := s.Core.GetReportedFinality(view)
+	peerClockMs, backfillSlot := s.Core.Sync.SurveyClocks().PeerClockMs, s.Core.Chain.Archive.GetBackfillSlot(view)
+	// The age is measured after every wait for a lock, against the view that gives finalized_slot (API-SYNC-1).
+	stakes, reachedAgeMs := s.Core.Sync.SurveyStakes(), s.Core.Sync.ComputeReachedAgeMs(view.Horizon)
+	if state != syncer.Ready {
+		stakes.ReachedStake, reachedAgeMs = 0, syncer.MaxReachedAgeMs
+	}
 	return r.writeData(object{
 		"head_slot": formatNumber(view.Head.Header.Slot), "sync_distance": formatNumber(uint64(max(0, s.Core.Config.SlotAt(nowMs)-int64(view.Head.Header.Slot)))),
 		"is_syncing": state != syncer.Ready, "is_optimistic": false, "el_offline": false, "state": state.String(),
 		"phase": progress.Phase, "progress_percent": formatNumber(progress.Percent), "seconds_left": formatNumber(progress.SecondsLeft),
-		"clock_ms": formatNumber(uint64(nowMs)), "peer_clock_ms": formatNumber(uint64(s.Core.Sync.SurveyClocks().PeerClockMs)),
+		"clock_ms": formatNumber(uint64(nowMs)), "peer_clock_ms": formatNumber(uint64(peerClockMs)),
 		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(finalizedEpoch), "earliest_slot": formatNumber(view.Earliest.Header.Slot),
-		"backfill_slot": formatNumber(s.Core.Chain.Archive.GetBackfillSlot(view)), "reached_stake": formatNumber(stakes.ReachedStake), "total_stake": formatNumber(stakes.TotalStake),
+		"backfill_slot": formatNumber(backfillSlot), "reached_age_ms": formatNumber(reachedAgeMs),
+		"reached_stake": formatNumber(stakes.ReachedStake), "total_stake": formatNumber(stakes.TotalStake),
 	})
 }
 

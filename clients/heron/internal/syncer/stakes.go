@@ -1,8 +1,12 @@
 package syncer
 
 import (
+	"cmp"
+	"maps"
+	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -90,13 +94,47 @@ func (m *Machine) SurveyStakes(omittedKeys ...types.EdKey) StakeSurvey {
 
 func (m *Machine) surveyStakes(omittedKeys []types.EdKey) StakeSurvey {
 	nowMs, committee := m.Chain.Clock.NowMs(), m.Chain.GetView().HeadState.Committee
-	isCurrent := func(peer *peerState) bool { return m.isCurrent(peer, nowMs) && !slices.Contains(omittedKeys, peer.Key) }
-	reached := m.findMembers(func(peer *peerState) bool { return isCurrent(peer) && m.isEstablished[peer.Key] && !m.isAhead(peer) })
+	reached := m.findMembers(func(peer *peerState) bool { return m.isReached(peer, nowMs) && !slices.Contains(omittedKeys, peer.Key) })
 	reached[m.Member] = true
 	return StakeSurvey{
 		NodeClock:    wire.NodeClock{ClockMs: uint64(max(nowMs, 0)), ClockStake: m.computeClockStake(nowMs, committee), TotalStake: committee.GetTotalStake()},
 		ReachedStake: reached.sumStakes(committee), IsReached: reached,
 	}
+}
+
+func (m *Machine) isReached(peer *peerState, nowMs int64) bool {
+	return m.isCurrent(peer, nowMs) && m.isEstablished[peer.Key] && !m.isAhead(peer)
+}
+
+// MaxReachedAgeMs is the reached_age_ms of a node that is not ready or reaches at most a third of the stake.
+const MaxReachedAgeMs = math.MaxUint32
+
+// ComputeReachedAgeMs returns the age of the statuses by which members with more than a third of
+// the stake had finalized nothing above horizon (API-SYNC-1).
+func (m *Machine) ComputeReachedAgeMs(horizon uint64) uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now, nowMs, committee := m.getNow(), m.Chain.Clock.NowMs(), m.Chain.GetView().HeadState.Committee
+	memberAgesMs := map[uint64]int64{m.Member: 0}
+	for _, peer := range m.peers {
+		if !m.isReached(peer, nowMs) || peer.status.FinalizedHorizon > horizon {
+			continue
+		}
+		elapsedMs := (now - peer.receivedAt + time.Millisecond - 1).Milliseconds()
+		ageMs := max(elapsedMs, nowMs-int64(peer.status.ClockMs))
+		if previousMs, isPresent := memberAgesMs[peer.Member]; !isPresent || ageMs < previousMs {
+			memberAgesMs[peer.Member] = ageMs
+		}
+	}
+	var stake uint64
+	compareAges := func(a, b uint64) int { return cmp.Compare(memberAgesMs[a], memberAgesMs[b]) }
+	for _, member := range slices.SortedFunc(maps.Keys(memberAgesMs), compareAges) {
+		stake += committee.GetMemberStake(member)
+		if IsAboveOneThird(stake, committee.GetTotalStake()) {
+			return min(uint64(memberAgesMs[member]), MaxReachedAgeMs)
+		}
+	}
+	return MaxReachedAgeMs
 }
 
 // computeClockStake weights each member's stake by the share of its live nodes, this one included, that are current.
