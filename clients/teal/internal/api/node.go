@@ -42,7 +42,7 @@ func (c *call) getSyncing() error {
 	finalizedSlot, horizon := c.snapshot.GetReportedFinality()
 	survey := c.node.SurveyPeers(c.snapshot, nowMs)
 	if !c.snapshot.IsReady() {
-		survey.ReachedStake = 0
+		survey.ReachedStake, survey.ReachedAgeMs = 0, syncer.UnknownAgeMs
 	}
 	return c.writeData(object{
 		"head_slot": jsontext.Uint(headSlot), "sync_distance": jsontext.Uint(max(0, c.node.Network.GetSlotAt(nowMs)-int64(headSlot))),
@@ -51,7 +51,7 @@ func (c *call) getSyncing() error {
 		"clock_ms": jsontext.Uint(nowMs), "peer_clock_ms": jsontext.Uint(c.node.GetPeerClockMs(nowMs)),
 		"finalized_slot": jsontext.Uint(finalizedSlot), "finalized_epoch": jsontext.Uint(c.node.Network.GetEpoch(horizon)),
 		"earliest_slot": jsontext.Uint(c.snapshot.Store.GetEarliestSlot()), "backfill_slot": jsontext.Uint(c.node.GetBackfillSlot()),
-		"reached_stake": jsontext.Uint(survey.ReachedStake), "total_stake": jsontext.Uint(survey.TotalStake),
+		"reached_stake": jsontext.Uint(survey.ReachedStake), "reached_age_ms": jsontext.Uint(survey.ReachedAgeMs), "total_stake": jsontext.Uint(survey.TotalStake),
 	})
 }
 

@@ -1,6 +1,9 @@
 package syncer
 
 import (
+	"cmp"
+	"maps"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -13,6 +16,9 @@ import (
 // minAheadDistance is the lead, in blocks or finalized slots, from which a peer is ahead.
 const minAheadDistance = 3
 
+// UnknownAgeMs is the reached_age_ms of a node that has no such evidence (API-SYNC-1).
+const UnknownAgeMs = math.MaxUint32
+
 // Survey is what the peers' statuses say at one moment (NET-STATUS-5).
 type Survey struct {
 	HasCurrentPeer bool
@@ -22,6 +28,8 @@ type Survey struct {
 	ClockStake, ReachedStake, AheadStake, SampledStake, TotalStake uint64
 	// ReachedPeers has the member of each peer that is current, established and not ahead.
 	ReachedPeers map[types.EdKey]uint64
+	// ReachedAgeMs is the age of the evidence that more than a third of the stake has finalized no further than the view (API-SYNC-1).
+	ReachedAgeMs uint64
 }
 
 // SurveyPeers compares the authenticated peers with view. It takes no lock of the chain or the store.
@@ -30,6 +38,7 @@ func SurveyPeers(network *types.Network, view *chain.View, peers Peers, ownMembe
 	survey := Survey{ReachedPeers: map[types.EdKey]uint64{}, TotalStake: voters.GetActiveStake()}
 	liveCounts, currentCounts := map[uint64]uint64{ownMember: 1}, map[uint64]uint64{ownMember: 1}
 	reached, sampled, isAhead := map[uint64]bool{ownMember: true}, map[uint64]bool{}, map[types.EdKey]bool{}
+	memberAgesMs := map[uint64]uint64{ownMember: 0}
 	for _, status := range statuses {
 		hasLead := status.Head.Outranks(head) && status.Head.Height >= head.Height+minAheadDistance || status.FinalizedHorizon >= head.Slot+minAheadDistance
 		isInFuture := status.IsCurrent(&network.Config, nowMs) && network.IsFuture(status.Head.Slot, nowMs)
@@ -47,6 +56,10 @@ func SurveyPeers(network *types.Network, view *chain.View, peers Peers, ownMembe
 		currentCounts[status.Member]++
 		if status.IsEstablished && !isAhead[status.Key] {
 			survey.ReachedPeers[status.Key], reached[status.Member] = status.Member, true
+			ageMs := status.GetEvidenceAgeMs(nowMs)
+			if lowestMs, found := memberAgesMs[status.Member]; status.FinalizedHorizon <= view.FinalizedHorizon && (!found || ageMs < lowestMs) {
+				memberAgesMs[status.Member] = ageMs
+			}
 		}
 	}
 	sumAheadStake := func(subset []wire.PeerStatus) uint64 {
@@ -61,12 +74,24 @@ func SurveyPeers(network *types.Network, view *chain.View, peers Peers, ownMembe
 		share, _ := bits.Div64(high, low, liveCounts[member])
 		survey.ClockStake += share
 	}
-	survey.ReachedStake = SumStake(voters, reached)
+	survey.ReachedStake, survey.ReachedAgeMs = SumStake(voters, reached), computeReachedAgeMs(voters, memberAgesMs)
 	survey.AheadStake, survey.SampledStake = sumAheadStake(statuses), SumStake(voters, sampled)
 	survey.IsThirdAhead = ExceedsThird(survey.AheadStake, survey.TotalStake) && !slices.ContainsFunc(omitEachClient(statuses, voters), func(subset []wire.PeerStatus) bool {
 		return !ExceedsThird(sumAheadStake(subset), survey.TotalStake)
 	})
 	return survey
+}
+
+// computeReachedAgeMs returns the least age up to which the members hold more than a third of the stake.
+func computeReachedAgeMs(voters *committee.Committee, memberAgesMs map[uint64]uint64) uint64 {
+	var stake uint64
+	for _, member := range slices.SortedFunc(maps.Keys(memberAgesMs), func(a, b uint64) int { return cmp.Compare(memberAgesMs[a], memberAgesMs[b]) }) {
+		stake += voters.GetMemberStake(member)
+		if ExceedsThird(stake, voters.GetActiveStake()) {
+			return min(memberAgesMs[member], UnknownAgeMs)
+		}
+	}
+	return UnknownAgeMs
 }
 
 // omitEachClient returns, for each client that can be disregarded, the statuses of the other clients (SYNC-ROUND-5).

@@ -66,6 +66,12 @@ func (p *PeerStatus) getAgeMs(nowMs int64) uint64 {
 	return max(p.ClockMs, ownMs) - min(p.ClockMs, ownMs)
 }
 
+// GetEvidenceAgeMs returns the time since the status arrived or, if that is longer, from its clock_ms to nowMs (API-SYNC-1).
+func (p *PeerStatus) GetEvidenceAgeMs(nowMs int64) uint64 {
+	ownMs, elapsed := uint64(max(nowMs, 0)), time.Since(p.ReceivedAt)+time.Millisecond-1 // Rounds up.
+	return max(uint64(elapsed.Milliseconds()), ownMs-min(p.ClockMs, ownMs))
+}
+
 // IsFresh reports whether the status was written within 2 slots of nowMs.
 func (p *PeerStatus) IsFresh(config *types.Config, nowMs int64) bool {
 	return p.getAgeMs(nowMs) <= freshSlots*config.SlotDurationMs
