@@ -1,12 +1,16 @@
 package core
 
 import (
+	"math/bits"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 // Participation says who is not voting (GRID-ABSENT-1).
 type Participation struct {
+	// TotalStake and AbsentStake are those of the weaker set. AbsentGroups covers both sets.
 	TotalStake, AbsentStake uint64
 	AbsentGroups            []types.SetEntry
 	// Members is the registry in which the groups' members are.
@@ -27,13 +31,28 @@ func (p *Participation) CountAbsentByMember() map[uint64]int {
 	return counts
 }
 
-// GetParticipation describes the head's active set.
+// GetParticipation describes the head's active and pending sets.
 func (v *VoteService) GetParticipation() *Participation {
 	head := v.core.Chain.GetView().HeadState
-	participation := &Participation{TotalStake: head.Committee.GetTotalStake(), Members: head.Core.Members}
-	v.Access(func(pool *grid.Pool) { participation.AbsentGroups = pool.ListAbsentGroups(head.Core.Sets.Active) })
-	for _, entry := range participation.AbsentGroups {
-		participation.AbsentStake += entry.Stake
+	p := &Participation{Members: head.Core.Members}
+	v.Access(func(pool *grid.Pool) { p.AbsentGroups = pool.ListAbsentGroups(head.Committee) })
+	p.AbsentStake, p.TotalStake = p.sumStakes(head.Core.Sets.Active)
+	pendingAbsentStake, pendingTotalStake := p.sumStakes(head.Core.Sets.Pending)
+	// The shares are compared by their 128-bit cross products.
+	activeHigh, activeLow := bits.Mul64(p.AbsentStake, pendingTotalStake)
+	pendingHigh, pendingLow := bits.Mul64(pendingAbsentStake, p.TotalStake)
+	if pendingHigh > activeHigh || pendingHigh == activeHigh && pendingLow > activeLow {
+		p.AbsentStake, p.TotalStake = pendingAbsentStake, pendingTotalStake
 	}
-	return participation
+	return p
+}
+
+func (p *Participation) sumStakes(set []types.SetEntry) (absentStake, totalStake uint64) {
+	for _, entry := range set {
+		totalStake += entry.Stake
+		if _, isAbsent := state.FindEntry(p.AbsentGroups, entry.GroupID); isAbsent {
+			absentStake += entry.Stake
+		}
+	}
+	return absentStake, totalStake
 }

@@ -27,6 +27,11 @@ func (o *observation) hasGroup(groupID uint64) bool {
 	return isInCommittee && o.signers.Has(index)
 }
 
+// isGroupMissing reports whether the group could have voted and was not seen.
+func (o *observation) isGroupMissing(groupID uint64) bool {
+	return o.committee.HasGroup(groupID) && !o.hasGroup(groupID)
+}
+
 // absenceTracker tells operators who is not voting (GRID-ABSENT-1). No consensus rule reads it.
 type absenceTracker struct {
 	latest, previous *observation
@@ -43,14 +48,14 @@ func (p *Pool) ObserveSigners(committee *state.Committee, signers ssz.Bitlist, b
 	p.absence.previous, p.absence.latest = p.absence.latest, &observation{committee, signers, blockSlot}
 }
 
-// ListAbsentGroups returns the active groups that are in neither of the two latest observations, or
+// ListAbsentGroups returns the groups of committee that are missing from the two latest observations, or
 // that are detached and have not voted since.
-func (p *Pool) ListAbsentGroups(active []types.SetEntry) (absent []types.SetEntry) {
+func (p *Pool) ListAbsentGroups(committee *state.Committee) (absent []types.SetEntry) {
 	a := &p.absence
-	p.updateDetachedGroups(active)
-	for _, entry := range active {
+	p.updateDetachedGroups(committee.Sets.Active)
+	for _, entry := range committee.Entries {
 		isInLatest := a.latest != nil && a.latest.hasGroup(entry.GroupID)
-		isUnobserved := a.previous != nil && !isInLatest && !a.previous.hasGroup(entry.GroupID)
+		isUnobserved := a.previous != nil && a.latest.isGroupMissing(entry.GroupID) && a.previous.isGroupMissing(entry.GroupID)
 		detachedSlot, isDetached := p.attendance.detachedSlots[entry.GroupID]
 		hasVotedSince := isInLatest && int64(a.latest.blockSlot) > detachedSlot
 		if isUnobserved || isDetached && !hasVotedSince {

@@ -20,7 +20,7 @@ func TestDetachedGroupsAreAbsentWithoutAnyBlock(t *testing.T) {
 			g.runFor(deliveryDelay)
 		}
 		var actual []uint64
-		for _, entry := range observer.ListAbsentGroups(head.Core.Sets.Active) {
+		for _, entry := range observer.ListAbsentGroups(head.Committee) {
 			actual = append(actual, entry.GroupID)
 		}
 		if !slices.Equal(actual, expected) {
