@@ -39,6 +39,7 @@ func (s *Server) getSyncing(r *request) error {
 	}
 	finalizedSlot, finalizedEpoch := s.Core.GetReportedFinality(view)
 	peerClockMs, backfillSlot := s.Core.Sync.SurveyClocks().PeerClockMs, s.Core.Chain.Archive.GetBackfillSlot(view)
+	isPinUnavailable := s.Core.Sync.IsPinUnavailable()
 	// The age is measured after every wait for a lock, against the view that gives finalized_slot (API-SYNC-1).
 	stakes, reachedAgeMs := s.Core.Sync.SurveyStakes(), s.Core.Sync.ComputeReachedAgeMs(view.Horizon)
 	if state != syncer.Ready {
@@ -51,7 +52,7 @@ func (s *Server) getSyncing(r *request) error {
 		"clock_ms": formatNumber(uint64(nowMs)), "peer_clock_ms": formatNumber(uint64(peerClockMs)),
 		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(finalizedEpoch), "earliest_slot": formatNumber(view.Earliest.Header.Slot),
 		"backfill_slot": formatNumber(backfillSlot), "reached_age_ms": formatNumber(reachedAgeMs),
-		"reached_stake": formatNumber(stakes.ReachedStake), "total_stake": formatNumber(stakes.TotalStake),
+		"reached_stake": formatNumber(stakes.ReachedStake), "total_stake": formatNumber(stakes.TotalStake), "is_pin_unavailable": isPinUnavailable,
 	})
 }
 

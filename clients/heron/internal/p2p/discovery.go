@@ -144,8 +144,8 @@ func (d *discovery) runSlotDuties(c *peerCounts, isStalled bool, survey syncer.C
 	for _, s := range unneeded {
 		go d.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonNotNeeded})
 	}
-	// Without new peers, the two sides of a healed partition would never meet.
-	if d.Core.IsReady() && (phase%epochSlots == 0 || isStalled && phase%stallSlots == 0) {
+	// Without new peers, the two sides of a healed partition would never meet. Some node may still have a pruned pin (SYNC-PIN-2).
+	if d.Core.IsReady() && (phase%epochSlots == 0 || isStalled && phase%stallSlots == 0) || d.Core.Sync.IsPinUnavailable() {
 		d.dialRandomEntries(c, 1)
 	}
 	d.saveAddressBook()

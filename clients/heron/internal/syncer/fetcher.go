@@ -113,6 +113,10 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 		return true
 	}
 	peers := f.machine.ListPeers(func(status *wire.Status) bool { return status.EarliestSlot < view.Earliest.Header.Slot })
+	isTowardPin := view.IsPinPending && !f.chain.IsPinUnfinalized(view)
+	if isTowardPin {
+		peers = f.machine.selectPinBackfillPeers(peers)
+	}
 	if len(peers) == 0 {
 		return false
 	}
@@ -120,7 +124,7 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 	child := view.Earliest
 	request := &wire.AncestorsRequest{Root: child.Header.ParentRoot, Count: blocksPerRequest}
 	source := &server{Fetcher: f, ctx: ctx, peer: peers[attempt%len(peers)]}
-	_ = source.requestBlocks(wire.RequestAncestors, request, blocksPerRequest, func(block *types.Block) error {
+	err := source.requestBlocks(wire.RequestAncestors, request, blocksPerRequest, func(block *types.Block) error {
 		if err := f.chain.Archive.Backfill(child, block); err != nil {
 			return rule.Reject(err)
 		}
@@ -131,5 +135,8 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 		}
 		return nil
 	}) // request has logged any fault of the peer.
+	if isTowardPin {
+		f.machine.recordPinResponse(source.peer, err)
+	}
 	return child != view.Earliest
 }

@@ -91,6 +91,7 @@ type Machine struct {
 	behindThird, behindMajority conditionTimer
 	period                      syncingPeriod
 	stateChangeCount            uint64
+	nextPinErrorAt              time.Duration
 }
 
 // NewMachine returns a machine in the syncing state.
@@ -170,6 +171,7 @@ func (m *Machine) Tick() {
 	m.lastTickSlot = m.detectClockGap()
 	m.updateUpgradeState()
 	m.expireReadiness()
+	m.logUnavailablePin()
 	now := m.getNow()
 	maps.DeleteFunc(m.exclusions, func(_ types.EdKey, excluded exclusion) bool { return now >= excluded.until })
 	maps.DeleteFunc(m.slowUntil, func(_ Peer, until time.Duration) bool { return now >= until })

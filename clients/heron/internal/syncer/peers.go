@@ -54,6 +54,9 @@ type peerState struct {
 	lastEmptyFetchAt time.Duration
 	// emptyPassExpiry is when the latest pass in which it delivered nothing stops counting.
 	emptyPassExpiry time.Duration
+	// A peer that lacksPin is not asked for it again before pinRetryAt (SYNC-PIN-2).
+	lacksPin   bool
+	pinRetryAt time.Duration
 }
 
 type exclusion struct {

@@ -103,7 +103,12 @@ func (s *server) fetchPinnedHeader(headers []types.BlockHeader) (*types.BlockHea
 	if header := s.findPinnedHeader(headers); header != nil {
 		return header, nil
 	}
+	if s.machine.isPinRequestDelayed(s.peer) {
+		s.task.lacksPin = true
+		return nil, wire.ErrUnavailable
+	}
 	block, err := s.fetchBlock(s.chain.Pin.Root)
+	s.task.lacksPin = s.machine.recordPinResponse(s.peer, err)
 	if err != nil {
 		return nil, err
 	}

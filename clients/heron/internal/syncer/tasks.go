@@ -22,6 +22,8 @@ type Task struct {
 	pass             *pass
 	// canCompletePass is false for an unverified peer and for a stale status.
 	canCompletePass bool
+	// lacksPin excuses a task that delivers nothing because the pinned block is pruned (SYNC-PIN-2).
+	lacksPin bool
 	// Machine.mutex guards isSlow, and the wait for a frame that began at waitingSince.
 	isSlow, isWaiting bool
 	waitingSince      time.Duration
@@ -189,7 +191,7 @@ func (m *Machine) recordDelivery(peer *peerState, task *Task, result Result) {
 	}
 	now := m.getNow()
 	peer.lastEmptyFetchAt = now
-	if task.pass == nil {
+	if task.pass == nil || task.lacksPin {
 		return
 	}
 	if now < peer.emptyPassExpiry {
