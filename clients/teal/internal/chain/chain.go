@@ -286,7 +286,7 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 	if err := c.Store.PutBlock(root, block, &Effects{*undo, entry.Justified, postState.ComputeChunkRoots()}); err != nil {
 		return err
 	}
-	event := ImportEvent{Entry: entry, Block: block, RecentRoots: postState.Core.RecentRoots, Committee: postState.GetCommittee()}
+	event := ImportEvent{Entry: entry, Block: block, RecentRoots: postState.Core.RecentRoots, Committee: postState.GetCommittee(), ParentCommittee: voters}
 	for index := range block.Body.Certificates {
 		event.Signers = voters.GetSigners(&block.Body.Certificates[index])
 	}

@@ -16,6 +16,8 @@ type ImportEvent struct {
 	Committee   *committee.Committee
 	// Signers has the ascending group ids of the block's certificate, or is nil.
 	Signers []uint64
+	// ParentCommittee is the committee of that certificate.
+	ParentCommittee *committee.Committee
 }
 
 // HeadEvent reports a new head. Ancestor is the latest common ancestor, or nil after a checkpoint sync.

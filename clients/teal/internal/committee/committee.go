@@ -5,6 +5,7 @@ package committee
 import (
 	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
@@ -84,6 +85,23 @@ func (c *Committee) IsQuorum(bitlists ...ssz.Bitlist) bool {
 		}
 	}
 	return isTwoThirds(activeStake, c.activeTotal) && isTwoThirds(pendingStake, c.pendingTotal)
+}
+
+// MeasureWeakerSet returns the absent and the total stake of the set in which absent, a subset of Entries, has the
+// higher share, or of the active set on a tie (GRID-ABSENT-1).
+func (c *Committee) MeasureWeakerSet(absent []types.SetEntry) (absentStake, totalStake uint64) {
+	var activeStake, pendingStake uint64
+	for _, entry := range absent {
+		index, _ := c.FindIndex(entry.GroupID)
+		activeStake += c.activeStakes[index]
+		pendingStake += c.pendingStakes[index]
+	}
+	activeHigh, activeLow := bits.Mul64(activeStake, c.pendingTotal)
+	pendingHigh, pendingLow := bits.Mul64(pendingStake, c.activeTotal)
+	if cmp.Or(cmp.Compare(pendingHigh, activeHigh), cmp.Compare(pendingLow, activeLow)) > 0 {
+		return pendingStake, c.pendingTotal
+	}
+	return activeStake, c.activeTotal
 }
 
 // HoldsTwoThirds reports whether the groups with the ascending ids hold two thirds of set (SET-2).

@@ -16,7 +16,7 @@ func (f *fixture) startNextSlot() {
 func (f *fixture) expectAbsent(expected ...uint64) {
 	f.t.Helper()
 	var actual []uint64
-	absent, _ := f.ListAbsent()
+	absent, _, _ := f.ListAbsent()
 	for _, group := range absent {
 		actual = append(actual, group.GroupID)
 	}
@@ -43,9 +43,9 @@ func TestForeignGroupIsDetachedByItsLinksOrTheirLoss(t *testing.T) {
 	f := newFixture(t)
 	f.receive(f.foreign, wire.KindAttendance, &wire.Attendance{GroupIDs: []uint64{0, 3}})
 	f.expectAbsent(3)
-	f.handleEvent(VotersObserved{BlockSlot: 1, GroupIDs: []uint64{0, 1, 2, 3}})
+	f.handleEvent(VotersObserved{BlockSlot: 1, GroupIDs: []uint64{0, 1, 2, 3}, Committee: f.chain.HeadSchedule.Committee})
 	f.expectAbsent(3)
-	f.handleEvent(VotersObserved{BlockSlot: 2, GroupIDs: []uint64{0, 1, 2, 3}})
+	f.handleEvent(VotersObserved{BlockSlot: 2, GroupIDs: []uint64{0, 1, 2, 3}, Committee: f.chain.HeadSchedule.Committee})
 	f.expectAbsent()
 	f.handleEvent(OriginClosed{f.foreign})
 	f.startNextSlot()

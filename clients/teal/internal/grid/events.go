@@ -78,6 +78,8 @@ type BlockImported struct{ Data types.VoteData }
 type VotersObserved struct {
 	BlockSlot uint64 // Of the certified block.
 	GroupIDs  []uint64
+	// Committee has the groups that could have signed.
+	Committee *committee.Committee
 }
 
 // SumsNeeded asks all links for their sums, for a proposal (GRID-PROPOSER-1).

@@ -26,14 +26,15 @@ func (e VotersObserved) applyTo(p *Pool) {
 	p.participation.observations = observations[max(0, len(observations)-2):]
 }
 
-// ListAbsent returns the absent entries of the head's active set, and the stake of the whole set.
-func (p *Pool) ListAbsent() (absent []types.SetEntry, totalStake uint64) {
-	for _, entry := range p.chain.HeadSchedule.Sets.Active {
+// ListAbsent returns the absent entries of the head's active and pending sets, and the stakes of the weaker set.
+func (p *Pool) ListAbsent() (absent []types.SetEntry, absentStake, totalStake uint64) {
+	for _, entry := range p.chain.HeadSchedule.Entries {
 		if p.isAbsent(entry.GroupID) {
 			absent = append(absent, entry)
 		}
 	}
-	return absent, p.chain.HeadSchedule.GetActiveStake()
+	absentStake, totalStake = p.chain.HeadSchedule.MeasureWeakerSet(absent)
+	return absent, absentStake, totalStake
 }
 
 func (p *Pool) isAbsent(groupID uint64) bool {
@@ -41,7 +42,10 @@ func (p *Pool) isAbsent(groupID uint64) bool {
 	hasVoted := func(observation VotersObserved) bool { return containsGroup(observation.GroupIDs, groupID) }
 	detachedSlot, isDetached := p.attendance.detachedSlots[groupID]
 	if !isDetached {
-		return len(observations) == 2 && !slices.ContainsFunc(observations, hasVoted)
+		return len(observations) == 2 && !slices.ContainsFunc(observations, func(observation VotersObserved) bool {
+			_, isInCommittee := observation.Committee.FindIndex(groupID)
+			return !isInCommittee || hasVoted(observation)
+		})
 	}
 	if len(observations) == 0 {
 		return true
@@ -86,5 +90,5 @@ func (p *Pool) observeRound(current *round) {
 	for index := range bits.Indices() {
 		groupIDs = append(groupIDs, current.voters.Entries[index].GroupID)
 	}
-	VotersObserved{BlockSlot: current.data.Slot, GroupIDs: groupIDs}.applyTo(p)
+	VotersObserved{BlockSlot: current.data.Slot, GroupIDs: groupIDs, Committee: current.voters}.applyTo(p)
 }

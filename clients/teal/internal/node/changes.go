@@ -184,7 +184,7 @@ func (l *Ledger) handleImport(event chain.ImportEvent) {
 		l.pool.NoteHeadBlock(event.Block.Body.Transfers.Len())
 	}
 	if event.Signers != nil && event.Entry == l.chain.GetHead() {
-		n.Votes.handleEvent(grid.VotersObserved{BlockSlot: event.Block.Body.Certificates[0].Data.Slot, GroupIDs: event.Signers})
+		n.Votes.handleEvent(grid.VotersObserved{BlockSlot: event.Block.Body.Certificates[0].Data.Slot, GroupIDs: event.Signers, Committee: event.ParentCommittee})
 	}
 	if l.isReady() {
 		n.Votes.handleEvent(grid.BlockImported{Data: event.Entry.GetVoteData()})

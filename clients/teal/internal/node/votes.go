@@ -155,10 +155,7 @@ func (v *VoteService) HandleLinkFrame(origin *grid.Origin, kind uint8, payload [
 func (v *VoteService) GetParticipation() (participation Participation) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	participation.AbsentGroups, participation.TotalStake = v.pool.ListAbsent()
-	for _, entry := range participation.AbsentGroups {
-		participation.AbsentStake += entry.Stake
-	}
+	participation.AbsentGroups, participation.AbsentStake, participation.TotalStake = v.pool.ListAbsent()
 	return participation
 }
 

@@ -38,7 +38,7 @@ type warningState struct {
 	absentMembers                       []uint64 // As last logged.
 }
 
-// Participation describes the absent groups of the head's active set (GRID-ABSENT-1).
+// Participation describes the absent groups of the head's two sets, with the stakes of the weaker set (GRID-ABSENT-1).
 type Participation struct {
 	TotalStake, AbsentStake uint64
 	AbsentGroups            []types.SetEntry
