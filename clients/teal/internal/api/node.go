@@ -44,6 +44,7 @@ func (c *call) getSyncing() error {
 	if !c.snapshot.IsReady() {
 		survey.ReachedStake, survey.ReachedAgeMs = 0, syncer.UnknownAgeMs
 	}
+	_, isPinUnavailable := c.node.Syncer.FindPinUnavailability()
 	return c.writeData(object{
 		"head_slot": jsontext.Uint(headSlot), "sync_distance": jsontext.Uint(max(0, c.node.Network.GetSlotAt(nowMs)-int64(headSlot))),
 		"is_syncing": c.snapshot.State != syncer.StateReady, "is_optimistic": false, "el_offline": false, "state": c.snapshot.State.String(),
@@ -52,6 +53,7 @@ func (c *call) getSyncing() error {
 		"finalized_slot": jsontext.Uint(finalizedSlot), "finalized_epoch": jsontext.Uint(c.node.Network.GetEpoch(horizon)),
 		"earliest_slot": jsontext.Uint(c.snapshot.Store.GetEarliestSlot()), "backfill_slot": jsontext.Uint(c.node.GetBackfillSlot()),
 		"reached_stake": jsontext.Uint(survey.ReachedStake), "reached_age_ms": jsontext.Uint(survey.ReachedAgeMs), "total_stake": jsontext.Uint(survey.TotalStake),
+		"is_pin_unavailable": isPinUnavailable,
 	})
 }
 

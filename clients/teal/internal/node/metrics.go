@@ -173,7 +173,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	verifications := prometheus.NewDesc("puddlewick_grid_verifications_total", "Pairing checks of the grid.", nil, nil)
 	metrics = append(metrics, prometheus.MustNewConstMetric(verifications, prometheus.CounterValue, float64(verificationCount)))
 	participation := n.Votes.GetParticipation()
-	addGauge("puddlewick_voting_stake_ratio", "Share of the active set that is not absent.", participation.getVotingRatio(), nil)
+	addGauge("puddlewick_voting_stake_ratio", "Share of the weaker set that is not absent.", participation.getVotingRatio(), nil)
 	for member, count := range participation.countByMember() {
 		addGauge("puddlewick_absent_groups", "Absent groups of a member.", float64(count), prometheus.Labels{"member": strconv.FormatUint(member, 10), "name": snapshot.getMemberName(member)})
 	}

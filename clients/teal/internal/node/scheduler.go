@@ -98,6 +98,9 @@ func (s *scheduler) startSlot(slot int64) {
 			}
 			demand.NeedsNewPeer = (slot+int64(s.Key[0]))%intervalSlots == 0
 		}
+		if _, isUnavailable := s.Syncer.FindPinUnavailability(); isUnavailable {
+			demand.NeedsNewPeer, demand.TrimsWhileSyncing = true, true
+		}
 		s.Host.RequestDials(demand)
 	})
 }
@@ -114,6 +117,7 @@ func (s *scheduler) runHalfSlot() {
 	snapshot, slot := s.snapshot.Load(), s.GetClockSlot()
 	s.checkCredentials(snapshot, slot)
 	s.logWarnings(snapshot, slot)
+	s.logUnavailablePin(slot)
 	if version := s.book.GetVersion(); slot%bookSaveIntervalSlots == 0 && version != s.savedBookVersion {
 		s.savedBookVersion = version
 		s.ExitOnError(s.saveAddressBook())

@@ -81,6 +81,14 @@ func (l *Ledger) GetPendingPin() (types.Root, bool) {
 	return types.Root{}, false
 }
 
+// GetUnestablishedPinSlot implements syncer.Node.
+func (l *Ledger) GetUnestablishedPinSlot() (uint64, bool) {
+	if n := l.node; !n.snapshot.Load().IsPinned {
+		return n.pin.Epoch * n.Network.SlotsPerEpoch, true
+	}
+	return 0, false
+}
+
 // ImportFetched implements syncer.Node.
 func (l *Ledger) ImportFetched(block *types.SignedBlock) error {
 	l.node.Metrics.receivedBlockBytes.Add(float64(ssz.Measure(block)))
@@ -158,10 +166,10 @@ const backfillDelaySlots = 2
 // GetBackfillFloor implements syncer.Node.
 func (l *Ledger) GetBackfillFloor() (uint64, bool) {
 	n := l.node
-	snapshot := n.snapshot.Load()
-	if !snapshot.IsPinned {
-		return n.pin.Epoch * n.Network.SlotsPerEpoch, true
+	if pinSlot, isUnestablished := l.GetUnestablishedPinSlot(); isUnestablished {
+		return pinSlot, true
 	}
+	snapshot := n.snapshot.Load()
 	return snapshot.getRetentionSlot(n.Options.RetainEpochs), snapshot.IsReady() && time.Since(snapshot.StateSince) >= n.Network.GetDuration(backfillDelaySlots)
 }
 

@@ -13,6 +13,7 @@ import (
 
 const (
 	stalledFinalitySlots    = 16
+	pinErrorIntervalSlots   = 32
 	newAbsenceIntervalSlots = 4
 	credentialWarningPeriod = 30 * 24 * time.Hour
 )
@@ -34,8 +35,8 @@ func (w *warning) updateCondition(isActive bool, slot, intervalSlots int64) bool
 }
 
 type warningState struct {
-	absence, stall, credential, upgrade warning
-	absentMembers                       []uint64 // As last logged.
+	absence, stall, credential, upgrade, pin warning
+	absentMembers                            []uint64 // As last logged.
 }
 
 // Participation describes the absent groups of the head's two sets, with the stakes of the weaker set (GRID-ABSENT-1).
@@ -95,4 +96,18 @@ func (s *scheduler) logWarnings(snapshot *Snapshot, slot int64) {
 	}
 	isStalled := 3*participation.AbsentStake > participation.TotalStake || int64(snapshot.GetHead().Header.JustifiedSlot) < slot-stalledFinalitySlots
 	logIfDue(&s.warnings.stall, snapshot.IsReady() && isStalled, epochSlots, "finality has stalled", append(attributes, "finalized_slot", snapshot.GetFinalized().Header.Slot)...)
+}
+
+// logUnavailablePin applies step 3 of SYNC-PIN-2. A new peer ends the condition until it has answered, which
+// does not restart the interval.
+func (s *scheduler) logUnavailablePin(slot int64) {
+	earliestSlot, isUnavailable := s.Syncer.FindPinUnavailability()
+	if !isUnavailable {
+		return
+	}
+	isDue := s.warnings.pin.updateCondition(true, slot, pinErrorIntervalSlots)
+	if isDue {
+		s.Logger.Error("no peer has the pinned block: set a newer pin in --wss-checkpoint, or add a boot node with that history (SYNC-PIN-2)",
+			"wss_checkpoint", fmt.Sprintf("%#x:%d", s.pin.Root, s.pin.Epoch), "earliest_slot", earliestSlot)
+	}
 }

@@ -37,6 +37,8 @@ type DialDemand struct {
 	// ReleasePeer, if not nil, is called before a surplus peer is disconnected, and returns false to keep it
 	// (NET-PEERS-7). It applies until the next demand.
 	ReleasePeer func(key types.EdKey) bool
+	// TrimsWhileSyncing makes a syncing node disconnect surplus peers too, until the next demand (SYNC-PIN-2).
+	TrimsWhileSyncing bool
 }
 
 // dialRecord is the history of dials to one node key.
@@ -90,7 +92,7 @@ func (h *Host) runDialer() {
 // maintainPeers dials peers and asks for address book entries as needed (NET-PEERS-2, NET-PEERS-4 and NET-PEERS-6).
 func (h *Host) maintainPeers() {
 	now, demand := time.Now(), h.discovery.demand
-	h.discovery.demand = DialDemand{StakedMembers: demand.StakedMembers, ReleasePeer: demand.ReleasePeer}
+	h.discovery.demand = DialDemand{StakedMembers: demand.StakedMembers, ReleasePeer: demand.ReleasePeer, TrimsWhileSyncing: demand.TrimsWhileSyncing}
 	maps.DeleteFunc(h.penalties, func(_ types.EdKey, score *penalty) bool { return now.After(score.zeroAt) })
 	maps.DeleteFunc(h.discovery.records, func(_ wire.PeerID, record *dialRecord) bool {
 		return !record.isDialing && now.After(record.retryAt) && now.After(record.avoidUntil) && now.Sub(record.warnedAt) > bootWarningInterval
@@ -203,7 +205,7 @@ func (r *dialRound) dialRandom(count int) {
 // trimOutbound disconnects the oldest outbound peers beyond the target. A syncing node keeps them,
 // because it may be downloading from them.
 func (h *Host) trimOutbound(releasesSample bool) {
-	if h.Handler.IsSyncing() {
+	if h.Handler.IsSyncing() && !h.discovery.demand.TrimsWhileSyncing {
 		return
 	}
 	surplus := h.countPeers(func(current *peer) bool { return current.isOutbound && !current.isSample && current.isAccepted() }) - h.TargetPeers

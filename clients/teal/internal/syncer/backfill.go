@@ -3,7 +3,6 @@ package syncer
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/proof"
@@ -35,8 +34,16 @@ func (s *Syncer) backfillOnce(ctx context.Context) bool {
 	if len(headers) == 0 {
 		return false
 	}
-	for _, status := range slices.DeleteFunc(s.listUsable(), func(status wire.PeerStatus) bool { return status.EarliestSlot >= earliestSlot }) {
-		s.handleFailure(&status, s.fetchAncestors(ctx, status.Key, &headers[0].Header, floor))
+	pinSlot, isUnestablished := s.node.GetUnestablishedPinSlot()
+	for _, status := range s.listUsable() {
+		// Only its answer shows that a peer lacks the pin (SYNC-PIN-2).
+		mayLackPin := isUnestablished && status.FinalizedHorizon >= pinSlot
+		if status.EarliestSlot >= earliestSlot && !mayLackPin || s.isPinRetryDelayed(&status) {
+			continue
+		}
+		err := s.fetchAncestors(ctx, status.Key, &headers[0].Header, floor)
+		s.recordPinResponse(&status, err)
+		s.handleFailure(&status, err)
 		if s.store.GetEarliestSlot() != earliestSlot {
 			return true
 		}

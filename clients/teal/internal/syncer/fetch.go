@@ -196,6 +196,7 @@ func (f *fetch) verifyRecord(record *types.FinalizedRecord, knownHeaders ...type
 	return f.storeHandoffs(sets)
 }
 
+// fetchHeader returns the header of the pinned block, which has root.
 func (f *fetch) fetchHeader(root types.Root, knownHeaders []types.BlockHeader) (*types.BlockHeader, error) {
 	if index := slices.IndexFunc(knownHeaders, func(header types.BlockHeader) bool { return header.ComputeRoot() == root }); index >= 0 {
 		return &knownHeaders[index], nil
@@ -203,13 +204,21 @@ func (f *fetch) fetchHeader(root types.Root, knownHeaders []types.BlockHeader) (
 	if stored, err := f.store.GetHeader(root); err == nil {
 		return &stored.Header, nil
 	}
+	if pinned := f.pinnedHeader.Load(); pinned != nil {
+		return pinned, nil
+	}
+	if f.isPinRetryDelayed(f.status) {
+		return nil, wire.ErrUnavailable
+	}
 	block, err := requestOne[types.SignedBlock](f, wire.RequestAncestors, &wire.AncestorsRequest{Root: root, Count: 1})
+	f.recordPinResponse(f.status, err)
 	if err != nil {
 		return nil, err
 	}
 	if actual := block.Header.ComputeRoot(); actual != root {
 		return nil, types.Reject("REQ-BLOCKS-2", types.CodeWrongAncestor, "block_root=%#x, expected %#x", actual, root)
 	}
+	f.pinnedHeader.Store(new(block.Header))
 	return &block.Header, nil
 }
 

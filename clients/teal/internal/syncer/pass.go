@@ -107,7 +107,7 @@ func (s *Syncer) runPass(ctx context.Context, statuses []wire.PeerStatus) {
 
 // checkDelivery excludes a peer whose announcement was met by nothing in two passes.
 func (s *Syncer) checkDelivery(status *wire.PeerStatus, needBefore Need) {
-	if !needBefore.CallsForFetch() || s.getNeed(status) != needBefore {
+	if !needBefore.CallsForFetch() || s.lacksPin(status) || s.getNeed(status) != needBefore {
 		return
 	}
 	last := s.getAttempt(status.Key)

@@ -20,6 +20,8 @@ const (
 	// gossipGraceDivisor gives the fraction of a slot that a ready node leaves to gossip (SYNC-FETCH-3).
 	gossipGraceDivisor = 6
 	maxResumeRoots     = 256
+	// maxTrackedPeers bounds each cache of what peers cannot serve.
+	maxTrackedPeers = 1024
 )
 
 // Peers is the peer port; see p2p.Host.
@@ -47,6 +49,8 @@ type Node interface {
 	AddPeerCertificate(certificate *types.Certificate) error
 	// GetPendingPin returns the root of --wss-checkpoint while the finalized epoch is below the pin's.
 	GetPendingPin() (root types.Root, isPending bool)
+	// GetUnestablishedPinSlot returns the first slot of the pin's epoch until the pin is established.
+	GetUnestablishedPinSlot() (slot uint64, isUnestablished bool)
 	FinishPass(pass Pass) Verdict
 	// GetBackfillFloor returns the slot down to which history is needed, and false to pause.
 	GetBackfillFloor() (uint64, bool)
@@ -77,6 +81,10 @@ type Syncer struct {
 	anchorRoot atomic.Pointer[types.Root]
 	// resumeRoots has the last block of each peer's fetch that ended early, until the next locator.
 	resumeRoots *lru.Cache[types.EdKey, types.Root]
+	// pinMissTimes has when each peer last answered that it lacks the pin, or zero once it has delivered.
+	pinMissTimes *lru.Cache[types.EdKey, time.Time]
+	// pinnedHeader is nil until a peer has supplied it. It makes the records of peers that lack the pin usable.
+	pinnedHeader atomic.Pointer[types.BlockHeader]
 	// deliveringCount counts the open fetches that have imported a block.
 	deliveringCount atomic.Int64
 	firstFetches    firstFetchTracker
@@ -101,7 +109,7 @@ func New(node Node, peers Peers, chainStore *store.Store, verifier *committee.Ve
 	return &Syncer{
 		node: node, peers: peers, store: chainStore, verifier: verifier, logger: logger, slotDuration: verifier.GetDuration(1),
 		wake: make(chan struct{}, 1), reputation: newReputation(verifier.GetDuration(1)), attempts: map[types.EdKey]*attempt{}, progress: Progress{Phase: "connecting"},
-		resumeRoots: lru.New[types.EdKey, types.Root](maxResumeRoots),
+		resumeRoots: lru.New[types.EdKey, types.Root](maxResumeRoots), pinMissTimes: lru.New[types.EdKey, time.Time](maxTrackedPeers),
 	}
 }
 
