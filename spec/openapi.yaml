@@ -719,7 +719,9 @@ components:
             earliest_slot: {$ref: '#/components/schemas/Uint64'}
             backfill_slot: {$ref: '#/components/schemas/Uint64'}
             reached_stake: {$ref: '#/components/schemas/Uint64'}
+            reached_age_ms: {$ref: '#/components/schemas/Uint64'}
             total_stake: {$ref: '#/components/schemas/Uint64'}
+            is_pin_unavailable: {type: boolean}
     IdentityResponse:
       type: object
       additionalProperties: false

@@ -21,8 +21,9 @@ type Chain struct {
 	// Loose is the highest certificate if no block includes it, and otherwise nil.
 	Loose *CertifiedChain
 
-	roots   []types.Root // of Blocks
-	builder *builder.Builder
+	roots          []types.Root             // of Blocks
+	adoptedRecords []*types.FinalizedRecord // each value that Record has had
+	builder        *builder.Builder
 }
 
 // CertifiedChain is a certificate with the chain whose head it certifies.
@@ -56,6 +57,7 @@ func (c *Chain) adoptRecord(record types.FinalizedRecord) *Chain {
 	next := new(*c)
 	if record.Proof.GetHorizon(c.builder.Config) > c.GetFinalizedHorizon() {
 		next.Record = &record
+		next.adoptedRecords = append(slices.Clip(c.adoptedRecords), &record)
 	}
 	if proofs.IsHandoff(&record) && record.SetNumber == uint64(len(c.Handoffs.Records)) {
 		next.Handoffs.Records = append(slices.Clip(c.Handoffs.Records), record)

@@ -32,6 +32,7 @@ const (
 	RequestChunks
 	RequestRoutes
 	RequestCertifiedBlocksAfter
+	RequestRecordAt
 )
 
 // The frame kinds of a response.

@@ -113,8 +113,10 @@ func (c *Chain) BuildResponse(request Frame) ([]Frame, error) {
 			return Unavailable(), nil
 		}
 		return serveDecoded(request, c.Loose.Chain.serveBlocksAfter)
+	case RequestRecordAt:
+		return serveDecoded(request, c.serveRecordAt)
 	}
-	return nil, fmt.Errorf("kind=%d, expected 1 to %d", request.Kind, RequestCertifiedBlocksAfter)
+	return nil, fmt.Errorf("kind=%d, expected 1 to %d", request.Kind, RequestRecordAt)
 }
 
 func serveDecoded[T any](frame Frame, serve func(T) ([]Frame, error)) ([]Frame, error) {
@@ -157,6 +159,15 @@ func (c *Chain) serveAncestors(request types.AncestorsRequest) ([]Frame, error) 
 func (c *Chain) serveHandoffs(request types.HandoffsRequest) ([]Frame, error) {
 	records := c.Handoffs.Records[min(request.FirstSetNumber, uint64(len(c.Handoffs.Records))):]
 	return []Frame{NewFrame(ResponseData, &types.Handoffs{Records: records})}, nil
+}
+
+func (c *Chain) serveRecordAt(request types.HandoffsRequest) ([]Frame, error) {
+	for _, record := range c.adoptedRecords {
+		if record.SourceHeader.Slot >= request.FirstSetNumber {
+			return []Frame{NewFrame(ResponseData, record)}, nil
+		}
+	}
+	return Unavailable(), nil
 }
 
 func (c *Chain) serveChunks(request types.ChunksRequest) (response []Frame, err error) {
