@@ -39,8 +39,8 @@ func (n *Network) refuse(s *session, cause error) {
 
 // checkCredential sets a peer's trust from its credential and the head state.
 func (n *Network) checkCredential(s *session) {
-	isSyncing := n.Core.Sync.RefreshState().RunsPasses()
 	s.mutex.Lock()
+	isSyncing := n.Core.Sync.RefreshState().RunsPasses() // A probe changes the state before it takes s.mutex to keep its peer.
 	if s.credential == nil || s.info.trust == trustClosing {
 		s.mutex.Unlock()
 		return
@@ -67,18 +67,20 @@ func (n *Network) checkCredential(s *session) {
 		go n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonNotNeeded})
 		return
 	}
-	isUnverified := isSyncing && s.info.isOutbound && !s.credential.IsDenied && !s.info.trust.isServed() && (code == rule.CodeUnknownMember || code == rule.CodeBadCredentialSignature)
+	isUnverified := isSyncing && (s.info.isOutbound || n.probes.isKept(s)) && !s.credential.IsDenied && !s.info.trust.isServed() && (code == rule.CodeUnknownMember || code == rule.CodeBadCredentialSignature)
 	if err == nil && !wasAuthenticated {
 		s.info.trust = trustAuthenticated
+		n.probes.releasePeer(s)
 		n.Core.Parts.AddPeer(s.key, s.info.member)
 		close(s.isAuthenticated)
 	} else if isUnverified {
 		s.info.trust = trustUnverified
 	}
+	isProbed := !isUnverified && n.mayBeNewerCredential(s.credential, code) && n.ensureProbe(s, isSyncing)
 	entry := s.entry
 	s.mutex.Unlock()
 	switch {
-	case err != nil && !isUnverified:
+	case err != nil && !isUnverified && !isProbed:
 		n.refuse(s, err)
 	case err == nil && !wasAuthenticated:
 		n.admit(s, entry)

@@ -106,7 +106,7 @@ func (d *dialer) startDial(ctx context.Context, request dialRequest) {
 		if err != nil {
 			d.reportFailure(&request.entry, err)
 			d.peersChanged.Notify()
-		} else {
+		} else if peerTrust := s.getInfo().trust; peerTrust != trustProbed && peerTrust != trustProbeFailed {
 			d.requestPeers(ctx, s)
 		}
 	}()

@@ -106,7 +106,7 @@ func (d *discovery) adjustPeers() time.Duration {
 	if survey.NeedsMoreMembers && time.Now().After(d.nextSurveyAt) {
 		d.dialUnsampledMembers(c)
 	}
-	isStalled := d.Core.IsReady() && types.IsOlder(d.Core.Chain.GetView().Head.Header.JustifiedSlot, slot, stallSlots)
+	isStalled := d.Core.Sync.IsStalled()
 	recoveredKey := d.recoveredKey.Swap(nil)
 	if recoveredKey != nil && isStalled && time.Now().After(d.nextRecoveryAt) {
 		d.nextRecoveryAt = time.Now().Add(d.Core.Config.Slots(1))

@@ -56,6 +56,7 @@ type Network struct {
 	pending *socket.PendingTable
 	dialer  dialer
 	scores  scoreTable
+	probes  *probeTable
 	server  requestServer
 	gossip  *gossipRouter
 	parts   partScheduler
@@ -77,6 +78,7 @@ func New(options Options) (*Network, error) {
 	n := &Network{Options: options, sessions: map[types.EdKey]*session{}, pending: socket.NewPendingTable()}
 	n.dialer = dialer{Network: n, dialing: map[types.EdKey]dialRequest{}, delays: map[types.EdKey]dialDelay{}}
 	n.scores = scoreTable{slotDuration: n.Core.Config.Slots(1), entries: map[types.EdKey]*score{}}
+	n.probes = newProbeTable()
 	n.server = newRequestServer(n.ServeRate)
 	var err error
 	n.host, err = newHost(n.Identity.PrivateKey, n.Identity.Client, gater{n})

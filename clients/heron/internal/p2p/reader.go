@@ -33,7 +33,7 @@ func (n *Network) readSession(stream network.Stream) {
 			defer s.addReader(-1)
 			err = ssz.DecodeThen(payload, func(hello *wire.Hello) error {
 				n.handleHello(s, hello)
-				if s.getInfo().trust.isServed() {
+				if s.getInfo().trust.isServed() || n.probes.isKept(s) {
 					n.pending.Remove(stream.Conn().RemoteMultiaddr().String())
 				}
 				return nil
@@ -94,20 +94,32 @@ func (s *session) addReader(count int) {
 func (n *Network) handleSynced(s *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.hasSyncedFrame = true
 	if s.info.trust == trustAuthenticated || s.info.trust == trustUnverified {
 		n.Core.Sync.RecordSynced(s.key)
+	}
+}
+
+// recordStatus passes a status to the sync machine. The caller holds s.mutex.
+func (n *Network) recordStatus(s *session, status *wire.Status) {
+	hasWork := n.Core.Sync.RecordStatus(syncer.Peer{Key: s.key, Member: s.info.member, Client: s.info.clientName, IsUnverified: s.info.trust == trustUnverified}, status)
+	if hasWork {
+		n.Core.Signals.SyncTasks.Notify()
 	}
 }
 
 func (n *Network) handleStatus(s *session, status *wire.Status) {
 	clockSlot := n.Core.Chain.GetClockSlot()
 	s.mutex.Lock()
+	if s.info.trust == trustProbed {
+		select {
+		case s.probedStatuses <- status:
+		default:
+		}
+	}
 	isFlood := s.statuses.Increment(clockSlot) == maxReceivedStatuses+1
 	if s.info.trust == trustAuthenticated || s.info.trust == trustUnverified {
-		hasWork := n.Core.Sync.RecordStatus(syncer.Peer{Key: s.key, Member: s.info.member, Client: s.info.clientName, IsUnverified: s.info.trust == trustUnverified}, status)
-		if hasWork {
-			n.Core.Signals.SyncTasks.Notify()
-		}
+		n.recordStatus(s, status)
 	}
 	s.mutex.Unlock()
 	n.Core.Parts.RecordStatus(s.key, status)

@@ -12,9 +12,11 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	manet "github.com/multiformats/go-multiaddr/net"
 	"github.com/multiformats/go-multistream"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -44,6 +46,9 @@ const (
 	trustAuthenticated
 	// trustDeparting is that of a removed member's node, which only gets statuses and responses (CRED-6).
 	trustDeparting
+	// trustProbed lasts during a probe, and trustProbeFailed from its failure until the refusal (NET-SESSION-5).
+	trustProbed
+	trustProbeFailed
 	trustClosing
 )
 
@@ -58,6 +63,7 @@ type sessionInfo struct {
 	clientName     string
 	highestVersion uint64
 	remoteAddress  string
+	source         socket.Source
 	isOutbound     bool
 	isDismissed    bool
 }
@@ -87,6 +93,9 @@ type session struct {
 	info       sessionInfo
 	credential *wire.CredentialChecker
 	entry      wire.PeerEntry
+	// probedStatuses passes a status to the probe, and hasSyncedFrame keeps a Synced frame until its end.
+	probedStatuses chan *wire.Status
+	hasSyncedFrame bool
 	// readerCount counts the open session streams that had a Hello; helloTimer runs while it is 0.
 	readerCount                      int
 	helloTimer                       *time.Timer
@@ -157,7 +166,13 @@ func (n *Network) getSession(connection network.Conn) *session {
 	defer s.mutex.Unlock()
 	s.info.isOutbound = s.info.isOutbound || connection.Stat().Direction == network.DirOutbound
 	s.info.remoteAddress = connection.RemoteMultiaddr().String()
+	s.info.source = getSource(connection)
 	return s
+}
+
+func getSource(connection network.ConnMultiaddrs) socket.Source {
+	ip, _ := manet.ToIP(connection.RemoteMultiaddr()) // The only transport is TCP.
+	return socket.GetSource(ip)
 }
 
 func (n *Network) disconnect(s *session) {
@@ -188,6 +203,7 @@ func (n *Network) markClosing(s *session) bool {
 		return false
 	}
 	s.info.trust = trustClosing
+	n.probes.releasePeer(s)
 	n.Core.Sync.RemovePeer(s.key)
 	n.Core.Parts.RemovePeer(s.key)
 	go n.ScheduleParts() // The caller may hold n.mutex.

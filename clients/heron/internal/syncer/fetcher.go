@@ -86,6 +86,7 @@ func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
 		err = source.fetchRecord()
 		result.hasRecord = getKnownHorizon(f.chain) > knownHorizon
 	}
+	result.lacksPin = source.lacksPin
 	if err != nil && !errors.Is(err, wire.ErrUnavailable) && rule.GetCode(err) != rule.CodeFutureSlot {
 		return result
 	}

@@ -63,11 +63,16 @@ func (s *server) verifyRecord(record *types.FinalizedRecord, headers []types.Blo
 	return s.reject(extension.Commit())
 }
 
-func (s *server) fetchRecord() error {
+func (s *server) fetchVerifiedRecord() (*types.FinalizedRecord, error) {
 	record, err := requestOne[types.FinalizedRecord](s, wire.RequestRecord, nil)
-	if err == nil {
-		err = s.verifyRecord(record, nil)
+	if err != nil {
+		return nil, err
 	}
+	return record, s.verifyRecord(record, nil)
+}
+
+func (s *server) fetchRecord() error {
+	record, err := s.fetchVerifiedRecord()
 	if err != nil {
 		return err
 	}
@@ -104,11 +109,11 @@ func (s *server) fetchPinnedHeader(headers []types.BlockHeader) (*types.BlockHea
 		return header, nil
 	}
 	if s.machine.isPinRequestDelayed(s.peer) {
-		s.task.lacksPin = true
+		s.lacksPin = true
 		return nil, wire.ErrUnavailable
 	}
 	block, err := s.fetchBlock(s.chain.Pin.Root)
-	s.task.lacksPin = s.machine.recordPinResponse(s.peer, err)
+	s.lacksPin = s.machine.recordPinResponse(s.peer, err)
 	if err != nil {
 		return nil, err
 	}

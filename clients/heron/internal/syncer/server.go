@@ -17,6 +17,10 @@ type server struct {
 	peer Peer
 	// task, if set, becomes slow if this server is.
 	task *Task
+	// isProbed disables penalties: keys cost a stranger nothing, so they would only fill tables (NET-SESSION-5).
+	isProbed bool
+	// lacksPin is Result.lacksPin.
+	lacksPin bool
 	// wasLastBlockKnown keeps the wait for a frame running, since a known block is no progress (SYNC-FETCH-2).
 	wasLastBlockKnown bool
 	// denseLocator, if set, is the next request's. forkSpanSlots is the distance between the roots of the latest one, or 0.
@@ -59,6 +63,9 @@ func (s *server) request(kind byte, payload any, maxFrames int, handle func([]by
 }
 
 func (s *server) penalize(err error) {
+	if s.isProbed {
+		return
+	}
 	isInvalid := errors.Is(err, rule.ErrReject)
 	if isInvalid || errors.Is(err, os.ErrDeadlineExceeded) || rule.GetCode(err) == rule.CodeRetiredSet {
 		s.machine.ExcludePeer(s.peer, err)

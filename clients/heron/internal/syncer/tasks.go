@@ -22,8 +22,6 @@ type Task struct {
 	pass             *pass
 	// canCompletePass is false for an unverified peer and for a stale status.
 	canCompletePass bool
-	// lacksPin excuses a task that delivers nothing because the pinned block is pruned (SYNC-PIN-2).
-	lacksPin bool
 	// Machine.mutex guards isSlow, and the wait for a frame that began at waitingSince.
 	isSlow, isWaiting bool
 	waitingSince      time.Duration
@@ -45,6 +43,8 @@ type Result struct {
 	isRedundant bool
 	// isUnavailable is set if the peer could not serve the next blocks.
 	isUnavailable bool
+	// lacksPin excuses a task that delivers nothing because the pinned block is pruned (SYNC-PIN-2).
+	lacksPin bool
 	// hasFailedBlock is set if the peer's chain has a failed block.
 	hasFailedBlock  bool
 	hasSurplusBlock bool
@@ -191,7 +191,7 @@ func (m *Machine) recordDelivery(peer *peerState, task *Task, result Result) {
 	}
 	now := m.getNow()
 	peer.lastEmptyFetchAt = now
-	if task.pass == nil || task.lacksPin {
+	if task.pass == nil || result.lacksPin {
 		return
 	}
 	if now < peer.emptyPassExpiry {
