@@ -230,10 +230,9 @@ func (s *Server) getFinalityProof(r *request) error {
 	record, err := view.Record, checkPin(view)
 	if id != "latest" {
 		slot, parseErr := parseNumber("slot", id)
-		s.Core.Chain.Read(func(*chain.View) { record, err = s.Core.Chain.Store.FindRecord(slot), cmp.Or(parseErr, err) })
+		record, err = s.Core.Chain.Archive.FindServedRecord(slot), cmp.Or(parseErr, err)
 	}
-	// A record above the view's horizon is written but not durable yet (FC-FINAL-3).
-	if err == nil && (record == nil || s.Core.Chain.GetHorizon(record) > s.Core.Chain.GetView().Horizon) {
+	if err == nil && record == nil {
 		err = newError(rule.CodeNotFound, "this node has no finality proof for %s", id)
 	}
 	if err != nil {

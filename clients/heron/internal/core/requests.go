@@ -57,6 +57,10 @@ func (c *Core) ServeRequest(kind byte, payload []byte, send SendFunc) error {
 		return serveDecoded(payload, send, c.serveAncestors)
 	case wire.RequestChunks:
 		return serveDecoded(payload, send, c.serveChunks)
+	case wire.RequestRecordAt:
+		return serveDecoded(payload, send, func(request *wire.RecordAtRequest, send SendFunc) error {
+			return sendIfPresent(c.Chain.Archive.FindServedRecord(request.Slot), send)
+		})
 	case wire.RequestHandoffs:
 		return serveDecoded(payload, send, func(request *wire.HandoffsRequest, send SendFunc) error {
 			return send.sendValue(c.Chain.Sets.ListHandoffs(request.FirstSetNumber))

@@ -54,7 +54,7 @@ func getResponseLimit(requestKind byte) int {
 		return wire.PeerListFrameLimit
 	case wire.RequestBlocksAfter, wire.RequestAncestors, wire.RequestCertifiedBlocksAfter:
 		return wire.GetBlockFrameLimit()
-	case wire.RequestRecord, wire.RequestHandoffs, wire.RequestAnchor:
+	case wire.RequestRecord, wire.RequestRecordAt, wire.RequestHandoffs, wire.RequestAnchor:
 		return wire.ProofFrameLimit
 	case wire.RequestChunks:
 		return wire.ChunkFrameLimit
@@ -133,6 +133,8 @@ func readResponseFrame(stream network.Stream, dataLimit int, timeout time.Durati
 		return data, err
 	case kind == wire.ResponseUnavailable:
 		return nil, wire.ErrUnavailable
+	case kind == wire.ResponseInvalidRequest:
+		return nil, rule.NewError("REQ-LIMIT-1", rule.CodeInvalidRequest, "the peer answered %.256q", data)
 	case kind > wire.ResponseServerError:
 		return nil, rule.Reject(rule.NewError("NET-SCORE-1", rule.CodeMalformed, "response kind=%d, expected 0..3", kind))
 	}

@@ -85,7 +85,7 @@ func (f *Fetcher) adoptBundle(bundle *Bundle) error {
 	if err := bundle.extension.Commit(); err != nil {
 		return err
 	}
-	return adoptCheckpoint(f.chain, bundle.record, bundle.block, bundle.State)
+	return f.adoptCheckpoint(bundle.record, bundle.block, bundle.State)
 }
 
 // applyWaitingBundle returns the server's error. A bundle that conflicts with the pin is fatal (SYNC-PIN-1).

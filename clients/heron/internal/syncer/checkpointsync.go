@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/proof"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
@@ -117,14 +116,15 @@ func (s *server) syncToAnchor() error {
 	if err := proof.VerifyAnchorBlock(s.chain.Rules, block, header.Root(), anchorState); err != nil {
 		return s.reject(err)
 	}
-	return adoptCheckpoint(s.chain, &anchor.Record, block, anchorState)
+	return s.adoptCheckpoint(&anchor.Record, block, anchorState)
 }
 
-func adoptCheckpoint(c *chain.Chain, record *types.FinalizedRecord, block *types.Block, anchorState *state.State) error {
-	if err := c.AdoptAnchor(record, block, anchorState); err != nil {
+func (f *Fetcher) adoptCheckpoint(record *types.FinalizedRecord, block *types.Block, anchorState *state.State) error {
+	if err := f.chain.AdoptAnchor(record, block, anchorState); err != nil {
 		return err
 	}
-	c.Logger.Info("checkpoint sync completed", "slot", block.Header.Slot, "root", block.Root, "state_root", block.Header.StateRoot)
+	f.recordBackfill.needsRestart.Store(true)
+	f.chain.Logger.Info("checkpoint sync completed", "slot", block.Header.Slot, "root", block.Root, "state_root", block.Header.StateRoot)
 	return nil
 }
 

@@ -44,6 +44,7 @@ type Fetcher struct {
 	bundle atomic.Pointer[Bundle]
 	// repairDeadlines maps each damaged block to the monotonic time at which its repair times out. It belongs to RepairBlocks.
 	repairDeadlines map[types.Root]time.Duration
+	recordBackfill  recordBackfill
 }
 
 // NewFetcher returns a fetcher for machine's chain.
@@ -103,11 +104,14 @@ func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
 	return result
 }
 
-// RunBackfill makes one request of SYNC-BACKFILL-1. It reports whether it made progress, and
+// RunBackfill makes one request of SYNC-BACKFILL-1 or SYNC-BACKFILL-2. It reports whether it made progress, and
 // chooses the peer by attempt, which the caller raises after each call without progress.
 func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 	view := f.chain.GetView()
-	if !f.chain.Archive.NeedsBackfill(view) || f.machine.RefreshState() != Ready && !view.IsPinPending {
+	if !f.chain.Archive.NeedsBackfill(view) {
+		return f.machine.RefreshState() == Ready && f.backfillRecords(ctx, view, attempt)
+	}
+	if f.machine.RefreshState() != Ready && !view.IsPinPending {
 		return false
 	}
 	if f.chain.Archive.JoinStoredHistory() {

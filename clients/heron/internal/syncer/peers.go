@@ -54,6 +54,8 @@ type peerState struct {
 	lastEmptyFetchAt time.Duration
 	// emptyPassExpiry is when the latest pass in which it delivered nothing stops counting.
 	emptyPassExpiry time.Duration
+	// lacksRecordAt is set once the peer has answered record_at with invalid_request (SYNC-BACKFILL-2).
+	lacksRecordAt bool
 	// A peer that lacksPin is not asked for it again before pinRetryAt (SYNC-PIN-2).
 	lacksPin   bool
 	pinRetryAt time.Duration

@@ -20,7 +20,7 @@ var containers = []any{
 	types.Justified{}, types.StateCore{}, types.State{}, types.Transfer{}, types.SignedTransfer{},
 	types.VoteData{}, types.Vote{}, types.SignedVote{}, types.Aggregate{}, types.Certificate{},
 	wire.Credential{}, wire.SignedCredential{}, wire.Hello{}, wire.Status{}, wire.Goodbye{},
-	wire.PeerEntry{}, wire.PeerEntries{}, wire.BlocksAfterRequest{}, wire.AncestorsRequest{}, wire.HandoffsRequest{},
+	wire.PeerEntry{}, wire.PeerEntries{}, wire.BlocksAfterRequest{}, wire.AncestorsRequest{}, wire.HandoffsRequest{}, wire.RecordAtRequest{},
 	wire.ChunksRequest{}, wire.RouteNode{}, wire.Route{}, wire.SignedRoute{},
 	wire.TransferBatch{}, wire.Attach{}, wire.NodeStatus{}, wire.Offer{}, wire.BuildRequest{},
 	wire.BuildResponse{}, wire.ConfirmRequest{}, wire.ConfirmResponse{}, wire.Headers{}, types.BlockManifest{},

@@ -47,6 +47,7 @@ const (
 	RequestChunks
 	RequestRoutes
 	RequestCertifiedBlocksAfter
+	RequestRecordAt
 )
 
 // Frame kinds of responses.
@@ -149,6 +150,9 @@ type AncestorsRequest struct {
 
 // HandoffsRequest is the payload of RequestHandoffs.
 type HandoffsRequest struct{ FirstSetNumber uint64 }
+
+// RecordAtRequest is the payload of RequestRecordAt.
+type RecordAtRequest struct{ Slot uint64 }
 
 // ChunksRequest is the payload of RequestChunks.
 type ChunksRequest struct {
