@@ -33,8 +33,9 @@ func (c *call) getSyncStatus() error {
 		progress.Phase = "blocks"
 	}
 	survey := c.Syncer.SurveyPeers()
+	reachedAgeMs := c.Syncer.ComputeReachedAgeMs(survey, view)
 	if syncState != syncer.Ready {
-		survey.ReachedStake = 0
+		survey.ReachedStake, reachedAgeMs = 0, syncer.UnreachedAgeMs
 	}
 	finalizedSlot, sourceSlot := c.Chain.GetReportedFinality(view)
 	return c.writeData(object{
@@ -44,7 +45,7 @@ func (c *call) getSyncStatus() error {
 		"clock_ms": formatNumber(uint64(now.UnixMilli())), "peer_clock_ms": formatNumber(c.GetPeerClockMs()),
 		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(c.Chain.Network.GetEpoch(sourceSlot)),
 		"earliest_slot": formatNumber(view.Earliest.Header.Slot), "backfill_slot": formatNumber(c.Chain.GetRetainedSlot(view)),
-		"reached_stake": formatNumber(survey.ReachedStake), "total_stake": formatNumber(survey.TotalStake),
+		"reached_stake": formatNumber(survey.ReachedStake), "reached_age_ms": formatNumber(reachedAgeMs), "total_stake": formatNumber(survey.TotalStake),
 	})
 }
 

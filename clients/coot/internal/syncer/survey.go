@@ -23,7 +23,9 @@ type PeerSurvey struct {
 	// ReachedPeers maps the peers that count toward ReachedStake to their members.
 	ReachedPeers map[types.EdKey]uint64
 
-	hasCurrentPeer bool
+	// reachedStatuses has the latest status of each of ReachedPeers.
+	reachedStatuses []*wire.PeerStatus
+	hasCurrentPeer  bool
 	// isThirdAhead is the test of SYNC-RETURN-1 (d).
 	isThirdAhead             bool
 	sampledStake, aheadStake uint64
@@ -61,6 +63,7 @@ func (s *Syncer) SurveyPeers() *PeerSurvey {
 		survey.hasCurrentPeer = true
 		if peer.IsEstablished && !ahead[peer.Key] {
 			reached[peer.Member], survey.ReachedPeers[peer.Key] = true, peer.Member
+			survey.reachedStatuses = append(survey.reachedStatuses, peer)
 		}
 	}
 	survey.NodeClock = types.NodeClock{ClockMs: uint64(now.UnixMilli()), TotalStake: committee.GetTotalStake()}
