@@ -6,7 +6,7 @@ Found by an independent test of the files' fixes (model-labelled). `CpyInd` with
 
 **Fix.** The value counts, and ordinary words are exempt. An exemption for deadlines of 23:59 caused bug 566 and was undone, so that refusal remains: `TestReadOrdinaryFilesThatLookFaulty` has it as an expected failure.
 
-**Test.** `TestReadValuesThatResembleMarkers`. The ambiguous time in `TestTimesApplyOnTheLocalSettlementDate` is now 23:58:59Z.
+**Test.** `TestReadValuesThatResembleMarkers`.
 
 **Cost.** Matching whole words only would pay `TESTPAYMENT`, so the exempt words are a list. A mapping file still needs its last line end, since a cut one pays another member.
 

@@ -29,6 +29,9 @@ func (g *Gateway) matchMessage(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	defer g.releaseFile(file)
+	if file.EnvelopeError != nil {
+		return gatewayapi.NewError(gatewayapi.ErrInvalidPayment, "%v", file.EnvelopeError)
+	}
 	matches := make([]gatewayapi.Match, len(file.Payments))
 	group, ctx := errgroup.WithContext(request.Context())
 	group.SetLimit(matchConcurrency)

@@ -15,3 +15,15 @@ func TestPendingPaymentWithinOneMemberIsNotRejected(t *testing.T) {
 		f.checkResponse("POST /v1/matches", message, 200, `"match":"settled"`)
 	})
 }
+
+func TestPossibleReportIsNotMatched(t *testing.T) {
+	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
+		sender, receiver := newFixture(t, network, 0, DefaultLimits), newFixture(t, network, 1, DefaultLimits)
+		sender.checkResponse(postFile, formatMessage(), 200, "<TxSts>ACSC")
+		quoted := formatMessage("Creditor", "Other")
+		for _, report := range []string{"<Recall>" + quoted + "</Recall>", `<Envelope status="RJCT">` + quoted + "</Envelope>"} {
+			receiver.checkResponse("POST /v1/matches", report, 400, "Document alone")
+		}
+		receiver.checkResponse("POST /v1/matches", "<Envelope>"+formatMessage()+"</Envelope>", 200, `"match":"settled"`)
+	})
+}

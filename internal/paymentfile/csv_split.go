@@ -15,8 +15,8 @@ const (
 	minRegularRowCount = 2
 )
 
-// trailingNumberPattern captures the number that ends "Flat 3" or "Rent €1", but not "A-3".
-var trailingNumberPattern = regexp.MustCompile(`[\s\p{Sc}]([0-9]+)$`)
+// trailingNumberPattern captures the digits that end "Flat 3", "No.3" or "Rent €1".
+var trailingNumberPattern = regexp.MustCompile(`([0-9]+)$`)
 
 // splitLikelihood rates the evidence, within one row, that an unquoted delimiter has split a value.
 type splitLikelihood int

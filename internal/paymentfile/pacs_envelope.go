@@ -70,8 +70,14 @@ func (r *pacsReader) readEnvelopeChildren(name string) error {
 	} else if getSchemeEnvelopePattern().MatchString(name) {
 		return nil
 	}
-	r.restrictEnvelope(fmt.Errorf("element %.80s is not part of a known envelope and may mark a report, expected only pacs.008 or pacs.009; if the message is a payment order, import its Document alone", name))
+	r.markPossibleReport(fmt.Errorf("element %.80s is not part of a known envelope and may mark a report, expected only pacs.008 or pacs.009; if the message is a payment order, import its Document alone", name))
 	return nil
+}
+
+// markPossibleReport sets File.EnvelopeError.
+func (r *pacsReader) markPossibleReport(cause error) {
+	r.restrictEnvelope(cause)
+	r.builder.file.EnvelopeError = cmp.Or(r.builder.file.EnvelopeError, cause)
 }
 
 // restrictEnvelope applies restriction, which may be nil, to every payment.

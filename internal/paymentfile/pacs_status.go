@@ -22,7 +22,7 @@ func (r *pacsReader) checkEnvelopeField(name, value string) {
 		return
 	}
 	if getReportValuePattern().MatchString(value) || getStatusNamePattern().MatchString(name) && !getOrderStatusPattern().MatchString(value) {
-		r.restrictEnvelope(fmt.Errorf("%.80s=%.80q in the envelope may mark a report; if the message is a payment order, import its Document alone", name, value))
+		r.markPossibleReport(fmt.Errorf("%.80s=%.80q in the envelope may mark a report; if the message is a payment order, import its Document alone", name, value))
 	}
 }
 

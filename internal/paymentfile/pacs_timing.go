@@ -58,12 +58,15 @@ func (r *pacsReader) readTiming(query *xmlQuery, transaction *xmlElement) (resul
 
 // moveToLocalDate returns the instant on date, in the bank's zone, that has the time of day of limit, which is on date in its own offset.
 // The two can be a day apart. UTC says nothing about the sender's calendar, so the bank's counts, unless that alone
-// would make the payment expire. Any other offset may be that of the sender's calendar, so the time is ambiguous.
+// decides whether the payment expires. Any other offset may be that of the sender's calendar, so the time is ambiguous.
 func (o Options) moveToLocalDate(element *xmlElement, limit time.Time, date string) (_ time.Time, restriction error) {
 	dayCount := cmp.Compare(date, limit.In(o.Now.Location()).Format(time.DateOnly))
 	moved := limit.Add(time.Duration(dayCount) * 24 * time.Hour)
 	_, offsetSeconds := limit.Zone()
-	isExpiryUncertain := element.name != "FrTm" && !moved.After(o.Now) && limit.After(o.Now)
+	hasOnlyMovedPassed := !moved.After(o.Now) && limit.After(o.Now)
+	// Once date has ended in UTC, the message is due only in the bank's calendar.
+	hasOnlyLimitPassed := moved.After(o.Now) && !limit.After(o.Now) && o.Now.UTC().Format(time.DateOnly) == date
+	isExpiryUncertain := element.name != "FrTm" && (hasOnlyMovedPassed || hasOnlyLimitPassed)
 	if dayCount != 0 && offsetSeconds != 0 || isExpiryUncertain {
 		restriction = describeValue(element.name, element.text, fmt.Errorf("ambiguous: %s or %s; write the time with the offset of TZ, %s, or set TZ to the zone of the settlement date",
 			limit.Format(time.RFC3339), moved.Format(time.RFC3339), o.Now.Format("-07:00")))

@@ -63,6 +63,8 @@ type File struct {
 	Payments          []Payment
 	PaymentCount      int    // The length of Payments, which a caller may free.
 	Total             uint64 // Sum of the amounts, in minor units.
+	// EnvelopeError, unless nil, is why the file may be a report that only quotes the message. It also restricts every payment.
+	EnvelopeError error
 }
 
 // Options configures Read. Only Currency is required.

@@ -85,6 +85,7 @@ func TestRefuseSplitDescriptionAmongRegularRows(t *testing.T) {
 	for _, test := range []struct{ description, amount string }{
 		{"Invoices 4713,4714", "12.50"}, {"Invoices 4713,4714", "12"}, {"Rent,2027", "12.50"}, {"Flat 3,100", "4710"}, {"Rent 1,250.00", "1250"},
 		{"Loan, 9000.00", "12.50"}, {"Loan, 9000.00", "12"}, {"Loan , 9000.00", "12"}, {"Loan,  9000.00", "12.50"}, {"Rent,  2027", "12"},
+		{"4713,4714", "1250"}, {"Invoices #4713,4714", "1250"}, {"Invoice No.4713,4714", "1250"}, {"INV-4713,4714", "1250"}, {"Rent EUR1,250.00", "1250"},
 	} {
 		checkRefusals(t, newOptions(t), map[string]string{
 			regularRows + test.description + "," + test.amount + "\n":         "quote the value, or make name the last column",
@@ -114,6 +115,14 @@ func TestRefuseEndOfDayDeadlineThatMayHavePassed(t *testing.T) {
 	for offsetHours, expected := range map[int]string{9: "ambiguous", 0: "", -5: ""} {
 		options.Now = options.Now.In(time.FixedZone("", offsetHours*3600))
 		checkRefusals(t, options, map[string]string{editPacs("<!--transaction-->", formatTimeLimit("RjctTm", "23:59:59Z")): expected})
+	}
+}
+
+func TestRefuseDeadlineThatHasPassedTodayInUTC(t *testing.T) {
+	options := newOptions(t)
+	options.Now = time.Date(2026, 3, 10, 6, 0, 0, 0, time.FixedZone("", -5*3600))
+	for limit, expected := range map[string]string{"03:00:00Z": "ambiguous", "03:00:00+00:00": "ambiguous", "22:00:00-05:00": "", "16:00:00Z": ""} {
+		checkRefusals(t, options, map[string]string{editPacs("<!--transaction-->", formatTimeLimit("RjctTm", limit)): expected})
 	}
 }
 
