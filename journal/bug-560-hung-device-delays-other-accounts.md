@@ -12,4 +12,4 @@
 
 **Alternatives and mistakes.** Concurrent signing within the round still costs 5 s for each round. Jobs without a limit would make a slow device look stalled, since each key's timer runs while it is queued there. A fixed limit lets a hung device take every permit, and the outbox cannot tell which keys share a device. So the limit holds only while its holders get signatures.
 
-The search for a key that is not loaded yet, as after a rotation, is still in the round. On a hung device it costs 5 s for each 8 such keys, once.
+The search for a key that is not loaded yet, as after a rotation, stayed in the round until bug 650.

@@ -10,4 +10,4 @@
 
 **Cost.** A block's records are buffered whole, for which the buffer was reserved already.
 
-**Alternatives and mistakes.** A timeout in `execute` alone is unsafe: its callers share variables with the command, and `Enqueue` reads one to decide between "stored nothing" and `ErrPossiblyQueued`. For that reason a *read* that hangs inside a command still holds that one caller.
+**Alternatives and mistakes.** A timeout in `execute` alone is unsafe: its callers share variables with the command, and `Enqueue` reads one to decide between "stored nothing" and `ErrPossiblyQueued`. For that reason a *read* that hangs inside a command held that one caller until bug 651.

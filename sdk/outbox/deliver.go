@@ -274,7 +274,8 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 	d := &delivery{outbox: o, batch: batch, stage: stage, entries: make([]*entry, len(batch)), done: make(chan struct{})}
 	deferred, release := o.deferCancellation(ctx)
 	defer release()
-	if err := o.execute(deferred, func() error { return o.startDelivery(ctx, d, isReleased) }); err != nil {
+	detachBatch := func() { d.batch = slices.Clone(batch) }
+	if err := o.executeDetachable(deferred, func() error { return o.startDelivery(ctx, d, isReleased) }, detachBatch); err != nil {
 		d.markAbandoned()
 		return nil, err
 	}
@@ -317,7 +318,8 @@ func (o *Outbox) describeTimeout(ctx context.Context) error {
 }
 
 func (o *Outbox) startDelivery(ctx context.Context, d *delivery, isReleased bool) (err error) {
-	for index, payment := range d.batch {
+	for index := range d.batch {
+		payment := d.batch[index] // A caller that returns during a read replaces d.batch.
 		d.entries[index], err = o.findEntry(payment)
 		if err != nil {
 			return err

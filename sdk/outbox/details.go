@@ -99,6 +99,9 @@ func (d *delivery) resolveUnverified(ctx context.Context) {
 		}
 	}
 	_, _ = comparison.collectResults(ctx) // A conflict is among the results too.
+	if comparison.isDetached {
+		return
+	}
 	for position, result := range comparison.results {
 		if result.Finalized {
 			d.resolvedStatuses = setElement(d.resolvedStatuses, uint64(indices[position]), result.TransferStatus)

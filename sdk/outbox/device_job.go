@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 )
 
 // A key that is not in memory may hang, so it never signs in the submission round, which all accounts share.
@@ -18,14 +19,14 @@ const (
 	permitTimeout = time.Second
 )
 
-// deviceSignature is used only while signer is the account's, so a rotation or a node's refusal discards it.
+// deviceSignature is used only while the key of signer is the account's. A node's refusal discards it.
 type deviceSignature struct {
 	signer *accountSigner
 	value  types.EdSignature
 }
 
 func (l *link) hasSignatureOf(signer *accountSigner) bool {
-	return l.deviceSignature != nil && l.deviceSignature.signer == signer
+	return l.deviceSignature != nil && l.deviceSignature.signer.publicKey == signer.publicKey
 }
 
 func (s *accountSigner) isInDevice() bool {
@@ -47,20 +48,63 @@ func (o *Outbox) startDeviceJob(c *chain, signer *accountSigner, start int) {
 	o.goroutines.Go(func() {
 		reportSignature, release := o.deviceJobs.acquirePermit(o.ctx)
 		startTime := time.Now()
-		err := o.signBatch(o.ctx, &b, reportSignature)
+		var signatureTime atomic.Pointer[time.Time] // Of the latest success.
+		err := o.signBatch(o.ctx, &b, func(err error) {
+			reportSignature()
+			if err == nil {
+				signatureTime.Store(new(time.Now()))
+			}
+		})
+		release()
+		_ = o.update(o.ctx, func() { // It fails only if the outbox has stopped.
+			c.hasDeviceJob = false
+			for index, item := range b.items { // Also after an error, or a device that often fails would complete no job.
+				if signature := b.transfers[index].Signature; signature != (types.EdSignature{}) {
+					item.link.deviceSignature = &deviceSignature{signer, signature}
+				}
+			}
+			if latest := signatureTime.Load(); latest != nil {
+				c.keyOutage, startTime = keyOutage{}, *latest
+			}
+			switch {
+			case o.ctx.Err() != nil:
+			case err != nil:
+				o.handleSignError(c, startTime, err)
+			default:
+				o.scheduleChain(c)
+			}
+		})
+	})
+}
+
+// startKeyJob has the signer of c found, and c scheduled again. It counts as the chain's device job, because the search may call a device.
+func (o *Outbox) startKeyJob(c *chain) {
+	if c.hasDeviceJob {
+		return
+	}
+	c.hasDeviceJob = true
+	query, node := newAccountQuery(c), o.node
+	o.goroutines.Go(func() {
+		reportProgress, release := o.keyJobs.acquirePermit(o.ctx)
+		_, err := sdk.Call(o.ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
+			ctx, cancel := context.WithTimeout(o.ctx, stallTimeout+o.computeSubmitTimeout(0))
+			defer cancel()
+			return struct{}{}, o.runQuery(ctx, client, &query)
+		})
+		reportProgress()
 		release()
 		_ = o.update(o.ctx, func() { // It fails only if the outbox has stopped.
 			c.hasDeviceJob = false
 			switch {
 			case o.ctx.Err() != nil:
 			case err != nil:
-				o.handleSignError(c, startTime, err)
+				o.warnings.addRetry(err)
+				o.resetCheck(c)
+				o.blockChain(c)
 			default:
-				for index, item := range b.items {
-					item.link.deviceSignature = &deviceSignature{signer, b.transfers[index].Signature}
-				}
-				c.keyOutage = keyOutage{}
-				o.scheduleChain(c)
+				// A refusal by the previous node is no reason to leave the current one.
+				query.isAnswered, query.needsKey = true, query.needsKey && o.node == node
+				o.applyQuery(&query)
 			}
 		})
 	})

@@ -9,21 +9,22 @@ import (
 // ListDropped returns the payments that version 0.2.0 had stored and then lost from the queue when its disk was full, by
 // sender and in order. They are not sent, because the bank may have made them in another way since. One is listed until it
 // is enqueued again, or the outbox reads a result for it. Until none is left, each call reads the whole file.
-func (o *Outbox) ListDropped(ctx context.Context) (dropped []Payment, _ error) {
+func (o *Outbox) ListDropped(ctx context.Context) ([]Payment, error) {
 	var header fileHeader
 	var log logFile // A reader of its own, so that the loop does not wait.
 	err := o.execute(ctx, func() (err error) {
-		log = logFile{file: o.store.log.file, salt: o.store.log.salt, length: o.store.log.length}
-		header, err = readFileHeader(log.file)
+		log = logFile{file: o.store.log.file.(monitoredFile).storageFile, salt: o.store.log.salt, length: o.store.log.length}
+		header, err = readFileHeader(o.store.log.file)
 		return err
 	})
 	if err != nil || header.IsQueueComplete {
 		return nil, err
 	}
-	unfinalized, err := log.listUnfinalized(ctx)
+	unfinalized, err := runAbandonable(func() ([]*entry, error) { return log.listUnfinalized(ctx) }, func() error { return context.Cause(ctx) })
 	if err != nil {
 		return nil, o.wrapFileError(err)
 	}
+	var dropped []Payment
 	err = o.execute(ctx, func() error {
 		for _, e := range unfinalized {
 			results, _, err := o.findResults(e.UETR)
@@ -40,7 +41,10 @@ func (o *Outbox) ListDropped(ctx context.Context) (dropped []Payment, _ error) {
 		}
 		return nil
 	})
-	return dropped, err
+	if err != nil {
+		return nil, err
+	}
+	return dropped, nil
 }
 
 // listUnfinalized returns the payments that no record follows. It relies on no snapshot.

@@ -89,7 +89,12 @@ type admission struct {
 	claimedIndices map[uint64]bool
 	// synced, unless nil, is closed when the payments are durable.
 	synced <-chan struct{}
+	// isDetached is set if the call returns while the loop still uses the other fields.
+	isDetached bool
 }
+
+// detachBatch returns the caller's slice to it. The loop therefore keeps no copy of a.batch across a read of the file.
+func (a *admission) detachBatch() { a.batch, a.isDetached = slices.Clone(a.batch), true }
 
 func (a *admission) hasNeeds() bool {
 	return a.needsOwners || len(a.staleMembers) > 0 || len(a.missingKeys) > 0 || len(a.tagKeys.requestedKeys) > 0
@@ -108,11 +113,11 @@ func (a *admission) admitPayments(ctx context.Context) error {
 		return errors.New("an outbox with Options.IsQueryOnly stores no payment")
 	}
 	a.requestTime = time.Now()
-	err := a.execute(ctx, a.decideBatch)
+	err := a.executeDetachable(ctx, a.decideBatch, a.detachBatch)
 	for err == nil && a.hasNeeds() {
 		err = a.fetchNeeds(ctx)
 		if err == nil {
-			err = a.execute(ctx, a.decideBatch)
+			err = a.executeDetachable(ctx, a.decideBatch, a.detachBatch)
 		}
 	}
 	if err == nil && len(a.refusals) > 0 {
@@ -121,7 +126,7 @@ func (a *admission) admitPayments(ctx context.Context) error {
 	if err == nil && a.isBlockedByGap() {
 		return a.gapError
 	}
-	if a.synced == nil {
+	if !a.isStored || !a.isDetached && a.synced == nil {
 		return err
 	}
 	if err == nil {
@@ -139,7 +144,8 @@ func (a *admission) decideBatch() error {
 	a.isNew, a.hasQueued = make([]bool, len(a.batch)), false
 	a.tagKeys.requestedKeys, a.matchIndices = nil, nil
 	firstIndexByUETR := make(map[UETR]int32, len(a.batch))
-	for index, payment := range a.batch {
+	for index := range a.batch {
+		payment := a.batch[index] // See detachBatch.
 		firstIndex, isRepeated := firstIndexByUETR[payment.UETR]
 		if !isRepeated {
 			firstIndexByUETR[payment.UETR] = int32(index)
@@ -347,7 +353,8 @@ func setElement[Value any](elements map[uint64]Value, key uint64, value Value) m
 func (a *admission) storeBatch() error {
 	a.storeSenders()
 	var entries []*entry
-	for index, payment := range a.batch {
+	for index := range a.batch {
+		payment := a.batch[index] // See detachBatch.
 		if !a.isNew[index] {
 			continue
 		}

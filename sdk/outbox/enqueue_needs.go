@@ -18,6 +18,7 @@ import (
 func (a *admission) fetchNeeds(ctx context.Context) error {
 	ctx, release := a.bindContext(ctx)
 	defer release()
+	var attemptedAt time.Time // The wait for a node is no part of a keyOutage.
 	fetch := func() error {
 		if err := a.fetchOwners(ctx); err != nil {
 			return err
@@ -25,6 +26,7 @@ func (a *admission) fetchNeeds(ctx context.Context) error {
 		if err := a.checkMembers(ctx); err != nil {
 			return err
 		}
+		attemptedAt = time.Now()
 		if err := a.fetchKeys(ctx); err != nil {
 			return err
 		}
@@ -39,7 +41,6 @@ func (a *admission) fetchNeeds(ctx context.Context) error {
 	var outage keyOutage
 	var keyError error
 	err := a.nodes.Retry(ctx, a.warnings.addRetry, func() error {
-		attemptedAt := time.Now()
 		err := fetch()
 		if _, isKeyError := errors.AsType[keyAccessError](err); !isKeyError {
 			return err

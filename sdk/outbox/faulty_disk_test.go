@@ -25,6 +25,8 @@ type DiskFaults struct {
 	OnSync func() error
 	// OnWrite, unless nil, runs before each write returns.
 	OnWrite func()
+	// OnRead, unless nil, runs before each read.
+	OnRead func()
 }
 
 type diskWrite struct {
@@ -58,6 +60,16 @@ func (d *FaultyDisk) GetOptions() Options {
 type faultyFile struct {
 	storageFile
 	disk *FaultyDisk
+}
+
+func (f faultyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.disk.mutex.Lock()
+	onRead := f.disk.faults.OnRead
+	f.disk.mutex.Unlock()
+	if onRead != nil {
+		onRead()
+	}
+	return f.storageFile.ReadAt(buffer, offset)
 }
 
 func (f faultyFile) WriteAt(content []byte, offset int64) (int, error) {

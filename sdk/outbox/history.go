@@ -211,7 +211,7 @@ func (o *Outbox) readUsefulBlocks(ctx context.Context, client *sdk.Client, missi
 			}
 			return err
 		})
-		return uselessCount < maxUselessBlocks && len(missing.ranges) > 0, err
+		return err == nil && uselessCount < maxUselessBlocks && len(missing.ranges) > 0, err
 	})
 	return slot, err
 }

@@ -92,8 +92,14 @@ type command struct {
 
 // execute runs a function on the loop, and returns when its changes are written. The function
 // returns only failures of the file, which stop the outbox. Once it has started, ctx has an effect only
-// if the file is stalled. The function has then run to its end, and its changes are written when the stall ends.
+// if the file is stalled. Its changes are then written when the stall ends. A function that reads the file
+// may still be running, so after an error its caller must not use the variables that the two share.
 func (o *Outbox) execute(ctx context.Context, run func() error) error {
+	return o.executeDetachable(ctx, run, func() {})
+}
+
+// executeDetachable is execute, and calls detach, with the loop suspended in a read, if it returns before run has.
+func (o *Outbox) executeDetachable(ctx context.Context, run func() error, detach func()) error {
 	c := &command{run: run, done: make(chan error, 1)}
 	select {
 	case o.commands <- c:
@@ -111,7 +117,7 @@ func (o *Outbox) execute(ctx context.Context, run func() error) error {
 		return o.describeCancellation(ctx)
 	}
 	_, err := runAbandonable(func() (struct{}, error) { return struct{}{}, <-c.done }, func() error {
-		if c.hasRun.Load() && o.CheckFile() != nil {
+		if c.hasRun.Load() && o.CheckFile() != nil || o.fileStalls.runIfStalled(readOperation, detach) {
 			return o.describeCancellation(ctx)
 		}
 		return nil
@@ -152,7 +158,9 @@ func (o *Outbox) runTransaction(first *command) {
 	}
 	o.commandTime = time.Now()
 	if err == nil {
+		o.fileStalls.startCall(readOperation) // It starts with a stat.
 		err = o.store.beginLocked()
+		o.fileStalls.endCall(readOperation)
 	}
 	for index := 0; err == nil && index < len(group); index++ {
 		o.commandTime = time.Now()

@@ -98,7 +98,8 @@ type Outbox struct {
 	tagKeyCache sync.Map
 	fileStalls  stallMonitor[fileOperation]
 	keyStalls   stallMonitor[types.EdKey]
-	deviceJobs  deviceJobLimiter
+	// A search for a key does not wait for the permits of devices that are signing.
+	deviceJobs, keyJobs deviceJobLimiter
 
 	loopState
 }
@@ -161,6 +162,7 @@ func newOutbox(path string, options Options) *Outbox {
 	}
 	o.warnings.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	o.deviceJobs.permits = make(chan struct{}, maxDeviceJobs)
+	o.keyJobs.permits = make(chan struct{}, queryConcurrency)
 	o.ctx, o.cancel = context.WithCancelCause(context.Background())
 	o.close = sync.OnceValue(o.closeFile)
 	for _, s := range []*signal{&o.syncSignal, &o.submitSignal, &o.headSignal, &o.outgoingSignal, &o.incomingSignal, &o.repairSignal, &o.contentionSignal, &o.checkSignal} {

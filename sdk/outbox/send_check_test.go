@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
@@ -15,10 +16,14 @@ import (
 
 // openCurrentOutbox returns an outbox that uses only node 0, and has just read the proof of the clock's slot, which is 30.
 func (f *fixture) openCurrentOutbox(transport http.RoundTripper) *outbox.Outbox {
+	return f.openCurrentOutboxWith(transport, outbox.Testing{})
+}
+
+func (f *fixture) openCurrentOutboxWith(transport http.RoundTripper, hooks outbox.Testing) *outbox.Outbox {
 	f.sleepUntilSlot(1)
 	nodes, err := sdk.NewPool([]string{f.Nodes[0].URL()}, sdk.Options{Transport: transport, GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, transport).GetVerifier(), OwnNodeCount: 1})
 	f.requireNoError(err)
-	box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Nodes: nodes})
+	box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Nodes: nodes, Testing: hooks})
 	f.finalize(box, unpaidPayments)
 	f.finalizeClockSlot(30)
 	f.requireNoError(box.CatchUp(f.t.Context()))
@@ -57,6 +62,24 @@ func TestSendCheckExpiresInAnOutage(t *testing.T) {
 		}})
 		time.Sleep(10 * time.Second)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{})
+		f.requireCancellation(box, repeatedPayments)
+	})
+}
+
+func TestSendCheckExpiresBetweenSigningAndSubmission(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		var isPaused atomic.Bool
+		box := f.openCurrentOutboxWith(f.Network, outbox.Testing{OnSigned: func(types.SignedTransfer, types.TransferID) {
+			if isPaused.Swap(false) {
+				time.Sleep(4 * time.Second)
+			}
+		}})
+		isPaused.Store(true)
+		_, err := box.Enqueue(f.t.Context(), repeatedPayments)
+		f.requireNoError(err)
+		f.finalizeClockSlot(31)
+		f.payFromOtherAccount()
+		time.Sleep(10 * time.Second)
 		f.requireCancellation(box, repeatedPayments)
 	})
 }

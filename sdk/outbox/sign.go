@@ -79,12 +79,12 @@ func (o *Outbox) findSigner(account uint64, publicKey types.EdKey) (*accountSign
 	return &accountSigner{Signer: signer, publicKey: publicKey}, nil
 }
 
-// signBatch signs the transfers that have no signature yet, and calls reportSignature after each attempt.
-func (o *Outbox) signBatch(ctx context.Context, b *batch, reportSignature func()) (err error) {
+// signBatch signs the transfers that have no signature yet, and passes the error of each attempt to reportAttempt, concurrently.
+func (o *Outbox) signBatch(ctx context.Context, b *batch, reportAttempt func(error)) (err error) {
 	signTransfer := func(index int) (err error) {
 		if signed := &b.transfers[index]; signed.Signature == (types.EdSignature{}) {
 			signed.Signature, err = keys.SignMessage(b.items[index].signer, signed.Transfer, o.nodes.GetGenesisRoot())
-			reportSignature()
+			reportAttempt(err)
 		}
 		return err
 	}

@@ -51,24 +51,40 @@ func (m *stallMonitor[Resource]) endCall(resource Resource) {
 }
 
 func (m *stallMonitor[Resource]) isStalled(resource Resource) bool {
+	return m.runIfStalled(resource, func() {})
+}
+
+// runIfStalled keeps the stalled calls from ending while run runs.
+func (m *stallMonitor[Resource]) runIfStalled(resource Resource, run func()) (isStalled bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	calls := m.calls[resource]
-	return calls.count > 0 && time.Since(calls.progressAt) >= stallTimeout
+	isStalled = calls.count > 0 && time.Since(calls.progressAt) >= stallTimeout
+	if isStalled {
+		run()
+	}
+	return isStalled
 }
 
 type fileOperation uint8
 
 const (
 	lockOperation fileOperation = iota
+	readOperation
 	writeOperation
 	syncOperation
 )
 
-// monitoredFile reports its writes and fsyncs to stalls.
+// monitoredFile reports its reads, writes and fsyncs to stalls. Only the loop reads through it.
 type monitoredFile struct {
 	storageFile
 	stalls *stallMonitor[fileOperation]
+}
+
+func (f monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.stalls.startCall(readOperation)
+	defer f.stalls.endCall(readOperation)
+	return f.storageFile.ReadAt(buffer, offset)
 }
 
 func (f monitoredFile) WriteAt(content []byte, offset int64) (int, error) {
@@ -88,6 +104,8 @@ func (o *Outbox) CheckFile() error {
 	switch {
 	case o.fileStalls.isStalled(lockOperation):
 		return o.wrapFileError(fmt.Errorf("%w for %s; resume or end that process", errLocked, stallTimeout))
+	case o.fileStalls.isStalled(readOperation):
+		return o.wrapFileError(fmt.Errorf("a read has not returned for %s; check its disk", stallTimeout))
 	case o.fileStalls.isStalled(writeOperation) || o.fileStalls.isStalled(syncOperation):
 		return o.wrapFileError(fmt.Errorf("a write or an fsync has not returned for %s; check its disk", stallTimeout))
 	}

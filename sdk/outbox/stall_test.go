@@ -146,3 +146,44 @@ func TestHungDeviceDoesNotDelayOtherAccounts(t *testing.T) {
 		f.finalize(box, hung)
 	})
 }
+
+func TestHungReadDoesNotBlockItsCaller(t *testing.T) {
+	for _, method := range []string{"Enqueue", "Deliver", "Lookup", "ListDropped"} {
+		t.Run(method, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				var disk outbox.FaultyDisk
+				box, batch := f.openWith(f.newPath(), disk.GetOptions()), newPayments(0, 0, 2)
+				f.finalize(box, batch[:1])
+				startTime := time.Now()
+				waitForRecovery := func() { time.Sleep(time.Minute - time.Since(startTime)) }
+				disk.SetFaults(outbox.DiskFaults{OnRead: waitForRecovery})
+				ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
+				defer cancel()
+				var err error
+				switch method {
+				case "Enqueue":
+					_, err = box.Enqueue(ctx, batch)
+				case "Deliver":
+					_, err = box.Deliver(ctx, batch, outbox.StageFinalized, nil)
+				case "Lookup":
+					_, err = box.Lookup(ctx, batch[0].UETR)
+				case "ListDropped":
+					_, err = box.ListDropped(ctx)
+				}
+				if duration := time.Since(startTime); duration > 6*time.Second || !errors.Is(err, context.DeadlineExceeded) || box.CheckFile() == nil {
+					f.t.Errorf("error=%v after %s, expected a timeout and a stalled file within 6s", err, duration)
+				}
+				batch[1].Amount++ // The caller owns batch again.
+				waitForRecovery()
+				var expected []outbox.Payment
+				if errors.Is(err, outbox.ErrPossiblyQueued) {
+					expected = newPayments(0, 1, 1)
+				}
+				if queued, err := box.ListQueued(); err != nil || !slices.Equal(queued, expected) {
+					f.t.Errorf("queued=%v error=%v, expected %v", queued, err, expected)
+				}
+				f.finalize(box, newPayments(0, 0, 2))
+			})
+		})
+	}
+}

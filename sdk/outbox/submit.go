@@ -48,7 +48,12 @@ type batch struct {
 	transfers []types.SignedTransfer // One for each item.
 	queries   []accountQuery
 	isFull    bool
+	// checkTime is the loopState.sendCheckTime that allowed the items.
+	checkTime time.Time
 }
+
+// errCheckExpired reports a batch that was not sent, because its checkTime is older than maxReadAgeSlots.
+var errCheckExpired = errors.New("the send check expired before the submission")
 
 // scheduleChain has c visited by the next batch if it has something to send.
 func (o *Outbox) scheduleChain(c *chain) {
@@ -106,23 +111,32 @@ func (o *Outbox) submitRound(ctx context.Context, client *sdk.Client) (batches [
 	return batches, group.Wait()
 }
 
+func (o *Outbox) computeSubmitTimeout(transferCount int) time.Duration {
+	timeout := max(submitTimeoutSlots*o.slotDuration, minSubmitTimeout) + time.Duration(transferCount)*submitTimeoutPerTransfer
+	return timeout * time.Duration(o.nodes.GetBackoffFactor())
+}
+
 func (o *Outbox) submitBatch(ctx context.Context, client *sdk.Client, b batch) (err error) {
-	err = o.signBatch(ctx, &b, func() {}) // Only keys in memory are left to sign.
-	timeout := max(submitTimeoutSlots*o.slotDuration, minSubmitTimeout) + time.Duration(len(b.items))*submitTimeoutPerTransfer
-	requestContext, cancel := context.WithTimeout(ctx, timeout*time.Duration(o.nodes.GetBackoffFactor()))
+	err = o.signBatch(ctx, &b, func(error) {}) // Only keys in memory are left to sign.
+	requestContext, cancel := context.WithTimeout(ctx, o.computeSubmitTimeout(len(b.items)))
 	defer cancel()
 	var answers []sdk.TransferStatus
 	if len(b.items) > 0 && err == nil {
 		answers, err = o.postBatch(requestContext, client, &b)
 	}
-	if err == nil {
+	isExpired := errors.Is(err, errCheckExpired)
+	if err == nil || isExpired {
 		err = o.runQueries(requestContext, client, b.queries)
 	}
 	updateError := o.update(ctx, func() {
 		if errors.Is(err, sdk.ErrRateLimited) {
 			o.statistics.BackpressureCount++
 		}
-		o.applySubmissionAnswers(b.items, answers)
+		if isExpired {
+			o.discardBatch(b.items)
+		} else {
+			o.applySubmissionAnswers(b.items, answers)
+		}
 		for _, item := range b.items {
 			item.link.isSigned, item.chain.keyOutage = true, keyOutage{}
 			if err != nil && !errors.Is(err, sdk.ErrRateLimited) {
@@ -146,12 +160,26 @@ func (o *Outbox) postBatch(ctx context.Context, client *sdk.Client, b *batch) ([
 			o.options.Testing.OnSigned(b.transfers[index], item.link.id)
 		}
 	}
+	// Signing, a write of the file or a pause of the process can have taken any time since takeBatch.
 	requestTime := time.Now()
+	if requestTime.Sub(b.checkTime) > maxReadAgeSlots*o.slotDuration && !o.options.Testing.DisableSendCheck {
+		return nil, errCheckExpired
+	}
 	answers, err := client.SubmitTransfers(ctx, b.transfers)
 	if err == nil {
 		o.reportExchange(Exchange{Client: client, IsSubmission: true, RequestTime: requestTime, Answers: answers}, b.items)
 	}
 	return answers, err
+}
+
+// discardBatch follows errCheckExpired. The next batch is smaller, in case signing this one took too long.
+func (o *Outbox) discardBatch(items []batchItem) {
+	o.batchLimit = max(len(items)/4, minSubmitBatch)
+	for _, item := range items {
+		if item.link.isAcknowledged {
+			o.resendWindow++
+		}
+	}
 }
 
 // takeRound returns batches that share no sender. While the node's pool is full, it returns at most one.
@@ -180,13 +208,16 @@ func (o *Outbox) takeBatch() (b batch) {
 		signer := o.signers[c.account.Index]
 		switch {
 		case c.isBlocked || c.queuedCount == 0 || c.checkedSequence == 0:
-		case c.needsQueue || c.needsKey || signer == nil:
+		case c.needsQueue:
 			b.queries = append(b.queries, newAccountQuery(c))
+		case c.needsKey || signer == nil:
+			o.startKeyJob(c)
 		default:
 			o.takeTransfers(&b, c, signer)
 		}
 		b.isFull = len(b.items) >= o.batchLimit || len(b.queries) >= maxAccountQueries
 	}
+	b.checkTime = o.sendCheckTime
 	return b
 }
 
@@ -320,6 +351,9 @@ func (o *Outbox) applyRefusal(c *chain, position int, answer *sdk.TransferStatus
 		c.needsQueue = true
 	case answer.Code == sdk.ErrStaleKey || answer.Code == sdk.ErrBadSignature:
 		c.needsKey = true
+		for _, l := range c.links {
+			l.deviceSignature = nil
+		}
 		o.rewindChain(c, c.includedCount)
 	case answer.Code == sdk.ErrNonceGap && o.options.Testing.DisableResubmission && expectedPosition < c.heldCount:
 		o.blockChain(c)
