@@ -73,10 +73,11 @@ var diagnosticPaths = []string{
 }
 
 // checkCanJudgeTokens fails while the head state may lack a revocation, a key rotation or a member
-// (API-AUTH-2). A removed member's node gets no later state, so it judges by the one that it has.
+// (API-AUTH-2). A removed member's node gets no later state, so it judges by the one that it has (API-AUTH-3).
 func (s *Server) checkCanJudgeTokens() error {
 	syncState, finalized := s.Core.Sync.RefreshState(), s.Core.Chain.GetView().FinalizedState
-	isRemoved := s.Identity.Member < uint64(len(finalized.Core.Members)) && !finalized.IsActiveMember(s.Identity.Member)
+	isRemoved := s.Identity.Member < uint64(len(finalized.Core.Members)) &&
+		(!finalized.IsActiveMember(s.Identity.Member) || syncState != syncer.Ready && s.Core.Sync.IsOwnMemberPresumedRemoved())
 	if syncState == syncer.Ready || isRemoved {
 		return nil
 	}

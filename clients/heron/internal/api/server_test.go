@@ -287,3 +287,17 @@ func TestSyncingReportsTheAgeOfTheReachedStake(t *testing.T) {
 	}
 	checkAge(math.MaxUint32)
 }
+
+// API-AUTH-3: each of four members has a quarter of the stake.
+func TestNodeThatMissedItsMembersRemovalJudgesTokens(t *testing.T) {
+	s := newTestServerOf(t, fixture.NewNetworkOf(t, fixture.NewConfig(), fixture.Shape{MemberCount: 4, GroupCount: 4, AccountCount: 1, Version: 1}))
+	for member, expectedStatus := range []int{503, 200} {
+		s.Core.Sync.RecordUnknownMemberRefusal(uint64(member + 1))
+		s.checkStatus("GET", "/puddlewick/v1/accounts/0", "member", expectedStatus)
+	}
+	s.checkStatus("GET", "/puddlewick/v1/accounts/0", "rotated", 401)
+	for member, expectedStatus := range []int{200, 503} {
+		s.Core.Sync.RecordStatus(syncer.Peer{Key: types.EdKey{byte(member)}, Member: uint64(member)}, s.Core.BuildStatus())
+		s.checkStatus("GET", "/puddlewick/v1/accounts/0", "member", expectedStatus)
+	}
+}

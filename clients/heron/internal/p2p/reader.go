@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bufio"
+	"bytes"
 
 	"github.com/libp2p/go-libp2p/core/network"
 
@@ -152,6 +153,9 @@ func (n *Network) handleGoodbye(s *session, goodbye *wire.Goodbye) {
 	}
 	log("a peer sent a Goodbye", "peer", types.FormatHex(s.key[:]), "reason", goodbye.Reason, "message", string(goodbye.Message))
 	if goodbye.Reason == wire.ReasonBadCredential {
+		if info := s.getInfo(); info.trust == trustAuthenticated && bytes.Contains(goodbye.Message, []byte(rule.CodeUnknownMember)) {
+			n.Core.Sync.RecordUnknownMemberRefusal(info.member)
+		}
 		n.handleRefusal(s)
 	}
 	n.dialer.delayDial(s.key, s.getInfo().isOutbound && goodbye.Reason == wire.ReasonTooManyPeers)

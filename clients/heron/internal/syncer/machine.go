@@ -75,6 +75,8 @@ type Machine struct {
 	exclusions map[types.EdKey]exclusion
 	// isEstablished marks the peers that have been ready before (NET-STATUS-4).
 	isEstablished map[types.EdKey]bool
+	// refusingMembers have refused the node with unknown_member since it was last ready (API-AUTH-3).
+	refusingMembers memberSet
 	// failedHead is the latest announced head whose chain had a failed block.
 	failedHead types.Root
 	// running lists the tasks that have not ended. All but one are slow (SYNC-FETCH-3).
@@ -125,6 +127,9 @@ func (m *Machine) setState(state State, cause string) {
 	}
 	m.state, m.period = state, syncingPeriod{}
 	m.stateChangeCount++
+	if state == Ready {
+		m.refusingMembers = memberSet{}
+	}
 	m.IsSyncAssumed = m.IsSyncAssumed && state != Ready
 	m.Chain.Logger.Info("sync state changed", "state", state.String(), "cause", cause, "head_slot", m.Chain.GetView().Head.Header.Slot)
 	m.OnStateChange()
