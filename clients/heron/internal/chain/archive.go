@@ -80,6 +80,9 @@ func (a *Archive) JoinStoredHistory() bool {
 		if parent == nil || !a.Store.IsCanonical(parent.Root, parent.Header.Slot) {
 			break
 		}
+		if earliest == start {
+			a.checkGapEnd(start, parent.Root, parent.Header.Slot)
+		}
 		earliest = parent
 	}
 	if earliest == start {
@@ -93,11 +96,25 @@ func (a *Archive) JoinStoredHistory() bool {
 	return true
 }
 
+// NewConflictError says that subject is finalized but does not descend from finalized (SYNC-JUMP-4).
+func NewConflictError(subject string, finalized *store.Entry) error {
+	return fmt.Errorf("SYNC-JUMP-4: %s conflicts with the finalized block %s at slot=%d; keep the data directory, and audit both chains", subject, finalized.Root, finalized.Header.Slot)
+}
+
+// checkGapEnd exits if the parent of child bypasses the last block from before a checkpoint sync (SYNC-JUMP-4).
+func (a *Archive) checkGapEnd(child *store.Entry, parentRoot types.Root, parentSlot uint64) {
+	previous, _ := a.Store.FindCanonical(child.Header.Slot - 1)
+	if parentSlot <= previous.Header.Slot && parentRoot != previous.Root {
+		a.Store.Fatal(NewConflictError("the chain of the latest checkpoint sync", previous))
+	}
+}
+
 // Backfill verifies and stores the parent of child, the earliest block (SYNC-BACKFILL-1).
 func (a *Archive) Backfill(child *store.Entry, block *types.Block) error {
 	if err := proof.VerifyAnchorBlock(a.Rules, block, child.Header.ParentRoot, a.GetView().FinalizedState); err != nil {
 		return fmt.Errorf("SYNC-BACKFILL-1: %w", err)
 	}
+	a.checkGapEnd(child, block.Root, block.Header.Slot)
 	a.mutex.Lock() // Until the entry is written, MaintainStorage would take the bytes for an orphan's.
 	defer a.mutex.Unlock()
 	entry := a.Store.AppendBlock(block)

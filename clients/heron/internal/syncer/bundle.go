@@ -68,6 +68,9 @@ func (f *Fetcher) adoptBundle(bundle *Bundle) error {
 	if bundle.block.Header.Slot <= view.Head.Header.Slot {
 		return nil
 	}
+	if isConflict, _ := compareRecentRoots(view.Finalized, bundle.block.Header.Slot, bundle.State.Core.RecentRoots[:]); isConflict {
+		return chain.NewConflictError("the bundle's anchor", view.Finalized)
+	}
 	if err := f.chain.CheckRecordSlot(bundle.record); err != nil {
 		return err
 	}

@@ -83,6 +83,9 @@ func (s *server) syncToAnchor() error {
 	if err != nil {
 		return s.reject(err)
 	}
+	if err := s.checkAnchorAncestry(header.Slot, anchor.Manifest.Core.RecentRoots[:]); err != nil {
+		return err
+	}
 	parameters := state.Parameters{UpgradeVersion: anchor.Manifest.Core.UpgradeVersion, UpgradeSlot: anchor.Manifest.Core.UpgradeSlot}
 	if version := parameters.GetVersion(header.Slot); version > types.HighestVersion {
 		return rule.NewError("FC-UPGRADE-1", rule.CodeUnsupportedVersion, "the anchor has version=%d, expected at most %d", version, types.HighestVersion)

@@ -93,7 +93,8 @@ type Machine struct {
 	behindThird, behindMajority conditionTimer
 	period                      syncingPeriod
 	stateChangeCount            uint64
-	nextPinErrorAt              time.Duration
+	// These times limit the rate of log records.
+	nextPinErrorAt, nextConflictErrorAt time.Duration
 }
 
 // NewMachine returns a machine in the syncing state.
