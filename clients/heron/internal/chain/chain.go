@@ -32,6 +32,8 @@ type Import struct {
 	Duration  time.Duration
 	// Evidence is set if the tree has another block of this slot and proposer (SYNC-FETCH-6).
 	Evidence *types.BlockEvidence
+	// IsIneligible is set if the block must not be offered to a signer (FC-POLICY-2).
+	IsIneligible bool
 }
 
 // Hooks tell the chain's owner what happened. Each may be nil. They must not block, and must not
@@ -49,6 +51,8 @@ type Hooks struct {
 	OnFailure func()
 	// OnDivergence follows each change of IsDiverged. Calls may overlap, so it reads the current value.
 	OnDivergence func()
+	// IsReady reports whether the node is ready.
+	IsReady func() bool
 	// ListUnverified is transition.Options.ListUnverified.
 	ListUnverified func(parent *state.State, block *types.Block) []int
 }

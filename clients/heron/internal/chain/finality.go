@@ -149,7 +149,7 @@ func (t *tree) putFinalizationTime(batch *store.Batch) {
 	}
 	epoch, slot := t.GetFinalizedEpoch(&t.next), t.next.Finalized.Header.Slot
 	if stored := t.Store.GetFinalization(epoch); stored == nil || stored.BlockSlot < slot {
-		batch.PutFinalization(epoch, store.Finalization{BlockSlot: slot, ClockSlot: t.GetCurrentSlot()})
+		batch.PutFinalization(epoch, store.Finalization{BlockSlot: slot, ClockSlot: max(t.GetCurrentSlot(), slot)})
 	}
 }
 

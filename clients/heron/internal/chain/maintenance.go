@@ -102,10 +102,13 @@ func (a *Archive) getRetentionSlot(view *View) uint64 {
 // findExpiredSlot returns the slot up to which the blocks were finalized a whole retention period ago (NODE-STORE-5).
 func (a *Archive) findExpiredSlot() uint64 {
 	clockSlot, config := a.GetCurrentSlot(), &a.Rules.Config
+	if a.Hooks.IsReady != nil && !a.Hooks.IsReady() { // No peer confirms the clock, but a certified slot has certainly begun.
+		clockSlot = min(clockSlot, a.GetView().Head.Header.JustifiedSlot)
+	}
 	if a.RetainEpochs == 0 || config.Epoch(clockSlot) < a.RetainEpochs {
 		return 0
 	}
-	return a.Store.ExpireFinalizations(clockSlot - a.RetainEpochs*config.SlotsPerEpoch)
+	return a.Store.ExpireFinalizations(clockSlot-a.RetainEpochs*config.SlotsPerEpoch, a.GetCurrentSlot())
 }
 
 // pruneHistory deletes the blocks before the latest one at or before slot, except the genesis block.

@@ -243,6 +243,7 @@ func TestMinorityBranchRejoinsThroughAPruningPeer(t *testing.T) {
 	minority := network.Extend(common[65], 70, false, network.MakeTransfers(1, nil, 1, 5)...)
 	peer := newTestNode(t, network, chain.Options{RetainEpochs: 2}, slices.Concat(common, majority))
 	network.Clock.Advance(peer.Config.Slots(16))
+	peer.Chain.Hooks.IsReady = func() bool { return true } // Only a ready node prunes by its clock.
 	peer.Chain.Archive.MaintainStorage()
 	if slot := peer.BuildStatus().EarliestSlot; slot != 48 {
 		t.Fatalf("the peer has earliest_slot=%d, expected 48", slot)

@@ -16,13 +16,14 @@ func (s *Store) GetFinalization(epoch uint64) *Finalization {
 }
 
 // ExpireFinalizations returns the highest slot up to which all blocks were finalized by clockSlot,
-// or 0. It deletes the finalizations before the one that gives this result.
-func (s *Store) ExpireFinalizations(clockSlot uint64) (blockSlot uint64) {
+// or 0. It deletes the finalizations before the one that gives this result. A time after currentSlot is from
+// a wrong clock, so it is skipped: its blocks expire with those of a later finalization.
+func (s *Store) ExpireFinalizations(clockSlot, currentSlot uint64) (blockSlot uint64) {
 	var previousKey []byte
 	s.scan(makeKey(prefixFinalization), func(key, value []byte) bool {
 		finalization := decodeValue[Finalization](s, value)
 		if finalization.ClockSlot > clockSlot {
-			return false
+			return finalization.ClockSlot > currentSlot
 		}
 		if previousKey != nil {
 			s.Write(func(batch *Batch) { batch.delete(previousKey) })
