@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 )
@@ -28,33 +30,83 @@ const (
 	// responseWaitTimeout is how long a request waits for room before it gets 429.
 	responseWaitTimeout = 15 * time.Second
 
+	// overallBudgetFactor times one source's limit bounds the bodies of all requests without tokens.
+	overallBudgetFactor = 4
+
 	maxBlockReads = 2
 )
 
 // byteBudget counts bytes in use.
-type byteBudget struct{ usedBytes atomic.Int64 }
+type byteBudget struct {
+	usedBytes atomic.Int64
+	// overall, if set, also counts them, against overallBudgetFactor times the limit.
+	overall *byteBudget
+}
 
 // reserve reports whether byteCount more bytes stay within limitBytes, and then counts them.
 func (b *byteBudget) reserve(byteCount, limitBytes int) bool {
 	for used := b.usedBytes.Load(); used+int64(byteCount) <= int64(limitBytes); used = b.usedBytes.Load() {
 		if b.usedBytes.CompareAndSwap(used, used+int64(byteCount)) {
-			return true
+			hasRoom := b.overall == nil || b.overall.reserve(byteCount, overallBudgetFactor*limitBytes)
+			if !hasRoom {
+				b.usedBytes.Add(-int64(byteCount))
+			}
+			return hasRoom
 		}
 	}
 	return false
 }
 
-func (b *byteBudget) release(byteCount int) { b.usedBytes.Add(-int64(byteCount)) }
+func (b *byteBudget) release(byteCount int) {
+	b.usedBytes.Add(-int64(byteCount))
+	if b.overall != nil {
+		b.overall.release(byteCount)
+	}
+}
 
-// budgets bounds the memory of the requests in progress. Without tokens, all count as member 0.
+// sourceBudget is the body budget that one source's requests without tokens share.
+type sourceBudget struct {
+	byteBudget
+	requestCount int
+}
+
+// budgets bounds the memory of the requests in progress. Without tokens, bodies count by source, and responses as member 0.
 type budgets struct {
 	bodies, memberResponses [types.MaxMembers]byteBudget
 	responses               byteBudget
 	released                wake.Signal
+	allSources              byteBudget
+
+	mutex sync.Mutex
+	// sources has an entry for each source with a request in progress.
+	sources map[socket.Source]*sourceBudget
 }
 
-func (b *budgets) getUsage(memberCount int) []bounded.Usage {
-	bodies := bounded.Usage{Name: "request_bodies", LimitBytes: memberCount * maxBodyBudgetBytes}
+// acquireSourceBudget returns the budget of source, and a function to call when the request has released its bytes.
+func (b *budgets) acquireSourceBudget(source socket.Source) (_ *byteBudget, release func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.sources == nil {
+		b.sources = map[socket.Source]*sourceBudget{}
+	}
+	budget := b.sources[source]
+	if budget == nil {
+		budget = &sourceBudget{byteBudget: byteBudget{overall: &b.allSources}}
+		b.sources[source] = budget
+	}
+	budget.requestCount++
+	return &budget.byteBudget, func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		budget.requestCount--
+		if budget.requestCount == 0 {
+			delete(b.sources, source)
+		}
+	}
+}
+
+func (b *budgets) getUsage(budgetCount int) []bounded.Usage {
+	bodies := bounded.Usage{Name: "request_bodies", Bytes: int(b.allSources.usedBytes.Load()), LimitBytes: budgetCount * maxBodyBudgetBytes}
 	for member := range b.bodies {
 		bodies.Bytes += int(b.bodies[member].usedBytes.Load())
 	}
@@ -63,7 +115,9 @@ func (b *budgets) getUsage(memberCount int) []bounded.Usage {
 
 func (r *request) getMember() uint64 { return *cmp.Or(r.member, new(uint64)) }
 
-func (r *request) getBodyBudget() *byteBudget { return &r.budgets.bodies[r.getMember()] }
+func (r *request) getBodyBudget() *byteBudget {
+	return cmp.Or(r.sourceBudget, &r.budgets.bodies[r.getMember()])
+}
 
 // responseBudgetError is the size of a response for which there is no room.
 type responseBudgetError int

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -87,5 +88,31 @@ func TestFullConnectionTableClosesIdleThenActiveConnectionsButNoStream(t *testin
 				t.Fatalf("connection %d has is_stream=%t and connection %d is_closed=%t, expected closed=%v", port, isStream, c.port, c.isClosed, expectedClosed)
 			}
 		}
+	}
+}
+
+// API-LIMIT-2: each upload stays open during the next, and a source sends them until one is refused.
+func TestUploadsWithoutTokensAreLimitedForEachSourceAndOverall(t *testing.T) {
+	s, body := &Server{connections: newConnectionTable(2)}, make([]byte, maxBodyBytes-1)
+	var acceptedCounts [5]int
+	var sendUpload func(sourceIndex int)
+	sendUpload = func(sourceIndex int) {
+		upload, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "http://localhost/", bytes.NewReader(body)), httptest.NewRecorder()
+		upload.RemoteAddr = fmt.Sprintf("127.0.0.%d:%d", sourceIndex+1, acceptedCounts[sourceIndex]+1)
+		upload.Header.Set("Content-Type", mediaSSZ)
+		s.adapt(func(r *request) error {
+			return s.withBody(r, []string{mediaSSZ}, func(string, []byte) error {
+				acceptedCounts[sourceIndex]++
+				sendUpload(sourceIndex)
+				return nil
+			})
+		})(recorder, upload)
+		if recorder.Code == http.StatusTooManyRequests && sourceIndex+1 < len(acceptedCounts) {
+			sendUpload(sourceIndex + 1)
+		}
+	}
+	sendUpload(0)
+	if expected := [5]int{4, 4, 4, 4, 0}; acceptedCounts != expected || s.budgets.getUsage(1)[0].Bytes != 0 {
+		t.Fatalf("accepted counts=%v with usage=%+v, expected %v with none", acceptedCounts, s.budgets.getUsage(1), expected)
 	}
 }

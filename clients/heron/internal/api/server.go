@@ -88,6 +88,8 @@ type request struct {
 	// member is the token's member; nil without TLS.
 	member  *uint64
 	budgets *budgets
+	// sourceBudget replaces the member's body budget; nil with TLS.
+	sourceBudget *byteBudget
 	// reservedBytes of the response budget are held until the request ends.
 	reservedBytes int
 	// expansionBytes of the body budget cover the parsed items.
@@ -193,6 +195,11 @@ func (s *Server) Start(onError func(error)) error {
 func (s *Server) adapt(handle handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		r := &request{Request: httpRequest, writer: writer, budgets: &s.budgets}
+		if s.CertificatePath == "" {
+			budget, releaseBudget := s.budgets.acquireSourceBudget(socket.ParseSource(r.RemoteAddr))
+			defer releaseBudget()
+			r.sourceBudget = budget
+		}
 		defer r.releaseResponseBytes()
 		defer func() { r.getBodyBudget().release(r.expansionBytes) }()
 		if r.ContentLength != 0 {
@@ -227,7 +234,11 @@ func (s *Server) checkReady() error {
 
 // GetUsage reports the API's buffers.
 func (s *Server) GetUsage() []bounded.Usage {
-	return append(s.budgets.getUsage(1+len(s.TokenMembers)), s.events.getUsage(), s.blocks.getUsage(s.Core.Chain.GetBlockLimit()))
+	budgetCount := 1 + len(s.TokenMembers)
+	if s.CertificatePath == "" {
+		budgetCount = overallBudgetFactor
+	}
+	return append(s.budgets.getUsage(budgetCount), s.events.getUsage(), s.blocks.getUsage(s.Core.Chain.GetBlockLimit()))
 }
 
 // HandleChainChange follows each change of the chain. It does not block.

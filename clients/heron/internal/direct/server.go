@@ -104,7 +104,8 @@ func (s *Server) Run(ctx context.Context) {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		s.pending.Add(accepted.RemoteAddr().String(), accepted)
+		remoteAddress := accepted.RemoteAddr().String()
+		s.pending.Add(remoteAddress, socket.ParseSource(remoteAddress), accepted)
 		go func() {
 			c := s.newConnection(accepted, tls.Server)
 			err := s.serve(c)

@@ -100,7 +100,7 @@ func (g gater) InterceptSecured(_ network.Direction, id peer.ID, _ network.ConnM
 func (g gater) InterceptAccept(connection network.ConnMultiaddrs) bool {
 	closer, isCloser := connection.(io.Closer)
 	if isCloser {
-		g.pending.Add(connection.RemoteMultiaddr().String(), closer)
+		g.pending.Add(connection.RemoteMultiaddr().String(), getSource(connection), closer)
 	}
 	return isCloser
 }

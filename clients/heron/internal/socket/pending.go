@@ -26,34 +26,64 @@ func FitDescriptorLimit(connectionCount int) int {
 }
 
 // PendingTable holds a port's connections that are not authenticated yet. When it is full it closes
-// the oldest, so that silent connections cannot lock a real peer out. It is safe for concurrent use.
+// the oldest of the source that has the most, so that a host displaces only its own (NET-TRANSPORT-2).
+// It is safe for concurrent use.
 type PendingTable struct {
 	mutex       sync.Mutex
-	connections *bounded.Map[string, *time.Timer]
+	connections *bounded.Map[string, *pendingConnection]
+}
+
+type pendingConnection struct {
+	source Source
+	// timer closes the connection.
+	timer *time.Timer
 }
 
 // NewPendingTable returns an empty table.
 func NewPendingTable() *PendingTable {
-	return &PendingTable{connections: bounded.NewMap[string, *time.Timer](FitDescriptorLimit(maxPendingConnections))}
+	return &PendingTable{connections: bounded.NewMap[string, *pendingConnection](FitDescriptorLimit(maxPendingConnections))}
 }
 
 // Add closes connection unless Remove is called in time with the same remote address.
-func (t *PendingTable) Add(remoteAddress string, connection io.Closer) {
+func (t *PendingTable) Add(remoteAddress string, source Source, connection io.Closer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.connections.IsFull() {
-		_, timer := t.connections.TakeOldest()
-		timer.Reset(0)
+		t.evictConnection()
 	}
-	t.connections.Put(remoteAddress, time.AfterFunc(authenticationTimeout, func() { _ = connection.Close() }))
+	added := &pendingConnection{source: source}
+	added.timer = time.AfterFunc(authenticationTimeout, func() {
+		_ = connection.Close()
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if current, _ := t.connections.Get(remoteAddress); current == added {
+			t.connections.Delete(remoteAddress)
+		}
+	})
+	t.connections.Put(remoteAddress, added)
+}
+
+func (t *PendingTable) evictConnection() {
+	counts, maxCount := map[Source]int{}, 0
+	for _, pending := range t.connections.All() {
+		counts[pending.source]++
+		maxCount = max(maxCount, counts[pending.source])
+	}
+	for address, pending := range t.connections.All() {
+		if counts[pending.source] == maxCount {
+			t.connections.Delete(address)
+			pending.timer.Reset(0)
+			return
+		}
+	}
 }
 
 // Remove forgets a connection that is authenticated or closed.
 func (t *PendingTable) Remove(remoteAddress string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if timer, isPending := t.connections.Get(remoteAddress); isPending {
-		timer.Stop()
+	if pending, isPending := t.connections.Get(remoteAddress); isPending {
+		pending.timer.Stop()
 		t.connections.Delete(remoteAddress)
 	}
 }

@@ -51,12 +51,12 @@ func TestQueuedWritesReturnAtOnceAndArriveInOrder(t *testing.T) {
 }
 
 func TestFullPendingTableClosesTheOldestUnauthenticatedConnection(t *testing.T) {
-	table := &PendingTable{connections: bounded.NewMap[string, *time.Timer](2)}
+	table := &PendingTable{connections: bounded.NewMap[string, *pendingConnection](2)}
 	var remotes []net.Conn
 	for index := range 4 {
 		local, remote := net.Pipe()
 		remotes = append(remotes, remote)
-		table.Add(strconv.Itoa(index), local)
+		table.Add(strconv.Itoa(index), Source{}, local)
 		table.Remove("0")
 	}
 	if _, err := remotes[1].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
