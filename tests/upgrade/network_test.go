@@ -33,6 +33,8 @@ type network struct {
 	oldShell *shell.Shell
 	upgraded *devnet.Network
 	clients  []*sdk.Client
+	// isWireVersionChanged is true if the old programs and the new ones refuse each other.
+	isWireVersionChanged bool
 }
 
 // buildOldPrograms returns the directory with the programs of the commit in PUDDLEWICK_UPGRADE_FROM.
@@ -53,6 +55,7 @@ func startOldNetwork(t *testing.T) *network {
 	binDirectory := shell.PrepareBinDirectory(t)
 	n := &network{Shell: shell.NewWithPrograms(t, binDirectory, testTimeout), oldShell: oldShell}
 	oldShell.Directory = n.Directory
+	n.isWireVersionChanged = slices.Contains(strings.Fields(oldShell.Run("--version")), "0.1.0")
 	n.RunAtCleanup("devnet down --dir net")
 	// The validators divide evenly, so that any two thirds of the nodes are a quorum.
 	oldShell.Run(fmt.Sprintf("devnet up --dir net --nodes %d --members %[1]d --validators 630 --accounts %d "+

@@ -21,6 +21,8 @@ const (
 	thirdNodeCount = nodeCount / 3
 	// thirdIntervalSlots is longer than a certificate's age limit, and than the distance at which a node uses checkpoint sync.
 	thirdIntervalSlots = 100
+	// recentHeadSlots is the age up to which a head needs no vouchers (SYNC-ROUND-2).
+	recentHeadSlots = 2
 )
 
 func TestUpgradeKeepsDataAndFinality(t *testing.T) {
@@ -33,6 +35,13 @@ func TestUpgradeKeepsDataAndFinality(t *testing.T) {
 	heldIDs := n.replaceThird(0, n.upgraded.Stop, saved)
 	n.waitForSlot(n.getClockSlot() + thirdIntervalSlots)
 	n.waitForNewFinality(n.clients[thirdNodeCount:])
+	for index := range thirdNodeCount {
+		if !n.lacksVouchers(index) {
+			n.waitForNewFinality(n.clients[index : index+1])
+		} else if state := n.getSyncStatus(index).State; state != sdk.NodeSyncing {
+			n.Fatalf("node=%d has state=%s beside the finalizing old programs, expected syncing (SYNC-ROUND-2)", index, state)
+		}
+	}
 
 	heldIDs = append(heldIDs, n.replaceThird(1, n.upgraded.Kill, saved)...)
 	n.waitForSlot(n.getClockSlot() + thirdIntervalSlots)
@@ -56,6 +65,11 @@ func TestUpgradeKeepsDataAndFinality(t *testing.T) {
 	}
 }
 
+// lacksVouchers reports whether a node, once its third is replaced, reaches too little stake to become ready (SYNC-ROUND-2).
+func (n *network) lacksVouchers(index int) bool {
+	return n.isWireVersionChanged && index < thirdNodeCount
+}
+
 // replaceThird returns the id of a transfer that each node held when it was replaced.
 func (n *network) replaceThird(third int, stop func([]devnet.Target) error, saved savedHistory) (heldIDs []types.TransferID) {
 	firstIndex, endIndex := third*thirdNodeCount, (third+1)*thirdNodeCount
@@ -75,6 +89,13 @@ func (n *network) replaceThird(third int, stop func([]devnet.Target) error, save
 	for index := firstIndex; index < endIndex; index++ {
 		n.checkPending(index, heldIDs[index-firstIndex])
 	}
+	if n.lacksVouchers(firstIndex) {
+		// As in the runbook, these nodes wait for the second third without --assume-synced.
+		nodes := listTargets(devnetdir.NodeProcess)[firstIndex:endIndex]
+		n.Must(stop(nodes))
+		n.waitForSlot(n.getClockSlot() + recentHeadSlots + 1)
+		n.startUpgraded(nodes)
+	}
 	n.Must(n.upgraded.Signal(otherSigners, syscall.SIGCONT))
 	n.startUpgraded(signers)
 	return heldIDs
@@ -88,10 +109,10 @@ func (n *network) replaceNode(index int, stop func([]devnet.Target) error, saved
 	before := n.getSyncStatus(index)
 	n.Must(stop(targets))
 	n.Must(n.upgraded.Signal(upgradedNodes, syscall.SIGSTOP))
-	// The first third has too little stake to become ready by itself (SYNC-ROUND-2), and must be for checkPending.
+	// Only a ready node answers checkPending. replaceThird then restarts it without the flag.
 	path := fmt.Sprintf("net/nodes/%d/node.yaml", index)
 	configuration := n.ReadFile(path)
-	n.WriteFile(path, fmt.Sprintf("%sassume-synced: %t\n", configuration, index < thirdNodeCount))
+	n.WriteFile(path, fmt.Sprintf("%sassume-synced: %t\n", configuration, n.lacksVouchers(index)))
 	n.startUpgraded(targets)
 	n.WriteFile(path, configuration)
 	if after := n.getSyncStatus(index); after.FinalizedSlot < before.FinalizedSlot || after.EarliestSlot > before.EarliestSlot {
