@@ -403,3 +403,21 @@ func TestDivergedNodeForwardsWhatItsOrphanedHeadIncludes(t *testing.T) {
 		t.Fatalf("sent %d transfers, expected all 3", len(sent))
 	}
 }
+
+// HOLD-5: a reorg would leave an acknowledged transfer without its predecessor.
+func TestTransferIsRefusedUntilItsDamagedPredecessorIsRepaired(t *testing.T) {
+	p := newTestPool(t, 100)
+	own := p.MakeTransfers(1, nil, 2, 5)
+	block := p.Extend(p.Genesis, 1, false, own[0])[0]
+	p.importBlocks(block)
+	segment, err := p.fs.OpenReadWrite("/node/blocks/000000000000", vfs.WriteCategoryUnspecified)
+	fixture.Check(t, err)
+	_, err = segment.WriteAt(make([]byte, len(block.GetEncoding())), 0)
+	fixture.Check(t, err)
+	fixture.Check(t, segment.Close())
+	p.checkStatuses(p.Submit([]types.SignedTransfer{own[1], own[1]}), "history_unavailable", "history_unavailable")
+	fixture.Check(t, p.chain.Archive.RepairBlock(block.Root, block.Block))
+	p.checkStatuses(p.Submit(own[1:]), "pending")
+	p.importBlocks(p.Extend(p.Genesis, 2, false)...)
+	p.checkSelected(own)
+}

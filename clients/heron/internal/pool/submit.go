@@ -130,7 +130,10 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 	}
 	if isIncluded {
 		s.needsSync = true
-		s.holdPredecessors(id)
+		isHeld := s.holdPredecessors(id)
+		if !isHeld {
+			return newUnavailableStatus(id)
+		}
 		if isValid {
 			s.hold(submitted, account.PublicKey)
 		} else if s.findHeld(id) == nil {
@@ -168,13 +171,16 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 		return refuse("SUBMIT-9", rule.CodePoolFull, "the queues hold %d transfers and member=%d has %d, expected fewer than %d and %d",
 			s.queuedCount+s.staleCount, q.member, s.memberCounts[q.member], totalLimit, memberLimit)
 	}
+	if len(q.hashes) == 0 { // Otherwise they were held with the queue's first transfer.
+		isHeld := s.holdPredecessors(id)
+		if !isHeld {
+			return newUnavailableStatus(id)
+		}
+	}
 	if isSignedAgain {
 		s.addToStaleCounts(q, -1)
 	}
 	s.acceptedCount.Add(1)
-	if len(q.hashes) == 0 { // Otherwise they were held with the queue's first transfer.
-		s.holdPredecessors(id)
-	}
 	s.hold(submitted, account.PublicKey)
 	s.appendSubmitted(q, submitted)
 	s.hasAccepted, s.lastAcceptedSlot = true, s.chain.GetClockSlot()
@@ -185,8 +191,9 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 }
 
 // holdPredecessors holds the unfinalized transfers of the head's chain before id (HOLD-5). The
-// search ends at a held one, since its own predecessors are held too.
-func (s *submission) holdPredecessors(id types.TransferID) {
+// search ends at a held one, since its own predecessors are held too. It reports false, and holds
+// nothing, if one is in a damaged block.
+func (s *submission) holdPredecessors(id types.TransferID) bool {
 	var missing []types.SignedTransfer
 	for end := id.Nonce; end > s.heldEnds[id.Sender] && !isNonceFinalized(s.view, id.Sender, end-1); end-- {
 		// A logged transfer that differs from the head's has been indexed by advanceQueues or reloadQueues.
@@ -194,14 +201,17 @@ func (s *submission) holdPredecessors(id types.TransferID) {
 			break
 		}
 		inclusion := s.transfers.Find(id.Sender, end-1)
-		if inclusion == nil || s.findHeld(types.TransferID{Sender: id.Sender, Nonce: end - 1, Hash: ssz.Root(&inclusion.Transfer.Transfer)}) != nil {
+		if inclusion == nil {
+			return false
+		}
+		if s.findHeld(types.TransferID{Sender: id.Sender, Nonce: end - 1, Hash: ssz.Root(&inclusion.Transfer.Transfer)}) != nil {
 			break
 		}
 		missing = append(missing, inclusion.Transfer)
 	}
 	s.heldEnds[id.Sender] = max(s.heldEnds[id.Sender], id.Nonce+1)
 	if len(missing) == 0 {
-		return
+		return true
 	}
 	indices := make([]int, len(missing))
 	for index := range indices {
@@ -215,6 +225,7 @@ func (s *submission) holdPredecessors(id types.TransferID) {
 		}
 		s.hold(&entry{SignedTransfer: transfer}, key)
 	}
+	return true
 }
 
 // unknownKey is stored for a signature that only an earlier key verified; isStale verifies it again.
