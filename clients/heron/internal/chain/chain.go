@@ -51,8 +51,6 @@ type Hooks struct {
 	OnFailure func()
 	// OnDivergence follows each change of IsDiverged. Calls may overlap, so it reads the current value.
 	OnDivergence func()
-	// IsReady reports whether the node is ready.
-	IsReady func() bool
 	// ListUnverified is transition.Options.ListUnverified.
 	ListUnverified func(parent *state.State, block *types.Block) []int
 }

@@ -121,19 +121,21 @@ func TestDamagedUnfinalizedBlockAndSnapshotAreDiscarded(t *testing.T) {
 func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
 	blocks := network.Extend(network.Genesis, 60, true, network.MakeTransfers(1, nil, 1, 5)...)
+	network.Clock.UnixMs = network.Rules.Config.SlotStartMs(0)
 	c := network.OpenChain(t, fs, chain.Options{RetainEpochs: 2})
-	fixture.Import(t, c, blocks...)
-	network.Clock.Advance(network.Rules.Config.Slots(16))
-	c.Archive.MaintainStorage()
+	for _, block := range blocks {
+		network.Clock.Advance(network.Rules.Config.Slots(1))
+		fixture.Import(t, c, block)
+	}
 	c.Store.Sync()
 	c = network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{RetainEpochs: 2})
 	checkHead(t, c, blocks[59])
 	segments, _ := fs.List("/node/blocks")
-	if view := c.GetView(); view.Earliest.Header.Slot != 40 || c.Archive.NeedsBackfill(view) || len(segments) != 1 {
-		t.Fatalf("earliest slot=%d with segments %v, expected 40, no backfill and one segment", view.Earliest.Header.Slot, segments)
+	if view := c.GetView(); view.Earliest.Header.Slot != 39 || c.Archive.NeedsBackfill(view) || len(segments) != 1 {
+		t.Fatalf("earliest slot=%d with segments %v, expected 39, no backfill and one segment", view.Earliest.Header.Slot, segments)
 	}
-	if c.FindBlockAtOrBefore(39) != nil || findInclusion(c, 1, 0) != nil || c.Store.FindRecord(0).SourceHeader.Slot > 40 {
-		t.Fatal("history before slot 40 is reported as present, or the record of slot 40 is missing")
+	if c.FindBlockAtOrBefore(38) != nil || findInclusion(c, 1, 0) != nil || c.Store.FindRecord(0).SourceHeader.Slot > 39 {
+		t.Fatal("history before slot 39 is reported as present, or the record of slot 39 is missing")
 	}
 }
 

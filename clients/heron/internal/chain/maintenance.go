@@ -102,13 +102,11 @@ func (a *Archive) getRetentionSlot(view *View) uint64 {
 // findExpiredSlot returns the slot up to which the blocks were finalized a whole retention period ago (NODE-STORE-5).
 func (a *Archive) findExpiredSlot() uint64 {
 	clockSlot, config := a.GetCurrentSlot(), &a.Rules.Config
-	if a.Hooks.IsReady != nil && !a.Hooks.IsReady() { // No peer confirms the clock, but a certified slot has certainly begun.
-		clockSlot = min(clockSlot, a.GetView().Head.Header.JustifiedSlot)
-	}
-	if a.RetainEpochs == 0 || config.Epoch(clockSlot) < a.RetainEpochs {
+	elapsedSlot := min(clockSlot, a.GetView().Horizon) // A wrong clock cannot advance the horizon.
+	if a.RetainEpochs == 0 || config.Epoch(elapsedSlot) < a.RetainEpochs {
 		return 0
 	}
-	return a.Store.ExpireFinalizations(clockSlot-a.RetainEpochs*config.SlotsPerEpoch, a.GetCurrentSlot())
+	return a.Store.ExpireFinalizations(elapsedSlot-a.RetainEpochs*config.SlotsPerEpoch, clockSlot)
 }
 
 // pruneHistory deletes the blocks before the latest one at or before slot, except the genesis block.

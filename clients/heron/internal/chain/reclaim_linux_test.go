@@ -19,16 +19,16 @@ func TestOrphanedAndPrunedBlocksAreFreed(t *testing.T) {
 	winning := network.Extend(network.Genesis, 35, false)
 	winning = append(winning, network.Extend(winning[34], 35, true)...)
 	for _, retainEpochs := range []uint64{0, 2} {
+		network.Clock.UnixMs = network.Rules.Config.SlotStartMs(0)
 		c := network.OpenChainIn(t, vfs.Default, t.TempDir(), chain.Options{RetainEpochs: retainEpochs})
 		entries := map[types.Root]*store.Entry{}
 		for _, block := range slices.Concat(orphaned[:3], winning[:9], orphaned[3:20], winning[9:33], orphaned[20:], winning[33:]) {
+			network.Clock.UnixMs = max(network.Clock.UnixMs, network.Rules.Config.SlotStartMs(int64(block.Header.Slot)))
 			fixture.Import(t, c, block)
 			entries[block.Root] = c.Store.GetEntry(block.Root)
 		}
-		network.Clock.Advance(network.Rules.Config.Slots(16))
-		c.Archive.MaintainStorage()
 		for index, block := range slices.Concat(winning, orphaned) {
-			isKept := index < len(winning) && (retainEpochs == 0 || block.Header.Slot >= 48)
+			isKept := index < len(winning) && (retainEpochs == 0 || block.Header.Slot >= 47)
 			if _, err := c.Store.ReadBlock(entries[block.Root]); (err == nil) != isKept {
 				t.Fatalf("retain_epochs=%d: block %d at slot=%d has read error=%v, expected is_kept=%t", retainEpochs, index, block.Header.Slot, err, isKept)
 			}

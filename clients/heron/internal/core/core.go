@@ -123,7 +123,7 @@ func New(options Options) *Core {
 	c.Previews = &PreviewVerifier{core: c, verified: map[ssz.Hash]verifiedPart{}}
 	c.Chain.Hooks = chain.Hooks{
 		OnChange: c.handleChainChange, OnProof: c.Sync.RecordProof, OnDequeue: c.Signals.Jobs.Notify, OnFailure: c.Environment.OnFailedBlock,
-		OnCertificate: c.Sync.RecordVerifiedCertificate, OnDivergence: c.Sync.UpdateDivergence, ListUnverified: c.Previews.listUnverified, IsReady: c.IsReady,
+		OnCertificate: c.Sync.RecordVerifiedCertificate, OnDivergence: c.Sync.UpdateDivergence, ListUnverified: c.Previews.listUnverified,
 	}
 	if c.IsSyncAssumed {
 		c.Chain.Store.MarkSynced()

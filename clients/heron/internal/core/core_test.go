@@ -243,7 +243,8 @@ func TestMinorityBranchRejoinsThroughAPruningPeer(t *testing.T) {
 	minority := network.Extend(common[65], 70, false, network.MakeTransfers(1, nil, 1, 5)...)
 	peer := newTestNode(t, network, chain.Options{RetainEpochs: 2}, slices.Concat(common, majority))
 	network.Clock.Advance(peer.Config.Slots(16))
-	peer.Chain.Hooks.IsReady = func() bool { return true } // Only a ready node prunes by its clock.
+	// The peer finalized slot 50 in time, which is a retention period below its horizon.
+	peer.Chain.Store.Write(func(batch *store.Batch) { batch.PutFinalization(0, store.Finalization{BlockSlot: 50, ClockSlot: 50}) })
 	peer.Chain.Archive.MaintainStorage()
 	if slot := peer.BuildStatus().EarliestSlot; slot != 48 {
 		t.Fatalf("the peer has earliest_slot=%d, expected 48", slot)
