@@ -123,12 +123,10 @@ func (c *call) getParticipation() error {
 	if err := c.requireReady(); err != nil {
 		return err
 	}
-	var absentStake uint64
-	groups := []object{}
-	for _, entry := range c.ListAbsentGroups() {
-		absentStake += entry.Stake
+	groups, absent := []object{}, c.ListAbsentGroups()
+	for _, entry := range absent {
 		groups = append(groups, object{"group_id": formatNumber(entry.GroupID), "member": formatNumber(entry.Member), "stake": formatNumber(entry.Stake)})
 	}
-	totalStake := c.Chain.GetView().HeadState.Committee.GetTotalStake()
-	return c.writeData(object{"total_stake": formatNumber(totalStake), "absent_stake": formatNumber(absentStake), "absent_groups": groups})
+	share := c.Chain.GetView().HeadState.Committee.ComputeAbsentShare(absent)
+	return c.writeData(object{"total_stake": formatNumber(share.TotalStake), "absent_stake": formatNumber(share.AbsentStake), "absent_groups": groups})
 }

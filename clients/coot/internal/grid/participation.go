@@ -16,7 +16,7 @@ const (
 
 // participation tells operators who has stopped voting (GRID-ABSENT-1). No consensus rule reads it.
 type participation struct {
-	// observations has the group ids of the two latest observations, or nil, older first.
+	// observations has the two latest observations, or nil, older first. Each maps the group ids of its committee to whether they voted.
 	observations [2]map[uint64]bool
 	// observedSlot is the slot of the block that the latest observation is about.
 	observedSlot uint64
@@ -28,9 +28,9 @@ type participation struct {
 }
 
 func (p *participation) addObservation(blockSlot uint64, committee *state.Committee, signers types.Bits) {
-	groups := make(map[uint64]bool, signers.Count())
-	for index := range signers.All {
-		groups[committee.Entries[index].GroupID] = true
+	groups := make(map[uint64]bool, len(committee.Entries))
+	for index, entry := range committee.Entries {
+		groups[entry.GroupID] = signers.Has(index)
 	}
 	p.observedSlot = blockSlot
 	p.observations = [2]map[uint64]bool{p.observations[1], groups}
@@ -89,14 +89,19 @@ func (p *Pool) finishPoll() (deadline time.Duration) {
 	return clock.Never
 }
 
-// ListAbsentGroups returns the entries of the head's active set that are in neither of two observations, or detached.
+func hasMissedVote(observation map[uint64]bool, groupID uint64) bool {
+	hasVoted, isInCommittee := observation[groupID]
+	return isInCommittee && !hasVoted
+}
+
+// ListAbsentGroups returns the entries of the head's active and pending sets that missed two observations, or are detached.
 func (p *Pool) ListAbsentGroups() []types.SetEntry {
 	older, newer := p.participation.observations[0], p.participation.observations[1]
 	var absent []types.SetEntry
-	for _, entry := range p.options.Chain.GetView().HeadState.Sets.Active {
+	for _, entry := range p.options.Chain.GetView().HeadState.Committee.Entries {
 		detachedSlot, isDetached := p.attendance.detachedSlots[entry.GroupID]
 		hasVotedSince := newer[entry.GroupID] && int64(p.participation.observedSlot) > detachedSlot
-		if older != nil && !older[entry.GroupID] && !newer[entry.GroupID] || isDetached && !hasVotedSince {
+		if hasMissedVote(older, entry.GroupID) && hasMissedVote(newer, entry.GroupID) || isDetached && !hasVotedSince {
 			absent = append(absent, entry)
 		}
 	}

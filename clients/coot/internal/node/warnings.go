@@ -43,14 +43,14 @@ func (w *repeatedWarning) update(isActive bool, slot, intervalSlots int64) bool 
 // absence summarizes the groups that are not voting.
 type absence struct {
 	groupCounts map[uint64]int
-	votingStake uint64
+	state.AbsentShare
 }
 
 func (n *core) summarizeAbsence(committee *state.Committee) absence {
-	summary := absence{map[uint64]int{}, committee.GetTotalStake()}
-	for _, entry := range n.votes.listAbsentGroups() {
+	absent := n.votes.listAbsentGroups()
+	summary := absence{map[uint64]int{}, committee.ComputeAbsentShare(absent)}
+	for _, entry := range absent {
 		summary.groupCounts[entry.Member]++
-		summary.votingStake -= min(entry.Stake, summary.votingStake)
 	}
 	return summary
 }
@@ -84,12 +84,12 @@ func (n *node) logWarnings() {
 			intervalSlots = min(epochSlots, furtherMemberSlots)
 		}
 	}
-	attributes := []any{"members", strings.Join(names, ", "), "voting_stake_ratio", float64(summary.votingStake) / float64(head.Committee.GetTotalStake())}
+	attributes := []any{"members", strings.Join(names, ", "), "voting_stake_ratio", summary.GetVotingRatio()}
 	if warnings.absence.update(isReady && len(names) > 0, slot, intervalSlots) {
 		warnings.absentMembers = names
 		n.logger.Warn("groups are not voting", attributes...)
 	}
-	isStalled := !head.Committee.CanBeQuorum(summary.votingStake) || int64(head.Justified.Slot) < slot-stallWarningSlots
+	isStalled := summary.PreventsQuorum() || int64(head.Justified.Slot) < slot-stallWarningSlots
 	if warnings.stall.update(isReady && isStalled, slot, epochSlots) {
 		n.logger.Warn("finality has stalled", append(attributes, "finalized_slot", view.Finalized.Header.Slot)...)
 	}
