@@ -169,6 +169,13 @@ func (c *Chain) ApplyAnchor(anchor *types.CheckpointAnchor, block *types.Block, 
 	if block.Header.Slot <= view.Horizon || c.index.getEntry(block.Root) != nil {
 		return nil
 	}
+	if _, err := CheckAnchorAncestry(anchor, view.Finalized); err != nil {
+		return err // The finalized block has advanced since the caller's test.
+	}
+	// Such an anchor leaves no gap, so no backfill would find the conflict.
+	if parent := c.index.getEntry(block.Header.ParentRoot); parent != nil && parent.Header.Slot < view.Finalized.Header.Slot {
+		return NewConflictError(block.Header.Slot, view.Finalized)
+	}
 	post, err := state.Load(chunks, block.Header.StateRoot, view.HeadState)
 	if err != nil {
 		return fmt.Errorf("load the anchor state at slot=%d: %w", block.Header.Slot, err)

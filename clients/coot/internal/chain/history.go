@@ -41,11 +41,22 @@ func (c *Chain) VerifyAncestor(block *types.Block) error {
 }
 
 // AddAncestors stores verified blocks, newest first, as far as each is the next missing ancestor. They are durable before a query sees them.
-func (c *Chain) AddAncestors(blocks ...*types.Block) {
+// It stores none, and returns ErrFinalizedConflict, if they bypass the finalized block from before a checkpoint sync.
+func (c *Chain) AddAncestors(blocks ...*types.Block) (err error) {
 	if len(blocks) == 0 {
-		return
+		return nil
 	}
 	c.lockAndApplyEdit(func(edit *edit) {
+		if blocks[0].Root != edit.Earliest.Header.ParentRoot {
+			return
+		}
+		beforeGap, oldest := c.index.findAtOrBefore(edit.Earliest.Header.Slot-1), blocks[len(blocks)-1]
+		// A fork's first block may be later than beforeGap, and have an earlier stored block as its parent.
+		parent := c.index.getEntry(oldest.Header.ParentRoot)
+		if oldest.Header.Slot <= beforeGap.Header.Slot || parent != nil && parent.Root != beforeGap.Root {
+			err = NewConflictError(edit.Earliest.Header.Slot, beforeGap)
+			return
+		}
 		for _, block := range blocks {
 			if block.Root == edit.Earliest.Header.ParentRoot && edit.Earliest.Header.Slot > c.GetRetainedSlot(edit.View) {
 				entry := &Entry{block.Header, block.Signature, block.Root, c.store.AppendBlock(block, KindBackfilled)}
@@ -55,6 +66,7 @@ func (c *Chain) AddAncestors(blocks ...*types.Block) {
 			}
 		}
 	})
+	return err
 }
 
 // setEarliest extends the gapless part of the history from a finalized block down through what is stored.

@@ -3,10 +3,12 @@ package syncer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -25,7 +27,7 @@ type backfillState struct {
 }
 
 // Backfill makes one request of SYNC-BACKFILL-1 or SYNC-PIN-1, if one is due, and returns the time after which to call it again.
-// An error is fatal: the finalized chain contradicts the pin.
+// An error is fatal: the finalized chain contradicts the pin, or the history from before a checkpoint sync.
 func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 	if !s.Chain.IsPinEstablished() {
 		if err := s.Chain.CheckPin(); err != nil {
@@ -57,7 +59,11 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 		peers = peers[:count]
 	}
 	s.backfill.requestCount++
-	s.newFetch(ctx, peers[s.backfill.requestCount%len(peers)]).fetchAncestors(root)
+	request := s.newFetch(ctx, peers[s.backfill.requestCount%len(peers)])
+	err := request.fetchAncestors(root)
+	if errors.Is(err, chain.ErrFinalizedConflict) {
+		return idle, err
+	}
 	if s.Chain.GetView().Earliest.Root == earliest.Root {
 		return idle, nil
 	}
@@ -68,10 +74,10 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 }
 
 // fetchAncestors stores the block with root and its missing ancestors, as far as one response has them.
-func (f *fetch) fetchAncestors(root types.Root) {
+func (f *fetch) fetchAncestors(root types.Root) error {
 	var batch []*types.Block
 	batchBytes := 0
-	_ = f.sendRequest(f.ctx, wire.RequestAncestors, &types.AncestorsRequest{Root: root, Count: wire.MaxRequestCount}, func(frame []byte) error {
+	err := f.sendRequest(f.ctx, wire.RequestAncestors, &types.AncestorsRequest{Root: root, Count: wire.MaxRequestCount}, func(frame []byte) error {
 		block, err := types.DecodeBlock(frame)
 		if err == nil && block.Root != root {
 			err = fmt.Errorf("block root=%s, expected %s", block.Root, root)
@@ -87,10 +93,10 @@ func (f *fetch) fetchAncestors(root types.Root) {
 			return wire.ErrStop
 		}
 		if batchBytes >= backfillBatchBytes {
-			f.Chain.AddAncestors(batch...)
+			err = f.Chain.AddAncestors(batch...)
 			batch, batchBytes = nil, 0
 		}
-		return nil
+		return err
 	})
-	f.Chain.AddAncestors(batch...)
+	return errors.Join(err, f.Chain.AddAncestors(batch...))
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -73,15 +74,46 @@ func (f *fetch) syncCheckpointIfDue(mode checkpointSyncMode) {
 		f.knownAnchor.Store(&root)
 	}
 	// The view is read again, because the request may have been slow while another fetch applied an anchor.
-	if header.Slot <= max(baseSlot, f.Chain.GetView().Horizon) || f.Chain.IsKnown(root) {
+	view = f.Chain.GetView()
+	if header.Slot <= max(baseSlot, view.Horizon) || f.Chain.IsKnown(root) {
 		f.hasDeferred = false
 		return
 	}
-	if err := f.syncToAnchor(anchor); err != nil {
-		f.Logger.Warn("checkpoint sync failed", "peer", f.peer.Key, "error", err)
-		return
+	err = f.checkAnchorAncestry(anchor, view.Finalized)
+	if err == nil {
+		err = f.syncToAnchor(anchor)
 	}
-	f.hasAppliedAnchor, f.hasImported, f.hasDeferred = true, true, false
+	switch {
+	case errors.Is(err, chain.ErrFinalizedConflict):
+		f.hasRecord, f.hasDeferred = false, false
+		f.logConflict(err)
+	case err != nil:
+		f.Logger.Warn("checkpoint sync failed", "peer", f.peer.Key, "error", err)
+	default:
+		f.hasAppliedAnchor, f.hasImported, f.hasDeferred = true, true, false
+	}
+}
+
+// checkAnchorAncestry implements steps 1 and 2 of SYNC-JUMP-4.
+func (f *fetch) checkAnchorAncestry(anchor *types.CheckpointAnchor, finalized *chain.Entry) error {
+	isDecided, err := chain.CheckAnchorAncestry(anchor, finalized)
+	if isDecided || f.peer.EarliestSlot > finalized.Header.Slot {
+		return err
+	}
+	err = requestOne(f, wire.RequestAncestors, &types.AncestorsRequest{Root: finalized.Root, Count: 1}, func(*types.SignedBlock) error { return nil })
+	if errors.Is(err, wire.ErrUnavailable) {
+		return chain.NewConflictError(anchor.GetAnchorHeader().Slot, finalized)
+	}
+	return err
+}
+
+func (f *fetch) logConflict(cause error) {
+	const intervalSlots = 8
+	defer f.lock()()
+	if now := f.Clock.Elapsed(); now >= f.nextConflictLogAt {
+		f.nextConflictLogAt = now + f.getDuration(intervalSlots)
+		f.Logger.Error("refusing an anchor that conflicts with the finalized block", "peer", f.peer.Key, "error", cause)
+	}
 }
 
 func (f *fetch) fetchAnchor() (anchor *types.CheckpointAnchor, err error) {

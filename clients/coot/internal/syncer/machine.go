@@ -112,8 +112,8 @@ type Syncer struct {
 	proofDeadlines                         []proofDeadline
 	highestProofSlot, highestCertifiedSlot uint64
 	// isConfigured is Network.IsConfigured as of the last tick.
-	isConfigured bool
-	nextSurveyAt time.Duration
+	isConfigured                    bool
+	nextSurveyAt, nextConflictLogAt time.Duration
 	// The monotonic times since which members with a third of all stake, and with most of the sampled stake, are ahead; or zero.
 	thirdAheadSince, majorityAheadSince time.Duration
 	progress                            progress

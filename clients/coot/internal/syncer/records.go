@@ -116,7 +116,8 @@ func (f *fetch) fetchRecord() {
 // ApplyBundle syncs from a verified bundle that is ahead of the head (SYNC-BUNDLE-1).
 // If it lacks the block of --wss-checkpoint, it is applied once a peer has served that block, and an error is then passed to Host.Exit.
 func (s *Syncer) ApplyBundle(bundle *proof.Bundle) error {
-	if bundle.AnchorBlock.Header.Slot <= s.Chain.GetView().Head.Header.Slot {
+	view := s.Chain.GetView()
+	if bundle.AnchorBlock.Header.Slot <= view.Head.Header.Slot {
 		return nil
 	}
 	record := &bundle.Anchor.Record
@@ -137,6 +138,9 @@ func (s *Syncer) ApplyBundle(bundle *proof.Bundle) error {
 		if err != nil {
 			return err
 		}
+	}
+	if _, err := chain.CheckAnchorAncestry(&bundle.Anchor, view.Finalized); err != nil {
+		return err
 	}
 	if err := s.Chain.HandleHandoffs(bundle.Handoffs.Records[:record.SetNumber]); err != nil {
 		return err
