@@ -46,6 +46,7 @@ func (c *call) getSyncStatus() error {
 		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(c.Chain.Network.GetEpoch(sourceSlot)),
 		"earliest_slot": formatNumber(view.Earliest.Header.Slot), "backfill_slot": formatNumber(c.Chain.GetRetainedSlot(view)),
 		"reached_stake": formatNumber(survey.ReachedStake), "reached_age_ms": formatNumber(reachedAgeMs), "total_stake": formatNumber(survey.TotalStake),
+		"is_pin_unavailable": c.Syncer.IsPinUnavailable(),
 	})
 }
 

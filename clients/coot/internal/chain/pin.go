@@ -14,6 +14,9 @@ type Pin struct {
 
 func (p *Pin) String() string { return fmt.Sprintf("%s:%d", p.Root, p.Epoch) }
 
+// GetPin returns --wss-checkpoint. It is not nil while IsPinEstablished is false.
+func (c *Chain) GetPin() *Pin { return c.options.Pin }
+
 // IsPinEstablished reports whether there is no pin or the finalized chain is known to have it.
 func (c *Chain) IsPinEstablished() bool { return c.isPinEstablished.Load() }
 

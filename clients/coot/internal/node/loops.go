@@ -35,7 +35,7 @@ func (n *node) runTask(current task) {
 func (n *node) maintainConnections() time.Duration {
 	isReady := n.core.IsReady()
 	n.peers.MaintainReach(n.core.listRequiredPeers())
-	n.peers.HandleSlot(isReady)
+	n.peers.HandleSlot(isReady, n.core.syncer.IsPinUnavailable())
 	if err := n.identity.RefreshCredential(isReady); err != nil {
 		n.logger.Warn("cannot read the credential file", "error", err)
 	}

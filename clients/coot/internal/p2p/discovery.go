@@ -55,8 +55,8 @@ func (n *Network) HasAddressBook() bool {
 	return n.getElapsed() >= n.discovery.configuredAt
 }
 
-// HandleSlot does the discovery work that is due once in each slot.
-func (n *Network) HandleSlot(isReady bool) {
+// HandleSlot does the discovery work that is due once in each slot. With isPinUnavailable it dials one more entry (SYNC-PIN-2).
+func (n *Network) HandleSlot(isReady, isPinUnavailable bool) {
 	slot, view := n.getClockSlot(), n.Identity.Chain.GetView()
 	// The key spreads the nodes' work over the epoch.
 	isEpochTurn := (slot+int64(n.Identity.GetPublicKey()[1]))%int64(n.config.SlotsPerEpoch) == 0
@@ -69,7 +69,7 @@ func (n *Network) HandleSlot(isReady bool) {
 	defer n.lock()()
 	discovery := &n.discovery
 	discovery.isStalled, discovery.hasDialledRecovered = isReady && int64(view.Head.Header.JustifiedSlot) < slot-wire.StallSlots, false
-	if isEpochTurn || discovery.isStalled && slot%stallDialSlots == 0 {
+	if isEpochTurn || isPinUnavailable || discovery.isStalled && slot%stallDialSlots == 0 {
 		discovery.extraDialCount = 1
 	}
 	discovery.shortSlotCount++

@@ -22,6 +22,7 @@ const backfillBatchBytes = 1 << 20
 // backfillState belongs to the goroutine that calls Backfill.
 type backfillState struct {
 	requestCount int
+	nextPinLogAt time.Duration
 	// startAt is a monotonic time, or zero while the node is not ready.
 	startAt time.Duration
 }
@@ -33,6 +34,7 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 		if err := s.Chain.CheckPin(); err != nil {
 			return 0, err
 		}
+		s.logUnavailablePin()
 		s.Signal.Notify()
 	}
 	root, isMissing := s.Chain.GetMissingAncestor()
@@ -48,7 +50,7 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 			return wait, nil
 		}
 	}
-	peers := s.listPeers()
+	peers := slices.DeleteFunc(s.listPeers(), s.isPinRetryPending)
 	if !isMissing || len(peers) == 0 {
 		return idle, nil
 	}
@@ -64,6 +66,7 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 	if errors.Is(err, chain.ErrFinalizedConflict) {
 		return idle, err
 	}
+	request.recordPinResponse(err)
 	if s.Chain.GetView().Earliest.Root == earliest.Root {
 		return idle, nil
 	}

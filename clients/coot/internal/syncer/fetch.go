@@ -46,6 +46,8 @@ type outcome struct {
 	// hasDeferred says that it asked for no blocks, because a checkpoint sync was due and did not succeed.
 	hasDeferred  bool
 	lacksHistory bool
+	// lacksPin says that the peer has pruned the pinned block, which is no fault (SYNC-PIN-2).
+	lacksPin bool
 	// isSuperseded says that it stopped because gossip or another fetch delivered the same chain sooner.
 	isSuperseded bool
 }

@@ -123,6 +123,8 @@ type Syncer struct {
 	// slowUntil has the members that are asked last (SYNC-FETCH-3).
 	slowUntil map[uint64]time.Duration
 	hints     map[types.EdKey]hint
+	// pinRetryAt has the peers that lack the pin, with the monotonic time at which to ask each again.
+	pinRetryAt map[types.EdKey]time.Duration
 }
 
 // New returns a syncer in the state Syncing.
@@ -131,6 +133,7 @@ func New(options Options) *Syncer {
 		Options: options, Signal: limits.NewSignal(), periodStart: options.Clock.Elapsed(), highestProofSlot: options.Chain.GetHighestProof().Source.Slot,
 		exclusions: map[types.EdKey]exclusion{}, surplusUntil: map[uint64]time.Duration{}, slowUntil: map[uint64]time.Duration{},
 		hints: map[types.EdKey]hint{}, progress: progress{phase: "connecting"}, resumePoints: limits.NewCache[types.EdKey, resumePoint](maxResumePoints),
+		pinRetryAt: map[types.EdKey]time.Duration{},
 	}
 	origin := s.getClockOrigin()
 	s.lastTickSlot = s.getClockSlot()

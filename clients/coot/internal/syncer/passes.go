@@ -182,7 +182,7 @@ func (s *Syncer) excludePeersWithEmptyFetches(finished *pass) {
 	maps.DeleteFunc(emptyFetchAt, func(_ types.EdKey, endedAt time.Duration) bool { return now > endedAt+s.getDuration(exclusionSlots) })
 	for _, ended := range finished.fetches {
 		peer := &ended.peer
-		if !ended.isDone.Load() || ended.hasImported || ended.hasRecord || ended.hasDeferred || ended.isSuperseded || !s.needsFetch(peer) {
+		if !ended.isDone.Load() || ended.hasImported || ended.hasRecord || ended.hasDeferred || ended.isSuperseded || ended.lacksPin || !s.needsFetch(peer) {
 			continue
 		}
 		if emptyFetchAt[peer.Key] > 0 {

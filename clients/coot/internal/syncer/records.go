@@ -90,12 +90,17 @@ func (f *fetch) fetchPinnedHeader(pin *chain.Pin, headers []types.BlockHeader) (
 	if pinned := f.findPinnedHeader(pin, headers); pinned != nil {
 		return pinned, nil
 	}
+	if f.isPinRetryPending(f.peer) {
+		f.lacksPin = true
+		return nil, wire.ErrUnavailable
+	}
 	err := requestOne(f, wire.RequestAncestors, &types.AncestorsRequest{Root: pin.Root, Count: 1}, func(signed *types.SignedBlock) error {
 		if f.findPinnedHeader(pin, []types.BlockHeader{signed.Header}) == nil {
 			return fmt.Errorf("%w: a block is not the requested root=%s", wire.ErrInvalid, pin.Root)
 		}
 		return nil
 	})
+	f.recordPinResponse(err)
 	return f.findPinnedHeader(pin, nil), err
 }
 

@@ -1,0 +1,79 @@
+package syncer
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// The intervals of SYNC-PIN-2.
+const (
+	pinRetrySlots = 8
+	pinLogSlots   = 32
+)
+
+// isPinRetryPending reports whether a peer has lacked the pin within the last pinRetrySlots.
+func (s *Syncer) isPinRetryPending(peer wire.PeerStatus) bool {
+	defer s.lock()()
+	return !s.Chain.IsPinEstablished() && s.Clock.Elapsed() < s.pinRetryAt[peer.Key]
+}
+
+func (s *Syncer) hasFinalizedPinEpoch(peer *wire.PeerStatus) bool {
+	return s.Chain.Network.GetEpoch(peer.FinalizedHorizon) >= s.Chain.GetPin().Epoch
+}
+
+// recordPinResponse takes the result of a request for the pinned block or for a block of the backfill.
+func (f *fetch) recordPinResponse(err error) {
+	if f.Chain.IsPinEstablished() {
+		return
+	}
+	f.lacksPin = errors.Is(err, wire.ErrUnavailable) && f.hasFinalizedPinEpoch(&f.peer) && f.peer.EarliestSlot > 1
+	defer f.lock()()
+	if f.lacksPin {
+		f.pinRetryAt[f.peer.Key] = f.Clock.Elapsed() + f.getDuration(pinRetrySlots)
+	} else if err == nil {
+		delete(f.pinRetryAt, f.peer.Key)
+	}
+}
+
+// IsPinUnavailable reports whether all peers that should have the pinned block have pruned it (SYNC-PIN-2).
+func (s *Syncer) IsPinUnavailable() bool {
+	isUnavailable, _ := s.surveyPin()
+	return isUnavailable
+}
+
+// surveyPin also returns the lowest earliest_slot of the peers that lack the pin, and forgets the disconnected ones.
+func (s *Syncer) surveyPin() (isUnavailable bool, earliestSlot uint64) {
+	if s.Chain.IsPinEstablished() {
+		return false, 0
+	}
+	peers := slices.Concat(s.Network.ListStatuses(), s.Network.ListSilentStatuses())
+	defer s.lock()()
+	maps.DeleteFunc(s.pinRetryAt, func(key types.EdKey, retryAt time.Duration) bool {
+		return retryAt <= s.Clock.Elapsed() && !slices.ContainsFunc(peers, func(peer wire.PeerStatus) bool { return peer.Key == key })
+	})
+	earliestSlot = math.MaxUint64
+	for _, peer := range peers {
+		if _, lacksPin := s.pinRetryAt[peer.Key]; lacksPin {
+			isUnavailable, earliestSlot = true, min(earliestSlot, peer.EarliestSlot)
+		} else if peer.IsLive() && s.hasFinalizedPinEpoch(&peer) {
+			return false, 0
+		}
+	}
+	return isUnavailable, earliestSlot
+}
+
+// logUnavailablePin belongs to the goroutine that calls Backfill.
+func (s *Syncer) logUnavailablePin() {
+	isUnavailable, earliestSlot := s.surveyPin()
+	if now := s.Clock.Elapsed(); isUnavailable && now >= s.backfill.nextPinLogAt {
+		s.backfill.nextPinLogAt = now + s.getDuration(pinLogSlots)
+		s.Logger.Error("no peer has the pinned block: set --wss-checkpoint to a newer pin, or add a boot node with that history",
+			"pin", s.Chain.GetPin().String(), "earliest_slot", earliestSlot)
+	}
+}
