@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -22,4 +24,9 @@ func (n *core) listRequiredPeers() map[types.EdKey]uint64 {
 		return nil
 	}
 	return n.syncer.SurveyPeers().ReachedPeers
+}
+
+// ProbePeer implements p2p.Node.
+func (n *core) ProbePeer(ctx context.Context, status wire.PeerStatus) bool {
+	return n.syncer.ProbePeer(ctx, status)
 }

@@ -16,13 +16,14 @@ import (
 
 // syncState is the node's state, which is read before the network's lock is taken.
 type syncState struct {
-	isSyncing, isReady bool
-	periodStart        time.Duration
+	isSyncing, isReady  bool
+	periodStart, readAt time.Duration
 }
 
 func (n *Network) getSyncState() syncState {
+	readAt := n.getElapsed()
 	isReady, periodStart := n.Node.GetReadyPeriod()
-	return syncState{n.Node.IsSyncing(), isReady, periodStart}
+	return syncState{n.Node.IsSyncing(), isReady, periodStart, readAt}
 }
 
 // handleHello checks the peer's network and credential, and admits or refuses it (NET-SESSION-2).
@@ -65,10 +66,14 @@ func (n *Network) checkCredential(current *remote, own syncState) {
 		}
 
 		n.setSessionState(current, sessionUnverified)
-	case err != nil:
-		n.Logger.Warn("a peer's credential failed", "peer", current.key, "error", err)
-		n.closeWithGoodbye(current, wire.NewCredentialGoodbye(err))
+	case err != nil && !n.probeOrKeepPeer(current, own, err):
+		n.refuseCredential(current, err)
 	}
+}
+
+func (n *Network) refuseCredential(current *remote, cause error) {
+	n.Logger.Warn("a peer's credential failed", "peer", current.key, "error", cause)
+	n.closeWithGoodbye(current, wire.NewCredentialGoodbye(cause))
 }
 
 func (n *Network) cancelAuthenticationTimeouts(current *remote) {
@@ -162,11 +167,11 @@ func (n *Network) isAuthenticated(id peer.ID) bool {
 	return current != nil
 }
 
-// hasAuthenticated stays true while the peer is departing, or is being sent a goodbye.
+// hasAuthenticated stays true while the peer is departing, or is being sent a goodbye. It includes the few peers of NET-SESSION-5, which send large responses.
 func (n *Network) hasAuthenticated(id peer.ID) bool {
 	defer n.lock()()
 	current := n.peers[id]
-	return current != nil && current.member < types.MaxMembers
+	return current != nil && (current.member < types.MaxMembers || current.state == sessionProbed || current.isKeptByProbe())
 }
 
 // findAuthenticated returns nil unless the peer is authenticated.

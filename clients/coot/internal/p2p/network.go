@@ -61,6 +61,8 @@ type Node interface {
 	// GetReadyPeriod returns whether the node is ready, and a value that changes whenever it returns to syncing.
 	GetReadyPeriod() (isReady bool, periodStart time.Duration)
 	HasSyncedMarker() bool
+	// ProbePeer reports whether a peer serves a valid record above the finalized horizon (NET-SESSION-5).
+	ProbePeer(ctx context.Context, status wire.PeerStatus) bool
 	// HandleStatus is called after a status has arrived. It must not block.
 	HandleStatus(status *types.Status)
 	// HandleLooseCertificate takes session frame 6. Its error wraps wire.ErrInvalid.
@@ -126,6 +128,9 @@ type Network struct {
 	servedUntil [types.MaxMembers]time.Duration
 	// servedPeriodStart identifies the period of readiness for which servedUntil is valid.
 	servedPeriodStart time.Duration
+	// probedSources has the source of each running probe.
+	probedSources map[netip.Prefix]bool
+	nextProbeAt   *lru.Cache[types.EdKey, time.Duration]
 }
 
 // New creates the host. It neither listens nor dials before Start.
@@ -136,6 +141,7 @@ func New(options Options) (*Network, error) {
 		statusSignal: limits.NewSignal(), nextBootWarningAt: map[types.EdKey]time.Duration{},
 		discovery:       discoveryState{dialing: map[types.EdKey]dialTarget{}, redials: map[types.EdKey]dialTarget{}, unreachedBootNodes: map[types.EdKey]bool{}},
 		unauthenticated: limits.NewIdleSet[string](limits.FitToDescriptors(maxPendingPeers)), backoffs: limits.NewCache[backoffKey, time.Duration](maxBackoffs),
+		probedSources: map[netip.Prefix]bool{}, nextProbeAt: limits.NewCache[types.EdKey, time.Duration](maxProbedKeys),
 	}
 	n.scores = newScoreBoard(options.Identity.Clock, n.config.GetDuration(1))
 	n.BootNodes = slices.DeleteFunc(slices.Clone(n.BootNodes), func(entry types.PeerEntry) bool { return entry.PublicKey == n.Identity.GetPublicKey() })

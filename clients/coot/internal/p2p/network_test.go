@@ -41,6 +41,11 @@ func (*testNode) GetReadyPeriod() (bool, time.Duration) { return true, 0 }
 
 func (*testNode) HasSyncedMarker() bool { return true }
 
+// ProbePeer finds a later record only at the node with survivorKeyNumber.
+func (*testNode) ProbePeer(_ context.Context, status wire.PeerStatus) bool {
+	return status.Key == testchain.GetPublicKey(survivorKeyNumber)
+}
+
 func (*testNode) HandleStatus(*types.Status) {}
 
 func (*testNode) Serve(uint8, []byte, wire.Send) error { return wire.ErrUnavailable }
@@ -62,7 +67,11 @@ func (n *testNode) ValidateGossip(types.EdKey, string, []byte) gossip.Result {
 
 // startNode starts a node that dials exactly bootNodes.
 func startNode(t testing.TB, genesis *testchain.Network, keyNumber uint64, bootNodes ...*testNode) *testNode {
-	signed := genesis.SignCredential(types.Credential{Role: types.RoleNode, Subject: testchain.GetPublicKey(keyNumber)}, 1<<32)
+	return startMemberNode(t, genesis, 0, keyNumber, bootNodes...)
+}
+
+func startMemberNode(t testing.TB, genesis *testchain.Network, member, keyNumber uint64, bootNodes ...*testNode) *testNode {
+	signed := genesis.SignCredential(types.Credential{Member: member, Role: types.RoleNode, Subject: testchain.GetPublicKey(keyNumber)}, 1<<32+member)
 	node := &testNode{assembled: make(chan *types.Block, 1)}
 	identity, err := wire.NewIdentity(wire.IdentityOptions{
 		Chain: genesis.Open(new(memstore.Store), chain.Options{}), Clock: genesis.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(keyNumber)),
@@ -70,7 +79,7 @@ func startNode(t testing.TB, genesis *testchain.Network, keyNumber uint64, bootN
 		IsBlocked:       func(types.EdKey) bool { return false },
 	})
 	options := Options{
-		Identity: identity, Book: addressbook.New(testchain.GetPublicKey(keyNumber), 0), DialSignal: limits.NewSignal(),
+		Identity: identity, Book: addressbook.New(testchain.GetPublicKey(keyNumber), member), DialSignal: limits.NewSignal(),
 		Exchange: broadcast.New(&genesis.Config, genesis.Clock, rand.New(rand.NewPCG(keyNumber, 0))),
 		Node:     node, Logger: slog.New(slog.DiscardHandler), ListenAddress: "127.0.0.1:0", DataDirectory: t.TempDir(), TargetPeers: 10, MaxPeers: 48,
 	}

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -17,6 +18,7 @@ import (
 type remote struct {
 	id          peer.ID
 	key         types.EdKey
+	source      netip.Prefix
 	isOutbound  bool
 	connectedAt time.Duration
 	// sessions wakes the writer of each connection's session.
@@ -25,10 +27,14 @@ type remote struct {
 	settled, closing         chan struct{}
 	requestSlots, serveSlots chan struct{}
 	parts                    *broadcast.Peer
+	// statusSignal is notified after status is set.
+	statusSignal limits.Signal
 
 	state sessionState
 	// member is wire.GetUnverifiedMember(key) until the peer has authenticated.
 	member uint64
+	// probePassedAt is the monotonic time at which the latest probe found a later record, or nil.
+	probePassedAt *time.Duration
 	// expectedMember is that of the address book entry that was dialled, or nil.
 	expectedMember *uint64
 	// redialTarget is nil unless this node dialled the peer or has authenticated it.
@@ -89,7 +95,7 @@ func (n *Network) attach(connection network.Conn) *remote {
 		key, _ := toNodeKey(id) // The gater has checked the key type.
 		current = &remote{
 			id: id, key: key, isOutbound: connection.Stat().Direction == network.DirOutbound, connectedAt: n.getElapsed(),
-			member: wire.GetUnverifiedMember(key), isSample: n.discovery.dialing[key].isSample,
+			member: wire.GetUnverifiedMember(key), isSample: n.discovery.dialing[key].isSample, source: getSource(connection), statusSignal: limits.NewSignal(),
 			sessions: map[network.Conn]limits.Signal{}, settled: make(chan struct{}), closing: make(chan struct{}), parts: broadcast.NewPeer(key),
 			requestSlots: make(chan struct{}, maxRequestsPerPeer), serveSlots: make(chan struct{}, maxRequestsPerPeer),
 		}

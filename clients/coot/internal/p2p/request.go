@@ -37,6 +37,7 @@ func (n *Network) Request(ctx context.Context, request *wire.Request) error {
 	key := request.Peer
 	unlock := n.lock()
 	current := n.peers[toPeerID(key)]
+	isProbe := current != nil && current.state == sessionProbed
 	unlock()
 	if current == nil {
 		return fmt.Errorf("peer=%s is not connected", key)
@@ -51,7 +52,7 @@ func (n *Network) Request(ctx context.Context, request *wire.Request) error {
 		return fmt.Errorf("%w: %w", wire.ErrTimeout, err)
 	} else if errors.Is(err, wire.ErrStop) {
 		return nil
-	} else if errors.Is(err, wire.ErrInvalid) {
+	} else if errors.Is(err, wire.ErrInvalid) && !isProbe { // A failed probe ends with the credential's goodbye.
 		n.penalize(current, banPenalty, err)
 	}
 	return err

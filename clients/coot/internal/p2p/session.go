@@ -31,6 +31,7 @@ type sessionState uint8
 const (
 	sessionPending    sessionState = iota
 	sessionUnverified              // The credential may be of a member that the head does not know yet (NET-SESSION-4).
+	sessionProbed                  // The credential fails, and the peer may prove a later finalized record (NET-SESSION-5).
 	sessionAuthenticated
 	sessionDeparting // The member has been removed, and may still fetch the chain (CRED-6).
 	sessionClosing

@@ -57,6 +57,11 @@ func (n *Network) handleStatus(current *remote, payload []byte) error {
 	isExcessive := current.statusCounter.increment(n.getClockSlot()) == maxTakenStatusesPerSlot*len(current.sessions)+1
 	current.status, current.statusAt = status, n.getElapsed()
 	current.isEstablished = current.isEstablished || status.IsReady
+	current.statusSignal.Notify()
+	if current.state == sessionProbed {
+		unlock()
+		return nil
+	}
 	delete(n.discovery.unreachedBootNodes, current.key)
 	unlock()
 	if isExcessive {

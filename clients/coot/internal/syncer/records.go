@@ -109,13 +109,38 @@ func (f *fetch) fetchRecord() {
 	if !f.needsRecord(&f.peer) {
 		return
 	}
-	_ = requestOne(f, wire.RequestRecord, nil, func(record *types.FinalizedRecord) error {
+	_, _ = f.requestRecord()
+	f.hasRecord = !f.needsRecord(&f.peer)
+}
+
+// requestRecord passes the peer's finalized record to the chain, and returns its horizon.
+func (f *fetch) requestRecord() (horizon uint64, err error) {
+	err = requestOne(f, wire.RequestRecord, nil, func(record *types.FinalizedRecord) error {
 		if err := f.verifyRecord(record, nil); err != nil {
 			return err
 		}
+		horizon = f.Chain.Network.GetHorizon(&record.Proof.Data)
 		return f.Chain.HandleRecord(record)
 	})
-	f.hasRecord = !f.needsRecord(&f.peer)
+	return horizon, err
+}
+
+// ProbePeer reports whether a peer serves a valid record above the finalized horizon (NET-SESSION-5).
+// A ready node that lacks the record's source returns to syncing.
+func (s *Syncer) ProbePeer(ctx context.Context, peer wire.PeerStatus) bool {
+	ownHorizon := s.Chain.GetView().Horizon
+	if peer.FinalizedHorizon <= ownHorizon {
+		return false
+	}
+	horizon, err := s.newFetch(ctx, peer).requestRecord()
+	if err != nil || horizon <= ownHorizon {
+		return false
+	}
+	defer s.lock()()
+	if s.state == Ready && s.Chain.GetView().Horizon < horizon {
+		s.setState(Syncing, fmt.Sprintf("a peer with an unverified credential has a record with horizon=%d", horizon))
+	}
+	return true
 }
 
 // ApplyBundle syncs from a verified bundle that is ahead of the head (SYNC-BUNDLE-1).
