@@ -81,7 +81,7 @@ func (c *call) refuseToken(cause string) error {
 // isOwnMemberRemoved reports whether the node will get no later state.
 func (c *call) isOwnMemberRemoved() bool {
 	finalized, member := c.Chain.GetView().FinalizedState, c.Identity.GetMember()
-	return member < uint64(len(finalized.Members)) && !finalized.IsActiveMember(member)
+	return member < uint64(len(finalized.Members)) && !finalized.IsActiveMember(member) || c.IsRefusedAsRemoved()
 }
 
 // checkRate applies --http-rate-limit to the token's member.

@@ -60,6 +60,9 @@ type Options struct {
 	// SubmitOperation validates an operation as gossip, keeps it and publishes it.
 	SubmitOperation func(encoded []byte, root types.Root) error
 
+	// IsRefusedAsRemoved is the condition of API-AUTH-3.
+	IsRefusedAsRemoved func() bool
+
 	GetPeerClockMs   func() uint64
 	ListAbsentGroups func() []types.SetEntry
 }

@@ -45,7 +45,8 @@ func newTestServer(t *testing.T, network *testchain.Network) *Server {
 	}
 	return NewServer(Options{
 		Identity: identity, Chain: blockChain, Pool: pool.New(blockChain, network.Clock, new(memstore.HeldLog), 0), Logger: logger, NoteAcceptance: func() {},
-		Syncer: syncer.New(syncer.Options{Chain: blockChain, Clock: network.Clock, Network: peerlessNode{}, Host: peerlessNode{}, Logger: logger}),
+		IsRefusedAsRemoved: func() bool { return false },
+		Syncer:             syncer.New(syncer.Options{Chain: blockChain, Clock: network.Clock, Network: peerlessNode{}, Host: peerlessNode{}, Logger: logger}),
 	})
 }
 
@@ -76,6 +77,11 @@ func TestSyncingNodeJudgesNoToken(t *testing.T) {
 	expectStatus(t, server, newRequest(accountPath, memberKeyNumber), http.StatusServiceUnavailable)
 	expectStatus(t, server, newRequest(versionPath, otherKeyNumber), http.StatusServiceUnavailable)
 	expectStatus(t, server, newRequest(versionPath, memberKeyNumber), http.StatusOK)
+	isRefused := true
+	server.IsRefusedAsRemoved = func() bool { return isRefused }
+	expectStatus(t, server, newRequest(accountPath, memberKeyNumber), http.StatusOK)
+	expectStatus(t, server, newRequest(accountPath, otherKeyNumber), http.StatusUnauthorized)
+	isRefused = false
 	server.Syncer.Step(t.Context())
 	expectStatus(t, server, newRequest(accountPath, memberKeyNumber), http.StatusOK)
 	if header := expectStatus(t, server, newRequest(accountPath, otherKeyNumber), http.StatusUnauthorized); header.Get("Connection") != "close" {

@@ -189,6 +189,9 @@ func (n *Network) CheckPeers() {
 	own := n.getSyncState()
 	defer n.lock()()
 	n.updateDepartures(own)
+	if own.isReady {
+		clear(n.refusingMembers)
+	}
 	for _, current := range n.peers {
 		isSilent := current.state != sessionDeparting && n.getElapsed() > max(current.connectedAt, current.statusAt)+n.config.GetDuration(maxSilentSlots)
 		if n.Identity.IsBlocked(current.key) || isSilent {

@@ -128,6 +128,8 @@ type Network struct {
 	servedUntil [types.MaxMembers]time.Duration
 	// servedPeriodStart identifies the period of readiness for which servedUntil is valid.
 	servedPeriodStart time.Duration
+	// refusingMembers have refused this node with unknown_member since it was last ready.
+	refusingMembers map[uint64]bool
 	// probedSources has the source of each running probe.
 	probedSources map[netip.Prefix]bool
 	nextProbeAt   *lru.Cache[types.EdKey, time.Duration]
@@ -141,7 +143,7 @@ func New(options Options) (*Network, error) {
 		statusSignal: limits.NewSignal(), nextBootWarningAt: map[types.EdKey]time.Duration{},
 		discovery:       discoveryState{dialing: map[types.EdKey]dialTarget{}, redials: map[types.EdKey]dialTarget{}, unreachedBootNodes: map[types.EdKey]bool{}},
 		unauthenticated: limits.NewIdleSet[string](limits.FitToDescriptors(maxPendingPeers)), backoffs: limits.NewCache[backoffKey, time.Duration](maxBackoffs),
-		probedSources: map[netip.Prefix]bool{}, nextProbeAt: limits.NewCache[types.EdKey, time.Duration](maxProbedKeys),
+		probedSources: map[netip.Prefix]bool{}, nextProbeAt: limits.NewCache[types.EdKey, time.Duration](maxProbedKeys), refusingMembers: map[uint64]bool{},
 	}
 	n.scores = newScoreBoard(options.Identity.Clock, n.config.GetDuration(1))
 	n.BootNodes = slices.DeleteFunc(slices.Clone(n.BootNodes), func(entry types.PeerEntry) bool { return entry.PublicKey == n.Identity.GetPublicKey() })

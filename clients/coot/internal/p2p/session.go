@@ -165,6 +165,7 @@ func (n *Network) handleGoodbye(current *remote, payload []byte) error {
 	isSyncing := n.Node.IsSyncing()
 	defer n.lock()()
 	if goodbye.Reason == types.GoodbyeBadCredential {
+		n.recordRefusal(current, goodbye)
 		if isSyncing && current.state != sessionPending {
 			n.Identity.RotateCredential(current.presented)
 		}
