@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -13,8 +14,13 @@ import (
 func (c *Client) ReadHeaders(ctx context.Context, fromSlot, toSlot uint64) iter.Seq2[types.BlockHeader, error] {
 	return func(yield func(types.BlockHeader, error) bool) {
 		var parentRoot types.Root
-		for fromSlot <= toSlot {
-			headers, err := c.GetHeaders(ctx, fromSlot, int(min(toSlot-fromSlot, MaxHeaderCount-1))+1)
+		for maxCount := uint64(MaxHeaderCount); fromSlot <= toSlot; {
+			count := min(toSlot-fromSlot, maxCount-1) + 1
+			headers, err := c.GetHeaders(ctx, fromSlot, int(count))
+			if errors.Is(err, ErrHistoryUnavailable) && count > 1 {
+				maxCount = count / 2 // With empty slots, the page may reach a gap after toSlot.
+				continue
+			}
 			if err != nil {
 				yield(types.BlockHeader{}, err)
 			}

@@ -58,7 +58,10 @@ func TestStatusIsProvedWhereNoReceiptCanBeBuilt(t *testing.T) {
 func TestHistoryBeforeAGapIsReadable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := sdktest.NewNetwork(1, 1)
-		advanceSlots(network, 18)
+		for range 16 {
+			network.Reorganize() // With empty slots, a page of one header for each slot reaches into the gap.
+		}
+		advanceSlots(network, 2)
 		submitTransfers(t, network, network.Nodes[0].NewClient(), 7)
 		advanceSlots(network, 30)
 		network.Nodes[0].SetBehavior(sdktest.Behavior{GapFromSlot: 20, EarliestSlot: 40})

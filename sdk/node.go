@@ -34,6 +34,8 @@ type SyncStatus struct {
 	FinalizedSlot   uint64    `json:"finalized_slot,string"`
 	FinalizedEpoch  uint64    `json:"finalized_epoch,string"`
 	EarliestSlot    uint64    `json:"earliest_slot,string"`
+	// IsPinUnavailable is set if no peer can confirm the node's pin (SYNC-PIN-2).
+	IsPinUnavailable bool `json:"is_pin_unavailable,omitempty"`
 	// The next three fields (API-SYNC-1) are zero if the node lacks them, which confirms neither pruning nor a stall.
 	BackfillSlot uint64 `json:"backfill_slot,string"`
 	ReachedStake uint64 `json:"reached_stake,string"`

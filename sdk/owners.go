@@ -20,6 +20,8 @@ type ownerTable struct {
 	slot        uint64
 	owners      []Owner
 	memberCount int
+	// appliesRotations modifies owners, and so is set only in a table that is not shared.
+	appliesRotations bool
 }
 
 func appendOwners(owners []Owner, accounts []types.Account) []Owner {
@@ -39,24 +41,7 @@ func (v *Verifier) GetOwnersSlot() uint64 { return v.owners.Load().slot }
 func (v *Verifier) RefreshOwners(ctx context.Context, client *Client) ([]Owner, error) {
 	table := *v.owners.Load()
 	table.owners = slices.Clip(table.owners)
-	state, err := v.GetCheckpointState(ctx, client)
-	if err != nil {
-		return nil, err
-	}
-	if state.Slot > table.slot {
-		table.slot, table.memberCount = state.Slot, len(state.Core.Members)
-		err := state.VisitAccounts(ctx, client, uint64(len(table.owners)), state.AccountCount, func(_ uint64, accounts []types.Account) {
-			table.owners = appendOwners(table.owners, accounts)
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	finalized, err := v.GetFinalizedHeader(ctx, client)
-	if err != nil {
-		return nil, err
-	}
-	if err := v.visitFinalizedBlocks(ctx, client, finalized, table.slot+1, finalized.Slot, table.applyBlock); err != nil {
+	if err := v.extendOwnerTable(ctx, client, &table); err != nil {
 		return nil, err
 	}
 	v.mutex.Lock()
@@ -65,6 +50,36 @@ func (v *Verifier) RefreshOwners(ctx context.Context, client *Client) ([]Owner, 
 		v.owners.Store(&table)
 	}
 	return v.GetOwners(), nil
+}
+
+// ReadCurrentOwners is RefreshOwners with the keys of the node's finalized state. It downloads every account.
+func (v *Verifier) ReadCurrentOwners(ctx context.Context, client *Client) ([]Owner, error) {
+	table := ownerTable{appliesRotations: true}
+	if err := v.extendOwnerTable(ctx, client, &table); err != nil {
+		return nil, err
+	}
+	return table.owners, nil
+}
+
+func (v *Verifier) extendOwnerTable(ctx context.Context, client *Client, table *ownerTable) error {
+	state, err := v.GetCheckpointState(ctx, client)
+	if err != nil {
+		return err
+	}
+	if state.Slot > table.slot || len(table.owners) == 0 {
+		table.slot, table.memberCount = state.Slot, len(state.Core.Members)
+		err := state.VisitAccounts(ctx, client, uint64(len(table.owners)), state.AccountCount, func(_ uint64, accounts []types.Account) {
+			table.owners = appendOwners(table.owners, accounts)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	finalized, err := v.GetFinalizedHeader(ctx, client)
+	if err != nil {
+		return err
+	}
+	return v.visitFinalizedBlocks(ctx, client, finalized, table.slot+1, finalized.Slot, table.applyBlock)
 }
 
 func (t *ownerTable) applyBlock(block Block) error {
@@ -78,6 +93,10 @@ func (t *ownerTable) applyBlock(block Block) error {
 		case *types.OpenAccounts:
 			for _, publicKey := range payload.PublicKeys {
 				t.owners = append(t.owners, Owner{signed.Operation.Member, publicKey})
+			}
+		case *types.RotateAccountKey:
+			if t.appliesRotations {
+				t.owners[payload.Account].PublicKey = payload.PublicKey
 			}
 		case *types.AdmitMember:
 			t.memberCount++

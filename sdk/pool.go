@@ -193,6 +193,39 @@ func (p *Pool) GetHeadAccount(ctx context.Context, index uint64) (Account, error
 	return Call(ctx, p, func(c *Client) (Account, error) { return c.GetHeadAccount(ctx, index) })
 }
 
+// ListHeadKeys returns the keys that a sample of the nodes other than excluded reports for an account at
+// their heads. None is proved. A node that has failed lately has only hedgeDelay to answer.
+func (p *Pool) ListHeadKeys(ctx context.Context, index uint64, excluded *Client) []types.EdKey {
+	candidates, unfailedCount := p.listCandidates(nil)
+	sample, _ := splitSample(candidates)
+	publicKeys := make([]types.EdKey, len(sample))
+	var queries sync.WaitGroup
+	for position, node := range sample {
+		if node.client == excluded {
+			continue
+		}
+		timeout, hasFailed := p.getProbeTimeout(), slices.Contains(candidates[unfailedCount:], node)
+		if hasFailed {
+			timeout = hedgeDelay
+		}
+		queries.Go(func() {
+			queryContext, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			account, err := Account{}, p.checkChain(queryContext, node)
+			if err == nil {
+				account, err = node.client.GetHeadAccount(queryContext, index)
+			}
+			if err == nil {
+				publicKeys[position] = account.PublicKey
+			} else if !hasFailed && !isMissingData(err) && ctx.Err() == nil {
+				p.markFailed(node, err)
+			}
+		})
+	}
+	queries.Wait()
+	return slices.Compact(slices.DeleteFunc(publicKeys, func(key types.EdKey) bool { return key == types.EdKey{} }))
+}
+
 // GetTransferStatus is Verifier.GetTransferStatus with failover.
 func (p *Pool) GetTransferStatus(ctx context.Context, id types.TransferID) (TransferStatus, error) {
 	if p.options.Verifier == nil {

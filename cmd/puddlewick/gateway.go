@@ -83,10 +83,13 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancelCause(command.Context())
+	defer cancel(nil)
 	if files, hasOnlyFiles := outboxOptions.Keys.(*sdk.KeyFiles); hasOnlyFiles {
-		if err := checkKeyOwner(files, outboxOptions.Nodes.GetVerifier().GetOwners(), f.member); err != nil {
-			return err
-		}
+		startKeyOwnerCheck(ctx, files, outboxOptions.Nodes, f.member, cancel)
+	}
+	if ctx.Err() != nil {
+		return getWrongMemberError(ctx)
 	}
 	outboxOptions.Members, outboxOptions.DeliverAll = options.Members, true
 	options.Nodes = outboxOptions.Nodes
@@ -101,7 +104,8 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 			options.Logger.Error("the check of the outbox's queue failed", "error", err)
 		}
 	}()
-	return gateway.New(options).Serve(command.Context(), listener)
+	err = gateway.New(options).Serve(ctx, listener)
+	return cmp.Or(getWrongMemberError(ctx), err)
 }
 
 func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) (gateway.Options, error) {
@@ -156,19 +160,4 @@ func readTokenExpiry(path string) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("--token-file=%s, expected a file with an API token: %w", path, err)
 	}
 	return credential.GetExpiryTime(credentials[0].Credential), nil
-}
-
-// checkKeyOwner catches a mistyped --member, with which the gateway would report another bank's
-// incoming payments. It accepts keys of accounts that owners does not have yet.
-func checkKeyOwner(files *sdk.KeyFiles, owners []sdk.Owner, member uint64) (err error) {
-	for account, owner := range owners {
-		if !files.HasKey(owner.PublicKey) {
-			continue
-		}
-		if owner.Member == member {
-			return nil
-		}
-		err = fmt.Errorf("--member=%d, expected %d, which owns account=%d of --key", member, owner.Member, account)
-	}
-	return err
 }

@@ -74,7 +74,23 @@ func (o *Outbox) runQuery(ctx context.Context, client *sdk.Client, q *accountQue
 	}
 	q.publicKey = head.PublicKey
 	q.signer, q.keyError = o.findSigner(q.sender, q.publicKey)
+	if errors.Is(q.keyError, sdk.ErrKeyNotFound) {
+		o.findKeyAtOtherNodes(ctx, client, q)
+	}
 	return nil
+}
+
+// findKeyAtOtherNodes keeps one node from stopping an account by reporting a key that the bank lacks.
+func (o *Outbox) findKeyAtOtherNodes(ctx context.Context, client *sdk.Client, q *accountQuery) {
+	for _, publicKey := range o.nodes.ListHeadKeys(ctx, q.sender, client) {
+		if publicKey == q.publicKey {
+			continue
+		}
+		if signer, err := o.findSigner(q.sender, publicKey); !errors.Is(err, sdk.ErrKeyNotFound) {
+			q.publicKey, q.signer, q.keyError = publicKey, signer, err
+			return
+		}
+	}
 }
 
 func (o *Outbox) applyQuery(q *accountQuery) {

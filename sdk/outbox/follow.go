@@ -173,6 +173,7 @@ func (o *Outbox) applyFinalizedView(view *blockView) error {
 	}
 	writer := recordWriter{store: o.store}
 	o.store.log.reserveBytes(len(view.transfers) * (recordBytes + 2)) // 2 bytes are a record's share of its frame.
+	hasResult := false
 	for position := range view.transfers {
 		transfer := &view.transfers[position].Transfer
 		tip := o.store.findAccount(transfer.Sender)
@@ -183,7 +184,7 @@ func (o *Outbox) applyFinalizedView(view *blockView) error {
 		r := view.getRecord(position)
 		r.movesTip = movesTip
 		if o.chains[r.Sender] != nil {
-			o.idleBlockCount = 0
+			o.idleBlockCount, hasResult = 0, true
 		}
 		if r.hasTimeLimit() {
 			if err := o.compareClaim(&r, &writer); err != nil {
@@ -196,6 +197,7 @@ func (o *Outbox) applyFinalizedView(view *blockView) error {
 		writer.putRecord(r)
 	}
 	writer.flush()
+	o.countIdleFinalizedBlock(view.id.Slot, hasResult)
 	return nil
 }
 

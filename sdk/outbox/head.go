@@ -129,12 +129,47 @@ func (o *Outbox) countIdleBlock(hasInclusion bool) {
 		return
 	}
 	o.idleBlockCount++
+	o.leaveIfIdle(o.idleBlockCount)
+}
+
+// idleFinality counts the finalized blocks after startSlot that have none of the transfers that wait at node.
+type idleFinality struct {
+	node       *sdk.Client
+	startSlot  int64
+	blockCount int
+}
+
+// countIdleFinalizedBlock is countIdleBlock for proved blocks, because a node can hide its head or forge one
+// that includes the transfers. Finality may lag, so only the clock shows that a block is later than the submission.
+func (o *Outbox) countIdleFinalizedBlock(slot uint64, hasResult bool) {
+	idle, clockSlot := &o.idleFinality, o.options.Config.SlotAt(o.commandTime.UnixMilli())
+	switch {
+	case hasResult || o.node == nil || o.options.Testing.DisableResubmission || !o.isAwaitingFinality():
+		*idle = idleFinality{}
+	case idle.node != o.node || int64(slot) > clockSlot+1: // A block from the future shows that the clock is wrong.
+		*idle = idleFinality{node: o.node, startSlot: clockSlot + 1}
+	case int64(slot) > idle.startSlot:
+		idle.blockCount++
+		o.leaveIfIdle(idle.blockCount)
+	}
+}
+
+func (o *Outbox) leaveIfIdle(blockCount int) {
 	limit := maxIdleBlocks << min(max(o.unrecoveredCount-1, 0), maxBackoffShift)
-	if o.idleBlockCount >= limit {
-		o.idleBlockCount = 0
+	if blockCount >= limit {
+		o.idleBlockCount, o.idleFinality = 0, idleFinality{}
 		o.nodes.ReportFailure(o.node, fmt.Errorf("%d blocks included none of the transfers that were submitted to it", limit))
 		o.submitSignal.notify()
 	}
+}
+
+func (o *Outbox) isAwaitingFinality() bool {
+	for _, c := range o.chains {
+		if c.releasedSequence > 0 && c.failure == nil && len(c.links) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (o *Outbox) isAwaitingInclusion() bool {

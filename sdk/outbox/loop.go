@@ -72,6 +72,7 @@ type loopState struct {
 	refusedAt time.Time
 	// idleBlockCount consecutive heads have included nothing of what waits.
 	idleBlockCount int
+	idleFinality   idleFinality
 	// contestedSender, unless nil, has lost a nonce to a transfer that node did not hold.
 	contestedSender *uint64
 	statistics      Statistics

@@ -253,12 +253,15 @@ func (n *Node) serveCheckpoint(*http.Request) any {
 
 func (n *Node) serveHeaders(request *http.Request) any {
 	fromSlot, count := parseUint(request.URL.Query().Get("from_slot")), parseUint(request.URL.Query().Get("count"))
-	if max(fromSlot, 1) < n.behavior.EarliestSlot && fromSlot+count > n.behavior.GapFromSlot {
+	if n.behavior.lacksSlot(max(fromSlot, 1)) {
 		return sdk.ErrHistoryUnavailable
 	}
 	var headers types.Headers
 	for _, snapshot := range n.network.chain {
 		if snapshot.Block.Header.Slot >= fromSlot && uint64(len(headers.Headers)) < count {
+			if n.behavior.lacksSlot(max(snapshot.Block.Header.Slot, 1)) {
+				return sdk.ErrHistoryUnavailable
+			}
 			headers.Headers = append(headers.Headers, snapshot.Block.SignedHeader())
 		}
 	}

@@ -1,0 +1,62 @@
+package outbox_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk/outbox"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+func TestNodeThatReportsAFalseRotationIsLeft(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		keys, falseKey := &keysWithout{Keys: f.Network}, types.EdKey(f.GetAccountKey(1)[32:])
+		keys.hidden.Store(falseKey)
+		f.keys = keys
+		refuseSignature := replaceInResponses("/v1/transfers", `"status":"pending"`, `"error":"bad_signature"`).AlterResponse
+		replaceKey := replaceInResponses("/accounts/", `"public_key":"\w+"`, `"public_key":"`+ssz.FormatHex(falseKey[:])+`"`).AlterResponse
+		f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true, AlterResponse: func(path string, body []byte) []byte {
+			return replaceKey(path, refuseSignature(path, body))
+		}})
+		f.Nodes[1].SetBehavior(sdktest.Behavior{IsPaused: true})
+		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 1)
+		f.acknowledge(box, batch)
+		f.finalize(box, batch)
+	})
+}
+
+// Node 0 keeps the transfers on a fork, and serves the correct finalized chain.
+func TestNodeWithAFalseHeadIsLeft(t *testing.T) {
+	for name, stage := range map[string]outbox.Stage{"no_head": outbox.StageAcknowledged, "forged_inclusion": outbox.StageIncluded} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				time.Sleep(time.Until(time.UnixMilli(f.Config.SlotStartMs(0))))
+				fork := sdktest.NewNetwork(1, 1)
+				box := f.openThrough(f.newPath(), 0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+					path := request.URL.Path
+					isForked := strings.Contains(path, "/v1/transfers") || strings.HasSuffix(path, "/headers/head") || strings.Contains(path, "/blocks/") || strings.HasSuffix(path, "/events")
+					if isForked && strings.HasPrefix(request.URL.String(), f.Nodes[0].URL()) {
+						response, err := fork.RoundTrip(request)
+						if err != nil || response.StatusCode != http.StatusNotFound {
+							return response, err
+						}
+						response.Body.Close()
+					}
+					return f.RoundTrip(request)
+				}))
+				batch := newPayments(0, 0, 1)
+				f.acknowledge(box, batch)
+				if stage == outbox.StageIncluded {
+					fork.AddBlock()
+				}
+				_, err := f.trySend(box, batch, stage)
+				f.requireNoError(err)
+				f.finalize(box, batch)
+			})
+		})
+	}
+}
