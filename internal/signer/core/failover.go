@@ -209,13 +209,17 @@ func (c *Core) getCandidateDeadlineMs(candidate *connection) int64 {
 }
 
 // isCutOffFrom reports whether other is not isolated, and has a much later certificate than conn, or at
-// least its certificate if conn is isolated.
+// least its certificate if conn is isolated. A node without recent blocks dials every member
+// (NET-PEERS-6), so its clock stake does not make up for a head that is both worse and older.
 func (c *Core) isCutOffFrom(conn, other *connection) bool {
 	if !c.mayBeCutOff(conn) || !c.isUsable(other) || c.isIsolated(other) {
 		return false
 	}
-	slot, otherSlot := conn.status.Head.JustifiedSlot, other.status.Head.JustifiedSlot
-	return otherSlot > slot+maxCertificateAgeSlots || c.isIsolated(conn) && otherSlot >= slot
+	head, otherHead := conn.status.Head, other.status.Head
+	if otherHead.JustifiedSlot > head.JustifiedSlot+maxCertificateAgeSlots {
+		return true
+	}
+	return c.isIsolated(conn) && otherHead.JustifiedSlot >= head.JustifiedSlot && (!head.Outranks(otherHead) || otherHead.Slot >= head.Slot)
 }
 
 func (c *Core) isCandidateBetter(l *failoverList) bool {

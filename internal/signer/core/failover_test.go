@@ -259,3 +259,43 @@ func TestStallIsNoReasonToPreferAStaleNode(t *testing.T) {
 		h.requireCurrentNodes(0, 1, 2)
 	}
 }
+
+// A node without recent blocks dials every member (NET-PEERS-6), so its clock stake can exceed a working node's.
+func TestNodesWithBlocksAreNotLeftForNodesWithout(t *testing.T) {
+	h := newVotingHarness(t, 6, 3)
+	for _, node := range h.nodes[:3] {
+		node.clockStake = testTotalStake / 2
+	}
+	for range 40 {
+		h.advanceTime(testSlotMs)
+		h.head = h.head.Extend(h.getSlot(), 12, 0)
+		h.importBlock(h.head, 0, 1, 2)
+		h.requireCurrentNodes(0, 1, 2)
+	}
+}
+
+func TestVotingResumesAfterTheVotedBranchIsLost(t *testing.T) {
+	h := newVotingHarness(t, 6, 3)
+	lostBranch := h.head
+	for range 40 {
+		h.advanceTime(testSlotMs)
+		lostBranch = lostBranch.Extend(h.getSlot(), 12, 7)
+		h.importBlock(lostBranch, 0, 1, 2)
+	}
+	voteCount := len(h.listVotes())
+	for index := range 3 {
+		h.killNode(index)
+	}
+	for range 12 {
+		h.advanceTime(testSlotMs)
+		h.head = h.head.Extend(h.getSlot(), 12, 0)
+		h.importBlock(h.head, 3, 4, 5)
+	}
+	votes := h.listVotes()[voteCount:]
+	if len(votes) == 0 || votes[len(votes)-1].Vote.Data.BlockRoot != h.head.Root {
+		t.Fatalf("%d votes in 12 slots, expected one for the head", len(votes))
+	}
+	if votes[0].Vote.Commit {
+		t.Error("the first vote on another branch has commit=true, expected false")
+	}
+}

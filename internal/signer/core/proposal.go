@@ -16,7 +16,7 @@ type proposal struct {
 	deadlineMs int64
 	// asked are the connections that were asked to build; unanswered are those that still may answer.
 	asked, unanswered []*connection
-	// headAtFirstRequest is the agreed head when asked[0] was asked.
+	// headAtFirstRequest is the proposal head when asked[0] was asked.
 	headAtFirstRequest types.BlockHeader
 	// rejectedLists are the clients whose block was invalid or had a mismatch.
 	rejectedLists []*failoverList
@@ -39,7 +39,11 @@ func (c *Core) advanceProposal() {
 	}
 	if c.isProposalDue() {
 		c.lastProposalSlot = uint64(c.clockSlot)
-		c.proposal = &proposal{slot: c.lastProposalSlot}
+		if interval := c.getProposalInterval(); c.lastProposalSlot%interval == 0 {
+			c.proposal = &proposal{slot: c.lastProposalSlot}
+		} else {
+			c.logger.Warn("SIGNER-BLOCK-4: no block proposed, because recent blocks arrived after their slots", "slot", c.lastProposalSlot, "proposal_interval", interval)
+		}
 	}
 	if c.proposal != nil && c.proposal.block != nil {
 		c.advanceConfirmation(c.proposal)
@@ -75,20 +79,21 @@ func (c *Core) advanceBuild(p *proposal) {
 			return
 		}
 	}
-	if c.clockSlot != int64(p.slot) || c.agreedHead == nil {
+	head := c.findProposalHead()
+	if c.clockSlot != int64(p.slot) || head == nil {
 		return
 	}
-	builder := c.chooseBuilder(p)
-	if builder == nil && *c.agreedHead != p.headAtFirstRequest {
+	builder := c.chooseBuilder(p, head)
+	if builder == nil && *head != p.headAtFirstRequest {
 		// The group may be the proposer on the new head, so the nodes that gave no block are asked again.
-		p.asked, p.headAtFirstRequest = slices.Clone(p.unanswered), *c.agreedHead
-		builder = c.chooseBuilder(p)
+		p.asked, p.headAtFirstRequest = slices.Clone(p.unanswered), *head
+		builder = c.chooseBuilder(p, head)
 	}
 	if builder == nil {
 		return // A later event may make a node eligible.
 	}
 	if len(p.asked) == 0 {
-		p.headAtFirstRequest = *c.agreedHead
+		p.headAtFirstRequest = *head
 	}
 	p.asked, p.unanswered = append(p.asked, builder), append(p.unanswered, builder)
 	p.deadlineMs = c.now.MonotonicMs + c.getBuildTimeoutMs()
@@ -96,10 +101,20 @@ func (c *Core) advanceBuild(p *proposal) {
 	c.sendMessage(&direct.BuildRequest{Slot: p.slot}, builder)
 }
 
+// findProposalHead returns the header that a builder must have reported, or nil (SIGNER-BLOCK-1). With too
+// few clients for an agreement, one node's word suffices: a wrong block costs only this slot.
+func (c *Core) findProposalHead() *types.BlockHeader {
+	usable := c.listUsableConnections()
+	if len(usable) == 0 || c.hasRequiredClients(usable) {
+		return c.agreedHead
+	}
+	return &slices.MaxFunc(usable, func(a, b *connection) int { return a.status.Head.Rank().Compare(b.status.Head.Rank()) }).status.Head
+}
+
 // chooseBuilder returns nil if no node is left. Another node of a client that was already asked comes last.
-func (c *Core) chooseBuilder(p *proposal) *connection {
+func (c *Core) chooseBuilder(p *proposal, head *types.BlockHeader) *connection {
 	eligible := filterConnections(c.connections, func(conn *connection) bool {
-		return c.isUsable(conn) && c.hasReportedAgreedHead(conn) && !slices.Contains(p.asked, conn) && !slices.Contains(p.rejectedLists, conn.list)
+		return c.isUsable(conn) && conn.findReport(head) != nil && !slices.Contains(p.asked, conn) && !slices.Contains(p.rejectedLists, conn.list)
 	})
 	for _, conn := range eligible {
 		if !slices.ContainsFunc(p.asked, func(asked *connection) bool { return asked.list == conn.list }) {

@@ -313,3 +313,13 @@ func TestRouteOfOneNodeIsReplaced(t *testing.T) {
 	h.produceBlocks(1)
 	requireCounts[*direct.SubmitRoute](h, 2, 1, 0)
 }
+
+func TestSignerWithOneUsableClientProposesButDoesNotVote(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	h.killNode(0)
+	h.killNode(1)
+	h.scheduleProposal(14)
+	h.produceBlocks(2)
+	requireCounts[*direct.PublishHeader](h, 0, 0, 1)
+	h.requireVoteSlots(13)
+}

@@ -13,6 +13,9 @@ import (
 type signedVote struct {
 	types.PointVote
 	hasCarrier bool
+	// proposer and delaySlots are set for a block vote: the block's proposer, and its age when the vote was signed.
+	proposer   uint64
+	delaySlots int64
 }
 
 // castVotes signs and submits every vote that is due. A finalize vote is possible only while the
@@ -21,6 +24,7 @@ func (c *Core) castVotes() {
 	if !c.isFenced || c.isReadingBacklog() {
 		return
 	}
+	c.expireLastRank()
 	usable := c.listUsableConnections()
 	c.castFinalizeVote(usable, filterConnections(usable, hasSentCertified))
 	for {
@@ -34,6 +38,13 @@ func (c *Core) castVotes() {
 	}
 	c.submitBlockVotes(usable)
 	c.lockEarly(usable)
+}
+
+// expireLastRank lets the signer leave a branch that its nodes no longer have (SIGNER-VOTE-4).
+func (c *Core) expireLastRank() {
+	if c.agreedHead != nil && c.clockSlot > int64(c.protection.LastVoteSlot)+reportLifetimeSlots && c.agreedHead.Rank().Compare(c.protection.LastRank) < 0 {
+		c.protection.LastRank = c.agreedHead.Rank()
+	}
 }
 
 // isOfferPreferred puts the lower slot first, so that a vote for a later block does not forfeit it, and
@@ -73,7 +84,9 @@ func (c *Core) signBlockVote(offer *direct.Offer, witnesses []*connection) {
 	c.emit(Persist{Record: c.protection.Record, IsForSignature: true})
 	c.blockVotes = slices.DeleteFunc(c.blockVotes, func(signed *signedVote) bool { return c.isVoteForgotten(signed.Vote.Data.Slot) })
 	vote := types.Vote{Data: offer.Data, Commit: commit}
-	c.blockVotes = append(c.blockVotes, c.signVote(vote, witnesses))
+	signed := c.signVote(vote, witnesses)
+	signed.proposer, signed.delaySlots = offer.Header.Proposer, c.clockSlot-int64(offer.Header.Slot)
+	c.blockVotes = append(c.blockVotes, signed)
 	c.signFaultyVote(vote, witnesses)
 	c.activity.Votes.recordSlot(offer.Header.Slot)
 	c.lastVoteTimeMs = c.now.MonotonicMs

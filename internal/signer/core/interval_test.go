@@ -1,0 +1,51 @@
+package core
+
+import (
+	"slices"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/direct"
+)
+
+func TestProposalIntervalFollowsBlockDelay(t *testing.T) {
+	tests := []struct {
+		name        string
+		delaySlots  []int64
+		isCertified bool
+		expected    []uint64
+	}{
+		{"prompt blocks in a stall", []int64{0, 0, 0}, false, []uint64{40, 41, 42, 43, 44}},
+		{"one late block", []int64{0, 0, 3}, false, []uint64{40, 41, 42, 43, 44}},
+		{"a delay of one slot", []int64{1, 1, 1}, false, []uint64{40, 44}},
+		{"a delay of two slots", []int64{2, 0, 2}, false, []uint64{40}},
+		{"the delay has ended", []int64{3, 3, 3, 0, 0}, false, []uint64{40, 41, 42, 43, 44}},
+		{"only this signer is late", []int64{2, 2, 2}, true, []uint64{40, 41, 42, 43, 44}},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			// The blocks of the harness have proposer 0.
+			h := newHarness(t, 1, 1, func(h *harness) { h.config.GroupID, h.nodes[0].build = 1, neverBuild })
+			h.produceBlocks(3)
+			for _, delay := range test.delaySlots {
+				h.head = h.head.Extend(h.getSlot()+1, 12, 0)
+				h.advanceTime((1 + delay) * testSlotMs)
+				h.importBlock(h.head, 0)
+			}
+			if test.isCertified {
+				h.importBlock(h.head.ExtendCertified(h.head.Header.Slot+1, 0), 0)
+			}
+			h.advanceTime(int64(39-h.getSlot()) * testSlotMs)
+			for slot := uint64(40); slot <= 44; slot++ {
+				h.scheduleProposal(slot)
+				h.advanceTime(testSlotMs)
+			}
+			var slots []uint64
+			for _, request := range listReceived[*direct.BuildRequest](h.nodes[0]) {
+				slots = append(slots, request.Slot)
+			}
+			if !slices.Equal(slots, test.expected) {
+				t.Errorf("build requests for slots %v, expected %v", slots, test.expected)
+			}
+		})
+	}
+}
