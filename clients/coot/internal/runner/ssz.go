@@ -30,7 +30,7 @@ var containers = func() map[string]reflect.Type {
 		types.SignedBlock{}, types.SignedBlockHeader{}, types.SignedCredential{}, types.SignedOperation{}, types.SignedRoute{},
 		types.SignedTransfer{}, types.SignedVote{}, types.StateCore{}, types.StateManifest{}, types.Status{},
 		types.Transfer{}, types.TransferBatch{}, types.Validator{}, types.Vote{}, types.VoteData{}, types.VoteEvidence{},
-		types.BlockManifest{}, types.BlockPart{}, types.PartSet{}, types.Preview{}, types.SignedPreview{},
+		types.BlockManifest{}, types.BlockPart{}, types.PartSet{}, types.Preview{}, types.SignedPreview{}, types.RecordAtRequest{},
 		types.PointVote{}, types.PointAggregate{}, types.PointCertificate{}, types.MemberSum{}, types.LinkState{}, types.Attendance{},
 		types.Proposal{}, types.SubmittedVote{}, types.Certified{}, types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
 	} {

@@ -51,6 +51,8 @@ func (s *Server) Serve(kind uint8, payload []byte, send wire.Send) (err error) {
 		err = serveDecoded(payload, send, s.serveAncestors)
 	case kind == wire.RequestHandoffs:
 		err = serveDecoded(payload, send, s.serveHandoffs)
+	case kind == wire.RequestRecordAt:
+		err = serveDecoded(payload, send, s.serveRecordAt)
 	case kind == wire.RequestChunks:
 		err = serveDecoded(payload, send, s.serveChunks)
 	case kind == wire.RequestRecord && len(payload) == 0:
@@ -125,6 +127,15 @@ func (s *Server) serveRecord(send wire.Send) error {
 		return fmt.Errorf("%w: no finalized record", wire.ErrUnavailable)
 	}
 	return sendEncoded(send, record)
+}
+
+// serveRecordAt sends the first record whose source block is at or after a slot (REQ-RECORD-2).
+func (s *Server) serveRecordAt(request *types.RecordAtRequest, send wire.Send) error {
+	encoded := s.Chain.Tree.FindRecord(request.Slot)
+	if encoded == nil || !s.Chain.IsPinEstablished() {
+		return fmt.Errorf("%w: no finalized record for slot=%d", wire.ErrUnavailable, request.Slot)
+	}
+	return send(bytes.NewReader(encoded))
 }
 
 // serveHandoffs sends the records that lead from one validator set to the next (REQ-HANDOFFS-1).

@@ -23,6 +23,7 @@ const backfillBatchBytes = 1 << 20
 type backfillState struct {
 	requestCount int
 	nextPinLogAt time.Duration
+	records      recordBackfill
 	// startAt is a monotonic time, or zero while the node is not ready.
 	startAt time.Duration
 }
@@ -48,6 +49,9 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 		s.backfill.startAt = cmp.Or(s.backfill.startAt, s.Clock.Elapsed()+s.getDuration(backfillDelaySlots))
 		if wait := s.backfill.startAt - s.Clock.Elapsed(); wait > 0 {
 			return wait, nil
+		}
+		if !isMissing {
+			return s.backfillRecord(ctx), nil
 		}
 	}
 	peers := slices.DeleteFunc(s.listPeers(), s.isPinRetryPending)

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 // extendChain imports blockCount certified blocks after tip, and returns them.
@@ -37,5 +39,35 @@ func TestBackfilledBlockIsDurableWhenVisible(t *testing.T) {
 	visibleSlot, durableSlot := joiner.GetView().Earliest.Header.Slot, network.Open(disk.CopyDurable(), chain.Options{}).GetView().Earliest.Header.Slot
 	if visibleSlot != 7 || durableSlot != 7 {
 		t.Fatalf("NODE-STORE-2: earliest_slot=%d before a power loss and %d after it, expected 7", visibleSlot, durableSlot)
+	}
+}
+
+func TestBackfillFetchesRecordsAndPassesAStall(t *testing.T) {
+	network := testchain.New(t, 1, 1)
+	server := network.Open(new(memstore.Store), chain.Options{})
+	tip := extendChain(network, server, network.Genesis, 5)[4]
+	for _, slot := range []uint64{10, 80, 160} {
+		tip = network.Extend(tip, slot, types.BlockBody{})
+		network.Import(server, tip)
+		if slot > 10 { // No record covers the block at slot 10.
+			tip = extendChain(network, server, tip, 4)[3]
+		}
+	}
+	syncer, _ := newSyncerWithServer(network, server)
+	syncer.Step(t.Context())
+	syncer.state, syncer.backfill.startAt = Ready, 1
+	horizon := syncer.Chain.GetView().Horizon
+	for range 32 {
+		if _, err := syncer.Backfill(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, slot := range []uint64{1, 4, 80, 83} {
+		if !bytes.Equal(syncer.Chain.Tree.FindRecord(slot), server.Tree.FindRecord(slot)) {
+			t.Errorf("SYNC-BACKFILL-2: slot=%d has a record at slot %d, expected the server's", slot, syncer.Chain.Tree.FindRecordSlot(slot))
+		}
+	}
+	if !syncer.backfill.records.isDone || syncer.Chain.GetView().Horizon != horizon {
+		t.Errorf("SYNC-BACKFILL-2: progress=%+v horizon=%d, expected the end and %d", syncer.backfill.records, syncer.Chain.GetView().Horizon, horizon)
 	}
 }

@@ -147,6 +147,7 @@ func (f *fetch) syncToAnchor(anchor *types.CheckpointAnchor) error {
 	if err := f.Chain.ApplyAnchor(anchor, block, &checkpointSync{anchor, f.Chunks, true}); err != nil {
 		return err
 	}
+	f.hasNewAnchor.Store(true)
 	f.Chunks.DeleteChunks()
 	return nil
 }

@@ -84,6 +84,8 @@ type Syncer struct {
 	backfill            backfillState
 
 	lacksStake atomic.Bool
+	// hasNewAnchor restarts the backfill of records after a checkpoint sync.
+	hasNewAnchor atomic.Bool
 	// hasMarker is syncedFlag, for readers that must not wait for the store.
 	hasMarker atomic.Bool
 	// earlyOrigin is the system time at monotonic time zero if the process started before genesis. A forward clock step makes it nil.

@@ -70,6 +70,7 @@ type (
 		Count uint64
 	}
 	HandoffsRequest struct{ FirstSetNumber uint64 }
+	RecordAtRequest struct{ Slot uint64 }
 	ChunksRequest   struct {
 		StateRoot Root
 		Indices   []uint64 `ssz-max:"16"`

@@ -21,6 +21,7 @@ const (
 	RequestChunks
 	RequestRoutes
 	RequestCertifiedBlocksAfter
+	RequestRecordAt
 )
 
 // Request is a request to a peer with the handlers of its response.
@@ -81,7 +82,9 @@ func DecodeResponseError(kind uint8, text []byte) error {
 		return nil
 	case ResponseUnavailable:
 		return fmt.Errorf("%w: %.256q", ErrUnavailable, text)
-	case ResponseInvalidRequest, ResponseServerError:
+	case ResponseInvalidRequest:
+		return fmt.Errorf("%w: %.256q", ErrInvalidRequest, text)
+	case ResponseServerError:
 		return fmt.Errorf("response kind=%d: %.256q", kind, text)
 	}
 	return fmt.Errorf("%w: response kind=%d, expected 0..3", ErrInvalid, kind)
@@ -99,7 +102,7 @@ func GetResponseLimit(requestKind uint8) int {
 		return BlockFrameLimit
 	case RequestPeers:
 		return 128 << 10
-	case RequestRecord, RequestHandoffs, RequestAnchor:
+	case RequestRecord, RequestRecordAt, RequestHandoffs, RequestAnchor:
 		return LargeFrameLimit
 	case RequestChunks:
 		return state.MaxChunkBytes + 1
