@@ -94,7 +94,8 @@ func (e *edit) recordFinalizationTime() {
 // expireFinalizationTimes returns the highest slot that has been final for --retain-epochs, and deletes the times of earlier ones.
 func (e *edit) expireFinalizationTimes() (expiredSlot uint64) {
 	c := e.chain
-	clockSlot := c.Network.GetNonNegativeSlot(c.clock.Now())
+	// A wrong clock cannot advance the horizon.
+	clockSlot := min(c.Network.GetNonNegativeSlot(c.clock.Now()), e.Horizon)
 	for key, value := range c.index.scan([]byte{prefixFinalized}) {
 		if finalizedAt := binary.BigEndian.Uint64(value); clockSlot > finalizedAt && c.Network.GetEpoch(clockSlot-finalizedAt-1) >= c.options.RetainEpochs {
 			expiredSlot = binary.BigEndian.Uint64(key[1:])

@@ -78,3 +78,15 @@ func TestRetentionCountsFromFinalization(t *testing.T) {
 		}
 	}
 }
+
+func TestClockAheadDoesNotShortenRetention(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{RetainEpochs: 2})
+	senders := f.newSenders()
+	tip := getLast(f.extend(getLast(f.extend(f.Genesis, senders, 40, false, 1)), senders, 4, true, 2))
+	f.store.Maintain()
+	f.Clock.Set(f.GetSlotStart(14_400))
+	f.extend(tip, senders, 6, true, 2)
+	if earliestSlot := f.chain.GetView().Earliest.Header.Slot; earliestSlot != 0 {
+		t.Fatalf("NODE-STORE-5: earliest_slot=%d 8 slots after a stall, expected 0", earliestSlot)
+	}
+}
