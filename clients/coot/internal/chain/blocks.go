@@ -47,13 +47,44 @@ func (t *Tree) readBlock(entry *Entry) (*types.Block, error) {
 // Damage to a block that the chain still has is fatal, as is an unreadable file (NODE-STORE-3).
 func (t *Tree) UseEncodedBlock(entry *Entry, use func(*io.SectionReader) error) error {
 	err := t.useEncodedBlock(entry, use)
-	isReferenced := func(*View) bool { return t.index.hasBlockAt(entry.Root, entry.Location) }
-	if (errors.Is(err, pagefile.ErrDamaged) || errors.Is(err, ErrHistoryUnavailable)) && readTree(t, isReferenced) {
-		t.store.Fail(fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, errors.Join(err, pagefile.ErrDamaged)))
-	} else if pagefile.IsUnreadable(err) {
-		t.store.Fail(fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, err))
+	if damage := t.findDamage(entry, err); damage != nil {
+		t.store.Fail(damage)
 	}
 	return err
+}
+
+// findDamage returns nil unless the error of a block's read shows damage or an unreadable file.
+func (t *Tree) findDamage(entry *Entry, err error) error {
+	isReferenced := func(*View) bool { return t.index.hasBlockAt(entry.Root, entry.Location) }
+	if (errors.Is(err, pagefile.ErrDamaged) || errors.Is(err, ErrHistoryUnavailable)) && readTree(t, isReferenced) {
+		return fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, errors.Join(err, pagefile.ErrDamaged))
+	} else if pagefile.IsUnreadable(err) {
+		return fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, err)
+	}
+	return nil
+}
+
+// ServeEncodedBlock is Tree.UseEncodedBlock for a peer, which would repeat its request after each restart.
+// A damaged finalized block therefore gives ErrHistoryUnavailable, before send gets any of it (NODE-STORE-3).
+func (c *Chain) ServeEncodedBlock(entry *Entry, send func(*io.SectionReader) error) error {
+	if entry.Header.Slot > c.GetView().Finalized.Header.Slot {
+		return c.Tree.UseEncodedBlock(entry, send)
+	}
+	err := c.Tree.useEncodedBlock(entry, func(block *io.SectionReader) error {
+		if _, err := io.Copy(io.Discard, io.NewSectionReader(block, 0, block.Size())); err != nil {
+			return err
+		}
+		return send(block)
+	})
+	damage := c.Tree.findDamage(entry, err)
+	if damage == nil {
+		return err
+	}
+	c.damageLog.Do(func() {
+		c.options.Logger.Error("a finalized block is damaged, and is not served: restore a backup, or sync again if another node has this history",
+			"slot", entry.Header.Slot, "root", entry.Root, "error", damage)
+	})
+	return fmt.Errorf("slot=%d: %w", entry.Header.Slot, ErrHistoryUnavailable)
 }
 
 // readPart returns nil for an index past the last part.

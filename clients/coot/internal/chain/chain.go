@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
@@ -94,6 +96,7 @@ type Chain struct {
 	highestCertified atomic.Pointer[types.VoteData]
 	highestProof     atomic.Pointer[types.VoteData]
 	isPinEstablished atomic.Bool
+	damageLog        rate.Sometimes
 	// lastSweep belongs to the caller of PruneDeadBranches.
 	lastSweep branchSweep
 
@@ -147,6 +150,7 @@ func Open(options Options) (*Chain, error) {
 		Network: network, Processor: options.Processor, Tree: tree, States: newStates(tree, &options), Failures: newFailures(),
 		certificates: &certificateCache{config: &network.Config, clock: options.Clock},
 		options:      options, store: options.Store, clock: options.Clock, index: newBlockIndex(options.Store, &network.Config),
+		damageLog: rate.Sometimes{Interval: network.GetDuration(float64(network.SlotsPerEpoch))},
 	}
 	mark := decodeValue[finalityMark](options.Store, c.index.Get(finalityKey))
 	if mark == nil {

@@ -80,7 +80,7 @@ func checkCount(count uint64) error {
 func (s *Server) sendBlocks(entries []*chain.Entry, send wire.Send) error {
 	var sentBytes int64
 	for _, entry := range entries {
-		err := s.Chain.Tree.UseEncodedBlock(entry, func(block *io.SectionReader) error {
+		err := s.Chain.ServeEncodedBlock(entry, func(block *io.SectionReader) error {
 			sentBytes += block.Size()
 			return send(block)
 		})
