@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/netip"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -23,6 +24,8 @@ const (
 	// The bodies of running requests are counted as they arrive, so idle senders hold none.
 	maxTotalBodyBytes  = 32 << 20
 	maxMemberBodyBytes = 2 * maxBodyBytes
+	// Without tokens, each source has this limit.
+	maxSourceBodyBytes = maxTotalBodyBytes
 	// A response is written in pieces of writePieceBytes. One that is longer and is in memory as a whole counts toward maxResponseBytes.
 	writePieceBytes  = 32 << 10
 	maxResponseBytes = 24 << 20
@@ -36,11 +39,12 @@ const (
 
 // requestLimits bounds the API's memory. The budgets are keyed by the token's member.
 type requestLimits struct {
-	connections                               *limits.IdleSet[net.Conn]
-	requests, eventStreams, bodies, responses *limits.Budget[uint64]
-	workerSlots, stateSlots                   chan struct{}
-	submissions                               *semaphore.Weighted
-	rates                                     [types.MaxMembers]*rate.Limiter
+	connections                       *limits.IdleSet[net.Conn]
+	requests, eventStreams, responses *limits.Budget[uint64]
+	bodies                            *limits.Budget[bodyBudgetKey]
+	workerSlots, stateSlots           chan struct{}
+	submissions                       *semaphore.Weighted
+	rates                             [types.MaxMembers]*rate.Limiter
 }
 
 func newRequestLimits(options *Options) *requestLimits {
@@ -54,13 +58,29 @@ func newRequestLimits(options *Options) *requestLimits {
 	created := &requestLimits{
 		connections: limits.NewIdleSet[net.Conn](limits.FitToDescriptors(maxConnections)),
 		requests:    newBudget(requestLimit, requestLimit*3/4), eventStreams: newBudget(streamLimit, streamLimit*3/4),
-		bodies: newBudget(maxTotalBodyBytes, maxMemberBodyBytes), responses: newBudget(maxResponseBytes, maxResponseBytes*3/4),
+		bodies: limits.NewBudget[bodyBudgetKey](maxTotalBodyBytes, maxMemberBodyBytes), responses: newBudget(maxResponseBytes, maxResponseBytes*3/4),
 		workerSlots: make(chan struct{}, maxWorkers), stateSlots: make(chan struct{}, maxStateStreams), submissions: semaphore.NewWeighted(maxSubmittedTransfers),
+	}
+	if !options.RequiresToken {
+		created.bodies = limits.NewBudget[bodyBudgetKey](4*maxSourceBodyBytes, maxSourceBodyBytes)
 	}
 	for member := range created.rates {
 		created.rates[member] = rate.NewLimiter(rate.Limit(options.TransfersPerSecond), max(2*options.TransfersPerSecond, maxBatchItems))
 	}
 	return created
+}
+
+// bodyBudgetKey is the token's member or, without tokens, the request's source.
+type bodyBudgetKey struct {
+	member uint64
+	source netip.Prefix
+}
+
+func (c *call) getBodyBudgetKey() bodyBudgetKey {
+	if c.RequiresToken {
+		return bodyBudgetKey{member: c.member}
+	}
+	return bodyBudgetKey{source: limits.ParseSource(c.RemoteAddr)}
 }
 
 type connectionKey struct{}

@@ -136,3 +136,19 @@ func TestConnectionLimitFitsALowDescriptorLimit(t *testing.T) {
 		t.Fatalf("NET-TRANSPORT-1: connection_limit=%d error=%v, expected at most 256 of 1024 descriptors", connectionLimit, err)
 	}
 }
+
+func TestStalledUploadsBlockOnlyTheirSource(t *testing.T) {
+	server := newTestServer(t, testchain.New(t, 1, 1))
+	newUpload := func(address string) *http.Request {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/puddlewick/v1/transfers/status", strings.NewReader("[]"))
+		request.Header.Set("Content-Type", mediaJSON)
+		request.RemoteAddr = address
+		return request
+	}
+	stalled := &call{Server: server, Request: newUpload("127.0.0.2:1")}
+	for range 1024 {
+		server.limits.bodies.TryAcquire(stalled.getBodyBudgetKey(), 1<<20)
+	}
+	expectStatus(t, server, newUpload("127.0.0.2:2"), http.StatusTooManyRequests)
+	expectStatus(t, server, newUpload("127.0.0.1:2"), http.StatusBadRequest)
+}

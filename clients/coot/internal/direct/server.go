@@ -70,7 +70,7 @@ func (s *Server) Serve(listener net.Listener) {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		s.unauthenticated.Add(raw, raw)
+		s.unauthenticated.AddFromSource(raw, raw, limits.ParseSource(raw.RemoteAddr().String()))
 		go func() {
 			err := s.serveConnection(raw)
 			s.unauthenticated.Remove(raw)

@@ -112,6 +112,7 @@ type Network struct {
 	scores *scoreBoard
 
 	serveSlots       chan struct{}
+	responseFrames   frameBudget
 	serveLimiter     *rate.Limiter
 	statusSignal     limits.Signal
 	memberServeSlots [types.MaxMembers]chan struct{}
@@ -252,6 +253,7 @@ func (n *Network) GetUsage() []limits.Usage {
 		limits.CountUsage("peers", len(n.peers), n.getMaxPeerCount(), peerBytes),
 		limits.CountUsage("peer_scores", n.scores.scores.Len(), maxScores, 160),
 		limits.CountUsage("served_responses", len(n.serveSlots), maxServedRequests, writePieceBytes+wire.GetResponseLimit(wire.RequestChunks)),
+		n.responseFrames.getUsage(),
 		n.router.admission.budget.GetUsage("gossip_validation", 1),
 	}
 }
@@ -311,7 +313,7 @@ func (g gater) InterceptSecured(_ network.Direction, id peer.ID, _ network.ConnM
 func (g gater) InterceptAccept(connection network.ConnMultiaddrs) bool {
 	if closer, isCloser := connection.(io.Closer); isCloser {
 		address := connection.RemoteMultiaddr().String()
-		g.unauthenticated.Add(address, closer)
+		g.unauthenticated.AddFromSource(address, closer, getSource(connection))
 		time.AfterFunc(authenticationTimeout, func() {
 			if g.unauthenticated.Contains(address) {
 				_ = closer.Close()

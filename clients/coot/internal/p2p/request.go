@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,31 +78,42 @@ func (n *Network) runRequest(ctx context.Context, current *remote, request *wire
 	if err := errors.Join(wire.WriteFrame(stream, request.Kind, request.Payload), stream.CloseWrite()); err != nil {
 		return err
 	}
-	getLimit := func(kind uint8) int {
+	restartTimeout := func() { _ = stream.SetReadDeadline(time.Now().Add(timeout)) }
+	for {
+		restartTimeout()
+		isEnd, err := n.readResponseFrame(limits.NewProgressReader(stream, restartTimeout), request, func() { go reset() })
+		if isEnd || err != nil {
+			return err
+		}
+	}
+}
+
+// readResponseFrame passes one data frame to the request's handler, within the budget of all responses.
+func (n *Network) readResponseFrame(reader io.Reader, request *wire.Request, cancel func()) (isEnd bool, err error) {
+	kind, length, err := wire.ReadFramePrefix(reader, func(kind uint8) int {
 		if kind == wire.ResponseData {
 			return wire.GetResponseLimit(request.Kind)
 		}
 		return wire.DefaultFrameLimit
+	})
+	if errors.Is(err, io.EOF) {
+		return true, nil
+	} else if err != nil {
+		return false, err
 	}
-	restartTimeout := func() { _ = stream.SetReadDeadline(time.Now().Add(timeout)) }
-	for {
-		restartTimeout()
-		kind, frame, err := wire.ReadFrame(limits.NewProgressReader(stream, restartTimeout), getLimit)
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil {
-			err = wire.DecodeResponseError(kind, frame)
-		}
-		if err != nil {
-			return err
-		}
-		if request.Kind == wire.RequestBlocksAfter || request.Kind == wire.RequestCertifiedBlocksAfter {
-			n.Node.CountReceivedBlockBytes(len(frame))
-		}
-		if err := request.HandleData(frame); err != nil {
-			return err
-		}
+	reserved := &frameReservation{length, cancel}
+	if err := n.responseFrames.reserveFrame(reserved); err != nil {
+		return false, err
 	}
+	defer n.responseFrames.releaseFrame(reserved)
+	frame, err := wire.ReadPayload(reader, length)
+	if err := cmp.Or(n.responseFrames.completeFrame(reserved), err, wire.DecodeResponseError(kind, frame)); err != nil {
+		return false, err
+	}
+	if request.Kind == wire.RequestBlocksAfter || request.Kind == wire.RequestCertifiedBlocksAfter {
+		n.Node.CountReceivedBlockBytes(len(frame))
+	}
+	return false, request.HandleData(frame)
 }
 
 // serveRequest answers one stream. Waiting requests are served in order, at most four of a peer and of a member at a time, so neither can starve the others (REQ-LIMIT-2).
