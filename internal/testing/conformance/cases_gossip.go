@@ -202,6 +202,7 @@ func checkDivergence(h *harness) {
 			return err == nil && bytes.Equal(content, ssz.MarshalUnchecked(value))
 		})
 	}
+	h.connectVoucher()
 	h.extendBy(1)
 	h.finalizeHead() // The failed block can no longer descend from the finalized block.
 }

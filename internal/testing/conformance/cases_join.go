@@ -43,6 +43,7 @@ func getJoinCases() []testCase {
 		{"join/held_transfers", "SYNC-JUMP-1 SYNC-JUMP-3 HOLD-2", checkCheckpointSyncKeepsHeldTransfers},
 		{"join/right_pin", "SYNC-PIN-1", checkRightPin},
 		{"join/wrong_pin", "SYNC-PIN-1", checkWrongPin},
+		{"join/unfinalized_pin", "SYNC-PIN-1 SYNC-STATE-1", checkUnfinalizedPin},
 		{"join/bundle", "SYNC-BUNDLE-1", checkBundle},
 		{"join/empty_epoch", "SYNC-JUMP-2 FC-FINAL-4 CHECKPOINT-1", checkEmptyEpoch},
 	}
@@ -366,6 +367,18 @@ func checkRightPin(h *harness) {
 	h.waitSlots(2)
 	h.expectOnlyGenesisFinalized("before the pin is established", sdk.ErrSyncing)
 	firstSlot.Store(0)
+	h.expectJoined()
+}
+
+// checkUnfinalizedPin pins the checkpoint of an epoch that its peer has yet to finalize.
+func checkUnfinalizedPin(h *harness) {
+	h.createNetwork(networkOptions{clockSlot: slotsPerEpoch + 4})
+	h.extendBy(slotsPerEpoch)
+	pin := h.chain.GetCheckpoint(1).Block.Root()
+	h.joinNetwork(append(formatPin(pin, 1), "--assume-synced")...)
+	h.node.waitForLogText("a pin that is not finalized", pin.String())
+	h.expectStaysSyncing("a node whose pin is not finalized")
+	h.extendBy(4)
 	h.expectJoined()
 }
 

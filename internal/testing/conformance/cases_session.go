@@ -126,6 +126,9 @@ func checkUnauthenticatedPeers(h *harness) {
 	next := h.chain.ExtendCertified(h.waitForNewSlot(), types.BlockBody{})
 	forged := h.newPeerOptions(allTopics...)
 	forged.Hello.Credential.Signature[0] ^= 1
+	// On a slow machine the node sees a stall, and would fetch a later record from this peer (NET-SESSION-5).
+	horizon := h.chain.GetFinalizedHorizon()
+	forged.EditStatus = func(status *types.Status) { status.FinalizedHorizon = horizon }
 	unauthenticatedPeers := map[string]*testpeer.Peer{
 		"no Hello": h.startPeer(next, testpeer.Options{Key: h.newKey(), Topics: allTopics}), "a forged credential": h.startPeer(next, forged),
 		// Gossipsub keeps no score for a peer to which it has no stream, so a low score alone does not stop this one.

@@ -209,6 +209,7 @@ func checkLaggingNode(h *harness) {
 	firstSlot := newSlotLimit(0)
 	h.joinThrough(withholdBlocks(firstSlot), "--assume-synced")
 	h.waitUntilSynced()
+	h.connectVoucher()
 	firstSlot.Store(192)
 	h.setChain(buildBlocks(h.chain, 199, (*testpeer.Chain).ExtendCertified).FinalizeHead().ExtendCertified(203, types.BlockBody{}))
 	h.expectJoined()

@@ -8,6 +8,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/testing/testpeer"
@@ -172,9 +173,10 @@ func (h *harness) finalizeHead() {
 // waitUntilSynced waits until the node is ready and has the chain's current head and finalized block, or later ones.
 func (h *harness) waitUntilSynced() {
 	target := h.chain
+	isSyncingJustified := sync.OnceValue(h.isSyncingJustified) // The wait itself must not justify it.
 	h.waitUntilNoError("the node follows the chain", func() error {
 		status, err := h.node.GetSyncStatus(h.ctx)
-		if err == nil && status.State == sdk.NodeSyncing {
+		if err == nil && status.State == sdk.NodeSyncing && isSyncingJustified() {
 			h.ensureVoucher()
 		}
 		if err != nil || status.State != sdk.NodeReady {
@@ -183,6 +185,13 @@ func (h *harness) waitUntilSynced() {
 		h.node.wasReady = true
 		return errors.Join(h.checkHasReached(sdk.Head, target.GetHead()), h.checkHasReached(sdk.Finalized, target.GetFinalized()))
 	})
+	h.node.syncedTime = time.Now()
+}
+
+// isSyncingJustified reports whether, since the node was last synced, it has restarted or a timeout of
+// SYNC-RETURN-1 can have expired, as on a busy machine. Those take 4 slots, from up to a slot earlier.
+func (h *harness) isSyncingJustified() bool {
+	return h.node.syncedTime.IsZero() || time.Since(h.node.syncedTime) > 3*time.Duration(h.Config.SlotDurationMs)*time.Millisecond
 }
 
 // ensureVoucher lets a node that was ready before return although its head is old: its own member

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strconv"
 	"syscall"
+	"time"
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
@@ -43,6 +44,8 @@ type node struct {
 	isExitExpected bool
 	// wasReady is about the store, and hasVoucher about the current process.
 	wasReady, hasVoucher bool
+	// syncedTime is when waitUntilSynced last returned for the current process, and zero before that.
+	syncedTime time.Time
 }
 
 // newNode writes the files of a node, with free loopback ports.
@@ -95,7 +98,7 @@ func (n *node) launch(flags ...string) {
 	command.Stderr = log
 	n.h.requireNoError(command.Start(), "start the node")
 	exited := make(chan struct{})
-	n.command, n.exited, n.hasVoucher = command, exited, false
+	n.command, n.exited, n.hasVoucher, n.syncedTime = command, exited, false, time.Time{}
 	go func() {
 		_ = command.Wait() // The exit status is read from ProcessState.
 		close(exited)

@@ -1,0 +1,17 @@
+# Bug 401: the checker's exemptions from P4 were too wide
+
+**Found by** a review of the journal (model-labelled): generated scenario 7204 failed P4, and the checker then got an exemption ([history-checker.md](history-checker.md)). A clock step had another. Reading the code showed a third, which docs/promises.md did not state.
+
+| Exemption | Unavoidable part | Now checked |
+|---|---|---|
+| Blocks after empty slots, for three injected delays | A node cannot know of a block before a status announces it, and it must resume after an outage without one (spec/proofs.md, "A whole network resumes") | Once the statuses arrive, SYNC-ROUND-2 makes it wait for the fetch. So nothing is excused if most peers had a better head one delay and a quarter of a slot earlier |
+| One head answer of a syncing node at a clock step | A probe is several requests, and the node can become ready and return to syncing between them | That answer is compared with the peers' head and finalized slot, like any first answer |
+| Every first answer during a clock skew of any size or direction, and for four slots after it | A node whose clock is behind cannot import later blocks (assumption A4) | A clock that is ahead excuses nothing. One that is behind moves the comparison back by its offset |
+
+**Tests.** `TestAnswerDuringAClockStepIsAFirstAnswer`, and four new rows of `TestFirstHeadMayLackOnlyBlocksThatADelayWithholds`, failed before.
+
+**Runs.** In a 10-node scenario with restarts under skews from -1 h to +1 h, P4 was "not exercised" before; the same recording now exercises and passes it. Three new recordings of scenario 7204 pass the narrower check.
+
+**Cost.** None at run time.
+
+**What remains.** After an outage on delayed links, a node can be ready without a block that is less than two slots old. Its head is then as many slots behind as the outage had empty ones.
