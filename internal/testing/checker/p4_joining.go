@@ -66,7 +66,9 @@ func (a *audit) checkRefusals(node int, probes []recording.Event) {
 			continue
 		}
 		a.count(P4)
-		if probe.HeadStatus != http.StatusServiceUnavailable && !a.claimClockStep(node, probe, lastReadyMs, usedSteps) {
+		if a.claimClockStep(node, probe, lastReadyMs, usedSteps) {
+			a.checkCaughtUp(node, probe.StartMs, probe)
+		} else if probe.HeadStatus != http.StatusServiceUnavailable {
 			a.fail(P4, "%s answers a head query with status=%d while state=%s, expected 503 (API-READY-1)", a.describe(node, probe.TimeMs), probe.HeadStatus, probe.State)
 		}
 		// One probe with subscriptions may fall into the change of state.
@@ -152,37 +154,50 @@ func (a *audit) checkFirstAnswers(node int, probes []recording.Event) {
 
 // checkCaughtUp compares a node's first answer with what most of the nodes that it could reach
 // had reported by notReadyMs, the last time at which it was not ready.
+// A node whose clock is behind cannot import later blocks, so its clock determines that time.
 func (a *audit) checkCaughtUp(node int, notReadyMs int64, answer recording.Event) {
-	fromMs := notReadyMs - 4*a.slotMs
-	if a.hasFault(node, recording.ProcessNode, fromMs, answer.TimeMs, recording.ClockSkew, recording.Diverge) {
+	referenceMs := notReadyMs - a.getClockLagMs(node, notReadyMs-4*a.slotMs, answer.TimeMs)
+	fromMs := referenceMs - 4*a.slotMs
+	if a.hasFault(node, recording.ProcessNode, fromMs, answer.TimeMs, recording.Diverge) {
 		return
 	}
 	side := a.getSide(node, fromMs, answer.TimeMs)
-	var heads, earlier []recording.Event
-	for peer := range a.probes {
-		if peer == node || a.getSide(peer, fromMs, answer.TimeMs) != side {
-			continue
+	getPeerProbes := func(timeMs int64) (probes []recording.Event) {
+		for peer := range a.probes {
+			if probe, ok := a.getReadyProbe(peer, timeMs); ok && peer != node && a.getSide(peer, fromMs, answer.TimeMs) == side {
+				probes = append(probes, probe)
+			}
 		}
-		if probe, ok := a.getReadyProbe(peer, notReadyMs); ok {
-			heads = append(heads, probe)
-		}
-		if probe, ok := a.getReadyProbe(peer, notReadyMs-2*a.slotMs); ok {
-			earlier = append(earlier, probe)
-		}
+		return probes
 	}
+	heads, earlier := getPeerProbes(referenceMs), getPeerProbes(referenceMs-2*a.slotMs)
 	if len(heads) == 0 || len(earlier) == 0 {
 		return
 	}
 	a.count(P4)
 	a.markExercised(P4, true)
-	head := getMedian(heads, func(probe recording.Event) uint64 { return probe.Slot })
-	isExempt := a.hasSyncedMarker(node, notReadyMs) && a.lacksOnlyBlocksInTransit(answer, head.Root, notReadyMs)
+	head := getMedianHead(heads)
+	isExempt := a.hasSyncedMarker(node, notReadyMs) && a.lacksOnlyBlocksInTransit(answer, head.Root, referenceMs, getPeerProbes)
 	if answer.Slot+2 < head.Slot && a.signedHeaders[head.Root].Outranks(a.signedHeaders[answer.Root]) && !isExempt {
 		a.fail(P4, "%s became ready with head_slot=%d, expected within 2 slots of its peers' head_slot=%d (SYNC-ROUND-2)", a.describe(node, answer.TimeMs), answer.Slot, head.Slot)
 	}
 	if expected := getMedian(earlier, func(probe recording.Event) uint64 { return probe.FinalizedSlot }).FinalizedSlot; answer.FinalizedSlot < expected {
 		a.fail(P4, "%s became ready with finalized_slot=%d, expected at least its peers' %d (SYNC-FETCH-1)", a.describe(node, answer.TimeMs), answer.FinalizedSlot, expected)
 	}
+}
+
+func getMedianHead(probes []recording.Event) recording.Event {
+	return getMedian(probes, func(probe recording.Event) uint64 { return probe.Slot })
+}
+
+// getClockLagMs returns the most by which a fault set a node's clock back in fromMs..toMs.
+func (a *audit) getClockLagMs(node int, fromMs, toMs int64) (lagMs int64) {
+	for _, fault := range a.Manifest.Faults {
+		if fault.Action == recording.ClockSkew && fault.Affects(node, recording.ProcessNode) && fault.Overlaps(fromMs, toMs) {
+			lagMs = max(lagMs, -fault.OffsetMs)
+		}
+	}
+	return lagMs
 }
 
 // hasSyncedMarker reports whether a node was ready before timeMs with the same store. Only such a
@@ -196,11 +211,16 @@ func (a *audit) hasSyncedMarker(node int, timeMs int64) bool {
 // lacksOnlyBlocksInTransit reports whether headRoot descends from the head of answer, and the slot of the first
 // block in between began during an injected delay, too shortly before timeMs to fetch it.
 // That time is at most the two slots of P4, however many empty slots precede the block.
-func (a *audit) lacksOnlyBlocksInTransit(answer recording.Event, headRoot types.Root, timeMs int64) bool {
+// It is false if most peers had a better head in time for their statuses to arrive, since the node must then wait (SYNC-ROUND-2).
+func (a *audit) lacksOnlyBlocksInTransit(answer recording.Event, headRoot types.Root, timeMs int64, getPeerProbes func(timeMs int64) []recording.Event) bool {
 	wasCurrentAt := func(earlierMs int64) bool {
 		return a.getAncestor(headRoot, uint64(max(a.config.SlotAt(earlierMs), 0))) == answer.Root
 	}
 	return slices.ContainsFunc(a.Manifest.Faults, func(fault recording.Fault) bool {
+		announced := getPeerProbes(timeMs - fault.PeerDelayMs - a.slotMs/4)
+		if len(announced) > 0 && a.signedHeaders[getMedianHead(announced).Root].Outranks(a.signedHeaders[answer.Root]) {
+			return false
+		}
 		sentMs := max(timeMs-min(fetchMessageCount*fault.PeerDelayMs, 2*a.slotMs), fault.StartMs)
 		return sentMs < timeMs && wasCurrentAt(sentMs) && (fault.EndMs == 0 || !wasCurrentAt(fault.EndMs))
 	})

@@ -51,13 +51,31 @@ func TestOnlyAClockStepExcusesOneCurrentHeadOfASyncingNode(t *testing.T) {
 	}
 }
 
+func TestAnswerDuringAClockStepIsAFirstAnswer(t *testing.T) {
+	step := recording.Fault{Action: recording.ClockSkew, Nodes: []int{0}, Process: recording.ProcessBoth, OffsetMs: 8000, StartMs: 30_000}
+	for finalizedSlot, expectedCount := range map[uint64]int{27: 0, 5: 1} {
+		recorded := &recording.History{Manifest: recording.Manifest{Nodes: make([]recording.Node, 2), Faults: []recording.Fault{step}}}
+		a := &audit{History: recorded, config: types.Config{SlotDurationMs: 1000}, slotMs: 1000, result: newResult(recorded), probes: [][]recording.Event{
+			{{State: recording.StateSyncing, HeadStatus: http.StatusOK, Slot: 29, FinalizedSlot: finalizedSlot, StartMs: 30_000, TimeMs: 30_050}},
+			{{State: recording.StateReady, HeadStatus: http.StatusOK, Slot: 27, FinalizedSlot: 27, TimeMs: 28_000}},
+		}}
+		a.checkRefusals(0, a.probes[0])
+		if check := a.result.GetCheck(P4); check.ViolationCount != expectedCount {
+			t.Errorf("finalized_slot=%d: violations=%q, expected %d", finalizedSlot, check.Violations, expectedCount)
+		}
+	}
+}
+
 func TestFirstHeadMayLackOnlyBlocksThatADelayWithholds(t *testing.T) {
 	// The chain has blocks in slots 4, 5, 30 and 31, and another branch has one in slot 6. Slots last 1,000 ms.
 	headers := map[types.Root]types.BlockHeader{
 		{4}: {Slot: 4, Height: 1}, {5}: {Slot: 5, Height: 2, ParentRoot: types.Root{4}}, {6}: {Slot: 6, Height: 2, ParentRoot: types.Root{4}},
 		{30}: {Slot: 30, Height: 3, ParentRoot: types.Root{5}}, {31}: {Slot: 31, Height: 4, ParentRoot: types.Root{30}},
 	}
-	const newNodeCase = "a node that was never ready"
+	const newNodeCase, announcedCase = "a node that was never ready", "a block that the peers had over one delay earlier"
+	newSkew := func(offsetMs int64) []recording.Fault {
+		return []recording.Fault{{Action: recording.ClockSkew, Nodes: []int{0}, Process: recording.ProcessBoth, OffsetMs: offsetMs}}
+	}
 	delay := recording.Fault{PeerDelayMs: 1200}
 	for _, test := range []struct {
 		name                   string
@@ -78,6 +96,11 @@ func TestFirstHeadMayLackOnlyBlocksThatADelayWithholds(t *testing.T) {
 		{"a delay that has ended", 5, 30, 30_600, []recording.Fault{{PeerDelayMs: 1200, EndMs: 29_000}}, 1},
 		{"a delay that began after the block", 5, 30, 30_600, []recording.Fault{{PeerDelayMs: 1200, StartMs: 30_300}}, 1},
 		{"a block older than two slots in a longer delay", 5, 30, 32_000, []recording.Fault{{PeerDelayMs: 9000}}, 1},
+		{announcedCase, 5, 30, 31_100, []recording.Fault{{PeerDelayMs: 400}}, 1},
+		{"the same block when the peers have only just got it", 5, 30, 31_100, []recording.Fault{{PeerDelayMs: 400}}, 0},
+		{"a clock that is ahead", 5, 30, 30_600, newSkew(8000), 1},
+		{"a clock that is behind, before the block", 5, 30, 30_600, newSkew(-2000), 0},
+		{"a clock that is behind, with a head that is older still", 1, 30, 30_600, newSkew(-2000), 1},
 	} {
 		recorded := &recording.History{Manifest: recording.Manifest{Nodes: make([]recording.Node, 2), Faults: test.faults}}
 		newProbe := func(slot byte, timeMs int64) recording.Event {
@@ -87,11 +110,14 @@ func TestFirstHeadMayLackOnlyBlocksThatADelayWithholds(t *testing.T) {
 			History: recorded, config: types.Config{SlotDurationMs: 1000}, slotMs: 1000, result: newResult(recorded), signedHeaders: headers, starts: make([][]int64, 2),
 			probes: [][]recording.Event{
 				{{State: recording.StateSyncing, StartMs: test.notReadyMs, TimeMs: test.notReadyMs}, newProbe(test.headSlot, test.notReadyMs+50)},
-				{newProbe(5, test.notReadyMs-2500), newProbe(test.peerHeadSlot, test.notReadyMs)},
+				{newProbe(5, test.notReadyMs-4500), newProbe(5, test.notReadyMs-2500), newProbe(test.peerHeadSlot, test.notReadyMs)},
 			},
 		}
 		if test.name != newNodeCase {
 			a.probes[0] = slices.Insert(a.probes[0], 0, newProbe(4, 4500))
+		}
+		if test.name == announcedCase {
+			a.probes[1] = slices.Insert(a.probes[1], 2, newProbe(30, 30_400))
 		}
 		a.checkFirstAnswers(0, a.probes[0])
 		if check := a.result.GetCheck(P4); check.ViolationCount != test.expectedCount || !check.IsExercised {
