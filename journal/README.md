@@ -52,7 +52,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [131](bug-131-onstatus-replay.md) | `OnStatus` repeated old results at every `Open` |
 | [132](bug-132-statement-midnight.md) | a daily statement omitted or repeated an hour |
 | [133](bug-133-pin-and-audit.md) | `receipt pin` printed a retired set, and `audit` passed a diverged node |
-| [134](bug-134-stale-output.md) | after a timeout, `--output` kept the previous file's rows |
+| [134](bug-134-stale-output.md) | after a failed import, `--output` kept the previous file's rows |
 | [135](bug-135-failed-snapshot-published.md) | a full disk at the end of an import lost queued payments |
 | [136](bug-136-failed-fsync-trusted.md) | payments were lost after a failed fsync, a restart and a power loss |
 | [137](bug-137-conversion-forgets-gap.md) | the conversion of a 0.1.0 outbox forgot skipped history |
@@ -94,6 +94,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [306](bug-306-operation-flood.md) | invalid operations held teal's lock |
 | [307](bug-307-large-block-timeout.md) | a large block on a slow link was never fetched |
 | [308](bug-308-known-blocks-timeout.md) | known blocks timed out a fetch |
+| [309](bug-309-interleaved-chains.md) | with messages slower than a slot, epochs passed without finality (partly open) |
 | [310](bug-310-isolated-nodes.md) | a signer stayed on nodes that were cut off |
 | [311](bug-311-node-clock-ahead.md) | a signer stayed on nodes whose clocks were ahead |
 | [312](bug-312-bundle-blocks-start.md) | a bundle server kept a synced node from starting |
@@ -114,11 +115,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [328](bug-328-configure-not-durable.md) | a power loss left empty configuration files |
 | [329](bug-329-loose-secret-mode.md) | secrets with mode 0644 were accepted and written |
 | [330](bug-330-doctor-false-pass.md) | `doctor` passed lost failover and a syncing node's old finality |
+| [331](bug-331-pending-set-stall.md) | a stall that the pending set causes raised no critical alert |
 | [332](bug-332-signer-expiry-metric.md) | a prepared rotation hid the expiry of a signer's credential |
 | [333](bug-333-missing-reorg-event.md) | a reorg while syncing had no event |
 | [335](bug-335-api-differences.md) | the clients answered some requests differently |
 | [336](bug-336-gossip-into-dead-connection.md) | gossip went into a dead connection |
 | [337](bug-337-ordinary-csv.md) | four ordinary forms of CSV were refused |
+| [338](bug-338-dashboard-search.md) | the dashboard calls a pending payment unknown, and its results freeze |
+| [339](bug-339-dashboard-partition.md) | in a partition the dashboard shows an old balance and a false fork, and stays green |
 | [341](bug-341-conversion-resets-tip.md) | the conversion stopped an account that had used a reference twice |
 | [342](bug-342-conversion-owner.md) | a query by root took the outbox from its user |
 | [343](bug-343-restart-loop.md) | a signer in a restart loop was mostly healthy |
@@ -187,9 +191,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [557](bug-557-send-check-survives-outage.md) | a payment stored in the first slot of an outage was not checked again |
 | [558](bug-558-interrupted-read-counts-as-recent.md) | a read that a pause had interrupted counted as recent |
 | [559](bug-559-false-damage-exit.md) | teal took a deleted branch for damage |
-| [560](bug-560-hung-device-delays-other-accounts.md) | a hung key device blocks all accounts for 5 s for each of its keys |
+| [560](bug-560-hung-device-delays-other-accounts.md) | a hung key device blocked all accounts for 5 s for each of its keys |
 | [561](bug-561-unusable-token-clears-expiry.md) | a renewed token that the gateway cannot use clears the expiry metric |
-| [562](bug-562-hung-write-blocks-request.md) | a request whose write to the outbox hangs gets no 503 |
+| [562](bug-562-hung-write-blocks-request.md) | a request whose write to the outbox hung got no 503 |
 | [563](bug-563-split-description-paid.md) | two regular rows let a split description be paid |
 | [564](bug-564-from-time-after-deadline.md) | a FrTm of this morning moved to tomorrow |
 | [565](bug-565-well-formed-csv-refused.md) | complete CSV files were refused as ambiguous |
@@ -197,3 +201,40 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [567](bug-567-paid-envelope-without-result.md) | a paid message in an unknown envelope had no result after the upgrade |
 | [570](bug-570-send-after-partition.md) | a queued payment was sent while its node caught up after a partition |
 | [580](bug-580-signer-prefers-stale-node.md) | in a stall a signer left working nodes for a cut-off one |
+| [590](bug-590-wait-for-cancelled-order.md) | a wait for a cancelled order gave 409 although its UETR had settled |
+| [591](bug-591-second-incoming-transfer.md) | a sender's second settled transfer with one UETR was hidden |
+| [592](bug-592-earlier-expiry-ignored.md) | a repeated order with an earlier expiry was accepted, and its expiry ignored |
+| [593](bug-593-accepted-gap-after-restart.md) | with an accepted gap, a restarted outbox paid nothing while one node was down |
+| [594](bug-594-dry-run-converts-outbox.md) | a dry run converted the outbox of a running 0.2.0 gateway |
+| [595](bug-595-blocked-log-stops-gateway.md) | a blocked standard error stopped the gateway |
+| [596](bug-596-encrypt-changes-owner.md) | `keys encrypt` by root gave the key file to root |
+| [600](bug-600-misspelt-uetr.md) | a misspelt child of `PmtId` made a second payment |
+| [601](bug-601-misspelt-party.md) | a misspelt element of an agent or an account paid another recipient |
+| [602](bug-602-misspelt-condition.md) | a misspelt or misplaced condition was ignored |
+| [603](bug-603-mapping-columns.md) | the mapping file ignored its other columns |
+| [604](bug-604-mapping-row-above-header.md) | the mapping file ignored rows above its header |
+| [606](bug-606-dashboard-conflict-ends.md) | the dashboard's conflict banner ends while the conflict lasts |
+| [610](bug-610-state-diff-conflict.md) | `state diff` called nodes with conflicting finalized blocks equal |
+| [611](bug-611-doctor-revoked-token.md) | `doctor` printed `ok token` for a revoked token |
+| [612](bug-612-doctor-syncing.md) | `doctor` exited 0 for a node that was stuck syncing |
+| [613](bug-613-doctor-signer-disk.md) | `doctor` did not check a signer's disk |
+| [614](bug-614-draft-from-old-state.md) | an operation was drafted from a state that may be old |
+| [615](bug-615-draft-unfinalized-member.md) | a draft named a member whose index was not finalized |
+| [616](bug-616-hidden-refusal.md) | `governance submit` hid a refusal after one failed request |
+| [617](bug-617-revocation-unverified-serial.md) | a compromised host's file could choose the serial to revoke |
+| [618](bug-618-revoked-successor-token.md) | revoking an old token after a rotation revoked the new one |
+| [619](bug-619-runbook-member-index.md) | the runbooks' offline commands failed after a key rotation |
+| [620](bug-620-renew-symbolic-link.md) | `credential renew` replaced a symbolic link |
+| [621](bug-621-interrupted-add-node.md) | an interrupted `member add-node` blocked every later one |
+| [622](bug-622-setup-api-as-root.md) | `credential setup-api` as root left files that the node could not read |
+| [641](bug-641-send-check-before-signing.md) | a transfer was submitted long after its send check |
+| [643](bug-643-slow-device-blocks-accounts.md) | a working key device delayed every other account |
+| [644](bug-644-device-error-discards-signatures.md) | one failed signature discarded the others |
+| [645](bug-645-split-number-without-space.md) | a split description was paid unless a space preceded its number |
+| [646](bug-646-passed-deadline-west-of-utc.md) | west of UTC, a deadline that had passed as written settled |
+| [647](bug-647-one-key-failure-is-an-outage.md) | one failed signature made a gateway unhealthy |
+| [648](bug-648-report-is-matched.md) | `/v1/matches` accepted a message that a recall quoted |
+| [650](bug-650-key-search-blocks-accounts.md) | the search for a key on a hung device delayed other accounts |
+| [651](bug-651-hung-read-blocks-caller.md) | a hung read of the outbox held its caller |
+| [675](bug-675-signers-left-sparse-nodes.md) | in a stall, signers left working nodes for cut-off ones on a large network |
+| [676](bug-676-rank-of-lost-branch.md) | after a site failover in a stall, signers waited for a lost branch |
