@@ -483,8 +483,13 @@ func checkJoinerServesChunks(h *harness) {
 func checkCheckpointSyncKeepsHeldTransfers(h *harness) {
 	h.createNetwork(networkOptions{clockSlot: 93})
 	h.extendBy(3)
-	firstSlot := newSlotLimit(0)
-	h.joinThrough(withholdBlocks(firstSlot), "--assume-synced")
+	firstSlot, options := newSlotLimit(0), h.newPeerOptions()
+	options.Intercept = withholdBlocks(firstSlot)
+	// A server that lacked the node's finalized block without having pruned it would be on a conflicting chain (SYNC-JUMP-4).
+	options.EditStatus = func(status *types.Status) { status.EarliestSlot = firstSlot.Load() }
+	h.peer = h.startServer(options)
+	h.node = h.newNode(h.peer)
+	h.node.start("--assume-synced")
 	h.waitUntilSynced()
 	transfers := h.buildTransfers(1, 3)
 	h.expectSubmission("before the checkpoint sync", transfers, "pending", "pending", "pending")
