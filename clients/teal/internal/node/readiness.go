@@ -124,8 +124,12 @@ func (l *Ledger) followExpiry() bool {
 	}
 	cause := cmp.Or(n.getExpiryCause(n.snapshot.Load()), n.findDelayCause())
 	if cause != "" {
-		l.machine.State = syncer.StateSyncing
-		n.Logger.Warn("returning to syncing (SYNC-RETURN-1)", "cause", cause)
+		l.returnToSyncing(cause)
 	}
 	return cause != ""
+}
+
+func (l *Ledger) returnToSyncing(cause string) {
+	l.machine.State = syncer.StateSyncing
+	l.node.Logger.Warn("returning to syncing (SYNC-RETURN-1)", "cause", cause)
 }

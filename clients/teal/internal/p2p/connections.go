@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
 func (h *Host) handleConnected(_ network.Network, connection network.Conn) {
@@ -26,6 +28,7 @@ func (h *Host) attachConnection(connection network.Conn) *peer {
 		current = &peer{
 			id: id, address: connection.RemoteMultiaddr().String(), connectedAt: time.Now(), writers: map[network.Conn]*sessionWriter{}, primary: connection,
 			decided: make(chan struct{}), closed: make(chan struct{}),
+			source: getSource(connection.RemoteMultiaddr()), probeStarted: make(chan struct{}), probeStatuses: make(chan *wire.Status, 1),
 			requestSlots: make(chan struct{}, maxRequestsPerPeer), serveSlots: make(chan struct{}, maxRequestsPerPeer),
 		}
 		current.key, _ = toNodeKey(id)

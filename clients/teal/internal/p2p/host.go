@@ -33,6 +33,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/teal/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/teal/internal/connlimit"
+	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -57,7 +58,7 @@ const (
 	unauthenticatedTimeout        = 10 * time.Second
 )
 
-// Handler is the node behind a Host. Only ServeRequest and ValidateGossip may block.
+// Handler is the node behind a Host. Only ProbePeer, ServeRequest and ValidateGossip may block.
 type Handler interface {
 	GetHello() *wire.Hello
 	GetStatus() *wire.Status
@@ -78,6 +79,10 @@ type Handler interface {
 	HandleCredentialRefused(key types.EdKey, sent *wire.Hello) bool
 	// IsDeparting reports whether a credential that fails is that of a departing peer (CRED-6).
 	IsDeparting(credential *wire.SignedCredential, key types.EdKey) bool
+	// ShouldProbe reports whether the node seeks a later record from a peer whose credential fails with code (NET-SESSION-5).
+	ShouldProbe(credential *wire.SignedCredential, code types.Code) bool
+	// ProbePeer reports whether the peer has a valid record beyond the finalized horizon.
+	ProbePeer(ctx context.Context, status *wire.PeerStatus) bool
 	// GetLooseCertificate returns the certificate that follows each status (NET-STATUS-3), or nil.
 	GetLooseCertificate() *types.Certificate
 	// IsUnresponsive is true only under fault injection.
@@ -134,6 +139,8 @@ type Host struct {
 	penalties        map[types.EdKey]*penalty
 	exchange         *broadcast.Exchange
 	exchangeTimer    *time.Timer
+	probeTimes       *lru.Cache[types.EdKey, time.Time]
+	probeCount       int
 	bannedCount      int
 	lastBroadcast    time.Time
 	isBroadcastDue   bool
@@ -149,6 +156,7 @@ func New(parameters Parameters) (*Host, error) {
 	}
 	h.BootNodes = slices.DeleteFunc(slices.Clone(h.BootNodes), func(boot wire.PeerEntry) bool { return boot.PublicKey == h.ownKey })
 	h.discovery.records, h.memberServeSlots = map[wire.PeerID]*dialRecord{}, map[uint64]chan struct{}{}
+	h.probeTimes = lru.New[types.EdKey, time.Time](maxProbedKeys)
 	h.versionWarner = wire.NewVersionWarner(&h.Network.Config, h.Logger)
 	h.exchange = broadcast.NewExchange(&h.Network.Config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	h.exchangeTimer = time.AfterFunc(math.MaxInt64, func() { h.updateExchange(func() {}) })

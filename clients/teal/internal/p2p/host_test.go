@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"log/slog"
 	"math/rand/v2"
@@ -28,6 +29,8 @@ type testHandler struct {
 	validate   func()
 	onGetHello func()
 	hasDropped atomic.Bool
+	// probe, if not nil, makes it a syncing node that knows no member, and decides each probe.
+	probe func(context.Context, *wire.PeerStatus) bool
 }
 
 func (h *testHandler) GetHello() *wire.Hello {
@@ -41,12 +44,24 @@ func (h *testHandler) ImportAssembled(block *types.SignedBlock) { h.assembled <-
 func (h *testHandler) ValidateGossip(string, []byte) error      { h.validate(); return nil }
 func (*testHandler) GetStatus() *wire.Status                    { return &wire.Status{IsReady: true} }
 func (*testHandler) HasSyncedMarker() bool                      { return true }
-func (*testHandler) IsSyncing() bool                            { return false }
+func (h *testHandler) IsSyncing() bool                          { return h.probe != nil }
 func (*testHandler) IsBlocked(types.EdKey) bool                 { return false }
 func (*testHandler) HandleStatus()                              {}
 func (*testHandler) CountPart(int)                              {}
 
-func (*testHandler) CheckCredential(*wire.SignedCredential, uint8, [32]byte) error { return nil }
+func (h *testHandler) CheckCredential(*wire.SignedCredential, uint8, [32]byte) error {
+	if h.probe != nil {
+		return types.Reject("CRED-3", types.CodeUnknownMember, "the member does not exist")
+	}
+	return nil
+}
+
+func (*testHandler) ShouldProbe(*wire.SignedCredential, types.Code) bool { return true }
+
+func (h *testHandler) ProbePeer(ctx context.Context, status *wire.PeerStatus) bool {
+	return h.probe(ctx, status)
+}
+
 func (*testHandler) ServeRequest(uint8, []byte, wire.ResponseWriter) error {
 	return wire.ErrUnavailable
 }

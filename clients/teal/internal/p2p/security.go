@@ -97,6 +97,7 @@ type meteredConnection struct {
 	sec.SecureConn
 	host           *Host
 	remainingBytes int
+	probeBytes     int
 	isAccepted     bool
 }
 
@@ -104,6 +105,11 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 	if c.remainingBytes > 0 {
 		count, err := c.SecureConn.Read(buffer[:min(len(buffer), c.remainingBytes)])
 		c.remainingBytes -= count
+		return count, err
+	}
+	if !c.isAccepted && c.probeBytes < maxProbeBytes && c.host.waitForProbe(c.RemotePeer()) {
+		count, err := c.SecureConn.Read(buffer)
+		c.probeBytes += count
 		return count, err
 	}
 	if !c.isAccepted && !c.host.waitForAcceptance(c.RemotePeer()) {
@@ -114,11 +120,30 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 	return c.SecureConn.Read(buffer)
 }
 
-// waitForAcceptance waits for a connected peer's Hello and reports whether the peer is kept.
-func (h *Host) waitForAcceptance(id libp2ppeer.ID) bool {
+func (h *Host) lockAndGetPeer(id libp2ppeer.ID) *peer {
 	h.mutex.Lock()
-	current := h.peers[id]
-	h.mutex.Unlock()
+	defer h.mutex.Unlock()
+	return h.peers[id]
+}
+
+// waitForProbe waits for a connected peer's Hello and reports whether the peer is being probed.
+func (h *Host) waitForProbe(id libp2ppeer.ID) bool {
+	current := h.lockAndGetPeer(id)
+	if current == nil {
+		return false
+	}
+	select {
+	case <-current.decided:
+	case <-current.probeStarted:
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return current.state == peerProbed
+}
+
+// waitForAcceptance waits for a connected peer's Hello and any probe, and reports whether the peer is kept.
+func (h *Host) waitForAcceptance(id libp2ppeer.ID) bool {
+	current := h.lockAndGetPeer(id)
 	if current == nil {
 		return false
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type peerState int
 
 const (
 	peerPending peerState = iota
+	// peerProbed is only asked for its record (NET-SESSION-5).
+	peerProbed
 	peerUnverified
 	peerAuthenticated
 	// peerDeparting gets statuses and responses, and nothing else (CRED-6).
@@ -42,11 +45,15 @@ type peer struct {
 	id          libp2ppeer.ID
 	key         types.EdKey
 	address     string
+	source      netip.Prefix
 	connectedAt time.Time
 	sentHello   *wire.Hello
 	// dialedMembers has the members under which its key was being dialled when it connected.
 	dialedMembers []uint64
-	// decided is closed when the peer leaves peerPending, and closed when it is disconnected.
+	// probeStarted is closed when the peer enters peerProbed, and probeStatuses then gets its first status.
+	probeStarted  chan struct{}
+	probeStatuses chan *wire.Status
+	// decided is closed when the peer is neither pending nor probed any more, and closed when it is disconnected.
 	decided, closed                    chan struct{}
 	requestSlots, serveSlots           chan struct{}
 	servedStreamCount, partStreamCount atomic.Int32
@@ -56,6 +63,7 @@ type peer struct {
 	// isSample marks an outbound peer of NET-PEERS-6.
 	isOutbound, isSample, isDismissed bool
 	state                             peerState
+	hasPassedProbe                    bool
 	wasAccepted, hasRefused           bool
 	hello                             *wire.Hello
 	goodbye                           *wire.Goodbye
@@ -81,8 +89,8 @@ type sessionWriter struct {
 func (h *Host) setPeerState(current *peer, next peerState) {
 	previous := current.state
 	current.state = next
-	current.wasAccepted = current.wasAccepted || current.isAccepted()
-	if previous == peerPending {
+	current.wasAccepted = current.wasAccepted || next == peerAuthenticated // Anyone who has a record can pass a probe.
+	if (previous == peerPending || previous == peerProbed) && next != peerProbed {
 		close(current.decided)
 	}
 	if previous == peerAuthenticated {
@@ -249,6 +257,11 @@ func (h *Host) handleFrame(current *peer, kind uint8, payload []byte, hasHello *
 		status, err := types.Decode[wire.Status](payload)
 		if err == nil && current.isAccepted() {
 			h.handleStatus(current, status)
+		} else if err == nil && current.state == peerProbed {
+			if current.status.ReceivedAt.IsZero() {
+				current.probeStatuses <- status
+			}
+			current.status.Update(status, time.Now())
 		}
 		return err
 	case kind == wire.KindSynced && *hasHello:
@@ -332,7 +345,7 @@ func (h *Host) limitInbound(newcomerMember uint64) {
 	})
 }
 
-// checkCredential validates the credential against the head state for a peer with a Hello (NET-SESSION-2 and NET-SESSION-4).
+// checkCredential validates the credential against the head state for a peer with a Hello (NET-SESSION-2, NET-SESSION-4 and NET-SESSION-5).
 func (h *Host) checkCredential(current *peer) {
 	err := h.Handler.CheckCredential(&current.hello.Credential, wire.RoleNode, current.key)
 	switch code := types.GetCode(err); {
@@ -346,13 +359,20 @@ func (h *Host) checkCredential(current *peer) {
 	case code == types.CodeUnknownMember && h.Handler.IsDeparting(&current.hello.Credential, current.key):
 		h.setPeerState(current, peerDeparting)
 		current.wakeWriters()
-	case (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature) && current.isOutbound && h.Handler.IsSyncing() &&
+	case (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature) && (current.isOutbound || current.hasPassedProbe) && h.Handler.IsSyncing() &&
 		!slices.Contains(h.DeniedMembers, current.getMember()):
 		h.setPeerState(current, peerUnverified)
+	case current.state == peerProbed: // A second connection's Hello.
+	case h.mayProbe(current, code):
+		h.startProbe(current, err)
 	default:
-		h.Logger.Warn("peer's credential is refused", "peer", formatKey(current.key), "error", err)
-		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonBadCredential, string(code)))
+		h.refuseCredential(current, err)
 	}
+}
+
+func (h *Host) refuseCredential(current *peer, rejection error) {
+	h.Logger.Warn("peer's credential is refused", "peer", formatKey(current.key), "error", rejection)
+	h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonBadCredential, string(types.GetCode(rejection))))
 }
 
 // CheckPeers closes the connections of blocked keys and checks the credentials that have expired,

@@ -227,14 +227,34 @@ func (f *fetch) fetchRecord() error {
 	if !f.getNeed(f.status).Record {
 		return nil
 	}
+	_, err := f.requestAndAddRecord()
+	return err
+}
+
+func (f *fetch) requestAndAddRecord() (*types.FinalizedRecord, error) {
 	record, err := requestOne[types.FinalizedRecord](f, wire.RequestRecord, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := f.verifyRecord(record); err != nil {
-		return err
+		return nil, err
 	}
-	return f.node.UpdateChain(func(tree *chain.Chain) error { return tree.AddRecord(record, f.node.GetTimeMs()) })
+	return record, f.node.UpdateChain(func(tree *chain.Chain) error { return tree.AddRecord(record, f.node.GetTimeMs()) })
+}
+
+// FetchLaterRecord requests the record of a probed peer, and returns it if it is valid and beyond the finalized
+// horizon, or else nil (NET-SESSION-5). A waiting proof does not prevent the request: only this peer may have its source.
+func (s *Syncer) FetchLaterRecord(ctx context.Context, status *wire.PeerStatus) *types.FinalizedRecord {
+	horizon := s.node.GetView().FinalizedHorizon
+	if status.FinalizedHorizon <= horizon {
+		return nil
+	}
+	record, err := (&fetch{Syncer: s, ctx: ctx, status: status}).requestAndAddRecord()
+	if err != nil || record.GetHorizon(&s.verifier.Config) <= horizon {
+		s.logger.Debug("a probe found no later record", "peer", fmt.Sprintf("%#x", status.Key), "error", err)
+		return nil
+	}
+	return record
 }
 
 func (f *fetch) fetchAnnounced() error {
