@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"errors"
+	"fmt"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
@@ -38,7 +39,7 @@ func (s *server) checkAnchorAncestry(anchorSlot uint64, recentRoots []types.Root
 		return nil
 	}
 	s.machine.logConflict(s.peer, finalized)
-	return errors.New("SYNC-JUMP-4: the anchor does not descend from the finalized block")
+	return fmt.Errorf("SYNC-JUMP-4: the anchor at slot=%d does not descend from the finalized block at slot=%d", anchorSlot, finalized.Header.Slot)
 }
 
 func (m *Machine) logConflict(peer Peer, finalized *store.Entry) {
