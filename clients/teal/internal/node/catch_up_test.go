@@ -91,3 +91,19 @@ func TestBundleThatFailsThePinIsIgnoredOnlyIfItIsOlder(t *testing.T) {
 		}
 	}
 }
+
+func TestBackfillFetchesARecordNearEachBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, joiner := newFixture(t, 1), newFixture(t, 90)
+		server.importBlocks(t, 90, true)
+		joiner.setPeerPort(servingPorts{server: server})
+		joiner.runSyncer(t, 10)
+		for slot := uint64(1); slot <= 80; slot++ {
+			record, err := joiner.store.GetRecord(slot)
+			testchain.Check(t, err)
+			if actual := record.SourceHeader.Slot; actual > slot+64 {
+				t.Fatalf("slot=%d: source slot=%d, expected at most %d", slot, actual, slot+64)
+			}
+		}
+	})
+}

@@ -42,6 +42,8 @@ func (h peerHandler) ServeRequest(kind uint8, payload []byte, send wire.Response
 		err = handleDecoded(payload, r.serveAncestors)
 	case kind == wire.RequestHandoffs:
 		err = handleDecoded(payload, r.serveHandoffs)
+	case kind == wire.RequestRecordAt:
+		err = handleDecoded(payload, r.serveRecordAt)
 	case kind == wire.RequestChunks:
 		err = handleDecoded(payload, r.serveChunks)
 	case kind == wire.RequestRecord && len(payload) == 0:
@@ -155,6 +157,18 @@ func (r responder) serveRecord() error {
 		return chain.ErrNotFound
 	}
 	return r.send.WriteBytes(ssz.Encode(r.Record))
+}
+
+// serveRecordAt sends the record of finality_proofs/{slot} (REQ-RECORD-2).
+func (r responder) serveRecordAt(request *wire.RecordAtRequest) error {
+	if !r.IsPinned {
+		return chain.ErrNotFound
+	}
+	record, err := r.store.GetRecord(request.Slot)
+	if err != nil {
+		return err
+	}
+	return r.send.WriteBytes(ssz.Encode(record))
 }
 
 func (r responder) serveAnchor() error {

@@ -32,7 +32,7 @@ func (h *Host) attachConnection(connection network.Conn) *peer {
 			requestSlots: make(chan struct{}, maxRequestsPerPeer), serveSlots: make(chan struct{}, maxRequestsPerPeer),
 		}
 		current.key, _ = toNodeKey(id)
-		current.status.Key = current.key
+		current.status.Key, current.status.ConnectedAt = current.key, current.connectedAt
 		for dialed, record := range h.discovery.records {
 			if dialed.Key == current.key && record.isDialing {
 				current.isSample = current.isSample || record.isSample

@@ -41,7 +41,7 @@ func (h *Host) getResponseLimit(requestKind uint8) func(uint8) int {
 		limit = wire.GetBlockFrameLimit()
 	case wire.RequestPeers:
 		limit = wire.EntriesFrameLimit
-	case wire.RequestRecord, wire.RequestHandoffs, wire.RequestAnchor:
+	case wire.RequestRecord, wire.RequestRecordAt, wire.RequestHandoffs, wire.RequestAnchor:
 		limit = wire.ProofFrameLimit
 	case wire.RequestChunks:
 		limit = wire.ChunkFrameLimit

@@ -121,6 +121,14 @@ func (s *Store) GetRecord(slot uint64) (*types.FinalizedRecord, error) {
 	return durable.Unseal[types.FinalizedRecord](results[0])
 }
 
+// PutRecord adds a verified record of a finalized block, unless one has that source (SYNC-BACKFILL-2). It need not be durable yet.
+func (s *Store) PutRecord(record *types.FinalizedRecord, horizon uint64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.database.execute("INSERT INTO records SELECT ?1, ?2, ?3 WHERE NOT EXISTS (SELECT 1 FROM records WHERE source_slot = ?1)",
+		record.SourceHeader.Slot, horizon, durable.Seal(record))
+}
+
 // Prune deletes the finalized blocks, records and index below cutoffSlot (NODE-STORE-5), except the
 // genesis block and what a restart replays.
 func (s *Store) Prune(cutoffSlot uint64) error {

@@ -15,8 +15,10 @@ const maxBackfillBatchBytes = 1 << 20
 
 // runBackfill fetches the history below the earliest stored block (SYNC-BACKFILL-1).
 func (s *Syncer) runBackfill(ctx context.Context) {
+	records := newRecordBackfill(s)
 	for ctx.Err() == nil {
-		if !s.backfillOnce(ctx) {
+		hasAdvanced := s.backfillOnce(ctx) || records.advanceCursor(ctx)
+		if !hasAdvanced {
 			sleep(ctx, s.slotDuration, nil)
 		}
 	}

@@ -60,6 +60,7 @@ func (s *Syncer) adoptAnchor(anchor *types.CheckpointAnchor, block *types.Signed
 		isAdopted, err := tree.AdoptAnchor(&anchor.Record, block, state.NewFromChunks(&anchor.Manifest, data), isReplayImpossible)
 		if isAdopted {
 			s.importCount.Add(1)
+			s.hasNewAnchor.Store(true)
 		}
 		return err
 	})

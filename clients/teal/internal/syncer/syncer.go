@@ -79,6 +79,8 @@ type Syncer struct {
 	lastImportedRoot atomic.Pointer[types.Root]
 	// anchorRoot is the block of the latest verified anchor, which may be in the tree (SYNC-JUMP-2).
 	anchorRoot atomic.Pointer[types.Root]
+	// hasNewAnchor restarts the backfill of records after a checkpoint sync.
+	hasNewAnchor atomic.Bool
 	// resumeRoots has the last block of each peer's fetch that ended early, until the next locator.
 	resumeRoots *lru.Cache[types.EdKey, types.Root]
 	// pinMissTimes has when each peer last answered that it lacks the pin, or zero once it has delivered.

@@ -28,7 +28,7 @@ var containers = func() map[string]reflect.Type {
 		types.BlockEvidence{}, types.VoteEvidence{}, types.BlockBody{}, types.SignedBlock{}, types.FinalityProof{}, types.SetDelta{},
 		types.FinalizedRecord{}, types.Handoffs{}, types.StateManifest{}, types.CheckpointAnchor{}, types.CheckpointBundle{},
 		wire.Credential{}, wire.SignedCredential{}, wire.Hello{}, wire.Status{}, wire.Goodbye{}, wire.PeerEntry{}, wire.PeerEntries{},
-		wire.BlocksAfterRequest{}, wire.AncestorsRequest{}, wire.HandoffsRequest{}, wire.ChunksRequest{},
+		wire.BlocksAfterRequest{}, wire.AncestorsRequest{}, wire.HandoffsRequest{}, wire.RecordAtRequest{}, wire.ChunksRequest{},
 		wire.RouteNode{}, wire.Route{}, wire.SignedRoute{}, wire.TransferBatch{}, wire.Attach{}, wire.NodeStatus{}, wire.NodeClock{}, wire.Offer{},
 		wire.BuildRequest{}, wire.BuildResponse{}, wire.ConfirmRequest{}, wire.ConfirmResponse{}, wire.Headers{},
 		types.BlockManifest{}, wire.PartSet{}, wire.BlockPart{}, wire.Preview{}, wire.SignedPreview{}, wire.Proposal{}, wire.SubmittedVote{},

@@ -56,6 +56,7 @@ const (
 	RequestChunks
 	RequestRoutes
 	RequestCertifiedBlocksAfter
+	RequestRecordAt
 )
 
 // Frame kinds of a response.
@@ -185,6 +186,9 @@ type AncestorsRequest struct {
 	Root  types.Root
 	Count uint64
 }
+
+// RecordAtRequest asks for the first record whose source block is at or after Slot (REQ-RECORD-2).
+type RecordAtRequest struct{ Slot uint64 }
 
 // HandoffsRequest asks for the handoffs from FirstSetNumber on (REQ-HANDOFFS-1).
 type HandoffsRequest struct{ FirstSetNumber uint64 }

@@ -14,6 +14,8 @@ import (
 var (
 	// ErrUnavailable is the response "unavailable".
 	ErrUnavailable = errors.New("unavailable")
+	// ErrInvalidRequest is the response "invalid_request".
+	ErrInvalidRequest = errors.New("invalid_request")
 	// ErrTimeout means that no new frame arrived within the time of REQ-LIMIT-3.
 	ErrTimeout = errors.New("the response timed out")
 	// ErrStopReading is returned by the receiver of a response to end it early without an error.
@@ -41,6 +43,8 @@ type PeerStatus struct {
 	Certificate *types.Certificate
 	// ReceivedAt is when the status arrived; ChangedAt is when its head or horizon last changed.
 	ReceivedAt, ChangedAt time.Time
+	// ConnectedAt tells the connections of one key apart.
+	ConnectedAt time.Time
 }
 
 // liveSlots is how long a status counts (NET-STATUS-1).
@@ -94,6 +98,8 @@ func CheckResponseKind(kind uint8, payload []byte) error {
 		return nil
 	case kind == ResponseUnavailable:
 		return ErrUnavailable
+	case kind == ResponseInvalidRequest:
+		return fmt.Errorf("%w: %q", ErrInvalidRequest, TruncateText(string(payload)))
 	case kind > ResponseServerError:
 		return types.Reject("NET-SCORE-1", types.CodeMalformed, "response kind=%d, expected 0..3", kind)
 	}
