@@ -4,7 +4,11 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/netip"
 
+	"golang.org/x/sync/semaphore"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/connlimit"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -45,17 +49,70 @@ func (c *call) readBody() ([]byte, error) {
 	}
 }
 
-// reserveBodyGrowth charges the member for a buffer's growth. A body that passes smallBodyBytes moves
-// wholly to the large budget. The call must have no other reservation yet.
+// bodyOwner is a token's member or, without tokens, a source (API-LIMIT-2).
+type bodyOwner struct {
+	member uint64
+	source netip.Prefix
+}
+
+// bodyBudgets bound the bodies in flight. Server.mutex guards callCount, the number of calls that use an owner's.
+type bodyBudgets struct {
+	small, large *semaphore.Weighted
+	callCount    int
+}
+
+func newBodyBudgets(factor int64) *bodyBudgets {
+	return &bodyBudgets{small: semaphore.NewWeighted(factor * smallBodyBudgetBytes), large: semaphore.NewWeighted(factor * largeBodyBudgetBytes)}
+}
+
+func (c *call) getBodyOwner() bodyOwner {
+	if c.hasTLS {
+		return bodyOwner{member: c.member}
+	}
+	return bodyOwner{source: connlimit.ParseSource(c.request.RemoteAddr)}
+}
+
+// attachBodyBudgets returns the owner's budgets, which exist while a call uses them.
+func (c *call) attachBodyBudgets() *bodyBudgets {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.bodyBudgets == nil {
+		owner := c.getBodyOwner()
+		if c.ownerBodyBudgets[owner] == nil {
+			c.ownerBodyBudgets[owner] = newBodyBudgets(1)
+		}
+		c.bodyBudgets = c.ownerBodyBudgets[owner]
+		c.bodyBudgets.callCount++
+	}
+	return c.bodyBudgets
+}
+
+func (c *call) detachBodyBudgets() {
+	if c.bodyBudgets == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.bodyBudgets.callCount--
+	if c.bodyBudgets.callCount == 0 {
+		delete(c.ownerBodyBudgets, c.getBodyOwner())
+	}
+}
+
+// reserveBodyGrowth charges the owner for a buffer's growth. A body that passes smallBodyBytes moves
+// wholly to the large budgets. The call must have no other reservation yet.
 func (c *call) reserveBodyGrowth(oldSize, newSize int) error {
-	limits := c.getMemberLimits()
+	budgets := c.attachBodyBudgets()
+	ownerBudget, totalBudget := budgets.large, c.totalBodyBudgets.large
 	if newSize <= smallBodyBytes {
-		return c.reserveBudget(limits.smallBodies, int64(newSize-oldSize))
+		ownerBudget, totalBudget = budgets.small, c.totalBodyBudgets.small
+	} else if oldSize <= smallBodyBytes {
+		defer releaseAll(c.releases)
+		c.releases, oldSize = nil, 0
 	}
-	if oldSize > smallBodyBytes {
-		return c.reserveBudget(limits.largeBodies, int64(newSize-oldSize))
+	err := c.reserveBudget(ownerBudget, int64(newSize-oldSize))
+	if err != nil || c.hasTLS {
+		return err
 	}
-	defer releaseAll(c.releases)
-	c.releases = nil
-	return c.reserveBudget(limits.largeBodies, int64(newSize))
+	return c.reserveBudget(totalBudget, int64(newSize-oldSize))
 }

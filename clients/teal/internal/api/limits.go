@@ -28,11 +28,13 @@ const (
 	// Unsent answers to batches share answerBudgetBytes. One member gets half of that.
 	answerBudgetBytes = 256 << 20
 	answerBytes       = 300
-	// Each member has one budget for bodies above smallBodyBytes and another for the rest, so that its
+	// Each member, or without tokens each source, has one budget for bodies above smallBodyBytes and another for the rest, so that its
 	// stalled uploads do not keep out its ordinary requests.
 	largeBodyBudgetBytes = 4 * maxBodyBytes
 	smallBodyBudgetBytes = maxBodyBytes
 	smallBodyBytes       = 64 << 10
+	// Without tokens, all sources together get the budgets of totalBodyBudgetFactor sources.
+	totalBodyBudgetFactor = 4
 	// initialBodyBytes of each body need no budget, because maxConnections bounds their sum.
 	initialBodyBytes = 4 << 10
 	// reservationTimeout absorbs a burst, and is short enough for the caller to retry at another node.
@@ -47,8 +49,8 @@ const (
 
 // memberLimits are the quotas of the tokens of one member.
 type memberLimits struct {
-	transfers                                                         *rate.Limiter
-	smallBodies, largeBodies, smallResponses, largeResponses, answers *semaphore.Weighted
+	transfers                               *rate.Limiter
+	smallResponses, largeResponses, answers *semaphore.Weighted
 }
 
 func (c *call) getMemberLimits() *memberLimits {
@@ -57,7 +59,7 @@ func (c *call) getMemberLimits() *memberLimits {
 	if c.memberLimits[c.member] == nil {
 		limit := c.node.Options.HTTPRateLimit
 		c.memberLimits[c.member] = &memberLimits{
-			rate.NewLimiter(rate.Limit(limit), max(2*limit, maxBatchItems)), semaphore.NewWeighted(smallBodyBudgetBytes), semaphore.NewWeighted(largeBodyBudgetBytes),
+			rate.NewLimiter(rate.Limit(limit), max(2*limit, maxBatchItems)),
 			semaphore.NewWeighted(memberSmallResponseBudgetBytes), semaphore.NewWeighted(memberResponseBudgetBytes), semaphore.NewWeighted(answerBudgetBytes / 2),
 		}
 	}
@@ -109,7 +111,10 @@ func (c *call) reserveAnswers(maxItemCount int, parse func() (itemCount int)) er
 	return nil
 }
 
-func (c *call) releaseBudgets() { releaseAll(c.releases) }
+func (c *call) releaseBudgets() {
+	releaseAll(c.releases)
+	c.detachBodyBudgets()
+}
 
 func releaseAll(releases []func()) {
 	for _, release := range releases {

@@ -90,8 +90,8 @@ func TestStalledUploadsAreChargedForReceivedBytes(t *testing.T) {
 
 func TestExhaustedBodyBudgetRejectsOnlyLargeUploads(t *testing.T) {
 	server := startServer(t)
-	holder := &call{Server: server}
-	testchain.Check(t, holder.getMemberLimits().largeBodies.Acquire(t.Context(), largeBodyBudgetBytes))
+	holder := &call{Server: server, request: &http.Request{RemoteAddr: "127.0.0.1:1"}}
+	testchain.Check(t, holder.attachBodyBudgets().large.Acquire(t.Context(), largeBodyBudgetBytes))
 	upload := formatUpload(2 * smallBodyBytes)
 	expectStatus(t, server, upload, http.StatusTooManyRequests)
 	expectStatus(t, server, upload[:len(upload)-1], http.StatusTooManyRequests)
@@ -133,4 +133,13 @@ func TestMalformedItemsNeedTheAnswerBudget(t *testing.T) {
 	server := startServer(t)
 	testchain.Check(t, server.answerBudget.Acquire(t.Context(), answerBudgetBytes))
 	expectStatus(t, server, formatUpload(3), http.StatusTooManyRequests)
+}
+
+func TestUploadsOfOtherSourcesBlockOnlyAtTheOverallBudget(t *testing.T) {
+	server := startServer(t)
+	for index, expected := range []int{http.StatusOK, http.StatusOK, http.StatusOK, http.StatusTooManyRequests} {
+		holder := &call{Server: server, request: &http.Request{RemoteAddr: fmt.Sprintf("192.0.2.%d:1", index)}}
+		testchain.Check(t, holder.reserveBodyGrowth(0, largeBodyBudgetBytes))
+		expectStatus(t, server, formatUpload(2*smallBodyBytes), expected)
+	}
 }

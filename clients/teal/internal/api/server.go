@@ -54,18 +54,21 @@ type call struct {
 	member   uint64
 	query    url.Values
 	releases []func()
+	// bodyBudgets is nil until the body needs them.
+	bodyBudgets *bodyBudgets
 }
 
 // Server serves one node's API.
 type Server struct {
-	node        *node.Node
-	mux         *http.ServeMux
-	server      *http.Server
-	listener    net.Listener
-	metrics     http.Handler
-	hasTLS      bool
-	connections *connlimit.Set[net.Conn]
-	feedBlocks  *blockCache
+	node             *node.Node
+	mux              *http.ServeMux
+	server           *http.Server
+	listener         net.Listener
+	metrics          http.Handler
+	hasTLS           bool
+	connections      *connlimit.Set[net.Conn]
+	feedBlocks       *blockCache
+	totalBodyBudgets *bodyBudgets
 	// blockReads has one permit for each core, for reading whole blocks into memory.
 	responseBudget, smallResponseBudget, answerBudget *semaphore.Weighted
 	stateCopies, eventStreams, blockReads             *semaphore.Weighted
@@ -73,8 +76,9 @@ type Server struct {
 	// open is read-locked by each handler, and locked for good by Close.
 	open sync.RWMutex
 
-	mutex        sync.Mutex
-	memberLimits map[uint64]*memberLimits
+	mutex            sync.Mutex
+	memberLimits     map[uint64]*memberLimits
+	ownerBodyBudgets map[bodyOwner]*bodyBudgets
 }
 
 // Listen opens the HTTP port. Serve starts to answer.
@@ -87,6 +91,7 @@ func Listen(served *node.Node) (*Server, error) {
 		answerBudget:        semaphore.NewWeighted(answerBudgetBytes),
 		smallResponseBudget: semaphore.NewWeighted(smallResponseBudgetBytes),
 		stateCopies:         semaphore.NewWeighted(maxStateCopies), eventStreams: semaphore.NewWeighted(int64(connlimit.ScaleLimit(maxEventStreams))),
+		ownerBodyBudgets: map[bodyOwner]*bodyBudgets{}, totalBodyBudgets: newBodyBudgets(totalBodyBudgetFactor),
 		feedBlocks: newBlockCache(), blockReads: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 	}
 	s.server = &http.Server{

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"container/list"
 	"io"
+	"net/netip"
 	"sync"
 	"syscall"
 )
@@ -14,6 +15,7 @@ type entry[K comparable] struct {
 	key        K
 	connection io.Closer
 	queue      *list.List
+	source     netip.Prefix
 }
 
 // Set holds at most a fixed number of connections. It is safe for concurrent use.
@@ -23,21 +25,43 @@ type Set[K comparable] struct {
 	mutex        sync.Mutex
 	idle, active list.List // Each is ordered by the time of the last Put, oldest first.
 	elements     map[K]*list.Element
+	sourceCounts map[netip.Prefix]int
 }
 
 // New returns an empty set. limit must be positive.
 func New[K comparable](limit int) *Set[K] {
-	return &Set[K]{limit: limit, elements: map[K]*list.Element{}}
+	return &Set[K]{limit: limit, elements: map[K]*list.Element{}, sourceCounts: map[netip.Prefix]int{}}
 }
 
 // Put adds a connection or renews its age. If the set is full, it first closes the oldest idle
 // connection, or the oldest active one if none is idle. Close must not block.
 func (s *Set[K]) Put(key K, connection io.Closer, isActive bool) {
+	s.putEntry(key, connection, isActive, netip.Prefix{})
+}
+
+// PutFromSource adds an idle connection. If the set is full, it first closes the oldest connection of the
+// source that has the most, counting the new one (NET-TRANSPORT-2). A set takes either Put or PutFromSource.
+func (s *Set[K]) PutFromSource(key K, connection io.Closer, source netip.Prefix) {
+	s.putEntry(key, connection, false, source)
+}
+
+func (s *Set[K]) selectEvicted() (evicted entry[K]) {
+	maxCount := 0
+	for element := cmp.Or(s.idle.Front(), s.active.Front()); element != nil && 2*maxCount <= s.limit; element = element.Next() {
+		if current := element.Value.(entry[K]); s.sourceCounts[current.source] > maxCount {
+			evicted, maxCount = current, s.sourceCounts[current.source]
+		}
+	}
+	return evicted
+}
+
+func (s *Set[K]) putEntry(key K, connection io.Closer, isActive bool, source netip.Prefix) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.removeLocked(key)
+	s.sourceCounts[source]++
 	if len(s.elements) == s.limit {
-		oldest := cmp.Or(s.idle.Front(), s.active.Front()).Value.(entry[K])
+		oldest := s.selectEvicted()
 		s.removeLocked(oldest.key)
 		_ = oldest.connection.Close()
 	}
@@ -45,7 +69,7 @@ func (s *Set[K]) Put(key K, connection io.Closer, isActive bool) {
 	if isActive {
 		queue = &s.active
 	}
-	s.elements[key] = queue.PushBack(entry[K]{key, connection, queue})
+	s.elements[key] = queue.PushBack(entry[K]{key, connection, queue, source})
 }
 
 // CloseIfPresent closes and forgets a connection unless it was removed or its key was reused.
@@ -67,7 +91,12 @@ func (s *Set[K]) Remove(key K) {
 
 func (s *Set[K]) removeLocked(key K) {
 	if element := s.elements[key]; element != nil {
-		element.Value.(entry[K]).queue.Remove(element)
+		removed := element.Value.(entry[K])
+		removed.queue.Remove(element)
+		s.sourceCounts[removed.source]--
+		if s.sourceCounts[removed.source] == 0 {
+			delete(s.sourceCounts, removed.source)
+		}
 		delete(s.elements, key)
 	}
 }

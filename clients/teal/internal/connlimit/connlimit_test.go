@@ -42,3 +42,19 @@ func TestLimitsLeaveHalfOfTheDescriptors(t *testing.T) {
 		t.Errorf("connection_count=%d with 256 descriptors, expected 128", connectionCount)
 	}
 }
+
+func TestSourceWithTheMostConnectionsDisplacesItsOwn(t *testing.T) {
+	for _, addresses := range [][]string{
+		{"192.0.2.1:1", "192.0.2.2:1", "[::ffff:192.0.2.2]:2", "192.0.2.2:3"},
+		{"[2001:db8:0:1::1]:1", "[2001:db8::1]:1", "[2001:db8::2]:1", "[2001:db8::3]:1"},
+	} {
+		set := New[string](2)
+		var closed []string
+		for _, address := range addresses {
+			set.PutFromSource(address, closerFunc(func() { closed = append(closed, address) }), ParseSource(address))
+		}
+		if expected := addresses[1:3]; !slices.Equal(closed, expected) {
+			t.Errorf("closed=%q, expected %q", closed, expected)
+		}
+	}
+}

@@ -103,7 +103,7 @@ func (p *Port) Serve() {
 			continue
 		}
 		connection := &Connection{Conn: tls.Server(rawsocket.Wrap(raw), p.tlsConfig), socket: raw.(*net.TCPConn), port: p, IsInbound: true}
-		p.handshakes.Put(connection, raw, false)
+		p.handshakes.PutFromSource(connection, raw, connlimit.ParseSource(raw.RemoteAddr().String()))
 		go p.acceptConnection(connection)
 	}
 }

@@ -272,7 +272,7 @@ func (g gater) InterceptAccept(addresses network.ConnMultiaddrs) bool {
 	connection, isConnection := addresses.(io.Closer)
 	if isConnection {
 		address := addresses.RemoteMultiaddr().String()
-		g.host.unauthenticated.Put(address, connection, false)
+		g.host.unauthenticated.PutFromSource(address, connection, getSource(addresses.RemoteMultiaddr()))
 		time.AfterFunc(unauthenticatedTimeout, func() { g.host.unauthenticated.CloseIfPresent(address, connection) })
 	}
 	return isConnection
