@@ -69,6 +69,7 @@ func TestNodeChecks(t *testing.T) {
 		{"", "none of the 12 groups is absent", func(*observation) {}},
 		{"sync:failure", "syncing", func(o *observation) { o.status.State = sdk.NodeSyncing }},
 		{"sync:failure finality:warning", "12 slots ago", func(o *observation) { o.status.State, o.Head, o.FinalizedSlot = sdk.NodeSyncing, nil, 88 }},
+		{"sync:failure", "checkpoint export", func(o *observation) { o.status.State, o.status.IsPinUnavailable = sdk.NodeSyncing, true }},
 		{"sync:failure", "diverged", func(o *observation) { o.status.State = sdk.NodeDiverged }},
 		{"sync:failure", "upgrade required", func(o *observation) { o.status.State = sdk.NodeUpgradeRequired }},
 		{"finality:failure votes:warning", "100 slots ago", func(o *observation) { o.FinalizedSlot = 0 }},

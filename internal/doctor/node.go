@@ -21,6 +21,9 @@ func checkSync(observed observation) Finding {
 			"diverged: the node rejects a block that the network certified")
 	case status.State == sdk.NodeUpgradeRequired:
 		return newFinding("sync", Failure, "Install a newer client, and restart the node on the same store.", "upgrade required: the network has moved to a protocol version that this node lacks")
+	case status.IsPinUnavailable:
+		return newFinding("sync", Failure, "Run `puddlewick checkpoint export` against a node that you trust, and restart with the --wss-checkpoint that it prints. Or add a boot node that has that history.",
+			"syncing: no peer has the pinned block of --wss-checkpoint; they have pruned it")
 	case status.State != sdk.NodeReady:
 		return newFinding("sync", Failure, "It serves neither signers nor payments until it is ready. Wait. If the phase stays \"connecting\", fix the peers first.", "syncing: phase %s, %d%% done, about %d s left", status.Phase, status.ProgressPercent, status.SecondsLeft)
 	case status.SyncDistance > health.MaxEmptySlots:
