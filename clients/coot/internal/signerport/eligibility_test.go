@@ -35,9 +35,15 @@ func TestWeakKeyBlockIsNeitherHeadNorOfferedUntilCertified(t *testing.T) {
 				head.Header.Slot, restoredHead.Header.Slot, connection.offerCount, expected.Header.Slot, expectedOfferCount)
 		}
 	}
-	network.Import(port.chain, parent, weak, network.Extend(weak, 4, types.BlockBody{}))
+	importBlocks := func(blocks ...*testchain.Tip) {
+		for _, block := range blocks {
+			network.Import(port.chain, block)
+			port.HandleUpdate(&chain.Update{Imported: block.Block, ImportedState: block.State})
+		}
+	}
+	importBlocks(parent, weak, network.Extend(weak, 4, types.BlockBody{}))
 	expectHead(parent, 1)
 	certifying := network.ExtendCertified(weak)
-	network.Import(port.chain, certifying)
+	importBlocks(certifying)
 	expectHead(certifying, 2)
 }
