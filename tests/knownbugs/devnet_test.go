@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/tests/shell"
 )
@@ -22,10 +23,20 @@ type testDevnet struct {
 
 // startDevnet returns once every node has finalized slot 4.
 func startDevnet(t *testing.T, nodeCount int, memberCount uint64) *testDevnet {
+	d := launchDevnet(t, nodeCount, memberCount, 0)
+	if slot := waitForFinalizedSlot(d.Shell, d.clients, 4, 2*time.Minute); slot < 4 {
+		t.Fatalf("finalized_slot=%d before any fault, expected at least 4", slot)
+	}
+	return d
+}
+
+// launchDevnet returns once every process has started. A genesisDelay of 0 selects the default.
+func launchDevnet(t *testing.T, nodeCount int, memberCount uint64, genesisDelay time.Duration) *testDevnet {
 	d := &testDevnet{Shell: shell.New(t)}
 	options := devnet.NewOptions()
 	options.NodeCount, options.MemberCount, options.ValidatorCount, options.AccountCount = nodeCount, memberCount, uint64(10*nodeCount), 500
 	options.SlotDuration, options.SlotsPerEpoch, options.UsesFaultBuilds = time.Second, 8, true
+	options.GenesisDelay = genesisDelay
 	var err error
 	d.network, err = devnet.Create(d.Ctx, filepath.Join(d.Directory, "devnet"), options, devnet.RunOptions{BinDirectory: shell.PrepareBinDirectory(t)})
 	d.Must(err)
@@ -38,14 +49,23 @@ func startDevnet(t *testing.T, nodeCount int, memberCount uint64) *testDevnet {
 		t.Cleanup(client.Close)
 		d.clients = append(d.clients, client)
 	}
-	if slot := waitForFinalizedSlot(d.Shell, d.clients, 4, 2*time.Minute); slot < 4 {
-		t.Fatalf("finalized_slot=%d before any fault, expected at least 4", slot)
-	}
 	return d
 }
 
 func (d *testDevnet) getClockSlot() uint64 {
 	return uint64(d.network.GetDirectory().Network.Config.SlotAt(time.Now().UnixMilli()))
+}
+
+// selectTargets returns the processes of the nodes for which isSelected is true, with their signers.
+func (d *testDevnet) selectTargets(isSelected func(devnetdir.Node) bool) (selected []devnet.Target) {
+	for _, node := range d.network.GetDirectory().Nodes {
+		if isSelected(node) {
+			targets, err := d.network.GetTargets(node.Index)
+			d.Must(err)
+			selected = append(selected, targets...)
+		}
+	}
+	return selected
 }
 
 func (d *testDevnet) startTargets(targets []devnet.Target) {

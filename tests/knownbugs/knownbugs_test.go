@@ -27,6 +27,8 @@ var defaultReproductions = []reproduction{
 	{"406", "displaced_connection", testDisplacedConnection},
 	{"511", "surviving_store", testSurvivingStore},
 	{"528", "site_with_wrong_clock", testSiteWithWrongClock},
+	{"539", "restart_across_genesis", testRestartAcrossGenesis},
+	{"660", "restored_quorum", testRestoredQuorum},
 }
 
 // optInReproductions need an hour or the whole machine, or show their bug only in some runs, so that one
@@ -44,6 +46,7 @@ var optInReproductions = []reproduction{
 	{"411", "crash_between_votes", newScenarioTest("scenarios/finality/crash-between-votes.yaml", "block_share", "same_slot_finality_share")},
 	{"412", "no_inbound_member", newScenarioTest("tests/knownbugs/testdata/no-inbound-member.yaml", "correct_missed_certificates")},
 	{"414", "unfinalized_blocks", newScenarioTest("scenarios/stall-one-hour.yaml", "unfinalized_blocks")},
+	{"538", "slow_clock_in_stall", testSlowClockInStall},
 }
 
 func TestKnownBugs(t *testing.T) {
