@@ -6,6 +6,6 @@
 
 **Fix.** A job keeps every signature that it got. An error also reloads the signer, so a signature now belongs to the public key, not to the signer's object. A node's `bad_signature` or `stale_key` discards the account's signatures.
 
-**Test.** `TestFailedSignatureKeepsTheOthers` fails every 50th call, and timed out before.
+**Test.** `TestFailedSignatureKeepsTheOthers` fails every 50th call, and timed out before. A copy of the script with a failure every 2 s paid 0 of 2,500 rows in 110 s before, and all in 43 s after (one run each).
 
 **Cost.** None. Each error still delays the account by up to half a slot.

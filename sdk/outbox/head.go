@@ -72,7 +72,11 @@ func (o *Outbox) readBranch(ctx context.Context, client *sdk.Client, finalized s
 				view, hasRefreshedOwners = newOutgoingView(block, owners, members), true
 			}
 		}
-		if view.id.Slot <= finalized.Slot || len(branch) == maxBranchLength {
+		if view.id.Slot <= finalized.Slot {
+			return nil, false, nil
+		}
+		if len(branch) == maxBranchLength {
+			o.views.setViews(append(branch, view)) // The next head then needs only its new blocks.
 			return nil, false, nil
 		}
 		branch, root = append(branch, view), view.parentRoot

@@ -161,3 +161,17 @@ func BenchmarkStore(b *testing.B) {
 		}
 	})
 }
+
+// FillBranchCache gives the head maxBranchLength unfinalized ancestors in the cache. Real blocks would take minutes to build.
+func (o *Outbox) FillBranchCache() error {
+	return o.update(o.ctx, func() {
+		view := *o.branch[len(o.branch)-1]
+		var branch []*blockView
+		for index := range maxBranchLength + 1 {
+			view.parentRoot = types.Root{1, byte(index), byte(index >> 8)}
+			branch = append(branch, new(view))
+			view.id = &sdk.BlockID{Slot: view.id.Slot, Root: view.parentRoot}
+		}
+		o.views.setViews(branch)
+	})
+}
