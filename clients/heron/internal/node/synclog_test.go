@@ -33,3 +33,12 @@ func TestSyncLogNamesThePinUntilItsEpochIsFinalized(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncLogGivesAnUnavailablePinAsTheReason(t *testing.T) {
+	opened := fixture.NewNetwork(t, fixture.NewConfig(), 1).OpenChain(t, vfs.NewMem(), chain.Options{Pin: &store.Pin{Epoch: 1}})
+	var output strings.Builder
+	logSyncProgress(slog.New(slog.NewTextHandler(&output, nil)), opened, syncer.Progress{IsPinUnavailable: true}, 3)
+	if !strings.Contains(output.String(), "the peers have pruned") {
+		t.Fatalf("log=%q, expected the pruned pin as the reason", output.String())
+	}
+}

@@ -57,7 +57,9 @@ func (f *Fetcher) GetProgress() Progress {
 	if len(f.machine.ListPeers(func(*wire.Status) bool { return true })) == 0 {
 		return Progress{Phase: PhaseConnecting}
 	}
-	return f.progress.get(f.chain.Clock.Monotonic())
+	progress := f.progress.get(f.chain.Clock.Monotonic())
+	progress.IsPinUnavailable = f.machine.IsPinUnavailable()
+	return progress
 }
 
 func (f *Fetcher) setProgress(phase string, current, last uint64) {

@@ -18,6 +18,8 @@ type Progress struct {
 	Phase       string
 	Percent     uint64
 	SecondsLeft uint64
+	// IsPinUnavailable is Machine.IsPinUnavailable.
+	IsPinUnavailable bool
 }
 
 // progressMeter extrapolates linearly from the start of a phase.
