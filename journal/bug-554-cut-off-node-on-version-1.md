@@ -12,14 +12,14 @@ A node's `reached_stake` is up to six slots old. The fix of bug 120 allowed for 
 
 ## Fix
 
-An own node with an epoch proof is not believed for the first 7 slots from the next checkpoint, unless the request is at least 8 slots old. In a healthy network the new proof ends that wait.
+An own node with an epoch proof is not believed for the first 7 slots from the next checkpoint, unless the request is at least 8 slots old.
 
-**Open:** a finalization that comes later, at the end of a stall, has no due time. An own node that is cut off in the six slots before it still confirms an absence, unless another listed node has the proof. Believing a node only 8 slots after the request would close that. But a gateway answers within 5 s, so it would give no 404 in any stall, and every submission in a stall would wait 8 slots. That was not built. A fix without this cost needs a node that confirms its peers on request.
+That left the end of a stall, which has no due time. Waiting 8 slots after every request was rejected, because a gateway answers within 5 s. Instead a node reports the age of its evidence as `reached_age_ms` (API-SYNC-1), and the SDK believes it only if that evidence is no older than the request. A peer that is cut off too is bug 640.
 
 ## Test
 
-`own_node_may_be_partitioned` of `TestCheckAbsenceWithAnEpochProof` in `sdk` fails without the fix. `recent_epoch_proof` of `TestCheckAbsence` asserted the unsafe answer, and now expects `inconclusive`. The script passes: the gateway waits beyond the script's timeout of 1 s, and gives no 404. `TestNodePartitionedAsAStallEndsConfirmsNoAbsence` is the expected failure.
+`own_node_may_be_partitioned` of `TestCheckAbsenceWithAnEpochProof` and `TestStallIsConfirmedOnlyByStatusesAfterTheRequest` in `sdk` fail without their parts of the fix. `recent_epoch_proof` of `TestCheckAbsence` asserted the unsafe answer, and now expects `inconclusive`. The script passed after the first part. The end of a stall has no script.
 
 ## Cost
 
-With epoch proofs, submissions and negative answers wait from each checkpoint slot until its proof, for at most 7 slots.
+With epoch proofs, submissions and negative answers wait from each checkpoint slot until its proof, for at most 7 slots. In a stall each waits for the peers' next statuses, about a slot.

@@ -64,17 +64,19 @@ func (p *Pool) CheckAbsence(ctx context.Context, coverage Coverage) error {
 		return err
 	case sample.HighestSlot > coverage.FinalizedSlot:
 		return fmt.Errorf("%w: the chain was read to finalized slot=%d, and %w, with slot=%d", ErrInconclusive, coverage.FinalizedSlot, ErrStaleProof, sample.HighestSlot)
-	case sample.HasOwnNode || sample.isStallPending && p.IsCurrent(coverage.FinalizedSlot, coverage.RequestTime):
+	case (sample.HasOwnNode || sample.isStallPending) && p.IsCurrent(coverage.FinalizedSlot, coverage.RequestTime):
 		return nil
 	}
 	var cure error
 	switch {
 	case sample.isStallPending:
 		cure = errStallPending
+	case sample.HasOwnNode:
+		cure = errors.New("no own node has heard from its peers since the request (reached_age_ms); repeat the request in a slot")
 	case int64(coverage.FinalizedSlot) > p.getSlotAt(time.Now()):
 		cure = errors.New("this machine's clock is behind the chain; correct it")
 	case p.nodes[0].isOwn:
-		cure = errors.New("no own node is ready and reports reached_stake above a third of total_stake; restore one's connections, or upgrade it")
+		cure = errors.New("no own node is ready and reports reached_stake and voting stake above a third of total_stake; restore one's connections, start the stopped signers, or upgrade it")
 	default:
 		cure = errors.New("only a node of your own member can confirm that none is later; wait for a node that is current, or list your own nodes first and give their count as --own-nodes (Options.OwnNodeCount)")
 	}

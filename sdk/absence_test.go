@@ -39,6 +39,7 @@ func TestCheckAbsence(t *testing.T) {
 		"later_proof":          {clockSlot: 99, ownNodeCount: 1, slotsLate: 1, expected: sdk.ErrStaleProof},
 		"syncing_own_node":     {clockSlot: 99, ownNodeCount: 1, behavior: sdktest.Behavior{IsSyncing: true}, expected: sdk.ErrInconclusive},
 		"partitioned_own_node": {clockSlot: 99, ownNodeCount: 1, behavior: sdktest.Behavior{IsPartitioned: true}, expected: sdk.ErrInconclusive, expectedCure: "connections"},
+		"peers_without_votes":  {clockSlot: 99, ownNodeCount: 1, behavior: sdktest.Behavior{LacksVotes: true}, expected: sdk.ErrInconclusive, expectedCure: "signers"},
 		"no_reached_stake":     {clockSlot: 99, ownNodeCount: 1, behavior: sdktest.Behavior{AlterResponse: omitSyncFields}, expected: sdk.ErrInconclusive, expectedCure: "upgrade"},
 		"pruned_gap":           {clockSlot: 20, gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5}, expected: sdk.ErrHistoryUnavailable, expectedCure: "add a node"},
 		"readable_gap":         {clockSlot: 20, gaps: gaps, expected: sdk.ErrInconclusive},

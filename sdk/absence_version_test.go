@@ -42,8 +42,9 @@ func TestCheckAbsenceWithAnEpochProof(t *testing.T) {
 	}
 }
 
-// It is expected to fail: a node's reached_stake counts statuses of up to six slots ago (docs/bank/payments.md).
-func TestNodePartitionedAsAStallEndsConfirmsNoAbsence(t *testing.T) {
+// It is expected to fail: a peer that is cut off too keeps the statuses recent, and participation
+// counts the votes of up to nine slots ago (docs/bank/payments.md).
+func TestSitePartitionedAsAStallEndsConfirmsNoAbsence(t *testing.T) {
 	var err error
 	synctest.Test(t, func(t *testing.T) {
 		majority, minority := sdktest.NewNetwork(1, 1), sdktest.NewNetwork(1, 1)
@@ -54,7 +55,7 @@ func TestNodePartitionedAsAStallEndsConfirmsNoAbsence(t *testing.T) {
 		if err := majority.NewPool(0, majority).CheckAbsence(t.Context(), coverage); !errors.Is(err, sdk.ErrStaleProof) {
 			t.Fatalf("the majority gives error=%v, expected ErrStaleProof", err)
 		}
-		detection := time.AfterFunc(6*time.Second, func() { minority.Nodes[0].SetBehavior(sdktest.Behavior{IsPartitioned: true}) })
+		detection := time.AfterFunc(9*time.Second, func() { minority.Nodes[0].SetBehavior(sdktest.Behavior{LacksVotes: true}) })
 		defer detection.Stop()
 		err = minority.NewPool(0, minority).CheckAbsence(t.Context(), coverage)
 	})

@@ -40,6 +40,8 @@ type SyncStatus struct {
 	BackfillSlot uint64 `json:"backfill_slot,string"`
 	ReachedStake uint64 `json:"reached_stake,string"`
 	TotalStake   uint64 `json:"total_stake,string"`
+	// ReachedAgeMs is the age of the statuses in which more than a third of the stake had no later proof, or math.MaxUint32.
+	ReachedAgeMs uint64 `json:"reached_age_ms,string"`
 }
 
 // Identity is the response of node/identity.

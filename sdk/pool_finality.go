@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,11 +17,13 @@ const StallSlots = 8
 // FinalitySample is what several nodes of a pool prove about finality.
 type FinalitySample struct {
 	HighestSlot uint64
-	// HasOwnNode is set if one of them is a ready node of the bank's own member that reaches more than a third of the
+	// HasOwnNode is set if one of them is a ready node of the bank's own member that sees statuses and votes of more than a third of the
 	// stake. Without one, all may be withholding later proofs, or be cut off from the members that finalize.
 	HasOwnNode bool
 	// isStallPending is set in its place during the StallSlots in which that node's next proof is due.
 	isStallPending bool
+	// statusTime is the latest time at which such a node's peers had no later proof. It may have been cut off since.
+	statusTime time.Time
 }
 
 type timedSample struct {
@@ -60,7 +63,10 @@ func (p *Pool) getSharedSample(ctx context.Context) (FinalitySample, error) {
 	if !sample.HasOwnNode { // A node with isStallPending would have noticed a partition of that age.
 		confirmed.startTime = startTime.Add(-StallSlots * time.Duration(p.options.Verifier.chain.Config.SlotDurationMs) * time.Millisecond)
 	}
-	if previous := s.confirmed.Load(); sample.HasOwnNode || sample.isStallPending && (previous == nil || previous.startTime.Before(confirmed.startTime)) {
+	if sample.statusTime.Before(confirmed.startTime) {
+		confirmed.startTime = sample.statusTime
+	}
+	if previous := s.confirmed.Load(); !sample.statusTime.IsZero() && (previous == nil || !confirmed.startTime.Before(previous.startTime)) {
 		s.confirmed.Store(&confirmed)
 	}
 	return sample, nil
@@ -84,7 +90,11 @@ func (p *Pool) SampleFinality(ctx context.Context) (result FinalitySample, err e
 	}
 	for range sample {
 		answer := <-answers
-		result = FinalitySample{max(result.HighestSlot, answer.HighestSlot), result.HasOwnNode || answer.HasOwnNode, result.isStallPending || answer.isStallPending}
+		result.HighestSlot = max(result.HighestSlot, answer.HighestSlot)
+		result.HasOwnNode, result.isStallPending = result.HasOwnNode || answer.HasOwnNode, result.isStallPending || answer.isStallPending
+		if answer.statusTime.After(result.statusTime) {
+			result.statusTime = answer.statusTime
+		}
 		if answer.HasOwnNode || answer.isStallPending {
 			time.AfterFunc(preferenceDelay, cancel)
 		}
@@ -94,13 +104,31 @@ func (p *Pool) SampleFinality(ctx context.Context) (result FinalitySample, err e
 
 func (p *Pool) readFinality(ctx context.Context, node *poolNode) FinalitySample {
 	// The state is read first, because a proof from before the node was ready may be old.
-	isBelieved := node.isOwn && p.probeNode(ctx, node).hasQuorumOverlap()
+	statusTime, isBelieved := p.readStatusTime(ctx, node)
 	record, err := p.options.Verifier.getFinalizedRecord(ctx, node.client)
 	if err != nil {
 		return FinalitySample{}
 	}
 	isRecent := record.SourceHeader.Slot > 0 && p.isNextProofDue(record.Proof)
-	return FinalitySample{record.SourceHeader.Slot, isBelieved && !isRecent, isBelieved && isRecent}
+	return FinalitySample{record.SourceHeader.Slot, isBelieved && !isRecent, isBelieved && isRecent, statusTime}
+}
+
+// readStatusTime returns when an own node last heard from a member of every quorum. One cut-off or diverged
+// peer adds its member's whole stake to reached_stake, so more than a third must also vote on the node's branch.
+func (p *Pool) readStatusTime(ctx context.Context, node *poolNode) (statusTime time.Time, isBelieved bool) {
+	if !node.isOwn {
+		return time.Time{}, false
+	}
+	probeTime := time.Now()
+	result := p.probeNode(ctx, node)
+	if !result.hasQuorumOverlap() || result.status.ReachedAgeMs >= math.MaxUint32 {
+		return time.Time{}, false
+	}
+	votes, err := node.client.GetParticipation(ctx)
+	if err != nil || votes.AbsentStake >= votes.TotalStake-votes.TotalStake/3 {
+		return time.Time{}, false
+	}
+	return probeTime.Add(-time.Duration(result.status.ReachedAgeMs) * time.Millisecond), true
 }
 
 // isNextProofDue reports whether a node with proof may have missed its successor in a partition that it cannot have noticed yet.

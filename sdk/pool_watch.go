@@ -19,6 +19,8 @@ const (
 	maxLag = 1250 * time.Millisecond
 	// maxCompareSlots is the longest interval between two comparisons while no node finalizes anything.
 	maxCompareSlots = 4
+	// maxFinalityLagSlots behind the clock, a node is compared with the others even while it finalizes blocks.
+	maxFinalityLagSlots = 3
 	// returnSlots is the first interval at which a pool that has failed over probes its preferred node.
 	returnSlots = 4
 	// backlogReturnSlots replaces it during a backlog, which the preferred node would have to verify again.
@@ -168,7 +170,11 @@ func (p *Pool) compareNodes(ctx context.Context, latest *atomic.Pointer[probe]) 
 		if own.isReady() {
 			overdue -= slotDuration
 		}
-		if overdue > statusInterval && time.Since(comparedAt) >= min(overdue/3, maxCompareSlots*slotDuration) {
+		isDue := time.Since(comparedAt) >= min(overdue/3, maxCompareSlots*slotDuration)
+		if overdue <= statusInterval { // A node can make steady progress and still be far behind.
+			isDue = p.getSlotAt(time.Now())-int64(own.status.FinalizedSlot) > maxFinalityLagSlots && time.Since(comparedAt) >= slotDuration
+		}
+		if isDue {
 			p.leaveIfBehind(ctx, *own, latest)
 			comparedAt = time.Now()
 		}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/proofs"
@@ -55,6 +56,7 @@ func (n *Node) newRouter() *http.ServeMux {
 		"GET /puddlewick/v1/headers":                    n.serveHeaders,
 		"GET /puddlewick/v1/finality_proofs/{slot}":     n.serveRecord,
 		"GET /puddlewick/v1/handoffs":                   n.serveHandoffs,
+		"GET /puddlewick/v1/participation":              n.serveParticipation,
 		"GET /puddlewick/v1/anchor":                     n.serveAnchor,
 		"POST /puddlewick/v1/transfers":                 n.serveSubmission,
 		"POST /puddlewick/v1/transfers/status":          n.serveStatuses,
@@ -138,6 +140,9 @@ func (n *Node) serveSyncStatus(*http.Request) any {
 	if n.behavior.IsBackfilling {
 		status.BackfillSlot = 0
 	}
+	if !n.behavior.LastStatusTime.IsZero() {
+		status.ReachedAgeMs = uint64(time.Since(n.behavior.LastStatusTime).Milliseconds())
+	}
 	if n.behavior.IsPartitioned {
 		status.ReachedStake = 1
 	}
@@ -147,6 +152,17 @@ func (n *Node) serveSyncStatus(*http.Request) any {
 	data := toObject(status)
 	data["is_optimistic"], data["el_offline"] = false, false
 	return object{"data": data}
+}
+
+func (n *Node) serveParticipation(*http.Request) any {
+	if n.behavior.IsSyncing {
+		return sdk.ErrSyncing
+	}
+	participation := sdk.Participation{TotalStake: MemberCount, AbsentGroups: []sdk.AbsentGroup{}}
+	if n.behavior.LacksVotes {
+		participation.AbsentStake = MemberCount - 1
+	}
+	return object{"data": participation}
 }
 
 // withSnapshot resolves the block or state id of a request (API-ID-1, API-READY-1).

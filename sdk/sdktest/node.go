@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -35,6 +36,10 @@ type Behavior struct {
 	IsBackfilling bool
 	// IsPartitioned reports that it reaches only a quarter of the stake.
 	IsPartitioned bool
+	// LastStatusTime, unless zero, is when it last heard from its peers. It is cut off, and has not noticed yet.
+	LastStatusTime time.Time
+	// LacksVotes reports that only a quarter of the stake votes on its branch.
+	LacksVotes bool
 	// AlterResponse may replace the body of a successful response.
 	AlterResponse func(path string, body []byte) []byte
 }
