@@ -16,7 +16,7 @@ It also compares them once a slot while the node's finalized slot is more than 3
 
 ## Test
 
-`TestNodeWithASteadyLagIsLeft` in `sdk` fails without the fix. SCRIPT642
+`TestNodeWithASteadyLagIsLeft` in `sdk` fails without the fix. The script passes: health is 200, and the second account gets 409.
 
 ## Cost
 

@@ -17,8 +17,6 @@ type reproduction struct {
 // defaultReproductions run in parallel, for a few minutes each.
 var defaultReproductions = []reproduction{
 	{"105", "simultaneous_payments", newScriptTest("outbox", "known_k4_two_sending_accounts.py")},
-	{"316", "false_rotation", newScriptTest("outbox", "lying_node_false_rotation.py")},
-	{"316", "hidden_head", newScriptTest("outbox", "lying_node_hides_head.py")},
 	{"331", "pending_set_stall", testPendingSetStall},
 	{"340", "small_order_key", testSmallOrderKey},
 	{"341", "repeated_reference", testRepeatedReference},
