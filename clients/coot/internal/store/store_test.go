@@ -398,7 +398,7 @@ func TestCheckpointSyncToASideBranchAndBackfill(t *testing.T) {
 	}
 	network.Import(joiner.chain, later...)
 	mustSucceed(t, joiner.chain.VerifyAncestor(history[0].Block))
-	joiner.chain.AddAncestors(history[0].Block)
+	mustSucceed(t, joiner.chain.AddAncestors(history[0].Block))
 	joiner.restart()
 	joiner.expectHead(getLast(later))
 	joiner.expectTransfers(history)
