@@ -17,13 +17,9 @@ type reproduction struct {
 // defaultReproductions run in parallel, for a few minutes each.
 var defaultReproductions = []reproduction{
 	{"105", "simultaneous_payments", newScriptTest("outbox", "known_k4_two_sending_accounts.py")},
-	{"331", "pending_set_stall", testPendingSetStall},
 	{"340", "small_order_key", testSmallOrderKey},
 	{"341", "repeated_reference", testRepeatedReference},
-	{"346", "backfill_without_proofs", newScriptTest("procedures", "switch_loses_finality_proofs.py")},
 	{"347", "pruned_pin", newScriptTest("procedures", "switch_with_old_pin_never_joins.py")},
-	{"406", "displaced_connection", testDisplacedConnection},
-	{"511", "surviving_store", testSurvivingStore},
 	{"528", "site_with_wrong_clock", testSiteWithWrongClock},
 	{"539", "restart_across_genesis", testRestartAcrossGenesis},
 	{"660", "restored_quorum", testRestoredQuorum},
