@@ -18,7 +18,7 @@ That left the end of a stall, which has no due time. Waiting 8 slots after every
 
 ## Test
 
-`own_node_may_be_partitioned` of `TestCheckAbsenceWithAnEpochProof` and `TestStallIsConfirmedOnlyByStatusesAfterTheRequest` in `sdk` fail without their parts of the fix. `recent_epoch_proof` of `TestCheckAbsence` asserted the unsafe answer, and now expects `inconclusive`. The script passed after the first part. The end of a stall has no script.
+`own_node_may_be_partitioned` of `TestCheckAbsenceWithAnEpochProof` and `TestStallIsConfirmedOnlyByStatusesAfterTheRequest` in `sdk` fail without their parts of the fix. `recent_epoch_proof` of `TestCheckAbsence` asserted the unsafe answer, and now expects `inconclusive`. The script passed after the first part. On a network of 12 nodes with half of the signers stopped, four lookups gave 404 in 0.2 to 1.04 s, and one directly after the own nodes were cut off gave 503.
 
 ## Cost
 

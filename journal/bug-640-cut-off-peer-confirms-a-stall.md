@@ -18,7 +18,7 @@ An own node confirms a stall only if its `participation` also shows more than a 
 
 ## Test
 
-`peers_without_votes` of `TestCheckAbsence` in `sdk` fails without the fix. `TestSitePartitionedAsAStallEndsConfirmsNoAbsence` is the expected failure. The script passes: 503, and one payment.
+`peers_without_votes` of `TestCheckAbsence` in `sdk` fails without the fix. `TestSitePartitionedAsAStallEndsConfirmsNoAbsence` is the expected failure. The script passes with a cut-off site and with a diverged client: 503, and one payment.
 
 ## Cost
 
