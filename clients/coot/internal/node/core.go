@@ -213,7 +213,7 @@ func (n *core) runTick() time.Duration {
 	}
 	if progress := n.syncer.GetProgress(); progress.Phase != "none" && n.clock.Elapsed() >= n.lastLogAt+progressLogInterval {
 		n.lastLogAt = n.clock.Elapsed()
-		logSyncProgress(n.logger, n.chain, progress, slot)
+		logSyncProgress(n.logger, n.chain, progress, slot, n.syncer.IsPinUnavailable())
 	}
 	return min(maxTickInterval, now.Add(tickDuration-offset%tickDuration).Sub(n.clock.Now()))
 }

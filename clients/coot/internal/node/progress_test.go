@@ -19,10 +19,19 @@ func TestSyncLogNamesThePinUntilItsEpochIsFinalized(t *testing.T) {
 		tip = network.ExtendCertified(tip)
 		network.Import(blockChain, tip)
 		var output strings.Builder
-		logSyncProgress(slog.New(slog.NewTextHandler(&output, nil)), blockChain, syncer.Progress{Phase: "blocks"}, 0)
+		logSyncProgress(slog.New(slog.NewTextHandler(&output, nil)), blockChain, syncer.Progress{Phase: "blocks"}, 0, false)
 		// The block of slot 10 finalizes slot 8.
 		if expected := tip.Header.Slot < 10; strings.Contains(output.String(), `not finalized yet" wss_checkpoint=`+pin.String()) != expected {
 			t.Fatalf("log=%q, expected names_pin=%t", output.String(), expected)
 		}
+	}
+}
+
+func TestSyncLogNamesAPrunedPin(t *testing.T) {
+	blockChain := testchain.New(t, 1, 1).Open(new(memstore.Store), chain.Options{Pin: &chain.Pin{Epoch: 1}})
+	var output strings.Builder
+	logSyncProgress(slog.New(slog.NewTextHandler(&output, nil)), blockChain, syncer.Progress{Phase: "connecting"}, 0, true)
+	if !strings.Contains(output.String(), "have pruned the block") || strings.Contains(output.String(), "not finalized yet") {
+		t.Fatalf("log=%q, expected the pruned pin as the only reason", output.String())
 	}
 }
