@@ -118,6 +118,9 @@ func (l *Ledger) adoptBundle(bundle *types.CheckpointBundle, pinned *types.Block
 			}
 		}
 		if err == nil {
+			_, err = chain.CheckAnchorDescent(&bundle.Anchor, tree.GetFinalized())
+		}
+		if err == nil {
 			err = tree.AddHandoffs(bundle.Handoffs.Records[:record.SetNumber]...)
 		}
 		if err == nil {

@@ -232,6 +232,12 @@ func (s *Store) noteFinality(finality *chain.Finality) error {
 
 // Reset implements chain.Store.
 func (s *Store) Reset(block *types.SignedBlock, snapshot *chain.Snapshot, finality *chain.Finality) error {
+	s.mutex.Lock()
+	err := s.checkContinuation(block.Header.Slot, []*types.SignedBlock{block})
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
 	if err := s.PutCheckpointState(snapshot); err != nil {
 		return err
 	}

@@ -42,11 +42,39 @@ func (s *Store) insertFinalized(block *types.SignedBlock) error {
 func (s *Store) PutAncestor(childRoot types.Root, blocks ...*types.SignedBlock) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, err := s.getEntry(childRoot); err != nil {
+	child, err := s.getEntry(childRoot)
+	if err != nil {
+		return err
+	}
+	if err := s.checkContinuation(child.Signed.Header.Slot, blocks); err != nil {
 		return err
 	}
 	s.database.failure = s.insertAncestors(childRoot, blocks)
 	return cmp.Or(s.commit(), s.updateEarliestSlot())
+}
+
+// checkContinuation fails if blocks, by descending slot, pass over the latest finalized block that the store
+// has before endSlot (SYNC-JUMP-4).
+func (s *Store) checkContinuation(endSlot uint64, blocks []*types.SignedBlock) error {
+	entry, err := queryFirst[blockEntry](s.database, "SELECT entry FROM blocks WHERE effects IS NULL AND slot > 0 AND slot < ? ORDER BY slot DESC LIMIT 1", endSlot)
+	if errors.Is(err, chain.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	finalized := &entry.Signed.Header
+	for _, block := range blocks {
+		if block.Header == *finalized || block.Header.ParentRoot == finalized.ComputeRoot() {
+			return nil
+		}
+		_, err := s.getEntry(block.Header.ParentRoot)
+		if err == nil || block.Header.Slot <= finalized.Slot {
+			return chain.NewFinalityConflict(finalized)
+		} else if !errors.Is(err, chain.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Store) insertAncestors(childRoot types.Root, blocks []*types.SignedBlock) error {

@@ -1,8 +1,9 @@
 package syncer
 
 import (
-	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -72,7 +73,35 @@ func (f *fetch) fetchAnchor() (*types.CheckpointAnchor, error) {
 	if err != nil {
 		return nil, err
 	}
-	return anchor, cmp.Or(proof.VerifyAnchorState(&f.verifier.Config, anchor), f.verifyRecord(&anchor.Record, anchor.Headers...))
+	if err := proof.VerifyAnchorState(&f.verifier.Config, anchor); err != nil {
+		return nil, err
+	}
+	sets, err := f.verifyRecord(&anchor.Record, anchor.Headers...)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.checkAnchorDescent(anchor); err != nil {
+		return nil, err
+	}
+	return anchor, f.storeHandoffs(sets)
+}
+
+// checkAnchorDescent fails if a verified anchor is shown not to descend from the finalized block (SYNC-JUMP-4).
+func (f *fetch) checkAnchorDescent(anchor *types.CheckpointAnchor) error {
+	finalized := f.node.GetView().GetFinalized()
+	isDecided, err := chain.CheckAnchorDescent(anchor, finalized)
+	if !isDecided && f.status.EarliestSlot <= finalized.Header.Slot {
+		_, err = requestOne[types.SignedBlock](f, wire.RequestAncestors, &wire.AncestorsRequest{Root: finalized.Root, Count: 1})
+	}
+	if errors.Is(err, wire.ErrUnavailable) {
+		err = chain.NewFinalityConflict(&finalized.Header)
+	}
+	if errors.Is(err, chain.ErrFinalityConflict) {
+		f.conflictLogLimiter.Do(func() {
+			f.logger.Error("a peer's anchor is refused", "peer", fmt.Sprintf("%#x", f.status.Key), "error", err)
+		})
+	}
+	return err
 }
 
 // partitionByHead separates the peers whose head has reached anchorSlot from those that are joining too.

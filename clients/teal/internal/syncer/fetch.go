@@ -174,26 +174,26 @@ func (f *fetch) storeHandoffs(sets *proof.SetHistory) error {
 	return f.node.UpdateChain(func(tree *chain.Chain) error { return tree.AddHandoffs(sets.GetHandoffs()...) })
 }
 
-// verifyRecord checks a peer's record against the finalized block, the clock and the pin. Only then does
-// it store the handoffs that the record needed.
-func (f *fetch) verifyRecord(record *types.FinalizedRecord, knownHeaders ...types.BlockHeader) error {
+// verifyRecord checks a peer's record against the finalized block, the clock and the pin. It returns the
+// handoffs that the record needed, and stores nothing.
+func (f *fetch) verifyRecord(record *types.FinalizedRecord, knownHeaders ...types.BlockHeader) (*proof.SetHistory, error) {
 	sets, err := f.fetchSetHistory(record.SetNumber)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := sets.VerifyRecordAt(record, f.node.GetTimeMs()); err != nil {
-		return err
+		return nil, err
 	}
 	if root, isPending := f.node.GetPendingPin(); isPending {
 		pinned, err := f.fetchHeader(root, append(knownHeaders, record.SourceHeader))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err := sets.CheckPin(record, pinned); err != nil {
-			return fmt.Errorf("%w: %s", errPinMismatch, err.Error())
+			return nil, fmt.Errorf("%w: %s", errPinMismatch, err.Error())
 		}
 	}
-	return f.storeHandoffs(sets)
+	return sets, nil
 }
 
 // fetchHeader returns the header of the pinned block, which has root.
@@ -236,7 +236,11 @@ func (f *fetch) requestAndAddRecord() (*types.FinalizedRecord, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := f.verifyRecord(record); err != nil {
+	sets, err := f.verifyRecord(record)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.storeHandoffs(sets); err != nil {
 		return nil, err
 	}
 	return record, f.node.UpdateChain(func(tree *chain.Chain) error { return tree.AddRecord(record, f.node.GetTimeMs()) })

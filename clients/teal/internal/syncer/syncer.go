@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
@@ -18,8 +20,9 @@ import (
 
 const (
 	// gossipGraceDivisor gives the fraction of a slot that a ready node leaves to gossip (SYNC-FETCH-3).
-	gossipGraceDivisor = 6
-	maxResumeRoots     = 256
+	gossipGraceDivisor       = 6
+	maxResumeRoots           = 256
+	conflictLogIntervalSlots = 8
 	// maxTrackedPeers bounds each cache of what peers cannot serve.
 	maxTrackedPeers = 1024
 )
@@ -88,10 +91,11 @@ type Syncer struct {
 	// pinnedHeader is nil until a peer has supplied it. It makes the records of peers that lack the pin usable.
 	pinnedHeader atomic.Pointer[types.BlockHeader]
 	// deliveringCount counts the open fetches that have imported a block.
-	deliveringCount atomic.Int64
-	firstFetches    firstFetchTracker
-	reputation      *reputation
-	fetches         sync.WaitGroup
+	deliveringCount    atomic.Int64
+	firstFetches       firstFetchTracker
+	reputation         *reputation
+	fetches            sync.WaitGroup
+	conflictLogLimiter rate.Sometimes
 
 	mutex      sync.Mutex // Guards the next two fields.
 	progress   Progress
@@ -112,6 +116,7 @@ func New(node Node, peers Peers, chainStore *store.Store, verifier *committee.Ve
 		node: node, peers: peers, store: chainStore, verifier: verifier, logger: logger, slotDuration: verifier.GetDuration(1),
 		wake: make(chan struct{}, 1), reputation: newReputation(verifier.GetDuration(1)), attempts: map[types.EdKey]*attempt{}, progress: Progress{Phase: "connecting"},
 		resumeRoots: lru.New[types.EdKey, types.Root](maxResumeRoots), pinMissTimes: lru.New[types.EdKey, time.Time](maxTrackedPeers),
+		conflictLogLimiter: rate.Sometimes{Interval: verifier.GetDuration(conflictLogIntervalSlots)},
 	}
 }
 
