@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"text/tabwriter"
 
@@ -13,6 +15,27 @@ import (
 type listedAccount struct {
 	Index     uint64      `json:"index,string"`
 	PublicKey types.EdKey `json:"public_key"`
+}
+
+// fetchAccountState returns a finalized state with all of member's accounts. They never change after
+// its removal, so any state that has the removal suffices; its own nodes receive no later one.
+func (c *connection) fetchAccountState(ctx context.Context, member uint64) (*types.State, error) {
+	state, currentErr := c.fetchCurrentState(ctx, sdk.Finalized)
+	if !errors.Is(currentErr, sdk.ErrInconclusive) {
+		return state, currentErr
+	}
+	pool, err := c.openOperatorPool(0)
+	if err != nil {
+		return nil, err
+	}
+	defer pool.Close()
+	return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.State, error) {
+		state, _, err := client.GetState(ctx, sdk.Finalized)
+		if err == nil && (member >= uint64(len(state.Core.Members)) || state.Core.Members[member].IsActive) {
+			return nil, currentErr
+		}
+		return state, err
+	})
 }
 
 func newAccountListCommand() *cobra.Command {
@@ -32,7 +55,7 @@ func newAccountListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		state, err := c.fetchCurrentState(command.Context(), sdk.Finalized)
+		state, err := c.fetchAccountState(command.Context(), member)
 		if err != nil {
 			return err
 		}

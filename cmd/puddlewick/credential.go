@@ -117,12 +117,13 @@ func newRenewCommand() *cobra.Command {
 		Long: `Renew each file among PATH, and each *.credential and *.token file under a directory. It needs no
 node or signer key. A token gets a new secret. The previous credentials and tokens stay valid until
 they expire, so the new files can be copied to their hosts one at a time.
-With the member's next key and --member INDEX, it prepares a key rotation.
+With the member's next key, --member INDEX and --prepare-rotation, it prepares a key rotation.
 ` + registrySourceHelp,
 		Example: "  puddlewick credential renew alder --network-dir network --member-key alder/member.key",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	flags, isJSON := addIssuerFlags(command), addJSONFlag(command)
+	isPreparingRotation := command.Flags().Bool("prepare-rotation", false, "confirm that --member-key is the next key, and that the member's key in the genesis is still the current one")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		paths, err := credential.FindFiles(arguments)
 		if err != nil {
@@ -132,7 +133,16 @@ With the member's next key and --member INDEX, it prepares a key rotation.
 		if err != nil {
 			return err
 		}
+		// Offline, the genesis key may be retired, so by default only the issuer's own signatures are trusted.
+		_, isRegistered := governance.FindMember(issuer.core, keys.GetPublicKey(issuer.Key))
+		ignoresGenesisKey := flags.registry.usesGenesis() && !isRegistered && !*isPreparingRotation
+		if ignoresGenesisKey {
+			issuer.core = &types.StateCore{}
+		}
 		writtenPaths, err := issuer.Renew(paths, issuer.core)
+		if err != nil && ignoresGenesisKey {
+			return fmt.Errorf("%w; remove a file that only a retired key signed, or add --prepare-rotation if the genesis key is still the member's key", err)
+		}
 		if err != nil {
 			return err
 		}

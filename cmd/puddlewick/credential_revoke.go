@@ -24,21 +24,29 @@ Revoking a token also revokes its successor by the member's next key, which has 
 	shouldSkipChecksum := command.Flags().Bool("skip-checksum", false, "accept a serial without a checksum, such as one that version 0.1.0 or a devnet issued")
 	shouldRevokeKey := command.Flags().Bool("revoke-key", false, "accept the serial of a node or signer key, which must then be replaced")
 	shouldRevokeSuccessor := command.Flags().Bool("revoke-successor", false, "accept a token's serial although the member's key is not that of the genesis")
-	return newDraftCommand(command, memberAuthority, func(input draftInput) (types.Payload, error) {
+	selectSerial := func(input draftInput) (uint64, error) {
 		serial, err := strconv.ParseUint(input.arguments[0], 10, 64)
 		if err != nil {
-			serial, err = credential.ReadSerialToRevoke(input.arguments[0], input.member, input.network.GenesisRoot, &input.head.Core)
-			return types.RevokeCredential{Serial: serial}, err
+			core := types.StateCore{Members: input.head.Core.Members, Revocations: input.finalized.Core.Revocations}
+			return credential.ReadSerialToRevoke(input.arguments[0], input.member, input.network.GenesisRoot, &core)
 		}
 		isKeySerial := credential.IsKeySerial(serial, input.member, input.network.GenesisRoot)
 		if isKeySerial && !*shouldRevokeKey {
-			return nil, fmt.Errorf("serial=%d belongs to every credential of one node or signer key, the renewed ones too, so revoking it disconnects that process; add --revoke-key if the key is compromised or retired", serial)
+			return 0, fmt.Errorf("serial=%d belongs to every credential of one node or signer key, the renewed ones too, so revoking it disconnects that process; add --revoke-key if the key is compromised or retired", serial)
 		}
 		if !isKeySerial && !*shouldSkipChecksum && !credential.HasValidChecksum(serial, input.member, input.network.GenesisRoot) {
-			return nil, fmt.Errorf("serial=%d fails the checksum of member %d's serials, so it may be mistyped or another member's; give the credential's file, or add --skip-checksum", serial, input.member)
+			return 0, fmt.Errorf("serial=%d fails the checksum of member %d's serials, so it may be mistyped or another member's; give the credential's file, or add --skip-checksum", serial, input.member)
 		}
 		if !isKeySerial && !*shouldRevokeSuccessor {
 			err = checkNoSuccessor(input, serial)
+		}
+		return serial, err
+	}
+	return newDraftCommand(command, revocationAuthority, func(input draftInput) (types.Payload, error) {
+		serial, err := selectSerial(input)
+		target := types.Credential{Member: input.member, Serial: serial}
+		if err == nil && credential.IsRevoked(target, &input.head.Core) && !credential.IsRevoked(target, &input.finalized.Core) {
+			err = fmt.Errorf("the revocation of serial=%d is not finalized, so a reorg can undo it; repeat this command once finalized_slot=%d has reached %d", serial, input.finalized.Core.Slot, input.head.Core.Slot)
 		}
 		return types.RevokeCredential{Serial: serial}, err
 	})

@@ -239,6 +239,12 @@ func newGovernanceSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		// An outdated node can include an operation whose nonce the finalized chain has used.
+		if *submission.waitFor == "included" && file.Operation.Kind != types.KindRevokeCredential {
+			if _, err := c.fetchCurrentState(command.Context(), sdk.Finalized); err != nil {
+				return err
+			}
+		}
 		pool, err := c.openPool(file.Operation.Member)
 		if err != nil {
 			return err

@@ -29,6 +29,8 @@ type authority int
 const (
 	consortiumAuthority authority = iota
 	memberAuthority
+	// revocationAuthority is memberAuthority on any node: a revocation applies from the head, so it protects partitioned nodes too.
+	revocationAuthority
 )
 
 // draftFlags are what every kind of operation has.
@@ -95,14 +97,21 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 }
 
 func (f *draftFlags) fetchInput(ctx context.Context, c *connection, pool *sdk.Pool, arguments []string) (draftInput, error) {
-	input, err := governance.CallCurrentNode(ctx, pool, func(client *sdk.Client) (draftInput, error) {
+	fetchFromNode := func(client *sdk.Client) (draftInput, error) {
 		finalized, err := client.GetManifest(ctx, sdk.Finalized)
 		if err != nil {
 			return draftInput{}, err
 		}
 		head, _, err := client.GetState(ctx, sdk.Head)
 		return draftInput{arguments: arguments, network: c.network, head: head, finalized: finalized}, err
-	})
+	}
+	var input draftInput
+	var err error
+	if f.authority == revocationAuthority {
+		input, err = sdk.Call(ctx, pool, fetchFromNode)
+	} else {
+		input, err = governance.CallCurrentNode(ctx, pool, fetchFromNode)
+	}
 	switch {
 	case err != nil || f.authority == consortiumAuthority:
 		return input, err

@@ -179,3 +179,20 @@ func TestIssueRefusesAKeyThatMayBeRevoked(t *testing.T) {
 	f.requireNoError(f.tryCommand(line + " --never-revoked"))
 	f.requireNoError(f.tryCommand(line)) // The file now has a credential for the key.
 }
+
+func TestAccountsOfARemovedMemberAreListedOnAPartitionedNode(t *testing.T) {
+	f := newOperatorFixture(t)
+	f.network.ApplyOperation(0, types.RemoveMember{Member: 4})
+	f.network.Advance()
+	f.network.Nodes[0].SetBehavior(sdktest.Behavior{IsPartitioned: true})
+	f.requireNoError(f.tryCommand("account list --member 4"))
+}
+
+func TestWaitForInclusionRefusesAPartitionedNode(t *testing.T) {
+	f := newOperatorFixture(t)
+	f.requireNoError(f.tryCommand("governance create issue --account 1 --amount 5 --output DIR/issue.json"))
+	const line = "governance submit DIR/issue.json --wait included"
+	f.expectFailure(line, "approval")
+	f.network.Nodes[0].SetBehavior(sdktest.Behavior{IsPartitioned: true})
+	f.expectFailure(line, "may be outdated")
+}

@@ -39,10 +39,6 @@ func (i Issuer) WriteToken(path string) error {
 // another key, so that one under the member's next key can be installed before the rotation.
 // Each key keeps its line, because the order is all that tells an operator which key is the older.
 func (i Issuer) Install(path string, role uint8, subject [32]byte) error {
-	signed, err := i.signCredential(role, subject, i.deriveSerial(subject))
-	if err != nil {
-		return err
-	}
 	existing, err := keys.ReadCredentialFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -53,9 +49,15 @@ func (i Issuer) Install(path string, role uint8, subject [32]byte) error {
 				path, earlier.Credential.Role, earlier.Credential.Subject, role, subject)
 		}
 	}
-	index := slices.IndexFunc(existing, i.HasSigned)
+	index, serial := slices.IndexFunc(existing, i.HasSigned), i.deriveSerial(subject)
 	if index < 0 {
 		index = len(existing)
+	} else { // The replaced credential stays valid, and only this file records a random serial.
+		serial = existing[index].Credential.Serial
+	}
+	signed, err := i.signCredential(role, subject, serial)
+	if err != nil {
+		return err
 	}
 	var content []byte
 	for _, line := range slices.Insert(slices.DeleteFunc(existing, i.HasSigned), index, signed) {

@@ -69,3 +69,16 @@ func TestForgedKeySerialDoesNotBlockARevocation(t *testing.T) {
 		t.Errorf("serial=%d and error=%v, expected the serial of the file's own key", serial, err)
 	}
 }
+
+// Serial 77 stands for a credential of version 0.2.0.
+func TestRevocationCoversARandomSerialAfterARenewal(t *testing.T) {
+	issuer := newTestIssuer(1)
+	paths, core := writeMemberFiles(t, issuer)
+	must(t, os.Truncate(paths[1], 0))
+	appendCredential(t, issuer, paths[1], 77)
+	_, err := issuer.Renew(paths, core)
+	must(t, err)
+	if serial, err := ReadSerialToRevoke(paths[1], issuer.Member, issuer.GenesisRoot, core); err != nil || serial != 77 {
+		t.Errorf("serial=%d and error=%v, expected 77", serial, err)
+	}
+}

@@ -107,7 +107,7 @@ func TestNodesRejoinAfterMemberKeyRotation(t *testing.T) {
 	c := launchNetwork(t, consortium.Options{})
 	member := c.Members[alder]
 	nextKey := strings.TrimSpace(c.Run("keys generate next.key"))
-	c.Run("credential renew alder --network-dir network --member-key next.key --member 0")
+	c.Run("credential renew alder --network-dir network --member-key next.key --member 0 --prepare-rotation")
 	rotation := c.ApproveOperation("rotate", "rotate-member-key 0 --public-key "+nextKey, birch, cedar, dogwood)
 	c.ExpectFailure("governance submit "+rotation+" "+c.Members[birch].GetOnlineFlags(), "has not signed")
 	c.Run("governance sign " + rotation + " --network-dir network --member-key next.key --member 0")
