@@ -3,6 +3,7 @@ package syncer
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
@@ -97,14 +98,42 @@ func (f *fetch) syncCheckpointIfDue(mode checkpointSyncMode) {
 // checkAnchorAncestry implements steps 1 and 2 of SYNC-JUMP-4.
 func (f *fetch) checkAnchorAncestry(anchor *types.CheckpointAnchor, finalized *chain.Entry) error {
 	isDecided, err := chain.CheckAnchorAncestry(anchor, finalized)
-	if isDecided || f.peer.EarliestSlot > finalized.Header.Slot {
+	if isDecided {
 		return err
 	}
-	err = requestOne(f, wire.RequestAncestors, &types.AncestorsRequest{Root: finalized.Root, Count: 1}, func(*types.SignedBlock) error { return nil })
-	if errors.Is(err, wire.ErrUnavailable) {
-		return chain.NewConflictError(anchor.GetAnchorHeader().Slot, finalized)
+	canTestServer := f.peer.EarliestSlot <= finalized.Header.Slot
+	if canTestServer {
+		err = f.checkBlockServed(finalized.Root)
+	}
+	anchorSlot := anchor.GetAnchorHeader().Slot
+	if errors.Is(err, wire.ErrUnavailable) || !canTestServer && f.isUnknownToOverAThird(finalized, anchorSlot) {
+		return chain.NewConflictError(anchorSlot, finalized)
 	}
 	return err
+}
+
+func (f *fetch) checkBlockServed(root types.Root) error {
+	return requestOne(f, wire.RequestAncestors, &types.AncestorsRequest{Root: root, Count: 1}, func(*types.SignedBlock) error { return nil })
+}
+
+// isUnknownToOverAThird applies step 2 to one peer of each member that has finalized anchorSlot, in place of a server without that history.
+// It requires more than a third of the stake, so that faulty members cannot prevent a sync from pruned servers.
+func (f *fetch) isUnknownToOverAThird(finalized *chain.Entry, anchorSlot uint64) bool {
+	committee, lacksBlock := f.Chain.GetView().HeadState.Committee, map[uint64]bool{}
+	archives := slices.DeleteFunc(f.Network.ListStatuses(), func(peer wire.PeerStatus) bool {
+		return peer.EarliestSlot > finalized.Header.Slot || peer.FinalizedHorizon < anchorSlot
+	})
+	mayLackBlock := selectMembers(archives, (*wire.PeerStatus).IsLive)
+	isOverAThird := func(members map[uint64]bool) bool {
+		return committee.SumMemberStakes(members) > committee.GetTotalStake()/3
+	}
+	for _, peer := range archives {
+		if mayLackBlock[peer.Member] && !lacksBlock[peer.Member] && isOverAThird(mayLackBlock) && !isOverAThird(lacksBlock) {
+			lacksBlock[peer.Member] = errors.Is(f.newFetch(f.ctx, peer).checkBlockServed(finalized.Root), wire.ErrUnavailable)
+			mayLackBlock[peer.Member] = lacksBlock[peer.Member]
+		}
+	}
+	return isOverAThird(lacksBlock)
 }
 
 func (f *fetch) logConflict(cause error) {

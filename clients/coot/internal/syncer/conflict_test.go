@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 // newSyncerWithServer returns an empty node whose only peer serves server, except blocks_after.
@@ -21,18 +23,44 @@ func newSyncerWithServer(network *testchain.Network, server *chain.Chain) (*Sync
 	return syncer, peer
 }
 
+// archivePeers adds peers of archiveCount further members, which have all history and serve no anchor.
+type archivePeers struct {
+	*pruningPeer
+	archiveCount uint64
+}
+
+func (p archivePeers) ListStatuses() []wire.PeerStatus {
+	statuses := p.pruningPeer.ListStatuses()
+	for index := range p.archiveCount {
+		archive := p.status
+		archive.Key, archive.Member, archive.EarliestSlot = types.EdKey{byte(index + 1)}, index+1, 0
+		statuses = append(statuses, archive)
+	}
+	return statuses
+}
+
+func (p archivePeers) Request(ctx context.Context, request *wire.Request) error {
+	if request.Kind == wire.RequestAnchor && request.Peer != p.status.Key {
+		return wire.ErrUnavailable
+	}
+	return p.pruningPeer.Request(ctx, request)
+}
+
 func TestCheckpointSyncKeepsTheFinalizedBlock(t *testing.T) {
 	for name, test := range map[string]struct {
 		// The server has sharedCount of the node's 5 blocks, and continues at nextSlot.
 		sharedCount            int
 		nextSlot, earliestSlot uint64
 		isSynced, isFatal      bool
+		archiveCount           uint64
 	}{
-		"near descendant":           {5, 6, 0, true, false},
-		"far descendant":            {5, 70, 0, true, false},
-		"near conflict":             {1, 3, 8, false, false},
-		"far conflict":              {1, 70, 0, false, false},
-		"conflict on pruned server": {1, 70, 70, true, true},
+		"near descendant":            {5, 6, 0, true, false, 0},
+		"far descendant":             {5, 70, 0, true, false, 0},
+		"near conflict":              {1, 3, 8, false, false, 0},
+		"far conflict":               {1, 70, 0, false, false, 0},
+		"conflict on pruned server":  {1, 70, 70, true, true, 1},
+		"conflict known to archives": {1, 70, 70, false, false, 2},
+		"descendant with archives":   {5, 70, 70, true, false, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := testchain.New(t, 1, 1)
@@ -44,6 +72,7 @@ func TestCheckpointSyncKeepsTheFinalizedBlock(t *testing.T) {
 			extendChain(network, server, next, 8)
 			syncer, peer := newSyncerWithServer(network, server)
 			peer.status.EarliestSlot = test.earliestSlot
+			syncer.Network = archivePeers{peer, test.archiveCount}
 			network.Import(syncer.Chain, own...)
 			finalized := syncer.Chain.GetView().Finalized
 			for range 3 {
