@@ -57,7 +57,7 @@ func failToken(rejection error) error {
 func (c *call) judgeToken(rejection error) error {
 	code := types.GetCode(rejection)
 	isStateless := code == types.CodeWrongSubject || code == types.CodeCredentialExpired || slices.Contains(c.node.Options.DeniedMembers, c.member)
-	isStateCurrent := c.snapshot.IsReady() || c.snapshot.IsRemovalFinalized(c.node.GetHello().GetMember())
+	isStateCurrent := c.snapshot.IsReady() || c.node.IsOwnMemberRemoved(c.snapshot)
 	switch {
 	case rejection != nil && (isStateless || isStateCurrent):
 		return failToken(rejection)

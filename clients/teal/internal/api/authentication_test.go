@@ -62,3 +62,13 @@ func TestUnauthorizedRequestIsAnsweredWithoutItsBody(t *testing.T) {
 	expectStatus(t, server, "POST /puddlewick/v1/transfers HTTP/1.1\r\nHost: other.invalid"+suffix, http.StatusUnauthorized)
 	expectStatus(t, server, "GET "+healthPath+" HTTP/1.1\r\nHost: localhost"+suffix, http.StatusPartialContent)
 }
+
+func TestTokenPassesOnceAThirdOfTheStakeRefusesTheOwnMember(t *testing.T) {
+	server := startServer(t)
+	for _, peerMember := range []uint64{1, 1, 2} {
+		server.node.HandleMemberRefused(peerMember)
+		if err := newTokenCall(server, signToken(t), "/puddlewick/v1/accounts/0").authenticate(); (err == nil) != (peerMember == 2) {
+			t.Errorf("after a refusal by member=%d: error=%v, expected nil only after that of member 2", peerMember, err)
+		}
+	}
+}

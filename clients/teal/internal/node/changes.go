@@ -105,6 +105,7 @@ func (l *Ledger) handleNewState(current *Snapshot) {
 	}
 	if current.IsReady() {
 		n.Host.CheckPeers(false, n.GetTimeMs()) // Disconnects the unverified peers.
+		n.clearRefusingMembers()
 	}
 	n.Syncer.Wake()
 }

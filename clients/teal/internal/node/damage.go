@@ -27,12 +27,16 @@ func AddRemedy(err error, dataDirectory string) error {
 	return fmt.Errorf("%w (NODE-STORE-3; to resync, delete everything in datadir=%s except the file client and the directory held)", err, dataDirectory)
 }
 
-// ExitOnDamage ends the process if a read for a caller or a peer has found damaged data or an unreadable
-// file (NODE-STORE-3). A shortage of descriptors or memory says nothing about the file.
-func (n *Node) ExitOnDamage(err error) {
+// isDamage reports damaged data or an unreadable file. A shortage of descriptors or memory says nothing about the file.
+func isDamage(err error) bool {
 	_, isFileError := errors.AsType[*fs.PathError](err)
 	isShortage := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
-	if errors.Is(err, durable.ErrDamaged) || isFileError && !isShortage {
+	return errors.Is(err, durable.ErrDamaged) || isFileError && !isShortage
+}
+
+// ExitOnDamage ends the process if a read for a caller or a peer has found damage (NODE-STORE-3).
+func (n *Node) ExitOnDamage(err error) {
+	if isDamage(err) {
 		n.Exit(err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
+	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -29,6 +30,8 @@ type Identity struct {
 	// peerRefusals has what each peer has refused since the head state has memberKey as the own member's key.
 	peerRefusals *lru.Cache[types.EdKey, peerRefusal]
 	memberKey    types.EdKey
+	// refusingMembers have taken the own member for unknown since the node was last ready (API-AUTH-3).
+	refusingMembers map[uint64]bool
 }
 
 const (
@@ -130,6 +133,31 @@ func (i *Identity) HandleCredentialRefused(key types.EdKey, sent *wire.Hello) bo
 	refusal, _ := i.peerRefusals.Get(key)
 	i.peerRefusals.Put(key, peerRefusal{sent.Credential, refusal.count + 1})
 	return refusal.count+1 < len(i.credentials)
+}
+
+// HandleMemberRefused implements p2p.Handler.
+func (i *Identity) HandleMemberRefused(peerMember uint64) {
+	i.credentialMutex.Lock()
+	defer i.credentialMutex.Unlock()
+	if !i.node.snapshot.Load().IsReady() {
+		i.refusingMembers[peerMember] = true
+	}
+}
+
+func (i *Identity) clearRefusingMembers() {
+	i.credentialMutex.Lock()
+	defer i.credentialMutex.Unlock()
+	clear(i.refusingMembers)
+}
+
+// IsOwnMemberRemoved reports whether the finalized state or the peers' refusals show that the node's member is not active (API-AUTH-3).
+func (i *Identity) IsOwnMemberRemoved(snapshot *Snapshot) bool {
+	ownMember, voters := i.GetHello().GetMember(), snapshot.HeadSchedule.Committee
+	i.credentialMutex.Lock()
+	isRefused := syncer.ExceedsThird(syncer.SumStake(voters, i.refusingMembers), voters.GetActiveStake())
+	i.credentialMutex.Unlock()
+	return snapshot.IsRemovalFinalized(ownMember) ||
+		isRefused && !slices.ContainsFunc(i.node.Host.ListStatuses(), func(status wire.PeerStatus) bool { return status.IsLive && status.Member != ownMember })
 }
 
 // resetPeerRefusals forgets the peers' refusals if the key of member has changed in the head state.

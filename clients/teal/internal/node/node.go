@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
@@ -64,6 +66,11 @@ type Snapshot struct {
 
 // IsReady reports whether the sync state is ready.
 func (s *Snapshot) IsReady() bool { return s.State == syncer.StateReady }
+
+// isStalled reports whether a ready node sees a stall (NET-PEERS-4).
+func (s *Snapshot) isStalled(clockSlot int64) bool {
+	return s.IsReady() && int64(s.GetHead().Header.JustifiedSlot) < clockSlot-stallSlots
+}
 
 // CheckReady returns the error of API-READY-1, or nil for a ready node.
 func (s *Snapshot) CheckReady() error {
@@ -134,6 +141,8 @@ type Node struct {
 	readinessMutex sync.Mutex
 	monitor        syncer.Monitor
 	expiry         atomic.Pointer[expiry]
+
+	damageLogLimiter rate.Sometimes
 }
 
 // Run serves until ctx ends.

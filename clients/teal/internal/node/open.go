@@ -70,7 +70,7 @@ func Open(ctx context.Context, parameters Parameters) (*Node, error) {
 
 func newNode(parameters Parameters) *Node {
 	n, permitCount := &Node{Parameters: parameters}, (runtime.GOMAXPROCS(0)+coresPerPermit-1)/coresPerPermit
-	n.Identity, n.Ledger, n.Gossip = &Identity{node: n}, &Ledger{node: n}, &GossipService{node: n}
+	n.Identity, n.Ledger, n.Gossip = &Identity{node: n, refusingMembers: map[uint64]bool{}}, &Ledger{node: n}, &GossipService{node: n}
 	n.Transfers = &TransferService{n, make(chan struct{}, permitCount), make(chan struct{}, permitCount), lru.New[types.Root, []types.Root](partRootCacheBlocks)}
 	n.imports = &importQueue{node: n, finished: make(chan struct{})}
 	n.signers = &signerService{node: n, requestCounts: map[quotaKey]int{}, bannedUntil: map[types.EdKey]time.Time{}}
@@ -84,6 +84,7 @@ func (l *Ledger) setNetwork(identity *store.Identity) (chain.Parameters, error) 
 	n := l.node
 	n.Network = types.NewNetwork(identity.Config, identity.Header.ComputeRoot())
 	n.verifier, n.Events = committee.NewVerifier(n.Network), events.NewBroker(n.Network)
+	n.damageLogLimiter.Interval = n.Network.GetDuration(int64(n.Network.SlotsPerEpoch))
 	if n.Network.IsDevelopment {
 		n.Logger.Warn("this is a development network: its keys are public")
 	} else if faults.IsEnabled {

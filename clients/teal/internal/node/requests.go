@@ -8,6 +8,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/store"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -69,11 +70,26 @@ func checkBlockCount(count uint64) error {
 	return nil
 }
 
+// openBlock returns chain.ErrNotFound for a damaged finalized block, because the peer would repeat its request
+// after each exit (NODE-STORE-3).
+func (r responder) openBlock(root types.Root) (store.BlockReader, error) {
+	block, err := r.store.OpenBlock(root)
+	// The header is zero if the damage is in the database.
+	if !isDamage(err) || block.Header.Height == 0 || !r.IsFinalized(block.Header.Slot) {
+		return block, err
+	}
+	r.damageLogLimiter.Do(func() {
+		r.Logger.Error("a finalized block is damaged and unavailable to peers: restore a backup, or resync if another node has this history (NODE-STORE-3)",
+			"slot", block.Header.Slot, "error", err)
+	})
+	return block, chain.ErrNotFound
+}
+
 // sendBlocks sends the block with root and then those that getNext names, until that returns false.
 // A block that is missing ends the response, and makes it unavailable if it is the first.
 func (r responder) sendBlocks(root types.Root, getNext func(sent *types.BlockHeader, sentCount int) (types.Root, bool)) error {
 	for sentCount, size, hasNext := 0, 0, true; hasNext && size < maxBlockResponseBytes; {
-		block, err := r.store.OpenBlock(root)
+		block, err := r.openBlock(root)
 		if errors.Is(err, chain.ErrNotFound) && sentCount > 0 {
 			break
 		} else if err != nil {

@@ -38,6 +38,8 @@ type scheduler struct {
 	checkedState                 syncer.State
 	compactedRecord              *types.FinalizedRecord
 	savedBookVersion, prunedSlot uint64
+	// awaitedHorizon is the clock slot of the last pruning until the finalized horizon reaches it, and then 0.
+	awaitedHorizon uint64
 }
 
 func newScheduler(n *Node) *scheduler {
@@ -111,6 +113,7 @@ func (s *scheduler) runHalfSlot() {
 		s.forwarding.forwardTransfers(true)
 		s.previews.startPublishing()
 		s.candidates.expireCandidates()
+		s.signers.updateClockLead(s.GetClockSlot())
 		s.ExitOnError(s.Ledger.chain.PruneBranches(s.GetTimeMs()))
 		s.compactHeldTransfers()
 	})
@@ -124,6 +127,9 @@ func (s *scheduler) runHalfSlot() {
 	}
 	if (slot+int64(binary.LittleEndian.Uint32(s.Key[:])))%int64(s.Network.SlotsPerEpoch) == 0 {
 		s.runEpochMaintenance(snapshot)
+	} else if s.awaitedHorizon > 0 && snapshot.FinalizedHorizon >= s.awaitedHorizon {
+		s.ExitOnError(s.pruneHistory(snapshot, s.awaitedHorizon))
+		s.awaitedHorizon = 0
 	}
 	s.ExitOnError(s.store.FlushIndex())
 	s.ExitOnError(s.store.CompactSegment())
@@ -136,18 +142,21 @@ func (s *scheduler) runEpochMaintenance(snapshot *Snapshot) {
 	s.writeDeferredCheckpoint()
 	s.ExitOnError(s.store.SyncCheckpointStates())
 	if s.Options.RetainEpochs > 0 && snapshot.IsPinned {
-		s.ExitOnError(s.pruneHistory(snapshot))
+		clockSlot := uint64(max(s.GetClockSlot(), 0))
+		s.ExitOnError(s.store.PutFinalityTime(snapshot.GetFinalized().Header.Slot, clockSlot))
+		s.ExitOnError(s.pruneHistory(snapshot, clockSlot))
+		s.awaitedHorizon = clockSlot
 	}
 }
 
 // pruneHistory deletes the blocks below the retention limit that were finalized at least --retain-epochs ago (NODE-STORE-5).
-func (s *scheduler) pruneHistory(snapshot *Snapshot) error {
-	clockSlot, retainEpochs := uint64(max(s.GetClockSlot(), 0)), s.Options.RetainEpochs
-	err := s.store.PutFinalityTime(snapshot.GetFinalized().Header.Slot, clockSlot)
-	if err != nil || s.Network.GetEpoch(clockSlot) < retainEpochs {
-		return err
+func (s *scheduler) pruneHistory(snapshot *Snapshot, clockSlot uint64) error {
+	retainEpochs := s.Options.RetainEpochs
+	confirmedSlot := min(clockSlot, snapshot.FinalizedHorizon) // A wrong clock cannot advance it.
+	if s.Network.GetEpoch(confirmedSlot) < retainEpochs {
+		return nil
 	}
-	expiredSlot, err := s.store.ExpireFinalityTimes(clockSlot - retainEpochs*s.Network.SlotsPerEpoch)
+	expiredSlot, err := s.store.ExpireFinalityTimes(confirmedSlot - retainEpochs*s.Network.SlotsPerEpoch)
 	cutoff := min(snapshot.getRetentionSlot(retainEpochs), expiredSlot+1)
 	if err != nil || cutoff <= s.prunedSlot {
 		return err

@@ -20,12 +20,13 @@ import (
 // importBlocks imports count consecutive blocks, each in its slot, and runs that slot's maintenance.
 func (f *fixture) importBlocks(t *testing.T, count int, isCertified bool) {
 	random := rand.New(rand.NewPCG(1, 2))
+	slotScheduler := newScheduler(f.Node)
 	for range count {
 		block := f.builder.ExtendRandomly(random, 1, 1, isCertified)
 		f.clockSlot.Store(int64(block.Header.Slot))
 		f.lastTickSlot.Store(int64(block.Header.Slot))
 		testchain.Check(t, f.Ledger.ImportFetched(block))
-		newScheduler(f.Node).runHalfSlot()
+		slotScheduler.runHalfSlot()
 	}
 }
 
@@ -62,7 +63,7 @@ func TestRetentionCountsFromFinalizationAcrossARestart(t *testing.T) {
 		t.Fatalf("earliest_slot=%d within 16 slots of the stall's end, expected 0", slot)
 	}
 	f.restartNode(t)
-	f.importBlocks(t, 9, true)
+	f.importBlocks(t, 9+2, true) // The period ends by the finalized horizon, which is 2 slots behind the clock.
 	if slot := f.store.GetEarliestSlot(); slot < 32 {
 		t.Errorf("earliest_slot=%d an epoch after the retention period, expected at least 32", slot)
 	}
@@ -99,5 +100,32 @@ func TestUnreadableFileEndsTheProcessAndAShortageDoesNot(t *testing.T) {
 		if hasExited != isExitExpected {
 			t.Errorf("errno=%v: has_exited=%t, expected %t", errno, hasExited, isExitExpected)
 		}
+	}
+}
+
+func TestClockThatIsAheadDoesNotShortenRetention(t *testing.T) {
+	f := newFixture(t, 1)
+	f.Options.RetainEpochs = 2
+	f.importBlocks(t, 40, false)
+	f.importBlocks(t, 10, true)
+	for slot := range int64(8) {
+		f.clockSlot.Store(1000 + slot)
+		newScheduler(f.Node).runHalfSlot()
+	}
+	if slot := f.store.GetEarliestSlot(); slot != 0 {
+		t.Errorf("earliest_slot=%d, expected 0", slot)
+	}
+}
+
+func TestDamagedFinalizedBlockIsUnavailableToAPeer(t *testing.T) {
+	f := newFixture(t, 1)
+	f.importBlocks(t, 4, true)
+	var cause error
+	f.Exit = func(err error) { cause = err }
+	testchain.Check(t, os.Truncate(filepath.Join(f.Options.DataDirectory, "blocks", "00000000.log"), 0))
+	request := ssz.Encode(&wire.AncestorsRequest{Root: f.GetSnapshot().GetFinalized().Root, Count: 1})
+	err := newPeerHandler(f.Node).ServeRequest(wire.RequestAncestors, request, nil)
+	if cause != nil || !errors.Is(err, wire.ErrUnavailable) {
+		t.Errorf("exit cause=%v and error=%v, expected none and %v", cause, err, wire.ErrUnavailable)
 	}
 }

@@ -77,6 +77,8 @@ type Handler interface {
 	// HandleCredentialRefused reports a peer's Goodbye with reason 3 in answer to sent. It returns whether
 	// there is a credential that the peer has not refused yet.
 	HandleCredentialRefused(key types.EdKey, sent *wire.Hello) bool
+	// HandleMemberRefused reports that an authenticated peer of peerMember takes the node's member for unknown (API-AUTH-3).
+	HandleMemberRefused(peerMember uint64)
 	// IsDeparting reports whether a credential that fails is that of a departing peer (CRED-6).
 	IsDeparting(credential *wire.SignedCredential, key types.EdKey) bool
 	// ShouldProbe reports whether the node seeks a later record from a peer whose credential fails with code (NET-SESSION-5).

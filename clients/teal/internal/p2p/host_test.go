@@ -67,6 +67,7 @@ func (*testHandler) ServeRequest(uint8, []byte, wire.ResponseWriter) error {
 }
 func (*testHandler) HandlePreviewPart(types.Root, types.Transfers, []types.Root) {}
 
+func (*testHandler) HandleMemberRefused(uint64)                            {}
 func (*testHandler) HandleNewEntries()                                     {}
 func (*testHandler) GetTimeMs() int64                                      { return 0 }
 func (h *testHandler) GetPeerHello(types.EdKey) *wire.Hello                { return &h.hello }

@@ -404,6 +404,10 @@ func (h *Host) handleGoodbye(current *peer, goodbye *wire.Goodbye) {
 			h.scheduleRedial(current)
 		}
 	}
+	if goodbye.Reason == wire.ReasonBadCredential && current.wasAccepted && strings.Contains(string(goodbye.Message), string(types.CodeUnknownMember)) &&
+		h.Handler.CheckCredential(&current.hello.Credential, wire.RoleNode, current.key) == nil {
+		h.Handler.HandleMemberRefused(current.getMember())
+	}
 	if goodbye.Reason == wire.ReasonTooManyPeers && current.isOutbound {
 		h.getDialRecord(wire.PeerID{Member: current.status.Member, Key: current.key}).avoidUntil = time.Now().Add(avoidanceSlots * h.slotDuration)
 	}
