@@ -246,6 +246,5 @@ func checkWeakKeyPolicy(h *harness) {
 		return count == 1
 	})
 	h.extendWith(types.BlockBody{Transfers: forged})
-	h.extendBy(1) // Its certificate makes the block eligible (FC-POLICY-2).
 	h.waitUntilSynced()
 }

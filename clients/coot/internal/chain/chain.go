@@ -97,7 +97,6 @@ type Chain struct {
 	highestProof     atomic.Pointer[types.VoteData]
 	isPinEstablished atomic.Bool
 	damageLog        rate.Sometimes
-	ineligible       ineligibleBlocks
 	// lastSweep belongs to the caller of PruneDeadBranches.
 	lastSweep branchSweep
 
@@ -151,8 +150,7 @@ func Open(options Options) (*Chain, error) {
 		Network: network, Processor: options.Processor, Tree: tree, States: newStates(tree, &options), Failures: newFailures(),
 		certificates: &certificateCache{config: &network.Config, clock: options.Clock},
 		options:      options, store: options.Store, clock: options.Clock, index: newBlockIndex(options.Store, &network.Config),
-		ineligible: ineligibleBlocks{weakKeySlots: map[types.Root]uint64{}},
-		damageLog:  rate.Sometimes{Interval: network.GetDuration(float64(network.SlotsPerEpoch))},
+		damageLog: rate.Sometimes{Interval: network.GetDuration(float64(network.SlotsPerEpoch))},
 	}
 	mark := decodeValue[finalityMark](options.Store, c.index.Get(finalityKey))
 	if mark == nil {
@@ -186,7 +184,6 @@ func Open(options Options) (*Chain, error) {
 	c.applyEdit(func(edit *edit) {
 		edit.recordFinalizationTime()
 		edit.chooseHead()
-		edit.restoreEligibility()
 		edit.retryWaiting()
 		edit.restoreHighest()
 		edit.freeForgottenFailures()

@@ -54,7 +54,6 @@ func (t *blockIndex) listDeadBlocks(lastLocation uint64, highest *HighestCertifi
 // removeBlock removes a side block from the tree. Its disk space is freed after the commit.
 func (e *edit) removeBlock(entry *Entry) {
 	e.chain.index.removeSide(entry)
-	e.chain.ineligible.removeBlock(entry.Root)
 	e.chain.States.recent.Remove(entry.Root)
 	e.removedLocations, e.needsCommit = append(e.removedLocations, entry.Location), true
 }

@@ -72,6 +72,4 @@ func (e *edit) setHead(head *Entry) {
 }
 
 // chooseHead removes what does not descend from the finalized block and applies FC-HEAD-1 to the rest.
-func (e *edit) chooseHead() {
-	e.setHead(e.chain.index.pruneSide(e.Finalized, e.removeBlock, e.chain.IsEligible))
-}
+func (e *edit) chooseHead() { e.setHead(e.chain.index.pruneSide(e.Finalized, e.removeBlock)) }

@@ -158,7 +158,6 @@ func (e *edit) finalize(block *Entry, post *state.State, sourceSlot uint64, reco
 	if e.Waiting != nil && c.Network.GetHorizon(&e.Waiting.Proof.Data) <= e.Horizon {
 		e.Waiting = nil
 	}
-	c.ineligible.removeFinalized(block.Header.Slot)
 	e.chooseHead()
 }
 

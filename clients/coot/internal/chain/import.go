@@ -41,8 +41,7 @@ func (c *Chain) Import(block *types.Block) error {
 	c.applyEdit(func(edit *edit) {
 		edit.update.Imported, edit.update.ImportedState, edit.update.ImportDuration = block, post, duration
 		c.index.addSide(entry)
-		c.ineligible.classifyBlock(entry, hasWeakSender(parent, block))
-		if c.IsEligible(entry.Root) && entry.outranks(edit.Head) {
+		if entry.outranks(edit.Head) {
 			edit.setHead(entry)
 		}
 		edit.retryWaiting()

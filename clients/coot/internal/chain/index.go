@@ -218,16 +218,13 @@ func (t *blockIndex) setHead(head *Entry) (forkSlot uint64) {
 	return fork.Header.Slot
 }
 
-// pruneSide calls remove for the side blocks that do not descend from finalized, which is canonical, and returns the best eligible block of the tree.
-func (t *blockIndex) pruneSide(finalized *Entry, remove func(*Entry), isEligible func(types.Root) bool) (best *Entry) {
+// pruneSide calls remove for the side blocks that do not descend from finalized, which is canonical, and returns the best block of the tree.
+func (t *blockIndex) pruneSide(finalized *Entry, remove func(*Entry)) (best *Entry) {
 	best = t.getHead()
-	for !isEligible(best.Root) {
-		best = t.requireEntry(best.Header.ParentRoot)
-	}
 	for entry := range t.scanEntries([]byte{prefixSide}) { // Parents come first, because keys start with the slot.
 		if t.getTreeEntry(entry.Header.ParentRoot, finalized) == nil {
 			remove(entry)
-		} else if entry.outranks(best) && isEligible(entry.Root) {
+		} else if entry.outranks(best) {
 			best = entry
 		}
 	}

@@ -42,7 +42,7 @@ func (p *Port) HandleUpdate(update *chain.Update) {
 	if len(p.sessions) == 0 {
 		return
 	}
-	if block := update.Imported; block != nil && p.chain.IsEligible(block.Root) {
+	if block := update.Imported; block != nil {
 		p.offers = append(p.offers[max(0, len(p.offers)+1-maxPendingOffers):], newOffer(&block.Header, block.Root, update.ImportedState))
 	}
 	p.Signal.Notify()

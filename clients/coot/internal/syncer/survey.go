@@ -30,14 +30,14 @@ type PeerSurvey struct {
 	sampledStake, aheadStake uint64
 }
 
-// isAhead does not look the peer's head up in the tree, which may wait for the disk: an eligible block of the tree never outranks the head.
+// isAhead does not look the peer's head up in the tree, which may wait for the disk: a block of the tree never outranks the head.
 func (s *Syncer) isAhead(peer *wire.PeerStatus) bool {
 	head := &s.Chain.GetView().Head.Header
 	isBetter := types.CompareRank(&peer.Head, head) > 0
 	isDistant := isBetter && peer.Head.Height >= head.Height+minAheadDistance || peer.FinalizedHorizon >= head.Slot+minAheadDistance
 	// A current peer's head is in the future if this node's clock is slightly behind.
 	hasFutureHead := s.isCurrent(peer) && s.isFutureHead(&peer.Head)
-	return isDistant && (hasFutureHead || s.needsRecord(peer) || s.needsWaitingSource(peer) || isBetter && !s.isUnusableHead(&peer.Head) && s.Chain.IsEligible(types.ComputeRoot(&peer.Head)))
+	return isDistant && (hasFutureHead || s.needsRecord(peer) || s.needsWaitingSource(peer) || isBetter && !s.isUnusableHead(&peer.Head))
 }
 
 // SurveyPeers takes no lock that a write or an import can hold (SYNC-RETURN-2).

@@ -44,8 +44,8 @@ func GetPublicKey(number uint64) types.EdKey { return types.EdKey(GetKey(number)
 
 func getGroupKey(groupID uint64) bls.SecretKey { return bls.NewSecretKey([]byte{1, byte(groupID)}) }
 
-// New returns a network with 8-slot epochs that finalizes every block. Each of edits changes its genesis.
-func New(t testing.TB, accountCount, maxTransfersPerBlock uint64, edits ...func(*types.Genesis)) *Network {
+// New returns a network with 8-slot epochs that finalizes every block.
+func New(t testing.TB, accountCount, maxTransfersPerBlock uint64) *Network {
 	genesis := &types.Genesis{IsExtended: true, ProtocolVersion: types.Version2, Config: types.Config{
 		GenesisTime: 1_800_000_000, SlotDurationMs: 6000, SlotsPerEpoch: 8, SlotsPerCheckpoint: 1, MaxTransfersPerBlock: maxTransfersPerBlock, VoteSubnetCount: 2,
 	}}
@@ -57,9 +57,6 @@ func New(t testing.TB, accountCount, maxTransfersPerBlock uint64, edits ...func(
 	}
 	for index := range accountCount {
 		genesis.Accounts = append(genesis.Accounts, types.GenesisAccount{PublicKey: GetPublicKey(index), Balance: 1_000_000, Member: index % MemberCount})
-	}
-	for _, edit := range edits {
-		edit(genesis)
 	}
 	genesisState, block, err := state.NewGenesis(genesis)
 	if err != nil {

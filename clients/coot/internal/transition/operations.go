@@ -74,12 +74,6 @@ func CheckOperationForm(operation *types.Operation) error {
 	return err
 }
 
-// StoresWeakKey reports whether an operation would store a key of small order.
-func StoresWeakKey(signed types.SignedOperation) bool {
-	decoded, err := decodeOperation(&signed.Operation)
-	return err == nil && slices.ContainsFunc(decoded.listKeys(), func(key types.EdKey) bool { return edbatch.HasSmallOrder(key) })
-}
-
 // CheckOperation decides whether an operation is worth relaying (GOSSIP-OPERATION-3): it runs the checks on head as if in a block at slot, with every group as a signer.
 func (p *Processor) CheckOperation(head *state.State, slot uint64, signed *types.SignedOperation) error {
 	current := &execution{Draft: head.Edit(), processor: p, version: head.GetUpgrade().GetVersion(slot), appliesPolicy: true, isAnySetLive: true}

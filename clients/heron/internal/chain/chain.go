@@ -32,8 +32,6 @@ type Import struct {
 	Duration  time.Duration
 	// Evidence is set if the tree has another block of this slot and proposer (SYNC-FETCH-6).
 	Evidence *types.BlockEvidence
-	// IsIneligible is set if the block must not be offered to a signer (FC-POLICY-2).
-	IsIneligible bool
 }
 
 // Hooks tell the chain's owner what happened. Each may be nil. They must not block, and must not

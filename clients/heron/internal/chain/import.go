@@ -73,7 +73,6 @@ func (c *Chain) Import(block *types.Block) error {
 // commitImport adds an executed block, whose bytes are durable, to the tree.
 func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *state.State) error {
 	block, postState := imported.Block, imported.PostState
-	hasWeakKey := isWeakKeyBlock(parentState, block)
 	c.writer.Lock()
 	defer c.writer.Unlock()
 	parent := c.FindInTree(block.Header.ParentRoot)
@@ -101,15 +100,11 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 	}
 	c.applyChange(imported, func() {
 		c.tree.addToTree(parent, entry, postState)
-		if hasWeakKey {
-			c.States.weakKeyBlocks.addBlock(block)
-		}
 		c.tree.adoptWaitingProofs()
 		for _, record := range records {
 			c.tree.handleProof(record)
 		}
 		c.tree.testCertificatesOf(block)
-		imported.IsIneligible = !c.tree.isEligible(entry)
 	})
 	c.Failures.forgetFailure(block.Root)
 	return nil

@@ -80,16 +80,12 @@ func (s *StateCache) replayState(target *store.Entry) (*state.State, error) {
 		if entry == nil {
 			return nil, fmt.Errorf("block %s was deleted during its replay", root)
 		}
-		parentState := current
 		block, err := s.Store.ReadBlock(entry)
 		if err == nil {
 			current, err = s.Rules.Apply(entry.Header.ParentRoot, current, block, transition.Options{IsReplay: true})
 		}
 		if err != nil {
 			return nil, &replayError{entry, err}
-		}
-		if isWeakKeyBlock(parentState, block) {
-			s.weakKeyBlocks.addBlock(block)
 		}
 	}
 	return current, nil

@@ -35,8 +35,6 @@ type stateMap = bounded.Map[types.Root, *state.State]
 // StateCache holds post-states by block root. They share most of their pages.
 type StateCache struct {
 	*Reader
-	weakKeyBlocks weakKeyIndex
-
 	mutex sync.Mutex
 	// tips holds the ends of the branches that grew last; sameBranchCount imports in a row extended one.
 	tips            *stateMap
@@ -58,7 +56,7 @@ type StateCache struct {
 }
 
 func newStateCache(reader *Reader) *StateCache {
-	s := &StateCache{Reader: reader, weakKeyBlocks: weakKeyIndex{slots: map[types.Root]uint64{}}}
+	s := &StateCache{Reader: reader}
 	newMap := bounded.NewMap[types.Root, *state.State]
 	s.tips, s.parent, s.unsaved = newMap(maxTipStates), newMap(1), newMap(1)
 	s.justified, s.prepared, s.fetched = newMap(maxJustifiedStates), newMap(maxPreparedStates), newMap(1)

@@ -53,7 +53,7 @@ func (t *tree) addToTree(parent, entry *store.Entry, postState *state.State) {
 	t.tips = append(t.tips, entry)
 }
 
-// compareTips orders the better tip first (FC-HEAD-1). A child outranks its parent, so the best block is a tip.
+// compareTips orders the better tip first (FC-HEAD-1). A child outranks its parent, so the head is a tip.
 func compareTips(a, b *store.Entry) int {
 	if a.Header.Outranks(&b.Header) || !b.Header.Outranks(&a.Header) && a.ImportOrder < b.ImportOrder {
 		return -1
@@ -63,11 +63,9 @@ func compareTips(a, b *store.Entry) int {
 
 func (t *tree) chooseHead(imported *Import) {
 	for {
-		best := t.findBestEligible()
+		slices.SortFunc(t.tips, compareTips)
+		best := t.tips[0]
 		headState, err := t.states.loadState(best)
-		if err == nil && !t.isEligible(best) { // The replay has found a weak-key block.
-			continue
-		}
 		if err == nil {
 			err = t.moveCanonical(best, imported)
 		}
@@ -189,10 +187,10 @@ func (t *tree) discardIfUnreadable(root types.Root) {
 	}
 }
 
-// findWorstTip spares the head, the highest certificate's branch, and the one that grew last, which a fetch may be extending.
+// findWorstTip spares the highest certificate's branch, and the one that grew last, which a fetch may be extending.
 func (t *tree) findWorstTip() *store.Entry {
 	newest, index := slices.MaxFunc(t.tips, func(a, b *store.Entry) int { return cmp.Compare(a.ImportOrder, b.ImportOrder) }), len(t.tips)-1
-	for t.tips[index] == newest || t.tips[index].Root == t.next.Head.Root || t.isOnlyTipOfHighestCertificate(t.tips[index]) {
+	for t.tips[index] == newest || t.isOnlyTipOfHighestCertificate(t.tips[index]) {
 		index--
 	}
 	return t.tips[index]

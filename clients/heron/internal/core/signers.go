@@ -84,9 +84,6 @@ func (c *Core) buildOffer(header *types.BlockHeader, postState *state.State) *of
 
 // queueOffer keeps the offer for an imported block until the next Update.
 func (h *SignerHub) queueOffer(imported *chain.Import) {
-	if imported.IsIneligible {
-		return
-	}
 	if queued := h.core.buildOffer(&imported.Block.Header, imported.PostState); queued != nil {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()

@@ -6,8 +6,6 @@
 package chain
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
@@ -36,8 +34,6 @@ type Entry struct {
 	parent     *Entry
 	sequence   uint64 // The order of import.
 	importSlot int64
-	// weakKeySlot is the slot of the latest weak-key block among this one and its ancestors, or 0 (FC-POLICY-2).
-	weakKeySlot uint64
 }
 
 // GetVoteData returns the data that a vote for this block signs (STF-VOTE-1).
@@ -59,10 +55,9 @@ type Parameters struct {
 // Chain is one node's tree with the post-states of its head and of its finalized block.
 type Chain struct {
 	Parameters
-	entries    map[types.Root]*Entry
-	headChain  []*Entry // From the finalized block to the head. Views share it, so it is only appended to.
-	sequence   uint64
-	ineligible []*Entry
+	entries   map[types.Root]*Entry
+	headChain []*Entry // From the finalized block to the head. Views share it, so it is only appended to.
+	sequence  uint64
 
 	// main is at the head between calls. side, if not nil, follows one other branch. Its state and
 	// finalizedState are overlays of the state of main.
@@ -277,21 +272,13 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 		return err
 	}
 	root := block.Header.ComputeRoot()
-	version := schedule.Upgrade.GetVersion(block.Header.Slot)
-	isWeakKeyBlock := !version.RefusesWeakKeys() && hasWeakSender(block.Body.Transfers, position.state, nil)
 	undo, err := position.state.ApplyBlock(c.Verifier, block, c.getOptions(root))
 	if err != nil {
 		c.noteFailure(root, block, err)
 		return err
 	}
 	postState := position.state
-	entry := c.addEntry(parent, &StoredBlock{block.Header, postState.Core.Justified, version}, c.Verifier.GetSlotAt(nowMs))
-	if isWeakKeyBlock {
-		entry.weakKeySlot = entry.Header.Slot
-	}
-	if !c.IsEligible(entry) {
-		c.ineligible = append(c.ineligible, entry)
-	}
+	entry := c.addEntry(parent, &StoredBlock{block.Header, postState.Core.Justified, schedule.Upgrade.GetVersion(block.Header.Slot)}, c.Verifier.GetSlotAt(nowMs))
 	c.schedules.Put(root, postState.GetSchedule())
 	position.entry = entry
 	c.committees.Put(voters.Root, voters)
@@ -305,7 +292,7 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 	}
 	c.events = append(c.events, event)
 	c.noteSuccess(root)
-	if c.IsEligible(entry) && entry.Header.Outranks(&c.GetHead().Header) {
+	if entry.Header.Outranks(&c.GetHead().Header) {
 		if err := c.setHead(entry); err != nil {
 			return err
 		}
@@ -334,22 +321,15 @@ func (c *Chain) addEntry(parent *Entry, block *StoredBlock, clockSlot int64) *En
 	c.sequence++
 	entry := &Entry{
 		Root: block.Header.ComputeRoot(), Header: block.Header, Justified: block.Justified, Version: block.Version,
-		parent: parent, sequence: c.sequence, importSlot: clockSlot, weakKeySlot: parent.weakKeySlot,
+		parent: parent, sequence: c.sequence, importSlot: clockSlot,
 	}
 	c.entries[entry.Root] = entry
 	return entry
 }
 
-func (c *Chain) listInImportOrder() []*Entry {
-	return slices.SortedFunc(maps.Values(c.entries), func(a, b *Entry) int { return cmp.Compare(a.sequence, b.sequence) })
-}
-
-// findBest scans the whole tree for the eligible block that fork choice ranks highest (FC-HEAD-1).
+// findBest scans the whole tree for the block that fork choice ranks highest (FC-HEAD-1).
 func (c *Chain) findBest() (best *Entry) {
 	for _, entry := range c.entries {
-		if !c.IsEligible(entry) {
-			continue
-		}
 		if best == nil || entry.Header.Outranks(&best.Header) || !best.Header.Outranks(&entry.Header) && entry.sequence < best.sequence {
 			best = entry
 		}
@@ -400,7 +380,6 @@ func (c *Chain) removeEntries(isKept func(*Entry) bool) error {
 }
 
 func (c *Chain) dropStaleReferences() {
-	c.ineligible = slices.DeleteFunc(c.ineligible, func(entry *Entry) bool { return c.entries[entry.Root] != entry || c.IsEligible(entry) })
 	if c.highest != nil && c.entries[c.highest.entry.Root] != c.highest.entry {
 		c.highest = nil
 	}

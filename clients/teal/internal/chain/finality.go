@@ -187,11 +187,16 @@ func (c *Chain) removeConflicting(source *Entry, path []*Entry) error {
 	if len(c.entries) == len(c.headChain) {
 		return c.restoreMain()
 	}
+	ordered := make([]*Entry, 0, len(c.entries))
+	for _, entry := range c.entries {
+		ordered = append(ordered, entry)
+	}
+	slices.SortFunc(ordered, func(a, b *Entry) int { return int(a.sequence - b.sequence) })
 	isKept, best := map[*Entry]bool{source: true}, source
-	for _, entry := range c.listInImportOrder() {
+	for _, entry := range ordered {
 		if isKept[entry.parent] {
 			isKept[entry] = true
-			if entry.isEligibleAfter(source) && entry.Header.Outranks(&best.Header) {
+			if entry.Header.Outranks(&best.Header) {
 				best = entry
 			}
 		}

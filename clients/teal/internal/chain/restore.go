@@ -127,8 +127,17 @@ func (c *Chain) restoreTree(archive Archive) error {
 		return err
 	}
 	c.loadHeadState(archive)
-	if err := c.restoreHead(); err != nil {
-		return err
+	for {
+		failed, err := c.replayChecked(c.findBest())
+		if err != nil {
+			return err
+		}
+		if failed == nil {
+			break
+		}
+		if err := c.removeEntries(func(entry *Entry) bool { return !isAncestor(failed, entry) }); err != nil {
+			return err
+		}
 	}
 	_, path := findPath(c.GetFinalized(), c.main.entry)
 	c.headChain = append(c.headChain, path...)
@@ -139,24 +148,6 @@ func (c *Chain) restoreTree(archive Archive) error {
 		return err
 	}
 	return c.retryWaitingProofs() // A crash may have interrupted a checkpoint sync.
-}
-
-// restoreHead moves the main cursor to the best block that passes its replay and is eligible.
-func (c *Chain) restoreHead() error {
-	for {
-		best := c.findBest()
-		failed, err := c.replayChecked(best)
-		switch {
-		case err != nil:
-		case failed != nil:
-			err = c.removeEntries(func(entry *Entry) bool { return !isAncestor(failed, entry) })
-		default:
-			err = c.restoreWeakKeySlots()
-		}
-		if err != nil || failed == nil && c.IsEligible(best) {
-			return err
-		}
-	}
 }
 
 func (c *Chain) restoreHighest(archive Archive) error {
@@ -200,11 +191,10 @@ func (c *Chain) loadHeadState(archive Archive) {
 // replayChecked moves the main cursor to target and returns the first block that fails, or nil.
 func (c *Chain) replayChecked(target *Entry) (*Entry, error) {
 	_, applied := findPath(c.main.entry, target)
-	if len(applied) == 0 {
-		return nil, c.moveCursor(c.main, target)
-	}
-	if err := c.moveCursor(c.main, applied[0].parent); err != nil {
-		return nil, err
+	if len(applied) > 0 {
+		if err := c.moveCursor(c.main, applied[0].parent); err != nil {
+			return nil, err
+		}
 	}
 	for _, entry := range applied {
 		if err := c.replayBlock(c.main.state, entry.Root, (*state.State).ComputeRoot); errors.Is(err, errReplayFailed) {

@@ -33,7 +33,6 @@ type View struct {
 	WaitingRoot      types.Root
 	FinalizedMembers []types.Member
 
-	ineligibleRoots    []types.Root
 	failedRoots        []types.Root
 	failedDescendants  *lru.Cache[types.Root, types.Root]
 	finalizedCommittee *committee.Committee
@@ -68,7 +67,6 @@ func (c *Chain) GetView() *View {
 		HighestCertificate: c.GetHighestCertificate(), finalizedCommittee: c.finalizedState.GetCommittee(), committees: c.committees,
 	}
 	view.FinalizedMembers, view.failedRoots, view.failedDescendants = c.finalizedState.Core.Members, c.listFailedRoots(), c.failures.descendants
-	view.ineligibleRoots = c.listIneligibleRoots()
 	if waiting := c.GetWaitingRecord(); waiting != nil {
 		view.IsProofWaiting, view.WaitingHorizon, view.WaitingRoot = true, c.getHorizon(waiting), waiting.GetSource().Root
 	}
@@ -87,7 +85,7 @@ func (c *Chain) IsCurrent(view *View) bool {
 	}
 	return view.GetHead() == c.GetHead() && view.GetFinalized() == c.GetFinalized() && view.FinalizedHorizon == c.finality.Horizon &&
 		(view.Record != nil) == (len(c.finality.Record) > 0) && len(view.Handoffs) == len(c.sets.GetHandoffs()) && view.IsProofWaiting == isProofWaiting &&
-		view.HighestCertificate == c.GetHighestCertificate() && slices.Equal(view.ineligibleRoots, c.listIneligibleRoots())
+		view.HighestCertificate == c.GetHighestCertificate()
 }
 
 // HasFailed reports whether a block has failed or is a failed descendant.

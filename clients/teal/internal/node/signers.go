@@ -183,7 +183,7 @@ func (s *signerService) reportChanges(old, current *Snapshot, chainEvents []chai
 		s.sendStatus(sessions...)
 	}
 	for _, event := range chainEvents {
-		if imported, isImport := event.(chain.ImportEvent); isImport && s.node.Ledger.chain.IsEligible(imported.Entry) {
+		if imported, isImport := event.(chain.ImportEvent); isImport {
 			s.offerBlock(sessions, imported.Entry, &imported.RecentRoots, imported.Committee)
 		}
 	}

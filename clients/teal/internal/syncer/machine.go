@@ -53,7 +53,7 @@ type Need struct {
 // CallsForFetch reports whether anything must be requested.
 func (n Need) CallsForFetch() bool { return n.Record || n.Blocks }
 
-// GetNeed compares a status with the chain. No eligible block of the tree outranks the head.
+// GetNeed compares a status with the chain. No block of the tree outranks the head.
 func GetNeed(network *types.Network, view *chain.View, status *wire.Status, nowMs int64) (need Need) {
 	horizon := max(view.FinalizedHorizon, view.WaitingHorizon)
 	need.Blocks = view.IsProofWaiting && status.FinalizedHorizon >= horizon && !view.HasFailed(view.WaitingRoot)
@@ -61,7 +61,7 @@ func GetNeed(network *types.Network, view *chain.View, status *wire.Status, nowM
 	if status.Head != view.GetHead().Header {
 		root := status.Head.ComputeRoot()
 		need.IsHeadUnusable = network.IsFuture(status.Head.Slot, nowMs) && root != network.GenesisRoot || view.HasFailed(root)
-		need.Blocks = need.Blocks || !need.IsHeadUnusable && status.Head.Outranks(&view.GetHead().Header) && !view.IsIneligible(root)
+		need.Blocks = need.Blocks || !need.IsHeadUnusable && status.Head.Outranks(&view.GetHead().Header)
 	}
 	return need
 }
