@@ -90,6 +90,11 @@ type HandoffsRequest struct {
 	FirstSetNumber uint64 `json:"first_set_number"`
 }
 
+// RecordAtRequest asks for the first stored record whose source block is at or after a slot.
+type RecordAtRequest struct {
+	Slot uint64 `json:"slot"`
+}
+
 // ChunksRequest asks for chunks of a checkpoint state.
 type ChunksRequest struct {
 	StateRoot Root     `json:"state_root"`

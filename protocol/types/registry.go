@@ -19,7 +19,7 @@ var containers = []any{
 	BuildResponse{}, ConfirmRequest{}, ConfirmResponse{}, Headers{}, BlockManifest{}, PartSet{},
 	BlockPart{}, ScheduleUpgrade{}, SetAccountAllowance{}, SetBlockLimit{}, Preview{}, SignedPreview{},
 	Proposal{}, SubmittedVote{}, Certified{}, PointVote{}, PointAggregate{}, PointCertificate{},
-	MemberSum{}, LinkState{}, Attendance{}, NodeClock{},
+	MemberSum{}, LinkState{}, Attendance{}, NodeClock{}, RecordAtRequest{},
 }
 
 // GetContainerNames returns the name of every container of the specification.
