@@ -71,6 +71,12 @@ func TestPrunedPinIsReportedUntilAPeerHasIt(t *testing.T) {
 			if log := output.String(); strings.Count(log, "no peer has the pinned block") != 1 || !strings.Contains(log, "earliest_slot=16") || strings.Contains(log, "excluded") || !ports.demand.NeedsNewPeer {
 				t.Errorf("has_checkpoint=%t: needs_new_peer=%t and log=%q, expected a dial, one error and no exclusion", hasCheckpoint, ports.demand.NeedsNewPeer, log)
 			}
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel()
+			joiner.logProgress(ctx)
+			if expected := `waiting_for="a peer that has not pruned`; !strings.Contains(output.String(), expected) {
+				t.Errorf("log=%q, expected %q", output.String(), expected)
+			}
 			ports.server = archive
 			joiner.runSyncer(t, 12)
 			if _, isUnavailable := joiner.Syncer.FindPinUnavailability(); isUnavailable || !joiner.GetSnapshot().IsPinned {

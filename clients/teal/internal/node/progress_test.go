@@ -20,7 +20,7 @@ func TestSyncLogNamesAPinUntilItsEpochIsFinalized(t *testing.T) {
 		n.Logger = slog.New(slog.NewTextHandler(&output, nil))
 		snapshot := new(Snapshot)
 		snapshot.View = &chain.View{Entries: []*chain.Entry{{}}, FinalizedEpoch: finalizedEpoch}
-		n.logSyncing(snapshot, syncer.Progress{})
+		n.logSyncing(snapshot, syncer.Progress{}, false)
 		if strings.Contains(output.String(), pinText) != expected {
 			t.Errorf("finalized_epoch=%d: line=%q, expected has_pin=%t", finalizedEpoch, output.String(), expected)
 		}
