@@ -701,7 +701,7 @@ components:
         data:
           type: object
           additionalProperties: false
-          required: [head_slot, sync_distance, is_syncing, is_optimistic, el_offline, state, phase, progress_percent, seconds_left, clock_ms, peer_clock_ms, finalized_slot, finalized_epoch, earliest_slot]
+          required: [head_slot, sync_distance, is_syncing, is_optimistic, el_offline, state, phase, progress_percent, seconds_left, clock_ms, peer_clock_ms, finalized_slot, finalized_epoch, earliest_slot, backfill_slot, reached_stake, reached_age_ms, total_stake]
           properties:
             head_slot: {$ref: '#/components/schemas/Uint64'}
             sync_distance: {$ref: '#/components/schemas/Uint64'}

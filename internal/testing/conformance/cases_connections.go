@@ -3,8 +3,10 @@ package conformance
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -83,4 +85,28 @@ func checkIdleSockets(h *harness) {
 	h.connectMember(1)
 	watch.expectKeepsFinalizing()
 	expectClosed(h, "a socket without a handshake", 10*time.Second, sockets...)
+}
+
+func checkSocketsOfOneSource(h *harness) {
+	h.startReadyNode(0)
+	for name, address := range map[string]string{"peer": h.node.peerAddress.Address, "direct": h.node.directAddress} {
+		// On a slow machine the handshake timeout can end an attempt. A node that closes the oldest socket fails every attempt.
+		h.waitUntilNoError("NET-TRANSPORT-2: the "+name+" port", func() error { return h.checkOtherSourceSurvives(address) })
+	}
+}
+
+// checkOtherSourceSurvives opens a socket from a second loopback address, and then exceeds the limit from the first.
+func (h *harness) checkOtherSourceSurvives(address string) error {
+	const excessCount = 100
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	oldest := must(dialer.DialContext(h.newTimeoutContext(), "tcp4", address))(h)
+	defer oldest.Close()
+	sockets := h.openSockets(address, maxUnauthenticatedSockets+excessCount, nil)
+	expectClosed(h, "the oldest sockets of the source that has the most", 0, sockets[:excessCount/2]...)
+	h.requireNoError(oldest.SetReadDeadline(time.Now().Add(slotDuration/2)), "set a deadline")
+	_, err := io.Copy(io.Discard, oldest)
+	for _, socket := range sockets {
+		_ = socket.Close()
+	}
+	return compare("the other source's socket is open", os.IsTimeout(err), true)
 }

@@ -23,6 +23,7 @@ func getCredentialCases() []testCase {
 		{"session/missed_key_rotation", "CRED-4", checkMissedKeyRotation},
 		{"session/departing_peer", "CRED-6 CRED-3", checkDepartingPeer},
 		{"api/tokens_while_syncing", "API-AUTH-2", checkTokensWhileSyncing},
+		{"api/missed_removal", "API-AUTH-3 API-AUTH-2", checkMissedRemoval},
 		{"api/revoked_event_stream", "API-AUTH-1 CRED-5", checkRevokedEventStream},
 		{"api/unauthorized_upload", "API-LIMIT-2", checkUnauthorizedUpload},
 	}
@@ -120,6 +121,40 @@ func checkTokensWhileSyncing(h *harness) {
 	for token, status := range statusesWhenReady {
 		h.expectStatus(h.node.get(path, "Authorization", "Bearer "+token), status)
 	}
+}
+
+// checkMissedRemoval restarts a node that the other members refuse, as they do after its member's removal.
+func checkMissedRemoval(h *harness) {
+	h.startTLSNode()
+	h.node.stop()
+	h.peer.Mute()
+	h.node.startWithTLS()
+	getAccount := func() answer {
+		return h.node.get("/puddlewick/v1/accounts/0", "Authorization", "Bearer "+h.newIssuer(0).IssueToken(7))
+	}
+	goodbye := testpeer.NewFrame(testpeer.KindGoodbye, &types.Goodbye{Reason: types.ReasonBadCredential, Message: []byte(string(rule.UnknownMember))})
+	refuseNode := func(members ...uint64) {
+		for _, member := range members {
+			peer := h.startPeer(h.chain, h.newMemberOptions(member))
+			defer peer.Close()
+			peer.Mute()
+			h.requireNoError(peer.Connect(h.node.peerAddress), "dial the peer port")
+			h.waitUntilNoError("refuse the node", func() error { return peer.WriteSession(goodbye.Encode()) })
+		}
+		h.waitSlots(2)
+	}
+	refuseNode(1, 1, unstakedMember) // They have exactly a third of the stake.
+	h.expectError(getAccount(), http.StatusServiceUnavailable, sdk.ErrSyncing)
+	h.waitUntilNoError("two thirds of the stake have refused the node", func() error {
+		refuseNode(1, 2)
+		return compare("status of a finalized account", getAccount().status, http.StatusOK)
+	})
+	options := h.newMemberOptions(1)
+	options.ClockOffset = -time.Hour // The peer is live but not current, so the node stays syncing.
+	h.connect(h.startPeer(h.chain, options))
+	h.waitUntilNoError("the node has a live peer of another member", func() error {
+		return compare("status of a finalized account", getAccount().status, http.StatusServiceUnavailable)
+	})
 }
 
 func checkRevokedEventStream(h *harness) {

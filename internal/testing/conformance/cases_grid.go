@@ -17,6 +17,7 @@ func getGridCases() []testCase {
 	return []testCase{
 		{"grid/proposer", "GRID-PROPOSER-1 GRID-SUM-1 FC-BUILD-2", checkProposerCollects},
 		{"grid/absent_groups", "GRID-ABSENT-1", checkAbsentGroups},
+		{"grid/absent_pending_group", "GRID-ABSENT-1", checkAbsentPendingGroup},
 		{"grid/attendance", "GRID-ABSENT-2", checkAttendance},
 		{"grid/poll", "GRID-ABSENT-1 NODE-WARN-1", checkPoll},
 		{"grid/selection", "GRID-LINK-1 GRID-LINK-2 GRID-LINK-3", checkLinkSelection},
@@ -339,17 +340,38 @@ func (h *harness) waitForAbsentGroups(description string, expected ...string) {
 	})
 }
 
-func checkAbsentGroups(h *harness) {
-	h.startReadyNodeOn(networkOptions{clockSlot: 5, slotDuration: longSlotDuration, isProduction: true})
-	h.waitForAbsentGroups("all groups vote")
+// publishTwoCertificates gossips two blocks, each with a certificate of these groups for its parent.
+func (h *harness) publishTwoCertificates(commitIDs, plainIDs []uint64) {
 	for range 2 {
-		certificate := h.Certify(h.chain.GetHead(), []uint64{0, 1, 3, 4}, nil)
+		certificate := h.Certify(h.chain.GetHead(), commitIDs, plainIDs)
 		h.chain = h.chain.Extend(h.getHeadSlot()+1, types.BlockBody{Certificates: []types.Certificate{certificate}})
 		h.publish(h.peer, "block", h.chain.GetHead().Block)
 		h.waitUntilSynced()
 	}
+}
+
+func checkAbsentGroups(h *harness) {
+	h.startReadyNodeOn(networkOptions{clockSlot: 5, slotDuration: longSlotDuration, isProduction: true})
+	h.waitForAbsentGroups("all groups vote")
+	h.publishTwoCertificates([]uint64{0, 1, 3, 4}, nil)
 	h.waitForAbsentGroups("two certificates lack member 2", "2", "5")
 	h.waitForMetric("puddlewick_absent_groups", 2, "2", "Bank 2")
+}
+
+// checkAbsentPendingGroup adds a group that never votes. No vote commits, so its set stays pending.
+func checkAbsentPendingGroup(h *harness) {
+	const activeStake, addedStake = 60, 20
+	h.createNetwork(networkOptions{clockSlot: 5, slotDuration: longSlotDuration, isProduction: true})
+	h.extendBy(2)
+	h.extendWithOperation(0, types.ChangeSet{Added: []types.NewGroup{h.Keys.NewGroup(unstakedMember, addedStake)}})
+	h.joinNetwork("--assume-synced")
+	h.waitUntilSynced()
+	h.publishTwoCertificates(nil, []uint64{0, 1, 2, 3, 4, 5})
+	h.waitForAbsentGroups("two certificates lack the new group", "6")
+	participation := must(h.node.GetParticipation(h.ctx))(h)
+	expectEqual(h, "absent_stake and total_stake", []uint64{participation.AbsentStake, participation.TotalStake}, []uint64{addedStake, activeStake + addedStake})
+	h.waitForMetric("puddlewick_absent_groups", 1, "3", "Bank 3")
+	h.waitForMetric("puddlewick_voting_stake_ratio", float64(activeStake)/(activeStake+addedStake))
 }
 
 // checkPoll has no certificate for the head. Only group 0 votes, and a link that answers the polls for member 1.

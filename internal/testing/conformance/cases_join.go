@@ -31,6 +31,7 @@ func getJoinCases() []testCase {
 		{"join/stalling_server", "SYNC-JUMP-2 SYNC-ROUND-3 REQ-LIMIT-3", checkStallingServer},
 		{"join/checkpoint", "SYNC-STATE-1 SYNC-JUMP-1 SYNC-JUMP-2 SYNC-JUMP-3 GOSSIP-3 SERVE-1 API-READY-1", checkCheckpointSync},
 		{"join/backfill", "SYNC-BACKFILL-1 STATUS-1 SUBMIT-3 API-ID-1 API-FEED-1", checkBackfill},
+		{"join/backfilled_records", "SYNC-BACKFILL-2 REQ-RECORD-2", checkBackfilledRecords},
 		{"join/forged_backfill", "SYNC-BACKFILL-1 NET-SCORE-1", checkForgedBackfill},
 		{"join/forged_proof", retryRules + "PROOF-7", checkForgedProof},
 		{"join/forged_handoff", retryRules + "PROOF-HANDOFF-1", checkForgedHandoff},
@@ -38,12 +39,14 @@ func getJoinCases() []testCase {
 		{"join/wrong_manifest", retryRules + "CHECKPOINT-2", checkWrongManifest},
 		{"join/wrong_chunk", retryRules + "CHECKPOINT-3", checkWrongChunk},
 		{"join/wrong_anchor_block", retryRules + "CHECKPOINT-4", checkWrongAnchorBlock},
+		{"join/conflicting_anchor", "SYNC-JUMP-4", checkConflictingAnchor},
 		{"join/interrupted", "SYNC-JUMP-3", checkInterruptedJoin},
 		{"join/serves_chunks", "REQ-CHUNKS-2", checkJoinerServesChunks},
 		{"join/held_transfers", "SYNC-JUMP-1 SYNC-JUMP-3 HOLD-2", checkCheckpointSyncKeepsHeldTransfers},
 		{"join/right_pin", "SYNC-PIN-1", checkRightPin},
 		{"join/wrong_pin", "SYNC-PIN-1", checkWrongPin},
 		{"join/unfinalized_pin", "SYNC-PIN-1 SYNC-STATE-1", checkUnfinalizedPin},
+		{"join/pruned_pin", "SYNC-PIN-2", checkPrunedPin},
 		{"join/bundle", "SYNC-BUNDLE-1", checkBundle},
 		{"join/empty_epoch", "SYNC-JUMP-2 FC-FINAL-4 CHECKPOINT-1", checkEmptyEpoch},
 	}
@@ -301,6 +304,31 @@ func checkWrongChunk(h *harness) {
 func checkWrongAnchorBlock(h *harness) {
 	h.createHistory()
 	h.expectRetryElsewhere(alterResponses(h, testpeer.RequestAncestors, func(b *types.SignedBlock) { b.Body.Certificates = nil }), "wrong_anchor_block|CHECKPOINT-4|body_root")
+}
+
+// checkConflictingAnchor restarts a node beside a server whose finalized chain leaves the node's below its
+// finalized block. The server's anchor is first within recent_roots of that block, and then beyond them.
+func checkConflictingAnchor(h *harness) {
+	h.createNetwork(networkOptions{clockSlot: 100})
+	h.extendBy(3)
+	branch := h.chain.ExtendCertified(7, types.BlockBody{})
+	h.extendBy(3)
+	server, finalized := h.startServer(h.newPeerOptions()), h.chain.GetFinalized()
+	for _, blockCount := range []int{30, 90} {
+		h.node = h.newNode(server)
+		h.node.start("--assume-synced")
+		h.waitUntilSynced()
+		h.node.stop()
+		h.node.start()
+		conflicting := buildBlocks(branch, blockCount, (*testpeer.Chain).ExtendCertified)
+		peer := h.connect(h.startPeer(conflicting, h.newMemberOptions(1)))
+		description := fmt.Sprintf("a conflicting anchor of epoch=%d", conflicting.GetFinalizedEpoch())
+		h.node.waitForLogLine(description, peer, "conflicts with the finalized block")
+		h.waitSlots(4)
+		expectEqual(h, description+": finalized root", must(h.node.GetHeader(h.ctx, sdk.Finalized))(h).Root, finalized.Block.Root())
+		h.expectState(sdk.Finalized, finalized, true)
+		h.node.stop()
+	}
 }
 
 func checkStallingServer(h *harness) {

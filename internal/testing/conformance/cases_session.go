@@ -24,6 +24,8 @@ func getSessionCases() []testCase {
 		{"session/no_credential", "NET-SESSION-1 NET-SESSION-3", checkUnauthenticatedPeers},
 		{"session/revocation", "CRED-2 CRED-5", checkRevocation},
 		{"session/unverified_peer", "NET-SESSION-4", checkUnverifiedPeer},
+		{"session/probe", "NET-SESSION-5 SYNC-RETURN-1", checkProbe},
+		{"session/failed_probes", "NET-SESSION-5 NET-SESSION-3", checkFailedProbes},
 		{"session/peer_clock", "NET-STATUS-2 CLOCK-1", checkPeerClock},
 		{"session/rotation", "NET-PEERS-4", checkPeerRotation},
 		{"session/discovery", "NET-PEERS-1 NET-PEERS-2 REQ-PEERS-1", checkDiscovery},

@@ -161,9 +161,9 @@ func (c *Chain) serveHandoffs(request types.HandoffsRequest) ([]Frame, error) {
 	return []Frame{NewFrame(ResponseData, &types.Handoffs{Records: records})}, nil
 }
 
-func (c *Chain) serveRecordAt(request types.HandoffsRequest) ([]Frame, error) {
+func (c *Chain) serveRecordAt(request types.RecordAtRequest) ([]Frame, error) {
 	for _, record := range c.adoptedRecords {
-		if record.SourceHeader.Slot >= request.FirstSetNumber {
+		if record.SourceHeader.Slot >= request.Slot {
 			return []Frame{NewFrame(ResponseData, record)}, nil
 		}
 	}
