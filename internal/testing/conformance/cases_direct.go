@@ -17,7 +17,6 @@ func getDirectCases() []testCase {
 	return []testCase{
 		{"direct/refusals", "DIRECT-1 DIRECT-2 " + credentialRules, checkDirectRefusals},
 		{"direct/offers", "SERVE-1 SERVE-2 SERVE-3", checkOffers},
-		{"direct/clock_ahead", "SERVE-11", checkClockAhead},
 		{"direct/confirmation", "SERVE-5", checkConfirmation},
 		{"direct/confirmation_from_parts", "SERVE-5 SERVE-6 PART-CONFIRM-1", checkConfirmationFromParts},
 		{"direct/builder_serves_parts", "SERVE-4 PART-CONFIRM-1", checkBuilderServesParts},
@@ -70,29 +69,6 @@ func (h *harness) requestVerdict(signer *directClient, block *types.SignedBlock)
 	response := exchangeFrames[*direct.ConfirmResponse](h, signer, &direct.ConfirmRequest{Proposal: types.NewProposal(&unsigned)})
 	expectEqual(h, "SERVE-5: block_root", response.BlockRoot, block.Root())
 	return response.Verdict
-}
-
-// checkClockAhead has a stall in which two thirds of the stake report clocks that are 20 slots behind the node's.
-func checkClockAhead(h *harness) {
-	h.startReadyNode(30)
-	signer := h.attachSigner(0)
-	var lagging []*testpeer.Peer
-	for _, member := range []uint64{1, 2} {
-		options := h.newMemberOptions(member)
-		options.ClockOffset = -20 * slotDuration
-		lagging = append(lagging, h.connect(h.startPeer(h.chain, options)))
-	}
-	h.node.waitForLogText("SERVE-11", "clock is ahead of its peers")
-	hasOfferAfterNewBlock := func() bool {
-		h.setChain(h.chain.Extend(h.waitForNewSlot(), types.BlockBody{}))
-		h.waitUntilSynced()
-		return len(getMessages[*direct.Offer](signer)) > 0
-	}
-	for range 3 {
-		h.require(!hasOfferAfterNewBlock(), "the node sent an offer with a lagging stake of two thirds, expected none")
-	}
-	lagging[0].Close()
-	h.waitUntil("the node sends an offer with a lagging stake of a third", hasOfferAfterNewBlock)
 }
 
 func checkOffers(h *harness) {

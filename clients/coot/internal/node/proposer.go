@@ -56,7 +56,7 @@ func (p *proposer) prepareNextSlot() time.Duration {
 	n, now := p.node, p.node.clock.Now()
 	clockSlot := n.network.GetNonNegativeSlot(now)
 	p.dropPreviewsUpTo(max(n.chain.GetView().Head.Header.Slot, max(clockSlot, 1)-1))
-	if n.signers.CountSigners() == 0 || !n.IsReady() || n.IsClockAhead() {
+	if n.signers.CountSigners() == 0 || !n.IsReady() {
 		return clock.Never
 	}
 	offset := now.Sub(n.network.GetSlotStart(int64(clockSlot)))

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
@@ -13,10 +12,8 @@ const clockStakeSlots = 16
 
 // needsMemberSample reports whether a condition of NET-PEERS-6 holds, other than that on the peers' clock.
 func (n *core) needsMemberSample() bool {
-	head, now := &n.chain.GetView().Head.Header, n.clock.Now()
-	needsClocks := n.network.IsOlderThan(head.Slot, clockStakeSlots, now) && n.IsReady() ||
-		n.network.IsOlderThan(head.JustifiedSlot, wire.StallSlots, now) && slices.ContainsFunc(n.ListStatuses(), n.syncer.IsLaggingPeer)
-	return n.syncer.LacksStake() || n.syncer.IsBehindSample() || needsClocks && n.signers.CountSigners() > 0
+	isHeadOld := n.network.IsOlderThan(n.chain.GetView().Head.Header.Slot, clockStakeSlots, n.clock.Now())
+	return n.syncer.LacksStake() || n.syncer.IsBehindSample() || isHeadOld && n.IsReady() && n.signers.CountSigners() > 0
 }
 
 // listRequiredPeers returns the peers that count toward the reached stake, with their members, or nil unless NET-PEERS-7 applies.
@@ -33,6 +30,3 @@ func (n *core) listRequiredPeers() map[types.EdKey]uint64 {
 func (n *core) ProbePeer(ctx context.Context, status wire.PeerStatus) bool {
 	return n.syncer.ProbePeer(ctx, status)
 }
-
-// IsClockAhead implements signerport.Node.
-func (n *core) IsClockAhead() bool { return n.syncer.IsClockAhead() }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
-	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -20,7 +19,7 @@ const (
 
 // warningState belongs to the task that calls logWarnings.
 type warningState struct {
-	absence, stall, expiry, upgrade, clockLead repeatedWarning
+	absence, stall, expiry, upgrade repeatedWarning
 	// absentMembers were named in the last warning about absent groups.
 	absentMembers []string
 }
@@ -70,10 +69,6 @@ func (n *node) logWarnings() {
 	slot, epochSlots := n.core.getClockSlot(), int64(network.SlotsPerEpoch)
 	if warnings.upgrade.update(head.UpgradeVersion > types.HighestVersion, slot, epochSlots) {
 		n.logger.Warn("an upgrade is scheduled to a protocol version that this program lacks", "version", head.UpgradeVersion, "epoch", network.GetEpoch(head.UpgradeSlot))
-	}
-	if warnings.clockLead.update(n.core.IsClockAhead(), slot, syncer.MaxClockLeadSlots) {
-		n.logger.Warn("the node's clock is ahead of its peers, so it builds and offers no block: correct the system clock",
-			"clock_ms", n.core.clock.Now().UnixMilli(), "peer_clock_ms", n.core.GetPeerClockMs())
 	}
 	expiryTime := time.Unix(int64(min(n.identity.GetCredential().Credential.ExpiryTime, 1<<40)), 0).UTC()
 	if warnings.expiry.update(isReady && expiryTime.Sub(n.core.clock.Now()) < expiryWarningTime, slot, epochSlots) {

@@ -28,7 +28,7 @@ type keptBlock struct {
 func (s *Session) buildBlock(request *types.BuildRequest) {
 	response := &types.BuildResponse{Slot: request.Slot}
 	var block *types.Block
-	if s.admitRequest(direct.KindBuildRequest, request.Slot) && !s.port.node.IsClockAhead() {
+	if s.admitRequest(direct.KindBuildRequest, request.Slot) {
 		block = s.port.node.BuildBlock(request.Slot, s.groupID)
 	}
 	if block != nil {

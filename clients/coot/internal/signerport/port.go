@@ -28,8 +28,6 @@ type Node interface {
 	GetState() syncer.State
 	GetPeerClockMs() uint64
 	GetNodeClock() *types.NodeClock
-	// IsClockAhead is the condition of SERVE-11.
-	IsClockAhead() bool
 	HandleSignerAttached(origin grid.Origin, groupID uint64)
 	HandleSignerDetached(origin grid.Origin)
 	// BuildBlock returns nil if the group has no proposal for slot.

@@ -30,7 +30,7 @@ func newOffer(header *types.BlockHeader, root types.Root, post *state.State) pen
 
 // reported is what a signer has been told. It belongs to Step.
 type reported struct {
-	hasStatus, canOffer                  bool
+	hasStatus                            bool
 	state                                syncer.State
 	clockSlot                            int64
 	headRoot, offeredRoot, certifiedRoot types.Root
@@ -69,12 +69,11 @@ func (p *Port) Step() {
 		}
 		syncState = p.node.GetState()
 	}
-	canOffer := syncState == syncer.Ready && !p.node.IsClockAhead()
 	for _, current := range sessions {
 		if current.checkGroup() != nil {
 			continue
 		}
-		if frames := current.listReports(syncState, canOffer, view, highest, offers); len(frames) > 0 {
+		if frames := current.listReports(syncState, view, highest, offers); len(frames) > 0 {
 			current.connection.Send(p.node.DistortSignerFrames(frames)...)
 		}
 	}
@@ -85,18 +84,16 @@ func (s *Session) lacksCertified(highest *chain.HighestCertificate) bool {
 }
 
 // listReports returns the frames that are due, and notes them as sent. highest is nil or durable.
-func (s *Session) listReports(syncState syncer.State, canOffer bool, view *chain.View, highest *chain.HighestCertificate, offers []pendingOffer) (frames []wire.Frame) {
+func (s *Session) listReports(syncState syncer.State, view *chain.View, highest *chain.HighestCertificate, offers []pendingOffer) (frames []wire.Frame) {
 	p, last := s.port, &s.reported
 	isReady, clockSlot := syncState == syncer.Ready, p.getClockSlot()
 	isStatusDue := !last.hasStatus || last.state != syncState || last.clockSlot != clockSlot || isReady && last.headRoot != view.Head.Root
-	if !canOffer {
-		offers, last.offeredRoot = nil, types.Root{}
-	} else if !last.canOffer {
+	if isReady && last.state != syncer.Ready {
 		offers = []pendingOffer{newOffer(&view.Head.Header, view.Head.Root, view.HeadState)}
 	}
-	last.hasStatus, last.canOffer, last.state, last.clockSlot, last.headRoot = true, canOffer, syncState, clockSlot, view.Head.Root
+	last.hasStatus, last.state, last.clockSlot, last.headRoot = true, syncState, clockSlot, view.Head.Root
 	if !isReady {
-		last.certifiedRoot = types.Root{}
+		last.offeredRoot, last.certifiedRoot, offers = types.Root{}, types.Root{}, nil
 	} else if s.lacksCertified(highest) {
 		last.certifiedRoot = highest.Data.BlockRoot
 		frames = append(frames, wire.NewFrame(direct.KindCertified, &types.Certified{Slot: highest.Data.Slot, BlockRoot: highest.Data.BlockRoot}))

@@ -20,14 +20,7 @@ const clockSlot = 10
 type countingNode struct {
 	Node
 	buildCount, voteCount int
-	isClockAhead          bool
 }
-
-func (n *countingNode) IsClockAhead() bool { return n.isClockAhead }
-
-func (*countingNode) GetPeerClockMs() uint64 { return 0 }
-
-func (*countingNode) GetNodeClock() *types.NodeClock { return new(types.NodeClock) }
 
 func (*countingNode) GetState() syncer.State { return syncer.Ready }
 
@@ -42,18 +35,9 @@ func (n *countingNode) BuildBlock(uint64, uint64) *types.Block {
 	return nil
 }
 
-type recordingConnection struct {
-	goodbye    *types.Goodbye
-	offerCount int
-}
+type recordingConnection struct{ goodbye *types.Goodbye }
 
-func (c *recordingConnection) Send(frames ...wire.Frame) {
-	for _, frame := range frames {
-		if frame.Kind == direct.KindOffer {
-			c.offerCount++
-		}
-	}
-}
+func (*recordingConnection) Send(...wire.Frame) {}
 
 func (c *recordingConnection) CloseWithGoodbye(goodbye *types.Goodbye) { c.goodbye = goodbye }
 
@@ -115,23 +99,5 @@ func TestVoteForAnotherGroupBansTheKey(t *testing.T) {
 	_, _, attachErr := attachSigner(port, 1)
 	if voteErr == nil || attachErr == nil || node.voteCount != 0 {
 		t.Fatalf("SERVE-10: vote_error=%v attach_error=%v vote_count=%d, expected two errors and no vote", voteErr, attachErr, node.voteCount)
-	}
-}
-
-func TestNoBuildOrOfferWhileTheClockIsAhead(t *testing.T) {
-	port, node := newPort(t)
-	network := testchain.New(t, 1, 1)
-	network.Import(port.chain, network.Extend(network.Genesis, clockSlot, types.BlockBody{}))
-	session, connection, err := attachSigner(port, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for expectedCount, isClockAhead := range []bool{true, false} {
-		node.isClockAhead = isClockAhead
-		port.Step()
-		session.buildBlock(&types.BuildRequest{Slot: clockSlot + 1})
-		if connection.offerCount != expectedCount || node.buildCount != expectedCount {
-			t.Fatalf("SERVE-11: offer_count=%d build_count=%d with is_clock_ahead=%t, expected %d", connection.offerCount, node.buildCount, isClockAhead, expectedCount)
-		}
 	}
 }

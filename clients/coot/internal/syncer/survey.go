@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"math/bits"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
@@ -45,7 +46,7 @@ func (s *Syncer) SurveyPeers() *PeerSurvey {
 	statuses := s.listAuthenticatedPeers()
 	now, committee := s.Clock.Now(), s.Chain.GetView().HeadState.Committee
 	survey := &PeerSurvey{ReachedPeers: map[types.EdKey]uint64{}}
-	reached := map[uint64]bool{s.OwnMember: true}
+	liveCounts, currentCounts, reached := map[uint64]uint64{s.OwnMember: 1}, map[uint64]uint64{s.OwnMember: 1}, map[uint64]bool{s.OwnMember: true}
 	sampled, ahead := map[uint64]bool{}, map[types.EdKey]bool{}
 	for index := range statuses {
 		peer := &statuses[index]
@@ -54,9 +55,11 @@ func (s *Syncer) SurveyPeers() *PeerSurvey {
 			continue
 		}
 		sampled[peer.Member] = true
+		liveCounts[peer.Member]++
 		if !s.isCurrent(peer) {
 			continue
 		}
+		currentCounts[peer.Member]++
 		survey.hasCurrentPeer = true
 		if peer.IsEstablished && !ahead[peer.Key] {
 			reached[peer.Member], survey.ReachedPeers[peer.Key] = true, peer.Member
@@ -64,7 +67,11 @@ func (s *Syncer) SurveyPeers() *PeerSurvey {
 		}
 	}
 	survey.NodeClock = types.NodeClock{ClockMs: uint64(now.UnixMilli()), TotalStake: committee.GetTotalStake()}
-	survey.ClockStake = s.sumStakeShares(committee, statuses, 1, s.isCurrent)
+	for member, currentCount := range currentCounts {
+		high, low := bits.Mul64(committee.GetMemberStake(member), currentCount)
+		share, _ := bits.Div64(high, low, liveCounts[member])
+		survey.ClockStake += share
+	}
 	survey.ReachedStake = committee.SumMemberStakes(reached)
 	sumAheadStake := func(peers []wire.PeerStatus) uint64 {
 		return committee.SumMemberStakes(selectMembers(peers, func(peer *wire.PeerStatus) bool { return ahead[peer.Key] }))

@@ -51,11 +51,6 @@ func (p PeerStatus) GetClockTime() time.Time {
 	return time.UnixMilli(int64(min(p.ClockMs, math.MaxInt64/2)))
 }
 
-// EstimateClockMs returns the peer's clock at the monotonic time now (NET-STATUS-2).
-func (p PeerStatus) EstimateClockMs(now time.Duration) uint64 {
-	return min(p.ClockMs, math.MaxInt64/2) + uint64((now - p.ReceivedAt).Milliseconds())
-}
-
 // ClockSample is a clock in Unix milliseconds with its weight in a median.
 type ClockSample struct{ ClockMs, Weight uint64 }
 
@@ -83,7 +78,8 @@ func SampleMemberClocks(statuses []PeerStatus, committee *state.Committee, own c
 	peerClocks, now := map[uint64][]ClockSample{}, own.Elapsed()
 	for _, status := range statuses {
 		if status.IsLive() {
-			peerClocks[status.Member] = append(peerClocks[status.Member], ClockSample{status.EstimateClockMs(now), 1})
+			clockMs := min(status.ClockMs, math.MaxInt64/2) + uint64((now - status.ReceivedAt).Milliseconds())
+			peerClocks[status.Member] = append(peerClocks[status.Member], ClockSample{clockMs, 1})
 		}
 	}
 	samples := make(map[uint64]ClockSample, len(peerClocks))
