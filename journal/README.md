@@ -101,6 +101,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [313](bug-313-boot-nodes-not-redialled.md) | two new nodes that reached only each other never joined |
 | [314](bug-314-parallel-uploads.md) | parallel uploads on one HTTP/2 connection hang the gateway |
 | [315](bug-315-suspended-lock-holder.md) | a suspended command that shares the outbox makes the gateway hang and exit |
+| [316](bug-316-lying-nodes.md) | two kinds of lying node are never left |
 | [317](bug-317-refused-pin.md) | a refused PIN is tried again |
 | [318](bug-318-absent-token.md) | a key device that was absent once is never used again |
 | [319](bug-319-hung-key-device.md) | a hung or failed key device blocks requests, other accounts and SIGTERM |
@@ -118,20 +119,29 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [331](bug-331-pending-set-stall.md) | a stall that the pending set causes raised no critical alert |
 | [332](bug-332-signer-expiry-metric.md) | a prepared rotation hid the expiry of a signer's credential |
 | [333](bug-333-missing-reorg-event.md) | a reorg while syncing had no event |
+| [334](bug-334-receipt-needs-pruned-headers.md) | no status or receipt for a transfer that a pruning node still has |
 | [335](bug-335-api-differences.md) | the clients answered some requests differently |
 | [336](bug-336-gossip-into-dead-connection.md) | gossip went into a dead connection |
 | [337](bug-337-ordinary-csv.md) | four ordinary forms of CSV were refused |
 | [338](bug-338-dashboard-search.md) | the dashboard calls a pending payment unknown, and its results freeze |
 | [339](bug-339-dashboard-partition.md) | in a partition the dashboard shows an old balance and a false fork, and stays green |
+| [340](bug-340-weak-key-in-version-1.md) | a version 1 block may spend from an account with a small-order key (open) |
 | [341](bug-341-conversion-resets-tip.md) | the conversion stopped an account that had used a reference twice |
 | [342](bug-342-conversion-owner.md) | a query by root took the outbox from its user |
 | [343](bug-343-restart-loop.md) | a signer in a restart loop was mostly healthy |
 | [344](bug-344-slow-disk.md) | on a slow disk a signer fell behind and blamed the clock |
 | [345](bug-345-read-only-export.md) | an export needed a writable `datadir` |
+| [346](bug-346-backfill-without-proofs.md) | a backfill fetched no finality proofs |
+| [347](bug-347-pruned-pin.md) | a node never joined if its peers had pruned its pin (partly open) |
+| [348](bug-348-history-before-a-gap.md) | `statement` fails for a period before a gap |
+| [401](bug-401-first-answer-exemptions.md) | the checker's exemptions from P4 were too wide |
 | [402](bug-402-forged-vote-exemption.md) | the checker exempted a vote for a forged block |
 | [405](bug-405-far-certificate.md) | one wrong header stopped a signer until its record was removed |
+| [406](bug-406-limits-shared-by-all-sources.md) | one host could use up limits that all callers share (partly open) |
+| [408](bug-408-untried-fixes.md) | two fixes were never run against their failing cases |
 | [409](bug-409-operator-documents.md) | the operator's documents contradicted the specification |
 | [410](bug-410-dropped-queued-blocks.md) | coot dropped queued blocks |
+| [414](bug-414-split-signers-made-no-blocks.md) | an hour's stall had too few blocks |
 | [501](bug-501-certificate-from-the-future.md) | a wrong clock at start-up cut a node off |
 | [502](bug-502-one-client-blocks-readiness.md) | one client's false statuses kept correct nodes syncing |
 | [503](bug-503-marker-before-genesis.md) | a start with an unset clock marked an empty store as synced |
@@ -142,7 +152,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [508](bug-508-descriptor-limit.md) | idle connections ended a node under a low descriptor limit |
 | [509](bug-509-sigterm-during-start.md) | SIGTERM during start-up gave an error or a panic |
 | [510](bug-510-postponed-upgrade.md) | a node that missed a postponement stayed `upgrade_required` |
-| [511](bug-511-surviving-store-refused.md) | the only surviving store is refused (open) |
+| [511](bug-511-surviving-store-refused.md) | the only surviving store was refused |
 | [512](bug-512-old-registry.md) | the tools used a syncing node's old state |
 | [513](bug-513-credential-order.md) | a renewal reversed the lines of a prepared rotation |
 | [514](bug-514-retired-key-admitted.md) | a retired member key could be admitted under the member's name |
@@ -201,6 +211,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [567](bug-567-paid-envelope-without-result.md) | a paid message in an unknown envelope had no result after the upgrade |
 | [570](bug-570-send-after-partition.md) | a queued payment was sent while its node caught up after a partition |
 | [580](bug-580-signer-prefers-stale-node.md) | in a stall a signer left working nodes for a cut-off one |
+| [581](bug-581-incoming-after-inconclusive-lookup.md) | `transfer status --gateway` misses an incoming payment |
+| [582](bug-582-wrong-member-after-rotation.md) | a gateway accepts a mistyped `--member` after a key rotation |
+| [583](bug-583-requests-to-a-node-left-behind.md) | a request hangs at a node that the pool has left |
 | [590](bug-590-wait-for-cancelled-order.md) | a wait for a cancelled order gave 409 although its UETR had settled |
 | [591](bug-591-second-incoming-transfer.md) | a sender's second settled transfer with one UETR was hidden |
 | [592](bug-592-earlier-expiry-ignored.md) | a repeated order with an earlier expiry was accepted, and its expiry ignored |
@@ -227,14 +240,32 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [620](bug-620-renew-symbolic-link.md) | `credential renew` replaced a symbolic link |
 | [621](bug-621-interrupted-add-node.md) | an interrupted `member add-node` blocked every later one |
 | [622](bug-622-setup-api-as-root.md) | `credential setup-api` as root left files that the node could not read |
+| [625](bug-625-wrong-clock-stops-pruning.md) | heron stops pruning for as long as its clock once was ahead |
+| [626](bug-626-damaged-predecessor-is-not-held.md) | heron acknowledges a transfer without its damaged predecessor |
+| [640](bug-640-cut-off-peer-confirms-a-stall.md) | a second payment when own nodes are cut off with another member's node |
 | [641](bug-641-send-check-before-signing.md) | a transfer was submitted long after its send check |
+| [642](bug-642-steady-lag.md) | a node that lags steadily is never left |
 | [643](bug-643-slow-device-blocks-accounts.md) | a working key device delayed every other account |
 | [644](bug-644-device-error-discards-signatures.md) | one failed signature discarded the others |
 | [645](bug-645-split-number-without-space.md) | a split description was paid unless a space preceded its number |
 | [646](bug-646-passed-deadline-west-of-utc.md) | west of UTC, a deadline that had passed as written settled |
 | [647](bug-647-one-key-failure-is-an-outage.md) | one failed signature made a gateway unhealthy |
 | [648](bug-648-report-is-matched.md) | `/v1/matches` accepted a message that a recall quoted |
+| [649](bug-649-long-branch-downloaded-again.md) | a branch of over 4,096 blocks was downloaded for each head |
 | [650](bug-650-key-search-blocks-accounts.md) | the search for a key on a hung device delayed other accounts |
 | [651](bug-651-hung-read-blocks-caller.md) | a hung read of the outbox held its caller |
+| [655](bug-655-orphaning-halted-finality.md) | orphaning a weak-key block halted finality |
+| [660](bug-660-conflicting-anchor.md) | a node left its finalized chain for a conflicting one (partly open) |
+| [661](bug-661-missed-removal.md) | a member that missed its removal could not read its history |
+| [662](bug-662-unfinalized-revocation.md) | an unfinalized revocation was reported as "already revoked" |
+| [663](bug-663-renewal-erased-serial.md) | a renewal erased a 0.2.0 serial |
+| [664](bug-664-renewal-trusted-retired-key.md) | an offline renewal trusted the retired genesis key |
+| [665](bug-665-successor-serial.md) | revoking a superseded token revokes the prepared successor |
+| [666](bug-666-submit-outdated-node.md) | `governance submit --wait included` used an outdated node |
+| [667](bug-667-revocation-on-partitioned-node.md) | a partitioned member could not revoke |
+| [668](bug-668-removed-member-accounts.md) | `account list` failed for a removed member |
 | [675](bug-675-signers-left-sparse-nodes.md) | in a stall, signers left working nodes for cut-off ones on a large network |
 | [676](bug-676-rank-of-lost-branch.md) | after a site failover in a stall, signers waited for a lost branch |
+| [677](bug-677-clock-ahead-pruned-results.md) | a clock that was briefly ahead deleted a stall's results |
+| [678](bug-678-exit-loop-on-peer-request.md) | a damaged block and a backfilling peer kept a node in an exit loop |
+| [679](bug-679-slow-clocks-made-stalls-last.md) | spare nodes with slow clocks made a stall last |

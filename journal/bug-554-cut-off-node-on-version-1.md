@@ -23,3 +23,19 @@ That left the end of a stall, which has no due time. Waiting 8 slots after every
 ## Cost
 
 With epoch proofs, submissions and negative answers wait from each checkpoint slot until its proof, for at most 7 slots. In a stall each waits for the peers' next statuses, about a slot.
+
+## heron
+
+- **Cause:** `node/syncing` gave a reached stake without its age.
+- **Fix:** `Machine.ComputeReachedAgeMs` measures `reached_age_ms` last, against the horizon of the view that gives `finalized_slot`.
+- **Test:** `TestSyncingReportsTheAgeOfTheReachedStake` fails without the fix.
+- **Cost:** One pass over the peers for each request.
+- **Mistakes:** The test first used two members, where the own member alone exceeds a third.
+
+## coot
+
+coot counted a peer as reached for four slots after its last status, also one with a later horizon. It now reports `reached_age_ms`, with the horizon of the view that gives `finalized_slot`. `TestReachedAgeCountsOnlyPeersWithoutALaterHorizon` fails without the test of the horizon. Cost: a sort of the peers for each `node/syncing`.
+
+## teal
+
+teal's survey of its peers said nothing of the statuses' age. It now gives `reached_age_ms`, from the snapshot of the answer's `finalized_slot`. `TestReachedAgeIsThatOfTheNewestSufficientStatuses` failed with the test of the horizon taken out. Cost: one sort of the members for each survey.

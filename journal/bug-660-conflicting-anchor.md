@@ -1,0 +1,29 @@
+# Bug 660: a node left its finalized chain for a conflicting one (partly open)
+
+Found by an independent test of the operator's tools (model-labelled).
+
+**How it showed.** Three of four members restored old stores without their signers' records, and finalized a second chain. The fourth member's intact nodes then synced to it without an error, and a settled payment gave 404.
+
+**Cause.** Checkpoint sync never tested that the anchor descends from the node's finalized block.
+
+**Fix.** SYNC-JUMP-4. Its first version tested only the anchor's server; a node that had just synced to the other chain looked pruned, and passed. Step 3 asks the other peers.
+
+**What remains.** The second chain is still finalized: two thirds of the stake have lost their records, which is beyond the fault bound. The runbooks now send operators to the procedure that compares the stores first. `make test-known-bugs BUG=660` shows it. A node whose peers have all pruned its finalized block finds a conflict only if its backfill reaches that block.
+
+## heron
+
+- **Cause:** Checkpoint sync never tested that the anchor descends from the finalized block.
+- **Fix:** `syncer/conflict.go` tests anchors and bundles. `Archive.checkGapEnd` exits when the backfill bypasses that block, also if the other chain has no block at its slot and joins an earlier stored one.
+- **Test:** `TestConflictingAnchorIsNotAdoptedSilently` fails without the fix.
+- **Cost:** One more block is downloaded for an anchor over 64 slots away. A node that refuses stays syncing, so with TLS it answers 503.
+- **Limit:** With `--early`, heron keeps its chain. Without it, in one run whose log was kept, it refused three servers and then took the anchor from a fourth, probably a node without the fix that had just synced and so counted as pruned. The backfill then exited with the conflict; heron had exited in 3 of 3 runs.
+
+## coot
+
+coot never compared an anchor with its finalized block. It now follows SYNC-JUMP-4, and repeats step 1 under the write lock. Its backfill also exits if the new chain joins the stored history before that block. `TestCheckpointSyncKeepsTheFinalizedBlock` fails without the fix in each of its four conflicts.
+
+The first version was not enough. In the script without `--early`, coot refused the anchor, and took it 21 ms later from a node that had just synced to it and so could not be tested. For such a server coot now asks the peers that have the history, and refuses if members with more than a third of the stake lack the block. Cost: up to one block request for each member before a distant checkpoint sync. What remains: without such peers connected, only the backfill finds the conflict.
+
+## teal
+
+teal adopted any verified anchor. It now tests the anchor against its finalized block (SYNC-JUMP-4), and the store refuses backfilled blocks that pass over its earlier history, also if they join it at an older block. `TestConflictingAnchorIsRefused` and `TestBackfillFailsAtAConflictWithEarlierHistory` failed with the fix taken out. Cost: up to one more request for each anchor.
