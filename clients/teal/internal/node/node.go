@@ -67,11 +67,6 @@ type Snapshot struct {
 // IsReady reports whether the sync state is ready.
 func (s *Snapshot) IsReady() bool { return s.State == syncer.StateReady }
 
-// isStalled reports whether a ready node sees a stall (NET-PEERS-4).
-func (s *Snapshot) isStalled(clockSlot int64) bool {
-	return s.IsReady() && int64(s.GetHead().Header.JustifiedSlot) < clockSlot-stallSlots
-}
-
 // CheckReady returns the error of API-READY-1, or nil for a ready node.
 func (s *Snapshot) CheckReady() error {
 	if s.IsReady() {

@@ -12,10 +12,11 @@ import (
 func (h peerHandler) ShouldProbe(signed *wire.SignedCredential, code types.Code) bool {
 	n, credential := h.node, &signed.Credential
 	snapshot := n.snapshot.Load()
+	isStalled := snapshot.IsReady() && int64(snapshot.GetHead().Header.JustifiedSlot) < n.GetClockSlot()-stallSlots
 	isNewMember := code == types.CodeUnknownMember && credential.Member >= uint64(len(snapshot.HeadCore.Members))
 	hasNewKey := code == types.CodeBadCredentialSignature &&
 		!slices.Contains(snapshot.HeadCore.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial})
-	return (snapshot.isStalled(n.GetClockSlot()) || snapshot.State.IsCatchingUp()) && (isNewMember || hasNewKey) && !slices.Contains(n.Options.DeniedMembers, credential.Member)
+	return (isStalled || snapshot.State.IsCatchingUp()) && (isNewMember || hasNewKey) && !slices.Contains(n.Options.DeniedMembers, credential.Member)
 }
 
 // ProbePeer implements p2p.Handler. It also decides SYNC-RETURN-1 (f).

@@ -30,8 +30,7 @@ func (l *Ledger) buildDialDemand(lacksStake bool) p2p.DialDemand {
 	}
 	isSampleAhead := l.isReady() && survey.AheadStake > survey.SampledStake/2
 	needsClockStake := l.isReady() && int64(l.chain.GetHead().Header.Slot) < n.GetClockSlot()-oldHeadSlots && len(n.signers.listSessions()) > 0
-	needsLaggingStake := survey.HasLaggingPeer && n.snapshot.Load().isStalled(n.GetClockSlot()) && len(n.signers.listSessions()) > 0
-	needsSample := lacksStake || needsClockStake || needsLaggingStake || isSampleAhead && l.wasSampleAhead || isFar(clocks.ComputePeerClockMs(voters.GetMemberStake, nowMs))
+	needsSample := lacksStake || needsClockStake || isSampleAhead && l.wasSampleAhead || isFar(clocks.ComputePeerClockMs(voters.GetMemberStake, nowMs))
 	l.wasSampleAhead = isSampleAhead
 	demand := p2p.DialDemand{StakedMembers: voters.ListStakedMembers(), ReleasesSample: l.isReady() && !needsSample}
 	var sampledStake uint64

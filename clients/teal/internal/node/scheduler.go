@@ -113,7 +113,6 @@ func (s *scheduler) runHalfSlot() {
 		s.forwarding.forwardTransfers(true)
 		s.previews.startPublishing()
 		s.candidates.expireCandidates()
-		s.signers.updateClockLead(s.GetClockSlot())
 		s.ExitOnError(s.Ledger.chain.PruneBranches(s.GetTimeMs()))
 		s.compactHeldTransfers()
 	})

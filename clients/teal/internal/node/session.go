@@ -169,7 +169,7 @@ func (s *signerSession) admitRequest(kind uint8, slot uint64) bool {
 func (s *signerSession) startBuild(request *wire.BuildRequest) error {
 	s.tasks <- func() {
 		response := &wire.BuildResponse{Slot: request.Slot}
-		isAdmitted := s.admitRequest(wire.KindBuildRequest, request.Slot) && !s.node.isClockAhead()
+		isAdmitted := s.admitRequest(wire.KindBuildRequest, request.Slot)
 		if !isAdmitted {
 			s.SendFrame(wire.EncodeFrame(wire.KindBuildResponse, response))
 			return

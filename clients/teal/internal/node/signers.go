@@ -31,9 +31,6 @@ type quotaKey struct {
 // about the chain. The methods that send require the Ledger's lock, which orders the frames.
 type signerService struct {
 	node *Node
-	// The Ledger's lock guards these two fields of SERVE-11.
-	hasWithheldOffer bool
-	clockWarning     warning
 
 	mutex         sync.Mutex // Guards the fields below.
 	sessions      []*signerSession
@@ -141,7 +138,6 @@ func (s *signerService) releaseBlocks(isObsolete func(*types.SignedBlock) bool) 
 func (s *signerService) startSlot(clockSlot int64) {
 	n := s.node
 	s.sendStatus(s.listSessions()...)
-	s.updateClockLead(clockSlot)
 	s.releaseBlocks(func(block *types.SignedBlock) bool {
 		return int64(block.Header.Slot) < clockSlot-keptBlockLifetimeSlots || n.Ledger.chain.GetEntry(block.Header.ComputeRoot()) != nil
 	})
@@ -259,10 +255,6 @@ func (s *signerService) offerBlock(sessions []*signerSession, entry *chain.Entry
 		return !isVoter
 	})
 	if len(sessions) == 0 || entry.Header.Height == 0 || n.Network.IsOlderThan(entry.Header.Slot, maxOfferAgeSlots, n.GetTimeMs()) || n.Ledger.chain.GetEntry(entry.Root) == nil {
-		return
-	}
-	if n.isClockAhead() {
-		s.hasWithheldOffer = true
 		return
 	}
 	s.sendDurable(n.Faults.EncodeOffer(wire.Offer{Header: entry.Header, Data: entry.GetVoteData(), RecentRoots: *recentRoots}), sessions...)

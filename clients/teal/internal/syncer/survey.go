@@ -16,17 +16,12 @@ import (
 // minAheadDistance is the lead, in blocks or finalized slots, from which a peer is ahead.
 const minAheadDistance = 3
 
-// maxClockLagSlots is how far a peer's clock may be behind before it counts as lagging (SERVE-11).
-const maxClockLagSlots = 8
-
 // UnknownAgeMs is the reached_age_ms of a node that has no such evidence (API-SYNC-1).
 const UnknownAgeMs = math.MaxUint32
 
 // Survey is what the peers' statuses say at one moment (NET-STATUS-5).
 type Survey struct {
-	HasCurrentPeer, HasLaggingPeer bool
-	// LaggingStake is that of SERVE-11.
-	LaggingStake uint64
+	HasCurrentPeer bool
 	// IsThirdAhead is true if AheadStake exceeds a third also with any one client disregarded (SYNC-ROUND-5).
 	IsThirdAhead bool
 	// ClockStake and ReachedStake include the node's own member. SampledStake is that of the members with a live peer.
@@ -43,7 +38,7 @@ func SurveyPeers(network *types.Network, view *chain.View, peers Peers, ownMembe
 	survey := Survey{ReachedPeers: map[types.EdKey]uint64{}, TotalStake: voters.GetActiveStake()}
 	liveCounts, currentCounts := map[uint64]uint64{ownMember: 1}, map[uint64]uint64{ownMember: 1}
 	reached, sampled, isAhead := map[uint64]bool{ownMember: true}, map[uint64]bool{}, map[types.EdKey]bool{}
-	memberAgesMs, laggingCounts := map[uint64]uint64{ownMember: 0}, map[uint64]uint64{}
+	memberAgesMs := map[uint64]uint64{ownMember: 0}
 	for _, status := range statuses {
 		hasLead := status.Head.Outranks(head) && status.Head.Height >= head.Height+minAheadDistance || status.FinalizedHorizon >= head.Slot+minAheadDistance
 		isInFuture := status.IsCurrent(&network.Config, nowMs) && network.IsFuture(status.Head.Slot, nowMs)
@@ -53,9 +48,6 @@ func SurveyPeers(network *types.Network, view *chain.View, peers Peers, ownMembe
 		if status.IsLive {
 			sampled[status.Member] = true
 			liveCounts[status.Member]++
-			if nowMs-status.GetClockMs() > maxClockLagSlots*int64(network.SlotDurationMs) {
-				laggingCounts[status.Member]++
-			}
 		}
 		if !status.IsCurrent(&network.Config, nowMs) {
 			continue
@@ -77,24 +69,17 @@ func SurveyPeers(network *types.Network, view *chain.View, peers Peers, ownMembe
 		}
 		return SumStake(voters, ahead)
 	}
-	survey.ClockStake, survey.LaggingStake = sumStakeShares(voters, currentCounts, liveCounts), sumStakeShares(voters, laggingCounts, liveCounts)
-	survey.HasLaggingPeer = len(laggingCounts) > 0
+	for member, currentCount := range currentCounts {
+		high, low := bits.Mul64(voters.GetMemberStake(member), currentCount)
+		share, _ := bits.Div64(high, low, liveCounts[member])
+		survey.ClockStake += share
+	}
 	survey.ReachedStake, survey.ReachedAgeMs = SumStake(voters, reached), computeReachedAgeMs(voters, memberAgesMs)
 	survey.AheadStake, survey.SampledStake = sumAheadStake(statuses), SumStake(voters, sampled)
 	survey.IsThirdAhead = ExceedsThird(survey.AheadStake, survey.TotalStake) && !slices.ContainsFunc(omitEachClient(statuses, voters), func(subset []wire.PeerStatus) bool {
 		return !ExceedsThird(sumAheadStake(subset), survey.TotalStake)
 	})
 	return survey
-}
-
-// sumStakeShares sums, over the members, stake * peerCounts / liveCounts.
-func sumStakeShares(voters *committee.Committee, peerCounts, liveCounts map[uint64]uint64) (stake uint64) {
-	for member, peerCount := range peerCounts {
-		high, low := bits.Mul64(voters.GetMemberStake(member), peerCount)
-		share, _ := bits.Div64(high, low, liveCounts[member])
-		stake += share
-	}
-	return stake
 }
 
 // computeReachedAgeMs returns the least age up to which the members hold more than a third of the stake.
