@@ -3,12 +3,14 @@ package core
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 // SYNC-JUMP-4: the node has finalized slot 4, and its peer a chain that forks after slot 2.
@@ -47,5 +49,65 @@ func TestConflictingAnchorIsNotAdoptedSilently(t *testing.T) {
 				t.Fatalf("finalized slot=%d with log=%q, expected 4 with one error", finalized.Header.Slot, output.String())
 			}
 		})
+	}
+}
+
+// SYNC-JUMP-4 step 3: the first peer has just synced, so only the other peers have the history at the node's finalized slot.
+func TestPrunedServersAnchorIsTestedAgainstOtherMembers(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		archiveCount                 int
+		isConflict, expectsRejection bool
+	}{
+		"half of the stake lacks the block": {archiveCount: 1, isConflict: true, expectsRejection: true},
+		"no peer has the history":           {isConflict: true},
+		"the peers have the block":          {archiveCount: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
+			ownBlocks := network.Extend(network.Genesis, 6, true)
+			peerBlocks := ownBlocks
+			if testCase.isConflict {
+				fork := network.Propose(ownBlocks[1], 3, transition.Proposal{Transfers: network.MakeTransfers(1, nil, 1, 5)})
+				peerBlocks = []*fixture.Node{ownBlocks[0], ownBlocks[1], fork}
+			}
+			peerBlocks = slices.Concat(peerBlocks, network.Extend(peerBlocks[len(peerBlocks)-1], 72, true))
+			archive := newTestNode(t, network, chain.Options{}, peerBlocks)
+			pruned := newTestNode(t, network, chain.Options{}, nil, archive)
+			pruned.runSlots(1)
+			archive.onRequest = func(kind byte, payload []byte) []byte {
+				if kind == wire.RequestAnchor {
+					return []byte{0} // An invalid request, so only pruned serves an anchor.
+				}
+				return payload
+			}
+			n := newTestNode(t, network, chain.Options{}, ownBlocks, pruned)
+			n.peers = append(n.peers, slices.Repeat([]*testNode{archive}, testCase.archiveCount)...)
+			var output strings.Builder
+			n.Chain.Logger = slog.New(slog.NewTextHandler(&output, nil))
+			n.runSlots(3)
+			isRejected := n.Chain.GetView().Finalized.Root == ownBlocks[3].Root && strings.Contains(output.String(), "conflicts with the finalized block")
+			if isRejected != testCase.expectsRejection || strings.Contains(output.String(), "checkpoint sync completed") == testCase.expectsRejection {
+				t.Fatalf("is_rejected=%t with log=%q, expected %t", isRejected, output.String(), testCase.expectsRejection)
+			}
+		})
+	}
+}
+
+// Each task of a pass tries every peer, so without a delay the request count is quadratic in the peer count.
+func TestConflictingAnchorIsRequestedOncePerPeerAndSlot(t *testing.T) {
+	const peerCount = 4
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
+	ownBlocks := network.Extend(network.Genesis, 6, true)
+	archive := newTestNode(t, network, chain.Options{}, network.Extend(network.Genesis, 76, true, network.MakeTransfers(1, nil, 1, 5)...))
+	requestCount := 0
+	archive.onRequest = func(kind byte, payload []byte) []byte {
+		if kind == wire.RequestAnchor {
+			requestCount++
+		}
+		return payload
+	}
+	newTestNode(t, network, chain.Options{}, ownBlocks, slices.Repeat([]*testNode{archive}, peerCount)...).runSlots(1)
+	if requestCount != peerCount {
+		t.Fatalf("anchor request count=%d, expected %d", requestCount, peerCount)
 	}
 }

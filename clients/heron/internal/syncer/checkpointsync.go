@@ -52,6 +52,7 @@ func (f *Fetcher) shouldSyncCheckpoint(task *Task) bool {
 func (s *server) syncCheckpoint() bool {
 	horizon := s.chain.GetView().Horizon
 	peers := s.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon > horizon })
+	peers = slices.DeleteFunc(peers, s.machine.isAnchorRequestDelayed)
 	if index := slices.Index(peers, s.peer); index > 0 {
 		peers[0], peers[index] = peers[index], peers[0]
 	}

@@ -59,6 +59,8 @@ type peerState struct {
 	// A peer that lacksPin is not asked for it again before pinRetryAt (SYNC-PIN-2).
 	lacksPin   bool
 	pinRetryAt time.Duration
+	// A peer whose anchor conflicts is not asked for one again before anchorRetryAt (SYNC-JUMP-4).
+	anchorRetryAt time.Duration
 }
 
 type exclusion struct {

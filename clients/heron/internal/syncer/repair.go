@@ -10,7 +10,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// repairTimeoutSlots bounds the time for which requests for a damaged block of the history fail.
+// repairTimeoutSlots bounds the time for which requests for a damaged block give 500.
 const repairTimeoutSlots = 8
 
 // RepairBlocks requests each damaged block from one peer, which it chooses by attempt, and discards
