@@ -64,10 +64,12 @@ func (c *summaryCache) find(root types.Root) (*blockSummary, []ssz.Hash) {
 	return summary, partRoots
 }
 
-// describeReadError tells a block that was just pruned from a damaged one. nil stays nil.
+// describeReadError tells a block that was just pruned, or that no peer serves, from one under repair. nil stays nil.
 func (s *Server) describeReadError(entry *store.Entry, err error) error {
 	if err != nil && s.Core.Chain.Store.GetEntry(entry.Root) == nil {
 		return newHistoryError(entry.Header.Slot)
+	} else if err != nil && s.Core.Chain.Store.IsBlockUnavailable(entry.Root) {
+		return newError(rule.CodeHistoryUnavailable, "this node's copy of the block at slot=%d is damaged, and no peer serves it", entry.Header.Slot)
 	} else if err != nil {
 		s.Logger.Error("cannot read a stored block; if it is damaged, the node fetches it from a peer", "rule", "NODE-STORE-3", "error", err)
 	}

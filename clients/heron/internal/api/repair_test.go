@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"runtime/debug"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 )
 
@@ -29,45 +30,52 @@ func (s *testServer) getBlockStatusCode(slot uint64) int {
 	return recorder.Code
 }
 
-// NODE-STORE-3 step 3 forbids a lasting 500. This is an expected failure: each case skips while
-// the 500 lasts, and fails on any other status and on a fatal error.
+func (s *testServer) checkBlockStatusCode(slot uint64, expectedStatus int) {
+	s.t.Helper()
+	if status := s.getBlockStatusCode(slot); status != expectedStatus {
+		s.t.Fatalf("status=%d for slot=%d, expected %d", status, slot, expectedStatus)
+	}
+}
+
+// NODE-STORE-3 step 3 forbids a lasting 500, also while finality stalls.
 func TestDamagedRecentBlockThatNoPeerServesStopsGiving500(t *testing.T) {
-	const (
-		stallSlots  = 64
-		instruction = "if known bug 326 is fixed, replace the skip with an assertion and update the README"
-	)
+	const stallSlots, repairTimeoutSlots = 64, 8
 	// The finalized snapshots are at slots 8 and 16, and the finalized block is at slot 19.
-	for name, slot := range map[string]uint64{"between the snapshots": 10, "after both snapshots": 17, "unfinalized": 20} {
+	for name, slot := range map[string]uint64{"between the snapshots": 10, "checkpoint": 16, "after both snapshots": 17, "finalized": 19, "unfinalized": 20} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestServer(t)
 			s.Logger = s.Core.Chain.Logger
 			blocks := s.network.Extend(s.network.Genesis, 21, true)
 			fixture.Import(t, s.Core.Chain, blocks...)
 			s.becomeReady()
-			if status := s.getBlockStatusCode(slot); status != http.StatusOK {
-				t.Fatalf("status=%d before the damage, expected 200", status)
-			}
+			s.checkBlockStatusCode(slot, http.StatusOK)
+			checkpointSnapshots := s.Core.Chain.Store.ListSnapshots()
 			s.zeroBlock(slot)
-			defer func() {
-				if fatalError := recover(); fatalError != nil {
-					t.Fatalf("fatal error=%v, expected none; %s\n%s", fatalError, instruction, debug.Stack())
-				}
-			}()
+			s.checkBlockStatusCode(slot, http.StatusInternalServerError)
 			for elapsedSlots := range stallSlots {
-				if status := s.getBlockStatusCode(slot); status != http.StatusInternalServerError {
-					t.Fatalf("status=%d after %d slots, expected 500; %s", status, elapsedSlots, instruction)
-				}
 				s.Core.Fetcher.RepairBlocks(t.Context(), elapsedSlots)
+				s.Core.Chain.Archive.MaintainStorage()
+				if elapsedSlots >= repairTimeoutSlots {
+					s.checkBlockStatusCode(slot, http.StatusGone)
+				}
 				s.network.Clock.Advance(s.network.Rules.Config.Slots(1))
 				s.becomeReady()
 			}
+			for _, id := range checkpointSnapshots {
+				if !slices.Contains(s.Core.Chain.Store.ListSnapshots(), id) {
+					t.Fatalf("the snapshot at slot=%d was deleted, expected it to stay (REQ-CHUNKS-2)", id.Slot)
+				}
+			}
+			if slot <= s.Core.Chain.GetView().Finalized.Header.Slot { // A restart discards an unfinalized block.
+				_, err := chain.Open(s.Core.Chain.Options, nil)
+				fixture.Check(t, err)
+			}
+			if count := len(s.Core.Chain.Store.ListDamagedBlocks()); count != 1 {
+				t.Fatalf("damaged block count=%d, expected 1 whose repair continues", count)
+			}
 			intact := blocks[slot-1].Block
 			fixture.Check(t, s.Core.Chain.Archive.RepairBlock(intact.Root, intact))
-			if status := s.getBlockStatusCode(slot); status != http.StatusOK {
-				t.Fatalf("status=%d after the repair with an intact copy, expected 200", status)
-			}
-			t.Skipf("known bug 326: the damaged block at slot=%d gave status=500 for %d slots with finalized slot=%d",
-				slot, stallSlots, s.Core.Chain.GetView().Finalized.Header.Slot)
+			s.checkBlockStatusCode(slot, http.StatusOK)
 		})
 	}
 }

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/proof"
@@ -187,13 +188,15 @@ func (a *Archive) describeDiskFailure(reason string, cause error) error {
 }
 
 // DiscardDamagedBlock turns a block that no peer serves into a gap in the history, which the backfill
-// closes once a peer has it (NODE-STORE-3). It keeps a block that a snapshot or a replay still needs.
-// An unreadable block may be the only intact copy, so it stays and the node exits.
+// closes once a peer has it (NODE-STORE-3). A block whose header a snapshot or the tree still needs
+// stays, marked as unavailable. Any other unreadable block may be the only intact copy, so it stays and the node exits.
 func (a *Archive) DiscardDamagedBlock(damaged store.DamagedBlock) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	slot := damaged.Header.Slot
 	if slot >= a.GetView().Checkpoint.Header.Slot || a.hasSnapshotBefore(slot+1) || !a.Store.IsCanonical(damaged.Root, slot) {
+		a.writeSnapshotAfter(damaged.Entry)
+		a.Store.MarkBlockUnavailable(damaged.Root)
 		return
 	}
 	if store.IsSystemError(damaged.Cause) {
@@ -202,6 +205,17 @@ func (a *Archive) DiscardDamagedBlock(damaged store.DamagedBlock) {
 	a.editHistory(func(batch *store.Batch, next *View) { a.deleteFromHistory(batch, next, damaged.Entry) })
 	a.Store.Sync()
 	a.Logger.Error("discarded a damaged block that no peer serves; the history has a gap until one does", "rule", "NODE-STORE-3", "slot", slot, "root", damaged.Root)
+}
+
+// writeSnapshotAfter saves the finalized state if a restart would otherwise replay damaged to reach it. The caller holds a.mutex.
+func (a *Archive) writeSnapshotAfter(damaged *store.Entry) {
+	view := a.GetView()
+	hasLaterSnapshot := slices.ContainsFunc(a.Store.ListSnapshots(), func(id store.SnapshotID) bool {
+		return id.Slot >= damaged.Header.Slot && id.Slot <= view.Finalized.Header.Slot && a.Store.IsCanonical(id.Root, id.Slot)
+	})
+	if damaged.Header.Slot <= view.Finalized.Header.Slot && !hasLaterSnapshot {
+		a.Store.WriteSnapshot(view.Finalized.GetSnapshotID(), view.FinalizedState)
+	}
 }
 
 // deleteFromHistory deletes a canonical block before the finalized one, and moves Earliest past it.

@@ -75,12 +75,15 @@ func (a *Archive) deleteExcessSnapshots(view *View, snapshots []store.SnapshotID
 	if config := &a.Rules.Config; config.Epoch(view.Head.Header.JustifiedSlot)+1 == config.Epoch(view.Head.Header.Slot) {
 		unfinalizedLimit++
 	}
+	checkpoints := a.ListCheckpoints(view)
 	for _, id := range snapshots {
 		isCanonical := a.Store.IsCanonical(id.Root, id.Slot)
+		// A snapshot from writeSnapshotAfter must not displace one that peers download.
+		isServed := slices.ContainsFunc(checkpoints, func(entry *store.Entry) bool { return entry.Root == id.Root })
 		switch {
 		case isCanonical && id.Slot > view.Finalized.Header.Slot && unfinalizedCount < unfinalizedLimit:
 			unfinalizedCount++
-		case isCanonical && id.Slot <= view.Finalized.Header.Slot && finalizedCount < maxFinalizedSnapshots:
+		case isCanonical && id.Slot <= view.Finalized.Header.Slot && (finalizedCount < maxFinalizedSnapshots || isServed):
 			finalizedCount++
 			oldestSlot = id.Slot
 		default:

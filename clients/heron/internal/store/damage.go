@@ -14,13 +14,15 @@ const maxDamagedBlocks = 64
 type damageList struct {
 	mutex sync.Mutex
 	roots []types.Root
+	// unavailableRoots lists those whose repair has timed out. They do not count toward maxDamagedBlocks.
+	unavailableRoots []types.Root
 }
 
 // recordReadError lists the block as damaged unless err is a resource error, and returns err.
 func (s *Store) recordReadError(entry *Entry, err error) error {
 	s.damaged.mutex.Lock()
 	defer s.damaged.mutex.Unlock()
-	if !IsResourceError(err) && len(s.damaged.roots) < maxDamagedBlocks && !slices.Contains(s.damaged.roots, entry.Root) {
+	if !IsResourceError(err) && len(s.damaged.roots) < maxDamagedBlocks+len(s.damaged.unavailableRoots) && !slices.Contains(s.damaged.roots, entry.Root) {
 		s.damaged.roots = append(s.damaged.roots, entry.Root)
 	}
 	return err
@@ -45,5 +47,24 @@ func (s *Store) ListDamagedBlocks() (blocks []DamagedBlock) {
 			}
 		}
 	}
+	s.damaged.mutex.Lock()
+	defer s.damaged.mutex.Unlock()
+	s.damaged.unavailableRoots = slices.DeleteFunc(s.damaged.unavailableRoots, func(root types.Root) bool { return !slices.Contains(s.damaged.roots, root) })
 	return blocks
+}
+
+// MarkBlockUnavailable records that the repair of a damaged block has timed out, until ListDamagedBlocks finds it intact or deleted.
+func (s *Store) MarkBlockUnavailable(root types.Root) {
+	s.damaged.mutex.Lock()
+	defer s.damaged.mutex.Unlock()
+	if !slices.Contains(s.damaged.unavailableRoots, root) {
+		s.damaged.unavailableRoots = append(s.damaged.unavailableRoots, root)
+	}
+}
+
+// IsBlockUnavailable reports whether MarkBlockUnavailable applies to root.
+func (s *Store) IsBlockUnavailable(root types.Root) bool {
+	s.damaged.mutex.Lock()
+	defer s.damaged.mutex.Unlock()
+	return slices.Contains(s.damaged.unavailableRoots, root)
 }
