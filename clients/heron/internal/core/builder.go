@@ -58,7 +58,7 @@ func (b *Builder) Prepare() time.Duration {
 	if b.core.IsSlotPast(5, 6) {
 		b.requestSums()
 	}
-	if !b.isPreviewer() || b.core.Sync.IsCatchingUp() || b.core.Sync.IsClockAhead() {
+	if !b.isPreviewer() || b.core.Sync.IsCatchingUp() {
 		return 0
 	}
 	if now := b.core.Chain.Clock.Monotonic(); now >= b.nextPreviewAt {

@@ -45,7 +45,7 @@ func (s *Signer) newBuildJob(request *wire.BuildRequest) *Job {
 	response, builder := &wire.BuildResponse{Slot: request.Slot}, s.core.Builder
 	respond := func() { s.connection.Send(wire.NewFrame(wire.KindBuildResponse, response)) }
 	isAdmitted := s.admitRequest(request.Slot, func(quota *requestQuota) *bounded.SlotCounter { return &quota.builds })
-	if !isAdmitted || s.core.Sync.IsClockAhead() {
+	if !isAdmitted {
 		respond()
 		return nil
 	}

@@ -97,8 +97,6 @@ type reportedStatus struct {
 	clockSlot int64
 	state     syncer.State
 	head      types.Root
-	// isClockAhead withholds the offers (SERVE-11).
-	isClockAhead bool
 }
 
 // signerUpdate is one call of Update. Its functions do their work at most once for all signers.
@@ -121,7 +119,7 @@ func (h *SignerHub) Update() {
 	h.mutex.Lock()
 	u.offers, h.offers = h.offers, nil
 	h.mutex.Unlock()
-	u.status = reportedStatus{isSent: true, clockSlot: c.Chain.GetClockSlot(), state: c.Sync.RefreshState(), isClockAhead: c.Sync.IsClockAhead()}
+	u.status = reportedStatus{isSent: true, clockSlot: c.Chain.GetClockSlot(), state: c.Sync.RefreshState()}
 	u.view = c.Chain.GetView()
 	if u.status.state == syncer.Ready {
 		u.status.head = u.view.Head.Root
@@ -147,12 +145,12 @@ func (u *signerUpdate) updateSigner(signer *Signer) {
 		frames = append(frames, wire.NewFrame(wire.KindCertified, &wire.Certified{Slot: highest.Data.Slot, BlockRoot: highest.Data.BlockRoot}))
 	}
 	offers := u.offers
-	if isNewlyReady || previous.isClockAhead {
+	if isNewlyReady {
 		offers = append(slices.Clip(offers), u.core.buildOffer(&u.view.Head.Header, u.view.HeadState))
 	}
 	var offerFrames []wire.Frame
 	for _, queued := range offers {
-		if isReady && !u.status.isClockAhead && queued != nil && queued.committee.HasGroup(signer.groupID) {
+		if isReady && queued != nil && queued.committee.HasGroup(signer.groupID) {
 			u.syncStore()
 			offerFrames = append(offerFrames, queued.frame)
 		}

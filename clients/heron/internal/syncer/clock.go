@@ -60,7 +60,8 @@ func (m *Machine) SurveyClocks() ClockSurvey {
 		return max(clockMs-ownMs, ownMs-clockMs) > maxClockDifferenceSlots*int64(m.config.SlotDurationMs)
 	}
 	for _, peer := range m.listLivePeers() {
-		byMember[peer.Member] = append(byMember[peer.Member], clockSample{m.getPeerClockMs(peer), 1})
+		clockMs := int64(min(peer.status.ClockMs, 1<<62)) + (m.getNow() - peer.receivedAt).Milliseconds()
+		byMember[peer.Member] = append(byMember[peer.Member], clockSample{clockMs, 1})
 	}
 	var samples []clockSample
 	var sampledStake uint64
@@ -72,50 +73,11 @@ func (m *Machine) SurveyClocks() ClockSurvey {
 	isReady, aheadStake := m.state == Ready, m.findMembers(m.isAhead).sumStakes(committee)
 	isBehind := m.behindMajority.updateCondition(isReady && 2*aheadStake > sampledStake, m.getNow(), m.config.Slots(1))
 	needsClockStake := isReady && types.IsOlder(m.Chain.GetView().Head.Header.Slot, m.config.SlotAt(ownMs), maxUnsampledHeadAgeSlots) && m.HasSigner()
-	isStalled := types.IsOlder(m.Chain.GetView().Head.Header.JustifiedSlot, m.config.SlotAt(ownMs), StallSlots)
-	needsLaggingStake := isStalled && slices.ContainsFunc(m.listLivePeers(), m.isLagging) && m.HasSigner()
-	needsSamples := isFar(peerClockMs) || m.period.isStakeUnmet || isBehind || needsClockStake || needsLaggingStake
+	needsSamples := isFar(peerClockMs) || m.period.isStakeUnmet || isBehind || needsClockStake
 	return ClockSurvey{
 		NeedsSamples:     needsSamples,
 		PeerClockMs:      peerClockMs,
 		NeedsMoreMembers: !state.IsTwoThirds(sampledStake, committee.GetTotalStake()) && needsSamples,
 		IsUnanimous:      !slices.ContainsFunc(samples, func(sample clockSample) bool { return isFar(sample.clockMs) }),
-	}
-}
-
-// getPeerClockMs implements the first sentence of NET-STATUS-2.
-func (m *Machine) getPeerClockMs(peer *peerState) int64 {
-	return int64(min(peer.status.ClockMs, 1<<62)) + (m.getNow() - peer.receivedAt).Milliseconds()
-}
-
-// maxClockLeadSlots is the limit of SERVE-11 for a peer's lag and for the age of the justified slot, and the interval of its warning.
-const maxClockLeadSlots = 8
-
-func (m *Machine) isLagging(peer *peerState) bool {
-	return m.Chain.Clock.NowMs()-m.getPeerClockMs(peer) > m.config.Slots(maxClockLeadSlots).Milliseconds()
-}
-
-// IsClockAhead reports whether the node must build and offer nothing, since a signer would take
-// those blocks for a confirmation of a wrong clock (SERVE-11).
-func (m *Machine) IsClockAhead() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.isClockAhead()
-}
-
-func (m *Machine) isClockAhead() bool {
-	view := m.Chain.GetView()
-	if !types.IsOlder(view.Head.Header.JustifiedSlot, m.Chain.GetClockSlot(), maxClockLeadSlots) {
-		return false
-	}
-	totalStake := view.HeadState.Committee.GetTotalStake()
-	twoFifths := totalStake/5*2 + (totalStake%5*2+4)/5 // Rounded up, without overflow.
-	return m.sumStakeShares(view.HeadState.Committee, 0, m.isLagging) >= twoFifths
-}
-
-func (m *Machine) warnIfClockIsAhead() {
-	if m.getNow() >= m.nextClockWarningAt && m.isClockAhead() {
-		m.nextClockWarningAt = m.getNow() + m.config.Slots(maxClockLeadSlots)
-		m.Chain.Logger.Warn("the node's clock is ahead of its peers, so it builds and offers no block; correct the clock", "rule", "SERVE-11", "clock_slot", m.Chain.GetClockSlot())
 	}
 }

@@ -94,7 +94,7 @@ type Machine struct {
 	period                      syncingPeriod
 	stateChangeCount            uint64
 	// These times limit the rate of log records.
-	nextPinErrorAt, nextConflictErrorAt, nextClockWarningAt time.Duration
+	nextPinErrorAt, nextConflictErrorAt time.Duration
 }
 
 // NewMachine returns a machine in the syncing state.
@@ -178,7 +178,6 @@ func (m *Machine) Tick() {
 	m.updateUpgradeState()
 	m.expireReadiness()
 	m.logUnavailablePin()
-	m.warnIfClockIsAhead()
 	now := m.getNow()
 	maps.DeleteFunc(m.exclusions, func(_ types.EdKey, excluded exclusion) bool { return now >= excluded.until })
 	maps.DeleteFunc(m.slowUntil, func(_ Peer, until time.Duration) bool { return now >= until })

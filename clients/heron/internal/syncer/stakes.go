@@ -138,23 +138,18 @@ func (m *Machine) ComputeReachedAgeMs(horizon uint64) uint64 {
 }
 
 // computeClockStake weights each member's stake by the share of its live nodes, this one included, that are current.
-func (m *Machine) computeClockStake(nowMs int64, committee *state.Committee) uint64 {
-	return m.sumStakeShares(committee, 1, func(peer *peerState) bool { return m.isCurrent(peer, nowMs) })
-}
-
-// sumStakeShares weights each member's stake by the share of its live nodes that count. ownCount is 1 if this node does, and otherwise 0.
-func (m *Machine) sumStakeShares(committee *state.Committee, ownCount uint64, isCounted peerFilter) (stake uint64) {
-	var liveCounts, selectedCounts [types.MaxMembers]uint64
-	liveCounts[m.Member], selectedCounts[m.Member] = 1, ownCount
+func (m *Machine) computeClockStake(nowMs int64, committee *state.Committee) (stake uint64) {
+	var liveCounts, currentCounts [types.MaxMembers]uint64
+	liveCounts[m.Member], currentCounts[m.Member] = 1, 1
 	for _, peer := range m.listLivePeers() {
 		liveCounts[peer.Member]++
-		if isCounted(peer) {
-			selectedCounts[peer.Member]++
+		if m.isCurrent(peer, nowMs) {
+			currentCounts[peer.Member]++
 		}
 	}
-	for member, selectedCount := range selectedCounts {
-		if selectedCount > 0 {
-			high, low := bits.Mul64(committee.GetMemberStake(uint64(member)), selectedCount)
+	for member, currentCount := range currentCounts {
+		if currentCount > 0 {
+			high, low := bits.Mul64(committee.GetMemberStake(uint64(member)), currentCount)
 			share, _ := bits.Div64(high, low, liveCounts[member])
 			stake += share
 		}
