@@ -14,11 +14,13 @@ The first fix wrongly took every system error for a temporary one, and retried w
 
 Five tests failed without their fixes: `TestDamagedFinalizedBlockIsFetchedAgain`, `TestSnapshotThatARequestFindsDamagedIsWrittenAgain`, `TestUnreadableBlockIsFetchedAgainOrFatal`, `TestDamagedBlockThatNoPeerHasBecomesAGapUntilItIsBackfilled` and `TestUnreadableSnapshotIsDeletedUnlessItIsTheOldest`. `damaged_block_never_repaired.py` passes. So does `unreadable_block_is_never_repaired.py` with its controls: by an exit where the whole file is unreadable, and by the gap with pruned peers.
 
-The cost: a gap also removes the intact transfers and the finality proof of its block. A block that is not older than both finalized snapshots cannot become a gap. If no peer has it, it gives 500 until finality moves on, which in a stall has no limit.
+The cost: a gap also removes the intact transfers and the finality proof of its block.
 
-That case is still open, and breaks NODE-STORE-3 step 3. An exit after the repair timeout takes one line, but a partition of 8 slots would then cost the store. In an experiment with snapshots at slots 8 and 16 and finality at 19, a store with a damaged block 17 did not open again. Its only cure drops the held transfers, whereas the running node has the state in memory and repairs the block once a peer returns. With block 10 damaged the store opened, so each request could stop the node again. A gap removes a block that a replay needs. A full fix would first write a snapshot past a finalized block and delete the older ones, and needs another path for an unfinalized block; that was not tried.
+A block that is not older than both finalized snapshots cannot become a gap, and at first it gave 500 for as long as finality stalled. An exit was rejected: a partition of 8 slots would have cost the store, which did not open with a damaged block after its last snapshot. Such a block now gives 410 after the same 8 slots, while its header stays and its repair continues. If a restart would replay it, the node first writes its finalized state from memory as a snapshot, beside the two that peers download. An unfinalized block is kept too, since signers may be locked on it.
 
-`TestDamagedRecentBlockThatNoPeerServesStopsGiving500` shows the case through the API handler, for a block between the snapshots, one after both and an unfinalized one. Each gives 500 for 64 slots and 200 after a repair with an intact copy, and skips with "known bug 326". It fails once the 500 ends: all three cases failed with a trial exit, and the first with a trial gap.
+`TestDamagedRecentBlockThatNoPeerServesStopsGiving500` failed without that fix for each of five positions of the block. It also opens the store again. On real processes with all peers down, the block and the feed went from 500 to 410, the node restarted, and both gave 200 once the peers returned. The earlier program stayed at 500.
+
+The cost: one more snapshot, and a 410 for a slot above `earliest_slot`. A restart before the snapshot is written still fails with a clear error if it must replay the block.
 
 ## coot
 
