@@ -67,11 +67,13 @@ func (s *Store) checkContinuation(endSlot uint64, blocks []*types.SignedBlock) e
 		if block.Header == *finalized || block.Header.ParentRoot == finalized.ComputeRoot() {
 			return nil
 		}
-		_, err := s.getEntry(block.Header.ParentRoot)
-		if err == nil || block.Header.Slot <= finalized.Slot {
-			return chain.NewFinalityConflict(finalized)
-		} else if !errors.Is(err, chain.ErrNotFound) {
+		parent, err := s.getEntry(block.Header.ParentRoot)
+		if err != nil && !errors.Is(err, chain.ErrNotFound) {
 			return err
+		}
+		// A stored parent after finalized.Slot is an unfinalized block, and shows no conflict.
+		if block.Header.Slot <= finalized.Slot || err == nil && parent.Signed.Header.Slot <= finalized.Slot {
+			return chain.NewFinalityConflict(finalized)
 		}
 	}
 	return nil
