@@ -88,10 +88,13 @@ func (f *fetch) fetchAnchor() (*types.CheckpointAnchor, error) {
 
 // checkAnchorDescent fails if a verified anchor is shown not to descend from the finalized block (SYNC-JUMP-4).
 func (f *fetch) checkAnchorDescent(anchor *types.CheckpointAnchor) error {
-	finalized := f.node.GetView().GetFinalized()
+	view := f.node.GetView()
+	finalized := view.GetFinalized()
 	isDecided, err := chain.CheckAnchorDescent(anchor, finalized)
 	if !isDecided && f.status.EarliestSlot <= finalized.Header.Slot {
-		_, err = requestOne[types.SignedBlock](f, wire.RequestAncestors, &wire.AncestorsRequest{Root: finalized.Root, Count: 1})
+		err = f.checkBlockAvailable(finalized.Root)
+	} else if !isDecided {
+		err = f.checkMembersHaveFinalized(f.ctx, view)
 	}
 	if errors.Is(err, wire.ErrUnavailable) {
 		err = chain.NewFinalityConflict(&finalized.Header)
@@ -102,6 +105,42 @@ func (f *fetch) checkAnchorDescent(anchor *types.CheckpointAnchor) error {
 		})
 	}
 	return err
+}
+
+func (f *fetch) checkBlockAvailable(root types.Root) error {
+	_, err := requestOne[types.SignedBlock](f, wire.RequestAncestors, &wire.AncestorsRequest{Root: root, Count: 1})
+	return err
+}
+
+// checkMembersHaveFinalized returns wire.ErrUnavailable if members with more than a third of the stake lack the
+// finalized block of view, although their history covers its slot (SYNC-JUMP-4, step 3). It returns as soon as
+// the open requests cannot change the result.
+func (s *Syncer) checkMembersHaveFinalized(ctx context.Context, view *chain.View) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type response struct {
+		member uint64
+		err    error
+	}
+	// Excluded peers count too, because the refusal of their own anchors excludes them.
+	statuses, finalized, voters := s.peers.ListStatuses(), view.GetFinalized(), view.HeadSchedule.Committee
+	responses, mayLackBlock, lacksBlock := make(chan response, len(statuses)), map[uint64]bool{}, map[uint64]bool{}
+	for _, status := range statuses {
+		if status.IsLive && status.EarliestSlot <= finalized.Header.Slot && status.FinalizedHorizon > view.FinalizedHorizon && !mayLackBlock[status.Member] {
+			mayLackBlock[status.Member] = true
+			current := &fetch{Syncer: s, ctx: ctx, status: &status}
+			s.fetches.Go(func() { responses <- response{status.Member, current.checkBlockAvailable(finalized.Root)} })
+		}
+	}
+	for ExceedsThird(SumStake(voters, mayLackBlock), voters.GetActiveStake()) {
+		received := <-responses
+		lacksBlock[received.member] = errors.Is(received.err, wire.ErrUnavailable)
+		mayLackBlock[received.member] = lacksBlock[received.member]
+		if ExceedsThird(SumStake(voters, lacksBlock), voters.GetActiveStake()) {
+			return wire.ErrUnavailable
+		}
+	}
+	return ctx.Err()
 }
 
 // partitionByHead separates the peers whose head has reached anchorSlot from those that are joining too.
