@@ -72,9 +72,12 @@ func (p *Pool) CheckAbsence(ctx context.Context, coverage Coverage) error {
 	case sample.isStallPending:
 		cure = errStallPending
 	case sample.HasOwnNode:
+		p.statusWaitCount.Add(1)
 		cure = errors.New("no own node has heard from its peers since the request (reached_age_ms); repeat the request in a slot")
 	case int64(coverage.FinalizedSlot) > p.getSlotAt(time.Now()):
 		cure = errors.New("this machine's clock is behind the chain; correct it")
+	case sample.hasOwnNodeTimeout:
+		cure = fmt.Errorf("an own node has not answered within timeout=%s; check that node and the link to it", p.getProbeTimeout())
 	case p.nodes[0].isOwn:
 		cure = errors.New("no own node is ready and reports reached_stake and voting stake above a third of total_stake; restore one's connections, start the stopped signers, or upgrade it")
 	default:
@@ -112,7 +115,7 @@ func (p *Pool) RetryInconclusive(ctx context.Context, search func() error) error
 	if p.options.Verifier == nil {
 		return ErrNoVerifier
 	}
-	deadline := time.Now().Add(max(inconclusiveRetrySlots*time.Duration(p.options.Verifier.chain.Config.SlotDurationMs)*time.Millisecond, minInconclusiveRetry))
+	deadline := time.Now().Add(max(p.getInconclusiveRetryDuration(), minInconclusiveRetry))
 	err := search()
 	for errors.Is(err, ErrInconclusive) && (time.Now().Before(deadline) || errors.Is(err, errStallPending)) && Sleep(ctx, PollInterval) == nil {
 		previous := err
@@ -122,6 +125,27 @@ func (p *Pool) RetryInconclusive(ctx context.Context, search func() error) error
 		}
 	}
 	return err
+}
+
+func (p *Pool) getInconclusiveRetryDuration() time.Duration {
+	return inconclusiveRetrySlots * time.Duration(p.options.Verifier.chain.Config.SlotDurationMs) * time.Millisecond
+}
+
+// WithQueryTimeout returns a context that ends after timeout, with context.DeadlineExceeded as its cause. It lasts two
+// slots longer if meanwhile a CheckAbsence has lacked only the next statuses of an own node's peers (NET-STATUS-1).
+func (p *Pool) WithQueryTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	initialCount := p.statusWaitCount.Load()
+	timer := time.AfterFunc(timeout, func() {
+		if p.statusWaitCount.Load() != initialCount {
+			_ = Sleep(ctx, p.getInconclusiveRetryDuration()) // It fails only if ctx has already ended.
+		}
+		cancel(context.DeadlineExceeded)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }
 
 // History describes the blocks that the nodes of a pool keep.

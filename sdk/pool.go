@@ -25,6 +25,8 @@ type Pool struct {
 	watcher    watcher
 	sampler    finalitySampler
 	hasBacklog atomic.Bool
+	// statusWaitCount counts the calls of CheckAbsence that lacked only statuses from after their request.
+	statusWaitCount atomic.Uint64
 
 	mutex sync.Mutex // Guards the next fields and poolNode.failedAt, and is never held during a request.
 	// current is in use if isSelected. Otherwise the next call searches for a node, because of failure.

@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -24,6 +25,8 @@ type FinalitySample struct {
 	isStallPending bool
 	// statusTime is the latest time at which such a node's peers had no later proof. It may have been cut off since.
 	statusTime time.Time
+	// hasOwnNodeTimeout is set if a request to an own node has exceeded the probe timeout.
+	hasOwnNodeTimeout bool
 }
 
 type timedSample struct {
@@ -78,7 +81,7 @@ func (p *Pool) SampleFinality(ctx context.Context) (result FinalitySample, err e
 	if p.options.Verifier == nil {
 		return result, ErrNoVerifier
 	}
-	probeContext, cancel := context.WithTimeout(ctx, p.getProbeTimeout())
+	probeContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	candidates, _ := p.listCandidates(nil)
 	sample, rest := splitSample(candidates)
@@ -92,6 +95,7 @@ func (p *Pool) SampleFinality(ctx context.Context) (result FinalitySample, err e
 		answer := <-answers
 		result.HighestSlot = max(result.HighestSlot, answer.HighestSlot)
 		result.HasOwnNode, result.isStallPending = result.HasOwnNode || answer.HasOwnNode, result.isStallPending || answer.isStallPending
+		result.hasOwnNodeTimeout = result.hasOwnNodeTimeout || answer.hasOwnNodeTimeout
 		if answer.statusTime.After(result.statusTime) {
 			result.statusTime = answer.statusTime
 		}
@@ -102,15 +106,23 @@ func (p *Pool) SampleFinality(ctx context.Context) (result FinalitySample, err e
 	return result, context.Cause(ctx)
 }
 
+// readFinality gives each of its two steps the probe timeout.
 func (p *Pool) readFinality(ctx context.Context, node *poolNode) FinalitySample {
 	// The state is read first, because a proof from before the node was ready may be old.
-	statusTime, isBelieved := p.readStatusTime(ctx, node)
-	record, err := p.options.Verifier.getFinalizedRecord(ctx, node.client)
+	statusContext, cancelStatus := context.WithTimeout(ctx, p.getProbeTimeout())
+	defer cancelStatus()
+	statusTime, isBelieved := p.readStatusTime(statusContext, node)
+	if !isBelieved && errors.Is(statusContext.Err(), context.DeadlineExceeded) {
+		return FinalitySample{hasOwnNodeTimeout: node.isOwn}
+	}
+	proofContext, cancelProof := context.WithTimeout(ctx, p.getProbeTimeout())
+	defer cancelProof()
+	record, err := p.options.Verifier.getFinalizedRecord(proofContext, node.client)
 	if err != nil {
-		return FinalitySample{}
+		return FinalitySample{hasOwnNodeTimeout: node.isOwn && errors.Is(proofContext.Err(), context.DeadlineExceeded)}
 	}
 	isRecent := record.SourceHeader.Slot > 0 && p.isNextProofDue(record.Proof)
-	return FinalitySample{record.SourceHeader.Slot, isBelieved && !isRecent, isBelieved && isRecent, statusTime}
+	return FinalitySample{HighestSlot: record.SourceHeader.Slot, HasOwnNode: isBelieved && !isRecent, isStallPending: isBelieved && isRecent, statusTime: statusTime}
 }
 
 // readStatusTime returns when an own node last heard from a member of every quorum. One cut-off or diverged
@@ -119,13 +131,14 @@ func (p *Pool) readStatusTime(ctx context.Context, node *poolNode) (statusTime t
 	if !node.isOwn {
 		return time.Time{}, false
 	}
+	hasVotes := make(chan bool, 1)
+	go func() {
+		votes, err := node.client.GetParticipation(ctx)
+		hasVotes <- err == nil && votes.AbsentStake < votes.TotalStake-votes.TotalStake/3
+	}()
 	probeTime := time.Now()
 	result := p.probeNode(ctx, node)
-	if !result.hasQuorumOverlap() || result.status.ReachedAgeMs >= math.MaxUint32 {
-		return time.Time{}, false
-	}
-	votes, err := node.client.GetParticipation(ctx)
-	if err != nil || votes.AbsentStake >= votes.TotalStake-votes.TotalStake/3 {
+	if !<-hasVotes || !result.hasQuorumOverlap() || result.status.ReachedAgeMs >= math.MaxUint32 {
 		return time.Time{}, false
 	}
 	return probeTime.Add(-time.Duration(result.status.ReachedAgeMs) * time.Millisecond), true

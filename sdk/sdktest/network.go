@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/networkdir"
@@ -47,6 +48,13 @@ type Network struct {
 // NewNetwork returns a network at its genesis, with slots of one second, that finalizes single blocks.
 func NewNetwork(seed uint64, nodeCount int) *Network {
 	return buildNetwork(seed, nodeCount, newLayout())
+}
+
+// NewNetworkWithSlotDuration returns a network of one node whose slots last for slotDuration.
+func NewNetworkWithSlotDuration(slotDuration time.Duration) *Network {
+	layout := newLayout()
+	layout.Config.SlotDurationMs = uint64(slotDuration.Milliseconds())
+	return buildNetwork(1, 1, layout)
 }
 
 // NewEpochNetwork returns a network of one node, with one checkpoint in each epoch. Only

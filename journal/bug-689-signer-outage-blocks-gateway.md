@@ -1,0 +1,19 @@
+# Bug 689: with two thirds of the signers stopped, a bank can neither submit nor query
+
+Found by an independent test of the bank's tools (model-labelled).
+
+## How it showed
+
+With three of four signers killed and every node connected, a payment got no answer. Health and the lookup of a settled incoming payment got 503.
+
+## Cause
+
+The fix of bug 640 believes an own node only if more than a third of the stake votes on its branch.
+
+## Fix
+
+**Open.** Groups that their member reports as detached could count as not voting elsewhere. That is unsound: a node that is cut off from the rest of its member reports that member's other groups as detached too (GRID-ABSENT-2), and the payment of bug 640 would be made twice again. Requiring the whole `reached_stake` as well fails for a site with one node of each member. A fix needs evidence from the nodes that tells a stopped signer from an unreachable one.
+
+## Test
+
+`TestStallIsConfirmedWithThreeQuartersOfTheSignersStopped` in `sdk` is the expected failure.
