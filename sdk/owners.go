@@ -52,13 +52,14 @@ func (v *Verifier) RefreshOwners(ctx context.Context, client *Client) ([]Owner, 
 	return v.GetOwners(), nil
 }
 
-// ReadCurrentOwners is RefreshOwners with the keys of the node's finalized state. It downloads every account.
-func (v *Verifier) ReadCurrentOwners(ctx context.Context, client *Client) ([]Owner, error) {
+// ReadCurrentOwners is RefreshOwners with the keys of the node's finalized state, which may be old: check
+// finalizedSlot. It downloads every account.
+func (v *Verifier) ReadCurrentOwners(ctx context.Context, client *Client) (owners []Owner, finalizedSlot uint64, err error) {
 	table := ownerTable{appliesRotations: true}
 	if err := v.extendOwnerTable(ctx, client, &table); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return table.owners, nil
+	return table.owners, table.slot, nil
 }
 
 func (v *Verifier) extendOwnerTable(ctx context.Context, client *Client, table *ownerTable) error {

@@ -86,7 +86,7 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 	ctx, cancel := context.WithCancelCause(command.Context())
 	defer cancel(nil)
 	if files, hasOnlyFiles := outboxOptions.Keys.(*sdk.KeyFiles); hasOnlyFiles {
-		startKeyOwnerCheck(ctx, files, outboxOptions.Nodes, f.member, cancel)
+		options.CheckMember = startKeyOwnerCheck(ctx, files, outboxOptions.Nodes, f.member, cancel)
 	}
 	if ctx.Err() != nil {
 		return getWrongMemberError(ctx)

@@ -5,8 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"puddlewick.example/puddlewick/sdk"
+)
+
+const (
+	// memberCheckStartTimeout bounds how long the check of --member delays the gateway's start.
+	memberCheckStartTimeout = 5 * time.Second
+	memberCheckInterval     = time.Second
 )
 
 // wrongMemberError reports a mistyped --member, with which the gateway would serve another bank's incoming payments.
@@ -18,32 +26,75 @@ func getWrongMemberError(ctx context.Context) error {
 	return cause.error
 }
 
-// startKeyOwnerCheck cancels ctx if files has only other members' keys. Without a genesis key it needs the
-// finalized state. It returns after one attempt to read that, and repeats a failed one in the background.
-func startKeyOwnerCheck(ctx context.Context, files *sdk.KeyFiles, nodes *sdk.Pool, member uint64, cancel context.CancelCauseFunc) {
-	checkOwners := func(owners []sdk.Owner) (isKnown bool) {
-		isKnown, err := checkKeyOwner(files, owners, member)
-		if err != nil {
-			cancel(wrongMemberError{err})
-		}
-		return isKnown
-	}
-	verifier := nodes.GetVerifier()
-	if checkOwners(verifier.GetOwners()) {
-		return
-	}
+// startKeyOwnerCheck cancels ctx if files has only other members' keys. Without a genesis key it needs a finalized
+// state that has one of the keys or is current. After a failed request or memberCheckStartTimeout it
+// continues in the background. checkMember returns an error until the check has passed.
+func startKeyOwnerCheck(ctx context.Context, files *sdk.KeyFiles, nodes *sdk.Pool, member uint64, cancel context.CancelCauseFunc) (checkMember func() error) {
+	check := &keyOwnerCheck{files: files, nodes: nodes, member: member, coverage: sdk.Coverage{RequestTime: time.Now()}}
+	check.lastError.Store(new(errors.New("no node has served its state yet")))
 	attempted := make(chan struct{})
 	markAttempted := sync.OnceFunc(func() { close(attempted) })
 	go func() {
 		defer markAttempted()
-		// The gateway's own requests meet a permanent error too, and report it.
-		_ = nodes.Retry(ctx, func(error) { markAttempted() }, func() error {
-			owners, err := sdk.Call(ctx, nodes, func(client *sdk.Client) ([]sdk.Owner, error) { return verifier.ReadCurrentOwners(ctx, client) })
-			checkOwners(owners)
-			return err
-		})
+		for ctx.Err() == nil {
+			err := check.compareKeys(ctx)
+			check.lastError.Store(&err)
+			if err == nil {
+				return
+			}
+			if _, isWrongMember := errors.AsType[wrongMemberError](err); isWrongMember {
+				cancel(err)
+			}
+			if !errors.Is(err, sdk.ErrInconclusive) {
+				markAttempted()
+			}
+			_ = sdk.Sleep(ctx, memberCheckInterval) // The loop tests ctx.
+		}
 	}()
-	<-attempted
+	select {
+	case <-attempted:
+	case <-time.After(memberCheckStartTimeout):
+	}
+	return func() error {
+		if err := *check.lastError.Load(); err != nil {
+			return fmt.Errorf("--member=%d is not checked against --key yet, which needs a node with a current finalized state: %w", member, err)
+		}
+		return nil
+	}
+}
+
+// keyOwnerCheck is the state of startKeyOwnerCheck. Only lastError is shared between goroutines.
+type keyOwnerCheck struct {
+	files  *sdk.KeyFiles
+	nodes  *sdk.Pool
+	member uint64
+	// coverage has the slot of the latest state that was read and has none of the keys.
+	coverage  sdk.Coverage
+	lastError atomic.Pointer[error]
+}
+
+// compareKeys returns nil if the member owns one of the keys, or the current state has none of them.
+func (c *keyOwnerCheck) compareKeys(ctx context.Context) error {
+	verifier := c.nodes.GetVerifier()
+	if isKnown, err := checkKeyOwner(c.files, verifier.GetOwners(), c.member); isKnown {
+		return err
+	}
+	owners, err := sdk.Call(ctx, c.nodes, func(client *sdk.Client) ([]sdk.Owner, error) {
+		header, err := verifier.GetFinalizedHeader(ctx, client)
+		if err != nil || header.Slot <= c.coverage.FinalizedSlot {
+			return nil, err
+		}
+		owners, slot, err := verifier.ReadCurrentOwners(ctx, client)
+		c.coverage.FinalizedSlot = max(c.coverage.FinalizedSlot, slot)
+		return owners, err
+	})
+	if err != nil {
+		return err
+	}
+	if isKnown, err := checkKeyOwner(c.files, owners, c.member); isKnown {
+		return err
+	}
+	return c.nodes.CheckAbsence(ctx, c.coverage)
 }
 
 // checkKeyOwner accepts keys of accounts that owners does not have yet. isKnown is false if it has none of them.
@@ -55,7 +106,7 @@ func checkKeyOwner(files *sdk.KeyFiles, owners []sdk.Owner, member uint64) (isKn
 		if owner.Member == member {
 			return true, nil
 		}
-		err = fmt.Errorf("--member=%d, expected %d, which owns account=%d of --key", member, owner.Member, account)
+		err = wrongMemberError{fmt.Errorf("--member=%d, expected %d, which owns account=%d of --key", member, owner.Member, account)}
 	}
 	return err != nil, err
 }

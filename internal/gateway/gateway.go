@@ -20,7 +20,7 @@ import (
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
 
-// Options configures a Gateway. Only Mapping and APITokenExpiry are optional.
+// Options configures a Gateway. Only Mapping, APITokenExpiry and CheckMember are optional.
 type Options struct {
 	Config   types.Config
 	Currency paymentfile.Currency
@@ -34,6 +34,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// APITokenExpiry returns when nodes start to refuse the token of Nodes. It is nil without a token.
 	APITokenExpiry func() time.Time
+	// CheckMember returns an error while Members may name another bank. It must not block.
+	CheckMember func() error
 }
 
 // Gateway is an http.Handler.
@@ -114,6 +116,17 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	writer.Header().Set("Cache-Control", "no-store")
 	g.router.ServeHTTP(writer, request)
+}
+
+// requireCheckedMember guards every answer that depends on Members.
+func (g *Gateway) requireCheckedMember() error {
+	if g.CheckMember == nil {
+		return nil
+	}
+	if err := g.CheckMember(); err != nil {
+		return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v", err)
+	}
+	return nil
 }
 
 func (g *Gateway) serveRoute(r route, writer http.ResponseWriter, request *http.Request) {

@@ -99,6 +99,9 @@ func (g *Gateway) getLagLimit() time.Time {
 }
 
 func (g *Gateway) getHealth(writer http.ResponseWriter, request *http.Request) error {
+	if err := g.requireCheckedMember(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(request.Context(), nodeTimeout)
 	defer cancel()
 	err := g.Outbox.CheckFile()

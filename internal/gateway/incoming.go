@@ -49,6 +49,9 @@ func (g *Gateway) listCredits(writer http.ResponseWriter, request *http.Request)
 	if !slices.Contains(g.Members, member) || len(g.Members) > 1 && !p.query.Has("member") {
 		return gatewayapi.NewError(gatewayapi.ErrMalformedRequest, "member=%q, expected one of %v", p.query.Get("member"), g.Members)
 	}
+	if err := g.requireCheckedMember(); err != nil {
+		return err
+	}
 	isAdmitted := g.feedPermits.TryAcquire(1)
 	if !isAdmitted {
 		return gatewayapi.NewError(gatewayapi.ErrRateLimited, "%d readers of incoming payments are in progress, which is the limit", maxFeedReaderCount)
