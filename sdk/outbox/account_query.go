@@ -18,6 +18,8 @@ const (
 	queryConcurrency = 8
 	// maxAccountQueries bounds how long they delay the next submission.
 	maxAccountQueries = 64
+	// maxKeyProofLag allows for correct nodes that finalize a block at slightly different times.
+	maxKeyProofLag = time.Second
 )
 
 // accountQuery fetches what a chain needs before its next submission: the node's queue, or else a signer.
@@ -86,9 +88,34 @@ func (o *Outbox) findKeyAtOtherNodes(ctx context.Context, client *sdk.Client, q 
 		if publicKey == q.publicKey {
 			continue
 		}
-		if signer, err := o.findSigner(q.sender, publicKey); !errors.Is(err, sdk.ErrKeyNotFound) {
+		signer, err := o.findSigner(q.sender, publicKey)
+		if errors.Is(err, sdk.ErrKeyNotFound) {
+			continue
+		}
+		if !o.isKeyFinalized(ctx, client, q.sender, q.publicKey) { // Otherwise the other node may report a retired key.
 			q.publicKey, q.signer, q.keyError = publicKey, signer, err
-			return
+		}
+		return
+	}
+}
+
+// isKeyFinalized reports whether client proves that account has publicKey, and no sampled node proves a later block.
+func (o *Outbox) isKeyFinalized(ctx context.Context, client *sdk.Client, account uint64, publicKey types.EdKey) bool {
+	sample, err := o.nodes.SampleFinality(ctx)
+	if err != nil {
+		return false
+	}
+	deadline := time.Now().Add(maxKeyProofLag)
+	for {
+		proved, err := o.verifier.GetAccount(ctx, client, account)
+		if err != nil || proved.PublicKey != publicKey {
+			return false
+		}
+		if proved.Slot >= sample.HighestSlot {
+			return true
+		}
+		if time.Now().After(deadline) || sdk.Sleep(ctx, sdk.PollInterval) != nil {
+			return false
 		}
 	}
 }

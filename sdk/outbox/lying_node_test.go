@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -25,6 +27,27 @@ func TestNodeThatReportsAFalseRotationIsLeft(t *testing.T) {
 		f.Nodes[1].SetBehavior(sdktest.Behavior{IsPaused: true})
 		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 1)
 		f.acknowledge(box, batch)
+		f.finalize(box, batch)
+	})
+}
+
+func TestRetiredKeyAtAnotherNodeDoesNotHideAMissingKey(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		keys := &keysWithout{Keys: f.Network}
+		f.keys = keys
+		f.Nodes[1].SetBehavior(replaceInResponses("/accounts/", `"public_key":"\w+"`, `"public_key":"`+ssz.FormatHex(f.GetAccountKey(0)[32:])+`"`))
+		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 1)
+		f.RotateAccountKey(0)
+		f.advanceSlots(2)
+		keys.hidden.Store(types.EdKey(f.GetAccountKey(0)[32:]))
+		stop := f.runHealthySlots()
+		_, sendError := f.trySend(box, batch, outbox.StageFinalized)
+		_, enqueueError := box.Enqueue(f.t.Context(), newPayments(0, 10, 1))
+		stop()
+		if !errors.Is(sendError, sdk.ErrKeyNotFound) || !errors.Is(enqueueError, sdk.ErrKeyNotFound) {
+			f.t.Fatalf("sendError=%v and enqueueError=%v, expected ErrKeyNotFound in both", sendError, enqueueError)
+		}
+		keys.hidden.Store(types.EdKey{})
 		f.finalize(box, batch)
 	})
 }
