@@ -12,7 +12,7 @@ With only a rotated key of member 0, `gateway --member 1` started and served.
 
 ## Fix
 
-If no key is in the genesis, the gateway compares them with the proved finalized state before it serves. If no node answers, it starts, repeats the check in the background and exits on a mismatch. Keys of no finalized account are still accepted.
+If no key is in the genesis, the gateway compares them with the proved finalized state before it serves. If no node answers, it starts, repeats the check in the background and exits on a mismatch. Keys of no finalized account are still accepted. Bugs 688 and 692 followed from this fix.
 
 ## Test
 

@@ -105,7 +105,9 @@ func newFeedCommand() *cobra.Command {
 		if err := terminatePartialLine(command.OutOrStdout()); err != nil {
 			return err
 		}
+		var finalizedSlot uint64
 		handlePage := func(page sdk.FeedPage) error {
+			finalizedSlot = page.FinalizedSlot
 			err := c.printFeedPage(command.OutOrStdout(), page, *isJSON)
 			if err != nil || *cursorPath == "" || page.NextCursor == position.Cursor {
 				return err
@@ -120,6 +122,9 @@ func newFeedCommand() *cobra.Command {
 		}
 		if !*isFollowing {
 			_, err = nodes.ReadFeed(command.Context(), position.Member, position.Cursor, handlePage)
+			if err == nil {
+				c.warnIfStale(command, nodes, finalizedSlot)
+			}
 			return err
 		}
 		err = nodes.FollowFeed(command.Context(), position.Member, position.Cursor, handlePage)

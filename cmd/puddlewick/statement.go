@@ -72,6 +72,9 @@ func newStatementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if request.IsOpenEnded {
+			c.warnIfStale(command, nodes, result.Closing.Slot)
+		}
 		return writeOutput(command, *outputPath, func(output io.Writer) error {
 			switch {
 			case *isJSON:
