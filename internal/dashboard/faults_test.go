@@ -268,3 +268,23 @@ func TestRejectedTransferDoesNotAnswerForItsUETR(t *testing.T) {
 		t.Errorf("card=%+v, expected a refresh and a notice about other accounts", result)
 	}
 }
+
+// With 10 peers, a node reaches a quarter of 40 members.
+func TestNodeWithRecentCertificateIsNotIsolated(t *testing.T) {
+	for _, test := range []struct{ justifiedSlot, finalizedSlot uint64 }{{0, 99}, {99, 80}, {90, 80}} {
+		f := newFixture(40)
+		for index := range f.nodes {
+			f.setPosition(index, f.headers[100], f.headers[test.finalizedSlot])
+			node := &f.nodes[index]
+			node.ReachedStake, node.TotalStake, node.Head.Header.JustifiedSlot = 10, 40, test.justifiedSlot
+		}
+		v := f.buildView()
+		expectEqual(t, "ready count", v.ReadyCount, 40)
+		expectEqual(t, "search warning", f.getSearchWarning(), "")
+		expectedTitle := "Finality has stalled"
+		if test.finalizedSlot == 99 {
+			expectedTitle = "Finalizing"
+		}
+		expectEqual(t, "verdict", v.Verdict.Title, expectedTitle)
+	}
+}

@@ -20,6 +20,8 @@ const (
 	concurrentPolls  = 1024
 	maxSearchClients = 3
 	unknownClient    = "unknown"
+	// maxCertificateAgeSlots is the age of the certificate in the head, which is for its parent, after the longest normal gap.
+	maxCertificateAgeSlots = health.MaxEmptySlots + 2
 )
 
 // nodeState is a node's answer to one poll. If err is not nil, Position is zero.
@@ -37,8 +39,10 @@ func (n *nodeState) hasHead() bool      { return n.Head.Root != types.Root{} }
 func (n *nodeState) hasFinalized() bool { return n.Finalized.Root != types.Root{} }
 
 // isIsolated reports whether a ready node reaches so little stake that the rest can finalize without it (NET-STATUS-5).
-func (n *nodeState) isIsolated() bool {
-	return n.State == sdk.NodeReady && n.TotalStake > 0 && n.ReachedStake <= n.TotalStake/3
+// The reached stake counts only direct peers, so a recent certificate, which needs two thirds of the stake, overrides it.
+func (o *observation) isIsolated(node *nodeState) bool {
+	certificateAgeSlots := o.clockSlot - int64(max(node.Head.Header.JustifiedSlot, node.FinalizedSlot))
+	return node.State == sdk.NodeReady && node.TotalStake > 0 && node.ReachedStake <= node.TotalStake/3 && certificateAgeSlots > maxCertificateAgeSlots
 }
 
 // observation is the input of one view.
@@ -146,8 +150,8 @@ func (o *observation) hasBetterHead(node, other *nodeState) bool {
 	if o.lacksFinalizedBlock(node) != o.lacksFinalizedBlock(other) {
 		return o.lacksFinalizedBlock(other)
 	}
-	if node.isIsolated() != other.isIsolated() {
-		return other.isIsolated()
+	if o.isIsolated(node) != o.isIsolated(other) {
+		return o.isIsolated(other)
 	}
 	return node.Head.Header.Outranks(other.Head.Header)
 }
@@ -181,7 +185,7 @@ func (o *observation) getWindow() (firstSlot, lastSlot uint64) {
 
 // isFollowingHead reports whether node is ready, at most two slots from the best head, and on that head's side of any partition.
 func (o *observation) isFollowingHead(node *nodeState) bool {
-	if !node.hasHead() || node.isIsolated() && !o.head.isIsolated() {
+	if !node.hasHead() || o.isIsolated(node) && !o.isIsolated(o.head) {
 		return false
 	}
 	isOnFork := o.lacksFinalizedBlock(node) && node.HeadSlot >= o.finalized.FinalizedSlot

@@ -152,7 +152,7 @@ func describeNode(o *observation, node *nodeState) nodeRow {
 		row.Condition, row.Detail = conditionIsolated, "it has no peer"
 	case node.Phase == "connecting":
 		row.Condition, row.Detail = conditionIsolated, "it lacks the peers that it needs to sync"
-	case node.isIsolated():
+	case o.isIsolated(node):
 		row.Condition = conditionIsolated
 		row.Detail = fmt.Sprintf("it reaches %.1f%% of the stake; %s", health.GetPercent(node.ReachedStake, node.TotalStake), row.Detail)
 	case node.State != sdk.NodeReady:

@@ -55,7 +55,7 @@ func (o *observation) isQuorumAbsent() bool {
 
 // getSearchWarning is empty unless the network may have finalized blocks that no polled node has.
 func (o *observation) getSearchWarning() string {
-	if o.head == nil || o.head.isIsolated() || o.isQuorumAbsent() {
+	if o.head == nil || o.isIsolated(o.head) || o.isQuorumAbsent() {
 		return "This may be out of date: the dashboard's nodes do not hear from most of the stake, which may have finalized later blocks."
 	}
 	return ""
@@ -78,7 +78,7 @@ func evaluateNetwork(o *observation, v *view) verdict {
 	switch {
 	case o.head == nil:
 		return verdict{levelBad, "No node is ready", "The network may be further than these nodes. The list below has each one's state."}
-	case o.head.isIsolated():
+	case o.isIsolated(o.head):
 		return verdict{levelBad, "Nodes are isolated", fmt.Sprintf("They reach only %.1f%% of the stake. %s Either they are cut off and the network finalizes without them, or the other members' nodes are down. Check their peers with `doctor`.",
 			health.GetPercent(o.head.ReachedStake, o.head.TotalStake), age)}
 	case o.isStalled() && o.isQuorumAbsent():
