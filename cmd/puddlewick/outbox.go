@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -54,8 +55,20 @@ func checkDroppedPayments(ctx context.Context, box *outbox.Outbox, list io.Write
 		return err
 	}
 	for _, payment := range dropped {
-		fmt.Fprintf(list, "dropped: uetr=%s sender=%d recipient=%d amount=%d\n", payment.UETR, payment.Sender, payment.Recipient, payment.Amount)
+		fmt.Fprintln(list, formatDroppedPayment(payment))
 	}
 	return fmt.Errorf("version 0.2.0 dropped %d stored payments from the queue, which `transfer resume` lists but does not send; "+
-		"send each again with its UETR or, if it must not settle, with `transfer send --uetr UETR --expiry-slot 1`", len(dropped))
+		"import the original message of each with has_details=true, and send each other again with its UETR and expiry_slot; "+
+		"if one must not settle, use `transfer send --uetr UETR --expiry-slot 1`", len(dropped))
+}
+
+func formatDroppedPayment(payment outbox.Payment) string {
+	line := fmt.Sprintf("dropped: uetr=%s sender=%d recipient=%d amount=%d", payment.UETR, payment.Sender, payment.Recipient, payment.Amount)
+	if 0 < payment.ExpirySlot && payment.ExpirySlot <= math.MaxInt64 { // Other values never expire.
+		line += fmt.Sprintf(" expiry_slot=%d", payment.ExpirySlot)
+	}
+	if payment.Digest != (outbox.Digest{}) {
+		line += " has_details=true"
+	}
+	return line
 }
