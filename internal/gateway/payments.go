@@ -88,7 +88,7 @@ func (g *Gateway) getPayment(writer http.ResponseWriter, request *http.Request) 
 // waitForUETR waits for the queued order in known[0]. If another transfer has replaced that order, it returns that transfer.
 func (g *Gateway) waitForUETR(ctx context.Context, known []outbox.Result, filter outbox.Filter, stage outbox.Stage) ([]outbox.Result, error) {
 	queued := known[0].Payment
-	queued.Digest = outbox.Digest{} // The request has no business details, so it has no conflict of them.
+	queued.Digest, queued.ExpirySlot = outbox.Digest{}, 0 // The request has neither business details nor an expiry, so it has no conflict of them.
 	awaited, err := g.waitForStage(ctx, []outbox.Payment{queued}, stage)
 	if err != nil || len(known) == 1 && awaited[0].Reason != outbox.ReasonConflict {
 		return awaited, err

@@ -142,3 +142,27 @@ func FuzzParseOrder(f *testing.F) {
 		}
 	})
 }
+
+func TestSecondGatewayRefusesEarlierExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, order := sdktest.NewNetwork(1, 1), formatOrder(0, 1, 10)
+		first, second := newFixture(t, network, 0, DefaultLimits), newFixture(t, network, 0, DefaultLimits)
+		addExpiry := func(slot string) string { return strings.Replace(order, "}", `,"expiry_slot":"`+slot+`"}`, 1) }
+		unlimited, limited := " /v1/payments/"+formatUETR(1), " /v1/payments/"+formatUETR(2)
+		first.checkResponse("PUT"+unlimited, order, 200)
+		first.checkResponse("PUT"+limited, addExpiry("500"), 200)
+		for _, query := range []string{"", "", "?wait=finalized"} {
+			second.checkResponse("PUT"+unlimited+query, addExpiry("500"), 409, "no expiry")
+			second.checkResponse("PUT"+limited+query, addExpiry("499"), 409, "expiry_slot=500")
+			if t.Failed() {
+				return // An accepted order would wait for finality, and no slot advances yet.
+			}
+		}
+		second.checkResponse("PUT"+limited, addExpiry("500"), 200)
+		second.checkResponse("PUT"+unlimited, order, 200)
+		second.checkResponse("GET"+unlimited+"?wait=acknowledged", "", 200, "pending")
+		defer network.RunSlots(func(int) { network.Advance() })()
+		second.settleOrder(1, 0, 1, 10)
+		second.checkResponse("PUT"+unlimited, addExpiry("500"), 200, "settled")
+	})
+}

@@ -184,6 +184,9 @@ func (d *delivery) finish(err error) {
 		d.statuses = make([]sdk.TransferStatus, len(d.entries))
 		for index, e := range d.entries {
 			d.statuses[index] = e.getCallerStatus(d.batch[index])
+			if cause := e.checkForeignExpiry(d.batch[index]); cause != nil && d.err == nil {
+				d.err = &PaymentError{index, e.UETR, cause}
+			}
 		}
 	}
 	d.outbox.wakeCaller(d)
@@ -245,6 +248,7 @@ func (d *delivery) checkFailures() {
 // Deliver sends enqueued payments, after those queued before them by the same senders, and returns when all
 // have reached stage. It retries after failures of the nodes until ctx ends. With an error it still returns
 // the results so far, unless the file is stalled (CheckFile). In either case the outbox goes on delivering them until it is closed. onProgress may be nil.
+// Before StageFinalized it returns ErrConflict if another outbox's transfer stands for a payment and may settle after its ExpirySlot.
 func (o *Outbox) Deliver(ctx context.Context, batch []Payment, stage Stage, onProgress func(Progress)) ([]Result, error) {
 	return collectResults(o.waitForStage(ctx, batch, stage, true, onProgress))
 }

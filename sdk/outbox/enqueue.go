@@ -157,9 +157,9 @@ func (a *admission) decideBatch() error {
 		if first := a.batch[firstIndex]; !first.hasSameTerms(payment) || first.Digest != payment.Digest {
 			a.refusals.addError(index, payment, describeConflict(payment, first))
 		} else if a.isNew[firstIndex] {
-			a.checkExpiry(index, first)
+			a.checkExpiry(index, &entry{Payment: first})
 		} else if queued := a.store.queue[payment.UETR]; queued != nil {
-			a.checkExpiry(index, queued.Payment)
+			a.checkExpiry(index, queued)
 		}
 		if a.results != nil {
 			a.setResult(index, a.results[firstIndex].TransferStatus, false)
@@ -185,17 +185,33 @@ func describeConflict(payment, first Payment) error {
 	return fmt.Errorf("%w, with sender=%d recipient=%d amount=%d minor units", ErrConflict, first.Sender, first.Recipient, first.Amount)
 }
 
-// checkExpiry refuses a payment that would expire before first, which has no final result, and whose expiry cannot change.
-// A later expiry is accepted, because first settles within it too, and a caller may compute one for each retry.
-func (a *admission) checkExpiry(index int, first Payment) {
-	payment, limit := a.batch[index], "no expiry"
-	if !payment.hasTimeLimit() || first.hasTimeLimit() && first.ExpirySlot <= payment.ExpirySlot {
-		return
+// checkExpiry refuses a payment that would expire before queued, or before the foreign transfer that stands for it.
+func (a *admission) checkExpiry(index int, queued *entry) {
+	payment := a.batch[index]
+	if err := cmp.Or(compareExpiry(payment, queued.Payment), queued.checkForeignExpiry(payment)); err != nil {
+		a.refusals.addError(index, payment, err)
 	}
+}
+
+// checkForeignExpiry is compareExpiry for another outbox's transfer, if e is attached to one that has no final result.
+func (e *entry) checkForeignExpiry(payment Payment) error {
+	if e.stage == StageFinalized || e.isConflict || e.link == nil || !e.link.isForeign() {
+		return nil
+	}
+	return compareExpiry(payment, *e.link.foreign)
+}
+
+// compareExpiry returns ErrConflict if payment would expire before first, which has no final result, and whose expiry cannot change.
+// A later expiry is accepted, because first settles within it too, and a caller may compute one for each retry.
+func compareExpiry(payment, first Payment) error {
+	if !payment.hasTimeLimit() || first.hasTimeLimit() && first.ExpirySlot <= payment.ExpirySlot {
+		return nil
+	}
+	limit := "no expiry"
 	if first.hasTimeLimit() {
 		limit = fmt.Sprintf("expiry_slot=%d", first.ExpirySlot)
 	}
-	a.refusals.addError(index, payment, fmt.Errorf("%w, with the same accounts and amount but %s; it may still settle, also after slot=%d", ErrConflict, limit, payment.ExpirySlot))
+	return fmt.Errorf("%w, with the same accounts and amount but %s; it may still settle, also after slot=%d", ErrConflict, limit, payment.ExpirySlot)
 }
 
 func (a *admission) decidePayment(index int) error {
@@ -268,7 +284,7 @@ func (a *admission) decideKnownPayment(index int, known Result) error {
 		return nil
 	}
 	if !known.Finalized {
-		a.checkExpiry(index, known.Payment)
+		a.checkExpiry(index, a.store.queue[payment.UETR])
 	}
 	if isFirstDigest && (isConfirmed || a.isKnownOnly) {
 		known.Digest = payment.Digest
