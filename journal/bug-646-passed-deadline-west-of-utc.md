@@ -11,3 +11,5 @@
 **Cost.** West of UTC, an evening deadline that is written in UTC is refused until the UTC date ends. The local offset cures it.
 
 **Rejected, and what remains.** A fully symmetric rule would undo bug 113: at 22:30 in New York, a deadline one minute ahead, written in UTC, must settle. The date is then past in UTC, so the message is due only in the bank's calendar. A stale message that does mean the UTC date therefore settles in those hours, unless it is imported with `TZ=UTC`.
+
+`TestReadEachMeaningOfEveningDeadlineInUTC` has an expected failure for that remainder, and one for the cost (bug 684).

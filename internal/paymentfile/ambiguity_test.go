@@ -166,7 +166,8 @@ func TestTimesApplyOnTheLocalSettlementDate(t *testing.T) {
 	}
 	options.Now = time.Date(2026, 3, 10, 12, 0, 0, 0, time.FixedZone("", 3600))
 	checkRefusals(t, options, map[string]string{
-		addLimit("RjctTm", "23:59:59Z"): "ambiguous", addLimit("RjctTm", "07:00:00+09:00"): "ambiguous", addLimit("RjctTm", "23:59:59+01:00"): "",
+		addLimit("RjctTm", "23:58:59Z"): "ambiguous", addLimit("RjctTm", "23:59:59Z"): "ambiguous",
+		addLimit("RjctTm", "07:00:00+09:00"): "ambiguous", addLimit("RjctTm", "23:59:59+01:00"): "",
 	})
 }
 

@@ -57,3 +57,28 @@ func TestReadEachMeaningOfAmbiguousRow(t *testing.T) {
 		requireError(t, findRefusal(formatFile("%s,%s,%s\nTotal,,,,%[3]s,\n"), options), "control sum")
 	}
 }
+
+// West of UTC, IntrBkSttlmDt=2026-03-10 with RjctTm=01:00:00Z is 17:00 on either 10 March or 9 March.
+// Each case has the meaning that the reader does not apply at that hour.
+func TestReadEachMeaningOfEveningDeadlineInUTC(t *testing.T) {
+	for name, test := range map[string]struct {
+		localHour int
+		isDue     bool
+	}{
+		"local date, before the deadline": {12, true},
+		"UTC date, after the deadline":    {16, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions(t)
+			options.Now = time.Date(2026, 3, 10, test.localHour, 30, 0, 0, time.FixedZone("", -8*3600))
+			file, err := readString(editPacs("<!--transaction-->", formatTimeLimit("RjctTm", "01:00:00Z")), options)
+			requireNoError(t, err)
+			payment := file.Payments[0]
+			if test.isDue && payment.Restriction != nil {
+				requireError(t, payment.Restriction, "write the time with the offset of TZ, -08:00")
+			}
+			isPayable := payment.Restriction == nil && payment.GetDetails().DeadlineMs > options.Now.UnixMilli()
+			knownbugs.ExpectFailure(t, isPayable != test.isDue, "isPayable=%t, expected %t", isPayable, test.isDue)
+		})
+	}
+}

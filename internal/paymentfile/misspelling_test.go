@@ -104,3 +104,41 @@ func TestReadOrdinaryHeaders(t *testing.T) {
 		requireNoError(t, readEdited(t, "<!--envelope-->", header).Restriction)
 	}
 }
+
+func TestRestrictEnvelopeWithNestedStatus(t *testing.T) {
+	const refusal = "may mark a report"
+	for field, expected := range map[string]string{
+		"<Error><Code>AM04</Code><Text>Insufficient funds</Text></Error>":                   refusal,
+		"<Error><Text>Insufficient funds</Text><Retry>false</Retry></Error>":                refusal,
+		"<Rejection><Reason>AC04</Reason></Rejection>":                                      refusal,
+		"<Status><Code>ERROR</Code></Status>":                                               refusal,
+		"<Sts><Cd>NEW</Cd><Rsn><Prtry>AC04</Prtry></Rsn></Sts>":                             refusal,
+		"<Result><Status>OK</Status><Error><Text>Closed</Text></Error></Result>":            refusal,
+		`<Status code="ERROR"/>`:                                                            refusal,
+		`<Error description="Closed"/>`:                                                     refusal,
+		"<Rejected/>":                                                                       refusal,
+		"<Returned>true</Returned>":                                                         refusal,
+		"<Status><Time>08:00</Time><Code>NEW</Code></Status>":                               "",
+		"<Result><Status>OK</Status><Time>08:00</Time></Result>":                            "",
+		`<Status time="08:00">NEW</Status>`:                                                 "",
+		`<Status code="NEW"/><Code>X1</Code>`:                                               "",
+		"<Error><Code>0</Code><Text>No error</Text></Error>":                                "",
+		"<Error><Code/><Text/></Error>":                                                     "",
+		`<Rejection xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:nil="true"/>`: "",
+	} {
+		t.Run(field, func(t *testing.T) {
+			checkRefusals(t, newOptions(t), map[string]string{editPacs("<!--envelope-->", "<Header>"+field+"</Header>"): expected})
+			if expected != "" && findRefusal(editPacs("<!--application-->", field), newOptions(t)) == nil {
+				t.Error("the field is accepted in AppHdr, expected a refusal")
+			}
+		})
+	}
+}
+
+func TestMarkersDoNotResetEnvelopeSizeLimit(t *testing.T) {
+	for _, marker := range []string{"<CpyInd>false</CpyInd>", "<Rltd/>", "<AppHdr/>"} {
+		header := "<Header>" + strings.Repeat(strings.Repeat("x", maxElementBytes/4)+marker, 6) + "</Header>"
+		_, err := readString(editPacs("<!--envelope-->", header), newOptions(t))
+		requireError(t, err, "exceeds the limit")
+	}
+}

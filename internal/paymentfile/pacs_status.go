@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"cmp"
 	"encoding/xml"
 	"fmt"
 	"strings"
@@ -13,23 +14,72 @@ var (
 	// getOrderStatusPattern matches the values of such a field that a payment order may have.
 	getOrderStatusPattern = compileLazyPattern(`(?i)^(0*|false|no?|none|ok|new|created|ready|valid(ated)?|approved|authori[sz]ed|released|original|active|live|prod(uction)?)$`)
 	getReportValuePattern = compileLazyPattern(`(?i)^(rjct|reject(ed|ion)|nac?k(ed)?|refused|declined|failed|returned|reversed|reversal|recalled|cancell?(ed|ation))$`)
+	// getStatusPartPattern matches the descendants and attributes of a status field that have its value.
+	getStatusPartPattern = compileLazyPattern(`(?i)^(code|cd|prtry|value|reason|rsn|(reason|rsn)[-_]?(code|cd))$`)
 )
 
-// checkEnvelopeField restricts the payments if an element or an attribute outside the message states an outcome.
-func (r *pacsReader) checkEnvelopeField(name, value string) {
-	value = strings.TrimSpace(value)
-	if value == "" {
-		return
+const schemaInstanceNamespace = "http://www.w3.org/2001/XMLSchema-instance"
+
+// statusField is an element or an attribute outside the message whose name announces an outcome.
+type statusField struct {
+	name          string
+	hasOrderValue bool
+	// otherContent describes content that marks a report unless hasOrderValue is set, such as an error's text.
+	otherContent string
+}
+
+// openEnvelopeField checks the attributes of a field outside the message. closeField must follow the field's content.
+func (r *pacsReader) openEnvelopeField(name string, attributes []xml.Attr) (closeField func()) {
+	parent, field := r.statusField, &statusField{name: name}
+	if getReportValuePattern().MatchString(name) { // An empty Rejected element is a flag.
+		field.otherContent = "element " + name
 	}
-	if getReportValuePattern().MatchString(value) || getStatusNamePattern().MatchString(name) && !getOrderStatusPattern().MatchString(value) {
-		r.markPossibleReport(fmt.Errorf("%.80s=%.80q in the envelope may mark a report; if the message is a payment order, import its Document alone", name, value))
+	if field.otherContent != "" || getStatusNamePattern().MatchString(name) {
+		r.statusField = field
+	}
+	for _, attribute := range attributes {
+		if attribute.Name.Space == schemaInstanceNamespace {
+			field.hasOrderValue = field.hasOrderValue || attribute.Name.Local == "nil" && !isFalse(attribute.Value)
+		} else if attribute.Name.Space != "xmlns" && attribute.Name.Local != "xmlns" {
+			closeAttribute := r.openEnvelopeField(attribute.Name.Local, nil)
+			r.checkEnvelopeField(attribute.Name.Local, attribute.Value)
+			closeAttribute()
+		}
+	}
+	return func() {
+		r.statusField = parent
+		if field.hasOrderValue && parent != nil {
+			parent.hasOrderValue = true
+		}
+		if !field.hasOrderValue && field.otherContent != "" {
+			r.markReportField(field.otherContent)
+		}
 	}
 }
 
-func (r *pacsReader) checkEnvelopeAttributes(start xml.StartElement) {
-	for _, attribute := range start.Attr {
-		if attribute.Name.Space != "xmlns" && attribute.Name.Local != "xmlns" {
-			r.checkEnvelopeField(attribute.Name.Local, attribute.Value)
-		}
+// checkEnvelopeField restricts the payments if the value of the innermost open field states an outcome.
+func (r *pacsReader) checkEnvelopeField(name, value string) {
+	value, status := strings.TrimSpace(value), r.statusField
+	isReportValue := getReportValuePattern().MatchString(value)
+	if value == "" || status == nil && !isReportValue {
+		return
 	}
+	description := fmt.Sprintf("%.80s=%.80q", name, value)
+	if status != nil && name != status.name {
+		description = status.name + "/" + description
+	}
+	switch {
+	case isReportValue:
+		r.markReportField(description)
+	case name != status.name && !getStatusPartPattern().MatchString(name):
+		status.otherContent = cmp.Or(status.otherContent, description)
+	case getOrderStatusPattern().MatchString(value):
+		status.hasOrderValue = true
+	default:
+		r.markReportField(description)
+	}
+}
+
+func (r *pacsReader) markReportField(description string) {
+	r.markPossibleReport(fmt.Errorf("%s in the envelope may mark a report; if the message is a payment order, import its Document alone", description))
 }

@@ -37,6 +37,9 @@ type pacsReader struct {
 	batch       []*xmlElement
 	batchOffset int64
 	validator   sync.WaitGroup
+
+	// statusField is the innermost open one, or nil.
+	statusField *statusField
 }
 
 func readPacs(text *bufio.Reader, builder *fileBuilder) error {
@@ -60,7 +63,7 @@ func readPacs(text *bufio.Reader, builder *fileBuilder) error {
 }
 
 func (r *pacsReader) readEnvelope(start xml.StartElement) error {
-	r.checkEnvelopeAttributes(start)
+	defer r.openEnvelopeField(start.Name.Local, start.Attr)()
 	if getMarkerCheck(start.Name.Local) != nil || start.Name.Local == relatedHeaderName {
 		return r.checkEnvelopeElement(start, r.checkMarkers)
 	}
@@ -81,7 +84,8 @@ func (r *pacsReader) readEnvelope(start xml.StartElement) error {
 }
 
 func (r *pacsReader) checkEnvelopeElement(start xml.StartElement, check func(*xmlElement) error) error {
-	element, err := r.readElement(start)
+	r.elementCount = 0 // Unlike readElement, this keeps remainingBytes: the enclosing elements' text is still in memory.
+	element, err := r.readSubtree(start)
 	r.finishValidation()
 	if err == nil {
 		r.builder.errors.addError(element.line, check(element))
