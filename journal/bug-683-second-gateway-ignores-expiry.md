@@ -11,3 +11,5 @@
 **Cost.** Such a request gets 409, and a command fails. The second outbox has stored its order by then, and sends it, with its own expiry, if the first transfer is lost.
 
 **Unchanged.** A first call that waits for finality may get the transfer's result, as any call for a final payment does. Ending it early would stop a whole file for one payment.
+
+**Scripts.** A second independent test (model-labelled) found it too, and its script passes unchanged. The first one's set-up stops every signer, and a gateway no longer sends in such a stall. A copy stops two of four and requires the 409: it fails without the fix and passes with it.
