@@ -14,6 +14,7 @@ func TestRefuseFaultyFilesThatLookOrdinary(t *testing.T) {
 		"split description without a sign":  describedHeader + "note\nU1,1,2,Ann,5,4711\nU2,1,2,Rent,2027,1275\n",
 		"description that ends in decimals": describedHeader + "note\nU1,1,2,Lease,12.05,1250\n",
 		"1.234.567 cut in the only row":     csvHeader + "U1,1,2,1.23",
+		"rejection with a proprietary code": editPacs("<!--envelope-->", "<Header><Type>R</Type></Header>"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			err := findRefusal(text, newOptions(t))
