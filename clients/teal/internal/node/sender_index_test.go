@@ -61,6 +61,7 @@ func TestDamagedSenderIndexRowIsReported(t *testing.T) {
 		status       pool.Status
 	}{
 		"finalized with complete history": {0, pool.StatusFinal},
+		"finalized with pruned history":   {8, pool.StatusFinal},
 		"unfinalized with pruned history": {8, pool.StatusIncluded},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,15 +76,6 @@ func TestDamagedSenderIndexRowIsReported(t *testing.T) {
 	}
 }
 
-func TestDamagedSenderIndexRowOfAFinalizedTransferIsReportedAfterPruning(t *testing.T) {
-	f, transfers := newDamagedIndexFixture(t, 8, pool.StatusFinal)
-	answers, err := f.getStatuses(transfers)
-	if err == nil && types.GetCode(answers[0].Err) == types.CodeHistoryUnavailable {
-		t.Skipf("known bug 206: code=%s for a transfer of a stored block, expected error=%v", types.CodeHistoryUnavailable, durable.ErrDamaged)
-	}
-	t.Fatalf("answers=%+v and error=%v, expected the known failure; if it is fixed, move this case to TestDamagedSenderIndexRowIsReported and update the READMEs", answers, err)
-}
-
 func TestPrunedTransferIsUnavailableAndNotDamage(t *testing.T) {
 	f := newFixture(t, 1)
 	f.Options.RetainEpochs = 2
@@ -94,5 +86,18 @@ func TestPrunedTransferIsUnavailableAndNotDamage(t *testing.T) {
 	answers, err := f.getStatuses(transfers)
 	if err != nil || types.GetCode(answers[0].Err) != types.CodeHistoryUnavailable {
 		t.Errorf("answers=%+v and error=%v, expected code=%s", answers, err, types.CodeHistoryUnavailable)
+	}
+}
+
+func TestDamagedSenderIndexRowIsReportedIfTheHeadChangesDuringTheSearch(t *testing.T) {
+	f, transfers := newDamagedIndexFixture(t, 8, pool.StatusIncluded)
+	search := &inclusionSearch{ids: pool.NewBatch(f.Network, transfers).GetIDs()}
+	f.Ledger.withLock(func() { search.start(f.Ledger) })
+	testchain.Check(t, search.readBlocks(f.Transfers.missVerifier))
+	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
+	var err error
+	f.Ledger.withLock(func() { _, err = search.finish(f.Ledger) })
+	if !errors.Is(err, durable.ErrDamaged) {
+		t.Errorf("error=%v, expected %v", err, durable.ErrDamaged)
 	}
 }

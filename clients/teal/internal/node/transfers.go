@@ -29,7 +29,8 @@ type TransferService struct {
 	node                                 *Node
 	submissionSemaphore, statusSemaphore chan struct{}
 	// partRoots has those of recently imported or requested blocks, by block root.
-	partRoots *lru.Cache[types.Root, []types.Root]
+	partRoots    *lru.Cache[types.Root, []types.Root]
+	missVerifier *history.MissVerifier
 }
 
 // acquirePermit waits for a permit of semaphore unless itemCount is below minLargeRequestItems.
@@ -47,6 +48,7 @@ type inclusionSearch struct {
 	ids                           []types.TransferID
 	snapshot                      *Snapshot
 	positions, finalizedPositions []types.Position
+	finalizedNonces               []uint64 // The sender's nonce in the finalized state, for each of finalizedPositions.
 	inclusions                    map[types.Position]*history.Inclusion
 }
 
@@ -55,21 +57,26 @@ func (s *inclusionSearch) start(ledger *Ledger) {
 	s.snapshot = ledger.node.snapshot.Load()
 	s.positions = pool.ListUsedPositions(ledger.chain.GetHeadState(), s.ids)
 	s.finalizedPositions = pool.ListUsedPositions(ledger.chain.GetFinalizedState(), s.ids)
+	s.finalizedNonces = make([]uint64, len(s.finalizedPositions))
+	for index, position := range s.finalizedPositions {
+		s.finalizedNonces[index] = ledger.chain.GetFinalizedState().GetNonce(position.Sender)
+	}
 }
 
 // readBlocks fails if the sender index lacks a transfer whose block the store must have (NODE-STORE-3).
-func (s *inclusionSearch) readBlocks() (err error) {
+func (s *inclusionSearch) readBlocks(verifier *history.MissVerifier) (err error) {
 	earliestSlot := s.snapshot.Store.GetEarliestSlot()
 	s.inclusions, err = s.snapshot.FindTransfers(s.positions)
-	if err != nil || max(earliestSlot, s.snapshot.Store.GetEarliestSlot()) > 0 {
+	if err != nil {
 		return err
 	}
-	for _, position := range s.finalizedPositions {
+	var misses []history.IndexMiss
+	for index, position := range s.finalizedPositions {
 		if s.inclusions[position] == nil {
-			return history.NewIndexError(position)
+			misses = append(misses, history.IndexMiss{Position: position, FinalizedNonce: s.finalizedNonces[index]})
 		}
 	}
-	return nil
+	return verifier.VerifyMisses(s.snapshot.Reader, max(earliestSlot, s.snapshot.Store.GetEarliestSlot()), misses)
 }
 
 // checkUnfinalizedFound fails if the sender index lacks a transfer of the unchanged head's unfinalized chain (NODE-STORE-3).
@@ -95,8 +102,18 @@ func (s *inclusionSearch) finish(ledger *Ledger) (current *pool.Chain, err error
 		isUnavailable[position] = s.inclusions[position] == nil
 	}
 	positions := slices.DeleteFunc(pool.ListUsedPositions(current.Head, s.ids), func(position types.Position) bool { return isUnavailable[position] })
-	current.Inclusions, err = latest.UpdateTransfers(s.inclusions, positions)
-	return current, err
+	current.Inclusions, err = latest.UpdateTransfers(s.inclusions, slices.Clone(positions))
+	if err != nil {
+		return nil, err
+	}
+	hasNewBlocks := latest.Store.GetEarliestSlot() <= s.snapshot.GetFinalized().Header.Slot // False after a checkpoint sync.
+	for _, position := range positions {
+		_, wasFinalized := isUnavailable[position]
+		if current.Inclusions[position] == nil && !wasFinalized && (hasNewBlocks || !pool.IsUsed(current.Finalized, position)) {
+			return nil, history.NewIndexError(position)
+		}
+	}
+	return current, nil
 }
 
 // SubmitTransfers implements the submission of transfers.md. It answers only once every accepted
@@ -120,7 +137,7 @@ func (t *TransferService) acceptTransfers(transfers types.Transfers) (answers []
 		search.start(ledger)
 	})
 	batch.Verify()
-	if err := search.readBlocks(); err != nil {
+	if err := search.readBlocks(t.missVerifier); err != nil {
 		return nil, err
 	}
 	return t.enqueueWithPredecessors(search, batch)
@@ -189,7 +206,7 @@ func (t *TransferService) GetStatuses(ids []types.TransferID) ([]pool.Answer, er
 func (t *TransferService) queryStatuses(ids []types.TransferID, keepsLock bool) (answers []pool.Answer, err error) {
 	n, search := t.node, &inclusionSearch{ids: ids}
 	n.Ledger.withLock(func() { search.start(n.Ledger) })
-	if err := search.readBlocks(); err != nil {
+	if err := search.readBlocks(t.missVerifier); err != nil {
 		return nil, err
 	}
 	var query *pool.StatusQuery

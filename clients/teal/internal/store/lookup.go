@@ -57,8 +57,18 @@ type TransferVisitor func(transfer *types.TransferRecord, index int, result uint
 // FindInBlock visits the transfers of a stored block that are at positions. visit may delete from
 // positions.
 func (s *Store) FindInBlock(root types.Root, positions map[types.Position]bool, visit TransferVisitor) error {
+	return s.SeekInBlock(root, positions, func(transfer *types.TransferRecord, index int, result uint8) {
+		if positions[transfer.GetPosition()] {
+			visit(transfer, index, result)
+		}
+	})
+}
+
+// SeekInBlock visits, for each of positions, a stored block's first transfer at or after it by sender and
+// nonce. It also visits every other transfer that it reads.
+func (s *Store) SeekInBlock(root types.Root, positions map[types.Position]bool, visit TransferVisitor) error {
 	entry, err := s.lockAndGetEntry(root)
-	if err != nil {
+	if err != nil || entry.TransferCount == 0 {
 		return err
 	}
 	if len(positions)*lookupCostTransfers < int(entry.TransferCount) {
@@ -67,11 +77,11 @@ func (s *Store) FindInBlock(root types.Root, positions map[types.Position]bool, 
 			return nil
 		}
 	}
-	return s.accessBlock(root, func(entry *blockEntry) error { return s.scanBlock(entry, positions, visit) })
+	return s.accessBlock(root, func(entry *blockEntry) error { return s.scanBlock(entry, visit) })
 }
 
 // scanBlock checks a block and then reads its transfers in pieces, so that it is never in memory as a whole.
-func (s *Store) scanBlock(entry *blockEntry, positions map[types.Position]bool, visit TransferVisitor) error {
+func (s *Store) scanBlock(entry *blockEntry, visit TransferVisitor) error {
 	reader, err := entry.Location.Extent.Open(s.files.GetPath(entry.Location))
 	if err != nil {
 		return err
@@ -89,9 +99,7 @@ func (s *Store) scanBlock(entry *blockEntry, positions map[types.Position]bool, 
 			return err
 		}
 		for index := range piece.Len() {
-			if transfer := piece.Get(index); positions[transfer.GetPosition()] {
-				visit(transfer, first+index, results[first+index])
-			}
+			visit(piece.Get(index), first+index, results[first+index])
 		}
 	}
 	return nil
@@ -120,8 +128,8 @@ func (s *Store) searchLookupTable(entry *blockEntry, positions map[types.Positio
 			if item.computeChecksum() != binary.LittleEndian.Uint32(item.getEntry()[4:]) {
 				return fmt.Errorf("%w: entry=%d of a lookup table", durable.ErrDamaged, middle)
 			}
+			visit(transfer, index, item.getEntry()[3])
 			if actual := transfer.GetPosition(); actual == position {
-				visit(transfer, index, item.getEntry()[3])
 				break
 			} else if actual.Sender < position.Sender || actual.Sender == position.Sender && actual.Nonce < position.Nonce {
 				low = middle + 1
