@@ -6,8 +6,8 @@
 
 **Cause.** The renewal replaced the random serial by the derived one.
 
-**Fix.** A renewal keeps the serial of the line that it replaces.
+**Fix.** A renewal moves such a credential to `FILE.superseded`, and `credential revoke FILE --submit` revokes each valid serial of the key. The first fix kept the random serial, which caused bug 671. Keeping the old line in the credential file was rejected: the signer's expiry metric and `doctor` would report its expiry.
 
-**Test.** `TestRevocationCoversARandomSerialAfterARenewal`, which failed before the fix.
+**Test.** `TestRevocationCoversARandomSerialAfterARenewal`, whose first version failed before the first fix. The reproduction passes on a live network.
 
-**Cost.** Such a key keeps a random serial. Revoking it by number disconnects the process without asking for `--revoke-key`. A serial that was already overwritten is not recovered.
+**Cost.** Such a key takes two of the member's 256 revocations. A copy of the credential file without its `.superseded` file revokes only the derived serial, and exits 0. A serial that was already overwritten is not recovered.

@@ -8,6 +8,6 @@
 
 **Fix.** Offline, a key that is not in the genesis trusts only its own signatures, unless `--prepare-rotation` is given.
 
-**Test.** No Go test yet. The reproduction passes on a live network, with `--prepare-rotation` added to its preparation step.
+**Test.** `TestOfflineRenewalTrustsAnotherKeyOnlyToPrepareARotation`, which fails without the fix. The reproduction passes on a live network, with `--prepare-rotation` added to its preparation step.
 
 **Cost.** Preparing a rotation offline needs the flag.

@@ -6,8 +6,8 @@
 
 **Cause.** The command did not check that its nodes are current.
 
-**Fix.** With `--wait included` it first requires a current node, except for a revocation. It does not restrict later requests to that node, so a list that mixes current and partitioned nodes is not covered.
+**Fix.** With `--wait included`, `Submit` reads the nonce from a current node, and a current node must confirm the inclusion. Revocations and key rotations are exempt. The first fix checked only once, on another pool, which missed a list of current and partitioned nodes, and a partition during the wait.
 
-**Test.** `TestWaitForInclusionRefusesAPartitionedNode`, which failed before the fix.
+**Test.** `TestWaitForInclusionRefusesAPartitionedNode` and `TestInclusionOnAnOutdatedBranchIsNoSuccess`, which failed before the fixes.
 
-**Cost.** One state download, and up to two slots.
+**Cost.** Two checks of up to two slots each.

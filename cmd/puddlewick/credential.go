@@ -12,6 +12,7 @@ import (
 	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 )
 
 func newCredentialCommand() *cobra.Command {
@@ -48,6 +49,13 @@ func (f issuerFlags) openIssuer(command *cobra.Command) (openedIssuer, error) {
 	c, state, err := f.registry.openRegistry(command.Context())
 	if err != nil {
 		return openedIssuer{}, err
+	}
+	if f.registry.usesNodes() { // In a stall, a revocation is in force long before it is finalized.
+		head, err := c.fetchCurrentState(command.Context(), sdk.Head)
+		if err != nil {
+			return openedIssuer{}, err
+		}
+		state.Core.Revocations = head.Core.Revocations
 	}
 	member, key, err := f.signer.readMemberKey(c, &state.Core)
 	if err != nil {
@@ -123,7 +131,7 @@ With the member's next key, --member INDEX and --prepare-rotation, it prepares a
 		Args:    cobra.MinimumNArgs(1),
 	}
 	flags, isJSON := addIssuerFlags(command), addJSONFlag(command)
-	isPreparingRotation := command.Flags().Bool("prepare-rotation", false, "confirm that --member-key is the next key, and that the member's key in the genesis is still the current one")
+	isPreparingRotation := command.Flags().Bool("prepare-rotation", false, "confirm that --member-key is the next key, and that the member's key in the genesis or the bundle is still the current one")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		paths, err := credential.FindFiles(arguments)
 		if err != nil {
@@ -133,15 +141,15 @@ With the member's next key, --member INDEX and --prepare-rotation, it prepares a
 		if err != nil {
 			return err
 		}
-		// Offline, the genesis key may be retired, so by default only the issuer's own signatures are trusted.
+		// The key in the genesis or a bundle may be retired, so by default only the issuer's own signatures are trusted.
 		_, isRegistered := governance.FindMember(issuer.core, keys.GetPublicKey(issuer.Key))
-		ignoresGenesisKey := flags.registry.usesGenesis() && !isRegistered && !*isPreparingRotation
-		if ignoresGenesisKey {
-			issuer.core = &types.StateCore{}
+		ignoresRegistryKey := !flags.registry.usesNodes() && !isRegistered && !*isPreparingRotation
+		if ignoresRegistryKey {
+			issuer.core = &types.StateCore{Revocations: issuer.core.Revocations}
 		}
 		writtenPaths, err := issuer.Renew(paths, issuer.core)
-		if err != nil && ignoresGenesisKey {
-			return fmt.Errorf("%w; remove a file that only a retired key signed, or add --prepare-rotation if the genesis key is still the member's key", err)
+		if err != nil && ignoresRegistryKey {
+			return fmt.Errorf("%w; remove a file that only a retired key signed, or add --prepare-rotation if --member-key is the next key and the key in the genesis or the bundle is still current", err)
 		}
 		if err != nil {
 			return err

@@ -2,7 +2,9 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,38 +20,67 @@ func newRevokeCredentialCommand(name string) *cobra.Command {
 		Long: `Revoke the credential or token in FILE, or the one with SERIAL. The chain accepts any serial, so
 this command first checks that the member issued it: by the file's signature, or the serial's checksum.
 Revoking a node's or signer's credential revokes its key: every renewal has the same serial.
+Each valid credential in FILE.superseded, from version 0.2.0 or earlier, takes a further operation.
 Revoking a token also revokes its successor by the member's next key, which has the same serial.`,
 		Args: cobra.ExactArgs(1),
 	}
 	shouldSkipChecksum := command.Flags().Bool("skip-checksum", false, "accept a serial without a checksum, such as one that version 0.1.0 or a devnet issued")
 	shouldRevokeKey := command.Flags().Bool("revoke-key", false, "accept the serial of a node or signer key, which must then be replaced")
 	shouldRevokeSuccessor := command.Flags().Bool("revoke-successor", false, "accept a token's serial although the member's key is not that of the genesis")
-	selectSerial := func(input draftInput) (uint64, error) {
+	selectSerials := func(input draftInput) ([]uint64, error) {
 		serial, err := strconv.ParseUint(input.arguments[0], 10, 64)
 		if err != nil {
 			core := types.StateCore{Members: input.head.Core.Members, Revocations: input.finalized.Core.Revocations}
-			return credential.ReadSerialToRevoke(input.arguments[0], input.member, input.network.GenesisRoot, &core)
+			return credential.ListSerialsToRevoke(input.arguments[0], input.member, input.network.GenesisRoot, &core, time.Now())
 		}
 		isKeySerial := credential.IsKeySerial(serial, input.member, input.network.GenesisRoot)
 		if isKeySerial && !*shouldRevokeKey {
-			return 0, fmt.Errorf("serial=%d belongs to every credential of one node or signer key, the renewed ones too, so revoking it disconnects that process; add --revoke-key if the key is compromised or retired", serial)
+			return nil, fmt.Errorf("serial=%d belongs to every credential of one node or signer key, the renewed ones too, so revoking it disconnects that process; add --revoke-key if the key is compromised or retired", serial)
 		}
 		if !isKeySerial && !*shouldSkipChecksum && !credential.HasValidChecksum(serial, input.member, input.network.GenesisRoot) {
-			return 0, fmt.Errorf("serial=%d fails the checksum of member %d's serials, so it may be mistyped or another member's; give the credential's file, or add --skip-checksum", serial, input.member)
+			return nil, fmt.Errorf("serial=%d fails the checksum of member %d's serials, so it may be mistyped or another member's; give the credential's file, or add --skip-checksum", serial, input.member)
 		}
 		if !isKeySerial && !*shouldRevokeSuccessor {
 			err = checkNoSuccessor(input, serial)
 		}
-		return serial, err
+		return []uint64{serial}, err
 	}
-	return newDraftCommand(command, revocationAuthority, func(input draftInput) (types.Payload, error) {
-		serial, err := selectSerial(input)
-		target := types.Credential{Member: input.member, Serial: serial}
-		if err == nil && credential.IsRevoked(target, &input.head.Core) && !credential.IsRevoked(target, &input.finalized.Core) {
-			err = fmt.Errorf("the revocation of serial=%d is not finalized, so a reorg can undo it; repeat this command once finalized_slot=%d has reached %d", serial, input.finalized.Core.Slot, input.head.Core.Slot)
+	hasMoreSerials := false
+	newDraftCommand(command, revocationAuthority, func(input draftInput) (types.Payload, error) {
+		serials, err := selectSerials(input)
+		if err == nil {
+			serials, err = omitUnfinalizedRevocations(input, serials)
 		}
-		return types.RevokeCredential{Serial: serial}, err
+		if err != nil {
+			return nil, err
+		}
+		hasMoreSerials = len(serials) > 1
+		if hasMoreSerials && (command.Flags().Changed("output") || command.Flags().Changed("nonce")) {
+			return nil, fmt.Errorf("the key in %s has serials=%v, and each needs an operation; use --submit without --output and --nonce, or revoke each by its serial", input.arguments[0], serials)
+		}
+		return types.RevokeCredential{Serial: serials[0]}, nil
 	})
+	revokeNextSerial := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		for {
+			if err := revokeNextSerial(command, arguments); err != nil || !hasMoreSerials {
+				return err
+			}
+		}
+	}
+	return command
+}
+
+// omitUnfinalizedRevocations removes the serials that only the head has revoked. It fails if none remains.
+func omitUnfinalizedRevocations(input draftInput, serials []uint64) ([]uint64, error) {
+	remaining := slices.DeleteFunc(slices.Clone(serials), func(serial uint64) bool {
+		target := types.Credential{Member: input.member, Serial: serial}
+		return credential.IsRevoked(target, &input.head.Core) && !credential.IsRevoked(target, &input.finalized.Core)
+	})
+	if len(remaining) == 0 {
+		return nil, fmt.Errorf("the revocation of serial=%d is not finalized, so a reorg can undo it; repeat this command once finalized_slot=%d has reached %d", serials[0], input.finalized.Core.Slot, input.head.Core.Slot)
+	}
+	return remaining, nil
 }
 
 // checkNoSuccessor fails if the member's key may have been rotated, so that an old token's serial can be that of a token in use.

@@ -229,7 +229,7 @@ func (f submitFlags) submitOperation(command *cobra.Command, c *connection, pool
 
 func newGovernanceSubmitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "submit FILE", Short: "Submit an approved operation and wait for it", Args: cobra.ExactArgs(1)}
-	flags, submission := addConnectionFlags(command), addSubmitFlags(command)
+	flags, submission := addOperatorFlags(command), addSubmitFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		c, err := flags.openConnection()
 		if err != nil {
@@ -239,13 +239,7 @@ func newGovernanceSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// An outdated node can include an operation whose nonce the finalized chain has used.
-		if *submission.waitFor == "included" && file.Operation.Kind != types.KindRevokeCredential {
-			if _, err := c.fetchCurrentState(command.Context(), sdk.Finalized); err != nil {
-				return err
-			}
-		}
-		pool, err := c.openPool(file.Operation.Member)
+		pool, err := c.openOperatorPool(file.Operation.Member)
 		if err != nil {
 			return err
 		}

@@ -67,7 +67,7 @@ func newRotateMemberKeyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rotate-member-key INDEX", Short: "Replace a member's key", Args: cobra.ExactArgs(1)}
 	var payload types.RotateMemberKey
 	addPublicKeyFlag(command, &payload.PublicKey, "the new key, from \"keys generate\"")
-	return newDraftCommand(command, consortiumAuthority, func(input draftInput) (_ types.Payload, err error) {
+	return newDraftCommand(command, consortiumRevocationAuthority, func(input draftInput) (_ types.Payload, err error) {
 		payload.Member, err = parseDecimalArgument("member", input.arguments[0])
 		return payload, err
 	})
@@ -95,7 +95,7 @@ func newRotateAccountKeyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rotate-account-key INDEX", Short: "Replace the key of one of a member's accounts", Args: cobra.ExactArgs(1)}
 	var payload types.RotateAccountKey
 	addPublicKeyFlag(command, &payload.PublicKey, "the new key, from \"keys generate\"")
-	return newDraftCommand(command, memberAuthority, func(input draftInput) (_ types.Payload, err error) {
+	return newDraftCommand(command, revocationAuthority, func(input draftInput) (_ types.Payload, err error) {
 		payload.Account, err = parseDecimalArgument("account", input.arguments[0])
 		return payload, err
 	})

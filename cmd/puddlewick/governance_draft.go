@@ -29,8 +29,10 @@ type authority int
 const (
 	consortiumAuthority authority = iota
 	memberAuthority
-	// revocationAuthority is memberAuthority on any node: a revocation applies from the head, so it protects partitioned nodes too.
+	// revocationAuthority is memberAuthority on any node: a revocation or a key rotation applies from the head, so it protects partitioned nodes too.
 	revocationAuthority
+	// consortiumRevocationAuthority is consortiumAuthority on any node, for the same reason.
+	consortiumRevocationAuthority
 )
 
 // draftFlags are what every kind of operation has.
@@ -107,13 +109,13 @@ func (f *draftFlags) fetchInput(ctx context.Context, c *connection, pool *sdk.Po
 	}
 	var input draftInput
 	var err error
-	if f.authority == revocationAuthority {
+	if f.authority == revocationAuthority || f.authority == consortiumRevocationAuthority {
 		input, err = sdk.Call(ctx, pool, fetchFromNode)
 	} else {
 		input, err = governance.CallCurrentNode(ctx, pool, fetchFromNode)
 	}
 	switch {
-	case err != nil || f.authority == consortiumAuthority:
+	case err != nil || f.authority == consortiumAuthority || f.authority == consortiumRevocationAuthority:
 		return input, err
 	case f.signer.hasIndex():
 		input.member = f.signer.index

@@ -32,6 +32,8 @@ func addRegistryFlags(command *cobra.Command) *registryFlags {
 
 func (f *registryFlags) usesGenesis() bool { return len(f.nodeURLs) == 0 && f.bundlePath == "" }
 
+func (f *registryFlags) usesNodes() bool { return len(f.nodeURLs) > 0 && f.bundlePath == "" }
+
 // openRegistry returns the current finalized state of --node, the verified state of --checkpoint-bundle, or else the genesis state.
 func (f *registryFlags) openRegistry(ctx context.Context) (c *connection, state *types.State, err error) {
 	c, err = f.openConnection()

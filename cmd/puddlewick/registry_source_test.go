@@ -48,8 +48,12 @@ func (f *operatorFixture) requireNoError(err error) {
 
 // tryCommand replaces DIR in line by the fixture's directory.
 func (f *operatorFixture) tryCommand(line string) error {
+	return f.tryOfflineCommand(line + " --node " + f.NodeURLs[0])
+}
+
+func (f *operatorFixture) tryOfflineCommand(line string) error {
 	root := newRootCommand()
-	root.SetArgs(append(strings.Fields(strings.ReplaceAll(line, "DIR", f.directory)), "--network-dir", f.NetworkPath, "--node", f.NodeURLs[0]))
+	root.SetArgs(append(strings.Fields(strings.ReplaceAll(line, "DIR", f.directory)), "--network-dir", f.NetworkPath))
 	root.SetOut(io.Discard)
 	root.SetErr(io.Discard)
 	return root.ExecuteContext(f.t.Context())

@@ -49,18 +49,23 @@ func (i Issuer) Install(path string, role uint8, subject [32]byte) error {
 				path, earlier.Credential.Role, earlier.Credential.Subject, role, subject)
 		}
 	}
-	index, serial := slices.IndexFunc(existing, i.HasSigned), i.deriveSerial(subject)
+	if err := i.recordSuperseded(path, existing); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(existing, i.HasSigned)
 	if index < 0 {
 		index = len(existing)
-	} else { // The replaced credential stays valid, and only this file records a random serial.
-		serial = existing[index].Credential.Serial
 	}
-	signed, err := i.signCredential(role, subject, serial)
+	signed, err := i.signCredential(role, subject, i.deriveSerial(subject))
 	if err != nil {
 		return err
 	}
+	return writeCredentials(path, slices.Insert(slices.DeleteFunc(existing, i.HasSigned), index, signed))
+}
+
+func writeCredentials(path string, credentials []types.SignedCredential) error {
 	var content []byte
-	for _, line := range slices.Insert(slices.DeleteFunc(existing, i.HasSigned), index, signed) {
+	for _, line := range credentials {
 		content = fmt.Appendf(content, "%x\n", ssz.MarshalUnchecked(line))
 	}
 	return durable.UpdateFile(path, content, 0o600)

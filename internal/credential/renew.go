@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"puddlewick.example/puddlewick/internal/durable"
 	"puddlewick.example/puddlewick/protocol/keys"
@@ -60,6 +61,8 @@ func (i Issuer) Renew(paths []string, core *types.StateCore) (writtenPaths []str
 			err = i.CheckKey(path, previous.Subject, core)
 		} else if IsRevoked(previous, core) {
 			err = fmt.Errorf("%s: serial=%d is revoked, expected a valid token; remove the file", path, previous.Serial)
+		} else {
+			err = i.checkNoPreparedSuccessor(path)
 		}
 		if err != nil {
 			return nil, err
@@ -77,6 +80,9 @@ func (i Issuer) Renew(paths []string, core *types.StateCore) (writtenPaths []str
 			return nil, fmt.Errorf("renew %s: %w", paths[index], err)
 		}
 		writtenPaths = append(writtenPaths, path)
+		if superseded, err := readSuperseded(path); err == nil && len(superseded) > 0 { // It must be copied with the credential.
+			writtenPaths = append(writtenPaths, path+supersededSuffix)
+		}
 	}
 	return writtenPaths, nil
 }
@@ -90,6 +96,24 @@ func (i Issuer) listMemberKeys(core *types.StateCore) []types.EdKey {
 	return memberKeys
 }
 
+// checkNoPreparedSuccessor fails if a renewal would give the token at path another serial than its successor,
+// which the issuer cannot sign. Revoking the previous token would then revoke the successor, and revoking the renewed one would not.
+func (i Issuer) checkNoPreparedSuccessor(path string) error {
+	tokens, err := ReadFile(path)
+	if err != nil || !i.HasSigned(tokens[0]) {
+		return err
+	}
+	successors, err := ReadFile(path + nextTokenSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil || i.HasSigned(successors[0]) || successors[0].Credential.Serial != tokens[0].Credential.Serial {
+		return err
+	}
+	return fmt.Errorf("%s shares serial=%d with its successor for a key rotation, and a renewal would change it; complete the rotation, or delete %s and its copies, renew, and prepare the rotation again",
+		path, tokens[0].Credential.Serial, path+nextTokenSuffix)
+}
+
 // renewToken keeps a token by another key, which is the one that works until the rotation.
 // Its successor has the same serial, so that one revocation covers both.
 func (i Issuer) renewToken(path string) (writtenPath string, err error) {
@@ -97,21 +121,37 @@ func (i Issuer) renewToken(path string) (writtenPath string, err error) {
 	if err != nil {
 		return "", err
 	}
-	serial := i.generateSerial()
 	if !i.HasSigned(previous[0]) {
-		path, serial = path+nextTokenSuffix, previous[0].Credential.Serial
-		// Nothing has validated that path, so it must not be followed if it is a symbolic link.
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return "", err
-		}
+		return path + nextTokenSuffix, i.writeSuccessor(path, previous[0].Credential.Serial)
 	}
-	token, err := i.signToken(serial)
+	token, err := i.signToken(i.generateSerial())
 	if err != nil {
 		return "", err
 	}
-	// The replacement inherits the mode of an existing file.
-	if err := os.Chmod(path, 0o600); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// The replacement inherits the mode of the existing file.
+	if err := os.Chmod(path, 0o600); err != nil {
 		return "", err
 	}
 	return path, durable.UpdateFile(path, []byte(token+"\n"), 0o600)
+}
+
+// writeSuccessor, run as root, gives the successor the owner of the token, because the directory's owner may have no access to that token.
+func (i Issuer) writeSuccessor(tokenPath string, serial uint64) error {
+	var status syscall.Stat_t
+	if err := syscall.Stat(tokenPath, &status); err != nil {
+		return &fs.PathError{Op: "stat", Path: tokenPath, Err: err}
+	}
+	token, err := i.signToken(serial)
+	if err != nil {
+		return err
+	}
+	// Nothing has validated that path, so it must not be followed if it is a symbolic link.
+	path := tokenPath + nextTokenSuffix
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := durable.WriteFile(path, []byte(token+"\n"), 0o600); err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	return os.Lchown(path, int(status.Uid), int(status.Gid))
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"puddlewick.example/puddlewick/protocol/keys"
@@ -152,7 +153,7 @@ func TestRenewalDuringARotationKeepsTheOrderOfLines(t *testing.T) {
 	paths, core := writeMemberFiles(t, current)
 	current.ExpiryTime = 200
 	for _, issuer := range []Issuer{next, current} {
-		_, err := issuer.Renew(paths, core)
+		_, err := issuer.Renew(paths[1:], core)
 		must(t, err)
 	}
 	lines := readCredentials(t, paths[1])
@@ -199,5 +200,37 @@ func TestSuccessorTokenOverwritesNoLinkTarget(t *testing.T) {
 	must(t, err)
 	if content, err := os.ReadFile(keyPath); err != nil || string(content) != "secret" {
 		t.Errorf("content=%.20q and error=%v, expected the link's target to be unchanged", content, err)
+	}
+}
+
+func TestRenewAcceptsASuccessorThatWasCopiedOverItsToken(t *testing.T) {
+	next := newTestIssuer(2)
+	paths, core := writeMemberFiles(t, newTestIssuer(1))
+	writtenPaths, err := next.Renew(paths, core)
+	must(t, err)
+	successor, err := os.ReadFile(writtenPaths[0])
+	must(t, err)
+	must(t, os.WriteFile(paths[0], successor, 0o600))
+	core.Members[next.Member].PublicKey = keys.GetPublicKey(next.Key)
+	_, err = next.Renew(paths, core)
+	must(t, err)
+}
+
+func TestSuccessorHasTheOwnerOfItsToken(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("changing a file's owner requires uid=0")
+	}
+	const tokenUID, directoryUID = 54320, 54321
+	paths, core := writeMemberFiles(t, newTestIssuer(1))
+	linkPath := filepath.Join(filepath.Dir(paths[1]), "link.token")
+	must(t, os.Symlink(paths[0], linkPath))
+	must(t, os.Chown(paths[0], tokenUID, -1))
+	must(t, os.Chown(filepath.Dir(linkPath), directoryUID, -1))
+	_, err := newTestIssuer(2).Renew([]string{linkPath}, core)
+	must(t, err)
+	var status syscall.Stat_t
+	must(t, syscall.Stat(linkPath+nextTokenSuffix, &status))
+	if status.Uid != tokenUID {
+		t.Errorf("successor uid=%d, expected the token's uid=%d", status.Uid, tokenUID)
 	}
 }

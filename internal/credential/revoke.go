@@ -13,6 +13,8 @@ import (
 // ErrKeyRevoked reports a node or signer key for which no credential may be issued.
 var ErrKeyRevoked = errors.New("a new credential would admit that key again, so replace the key and delete its credential file")
 
+var errAlreadyRevoked = errors.New("already revoked")
+
 // CheckKey returns ErrKeyRevoked if core has revoked a credential for subject: one with the derived
 // serial, or one in the file at path, whichever of the member's keys signed it. The file need not exist.
 func (i Issuer) CheckKey(path string, subject [32]byte, core *types.StateCore) error {
@@ -68,7 +70,7 @@ func ReadSerialToRevoke(path string, member uint64, genesisRoot types.Root, core
 		return 0, fmt.Errorf("%s has unrevoked serials=%v, and unverified_serials=%v that the member's current key did not sign; revoke each by its serial, but an unverified one only if the member directory's copy of the file has it too",
 			path, serials, unverifiedSerials)
 	case len(serials) == 0:
-		return 0, fmt.Errorf("%s: serial=%d is already revoked", path, holder.Serial)
+		return 0, fmt.Errorf("%s: serial=%d is %w", path, holder.Serial, errAlreadyRevoked)
 	case len(serials) > 1:
 		return 0, fmt.Errorf("%s has serials=%v, with those for another key of the member, expected one; revoke each by its serial", path, serials)
 	}

@@ -1,11 +1,15 @@
 package credential
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -78,7 +82,49 @@ func TestRevocationCoversARandomSerialAfterARenewal(t *testing.T) {
 	appendCredential(t, issuer, paths[1], 77)
 	_, err := issuer.Renew(paths, core)
 	must(t, err)
-	if serial, err := ReadSerialToRevoke(paths[1], issuer.Member, issuer.GenesisRoot, core); err != nil || serial != 77 {
-		t.Errorf("serial=%d and error=%v, expected 77", serial, err)
+	writtenPaths, err := issuer.Renew(paths, core)
+	if !slices.Contains(writtenPaths, paths[1]+supersededSuffix) {
+		t.Errorf("written paths=%q and error=%v, expected the superseded file among them", writtenPaths, err)
+	}
+	expectSerials := func(nowSeconds int64, expected ...uint64) {
+		t.Helper()
+		serials, err := ListSerialsToRevoke(paths[1], issuer.Member, issuer.GenesisRoot, core, time.Unix(nowSeconds, 0))
+		if !slices.Equal(serials, expected) || errors.Is(err, errAlreadyRevoked) != (len(expected) == 0) {
+			t.Errorf("serials=%v and error=%v, expected %v", serials, err, expected)
+		}
+	}
+	keySerial := issuer.deriveSerial([32]byte{7})
+	expectSerials(99, keySerial, 77)
+	expectSerials(101, keySerial)
+	core.Revocations = []types.Revocation{{Member: issuer.Member, Serial: keySerial}}
+	expectSerials(99, 77)
+	core.Revocations = append(core.Revocations, types.Revocation{Member: issuer.Member, Serial: 77})
+	expectSerials(99)
+
+	// The superseded credential is not one of a replacement key.
+	core.Revocations = nil
+	must(t, os.Remove(paths[1]))
+	must(t, issuer.Install(paths[1], types.RoleNode, [32]byte{8}))
+	expectSerials(99, issuer.deriveSerial([32]byte{8}))
+}
+
+func TestRenewalOfARandomSerialSharesTheSerialOfTheNextKey(t *testing.T) {
+	current, next := newTestIssuer(1), newTestIssuer(2)
+	paths, core := writeMemberFiles(t, current)
+	must(t, os.Truncate(paths[1], 0))
+	appendCredential(t, current, paths[1], 77)
+	for _, issuer := range []Issuer{current, next} {
+		_, err := issuer.Renew(paths, core)
+		must(t, err)
+	}
+	expected := current.deriveSerial([32]byte{7})
+	for _, signed := range readCredentials(t, paths[1]) {
+		if signed.Credential.Serial != expected {
+			t.Errorf("serial=%d, expected the derived serial %d", signed.Credential.Serial, expected)
+		}
+	}
+	core.Members[next.Member].PublicKey = keys.GetPublicKey(next.Key)
+	if serials, err := ListSerialsToRevoke(paths[1], next.Member, next.GenesisRoot, core, time.Unix(0, 0)); !slices.Equal(serials, []uint64{expected}) {
+		t.Errorf("serials=%v and error=%v, expected only %d after the rotation", serials, err, expected)
 	}
 }

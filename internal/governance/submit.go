@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -50,11 +51,18 @@ func WaitForState(ctx context.Context, pool *sdk.Pool, state sdk.ID, isReached f
 // Submit submits the operation and waits until a block on the chain of tip (sdk.Head or
 // sdk.Finalized) has it. It looks for the operation itself, because another one can use its nonce.
 // Only the finalized chain decides a failure. Calling it again for an operation that is not yet finalized is safe.
+// With sdk.Head, pool needs a verifier.
 func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File, tip sdk.ID) (Result, error) {
 	if err := file.CheckPossession(config); err != nil {
 		return Result{}, err
 	}
-	finalized, err := GetManifest(ctx, pool, sdk.Finalized)
+	// An outdated node can include an operation whose nonce the finalized chain has used.
+	needsCurrentNode := tip == sdk.Head && !isRevokingKind(file.Operation.Kind)
+	callNode := sdk.Call[*types.StateManifest]
+	if needsCurrentNode {
+		callNode = CallCurrentNode
+	}
+	finalized, err := callNode(ctx, pool, func(client *sdk.Client) (*types.StateManifest, error) { return client.GetManifest(ctx, sdk.Finalized) })
 	if err != nil {
 		return Result{}, err
 	}
@@ -67,8 +75,12 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 	}
 	search := chainSearch{operation: file.Operation, afterSlot: finalized.Core.Slot, examined: map[types.Root]bool{}}
 	resubmitInterval := resubmitSlots * time.Duration(config.SlotDurationMs) * time.Millisecond
+	findOutcome := func(client *sdk.Client) (searchOutcome, error) { return search.findOutcome(ctx, client, tip) }
 	for lastSubmission := time.Now(); ; {
-		outcome, err := sdk.Call(ctx, pool, func(client *sdk.Client) (searchOutcome, error) { return search.findOutcome(ctx, client, tip) })
+		outcome, err := sdk.Call(ctx, pool, findOutcome)
+		if err == nil && outcome.isDecided && outcome.failure == nil && needsCurrentNode {
+			outcome, err = CallCurrentNode(ctx, pool, findOutcome)
+		}
 		if err == nil && outcome.isDecided && outcome.failure == nil && tip == sdk.Finalized {
 			outcome.result.OpenedAccounts, err = listOpenedAccounts(ctx, pool, file.Operation, outcome.result.BlockRoot, finalized)
 		}
@@ -90,6 +102,11 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 			return Result{}, sender.wrapUndecidedError(errors.Join(sleepErr, err, sender.lastErr))
 		}
 	}
+}
+
+// isRevokingKind reports whether an operation invalidates a credential or a key, which a member must be able to do in an outage.
+func isRevokingKind(kind uint8) bool {
+	return kind == types.KindRevokeCredential || kind == types.KindRotateAccountKey || kind == types.KindRotateMemberKey
 }
 
 // chainSearch looks for the use of an operation's nonce in the blocks after afterSlot.
@@ -147,8 +164,11 @@ func (s *chainSearch) examineBlock(block *types.SignedBlock) searchOutcome {
 			continue
 		}
 		root := ssz.HashTreeRoot(included)
-		if root != ssz.HashTreeRoot(s.operation) {
+		if included.Kind != s.operation.Kind || !bytes.Equal(included.Payload, s.operation.Payload) {
 			return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d; create this one again", root, included.Nonce, block.Header.Slot)}
+		}
+		if root != ssz.HashTreeRoot(s.operation) {
+			return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d and differs only in expiry_slot=%d, so this payload has taken effect; a new draft would apply it twice", root, included.Nonce, block.Header.Slot, included.ExpirySlot)}
 		}
 		return searchOutcome{isDecided: true, result: Result{Root: root, BlockSlot: block.Header.Slot, BlockRoot: block.Root()}}
 	}

@@ -28,6 +28,10 @@ func (c testChain) newIssueFile(t *testing.T) *File {
 	return c.draftFile(t, issuePayload, builder.NewOperation(c.state, 0, issuePayload).ExpirySlot, 0, 1, 2)
 }
 
+func newAcknowledgement(file *File) *http.Response {
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"data":{"root":"` + file.GetRoot().String() + `"}}`))}
+}
+
 // submitFile runs Submit against a node that accepts every operation and calls onSubmission with a count from 1.
 func (c testChain) submitFile(t *testing.T, file *File, tip sdk.ID, onSubmission func(count int)) (result Result, err error) {
 	synctest.Test(t, func(t *testing.T) {
@@ -38,7 +42,7 @@ func (c testChain) submitFile(t *testing.T, file *File, tip sdk.ID, onSubmission
 			}
 			count++
 			onSubmission(count)
-			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"data":{"root":"` + file.GetRoot().String() + `"}}`))}, nil
+			return newAcknowledgement(file), nil
 		}))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -120,7 +124,7 @@ func TestRefusedTokenEndsTheWait(t *testing.T) {
 		pool := chain.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
 			switch {
 			case request.Method == http.MethodPost:
-				return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"data":{"root":"` + file.GetRoot().String() + `"}}`))}, nil
+				return newAcknowledgement(file), nil
 			case strings.Contains(request.URL.Path, "/headers/"): // Only the wait requests headers.
 				return &http.Response{Request: request, StatusCode: http.StatusUnauthorized, Body: io.NopCloser(strings.NewReader(`{"code":401,"error":"unauthorized"}`))}, nil
 			}
@@ -231,6 +235,53 @@ func TestFailedRequestDoesNotHideARefusal(t *testing.T) {
 			if !strings.Contains(text, testCase.expectedText) || errors.Is(err, context.DeadlineExceeded) != testCase.isTimeout || strings.Contains(text, "can take effect") != testCase.mayTakeEffect {
 				t.Errorf("error=%v, expected %+v", err, testCase)
 			}
+		})
+	}
+}
+
+func TestSamePayloadAtTheNonceIsReportedAsApplied(t *testing.T) {
+	chain := newTestChain()
+	file := chain.draftFile(t, issuePayload, chain.newIssueFile(t).Operation.ExpirySlot+1, 0, 1, 2)
+	_, err := chain.submitFile(t, file, sdk.Finalized, func(int) {
+		chain.ApplyOperation(0, issuePayload)
+		chain.Advance()
+	})
+	expectError(t, err, "has taken effect")
+}
+
+func TestInclusionOnAnOutdatedBranchIsNoSuccess(t *testing.T) {
+	for name, isNonceUsedAtStart := range map[string]bool{"before_submission": true, "during_wait": false} {
+		t.Run(name, func(t *testing.T) {
+			// The networks have one genesis. Node 0 serves minority, and node 1 serves majority.
+			majority, minority := newTestChain(), sdktest.NewNetwork(1, 2)
+			majority.Network = sdktest.NewNetwork(1, 2)
+			file := majority.newIssueFile(t)
+			finalizeOtherOperation := sync.OnceFunc(func() {
+				minority.Nodes[0].SetBehavior(sdktest.Behavior{IsPartitioned: true})
+				majority.ApplyOperation(0, types.Issue{Account: 1, Amount: 6})
+				majority.Advance()
+			})
+			if isNonceUsedAtStart {
+				finalizeOtherOperation()
+			}
+			synctest.Test(t, func(t *testing.T) {
+				pool := majority.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+					switch {
+					case !strings.HasPrefix(request.URL.String(), minority.Nodes[0].URL()):
+						time.Sleep(time.Millisecond) // The pool selects the node that responds first.
+						return majority.RoundTrip(request)
+					case request.Method != http.MethodPost:
+						return minority.RoundTrip(request)
+					}
+					finalizeOtherOperation()
+					minority.ApplyOperation(0, issuePayload)
+					return newAcknowledgement(file), nil
+				}))
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				_, err := Submit(ctx, pool, majority.Config, file, sdk.Head)
+				expectError(t, err, "GOV-3")
+			})
 		})
 	}
 }
