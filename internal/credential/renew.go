@@ -62,7 +62,7 @@ func (i Issuer) Renew(paths []string, core *types.StateCore) (writtenPaths []str
 		} else if IsRevoked(previous, core) {
 			err = fmt.Errorf("%s: serial=%d is revoked, expected a valid token; remove the file", path, previous.Serial)
 		} else {
-			err = i.checkNoPreparedSuccessor(path)
+			err = i.checkTokenRenewal(path)
 		}
 		if err != nil {
 			return nil, err
@@ -96,10 +96,13 @@ func (i Issuer) listMemberKeys(core *types.StateCore) []types.EdKey {
 	return memberKeys
 }
 
-// checkNoPreparedSuccessor fails if a renewal would give the token at path another serial than its successor,
+// checkTokenRenewal fails for a file with several lines, and if a renewal would give the token at path another serial than its successor,
 // which the issuer cannot sign. Revoking the previous token would then revoke the successor, and revoking the renewed one would not.
-func (i Issuer) checkNoPreparedSuccessor(path string) error {
+func (i Issuer) checkTokenRenewal(path string) error {
 	tokens, err := ReadFile(path)
+	if len(tokens) > 1 { // renewToken uses the first line, which may not be the verified one.
+		return fmt.Errorf("%s has %d credentials, expected one token", path, len(tokens))
+	}
 	if err != nil || !i.HasSigned(tokens[0]) {
 		return err
 	}

@@ -234,3 +234,12 @@ func TestSuccessorHasTheOwnerOfItsToken(t *testing.T) {
 		t.Errorf("successor uid=%d, expected the token's uid=%d", status.Uid, tokenUID)
 	}
 }
+
+func TestSuccessorTakesNoSerialFromAnUnverifiedLine(t *testing.T) {
+	paths, core := writeMemberFiles(t, newTestIssuer(1))
+	unverified := newTestIssuer(3).Issue(types.RoleAPIToken, [32]byte{}, 77)
+	must(t, writeCredentials(paths[0], []types.SignedCredential{unverified, readCredentials(t, paths[0])[0]}))
+	if writtenPaths, err := newTestIssuer(2).Renew(paths, core); err == nil {
+		t.Errorf("successor serial=%d, expected an error", readCredentials(t, writtenPaths[0])[0].Credential.Serial)
+	}
+}

@@ -19,6 +19,18 @@ func (d *Directory) AddNodes(options NodeOptions) error {
 		return err
 	}
 	// Without the lock, the keys of a concurrent call would look like those of an interrupted one.
+	return d.updateContribution(func() error {
+		for offset := range options.Specs {
+			if err := d.moveUnlistedNode(d.GetNodePath(len(d.Contribution.Nodes) + offset)); err != nil {
+				return err
+			}
+		}
+		return d.generateNodes(options)
+	})
+}
+
+// updateContribution runs update under the directory's lock, unless nodes were added since d was opened.
+func (d *Directory) updateContribution(update func() error) error {
 	lock := flock.New(d.Path, flock.SetFlag(os.O_RDONLY))
 	defer lock.Close()
 	isLocked, err := lock.TryLock()
@@ -32,12 +44,7 @@ func (d *Directory) AddNodes(options NodeOptions) error {
 	if !isLocked || len(current.Nodes) != len(d.Contribution.Nodes) {
 		return fmt.Errorf("another command is adding nodes to %s; run this one again", d.Path)
 	}
-	for offset := range options.Specs {
-		if err := d.moveUnlistedNode(d.GetNodePath(len(current.Nodes) + offset)); err != nil {
-			return err
-		}
-	}
-	return d.generateNodes(options)
+	return update()
 }
 
 // moveUnlistedNode frees the path of a node that the contribution lacks. It deletes no key, because

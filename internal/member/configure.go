@@ -101,7 +101,7 @@ func (d *Directory) Configure(options ConfigureOptions) (Configuration, error) {
 		configuration.Nodes = append(configuration.Nodes, result)
 	}
 	if d.Contribution.PublicKey != publicKey { // The member's key was rotated.
-		return configuration, d.writeContribution()
+		return configuration, d.updateContribution(d.writeContribution)
 	}
 	return configuration, nil
 }

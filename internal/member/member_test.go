@@ -368,3 +368,19 @@ func TestConfigureRewritesFilesThatAPowerLossLeftEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestConfigureKeepsANodeThatWasAddedConcurrently(t *testing.T) {
+	alder := createMember(t, "alder", "heron")
+	network, core := assembleNetwork(t, alder)
+	reopened, err := Open(alder.Path)
+	must(t, err)
+	must(t, reopened.AddNodes(NodeOptions{Specs: []NodeSpec{{Client: "teal", Host: "added.example", PeerPort: 9000}}, Stake: 1, AllowsFewerClients: true}))
+	alder.Key = ed25519.NewKeyFromSeed(generateSeed())
+	core.Members[0].PublicKey = keys.GetPublicKey(alder.Key)
+	_, configureErr := alder.Configure(newConfigureOptions(network, core, 0))
+	contribution, err := genesis.ReadContribution(alder.GetContributionPath())
+	must(t, err)
+	if configureErr == nil || len(contribution.Nodes) != 2 {
+		t.Errorf("error=%v and node_count=%d, expected a refusal and 2", configureErr, len(contribution.Nodes))
+	}
+}
