@@ -26,4 +26,6 @@ The first version was not enough. In the script without `--early`, coot refused 
 
 ## teal
 
-teal adopted any verified anchor. It now tests the anchor against its finalized block (SYNC-JUMP-4), and the store refuses backfilled blocks that pass over its earlier history, also if they join it at an older block. `TestConflictingAnchorIsRefused` and `TestBackfillFailsAtAConflictWithEarlierHistory` failed with the fix taken out. Cost: up to one more request for each anchor.
+teal adopted any verified anchor. It now tests the anchor against its finalized block (SYNC-JUMP-4), and the store refuses backfilled blocks that pass over its earlier history, also if they join it at an older block. `TestConflictingAnchorIsRefused` and `TestBackfillFailsAtAConflictWithEarlierHistory` failed with the fix taken out.
+
+If the server has pruned that block, teal asks one peer of each member that has the history, excluded peers too (step 3). `TestAnchorOfAnUntestableServerIsCheckedWithOtherMembers` failed without that. In the script without `--early`, teal keeps its finalized block. It also did in one run without step 3, in which the other two clients refused the anchor too, so only the Go test shows that step. Cost: one more block request for a distant anchor, or one for each member under step 3; if peers with over a third of the stake do not respond, the sync waits for their timeout.
