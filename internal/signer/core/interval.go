@@ -2,27 +2,36 @@ package core
 
 import "slices"
 
-const delaySampleCount = 3
+const (
+	minLateSlots   = 2
+	lateBlockCount = 3
+	// slowProposalInterval covers twice the age up to which a node offers a block, because gossip can
+	// take a further hop to the next proposer.
+	slowProposalInterval = 8
+	// maxSlowVoteAgeSlots is that interval plus that age. After it, the interval's proposer has missed its slot.
+	maxSlowVoteAgeSlots = 12
+)
 
 // getProposalInterval returns the distance between the slots in which the signer proposes (SIGNER-BLOCK-4).
-// It covers twice the measured delay, because gossip can take a further hop to the next proposer. It is a
-// power of two, so that signers that measure different delays still share slots.
 func (c *Core) getProposalInterval() uint64 {
-	var delays []int64
-	for _, signed := range slices.Backward(c.blockVotes) {
-		if signed.proposer != c.config.GroupID && len(delays) < delaySampleCount {
-			delays = append(delays, signed.delaySlots)
-		}
-	}
-	slices.Sort(delays)
-	switch {
-	case len(delays) < delaySampleCount || delays[delaySampleCount/2] <= 0 || c.areCertificatesTimely():
+	if c.countLateBlocks() < lateBlockCount || c.areCertificatesTimely() || c.clockSlot > int64(c.protection.LastVoteSlot)+maxSlowVoteAgeSlots {
 		return 1
-	case delays[delaySampleCount/2] == 1:
-		return 4
-	default:
-		return 8
 	}
+	return slowProposalInterval
+}
+
+// countLateBlocks counts the other proposers' blocks that the signer has voted for since the last prompt one.
+func (c *Core) countLateBlocks() (count int) {
+	for _, signed := range slices.Backward(c.blockVotes) {
+		if signed.proposer == c.config.GroupID {
+			continue
+		}
+		if signed.delaySlots < minLateSlots {
+			break
+		}
+		count++
+	}
+	return count
 }
 
 // areCertificatesTimely reports whether the latest certificate formed within its block's slot.

@@ -8,27 +8,31 @@ import (
 )
 
 func TestProposalIntervalFollowsBlockDelay(t *testing.T) {
+	everySlot := []uint64{40, 41, 42, 43, 44}
 	tests := []struct {
 		name        string
 		delaySlots  []int64
+		lastSlot    uint64
 		isCertified bool
 		expected    []uint64
 	}{
-		{"prompt blocks in a stall", []int64{0, 0, 0}, false, []uint64{40, 41, 42, 43, 44}},
-		{"one late block", []int64{0, 0, 3}, false, []uint64{40, 41, 42, 43, 44}},
-		{"a delay of one slot", []int64{1, 1, 1}, false, []uint64{40, 44}},
-		{"a delay of two slots", []int64{2, 0, 2}, false, []uint64{40}},
-		{"the delay has ended", []int64{3, 3, 3, 0, 0}, false, []uint64{40, 41, 42, 43, 44}},
-		{"only this signer is late", []int64{2, 2, 2}, true, []uint64{40, 41, 42, 43, 44}},
+		{"prompt blocks in a stall", []int64{0, 0, 0}, 36, false, everySlot},
+		{"a delay of one slot", []int64{1, 1, 1}, 36, false, everySlot},
+		{"two late blocks", []int64{0, 3, 3}, 36, false, everySlot},
+		{"three late blocks", []int64{2, 3, 2}, 36, false, []uint64{40}},
+		{"the delay has ended", []int64{3, 3, 3, 0}, 36, false, everySlot},
+		{"an interval had no block", []int64{2, 2, 2}, 30, false, []uint64{40, 43, 44}},
+		{"only this signer is late", []int64{3, 3, 3}, 36, true, everySlot},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			// The blocks of the harness have proposer 0.
 			h := newHarness(t, 1, 1, func(h *harness) { h.config.GroupID, h.nodes[0].build = 1, neverBuild })
 			h.produceBlocks(3)
-			for _, delay := range test.delaySlots {
-				h.head = h.head.Extend(h.getSlot()+1, 12, 0)
-				h.advanceTime((1 + delay) * testSlotMs)
+			for index, delay := range test.delaySlots {
+				slot := test.lastSlot - 4*uint64(len(test.delaySlots)-1-index)
+				h.head = h.head.Extend(slot, 12, 0)
+				h.advanceTime((int64(slot-h.getSlot()) + delay) * testSlotMs)
 				h.importBlock(h.head, 0)
 			}
 			if test.isCertified {
