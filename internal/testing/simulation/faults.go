@@ -152,7 +152,15 @@ func (w *world) addHiddenCertificate(slot, outageSlots int64, member uint64) {
 	}
 }
 
+// addForgery starts with two slots in which the forger's member withholds its votes. Otherwise the other
+// nodes would have their own certificate, or have banned the forger for a sum, before a forged one arrives.
 func (w *world) addForgery(period interval, node *nodeMachine) {
+	withholding := interval{period.startMs, period.startMs + 2*slotMs}
+	for _, sibling := range w.nodes {
+		if w.peers[sibling.index].Member == w.peers[node.index].Member {
+			w.addFault(withholding, sibling.name+" sends only certificates on foreign links", func() { sibling.sendsOnlyCertificates = true }, func() { sibling.sendsOnlyCertificates = false })
+		}
+	}
 	w.addFault(period, node.name+"'s sums and certificates are forged", func() { node.forgesSums = true }, func() { node.forgesSums = false })
 }
 

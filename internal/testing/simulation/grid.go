@@ -108,7 +108,7 @@ func (n *nodeProcess) sendLinkFrame(peer int, frame Frame) {
 	if w.drawPercent(w.network.lossPercent / 3) {
 		l.isBroken = true
 	}
-	if isForeign && n.owner.losesForeignFrames {
+	if isForeign && (n.owner.losesForeignFrames || n.owner.sendsOnlyCertificates && frame.Kind != kindCertificate) {
 		return
 	}
 	if isForeign && n.owner.forgesSums && (frame.Kind == kindSum || frame.Kind == kindCertificate) {

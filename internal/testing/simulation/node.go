@@ -13,8 +13,8 @@ type nodeMachine struct {
 	image   diskImage
 	// corruptsResponses flips a bit in each response with data that the node sends.
 	corruptsResponses bool
-	// forgesSums and losesForeignFrames apply to what the node sends on links to other members.
-	forgesSums, losesForeignFrames bool
+	// The next three faults apply to what the node sends on links to other members.
+	forgesSums, losesForeignFrames, sendsOnlyCertificates bool
 }
 
 // diskImage is a disk with what the node has promised to keep on it (NODE-STORE-2).
