@@ -242,6 +242,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [622](bug-622-setup-api-as-root.md) | `credential setup-api` as root left files that the node could not read |
 | [625](bug-625-wrong-clock-stops-pruning.md) | heron stops pruning for as long as its clock once was ahead |
 | [626](bug-626-damaged-predecessor-is-not-held.md) | heron acknowledges a transfer without its damaged predecessor |
+| [635](bug-635-false-finality-conflict.md) | teal exited with a false finality conflict |
 | [640](bug-640-cut-off-peer-confirms-a-stall.md) | a second payment when own nodes are cut off with another member's node |
 | [641](bug-641-send-check-before-signing.md) | a transfer was submitted long after its send check |
 | [642](bug-642-steady-lag.md) | a node that lags steadily is never left |
@@ -264,8 +265,34 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [666](bug-666-submit-outdated-node.md) | `governance submit --wait included` used an outdated node |
 | [667](bug-667-revocation-on-partitioned-node.md) | a partitioned member could not revoke |
 | [668](bug-668-removed-member-accounts.md) | `account list` failed for a removed member |
+| [669](bug-669-submit-advised-a-second-issuance.md) | `governance submit` advised repeating a payload that had taken effect |
+| [670](bug-670-renewal-ignored-unfinalized-revocation.md) | a renewal ignored a revocation that was not finalized |
+| [671](bug-671-renewal-kept-a-random-serial.md) | a renewal kept a random serial, so one key had several |
+| [672](bug-672-renewal-trusted-key-of-old-bundle.md) | a renewal trusted the retired key in a checkpoint bundle |
+| [673](bug-673-key-rotation-refused-in-outage.md) | a compromised account key could not be rotated in an outage |
+| [674](bug-674-successor-token-had-directory-owner.md) | a successor token belonged to its directory's owner |
 | [675](bug-675-signers-left-sparse-nodes.md) | in a stall, signers left working nodes for cut-off ones on a large network |
 | [676](bug-676-rank-of-lost-branch.md) | after a site failover in a stall, signers waited for a lost branch |
 | [677](bug-677-clock-ahead-pruned-results.md) | a clock that was briefly ahead deleted a stall's results |
 | [678](bug-678-exit-loop-on-peer-request.md) | a damaged block and a backfilling peer kept a node in an exit loop |
 | [679](bug-679-slow-clocks-made-stalls-last.md) | spare nodes with slow clocks made a stall last |
+| [680](bug-680-dropped-payment-loses-expiry.md) | a dropped payment, sent again as listed, settled after its deadline |
+| [681](bug-681-envelope-text-memory.md) | one upload of 200 MB took a gateway to 790 MiB |
+| [682](bug-682-nested-status-is-ignored.md) | a rejection whose value was nested in a header was paid |
+| [683](bug-683-second-gateway-ignores-expiry.md) | a second gateway acknowledged an expiry that did not apply |
+| [684](bug-684-evening-deadline-in-utc.md) | west of UTC, an evening deadline in UTC is refused for most of the day |
+| [685](bug-685-healthy-node-called-isolated.md) | with 40 members, the dashboard called healthy nodes isolated |
+| [686](bug-686-query-timeout-in-stall.md) | queries time out in a stall at 6 s slots |
+| [687](bug-687-stall-over-slow-link.md) | a slow link cannot confirm a stall |
+| [688](bug-688-member-check-on-stale-node.md) | a stale node ends the check of `--member` |
+| [689](bug-689-signer-outage-blocks-gateway.md) | with two thirds of the signers stopped, a bank can neither submit nor query |
+| [690](bug-690-retired-key-at-other-node.md) | a node that reports a retired key hides a missing key |
+| [692](bug-692-silent-node-delays-gateway.md) | a silent node delays a gateway's start by 30 s |
+| [693](bug-693-stale-statement-and-feed.md) | `statement` and `feed` say nothing about a stale node |
+| [695](bug-695-record-backfill-ends-early.md) | the backfill of finality proofs ends early beside 0.2.0 nodes (open) |
+| [700](bug-700-lost-disk-runbook-skipped-the-pin.md) | the runbook for a lost disk skipped the new pin |
+| [701](bug-701-rollback-left-newer-signers.md) | the runbook for going back left newer signers on older nodes |
+| [702](bug-702-successor-took-unverified-serial.md) | a successor token took the serial of an unverified line |
+| [703](bug-703-runbook-revoked-token-in-use.md) | the runbook revoked the token that its commands use |
+| [704](bug-704-backup-omitted-unlisted-passwords.md) | the documented backup omitted the passwords in `unlisted-*` |
+| [705](bug-705-configure-dropped-added-node.md) | `member configure` dropped a node that was added concurrently |

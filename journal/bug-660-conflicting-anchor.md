@@ -16,7 +16,8 @@ Found by an independent test of the operator's tools (model-labelled).
 - **Fix:** `syncer/conflict.go` tests anchors and bundles. `Archive.checkGapEnd` exits when the backfill bypasses that block, also if the other chain has no block at its slot and joins an earlier stored one.
 - **Test:** `TestConflictingAnchorIsNotAdoptedSilently` fails without the fix.
 - **Cost:** One more block is downloaded for an anchor over 64 slots away. A node that refuses stays syncing, so with TLS it answers 503.
-- **Limit:** With `--early`, heron keeps its chain. Without it, in one run whose log was kept, it refused three servers and then took the anchor from a fourth, probably a node without the fix that had just synced and so counted as pruned. The backfill then exited with the conflict; heron had exited in 3 of 3 runs.
+- **Mistakes:** The first fix took the anchor from a server that counted as pruned, and only the backfill found the conflict. heron now asks one peer of each member that has the history (step 3). It also repeated each refusal in every task, about 3,500 times in 20 slots; it now asks such a peer once a slot (153 times). `TestPrunedServersAnchorIsTestedAgainstOtherMembers` and `TestConflictingAnchorIsRequestedOncePerPeerAndSlot` failed before. Without `--early`, heron kept its chain in 4 of 4 runs.
+- **Cost of step 3:** Up to one block request for each member. If no such peers are connected, only the backfill finds the conflict.
 
 ## coot
 

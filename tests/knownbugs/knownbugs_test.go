@@ -23,6 +23,7 @@ var defaultReproductions = []reproduction{
 	{"528", "site_with_wrong_clock", testSiteWithWrongClock},
 	{"539", "restart_across_genesis", testRestartAcrossGenesis},
 	{"660", "restored_quorum", testRestoredQuorum},
+	{"695", "record_backfill_beside_old_nodes", testRecordBackfillBesideOldNodes},
 }
 
 // optInReproductions need an hour or the whole machine, or show their bug only in some runs, so that one

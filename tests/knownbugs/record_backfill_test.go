@@ -1,0 +1,50 @@
+//go:build knownbugs
+
+package knownbugs
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/tests/shell"
+)
+
+// testRecordBackfillBesideOldNodes joins three nodes to a network of 0.2.0, which is upgraded afterwards.
+func testRecordBackfillBesideOldNodes(t *testing.T) {
+	const joinSlot, querySlot, settleDuration = 150, 10, 25 * time.Second
+	d, newBinDirectory := &testDevnet{Shell: shell.New(t)}, shell.PrepareBinDirectory(t)
+	path, options := filepath.Join(d.Directory, "devnet"), devnet.NewOptions()
+	options.NodeCount, options.MemberCount, options.ValidatorCount, options.AccountCount = 6, 6, 60, 500
+	options.SlotDuration, options.SlotsPerEpoch = 500*time.Millisecond, 8
+	oldNetwork, err := devnet.Create(d.Ctx, path, options, devnet.RunOptions{BinDirectory: buildCommit(t, "e735fb4")})
+	d.Must(err)
+	d.network, err = devnet.Open(path, devnet.RunOptions{BinDirectory: newBinDirectory})
+	d.Must(err)
+	t.Cleanup(func() { d.Must(d.network.StopAll()) })
+	d.Must(oldNetwork.StartAll(d.Ctx))
+	founders, err := d.network.GetTargets(0, 1, 2, 3, 4, 5)
+	d.Must(err)
+	d.Must(sdk.Sleep(d.Ctx, time.Until(time.UnixMilli(d.network.GetDirectory().Network.Config.SlotStartMs(joinSlot)))))
+	joiners, err := d.network.AddNodes(d.Ctx, 3)
+	d.Must(err)
+	d.startTargets(joiners)
+	d.Must(sdk.Sleep(d.Ctx, settleDuration))
+	d.Must(d.network.Stop(founders))
+	d.startTargets(founders)
+	d.Must(sdk.Sleep(d.Ctx, settleDuration))
+
+	directory := d.network.GetDirectory()
+	var highestSlot uint64
+	for _, node := range directory.Nodes[options.NodeCount:] {
+		client, err := directory.NewClient(node)
+		d.Must(err)
+		t.Cleanup(client.Close)
+		record, err := client.GetFinalityProof(d.Ctx, querySlot)
+		d.Must(err)
+		highestSlot = max(highestSlot, record.SourceHeader.Slot)
+	}
+	ExpectFailure(t, highestSlot > querySlot+64, "the first record for slot %d has slot=%d, expected at most 64 later", querySlot, highestSlot)
+}
