@@ -289,6 +289,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [690](bug-690-retired-key-at-other-node.md) | a node that reports a retired key hides a missing key |
 | [692](bug-692-silent-node-delays-gateway.md) | a silent node delays a gateway's start by 30 s |
 | [693](bug-693-stale-statement-and-feed.md) | `statement` and `feed` say nothing about a stale node |
+| [694](bug-694-spacing-outlasted-delay.md) | signers left slots empty after a delay had ended |
 | [695](bug-695-record-backfill-ends-early.md) | the backfill of finality proofs ends early beside 0.2.0 nodes (open) |
 | [700](bug-700-lost-disk-runbook-skipped-the-pin.md) | the runbook for a lost disk skipped the new pin |
 | [701](bug-701-rollback-left-newer-signers.md) | the runbook for going back left newer signers on older nodes |
