@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone, and bug 663 has another.
 
-**Test.** `TestRenewalOfARandomSerialSharesTheSerialOfTheNextKey`, which fails without the fix. The four reproductions pass; the first copies the `.superseded` file with the credential, as the runbook says.
+**Test.** `TestRenewalOfARandomSerialSharesTheSerialOfTheNextKey`, which fails without the fix. The four reproductions pass.
 
 **Cost.** See bug 663.
