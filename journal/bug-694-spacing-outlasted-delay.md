@@ -10,6 +10,6 @@ Found by an independent test of the fix of bug 309 (model-labelled), and by `sta
 
 **Test.** Four cases of `TestProposalIntervalFollowsBlockDelay` failed before. In one run of the script, at most two slots were empty after each of four delays.
 
-**Cost.** Delays below two slots are handled as in 0.2.0.
+**Cost.** Delays below two slots are handled as in 0.2.0. In one batch of four pairs on a heavily overloaded machine, finality lagged by 39 to 114 slots, against 15 to 56 with the wider rule, which may thus have helped bug 403.
 
 The signer's changes also moved the simulation's schedules, and its planted defect "forwards unverified certificates" was no longer caught. It needs a forged certificate to arrive before a node has its own. A forger's member now withholds its votes for two slots. The seeds and their number are unchanged, and the seventh of eight catches it.

@@ -19,6 +19,7 @@ func TestProposalIntervalFollowsBlockDelay(t *testing.T) {
 		{"prompt blocks in a stall", []int64{0, 0, 0}, 36, false, everySlot},
 		{"a delay of one slot", []int64{1, 1, 1}, 36, false, everySlot},
 		{"two late blocks", []int64{0, 3, 3}, 36, false, everySlot},
+		{"a prompt block between late ones", []int64{2, 0, 2}, 36, false, everySlot},
 		{"three late blocks", []int64{2, 3, 2}, 36, false, []uint64{40}},
 		{"the delay has ended", []int64{3, 3, 3, 0}, 36, false, everySlot},
 		{"an interval had no block", []int64{2, 2, 2}, 30, false, []uint64{40, 43, 44}},
