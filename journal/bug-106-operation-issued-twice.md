@@ -11,3 +11,5 @@ Found by an independent test of the operator's tools (model-labelled).
 **Test.** `TestUnfinalizedBranchDecidesNoFailure` failed for both before. The script and its control pass, with one issuance.
 
 **Cost.** In a stall such a failure becomes a timeout, which says that the operation may still take effect.
+
+Since the fix of bug 666, the script fails its set-up: `submit --wait included` refuses the cut-off node. A copy that submits the competing operation with an earlier tool passes.
