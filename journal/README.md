@@ -297,3 +297,5 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [703](bug-703-runbook-revoked-token-in-use.md) | the runbook revoked the token that its commands use |
 | [704](bug-704-backup-omitted-unlisted-passwords.md) | the documented backup omitted the passwords in `unlisted-*` |
 | [705](bug-705-configure-dropped-added-node.md) | `member configure` dropped a node that was added concurrently |
+| [706](bug-706-fence-of-old-record.md) | the fence of an old record can be too low (open) |
+| [707](bug-707-quarter-does-not-resume.md) | a quarter of the stake no longer resumes blocks after a full stop (open) |
