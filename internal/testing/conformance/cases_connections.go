@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -18,6 +19,15 @@ const (
 	maxEventStreams           = 1024
 	maxUnauthenticatedSockets = 1024
 )
+
+var descriptorMutex sync.Mutex
+
+// reserveDescriptors runs its callers' cases one at a time. The socket cases of three clients in one
+// process would otherwise need over 20,000 descriptors together.
+func (h *harness) reserveDescriptors() {
+	descriptorMutex.Lock()
+	h.cleanups = append(h.cleanups, descriptorMutex.Unlock)
+}
 
 func formatGet(path string) []byte {
 	return fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: localhost\r\n\r\n", path)
@@ -39,6 +49,7 @@ func (h *harness) expectEarlyStatus(description string, request []byte, expected
 }
 
 func checkIdleConnections(h *harness) {
+	h.reserveDescriptors()
 	h.startReadyNode(0)
 	watch := h.watchMemory()
 	var sockets []net.Conn
@@ -88,6 +99,7 @@ func checkIdleSockets(h *harness) {
 }
 
 func checkSocketsOfOneSource(h *harness) {
+	h.reserveDescriptors()
 	h.startReadyNode(0)
 	for name, address := range map[string]string{"peer": h.node.peerAddress.Address, "direct": h.node.directAddress} {
 		// On a slow machine the handshake timeout can end an attempt. A node that closes the oldest socket fails every attempt.
