@@ -28,11 +28,12 @@ const (
 	KindPublishBlock
 	KindCertified
 	KindNodeClock
+	KindPeersAnswered
 )
 
 func isKnownKind(kind uint8) bool {
 	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= grid.KindAttendance ||
-		kind == KindPartRequest || kind == KindPart || kind >= KindAttach && kind <= KindNodeClock
+		kind == KindPartRequest || kind == KindPart || kind >= KindAttach && kind <= KindPeersAnswered
 }
 
 // getFrameLimit returns the limit of a frame that the connection expects.

@@ -11,6 +11,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
+	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/forwarder"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
@@ -170,7 +171,9 @@ type signerConnection struct {
 
 func (c signerConnection) Send(frames ...wire.Frame) {
 	for _, frame := range frames {
-		c.host.SendSignerFrame(c.number, simulation.Frame{Kind: frame.Kind, Payload: frame.Payload})
+		if frame.Kind != direct.KindPeersAnswered {
+			c.host.SendSignerFrame(c.number, simulation.Frame{Kind: frame.Kind, Payload: frame.Payload})
+		}
 	}
 }
 

@@ -41,7 +41,7 @@ func (n *Network) Request(ctx context.Context, request *wire.Request) error {
 	isProbe := current != nil && current.state == sessionProbed
 	unlock()
 	if current == nil {
-		return fmt.Errorf("peer=%s is not connected", key)
+		return fmt.Errorf("peer=%s is %w", key, wire.ErrDisconnected)
 	}
 	release, err := limits.Acquire(ctx, current.requestSlots)
 	if err != nil {
@@ -55,8 +55,15 @@ func (n *Network) Request(ctx context.Context, request *wire.Request) error {
 		return nil
 	} else if errors.Is(err, wire.ErrInvalid) && !isProbe { // A failed probe ends with the credential's goodbye.
 		n.penalize(current, banPenalty, err)
+	} else if err != nil && !n.hasOpenConnection(current) {
+		return fmt.Errorf("%w: %w", wire.ErrDisconnected, err)
 	}
 	return err
+}
+
+// hasOpenConnection asks libp2p, because a closed connection fails its streams before the peer is removed.
+func (n *Network) hasOpenConnection(current *remote) bool {
+	return slices.ContainsFunc(n.host.Network().ConnsToPeer(current.id), func(connection network.Conn) bool { return !connection.IsClosed() })
 }
 
 func (n *Network) openStream(ctx context.Context, current *remote, name protocol.ID, timeout time.Duration) (network.Stream, error) {

@@ -1,4 +1,4 @@
-// Package signerport implements what a node does for signers (SERVE-1 to SERVE-10).
+// Package signerport implements what a node does for signers (SERVE-1 to SERVE-12).
 package signerport
 
 import (
@@ -28,6 +28,8 @@ type Node interface {
 	GetState() syncer.State
 	GetPeerClockMs() uint64
 	GetNodeClock() *types.NodeClock
+	// PingPeers sends a request to each live peer, without blocking. It calls finish when all have ended; a disconnection counts as an answer.
+	PingPeers(finish func(haveAllAnswered bool))
 	HandleSignerAttached(origin grid.Origin, groupID uint64)
 	HandleSignerDetached(origin grid.Origin)
 	// BuildBlock returns nil if the group has no proposal for slot.
@@ -70,6 +72,8 @@ type Port struct {
 	confirmations []*confirmation
 	requestSlot   int64
 	requestCounts map[requestKey]int
+	// hasOpenPeerRequests says that Node.PingPeers has not finished.
+	hasOpenPeerRequests bool
 }
 
 // New returns a port without signers.

@@ -51,6 +51,7 @@ func (p *Port) HandleUpdate(update *chain.Update) {
 // Step sends statuses, offers and Certified frames (SERVE-1, SERVE-2, SERVE-9). Run it at the start of each slot and after a change of the sync state.
 func (p *Port) Step() {
 	p.removeExpired()
+	p.requestPeerAnswers()
 	unlock := p.lock()
 	sessions, offers := slices.Clone(p.sessions), p.offers
 	p.offers = nil
@@ -87,7 +88,9 @@ func (s *Session) lacksCertified(highest *chain.HighestCertificate) bool {
 func (s *Session) listReports(syncState syncer.State, view *chain.View, highest *chain.HighestCertificate, offers []pendingOffer) (frames []wire.Frame) {
 	p, last := s.port, &s.reported
 	isReady, clockSlot := syncState == syncer.Ready, p.getClockSlot()
-	isStatusDue := !last.hasStatus || last.state != syncState || last.clockSlot != clockSlot || isReady && last.headRoot != view.Head.Root
+	// The flag is read before the peers' clock, so that the status is from after the round trip.
+	havePeersAnswered := s.isPeersAnsweredDue.Swap(false)
+	isStatusDue := havePeersAnswered || !last.hasStatus || last.state != syncState || last.clockSlot != clockSlot || isReady && last.headRoot != view.Head.Root
 	if isReady && last.state != syncer.Ready {
 		offers = []pendingOffer{newOffer(&view.Head.Header, view.Head.Root, view.HeadState)}
 	}
@@ -104,6 +107,9 @@ func (s *Session) listReports(syncState syncer.State, view *chain.View, highest 
 			status.ProposalSlots = s.listProposalSlots(view, uint64(max(clockSlot, 0)))
 		}
 		frames = append(frames, wire.NewFrame(direct.KindNodeClock, p.node.GetNodeClock()), wire.NewFrame(direct.KindNodeStatus, status))
+	}
+	if havePeersAnswered {
+		frames = append(frames, wire.Frame{Kind: direct.KindPeersAnswered})
 	}
 	for _, offer := range offers {
 		_, isVoter := state.FindEntry(offer.committee.Entries, s.groupID)

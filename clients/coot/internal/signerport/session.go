@@ -3,6 +3,7 @@ package signerport
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
@@ -25,6 +26,9 @@ type Session struct {
 	origin     grid.Origin
 	groupID    uint64
 	reported   reported
+	// hasPeerRequests says that this signer's requests of SERVE-12 have started. The port's mutex guards it.
+	hasPeerRequests    bool
+	isPeersAnsweredDue atomic.Bool
 }
 
 // Attach starts the session of a signer with a key and a member's credential, given its Attach frame.

@@ -35,9 +35,16 @@ func (n *countingNode) BuildBlock(uint64, uint64) *types.Block {
 	return nil
 }
 
-type recordingConnection struct{ goodbye *types.Goodbye }
+type recordingConnection struct {
+	goodbye *types.Goodbye
+	kinds   []uint8
+}
 
-func (*recordingConnection) Send(...wire.Frame) {}
+func (c *recordingConnection) Send(frames ...wire.Frame) {
+	for _, frame := range frames {
+		c.kinds = append(c.kinds, frame.Kind)
+	}
+}
 
 func (c *recordingConnection) CloseWithGoodbye(goodbye *types.Goodbye) { c.goodbye = goodbye }
 

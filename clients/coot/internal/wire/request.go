@@ -42,6 +42,8 @@ const MaxRouteCount = 32
 var (
 	ErrInvalidRequest = errors.New("invalid_request")
 	ErrUnavailable    = errors.New("unavailable")
+	ErrServer         = errors.New("server_error")
+	ErrDisconnected   = errors.New("not connected")
 	ErrTimeout        = errors.New("timeout")
 	// ErrStop is returned by a response handler to end a response early and without an error.
 	ErrStop = errors.New("stop")
@@ -85,7 +87,7 @@ func DecodeResponseError(kind uint8, text []byte) error {
 	case ResponseInvalidRequest:
 		return fmt.Errorf("%w: %.256q", ErrInvalidRequest, text)
 	case ResponseServerError:
-		return fmt.Errorf("response kind=%d: %.256q", kind, text)
+		return fmt.Errorf("%w: %.256q", ErrServer, text)
 	}
 	return fmt.Errorf("%w: response kind=%d, expected 0..3", ErrInvalid, kind)
 }
