@@ -1,9 +1,15 @@
-# Bug 706: the fence of an old record can be too low (open)
+# Bug 706: the fence of an old record could be too low
 
-Found by an independent review of the changed promises (model-labelled), by reading. It was not shown on a network.
+Found by an independent review of the changed promises (model-labelled), by reading.
 
-**How it showed.** Assumption A2 has excluded an old record on a delayed link since the fix of bug 225. The promise of 0.2.0 included it.
+**How it showed.** Assumption A2 excluded an old record on a delayed link after the fix of bug 225. The promise of 0.2.0 included it. In a test of the signer's core, it voted twice for one slot.
 
-**Cause.** The fence allows for a link's delay only if the record is missing, or the head is recent (SIGNER-FENCE-1).
+**Cause.** The fence allowed for a link's delay only if the record was missing. Slow clocks on the signer and its nodes hide such a delay: every status seems timely.
 
-No fix was tried. Allowing for it at every start would make each restart skip six slots. `TestFenceOfAnOldRecordCoversTheCurrentSlot` is the expected failure.
+**Fix.** Only a round trip reveals the delay. A node asks its peers when a signer attaches, and tells the signer when all have answered (SERVE-12). A signer with a record sets its fence after that, or after 4 slots. A2 is as strong as in 0.2.0 again.
+
+**Test.** `TestFenceCoversDelayedLink/old_record_and_wrong_node_clocks` voted twice before. The model no longer excludes old records, and signs twice in 315 cases without the wait.
+
+**Rejected.** The margin of a missing record at every start would add four slots to each recovery. A file's change time shows a copy, but not a restored disk image.
+
+**Cost.** A restart waits one round trip. It waits 4 slots if each of its nodes has a peer that hangs, or runs 0.2.0.

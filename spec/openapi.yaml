@@ -892,6 +892,7 @@ components:
           properties:
             total_stake: {$ref: '#/components/schemas/Uint64'}
             absent_stake: {$ref: '#/components/schemas/Uint64'}
+            voted_slot: {$ref: '#/components/schemas/Uint64'}
             absent_groups:
               type: array
               items:

@@ -27,12 +27,30 @@ type Kind uint8
 
 // EncodeFrame returns the bytes of a frame. It fails if a list in message is past its limit.
 func EncodeFrame(message Message) ([]byte, error) {
-	payload, err := ssz.Marshal(message)
+	payload, err := encodePayload(message)
 	if err != nil {
 		return nil, fmt.Errorf("encode frame of kind %d: %w", message.FrameKind(), err)
 	}
 	frame := binary.LittleEndian.AppendUint32(make([]byte, 0, lengthBytes+1+len(payload)), uint32(1+len(payload)))
 	return append(append(frame, byte(message.FrameKind())), payload...), nil
+}
+
+// encodePayload and decodePayload handle the empty payload, for which SSZ has no container.
+func encodePayload(message Message) ([]byte, error) {
+	if message.FrameKind() == KindPeersAnswered {
+		return nil, nil
+	}
+	return ssz.Marshal(message)
+}
+
+func decodePayload(payload []byte, message Message) error {
+	if message.FrameKind() != KindPeersAnswered {
+		return ssz.UnmarshalAny(payload, message)
+	}
+	if len(payload) > 0 {
+		return fmt.Errorf("payload length=%d, expected 0", len(payload))
+	}
+	return nil
 }
 
 // ReadFrame reads one frame. It checks the length against getLimit(kind) before it allocates.
@@ -68,7 +86,7 @@ func ReadMessage(reader io.Reader) (Message, error) {
 		if message == nil {
 			continue
 		}
-		if err := ssz.UnmarshalAny(payload, message); err != nil {
+		if err := decodePayload(payload, message); err != nil {
 			return nil, fmt.Errorf("%w: kind=%d: %w", ErrMalformedFrame, kind, err)
 		}
 		return message, nil

@@ -24,6 +24,7 @@ const (
 	KindPublishBlock    Kind = 43
 	KindCertified       Kind = 44
 	KindNodeClock       Kind = 45
+	KindPeersAnswered   Kind = 46
 )
 
 // Hello is the first frame in each direction.
@@ -92,6 +93,9 @@ type Certified types.Certified
 // NodeClock precedes each NodeStatus with the node's own clock and the stake that confirms it (SERVE-1).
 type NodeClock types.NodeClock
 
+// PeersAnswered reports a round trip to each live peer since Attach (SERVE-12).
+type PeersAnswered struct{}
+
 // FrameKind implements Message.
 func (*Hello) FrameKind() Kind { return KindHello }
 
@@ -143,6 +147,9 @@ func (*Certified) FrameKind() Kind { return KindCertified }
 // FrameKind implements Message.
 func (*NodeClock) FrameKind() Kind { return KindNodeClock }
 
+// FrameKind implements Message.
+func (*PeersAnswered) FrameKind() Kind { return KindPeersAnswered }
+
 // newMessage returns a zero message of the given kind, or nil for an unknown kind.
 func newMessage(kind Kind) Message {
 	switch kind {
@@ -180,6 +187,8 @@ func newMessage(kind Kind) Message {
 		return new(Certified)
 	case KindNodeClock:
 		return new(NodeClock)
+	case KindPeersAnswered:
+		return new(PeersAnswered)
 	default:
 		return newNodeMessage(kind)
 	}

@@ -14,6 +14,7 @@ const (
 	NoClockCheck      Mutation = "no_clock_check"
 	NoDelayMargin     Mutation = "no_delay_margin"
 	NoNodeClock       Mutation = "no_node_clock"
+	NoRoundTrip       Mutation = "no_round_trip"
 )
 
 // FenceResult is the outcome of CheckFence.
@@ -46,10 +47,10 @@ func CheckFence(mutation Mutation) FenceResult {
 	}
 	var result FenceResult
 	for view := range listClockViews(wrongSlots) {
+		if !view.meetsAssumption() {
+			continue
+		}
 		for _, stored := range []protection.Record{{}, {LastBlockSlot: 1, LastVoteSlot: 1}} {
-			if !view.meetsAssumption(stored) {
-				continue
-			}
 			for _, clockSlot := range wrongSlots {
 				result.addCase(mutation, stored, clockSlot, view)
 			}
@@ -62,8 +63,8 @@ func CheckFence(mutation Mutation) FenceResult {
 type clockView struct{ nodeSlot, peerSlot, delaySlots int64 }
 
 // meetsAssumption reports whether spec/proofs.md, "Lost records", promises safety whatever the signer's clock.
-func (v clockView) meetsAssumption(stored protection.Record) bool {
-	return v.nodeSlot >= trueSlot-1 || v.delaySlots == 0 || stored == protection.Record{} && v.delaySlots <= protection.MaxClockDifferenceSlots
+func (v clockView) meetsAssumption() bool {
+	return v.nodeSlot >= trueSlot-1 || v.delaySlots <= protection.MaxClockDifferenceSlots
 }
 
 // listClockViews returns the distinct results of all choices of peers, delays and the node's clock.
@@ -128,6 +129,12 @@ func (r *FenceResult) addCase(mutation Mutation, stored protection.Record, clock
 		clockSlot, view = trueSlot, clockView{nodeSlot: trueSlot, peerSlot: view.peerSlot + view.delaySlots}
 	}
 	input := protection.FenceInput{Stored: stored, ClockSlot: max(clockSlot, view.nodeSlot), PeerSlot: view.peerSlot, HeadSlot: 1}
+	if stored != (protection.Record{}) && mutation != NoRoundTrip {
+		// Every clock advances during the round trip, which takes at least the delay of one direction.
+		waitSlots := min(view.delaySlots, protection.MaxClockDifferenceSlots)
+		input.ClockSlot += waitSlots
+		input.PeerSlot += waitSlots
+	}
 	switch mutation {
 	case FenceFromOwnClock:
 		input.ClockSlot, input.PeerSlot = clockSlot, clockSlot

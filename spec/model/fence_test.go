@@ -14,7 +14,7 @@ func TestFencePreventsDoubleSigning(t *testing.T) {
 }
 
 func TestEachFenceMutationFails(t *testing.T) {
-	for _, mutation := range []Mutation{FenceFromOwnClock, FenceOneSlotLower, NoClockCheck, NoDelayMargin, NoNodeClock} {
+	for _, mutation := range []Mutation{FenceFromOwnClock, FenceOneSlotLower, NoClockCheck, NoDelayMargin, NoNodeClock, NoRoundTrip} {
 		result := CheckFence(mutation)
 		t.Logf("%s: %+v", mutation, result)
 		if result.DoubleSignCount == 0 && result.MaxResumeSlots <= maxResumeSlots {

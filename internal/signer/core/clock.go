@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/signer/protection"
@@ -50,6 +51,15 @@ func (c *Core) findFenceCertifiedSlot(usable []*connection) uint64 {
 	return max(c.agreedHead.JustifiedSlot, c.findReachedCertifiedSlot(usable))
 }
 
+// isRoundTripPending reports whether a link's delay may still keep peer_slot below the slot in which this
+// process started. The fence of a missing record allows for that delay instead (SIGNER-FENCE-1).
+func (c *Core) isRoundTripPending(usable []*connection) bool {
+	if c.protection.Record == (protection.Record{}) || slices.ContainsFunc(usable, func(conn *connection) bool { return conn.hasRoundTrip }) {
+		return false
+	}
+	return !c.hasReached(c.startTimeMs + protection.MaxClockDifferenceSlots*c.slotMs)
+}
+
 // applyFence raises the record above all that an earlier process may have signed, in case the
 // stored one is old or missing (SIGNER-FENCE-1).
 func (c *Core) applyFence() {
@@ -57,6 +67,9 @@ func (c *Core) applyFence() {
 		return
 	}
 	usable := c.listUsableConnections()
+	if c.isRoundTripPending(usable) {
+		return
+	}
 	input := protection.FenceInput{
 		Stored: c.protection.Record, ClockSlot: c.clockSlot, PeerSlot: c.getPeerSlot(usable[0]), HeadSlot: c.agreedHead.Slot,
 		CertifiedSlot: c.findFenceCertifiedSlot(usable),

@@ -14,13 +14,15 @@ import (
 func TestFenceCoversDelayedLink(t *testing.T) {
 	oldRecord := protection.Record{LastBlockSlot: 5, LastVoteSlot: 5}
 	for name, test := range map[string]struct {
-		record          protection.Record
-		nodeClockSkewMs int64
-		isHeadKept      bool
+		record             protection.Record
+		nodeClockSkewMs    int64
+		isHeadKept         bool
+		isRoundTripPending bool
 	}{
-		"missing_record_and_wrong_node_clocks": {protection.Record{}, -4 * testSlotMs, false},
-		"old_record_and_right_node_clocks":     {oldRecord, 0, false},
-		"old_record_and_stored_head":           {oldRecord, -4 * testSlotMs, true},
+		"missing_record_and_wrong_node_clocks": {protection.Record{}, -4 * testSlotMs, false, true},
+		"old_record_and_right_node_clocks":     {oldRecord, 0, false, false},
+		"old_record_and_stored_head":           {oldRecord, -4 * testSlotMs, true, false},
+		"old_record_and_wrong_node_clocks":     {oldRecord, -4 * testSlotMs, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newVotingHarness(t, 3, 3)
@@ -34,6 +36,7 @@ func TestFenceCoversDelayedLink(t *testing.T) {
 			h.disk, h.skewMs = test.record, -4*testSlotMs
 			for _, node := range h.nodes {
 				node.clockOffsetMs, node.peerDelayMs = test.nodeClockSkewMs, 4*testSlotMs+test.nodeClockSkewMs
+				node.isRoundTripPending = test.isRoundTripPending
 				if !test.isHeadKept {
 					node.head = h.head
 				}

@@ -37,6 +37,8 @@ type connection struct {
 	clockTimeMs  int64
 	reports      []*report          // oldest first, at most maxReportCount
 	certified    []direct.Certified // oldest first, at most maxCertifiedCount
+	// hasRoundTrip is set by PeersAnswered (SERVE-12).
+	hasRoundTrip bool
 	// loggedProblem is the latest reason for being unusable that was logged.
 	loggedProblem string
 }
@@ -107,6 +109,8 @@ func (c *Core) dispatchMessage(conn *connection, message direct.Message) error {
 	switch message := message.(type) {
 	case *direct.NodeClock:
 		return c.handleNodeClock(conn, message)
+	case *direct.PeersAnswered:
+		conn.hasRoundTrip = true
 	case *direct.NodeStatus:
 		return c.handleStatus(conn, message)
 	case *direct.Offer:

@@ -56,6 +56,9 @@ type Core struct {
 	// confirmedOffsetMs is the highest getClockOffsetMs that was confirmed (SIGNER-CLOCK-2).
 	confirmedOffsetMs int64
 
+	// startTimeMs is the monotonic time of the first event.
+	startTimeMs int64
+
 	protection protection.State
 	isFenced   bool
 	// inheritedVoteSlot is the highest slot in which an earlier process may have voted.
@@ -146,7 +149,7 @@ func (c *Core) handleEvent(now Time, apply func()) []Action {
 	nextSlotStartMs := c.config.Chain.SlotStartMs(0) + (c.clockSlot+1)*c.slotMs
 	c.wakeTimeMs = now.MonotonicMs + nextSlotStartMs - now.UnixMs
 	if c.lastVoteTimeMs == distantPastMs {
-		c.lastVoteTimeMs = now.MonotonicMs
+		c.startTimeMs, c.lastVoteTimeMs = now.MonotonicMs, now.MonotonicMs
 	}
 	if !c.isStopped {
 		apply()

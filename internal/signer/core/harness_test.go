@@ -38,10 +38,12 @@ type mockNode struct {
 	state         uint8
 	clockOffsetMs int64 // the error of its own clock
 	peerDelayMs   int64 // how far peer_clock_ms is behind its own clock
-	clockStake    uint64
-	head          *signertest.Block
-	isStuck       bool // it imports no block
-	proposalSlots []uint64
+	// isRoundTripPending withholds PeersAnswered.
+	isRoundTripPending bool
+	clockStake         uint64
+	head               *signertest.Block
+	isStuck            bool // it imports no block
+	proposalSlots      []uint64
 	// build and confirm return nil to give no answer.
 	build   func(slot uint64) *direct.BuildResponse
 	confirm func(root types.Root) *direct.ConfirmResponse
@@ -229,6 +231,9 @@ func (h *harness) deliverToNode(index int, message direct.Message) {
 		h.queueMessage(index, h.newStatus(node))
 		if node.state == direct.StateReady && int64(node.head.Header.Slot) >= h.config.Chain.SlotAt(h.timeMs)-4 {
 			h.queueMessage(index, node.head.NewOffer())
+		}
+		if !node.isRoundTripPending {
+			h.queueMessage(index, &direct.PeersAnswered{})
 		}
 	case *direct.BuildRequest:
 		if response := node.build(message.Slot); response != nil {

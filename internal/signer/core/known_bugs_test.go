@@ -3,7 +3,6 @@ package core
 import (
 	"testing"
 
-	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/tests/knownbugs"
 )
 
@@ -29,15 +28,6 @@ func TestQuorumWithTwoWrongNodeClocksProposesAfterLongOutage(t *testing.T) {
 	h.scheduleProposal(616)
 	h.advanceTime(3 * testSlotMs)
 	knownbugs.ExpectFailure(t, h.core.GetStatus().Blocks.Count == 0, "problem=%q", h.core.GetStatus().Problem)
-}
-
-// The peers' clocks are right, but a link delays them by four slots. The other clocks are slow, and the head is old.
-func TestFenceOfAnOldRecordCoversTheCurrentSlot(t *testing.T) {
-	const slot = 100
-	fence := protection.ComputeFence(protection.FenceInput{
-		Stored: protection.Record{LastBlockSlot: 10, LastVoteSlot: 10}, ClockSlot: slot - 8, PeerSlot: slot - 4, HeadSlot: slot - 10, CertifiedSlot: slot - 11,
-	})
-	knownbugs.ExpectFailure(t, fence.LastVoteSlot < slot, "last_vote_slot=%d, expected at least %d", fence.LastVoteSlot, slot)
 }
 
 func TestQuarterOfTheStakeProposesAfterLongOutage(t *testing.T) {

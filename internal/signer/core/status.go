@@ -73,6 +73,8 @@ func (c *Core) explainMissingVote() string {
 	switch {
 	case !c.isClockConfirmed():
 		return fmt.Sprintf("SIGNER-CLOCK-2: clock_slot=%d is far past the head's slot=%d, and members with three fifths of the stake have not confirmed it; check the clock, or wait for more members", c.clockSlot, head.Slot)
+	case !c.isFenced && c.isRoundTripPending(usable):
+		return "SIGNER-FENCE-1: waiting up to 4 slots for a node's peers to answer"
 	case !c.isFenced:
 		return fmt.Sprintf("SIGNER-FENCE-1: the nodes report a certificate for slot=%d, far past clock_slot=%d; check the clocks, or restart the nodes (%s)", c.findFenceCertifiedSlot(usable), c.clockSlot, c.describeClients())
 	case c.clockSlot <= int64(c.inheritedVoteSlot):
