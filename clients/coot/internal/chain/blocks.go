@@ -64,29 +64,6 @@ func (t *Tree) findDamage(entry *Entry, err error) error {
 	return nil
 }
 
-// ServeEncodedBlock is Tree.UseEncodedBlock for a peer, which would repeat its request after each restart.
-// A damaged finalized block therefore gives ErrHistoryUnavailable, before send gets any of it (NODE-STORE-3).
-func (c *Chain) ServeEncodedBlock(entry *Entry, send func(*io.SectionReader) error) error {
-	if entry.Header.Slot > c.GetView().Finalized.Header.Slot {
-		return c.Tree.UseEncodedBlock(entry, send)
-	}
-	err := c.Tree.useEncodedBlock(entry, func(block *io.SectionReader) error {
-		if _, err := io.Copy(io.Discard, io.NewSectionReader(block, 0, block.Size())); err != nil {
-			return err
-		}
-		return send(block)
-	})
-	damage := c.Tree.findDamage(entry, err)
-	if damage == nil {
-		return err
-	}
-	c.damageLog.Do(func() {
-		c.options.Logger.Error("a finalized block is damaged, and is not served: restore a backup, or sync again if another node has this history",
-			"slot", entry.Header.Slot, "root", entry.Root, "error", damage)
-	})
-	return fmt.Errorf("slot=%d: %w", entry.Header.Slot, ErrHistoryUnavailable)
-}
-
 // readPart returns nil for an index past the last part.
 func readPart(transfers *io.SectionReader, index uint64) ([]byte, error) {
 	transferCount := int(transfers.Size()) / types.SignedTransferBytes

@@ -146,6 +146,7 @@ func Initialize(store Store, config types.Config, header *types.BlockHeader, gen
 func Open(options Options) (*Chain, error) {
 	network := options.Processor.Network
 	tree := &Tree{store: options.Store, config: &network.Config, partRoots: limits.NewCache[types.Root, []types.Root](partRootsCacheLength)}
+	tree.peerTree = &Tree{store: peerStore{options.Store, options.Store.NewTableReader(abortRead)}, config: tree.config, partRoots: tree.partRoots}
 	c := &Chain{
 		Network: network, Processor: options.Processor, Tree: tree, States: newStates(tree, &options), Failures: newFailures(),
 		certificates: &certificateCache{config: &network.Config, clock: options.Clock},

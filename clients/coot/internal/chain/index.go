@@ -68,6 +68,11 @@ func newBlockIndex(store Store, config *types.Config) *blockIndex {
 
 func (t *blockIndex) clone() *blockIndex { return &blockIndex{t.Clone(), t.store, t.config} }
 
+// withStore returns a read-only index that shares the uncommitted changes.
+func (t *blockIndex) withStore(store Store) *blockIndex {
+	return &blockIndex{Overlay{store, t.rows}, store, t.config}
+}
+
 func (t *blockIndex) commit() {
 	t.store.Commit(t.rows)
 	t.rows = nil

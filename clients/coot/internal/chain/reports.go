@@ -21,18 +21,20 @@ func (c *Chain) GetStatus() *types.Status {
 }
 
 // GetAnchor returns what a new node needs to checkpoint sync to the finalized epoch's checkpoint (REQ-ANCHOR-1), or nil if the node has none.
-func (c *Chain) GetAnchor() (*types.CheckpointAnchor, error) {
+func (c *Chain) GetAnchor() (*types.CheckpointAnchor, error) { return c.readAnchor(c.Tree, c.States) }
+
+func (c *Chain) readAnchor(tree *Tree, states *States) (*types.CheckpointAnchor, error) {
 	view := c.GetView()
 	if view.Record == nil || c.Network.GetEpoch(view.SourceSlot) == 0 || !c.IsPinEstablished() {
 		return nil, nil
 	}
-	source, err := c.States.OpenState(view.Checkpoint)
+	source, err := states.OpenState(view.Checkpoint)
 	if err != nil || source == nil {
 		return nil, err
 	}
 	anchor := &types.CheckpointAnchor{Record: *view.Record, Manifest: *source.GetManifest()}
 	for entry := view.Finalized; entry.Root != view.Checkpoint.Root; {
-		entry = c.Tree.GetEntry(entry.Header.ParentRoot)
+		entry = tree.GetEntry(entry.Header.ParentRoot)
 		if entry == nil {
 			return nil, nil
 		}

@@ -118,10 +118,10 @@ func (c checkedSnapshot) AppendChunk(output []byte, index int) ([]byte, error) {
 }
 
 // checkSnapshotError returns err, unless it is damage to a snapshot that the store still lists. That is fatal (NODE-STORE-3).
-// The file is first replaced by one of the finalized state, so that the next start needs no repair. An unreadable file is fatal too, but is kept.
+// The file is first replaced by one of the finalized state, so that the next start needs no repair. An unreadable file is kept.
 func (s *States) checkSnapshotError(entry *Entry, err error) error {
 	if pagefile.IsUnreadable(err) {
-		s.tree.store.Fail(fmt.Errorf("read the snapshot at slot=%d: %w", entry.Header.Slot, err))
+		s.failUnreadable(fmt.Errorf("read the snapshot at slot=%d: %w", entry.Header.Slot, err))
 	}
 	if err == nil || !isDamage(err) {
 		return err

@@ -29,6 +29,8 @@ type States struct {
 	processor   *transition.Processor
 	logger      *slog.Logger
 	loadGenesis func() (*state.State, error)
+	// failUnreadable is called for a served snapshot that cannot be read, and does not return.
+	failUnreadable func(error)
 
 	recent, prepared *lru.Cache[types.Root, *state.State]
 	committees       *lru.Cache[types.Root, *state.Committee]
@@ -37,7 +39,7 @@ type States struct {
 
 func newStates(tree *Tree, options *Options) *States {
 	return &States{
-		tree: tree, processor: options.Processor, logger: options.Logger, loadGenesis: options.LoadGenesis,
+		tree: tree, processor: options.Processor, logger: options.Logger, loadGenesis: options.LoadGenesis, failUnreadable: options.Store.Fail,
 		recent:     limits.NewCache[types.Root, *state.State](stateCacheLength),
 		prepared:   limits.NewCache[types.Root, *state.State](preparedCacheLength),
 		committees: limits.NewCache[types.Root, *state.Committee](committeeCacheLength),

@@ -25,6 +25,9 @@ type Tree struct {
 	// mutex guards index. A writer holds it only to replace index and view together.
 	mutex sync.RWMutex
 	index *blockIndex
+
+	// peerTree has the same content on a peerStore. Its own peerTree is nil.
+	peerTree *Tree
 }
 
 // GetView never blocks.
@@ -33,6 +36,9 @@ func (t *Tree) GetView() *View { return t.view.Load() }
 func (t *Tree) publish(index *blockIndex, view *View) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.peerTree != nil {
+		t.peerTree.publish(index.withStore(t.peerTree.store), view)
+	}
 	t.index = index
 	t.view.Store(view)
 }

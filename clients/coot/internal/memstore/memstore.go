@@ -52,6 +52,8 @@ func (s *Store) FindNext(key []byte, direction chain.Direction) chain.Row {
 	return s.table.FindNext(key, direction)
 }
 
+func (s *Store) NewTableReader(func(error)) chain.Table { return s }
+
 func (s *Store) Commit(rows []chain.Row) {
 	defer s.lock()()
 	for _, row := range rows {

@@ -41,12 +41,26 @@ func serveDecoded[Request any](payload []byte, send wire.Send, serve func(*Reque
 }
 
 // Serve answers any request except peers. An error wraps wire.ErrInvalidRequest or wire.ErrUnavailable, or is a server error.
-func (s *Server) Serve(kind uint8, payload []byte, send wire.Send) (err error) {
+func (s *Server) Serve(kind uint8, payload []byte, send wire.Send) error {
+	err := s.Chain.ServePeer(func(reader chain.PeerReader) error { return handler{s, reader}.serveRequest(kind, payload, send) })
+	if errors.Is(err, chain.ErrHistoryUnavailable) {
+		return fmt.Errorf("%w: %w", wire.ErrUnavailable, err)
+	}
+	return err
+}
+
+// handler answers one request. All its reads of the store go through reader.
+type handler struct {
+	*Server
+	reader chain.PeerReader
+}
+
+func (s handler) serveRequest(kind uint8, payload []byte, send wire.Send) (err error) {
 	switch {
 	case kind == wire.RequestBlocksAfter:
-		err = serveDecoded(payload, send, s.makeBlockServer(s.Chain.Tree.ListBlocksAfter))
+		err = serveDecoded(payload, send, s.makeBlockServer(s.reader.Tree.ListBlocksAfter))
 	case kind == wire.RequestCertifiedBlocksAfter:
-		err = serveDecoded(payload, send, s.makeBlockServer(s.Chain.Tree.ListCertifiedBlocksAfter))
+		err = serveDecoded(payload, send, s.makeBlockServer(s.reader.Tree.ListCertifiedBlocksAfter))
 	case kind == wire.RequestAncestors:
 		err = serveDecoded(payload, send, s.serveAncestors)
 	case kind == wire.RequestHandoffs:
@@ -64,9 +78,6 @@ func (s *Server) Serve(kind uint8, payload []byte, send wire.Send) (err error) {
 	default:
 		err = fmt.Errorf("%w: kind=%d with %d bytes is not a request", wire.ErrInvalidRequest, kind, len(payload))
 	}
-	if errors.Is(err, chain.ErrHistoryUnavailable) {
-		return fmt.Errorf("%w: %w", wire.ErrUnavailable, err)
-	}
 	return err
 }
 
@@ -77,10 +88,10 @@ func checkCount(count uint64) error {
 	return nil
 }
 
-func (s *Server) sendBlocks(entries []*chain.Entry, send wire.Send) error {
+func (s handler) sendBlocks(entries []*chain.Entry, send wire.Send) error {
 	var sentBytes int64
 	for _, entry := range entries {
-		err := s.Chain.ServeEncodedBlock(entry, func(block *io.SectionReader) error {
+		err := s.reader.ServeEncodedBlock(entry, func(block *io.SectionReader) error {
 			sentBytes += block.Size()
 			return send(block)
 		})
@@ -92,7 +103,7 @@ func (s *Server) sendBlocks(entries []*chain.Entry, send wire.Send) error {
 }
 
 // makeBlockServer serves the blocks that follow a locator on one chain (REQ-BLOCKS-1, REQ-BLOCKS-3).
-func (s *Server) makeBlockServer(listBlocks func(locator []types.Root, limit int) ([]*chain.Entry, error)) func(*types.BlocksAfterRequest, wire.Send) error {
+func (s handler) makeBlockServer(listBlocks func(locator []types.Root, limit int) ([]*chain.Entry, error)) func(*types.BlocksAfterRequest, wire.Send) error {
 	return func(request *types.BlocksAfterRequest, send wire.Send) error {
 		if err := checkCount(request.Count); err != nil {
 			return err
@@ -106,13 +117,13 @@ func (s *Server) makeBlockServer(listBlocks func(locator []types.Root, limit int
 }
 
 // serveAncestors sends the requested block and then its ancestors, newest first (REQ-BLOCKS-2).
-func (s *Server) serveAncestors(request *types.AncestorsRequest, send wire.Send) error {
+func (s handler) serveAncestors(request *types.AncestorsRequest, send wire.Send) error {
 	if err := checkCount(request.Count); err != nil {
 		return err
 	}
 	var entries []*chain.Entry
-	for entry := s.Chain.Tree.GetEntry(request.Root); entry != nil && entry.Header.Height > 0 && len(entries) < int(request.Count); {
-		entries, entry = append(entries, entry), s.Chain.Tree.GetEntry(entry.Header.ParentRoot)
+	for entry := s.reader.Tree.GetEntry(request.Root); entry != nil && entry.Header.Height > 0 && len(entries) < int(request.Count); {
+		entries, entry = append(entries, entry), s.reader.Tree.GetEntry(entry.Header.ParentRoot)
 	}
 	if len(entries) == 0 {
 		return fmt.Errorf("%w: block root=%s", wire.ErrUnavailable, request.Root)
@@ -121,7 +132,7 @@ func (s *Server) serveAncestors(request *types.AncestorsRequest, send wire.Send)
 }
 
 // serveRecord sends the proof of the finalized block (REQ-RECORD-1).
-func (s *Server) serveRecord(send wire.Send) error {
+func (s handler) serveRecord(send wire.Send) error {
 	record := s.Chain.GetView().Record
 	if record == nil || !s.Chain.IsPinEstablished() {
 		return fmt.Errorf("%w: no finalized record", wire.ErrUnavailable)
@@ -130,8 +141,8 @@ func (s *Server) serveRecord(send wire.Send) error {
 }
 
 // serveRecordAt sends the first record whose source block is at or after a slot (REQ-RECORD-2).
-func (s *Server) serveRecordAt(request *types.RecordAtRequest, send wire.Send) error {
-	encoded := s.Chain.Tree.FindRecord(request.Slot)
+func (s handler) serveRecordAt(request *types.RecordAtRequest, send wire.Send) error {
+	encoded := s.reader.Tree.FindRecord(request.Slot)
 	if encoded == nil || !s.Chain.IsPinEstablished() {
 		return fmt.Errorf("%w: no finalized record for slot=%d", wire.ErrUnavailable, request.Slot)
 	}
@@ -139,13 +150,13 @@ func (s *Server) serveRecordAt(request *types.RecordAtRequest, send wire.Send) e
 }
 
 // serveHandoffs sends the records that lead from one validator set to the next (REQ-HANDOFFS-1).
-func (s *Server) serveHandoffs(request *types.HandoffsRequest, send wire.Send) error {
-	return sendEncoded(send, s.Chain.Tree.ListHandoffs(request.FirstSetNumber, MaxHandoffsBytes))
+func (s handler) serveHandoffs(request *types.HandoffsRequest, send wire.Send) error {
+	return sendEncoded(send, s.reader.Tree.ListHandoffs(request.FirstSetNumber, MaxHandoffsBytes))
 }
 
 // serveAnchor sends what a peer needs to verify the checkpoint state's chunks (REQ-ANCHOR-1).
-func (s *Server) serveAnchor(send wire.Send) error {
-	anchor, err := s.Chain.GetAnchor()
+func (s handler) serveAnchor(send wire.Send) error {
+	anchor, err := s.reader.GetAnchor()
 	if anchor == nil {
 		return errors.Join(err, fmt.Errorf("%w: no anchor", wire.ErrUnavailable))
 	}
@@ -153,11 +164,11 @@ func (s *Server) serveAnchor(send wire.Send) error {
 }
 
 // serveChunks sends chunks of a stored state, or of the one being downloaded (REQ-CHUNKS-1, REQ-CHUNKS-2).
-func (s *Server) serveChunks(request *types.ChunksRequest, send wire.Send) (err error) {
+func (s handler) serveChunks(request *types.ChunksRequest, send wire.Send) (err error) {
 	source := s.OpenCheckpointSync(request.StateRoot)
-	for _, checkpoint := range s.Chain.Tree.GetServedCheckpoints() {
+	for _, checkpoint := range s.reader.Tree.GetServedCheckpoints() {
 		if checkpoint.Header.StateRoot == request.StateRoot {
-			source, err = s.Chain.States.OpenSnapshot(checkpoint)
+			source, err = s.reader.OpenSnapshot(checkpoint)
 		}
 	}
 	if source == nil || err != nil {
@@ -181,7 +192,7 @@ func (s *Server) serveChunks(request *types.ChunksRequest, send wire.Send) (err 
 }
 
 // serveRoutes sends the routes that a new peer has missed in gossip (REQ-ROUTES-1).
-func (s *Server) serveRoutes(send wire.Send) error {
+func (s handler) serveRoutes(send wire.Send) error {
 	routes := s.ListRoutes()
 	for _, route := range routes[:min(len(routes), wire.MaxRouteCount)] {
 		if err := sendEncoded(send, route); err != nil {

@@ -54,7 +54,10 @@ func TestDamagedFinalizedBlockIsUnavailableToAPeer(t *testing.T) {
 	if err := requestBlock(server.Chain.GetView().Finalized.Root); !errors.Is(err, wire.ErrUnavailable) || frameCount > 0 || disk.hasFailed {
 		t.Fatalf("NODE-STORE-3: error=%v frame_count=%d has_failed=%t, expected only unavailable", err, frameCount, disk.hasFailed)
 	}
-	if err := requestBlock(tip.Root); !disk.hasFailed {
-		t.Fatalf("NODE-STORE-3: error=%v for a damaged unfinalized block, expected a fatal error", err)
+	if err := server.Chain.Tree.UseEncodedBlock(server.Chain.GetView().Head, func(block *io.SectionReader) error {
+		_, err := io.ReadAll(block)
+		return err
+	}); !disk.hasFailed {
+		t.Fatalf("NODE-STORE-3: error=%v for the node's own read of a damaged block, expected a fatal error", err)
 	}
 }

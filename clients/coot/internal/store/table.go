@@ -160,6 +160,10 @@ func seekPrevious(cursor *bbolt.Cursor, key []byte) (previous, stored []byte) {
 	return cursor.Prev()
 }
 
+func (t *table) NewTableReader(fail func(error)) chain.Table {
+	return &table{database: t.database, fail: fail}
+}
+
 func (t *table) Get(key []byte) []byte {
 	return t.findRow(key, func(_ *bbolt.Cursor, found, stored []byte) ([]byte, []byte) {
 		if !bytes.Equal(found, key) {

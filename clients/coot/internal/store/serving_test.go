@@ -1,0 +1,92 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/serve"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// damageValue flips a bit in each copy of value in a file of the chain directory.
+func damageValue(t *testing.T, f *fixture, name string, value []byte) {
+	damageFile(t, filepath.Join(f.directory, "chain", name), func(content []byte) []byte {
+		return bytes.ReplaceAll(content, value, flipByte(0)(bytes.Clone(value)))
+	})
+}
+
+// makeUnreadable replaces a file with a directory, which opens like a file and fails each read.
+func makeUnreadable(t *testing.T, path string) {
+	mustSucceed(t, errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
+}
+
+func TestPeerRequestThatFindsDamageCausesNoExit(t *testing.T) {
+	const segmentName = "blocks/00000001.log"
+	for name, damage := range map[string]func(t *testing.T, f *fixture, finalized, unfinalized *testchain.Tip) wire.Frame{
+		"record": func(t *testing.T, f *fixture, finalized, _ *testchain.Tip) wire.Frame {
+			damageValue(t, f, "table.db", f.chain.Tree.FindRecord(finalized.Header.Slot))
+			return wire.NewFrame(wire.RequestRecordAt, &types.RecordAtRequest{Slot: finalized.Header.Slot})
+		},
+		"entry": func(t *testing.T, f *fixture, finalized, _ *testchain.Tip) wire.Frame {
+			damageValue(t, f, "table.db", finalized.Signature[:])
+			return wire.NewFrame(wire.RequestBlocksAfter, &types.BlocksAfterRequest{Locator: []types.Root{finalized.Header.ParentRoot}, Count: 1})
+		},
+		"finalized block": func(t *testing.T, f *fixture, finalized, _ *testchain.Tip) wire.Frame {
+			damageValue(t, f, segmentName, finalized.Signature[:])
+			return wire.NewFrame(wire.RequestAncestors, &types.AncestorsRequest{Root: finalized.Root, Count: 1})
+		},
+		"unfinalized block": func(t *testing.T, f *fixture, _, unfinalized *testchain.Tip) wire.Frame {
+			damageValue(t, f, segmentName, unfinalized.Signature[:])
+			return wire.NewFrame(wire.RequestAncestors, &types.AncestorsRequest{Root: unfinalized.Root, Count: 1})
+		},
+		"unreadable finalized block": func(t *testing.T, f *fixture, finalized, _ *testchain.Tip) wire.Frame {
+			makeUnreadable(t, filepath.Join(f.directory, "chain", segmentName))
+			return wire.NewFrame(wire.RequestAncestors, &types.AncestorsRequest{Root: finalized.Root, Count: 1})
+		},
+		"unreadable unfinalized block": func(t *testing.T, f *fixture, _, unfinalized *testchain.Tip) wire.Frame {
+			makeUnreadable(t, filepath.Join(f.directory, "chain", segmentName))
+			return wire.NewFrame(wire.RequestAncestors, &types.AncestorsRequest{Root: unfinalized.Root, Count: 1})
+		},
+		"unreadable chunk": func(t *testing.T, f *fixture, _, _ *testchain.Tip) wire.Frame {
+			older := f.chain.Tree.GetServedCheckpoints()[0]
+			makeUnreadable(t, f.store.getPath(chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root}))
+			return wire.NewFrame(wire.RequestChunks, &types.ChunksRequest{StateRoot: older.Header.StateRoot, Indices: []uint64{0}})
+		},
+		"unreadable anchor": func(t *testing.T, f *fixture, _, _ *testchain.Tip) wire.Frame {
+			latest := f.chain.GetView().Checkpoint
+			makeUnreadable(t, f.store.getPath(chain.SnapshotID{Height: latest.Header.Height, BlockRoot: latest.Root}))
+			return wire.Frame{Kind: wire.RequestAnchor}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+			blocks := f.extend(f.Genesis, f.newSenders(), 20, true, 1)
+			f.store.SyncSnapshots()
+			request := damage(t, f, blocks[4], getLast(blocks))
+			server := serve.Server{Chain: f.chain, OpenCheckpointSync: func(types.Root) state.Source { return nil }}
+			defer func() {
+				if failure := recover(); failure != nil {
+					t.Errorf("NODE-STORE-3: fatal error=%v, expected none", failure)
+				}
+			}()
+			frameCount := 0
+			err := server.Serve(request.Kind, request.Payload, func(payload wire.Payload) error {
+				frameCount++
+				_, err := io.ReadAll(payload)
+				return err
+			})
+			if !errors.Is(err, wire.ErrUnavailable) || frameCount > 0 {
+				t.Errorf("NODE-STORE-3: error=%v frame_count=%d, expected only unavailable", err, frameCount)
+			}
+			f.chain.SetFlag("no lock is left held")
+		})
+	}
+}
