@@ -283,6 +283,10 @@ func (c *call) openState() (source state.Source, isFinalized bool, err error) {
 
 func (c *call) getState() error {
 	c.releaseWorker()
+	if !c.limits.stateStreams.TryAcquire(c.getBudgetKey(), 1) {
+		return newRateLimitedError("too many states are being sent to this caller")
+	}
+	defer c.limits.stateStreams.Release(c.getBudgetKey(), 1)
 	release, err := limits.Acquire(c.Context(), c.limits.stateSlots)
 	if err != nil {
 		return newRateLimitedError("%d other states are being sent", maxStateStreams)

@@ -37,32 +37,29 @@ const (
 	maxStateStreams = 4
 )
 
-// requestLimits bounds the API's memory. The budgets are keyed by the token's member.
+// requestLimits bounds the API's memory. No caller can use up a budget, except that of event streams without tokens.
 type requestLimits struct {
 	connections                       *limits.IdleSet[net.Conn]
-	requests, eventStreams, responses *limits.Budget[uint64]
-	bodies                            *limits.Budget[bodyBudgetKey]
+	requests, eventStreams, responses *limits.Budget[budgetKey]
+	bodies, stateStreams              *limits.Budget[budgetKey]
 	workerSlots, stateSlots           chan struct{}
 	submissions                       *semaphore.Weighted
 	rates                             [types.MaxMembers]*rate.Limiter
 }
 
 func newRequestLimits(options *Options) *requestLimits {
-	newBudget := func(totalLimit, memberLimit int) *limits.Budget[uint64] {
-		if !options.RequiresToken {
-			memberLimit = totalLimit
-		}
-		return limits.NewBudget[uint64](totalLimit, memberLimit)
-	}
+	newBudget := limits.NewBudget[budgetKey]
 	requestLimit, streamLimit := limits.FitToDescriptors(maxRunningRequests), limits.FitToDescriptors(maxEventStreams)
 	created := &requestLimits{
 		connections: limits.NewIdleSet[net.Conn](limits.FitToDescriptors(maxConnections)),
 		requests:    newBudget(requestLimit, requestLimit*3/4), eventStreams: newBudget(streamLimit, streamLimit*3/4),
-		bodies: limits.NewBudget[bodyBudgetKey](maxTotalBodyBytes, maxMemberBodyBytes), responses: newBudget(maxResponseBytes, maxResponseBytes*3/4),
-		workerSlots: make(chan struct{}, maxWorkers), stateSlots: make(chan struct{}, maxStateStreams), submissions: semaphore.NewWeighted(maxSubmittedTransfers),
+		bodies: newBudget(maxTotalBodyBytes, maxMemberBodyBytes), responses: newBudget(maxResponseBytes, maxResponseBytes*3/4),
+		stateStreams: newBudget(requestLimit, maxStateStreams*3/4), // It includes those that wait for stateSlots.
+		workerSlots:  make(chan struct{}, maxWorkers), stateSlots: make(chan struct{}, maxStateStreams), submissions: semaphore.NewWeighted(maxSubmittedTransfers),
 	}
 	if !options.RequiresToken {
-		created.bodies = limits.NewBudget[bodyBudgetKey](4*maxSourceBodyBytes, maxSourceBodyBytes)
+		created.eventStreams = newBudget(streamLimit, streamLimit)
+		created.bodies = newBudget(4*maxSourceBodyBytes, maxSourceBodyBytes)
 	}
 	for member := range created.rates {
 		created.rates[member] = rate.NewLimiter(rate.Limit(options.TransfersPerSecond), max(2*options.TransfersPerSecond, maxBatchItems))
@@ -70,17 +67,17 @@ func newRequestLimits(options *Options) *requestLimits {
 	return created
 }
 
-// bodyBudgetKey is the token's member or, without tokens, the request's source.
-type bodyBudgetKey struct {
+// budgetKey is the token's member or, without tokens, the request's source.
+type budgetKey struct {
 	member uint64
 	source netip.Prefix
 }
 
-func (c *call) getBodyBudgetKey() bodyBudgetKey {
+func (c *call) getBudgetKey() budgetKey {
 	if c.RequiresToken {
-		return bodyBudgetKey{member: c.member}
+		return budgetKey{member: c.member}
 	}
-	return bodyBudgetKey{source: limits.ParseSource(c.RemoteAddr)}
+	return budgetKey{source: limits.ParseSource(c.RemoteAddr)}
 }
 
 type connectionKey struct{}
@@ -103,11 +100,12 @@ func newRateLimitedError(format string, arguments ...any) error {
 }
 
 // runCounted runs a handler within a budget of requests, during which its connection is not idle.
-func (c *call) runCounted(budget *limits.Budget[uint64], handle func(*call) error) error {
-	if !budget.TryAcquire(c.member, 1) {
+func (c *call) runCounted(budget *limits.Budget[budgetKey], handle func(*call) error) error {
+	key := c.getBudgetKey()
+	if !budget.TryAcquire(key, 1) {
 		return newRateLimitedError("too many requests of this kind are running")
 	}
-	defer budget.Release(c.member, 1)
+	defer budget.Release(key, 1)
 	connection, _ := c.Context().Value(connectionKey{}).(net.Conn)
 	defer c.limits.connections.Protect(connection)()
 	defer c.releaseWorker()

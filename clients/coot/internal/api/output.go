@@ -28,10 +28,10 @@ func (c *call) reserveResponse(byteCount int) (release func(), err error) {
 	if byteCount <= writePieceBytes {
 		return func() {}, nil
 	}
-	if !c.limits.responses.TryAcquire(c.member, byteCount) {
+	if !c.limits.responses.TryAcquire(c.getBudgetKey(), byteCount) {
 		return nil, newRateLimitedError("the responses in flight are at their limit of %d bytes", maxResponseBytes)
 	}
-	return func() { c.limits.responses.Release(c.member, byteCount) }, nil
+	return func() { c.limits.responses.Release(c.getBudgetKey(), byteCount) }, nil
 }
 
 func (c *call) writeBody(mediaType string, body []byte) error {

@@ -35,7 +35,7 @@ type meteredReader struct {
 
 func (r *meteredReader) Read(buffer []byte) (int, error) {
 	count, err := r.body.Read(buffer)
-	if !r.limits.bodies.TryAcquire(r.getBodyBudgetKey(), count) {
+	if !r.limits.bodies.TryAcquire(r.getBudgetKey(), count) {
 		return 0, newRateLimitedError("the bodies of the running requests are at their limit in bytes, overall or for this member or source address")
 	}
 	r.readBytes += count
@@ -52,7 +52,7 @@ func (c *call) withBody(mediaTypes []string, use func(mediaType string, body []b
 		return newTooLargeError("the body has %d bytes, expected at most %d", c.ContentLength, maxBodyBytes)
 	}
 	reader := &meteredReader{call: c, body: http.MaxBytesReader(c.writer, c.Body, maxBodyBytes)}
-	defer func() { c.limits.bodies.Release(c.getBodyBudgetKey(), reader.readBytes) }()
+	defer func() { c.limits.bodies.Release(c.getBudgetKey(), reader.readBytes) }()
 	body, err := io.ReadAll(reader)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return newTooLargeError("the body has more than %d bytes", maxBodyBytes)

@@ -147,8 +147,27 @@ func TestStalledUploadsBlockOnlyTheirSource(t *testing.T) {
 	}
 	stalled := &call{Server: server, Request: newUpload("127.0.0.2:1")}
 	for range 1024 {
-		server.limits.bodies.TryAcquire(stalled.getBodyBudgetKey(), 1<<20)
+		server.limits.bodies.TryAcquire(stalled.getBudgetKey(), 1<<20)
 	}
 	expectStatus(t, server, newUpload("127.0.0.2:2"), http.StatusTooManyRequests)
 	expectStatus(t, server, newUpload("127.0.0.1:2"), http.StatusBadRequest)
+}
+
+func TestRunningRequestsBlockOnlyTheirSource(t *testing.T) {
+	server := newTestServer(t, testchain.New(t, 1, 1))
+	newRequest := func(address string) *http.Request {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/eth/v1/node/version", nil)
+		request.RemoteAddr = address
+		return request
+	}
+	// Each request starts the next, until one is refused.
+	var runNested func(*call) error
+	runNested = func(c *call) error {
+		if c.runCounted(server.limits.requests, runNested) != nil {
+			expectStatus(t, server, newRequest("127.0.0.2:2"), http.StatusTooManyRequests)
+			expectStatus(t, server, newRequest("127.0.0.1:2"), http.StatusOK)
+		}
+		return nil
+	}
+	_ = runNested(&call{Server: server, Request: newRequest("127.0.0.2:1")})
 }
