@@ -79,7 +79,7 @@ func (n *Network) handleSynced(current *remote) {
 }
 
 func (r *remote) getStatus() wire.PeerStatus {
-	return wire.PeerStatus{Status: *r.status, Key: r.key, ReceivedAt: r.statusAt, Member: r.member, Client: r.client, IsEstablished: r.isEstablished}
+	return wire.PeerStatus{Status: *r.status, Key: r.key, ConnectedAt: r.connectedAt, ReceivedAt: r.statusAt, Member: r.member, Client: r.client, IsEstablished: r.isEstablished}
 }
 
 func (n *Network) hasRecentStatus(current *remote) bool {

@@ -2,14 +2,17 @@ package syncer
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 // extendChain imports blockCount certified blocks after tip, and returns them.
@@ -70,4 +73,51 @@ func TestBackfillFetchesRecordsAndPassesAStall(t *testing.T) {
 	if !syncer.backfill.records.isDone || syncer.Chain.GetView().Horizon != horizon {
 		t.Errorf("SYNC-BACKFILL-2: progress=%+v horizon=%d, expected the end and %d", syncer.backfill.records, syncer.Chain.GetView().Horizon, horizon)
 	}
+}
+
+// upgradedPeers adds a peer without records to one that lacks record_at until it has reconnected.
+type upgradedPeers struct{ *pruningPeer }
+
+func (p upgradedPeers) ListStatuses() []wire.PeerStatus {
+	joiner := p.status
+	joiner.Key, joiner.ConnectedAt = types.EdKey{1}, 0
+	return []wire.PeerStatus{p.status, joiner}
+}
+
+func (p upgradedPeers) Request(ctx context.Context, request *wire.Request) error {
+	switch {
+	case request.Peer != p.status.Key:
+		return wire.ErrUnavailable
+	case p.status.ConnectedAt == 0:
+		return wire.ErrInvalidRequest
+	}
+	return p.pruningPeer.Request(ctx, request)
+}
+
+func TestRecordBackfillIsRepeatedAfterAPeerUpgrade(t *testing.T) {
+	network := testchain.New(t, 1, 1)
+	server := network.Open(new(memstore.Store), chain.Options{})
+	blocks := extendChain(network, server, network.Genesis, 84)
+	syncer, peer := newSyncerWithServer(network, server)
+	syncer.Step(t.Context())
+	syncer.Network = upgradedPeers{peer}
+	expectCovered := func(clockSlot int64, expected bool) {
+		t.Helper()
+		network.Clock.Set(network.GetSlotStart(clockSlot))
+		for range 8 {
+			syncer.backfillRecord(t.Context())
+		}
+		if slot := syncer.Chain.Tree.FindRecordSlot(1); (slot == 1) != expected {
+			t.Fatalf("SYNC-BACKFILL-2: clock_slot=%d first_record_slot=%d, expected is_covered=%t", clockSlot, slot, expected)
+		}
+	}
+	for _, block := range slices.Backward(blocks) {
+		if err := syncer.Chain.AddAncestors(block.Block); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expectCovered(84, false)
+	peer.status.ConnectedAt = 1
+	expectCovered(84+15, false)
+	expectCovered(84+16, true)
 }

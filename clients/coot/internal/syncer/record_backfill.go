@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,8 +11,22 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// maxRecordRequests are made for one uncovered block.
-const maxRecordRequests = 8
+const (
+	// maxRecordRequests are made for one uncovered block.
+	maxRecordRequests = 8
+	// recordRetrySlots separate the starts of two traversals of the history.
+	recordRetrySlots = 16
+)
+
+// connectionID tells a peer from the same peer after a restart.
+type connectionID struct {
+	key         types.EdKey
+	connectedAt time.Duration
+}
+
+func getConnectionID(peer wire.PeerStatus) connectionID {
+	return connectionID{peer.Key, peer.ConnectedAt}
+}
 
 // recordBackfill is the progress of SYNC-BACKFILL-2. It belongs to the goroutine that calls Backfill.
 type recordBackfill struct {
@@ -22,18 +37,25 @@ type recordBackfill struct {
 	requestCount  int
 	answeredPeers []types.EdKey
 	// unsupportedPeers are connected, and have answered invalid_request.
-	unsupportedPeers []types.EdKey
+	unsupportedPeers []connectionID
+	// retryAt is the earliest monotonic time of the next traversal, or zero until this one begins.
+	retryAt time.Duration
+	// needsRetry says that a block was passed beside an unsupported peer. knownPeers have been live ever since, and hasNewPeer says that another has become live.
+	needsRetry, hasNewPeer bool
+	knownPeers             []connectionID
 }
 
 // backfillRecord makes one request of SYNC-BACKFILL-2, if one is due, and returns the time after which to call it again.
 func (s *Syncer) backfillRecord(ctx context.Context) time.Duration {
 	search, idle, start := &s.backfill.records, s.getDuration(1), s.Clock.Elapsed()
-	if s.hasNewAnchor.Swap(false) {
+	s.noteNewRecordServers()
+	if s.hasNewAnchor.Swap(false) || search.hasNewPeer && search.isDone && start >= search.retryAt {
 		*search = recordBackfill{unsupportedPeers: search.unsupportedPeers}
 	}
 	if search.isDone {
 		return idle
 	}
+	search.retryAt = cmp.Or(search.retryAt, start+s.getDuration(recordRetrySlots))
 	slot := s.Chain.Tree.FindUncoveredSlot(search.passedSlot)
 	if slot == 0 {
 		search.isDone = true
@@ -44,6 +66,9 @@ func (s *Syncer) backfillRecord(ctx context.Context) time.Duration {
 	}
 	peers := s.listRecordServers(slot)
 	if search.requestCount >= maxRecordRequests || len(peers) == 0 && len(search.answeredPeers) > 0 {
+		if len(search.unsupportedPeers) > 0 && !search.needsRetry {
+			search.needsRetry, search.knownPeers = true, s.listLiveConnections()
+		}
 		search.passedSlot = s.Chain.Tree.FindRecordSlot(slot)
 		search.isDone = search.passedSlot == 0
 		return 0
@@ -53,7 +78,7 @@ func (s *Syncer) backfillRecord(ctx context.Context) time.Duration {
 	}
 	switch err := s.newFetch(ctx, peers[0]).fetchRecordAt(slot); {
 	case errors.Is(err, wire.ErrInvalidRequest):
-		search.unsupportedPeers = append(search.unsupportedPeers, peers[0].Key)
+		search.unsupportedPeers = append(search.unsupportedPeers, getConnectionID(peers[0]))
 	case err == nil || errors.Is(err, wire.ErrUnavailable):
 		search.requestCount, search.answeredPeers = search.requestCount+1, append(search.answeredPeers, peers[0].Key)
 	default:
@@ -63,14 +88,33 @@ func (s *Syncer) backfillRecord(ctx context.Context) time.Duration {
 	return min(idle, 2*(s.Clock.Elapsed()-start))
 }
 
+func (s *Syncer) listLiveConnections() (ids []connectionID) {
+	for _, peer := range s.Network.ListStatuses() {
+		if peer.IsLive() {
+			ids = append(ids, getConnectionID(peer))
+		}
+	}
+	return ids
+}
+
+// noteNewRecordServers sets hasNewPeer for step 4 of SYNC-BACKFILL-2.
+func (s *Syncer) noteNewRecordServers() {
+	search := &s.backfill.records
+	if search.needsRetry && !search.hasNewPeer {
+		live := s.listLiveConnections()
+		search.hasNewPeer = slices.ContainsFunc(live, func(id connectionID) bool { return !slices.Contains(search.knownPeers, id) })
+		search.knownPeers = live
+	}
+}
+
 // listRecordServers returns the peers that may still be asked for the record at slot.
 func (s *Syncer) listRecordServers(slot uint64) []wire.PeerStatus {
 	search, connected := &s.backfill.records, s.listAuthenticatedPeers()
-	search.unsupportedPeers = slices.DeleteFunc(search.unsupportedPeers, func(key types.EdKey) bool {
-		return !slices.ContainsFunc(connected, func(peer wire.PeerStatus) bool { return peer.Key == key })
+	search.unsupportedPeers = slices.DeleteFunc(search.unsupportedPeers, func(id connectionID) bool {
+		return !slices.ContainsFunc(connected, func(peer wire.PeerStatus) bool { return getConnectionID(peer) == id })
 	})
 	return slices.DeleteFunc(s.listPeers(), func(peer wire.PeerStatus) bool {
-		return !peer.IsLive() || peer.EarliestSlot > slot || slices.Contains(search.answeredPeers, peer.Key) || slices.Contains(search.unsupportedPeers, peer.Key)
+		return !peer.IsLive() || peer.EarliestSlot > slot || slices.Contains(search.answeredPeers, peer.Key) || slices.Contains(search.unsupportedPeers, getConnectionID(peer))
 	})
 }
 

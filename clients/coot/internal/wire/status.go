@@ -27,8 +27,8 @@ type PeerStatus struct {
 	Member uint64
 	// Client is the result of GetClientName.
 	Client string
-	// ReceivedAt is a monotonic time.
-	ReceivedAt time.Duration
+	// ConnectedAt and ReceivedAt are monotonic times.
+	ConnectedAt, ReceivedAt time.Duration
 	// IsEstablished says that the peer has sent Synced or a ready status since it connected (NET-STATUS-4).
 	IsEstablished bool
 	// IsSilent says that the status arrived more than LivenessSlots ago.
