@@ -48,8 +48,10 @@ type Book struct {
 	saveMutex sync.Mutex
 
 	mutex sync.Mutex
-	// byMember has the lists of ListMember. A change replaces a list, so that readers need no copy.
-	byMember          [types.MaxMembers][]*Entry
+	// byMember has confirmed entries first, and is then sorted by rank. A node has one confirmed entry, or an unconfirmed one for each reporter.
+	byMember [types.MaxMembers][]*Entry
+	// ordered caches the results of ListMember. A change sets a list to nil, so that readers need no copy.
+	ordered           [types.MaxMembers][]*Entry
 	byReporter        map[uint64][]*Entry
 	confirmationCount uint64
 	isDirty           bool
@@ -60,11 +62,30 @@ func New(ownKey types.EdKey, ownMember uint64, signals ...limits.Signal) *Book {
 	return &Book{ownKey: ownKey, ownMember: ownMember, signals: signals, byReporter: map[uint64][]*Entry{}}
 }
 
-// ListMember returns a member's entries in the order of GRID-LINK-1: confirmed ones first, then by a hash of both keys. The result is read-only.
+// ListMember returns a member's entries in the order of GRID-LINK-1: confirmed ones first, then the others from their reporters in rotation.
+// Several unconfirmed entries may have one key. The result is read-only.
 func (b *Book) ListMember(member uint64) []*Entry {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.byMember[member]
+	if b.ordered[member] == nil {
+		b.ordered[member] = interleaveReporters(b.byMember[member])
+	}
+	return b.ordered[member]
+}
+
+// interleaveReporters returns the confirmed entries, then the first of each reporter, then the second of each, and so on.
+func interleaveReporters(entries []*Entry) []*Entry {
+	confirmed := listConfirmed(entries)
+	rounds, entryCounts := [][]*Entry{confirmed}, map[uint64]int{}
+	for _, entry := range entries[len(confirmed):] {
+		entryCounts[entry.reporter]++
+		round := entryCounts[entry.reporter]
+		if round == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[round] = append(rounds[round], entry)
+	}
+	return slices.Concat(rounds...)
 }
 
 func (b *Book) isAcceptable(entry *types.PeerEntry) bool {
@@ -80,13 +101,16 @@ func (b *Book) findEntry(member uint64, key types.EdKey) *Entry {
 	return nil
 }
 
-// removeEntry accepts nil.
-func (b *Book) removeEntry(removed *Entry) {
-	if removed == nil {
-		return
+// removeKey removes the entries of all reporters.
+func (b *Book) removeKey(member uint64, key types.EdKey) {
+	for entry := b.findEntry(member, key); entry != nil; entry = b.findEntry(member, key) {
+		b.removeEntry(entry)
 	}
+}
+
+func (b *Book) removeEntry(removed *Entry) {
 	isRemoved := func(entry *Entry) bool { return entry == removed }
-	b.byMember[removed.Member] = slices.DeleteFunc(slices.Clone(b.byMember[removed.Member]), isRemoved)
+	b.byMember[removed.Member], b.ordered[removed.Member] = slices.DeleteFunc(b.byMember[removed.Member], isRemoved), nil
 	b.byReporter[removed.reporter] = slices.DeleteFunc(b.byReporter[removed.reporter], isRemoved)
 	if len(b.byReporter[removed.reporter]) == 0 {
 		delete(b.byReporter, removed.reporter)
@@ -102,7 +126,7 @@ func (b *Book) insertEntry(added *Entry) {
 		}
 		return bytes.Compare(entries[index].rank[:], added.rank[:]) > 0
 	})
-	b.byMember[added.Member] = slices.Insert(slices.Clip(entries), index, added)
+	b.byMember[added.Member], b.ordered[added.Member] = slices.Insert(entries, index, added), nil
 	for _, signal := range b.signals {
 		signal.Notify()
 	}
@@ -124,7 +148,7 @@ func (b *Book) AddHello(hello *types.Hello) {
 	defer b.mutex.Unlock()
 	for member := range uint64(types.MaxMembers) {
 		if member != entry.Member {
-			b.removeEntry(b.findEntry(member, entry.PublicKey))
+			b.removeKey(member, entry.PublicKey)
 		}
 	}
 	if b.isAcceptable(&entry) {
@@ -150,7 +174,7 @@ func (b *Book) confirmEntry(entry types.PeerEntry) {
 		existing.confirmation = b.confirmationCount
 		return
 	}
-	b.removeEntry(existing)
+	b.removeKey(entry.Member, entry.PublicKey)
 	limit := maxForeignEntries
 	if entry.Member == b.ownMember {
 		limit = maxOwnEntries
@@ -174,11 +198,16 @@ func (b *Book) AddReported(reporter uint64, entries []types.PeerEntry) {
 }
 
 func (b *Book) addUnconfirmed(reporter uint64, entry types.PeerEntry) {
-	existing := b.findEntry(entry.Member, entry.PublicKey)
-	if existing != nil && existing.IsConfirmed || existing.hasSameContent(&entry) {
-		return
+	for _, existing := range b.byMember[entry.Member] {
+		if existing.PublicKey != entry.PublicKey || !existing.IsConfirmed && existing.reporter != reporter {
+			continue
+		}
+		if existing.IsConfirmed || existing.hasSameContent(&entry) {
+			return
+		}
+		b.removeEntry(existing)
+		break
 	}
-	b.removeEntry(existing)
 	largest, totalCount := b.byReporter[reporter], 0
 	for _, reported := range b.byReporter {
 		totalCount += len(reported)

@@ -98,7 +98,7 @@ func (v *Validator) keepRoute(signed *types.SignedRoute, key types.BLSKey) Resul
 	if err := v.routes.addRoute(signed); err != nil {
 		return ignore(err)
 	}
-	v.host.HandleRoute()
+	v.host.HandleRoute(route)
 	return Result{Verdict: Accept}
 }
 

@@ -66,7 +66,7 @@ type Host interface {
 	// HandleManifest, HandlePreview and HandleRoute are called at acceptance.
 	HandleManifest(manifest *types.BlockManifest)
 	HandlePreview(preview *types.Preview)
-	HandleRoute()
+	HandleRoute(*types.Route)
 	// Submit validates and publishes a message that this node has made.
 	Submit(topic string, data []byte)
 }

@@ -35,7 +35,18 @@ const (
 type dialKey struct {
 	key    types.EdKey
 	member uint64
+	// address is set only in the backoff of an unconfirmed address at which the node was not found, so that it does not delay the dials of another.
+	address string
 }
+
+func makeNodeKey(key types.EdKey, member uint64) dialKey { return dialKey{key: key, member: member} }
+
+func makeAddressKey(entry types.PeerEntry) dialKey {
+	return dialKey{entry.PublicKey, entry.Member, string(entry.DirectAddress)}
+}
+
+// errUnreachable marks a dial that failed before the other side had proved its key.
+var errUnreachable = errors.New("the node is not reachable")
 
 type backoff struct {
 	until         time.Duration
@@ -63,7 +74,17 @@ func (m *Manager) Step(ctx context.Context) time.Duration {
 	foreignMembers := slices.DeleteFunc(m.identity.Chain.GetView().HeadState.Committee.ListStakedMembers(), func(member uint64) bool {
 		return member == ownMember || m.identity.IsDenied(member)
 	})
+	// Members without a link come first, because false entries of the others could take all of maxConcurrentDials.
+	slices.SortStableFunc(foreignMembers, func(left, right uint64) int {
+		return min(len(linksByMember[left]), 1) - min(len(linksByMember[right]), 1)
+	})
+	needsRouteLinks := !m.hasInboundForeignLink()
 	for _, member := range slices.Insert(foreignMembers, 0, ownMember) {
+		var routed []*addressbook.Entry
+		if needsRouteLinks {
+			routed = m.selectRouteNodes(member)
+			m.dialUnlinked(ctx, routed)
+		}
 		selected, backoffEndsAt := m.selectNodes(member, member == ownMember)
 		deadline = min(deadline, backoffEndsAt)
 		// While the address book fills, the selection changes with each better entry, and every change would cost a handshake.
@@ -72,7 +93,7 @@ func (m *Manager) Step(ctx context.Context) time.Duration {
 			deadline = min(deadline, stableAt)
 			continue
 		}
-		m.connectMember(ctx, member, selected, linksByMember[member])
+		m.connectMember(ctx, member, selected, routed, linksByMember[member])
 	}
 	return deadline - now
 }
@@ -81,10 +102,10 @@ func (m *Manager) Step(ctx context.Context) time.Duration {
 func (m *Manager) selectNodes(member uint64, isOwn bool) (selected []*addressbook.Entry, backoffEndsAt time.Duration) {
 	now, backoffEndsAt := m.getTime(), clock.Never
 	for _, entry := range m.book.ListMember(member) {
-		failed, _ := m.backoffs.Peek(dialKey{entry.PublicKey, member})
-		switch {
-		case now < failed.until:
-			backoffEndsAt = min(backoffEndsAt, failed.until)
+		switch until := m.getBackoff(entry).until; {
+		case now < until:
+			backoffEndsAt = min(backoffEndsAt, until)
+		case !entry.IsConfirmed && containsKey(selected, entry.PublicKey):
 		case now < m.bans[entry.PublicKey].until || len(entry.DirectAddress) == 0:
 		case !isOwn && len(selected) > 0 && !bytes.Equal(entry.Client, selected[0].Client):
 			return append(selected[:1], entry), backoffEndsAt
@@ -97,6 +118,22 @@ func (m *Manager) selectNodes(member uint64, isOwn bool) (selected []*addressboo
 	return selected, backoffEndsAt
 }
 
+func containsKey(entries []*addressbook.Entry, key types.EdKey) bool {
+	return slices.ContainsFunc(entries, func(entry *addressbook.Entry) bool { return entry.PublicKey == key })
+}
+
+// getBackoff returns that of the node, or that of an unconfirmed address if it ends later.
+func (m *Manager) getBackoff(entry *addressbook.Entry) backoff {
+	node, _ := m.backoffs.Peek(makeNodeKey(entry.PublicKey, entry.Member))
+	if entry.IsConfirmed {
+		return node
+	}
+	if address, _ := m.backoffs.Peek(makeAddressKey(entry.PeerEntry)); address.until > node.until {
+		return address
+	}
+	return node
+}
+
 // noteSelection returns the time from which a member's selection counts as stable.
 func (m *Manager) noteSelection(member uint64, selected []*addressbook.Entry) (stableAt time.Duration) {
 	pacing := &m.members[member]
@@ -106,14 +143,20 @@ func (m *Manager) noteSelection(member uint64, selected []*addressbook.Entry) (s
 	return pacing.selectedAt + m.config.GetDuration(stableSelectionSlots)
 }
 
-func (m *Manager) connectMember(ctx context.Context, member uint64, selected []*addressbook.Entry, linked []*link) {
-	isSatisfied := len(selected) > 0
-	for _, entry := range selected {
+func (m *Manager) dialUnlinked(ctx context.Context, entries []*addressbook.Entry) (areAllLinked bool) {
+	areAllLinked = true
+	for _, entry := range entries {
 		if m.links[entry.PublicKey] == nil {
-			isSatisfied = false
+			areAllLinked = false
 			m.startDial(ctx, entry)
 		}
 	}
+	return areAllLinked
+}
+
+// connectMember dials selected, and then closes the links to nodes that are in neither selected nor routed.
+func (m *Manager) connectMember(ctx context.Context, member uint64, selected, routed []*addressbook.Entry, linked []*link) {
+	isSatisfied := len(selected) > 0 && m.dialUnlinked(ctx, selected)
 	// A healed partition must not wait for the backoffs to end.
 	pacing := &m.members[member]
 	if len(linked) == 0 && m.getTime() >= pacing.nextForcedDialAt {
@@ -124,7 +167,7 @@ func (m *Manager) connectMember(ctx context.Context, member uint64, selected []*
 		}
 	}
 	for _, current := range linked {
-		isSelected := slices.ContainsFunc(selected, func(entry *addressbook.Entry) bool { return entry.PublicKey == current.entry.PublicKey })
+		isSelected := containsKey(selected, current.entry.PublicKey) || containsKey(routed, current.entry.PublicKey)
 		for _, open := range current.connections {
 			if isSatisfied && !isSelected && open.isDialled {
 				open.CloseWithGoodbye(wire.NewGoodbye(types.GoodbyeNotNeeded, "other nodes of this member are selected"))
@@ -134,7 +177,7 @@ func (m *Manager) connectMember(ctx context.Context, member uint64, selected []*
 }
 
 func (m *Manager) hasRefused(entry *addressbook.Entry) bool {
-	failed, _ := m.backoffs.Peek(dialKey{entry.PublicKey, entry.Member})
+	failed := m.getBackoff(entry)
 	return failed.wasRefused && m.getTime() < failed.until
 }
 
@@ -143,19 +186,23 @@ func isRefusal(reason uint8) bool {
 }
 
 func (m *Manager) startDial(ctx context.Context, entry *addressbook.Entry) {
-	if m.dialing[entry.PublicKey] || len(m.dialing) == maxConcurrentDials || !m.isAdmissible(entry.PublicKey, entry.Member) {
+	nodeKey := makeNodeKey(entry.PublicKey, entry.Member)
+	if m.dialing[nodeKey] || len(m.dialing) == maxConcurrentDials || !m.isAdmissible(entry.PublicKey, entry.Member) {
 		return
 	}
-	m.dialing[entry.PublicKey] = true
+	m.dialing[nodeKey] = true
 	now := m.identity.Clock.Now()
 	m.members[entry.Member].nextForcedDialAt = m.getTime() + m.config.GetSlotStart(m.config.GetSlotAt(now)+1).Sub(now)
 	go func() {
 		dialled, linkState, err := m.dialNode(ctx, entry)
-		if err == nil {
+		switch {
+		case err == nil:
 			err = m.runConnection(dialled, linkState)
 			dialled.Release()
-		} else {
-			m.finishDial(dialKey{entry.PublicKey, entry.Member}, err)
+		case errors.Is(err, errUnreachable) && !entry.IsConfirmed:
+			m.finishDial(makeAddressKey(entry.PeerEntry), err)
+		default:
+			m.finishDial(nodeKey, err)
 		}
 		m.identity.Logger.Debug("a dialled link ended", "key", entry.PublicKey, "member", entry.Member, "error", err)
 	}()
@@ -167,7 +214,7 @@ func (m *Manager) dialNode(ctx context.Context, entry *addressbook.Entry) (diall
 	defer cancel()
 	opened, err := m.endpoint.Dial(ctx, &types.RouteNode{PublicKey: entry.PublicKey, DirectAddress: entry.DirectAddress})
 	if err != nil {
-		return dialled, nil, err
+		return dialled, nil, fmt.Errorf("%w: %w", errUnreachable, err)
 	}
 	defer context.AfterFunc(ctx, opened.Close)()
 	if err := opened.CheckCredential(types.RoleNode); err != nil {
@@ -193,7 +240,7 @@ func (m *Manager) dialNode(ctx context.Context, entry *addressbook.Entry) (diall
 func (m *Manager) finishDial(dialled dialKey, failure error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	delete(m.dialing, dialled.key)
+	delete(m.dialing, makeNodeKey(dialled.key, dialled.member))
 	if failure != nil {
 		m.startBackoff(dialled, isRefusal(getGoodbyeReason(failure)), true)
 	}
@@ -209,7 +256,7 @@ func getGoodbyeReason(err error) uint8 {
 
 // noteClosedLink starts a backoff unless one side has closed the link as unneeded or this node has refused it. The caller holds mutex.
 func (m *Manager) noteClosedLink(closed connection, cause error) {
-	key := dialKey{closed.Key, closed.GetMember()}
+	key := makeNodeKey(closed.Key, closed.GetMember())
 	if m.getTime() >= closed.openedAt+m.config.GetDuration(stableLinkSlots) {
 		m.backoffs.Remove(key)
 	}
@@ -240,13 +287,13 @@ func (m *Manager) ReportSilence(key types.EdKey) {
 	}
 	member := current.entry.Member
 	selected, _ := m.selectNodes(member, false)
-	if !slices.ContainsFunc(selected, func(entry *addressbook.Entry) bool { return entry.PublicKey == key }) {
+	if !containsKey(selected, key) {
 		return
 	}
-	m.backoffs.Add(dialKey{key, member}, backoff{until: m.getTime() + m.config.GetDuration(maxForeignBackoffSlots)})
+	m.backoffs.Add(makeNodeKey(key, member), backoff{until: m.getTime() + m.config.GetDuration(maxForeignBackoffSlots)})
 	// A member without a further node keeps the link.
 	if replacements, _ := m.selectNodes(member, false); len(replacements) < len(selected) {
-		m.backoffs.Remove(dialKey{key, member})
+		m.backoffs.Remove(makeNodeKey(key, member))
 		return
 	}
 	// When the whole network is slow, every link seems silent, and handshakes would add to the load.

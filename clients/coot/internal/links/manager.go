@@ -57,7 +57,7 @@ type Manager struct {
 
 	mutex    sync.Mutex
 	links    map[types.EdKey]*link
-	dialing  map[types.EdKey]bool
+	dialing  map[dialKey]bool
 	backoffs *lru.Cache[dialKey, backoff]
 	bans     map[types.EdKey]ban
 	banCount int
@@ -73,6 +73,10 @@ type link struct {
 	entry types.PeerEntry
 	// connections is in order of age. Frames go to the last.
 	connections []connection
+}
+
+func (l *link) isInbound() bool {
+	return slices.ContainsFunc(l.connections, func(open connection) bool { return !open.isDialled })
 }
 
 type connection struct {
@@ -97,6 +101,8 @@ type memberState struct {
 	selectedAt                        time.Duration
 	// acceptedAt has the times of the links that were accepted in the last churnWindowSlots.
 	acceptedAt []time.Duration
+	// routeNodes is ordered by the latest route, newest first.
+	routeNodes []routeNode
 }
 
 // New returns a manager without links.
@@ -104,7 +110,7 @@ func New(identity *wire.Identity, endpoint *direct.Endpoint, book *addressbook.B
 	const maxBackoffs = 4096
 	return &Manager{
 		identity: identity, config: &identity.Chain.Network.Config, endpoint: endpoint, book: book, handler: handler, signal: signal,
-		announced: announcement{period: 1}, links: map[types.EdKey]*link{}, dialing: map[types.EdKey]bool{},
+		announced: announcement{period: 1}, links: map[types.EdKey]*link{}, dialing: map[dialKey]bool{},
 		backoffs: limits.NewCache[dialKey, backoff](maxBackoffs), bans: map[types.EdKey]ban{}, clients: limits.NewCache[types.EdKey, string](maxBackoffs),
 	}
 }
@@ -170,7 +176,7 @@ func (m *Manager) runConnection(current connection, linkState []byte) (err error
 	current.SetAcknowledgementTimeout(max(m.config.GetDuration(2), 5*time.Second))
 	err = m.openConnection(current, origin, linkState)
 	if current.isDialled {
-		m.finishDial(dialKey{origin.Key, origin.Member}, err)
+		m.finishDial(makeNodeKey(origin.Key, origin.Member), err)
 	}
 	for err == nil {
 		err = m.readFrame(current, origin)
@@ -246,7 +252,7 @@ func (m *Manager) checkAdmission(current connection) *types.Goodbye {
 	}
 	inboundCount := 0
 	for key, other := range m.links {
-		if other.entry.Member == member && key != current.Key && slices.ContainsFunc(other.connections, func(open connection) bool { return !open.isDialled }) {
+		if other.entry.Member == member && key != current.Key && other.isInbound() {
 			inboundCount++
 		}
 	}
@@ -279,12 +285,15 @@ func (m *Manager) addConnection(added connection) (hadFailed bool) {
 		current.connections = slices.Delete(current.connections, index, index+1)
 	}
 	current.entry, current.connections = added.Hello.GetPeerEntry(), append(current.connections, added)
-	key := dialKey{added.Key, member}
+	key := makeNodeKey(added.Key, member)
 	previous, isKnown := m.backoffs.Peek(key)
 	if isKnown {
 		m.backoffs.Add(key, backoff{failureCount: previous.failureCount})
 	}
-	return previous.hasFailedDial
+	addressKey := makeAddressKey(current.entry)
+	unconfirmed, _ := m.backoffs.Peek(addressKey)
+	m.backoffs.Remove(addressKey)
+	return previous.hasFailedDial || unconfirmed.hasFailedDial
 }
 
 func (m *Manager) closeConnection(closed connection, origin grid.Origin, cause error) {

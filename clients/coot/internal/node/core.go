@@ -55,6 +55,7 @@ type environment interface {
 	SendLinkFrame(key types.EdKey, frame wire.Frame)
 	BanLink(origin grid.Origin, cause error)
 	ReportSilentLink(key types.EdKey)
+	NoteRoute(member uint64, route *types.Route)
 	DialForwarding(node types.RouteNode) forwarder.Connection
 
 	// StartJob runs a function after, or concurrently with, its caller.

@@ -45,6 +45,8 @@ func (*simulatedEnvironment) CheckConnections() {}
 
 func (*simulatedEnvironment) ReportSilentLink(types.EdKey) {}
 
+func (*simulatedEnvironment) NoteRoute(uint64, *types.Route) {}
+
 func (*simulatedEnvironment) SaveDivergence(*chain.Failure) error { return nil }
 
 func (e *simulatedEnvironment) Exit(err error) { e.host.Fail(err) }

@@ -43,7 +43,10 @@ func (n *core) DistortSignerFrames(frames []wire.Frame) []wire.Frame {
 	return n.faults.DistortSignerFrames(frames)
 }
 
-func (n *core) HandleRoute() {
+func (n *core) HandleRoute(route *types.Route) {
+	if groups := n.chain.GetView().HeadState.Groups; route.GroupID < uint64(len(groups)) {
+		n.NoteRoute(groups[route.GroupID].Member, route)
+	}
 	n.forwardSignal.Notify()
 	n.proposer.signal.Notify()
 }

@@ -39,6 +39,8 @@ func (n *node) BanLink(origin grid.Origin, cause error) { n.links.Ban(origin, ca
 
 func (n *node) ReportSilentLink(key types.EdKey) { n.links.ReportSilence(key) }
 
+func (n *node) NoteRoute(member uint64, route *types.Route) { n.links.NoteRoute(member, route) }
+
 func (n *node) DialForwarding(target types.RouteNode) forwarder.Connection {
 	return n.dialer.Dial(n.ctx, target)
 }

@@ -33,7 +33,7 @@ func (*isolatedNode) WaitForImport(types.Root) {}
 
 func (*isolatedNode) Submit(string, []byte) {}
 
-func (*isolatedNode) HandleRoute() {}
+func (*isolatedNode) HandleRoute(*types.Route) {}
 
 func (*isolatedNode) HandleManifest(*types.BlockManifest) {}
 
