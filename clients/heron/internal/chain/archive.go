@@ -54,7 +54,7 @@ func (a *Archive) buildAnchorFor(record *types.FinalizedRecord) *types.Checkpoin
 	if entry == nil || epochStart == 0 {
 		return nil
 	}
-	source := a.states.OpenState(entry)
+	source := a.states.OpenStateForPeer(entry)
 	if source == nil {
 		return nil
 	}
@@ -71,8 +71,8 @@ func (a *Archive) NeedsBackfill(view *View) bool {
 	return view.Earliest.Header.Slot > a.getRetentionSlot(view)
 }
 
-// JoinStoredHistory extends Earliest over history that the store has from before a checkpoint sync. It
-// reports whether it did.
+// JoinStoredHistory extends Earliest over history that the store has from before a checkpoint sync or a
+// damaged block. It reports whether it did.
 func (a *Archive) JoinStoredHistory() bool {
 	start := a.GetView().Earliest
 	earliest := start
@@ -80,6 +80,12 @@ func (a *Archive) JoinStoredHistory() bool {
 		parent := a.Store.GetEntry(earliest.Header.ParentRoot)
 		if parent == nil || !a.Store.IsCanonical(parent.Root, parent.Header.Slot) {
 			break
+		}
+		if a.Store.IsGap(parent.Root) {
+			if _, err := a.Store.ReadBlock(parent); err != nil {
+				break
+			}
+			a.Store.Write(func(batch *store.Batch) { batch.DeleteGap(parent.Root) })
 		}
 		if earliest == start {
 			a.checkGapEnd(start, parent.Root, parent.Header.Slot)
@@ -116,6 +122,11 @@ func (a *Archive) Backfill(child *store.Entry, block *types.Block) error {
 		return fmt.Errorf("SYNC-BACKFILL-1: %w", err)
 	}
 	a.checkGapEnd(child, block.Root, block.Header.Slot)
+	if a.Store.IsGap(block.Root) {
+		err := a.replaceBlock(block)
+		a.JoinStoredHistory()
+		return err
+	}
 	a.mutex.Lock() // Until the entry is written, MaintainStorage would take the bytes for an orphan's.
 	defer a.mutex.Unlock()
 	entry := a.Store.AppendBlock(block)
@@ -156,19 +167,26 @@ func (a *Archive) RepairBlock(root types.Root, block *types.Block) error {
 	if err := proof.VerifyAnchorBlock(a.Rules, block, root, a.GetView().HeadState); err != nil {
 		return err
 	}
+	return a.replaceBlock(block)
+}
+
+// replaceBlock returns only errors with store.ErrUnusableSegment.
+func (a *Archive) replaceBlock(block *types.Block) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	// If the segment was cut, other blocks may have the old range by now.
-	appended := a.Store.AppendBlock(block)
-	if _, err := a.Store.ReadBlock(appended); err != nil && !store.IsResourceError(err) {
-		a.Store.Fatal(a.describeDiskFailure("the new copy of a damaged block is unreadable too", err))
+	appended, err := a.Store.AppendCopy(block)
+	if err != nil {
+		return err
 	}
+	root := block.Root
 	a.editHistory(func(batch *store.Batch, next *View) {
 		entry := a.Store.GetEntry(root)
 		if entry == nil {
 			return
 		}
 		entry.Offset = appended.Offset
+		batch.DeleteGap(root)
 		batch.PutEntry(entry)
 		if a.Store.IsCanonical(root, entry.Header.Slot) {
 			batch.PutCanonical(entry, block)
@@ -183,14 +201,10 @@ func (a *Archive) RepairBlock(root types.Root, block *types.Block) error {
 	return nil
 }
 
-func (a *Archive) describeDiskFailure(reason string, cause error) error {
-	return fmt.Errorf("NODE-STORE-3: %s: %w; repair the disk of %s, or copy that directory to another disk", reason, cause, a.Store.Directory)
-}
-
-// DiscardDamagedBlock turns a block that no peer serves into a gap in the history, which the backfill
-// closes once a peer has it (NODE-STORE-3). A block whose header a snapshot or the tree still needs
-// stays, marked as unavailable. Any other unreadable block may be the only intact copy, so it stays and the node exits.
-func (a *Archive) DiscardDamagedBlock(damaged store.DamagedBlock) {
+// MarkBlockUnavailable turns a damaged block that no peer serves into a gap in the history, which the backfill closes
+// once a peer has it or it reads again (NODE-STORE-3). It deletes nothing, since this may be the network's last copy.
+// A block whose header a snapshot or the tree still needs does not move Earliest, and its repair continues.
+func (a *Archive) MarkBlockUnavailable(damaged store.DamagedBlock) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	slot := damaged.Header.Slot
@@ -199,12 +213,12 @@ func (a *Archive) DiscardDamagedBlock(damaged store.DamagedBlock) {
 		a.Store.MarkBlockUnavailable(damaged.Root)
 		return
 	}
-	if store.IsSystemError(damaged.Cause) {
-		a.Store.Fatal(a.describeDiskFailure("no peer serves an unreadable block", damaged.Cause))
-	}
-	a.editHistory(func(batch *store.Batch, next *View) { a.deleteFromHistory(batch, next, damaged.Entry) })
+	a.editHistory(func(batch *store.Batch, next *View) {
+		batch.PutGap(damaged.Root)
+		a.moveEarliestPast(next, damaged.Entry)
+	})
 	a.Store.Sync()
-	a.Logger.Error("discarded a damaged block that no peer serves; the history has a gap until one does", "rule", "NODE-STORE-3", "slot", slot, "root", damaged.Root)
+	a.Logger.Error("cannot repair a damaged block; the history has a gap until a peer serves it or the file is restored", "rule", "NODE-STORE-3", "slot", slot, "root", damaged.Root, "cause", damaged.Cause)
 }
 
 // writeSnapshotAfter saves the finalized state if a restart would otherwise replay damaged to reach it. The caller holds a.mutex.
@@ -223,6 +237,10 @@ func (a *Archive) deleteFromHistory(batch *store.Batch, next *View, entry *store
 	batch.DeleteCanonical(entry.Header.Slot)
 	batch.DeleteEntry(entry)
 	batch.DeleteRecords(entry.Header.Slot)
+	a.moveEarliestPast(next, entry)
+}
+
+func (a *Archive) moveEarliestPast(next *View, entry *store.Entry) {
 	if next.Earliest.Header.Slot <= entry.Header.Slot {
 		_, next.Earliest = a.Store.FindCanonical(entry.Header.Slot)
 	}

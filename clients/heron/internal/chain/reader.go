@@ -50,6 +50,8 @@ type Reader struct {
 	// index is held exclusively while the store's canonical chain differs from the view.
 	index sync.RWMutex
 	view  atomic.Pointer[View]
+	// nextServingErrorSlot limits the rate of LogServingFailure.
+	nextServingErrorSlot atomic.Uint64
 }
 
 // GetView returns the current view.

@@ -9,10 +9,10 @@ import (
 const maxRecordDistanceSlots = 64
 
 // FindServedRecord returns the first record whose source block is at or after slot, or nil (REQ-RECORD-2).
-func (a *Archive) FindServedRecord(slot uint64) (record *types.FinalizedRecord) {
-	a.Read(func(*View) { record = a.Store.FindRecord(slot) })
+func (r *Reader) FindServedRecord(slot uint64) (record *types.FinalizedRecord) {
+	r.Read(func(*View) { record = r.Store.FindRecord(slot) })
 	// A record above the view's horizon is written but not durable yet (FC-FINAL-3).
-	if view := a.GetView(); record == nil || view.IsPinPending || a.GetHorizon(record) > view.Horizon {
+	if view := r.GetView(); record == nil || view.IsPinPending || r.GetHorizon(record) > view.Horizon {
 		return nil
 	}
 	return record

@@ -101,7 +101,7 @@ func (s *StateCache) loadSnapshot(entry *store.Entry) (*state.State, error) {
 	if store.IsSystemError(err) {
 		return nil, err
 	} else if err != nil {
-		s.discardIfDamaged(entry, err)
+		s.discardIfDamaged(entry, err, s.Store.Fatal)
 	}
 	return loaded, nil
 }
@@ -109,25 +109,35 @@ func (s *StateCache) loadSnapshot(entry *store.Entry) (*state.State, error) {
 // OpenState returns a block's post-state for serving, if it is in memory or has a snapshot;
 // otherwise nil. It never replays a block. The caller closes the result.
 func (s *StateCache) OpenState(entry *store.Entry) state.Source {
+	return s.openState(entry, s.Store.Fatal)
+}
+
+// OpenStateForPeer is OpenState, except that an unreadable snapshot is never fatal (NODE-STORE-3).
+func (s *StateCache) OpenStateForPeer(entry *store.Entry) state.Source {
+	return s.openState(entry, s.LogServingFailure)
+}
+
+func (s *StateCache) openState(entry *store.Entry, onUnreadable func(error)) state.Source {
 	if cached := s.findCachedState(entry.Root); cached != nil {
 		return cached.GetChunks()
 	}
 	snapshot, err := s.Store.OpenSnapshot(entry)
 	if err != nil {
-		s.discardIfDamaged(entry, err)
+		s.discardIfDamaged(entry, err, onUnreadable)
 		return nil
 	}
-	return servedSnapshot{snapshot, func(err error) { s.discardIfDamaged(entry, err) }}
+	return servedSnapshot{snapshot, func(err error) { s.discardIfDamaged(entry, err, onUnreadable) }}
 }
 
 // discardIfDamaged deletes a snapshot if cause shows damage. MaintainStorage writes it again if an older one remains.
-// An unreadable snapshot may be intact, so without an older one it stays and the node exits.
-func (s *StateCache) discardIfDamaged(entry *store.Entry, cause error) {
+// An unreadable snapshot may be intact, so without an older one it stays, and onUnreadable gets the error.
+func (s *StateCache) discardIfDamaged(entry *store.Entry, cause error, onUnreadable func(error)) {
 	if store.IsResourceError(cause) || errors.Is(cause, fs.ErrNotExist) {
 		return
 	}
 	if store.IsSystemError(cause) && !s.hasSnapshotBefore(entry.Header.Slot) {
-		s.Store.Fatal(s.describeDamage(cause))
+		onUnreadable(s.describeDamage(cause))
+		return
 	}
 	s.Logger.Warn("discarding a snapshot", "rule", "NODE-STORE-3", "error", cause)
 	s.Store.DeleteSnapshot(entry.GetSnapshotID())

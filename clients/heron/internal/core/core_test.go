@@ -32,6 +32,8 @@ type testNode struct {
 	peers   []*testNode
 	// corruptedKind is the kind of request whose responses this node damages.
 	corruptedKind byte
+	// requestError, if set, is the outcome of each request to this node.
+	requestError error
 	// onRequest, if set, runs before this node answers, and may replace the request.
 	onRequest func(kind byte, payload []byte) []byte
 	// onResponseFrame, if set, runs after this node has handled a frame of a response.
@@ -58,6 +60,9 @@ func (n *testNode) Request(_ context.Context, peer types.EdKey, request wire.Fra
 	server, kind, payload := n.peers[peer[0]], request.Kind, request.Payload
 	if server.onRequest != nil {
 		payload = server.onRequest(kind, payload)
+	}
+	if server.requestError != nil {
+		return server.requestError
 	}
 	return server.ServeRequest(kind, payload, func(_ int, payload io.Reader) error {
 		data, err := io.ReadAll(payload)

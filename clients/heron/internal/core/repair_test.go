@@ -1,8 +1,12 @@
 package core
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"math"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -13,8 +17,10 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 const firstSegmentPath = "/node/blocks/000000000000"
@@ -26,25 +32,53 @@ func zeroFirstBlock(t *testing.T, database *store.Store) {
 	fixture.Check(t, errors.Join(err, segment.Close()))
 }
 
-// injectReadErrors makes reads of the first segment fail with errno if they start below endOffset, and reads the first block.
-func injectReadErrors(t *testing.T, database *store.Store, errno syscall.Errno, endOffset int64) {
-	database.FS = errorfs.Wrap(database.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && operation.Path == firstSegmentPath && operation.Offset < endOffset {
+func flipBit(t *testing.T, fileSystem vfs.FS, path string, offset int64) {
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	fixture.Check(t, err)
+	var data [1]byte
+	_, err = file.ReadAt(data[:], offset)
+	fixture.Check(t, err)
+	_, err = file.WriteAt([]byte{data[0] ^ 1}, offset)
+	fixture.Check(t, errors.Join(err, file.Close()))
+}
+
+// injectErrors makes operations of kind on the first segment fail with errno if they start below endOffset.
+func injectErrors(database *store.Store, errno syscall.Errno, endOffset int64, kind errorfs.OpKind) *errorfs.Toggle {
+	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == kind && operation.Path == firstSegmentPath && operation.Offset < endOffset {
 			return errno
 		}
 		return nil
-	}))
-	if _, err := database.ReadBlock(database.GetCanonical(1)); !errors.Is(err, errno) {
-		t.Fatalf("error=%v, expected %v", err, errno)
+	})}
+	injector.On()
+	database.FS = errorfs.Wrap(database.FS, injector)
+	return injector
+}
+
+// servePeer returns the error of a peer's request. A fatal error fails the test.
+func (n *testNode) servePeer(t *testing.T, kind byte, request any) error {
+	defer func() {
+		if fatalError := recover(); fatalError != nil {
+			t.Fatalf("fatal error=%.300v for request kind=%d, expected none", fatalError, kind)
+		}
+	}()
+	return n.ServeRequest(kind, wire.NewFrame(kind, request).Payload, func(int, io.Reader) error { return nil })
+}
+
+func (n *testNode) checkUnavailable(t *testing.T, kind byte, request any) {
+	t.Helper()
+	if err := n.servePeer(t, kind, request); !errors.Is(err, wire.ErrUnavailable) {
+		t.Fatalf("error=%v for request kind=%d, expected unavailable", err, kind)
 	}
 }
 
-// runRepairs repairs blocks for slotCount slots, and returns the fatal error or nil.
+// runRepairs repairs and backfills blocks for slotCount slots, and returns the fatal error or nil.
 func (n *testNode) runRepairs(t *testing.T, slotCount int) (fatalError any) {
 	defer func() { fatalError = recover() }()
 	for range slotCount {
 		n.runSlots(2)
 		n.Fetcher.RepairBlocks(t.Context(), 0)
+		n.backfill()
 	}
 	return nil
 }
@@ -66,16 +100,19 @@ func TestDamagedFinalizedBlockIsFetchedAgain(t *testing.T) {
 	}
 }
 
-func TestUnreadableBlockIsFetchedAgainOrFatal(t *testing.T) {
+// A peer repeats its request after each restart, so an exit would repeat too (NODE-STORE-3).
+func TestUnreadableBlockThatAPeerRequestsCausesNoExit(t *testing.T) {
 	for name, test := range map[string]struct {
-		errno                        syscall.Errno
-		endOffset                    int64
-		hasPeer, isFatal, isRepaired bool
+		errno                      syscall.Errno
+		kind                       errorfs.OpKind
+		endOffset                  int64
+		hasPeer, isGap, isRepaired bool
 	}{
-		"bad sector":                {errno: syscall.EIO, endOffset: 1, hasPeer: true, isRepaired: true},
-		"unreadable copy":           {errno: syscall.EIO, endOffset: math.MaxInt64, hasPeer: true, isFatal: true},
-		"bad sector without a peer": {errno: syscall.EIO, endOffset: 1, isFatal: true},
-		"out of memory":             {errno: syscall.ENOMEM, endOffset: 1, hasPeer: true},
+		"bad sector":                {errno: syscall.EIO, kind: errorfs.OpFileReadAt, endOffset: 1, hasPeer: true, isRepaired: true},
+		"unreadable copy":           {errno: syscall.EIO, kind: errorfs.OpFileReadAt, endOffset: math.MaxInt64, hasPeer: true, isGap: true},
+		"file that does not open":   {errno: syscall.EACCES, kind: errorfs.OpOpen, endOffset: 1, hasPeer: true, isGap: true},
+		"bad sector without a peer": {errno: syscall.EIO, kind: errorfs.OpFileReadAt, endOffset: 1, isGap: true},
+		"out of memory":             {errno: syscall.ENOMEM, kind: errorfs.OpFileReadAt, endOffset: 1, hasPeer: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
@@ -85,20 +122,96 @@ func TestUnreadableBlockIsFetchedAgainOrFatal(t *testing.T) {
 				n.peers = []*testNode{newTestNode(t, network, chain.Options{}, blocks)}
 			}
 			database := n.Chain.Store
-			injectReadErrors(t, database, test.errno, test.endOffset)
-			fatalError := n.runRepairs(t, 10)
-			if cause, _ := fatalError.(error); errors.Is(cause, test.errno) != test.isFatal || fatalError != nil && !test.isFatal {
-				t.Fatalf("fatal error=%v, expected is_fatal=%t", fatalError, test.isFatal)
+			checkAfterRepairs := func(isRepaired, isGap bool) {
+				t.Helper()
+				if fatalError := n.runRepairs(t, 10); fatalError != nil || len(n.banned) > 0 {
+					t.Fatalf("fatal error=%v with %d bans, expected neither", fatalError, len(n.banned))
+				}
+				_, err := database.ReadBlock(database.GetCanonical(1))
+				if slot := n.Chain.GetView().Earliest.Header.Slot; (err == nil) != isRepaired || (slot == 2) != isGap || database.IsBlockUnavailable(blocks[0].Root) != isGap {
+					t.Fatalf("read error=%v with earliest slot=%d, expected is_repaired=%t and is_gap=%t", err, slot, isRepaired, isGap)
+				}
 			}
-			entry := database.GetCanonical(1)
-			if entry == nil {
-				t.Fatal("entry=nil, expected a block that may be intact to stay stored")
-			}
-			if _, err := database.ReadBlock(entry); (err == nil) != test.isRepaired {
-				t.Fatalf("read error=%v, expected is_repaired=%t", err, test.isRepaired)
-			}
+			injector := injectErrors(database, test.errno, test.endOffset, test.kind)
+			n.checkUnavailable(t, wire.RequestAncestors, &wire.AncestorsRequest{Root: blocks[0].Root, Count: 1})
+			checkAfterRepairs(test.isRepaired, test.isGap)
+			injector.Off()
+			checkAfterRepairs(true, false)
 		})
 	}
+}
+
+func TestLastCopyOfADamagedBlockKeepsItsIntactTransfersAndItsRecord(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+	transfers := network.MakeTransfers(1, nil, 2, 5)
+	n := newTestNode(t, network, chain.Options{}, network.Extend(network.Genesis, 21, true, transfers...))
+	database, ids := n.Chain.Store, []types.TransferID{fixture.GetID(&transfers[0]), fixture.GetID(&transfers[1])}
+	lastResultOffset := int64(database.GetCanonical(1).Length - 1)
+	flipBit(t, database.FS, firstSegmentPath, lastResultOffset)
+	n.Pool.GetStatuses(ids, nil)
+	if fatalError := n.runRepairs(t, 10); fatalError != nil {
+		t.Fatal(fatalError)
+	}
+	if statuses := n.Pool.GetStatuses(ids, nil); statuses[0].Stage != pool.StageFinalized || rule.GetCode(statuses[1].Err) != rule.CodeHistoryUnavailable {
+		t.Errorf("statuses=%+v, expected a finalized one and history_unavailable", statuses)
+	}
+	if slot := database.FindRecord(1).SourceHeader.Slot; slot != 1 {
+		t.Errorf("the first record has source slot=%d, expected 1", slot)
+	}
+	flipBit(t, database.FS, firstSegmentPath, lastResultOffset) // The operator restores the file.
+	n.backfill()
+	if status := n.Pool.GetStatuses(ids, nil)[1]; status.Stage != pool.StageFinalized || n.Chain.GetView().Earliest.Header.Slot != 0 {
+		t.Errorf("status=%+v with the restored file, expected a finalized one and no gap", status)
+	}
+}
+
+func TestDamagedIndexThatAPeerRequestsCausesNoExit(t *testing.T) {
+	network, fileSystem := fixture.NewNetwork(t, fixture.NewConfig(), 1), vfs.NewCrashableMem()
+	blocks := network.Extend(network.Genesis, 80, true)
+	c := network.OpenChain(t, fileSystem, chain.Options{})
+	fixture.Import(t, c, blocks...)
+	for name, test := range map[string]struct {
+		storedValue, request any
+		kind                 byte
+	}{
+		"record":          {&c.Store.FindRecord(30).Proof.Commit.Signature, &wire.RecordAtRequest{Slot: 30}, wire.RequestRecordAt},
+		"canonical entry": {&blocks[29].Signature, &wire.BlocksAfterRequest{Count: 1, Locator: []types.Root{blocks[28].Root}}, wire.RequestBlocksAfter},
+	} {
+		t.Run(name, func(t *testing.T) {
+			damaged := fileSystem.CrashClone(vfs.CrashCloneCfg{})
+			n := newTestNode(t, network, chain.Options{}, nil)
+			n.Chain = network.OpenChain(t, damaged, chain.Options{}) // This writes the log to a table.
+			names, err := damaged.List("/node/index")
+			fixture.Check(t, err)
+			for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") }) {
+				file, err := damaged.Open("/node/index/" + name)
+				fixture.Check(t, err)
+				data, err := io.ReadAll(file)
+				fixture.Check(t, errors.Join(err, file.Close()))
+				if offset := bytes.LastIndex(data, ssz.Marshal(test.storedValue)); offset >= 0 {
+					flipBit(t, damaged, "/node/index/"+name, int64(offset))
+				}
+			}
+			n.checkUnavailable(t, test.kind, test.request)
+			fixture.Check(t, n.servePeer(t, wire.RequestRecordAt, &wire.RecordAtRequest{Slot: 60}))
+		})
+	}
+}
+
+func TestUnreadableSnapshotThatAPeerRequestsStaysAndCausesNoExit(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+	n := newTestNode(t, network, chain.Options{}, network.Extend(network.Genesis, 21, true))
+	database, intact := n.Chain.Store, n.Chain.Store.FS
+	database.FS = errorfs.Wrap(intact, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	request := &wire.ChunksRequest{StateRoot: database.GetCanonical(8).Header.StateRoot, Indices: []uint64{0}}
+	n.checkUnavailable(t, wire.RequestChunks, request)
+	database.FS = intact
+	fixture.Check(t, n.servePeer(t, wire.RequestChunks, request))
 }
 
 func TestDamagedBlockThatNoPeerHasBecomesAGapUntilItIsBackfilled(t *testing.T) {
@@ -115,7 +228,7 @@ func TestDamagedBlockThatNoPeerHasBecomesAGapUntilItIsBackfilled(t *testing.T) {
 	reopened, err := chain.Open(n.Chain.Options, nil)
 	fixture.Check(t, err)
 	for _, c := range []*chain.Chain{n.Chain, reopened} {
-		if slot := c.GetView().Earliest.Header.Slot; slot != 2 || c.FindBlockAtOrBefore(1) != nil {
+		if slot := c.GetView().Earliest.Header.Slot; slot != 2 || !c.Store.IsBlockUnavailable(blocks[0].Root) {
 			t.Fatalf("earliest slot=%d, expected 2 and a gap at slot=1", slot)
 		}
 	}

@@ -59,7 +59,9 @@ func (c *Core) ServeRequest(kind byte, payload []byte, send SendFunc) error {
 		return serveDecoded(payload, send, c.serveChunks)
 	case wire.RequestRecordAt:
 		return serveDecoded(payload, send, func(request *wire.RecordAtRequest, send SendFunc) error {
-			return sendIfPresent(c.Chain.Archive.FindServedRecord(request.Slot), send)
+			var record *types.FinalizedRecord
+			c.Chain.ReadForPeer(func(reader *chain.Reader, _ *chain.View) { record = reader.FindServedRecord(request.Slot) })
+			return sendIfPresent(record, send)
 		})
 	case wire.RequestHandoffs:
 		return serveDecoded(payload, send, func(request *wire.HandoffsRequest, send SendFunc) error {
@@ -99,7 +101,9 @@ func (c *Core) sendBlocks(entries []*store.Entry, send SendFunc) error {
 	for _, entry := range entries {
 		block, err := c.Chain.Store.OpenBlock(entry)
 		if err != nil {
-			c.Chain.Logger.Warn("cannot read a requested block", "error", err)
+			if c.Chain.Store.GetEntry(entry.Root) != nil { // It may just have been pruned.
+				c.Chain.LogServingFailure(err)
+			}
 			break
 		}
 		if err := errors.Join(send(int(entry.Length), block), block.Close()); err != nil {
@@ -123,11 +127,11 @@ func (c *Core) serveBlocksAfter(request *wire.BlocksAfterRequest, isCertifiedCha
 	}
 	var entries []*store.Entry
 	isFound := false
-	c.Chain.Read(func(view *chain.View) {
+	c.Chain.ReadForPeer(func(reader *chain.Reader, view *chain.View) {
 		if !isCertifiedChain {
-			entries, isFound = c.Chain.ListBranch(view.Head, request.Locator, int(request.Count))
+			entries, isFound = reader.ListBranch(view.Head, request.Locator, int(request.Count))
 		} else if view.Highest != nil {
-			entries, isFound = c.Chain.ListBranch(c.Chain.Store.GetEntry(view.Highest.Data.BlockRoot), request.Locator, int(request.Count))
+			entries, isFound = reader.ListBranch(reader.Store.GetEntry(view.Highest.Data.BlockRoot), request.Locator, int(request.Count))
 		}
 	})
 	if isFound && len(entries) == 0 {
@@ -142,9 +146,11 @@ func (c *Core) serveAncestors(request *wire.AncestorsRequest, send SendFunc) err
 		return err
 	}
 	var entries []*store.Entry
-	for entry := c.Chain.Store.GetEntry(request.Root); entry != nil && entry.Header.Slot > 0 && uint64(len(entries)) < request.Count; {
-		entries, entry = append(entries, entry), c.Chain.Store.GetEntry(entry.Header.ParentRoot)
-	}
+	c.Chain.ReadForPeer(func(reader *chain.Reader, _ *chain.View) {
+		for entry := reader.Store.GetEntry(request.Root); entry != nil && entry.Header.Slot > 0 && uint64(len(entries)) < request.Count; {
+			entries, entry = append(entries, entry), reader.Store.GetEntry(entry.Header.ParentRoot)
+		}
+	})
 	return c.sendBlocks(entries, send)
 }
 
@@ -154,7 +160,7 @@ func (c *Core) openCheckpointState(stateRoot types.Root) state.Source {
 	}
 	for _, checkpoint := range c.Chain.ListCheckpoints(c.Chain.GetView()) {
 		if checkpoint.Header.StateRoot == stateRoot {
-			return c.Chain.States.OpenState(checkpoint)
+			return c.Chain.States.OpenStateForPeer(checkpoint)
 		}
 	}
 	return nil

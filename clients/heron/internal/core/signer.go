@@ -36,7 +36,11 @@ type Signer struct {
 	connection SignerConnection
 	groupID    uint64
 	isAttached bool
-	// reported and reportedCertificate belong to SignerHub.Update.
+	// hasRoundTripStarted belongs to SignerHub.RunRoundTrip, which sets hasRoundTripSucceeded until the next Update.
+	hasRoundTripStarted   bool
+	hasRoundTripSucceeded atomic.Bool
+	// isPeersAnsweredDue, reported and reportedCertificate belong to SignerHub.Update.
+	isPeersAnsweredDue  bool
 	reported            reportedStatus
 	reportedCertificate *chain.HighestCertificate
 	// confirmation is the one that waits for parts, or nil.

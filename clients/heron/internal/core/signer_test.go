@@ -22,6 +22,7 @@ type testSigner struct {
 	*Signer
 	t        *testing.T
 	received map[byte][]byte
+	kinds    []byte
 	refusal  error
 }
 
@@ -30,6 +31,7 @@ func (s *testSigner) Refuse(cause error) { s.refusal = cause }
 func (s *testSigner) Send(frames ...wire.Frame) {
 	for _, frame := range frames {
 		s.received[frame.Kind] = frame.Payload
+		s.kinds = append(s.kinds, frame.Kind)
 	}
 }
 

@@ -114,7 +114,11 @@ type signerUpdate struct {
 // Update implements SERVE-1, SERVE-2 and SERVE-9. One goroutine calls it at the start of each slot,
 // and after each attachment and each change of the chain or of the sync state.
 func (h *SignerHub) Update() {
-	c := h.core
+	c, signers := h.core, h.listSigners()
+	for _, signer := range signers { // This precedes the reading of the clocks (SERVE-12).
+		hasRoundTripSucceeded := signer.hasRoundTripSucceeded.Swap(false)
+		signer.isPeersAnsweredDue = signer.isPeersAnsweredDue || hasRoundTripSucceeded
+	}
 	u := &signerUpdate{core: c, syncStore: sync.OnceFunc(c.Chain.Store.Sync)}
 	h.mutex.Lock()
 	u.offers, h.offers = h.offers, nil
@@ -126,7 +130,7 @@ func (h *SignerHub) Update() {
 	}
 	u.getPeerClockMs = sync.OnceValue(func() int64 { return c.Sync.SurveyClocks().PeerClockMs })
 	u.listSchedules = sync.OnceValue(u.findSchedules)
-	for _, signer := range h.listSigners() {
+	for _, signer := range signers {
 		if err := signer.checkGroup(); err != nil {
 			signer.Disconnect()
 			signer.connection.Refuse(err)
@@ -155,13 +159,16 @@ func (u *signerUpdate) updateSigner(signer *Signer) {
 			offerFrames = append(offerFrames, queued.frame)
 		}
 	}
-	if previous != u.status {
+	if previous != u.status || signer.isPeersAnsweredDue {
 		frames = append(frames, wire.NewFrame(wire.KindNodeClock, new(u.core.Sync.SurveyStakes().NodeClock)))
 		frames = append(frames, wire.NewFrame(wire.KindNodeStatus, u.buildNodeStatus(signer.groupID)))
 	}
+	if signer.isPeersAnsweredDue {
+		frames = append(frames, wire.Frame{Kind: wire.KindPeersAnswered})
+	}
 	// A pause during the fsync ends readiness. The state change then causes another update.
 	if len(frames)+len(offerFrames) > 0 && u.core.Sync.RefreshState() == u.status.state {
-		signer.reported, signer.reportedCertificate = u.status, u.view.Highest
+		signer.reported, signer.reportedCertificate, signer.isPeersAnsweredDue = u.status, u.view.Highest, false
 		signer.connection.Send(append(frames, offerFrames...)...)
 	}
 }

@@ -60,7 +60,9 @@ func (s *simulatedSigner) Refuse(cause error) { s.host.Fail(cause) }
 
 func (s *simulatedSigner) Send(frames ...wire.Frame) {
 	for _, frame := range frames {
-		s.host.SendSignerFrame(s.connectionID, simulation.Frame(frame))
+		if frame.Kind != wire.KindPeersAnswered {
+			s.host.SendSignerFrame(s.connectionID, simulation.Frame(frame))
+		}
 	}
 }
 
@@ -114,6 +116,7 @@ func newSimulatedNode(environment simulation.Environment) (simulation.Node, erro
 			}
 		})
 	}
+	n.addCoroutine(func() { n.Signers.RunRoundTrip(context.Background()) })
 	attempt := 0
 	n.addCoroutine(func() {
 		attempt++
@@ -203,6 +206,8 @@ func (n *simulatedNode) Request(_ context.Context, peer types.EdKey, request wir
 	}
 	if errors.Is(err, simulation.ErrRequestTimeout) {
 		return os.ErrDeadlineExceeded
+	} else if errors.Is(err, simulation.ErrRequestFailed) {
+		return wire.ErrDisconnected
 	}
 	for index := 0; err == nil && index < len(frames); index++ {
 		err = wire.ErrUnavailable

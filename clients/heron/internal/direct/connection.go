@@ -144,7 +144,7 @@ var frameLimits = func() map[byte]int {
 		wire.KindBuildResponse: wire.ProposalFrameLimit, wire.KindConfirmRequest: wire.ProposalFrameLimit, wire.KindPublishBlock: wire.ProposalFrameLimit,
 		wire.KindBuilderPartRequest: wire.DefaultFrameLimit,
 	}
-	for _, kinds := range [][2]byte{{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindAttendance}, {wire.KindAttach, wire.KindNodeClock}} {
+	for _, kinds := range [][2]byte{{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindAttendance}, {wire.KindAttach, wire.KindPeersAnswered}} {
 		for kind := kinds[0]; kind <= kinds[1]; kind++ {
 			limits[kind] = max(limits[kind], wire.DefaultFrameLimit)
 		}

@@ -27,6 +27,7 @@ func (n *node) startLoops(ctx context.Context) {
 	go wake.RunOnSignals(ctx, n.followSyncState, &signals.State)
 	go wake.CallOnSignals(ctx, c.Votes.ApplyResults, &signals.Results)
 	go wake.CallOnSignals(ctx, c.Signers.Update, &signals.Slot, &signals.State, &signals.Chain, &signals.Signers)
+	go wake.CallOnSignals(ctx, func() { c.Signers.RunRoundTrip(ctx) }, &signals.Signers)
 	go wake.CallOnSignals(ctx, c.FollowHead, &signals.Head)
 	go wake.CallOnSignals(ctx, c.Previews.VerifyCompleted, &signals.Previews)
 	go wake.RunOnSignals(ctx, c.Builder.Prepare, &signals.Tick, &signals.Head, &signals.Routes)

@@ -77,13 +77,16 @@ func (n *Network) Request(ctx context.Context, key types.EdKey, request wire.Fra
 	if networkErr, isNetworkErr := errors.AsType[net.Error](err); isNetworkErr && networkErr.Timeout() {
 		return fmt.Errorf("REQ-LIMIT-3: request kind=%d: %w", request.Kind, os.ErrDeadlineExceeded)
 	}
+	if err != nil && !errors.Is(err, wire.ErrDisconnected) && n.host.Network().Connectedness(ToPeerID(key)) != network.Connected {
+		return fmt.Errorf("%w: %w", wire.ErrDisconnected, err)
+	}
 	return err
 }
 
 func (n *Network) request(ctx context.Context, key types.EdKey, request wire.Frame, handle func([]byte) error) error {
 	s := n.findSession(key)
 	if s == nil {
-		return errors.New("the peer is disconnected")
+		return wire.ErrDisconnected
 	}
 	release, err := acquire(ctx, s.requests)
 	if err != nil {
@@ -138,7 +141,7 @@ func readResponseFrame(stream network.Stream, dataLimit int, timeout time.Durati
 	case kind > wire.ResponseServerError:
 		return nil, rule.Reject(rule.NewError("NET-SCORE-1", rule.CodeMalformed, "response kind=%d, expected 0..3", kind))
 	}
-	return nil, fmt.Errorf("the peer answered with kind=%d: %.256q", kind, data)
+	return nil, fmt.Errorf("%w: %.256q", wire.ErrServerError, data)
 }
 
 // requestServer holds the limits that all responses share. Waiters are served in order, and each peer

@@ -36,18 +36,46 @@ func (s *Store) getSegmentPath(slot uint64) string {
 // AppendBlock durably writes a block's bytes and returns an entry that is not stored yet. The
 // bytes are thus always durable before an entry that refers to them.
 func (s *Store) AppendBlock(block *types.Block) *Entry {
+	entry, err := s.appendToSegment(block)
+	s.check("open a segment", err)
+	return entry
+}
+
+// ErrUnusableSegment is in the error chain of AppendCopy.
+var ErrUnusableSegment = errors.New("the block's segment file cannot hold a readable copy")
+
+// AppendCopy is AppendBlock for the replacement of a damaged block. A peer's request can cause that, so
+// a segment that does not open or read is not fatal (NODE-STORE-3). A failed write still is.
+func (s *Store) AppendCopy(block *types.Block) (*Entry, error) {
+	entry, err := s.appendToSegment(block)
+	if err == nil {
+		_, err = s.ReadBlock(entry)
+	}
+	if err == nil || entry != nil && IsResourceError(err) {
+		return entry, nil
+	}
+	if entry != nil {
+		s.FreeBlock(entry)
+	}
+	return nil, fmt.Errorf("%w: %w; repair the disk of %s, or copy that directory to another disk", ErrUnusableSegment, err, s.Directory)
+}
+
+// appendToSegment returns an error if the segment does not open.
+func (s *Store) appendToSegment(block *types.Block) (*Entry, error) {
 	encoding := block.GetEncoding()
 	entry := &Entry{
 		Root: block.Root, Header: block.Header, Signature: block.Signature, Length: uint64(len(encoding)),
 		TransferCount: uint64(len(block.Body.Transfers)), Checksum: computeChecksum(encoding),
 	}
 	if block.Header.Slot == 0 {
-		return entry
+		return entry, nil
 	}
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
 	file, err := s.FS.OpenReadWrite(s.getSegmentPath(block.Header.Slot), vfs.WriteCategoryUnspecified)
-	s.check("open a segment", err)
+	if err != nil {
+		return nil, err
+	}
 	info, err := file.Stat()
 	s.check("stat a segment", err)
 	entry.Offset = uint64(info.Size())
@@ -56,7 +84,7 @@ func (s *Store) AppendBlock(block *types.Block) *Entry {
 	}
 	_, err = file.WriteAt(encoding, int64(entry.Offset))
 	s.check("append a block", errors.Join(err, file.SyncData(), file.Close()))
-	return entry
+	return entry, nil
 }
 
 // ReadBlock reads and checks a block (NODE-STORE-3).
@@ -107,6 +135,7 @@ func (b *Batch) DeleteEntry(entry *Entry) {
 	b.delete(makeRootKey(prefixEntry, entry.Root))
 	b.delete(makeRootKey(prefixParameters, entry.Root))
 	b.delete(makeSlotKey(entry))
+	b.DeleteGap(entry.Root)
 }
 
 // PutTip records that a block has no child.

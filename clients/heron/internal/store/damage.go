@@ -18,11 +18,14 @@ type damageList struct {
 	unavailableRoots []types.Root
 }
 
-// recordReadError lists the block as damaged unless err is a resource error, and returns err.
+// recordReadError lists the block as damaged unless err is a resource error or the block is a gap, and returns err.
 func (s *Store) recordReadError(entry *Entry, err error) error {
+	if IsResourceError(err) || s.IsGap(entry.Root) {
+		return err
+	}
 	s.damaged.mutex.Lock()
 	defer s.damaged.mutex.Unlock()
-	if !IsResourceError(err) && len(s.damaged.roots) < maxDamagedBlocks+len(s.damaged.unavailableRoots) && !slices.Contains(s.damaged.roots, entry.Root) {
+	if len(s.damaged.roots) < maxDamagedBlocks+len(s.damaged.unavailableRoots) && !slices.Contains(s.damaged.roots, entry.Root) {
 		s.damaged.roots = append(s.damaged.roots, entry.Root)
 	}
 	return err
@@ -41,7 +44,7 @@ func (s *Store) ListDamagedBlocks() (blocks []DamagedBlock) {
 	s.damaged.roots = nil
 	s.damaged.mutex.Unlock()
 	for _, root := range roots {
-		if entry := s.GetEntry(root); entry != nil {
+		if entry := s.GetEntry(root); entry != nil && !s.IsGap(root) {
 			if _, err := s.ReadBlock(entry); err != nil && !IsResourceError(err) {
 				blocks = append(blocks, DamagedBlock{entry, err})
 			}
@@ -62,9 +65,27 @@ func (s *Store) MarkBlockUnavailable(root types.Root) {
 	}
 }
 
-// IsBlockUnavailable reports whether MarkBlockUnavailable applies to root.
+// IsBlockUnavailable reports whether MarkBlockUnavailable or PutGap applies to root.
 func (s *Store) IsBlockUnavailable(root types.Root) bool {
+	if s.IsGap(root) {
+		return true
+	}
 	s.damaged.mutex.Lock()
 	defer s.damaged.mutex.Unlock()
 	return slices.Contains(s.damaged.unavailableRoots, root)
+}
+
+// PutGap records that a stored block is damaged and left to the backfill. Its bytes, its index entries and its records stay.
+func (b *Batch) PutGap(root types.Root) { b.put(makeRootKey(prefixGap, root), new(true)) }
+
+// DeleteGap reverses PutGap, if that applies to root.
+func (b *Batch) DeleteGap(root types.Root) {
+	if b.store.IsGap(root) {
+		b.delete(makeRootKey(prefixGap, root))
+	}
+}
+
+// IsGap reports whether PutGap applies to root.
+func (s *Store) IsGap(root types.Root) bool {
+	return load[bool](s, makeRootKey(prefixGap, root)) != nil
 }

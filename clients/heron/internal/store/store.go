@@ -57,6 +57,7 @@ const (
 	prefixIndex        = 'i' // sender, its last nonce in the block
 	prefixGeneration   = 'k' // end slot, then as prefixIndex
 	prefixFinalization = 'z' // finalized epoch
+	prefixGap          = 'x' // block root
 	prefixHeld         = 'h' // transfer id
 )
 
@@ -135,7 +136,11 @@ func (s *Store) openDatabase() (err error) {
 		CacheSize:    blockCacheBytes + maxMemTables*memTableBytes,
 		MemTableSize: memTableBytes, MemTableStopWritesThreshold: maxMemTables,
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 200, MaxOpenFiles: 256,
-		EventListener: &pebble.EventListener{BackgroundError: func(err error) { s.Fatal(fmt.Errorf("store: %w", err)) }},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { s.check("run a background job", err) },
+			// The default is fatal. The read that finds the damage returns the error too, and its caller decides.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
+		},
 	}
 	// The default scheduler wakes ten times a second to see whether more compactions are allowed.
 	// This is the same type without that timer, which a constant limit does not need: the end of
@@ -186,7 +191,9 @@ func (s *Store) getPath(elements ...string) string {
 }
 
 func (s *Store) check(operation string, err error) {
-	if err != nil {
+	if err != nil && pebble.IsCorruptionError(err) {
+		s.Fatal(s.newDamageError(err))
+	} else if err != nil {
 		s.Fatal(fmt.Errorf("store in %s: %s: %w", s.Directory, operation, err))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -132,7 +133,9 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 	request := &wire.AncestorsRequest{Root: child.Header.ParentRoot, Count: blocksPerRequest}
 	source := &server{Fetcher: f, ctx: ctx, peer: peers[attempt%len(peers)]}
 	err := source.requestBlocks(wire.RequestAncestors, request, blocksPerRequest, func(block *types.Block) error {
-		if err := f.chain.Archive.Backfill(child, block); err != nil {
+		if err := f.chain.Archive.Backfill(child, block); errors.Is(err, store.ErrUnusableSegment) {
+			return err
+		} else if err != nil {
 			return rule.Reject(err)
 		}
 		current := f.chain.GetView()

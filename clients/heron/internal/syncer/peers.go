@@ -189,6 +189,17 @@ func (m *Machine) listLivePeers() (peers []*peerState) {
 	return peers
 }
 
+// ListLiveKeys returns the keys of the live peers, ascending.
+func (m *Machine) ListLiveKeys() (keys []types.EdKey) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, peer := range m.listLivePeers() {
+		keys = append(keys, peer.Key)
+	}
+	slices.SortFunc(keys, func(a, b types.EdKey) int { return slices.Compare(a[:], b[:]) })
+	return keys
+}
+
 // listUsablePeers returns the live and unverified peers that take part in passes, best head first.
 func (m *Machine) listUsablePeers() []*peerState {
 	var usable, reusable []*peerState

@@ -3,6 +3,7 @@ package syncer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
@@ -13,8 +14,8 @@ import (
 // repairTimeoutSlots bounds the time for which requests for a damaged block give 500.
 const repairTimeoutSlots = 8
 
-// RepairBlocks requests each damaged block from one peer, which it chooses by attempt, and discards
-// the block after repairTimeoutSlots (NODE-STORE-3). Calls must not overlap.
+// RepairBlocks requests each damaged block from one peer, which it chooses by attempt, and marks the
+// block as unavailable after repairTimeoutSlots (NODE-STORE-3). Calls must not overlap.
 func (f *Fetcher) RepairBlocks(ctx context.Context, attempt int) {
 	now, deadlines := f.chain.Clock.Monotonic(), map[types.Root]time.Duration{}
 	for _, damaged := range f.chain.Store.ListDamagedBlocks() {
@@ -27,10 +28,12 @@ func (f *Fetcher) RepairBlocks(ctx context.Context, attempt int) {
 			logger.Warn("replaced a damaged block with a peer's copy")
 			continue
 		}
-		logger.Error("a stored block is damaged, and no peer has served it yet", "error", err)
+		if f.repairDeadlines[damaged.Root] == 0 {
+			logger.Error("a stored block is damaged, and its repair has not succeeded yet", "error", err)
+		}
 		deadlines[damaged.Root] = cmp.Or(f.repairDeadlines[damaged.Root], now+f.machine.config.Slots(repairTimeoutSlots))
 		if now >= deadlines[damaged.Root] {
-			f.chain.Archive.DiscardDamagedBlock(damaged)
+			f.chain.Archive.MarkBlockUnavailable(damaged)
 		}
 	}
 	f.repairDeadlines = deadlines
@@ -46,5 +49,9 @@ func (f *Fetcher) repairBlock(ctx context.Context, entry *store.Entry, attempt i
 	if err != nil {
 		return err
 	}
-	return source.reject(f.chain.Archive.RepairBlock(entry.Root, block))
+	err = f.chain.Archive.RepairBlock(entry.Root, block)
+	if errors.Is(err, store.ErrUnusableSegment) {
+		return err
+	}
+	return source.reject(err)
 }

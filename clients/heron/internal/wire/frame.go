@@ -33,6 +33,12 @@ const (
 // ErrUnavailable is the answer of a server that lacks what was requested.
 var ErrUnavailable = errors.New("unavailable")
 
+// ErrServerError is the response server_error.
+var ErrServerError = errors.New("the peer answered server_error")
+
+// ErrDisconnected ends a request to a peer that has no open connection.
+var ErrDisconnected = errors.New("the peer is disconnected")
+
 // GetBlockFrameLimit returns the limit of frames that hold a requested block.
 func GetBlockFrameLimit() int { return types.GetMaxBlockBytes(types.MaxTransfers) + 64 }
 

@@ -60,6 +60,8 @@ const (
 	KindPublishBlock
 	KindCertified
 	KindNodeClock
+	// KindPeersAnswered has no payload (SERVE-12).
+	KindPeersAnswered
 )
 
 // Verdicts of a ConfirmResponse.
