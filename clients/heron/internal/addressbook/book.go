@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -47,6 +46,8 @@ type record struct {
 	rank [32]byte
 	// sequence is higher for a record that was confirmed or added later.
 	sequence uint64
+	// failureSequence is higher for a record whose dial failed later, and 0 if none did.
+	failureSequence uint64
 }
 
 // Book is safe for concurrent use.
@@ -58,8 +59,9 @@ type Book struct {
 	ownMember uint64
 
 	mutex sync.Mutex
-	// byID is keyed by member too, so that one member cannot overwrite another's entry.
-	byID map[entryID]*record
+	// byID is keyed by member too, so that one member cannot overwrite another's entry. It lists
+	// one confirmed record, or at most one from each reporter.
+	byID map[entryID][]*record
 	// byMember lists the confirmed records first, and then by rank.
 	byMember   [types.MaxMembers][]*record
 	byReporter [types.MaxMembers][]*record
@@ -69,9 +71,9 @@ type Book struct {
 
 // New returns a book with the entries that TakeChanges returned in an earlier process.
 func New(ownKey types.EdKey, ownMember uint64, saved []SavedEntry) *Book {
-	b := &Book{ownKey: ownKey, ownMember: ownMember, byID: map[entryID]*record{}}
+	b := &Book{ownKey: ownKey, ownMember: ownMember, byID: map[entryID][]*record{}}
 	for _, entry := range saved {
-		b.add(entry, func(*record) bool { return false })
+		b.add(entry)
 	}
 	b.isDirty = false
 	return b
@@ -81,8 +83,10 @@ func New(ownKey types.EdKey, ownMember uint64, saved []SavedEntry) *Book {
 func (b *Book) AddFromHello(entry wire.PeerEntry) {
 	b.mutex.Lock()
 	for member := range uint64(types.MaxMembers) {
-		if other := b.byID[entryID{member, entry.PublicKey}]; other != nil && member != entry.Member {
-			b.remove(other)
+		for _, other := range slices.Clone(b.byID[entryID{member, entry.PublicKey}]) {
+			if member != entry.Member {
+				b.remove(other)
+			}
 		}
 	}
 	b.mutex.Unlock()
@@ -91,17 +95,15 @@ func (b *Book) AddFromHello(entry wire.PeerEntry) {
 
 // AddFromMember adds an entry that its own member has listed.
 func (b *Book) AddFromMember(entry wire.PeerEntry) {
-	b.add(SavedEntry{Entry: entry, IsConfirmed: true}, func(*record) bool { return true })
+	b.add(SavedEntry{Entry: entry, IsConfirmed: true})
 }
 
 // AddUnconfirmed adds an entry of a peers response from a node of reporter.
 func (b *Book) AddUnconfirmed(entry wire.PeerEntry, reporter uint64) {
-	b.add(SavedEntry{Entry: entry, Reporter: reporter % types.MaxMembers}, func(old *record) bool {
-		return !old.IsConfirmed && !reflect.DeepEqual(old.Entry, entry)
-	})
+	b.add(SavedEntry{Entry: entry, Reporter: reporter % types.MaxMembers})
 }
 
-func (b *Book) add(added SavedEntry, canReplace func(old *record) bool) {
+func (b *Book) add(added SavedEntry) {
 	entry := &added.Entry
 	if len(entry.PeerAddress) == 0 || entry.PublicKey == b.ownKey || entry.Member >= types.MaxMembers {
 		return
@@ -109,20 +111,23 @@ func (b *Book) add(added SavedEntry, canReplace func(old *record) bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.sequence++
-	switch old := b.byID[getID(entry)]; {
-	case old == nil:
-	case !canReplace(old):
-		return
-	case reflect.DeepEqual(old.SavedEntry, added):
-		old.sequence = b.sequence
-		return
-	default:
-		b.remove(old)
+	var failureSequence uint64
+	for _, old := range slices.Clone(b.byID[getID(entry)]) {
+		switch {
+		case old.IsConfirmed && !added.IsConfirmed:
+			return
+		case reflect.DeepEqual(old.SavedEntry, added):
+			old.sequence = b.sequence
+			return
+		case added.IsConfirmed || old.Reporter == added.Reporter:
+			failureSequence = old.failureSequence // A new false address gains no priority.
+			b.remove(old)
+		}
 	}
 	if evicted := b.chooseEviction(&added); evicted != nil {
 		b.remove(evicted)
 	}
-	b.insert(&record{added, sha256.Sum256(slices.Concat(b.ownKey[:], entry.PublicKey[:])), b.sequence})
+	b.insert(&record{added, sha256.Sum256(slices.Concat(b.ownKey[:], entry.PublicKey[:])), b.sequence, failureSequence})
 	b.isDirty = true
 	b.Changed.Notify()
 }
@@ -166,7 +171,8 @@ func (b *Book) insert(added *record) {
 		}
 		return bytes.Compare(added.rank[:], records[i].rank[:]) < 0
 	})
-	b.byID[getID(&added.Entry)], b.byMember[added.Entry.Member] = added, slices.Insert(records, index, added)
+	id := getID(&added.Entry)
+	b.byID[id], b.byMember[added.Entry.Member] = append(b.byID[id], added), slices.Insert(records, index, added)
 	if !added.IsConfirmed {
 		b.byReporter[added.Reporter] = append(b.byReporter[added.Reporter], added)
 	}
@@ -174,27 +180,23 @@ func (b *Book) insert(added *record) {
 
 func (b *Book) remove(removed *record) {
 	isRemoved := func(other *record) bool { return other == removed }
-	delete(b.byID, getID(&removed.Entry))
+	id := getID(&removed.Entry)
+	b.byID[id] = slices.DeleteFunc(b.byID[id], isRemoved)
+	if len(b.byID[id]) == 0 {
+		delete(b.byID, id)
+	}
 	b.byMember[removed.Entry.Member] = slices.DeleteFunc(b.byMember[removed.Entry.Member], isRemoved)
 	b.byReporter[removed.Reporter] = slices.DeleteFunc(b.byReporter[removed.Reporter], isRemoved)
 }
 
 // GetLength returns the number of entries.
-func (b *Book) GetLength() int {
+func (b *Book) GetLength() (length int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return len(b.byID)
-}
-
-// ListMember returns a member's entries in the order in which links are selected. The caller must not modify them.
-func (b *Book) ListMember(member uint64) []*SavedEntry {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	entries := make([]*SavedEntry, len(b.byMember[member]))
-	for index, r := range b.byMember[member] {
-		entries[index] = &r.SavedEntry
+	for _, records := range b.byMember {
+		length += len(records)
 	}
-	return entries
+	return length
 }
 
 // BuildResponse answers a peers request: the requester's own member first, since it links to all of those (REQ-PEERS-1).
@@ -237,7 +239,7 @@ func (b *Book) TakeChanges() (entries []SavedEntry) {
 		return nil
 	}
 	b.isDirty = false
-	for _, r := range slices.SortedFunc(maps.Values(b.byID), func(a, b *record) int { return cmp.Compare(a.sequence, b.sequence) }) {
+	for _, r := range slices.SortedFunc(slices.Values(slices.Concat(b.byMember[:]...)), func(a, b *record) int { return cmp.Compare(a.sequence, b.sequence) }) {
 		entries = append(entries, r.SavedEntry)
 	}
 	return entries
@@ -253,8 +255,8 @@ func (b *Book) FindConfirmed(key types.EdKey) *wire.PeerEntry {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for member := range uint64(types.MaxMembers) {
-		if found := b.byID[entryID{member, key}]; found != nil && found.IsConfirmed {
-			return &found.Entry
+		if found := b.byID[entryID{member, key}]; len(found) > 0 && found[0].IsConfirmed {
+			return &found[0].Entry
 		}
 	}
 	return nil

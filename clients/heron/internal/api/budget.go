@@ -64,13 +64,14 @@ func (b *byteBudget) release(byteCount int) {
 	}
 }
 
-// sourceBudget is the body budget that one source's requests without tokens share.
+// sourceBudget is the budgets that one source's requests without tokens share. The embedded one counts bodies.
 type sourceBudget struct {
 	byteBudget
+	responses    byteBudget
 	requestCount int
 }
 
-// budgets bounds the memory of the requests in progress. Without tokens, bodies count by source, and responses as member 0.
+// budgets bounds the memory of the requests in progress. Without tokens, a source counts like a member.
 type budgets struct {
 	bodies, memberResponses [types.MaxMembers]byteBudget
 	responses               byteBudget
@@ -83,7 +84,7 @@ type budgets struct {
 }
 
 // acquireSourceBudget returns the budget of source, and a function to call when the request has released its bytes.
-func (b *budgets) acquireSourceBudget(source socket.Source) (_ *byteBudget, release func()) {
+func (b *budgets) acquireSourceBudget(source socket.Source) (_ *sourceBudget, release func()) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.sources == nil {
@@ -95,7 +96,7 @@ func (b *budgets) acquireSourceBudget(source socket.Source) (_ *byteBudget, rele
 		b.sources[source] = budget
 	}
 	budget.requestCount++
-	return &budget.byteBudget, func() {
+	return budget, func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		budget.requestCount--
@@ -116,7 +117,17 @@ func (b *budgets) getUsage(budgetCount int) []bounded.Usage {
 func (r *request) getMember() uint64 { return *cmp.Or(r.member, new(uint64)) }
 
 func (r *request) getBodyBudget() *byteBudget {
-	return cmp.Or(r.sourceBudget, &r.budgets.bodies[r.getMember()])
+	if r.sourceBudget != nil {
+		return &r.sourceBudget.byteBudget
+	}
+	return &r.budgets.bodies[r.getMember()]
+}
+
+func (r *request) getResponseBudget() *byteBudget {
+	if r.sourceBudget != nil {
+		return &r.sourceBudget.responses
+	}
+	return &r.budgets.memberResponses[r.getMember()]
 }
 
 // responseBudgetError is the size of a response for which there is no room.
@@ -129,7 +140,7 @@ func (e responseBudgetError) Error() string {
 // reserveResponseBytes is called by a handler without side effects, before it writes.
 func (r *request) reserveResponseBytes(byteCount int) error {
 	const memberLimitBytes = maxResponseBytes / 2
-	addedBytes, memberBudget := min(byteCount, memberLimitBytes)-r.reservedBytes, &r.budgets.memberResponses[r.getMember()]
+	addedBytes, memberBudget := min(byteCount, memberLimitBytes)-r.reservedBytes, r.getResponseBudget()
 	if byteCount <= smallResponseBytes || addedBytes <= 0 {
 		return nil
 	}
@@ -148,7 +159,7 @@ func (r *request) reserveResponseBytes(byteCount int) error {
 
 func (r *request) releaseResponseBytes() {
 	if r.reservedBytes > 0 {
-		r.budgets.memberResponses[r.getMember()].release(r.reservedBytes)
+		r.getResponseBudget().release(r.reservedBytes)
 		r.budgets.responses.release(r.reservedBytes)
 		r.budgets.released.Notify()
 	}

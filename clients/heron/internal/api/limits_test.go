@@ -116,3 +116,20 @@ func TestUploadsWithoutTokensAreLimitedForEachSourceAndOverall(t *testing.T) {
 		t.Fatalf("accepted counts=%v with usage=%+v, expected %v with none", acceptedCounts, s.budgets.getUsage(1), expected)
 	}
 }
+
+// API-LIMIT-2 step 1: the first source's response stays open during the second's.
+func TestOneSourcesResponsesDoNotLimitAnothers(t *testing.T) {
+	s := &Server{connections: newConnectionTable(2)}
+	respond := func(remoteAddress string, whileOpen func()) {
+		query := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost/", nil)
+		query.RemoteAddr = remoteAddress
+		s.adapt(func(r *request) error {
+			if err := r.reserveResponseBytes(maxResponseBytes); err != nil {
+				t.Errorf("error=%v for address=%s, expected room for two sources", err, remoteAddress)
+			}
+			whileOpen()
+			return nil
+		})(httptest.NewRecorder(), query)
+	}
+	respond("127.0.0.1:1", func() { respond("127.0.0.2:1", func() {}) })
+}

@@ -88,8 +88,8 @@ type request struct {
 	// member is the token's member; nil without TLS.
 	member  *uint64
 	budgets *budgets
-	// sourceBudget replaces the member's body budget; nil with TLS.
-	sourceBudget *byteBudget
+	// sourceBudget replaces the member's budgets; nil with TLS.
+	sourceBudget *sourceBudget
 	// reservedBytes of the response budget are held until the request ends.
 	reservedBytes int
 	// expansionBytes of the body budget cover the parsed items.

@@ -6,6 +6,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -36,5 +37,28 @@ func TestBackfillFetchesRecordsOnceAPeerServesThem(t *testing.T) {
 	}
 	if refusalCount != 1 || len(n.banned) > 0 {
 		t.Fatalf("refusal count=%d with %d bans, expected 1 with none", refusalCount, len(n.banned))
+	}
+}
+
+// SYNC-BACKFILL-2 step 4: at first one peer lacks record_at, and the other has no old record.
+func TestBackfillOfRecordsIsRepeatedOnceAPeerIsUpgraded(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 75, true)
+	older := newTestNode(t, network, chain.Options{}, blocks)
+	joiner := &testNode{Core: older.Core}
+	n := newTestNode(t, network, chain.Options{}, nil, older, joiner)
+	n.runSlots(1)
+	for n.Chain.GetView().Earliest.Header.Slot > 0 && n.Fetcher.RunBackfill(t.Context(), 0) {
+	}
+	older.requestError, joiner.requestError = newInvalidRequestError("unknown kind"), wire.ErrUnavailable
+	n.backfill()
+	older.requestError = nil
+	n.Sync.RemovePeer(types.EdKey{0})
+	for elapsedSlots := 1; elapsedSlots <= 16; elapsedSlots++ {
+		n.runSlots(2)
+		n.backfill()
+		if slot := n.Chain.Store.FindRecord(1).SourceHeader.Slot; (slot == 1) != (elapsedSlots == 16) {
+			t.Fatalf("the first record has source slot=%d after %d slots, expected 1 after 16 slots and no sooner", slot, elapsedSlots)
+		}
 	}
 }

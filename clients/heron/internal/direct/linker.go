@@ -24,7 +24,7 @@ func (t *LinkTable) run(ctx context.Context) {
 		lastStepAt = time.Now()
 		t.adjustLinks(ctx)
 		return 0
-	}, &signals.Slot, &signals.State, &t.server.Book.Changed, &t.changed)
+	}, &signals.Slot, &signals.State, &signals.Routes, &t.server.Book.Changed, &t.changed)
 }
 
 // adjustLinks dials the selected nodes and closes the links that are no longer needed.
@@ -49,6 +49,8 @@ func (t *LinkTable) adjustLinks(ctx context.Context) {
 	for key, l := range t.links {
 		linkedKeys[l.member] = append(linkedKeys[l.member], key)
 	}
+	t.recordRouteNodes(clockSlot)
+	routeEntries := t.selectRouteNodes(clockSlot, now)
 	linkedMemberCount, previouslySelectedAt := 0, t.selectedAt
 	t.selectedAt = map[grid.Origin]time.Time{}
 	for member := range uint64(len(head.Core.Members)) {
@@ -57,7 +59,7 @@ func (t *LinkTable) adjustLinks(ctx context.Context) {
 		if isOwn || isStaked {
 			entries = t.listDialableEntries(member)
 		}
-		t.adjustMember(ctx, entries, linkedKeys[member], previouslySelectedAt)
+		t.adjustMember(ctx, entries, routeEntries[member], linkedKeys[member], previouslySelectedAt)
 		entries = slices.DeleteFunc(entries, func(entry *wire.PeerEntry) bool { return t.policy.hasRefused(entry, now) })
 		hasFailed := slices.ContainsFunc(entries, func(entry *wire.PeerEntry) bool { return t.policy.isBackingOff(entry, now) })
 		if isNewSlot && isStaked && len(linkedKeys[member]) == 0 && hasFailed {
@@ -88,7 +90,7 @@ func (t *LinkTable) listDialableEntries(member uint64) (entries []*wire.PeerEntr
 // adjustMember dials a foreign member's first link at once, and further ones only when their
 // selection has lasted half a slot. While the address book fills, the selection keeps changing, and
 // each link that is then dropped costs both sides a handshake.
-func (t *LinkTable) adjustMember(ctx context.Context, entries []*wire.PeerEntry, linkedKeys []types.EdKey, previouslySelectedAt map[grid.Origin]time.Time) {
+func (t *LinkTable) adjustMember(ctx context.Context, entries, routeEntries []*wire.PeerEntry, linkedKeys []types.EdKey, previouslySelectedAt map[grid.Origin]time.Time) {
 	now := time.Now()
 	selected, areAllLinked := t.policy.selectNodes(entries, now), true
 	minSelectionAge := t.server.Core.Config.Slots(1) / 2
@@ -107,6 +109,12 @@ func (t *LinkTable) adjustMember(ctx context.Context, entries []*wire.PeerEntry,
 			isReached = true
 		}
 	}
+	for _, entry := range routeEntries {
+		if t.links[entry.PublicKey] == nil {
+			t.startDial(ctx, entry)
+		}
+	}
+	selected = append(selected, routeEntries...)
 	for _, key := range linkedKeys {
 		if areAllLinked && !slices.ContainsFunc(selected, func(entry *wire.PeerEntry) bool { return entry.PublicKey == key }) {
 			t.closeConnections(key, &wire.Goodbye{Reason: wire.ReasonNotNeeded}, func(c *connection) bool { return c.isOutbound })
@@ -149,7 +157,7 @@ func (t *LinkTable) startDial(ctx context.Context, entry *wire.PeerEntry) {
 		t.mutex.Lock()
 		delete(t.dialing, getEntryOrigin(entry))
 		if err != nil && t.links[entry.PublicKey] == nil {
-
+			t.server.Book.RecordFailedDial(entry)
 			t.policy.recordFailure(getEntryOrigin(entry), isRefusal(err), time.Now())
 		}
 		t.mutex.Unlock()

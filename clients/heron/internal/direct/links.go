@@ -49,6 +49,7 @@ type LinkTable struct {
 	policy  *linkPolicy
 	// selectedAt holds, for each selected foreign node without a link, since when it has been selected.
 	selectedAt map[grid.Origin]time.Time
+	routeNodes *bounded.Map[grid.Origin, routeNode]
 	// lastSlot is the latest slot whose duties have run.
 	lastSlot         int64
 	silentReplacedAt time.Time
@@ -61,6 +62,7 @@ type LinkTable struct {
 func newLinkTable(server *Server) *LinkTable {
 	return &LinkTable{
 		server: server, links: map[types.EdKey]*link{}, dialing: map[grid.Origin]bool{}, policy: newLinkPolicy(server.Core.Config, server.Identity.Member),
+		routeNodes:      bounded.NewMap[grid.Origin, routeNode](maxRouteNodes),
 		announcedPeriod: 1, announcedSlot: math.MinInt64, listedKeys: bounded.NewMap[types.EdKey, struct{}](4 * maxOwnLinks),
 	}
 }
@@ -145,7 +147,7 @@ func (t *LinkTable) checkLinkState(c *connection, state *wire.LinkState) error {
 func (t *LinkTable) admitLink(c *connection) uint8 {
 	acceptedCount := 0
 	for _, l := range t.links {
-		if l.member == c.member && slices.ContainsFunc(l.connections, func(other *connection) bool { return !other.isOutbound }) {
+		if l.member == c.member && l.hasInboundConnection() {
 			acceptedCount++
 		}
 	}

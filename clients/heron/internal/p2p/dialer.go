@@ -97,6 +97,8 @@ func (d *dialer) startDial(ctx context.Context, request dialRequest) {
 		s, err := d.connect(ctx, &request.entry)
 		if err == nil {
 			s.isExtra.Store(request.isExtra)
+		} else {
+			d.Book.RecordFailedDial(&request.entry)
 		}
 		// The delay also follows a success, which paces a peer that closes the connection at once.
 		d.delayDial(key, false)

@@ -2,10 +2,10 @@ package p2p
 
 import (
 	"context"
+	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/addressbook"
@@ -183,8 +183,20 @@ func (d *discovery) chooseEntry(member uint64, isUrgent bool) *wire.PeerEntry {
 	if len(entries) == 0 {
 		return nil
 	}
-	preferredCount := sort.Search(len(entries), func(i int) bool { return entries[i].IsConfirmed != entries[0].IsConfirmed })
-	return &entries[rand.IntN(preferredCount)].Entry
+	return selectRandomEntry(entries)
+}
+
+// selectRandomEntry takes a nonempty result of ListMember. Without a confirmed entry it first selects
+// a reporter, so that one with many false keys gets no more dials.
+func selectRandomEntry(entries []*addressbook.SavedEntry) *wire.PeerEntry {
+	byReporter := map[uint64][]*wire.PeerEntry{}
+	for _, saved := range entries {
+		if saved.IsConfirmed == entries[0].IsConfirmed {
+			byReporter[saved.Reporter] = append(byReporter[saved.Reporter], &saved.Entry)
+		}
+	}
+	reported := slices.Collect(maps.Values(byReporter))[rand.IntN(len(byReporter))]
+	return reported[rand.IntN(len(reported))]
 }
 
 // dialRandomEntries picks members rather than entries, so that one with many keys gets no more peers.

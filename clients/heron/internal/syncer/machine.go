@@ -93,6 +93,8 @@ type Machine struct {
 	behindThird, behindMajority conditionTimer
 	period                      syncingPeriod
 	stateChangeCount            uint64
+	// newLivePeerCount rises whenever a peer becomes live.
+	newLivePeerCount uint64
 	// These times limit the rate of log records.
 	nextPinErrorAt, nextConflictErrorAt time.Duration
 }

@@ -80,6 +80,9 @@ func (m *Machine) RecordStatus(sender Peer, status *wire.Status) bool {
 	if peer == nil || peer.isStale || !m.isRecent(peer) || peer.Peer != sender || status.FinalizedHorizon > peer.status.FinalizedHorizon {
 		m.period.isPassDue = true
 	}
+	if !sender.IsUnverified && (peer == nil || peer.IsUnverified || !m.isRecent(peer)) {
+		m.newLivePeerCount++
+	}
 	if peer == nil {
 		peer = new(peerState)
 		m.peers[sender.Key] = peer

@@ -1,9 +1,11 @@
 package syncer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
@@ -11,8 +13,12 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// maxPeersPerRecord peers are asked for one uncovered block.
-const maxPeersPerRecord = 8
+const (
+	// maxPeersPerRecord peers are asked for one uncovered block.
+	maxPeersPerRecord = 8
+	// minRecordScanSlots is the least time between the starts of a scan of the history and of its repetition.
+	minRecordScanSlots = 16
+)
 
 // recordBackfill is the progress of SYNC-BACKFILL-2. Its fields belong to RunBackfill, except for needsRestart.
 type recordBackfill struct {
@@ -22,6 +28,11 @@ type recordBackfill struct {
 	// slot is the first one that has not been passed, and askedKeys lists the peers that were asked for it.
 	slot      uint64
 	askedKeys []types.EdKey
+	// isRepeatNeeded is set once the scan has passed an uncovered block while a peer lacked record_at, and
+	// newLivePeerCount is the Machine's at that time. repeatAt is 0 until the scan starts (step 4).
+	isRepeatNeeded   bool
+	newLivePeerCount uint64
+	repeatAt         time.Duration
 }
 
 func (b *recordBackfill) moveToSlot(slot uint64) {
@@ -34,20 +45,22 @@ func (b *recordBackfill) moveToSlot(slot uint64) {
 func (f *Fetcher) backfillRecords(ctx context.Context, view *chain.View, attempt int) bool {
 	b := &f.recordBackfill
 	needsRestart := b.needsRestart.Swap(false)
-	if needsRestart {
-		b.isComplete = false
+	if needsRestart || f.isRecordScanDue() {
+		b.isComplete, b.isRepeatNeeded, b.repeatAt = false, false, 0
 		b.moveToSlot(0)
 		return true // The view may be from before the checkpoint sync.
 	}
 	if b.isComplete {
 		return false
 	}
+	b.repeatAt = cmp.Or(b.repeatAt, f.machine.getNow()+f.machine.config.Slots(minRecordScanSlots))
 	slot, isUncovered := f.chain.Archive.FindUncoveredSlot(view, b.slot)
 	b.moveToSlot(slot)
 	if !isUncovered {
 		b.isComplete = slot > view.Finalized.Header.Slot
 		return true
 	}
+	newLivePeerCount, hasOlderPeer := f.machine.surveyRecordPeers() // A peer that arrives after the next line must count as new.
 	peers := slices.DeleteFunc(f.machine.listRecordServers(slot), func(peer Peer) bool { return slices.Contains(b.askedKeys, peer.Key) })
 	switch {
 	case len(peers) > 0 && len(b.askedKeys) < maxPeersPerRecord:
@@ -59,9 +72,29 @@ func (f *Fetcher) backfillRecords(ctx context.Context, view *chain.View, attempt
 		if next == nil {
 			return false
 		}
+		if hasOlderPeer && !b.isRepeatNeeded {
+			b.isRepeatNeeded, b.newLivePeerCount = true, newLivePeerCount
+		}
 		b.moveToSlot(next.SourceHeader.Slot + 1)
 	}
 	return true
+}
+
+// isRecordScanDue implements step 4 of SYNC-BACKFILL-2.
+func (f *Fetcher) isRecordScanDue() bool {
+	b := &f.recordBackfill
+	newLivePeerCount, _ := f.machine.surveyRecordPeers()
+	return b.isComplete && b.isRepeatNeeded && newLivePeerCount > b.newLivePeerCount && f.machine.getNow() >= b.repeatAt
+}
+
+// surveyRecordPeers returns m.newLivePeerCount, and whether a connected peer lacks record_at.
+func (m *Machine) surveyRecordPeers() (newLivePeerCount uint64, hasOlderPeer bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, peer := range m.peers {
+		hasOlderPeer = hasOlderPeer || peer.lacksRecordAt
+	}
+	return m.newLivePeerCount, hasOlderPeer
 }
 
 func (f *Fetcher) fetchRecordAt(ctx context.Context, peer Peer, slot uint64) {
