@@ -129,5 +129,8 @@ func (c *call) getParticipation() error {
 		groups = append(groups, object{"group_id": formatNumber(entry.GroupID), "member": formatNumber(entry.Member), "stake": formatNumber(entry.Stake)})
 	}
 	share := c.Chain.GetView().HeadState.Committee.ComputeAbsentShare(absent)
-	return c.writeData(object{"total_stake": formatNumber(share.TotalStake), "absent_stake": formatNumber(share.AbsentStake), "absent_groups": groups})
+	return c.writeData(object{
+		"total_stake": formatNumber(share.TotalStake), "absent_stake": formatNumber(share.AbsentStake), "absent_groups": groups,
+		"voted_slot": formatNumber(c.GetVotedSlot()),
+	})
 }

@@ -64,6 +64,7 @@ type Options struct {
 	IsRefusedAsRemoved func() bool
 
 	GetPeerClockMs   func() uint64
+	GetVotedSlot     func() uint64
 	ListAbsentGroups func() []types.SetEntry
 }
 

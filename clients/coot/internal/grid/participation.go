@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// While the head has no certificate, the node polls in the first eagerPollCount slots and then every pollIntervalSlots.
+	// While the head has no certificate, the node polls in the first eagerPollCount slots, for each new head, and otherwise every pollIntervalSlots.
 	eagerPollCount    = 2
 	pollIntervalSlots = 4
 )
@@ -25,6 +25,7 @@ type participation struct {
 	pollEndsAt time.Duration
 	pollCount  int
 	pollSlot   int64
+	polledRoot types.Root
 }
 
 func (p *participation) addObservation(blockSlot uint64, committee *state.Committee, signers types.Bits) {
@@ -36,10 +37,28 @@ func (p *participation) addObservation(blockSlot uint64, committee *state.Commit
 	p.observations = [2]map[uint64]bool{p.observations[1], groups}
 }
 
+// observeVotes records an observation, and raises votedSlot if its groups have more than a third of the head's active stake.
+func (p *Pool) observeVotes(blockSlot uint64, committee *state.Committee, signers types.Bits) {
+	p.participation.addObservation(blockSlot, committee, signers)
+	var votedStake, totalStake uint64
+	for _, entry := range p.options.Chain.GetView().HeadState.Sets.Active {
+		totalStake += entry.Stake
+		if p.participation.observations[1][entry.GroupID] {
+			votedStake += entry.Stake
+		}
+	}
+	if votedStake > totalStake/3 {
+		p.votedSlot = max(p.votedSlot, blockSlot)
+	}
+}
+
+// GetVotedSlot returns the voted slot of GRID-ABSENT-3.
+func (p *Pool) GetVotedSlot() uint64 { return p.votedSlot }
+
 // HandleHeadCertificate is called with the certificate in a new head.
 func (p *Pool) HandleHeadCertificate(certificate *types.Certificate) {
 	if committee := p.options.Chain.GetCommittee(certificate.Data.SetsRoot); committee != nil {
-		p.participation.addObservation(certificate.Data.Slot, committee, certificate.Commit.Bits.Union(certificate.Plain.Bits))
+		p.observeVotes(certificate.Data.GetBlockSlot(), committee, certificate.Commit.Bits.Union(certificate.Plain.Bits))
 	}
 }
 
@@ -54,10 +73,11 @@ func (p *Pool) startPoll() {
 		polls.pollCount = 0
 		return
 	}
-	if polls.pollCount >= eagerPollCount && clockSlot >= polls.pollSlot && clockSlot < polls.pollSlot+pollIntervalSlots {
+	if polls.polledRoot == data.BlockRoot && polls.pollCount >= eagerPollCount && clockSlot >= polls.pollSlot && clockSlot < polls.pollSlot+pollIntervalSlots {
 		return
 	}
 	polls.pollCount++
+	polls.polledRoot = data.BlockRoot
 	polls.polled, polls.pollSlot, polls.pollEndsAt = current, clockSlot, p.getTime()+p.config.GetDuration(0.5)
 	current.committee = view.HeadState.Committee
 	isAsked := map[uint64]bool{p.options.Member: true}
@@ -85,7 +105,7 @@ func (p *Pool) finishPoll() (deadline time.Duration) {
 		signers.SetAll(kept.getSigners())
 	}
 	p.participation.polled = nil
-	p.participation.addObservation(current.data.Slot, current.committee, signers)
+	p.observeVotes(current.data.Slot, current.committee, signers)
 	return clock.Never
 }
 

@@ -54,6 +54,8 @@ type Pool struct {
 	collectorPeriod uint64
 	participation   participation
 	attendance      attendance
+	// votedSlot outlasts a period of syncing, unlike participation.
+	votedSlot uint64
 
 	actions           []Action
 	deadline          time.Duration
@@ -195,6 +197,7 @@ func (p *Pool) HandleSlot(isReady bool) {
 	p.slots = slices.DeleteFunc(p.slots, func(slot *slotRounds) bool { return !p.isInWindow(&types.VoteData{Slot: slot.dataSlot}) })
 	p.reportSilentLinks()
 	if isReady {
+		p.finishPoll() // Its timer may be late.
 		p.startPoll()
 		p.attendance.readySlotCount++
 		p.updateDetachedGroups()

@@ -11,7 +11,6 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
-	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/forwarder"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
@@ -173,9 +172,7 @@ type signerConnection struct {
 
 func (c signerConnection) Send(frames ...wire.Frame) {
 	for _, frame := range frames {
-		if frame.Kind != direct.KindPeersAnswered {
-			c.host.SendSignerFrame(c.number, simulation.Frame{Kind: frame.Kind, Payload: frame.Payload})
-		}
+		c.host.SendSignerFrame(c.number, simulation.Frame{Kind: frame.Kind, Payload: frame.Payload})
 	}
 }
 

@@ -202,7 +202,8 @@ func (n *node) createPorts(networkFile *config.NetworkFile) error {
 		Metrics: parts.metrics.NewHandler(n.readSamples), Logger: n.logger,
 		RequiresToken: settings.TLSCertificateFile != "", TokenMembers: settings.HTTPMembers, TransfersPerSecond: int(settings.HTTPRateLimit),
 		NoteAcceptance: parts.forwarder.NoteAcceptance, SubmitOperation: parts.submitOperation,
-		GetPeerClockMs: parts.GetPeerClockMs, ListAbsentGroups: parts.votes.listAbsentGroups, IsRefusedAsRemoved: n.peers.IsRefusedAsRemoved,
+		GetPeerClockMs: parts.GetPeerClockMs, ListAbsentGroups: parts.votes.listAbsentGroups, GetVotedSlot: parts.votes.getVotedSlot,
+		IsRefusedAsRemoved: n.peers.IsRefusedAsRemoved,
 	})
 	return nil
 }

@@ -110,6 +110,12 @@ func (s *voteService) listAbsentGroups() []types.SetEntry {
 	return s.pool.ListAbsentGroups()
 }
 
+func (s *voteService) getVotedSlot() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pool.GetVotedSlot()
+}
+
 func (s *voteService) getUsage() limits.Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
