@@ -282,7 +282,7 @@ func (m *model) HandleSignerFrame(connection int, frame Frame) {
 		m.reportHighestCertificate()
 		m.sendNodeStatus(connection)
 		m.sendOffer(connection, m.store.GetHead())
-		m.sendMessage(connection, &direct.PeersAnswered{}) // The model omits SERVE-12's round trip.
+		m.host.SendSignerFrame(connection, Frame{Kind: uint8(direct.KindPeersAnswered)}) // The model omits SERVE-12's round trip.
 	case direct.KindSubmitVote:
 		m.submitVote(mustDecode[types.SubmittedVote](frame.Payload).Vote)
 	case direct.KindBuildRequest:
