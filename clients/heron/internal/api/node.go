@@ -146,5 +146,8 @@ func (s *Server) getParticipation(r *request) error {
 	for _, entry := range participation.AbsentGroups {
 		absentGroups = append(absentGroups, object{"group_id": formatNumber(entry.GroupID), "member": formatNumber(entry.Member), "stake": formatNumber(entry.Stake)})
 	}
-	return r.writeData(object{"total_stake": formatNumber(participation.TotalStake), "absent_stake": formatNumber(participation.AbsentStake), "absent_groups": absentGroups})
+	return r.writeData(object{
+		"total_stake": formatNumber(participation.TotalStake), "absent_stake": formatNumber(participation.AbsentStake), "absent_groups": absentGroups,
+		"voted_slot": formatNumber(participation.VotedSlot),
+	})
 }

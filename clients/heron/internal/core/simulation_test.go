@@ -60,9 +60,7 @@ func (s *simulatedSigner) Refuse(cause error) { s.host.Fail(cause) }
 
 func (s *simulatedSigner) Send(frames ...wire.Frame) {
 	for _, frame := range frames {
-		if frame.Kind != wire.KindPeersAnswered {
-			s.host.SendSignerFrame(s.connectionID, simulation.Frame(frame))
-		}
+		s.host.SendSignerFrame(s.connectionID, simulation.Frame(frame))
 	}
 }
 

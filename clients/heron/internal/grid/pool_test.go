@@ -28,6 +28,7 @@ const (
 type testGrid struct {
 	*fixture.Network
 	data  types.VoteData
+	head  Head
 	nodes []*testNode
 }
 
@@ -47,7 +48,7 @@ func (g *testGrid) FindCommittee(data *types.VoteData) *state.Committee {
 	return g.Genesis.State.Committee
 }
 
-func (g *testGrid) GetHead() Head { return Head{Root: g.Genesis.Root, State: g.Genesis.State} }
+func (g *testGrid) GetHead() Head { return g.head }
 
 func getLinkOrigin(index int) Origin {
 	return Origin{Key: types.EdKey{byte(index)}, Member: uint64(index % testMemberCount)}
@@ -61,6 +62,7 @@ func newTestGrid(t testing.TB) *testGrid {
 	config := fixture.NewConfig()
 	config.SlotDurationMs, config.IsDevelopment = 6000, false
 	g := &testGrid{Network: fixture.NewNetworkOf(t, config, fixture.Shape{MemberCount: testMemberCount, GroupCount: testNodeCount, Version: 2})}
+	g.head = Head{Root: g.Genesis.Root, State: g.Genesis.State}
 	g.Clock.Advance(config.Slots(1))
 	g.data = types.VoteData{Slot: 1, BlockRoot: types.Root{1}, SetsRoot: g.Genesis.State.Committee.Root}
 	for index := range testNodeCount {
