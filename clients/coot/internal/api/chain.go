@@ -67,6 +67,9 @@ func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.
 	found := &resolved{Entry: entry, view: view}
 	if entry != nil {
 		found.isCanonical, found.isFinalized = c.Chain.Tree.ClassifyEntry(entry)
+		if !found.isCanonical && c.Chain.Tree.GetEntry(entry.Root) == nil {
+			return c.resolveID(allowsJustified, findRoot) // It was deleted after the lookup, and may have been finalized.
+		}
 	}
 	// A node that has not established its pin is never ready.
 	isHidden := !c.Chain.IsPinEstablished() && (entry == nil || entry.Header.Height > 0)

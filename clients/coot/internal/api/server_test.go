@@ -171,3 +171,25 @@ func TestRunningRequestsBlockOnlyTheirSource(t *testing.T) {
 	}
 	_ = runNested(&call{Server: server, Request: newRequest("127.0.0.2:1")})
 }
+
+func TestBlockThatIsPrunedDuringItsLookupIsNotLabelledUnfinalized(t *testing.T) {
+	network := testchain.New(t, 1, 1)
+	server := newTestServer(t, network)
+	server.Syncer.Step(t.Context())
+	server.Chain = network.Open(new(memstore.Store), chain.Options{RetainEpochs: 1})
+	tip := network.ExtendCertified(network.Genesis)
+	network.Import(server.Chain, tip)
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+	request.SetPathValue("id", tip.Root.String())
+	found, err := (&call{Server: server, Request: request}).resolveID(false, func(root types.Root) *chain.Entry {
+		entry := server.Chain.Tree.GetEntry(root)
+		for server.Chain.Tree.GetEntry(root) != nil {
+			tip = network.ExtendCertified(tip)
+			network.Import(server.Chain, tip)
+		}
+		return entry
+	})
+	if err == nil && !found.isFinalized {
+		t.Fatalf("API-ID-1: is_canonical=%t is_finalized=false, expected a finalized block or an error", found.isCanonical)
+	}
+}
