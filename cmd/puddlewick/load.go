@@ -127,6 +127,9 @@ func (f *loadFlags) runLoad(command *cobra.Command) error {
 	if err := sdk.Sleep(command.Context(), time.Until(statement.GetSlotTime(c.network.Config, 0))); err != nil {
 		return err
 	}
+	if err := load.WaitForEarlierTransfers(command.Context(), options); err != nil {
+		return err
+	}
 	report, err := load.Run(command.Context(), sampleDuring(command.Context(), source, sampler, slotDuration), options)
 	if err != nil {
 		return err

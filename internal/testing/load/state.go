@@ -15,6 +15,9 @@ import (
 // stateTimeoutSlots bounds the wait for a node that serves a suitable state.
 const stateTimeoutSlots = 16
 
+// probeTimeout is short, so that a paused node does not cost the timeout of a whole state's download.
+const probeTimeout = 5 * time.Second
+
 // fetchFinalizedSnapshot returns a node's finalized state and the header of its block.
 func fetchFinalizedSnapshot(ctx context.Context, client *sdk.Client) (*consensus.Snapshot, error) {
 	state, _, err := client.GetState(ctx, sdk.Finalized)
@@ -97,10 +100,8 @@ func (r *runState) checkNodeBalances(ctx context.Context, node Node) error {
 	return nil
 }
 
-// getSyncStatus has a short timeout, so that a paused node does not cost that of a whole state's download.
 func (r *runState) getSyncStatus(ctx context.Context, node Node) (sdk.SyncStatus, error) {
-	const timeout = 5 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	return node.API.GetSyncStatus(ctx)
 }

@@ -28,11 +28,14 @@ func GetOverrides(directory *devnetdir.Directory) Overrides {
 // Record puts the scenario's load on a running network and records it. It injects nothing: the scenario's
 // faults declare what others do. Check can judge the history once the signature logs have been copied into it.
 func Record(ctx context.Context, s *Scenario, directory *devnetdir.Directory, options Options) error {
-	source, rowCount, err := prepareOutput(s, options)
+	loadOptions, err := load.NewOptions(directory)
 	if err != nil {
 		return err
 	}
-	loadOptions, err := load.NewOptions(directory)
+	if err := load.WaitForEarlierTransfers(ctx, loadOptions); err != nil {
+		return err
+	}
+	source, rowCount, err := prepareOutput(s, options)
 	if err != nil {
 		return err
 	}
