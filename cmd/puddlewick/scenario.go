@@ -16,7 +16,19 @@ import (
 
 func newScenarioCommand() *cobra.Command {
 	return newCommandGroup("scenario", "Run a network under load and faults, and check the promises",
-		newScenarioRunCommand(), newScenarioCheckCommand(), newScenarioRecordCommand(), newScenarioGenerateCommand(), newScenarioCampaignCommand())
+		newScenarioRunCommand(), newScenarioCheckCommand(), newScenarioRecordCommand(), newScenarioGenerateCommand(), newScenarioCampaignCommand(), newScenarioRelayCommand())
+}
+
+func newScenarioRelayCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "relay",
+		Short:  "Forward one node's inbound connections for the scenario runner",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return scenario.ServeRelay(command.Context(), command.InOrStdin(), command.OutOrStdout())
+		},
+	}
 }
 
 func addScenarioOutputFlag(command *cobra.Command, options *scenario.Options) {

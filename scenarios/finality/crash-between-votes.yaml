@@ -1,6 +1,5 @@
 # Signers die after their early lock, first a third and then all. Then every process is killed in the middle
 # of the two rounds, which a delay stretches to more than a second.
-# Its relay needs a descriptor limit of 45,000.
 network: {nodes: 120, validators: 20000, members: 40, accounts: 100000, slot_duration: 2s, slots_per_epoch: 32}
 slots: 60
 load: {rate: 333}

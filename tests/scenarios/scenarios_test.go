@@ -101,16 +101,22 @@ func TestTraceSettlesThroughOneClientsBug(t *testing.T) {
 	requireFailure(t, "expected an empty or new directory", "run", "testdata/stall.yaml", "--output", output)
 }
 
-func TestInterruptionStopsEveryProcess(t *testing.T) {
-	output := t.TempDir()
-	command := newScenarioCommand(t, "run", "testdata/stall.yaml", "--output", output)
+// startScenario returns a run that has reached its first slot, and the rest of its standard error.
+func startScenario(t *testing.T, path, output string) (*exec.Cmd, io.Reader) {
+	command := newScenarioCommand(t, "run", path, "--output", output)
 	progress, err := command.StderrPipe()
 	err = errors.Join(err, command.Start())
 	if err != nil {
 		t.Fatal(err)
 	}
-	for lines := bufio.NewScanner(progress); lines.Scan() && !strings.HasPrefix(lines.Text(), "slot "); {
+	for lines := bufio.NewScanner(progress); lines.Scan() && !strings.HasPrefix(lines.Text(), "slot 1 of"); {
 	}
+	return command, progress
+}
+
+func TestInterruptionStopsEveryProcess(t *testing.T) {
+	output := t.TempDir()
+	command, progress := startScenario(t, "testdata/stall.yaml", output)
 	directory, err := devnetdir.Open(filepath.Join(output, "devnet"))
 	err = errors.Join(err, command.Process.Signal(os.Interrupt))
 	if err != nil {

@@ -84,7 +84,7 @@ func (j *injector) startNetwork(ctx context.Context) error {
 func (j *injector) stopNetwork() error {
 	j.stop()
 	j.operationGroup.Wait()
-	errs := []error{j.stopInterference(), j.network.StopAll()}
+	errs := []error{j.stopInterference(), j.network.StopAll(), j.stopRelays()}
 	directory := j.network.GetDirectory()
 	for index := range j.manifest.Nodes {
 		j.record(recording.Event{Kind: recording.KindDisk, Node: index, DiskBytes: measureDisk(directory.GetDataPath(index, devnetdir.NodeProcess))})

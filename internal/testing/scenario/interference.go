@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -12,7 +13,7 @@ import (
 
 // interference holds the means of the faults that act on a process from outside.
 type interference struct {
-	relay   relay
+	relays  []*relayProcess     // by node
 	proxies map[int]*lyingProxy // by node
 	// feedReader is nil unless a node lies to banks. feedErr may be read once the recorder has stopped.
 	feedReader *feedReader
@@ -21,7 +22,7 @@ type interference struct {
 	cpuLoads   errgroup.Group
 }
 
-// reconcileInterference makes the relay, the proxies and the busy processes match the active faults.
+// reconcileInterference makes the relays, the proxies and the busy processes match the active faults.
 func (j *injector) reconcileInterference() error {
 	delaysMs, busyCount := map[Port]int64{}, 0
 	for _, fault := range j.active {
@@ -30,21 +31,34 @@ func (j *injector) reconcileInterference() error {
 			busyCount += fault.Count * j.scenario.Network.NodeCount
 		}
 	}
-	j.relay.peerDelayMs.Store(delaysMs[PortBoth] + delaysMs[PortPeer])
-	j.relay.directDelayMs.Store(delaysMs[PortBoth] + delaysMs[PortDirect])
 	for node, proxy := range j.proxies {
 		proxy.isLying.Store(j.hasActiveFault(devnet.Target{Index: node, Process: devnetdir.NodeProcess}, recording.LieToBanks))
 	}
+	return errors.Join(j.reconcileRelays(delaysMs), j.spike.setCount(busyCount, networkNiceIncrement))
+}
+
+func (j *injector) reconcileRelays(delaysMs map[Port]int64) error {
 	directory := j.network.GetDirectory()
-	for directory.AdvertisedHost != "" && len(j.relay.isRefusing) < len(directory.Nodes) {
-		if err := j.relay.addNode(j.networkContext, directory.Nodes[len(j.relay.isRefusing)]); err != nil {
+	if directory.AdvertisedHost == "" {
+		return nil
+	}
+	for len(j.relays) < len(directory.Nodes) {
+		process, err := startRelayProcess()
+		if err != nil {
 			return err
 		}
+		j.relays = append(j.relays, process)
 	}
-	for node, isRefusing := range j.relay.isRefusing {
-		isRefusing.Store(j.hasActiveFault(devnet.Target{Index: node, Process: devnetdir.NodeProcess}, recording.RefuseInbound))
+	var updates errgroup.Group
+	for index, node := range directory.Nodes {
+		settings := relaySettings{
+			PeerAddress: node.GetAddress(node.PeerPort), PeerDelayMs: delaysMs[PortBoth] + delaysMs[PortPeer],
+			DirectAddress: node.GetAddress(node.DirectPort), DirectDelayMs: delaysMs[PortBoth] + delaysMs[PortDirect],
+			IsRefusing: j.hasActiveFault(devnet.Target{Index: index, Process: devnetdir.NodeProcess}, recording.RefuseInbound),
+		}
+		updates.Go(func() error { return j.relays[index].sendSettings(settings) })
 	}
-	return j.spike.setCount(busyCount, networkNiceIncrement)
+	return updates.Wait()
 }
 
 // startCPULoad adjusts the load for the fault's duration, and holds it until the end of the run.
@@ -96,4 +110,11 @@ func (j *injector) stopInterference() error {
 	}
 	j.spike.reduceCount(0)
 	return j.cpuLoads.Wait()
+}
+
+func (j *injector) stopRelays() (err error) {
+	for _, process := range j.relays {
+		err = errors.Join(err, process.stopProcess())
+	}
+	return err
 }

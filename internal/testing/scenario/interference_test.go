@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -9,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,10 +53,11 @@ func TestRelayClosesNewConnectionsOnlyWhileItRefuses(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	var isRefusing atomic.Bool
-	go acceptConnections(t.Context(), listener, node.Listener.Addr().String(), new(atomic.Int64), &isRefusing)
+	ctx, stop := context.WithCancelCause(t.Context())
+	r := &relay{stop: stop}
+	go r.acceptConnections(ctx, listener, node.Listener.Addr().String(), &r.peerDelayMs)
 	for _, isRefused := range []bool{true, false} {
-		isRefusing.Store(isRefused)
+		r.isRefusing.Store(isRefused)
 		response, err := node.Client().Get("http://" + listener.Addr().String())
 		if err == nil {
 			response.Body.Close()
@@ -148,14 +152,16 @@ func TestImpossibleFaultsAreRefused(t *testing.T) {
 	}
 }
 
-func TestRelayIsRefusedWithoutEnoughDescriptors(t *testing.T) {
-	for nodeCount, isRefused := range map[int]bool{12: false, 120: true} {
-		s, err := Parse([]byte("slots: 9\nfaults: [{slot: 1, action: delay, delay_ms: 1, duration_slots: 1}]"), Overrides{NodeCount: nodeCount})
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err := checkRelayDescriptors(s.Network, 20_000); (err != nil) != isRefused {
-			t.Errorf("nodes=%d: err=%v, expected a refusal: %t", nodeCount, err, isRefused)
-		}
+// exhaustedListener fails as in a process that has no descriptor left.
+type exhaustedListener struct{ net.Listener }
+
+func (exhaustedListener) Accept() (net.Conn, error) { return nil, syscall.EMFILE }
+
+func TestRelayReportsAFailedAccept(t *testing.T) {
+	ctx, stop := context.WithCancelCause(t.Context())
+	r := &relay{stop: stop}
+	r.acceptConnections(ctx, exhaustedListener{}, "", &r.peerDelayMs)
+	if err := context.Cause(ctx); !errors.Is(err, syscall.EMFILE) {
+		t.Errorf("cause=%v, expected %v", err, syscall.EMFILE)
 	}
 }

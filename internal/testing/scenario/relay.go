@@ -2,14 +2,15 @@ package scenario
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net"
-	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 
-	"puddlewick.example/puddlewick/internal/devnet"
-	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -31,61 +32,92 @@ const (
 	PortBoth   Port = "both"
 )
 
-// relay forwards the connections between nodes, with a delay in each direction. Signers and banks
-// dial the nodes' own addresses, and so are not delayed.
+// relaySettings is what the runner sends to a relay, at its start and after each change.
+type relaySettings struct {
+	// PeerAddress and DirectAddress are the node's own. The relay listens on their ports, and they never change.
+	PeerAddress, DirectAddress string
+	PeerDelayMs, DirectDelayMs int64
+	// IsRefusing makes the relay close new connections.
+	IsRefusing bool
+}
+
+// ServeRelay forwards other nodes' connections to one node, with a delay in each direction, until input ends.
+// It reads JSON settings from input, and writes a line to output when they apply. Signers and banks
+// dial the node's own addresses, and so are not delayed.
+func ServeRelay(ctx context.Context, input io.Reader, output io.Writer) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	r := &relay{stop: stop}
+	go func() { stop(r.applySettings(ctx, json.NewDecoder(input), output)) }()
+	<-ctx.Done()
+	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
 type relay struct {
 	peerDelayMs, directDelayMs atomic.Int64
-	// isRefusing has, for each node that was added, whether new connections to it are closed.
-	isRefusing []*atomic.Bool
+	isRefusing                 atomic.Bool
+	// stop ends the relay with an error. To continue would inject a fault that the scenario lacks.
+	stop context.CancelCauseFunc
 }
 
-// checkRelayDescriptors refuses a network whose relay, with two sockets for each connection that a
-// node dials, would take more than half of the descriptors that the runner may open.
-func checkRelayDescriptors(network devnet.Options, descriptorLimit uint64) error {
-	const peerConnectionCount = 10
-	memberCount := min(int(network.MemberCount), network.NodeCount)
-	linkCount := min(network.NodeCount, 2*memberCount+network.NodeCount/memberCount)
-	socketCount := uint64(2 * network.NodeCount * (linkCount + peerConnectionCount))
-	if network.AdvertisedHost != "" && socketCount > descriptorLimit/2 {
-		return fmt.Errorf("the relay for nodes=%d needs about %d sockets, expected at most half of the limit of %d open files; use fewer nodes or raise ulimit -n",
-			network.NodeCount, socketCount, descriptorLimit)
-	}
-	return nil
-}
-
-// addNode relays to a node's peer and direct ports until ctx ends.
-func (r *relay) addNode(ctx context.Context, node devnetdir.Node) error {
-	isRefusing := new(atomic.Bool)
-	r.isRefusing = append(r.isRefusing, isRefusing)
-	for port, delayMs := range map[int]*atomic.Int64{node.PeerPort: &r.peerDelayMs, node.DirectPort: &r.directDelayMs} {
-		listener, err := net.Listen("tcp", net.JoinHostPort(relayHost, strconv.Itoa(port)))
-		if err != nil {
+func (r *relay) applySettings(ctx context.Context, input *json.Decoder, output io.Writer) error {
+	for isListening := false; ; isListening = true {
+		var settings relaySettings
+		if err := input.Decode(&settings); err != nil {
 			return err
 		}
-		context.AfterFunc(ctx, func() { listener.Close() })
-		go acceptConnections(ctx, listener, node.GetAddress(port), delayMs, isRefusing)
+		r.peerDelayMs.Store(settings.PeerDelayMs)
+		r.directDelayMs.Store(settings.DirectDelayMs)
+		r.isRefusing.Store(settings.IsRefusing)
+		if !isListening {
+			if err := errors.Join(r.startListener(ctx, settings.PeerAddress, &r.peerDelayMs), r.startListener(ctx, settings.DirectAddress, &r.directDelayMs)); err != nil {
+				return err
+			}
+		}
+		if _, err := fmt.Fprintln(output); err != nil {
+			return err
+		}
 	}
+}
+
+func (r *relay) startListener(ctx context.Context, targetAddress string, delayMs *atomic.Int64) error {
+	_, port, err := net.SplitHostPort(targetAddress)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", net.JoinHostPort(relayHost, port))
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	go r.acceptConnections(ctx, listener, targetAddress, delayMs)
 	return nil
 }
 
-func acceptConnections(ctx context.Context, listener net.Listener, targetAddress string, delayMs *atomic.Int64, isRefusing *atomic.Bool) {
+func (r *relay) acceptConnections(ctx context.Context, listener net.Listener, targetAddress string, delayMs *atomic.Int64) {
 	for {
 		client, err := listener.Accept()
 		if err != nil {
+			r.stop(err)
 			return
 		}
-		if isRefusing.Load() {
+		if r.isRefusing.Load() {
 			client.Close()
 			continue
 		}
-		go relayConnection(ctx, client, targetAddress, delayMs)
+		go r.relayConnection(ctx, client, targetAddress, delayMs)
 	}
 }
 
-func relayConnection(ctx context.Context, client net.Conn, targetAddress string, delayMs *atomic.Int64) {
+func (r *relay) relayConnection(ctx context.Context, client net.Conn, targetAddress string, delayMs *atomic.Int64) {
 	defer client.Close()
 	server, err := new(net.Dialer).DialContext(ctx, "tcp", targetAddress)
-	if err != nil {
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		r.stop(err)
+		return
+	} else if err != nil {
 		return // The node is down.
 	}
 	defer server.Close()

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"syscall"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet"
@@ -49,13 +48,6 @@ func getHistoryDirectory(outputDirectory string) string {
 // Run starts the scenario's network, runs it, stops every process, and then calls Check.
 // If the run could not be completed, it returns an error, and the history is marked as incomplete.
 func Run(ctx context.Context, s *Scenario, options Options) (*checker.Result, error) {
-	var descriptors syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
-		return nil, err
-	}
-	if err := checkRelayDescriptors(s.Network, descriptors.Cur); err != nil {
-		return nil, err
-	}
 	source, rowCount, err := prepareOutput(s, options)
 	if err != nil {
 		return nil, err
