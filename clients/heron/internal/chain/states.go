@@ -15,6 +15,8 @@ const (
 	maxTipStates = 2
 	// tipLifetimeBlocks is the number of imports after which an idle branch's state is dropped.
 	tipLifetimeBlocks = 4
+	// fetchedLifetimeBlocks is the same for a fetched branch. On an overloaded network its next block can take many slots.
+	fetchedLifetimeBlocks = 32
 	// maxPreparedStates bounds the post-states of blocks that were built or confirmed.
 	maxPreparedStates = 1
 	// maxCommittees is the number of known sets besides the head's and the finalized block's (FC-SETS-1).
@@ -43,8 +45,9 @@ type StateCache struct {
 	// parent is the parent of the latest import, on which a competing proposal builds.
 	parent   *stateMap
 	prepared *stateMap
-	// fetched is the latest block of a fetch, until the next import extends it.
-	fetched *stateMap
+	// fetched is the latest block of a fetch, until the next import extends it. fetchedAgeBlocks imports have followed it.
+	fetched          *stateMap
+	fetchedAgeBlocks int
 	// emptyBlocks holds the latest head with transfers and its descendants without any. A fork among
 	// them would otherwise replay all full blocks since the last snapshot.
 	emptyBlocks *stateMap
@@ -88,6 +91,9 @@ func (s *StateCache) addImported(block *types.Block, parentState, postState *sta
 		s.sameBranchCount = 0
 	} else if s.sameBranchCount >= tipLifetimeBlocks {
 		s.tips.Clear()
+	}
+	s.fetchedAgeBlocks++
+	if s.fetchedAgeBlocks >= fetchedLifetimeBlocks {
 		s.fetched.Clear()
 	}
 	s.lastRoot = block.Root
@@ -112,13 +118,22 @@ func (s *StateCache) updateEmptyBlocks(block *types.Block, postState *state.Stat
 }
 
 // KeepFetched retains the state of a block that a fetch has just imported. Gossiped forks may evict
-// it from tips, and the fetch's next block would then cost a replay of its whole branch.
+// it from tips, and the fetch's next block would then cost a replay of its whole branch. Of two
+// fetches it serves the one that is further behind.
 func (s *StateCache) KeepFetched(root types.Root) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if postState, isCached := s.tips.Get(root); isCached {
-		s.fetched.Put(root, postState)
+	postState, isCached := s.tips.Get(root)
+	if !isCached || root == s.GetView().Head.Root {
+		return
 	}
+	for _, kept := range s.fetched.All() {
+		if kept.Core.Slot < postState.Core.Slot {
+			return
+		}
+	}
+	s.fetched.Put(root, postState)
+	s.fetchedAgeBlocks = 0
 }
 
 func deleteStatesBefore(states *stateMap, slot uint64) {

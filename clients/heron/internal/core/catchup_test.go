@@ -60,11 +60,36 @@ func TestForksDoNotEvictTheStateOfAFetchedBranch(t *testing.T) {
 		for slot := uint64(9); slot <= 11; slot++ {
 			fixture.Import(t, n.Chain, n.network.Propose(minority[7], slot, transition.Proposal{}))
 		}
-		source := n.Chain.States.OpenState(n.Chain.FindInTree(lastFetched.Root))
-		if source == nil {
-			t.Fatal("the latest fetched block's state was evicted, so its child needs a replay")
+		checkStateIsCached(t, n, lastFetched)
+	})
+}
+
+func checkStateIsCached(t *testing.T, n *testNode, lastFetched *fixture.Node) {
+	t.Helper()
+	source := n.Chain.States.OpenState(n.Chain.FindInTree(lastFetched.Root))
+	if source == nil {
+		t.Fatal("the latest fetched block's state was evicted, so its child needs a replay")
+	}
+	source.Close()
+}
+
+// A node that is short of CPU time imports several blocks of its own branch between two of a fetch.
+func TestGrowthOfTheHeadDoesNotEvictTheStateOfAFetchedBranch(t *testing.T) {
+	runCatchUp(t, func(n *testNode, minority []*fixture.Node, lastFetched *fixture.Node) {
+		fixture.Import(t, n.Chain, n.network.Extend(minority[7], 6, false)...)
+		checkStateIsCached(t, n, lastFetched)
+	})
+}
+
+// Its gossip is late too, so it also fetches the recent blocks of its own side.
+func TestOtherFetchesDoNotEvictTheStateOfAnOlderFetchedBranch(t *testing.T) {
+	runCatchUp(t, func(n *testNode, minority []*fixture.Node, lastFetched *fixture.Node) {
+		for slot := uint64(9); slot <= 11; slot++ {
+			block := n.network.Propose(minority[7], slot, transition.Proposal{})
+			fixture.Import(t, n.Chain, block)
+			n.Chain.States.KeepFetched(block.Root)
 		}
-		source.Close()
+		checkStateIsCached(t, n, lastFetched)
 	})
 }
 
