@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -20,7 +21,7 @@ func newRevokeCredentialCommand(name string) *cobra.Command {
 		Long: `Revoke the credential or token in FILE, or the one with SERIAL. The chain accepts any serial, so
 this command first checks that the member issued it: by the file's signature, or the serial's checksum.
 Revoking a node's or signer's credential revokes its key: every renewal has the same serial.
-Each valid credential in FILE.superseded, from version 0.2.0 or earlier, takes a further operation.
+Each valid credential from version 0.2.0 or earlier, in FILE or FILE.superseded, takes a further operation.
 Revoking a token also revokes its successor by the member's next key, which has the same serial.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -45,7 +46,7 @@ Revoking a token also revokes its successor by the member's next key, which has 
 		}
 		return []uint64{serial}, err
 	}
-	hasMoreSerials := false
+	hasMoreSerials, requestedWait := false, ""
 	newDraftCommand(command, revocationAuthority, func(input draftInput) (types.Payload, error) {
 		serials, err := selectSerials(input)
 		if err == nil {
@@ -56,14 +57,23 @@ Revoking a token also revokes its successor by the member's next key, which has 
 		}
 		hasMoreSerials = len(serials) > 1
 		if hasMoreSerials && (command.Flags().Changed("output") || command.Flags().Changed("nonce")) {
-			return nil, fmt.Errorf("the key in %s has serials=%v, and each needs an operation; use --submit without --output and --nonce, or revoke each by its serial", input.arguments[0], serials)
+			return nil, fmt.Errorf("the key in %s has serials=%v, and each needs an operation; use --submit without --output and --nonce, or revoke each by its serial, with --revoke-key and consecutive values of --nonce", input.arguments[0], serials)
 		}
-		return types.RevokeCredential{Serial: serials[0]}, nil
+		wait := requestedWait
+		if hasMoreSerials {
+			wait = "included" // In a stall, a wait for finality would leave the other serials valid.
+		}
+		return types.RevokeCredential{Serial: serials[0]}, command.Flags().Set("wait", wait)
 	})
 	revokeNextSerial := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		for {
-			if err := revokeNextSerial(command, arguments); err != nil || !hasMoreSerials {
+		requestedWait = command.Flag("wait").Value.String()
+		for isUnconfirmed := false; ; isUnconfirmed = requestedWait == "finalized" {
+			err := revokeNextSerial(command, arguments)
+			if isUnconfirmed && errors.Is(err, credential.ErrAlreadyRevoked) {
+				return nil // The finalized state has every serial.
+			}
+			if err != nil || !hasMoreSerials && !isUnconfirmed {
 				return err
 			}
 		}

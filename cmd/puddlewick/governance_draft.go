@@ -82,6 +82,9 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 		return err
 	}
 	file, err := f.draftOperation(command, c, input, payload)
+	if err == nil && !command.Flags().Changed("nonce") {
+		err = file.WaitForFinalizedNonce(command.Context(), pool, c.network.Config, &input.finalized.Core)
+	}
 	if err == nil && f.shouldSubmit {
 		err = f.signer.approveOperation(c, &input.head.Core, file)
 	}

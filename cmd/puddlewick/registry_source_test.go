@@ -200,3 +200,14 @@ func TestWaitForInclusionRefusesAPartitionedNode(t *testing.T) {
 	f.network.Nodes[0].SetBehavior(sdktest.Behavior{IsPartitioned: true})
 	f.expectFailure(line, "may be outdated")
 }
+
+func TestSupplyChangeIsNotDraftedAfterAnUnfinalizedOperation(t *testing.T) {
+	f := newOperatorFixture(t)
+	f.network.ApplyOperation(0, types.Issue{Account: 1, Amount: 5})
+	f.expectFailure("governance create redeem --account 1 --amount 1 --output DIR/redeem.json", "nonce=1 is not finalized")
+	const line = "governance create issue --account 1 --amount 1 --output DIR/"
+	f.expectFailure(line+"early.json", "nonce=1 is not finalized")
+	f.requireNoError(f.tryCommand(line + "ahead.json --nonce 2"))
+	f.network.Advance()
+	f.requireNoError(f.tryCommand(line + "late.json"))
+}

@@ -13,17 +13,22 @@ import (
 // ErrKeyRevoked reports a node or signer key for which no credential may be issued.
 var ErrKeyRevoked = errors.New("a new credential would admit that key again, so replace the key and delete its credential file")
 
-var errAlreadyRevoked = errors.New("already revoked")
+// ErrAlreadyRevoked reports a file that has no serial left to revoke.
+var ErrAlreadyRevoked = errors.New("already revoked")
 
 // CheckKey returns ErrKeyRevoked if core has revoked a credential for subject: one with the derived
-// serial, or one in the file at path, whichever of the member's keys signed it. The file need not exist.
+// serial, or one in the file at path or superseded there, whichever of the member's keys signed it. The file need not exist.
 func (i Issuer) CheckKey(path string, subject [32]byte, core *types.StateCore) error {
 	existing, err := keys.ReadCredentialFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	superseded, err := readSuperseded(path)
+	if err != nil {
+		return err
+	}
 	derived := types.SignedCredential{Credential: types.Credential{Member: i.Member, Subject: subject, Serial: i.deriveSerial(subject)}}
-	for _, signed := range append(existing, derived) {
+	for _, signed := range append(slices.Concat(existing, superseded), derived) {
 		if signed.Credential.Subject == subject && IsRevoked(signed.Credential, core) {
 			return fmt.Errorf("%s: serial=%d is revoked; %w", path, signed.Credential.Serial, ErrKeyRevoked)
 		}
@@ -70,7 +75,7 @@ func ReadSerialToRevoke(path string, member uint64, genesisRoot types.Root, core
 		return 0, fmt.Errorf("%s has unrevoked serials=%v, and unverified_serials=%v that the member's current key did not sign; revoke each by its serial, but an unverified one only if the member directory's copy of the file has it too",
 			path, serials, unverifiedSerials)
 	case len(serials) == 0:
-		return 0, fmt.Errorf("%s: serial=%d is %w", path, holder.Serial, errAlreadyRevoked)
+		return 0, fmt.Errorf("%s: serial=%d is %w", path, holder.Serial, ErrAlreadyRevoked)
 	case len(serials) > 1:
 		return 0, fmt.Errorf("%s has serials=%v, with those for another key of the member, expected one; revoke each by its serial", path, serials)
 	}

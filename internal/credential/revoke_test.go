@@ -89,7 +89,7 @@ func TestRevocationCoversARandomSerialAfterARenewal(t *testing.T) {
 	expectSerials := func(nowSeconds int64, expected ...uint64) {
 		t.Helper()
 		serials, err := ListSerialsToRevoke(paths[1], issuer.Member, issuer.GenesisRoot, core, time.Unix(nowSeconds, 0))
-		if !slices.Equal(serials, expected) || errors.Is(err, errAlreadyRevoked) != (len(expected) == 0) {
+		if !slices.Equal(serials, expected) || errors.Is(err, ErrAlreadyRevoked) != (len(expected) == 0) {
 			t.Errorf("serials=%v and error=%v, expected %v", serials, err, expected)
 		}
 	}
@@ -126,5 +126,23 @@ func TestRenewalOfARandomSerialSharesTheSerialOfTheNextKey(t *testing.T) {
 	core.Members[next.Member].PublicKey = keys.GetPublicKey(next.Key)
 	if serials, err := ListSerialsToRevoke(paths[1], next.Member, next.GenesisRoot, core, time.Unix(0, 0)); !slices.Equal(serials, []uint64{expected}) {
 		t.Errorf("serials=%v and error=%v, expected only %d after the rotation", serials, err, expected)
+	}
+}
+
+func TestRevocationOfAnOldCopyCoversItsRenewal(t *testing.T) {
+	issuer := newTestIssuer(1)
+	paths, core := writeMemberFiles(t, issuer)
+	must(t, os.Truncate(paths[1], 0))
+	appendCredential(t, issuer, paths[1], 77)
+	serials, err := ListSerialsToRevoke(paths[1], issuer.Member, issuer.GenesisRoot, core, time.Unix(99, 0))
+	if expected := []uint64{77, issuer.deriveSerial([32]byte{7})}; !slices.Equal(serials, expected) {
+		t.Errorf("serials=%v and error=%v, expected %v", serials, err, expected)
+	}
+
+	_, err = issuer.Renew(paths, core)
+	must(t, err)
+	core.Revocations = []types.Revocation{{Member: issuer.Member, Serial: 77}}
+	if _, err := issuer.Renew(paths, core); !errors.Is(err, ErrKeyRevoked) {
+		t.Errorf("renewal with a revoked superseded serial: error=%v, expected ErrKeyRevoked", err)
 	}
 }

@@ -44,19 +44,24 @@ func (i Issuer) recordSuperseded(path string, existing []types.SignedCredential)
 	return writeCredentials(path+supersededSuffix, slices.Compact(append(recorded, replaced...)))
 }
 
-// ListSerialsToRevoke returns the result of ReadSerialToRevoke, followed by the serials of the
+// ListSerialsToRevoke returns the result of ReadSerialToRevoke, followed by a key's derived serial and those of the
 // superseded credentials for the same key that are valid in core at the time now. It returns at least one.
 func ListSerialsToRevoke(path string, member uint64, genesisRoot types.Root, core *types.StateCore, now time.Time) (serials []uint64, err error) {
 	serial, serialErr := ReadSerialToRevoke(path, member, genesisRoot, core)
 	if serialErr == nil {
 		serials = append(serials, serial)
-	} else if !errors.Is(serialErr, errAlreadyRevoked) {
+	} else if !errors.Is(serialErr, ErrAlreadyRevoked) {
 		return nil, serialErr
 	}
 	memberKey := core.Members[member].PublicKey
 	verified, err := readVerified(path, member, genesisRoot, memberKey)
 	if err != nil {
 		return nil, err
+	}
+	// Another copy of the file may have been renewed.
+	renewal := types.Credential{Member: member, Serial: Issuer{Member: member, GenesisRoot: genesisRoot}.deriveSerial(verified[0].Subject)}
+	if verified[0].Role != types.RoleAPIToken && !IsRevoked(renewal, core) && !slices.Contains(serials, renewal.Serial) {
+		serials = append(serials, renewal.Serial)
 	}
 	superseded, err := readSuperseded(path)
 	if err != nil {

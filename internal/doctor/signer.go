@@ -88,6 +88,10 @@ func (e fileExaminer) examineSignerProcess(ctx context.Context, signer *signerco
 		failover = newFinding("failover", Warning, "Its log names each node that it cannot use. Start that node, or correct signer.yaml and restart the signer.",
 			"the signer requires %d clients and can use only %d, so it has no spare one", reported.RequiredClients, reported.UsableClients)
 	}
+	if !isIdentified && failover.Severity == Passed {
+		failover = newFinding("failover", Warning, "Before you stop a node, check that its metric puddlewick_signer_usable_clients exceeds required-clients.",
+			"the signer does not report its usable clients, so it may have no spare one")
+	}
 	switch {
 	case reported.Status != "ok":
 		return failover, newFinding("signer", Failure, "After a start, wait for its first vote. Otherwise look the reason up in the signer's manual.", "it is not voting: %.300s", reported.Reason)

@@ -33,8 +33,8 @@ func TestSignerChecksUseItsOwnHealth(t *testing.T) {
 		formatHealth(root, 1, 2):          "failover:warning",
 		formatHealth(root, 0, 2):          "signer:failure",
 		formatHealth(types.Root{1}, 1, 3): "signer:failure",
-		`{"status":"ok"}`:                 "signer:warning",
-		`{"status":"not_voting"}`:         "signer:failure",
+		`{"status":"ok"}`:                 "failover:warning signer:warning",
+		`{"status":"not_voting"}`:         "failover:warning signer:failure",
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, body) }))
 		signer.MetricsPort = server.Listener.Addr().(*net.TCPAddr).Port

@@ -1,13 +1,16 @@
 package governance
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/sdk"
 )
 
 // CheckKeys fails if the operation would register a weak key, or a development key on a real network.
@@ -77,6 +80,22 @@ func (f *File) CheckDraft(chain consensus.Chain, head *types.State, finalized *t
 		}
 	}
 	return f.CheckAdmission(&head.Core)
+}
+
+// WaitForFinalizedNonce fails for an issue or a redemption unless the operations before it are finalized within
+// two slots. If a reorg removed one, this draft would seem lost, a new one would get the lower nonce, and both would apply.
+func (f *File) WaitForFinalizedNonce(ctx context.Context, pool *sdk.Pool, config types.Config, finalized *types.StateCore) error {
+	isReached := func(core *types.StateCore) bool { return core.GovernanceNonce >= f.Operation.Nonce }
+	if f.Operation.Kind != types.KindIssue && f.Operation.Kind != types.KindRedeem || isReached(finalized) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Duration(config.SlotDurationMs)*time.Millisecond)
+	defer cancel()
+	if _, err := WaitForState(ctx, pool, sdk.Finalized, isReached); err != nil {
+		return fmt.Errorf("the operation with nonce=%d is not finalized, so a reorg can change the next nonce; wait for it, or draft ahead with --nonce %d and use that nonce for any replacement too: %w",
+			f.Operation.Nonce-1, f.Operation.Nonce, err)
+	}
+	return nil
 }
 
 func checkFinalizedIndex(name string, index, finalizedCount uint64) error {

@@ -38,7 +38,7 @@ func (s *operationSender) submitUnlessIncluded(ctx context.Context) error {
 	isNextNonce := operation.Nonce == getNextNonce(&head.Core, operation.Kind, operation.Member)
 	mayBeIncluded := false
 	s.refusal = nil
-	_, s.lastErr = sdk.Call(ctx, s.pool, func(client *sdk.Client) (types.Root, error) {
+	_, err = sdk.Call(ctx, s.pool, func(client *sdk.Client) (types.Root, error) {
 		root, err := client.SubmitOperation(ctx, signed)
 		answer, isAnswer := errors.AsType[*sdk.Error](err)
 		switch {
@@ -52,11 +52,18 @@ func (s *operationSender) submitUnlessIncluded(ctx context.Context) error {
 		}
 		return root, err
 	})
+	if ctx.Err() != nil && s.lastErr != nil {
+		return nil // The timeout must not replace a node's reason.
+	}
+	s.lastErr = err
 	switch {
 	case s.lastErr == nil:
 		s.isAcknowledged = true
 	case mayBeIncluded:
 		s.refusal = nil
+	case !s.mayBeAccepted && s.refusal != nil:
+		return fmt.Errorf("a node refuses the operation on its present head. If it was submitted before, it can still take effect until slot %d, so replace it only with --nonce %d: %w",
+			operation.ExpirySlot, operation.Nonce, s.lastErr)
 	case !s.mayBeAccepted:
 		return s.lastErr
 	case s.refusal != nil:

@@ -285,3 +285,15 @@ func TestInclusionOnAnOutdatedBranchIsNoSuccess(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalDoesNotSayThatAnEarlierSubmissionFailed(t *testing.T) {
+	chain := newTestChain()
+	pool := chain.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+		if request.Method != http.MethodPost {
+			return chain.RoundTrip(request)
+		}
+		return &http.Response{Request: request, StatusCode: http.StatusBadRequest, Body: io.NopCloser(strings.NewReader(`{"code":400,"message":"refused"}`))}, nil
+	}))
+	_, err := Submit(t.Context(), pool, chain.Config, chain.newIssueFile(t), sdk.Finalized)
+	expectError(t, err, "replace it only with --nonce 0")
+}
