@@ -152,7 +152,10 @@ func (c *call) getParticipation() error {
 	for _, entry := range participation.AbsentGroups {
 		groups = append(groups, object{"group_id": jsontext.Uint(entry.GroupID), "member": jsontext.Uint(entry.Member), "stake": jsontext.Uint(entry.Stake)})
 	}
-	return c.writeData(object{"total_stake": jsontext.Uint(participation.TotalStake), "absent_stake": jsontext.Uint(participation.AbsentStake), "absent_groups": groups})
+	return c.writeData(object{
+		"total_stake": jsontext.Uint(participation.TotalStake), "absent_stake": jsontext.Uint(participation.AbsentStake), "absent_groups": groups,
+		"voted_slot": jsontext.Uint(participation.VotedSlot),
+	})
 }
 
 func (c *call) streamEvents() error {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Without a certificate, the first eagerPollCount slots have a poll, and then every pollIntervalSlots-th.
+	// Without a certificate, the first eagerPollCount slots have a poll, and then those with a new head and every pollIntervalSlots-th.
 	eagerPollCount    = 2
 	pollIntervalSlots = 4
 )
@@ -19,12 +19,26 @@ type participation struct {
 	observations []VotersObserved // The latest two, oldest first.
 	pollCount    int
 	lastPollSlot int64
+	lastPollRoot types.Root
+	votedSlot    uint64
 }
 
 func (e VotersObserved) applyTo(p *Pool) {
 	observations := append(p.participation.observations, e)
 	p.participation.observations = observations[max(0, len(observations)-2):]
+	var votedStake uint64
+	for _, entry := range p.chain.HeadSchedule.Sets.Active {
+		if containsGroup(e.GroupIDs, entry.GroupID) {
+			votedStake += entry.Stake
+		}
+	}
+	if votedStake > p.chain.HeadSchedule.GetActiveStake()/3 {
+		p.participation.votedSlot = max(p.participation.votedSlot, e.BlockSlot)
+	}
 }
+
+// GetVotedSlot returns the highest slot of a block for which more than a third of the stake was observed to vote (GRID-ABSENT-3).
+func (p *Pool) GetVotedSlot() uint64 { return p.participation.votedSlot }
 
 // ListAbsent returns the absent entries of the head's active and pending sets, and the stakes of the weaker set.
 func (p *Pool) ListAbsent() (absent []types.SetEntry, absentStake, totalStake uint64) {
@@ -65,12 +79,12 @@ func (p *Pool) pollVoters() {
 		polls.pollCount = 0
 		return
 	}
-	if polls.pollCount >= eagerPollCount && clockSlot < polls.lastPollSlot+pollIntervalSlots {
+	if polls.pollCount >= eagerPollCount && head.BlockRoot == polls.lastPollRoot && clockSlot < polls.lastPollSlot+pollIntervalSlots {
 		return
 	}
 	current.isPolled = true
 	polls.pollCount++
-	polls.lastPollSlot = clockSlot
+	polls.lastPollSlot, polls.lastPollRoot = clockSlot, head.BlockRoot
 	for _, member := range p.chain.HeadSchedule.ListStakedMembers() {
 		p.sendFrame(wire.KindSumRequest, &head, p.sampleLinks(1, func(link *Origin) bool { return p.isForeign(link) && link.Entry.Member == member })...)
 	}

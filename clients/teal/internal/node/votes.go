@@ -156,6 +156,7 @@ func (v *VoteService) GetParticipation() (participation Participation) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	participation.AbsentGroups, participation.AbsentStake, participation.TotalStake = v.pool.ListAbsent()
+	participation.VotedSlot = v.pool.GetVotedSlot()
 	return participation
 }
 

@@ -43,6 +43,7 @@ type warningState struct {
 type Participation struct {
 	TotalStake, AbsentStake uint64
 	AbsentGroups            []types.SetEntry
+	VotedSlot               uint64
 }
 
 func (p Participation) getVotingRatio() float64 {
