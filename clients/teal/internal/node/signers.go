@@ -36,6 +36,9 @@ type signerService struct {
 	sessions      []*signerSession
 	requestCounts map[quotaKey]int
 	bannedUntil   map[types.EdKey]time.Time
+	// roundTripQueue has the sessions that attached after the open round trip began (SERVE-12).
+	roundTripQueue  []*signerSession
+	isRoundTripOpen bool
 }
 
 func (s *signerService) listSessions() []*signerSession {
@@ -66,12 +69,14 @@ func (s *signerService) attachSession(session *signerSession) {
 	if s.node.Ledger.isReady() {
 		s.offerHead(session)
 	}
+	s.queueRoundTrip(session)
 }
 
 func (s *signerService) detachSession(session *signerSession) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sessions = slices.DeleteFunc(s.sessions, func(other *signerSession) bool { return other == session })
+	isDetached := func(other *signerSession) bool { return other == session }
+	s.sessions, s.roundTripQueue = slices.DeleteFunc(s.sessions, isDetached), slices.DeleteFunc(s.roundTripQueue, isDetached)
 }
 
 func (s *signerService) takeQuota(key quotaKey) bool {

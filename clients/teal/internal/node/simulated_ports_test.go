@@ -137,6 +137,8 @@ func (s *simulatedPorts) Request(ctx context.Context, key types.EdKey, kind uint
 	}
 	if errors.Is(err, simulation.ErrRequestTimeout) {
 		return wire.ErrTimeout
+	} else if errors.Is(err, simulation.ErrRequestFailed) {
+		return wire.ErrNotConnected
 	}
 	for ; err == nil && len(frames) > 0; frames = frames[1:] {
 		err = wire.CheckResponseKind(frames[0].Kind, frames[0].Payload)

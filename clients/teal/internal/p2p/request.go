@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"time"
@@ -26,8 +27,6 @@ const (
 	maxWriteBytes            = 64 << 10
 	minWritesPerSecondAtRate = 8
 )
-
-var errNotConnected = errors.New("the peer is not connected")
 
 // getWriteSize returns the unit in which responses are written and throttled.
 func getWriteSize(serveRate int) int {
@@ -66,7 +65,7 @@ func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request
 	current := h.findPeer(key)
 	h.mutex.Unlock()
 	if current == nil || !acquire(current.requestSlots, current.closed) {
-		return errNotConnected
+		return wire.ErrNotConnected
 	}
 	defer func() { <-current.requestSlots }()
 	timeout := wire.GetResponseTimeout(h.slotDuration)
@@ -85,6 +84,9 @@ func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request
 		return nil
 	} else if os.IsTimeout(err) || errors.Is(err, context.DeadlineExceeded) {
 		return wire.ErrTimeout
+	}
+	if h.host.Network().Connectedness(current.id) != network.Connected {
+		return fmt.Errorf("%w: %w", wire.ErrNotConnected, err)
 	}
 	return err
 }
@@ -155,14 +157,14 @@ func (h *Host) serveRequest(current *peer, stream network.Stream) error {
 	}
 	if h.Handler.IsUnresponsive() {
 		<-current.closed
-		return errNotConnected
+		return wire.ErrNotConnected
 	}
 	// Each queue is first in, first out, and admits at most four requests to the next, so members and
 	// their peers take turns.
 	member, memberSlots := h.getMemberServeSlots(current)
 	for _, slots := range []chan struct{}{current.serveSlots, memberSlots, h.serveSlots} {
 		if !acquire(slots, current.closed) {
-			return errNotConnected
+			return wire.ErrNotConnected
 		}
 		defer func() { <-slots }()
 	}

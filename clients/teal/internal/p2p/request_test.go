@@ -53,6 +53,24 @@ func TestProgressWithinAFrameRestartsTheTimeout(t *testing.T) {
 	}
 }
 
+func TestDisconnectionDiffersFromAStreamReset(t *testing.T) {
+	for _, closesConnection := range []bool{false, true} {
+		server := startHost(t, time.Hour, new(testHandler))
+		server.host.SetStreamHandler(requestProtocol, func(stream network.Stream) {
+			kind, _, _ := wire.ReadFrame(stream, wire.GetDefaultLimit)
+			if closesConnection && kind == wire.RequestRoutes {
+				_ = stream.Conn().Close()
+			}
+			_ = stream.Reset()
+		})
+		err := startHost(t, time.Hour, new(testHandler), server).Request(t.Context(), server.ownKey, wire.RequestRoutes, nil, nil)
+		// The stream of a closed connection may also end as an empty response does.
+		if (err == nil || errors.Is(err, wire.ErrNotConnected)) != closesConnection {
+			t.Errorf("closes_connection=%t: error=%v, expected %v only for a closed connection", closesConnection, err, wire.ErrNotConnected)
+		}
+	}
+}
+
 type failingHandler struct {
 	testHandler
 	nowMs           int64

@@ -43,6 +43,7 @@ const (
 	KindPublishBlock        = 43
 	KindCertified           = 44
 	KindNodeClock           = 45
+	KindPeersAnswered       = 46
 )
 
 // Frame kinds of a request.

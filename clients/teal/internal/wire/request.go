@@ -16,6 +16,10 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 	// ErrInvalidRequest is the response "invalid_request".
 	ErrInvalidRequest = errors.New("invalid_request")
+	// ErrServerError is the response "server_error".
+	ErrServerError = errors.New("server_error")
+	// ErrNotConnected means that the peer disconnected before or during the request.
+	ErrNotConnected = errors.New("the peer is not connected")
 	// ErrTimeout means that no new frame arrived within the time of REQ-LIMIT-3.
 	ErrTimeout = errors.New("the response timed out")
 	// ErrStopReading is returned by the receiver of a response to end it early without an error.
@@ -103,7 +107,7 @@ func CheckResponseKind(kind uint8, payload []byte) error {
 	case kind > ResponseServerError:
 		return types.Reject("NET-SCORE-1", types.CodeMalformed, "response kind=%d, expected 0..3", kind)
 	}
-	return fmt.Errorf("response kind=%d: %q", kind, TruncateText(string(payload)))
+	return fmt.Errorf("%w: %q", ErrServerError, TruncateText(string(payload)))
 }
 
 // ResponseWriter sends one data frame of a response, whose payload it reads from source.
