@@ -31,7 +31,7 @@ func AddRemedy(err error, dataDirectory string) error {
 func isDamage(err error) bool {
 	_, isFileError := errors.AsType[*fs.PathError](err)
 	isShortage := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
-	return errors.Is(err, durable.ErrDamaged) || isFileError && !isShortage
+	return errors.Is(err, durable.ErrDamaged) || errors.Is(err, store.ErrDatabaseRead) || isFileError && !isShortage
 }
 
 // ExitOnDamage ends the process if a read for a caller or a peer has found damage (NODE-STORE-3).

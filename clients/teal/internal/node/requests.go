@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/store"
@@ -33,7 +34,8 @@ func handleDecoded[T any](payload []byte, serve func(*T) error) error {
 
 // ServeRequest implements p2p.Handler.
 func (h peerHandler) ServeRequest(kind uint8, payload []byte, send wire.ResponseWriter) (err error) {
-	r := responder{h.node, h.node.snapshot.Load(), send}
+	r := responder{h.node, new(*h.node.snapshot.Load()), send}
+	r.Store = r.Store.WithIsolatedReads()
 	switch {
 	case kind == wire.RequestCertifiedBlocksAfter:
 		err = handleDecoded(payload, r.serveCertifiedBlocksAfter)
@@ -59,7 +61,13 @@ func (h peerHandler) ServeRequest(kind uint8, payload []byte, send wire.Response
 	if errors.Is(err, chain.ErrNotFound) || errors.Is(err, history.ErrUnavailable) {
 		return wire.ErrUnavailable
 	}
-	h.node.ExitOnDamage(err)
+	if isDamage(err) { // The peer would repeat its request after each exit.
+		r.damageLogLimiter.Do(func() {
+			r.Logger.Error("chain data is damaged and unavailable to peers: restore a backup, or resync if another node has this history (NODE-STORE-3)",
+				"kind", kind, "error", err)
+		})
+		return wire.ErrUnavailable
+	}
 	return err
 }
 
@@ -70,19 +78,14 @@ func checkBlockCount(count uint64) error {
 	return nil
 }
 
-// openBlock returns chain.ErrNotFound for a damaged finalized block, because the peer would repeat its request
-// after each exit (NODE-STORE-3).
+// openBlock ends the process for a damaged unfinalized block, which a restart discards (NODE-STORE-3).
 func (r responder) openBlock(root types.Root) (store.BlockReader, error) {
-	block, err := r.store.OpenBlock(root)
-	// The header is zero if the damage is in the database.
-	if !isDamage(err) || block.Header.Height == 0 || !r.IsFinalized(block.Header.Slot) {
-		return block, err
+	block, err := r.Store.OpenBlock(root)
+	// The header is zero, and so counts as finalized, if the damage is in the database.
+	if errors.Is(err, durable.ErrDamaged) && !r.snapshot.Load().IsFinalized(block.Header.Slot) {
+		r.Exit(err)
 	}
-	r.damageLogLimiter.Do(func() {
-		r.Logger.Error("a finalized block is damaged and unavailable to peers: restore a backup, or resync if another node has this history (NODE-STORE-3)",
-			"slot", block.Header.Slot, "error", err)
-	})
-	return block, chain.ErrNotFound
+	return block, err
 }
 
 // sendBlocks sends the block with root and then those that getNext names, until that returns false.
@@ -107,7 +110,7 @@ func (r responder) sendBlocks(root types.Root, getNext func(sent *types.BlockHea
 
 func (r responder) findLocator(locator []types.Root) (*types.BlockHeader, error) {
 	for _, root := range locator {
-		signed, err := r.store.GetHeader(root)
+		signed, err := r.Store.GetHeader(root)
 		if errors.Is(err, chain.ErrNotFound) {
 			continue
 		} else if err != nil {
@@ -151,7 +154,7 @@ func (r responder) serveCertifiedBlocksAfter(request *wire.BlocksAfterRequest) e
 	if view.Entries == nil {
 		return cmp.Or(checkBlockCount(request.Count), chain.ErrNotFound)
 	}
-	r.Snapshot = &Snapshot{Reader: history.Reader{View: &view, Store: r.store, Config: r.Config}}
+	r.Snapshot = &Snapshot{Reader: history.Reader{View: &view, Store: r.Store, Config: r.Config}}
 	return r.serveBlocksAfter(request)
 }
 
@@ -180,7 +183,7 @@ func (r responder) serveRecordAt(request *wire.RecordAtRequest) error {
 	if !r.IsPinned {
 		return chain.ErrNotFound
 	}
-	record, err := r.store.GetRecord(request.Slot)
+	record, err := r.Store.GetRecord(request.Slot)
 	if err != nil {
 		return err
 	}
@@ -210,12 +213,18 @@ func (r responder) serveHandoffs(request *wire.HandoffsRequest) error {
 
 // serveChunks sends the requested chunks of a checkpoint state (REQ-CHUNKS-1 and REQ-CHUNKS-2).
 func (r responder) serveChunks(request *wire.ChunksRequest) error {
-	manifest := r.store.GetManifest(request.StateRoot)
-	getChunk := func(index int) ([]byte, error) { return r.ReadCheckpointChunk(request.StateRoot, index) }
+	manifest := r.Store.GetManifest(request.StateRoot)
+	getChunk := func(index int) ([]byte, error) {
+		chunk, err := r.ReadCheckpointChunk(request.StateRoot, index)
+		if errors.Is(err, durable.ErrDamaged) && r.Store.HasIntactCheckpoint() { // A restart then repairs the store.
+			r.Exit(err)
+		}
+		return chunk, err
+	}
 	if manifest == nil {
 		manifest = r.Syncer.GetDownloadManifest(request.StateRoot)
 		getChunk = func(index int) ([]byte, error) {
-			if chunk := r.store.GetDownloadedChunk(manifest, index); chunk != nil {
+			if chunk := r.Store.GetDownloadedChunk(manifest, index); chunk != nil {
 				return chunk, nil
 			}
 			return nil, chain.ErrNotFound

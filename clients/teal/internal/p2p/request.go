@@ -75,8 +75,9 @@ func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request
 	if err == nil {
 		defer context.AfterFunc(ctx, func() { _ = stream.Reset() })()
 		err = h.exchangeFrames(stream, kind, request, timeout, receive)
-		if errors.Is(err, io.EOF) {
-			return stream.Close()
+		if errors.Is(err, io.EOF) && !errors.Is(err, network.ErrReset) { // The reset by a closed connection wraps io.EOF too.
+			_ = stream.Close()
+			return nil
 		}
 		_ = stream.Reset()
 	}

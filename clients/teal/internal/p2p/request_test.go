@@ -64,8 +64,7 @@ func TestDisconnectionDiffersFromAStreamReset(t *testing.T) {
 			_ = stream.Reset()
 		})
 		err := startHost(t, time.Hour, new(testHandler), server).Request(t.Context(), server.ownKey, wire.RequestRoutes, nil, nil)
-		// The stream of a closed connection may also end as an empty response does.
-		if (err == nil || errors.Is(err, wire.ErrNotConnected)) != closesConnection {
+		if err == nil || errors.Is(err, wire.ErrNotConnected) != closesConnection {
 			t.Errorf("closes_connection=%t: error=%v, expected %v only for a closed connection", closesConnection, err, wire.ErrNotConnected)
 		}
 	}

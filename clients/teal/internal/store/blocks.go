@@ -54,8 +54,8 @@ func (s *Store) getEntry(root types.Root) (*blockEntry, error) {
 }
 
 func (s *Store) lockAndGetEntry(root types.Root) (*blockEntry, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	unlock := s.lockForRead()
+	defer unlock()
 	return s.getEntry(root)
 }
 

@@ -17,6 +17,9 @@ import (
 // CacheBytes is the size of SQLite's page cache.
 const CacheBytes = 2 << 20
 
+// ErrDatabaseRead marks a failed query.
+var ErrDatabaseRead = errors.New("read from the database")
+
 // database is one SQLite connection. A write joins the open transaction, which commit makes
 // durable, so many imports share one fsync. It is not safe for concurrent use.
 type database struct {
@@ -109,7 +112,7 @@ func (d *database) commit() error {
 func (d *database) scanRows(query string, arguments []any, visit func() error, targets ...any) error {
 	if d.failure == nil {
 		if err := d.runQuery(query, arguments, visit, targets); err != nil {
-			d.failure = fmt.Errorf("read from the database: %w", classifyError(err))
+			d.failure = fmt.Errorf("%w: %w", ErrDatabaseRead, classifyError(err))
 		}
 	}
 	return d.failure

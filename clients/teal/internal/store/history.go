@@ -98,8 +98,8 @@ func (s *Store) insertAncestors(childRoot types.Root, blocks []*types.SignedBloc
 // GetFinalizedHeaders returns the first count stored finalized headers with slots in first..last. They are
 // contiguous from the earliest slot on. The headers' links show that the index has skipped none.
 func (s *Store) GetFinalizedHeaders(first, last uint64, count int) (headers []types.SignedBlockHeader, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	unlock := s.lockForRead()
+	defer unlock()
 	last = min(last, s.finalizedSlot)
 	if first > last {
 		return nil, nil
@@ -131,8 +131,8 @@ func (s *Store) GetFinalizedHeaders(first, last uint64, count int) (headers []ty
 
 // GetRecord returns the first adopted record whose source block has the lowest slot at or above slot.
 func (s *Store) GetRecord(slot uint64) (*types.FinalizedRecord, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	unlock := s.lockForRead()
+	defer unlock()
 	var results [2][]byte
 	for position, indexName := range []string{"sqlite_autoindex_records_1", "redundant_record_slots"} {
 		query := "SELECT record FROM records INDEXED BY " + indexName + " WHERE source_slot >= ? ORDER BY source_slot, boundary LIMIT 1"

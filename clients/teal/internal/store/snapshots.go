@@ -343,6 +343,14 @@ func (f *snapshotFile) readChunk(index int) ([]byte, error) {
 	return chunk, err
 }
 
+// HasIntactCheckpoint reports whether the file of any checkpoint state passes its checksums.
+func (s *snapshots) HasIntactCheckpoint() bool {
+	return slices.ContainsFunc(s.getCheckpoints(), func(file *snapshotFile) bool {
+		_, err := readCheckedTrailer(file.path)
+		return err == nil
+	})
+}
+
 // GetManifest returns the manifest of a stored checkpoint state, or nil.
 func (s *snapshots) GetManifest(stateRoot types.Root) *types.StateManifest {
 	if file := s.findCheckpoint(stateRoot); file != nil {

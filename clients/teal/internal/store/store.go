@@ -37,6 +37,12 @@ type Identity struct {
 
 // Store is one data directory. It implements chain.Store and chain.Archive.
 type Store struct {
+	*sharedStore
+	isolatesReads bool
+}
+
+// sharedStore is the state that all handles of a Store share.
+type sharedStore struct {
 	*snapshots
 	directory    string
 	lock         *flock.Flock
@@ -62,7 +68,7 @@ func Open(directory string) (*Store, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	s := &Store{directory: directory, lock: flock.New(filepath.Join(directory, lockName))}
+	s := &Store{sharedStore: &sharedStore{directory: directory, lock: flock.New(filepath.Join(directory, lockName))}}
 	s.index.jitterRows = rand.IntN(flushRows)
 	if isLocked, err := s.lock.TryLock(); err != nil || !isLocked {
 		return nil, fmt.Errorf("lock datadir=%s (NODE-STORE-1): %w", directory, cmp.Or(err, errors.New("another process holds the lock")))
@@ -121,6 +127,23 @@ func (s *Store) load() (err error) {
 	epochStart := s.identity.Config.GetEpochStart(finality.Horizon)
 	return errors.Join(s.deleteCheckpoints(func(_ int, file *snapshotFile) bool { return file.Header.Slot > epochStart }),
 		s.updateEarliestSlot(), s.loadIndexBuffer())
+}
+
+// WithIsolatedReads returns a handle on which a failed read of a block, header or record leaves the store usable.
+func (s *Store) WithIsolatedReads() *Store { return &Store{s.sharedStore, true} }
+
+// lockForRead takes the mutex. SQLite discards the open transaction when a read meets a corrupt or unreadable
+// page, so an isolated read commits it first.
+func (s *Store) lockForRead() (unlock func()) {
+	s.mutex.Lock()
+	if !s.isolatesReads {
+		return s.mutex.Unlock
+	}
+	commitErr := s.commit()
+	return func() {
+		s.database.failure = commitErr
+		s.mutex.Unlock()
+	}
 }
 
 func getSetting[T any](s *Store, name string) (*T, error) {
