@@ -297,5 +297,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [703](bug-703-runbook-revoked-token-in-use.md) | the runbook revoked the token that its commands use |
 | [704](bug-704-backup-omitted-unlisted-passwords.md) | the documented backup omitted the passwords in `unlisted-*` |
 | [705](bug-705-configure-dropped-added-node.md) | `member configure` dropped a node that was added concurrently |
-| [706](bug-706-fence-of-old-record.md) | the fence of an old record can be too low (open) |
+| [706](bug-706-fence-of-old-record.md) | the fence of an old record could be too low |
 | [707](bug-707-quarter-does-not-resume.md) | a quarter of the stake no longer resumes blocks after a full stop (open) |
+| [708](bug-708-refused-issue-took-effect.md) | an issue that seemed refused took effect beside its replacement |
+| [709](bug-709-old-copy-left-key-admitted.md) | revoking a 0.2.0 copy of a credential left its renewal valid |
+| [710](bug-710-stall-left-superseded-serial.md) | in a stall, only the first of a key's serials was revoked |
+| [711](bug-711-rollback-converted-outbox.md) | the rollback procedure converted a running 0.2.0 gateway's outbox |
+| [712](bug-712-failover-ok-beside-old-signer.md) | `doctor` passed the failover of a 0.2.0 signer that had none |
+| [713](bug-713-timeout-hid-refusal.md) | a timeout of `governance submit` could hide a node's refusal |
