@@ -98,9 +98,13 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 		isHeadFrozen := p.chain.IsHeadFrozen()
 		if p.view == nil || view.ReorgCount != p.view.ReorgCount || isHeadFrozen != p.isHeadFrozen ||
 			isHeadFrozen && (view.Head.Root != p.view.Head.Root || view.Finalized.Root != p.view.Finalized.Root) {
+			var previous *state.State
+			if p.view != nil && !p.isHeadFrozen && !isHeadFrozen {
+				previous = p.view.HeadState
+			}
 			p.view, p.isHeadFrozen = view, isHeadFrozen
 			clear(p.inclusions[:])
-			p.reloadQueues()
+			p.reloadQueues(previous)
 			p.isProgressLost = true
 			p.candidates.dropIncluded(view.HeadState)
 		} else if view.Head.Root != p.view.Head.Root {

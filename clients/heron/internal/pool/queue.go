@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
@@ -16,6 +17,9 @@ const (
 	backlogBlocks      = 2
 	maxExcessTransfers = 4096
 )
+
+// maxSkippedSenders accounts are compared between two seeks of reloadQueues, so that a node with few held transfers does not compare all.
+const maxSkippedSenders = 1024
 
 // queue is a sender's longest chain of held transfers that continues the head's account. A sender
 // without a queue has no held transfer at or above the head's nonce.
@@ -182,18 +186,32 @@ func (p *Pool) recountStale(q *queue, cursor *store.HeldCursor) {
 	}
 }
 
-// reloadQueues reads all queues from disk, at the start and after a reorg.
-func (p *Pool) reloadQueues() {
-	for _, q := range p.queues {
+// reloadQueues reads all queues from disk, at the start and after a reorg. previous, if not nil,
+// is the state that the old queues continue.
+func (p *Pool) reloadQueues(previous *state.State) {
+	oldQueues := maps.Clone(p.queues)
+	for _, q := range oldQueues {
 		p.deleteQueue(q)
+	}
+	// A sender that had no queue needs one only if its nonce has fallen. In a stall, most senders with held transfers need none.
+	head := p.view.HeadState
+	isUnaffected := func(sender uint64) bool {
+		return previous != nil && previous.HasAccount(sender) && head.HasAccount(sender) && oldQueues[sender] == nil &&
+			head.Accounts.GetTail(int(sender)).Nonce >= previous.Accounts.GetTail(int(sender)).Nonce
 	}
 	p.chain.Store.HeldLog.Index()
 	cursor := p.chain.Store.NewHeldCursor()
 	defer cursor.Close()
 	for held := cursor.Seek(types.TransferID{}); held != nil; {
 		sender := held.Transfer.Sender
-		p.loadQueue(sender, cursor)
-		held = cursor.Seek(types.TransferID{Sender: sender + 1})
+		if !isUnaffected(sender) {
+			p.loadQueue(sender, cursor)
+		}
+		next := sender + 1
+		for next <= sender+maxSkippedSenders && isUnaffected(next) {
+			next++
+		}
+		held = cursor.Seek(types.TransferID{Sender: next})
 	}
 }
 
