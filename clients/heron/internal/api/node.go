@@ -33,12 +33,15 @@ func (s *Server) getVersion(r *request) error {
 
 func (s *Server) getSyncing(r *request) error {
 	state, view, nowMs := s.Core.Sync.RefreshState(), s.Core.Chain.GetView(), s.Core.Chain.Clock.NowMs()
+	finalizedSlot, finalizedEpoch := s.Core.GetReportedFinality(view)
+	peerClockMs, backfillSlot := s.Core.Sync.SurveyClocks().PeerClockMs, s.Core.Chain.Archive.GetBackfillSlot(view)
+	if state == syncer.Ready { // GetBackfillSlot can wait for the disk (SYNC-RETURN-2).
+		state = s.Core.Sync.RefreshState()
+	}
 	progress := syncer.Progress{Phase: "none", Percent: 100}
 	if state == syncer.Syncing {
 		progress = s.Core.Fetcher.GetProgress()
 	}
-	finalizedSlot, finalizedEpoch := s.Core.GetReportedFinality(view)
-	peerClockMs, backfillSlot := s.Core.Sync.SurveyClocks().PeerClockMs, s.Core.Chain.Archive.GetBackfillSlot(view)
 	isPinUnavailable := s.Core.Sync.IsPinUnavailable()
 	// The age is measured after every wait for a lock, against the view that gives finalized_slot (API-SYNC-1).
 	stakes, reachedAgeMs := s.Core.Sync.SurveyStakes(), s.Core.Sync.ComputeReachedAgeMs(view.Horizon)

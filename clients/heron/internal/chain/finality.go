@@ -148,9 +148,15 @@ func (t *tree) putFinalizationTime(batch *store.Batch) {
 		return
 	}
 	epoch, slot := t.GetFinalizedEpoch(&t.next), t.next.Finalized.Header.Slot
-	if stored := t.Store.GetFinalization(epoch); stored == nil || stored.BlockSlot < slot {
-		batch.PutFinalization(epoch, store.Finalization{BlockSlot: slot, ClockSlot: max(t.GetCurrentSlot(), slot)})
+	// The clock may be behind, so the head's slot and the time that this one replaces are lower bounds.
+	clockSlot := max(t.GetCurrentSlot(), t.next.Head.Header.Slot)
+	if stored := t.Store.GetFinalization(epoch); stored != nil {
+		if stored.BlockSlot >= slot {
+			return
+		}
+		clockSlot = max(clockSlot, stored.ClockSlot)
 	}
+	batch.PutFinalization(epoch, store.Finalization{BlockSlot: slot, ClockSlot: clockSlot})
 }
 
 // loadFinality fills t.next from the store, except for the head's state.

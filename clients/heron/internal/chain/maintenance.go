@@ -93,13 +93,23 @@ func (a *Archive) deleteExcessSnapshots(view *View, snapshots []store.SnapshotID
 	return oldestSlot
 }
 
-// getRetentionSlot returns the slot from which the node keeps history.
+// getRetentionSlot returns the slot from which the node keeps and backfills history. For a retention
+// period after a stall, that is the stall's start (NODE-STORE-5 item 1).
 func (a *Archive) getRetentionSlot(view *View) uint64 {
 	epoch := a.GetFinalizedEpoch(view)
 	if a.RetainEpochs == 0 || view.IsPinPending || epoch <= a.RetainEpochs {
 		return 0
 	}
-	return (epoch - a.RetainEpochs) * a.Rules.Config.SlotsPerEpoch
+	config := &a.Rules.Config
+	firstSlot := (epoch - a.RetainEpochs) * config.SlotsPerEpoch
+	referenceSlot, reference := firstSlot+config.SlotsPerEpoch, view.Finalized
+	if referenceSlot < view.Finalized.Header.Slot {
+		if view.Earliest.Header.Slot > referenceSlot {
+			return firstSlot
+		}
+		_, reference = a.Store.FindCanonical(referenceSlot - 1)
+	}
+	return min(firstSlot, config.EpochStart(reference.Header.JustifiedSlot))
 }
 
 // findExpiredSlot returns the slot up to which the blocks were finalized a whole retention period ago (NODE-STORE-5).

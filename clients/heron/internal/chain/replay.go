@@ -35,7 +35,7 @@ func (r *Reader) describeDamage(cause error) error {
 	if store.IsSystemError(cause) {
 		return fmt.Errorf("read the store in %s: %w", r.Store.Directory, cause)
 	}
-	return fmt.Errorf("the store in %s is damaged: %w; delete the directory to sync again", r.Store.Directory, cause)
+	return r.Store.NewDamageError(cause)
 }
 
 // loadState returns a block's post-state and caches it.

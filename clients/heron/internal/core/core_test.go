@@ -243,7 +243,10 @@ func TestFetchOutlastsASlowPrefixOfKnownBlocks(t *testing.T) {
 // The locator's doubling distances pass from the node's own branch over slots 48 to 66, the common ones that the peer retains.
 func TestMinorityBranchRejoinsThroughAPruningPeer(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
-	common := network.Extend(network.Genesis, 66, false)
+	common := network.Extend(network.Genesis, 48, false)
+	// One certificate finalizes nothing, but lets the peer's retention limit reach slot 48.
+	common = append(common, network.Extend(common[47], 1, true)...)
+	common = append(common, network.Extend(common[48], 17, false)...)
 	majority := network.Extend(common[65], 4, true)
 	minority := network.Extend(common[65], 70, false, network.MakeTransfers(1, nil, 1, 5)...)
 	peer := newTestNode(t, network, chain.Options{RetainEpochs: 2}, slices.Concat(common, majority))

@@ -240,3 +240,16 @@ func TestDamagedBlockThatNoPeerHasBecomesAGapUntilItIsBackfilled(t *testing.T) {
 		t.Fatalf("status=%+v after the backfill, expected a finalized one and no gap", status)
 	}
 }
+
+// The directory may hold acknowledged transfers, and the last copy of other blocks.
+func TestRestartWithADamagedFinalizedBlockWarnsOfLostTransfers(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	c := newTestNode(t, network, chain.Options{}, network.Extend(network.Genesis, 21, true)).Chain
+	flipBit(t, c.Store.FS, firstSegmentPath, int64(c.Store.GetCanonical(17).Offset))
+	_, err := chain.Open(c.Options, nil)
+	for _, expected := range []string{"slot=17", "move the directory away", "resubmit"} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error=%v, expected one with %q", err, expected)
+		}
+	}
+}

@@ -25,7 +25,7 @@ func (s *Store) openSyncCounter() (err error) {
 	}
 	counter.marker, err = s.openMarker(s.getPath("synced"), &counter.marked)
 	if err == nil && counter.logged < counter.marked {
-		return s.newDamageError(fmt.Errorf("its log ends at fsync %d, expected %d", counter.logged, counter.marked))
+		return s.NewDamageError(fmt.Errorf("its log ends at fsync %d, expected %d", counter.logged, counter.marked))
 	}
 	return err
 }

@@ -80,7 +80,7 @@ func (l *HeldLog) recoverSegment(number uint64, synced logPosition) error {
 		return err
 	}
 	if number < synced.SegmentNumber && !segment.isSealed || number == synced.SegmentNumber && segment.indexedBytes < synced.ByteCount {
-		return l.store.newDamageError(fmt.Errorf("%s is missing or invalid at offset=%d, before its last fsync", path, segment.indexedBytes))
+		return l.store.NewDamageError(fmt.Errorf("%s is missing or invalid at offset=%d, before its last fsync", path, segment.indexedBytes))
 	}
 	return nil
 }

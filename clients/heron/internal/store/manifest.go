@@ -34,7 +34,7 @@ func (p *filePrefix) appendBytes(data []byte) {
 func (s *Store) checkPrefix(name string, synced filePrefix) error {
 	data, err := s.readFile(s.getPath(databaseDirectory, name), int64(synced.ByteCount))
 	if err == nil && (uint64(len(data)) != synced.ByteCount || computeChecksum(data) != synced.Checksum) {
-		return s.newDamageError(fmt.Errorf("%s/%s lacks the %d bytes that were fsynced", databaseDirectory, name, synced.ByteCount))
+		return s.NewDamageError(fmt.Errorf("%s/%s lacks the %d bytes that were fsynced", databaseDirectory, name, synced.ByteCount))
 	}
 	return err
 }

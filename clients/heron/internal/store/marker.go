@@ -49,6 +49,7 @@ func (s *Store) writeDurableMarker(marker vfs.File, value any) {
 	s.check("fsync a marker", marker.SyncData())
 }
 
-func (s *Store) newDamageError(cause error) error {
+// NewDamageError describes damage that the node cannot repair, and names the cure.
+func (s *Store) NewDamageError(cause error) error {
 	return fmt.Errorf("NODE-STORE-3: the store in %s is damaged: %w; acknowledged transfers may be missing, so move the directory away to sync again, and resubmit them", s.Directory, cause)
 }

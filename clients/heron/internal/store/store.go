@@ -157,7 +157,7 @@ func (s *Store) openDatabase() (err error) {
 	if IsSystemError(err) {
 		return fmt.Errorf("open the store in %s: %w", s.Directory, err)
 	} else if err != nil {
-		return s.newDamageError(err)
+		return s.NewDamageError(err)
 	}
 	s.closers = append(s.closers, s.db)
 	return nil
@@ -192,7 +192,7 @@ func (s *Store) getPath(elements ...string) string {
 
 func (s *Store) check(operation string, err error) {
 	if err != nil && pebble.IsCorruptionError(err) {
-		s.Fatal(s.newDamageError(err))
+		s.Fatal(s.NewDamageError(err))
 	} else if err != nil {
 		s.Fatal(fmt.Errorf("store in %s: %s: %w", s.Directory, operation, err))
 	}
