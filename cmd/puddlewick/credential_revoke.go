@@ -47,8 +47,23 @@ Revoking a token also revokes its successor by the member's next key, which has 
 		return []uint64{serial}, err
 	}
 	hasMoreSerials, requestedWait := false, ""
+	// The serials are selected once, because the file can get another key's credential while the command waits.
+	var selectedSerials []uint64
+	listRemainingSerials := func(input draftInput) (_ []uint64, err error) {
+		if selectedSerials == nil {
+			selectedSerials, err = selectSerials(input)
+			return selectedSerials, err
+		}
+		selectedSerials = slices.DeleteFunc(selectedSerials, func(serial uint64) bool {
+			return credential.IsRevoked(types.Credential{Member: input.member, Serial: serial}, &input.finalized.Core)
+		})
+		if len(selectedSerials) == 0 {
+			return nil, credential.ErrAlreadyRevoked
+		}
+		return selectedSerials, nil
+	}
 	newDraftCommand(command, revocationAuthority, func(input draftInput) (types.Payload, error) {
-		serials, err := selectSerials(input)
+		serials, err := listRemainingSerials(input)
 		if err == nil {
 			serials, err = omitUnfinalizedRevocations(input, serials)
 		}
