@@ -4,12 +4,10 @@
 
 **Cause.** Only a deadline that had passed in the bank's calendar alone counted as ambiguous.
 
-**Fix.** So does one that has passed in UTC's calendar alone, while the settlement date is today in UTC.
+**Fix.** So does one that has passed in UTC's calendar alone, unless `CreDtTm` is after the end of the settlement date in UTC. A sender with UTC dates does not create a message for a past date, so only the bank's calendar remains. If one does, for example by renewing `CreDtTm` in a stale message, it needs `TZ=UTC`.
 
-**Test.** `TestRefuseDeadlineThatHasPassedTodayInUTC` failed before. `TestTimesApplyOnTheLocalSettlementDate` has 23:59:59Z again.
+**Test.** `TestRefuseDeadlineThatHasPassedTodayInUTC` and `TestRefuseEveningDeadlineThatCanHaveAUTCDate` failed before. The messages of `TestTimesApplyOnTheLocalSettlementDate` are now created at the time of the import, as in the script of bug 113.
 
-**Cost.** West of UTC, an evening deadline that is written in UTC is refused until the UTC date ends. The local offset cures it.
+**Cost.** West of UTC, an evening deadline that is written in UTC is refused in a message that was created before the UTC date ended (bug 684). The local offset cures it.
 
-**Rejected, and what remains.** A fully symmetric rule would undo bug 113: at 22:30 in New York, a deadline one minute ahead, written in UTC, must settle. The date is then past in UTC, so the message is due only in the bank's calendar. A stale message that does mean the UTC date therefore settles in those hours, unless it is imported with `TZ=UTC`.
-
-`TestReadEachMeaningOfEveningDeadlineInUTC` has an expected failure for that remainder, and one for the cost (bug 684).
+**Mistakes.** The first fix tested the time of the import, not that of the creation, so a stale message settled once the UTC date had ended. A fully symmetric rule would undo bug 113: at 22:30 in New York, a new message with a deadline one minute ahead, written in UTC, must settle.

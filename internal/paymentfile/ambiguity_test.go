@@ -146,8 +146,10 @@ func TestRefuseMarkersInAnyEnvelope(t *testing.T) {
 }
 
 func TestTimesApplyOnTheLocalSettlementDate(t *testing.T) {
-	addLimit := func(name, text string) string { return editPacs("<!--transaction-->", formatTimeLimit(name, text)) }
 	options := newOptions(t)
+	addLimit := func(name, text string) string {
+		return editPacs("<!--transaction-->", formatTimeLimit(name, text), "2026-03-09T08:00:00Z", options.Now.UTC().Format(time.RFC3339))
+	}
 	for offsetHours, hour := range map[int]int{-12: 20, -5: 22, 0: 12, 9: 8, 14: 3} {
 		options.Now = time.Date(2026, 3, 10, hour, 30, 0, 0, time.FixedZone("", offsetHours*3600))
 		formatTime := func(delay time.Duration) string { return options.Now.Add(delay).UTC().Format("15:04:05Z") }

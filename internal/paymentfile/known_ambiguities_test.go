@@ -60,26 +60,30 @@ func TestReadEachMeaningOfAmbiguousRow(t *testing.T) {
 }
 
 // West of UTC, IntrBkSttlmDt=2026-03-10 with RjctTm=01:00:00Z is 17:00 on either 10 March or 9 March.
-// Each case has the meaning that the reader does not apply at that hour.
-func TestReadEachMeaningOfEveningDeadlineInUTC(t *testing.T) {
-	for name, test := range map[string]struct {
-		localHour int
-		isDue     bool
-	}{
-		"local date, before the deadline": {12, true},
-		"UTC date, after the deadline":    {16, false},
+func TestRefuseEveningDeadlineThatCanHaveAUTCDate(t *testing.T) {
+	const cure = "write the time with the offset of TZ, -08:00"
+	options := newOptions(t)
+	options.Now = time.Date(2026, 3, 10, 16, 30, 0, 0, time.FixedZone("", -8*3600))
+	for creationTime, expected := range map[string]string{
+		"2026-03-10T00:30:00Z": cure, "2026-03-09T16:30:00-08:00": cure, "2026-03-10T23:59:59Z": cure, "2026-03-10T16:10:00": cure,
+		"2026-03-11T00:10:00Z": "", "2026-03-10T16:10:00-08:00": "",
 	} {
-		t.Run(name, func(t *testing.T) {
-			options := newOptions(t)
-			options.Now = time.Date(2026, 3, 10, test.localHour, 30, 0, 0, time.FixedZone("", -8*3600))
-			file, err := readString(editPacs("<!--transaction-->", formatTimeLimit("RjctTm", "01:00:00Z")), options)
-			requireNoError(t, err)
-			payment := file.Payments[0]
-			if test.isDue && payment.Restriction != nil {
-				requireError(t, payment.Restriction, "write the time with the offset of TZ, -08:00")
+		t.Run(creationTime, func(t *testing.T) {
+			addLimit := func(text string) string {
+				return editPacs("<!--transaction-->", formatTimeLimit("RjctTm", text), "2026-03-09T08:00:00Z", creationTime)
 			}
-			isPayable := payment.Restriction == nil && payment.GetDetails().DeadlineMs > options.Now.UnixMilli()
-			knownbugs.ExpectFailure(t, isPayable != test.isDue, "isPayable=%t, expected %t", isPayable, test.isDue)
+			checkRefusals(t, options, map[string]string{addLimit("01:00:00Z"): expected, addLimit("17:00:00-08:00"): ""})
 		})
 	}
+}
+
+// The sender means 17:00 on 10 March.
+func TestReadEveningDeadlineInUTCWithALocalDate(t *testing.T) {
+	options := newOptions(t)
+	options.Now = time.Date(2026, 3, 10, 12, 30, 0, 0, time.FixedZone("", -8*3600))
+	err := findRefusal(editPacs("<!--transaction-->", formatTimeLimit("RjctTm", "01:00:00Z")), options)
+	if err != nil {
+		requireError(t, err, "write the time with the offset of TZ, -08:00")
+	}
+	knownbugs.ExpectFailure(t, err != nil, "error=%v, expected none", err)
 }

@@ -38,10 +38,12 @@ func (r *pacsReader) readTiming(query *xmlQuery, transaction *xmlElement) (resul
 			return result, err
 		}
 		if element.name != "XpryDtTm" {
-			if creation, isInstant := parseInstant(r.builder.file.CreationTime); result.date == "" && isInstant {
+			creation, isInstant := parseInstant(r.builder.file.CreationTime)
+			if result.date == "" && isInstant {
 				limit, err = options.moveToCreationDate(element, limit, creation)
 			} else {
-				limit, err = options.moveToLocalDate(element, limit, date)
+				canBeUTCDate := !isInstant || creation.UTC().Format(time.DateOnly) <= date
+				limit, err = options.moveToLocalDate(element, limit, date, canBeUTCDate)
 			}
 			result.restriction = cmp.Or(options.zoneError, result.restriction, err)
 		}
@@ -59,13 +61,14 @@ func (r *pacsReader) readTiming(query *xmlQuery, transaction *xmlElement) (resul
 // moveToLocalDate returns the instant on date, in the bank's zone, that has the time of day of limit, which is on date in its own offset.
 // The two can be a day apart. UTC says nothing about the sender's calendar, so the bank's counts, unless that alone
 // decides whether the payment expires. Any other offset may be that of the sender's calendar, so the time is ambiguous.
-func (o Options) moveToLocalDate(element *xmlElement, limit time.Time, date string) (_ time.Time, restriction error) {
+// canBeUTCDate is false if the message was created after date had ended in UTC.
+func (o Options) moveToLocalDate(element *xmlElement, limit time.Time, date string, canBeUTCDate bool) (_ time.Time, restriction error) {
 	dayCount := cmp.Compare(date, limit.In(o.Now.Location()).Format(time.DateOnly))
 	moved := limit.Add(time.Duration(dayCount) * 24 * time.Hour)
 	_, offsetSeconds := limit.Zone()
 	hasOnlyMovedPassed := !moved.After(o.Now) && limit.After(o.Now)
-	// Once date has ended in UTC, the message is due only in the bank's calendar.
-	hasOnlyLimitPassed := moved.After(o.Now) && !limit.After(o.Now) && o.Now.UTC().Format(time.DateOnly) == date
+	// A creation time in the future shows nothing.
+	hasOnlyLimitPassed := moved.After(o.Now) && !limit.After(o.Now) && (canBeUTCDate || o.Now.UTC().Format(time.DateOnly) == date)
 	isExpiryUncertain := element.name != "FrTm" && (hasOnlyMovedPassed || hasOnlyLimitPassed)
 	if dayCount != 0 && offsetSeconds != 0 || isExpiryUncertain {
 		restriction = describeValue(element.name, element.text, fmt.Errorf("ambiguous: %s or %s; write the time with the offset of TZ, %s, or set TZ to the zone of the settlement date",
