@@ -2,8 +2,10 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -22,17 +24,44 @@ type outputFile struct {
 
 // createOutput fails at once if path cannot be written. The caller defers discard.
 func createOutput(command *cobra.Command, path string) (*outputFile, error) {
-	if path == "-" {
+	if isStandardOutput(command, path) {
 		return &outputFile{Writer: bufio.NewWriter(command.OutOrStdout())}, nil
 	}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("--output=%q is not a regular file; use - for standard output", path)
+	}
+	path, err := resolveOutputPath(path)
+	if err != nil {
+		return nil, err
 	}
 	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
 	if err != nil {
 		return nil, fmt.Errorf("create %s: %w", path, err)
 	}
 	return &outputFile{bufio.NewWriter(pending), pending}, nil
+}
+
+// isStandardOutput is also true for /dev/stdout. Replacing its file would lose what a shell has appended there.
+func isStandardOutput(command *cobra.Command, path string) bool {
+	file, isFile := command.OutOrStdout().(*os.File)
+	if path == "-" || !isFile {
+		return path == "-"
+	}
+	expected, fileError := file.Stat()
+	actual, pathError := os.Stat(path)
+	return fileError == nil && pathError == nil && actual.Mode().IsRegular() && os.SameFile(actual, expected)
+}
+
+// resolveOutputPath follows symbolic links. Replacing a link would leave the earlier output in its target.
+func resolveOutputPath(path string) (string, error) {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return path, nil
+	}
+	targetPath, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", fmt.Errorf("create %s, expected a file or a symbolic link to an existing one: %w", path, err)
+	}
+	return targetPath, nil
 }
 
 func (f *outputFile) commit() error {

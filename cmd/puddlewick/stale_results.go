@@ -15,7 +15,7 @@ import (
 func (f *batchFlags) guardOutput(command *cobra.Command, inputPaths ...string) func(runError *error) {
 	path := *f.outputPath
 	initial, err := os.Stat(path)
-	isGuarded := err == nil && path != "-" && initial.Mode().IsRegular() && checkDistinctOutput(path, inputPaths...) == nil
+	isGuarded := err == nil && !isStandardOutput(command, path) && initial.Mode().IsRegular() && checkDistinctOutput(path, inputPaths...) == nil
 	return func(runError *error) {
 		if *runError == nil || !isGuarded {
 			return
@@ -35,6 +35,10 @@ func (f *batchFlags) guardOutput(command *cobra.Command, inputPaths ...string) f
 // renameResults leaves an empty file at path, from which the next results inherit their permissions.
 // It does nothing and returns an empty backupPath if path is not a results file.
 func renameResults(command *cobra.Command, path string) (backupPath string, err error) {
+	path, err = resolveOutputPath(path)
+	if err != nil {
+		return "", err
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return "", err
