@@ -15,6 +15,8 @@ const (
 	// memberCheckStartTimeout bounds how long the check of --member delays the gateway's start.
 	memberCheckStartTimeout = 5 * time.Second
 	memberCheckInterval     = time.Second
+	// memberRecheckInterval applies while no account has one of the keys. Each check downloads every account.
+	memberRecheckInterval = time.Minute
 )
 
 // wrongMemberError reports a mistyped --member, with which the gateway would serve another bank's incoming payments.
@@ -28,7 +30,8 @@ func getWrongMemberError(ctx context.Context) error {
 
 // startKeyOwnerCheck cancels ctx if files has only other members' keys. Without a genesis key it needs a finalized
 // state that has one of the keys or is current. After a failed request or memberCheckStartTimeout it
-// continues in the background. checkMember returns an error until the check has passed.
+// continues in the background. checkMember returns an error until the check has passed. Keys of no account
+// pass, and are checked again until an account has one.
 func startKeyOwnerCheck(ctx context.Context, files *sdk.KeyFiles, nodes *sdk.Pool, member uint64, cancel context.CancelCauseFunc) (checkMember func() error) {
 	check := &keyOwnerCheck{files: files, nodes: nodes, member: member, coverage: sdk.Coverage{RequestTime: time.Now()}}
 	check.lastError.Store(new(errors.New("no node has served its state yet")))
@@ -38,17 +41,24 @@ func startKeyOwnerCheck(ctx context.Context, files *sdk.KeyFiles, nodes *sdk.Poo
 		defer markAttempted()
 		for ctx.Err() == nil {
 			err := check.compareKeys(ctx)
-			check.lastError.Store(&err)
-			if err == nil {
+			_, isWrongMember := errors.AsType[wrongMemberError](err)
+			if hasPassed := *check.lastError.Load() == nil; !hasPassed || isWrongMember {
+				check.lastError.Store(&err)
+			}
+			if err == nil && check.hasKnownKey {
 				return
 			}
-			if _, isWrongMember := errors.AsType[wrongMemberError](err); isWrongMember {
+			if isWrongMember {
 				cancel(err)
 			}
 			if !errors.Is(err, sdk.ErrInconclusive) {
 				markAttempted()
 			}
-			_ = sdk.Sleep(ctx, memberCheckInterval) // The loop tests ctx.
+			interval := memberCheckInterval
+			if err == nil {
+				interval = memberRecheckInterval
+			}
+			_ = sdk.Sleep(ctx, interval) // The loop tests ctx.
 		}
 	}()
 	select {
@@ -69,14 +79,16 @@ type keyOwnerCheck struct {
 	nodes  *sdk.Pool
 	member uint64
 	// coverage has the slot of the latest state that was read and has none of the keys.
-	coverage  sdk.Coverage
-	lastError atomic.Pointer[error]
+	coverage    sdk.Coverage
+	hasKnownKey bool
+	lastError   atomic.Pointer[error]
 }
 
 // compareKeys returns nil if the member owns one of the keys, or the current state has none of them.
 func (c *keyOwnerCheck) compareKeys(ctx context.Context) error {
 	verifier := c.nodes.GetVerifier()
 	if isKnown, err := checkKeyOwner(c.files, verifier.GetOwners(), c.member); isKnown {
+		c.hasKnownKey = true
 		return err
 	}
 	owners, err := sdk.Call(ctx, c.nodes, func(client *sdk.Client) ([]sdk.Owner, error) {
@@ -92,6 +104,7 @@ func (c *keyOwnerCheck) compareKeys(ctx context.Context) error {
 		return err
 	}
 	if isKnown, err := checkKeyOwner(c.files, owners, c.member); isKnown {
+		c.hasKnownKey = true
 		return err
 	}
 	return c.nodes.CheckAbsence(ctx, c.coverage)

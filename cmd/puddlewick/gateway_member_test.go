@@ -102,6 +102,25 @@ func TestMemberCheckPassesOnceTheNodeIsBack(t *testing.T) {
 	}
 }
 
+func TestMemberCheckRefusesAKeyThatIsFinalizedLater(t *testing.T) {
+	files := openRotatedKey(t)
+	synctest.Test(t, func(t *testing.T) {
+		network := sdktest.NewNetwork(1, 1)
+		ctx, cancel := context.WithCancelCause(t.Context())
+		defer cancel(nil)
+		checkMember := startKeyOwnerCheck(ctx, files, network.NewPool(0, network), 1, cancel)
+		if err := checkMember(); err != nil {
+			t.Fatalf("error=%v, expected a key of no account to pass", err)
+		}
+		network.RotateAccountKey(0)
+		network.Advance()
+		time.Sleep(2 * time.Minute)
+		if err := getWrongMemberError(ctx); err == nil || checkMember() == nil {
+			t.Errorf("error=%v, expected a refusal of --member=1", err)
+		}
+	})
+}
+
 func TestMemberCheckDelaysTheStartByAtMostItsTimeout(t *testing.T) {
 	files := openRotatedKey(t)
 	synctest.Test(t, func(t *testing.T) {
