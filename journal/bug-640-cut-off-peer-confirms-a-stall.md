@@ -12,14 +12,20 @@ Three own nodes and one node of another member lost their peers. 30 slots after 
 
 ## Fix
 
-An own node confirms a stall only if its `participation` also shows more than a third of the stake voting.
+An own node confirms a stall only if more than a third of the stake has voted for a block of a slot after the request. Nodes report that as `voted_slot` (GRID-ABSENT-3), and poll for each new head. A signer votes only with a source at or above its lock, and signs a finalize vote only for its lock. So at the request, no quorum had voted to finalize a block above the head's `justified_slot`.
 
-**Open:** that answer has no age. In a stall a node polls every fourth slot and needs two observations, so by GRID-ABSENT-1 votes count for up to nine slots. They count longer if the cut-off side makes no block and the other member's signers stay attached to its node. The 8 slots after a due proof do not cover that. A fix needs the time of the votes from the nodes, and a poll in each slot.
+That leaves the blocks up to `justified_slot`: a partition can begin when only one side has assembled their proof. The pool downloads them. A lookup of a UETR in them is inconclusive, and no other account of the member sends it. Statements, feeds and account lookups still end at the last proof.
+
+## Tried and rejected
+
+- The first fix required more than a third in `participation`. That answer has no age: votes counted for nine slots, or more without a block. The test remains, because it ends the wait sooner.
+- Votes for the request's own slot are not enough. That block can be finalized elsewhere before the request.
+- Refusing every answer while a certified block is unfinalized is simpler, but stops all payments in every stall that begins between the two rounds.
 
 ## Test
 
-`peers_without_votes` of `TestCheckAbsence` in `sdk` fails without the fix. `TestSitePartitionedAsAStallEndsConfirmsNoAbsence` is the expected failure. The script passes with a cut-off site and with a diverged client: 503, and one payment.
+`TestSitePartitionedAsAStallEndsConfirmsNoAbsence` in `sdk`, `TestUETROfACertifiedBlockIsNeitherDeniedNorPaidAgain` in `sdk/outbox` and `TestQueryInAStallWaitsForTheNextVotes` in `internal/gateway` fail without the fix.
 
 ## Cost
 
-While two thirds of the stake do not vote, there is no negative answer and no submission. Each check without a current proof costs one more request to each own node.
+In a stall, a negative answer waits for a new block and its poll, and a submission usually for two. The first one downloads the certified blocks. Nodes without `voted_slot` confirm no stall. While two thirds of the stake do not vote, there is no negative answer and no submission (bug 689).

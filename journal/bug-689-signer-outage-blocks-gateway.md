@@ -12,8 +12,10 @@ The fix of bug 640 believes an own node only if more than a third of the stake v
 
 ## Fix
 
-**Open.** Groups that their member reports as detached could count as not voting elsewhere. That is unsound: a node that is cut off from the rest of its member reports that member's other groups as detached too (GRID-ABSENT-2), and the payment of bug 640 would be made twice again. Requiring the whole `reached_stake` as well fails for a site with one node of each member. A fix needs evidence from the nodes that tells a stopped signer from an unreachable one.
+`/v1/incoming/{uetr}` lists the settled transfers that the gateway has proved, with `is_complete: false` if it cannot tell whether there are more. A rejected transfer is left out of such a list, because its sender may have settled the UETR since. That answer takes the query's timeout.
+
+**Submission, health and negative answers are open.** Each needs evidence that the other two thirds have finalized nothing. Groups that their member reports as detached could count as not voting elsewhere. That is unsound: a node that is cut off from the rest of its member reports that member's other groups as detached too (GRID-ABSENT-2), and the payment of bug 640 would be made twice again. Requiring the whole `reached_stake` as well fails for a site with one node of each member. A fix needs evidence from the nodes that tells a stopped signer from an unreachable one.
 
 ## Test
 
-`TestStallIsConfirmedWithThreeQuartersOfTheSignersStopped` in `sdk` is the expected failure.
+`TestStallIsConfirmedWithThreeQuartersOfTheSignersStopped` in `sdk` is the expected failure. `TestSettledIncomingPaymentIsListedWithoutVotes` in `internal/gateway` fails without the fix of the list.

@@ -12,12 +12,14 @@ Both prove their output up to the node's latest proof, and neither checked that 
 
 ## Fix
 
-`feed` without `--follow`, and a statement without an end, warn on standard error if `CheckAbsence` fails for 8 slots ago. They still exit 0: the output is correct up to its slot, and a failure would deny both to a bank without an own node in every stall.
+`feed` without `--follow`, and a statement without an end, first confirm the end of the chain as of their start, by the rule of every other negative answer, and then use a node that proves it. If that fails for 8 slots, they exit 1. The statement writes nothing, and names the `--to-slot` that works. The feed still lists what is proved, because its cursor loses nothing.
+
+The first attempt only warned, and tolerated 8 slots. A script that reads the exit status still booked an incomplete statement.
 
 ## Test
 
-`TestStatementAndFeedWarnOfAPartitionedNode` in `cmd/puddlewick` fails without the warning. The script requires a non-zero exit status, so this does not satisfy it.
+`TestStatementAndFeedFailWithAPartitionedNode` in `cmd/puddlewick` fails without the fix.
 
 ## Cost
 
-One sample of the nodes if the proof is more than 8 slots old.
+Both commands wait for the current slot's proof. Without `--own-nodes` they fail in a stall, and on protocol version 1 after an empty checkpoint slot.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (
@@ -13,7 +15,14 @@ const (
 	inconclusiveRetrySlots = 2
 	// minInconclusiveRetry applies to short slots, with which finalization can take several.
 	minInconclusiveRetry = 5 * time.Second
+	// evidenceWaitSlots covers the wait for a block and its votes in a stall, in which up to two slots in three are empty.
+	evidenceWaitSlots = 16
 )
+
+// ErrVotesPending accompanies ErrInconclusive if an own node sees a stall, and lacks only the votes for a block after the request.
+var ErrVotesPending = errors.New("no own node has seen more than a third of the stake vote since the request (voted_slot); repeat the request after the next block")
+
+var errStatusesPending = errors.New("no own node has heard from its peers since the request (reached_age_ms); repeat the request in a slot")
 
 var errStallPending = fmt.Errorf("repeat the request after the next proof, or %d slots after that was due, when an own node can confirm a stall", StallSlots)
 
@@ -45,6 +54,7 @@ type Coverage struct {
 //
 // An old finality proof is valid but omits every later block, and a stall has no proof. So the end of the chain
 // needs either a proof for the slot of RequestTime (on protocol version 1, for its checkpoint), or the word of an own node (Options.OwnNodeCount).
+// That node needs statuses and votes from after RequestTime. Its word does not cover the transfers of ListCertifiedTransfers.
 func (p *Pool) CheckAbsence(ctx context.Context, coverage Coverage) error {
 	if p.options.Verifier == nil {
 		return ErrNoVerifier
@@ -64,16 +74,19 @@ func (p *Pool) CheckAbsence(ctx context.Context, coverage Coverage) error {
 		return err
 	case sample.HighestSlot > coverage.FinalizedSlot:
 		return fmt.Errorf("%w: the chain was read to finalized slot=%d, and %w, with slot=%d", ErrInconclusive, coverage.FinalizedSlot, ErrStaleProof, sample.HighestSlot)
-	case (sample.HasOwnNode || sample.isStallPending) && p.IsCurrent(coverage.FinalizedSlot, coverage.RequestTime):
-		return nil
+	case sample.evidenceNode != nil && (!sample.evidenceTime.Before(coverage.RequestTime) || p.IsCurrent(coverage.FinalizedSlot, coverage.RequestTime)):
+		return p.confirmSample(ctx, sample, coverage)
 	}
 	var cure error
 	switch {
+	case sample.evidenceNode != nil && !sample.statusTime.Before(coverage.RequestTime):
+		p.statusWaitCount.Add(1)
+		cure = ErrVotesPending
 	case sample.isStallPending:
 		cure = errStallPending
 	case sample.HasOwnNode:
 		p.statusWaitCount.Add(1)
-		cure = errors.New("no own node has heard from its peers since the request (reached_age_ms); repeat the request in a slot")
+		cure = errStatusesPending
 	case int64(coverage.FinalizedSlot) > p.getSlotAt(time.Now()):
 		cure = errors.New("this machine's clock is behind the chain; correct it")
 	case sample.hasOwnNodeTimeout:
@@ -90,7 +103,7 @@ func (p *Pool) CheckAbsence(ctx context.Context, coverage Coverage) error {
 // shown that no block after finalizedSlot was finalized at requestTime.
 func (p *Pool) IsCurrent(finalizedSlot uint64, requestTime time.Time) bool {
 	confirmed := p.sampler.confirmed.Load()
-	return p.isProvedCurrent(finalizedSlot, requestTime) || confirmed != nil && confirmed.HighestSlot <= finalizedSlot && !confirmed.startTime.Before(requestTime)
+	return p.isProvedCurrent(finalizedSlot, requestTime) || confirmed != nil && confirmed.finalizedSlot <= finalizedSlot && !confirmed.confirmedTime.Before(requestTime)
 }
 
 // isProvedCurrent refuses a proof from the future, which shows that the clock is wrong.
@@ -115,9 +128,14 @@ func (p *Pool) RetryInconclusive(ctx context.Context, search func() error) error
 	if p.options.Verifier == nil {
 		return ErrNoVerifier
 	}
-	deadline := time.Now().Add(max(p.getInconclusiveRetryDuration(), minInconclusiveRetry))
+	deadline := time.Now().Add(max(inconclusiveRetrySlots*p.getSlotDuration(), minInconclusiveRetry))
+	evidenceDeadline := deadline.Add(evidenceWaitSlots * p.getSlotDuration())
+	isRetryable := func(err error) bool {
+		isEvidencePending := errors.Is(err, ErrVotesPending) || errors.Is(err, errStatusesPending)
+		return time.Now().Before(deadline) || errors.Is(err, errStallPending) || isEvidencePending && time.Now().Before(evidenceDeadline)
+	}
 	err := search()
-	for errors.Is(err, ErrInconclusive) && (time.Now().Before(deadline) || errors.Is(err, errStallPending)) && Sleep(ctx, PollInterval) == nil {
+	for errors.Is(err, ErrInconclusive) && isRetryable(err) && Sleep(ctx, PollInterval) == nil {
 		previous := err
 		err = search()
 		if err != nil && ctx.Err() != nil {
@@ -127,18 +145,18 @@ func (p *Pool) RetryInconclusive(ctx context.Context, search func() error) error
 	return err
 }
 
-func (p *Pool) getInconclusiveRetryDuration() time.Duration {
-	return inconclusiveRetrySlots * time.Duration(p.options.Verifier.chain.Config.SlotDurationMs) * time.Millisecond
+func (p *Pool) getSlotDuration() time.Duration {
+	return time.Duration(p.options.Verifier.chain.Config.SlotDurationMs) * time.Millisecond
 }
 
-// WithQueryTimeout returns a context that ends after timeout, with context.DeadlineExceeded as its cause. It lasts two
-// slots longer if meanwhile a CheckAbsence has lacked only the next statuses of an own node's peers (NET-STATUS-1).
+// WithQueryTimeout returns a context that ends after timeout, with context.DeadlineExceeded as its cause. It lasts 16
+// slots longer if meanwhile a CheckAbsence has lacked only the next statuses of an own node's peers (NET-STATUS-1), or the next votes.
 func (p *Pool) WithQueryTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	initialCount := p.statusWaitCount.Load()
 	timer := time.AfterFunc(timeout, func() {
 		if p.statusWaitCount.Load() != initialCount {
-			_ = Sleep(ctx, p.getInconclusiveRetryDuration()) // It fails only if ctx has already ended.
+			_ = Sleep(ctx, evidenceWaitSlots*p.getSlotDuration()) // It fails only if ctx has already ended.
 		}
 		cancel(context.DeadlineExceeded)
 	})
@@ -146,6 +164,31 @@ func (p *Pool) WithQueryTimeout(parent context.Context, timeout time.Duration) (
 		timer.Stop()
 		cancel(nil)
 	}
+}
+
+// ConfirmFinalizedSlot returns a proved slot after which no block was finalized at requestTime, by CheckAbsence.
+// With ErrInconclusive, it returns the highest slot that a node has proved.
+func (p *Pool) ConfirmFinalizedSlot(ctx context.Context, requestTime time.Time) (uint64, error) {
+	if p.options.Verifier == nil {
+		return 0, ErrNoVerifier
+	}
+	// A sample ignores failures, so this call is what reports a refused token or an invalid proof.
+	header, err := Call(ctx, p, func(client *Client) (types.BlockHeader, error) {
+		return p.options.Verifier.GetFinalizedHeader(ctx, client)
+	})
+	if err != nil {
+		return 0, err
+	}
+	coverage := Coverage{RequestTime: requestTime, FinalizedSlot: header.Slot}
+	err = p.RetryInconclusive(ctx, func() error {
+		sample, err := p.SampleFinality(ctx)
+		if err != nil {
+			return err
+		}
+		coverage.FinalizedSlot = max(coverage.FinalizedSlot, sample.HighestSlot)
+		return p.CheckAbsence(ctx, coverage)
+	})
+	return coverage.FinalizedSlot, err
 }
 
 // History describes the blocks that the nodes of a pool keep.

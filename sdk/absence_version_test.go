@@ -42,25 +42,27 @@ func TestCheckAbsenceWithAnEpochProof(t *testing.T) {
 	}
 }
 
-// It is expected to fail: a peer that is cut off too keeps the statuses recent, and participation
-// counts the votes of up to nine slots ago (docs/bank/payments.md).
+// A peer that is cut off too keeps the statuses recent, and participation counts the votes of up to nine slots ago.
 func TestSitePartitionedAsAStallEndsConfirmsNoAbsence(t *testing.T) {
-	var err error
 	synctest.Test(t, func(t *testing.T) {
 		majority, minority := sdktest.NewNetwork(1, 1), sdktest.NewNetwork(1, 1)
 		advanceSlots(minority, 21)
 		time.Sleep(time.Until(time.UnixMilli(minority.Config.SlotStartMs(99))))
+		minority.Nodes[0].SetBehavior(sdktest.Behavior{LastVoteTime: time.Now()})
+		time.Sleep(500 * time.Millisecond)
 		advanceSlots(majority, 22)
 		coverage := sdk.Coverage{RequestTime: time.Now(), FinalizedSlot: 20}
 		if err := majority.NewPool(0, majority).CheckAbsence(t.Context(), coverage); !errors.Is(err, sdk.ErrStaleProof) {
 			t.Fatalf("the majority gives error=%v, expected ErrStaleProof", err)
 		}
-		detection := time.AfterFunc(9*time.Second, func() { minority.Nodes[0].SetBehavior(sdktest.Behavior{LacksVotes: true}) })
-		defer detection.Stop()
-		err = minority.NewPool(0, minority).CheckAbsence(t.Context(), coverage)
+		pool := minority.NewPool(0, minority)
+		for range 40 {
+			if err := pool.CheckAbsence(t.Context(), coverage); !errors.Is(err, sdk.ErrInconclusive) || pool.IsCurrent(20, coverage.RequestTime) {
+				t.Fatalf("error=%v, expected ErrInconclusive and a false IsCurrent", err)
+			}
+			time.Sleep(time.Second)
+		}
+		minority.Nodes[0].SetBehavior(sdktest.Behavior{LastVoteTime: time.Now()})
+		requireNoError(t, pool.CheckAbsence(t.Context(), coverage))
 	})
-	if err != nil {
-		t.Fatalf("error=%v, expected the known nil; if it is ErrInconclusive, make this an ordinary test", err)
-	}
-	t.Skip("expected failure: the absence is confirmed, expected ErrInconclusive")
 }

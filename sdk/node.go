@@ -80,6 +80,9 @@ type Participation struct {
 	TotalStake   uint64                   `json:"total_stake,string"`
 	AbsentStake  uint64                   `json:"absent_stake,string"`
 	AbsentGroups boundedList[AbsentGroup] `json:"absent_groups"`
+	// VotedSlot is that of the latest block for which the node has seen votes of more than a third of the stake (GRID-ABSENT-3).
+	// It is zero if the node lacks the field.
+	VotedSlot uint64 `json:"voted_slot,string"`
 }
 
 // AbsentGroup is a key group that does not vote.

@@ -25,7 +25,7 @@ type Pool struct {
 	watcher    watcher
 	sampler    finalitySampler
 	hasBacklog atomic.Bool
-	// statusWaitCount counts the calls of CheckAbsence that lacked only statuses from after their request.
+	// statusWaitCount counts the calls of CheckAbsence that lacked only statuses or votes from after their request.
 	statusWaitCount atomic.Uint64
 
 	mutex sync.Mutex // Guards the next fields and poolNode.failedAt, and is never held during a request.

@@ -121,11 +121,17 @@ func newFeedCommand() *cobra.Command {
 			return position.storeCursor(*cursorPath)
 		}
 		if !*isFollowing {
-			_, err = nodes.ReadFeed(command.Context(), position.Member, position.Cursor, handlePage)
-			if err == nil {
-				c.warnIfStale(command, nodes, finalizedSlot)
+			endSlot, endError := c.selectCurrentNode(command.Context(), nodes)
+			if endError != nil && !errors.Is(endError, sdk.ErrInconclusive) {
+				return endError
 			}
-			return err
+			if _, err := nodes.ReadFeed(command.Context(), position.Member, position.Cursor, handlePage); err != nil {
+				return err
+			}
+			if endError != nil {
+				return fmt.Errorf("the output is valid, but could lack payments after finalized slot=%d: %w", finalizedSlot, endError)
+			}
+			return checkEndSlot(finalizedSlot, endSlot)
 		}
 		err = nodes.FollowFeed(command.Context(), position.Member, position.Cursor, handlePage)
 		if command.Context().Err() != nil { // An interrupt is how it ends.

@@ -1,19 +1,38 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"time"
-
-	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// warnIfStale prints a warning unless finalizedSlot was the end of the chain within the last sdk.StallSlots.
-// The output is proved up to that slot, so the command still succeeds.
-func (c *connection) warnIfStale(command *cobra.Command, nodes *sdk.Pool, finalizedSlot uint64) {
-	maxLag := sdk.StallSlots * time.Duration(c.network.Config.SlotDurationMs) * time.Millisecond
-	if err := nodes.CheckAbsence(command.Context(), sdk.Coverage{RequestTime: time.Now().Add(-maxLag), FinalizedSlot: finalizedSlot}); err != nil {
-		fmt.Fprintf(command.ErrOrStderr(), "warning: the output ends at finalized slot=%d, and may lack later payments: %v\n", finalizedSlot, err)
+// selectCurrentNode switches to a node that proves every block that is finalized now, and returns the slot of the last one.
+// It waits for sdk.StallSlots, so that a few empty slots fail no command. With sdk.ErrInconclusive, it returns the highest proved slot.
+func (c *connection) selectCurrentNode(ctx context.Context, nodes *sdk.Pool) (uint64, error) {
+	requestTime := time.Now()
+	deadline := requestTime.Add(sdk.StallSlots * time.Duration(c.network.Config.SlotDurationMs) * time.Millisecond)
+	endSlot, err := nodes.ConfirmFinalizedSlot(ctx, requestTime)
+	for errors.Is(err, sdk.ErrInconclusive) && ctx.Err() == nil && time.Now().Before(deadline) {
+		endSlot, err = nodes.ConfirmFinalizedSlot(ctx, requestTime)
 	}
+	if err != nil {
+		return endSlot, err
+	}
+	return sdk.Call(ctx, nodes, func(client *sdk.Client) (uint64, error) {
+		header, err := nodes.GetVerifier().GetFinalizedHeader(ctx, client)
+		if err != nil {
+			return 0, err
+		}
+		return endSlot, checkEndSlot(header.Slot, endSlot)
+	})
+}
+
+func checkEndSlot(finalizedSlot, expectedSlot uint64) error {
+	if finalizedSlot < expectedSlot {
+		return fmt.Errorf("a node proves finalized slot=%d, expected at least %d; repeat the command", finalizedSlot, expectedSlot)
+	}
+	return nil
 }

@@ -1,27 +1,34 @@
 package main
 
 import (
-	"io"
 	"strings"
 	"testing"
 
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
-func TestStatementAndFeedWarnOfAPartitionedNode(t *testing.T) {
-	f := newBankFixture(t)
-	f.runCommand("transfer send --from 0 --to 1 --amount 7")
-	for _, isPartitioned := range []bool{false, true} {
-		f.network.Nodes[1].SetBehavior(sdktest.Behavior{IsPartitioned: isPartitioned})
-		for line, isOpenEnded := range map[string]bool{"feed --member 0": true, "statement --account 0": true, "statement --account 0 --to-slot 1": false} {
-			root, standardError := newRootCommand(), &strings.Builder{}
-			root.SetArgs(append(strings.Fields(line), "--network-dir", f.NetworkPath, "--node", f.NodeURLs[1], "--own-nodes", "1"))
-			root.SetOut(io.Discard)
-			root.SetErr(standardError)
-			err := root.ExecuteContext(t.Context())
-			if expected := isPartitioned && isOpenEnded; err != nil || strings.Contains(standardError.String(), "may lack later payments") != expected {
-				t.Errorf("%s: error=%v and stderr=%q, expected no error and warning=%t", line, err, standardError, expected)
+func TestStatementAndFeedFailWithAPartitionedNode(t *testing.T) {
+	t.Parallel()
+	for line, test := range map[string]struct {
+		expectedError string
+		hasOutput     bool
+	}{
+		"feed --member 0":                   {"could lack payments after finalized slot=1", true},
+		"statement --account 0":             {"--to-slot 1", false},
+		"statement --account 0 --to-slot 1": {"", true},
+	} {
+		t.Run(line, func(t *testing.T) {
+			f := newBankFixture(t)
+			f.runCommand("transfer send --from 0 --to 1 --amount 7")
+			expectedOutput := f.runCommand(line, "0.07")
+			if !test.hasOutput {
+				expectedOutput = ""
 			}
-		}
+			f.network.Nodes[1].SetBehavior(sdktest.Behavior{IsPartitioned: true})
+			output, err := f.tryCommand("%s", line)
+			if output != expectedOutput || (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+				t.Errorf("error=%v and output=%q, expected %q and %q", err, output, test.expectedError, expectedOutput)
+			}
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"sort"
@@ -66,14 +67,25 @@ func newStatementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (paymentfile.Statement, error) {
-			return statement.Build(command.Context(), c.network.Config, verifier, client, request)
-		})
+		var endSlot uint64
+		if request.IsOpenEnded {
+			endSlot, err = c.selectCurrentNode(command.Context(), nodes)
+		}
+		if errors.Is(err, sdk.ErrInconclusive) {
+			return fmt.Errorf("the statement could lack payments after finalized slot=%d; to end it there, pass --to-slot %[1]d: %w", endSlot, err)
+		}
 		if err != nil {
 			return err
 		}
-		if request.IsOpenEnded {
-			c.warnIfStale(command, nodes, result.Closing.Slot)
+		result, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (paymentfile.Statement, error) {
+			result, err := statement.Build(command.Context(), c.network.Config, verifier, client, request)
+			if err != nil {
+				return result, err
+			}
+			return result, checkEndSlot(result.Closing.Slot, endSlot)
+		})
+		if err != nil {
+			return err
 		}
 		return writeOutput(command, *outputPath, func(output io.Writer) error {
 			switch {

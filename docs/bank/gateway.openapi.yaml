@@ -107,9 +107,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [data]
+                required: [data, is_complete]
                 properties:
                   data: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Payment"}}
+                  is_complete: {type: boolean, description: False if the gateway cannot tell whether there are more. The list then has only settled transfers.}
         "404": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/matches:

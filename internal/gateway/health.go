@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -114,7 +115,8 @@ func (g *Gateway) getHealth(writer http.ResponseWriter, request *http.Request) e
 	if err == nil {
 		err = g.Outbox.CheckCurrent(ctx, g.getLagLimit())
 	}
-	if err != nil {
+	// A run of empty slots in a stall must not take every gateway out of service. Requests wait for the next votes.
+	if err != nil && !errors.Is(err, sdk.ErrVotesPending) {
 		return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v", err)
 	}
 	statistics := g.Outbox.GetStatistics()

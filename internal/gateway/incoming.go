@@ -26,14 +26,14 @@ func (g *Gateway) getIncomingPayments(writer http.ResponseWriter, request *http.
 		return p.err
 	}
 	results, err := g.findPayments(request.Context(), uetr, outbox.Filter{IsIncoming: true})
-	if err != nil {
+	if len(results) == 0 {
 		return err
 	}
-	var payments []gatewayapi.Payment
+	list := gatewayapi.IncomingList{IsComplete: err == nil}
 	for _, result := range results {
-		payments = append(payments, g.describePayment(result))
+		list.Data = append(list.Data, g.describePayment(result))
 	}
-	writeData(writer, payments)
+	writeJSON(writer, http.StatusOK, list)
 	return nil
 }
 
@@ -97,13 +97,25 @@ func (g *Gateway) readCredits(ctx context.Context, member uint64, cursor sdk.Cur
 
 // readCreditPage calls a page complete only if its node is not behind. It fails in place of an empty one.
 func (g *Gateway) readCreditPage(ctx context.Context, member uint64, cursor sdk.Cursor, limit int) (gatewayapi.CreditPage, error) {
+	lagLimit := g.getLagLimit()
+	page, err := g.readCreditPageOnce(ctx, member, cursor, limit, lagLimit)
+	if errors.Is(err, sdk.ErrVotesPending) { // A stall has runs of empty slots.
+		err = g.Nodes.RetryInconclusive(ctx, func() (err error) {
+			page, err = g.readCreditPageOnce(ctx, member, cursor, limit, lagLimit)
+			return err
+		})
+	}
+	return page, err
+}
+
+func (g *Gateway) readCreditPageOnce(ctx context.Context, member uint64, cursor sdk.Cursor, limit int, lagLimit time.Time) (gatewayapi.CreditPage, error) {
 	feedPage, err := g.Nodes.GetFeedPage(ctx, member, cursor, limit)
 	if err != nil {
 		return gatewayapi.CreditPage{NextCursor: cursor}, err
 	}
 	page := g.selectCredits(feedPage, limit)
 	if page.IsComplete {
-		err = g.Nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: g.getLagLimit(), FinalizedSlot: feedPage.FinalizedSlot})
+		err = g.Nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: lagLimit, FinalizedSlot: feedPage.FinalizedSlot})
 	}
 	if err != nil && len(page.Data) > 0 {
 		page.IsComplete, err = false, nil

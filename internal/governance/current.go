@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"time"
 
-	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
 // CallCurrentNode is sdk.Call among the nodes that have every block that is finalized now. Any other
 // node serves an old state, which can lack a revocation or a set change. pool needs a verifier.
 func CallCurrentNode[T any](ctx context.Context, pool *sdk.Pool, call func(*sdk.Client) (T, error)) (result T, err error) {
-	finalizedSlot, err := confirmFinalizedSlot(ctx, pool)
+	finalizedSlot, err := pool.ConfirmFinalizedSlot(ctx, time.Now())
 	if errors.Is(err, sdk.ErrInconclusive) {
 		return result, fmt.Errorf("the nodes' state may be outdated; name a ready node that reaches the other members as --node: %w", err)
 	}
@@ -30,26 +29,4 @@ func CallCurrentNode[T any](ctx context.Context, pool *sdk.Pool, call func(*sdk.
 		}
 		return call(client)
 	})
-}
-
-// confirmFinalizedSlot returns a proved slot after which no block was finalized when it was called.
-func confirmFinalizedSlot(ctx context.Context, pool *sdk.Pool) (uint64, error) {
-	coverage := sdk.Coverage{RequestTime: time.Now()}
-	// A sample ignores failures, so this call is what reports a refused token or an invalid proof.
-	header, err := sdk.Call(ctx, pool, func(client *sdk.Client) (types.BlockHeader, error) {
-		return pool.GetVerifier().GetFinalizedHeader(ctx, client)
-	})
-	if err != nil {
-		return 0, err
-	}
-	coverage.FinalizedSlot = header.Slot
-	err = pool.RetryInconclusive(ctx, func() error {
-		sample, err := pool.SampleFinality(ctx)
-		if err != nil {
-			return err
-		}
-		coverage.FinalizedSlot = max(coverage.FinalizedSlot, sample.HighestSlot)
-		return pool.CheckAbsence(ctx, coverage)
-	})
-	return coverage.FinalizedSlot, err
 }

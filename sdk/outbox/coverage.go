@@ -88,6 +88,8 @@ type sendCheck struct {
 	isUnchecked bool
 	// isRepeated is set if the pending check has already passed once, for a pendingTime older than maxReadAgeSlots.
 	isRepeated bool
+	// certifiedError is the result of the last checkCertifiedPayments, if nothing else delays the pending check.
+	certifiedError error
 }
 
 // resetCheck precedes a resubmission after a failure, which may last any time.
@@ -141,6 +143,11 @@ func (o *Outbox) advanceCheck(c *chain) (hasAdvanced bool) {
 		// After an outage pendingTime is old, so a read that has passed it may still be far from the end of the chain.
 		isReadRecent := o.isWithinReadAge(o.readEndTime)
 		isChecked := isReadRecent && len(o.uncomparedPayments) == 0 && len(coverage.Gaps) == 0 && o.nodes.IsCurrent(coverage.FinalizedSlot, c.pendingTime)
+		c.certifiedError = nil
+		if isChecked {
+			c.certifiedError = o.checkCertifiedPayments(c, coverage)
+			isChecked = c.certifiedError == nil
+		}
 		if !isChecked && !o.options.Testing.DisableSendCheck {
 			break
 		}
@@ -191,6 +198,7 @@ func (o *Outbox) checkChains(ctx context.Context) error {
 	for {
 		var member uint64
 		var requestTime time.Time
+		var certifiedError error
 		err := o.update(ctx, func() {
 			for _, c := range o.unchecked {
 				c.failure = cmp.Or(c.failure, gapErrors[o.getChainMember(c)])
@@ -199,13 +207,14 @@ func (o *Outbox) checkChains(ctx context.Context) error {
 			for _, c := range o.unchecked {
 				chainMember := o.getChainMember(c) // The proved owner may have replaced the stored one.
 				o.followMember(chainMember)
-				if gapErrors[chainMember] == nil && (requestTime.IsZero() || c.pendingTime.Before(requestTime)) {
+				certifiedError = cmp.Or(certifiedError, c.certifiedError)
+				if gapErrors[chainMember] == nil && c.certifiedError == nil && (requestTime.IsZero() || c.pendingTime.Before(requestTime)) {
 					member, requestTime = chainMember, c.pendingTime
 				}
 			}
 		})
 		if err != nil || requestTime.IsZero() {
-			return err
+			return cmp.Or(err, certifiedError)
 		}
 		err = o.nodes.RetryInconclusive(ctx, func() error { return o.checkOutgoing(ctx, []uint64{member}, requestTime, o.isGapAccepted) })
 		if _, isGapError := errors.AsType[outgoingGapError](err); isGapError {

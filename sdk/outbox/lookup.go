@@ -68,10 +68,11 @@ func (o *Outbox) Lookup(ctx context.Context, uetr UETR) ([]Result, error) {
 }
 
 // LookupFiltered is Lookup for the payments that filter selects. It needs only the history that could have one.
-// With filter.IsIncoming it returns every settled transfer of a sender that has repeated uetr, oldest first.
+// With filter.IsIncoming it returns every settled transfer of a sender that has repeated uetr, oldest first. If it then
+// cannot tell whether there are more, it returns the settled ones that it knows together with the error.
 func (o *Outbox) LookupFiltered(ctx context.Context, uetr UETR, filter Filter) ([]Result, error) {
 	s := &search{Outbox: o, uetr: uetr, filter: filter, requestTime: time.Now()}
-	err := o.execute(ctx, s.readResults)
+	err := s.refreshResults(ctx)
 	if err == nil && !s.isSufficient() {
 		err = o.nodes.RetryInconclusive(ctx, func() error { return s.searchChain(ctx) })
 	}
@@ -82,7 +83,7 @@ func (o *Outbox) LookupFiltered(ctx context.Context, uetr UETR, filter Filter) (
 		err = ErrUnknownUETR
 	}
 	if err != nil {
-		return nil, fmt.Errorf("uetr=%s: %w", uetr, err)
+		return s.settledIncoming, fmt.Errorf("uetr=%s: %w", uetr, err)
 	}
 	return s.results, nil
 }
@@ -96,11 +97,21 @@ type search struct {
 
 	results  []Result
 	coverage sdk.Coverage
+	// settledIncoming is a part of results that the loop never touches, so it is valid after a cancellation.
+	settledIncoming []Result
 	// synced, unless nil, is closed when a queued payment among results is durable.
 	synced <-chan struct{}
 	// hasUnknownOwner is set if the direction of a payment is uncertain.
 	hasUnknownOwner                       bool
 	hasMembers, hasOutgoingGap, isCurrent bool
+}
+
+func (s *search) refreshResults(ctx context.Context) error {
+	err := s.execute(ctx, s.readResults)
+	if err == nil && s.filter.IsIncoming && s.hasSettledResult() {
+		s.settledIncoming = slices.DeleteFunc(slices.Clone(s.results), func(result Result) bool { return result.Status != sdk.StatusSettled })
+	}
+	return err
 }
 
 func (s *search) readResults() (err error) {
@@ -151,12 +162,12 @@ func (s *search) isSufficient() bool {
 func (s *search) searchChain(ctx context.Context) error {
 	err := s.readChain(ctx, !s.filter.IsOutgoing)
 	if err == nil {
-		err = s.execute(ctx, s.readResults)
+		err = s.refreshResults(ctx)
 	}
 	if err == nil && s.hasUnknownOwner {
 		err = s.refreshOwners(ctx)
 		if err == nil {
-			err = s.execute(ctx, s.readResults)
+			err = s.refreshResults(ctx)
 		}
 	}
 	if err != nil || s.isFound() || !s.hasMembers {
@@ -168,7 +179,10 @@ func (s *search) searchChain(ctx context.Context) error {
 		s.coverage.Gaps = nil
 		err = s.nodes.CheckAbsence(ctx, s.coverage)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.checkCertifiedTransfers(ctx)
 }
 
 func (o *Outbox) refreshOwners(ctx context.Context) error {

@@ -57,6 +57,7 @@ func (n *Node) newRouter() *http.ServeMux {
 		"GET /puddlewick/v1/finality_proofs/{slot}":     n.serveRecord,
 		"GET /puddlewick/v1/handoffs":                   n.serveHandoffs,
 		"GET /puddlewick/v1/participation":              n.serveParticipation,
+		"GET /puddlewick/v1/protocol":                   n.serveProtocol,
 		"GET /puddlewick/v1/anchor":                     n.serveAnchor,
 		"POST /puddlewick/v1/transfers":                 n.serveSubmission,
 		"POST /puddlewick/v1/transfers/status":          n.serveStatuses,
@@ -154,11 +155,21 @@ func (n *Node) serveSyncStatus(*http.Request) any {
 	return object{"data": data}
 }
 
+func (n *Node) serveProtocol(*http.Request) any {
+	version := n.network.getHead().State.Core.GetVersion(n.network.lastSlot)
+	return object{"data": sdk.Protocol{Version: version, HighestVersion: types.Version2, UpgradeVersion: version, BlockLimit: n.network.Config.MaxTransfersPerBlock}}
+}
+
 func (n *Node) serveParticipation(*http.Request) any {
 	if n.behavior.IsSyncing {
 		return sdk.ErrSyncing
 	}
 	participation := sdk.Participation{TotalStake: MemberCount, AbsentGroups: []sdk.AbsentGroup{}}
+	votedSlot := n.network.Config.SlotAt(time.Now().UnixMilli()) + 1
+	if !n.behavior.LastVoteTime.IsZero() {
+		votedSlot = n.network.Config.SlotAt(n.behavior.LastVoteTime.UnixMilli())
+	}
+	participation.VotedSlot = uint64(max(votedSlot, 0))
 	if n.behavior.LacksVotes {
 		participation.AbsentStake = MemberCount - 1
 	}

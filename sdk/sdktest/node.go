@@ -38,6 +38,8 @@ type Behavior struct {
 	IsPartitioned bool
 	// LastStatusTime, unless zero, is when it last heard from its peers. It is cut off, and has not noticed yet.
 	LastStatusTime time.Time
+	// LastVoteTime, unless zero, is when more than a third of the stake last voted on its branch. Otherwise the next slot's votes take no time.
+	LastVoteTime time.Time
 	// LacksVotes reports that only a quarter of the stake votes on its branch.
 	LacksVotes bool
 	// AlterResponse may replace the body of a successful response.

@@ -90,6 +90,7 @@ func (c *Client) GetPayment(ctx context.Context, uetr sdk.UETR, wait Wait) (Paym
 }
 
 // GetIncomingPayments returns the finalized transfers to the member that have uetr, or ErrPaymentNotFound.
+// A list of only settled ones may be incomplete.
 func (c *Client) GetIncomingPayments(ctx context.Context, uetr sdk.UETR) ([]Payment, error) {
 	return fetchData[[]Payment](ctx, c, http.MethodGet, "/v1/incoming/"+uetr.String(), nil)
 }

@@ -52,6 +52,13 @@ type Credit struct {
 	Cursor sdk.Cursor `json:"cursor"`
 }
 
+// IncomingList has the finalized transfers to the member with one UETR.
+type IncomingList struct {
+	Data []Payment `json:"data"`
+	// IsComplete is false if the gateway cannot tell whether there are more. Data then has only settled ones.
+	IsComplete bool `json:"is_complete"`
+}
+
 // CreditPage is the body of GET /v1/incoming.
 type CreditPage struct {
 	Data       []Credit   `json:"data"`

@@ -1,0 +1,44 @@
+package outbox_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+// The block's proof may exist on the other side of a partition.
+func TestUETROfACertifiedBlockIsNeitherDeniedNorPaidAgain(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		var isRepeated atomic.Bool
+		box := f.openCurrentOutboxWith(f.Network, outbox.Testing{OnSigned: func(signed types.SignedTransfer, _ types.TransferID) {
+			if signed.Transfer.Reference == repeatedPayments[0].UETR {
+				isRepeated.Store(true)
+			}
+		}})
+		f.sleepUntilSlot(50)
+		f.acknowledge(f.open(f.newPath(), 1), outgoingPayments)
+		f.AddBlock()
+		f.AddBlock()
+		time.Sleep(time.Second)
+		if _, err := box.Lookup(f.t.Context(), outgoingPayments[0].UETR); !errors.Is(err, sdk.ErrInconclusive) {
+			f.t.Errorf("error=%v, expected ErrInconclusive", err)
+		}
+		f.enqueuePayments(box, repeatedPayments)
+		unrelatedPayments := newPayments(2*sdktest.MemberCount, 9, 1)
+		f.requireLookup(box, unrelatedPayments, outbox.ErrUnknownUETR)
+		f.acknowledge(box, unrelatedPayments)
+		time.Sleep(20 * time.Second)
+		if isRepeated.Load() {
+			f.t.Fatal("a second account has signed the UETR, expected it to wait for finality")
+		}
+		f.sleepUntilSlot(80)
+		f.finalizeClockSlot(80)
+		f.requireCancellation(box, repeatedPayments)
+	})
+}
