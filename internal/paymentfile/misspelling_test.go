@@ -135,6 +135,24 @@ func TestRestrictEnvelopeWithNestedStatus(t *testing.T) {
 	}
 }
 
+func TestSchemaInstanceAttributesHideNoReport(t *testing.T) {
+	const refusal = "may mark a report"
+	for field, expected := range map[string]string{
+		`<Rejection><Description>Closed</Description><Contact xsi:nil="true"/></Rejection>`: refusal,
+		`<Error><Message>Blocked</Message><Reason xsi:nil="true"/></Error>`:                 refusal,
+		`<Message xsi:type="Rejection"/>`:                                                   refusal,
+		`<Message xsi:type="bank:Rejection"/>`:                                              refusal,
+		`<Rejection xsi:type="Rejection" xsi:nil="true"/>`:                                  "",
+		`<Error><Code xsi:nil="true"/></Error>`:                                             "",
+		`<Status xsi:type="xs:string"/>`:                                                    "",
+	} {
+		t.Run(field, func(t *testing.T) {
+			header := `<Header xmlns:xsi="` + schemaInstanceNamespace + `">` + field + "</Header>"
+			checkRefusals(t, newOptions(t), map[string]string{editPacs("<!--envelope-->", header): expected})
+		})
+	}
+}
+
 func TestMarkersDoNotResetEnvelopeSizeLimit(t *testing.T) {
 	for _, marker := range []string{"<CpyInd>false</CpyInd>", "<Rltd/>", "<AppHdr/>"} {
 		header := "<Header>" + strings.Repeat(strings.Repeat("x", maxElementBytes/4)+marker, 6) + "</Header>"

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/xml"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -31,7 +32,10 @@ type statusField struct {
 // openEnvelopeField checks the attributes of a field outside the message. closeField must follow the field's content.
 func (r *pacsReader) openEnvelopeField(name string, attributes []xml.Attr) (closeField func()) {
 	parent, field := r.statusField, &statusField{name: name}
-	if getReportValuePattern().MatchString(name) { // An empty Rejected element is a flag.
+	isNil := slices.ContainsFunc(attributes, func(attribute xml.Attr) bool {
+		return attribute.Name == xml.Name{Space: schemaInstanceNamespace, Local: "nil"} && !isFalse(attribute.Value)
+	})
+	if !isNil && getReportValuePattern().MatchString(name) { // An empty Rejected element is a flag.
 		field.otherContent = "element " + name
 	}
 	if field.otherContent != "" || getStatusNamePattern().MatchString(name) {
@@ -39,7 +43,10 @@ func (r *pacsReader) openEnvelopeField(name string, attributes []xml.Attr) (clos
 	}
 	for _, attribute := range attributes {
 		if attribute.Name.Space == schemaInstanceNamespace {
-			field.hasOrderValue = field.hasOrderValue || attribute.Name.Local == "nil" && !isFalse(attribute.Value)
+			typeName := strings.TrimSpace(attribute.Value[strings.LastIndex(attribute.Value, ":")+1:])
+			if attribute.Name.Local == "type" && !isNil && getReportValuePattern().MatchString(typeName) {
+				r.markReportField(fmt.Sprintf("%.80s/xsi:type=%q", name, typeName))
+			}
 		} else if attribute.Name.Space != "xmlns" && attribute.Name.Local != "xmlns" {
 			closeAttribute := r.openEnvelopeField(attribute.Name.Local, nil)
 			r.checkEnvelopeField(attribute.Name.Local, attribute.Value)
