@@ -151,18 +151,32 @@ func TestSecondGatewayRefusesEarlierExpiry(t *testing.T) {
 		unlimited, limited := " /v1/payments/"+formatUETR(1), " /v1/payments/"+formatUETR(2)
 		first.checkResponse("PUT"+unlimited, order, 200)
 		first.checkResponse("PUT"+limited, addExpiry("500"), 200)
-		for _, query := range []string{"", "", "?wait=finalized"} {
-			second.checkResponse("PUT"+unlimited+query, addExpiry("500"), 409, "no expiry")
-			second.checkResponse("PUT"+limited+query, addExpiry("499"), 409, "expiry_slot=500")
-			if t.Failed() {
-				return // An accepted order would wait for finality, and no slot advances yet.
-			}
+		for range 2 { // The order is stored and may be sent, so the answer must not be 409.
+			second.checkResponse("PUT"+unlimited, addExpiry("500"), 503, "no expiry")
+			second.checkResponse("PUT"+limited, addExpiry("499"), 503, "expiry_slot=500")
 		}
+		second.checkResponse("PUT"+limited, addExpiry("498"), 409, "expiry_slot=499")
 		second.checkResponse("PUT"+limited, addExpiry("500"), 200)
 		second.checkResponse("PUT"+unlimited, order, 200)
 		second.checkResponse("GET"+unlimited+"?wait=acknowledged", "", 200, "pending")
 		defer network.RunSlots(func(int) { network.Advance() })()
 		second.settleOrder(1, 0, 1, 10)
 		second.checkResponse("PUT"+unlimited, addExpiry("500"), 200, "settled")
+	})
+}
+
+func TestStoredFileGetsNoConflictForAnotherGatewaysExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := sdktest.NewNetwork(1, 1)
+		time.Sleep(time.Until(time.UnixMilli(network.Config.SlotStartMs(0))))
+		first, second := newFixture(t, network, 0, DefaultLimits), newFixture(t, network, 0, DefaultLimits)
+		first.checkResponse("POST /v1/payment-files?wait=acknowledged", formatMessage(), 200)
+		other := formatMessage(formatUETR(1), formatUETR(2), "E1", "E2")
+		other = other[strings.Index(other, "<CdtTrfTxInf>"):strings.Index(other, "</FIToFICstmrCdtTrf>")]
+		deadline := "<SttlmTmReq><RjctTm>" + time.Now().Add(10*time.Minute).Format("15:04:05Z07:00") + "</RjctTm></SttlmTmReq>"
+		message := formatMessage("<NbOfTxs>1", "<NbOfTxs>2", "<DbtrAgt>", deadline+"<DbtrAgt>", "</CdtTrfTxInf>", "</CdtTrfTxInf>"+other)
+		defer network.RunSlots(func(int) { network.Advance() })()
+		second.checkResponse("POST /v1/payment-files?wait=acknowledged", message, 200, "AM05", "ACSC")
+		second.checkResponse("POST /v1/payment-files", message, 409, "1 other payments of this batch were accepted")
 	})
 }

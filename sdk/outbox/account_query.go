@@ -164,7 +164,7 @@ func (o *Outbox) applyKey(q *accountQuery) {
 	case q.keyError != nil && !errors.Is(q.keyError, sdk.ErrKeyNotFound):
 		o.handleSignError(c, time.Now(), q.keyError)
 	case q.keyError != nil:
-		c.failure = fmt.Errorf("sign the queued payments: %w", q.keyError)
+		c.failure = signingError{fmt.Errorf("sign the queued payments: %w", q.keyError)}
 		o.warnings.addWarning("an account's key is missing", c.failure)
 		o.blockChain(c)
 	case q.needsKey && !isRotated:

@@ -173,9 +173,16 @@ func (d *delivery) finish(err error) {
 	if d.isFinished {
 		return
 	}
-	d.isFinished, d.progress, d.err = true, d.getProgress(), err
 	d.abandonMutex.Lock()
 	defer d.abandonMutex.Unlock()
+	if err == nil && !d.isAbandoned && d.stage < StageFinalized {
+		err = d.checkForeignExpiries()
+		if err != nil && len(d.batch) > 1 { // An error would hide the other payments' results.
+			d.stage = StageFinalized
+			return
+		}
+	}
+	d.isFinished, d.progress, d.err = true, d.getProgress(), err
 	if d.isAbandoned {
 		return
 	}
@@ -184,12 +191,18 @@ func (d *delivery) finish(err error) {
 		d.statuses = make([]sdk.TransferStatus, len(d.entries))
 		for index, e := range d.entries {
 			d.statuses[index] = e.getCallerStatus(d.batch[index])
-			if cause := e.checkForeignExpiry(d.batch[index]); cause != nil && d.err == nil {
-				d.err = &PaymentError{index, e.UETR, cause}
-			}
 		}
 	}
 	d.outbox.wakeCaller(d)
+}
+
+func (d *delivery) checkForeignExpiries() error {
+	for index, e := range d.entries {
+		if cause := e.checkForeignExpiry(d.batch[index]); cause != nil {
+			return &PaymentError{index, e.UETR, cause}
+		}
+	}
+	return nil
 }
 
 func (d *delivery) markAbandoned() {
@@ -248,7 +261,8 @@ func (d *delivery) checkFailures() {
 // Deliver sends enqueued payments, after those queued before them by the same senders, and returns when all
 // have reached stage. It retries after failures of the nodes until ctx ends. With an error it still returns
 // the results so far, unless the file is stalled (CheckFile). In either case the outbox goes on delivering them until it is closed. onProgress may be nil.
-// Before StageFinalized it returns ErrConflict if another outbox's transfer stands for a payment and may settle after its ExpirySlot.
+// If another outbox's transfer stands for a payment and may settle after its ExpirySlot, a call for an earlier
+// stage than StageFinalized fails if that is its only payment, and otherwise waits for StageFinalized.
 func (o *Outbox) Deliver(ctx context.Context, batch []Payment, stage Stage, onProgress func(Progress)) ([]Result, error) {
 	return collectResults(o.waitForStage(ctx, batch, stage, true, onProgress))
 }

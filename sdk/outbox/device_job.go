@@ -65,6 +65,7 @@ func (o *Outbox) startDeviceJob(c *chain, signer *accountSigner, start int) {
 			}
 			if latest := signatureTime.Load(); latest != nil {
 				c.keyOutage, startTime = keyOutage{}, *latest
+				c.clearKeyFailure()
 			}
 			switch {
 			case o.ctx.Err() != nil:
@@ -83,7 +84,7 @@ func (o *Outbox) startKeyJob(c *chain) {
 		return
 	}
 	c.hasDeviceJob = true
-	query, node := newAccountQuery(c), o.node
+	query, node, hadFailure := newAccountQuery(c), o.node, c.failure != nil
 	o.goroutines.Go(func() {
 		reportProgress, release := o.keyJobs.acquirePermit(o.ctx)
 		_, err := sdk.Call(o.ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
@@ -101,6 +102,8 @@ func (o *Outbox) startKeyJob(c *chain) {
 				o.warnings.addRetry(err)
 				o.resetCheck(c)
 				o.blockChain(c)
+			case query.keyError != nil && hadFailure && c.failure == nil:
+				o.scheduleChain(c) // A caller has retried during the search, and may have supplied the key first.
 			default:
 				// A refusal by the previous node is no reason to leave the current one.
 				query.isAnswered, query.needsKey = true, query.needsKey && o.node == node

@@ -81,6 +81,8 @@ type admission struct {
 	// hasQueued is set if a payment has no final result.
 	hasQueued bool
 	refusals  PaymentErrors
+	// knownCount counts the payments that are queued or finalized already, and not refused.
+	knownCount int
 	// digests has the indices of finalized payments whose records take their digest.
 	digests []int
 	// matchIndices has those among them whose digest is stored in a match record instead.
@@ -121,6 +123,9 @@ func (a *admission) admitPayments(ctx context.Context) error {
 		}
 	}
 	if err == nil && len(a.refusals) > 0 {
+		if last := a.refusals[len(a.refusals)-1]; a.knownCount > 0 && !a.isKnownOnly {
+			last.Cause = fmt.Errorf("%w; %d other payments of this batch were accepted earlier, so a corrected batch must keep their UETRs, or the identifiers from which those derive", last.Cause, a.knownCount)
+		}
 		return a.refusals
 	}
 	if err == nil && a.isBlockedByGap() {
@@ -141,7 +146,7 @@ func (a *admission) admitPayments(ctx context.Context) error {
 // decideBatch runs on the loop. It either finds needs, or refuses the batch, or accepts it.
 func (a *admission) decideBatch() error {
 	a.needsOwners, a.staleMembers, a.missingKeys, a.refusals, a.digests = false, nil, nil, nil, nil
-	a.isNew, a.hasQueued = make([]bool, len(a.batch)), false
+	a.isNew, a.hasQueued, a.knownCount = make([]bool, len(a.batch)), false, 0
 	a.tagKeys.requestedKeys, a.matchIndices = nil, nil
 	firstIndexByUETR := make(map[UETR]int32, len(a.batch))
 	for index := range a.batch {
@@ -157,9 +162,9 @@ func (a *admission) decideBatch() error {
 		if first := a.batch[firstIndex]; !first.hasSameTerms(payment) || first.Digest != payment.Digest {
 			a.refusals.addError(index, payment, describeConflict(payment, first))
 		} else if a.isNew[firstIndex] {
-			a.checkExpiry(index, &entry{Payment: first})
+			a.checkExpiry(index, first)
 		} else if queued := a.store.queue[payment.UETR]; queued != nil {
-			a.checkExpiry(index, queued)
+			a.checkExpiry(index, queued.Payment)
 		}
 		if a.results != nil {
 			a.setResult(index, a.results[firstIndex].TransferStatus, false)
@@ -185,23 +190,27 @@ func describeConflict(payment, first Payment) error {
 	return fmt.Errorf("%w, with sender=%d recipient=%d amount=%d minor units", ErrConflict, first.Sender, first.Recipient, first.Amount)
 }
 
-// checkExpiry refuses a payment that would expire before queued, or before the foreign transfer that stands for it.
-func (a *admission) checkExpiry(index int, queued *entry) {
+// checkExpiry refuses a payment that would expire before queued.
+func (a *admission) checkExpiry(index int, queued Payment) {
 	payment := a.batch[index]
-	if err := cmp.Or(compareExpiry(payment, queued.Payment), queued.checkForeignExpiry(payment)); err != nil {
-		a.refusals.addError(index, payment, err)
+	if err := compareExpiry(payment, queued); err != nil {
+		a.refusals.addError(index, payment, fmt.Errorf("%w, %w", ErrConflict, err))
 	}
 }
 
 // checkForeignExpiry is compareExpiry for another outbox's transfer, if e is attached to one that has no final result.
+// Its error is not ErrConflict: e is stored, as is the rest of its batch, and is sent if that transfer is lost.
 func (e *entry) checkForeignExpiry(payment Payment) error {
 	if e.stage == StageFinalized || e.isConflict || e.link == nil || !e.link.isForeign() {
 		return nil
 	}
-	return compareExpiry(payment, *e.link.foreign)
+	if err := compareExpiry(payment, *e.link.foreign); err != nil {
+		return fmt.Errorf("the payment is queued, but another outbox has sent its UETR %w; wait for its final result", err)
+	}
+	return nil
 }
 
-// compareExpiry returns ErrConflict if payment would expire before first, which has no final result, and whose expiry cannot change.
+// compareExpiry fails if payment would expire before first, which has no final result, and whose expiry cannot change.
 // A later expiry is accepted, because first settles within it too, and a caller may compute one for each retry.
 func compareExpiry(payment, first Payment) error {
 	if !payment.hasTimeLimit() || first.hasTimeLimit() && first.ExpirySlot <= payment.ExpirySlot {
@@ -211,7 +220,7 @@ func compareExpiry(payment, first Payment) error {
 	if first.hasTimeLimit() {
 		limit = fmt.Sprintf("expiry_slot=%d", first.ExpirySlot)
 	}
-	return fmt.Errorf("%w, with the same accounts and amount but %s; it may still settle, also after slot=%d", ErrConflict, limit, payment.ExpirySlot)
+	return fmt.Errorf("with the same accounts and amount but %s; it may still settle, also after slot=%d", limit, payment.ExpirySlot)
 }
 
 func (a *admission) decidePayment(index int) error {
@@ -284,7 +293,10 @@ func (a *admission) decideKnownPayment(index int, known Result) error {
 		return nil
 	}
 	if !known.Finalized {
-		a.checkExpiry(index, a.store.queue[payment.UETR])
+		a.checkExpiry(index, known.Payment)
+	}
+	if known.Finalized || compareExpiry(payment, known.Payment) == nil {
+		a.knownCount++
 	}
 	if isFirstDigest && (isConfirmed || a.isKnownOnly) {
 		known.Digest = payment.Digest
@@ -415,6 +427,9 @@ func (a *admission) storeSenders() {
 			continue
 		}
 		a.signers[sender] = query.signer
+		if c := a.chains[sender]; c != nil && errors.Is(c.failure, sdk.ErrKeyNotFound) {
+			c.clearKeyFailure()
+		}
 		owner, _ := a.findOwner(sender)
 		account := a.store.findAccount(sender)
 		stored := account

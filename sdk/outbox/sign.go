@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -113,6 +114,17 @@ func (k *keyOutage) addFailure(attemptedAt time.Time, cause error) {
 	}
 }
 
+// signingError is a chain.failure that ends with the key's next signature.
+type signingError struct{ error }
+
+func (e signingError) Unwrap() error { return e.error }
+
+func (c *chain) clearKeyFailure() {
+	if _, isSigningError := errors.AsType[signingError](c.failure); isSigningError {
+		c.failure = nil
+	}
+}
+
 // handleSignError retries later: a device may fail for a while. Only a service's callers get the
 // error, since they can turn to another. A command would exit, and leave its payments unsent.
 func (o *Outbox) handleSignError(c *chain, attemptedAt time.Time, cause error) {
@@ -120,7 +132,7 @@ func (o *Outbox) handleSignError(c *chain, attemptedAt time.Time, cause error) {
 	o.warnings.addWarning("retrying after a failure to sign", cause)
 	c.keyOutage.addFailure(attemptedAt, cause)
 	if o.options.DeliverAll && c.keyOutage.failure != nil {
-		c.failure = cause
+		c.failure = signingError{cause}
 	}
 	delete(o.signers, c.account.Index)
 	o.blockChain(c)

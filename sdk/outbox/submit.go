@@ -139,6 +139,7 @@ func (o *Outbox) submitBatch(ctx context.Context, client *sdk.Client, b batch) (
 		}
 		for _, item := range b.items {
 			item.link.isSigned, item.chain.keyOutage = true, keyOutage{}
+			item.chain.clearKeyFailure()
 			if err != nil && !errors.Is(err, sdk.ErrRateLimited) {
 				o.resetCheck(item.chain)
 			}
