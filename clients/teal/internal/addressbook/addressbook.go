@@ -48,8 +48,9 @@ type Book struct {
 	ownKey    types.EdKey
 	ownMember uint64
 
-	mutex    sync.Mutex
-	entries  map[wire.PeerID]*Entry
+	mutex sync.Mutex
+	// entries has for each node either its confirmed entry, or one from each reporter by ascending reporter.
+	entries  map[wire.PeerID][]*Entry
 	sequence uint64
 	// version rises with each change of the contents.
 	version uint64
@@ -57,7 +58,7 @@ type Book struct {
 
 // New returns a book with the saved entries.
 func New(ownKey types.EdKey, ownMember uint64, saved Saved) *Book {
-	b := &Book{ownKey: ownKey, ownMember: ownMember, entries: map[wire.PeerID]*Entry{}}
+	b := &Book{ownKey: ownKey, ownMember: ownMember, entries: map[wire.PeerID][]*Entry{}}
 	for _, entry := range saved.Confirmed {
 		b.confirmEntry(entry)
 	}
@@ -71,21 +72,37 @@ func (b *Book) isUsable(entry *wire.PeerEntry) bool {
 
 // putEntry stores an entry and reports whether that changed the contents.
 func (b *Book) putEntry(entry wire.PeerEntry, isConfirmed bool, reporter uint64) bool {
-	old := b.entries[entry.GetID()]
 	b.sequence++
-	b.entries[entry.GetID()] = &Entry{entry, isConfirmed, reporter, b.sequence, sha256.Sum256(slices.Concat(b.ownKey[:], entry.PublicKey[:]))}
-	if old != nil && old.IsConfirmed == isConfirmed && reflect.DeepEqual(old.PeerEntry, entry) {
-		return false
+	added := &Entry{entry, isConfirmed, reporter, b.sequence, sha256.Sum256(slices.Concat(b.ownKey[:], entry.PublicKey[:]))}
+	reports, hasChanged := []*Entry{added}, true
+	for _, old := range b.entries[entry.GetID()] {
+		if !isConfirmed && old.reporter != reporter {
+			reports = append(reports, old)
+		} else if old.IsConfirmed == isConfirmed && reflect.DeepEqual(old.PeerEntry, entry) {
+			hasChanged = false
+		}
 	}
-	b.version++
-	return true
+	slices.SortFunc(reports, func(a, b *Entry) int { return cmp.Compare(a.reporter, b.reporter) })
+	b.entries[entry.GetID()] = reports
+	if hasChanged {
+		b.version++
+	}
+	return hasChanged
+}
+
+func (b *Book) deleteEntry(entry *Entry) {
+	id := entry.GetID()
+	b.entries[id] = slices.DeleteFunc(b.entries[id], func(other *Entry) bool { return other == entry })
+	if len(b.entries[id]) == 0 {
+		delete(b.entries, id)
+	}
 }
 
 // AddFromHello confirms the entry of an authenticated node, whatever the book had for its key.
 func (b *Book) AddFromHello(entry wire.PeerEntry) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	maps.DeleteFunc(b.entries, func(id wire.PeerID, _ *Entry) bool { return id.Key == entry.PublicKey && id.Member != entry.Member })
+	maps.DeleteFunc(b.entries, func(id wire.PeerID, _ []*Entry) bool { return id.Key == entry.PublicKey && id.Member != entry.Member })
 	b.confirmEntry(entry)
 }
 
@@ -113,7 +130,7 @@ func (b *Book) confirmEntry(entry wire.PeerEntry) {
 		limit = maxOwnConfirmed
 	}
 	if siblings := b.selectEntries(func(other *Entry) bool { return other.IsConfirmed && other.Member == entry.Member }); len(siblings) > limit {
-		delete(b.entries, slices.MinFunc(siblings, func(a, b *Entry) int { return cmp.Compare(a.sequence, b.sequence) }).GetID())
+		b.deleteEntry(slices.MinFunc(siblings, func(a, b *Entry) int { return cmp.Compare(a.sequence, b.sequence) }))
 	}
 }
 
@@ -122,7 +139,7 @@ func (b *Book) AddUnconfirmed(reporter uint64, entries []wire.PeerEntry) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, entry := range entries {
-		if old := b.entries[entry.GetID()]; b.isUsable(&entry) && (old == nil || !old.IsConfirmed && !reflect.DeepEqual(old.PeerEntry, entry)) {
+		if old := b.entries[entry.GetID()]; b.isUsable(&entry) && (len(old) == 0 || !old[0].IsConfirmed) {
 			b.putEntry(entry, false, reporter)
 		}
 	}
@@ -138,16 +155,18 @@ func (b *Book) AddUnconfirmed(reporter uint64, entries []wire.PeerEntry) {
 				largest = uint64(other)
 			}
 		}
-		delete(b.entries, byReporter[largest][0].GetID())
+		b.deleteEntry(byReporter[largest][0])
 		byReporter[largest] = byReporter[largest][1:]
 	}
 }
 
 // selectEntries returns the selected entries in random order.
 func (b *Book) selectEntries(isSelected func(*Entry) bool) (selected []*Entry) {
-	for _, entry := range b.entries {
-		if isSelected(entry) {
-			selected = append(selected, entry)
+	for _, reports := range b.entries {
+		for _, entry := range reports {
+			if isSelected(entry) {
+				selected = append(selected, entry)
+			}
 		}
 	}
 	rand.Shuffle(len(selected), func(i, j int) { selected[i], selected[j] = selected[j], selected[i] })
@@ -161,19 +180,49 @@ func (b *Book) ListEntries() []*Entry {
 	return b.selectEntries(func(*Entry) bool { return true })
 }
 
-// ListLinkCandidates returns each member's entries in the order of GRID-LINK-1.
+// ListLinkCandidates returns one entry for each node of each member, in the order of GRID-LINK-1.
 func (b *Book) ListLinkCandidates() map[uint64][]*Entry {
-	entries := b.ListEntries()
-	slices.SortFunc(entries, func(a, b *Entry) int { return bytes.Compare(a.linkOrder[:], b.linkOrder[:]) })
-	candidates := map[uint64][]*Entry{}
-	for _, isConfirmed := range []bool{true, false} {
-		for _, entry := range entries {
-			if entry.IsConfirmed == isConfirmed && len(entry.DirectAddress) > 0 {
-				candidates[entry.Member] = append(candidates[entry.Member], entry)
-			}
+	entries := slices.DeleteFunc(b.ListEntries(), func(entry *Entry) bool { return len(entry.DirectAddress) == 0 })
+	slices.SortFunc(entries, func(a, b *Entry) int {
+		return cmp.Or(bytes.Compare(a.linkOrder[:], b.linkOrder[:]), cmp.Compare(a.reporter, b.reporter))
+	})
+	// Rank 0 has the confirmed entries, and rank n each reporter's nth entry of each member.
+	var ranks [maxFromReporter + 1][]*Entry
+	reportCounts := map[[2]uint64]int{}
+	for _, entry := range entries {
+		rank := 0
+		if key := [2]uint64{entry.reporter, entry.Member}; !entry.IsConfirmed {
+			reportCounts[key]++
+			rank = reportCounts[key]
+		}
+		ranks[rank] = append(ranks[rank], entry)
+	}
+	candidates, isListed := map[uint64][]*Entry{}, map[wire.PeerID]bool{}
+	for _, entry := range slices.Concat(ranks[:]...) {
+		if !isListed[entry.GetID()] {
+			isListed[entry.GetID()] = true
+			candidates[entry.Member] = append(candidates[entry.Member], entry)
 		}
 	}
 	return candidates
+}
+
+// SelectLinkReport returns the entry by which to dial candidate after failureCount failures. The reported
+// direct addresses rotate, so that a false one does not exclude another (NET-PEERS-1).
+func (b *Book) SelectLinkReport(candidate *Entry, failureCount int) wire.PeerEntry {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var distinct []*Entry
+	for _, report := range b.entries[candidate.GetID()] {
+		isDuplicate := slices.ContainsFunc(distinct, func(other *Entry) bool { return bytes.Equal(other.DirectAddress, report.DirectAddress) })
+		if len(report.DirectAddress) > 0 && !isDuplicate {
+			distinct = append(distinct, report)
+		}
+	}
+	if len(distinct) == 0 { // The book has replaced candidate.
+		return candidate.PeerEntry
+	}
+	return distinct[failureCount%len(distinct)].PeerEntry
 }
 
 // SampleConfirmed returns the response of REQ-PEERS-1 for a node of requester.
@@ -215,10 +264,13 @@ func (b *Book) Export() (saved Saved) {
 }
 
 // CountEntries returns the number of entries.
-func (b *Book) CountEntries() int {
+func (b *Book) CountEntries() (count int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return len(b.entries)
+	for _, reports := range b.entries {
+		count += len(reports)
+	}
+	return count
 }
 
 // Measure returns the approximate bytes of the book, and their limit.

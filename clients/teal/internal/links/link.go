@@ -128,7 +128,7 @@ func (m *Manager) createLink(other *remote, origin *grid.Origin) {
 	if m.isRateLimited(&origin.Entry) {
 		m.admittedAt[origin.Entry.Member] = time.Now()
 	}
-	other.retryAt = time.Time{}
+	other.retryAt, other.isAuthenticated = time.Time{}, true
 	other.link = &link{manager: m, remote: other, origin: origin, openedAt: time.Now()}
 	origin.Endpoint = other.link
 }
@@ -153,13 +153,25 @@ func (m *Manager) ServeLink(connection *direct.Connection, payload []byte) error
 	return m.readLink(current, connection, payload)
 }
 
-func (m *Manager) dialNode(ctx context.Context, entry wire.PeerEntry, other *remote) {
+func (m *Manager) canDial(entry *wire.PeerEntry) bool {
+	other := m.getRemote(entry.GetID())
+	return !other.hasLink() && !other.isDialing && m.checkAdmission(entry, false) == nil
+}
+
+// startDial dials entry. With checksMember, the dial fails unless the node is of entry.Member.
+func (m *Manager) startDial(ctx context.Context, entry wire.PeerEntry, checksMember bool) {
+	other := m.getRemote(entry.GetID())
+	other.isDialing = true
+	go m.dialNode(ctx, entry, other, checksMember)
+}
+
+func (m *Manager) dialNode(ctx context.Context, entry wire.PeerEntry, other *remote, checksMember bool) {
 	ctx, cancel := context.WithTimeout(ctx, max(m.slotDuration/2, minDialTimeout))
 	defer cancel()
 	connection, err := m.Port.Dial(ctx, wire.RouteNode{PublicKey: entry.PublicKey, DirectAddress: entry.DirectAddress})
 	if err == nil {
 		stopTimeout := context.AfterFunc(ctx, connection.Abort)
-		err = m.openOutbound(connection, entry.Member)
+		err = m.openOutbound(connection, entry.Member, checksMember)
 		stopTimeout()
 		if err != nil {
 			defer connection.CloseWithError(err)
@@ -175,8 +187,8 @@ func (m *Manager) dialNode(ctx context.Context, entry wire.PeerEntry, other *rem
 }
 
 // openOutbound exchanges the LinkStates of a dialled connection and starts its reader.
-func (m *Manager) openOutbound(connection *direct.Connection, member uint64) error {
-	if connection.Hello.GetMember() != member {
+func (m *Manager) openOutbound(connection *direct.Connection, member uint64, checksMember bool) error {
+	if checksMember && connection.Hello.GetMember() != member {
 		return wire.NewGoodbye(wire.ReasonNotNeeded, "this node was listed under another member")
 	}
 	if err := m.makeLink(connection); err != nil {

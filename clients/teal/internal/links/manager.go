@@ -57,6 +57,8 @@ type remote struct {
 	bannedClient string
 	link         *link
 	isDialing    bool
+	// isAuthenticated is set once a link has shown that the key is member's.
+	isAuthenticated bool
 	// failureCount is the number of consecutive failures, the last of which set retryAt.
 	failureCount         int
 	retryAt, bannedUntil time.Time
@@ -84,6 +86,8 @@ type Manager struct {
 	silentReplacedAt time.Time
 	// recovered is the latest node to which a link opened after a failure.
 	recovered *wire.PeerEntry
+	// routedNodes is indexed by the member of the route's group, so that one member cannot replace another's address.
+	routedNodes map[wire.PeerID]routedNode
 }
 
 // New returns a manager that refuses links until SetMembers.
@@ -91,7 +95,7 @@ func New(parameters Parameters) *Manager {
 	return &Manager{
 		Parameters: parameters, slotDuration: parameters.Config.GetDuration(1), wake: make(chan struct{}, 1),
 		remotes: map[wire.PeerID]*remote{}, rotations: map[uint64]int{}, selections: map[uint64]selection{},
-		acceptedAt: map[uint64][]time.Time{}, admittedAt: map[uint64]time.Time{},
+		acceptedAt: map[uint64][]time.Time{}, admittedAt: map[uint64]time.Time{}, routedNodes: map[wire.PeerID]routedNode{},
 	}
 }
 
@@ -144,6 +148,9 @@ func (m *Manager) StartSlot() *wire.PeerEntry {
 	m.isSlotStart, m.recovered = true, nil
 	maps.DeleteFunc(m.remotes, func(_ wire.PeerID, current *remote) bool {
 		return current.link == nil && !current.isDialing && !current.isBanned() && current.retryAt.Before(expiry)
+	})
+	maps.DeleteFunc(m.routedNodes, func(_ wire.PeerID, node routedNode) bool {
+		return time.Since(node.namedAt) > routeLifetimeSlots*m.slotDuration
 	})
 	m.Wake()
 	return recovered

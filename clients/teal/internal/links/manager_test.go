@@ -145,3 +145,18 @@ func TestLinkOpensBesideIdleConnections(t *testing.T) {
 	dialer.SetMembers([]uint64{1})
 	testchain.WaitUntil(t, "the link is open", func() bool { return len(dialer.listOrigins()) == 1 })
 }
+
+func TestEachReportedAddressOfAKeyIsDialled(t *testing.T) {
+	for _, faultyReporter := range []uint64{2, 4} {
+		dialer, server := startNode(t, 0, "a"), startNode(t, 1, "a", 1)
+		falseEntry := server.entry
+		falseEntry.DirectAddress = dialer.entry.DirectAddress
+		dialer.Book.AddUnconfirmed(3, []wire.PeerEntry{server.entry})
+		dialer.Book.AddUnconfirmed(faultyReporter, []wire.PeerEntry{falseEntry})
+		dialer.SetMembers([]uint64{1})
+		testchain.WaitUntil(t, "the link is open", func() bool {
+			dialer.StartSlot()
+			return len(dialer.listOrigins()) == 1
+		})
+	}
+}

@@ -73,6 +73,7 @@ func (m *Manager) maintainLinks(ctx context.Context) {
 			linksByMember[current.member] = append(linksByMember[current.member], current.link)
 		}
 	}
+	routedKeys := m.dialRoutedNodes(ctx)
 	for member, existing := range linksByMember {
 		var selected []*addressbook.Entry
 		if member == m.OwnMember || slices.Contains(m.stakedMembers, member) {
@@ -89,7 +90,7 @@ func (m *Manager) maintainLinks(ctx context.Context) {
 		if len(existing) == 0 && isSlotStart {
 			selected = append(selected, m.takeNextInRotation(member)...)
 		}
-		m.applySelection(ctx, selected, existing)
+		m.applySelection(ctx, selected, slices.DeleteFunc(existing, func(current *link) bool { return routedKeys[current.origin.Entry.PublicKey] }))
 	}
 }
 
@@ -114,9 +115,8 @@ func (m *Manager) applySelection(ctx context.Context, selected []*addressbook.En
 	for _, entry := range selected {
 		current := m.getRemote(entry.GetID())
 		hasAllLinks = hasAllLinks && current.hasLink()
-		if !current.hasLink() && !current.isDialing && m.checkAdmission(&entry.PeerEntry, false) == nil {
-			current.isDialing = true
-			go m.dialNode(ctx, entry.PeerEntry, current)
+		if m.canDial(&entry.PeerEntry) {
+			m.startDial(ctx, m.Book.SelectLinkReport(entry, current.failureCount), true)
 		}
 	}
 	for _, current := range existing {

@@ -54,6 +54,7 @@ func (idlePorts) CheckConnections(bool, int64)               {}
 func (idlePorts) Run(context.Context)                        {}
 func (idlePorts) Wake()                                      {}
 func (idlePorts) SetMembers([]uint64)                        {}
+func (idlePorts) AddRouteNodes(uint64, []wire.RouteNode)     {}
 func (idlePorts) StartSlot() *wire.PeerEntry                 { return nil }
 func (idlePorts) ServeLink(*direct.Connection, []byte) error { return nil }
 func (idlePorts) SetNodes(_, _ []wire.RouteNode)             {}

@@ -81,7 +81,7 @@ func (f *forwardingService) updateConnections(slot uint64, isSending bool) (targ
 	for _, signed := range ledger.validator.GetRoutes(slot) {
 		route := signed.Route
 		// A proposer reads its own queues.
-		others := slices.DeleteFunc(slices.Clone(route.Nodes), func(node wire.RouteNode) bool { return node.PublicKey == n.Key })
+		others := f.listOtherNodes(&route)
 		kept = append(kept, others...)
 		// The head of a halted node does not give the proposers.
 		isUpcoming := route.Slot > slot && route.Slot <= slot+2 && (route.GroupID == proposers[route.Slot-slot-1] || ledger.machine.State.IsHalted())
@@ -153,6 +153,17 @@ func (f *forwardingService) keepRoute(route *wire.SignedRoute) {
 	ledger := f.node.Ledger
 	err := ledger.validator.ValidateRoute(route, !ledger.machine.State.IsHalted(), f.node.GetTimeMs())
 	if err == nil {
-		f.forwardTransfers(false)
+		f.applyRoute(&route.Route)
 	}
+}
+
+// applyRoute opens the links and forwarding connections that an accepted route requires.
+func (f *forwardingService) applyRoute(route *wire.Route) {
+	n := f.node
+	n.Links.AddRouteNodes(n.Ledger.chain.GetHeadState().Core.Groups[route.GroupID].Member, f.listOtherNodes(route))
+	f.forwardTransfers(false)
+}
+
+func (f *forwardingService) listOtherNodes(route *wire.Route) []wire.RouteNode {
+	return slices.DeleteFunc(slices.Clone(route.Nodes), func(node wire.RouteNode) bool { return node.PublicKey == f.node.Key })
 }

@@ -102,8 +102,8 @@ func (g *GossipService) validateMessage(message any) error {
 	n := g.node
 	err := n.Ledger.validator.Validate(message, n.GetTimeMs())
 	n.exitUnlessRejection(err)
-	if _, isRoute := message.(*wire.SignedRoute); isRoute && err == nil {
-		n.forwarding.forwardTransfers(false)
+	if signed, isRoute := message.(*wire.SignedRoute); isRoute && err == nil {
+		n.forwarding.applyRoute(&signed.Route)
 	}
 	g.publishEvidence(n.Ledger.validator.TakeDiscoveredEvidence()...)
 	return err

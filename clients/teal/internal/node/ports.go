@@ -59,6 +59,7 @@ type LinkManager interface {
 	Run(ctx context.Context)
 	Wake()
 	SetMembers(stakedMembers []uint64)
+	AddRouteNodes(member uint64, nodes []wire.RouteNode)
 	StartSlot() *wire.PeerEntry
 	ServeLink(connection *direct.Connection, payload []byte) error
 }

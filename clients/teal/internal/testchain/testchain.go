@@ -220,3 +220,10 @@ func (b *Builder) SignPointVote(groupID uint64, data types.VoteData) wire.PointV
 	vote := types.Vote{Data: data, Commit: true}
 	return wire.PointVote{Vote: vote, GroupID: groupID, Signature: wire.BLSPoint(b.signAsGroup(groupID, b.Verifier.VoteDomain, &vote).Serialize())}
 }
+
+// SignRoute returns a route to nodes for the proposer of the slot after the latest block.
+func (b *Builder) SignRoute(nodes ...wire.RouteNode) *wire.SignedRoute {
+	slot := b.Block.Header.Slot + 1
+	route := wire.Route{GroupID: b.State.GetSchedule().GetProposer(b.Verifier.GenesisRoot, slot).GroupID, Slot: slot, Nodes: nodes}
+	return &wire.SignedRoute{Route: route, Signature: types.BLSSignature(b.signAsGroup(route.GroupID, b.Verifier.RouteDomain, &route).Compress())}
+}
