@@ -45,6 +45,9 @@ func (c *call) resolveID(isState bool) (*resolvedBlock, error) {
 		block.isCanonical, err = c.snapshot.IsCanonical(&block.Header)
 		block.isFinalized = block.isCanonical && c.snapshot.IsFinalized(block.Header.Slot)
 	}
+	if block.isCanonical {
+		c.canonicalRoot, c.canonicalSlot = root, block.Header.Slot
+	}
 	switch {
 	case !block.isFinalized:
 		return block, cmp.Or(c.requireReady(), err)
@@ -59,7 +62,8 @@ func (c *call) findRoot(id string, isState bool) (root types.Root, err error) {
 	case id == "genesis" || id == "finalized" && !c.snapshot.IsPinned:
 		return c.node.Network.GenesisRoot, nil
 	case id == "finalized":
-		return c.snapshot.GetFinalized().Root, nil
+		c.canonicalRoot, c.canonicalSlot = c.snapshot.GetFinalized().Root, c.snapshot.GetFinalized().Header.Slot
+		return c.canonicalRoot, nil
 	case id == "head":
 		return c.snapshot.GetHead().Root, c.requireReady()
 	case id == "justified" && isState:
@@ -85,7 +89,9 @@ func (c *call) findRoot(id string, isState bool) (root types.Root, err error) {
 	if err != nil {
 		return root, err
 	}
-	return c.snapshot.GetRootAtSlot(slot)
+	root, err = c.snapshot.GetRootAtSlot(slot)
+	c.canonicalRoot, c.canonicalSlot = root, slot
+	return root, err
 }
 
 // findStateRoot returns the root of the block with a post-state root.
@@ -247,7 +253,7 @@ func (c *call) getBlockManifest() error {
 // readBlocks calls read, which may have one whole block in memory at a time, once a core is free for it.
 func (c *call) readBlocks(read func() error) error {
 	if err := c.blockReads.Acquire(c.request.Context(), 1); err != nil {
-		return failMalformed("the request was cancelled")
+		return err
 	}
 	defer c.blockReads.Release(1)
 	return read()
@@ -423,4 +429,13 @@ func (c *call) getAnchor() error {
 		return err
 	}
 	return c.encodeSSZ(anchor)
+}
+
+// runHandler calls handle. Retention may delete the path's block between any two of its reads, which gives 410 (API-ID-1).
+func (c *call) runHandler(handle func(*call) error) error {
+	err := handle(c)
+	if !errors.Is(err, chain.ErrNotFound) || c.canonicalRoot == (types.Root{}) {
+		return err
+	}
+	return cmp.Or(c.node.GetSnapshot().CheckRetained(c.canonicalRoot, c.canonicalSlot), err)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ func (c *call) writeError(err error) {
 		response = &apiError{http.StatusNotFound, types.CodeNotFound, fmt.Sprintf("this node has nothing at path=%q", c.request.URL.Path)}
 	case errors.Is(err, history.ErrUnavailable):
 		response = &apiError{http.StatusGone, types.CodeHistoryUnavailable, err.Error()}
+	case errors.Is(err, context.Canceled): // A client that has only half-closed its connection still reads this.
+		response = &apiError{http.StatusTooManyRequests, types.CodeRateLimited, "the request was cancelled"}
 	case code != "":
 		response = &apiError{max(statusByCode[code], http.StatusBadRequest), code, err.Error()}
 	default:

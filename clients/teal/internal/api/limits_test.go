@@ -17,11 +17,12 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-func startServer(t *testing.T) *Server {
-	builder := testchain.New(t, 4, 1, 8)
+func startServer(t *testing.T) *Server { return startServerAt(t, testchain.New(t, 4, 1, 8), 0) }
+
+func startServerAt(t *testing.T, builder *testchain.Builder, clockSlot int64) *Server {
 	served, err := node.Open(t.Context(), node.Parameters{
 		Options: builder.WriteOptions(t.TempDir()), Faults: new(faults.Injector), Logger: slog.New(slog.DiscardHandler), OpenPorts: node.OpenSockets,
-		Clock: func() int64 { return builder.Verifier.GetSlotStartMs(0) }, Exit: func(err error) { panic(err) },
+		Clock: func() int64 { return builder.Verifier.GetSlotStartMs(clockSlot) }, Exit: func(err error) { panic(err) },
 	})
 	testchain.Check(t, err)
 	server, err := Listen(served)
@@ -142,4 +143,12 @@ func TestUploadsOfOtherSourcesBlockOnlyAtTheOverallBudget(t *testing.T) {
 		testchain.Check(t, holder.reserveBodyGrowth(0, largeBodyBudgetBytes))
 		expectStatus(t, server, formatUpload(2*smallBodyBytes), expected)
 	}
+}
+
+func TestRunningRequestsDoNotExcludeANewOne(t *testing.T) {
+	server := startServer(t)
+	for range maxConnections {
+		expectStatus(t, server, fmt.Sprintf(uploadHeader, maxBodyBytes)+"Expect: 100-continue\r\n\r\n", http.StatusContinue)
+	}
+	expectStatus(t, server, formatUpload(3), http.StatusOK)
 }

@@ -35,6 +35,15 @@ func (c *call) getHealth() error {
 func (c *call) getVersion() error { return c.writeData(object{"version": c.node.Client}) }
 
 func (c *call) getSyncing() error {
+	earliestSlot := c.snapshot.Store.GetEarliestSlot()
+	backfillSlot, err := c.node.GetRetentionSlot(c.snapshot)
+	if err != nil {
+		return err
+	}
+	if latest := c.node.GetSnapshot(); c.snapshot.IsReady() && !latest.IsReady() { // Readiness expired during the read.
+		c.snapshot = latest
+		return c.getSyncing()
+	}
 	nowMs, headSlot, progress := c.node.GetTimeMs(), c.snapshot.GetHead().Header.Slot, syncer.Progress{Phase: "none", Percent: 100}
 	if c.snapshot.State == syncer.StateSyncing {
 		progress = c.node.Syncer.GetProgress()
@@ -51,7 +60,7 @@ func (c *call) getSyncing() error {
 		"phase": progress.Phase, "progress_percent": jsontext.Uint(progress.Percent), "seconds_left": jsontext.Uint(progress.SecondsLeft),
 		"clock_ms": jsontext.Uint(nowMs), "peer_clock_ms": jsontext.Uint(c.node.GetPeerClockMs(nowMs)),
 		"finalized_slot": jsontext.Uint(finalizedSlot), "finalized_epoch": jsontext.Uint(c.node.Network.GetEpoch(horizon)),
-		"earliest_slot": jsontext.Uint(c.snapshot.Store.GetEarliestSlot()), "backfill_slot": jsontext.Uint(c.node.GetBackfillSlot()),
+		"earliest_slot": jsontext.Uint(earliestSlot), "backfill_slot": jsontext.Uint(backfillSlot),
 		"reached_stake": jsontext.Uint(survey.ReachedStake), "reached_age_ms": jsontext.Uint(survey.ReachedAgeMs), "total_stake": jsontext.Uint(survey.TotalStake),
 		"is_pin_unavailable": isPinUnavailable,
 	})

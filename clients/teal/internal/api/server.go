@@ -50,6 +50,9 @@ type call struct {
 	snapshot *node.Snapshot
 	// readySnapshot is the snapshot on whose readiness the answer depends, or nil.
 	readySnapshot *node.Snapshot
+	// canonicalRoot and canonicalSlot identify the path's block once it is known to be on the head's chain.
+	canonicalRoot types.Root
+	canonicalSlot uint64
 	// member is the member of the request's token, if tokens are on.
 	member   uint64
 	query    url.Values
@@ -195,7 +198,7 @@ func (s *Server) addRoute(path string, handle func(*call) error) {
 		defer c.releaseBudgets()
 		err := cmp.Or(c.admitRequest(), c.parseQuery())
 		if err == nil {
-			err = handle(c)
+			err = c.runHandler(handle)
 		}
 		if err != nil {
 			s.node.ExitOnDamage(err)

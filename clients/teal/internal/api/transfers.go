@@ -247,7 +247,7 @@ func (c *call) postTransfers() error {
 		if err := c.takeRate(len(itemErrors)); err != nil {
 			return err
 		}
-		answers, err := c.node.Transfers.SubmitTransfers(transfers)
+		answers, err := c.node.Transfers.SubmitTransfers(c.request.Context(), transfers)
 		if err != nil {
 			return err
 		}
@@ -260,7 +260,7 @@ func (c *call) getTransfer() error {
 	if err := jsontext.ParseFixed(c.request.PathValue("id"), id[:]); err != nil {
 		return failMalformed("id: %v", err)
 	}
-	answers, err := c.node.Transfers.GetStatuses([]types.TransferID{id})
+	answers, err := c.node.Transfers.GetStatuses(c.request.Context(), []types.TransferID{id})
 	if err != nil {
 		return err
 	}
@@ -297,7 +297,7 @@ func (c *call) postStatuses() error {
 		if err := cmp.Or(err, parseErr); err != nil {
 			return err
 		}
-		answers, err := c.node.Transfers.GetStatuses(ids)
+		answers, err := c.node.Transfers.GetStatuses(c.request.Context(), ids)
 		if err != nil {
 			return err
 		}

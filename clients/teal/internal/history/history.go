@@ -91,10 +91,19 @@ func (r Reader) GetRootAtSlot(slot uint64) (types.Root, error) {
 // IsCanonical reports whether a stored block is on the head's chain.
 func (r Reader) IsCanonical(header *types.BlockHeader) (bool, error) {
 	root, err := r.GetRootAtSlot(header.Slot)
-	if errors.Is(err, chain.ErrNotFound) || errors.Is(err, ErrUnavailable) {
+	if errors.Is(err, chain.ErrNotFound) {
 		return false, nil
 	}
 	return root == header.ComputeRoot(), err
+}
+
+// CheckRetained returns ErrUnavailable if the store lacks the block with root, and its slot is below the earliest slot.
+func (r Reader) CheckRetained(root types.Root, slot uint64) error {
+	if slot >= r.Store.GetEarliestSlot() {
+		return nil
+	}
+	_, err := r.Store.GetHeader(root)
+	return requireHistory(err)
 }
 
 // FindCommonAncestor returns the last of entries, an earlier view's, that is on the head's chain.
@@ -120,8 +129,13 @@ func (r Reader) GetHeaders(first, last uint64, count int) ([]types.SignedBlockHe
 	}
 	if r.IsFinalized(first) {
 		if len(headers) == 0 || headers[0].Header.Slot > first {
-			if _, err := r.FindLatestFinalized(first); err != nil {
+			previous, err := r.FindLatestFinalized(first)
+			if err != nil {
 				return nil, err
+			}
+			// The backfill may have closed a gap since headers were read.
+			if len(headers) > 0 && (previous.Header.Slot == first || headers[0].Header.Height != previous.Header.Height+1) {
+				return nil, ErrUnavailable
 			}
 		}
 		for index := 1; index < len(headers); index++ {

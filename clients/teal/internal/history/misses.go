@@ -1,8 +1,10 @@
 package history
 
 import (
+	"context"
 	"errors"
-	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
@@ -24,42 +26,46 @@ type IndexMiss struct {
 // nonceBound says that the finalized blocks before slot used exactly a sender's nonces below nonce.
 type nonceBound struct{ slot, nonce uint64 }
 
+// idleRange says that the finalized blocks from firstSlot to before endSlot have no transfer of a sender.
+type idleRange struct{ firstSlot, endSlot uint64 }
+
 // MissVerifier distinguishes missing history from a damaged sender index, which has no checksums. It reads
 // only blocks, never that index. It is safe for concurrent use.
 type MissVerifier struct {
-	scanMutex sync.Mutex // Serializes scans, so that a repeated query uses the result of the first.
-	bounds    *lru.Cache[uint64, nonceBound]
+	scanPermit *semaphore.Weighted // Serializes scans, so that a repeated query uses the result of the first.
+	bounds     *lru.Cache[uint64, nonceBound]
+	// idleRanges has the progress of cancelled scans, so that a caller with a short timeout gets its answer by retrying.
+	idleRanges *lru.Cache[uint64, idleRange]
 }
 
 // NewMissVerifier returns a verifier for one store.
 func NewMissVerifier() *MissVerifier {
-	return &MissVerifier{bounds: lru.New[uint64, nonceBound](maxNonceBounds)}
+	return &MissVerifier{
+		scanPermit: semaphore.NewWeighted(1), bounds: lru.New[uint64, nonceBound](maxNonceBounds), idleRanges: lru.New[uint64, idleRange](maxNonceBounds),
+	}
 }
 
 // VerifyMisses returns durable.ErrDamaged if a block from earliestSlot on has one of misses (NODE-STORE-3).
 // The store must have had all those blocks throughout the search.
-func (v *MissVerifier) VerifyMisses(reader Reader, earliestSlot uint64, misses []IndexMiss) error {
+func (v *MissVerifier) VerifyMisses(ctx context.Context, reader Reader, earliestSlot uint64, misses []IndexMiss) error {
 	if len(misses) > 0 && earliestSlot == 0 {
 		return NewIndexError(misses[0].Position)
 	}
 	if len(v.selectUnverified(reader, earliestSlot, misses)) == 0 {
 		return nil
 	}
-	v.scanMutex.Lock()
-	defer v.scanMutex.Unlock()
-	bounds := v.selectUnverified(reader, earliestSlot, misses)
-	if err := reader.lowerBounds(bounds, earliestSlot); err != nil {
+	if err := v.scanPermit.Acquire(ctx, 1); err != nil {
 		return err
 	}
+	defer v.scanPermit.Release(1)
+	bounds := v.selectUnverified(reader, earliestSlot, misses)
+	err := v.lowerBounds(ctx, reader, bounds, earliestSlot)
 	for _, miss := range misses {
 		if bound, found := bounds[miss.Sender]; found && miss.Nonce >= bound.nonce {
 			return NewIndexError(miss.Position)
 		}
 	}
-	for sender, bound := range bounds {
-		v.bounds.Put(sender, bound)
-	}
-	return nil
+	return err
 }
 
 // selectUnverified returns a bound for each sender with a miss that is not known to precede earliestSlot.
@@ -78,38 +84,54 @@ func (v *MissVerifier) selectUnverified(reader Reader, earliestSlot uint64, miss
 }
 
 // lowerBounds moves each sender's bound down to firstSlot, or to the earliest slot if retention has passed
-// firstSlot. It reads the blocks in ascending order, for each sender up to its first transfer.
-func (r Reader) lowerBounds(bounds map[uint64]nonceBound, firstSlot uint64) error {
-	var endSlot uint64
-	pending := map[types.Position]bool{}
+// firstSlot. It caches its progress, and after an error deletes the bounds that it has not finished.
+func (v *MissVerifier) lowerBounds(ctx context.Context, reader Reader, bounds map[uint64]nonceBound, firstSlot uint64) error {
+	resumeSlot, endSlot, pending := uint64(types.MaxSlot), uint64(0), map[types.Position]bool{}
 	for sender, bound := range bounds {
-		pending[types.Position{Sender: sender}], endSlot = true, max(endSlot, bound.slot)
-	}
-	for slot := firstSlot; slot < endSlot && len(pending) > 0; {
-		headers, err := r.Store.GetFinalizedHeaders(slot, endSlot-1, scanPageHeaders)
-		if err != nil {
-			return err
+		idle, found := v.idleRanges.Get(sender)
+		if !found || idle.firstSlot > firstSlot {
+			idle.endSlot = firstSlot
 		}
+		pending[types.Position{Sender: sender}], resumeSlot, endSlot = true, min(resumeSlot, idle.endSlot), max(endSlot, bound.slot)
+	}
+	nextSlot, err := reader.scanFirstTransfers(ctx, bounds, pending, max(resumeSlot, firstSlot), endSlot)
+	firstSlot = max(firstSlot, reader.Store.GetEarliestSlot())
+	for sender, bound := range bounds {
+		if err != nil && pending[types.Position{Sender: sender}] {
+			v.idleRanges.Put(sender, idleRange{firstSlot, nextSlot})
+			delete(bounds, sender)
+			continue
+		}
+		bounds[sender] = nonceBound{min(bound.slot, firstSlot), bound.nonce}
+		v.bounds.Put(sender, bounds[sender])
+	}
+	return err
+}
+
+// scanFirstTransfers reads the blocks from slot to before endSlot. At a pending sender's first transfer it sets
+// that sender's bound and removes it from pending. It returns the slot before which it has read every block.
+func (r Reader) scanFirstTransfers(ctx context.Context, bounds map[uint64]nonceBound, pending map[types.Position]bool, slot, endSlot uint64) (uint64, error) {
+	for slot < endSlot && len(pending) > 0 {
+		headers, err := r.Store.GetFinalizedHeaders(slot, endSlot-1, scanPageHeaders)
 		if len(headers) == 0 {
-			break
+			return slot, err
 		}
 		for index := 0; index < len(headers) && len(pending) > 0; index++ {
+			if err := ctx.Err(); err != nil {
+				return slot, err
+			}
 			nonces, err := r.findLowestNonces(headers[index].Header.ComputeRoot(), pending)
 			if err != nil {
-				return err
+				return slot, err
 			}
 			for sender, nonce := range nonces {
 				delete(pending, types.Position{Sender: sender})
 				bounds[sender] = nonceBound{headers[index].Header.Slot, nonce}
 			}
+			slot = headers[index].Header.Slot + 1
 		}
-		slot = headers[len(headers)-1].Header.Slot + 1
 	}
-	firstSlot = max(firstSlot, r.Store.GetEarliestSlot())
-	for sender, bound := range bounds {
-		bounds[sender] = nonceBound{min(bound.slot, firstSlot), bound.nonce}
-	}
-	return nil
+	return slot, nil
 }
 
 // findLowestNonces returns the lowest nonce in a block for each of senders, whose positions have nonce 0.

@@ -48,7 +48,7 @@ func checkMigration(t *testing.T, archivePath string) {
 		f := &fixture{builder: testchain.New(t, 1, 1, 1)}
 		testchain.Check(t, f.openNode(t, settings))
 		f.becomeReady()
-		answers, err := f.Transfers.GetStatuses(ids)
+		answers, err := f.Transfers.GetStatuses(t.Context(), ids)
 		testchain.Check(t, err)
 		head, finalized := f.GetSnapshot().GetHead(), f.GetSnapshot().GetFinalized()
 		if head.Header.Slot != 14 || finalized.Header.Slot != 12 || answers[0].Status != pool.StatusFinal || answers[1] != (pool.Answer{ID: ids[1], Status: pool.StatusPending}) {

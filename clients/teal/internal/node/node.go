@@ -137,7 +137,8 @@ type Node struct {
 	monitor        syncer.Monitor
 	expiry         atomic.Pointer[expiry]
 
-	damageLogLimiter rate.Sometimes
+	retentionJustification atomic.Pointer[justificationAtSlot]
+	damageLogLimiter       rate.Sometimes
 }
 
 // Run serves until ctx ends.

@@ -116,7 +116,7 @@ func (r responder) findLocator(locator []types.Root) (*types.BlockHeader, error)
 		} else if err != nil {
 			return nil, err
 		}
-		if isCanonical, err := r.IsCanonical(&signed.Header); isCanonical || err != nil {
+		if isCanonical, err := r.IsCanonical(&signed.Header); isCanonical || err != nil && !errors.Is(err, history.ErrUnavailable) {
 			return &signed.Header, err
 		}
 	}

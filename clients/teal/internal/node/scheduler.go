@@ -142,7 +142,10 @@ func (s *scheduler) runEpochMaintenance(snapshot *Snapshot) {
 	s.ExitOnError(s.store.SyncCheckpointStates())
 	if s.Options.RetainEpochs > 0 && snapshot.IsPinned {
 		clockSlot := uint64(max(s.GetClockSlot(), 0))
-		s.ExitOnError(s.store.PutFinalityTime(snapshot.GetFinalized().Header.Slot, clockSlot))
+		// A clock that is behind must not backdate the finalization.
+		peerSlot := uint64(max(s.Network.GetSlotAt(s.GetPeerClockMs(s.GetTimeMs())), 0))
+		latestSlot := max(clockSlot, peerSlot, snapshot.GetHead().Header.Slot, snapshot.FinalizedHorizon)
+		s.ExitOnError(s.store.PutFinalityTime(snapshot.GetFinalized().Header.Slot, latestSlot))
 		s.ExitOnError(s.pruneHistory(snapshot, clockSlot))
 		s.awaitedHorizon = clockSlot
 	}
@@ -155,8 +158,12 @@ func (s *scheduler) pruneHistory(snapshot *Snapshot, clockSlot uint64) error {
 	if s.Network.GetEpoch(confirmedSlot) < retainEpochs {
 		return nil
 	}
+	retentionSlot, err := s.GetRetentionSlot(snapshot)
+	if err != nil {
+		return err
+	}
 	expiredSlot, err := s.store.ExpireFinalityTimes(confirmedSlot - retainEpochs*s.Network.SlotsPerEpoch)
-	cutoff := min(snapshot.getRetentionSlot(retainEpochs), expiredSlot+1)
+	cutoff := min(retentionSlot, expiredSlot+1)
 	if err != nil || cutoff <= s.prunedSlot {
 		return err
 	}

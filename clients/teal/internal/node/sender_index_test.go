@@ -35,7 +35,7 @@ func newDamagedIndexFixture(t *testing.T, earliestSlot uint64, status pool.Statu
 	testchain.Check(t, errors.Join(f.store.FlushIndex(), f.store.SyncCheckpointStates(), f.store.Prune(earliestSlot)))
 	f.restartNode(t)
 	f.becomeReady()
-	answers, err := f.getStatuses(transfers)
+	answers, err := f.getStatuses(t, transfers)
 	testchain.Check(t, err)
 	if slot := f.store.GetEarliestSlot(); slot != earliestSlot || answers[0].Status != status {
 		t.Fatalf("undamaged store: earliest_slot=%d and answer=%+v, expected %d and status=%v", slot, answers[0], earliestSlot, status)
@@ -51,8 +51,8 @@ func newDamagedIndexFixture(t *testing.T, earliestSlot uint64, status pool.Statu
 	return f, transfers
 }
 
-func (f *fixture) getStatuses(transfers types.Transfers) ([]pool.Answer, error) {
-	return f.Transfers.GetStatuses(pool.NewBatch(f.Network, transfers).GetIDs())
+func (f *fixture) getStatuses(t *testing.T, transfers types.Transfers) ([]pool.Answer, error) {
+	return f.Transfers.GetStatuses(t.Context(), pool.NewBatch(f.Network, transfers).GetIDs())
 }
 
 func TestDamagedSenderIndexRowIsReported(t *testing.T) {
@@ -66,10 +66,10 @@ func TestDamagedSenderIndexRowIsReported(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, transfers := newDamagedIndexFixture(t, test.earliestSlot, test.status)
-			if answers, err := f.getStatuses(transfers); !errors.Is(err, durable.ErrDamaged) {
+			if answers, err := f.getStatuses(t, transfers); !errors.Is(err, durable.ErrDamaged) {
 				t.Fatalf("status query: answers=%+v and error=%v, expected %v", answers, err, durable.ErrDamaged)
 			}
-			if answers, err := f.Transfers.SubmitTransfers(transfers); !errors.Is(err, durable.ErrDamaged) {
+			if answers, err := f.Transfers.SubmitTransfers(t.Context(), transfers); !errors.Is(err, durable.ErrDamaged) {
 				t.Errorf("submission: answers=%+v and error=%v, expected %v", answers, err, durable.ErrDamaged)
 			}
 		})
@@ -83,7 +83,7 @@ func TestPrunedTransferIsUnavailableAndNotDamage(t *testing.T) {
 	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, transfers)))
 	f.importBlocks(t, 42, true)
 	f.becomeReady()
-	answers, err := f.getStatuses(transfers)
+	answers, err := f.getStatuses(t, transfers)
 	if err != nil || types.GetCode(answers[0].Err) != types.CodeHistoryUnavailable {
 		t.Errorf("answers=%+v and error=%v, expected code=%s", answers, err, types.CodeHistoryUnavailable)
 	}
@@ -93,7 +93,7 @@ func TestDamagedSenderIndexRowIsReportedIfTheHeadChangesDuringTheSearch(t *testi
 	f, transfers := newDamagedIndexFixture(t, 8, pool.StatusIncluded)
 	search := &inclusionSearch{ids: pool.NewBatch(f.Network, transfers).GetIDs()}
 	f.Ledger.withLock(func() { search.start(f.Ledger) })
-	testchain.Check(t, search.readBlocks(f.Transfers.missVerifier))
+	testchain.Check(t, search.readBlocks(t.Context(), f.Transfers.missVerifier))
 	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
 	var err error
 	f.Ledger.withLock(func() { _, err = search.finish(f.Ledger) })

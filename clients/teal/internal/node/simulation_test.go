@@ -281,7 +281,7 @@ func (p *process) HandleTransferBatch(peer int, batch []byte) {
 
 func (p *process) SubmitTransfer(transfer []byte, acknowledge func()) {
 	p.call(func() {
-		if answers, err := p.node.Transfers.SubmitTransfers(transfer); types.IsFatal(err) {
+		if answers, err := p.node.Transfers.SubmitTransfers(context.Background(), transfer); types.IsFatal(err) {
 			p.Host.Fail(err)
 		} else if err == nil && answers[0].Err == nil {
 			acknowledge()

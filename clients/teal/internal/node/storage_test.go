@@ -39,10 +39,10 @@ func TestQueuedTransferIsDurableBeforeItIsReported(t *testing.T) {
 	for _, query := range []string{"status", "queue"} {
 		f := newFixture(t, 1)
 		f.becomeReady()
-		answers, err := f.Transfers.acceptTransfers(f.builder.SignTransfer(types.Transfer{})[:])
+		answers, err := f.Transfers.acceptTransfers(t.Context(), f.builder.SignTransfer(types.Transfer{})[:])
 		testchain.Check(t, err)
 		if query == "status" {
-			_, err = f.Transfers.GetStatuses([]types.TransferID{answers[0].ID})
+			_, err = f.Transfers.GetStatuses(t.Context(), []types.TransferID{answers[0].ID})
 		} else {
 			_, err = f.Transfers.ReadQueue(0, 0, 1)
 		}
@@ -127,5 +127,19 @@ func TestDamagedFinalizedBlockIsUnavailableToAPeer(t *testing.T) {
 	err := newPeerHandler(f.Node).ServeRequest(wire.RequestAncestors, request, nil)
 	if cause != nil || !errors.Is(err, wire.ErrUnavailable) {
 		t.Errorf("exit cause=%v and error=%v, expected none and %v", cause, err, wire.ErrUnavailable)
+	}
+}
+
+func TestClockThatIsBrieflyBehindDoesNotShortenRetention(t *testing.T) {
+	f := newFixture(t, 1)
+	f.Options.RetainEpochs = 2
+	f.importBlocks(t, 39, false)
+	f.importBlocks(t, 6, true)
+	for slot := range int64(8) {
+		f.clockSlot.Store(slot)
+		newScheduler(f.Node).runHalfSlot()
+	}
+	if slot, err := f.store.ExpireFinalityTimes(39); slot != 0 || err != nil {
+		t.Errorf("slot=%d counts as finalized before the end of the stall (error=%v), expected 0", slot, err)
 	}
 }

@@ -170,20 +170,9 @@ func (l *Ledger) GetBackfillFloor() (uint64, bool) {
 		return pinSlot, true
 	}
 	snapshot := n.snapshot.Load()
-	return snapshot.getRetentionSlot(n.Options.RetainEpochs), snapshot.IsReady() && time.Since(snapshot.StateSince) >= n.Network.GetDuration(backfillDelaySlots)
-}
-
-// GetBackfillSlot returns the backfill_slot of API-SYNC-1.
-func (n *Node) GetBackfillSlot() uint64 {
-	return n.snapshot.Load().getRetentionSlot(n.Options.RetainEpochs)
-}
-
-// getRetentionSlot returns the retention limit of NODE-STORE-5.
-func (s *Snapshot) getRetentionSlot(retainEpochs uint64) uint64 {
-	if retainEpochs == 0 || !s.IsPinned {
-		return 0
-	}
-	return (s.FinalizedEpoch - min(s.FinalizedEpoch, retainEpochs)) * s.Config.SlotsPerEpoch
+	floor, err := n.GetRetentionSlot(snapshot)
+	n.ExitOnError(err)
+	return floor, snapshot.IsReady() && time.Since(snapshot.StateSince) >= n.Network.GetDuration(backfillDelaySlots)
 }
 
 // checkPin establishes the pin, or ends the process if the finalized chain contradicts it (SYNC-PIN-1).

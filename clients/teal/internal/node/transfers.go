@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -64,7 +65,7 @@ func (s *inclusionSearch) start(ledger *Ledger) {
 }
 
 // readBlocks fails if the sender index lacks a transfer whose block the store must have (NODE-STORE-3).
-func (s *inclusionSearch) readBlocks(verifier *history.MissVerifier) (err error) {
+func (s *inclusionSearch) readBlocks(ctx context.Context, verifier *history.MissVerifier) (err error) {
 	earliestSlot := s.snapshot.Store.GetEarliestSlot()
 	s.inclusions, err = s.snapshot.FindTransfers(s.positions)
 	if err != nil {
@@ -76,7 +77,7 @@ func (s *inclusionSearch) readBlocks(verifier *history.MissVerifier) (err error)
 			misses = append(misses, history.IndexMiss{Position: position, FinalizedNonce: s.finalizedNonces[index]})
 		}
 	}
-	return verifier.VerifyMisses(s.snapshot.Reader, max(earliestSlot, s.snapshot.Store.GetEarliestSlot()), misses)
+	return verifier.VerifyMisses(ctx, s.snapshot.Reader, max(earliestSlot, s.snapshot.Store.GetEarliestSlot()), misses)
 }
 
 // checkUnfinalizedFound fails if the sender index lacks a transfer of the unchanged head's unfinalized chain (NODE-STORE-3).
@@ -118,8 +119,8 @@ func (s *inclusionSearch) finish(ledger *Ledger) (current *pool.Chain, err error
 
 // SubmitTransfers implements the submission of transfers.md. It answers only once every accepted
 // transfer is durable (HOLD-1).
-func (t *TransferService) SubmitTransfers(transfers types.Transfers) ([]pool.Answer, error) {
-	answers, err := t.acceptTransfers(transfers)
+func (t *TransferService) SubmitTransfers(ctx context.Context, transfers types.Transfers) ([]pool.Answer, error) {
+	answers, err := t.acceptTransfers(ctx, transfers)
 	if err == nil {
 		t.node.ExitOnError(t.node.heldLog.Sync())
 	}
@@ -127,7 +128,7 @@ func (t *TransferService) SubmitTransfers(transfers types.Transfers) ([]pool.Ans
 }
 
 // acceptTransfers is SubmitTransfers without the fsync, which concurrent submissions share.
-func (t *TransferService) acceptTransfers(transfers types.Transfers) (answers []pool.Answer, err error) {
+func (t *TransferService) acceptTransfers(ctx context.Context, transfers types.Transfers) (answers []pool.Answer, err error) {
 	release := acquirePermit(t.submissionSemaphore, transfers.Len())
 	defer release()
 	ledger, batch := t.node.Ledger, pool.NewBatch(t.node.Network, transfers)
@@ -137,7 +138,7 @@ func (t *TransferService) acceptTransfers(transfers types.Transfers) (answers []
 		search.start(ledger)
 	})
 	batch.Verify()
-	if err := search.readBlocks(t.missVerifier); err != nil {
+	if err := search.readBlocks(ctx, t.missVerifier); err != nil {
 		return nil, err
 	}
 	return t.enqueueWithPredecessors(search, batch)
@@ -191,11 +192,11 @@ func (t *TransferService) enqueueBatch(search *inclusionSearch, batch *pool.Batc
 
 // GetStatuses looks up the status of each transfer id (STATUS-1). It reads the log without the Ledger's lock. If finality advances
 // meanwhile, compaction may drop a record, so the query is repeated, at last with the lock.
-func (t *TransferService) GetStatuses(ids []types.TransferID) ([]pool.Answer, error) {
+func (t *TransferService) GetStatuses(ctx context.Context, ids []types.TransferID) ([]pool.Answer, error) {
 	release := acquirePermit(t.statusSemaphore, len(ids))
 	defer release()
 	for attempt := 1; ; attempt++ {
-		answers, err := t.queryStatuses(ids, attempt == maxStatusAttempts)
+		answers, err := t.queryStatuses(ctx, ids, attempt == maxStatusAttempts)
 		if answers != nil || err != nil {
 			return answers, err
 		}
@@ -203,10 +204,10 @@ func (t *TransferService) GetStatuses(ids []types.TransferID) ([]pool.Answer, er
 }
 
 // queryStatuses returns neither answers nor an error if it must be repeated.
-func (t *TransferService) queryStatuses(ids []types.TransferID, keepsLock bool) (answers []pool.Answer, err error) {
+func (t *TransferService) queryStatuses(ctx context.Context, ids []types.TransferID, keepsLock bool) (answers []pool.Answer, err error) {
 	n, search := t.node, &inclusionSearch{ids: ids}
 	n.Ledger.withLock(func() { search.start(n.Ledger) })
-	if err := search.readBlocks(t.missVerifier); err != nil {
+	if err := search.readBlocks(ctx, t.missVerifier); err != nil {
 		return nil, err
 	}
 	var query *pool.StatusQuery

@@ -15,7 +15,7 @@ func TestOnlyLargeSubmissionWaitsForPermit(t *testing.T) {
 		results := make(chan error, 2)
 		for _, transferCount := range []int{minLargeRequestItems - 1, minLargeRequestItems} {
 			go func() {
-				_, err := service.SubmitTransfers(make(types.Transfers, transferCount*types.TransferSize))
+				_, err := service.SubmitTransfers(t.Context(), make(types.Transfers, transferCount*types.TransferSize))
 				results <- err
 			}()
 		}

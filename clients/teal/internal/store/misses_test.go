@@ -1,12 +1,14 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -31,7 +33,7 @@ func TestIndexMissIsDamageExactlyIfItsBlockIsStored(t *testing.T) {
 				if block.Header.Slot >= earliestSlot {
 					expected = durable.ErrDamaged
 				}
-				if err := verifier.VerifyMisses(f.getReader(), earliestSlot, []history.IndexMiss{miss}); !errors.Is(err, expected) {
+				if err := verifier.VerifyMisses(t.Context(), f.getReader(), earliestSlot, []history.IndexMiss{miss}); !errors.Is(err, expected) {
 					t.Fatalf("earliest_slot=%d, slot=%d, miss=%+v: error=%v, expected %v", earliestSlot, block.Header.Slot, miss, err, expected)
 				}
 			}
@@ -48,5 +50,44 @@ func TestIndexMissIsDamageExactlyIfItsBlockIsStored(t *testing.T) {
 	for index, block := range slices.Backward(blocks[:12]) {
 		testchain.Check(t, f.store.PutAncestor(blocks[index+1].Header.ComputeRoot(), block))
 		checkMisses()
+	}
+}
+
+// expiringContext is cancelled after remainingChecks calls of Err.
+type expiringContext struct {
+	context.Context
+	remainingChecks int
+}
+
+func (c *expiringContext) Err() error {
+	if c.remainingChecks == 0 {
+		return context.Canceled
+	}
+	c.remainingChecks--
+	return nil
+}
+
+func TestCancelledScanStopsAndKeepsItsProgress(t *testing.T) {
+	const earliestSlot, blocksPerAttempt, maxAttempts = 4, 4, 10
+	builder := testchain.New(t, 4, 1, 8)
+	f := newFixture(t, builder)
+	sendersBySlot := map[int][]uint64{1: {0, 1, 2}, 6: {1}, 20: {2}}
+	for slot := 1; slot <= 28; slot++ {
+		transfers := builder.SignSequence(f.random, sendersBySlot[slot]...)
+		testchain.Check(t, f.Import(builder.Extend(1, state.Candidates{Certificates: builder.Certify()}, transfers), nowMs))
+	}
+	testchain.Check(t, errors.Join(f.store.SyncCheckpointStates(), f.store.Prune(earliestSlot)))
+	for lastNonce, expected := range []error{nil, durable.ErrDamaged} {
+		var misses []history.IndexMiss
+		for _, position := range []types.Position{{Sender: 0}, {Sender: 1}, {Sender: 2, Nonce: uint64(lastNonce)}} {
+			misses = append(misses, history.IndexMiss{Position: position, FinalizedNonce: f.GetFinalizedState().GetNonce(position.Sender)})
+		}
+		verifier, err, attemptCount := history.NewMissVerifier(), context.Canceled, 0
+		for ; errors.Is(err, context.Canceled) && attemptCount < maxAttempts; attemptCount++ {
+			err = verifier.VerifyMisses(&expiringContext{t.Context(), blocksPerAttempt}, f.getReader(), earliestSlot, misses)
+		}
+		if !errors.Is(err, expected) || attemptCount == 1 {
+			t.Errorf("error=%v in attempt=%d, expected %v after several cancelled attempts", err, attemptCount, expected)
+		}
 	}
 }
