@@ -21,8 +21,9 @@ import (
 
 const (
 	// RecordSize is the size of a Record.
-	RecordSize   = types.TransferSize + 32
-	segmentBytes = 1 << 20
+	RecordSize       = types.TransferSize + 32
+	segmentBytes     = 1 << 20
+	maxBufferedBytes = segmentBytes / 4
 	// maxFilters bounds the memory of the filters. A segment without one is read for every lookup.
 	maxFilters  = 512
 	sampleCount = 8
@@ -232,6 +233,18 @@ func (l *Log) Sync() error {
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
 	return l.flush()
+}
+
+// SyncIfFull is Sync once maxBufferedBytes are waiting. A caller with an unbounded number of records calls it after
+// each, because a segment ends only between two writes, and is read as a whole.
+func (l *Log) SyncIfFull() error {
+	l.mutex.Lock()
+	isFull := len(l.buffer) >= maxBufferedBytes
+	l.mutex.Unlock()
+	if !isFull {
+		return nil
+	}
+	return l.Sync()
 }
 
 func (l *Log) flush() error {

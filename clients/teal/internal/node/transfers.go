@@ -35,12 +35,16 @@ type TransferService struct {
 }
 
 // acquirePermit waits for a permit of semaphore unless itemCount is below minLargeRequestItems.
-func acquirePermit(semaphore chan struct{}, itemCount int) (release func()) {
+func acquirePermit(ctx context.Context, semaphore chan struct{}, itemCount int) (release func(), err error) {
 	if itemCount < minLargeRequestItems {
-		return func() {}
+		return func() {}, nil
 	}
-	semaphore <- struct{}{}
-	return func() { <-semaphore }
+	select {
+	case semaphore <- struct{}{}:
+		return func() { <-semaphore }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // inclusionSearch finds the head's chain's transfers for some ids. It reads blocks without the Ledger's
@@ -129,7 +133,10 @@ func (t *TransferService) SubmitTransfers(ctx context.Context, transfers types.T
 
 // acceptTransfers is SubmitTransfers without the fsync, which concurrent submissions share.
 func (t *TransferService) acceptTransfers(ctx context.Context, transfers types.Transfers) (answers []pool.Answer, err error) {
-	release := acquirePermit(t.submissionSemaphore, transfers.Len())
+	release, err := acquirePermit(ctx, t.submissionSemaphore, transfers.Len())
+	if err != nil {
+		return nil, err
+	}
 	defer release()
 	ledger, batch := t.node.Ledger, pool.NewBatch(t.node.Network, transfers)
 	search := &inclusionSearch{ids: batch.GetIDs()}
@@ -193,7 +200,10 @@ func (t *TransferService) enqueueBatch(search *inclusionSearch, batch *pool.Batc
 // GetStatuses looks up the status of each transfer id (STATUS-1). It reads the log without the Ledger's lock. If finality advances
 // meanwhile, compaction may drop a record, so the query is repeated, at last with the lock.
 func (t *TransferService) GetStatuses(ctx context.Context, ids []types.TransferID) ([]pool.Answer, error) {
-	release := acquirePermit(t.statusSemaphore, len(ids))
+	release, err := acquirePermit(ctx, t.statusSemaphore, len(ids))
+	if err != nil {
+		return nil, err
+	}
 	defer release()
 	for attempt := 1; ; attempt++ {
 		answers, err := t.queryStatuses(ctx, ids, attempt == maxStatusAttempts)

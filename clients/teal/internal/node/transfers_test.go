@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -27,6 +30,20 @@ func TestOnlyLargeSubmissionWaitsForPermit(t *testing.T) {
 		synctest.Wait()
 		if len(results) != 2 || len(service.submissionSemaphore) != 0 {
 			t.Errorf("completed submissions=%d and held permits=%d, expected 2 and 0", len(results), len(service.submissionSemaphore))
+		}
+	})
+}
+
+func TestCancelledRequestStopsWaitingForAPermit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newFixture(t, 1).Transfers
+		service.submissionSemaphore, service.statusSemaphore = make(chan struct{}), make(chan struct{})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, submitErr := service.SubmitTransfers(ctx, make(types.Transfers, minLargeRequestItems*types.TransferSize))
+		_, statusErr := service.GetStatuses(ctx, make([]types.TransferID, minLargeRequestItems))
+		if !errors.Is(submitErr, context.DeadlineExceeded) || !errors.Is(statusErr, context.DeadlineExceeded) {
+			t.Errorf("errors=%v and %v, expected %v", submitErr, statusErr, context.DeadlineExceeded)
 		}
 	})
 }

@@ -124,6 +124,9 @@ func (p *Pool) holdPositions(positions []types.Position, source History) error {
 		inclusion := inclusions[position]
 		if held[ids[index]] == nil { // The sender's key may have changed since its block.
 			p.log.Append(&inclusion.Transfer, &types.EdKey{})
+			if err := p.log.SyncIfFull(); err != nil {
+				return err
+			}
 		}
 		p.heldPrefixes.Put(position.Sender, heldPrefix{position.Nonce + 1, inclusion.BlockSlot, inclusion.BlockRoot})
 	}

@@ -2,8 +2,12 @@ package pool
 
 import (
 	"errors"
+	"os"
 	"testing"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
+	"puddlewick.example/puddlewick/clients/teal/internal/history"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -48,6 +52,40 @@ func TestEachPredecessorIsLookedUpOnceOnABranch(t *testing.T) {
 		}
 		if f.lookupCount != 7*branchCount {
 			t.Errorf("lookups=%d on %d branches, expected 7 on each", f.lookupCount, branchCount)
+		}
+	}
+}
+
+// generatedHistory has a transfer at every position.
+type generatedHistory struct{ History }
+
+func (generatedHistory) FindTransfers(positions []types.Position) (map[types.Position]*history.Inclusion, error) {
+	inclusions := map[types.Position]*history.Inclusion{}
+	for _, position := range positions {
+		inclusions[position] = new(history.Inclusion)
+		copy(inclusions[position].Transfer[:], ssz.Encode(&types.Transfer{Sender: position.Sender, Nonce: position.Nonce}))
+	}
+	return inclusions, nil
+}
+
+// A segment is buffered and read as a whole, so its size bounds the log's memory.
+func TestSegmentSizeDoesNotGrowWithTheNumberOfPredecessors(t *testing.T) {
+	const predecessorCount, maxSegmentBytes = 50_000, 3 << 19
+	directory := t.TempDir()
+	log, err := heldlog.Open(directory)
+	testchain.Check(t, err)
+	batch, recordCount := &Batch{predecessors: map[uint64]predecessorRange{0: {endNonce: predecessorCount}}}, 0
+	testchain.Check(t, errors.Join(New(nil, log, 0).HoldPredecessors(batch, generatedHistory{}), log.Scan(func(*heldlog.Record) { recordCount++ }), log.Close()))
+	if recordCount != predecessorCount {
+		t.Errorf("records=%d, expected %d", recordCount, predecessorCount)
+	}
+	entries, err := os.ReadDir(directory)
+	testchain.Check(t, err)
+	for _, entry := range entries {
+		information, err := entry.Info()
+		testchain.Check(t, err)
+		if information.Size() > maxSegmentBytes {
+			t.Errorf("file=%s has %d bytes, expected at most %d", entry.Name(), information.Size(), maxSegmentBytes)
 		}
 	}
 }
