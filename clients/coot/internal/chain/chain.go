@@ -41,6 +41,8 @@ type View struct {
 	Sets     *proof.SetHistory
 	// ReorgCount rises whenever the head moves to a block that does not descend from it.
 	ReorgCount uint64
+	// retentionLimit changes atomically with Earliest, so that a backfill never appears to have ended before it has (API-SYNC-1).
+	retentionLimit uint64
 }
 
 // Update describes one change of the view.
@@ -184,6 +186,7 @@ func Open(options Options) (*Chain, error) {
 	})
 	c.applyEdit(func(edit *edit) {
 		edit.recordFinalizationTime()
+		edit.updateRetentionLimit()
 		edit.chooseHead()
 		edit.retryWaiting()
 		edit.restoreHighest()

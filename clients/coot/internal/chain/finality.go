@@ -154,6 +154,7 @@ func (e *edit) finalize(block *Entry, post *state.State, sourceSlot uint64, reco
 		c.index.Put(makeKey(prefixRecord, block.Header.Slot, sourceSlot), types.Encode(record))
 	}
 	e.recordFinalizationTime()
+	e.updateRetentionLimit()
 	e.Horizon = c.getHorizon(sourceSlot, record)
 	if e.Waiting != nil && c.Network.GetHorizon(&e.Waiting.Proof.Data) <= e.Horizon {
 		e.Waiting = nil

@@ -12,15 +12,25 @@ const maxPrunedBlocks = 4096
 
 // GetRetainedSlot returns the slot down to whose latest block the node backfills (API-SYNC-1).
 func (c *Chain) GetRetainedSlot(view *View) uint64 {
-	if c.options.RetainEpochs == 0 {
-		return 0
-	}
-	epoch := c.Network.GetEpoch(view.SourceSlot)
-	epoch -= min(epoch, c.options.RetainEpochs)
 	if !c.IsPinEstablished() {
-		epoch = min(epoch, c.options.Pin.Epoch)
+		return min(c.Network.GetEpoch(view.retentionLimit), c.options.Pin.Epoch) * c.Network.SlotsPerEpoch
 	}
-	return epoch * c.Network.SlotsPerEpoch
+	return view.retentionLimit
+}
+
+// updateRetentionLimit applies item 1 of NODE-STORE-5. After a stall, the limit stays at the stall's start.
+// While the backfill is above the block that decides, the earliest block replaces it, which can only give a higher limit.
+func (e *edit) updateRetentionLimit() {
+	c, epoch := e.chain, e.chain.Network.GetEpoch(e.SourceSlot)
+	if c.options.RetainEpochs == 0 {
+		return
+	}
+	firstSlot := (epoch - min(epoch, c.options.RetainEpochs)) * c.Network.SlotsPerEpoch
+	block := e.Finalized
+	if slot := max(firstSlot+c.Network.SlotsPerEpoch, e.Earliest.Header.Slot); slot < block.Header.Slot {
+		block = c.index.findAfter(slot - 1)
+	}
+	e.retentionLimit = min(firstSlot, c.Network.GetEpochStart(block.Header.JustifiedSlot))
 }
 
 // GetMissingAncestor returns the root of the next block to backfill, if there is one (SYNC-BACKFILL-1).
@@ -74,6 +84,7 @@ func (e *edit) setEarliest(entry *Entry) {
 	for ; entry != nil; entry = e.chain.index.getEntry(entry.Header.ParentRoot) {
 		e.Earliest = entry
 	}
+	e.updateRetentionLimit()
 }
 
 // recordFinalizationTime stores when the finalized block became final, in one row for each epoch of the clock (NODE-STORE-5).

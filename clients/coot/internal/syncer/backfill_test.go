@@ -121,3 +121,45 @@ func TestRecordBackfillIsRepeatedAfterAPeerUpgrade(t *testing.T) {
 	expectCovered(84+15, false)
 	expectCovered(84+16, true)
 }
+
+func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
+	for name, test := range map[string]struct {
+		stallSlots     []uint64
+		certifiedCount int
+		expectedSlot   uint64
+	}{
+		"end within the retained epochs":    {[]uint64{21, 40, 71, 72, 73, 80, 81, 90}, 3, 16},
+		"empty slots before the end":        {[]uint64{21, 40, 90}, 9, 16},
+		"end before the retained epochs":    {[]uint64{21, 40, 88, 90}, 17, 88},
+		"regular certificates from slot 21": {nil, 80, 80},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, disk, options := testchain.New(t, 1, 1), new(memstore.Store), chain.Options{RetainEpochs: 2}
+			server := network.Open(new(memstore.Store), options)
+			tip := extendChain(network, server, network.Genesis, 20)[19]
+			for _, slot := range test.stallSlots {
+				tip = network.Extend(tip, slot, types.BlockBody{})
+				network.Import(server, tip)
+			}
+			extendChain(network, server, tip, test.certifiedCount)
+			syncer, _ := newSyncerWithServer(network, server)
+			joiner := network.Open(disk, options)
+			syncer.Chain, syncer.Host = joiner, inlineHost{joiner}
+			syncer.Step(t.Context())
+			syncer.state, syncer.backfill.startAt = Ready, 1
+			for range 4 {
+				if view := joiner.GetView(); view.Earliest.Header.Slot > test.expectedSlot && view.Earliest.Header.Slot <= joiner.GetRetainedSlot(view) {
+					t.Fatalf("API-SYNC-1: the backfill ended at earliest_slot=%d, expected %d", view.Earliest.Header.Slot, test.expectedSlot)
+				}
+				if _, err := syncer.Backfill(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for _, opened := range []*chain.Chain{joiner, network.Open(disk.CopyDurable(), options)} {
+				if view := opened.GetView(); view.Earliest.Header.Slot != test.expectedSlot || opened.GetRetainedSlot(view) != test.expectedSlot {
+					t.Errorf("NODE-STORE-5: earliest_slot=%d backfill_slot=%d, expected %d", view.Earliest.Header.Slot, opened.GetRetainedSlot(view), test.expectedSlot)
+				}
+			}
+		})
+	}
+}
