@@ -64,7 +64,7 @@ const (
 // an error result does not return if the disk fails (NODE-STORE-2).
 type Store interface {
 	Table
-	// NewTableReader returns the same table, whose failed reads call fail instead of Fail.
+	// NewTableReader returns the same table, whose failed reads call fail instead of Fail, unless no further read is possible.
 	NewTableReader(fail func(error)) Table
 	// Commit atomically applies rows to the table and makes it, and all blocks appended so far, durable. Readers do not wait for it.
 	Commit(rows []Row)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/serve"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
@@ -88,5 +89,17 @@ func TestPeerRequestThatFindsDamageCausesNoExit(t *testing.T) {
 			}
 			f.chain.SetFlag("no lock is left held")
 		})
+	}
+}
+
+func TestPeerRequestThatFindsNoValidMetaPageIsFatal(t *testing.T) {
+	var fatalError, requestError error
+	// The table is never closed: bbolt keeps its locks after this failure.
+	opened, err := openTable(t.TempDir(), false, func(err error) { fatalError = err })
+	mustSucceed(t, err)
+	damageFile(t, opened.database.Path(), func(content []byte) []byte { return make([]byte, len(content)) })
+	opened.NewTableReader(func(err error) { requestError = err }).Get(commitCountKey)
+	if !errors.Is(fatalError, pagefile.ErrDamaged) || requestError != nil {
+		t.Fatalf("NODE-STORE-3: fatal_error=%v request_error=%v, expected only a fatal error", fatalError, requestError)
 	}
 }

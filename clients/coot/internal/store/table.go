@@ -27,6 +27,8 @@ type table struct {
 	watermark   *pagefile.Watermark
 	commitCount uint64
 	fail        func(error)
+	// failOperation replaces fail for an error within a transaction.
+	failOperation func(error)
 }
 
 // openTable opens the table of a directory. It creates an empty one only if isRequired is false.
@@ -43,7 +45,7 @@ func openTable(directory string, isRequired bool, fail func(error)) (opened *tab
 	} else if err != nil {
 		return nil, fmt.Errorf("open %s: %w: %w", path, err, pagefile.ErrDamaged)
 	}
-	opened = &table{database: database, fail: fail}
+	opened = &table{database: database, fail: fail, failOperation: fail}
 	opened.watermark, err = pagefile.OpenWatermark(filepath.Join(directory, watermarkName))
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
@@ -102,14 +104,19 @@ func recoverDamage(err *error) {
 }
 
 // useBucket runs an operation in a transaction of transact, which is DB.View or DB.Update.
+// A failure to begin the transaction is always fatal: bbolt panics with its locks held, so every later transaction would block.
 func (t *table) useBucket(transact func(func(*bbolt.Tx) error) error, operation func(*bbolt.Bucket) error) {
+	fail := t.fail
 	err := func() (err error) {
 		defer recoverDamage(&err)
 		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-		return transact(func(transaction *bbolt.Tx) error { return operation(transaction.Bucket(bucketName)) })
+		return transact(func(transaction *bbolt.Tx) error {
+			fail = t.failOperation
+			return operation(transaction.Bucket(bucketName))
+		})
 	}()
 	if err != nil {
-		t.fail(fmt.Errorf("%s: %w", t.database.Path(), err))
+		fail(fmt.Errorf("%s: %w", t.database.Path(), err))
 	}
 }
 
@@ -161,7 +168,7 @@ func seekPrevious(cursor *bbolt.Cursor, key []byte) (previous, stored []byte) {
 }
 
 func (t *table) NewTableReader(fail func(error)) chain.Table {
-	return &table{database: t.database, fail: fail}
+	return &table{database: t.database, fail: t.fail, failOperation: fail}
 }
 
 func (t *table) Get(key []byte) []byte {
