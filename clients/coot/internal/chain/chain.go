@@ -111,6 +111,8 @@ type Chain struct {
 	uncommittedCount   int
 	sideTip            sideTip
 	lastImportLocation uint64
+	// clockOrigin is the system time minus the monotonic time at the last edit.
+	clockOrigin time.Time
 }
 
 // Origin is what a store records about the genesis, so that a restart need not compute it.

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -9,22 +10,22 @@ import (
 // deadBranchSlots is the time without a new block after which a side branch may be deleted (NODE-STORE-4).
 const deadBranchSlots = 64
 
-// branchSweep is the clock slot of a run of PruneDeadBranches, and the location of the latest block that was imported before it.
+// branchSweep is the monotonic time of a run of PruneDeadBranches, and the location of the latest block that was imported before it.
 type branchSweep struct {
-	clockSlot int64
+	startedAt time.Duration
 	location  uint64
 }
 
 // PruneDeadBranches deletes, at most once in deadBranchSlots, the side branches without an import since it last did so.
 // The time of import counts, not the slot, so an old branch survives while it is being fetched. Call it from one goroutine.
 func (c *Chain) PruneDeadBranches() {
-	previous, clockSlot := c.lastSweep, c.Network.GetSlotAt(c.clock.Now())
-	if clockSlot < previous.clockSlot+deadBranchSlots {
+	previous, now := c.lastSweep, c.clock.Elapsed()
+	if previous.startedAt > 0 && now < previous.startedAt+c.Network.GetDuration(deadBranchSlots) {
 		return
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.lastSweep = branchSweep{clockSlot, c.lastImportLocation}
+	c.lastSweep = branchSweep{now, c.lastImportLocation}
 	if dead := c.index.listDeadBlocks(previous.location, c.GetView().Highest); len(dead) > 0 {
 		c.applyEdit(func(edit *edit) {
 			for _, root := range dead {

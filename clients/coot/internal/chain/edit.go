@@ -28,6 +28,7 @@ func (c *Chain) lockAndApplyEdit(apply func(*edit)) {
 func (c *Chain) applyEdit(apply func(*edit)) {
 	next := *c.GetView()
 	current := &edit{View: &next, chain: c, update: Update{Old: c.GetView(), New: &next, ForkSlot: math.MaxUint64}}
+	current.followClockStep()
 	apply(current)
 	current.resolveHeadState()
 	current.dropPrunedHighest()

@@ -87,6 +87,22 @@ func (e *edit) setEarliest(entry *Entry) {
 	e.updateRetentionLimit()
 }
 
+// followClockStep adds a forward step of the system clock to the stored times of finalization, which a clock that was behind has made too early.
+// A backward step changes none: a time in the future expires with the next correct one.
+func (e *edit) followClockStep() {
+	c := e.chain
+	previous := c.clockOrigin
+	c.clockOrigin = c.clock.Now().Add(-c.clock.Elapsed())
+	stepSlots := c.clockOrigin.Sub(previous) / c.Network.GetDuration(1)
+	if previous.IsZero() || stepSlots <= 0 {
+		return
+	}
+	for key, value := range c.index.scan([]byte{prefixFinalized}) {
+		c.index.Put(key, binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(value)+uint64(stepSlots)))
+		e.needsCommit = true
+	}
+}
+
 // recordFinalizationTime stores when the finalized block became final, in one row for each epoch of the clock (NODE-STORE-5).
 func (e *edit) recordFinalizationTime() {
 	c, finalizedSlot := e.chain, e.Finalized.Header.Slot

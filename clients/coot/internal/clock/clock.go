@@ -57,6 +57,9 @@ func (m *Manual) Set(now time.Time) {
 	m.elapsedMs.Add(max(0, now.UnixMilli()-m.unixMs.Swap(now.UnixMilli())))
 }
 
+// StepTo sets the system time and leaves the monotonic time unchanged.
+func (m *Manual) StepTo(now time.Time) { m.unixMs.Store(now.UnixMilli()) }
+
 // Now implements Clock.
 func (m *Manual) Now() time.Time { return time.UnixMilli(m.unixMs.Load()) }
 
