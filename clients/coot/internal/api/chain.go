@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"strconv"
@@ -251,12 +250,9 @@ func (c *call) getHeaders() error {
 			return notReadyErr
 		}
 	}
-	entries, err := c.Chain.Tree.ListBlocks(firstSlot, lastSlot, int(count))
+	entries, err := c.Chain.Tree.ListBlocksWithoutGap(firstSlot, lastSlot, int(count))
 	if err != nil {
 		return err
-	}
-	if earliestSlot := c.Chain.GetView().Earliest.Header.Slot; len(entries) > 0 && len(entries) < int(count) && entries[len(entries)-1].Header.Slot < min(earliestSlot, lastSlot) {
-		return fmt.Errorf("the blocks before slot=%d: %w", earliestSlot, chain.ErrHistoryUnavailable)
 	}
 	var list types.Headers
 	for _, entry := range entries {

@@ -103,9 +103,24 @@ func (t *Tree) GetServedCheckpoints() []*Entry {
 
 // ListBlocks returns up to limit consecutive blocks of the head's chain with slots in firstSlot..lastSlot.
 // It stops at a gap in the history, and returns ErrHistoryUnavailable if the range starts in one.
-func (t *Tree) ListBlocks(firstSlot, lastSlot uint64, limit int) (entries []*Entry, err error) {
+func (t *Tree) ListBlocks(firstSlot, lastSlot uint64, limit int) ([]*Entry, error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
+	return t.listBlocksLocked(firstSlot, lastSlot, limit)
+}
+
+// ListBlocksWithoutGap is ListBlocks that also returns ErrHistoryUnavailable if a gap ends the list early.
+func (t *Tree) ListBlocksWithoutGap(firstSlot, lastSlot uint64, limit int) ([]*Entry, error) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	entries, err := t.listBlocksLocked(firstSlot, lastSlot, limit)
+	if earliestSlot := t.GetView().Earliest.Header.Slot; len(entries) > 0 && len(entries) < limit && entries[len(entries)-1].Header.Slot < min(earliestSlot, lastSlot) {
+		return nil, fmt.Errorf("the blocks before slot=%d: %w", earliestSlot, ErrHistoryUnavailable)
+	}
+	return entries, err
+}
+
+func (t *Tree) listBlocksLocked(firstSlot, lastSlot uint64, limit int) (entries []*Entry, err error) {
 	var previous *Entry
 	for entry := range t.index.scanEntries(makeKey(prefixCanonical, firstSlot)) {
 		if previous == nil && entry.Header.Slot > firstSlot {
