@@ -105,6 +105,7 @@ func (p *Pool) appendUnsent(transfers []types.SignedTransfer, totalLimit, sender
 	for _, sender := range slices.Sorted(maps.Keys(pass.unsent)) {
 		queue, start := p.queues.lists[sender], len(items)
 		if queue == nil {
+			delete(pass.unsent, sender) // In a backlog the map is never cleared as a whole.
 			continue
 		}
 		room := senderLimit - pass.sentCounts[sender]

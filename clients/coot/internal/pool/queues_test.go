@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -22,4 +23,16 @@ func TestOverflowIsLoadedAfterQueuesBecomeStale(t *testing.T) {
 	f.pool.Maintain()
 	f.importBlock(tip, 2)
 	f.expectSelection(onDisk)
+}
+
+func TestBacklogKeepsNoEntryForASenderWithoutAQueue(t *testing.T) {
+	f := newFixture(t, 1000)
+	included := f.NewSender(1).Sign(0, 1)
+	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", 17)), append(signMany(f.NewSender(0), 16), included)...)
+	f.importBlock(f.Genesis, 1, included)
+	f.expectSubmission("pending", f.NewSender(2).Sign(0, 1))
+	f.pool.TakeUnsent(pool.ForwardingWindow{Slot: 2, IsResendDue: true})
+	if senderCount := f.pool.CountUnsentSenders(); senderCount != 2 {
+		t.Fatalf("NODE-MEMORY-1: sender_count=%d, expected the 2 with a queue", senderCount)
+	}
 }
