@@ -33,7 +33,7 @@ type database struct {
 }
 
 func openDatabase(path string) (*database, error) {
-	options := fmt.Sprintf("_locking_mode=EXCLUSIVE&_journal_mode=WAL&_synchronous=FULL&_cache_size=-%d", CacheBytes>>10)
+	options := fmt.Sprintf("_locking_mode=EXCLUSIVE&_synchronous=FULL&_cache_size=-%d", CacheBytes>>10)
 	pool, err := sql.Open("sqlite3", (&url.URL{Scheme: "file", Path: path, RawQuery: options}).String())
 	if err != nil {
 		return nil, err
@@ -44,7 +44,9 @@ func openDatabase(path string) (*database, error) {
 	}
 	// On macOS, fsync alone leaves the data in the drive's cache. After a failed fsync the write-ahead log may
 	// be only in the page cache, where no later fsync finds it, so the checkpoint writes its pages again.
-	_, err = connection.ExecContext(context.Background(), "PRAGMA fullfsync = ON; PRAGMA checkpoint_fullfsync = ON; PRAGMA wal_checkpoint(TRUNCATE)")
+	// The driver would set the journal mode before the locking mode. SQLite then maps a file for the log's index,
+	// which raises SIGBUS on a full disk.
+	_, err = connection.ExecContext(context.Background(), "PRAGMA fullfsync = ON; PRAGMA checkpoint_fullfsync = ON; PRAGMA journal_mode = WAL; PRAGMA wal_checkpoint(TRUNCATE)")
 	if err != nil {
 		return nil, errors.Join(classifyError(err), connection.Close(), pool.Close())
 	}

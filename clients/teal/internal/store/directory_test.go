@@ -24,3 +24,19 @@ func TestStartSyncsEveryFileAndDirectory(t *testing.T) {
 		t.Errorf("error=%v with a file that cannot be synced, expected %v", err, syscall.ELOOP)
 	}
 }
+
+// SQLite maps that file, and a write to the mapping on a full disk raises SIGBUS.
+func TestDatabaseHasAWriteAheadLogAndNoSharedMemoryFile(t *testing.T) {
+	directory := t.TempDir()
+	for start := range 2 {
+		opened, err := Open(directory)
+		testchain.Check(t, err)
+		testchain.Check(t, errors.Join(opened.PutSetting("test", new(true)), opened.Sync()))
+		for suffix, expected := range map[string]error{"-wal": nil, "-shm": os.ErrNotExist} {
+			if _, err := os.Stat(directory + "/" + databaseName + suffix); !errors.Is(err, expected) {
+				t.Errorf("start=%d, suffix=%s: error=%v, expected %v", start, suffix, err, expected)
+			}
+		}
+		testchain.Check(t, opened.Close())
+	}
+}
