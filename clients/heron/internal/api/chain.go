@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/http"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
@@ -180,13 +181,24 @@ func (s *Server) withState(r *request, use func(source state.Source, isFinalized
 	case block.view.Finalized.Root:
 		source = block.view.FinalizedState.GetChunks()
 	default:
-		source = s.Core.Chain.States.OpenState(block.Entry)
+		source = s.openState(block)
 		if source == nil {
 			return newError(rule.CodeNotFound, "this node does not keep the state of block %s", block.Root)
 		}
 	}
 	defer source.Close()
 	return use(source, block.isFinalized)
+}
+
+// openState returns nil if the node does not keep the post-state of block.
+func (s *Server) openState(block resolvedBlock) state.Source {
+	c := s.Core.Chain
+	source := c.States.OpenState(block.Entry)
+	if source == nil && slices.ContainsFunc(c.ListCheckpoints(block.view), func(entry *store.Entry) bool { return entry.Root == block.Root }) {
+		c.Archive.SaveCheckpoints()
+		source = c.States.OpenState(block.Entry)
+	}
+	return source
 }
 
 func (s *Server) getState(r *request) error {

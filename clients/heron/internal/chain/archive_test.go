@@ -123,3 +123,20 @@ func TestUnreadableSnapshotIsDeletedUnlessItIsTheOldest(t *testing.T) {
 		c.States.OpenState(checkpoint)
 	}
 }
+
+// REQ-CHUNKS-2: the first process ends before it has written the snapshot of slot 8.
+func TestRestartKeepsServingTheLatestCheckpointState(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+	blocks := network.Extend(network.Genesis, 12, true)
+	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
+	for _, block := range blocks {
+		fixture.Check(t, c.Import(block.Block))
+	}
+	c, err := chain.Open(c.Options, nil)
+	fixture.Check(t, err)
+	source := c.States.OpenStateForPeer(c.GetView().Checkpoint)
+	if source == nil {
+		t.Fatal("the latest checkpoint has no state after a restart")
+	}
+	fixture.Check(t, source.Close())
+}

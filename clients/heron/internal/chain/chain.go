@@ -127,6 +127,7 @@ func Open(options Options, genesisState *state.State) (*Chain, error) {
 	c.Store.Write(c.tree.putFinalizationTime)
 	// A killed process leaves writes that are visible but not durable (FC-FINAL-3).
 	c.Store.Sync()
+	c.Archive.SaveCheckpoints()
 	return c, nil
 }
 

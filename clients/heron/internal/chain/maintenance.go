@@ -43,14 +43,28 @@ func (a *Archive) CanDeferMaintenance(nodeSeed uint64) (canDefer bool) {
 func (a *Archive) MaintainStorage() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	var view *View
+	view, snapshots := a.writeMissingSnapshots()
+	a.pruneHistory(min(a.deleteExcessSnapshots(view, snapshots), a.getRetentionSlot(view), a.findExpiredSlot()))
+	a.Store.FreeOrphanedBlocks(view.Finalized.Header.Slot)
+}
+
+// SaveCheckpoints writes the snapshots that MaintainStorage has yet to write. A restart or a fork can
+// take a checkpoint's state from memory before that.
+func (a *Archive) SaveCheckpoints() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.writeMissingSnapshots()
+}
+
+// writeMissingSnapshots returns the view that it used, and all snapshots. The caller holds a.mutex.
+func (a *Archive) writeMissingSnapshots() (view *View, snapshots []store.SnapshotID) {
 	var expected []*store.Entry
 	a.Read(func(current *View) {
 		view, expected = current, a.ListCheckpoints(current)
 		headCheckpoint, _ := a.Store.FindCanonical(a.Rules.Config.EpochStart(view.Head.Header.Slot))
 		expected = append(expected, headCheckpoint)
 	})
-	snapshots := a.Store.ListSnapshots()
+	snapshots = a.Store.ListSnapshots()
 	for _, entry := range slices.Backward(expected) {
 		isBeforeAnchor := len(snapshots) > 0 && entry.Header.Slot < snapshots[len(snapshots)-1].Slot && entry.Root != view.Checkpoint.Root
 		if isBeforeAnchor || slices.Contains(snapshots, entry.GetSnapshotID()) {
@@ -65,8 +79,7 @@ func (a *Archive) MaintainStorage() {
 		snapshots = a.Store.ListSnapshots()
 	}
 	a.states.releaseSaved(snapshots)
-	a.pruneHistory(min(a.deleteExcessSnapshots(view, snapshots), a.getRetentionSlot(view), a.findExpiredSlot()))
-	a.Store.FreeOrphanedBlocks(view.Finalized.Header.Slot)
+	return view, snapshots
 }
 
 // deleteExcessSnapshots returns the slot of the oldest finalized snapshot that it keeps.
