@@ -14,4 +14,4 @@ Any read of a damaged block was fatal in coot. For a peer's request it now check
 
 ## teal
 
-Any damage that a peer's request found ended teal. A damaged finalized block now gives `unavailable` and one error an epoch. `TestDamagedFinalizedBlockIsUnavailableToAPeer` failed with the fix taken out. Damage to the block's row in the database is still fatal. Cost: the node runs on with a gap that it does not repair.
+Any damage that a peer's request found ended teal. A damaged finalized block now gives `unavailable` and one error an epoch. `TestDamagedFinalizedBlockIsUnavailableToAPeer` failed with the fix taken out. Damage to the database stayed fatal until bug 744. Cost: the node runs on with a gap that it does not repair.
