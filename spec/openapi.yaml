@@ -888,7 +888,7 @@ components:
       properties:
         data:
           type: object
-          required: [total_stake, absent_stake, absent_groups]
+          required: [total_stake, absent_stake, voted_slot, absent_groups]
           properties:
             total_stake: {$ref: '#/components/schemas/Uint64'}
             absent_stake: {$ref: '#/components/schemas/Uint64'}
