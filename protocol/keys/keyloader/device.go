@@ -1,6 +1,7 @@
 package keyloader
 
 import (
+	"context"
 	"crypto"
 	"crypto/ed25519"
 	"encoding/asn1"
@@ -91,8 +92,8 @@ func (k *deviceKey) runOperation(operation func() ([]byte, error)) ([]byte, erro
 }
 
 func (k *deviceKey) runInSession(operation func() ([]byte, error)) (result []byte, err error) {
-	k.module.resetMutex.RLock()
-	defer k.module.resetMutex.RUnlock()
+	_ = k.module.callPermits.Acquire(context.Background(), 1) // It fails only if its context ends.
+	defer k.module.callPermits.Release(1)
 	if k.session == 0 || k.generation != k.module.generation {
 		err = k.openSession()
 	}

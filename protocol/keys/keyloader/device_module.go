@@ -1,17 +1,30 @@
 package keyloader
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/pkcs11"
+	"golang.org/x/sync/semaphore"
 )
 
 // minResetInterval limits how often an absent token ends the sessions of its library's other tokens.
 const minResetInterval = time.Second
+
+const (
+	// resetTimeout bounds the wait for running calls, during which no other call starts. One of them may never return.
+	resetTimeout = time.Second
+	// resetBackoff is the time without a reset after that timeout.
+	resetBackoff = 10 * time.Second
+	// callPermitCount exceeds any number of concurrent calls.
+	callPermitCount = math.MaxInt32
+)
 
 // deviceModules maps the path of a library to its *deviceModule. A library's state belongs to the whole process.
 var deviceModules sync.Map
@@ -20,13 +33,14 @@ var deviceModules sync.Map
 type deviceModule struct {
 	*pkcs11.Ctx
 
-	// resetMutex is held for reading during every call of the library, and for writing during C_Finalize.
-	resetMutex sync.RWMutex
+	// callPermits has one permit taken during every call of the library, and all during C_Finalize.
+	callPermits      *semaphore.Weighted
+	isResetSuspended atomic.Bool
 	// generation counts the resets. A handle from an earlier one may name another key's session.
 	generation uint64
 	resetAt    time.Time
 
-	loginMutex sync.Mutex // Serializes C_Initialize and C_Login. With resetMutex, it guards the fields below.
+	loginMutex sync.Mutex // Serializes C_Initialize and C_Login. With callPermits, it guards the fields below.
 	// isOwned is false if other code of the process has initialized the library, and may have sessions.
 	isOwned bool
 	// refusals are never tried again, because a few wrong PINs lock a token.
@@ -40,6 +54,10 @@ type unreachableTokenError struct{ error }
 
 func (e unreachableTokenError) Unwrap() error { return e.error }
 
+func newDeviceModule(library *pkcs11.Ctx) *deviceModule {
+	return &deviceModule{Ctx: library, callPermits: semaphore.NewWeighted(callPermitCount), refusals: map[tokenPIN]error{}}
+}
+
 func loadModule(path string) (*deviceModule, error) {
 	resolvedPath, err := filepath.EvalSymlinks(path)
 	if err != nil {
@@ -51,15 +69,24 @@ func loadModule(path string) (*deviceModule, error) {
 		if library == nil {
 			return nil, fmt.Errorf("module-path=%q cannot be loaded, expected a PKCS#11 library", path)
 		}
-		module, _ = deviceModules.LoadOrStore(resolvedPath, &deviceModule{Ctx: library, refusals: map[tokenPIN]error{}})
+		module, _ = deviceModules.LoadOrStore(resolvedPath, newDeviceModule(library))
 	}
 	return module.(*deviceModule), nil
 }
 
 // resetLibrary ends all sessions. Some libraries look for tokens only in C_Initialize.
 func (m *deviceModule) resetLibrary() {
-	m.resetMutex.Lock()
-	defer m.resetMutex.Unlock()
+	if m.isResetSuspended.Load() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
+	defer cancel()
+	if m.callPermits.Acquire(ctx, callPermitCount) != nil {
+		m.isResetSuspended.Store(true)
+		time.AfterFunc(resetBackoff, func() { m.isResetSuspended.Store(false) })
+		return
+	}
+	defer m.callPermits.Release(callPermitCount)
 	if m.isOwned && time.Since(m.resetAt) >= minResetInterval {
 		_ = m.Finalize() // The next openSession reports a library that is still unusable.
 		m.generation++
@@ -67,7 +94,7 @@ func (m *deviceModule) resetLibrary() {
 	}
 }
 
-// openSession returns a session that is logged in. The caller holds resetMutex for reading.
+// openSession returns a session that is logged in. The caller holds one of callPermits.
 func (m *deviceModule) openSession(location *deviceLocation) (pkcs11.SessionHandle, error) {
 	m.loginMutex.Lock()
 	defer m.loginMutex.Unlock()
