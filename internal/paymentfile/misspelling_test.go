@@ -153,6 +153,27 @@ func TestSchemaInstanceAttributesHideNoReport(t *testing.T) {
 	}
 }
 
+func TestRefuseMarkersInAttributesAndChildren(t *testing.T) {
+	const refusal = "may mark a report"
+	for field, expected := range map[string]string{
+		`<Mode TstInd="true"/>`:                                         "marks a test",
+		`<Mode TstCode="T"/>`:                                           "marks a test",
+		`<Mode CpyDplct="COPY"/>`:                                       "for information only",
+		"<BizSvc><Cd>TEST</Cd></BizSvc>":                                "marks an advice or a test",
+		"<Rejected><Reason>NONE</Reason></Rejected>":                    refusal,
+		`<Cancellation Status="Approved"/>`:                             refusal,
+		"<Cancellation>Approved</Cancellation>":                         refusal,
+		"<Rejection><Status>NEW</Status></Rejection>":                   refusal,
+		`<Mode TstInd="false" TstCode="P" BizSvc="swift.cbprplus.02"/>`: "",
+		`<Rltd CpyDplct="COPY"/>`:                                       "",
+		`<Rejected value="false"/><Returned>N</Returned>`:               "",
+	} {
+		t.Run(field, func(t *testing.T) {
+			checkRefusals(t, newOptions(t), map[string]string{editPacs("<!--envelope-->", "<Header>"+field+"</Header>"): expected})
+		})
+	}
+}
+
 func TestMarkersDoNotResetEnvelopeSizeLimit(t *testing.T) {
 	for _, marker := range []string{"<CpyInd>false</CpyInd>", "<Rltd/>", "<AppHdr/>"} {
 		header := "<Header>" + strings.Repeat(strings.Repeat("x", maxElementBytes/4)+marker, 6) + "</Header>"

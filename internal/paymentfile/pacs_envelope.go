@@ -92,7 +92,7 @@ var markerChecks = map[string]func(*pacsReader, *xmlElement) error{
 	"CpyDplct": refuseCopy, "CpyInd": checkCopyIndicator,
 	"TstCode": checkTestCode, "TestCode": checkTestCode,
 	"TstInd": checkTestIndicator, "TestInd": checkTestIndicator,
-	"BizSvc":    func(_ *pacsReader, element *xmlElement) error { return checkServiceName(element.name, element.text) },
+	"BizSvc":    checkBusinessService,
 	"BizPrcgDt": (*pacsReader).readProcessingDate,
 }
 
@@ -154,6 +154,14 @@ func checkTestIndicator(_ *pacsReader, element *xmlElement) error {
 		return fmt.Errorf("%s=%.20q marks a test file, expected false", element.name, element.text)
 	}
 	return nil
+}
+
+func checkBusinessService(r *pacsReader, element *xmlElement) error {
+	err := checkServiceName("BizSvc", element.text)
+	for _, child := range element.children {
+		err = cmp.Or(err, checkBusinessService(r, child))
+	}
+	return err
 }
 
 // checkServiceName refuses a free-form code with a word that marks an advice or a test.

@@ -15,6 +15,8 @@ var (
 	// getOrderStatusPattern matches the values of such a field that a payment order may have.
 	getOrderStatusPattern = compileLazyPattern(`(?i)^(0*|false|no?|none|ok|new|created|ready|valid(ated)?|approved|authori[sz]ed|released|original|active|live|prod(uction)?)$`)
 	getReportValuePattern = compileLazyPattern(`(?i)^(rjct|reject(ed|ion)|nac?k(ed)?|refused|declined|failed|returned|reversed|reversal|recalled|cancell?(ed|ation))$`)
+	// getNegationPattern matches the values with which a field that is named like a report says that it is none.
+	getNegationPattern = compileLazyPattern(`(?i)^(0+|false|no?|none)$`)
 	// getStatusPartPattern matches the descendants and attributes of a status field that have its value.
 	getStatusPartPattern = compileLazyPattern(`(?i)^(code|cd|prtry|value|reason|rsn|(reason|rsn)[-_]?(code|cd))$`)
 )
@@ -25,6 +27,8 @@ const schemaInstanceNamespace = "http://www.w3.org/2001/XMLSchema-instance"
 type statusField struct {
 	name          string
 	hasOrderValue bool
+	// hasReportName is set for a name such as Cancellation, whose own status may well be Approved.
+	hasReportName bool
 	// otherContent describes content that marks a report unless hasOrderValue is set, such as an error's text.
 	otherContent string
 }
@@ -36,9 +40,9 @@ func (r *pacsReader) openEnvelopeField(name string, attributes []xml.Attr) (clos
 		return attribute.Name == xml.Name{Space: schemaInstanceNamespace, Local: "nil"} && !isFalse(attribute.Value)
 	})
 	if !isNil && getReportValuePattern().MatchString(name) { // An empty Rejected element is a flag.
-		field.otherContent = "element " + name
+		field.hasReportName, field.otherContent = true, "element "+name
 	}
-	if field.otherContent != "" || getStatusNamePattern().MatchString(name) {
+	if field.hasReportName || getStatusNamePattern().MatchString(name) {
 		r.statusField = field
 	}
 	for _, attribute := range attributes {
@@ -51,15 +55,27 @@ func (r *pacsReader) openEnvelopeField(name string, attributes []xml.Attr) (clos
 			closeAttribute := r.openEnvelopeField(attribute.Name.Local, nil)
 			r.checkEnvelopeField(attribute.Name.Local, attribute.Value)
 			closeAttribute()
+			if name != relatedHeaderName {
+				r.checkMarkerAttribute(attribute)
+			}
 		}
 	}
 	return func() {
 		r.statusField = parent
-		if field.hasOrderValue && parent != nil {
+		if field.hasOrderValue && parent != nil && !parent.hasReportName {
 			parent.hasOrderValue = true
 		}
 		if !field.hasOrderValue && field.otherContent != "" {
 			r.markReportField(field.otherContent)
+		}
+	}
+}
+
+func (r *pacsReader) checkMarkerAttribute(attribute xml.Attr) {
+	if check := getMarkerCheck(attribute.Name.Local); check != nil {
+		r.finishValidation()
+		if err := check(r, &xmlElement{name: attribute.Name.Local, text: strings.TrimSpace(attribute.Value)}); err != nil {
+			r.markPossibleReport(err)
 		}
 	}
 }
@@ -81,7 +97,8 @@ func (r *pacsReader) checkEnvelopeField(name, value string) {
 	case name != status.name && !getStatusPartPattern().MatchString(name):
 		status.otherContent = cmp.Or(status.otherContent, description)
 	case getOrderStatusPattern().MatchString(value):
-		status.hasOrderValue = true
+		isNegated := (name == status.name || strings.EqualFold(name, "value")) && getNegationPattern().MatchString(value)
+		status.hasOrderValue = status.hasOrderValue || !status.hasReportName || isNegated
 	default:
 		r.markReportField(description)
 	}
