@@ -9,3 +9,5 @@
 **Test.** `TestStoredFileGetsNoConflictForAnotherGatewaysExpiry` failed before, as did `TestSecondGatewayRefusesEarlierExpiry`, which now expects 503.
 
 **Cost.** Such a file is answered only at finality. Repeating it then gives 409 if its business details differ, and no results.
+
+**On real nodes.** With two gateways in a stall, the order and the file both got 409 before the fix, and the file's other payment settled. Now the order gets 503, and the file a result for each transaction.

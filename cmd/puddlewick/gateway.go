@@ -91,7 +91,7 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 	if ctx.Err() != nil {
 		return getWrongMemberError(ctx)
 	}
-	outboxOptions.Members, outboxOptions.DeliverAll = options.Members, true
+	outboxOptions.Members, outboxOptions.CheckMembers, outboxOptions.DeliverAll = options.Members, options.CheckMember, true
 	options.Nodes = outboxOptions.Nodes
 	options.Outbox, err = c.openOutboxFile(command.Context(), outboxOptions)
 	if err != nil {

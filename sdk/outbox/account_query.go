@@ -27,6 +27,8 @@ type accountQuery struct {
 	chain                *chain
 	sender, fromNonce    uint64
 	needsQueue, needsKey bool
+	// hasKeyFailed is set if publicKey did not sign. No node can refuse such a key as retired.
+	hasKeyFailed bool
 
 	isAnswered bool
 	queue      []types.SignedTransfer
@@ -39,6 +41,7 @@ func newAccountQuery(c *chain) accountQuery {
 	return accountQuery{
 		chain: c, sender: c.account.Index, fromNonce: c.getNonce(c.heldCount),
 		needsQueue: c.needsQueue, needsKey: c.needsKey, publicKey: c.account.PublicKey,
+		hasKeyFailed: !c.keyOutage.startedAt.IsZero(),
 	}
 }
 
@@ -63,7 +66,7 @@ func (o *Outbox) runQuery(ctx context.Context, client *sdk.Client, q *accountQue
 		}
 		return err
 	}
-	if !q.needsKey {
+	if !q.needsKey && !q.hasKeyFailed {
 		q.signer, q.keyError = o.findSigner(q.sender, q.publicKey)
 	}
 	if q.signer != nil {
@@ -166,6 +169,7 @@ func (o *Outbox) applyKey(q *accountQuery) {
 	case q.keyError != nil:
 		c.failure = signingError{fmt.Errorf("sign the queued payments: %w", q.keyError)}
 		o.warnings.addWarning("an account's key is missing", c.failure)
+		c.keyOutage.addFailure(time.Now(), c.failure)
 		o.blockChain(c)
 	case q.needsKey && !isRotated:
 		o.leaveRefusingNode(c, fmt.Errorf("%w for account=%d, although its key is unchanged", sdk.ErrBadSignature, q.sender))

@@ -285,7 +285,7 @@ func (a *admission) decideKnownPayment(index int, known Result) error {
 	}
 	isConflict := payment.conflictsWith(known.Payment)
 	if isCompared && known.hasTag() {
-		isConfirmed, isConflict = a.compareTag(payment, known.ExpirySlot)
+		isConfirmed, isConflict = a.compareTag(payment, known)
 	}
 	if isConflict {
 		a.refusals.addError(index, payment, describeConflict(payment, known.Payment))

@@ -33,7 +33,7 @@ func (a *admission) fetchNeeds(ctx context.Context) error {
 		if err := a.fetchTagKeys(ctx); err != nil {
 			return err
 		}
-		return a.deriveTagKeys()
+		return a.deriveTagKeys(ctx)
 	}
 	if !a.isStored && !a.isRetried {
 		return fetch()
@@ -130,7 +130,7 @@ func (a *admission) fetchKeys(ctx context.Context) error {
 			if query.keyError == nil {
 				return nil
 			}
-			_, err := sdk.Call(ctx, a.nodes, func(client *sdk.Client) (struct{}, error) { return struct{}{}, a.runQuery(ctx, client, query) })
+			err := a.fetchHeadKey(ctx, query)
 			if query.keyError != nil && !errors.Is(query.keyError, sdk.ErrKeyNotFound) {
 				return keyAccessError{errors.Join(query.keyError, err)}
 			}
@@ -141,18 +141,35 @@ func (a *admission) fetchKeys(ctx context.Context) error {
 }
 
 // deriveTagKeys completes the fetched signers, which only this call has so far.
-func (a *admission) deriveTagKeys() (err error) {
+func (a *admission) deriveTagKeys(ctx context.Context) error {
 	if !slices.ContainsFunc(a.batch, Payment.hasDigest) {
 		return nil
 	}
 	for sender, query := range a.keys {
-		if query.signer == nil || query.signer.tagKey != nil {
+		err := a.completeSigner(query.signer)
+		if err == nil {
 			continue
 		}
-		query.signer.tagKey, err = deriveTagKey(query.signer, a.nodes.GetGenesisRoot())
+		head := &accountQuery{sender: sender, needsKey: true} // The key may be a retired one.
+		if a.fetchHeadKey(ctx, head) == nil && head.signer != nil && head.publicKey != query.publicKey {
+			a.keys[sender], err = head, a.completeSigner(head.signer)
+		}
 		if err != nil {
 			return keyAccessError{fmt.Errorf("account=%d: %w", sender, err)}
 		}
 	}
 	return nil
+}
+
+// completeSigner derives the tag key of signer, which may be nil.
+func (a *admission) completeSigner(signer *accountSigner) (err error) {
+	if signer != nil && signer.tagKey == nil {
+		signer.tagKey, err = deriveTagKey(signer, a.nodes.GetGenesisRoot())
+	}
+	return err
+}
+
+func (a *admission) fetchHeadKey(ctx context.Context, query *accountQuery) error {
+	_, err := sdk.Call(ctx, a.nodes, func(client *sdk.Client) (struct{}, error) { return struct{}{}, a.runQuery(ctx, client, query) })
+	return err
 }

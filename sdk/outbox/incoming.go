@@ -18,7 +18,7 @@ const maxIncomingGaps = 64
 // readIncoming records the transfers from other members to Options.Members, up to the end of a node's finalized chain. Blocks
 // that no node has become a gap. It is apart from the outgoing transfers, because it reads every block, and payments must not wait for that.
 func (o *Outbox) readIncoming(ctx context.Context) error {
-	if len(o.options.Members) == 0 {
+	if len(o.listCheckedMembers()) == 0 {
 		return nil
 	}
 	read := func(canSkip bool) error {
@@ -124,7 +124,10 @@ func (o *Outbox) readIncomingBlocks(ctx context.Context, client *sdk.Client, fin
 		err = o.update(ctx, func() {
 			writer := recordWriter{store: o.store}
 			for position := range view.transfers {
-				writer.putRecord(view.getRecord(position))
+				// A queued payment gets its record from the outgoing read, which compares its claim and moves its tip.
+				if r := view.getRecord(position); o.store.findQueued(r.UETR, r.Sender) == nil {
+					writer.putRecord(r)
+				}
 			}
 			writer.flush()
 			var change metadata

@@ -30,8 +30,33 @@ func (o *Outbox) readChain(ctx context.Context, needsIncoming bool) error {
 	return err
 }
 
-// followOwnMembers follows the members of the sending accounts and, without Options.Members, those of the file.
+// listCheckedMembers returns Options.Members once Options.CheckMembers has passed.
+func (o *Outbox) listCheckedMembers() []uint64 {
+	if o.options.CheckMembers == nil || o.options.CheckMembers() == nil {
+		return o.options.Members
+	}
+	return nil
+}
+
+func (o *Outbox) followConfiguredMembers() {
+	for _, member := range o.listCheckedMembers() {
+		o.followMember(member)
+	}
+}
+
+// waitForMemberCheck follows Options.Members once they have passed Options.CheckMembers.
+func (o *Outbox) waitForMemberCheck() {
+	for len(o.listCheckedMembers()) == 0 {
+		if sdk.Sleep(o.ctx, sdk.PollInterval) != nil {
+			return
+		}
+	}
+	_ = o.update(o.ctx, o.followConfiguredMembers) // It fails only if the outbox has stopped.
+}
+
+// followOwnMembers follows the members of the sending accounts, and Options.Members or else those of the file.
 func (o *Outbox) followOwnMembers() {
+	o.followConfiguredMembers()
 	if len(o.options.Members) == 0 {
 		for member := range o.store.members {
 			o.followMember(member)

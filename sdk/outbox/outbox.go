@@ -48,6 +48,9 @@ type Options struct {
 	// Members are followed from Open on, and their incoming payments are recorded too.
 	// The member of a sending account is followed without being listed.
 	Members []uint64
+	// CheckMembers, unless nil, delays following Members until it returns nil, because the file keeps every member that it
+	// has followed as the bank's own. It must not block. Lookups and CheckCurrent must wait for it too.
+	CheckMembers func() error
 	// AllowHistoryGap admits new payments although every node, an own one among them, has pruned transfers of the member that
 	// the outbox has not read. It is off because another account then pays such a UETR again
 	// (journal/bug-103-pruned-uetr.md). Turn it on only if no node and no backup has that history, and the bank's own systems never repeat a UETR.
@@ -176,8 +179,10 @@ func newOutbox(path string, options Options) *Outbox {
 // initializeState is the loop's first command, before which it has read the file.
 func (o *Outbox) initializeState() error {
 	o.applyInitialState()
-	for _, member := range o.options.Members {
-		o.followMember(member)
+	o.followConfiguredMembers()
+	if len(o.options.Members) > 0 && !o.followed[o.options.Members[0]] {
+		o.followOwnMembers() // Queued payments do not wait for the check.
+		o.goroutines.Go(o.waitForMemberCheck)
 	}
 	o.uncomparedPayments = slices.Collect(maps.Values(o.store.queue))
 	return errors.Join(o.compareStoredQueue(), o.verifier.AddPin(o.store.pin))

@@ -31,6 +31,13 @@ func TestDetailsAreComparedUnderRotatedKeys(t *testing.T) {
 			f.keys = listedKeys{f.Network, []crypto.Signer{f.GetAccountKey(4), f.GetAccountKey(0)}}
 			f.RotateAccountKey(0) // The chain no longer names the second key.
 			f.finalize(f.open(f.newPath(), 0), newBatch(1))
+			third := f.openWith(f.newPath(), outbox.Options{Members: []uint64{0}})
+			f.requireNoError(third.CatchUp(f.t.Context()))
+			if err := third.BindDigests(f.t.Context(), newBatch(2)); !errors.Is(err, outbox.ErrConflict) {
+				f.t.Errorf("a match of other details gave error=%v, expected ErrConflict", err)
+			}
+			f.requireConflict(third, newBatch(2))
+			f.requireNoError(third.BindDigests(f.t.Context(), newBatch(1)))
 		})
 	}
 }

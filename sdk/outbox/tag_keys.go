@@ -1,11 +1,11 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"errors"
 	"fmt"
-	"slices"
 
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -14,76 +14,141 @@ import (
 
 // tagKeySearch is what an admission has for tags from before or after a rotation of their account's key.
 type tagKeySearch struct {
-	// requestedKeys has the stored public key of each account whose other keys the loop needs.
-	requestedKeys map[uint64]types.EdKey
-	accountKeys   map[uint64][]*tagKey
+	// requestedKeys has each account whose other keys the loop needs.
+	requestedKeys map[uint64]tagKeyRequest
+	accountKeys   map[uint64]accountTagKeys
 	// listedKeys are those of sdk.KeyLister, for any account.
 	listedKeys []*tagKey
 }
 
-// compareTag decides whether tag is that of payment's details. Both results
-// are false if no key can tell, or if it has noted a need for more keys.
-func (a *admission) compareTag(payment Payment, tag uint64) (isConfirmed, isConflict bool) {
-	accountKeys, isFetched := a.tagKeys.accountKeys[payment.Sender]
+type tagKeyRequest struct {
+	storedKey types.EdKey
+	// undecided is nil in an account's first request. In the second, it is a transfer whose tag the first did not decide.
+	undecided *sdk.TransferStatus
+}
+
+type accountTagKeys struct {
+	keys []*tagKey
+	// hasFailure is set if one of the account's keys did not sign.
+	hasFailure bool
+	// isFinal is set after the second request.
+	isFinal bool
+}
+
+func compareUnderKeys(tagKeys []*tagKey, payment Payment, tag uint64) (isConfirmed, isConflict bool) {
+	for _, key := range tagKeys {
+		computed := key.computeTag(payment)
+		if computed == tag {
+			return true, false
+		}
+		isConflict = isConflict || areTagsInConflict(computed, tag)
+	}
+	return false, isConflict
+}
+
+// compareTag decides whether the tag of known is that of payment's details. Both
+// results are false if no key can tell, or if it has noted a need for more keys.
+func (a *admission) compareTag(payment Payment, known Result) (isConfirmed, isConflict bool) {
+	account, isFetched := a.tagKeys.accountKeys[payment.Sender]
 	if key := a.findTagKey(payment.Sender); key != nil {
-		accountKeys = append([]*tagKey{key}, accountKeys...)
+		account.keys = append([]*tagKey{key}, account.keys...)
 	} else if a.keys[payment.Sender] == nil {
 		return false, false
 	}
-	for _, key := range accountKeys {
-		computed := key.computeTag(payment)
-		isConfirmed, isConflict = isConfirmed || computed == tag, isConflict || areTagsInConflict(computed, tag)
+	isConfirmed, isConflict = compareUnderKeys(account.keys, payment, known.ExpirySlot)
+	if isConfirmed || isConflict {
+		return isConfirmed, isConflict
 	}
-	switch {
-	case isConfirmed || isConflict:
-		return isConfirmed, !isConfirmed
-	case !isFetched:
-		owner, _ := a.findOwner(payment.Sender)
-		a.tagKeys.requestedKeys = setElement(a.tagKeys.requestedKeys, payment.Sender, owner.PublicKey)
-		return false, false
+	// Among thousands of listed keys, one may have a tag's 24 identifying bits by chance. A false
+	// conflict invites a second payment, but for a match the worse error is to accept other details.
+	isConfirmed, isLikelyConflict := compareUnderKeys(a.tagKeys.listedKeys, payment, known.ExpirySlot)
+	if isConfirmed || account.isFinal || isFetched && !isLikelyConflict && !account.hasFailure {
+		return isConfirmed, isLikelyConflict && a.isKnownOnly
 	}
-	// A listed key can only confirm. Among thousands, one may have a tag's 24 identifying bits by chance.
-	return slices.ContainsFunc(a.tagKeys.listedKeys, func(key *tagKey) bool { return key.computeTag(payment) == tag }), false
+	owner, _ := a.findOwner(payment.Sender)
+	request := tagKeyRequest{storedKey: owner.PublicKey}
+	if isFetched {
+		request.undecided = new(known.TransferStatus)
+	}
+	a.tagKeys.requestedKeys = setElement(a.tagKeys.requestedKeys, payment.Sender, request)
+	return false, false
 }
 
-// fetchTagKeys runs outside the loop. It finds the keys that the requested accounts had at their opening and have at the head.
+// fetchTagKeys runs outside the loop. A retired key may have been disabled, so a key's failure counts only if no other key decides.
 func (a *admission) fetchTagKeys(ctx context.Context) error {
 	search := &a.tagKeys
-	for sender, storedKey := range search.requestedKeys {
-		head, err := sdk.Call(ctx, a.nodes, func(client *sdk.Client) (types.EdKey, error) {
-			account, err := client.GetHeadAccount(ctx, sender)
-			return account.PublicKey, err
-		})
+	for sender, request := range search.requestedKeys {
+		publicKeys, err := a.listPublicKeys(ctx, sender, request)
 		if err != nil {
 			return err
 		}
-		publicKeys := []types.EdKey{storedKey, head}
-		if owners := a.verifier.GetOwners(); sender < uint64(len(owners)) {
-			publicKeys = append(publicKeys, owners[sender].PublicKey)
-		}
-		var signers []crypto.Signer
-		for _, publicKey := range publicKeys {
-			signer, err := a.getKey(sender, publicKey)
-			if err == nil {
-				signers = append(signers, signer)
-			} else if !errors.Is(err, sdk.ErrKeyNotFound) {
-				return keyAccessError{err}
-			}
-		}
-		derived, err := a.getTagKeys(signers)
-		if err != nil {
+		derived, err := a.getAccountTagKeys(sender, publicKeys)
+		if err != nil && request.undecided != nil {
 			return keyAccessError{fmt.Errorf("account=%d: %w", sender, err)}
 		}
-		search.accountKeys = setElement(search.accountKeys, sender, derived)
+		search.accountKeys = setElement(search.accountKeys, sender, accountTagKeys{keys: derived, hasFailure: err != nil, isFinal: request.undecided != nil})
 	}
-	if lister, ok := a.options.Keys.(sdk.KeyLister); ok && len(search.requestedKeys) > 0 {
+	if len(search.requestedKeys) > 0 {
 		var err error
-		search.listedKeys, err = a.getTagKeys(lister.ListKeys())
+		search.listedKeys, err = a.getTagKeys(a.listSigners())
 		if err != nil { // It may be another account's device, which must not stop this one.
 			a.warnings.addWarning("a key cannot compare business details", err)
 		}
 	}
 	return nil
+}
+
+func (o *Outbox) listSigners() []crypto.Signer {
+	if lister, ok := o.options.Keys.(sdk.KeyLister); ok {
+		return lister.ListKeys()
+	}
+	return nil
+}
+
+// listPublicKeys returns the account's stored, head and opening keys, and the listed key that signed request.undecided.
+func (o *Outbox) listPublicKeys(ctx context.Context, sender uint64, request tagKeyRequest) ([]types.EdKey, error) {
+	head, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (types.EdKey, error) {
+		account, err := client.GetHeadAccount(ctx, sender)
+		return account.PublicKey, err
+	})
+	publicKeys := []types.EdKey{request.storedKey, head}
+	if owners := o.verifier.GetOwners(); sender < uint64(len(owners)) {
+		publicKeys = append(publicKeys, owners[sender].PublicKey)
+	}
+	if err != nil || request.undecided == nil {
+		return publicKeys, err
+	}
+	block, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (sdk.Block, error) {
+		return o.verifier.GetBlock(ctx, client, request.undecided.BlockRoot)
+	})
+	if errors.Is(err, sdk.ErrHistoryUnavailable) || errors.Is(err, sdk.ErrNotFound) { // The block is pruned.
+		return publicKeys, nil
+	}
+	if err != nil || *request.undecided.Index >= uint64(len(block.Body.Transfers)) {
+		return publicKeys, err
+	}
+	signed := block.Body.Transfers[*request.undecided.Index]
+	for _, signer := range o.listSigners() {
+		if publicKey := keys.GetPublicKey(signer); types.VerifyEd(publicKey, signed.Transfer, o.nodes.GetGenesisRoot(), signed.Signature) {
+			return append(publicKeys, publicKey), nil
+		}
+	}
+	return publicKeys, nil
+}
+
+// getAccountTagKeys is getTagKeys for those of publicKeys that the bank has.
+func (o *Outbox) getAccountTagKeys(sender uint64, publicKeys []types.EdKey) (_ []*tagKey, failure error) {
+	var signers []crypto.Signer
+	for _, publicKey := range publicKeys {
+		signer, err := o.getKey(sender, publicKey)
+		if err == nil {
+			signers = append(signers, signer)
+		} else if !errors.Is(err, sdk.ErrKeyNotFound) {
+			failure = err
+		}
+	}
+	derived, err := o.getTagKeys(signers)
+	return derived, cmp.Or(failure, err)
 }
 
 // getTagKeys signs once with each key. With an error it still returns the tag keys that it could derive.
