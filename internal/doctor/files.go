@@ -115,6 +115,13 @@ func (e fileExaminer) checkCredentials(check, credentialPath string, credentials
 	for _, signed := range slices.Backward(credentials) {
 		finding := e.checkExpiry(check, renewalAdvice, credential.GetExpiryTime(signed.Credential))
 		err := credentialrules.Verify(signed, holder, uint64(e.now.UnixMilli()), e.core, e.network.GenesisRoot)
+		if err == nil && holder.Role != types.RoleAPIToken {
+			issuer := credential.Issuer{Member: signed.Credential.Member, GenesisRoot: e.network.GenesisRoot}
+			if err := issuer.CheckKey(credentialPath, holder.Subject, e.core); errors.Is(err, credential.ErrKeyRevoked) {
+				return newFinding(check, Failure, "Run `credential revoke` with this file, and replace the key (docs/operator/runbooks.md, \"A compromised key\").",
+					"%s still admits a key whose earlier credential is revoked, and cannot be renewed", credentialPath)
+			}
+		}
 		if err == nil {
 			return finding
 		}

@@ -31,11 +31,10 @@ func (e fileExaminer) examineSigner(ctx context.Context, signer *signerconfig.Fi
 		failover, process := e.examineSignerProcess(ctx, signer)
 		return append(findings, failover, process)
 	}
-	findings = append(findings, checkFailover(signer))
 	if e.network.Config.IsDevelopment {
-		return findings
+		return append(findings, checkFailover(signer))
 	}
-	return append(findings, newFinding("signer", Warning, "Set metrics-port in signer.yaml, and restart the signer.", "it has no health endpoint and no metrics"))
+	return append(findings, markFailoverUnconfirmed(checkFailover(signer)), newFinding("signer", Warning, "Set metrics-port in signer.yaml, and restart the signer.", "it has no health endpoint and no metrics"))
 }
 
 func (e fileExaminer) checkGroup(signer *signerconfig.File) Finding {
@@ -72,6 +71,15 @@ func checkFailover(signer *signerconfig.File) Finding {
 	return newFinding("failover", Passed, "", "the signer requires %d of %d clients, on %d nodes", signer.RequiredClients, clientCount, len(signer.Nodes))
 }
 
+// markFailoverUnconfirmed replaces a pass that only signer.yaml supports.
+func markFailoverUnconfirmed(failover Finding) Finding {
+	if failover.Severity != Passed {
+		return failover
+	}
+	return newFinding("failover", Warning, "Before you stop a node, check that its metric puddlewick_signer_usable_clients exceeds required-clients.",
+		"the signer does not report its usable clients, so it may have no spare one")
+}
+
 // examineSignerProcess returns the failover and signer checks, by what the running signer reports.
 func (e fileExaminer) examineSignerProcess(ctx context.Context, signer *signerconfig.File) (failover, process Finding) {
 	failover = checkFailover(signer)
@@ -88,9 +96,8 @@ func (e fileExaminer) examineSignerProcess(ctx context.Context, signer *signerco
 		failover = newFinding("failover", Warning, "Its log names each node that it cannot use. Start that node, or correct signer.yaml and restart the signer.",
 			"the signer requires %d clients and can use only %d, so it has no spare one", reported.RequiredClients, reported.UsableClients)
 	}
-	if !isIdentified && failover.Severity == Passed {
-		failover = newFinding("failover", Warning, "Before you stop a node, check that its metric puddlewick_signer_usable_clients exceeds required-clients.",
-			"the signer does not report its usable clients, so it may have no spare one")
+	if !isIdentified {
+		failover = markFailoverUnconfirmed(failover)
 	}
 	switch {
 	case reported.Status != "ok":

@@ -1,10 +1,12 @@
 package doctor
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -42,6 +45,45 @@ func TestSignerChecksUseItsOwnHealth(t *testing.T) {
 		server.Close()
 		if problems := strings.Join(listProblems(t, findings...), " "); problems != expected {
 			t.Errorf("health=%s: problems=%q, expected %q", body, problems, expected)
+		}
+	}
+}
+
+func TestFailoverDoesNotPassWithoutAHealthEndpoint(t *testing.T) {
+	directory := createDevnet(t)
+	signer, err := signerconfig.ReadFile(filepath.Join(directory.GetNodePath(1), nodeconfig.SignerFileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	signer.MetricsPort, directory.Network.Config.IsDevelopment = 0, false
+	for index := range signer.Nodes {
+		signer.Nodes[index].Member = signer.Member
+	}
+	findings := fileExaminer{network: directory.Network}.examineSigner(t.Context(), signer)
+	if problems := listProblems(t, findings...); !slices.Contains(problems, "failover:warning") {
+		t.Errorf("problems=%q, expected a failover warning", problems)
+	}
+}
+
+// Serial 77 stands for a credential of version 0.2.0.
+func TestRenewalOfARevokedCredentialFails(t *testing.T) {
+	directory := createDevnet(t)
+	keyPath, path := filepath.Join(directory.GetNodePath(0), nodeconfig.SignerKeyFileName), filepath.Join(directory.GetNodePath(0), nodeconfig.SignerCredentialFileName)
+	credentials, readErr := keys.ReadCredentialFile(path)
+	_, origin, err := directory.Network.BuildGenesis()
+	if err := errors.Join(readErr, err); err != nil {
+		t.Fatal(err)
+	}
+	current := credentials[0].Credential
+	superseded := devnet.NewIssuer(directory, current.Member).Issue(types.RoleSigner, current.Subject, 77)
+	if err := os.WriteFile(path+".superseded", fmt.Appendf(nil, "%x\n", ssz.MarshalUnchecked(superseded)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	examiner := fileExaminer{network: directory.Network, core: &origin.State.Core, isNodeReady: true, now: time.Unix(0, 0)}
+	for serial, expected := range map[uint64]Severity{76: Passed, 77: Failure} {
+		examiner.core.Revocations = []types.Revocation{{Member: current.Member, Serial: serial}}
+		if finding := examiner.checkIdentity("signer credential", types.RoleSigner, keyPath, path); finding.Severity != expected {
+			t.Errorf("revoked serial=%d: finding=%+v, expected severity=%v", serial, finding, expected)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func WaitForState(ctx context.Context, pool *sdk.Pool, state sdk.ID, isReached f
 
 // Submit submits the operation and waits until a block on the chain of tip (sdk.Head or
 // sdk.Finalized) has it. It looks for the operation itself, because another one can use its nonce.
-// Only the finalized chain decides a failure. Calling it again for an operation that is not yet finalized is safe.
+// Only the finalized chain decides a failure, except as in findOutcome. Calling it again for an operation that is not yet finalized is safe.
 // With sdk.Head, pool needs a verifier.
 func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File, tip sdk.ID) (Result, error) {
 	if err := file.CheckPossession(config); err != nil {
@@ -121,15 +121,26 @@ type searchOutcome struct {
 	isDecided bool
 	result    Result
 	failure   error
+	// hasOtherPayload is true if an operation with another effect has used the nonce.
+	hasOtherPayload bool
 }
 
 // findOutcome takes a success from the chain of tip, and a failure only from the finalized chain.
+// The exception is a revocation that has lost its nonce at the head: it is urgent, and safe to repeat.
 func (s *chainSearch) findOutcome(ctx context.Context, client *sdk.Client, tip sdk.ID) (searchOutcome, error) {
 	outcome, err := s.examineChain(ctx, client, tip)
-	if outcome.failure == nil || tip == sdk.Finalized {
+	if outcome.failure != nil && tip != sdk.Finalized {
+		outcome, err = s.examineChain(ctx, client, sdk.Finalized)
+	}
+	if err != nil || outcome.isDecided || s.operation.Kind != types.KindRevokeCredential {
 		return outcome, err
 	}
-	return s.examineChain(ctx, client, sdk.Finalized)
+	outcome, err = s.examineChain(ctx, client, sdk.Head)
+	if !outcome.hasOtherPayload {
+		return searchOutcome{}, err
+	}
+	outcome.failure = fmt.Errorf("GOV-3: another operation has nonce=%d in an unfinalized block, so this one has not revoked the credential; revoke it again", s.operation.Nonce)
+	return outcome, nil
 }
 
 func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip sdk.ID) (searchOutcome, error) {
@@ -165,7 +176,7 @@ func (s *chainSearch) examineBlock(block *types.SignedBlock) searchOutcome {
 		}
 		root := ssz.HashTreeRoot(included)
 		if included.Kind != s.operation.Kind || !bytes.Equal(included.Payload, s.operation.Payload) {
-			return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d; create this one again", root, included.Nonce, block.Header.Slot)}
+			return searchOutcome{isDecided: true, hasOtherPayload: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d; create this one again", root, included.Nonce, block.Header.Slot)}
 		}
 		if root != ssz.HashTreeRoot(s.operation) {
 			return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d and differs only in expiry_slot=%d, so this payload has taken effect; a new draft would apply it twice", root, included.Nonce, block.Header.Slot, included.ExpirySlot)}

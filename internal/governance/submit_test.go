@@ -202,7 +202,7 @@ func TestFailedRequestDoesNotHideARefusal(t *testing.T) {
 	identifiers := map[int]string{400: "insufficient_funds", 500: "internal", 503: "syncing"}
 	for _, testCase := range []struct {
 		nodeCount int
-		// statusCodes answer the submissions in order. The last one repeats.
+		// statusCodes answer the submissions in order. The last one repeats, and 0 cancels the context.
 		statusCodes              []int
 		expectedText             string
 		isTimeout, mayTakeEffect bool
@@ -211,31 +211,45 @@ func TestFailedRequestDoesNotHideARefusal(t *testing.T) {
 		{1, []int{500, 400}, "insufficient_funds", false, true},
 		{2, []int{503, 400}, "insufficient_funds", false, false},
 		{1, []int{200, 400}, "insufficient_funds", true, true},
+		{1, []int{200, 400, 0}, "insufficient_funds", false, true},
 		{1, []int{500}, "may have been submitted", true, true},
 	} {
 		chain := newTestChain()
 		chain.Network = sdktest.NewNetwork(1, testCase.nodeCount)
 		file, statusCodes := chain.newIssueFile(t), testCase.statusCodes
 		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
 			pool := chain.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
 				if request.Method != http.MethodPost {
 					return chain.RoundTrip(request)
 				}
 				statusCode := statusCodes[0]
+				if statusCode == 0 {
+					cancel()
+					return nil, ctx.Err()
+				}
 				if len(statusCodes) > 1 {
 					statusCodes = statusCodes[1:]
 				}
 				body := fmt.Sprintf(`{"code":%d,"error":%q,"data":{"root":%q}}`, statusCode, identifiers[statusCode], file.GetRoot())
 				return &http.Response{Request: request, StatusCode: statusCode, Body: io.NopCloser(strings.NewReader(body))}, nil
 			}))
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-			defer cancel()
 			_, err := Submit(ctx, pool, chain.Config, file, sdk.Finalized)
 			text := fmt.Sprint(err)
 			if !strings.Contains(text, testCase.expectedText) || errors.Is(err, context.DeadlineExceeded) != testCase.isTimeout || strings.Contains(text, "can take effect") != testCase.mayTakeEffect {
 				t.Errorf("error=%v, expected %+v", err, testCase)
 			}
 		})
+	}
+}
+
+func TestRevocationThatLosesItsNonceFailsWithoutFinality(t *testing.T) {
+	for _, tip := range []sdk.ID{sdk.Head, sdk.Finalized} {
+		chain := newTestChain()
+		file := chain.draftFile(t, types.RevokeCredential{Serial: 7}, 1000, 2)
+		_, err := chain.submitFile(t, file, tip, func(int) { chain.ApplyOperation(2, types.RevokeCredential{Serial: 8}) })
+		expectError(t, err, "revoke it again")
 	}
 }
 
