@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 )
 
-// The limits of API-LIMIT-2 and NET-TRANSPORT-1.
+// The limits of API-LIMIT-1, API-LIMIT-2 and NET-TRANSPORT-1.
 const (
+	bodyTimeout               = 30 * time.Second
 	maxAPIConnections         = 2048
 	maxEventStreams           = 1024
 	maxUnauthenticatedSockets = 1024
@@ -121,4 +123,19 @@ func (h *harness) checkOtherSourceSurvives(address string) error {
 		_ = socket.Close()
 	}
 	return compare("the other source's socket is open", os.IsTimeout(err), true)
+}
+
+// checkRequestsOfOneSource leaves more small uploads unfinished than the node keeps connections.
+func checkRequestsOfOneSource(h *harness) {
+	h.reserveDescriptors()
+	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: longSlotDuration})
+	start := time.Now()
+	h.openSockets(h.node.httpAddress, maxAPIConnections+100, h.formatPost("Content-Length: 2"))
+	h.waitSlots(2)
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	transport := &validatingTransport{h: h, base: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true, DisableCompression: true}}
+	client := must(sdk.NewClient("http://"+h.node.httpAddress, sdk.Options{Transport: transport, Timeout: h.options.Timeout}))(h)
+	_, err := client.SubmitTransfers(h.ctx, h.buildTransfers(1, 1))
+	h.requireNoError(err, "a submission from another source")
+	h.expect(time.Since(start) < bodyTimeout, "the submission ended after %s, expected it before the stalled uploads time out", time.Since(start))
 }

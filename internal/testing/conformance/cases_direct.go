@@ -17,6 +17,7 @@ func getDirectCases() []testCase {
 	return []testCase{
 		{"direct/refusals", "DIRECT-1 DIRECT-2 " + credentialRules, checkDirectRefusals},
 		{"direct/offers", "SERVE-1 SERVE-2 SERVE-3", checkOffers},
+		{"direct/peers_answered", "SERVE-12", checkPeersAnswered},
 		{"direct/confirmation", "SERVE-5", checkConfirmation},
 		{"direct/confirmation_from_parts", "SERVE-5 SERVE-6 PART-CONFIRM-1", checkConfirmationFromParts},
 		{"direct/builder_serves_parts", "SERVE-4 PART-CONFIRM-1", checkBuilderServesParts},

@@ -20,7 +20,10 @@ func getGridCases() []testCase {
 		{"grid/absent_pending_group", "GRID-ABSENT-1", checkAbsentPendingGroup},
 		{"grid/attendance", "GRID-ABSENT-2", checkAttendance},
 		{"grid/poll", "GRID-ABSENT-1 NODE-WARN-1", checkPoll},
+		{"grid/voted_slot", "GRID-ABSENT-1 GRID-ABSENT-3", checkVotedSlot},
 		{"grid/selection", "GRID-LINK-1 GRID-LINK-2 GRID-LINK-3", checkLinkSelection},
+		{"grid/route_links", "GRID-LINK-1", checkRouteLinks},
+		{"grid/false_keys", "GRID-LINK-1", checkFalseKeys},
 		{"grid/link_limits", "GRID-LINK-1 GRID-LINK-3 GRID-BAN-1", checkLinkLimits},
 		{"grid/aggregation", "GRID-VOTE-1 GRID-FLUSH-1 GRID-COLLECTOR-1 GRID-COLLECT-1 GRID-CERT-1 SERVE-3 SERVE-9 FC-FINAL-2", checkAggregation},
 		{"grid/certificates", "GRID-CERT-1 GRID-CERT-2", checkCertificates},
@@ -386,6 +389,37 @@ func checkPoll(h *harness) {
 	for _, text := range []string{"groups are not voting", "finality has stalled", "Bank 2"} {
 		h.node.waitForLogText("NODE-WARN-1", text)
 	}
+}
+
+// checkVotedSlot has half of the stake vote for three blocks of a stall, and exactly a third for the next.
+func checkVotedSlot(h *harness) {
+	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: 3 * time.Second, isProduction: true})
+	signer, link := h.attachSigner(0), h.dialLink(1)
+	compareVotedSlot := func(expected uint64) error {
+		var participation map[string]any
+		h.getData("/puddlewick/v1/participation", &participation)
+		return compare[any]("voted_slot", participation["voted_slot"], fmt.Sprint(expected))
+	}
+	publishBlock := func() types.VoteData {
+		data := h.setChain(h.chain.Extend(h.getClockSlot()+1, types.BlockBody{})).GetVoteData()
+		h.waitUntilSynced()
+		h.sendFrame(link, h.buildSum(data, 1, 4))
+		return data
+	}
+	var data types.VoteData
+	for range 3 {
+		data = publishBlock()
+		h.submitVote(signer, h.buildVote(0, data), true)
+		// Votes that miss the first poll, as on a busy machine, wait up to four slots for the next.
+		isLate := h.getClockSlot() > data.Slot
+		h.waitUntilNoError("half of the stake votes", func() error { return compareVotedSlot(data.Slot) })
+		h.expect(isLate || h.getClockSlot() <= data.Slot+2, "voted_slot=%d was reported in clock_slot=%d, expected within 2 slots", data.Slot, h.getClockSlot())
+		waitForEqualFrame(h, "the node polls for each new head", link, (*direct.SumRequest)(&data))
+	}
+	last := publishBlock()
+	waitForEqualFrame(h, "the node polls for the last head", link, (*direct.SumRequest)(&last))
+	h.waitForSlot(h.getClockSlot() + 1)
+	h.requireNoError(compareVotedSlot(data.Slot), "after a block for which a third of the stake voted")
 }
 
 // checkAttendance has a head that is too old for polls, so that only the reports can name absent groups.

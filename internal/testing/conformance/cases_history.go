@@ -114,3 +114,30 @@ func (h *harness) waitForCoveringRecord(slot uint64) (record *types.FinalizedRec
 	})
 	return record
 }
+
+// checkRepeatedRecordBackfill has the node pass its history beside one peer that lacks record_at and one that has no records.
+func checkRepeatedRecordBackfill(h *harness) {
+	const headSlot = 2*maxRecordDistanceSlots + 20
+	h.createNetwork(networkOptions{clockSlot: headSlot})
+	h.extendBy(headSlot)
+	h.isPlaying = true
+	refuseRecords := func(kind uint8) testpeer.Interceptor {
+		return func(_ context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
+			if request.Kind == testpeer.RequestRecordAt {
+				return []testpeer.Frame{{Kind: kind}}
+			}
+			return response
+		}
+	}
+	h.joinThrough(refuseRecords(testpeer.ResponseInvalidRequest))
+	h.waitUntil("the node sends record_at", func() bool { return countRequests(h.peer, testpeer.RequestRecordAt) > 0 })
+	options := h.newMemberOptions(1)
+	options.Intercept = refuseRecords(testpeer.ResponseUnavailable)
+	empty := h.connect(h.startServer(options))
+	h.waitUntil("the node asks the peer without records", func() bool { return countRequests(empty, testpeer.RequestRecordAt) > 0 })
+	h.waitSlots(4) // The node passes the rest of its history.
+	h.connect(h.startServer(h.newMemberOptions(2)))
+	for slot := uint64(1); slot <= 2*maxRecordDistanceSlots; slot++ {
+		h.waitForCoveringRecord(slot)
+	}
+}

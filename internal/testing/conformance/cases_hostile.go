@@ -43,6 +43,8 @@ func getHostileCases() []testCase {
 		{"hostile/api_event_streams", "API-LIMIT-2" + memoryRule, checkEventStreamLimit},
 		{"hostile/idle_sockets", "NET-TRANSPORT-1" + memoryRule, checkIdleSockets},
 		{"hostile/sockets_of_one_source", "NET-TRANSPORT-2", checkSocketsOfOneSource},
+		{"hostile/requests_of_one_source", "API-LIMIT-2", checkRequestsOfOneSource},
+		{"hostile/false_address", "NET-PEERS-1", checkFalseAddress},
 		{"hostile/api_bodies", "API-LIMIT-1 API-ERROR-1" + memoryRule, checkHostileBodies},
 		{"hostile/api_flood", "SUBMIT-4 SUBMIT-5" + memoryRule, checkAPIFlood},
 		{"hostile/gossip_future_blocks", "GOSSIP-BLOCK-1 NET-SCORE-1" + memoryRule, checkFutureBlocks},

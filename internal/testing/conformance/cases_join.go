@@ -32,6 +32,7 @@ func getJoinCases() []testCase {
 		{"join/checkpoint", "SYNC-STATE-1 SYNC-JUMP-1 SYNC-JUMP-2 SYNC-JUMP-3 GOSSIP-3 SERVE-1 API-READY-1", checkCheckpointSync},
 		{"join/backfill", "SYNC-BACKFILL-1 STATUS-1 SUBMIT-3 API-ID-1 API-FEED-1", checkBackfill},
 		{"join/backfilled_records", "SYNC-BACKFILL-2 REQ-RECORD-2", checkBackfilledRecords},
+		{"join/repeated_record_backfill", "SYNC-BACKFILL-2", checkRepeatedRecordBackfill},
 		{"join/forged_backfill", "SYNC-BACKFILL-1 NET-SCORE-1", checkForgedBackfill},
 		{"join/forged_proof", retryRules + "PROOF-7", checkForgedProof},
 		{"join/forged_handoff", retryRules + "PROOF-HANDOFF-1", checkForgedHandoff},

@@ -142,7 +142,7 @@ func checkQuarterOfStake(h *harness) {
 	var entries []types.PeerEntry
 	for _, member := range []uint64{1, 2} {
 		staked := h.startServer(h.newMemberOptions(member)).Address
-		entries = append(entries, types.PeerEntry{PublicKey: staked.PublicKey, Member: member, PeerAddress: []byte(staked.Address), DirectAddress: []byte(staked.Address)})
+		entries = append(entries, newPeerEntry(member, staked.PublicKey, staked.Address))
 	}
 	var isStakedKnown atomic.Bool
 	options := h.newMemberOptions(unstakedMember)
@@ -325,19 +325,29 @@ func checkForeignSigners(h *harness) {
 	}
 }
 
-// checkStalledUploads leaves 32 of member 1's requests one byte short of 8 MiB.
+// checkStalledUploads leaves 32 of member 1's requests one byte short of 8 MiB. The node may refuse
+// them all, so further ones of decreasing sizes follow one at a time, and fill what is left of its bound.
 func checkStalledUploads(h *harness) {
 	h.startTLSNode()
-	headers := fmt.Sprintf("Authorization: Bearer %s\r\nContent-Length: %d", h.newIssuer(1).IssueToken(2), maxBodyBytes)
-	request := slices.Concat(h.formatPost(headers), bytes.Repeat([]byte{' '}, maxBodyBytes-1))
-	config := &tls.Config{RootCAs: h.node.transport.base.TLSClientConfig.RootCAs, ServerName: "127.0.0.1"}
+	token, config := h.newIssuer(1).IssueToken(2), &tls.Config{RootCAs: h.node.transport.base.TLSClientConfig.RootCAs, ServerName: "127.0.0.1"}
+	startUploads := func(count, bodyBytes int) {
+		headers := fmt.Sprintf("Authorization: Bearer %s\r\nContent-Length: %d", token, bodyBytes)
+		request := slices.Concat(h.formatPost(headers), bytes.Repeat([]byte{' '}, bodyBytes-1))
+		for _, socket := range h.openSockets(h.node.httpAddress, count, nil) {
+			go func() { _, _ = tls.Client(socket, config).Write(request) }() // The node may close the socket first.
+		}
+	}
 	transfers, start := h.buildTransfers(0, 1000), time.Now()
-	for _, socket := range h.openSockets(h.node.httpAddress, 32, nil) {
-		go func() { _, _ = tls.Client(socket, config).Write(request) }() // The node may close the socket first.
+	startUploads(32, maxBodyBytes)
+	h.waitSlots(1)
+	for bodyBytes := maxBodyBytes; bodyBytes >= 32<<10; bodyBytes /= 2 {
+		for range 4 {
+			startUploads(1, bodyBytes)
+			h.waitOneInterval()
+		}
 	}
 	h.waitSlots(2)
 	h.expectSubmission("of another member", transfers, slices.Repeat([]string{"pending"}, len(transfers))...)
-	const bodyTimeout = 30 * time.Second
 	h.expect(time.Since(start) < bodyTimeout, "the submission ended after %s, expected it before the stalled uploads time out", time.Since(start))
 }
 

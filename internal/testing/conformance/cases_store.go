@@ -1,6 +1,9 @@
 package conformance
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"net/http"
@@ -11,7 +14,9 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"puddlewick.example/puddlewick/internal/testing/testpeer"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 )
 
 func getStoreCases() []testCase {
@@ -19,7 +24,9 @@ func getStoreCases() []testCase {
 		{"program/store_lock", "NODE-STORE-1", checkStoreLock},
 		{"program/unclaimed_directory", "NODE-STORE-1", checkUnclaimedDirectory},
 		{"program/lost_files", "NODE-STORE-3 HOLD-2", checkLostFiles},
+		{"program/damage_found_by_peer", "NODE-STORE-3", checkDamageFoundByPeer},
 		{"sync/retention_after_stall", "NODE-STORE-5 API-SYNC-1", checkRetentionAfterStall},
+		{"join/backfill_of_stall", "NODE-STORE-5 SYNC-BACKFILL-1 API-SYNC-1", checkBackfillOfStall},
 	}
 }
 
@@ -117,4 +124,69 @@ func checkRetentionAfterStall(h *harness) {
 	}
 	h.getData("/eth/v1/node/syncing", &status)
 	h.expect(1 < status.EarliestSlot && status.EarliestSlot <= status.BackfillSlot, "API-SYNC-1: status=%+v, expected 1 < earliest_slot <= backfill_slot after pruning", status)
+}
+
+// checkBackfillOfStall has a node join by checkpoint sync just after a stall of three times its retention.
+// The retention limit then stays at the stall's start for four minutes.
+func checkBackfillOfStall(h *harness) {
+	const stallEpochSlot, headSlot = 2 * slotsPerEpoch, 101*slotsPerEpoch + 4
+	flags := []string{"--retain-epochs", "32"}
+	h.createNetwork(networkOptions{clockSlot: headSlot})
+	h.extendBy(stallEpochSlot + 3)
+	transfers := h.buildTransfers(1, 1)
+	h.extendWith(types.BlockBody{Transfers: transfers})
+	for slot := uint64(stallEpochSlot + slotsPerEpoch); slot < headSlot; slot += slotsPerEpoch {
+		h.setChain(h.chain.Extend(slot, types.BlockBody{}))
+	}
+	h.extendBy(headSlot - int(h.getHeadSlot()))
+	h.isPlaying = true
+	h.joinNetwork(flags...)
+	var status sdk.SyncStatus
+	h.waitUntilNoError("the node ends its backfill", func() error {
+		if status = must(h.node.GetSyncStatus(h.ctx))(h); status.State != sdk.NodeReady || status.EarliestSlot > status.BackfillSlot {
+			return fmt.Errorf("status=%+v, expected ready with earliest_slot <= backfill_slot", status)
+		}
+		return nil
+	})
+	h.require(countRequests(h.peer, testpeer.RequestAnchor) > 0, "SYNC-JUMP-1: the node requested no anchor")
+	expectEqual(h, "backfill_slot", status.BackfillSlot, stallEpochSlot)
+	h.expectStatuses("at the start of the stall", transfers, "settled")
+	h.node.kill()
+	h.node.start(flags...)
+	h.waitUntilSynced()
+	h.expectStatuses("at the start of the stall, after a restart", transfers, "settled")
+}
+
+// checkDamageFoundByPeer overwrites every file of an idle node that has just restarted, so that little is cached.
+// A node may exit for damage that a restart would find or repair, so the case keeps the files' headers and requests no state.
+func checkDamageFoundByPeer(h *harness) {
+	const headSlot, headerBytes = 60, 8 << 10
+	h.startReadyNodeOn(networkOptions{clockSlot: headSlot, slotDuration: mediumSlotDuration})
+	h.node.stop() // A ready node may fsync each block.
+	h.extendWith(types.BlockBody{Transfers: h.buildTransfers(1, 10)})
+	h.changeValidatorSet()
+	h.extendBy(headSlot - int(h.getHeadSlot()))
+	h.node.start()
+	h.waitUntilSynced()
+	h.node.stop()
+	h.node.start()
+	h.waitUntilSynced()
+	h.waitSlots(2) // The work that follows a start ends.
+	for name, content := range h.node.readDataFiles() {
+		file := must(os.OpenFile(filepath.Join(h.node.getDataDirectory(), name), os.O_WRONLY, 0))(h)
+		_, err := file.WriteAt(bytes.Repeat([]byte{0xa5}, max(len(content)-headerBytes, 0)), headerBytes)
+		h.requireNoError(errors.Join(err, file.Close()), "damage the store")
+	}
+	root := h.chain.Blocks[5].Block.Root()
+	requests := []testpeer.Frame{
+		newAncestorsRequest(1, root), newBlocksAfterRequest(1, root), newRecordAtRequest(1), testpeer.NewFrame(testpeer.RequestHandoffs, &types.HandoffsRequest{}),
+	}
+	for _, request := range slices.Repeat(requests, 2) {
+		response, err := h.peer.Request(h.newTimeoutContext(), request)
+		h.require(err == nil, "request of kind=%d: %v", request.Kind, err)
+		actual, correct := describeFrames(response), describeFrames(must(h.chain.BuildResponse(request))(h))
+		h.expect(slices.Equal(actual, correct) || slices.Equal(actual, describeFrames(testpeer.Unavailable())),
+			"request of kind=%d: response=%q, expected %q or unavailable", request.Kind, actual, correct)
+	}
+	h.node.kill() // Its own next read or write may end it.
 }
