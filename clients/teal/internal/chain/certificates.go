@@ -8,9 +8,11 @@ import (
 )
 
 // The due slot of FC-CERT-3 is dueDelayFactor times a certificate's delay after it, at most maxDueSlots.
+// A delay above maxNetworkDelaySlots is an outage, after which the certificate is due at once.
 const (
-	dueDelayFactor = 5
-	maxDueSlots    = 64
+	dueDelayFactor       = 5
+	maxDueSlots          = 64
+	maxNetworkDelaySlots = 16
 )
 
 type cachedCertificate struct {
@@ -72,6 +74,9 @@ func (c *Chain) raiseHighest(certificate *types.Certificate, nowMs int64) error 
 		return nil
 	}
 	delay := uint64(max(0, c.Verifier.GetSlotAt(nowMs)-int64(slot)))
+	if delay > maxNetworkDelaySlots {
+		delay = 0
+	}
 	c.highest = &highestCertificate{certificate, entry, slot + min(dueDelayFactor*delay, maxDueSlots)}
 	return c.Store.PutHighestCertificate(certificate)
 }
