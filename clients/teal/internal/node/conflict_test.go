@@ -38,6 +38,9 @@ func TestConflictingAnchorIsRefused(t *testing.T) {
 			if actual != expected || errorCount != 1 {
 				t.Errorf("first_slot=%d: finalized_slot=%d and error_count=%d, expected %d and 1", firstSlot, actual, errorCount, expected)
 			}
+			if isExpected := firstSlot > types.RecentRootCount; strings.Contains(output.String(), "damaged copy") != isExpected {
+				t.Errorf("first_slot=%d: log=%q, expected names_damage=%t", firstSlot, output.String(), isExpected)
+			}
 		})
 	}
 }

@@ -97,7 +97,7 @@ func (f *fetch) checkAnchorDescent(anchor *types.CheckpointAnchor) error {
 		err = f.checkMembersHaveFinalized(f.ctx, view)
 	}
 	if errors.Is(err, wire.ErrUnavailable) {
-		err = chain.NewFinalityConflict(&finalized.Header)
+		err = fmt.Errorf("%w; the peers may instead have a damaged copy of that block", chain.NewFinalityConflict(&finalized.Header))
 	}
 	if errors.Is(err, chain.ErrFinalityConflict) {
 		f.conflictLogLimiter.Do(func() {
