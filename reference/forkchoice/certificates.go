@@ -19,10 +19,11 @@ type highestCertificate struct {
 	dueSlot uint64
 }
 
-// The factor and the limit of FC-CERT-3. On a slow network they leave time for the next certificate.
+// The factor and the limits of FC-CERT-3. On a slow network they leave time for the next certificate.
 const (
 	dueSlotsPerDelaySlot = 5
 	maxDueSlots          = 64
+	maxNetworkDelaySlots = 16 // A longer delay is an outage.
 )
 
 // CacheCertificate takes a certificate that was verified under sets (FC-CERT-1), and handles its finality proof if it has one.
@@ -76,5 +77,8 @@ func (s *Store) updateHighest(certificate types.Certificate) {
 		return
 	}
 	delaySlots := max(s.GetClockSlot(), data.Slot) - data.Slot
+	if delaySlots > maxNetworkDelaySlots {
+		delaySlots = 0
+	}
 	s.highest = &highestCertificate{certificate, data.Slot + min(dueSlotsPerDelaySlot*delaySlots, maxDueSlots)}
 }

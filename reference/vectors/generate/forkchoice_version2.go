@@ -129,7 +129,7 @@ func addHighestCertificateCases(s *suite) {
 	first := n.Extend(n.Origin, 1, body{})
 	second, sibling := n.extendPlain(first, 2), n.extendPlain(first, 3)
 	const rules = "FC-CERT-2 FC-CERT-3 FC-BUILD-1 FC-BUILD-2"
-	for _, delay := range (ids{0, 1, 2, 12, 13, 31}) {
+	for _, delay := range (ids{0, 1, 2, 12, 13, 16, 17, 31}) {
 		n.addScript(fmt.Sprintf("highest/stranded_after_a_delay_of_%d", delay), 2+delay, rules, func(s script) {
 			s.importChain(second)
 			s.addQuorum(second, false)
@@ -138,7 +138,9 @@ func addHighestCertificateCases(s *suite) {
 			s.expectHead(sibling)
 			s.addQuorum(second, true)
 			dueSlot := max(2+min(5*delay, 64), 4)
-			if delay > 0 {
+			if delay > 16 {
+				dueSlot = 4 + delay
+			} else if delay > 0 {
 				s.expectProposal(dueSlot-1, sibling, 0)
 			}
 			s.expectProposal(dueSlot, second, 2)
