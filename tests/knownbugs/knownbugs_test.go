@@ -39,7 +39,7 @@ var optInReproductions = []reproduction{
 	{"404", "stall_flat_memory", newScenarioTest("scenarios/stall-flat-memory.yaml", "memory_ratio")},
 	{"407", "faulty_members", newScenarioTest("scenarios/faulty-members.yaml", "same_slot_finality_share")},
 	{"411", "crash_between_votes", newScenarioTest("scenarios/finality/crash-between-votes.yaml", "block_share", "same_slot_finality_share")},
-	{"412", "no_inbound_member", newScenarioTest("tests/knownbugs/testdata/no-inbound-member.yaml", "correct_missed_certificates")},
+	{"412", "no_inbound_member", newScenarioTest("scenarios/finality/no-inbound-member.yaml", "correct_missed_certificates")},
 	{"414", "unfinalized_blocks", newScenarioTest("scenarios/stall-one-hour.yaml", "unfinalized_blocks")},
 	{"538", "slow_clock_in_stall", testSlowClockInStall},
 }

@@ -3,6 +3,7 @@
 package knownbugs
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 )
 
 // testRecordBackfillBesideOldNodes joins three nodes to a network of 0.2.0, which is upgraded afterwards.
+// It must pass (SYNC-BACKFILL-2), and is here because it builds that release.
 func testRecordBackfillBesideOldNodes(t *testing.T) {
 	const joinSlot, querySlot, settleDuration = 150, 10, 25 * time.Second
 	d, newBinDirectory := &testDevnet{Shell: shell.New(t)}, shell.PrepareBinDirectory(t)
@@ -34,17 +36,15 @@ func testRecordBackfillBesideOldNodes(t *testing.T) {
 	d.Must(sdk.Sleep(d.Ctx, settleDuration))
 	d.Must(d.network.Stop(founders))
 	d.startTargets(founders)
-	d.Must(sdk.Sleep(d.Ctx, settleDuration))
 
 	directory := d.network.GetDirectory()
-	var highestSlot uint64
 	for _, node := range directory.Nodes[options.NodeCount:] {
 		client, err := directory.NewClient(node)
 		d.Must(err)
 		t.Cleanup(client.Close)
-		record, err := client.GetFinalityProof(d.Ctx, querySlot)
-		d.Must(err)
-		highestSlot = max(highestSlot, record.SourceHeader.Slot)
+		d.WaitUntil(fmt.Sprintf("%s has a record at most 64 slots after slot=%d", node.Client, querySlot), func() bool {
+			record, err := client.GetFinalityProof(d.Ctx, querySlot)
+			return err == nil && record.SourceHeader.Slot <= querySlot+64
+		})
 	}
-	ExpectFailure(t, highestSlot > querySlot+64, "the first record for slot %d has slot=%d, expected at most 64 later", querySlot, highestSlot)
 }
