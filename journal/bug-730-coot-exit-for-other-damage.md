@@ -2,14 +2,20 @@
 
 Found by a review of the fix of [678](bug-678-exit-loop-on-peer-request.md) (model-labelled).
 
-**How it showed.** In a test on a real store, a peer's request for a damaged record, index row or unfinalized block, or for an unreadable snapshot, was a fatal error. The peer would repeat it after each restart.
+**How it showed.** In a test on a real store, a peer's request for a damaged record or index row, or for an unreadable snapshot, was a fatal error. The peer would repeat it after each restart.
 
 **Cause.** The fix of 678 covered only the files of finalized blocks.
 
 **Fix.** A peer's request reads through `PeerReader`, whose failures end the request with `unavailable` (NODE-STORE-3).
 
-**Tests.** All eight cases of `TestPeerRequestThatFindsDamageCausesNoExit` fail with that reader taken out. `program/damage_found_by_peer` passes.
+**Tests.** All cases of `TestPeerRequestThatFindsDamageCausesNoExit` fail with that reader taken out. `program/damage_found_by_peer` passes.
 
 **Cost.** Every served block is read twice, and the node runs on with damage that it does not repair.
 
 **What failed.** The first fix made the node hang, as that conformance case showed. With both meta pages destroyed, bbolt panics while it holds its locks; the request recovered, and every later transaction blocked. A transaction that cannot begin is now fatal for any caller. `TestPeerRequestThatFindsNoValidMetaPageIsFatal` failed before that.
+
+The first fix also covered unfinalized blocks. An independent test of the core (model-labelled) showed that the node then finalized a block that a restart would have replaced, and could no longer start. Such damage is fatal again. `TestDamagedUnfinalizedBlockThatAPeerRequestsIsReplacedAfterOneExit` failed before that, and replaces the case that expected no exit.
+
+Deleting the block from the tree before the exit was tried and dropped. Its record stays in the block file, where the next start read it to rebuild the transfer index; with that index flushed, a transfer's lookup read it.
+
+**What remains.** By the code, a restart reliably replaces the block only if the table has had no commit since its import, which is at most 32 blocks in a stall. For an older one, the start is refused or the exit can repeat. The error names the cure.

@@ -1,9 +1,11 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -52,13 +54,21 @@ func (c *Chain) ServePeer(serve func(PeerReader) error) (err error) {
 }
 
 // ServeEncodedBlock is Tree.UseEncodedBlock that checks the whole block before send gets any of it.
+// A damaged unfinalized block is fatal: a restart may replace it, but not once it has been finalized.
 func (r PeerReader) ServeEncodedBlock(entry *Entry, send func(*io.SectionReader) error) error {
-	return r.Tree.UseEncodedBlock(entry, func(block *io.SectionReader) error {
+	err := r.Tree.useEncodedBlock(entry, func(block *io.SectionReader) error {
 		if _, err := io.Copy(io.Discard, io.NewSectionReader(block, 0, block.Size())); err != nil {
 			return err
 		}
 		return send(block)
 	})
+	if damage := r.Tree.findDamage(entry, err); damage != nil {
+		if errors.Is(damage, pagefile.ErrDamaged) && entry.Header.Slot > r.Tree.GetView().Finalized.Header.Slot {
+			r.chain.store.Fail(damage)
+		}
+		abortRead(damage)
+	}
+	return err
 }
 
 // OpenSnapshot is States.OpenSnapshot.

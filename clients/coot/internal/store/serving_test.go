@@ -44,10 +44,6 @@ func TestPeerRequestThatFindsDamageCausesNoExit(t *testing.T) {
 			damageValue(t, f, segmentName, finalized.Signature[:])
 			return wire.NewFrame(wire.RequestAncestors, &types.AncestorsRequest{Root: finalized.Root, Count: 1})
 		},
-		"unfinalized block": func(t *testing.T, f *fixture, _, unfinalized *testchain.Tip) wire.Frame {
-			damageValue(t, f, segmentName, unfinalized.Signature[:])
-			return wire.NewFrame(wire.RequestAncestors, &types.AncestorsRequest{Root: unfinalized.Root, Count: 1})
-		},
 		"unreadable finalized block": func(t *testing.T, f *fixture, finalized, _ *testchain.Tip) wire.Frame {
 			makeUnreadable(t, filepath.Join(f.directory, "chain", segmentName))
 			return wire.NewFrame(wire.RequestAncestors, &types.AncestorsRequest{Root: finalized.Root, Count: 1})
@@ -101,5 +97,28 @@ func TestPeerRequestThatFindsNoValidMetaPageIsFatal(t *testing.T) {
 	opened.NewTableReader(func(err error) { requestError = err }).Get(commitCountKey)
 	if !errors.Is(fatalError, pagefile.ErrDamaged) || requestError != nil {
 		t.Fatalf("NODE-STORE-3: fatal_error=%v request_error=%v, expected only a fatal error", fatalError, requestError)
+	}
+}
+
+func TestDamagedUnfinalizedBlockThatAPeerRequestsIsReplacedAfterOneExit(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+	blocks := f.extend(f.Genesis, f.newSenders(), 6, false, 1)
+	f.store.SyncSnapshots()
+	f.chain.SyncBlocks()
+	damageValue(t, f, "blocks/00000001.log", blocks[3].Signature[:])
+	requestBlock := func() (fatalError any, err error) {
+		defer func() { fatalError = recover() }()
+		return nil, (&serve.Server{Chain: f.chain}).Serve(wire.RequestAncestors, types.Encode(&types.AncestorsRequest{Root: blocks[3].Root, Count: 1}), func(wire.Payload) error { return nil })
+	}
+	if fatalError, err := requestBlock(); fatalError == nil {
+		t.Fatalf("NODE-STORE-3: error=%v, expected a fatal error", err)
+	}
+	f.restart()
+	f.expectHead(blocks[2])
+	f.Import(f.chain, blocks[3:]...)
+	f.restart()
+	f.expectTransfers(blocks)
+	if fatalError, err := requestBlock(); fatalError != nil || err != nil {
+		t.Fatalf("NODE-STORE-3: fatal_error=%v error=%v after the repair, expected none", fatalError, err)
 	}
 }
