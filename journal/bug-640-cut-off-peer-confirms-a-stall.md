@@ -29,3 +29,5 @@ That leaves the blocks up to `justified_slot`: a partition can begin when only o
 ## Cost
 
 In a stall, a negative answer waits for a new block and its poll, and a submission usually for two. The first one downloads the certified blocks. Nodes without `voted_slot` confirm no stall. While two thirds of the stake do not vote, there is no negative answer and no submission (bug 689).
+
+On four real nodes with 1 s slots and two signers paused, in one run with a gateway on each client, a 404 took 2.3 s and an acknowledgement 3.9 s. On protocol version 1 they took 2.9 s and 10 s. On 0.2.0 nodes everything worked until the stall. In it, queries and health got 503, and the queued payments settled once after it.

@@ -68,6 +68,8 @@ type chain struct {
 	needsBranch, needsQueue, needsKey, needsProbe bool
 	// isBehind is set if a node reports that the finalized account is ahead of the tip.
 	isBehind bool
+	// historyError is set with isBehind once every node has pruned those transfers.
+	historyError error
 	// failure is why its payments cannot be delivered for now.
 	failure   error
 	keyOutage keyOutage
@@ -236,7 +238,7 @@ func (o *Outbox) handleFinalized(r *record, queued *entry) {
 		c.needsBranch, c.isBlocked = true, false
 	}
 	if c.isBehind {
-		c.isBehind, c.isBlocked, c.failure = false, false, nil
+		c.isBehind, c.isBlocked, c.failure, c.historyError = false, false, nil, nil
 	}
 	if c.queuedCount == 0 {
 		c.truncate(0) // Only foreign links can remain.

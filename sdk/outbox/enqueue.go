@@ -75,6 +75,8 @@ type admission struct {
 	tagKeys        tagKeySearch
 	// gapError, unless nil, is why no payment can be shown to be new.
 	gapError error
+	// historyError is that of a new payment's chain. Such payments would only fill the queue.
+	historyError error
 
 	isNew   []bool
 	results []Result // Nil if the caller needs none.
@@ -102,7 +104,9 @@ func (a *admission) hasNeeds() bool {
 	return a.needsOwners || len(a.staleMembers) > 0 || len(a.missingKeys) > 0 || len(a.tagKeys.requestedKeys) > 0
 }
 
-func (a *admission) isBlockedByGap() bool { return a.gapError != nil && slices.Contains(a.isNew, true) }
+func (a *admission) isBlockedByGap() bool {
+	return a.historyError != nil || a.gapError != nil && slices.Contains(a.isNew, true)
+}
 
 func (a *admission) admitPayments(ctx context.Context) error {
 	if len(a.batch) == 0 {
@@ -129,7 +133,7 @@ func (a *admission) admitPayments(ctx context.Context) error {
 		return a.refusals
 	}
 	if err == nil && a.isBlockedByGap() {
-		return a.gapError
+		return cmp.Or(a.gapError, a.historyError)
 	}
 	if !a.isStored || !a.isDetached && a.synced == nil {
 		return err
@@ -147,7 +151,7 @@ func (a *admission) admitPayments(ctx context.Context) error {
 func (a *admission) decideBatch() error {
 	a.needsOwners, a.staleMembers, a.missingKeys, a.refusals, a.digests = false, nil, nil, nil, nil
 	a.isNew, a.hasQueued, a.knownCount = make([]bool, len(a.batch)), false, 0
-	a.tagKeys.requestedKeys, a.matchIndices = nil, nil
+	a.tagKeys.requestedKeys, a.matchIndices, a.historyError = nil, nil, nil
 	firstIndexByUETR := make(map[UETR]int32, len(a.batch))
 	for index := range a.batch {
 		payment := a.batch[index] // See detachBatch.
@@ -348,6 +352,9 @@ func (a *admission) checkNewPayment(payment Payment, others []Result) error {
 	isOwn := a.followed[owner.Member] || query != nil && query.keyError == nil
 	// A stored payment is checked again before it is sent (sendCheck).
 	isCurrent := a.isStored && a.current[owner.Member] && len(a.getOutgoingCoverage([]uint64{owner.Member}, a.requestTime, a.isGapAccepted).Gaps) == 0
+	if c := a.chains[payment.Sender]; c != nil && c.historyError != nil {
+		a.historyError, isCurrent = c.historyError, false // A node may have the gap by now.
+	}
 	if isOwn && !isCurrent && !a.checkedMembers[owner.Member] {
 		a.staleMembers = setElement(a.staleMembers, owner.Member, true)
 	}

@@ -304,3 +304,25 @@ func TestAcceptedGapSurvivesRestartWithUnreachableNode(t *testing.T) {
 		f.requireConflict(box, repeatedPayments)
 	})
 }
+
+func TestQueuedPaymentOfAnAccountInTheGapIsNotPending(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.payAndAge()
+		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
+		path, later := f.newPath(), newPayments(0, 2, 1)
+		box := f.openWith(path, outbox.Options{AllowHistoryGap: true})
+		if _, err := f.trySend(box, outgoingPayments, outbox.StageAcknowledged); !errors.Is(err, sdk.ErrHistoryUnavailable) {
+			f.t.Fatalf("error=%v, expected ErrHistoryUnavailable", err)
+		}
+		if _, err := box.Enqueue(f.t.Context(), later); !errors.Is(err, sdk.ErrHistoryUnavailable) {
+			f.t.Errorf("error=%v for a further payment of that account, expected ErrHistoryUnavailable", err)
+		}
+		f.enqueuePayments(box, unpaidPayments)
+		for _, reader := range []*outbox.Outbox{box, f.open(path, 0)} {
+			f.requireLookup(reader, outgoingPayments, sdk.ErrHistoryUnavailable)
+			f.requireLookup(reader, unpaidPayments, nil)
+		}
+		f.Nodes[2].SetBehavior(sdktest.Behavior{})
+		f.finalize(box, slices.Concat(outgoingPayments, later))
+	})
+}

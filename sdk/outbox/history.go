@@ -248,6 +248,9 @@ func (o *Outbox) repairTips(ctx context.Context) error {
 		for sender, failure := range failures {
 			if c := o.chains[sender]; c != nil && c.isBehind {
 				c.failure = failure
+				if errors.Is(failure, sdk.ErrHistoryUnavailable) {
+					c.historyError = failure
+				}
 			}
 		}
 	})

@@ -126,6 +126,8 @@ type search struct {
 	settledIncoming []Result
 	// synced, unless nil, is closed when a queued payment among results is durable.
 	synced <-chan struct{}
+	// tipNonce is that of such a payment's sender.
+	tipNonce uint64
 	// hasUnknownOwner is set if the direction of a payment is uncertain.
 	hasUnknownOwner                       bool
 	hasMembers, hasOutgoingGap, isCurrent bool
@@ -147,7 +149,7 @@ func (s *search) readResults() (err error) {
 		s.results = slices.CompactFunc(s.results, func(a, b Result) bool { return a.Sender == b.Sender })
 	}
 	if len(s.results) > 0 && !s.results[0].Finalized {
-		s.synced = s.requestSync()
+		s.synced, s.tipNonce = s.requestSync(), s.store.findAccount(s.results[0].Sender).Nonce
 	}
 	members := s.followed.listMembers()
 	s.hasMembers = len(members) > 0
@@ -181,7 +183,7 @@ func (s *search) hasSettledResult() bool {
 
 // isSufficient is false if a queued payment may be final.
 func (s *search) isSufficient() bool {
-	return s.isFound() && !s.hasUnknownOwner && (s.isCurrent || s.results[0].Finalized)
+	return s.isFound() && !s.hasUnknownOwner && (s.isCurrent && !s.hasOutgoingGap || s.results[0].Finalized)
 }
 
 func (s *search) searchChain(ctx context.Context) error {
@@ -194,6 +196,9 @@ func (s *search) searchChain(ctx context.Context) error {
 		if err == nil {
 			err = s.refreshResults(ctx)
 		}
+	}
+	if err == nil && s.isFound() && s.hasOutgoingGap && s.results[0].Status == sdk.StatusPending {
+		return s.checkSenderHistory(ctx)
 	}
 	if err != nil || s.isFound() || !s.hasMembers {
 		return err
@@ -208,6 +213,20 @@ func (s *search) searchChain(ctx context.Context) error {
 		return err
 	}
 	return s.checkCertifiedTransfers(ctx)
+}
+
+// checkSenderHistory fails if the sender of a queued payment has transfers in the gap, since that payment may be one of them.
+func (s *search) checkSenderHistory(ctx context.Context) error {
+	account, err := sdk.Call(ctx, s.nodes, func(client *sdk.Client) (sdk.Account, error) {
+		return s.verifier.GetCheckpointAccount(ctx, client, s.results[0].Sender)
+	})
+	switch {
+	case err != nil || account.Nonce <= s.tipNonce:
+		return err
+	case account.Slot > s.coverage.FinalizedSlot:
+		return fmt.Errorf("%w: the chain was read to slot=%d, expected the checkpoint's slot=%d", sdk.ErrInconclusive, s.coverage.FinalizedSlot, account.Slot)
+	}
+	return s.nodes.CheckAbsence(ctx, s.coverage)
 }
 
 func (o *Outbox) refreshOwners(ctx context.Context) error {
