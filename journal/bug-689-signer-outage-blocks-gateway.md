@@ -14,7 +14,9 @@ The fix of bug 640 believes an own node only if more than a third of the stake v
 
 `/v1/incoming/{uetr}` lists the settled transfers that the gateway has proved, with `is_complete: false` if it cannot tell whether there are more. A rejected transfer is left out of such a list, because its sender may have settled the UETR since. That answer takes the query's timeout.
 
-**Submission, health and negative answers are open.** Each needs evidence that the other two thirds have finalized nothing. Groups that their member reports as detached could count as not voting elsewhere. That is unsound: a node that is cut off from the rest of its member reports that member's other groups as detached too (GRID-ABSENT-2), and the payment of bug 640 would be made twice again. Requiring the whole `reached_stake` as well fails for a site with one node of each member. A fix needs evidence from the nodes that tells a stopped signer from an unreachable one.
+**Submission, health and negative answers are open.** Each needs evidence that the other two thirds have finalized nothing. Groups that their member reports as detached could count as not voting elsewhere. That is unsound: a node that is cut off from the rest of its member reports that member's other groups as detached too (GRID-ABSENT-2), and the payment of bug 640 would be made twice again. Requiring the whole `reached_stake` as well fails for a site with one node of each member.
+
+No evidence from the nodes can decide it. Take a site with one node of each member and a quarter of the signers. It receives the same messages whether the other sites are down, or are cut off and finalizing. A stopped signer cannot sign a statement that it has stopped. Submitting anyway is safe only for a member with one account, and the other side may have opened a second.
 
 ## Test
 
