@@ -157,6 +157,9 @@ func (e *edit) dropPrunedHighest() {
 	}
 }
 
+// maxNetworkDelaySlots is the delay beyond which a certificate follows an outage, and is due at once (FC-CERT-3).
+const maxNetworkDelaySlots = 16
+
 // testHighest makes a verified certificate the highest if it qualifies.
 func (e *edit) testHighest(certificate *types.Certificate) {
 	c, data := e.chain, &certificate.Data
@@ -176,6 +179,9 @@ func (e *edit) testHighest(certificate *types.Certificate) {
 		return
 	}
 	delay := max(c.Network.GetNonNegativeSlot(c.clock.Now()), data.Slot) - data.Slot
+	if delay > maxNetworkDelaySlots {
+		delay = 0
+	}
 	e.Highest = &HighestCertificate{certificate, schedule, data.Slot + min(dueDelayFactor*delay, maxDueDelaySlots)}
 	c.index.Put(highestCertificateKey, types.Encode(certificate))
 }
