@@ -107,7 +107,7 @@ func (f *fetch) checkAnchorAncestry(anchor *types.CheckpointAnchor, finalized *c
 	}
 	anchorSlot := anchor.GetAnchorHeader().Slot
 	if errors.Is(err, wire.ErrUnavailable) || !canTestServer && f.isUnknownToOverAThird(finalized, anchorSlot) {
-		return chain.NewConflictError(anchorSlot, finalized)
+		return fmt.Errorf("%w; the peers may instead have a damaged copy of that finalized block", chain.NewConflictError(anchorSlot, finalized))
 	}
 	return err
 }

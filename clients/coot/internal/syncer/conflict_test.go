@@ -3,6 +3,8 @@ package syncer
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"strings"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
@@ -75,11 +77,16 @@ func TestCheckpointSyncKeepsTheFinalizedBlock(t *testing.T) {
 			syncer.Network = archivePeers{peer, test.archiveCount}
 			network.Import(syncer.Chain, own...)
 			finalized := syncer.Chain.GetView().Finalized
+			var output strings.Builder
+			syncer.Logger = slog.New(slog.NewTextHandler(&output, nil))
 			for range 3 {
 				syncer.Step(t.Context())
 			}
 			if isSynced := syncer.Chain.GetView().Finalized.Root != finalized.Root; isSynced != test.isSynced {
 				t.Fatalf("SYNC-JUMP-4: is_synced=%t, expected %t", isSynced, test.isSynced)
+			}
+			if expected := !test.isSynced && test.nextSlot > 64; strings.Contains(output.String(), "damaged copy") != expected {
+				t.Fatalf("SYNC-JUMP-4: log=%q, expected names_damage=%t", output.String(), expected)
 			}
 			syncer.state, syncer.backfill.startAt = Ready, 1
 			if _, err := syncer.Backfill(t.Context()); errors.Is(err, chain.ErrFinalizedConflict) != test.isFatal {
