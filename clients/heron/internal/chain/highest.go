@@ -12,6 +12,8 @@ const (
 	// the next one is on its way (FC-CERT-3).
 	dueDelayFactor = 5
 	maxDueSlots    = 64
+	// A delay above maxNetworkDelaySlots is an outage, so the certificate is due immediately.
+	maxNetworkDelaySlots = 16
 )
 
 // HighestCertificate is the certificate on which signers may be locked although no block includes it.
@@ -45,7 +47,11 @@ func (t *tree) raiseHighestCertificate(certificate *types.Certificate) {
 		return
 	}
 	delaySlots := uint64(max(0, t.GetClockSlot()-int64(certificate.Data.Slot)))
-	t.next.Highest = &HighestCertificate{certificate, certificate.Data.Slot + min(dueDelayFactor*delaySlots, maxDueSlots)}
+	dueSlot := certificate.Data.Slot
+	if delaySlots <= maxNetworkDelaySlots {
+		dueSlot += min(dueDelayFactor*delaySlots, maxDueSlots)
+	}
+	t.next.Highest = &HighestCertificate{certificate, dueSlot}
 	t.Store.Write(func(batch *store.Batch) { batch.PutHighestCertificate(certificate) })
 }
 
