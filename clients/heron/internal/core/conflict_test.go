@@ -89,6 +89,9 @@ func TestPrunedServersAnchorIsTestedAgainstOtherMembers(t *testing.T) {
 			if isRejected != testCase.expectsRejection || strings.Contains(output.String(), "checkpoint sync completed") == testCase.expectsRejection {
 				t.Fatalf("is_rejected=%t with log=%q, expected %t", isRejected, output.String(), testCase.expectsRejection)
 			}
+			if isRejected && !strings.Contains(output.String(), "may instead have a damaged copy") {
+				t.Fatalf("log=%q, expected it to name damage as another cause", output.String())
+			}
 		})
 	}
 }

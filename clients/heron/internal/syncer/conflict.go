@@ -46,7 +46,11 @@ func (s *server) checkAnchorAncestry(anchorSlot uint64, recentRoots []types.Root
 	if !isConflict {
 		return s.ctx.Err() // A cancelled request tests nothing.
 	}
-	s.machine.logConflict(s.peer, finalized)
+	cause := chain.NewConflictError("the anchor", finalized)
+	if !isConclusive {
+		cause = fmt.Errorf("%w; the peers may instead have a damaged copy of that block", cause)
+	}
+	s.machine.logConflict(s.peer, cause)
 	s.machine.editPeer(s.peer.Key, func(peer *peerState) { peer.anchorRetryAt = s.machine.getNow() + s.machine.config.Slots(1) })
 	return fmt.Errorf("SYNC-JUMP-4: the anchor at slot=%d does not descend from the finalized block at slot=%d", anchorSlot, finalized.Header.Slot)
 }
@@ -108,11 +112,11 @@ func (m *Machine) isAnchorRequestDelayed(target Peer) (isDelayed bool) {
 	return isDelayed
 }
 
-func (m *Machine) logConflict(peer Peer, finalized *store.Entry) {
+func (m *Machine) logConflict(peer Peer, cause error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.getNow() >= m.nextConflictErrorAt {
 		m.nextConflictErrorAt = m.getNow() + m.config.Slots(conflictErrorIntervalSlots)
-		m.Chain.Logger.Error("refusing a peer's anchor", "peer", types.FormatHex(peer.Key[:]), "member", peer.Member, "error", chain.NewConflictError("the anchor", finalized))
+		m.Chain.Logger.Error("refusing a peer's anchor", "peer", types.FormatHex(peer.Key[:]), "member", peer.Member, "error", cause)
 	}
 }
