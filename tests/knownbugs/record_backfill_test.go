@@ -17,11 +17,12 @@ import (
 // It must pass (SYNC-BACKFILL-2), and is here because it builds that release.
 func testRecordBackfillBesideOldNodes(t *testing.T) {
 	const joinSlot, querySlot, settleDuration = 150, 10, 25 * time.Second
+	oldBinDirectory := buildCommit(t, "e735fb4") // Before the shell's timeout starts.
 	d, newBinDirectory := &testDevnet{Shell: shell.New(t)}, shell.PrepareBinDirectory(t)
 	path, options := filepath.Join(d.Directory, "devnet"), devnet.NewOptions()
 	options.NodeCount, options.MemberCount, options.ValidatorCount, options.AccountCount = 6, 6, 60, 500
 	options.SlotDuration, options.SlotsPerEpoch = 500*time.Millisecond, 8
-	oldNetwork, err := devnet.Create(d.Ctx, path, options, devnet.RunOptions{BinDirectory: buildCommit(t, "e735fb4")})
+	oldNetwork, err := devnet.Create(d.Ctx, path, options, devnet.RunOptions{BinDirectory: oldBinDirectory})
 	d.Must(err)
 	d.network, err = devnet.Open(path, devnet.RunOptions{BinDirectory: newBinDirectory})
 	d.Must(err)
