@@ -73,7 +73,7 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 	if err := sender.submitUnlessIncluded(ctx); err != nil {
 		return Result{}, err
 	}
-	search := chainSearch{operation: file.Operation, afterSlot: finalized.Core.Slot, examined: map[types.Root]bool{}}
+	search := chainSearch{operation: file.Operation, afterSlot: finalized.Core.Slot, examined: map[types.Root]searchOutcome{}}
 	resubmitInterval := resubmitSlots * time.Duration(config.SlotDurationMs) * time.Millisecond
 	findOutcome := func(client *sdk.Client) (searchOutcome, error) { return search.findOutcome(ctx, client, tip) }
 	for lastSubmission := time.Now(); ; {
@@ -113,8 +113,8 @@ func isRevokingKind(kind uint8) bool {
 type chainSearch struct {
 	operation types.Operation
 	afterSlot uint64
-	// examined has the blocks that, with all their ancestors, do not use the nonce.
-	examined map[types.Root]bool
+	// examined has the use of the nonce, if any, on the chain of each earlier tip.
+	examined map[types.Root]searchOutcome
 }
 
 type searchOutcome struct {
@@ -148,7 +148,12 @@ func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip 
 	if err != nil {
 		return searchOutcome{}, err
 	}
-	for root := tipHeader.Root; tipHeader.Header.Slot > s.afterSlot && !s.examined[root]; {
+	var outcome searchOutcome
+	for root := tipHeader.Root; tipHeader.Header.Slot > s.afterSlot && !outcome.isDecided; {
+		if cached, isCached := s.examined[root]; isCached {
+			outcome = cached
+			break
+		}
 		block, err := client.GetBlockByRoot(ctx, root)
 		if err != nil {
 			return searchOutcome{}, err
@@ -156,16 +161,13 @@ func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip 
 		if block.Header.Slot <= s.afterSlot {
 			break
 		}
-		if outcome := s.examineBlock(block); outcome.isDecided {
-			return outcome, nil
-		}
-		root = block.Header.ParentRoot
+		outcome, root = s.examineBlock(block), block.Header.ParentRoot
 	}
-	s.examined[tipHeader.Root] = true
-	if tipHeader.Header.Slot >= s.operation.ExpirySlot {
+	s.examined[tipHeader.Root] = outcome
+	if !outcome.isDecided && tipHeader.Header.Slot >= s.operation.ExpirySlot {
 		return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-4: the %s chain reached expiry_slot=%d without the operation", tip, s.operation.ExpirySlot)}, nil
 	}
-	return searchOutcome{}, nil
+	return outcome, nil
 }
 
 func (s *chainSearch) examineBlock(block *types.SignedBlock) searchOutcome {

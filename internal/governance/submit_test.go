@@ -253,6 +253,27 @@ func TestRevocationThatLosesItsNonceFailsWithoutFinality(t *testing.T) {
 	}
 }
 
+func TestWaitingRevocationDownloadsEachBlockOnce(t *testing.T) {
+	chain, payload := newTestChain(), types.RevokeCredential{Serial: 7}
+	file := chain.draftFile(t, payload, chain.newIssueFile(t).Operation.ExpirySlot, 2)
+	chain.ApplyOperation(2, payload)
+	chain.ApplyOperation(0, issuePayload)
+	synctest.Test(t, func(t *testing.T) {
+		downloadCount := 0
+		pool := chain.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+			if strings.Contains(request.URL.Path, "/blocks/") {
+				downloadCount++
+			}
+			return chain.RoundTrip(request)
+		}))
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if _, err := Submit(ctx, pool, chain.Config, file, sdk.Finalized); !errors.Is(err, context.DeadlineExceeded) || downloadCount != 2 {
+			t.Errorf("error=%v after %d downloads, expected a timeout after 2", err, downloadCount)
+		}
+	})
+}
+
 func TestSamePayloadAtTheNonceIsReportedAsApplied(t *testing.T) {
 	chain := newTestChain()
 	file := chain.draftFile(t, issuePayload, chain.newIssueFile(t).Operation.ExpirySlot+1, 0, 1, 2)
