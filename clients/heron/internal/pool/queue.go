@@ -125,7 +125,7 @@ func (p *Pool) extendQueue(q *queue, cursor *store.HeldCursor) {
 	lastNonce, room := end.nonce, uint64(max(0, p.getCapacity()-p.queuedCount))
 	headNonce := p.view.HeadState.GetAccount(q.sender).Nonce
 	q.isTruncated = false
-	for held := cursor.Seek(types.TransferID{Sender: q.sender, Nonce: end.nonce}); held != nil && held.Transfer.Sender == q.sender; held = cursor.Next() {
+	for held := cursor.SeekInSender(types.TransferID{Sender: q.sender, Nonce: end.nonce}); held != nil; held = cursor.Next() {
 		if held.Transfer.Nonce > lastNonce {
 			q.hasOthers = true
 			break
@@ -179,7 +179,7 @@ func (p *Pool) loadQueue(sender uint64, cursor *store.HeldCursor) {
 // recountStale counts the stale transfers after the queue's end that are not superseded (HOLD-3).
 func (p *Pool) recountStale(q *queue, cursor *store.HeldCursor) {
 	p.addToStaleCounts(q, -q.staleCount)
-	for held := cursor.Seek(types.TransferID{Sender: q.sender, Nonce: q.getEnd().nonce}); held != nil && held.Transfer.Sender == q.sender; held = cursor.Next() {
+	for held := cursor.SeekInSender(types.TransferID{Sender: q.sender, Nonce: q.getEnd().nonce}); held != nil; held = cursor.Next() {
 		if held.VerifiedKey != q.key && !held.IsSuperseded {
 			p.addToStaleCounts(q, 1)
 		}

@@ -63,7 +63,7 @@ func (l *lookup) getCursor(sender, firstNonce, lastNonce uint64) *store.HeldCurs
 }
 
 func (l *lookup) findHeld(id types.TransferID) *store.Held {
-	if held := l.getCursor(id.Sender, id.Nonce, id.Nonce).Seek(id); held != nil && held.GetID() == id {
+	if held := l.getCursor(id.Sender, id.Nonce, id.Nonce).SeekInSender(id); held != nil && held.GetID() == id {
 		return held
 	}
 	return nil

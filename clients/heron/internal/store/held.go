@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -62,6 +63,20 @@ func (c *HeldCursor) Close() { _ = c.iterator.Close() }
 
 // Seek returns the first transfer at or after id, or nil. The result is valid until the next call.
 func (c *HeldCursor) Seek(id types.TransferID) *Held {
+	return c.seekBelow(id, []byte{prefixHeld + 1})
+}
+
+// SeekInSender is Seek, except that it and the following calls of Next end with id's sender. The end of a
+// stall leaves a tombstone for each of its transfers, and Seek reads all those before the next live key.
+func (c *HeldCursor) SeekInSender(id types.TransferID) *Held {
+	if id.Sender == math.MaxUint64 {
+		return c.Seek(id)
+	}
+	return c.seekBelow(id, makeKey(prefixHeld, id.Sender+1))
+}
+
+func (c *HeldCursor) seekBelow(id types.TransferID, upperBound []byte) *Held {
+	c.iterator.SetBounds([]byte{prefixHeld}, upperBound)
 	return c.read(c.iterator.SeekGE(makeHeldKey(id)))
 }
 
