@@ -1,4 +1,4 @@
-# Bug 706: the fence of an old record could be too low
+# Bug 706: the fence of an old record could be too low (partly open)
 
 Found by an independent review of the changed promises (model-labelled), by reading.
 
@@ -12,4 +12,8 @@ Found by an independent review of the changed promises (model-labelled), by read
 
 **Rejected.** The margin of a missing record at every start would add four slots to each recovery. A file's change time shows a copy, but not a restored disk image.
 
-**Cost.** A restart waits one round trip. It waits 4 slots if each of its nodes has a peer that hangs, or runs 0.2.0.
+**Cost.** A restart waits one round trip. It waits 4 slots if one of its nodes has a peer that hangs, or runs 0.2.0.
+
+**What failed.** At first one node's answer ended the wait. An independent test of the core (model-labelled) made real programs sign twice through a node whose only peer was at its own site. Each usable node must now answer; the case `old_record_and_one_isolated_node` failed before, and the script passes.
+
+**What remains.** The wait and the margin for a missing record both allow for a delay of 4 slots. A longer one, with a site's clocks as slow, still leaves the fence too low. Only an unlimited wait would cover it, and one hung peer or 0.2.0 node would then stop the signer. `TestFenceCoversALinkDelayOfEightSlots` is the expected failure.

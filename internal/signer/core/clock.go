@@ -54,7 +54,7 @@ func (c *Core) findFenceCertifiedSlot(usable []*connection) uint64 {
 // isRoundTripPending reports whether a link's delay may still keep peer_slot below the slot in which this
 // process started. The fence of a missing record allows for that delay instead (SIGNER-FENCE-1).
 func (c *Core) isRoundTripPending(usable []*connection) bool {
-	if c.protection.Record == (protection.Record{}) || slices.ContainsFunc(usable, func(conn *connection) bool { return conn.hasRoundTrip }) {
+	if c.protection.Record == (protection.Record{}) || !slices.ContainsFunc(usable, func(conn *connection) bool { return !conn.hasRoundTrip }) {
 		return false
 	}
 	return !c.hasReached(c.startTimeMs + protection.MaxClockDifferenceSlots*c.slotMs)

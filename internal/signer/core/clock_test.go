@@ -14,15 +14,17 @@ import (
 func TestFenceCoversDelayedLink(t *testing.T) {
 	oldRecord := protection.Record{LastBlockSlot: 5, LastVoteSlot: 5}
 	for name, test := range map[string]struct {
-		record             protection.Record
-		nodeClockSkewMs    int64
-		isHeadKept         bool
-		isRoundTripPending bool
+		record          protection.Record
+		nodeClockSkewMs int64
+		isHeadKept      bool
+		// answeredCount is the number of nodes that send PeersAnswered.
+		answeredCount int
 	}{
-		"missing_record_and_wrong_node_clocks": {protection.Record{}, -4 * testSlotMs, false, true},
-		"old_record_and_right_node_clocks":     {oldRecord, 0, false, false},
-		"old_record_and_stored_head":           {oldRecord, -4 * testSlotMs, true, false},
-		"old_record_and_wrong_node_clocks":     {oldRecord, -4 * testSlotMs, false, true},
+		"missing_record_and_wrong_node_clocks": {protection.Record{}, -4 * testSlotMs, false, 0},
+		"old_record_and_right_node_clocks":     {oldRecord, 0, false, 3},
+		"old_record_and_stored_head":           {oldRecord, -4 * testSlotMs, true, 3},
+		"old_record_and_one_isolated_node":     {oldRecord, -4 * testSlotMs, false, 1},
+		"old_record_and_wrong_node_clocks":     {oldRecord, -4 * testSlotMs, false, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newVotingHarness(t, 3, 3)
@@ -34,9 +36,9 @@ func TestFenceCoversDelayedLink(t *testing.T) {
 			h.requireVoteSlots(13, 20)
 
 			h.disk, h.skewMs = test.record, -4*testSlotMs
-			for _, node := range h.nodes {
+			for index, node := range h.nodes {
 				node.clockOffsetMs, node.peerDelayMs = test.nodeClockSkewMs, 4*testSlotMs+test.nodeClockSkewMs
-				node.isRoundTripPending = test.isRoundTripPending
+				node.isRoundTripPending = index >= test.answeredCount
 				if !test.isHeadKept {
 					node.head = h.head
 				}
