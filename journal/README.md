@@ -136,11 +136,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [348](bug-348-history-before-a-gap.md) | `statement` fails for a period before a gap |
 | [401](bug-401-first-answer-exemptions.md) | the checker's exemptions from P4 were too wide |
 | [402](bug-402-forged-vote-exemption.md) | the checker exempted a vote for a forged block |
+| [403](bug-403-recovery-short-of-cpu.md) | a network that is short of CPU time recovers slowly (open) |
+| [404](bug-404-memory-in-a-long-stall.md) | memory in a long stall exceeds its limit (open) |
 | [405](bug-405-far-certificate.md) | one wrong header stopped a signer until its record was removed |
-| [406](bug-406-limits-shared-by-all-sources.md) | one host could use up limits that all callers share (partly open) |
+| [406](bug-406-limits-shared-by-all-sources.md) | one host could use up limits that all callers share |
 | [408](bug-408-untried-fixes.md) | two fixes were never run against their failing cases |
 | [409](bug-409-operator-documents.md) | the operator's documents contradicted the specification |
 | [410](bug-410-dropped-queued-blocks.md) | coot dropped queued blocks |
+| [412](bug-412-member-behind-a-nat.md) | a member that cannot be dialled misses certificates (partly open) |
+| [413](bug-413-recording-after-an-interrupted-one.md) | a recording of three site losses failed the checker |
 | [414](bug-414-split-signers-made-no-blocks.md) | an hour's stall had too few blocks |
 | [501](bug-501-certificate-from-the-future.md) | a wrong clock at start-up cut a node off |
 | [502](bug-502-one-client-blocks-readiness.md) | one client's false statuses kept correct nodes syncing |
@@ -297,7 +301,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [703](bug-703-runbook-revoked-token-in-use.md) | the runbook revoked the token that its commands use |
 | [704](bug-704-backup-omitted-unlisted-passwords.md) | the documented backup omitted the passwords in `unlisted-*` |
 | [705](bug-705-configure-dropped-added-node.md) | `member configure` dropped a node that was added concurrently |
-| [706](bug-706-fence-of-old-record.md) | the fence of an old record could be too low |
+| [706](bug-706-fence-of-old-record.md) | the fence of an old record could be too low (partly open) |
 | [707](bug-707-quarter-does-not-resume.md) | a quarter of the stake no longer resumes blocks after a full stop (open) |
 | [708](bug-708-refused-issue-took-effect.md) | an issue that seemed refused took effect beside its replacement |
 | [709](bug-709-old-copy-left-key-admitted.md) | revoking a 0.2.0 copy of a credential left its renewal valid |
@@ -305,3 +309,44 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [711](bug-711-rollback-converted-outbox.md) | the rollback procedure converted a running 0.2.0 gateway's outbox |
 | [712](bug-712-failover-ok-beside-old-signer.md) | `doctor` passed the failover of a 0.2.0 signer that had none |
 | [713](bug-713-timeout-hid-refusal.md) | a timeout of `governance submit` could hide a node's refusal |
+| [714](bug-714-checkpoint-sync-dropped-stall.md) | a checkpoint sync over the end of a stall dropped its results |
+| [715](bug-715-waiting-revocation-took-new-key.md) | a waiting revocation also revoked the replacement key |
+| [716](bug-716-late-certificate-delayed-finality.md) | after an outage, finality waited for a locked member to propose |
+| [717](bug-717-doctor-passed-partly-revoked-key.md) | `doctor` passed a key whose earlier credential was revoked |
+| [718](bug-718-rollback-kept-pruned-pin.md) | the runbook for going back kept a pruned pin |
+| [719](bug-719-failover-ok-without-health.md) | `doctor` passed the failover of a signer that it could not ask |
+| [720](bug-720-peer-request-exit-loop.md) | a peer's request for damaged data stopped heron after each restart |
+| [721](bug-721-last-copy-discarded.md) | heron deleted the last copy of a block for one flipped bit |
+| [722](bug-722-slow-clock-shortened-heron-retention.md) | a clock that was briefly behind shortened heron's retention |
+| [723](bug-723-heron-advised-deleting-its-store.md) | heron told the operator to delete acknowledged transfers |
+| [724](bug-724-checkpoint-state-not-found.md) | heron answered 404 for its latest checkpoint's state |
+| [725](bug-725-lookups-read-released-transfers.md) | after a long stall, heron's lookups read every released transfer |
+| [730](bug-730-coot-exit-for-other-damage.md) | a peer's request still ended coot for most kinds of damage |
+| [731](bug-731-pruned-block-labelled-unfinalized.md) | coot could label a finalized block as unfinalized while it pruned it |
+| [732](bug-732-slow-clock-shortened-coot-retention.md) | a clock that was briefly behind shortened coot's retention |
+| [733](bug-733-fast-clock-kept-orphaned-blocks.md) | after its clock was ahead, coot kept orphaned blocks in a stall |
+| [734](bug-734-short-page-of-headers.md) | coot could answer with a short page of headers as a backfill ended |
+| [740](bug-740-teal-pruned-block-not-found.md) | teal answered 404 for a block that was being pruned |
+| [741](bug-741-teal-slow-clock-shortened-retention.md) | a clock that was briefly behind shortened teal's retention |
+| [742](bug-742-teal-page-skipped-backfilled-blocks.md) | a page of teal's headers or feed could skip blocks during the backfill |
+| [743](bug-743-teal-sigbus-on-full-disk.md) | teal died of SIGBUS when it started on a full disk |
+| [744](bug-744-teal-exit-at-damaged-record.md) | teal exited when a peer's request found a damaged record |
+| [745](bug-745-teal-scan-outlived-its-request.md) | teal's search of its blocks could not be cancelled |
+| [750](bug-750-output-through-symbolic-link.md) | a symbolic link as `--output` left earlier results in its target |
+| [751](bug-751-member-check-ends-early.md) | a key of no account ended the check of `--member` for good |
+| [752](bug-752-clock-skew-fails-stall-queries.md) | in a stall, peers' slow clocks failed every negative answer |
+| [753](bug-753-conflict-after-storing.md) | a request got 409, yet was stored and sent |
+| [754](bug-754-key-failure-outlasts-fault.md) | a key's error outlasted its fault |
+| [755](bug-755-schema-attribute-hides-report.md) | a rejection with `xsi:nil` or `xsi:type` was paid |
+| [756](bug-756-disabled-retired-key.md) | a retired key that no longer signed stopped its account |
+| [757](bug-757-match-after-two-rotations.md) | after two rotations, a match accepted the wrong creditor |
+| [758](bug-758-wrong-member-stays-in-outbox.md) | a mistyped `--member` stayed in the outbox |
+| [759](bug-759-missing-key-keeps-health.md) | health stayed 200 while a queued payment had no key |
+| [760](bug-760-hung-call-blocks-library.md) | a hung device call and an outage blocked every key of a library |
+| [761](bug-761-markers-in-attributes.md) | markers in attributes, and approved cancellations, were paid |
+| [762](bug-762-incoming-read-skips-claim.md) | a gateway called its own payment `unverified` |
+| [763](bug-763-accepted-gap-reports-pending.md) | with an accepted gap, a settled payment was `pending` |
+| [780](bug-780-revocation-lost-nonce-silently.md) | in a stall, a revocation that lost its nonce waited silently |
+| [781](bug-781-damage-reported-as-conflict.md) | a peer's damaged block was reported as a conflict of finalized chains |
+| [782](bug-782-waiting-revocation-repeated-downloads.md) | a waiting revocation downloaded the stall's blocks in every poll |
+| [783](bug-783-moved-signer-left-backup.md) | the runbook for moving a key group lost track of its files |

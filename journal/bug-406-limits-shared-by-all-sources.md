@@ -1,4 +1,4 @@
-# Bug 406: one host could use up limits that all callers share (partly open)
+# Bug 406: one host could use up limits that all callers share
 
 Found by an independent test of the network (model-labelled).
 
@@ -8,7 +8,7 @@ Found by an independent test of the network (model-labelled).
 
 **Fix.** Both count by source address (NET-TRANSPORT-2, API-LIMIT-2).
 
-**What remains,** by reading only: a member's false keys can delay a new node's links, and without tokens one source can occupy all of coot's running requests. Neither was reproduced or tried.
+**Second fix.** By reading, a member's false keys could also delay a new node's links, and one source could occupy all running requests of an API without tokens. Unconfirmed entries are now dialled in rotation by reporter (GRID-LINK-1, NET-PEERS-1), and requests count by source.
 
 ## heron
 
@@ -28,3 +28,17 @@ The ports closed the oldest connection of any source, and all callers without to
 ## Across the clients
 
 The conformance case `hostile/sockets_of_one_source` failed on all three clients before (heron on the direct port, coot and teal already on the peer port), and passes now on both ports. The expected failure on a running devnet passed for each client, and is deleted. Neither covers the bug's other parts: false keys, stalled uploads and coot's response budget.
+
+## Second fix: coot
+
+- **False entries.** The address book kept one address for a key, and links took unconfirmed entries in hash order alone. With the fix taken out, `TestFalseEntriesCostOneRoundOfDials` dials the correct node in round 101 behind 200 false keys, and not in 200 rounds after a false address. The book now keeps an entry for each reporter and takes reporters in rotation, and a failed unconfirmed address backs off alone. That takes at most two rounds.
+- **Running requests.** Without tokens, one source could take all 960. It now gets three quarters of them, of the response bytes and of the state downloads. `TestRunningRequestsBlockOnlyTheirSource` fails without the limit. Cost: callers behind one address get 720 requests.
+- **Response frames.** The report that they have no common budget no longer holds. Each is reserved from 128 MiB before it is read, and `TestStalledResponsesShareOneBudgetAndBlockNoOther` passes.
+
+## Second fix: heron
+
+heron ordered unconfirmed entries by hash alone, let any reporter replace another's address for a key, and counted all responses without tokens as one member's. It now keeps one report for each reporter and key, takes reporters in rotation for links and at random for peers, prefers the address whose dial failed longest ago, and budgets responses by source. `TestFalseKeysOfOneReporterDelayALinkByOneDial`, `TestReporterWithManyKeysGetsNoMoreDials` and `TestOneSourcesResponsesDoNotLimitAnothers` fail with their fixes taken out. `TestFalseAddressOfOneReporterDoesNotHideAnothers` fails if one report replaces another, but not with only the preference by failed dials taken out. Cost: repeated reports of a key take room in the book.
+
+## Second fix: teal
+
+The address book had one entry for each member and key, so the last reporter replaced the address, and unconfirmed keys were ordered only by their hashes. It now keeps the entry of each reporter, orders the reporters in rotation, and dials the next reported address after each failure. `TestReportersRotateAmongLinkCandidates`, `TestReportedAddressesAreKeptUntilOneIsConfirmed` and `TestEachReportedAddressOfAKeyIsDialled` fail without the fix. teal has no bound on running requests besides that on connections, and a new connection always replaces an old one; `TestRunningRequestsDoNotExcludeANewOne` passed without a change. Cost: duplicate reports count toward the 2,048 unconfirmed entries. What remains: the saved book has no reporters, so after a restart one address of an unconfirmed key is left until the next report; and without tokens, one source that reads slowly can hold both copies of a whole state, so that others get 429 for `states/{id}`.

@@ -15,3 +15,5 @@ Found by `stall-one-hour.yaml`, which saw 399 blocks in 599 slots, and expects 4
 **Test.** `TestSignerWithOneUsableClientProposesButDoesNotVote` failed before.
 
 **Cost.** If that one node is wrong, the block is invalid or orphaned, where the slot would have been empty.
+
+**Result.** `default-settings/stall-one-hour.yaml`, which has the same faults and expectation, then had 586 blocks.

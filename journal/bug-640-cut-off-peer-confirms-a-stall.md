@@ -31,3 +31,15 @@ That leaves the blocks up to `justified_slot`: a partition can begin when only o
 In a stall, a negative answer waits for a new block and its poll, and a submission usually for two. The first one downloads the certified blocks. Nodes without `voted_slot` confirm no stall. While two thirds of the stake do not vote, there is no negative answer and no submission (bug 689).
 
 On four real nodes with 1 s slots and two signers paused, in one run with a gateway on each client, a 404 took 2.3 s and an acknowledgement 3.9 s. On protocol version 1 they took 2.9 s and 10 s. On 0.2.0 nodes everything worked until the stall. In it, queries and health got 503, and the queued payments settled once after it.
+
+## coot
+
+coot reports `voted_slot`, which outlasts a period of syncing, and polls for each new head (GRID-ABSENT-3). `TestVotedSlotFollowsEachHeadWithOverAThirdOfTheStake` fails with the old polling interval. Cost: in a stall with blocks, a sum request to each member in every slot instead of every fourth.
+
+## heron
+
+heron reports `voted_slot`, and polls each new head in a stall (GRID-ABSENT-1 and 3). `TestVotedSlotFollowsEachHeadThatOverAThirdVotesFor` fails with the added polls taken out. Cost: in a stall, up to one poll a slot instead of one in four.
+
+## teal
+
+teal reports `voted_slot` (GRID-ABSENT-3), and without a certificate polls at each new head. `TestVotedSlotFollowsEachNewHeadThatMoreThanAThirdVotesFor` fails without those polls. Cost: in a stall, one sum request to each member for each block, instead of in every fourth slot.

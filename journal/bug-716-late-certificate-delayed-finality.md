@@ -11,3 +11,15 @@
 **Test.** The vectors `highest/stranded_after_a_delay_of_17` and `_31` failed on all three clients before.
 
 **Cost.** A certificate for another branch that is 5 to 16 slots late still waits for up to 51 slots.
+
+## coot
+
+A certificate that is over 16 slots late is now due at once. `TestSpecVectors` failed on the new vectors before the fix. The script was not rerun for coot alone.
+
+## heron
+
+heron makes a certificate due at once if its delay exceeds 16 slots. `TestCertificateThatIsOver16SlotsLateIsDueImmediately` failed before. The finder's script was not rerun for this entry.
+
+## teal
+
+A certificate with a delay of over 16 slots is now due at once (FC-CERT-3). `TestCertificateThatArrivesAfterAnOutageIsDueAtOnce` fails without the fix.

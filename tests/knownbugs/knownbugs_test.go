@@ -34,13 +34,10 @@ var optInReproductions = []reproduction{
 	{"401", "ready_with_old_head", newScriptTest("node-leads", "scenario_7204_old_head.py")},
 	// --rate must almost fill one core. 1500 suits a busy machine; raise it on an idle one.
 	{"403", "cpu_shortage", newScriptTest("sync", "cpu_shortage_after_partition.py --rate 1500")},
-	{"404", "stall_one_hour", newScenarioTest("scenarios/stall-one-hour.yaml", "memory_ratio")},
-	{"404", "stall_default_settings", newScenarioTest("scenarios/default-settings/stall-one-hour.yaml", "memory_ratio")},
 	{"404", "stall_flat_memory", newScenarioTest("scenarios/stall-flat-memory.yaml", "memory_ratio")},
 	{"407", "faulty_members", newScenarioTest("scenarios/faulty-members.yaml", "same_slot_finality_share")},
 	{"411", "crash_between_votes", newScenarioTest("scenarios/finality/crash-between-votes.yaml", "block_share", "same_slot_finality_share")},
 	{"412", "no_inbound_member", newScenarioTest("scenarios/finality/no-inbound-member.yaml", "correct_missed_certificates")},
-	{"414", "unfinalized_blocks", newScenarioTest("scenarios/stall-one-hour.yaml", "unfinalized_blocks")},
 	{"538", "slow_clock_in_stall", testSlowClockInStall},
 }
 
