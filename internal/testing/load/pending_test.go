@@ -76,7 +76,7 @@ func TestDurationOfTheWaitForEarlierTransfers(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			network, start := sdktest.NewNetwork(1, 1), time.Now()
-			getSlot := func() int { return int(time.Since(start) / getSlotDuration(network.Chain.Config)) }
+			getSlot := func() int { return int(time.Since(start) / getSlotDuration(network.Config)) }
 			err := waitForGauge(network, func() int { return test.getCount(getSlot()) })
 			if getSlot() != test.expectedSlotCount || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 				t.Errorf("%s: error=%v after %d slots, expected %s after %d", name, err, getSlot(), test.expectedError, test.expectedSlotCount)
