@@ -12,4 +12,6 @@ Found by a search for another client's bug in coot (model-labelled).
 
 **Cost.** A wrong forward step delays pruning by about one retention period.
 
-**What remains.** If the node stops before the first change of the chain after the correction, the step looks like downtime, which counts toward the retention.
+**What remains.** If the node stops before the first change of the chain after the correction, the step looks like downtime, which counts toward the retention. So does a correction while it is stopped. `TestClockCorrectionAtARestartDoesNotShortenRetention` is the expected failure: 41 blocks are pruned with no elapsed time since their finalization.
+
+The store and the clock are then the same as after real downtime. Two changes were considered and not tried. A stored boot time would be new stored data, and would not survive a reboot. Not counting downtime would start the latest blocks' wait again at each restart, which NODE-STORE-5 forbids.

@@ -42,6 +42,25 @@ func TestClockThatWasBehindDoesNotShortenRetention(t *testing.T) {
 	}
 }
 
+// This is an expected failure for bug 732. A client cannot import tests/knownbugs.
+func TestClockCorrectionAtARestartDoesNotShortenRetention(t *testing.T) {
+	const trueSlot, retainEpochs = 100, 2
+	network, disk := testchain.New(t, 1, 1), new(memstore.Store)
+	opened := network.Open(disk, chain.Options{RetainEpochs: retainEpochs})
+	tip := importBlocksUpTo(network, opened, importBlocksUpTo(network, opened, network.Genesis, 40, false), 44, true)
+	if earliestSlot := opened.GetView().Earliest.Header.Slot; earliestSlot != 0 {
+		t.Fatalf("NODE-STORE-5: earliest_slot=%d before the clock step, expected 0", earliestSlot)
+	}
+	network.Clock.StepTo(network.GetSlotStart(trueSlot))
+	opened = network.Open(disk.CopyDurable(), chain.Options{RetainEpochs: retainEpochs})
+	importBlocksUpTo(network, opened, tip, trueSlot, true)
+	earliestSlot := opened.GetView().Earliest.Header.Slot
+	if earliestSlot == 0 {
+		t.Fatal("unexpected pass: earliest_slot=0\nIf the bug is fixed, make this an ordinary test and update the README's known issues.")
+	}
+	t.Skipf("expected failure: NODE-STORE-5: earliest_slot=%d in the slot of the finalization, expected 0 with retain_epochs=%d", earliestSlot, retainEpochs)
+}
+
 func TestPruningResumesAfterTheClockWasAhead(t *testing.T) {
 	network := testchain.New(t, 1, 1)
 	opened := network.Open(new(memstore.Store), chain.Options{RetainEpochs: 2})
