@@ -18,4 +18,9 @@ The first fix also covered unfinalized blocks. An independent test of the core (
 
 Deleting the block from the tree before the exit was tried and dropped. Its record stays in the block file, where the next start read it to rebuild the transfer index; with that index flushed, a transfer's lookup read it.
 
-**What remains.** By the code, a restart reliably replaces the block only if the table has had no commit since its import, which is at most 32 blocks in a stall. For an older one, the start is refused or the exit can repeat. The error names the cure.
+That second fix left two exit loops for a block that the table had committed:
+
+- A restart does not read a block that is indexed and has a later snapshot, so each request ended the node again. The exit now needs a restart that would read the block. `TestDamagedUnfinalizedBlockThatNoRestartReadsCausesNoExit` failed before that.
+- A restart replaced a block after the latest snapshot, but a transfer's lookup still read the old copy's damaged header. A discarded block now gets the existing mark of a freed one, and lookups pass it. `TestDamagedCommittedBlockAfterTheLatestSnapshotIsReplacedAfterOneExit` failed before that.
+
+**What remains.** The start is refused if it must index a damaged committed block (`TestDamagedCommittedBlockThatIsNotIndexedCausesAnExitAndARefusedStart`). By the code, a crash between the commits of the discard and of its mark leaves the lookup fatal. NODE-STORE-3 allows both, and the error names the cure.

@@ -54,7 +54,7 @@ func (c *Chain) ServePeer(serve func(PeerReader) error) (err error) {
 }
 
 // ServeEncodedBlock is Tree.UseEncodedBlock that checks the whole block before send gets any of it.
-// A damaged unfinalized block is fatal: a restart may replace it, but not once it has been finalized.
+// A damaged unfinalized block is fatal if a restart would read it: that may replace it, but not once it has been finalized.
 func (r PeerReader) ServeEncodedBlock(entry *Entry, send func(*io.SectionReader) error) error {
 	err := r.Tree.useEncodedBlock(entry, func(block *io.SectionReader) error {
 		if _, err := io.Copy(io.Discard, io.NewSectionReader(block, 0, block.Size())); err != nil {
@@ -63,12 +63,29 @@ func (r PeerReader) ServeEncodedBlock(entry *Entry, send func(*io.SectionReader)
 		return send(block)
 	})
 	if damage := r.Tree.findDamage(entry, err); damage != nil {
-		if errors.Is(damage, pagefile.ErrDamaged) && entry.Header.Slot > r.Tree.GetView().Finalized.Header.Slot {
+		if errors.Is(damage, pagefile.ErrDamaged) && entry.Header.Slot > r.Tree.GetView().Finalized.Header.Slot && r.isReadAtRestart(entry) {
 			r.chain.store.Fail(damage)
 		}
 		abortRead(damage)
 	}
 	return err
+}
+
+// isReadAtRestart reports whether a restart would read a block: to open the store, or to replay the head from its latest durable snapshot.
+func (r PeerReader) isReadAtRestart(entry *Entry) bool {
+	if r.chain.store.IsCheckedAtOpen(entry.Location) {
+		return true
+	}
+	snapshots := r.chain.store.ListSnapshots()
+	return readTree(r.Tree, func(*View) bool {
+		index := r.Tree.index
+		for id, isDurable := range snapshots {
+			if base := index.getEntry(id.BlockRoot); isDurable && id.Height >= entry.Header.Height && base != nil && index.isCanonical(base) {
+				return false
+			}
+		}
+		return index.isCanonical(entry)
+	})
 }
 
 // OpenSnapshot is States.OpenSnapshot.

@@ -200,9 +200,8 @@ func (e *edit) discard(failed *Entry, cause error) {
 	if index.isCanonical(failed) {
 		e.setHead(index.requireEntry(failed.Header.ParentRoot))
 	}
-	index.removeSide(failed)
+	e.removeBlock(failed)
 	e.chooseHead()
-	e.needsCommit = true
 }
 
 func (e *edit) resolveHeadState() {

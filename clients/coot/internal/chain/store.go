@@ -75,6 +75,8 @@ type Store interface {
 	SyncBlocks()
 	// VisitUncommittedBlocks visits the imported blocks that were appended after the last Commit of the previous run.
 	VisitUncommittedBlocks(visit func(header *types.SignedBlockHeader, location uint64))
+	// IsCheckedAtOpen reports whether the block at a location is so recent that opening the store would check it.
+	IsCheckedAtOpen(location uint64) bool
 	// UseBlock passes the encoded block at a location to use, and returns its error. The reader is valid during the call.
 	UseBlock(location uint64, use func(*io.SectionReader) error) error
 	// FindTransfers returns a record for the sender and nonce of each id, from the blocks that isCanonical accepts.

@@ -86,6 +86,8 @@ func (s *Store) VisitUncommittedBlocks(visit func(*types.SignedBlockHeader, uint
 	}
 }
 
+func (s *Store) IsCheckedAtOpen(uint64) bool { return false }
+
 func (s *Store) UseBlock(location uint64, use func(*io.SectionReader) error) error {
 	encoded := s.getBlocks()[location-1].Encode()
 	return use(io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded))))

@@ -29,7 +29,7 @@ const (
 // Keys of the table that the chain does not use.
 var (
 	committedEndKey  = []byte("#end")
-	freedKeyPrefix   = []byte("#freed")   // Followed by the location of a dead block whose body may be a hole.
+	freedKeyPrefix   = []byte("#freed")   // Followed by the location of a dead block that is damaged, or whose body may be a hole.
 	segmentKeyPrefix = []byte("#segment") // Followed by the segment number; the value is its highest slot.
 )
 
@@ -207,6 +207,12 @@ func (s *Store) VisitUncommittedBlocks(visit func(*types.SignedBlockHeader, uint
 		}
 		return nil
 	}))
+}
+
+// IsCheckedAtOpen implements chain.Store. Open reads the uncommitted tail of the log, and the blocks that no index file covers.
+func (s *Store) IsCheckedAtOpen(location uint64) bool {
+	committedEnd := s.Get(committedEndKey)
+	return committedEnd == nil || location >= min(binary.BigEndian.Uint64(committedEnd), s.index.GetEnd())
 }
 
 func (s *Store) useBlockRecord(location uint64, use func(*blockRecord) error) error {

@@ -48,19 +48,23 @@ const minDeallocatedBytes = 16 << 10
 
 // deallocateBlocks returns the space of dead blocks in shared segments to the file system. Their headers stay, so that
 // scans can pass them. The marks are durable first, so that a rebuild of the index never takes a hole for damage.
+// A block with a damaged header gets only the mark, by which FindTransfers knows that it is dead.
 func (s *Store) deallocateBlocks(locations []uint64) {
-	sizes := map[recordlog.Position]int64{}
+	sizes, needsCommit := map[recordlog.Position]int64{}, false
 	for _, location := range locations {
 		// An error means that the segment is deleted, or that the record's size is unknown.
-		_ = s.useBlockRecord(location, func(record *blockRecord) error {
+		err := s.useBlockRecord(location, func(record *blockRecord) error {
 			if record.Size() >= minDeallocatedBytes {
 				sizes[recordlog.Position(location)] = record.Size()
-				s.putNumber(makeFreedKey(recordlog.Position(location)), 1)
 			}
 			return nil
 		})
+		if sizes[recordlog.Position(location)] > 0 || errors.Is(err, pagefile.ErrDamaged) {
+			s.putNumber(makeFreedKey(recordlog.Position(location)), 1)
+			needsCommit = true
+		}
 	}
-	if len(sizes) > 0 {
+	if needsCommit {
 		s.Commit(nil)
 	}
 	for position, size := range sizes {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
@@ -100,17 +101,18 @@ func TestPeerRequestThatFindsNoValidMetaPageIsFatal(t *testing.T) {
 	}
 }
 
+func (f *fixture) requestBlock(block *testchain.Tip) (fatalError any, err error) {
+	defer func() { fatalError = recover() }()
+	return nil, (&serve.Server{Chain: f.chain}).Serve(wire.RequestAncestors, types.Encode(&types.AncestorsRequest{Root: block.Root, Count: 1}), func(wire.Payload) error { return nil })
+}
+
 func TestDamagedUnfinalizedBlockThatAPeerRequestsIsReplacedAfterOneExit(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
 	blocks := f.extend(f.Genesis, f.newSenders(), 6, false, 1)
 	f.store.SyncSnapshots()
 	f.chain.SyncBlocks()
 	damageValue(t, f, "blocks/00000001.log", blocks[3].Signature[:])
-	requestBlock := func() (fatalError any, err error) {
-		defer func() { fatalError = recover() }()
-		return nil, (&serve.Server{Chain: f.chain}).Serve(wire.RequestAncestors, types.Encode(&types.AncestorsRequest{Root: blocks[3].Root, Count: 1}), func(wire.Payload) error { return nil })
-	}
-	if fatalError, err := requestBlock(); fatalError == nil {
+	if fatalError, err := f.requestBlock(blocks[3]); fatalError == nil {
 		t.Fatalf("NODE-STORE-3: error=%v, expected a fatal error", err)
 	}
 	f.restart()
@@ -118,7 +120,62 @@ func TestDamagedUnfinalizedBlockThatAPeerRequestsIsReplacedAfterOneExit(t *testi
 	f.Import(f.chain, blocks[3:]...)
 	f.restart()
 	f.expectTransfers(blocks)
-	if fatalError, err := requestBlock(); fatalError != nil || err != nil {
+	if fatalError, err := f.requestBlock(blocks[3]); fatalError != nil || err != nil {
 		t.Fatalf("NODE-STORE-3: fatal_error=%v error=%v after the repair, expected none", fatalError, err)
+	}
+}
+
+// newDamagedStall returns 38 committed unfinalized blocks, with the latest snapshot at height 32 and damage in blocks[damagedIndex].
+func newDamagedStall(t *testing.T, damagedIndex int, isIndexFlushed bool) (f *fixture, blocks []*testchain.Tip) {
+	f = newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+	blocks = f.extend(f.Genesis, f.newSenders(), 38, false, 1)
+	f.store.SyncSnapshots()
+	f.restart()
+	if isIndexFlushed {
+		mustSucceed(t, f.store.index.Compact())
+	}
+	damageValue(t, f, "blocks/00000001.log", blocks[damagedIndex].Signature[:])
+	return f, blocks
+}
+
+func TestDamagedUnfinalizedBlockThatNoRestartReadsCausesNoExit(t *testing.T) {
+	for _, damagedIndex := range []int{3, 31} {
+		f, blocks := newDamagedStall(t, damagedIndex, true)
+		for restartCount := range 3 {
+			if fatalError, err := f.requestBlock(blocks[damagedIndex]); fatalError != nil || !errors.Is(err, wire.ErrUnavailable) {
+				t.Errorf("NODE-STORE-3: restart_count=%d fatal_error=%v error=%v, expected only unavailable", restartCount, fatalError, err)
+			}
+			f.restart()
+			f.expectHead(getLast(blocks))
+		}
+		head := getLast(f.extend(getLast(blocks), f.newSenders(), 3, true, 2))
+		f.restart()
+		f.expectHead(head)
+	}
+}
+
+func TestDamagedCommittedBlockAfterTheLatestSnapshotIsReplacedAfterOneExit(t *testing.T) {
+	f, blocks := newDamagedStall(t, 32, true)
+	if fatalError, err := f.requestBlock(blocks[32]); fatalError == nil {
+		t.Fatalf("NODE-STORE-3: error=%v, expected a fatal error", err)
+	}
+	f.restart()
+	f.expectHead(blocks[31])
+	f.Import(f.chain, blocks[32:]...)
+	f.restart()
+	if fatalError, err := f.requestBlock(blocks[32]); fatalError != nil || err != nil {
+		t.Fatalf("NODE-STORE-3: fatal_error=%v error=%v after the repair, expected none", fatalError, err)
+	}
+	f.expectTransfers(blocks)
+}
+
+func TestDamagedCommittedBlockThatIsNotIndexedCausesAnExitAndARefusedStart(t *testing.T) {
+	f, blocks := newDamagedStall(t, 3, false)
+	if fatalError, err := f.requestBlock(blocks[3]); fatalError == nil {
+		t.Fatalf("NODE-STORE-3: error=%v, expected a fatal error", err)
+	}
+	f.close()
+	if _, err := Open(f.directory, panicWith); !errors.Is(err, pagefile.ErrDamaged) || !strings.Contains(err.Error(), "to sync again") {
+		t.Fatalf("NODE-STORE-3: error=%v, expected ErrDamaged with repair instructions", err)
 	}
 }

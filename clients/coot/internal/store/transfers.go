@@ -9,6 +9,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
+	"puddlewick.example/puddlewick/clients/coot/internal/recordlog"
 	"puddlewick.example/puddlewick/clients/coot/internal/transferindex"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -16,12 +17,15 @@ import (
 // FindTransfers implements chain.Store. It calls isCanonical at most once for each block.
 func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(slot, location uint64) bool) ([]chain.TransferRecord, error) {
 	var readErr error
+	isCanonicalAt := map[uint64]bool{}
 	useUnlessPruned := func(location uint64, use func(*blockRecord) error) {
-		if err := s.useBlockRecord(location, use); !errors.Is(err, chain.ErrHistoryUnavailable) {
+		err := s.useBlockRecord(location, use)
+		// The index keeps the entries of a block that was discarded for its damage.
+		isDead := errors.Is(err, pagefile.ErrDamaged) && !isCanonicalAt[location] && s.Get(makeFreedKey(recordlog.Position(location))) != nil
+		if !isDead && !errors.Is(err, chain.ErrHistoryUnavailable) {
 			readErr = cmp.Or(readErr, err)
 		}
 	}
-	isCanonicalAt := map[uint64]bool{}
 	matches, err := s.index.Find(ids, func(location uint64) bool {
 		result, isKnown := isCanonicalAt[location]
 		if !isKnown {
