@@ -120,6 +120,8 @@ func (e fileExaminer) checkCredentials(check, credentialPath string, credentials
 			if err := issuer.CheckKey(credentialPath, holder.Subject, e.core); errors.Is(err, credential.ErrKeyRevoked) {
 				return newFinding(check, Failure, "Run `credential revoke` with this file, and replace the key (docs/operator/runbooks.md, \"A compromised key\").",
 					"%s still admits a key whose earlier credential is revoked, and cannot be renewed", credentialPath)
+			} else if err != nil && finding.Severity == Passed {
+				return newFinding(check, Warning, "Restore that file from the member directory, with the credential's owner.", "the key's earlier credentials were not checked for a revocation: %v", err)
 			}
 		}
 		if err == nil {

@@ -85,11 +85,11 @@ func (e fileExaminer) examineSignerProcess(ctx context.Context, signer *signerco
 	failover = checkFailover(signer)
 	reported, err := fetchSignerHealth(ctx, "http://"+nodeconfig.GetLocalAddress(signer.MetricsAddress, signer.MetricsPort)+"/health")
 	if err != nil {
-		return failover, newFinding("signer", Failure, "Start the signer, or read its log. This check works only on the signer's host.", "%v", err)
+		return markFailoverUnconfirmed(failover), newFinding("signer", Failure, "Start the signer, or read its log. This check works only on the signer's host.", "%v", err)
 	}
 	isIdentified := reported.GroupID != nil
 	if isIdentified && (*reported.GroupID != *signer.GroupID || reported.GenesisRoot != e.network.GenesisRoot) {
-		return failover, newFinding("signer", Failure, "Give this signer a metrics-port of its own, and start it.", "metrics-port=%d belongs to the signer of group %d on genesis_root=%s, expected group %d on %s",
+		return markFailoverUnconfirmed(failover), newFinding("signer", Failure, "Give this signer a metrics-port of its own, and start it.", "metrics-port=%d belongs to the signer of group %d on genesis_root=%s, expected group %d on %s",
 			signer.MetricsPort, *reported.GroupID, reported.GenesisRoot, *signer.GroupID, e.network.GenesisRoot)
 	}
 	if isIdentified && failover.Severity == Passed && reported.UsableClients <= reported.RequiredClients {

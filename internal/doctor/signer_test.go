@@ -34,8 +34,9 @@ func TestSignerChecksUseItsOwnHealth(t *testing.T) {
 	for body, expected := range map[string]string{
 		formatHealth(root, 1, 3):          "",
 		formatHealth(root, 1, 2):          "failover:warning",
-		formatHealth(root, 0, 2):          "signer:failure",
-		formatHealth(types.Root{1}, 1, 3): "signer:failure",
+		formatHealth(root, 0, 2):          "failover:warning signer:failure",
+		formatHealth(types.Root{1}, 1, 3): "failover:warning signer:failure",
+		"":                                "failover:warning signer:failure",
 		`{"status":"ok"}`:                 "failover:warning signer:warning",
 		`{"status":"not_voting"}`:         "failover:warning signer:failure",
 	} {
@@ -85,6 +86,19 @@ func TestRenewalOfARevokedCredentialFails(t *testing.T) {
 		if finding := examiner.checkIdentity("signer credential", types.RoleSigner, keyPath, path); finding.Severity != expected {
 			t.Errorf("revoked serial=%d: finding=%+v, expected severity=%v", serial, finding, expected)
 		}
+	}
+}
+
+func TestUnreadableSupersededFileIsAWarning(t *testing.T) {
+	directory := createDevnet(t)
+	keyPath, path := filepath.Join(directory.GetNodePath(0), nodeconfig.SignerKeyFileName), filepath.Join(directory.GetNodePath(0), nodeconfig.SignerCredentialFileName)
+	_, origin, err := directory.Network.BuildGenesis()
+	if err := errors.Join(err, os.WriteFile(path+".superseded", []byte("damaged\n"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	examiner := fileExaminer{network: directory.Network, core: &origin.State.Core, isNodeReady: true, now: time.Unix(0, 0)}
+	if finding := examiner.checkIdentity("signer credential", types.RoleSigner, keyPath, path); finding.Severity != Warning || !strings.Contains(finding.Message, ".superseded") {
+		t.Errorf("finding=%+v, expected a warning that names the superseded file", finding)
 	}
 }
 
