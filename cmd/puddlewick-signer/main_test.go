@@ -201,6 +201,33 @@ func TestSlashingProtectionMovesRecordAndNeverLowersIt(t *testing.T) {
 	runCommand("export", "new.json", "outdated", exitFailure, "is above the record")
 }
 
+func TestImportAsRootGivesNewFilesTheOwnerOfTheirDirectory(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("chown needs root")
+	}
+	const signerID = 65534
+	f := newFixture(t)
+	f.readRecord("data") // This creates the record.
+	f.requireExit(f.startSigner(productionBinary, "slashing-protection", "export", f.getPath("record.json"), "--datadir", f.getPath("data")), 0, "")
+	check(os.Mkdir(f.getPath("home"), 0o700))
+	check(os.Chown(f.getPath("home"), signerID, signerID))
+	f.writeFile("home/existing", nil)
+	for _, dataDirectory := range []string{"home/new/data", "home"} {
+		f.requireExit(f.startSigner(productionBinary, "slashing-protection", "import", f.getPath("record.json"), "--datadir", f.getPath(dataDirectory)), 0, "")
+	}
+	check(filepath.Walk(f.getPath("home"), func(path string, info os.FileInfo, err error) error {
+		check(err)
+		expected := uint32(signerID)
+		if info.Name() == "existing" {
+			expected = 0
+		}
+		if userID := info.Sys().(*syscall.Stat_t).Uid; userID != expected {
+			t.Errorf("%s has uid=%d, expected %d", path, userID, expected)
+		}
+		return nil
+	}))
+}
+
 func TestExportReplacesOnlyAnEarlierExport(t *testing.T) {
 	f := newFixture(t)
 	p := f.startSigner(productionBinary)

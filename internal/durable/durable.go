@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -51,6 +52,52 @@ func UpdateFile(path string, content []byte, mode fs.FileMode) error {
 		return err
 	}
 	return keys.SyncDirectory(directory)
+}
+
+// InheritOwner calls create, which may add directory, its ancestors and its entries. Run as root, it then
+// gives each added one the owner of its parent directory, also if create has failed.
+func InheritOwner(directory string, create func() error) error {
+	if os.Geteuid() != 0 {
+		return create()
+	}
+	oldPaths, err := listExistingPaths(directory)
+	if err != nil {
+		return err
+	}
+	createErr := create()
+	paths, err := listExistingPaths(directory)
+	for _, path := range paths {
+		if !slices.Contains(oldPaths, path) {
+			err = errors.Join(err, copyParentOwner(path))
+		}
+	}
+	return errors.Join(createErr, err)
+}
+
+// listExistingPaths returns the ancestors of directory, directory itself and its entries, parents first.
+func listExistingPaths(directory string) ([]string, error) {
+	var paths []string
+	for path := filepath.Clean(directory); path != filepath.Dir(path); path = filepath.Dir(path) {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			paths = slices.Insert(paths, 0, path)
+		}
+	}
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return paths, nil
+	}
+	for _, entry := range entries {
+		paths = append(paths, filepath.Join(directory, entry.Name()))
+	}
+	return paths, err
+}
+
+func copyParentOwner(path string) error {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(copyOwner(filepath.Dir(path), file), file.Sync(), file.Close())
 }
 
 func copyOwner(sourcePath string, target *os.File) error {

@@ -82,10 +82,14 @@ func ImportRecord(config *signerconfig.File, path string) (record protection.Rec
 	if err != nil {
 		return record, fmt.Errorf("import %s: %w", path, err)
 	}
-	recordStore, err := store.Open(config.DataDirectory, group.owner)
-	if err != nil {
-		return record, err
-	}
-	err = errors.Join(recordStore.Save(imported), recordStore.Close())
-	return recordStore.GetRecord(), err
+	err = durable.InheritOwner(config.DataDirectory, func() error {
+		recordStore, err := store.Open(config.DataDirectory, group.owner)
+		if err != nil {
+			return err
+		}
+		err = errors.Join(recordStore.Save(imported), recordStore.Close())
+		record = recordStore.GetRecord()
+		return err
+	})
+	return record, err
 }
