@@ -46,6 +46,7 @@ Revoking a token also revokes its successor by the member's next key, which has 
 		}
 		return []uint64{serial}, err
 	}
+	isSingleOperation := func() bool { return command.Flags().Changed("output") || command.Flags().Changed("nonce") }
 	hasMoreSerials, requestedWait := false, ""
 	// The serials are selected once, because the file can get another key's credential while the command waits.
 	var selectedSerials []uint64
@@ -71,7 +72,7 @@ Revoking a token also revokes its successor by the member's next key, which has 
 			return nil, err
 		}
 		hasMoreSerials = len(serials) > 1
-		if hasMoreSerials && (command.Flags().Changed("output") || command.Flags().Changed("nonce")) {
+		if hasMoreSerials && isSingleOperation() {
 			return nil, fmt.Errorf("the key in %s has serials=%v, and each needs an operation; use --submit without --output and --nonce, or revoke each by its serial, with --revoke-key and consecutive values of --nonce", input.arguments[0], serials)
 		}
 		wait := requestedWait
@@ -87,6 +88,10 @@ Revoking a token also revokes its successor by the member's next key, which has 
 			err := revokeNextSerial(command, arguments)
 			if isUnconfirmed && errors.Is(err, credential.ErrAlreadyRevoked) {
 				return nil // The finalized state has every serial.
+			}
+			if errors.Is(err, governance.ErrNonceGap) && !isSingleOperation() {
+				printWarning(command, "%v, so the revocation is drafted again.", governance.ErrNonceGap)
+				continue
 			}
 			if err != nil || !hasMoreSerials && !isUnconfirmed {
 				return err

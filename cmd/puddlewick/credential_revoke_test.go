@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"io"
@@ -13,9 +14,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/tests/knownbugs"
 )
 
 // includeSubmittedOperations puts a proxy before the node that includes each operation in an unfinalized block.
@@ -30,6 +34,9 @@ func (f *operatorFixture) includeSubmittedOperations(afterInclusion func()) {
 		if err == nil {
 			err = ssz.UnmarshalAny(body, &signed)
 		}
+		if err == nil {
+			err = f.checkMemberNonce(request.Context(), signed.Operation)
+		}
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
@@ -43,16 +50,37 @@ func (f *operatorFixture) includeSubmittedOperations(afterInclusion func()) {
 	f.NodeURLs[0] = server.URL
 }
 
-// Serial 77 stands for a credential of version 0.2.0. The stall ends only after both inclusions.
+// checkMemberNonce fails unless operation has its member's next nonce at the head.
+func (f *operatorFixture) checkMemberNonce(ctx context.Context, operation types.Operation) error {
+	pool := f.network.NewPool(0, f.network)
+	defer pool.Close()
+	head, err := governance.GetManifest(ctx, pool, sdk.Head)
+	if err != nil {
+		return err
+	}
+	if expected := head.Core.Members[operation.Member].Nonce; operation.Nonce != expected {
+		return fmt.Errorf("nonce=%d, expected %d", operation.Nonce, expected)
+	}
+	return nil
+}
+
+// writeRenewedCredential writes genesis.key, and a node.credential whose key has two serials.
+// Serial 77 stands for a credential of version 0.2.0.
+func (f *operatorFixture) writeRenewedCredential() (path string) {
+	issuer, path := f.getGenesisIssuer(), filepath.Join(f.directory, "node.credential")
+	f.requireNoError(keys.WriteEd25519File(filepath.Join(f.directory, "genesis.key"), issuer.Key.(ed25519.PrivateKey), keys.Unsynced))
+	f.requireNoError(os.WriteFile(path, fmt.Appendf(nil, "%x\n", ssz.MarshalUnchecked(issuer.Issue(types.RoleNode, [32]byte{7}, 77))), 0o600))
+	f.requireNoError(issuer.Install(path, types.RoleNode, [32]byte{7}))
+	return path
+}
+
+// The stall ends only after both inclusions.
 // While the command waits, the operator may already replace the key.
 func TestRevocationInAStallSubmitsEverySerial(t *testing.T) {
 	for _, fileState := range []string{"unchanged", "deleted", "replaced"} {
 		t.Run(fileState, func(t *testing.T) {
 			f := newOperatorFixture(t)
-			issuer, path := f.getGenesisIssuer(), filepath.Join(f.directory, "node.credential")
-			f.requireNoError(keys.WriteEd25519File(filepath.Join(f.directory, "genesis.key"), issuer.Key.(ed25519.PrivateKey), keys.Unsynced))
-			f.requireNoError(os.WriteFile(path, fmt.Appendf(nil, "%x\n", ssz.MarshalUnchecked(issuer.Issue(types.RoleNode, [32]byte{7}, 77))), 0o600))
-			f.requireNoError(issuer.Install(path, types.RoleNode, [32]byte{7}))
+			issuer, path := f.getGenesisIssuer(), f.writeRenewedCredential()
 			var inclusionCount atomic.Int32
 			f.includeSubmittedOperations(func() {
 				if inclusionCount.Add(1) < 2 {
@@ -76,4 +104,41 @@ func TestRevocationInAStallSubmitsEverySerial(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRevocationIsDraftedAgainAfterAReorgOfBothSerials(t *testing.T) {
+	f := newOperatorFixture(t)
+	f.writeRenewedCredential()
+	var inclusionCount atomic.Int32
+	f.includeSubmittedOperations(func() {
+		switch inclusionCount.Add(1) {
+		case 2:
+			f.network.Reorganize()
+		case 4:
+			f.network.Advance()
+		}
+	})
+	f.requireNoError(f.tryCommand("credential revoke DIR/node.credential --member-key DIR/genesis.key --submit --timeout 70s"))
+	chain := f.network.GetFinalizedChain()
+	if revocations := chain[len(chain)-1].State.Core.Revocations; len(revocations) != 2 {
+		t.Errorf("finalized revocations=%v, expected 2", revocations)
+	}
+}
+
+// Bug 786. The last submission stands for a node that republishes the orphaned operation (GOSSIP-OPERATION-5).
+func TestOrphanedRotationDoesNotOverrideItsReplacement(t *testing.T) {
+	f := newOperatorFixture(t)
+	f.writeRenewedCredential()
+	f.includeSubmittedOperations(func() {})
+	rotateKey := func(seed byte, fileName string) {
+		publicKey := keys.GetPublicKey(ed25519.NewKeyFromSeed(append(make([]byte, 31), seed)))
+		f.requireNoError(f.tryCommand(fmt.Sprintf("governance create rotate-account-key 1 --public-key %s --member-key DIR/genesis.key --submit --wait included --output DIR/%s", publicKey, fileName)))
+	}
+	f.network.ApplyOperation(1, types.RevokeCredential{Serial: 7})
+	rotateKey(1, "orphaned.json")
+	f.network.Reorganize()
+	rotateKey(2, "replacement.json")
+	f.network.Advance()
+	err := f.tryCommand("governance submit DIR/orphaned.json --wait included")
+	knownbugs.ExpectFailure(t, err == nil, "error=%v for the orphaned rotation after its finalized replacement, expected a refusal", err)
 }

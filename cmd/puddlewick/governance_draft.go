@@ -85,6 +85,10 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 	if err == nil && !command.Flags().Changed("nonce") {
 		err = file.WaitForFinalizedNonce(command.Context(), pool, c.network.Config, &input.finalized.Core)
 	}
+	if err == nil && file.IsRotationAfterUnfinalizedNonce(&input.finalized.Core) {
+		printWarning(command, "the operation with nonce=%d is not finalized. If a reorg undoes this rotation, keep its key and repeat it with the same --public-key: it can still apply, and override a rotation to another key, until slot %d.",
+			file.Operation.Nonce-1, file.Operation.ExpirySlot)
+	}
 	if err == nil && f.shouldSubmit {
 		err = f.signer.approveOperation(c, &input.head.Core, file)
 	}

@@ -98,6 +98,17 @@ func (f *File) WaitForFinalizedNonce(ctx context.Context, pool *sdk.Pool, config
 	return nil
 }
 
+// IsRotationAfterUnfinalizedNonce reports whether the operation is a key rotation that a reorg can leave
+// above the next nonce. It would then apply after a replacement with the lower nonce.
+func (f *File) IsRotationAfterUnfinalizedNonce(finalized *types.StateCore) bool {
+	previous := f.Operation
+	if previous.Kind != types.KindRotateAccountKey && previous.Kind != types.KindRotateMemberKey || previous.Nonce == 0 {
+		return false
+	}
+	previous.Nonce--
+	return !transition.IsNonceUsed(finalized, previous)
+}
+
 func checkFinalizedIndex(name string, index, finalizedCount uint64) error {
 	if index >= finalizedCount {
 		return fmt.Errorf("%s=%d is not finalized yet, expected an index below %d", name, index, finalizedCount)

@@ -20,6 +20,8 @@ type operationSender struct {
 	isAcknowledged, mayBeAccepted bool
 	// lastErr is the failure of the latest submission. refusal is set if a node then found the operation invalid.
 	lastErr, refusal error
+	// headNonce is the authority's next nonce at the head, at the latest submission.
+	headNonce uint64
 }
 
 // submitUnlessIncluded does nothing if the head has already used the operation's nonce. It returns
@@ -35,7 +37,8 @@ func (s *operationSender) submitUnlessIncluded(ctx context.Context) error {
 		s.lastErr = err
 		return err
 	}
-	isNextNonce := operation.Nonce == getNextNonce(&head.Core, operation.Kind, operation.Member)
+	s.headNonce = getNextNonce(&head.Core, operation.Kind, operation.Member)
+	isNextNonce := operation.Nonce == s.headNonce
 	mayBeIncluded := false
 	s.refusal = nil
 	_, err = sdk.Call(ctx, s.pool, func(client *sdk.Client) (types.Root, error) {
@@ -70,6 +73,16 @@ func (s *operationSender) submitUnlessIncluded(ctx context.Context) error {
 		return s.wrapUndecidedError(fmt.Errorf("a node refuses it: %w", s.refusal))
 	}
 	return nil
+}
+
+// checkNonceGap returns ErrNonceGap if a node has refused a revocation or key rotation whose nonce is above the head's.
+// Any other kind keeps waiting, because a new draft could apply beside it.
+func (s *operationSender) checkNonceGap() error {
+	operation := s.file.Operation
+	if !isRevokingKind(operation.Kind) || s.refusal == nil || operation.Nonce <= s.headNonce {
+		return nil
+	}
+	return s.wrapUndecidedError(fmt.Errorf("%w, so nonce=%d is above next_nonce=%d, and %s", ErrNonceGap, operation.Nonce, s.headNonce, getRetryAdvice(operation.Kind)))
 }
 
 func (s *operationSender) describeSubmission() string {

@@ -17,6 +17,9 @@ import (
 // or the loss of a node can drop it from every pool.
 const resubmitSlots = 8
 
+// ErrNonceGap reports a revocation or key rotation that no block can include, because the head has lost an operation with a lower nonce.
+var ErrNonceGap = errors.New("the head no longer has the preceding operation")
+
 // Result says where an operation is on the chain.
 type Result struct {
 	Root      types.Root `json:"root"`
@@ -50,7 +53,7 @@ func WaitForState(ctx context.Context, pool *sdk.Pool, state sdk.ID, isReached f
 
 // Submit submits the operation and waits until a block on the chain of tip (sdk.Head or
 // sdk.Finalized) has it. It looks for the operation itself, because another one can use its nonce.
-// Only the finalized chain decides a failure, except as in findOutcome. Calling it again for an operation that is not yet finalized is safe.
+// Only the finalized chain decides a failure, except as in findOutcome and checkNonceGap. Calling it again for an operation that is not yet finalized is safe.
 // With sdk.Head, pool needs a verifier.
 func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File, tip sdk.ID) (Result, error) {
 	if err := file.CheckPossession(config); err != nil {
@@ -96,6 +99,9 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 			if err := sender.submitUnlessIncluded(ctx); err != nil && sender.refusal != nil && !sender.isAcknowledged {
 				return Result{}, err
 			}
+			if err := sender.checkNonceGap(); err != nil {
+				return Result{}, err
+			}
 			lastSubmission = time.Now()
 		}
 		if sleepErr := sdk.Sleep(ctx, sdk.PollInterval); sleepErr != nil {
@@ -107,6 +113,14 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 // isRevokingKind reports whether an operation invalidates a credential or a key, which a member must be able to do in an outage.
 func isRevokingKind(kind uint8) bool {
 	return kind == types.KindRevokeCredential || kind == types.KindRotateAccountKey || kind == types.KindRotateMemberKey
+}
+
+// getRetryAdvice says how to repeat a revoking kind, so that it does no harm if both operations apply.
+func getRetryAdvice(kind uint8) string {
+	if kind == types.KindRevokeCredential {
+		return "this one has not revoked the credential; revoke it again"
+	}
+	return "this one has not replaced the key; rotate it again to the same public key, because this one can still apply"
 }
 
 // chainSearch looks for the use of an operation's nonce in the blocks after afterSlot.
@@ -126,20 +140,20 @@ type searchOutcome struct {
 }
 
 // findOutcome takes a success from the chain of tip, and a failure only from the finalized chain.
-// The exception is a revocation that has lost its nonce at the head: it is urgent, and safe to repeat.
+// The exception is a revocation or key rotation that has lost its nonce at the head: it is urgent, and safe to repeat.
 func (s *chainSearch) findOutcome(ctx context.Context, client *sdk.Client, tip sdk.ID) (searchOutcome, error) {
 	outcome, err := s.examineChain(ctx, client, tip)
 	if outcome.failure != nil && tip != sdk.Finalized {
 		outcome, err = s.examineChain(ctx, client, sdk.Finalized)
 	}
-	if err != nil || outcome.isDecided || s.operation.Kind != types.KindRevokeCredential {
+	if err != nil || outcome.isDecided || !isRevokingKind(s.operation.Kind) {
 		return outcome, err
 	}
 	outcome, err = s.examineChain(ctx, client, sdk.Head)
 	if !outcome.hasOtherPayload {
 		return searchOutcome{}, err
 	}
-	outcome.failure = fmt.Errorf("GOV-3: another operation has nonce=%d in an unfinalized block, so this one has not revoked the credential; revoke it again", s.operation.Nonce)
+	outcome.failure = fmt.Errorf("GOV-3: another operation has nonce=%d in an unfinalized block, so %s", s.operation.Nonce, getRetryAdvice(s.operation.Kind))
 	return outcome, nil
 }
 
@@ -180,7 +194,8 @@ func (s *chainSearch) examineBlock(block *types.SignedBlock) searchOutcome {
 		if included.Kind != s.operation.Kind || !bytes.Equal(included.Payload, s.operation.Payload) {
 			return searchOutcome{isDecided: true, hasOtherPayload: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d; create this one again", root, included.Nonce, block.Header.Slot)}
 		}
-		if root != ssz.HashTreeRoot(s.operation) {
+		// A repeated revocation succeeds with the earlier draft, so that its command continues with the next serial.
+		if root != ssz.HashTreeRoot(s.operation) && included.Kind != types.KindRevokeCredential {
 			return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d and differs only in expiry_slot=%d, so this payload has taken effect; a new draft would apply it twice", root, included.Nonce, block.Header.Slot, included.ExpirySlot)}
 		}
 		return searchOutcome{isDecided: true, result: Result{Root: root, BlockSlot: block.Header.Slot, BlockRoot: block.Root()}}

@@ -332,3 +332,65 @@ func TestRefusalDoesNotSayThatAnEarlierSubmissionFailed(t *testing.T) {
 	_, err := Submit(t.Context(), pool, chain.Config, chain.newIssueFile(t), sdk.Finalized)
 	expectError(t, err, "replace it only with --nonce 0")
 }
+
+func TestRotationThatLosesItsNonceFailsWithoutFinality(t *testing.T) {
+	chain := newTestChain()
+	file := chain.draftFile(t, types.RotateAccountKey{Account: 2, PublicKey: chain.state.Accounts[0].PublicKey}, 1000, 2)
+	_, err := chain.submitFile(t, file, sdk.Finalized, func(int) { chain.ApplyOperation(2, types.RevokeCredential{Serial: 8}) })
+	expectError(t, err, "same public key")
+}
+
+func TestEqualRevocationAtTheNonceIsASuccess(t *testing.T) {
+	for tip, expectedErr := range map[sdk.ID]error{sdk.Head: nil, sdk.Finalized: context.DeadlineExceeded} {
+		chain, payload := newTestChain(), types.RevokeCredential{Serial: 7}
+		file := chain.draftFile(t, payload, 1000, 2)
+		if _, err := chain.submitFile(t, file, tip, func(int) { chain.ApplyOperation(2, payload) }); !errors.Is(err, expectedErr) {
+			t.Errorf("tip=%s: error=%v in a stall, expected %v", tip, err, expectedErr)
+		}
+	}
+}
+
+// A new draft of an issue could apply beside the first, so its submission keeps waiting.
+func TestNonceGapEndsOnlyTheWaitOfARevokingKind(t *testing.T) {
+	rotation := types.RotateAccountKey{Account: 2, PublicKey: newTestChain().state.Accounts[1].PublicKey}
+	for payload, expectedErr := range map[types.Payload]error{rotation: ErrNonceGap, types.RevokeCredential{Serial: 7}: ErrNonceGap, issuePayload: context.DeadlineExceeded} {
+		chain := newTestChain()
+		orphaned := newTestChain()
+		orphaned.state.Core.GovernanceNonce, orphaned.state.Core.Members[2].Nonce = 1, 1
+		approvers := []uint64{2}
+		if payload == issuePayload {
+			approvers = []uint64{0, 1, 2}
+		}
+		file, isAcknowledged := orphaned.draftFile(t, payload, 1000, approvers...), false
+		synctest.Test(t, func(t *testing.T) {
+			pool := chain.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+				switch {
+				case request.Method != http.MethodPost:
+					return chain.RoundTrip(request)
+				case isAcknowledged:
+					return &http.Response{Request: request, StatusCode: http.StatusBadRequest, Body: io.NopCloser(strings.NewReader(`{"code":400,"error":"wrong_operation_nonce"}`))}, nil
+				}
+				isAcknowledged = true
+				return newAcknowledgement(file), nil
+			}))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if _, err := Submit(ctx, pool, chain.Config, file, sdk.Finalized); !errors.Is(err, expectedErr) {
+				t.Errorf("payload=%T: error=%v, expected %v", payload, err, expectedErr)
+			}
+		})
+	}
+}
+
+func TestOnlyARotationAfterAnUnfinalizedNonceNeedsAWarning(t *testing.T) {
+	chain := newTestChain()
+	for payload, isRotation := range map[types.Payload]bool{types.RotateAccountKey{Account: 2}: true, types.RotateMemberKey{Member: 2}: true, types.RevokeCredential{Serial: 7}: false} {
+		file := chain.draftFile(t, payload, 1000)
+		for nonce, expected := range []bool{false, isRotation} {
+			file.Operation.Nonce = uint64(nonce)
+			if actual := file.IsRotationAfterUnfinalizedNonce(&chain.state.Core); actual != expected {
+				t.Errorf("payload=%T, nonce=%d: result=%t, expected %t", payload, nonce, actual, expected)
+			}
+		}
+	}
+}
