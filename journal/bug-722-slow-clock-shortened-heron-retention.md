@@ -12,4 +12,6 @@ Found by checking heron for a bug of another client (model-labelled). Go tests r
 
 **Cost.** A time from a clock that was ahead now stays for its epoch, so those blocks expire with the next epoch's.
 
-**What remains.** If the clock is behind for every finalization of an epoch while the node catches up, the wait counts from the head's slot at that time.
+**What remains.** If the clock is behind for every finalization of an epoch while the node catches up, the wait counts from the head's slot at that time. `TestClockThatIsBehindDuringACatchUpDoesNotShortenRetention` is an expected failure: with a clock 20 slots behind, blocks are deleted in the slot of its correction instead of 16 slots later. Its control with a correct clock passes.
+
+No fix was built. The monotonic clock would reveal a correction while the node runs. One while it is stopped leaves the same store and clock as ordinary downtime, after which NODE-STORE-5 forbids starting the wait again. The peers' clock could be a lower bound in both cases, but the syncer computes it under its own lock, and a peer could then influence the stored times.
