@@ -10,4 +10,4 @@ Found in the logs of a run of `stall-flat-memory.yaml` (model-labelled).
 
 **Test.** `TestSeekInSenderDoesNotVisitTheTombstonesOfOtherSenders` fails with the bound taken out. A first test, which counted file reads, passed without the fix and was dropped. The long scenario was not run again.
 
-**What remains.** A reorg still passes the tombstones once while imports wait. That node's live heap had also jumped to 166 MiB a minute before the stall ended (bug 404). The cause of that is not known; by the code, a submission keeps all its missing predecessors in memory at once (HOLD-5).
+**What remains.** A reorg still passes the tombstones once while imports wait. That node's live heap had also jumped to 166 MiB a minute before the stall ended (bug 404). The cause of that is not known; bug 726 may be it.

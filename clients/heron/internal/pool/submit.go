@@ -24,12 +24,15 @@ const (
 // maxLockedSubmissions bounds the disk reads for which a batch delays an import (NET-PRIORITY-1).
 const maxLockedSubmissions = 512
 
+// maxBufferedPredecessors bounds the memory for the predecessors of HOLD-5, whose count grows with a stall (NODE-MEMORY-1).
+const maxBufferedPredecessors = 1024
+
 // submission is one batch in progress.
 type submission struct {
 	*lookup
 	// held lists the transfers to append to the log.
 	held []store.LoggedTransfer
-	// heldEnds maps each sender in held to a nonce below which the head's unfinalized transfers are all held.
+	// heldEnds maps a sender to a nonce below which the head's unfinalized transfers are all held.
 	heldEnds map[uint64]uint64
 	// verifiedState holds the keys under which the verdicts were reached.
 	verifiedState *state.State
@@ -49,7 +52,7 @@ func (p *Pool) SubmitIfReady(transfers []types.SignedTransfer, checkReady func()
 	statuses := make([]Status, len(transfers))
 	for start := 0; start < len(transfers); start += maxLockedSubmissions {
 		p.runLocked(func(*chain.View) {
-			s.lookup, s.held = p.newLookup(), s.held[:0]
+			s.lookup = p.newLookup()
 			defer s.close()
 			notReady := checkReady()
 			clear(s.heldEnds)
@@ -61,7 +64,7 @@ func (p *Pool) SubmitIfReady(transfers []types.SignedTransfer, checkReady func()
 					statuses[index] = s.submit(submitted, verdicts[index])
 				}
 			}
-			p.chain.Store.HeldLog.Append(s.held)
+			s.flushHeld()
 		})
 	}
 	if s.needsSync {
@@ -102,6 +105,12 @@ func (s *submission) isSignatureValid(submitted *entry, account *types.Account, 
 func (s *submission) hold(submitted *entry, verifiedKey types.EdKey) {
 	s.held = append(s.held, store.LoggedTransfer{SignedTransfer: submitted.SignedTransfer, VerifiedKey: verifiedKey})
 	s.needsSync = true
+}
+
+// flushHeld appends s.held to the log, without an fsync.
+func (s *submission) flushHeld() {
+	s.chain.Store.HeldLog.Append(s.held)
+	s.held = s.held[:0]
 }
 
 func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
@@ -190,28 +199,55 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 	return Status{ID: id}
 }
 
-// holdPredecessors holds the unfinalized transfers of the head's chain before id (HOLD-5). The
-// search ends at a held one, since its own predecessors are held too. It reports false, and holds
-// nothing, if one is in a damaged block.
+// holdPredecessors holds the unfinalized transfers of the head's chain before id (HOLD-5). It reports
+// false if one is in a damaged block. It logs them by ascending nonce, so that neither such a block
+// nor a crash leaves a held transfer without its predecessors.
 func (s *submission) holdPredecessors(id types.TransferID) bool {
-	var missing []types.SignedTransfer
-	for end := id.Nonce; end > s.heldEnds[id.Sender] && !isNonceFinalized(s.view, id.Sender, end-1); end-- {
+	firstNonce, isReadable := s.findFirstMissingNonce(id)
+	if !isReadable {
+		return false
+	}
+	for start := firstNonce; start < id.Nonce; start += maxBufferedPredecessors {
+		if !s.holdIncludedRange(id.Sender, start, min(start+maxBufferedPredecessors, id.Nonce)) {
+			return false
+		}
+		if len(s.held) >= maxBufferedPredecessors {
+			s.flushHeld()
+		}
+	}
+	s.heldEnds[id.Sender] = max(s.heldEnds[id.Sender], id.Nonce+1)
+	return true
+}
+
+// findFirstMissingNonce returns the nonce of id's first predecessor that is neither finalized nor held,
+// or id.Nonce. The search ends at a held one, since its own predecessors are held too.
+func (s *submission) findFirstMissingNonce(id types.TransferID) (nonce uint64, isReadable bool) {
+	for nonce = id.Nonce; nonce > s.heldEnds[id.Sender] && !isNonceFinalized(s.view, id.Sender, nonce-1); nonce-- {
 		// A logged transfer that differs from the head's has been indexed by advanceQueues or reloadQueues.
-		if s.chain.Store.HeldLog.HasUnindexed(id.Sender, end-1, end-1) {
+		if s.chain.Store.HeldLog.HasUnindexed(id.Sender, nonce-1, nonce-1) {
 			break
 		}
-		inclusion := s.transfers.Find(id.Sender, end-1)
+		inclusion := s.transfers.Find(id.Sender, nonce-1)
+		if inclusion == nil {
+			return 0, false
+		}
+		if s.findHeld(types.TransferID{Sender: id.Sender, Nonce: nonce - 1, Hash: ssz.Root(&inclusion.Transfer.Transfer)}) != nil {
+			break
+		}
+	}
+	return nonce, true
+}
+
+// holdIncludedRange holds sender's transfers of the head's chain from startNonce to before endNonce.
+// It reports false, and holds nothing, if one is in a damaged block.
+func (s *submission) holdIncludedRange(sender, startNonce, endNonce uint64) bool {
+	missing := make([]types.SignedTransfer, 0, endNonce-startNonce)
+	for nonce := startNonce; nonce < endNonce; nonce++ {
+		inclusion := s.transfers.Find(sender, nonce)
 		if inclusion == nil {
 			return false
 		}
-		if s.findHeld(types.TransferID{Sender: id.Sender, Nonce: end - 1, Hash: ssz.Root(&inclusion.Transfer.Transfer)}) != nil {
-			break
-		}
 		missing = append(missing, inclusion.Transfer)
-	}
-	s.heldEnds[id.Sender] = max(s.heldEnds[id.Sender], id.Nonce+1)
-	if len(missing) == 0 {
-		return true
 	}
 	indices := make([]int, len(missing))
 	for index := range indices {
@@ -219,7 +255,7 @@ func (s *submission) holdPredecessors(id types.TransferID) bool {
 	}
 	invalid := s.chain.Rules.FindInvalidTransfers(s.view.HeadState, missing, types.HashTransfers(missing), indices)
 	for index, transfer := range missing {
-		key := *s.view.HeadState.Accounts.GetKey(int(id.Sender))
+		key := *s.view.HeadState.Accounts.GetKey(int(sender))
 		if _, isInvalid := slices.BinarySearch(invalid, index); isInvalid {
 			key = unknownKey
 		}
