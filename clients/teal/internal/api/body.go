@@ -58,11 +58,16 @@ type bodyOwner struct {
 // bodyBudgets bound the bodies in flight. Server.mutex guards callCount, the number of calls that use an owner's.
 type bodyBudgets struct {
 	small, large *semaphore.Weighted
-	callCount    int
+	// stateCopies is the owner's share of Server.stateCopies.
+	stateCopies *semaphore.Weighted
+	callCount   int
 }
 
 func newBodyBudgets(factor int64) *bodyBudgets {
-	return &bodyBudgets{small: semaphore.NewWeighted(factor * smallBodyBudgetBytes), large: semaphore.NewWeighted(factor * largeBodyBudgetBytes)}
+	return &bodyBudgets{
+		small: semaphore.NewWeighted(factor * smallBodyBudgetBytes), large: semaphore.NewWeighted(factor * largeBodyBudgetBytes),
+		stateCopies: semaphore.NewWeighted(maxStateCopies / 2),
+	}
 }
 
 func (c *call) getBodyOwner() bodyOwner {

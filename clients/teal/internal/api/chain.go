@@ -333,7 +333,7 @@ func (c *call) writeFromState(fromMemory func(*state.State, types.ChunkRoots) ([
 }
 
 func (c *call) getState() error {
-	if err := c.reserveBudget(c.stateCopies, 1); err != nil {
+	if err := c.reserveStateCopy(); err != nil {
 		return err
 	}
 	return c.writeFromState(func(current *state.State, roots types.ChunkRoots) ([]byte, error) {

@@ -93,6 +93,16 @@ func (c *call) reserveResponse(size int) error {
 	return c.reserveBudget(totalBudget, amount)
 }
 
+// reserveStateCopy must precede the encoding of a whole state. One member, or without tokens one source, gets
+// half of maxStateCopies.
+func (c *call) reserveStateCopy() error {
+	err := c.reserveBudget(c.attachBodyBudgets().stateCopies, 1)
+	if err != nil {
+		return err
+	}
+	return c.reserveBudget(c.stateCopies, 1)
+}
+
 // reserveAnswers reserves the answers to a batch of at most maxItemCount items, malformed ones included. It then
 // calls parse, and keeps the reservation for the number of items that parse returns.
 func (c *call) reserveAnswers(maxItemCount int, parse func() (itemCount int)) error {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -151,4 +152,28 @@ func TestRunningRequestsDoNotExcludeANewOne(t *testing.T) {
 		expectStatus(t, server, fmt.Sprintf(uploadHeader, maxBodyBytes)+"Expect: 100-continue\r\n\r\n", http.StatusContinue)
 	}
 	expectStatus(t, server, formatUpload(3), http.StatusOK)
+}
+
+func TestOneSourceCannotHoldEveryStateCopy(t *testing.T) {
+	const request = "GET /puddlewick/v1/states/finalized HTTP/1.1\r\nHost: localhost\r\nAccept: " + mediaSSZ + "\r\n\r\n"
+	server := startServer(t)
+	// A call keeps its reservations until releaseBudgets, as that of a slow reader does.
+	startDownload := func(remoteAddress string) (*call, error) {
+		download := &call{Server: server, writer: pacedWriter{httptest.NewRecorder()}, request: &http.Request{RemoteAddr: remoteAddress}, snapshot: server.node.GetSnapshot()}
+		download.request.SetPathValue("id", "finalized")
+		return download, download.getState()
+	}
+	first, err := startDownload("192.0.2.1:1")
+	testchain.Check(t, err)
+	second, _ := startDownload("192.0.2.1:2")
+	other, err := startDownload("192.0.2.2:1")
+	testchain.Check(t, err)
+	for _, download := range []*call{first, second, other} {
+		download.releaseBudgets()
+	}
+	for _, remoteAddress := range []string{"192.0.2.1:3", "192.0.2.2:1"} {
+		_, err = startDownload(remoteAddress)
+		testchain.Check(t, err)
+	}
+	expectStatus(t, server, request, http.StatusTooManyRequests)
 }
