@@ -10,4 +10,6 @@
 
 **Cost.** West of UTC, an evening deadline that is written in UTC is refused in a message that was created before the UTC date ended (bug 684). The local offset cures it.
 
+**What remains.** A stale message with a renewed `CreDtTm` still settles, until the local date ends. Its bytes equal those of a correct evening message with a local date, so only refusing both would stop it. `TestRefusePassedUTCDeadlineWithARenewedCreationTime` is the expected failure.
+
 **Mistakes.** The first fix tested the time of the import, not that of the creation, so a stale message settled once the UTC date had ended. A fully symmetric rule would undo bug 113: at 22:30 in New York, a new message with a deadline one minute ahead, written in UTC, must settle.

@@ -87,3 +87,17 @@ func TestReadEveningDeadlineInUTCWithALocalDate(t *testing.T) {
 	}
 	knownbugs.ExpectFailure(t, err != nil, "error=%v, expected none", err)
 }
+
+// The sender has UTC dates and means 17:00 on 9 March, but renewed CreDtTm after 10 March had ended in UTC.
+func TestRefusePassedUTCDeadlineWithARenewedCreationTime(t *testing.T) {
+	options := newOptions(t)
+	options.Now = time.Date(2026, 3, 10, 16, 30, 0, 0, time.FixedZone("", -8*3600))
+	text := editPacs("<!--transaction-->", formatTimeLimit("RjctTm", "01:00:00Z"), "2026-03-09T08:00:00Z", "2026-03-11T00:10:00Z")
+	file, err := readString(text, options)
+	requireNoError(t, err)
+	options.Now = options.Now.UTC()
+	requireError(t, findRefusal(text, options), "before today")
+	payment := file.Payments[0]
+	isPayable := payment.Restriction == nil && payment.GetDetails().DeadlineMs > options.Now.UnixMilli()
+	knownbugs.ExpectFailure(t, isPayable, "isPayable=%t, expected false", isPayable)
+}
