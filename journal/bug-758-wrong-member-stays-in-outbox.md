@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Limits.** A file that already has such a member keeps it. So does that of a gateway whose keys had no account, since those pass the check (bug 751). Counting only the members of sending accounts was rejected: a standby gateway's file has none.
+**Limits.** A file that already has such a member keeps it. So does that of a gateway whose keys had no account, since those pass the check (bug 751). Since [bug 764](bug-764-unchecked-member-in-outbox.md), it does not count once the flag is corrected. Counting only the members of sending accounts was rejected: a standby gateway's file has none.

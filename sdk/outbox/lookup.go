@@ -248,7 +248,7 @@ func (o *Outbox) findKnown(uetr UETR) (known []Result, err error) {
 	return known, err
 }
 
-// findResults leaves out a payment that it cannot show to be outgoing or incoming.
+// findResults leaves out a payment that it cannot show to be from or to one of the outbox's members.
 func (o *Outbox) findResults(uetr UETR) (_ []Result, hasUnknownOwner bool, _ error) {
 	isOwn := func(account uint64) bool {
 		owner, isKnown := o.findOwner(account)
@@ -262,15 +262,31 @@ func (o *Outbox) findResults(uetr UETR) (_ []Result, hasUnknownOwner bool, _ err
 	var outgoing, others []Result
 	known, err := o.findKnown(uetr)
 	for _, result := range known {
-		result.IsOutgoing = isOwn(result.Sender) || o.store.findAccount(result.Sender).IsSender
+		isSenderFollowed := isOwn(result.Sender)
+		result.IsOutgoing = o.store.findAccount(result.Sender).IsSender || isSenderFollowed && !o.hasAmbiguousMember(result.Sender)
 		result.IsIncoming = result.Finalized && isOwn(result.Recipient)
 		if result.IsOutgoing {
 			outgoing = append(outgoing, result)
-		} else if result.IsIncoming {
+		} else if result.IsIncoming || isSenderFollowed {
 			others = append(others, result)
 		}
 	}
 	return append(outgoing, others...), hasUnknownOwner, err
+}
+
+// hasAmbiguousMember reports whether the member of account may be in the file only through a mistyped Options.Members,
+// which alone sets IncomingSlot: the file has other members too, and has never queued a payment of this one.
+func (o *Outbox) hasAmbiguousMember(account uint64) bool {
+	owner, _ := o.findOwner(account)
+	if len(o.options.Members) > 0 || len(o.store.members) < 2 || o.store.getMember(owner.Member).IncomingSlot == 0 {
+		return false
+	}
+	for _, other := range o.store.accounts {
+		if other.IsSender && other.Member == owner.Member {
+			return false
+		}
+	}
+	return true
 }
 
 // BindDigests stores the digests of finalized incoming payments, whose tags only the sender can check, durably and

@@ -7,6 +7,7 @@ import (
 
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
+	"puddlewick.example/puddlewick/tests/knownbugs"
 )
 
 func TestMemberIsStoredOnlyAfterItsCheck(t *testing.T) {
@@ -29,6 +30,53 @@ func TestMemberIsStoredOnlyAfterItsCheck(t *testing.T) {
 			}
 		})
 	}
+}
+
+// storeMember leaves the file as a gateway with that --member does.
+func (f *fixture) storeMember(path string, member uint64) {
+	box := f.openWith(path, outbox.Options{Members: []uint64{member}})
+	f.requireNoError(box.CatchUp(f.t.Context()))
+	f.requireNoError(box.Close())
+}
+
+// isOutgoingInFile looks payment up without Options.Members, as a command does.
+func (f *fixture) isOutgoingInFile(path string, payment outbox.Payment) bool {
+	box := f.openWith(path, outbox.Options{IsQueryOnly: true})
+	results, err := box.Lookup(f.t.Context(), payment.UETR)
+	f.requireNoError(errors.Join(err, box.Close()))
+	return results[0].IsOutgoing
+}
+
+func TestCorrectedMemberHasNoOutgoingPayments(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		foreign, own, path := newPayments(0, 1, 1), newPayments(1, 2, 1), f.newPath()
+		f.finalize(f.open(f.newPath(), 0), append(foreign, own...))
+		defer f.runHealthySlots()()
+		f.storeMember(path, 0)
+		f.storeMember(path, 1)
+		if f.isOutgoingInFile(path, foreign[0]) {
+			f.t.Error("IsOutgoing=true for member=0 in a file without a sending account, expected false")
+		}
+		f.enqueuePayments(f.open(path, 0), newPayments(5, 3, 1))
+		for payment, expected := range map[outbox.Payment]bool{foreign[0]: false, own[0]: true} {
+			if actual := f.isOutgoingInFile(path, payment); actual != expected {
+				f.t.Errorf("IsOutgoing=%t for sender=%d after a payment of member=1, expected %t", actual, payment.Sender, expected)
+			}
+		}
+	})
+}
+
+// The bank is member=1. Its file equals that of a standby gateway of member=0.
+func TestUncorrectedMemberHasNoOutgoingPayments(t *testing.T) {
+	var isOutgoing bool
+	runFixture(t, func(f *fixture) {
+		foreign, path := newPayments(0, 1, 1), f.newPath()
+		f.finalize(f.open(f.newPath(), 0), foreign)
+		defer f.runHealthySlots()()
+		f.storeMember(path, 0)
+		isOutgoing = f.isOutgoingInFile(path, foreign[0])
+	})
+	knownbugs.ExpectFailure(t, isOutgoing, "IsOutgoing=%t, expected false", isOutgoing)
 }
 
 // The incoming and the outgoing read race for each block, so the test has many payments.

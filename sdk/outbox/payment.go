@@ -82,6 +82,7 @@ type Result struct {
 	// IsNew is set by Check and Enqueue if neither the outbox nor the finalized chain had the UETR.
 	IsNew bool
 	// IsOutgoing and IsIncoming are set by Lookup if the sender, and the recipient of a finalized transfer, is the bank's own.
+	// Without Options.Members, in a file with several members, IsOutgoing is false for one that was only ever configured there.
 	IsOutgoing, IsIncoming bool
 }
 
