@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
@@ -324,5 +325,17 @@ func TestQueuedPaymentOfAnAccountInTheGapIsNotPending(t *testing.T) {
 		}
 		f.Nodes[2].SetBehavior(sdktest.Behavior{})
 		f.finalize(box, slices.Concat(outgoingPayments, later))
+	})
+}
+
+func TestQueuedPaymentOfAnAccountOpenedAfterTheGapIsPending(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.payAndAge()
+		f.ApplyOperation(0, types.OpenAccounts{PublicKeys: []types.EdKey{f.Genesis.Accounts[0].PublicKey}})
+		f.FinalizeHead()
+		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
+		box, batch := f.openWith(f.newPath(), outbox.Options{AllowHistoryGap: true}), newPayments(sdktest.AccountCount, 9, 1)
+		f.enqueuePayments(box, batch)
+		f.requireLookup(box, batch, nil)
 	})
 }

@@ -218,7 +218,12 @@ func (s *search) searchChain(ctx context.Context) error {
 // checkSenderHistory fails if the sender of a queued payment has transfers in the gap, since that payment may be one of them.
 func (s *search) checkSenderHistory(ctx context.Context) error {
 	account, err := sdk.Call(ctx, s.nodes, func(client *sdk.Client) (sdk.Account, error) {
-		return s.verifier.GetCheckpointAccount(ctx, client, s.results[0].Sender)
+		account, err := s.verifier.GetCheckpointAccount(ctx, client, s.results[0].Sender)
+		hasLaterGap := slices.ContainsFunc(s.coverage.Gaps, func(gap sdk.SlotRange) bool { return gap.EndSlot > account.Slot+1 })
+		if errors.Is(err, sdk.ErrNotFound) && !hasLaterGap { // The account was opened after every gap.
+			return account, nil
+		}
+		return account, err
 	})
 	switch {
 	case err != nil || account.Nonce <= s.tipNonce:
