@@ -44,6 +44,27 @@ func (o *Outbox) checkCertifiedPayments(c *chain, coverage sdk.Coverage) error {
 	return nil
 }
 
+// checkCertifiedBatch fails if the member of a new payment may have finalized its UETR.
+func (a *admission) checkCertifiedBatch(ctx context.Context, members []uint64) error {
+	var certifiedError error
+	err := a.update(ctx, func() {
+		coverage := a.getOutgoingCoverage(members, a.requestTime, a.isGapAccepted)
+		for index, payment := range a.batch {
+			for _, transfer := range a.nodes.ListCertifiedTransfers(coverage, payment.UETR) {
+				sender, _ := a.findOwner(payment.Sender)
+				if owner, isKnown := a.findOwner(transfer.Sender); a.isNew[index] && (!isKnown || owner.Member == sender.Member) {
+					certifiedError = newCertifiedError(transfer)
+					return
+				}
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return certifiedError
+}
+
 // checkCertifiedTransfers fails if a transfer that the search would return may have been finalized.
 func (s *search) checkCertifiedTransfers(ctx context.Context) error {
 	transfers := s.nodes.ListCertifiedTransfers(s.coverage, s.uetr)

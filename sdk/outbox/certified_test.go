@@ -42,3 +42,23 @@ func TestUETROfACertifiedBlockIsNeitherDeniedNorPaidAgain(t *testing.T) {
 		f.requireCancellation(box, repeatedPayments)
 	})
 }
+
+func TestDryRunDoesNotCallTheUETROfACertifiedBlockNew(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		box := f.openCurrentOutboxWith(f.Network, outbox.Testing{})
+		f.sleepUntilSlot(50)
+		f.acknowledge(f.open(f.newPath(), 1), outgoingPayments)
+		f.AddBlock()
+		f.AddBlock()
+		time.Sleep(time.Second)
+		forwarded := outgoingPayments[0]
+		forwarded.Sender = 2
+		for payment, expected := range map[outbox.Payment]error{
+			outgoingPayments[0]: sdk.ErrInconclusive, repeatedPayments[0]: sdk.ErrInconclusive, newPayments(0, 9, 1)[0]: nil, forwarded: nil,
+		} {
+			if _, err := box.Check(f.t.Context(), []outbox.Payment{payment}); !errors.Is(err, expected) {
+				f.t.Errorf("error=%v for uetr=%s and sender=%d, expected %v", err, payment.UETR, payment.Sender, expected)
+			}
+		}
+	})
+}

@@ -103,6 +103,9 @@ func (a *admission) checkMembers(ctx context.Context) error {
 			a.nodes.ReportFailure(a.nodes.GetCurrent(), err)
 		}
 		wasStale = isStale
+		if err == nil && !a.isStored { // A stored payment gets checkCertifiedPayments before it is sent.
+			return a.checkCertifiedBatch(ctx, members)
+		}
 		return err
 	})
 	if gap, ok := errors.AsType[outgoingGapError](err); ok { // The payments may all be known by now.
