@@ -140,9 +140,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [404](bug-404-memory-in-a-long-stall.md) | memory in a long stall exceeds its limit (open) |
 | [405](bug-405-far-certificate.md) | one wrong header stopped a signer until its record was removed |
 | [406](bug-406-limits-shared-by-all-sources.md) | one host could use up limits that all callers share |
+| [407](bug-407-late-certificates.md) | three scenarios miss expectations on timing (open) |
 | [408](bug-408-untried-fixes.md) | two fixes were never run against their failing cases |
 | [409](bug-409-operator-documents.md) | the operator's documents contradicted the specification |
 | [410](bug-410-dropped-queued-blocks.md) | coot dropped queued blocks |
+| [411](bug-411-runner-lacked-descriptors.md) | `crash-between-votes.yaml` failed at its full size |
 | [412](bug-412-member-behind-a-nat.md) | a member that cannot be dialled misses certificates (partly open) |
 | [413](bug-413-recording-after-an-interrupted-one.md) | a recording of three site losses failed the checker |
 | [414](bug-414-split-signers-made-no-blocks.md) | an hour's stall had too few blocks |
@@ -321,6 +323,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [723](bug-723-heron-advised-deleting-its-store.md) | heron told the operator to delete acknowledged transfers |
 | [724](bug-724-checkpoint-state-not-found.md) | heron answered 404 for its latest checkpoint's state |
 | [725](bug-725-lookups-read-released-transfers.md) | after a long stall, heron's lookups read every released transfer |
+| [726](bug-726-heron-predecessors-in-memory.md) | a submission to heron kept all its predecessors in memory |
 | [730](bug-730-coot-exit-for-other-damage.md) | a peer's request still ended coot for most kinds of damage |
 | [731](bug-731-pruned-block-labelled-unfinalized.md) | coot could label a finalized block as unfinalized while it pruned it |
 | [732](bug-732-slow-clock-shortened-coot-retention.md) | a clock that was briefly behind shortened coot's retention |
@@ -346,7 +349,16 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [761](bug-761-markers-in-attributes.md) | markers in attributes, and approved cancellations, were paid |
 | [762](bug-762-incoming-read-skips-claim.md) | a gateway called its own payment `unverified` |
 | [763](bug-763-accepted-gap-reports-pending.md) | with an accepted gap, a settled payment was `pending` |
+| [764](bug-764-unchecked-member-in-outbox.md) | a mistyped `--member` counted after its correction (partly open) |
+| [765](bug-765-new-account-beside-gap.md) | beside a history gap, the lookup of a new account's payment failed |
+| [766](bug-766-dry-run-of-certified-payment.md) | a dry run called the payment of a certified block new |
 | [780](bug-780-revocation-lost-nonce-silently.md) | in a stall, a revocation that lost its nonce waited silently |
 | [781](bug-781-damage-reported-as-conflict.md) | a peer's damaged block was reported as a conflict of finalized chains |
 | [782](bug-782-waiting-revocation-repeated-downloads.md) | a waiting revocation downloaded the stall's blocks in every poll |
 | [783](bug-783-moved-signer-left-backup.md) | the runbook for moving a key group lost track of its files |
+| [784](bug-784-orphaned-revocation-waited.md) | after a reorg, a revocation of two serials waited and revoked nothing |
+| [785](bug-785-rotation-and-repetition-lost-nonce.md) | in a stall, a rotation and a repeated revocation still lost their nonces silently |
+| [786](bug-786-orphaned-rotation-overrides-replacement.md) | an orphaned key rotation overrides its finalized replacement (open) |
+| [787](bug-787-import-as-root.md) | `slashing-protection import` as root left a record that the signer could not open |
+| [788](bug-788-runbook-gates-and-gateway-scrape.md) | the manual had a gate that could not pass, and an incomplete scrape step |
+| [789](bug-789-doctor-passed-unchecked.md) | `doctor` passed two checks that it could not make |

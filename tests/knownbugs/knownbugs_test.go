@@ -36,7 +36,6 @@ var optInReproductions = []reproduction{
 	{"403", "cpu_shortage", newScriptTest("sync", "cpu_shortage_after_partition.py --rate 1500")},
 	{"404", "stall_flat_memory", newScenarioTest("scenarios/stall-flat-memory.yaml", "memory_ratio")},
 	{"407", "faulty_members", newScenarioTest("scenarios/faulty-members.yaml", "same_slot_finality_share")},
-	{"411", "crash_between_votes", newScenarioTest("scenarios/finality/crash-between-votes.yaml", "block_share", "same_slot_finality_share")},
 	{"412", "no_inbound_member", newScenarioTest("scenarios/finality/no-inbound-member.yaml", "correct_missed_certificates")},
 	{"538", "slow_clock_in_stall", testSlowClockInStall},
 }
