@@ -93,6 +93,8 @@ Revoking a token also revokes its successor by the member's next key, which has 
 				printWarning(command, "%v, so the revocation is drafted again.", governance.ErrNonceGap)
 				continue
 			}
+			// An earlier run may have revoked another of the serials in a block that is since orphaned.
+			isUnconfirmed = isUnconfirmed || len(selectedSerials) > 1 && requestedWait == "finalized" && !isSingleOperation()
 			if err != nil || !hasMoreSerials && !isUnconfirmed {
 				return err
 			}

@@ -142,3 +142,25 @@ func TestOrphanedRotationDoesNotOverrideItsReplacement(t *testing.T) {
 	err := f.tryCommand("governance submit DIR/orphaned.json --wait included")
 	knownbugs.ExpectFailure(t, err == nil, "error=%v for the orphaned rotation after its finalized replacement, expected a refusal", err)
 }
+
+// An earlier run revoked serial 77 at the head, and a reorg gives its nonce to another operation.
+func TestRepeatedRevocationConfirmsTheEarlierSerial(t *testing.T) {
+	f := newOperatorFixture(t)
+	issuer, path := f.getGenesisIssuer(), f.writeRenewedCredential()
+	renewed, err := keys.ReadCredentialFile(path)
+	f.requireNoError(err)
+	f.network.ApplyOperation(issuer.Member, types.RevokeCredential{Serial: 77})
+	var inclusionCount atomic.Int32
+	f.includeSubmittedOperations(func() {
+		if inclusionCount.Add(1) == 1 {
+			f.network.Reorganize()
+			f.network.ApplyOperation(issuer.Member, types.RevokeCredential{Serial: 5})
+			f.network.ApplyOperation(issuer.Member, types.RevokeCredential{Serial: renewed[0].Credential.Serial})
+		}
+		f.network.Advance()
+	})
+	err = f.tryCommand("credential revoke DIR/node.credential --member-key DIR/genesis.key --submit --timeout 30s")
+	if err != nil || inclusionCount.Load() != 2 {
+		t.Errorf("error=%v after %d operations, expected none after 2", err, inclusionCount.Load())
+	}
+}
