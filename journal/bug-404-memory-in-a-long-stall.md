@@ -31,3 +31,21 @@ One map exceeded its documented size: in a backlog, forwarding kept an entry for
 
 No steady growth with the length of a stall was measured. With 5 heron nodes, 100,000 accounts and 2,000 stalled slots of 500 transfers, one node's live heap went from 23 MB to between 26 and 31 MB, without a trend. The memory ratio was 1.23, and 1.02 for the last 1,400 slots against the time before. Heap profiles put the step in the state's pages and hash nodes: in a stall the head stops sharing them with the finalized state, and a competing branch adds a copy. The number of accounts bounds that. `stall-one-hour.yaml` with 10 heron nodes and 1 s slots still missed the target, with 1.33 (85 MiB; live heap from 24 to 39 MiB). One run each, on an overloaded machine. Nothing was changed: finalized queries need that state, and dropping the other branch's brings back the replays of bug 403.
 A run of `stall-flat-memory.yaml` that was short of CPU time also had spikes, to 166 MiB of live heap on one node. Their cause is not known. By the code, a submission keeps all its missing predecessors in memory at once (HOLD-5), which does grow with a stall; that is not fixed.
+
+## teal
+
+**Open.** In the run of 6,000 stalled slots at 476d2bf3, the median live heap of the four teal nodes was 41 to 49 MiB from slot 900 to 2,700. On three nodes it then rose to 90 MiB by slot 5,100, and stayed there for the last 1,000 slots. The fourth reached 76 MiB. That run has no heap profiles, and no shorter run has reproduced growth of that size.
+
+Three runs of five teal nodes had profiles:
+
+| Run | Result |
+|---|---|
+| Before the fix, 2,100 slots of 1,000 transfers, at load averages of up to 530 | After 1,650 stalled slots the mean live heap had gained about 14 MB: 7 MB in holding predecessors (HOLD-5), 3.3 MB of request bodies, 1.8 MB of the log's filters (limit 6.7 MB), and 1 MB of the finalized overlay and the block tree. The ratio was 2.12, with the peak in the drain |
+| After it, 1,300 stalled slots with almost no predecessors | Memory stayed at 55 to 57 MiB |
+| After it, 460 stalled slots of 4,000 transfers, `GOMAXPROCS=2`, two pauses of a node for 30 slots | The profiles had 19 to 30 MB before the pauses and 26 to 39 MB at the end. On the largest node 8 MB were in the search for predecessors, which takes 16,384 at a time. Up to 8 submissions were in that search or waiting for it, and none for a permit, in the 20 samples examined |
+
+**Fixed.** All predecessors of one submission went into one segment of the log, which is buffered and read as a whole, so a segment had no limit but the stall. The log is now synced after each 256 KiB of them. `TestSegmentSizeDoesNotGrowWithTheNumberOfPredecessors` fails without that, with a segment of 8 MB. Cost: more fsyncs in such a submission. The wait for a permit now ends with its request (bug 745).
+
+**Not confirmed.** The search for predecessors runs for one submission at a time, and its duration grows with the stall. A node that is short of CPU may then accumulate the bodies of waiting requests, up to the 40 MiB that API-LIMIT-2 gives one source. That would fit a plateau about 45 MiB above the earlier level. A long run with heap and goroutine profiles (`--pprof-port`) would decide it; the fix would be to refuse a submission with 429 before it is queued. Cancelling the search with its request is no fix: the transfers are already queued and reported as `pending`, and would stay without their predecessors.
+
+Also open: the peak in the drain, mostly large submissions and status queries; and the replay onto the finalized state with the ledger's lock held, which delayed finality by 58 slots of 500 ms after 2.1 million transfers.

@@ -41,4 +41,4 @@ heron ordered unconfirmed entries by hash alone, let any reporter replace anothe
 
 ## Second fix: teal
 
-The address book had one entry for each member and key, so the last reporter replaced the address, and unconfirmed keys were ordered only by their hashes. It now keeps the entry of each reporter, orders the reporters in rotation, and dials the next reported address after each failure. `TestReportersRotateAmongLinkCandidates`, `TestReportedAddressesAreKeptUntilOneIsConfirmed` and `TestEachReportedAddressOfAKeyIsDialled` fail without the fix. teal has no bound on running requests besides that on connections, and a new connection always replaces an old one; `TestRunningRequestsDoNotExcludeANewOne` passed without a change. Cost: duplicate reports count toward the 2,048 unconfirmed entries. What remains: the saved book has no reporters, so after a restart one address of an unconfirmed key is left until the next report; and without tokens, one source that reads slowly can hold both copies of a whole state, so that others get 429 for `states/{id}`.
+One slow reader could also hold both copies of a whole state, so that others got 429 for `states/{id}`. Each member, or without tokens each source, now gets one. `TestOneSourceCannotHoldEveryStateCopy` fails without that. Cost: its second concurrent download waits 0.5 s and then gets 429. Still open, from reading the code: without tokens all sources share one member's byte budgets for responses and for answers to batches, so many slow readers of one source can use them up.
