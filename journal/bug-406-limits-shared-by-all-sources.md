@@ -41,4 +41,4 @@ heron ordered unconfirmed entries by hash alone, let any reporter replace anothe
 
 ## Second fix: teal
 
-One slow reader could also hold both copies of a whole state, so that others got 429 for `states/{id}`. Each member, or without tokens each source, now gets one. `TestOneSourceCannotHoldEveryStateCopy` fails without that. Cost: its second concurrent download waits 0.5 s and then gets 429. Still open, from reading the code: without tokens all sources share one member's byte budgets for responses and for answers to batches, so many slow readers of one source can use them up.
+One slow reader could also hold both copies of a whole state, so that others got 429 for `states/{id}`. Each member, or without tokens each source, now gets one. `TestOneSourceCannotHoldEveryStateCopy` fails without that. Cost: its second concurrent download waits 0.5 s and then gets 429. Without tokens, all sources also shared one member's byte budgets for responses and for answers to batches, so one source's slow readers could use them up. Each source now has those budgets at their former size, half of the overall ones. Before that, `TestSlowReadersExhaustOnlyTheBudgetsOfTheirSource` failed for all three budgets: a second source got no reservation. Cost: without tokens, several sources together can hold 24 MiB of responses and 256 MiB of answers instead of 12 and 128, as several members can. Two sources, like two members, can still fill an overall budget.

@@ -55,18 +55,20 @@ type bodyOwner struct {
 	source netip.Prefix
 }
 
-// bodyBudgets bound the bodies in flight. Server.mutex guards callCount, the number of calls that use an owner's.
+// bodyBudgets bound the request and response bodies in flight. Server.mutex guards callCount, the number of calls
+// that use an owner's.
 type bodyBudgets struct {
 	small, large *semaphore.Weighted
-	// stateCopies is the owner's share of Server.stateCopies.
-	stateCopies *semaphore.Weighted
-	callCount   int
+	// These are the owner's shares of Server.smallResponseBudget, responseBudget, answerBudget and stateCopies.
+	smallResponses, largeResponses, answers, stateCopies *semaphore.Weighted
+	callCount                                            int
 }
 
 func newBodyBudgets(factor int64) *bodyBudgets {
 	return &bodyBudgets{
 		small: semaphore.NewWeighted(factor * smallBodyBudgetBytes), large: semaphore.NewWeighted(factor * largeBodyBudgetBytes),
-		stateCopies: semaphore.NewWeighted(maxStateCopies / 2),
+		smallResponses: semaphore.NewWeighted(memberSmallResponseBudgetBytes), largeResponses: semaphore.NewWeighted(memberResponseBudgetBytes),
+		answers: semaphore.NewWeighted(answerBudgetBytes / 2), stateCopies: semaphore.NewWeighted(maxStateCopies / 2),
 	}
 }
 

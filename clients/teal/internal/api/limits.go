@@ -19,13 +19,13 @@ const (
 	maxEventStreams     = 1024
 	maxStateCopies      = 2
 	responseBudgetBytes = 16 << 20
-	// The stalled readers of one member leave the other half to the rest.
+	// The stalled readers of one member, or without tokens of one source, leave the other half to the rest.
 	memberResponseBudgetBytes = responseBudgetBytes / 2
 	// Responses up to smallResponseBytes have separate budgets, so that they never queue behind large ones.
 	smallResponseBytes             = 256 << 10
 	smallResponseBudgetBytes       = 8 << 20
 	memberSmallResponseBudgetBytes = smallResponseBudgetBytes / 2
-	// Unsent answers to batches share answerBudgetBytes. One member gets half of that.
+	// Unsent answers to batches share answerBudgetBytes. One member, or without tokens one source, gets half of that.
 	answerBudgetBytes = 256 << 20
 	answerBytes       = 300
 	// Each member, or without tokens each source, has one budget for bodies above smallBodyBytes and another for the rest, so that its
@@ -49,8 +49,7 @@ const (
 
 // memberLimits are the quotas of the tokens of one member.
 type memberLimits struct {
-	transfers                               *rate.Limiter
-	smallResponses, largeResponses, answers *semaphore.Weighted
+	transfers *rate.Limiter
 }
 
 func (c *call) getMemberLimits() *memberLimits {
@@ -58,10 +57,7 @@ func (c *call) getMemberLimits() *memberLimits {
 	defer c.mutex.Unlock()
 	if c.memberLimits[c.member] == nil {
 		limit := c.node.Options.HTTPRateLimit
-		c.memberLimits[c.member] = &memberLimits{
-			rate.NewLimiter(rate.Limit(limit), max(2*limit, maxBatchItems)),
-			semaphore.NewWeighted(memberSmallResponseBudgetBytes), semaphore.NewWeighted(memberResponseBudgetBytes), semaphore.NewWeighted(answerBudgetBytes / 2),
-		}
+		c.memberLimits[c.member] = &memberLimits{rate.NewLimiter(rate.Limit(limit), max(2*limit, maxBatchItems))}
 	}
 	return c.memberLimits[c.member]
 }
@@ -81,7 +77,7 @@ func (c *call) reserveBudget(budget *semaphore.Weighted, amount int64) error {
 // reserveResponse must precede the allocation of a response of up to size bytes.
 func (c *call) reserveResponse(size int) error {
 	amount := int64(min(size, memberResponseBudgetBytes))
-	limits := c.getMemberLimits()
+	limits := c.attachBodyBudgets()
 	memberBudget, totalBudget := limits.largeResponses, c.responseBudget
 	if size <= smallResponseBytes {
 		memberBudget, totalBudget = limits.smallResponses, c.smallResponseBudget
@@ -106,7 +102,7 @@ func (c *call) reserveStateCopy() error {
 // reserveAnswers reserves the answers to a batch of at most maxItemCount items, malformed ones included. It then
 // calls parse, and keeps the reservation for the number of items that parse returns.
 func (c *call) reserveAnswers(maxItemCount int, parse func() (itemCount int)) error {
-	budgets, firstIndex := []*semaphore.Weighted{c.getMemberLimits().answers, c.answerBudget}, len(c.releases)
+	budgets, firstIndex := []*semaphore.Weighted{c.attachBodyBudgets().answers, c.answerBudget}, len(c.releases)
 	reservedBytes := int64(min(maxItemCount, maxBatchItems) * answerBytes)
 	for _, budget := range budgets {
 		if err := c.reserveBudget(budget, reservedBytes); err != nil {

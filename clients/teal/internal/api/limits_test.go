@@ -177,3 +177,54 @@ func TestOneSourceCannotHoldEveryStateCopy(t *testing.T) {
 	}
 	expectStatus(t, server, request, http.StatusTooManyRequests)
 }
+
+func TestSlowReadersExhaustOnlyTheBudgetsOfTheirSource(t *testing.T) {
+	const largeResponseBytes = 4 * smallResponseBytes
+	for name, test := range map[string]struct {
+		reserve func(*call) error
+		// sourceCallCount reservations fit in the budget of one source.
+		sourceCallCount int
+	}{
+		"small responses": {func(c *call) error { return c.reserveResponse(smallResponseBytes) }, memberSmallResponseBudgetBytes / smallResponseBytes},
+		"large responses": {func(c *call) error { return c.reserveResponse(largeResponseBytes) }, memberResponseBudgetBytes / largeResponseBytes},
+		"batch answers": {
+			func(c *call) error { return c.reserveAnswers(maxBatchItems, func() int { return maxBatchItems }) },
+			answerBudgetBytes / 2 / (maxBatchItems * answerBytes),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := startServer(t)
+			var calls []*call
+			// A call keeps its reservations until releaseBudgets, as that of a slow reader does.
+			reserveUntilRejected := func(host string) (acceptedCount int) {
+				for ; acceptedCount <= test.sourceCallCount; acceptedCount++ {
+					reader := &call{Server: server, request: &http.Request{RemoteAddr: fmt.Sprintf("%s:%d", host, acceptedCount+1)}}
+					calls = append(calls, reader)
+					if test.reserve(reader) != nil {
+						break
+					}
+				}
+				return acceptedCount
+			}
+			expectFullBudget := func(host string) {
+				t.Helper()
+				if acceptedCount := reserveUntilRejected(host); acceptedCount != test.sourceCallCount {
+					t.Fatalf("source %s: acceptedCount=%d, expected %d", host, acceptedCount, test.sourceCallCount)
+				}
+			}
+			expectFullBudget("192.0.2.1")
+			expectFullBudget("192.0.2.2")
+			// The remainders of two sources' budgets can add up to one reservation.
+			if acceptedCount := reserveUntilRejected("192.0.2.3"); acceptedCount > 1 {
+				t.Fatalf("acceptedCount=%d with the overall budget exhausted, expected at most 1", acceptedCount)
+			}
+			for _, reader := range calls {
+				reader.releaseBudgets()
+			}
+			if ownerCount := len(server.ownerBodyBudgets); ownerCount != 0 {
+				t.Fatalf("ownerCount=%d after all calls ended, expected 0", ownerCount)
+			}
+			expectFullBudget("192.0.2.3")
+		})
+	}
+}

@@ -57,7 +57,7 @@ type call struct {
 	member   uint64
 	query    url.Values
 	releases []func()
-	// bodyBudgets is nil until the body needs them.
+	// bodyBudgets is nil until the call's first reservation from them.
 	bodyBudgets *bodyBudgets
 }
 
