@@ -362,3 +362,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [787](bug-787-import-as-root.md) | `slashing-protection import` as root left a record that the signer could not open |
 | [788](bug-788-runbook-gates-and-gateway-scrape.md) | the manual had a gate that could not pass, and an incomplete scrape step |
 | [789](bug-789-doctor-passed-unchecked.md) | `doctor` passed two checks that it could not make |
+| [796](bug-796-repeated-revocation-false-success.md) | a repeated revocation succeeded with one of two serials |
