@@ -363,3 +363,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [788](bug-788-runbook-gates-and-gateway-scrape.md) | the manual had a gate that could not pass, and an incomplete scrape step |
 | [789](bug-789-doctor-passed-unchecked.md) | `doctor` passed two checks that it could not make |
 | [796](bug-796-repeated-revocation-false-success.md) | a repeated revocation succeeded with one of two serials |
+| [797](bug-797-teal-state-download-blocks-draft.md) | one slow state download from teal made a key rotation fail (open) |
+| [798](bug-798-configure-skips-moved-signer.md) | `member configure` did not check a moved signer's file (open) |
+| [799](bug-799-coot-index-rebuild-reads-dead-copy.md) | coot could not rebuild its index after replacing a damaged block (open) |
