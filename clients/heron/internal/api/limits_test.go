@@ -133,3 +133,19 @@ func TestOneSourcesResponsesDoNotLimitAnothers(t *testing.T) {
 	}
 	respond("127.0.0.1:1", func() { respond("127.0.0.2:1", func() {}) })
 }
+
+// API-LIMIT-2: the first download is blocked in a write during the second.
+func TestSlowStateDownloadDoesNotBlockItsMembersNextOne(t *testing.T) {
+	const target = "/puddlewick/v1/states/head"
+	s := newTestServer(t)
+	s.becomeReady()
+	writeCount := 0
+	writer := hookedWriter{httptest.NewRecorder(), func() {
+		writeCount++
+		s.checkStatus(http.MethodGet, target, "member", http.StatusOK)
+	}}
+	s.mux.ServeHTTP(writer, s.newRequest(http.MethodGet, target, "member", ""))
+	if writer.Code != http.StatusOK || writeCount == 0 {
+		t.Fatalf("status=%d after %d writes, expected 200 after at least 1", writer.Code, writeCount)
+	}
+}

@@ -22,6 +22,7 @@ func TestBlockThatIsBeingPrunedIsFinalizedOrGone(t *testing.T) {
 	for range 200 {
 		head = s.network.Extend(head, 1, true)[0]
 		fixture.Check(t, c.Import(head.Block))
+		c.Archive.RecordFinalizationTime()
 	}
 	s.becomeReady()
 	var isPruned atomic.Bool

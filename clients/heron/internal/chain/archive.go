@@ -24,6 +24,8 @@ type Archive struct {
 	editHistory func(edit func(batch *store.Batch, next *View))
 	// mutex serializes the writers of snapshot files and of finalized segments.
 	mutex sync.Mutex
+	// recentFinalizations has at most one element for each epoch. mutex guards it.
+	recentFinalizations []recentFinalization
 }
 
 // BuildAnchor implements REQ-ANCHOR-1. It returns nil if there is none.

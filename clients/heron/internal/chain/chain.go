@@ -49,6 +49,8 @@ type Hooks struct {
 	OnFailure func()
 	// OnDivergence follows each change of IsDiverged. Calls may overlap, so it reads the current value.
 	OnDivergence func()
+	// GetPeerClock returns peer_clock_ms, and whether enough peers confirm it to start a retention period (NODE-STORE-5).
+	GetPeerClock func() (clockMs int64, isConfirmed bool)
 	// ListUnverified is transition.Options.ListUnverified.
 	ListUnverified func(parent *state.State, block *types.Block) []int
 }
@@ -124,7 +126,6 @@ func Open(options Options, genesisState *state.State) (*Chain, error) {
 	if err := c.Archive.restoreHistory(); err != nil {
 		return nil, err
 	}
-	c.Store.Write(c.tree.putFinalizationTime)
 	// A killed process leaves writes that are visible but not durable (FC-FINAL-3).
 	c.Store.Sync()
 	c.Archive.SaveCheckpoints()

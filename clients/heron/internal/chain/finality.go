@@ -139,24 +139,6 @@ func (t *tree) resolveProof(record *types.FinalizedRecord) bool {
 
 func (t *tree) putFinality(batch *store.Batch) {
 	batch.PutFinality(&store.Finality{Root: t.next.Finalized.Root, Horizon: t.next.Horizon, EarliestRoot: t.next.Earliest.Root})
-	t.putFinalizationTime(batch)
-}
-
-// putFinalizationTime stores the clock slot at which the finalized block was first seen as such. The retention period starts there (NODE-STORE-5).
-func (t *tree) putFinalizationTime(batch *store.Batch) {
-	if t.RetainEpochs == 0 {
-		return
-	}
-	epoch, slot := t.GetFinalizedEpoch(&t.next), t.next.Finalized.Header.Slot
-	// The clock may be behind, so the head's slot and the time that this one replaces are lower bounds.
-	clockSlot := max(t.GetCurrentSlot(), t.next.Head.Header.Slot)
-	if stored := t.Store.GetFinalization(epoch); stored != nil {
-		if stored.BlockSlot >= slot {
-			return
-		}
-		clockSlot = max(clockSlot, stored.ClockSlot)
-	}
-	batch.PutFinalization(epoch, store.Finalization{BlockSlot: slot, ClockSlot: clockSlot})
 }
 
 // loadFinality fills t.next from the store, except for the head's state.

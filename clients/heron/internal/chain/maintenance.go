@@ -41,10 +41,12 @@ func (a *Archive) CanDeferMaintenance(nodeSeed uint64) (canDefer bool) {
 // MaintainStorage writes and deletes snapshots (NODE-STORE-4), applies the retention limit and
 // frees orphaned blocks. The node calls it in the background after each change.
 func (a *Archive) MaintainStorage() {
+	horizon := a.GetView().Horizon // A later one may follow a clock step that the stored times do not reflect yet.
+	a.RecordFinalizationTime()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	view, snapshots := a.writeMissingSnapshots()
-	a.pruneHistory(min(a.deleteExcessSnapshots(view, snapshots), a.getRetentionSlot(view), a.findExpiredSlot()))
+	a.pruneHistory(min(a.deleteExcessSnapshots(view, snapshots), a.getRetentionSlot(view), a.findExpiredSlot(horizon)))
 	a.Store.FreeOrphanedBlocks(view.Finalized.Header.Slot)
 }
 
@@ -126,9 +128,9 @@ func (a *Archive) getRetentionSlot(view *View) uint64 {
 }
 
 // findExpiredSlot returns the slot up to which the blocks were finalized a whole retention period ago (NODE-STORE-5).
-func (a *Archive) findExpiredSlot() uint64 {
+func (a *Archive) findExpiredSlot(horizon uint64) uint64 {
 	clockSlot, config := a.GetCurrentSlot(), &a.Rules.Config
-	elapsedSlot := min(clockSlot, a.GetView().Horizon) // A wrong clock cannot advance the horizon.
+	elapsedSlot := min(clockSlot, horizon) // A wrong clock cannot advance the horizon.
 	if a.RetainEpochs == 0 || config.Epoch(elapsedSlot) < a.RetainEpochs {
 		return 0
 	}

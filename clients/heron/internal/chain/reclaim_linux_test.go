@@ -23,7 +23,7 @@ func TestOrphanedAndPrunedBlocksAreFreed(t *testing.T) {
 		c := network.OpenChainIn(t, vfs.Default, t.TempDir(), chain.Options{RetainEpochs: retainEpochs})
 		entries := map[types.Root]*store.Entry{}
 		for _, block := range slices.Concat(orphaned[:3], winning[:9], orphaned[3:20], winning[9:33], orphaned[20:], winning[33:]) {
-			network.Clock.UnixMs = max(network.Clock.UnixMs, network.Rules.Config.SlotStartMs(int64(block.Header.Slot)))
+			network.Clock.Advance(network.Rules.Config.Slots(max(0, int(block.Header.Slot)-int(c.GetClockSlot()))))
 			fixture.Import(t, c, block)
 			entries[block.Root] = c.Store.GetEntry(block.Root)
 		}

@@ -124,6 +124,7 @@ func New(options Options) *Core {
 	c.Chain.Hooks = chain.Hooks{
 		OnChange: c.handleChainChange, OnProof: c.Sync.RecordProof, OnDequeue: c.Signals.Jobs.Notify, OnFailure: c.Environment.OnFailedBlock,
 		OnCertificate: c.Sync.RecordVerifiedCertificate, OnDivergence: c.Sync.UpdateDivergence, ListUnverified: c.Previews.listUnverified,
+		GetPeerClock: c.Sync.GetPeerClock,
 	}
 	if c.IsSyncAssumed {
 		c.Chain.Store.MarkSynced()
@@ -177,6 +178,7 @@ func (c *Core) FollowHead() {
 func (c *Core) RunSlotDuties() {
 	c.Chain.RetryFailedBlock()
 	c.FollowHead()
+	c.Chain.Archive.RecordFinalizationTime()        // MaintainStorage may be deferred for most of an epoch.
 	if c.Chain.GetClockSlot() >= 0 && c.IsReady() { // The node may have become ready before genesis.
 		c.Chain.Store.MarkSynced()
 	}

@@ -4,9 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 // NODE-STORE-5: a stall of 50 slots has just ended, and the retention period is 16 slots.
@@ -101,5 +104,122 @@ func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
 				t.Fatalf("earliest slot=%d after the retention period, expected at least 120", slot)
 			}
 		})
+	}
+}
+
+// slowClockCase describes a catch-up in slot 70 with a clock that is 20 slots behind.
+type slowClockCase struct {
+	// peerClockSlots has one element for each round of statuses before the correction. The first round precedes the catch-up.
+	peerClockSlots []int64
+	isRestarted    bool
+}
+
+// recordPeerClocks gives n a status of each member, with a clock at the start of slot.
+func (n *testNode) recordPeerClocks(slot int64) {
+	status := n.BuildStatus()
+	status.ClockMs = uint64(n.Config.SlotStartMs(slot))
+	for member := range uint64(fixture.MemberCount) {
+		n.Sync.RecordStatus(syncer.Peer{Key: types.EdKey{byte(member)}, Member: member}, status)
+	}
+}
+
+// openRetainingNode returns a node with a retention period of 16 slots and a configured peer.
+func openRetainingNode(t *testing.T, network *fixture.Network, fs vfs.FS) *testNode {
+	n := &testNode{network: network, peers: make([]*testNode, 1)}
+	n.Core = New(Options{Chain: network.OpenChain(t, fs, chain.Options{RetainEpochs: 2}), Environment: n})
+	return n
+}
+
+// countSlotsUntilDeletion extends the chain from head, with correct clocks, until n deletes a block.
+// The retention period counts up to the finalized horizon, which is 2 slots behind the head.
+func (n *testNode) countSlotsUntilDeletion(t *testing.T, head *fixture.Node) (elapsedSlots int) {
+	for ; n.Chain.GetView().Earliest.Header.Slot == 0 && elapsedSlots < 48; elapsedSlots++ {
+		head = n.network.Extend(head, 1, true)[0]
+		n.recordPeerClocks(int64(head.Header.Slot))
+		fixture.Import(t, n.Chain, head)
+	}
+	return elapsedSlots
+}
+
+// NODE-STORE-5 item 2.
+func TestClockThatIsBehindDuringACatchUpDoesNotShortenRetention(t *testing.T) {
+	for name, testCase := range map[string]slowClockCase{
+		"correct peers, corrected while running":           {[]int64{70}, false},
+		"correct peers, corrected while stopped":           {[]int64{70}, true},
+		"no live peer, corrected while running":            {nil, false},
+		"no live peer, corrected while stopped":            {nil, true},
+		"slow peers, corrected while running":              {[]int64{50}, false},
+		"slow then correct peers, corrected while stopped": {[]int64{50, 70}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 1), vfs.NewCrashableMem()
+			n, blocks := openRetainingNode(t, network, fs), network.Extend(network.Genesis, 70, true)
+			runAtSlot(network, 50, func() {
+				if len(testCase.peerClockSlots) > 0 {
+					n.recordPeerClocks(testCase.peerClockSlots[0])
+				}
+				fixture.Import(t, n.Chain, blocks[:50]...)
+				for _, slot := range testCase.peerClockSlots {
+					n.recordPeerClocks(slot)
+					n.RunSlotDuties()
+				}
+			})
+			if testCase.isRestarted {
+				n.Chain.Store.Sync()
+				n = openRetainingNode(t, network, fs.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			n.recordPeerClocks(70)
+			fixture.Import(t, n.Chain, blocks[50:]...)
+			if elapsedSlots := n.countSlotsUntilDeletion(t, blocks[69]); elapsedSlots != 18 {
+				t.Fatalf("blocks were deleted %d slots after their finalization, expected 18", elapsedSlots)
+			}
+		})
+	}
+}
+
+// NODE-STORE-5 item 2: the node finalizes 70 blocks in slot 70, and is stopped until slot 80.
+func TestDowntimeCountsTowardRetention(t *testing.T) {
+	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 1), vfs.NewCrashableMem()
+	n, blocks := openRetainingNode(t, network, fs), network.Extend(network.Genesis, 70, true)
+	n.recordPeerClocks(70)
+	fixture.Import(t, n.Chain, blocks...)
+	n.Chain.Store.Sync()
+	blocks = network.Extend(blocks[69], 10, true)
+	n = openRetainingNode(t, network, fs.CrashClone(vfs.CrashCloneCfg{}))
+	fixture.Import(t, n.Chain, blocks...)
+	if elapsedSlots := n.countSlotsUntilDeletion(t, blocks[9]); elapsedSlots != 8 {
+		t.Fatalf("blocks were deleted %d slots after the restart, expected 8", elapsedSlots)
+	}
+}
+
+// NODE-STORE-5 item 2: the node's only peer belongs to a member with half of the stake.
+func TestReadyNodeWithFewSampledMembersDeletesExpiredBlocks(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 30, true)
+	peer := newTestNode(t, network, chain.Options{}, blocks)
+	n := newTestNode(t, network, chain.Options{RetainEpochs: 2}, blocks, peer)
+	for head := blocks[29]; head.Header.Slot < 60; {
+		n.runSlots(1)
+		head = network.Extend(head, 1, true)[0]
+		fixture.Import(t, peer.Chain, head)
+		fixture.Import(t, n.Chain, head)
+	}
+	if slot := n.Chain.GetView().Earliest.Header.Slot; slot < 30 {
+		t.Fatalf("earliest slot=%d at slot 60, expected at least 30", slot)
+	}
+}
+
+// NODE-STORE-5 item 2: in slot 72, the only live peer has a clock that is far ahead.
+func TestOneMembersClockDoesNotExtendRetention(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	n, blocks := openRetainingNode(t, network, vfs.NewMem()), network.Extend(network.Genesis, 70, true)
+	n.recordPeerClocks(70)
+	fixture.Import(t, n.Chain, blocks...)
+	blocks = network.Extend(blocks[69], 2, true)
+	n.recordPeerClocks(10_000)
+	n.Sync.RemovePeer(types.EdKey{0})
+	fixture.Import(t, n.Chain, blocks...)
+	if elapsedSlots := n.countSlotsUntilDeletion(t, blocks[1]); elapsedSlots != 16 {
+		t.Fatalf("blocks were deleted %d slots after slot 72, expected 16", elapsedSlots)
 	}
 }

@@ -49,6 +49,8 @@ type ClockSurvey struct {
 	NeedsSamples bool
 	// IsUnanimous is set if no member's clock is far from the node's.
 	IsUnanimous bool
+	// isQuorumSampled is set if the sampled members hold two thirds of the stake.
+	isQuorumSampled bool
 }
 
 // SurveyClocks never waits for more samples.
@@ -74,10 +76,23 @@ func (m *Machine) SurveyClocks() ClockSurvey {
 	isBehind := m.behindMajority.updateCondition(isReady && 2*aheadStake > sampledStake, m.getNow(), m.config.Slots(1))
 	needsClockStake := isReady && types.IsOlder(m.Chain.GetView().Head.Header.Slot, m.config.SlotAt(ownMs), maxUnsampledHeadAgeSlots) && m.HasSigner()
 	needsSamples := isFar(peerClockMs) || m.period.isStakeUnmet || isBehind || needsClockStake
+	isQuorumSampled := state.IsTwoThirds(sampledStake, committee.GetTotalStake())
 	return ClockSurvey{
+		isQuorumSampled:  isQuorumSampled,
 		NeedsSamples:     needsSamples,
 		PeerClockMs:      peerClockMs,
-		NeedsMoreMembers: !state.IsTwoThirds(sampledStake, committee.GetTotalStake()) && needsSamples,
+		NeedsMoreMembers: !isQuorumSampled && needsSamples,
 		IsUnanimous:      !slices.ContainsFunc(samples, func(sample clockSample) bool { return isFar(sample.clockMs) }),
 	}
+}
+
+// GetPeerClock implements chain.Hooks.GetPeerClock. A node whose clock is far behind stays syncing, but
+// dials members until it has sampled a quorum (NET-PEERS-6).
+func (m *Machine) GetPeerClock() (clockMs int64, isConfirmed bool) {
+	isReady := m.RefreshState() == Ready
+	survey := m.SurveyClocks()
+	if survey.NeedsMoreMembers { // One member may decide the median, and must not postpone pruning.
+		return m.Chain.Clock.NowMs(), !m.ArePeersConfigured()
+	}
+	return survey.PeerClockMs, isReady || survey.isQuorumSampled || !m.ArePeersConfigured()
 }
