@@ -279,16 +279,26 @@ func (l *Log) scanSegment(start, end Position, visit Visitor) (Position, error) 
 	return start, err
 }
 
-// Scan visits the records with positions in [start, end) that were appended before the call, in order.
+// ScanError is the failure to read or visit the record at Position.
+type ScanError struct {
+	Position Position
+	cause    error
+}
+
+func (e *ScanError) Error() string { return e.cause.Error() }
+
+func (e *ScanError) Unwrap() error { return e.cause }
+
+// Scan visits the records with positions in [start, end) that were appended before the call, in order. Its error is a *ScanError.
 func (l *Log) Scan(start, end Position, visit Visitor) error {
 	for _, segmentEnd := range l.ListSegmentEnds() {
 		segment := segmentEnd.GetSegment()
 		if segment < start.GetSegment() || GetSegmentStart(segment) >= end {
 			continue
 		}
-		_, err := l.scanSegment(max(start, GetSegmentStart(segment)), min(end, segmentEnd), visit)
+		position, err := l.scanSegment(max(start, GetSegmentStart(segment)), min(end, segmentEnd), visit)
 		if err != nil && slices.Contains(l.ListSegments(), segment) {
-			return err
+			return &ScanError{position, err}
 		}
 	}
 	return nil

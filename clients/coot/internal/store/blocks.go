@@ -119,21 +119,7 @@ func (s *Store) openBlocks() (err error) {
 	if err != nil {
 		return err
 	}
-	return s.scanBlocks(recordlog.Position(s.index.GetEnd()), func(position recordlog.Position, record *blockRecord) error {
-		if s.getNumber(makeFreedKey(position)) != 0 {
-			return s.indexBlock(position, record.Size(), nil, nil)
-		}
-		var block *types.SignedBlock
-		encoded, err := record.readBlock()
-		if err == nil {
-			block, err = types.ViewBlock(encoded)
-		}
-		if err != nil {
-			return err
-		}
-		transfers := block.Body.Transfers[:record.transferCount]
-		return s.indexBlock(position, record.Size(), transfers, transferindex.SortPositions(transfers))
-	})
+	return s.indexMissingBlocks()
 }
 
 func (s *Store) scanBlocks(start recordlog.Position, visit func(recordlog.Position, *blockRecord) error) error {
@@ -211,8 +197,15 @@ func (s *Store) VisitUncommittedBlocks(visit func(*types.SignedBlockHeader, uint
 
 // IsCheckedAtOpen implements chain.Store. Open reads the uncommitted tail of the log, and the blocks that no index file covers.
 func (s *Store) IsCheckedAtOpen(location uint64) bool {
-	committedEnd := s.Get(committedEndKey)
-	return committedEnd == nil || location >= min(binary.BigEndian.Uint64(committedEnd), s.index.GetEnd())
+	return location >= min(s.readCommittedEnd(), s.index.GetEnd())
+}
+
+// readCommittedEnd returns the end of the block log at the last commit. It needs no lock.
+func (s *Store) readCommittedEnd() uint64 {
+	if value := s.Get(committedEndKey); value != nil {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
 }
 
 func (s *Store) useBlockRecord(location uint64, use func(*blockRecord) error) error {

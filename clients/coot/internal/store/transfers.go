@@ -17,13 +17,14 @@ import (
 // FindTransfers implements chain.Store. It calls isCanonical at most once for each block.
 func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(slot, location uint64) bool) ([]chain.TransferRecord, error) {
 	var readErr error
+	var errorLocation uint64
 	isCanonicalAt := map[uint64]bool{}
 	useUnlessPruned := func(location uint64, use func(*blockRecord) error) {
 		err := s.useBlockRecord(location, use)
 		// The index keeps the entries of a block that was discarded for its damage.
 		isDead := errors.Is(err, pagefile.ErrDamaged) && !isCanonicalAt[location] && s.Get(makeFreedKey(recordlog.Position(location))) != nil
-		if !isDead && !errors.Is(err, chain.ErrHistoryUnavailable) {
-			readErr = cmp.Or(readErr, err)
+		if readErr == nil && !isDead && !errors.Is(err, chain.ErrHistoryUnavailable) {
+			readErr, errorLocation = err, location
 		}
 	}
 	matches, err := s.index.Find(ids, func(location uint64) bool {
@@ -44,6 +45,9 @@ func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(slot, loc
 	}
 	for location, blockMatches := range matchesByLocation {
 		useUnlessPruned(location, func(block *blockRecord) error { return block.readTransfers(blockMatches, records) })
+	}
+	if errors.Is(readErr, pagefile.ErrDamaged) && s.isDeadRecord(errorLocation) {
+		s.checkIndex(readErr) // A rebuilt index has no entry for this record.
 	}
 	if errors.Is(readErr, pagefile.ErrDamaged) || pagefile.IsUnreadable(readErr) {
 		s.Fail(readErr)
