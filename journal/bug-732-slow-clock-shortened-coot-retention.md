@@ -12,6 +12,16 @@ Found by a search for another client's bug in coot (model-labelled).
 
 **Cost.** A wrong forward step delays pruning by about one retention period.
 
-**What remains.** If the node stops before the first change of the chain after the correction, the step looks like downtime, which counts toward the retention. So does a correction while it is stopped. `TestClockCorrectionAtARestartDoesNotShortenRetention` is the expected failure: 41 blocks are pruned with no elapsed time since their finalization.
+## A correction at a restart
 
-The store and the clock are then the same as after real downtime. Two changes were considered and not tried. A stored boot time would be new stored data, and would not survive a reboot. Not counting downtime would start the latest blocks' wait again at each restart, which NODE-STORE-5 forbids.
+**How it showed.** A correction while the node is stopped looked like downtime, which counts toward the retention. A running node got a retention of 32 slots while its clock was 24 slots behind, and was restarted with the right time. It pruned after 16 slots; with the second fix, after 40.
+
+**Fix.** A time of finalization is the later of the node's clock and `peer_clock_ms`. A node that depends on peers stores none until it has had a live peer since its start. The next stored time then covers the earlier blocks.
+
+**Test.** The three cases of `TestSlowClockThatIsCorrectedAtARestartDoesNotShortenRetention` fail without the fix. `TestPruningNeedsNeitherPeersNorCorrectPeerClocks` checks that pruning goes on. Two trials on running nodes showed nothing: in one the node passed the gap by checkpoint sync, and in the other its finalized slot already gave the right time.
+
+**Cost.** Pruning is late by the time without a first peer, or while the peers' median clock is ahead.
+
+**Options that were not tried.** A stored boot time would not survive a reboot. Not counting downtime would start the wait again at each restart, which NODE-STORE-5 forbids. Requiring clocks from more than a third of the stake would stop pruning on a node with few peers. Moving stored times when the peers' clock rises would let one lying peer restart every block's wait.
+
+**What remains (open).** If the peers' median clock is as slow as the node's, or the node depends on no peer, nothing tells the correction from downtime. `TestClockCorrectionAtARestartDoesNotShortenRetention` is the expected failure, on a chain without peers.

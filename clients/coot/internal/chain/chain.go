@@ -70,6 +70,8 @@ type Options struct {
 	LoadGenesis func() (*state.State, error)
 	// RetainEpochs is --retain-epochs.
 	RetainEpochs uint64
+	// GetRetentionTime replaces Clock for the times of finalization, unless it is nil. It is called under writeMutex.
+	GetRetentionTime func() (now time.Time, isKnown bool)
 	// Pin is --wss-checkpoint, or nil.
 	Pin *Pin
 }
@@ -187,7 +189,6 @@ func Open(options Options) (*Chain, error) {
 		}
 	})
 	c.applyEdit(func(edit *edit) {
-		edit.recordFinalizationTime()
 		edit.updateRetentionLimit()
 		edit.chooseHead()
 		edit.retryWaiting()

@@ -30,6 +30,7 @@ func (c *Chain) applyEdit(apply func(*edit)) {
 	current := &edit{View: &next, chain: c, update: Update{Old: c.GetView(), New: &next, ForkSlot: math.MaxUint64}}
 	current.followClockStep()
 	apply(current)
+	current.recordFinalizationTime()
 	current.resolveHeadState()
 	current.dropPrunedHighest()
 	if !c.index.isCanonical(current.update.Old.Head) {

@@ -153,7 +153,6 @@ func (e *edit) finalize(block *Entry, post *state.State, sourceSlot uint64, reco
 	if record != nil {
 		c.index.Put(makeKey(prefixRecord, block.Header.Slot, sourceSlot), types.Encode(record))
 	}
-	e.recordFinalizationTime()
 	e.updateRetentionLimit()
 	e.Horizon = c.getHorizon(sourceSlot, record)
 	if e.Waiting != nil && c.Network.GetHorizon(&e.Waiting.Proof.Data) <= e.Horizon {

@@ -110,7 +110,15 @@ func (e *edit) recordFinalizationTime() {
 	if c.options.RetainEpochs == 0 || c.index.Get(key) != nil {
 		return
 	}
-	clockSlot := max(finalizedSlot, c.Network.GetNonNegativeSlot(c.clock.Now()))
+	now, isKnown := c.clock.Now(), true
+	if c.options.GetRetentionTime != nil {
+		now, isKnown = c.options.GetRetentionTime()
+	}
+	if !isKnown {
+		return // The row of a later edit also covers this block.
+	}
+	e.needsCommit = true
+	clockSlot := max(finalizedSlot, c.Network.GetNonNegativeSlot(now))
 	previous := c.index.FindNext(key, Descending)
 	if previous.Key[0] == prefixFinalized && c.Network.GetEpoch(binary.BigEndian.Uint64(previous.Value)) == c.Network.GetEpoch(clockSlot) {
 		c.index.Delete(previous.Key)

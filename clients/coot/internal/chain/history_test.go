@@ -42,7 +42,7 @@ func TestClockThatWasBehindDoesNotShortenRetention(t *testing.T) {
 	}
 }
 
-// This is an expected failure for bug 732. A client cannot import tests/knownbugs.
+// This is an expected failure for bug 732, when no peer has a better clock. A client cannot import tests/knownbugs.
 func TestClockCorrectionAtARestartDoesNotShortenRetention(t *testing.T) {
 	const trueSlot, retainEpochs = 100, 2
 	network, disk := testchain.New(t, 1, 1), new(memstore.Store)

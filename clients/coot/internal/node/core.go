@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/api"
@@ -100,6 +101,8 @@ type core struct {
 	metrics   *metrics.Metrics
 	events    api.Events
 	imports   importTracker
+	// peerClockOrigin is the last sample of the members' clock minus the monotonic time, or nil.
+	peerClockOrigin atomic.Pointer[time.Time]
 
 	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal limits.Signal
 
@@ -121,6 +124,7 @@ func newCore(options coreOptions) (n *core, err error) {
 	chainOptions := options.chainOptions
 	chainOptions.Clock, chainOptions.Logger, chainOptions.Observer = n.clock, n.logger, n
 	chainOptions.Processor = &transition.Processor{Verifier: verify.New(n.network), ComputeStateRoot: n.faults.ComputeStateRoot, DropVerified: n.dropVerified}
+	chainOptions.GetRetentionTime = n.getRetentionTime
 	n.chain, err = chain.Open(chainOptions)
 	if err != nil {
 		return nil, err
@@ -201,6 +205,7 @@ func (n *core) runTick() time.Duration {
 	slot := n.network.GetSlotAt(now)
 	offset := now.Sub(n.network.GetSlotStart(slot))
 	n.syncer.Tick()
+	n.samplePeerClock()
 	if slot != n.lastSlot {
 		n.lastSlot = slot
 		for _, signal := range []limits.Signal{n.signers.Signal, n.forwardSignal, n.proposer.signal, n.maintenanceSignal, n.slotSignal} {
