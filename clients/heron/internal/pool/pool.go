@@ -10,6 +10,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -78,6 +79,8 @@ type Pool struct {
 	isProgressLost bool
 	// inclusions describes the latest heads, newest first.
 	inclusions [4]inclusion
+	// heldBuffer is the memory of submission.held, which only the holder of mutex uses.
+	heldBuffer []store.LoggedTransfer
 	// unsent holds the queues that may have entries to forward.
 	unsent     map[uint64]*queue
 	candidates *candidateSet

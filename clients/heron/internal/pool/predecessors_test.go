@@ -88,3 +88,30 @@ func TestResubmissionAfterACrashBetweenAppendsHoldsEveryPredecessor(t *testing.T
 		p.checkQueueAfterReorg(transfers)
 	}
 }
+
+// NODE-MEMORY-1: on an overloaded node, dozens of submissions wait for the pool between two of their parts.
+func TestWaitingSubmissionKeepsNoBlockEntriesOrPredecessors(t *testing.T) {
+	const blockCount, maxRetainedBytes = 1000, 300 << 10
+	p := &testPool{Network: fixture.NewNetwork(t, fixture.NewConfig(), 8), t: t}
+	p.Pool = New(p.OpenChain(t, vfs.NewMem(), chain.Options{}), 0)
+	transfers, head := p.MakeTransfers(1, nil, blockCount+1, 1), p.Genesis
+	for _, included := range transfers[:blockCount] {
+		head = p.Extend(head, 1, false, included)[0]
+		p.importBlocks(head)
+	}
+	// The pool reads the clock when it has been locked, before each part.
+	var latestBytes, waitingBytes int64
+	p.chain.Clock = fixture.HookedClock{Clock: p.Clock, BeforeRead: func() { latestBytes = measureLiveHeapBytes() }}
+	batch := slices.Repeat(transfers[blockCount:], maxLockedSubmissions+1)
+	statuses := p.SubmitIfReady(batch, func() error {
+		waitingBytes = latestBytes
+		return nil
+	})
+	retainedBytes := waitingBytes - measureLiveHeapBytes()
+	t.Logf("retained_bytes=%d", retainedBytes)
+	if waitingBytes == 0 || retainedBytes > maxRetainedBytes {
+		t.Errorf("the waiting submission kept %d bytes, expected at most %d", retainedBytes, maxRetainedBytes)
+	}
+	p.checkStatuses(statuses[maxLockedSubmissions:], "pending")
+	runtime.KeepAlive(batch)
+}

@@ -47,13 +47,13 @@ func (p *Pool) Submit(transfers []types.SignedTransfer) []Status {
 // SubmitIfReady is Submit, but refuses transfers with the error that checkReady returns after the wait for the chain (SYNC-RETURN-2).
 func (p *Pool) SubmitIfReady(transfers []types.SignedTransfer, checkReady func() error) []Status {
 	hashes := types.HashTransfers(transfers)
-	s := &submission{held: make([]store.LoggedTransfer, 0, min(len(transfers), maxLockedSubmissions)), heldEnds: map[uint64]uint64{}}
+	s := &submission{heldEnds: map[uint64]uint64{}}
 	verdicts := p.verifySubmitted(s, transfers, hashes)
 	statuses := make([]Status, len(transfers))
 	for start := 0; start < len(transfers); start += maxLockedSubmissions {
 		p.runLocked(func(*chain.View) {
-			s.lookup = p.newLookup()
-			defer s.close()
+			s.lookup, s.held = p.newLookup(), p.heldBuffer
+			defer s.releaseBuffers()
 			notReady := checkReady()
 			clear(s.heldEnds)
 			for index := start; index < min(start+maxLockedSubmissions, len(transfers)); index++ {
@@ -71,6 +71,14 @@ func (p *Pool) SubmitIfReady(transfers []types.SignedTransfer, checkReady func()
 		p.chain.Store.HeldLog.Sync()
 	}
 	return statuses
+}
+
+// releaseBuffers ends a locked part. The lookup's block entries grow with a stall, and many
+// submissions may wait for their next part (NODE-MEMORY-1).
+func (s *submission) releaseBuffers() {
+	s.close()
+	s.heldBuffer = s.held[:0]
+	s.lookup, s.held = nil, nil
 }
 
 // verifySubmitted verifies, in one batch and without a lock, the signatures that are needed and new.
