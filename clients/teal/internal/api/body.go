@@ -68,7 +68,7 @@ func newBodyBudgets(factor int64) *bodyBudgets {
 	return &bodyBudgets{
 		small: semaphore.NewWeighted(factor * smallBodyBudgetBytes), large: semaphore.NewWeighted(factor * largeBodyBudgetBytes),
 		smallResponses: semaphore.NewWeighted(memberSmallResponseBudgetBytes), largeResponses: semaphore.NewWeighted(memberResponseBudgetBytes),
-		answers: semaphore.NewWeighted(answerBudgetBytes / 2), stateCopies: semaphore.NewWeighted(maxStateCopies / 2),
+		answers: semaphore.NewWeighted(answerBudgetBytes / 2), stateCopies: semaphore.NewWeighted(maxMemberStateCopies),
 	}
 }
 

@@ -15,10 +15,12 @@ import (
 
 // These limits bound the memory that slow or numerous callers can occupy (API-LIMIT-2).
 const (
-	maxConnections      = 2048
-	maxEventStreams     = 1024
-	maxStateCopies      = 2
-	responseBudgetBytes = 16 << 20
+	maxConnections  = 2048
+	maxEventStreams = 1024
+	// One member, or without tokens one source, can start a second download during a slow one, and leaves a copy to the rest.
+	maxMemberStateCopies = 2
+	maxStateCopies       = maxMemberStateCopies + 1
+	responseBudgetBytes  = 16 << 20
 	// The stalled readers of one member, or without tokens of one source, leave the other half to the rest.
 	memberResponseBudgetBytes = responseBudgetBytes / 2
 	// Responses up to smallResponseBytes have separate budgets, so that they never queue behind large ones.
@@ -90,7 +92,7 @@ func (c *call) reserveResponse(size int) error {
 }
 
 // reserveStateCopy must precede the encoding of a whole state. One member, or without tokens one source, gets
-// half of maxStateCopies.
+// at most maxMemberStateCopies.
 func (c *call) reserveStateCopy() error {
 	err := c.reserveBudget(c.attachBodyBudgets().stateCopies, 1)
 	if err != nil {

@@ -163,16 +163,22 @@ func TestOneSourceCannotHoldEveryStateCopy(t *testing.T) {
 		download.request.SetPathValue("id", "finalized")
 		return download, download.getState()
 	}
-	first, err := startDownload("192.0.2.1:1")
-	testchain.Check(t, err)
-	second, _ := startDownload("192.0.2.1:2")
-	other, err := startDownload("192.0.2.2:1")
-	testchain.Check(t, err)
-	for _, download := range []*call{first, second, other} {
+	var downloads []*call
+	for _, test := range []struct {
+		remoteAddress string
+		isAccepted    bool
+	}{{"192.0.2.1:1", true}, {"192.0.2.1:2", true}, {"192.0.2.1:3", false}, {"192.0.2.2:1", true}} {
+		download, err := startDownload(test.remoteAddress)
+		if (err == nil) != test.isAccepted {
+			t.Fatalf("remoteAddress=%s: error=%v, expected isAccepted=%t", test.remoteAddress, err, test.isAccepted)
+		}
+		downloads = append(downloads, download)
+	}
+	for _, download := range downloads {
 		download.releaseBudgets()
 	}
-	for _, remoteAddress := range []string{"192.0.2.1:3", "192.0.2.2:1"} {
-		_, err = startDownload(remoteAddress)
+	for _, remoteAddress := range []string{"192.0.2.1:4", "192.0.2.2:1", "192.0.2.2:2"} {
+		_, err := startDownload(remoteAddress)
 		testchain.Check(t, err)
 	}
 	expectStatus(t, server, request, http.StatusTooManyRequests)
