@@ -40,10 +40,12 @@ type scheduler struct {
 	savedBookVersion, prunedSlot uint64
 	// awaitedHorizon is the clock slot of the last pruning until the finalized horizon reaches it, and then 0.
 	awaitedHorizon uint64
+	// retentionClock is the time of the last call of discountClockStep, or of the start.
+	retentionClock clockReading
 }
 
 func newScheduler(n *Node) *scheduler {
-	return &scheduler{Node: n, checkedCore: n.snapshot.Load().HeadCore}
+	return &scheduler{Node: n, checkedCore: n.snapshot.Load().HeadCore, retentionClock: clockReading{time.Now(), n.GetTimeMs()}}
 }
 
 func (s *scheduler) run(ctx context.Context) {
@@ -142,13 +144,36 @@ func (s *scheduler) runEpochMaintenance(snapshot *Snapshot) {
 	s.ExitOnError(s.store.SyncCheckpointStates())
 	if s.Options.RetainEpochs > 0 && snapshot.IsPinned {
 		clockSlot := uint64(max(s.GetClockSlot(), 0))
-		// A clock that is behind must not backdate the finalization.
-		peerSlot := uint64(max(s.Network.GetSlotAt(s.GetPeerClockMs(s.GetTimeMs())), 0))
-		latestSlot := max(clockSlot, peerSlot, snapshot.GetHead().Header.Slot, snapshot.FinalizedHorizon)
-		s.ExitOnError(s.store.PutFinalityTime(snapshot.GetFinalized().Header.Slot, latestSlot))
+		s.ExitOnError(s.discountClockStep())
+		s.ExitOnError(s.recordFinalityTime(snapshot, clockSlot))
 		s.ExitOnError(s.pruneHistory(snapshot, clockSlot))
 		s.awaitedHorizon = clockSlot
 	}
+}
+
+// discountClockStep adds a forward step of the system clock to the stored times of finalization, so that it does not
+// count as elapsed time. It ignores a step of up to one epoch, which is their precision (NODE-STORE-5).
+func (s *scheduler) discountClockStep() error {
+	previous, current := s.retentionClock, clockReading{time.Now(), s.GetTimeMs()}
+	s.retentionClock = current
+	stepMs := current.unixMs - previous.unixMs - current.monotonic.Sub(previous.monotonic).Milliseconds()
+	stepSlots := uint64(max(stepMs, 0)) / s.Network.SlotDurationMs
+	if stepSlots <= s.Network.SlotsPerEpoch {
+		return nil
+	}
+	return s.store.DelayFinalityTimes(stepSlots)
+}
+
+// recordFinalityTime starts the retention period of the blocks that snapshot has finalized. A clock that is behind must
+// not backdate it, so a node that is not ready defers it until a peer with stake reports its clock.
+func (s *scheduler) recordFinalityTime(snapshot *Snapshot, clockSlot uint64) error {
+	hasPeerClock := s.GetPeerClockMs(0) > 0 // Without such a peer the result is the argument.
+	if !hasPeerClock && !snapshot.IsReady() {
+		return nil
+	}
+	peerSlot := uint64(max(s.Network.GetSlotAt(s.GetPeerClockMs(s.GetTimeMs())), 0))
+	latestSlot := max(clockSlot, peerSlot, snapshot.GetHead().Header.Slot, snapshot.FinalizedHorizon)
+	return s.store.PutFinalityTime(snapshot.GetFinalized().Header.Slot, latestSlot)
 }
 
 // pruneHistory deletes the blocks below the retention limit that were finalized at least --retain-epochs ago (NODE-STORE-5).

@@ -79,6 +79,7 @@ func TestDamagedSenderIndexRowIsReported(t *testing.T) {
 func TestPrunedTransferIsUnavailableAndNotDamage(t *testing.T) {
 	f := newFixture(t, 1)
 	f.Options.RetainEpochs = 2
+	f.connectClockPeer(0)
 	transfers := types.Transfers(f.builder.SignTransfer(types.Transfer{ExpirySlot: types.MaxSlot})[:])
 	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, transfers)))
 	f.importBlocks(t, 42, true)

@@ -57,12 +57,14 @@ func TestQueuedTransferIsDurableBeforeItIsReported(t *testing.T) {
 func TestRetentionCountsFromFinalizationAcrossARestart(t *testing.T) {
 	f := newFixture(t, 1)
 	f.Options.RetainEpochs = 2
+	f.connectClockPeer(0)
 	f.importBlocks(t, 40, false)
 	f.importBlocks(t, 17, true) // The second of them finalizes the stall.
 	if slot := f.store.GetEarliestSlot(); slot != 0 {
 		t.Fatalf("earliest_slot=%d within 16 slots of the stall's end, expected 0", slot)
 	}
 	f.restartNode(t)
+	f.connectClockPeer(0)
 	f.importBlocks(t, 9+2, true) // The period ends by the finalized horizon, which is 2 slots behind the clock.
 	if slot := f.store.GetEarliestSlot(); slot < 32 {
 		t.Errorf("earliest_slot=%d an epoch after the retention period, expected at least 32", slot)
@@ -106,6 +108,7 @@ func TestUnreadableFileEndsTheProcessAndAShortageDoesNot(t *testing.T) {
 func TestClockThatIsAheadDoesNotShortenRetention(t *testing.T) {
 	f := newFixture(t, 1)
 	f.Options.RetainEpochs = 2
+	f.connectClockPeer(0)
 	f.importBlocks(t, 40, false)
 	f.importBlocks(t, 10, true)
 	for slot := range int64(8) {
@@ -133,6 +136,7 @@ func TestDamagedFinalizedBlockIsUnavailableToAPeer(t *testing.T) {
 func TestClockThatIsBrieflyBehindDoesNotShortenRetention(t *testing.T) {
 	f := newFixture(t, 1)
 	f.Options.RetainEpochs = 2
+	f.connectClockPeer(0)
 	f.importBlocks(t, 39, false)
 	f.importBlocks(t, 6, true)
 	for slot := range int64(8) {

@@ -31,7 +31,30 @@ func (s *Store) PutFinalityTime(finalizedSlot, clockSlot uint64) error {
 	if err != nil || latest.FinalizedSlot >= finalizedSlot {
 		return err
 	}
-	return s.database.execute("INSERT OR REPLACE INTO finality_times VALUES (?, ?)", clockSlot, durable.Seal(&finalityTime{clockSlot, finalizedSlot}))
+	return s.insertFinalityTime(finalityTime{clockSlot, finalizedSlot})
+}
+
+func (s *Store) insertFinalityTime(entry finalityTime) error {
+	return s.database.execute("INSERT OR REPLACE INTO finality_times VALUES (?, ?)", entry.ClockSlot, durable.Seal(&entry))
+}
+
+// DelayFinalityTimes adds slotCount to each stored time.
+func (s *Store) DelayFinalityTimes(slotCount uint64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entries, err := querySealed[finalityTime](s.database, "SELECT entry FROM finality_times")
+	if err != nil {
+		return err
+	}
+	if err := s.database.execute("DELETE FROM finality_times"); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := s.insertFinalityTime(finalityTime{entry.ClockSlot + slotCount, entry.FinalizedSlot}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ExpireFinalityTimes returns the highest slot that is known to have been finalized by clockSlot, and deletes the earlier times.

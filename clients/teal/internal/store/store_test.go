@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -195,6 +196,27 @@ func TestRestoreDiscardsUnfinalizedBlocksThatAreDamagedOrWrong(t *testing.T) {
 	f.ComputeRoot = func(*state.State) types.Root { return wrong.Header.StateRoot }
 	testchain.Check(t, errors.Join(f.Import(wrong, nowMs), f.store.Sync(), f.crash(func() {})))
 	f.checkHead(blocks[3])
+}
+
+func TestIndexBufferIsRebuiltAfterADamagedBlockWasReplaced(t *testing.T) {
+	builder := testchain.New(t, 50, 4, 100)
+	f := newFixture(t, builder)
+	blocks := f.extend(builder, 5, false)
+	testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {
+		path := filepath.Join(f.directory, "blocks", "00000000.log")
+		data, err := os.ReadFile(path)
+		testchain.Check(t, err)
+		data[bytes.Index(data, blocks[2].Body.Transfers)] ^= 1
+		testchain.Check(t, os.WriteFile(path, data, 0o600))
+	})))
+	f.checkHead(blocks[1])
+	for _, block := range blocks[2:] {
+		testchain.Check(t, f.Import(block, nowMs))
+	}
+	blocks = append(blocks, f.extend(builder, 10, true)...)
+	testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {})))
+	f.checkHead(builder.Block)
+	f.checkIndexed(blocks, true)
 }
 
 func TestRestoreFailsWithoutAUsableState(t *testing.T) {
