@@ -58,7 +58,7 @@ type bodyOwner struct {
 // bodyBudgets bound the request and response bodies in flight. Server.mutex guards callCount, the number of calls
 // that use an owner's.
 type bodyBudgets struct {
-	small, large *semaphore.Weighted
+	small, large, longSearches *semaphore.Weighted
 	// These are the owner's shares of Server.smallResponseBudget, responseBudget, answerBudget and stateCopies.
 	smallResponses, largeResponses, answers, stateCopies *semaphore.Weighted
 	callCount                                            int
@@ -69,6 +69,7 @@ func newBodyBudgets(factor int64) *bodyBudgets {
 		small: semaphore.NewWeighted(factor * smallBodyBudgetBytes), large: semaphore.NewWeighted(factor * largeBodyBudgetBytes),
 		smallResponses: semaphore.NewWeighted(memberSmallResponseBudgetBytes), largeResponses: semaphore.NewWeighted(memberResponseBudgetBytes),
 		answers: semaphore.NewWeighted(answerBudgetBytes / 2), stateCopies: semaphore.NewWeighted(maxMemberStateCopies),
+		longSearches: semaphore.NewWeighted(longSearchBudgetItems),
 	}
 }
 

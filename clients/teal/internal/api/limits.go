@@ -39,6 +39,12 @@ const (
 	totalBodyBudgetFactor = 4
 	// initialBodyBytes of each body need no budget, because maxConnections bounds their sum.
 	initialBodyBytes = 4 << 10
+	// longSearchBudgetItems bounds the submissions of one member, or without tokens of one source, that wait for a long
+	// search for predecessors. minLongSearchItems covers a request's fixed memory, and maxLongSearchItems lets the largest
+	// batch in beside small ones.
+	longSearchBudgetItems = 16384
+	minLongSearchItems    = longSearchBudgetItems / 64
+	maxLongSearchItems    = longSearchBudgetItems / 4
 	// reservationTimeout absorbs a burst, and is short enough for the caller to retry at another node.
 	reservationTimeout = 500 * time.Millisecond
 
@@ -99,6 +105,11 @@ func (c *call) reserveStateCopy() error {
 		return err
 	}
 	return c.reserveBudget(c.stateCopies, 1)
+}
+
+// reserveLongSearch must precede a submission of itemCount transfers for which NeedsLongSearch is true.
+func (c *call) reserveLongSearch(itemCount int) error {
+	return c.reserveBudget(c.attachBodyBudgets().longSearches, int64(min(max(itemCount, minLongSearchItems), maxLongSearchItems)))
 }
 
 // reserveAnswers reserves the answers to a batch of at most maxItemCount items, malformed ones included. It then

@@ -244,10 +244,17 @@ func (c *call) postTransfers() error {
 		if err := cmp.Or(c.requireReady(), err, parseErr); err != nil {
 			return err
 		}
+		submitTransfers := c.node.Transfers.SubmitTransfers
+		if c.node.Transfers.NeedsLongSearch(transfers) {
+			if err := c.reserveLongSearch(transfers.Len()); err != nil {
+				return err
+			}
+			submitTransfers = c.node.Transfers.SubmitWithLongSearch
+		}
 		if err := c.takeRate(len(itemErrors)); err != nil {
 			return err
 		}
-		answers, err := c.node.Transfers.SubmitTransfers(c.request.Context(), transfers)
+		answers, err := submitTransfers(c.request.Context(), transfers)
 		if err != nil {
 			return err
 		}

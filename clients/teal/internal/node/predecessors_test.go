@@ -1,13 +1,16 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
@@ -84,4 +87,43 @@ func TestMissingPredecessorOfABlockInTheTreeIsDamage(t *testing.T) {
 	if !errors.Is(f.exitErr, durable.ErrDamaged) {
 		t.Errorf("exit error=%v, expected %v", f.exitErr, durable.ErrDamaged)
 	}
+}
+
+// blockingHistory reports a search on started, and ends it when finished is closed.
+type blockingHistory struct {
+	pool.History
+	started, finished chan struct{}
+}
+
+func (h blockingHistory) FindTransfers([]types.Position) (map[types.Position]*history.Inclusion, error) {
+	close(h.started)
+	<-h.finished
+	return nil, nil
+}
+
+func TestLongSearchDoesNotBlockOtherLargeSubmissions(t *testing.T) {
+	f, random := newFixture(t, maxShortSearchBlocks+1), rand.New(rand.NewPCG(1, 2))
+	for range maxShortSearchBlocks + 1 {
+		testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, f.builder.SignSequence(random, 0))))
+	}
+	f.becomeReady()
+	f.Transfers.submissionSemaphore = make(chan struct{}, 1)
+	source := blockingHistory{started: make(chan struct{}), finished: make(chan struct{})}
+	results := make(chan error, 3)
+	go func() { results <- f.Ledger.pool.HoldPredecessors(new(pool.Batch), source) }()
+	<-source.started
+	for sender, submitTransfers := range []func(context.Context, types.Transfers) ([]pool.Answer, error){f.Transfers.SubmitWithLongSearch, f.Transfers.SubmitTransfers} {
+		transfers := f.builder.SignSequence(random, slices.Repeat([]uint64{uint64(sender)}, minLargeRequestItems)...)
+		go func() {
+			_, err := submitTransfers(t.Context(), transfers)
+			results <- err
+		}()
+		testchain.WaitUntil(t, "the submission is queued", func() (isQueued bool) {
+			f.Ledger.withLock(func() { isQueued = f.Ledger.pool.CountQueued() == (sender+1)*minLargeRequestItems })
+			return isQueued
+		})
+	}
+	testchain.Check(t, <-results) // That of the sender without predecessors.
+	close(source.finished)
+	testchain.Check(t, errors.Join(<-results, <-results))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
@@ -23,6 +24,8 @@ const (
 	// A large request hashes and verifies on several cores, so fewer permits than cores keep them busy.
 	coresPerPermit      = 2
 	partRootCacheBlocks = 256
+	// maxShortSearchBlocks is the number of unfinalized blocks above which a search for predecessors counts as long.
+	maxShortSearchBlocks = 128
 )
 
 // TransferService answers the API about transfers.
@@ -32,6 +35,8 @@ type TransferService struct {
 	// partRoots has those of recently imported or requested blocks, by block root.
 	partRoots    *lru.Cache[types.Root, []types.Root]
 	missVerifier *history.MissVerifier
+	// longSearchSemaphore has one permit, because one search for predecessors runs at a time.
+	longSearchSemaphore chan struct{}
 }
 
 // acquirePermit waits for a permit of semaphore unless itemCount is below minLargeRequestItems.
@@ -124,20 +129,44 @@ func (s *inclusionSearch) finish(ledger *Ledger) (current *pool.Chain, err error
 // SubmitTransfers implements the submission of transfers.md. It answers only once every accepted
 // transfer is durable (HOLD-1).
 func (t *TransferService) SubmitTransfers(ctx context.Context, transfers types.Transfers) ([]pool.Answer, error) {
+	return t.submitWithPermit(ctx, t.submissionSemaphore, transfers)
+}
+
+// NeedsLongSearch reports whether submitting transfers would search a stall's blocks for their predecessors (HOLD-5).
+// That search takes longer as the stall does, and cannot be cancelled once the transfers are queued.
+func (t *TransferService) NeedsLongSearch(transfers types.Transfers) (isNeeded bool) {
+	if len(t.node.snapshot.Load().Entries)-1 <= maxShortSearchBlocks {
+		return false
+	}
+	ledger := t.node.Ledger
+	ledger.withLock(func() {
+		isNeeded = ledger.pool.MayNeedPredecessors(&pool.Chain{Head: ledger.chain.GetHeadState(), Finalized: ledger.chain.GetFinalizedState()}, transfers)
+	})
+	return isNeeded
+}
+
+// SubmitWithLongSearch is SubmitTransfers with a separate permit, so that other submissions do not queue behind the search.
+func (t *TransferService) SubmitWithLongSearch(ctx context.Context, transfers types.Transfers) ([]pool.Answer, error) {
+	return t.submitWithPermit(ctx, t.longSearchSemaphore, transfers)
+}
+
+func (t *TransferService) submitWithPermit(ctx context.Context, semaphore chan struct{}, transfers types.Transfers) ([]pool.Answer, error) {
+	release, err := acquirePermit(ctx, semaphore, transfers.Len())
+	if err != nil {
+		return nil, err
+	}
+	release = sync.OnceFunc(release)
+	defer release() // net/http recovers from a panic.
 	answers, err := t.acceptTransfers(ctx, transfers)
+	release()
 	if err == nil {
 		t.node.ExitOnError(t.node.heldLog.Sync())
 	}
 	return answers, err
 }
 
-// acceptTransfers is SubmitTransfers without the fsync, which concurrent submissions share.
+// acceptTransfers is SubmitTransfers without the permit and the fsync, which concurrent submissions share.
 func (t *TransferService) acceptTransfers(ctx context.Context, transfers types.Transfers) (answers []pool.Answer, err error) {
-	release, err := acquirePermit(ctx, t.submissionSemaphore, transfers.Len())
-	if err != nil {
-		return nil, err
-	}
-	defer release()
 	ledger, batch := t.node.Ledger, pool.NewBatch(t.node.Network, transfers)
 	search := &inclusionSearch{ids: batch.GetIDs()}
 	ledger.withLock(func() {

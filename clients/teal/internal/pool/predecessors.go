@@ -74,6 +74,19 @@ func (s *submission) trackPredecessors(answer *Answer, wasChainHeld bool) {
 	}
 }
 
+// MayNeedPredecessors predicts NeedsPredecessors for a Submit of transfers, without verifying them or changing the pool.
+func (p *Pool) MayNeedPredecessors(current *Chain, transfers types.Transfers) bool {
+	s := &submission{Pool: p, Chain: current}
+	for index := range transfers.Len() {
+		position := transfers.Get(index).GetPosition()
+		hasPredecessors := min(position.Nonce, s.Head.GetNonce(position.Sender)) > s.Finalized.GetNonce(position.Sender)
+		if hasPredecessors && !s.isChainHeld(position.Sender) {
+			return true
+		}
+	}
+	return false
+}
+
 // NeedsPredecessors reports whether HoldPredecessors and FinishPredecessors must follow the batch's Submit.
 func (b *Batch) NeedsPredecessors() bool { return len(b.predecessors) > 0 }
 
