@@ -93,7 +93,7 @@ func (d *Directory) Configure(options ConfigureOptions) (Configuration, error) {
 		result := ConfiguredNode{Path: d.GetNodePath(index), Client: node.Client}
 		err := c.configureNode(&result, specs[index])
 		if err == nil && len(node.Validators) > 0 {
-			err = c.configureSigner(&result, index, node.Validators)
+			err = c.configureSigner(&result, index, node.Validators, d.getMovedSignerPath(index))
 		}
 		if err != nil {
 			return Configuration{}, fmt.Errorf("configure %s: %w", result.Path, err)

@@ -28,7 +28,7 @@ func chooseMetricsPort(peerPort int) int {
 }
 
 // configureSigner sets the signer's fields of result, which describes the node at nodeIndex.
-func (c *configurator) configureSigner(result *ConfiguredNode, nodeIndex int, validators []types.NewValidator) error {
+func (c *configurator) configureSigner(result *ConfiguredNode, nodeIndex int, validators []types.NewValidator, movedPath string) error {
 	groupKey, _, err := genesis.SumValidators(validators)
 	if err != nil {
 		return err
@@ -42,6 +42,19 @@ func (c *configurator) configureSigner(result *ConfiguredNode, nodeIndex int, va
 	if groupID >= uint64(len(c.Finalized.Groups)) {
 		result.addWarning("group %d is not finalized yet. Start its signer now, and run this command again once the set change is finalized", groupID)
 	}
+	if err := c.configureSignerFiles(result, nodeIndex, groupID); err != nil {
+		return err
+	}
+	moved := ConfiguredNode{Path: movedPath}
+	err = c.configureSignerFiles(&moved, nodeIndex, groupID)
+	for _, warning := range moved.Warnings {
+		result.addWarning("%s: %s", movedPath, warning)
+	}
+	return err
+}
+
+// configureSignerFiles writes nothing if result.Path has neither signer.key nor signer.yaml.
+func (c *configurator) configureSignerFiles(result *ConfiguredNode, nodeIndex int, groupID uint64) error {
 	result.IsSignerKeyMissing = !isPresent(filepath.Join(result.Path, nodeconfig.SignerKeyFileName))
 	if !result.IsSignerKeyMissing {
 		err := c.ensureSignerCredential(result)

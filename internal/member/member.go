@@ -143,6 +143,11 @@ func (d *Directory) GetNodePath(index int) string {
 	return filepath.Join(d.Path, "nodes", strconv.Itoa(index))
 }
 
+// getMovedSignerPath returns the directory of that node's signer after its move to another machine.
+func (d *Directory) getMovedSignerPath(index int) string {
+	return filepath.Join(d.Path, "signers", strconv.Itoa(index))
+}
+
 // GetAccountKeyPath returns the key file of the contribution's account at index.
 func (d *Directory) GetAccountKeyPath(index int) string {
 	return filepath.Join(d.Path, "accounts", fmt.Sprintf("%d.key", index))

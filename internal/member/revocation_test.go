@@ -108,3 +108,31 @@ func TestConfigureDoesNotAdmitARevokedKeyAfterItsConfigurationIsDeleted(t *testi
 		t.Errorf("without node.yaml: error=%v and a credential, expected no credential", err)
 	}
 }
+
+func TestConfigureChecksAMovedSigner(t *testing.T) {
+	alder := createMember(t, "alder", "heron")
+	network, core := assembleNetwork(t, alder)
+	_, err := alder.Configure(newConfigureOptions(network, core, 0))
+	must(t, err)
+	nodePath, signerPath := alder.GetNodePath(0), filepath.Join(alder.Path, "signers", "0")
+	for _, name := range []string{nodeconfig.NodeCredentialFileName, nodeconfig.SignerCredentialFileName} {
+		credentials, err := keys.ReadCredentialFile(filepath.Join(nodePath, name))
+		must(t, err)
+		core.Revocations = append(core.Revocations, types.Revocation{Serial: credentials[0].Credential.Serial})
+	}
+	must(t, os.MkdirAll(signerPath, 0o700))
+	for _, name := range []string{nodeconfig.SignerKeyFileName, nodeconfig.SignerCredentialFileName, nodeconfig.SignerFileName} {
+		must(t, os.Rename(filepath.Join(nodePath, name), filepath.Join(signerPath, name)))
+	}
+	configuration, err := alder.Configure(newConfigureOptions(network, core, 1))
+	must(t, err)
+	warnings := strings.Join(configuration.Nodes[0].Warnings, "\n")
+	for _, expected := range []string{signerPath + ": signer.yaml lists", filepath.Join(signerPath, nodeconfig.SignerCredentialFileName)} {
+		if !strings.Contains(warnings, expected) {
+			t.Errorf("warnings=%q, expected %q", warnings, expected)
+		}
+	}
+	if isPresent(filepath.Join(nodePath, nodeconfig.SignerFileName)) {
+		t.Errorf("%s has signer.yaml, expected none", nodePath)
+	}
+}
