@@ -73,7 +73,7 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 		return err
 	}
 	defer pool.Close()
-	input, err := f.fetchInput(command.Context(), c, pool, arguments)
+	input, err := f.waitForInput(command, c, pool, arguments)
 	if err != nil {
 		return err
 	}
@@ -103,6 +103,21 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 		return err
 	}
 	return f.submission.submitOperation(command, c, pool, file)
+}
+
+// waitForInput repeats fetchInput while a node answers 429, until --timeout.
+func (f *draftFlags) waitForInput(command *cobra.Command, c *connection, pool *sdk.Pool, arguments []string) (draftInput, error) {
+	retryContext, cancel := f.submission.newContext()
+	defer cancel()
+	hasWarned := false
+	return retryRateLimited(retryContext, func() (draftInput, error) {
+		input, err := f.fetchInput(command.Context(), c, pool, arguments)
+		if errors.Is(err, sdk.ErrRateLimited) && !hasWarned {
+			hasWarned = true
+			printWarning(command, "the operation is not drafted yet; retrying after: %v", err)
+		}
+		return input, err
+	})
 }
 
 func (f *draftFlags) fetchInput(ctx context.Context, c *connection, pool *sdk.Pool, arguments []string) (draftInput, error) {

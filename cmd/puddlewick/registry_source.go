@@ -76,9 +76,13 @@ func (c *connection) fetchCurrentState(ctx context.Context, id sdk.ID) (*types.S
 		return nil, err
 	}
 	defer pool.Close()
-	return governance.CallCurrentNode(ctx, pool, func(client *sdk.Client) (*types.State, error) {
-		state, _, err := client.GetState(ctx, id)
-		return state, err
+	retryContext, cancel := context.WithTimeout(ctx, rateLimitRetryTimeout)
+	defer cancel()
+	return retryRateLimited(retryContext, func() (*types.State, error) {
+		return governance.CallCurrentNode(ctx, pool, func(client *sdk.Client) (*types.State, error) {
+			state, _, err := client.GetState(ctx, id)
+			return state, err
+		})
 	})
 }
 
