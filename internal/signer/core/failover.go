@@ -175,11 +175,15 @@ func (c *Core) evaluateCandidate(l *failoverList) {
 		if c.isInProposal(l.current) {
 			return
 		}
+		// A node refuses a credential only after its Hello, so a refused signer gets here with each dial.
+		const message = "using node"
+		if l.current != nil || c.admitWarning(warningKey{message, candidate.node}) {
+			c.logger.Info(message, "node", c.describeNode(candidate))
+		}
 		if l.current != nil {
 			c.closeConnection(l.current)
 		}
 		l.current, l.candidate, l.nextEntryIndex = candidate, nil, candidate.entryIndex+1
-		c.logger.Info("using node", "node", c.describeNode(candidate))
 		return
 	}
 	if c.hasReached(c.getCandidateDeadlineMs(candidate)) && !c.isInProposal(candidate) && !c.isProbeKept(l) {

@@ -299,3 +299,18 @@ func TestVotingResumesAfterTheVotedBranchIsLost(t *testing.T) {
 		t.Error("the first vote on another branch has commit=true, expected false")
 	}
 }
+
+// A node refuses a revoked credential only after its own Hello.
+func TestRefusedSignerCannotFillTheLog(t *testing.T) {
+	var log bytes.Buffer
+	h := newHarness(t, 1, 1, func(h *harness) { h.config.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
+	for range dialsPerSlot {
+		h.killNode(0)
+		h.nodes[0].isDown = false
+		h.advanceTime(testSlotMs / dialsPerSlot)
+		h.requireCurrentNodes(0)
+	}
+	if count := bytes.Count(log.Bytes(), []byte("using node")); count != 1 {
+		t.Fatalf("line count=%d in one slot, expected 1", count)
+	}
+}
