@@ -181,3 +181,35 @@ func TestMarkersDoNotResetEnvelopeSizeLimit(t *testing.T) {
 		requireError(t, err, "exceeds the limit")
 	}
 }
+
+func TestRefuseMarkersInEverySubtree(t *testing.T) {
+	for attribute, expected := range map[string]string{
+		`TstInd="true"`:          "marks a test",
+		`CpyDplct="COPY"`:        "for information only",
+		`BizSvc="test"`:          "marks an advice or a test",
+		`BizPrcgDt="2099-01-01"`: "BizPrcgDt",
+		`Status="RJCT"`:          "may mark a report",
+		`id="1" TstInd="false" Status="NEW" xmlns:status="urn:test"`: "",
+	} {
+		for name, message := range map[string]string{
+			"AppHdr":      editPacs("<!--envelope-->", "<AppHdr><BizMsgIdr "+attribute+">B1</BizMsgIdr></AppHdr>"),
+			"GrpHdr":      editPacs("<GrpHdr>", "<GrpHdr "+attribute+">"),
+			"CdtTrfTxInf": editPacs("<CdtTrfTxInf>", "<CdtTrfTxInf "+attribute+">"),
+			"PmtId":       editPacs("<PmtId>", "<PmtId "+attribute+">"),
+		} {
+			t.Run(name+" "+attribute, func(t *testing.T) { checkRefusals(t, newOptions(t), map[string]string{message: expected}) })
+		}
+	}
+	for header, expected := range map[string]string{
+		"<AppHdr><MktPrctc><Id>RJCT</Id></MktPrctc></AppHdr>":                       "may mark a report",
+		`<Hdr><BizSvc Code="TEST"/></Hdr>`:                                          "marks an advice or a test",
+		"<Hdr><BizSvc>RJCT</BizSvc></Hdr>":                                          "may mark a report",
+		"<Hdr><BizSvc><TstInd>true</TstInd></BizSvc></Hdr>":                         "marks a test",
+		"<Hdr><BizPrcgDt><Dt>2099-01-01</Dt></BizPrcgDt></Hdr>":                     "BizPrcgDt",
+		`<AppHdr><Rltd><BizMsgIdr CpyDplct="COPY">RJCT</BizMsgIdr></Rltd></AppHdr>`: "",
+	} {
+		t.Run(header, func(t *testing.T) {
+			checkRefusals(t, newOptions(t), map[string]string{editPacs("<!--envelope-->", header): expected})
+		})
+	}
+}

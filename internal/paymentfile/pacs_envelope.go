@@ -117,7 +117,10 @@ func (r *pacsReader) readApplicationHeader(header *xmlElement) error {
 // checkMarkers applies markerChecks to element and its descendants.
 func (r *pacsReader) checkMarkers(element *xmlElement) (err error) {
 	if check := getMarkerCheck(element.name); check != nil {
-		return check(r, element)
+		err = check(r, element)
+		visitNestedValues(element, func(value string) {
+			err = cmp.Or(err, check(r, &xmlElement{name: element.name, text: value}))
+		})
 	}
 	if element.name == relatedHeaderName {
 		return nil
@@ -126,6 +129,22 @@ func (r *pacsReader) checkMarkers(element *xmlElement) (err error) {
 		err = cmp.Or(err, r.checkMarkers(child))
 	}
 	return err
+}
+
+// visitNestedValues visits the non-empty values of the attributes and descendants of element.
+func visitNestedValues(element *xmlElement, visit func(value string)) {
+	for _, attribute := range element.attributes {
+		value := strings.TrimSpace(attribute.Value)
+		if value != "" && attribute.Name.Space != schemaInstanceNamespace && !isNamespaceDeclaration(attribute) {
+			visit(value)
+		}
+	}
+	for _, child := range element.children {
+		if child.text != "" {
+			visit(child.text)
+		}
+		visitNestedValues(child, visit)
+	}
 }
 
 func refuseCopy(_ *pacsReader, element *xmlElement) error {
@@ -156,12 +175,8 @@ func checkTestIndicator(_ *pacsReader, element *xmlElement) error {
 	return nil
 }
 
-func checkBusinessService(r *pacsReader, element *xmlElement) error {
-	err := checkServiceName("BizSvc", element.text)
-	for _, child := range element.children {
-		err = cmp.Or(err, checkBusinessService(r, child))
-	}
-	return err
+func checkBusinessService(_ *pacsReader, element *xmlElement) error {
+	return checkServiceName("BizSvc", element.text)
 }
 
 // checkServiceName refuses a free-form code with a word that marks an advice or a test.

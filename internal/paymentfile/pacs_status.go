@@ -51,7 +51,7 @@ func (r *pacsReader) openEnvelopeField(name string, attributes []xml.Attr) (clos
 			if attribute.Name.Local == "type" && !isNil && getReportValuePattern().MatchString(typeName) {
 				r.markReportField(fmt.Sprintf("%.80s/xsi:type=%q", name, typeName))
 			}
-		} else if attribute.Name.Space != "xmlns" && attribute.Name.Local != "xmlns" {
+		} else if !isNamespaceDeclaration(attribute) {
 			closeAttribute := r.openEnvelopeField(attribute.Name.Local, nil)
 			r.checkEnvelopeField(attribute.Name.Local, attribute.Value)
 			closeAttribute()
@@ -67,6 +67,36 @@ func (r *pacsReader) openEnvelopeField(name string, attributes []xml.Attr) (clos
 		}
 		if !field.hasOrderValue && field.otherContent != "" {
 			r.markReportField(field.otherContent)
+		}
+	}
+}
+
+func isNamespaceDeclaration(attribute xml.Attr) bool {
+	return attribute.Name.Space == "xmlns" || attribute.Name.Local == "xmlns"
+}
+
+// checkEnvelopeContent checks the text and the descendants of an open field that was read as a tree.
+func (r *pacsReader) checkEnvelopeContent(element *xmlElement) {
+	if element.name == relatedHeaderName {
+		return
+	}
+	for _, child := range element.children {
+		closeField := r.openEnvelopeField(child.name, child.attributes)
+		r.checkEnvelopeContent(child)
+		closeField()
+	}
+	r.checkEnvelopeField(element.name, element.text)
+}
+
+// checkMessageAttributes applies the envelope's rules to the attributes of elements and their descendants,
+// because the message's schema defines only Ccy. The content of SplmtryData has a schema of its own.
+func (r *pacsReader) checkMessageAttributes(elements ...*xmlElement) {
+	for _, element := range elements {
+		if element.attributes != nil {
+			r.openEnvelopeField(element.name, element.attributes)()
+		}
+		if element.name != "SplmtryData" {
+			r.checkMessageAttributes(element.children...)
 		}
 	}
 }

@@ -89,6 +89,7 @@ func (r *pacsReader) checkEnvelopeElement(start xml.StartElement, check func(*xm
 	r.finishValidation()
 	if err == nil {
 		r.builder.errors.addError(element.line, check(element))
+		r.checkEnvelopeContent(element)
 	}
 	return err
 }
@@ -106,9 +107,11 @@ func (r *pacsReader) readMessagePart(start xml.StartElement) error {
 		}
 		r.header, r.builder.file.Format = element, match[1]
 		r.builder.errors.addError(element.line, r.readGroupHeader())
+		r.checkMessageAttributes(element)
 	case element.name == "CdtTrfTxInf" && r.header != nil:
-		r.batch = append(r.batch, element)
-		r.batch = append(r.batch, r.readFollowingTransactions()...)
+		transactions := append([]*xmlElement{element}, r.readFollowingTransactions()...)
+		r.checkMessageAttributes(transactions...)
+		r.batch = append(r.batch, transactions...)
 		if r.getOffset()-r.batchOffset >= transactionBatchBytes {
 			return r.startValidation()
 		}

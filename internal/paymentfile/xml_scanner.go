@@ -27,6 +27,8 @@ type xmlElement struct {
 	currency string // The Ccy attribute.
 	line     int
 	children []*xmlElement
+	// attributes is nil if the element has none but Ccy.
+	attributes []xml.Attr
 }
 
 // xmlScanner walks a document and enforces its limits.
@@ -124,6 +126,8 @@ func (s *xmlScanner) readSubtree(start xml.StartElement) (*xmlElement, error) {
 				return nil, errors.New("duplicate attribute Ccy, expected it once")
 			}
 			element.currency = attribute.Value
+		} else {
+			element.attributes = start.Attr
 		}
 	}
 	var text []byte
