@@ -46,6 +46,8 @@ type Coverage struct {
 	FinalizedSlot uint64
 	// Gaps are the earlier slots that the search needed and could not read.
 	Gaps []SlotRange
+	// Subject is what was searched for. If it is nil, every certified block after FinalizedSlot makes the search inconclusive.
+	Subject *Subject
 }
 
 // CheckAbsence decides whether a search that has found nothing may answer "no". It returns nil only if
@@ -54,7 +56,7 @@ type Coverage struct {
 //
 // An old finality proof is valid but omits every later block, and a stall has no proof. So the end of the chain
 // needs either a proof for the slot of RequestTime (on protocol version 1, for its checkpoint), or the word of an own node (Options.OwnNodeCount).
-// That node needs statuses and votes from after RequestTime. Its word does not cover the transfers of ListCertifiedTransfers.
+// That node needs statuses and votes from after RequestTime. Its word does not cover a certified block that affects coverage.Subject.
 func (p *Pool) CheckAbsence(ctx context.Context, coverage Coverage) error {
 	if p.options.Verifier == nil {
 		return ErrNoVerifier
@@ -75,7 +77,10 @@ func (p *Pool) CheckAbsence(ctx context.Context, coverage Coverage) error {
 	case sample.HighestSlot > coverage.FinalizedSlot:
 		return fmt.Errorf("%w: the chain was read to finalized slot=%d, and %w, with slot=%d", ErrInconclusive, coverage.FinalizedSlot, ErrStaleProof, sample.HighestSlot)
 	case sample.evidenceNode != nil && (!sample.evidenceTime.Before(coverage.RequestTime) || p.IsCurrent(coverage.FinalizedSlot, coverage.RequestTime)):
-		return p.confirmSample(ctx, sample, coverage)
+		if err := p.confirmSample(ctx, sample, coverage); err != nil {
+			return err
+		}
+		return p.checkCertifiedBlocks(ctx, coverage)
 	}
 	var cure error
 	switch {
@@ -166,9 +171,14 @@ func (p *Pool) WithQueryTimeout(parent context.Context, timeout time.Duration) (
 	}
 }
 
-// ConfirmFinalizedSlot returns a proved slot after which no block was finalized at requestTime, by CheckAbsence.
-// With ErrInconclusive, it returns the highest slot that a node has proved.
+// ConfirmFinalizedSlot is ConfirmSubjectSlot for the governance state. It says nothing about transfers.
 func (p *Pool) ConfirmFinalizedSlot(ctx context.Context, requestTime time.Time) (uint64, error) {
+	return p.ConfirmSubjectSlot(ctx, requestTime, &Subject{IsGovernance: true})
+}
+
+// ConfirmSubjectSlot returns a proved slot after which no block that affects subject was finalized at requestTime, by CheckAbsence.
+// With ErrInconclusive, it returns the highest slot that a node has proved.
+func (p *Pool) ConfirmSubjectSlot(ctx context.Context, requestTime time.Time, subject *Subject) (uint64, error) {
 	if p.options.Verifier == nil {
 		return 0, ErrNoVerifier
 	}
@@ -179,7 +189,7 @@ func (p *Pool) ConfirmFinalizedSlot(ctx context.Context, requestTime time.Time) 
 	if err != nil {
 		return 0, err
 	}
-	coverage := Coverage{RequestTime: requestTime, FinalizedSlot: header.Slot}
+	coverage := Coverage{RequestTime: requestTime, FinalizedSlot: header.Slot, Subject: subject}
 	err = p.RetryInconclusive(ctx, func() error {
 		sample, err := p.SampleFinality(ctx)
 		if err != nil {

@@ -16,7 +16,10 @@ type certifiedChain []certifiedBlock
 
 type certifiedBlock struct {
 	BlockID
-	transfersByUETR map[UETR][]types.Transfer
+	transfersByUETR     map[UETR][]types.Transfer
+	senders, recipients map[uint64]bool
+	operationKinds      []uint8
+	hasEvidence         bool
 }
 
 // HasCertifiedBlocks reports whether a block after coverage may have been finalized at its RequestTime, although
@@ -103,10 +106,20 @@ func (p *Pool) listCertifiedBlocks(ctx context.Context, client *Client, finalize
 }
 
 func newCertifiedBlock(block Block) certifiedBlock {
-	transfersByUETR := make(map[UETR][]types.Transfer, len(block.Body.Transfers))
+	certified := certifiedBlock{
+		BlockID:         block.BlockID,
+		transfersByUETR: make(map[UETR][]types.Transfer, len(block.Body.Transfers)),
+		senders:         map[uint64]bool{},
+		recipients:      map[uint64]bool{},
+		hasEvidence:     len(block.Body.BlockEvidence)+len(block.Body.VoteEvidence) > 0,
+	}
+	for _, signed := range block.Body.Operations {
+		certified.operationKinds = append(certified.operationKinds, signed.Operation.Kind)
+	}
 	for index := range block.Body.Transfers {
 		transfer := block.Body.Transfers[index].Transfer
-		transfersByUETR[transfer.Reference] = append(transfersByUETR[transfer.Reference], transfer)
+		certified.transfersByUETR[transfer.Reference] = append(certified.transfersByUETR[transfer.Reference], transfer)
+		certified.senders[transfer.Sender], certified.recipients[transfer.Recipient] = true, true
 	}
-	return certifiedBlock{block.BlockID, transfersByUETR}
+	return certified
 }

@@ -243,7 +243,7 @@ func (p *Pool) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, li
 	err = p.RetryInconclusive(ctx, func() (err error) {
 		page, err = Call(ctx, p, func(c *Client) (FeedPage, error) { return verifier.GetFeedPage(ctx, c, member, cursor, limit) })
 		if unknown, ok := errors.AsType[*unknownMemberError](err); ok {
-			return cmp.Or(p.CheckAbsence(ctx, Coverage{RequestTime: requestTime, FinalizedSlot: unknown.table.slot}), error(unknown))
+			return cmp.Or(p.CheckAbsence(ctx, Coverage{RequestTime: requestTime, FinalizedSlot: unknown.table.slot, Subject: NewExistenceSubject()}), error(unknown))
 		}
 		return err
 	})

@@ -57,7 +57,7 @@ func newAccountShowCommand() *cobra.Command {
 
 // getProvedAccount says that an account does not exist only if a current state lacks it.
 func getProvedAccount(ctx context.Context, nodes *sdk.Pool, index uint64) (account sdk.Account, err error) {
-	coverage := sdk.Coverage{RequestTime: time.Now()}
+	coverage := sdk.Coverage{RequestTime: time.Now(), Subject: sdk.NewExistenceSubject()}
 	err = nodes.RetryInconclusive(ctx, func() (err error) {
 		account, err = sdk.Call(ctx, nodes, func(client *sdk.Client) (sdk.Account, error) {
 			account, err := nodes.GetVerifier().GetAccount(ctx, client, index)

@@ -121,7 +121,8 @@ func newFeedCommand() *cobra.Command {
 			return position.storeCursor(*cursorPath)
 		}
 		if !*isFollowing {
-			endSlot, endError := c.selectCurrentNode(command.Context(), nodes)
+			members := []uint64{position.Member}
+			endSlot, endError := c.selectCurrentNode(command.Context(), nodes, &sdk.Subject{SenderMembers: members, RecipientMembers: members})
 			if endError != nil && !errors.Is(endError, sdk.ErrInconclusive) {
 				return endError
 			}

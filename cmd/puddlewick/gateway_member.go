@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -33,7 +34,9 @@ func getWrongMemberError(ctx context.Context) error {
 // continues in the background. checkMember returns an error until the check has passed. Keys of no account
 // pass, and are checked again until an account has one.
 func startKeyOwnerCheck(ctx context.Context, files *sdk.KeyFiles, nodes *sdk.Pool, member uint64, cancel context.CancelCauseFunc) (checkMember func() error) {
-	check := &keyOwnerCheck{files: files, nodes: nodes, member: member, coverage: sdk.Coverage{RequestTime: time.Now()}}
+	subject := sdk.NewExistenceSubject()
+	subject.OperationKinds = append(subject.OperationKinds, types.KindRotateAccountKey)
+	check := &keyOwnerCheck{files: files, nodes: nodes, member: member, coverage: sdk.Coverage{RequestTime: time.Now(), Subject: subject}}
 	check.lastError.Store(new(errors.New("no node has served its state yet")))
 	attempted := make(chan struct{})
 	markAttempted := sync.OnceFunc(func() { close(attempted) })

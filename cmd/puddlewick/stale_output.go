@@ -9,14 +9,14 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// selectCurrentNode switches to a node that proves every block that is finalized now, and returns the slot of the last one.
+// selectCurrentNode switches to a node that proves every block that affects subject and is finalized now, and returns its finalized slot.
 // It waits for sdk.StallSlots, so that a few empty slots fail no command. With sdk.ErrInconclusive, it returns the highest proved slot.
-func (c *connection) selectCurrentNode(ctx context.Context, nodes *sdk.Pool) (uint64, error) {
+func (c *connection) selectCurrentNode(ctx context.Context, nodes *sdk.Pool, subject *sdk.Subject) (uint64, error) {
 	requestTime := time.Now()
 	deadline := requestTime.Add(sdk.StallSlots * time.Duration(c.network.Config.SlotDurationMs) * time.Millisecond)
-	endSlot, err := nodes.ConfirmFinalizedSlot(ctx, requestTime)
+	endSlot, err := nodes.ConfirmSubjectSlot(ctx, requestTime, subject)
 	for errors.Is(err, sdk.ErrInconclusive) && ctx.Err() == nil && time.Now().Before(deadline) {
-		endSlot, err = nodes.ConfirmFinalizedSlot(ctx, requestTime)
+		endSlot, err = nodes.ConfirmSubjectSlot(ctx, requestTime, subject)
 	}
 	if err != nil {
 		return endSlot, err

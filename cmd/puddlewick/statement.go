@@ -69,7 +69,8 @@ func newStatementCommand() *cobra.Command {
 		}
 		var endSlot uint64
 		if request.IsOpenEnded {
-			endSlot, err = c.selectCurrentNode(command.Context(), nodes)
+			subject := &sdk.Subject{Accounts: []uint64{request.Account}, OperationKinds: []uint8{types.KindIssue, types.KindRedeem, types.KindAdmitMember, types.KindOpenAccounts}}
+			endSlot, err = c.selectCurrentNode(command.Context(), nodes, subject)
 		}
 		if errors.Is(err, sdk.ErrInconclusive) {
 			return fmt.Errorf("the statement could lack payments after finalized slot=%d; to end it there, pass --to-slot %[1]d: %w", endSlot, err)

@@ -115,7 +115,7 @@ func (g *Gateway) readCreditPageOnce(ctx context.Context, member uint64, cursor 
 	}
 	page := g.selectCredits(feedPage, limit)
 	if page.IsComplete {
-		err = g.Nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: lagLimit, FinalizedSlot: feedPage.FinalizedSlot})
+		err = g.Nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: lagLimit, FinalizedSlot: feedPage.FinalizedSlot, Subject: &sdk.Subject{RecipientMembers: []uint64{member}}})
 	}
 	if err != nil && len(page.Data) > 0 {
 		page.IsComplete, err = false, nil

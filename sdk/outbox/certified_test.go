@@ -2,6 +2,7 @@ package outbox_test
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -58,6 +59,36 @@ func TestDryRunDoesNotCallTheUETROfACertifiedBlockNew(t *testing.T) {
 		} {
 			if _, err := box.Check(f.t.Context(), []outbox.Payment{payment}); !errors.Is(err, expected) {
 				f.t.Errorf("error=%v for uetr=%s and sender=%d, expected %v", err, payment.UETR, payment.Sender, expected)
+			}
+		}
+	})
+}
+
+func TestCheckAbsenceExaminesCertifiedBlocks(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.openCurrentOutboxWith(f.Network, outbox.Testing{})
+		f.sleepUntilSlot(50)
+		payment := outgoingPayments[0]
+		f.acknowledge(f.open(f.newPath(), 1), outgoingPayments[:1])
+		f.AddBlock()
+		f.AddBlock()
+		time.Sleep(time.Second)
+		pool := f.NewPool(1, f.Network)
+		senderMembers, recipientMembers := []uint64{payment.Sender % sdktest.MemberCount}, []uint64{payment.Recipient % sdktest.MemberCount}
+		for subject, expected := range map[*sdk.Subject]error{
+			nil:                                           sdk.ErrInconclusive,
+			{Accounts: []uint64{payment.Sender}}:          sdk.ErrInconclusive,
+			{Accounts: []uint64{payment.Recipient}}:       sdk.ErrInconclusive,
+			{SenderMembers: senderMembers}:                sdk.ErrInconclusive,
+			{RecipientMembers: recipientMembers}:          sdk.ErrInconclusive,
+			{RecipientMembers: senderMembers}:             nil,
+			{Accounts: []uint64{2 * sdktest.MemberCount}}: nil,
+			{IsGovernance: true}:                          nil,
+			sdk.NewExistenceSubject():                     nil,
+		} {
+			_, err := pool.ConfirmSubjectSlot(f.t.Context(), time.Now(), subject)
+			if !errors.Is(err, expected) || err != nil && !strings.Contains(err.Error(), "certified block") {
+				f.t.Errorf("error=%v for subject=%+v, expected %v", err, subject, expected)
 			}
 		}
 	})

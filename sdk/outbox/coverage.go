@@ -28,7 +28,7 @@ func (o *Outbox) isGapAccepted(attempt gapAttempt) bool {
 
 // getOutgoingCoverage leaves out the gaps for which isTolerated, which may be nil, returns true.
 func (o *Outbox) getOutgoingCoverage(members []uint64, requestTime time.Time, isTolerated func(gapAttempt) bool) sdk.Coverage {
-	coverage := sdk.Coverage{RequestTime: requestTime, FinalizedSlot: math.MaxUint64}
+	coverage := sdk.Coverage{RequestTime: requestTime, FinalizedSlot: math.MaxUint64, Subject: &sdk.Subject{}} // certified.go examines the UETRs.
 	for _, member := range members {
 		state := o.store.getMember(member)
 		coverage.FinalizedSlot = min(coverage.FinalizedSlot, max(state.OutgoingSlot, 1)-1)

@@ -71,7 +71,7 @@ func (a *admission) fetchOwners(ctx context.Context) error {
 	}
 	err := a.nodes.RetryInconclusive(ctx, func() error {
 		err := a.refreshOwners(ctx)
-		coverage := sdk.Coverage{RequestTime: a.requestTime, FinalizedSlot: a.verifier.GetOwnersSlot()}
+		coverage := sdk.Coverage{RequestTime: a.requestTime, FinalizedSlot: a.verifier.GetOwnersSlot(), Subject: sdk.NewExistenceSubject()}
 		if err != nil || a.highestAccount < uint64(len(a.verifier.GetOwners())) {
 			return err
 		}
