@@ -363,6 +363,16 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [788](bug-788-runbook-gates-and-gateway-scrape.md) | the manual had a gate that could not pass, and an incomplete scrape step |
 | [789](bug-789-doctor-passed-unchecked.md) | `doctor` passed two checks that it could not make |
 | [796](bug-796-repeated-revocation-false-success.md) | a repeated revocation succeeded with one of two serials |
-| [797](bug-797-teal-state-download-blocks-draft.md) | one slow state download from teal made a key rotation fail (open) |
-| [798](bug-798-configure-skips-moved-signer.md) | `member configure` did not check a moved signer's file (open) |
-| [799](bug-799-coot-index-rebuild-reads-dead-copy.md) | coot could not rebuild its index after replacing a damaged block (open) |
+| [797](bug-797-teal-state-download-blocks-draft.md) | one slow state download from teal made a key rotation fail |
+| [798](bug-798-configure-skips-moved-signer.md) | `member configure` did not check a moved signer's file |
+| [799](bug-799-coot-index-rebuild-reads-dead-copy.md) | coot could not rebuild its index after replacing a damaged block |
+| [810](bug-810-coot-index-rebuild-omitted-truncated-segment.md) | coot's index rebuild took a truncated block file for pruned history |
+| [820](bug-820-teal-slow-clock-shortened-retention.md) | a clock that was behind during a catch-up shortened teal's retention (open) |
+| [830](bug-830-draft-fails-on-rate-limit.md) | a governance command failed at once on a 429 |
+| [831](bug-831-lost-disk-of-moved-signer.md) | the runbook for a lost disk did not restore a moved signer |
+| [832](bug-832-revoked-signer-floods-log.md) | a revoked signer flooded its log with `using node` |
+| [837](bug-837-first-batch-becomes-ready.md) | the runbook said that the first upgraded batch stays syncing |
+| [850](bug-850-certified-block-is-ignored.md) | feeds, statements and account queries ignore a certified block |
+| [851](bug-851-markers-in-subtrees-are-paid.md) | markers inside AppHdr and in the message's attributes are paid |
+| [861](bug-861-backlog-unread-at-deadline.md) | the results of a very long stall are not all read in time (open) |
+| [862](bug-862-two-certificates-for-one-slot.md) | the clients differ after two certificates for one slot (open) |

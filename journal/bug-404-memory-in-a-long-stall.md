@@ -12,6 +12,8 @@
 
 In the second, teal's live heap grew steadily from 35 to 100 MiB. heron's stayed at 45 to 65 MiB, with peaks of up to 166, and coot's near 45. That run failed in other ways too, so it proves none of P1 to P5: it made 2,779 blocks of an expected 3,000, one heron node did not recover ([bug 725](bug-725-lookups-read-released-transfers.md)), and the bank had read only 3.1 of 12.4 million results at the runner's deadline, 64 s after the last slot.
 
+With cores of their own, at b4281fdc, `stall-one-hour.yaml` had 1.12 and `stall-flat-memory.yaml` 1.17, and 1.035 from slot 740. The bug stays open for an overloaded machine, where the scenario was not repeated after the last fixes below.
+
 **Test.** `make test-known-bugs BUG=404`.
 
 ## coot

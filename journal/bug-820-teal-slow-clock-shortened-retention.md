@@ -15,3 +15,5 @@
 **Cost.** Pruning is later: by the time without peers for the last epoch's finalizations, and by up to a retention period after a wrong forward step or a suspension of the machine.
 
 **What remains.** The node's clock and the median of its peers' clocks are both behind, and the node is stopped at the correction or within an epoch after it. Its store and clock are then the same as after real downtime, for which NODE-STORE-5 forbids starting the wait again. `TestCorrectionOfAllClocksAtARestartDoesNotShortenRetention` is the expected failure.
+
+An independent test of the fix (model-labelled) showed the remainder with only one member's clocks slow, behind a partition: teal pruned after 19 of 32 slots, in 4 of 4 runs. It accepts any staked peer as a witness, including its own member's.

@@ -1,0 +1,11 @@
+# Bug 861: the results of a very long stall are not all read in time (open)
+
+**Found by** `stall-flat-memory.yaml` at b4281fdc, on 8 cores.
+
+**How it showed.** Finality resumed 3.7 slots after 6,000 stalled slots. At the runner's deadline, 94 s later, the outboxes had 8.8 of 12.4 million results, and their count was still rising. The `transfers` check and `backlog_seconds` failed; P1 to P5 held. Up to 8 of the 12 nodes were not ready meanwhile. Release 0.1.0 passed this scenario.
+
+**Cause.** Not established. The runner ends the load 128 slots after the last, which at 500 ms is far less than the scenario's 900 s for the backlog. The nodes and the outboxes share the cores.
+
+**Fix.** None was tried. The deadline is unchanged, since no run has shown that every result arrives with a longer one.
+
+**Test.** `make test-known-bugs BUG=861`, which takes an hour.
