@@ -31,23 +31,36 @@ One map exceeded its documented size: in a backlog, forwarding kept an entry for
 
 ## heron
 
-No steady growth with the length of a stall was measured. With 5 heron nodes, 100,000 accounts and 2,000 stalled slots of 500 transfers, one node's live heap went from 23 MB to between 26 and 31 MB, without a trend. The memory ratio was 1.23, and 1.02 for the last 1,400 slots against the time before. Heap profiles put the step in the state's pages and hash nodes: in a stall the head stops sharing them with the finalized state, and a competing branch adds a copy. The number of accounts bounds that. `stall-one-hour.yaml` with 10 heron nodes and 1 s slots still missed the target, with 1.33 (85 MiB; live heap from 24 to 39 MiB). One run each, on an overloaded machine. Nothing was changed: finalized queries need that state, and dropping the other branch's brings back the replays of bug 403.
-A run of `stall-flat-memory.yaml` that was short of CPU time also had spikes, to 166 MiB of live heap on one node. Their cause is not known. By the code, a submission keeps all its missing predecessors in memory at once (HOLD-5), which does grow with a stall; that is not fixed.
+**Open** for a node that is short of CPU time.
+
+**No steady growth was measured.** In the first 4,200 slots of a later run of `stall-flat-memory.yaml`, before the second fix below, heap profiles of the four heron nodes had 23 to 28 MiB at first, and then 26 to 50 MiB without a clear trend. Anonymous memory was 71 to 75 MiB in four samples, and each node's resident peak rose by less than 2 MiB from slot 800 to slot 4,000. Earlier profiles put the initial step in the state's pages and hash nodes: in a stall the head stops sharing them with the finalized state, and a competing branch adds a copy. The number of accounts bounds that. Finalized queries need that state, and dropping the other branch's brings back the replays of bug 403. On an overloaded machine, `stall-one-hour.yaml` with 10 heron nodes had a ratio of 1.33.
+
+**A spike was reproduced,** in one run of five heron nodes with 2,000 transfers a slot, after about 700 stalled slots. One pause of a node for 30 slots had caused none. When all nodes were paused for 50% to 88% of each few seconds, for a minute, one went from 73 to 101 MiB as they recovered. About 30 submissions were waiting there. They held 26 of the 65 MiB in its heap profile, in bodies, statuses, hashes and buffers. The peak of 166 MiB has no profile, so its cause is likely, not proved, to be the same.
+
+**Fixed.**
+
+1. A submission kept all its missing predecessors in memory ([bug 726](bug-726-heron-predecessors-in-memory.md)).
+2. Between two of its parts, each waiting submission kept a log buffer and the entries of all blocks that it had read, whose count grows with the stall. Only the submission that holds the pool's lock has them now. With 1,000 unfinalized blocks, `TestWaitingSubmissionKeepsNoBlockEntriesOrPredecessors` measured 661 KB without the fix and 19 KB with it. Cost: the pool keeps one buffer of up to about 0.5 MiB. The run with pauses was not repeated.
+
+**What remains.** Only API-LIMIT-2 bounds the bodies of waiting submissions, at 40 MiB for each member, and their statuses and hashes take about as much again. That does not depend on the stall's length, but exceeds the ratio of 1.25. A shared limit on running submissions was considered and not built: their bodies would still wait, and refusing them sooner would let one member's load refuse another's.
 
 ## teal
 
-**Open.** In the run of 6,000 stalled slots at 476d2bf3, the median live heap of the four teal nodes was 41 to 49 MiB from slot 900 to 2,700. On three nodes it then rose to 90 MiB by slot 5,100, and stayed there for the last 1,000 slots. The fourth reached 76 MiB. That run has no heap profiles, and no shorter run has reproduced growth of that size.
+In the run of 6,000 stalled slots at 476d2bf3, the median live heap of the four teal nodes was 41 to 49 MiB from slot 900 to 2,700. On three nodes it then rose to 90 MiB by slot 5,100, and stayed there. That run has no heap profiles, so it is not proved that the causes below were its own.
 
-Three runs of five teal nodes had profiles:
+**Submissions piled up behind the search for predecessors (HOLD-5).** One search runs at a time, it takes longer as the stall does, and a submission kept waiting for it after its client had gone. A large one also held the permit that every other large submission needs. With more than 128 unfinalized blocks, a submission that needs the search now takes from a budget of its member or source before anything is queued: 64 small submissions, or 4 of the largest. Large ones have a separate permit.
 
-| Run | Result |
-|---|---|
-| Before the fix, 2,100 slots of 1,000 transfers, at load averages of up to 530 | After 1,650 stalled slots the mean live heap had gained about 14 MB: 7 MB in holding predecessors (HOLD-5), 3.3 MB of request bodies, 1.8 MB of the log's filters (limit 6.7 MB), and 1 MB of the finalized overlay and the block tree. The ratio was 2.12, with the peak in the drain |
-| After it, 1,300 stalled slots with almost no predecessors | Memory stayed at 55 to 57 MiB |
-| After it, 460 stalled slots of 4,000 transfers, `GOMAXPROCS=2`, two pauses of a node for 30 slots | The profiles had 19 to 30 MB before the pauses and 26 to 39 MB at the end. On the largest node 8 MB were in the search for predecessors, which takes 16,384 at a time. Up to 8 submissions were in that search or waiting for it, and none for a permit, in the 20 samples examined |
+Two nodes of one network of four, in a stall with 2.55 million transfers, each got the same 500 submissions of 200 included transfers in 30 s, from one member with a timeout of 2 s. One run:
 
-**Fixed.** All predecessors of one submission went into one segment of the log, which is buffered and read as a whole, so a segment had no limit but the stall. The log is now synced after each 256 KiB of them. `TestSegmentSizeDoesNotGrowWithTheNumberOfPredecessors` fails without that, with a segment of 8 MB. Cost: more fsyncs in such a submission. The wait for a permit now ends with its request (bug 745).
+| | Waiting submissions at the end | Anonymous memory, MiB | Answers |
+|---|---|---|---|
+| Before | 390 | 52 to 140, and rising | 404 timeouts, 86 of 503, 10 of 429 |
+| After | 64 | 52 to at most 63 | 66 timeouts, 434 of 429 |
 
-**Not confirmed.** The search for predecessors runs for one submission at a time, and its duration grows with the stall. A node that is short of CPU may then accumulate the bodies of waiting requests, up to the 40 MiB that API-LIMIT-2 gives one source. That would fit a plateau about 45 MiB above the earlier level. A long run with heap and goroutine profiles (`--pprof-port`) would decide it; the fix would be to refuse a submission with 429 before it is queued. Cancelling the search with its request is no fix: the transfers are already queued and reported as `pending`, and would stay without their predecessors.
+`TestExhaustedSearchBudgetRejectsOnlySubmissionsThatNeedPredecessors` and `TestLongSearchDoesNotBlockOtherLargeSubmissions` fail without the fix. Cost: past the budget such a submission gets 429, at which the SDK moves to another node; in a stall each submission takes the ledger's lock once more. The search is no faster. Cancelling it with its request is no fix: the transfers are already queued and reported as `pending`, and would stay without their predecessors.
 
-Also open: the peak in the drain, mostly large submissions and status queries; and the replay onto the finalized state with the ledger's lock held, which delayed finality by 58 slots of 500 ms after 2.1 million transfers.
+**A segment of the log had no limit.** All predecessors of one submission went into one segment, which is buffered and read as a whole. The log is now synced after each 256 KiB of them. `TestSegmentSizeDoesNotGrowWithTheNumberOfPredecessors` fails without that, with a segment of 8 MB. Cost: more fsyncs in such a submission. The wait for a permit now ends with its request (bug 745).
+
+**What did not show the growth.** Without the budget, four teal nodes went from 51 to at most 57 MiB through 760 stalled slots of 2,000 transfers, two restarts and 115 failovers, with up to 17 submissions in progress. A run of 1,300 stalled slots with almost no predecessors stayed at 55 to 57 MiB. In a second run of the scenario, also without the budget, the sampled heap profiles of the four teal nodes had 23 to 29 MB in the first 8 minutes and 23 to 35 MB after 32 to 38.
+
+**Not changed.** The step at the start of a stall, mostly the finalized overlay, which the number of accounts bounds; the log's filters (limit 6.7 MB); the 8 MB of a running search; the peak in the drain, mostly large submissions and status queries, which gave a ratio of 2.12 at load averages of up to 530; and the replay onto the finalized state with the ledger's lock held, which delayed finality by 58 slots of 500 ms after 2.1 million transfers.
