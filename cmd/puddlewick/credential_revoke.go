@@ -31,8 +31,7 @@ Revoking a token also revokes its successor by the member's next key, which has 
 	selectSerials := func(input draftInput) ([]uint64, error) {
 		serial, err := strconv.ParseUint(input.arguments[0], 10, 64)
 		if err != nil {
-			core := types.StateCore{Members: input.head.Core.Members, Revocations: input.finalized.Core.Revocations}
-			return credential.ListSerialsToRevoke(input.arguments[0], input.member, input.network.GenesisRoot, &core, time.Now())
+			return listFileSerials(input)
 		}
 		isKeySerial := credential.IsKeySerial(serial, input.member, input.network.GenesisRoot)
 		if isKeySerial && !*shouldRevokeKey {
@@ -101,6 +100,25 @@ Revoking a token also revokes its successor by the member's next key, which has 
 		}
 	}
 	return command
+}
+
+// listFileSerials returns the serials to revoke for the file in input.arguments.
+// The state has no history of member keys, so the only known retired key is that of the genesis.
+func listFileSerials(input draftInput) ([]uint64, error) {
+	_, origin, err := input.network.BuildGenesis()
+	if err != nil {
+		return nil, err
+	}
+	var retiredKeys []types.EdKey
+	if members := origin.State.Core.Members; input.member < uint64(min(len(members), len(input.finalized.Core.Members))) {
+		genesisKey := members[input.member].PublicKey
+		// A reorg can undo a rotation that is not finalized.
+		if genesisKey != input.head.Core.Members[input.member].PublicKey && genesisKey != input.finalized.Core.Members[input.member].PublicKey {
+			retiredKeys = append(retiredKeys, genesisKey)
+		}
+	}
+	core := types.StateCore{Members: input.head.Core.Members, Revocations: input.finalized.Core.Revocations}
+	return credential.ListSerialsToRevoke(input.arguments[0], input.member, input.network.GenesisRoot, &core, time.Now(), retiredKeys...)
 }
 
 // omitUnfinalizedRevocations removes the serials that only the head has revoked. It fails if none remains.

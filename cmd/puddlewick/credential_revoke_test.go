@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -162,5 +163,31 @@ func TestRepeatedRevocationConfirmsTheEarlierSerial(t *testing.T) {
 	err = f.tryCommand("credential revoke DIR/node.credential --member-key DIR/genesis.key --submit --timeout 30s")
 	if err != nil || inclusionCount.Load() != 2 {
 		t.Errorf("error=%v after %d operations, expected none after 2", err, inclusionCount.Load())
+	}
+}
+
+// Bug 836. Serial 77 stands for a credential of version 0.2.0 by the genesis key.
+func TestRevocationIgnoresCredentialOfRetiredGenesisKey(t *testing.T) {
+	for _, isSuperseded := range []bool{false, true} {
+		t.Run(fmt.Sprintf("superseded=%t", isSuperseded), func(t *testing.T) {
+			f := newOperatorFixture(t)
+			issuer, path := f.getGenesisIssuer(), f.writeRenewedCredential()
+			if !isSuperseded {
+				f.requireNoError(os.Rename(path+".superseded", path))
+			}
+			nextKey := ed25519.NewKeyFromSeed(append(make([]byte, 31), 9))
+			issuer.Key = nextKey
+			f.requireNoError(keys.WriteEd25519File(filepath.Join(f.directory, "next.key"), nextKey, keys.Unsynced))
+			f.requireNoError(issuer.Install(path, types.RoleNode, [32]byte{7}))
+			f.network.ApplyOperation(0, types.RotateMemberKey{Member: issuer.Member, PublicKey: keys.GetPublicKey(nextKey)})
+			f.network.Advance()
+			f.includeSubmittedOperations(func() { f.network.Advance() })
+			f.requireNoError(f.tryCommand("credential revoke DIR/node.credential --member-key DIR/next.key --submit --timeout 30s"))
+			chain := f.network.GetFinalizedChain()
+			revocations := chain[len(chain)-1].State.Core.Revocations
+			if len(revocations) != 1 || !credential.IsKeySerial(revocations[0].Serial, issuer.Member, issuer.GenesisRoot) {
+				t.Errorf("finalized revocations=%v, expected only the derived serial", revocations)
+			}
+		})
 	}
 }

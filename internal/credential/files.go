@@ -93,9 +93,7 @@ func readVerified(path string, member uint64, genesisRoot types.Root, memberKeys
 		if signed.Credential.Member != member {
 			return nil, fmt.Errorf("%s has a credential of member=%d, expected member=%d", path, signed.Credential.Member, member)
 		}
-		if slices.ContainsFunc(memberKeys, func(key types.EdKey) bool {
-			return types.VerifyEd(key, signed.Credential, genesisRoot, signed.Signature)
-		}) {
+		if isSignedByAny(signed, genesisRoot, memberKeys...) {
 			verified = append(verified, signed.Credential)
 		}
 	}
@@ -103,6 +101,12 @@ func readVerified(path string, member uint64, genesisRoot types.Root, memberKeys
 		return nil, fmt.Errorf("%s has no credential for this network with a signature by %s", path, slices.Compact(memberKeys))
 	}
 	return verified, nil
+}
+
+func isSignedByAny(signed types.SignedCredential, genesisRoot types.Root, memberKeys ...types.EdKey) bool {
+	return slices.ContainsFunc(memberKeys, func(key types.EdKey) bool {
+		return types.VerifyEd(key, signed.Credential, genesisRoot, signed.Signature)
+	})
 }
 
 // GetTokenExpiry returns the zero time if token is not an API token.

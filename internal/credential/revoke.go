@@ -16,6 +16,21 @@ var ErrKeyRevoked = errors.New("a new credential would admit that key again, so 
 // ErrAlreadyRevoked reports a file that has no serial left to revoke.
 var ErrAlreadyRevoked = errors.New("already revoked")
 
+// serialListError reports a file whose serials the operator must revoke individually.
+type serialListError struct {
+	path                       string
+	serials, unverifiedSerials []uint64
+}
+
+func (e serialListError) Error() string {
+	const instruction = "revoke each by its serial, with --revoke-key and --revoke-successor"
+	if len(e.unverifiedSerials) == 0 {
+		return fmt.Sprintf("%s has serials=%v, with those for another key of the member, expected one; %s", e.path, e.serials, instruction)
+	}
+	return fmt.Sprintf("%s has unrevoked serials=%v, and unverified_serials=%v that the member's current key did not sign; %s, but an unverified one only if the member directory's copy of the file, or of its %s file, has it too",
+		e.path, e.serials, e.unverifiedSerials, instruction, supersededSuffix)
+}
+
 // CheckKey returns ErrKeyRevoked if core has revoked a credential for subject: one with the derived
 // serial, or one in the file at path or superseded there, whichever of the member's keys signed it. The file need not exist.
 func (i Issuer) CheckKey(path string, subject [32]byte, core *types.StateCore) error {
@@ -39,7 +54,8 @@ func (i Issuer) CheckKey(path string, subject [32]byte, core *types.StateCore) e
 // ReadSerialToRevoke returns the serial whose revocation leaves a file, and a token's successor, without
 // a credential that is valid now or after a rotation of the member's key. member must exist in core.
 // The file may come from a compromised host, so the serial is one that the member has signed for that key or token.
-func ReadSerialToRevoke(path string, member uint64, genesisRoot types.Root, core *types.StateCore) (uint64, error) {
+// Lines by retiredKeys, which are former keys of the member, are invalid and ignored.
+func ReadSerialToRevoke(path string, member uint64, genesisRoot types.Root, core *types.StateCore, retiredKeys ...types.EdKey) (uint64, error) {
 	verified, err := readVerified(path, member, genesisRoot, core.Members[member].PublicKey)
 	if err != nil {
 		return 0, err
@@ -63,7 +79,7 @@ func ReadSerialToRevoke(path string, member uint64, genesisRoot types.Root, core
 	var serials, unverifiedSerials []uint64
 	for _, signed := range credentials {
 		switch line := signed.Credential; {
-		case IsRevoked(line, core) || slices.Contains(serials, line.Serial):
+		case IsRevoked(line, core) || slices.Contains(serials, line.Serial) || isSignedByAny(signed, genesisRoot, retiredKeys...):
 		case line.Serial == keySerial || slices.ContainsFunc(verified, func(other types.Credential) bool { return other.Serial == line.Serial }):
 			serials = append(serials, line.Serial)
 		case !IsKeySerial(line.Serial, member, genesisRoot): // No version gives a credential the serial of another key.
@@ -71,13 +87,10 @@ func ReadSerialToRevoke(path string, member uint64, genesisRoot types.Root, core
 		}
 	}
 	switch {
-	case len(unverifiedSerials) > 0:
-		return 0, fmt.Errorf("%s has unrevoked serials=%v, and unverified_serials=%v that the member's current key did not sign; revoke each by its serial, but an unverified one only if the member directory's copy of the file has it too",
-			path, serials, unverifiedSerials)
+	case len(unverifiedSerials) > 0 || len(serials) > 1:
+		return 0, serialListError{path: path, serials: serials, unverifiedSerials: unverifiedSerials}
 	case len(serials) == 0:
 		return 0, fmt.Errorf("%s: serial=%d is %w", path, holder.Serial, ErrAlreadyRevoked)
-	case len(serials) > 1:
-		return 0, fmt.Errorf("%s has serials=%v, with those for another key of the member, expected one; revoke each by its serial", path, serials)
 	}
 	return serials[0], nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -124,7 +125,7 @@ func TestRenewalOfARandomSerialSharesTheSerialOfTheNextKey(t *testing.T) {
 		}
 	}
 	core.Members[next.Member].PublicKey = keys.GetPublicKey(next.Key)
-	if serials, err := ListSerialsToRevoke(paths[1], next.Member, next.GenesisRoot, core, time.Unix(0, 0)); !slices.Equal(serials, []uint64{expected}) {
+	if serials, err := ListSerialsToRevoke(paths[1], next.Member, next.GenesisRoot, core, time.Unix(0, 0), keys.GetPublicKey(current.Key)); !slices.Equal(serials, []uint64{expected}) {
 		t.Errorf("serials=%v and error=%v, expected only %d after the rotation", serials, err, expected)
 	}
 }
@@ -144,5 +145,39 @@ func TestRevocationOfAnOldCopyCoversItsRenewal(t *testing.T) {
 	core.Revocations = []types.Revocation{{Member: issuer.Member, Serial: 77}}
 	if _, err := issuer.Renew(paths, core); !errors.Is(err, ErrKeyRevoked) {
 		t.Errorf("renewal with a revoked superseded serial: error=%v, expected ErrKeyRevoked", err)
+	}
+}
+
+// Bug 834. Serials 77 and 78 stand for credentials of version 0.2.0, by the current and the next key.
+func TestRevocationListsSupersededSuccessor(t *testing.T) {
+	current, next := newTestIssuer(1), newTestIssuer(2)
+	keySerial := current.deriveSerial([32]byte{7})
+	for name, issuers := range map[string][]Issuer{"next": {next}, "current": {current}, "both": {current, next}} {
+		t.Run("renewed by "+name, func(t *testing.T) {
+			paths, core := writeMemberFiles(t, current)
+			must(t, os.Truncate(paths[1], 0))
+			appendCredential(t, current, paths[1], 77)
+			appendCredential(t, next, paths[1], 78)
+			for _, issuer := range issuers {
+				must(t, issuer.Install(paths[1], types.RoleNode, [32]byte{7}))
+			}
+			listSerials := func() ([]uint64, error) {
+				return ListSerialsToRevoke(paths[1], current.Member, current.GenesisRoot, core, time.Unix(0, 0))
+			}
+			for remaining := []uint64{77, keySerial, 78}; len(remaining) > 0; remaining = remaining[1:] {
+				serials, err := listSerials()
+				_, listed, _ := strings.Cut(fmt.Sprint(err), "serials=")
+				fields := strings.Fields(strings.NewReplacer("[", " ", "]", " ").Replace(listed))
+				for _, serial := range remaining {
+					if !slices.Contains(fields, strconv.FormatUint(serial, 10)) {
+						t.Errorf("serials=%v and error=%v, expected an error that lists serial=%d", serials, err, serial)
+					}
+				}
+				core.Revocations = append(core.Revocations, types.Revocation{Member: current.Member, Serial: remaining[0]})
+			}
+			if _, err := listSerials(); !errors.Is(err, ErrAlreadyRevoked) {
+				t.Errorf("error=%v, expected ErrAlreadyRevoked", err)
+			}
+		})
 	}
 }

@@ -46,11 +46,17 @@ func (i Issuer) recordSuperseded(path string, existing []types.SignedCredential)
 
 // ListSerialsToRevoke returns the result of ReadSerialToRevoke, followed by a key's derived serial and those of the
 // superseded credentials for the same key that are valid in core at the time now. It returns at least one.
-func ListSerialsToRevoke(path string, member uint64, genesisRoot types.Root, core *types.StateCore, now time.Time) (serials []uint64, err error) {
-	serial, serialErr := ReadSerialToRevoke(path, member, genesisRoot, core)
-	if serialErr == nil {
+// If a line may be by the member's next key, which core does not have, the error lists all of these serials instead.
+func ListSerialsToRevoke(path string, member uint64, genesisRoot types.Root, core *types.StateCore, now time.Time, retiredKeys ...types.EdKey) (serials []uint64, err error) {
+	listErr := serialListError{path: path}
+	serial, serialErr := ReadSerialToRevoke(path, member, genesisRoot, core, retiredKeys...)
+	isListError := errors.As(serialErr, &listErr)
+	switch {
+	case serialErr == nil:
 		serials = append(serials, serial)
-	} else if !errors.Is(serialErr, ErrAlreadyRevoked) {
+	case isListError:
+		serials = listErr.serials
+	case !errors.Is(serialErr, ErrAlreadyRevoked):
 		return nil, serialErr
 	}
 	memberKey := core.Members[member].PublicKey
@@ -68,11 +74,18 @@ func ListSerialsToRevoke(path string, member uint64, genesisRoot types.Root, cor
 		return nil, err
 	}
 	for _, signed := range superseded {
-		line := signed.Credential
-		isValid := types.VerifyEd(memberKey, line, genesisRoot, signed.Signature) && GetExpiryTime(line).After(now) && !IsRevoked(line, core)
-		if isValid && line.Subject == verified[0].Subject && !slices.Contains(serials, line.Serial) {
+		switch line := signed.Credential; {
+		case line.Member != member || line.Subject != verified[0].Subject || !GetExpiryTime(line).After(now) || IsRevoked(line, core):
+		case slices.Contains(serials, line.Serial) || isSignedByAny(signed, genesisRoot, retiredKeys...):
+		case isSignedByAny(signed, genesisRoot, memberKey):
 			serials = append(serials, line.Serial)
+		case !IsKeySerial(line.Serial, member, genesisRoot) && !slices.Contains(listErr.unverifiedSerials, line.Serial):
+			listErr.unverifiedSerials = append(listErr.unverifiedSerials, line.Serial)
 		}
+	}
+	if isListError || len(listErr.unverifiedSerials) > 0 {
+		listErr.serials = serials
+		return nil, listErr
 	}
 	if len(serials) == 0 {
 		return nil, serialErr
