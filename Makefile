@@ -72,7 +72,7 @@ test-install:
 test-upgrade: programs
 	PUDDLEWICK_UPGRADE_FROM='$(FROM)' go test -tags upgrade -count=1 -timeout 30m ./tests/upgrade
 
-# Runs the slow expected failures of open bugs, and fails if one no longer shows. Needs ../shared/findings.
+# Runs the slow expected failures of open bugs, and fails if one no longer shows.
 # BUG=NUMBER selects one bug, also one that needs an hour, 120 nodes or several runs.
 test-known-bugs:
 	PUDDLEWICK_BUG='$(BUG)' go test -tags knownbugs -count=1 -parallel 4 -timeout 0 -v ./tests/knownbugs

@@ -24,32 +24,77 @@ type testDevnet struct {
 // startDevnet returns once every node has finalized slot 4.
 func startDevnet(t *testing.T, nodeCount int, memberCount uint64) *testDevnet {
 	d := launchDevnet(t, nodeCount, memberCount, 0)
-	if slot := waitForFinalizedSlot(d.Shell, d.clients, 4, 2*time.Minute); slot < 4 {
-		t.Fatalf("finalized_slot=%d before any fault, expected at least 4", slot)
-	}
+	d.requireFinalizedSlot(d.clients, 4)
 	return d
+}
+
+func (d *testDevnet) requireFinalizedSlot(clients []*sdk.Client, targetSlot uint64) {
+	d.Helper()
+	if slot := waitForFinalizedSlot(d.Shell, clients, targetSlot, 2*time.Minute); slot < targetSlot {
+		d.Fatalf("finalized_slot=%d in the set-up, expected at least %d", slot, targetSlot)
+	}
 }
 
 // launchDevnet returns once every process has started. A genesisDelay of 0 selects the default.
 func launchDevnet(t *testing.T, nodeCount int, memberCount uint64, genesisDelay time.Duration) *testDevnet {
-	d := &testDevnet{Shell: shell.New(t)}
 	options := devnet.NewOptions()
+	options.GenesisDelay = genesisDelay
+	d := createDevnet(t, nodeCount, memberCount, options)
+	d.Must(d.network.StartAll(d.Ctx))
+	return d
+}
+
+// createDevnet overrides the sizes and the slots of options, and starts nothing.
+func createDevnet(t *testing.T, nodeCount int, memberCount uint64, options devnet.Options) *testDevnet {
+	d := &testDevnet{Shell: shell.New(t)}
 	options.NodeCount, options.MemberCount, options.ValidatorCount, options.AccountCount = nodeCount, memberCount, uint64(10*nodeCount), 500
 	options.SlotDuration, options.SlotsPerEpoch, options.UsesFaultBuilds = time.Second, 8, true
-	options.GenesisDelay = genesisDelay
 	var err error
 	d.network, err = devnet.Create(d.Ctx, filepath.Join(d.Directory, "devnet"), options, devnet.RunOptions{BinDirectory: shell.PrepareBinDirectory(t)})
 	d.Must(err)
 	t.Cleanup(func() { d.Must(d.network.StopAll()) })
-	d.Must(d.network.StartAll(d.Ctx))
+	d.addMissingClients()
+	return d
+}
+
+func (d *testDevnet) addMissingClients() {
 	directory := d.network.GetDirectory()
-	for _, node := range directory.Nodes {
+	for _, node := range directory.Nodes[len(d.clients):] {
 		client, err := directory.NewClient(node)
 		d.Must(err)
-		t.Cleanup(client.Close)
+		d.Cleanup(client.Close)
 		d.clients = append(d.clients, client)
 	}
-	return d
+}
+
+// addNodes creates count nodes without stake, and starts none.
+func (d *testDevnet) addNodes(count int) []devnet.Target {
+	targets, err := d.network.AddNodes(d.Ctx, count)
+	d.Must(err)
+	d.addMissingClients()
+	return targets
+}
+
+func (d *testDevnet) getSyncStatus(index int) sdk.SyncStatus {
+	d.Helper()
+	status, err := d.clients[index].GetSyncStatus(d.Ctx)
+	d.Must(err)
+	return status
+}
+
+func (d *testDevnet) countReadyNodes(targets []devnet.Target) (count int) {
+	for _, target := range targets {
+		if !d.getSyncStatus(target.Index).IsSyncing {
+			count++
+		}
+	}
+	return count
+}
+
+// joinNodes starts targets, and returns once all are ready.
+func (d *testDevnet) joinNodes(targets []devnet.Target) {
+	d.startTargets(targets)
+	d.WaitUntil("the new nodes are ready", func() bool { return d.countReadyNodes(targets) == len(targets) })
 }
 
 func (d *testDevnet) getClockSlot() uint64 {

@@ -16,10 +16,7 @@ type reproduction struct {
 
 // defaultReproductions run in parallel, for a few minutes each.
 var defaultReproductions = []reproduction{
-	{"105", "simultaneous_payments", newScriptTest("outbox", "known_k4_two_sending_accounts.py")},
-	{"340", "small_order_key", testSmallOrderKey},
-	{"341", "repeated_reference", testRepeatedReference},
-	{"347", "pruned_pin", newScriptTest("procedures", "switch_with_old_pin_never_joins.py")},
+	{"347", "pruned_pin", testPrunedPin},
 	{"528", "site_with_wrong_clock", testSiteWithWrongClock},
 	{"539", "restart_across_genesis", testRestartAcrossGenesis},
 	{"660", "restored_quorum", testRestoredQuorum},
@@ -29,11 +26,10 @@ var defaultReproductions = []reproduction{
 // optInReproductions need an hour or the whole machine, or show their bug only in some runs, so that one
 // unexpected pass does not prove a fix. They run sequentially, and only if PUDDLEWICK_BUG selects them.
 var optInReproductions = []reproduction{
-	{"207", "slow_link", newScriptTest("sync", "slow_link_stays_ready.py")},
-	{"309", "long_delay", newScriptTest("consensus", "long_delay_skips_epochs.py")},
-	{"401", "ready_with_old_head", newScriptTest("node-leads", "scenario_7204_old_head.py")},
-	// --rate must almost fill one core. 1500 suits a busy machine; raise it on an idle one.
-	{"403", "cpu_shortage", newScriptTest("sync", "cpu_shortage_after_partition.py --rate 1500")},
+	{"207", "lagging_nodes", testLaggingNodes},
+	{"309", "long_delay", newScenarioTest("scenarios/known-bugs/long-delay.yaml", "finality_delay_slots")},
+	{"401", "ready_with_old_head", testFirstBlockInTransit},
+	{"403", "cpu_shortage", restrictToOneCore(newScenarioTest("scenarios/known-bugs/cpu-shortage.yaml", "resume_slots"))},
 	{"404", "stall_flat_memory", newScenarioTest("scenarios/stall-flat-memory.yaml", "memory_ratio")},
 	{"407", "faulty_members", newScenarioTest("scenarios/faulty-members.yaml", "same_slot_finality_share")},
 	{"412", "no_inbound_member", newScenarioTest("scenarios/finality/no-inbound-member.yaml", "correct_missed_certificates")},

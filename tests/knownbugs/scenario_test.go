@@ -15,6 +15,8 @@ import (
 	"puddlewick.example/puddlewick/tests/shell"
 )
 
+const repositoryRoot = "../.."
+
 // newScenarioTest expects the scenario at path, relative to repositoryRoot, to miss an expectation on one of
 // measures. Its other expectations are only logged, because they may belong to another bug. A violation of
 // any other check is a real failure.
