@@ -8,7 +8,9 @@ The specification counted a status as fresh from its arrival. Its age is now mea
 
 That first rule was wrong in two ways. Lagging nodes vouched for each other with fresh statuses, which SYNC-ROUND-6 and `sync/lagging_peers` now cover. And it let one client's false statuses stop every ready node ([bug 502](bug-502-one-client-blocks-readiness.md)).
 
-One later run of `slow_link_stays_ready.py` still had teal answer briefly 45 slots behind, while coot lacked the fix of bug 535. The cause is not known; the lagging nodes there belong to members with three quarters of the stake, which is outside A4 once they lose their other peers. `make test-known-bugs BUG=207` repeats it.
+One later run of `slow_link_stays_ready.py` still had teal answer briefly 45 slots behind, while coot lacked the fix of bug 535. The cause is not known; the lagging nodes there belong to members with three quarters of the stake, which is outside A4 once they lose their other peers.
+
+**Test of the open case.** `make test-known-bugs BUG=207` is an expected failure. Three nodes without stake, of three of the four members, lose all peers, and then only the links between them recover. None should become ready over 8 slots behind the finalized block. This models the suspected cause with blocked links; it does not throttle any.
 
 ## heron
 

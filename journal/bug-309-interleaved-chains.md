@@ -14,4 +14,4 @@ Found by an independent test of consensus (model-labelled).
 
 **What failed.** Intervals of two and four slots gave longest gaps of 21 to 27 slots, and 12 to 16 orphans. Gossip can take two hops, 4.6 slots here, so forks continued, with a gap of 20 slots in the steady state.
 
-**What remains.** The script still fails its limit of 16 slots: the longest gaps were 20, 20 and 21 slots, with 6 orphans each. In the recorded run the long gap was the first: the signers need three late blocks to notice the delay, and then two rounds of votes of about seven slots each. Also, the p99 of transfers was 86 to 97 slots. By the specification, a forwarded batch that arrives after its slot is dropped (FORWARD-4). `make test-known-bugs BUG=309` shows the first.
+**What remains.** The script still fails its limit of 16 slots: the longest gaps were 20, 20 and 21 slots, with 6 orphans each. In the recorded run the long gap was the first: the signers need three late blocks to notice the delay, and then two rounds of votes of about seven slots each. Also, the p99 of transfers was 86 to 97 slots. By the specification, a forwarded batch that arrives after its slot is dropped (FORWARD-4). `make test-known-bugs BUG=309` is an expected failure for the first: it runs `scenarios/known-bugs/long-delay.yaml` and checks `finality_delay_slots`.

@@ -28,3 +28,5 @@ teal excluded a peer that had pruned the pin, and its backfill never asked one. 
 The conformance case `join/pruned_pin` failed on all three clients before, and passes now, with a peer that lacks the pinned header and with one that lacks only the blocks after it. `doctor` names the cause and the cure; its row in `TestNodeChecks` failed before. The runbooks for a switch and a lost disk export a new pin first.
 
 The finder's script still shows its bug, because it keeps the old pin and expects the node to join, although no peer can prove that pin. In an adapted copy, each client's log and `doctor` must name the cause, and the nodes then restart on the same stores with a new pin. All three joined within two seconds (one run).
+
+**Test of the open case.** `make test-known-bugs BUG=347` is an expected failure. An empty node of each client starts with a correct pin whose block every peer has pruned, and should be ready within 30 s.

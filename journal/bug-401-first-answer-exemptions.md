@@ -15,3 +15,5 @@
 **Cost.** None at run time.
 
 **What remains.** After an outage on delayed links, a node can be ready without a block that is less than two slots old. Its head is then as many slots behind as the outage had empty ones.
+
+**Test of the open case.** `make test-known-bugs BUG=401` is an expected failure. After a 10 s outage of the signers, twelve nodes restart in turn on links delayed by 1.2 s, so that one becomes ready while the first new block is in transit. It depends on timing, so one unexpected pass does not prove a fix.

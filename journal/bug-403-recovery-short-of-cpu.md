@@ -6,7 +6,7 @@
 
 **Cause.** What remains is the time to import the other branch and to finalize a long stall, which is speed. It was not tuned.
 
-**Test.** `make test-known-bugs BUG=403`.
+**Test.** `make test-known-bugs BUG=403` runs `scenarios/known-bugs/cpu-shortage.yaml` on one core, and expects it to miss `resume_slots`. At its 1,000 transfers/s it has not shown the bug yet.
 
 ## coot
 
