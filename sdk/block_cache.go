@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"context"
+	"net/url"
 	"slices"
 	"sync"
 
@@ -47,6 +48,7 @@ func (c *blockCache) findBlockLocked(root types.Root) (block Block, exists bool)
 
 // getBlock waits for another caller's download of root. If there is none, or it fails at another node, it calls download.
 func (c *blockCache) getBlock(ctx context.Context, client *Client, root types.Root, download func() (Block, error)) (Block, error) {
+	session := client.getSession()
 	c.mutex.Lock()
 	for c.downloads[root] != nil {
 		other := c.downloads[root]
@@ -58,6 +60,9 @@ func (c *blockCache) getBlock(ctx context.Context, client *Client, root types.Ro
 		}
 		if other.err != nil && other.client == client {
 			return Block{}, other.err
+		}
+		if session.Err() != nil { // The pool left client's node during the wait.
+			return Block{}, &url.Error{Op: "fetch", URL: client.URL(), Err: context.Cause(session)}
 		}
 		c.mutex.Lock()
 	}
