@@ -296,7 +296,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [692](bug-692-silent-node-delays-gateway.md) | a silent node delays a gateway's start by 30 s |
 | [693](bug-693-stale-statement-and-feed.md) | `statement` and `feed` say nothing about a stale node |
 | [694](bug-694-spacing-outlasted-delay.md) | signers left slots empty after a delay had ended |
-| [695](bug-695-record-backfill-ends-early.md) | the backfill of finality proofs ends early beside 0.2.0 nodes (open) |
+| [695](bug-695-record-backfill-ends-early.md) | the backfill of finality proofs ends early beside 0.2.0 nodes |
 | [700](bug-700-lost-disk-runbook-skipped-the-pin.md) | the runbook for a lost disk skipped the new pin |
 | [701](bug-701-rollback-left-newer-signers.md) | the runbook for going back left newer signers on older nodes |
 | [702](bug-702-successor-took-unverified-serial.md) | a successor token took the serial of an unverified line |
@@ -366,13 +366,24 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [797](bug-797-teal-state-download-blocks-draft.md) | one slow state download from teal made a key rotation fail |
 | [798](bug-798-configure-skips-moved-signer.md) | `member configure` did not check a moved signer's file |
 | [799](bug-799-coot-index-rebuild-reads-dead-copy.md) | coot could not rebuild its index after replacing a damaged block |
+| [801](bug-801-stalled-uploads.md) | stalled uploads use up the API of heron and teal (open) |
 | [810](bug-810-coot-index-rebuild-omitted-truncated-segment.md) | coot's index rebuild took a truncated block file for pruned history |
 | [820](bug-820-teal-slow-clock-shortened-retention.md) | a clock that was behind during a catch-up shortened teal's retention (open) |
 | [830](bug-830-draft-fails-on-rate-limit.md) | a governance command failed at once on a 429 |
 | [831](bug-831-lost-disk-of-moved-signer.md) | the runbook for a lost disk did not restore a moved signer |
 | [832](bug-832-revoked-signer-floods-log.md) | a revoked signer flooded its log with `using node` |
+| [833](bug-833-governance-stays-on-partitioned-node.md) | governance commands stay on a partitioned node (open) |
+| [834](bug-834-superseded-successor-survived-revocation.md) | a superseded successor survived a revocation |
+| [835](bug-835-doctor-fails-after-group-replacement.md) | `doctor` fails after a group replacement (open) |
+| [836](bug-836-revocation-refused-after-rotation.md) | a revocation by file is refused after a rotation (open) |
 | [837](bug-837-first-batch-becomes-ready.md) | the runbook said that the first upgraded batch stays syncing |
 | [850](bug-850-certified-block-is-ignored.md) | feeds, statements and account queries ignore a certified block |
 | [851](bug-851-markers-in-subtrees-are-paid.md) | markers inside AppHdr and in the message's attributes are paid |
+| [852](bug-852-restarted-gateway-blocked.md) | in a stall, a restarted gateway sends nothing from a shared account (open) |
+| [853](bug-853-slow-matches.md) | `/v1/matches` is slow in a stall (open) |
+| [854](bug-854-paid-message-refused.md) | a time-limited message that 0.1.0 paid is refused as another payment (open) |
+| [860](bug-860-certificate-in-stall-ends-backfill.md) | one certificate in a stall ends a returning node's backfill (open) |
 | [861](bug-861-backlog-unread-at-deadline.md) | the results of a very long stall are not all read in time (open) |
 | [862](bug-862-two-certificates-for-one-slot.md) | the clients differ after two certificates for one slot (open) |
+| [863](bug-863-download-at-aborted-node.md) | a failover from a silent node sometimes took twice as long |
+| [870](bug-870-set-change-confirms-a-stall.md) | a cut-off own node confirms a stall during a validator set change |

@@ -1,4 +1,4 @@
-# Bug 695: the backfill of finality proofs ends early beside 0.2.0 nodes (open)
+# Bug 695: the backfill of finality proofs ends early beside 0.2.0 nodes
 
 Found by an independent test of the fix of bug 346 (model-labelled).
 
@@ -6,4 +6,6 @@ Found by an independent test of the fix of bug 346 (model-labelled).
 
 **Cause.** Only the other joiners answered `record_at`, with a distant record, so each node passed the gap as if it were a stall. The pass runs once after each start (SYNC-BACKFILL-2).
 
-No fix was tried. A pass that leaves a block uncovered could be repeated when a new peer connects. `make test-known-bugs BUG=695` shows it.
+**Fix.** SYNC-BACKFILL-2, step 4.
+
+**Test.** `make test-known-bugs BUG=695` passes.

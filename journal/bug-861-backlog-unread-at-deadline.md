@@ -8,4 +8,4 @@
 
 **Fix.** None was tried. The deadline is unchanged, since no run has shown that every result arrives with a longer one.
 
-**Test.** `make test-known-bugs BUG=861`, which takes an hour.
+**Test.** The scenario itself, which takes an hour. It has no expected failure.
