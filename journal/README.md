@@ -386,4 +386,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [861](bug-861-backlog-unread-at-deadline.md) | the results of a very long stall are not all read in time (open) |
 | [862](bug-862-two-certificates-for-one-slot.md) | the clients differ after two certificates for one slot (open) |
 | [863](bug-863-download-at-aborted-node.md) | a failover from a silent node sometimes took twice as long |
-| [870](bug-870-set-change-confirms-a-stall.md) | a cut-off own node confirms a stall during a validator set change |
+| [870](bug-870-set-change-confirms-a-stall.md) | a cut-off own node confirms a stall during a validator set change (open) |

@@ -77,9 +77,6 @@ func (p *Pool) CheckAbsence(ctx context.Context, coverage Coverage) error {
 	case sample.HighestSlot > coverage.FinalizedSlot:
 		return fmt.Errorf("%w: the chain was read to finalized slot=%d, and %w, with slot=%d", ErrInconclusive, coverage.FinalizedSlot, ErrStaleProof, sample.HighestSlot)
 	case sample.evidenceNode != nil && (!sample.evidenceTime.Before(coverage.RequestTime) || p.IsCurrent(coverage.FinalizedSlot, coverage.RequestTime)):
-		if err := p.checkSetChange(ctx, sample, coverage); err != nil {
-			return err
-		}
 		if err := p.confirmSample(ctx, sample, coverage); err != nil {
 			return err
 		}
