@@ -189,7 +189,7 @@ func (p *Pool) ConfirmSubjectSlot(ctx context.Context, requestTime time.Time, su
 	if err != nil {
 		return 0, err
 	}
-	coverage := Coverage{RequestTime: requestTime, FinalizedSlot: header.Slot, Subject: subject}
+	coverage := Coverage{RequestTime: requestTime, FinalizedSlot: header.Position.Unreviewed(), Subject: subject}
 	err = p.RetryInconclusive(ctx, func() error {
 		sample, err := p.SampleFinality(ctx)
 		if err != nil {

@@ -44,11 +44,11 @@ func (v *Verifier) GetAccountHistory(ctx context.Context, client *Client, index,
 	if err != nil {
 		return AccountHistory{}, err
 	}
-	if finalized.Slot < replay.account.Slot {
-		return AccountHistory{}, fmt.Errorf("%s: the latest finality proof is for slot=%d, expected at least the checkpoint's slot=%d", client.URL(), finalized.Slot, replay.account.Slot)
+	if finalized.Position.Unreviewed() < replay.account.Slot {
+		return AccountHistory{}, fmt.Errorf("%s: the latest finality proof is for slot=%d, expected at least the checkpoint's slot=%d", client.URL(), finalized.Position.Unreviewed(), replay.account.Slot)
 	}
 	var history AccountHistory
-	err = v.visitFinalizedBlocks(ctx, client, finalized, min(fromSlot, replay.account.Slot+1), finalized.Slot, func(block Block) error {
+	err = v.visitFinalizedBlocks(ctx, client, finalized, min(fromSlot, replay.account.Slot+1), finalized.Position.Unreviewed(), func(block Block) error {
 		changes, err := listBalanceChanges(block, index)
 		if err == nil && block.Slot > replay.account.Slot {
 			err = replay.applyBlock(block, changes)
@@ -72,8 +72,8 @@ func (v *Verifier) ListBalanceChanges(ctx context.Context, client *Client, index
 	if err != nil {
 		return nil, err
 	}
-	if toSlot > finalized.Slot {
-		return nil, fmt.Errorf("%w: slot=%d, expected at most the finalized slot=%d", ErrNotFound, toSlot, finalized.Slot)
+	if toSlot > finalized.Position.Unreviewed() {
+		return nil, fmt.Errorf("%w: slot=%d, expected at most the finalized slot=%d", ErrNotFound, toSlot, finalized.Position.Unreviewed())
 	}
 	err = v.visitFinalizedBlocks(ctx, client, finalized, fromSlot, toSlot, func(block Block) error {
 		blockChanges, err := listBalanceChanges(block, index)

@@ -26,7 +26,9 @@ type BlockID struct {
 	Root types.Root
 }
 
-func newBlockID(header types.BlockHeader) BlockID { return BlockID{header.Slot, header.Root()} }
+func newBlockID(header types.BlockHeader) BlockID {
+	return BlockID{header.Position.Unreviewed(), header.Root()}
+}
 
 // Block is a block whose header and body are verified against its root. It is shared, and must not be modified.
 type Block struct {
@@ -44,12 +46,12 @@ func (v *Verifier) GetBlock(ctx context.Context, client *Client, root types.Root
 		}
 		header, body := &signed.Header, &signed.Body
 		if bodyRoot := ssz.HashTreeRoot(body); bodyRoot != header.BodyRoot {
-			return Block{}, fmt.Errorf("%s: the block at slot=%d has root(body)=%s, expected %s", client.URL(), header.Slot, bodyRoot, header.BodyRoot)
+			return Block{}, fmt.Errorf("%s: the block at slot=%d has root(body)=%s, expected %s", client.URL(), header.Position.Unreviewed(), bodyRoot, header.BodyRoot)
 		}
 		if len(body.Results) != len(body.Transfers) {
-			return Block{}, fmt.Errorf("STF-TRANSFER-2: %s: the block at slot=%d has %d results, expected %d", client.URL(), header.Slot, len(body.Results), len(body.Transfers))
+			return Block{}, fmt.Errorf("STF-TRANSFER-2: %s: the block at slot=%d has %d results, expected %d", client.URL(), header.Position.Unreviewed(), len(body.Results), len(body.Transfers))
 		}
-		return Block{BlockID{header.Slot, root}, header.ParentRoot, body}, nil
+		return Block{BlockID{header.Position.Unreviewed(), root}, header.ParentRoot, body}, nil
 	})
 }
 
@@ -77,7 +79,7 @@ func (v *Verifier) ReadBlocks(ctx context.Context, client *Client, ids []BlockID
 
 // visitFinalizedBlocks passes every block in fromSlot..toSlot to visit. finalized comes from GetFinalizedHeader.
 func (v *Verifier) visitFinalizedBlocks(ctx context.Context, client *Client, finalized types.BlockHeader, fromSlot, toSlot uint64, visit func(Block) error) error {
-	for fromSlot = max(fromSlot, 1); fromSlot <= min(toSlot, finalized.Slot); {
+	for fromSlot = max(fromSlot, 1); fromSlot <= min(toSlot, finalized.Position.Unreviewed()); {
 		ids, err := v.ListFinalizedBlocks(ctx, client, finalized, fromSlot)
 		if err != nil {
 			return err
@@ -124,14 +126,14 @@ func (v *Verifier) getFinalizedRecord(ctx context.Context, client *Client) (type
 // first at or after fromSlot. It proves that none is omitted. finalized comes from GetFinalizedHeader.
 func (v *Verifier) ListFinalizedBlocks(ctx context.Context, client *Client, finalized types.BlockHeader, fromSlot uint64) ([]BlockID, error) {
 	fromSlot = max(fromSlot, 1) // The genesis block is empty.
-	if fromSlot > finalized.Slot {
+	if fromSlot > finalized.Position.Unreviewed() {
 		return nil, nil
 	}
 	end := newBlockID(finalized)
-	if finalized.Slot == fromSlot || v.isKnownBefore(finalized.ParentRoot, fromSlot) {
+	if finalized.Position.Unreviewed() == fromSlot || v.isKnownBefore(finalized.ParentRoot, fromSlot) {
 		return []BlockID{end}, nil
 	}
-	if finalized.Slot-fromSlot >= maxListedBlocks {
+	if finalized.Position.Unreviewed()-fromSlot >= maxListedBlocks {
 		nearer, err := v.findProvedBlock(ctx, client, fromSlot+maxListedBlocks-1)
 		if err != nil {
 			return nil, err
@@ -184,7 +186,7 @@ func (v *Verifier) CheckAncestry(ctx context.Context, client *Client, block Bloc
 	case err != nil:
 		return err
 	case len(ids) == 0:
-		return fmt.Errorf("%s proves finalized slot=%d, expected at least %d", client.URL(), finalized.Slot, block.Slot)
+		return fmt.Errorf("%s proves finalized slot=%d, expected at least %d", client.URL(), finalized.Position.Unreviewed(), block.Slot)
 	case ids[0] != block:
 		return fmt.Errorf("%s: %w: %w with slot=%d and root=%s", client.URL(), ErrRetiredSet, ErrConflictingBlock, block.Slot, block.Root)
 	}
@@ -216,8 +218,8 @@ func (v *Verifier) findProvedBlock(ctx context.Context, client *Client, slot uin
 		return BlockID{}, err
 	}
 	isLatestSet, err := v.verifySource(ctx, client, record)
-	if err == nil && (!isLatestSet || record.SourceHeader.Slot < slot) {
-		err = fmt.Errorf("%s: the finality proof has slot=%d and set_number=%d, expected at least %d and %d", client.URL(), record.SourceHeader.Slot, record.SetNumber, slot, pin.SetNumber)
+	if err == nil && (!isLatestSet || record.SourceHeader.Position.Unreviewed() < slot) {
+		err = fmt.Errorf("%s: the finality proof has slot=%d and set_number=%d, expected at least %d and %d", client.URL(), record.SourceHeader.Position.Unreviewed(), record.SetNumber, slot, pin.SetNumber)
 	}
 	return newBlockID(record.SourceHeader), err
 }
@@ -253,20 +255,20 @@ func (v *Verifier) listAncestors(ctx context.Context, client *Client, fromSlot u
 		v.waypoints = waypoints
 		v.mutex.Unlock()
 	}
-	if first.Slot == fromSlot || v.isKnownBefore(first.ParentRoot, fromSlot) {
+	if first.Position.Unreviewed() == fromSlot || v.isKnownBefore(first.ParentRoot, fromSlot) {
 		return ids, nil
 	}
 	// Only the parent's slot distinguishes empty slots from omitted blocks.
 	parent, err := client.GetHeader(ctx, AtRoot(first.ParentRoot))
 	if errors.Is(err, ErrNotFound) {
-		return nil, fmt.Errorf("%s: %w: it lacks the parent of the block at slot=%d", client.URL(), ErrHistoryUnavailable, first.Slot)
+		return nil, fmt.Errorf("%s: %w: it lacks the parent of the block at slot=%d", client.URL(), ErrHistoryUnavailable, first.Position.Unreviewed())
 	}
 	if err != nil {
 		return nil, err
 	}
-	if parent.Header.Root() != first.ParentRoot || parent.Header.Slot >= fromSlot {
+	if parent.Header.Root() != first.ParentRoot || parent.Header.Position.Unreviewed() >= fromSlot {
 		return nil, fmt.Errorf("%s: the first header from slot=%d has a parent with slot=%d and root=%s, expected an earlier slot and %s",
-			client.URL(), fromSlot, parent.Header.Slot, parent.Header.Root(), first.ParentRoot)
+			client.URL(), fromSlot, parent.Header.Position.Unreviewed(), parent.Header.Root(), first.ParentRoot)
 	}
 	return ids, nil
 }

@@ -82,20 +82,20 @@ func (p *Pool) readCertifiedChain(ctx context.Context, client *Client, finalized
 // listCertifiedBlocks returns the blocks after finalizedSlot that the head's voters can have voted to finalize, oldest first.
 func (p *Pool) listCertifiedBlocks(ctx context.Context, client *Client, finalizedSlot uint64) (ids []BlockID, err error) {
 	head, err := client.GetHeader(ctx, Head)
-	if err != nil || head.Header.JustifiedSlot <= finalizedSlot {
+	if err != nil || head.Header.JustifiedPosition.Unreviewed() <= finalizedSlot {
 		return nil, err
 	}
 	protocol, err := client.GetProtocol(ctx)
 	if err != nil {
 		return nil, err
 	}
-	lastSlot := head.Header.JustifiedSlot
+	lastSlot := head.Header.JustifiedPosition.Unreviewed()
 	if protocol.Version == types.Version1 {
 		lastSlot = p.options.Verifier.chain.Config.Boundary(lastSlot)
 	}
 	headers, err := client.GetHeaders(ctx, finalizedSlot+1, maxCertifiedBlocks+1)
 	for _, signed := range headers {
-		if signed.Header.Slot <= lastSlot {
+		if signed.Header.Position.Unreviewed() <= lastSlot {
 			ids = append(ids, newBlockID(signed.Header))
 		}
 	}

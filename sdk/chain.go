@@ -103,15 +103,15 @@ func (c *Client) GetHeader(ctx context.Context, block ID) (Header, error) {
 		Canonical bool       `json:"canonical"`
 		Header    struct {
 			Message struct {
-				Slot            uint64     `json:"slot,string"`
-				Proposer        uint64     `json:"proposer_index,string"`
-				ParentRoot      types.Root `json:"parent_root"`
-				StateRoot       types.Root `json:"state_root"`
-				BodyRoot        types.Root `json:"body_root"`
-				Height          uint64     `json:"height,string"`
-				JustifiedSlot   uint64     `json:"justified_slot,string"`
-				SetsRoot        types.Root `json:"sets_root"`
-				RecentRootsRoot types.Root `json:"recent_roots_root"`
+				Position          types.Position `json:"slot"`
+				Proposer          uint64         `json:"proposer_index,string"`
+				ParentRoot        types.Root     `json:"parent_root"`
+				StateRoot         types.Root     `json:"state_root"`
+				BodyRoot          types.Root     `json:"body_root"`
+				Height            uint64         `json:"height,string"`
+				JustifiedPosition types.Position `json:"justified_slot"`
+				SetsRoot          types.Root     `json:"sets_root"`
+				RecentRootsRoot   types.Root     `json:"recent_roots_root"`
 			} `json:"message"`
 			Signature ssz.JSON[types.BLSSignature] `json:"signature"`
 		} `json:"header"`

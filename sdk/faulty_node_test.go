@@ -71,7 +71,7 @@ func TestFeedIsProvedAndFailsOver(t *testing.T) {
 			}
 			var record types.FinalizedRecord
 			requireNoError(t, ssz.Unmarshal(body, &record))
-			record.SourceHeader.Slot = 999_999
+			record.SourceHeader.Position = types.NewPlainPosition(999_999)
 			record.Proof.Data.Source.Root = record.SourceHeader.Root()
 			return ssz.MarshalUnchecked(&record)
 		},

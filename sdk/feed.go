@@ -119,7 +119,7 @@ func (p *FeedPage) checkOrder(start Cursor) error {
 
 // NewFeedItem describes the transfer at index in the finalized block that has header.
 func NewFeedItem(transfer types.Transfer, header types.BlockHeader, index uint64, result uint8) FeedItem {
-	return newFeedItem(transfer, header.Slot, header.Root(), index, result)
+	return newFeedItem(transfer, header.Position.Unreviewed(), header.Root(), index, result)
 }
 
 func newFeedItem(transfer types.Transfer, blockSlot uint64, blockRoot types.Root, index uint64, result uint8) FeedItem {

@@ -22,7 +22,7 @@ func (v *Verifier) GetFeedPage(ctx context.Context, client *Client, member uint6
 	if err != nil {
 		return FeedPage{}, err
 	}
-	page := FeedPage{NextCursor: cursor, FinalizedSlot: finalized.Slot}
+	page := FeedPage{NextCursor: cursor, FinalizedSlot: finalized.Position.Unreviewed()}
 	for block, err := range v.ReadBlocks(ctx, client, ids) {
 		if err != nil {
 			return FeedPage{}, err
@@ -36,7 +36,7 @@ func (v *Verifier) GetFeedPage(ctx context.Context, client *Client, member uint6
 			return page, nil
 		}
 	}
-	page.IsComplete = max(page.NextCursor.Slot, 1) > finalized.Slot
+	page.IsComplete = max(page.NextCursor.Slot, 1) > finalized.Position.Unreviewed()
 	return page, nil
 }
 

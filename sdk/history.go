@@ -29,17 +29,17 @@ func (c *Client) ReadHeaders(ctx context.Context, fromSlot, toSlot uint64) iter.
 			}
 			for _, signed := range headers {
 				header := signed.Header
-				if header.Slot > toSlot {
+				if header.Position.Unreviewed() > toSlot {
 					return
 				}
-				if header.Slot < fromSlot || parentRoot != (types.Root{}) && header.ParentRoot != parentRoot {
-					yield(header, fmt.Errorf("%s: header has slot=%d and parent_root=%s, expected at least %d and %s", c.baseURL, header.Slot, header.ParentRoot, fromSlot, parentRoot))
+				if header.Position.Unreviewed() < fromSlot || parentRoot != (types.Root{}) && header.ParentRoot != parentRoot {
+					yield(header, fmt.Errorf("%s: header has slot=%d and parent_root=%s, expected at least %d and %s", c.baseURL, header.Position.Unreviewed(), header.ParentRoot, fromSlot, parentRoot))
 					return
 				}
 				if !yield(header, nil) {
 					return
 				}
-				fromSlot, parentRoot = header.Slot+1, header.Root()
+				fromSlot, parentRoot = header.Position.Unreviewed()+1, header.Root()
 			}
 		}
 	}

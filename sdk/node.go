@@ -144,13 +144,13 @@ func (c *Client) GetPosition(ctx context.Context) (position Position, err error)
 		return Position{}, err
 	}
 	if finalized, err := c.GetHeader(ctx, Finalized); err == nil {
-		position.Finalized, position.FinalizedSlot = finalized, finalized.Header.Slot
+		position.Finalized, position.FinalizedSlot = finalized, finalized.Header.Position.Unreviewed()
 	}
 	if position.State != NodeReady {
 		return position, nil
 	}
 	if head, err := c.GetHeader(ctx, Head); err == nil {
-		position.Head, position.HeadSlot = head, head.Header.Slot
+		position.Head, position.HeadSlot = head, head.Header.Position.Unreviewed()
 	}
 	return position, nil
 }

@@ -80,7 +80,7 @@ func (v *Verifier) extendOwnerTable(ctx context.Context, client *Client, table *
 	if err != nil {
 		return err
 	}
-	return v.visitFinalizedBlocks(ctx, client, finalized, table.slot+1, finalized.Slot, table.applyBlock)
+	return v.visitFinalizedBlocks(ctx, client, finalized, table.slot+1, finalized.Position.Unreviewed(), table.applyBlock)
 }
 
 func (t *ownerTable) applyBlock(block Block) error {

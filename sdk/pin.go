@@ -79,14 +79,14 @@ func (v *Verifier) AddPin(pin Pin) error {
 // checkRetirement applies PROOF-8, with the pin and the verified handoffs as the known points. It needs the mutex.
 func (v *Verifier) checkRetirement(record *types.FinalizedRecord) error {
 	// The source's header may be older than the proof, but a forged one may claim any slot.
-	slot := max(record.Proof.GetHorizon(v.chain.Config), record.SourceHeader.Slot)
-	points := []proofs.KnownPoint{{Slot: v.pin.Slot, SetNumber: v.pin.SetNumber}}
+	slot := max(record.Proof.GetHorizon(v.chain.Config).Unreviewed(), record.SourceHeader.Position.Unreviewed())
+	points := []proofs.KnownPoint{{Position: types.UnreviewedPosition(v.pin.Slot), SetNumber: v.pin.SetNumber}}
 	for index := record.SetNumber; index < uint64(len(v.handoffs)); index++ {
 		source := &v.handoffs[index].SourceHeader
-		points = append(points, proofs.KnownPoint{Slot: source.Slot, SetNumber: index, PendingSetsRoot: source.SetsRoot})
+		points = append(points, proofs.KnownPoint{Position: source.Position, SetNumber: index, PendingSetsRoot: source.SetsRoot})
 	}
 	for _, point := range points {
-		if err := point.CheckSigners(record, slot); err != nil {
+		if err := point.CheckSigners(record, types.UnreviewedPosition(slot)); err != nil {
 			return fmt.Errorf("%w: %w", ErrRetiredSet, err)
 		}
 	}

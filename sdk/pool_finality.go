@@ -170,9 +170,9 @@ func (p *Pool) readFinality(ctx context.Context, node *poolNode) FinalitySample 
 	if err != nil {
 		return FinalitySample{hasOwnNodeTimeout: node.isOwn && errors.Is(proofContext.Err(), context.DeadlineExceeded)}
 	}
-	isRecent := record.SourceHeader.Slot > 0 && p.isNextProofDue(record.Proof)
+	isRecent := record.SourceHeader.Position.Unreviewed() > 0 && p.isNextProofDue(record.Proof)
 	return FinalitySample{
-		HighestSlot: record.SourceHeader.Slot, HasOwnNode: isBelieved && !isRecent, isStallPending: isBelieved && isRecent,
+		HighestSlot: record.SourceHeader.Position.Unreviewed(), HasOwnNode: isBelieved && !isRecent, isStallPending: isBelieved && isRecent,
 		statusTime: statusTime, evidenceTime: getEarlierTime(statusTime, voteTime), evidenceNode: node.client,
 	}
 }
@@ -202,7 +202,7 @@ func (p *Pool) readStatusTime(ctx context.Context, node *poolNode) (statusTime, 
 // isNextProofDue reports whether a node with proof may have missed its successor in a partition that it cannot have noticed yet.
 func (p *Pool) isNextProofDue(proof types.FinalityProof) bool {
 	config := p.options.Verifier.chain.Config
-	ageSlots := p.getSlotAt(time.Now()) - int64(proof.GetHorizon(config))
+	ageSlots := p.getSlotAt(time.Now()) - int64(proof.GetHorizon(config).Unreviewed())
 	if proof.GetKind() == types.BlockProof {
 		return 0 <= ageSlots && ageSlots < StallSlots
 	}

@@ -245,8 +245,8 @@ func (p *Pool) checkFinalizedSlot(ctx context.Context, result probe) error {
 	ctx, cancel := context.WithTimeout(ctx, p.getProbeTimeout())
 	defer cancel()
 	header, err := p.options.Verifier.GetFinalizedHeader(ctx, result.node.client)
-	if err == nil && header.Slot < result.status.FinalizedSlot {
-		err = fmt.Errorf("%w: it reports finalized_slot=%d, but proves slot=%d", errUnprovedStatus, result.status.FinalizedSlot, header.Slot)
+	if err == nil && header.Position.Unreviewed() < result.status.FinalizedSlot {
+		err = fmt.Errorf("%w: it reports finalized_slot=%d, but proves slot=%d", errUnprovedStatus, result.status.FinalizedSlot, header.Position.Unreviewed())
 	}
 	return err
 }

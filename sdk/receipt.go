@@ -67,8 +67,8 @@ func (v *Verifier) verifyReceiptProofs(encoded []byte) (_ FeedItem, setNumber ui
 		return FeedItem{}, 0, err
 	}
 	// Otherwise a retired set could date its record before the pin, and link it to a later block.
-	if sourceSlot := receipt.Record.SourceHeader.Slot; outcome.Header.Slot > sourceSlot {
-		return FeedItem{}, 0, fmt.Errorf("RECEIPT-2: the transfer's block has slot=%d, expected at most the finalized slot=%d", outcome.Header.Slot, sourceSlot)
+	if sourceSlot := receipt.Record.SourceHeader.Position.Unreviewed(); outcome.Header.Position.Unreviewed() > sourceSlot {
+		return FeedItem{}, 0, fmt.Errorf("RECEIPT-2: the transfer's block has slot=%d, expected at most the finalized slot=%d", outcome.Header.Position.Unreviewed(), sourceSlot)
 	}
 	return NewFeedItem(receipt.Transfer.Transfer, outcome.Header, receipt.TransferIndex, outcome.Result), receipt.Record.SetNumber, nil
 }

@@ -23,16 +23,16 @@ func (c *Client) linkToRecord(ctx context.Context, target types.BlockHeader) (*t
 	if err != nil {
 		return nil, nil, err
 	}
-	lastSlot := target.Slot + types.RecentRootCount
-	if state.Core.Slot <= lastSlot {
-		link := types.AncestorLink{Header: target, Index: target.Slot % types.RecentRootCount}
+	lastSlot := target.Position.Unreviewed() + types.RecentRootCount
+	if state.Core.Position.Unreviewed() <= lastSlot {
+		link := types.AncestorLink{Header: target, Index: target.Position.Unreviewed() % types.RecentRootCount}
 		copy(link.Branch[:], ssz.BuildBranch(state.Core.RecentRoots[:], link.Index, len(link.Branch)))
-		record, err := c.GetFinalityProof(ctx, state.Core.Slot)
+		record, err := c.GetFinalityProof(ctx, state.Core.Position.Unreviewed())
 		return record, []types.AncestorLink{link}, err
 	}
 	// The last descendant whose recent_roots have target needs the fewest earlier roots.
 	descendant := target
-	for header, err := range c.ReadHeaders(ctx, target.Slot+1, lastSlot) {
+	for header, err := range c.ReadHeaders(ctx, target.Position.Unreviewed()+1, lastSlot) {
 		if err != nil {
 			return nil, nil, err
 		}
@@ -47,7 +47,7 @@ func (c *Client) linkToRecord(ctx context.Context, target types.BlockHeader) (*t
 }
 
 func (c *Client) linkToNearestRecord(ctx context.Context, target types.BlockHeader) (*types.FinalizedRecord, []types.AncestorLink, error) {
-	record, err := c.GetFinalityProof(ctx, target.Slot)
+	record, err := c.GetFinalityProof(ctx, target.Position.Unreviewed())
 	if err != nil {
 		return nil, nil, err
 	}

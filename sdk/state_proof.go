@@ -45,7 +45,7 @@ func (v *Verifier) GetCheckpointState(ctx context.Context, client *Client) (*Che
 		return nil, err
 	}
 	manifest := &anchor.Manifest
-	return &CheckpointState{Slot: header.Slot, AccountCount: manifest.AccountCount, Core: &manifest.Core, root: header.StateRoot, manifest: manifest}, nil
+	return &CheckpointState{Slot: header.Position.Unreviewed(), AccountCount: manifest.AccountCount, Core: &manifest.Core, root: header.StateRoot, manifest: manifest}, nil
 }
 
 // VisitAccounts passes the accounts that exist from fromIndex to before endIndex to visit, in consecutive runs.

@@ -129,9 +129,9 @@ func (v *Verifier) acceptRecord(record *types.FinalizedRecord) error {
 		return err
 	}
 	source := &record.SourceHeader
-	isStricter := record.SetNumber > v.pin.SetNumber || record.SetNumber == v.pin.SetNumber && source.Slot < v.pin.Slot
+	isStricter := record.SetNumber > v.pin.SetNumber || record.SetNumber == v.pin.SetNumber && source.Position.Unreviewed() < v.pin.Slot
 	if isStricter && source.SetsRoot == record.Proof.Data.SetsRoot {
-		v.pin = Pin{record.SetNumber, source.Slot, computePinRoot(v.handoffs[:record.SetNumber])}
+		v.pin = Pin{record.SetNumber, source.Position.Unreviewed(), computePinRoot(v.handoffs[:record.SetNumber])}
 		v.provedSources = nil
 	}
 	return nil

@@ -128,7 +128,7 @@ func omitUnfinalizedRevocations(input draftInput, serials []uint64) ([]uint64, e
 		return credential.IsRevoked(target, &input.head.Core) && !credential.IsRevoked(target, &input.finalized.Core)
 	})
 	if len(remaining) == 0 {
-		return nil, fmt.Errorf("the revocation of serial=%d is not finalized, so a reorg can undo it; repeat this command once finalized_slot=%d has reached %d", serials[0], input.finalized.Core.Slot, input.head.Core.Slot)
+		return nil, fmt.Errorf("the revocation of serial=%d is not finalized, so a reorg can undo it; repeat this command once finalized_slot=%d has reached %d", serials[0], input.finalized.Core.Position.Unreviewed(), input.head.Core.Position.Unreviewed())
 	}
 	return remaining, nil
 }

@@ -96,7 +96,7 @@ func (c *keyOwnerCheck) compareKeys(ctx context.Context) error {
 	}
 	owners, err := sdk.Call(ctx, c.nodes, func(client *sdk.Client) ([]sdk.Owner, error) {
 		header, err := verifier.GetFinalizedHeader(ctx, client)
-		if err != nil || header.Slot <= c.coverage.FinalizedSlot {
+		if err != nil || header.Position.Unreviewed() <= c.coverage.FinalizedSlot {
 			return nil, err
 		}
 		owners, slot, err := verifier.ReadCurrentOwners(ctx, client)

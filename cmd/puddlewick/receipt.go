@@ -164,7 +164,7 @@ func newReceiptPinCommand() *cobra.Command {
 				return err
 			}
 			// An old proof omits every later change of the set.
-			return nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: requestTime, FinalizedSlot: header.Slot, Subject: &sdk.Subject{IsGovernance: true}})
+			return nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: requestTime, FinalizedSlot: header.Position.Unreviewed(), Subject: &sdk.Subject{IsGovernance: true}})
 		})
 		if err != nil {
 			return err

@@ -26,7 +26,7 @@ func (c *connection) selectCurrentNode(ctx context.Context, nodes *sdk.Pool, sub
 		if err != nil {
 			return 0, err
 		}
-		return endSlot, checkEndSlot(header.Slot, endSlot)
+		return endSlot, checkEndSlot(header.Position.Unreviewed(), endSlot)
 	})
 }
 

@@ -77,7 +77,7 @@ The exit status is 0 only if the states are equal.`,
 
 		report := stateDiffReport{Result: statediff.Compare(states[0], states[1], int(*limit))}
 		for index, state := range states {
-			report.States[index] = stateSummary{sources[index], state.Core.Slot, ssz.HashTreeRoot(state)}
+			report.States[index] = stateSummary{sources[index], state.Core.Position.Unreviewed(), ssz.HashTreeRoot(state)}
 		}
 		if *isJSON {
 			err = printJSON(command.OutOrStdout(), report)

@@ -41,7 +41,7 @@ func Run(ctx context.Context, network *sdk.Network, client *sdk.Client, onBlock 
 	if err != nil {
 		return summary, err
 	}
-	last, err := transition.Replay(genesis, downloadBlocks(ctx, client, target.Slot), func(snapshot consensus.Snapshot) error {
+	last, err := transition.Replay(genesis, downloadBlocks(ctx, client, target.Position.Unreviewed()), func(snapshot consensus.Snapshot) error {
 		summary.BlockCount = snapshot.Block.Header.Height
 		summary.TransferCount += uint64(len(snapshot.Block.Body.Transfers))
 		summary.OperationCount += uint64(len(snapshot.Block.Body.Operations))
@@ -54,9 +54,9 @@ func Run(ctx context.Context, network *sdk.Network, client *sdk.Client, onBlock 
 		return summary, err
 	}
 	if last.Block.Header != target {
-		return summary, fmt.Errorf("the history of %s ends with block=%s at slot=%d, expected the finalized block=%s at slot=%d", client.URL(), last.Block.Root(), last.Block.Header.Slot, target.Root(), target.Slot)
+		return summary, fmt.Errorf("the history of %s ends with block=%s at slot=%d, expected the finalized block=%s at slot=%d", client.URL(), last.Block.Root(), last.Block.Header.Position.Unreviewed(), target.Root(), target.Position.Unreviewed())
 	}
-	summary.Slot, summary.BlockRoot, summary.StateRoot, summary.TotalSupply = target.Slot, target.Root(), target.StateRoot, last.State.Core.TotalSupply
+	summary.Slot, summary.BlockRoot, summary.StateRoot, summary.TotalSupply = target.Position.Unreviewed(), target.Root(), target.StateRoot, last.State.Core.TotalSupply
 	return summary, nil
 }
 
@@ -70,7 +70,7 @@ func fetchFinalizedHeader(ctx context.Context, client *sdk.Client, chain consens
 	if err != nil {
 		return types.BlockHeader{}, err
 	}
-	if record.SourceHeader.Slot <= reported.Header.Slot && record.SourceHeader != reported.Header {
+	if record.SourceHeader.Position.Unreviewed() <= reported.Header.Position.Unreviewed() && record.SourceHeader != reported.Header {
 		return types.BlockHeader{}, fmt.Errorf("%s proves block=%s, expected its finalized block=%s or a later one", client.URL(), record.SourceHeader.Root(), reported.Root)
 	}
 	_, err = sdk.NewVerifierFromGenesis(chain, origin.State).VerifyRecord(ctx, client, record)
@@ -118,7 +118,7 @@ func checkSupply(state *types.State) error {
 		sum += state.Accounts[index].Balance
 	}
 	if sum != state.Core.TotalSupply {
-		return fmt.Errorf("the balances at slot=%d add up to %d, expected total_supply=%d", state.Core.Slot, sum, state.Core.TotalSupply)
+		return fmt.Errorf("the balances at slot=%d add up to %d, expected total_supply=%d", state.Core.Position.Unreviewed(), sum, state.Core.TotalSupply)
 	}
 	return nil
 }

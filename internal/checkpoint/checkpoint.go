@@ -73,7 +73,7 @@ func (v *Verifier) Verify(bundle *types.CheckpointBundle) (*types.State, Summary
 	}
 	header := bundle.Block.Header
 	return snapshot.State, Summary{
-		Epoch: v.config.Epoch(bundle.Anchor.Record.Proof.Data.Source.Slot), Slot: header.Slot,
+		Epoch: v.config.Epoch(bundle.Anchor.Record.Proof.Data.Source.Position.Unreviewed()), Slot: header.Position.Unreviewed(),
 		BlockRoot: header.Root(), StateRoot: header.StateRoot, AccountCount: bundle.Anchor.Manifest.AccountCount,
 	}, nil
 }

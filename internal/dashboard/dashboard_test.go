@@ -43,7 +43,7 @@ func newFixture(nodeCount int) fixture {
 	for index := range f.core.Members {
 		copy(f.core.Members[index].Name[:], fmt.Sprint("Bank ", index))
 	}
-	f.core.Slot, f.core.Justified.Slot = 100, 99
+	f.core.Position, f.core.Justified.Position = types.NewPlainPosition(100), types.NewPlainPosition(99)
 	var parent sdk.Header
 	for slot := range uint64(101) {
 		if slot != 95 {
@@ -59,14 +59,14 @@ func newFixture(nodeCount int) fixture {
 }
 
 func (f fixture) addBlock(parent sdk.Header, slot uint64, transferCount int) (header sdk.Header) {
-	header.Header = types.BlockHeader{Slot: slot, ParentRoot: parent.Root, Height: parent.Header.Height + 1}
+	header.Header = types.BlockHeader{Position: types.UnreviewedPosition(slot), ParentRoot: parent.Root, Height: parent.Header.Height + 1}
 	header.Root = header.Header.Root()
 	f.tree[header.Root] = &block{BlockHeader: header.Header, root: header.Root, transferCount: transferCount}
 	return header
 }
 
 func (f fixture) setPosition(index int, head, finalized sdk.Header) {
-	f.nodes[index].Position = sdk.Position{SyncStatus: sdk.SyncStatus{State: sdk.NodeReady, HeadSlot: head.Header.Slot, FinalizedSlot: finalized.Header.Slot}, Head: head, Finalized: finalized}
+	f.nodes[index].Position = sdk.Position{SyncStatus: sdk.SyncStatus{State: sdk.NodeReady, HeadSlot: head.Header.Position.Unreviewed(), FinalizedSlot: finalized.Header.Position.Unreviewed()}, Head: head, Finalized: finalized}
 }
 
 func (f fixture) buildView() *view {

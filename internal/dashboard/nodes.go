@@ -41,7 +41,7 @@ func (n *nodeState) hasFinalized() bool { return n.Finalized.Root != types.Root{
 // isIsolated reports whether a ready node reaches so little stake that the rest can finalize without it (NET-STATUS-5).
 // The reached stake counts only direct peers, so a recent certificate, which needs two thirds of the stake, overrides it.
 func (o *observation) isIsolated(node *nodeState) bool {
-	certificateAgeSlots := o.clockSlot - int64(max(node.Head.Header.JustifiedSlot, node.FinalizedSlot))
+	certificateAgeSlots := o.clockSlot - int64(max(node.Head.Header.JustifiedPosition.Unreviewed(), node.FinalizedSlot))
 	return node.State == sdk.NodeReady && node.TotalStake > 0 && node.ReachedStake <= node.TotalStake/3 && certificateAgeSlots > maxCertificateAgeSlots
 }
 
@@ -163,7 +163,7 @@ func (o *observation) lacksFinalizedBlock(node *nodeState) bool {
 	}
 	root, slot := node.Head.Root, node.HeadSlot
 	for known := o.tree[root]; known != nil && slot > o.finalized.FinalizedSlot; known = o.tree[known.ParentRoot] {
-		root, slot = known.root, known.Slot
+		root, slot = known.root, known.Position.Unreviewed()
 	}
 	return slot <= o.finalized.FinalizedSlot && root != o.finalized.Finalized.Root
 }

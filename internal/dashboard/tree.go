@@ -34,10 +34,10 @@ func (d *Dashboard) readChain(ctx context.Context, o *observation) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // The next poll continues an unfinished download.
 	defer cancel()
 	firstSlot, _ := o.getWindow()
-	maps.DeleteFunc(d.tree, func(_ types.Root, known *block) bool { return known.Slot+windowSlots < firstSlot })
+	maps.DeleteFunc(d.tree, func(_ types.Root, known *block) bool { return known.Position.Unreviewed()+windowSlots < firstSlot })
 	isVisited := map[types.Root]bool{}
 	visit := func(client *sdk.Client, tip sdk.Header) {
-		if tip.Root != (types.Root{}) && !isVisited[tip.Root] && tip.Header.Slot >= firstSlot {
+		if tip.Root != (types.Root{}) && !isVisited[tip.Root] && tip.Header.Position.Unreviewed() >= firstSlot {
 			isVisited[tip.Root] = true
 			d.tree.addBranch(ctx, client, tip.Root, firstSlot)
 		}
@@ -67,9 +67,9 @@ func (d *Dashboard) readRegistry(ctx context.Context, o *observation) {
 		d.core = &manifest.Core
 	}
 	head := d.tree[source.Head.Root]
-	if head != nil && head.nextProposers == nil && d.core != nil && d.core.Slot == head.Slot {
+	if head != nil && head.nextProposers == nil && d.core != nil && d.core.Position.Unreviewed() == head.Position.Unreviewed() {
 		for offset := range uint64(windowSlots) {
-			head.nextProposers = append(head.nextProposers, d.network.GetChain().GetProposer(d.core, head.Slot+1+offset))
+			head.nextProposers = append(head.nextProposers, d.network.GetChain().GetProposer(d.core, head.Position.Unreviewed()+1+offset))
 		}
 	}
 }
@@ -84,7 +84,7 @@ func (t blockTree) addBranch(ctx context.Context, client *sdk.Client, root types
 			}
 			t[root] = &block{BlockHeader: manifest.Block.Header, root: root, source: client, transferCount: int(min(manifest.TransferCount, types.MaxTransfers))}
 		}
-		if t[root].Slot <= firstSlot {
+		if t[root].Position.Unreviewed() <= firstSlot {
 			return
 		}
 		root = t[root].ParentRoot
@@ -98,21 +98,23 @@ type branch struct {
 }
 
 func (t blockTree) getBranch(tip sdk.Header) branch {
-	result := branch{blocksBySlot: map[uint64]*block{}, firstKnownSlot: tip.Header.Slot + 1}
+	result := branch{blocksBySlot: map[uint64]*block{}, firstKnownSlot: tip.Header.Position.Unreviewed() + 1}
 	for known := t[tip.Root]; known != nil; known = t[known.ParentRoot] {
-		result.blocksBySlot[known.Slot], result.firstKnownSlot = known, known.Slot
+		result.blocksBySlot[known.Position.Unreviewed()], result.firstKnownSlot = known, known.Position.Unreviewed()
 	}
 	return result
 }
 
-func (b branch) contains(known *block) bool { return b.blocksBySlot[known.Slot] == known }
+func (b branch) contains(known *block) bool {
+	return b.blocksBySlot[known.Position.Unreviewed()] == known
+}
 
 // copyForkBlocks returns the blocks that are known to be outside the best chain.
 func (o *observation) copyForkBlocks() map[types.Root]block {
 	canonical, _ := o.getBranches()
 	forkBlocks := map[types.Root]block{}
 	for root, known := range o.tree {
-		if known.Slot >= canonical.firstKnownSlot && !canonical.contains(known) {
+		if known.Position.Unreviewed() >= canonical.firstKnownSlot && !canonical.contains(known) {
 			forkBlocks[root] = *known
 		}
 	}

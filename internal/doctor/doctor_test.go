@@ -38,7 +38,7 @@ func listProblems(t *testing.T, findings ...Finding) (problems []string) {
 
 // newObservation returns a healthy node of member 0 in slot 100. Each of 12 members, named A to L, has one group.
 func newObservation() observation {
-	core := &types.StateCore{Slot: 100, Justified: types.Justified{Slot: 99}, IsExtended: true, UpgradeVersion: types.Version2, Missed: make([]uint8, 12)}
+	core := &types.StateCore{Position: types.NewPlainPosition(100), Justified: types.Justified{Position: types.NewPlainPosition(99)}, IsExtended: true, UpgradeVersion: types.Version2, Missed: make([]uint8, 12)}
 	for index := range uint64(12) {
 		core.Members = append(core.Members, types.Member{Name: [32]byte{'A' + byte(index)}, IsActive: true})
 		core.Sets.Active = append(core.Sets.Active, types.SetEntry{GroupID: index, Member: index, Stake: 1})
@@ -73,7 +73,7 @@ func TestNodeChecks(t *testing.T) {
 		{"sync:failure", "diverged", func(o *observation) { o.status.State = sdk.NodeDiverged }},
 		{"sync:failure", "upgrade required", func(o *observation) { o.status.State = sdk.NodeUpgradeRequired }},
 		{"finality:failure votes:warning", "100 slots ago", func(o *observation) { o.FinalizedSlot = 0 }},
-		{"finality:warning", `no block came from "`, func(o *observation) { o.FinalizedSlot, o.core.Slot = 97, 97 }},
+		{"finality:warning", `no block came from "`, func(o *observation) { o.FinalizedSlot, o.core.Position = 97, types.NewPlainPosition(97) }},
 		{"", "33 slots ago", func(o *observation) { o.FinalizedSlot, o.core.UpgradeSlot = 67, 320 }},
 		{"votes:warning", `83.3% of the stake votes, 16.7 points above two thirds; 2 of 12 groups are absent, of "C", "D"`, func(o *observation) { o.stopGroups(2, 3) }},
 		{"votes:warning", "only 0.0 points above", func(o *observation) { o.stopGroups(1, 2, 3, 4) }},
@@ -81,7 +81,7 @@ func TestNodeChecks(t *testing.T) {
 		{"finality:failure votes:failure", `less than two thirds; 5 of 12 groups are absent, of "B"`, func(o *observation) { o.stopGroups(1, 2, 3, 4, 5) }},
 		{"finality:failure votes:warning", `the pending set, which adds groups of "L"`, func(o *observation) {
 			o.stopGroups(1)
-			o.FinalizedSlot, o.core.Justified.Slot = 80, 80
+			o.FinalizedSlot, o.core.Justified.Position = 80, types.NewPlainPosition(80)
 			o.core.Sets.Pending = append(slices.Clone(o.core.Sets.Active), types.SetEntry{GroupID: 12, Member: 11, Stake: 6})
 		}},
 		{"protocol:warning", `version 3 is scheduled for epoch 10 (1970-01-01T00:05:20Z); 1 of 3 peers lack version 3, of "C"`, (*observation).scheduleUpgrade},

@@ -132,7 +132,7 @@ func (e fileExaminer) checkCredentials(check, credentialPath string, credentials
 	violation, isViolation := errors.AsType[*rule.Error](lastErr)
 	if isViolation && !e.isNodeReady && (violation.Code == rule.UnknownMember || violation.Code == rule.BadCredentialSignature) {
 		return newFinding(check, Warning, "That is expected until the node has synced the member's admission or key rotation. Otherwise issue a new one.",
-			"%s does not pass on the state of slot %d: %v", credentialPath, e.core.Slot, lastErr)
+			"%s does not pass on the state of slot %d: %v", credentialPath, e.core.Position.Unreviewed(), lastErr)
 	}
 	if holder.Role != types.RoleAPIToken && slices.ContainsFunc(credentials, func(signed types.SignedCredential) bool { return credential.IsRevoked(signed.Credential, e.core) }) {
 		return newFinding(check, Failure, "Replace the key (docs/operator/runbooks.md, \"A compromised key\"). A new credential would admit the revoked one again.", "%s: %v", credentialPath, lastErr)

@@ -24,8 +24,8 @@ func CallCurrentNode[T any](ctx context.Context, pool *sdk.Pool, call func(*sdk.
 		if err != nil {
 			return result, err
 		}
-		if finalized.Header.Slot < finalizedSlot {
-			return result, fmt.Errorf("%s is behind: finalized slot=%d, expected at least %d", client.URL(), finalized.Header.Slot, finalizedSlot)
+		if finalized.Header.Position.Unreviewed() < finalizedSlot {
+			return result, fmt.Errorf("%s is behind: finalized slot=%d, expected at least %d", client.URL(), finalized.Header.Position.Unreviewed(), finalizedSlot)
 		}
 		return call(client)
 	})

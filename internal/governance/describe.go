@@ -82,14 +82,14 @@ func (f formatter) formatMoney(amount uint64) string {
 
 func (f formatter) formatMember(member uint64) string {
 	if member >= uint64(len(f.state.Core.Members)) {
-		return fmt.Sprintf("member %d (unknown at slot %d)", member, f.state.Core.Slot)
+		return fmt.Sprintf("member %d (unknown at slot %d)", member, f.state.Core.Position.Unreviewed())
 	}
 	return fmt.Sprintf("member %d (%q)", member, GetMemberName(&f.state.Core, member))
 }
 
 func (f formatter) formatAccount(account uint64) string {
 	if account >= uint64(len(f.state.Accounts)) {
-		return fmt.Sprintf("account %d (owner unknown at slot %d)", account, f.state.Core.Slot)
+		return fmt.Sprintf("account %d (owner unknown at slot %d)", account, f.state.Core.Position.Unreviewed())
 	}
 	return fmt.Sprintf("account %d of %s", account, f.formatMember(f.state.Accounts[account].Member))
 }
@@ -139,7 +139,7 @@ func (f formatter) describePayload(payload types.Payload, member uint64) (effect
 
 func (f formatter) formatGroup(groupID uint64) string {
 	if groupID >= uint64(len(f.state.Core.Groups)) {
-		return fmt.Sprintf("key group %d (owner unknown at slot %d)", groupID, f.state.Core.Slot)
+		return fmt.Sprintf("key group %d (owner unknown at slot %d)", groupID, f.state.Core.Position.Unreviewed())
 	}
 	return fmt.Sprintf("key group %d of %s", groupID, f.formatMember(f.state.Core.Groups[groupID].Member))
 }

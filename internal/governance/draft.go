@@ -42,7 +42,7 @@ func (f *File) CheckAdmission(core *types.StateCore) error {
 	}
 	if member, isFound := findMemberByName(core, genesis.DecodeName(admission.Name)); isFound {
 		return fmt.Errorf("at slot %d the active member %d already has name=%q, expected a new name; `change-set --add` adds a member's groups, and `rotate-member-key` replaces its key. If it was removed since, give a later state with --node or --checkpoint-bundle",
-			core.Slot, member, GetMemberName(core, member))
+			core.Position.Unreviewed(), member, GetMemberName(core, member))
 	}
 	return nil
 }
@@ -51,7 +51,7 @@ func (f *File) CheckAdmission(core *types.StateCore) error {
 // It also refuses an account or member that is not finalized, because a reorg can give its index to another,
 // and applies CheckAdmission.
 func (f *File) CheckDraft(chain consensus.Chain, head *types.State, finalized *types.StateManifest) error {
-	if err := transition.CheckDraftedOperation(chain, head, head.Core.Slot+1, f.Operation); err != nil {
+	if err := transition.CheckDraftedOperation(chain, head, head.Core.Position.Unreviewed()+1, f.Operation); err != nil {
 		return fmt.Errorf("no block could include this operation: %w", err)
 	}
 	payload, err := consensus.DecodePayload(f.Operation)

@@ -38,7 +38,7 @@ type MemberSummary struct {
 // SummarizeRegistry lists the members of core.
 func SummarizeRegistry(config types.Config, core *types.StateCore, accountCount uint64) Registry {
 	registry := Registry{
-		Slot: core.Slot, Nonce: core.GovernanceNonce, RequiredApprovals: GetRequiredApprovals(core, types.KindIssue),
+		Slot: core.Position.Unreviewed(), Nonce: core.GovernanceNonce, RequiredApprovals: GetRequiredApprovals(core, types.KindIssue),
 		SetNumber: core.Sets.SetNumber, IsChangePending: len(core.Sets.Pending) > 0, TotalSupply: core.TotalSupply, AccountCount: accountCount,
 		BlockLimit: core.GetBlockLimit(config),
 	}

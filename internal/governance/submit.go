@@ -76,7 +76,7 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 	if err := sender.submitUnlessIncluded(ctx); err != nil {
 		return Result{}, err
 	}
-	search := chainSearch{operation: file.Operation, afterSlot: finalized.Core.Slot, examined: map[types.Root]searchOutcome{}}
+	search := chainSearch{operation: file.Operation, afterSlot: finalized.Core.Position.Unreviewed(), examined: map[types.Root]searchOutcome{}}
 	resubmitInterval := resubmitSlots * time.Duration(config.SlotDurationMs) * time.Millisecond
 	findOutcome := func(client *sdk.Client) (searchOutcome, error) { return search.findOutcome(ctx, client, tip) }
 	for lastSubmission := time.Now(); ; {
@@ -163,7 +163,7 @@ func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip 
 		return searchOutcome{}, err
 	}
 	var outcome searchOutcome
-	for root := tipHeader.Root; tipHeader.Header.Slot > s.afterSlot && !outcome.isDecided; {
+	for root := tipHeader.Root; tipHeader.Header.Position.Unreviewed() > s.afterSlot && !outcome.isDecided; {
 		if cached, isCached := s.examined[root]; isCached {
 			outcome = cached
 			break
@@ -172,13 +172,13 @@ func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip 
 		if err != nil {
 			return searchOutcome{}, err
 		}
-		if block.Header.Slot <= s.afterSlot {
+		if block.Header.Position.Unreviewed() <= s.afterSlot {
 			break
 		}
 		outcome, root = s.examineBlock(block), block.Header.ParentRoot
 	}
 	s.examined[tipHeader.Root] = outcome
-	if !outcome.isDecided && tipHeader.Header.Slot >= s.operation.ExpirySlot {
+	if !outcome.isDecided && tipHeader.Header.Position.Unreviewed() >= s.operation.ExpirySlot {
 		return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-4: the %s chain reached expiry_slot=%d without the operation", tip, s.operation.ExpirySlot)}, nil
 	}
 	return outcome, nil
@@ -192,13 +192,13 @@ func (s *chainSearch) examineBlock(block *types.SignedBlock) searchOutcome {
 		}
 		root := ssz.HashTreeRoot(included)
 		if included.Kind != s.operation.Kind || !bytes.Equal(included.Payload, s.operation.Payload) {
-			return searchOutcome{isDecided: true, hasOtherPayload: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d; create this one again", root, included.Nonce, block.Header.Slot)}
+			return searchOutcome{isDecided: true, hasOtherPayload: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d; create this one again", root, included.Nonce, block.Header.Position.Unreviewed())}
 		}
 		// A repeated revocation succeeds with the earlier draft, so that its command continues with the next serial.
 		if root != ssz.HashTreeRoot(s.operation) && included.Kind != types.KindRevokeCredential {
-			return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d and differs only in expiry_slot=%d, so this payload has taken effect; a new draft would apply it twice", root, included.Nonce, block.Header.Slot, included.ExpirySlot)}
+			return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d and differs only in expiry_slot=%d, so this payload has taken effect; a new draft would apply it twice", root, included.Nonce, block.Header.Position.Unreviewed(), included.ExpirySlot)}
 		}
-		return searchOutcome{isDecided: true, result: Result{Root: root, BlockSlot: block.Header.Slot, BlockRoot: block.Root()}}
+		return searchOutcome{isDecided: true, result: Result{Root: root, BlockSlot: block.Header.Position.Unreviewed(), BlockRoot: block.Root()}}
 	}
 	return searchOutcome{}
 }

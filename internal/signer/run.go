@@ -203,7 +203,7 @@ func (p *process) executeAction(ctx context.Context, action core.Action) error {
 		return p.logSignature(action)
 	case core.Stop:
 		return fmt.Errorf("%w: nodes report a vote by group %d for slot %d that this process did not sign",
-			ErrDuplicate, action.Vote.GroupID, action.Vote.Vote.Data.Slot)
+			ErrDuplicate, action.Vote.GroupID, action.Vote.Vote.Data.Position.Unreviewed())
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func LoadPair(ctx context.Context, sources [2]string, stateID sdk.ID, options sd
 		switch other := states[1-index]; {
 		case stateID != "":
 		case other != nil:
-			stateID = sdk.AtSlot(other.Core.Slot)
+			stateID = sdk.AtSlot(other.Core.Position.Unreviewed())
 		default:
 			return loadFinalizedPair(ctx, clients)
 		}
@@ -101,17 +101,17 @@ func checkFinalizedBlocks(ctx context.Context, clients [2]*sdk.Client) (err erro
 		}
 	}
 	earlier, laterClient := finalized[0], clients[1]
-	if finalized[1].Header.Slot < earlier.Header.Slot {
+	if finalized[1].Header.Position.Unreviewed() < earlier.Header.Position.Unreviewed() {
 		earlier, laterClient = finalized[1], clients[0]
 	}
-	headers, err := laterClient.GetHeaders(ctx, earlier.Header.Slot, 1)
+	headers, err := laterClient.GetHeaders(ctx, earlier.Header.Position.Unreviewed(), 1)
 	switch {
 	case err != nil:
 		return err
 	case len(headers) == 0:
-		return fmt.Errorf("%s has no header from slot=%d on, expected its finalized block", laterClient.URL(), earlier.Header.Slot)
+		return fmt.Errorf("%s has no header from slot=%d on, expected its finalized block", laterClient.URL(), earlier.Header.Position.Unreviewed())
 	case ssz.HashTreeRoot(headers[0].Header) != earlier.Root:
-		return fmt.Errorf("%w: block_root=%s of slot=%d is not on the chain of %s", ErrFinalityConflict, earlier.Root, earlier.Header.Slot, laterClient.URL())
+		return fmt.Errorf("%w: block_root=%s of slot=%d is not on the chain of %s", ErrFinalityConflict, earlier.Root, earlier.Header.Position.Unreviewed(), laterClient.URL())
 	}
 	return nil
 }

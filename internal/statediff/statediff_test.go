@@ -70,11 +70,11 @@ func startNode(t *testing.T, finalizedEpoch uint64, headers ...types.BlockHeader
 	mux := http.NewServeMux()
 	mux.HandleFunc("/eth/v1/beacon/headers/finalized", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		fmt.Fprintf(w, `{"finalized":true,"data":{"root":"%s","header":{"message":{"slot":"%d"}}}}`, ssz.HashTreeRoot(finalized), finalized.Slot)
+		fmt.Fprintf(w, `{"finalized":true,"data":{"root":"%s","header":{"message":{"slot":"%d"}}}}`, ssz.HashTreeRoot(finalized), finalized.Position.Unreviewed())
 	})
 	mux.HandleFunc("/puddlewick/v1/headers", func(w http.ResponseWriter, r *http.Request) {
 		fromSlot, _ := strconv.ParseUint(r.FormValue("from_slot"), 10, 64)
-		index := slices.IndexFunc(headers, func(header types.BlockHeader) bool { return header.Slot >= fromSlot })
+		index := slices.IndexFunc(headers, func(header types.BlockHeader) bool { return header.Position.Unreviewed() >= fromSlot })
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Puddlewick-Finalized", "true")
 		_, _ = w.Write(ssz.MarshalUnchecked(types.Headers{Headers: []types.SignedBlockHeader{{Header: headers[index]}}}))
@@ -90,11 +90,11 @@ func startNode(t *testing.T, finalizedEpoch uint64, headers ...types.BlockHeader
 	mux.HandleFunc("/puddlewick/v1/states/{slot}", func(w http.ResponseWriter, r *http.Request) {
 		slot, err := strconv.ParseUint(r.PathValue("slot"), 10, 64)
 		if err != nil {
-			slot = finalized.Slot
+			slot = finalized.Position.Unreviewed()
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Puddlewick-Finalized", "true")
-		_, _ = w.Write(ssz.MarshalUnchecked(types.State{Core: types.StateCore{Slot: slot, Height: finalizedEpoch}}))
+		_, _ = w.Write(ssz.MarshalUnchecked(types.State{Core: types.StateCore{Position: types.UnreviewedPosition(slot), Height: finalizedEpoch}}))
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -103,7 +103,7 @@ func startNode(t *testing.T, finalizedEpoch uint64, headers ...types.BlockHeader
 
 func TestLoadPairSelectsComparableStates(t *testing.T) {
 	directory := t.TempDir()
-	file := writeFile(t, filepath.Join(directory, postStateFileName), types.State{Core: types.StateCore{Slot: 21}})
+	file := writeFile(t, filepath.Join(directory, postStateFileName), types.State{Core: types.StateCore{Position: types.NewPlainPosition(21)}})
 	ahead, behind := startNode(t, 3), startNode(t, 2)
 	for _, c := range []struct {
 		sources  [2]string
@@ -119,7 +119,7 @@ func TestLoadPairSelectsComparableStates(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if actual := fmt.Sprintf("%d/%d %d/%d", states[0].Core.Slot, states[0].Core.Height, states[1].Core.Slot, states[1].Core.Height); actual != c.expected {
+		if actual := fmt.Sprintf("%d/%d %d/%d", states[0].Core.Position.Unreviewed(), states[0].Core.Height, states[1].Core.Position.Unreviewed(), states[1].Core.Height); actual != c.expected {
 			t.Errorf("sources=%v: slot/height=%s, expected %s", c.sources, actual, c.expected)
 		}
 	}
@@ -130,18 +130,18 @@ func TestLoadPairSelectsComparableStates(t *testing.T) {
 }
 
 func TestLoadPairDetectsAConflictAfterTheCommonCheckpoint(t *testing.T) {
-	reference := startNode(t, 2, types.BlockHeader{Slot: 17}, types.BlockHeader{Slot: 19})
+	reference := startNode(t, 2, types.BlockHeader{Position: types.NewPlainPosition(17)}, types.BlockHeader{Position: types.NewPlainPosition(19)})
 	for finalized, hasConflict := range map[types.BlockHeader]bool{
-		{Slot: 17}: false, {Slot: 19}: false,
-		{Slot: 17, Proposer: 1}: true, {Slot: 18}: true, {Slot: 19, Proposer: 1}: true, {Slot: 20}: true,
+		{Position: types.NewPlainPosition(17)}: false, {Position: types.NewPlainPosition(19)}: false,
+		{Position: types.NewPlainPosition(17), Proposer: 1}: true, {Position: types.NewPlainPosition(18)}: true, {Position: types.NewPlainPosition(19), Proposer: 1}: true, {Position: types.NewPlainPosition(20)}: true,
 	} {
 		states, err := LoadPair(t.Context(), [2]string{reference, startNode(t, 2, finalized)}, "", sdk.Options{})
 		expectedError, expectedSlot := "<nil>", uint64(16)
 		if hasConflict {
-			expectedError, expectedSlot = "finalized blocks conflict", finalized.Slot
+			expectedError, expectedSlot = "finalized blocks conflict", finalized.Position.Unreviewed()
 		}
-		if !strings.Contains(fmt.Sprint(err), expectedError) || states[1].Core.Slot != expectedSlot {
-			t.Errorf("slot=%d proposer=%d: error=%v, expected %s and the state of slot %d", finalized.Slot, finalized.Proposer, err, expectedError, expectedSlot)
+		if !strings.Contains(fmt.Sprint(err), expectedError) || states[1].Core.Position.Unreviewed() != expectedSlot {
+			t.Errorf("slot=%d proposer=%d: error=%v, expected %s and the state of slot %d", finalized.Position.Unreviewed(), finalized.Proposer, err, expectedError, expectedSlot)
 		}
 	}
 }

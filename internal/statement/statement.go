@@ -58,11 +58,11 @@ func Build(ctx context.Context, config types.Config, verifier *sdk.Verifier, cli
 		return paymentfile.Statement{}, err
 	}
 	if request.IsOpenEnded {
-		request.ToSlot = finalized.Slot
+		request.ToSlot = finalized.Position.Unreviewed()
 	}
-	if request.FromSlot > request.ToSlot || request.ToSlot > finalized.Slot {
+	if request.FromSlot > request.ToSlot || request.ToSlot > finalized.Position.Unreviewed() {
 		return paymentfile.Statement{}, fmt.Errorf("period is slots %d to %d, expected an ascending range that ends by %s, the finalized slot=%d",
-			request.FromSlot, request.ToSlot, GetSlotTime(config, finalized.Slot).Format(time.RFC3339), finalized.Slot)
+			request.FromSlot, request.ToSlot, GetSlotTime(config, finalized.Position.Unreviewed()).Format(time.RFC3339), finalized.Position.Unreviewed())
 	}
 	balance, changes, err := readPeriod(ctx, verifier, client, request, account)
 	if err != nil {

@@ -25,14 +25,14 @@ type Snapshot struct {
 
 // GetVoteData returns what a block vote for this block signs (STF-VOTE-1).
 func (s Snapshot) GetVoteData() types.VoteData {
-	return types.VoteData{Slot: s.Block.Header.Slot, BlockRoot: s.Block.Root(), Source: s.State.Core.Justified, SetsRoot: ssz.HashTreeRoot(&s.State.Core.Sets)}
+	return types.VoteData{Position: s.Block.Header.Position, BlockRoot: s.Block.Root(), Source: s.State.Core.Justified, SetsRoot: ssz.HashTreeRoot(&s.State.Core.Sets)}
 }
 
 // SummarizeState returns header with the five fields that commit to state replaced. stateRoot is the root of state.
 func SummarizeState(header types.BlockHeader, state *types.State, stateRoot types.Root) types.BlockHeader {
 	header.StateRoot = stateRoot
 	header.Height = state.Core.Height
-	header.JustifiedSlot = state.Core.Justified.Slot
+	header.JustifiedPosition = state.Core.Justified.Position
 	header.SetsRoot = ssz.HashTreeRoot(&state.Core.Sets)
 	header.RecentRootsRoot = ssz.HashTreeRoot(&state.Core.RecentRoots)
 	return header

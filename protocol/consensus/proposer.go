@@ -39,7 +39,7 @@ func selectGroup(active []types.SetEntry, seed [32]byte) uint64 {
 // GetProposer returns the proposer of slot, given the parent's post-state (SET-3).
 // In a stall `missed` is out of date, so no group is skipped then.
 func (c Chain) GetProposer(parent *types.StateCore, slot uint64) uint64 {
-	skipsAbsentGroups := parent.GetVersion(slot) >= types.Version2 && slot <= parent.Justified.Slot+types.MaxCertificateAge
+	skipsAbsentGroups := parent.GetVersion(slot) >= types.Version2 && slot <= parent.Justified.Position.Unreviewed()+types.MaxCertificateAge
 	var skipped []uint64
 	for groupID := range c.drawGroups(parent.Sets.Active, slot) {
 		if !skipsAbsentGroups || parent.Missed[groupID] < types.MaxMissed {

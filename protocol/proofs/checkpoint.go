@@ -40,7 +40,7 @@ func SplitState(state *types.State) (manifest types.StateManifest, chunks [][]by
 func BuildCheckpoint(config types.Config, handoffs types.Handoffs, record types.FinalizedRecord, getSnapshot func(types.Root) (consensus.Snapshot, error)) (*types.CheckpointBundle, error) {
 	bundle := &types.CheckpointBundle{Version: FormatVersion, Handoffs: handoffs, Anchor: types.CheckpointAnchor{Record: record}}
 	anchor, err := getSnapshot(record.SourceHeader.Root())
-	for err == nil && anchor.Block.Header.Slot > getEpochStart(config, &record) {
+	for err == nil && anchor.Block.Header.Position.Unreviewed() > getEpochStart(config, &record) {
 		anchor, err = getSnapshot(anchor.Block.Header.ParentRoot)
 		if err == nil {
 			bundle.Anchor.Headers = append(bundle.Anchor.Headers, anchor.Block.Header)
@@ -55,7 +55,7 @@ func BuildCheckpoint(config types.Config, handoffs types.Handoffs, record types.
 }
 
 func getEpochStart(config types.Config, record *types.FinalizedRecord) uint64 {
-	return config.Epoch(record.Proof.Data.Source.Slot) * config.SlotsPerEpoch
+	return config.Epoch(record.Proof.Data.Source.Position.Unreviewed()) * config.SlotsPerEpoch
 }
 
 // VerifyCheckpoint verifies a complete bundle and returns the anchor block with its state.
@@ -84,13 +84,13 @@ func (v *Verifier) VerifyCheckpoint(bundle *types.CheckpointBundle) (consensus.S
 func CheckAnchor(config types.Config, anchor *types.CheckpointAnchor) (types.BlockHeader, error) {
 	epochStart, header := getEpochStart(config, &anchor.Record), anchor.Record.SourceHeader
 	for index, parent := range anchor.Headers {
-		if header.Slot <= epochStart || parent.Root() != header.ParentRoot {
+		if header.Position.Unreviewed() <= epochStart || parent.Root() != header.ParentRoot {
 			return header, rule.Errorf("CHECKPOINT-1", rule.WrongAnchorHeaders, "headers[%d] has root=%s, expected the parent of a block after slot=%d", index, parent.Root(), epochStart)
 		}
 		header = parent
 	}
-	if header.Slot > epochStart {
-		return header, rule.Errorf("CHECKPOINT-1", rule.WrongAnchorHeaders, "the last header has slot=%d, expected at most %d", header.Slot, epochStart)
+	if header.Position.Unreviewed() > epochStart {
+		return header, rule.Errorf("CHECKPOINT-1", rule.WrongAnchorHeaders, "the last header has slot=%d, expected at most %d", header.Position.Unreviewed(), epochStart)
 	}
 
 	manifest := &anchor.Manifest

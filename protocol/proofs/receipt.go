@@ -119,16 +119,16 @@ func buildTransferBranch(manifest *types.BlockManifest, part *types.BlockPart, p
 // BuildLinks returns the fewest links that lead from the header current to its ancestor target.
 func BuildLinks(current, target types.BlockHeader, getHeader HeaderLookup) (links []types.AncestorLink, err error) {
 	for current != target {
-		if current.Slot <= target.Slot {
-			return nil, fmt.Errorf("block=%s at slot=%d is not an ancestor of the record's source", target.Root(), target.Slot)
+		if current.Position.Unreviewed() <= target.Position.Unreviewed() {
+			return nil, fmt.Errorf("block=%s at slot=%d is not an ancestor of the record's source", target.Root(), target.Position.Unreviewed())
 		}
 		// Rebuild the recent_roots of current from its ancestors, and link to the oldest of them that is not before target.
 		var link types.AncestorLink
 		recentRoots := make([]types.Root, types.RecentRootCount)
 		ancestor, ancestorRoot := current, types.Root{}
-		for age := uint64(1); age <= min(current.Slot, types.RecentRootCount); age++ {
-			slot := current.Slot - age
-			if ancestor.Slot > slot {
+		for age := uint64(1); age <= min(current.Position.Unreviewed(), types.RecentRootCount); age++ {
+			slot := current.Position.Unreviewed() - age
+			if ancestor.Position.Unreviewed() > slot {
 				ancestorRoot = ancestor.ParentRoot
 				ancestor, err = getHeader(ancestorRoot)
 				if err != nil {
@@ -139,7 +139,7 @@ func BuildLinks(current, target types.BlockHeader, getHeader HeaderLookup) (link
 				}
 			}
 			recentRoots[slot%types.RecentRootCount] = ancestorRoot
-			if slot >= target.Slot {
+			if slot >= target.Position.Unreviewed() {
 				link.Header, link.Index = ancestor, slot%types.RecentRootCount
 			}
 		}

@@ -35,7 +35,7 @@ func decodeValue(data []byte, t *Type, value reflect.Value) error {
 	case KindUint:
 		var padded [8]byte
 		copy(padded[:], data)
-		value.SetUint(binary.LittleEndian.Uint64(padded[:]))
+		UnwrapUint(value).SetUint(binary.LittleEndian.Uint64(padded[:]))
 		return nil
 	case KindBitvector, KindBitlist:
 		return decodeBits(data, t, value)

@@ -55,7 +55,7 @@ func appendValue(output []byte, t *Type, value reflect.Value) []byte {
 		return append(output, 0)
 	case t.Kind == KindUint:
 		var encoded [8]byte
-		binary.LittleEndian.PutUint64(encoded[:], value.Uint())
+		binary.LittleEndian.PutUint64(encoded[:], UnwrapUint(value).Uint())
 		return append(output, encoded[:t.Size]...)
 	case t.Kind == KindBitvector || t.Kind == KindBitlist:
 		return appendBits(output, value, t.Kind == KindBitlist)

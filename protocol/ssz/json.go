@@ -34,7 +34,7 @@ func (t *Type) AppendJSON(output []byte, value reflect.Value) []byte {
 	case t.Kind == KindBoolean:
 		return strconv.AppendBool(output, value.Bool())
 	case t.Kind == KindUint:
-		return append(strconv.AppendUint(append(output, '"'), value.Uint(), 10), '"')
+		return append(strconv.AppendUint(append(output, '"'), UnwrapUint(value).Uint(), 10), '"')
 	case t.isHex():
 		return append(append(append(output, '"'), FormatHex(appendValue(nil, t, value))...), '"')
 	}
@@ -87,7 +87,7 @@ func decodeJSON(document any, t *Type, value reflect.Value) error {
 			if err != nil || strconv.FormatUint(number, 10) != node {
 				return fmt.Errorf("value=%.40q, expected a decimal uint%d without leading zeros", node, 8*t.Size)
 			}
-			value.SetUint(number)
+			UnwrapUint(value).SetUint(number)
 			return nil
 		}
 		if t.isHex() {

@@ -2,6 +2,7 @@
 // branches and the canonical JSON mapping. Go types map to SSZ types as follows:
 //
 //	bool, uint8 ... uint64   boolean, uintN
+//	struct{ hidden uint64 }  uint64; the one unexported field keeps arithmetic from compiling
 //	[N]T                     Vector[T, N]
 //	[]T                      List[T, limit]
 //	[N]Bit, []Bit            Bitvector[N], Bitlist[limit]
@@ -101,6 +102,14 @@ func (t *Type) ResetToShape(value reflect.Value, isExtended bool) {
 	value.Field(t.BaseFieldCount).SetBool(isExtended)
 }
 
+// UnwrapUint returns the settable integer of an addressable value whose Kind is KindUint.
+func UnwrapUint(value reflect.Value) reflect.Value {
+	if value.Kind() == reflect.Struct {
+		return reflect.NewAt(reflect.TypeFor[uint64](), value.Addr().UnsafePointer()).Elem()
+	}
+	return value
+}
+
 func getCodec(value reflect.Value) Codec { return value.Addr().Interface().(Codec) }
 
 // IsBytes reports whether t is a vector or list of uint8.
@@ -197,6 +206,9 @@ func describeType(goType reflect.Type, limits string) *Type {
 		}
 		return &Type{Kind: KindList, Capacity: limit, Element: describeType(goType.Elem(), innerLimits)}
 	case reflect.Struct:
+		if goType.NumField() == 1 && !goType.Field(0).IsExported() && goType.Field(0).Type.Kind() == reflect.Uint64 {
+			return &Type{Kind: KindUint, Size: 8}
+		}
 		if goType.NumField() > 0 {
 			return describeContainer(goType)
 		}

@@ -8,15 +8,15 @@ import (
 
 // BlockHeader identifies a block. Its last four fields repeat values of the post-state.
 type BlockHeader struct {
-	Slot            uint64 `json:"slot"`
-	Proposer        uint64 `json:"proposer"`
-	ParentRoot      Root   `json:"parent_root"`
-	StateRoot       Root   `json:"state_root"`
-	BodyRoot        Root   `json:"body_root"`
-	Height          uint64 `json:"height"`
-	JustifiedSlot   uint64 `json:"justified_slot"`
-	SetsRoot        Root   `json:"sets_root"`
-	RecentRootsRoot Root   `json:"recent_roots_root"`
+	Position          Position `json:"slot"`
+	Proposer          uint64   `json:"proposer"`
+	ParentRoot        Root     `json:"parent_root"`
+	StateRoot         Root     `json:"state_root"`
+	BodyRoot          Root     `json:"body_root"`
+	Height            uint64   `json:"height"`
+	JustifiedPosition Position `json:"justified_slot"`
+	SetsRoot          Root     `json:"sets_root"`
+	RecentRootsRoot   Root     `json:"recent_roots_root"`
 }
 
 // SignedBlockHeader is a header with its proposer's signature.
@@ -25,13 +25,13 @@ type SignedBlockHeader struct {
 	Signature BLSSignature `json:"signature"`
 }
 
-// BlockEvidence is two different headers that one group signed for one slot.
+// BlockEvidence is two different headers that one group signed for one position.
 type BlockEvidence struct {
 	First  SignedBlockHeader `json:"first"`
 	Second SignedBlockHeader `json:"second"`
 }
 
-// VoteEvidence is two different votes that one group signed for one slot.
+// VoteEvidence is two different votes that one group signed for one position.
 type VoteEvidence struct {
 	First  SignedVote `json:"first"`
 	Second SignedVote `json:"second"`
@@ -66,15 +66,19 @@ func (b *SignedBlock) SignedHeader() SignedBlockHeader {
 }
 
 // Rank orders blocks for the choice of the head (FC-HEAD-1).
-type Rank struct{ JustifiedSlot, Height, Slot uint64 }
+type Rank struct {
+	JustifiedPosition Position
+	Height            uint64
+	Position          Position
+}
 
 // Compare returns -1, 0 or 1 if r is below, equal to or above other.
 func (r Rank) Compare(other Rank) int {
-	return cmp.Or(cmp.Compare(r.JustifiedSlot, other.JustifiedSlot), cmp.Compare(r.Height, other.Height), cmp.Compare(r.Slot, other.Slot))
+	return cmp.Or(r.JustifiedPosition.Compare(other.JustifiedPosition), cmp.Compare(r.Height, other.Height), r.Position.Compare(other.Position))
 }
 
 // Rank returns the rank of the block.
-func (h BlockHeader) Rank() Rank { return Rank{h.JustifiedSlot, h.Height, h.Slot} }
+func (h BlockHeader) Rank() Rank { return Rank{h.JustifiedPosition, h.Height, h.Position} }
 
 // Outranks reports whether h ranks strictly above other.
 func (h BlockHeader) Outranks(other BlockHeader) bool { return h.Rank().Compare(other.Rank()) > 0 }

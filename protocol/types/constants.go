@@ -38,6 +38,7 @@ const (
 const (
 	Version1      = 1
 	Version2      = 2
+	Version3      = 3
 	LatestVersion = Version2
 )
 

@@ -37,7 +37,7 @@ type Hello struct {
 type Status struct {
 	ClockMs          uint64      `json:"clock_ms"`
 	Head             BlockHeader `json:"head"`
-	FinalizedHorizon uint64      `json:"finalized_horizon"`
+	FinalizedHorizon Position    `json:"finalized_horizon"`
 	EarliestSlot     uint64      `json:"earliest_slot"`
 	IsReady          bool        `json:"is_ready"`
 }
@@ -90,9 +90,9 @@ type HandoffsRequest struct {
 	FirstSetNumber uint64 `json:"first_set_number"`
 }
 
-// RecordAtRequest asks for the first stored record whose source block is at or after a slot.
+// RecordAtRequest asks for the first stored record whose source block is at or after a position.
 type RecordAtRequest struct {
-	Slot uint64 `json:"slot"`
+	Position Position `json:"slot"`
 }
 
 // ChunksRequest asks for chunks of a checkpoint state.

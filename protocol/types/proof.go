@@ -24,12 +24,12 @@ func (p FinalityProof) GetKind() ProofKind {
 	return EpochProof
 }
 
-// GetHorizon returns the slot up to which the proof fixes the chain, empty slots included. Proofs are ordered by it.
-func (p FinalityProof) GetHorizon(config Config) uint64 {
+// GetHorizon returns the position up to which the proof fixes the chain, empty slots included. Proofs are ordered by it.
+func (p FinalityProof) GetHorizon(config Config) Position {
 	if p.GetKind() == BlockProof {
-		return p.Data.Source.Slot
+		return p.Data.Source.Position
 	}
-	return config.Boundary(p.Data.Source.Slot)
+	return p.Data.Source.Position.GetBoundary(config)
 }
 
 // GetFinalityProof returns the commit votes of c. They are a proof only if consensus.ContainsFinalityProof holds.

@@ -69,8 +69,8 @@ type SubmittedVote struct {
 
 // Certified tells a signer that the node has this block's certificate on stable storage (SERVE-9).
 type Certified struct {
-	Slot      uint64 `json:"slot"`
-	BlockRoot Root   `json:"block_root"`
+	Position  Position `json:"slot"`
+	BlockRoot Root     `json:"block_root"`
 }
 
 // NodeClock is a node's own clock, with the stake of the members whose clocks agree with it (SERVE-1).

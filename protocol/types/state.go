@@ -63,21 +63,21 @@ type Sets struct {
 	Pending   []SetEntry `json:"pending" limit:"32768"`
 }
 
-// Justified is the slot of the latest certificate and the checkpoint block for that slot.
+// Justified is the position of the latest certificate and the checkpoint block for that position.
 type Justified struct {
-	Slot uint64 `json:"slot"`
-	Root Root   `json:"root"`
+	Position Position `json:"slot"`
+	Root     Root     `json:"root"`
 }
 
 // StateCore is the state without its two long lists.
 type StateCore struct {
 	ConfigRoot      Root                  `json:"config_root"`
-	Slot            uint64                `json:"slot"`
+	Position        Position              `json:"slot"`
 	Height          uint64                `json:"height"`
 	Justified       Justified             `json:"justified"`
 	RecentRoots     [RecentRootCount]Root `json:"recent_roots"`
 	Sets            Sets                  `json:"sets"`
-	PendingSlot     uint64                `json:"pending_slot"`
+	PendingPosition Position              `json:"pending_slot"`
 	TotalSupply     uint64                `json:"total_supply"`
 	GovernanceNonce uint64                `json:"governance_nonce"`
 	Members         []Member              `json:"members" limit:"256"`

@@ -4,7 +4,8 @@ import "puddlewick.example/puddlewick/protocol/ssz"
 
 // VoteData is what a group votes for (STF-VOTE-1).
 type VoteData struct {
-	Slot      uint64    `json:"slot"`
+	// Position is offset by MaxSlot in a finalize vote. GetBlockPosition removes the offset.
+	Position  Position  `json:"slot"`
 	BlockRoot Root      `json:"block_root"`
 	Source    Justified `json:"source"`
 	SetsRoot  Root      `json:"sets_root"`
@@ -37,29 +38,29 @@ type Certificate struct {
 }
 
 // IsFinalize reports whether d is the data of a finalize vote, and not of a block vote (SIGN-FINALIZE-1).
-func (d VoteData) IsFinalize() bool { return d.Slot >= MaxSlot }
+func (d VoteData) IsFinalize() bool { return d.Position.encoded >= MaxSlot }
 
-// GetBlockSlot returns the slot of the block that is voted on. Compare it, never Slot, with the clock.
-func (d VoteData) GetBlockSlot() uint64 {
+// GetBlockPosition returns the position of the block that is voted on. Compare it, never Position, with other positions or the clock.
+func (d VoteData) GetBlockPosition() Position {
 	if d.IsFinalize() {
-		return d.Slot - MaxSlot
+		return Position{d.Position.encoded - MaxSlot}
 	}
-	return d.Slot
+	return d.Position
 }
 
 // FinalizeVote says that a group is locked on the certificate of a block.
 type FinalizeVote struct {
-	Slot                uint64
+	Position            Position
 	BlockRoot, SetsRoot Root
 }
 
 // NewFinalizeVote returns the finalize vote for a block (STF-VOTE-1).
 func NewFinalizeVote(header BlockHeader) FinalizeVote {
-	return FinalizeVote{Slot: header.Slot, BlockRoot: header.Root(), SetsRoot: header.SetsRoot}
+	return FinalizeVote{Position: header.Position, BlockRoot: header.Root(), SetsRoot: header.SetsRoot}
 }
 
 // Encode returns the Vote as which v is signed and sent (SIGN-FINALIZE-1).
 func (v FinalizeVote) Encode() Vote {
-	source := Justified{Slot: v.Slot, Root: v.BlockRoot}
-	return Vote{Data: VoteData{Slot: MaxSlot + v.Slot, BlockRoot: v.BlockRoot, Source: source, SetsRoot: v.SetsRoot}, Commit: true}
+	source := Justified{Position: v.Position, Root: v.BlockRoot}
+	return Vote{Data: VoteData{Position: Position{MaxSlot + v.Position.encoded}, BlockRoot: v.BlockRoot, Source: source, SetsRoot: v.SetsRoot}, Commit: true}
 }

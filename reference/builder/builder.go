@@ -78,7 +78,7 @@ func (b *Builder) GetAncestry(tip consensus.Snapshot) (blocks []*types.SignedBlo
 // body, and computes its results. If the body breaks a rule other than a
 // signature check, it returns the block together with that error.
 func (b *Builder) TryExtend(parent consensus.Snapshot, slot uint64, body types.BlockBody) (consensus.Snapshot, error) {
-	snapshot, err := transition.CompleteBlock(b.Chain, parent, &types.SignedBlock{Header: types.BlockHeader{Slot: slot}, Body: body})
+	snapshot, err := transition.CompleteBlock(b.Chain, parent, &types.SignedBlock{Header: types.BlockHeader{Position: types.UnreviewedPosition(slot)}, Body: body})
 	snapshot.Block.Signature = b.SignHeader(parent.State, snapshot.Block.Header).Signature
 	return b.Remember(snapshot.Block, snapshot.State), err
 }
@@ -96,7 +96,7 @@ func (b *Builder) Extend(parent consensus.Snapshot, slot uint64, body types.Bloc
 
 // ExtendCertified is Extend with a certificate for parent in which every group commits. The genesis block gets none.
 func (b *Builder) ExtendCertified(parent consensus.Snapshot, slot uint64, body types.BlockBody) consensus.Snapshot {
-	if parent.Block.Header.Slot > 0 {
+	if parent.Block.Header.Position.Unreviewed() > 0 {
 		body.Certificates = []types.Certificate{b.CertifyAll(parent)}
 	}
 	return b.Extend(parent, slot, body)

@@ -19,13 +19,15 @@ type verifiedProof struct {
 func (s *Store) GetFinalized() consensus.Snapshot { return s.tree[0] }
 
 // GetFinalizedHorizon returns the slot up to which the chain is fixed (FC-FINAL-1).
-func (s *Store) GetFinalizedHorizon() uint64 { return s.finalizedProof.GetHorizon(s.Config) }
+func (s *Store) GetFinalizedHorizon() uint64 {
+	return s.finalizedProof.GetHorizon(s.Config).Unreviewed()
+}
 
 // GetCheckpoint returns the checkpoint of the finalized epoch (FC-FINAL-4).
 func (s *Store) GetCheckpoint() types.BlockHeader {
-	epochStart := s.Config.Epoch(s.finalizedProof.Data.Source.Slot) * s.Config.SlotsPerEpoch
+	epochStart := s.Config.Epoch(s.finalizedProof.Data.Source.Position.Unreviewed()) * s.Config.SlotsPerEpoch
 	index := len(s.history) - 1
-	for s.history[index].Slot > epochStart {
+	for s.history[index].Position.Unreviewed() > epochStart {
 		index--
 	}
 	return s.history[index]
@@ -42,11 +44,11 @@ func (s *Store) handleCertificate(sets types.Sets, certificate types.Certificate
 // AddRecord verifies a peer's record with the stored handoffs, and handles its proof.
 func (s *Store) AddRecord(record *types.FinalizedRecord) error {
 	finalized := &s.GetFinalized().State.Core
-	sets, err := s.verifier.WithKnownPoint(finalized.Slot, finalized.Sets).VerifyRecord(record)
+	sets, err := s.verifier.WithKnownPoint(finalized.Position, finalized.Sets).VerifyRecord(record)
 	if err != nil {
 		return err
 	}
-	if slot := record.Proof.Data.Source.Slot; s.IsFutureSlot(slot) {
+	if slot := record.Proof.Data.Source.Position.Unreviewed(); s.IsFutureSlot(slot) {
 		return rule.Errorf("FC-FINAL-5", rule.FutureSlot, "source.slot=%d is in the future at clock_slot=%d", slot, s.GetClockSlot())
 	}
 	s.storeHandoff(*record)
@@ -68,17 +70,17 @@ func (s *Store) handleProof(proof verifiedProof) {
 	if found {
 		s.storeHandoff(proofs.BuildRecord(proof.FinalityProof, sourceBlock.Block.Header, proof.sets))
 	}
-	horizon := proof.GetHorizon(s.Config)
+	horizon := proof.GetHorizon(s.Config).Unreviewed()
 	if horizon <= s.GetFinalizedHorizon() {
 		return
 	}
 	if found {
 		s.finalizedProof = proof.FinalityProof
 		s.pruneTree(source.Root)
-		if s.waiting != nil && s.waiting.GetHorizon(s.Config) <= horizon {
+		if s.waiting != nil && s.waiting.GetHorizon(s.Config).Unreviewed() <= horizon {
 			s.waiting = nil
 		}
-	} else if s.waiting == nil || horizon > s.waiting.GetHorizon(s.Config) {
+	} else if s.waiting == nil || horizon > s.waiting.GetHorizon(s.Config).Unreviewed() {
 		s.waiting = &proof
 	}
 }

@@ -17,7 +17,7 @@ type Proposal struct {
 // GetBuildParent returns the block that a proposal for slot extends (FC-BUILD-1).
 func (s *Store) GetBuildParent(slot uint64) consensus.Snapshot {
 	for _, cached := range s.cached {
-		if block, found := s.FindBlock(cached.Data.BlockRoot); found && cached.Data.Slot+1 == slot {
+		if block, found := s.FindBlock(cached.Data.BlockRoot); found && cached.Data.Position.Unreviewed()+1 == slot {
 			return block
 		}
 	}
@@ -25,7 +25,7 @@ func (s *Store) GetBuildParent(slot uint64) consensus.Snapshot {
 	if s.highest == nil {
 		return head
 	}
-	isLoose := s.highest.Data.Slot > head.Block.Header.JustifiedSlot
+	isLoose := s.highest.Data.Position.Unreviewed() > head.Block.Header.JustifiedPosition.Unreviewed()
 	isStranded := isLoose && transition.CheckCertificateContext(head, slot, s.highest.Data) != nil
 	if isStranded && slot >= s.highest.dueSlot {
 		block, _ := s.FindBlock(s.highest.Data.BlockRoot)
@@ -37,7 +37,7 @@ func (s *Store) GetBuildParent(slot uint64) consensus.Snapshot {
 // ChooseProposal returns the build parent with its highest includable certificate (FC-BUILD-2). ok is false if there is no proposal.
 func (s *Store) ChooseProposal(slot uint64) (proposal Proposal, ok bool) {
 	proposal.Parent = s.GetBuildParent(slot)
-	if proposal.Parent.Block.Header.Slot >= slot || transition.CheckVersion(&proposal.Parent.State.Core, slot) != nil {
+	if proposal.Parent.Block.Header.Position.Unreviewed() >= slot || transition.CheckVersion(&proposal.Parent.State.Core, slot) != nil {
 		return Proposal{}, false
 	}
 	var candidates []types.Certificate
@@ -50,8 +50,8 @@ func (s *Store) ChooseProposal(slot uint64) (proposal Proposal, ok bool) {
 	var highestSlot uint64
 	for _, candidate := range candidates {
 		// Each passed STF-CERT-4 to STF-CERT-6 under the sets that STF-CERT-3 compares.
-		if candidate.Data.Slot > highestSlot && transition.CheckCertificateContext(proposal.Parent, slot, candidate.Data) == nil {
-			highestSlot, proposal.Certificates = candidate.Data.Slot, []types.Certificate{*ssz.Clone(&candidate)}
+		if candidate.Data.Position.Unreviewed() > highestSlot && transition.CheckCertificateContext(proposal.Parent, slot, candidate.Data) == nil {
+			highestSlot, proposal.Certificates = candidate.Data.Position.Unreviewed(), []types.Certificate{*ssz.Clone(&candidate)}
 		}
 	}
 	return proposal, true

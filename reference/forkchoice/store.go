@@ -94,11 +94,11 @@ func (s *Store) GetHead() consensus.Snapshot {
 // ImportBlock implements FC-IMPORT-1 to FC-IMPORT-5 and their effects. The store keeps block.
 func (s *Store) ImportBlock(block *types.SignedBlock) error {
 	header := block.Header
-	if s.IsFutureSlot(header.Slot) {
-		return rule.Errorf("FC-IMPORT-1", rule.FutureSlot, "slot=%d is in the future at clock_slot=%d", header.Slot, s.GetClockSlot())
+	if s.IsFutureSlot(header.Position.Unreviewed()) {
+		return rule.Errorf("FC-IMPORT-1", rule.FutureSlot, "slot=%d is in the future at clock_slot=%d", header.Position.Unreviewed(), s.GetClockSlot())
 	}
-	if finalizedSlot := s.GetFinalized().Block.Header.Slot; header.Slot <= finalizedSlot {
-		return rule.Errorf("FC-IMPORT-2", rule.FinalizedSlot, "slot=%d, expected above the finalized block's slot=%d", header.Slot, finalizedSlot)
+	if finalizedSlot := s.GetFinalized().Block.Header.Position.Unreviewed(); header.Position.Unreviewed() <= finalizedSlot {
+		return rule.Errorf("FC-IMPORT-2", rule.FinalizedSlot, "slot=%d, expected above the finalized block's slot=%d", header.Position.Unreviewed(), finalizedSlot)
 	}
 	if _, found := s.FindBlock(block.Root()); found {
 		return rule.Errorf("FC-IMPORT-3", rule.Duplicate, "block=%s is in the tree", block.Root())

@@ -60,22 +60,22 @@ func (n *Node) validateManifest(manifest *types.BlockManifest) Verdict {
 }
 
 func countAccepted(acceptedRoots map[slotAndGroup][]types.Root, header types.BlockHeader) {
-	key := slotAndGroup{header.Slot, header.Proposer}
+	key := slotAndGroup{header.Position.Unreviewed(), header.Proposer}
 	acceptedRoots[key] = append(acceptedRoots[key], header.Root())
 }
 
 // validateHeader applies GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5, given the roots that were accepted on the topic.
 func (n *Node) validateHeader(acceptedRoots map[slotAndGroup][]types.Root, block *types.SignedBlock, bodyRoot types.Root) Verdict {
 	store, header, root := n.Store, block.Header, block.Root()
-	if store.IsFutureSlot(header.Slot) {
-		return ignore("GOSSIP-BLOCK-1", rule.FutureSlot, "slot=%d, clock_slot=%d", header.Slot, store.GetClockSlot())
+	if store.IsFutureSlot(header.Position.Unreviewed()) {
+		return ignore("GOSSIP-BLOCK-1", rule.FutureSlot, "slot=%d, clock_slot=%d", header.Position.Unreviewed(), store.GetClockSlot())
 	}
-	if finalizedSlot := store.GetFinalized().Block.Header.Slot; header.Slot <= finalizedSlot || store.IsOldSlot(header.Slot) {
-		return ignore("GOSSIP-BLOCK-2", rule.OldSlot, "slot=%d, finalized slot=%d, clock_slot=%d", header.Slot, finalizedSlot, store.GetClockSlot())
+	if finalizedSlot := store.GetFinalized().Block.Header.Position.Unreviewed(); header.Position.Unreviewed() <= finalizedSlot || store.IsOldSlot(header.Position.Unreviewed()) {
+		return ignore("GOSSIP-BLOCK-2", rule.OldSlot, "slot=%d, finalized slot=%d, clock_slot=%d", header.Position.Unreviewed(), finalizedSlot, store.GetClockSlot())
 	}
-	key := slotAndGroup{header.Slot, header.Proposer}
+	key := slotAndGroup{header.Position.Unreviewed(), header.Proposer}
 	if accepted := acceptedRoots[key]; slices.Contains(accepted, root) || len(accepted) >= maxBlocksPerSlot {
-		return ignore("GOSSIP-BLOCK-3", rule.Duplicate, "block=%s or two others were accepted for slot=%d and proposer=%d", root, header.Slot, header.Proposer)
+		return ignore("GOSSIP-BLOCK-3", rule.Duplicate, "block=%s or two others were accepted for slot=%d and proposer=%d", root, header.Position.Unreviewed(), header.Proposer)
 	}
 	parent, found := store.FindBlock(header.ParentRoot)
 	if !found {
@@ -115,8 +115,8 @@ func (n *Node) validatePreview(signed *types.SignedPreview) Verdict {
 	if preview.Sequence >= maxPreviewsPerSlot || len(preview.PartRoots) == 0 {
 		return reject("GOSSIP-PREVIEW-1", rule.Malformed, "sequence=%d with %d part roots, expected below %d and at least 1", preview.Sequence, len(preview.PartRoots), maxPreviewsPerSlot)
 	}
-	if preview.Slot < clockSlot || preview.Slot > clockSlot+1 || preview.Slot <= core.Slot {
-		return ignore("GOSSIP-PREVIEW-2", rule.WrongRouteSlot, "slot=%d, expected %d or the next, above the head's slot=%d", preview.Slot, clockSlot, core.Slot)
+	if preview.Slot < clockSlot || preview.Slot > clockSlot+1 || preview.Slot <= core.Position.Unreviewed() {
+		return ignore("GOSSIP-PREVIEW-2", rule.WrongRouteSlot, "slot=%d, expected %d or the next, above the head's slot=%d", preview.Slot, clockSlot, core.Position.Unreviewed())
 	}
 	routes := n.routes[slotAndGroup{preview.Slot, n.Store.GetProposer(core, preview.Slot)}]
 	isSigner := func(node types.RouteNode) bool { return node.PublicKey == signed.PublicKey }

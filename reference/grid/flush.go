@@ -71,7 +71,7 @@ func (n *Node) getOwnGroups(r *round) consensus.Signers {
 // getBlockVotes returns the own votes in the block round of r's block.
 func (n *Node) getBlockVotes(r *round) []*term {
 	for _, other := range n.rounds {
-		if other.data.Slot == r.data.GetBlockSlot() && other.data.BlockRoot == r.data.BlockRoot {
+		if other.data.Position.Unreviewed() == r.data.GetBlockPosition().Unreviewed() && other.data.BlockRoot == r.data.BlockRoot {
 			return other.selectTerms(false)
 		}
 	}
@@ -83,11 +83,11 @@ func (n *Node) getExpectedGroups(r *round) consensus.Signers {
 	expected, latestSlot := consensus.Signers{}, uint64(0)
 	for _, other := range n.rounds {
 		votes := other.selectTerms(false)
-		if len(votes) == 0 || other.data.Slot >= r.data.Slot || other.data.Slot < latestSlot {
+		if len(votes) == 0 || other.data.Position.Unreviewed() >= r.data.Position.Unreviewed() || other.data.Position.Unreviewed() < latestSlot {
 			continue
 		}
-		if other.data.Slot > latestSlot {
-			expected, latestSlot = consensus.Signers{}, other.data.Slot
+		if other.data.Position.Unreviewed() > latestSlot {
+			expected, latestSlot = consensus.Signers{}, other.data.Position.Unreviewed()
 		}
 		maps.Copy(expected, getGroups(votes))
 	}

@@ -69,7 +69,7 @@ func (n *Node) HandleFrame(link int, kind FrameKind, payload []byte) Verdict {
 		n.banLink(link)
 		return Verdict{rule.Errorf("GRID-FRAME-1", rule.Malformed, "%v", err), true}
 	}
-	if slot := f.data.GetBlockSlot(); n.isExpired(f.data) || slot > n.getClockSlot()+maxLeadSlots {
+	if slot := f.data.GetBlockPosition().Unreviewed(); n.isExpired(f.data) || slot > n.getClockSlot()+maxLeadSlots {
 		return Verdict{Cause: rule.Errorf("GRID-FRAME-2", rule.WrongSlot, "block slot=%d at clock_slot=%d", slot, n.getClockSlot())}
 	}
 	err = n.countNamedData(f)
@@ -97,7 +97,7 @@ func (f *frame) decodePayload(payload []byte) (err error) {
 		return err
 	}
 	hasPlainVote := f.kind == KindVote && !f.vote.Vote.Commit || slices.Contains(f.sum.Votes.Plain.Bits, true)
-	if hasPlainVote || f.data.Source != (types.Justified{Slot: f.data.GetBlockSlot(), Root: f.data.BlockRoot}) {
+	if hasPlainVote || f.data.Source != (types.Justified{Position: f.data.GetBlockPosition(), Root: f.data.BlockRoot}) {
 		return fmt.Errorf("finalize data=%v, expected its own block as the source and only commit votes", f.data)
 	}
 	return nil
@@ -116,7 +116,7 @@ func (n *Node) countNamedData(f frame) error {
 		}
 		return nil
 	}
-	key, limit := linkAndSlot{f.link, f.data.Slot}, maxForeignRounds
+	key, limit := linkAndSlot{f.link, f.data.Position.Unreviewed()}, maxForeignRounds
 	if n.linkMembers[f.link] == n.member || n.Config.IsDevelopment {
 		limit = maxOwnRounds
 	}
@@ -124,7 +124,7 @@ func (n *Node) countNamedData(f frame) error {
 		return nil
 	}
 	if len(n.namedData[key]) >= limit {
-		return rule.Errorf("GRID-FRAME-3", rule.TooManyRounds, "link=%d has named %d other vote data with data.slot=%d", f.link, limit, f.data.Slot)
+		return rule.Errorf("GRID-FRAME-3", rule.TooManyRounds, "link=%d has named %d other vote data with data.slot=%d", f.link, limit, f.data.Position.Unreviewed())
 	}
 	n.namedData[key] = append(n.namedData[key], f.data)
 	return nil
@@ -139,7 +139,7 @@ func (n *Node) processFrame(f frame) Verdict {
 			return Verdict{err, true}
 		}
 	}
-	if !isKnown || n.Config.IsFutureSlot(f.data.GetBlockSlot(), n.nowMs) {
+	if !isKnown || n.Config.IsFutureSlot(f.data.GetBlockPosition().Unreviewed(), n.nowMs) {
 		n.deferred = append(n.deferred, f)
 		return Verdict{}
 	}

@@ -53,7 +53,7 @@ func NewNode(chain consensus.Chain, member uint64, linkMembers []uint64) *Node {
 func (n *Node) getClockSlot() uint64 { return uint64(n.Config.SlotAt(n.nowMs)) }
 
 func (n *Node) isExpired(data types.VoteData) bool {
-	return data.GetBlockSlot()+types.MaxCertificateAge < n.getClockSlot()
+	return data.GetBlockPosition().Unreviewed()+types.MaxCertificateAge < n.getClockSlot()
 }
 
 // SetClock advances the clock to nowMs and runs what is then due.

@@ -14,7 +14,7 @@ const maxVotesPerOrigin = 2
 func (n *Node) findCopies(groupID, slot uint64) (copies []*term) {
 	for _, r := range n.rounds {
 		for _, t := range r.terms {
-			if r.data.Slot == slot && t.vote != nil && t.vote.GroupID == groupID {
+			if r.data.Position.Unreviewed() == slot && t.vote != nil && t.vote.GroupID == groupID {
 				copies = append(copies, t)
 			}
 		}
@@ -23,7 +23,7 @@ func (n *Node) findCopies(groupID, slot uint64) (copies []*term) {
 }
 
 func (n *Node) addVote(r *round, link int, vote types.PointVote) {
-	copies := n.findCopies(vote.GroupID, r.data.Slot)
+	copies := n.findCopies(vote.GroupID, r.data.Position.Unreviewed())
 	hasDifferentCopy := slices.ContainsFunc(copies, func(t *term) bool { return *t.vote != vote })
 	copies = slices.DeleteFunc(copies, func(t *term) bool { return t.link != link })
 	if len(copies) >= maxVotesPerOrigin || len(copies) == 1 && *copies[0].vote == vote {
@@ -42,7 +42,7 @@ func (n *Node) addVote(r *round, link int, vote types.PointVote) {
 	r.terms = append(r.terms, added)
 
 	if hasDifferentCopy {
-		n.resolveCopies(vote.GroupID, r.data.Slot)
+		n.resolveCopies(vote.GroupID, r.data.Position.Unreviewed())
 	}
 	if added.isClaim {
 		n.collectClaims(r)

@@ -90,7 +90,7 @@ func (f Filler) fillValue(t *ssz.Type, value reflect.Value) {
 	case ssz.KindBoolean:
 		value.SetBool(f.GetUint()&1 == 1)
 	case ssz.KindUint:
-		value.SetUint(f.GetUint() & (math.MaxUint64 >> (64 - 8*t.Size)))
+		ssz.UnwrapUint(value).SetUint(f.GetUint() & (math.MaxUint64 >> (64 - 8*t.Size)))
 	case ssz.KindContainer:
 		if t.HasExtension() {
 			t.ResetToShape(value, f.GetUint()&1 == 1)
@@ -166,6 +166,7 @@ func (r Random) MutateValue(pointer any) {
 	case node.Type.Kind == ssz.KindBoolean:
 		value.SetBool(!value.Bool())
 	case node.Type.Kind == ssz.KindUint:
+		value = ssz.UnwrapUint(value)
 		changed := Choose(r, value.Uint()+1, value.Uint()-1, value.Uint()^1<<r.IntN(64), value.Uint()+1<<32, r.NewEdgeUint())
 		Filler{GetUint: func() uint64 { return changed }}.fillValue(node.Type, value)
 	case node.Type.IsBytes() && value.Len() > 0 && (value.Kind() == reflect.Array || !r.OneIn(3)):

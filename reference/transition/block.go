@@ -33,7 +33,7 @@ type blockTransition struct {
 
 func newBlockTransition(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) *blockTransition {
 	state := ssz.Clone(parent.State)
-	return &blockTransition{Chain: chain, state: state, core: &state.Core, block: block, parentCore: &parent.State.Core, version: state.Core.GetVersion(block.Header.Slot)}
+	return &blockTransition{Chain: chain, state: state, core: &state.Core, block: block, parentCore: &parent.State.Core, version: state.Core.GetVersion(block.Header.Position.Unreviewed())}
 }
 
 // ApplyBlock runs the state transition. It reads only the header of parent.Block.
@@ -62,7 +62,7 @@ func ApplyCorrectlySignedBlock(chain consensus.Chain, parent consensus.Snapshot,
 // of failure, and still fills in the header, so that tests can sign invalid blocks.
 func CompleteBlock(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) (consensus.Snapshot, error) {
 	block.Header.ParentRoot = parent.Block.Root()
-	block.Header.Proposer = chain.GetProposer(&parent.State.Core, block.Header.Slot)
+	block.Header.Proposer = chain.GetProposer(&parent.State.Core, block.Header.Position.Unreviewed())
 	block.Body.Results = make([]uint8, len(block.Body.Transfers))
 	t := newBlockTransition(chain, parent, block)
 	t.isProposal = true
@@ -88,10 +88,10 @@ func CheckSignedHeader(chain consensus.Chain, parent consensus.Snapshot, signed 
 	if err := checkSlot(parent, header); err != nil {
 		return err
 	}
-	if err := CheckVersion(&parent.State.Core, header.Slot); err != nil {
+	if err := CheckVersion(&parent.State.Core, header.Position.Unreviewed()); err != nil {
 		return err
 	}
-	if proposer := chain.GetProposer(&parent.State.Core, header.Slot); header.Proposer != proposer {
+	if proposer := chain.GetProposer(&parent.State.Core, header.Position.Unreviewed()); header.Proposer != proposer {
 		return rule.Errorf("STF-HEADER-3", rule.WrongProposer, "proposer=%d, expected %d", header.Proposer, proposer)
 	}
 	if !types.VerifyBLS(parent.State.Core.Groups[header.Proposer].PublicKey, header, chain.GenesisRoot, signed.Signature) {
@@ -117,8 +117,8 @@ func (t *blockTransition) refusesKey(key types.EdKey) bool {
 }
 
 func checkSlot(parent consensus.Snapshot, header types.BlockHeader) error {
-	if parentSlot := parent.Block.Header.Slot; header.Slot <= parentSlot || header.Slot >= types.MaxSlot {
-		return rule.Errorf("STF-HEADER-2", rule.WrongSlot, "slot=%d, expected above the parent's slot=%d and below 2^40", header.Slot, parentSlot)
+	if parentSlot := parent.Block.Header.Position.Unreviewed(); header.Position.Unreviewed() <= parentSlot || header.Position.Unreviewed() >= types.MaxSlot {
+		return rule.Errorf("STF-HEADER-2", rule.WrongSlot, "slot=%d, expected above the parent's slot=%d and below 2^40", header.Position.Unreviewed(), parentSlot)
 	}
 	return nil
 }
@@ -126,7 +126,7 @@ func checkSlot(parent consensus.Snapshot, header types.BlockHeader) error {
 // processBody runs STF-SLOT-1 and steps 2 to 6.
 func (t *blockTransition) processBody() error {
 	body := &t.block.Body
-	advanceSlot(t.core, t.block.Header.ParentRoot, t.block.Header.Slot)
+	advanceSlot(t.core, t.block.Header.ParentRoot, t.block.Header.Position.Unreviewed())
 	for _, certificate := range body.Certificates {
 		if err := t.processCertificate(certificate); err != nil {
 			return err
@@ -159,10 +159,10 @@ func advanceSlot(core *types.StateCore, parentRoot types.Root, slot uint64) {
 	if core.Height == 0 {
 		core.Justified.Root = parentRoot
 	}
-	for pastSlot := max(core.Slot, slot-min(slot, types.RecentRootCount)); pastSlot < slot; pastSlot++ {
+	for pastSlot := max(core.Position.Unreviewed(), slot-min(slot, types.RecentRootCount)); pastSlot < slot; pastSlot++ {
 		core.RecentRoots[pastSlot%types.RecentRootCount] = parentRoot
 	}
-	core.Slot = slot
+	core.Position = types.UnreviewedPosition(slot)
 	core.Height++
 }
 
@@ -172,17 +172,17 @@ func (t *blockTransition) removeConvictedGroups() {
 	remaining := slices.DeleteFunc(slices.Clone(sets.Active), func(entry types.SetEntry) bool { return t.core.Groups[entry.GroupID].IsConvicted })
 	if len(sets.Pending) == 0 && len(remaining) > 0 && len(remaining) < len(sets.Active) && t.signers.HoldTwoThirds(remaining) {
 		sets.Pending = remaining
-		t.core.PendingSlot = t.core.Slot
+		t.core.PendingPosition = t.core.Position
 	}
 }
 
 func (t *blockTransition) checkCommitments(stateRoot types.Root) error {
 	header := t.block.Header
 	expected := consensus.SummarizeState(header, t.state, stateRoot)
-	if header.Height != expected.Height || header.JustifiedSlot != expected.JustifiedSlot || header.SetsRoot != expected.SetsRoot || header.RecentRootsRoot != expected.RecentRootsRoot {
+	if header.Height != expected.Height || header.JustifiedPosition.Unreviewed() != expected.JustifiedPosition.Unreviewed() || header.SetsRoot != expected.SetsRoot || header.RecentRootsRoot != expected.RecentRootsRoot {
 		return rule.Errorf("STF-POST-1", rule.WrongHeaderSummary, "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %s, %s), expected (%d, %d, %s, %s)",
-			header.Height, header.JustifiedSlot, header.SetsRoot, header.RecentRootsRoot,
-			expected.Height, expected.JustifiedSlot, expected.SetsRoot, expected.RecentRootsRoot)
+			header.Height, header.JustifiedPosition.Unreviewed(), header.SetsRoot, header.RecentRootsRoot,
+			expected.Height, expected.JustifiedPosition.Unreviewed(), expected.SetsRoot, expected.RecentRootsRoot)
 	}
 	if header.StateRoot != expected.StateRoot {
 		return rule.Errorf("STF-POST-2", rule.WrongStateRoot, "state_root=%s, expected %s", header.StateRoot, expected.StateRoot)

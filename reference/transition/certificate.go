@@ -16,15 +16,15 @@ func CheckCertificateContext(parent consensus.Snapshot, slot uint64, data types.
 
 // isParentCertificate reports whether a block at slot may include a certificate for data at any age.
 func isParentCertificate(parent *types.StateCore, parentRoot types.Root, slot uint64, data types.VoteData) bool {
-	return parent.GetVersion(slot) >= types.Version2 && data.Slot == parent.Slot && data.BlockRoot == parentRoot
+	return parent.GetVersion(slot) >= types.Version2 && data.Position.Unreviewed() == parent.Position.Unreviewed() && data.BlockRoot == parentRoot
 }
 
 func checkCertificateContext(core *types.StateCore, data types.VoteData, isForParent bool) error {
-	if data.Slot <= core.Justified.Slot || data.Slot >= core.Slot || !isForParent && core.Slot-data.Slot > types.MaxCertificateAge {
-		return rule.Errorf("STF-CERT-1", rule.WrongCertificateSlot, "data.slot=%d, expected above justified.slot=%d and 1 to %d slots before slot=%d", data.Slot, core.Justified.Slot, types.MaxCertificateAge, core.Slot)
+	if data.Position.Unreviewed() <= core.Justified.Position.Unreviewed() || data.Position.Unreviewed() >= core.Position.Unreviewed() || !isForParent && core.Position.Unreviewed()-data.Position.Unreviewed() > types.MaxCertificateAge {
+		return rule.Errorf("STF-CERT-1", rule.WrongCertificateSlot, "data.slot=%d, expected above justified.slot=%d and 1 to %d slots before slot=%d", data.Position.Unreviewed(), core.Justified.Position.Unreviewed(), types.MaxCertificateAge, core.Position.Unreviewed())
 	}
-	if !isForParent && (getRecentRoot(core, data.Slot) != data.BlockRoot || getRecentRoot(core, data.Slot-1) == data.BlockRoot) {
-		return rule.Errorf("STF-CERT-2", rule.WrongCertificateBlock, "data.block_root=%s, expected this chain's block at exactly slot=%d", data.BlockRoot, data.Slot)
+	if !isForParent && (getRecentRoot(core, data.Position.Unreviewed()) != data.BlockRoot || getRecentRoot(core, data.Position.Unreviewed()-1) == data.BlockRoot) {
+		return rule.Errorf("STF-CERT-2", rule.WrongCertificateBlock, "data.block_root=%s, expected this chain's block at exactly slot=%d", data.BlockRoot, data.Position.Unreviewed())
 	}
 	if setsRoot := ssz.HashTreeRoot(&core.Sets); data.SetsRoot != setsRoot {
 		return rule.Errorf("STF-CERT-3", rule.WrongCertificateSets, "data.sets_root=%s, expected %s", data.SetsRoot, setsRoot)
@@ -83,7 +83,7 @@ func CheckCertificateSignatures(chain consensus.Chain, sets types.Sets, certific
 
 func (t *blockTransition) processCertificate(certificate types.Certificate) error {
 	core, data := t.core, certificate.Data
-	isForParent := isParentCertificate(t.parentCore, t.block.Header.ParentRoot, core.Slot, data)
+	isForParent := isParentCertificate(t.parentCore, t.block.Header.ParentRoot, core.Position.Unreviewed(), data)
 	if err := checkCertificateContext(core, data, isForParent); err != nil {
 		return err
 	}
@@ -96,11 +96,11 @@ func (t *blockTransition) processCertificate(certificate types.Certificate) erro
 		}
 	}
 
-	core.Justified = types.Justified{Slot: data.Slot, Root: t.getCheckpoint(data, isForParent)}
+	core.Justified = types.Justified{Position: data.Position, Root: t.getCheckpoint(data, isForParent)}
 	t.countSigners(certificate)
 
 	// The pending set takes over once the block that made it pending is finalized (STF-CERT-8).
-	if consensus.ContainsFinalityProof(core.Sets, certificate) && len(core.Sets.Pending) > 0 && t.Config.Boundary(data.Source.Slot) >= core.PendingSlot {
+	if consensus.ContainsFinalityProof(core.Sets, certificate) && len(core.Sets.Pending) > 0 && t.Config.Boundary(data.Source.Position.Unreviewed()) >= core.PendingPosition.Unreviewed() {
 		promotePendingSet(core)
 	}
 	return nil
@@ -108,16 +108,16 @@ func (t *blockTransition) processCertificate(certificate types.Certificate) erro
 
 func promotePendingSet(core *types.StateCore) {
 	core.Sets = types.Sets{SetNumber: core.Sets.SetNumber + 1, Active: core.Sets.Pending}
-	core.PendingSlot = 0
+	core.PendingPosition = types.NewPlainPosition(0)
 }
 
 // getCheckpoint returns the latest block at or before the boundary of data.Slot (STF-CERT-7).
 func (t *blockTransition) getCheckpoint(data types.VoteData, isForParent bool) types.Root {
-	boundary := t.Config.Boundary(data.Slot)
+	boundary := t.Config.Boundary(data.Position.Unreviewed())
 	if !isForParent {
 		return getRecentRoot(t.core, boundary)
 	}
-	if boundary == data.Slot {
+	if boundary == data.Position.Unreviewed() {
 		return data.BlockRoot
 	}
 	// After a long gap, the new state's recent_roots have lost the boundary.

@@ -18,7 +18,7 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 		return rule.Errorf("GOV-SET-1", rule.WrongSetNumber, "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
 	}
 	if len(sets.Pending) > 0 {
-		return rule.Errorf("GOV-SET-2", rule.SetChangePending, "a set is pending since slot=%d", t.core.PendingSlot)
+		return rule.Errorf("GOV-SET-2", rule.SetChangePending, "a set is pending since slot=%d", t.core.PendingPosition.Unreviewed())
 	}
 	newSet, newValidators, err := checkChangeSetShape(t.core, change)
 	if err != nil {
@@ -64,7 +64,7 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 		return rule.Errorf("GOV-SET-7", rule.NewSetNotLive, "the block has %d signers, expected them to hold two thirds of a non-empty new set (%d groups)", len(t.signers), len(newSet))
 	}
 	sets.Pending = newSet
-	t.core.PendingSlot = t.core.Slot
+	t.core.PendingPosition = t.core.Position
 	return nil
 }
 

@@ -18,7 +18,7 @@ type Evidence [2]SignedMessage
 // DescribeBlockEvidence converts block evidence to the common form.
 func DescribeBlockEvidence(evidence types.BlockEvidence) (result Evidence) {
 	for index, signed := range []types.SignedBlockHeader{evidence.First, evidence.Second} {
-		result[index] = SignedMessage{signed.Header.Proposer, signed.Header.Slot, signed.Header, signed.Signature}
+		result[index] = SignedMessage{signed.Header.Proposer, signed.Header.Position.Unreviewed(), signed.Header, signed.Signature}
 	}
 	return result
 }
@@ -26,7 +26,7 @@ func DescribeBlockEvidence(evidence types.BlockEvidence) (result Evidence) {
 // DescribeVoteEvidence converts vote evidence to the common form.
 func DescribeVoteEvidence(evidence types.VoteEvidence) (result Evidence) {
 	for index, signed := range []types.SignedVote{evidence.First, evidence.Second} {
-		result[index] = SignedMessage{signed.GroupID, signed.Vote.Data.Slot, signed.Vote, signed.Signature}
+		result[index] = SignedMessage{signed.GroupID, signed.Vote.Data.Position.Unreviewed(), signed.Vote, signed.Signature}
 	}
 	return result
 }

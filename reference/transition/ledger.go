@@ -60,7 +60,7 @@ func applyTransfer(state *types.State, transfer types.Transfer) (result uint8) {
 	sender := &state.Accounts[transfer.Sender]
 	sender.Nonce++
 	sender.PreviousHash = transfer.ID().NextPreviousHash()
-	if state.Core.Slot > transfer.ExpirySlot {
+	if state.Core.Position.Unreviewed() > transfer.ExpirySlot {
 		return types.ResultExpired
 	}
 	if transfer.Recipient >= uint64(len(state.Accounts)) {

@@ -30,8 +30,8 @@ func CheckDraftedOperation(chain consensus.Chain, state *types.State, slot uint6
 }
 
 func newPoolTransition(chain consensus.Chain, state *types.State, slot uint64) *blockTransition {
-	t := newBlockTransition(chain, consensus.Snapshot{State: state}, &types.SignedBlock{Header: types.BlockHeader{Slot: slot}})
-	t.core.Slot, t.isPooledOperation = slot, true
+	t := newBlockTransition(chain, consensus.Snapshot{State: state}, &types.SignedBlock{Header: types.BlockHeader{Position: types.UnreviewedPosition(slot)}})
+	t.core.Position, t.isPooledOperation = types.UnreviewedPosition(slot), true
 	return t
 }
 
@@ -48,7 +48,7 @@ func (t *blockTransition) checkApprovalSignatures(signed types.SignedOperation) 
 
 // checkUnsignedOperation applies the checks before GOV-5, and returns the payload.
 func (t *blockTransition) checkUnsignedOperation(operation types.Operation) (types.Payload, error) {
-	core, slot := t.core, t.core.Slot
+	core, slot := t.core, t.core.Position.Unreviewed()
 	payload, err := consensus.DecodePayload(operation)
 	if err != nil {
 		return nil, err

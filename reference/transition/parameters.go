@@ -12,7 +12,7 @@ func (t *blockTransition) applyScheduleUpgrade(upgrade *types.ScheduleUpgrade) e
 	if upgrade.Version != t.version+1 {
 		return rule.Errorf("GOV-UPGRADE-1", rule.WrongVersion, "version=%d, expected %d", upgrade.Version, t.version+1)
 	}
-	firstEpoch, lastEpoch := t.Config.Epoch(t.core.Slot)+2, t.Config.Epoch(types.MaxSlot-1)
+	firstEpoch, lastEpoch := t.Config.Epoch(t.core.Position.Unreviewed())+2, t.Config.Epoch(types.MaxSlot-1)
 	if upgrade.Epoch < firstEpoch || upgrade.Epoch > lastEpoch {
 		return rule.Errorf("GOV-UPGRADE-2", rule.WrongUpgradeEpoch, "epoch=%d, expected %d to %d", upgrade.Epoch, firstEpoch, lastEpoch)
 	}

@@ -79,7 +79,7 @@ func (s *replayStep) getFirstError() error {
 }
 
 func describeInvalidBlock(header types.BlockHeader, cause error) error {
-	return fmt.Errorf("block at slot=%d with root=%s: %w", header.Slot, header.Root(), cause)
+	return fmt.Errorf("block at slot=%d with root=%s: %w", header.Position.Unreviewed(), header.Root(), cause)
 }
 
 // executeBlocks applies the body of each block to its predecessor's state, up to the first error.

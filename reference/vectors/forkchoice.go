@@ -95,7 +95,7 @@ func (r *ForkChoiceRun) ApplyStep(step Step) string {
 		"finalized_root":           r.Store.GetFinalized().Block.Root(),
 		"finalized_horizon":        Uint(r.Store.GetFinalizedHorizon()),
 		"checkpoint_root":          r.Store.GetCheckpoint().Root(),
-		"highest_certificate_slot": Uint(highest.Data.Slot),
+		"highest_certificate_slot": Uint(highest.Data.Position.Unreviewed()),
 		"is_upgrade_required":      r.Store.IsUpgradeRequired(),
 		"is_diverged":              r.Store.IsDiverged(),
 	})
@@ -128,7 +128,7 @@ func (r *ForkChoiceRun) getResult(step Step) string {
 		}
 		var certificateSlot uint64
 		for _, certificate := range proposal.Certificates {
-			certificateSlot = certificate.Data.Slot
+			certificateSlot = certificate.Data.Position.Unreviewed()
 		}
 		return fmt.Sprintf("%s:%d", proposal.Parent.Block.Root(), certificateSlot)
 	}

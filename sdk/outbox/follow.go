@@ -120,7 +120,7 @@ func (o *Outbox) readOutgoingBlocks(ctx context.Context, client *sdk.Client, can
 	if err != nil {
 		return false, err
 	}
-	checkpointSlot := finalized.Slot - finalized.Slot%o.options.Config.SlotsPerEpoch
+	checkpointSlot := finalized.Position.Unreviewed() - finalized.Position.Unreviewed()%o.options.Config.SlotsPerEpoch
 	if canSkip && checkpointSlot > fromSlot && checkpointSlot-fromSlot >= minSkippedSlots {
 		return true, nil
 	}
@@ -141,16 +141,16 @@ func (o *Outbox) applyLatestBlocks(ctx context.Context, client *sdk.Client, fina
 		}
 		latestTime := time.Now()
 		latest, err := o.verifier.GetFinalizedHeader(ctx, client)
-		if err != nil || latest.Slot <= finalized.Slot || latest.Slot-finalized.Slot > finalized.Slot-fromSlot {
+		if err != nil || latest.Position.Unreviewed() <= finalized.Position.Unreviewed() || latest.Position.Unreviewed()-finalized.Position.Unreviewed() > finalized.Position.Unreviewed()-fromSlot {
 			return finalized, proofTime, err
 		}
-		finalized, proofTime, fromSlot = latest, latestTime, finalized.Slot+1
+		finalized, proofTime, fromSlot = latest, latestTime, finalized.Position.Unreviewed()+1
 	}
 }
 
 // applyFinalizedBlocks applies every block from fromSlot to finalized.
 func (o *Outbox) applyFinalizedBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, fromSlot uint64, members *memberSet) error {
-	for fromSlot <= finalized.Slot {
+	for fromSlot <= finalized.Position.Unreviewed() {
 		ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, fromSlot)
 		if err != nil {
 			return err
@@ -236,11 +236,11 @@ func (o *Outbox) markRead(initial []memberState, finalized types.BlockHeader, pr
 			continue
 		}
 		if !o.current[state.Index] {
-			o.current[state.Index] = o.nodes.IsCurrent(finalized.Slot, o.followedTime)
+			o.current[state.Index] = o.nodes.IsCurrent(finalized.Position.Unreviewed(), o.followedTime)
 			o.headSignal.notify()
 		}
-		if state.OutgoingSlot <= finalized.Slot {
-			state.OutgoingSlot = finalized.Slot + 1
+		if state.OutgoingSlot <= finalized.Position.Unreviewed() {
+			state.OutgoingSlot = finalized.Position.Unreviewed() + 1
 			change.Members = append(change.Members, state)
 		}
 	}
@@ -248,8 +248,8 @@ func (o *Outbox) markRead(initial []memberState, finalized types.BlockHeader, pr
 		o.store.putMetadata(change)
 	}
 	switch {
-	case finalized.Slot > o.finalized.Slot:
-		o.finalized = sdk.BlockID{Slot: finalized.Slot, Root: finalized.Root()}
+	case finalized.Position.Unreviewed() > o.finalized.Slot:
+		o.finalized = sdk.BlockID{Slot: finalized.Position.Unreviewed(), Root: finalized.Root()}
 	case o.finalized.Slot == 0:
 		o.finalized.Root = o.nodes.GetGenesisRoot()
 	}

@@ -124,8 +124,8 @@ func (o *Outbox) skipMemberToCheckpoint(ctx context.Context, missing *missingHis
 func (o *Outbox) readEveryBlock(ctx context.Context, fromSlot, toSlot uint64, members *memberSet) error {
 	_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
 		finalized, err := o.verifier.GetFinalizedHeader(ctx, client)
-		if err == nil && finalized.Slot < toSlot {
-			err = fmt.Errorf("%s proves finalized slot=%d, expected at least the checkpoint's slot=%d", client.URL(), finalized.Slot, toSlot)
+		if err == nil && finalized.Position.Unreviewed() < toSlot {
+			err = fmt.Errorf("%s proves finalized slot=%d, expected at least the checkpoint's slot=%d", client.URL(), finalized.Position.Unreviewed(), toSlot)
 		}
 		if err == nil {
 			err = o.applyFinalizedBlocks(ctx, client, finalized, fromSlot, members)
@@ -196,7 +196,7 @@ func (o *Outbox) readUsefulBlocks(ctx context.Context, client *sdk.Client, missi
 		return 0, err
 	}
 	if len(ids) == 0 {
-		return 0, fmt.Errorf("API-FEED-1: %s lists a transfer at slot=%d, expected at most its finalized slot=%d", client.URL(), slot, finalized.Slot)
+		return 0, fmt.Errorf("API-FEED-1: %s lists a transfer at slot=%d, expected at most its finalized slot=%d", client.URL(), slot, finalized.Position.Unreviewed())
 	}
 	uselessCount := 0
 	err = o.visitFinalizedViews(ctx, client, ids, members, func(view *blockView) (bool, error) {

@@ -87,7 +87,7 @@ func (o *Outbox) readIncomingRange(ctx context.Context, client *sdk.Client, unre
 		}
 	}
 	isBlockExpected := canSkip || unread.EndSlot != math.MaxUint64
-	unread.EndSlot = min(unread.EndSlot, finalized.Slot+1)
+	unread.EndSlot = min(unread.EndSlot, finalized.Position.Unreviewed()+1)
 	if unread.IsEmpty() && isBlockExpected {
 		return fmt.Errorf("%s: %w: it has no unread block before slot=%d", client.URL(), sdk.ErrHistoryUnavailable, unread.EndSlot)
 	}

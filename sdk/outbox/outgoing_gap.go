@@ -142,7 +142,7 @@ func findBlockSlot(ctx context.Context, client *sdk.Client, slot uint64) (uint64
 	if len(headers) == 0 {
 		return slot, err
 	}
-	return max(slot, headers[0].Header.Slot), nil
+	return max(slot, headers[0].Header.Position.Unreviewed()), nil
 }
 
 // closeOutgoingGap removes the gap of initial, whose tips have every transfer before fromSlot. It first
@@ -163,13 +163,13 @@ func (o *Outbox) closeOutgoingGap(ctx context.Context, client *sdk.Client, initi
 		if err != nil {
 			return err
 		}
-		if finalized.Slot < fromSlot {
-			return fmt.Errorf("%s proves finalized slot=%d, expected at least %d, which the outbox has read", client.URL(), finalized.Slot, outgoingSlot-1)
+		if finalized.Position.Unreviewed() < fromSlot {
+			return fmt.Errorf("%s proves finalized slot=%d, expected at least %d, which the outbox has read", client.URL(), finalized.Position.Unreviewed(), outgoingSlot-1)
 		}
 		if err := o.applyFinalizedBlocks(ctx, client, finalized, fromSlot, members); err != nil {
 			return err
 		}
-		fromSlot = finalized.Slot + 1
+		fromSlot = finalized.Position.Unreviewed() + 1
 	}
 }
 

@@ -33,7 +33,7 @@ func (f *fixture) openCurrentOutboxWith(transport http.RoundTripper, hooks outbo
 
 func (f *fixture) finalizeClockSlot(slot uint64) {
 	f.sleepUntilSlot(slot)
-	for chain := f.GetFinalizedChain(); chain[len(chain)-1].Block.Header.Slot < slot; chain = f.GetFinalizedChain() {
+	for chain := f.GetFinalizedChain(); chain[len(chain)-1].Block.Header.Position.Unreviewed() < slot; chain = f.GetFinalizedChain() {
 		f.Advance()
 	}
 }

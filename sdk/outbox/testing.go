@@ -55,10 +55,10 @@ func (o *Outbox) applyInitialState() {
 	if state == nil || len(o.store.members) > 0 {
 		return
 	}
-	change := metadata{Members: []memberState{{Index: member, OutgoingSlot: state.Core.Slot + 1}}}
+	change := metadata{Members: []memberState{{Index: member, OutgoingSlot: state.Core.Position.Unreviewed() + 1}}}
 	for index, account := range state.Accounts {
 		if account.Member == member && account.Nonce > 0 {
-			change.Accounts = append(change.Accounts, accountState{Index: uint64(index), Nonce: account.Nonce, PreviousHash: account.PreviousHash, Slot: state.Core.Slot})
+			change.Accounts = append(change.Accounts, accountState{Index: uint64(index), Nonce: account.Nonce, PreviousHash: account.PreviousHash, Slot: state.Core.Position.Unreviewed()})
 		}
 	}
 	o.store.putMetadata(change)

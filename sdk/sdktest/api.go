@@ -132,7 +132,7 @@ func (n *Node) serveGenesis(*http.Request) any {
 }
 
 func (n *Node) serveSyncStatus(*http.Request) any {
-	finalizedSlot := n.network.chain[n.network.finalizedIndex].Block.Header.Slot
+	finalizedSlot := n.network.chain[n.network.finalizedIndex].Block.Header.Position.Unreviewed()
 	status := sdk.SyncStatus{
 		HeadSlot: n.network.lastSlot, State: sdk.NodeReady, Phase: "none", EarliestSlot: n.behavior.EarliestSlot,
 		FinalizedSlot: finalizedSlot, FinalizedEpoch: n.network.Config.Epoch(finalizedSlot),
@@ -183,7 +183,7 @@ func (n *Node) withSnapshot(serve func(request *http.Request, snapshot consensus
 		index, isNamed := map[string]int{"genesis": 0, "finalized": n.network.finalizedIndex, "head": len(chain) - 1}[id]
 		if !isNamed {
 			index = slices.IndexFunc(chain, func(s consensus.Snapshot) bool {
-				return id == fmt.Sprint(s.Block.Header.Slot) || id == s.Block.Header.StateRoot.String() || id == s.Block.Root().String()
+				return id == fmt.Sprint(s.Block.Header.Position.Unreviewed()) || id == s.Block.Header.StateRoot.String() || id == s.Block.Root().String()
 			})
 		}
 		isFinalized := index <= n.network.finalizedIndex
@@ -192,7 +192,7 @@ func (n *Node) withSnapshot(serve func(request *http.Request, snapshot consensus
 			return sdk.ErrNotFound
 		case n.behavior.IsSyncing && (id == "head" || !isFinalized):
 			return sdk.ErrSyncing
-		case !isNamed && n.behavior.lacksSlot(chain[index].Block.Header.Slot):
+		case !isNamed && n.behavior.lacksSlot(chain[index].Block.Header.Position.Unreviewed()):
 			return sdk.ErrHistoryUnavailable
 		}
 		request.SetPathValue("finalized", strconv.FormatBool(isFinalized))
@@ -264,18 +264,18 @@ func serveAccount(request *http.Request, snapshot consensus.Snapshot, isFinalize
 		return sdk.ErrNotFound
 	}
 	data := toObject(ssz.JSON[types.Account]{Value: snapshot.State.Accounts[index]})
-	data["index"], data["slot"] = fmt.Sprint(index), fmt.Sprint(snapshot.Block.Header.Slot)
+	data["index"], data["slot"] = fmt.Sprint(index), fmt.Sprint(snapshot.Block.Header.Position.Unreviewed())
 	return wrapData(data, isFinalized)
 }
 
 func (n *Node) serveCheckpoint(*http.Request) any {
 	index := n.network.finalizedIndex
-	epoch := n.network.Config.Epoch(n.network.chain[index].Block.Header.Slot)
-	for n.network.chain[index].Block.Header.Slot > epoch*n.network.Config.SlotsPerEpoch {
+	epoch := n.network.Config.Epoch(n.network.chain[index].Block.Header.Position.Unreviewed())
+	for n.network.chain[index].Block.Header.Position.Unreviewed() > epoch*n.network.Config.SlotsPerEpoch {
 		index--
 	}
 	header := n.network.chain[index].Block.Header
-	return wrapData(sdk.Checkpoint{Epoch: epoch, Slot: header.Slot, BlockRoot: header.Root(), StateRoot: header.StateRoot}, true)
+	return wrapData(sdk.Checkpoint{Epoch: epoch, Slot: header.Position.Unreviewed(), BlockRoot: header.Root(), StateRoot: header.StateRoot}, true)
 }
 
 func (n *Node) serveHeaders(request *http.Request) any {
@@ -285,8 +285,8 @@ func (n *Node) serveHeaders(request *http.Request) any {
 	}
 	var headers types.Headers
 	for _, snapshot := range n.network.chain {
-		if snapshot.Block.Header.Slot >= fromSlot && uint64(len(headers.Headers)) < count {
-			if n.behavior.lacksSlot(max(snapshot.Block.Header.Slot, 1)) {
+		if snapshot.Block.Header.Position.Unreviewed() >= fromSlot && uint64(len(headers.Headers)) < count {
+			if n.behavior.lacksSlot(max(snapshot.Block.Header.Position.Unreviewed(), 1)) {
 				return sdk.ErrHistoryUnavailable
 			}
 			headers.Headers = append(headers.Headers, snapshot.Block.SignedHeader())
@@ -298,7 +298,9 @@ func (n *Node) serveHeaders(request *http.Request) any {
 func (n *Node) serveRecord(request *http.Request) any {
 	records, index := n.network.records, len(n.network.records)-1
 	if slot := request.PathValue("slot"); slot != "latest" {
-		index = slices.IndexFunc(records, func(record types.FinalizedRecord) bool { return record.SourceHeader.Slot >= parseUint(slot) })
+		index = slices.IndexFunc(records, func(record types.FinalizedRecord) bool {
+			return record.SourceHeader.Position.Unreviewed() >= parseUint(slot)
+		})
 	}
 	if index < 0 {
 		return sdk.ErrNotFound
@@ -397,7 +399,7 @@ func (n *Node) serveFeed(request *http.Request) any {
 	limit := min(parseUint(request.URL.Query().Get("limit")), maxFeedPageSize)
 	items := n.listFeedItems(parseUint(request.PathValue("member")), cursor, limit)
 	isComplete := uint64(len(items)) < limit
-	if end := (sdk.Cursor{Slot: n.network.chain[n.network.finalizedIndex].Block.Header.Slot + 1}); !isComplete {
+	if end := (sdk.Cursor{Slot: n.network.chain[n.network.finalizedIndex].Block.Header.Position.Unreviewed() + 1}); !isComplete {
 		cursor = items[len(items)-1].GetNextCursor()
 	} else if end.Compare(cursor) > 0 {
 		cursor = end
@@ -414,7 +416,7 @@ func (n *Node) listFeedItems(member uint64, cursor sdk.Cursor, limit uint64) []s
 			result, accounts := snapshot.Block.Body.Results[position], snapshot.State.Accounts
 			isIncoming := result != types.ResultExpired && result != types.ResultUnknownRecipient && accounts[signed.Transfer.Recipient].Member == member
 			isListed := isIncoming || accounts[signed.Transfer.Sender].Member == member
-			if isListed && cursor.Compare(sdk.Cursor{Slot: snapshot.Block.Header.Slot, Index: uint64(position)}) <= 0 && uint64(len(items)) < limit {
+			if isListed && cursor.Compare(sdk.Cursor{Slot: snapshot.Block.Header.Position.Unreviewed(), Index: uint64(position)}) <= 0 && uint64(len(items)) < limit {
 				items = append(items, n.network.describeTransfer(blockIndex, position))
 			}
 		}
@@ -427,7 +429,7 @@ func (n *Node) publishEvent(topic sdk.Topic, header types.BlockHeader) {
 	if n.behavior.IsPaused || n.behavior.IsSyncing && topic == sdk.TopicHead {
 		return
 	}
-	data := encodeJSON(object{"slot": fmt.Sprint(header.Slot), "block": header.Root(), "state": header.StateRoot})
+	data := encodeJSON(object{"slot": fmt.Sprint(header.Position.Unreviewed()), "block": header.Root(), "state": header.StateRoot})
 	for subscriber := range n.subscribers {
 		select {
 		case subscriber <- fmt.Appendf(nil, "event: %s\ndata: %s\n\n", topic, data):

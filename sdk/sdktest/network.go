@@ -196,8 +196,8 @@ func (n *Network) extendChain(transfers []types.SignedTransfer, operations ...ty
 			n.handoffs = append(n.handoffs, record)
 		}
 	}
-	n.lastSlot = max(n.lastSlot, parent.Block.Header.Slot) + 1
-	if n.lastSlot-parent.Block.Header.Slot > types.MaxCertificateAge {
+	n.lastSlot = max(n.lastSlot, parent.Block.Header.Position.Unreviewed()) + 1
+	if n.lastSlot-parent.Block.Header.Position.Unreviewed() > types.MaxCertificateAge {
 		n.chain = append(n.chain, n.builder.Extend(parent, n.lastSlot, body))
 		n.extendChain(nil) // Finalize needs a head that certifies its parent.
 		return

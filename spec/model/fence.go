@@ -147,7 +147,7 @@ func (r *FenceResult) addCase(mutation Mutation, stored protection.Record, clock
 		state.LastVoteSlot--
 	}
 	signedBefore := findHighestSignableSlot(trueSlot)
-	if state.CheckVote(types.Rank{Height: 1, Slot: signedBefore}) == protection.Allowed || state.RecordBlock(signedBefore) {
+	if state.CheckVote(types.Rank{Height: 1, Position: types.UnreviewedPosition(signedBefore)}) == protection.Allowed || state.RecordBlock(signedBefore) {
 		r.DoubleSignCount++
 	}
 	// Before the correction, a node may have it sign for the highest slot that its clock allows.

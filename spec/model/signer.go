@@ -45,7 +45,7 @@ func (r *signerRules) loadState(state *signerState) {
 	r.real.VoteState, r.real.Open = state.rule, r.real.Open[:0]
 	for index := range state.open.listIndices {
 		b := &r.tree.blocks[index]
-		r.real.Open = append(r.real.Open, types.FinalizeVote{Slot: b.getSlot(), BlockRoot: b.view.Root})
+		r.real.Open = append(r.real.Open, types.FinalizeVote{Position: types.UnreviewedPosition(b.getSlot()), BlockRoot: b.view.Root})
 	}
 }
 

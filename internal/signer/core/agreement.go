@@ -28,9 +28,9 @@ type report struct {
 
 // checkHeader refuses a header that no valid block has, so that its slots are safe to add to and to persist.
 func checkHeader(header *types.BlockHeader) error {
-	if header.Slot >= types.MaxSlot || header.JustifiedSlot > 0 && header.JustifiedSlot >= header.Slot {
+	if header.Position.Unreviewed() >= types.MaxSlot || header.JustifiedPosition.Unreviewed() > 0 && header.JustifiedPosition.Unreviewed() >= header.Position.Unreviewed() {
 		return fmt.Errorf("SIGNER-AGREE-1: header has slot=%d and justified_slot=%d, expected justified_slot < slot < %d",
-			header.Slot, header.JustifiedSlot, types.MaxSlot)
+			header.Position.Unreviewed(), header.JustifiedPosition.Unreviewed(), types.MaxSlot)
 	}
 	return nil
 }
@@ -49,10 +49,10 @@ func (c *Core) checkOffer(offer *direct.Offer) error {
 	if root := ssz.HashTreeRoot(&offer.RecentRoots); root != header.RecentRootsRoot {
 		return fmt.Errorf("SIGNER-AGREE-1: root(recent_roots)=%s, expected the header's %s", root, header.RecentRootsRoot)
 	}
-	expected := types.VoteData{Slot: header.Slot, BlockRoot: header.Root(), SetsRoot: header.SetsRoot,
-		Source: types.Justified{Slot: header.JustifiedSlot, Root: offer.Data.Source.Root}}
+	expected := types.VoteData{Position: header.Position, BlockRoot: header.Root(), SetsRoot: header.SetsRoot,
+		Source: types.Justified{Position: header.JustifiedPosition, Root: offer.Data.Source.Root}}
 	// The header determines source.root only while recent_roots reaches its boundary (STF-CERT-7).
-	if root, isKnown := newProtectionBlock(offer).FindCheckpoint(header.JustifiedSlot, c.config.Chain.SlotsPerCheckpoint); isKnown {
+	if root, isKnown := newProtectionBlock(offer).FindCheckpoint(header.JustifiedPosition.Unreviewed(), c.config.Chain.SlotsPerCheckpoint); isKnown {
 		expected.Source.Root = root
 	}
 	if offer.Data != expected {
@@ -62,7 +62,7 @@ func (c *Core) checkOffer(offer *direct.Offer) error {
 }
 
 func (c *Core) handleOffer(conn *connection, offer *direct.Offer) error {
-	if offer.Header.Slot == 0 {
+	if offer.Header.Position.Unreviewed() == 0 {
 		return nil // STF-VOTE-1: the genesis block has no vote data.
 	}
 	if err := c.checkOffer(offer); err != nil {

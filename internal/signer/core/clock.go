@@ -36,7 +36,7 @@ func (c *Core) confirmClock() {
 	if c.agreedHead == nil {
 		return
 	}
-	if protection.IsHeadRecent(c.agreedHead.Slot, c.clockSlot) || c.hasRequiredClients(filterConnections(c.listUsableConnections(), hasClockQuorum)) {
+	if protection.IsHeadRecent(c.agreedHead.Position.Unreviewed(), c.clockSlot) || c.hasRequiredClients(filterConnections(c.listUsableConnections(), hasClockQuorum)) {
 		c.confirmedOffsetMs = max(c.confirmedOffsetMs, c.getClockOffsetMs())
 	}
 }
@@ -48,7 +48,7 @@ func (c *Core) isClockConfirmed() bool {
 
 // findFenceCertifiedSlot returns J of SIGNER-FENCE-1. It needs an agreed head.
 func (c *Core) findFenceCertifiedSlot(usable []*connection) uint64 {
-	return max(c.agreedHead.JustifiedSlot, c.findReachedCertifiedSlot(usable))
+	return max(c.agreedHead.JustifiedPosition.Unreviewed(), c.findReachedCertifiedSlot(usable))
 }
 
 // isRoundTripPending reports whether a link's delay may still keep peer_slot below the slot in which this
@@ -71,7 +71,7 @@ func (c *Core) applyFence() {
 		return
 	}
 	input := protection.FenceInput{
-		Stored: c.protection.Record, ClockSlot: c.clockSlot, PeerSlot: c.getPeerSlot(usable[0]), HeadSlot: c.agreedHead.Slot,
+		Stored: c.protection.Record, ClockSlot: c.clockSlot, PeerSlot: c.getPeerSlot(usable[0]), HeadSlot: c.agreedHead.Position.Unreviewed(),
 		CertifiedSlot: c.findFenceCertifiedSlot(usable),
 	}
 	if !protection.IsCertificatePlausible(input.CertifiedSlot, c.clockSlot) {

@@ -123,9 +123,9 @@ func TestFenceWaitsWhileACertificateIsFarAhead(t *testing.T) {
 		node.state = direct.StateSyncing
 		h.restartSigner()
 		if isInHeader {
-			node.head = &signertest.Block{Header: types.BlockHeader{Slot: farSlot + 1, JustifiedSlot: farSlot}}
+			node.head = &signertest.Block{Header: types.BlockHeader{Position: types.NewPlainPosition(farSlot + 1), JustifiedPosition: types.NewPlainPosition(farSlot)}}
 		} else {
-			h.sendMessage(0, &direct.Certified{Slot: farSlot})
+			h.sendMessage(0, &direct.Certified{Position: types.NewPlainPosition(farSlot)})
 		}
 		node.state = direct.StateReady
 		h.advanceTime(5 * testSlotMs)

@@ -74,12 +74,12 @@ func (c *Core) startEquivocation(first signedBlock) {
 		return
 	}
 	pending.builder, pending.deadlineMs = others[len(others)-1], c.now.MonotonicMs+c.getBuildTimeoutMs()
-	c.sendMessage(&direct.BuildRequest{Slot: first.getHeader().Slot}, pending.builder)
+	c.sendMessage(&direct.BuildRequest{Slot: first.getHeader().Position.Unreviewed()}, pending.builder)
 }
 
 func (c *Core) handleFaultyBuildResponse(conn *connection, response *direct.BuildResponse) {
 	pending := c.faults.equivocation
-	if pending == nil || conn != pending.builder || response.Slot != pending.first.getHeader().Slot {
+	if pending == nil || conn != pending.builder || response.Slot != pending.first.getHeader().Position.Unreviewed() {
 		return
 	}
 	var second *types.Proposal
@@ -141,7 +141,7 @@ func (c *Core) advanceFaults() {
 	if pending != nil && (pending.builder.isClosed || c.hasReached(pending.deadlineMs)) {
 		c.finishEquivocation(nil)
 	}
-	for len(c.faults.withheld) > 0 && c.clockSlot >= int64(c.faults.withheld[0].getHeader().Slot)+withholdSlots {
+	for len(c.faults.withheld) > 0 && c.clockSlot >= int64(c.faults.withheld[0].getHeader().Position.Unreviewed())+withholdSlots {
 		c.publishWholeBlock(c.faults.withheld[0], c.listUsableConnections())
 		c.faults.withheld = c.faults.withheld[1:]
 	}

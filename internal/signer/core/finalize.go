@@ -12,8 +12,8 @@ import (
 const maxCertifiedCount = 8
 
 func (conn *connection) addCertified(certified *direct.Certified) error {
-	if certified.Slot >= types.MaxSlot {
-		return fmt.Errorf("SERVE-9: certified slot=%d, expected less than %d", certified.Slot, types.MaxSlot)
+	if certified.Position.Unreviewed() >= types.MaxSlot {
+		return fmt.Errorf("SERVE-9: certified slot=%d, expected less than %d", certified.Position.Unreviewed(), types.MaxSlot)
 	}
 	if len(conn.certified) == maxCertifiedCount {
 		conn.certified = slices.Delete(conn.certified, 0, 1)
@@ -29,7 +29,7 @@ func (conn *connection) getCertifiedSlot() uint64 {
 	if !hasSentCertified(conn) {
 		return 0
 	}
-	return conn.certified[len(conn.certified)-1].Slot
+	return conn.certified[len(conn.certified)-1].Position.Unreviewed()
 }
 
 // findReachedCertifiedSlot returns the highest slot that the required clients have each reached, so
@@ -51,15 +51,15 @@ func (c *Core) lockEarly(usable []*connection) {
 		return
 	}
 	data := &c.blockVotes[len(c.blockVotes)-1].Vote.Data
-	if 3*(c.now.UnixMs-c.config.Chain.SlotStartMs(data.Slot)) >= 2*c.slotMs {
+	if 3*(c.now.UnixMs-c.config.Chain.SlotStartMs(data.Position.Unreviewed())) >= 2*c.slotMs {
 		return
 	}
-	certified := direct.Certified{Slot: data.Slot, BlockRoot: data.BlockRoot}
+	certified := direct.Certified{Position: data.Position, BlockRoot: data.BlockRoot}
 	witnesses := filterConnections(usable, func(conn *connection) bool { return slices.Contains(conn.certified, certified) })
 	if !c.hasRequiredClients(witnesses) {
 		return
 	}
-	isLocked := c.protection.RecordEarlyLock(certified.Slot, certified.BlockRoot)
+	isLocked := c.protection.RecordEarlyLock(certified.Position.Unreviewed(), certified.BlockRoot)
 	if isLocked {
 		c.emit(Persist{Record: c.protection.Record, IsForSignature: true, IsEarlyLock: true})
 		c.castFinalizeVote(usable, witnesses)
@@ -77,7 +77,7 @@ func (c *Core) castFinalizeVote(usable, witnesses []*connection) {
 		return
 	}
 	signed := c.signVote(vote.Encode(), witnesses)
-	c.activity.FinalizeVotes.recordSlot(vote.Slot)
+	c.activity.FinalizeVotes.recordSlot(vote.Position.Unreviewed())
 	for _, conn := range witnesses {
 		c.submitVote(signed, conn)
 	}
@@ -88,7 +88,7 @@ func (c *Core) castFinalizeVote(usable, witnesses []*connection) {
 // is optional and changes no action.
 func (c *Core) PrecomputeFinalizeVote() {
 	open := c.protection.Open
-	isLatestVoteOpen := len(open) > 0 && open[len(open)-1].Slot == c.protection.LastVoteSlot
+	isLatestVoteOpen := len(open) > 0 && open[len(open)-1].Position.Unreviewed() == c.protection.LastVoteSlot
 	if isLatestVoteOpen && slices.ContainsFunc(c.connections, hasSentCertified) {
 		c.computeVoteSignature(open[len(open)-1].Encode())
 	}

@@ -23,7 +23,7 @@ func (h *harness) requireFinalizeVotes(expectedLockSlot uint64, expectedSlots ..
 			h.t.Fatalf("the signature of %+v does not verify", entry.Vote.Vote)
 		}
 		if entry.Vote != nil && entry.Vote.Vote.Data.IsFinalize() {
-			slots = append(slots, entry.Vote.Vote.Data.GetBlockSlot())
+			slots = append(slots, entry.Vote.Vote.Data.GetBlockPosition().Unreviewed())
 		}
 	}
 	if !slices.Equal(slots, expectedSlots) || h.disk.LockSlot != expectedLockSlot {
@@ -126,7 +126,7 @@ func TestFenceRestoresALostEarlyLock(t *testing.T) {
 		}
 	})
 	for index, slot := range []uint64{500, 9} {
-		h.sendMessage(index, &direct.Certified{Slot: slot})
+		h.sendMessage(index, &direct.Certified{Position: types.UnreviewedPosition(slot)})
 		h.nodes[index].state = direct.StateReady
 	}
 	h.sendStatuses()

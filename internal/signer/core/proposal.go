@@ -153,8 +153,8 @@ func (c *Core) handleBuildResponse(conn *connection, response *direct.BuildRespo
 
 func (c *Core) checkManifest(manifest *types.BlockManifest, slot uint64) error {
 	header := &manifest.Block.Header
-	if header.Slot != slot || header.Proposer != c.config.GroupID {
-		return fmt.Errorf("slot=%d proposer=%d, expected %d and %d", header.Slot, header.Proposer, slot, c.config.GroupID)
+	if header.Position.Unreviewed() != slot || header.Proposer != c.config.GroupID {
+		return fmt.Errorf("slot=%d proposer=%d, expected %d and %d", header.Position.Unreviewed(), header.Proposer, slot, c.config.GroupID)
 	}
 	if manifest.TransferCount > types.MaxTransfers {
 		return fmt.Errorf("transfer_count=%d, expected at most %d", manifest.TransferCount, types.MaxTransfers)

@@ -32,7 +32,9 @@ func TestProposal(t *testing.T) {
 		"two_builders_silent": {func(h *harness) { h.nodes[0].build, h.nodes[1].build = neverBuild, neverBuild }, 2, 2 * buildTimeoutMs, []int{1, 1, 1}},
 		"empty_response":      {func(h *harness) { editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Proposals = nil }) }, 1, 0, []int{1, 1, 1}},
 		"wrong_slot": {func(h *harness) {
-			editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Proposals[0].Manifest.Block.Header.Slot++ })
+			editBuild(h.nodes[0], func(r *direct.BuildResponse) {
+				r.Proposals[0].Manifest.Block.Header.Position = types.UnreviewedPosition(r.Proposals[0].Manifest.Block.Header.Position.Unreviewed() + 1)
+			})
 		}, 1, 0, []int{1, 1, 1}},
 		"wrong_proposer": {func(h *harness) {
 			editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Proposals[0].Manifest.Block.Header.Proposer++ })

@@ -50,10 +50,10 @@ func (c *Core) expireLastRank() {
 // isOfferPreferred puts the lower slot first, so that a vote for a later block does not forfeit it, and
 // within a slot the better rank. A slow disk leaves time for only one vote, which goes to the best rank.
 func (c *Core) isOfferPreferred(header, other *types.BlockHeader) bool {
-	if header.Slot == other.Slot || c.isDiskSlow() {
+	if header.Position.Unreviewed() == other.Position.Unreviewed() || c.isDiskSlow() {
 		return header.Outranks(*other)
 	}
-	return header.Slot < other.Slot
+	return header.Position.Unreviewed() < other.Position.Unreviewed()
 }
 
 // findNextOffer returns the preferred one of the agreed offers that the rules allow a vote for.
@@ -61,7 +61,7 @@ func (c *Core) findNextOffer(usable []*connection) (next *direct.Offer, nextWitn
 	for _, conn := range usable {
 		for _, reported := range conn.reports {
 			offer, header := reported.offer, &reported.header
-			if offer == nil || !protection.IsSlotSignable(header.Slot, c.clockSlot) || c.protection.CheckVote(header.Rank()) != protection.Allowed {
+			if offer == nil || !protection.IsSlotSignable(header.Position.Unreviewed(), c.clockSlot) || c.protection.CheckVote(header.Rank()) != protection.Allowed {
 				continue
 			}
 			if next != nil && !c.isOfferPreferred(header, &next.Header) {
@@ -79,16 +79,16 @@ func (c *Core) findNextOffer(usable []*connection) (next *direct.Offer, nextWitn
 func (c *Core) signBlockVote(offer *direct.Offer, witnesses []*connection) {
 	commit, refusal := c.protection.RecordVote(newProtectionBlock(offer), c.config.Chain.SlotsPerCheckpoint)
 	if refusal != protection.Allowed {
-		panic(fmt.Sprintf("SIGNER-VOTE-1: refusal=%d for slot=%d, which findNextOffer allowed", refusal, offer.Header.Slot))
+		panic(fmt.Sprintf("SIGNER-VOTE-1: refusal=%d for slot=%d, which findNextOffer allowed", refusal, offer.Header.Position.Unreviewed()))
 	}
 	c.emit(Persist{Record: c.protection.Record, IsForSignature: true})
-	c.blockVotes = slices.DeleteFunc(c.blockVotes, func(signed *signedVote) bool { return c.isVoteForgotten(signed.Vote.Data.Slot) })
+	c.blockVotes = slices.DeleteFunc(c.blockVotes, func(signed *signedVote) bool { return c.isVoteForgotten(signed.Vote.Data.Position.Unreviewed()) })
 	vote := types.Vote{Data: offer.Data, Commit: commit}
 	signed := c.signVote(vote, witnesses)
-	signed.proposer, signed.delaySlots = offer.Header.Proposer, c.clockSlot-int64(offer.Header.Slot)
+	signed.proposer, signed.delaySlots = offer.Header.Proposer, c.clockSlot-int64(offer.Header.Position.Unreviewed())
 	c.blockVotes = append(c.blockVotes, signed)
 	c.signFaultyVote(vote, witnesses)
-	c.activity.Votes.recordSlot(offer.Header.Slot)
+	c.activity.Votes.recordSlot(offer.Header.Position.Unreviewed())
 	c.lastVoteTimeMs = c.now.MonotonicMs
 }
 
@@ -99,7 +99,7 @@ func (c *Core) signVote(vote types.Vote, witnesses []*connection) *signedVote {
 		panic(fmt.Sprintf("decompress a new signature: %v", err))
 	}
 	c.emit(LogSignature{Vote: signed, Nodes: listNodeIndices(witnesses)})
-	c.logger.Debug("signed vote", "slot", vote.Data.GetBlockSlot(), "is_finalize", vote.Data.IsFinalize(), "source_slot", vote.Data.Source.Slot, "commit", vote.Commit)
+	c.logger.Debug("signed vote", "slot", vote.Data.GetBlockPosition().Unreviewed(), "is_finalize", vote.Data.IsFinalize(), "source_slot", vote.Data.Source.Position.Unreviewed(), "commit", vote.Commit)
 	return &signedVote{PointVote: uncompressed}
 }
 

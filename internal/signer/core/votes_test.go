@@ -132,19 +132,23 @@ func TestInvalidMessageClosesConnection(t *testing.T) {
 		}
 	}
 	for name, newMessage := range map[string]func(*harness) direct.Message{
-		"slot":         editOffer(func(o *direct.Offer) { o.Data.Slot-- }),
-		"block_root":   editOffer(func(o *direct.Offer) { o.Data.BlockRoot[0] ^= 1 }),
-		"source_slot":  editOffer(func(o *direct.Offer) { o.Data.Source.Slot-- }),
+		"slot":       editOffer(func(o *direct.Offer) { o.Data.Position = types.UnreviewedPosition(o.Data.Position.Unreviewed() - 1) }),
+		"block_root": editOffer(func(o *direct.Offer) { o.Data.BlockRoot[0] ^= 1 }),
+		"source_slot": editOffer(func(o *direct.Offer) {
+			o.Data.Source.Position = types.UnreviewedPosition(o.Data.Source.Position.Unreviewed() - 1)
+		}),
 		"source_root":  editOffer(func(o *direct.Offer) { o.Data.Source.Root[0] ^= 1 }),
 		"sets_root":    editOffer(func(o *direct.Offer) { o.Data.SetsRoot[0] ^= 1 }),
 		"recent_roots": editOffer(func(o *direct.Offer) { o.RecentRoots[1][0] ^= 1 }),
 		"justified_slot": func(*harness) direct.Message {
-			return &direct.NodeStatus{State: direct.StateReady, Head: types.BlockHeader{Slot: 5, JustifiedSlot: 1<<64 - 1}}
+			return &direct.NodeStatus{State: direct.StateReady, Head: types.BlockHeader{Position: types.NewPlainPosition(5), JustifiedPosition: types.UnreviewedPosition(1<<64 - 1)}}
 		},
-		"peer_clock_ms":  func(*harness) direct.Message { return &direct.NodeStatus{PeerClockMs: 1<<64 - 1} },
-		"wrong_role":     func(*harness) direct.Message { return &direct.BuildRequest{} },
-		"another_group":  func(*harness) direct.Message { return &direct.ObservedVote{GroupID: 1} },
-		"certified_slot": func(*harness) direct.Message { return &direct.Certified{Slot: types.MaxSlot} },
+		"peer_clock_ms": func(*harness) direct.Message { return &direct.NodeStatus{PeerClockMs: 1<<64 - 1} },
+		"wrong_role":    func(*harness) direct.Message { return &direct.BuildRequest{} },
+		"another_group": func(*harness) direct.Message { return &direct.ObservedVote{GroupID: 1} },
+		"certified_slot": func(*harness) direct.Message {
+			return &direct.Certified{Position: types.UnreviewedPosition(types.MaxSlot)}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newVotingHarness(t, 1, 1)
@@ -257,7 +261,7 @@ func TestDuplicateDetection(t *testing.T) {
 		return (*direct.ObservedVote)(&uncompressed)
 	}
 	signVote := func(h *harness, slot uint64) *direct.ObservedVote {
-		vote := types.Vote{Data: types.VoteData{Slot: slot}}
+		vote := types.Vote{Data: types.VoteData{Position: types.UnreviewedPosition(slot)}}
 		return newReport(&types.SignedVote{Vote: vote, Signature: types.SignBLS(h.config.Key, vote, h.config.GenesisRoot)})
 	}
 	for name, test := range map[string]struct {

@@ -8,12 +8,12 @@ import (
 
 // hasAncestor is false for a vote that is older than RecentRoots, since nothing then shows the relation.
 func (b *Block) hasAncestor(vote types.FinalizeVote) bool {
-	return b.Rank.Slot-vote.Slot <= types.RecentRootCount && b.RecentRoots[vote.Slot%types.RecentRootCount] == vote.BlockRoot
+	return b.Rank.Position.Unreviewed()-vote.Position.Unreviewed() <= types.RecentRootCount && b.RecentRoots[vote.Position.Unreviewed()%types.RecentRootCount] == vote.BlockRoot
 }
 
 func (s *State) addOpenVote(block *Block) {
 	s.Open = slices.DeleteFunc(s.Open, func(vote types.FinalizeVote) bool { return !block.hasAncestor(vote) })
-	s.Open = append(s.Open, types.FinalizeVote{Slot: block.Rank.Slot, BlockRoot: block.Root, SetsRoot: block.SetsRoot})
+	s.Open = append(s.Open, types.FinalizeVote{Position: block.Rank.Position, BlockRoot: block.Root, SetsRoot: block.SetsRoot})
 }
 
 // RecordEarlyLock raises the lock to a certified block if that has the latest vote, and reports
@@ -23,7 +23,7 @@ func (s *State) RecordEarlyLock(slot uint64, blockRoot types.Root) bool {
 		return false
 	}
 	latest := s.Open[len(s.Open)-1]
-	if latest.Slot != slot || latest.BlockRoot != blockRoot {
+	if latest.Position.Unreviewed() != slot || latest.BlockRoot != blockRoot {
 		return false
 	}
 	s.LockSlot = slot
@@ -33,7 +33,7 @@ func (s *State) RecordEarlyLock(slot uint64, blockRoot types.Root) bool {
 // TakeLockedVote removes and returns the open vote at the lock's slot, whose finalize vote is safe:
 // no earlier vote contradicts it, because it is open, and no later one can, because of the lock.
 func (s *State) TakeLockedVote() (types.FinalizeVote, bool) {
-	index := slices.IndexFunc(s.Open, func(vote types.FinalizeVote) bool { return vote.Slot == s.LockSlot })
+	index := slices.IndexFunc(s.Open, func(vote types.FinalizeVote) bool { return vote.Position.Unreviewed() == s.LockSlot })
 	if index < 0 {
 		return types.FinalizeVote{}, false
 	}

@@ -35,9 +35,9 @@ type Block struct {
 func (b *Block) FindCheckpoint(slot, slotsPerCheckpoint uint64) (types.Root, bool) {
 	boundary := slot - slot%slotsPerCheckpoint
 	switch {
-	case boundary >= b.Rank.Slot:
+	case boundary >= b.Rank.Position.Unreviewed():
 		return b.Root, true
-	case b.Rank.Slot-boundary > types.RecentRootCount:
+	case b.Rank.Position.Unreviewed()-boundary > types.RecentRootCount:
 		return types.Root{}, false
 	default:
 		return b.RecentRoots[boundary%types.RecentRootCount], true
@@ -79,9 +79,9 @@ type VoteState struct {
 // CheckVote reports whether a vote for a block of this rank is allowed (SIGNER-VOTE-1).
 func (s *State) CheckVote(rank types.Rank) Refusal {
 	switch {
-	case rank.Slot <= s.LastVoteSlot:
+	case rank.Position.Unreviewed() <= s.LastVoteSlot:
 		return SlotNotAboveLastVote
-	case rank.JustifiedSlot < s.LockSlot:
+	case rank.JustifiedPosition.Unreviewed() < s.LockSlot:
 		return SourceBelowLock
 	case rank.Compare(s.LastRank) <= 0:
 		return RankNotAboveLastVote
@@ -100,10 +100,10 @@ func (s *State) RecordVote(block *Block, slotsPerCheckpoint uint64) (commit bool
 	if !isKnown || !s.HasLastTarget || checkpoint != s.LastTarget {
 		s.BreakSlot = s.LastVoteSlot
 	}
-	s.LastVoteSlot, s.LockSlot, s.LastRank = block.Rank.Slot, block.Rank.JustifiedSlot, block.Rank
-	s.LastTarget, s.HasLastTarget = block.FindCheckpoint(block.Rank.Slot, slotsPerCheckpoint)
+	s.LastVoteSlot, s.LockSlot, s.LastRank = block.Rank.Position.Unreviewed(), block.Rank.JustifiedPosition.Unreviewed(), block.Rank
+	s.LastTarget, s.HasLastTarget = block.FindCheckpoint(block.Rank.Position.Unreviewed(), slotsPerCheckpoint)
 	s.addOpenVote(block)
-	return block.Rank.JustifiedSlot >= s.BreakSlot, Allowed
+	return block.Rank.JustifiedPosition.Unreviewed() >= s.BreakSlot, Allowed
 }
 
 // RecordBlock records a block signature and reports whether it is allowed (SIGNER-BLOCK-3). The

@@ -26,12 +26,12 @@ func NewGenesis(slotsPerCheckpoint uint64) *Block {
 // Extend returns a child with an empty body, proposed by group 0. Children that differ only in variant are different blocks.
 func (b *Block) Extend(slot, justifiedSlot uint64, variant byte) *Block {
 	child := &Block{Parent: b, slotsPerCheckpoint: b.slotsPerCheckpoint, recentRoots: b.recentRoots}
-	for earlierSlot := max(b.Header.Slot, slot-min(slot, types.RecentRootCount)); earlierSlot < slot; earlierSlot++ {
+	for earlierSlot := max(b.Header.Position.Unreviewed(), slot-min(slot, types.RecentRootCount)); earlierSlot < slot; earlierSlot++ {
 		child.recentRoots[earlierSlot%types.RecentRootCount] = b.Root
 	}
 	child.Header = types.BlockHeader{
-		Slot: slot, ParentRoot: b.Root, StateRoot: types.Root{variant}, BodyRoot: ssz.HashTreeRoot(&types.BlockBody{}),
-		Height: b.Header.Height + 1, JustifiedSlot: justifiedSlot, RecentRootsRoot: ssz.HashTreeRoot(&child.recentRoots),
+		Position: types.UnreviewedPosition(slot), ParentRoot: b.Root, StateRoot: types.Root{variant}, BodyRoot: ssz.HashTreeRoot(&types.BlockBody{}),
+		Height: b.Header.Height + 1, JustifiedPosition: types.UnreviewedPosition(justifiedSlot), RecentRootsRoot: ssz.HashTreeRoot(&child.recentRoots),
 	}
 	child.Root = child.Header.Root()
 	return child
@@ -39,12 +39,12 @@ func (b *Block) Extend(slot, justifiedSlot uint64, variant byte) *Block {
 
 // ExtendCertified returns a child that justifies b.
 func (b *Block) ExtendCertified(slot uint64, variant byte) *Block {
-	return b.Extend(slot, b.Header.Slot, variant)
+	return b.Extend(slot, b.Header.Position.Unreviewed(), variant)
 }
 
 // FindCheckpoint follows parent links to the latest ancestor at or before boundary(slot).
 func (b *Block) FindCheckpoint(slot uint64) *Block {
-	for b.Header.Slot > slot/b.slotsPerCheckpoint*b.slotsPerCheckpoint {
+	for b.Header.Position.Unreviewed() > slot/b.slotsPerCheckpoint*b.slotsPerCheckpoint {
 		b = b.Parent
 	}
 	return b
@@ -52,16 +52,16 @@ func (b *Block) FindCheckpoint(slot uint64) *Block {
 
 // NewOffer returns the offer that a node sends for b.
 func (b *Block) NewOffer() *direct.Offer {
-	source := types.Justified{Slot: b.Header.JustifiedSlot, Root: b.FindCheckpoint(b.Header.JustifiedSlot).Root}
-	return &direct.Offer{Header: b.Header, Data: types.VoteData{Slot: b.Header.Slot, BlockRoot: b.Root, Source: source}, RecentRoots: b.recentRoots}
+	source := types.Justified{Position: b.Header.JustifiedPosition, Root: b.FindCheckpoint(b.Header.JustifiedPosition.Unreviewed()).Root}
+	return &direct.Offer{Header: b.Header, Data: types.VoteData{Position: b.Header.Position, BlockRoot: b.Root, Source: source}, RecentRoots: b.recentRoots}
 }
 
 // NewBuildResponse returns the response of a node that has built b.
 func (b *Block) NewBuildResponse() *direct.BuildResponse {
-	return &direct.BuildResponse{Slot: b.Header.Slot, Proposals: []types.Proposal{types.NewProposal(&types.SignedBlock{Header: b.Header})}}
+	return &direct.BuildResponse{Slot: b.Header.Position.Unreviewed(), Proposals: []types.Proposal{types.NewProposal(&types.SignedBlock{Header: b.Header})}}
 }
 
 // NewCertified returns the report of a node that has b's certificate.
 func (b *Block) NewCertified() *direct.Certified {
-	return &direct.Certified{Slot: b.Header.Slot, BlockRoot: b.Root}
+	return &direct.Certified{Position: b.Header.Position, BlockRoot: b.Root}
 }

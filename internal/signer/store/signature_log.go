@@ -41,12 +41,12 @@ const (
 
 // SetBlock sets Kind, Slot and Message.
 func (e *LogEntry) SetBlock(signed *types.SignedBlockHeader) {
-	e.Kind, e.Slot, e.Message = KindBlock, signed.Header.Slot, ssz.FormatHex(ssz.MarshalUnchecked(signed))
+	e.Kind, e.Slot, e.Message = KindBlock, signed.Header.Position.Unreviewed(), ssz.FormatHex(ssz.MarshalUnchecked(signed))
 }
 
 // SetVote sets Kind, Slot and Message. The slot of a finalize vote is its block's.
 func (e *LogEntry) SetVote(signed *types.SignedVote) {
-	e.Kind, e.Slot, e.Message = KindVote, signed.Vote.Data.GetBlockSlot(), ssz.FormatHex(ssz.MarshalUnchecked(signed))
+	e.Kind, e.Slot, e.Message = KindVote, signed.Vote.Data.GetBlockPosition().Unreviewed(), ssz.FormatHex(ssz.MarshalUnchecked(signed))
 	if signed.Vote.Data.IsFinalize() {
 		e.Kind = KindFinalizeVote
 	}

@@ -34,7 +34,7 @@ func (a *audit) measureFastCertificateShare(w window) float64 {
 	}
 	var blockRound, finalizeRound certificateCounts
 	for root, header := range a.signedHeaders {
-		if w.containsSlot(header.Slot) && a.getVersion(header.Slot) > types.Version1 {
+		if w.containsSlot(header.Position.Unreviewed()) && a.getVersion(header.Position.Unreviewed()) > types.Version1 {
 			a.countCertificates(&blockRound, &finalizeRound, header, blockVotes[root], finalizeVotes[root])
 		}
 	}
@@ -50,7 +50,7 @@ func (a *audit) countCertificates(blockRound, finalizeRound *certificateCounts, 
 	if !hasSets || blockQuorumMs == never {
 		return
 	}
-	fromMs, toMs := a.config.SlotStartMs(header.Slot), blockQuorumMs+fastCertificateMs
+	fromMs, toMs := a.config.SlotStartMs(header.Position.Unreviewed()), blockQuorumMs+fastCertificateMs
 	if finalizeQuorumMs != never {
 		toMs = finalizeQuorumMs + fastCertificateMs
 	}
@@ -75,7 +75,7 @@ func (a *audit) countCertificates(blockRound, finalizeRound *certificateCounts, 
 	}
 	for node := range a.Manifest.Nodes {
 		if isReachable(node, recording.ProcessNode) {
-			finalizeRound.addProcess(finalizeQuorumMs != never && a.hasReportedFinality(node, header.Slot, interval{fromMs, toMs}))
+			finalizeRound.addProcess(finalizeQuorumMs != never && a.hasReportedFinality(node, header.Position.Unreviewed(), interval{fromMs, toMs}))
 		}
 	}
 }

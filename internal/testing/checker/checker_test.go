@@ -239,7 +239,7 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 			second.Header.BodyRoot[0]++
 			f.Signatures = append(f.Signatures, second)
 		}},
-		{"a vote below the lock", P3, "SIGNER-VOTE-1", func(f *fixture) { f.findVote(12).Vote.Data.Source.Slot = 1 }},
+		{"a vote below the lock", P3, "SIGNER-VOTE-1", func(f *fixture) { f.findVote(12).Vote.Data.Source.Position = types.NewPlainPosition(1) }},
 		{"a commit after a vote on another branch", P3, "SIGNER-VOTE-2", func(f *fixture) {
 			earlier := f.findVote(24)
 			earlier.Vote.Data.BlockRoot[0]++
@@ -370,7 +370,7 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 		{"a proof has a wrong signature", Replay, "PROOF-7", func(f *fixture) {
 			event, record := f.findEvent(recording.KindRecord, steadyNode, 10), new(types.FinalizedRecord)
 			f.require(ssz.Unmarshal(event.Data, record))
-			record.Proof.Data.Slot++
+			record.Proof.Data.Position = types.UnreviewedPosition(record.Proof.Data.Position.Unreviewed() + 1)
 			event.Data = ssz.MarshalUnchecked(record)
 		}},
 

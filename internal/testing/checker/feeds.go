@@ -8,7 +8,7 @@ import (
 // extendFeeds adds a finalized block to what each recorded feed must have had (API-FEED-1).
 func (a *audit) extendFeeds(block *types.SignedBlock, accounts []types.Account) {
 	for feedIndex := range a.expectedFeeds {
-		feed, slot := &a.expectedFeeds[feedIndex], block.Header.Slot
+		feed, slot := &a.expectedFeeds[feedIndex], block.Header.Position.Unreviewed()
 		for index, signed := range block.Body.Transfers {
 			if slot > feed.EndSlot || slot == feed.EndSlot && uint64(index) >= feed.EndIndex {
 				break
@@ -32,7 +32,7 @@ func newExpectedFeeds(recorded []recording.Feed) (feeds []recording.Feed) {
 
 // checkFeeds tests that each feed is exact, and that it kept up with the chain.
 func (a *audit) checkFeeds() {
-	lastSlot := a.finalized[len(a.finalized)-1].header.Slot
+	lastSlot := a.finalized[len(a.finalized)-1].header.Position.Unreviewed()
 	for index, feed := range a.Manifest.Feeds {
 		a.count(Transfers)
 		if expected := a.expectedFeeds[index]; feed != expected {

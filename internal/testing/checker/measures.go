@@ -64,7 +64,7 @@ func getMeasures() map[string]func(*audit, window) float64 {
 			return a.getStallMaximum(w, func(s Stall) Number { return s.BacklogSeconds })
 		},
 		"protocol_version": func(a *audit, w window) float64 {
-			return float64(a.getVersion(a.finalized[a.getHeightAt(w.toSlot)].header.Slot))
+			return float64(a.getVersion(a.finalized[a.getHeightAt(w.toSlot)].header.Position.Unreviewed()))
 		},
 		"join_seconds": func(a *audit, w window) float64 { return getQuantile(a.getJoinSeconds(w), 1) },
 		"finality_p99_seconds": func(a *audit, w window) float64 {
@@ -139,8 +139,8 @@ func (a *audit) getBestChainSlots() map[uint64]bool {
 		}
 	}
 	slots := map[uint64]bool{}
-	for header, ok := best, true; ok && header.Slot > last.header.Slot; header, ok = a.signedHeaders[header.ParentRoot] {
-		slots[header.Slot] = true
+	for header, ok := best, true; ok && header.Position.Unreviewed() > last.header.Position.Unreviewed(); header, ok = a.signedHeaders[header.ParentRoot] {
+		slots[header.Position.Unreviewed()] = true
 	}
 	for slot := range a.heightOfSlot {
 		slots[slot] = true
@@ -178,11 +178,11 @@ func (a *audit) measureFinalityDelay(w window) (longestSlots float64) {
 func (a *audit) measureSameSlotFinality(w window) float64 {
 	var timelyCount, blockCount float64
 	for height, block := range a.finalized {
-		if !w.containsSlot(block.header.Slot) {
+		if !w.containsSlot(block.header.Position.Unreviewed()) {
 			continue
 		}
 		blockCount++
-		if a.finalityTimes[height] < a.config.SlotStartMs(block.header.Slot+1) {
+		if a.finalityTimes[height] < a.config.SlotStartMs(block.header.Position.Unreviewed()+1) {
 			timelyCount++
 		}
 	}
@@ -191,7 +191,7 @@ func (a *audit) measureSameSlotFinality(w window) float64 {
 
 func (a *audit) countFinalizedBlocks(w window) (count float64) {
 	for height, block := range a.finalized {
-		if w.containsSlot(block.header.Slot) && a.finalityTimes[height] < w.toMs {
+		if w.containsSlot(block.header.Position.Unreviewed()) && a.finalityTimes[height] < w.toMs {
 			count++
 		}
 	}
@@ -210,7 +210,7 @@ func (a *audit) countUnfinalizedBlocks(w window) float64 {
 
 func (a *audit) countOrphanedBlocks(w window) float64 {
 	roots := map[types.Root]bool{}
-	lastSlot := a.finalized[len(a.finalized)-1].header.Slot
+	lastSlot := a.finalized[len(a.finalized)-1].header.Position.Unreviewed()
 	for _, event := range a.Events {
 		if _, ok := a.heightOfRoot[event.Root]; !ok && event.Kind == recording.KindImport && w.containsSlot(event.Slot) && event.Slot <= lastSlot {
 			roots[event.Root] = true
@@ -311,7 +311,7 @@ func (a *audit) countJoinerResyncs(w window) (count float64) {
 
 // measureComparedStateShare returns the share of the pairs of an initial node and a finalized epoch whose state was downloaded.
 func (a *audit) measureComparedStateShare(w window) float64 {
-	firstEpoch, lastEpoch := a.config.Epoch(w.fromSlot-1)+1, a.config.Epoch(min(w.toSlot, a.finalized[len(a.finalized)-1].header.Slot))
+	firstEpoch, lastEpoch := a.config.Epoch(w.fromSlot-1)+1, a.config.Epoch(min(w.toSlot, a.finalized[len(a.finalized)-1].header.Position.Unreviewed()))
 	downloads := map[[2]uint64]bool{}
 	for _, event := range a.Events {
 		if event.Kind == recording.KindStateDigest && firstEpoch <= event.Epoch && event.Epoch <= lastEpoch && !a.Manifest.Nodes[event.Node].IsJoiner {
@@ -331,7 +331,7 @@ func (a *audit) measureDivergenceReport(w window) float64 {
 			continue
 		}
 		height := min(a.getHeightAt(uint64(a.config.SlotAt(fault.StartMs)))+1, len(a.finalized)-1)
-		fromMs := a.config.SlotStartMs(a.finalized[height].header.Slot)
+		fromMs := a.config.SlotStartMs(a.finalized[height].header.Position.Unreviewed())
 		for _, node := range fault.Nodes {
 			delay := math.Inf(1)
 			if index := slices.IndexFunc(a.probes[node], func(probe recording.Event) bool {

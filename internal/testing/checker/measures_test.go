@@ -93,7 +93,7 @@ func TestCorrectBlockShareCountsOnlySlotsOfCorrectProposers(t *testing.T) {
 		}},
 		proposers:    map[uint64]uint64{1: 0, 2: 1, 3: 2, 4: 3, 5: 1, 6: 0, 7: 0},
 		heightOfSlot: map[uint64]int{1: 1, 5: 2, 7: 3},
-		finalized:    []finalizedBlock{{header: types.BlockHeader{Slot: 7}}},
+		finalized:    []finalizedBlock{{header: types.BlockHeader{Position: types.NewPlainPosition(7)}}},
 		lastState:    &types.State{Core: types.StateCore{Sets: types.Sets{Active: []types.SetEntry{{GroupID: 0, Stake: 1}}}, Missed: []uint8{0}}},
 	}
 	for _, test := range []struct {
@@ -123,7 +123,7 @@ func TestCorrectBlockShareMatchesRecordedProposers(t *testing.T) {
 		f.addFault(recording.LieToSigners, steadyNode, 1, 2)
 		var headers []types.BlockHeader
 		for _, header := range f.Headers {
-			if slot := header.Slot - f.Manifest.BaseSlot; header.Slot > f.Manifest.BaseSlot {
+			if slot := header.Position.Unreviewed() - f.Manifest.BaseSlot; header.Position.Unreviewed() > f.Manifest.BaseSlot {
 				headers = append(headers, header)
 				f.Manifest.Expectations = append(f.Manifest.Expectations, recording.Expectation{Measure: "correct_block_share", FromSlot: slot, ToSlot: slot})
 			}
@@ -136,7 +136,7 @@ func TestCorrectBlockShareMatchesRecordedProposers(t *testing.T) {
 				excludedCount++
 			}
 			if cmp.Compare(outcome.Value, expected) != 0 {
-				t.Errorf("%s: correct_block_share=%s for slot=%d proposer=%d, expected %s", path, outcome.Value, header.Slot, header.Proposer, expected)
+				t.Errorf("%s: correct_block_share=%s for slot=%d proposer=%d, expected %s", path, outcome.Value, header.Position.Unreviewed(), header.Proposer, expected)
 			}
 		}
 		if excludedCount == 0 || excludedCount == len(headers) {
@@ -157,11 +157,11 @@ func newScheduleAudit() *audit {
 		}},
 		config: types.Config{SlotDurationMs: 1000}, slotMs: 1000, proposers: map[uint64]uint64{1: 0, 2: 1, 3: 1, 4: 0},
 		finalized: []finalizedBlock{
-			{}, {header: types.BlockHeader{Slot: 1}, missed: []uint8{0, 3}}, {header: types.BlockHeader{Slot: 2, Proposer: 1}, missed: []uint8{0, 0}}, {header: types.BlockHeader{Slot: 4}, missed: []uint8{1, 0}},
+			{}, {header: types.BlockHeader{Position: types.NewPlainPosition(1)}, missed: []uint8{0, 3}}, {header: types.BlockHeader{Position: types.NewPlainPosition(2), Proposer: 1}, missed: []uint8{0, 0}}, {header: types.BlockHeader{Position: types.NewPlainPosition(4)}, missed: []uint8{1, 0}},
 		},
 	}
 	for _, block := range a.finalized[1:] {
-		a.Signatures = append(a.Signatures, recording.Signature{GroupID: block.header.Proposer, Slot: block.header.Slot, Header: &block.header})
+		a.Signatures = append(a.Signatures, recording.Signature{GroupID: block.header.Proposer, Slot: block.header.Position.Unreviewed(), Header: &block.header})
 	}
 	finalizeVote := types.NewFinalizeVote(a.finalized[1].header).Encode()
 	a.Signatures = append(a.Signatures, recording.Signature{Slot: 1, Vote: &finalizeVote}, recording.Signature{GroupID: 1, Slot: 3, Vote: &types.Vote{}})

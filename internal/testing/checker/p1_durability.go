@@ -52,7 +52,7 @@ func (a *audit) checkDurability() {
 	var drainedSlot uint64
 	for claim := range a.getFinalityClaims {
 		a.count(P1)
-		if claim.height < 0 || a.finalized[claim.height].header.Slot != claim.Slot {
+		if claim.height < 0 || a.finalized[claim.height].header.Position.Unreviewed() != claim.Slot {
 			a.fail(P1, "%s reports slot=%d root=%s as finalized in a %s, which is not on the finalized chain", a.describe(claim.Node, claim.TimeMs), claim.Slot, claim.Root, claim.Kind)
 			continue
 		}

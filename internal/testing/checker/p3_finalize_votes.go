@@ -26,7 +26,7 @@ func (a *audit) checkFinalizeVotes(node int, logged, checked []*recording.Signat
 		}
 		firstIndex := sort.Search(len(blockVotes), func(index int) bool { return blockVotes[index].Slot > finalize.Slot })
 		for _, vote := range blockVotes[firstIndex:] {
-			if vote.Vote.Data.Source.Slot >= finalize.Slot {
+			if vote.Vote.Data.Source.Position.Unreviewed() >= finalize.Slot {
 				break // checkConsecutiveVotes tests that the source does not decrease again.
 			}
 			a.checkVoteBelowFinalize(node, finalize, vote, logIndices[vote] > logIndices[finalize])
@@ -61,7 +61,7 @@ func (a *audit) checkVoteBelowFinalize(node int, finalize, vote *recording.Signa
 	}
 	if isSignedLater {
 		a.fail(P3, "group=%d voted in slot=%d with source.slot=%d after its finalize vote for slot=%d (SIGNER-LOCK-1)",
-			vote.GroupID, vote.Slot, vote.Vote.Data.Source.Slot, finalize.Slot)
+			vote.GroupID, vote.Slot, vote.Vote.Data.Source.Position.Unreviewed(), finalize.Slot)
 	} else if a.getAncestor(vote.Vote.Data.BlockRoot, finalize.Slot) != finalize.Vote.Data.BlockRoot {
 		a.fail(P3, "group=%d signed a finalize vote for slot=%d after its vote in slot=%d for another branch (SIGNER-FINALIZE-1)", vote.GroupID, finalize.Slot, vote.Slot)
 	}

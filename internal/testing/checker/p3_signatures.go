@@ -31,7 +31,7 @@ func (a *audit) indexSignatures(genesis types.BlockHeader) {
 // checkLogged tests that the signature logs have every signature in a finalized block.
 func (a *audit) checkLogged(sets types.Sets, block *types.SignedBlock) {
 	if _, ok := a.signedHeaders[block.Root()]; !ok {
-		a.fail(Recording, "the signature of finalized block slot=%d by group=%d is in no signature log", block.Header.Slot, block.Header.Proposer)
+		a.fail(Recording, "the signature of finalized block slot=%d by group=%d is in no signature log", block.Header.Position.Unreviewed(), block.Header.Proposer)
 	}
 	committee := consensus.GetCommittee(sets)
 	for _, certificate := range block.Body.Certificates {
@@ -41,7 +41,7 @@ func (a *audit) checkLogged(sets types.Sets, block *types.SignedBlock) {
 				delete(missing, signature.GroupID)
 			}
 			if len(missing) > 0 {
-				a.fail(Recording, "the certified votes for slot=%d by groups=%v are in no signature log", certificate.Data.Slot, slices.Sorted(maps.Keys(missing)))
+				a.fail(Recording, "the certified votes for slot=%d by groups=%v are in no signature log", certificate.Data.Position.Unreviewed(), slices.Sorted(maps.Keys(missing)))
 			}
 		}
 	}
@@ -149,8 +149,8 @@ func (a *audit) checkConsecutiveVotes(node int, earlier, later *recording.Signat
 	case earlier.Slot == later.Slot && *earlier.Vote != *later.Vote:
 		a.fail(P3, "group=%d signed two votes for slot=%d: block_root=%s commit=%t and block_root=%s commit=%t", later.GroupID, later.Slot,
 			earlier.Vote.Data.BlockRoot, earlier.Vote.Commit, later.Vote.Data.BlockRoot, later.Vote.Commit)
-	case later.Vote.Data.Source.Slot < earlier.Vote.Data.Source.Slot && !hasLostRecord:
-		a.fail(P3, "group=%d voted in slot=%d with source.slot=%d, below its lock_slot=%d (SIGNER-VOTE-1)", later.GroupID, later.Slot, later.Vote.Data.Source.Slot, earlier.Vote.Data.Source.Slot)
+	case later.Vote.Data.Source.Position.Unreviewed() < earlier.Vote.Data.Source.Position.Unreviewed() && !hasLostRecord:
+		a.fail(P3, "group=%d voted in slot=%d with source.slot=%d, below its lock_slot=%d (SIGNER-VOTE-1)", later.GroupID, later.Slot, later.Vote.Data.Source.Position.Unreviewed(), earlier.Vote.Data.Source.Position.Unreviewed())
 	}
 }
 
@@ -162,7 +162,7 @@ func (a *audit) checkCommit(earlierVotes []checkpointVote, signature *recording.
 	}
 	root, boundary := signature.Vote.Data.BlockRoot, uint64(math.MaxUint64)
 	for _, earlier := range slices.Backward(earlierVotes) {
-		if earlier.Slot <= signature.Vote.Data.Source.Slot {
+		if earlier.Slot <= signature.Vote.Data.Source.Position.Unreviewed() {
 			return
 		}
 		if earlier.boundary != boundary {
@@ -170,7 +170,7 @@ func (a *audit) checkCommit(earlierVotes []checkpointVote, signature *recording.
 		}
 		if root != earlier.checkpointRoot {
 			a.fail(P3, "group=%d committed in slot=%d with source.slot=%d, although its vote in slot=%d has another checkpoint (SIGNER-VOTE-2)",
-				signature.GroupID, signature.Slot, signature.Vote.Data.Source.Slot, earlier.Slot)
+				signature.GroupID, signature.Slot, signature.Vote.Data.Source.Position.Unreviewed(), earlier.Slot)
 			return
 		}
 	}
@@ -178,7 +178,7 @@ func (a *audit) checkCommit(earlierVotes []checkpointVote, signature *recording.
 
 // getAncestor returns the root of a block's latest ancestor at or before slot, or of the first one that is in no log.
 func (a *audit) getAncestor(root types.Root, slot uint64) types.Root {
-	for header, ok := a.signedHeaders[root]; ok && header.Slot > slot; header, ok = a.signedHeaders[root] {
+	for header, ok := a.signedHeaders[root]; ok && header.Position.Unreviewed() > slot; header, ok = a.signedHeaders[root] {
 		root = header.ParentRoot
 	}
 	return root

@@ -69,8 +69,8 @@ func TestAnswerDuringAClockStepIsAFirstAnswer(t *testing.T) {
 func TestFirstHeadMayLackOnlyBlocksThatADelayWithholds(t *testing.T) {
 	// The chain has blocks in slots 4, 5, 30 and 31, and another branch has one in slot 6. Slots last 1,000 ms.
 	headers := map[types.Root]types.BlockHeader{
-		{4}: {Slot: 4, Height: 1}, {5}: {Slot: 5, Height: 2, ParentRoot: types.Root{4}}, {6}: {Slot: 6, Height: 2, ParentRoot: types.Root{4}},
-		{30}: {Slot: 30, Height: 3, ParentRoot: types.Root{5}}, {31}: {Slot: 31, Height: 4, ParentRoot: types.Root{30}},
+		{4}: {Position: types.NewPlainPosition(4), Height: 1}, {5}: {Position: types.NewPlainPosition(5), Height: 2, ParentRoot: types.Root{4}}, {6}: {Position: types.NewPlainPosition(6), Height: 2, ParentRoot: types.Root{4}},
+		{30}: {Position: types.NewPlainPosition(30), Height: 3, ParentRoot: types.Root{5}}, {31}: {Position: types.NewPlainPosition(31), Height: 4, ParentRoot: types.Root{30}},
 	}
 	const newNodeCase, announcedCase = "a node that was never ready", "a block that the peers had over one delay earlier"
 	newSkew := func(offsetMs int64) []recording.Fault {

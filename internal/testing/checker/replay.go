@@ -31,7 +31,7 @@ type finalizedBlock struct {
 
 // getHeightAt returns the height of the latest finalized block at or before slot.
 func (a *audit) getHeightAt(slot uint64) int {
-	return sort.Search(len(a.finalized), func(height int) bool { return a.finalized[height].header.Slot > slot }) - 1
+	return sort.Search(len(a.finalized), func(height int) bool { return a.finalized[height].header.Position.Unreviewed() > slot }) - 1
 }
 
 // getVersion returns the protocol version of a slot by the last finalized state.
@@ -49,8 +49,8 @@ func (a *audit) getProposer(slot uint64) uint64 {
 func (a *audit) findChain() (roots []types.Root) {
 	root, slot := a.chain.GenesisRoot, uint64(0)
 	for _, event := range a.Events {
-		if header, ok := a.Headers[event.Root]; ok && event.Kind == recording.KindFinalized && header.Slot > slot {
-			root, slot = event.Root, header.Slot
+		if header, ok := a.Headers[event.Root]; ok && event.Kind == recording.KindFinalized && header.Position.Unreviewed() > slot {
+			root, slot = event.Root, header.Position.Unreviewed()
 		}
 	}
 	for root != a.chain.GenesisRoot {
@@ -105,12 +105,12 @@ func (a *audit) replayChain(head consensus.Snapshot) {
 		parent := head
 		head, err = transition.ApplyBlock(a.chain, parent, block)
 		if err != nil {
-			a.fail(Replay, "finalized block slot=%d root=%s: %v", block.Header.Slot, block.Root(), err)
-			a.fail(P2, "the reference rejects finalized block slot=%d, so no root from there on is confirmed", block.Header.Slot)
+			a.fail(Replay, "finalized block slot=%d root=%s: %v", block.Header.Position.Unreviewed(), block.Root(), err)
+			a.fail(P2, "the reference rejects finalized block slot=%d, so no root from there on is confirmed", block.Header.Position.Unreviewed())
 			break
 		}
 		a.count(Replay)
-		for slot := parent.Block.Header.Slot + 1; slot <= block.Header.Slot; slot++ {
+		for slot := parent.Block.Header.Position.Unreviewed() + 1; slot <= block.Header.Position.Unreviewed(); slot++ {
 			a.proposers[slot] = a.chain.GetProposer(&parent.State.Core, slot)
 		}
 		a.checkLogged(parent.State.Core.Sets, block)
@@ -121,7 +121,7 @@ func (a *audit) replayChain(head consensus.Snapshot) {
 	}
 	a.markExercised(Replay, len(a.finalized) > 1)
 	if a.FinalState != nil && !ledger.isCompared {
-		a.fail(Conservation, "the final state has slot=%d, which is not the slot of a finalized block", a.FinalState.Core.Slot)
+		a.fail(Conservation, "the final state has slot=%d, which is not the slot of a finalized block", a.FinalState.Core.Position.Unreviewed())
 	}
 	a.checkRecords()
 }
@@ -132,14 +132,14 @@ func (a *audit) appendFinalized(snapshot consensus.Snapshot, ledger *ledger, dow
 	if downloaded[header.StateRoot] {
 		block.stateDigest = sha256.Sum256(ssz.MarshalUnchecked(snapshot.State))
 	}
-	a.heightOfRoot[block.root], a.heightOfSlot[header.Slot] = len(a.finalized), len(a.finalized)
+	a.heightOfRoot[block.root], a.heightOfSlot[header.Position.Unreviewed()] = len(a.finalized), len(a.finalized)
 	a.finalized = append(a.finalized, block)
 	a.setsByRoot[header.SetsRoot] = snapshot.State.Core.Sets
 	a.lastState = snapshot.State
-	if a.FinalState != nil && a.FinalState.Core.Slot == header.Slot {
+	if a.FinalState != nil && a.FinalState.Core.Position.Unreviewed() == header.Position.Unreviewed() {
 		ledger.compare(a.FinalState)
 		if root := ssz.HashTreeRoot(a.FinalState); root != header.StateRoot {
-			a.fail(P2, "the final state has root=%s at slot=%d, expected %s", root, header.Slot, header.StateRoot)
+			a.fail(P2, "the final state has root=%s at slot=%d, expected %s", root, header.Position.Unreviewed(), header.StateRoot)
 		}
 	}
 }
@@ -171,9 +171,9 @@ func (a *audit) checkRecords() {
 			a.fail(Replay, "%s served an invalid finalized record: %v", a.describe(event.Node, event.TimeMs), err)
 			continue
 		}
-		provenSlot = max(provenSlot, record.SourceHeader.Slot)
+		provenSlot = max(provenSlot, record.SourceHeader.Position.Unreviewed())
 	}
-	if lastSlot := a.finalized[len(a.finalized)-1].header.Slot; provenSlot < lastSlot {
+	if lastSlot := a.finalized[len(a.finalized)-1].header.Position.Unreviewed(); provenSlot < lastSlot {
 		a.fail(Recording, "the valid finalized records reach slot=%d, expected the last finalized slot=%d", provenSlot, lastSlot)
 	}
 }

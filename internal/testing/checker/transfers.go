@@ -47,14 +47,14 @@ func (a *audit) recordInclusions(block *types.SignedBlock, ids []types.TransferI
 		index, ok := a.transferIndex[id]
 		if !ok {
 			if !a.Manifest.IsExternal {
-				a.fail(Transfers, "finalized block slot=%d includes id=%s, which no bank submitted", block.Header.Slot, id)
+				a.fail(Transfers, "finalized block slot=%d includes id=%s, which no bank submitted", block.Header.Position.Unreviewed(), id)
 			}
 			continue
 		}
 		submitted := &a.transfers[index]
 		if submitted.height != 0 || submitted.Recipient != signed.Transfer.Recipient || submitted.Amount != signed.Transfer.Amount {
 			a.fail(Transfers, "finalized block slot=%d includes id=%s with recipient=%d amount=%d, expected one inclusion with recipient=%d amount=%d",
-				block.Header.Slot, id, signed.Transfer.Recipient, signed.Transfer.Amount, submitted.Recipient, submitted.Amount)
+				block.Header.Position.Unreviewed(), id, signed.Transfer.Recipient, signed.Transfer.Amount, submitted.Recipient, submitted.Amount)
 		}
 		submitted.height, submitted.result = len(a.finalized), block.Body.Results[position]
 	}
@@ -135,9 +135,9 @@ func (a *audit) checkFinalAnswer(submitted *transfer, answer recording.Answer) {
 	if submitted.height == 0 {
 		status, reason = "none", ""
 	}
-	if !answer.IsFinalized || answer.Status != status || answer.Reason != reason || answer.BlockSlot != block.header.Slot || answer.BlockRoot != block.root {
+	if !answer.IsFinalized || answer.Status != status || answer.Reason != reason || answer.BlockSlot != block.header.Position.Unreviewed() || answer.BlockRoot != block.root {
 		a.fail(Transfers, "%s answers id=%s with status=%s reason=%q finalized=%t block_slot=%d block_root=%s, expected status=%s reason=%q block_slot=%d block_root=%s (STATUS-1)",
-			a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Status, answer.Reason, answer.IsFinalized, answer.BlockSlot, answer.BlockRoot, status, reason, block.header.Slot, block.root)
+			a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Status, answer.Reason, answer.IsFinalized, answer.BlockSlot, answer.BlockRoot, status, reason, block.header.Position.Unreviewed(), block.root)
 		return
 	}
 	a.checkFinalityLabel(answer.Node, answer.TimeMs, answer.BlockSlot, submitted.height)

@@ -45,13 +45,15 @@ func TestPlantedVersion2ViolationIsCaught(t *testing.T) {
 		{P3, "without a block vote", func(f *fixture) { f.findRoundVote(version2Slot, false).Vote.Data.BlockRoot[0] ^= 1 }},
 		{P3, "in version 1", func(f *fixture) {
 			planted := *f.findRoundVote(version1Slot, false)
-			planted.Vote = new(types.FinalizeVote{Slot: planted.Slot, BlockRoot: planted.Vote.Data.BlockRoot, SetsRoot: planted.Vote.Data.SetsRoot}.Encode())
+			planted.Vote = new(types.FinalizeVote{Position: types.UnreviewedPosition(planted.Slot), BlockRoot: planted.Vote.Data.BlockRoot, SetsRoot: planted.Vote.Data.SetsRoot}.Encode())
 			f.Signatures = append(f.Signatures, planted)
 		}},
-		{P3, "SIGNER-LOCK-1", func(f *fixture) { f.findRoundVote(version2Slot+1, false).Vote.Data.Source.Slot = version2Slot - 1 }},
+		{P3, "SIGNER-LOCK-1", func(f *fixture) {
+			f.findRoundVote(version2Slot+1, false).Vote.Data.Source.Position = types.NewPlainPosition(version2Slot - 1)
+		}},
 		{P3, "for another branch", func(f *fixture) {
 			finalize, next := f.findRoundVote(version2Slot, true), f.findRoundVote(version2Slot+1, false)
-			next.Vote.Data.Source.Slot, next.Vote.Data.BlockRoot = version2Slot-1, types.Root{1}
+			next.Vote.Data.Source.Position, next.Vote.Data.BlockRoot = types.NewPlainPosition(version2Slot-1), types.Root{1}
 			*finalize, *next = *next, *finalize
 		}},
 		{P5, "before two thirds of the stake had signed", func(f *fixture) {
@@ -65,7 +67,7 @@ func TestPlantedVersion2ViolationIsCaught(t *testing.T) {
 			})
 			var record types.FinalizedRecord
 			f.require(ssz.Unmarshal(event.Data, &record))
-			record.Proof.Data.Source.Slot++
+			record.Proof.Data.Source.Position = types.UnreviewedPosition(record.Proof.Data.Source.Position.Unreviewed() + 1)
 			event.Data = ssz.MarshalUnchecked(&record)
 		}},
 		{Transfers, "API-FEED-1", func(f *fixture) { f.Manifest.Feeds[0].AddItem(types.Transfer{}, "settled", 1) }},
@@ -121,7 +123,7 @@ func TestLiesExcuseVotesOnlyFromRequiredClients(t *testing.T) {
 			finalize := *findFirst(f, f.Signatures, func(signature recording.Signature) bool {
 				return signature.IsBlockVote() && signature.GroupID == lyingNode && signature.Slot == version1Slot
 			})
-			finalize.Vote = new(types.FinalizeVote{Slot: finalize.Slot, BlockRoot: finalize.Vote.Data.BlockRoot, SetsRoot: finalize.Vote.Data.SetsRoot}.Encode())
+			finalize.Vote = new(types.FinalizeVote{Position: types.UnreviewedPosition(finalize.Slot), BlockRoot: finalize.Vote.Data.BlockRoot, SetsRoot: finalize.Vote.Data.SetsRoot}.Encode())
 			f.Signatures = append(f.Signatures, finalize)
 			violations := strings.Join(f.check().GetCheck(P3).Violations, "\n")
 			for _, text := range []string{"SIGNER-AGREE-1", "in version 1"} {

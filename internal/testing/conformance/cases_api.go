@@ -92,7 +92,7 @@ func (h *harness) expectCheckpoints(firstEpoch uint64) {
 	var expected sdk.Checkpoint
 	for epoch := firstEpoch; epoch <= h.chain.GetFinalizedEpoch(); epoch++ {
 		header := h.chain.GetCheckpoint(epoch).Block.Header
-		expected = sdk.Checkpoint{Epoch: epoch, Slot: header.Slot, BlockRoot: header.Root(), StateRoot: header.StateRoot}
+		expected = sdk.Checkpoint{Epoch: epoch, Slot: header.Position.Unreviewed(), BlockRoot: header.Root(), StateRoot: header.StateRoot}
 		expectEqual(h, "FC-FINAL-4: checkpoint", must(h.node.GetCheckpoint(h.ctx, epoch))(h), expected)
 	}
 	expectEqual(h, "FC-FINAL-4: checkpoints/finalized", must(h.node.GetFinalizedCheckpoint(h.ctx))(h), expected)
@@ -108,7 +108,7 @@ func checkChainEndpoints(h *harness) {
 	}
 	head, finalized := h.chain.GetHead(), h.chain.GetFinalized()
 	for id, snapshot := range map[sdk.ID]consensus.Snapshot{sdk.Head: head, sdk.Finalized: finalized, sdk.Genesis: h.Origin} {
-		for _, alias := range []sdk.ID{id, sdk.AtSlot(snapshot.Block.Header.Slot), sdk.AtRoot(snapshot.Block.Root())} {
+		for _, alias := range []sdk.ID{id, sdk.AtSlot(snapshot.Block.Header.Position.Unreviewed()), sdk.AtRoot(snapshot.Block.Root())} {
 			h.expectBlock(alias, snapshot, id != sdk.Head)
 		}
 	}
@@ -133,7 +133,7 @@ func checkChainEndpoints(h *harness) {
 	expectEqual(h, "headers?from_slot=2", must(h.node.GetHeaders(h.ctx, 2, 64))(h), headers)
 	expectEqual(h, "headers?from_slot=2&count=3", must(h.node.GetHeaders(h.ctx, 2, 3))(h), headers[:3])
 	expectSameRoot(h, "finality_proofs/latest", must(h.node.GetLatestFinalityProof(h.ctx))(h), h.chain.Record)
-	expectEqual(h, "source slot of finality_proofs/16", must(h.node.GetFinalityProof(h.ctx, 16))(h).SourceHeader.Slot, 17)
+	expectEqual(h, "source slot of finality_proofs/16", must(h.node.GetFinalityProof(h.ctx, 16))(h).SourceHeader.Position.Unreviewed(), 17)
 	expectSameRoot(h, "handoffs", &types.Handoffs{Records: must(h.node.GetHandoffs(h.ctx, 0))(h)}, &h.chain.Handoffs)
 	h.waitUntilNoError("anchor", func() error { return h.checkAnchor(h.node.GetAnchor(h.ctx)) })
 	h.expectAccount(must(h.node.GetAccount(h.ctx, 1))(h), finalized, true)
@@ -172,7 +172,7 @@ func (h *harness) expectAccount(actual sdk.Account, snapshot consensus.Snapshot,
 	account := snapshot.State.Accounts[actual.Index]
 	expectEqual(h, "account", actual, sdk.Account{
 		Index: actual.Index, Member: account.Member, PublicKey: account.PublicKey, Balance: account.Balance,
-		Nonce: account.Nonce, PreviousHash: account.PreviousHash, Slot: snapshot.Block.Header.Slot, Finalized: isFinalized,
+		Nonce: account.Nonce, PreviousHash: account.PreviousHash, Slot: snapshot.Block.Header.Position.Unreviewed(), Finalized: isFinalized,
 	})
 }
 
@@ -272,7 +272,7 @@ func (h *harness) waitForState(description string, state sdk.NodeState) {
 func (h *harness) expectHeadRefused(code sdk.Code) {
 	head := h.chain.GetHead().Block
 	for _, path := range []string{
-		"/eth/v1/beacon/headers/head", fmt.Sprintf("/eth/v1/beacon/headers/%d", head.Header.Slot), "/eth/v1/beacon/headers/" + head.Root().String(),
+		"/eth/v1/beacon/headers/head", fmt.Sprintf("/eth/v1/beacon/headers/%d", head.Header.Position.Unreviewed()), "/eth/v1/beacon/headers/" + head.Root().String(),
 		"/eth/v1/beacon/states/head/root", "/eth/v1/beacon/states/justified/root", "/eth/v1/beacon/states/head/finality_checkpoints",
 		"/puddlewick/v1/blocks/head", "/puddlewick/v1/states/head", "/puddlewick/v1/states/head/manifest", "/puddlewick/v1/accounts/1?state=head",
 		"/puddlewick/v1/accounts/1/queue", "/puddlewick/v1/participation", "/puddlewick/v1/blocks/head/manifest", "/puddlewick/v1/blocks/head/parts/0",
@@ -302,7 +302,7 @@ func checkSyncingAnswers(h *harness) {
 	h.expectState(sdk.Finalized, finalized, true)
 	h.expectAccount(must(h.node.GetAccount(h.ctx, 1))(h), finalized, true)
 	h.expectStatuses("while syncing", append(transfers, h.buildTransfers(2, 1)...), "settled", "syncing")
-	expectEqual(h, "count of headers?from_slot=1 while syncing", len(must(h.node.GetHeaders(h.ctx, 1, 64))(h)), int(finalized.Block.Header.Slot))
+	expectEqual(h, "count of headers?from_slot=1 while syncing", len(must(h.node.GetHeaders(h.ctx, 1, 64))(h)), int(finalized.Block.Header.Position.Unreviewed()))
 	h.waitForMetric("puddlewick_gossip_subscriptions", 0)
 	h.connect(h.startServer(h.newPeerOptions()))
 	h.finalizeHead()

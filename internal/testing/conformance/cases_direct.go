@@ -127,9 +127,9 @@ func checkProposal(h *harness) {
 	signed.Signature = h.SignHeader(h.getState(), block.Header).Signature
 	_, err := transition.ApplyBlock(h.Chain, h.chain.GetHead(), &signed)
 	h.requireNoError(err, "the executable spec applies the built block")
-	expectEqual(h, "count of blocks built for another group", len(exchangeFrames[*direct.BuildResponse](h, other, &direct.BuildRequest{Slot: block.Header.Slot}).Proposals), 0)
+	expectEqual(h, "count of blocks built for another group", len(exchangeFrames[*direct.BuildResponse](h, other, &direct.BuildRequest{Slot: block.Header.Position.Unreviewed()}).Proposals), 0)
 
-	h.chain = h.chain.Extend(block.Header.Slot, *ssz.Clone(&block.Body))
+	h.chain = h.chain.Extend(block.Header.Position.Unreviewed(), *ssz.Clone(&block.Body))
 	h.sendFrame(signer, new(direct.PublishHeader(signed.SignedHeader())))
 	h.waitForMessage("SERVE-6: the node publishes the block of a signed header", observer, "block", &signed)
 	h.waitUntilSynced()

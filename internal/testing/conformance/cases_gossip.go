@@ -154,8 +154,8 @@ func checkScoring(h *harness) {
 		}
 	}
 	tolerated := h.connectPeer()
-	sendBlocks(tolerated, 20, func(header *types.BlockHeader) { header.Slot = 1 << 30 })
-	sendBlocks(tolerated, 20, func(header *types.BlockHeader) { header.Slot = 0 })
+	sendBlocks(tolerated, 20, func(header *types.BlockHeader) { header.Position = types.NewPlainPosition(1 << 30) })
+	sendBlocks(tolerated, 20, func(header *types.BlockHeader) { header.Position = types.NewPlainPosition(0) })
 	sendBlocks(tolerated, 9, func(*types.BlockHeader) {})
 	h.waitForMetric(gossipMetric, 40, "block", "ignore")
 	h.waitForMetric(gossipMetric, 9, "block", "reject")

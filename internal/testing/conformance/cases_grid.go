@@ -119,7 +119,7 @@ func checkLinkLimits(h *harness) {
 func checkAggregation(h *harness) {
 	head := h.startGridNode()
 	signer, sender, sibling := h.attachSigner(0), h.dialLink(0), h.dialLink(0)
-	collector, other := h.dialLink(1), h.dialNonCollector(2, head.Block.Header.Slot)
+	collector, other := h.dialLink(1), h.dialNonCollector(2, head.Block.Header.Position.Unreviewed())
 	for index, data := range []types.VoteData{head.GetVoteData(), getFinalizeData(head)} {
 		finalized := must(h.node.GetHeader(h.ctx, sdk.Finalized))(h).Root
 		h.submitVote(signer, h.buildVote(0, data), !data.IsFinalize())
@@ -187,7 +187,7 @@ func checkEarlyFrames(h *harness) {
 func checkLateLinkAndRepair(h *harness) {
 	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: mediumSlotDuration, isProduction: true, extraGroupCount: 3})
 	data := h.chain.GetHead().GetVoteData()
-	collector, other, start := h.dialLink(1), h.dialNonCollector(2, data.Slot), time.Now()
+	collector, other, start := h.dialLink(1), h.dialNonCollector(2, data.Position.Unreviewed()), time.Now()
 	h.submitVote(h.attachSigner(0), h.buildVote(0, data), true)
 	waitForEqualFrame(h, "GRID-FLUSH-2: the node flushes a single vote", collector, h.buildSum(data, 0))
 	waitForEqualFrame(h, "GRID-LINK-4: a new own link gets the vote", h.dialLink(0), h.buildVote(0, data))
@@ -218,7 +218,7 @@ func checkForgedSums(h *harness) {
 	h.waitForDirectGoodbye("a certificate whose errors cancel", forger, types.ReasonProtocolViolation)
 	h.waitForMetric("puddlewick_banned_links_total", 2)
 	expectEqual(h, "counts of certificates and of Certified after forgeries",
-		[]int{len(getMessages[*direct.LinkCertificate](other)), countFrames(signer, &direct.Certified{Slot: data.Slot, BlockRoot: data.BlockRoot})}, []int{0, 0})
+		[]int{len(getMessages[*direct.LinkCertificate](other)), countFrames(signer, &direct.Certified{Position: data.Position, BlockRoot: data.BlockRoot})}, []int{0, 0})
 
 	firstEpoch, admittedCount := h.Config.Epoch(h.getClockSlot()), uint64(0)
 	for range 5 {
@@ -274,7 +274,7 @@ func checkForeignSignerVotes(h *harness) {
 	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: 6 * time.Second})
 	head := h.chain.GetHead()
 	data, own, foreign := head.GetVoteData(), h.dialLink(0), h.dialLink(2)
-	requester := h.dialNonCollector(2, data.Slot)
+	requester := h.dialNonCollector(2, data.Position.Unreviewed())
 	var signer *directClient
 	for _, groupID := range []uint64{1, 2, 4} {
 		signer = h.attachSigner(groupID)
@@ -411,15 +411,15 @@ func checkVotedSlot(h *harness) {
 		data = publishBlock()
 		h.submitVote(signer, h.buildVote(0, data), true)
 		// Votes that miss the first poll, as on a busy machine, wait up to four slots for the next.
-		isLate := h.getClockSlot() > data.Slot
-		h.waitUntilNoError("half of the stake votes", func() error { return compareVotedSlot(data.Slot) })
-		h.expect(isLate || h.getClockSlot() <= data.Slot+2, "voted_slot=%d was reported in clock_slot=%d, expected within 2 slots", data.Slot, h.getClockSlot())
+		isLate := h.getClockSlot() > data.Position.Unreviewed()
+		h.waitUntilNoError("half of the stake votes", func() error { return compareVotedSlot(data.Position.Unreviewed()) })
+		h.expect(isLate || h.getClockSlot() <= data.Position.Unreviewed()+2, "voted_slot=%d was reported in clock_slot=%d, expected within 2 slots", data.Position.Unreviewed(), h.getClockSlot())
 		waitForEqualFrame(h, "the node polls for each new head", link, (*direct.SumRequest)(&data))
 	}
 	last := publishBlock()
 	waitForEqualFrame(h, "the node polls for the last head", link, (*direct.SumRequest)(&last))
 	h.waitForSlot(h.getClockSlot() + 1)
-	h.requireNoError(compareVotedSlot(data.Slot), "after a block for which a third of the stake voted")
+	h.requireNoError(compareVotedSlot(data.Position.Unreviewed()), "after a block for which a third of the stake voted")
 }
 
 // checkAttendance has a head that is too old for polls, so that only the reports can name absent groups.

@@ -84,7 +84,7 @@ func (h *harness) expectOnlyGenesisFinalized(description string, allowedErrors .
 		h.expect((err == nil && slot == 0) || isAllowed, "%s: %s has slot=%d error=%v, expected the genesis or allowed_errors=%v", description, name, slot, err, allowedErrors)
 	}
 	header, err := h.node.GetHeader(h.ctx, sdk.Finalized)
-	expectGenesis("the finalized block", header.Header.Slot, err)
+	expectGenesis("the finalized block", header.Header.Position.Unreviewed(), err)
 	checkpoint, err := h.node.GetFinalizedCheckpoint(h.ctx)
 	expectGenesis("the finalized checkpoint", checkpoint.Slot, err)
 	account, err := h.node.GetAccount(h.ctx, 1)

@@ -69,9 +69,9 @@ func checkFalseHeads(h *harness) {
 	h.node = h.newNode(h.peer)
 	h.node.start()
 	for index := range uint64(24) {
-		options, header := h.newMemberOptions(unstakedMember), types.BlockHeader{Slot: 3, JustifiedSlot: 1<<20 + index}
+		options, header := h.newMemberOptions(unstakedMember), types.BlockHeader{Position: types.NewPlainPosition(3), JustifiedPosition: types.UnreviewedPosition(1<<20 + index)}
 		if index < 4 {
-			header.Slot = 1 << 30
+			header.Position = types.NewPlainPosition(1 << 30)
 		}
 		options.Intercept = func(ctx context.Context, _ testpeer.Frame, _ []testpeer.Frame) []testpeer.Frame {
 			<-ctx.Done()
@@ -369,7 +369,7 @@ func checkFalseHorizon(h *harness) {
 	h.peer.Mute()
 	h.node.start()
 	faulty := h.newMemberOptions(2)
-	faulty.EditStatus = func(status *types.Status) { status.FinalizedHorizon = 20 }
+	faulty.EditStatus = func(status *types.Status) { status.FinalizedHorizon = types.NewPlainPosition(20) }
 	h.connect(h.startPeer(h.chain, faulty))
 	for member := range uint64(2) {
 		options := h.newMemberOptions(member)
@@ -393,7 +393,9 @@ func checkRepeatedBlocks(h *harness) {
 		}
 		return []testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, known)}
 	}
-	options.EditStatus = func(status *types.Status) { status.Head = types.BlockHeader{Slot: 22, JustifiedSlot: 21} }
+	options.EditStatus = func(status *types.Status) {
+		status.Head = types.BlockHeader{Position: types.NewPlainPosition(22), JustifiedPosition: types.NewPlainPosition(21)}
+	}
 	peer := h.connect(h.startPeer(h.chain, options))
 	h.waitUntil("the node requests blocks", func() bool { return countRequests(peer, testpeer.RequestBlocksAfter) > 0 })
 	h.peer.Unmute()

@@ -95,7 +95,7 @@ func checkLaggingPeers(h *harness) {
 	var hasCaughtUp atomic.Bool
 	options.EditStatus = func(status *types.Status) {
 		if !hasCaughtUp.Load() {
-			status.ClockMs = uint64(h.Config.SlotStartMs(status.Head.Slot))
+			status.ClockMs = uint64(h.Config.SlotStartMs(status.Head.Position.Unreviewed()))
 		}
 	}
 	h.connect(h.startPeer(h.chain, options))

@@ -167,7 +167,7 @@ func checkStallEndsDuringRestart(h *harness) {
 	h.expectJoined()
 	h.waitUntilNoError("the node has every finalized block", func() error {
 		var errs []error
-		for slot := range h.chain.GetFinalized().Block.Header.Slot {
+		for slot := range h.chain.GetFinalized().Block.Header.Position.Unreviewed() {
 			_, err := h.node.GetHeader(h.ctx, sdk.AtSlot(slot))
 			errs = append(errs, err)
 		}
@@ -187,7 +187,7 @@ func checkJoinInStall(h *harness) {
 		h.node.start()
 	}
 	for _, status := range h.peer.Observe().Statuses {
-		h.expect(status.FinalizedHorizon <= h.chain.GetFinalizedHorizon(), "the node announced finalized_horizon=%d, expected at most %d", status.FinalizedHorizon, h.chain.GetFinalizedHorizon())
+		h.expect(status.FinalizedHorizon.Unreviewed() <= h.chain.GetFinalizedHorizon(), "the node announced finalized_horizon=%d, expected at most %d", status.FinalizedHorizon.Unreviewed(), h.chain.GetFinalizedHorizon())
 	}
 	h.expectJoined() // SIGKILL may lose unfinalized blocks, and a node that still lacks them would sync a checkpoint past them.
 	h.finalizeHead()
@@ -226,7 +226,7 @@ func checkDeepReorg(h *harness) {
 		chain := h.chain
 		for range length {
 			head := chain.GetHead()
-			chain = chain.Extend(head.Block.Header.Slot+1, types.BlockBody{Transfers: h.ChainTransfers(head.State, builder.NewTransfer(sender, 3, 1))})
+			chain = chain.Extend(head.Block.Header.Position.Unreviewed()+1, types.BlockBody{Transfers: h.ChainTransfers(head.State, builder.NewTransfer(sender, 3, 1))})
 		}
 		return chain
 	}
@@ -288,7 +288,7 @@ func checkRetention(h *harness) {
 		h.expectJoined()
 		h.expectHistoryUnavailable(transfers)
 		retained := h.chain.GetCheckpoint(h.chain.GetFinalizedEpoch() - 1)
-		h.expectBlock(sdk.AtSlot(retained.Block.Header.Slot), retained, true)
+		h.expectBlock(sdk.AtSlot(retained.Block.Header.Position.Unreviewed()), retained, true)
 		h.node.stop()
 		h.node.start("--retain-epochs", "2")
 	}

@@ -112,10 +112,10 @@ func checkUpgradeRequired(h *harness) {
 func (h *harness) expectProposalOn(target consensus.Snapshot) {
 	signers := h.attachAllSigners()
 	messages, _ := signers[0].observe()
-	expectEqual[direct.Message](h, "SERVE-9: the first frame to a signer", messages[0], &direct.Certified{Slot: target.Block.Header.Slot, BlockRoot: target.Block.Root()})
+	expectEqual[direct.Message](h, "SERVE-9: the first frame to a signer", messages[0], &direct.Certified{Position: target.Block.Header.Position, BlockRoot: target.Block.Root()})
 	block := h.requestProposal(signers)
 	expectEqual(h, "FC-BUILD-1: parent_root", block.Header.ParentRoot, target.Block.Root())
-	expectEqual(h, "FC-BUILD-2: justified_slot", block.Header.JustifiedSlot, target.Block.Header.Slot)
+	expectEqual(h, "FC-BUILD-2: justified_slot", block.Header.JustifiedPosition.Unreviewed(), target.Block.Header.Position.Unreviewed())
 }
 
 // checkHighestCertificate certifies a block that only the node has, and moves the head to its sibling.

@@ -92,5 +92,5 @@ func (h *harness) waitForFinalized(description string, target consensus.Snapshot
 }
 
 func (h *harness) waitForCertified(description string, signer *directClient, target consensus.Snapshot) {
-	waitForEqualFrame(h, "SERVE-9: Certified "+description, signer, &direct.Certified{Slot: target.Block.Header.Slot, BlockRoot: target.Block.Root()})
+	waitForEqualFrame(h, "SERVE-9: Certified "+description, signer, &direct.Certified{Position: target.Block.Header.Position, BlockRoot: target.Block.Root()})
 }

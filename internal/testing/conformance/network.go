@@ -116,7 +116,7 @@ func (h *harness) getClockSlot() uint64 {
 	return uint64(max(0, h.Config.SlotAt(time.Now().UnixMilli())))
 }
 
-func (h *harness) getHeadSlot() uint64 { return h.chain.GetHead().Block.Header.Slot }
+func (h *harness) getHeadSlot() uint64 { return h.chain.GetHead().Block.Header.Position.Unreviewed() }
 
 func (h *harness) getState() *types.State { return h.chain.GetHead().State }
 
@@ -133,7 +133,7 @@ func (h *harness) waitForNewSlot() uint64 {
 
 // setChain makes the servers announce chain, once the slot of its head has started.
 func (h *harness) setChain(chain *testpeer.Chain) consensus.Snapshot {
-	h.waitForSlot(chain.GetHead().Block.Header.Slot)
+	h.waitForSlot(chain.GetHead().Block.Header.Position.Unreviewed())
 	h.chain = chain
 	for _, server := range h.servers {
 		server.SetChain(chain)
@@ -159,7 +159,7 @@ func (h *harness) extendBy(count int) {
 // buildBlocks returns chain followed by count empty blocks in consecutive slots.
 func buildBlocks(chain *testpeer.Chain, count int, extend func(*testpeer.Chain, uint64, types.BlockBody) *testpeer.Chain) *testpeer.Chain {
 	for range count {
-		chain = extend(chain, chain.GetHead().Block.Header.Slot+1, types.BlockBody{})
+		chain = extend(chain, chain.GetHead().Block.Header.Position.Unreviewed()+1, types.BlockBody{})
 	}
 	return chain
 }
@@ -206,7 +206,7 @@ func (h *harness) ensureVoucher() {
 func (h *harness) checkHasReached(id sdk.ID, target consensus.Snapshot) error {
 	header, err := h.node.GetHeader(h.ctx, id)
 	if err == nil && h.chain.FindBlock(header.Root) < h.chain.FindBlock(target.Block.Root()) {
-		return fmt.Errorf("%s has slot=%d root=%s, expected slot=%d root=%s", id, header.Header.Slot, header.Root, target.Block.Header.Slot, target.Block.Root())
+		return fmt.Errorf("%s has slot=%d root=%s, expected slot=%d root=%s", id, header.Header.Position.Unreviewed(), header.Root, target.Block.Header.Position.Unreviewed(), target.Block.Root())
 	}
 	return err
 }

@@ -59,7 +59,7 @@ func (g *generator) generateForkChoice() vectors.Case {
 // lacks the next slot's version, or has finalized against its highest certificate, which takes a faulty third.
 func (h *history) leavesSpecification(previousHighestSlot uint64) bool {
 	highest, _ := h.store.GetHighestCertificate()
-	hasLostHighest := highest.Data.Slot < previousHighestSlot && h.store.GetFinalized().Block.Header.Slot <= previousHighestSlot
+	hasLostHighest := highest.Data.Position.Unreviewed() < previousHighestSlot && h.store.GetFinalized().Block.Header.Position.Unreviewed() <= previousHighestSlot
 	lacksVersion := h.store.GetHead().State.Core.GetVersion(h.store.GetClockSlot()+1) > types.LatestVersion
 	return h.store.GetRecoveryCount() > 0 || hasLostHighest || lacksVersion
 }
@@ -71,7 +71,7 @@ func (h *history) applyStep(step vectors.Step) {
 	head, horizon, wasDiverged := h.store.GetHead(), h.store.GetFinalizedHorizon(), h.store.IsDiverged()
 	highest, _ := h.store.GetHighestCertificate()
 	h.run.ApplyStep(step)
-	h.isOver = h.leavesSpecification(highest.Data.Slot)
+	h.isOver = h.leavesSpecification(highest.Data.Position.Unreviewed())
 	if h.isOver {
 		h.run.DropLastStep()
 		return
@@ -80,14 +80,14 @@ func (h *history) applyStep(step vectors.Step) {
 		h.Remember(block.Block, block.State)
 		h.seenSets[block.Block.Header.SetsRoot] = true
 	}
-	h.countIf(h.getCheckpoint(h.store.GetHead().Block.Root(), head.Block.Header.Slot) != head.Block.Root(), "reorgs")
+	h.countIf(h.getCheckpoint(h.store.GetHead().Block.Root(), head.Block.Header.Position.Unreviewed()) != head.Block.Root(), "reorgs")
 	h.countIf(h.store.GetFinalizedHorizon() > horizon, "finalizations")
 	h.countIf(h.store.IsDiverged() && !wasDiverged, "nodes_diverged")
 }
 
 // getCheckpoint returns the latest ancestor of root at or before slot.
 func (h *history) getCheckpoint(root types.Root, slot uint64) types.Root {
-	for header := must(h.GetHeader(root)); header.Slot > slot; header = must(h.GetHeader(root)) {
+	for header := must(h.GetHeader(root)); header.Position.Unreviewed() > slot; header = must(h.GetHeader(root)) {
 		root = header.ParentRoot
 	}
 	return root
@@ -95,11 +95,11 @@ func (h *history) getCheckpoint(root types.Root, slot uint64) types.Root {
 
 // mayFinalize allows commit votes for data only if its source agrees with every earlier such source.
 func (h *history) mayFinalize(data types.VoteData) bool {
-	lower, higher := h.finalizable, types.Justified{Slot: types.FinalityProof{Data: data}.GetHorizon(h.Config), Root: data.Source.Root}
-	if higher.Slot < lower.Slot {
+	lower, higher := h.finalizable, types.Justified{Position: types.FinalityProof{Data: data}.GetHorizon(h.Config), Root: data.Source.Root}
+	if higher.Position.Unreviewed() < lower.Position.Unreviewed() {
 		lower, higher = higher, lower
 	}
-	if h.getCheckpoint(higher.Root, lower.Slot) != lower.Root {
+	if h.getCheckpoint(higher.Root, lower.Position.Unreviewed()) != lower.Root {
 		return false
 	}
 	h.finalizable = higher
@@ -146,9 +146,9 @@ func (h *history) announceBranch() {
 	branch := []snapshot{sample.Choose(h.Random, h.store.GetHead(), h.store.GetHead(), h.store.GetFinalized())}
 	for range 2 + h.IntN(5) {
 		tip := branch[len(branch)-1]
-		branch = append(branch, h.buildBlock(tip, tip.Block.Header.Slot+max(h.chooseGap(), 1+h.Uint64N(h.Config.SlotsPerCheckpoint))))
+		branch = append(branch, h.buildBlock(tip, tip.Block.Header.Position.Unreviewed()+max(h.chooseGap(), 1+h.Uint64N(h.Config.SlotsPerCheckpoint))))
 	}
-	h.setClock(h.Config.SlotStartMs(branch[len(branch)-1].Block.Header.Slot))
+	h.setClock(h.Config.SlotStartMs(branch[len(branch)-1].Block.Header.Position.Unreviewed()))
 	for _, block := range branch[1:] {
 		if !h.OneIn(4) {
 			h.addRecordFor(block)
@@ -212,7 +212,7 @@ func (h *history) deliverBlock(block snapshot) {
 		h.publishManifest(block.Block)
 	}
 	data := vectors.Encode(block.Block)
-	if h.OneIn(2) || h.store.IsOldSlot(block.Block.Header.Slot) && !h.OneIn(4) {
+	if h.OneIn(2) || h.store.IsOldSlot(block.Block.Header.Position.Unreviewed()) && !h.OneIn(4) {
 		h.applyStep(vectors.Step{Block: &data})
 	} else {
 		h.applyStep(vectors.Step{Topic: "block", Data: &data})
@@ -232,7 +232,7 @@ func (h *history) addRecordFor(target snapshot) {
 
 // deliverCertificate applies a certificate step, if the grid would deliver that certificate now.
 func (h *history) deliverCertificate(certificate types.Certificate) {
-	if slot := certificate.Data.GetBlockSlot(); h.store.IsFutureSlot(slot) || h.store.IsOldSlot(slot) || h.isUnspecified(certificate.Data.SetsRoot) {
+	if slot := certificate.Data.GetBlockPosition().Unreviewed(); h.store.IsFutureSlot(slot) || h.store.IsOldSlot(slot) || h.isUnspecified(certificate.Data.SetsRoot) {
 		return
 	}
 	if h.OneIn(10) {
@@ -246,7 +246,7 @@ func (h *history) addCertificate() {
 	target := h.chooseBlock()
 	h.deliverCertificate(h.newCertificate(target))
 	if h.OneIn(2) {
-		h.applyStep(vectors.Step{Propose: new(vectors.Uint(target.Block.Header.Slot + sample.Choose[uint64](h.Random, 1, 2, 4, 5, 10, 33, 64)))})
+		h.applyStep(vectors.Step{Propose: new(vectors.Uint(target.Block.Header.Position.Unreviewed() + sample.Choose[uint64](h.Random, 1, 2, 4, 5, 10, 33, 64)))})
 	}
 }
 
@@ -259,7 +259,7 @@ func (h *history) addBlockProof() {
 }
 
 func (h *history) propose() {
-	slot := sample.Choose(h.Random, h.store.GetClockSlot(), h.store.GetHead().Block.Header.Slot, h.chooseBlock().Block.Header.Slot) + sample.Choose(h.Random, 0, 1, 1, h.chooseGap(), 32, 33)
+	slot := sample.Choose(h.Random, h.store.GetClockSlot(), h.store.GetHead().Block.Header.Position.Unreviewed(), h.chooseBlock().Block.Header.Position.Unreviewed()) + sample.Choose(h.Random, 0, 1, 1, h.chooseGap(), 32, 33)
 	h.applyStep(vectors.Step{Propose: new(vectors.Uint(slot))})
 }
 

@@ -59,10 +59,10 @@ func (g *generator) generateGrid() vectors.Case {
 		r.sets.Pending = r.sets.Active[g.IntN(len(r.sets.Active)):]
 		r.applyStep(vectors.GridStep{Sets: new(vectors.Encode(r.sets))})
 	}
-	r.data = types.VoteData{Slot: 1 + g.Uint64N(100), BlockRoot: g.NewRoot(), SetsRoot: ssz.HashTreeRoot(&r.sets)}
-	r.nowMs = r.Config.SlotStartMs(r.data.Slot)
+	r.data = types.VoteData{Position: types.UnreviewedPosition(1 + g.Uint64N(100)), BlockRoot: g.NewRoot(), SetsRoot: ssz.HashTreeRoot(&r.sets)}
+	r.nowMs = r.Config.SlotStartMs(r.data.Position.Unreviewed())
 	r.sendFrames()
-	r.data, r.plainIDs = types.FinalizeVote{Slot: r.data.Slot, BlockRoot: r.data.BlockRoot, SetsRoot: r.data.SetsRoot}.Encode().Data, nil
+	r.data, r.plainIDs = types.FinalizeVote{Position: r.data.Position, BlockRoot: r.data.BlockRoot, SetsRoot: r.data.SetsRoot}.Encode().Data, nil
 	r.sendFrames()
 	g.events["banned_links"] += uint64(len(r.run.Node.GetBannedLinks()))
 	return vectors.AssembleCase(g.name, r.run.Input, r.run.GetOutput(), r.run.Failures)

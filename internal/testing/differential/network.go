@@ -86,10 +86,10 @@ func (g *generator) newWeakKey() types.EdKey {
 // chooseSlot returns the slot of a child of parent. It often skips to the last slots before an upgrade.
 func (n *network) chooseSlot(parent snapshot) uint64 {
 	core := &parent.State.Core
-	if core.UpgradeSlot > core.Slot+3 && core.UpgradeSlot < core.Slot+200 && n.OneIn(2) {
+	if core.UpgradeSlot > core.Position.Unreviewed()+3 && core.UpgradeSlot < core.Position.Unreviewed()+200 && n.OneIn(2) {
 		return core.UpgradeSlot - n.Uint64N(4)
 	}
-	return parent.Block.Header.Slot + n.chooseGap()
+	return parent.Block.Header.Position.Unreviewed() + n.chooseGap()
 }
 
 func (n *network) encodeGenesis() vectors.Bytes { return vectors.Encode(n.Genesis) }
@@ -153,10 +153,10 @@ func (n *network) newCertificate(target snapshot) types.Certificate {
 // newCertificates returns a certificate for parent or an earlier block, or none. Few of them are too old.
 func (n *network) newCertificates(parent snapshot, slot uint64) []types.Certificate {
 	target := parent
-	for target.Block.Header.Slot > 0 && n.OneIn(10) {
+	for target.Block.Header.Position.Unreviewed() > 0 && n.OneIn(10) {
 		target = n.getParent(target)
 	}
-	targetSlot := target.Block.Header.Slot
+	targetSlot := target.Block.Header.Position.Unreviewed()
 	isUsable := transition.CheckCertificateContext(parent, slot, target.GetVoteData()) == nil
 	if targetSlot == 0 || n.OneIn(n.missingCertificateRate) || !isUsable && !n.OneIn(4) {
 		return nil
@@ -277,8 +277,8 @@ func (n *network) newPayload(state *types.State) (member uint64, payload types.P
 		}
 		return member, &types.RotateAccountKey{Account: account, PublicKey: key}
 	case 7:
-		version := core.GetVersion(core.Slot) + sample.Choose[uint64](n.Random, 0, 1, 1, 1, 2)
-		return 0, &types.ScheduleUpgrade{Version: version, Epoch: n.Config.Epoch(core.Slot) + sample.Choose[uint64](n.Random, 1, 2, 3, 500, 500)}
+		version := core.GetVersion(core.Position.Unreviewed()) + sample.Choose[uint64](n.Random, 0, 1, 1, 1, 2)
+		return 0, &types.ScheduleUpgrade{Version: version, Epoch: n.Config.Epoch(core.Position.Unreviewed()) + sample.Choose[uint64](n.Random, 1, 2, 3, 500, 500)}
 	case 8:
 		return 0, &types.SetAccountAllowance{Member: member, Allowance: sample.Choose(n.Random, n.Uint64N(4), n.Uint64N(4), types.MaxAccounts+n.Uint64N(2))}
 	case 9:
@@ -315,7 +315,7 @@ func (n *network) newOperation(state *types.State, slot uint64, isSetChange bool
 
 // predictState returns the state that body leaves, or the state at the point where it breaks a rule.
 func (n *network) predictState(parent snapshot, slot uint64, body types.BlockBody) *types.State {
-	predicted, _ := transition.CompleteBlock(n.Chain, parent, &types.SignedBlock{Header: types.BlockHeader{Slot: slot}, Body: body})
+	predicted, _ := transition.CompleteBlock(n.Chain, parent, &types.SignedBlock{Header: types.BlockHeader{Position: types.UnreviewedPosition(slot)}, Body: body})
 	return predicted.State
 }
 

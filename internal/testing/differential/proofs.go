@@ -17,7 +17,7 @@ func (n *network) buildHistory() (tip snapshot, handoffs types.Handoffs) {
 	n.missingCertificateRate, n.transferRate, n.operationRate = 20, 5, 10
 	tip = n.Extend(n.Origin, n.chooseGap(), types.BlockBody{})
 	for range n.IntN(14) {
-		slot := tip.Block.Header.Slot + n.chooseGap()
+		slot := tip.Block.Header.Position.Unreviewed() + n.chooseGap()
 		child, err := n.TryExtend(tip, slot, n.newBody(tip, slot))
 		if err != nil {
 			continue

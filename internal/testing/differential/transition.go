@@ -42,10 +42,10 @@ func (g *generator) generateTransition() vectors.Case {
 func (g *generator) countTransitionEvents(parent, child snapshot) {
 	before, after, body := &parent.State.Core, &child.State.Core, &child.Block.Body
 	hasConviction := len(body.BlockEvidence)+len(body.VoteEvidence) > 0
-	isStalled := after.Slot-after.Justified.Slot > types.MaxCertificateAge
+	isStalled := after.Position.Unreviewed()-after.Justified.Position.Unreviewed() > types.MaxCertificateAge
 	isPromoted := after.Sets.SetNumber > before.Sets.SetNumber
 	g.events["blocks_accepted"]++
-	g.countIf(after.GetVersion(after.Slot) > before.GetVersion(before.Slot), "upgrades")
+	g.countIf(after.GetVersion(after.Position.Unreviewed()) > before.GetVersion(before.Position.Unreviewed()), "upgrades")
 	g.countIf(hasConviction, "convictions")
 	g.countIf(isPromoted, "promotions")
 	g.countIf(isPromoted && len(after.Sets.Pending) > 0, "promotion_and_next_change_in_one_block")
@@ -67,7 +67,7 @@ func (n *network) mutateBlock(parent snapshot, block *types.SignedBlock) vectors
 		// The results and the header are computed again, so only the changed item can be at fault.
 		body := ssz.Clone(&block.Body)
 		n.mutateSignedItem(parent, body)
-		mutant, _ := n.TryExtend(parent, block.Header.Slot, *body)
+		mutant, _ := n.TryExtend(parent, block.Header.Position.Unreviewed(), *body)
 		return vectors.Encode(mutant.Block)
 	}
 	return vectors.Encode(n.Alter(block, func(b *types.SignedBlock) {

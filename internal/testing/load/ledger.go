@@ -23,7 +23,7 @@ type ledger struct {
 type ledgerAccount struct{ balance, nonce, member uint64 }
 
 func newLedger(initial *consensus.Snapshot) *ledger {
-	l := &ledger{slot: initial.Block.Header.Slot, root: initial.Block.Root(), rootBySlot: map[uint64]types.Root{}}
+	l := &ledger{slot: initial.Block.Header.Position.Unreviewed(), root: initial.Block.Root(), rootBySlot: map[uint64]types.Root{}}
 	for _, account := range initial.State.Accounts {
 		l.accounts = append(l.accounts, ledgerAccount{account.Balance, account.Nonce, account.Member})
 	}

@@ -27,7 +27,7 @@ func (r *runState) replayFinalizedChain(ctx context.Context) error {
 	_, err := sdk.Call(ctx, r.banks[0].nodes, func(client *sdk.Client) (struct{}, error) {
 		finalized, err := r.Verifier.GetFinalizedHeader(ctx, client)
 		if err == nil {
-			err = r.replayThrough(ctx, client, finalized, finalized.Slot)
+			err = r.replayThrough(ctx, client, finalized, finalized.Position.Unreviewed())
 		}
 		return struct{}{}, err
 	})
@@ -36,7 +36,7 @@ func (r *runState) replayFinalizedChain(ctx context.Context) error {
 
 // replayThrough applies the ancestors of finalized up to toSlot. Its error is for blocks that could not be read.
 func (r *runState) replayThrough(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, toSlot uint64) error {
-	for r.ledger.slot < min(finalized.Slot, toSlot) {
+	for r.ledger.slot < min(finalized.Position.Unreviewed(), toSlot) {
 		ids, err := r.Verifier.ListFinalizedBlocks(ctx, client, finalized, r.ledger.slot+1)
 		if err != nil {
 			return err

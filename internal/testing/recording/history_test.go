@@ -13,7 +13,7 @@ import (
 )
 
 func formatVoteLine(slot uint64) string {
-	vote := types.SignedVote{GroupID: 3, Vote: types.Vote{Data: types.VoteData{Slot: slot}}}
+	vote := types.SignedVote{GroupID: 3, Vote: types.Vote{Data: types.VoteData{Position: types.UnreviewedPosition(slot)}}}
 	return fmt.Sprintf(`{"time_ms":"5","kind":"vote","group_id":"3","slot":"%d","message":"%s","nodes":["0x01"]}`+"\n", slot, ssz.FormatHex(ssz.MarshalUnchecked(&vote)))
 }
 

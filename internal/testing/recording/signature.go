@@ -66,13 +66,13 @@ func parseSignature(line []byte) (Signature, error) {
 	case "block":
 		var signed types.SignedBlockHeader
 		err = ssz.Unmarshal(message, &signed)
-		result.Header, result.GroupID, result.Slot, result.Signature = &signed.Header, signed.Header.Proposer, signed.Header.Slot, signed.Signature
+		result.Header, result.GroupID, result.Slot, result.Signature = &signed.Header, signed.Header.Proposer, signed.Header.Position.Unreviewed(), signed.Signature
 	case "vote", "finalize_vote":
 		var signed types.SignedVote
 		err = ssz.Unmarshal(message, &signed)
-		result.Vote, result.GroupID, result.Slot, result.Signature = &signed.Vote, signed.GroupID, signed.Vote.Data.GetBlockSlot(), signed.Signature
+		result.Vote, result.GroupID, result.Slot, result.Signature = &signed.Vote, signed.GroupID, signed.Vote.Data.GetBlockPosition().Unreviewed(), signed.Signature
 		if err == nil && result.IsBlockVote() != (entry.Kind == "vote") {
-			err = fmt.Errorf("kind=%q, expected the kind of a vote with data.slot=%d", entry.Kind, signed.Vote.Data.Slot)
+			err = fmt.Errorf("kind=%q, expected the kind of a vote with data.slot=%d", entry.Kind, signed.Vote.Data.Position.Unreviewed())
 		}
 	default:
 		err = fmt.Errorf("kind=%q, expected block, vote or finalize_vote", entry.Kind)

@@ -34,7 +34,7 @@ func newChainCollector(r *recorder, genesisRoot types.Root) *chainCollector {
 func (c *chainCollector) handleFinalized(reporter *observer, header types.BlockHeader) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if header.Slot > c.latest.Slot {
+	if header.Position.Unreviewed() > c.latest.Position.Unreviewed() {
 		c.latest, c.reporter = header, reporter
 		select {
 		case c.wakeup <- struct{}{}:

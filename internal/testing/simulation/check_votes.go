@@ -31,16 +31,16 @@ func (s signersByData) addVote(signed *types.SignedVote) {
 // recordVote checks P3, and P1 for every finality proof that could be assembled from the released votes.
 func (w *world) recordVote(signed *types.SignedVote) {
 	h, data, group := &w.history, signed.Vote.Data, &w.history.groups[signed.GroupID]
-	w.trace("signer%d votes for %s: is_finalize=%t source_slot=%d commit=%t", signed.GroupID, h.describe(data.BlockRoot), data.IsFinalize(), data.Source.Slot, signed.Vote.Commit)
-	key := groupSlot{signed.GroupID, data.Slot}
+	w.trace("signer%d votes for %s: is_finalize=%t source_slot=%d commit=%t", signed.GroupID, h.describe(data.BlockRoot), data.IsFinalize(), data.Source.Position.Unreviewed(), signed.Vote.Commit)
+	key := groupSlot{signed.GroupID, data.Position.Unreviewed()}
 	if earlier, exists := h.signedVotes[key]; exists && earlier.Vote != signed.Vote {
 		w.fail("P3", "group=%d signed two votes for slot=%d: %+v and %+v", key.groupID, key.slot, earlier.Vote, signed.Vote)
 	}
 	// The source of a finalize vote is its own block, so this also checks the early lock.
-	if data.Source.Slot < group.lockSlot && !group.hasLostRecord {
-		w.fail("P3", "group=%d voted with source.slot=%d, expected at least its lock_slot=%d", key.groupID, data.Source.Slot, group.lockSlot)
+	if data.Source.Position.Unreviewed() < group.lockSlot && !group.hasLostRecord {
+		w.fail("P3", "group=%d voted with source.slot=%d, expected at least its lock_slot=%d", key.groupID, data.Source.Position.Unreviewed(), group.lockSlot)
 	}
-	h.signedVotes[key], group.lockSlot = *signed, data.Source.Slot
+	h.signedVotes[key], group.lockSlot = *signed, data.Source.Position.Unreviewed()
 	target := h.blocks[data.BlockRoot]
 	if target == nil || data != target.GetVoteData() && signed.Vote != types.NewFinalizeVote(target.header).Encode() {
 		w.fail("P2", "group=%d voted for %+v, expected the reference's vote data of a signed block", key.groupID, data)
@@ -48,9 +48,9 @@ func (w *world) recordVote(signed *types.SignedVote) {
 	}
 	if data.IsFinalize() {
 		w.checkFinalizeVote(signed.GroupID, target)
-		group.lastFinalizeSlot = target.header.Slot
+		group.lastFinalizeSlot = target.header.Position.Unreviewed()
 	} else {
-		group.voted, group.lastVoteSlot = append(group.voted, target), target.header.Slot
+		group.voted, group.lastVoteSlot = append(group.voted, target), target.header.Position.Unreviewed()
 	}
 	h.voters.addVote(signed)
 	if signed.Vote.Commit {
@@ -72,7 +72,7 @@ func (w *world) checkFinalizeVote(groupID uint64, target *block) {
 
 func (w *world) recordProof(proof types.FinalityProof) {
 	h := &w.history
-	h.provenHorizon = max(h.provenHorizon, proof.GetHorizon(w.chain.Config))
+	h.provenHorizon = max(h.provenHorizon, proof.GetHorizon(w.chain.Config).Unreviewed())
 	if source := h.blocks[proof.Data.Source.Root]; source.descendsFrom(h.proven) {
 		h.proven = source
 	} else if !h.proven.descendsFrom(source) {

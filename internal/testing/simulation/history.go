@@ -18,13 +18,13 @@ type block struct {
 
 // descendsFrom is true for b itself.
 func (b *block) descendsFrom(ancestor *block) bool {
-	for b.header.Slot > ancestor.header.Slot {
+	for b.header.Position.Unreviewed() > ancestor.header.Position.Unreviewed() {
 		b = b.parent
 	}
 	return b == ancestor
 }
 
-func (b *block) getVersion() uint64 { return b.State.Core.GetVersion(b.header.Slot) }
+func (b *block) getVersion() uint64 { return b.State.Core.GetVersion(b.header.Position.Unreviewed()) }
 
 func (b *block) hasFinalizeRound() bool { return b.getVersion() >= types.Version2 }
 
@@ -61,7 +61,7 @@ func newHistory(origin consensus.Snapshot) history {
 
 func (h *history) describe(root types.Root) string {
 	if b := h.blocks[root]; b != nil {
-		return fmt.Sprintf("%s@%d", formatRoot(root), b.header.Slot)
+		return fmt.Sprintf("%s@%d", formatRoot(root), b.header.Position.Unreviewed())
 	}
 	return formatRoot(root)
 }
@@ -69,8 +69,8 @@ func (h *history) describe(root types.Root) string {
 // recordBlock checks P3, and P2 by executing the block with the reference.
 func (w *world) recordBlock(signed *types.SignedBlockHeader) {
 	h, header, root := &w.history, signed.Header, signed.Header.Root()
-	w.trace("signer%d signs block %s@%d on %s", header.Proposer, formatRoot(root), header.Slot, h.describe(header.ParentRoot))
-	key := groupSlot{header.Proposer, header.Slot}
+	w.trace("signer%d signs block %s@%d on %s", header.Proposer, formatRoot(root), header.Position.Unreviewed(), h.describe(header.ParentRoot))
+	key := groupSlot{header.Proposer, header.Position.Unreviewed()}
 	if earlier, exists := h.signedBlocks[key]; exists && earlier != root {
 		w.fail("P3", "group=%d signed blocks %s and %s for slot=%d", key.groupID, earlier, root, key.slot)
 		return
@@ -78,12 +78,12 @@ func (w *world) recordBlock(signed *types.SignedBlockHeader) {
 	h.signedBlocks[key] = root
 	parent := h.blocks[header.ParentRoot]
 	if parent == nil {
-		w.fail("FC-BUILD-1", "the block of slot=%d has parent_root=%s, expected a signed block", header.Slot, header.ParentRoot)
+		w.fail("FC-BUILD-1", "the block of slot=%d has parent_root=%s, expected a signed block", header.Position.Unreviewed(), header.ParentRoot)
 		return
 	}
 	snapshot, err := transition.ApplyBlock(w.chain.Chain, parent.Snapshot, &types.SignedBlock{Header: header, Signature: signed.Signature, Body: h.bodies[root]})
 	if err != nil {
-		w.fail("P2", "the reference rejects block %s of slot=%d: %v", root, header.Slot, err)
+		w.fail("P2", "the reference rejects block %s of slot=%d: %v", root, header.Position.Unreviewed(), err)
 	} else if h.blocks[root] == nil {
 		h.blocks[root] = &block{Snapshot: snapshot, header: header, root: root, parent: parent}
 	}
@@ -110,7 +110,7 @@ func (n *nodeProcess) checkView() bool {
 		w.fail("P1", "%s has head=%s, expected a descendant of its finalized block %s", n.name, h.describe(head.root), h.describe(finalized.root))
 	default:
 		image.finalized, image.finalizedHorizon = finalized, view.FinalizedHorizon
-		if finalized.header.Slot > h.finalized.header.Slot {
+		if finalized.header.Position.Unreviewed() > h.finalized.header.Position.Unreviewed() {
 			h.finalized = finalized
 		}
 		return true

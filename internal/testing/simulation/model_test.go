@@ -157,9 +157,9 @@ func (m *model) Tick() {
 		m.lastTickSlot = slot
 		maps.DeleteFunc(m.rounds, func(data types.VoteData, _ *modelRound) bool {
 			if m.defect == "prunes votes only at finality" {
-				return data.Slot < m.store.GetFinalizedHorizon()
+				return data.Position.Unreviewed() < m.store.GetFinalizedHorizon()
 			}
-			return m.store.IsOldSlot(data.Slot)
+			return m.store.IsOldSlot(data.Position.Unreviewed())
 		})
 		m.checkLivePeers()
 		m.broadcastStatus()
@@ -180,7 +180,7 @@ func (m *model) importBlock(signed *types.SignedBlock) error {
 		return errors.New("the block's own certificate finalized another branch")
 	}
 	m.blocks[signed.Root()], m.sets[signed.Header.SetsRoot] = snapshot, snapshot.State.Core.Sets
-	m.disk.Write("block/"+formatSortable(signed.Header.Slot)+signed.Root().String(), ssz.MarshalUnchecked(signed))
+	m.disk.Write("block/"+formatSortable(signed.Header.Position.Unreviewed())+signed.Root().String(), ssz.MarshalUnchecked(signed))
 	for _, certificate := range signed.Body.Certificates {
 		m.noteProof(parent.State.Core.Sets, certificate)
 	}
@@ -192,7 +192,7 @@ func (m *model) importBlock(signed *types.SignedBlock) error {
 
 func (m *model) noteProof(sets types.Sets, certificate types.Certificate) {
 	if consensus.ContainsFinalityProof(sets, certificate) {
-		m.proofs[certificate.GetFinalityProof().GetHorizon(m.store.Config)] = types.FinalityProof{Data: certificate.Data, Commit: certificate.Commit}
+		m.proofs[certificate.GetFinalityProof().GetHorizon(m.store.Config).Unreviewed()] = types.FinalityProof{Data: certificate.Data, Commit: certificate.Commit}
 	}
 }
 
@@ -204,7 +204,7 @@ func (m *model) addRecord(data []byte) error {
 	if err := m.store.AddRecord(&record); err != nil {
 		return err
 	}
-	m.proofs[record.Proof.GetHorizon(m.store.Config)] = record.Proof
+	m.proofs[record.Proof.GetHorizon(m.store.Config).Unreviewed()] = record.Proof
 	return nil
 }
 
@@ -257,7 +257,7 @@ func (m *model) sendNodeStatus(connection int) {
 
 func (m *model) sendOffer(connection int, snapshot consensus.Snapshot) {
 	header := snapshot.Block.Header
-	if m.state != Ready && m.defect != "offers while syncing" || header.Slot == 0 || int64(header.Slot) < m.getClockSlot()-4 {
+	if m.state != Ready && m.defect != "offers while syncing" || header.Position.Unreviewed() == 0 || int64(header.Position.Unreviewed()) < m.getClockSlot()-4 {
 		return
 	}
 	if m.defect != "does not sync before an offer" {
@@ -316,7 +316,7 @@ func (m *model) publishBlock(signed *types.SignedBlock) {
 }
 
 func (m *model) buildBlock(proposal forkchoice.Proposal, slot uint64) types.SignedBlock {
-	built := types.SignedBlock{Header: types.BlockHeader{Slot: slot}, Body: types.BlockBody{Certificates: proposal.Certificates}}
+	built := types.SignedBlock{Header: types.BlockHeader{Position: types.UnreviewedPosition(slot)}, Body: types.BlockBody{Certificates: proposal.Certificates}}
 	for _, signed := range m.operations {
 		// A set change needs the block's signers, and an upgrade two epochs of notice.
 		isValid := len(proposal.Certificates) > 0

@@ -145,7 +145,7 @@ func (s *signerProcess) executeAction(action core.Action) {
 			s.world.recordVote(action.Vote)
 		}
 	case core.Stop:
-		s.world.fail("SIGNER-DUPLICATE-1", "%s stopped on a vote for slot=%d, but no second copy is running", s.name, action.Vote.Vote.Data.Slot)
+		s.world.fail("SIGNER-DUPLICATE-1", "%s stopped on a vote for slot=%d, but no second copy is running", s.name, action.Vote.Vote.Data.Position.Unreviewed())
 	}
 }
 

@@ -55,7 +55,7 @@ func (c *Chain) FinalizeHead() *Chain {
 
 func (c *Chain) adoptRecord(record types.FinalizedRecord) *Chain {
 	next := new(*c)
-	if record.Proof.GetHorizon(c.builder.Config) > c.GetFinalizedHorizon() {
+	if record.Proof.GetHorizon(c.builder.Config).Unreviewed() > c.GetFinalizedHorizon() {
 		next.Record = &record
 		next.adoptedRecords = append(slices.Clip(c.adoptedRecords), &record)
 	}
@@ -68,7 +68,7 @@ func (c *Chain) adoptRecord(record types.FinalizedRecord) *Chain {
 // ExtendCertified is Extend with a certificate for the head in which every group commits, unless
 // the head is the genesis block or too old for one (STF-CERT-1).
 func (c *Chain) ExtendCertified(slot uint64, body types.BlockBody) *Chain {
-	if headSlot := c.GetHead().Block.Header.Slot; headSlot > 0 && slot-headSlot <= types.MaxCertificateAge {
+	if headSlot := c.GetHead().Block.Header.Position.Unreviewed(); headSlot > 0 && slot-headSlot <= types.MaxCertificateAge {
 		body.Certificates = []types.Certificate{c.builder.CertifyAll(c.GetHead())}
 	}
 	return c.Extend(slot, body)
@@ -101,7 +101,7 @@ func (c *Chain) GetFinalizedHorizon() uint64 {
 	if c.Record == nil {
 		return 0
 	}
-	return c.builder.Config.Boundary(c.Record.Proof.Data.Source.Slot)
+	return c.builder.Config.Boundary(c.Record.Proof.Data.Source.Position.Unreviewed())
 }
 
 // GetFinalizedEpoch returns the finalized epoch (FC-FINAL-4).
@@ -110,7 +110,7 @@ func (c *Chain) GetFinalizedEpoch() uint64 { return c.builder.Config.Epoch(c.Get
 // GetCheckpoint returns the latest block at or before the first slot of epoch (FC-FINAL-4).
 func (c *Chain) GetCheckpoint(epoch uint64) consensus.Snapshot {
 	index := len(c.Blocks) - 1
-	for c.Blocks[index].Block.Header.Slot > epoch*c.builder.Config.SlotsPerEpoch {
+	for c.Blocks[index].Block.Header.Position.Unreviewed() > epoch*c.builder.Config.SlotsPerEpoch {
 		index--
 	}
 	return c.Blocks[index]

@@ -163,7 +163,7 @@ func (c *Chain) serveHandoffs(request types.HandoffsRequest) ([]Frame, error) {
 
 func (c *Chain) serveRecordAt(request types.RecordAtRequest) ([]Frame, error) {
 	for _, record := range c.adoptedRecords {
-		if record.SourceHeader.Slot >= request.Slot {
+		if record.SourceHeader.Position.Unreviewed() >= request.Position.Unreviewed() {
 			return []Frame{NewFrame(ResponseData, record)}, nil
 		}
 	}

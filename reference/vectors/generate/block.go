@@ -21,7 +21,7 @@ func (n network) acceptChain(name string, tip snapshot, rules string) {
 
 // rejectBlock adds a case in which rule rejects block. A valid sibling follows, which shows that the rejection changed nothing.
 func (n network) rejectBlock(name string, parent snapshot, block *signedBlock, rule string) {
-	sibling := n.Extend(parent, parent.Block.Header.Slot+1, n.withPayment(parent, 1))
+	sibling := n.Extend(parent, parent.Block.Header.Position.Unreviewed()+1, n.withPayment(parent, 1))
 	blocks := append(n.encodeAncestry(parent), vectors.Encode(block), vectors.Encode(sibling.Block))
 	n.addFailing(name, vectors.Transition{Genesis: n.encodedGenesis, Blocks: blocks}, rule)
 }
@@ -34,7 +34,7 @@ func (n network) buildBlock(parent snapshot, slot uint64, content body) *signedB
 
 // rejectBody is rejectBlock for a correctly signed block in the slot after parent.
 func (n network) rejectBody(name string, parent snapshot, content body, rule string) {
-	n.rejectBlock(name, parent, n.buildBlock(parent, parent.Block.Header.Slot+1, content), rule)
+	n.rejectBlock(name, parent, n.buildBlock(parent, parent.Block.Header.Position.Unreviewed()+1, content), rule)
 }
 
 func addHeaderCases(s *suite) {
@@ -46,7 +46,7 @@ func addHeaderCases(s *suite) {
 		listRules("STF-HEADER", 1, 5)+"STF-SLOT-1 STF-POST-1 STF-POST-2 SIGN-1 SET-3")
 	tip := n.Extend(n.Origin, 5, body{})
 	for _, gap := range []uint64{1, 2, 63, 64, 65, 1, 1000} {
-		tip = n.Extend(tip, tip.Block.Header.Slot+gap, body{})
+		tip = n.Extend(tip, tip.Block.Header.Position.Unreviewed()+gap, body{})
 	}
 	n.acceptChain("header/empty_slots", tip, "STF-SLOT-1")
 	n.acceptChain("header/first_block_after_64_slots", n.Extend(n.Origin, 70, body{}), "STF-SLOT-1")
@@ -67,7 +67,9 @@ func addHeaderCases(s *suite) {
 	alter("unknown_proposer", "STF-HEADER-3", func(b *signedBlock) { b.Header.Proposer += 1 << 32 })
 	alter("wrong_body_root", "STF-HEADER-5", func(b *signedBlock) { b.Header.BodyRoot[0] ^= 1 })
 	alter("wrong_height", "STF-POST-1", func(b *signedBlock) { b.Header.Height++ })
-	alter("wrong_justified_slot", "STF-POST-1", func(b *signedBlock) { b.Header.JustifiedSlot-- })
+	alter("wrong_justified_slot", "STF-POST-1", func(b *signedBlock) {
+		b.Header.JustifiedPosition = types.UnreviewedPosition(b.Header.JustifiedPosition.Unreviewed() - 1)
+	})
 	alter("wrong_sets_root", "STF-POST-1", func(b *signedBlock) { b.Header.SetsRoot[0] ^= 1 })
 	alter("wrong_recent_roots_root", "STF-POST-1", func(b *signedBlock) { b.Header.RecentRootsRoot = first.Block.Header.RecentRootsRoot })
 	alter("wrong_state_root", "STF-POST-2", func(b *signedBlock) { b.Header.StateRoot[31] ^= 1 })
@@ -91,10 +93,10 @@ func addHeaderCases(s *suite) {
 		return after
 	}
 	first = n.Extend(n.Origin, findSlot(0, false), body{})
-	forged := n.buildBlock(first, findSlot(first.Block.Header.Slot, true), body{})
+	forged := n.buildBlock(first, findSlot(first.Block.Header.Position.Unreviewed(), true), body{})
 	forged.Signature = bls.GetInfinitySignature()
 	certificate := n.Certify(first, ids{1, 2, 3, 4}, nil)
-	valid := n.Extend(first, findSlot(first.Block.Header.Slot, false), withCertificate(certificate))
+	valid := n.Extend(first, findSlot(first.Block.Header.Position.Unreviewed(), false), withCertificate(certificate))
 	withInvalidSigner := n.Alter(valid.Block, func(b *signedBlock) { b.Body.Certificates[0].Commit.Bits[0] = true })
 	blocks := []vectors.Bytes{vectors.Encode(first.Block), vectors.Encode(forged), vectors.Encode(withInvalidSigner), vectors.Encode(valid.Block)}
 	n.addFailing("header/invalid_genesis_key", vectors.Transition{Genesis: n.encodedGenesis, Blocks: blocks}, "STF-HEADER-4 STF-CERT-6")
@@ -123,21 +125,21 @@ func addCertificateCases(s *suite) {
 		return withCertificate(n.CertifyData(target.State.Core.Sets, data, all, nil))
 	}
 	n.acceptChain("certificate/source_is_not_checked", n.Extend(first, 2, certifyEdited(first, func(d *types.VoteData) {
-		d.Source = types.Justified{Slot: math.MaxUint64, Root: types.Root{9}}
+		d.Source = types.Justified{Position: types.UnreviewedPosition(math.MaxUint64), Root: types.Root{9}}
 	})), "STF-CERT-7")
 
 	second := n.extendThrough(first, 2)
 	n.rejectBody("certificate/for_genesis", n.Origin, certifyEdited(n.Origin, func(*types.VoteData) {}), "STF-CERT-1")
 	n.rejectBody("certificate/already_justified", second, withCertificate(n.CertifyAll(first)), "STF-CERT-1")
 	n.rejectBody("certificate/block_proof", first, withCertificate(n.Finalize(first, all)), "STF-CERT-1")
-	n.rejectBody("certificate/own_slot", first, certifyEdited(first, func(d *types.VoteData) { d.Slot = 2 }), "STF-CERT-1")
-	n.rejectBody("certificate/slot_maximum", first, certifyEdited(first, func(d *types.VoteData) { d.Slot = math.MaxUint64 }), "STF-CERT-1")
+	n.rejectBody("certificate/own_slot", first, certifyEdited(first, func(d *types.VoteData) { d.Position = types.NewPlainPosition(2) }), "STF-CERT-1")
+	n.rejectBody("certificate/slot_maximum", first, certifyEdited(first, func(d *types.VoteData) { d.Position = types.UnreviewedPosition(math.MaxUint64) }), "STF-CERT-1")
 	if s.version == types.Version1 {
 		n.rejectBlock("certificate/too_old", first, n.buildBlock(first, 34, withCertificate(n.CertifyAll(first))), "STF-CERT-1")
 	}
 	n.rejectBody("certificate/other_branch", first, withCertificate(n.CertifyAll(n.Extend(n.Origin, 1, n.withPayment(n.Origin, 1)))), "STF-CERT-2")
-	n.rejectBlock("certificate/empty_slot", first, n.buildBlock(first, 4, certifyEdited(first, func(d *types.VoteData) { d.Slot = 2 })), "STF-CERT-2")
-	n.rejectBlock("certificate/genesis_in_an_empty_slot", n.Origin, n.buildBlock(n.Origin, 2, certifyEdited(n.Origin, func(d *types.VoteData) { d.Slot = 1 })), "STF-CERT-2")
+	n.rejectBlock("certificate/empty_slot", first, n.buildBlock(first, 4, certifyEdited(first, func(d *types.VoteData) { d.Position = types.NewPlainPosition(2) })), "STF-CERT-2")
+	n.rejectBlock("certificate/genesis_in_an_empty_slot", n.Origin, n.buildBlock(n.Origin, 2, certifyEdited(n.Origin, func(d *types.VoteData) { d.Position = types.NewPlainPosition(1) })), "STF-CERT-2")
 	n.rejectBody("certificate/wrong_sets_root", first, certifyEdited(first, func(d *types.VoteData) { d.SetsRoot[0] ^= 1 }), "STF-CERT-3")
 
 	reject := func(name, rule string, commitIDs, plainIDs ids, edit func(c *types.Certificate)) {
@@ -162,7 +164,9 @@ func addCertificateCases(s *suite) {
 	})
 	reject("empty_plain_with_zero_signature", "STF-CERT-6", all, nil, func(c *types.Certificate) { c.Plain.Signature = types.BLSSignature{} })
 	reject("empty_commit_with_a_signature", "STF-CERT-6", nil, all, func(c *types.Certificate) { c.Commit.Signature = c.Plain.Signature })
-	reject("other_source", "STF-CERT-6", all, nil, func(c *types.Certificate) { c.Data.Source.Slot++ })
+	reject("other_source", "STF-CERT-6", all, nil, func(c *types.Certificate) {
+		c.Data.Source.Position = types.UnreviewedPosition(c.Data.Source.Position.Unreviewed() + 1)
+	})
 
 	// Stake decides, not the number of groups. The total is 100, of which 67 is a quorum and 66 is not.
 	n = s.newNetwork(func(layout *builder.Layout) { layout.Stakes = [][]uint64{{66}, {1}, {11}, {11}, {11}} })
@@ -189,10 +193,10 @@ func addEvidenceCases(s *suite) {
 	}
 	accept("blocks", withBlocks(blocks))
 	accept("votes_with_different_commit", withVotes(votes))
-	accept("votes_with_different_source", withVotes(types.VoteEvidence{First: votes.First, Second: n.SignVote(state, 1, types.Vote{Data: types.VoteData{Slot: 7, Source: types.Justified{Slot: 1}}})}))
+	accept("votes_with_different_source", withVotes(types.VoteEvidence{First: votes.First, Second: n.SignVote(state, 1, types.Vote{Data: types.VoteData{Position: types.NewPlainPosition(7), Source: types.Justified{Position: types.NewPlainPosition(1)}}})}))
 	accept("any_slot", body{BlockEvidence: []types.BlockEvidence{n.BuildBlockEvidence(state, 0, 0)}, VoteEvidence: []types.VoteEvidence{n.BuildVoteEvidence(state, 5, math.MaxUint64)}})
 	signFinalizeVote := func(root types.Root) types.SignedVote {
-		return n.SignVote(state, 1, types.FinalizeVote{Slot: 7, BlockRoot: root}.Encode())
+		return n.SignVote(state, 1, types.FinalizeVote{Position: types.NewPlainPosition(7), BlockRoot: root}.Encode())
 	}
 	accept("two_finalize_votes", withVotes(types.VoteEvidence{First: signFinalizeVote(types.Root{1}), Second: signFinalizeVote(types.Root{2})}))
 	accept("own_proposer", n.withConvictions(first, n.GetProposer(&state.Core, 2)))
@@ -243,11 +247,11 @@ func addPrecedenceCases(s *suite) {
 	}
 	faults := []fault{
 		{"STF-HEADER-1", func(b *signedBlock) { b.Header.ParentRoot[0] ^= 1 }},
-		{"STF-HEADER-2", func(b *signedBlock) { b.Header.Slot = 1 }},
+		{"STF-HEADER-2", func(b *signedBlock) { b.Header.Position = types.NewPlainPosition(1) }},
 		{"STF-HEADER-3", func(b *signedBlock) { b.Header.Proposer = 77 }},
 		{"STF-HEADER-4", func(*signedBlock) {}},
 		{"STF-HEADER-5", func(b *signedBlock) { b.Header.BodyRoot[0] ^= 1 }},
-		{"STF-CERT-1", func(b *signedBlock) { b.Body.Certificates[0].Data.Slot = 2 }},
+		{"STF-CERT-1", func(b *signedBlock) { b.Body.Certificates[0].Data.Position = types.NewPlainPosition(2) }},
 		{"STF-CERT-2", func(b *signedBlock) { b.Body.Certificates[0].Data.BlockRoot[0] ^= 1 }},
 		{"STF-CERT-3", func(b *signedBlock) { b.Body.Certificates[0].Data.SetsRoot[0] ^= 1 }},
 		{"STF-CERT-4", func(b *signedBlock) { b.Body.Certificates[0].Plain.Bits = nil }},

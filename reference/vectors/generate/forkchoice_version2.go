@@ -182,9 +182,9 @@ func addHighestCertificateCases(s *suite) {
 		changed := n.replaceGroup(first, 1)
 		s.importChain(changed)
 		data := changed.GetVoteData()
-		data.Slot = 5
+		data.Position = types.NewPlainPosition(5)
 		s.addCertificate(n.CertifyData(changed.State.Core.Sets, data, nil, ids{0, 2, 3, 4}), "ok")
-		data.Slot, data.SetsRoot = 2, first.Block.Header.SetsRoot
+		data.Position, data.SetsRoot = types.NewPlainPosition(2), first.Block.Header.SetsRoot
 		s.addCertificate(n.CertifyData(first.State.Core.Sets, data, nil, ids{0, 2, 3, 4}), "ok")
 		s.expectHighest(1)
 	})

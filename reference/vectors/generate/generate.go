@@ -169,15 +169,15 @@ func (n network) extendThrough(tip snapshot, slots ...uint64) snapshot {
 
 // extendTo is extendThrough for every slot after tip, up to lastSlot.
 func (n network) extendTo(tip snapshot, lastSlot uint64) snapshot {
-	for tip.Block.Header.Slot < lastSlot {
-		tip = n.extendThrough(tip, tip.Block.Header.Slot+1)
+	for tip.Block.Header.Position.Unreviewed() < lastSlot {
+		tip = n.extendThrough(tip, tip.Block.Header.Position.Unreviewed()+1)
 	}
 	return tip
 }
 
 // getAncestor returns the latest ancestor of tip at or before slot.
 func (n network) getAncestor(tip snapshot, slot uint64) snapshot {
-	for tip.Block.Header.Slot > slot {
+	for tip.Block.Header.Position.Unreviewed() > slot {
 		tip = must(n.GetSnapshot(tip.Block.Header.ParentRoot))
 	}
 	return tip
@@ -214,7 +214,7 @@ func (n network) withConvictions(parent snapshot, groupIDs ...uint64) (result bo
 
 // applyOperation extends parent by one slot with a certified block that has one operation.
 func (n network) applyOperation(parent snapshot, member uint64, payload types.Payload) snapshot {
-	return n.ExtendCertified(parent, parent.Block.Header.Slot+1, withOperations(n.BuildOperation(parent.State, member, payload)))
+	return n.ExtendCertified(parent, parent.Block.Header.Position.Unreviewed()+1, withOperations(n.BuildOperation(parent.State, member, payload)))
 }
 
 // replaceGroup makes a set pending in which a new group of member 1 with stake 10 replaces groupID.

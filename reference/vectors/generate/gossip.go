@@ -99,7 +99,7 @@ func addRouteTopicCases(s *suite) {
 	// Promotion finalizes the block that added the group, so only a certificate with a false source leaves it unfinalized.
 	changed := n.replaceGroup(n.Extend(n.Origin, 1, body{}), 1)
 	falseData := changed.GetVoteData()
-	falseData.Source = types.Justified{Slot: 4, Root: types.Root{1}}
+	falseData.Source = types.Justified{Position: types.NewPlainPosition(4), Root: types.Root{1}}
 	for index, head := range []snapshot{
 		n.extendTo(changed, 6),
 		n.Extend(changed, 3, withCertificate(n.CertifyData(changed.State.Core.Sets, falseData, ids{0, 2, 3, 4, 5}, nil))),

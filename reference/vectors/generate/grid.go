@@ -180,7 +180,7 @@ func addFlushCases(s *suite) {
 		g.advanceClock(490, "")
 		g.advanceClock(20, certificate)
 		next := g.data
-		next.Slot++
+		next.Position = types.UnreviewedPosition(next.Position.Unreviewed() + 1)
 		g.useFinalizeRound()
 		sendForeignVotes(g, 2)
 		g.sendVotes(ids{0, 3}, certificate)

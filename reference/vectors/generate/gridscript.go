@@ -102,7 +102,7 @@ func (g *gridScript) announceSets(expected string) {
 
 // useFinalizeRound makes the script build the finalize votes of its block.
 func (g *gridScript) useFinalizeRound() {
-	g.data = types.FinalizeVote{Slot: g.data.Slot, BlockRoot: g.data.BlockRoot, SetsRoot: g.data.SetsRoot}.Encode().Data
+	g.data = types.FinalizeVote{Position: g.data.Position, BlockRoot: g.data.BlockRoot, SetsRoot: g.data.SetsRoot}.Encode().Data
 }
 
 func (g *gridScript) buildVote(groupID uint64, commit bool) types.PointVote {

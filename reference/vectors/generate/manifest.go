@@ -67,8 +67,8 @@ func addManifestTopicCases(s *suite) {
 		s.run.SetClock(n.Config.SlotStartMs(2) - types.ClockToleranceMs)
 		s.publish("manifest", valid, "ignore:unknown_parent")
 		s.importChain(first)
-		s.publishEditedManifest(valid, func(m *manifest) { m.Block.Header.Slot = 0 }, "ignore:old_slot")
-		s.publishEditedManifest(valid, func(m *manifest) { m.Block.Header.Slot = 1 }, "reject:wrong_slot")
+		s.publishEditedManifest(valid, func(m *manifest) { m.Block.Header.Position = types.NewPlainPosition(0) }, "ignore:old_slot")
+		s.publishEditedManifest(valid, func(m *manifest) { m.Block.Header.Position = types.NewPlainPosition(1) }, "reject:wrong_slot")
 		s.publishEditedManifest(valid, func(m *manifest) { m.Block.Header.Proposer ^= 1 }, "reject:wrong_proposer")
 		s.publishEditedManifest(valid, func(m *manifest) { m.Block.Header.BodyRoot[0] ^= 1 }, "reject:bad_block_signature")
 		for _, edit := range []func(*manifest){

@@ -21,7 +21,7 @@ func (n network) acceptOperation(name string, parent snapshot, member uint64, pa
 // rejectOperation adds a case in which rule rejects a correctly approved operation in a certified block.
 func (n network) rejectOperation(name string, parent snapshot, member uint64, payload types.Payload, rule string) {
 	content := withOperations(n.BuildOperation(parent.State, member, payload))
-	if parent.Block.Header.Slot > 0 {
+	if parent.Block.Header.Position.Unreviewed() > 0 {
 		content.Certificates = []types.Certificate{n.CertifyAll(parent)}
 	}
 	n.rejectBody(name, parent, content, rule)
@@ -32,7 +32,7 @@ func (n network) withSequence(parent snapshot, member uint64, payloads ...types.
 	state := parent.State
 	for _, payload := range payloads {
 		content.Operations = append(content.Operations, n.BuildOperation(state, member, payload))
-		partial, _ := transition.CompleteBlock(n.Chain, parent, &signedBlock{Header: types.BlockHeader{Slot: parent.Block.Header.Slot + 1}, Body: content})
+		partial, _ := transition.CompleteBlock(n.Chain, parent, &signedBlock{Header: types.BlockHeader{Position: types.UnreviewedPosition(parent.Block.Header.Position.Unreviewed() + 1)}, Body: content})
 		state = partial.State
 	}
 	return content
@@ -184,12 +184,12 @@ func addAccountCases(s *suite) {
 		for offset := range uint64(4) {
 			payloads = append(payloads, types.RevokeCredential{Serial: serial + offset})
 		}
-		tip = n.Extend(tip, tip.Block.Header.Slot+1, n.withSequence(tip, 1, payloads...))
+		tip = n.Extend(tip, tip.Block.Header.Position.Unreviewed()+1, n.withSequence(tip, 1, payloads...))
 	}
 	blocks := n.encodeAncestry(tip)
 	for _, attempt := range [][2]uint64{{1, 0}, {1, 256}, {2, 256}} {
 		operation := n.BuildOperation(tip.State, attempt[0], types.RevokeCredential{Serial: attempt[1]})
-		blocks = append(blocks, vectors.Encode(n.buildBlock(tip, tip.Block.Header.Slot+1, withOperations(operation))))
+		blocks = append(blocks, vectors.Encode(n.buildBlock(tip, tip.Block.Header.Position.Unreviewed()+1, withOperations(operation))))
 	}
 	n.addCase("revoke/limit_of_one_member", vectors.Transition{Genesis: n.encodedGenesis, Blocks: blocks}, "GOV-REVOKE-1 GOV-REVOKE-2", "GOV-REVOKE-2")
 }

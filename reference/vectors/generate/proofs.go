@@ -111,7 +111,7 @@ func addRecordCases(s *suite) {
 	reject("delta_omitted", "PROOF-3", func(r *record) { r.Delta = types.SetDelta{} })
 	reject("sets_before_source", "PROOF-3", func(r *record) { r.Delta.Added[0].Member, r.SourceHeader.Height = 2, 9 })
 	reject("wrong_source_header", "PROOF-4", func(r *record) { r.SourceHeader.StateRoot[0] ^= 1 })
-	reject("source_before_bits", "PROOF-4", func(r *record) { r.SourceHeader.Slot, r.Proof.Commit.Bits = 9, nil })
+	reject("source_before_bits", "PROOF-4", func(r *record) { r.SourceHeader.Position, r.Proof.Commit.Bits = types.NewPlainPosition(9), nil })
 	reject("bits_too_short", "PROOF-5", func(r *record) { r.Proof.Commit.Bits = r.Proof.Commit.Bits[:6] })
 	reject("bits_too_long", "PROOF-5", func(r *record) { r.Proof.Commit.Bits = append(r.Proof.Commit.Bits, false) })
 	fifth := n.getAncestor(tip, 5)
@@ -119,7 +119,9 @@ func addRecordCases(s *suite) {
 	reject("quorum_of_the_active_set_only", "PROOF-6", func(r *record) { *r = n.BuildRecord(fifth, ids{0, 1, 2, 3}) })
 	reject("quorum_of_the_pending_set_only", "PROOF-6", func(r *record) { *r = n.BuildRecord(fifth, ids{0, 2, 3, 6}) })
 	reject("plain_votes", "PROOF-7", func(r *record) { r.Proof.Commit = n.Certify(fifth, nil, ids{0, 1, 2, 3, 4, 5, 6}).Plain })
-	reject("other_source_slot", "PROOF-7", func(r *record) { r.Proof.Data.Source.Slot += 4 })
+	reject("other_source_slot", "PROOF-7", func(r *record) {
+		r.Proof.Data.Source.Position = types.UnreviewedPosition(r.Proof.Data.Source.Position.Unreviewed() + 4)
+	})
 
 	const handoffRule = "PROOF-HANDOFF-1"
 	s.addFailing("handoff/skipped", newInput(recordAt(1), handoffs[1]), handoffRule)
@@ -175,7 +177,7 @@ func addBundleCases(s *suite) {
 		b.Anchor.Manifest.AccountChunkRoots = append(b.Anchor.Manifest.AccountChunkRoots, ssz.Merkleize(nil, 12))
 	})
 	reject("wrong_balance", "CHECKPOINT-3", func(b *bundle) { b.Chunks[1][32] ^= 1 })
-	reject("wrong_stake_before_block", "CHECKPOINT-3", func(b *bundle) { b.Chunks[0][48], b.Block.Header.Slot = 99, 0 })
+	reject("wrong_stake_before_block", "CHECKPOINT-3", func(b *bundle) { b.Chunks[0][48], b.Block.Header.Position = 99, types.NewPlainPosition(0) })
 	reject("chunk_with_trailing_byte", "CHECKPOINT-3", func(b *bundle) { b.Chunks[1] = append(b.Chunks[1], 0) })
 	reject("chunk_with_extra_zero_account", "CHECKPOINT-3", func(b *bundle) { b.Chunks[1] = append(b.Chunks[1], make([]byte, 64)...) })
 	reject("chunks_swapped", "CHECKPOINT-3", func(b *bundle) { slices.Reverse(b.Chunks) })
@@ -233,7 +235,9 @@ func addReceiptCases(s *suite) {
 		proof := must(ssz.Prove(&must(n.GetSnapshot(r.Record.SourceHeader.Root())).State.Core.RecentRoots, 0))
 		r.Links[0] = types.AncestorLink{Header: n.Origin.Block.Header, Index: 64, Branch: [6]types.Root(proof.Branch)}
 	})
-	reject("link_to_another_header", "RECEIPT-2", func(r *receipt) { r.Links[0].Header.Slot++ })
+	reject("link_to_another_header", "RECEIPT-2", func(r *receipt) {
+		r.Links[0].Header.Position = types.UnreviewedPosition(r.Links[0].Header.Position.Unreviewed() + 1)
+	})
 	reject("link_omitted", "RECEIPT-3", func(r *receipt) { r.Links = nil })
 	reject("other_amount", "RECEIPT-3", func(r *receipt) { r.Transfer.Transfer.Amount++ })
 	reject("other_signature", "RECEIPT-3", func(r *receipt) { r.Transfer.Signature[0] ^= 1 })

@@ -39,7 +39,7 @@ func (s script) importBlock(block *signedBlock, result rule.Code) {
 // importChain imports those ancestors of tip that are after the finalized block and not in the tree.
 func (s script) importChain(tip snapshot) {
 	for _, block := range s.GetAncestry(tip) {
-		if _, found := s.run.Store.FindBlock(block.Root()); !found && block.Header.Slot > s.run.Store.GetFinalized().Block.Header.Slot {
+		if _, found := s.run.Store.FindBlock(block.Root()); !found && block.Header.Position.Unreviewed() > s.run.Store.GetFinalized().Block.Header.Position.Unreviewed() {
 			s.importBlock(block, "ok")
 		}
 	}
@@ -55,7 +55,7 @@ func (s script) publish(topic string, message any, result string) {
 
 func (s script) addCertificate(certificate types.Certificate, result rule.Code) {
 	data := certificate.Data
-	s.expect("slot is current", !s.run.Store.IsFutureSlot(data.GetBlockSlot()) && !s.run.Store.IsOldSlot(data.GetBlockSlot()), true)
+	s.expect("slot is current", !s.run.Store.IsFutureSlot(data.GetBlockPosition().Unreviewed()) && !s.run.Store.IsOldSlot(data.GetBlockPosition().Unreviewed()), true)
 	s.expect("result", s.run.AddCertificate(vectors.Encode(certificate)), string(result))
 }
 
@@ -66,7 +66,7 @@ func (s script) addBlockProof(target snapshot) {
 
 func (s script) expectHighest(slot uint64) {
 	highest, _ := s.run.Store.GetHighestCertificate()
-	s.expect("highest certificate", highest.Data.Slot, slot)
+	s.expect("highest certificate", highest.Data.Position.Unreviewed(), slot)
 }
 
 // addQuorum adds a certificate for target by exactly a quorum of the genesis set.
@@ -107,7 +107,7 @@ func (s script) citeFailure(id string) {
 func (n network) extendPlain(tip snapshot, slots ...uint64) snapshot {
 	for _, slot := range slots {
 		var content body
-		if tip.Block.Header.Slot > 0 {
+		if tip.Block.Header.Position.Unreviewed() > 0 {
 			content = withCertificate(n.Certify(tip, nil, ids{0, 1, 2, 3, 4, 5, 6}))
 		}
 		tip = n.Extend(tip, slot, content)

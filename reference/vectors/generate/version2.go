@@ -31,9 +31,9 @@ func addParentCertificateCases(s *suite) {
 	reject("genesis", n.Origin, n.Origin.GetVoteData(), "STF-CERT-1")
 	reject("sibling_of_the_parent", second, n.Extend(n.Origin, 2, body{}).GetVoteData(), "STF-CERT-1")
 	data := second.GetVoteData()
-	data.Slot = 3
+	data.Position = types.NewPlainPosition(3)
 	reject("root_of_the_parent_in_an_old_slot", second, data, "STF-CERT-1")
-	data.Slot = 39
+	data.Position = types.NewPlainPosition(39)
 	reject("root_of_the_parent_in_a_recent_slot", second, data, "STF-CERT-2")
 	n.acceptSets("parent_certificate/promotes_after_a_stall", n.extendThrough(n.extendTo(n.replaceGroup(first, 1), 5), 200), 1, nil, "STF-CERT-8")
 }
@@ -62,7 +62,7 @@ func (n network) findFirstDraw(parent snapshot, firstSlot, groupID uint64) uint6
 func (n network) addProposers(name string, tip snapshot) {
 	input := vectors.Proposers{Genesis: n.encodedGenesis, Blocks: n.encodeAncestry(tip)}
 	for offset := range uint64(48) {
-		input.Slots = append(input.Slots, vectors.Uint(tip.Block.Header.Slot+offset))
+		input.Slots = append(input.Slots, vectors.Uint(tip.Block.Header.Position.Unreviewed()+offset))
 	}
 	n.addPassing(name, input, "SET-3 SET-5")
 }
