@@ -251,6 +251,22 @@ paths:
         "400": {$ref: '#/components/responses/MalformedRequest'}
         "404": {$ref: '#/components/responses/NotFound'}
         "406": {$ref: '#/components/responses/NotAcceptable'}
+        "409": {$ref: '#/components/responses/MultipleSegments'}
+        "410": {$ref: '#/components/responses/HistoryUnavailable'}
+        "503": {$ref: '#/components/responses/NotReady'}
+        default: {$ref: '#/components/responses/GeneralError'}
+  /puddlewick/v1/blocks/{slot}/segments:
+    get:
+      operationId: getSegments
+      tags: [chain]
+      summary: A slot's block as SSZ Segments (API-ID-2)
+      parameters:
+        - {name: slot, in: path, required: true, schema: {$ref: '#/components/schemas/Uint64'}}
+      responses:
+        "200": {$ref: '#/components/responses/SSZ'}
+        "400": {$ref: '#/components/responses/MalformedRequest'}
+        "404": {$ref: '#/components/responses/NotFound'}
+        "406": {$ref: '#/components/responses/NotAcceptable'}
         "410": {$ref: '#/components/responses/HistoryUnavailable'}
         "503": {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/GeneralError'}
@@ -291,6 +307,7 @@ paths:
         "400": {$ref: '#/components/responses/MalformedRequest'}
         "404": {$ref: '#/components/responses/NotFound'}
         "406": {$ref: '#/components/responses/NotAcceptable'}
+        "409": {$ref: '#/components/responses/MultipleSegments'}
         "410": {$ref: '#/components/responses/HistoryUnavailable'}
         "503": {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/GeneralError'}
@@ -307,6 +324,7 @@ paths:
         "400": {$ref: '#/components/responses/MalformedRequest'}
         "404": {$ref: '#/components/responses/NotFound'}
         "406": {$ref: '#/components/responses/NotAcceptable'}
+        "409": {$ref: '#/components/responses/MultipleSegments'}
         "410": {$ref: '#/components/responses/HistoryUnavailable'}
         "503": {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/GeneralError'}
@@ -331,7 +349,7 @@ paths:
       tags: [chain]
       summary: SSZ Headers of the head's chain, oldest first
       parameters:
-        - {name: from_slot, in: query, description: The lowest slot, schema: {$ref: '#/components/schemas/Uint64'}}
+        - {name: from_slot, in: query, description: The lowest position or slot, schema: {$ref: '#/components/schemas/Uint64'}}
         - {name: count, in: query, description: The most headers, schema: {type: integer, minimum: 1, maximum: 1024, default: 64}}
       responses:
         "200": {$ref: '#/components/responses/SSZ'}
@@ -391,7 +409,7 @@ paths:
     get:
       operationId: getFinalityProof
       tags: [proofs]
-      summary: The SSZ FinalizedRecord with the lowest source block slot at or above slot, or the latest
+      summary: The SSZ FinalizedRecord whose source block has the lowest position at or above slot, or the latest
       parameters:
         - {name: slot, in: path, required: true, schema: {type: string, pattern: '^(latest|[0-9]+)$'}}
       responses:
@@ -450,8 +468,8 @@ paths:
       tags: [bank]
       summary: Submit transfers (SUBMIT-1 to SUBMIT-10)
       description: >-
-        Resubmitting identical fields is safe. A node does not deduplicate by reference: the same UETR with
-        another nonce is paid again. Pay through an outbox or a gateway to pay each UETR once.
+        Resubmitting identical fields is safe. From version 3 on, the ledger decides each UETR of a member once
+        if the sender follows paying-once.md, as an outbox or a gateway does.
       requestBody:
         required: true
         content:
@@ -608,6 +626,14 @@ components:
             allOf:
               - {$ref: '#/components/schemas/Error'}
               - properties: {code: {enum: [406]}, error: {enum: [not_acceptable]}}
+    MultipleSegments:
+      description: The slot has several segments, which blocks/{slot}/segments gives
+      content:
+        application/json:
+          schema:
+            allOf:
+              - {$ref: '#/components/schemas/Error'}
+              - properties: {code: {enum: [409]}, error: {enum: [multiple_segments]}}
     HistoryUnavailable:
       description: The node lacks that finalized history
       content:
@@ -669,7 +695,7 @@ components:
     Bytes96: {type: string, pattern: '^0x[0-9a-f]{192}$'}
     TransferID: {type: string, pattern: '^0x[0-9a-f]{96}$', description: SIGN-ID-1}
     RequestTransferID: {type: string, pattern: '^0x[0-9a-fA-F]{96}$'}
-    Cursor: {type: string, pattern: '^[0-9]+-[0-9]+$', description: "SLOT-INDEX"}
+    Cursor: {type: string, pattern: '^[0-9]+-[0-9]+(-[0-9a-f]{16})?$', description: "POSITION-INDEX, optionally with the start of the genesis root (API-FEED-1)"}
     Address: {type: string, pattern: '^.+:[0-9]+$', description: "host:port"}
     AlwaysTrue: {type: boolean, enum: [true]}
     AlwaysFalse: {type: boolean, enum: [false]}
@@ -701,9 +727,10 @@ components:
         data:
           type: object
           additionalProperties: false
-          required: [head_slot, sync_distance, is_syncing, is_optimistic, el_offline, state, phase, progress_percent, seconds_left, clock_ms, peer_clock_ms, finalized_slot, finalized_epoch, earliest_slot, backfill_slot, reached_stake, reached_age_ms, total_stake]
+          required: [head_slot, head_position, sync_distance, is_syncing, is_optimistic, el_offline, state, phase, progress_percent, seconds_left, clock_ms, peer_clock_ms, finalized_slot, finalized_position, finalized_epoch, earliest_slot, backfill_slot, reached_stake, total_stake]
           properties:
             head_slot: {$ref: '#/components/schemas/Uint64'}
+            head_position: {$ref: '#/components/schemas/Uint64'}
             sync_distance: {$ref: '#/components/schemas/Uint64'}
             is_syncing: {type: boolean}
             is_optimistic: {$ref: '#/components/schemas/AlwaysFalse'}
@@ -715,11 +742,11 @@ components:
             clock_ms: {$ref: '#/components/schemas/Uint64'}
             peer_clock_ms: {$ref: '#/components/schemas/Uint64'}
             finalized_slot: {$ref: '#/components/schemas/Uint64'}
+            finalized_position: {$ref: '#/components/schemas/Uint64'}
             finalized_epoch: {$ref: '#/components/schemas/Uint64'}
             earliest_slot: {$ref: '#/components/schemas/Uint64'}
             backfill_slot: {$ref: '#/components/schemas/Uint64'}
             reached_stake: {$ref: '#/components/schemas/Uint64'}
-            reached_age_ms: {$ref: '#/components/schemas/Uint64'}
             total_stake: {$ref: '#/components/schemas/Uint64'}
             is_pin_unavailable: {type: boolean}
     IdentityResponse:
@@ -802,15 +829,17 @@ components:
     BlockHeader:
       type: object
       additionalProperties: false
-      required: [slot, proposer_index, parent_root, state_root, body_root, height, justified_slot, sets_root, recent_roots_root]
+      required: [slot, position, proposer_index, parent_root, state_root, body_root, height, justified_slot, justified_position, sets_root, recent_roots_root]
       properties:
         slot: {$ref: '#/components/schemas/Uint64'}
+        position: {$ref: '#/components/schemas/Uint64'}
         proposer_index: {$ref: '#/components/schemas/Uint64'}
         parent_root: {$ref: '#/components/schemas/Bytes32'}
         state_root: {$ref: '#/components/schemas/Bytes32'}
         body_root: {$ref: '#/components/schemas/Bytes32'}
         height: {$ref: '#/components/schemas/Uint64'}
         justified_slot: {$ref: '#/components/schemas/Uint64'}
+        justified_position: {$ref: '#/components/schemas/Uint64'}
         sets_root: {$ref: '#/components/schemas/Bytes32'}
         recent_roots_root: {$ref: '#/components/schemas/Bytes32'}
     HeaderResponse:
@@ -875,24 +904,24 @@ components:
       properties:
         data:
           type: object
-          required: [version, highest_version, upgrade_version, upgrade_epoch, block_limit]
+          required: [version, highest_version, upgrade_version, upgrade_epoch, block_limit, segment_interval_ms]
           properties:
             version: {$ref: '#/components/schemas/Uint64'}
             highest_version: {$ref: '#/components/schemas/Uint64'}
             upgrade_version: {$ref: '#/components/schemas/Uint64'}
             upgrade_epoch: {$ref: '#/components/schemas/Uint64'}
             block_limit: {$ref: '#/components/schemas/Uint64'}
+            segment_interval_ms: {$ref: '#/components/schemas/Uint64'}
     ParticipationResponse:
       type: object
       required: [data]
       properties:
         data:
           type: object
-          required: [total_stake, absent_stake, voted_slot, absent_groups]
+          required: [total_stake, absent_stake, absent_groups]
           properties:
             total_stake: {$ref: '#/components/schemas/Uint64'}
             absent_stake: {$ref: '#/components/schemas/Uint64'}
-            voted_slot: {$ref: '#/components/schemas/Uint64'}
             absent_groups:
               type: array
               items:
@@ -930,10 +959,11 @@ components:
         data:
           type: object
           additionalProperties: false
-          required: [epoch, slot, block_root, state_root]
+          required: [epoch, slot, position, block_root, state_root]
           properties:
             epoch: {$ref: '#/components/schemas/Uint64'}
             slot: {$ref: '#/components/schemas/Uint64'}
+            position: {$ref: '#/components/schemas/Uint64'}
             block_root: {$ref: '#/components/schemas/Bytes32'}
             state_root: {$ref: '#/components/schemas/Bytes32'}
         finalized: {$ref: '#/components/schemas/AlwaysTrue'}
@@ -946,7 +976,7 @@ components:
         data:
           type: object
           additionalProperties: false
-          required: [index, member, public_key, balance, nonce, previous_hash, slot]
+          required: [index, member, public_key, balance, nonce, previous_hash, slot, position, height]
           properties:
             index: {$ref: '#/components/schemas/Uint64'}
             member: {$ref: '#/components/schemas/Uint64'}
@@ -955,6 +985,8 @@ components:
             nonce: {$ref: '#/components/schemas/Uint64'}
             previous_hash: {$ref: '#/components/schemas/Bytes8'}
             slot: {$ref: '#/components/schemas/Uint64'}
+            position: {$ref: '#/components/schemas/Uint64'}
+            height: {$ref: '#/components/schemas/Uint64'}
         finalized: {type: boolean}
         execution_optimistic: {$ref: '#/components/schemas/AlwaysFalse'}
     OperationResponse:
@@ -973,8 +1005,10 @@ components:
       type: object
       required: [sender, recipient, amount, nonce, previous_hash, expiry_slot, reference, signature]
       properties:
-        sender: {type: string, pattern: '^[0-9]+$'}
-        recipient: {type: string, pattern: '^[0-9]+$'}
+        sender: {type: string, pattern: '^[0-9]+$', description: An account index below 2^32}
+        recipient: {type: string, pattern: '^[0-9]+$', description: An account index below 2^32}
+        writer: {type: string, pattern: '^[0-9]+$', description: "Below 2^32, and 0 by default (paying-once.md)"}
+        checked_height: {type: string, pattern: '^[0-9]+$', description: "Below 2^32, and 0 by default (paying-once.md)"}
         amount: {type: string, pattern: '^[0-9]+$', description: In minor units}
         nonce: {type: string, pattern: '^[0-9]+$'}
         previous_hash: {type: string, pattern: '^0x[0-9a-fA-F]{16}$'}
@@ -993,35 +1027,52 @@ components:
     IncludedStatus:
       type: object
       additionalProperties: false
-      required: [id, status, finalized, block_slot, block_root, index]
+      required: [id, status, finalized, block_slot, block_position, block_root, index]
       properties:
         id: {$ref: '#/components/schemas/TransferID'}
         status: {type: string, enum: [included]}
         finalized: {$ref: '#/components/schemas/AlwaysFalse'}
         block_slot: {$ref: '#/components/schemas/Uint64'}
+        block_position: {$ref: '#/components/schemas/Uint64'}
         block_root: {$ref: '#/components/schemas/Bytes32'}
         index: {$ref: '#/components/schemas/Uint64'}
     SettledOrExpiredStatus:
       type: object
       additionalProperties: false
-      required: [id, status, finalized, block_slot, block_root, index]
+      required: [id, status, finalized, block_slot, block_position, block_root, index]
       properties:
         id: {$ref: '#/components/schemas/TransferID'}
         status: {type: string, enum: [settled, expired]}
         finalized: {$ref: '#/components/schemas/AlwaysTrue'}
         block_slot: {$ref: '#/components/schemas/Uint64'}
+        block_position: {$ref: '#/components/schemas/Uint64'}
         block_root: {$ref: '#/components/schemas/Bytes32'}
         index: {$ref: '#/components/schemas/Uint64'}
     RejectedStatus:
       type: object
       additionalProperties: false
-      required: [id, status, finalized, reason, block_slot, block_root, index]
+      required: [id, status, finalized, reason, block_slot, block_position, block_root, index]
       properties:
         id: {$ref: '#/components/schemas/TransferID'}
         status: {type: string, enum: [rejected]}
         finalized: {$ref: '#/components/schemas/AlwaysTrue'}
-        reason: {type: string, enum: [insufficient_funds, unknown_recipient, inactive_member]}
+        reason: {type: string, enum: [insufficient_funds, unknown_recipient, inactive_member, blocked]}
         block_slot: {$ref: '#/components/schemas/Uint64'}
+        block_position: {$ref: '#/components/schemas/Uint64'}
+        block_root: {$ref: '#/components/schemas/Bytes32'}
+        index: {$ref: '#/components/schemas/Uint64'}
+    IgnoredStatus:
+      description: The transfer used its nonce and decided nothing about the payment (paying-once.md)
+      type: object
+      additionalProperties: false
+      required: [id, status, finalized, reason, block_slot, block_position, block_root, index]
+      properties:
+        id: {$ref: '#/components/schemas/TransferID'}
+        status: {type: string, enum: [ignored]}
+        finalized: {$ref: '#/components/schemas/AlwaysTrue'}
+        reason: {type: string, enum: [duplicate, unchecked]}
+        block_slot: {$ref: '#/components/schemas/Uint64'}
+        block_position: {$ref: '#/components/schemas/Uint64'}
         block_root: {$ref: '#/components/schemas/Bytes32'}
         index: {$ref: '#/components/schemas/Uint64'}
     SupersededStatus:
@@ -1039,6 +1090,7 @@ components:
         - {$ref: '#/components/schemas/IncludedStatus'}
         - {$ref: '#/components/schemas/SettledOrExpiredStatus'}
         - {$ref: '#/components/schemas/RejectedStatus'}
+        - {$ref: '#/components/schemas/IgnoredStatus'}
         - {$ref: '#/components/schemas/SupersededStatus'}
     MalformedItemError:
       type: object
@@ -1100,49 +1152,56 @@ components:
     FeedItem:
       type: object
       additionalProperties: false
-      required: [sender, recipient, amount, nonce, previous_hash, expiry_slot, reference, id, status, finalized, block_slot, block_root, index]
+      required: [sender, recipient, writer, checked_height, amount, nonce, previous_hash, expiry_slot, reference, id, status, finalized, block_slot, block_position, block_root, index]
       properties:
         sender: {$ref: '#/components/schemas/Uint64'}
         recipient: {$ref: '#/components/schemas/Uint64'}
+        writer: {$ref: '#/components/schemas/Uint64'}
+        checked_height: {$ref: '#/components/schemas/Uint64'}
         amount: {$ref: '#/components/schemas/Uint64'}
         nonce: {$ref: '#/components/schemas/Uint64'}
         previous_hash: {$ref: '#/components/schemas/Bytes8'}
         expiry_slot: {$ref: '#/components/schemas/Uint64'}
         reference: {$ref: '#/components/schemas/Bytes16'}
         id: {$ref: '#/components/schemas/TransferID'}
-        status: {type: string, enum: [settled, rejected, expired]}
+        status: {type: string, enum: [settled, rejected, expired, ignored]}
         finalized: {$ref: '#/components/schemas/AlwaysTrue'}
-        reason: {type: string, enum: [insufficient_funds, unknown_recipient, inactive_member]}
+        reason: {type: string, enum: [insufficient_funds, unknown_recipient, inactive_member, blocked, duplicate, unchecked]}
         block_slot: {$ref: '#/components/schemas/Uint64'}
+        block_position: {$ref: '#/components/schemas/Uint64'}
         block_root: {$ref: '#/components/schemas/Bytes32'}
         index: {$ref: '#/components/schemas/Uint64'}
       oneOf:
-        - {properties: {status: {enum: [rejected]}}, required: [reason]}
+        - {properties: {status: {enum: [rejected, ignored]}}, required: [reason]}
         - {properties: {status: {enum: [settled, expired]}}, not: {required: [reason]}}
     FeedResponse:
       type: object
       additionalProperties: false
-      required: [data, finalized, execution_optimistic, next_cursor, is_complete]
+      required: [data, finalized, execution_optimistic, next_cursor, is_complete, finalized_slot, finalized_position]
       properties:
         data: {type: array, maxItems: 10000, items: {$ref: '#/components/schemas/FeedItem'}}
         finalized: {$ref: '#/components/schemas/AlwaysTrue'}
         execution_optimistic: {$ref: '#/components/schemas/AlwaysFalse'}
         next_cursor: {$ref: '#/components/schemas/Cursor'}
         is_complete: {type: boolean}
+        finalized_slot: {$ref: '#/components/schemas/Uint64'}
+        finalized_position: {$ref: '#/components/schemas/Uint64'}
     BlockEvent:
       type: object
       additionalProperties: false
-      required: [slot, block, execution_optimistic]
+      required: [slot, position, block, execution_optimistic]
       properties:
         slot: {$ref: '#/components/schemas/Uint64'}
+        position: {$ref: '#/components/schemas/Uint64'}
         block: {$ref: '#/components/schemas/Bytes32'}
         execution_optimistic: {$ref: '#/components/schemas/AlwaysFalse'}
     HeadEvent:
       type: object
       additionalProperties: false
-      required: [slot, block, state, epoch_transition, previous_duty_dependent_root, current_duty_dependent_root, execution_optimistic]
+      required: [slot, position, block, state, epoch_transition, previous_duty_dependent_root, current_duty_dependent_root, execution_optimistic]
       properties:
         slot: {$ref: '#/components/schemas/Uint64'}
+        position: {$ref: '#/components/schemas/Uint64'}
         block: {$ref: '#/components/schemas/Bytes32'}
         state: {$ref: '#/components/schemas/Bytes32'}
         epoch_transition: {type: boolean}
@@ -1152,9 +1211,10 @@ components:
     ChainReorgEvent:
       type: object
       additionalProperties: false
-      required: [slot, depth, old_head_block, new_head_block, old_head_state, new_head_state, epoch, execution_optimistic]
+      required: [slot, position, depth, old_head_block, new_head_block, old_head_state, new_head_state, epoch, execution_optimistic]
       properties:
         slot: {$ref: '#/components/schemas/Uint64'}
+        position: {$ref: '#/components/schemas/Uint64'}
         depth: {$ref: '#/components/schemas/Uint64'}
         old_head_block: {$ref: '#/components/schemas/Bytes32'}
         new_head_block: {$ref: '#/components/schemas/Bytes32'}
@@ -1174,9 +1234,10 @@ components:
     FinalizedBlockEvent:
       type: object
       additionalProperties: false
-      required: [slot, block, state, height]
+      required: [slot, position, block, state, height]
       properties:
         slot: {$ref: '#/components/schemas/Uint64'}
+        position: {$ref: '#/components/schemas/Uint64'}
         block: {$ref: '#/components/schemas/Bytes32'}
         state: {$ref: '#/components/schemas/Bytes32'}
         height: {$ref: '#/components/schemas/Uint64'}
