@@ -176,7 +176,7 @@ func (c *call) getCheckpoint() (err error) {
 
 // readChain runs read under the node's lock, with the call's snapshot brought up to date.
 func (c *call) readChain(read func(*chain.Chain) error) (err error) {
-	c.node.Ledger.ReadChain(func(tree *chain.Chain, snapshot *node.Snapshot) {
+	c.node.Chain.ReadChain(func(tree *chain.Chain, snapshot *node.Snapshot) {
 		c.snapshot = snapshot
 		err = read(tree)
 	})

@@ -53,7 +53,7 @@ func newFeedItem(inclusion *history.Inclusion) feedItem {
 // selectMemberTransfers returns the indices, from first on, of at most limit of a finalized block's
 // transfers that belong in a member's feed.
 func (c *call) selectMemberTransfers(body *types.BlockBody, member, first uint64, limit int) (indices []int) {
-	c.node.Ledger.ReadChain(func(tree *chain.Chain, _ *node.Snapshot) {
+	c.node.Chain.ReadChain(func(tree *chain.Chain, _ *node.Snapshot) {
 		isOwned := func(index uint64) bool { return tree.GetFinalizedState().GetAccount(index).GetMember() == member }
 		for index := int(min(first, types.MaxTransfers)); index < body.Transfers.Len() && len(indices) < limit; index++ {
 			transfer, result := body.Transfers.Get(index), body.Results[index]
@@ -74,7 +74,7 @@ func (c *call) getFeed() error {
 		return err
 	}
 	var count uint64
-	c.node.Ledger.ReadChain(func(tree *chain.Chain, _ *node.Snapshot) { count = uint64(len(tree.GetFinalizedState().Core.Members)) })
+	c.node.Chain.ReadChain(func(tree *chain.Chain, _ *node.Snapshot) { count = uint64(len(tree.GetFinalizedState().Core.Members)) })
 	if member >= count {
 		return failNotFound("member=%d, expected below %d", member, count)
 	}

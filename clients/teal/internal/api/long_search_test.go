@@ -21,11 +21,11 @@ func TestExhaustedSearchBudgetRejectsOnlySubmissionsThatNeedPredecessors(t *test
 	builder, random := testchain.New(t, 4, 1, 8), rand.New(rand.NewPCG(1, 2))
 	server := startServerAt(t, builder, blockCount)
 	for range blockCount {
-		testchain.Check(t, server.node.Ledger.ImportFetched(builder.Extend(1, state.Candidates{}, builder.SignSequence(random, 0))))
+		testchain.Check(t, server.node.Chain.ImportFetched(builder.Extend(1, state.Candidates{}, builder.SignSequence(random, 0))))
 	}
 	testchain.WaitUntil(t, "the node is ready", func() bool {
 		members := map[uint64]bool{1: true, 2: true, 3: true}
-		return syncer.VerdictReady == server.node.Ledger.FinishPass(syncer.Pass{
+		return syncer.VerdictReady == server.node.Chain.FinishPass(syncer.Pass{
 			IsConfigured: true, SyncingSince: server.node.GetSnapshot().StateSince, Delay: time.Minute, CompletedMembers: members, VouchingMembers: members, EndedAt: time.Now(),
 		})
 	})

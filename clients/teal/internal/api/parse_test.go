@@ -30,7 +30,7 @@ func TestTransferFormsHaveTheirCodes(t *testing.T) {
 		{`0xAb`, `0x`, "malformed_transfer"},
 	} {
 		record, err := parseTransfer([]byte(strings.Replace(validTransfer, test.old, test.replacement, 1)))
-		if types.GetCode(err) != test.code || err == nil && (record.GetPosition() != types.Position{Sender: 1, Nonce: 4} || record.GetAmount() != 3) {
+		if types.GetCode(err) != test.code || err == nil && (record.GetSenderNonce() != types.SenderNonce{Sender: 1, Nonce: 4} || record.GetAmount() != 3) {
 			t.Errorf("%s as %s: error=%v, expected code %q", test.old, test.replacement, err, test.code)
 		}
 	}

@@ -21,7 +21,7 @@ func TestBlockThatIsBeingPrunedIsFinalizedOrUnavailable(t *testing.T) {
 	builder, random := testchain.New(t, 4, 1, 8), rand.New(rand.NewPCG(1, 2))
 	server := startServerAt(t, builder, blockCount)
 	for range blockCount {
-		testchain.Check(t, server.node.Ledger.ImportFetched(builder.ExtendRandomly(random, 1, 1, true)))
+		testchain.Check(t, server.node.Chain.ImportFetched(builder.ExtendRandomly(random, 1, 1, true)))
 	}
 	snapshot := *server.node.GetSnapshot()
 	snapshot.State = syncer.StateReady

@@ -1,4 +1,4 @@
-// Package blockfile stores encoded blocks in append-only segment files. The files have no framing:
+// Package blockfile stores encoded blocks in append-only volume files. The files have no framing:
 // the caller keeps each block's Location, so bytes that a crash leaves unreferenced are harmless.
 package blockfile
 
@@ -9,16 +9,16 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 )
 
-// segmentBytes is the size past which a new file starts. Retention deletes whole files.
-const segmentBytes = 4 << 20
+// volumeBytes is the size past which a new file starts. Retention deletes whole files.
+const volumeBytes = 4 << 20
 
 // Location identifies one stored block.
 type Location struct {
-	Segment uint32
-	Extent  durable.Extent
+	Volume uint32
+	Extent durable.Extent
 }
 
-// Files is a directory of segments. Read and GetPath are safe for concurrent use; the other methods are not.
+// Files is a directory of volumes. Read and GetPath are safe for concurrent use; the other methods are not.
 type Files struct {
 	directory string
 	active    *os.File
@@ -28,12 +28,12 @@ type Files struct {
 	failure   error // A failed write or fsync is not repeated: the kernel may have dropped the pages.
 }
 
-// Open creates the directory if need be and continues its last segment.
+// Open creates the directory if need be and continues its last volume.
 func Open(directory string) (*Files, error) {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
-	numbers, err := durable.ListSegments(directory)
+	numbers, err := durable.ListVolumes(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +45,7 @@ func Open(directory string) (*Files, error) {
 }
 
 func (f *Files) openActive() (err error) {
-	f.active, err = os.OpenFile(durable.GetSegmentPath(f.directory, f.number), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	f.active, err = os.OpenFile(durable.GetVolumePath(f.directory, f.number), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (f *Files) openActive() (err error) {
 // Append writes data, and after it a trailer that the location does not cover. Both are durable
 // after Sync.
 func (f *Files) Append(data [][]byte, trailer []byte) (Location, error) {
-	if f.size >= segmentBytes {
+	if f.size >= volumeBytes {
 		if err := f.Close(); err != nil {
 			return Location{}, err
 		}
@@ -86,7 +86,7 @@ func (f *Files) Read(location Location) ([]byte, error) {
 
 // GetPath returns the file that has location.
 func (f *Files) GetPath(location Location) string {
-	return durable.GetSegmentPath(f.directory, location.Segment)
+	return durable.GetVolumePath(f.directory, location.Volume)
 }
 
 // Sync makes everything appended so far durable.
@@ -98,19 +98,19 @@ func (f *Files) Sync() error {
 	return f.failure
 }
 
-// DeleteUnused removes the segments that are not in used, except the active one.
+// DeleteUnused removes the volumes that are not in used, except the active one.
 func (f *Files) DeleteUnused(used map[uint32]bool) error {
-	numbers, err := durable.ListSegments(f.directory)
+	numbers, err := durable.ListVolumes(f.directory)
 	for _, number := range numbers {
 		if !used[number] && number != f.number {
-			err = errors.Join(err, os.Remove(durable.GetSegmentPath(f.directory, number)))
+			err = errors.Join(err, os.Remove(durable.GetVolumePath(f.directory, number)))
 		}
 	}
 	return err
 }
 
-// Close syncs and closes the active segment.
+// Close syncs and closes the active volume.
 func (f *Files) Close() error { return errors.Join(f.Sync(), f.active.Close()) }
 
-// GetActiveSegment returns the number of the segment that Append extends.
-func (f *Files) GetActiveSegment() uint32 { return f.number }
+// GetActiveVolume returns the number of the volume that Append extends.
+func (f *Files) GetActiveVolume() uint32 { return f.number }

@@ -188,13 +188,13 @@ func (c *Chain) LoadSchedule(entry *Entry) (*committee.Schedule, error) {
 	if schedule := c.FindSchedule(entry); schedule != nil {
 		return schedule, nil
 	}
-	position, err := c.openCursor(entry)
+	working, err := c.openCursor(entry)
 	if err != nil {
 		return nil, err
 	}
-	schedule := position.state.GetSchedule()
-	c.schedules.Put(entry.Root, schedule)
-	c.committees.Put(schedule.Root, schedule.Committee)
+	schedule := working.state.GetSchedule()
+	c.schedules.Add(entry.Root, schedule)
+	c.committees.Add(schedule.Root, schedule.Committee)
 	return schedule, c.restoreMain()
 }
 
@@ -267,22 +267,22 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 		return err
 	}
 	voters := schedule.Committee
-	position, err := c.openCursor(parent)
+	working, err := c.openCursor(parent)
 	if err != nil {
 		return err
 	}
 	root := block.Header.ComputeRoot()
-	undo, err := position.state.ApplyBlock(c.Verifier, block, c.getOptions(root))
+	undo, err := working.state.ApplyBlock(c.Verifier, block, c.getOptions(root))
 	if err != nil {
 		c.noteFailure(root, block, err)
 		return err
 	}
-	postState := position.state
+	postState := working.state
 	entry := c.addEntry(parent, &StoredBlock{block.Header, postState.Core.Justified, schedule.Upgrade.GetVersion(block.Header.Slot)}, c.Verifier.GetSlotAt(nowMs))
-	c.schedules.Put(root, postState.GetSchedule())
-	position.entry = entry
-	c.committees.Put(voters.Root, voters)
-	c.committees.Put(entry.Header.SetsRoot, postState.GetCommittee())
+	c.schedules.Add(root, postState.GetSchedule())
+	working.entry = entry
+	c.committees.Add(voters.Root, voters)
+	c.committees.Add(entry.Header.SetsRoot, postState.GetCommittee())
 	if err := c.Store.PutBlock(root, block, &Effects{*undo, entry.Justified, postState.ComputeChunkRoots()}); err != nil {
 		return err
 	}

@@ -53,15 +53,15 @@ func (c *Chain) IsNearHead(entry *Entry) bool {
 
 // openCursor returns a cursor at target. The caller must call restoreMain afterwards.
 func (c *Chain) openCursor(target *Entry) (*cursor, error) {
-	position := c.main
+	working := c.main
 	if c.isSideNearer(target) {
-		position = c.side
+		working = c.side
 	} else if measureDistance(c.main.entry, target) > maxMainDistance {
 		c.releaseSide()
 		c.side = &cursor{c.main.state.NewOverlayWithTrees(), c.main.entry}
-		position = c.side
+		working = c.side
 	}
-	return position, c.moveCursor(position, target)
+	return working, c.moveCursor(working, target)
 }
 
 func (c *Chain) isSideNearer(target *Entry) bool {
@@ -85,8 +85,8 @@ func (c *Chain) restoreMain() error {
 	return c.moveCursor(c.main, c.GetHead())
 }
 
-func (c *Chain) moveCursor(position *cursor, target *Entry) error {
-	reverted, applied := findPath(position.entry, target)
+func (c *Chain) moveCursor(working *cursor, target *Entry) error {
+	reverted, applied := findPath(working.entry, target)
 	for _, entry := range reverted {
 		block, err := c.loadBlock(entry.Root)
 		if err != nil {
@@ -96,14 +96,14 @@ func (c *Chain) moveCursor(position *cursor, target *Entry) error {
 		if err != nil {
 			return fmt.Errorf("read the undo log of block_root=%#x: %w", entry.Root, err)
 		}
-		position.state.Revert(&effects.Undo, &block.Body)
-		position.entry = entry.parent
+		working.state.Revert(&effects.Undo, &block.Body)
+		working.entry = entry.parent
 	}
 	for _, entry := range applied {
-		if err := c.replayBlock(position.state, entry.Root, nil); err != nil {
+		if err := c.replayBlock(working.state, entry.Root, nil); err != nil {
 			return err
 		}
-		position.entry = entry
+		working.entry = entry
 	}
 	return nil
 }

@@ -122,7 +122,7 @@ func (c *Chain) NoteFailedDescendant(block *types.SignedBlock) error {
 	if failure == nil || !proof.HasValidSignature(c.Verifier, c.main.state.Core.Groups, block) {
 		return nil
 	}
-	c.failures.descendants.Put(block.Header.ComputeRoot(), failure.Root)
+	c.failures.descendants.Add(block.Header.ComputeRoot(), failure.Root)
 	c.testCachedCertificates()
 	for index := range block.Body.Certificates {
 		certificate := &block.Body.Certificates[index]
@@ -162,15 +162,15 @@ func (c *Chain) testDivergence(data *types.VoteData) {
 // of its failure (FC-DIVERGE-2).
 func (c *Chain) ExportDivergence() (preState, postState []byte, err error) {
 	block := c.failures.certified.Block
-	position, err := c.openCursor(c.entries[block.Header.ParentRoot])
+	working, err := c.openCursor(c.entries[block.Header.ParentRoot])
 	if err != nil {
 		return nil, nil, err
 	}
-	preState = ssz.Encode(position.state.GetView())
+	preState = ssz.Encode(working.state.GetView())
 	inspect := func(current *state.State) { postState = ssz.Encode(current.GetView()) }
-	if undo, err := position.state.ApplyBlock(c.Verifier, block, state.Options{ComputeRoot: c.ComputeRoot, InspectFailure: inspect}); err == nil {
-		inspect(position.state)
-		position.state.Revert(undo, &block.Body)
+	if undo, err := working.state.ApplyBlock(c.Verifier, block, state.Options{ComputeRoot: c.ComputeRoot, InspectFailure: inspect}); err == nil {
+		inspect(working.state)
+		working.state.Revert(undo, &block.Body)
 	}
 	return preState, postState, c.restoreMain()
 }

@@ -37,42 +37,42 @@ func (c *Chain) BuildBlock(parent *Entry, slot uint64, candidates state.Candidat
 		candidates.Certificates = append(candidates.Certificates, *c.highest.certificate)
 	}
 	slices.SortStableFunc(candidates.Certificates, func(a, b types.Certificate) int { return cmp.Compare(b.Data.Slot, a.Data.Slot) })
-	position, err := c.openCursor(parent)
+	working, err := c.openCursor(parent)
 	if err != nil {
 		return nil, err
 	}
-	if position.state.Core.GetUpgrade().GetVersion(slot) > types.LatestVersion {
+	if working.state.Core.GetUpgrade().GetVersion(slot) > types.LatestVersion {
 		return nil, c.restoreMain()
 	}
-	block := position.state.BuildBlock(c.Verifier, parent.Root, slot, &candidates, c.ComputeRoot)
-	c.verifiedBlocks.Put(block.Header.ComputeRoot(), struct{}{})
+	block := working.state.BuildBlock(c.Verifier, parent.Root, slot, &candidates, c.ComputeRoot)
+	c.verifiedBlocks.Add(block.Header.ComputeRoot(), struct{}{})
 	return block, c.restoreMain()
 }
 
 // ConfirmBlock runs the transition of a child of parent without STF-HEADER-4 and changes nothing
 // (SERVE-5). A later import of the block does not verify its contents' signatures again.
 func (c *Chain) ConfirmBlock(parent *Entry, block *types.SignedBlock) error {
-	position, err := c.openCursor(parent)
+	working, err := c.openCursor(parent)
 	if err != nil {
 		return err
 	}
-	rejection := c.tryBlock(position, block)
+	rejection := c.tryBlock(working, block)
 	return cmp.Or(c.restoreMain(), rejection)
 }
 
-func (c *Chain) tryBlock(position *cursor, block *types.SignedBlock) error {
-	if _, err := state.CheckHeader(c.Verifier.Network, &position.entry.Header, position.state.GetSchedule(), &block.Header); err != nil {
+func (c *Chain) tryBlock(working *cursor, block *types.SignedBlock) error {
+	if _, err := state.CheckHeader(c.Verifier.Network, &working.entry.Header, working.state.GetSchedule(), &block.Header); err != nil {
 		return err
 	}
 	if err := state.CheckBodyRoot(block); err != nil {
 		return err
 	}
 	root := block.Header.ComputeRoot()
-	undo, err := position.state.ApplyBlock(c.Verifier, block, c.getOptions(root))
+	undo, err := working.state.ApplyBlock(c.Verifier, block, c.getOptions(root))
 	if err != nil {
 		return err
 	}
-	position.state.Revert(undo, &block.Body)
-	c.verifiedBlocks.Put(root, struct{}{})
+	working.state.Revert(undo, &block.Body)
+	c.verifiedBlocks.Add(root, struct{}{})
 	return nil
 }

@@ -203,8 +203,8 @@ func (c *Chain) replayChecked(target *Entry) (*Entry, error) {
 			return nil, err
 		}
 		c.main.entry = entry
-		c.schedules.Put(entry.Root, c.main.state.GetSchedule())
-		c.committees.Put(entry.Header.SetsRoot, c.main.state.GetCommittee())
+		c.schedules.Add(entry.Root, c.main.state.GetSchedule())
+		c.committees.Add(entry.Header.SetsRoot, c.main.state.GetCommittee())
 	}
 	return nil, nil
 }

@@ -23,7 +23,7 @@ func (v *Verifier) VerifyPossession(validator *types.NewValidator) *bls.PublicKe
 	getResult, found := v.possessions.Get(cacheKey)
 	if !found {
 		getResult = sync.OnceValue(func() *bls.PublicKey { return v.checkPossession(&cacheKey) })
-		v.possessions.Put(cacheKey, getResult)
+		v.possessions.Add(cacheKey, getResult)
 	}
 	v.possessionMutex.Unlock()
 	return getResult()

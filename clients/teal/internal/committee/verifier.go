@@ -70,7 +70,7 @@ func (v *Verifier) GetMessage(signingRoot types.Root) *bls.Message {
 	message, found := v.messages.Get(signingRoot)
 	if !found {
 		message = bls.HashMessage(signingRoot[:])
-		v.messages.Put(signingRoot, message)
+		v.messages.Add(signingRoot, message)
 	}
 	return message
 }
@@ -80,7 +80,7 @@ func (v *Verifier) GetSignature(encoded *types.BLSSignature) *bls.Signature {
 	signature, found := v.parsed.Get(*encoded)
 	if !found {
 		signature, _ = bls.ParseSignature(encoded[:])
-		v.parsed.Put(*encoded, signature)
+		v.parsed.Add(*encoded, signature)
 	}
 	return signature
 }
@@ -88,7 +88,7 @@ func (v *Verifier) GetSignature(encoded *types.BLSSignature) *bls.Signature {
 // CachePoint spares GetSignature the decompression of encoded, which must be the compressed form of point.
 func (v *Verifier) CachePoint(encoded *types.BLSSignature, point *bls.Signature) {
 	if !v.parsed.Contains(*encoded) && point.SigValidate(false) {
-		v.parsed.Put(*encoded, point)
+		v.parsed.Add(*encoded, point)
 	}
 }
 
@@ -109,7 +109,7 @@ func (v *Verifier) VerifyClaim(claim Claim) bool {
 	if !found {
 		point := v.GetSignature(claim.Signature)
 		isValid = point != nil && bls.Verify(claim.Key, v.GetMessage(claim.SigningRoot), point)
-		v.verified.Put(cacheKey, isValid)
+		v.verified.Add(cacheKey, isValid)
 	}
 	return isValid
 }

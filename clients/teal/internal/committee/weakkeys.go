@@ -21,7 +21,7 @@ func (v *Verifier) HasWeakKey(keys []types.EdKey) bool {
 	hasWeakKey, found := v.weakKeyLists.Get(digest)
 	if !found {
 		hasWeakKey = slices.ContainsFunc(keys, edverify.IsWeak)
-		v.weakKeyLists.Put(digest, hasWeakKey)
+		v.weakKeyLists.Add(digest, hasWeakKey)
 	}
 	return hasWeakKey
 }

@@ -77,18 +77,18 @@ func ReplaceFile(path string, data []byte) error {
 	return SyncPaths(filepath.Dir(path))
 }
 
-// GetSegmentPath returns the path of a numbered file of an append-only store.
-func GetSegmentPath(directory string, number uint32) string {
+// GetVolumePath returns the path of a numbered file of an append-only store.
+func GetVolumePath(directory string, number uint32) string {
 	return filepath.Join(directory, fmt.Sprintf("%08d.log", number))
 }
 
-// ListSegments returns the ascending numbers of the files that GetSegmentPath names.
-func ListSegments(directory string) ([]uint32, error) {
+// ListVolumes returns the ascending numbers of the files that GetVolumePath names.
+func ListVolumes(directory string) ([]uint32, error) {
 	entries, err := os.ReadDir(directory)
 	var numbers []uint32
 	for _, entry := range entries {
 		var number uint32
-		if _, err := fmt.Sscanf(entry.Name(), "%d.log", &number); err == nil && filepath.Base(GetSegmentPath(directory, number)) == entry.Name() {
+		if _, err := fmt.Sscanf(entry.Name(), "%d.log", &number); err == nil && filepath.Base(GetVolumePath(directory, number)) == entry.Name() {
 			numbers = append(numbers, number)
 		}
 	}

@@ -13,11 +13,11 @@ const inventoryName = "inventory"
 // ErrLost marks acknowledged transfers that are no longer on disk.
 var ErrLost = fmt.Errorf("%w: %w", ErrUnusable, durable.ErrDamaged)
 
-// inventory lists what the log has made durable. It is stored apart from the segments, so that a lost
+// inventory lists what the log has made durable. It is stored apart from the volumes, so that a lost
 // tail or file cannot pass for a torn write (NODE-STORE-3). It gains records after their fsync, and
 // loses them before their deletion.
 type inventory struct {
-	Segments []inventoryEntry `max:"16777216"`
+	Volumes []inventoryEntry `max:"16777216"`
 }
 
 type inventoryEntry struct{ Number, RecordCount uint32 }
@@ -25,20 +25,20 @@ type inventoryEntry struct{ Number, RecordCount uint32 }
 // writeInventory requires fileMutex.
 func (l *Log) writeInventory() error {
 	var current inventory
-	for _, listed := range l.segments {
-		current.Segments = append(current.Segments, inventoryEntry{listed.number, listed.recordCount})
+	for _, listed := range l.volumes {
+		current.Volumes = append(current.Volumes, inventoryEntry{listed.number, listed.recordCount})
 	}
 	return l.inventory.Write(current)
 }
 
 // checkInventory compares stored, which is nil if its files are missing, with the number of readable
-// records in each segment file.
+// records in each volume file.
 func (l *Log) checkInventory(stored *inventory, recordCounts map[uint32]uint32) error {
 	if stored == nil {
 		return l.checkFirstFormat(slices.Collect(maps.Keys(recordCounts)))
 	}
-	for _, expected := range stored.Segments {
-		path := durable.GetSegmentPath(l.directory, expected.Number)
+	for _, expected := range stored.Volumes {
+		path := durable.GetVolumePath(l.directory, expected.Number)
 		recordCount, exists := recordCounts[expected.Number]
 		if !exists {
 			return fmt.Errorf("%w: %s is missing, expected %d held transfers in it", ErrLost, path, expected.RecordCount)
@@ -53,15 +53,15 @@ func (l *Log) checkInventory(stored *inventory, recordCounts map[uint32]uint32) 
 func (l *Log) checkRecordCount(expected inventoryEntry, recordCount uint32) error {
 	if recordCount < expected.RecordCount {
 		return fmt.Errorf("%w: %s has %d readable held transfers, expected %d",
-			ErrLost, durable.GetSegmentPath(l.directory, expected.Number), recordCount, expected.RecordCount)
+			ErrLost, durable.GetVolumePath(l.directory, expected.Number), recordCount, expected.RecordCount)
 	}
 	return nil
 }
 
-// checkFirstFormat fails unless all the segments are of the format that has no inventory.
+// checkFirstFormat fails unless all the volumes are of the format that has no inventory.
 func (l *Log) checkFirstFormat(numbers []uint32) error {
 	for _, number := range numbers {
-		header, err := readHeader(durable.GetSegmentPath(l.directory, number))
+		header, err := readHeader(durable.GetVolumePath(l.directory, number))
 		if err != nil {
 			return err
 		}

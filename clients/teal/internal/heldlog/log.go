@@ -1,5 +1,5 @@
 // Package heldlog keeps acknowledged transfers on disk until they are final (HOLD-1, HOLD-2), in
-// append-only segment files with group commit. A Log is safe for concurrent use. Every error from
+// append-only volume files with group commit. A Log is safe for concurrent use. Every error from
 // it is fatal.
 package heldlog
 
@@ -22,9 +22,9 @@ import (
 const (
 	// RecordSize is the size of a Record.
 	RecordSize       = types.TransferSize + 32
-	segmentBytes     = 1 << 20
-	maxBufferedBytes = segmentBytes / 4
-	// maxFilters bounds the memory of the filters. A segment without one is read for every lookup.
+	volumeBytes      = 1 << 20
+	maxBufferedBytes = volumeBytes / 4
+	// maxFilters bounds the memory of the filters. A volume without one is read for every lookup.
 	maxFilters  = 512
 	sampleCount = 8
 )
@@ -46,20 +46,20 @@ func (r *Record) IsVerifiedUnder(key *types.EdKey) bool {
 	return types.EdKey(r[types.TransferSize:]) == *key && *key != types.EdKey{}
 }
 
-type segment struct {
+type volume struct {
 	number uint32
 	filter *filter
 	// The remaining fields are guarded by fileMutex. passedHeight, if not 0, is the height of a block
-	// of the head's chain whose nonces are above all the segment's records.
+	// of the head's chain whose nonces are above all the volume's records.
 	passedHeight uint64
-	// samples are positions that were needed when Compact last read the segment.
-	samples   []types.Position
+	// samples are sender nonces that were needed when Compact last read the volume.
+	samples   []types.SenderNonce
 	isDeleted bool
 	// recordCount is the number of records that are durable in the file.
 	recordCount uint32
 }
 
-// Log is a directory of segments.
+// Log is a directory of volumes.
 type Log struct {
 	directory string
 	// spareBuffer is the read buffer that is not in use, or nil. A sync.Pool would retain one for each core.
@@ -73,18 +73,18 @@ type Log struct {
 	size      int
 	failure   error
 
-	mutex    sync.Mutex
-	segments []*segment // The last is active. Changes need both mutexes.
-	buffer   []byte     // Appended records that are not written yet.
-	writing  []byte     // Records that are being written and are not in a filter yet.
+	mutex   sync.Mutex
+	volumes []*volume // The last is active. Changes need both mutexes.
+	buffer  []byte    // Appended records that are not written yet.
+	writing []byte    // Records that are being written and are not in a filter yet.
 }
 
-// Open checks every segment against the inventory and drops a torn final write. It changes nothing in a damaged log.
+// Open checks every volume against the inventory and drops a torn final write. It changes nothing in a damaged log.
 func Open(directory string) (*Log, error) {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
-	numbers, err := durable.ListSegments(directory)
+	numbers, err := durable.ListVolumes(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -98,10 +98,10 @@ func Open(directory string) (*Log, error) {
 	recordCounts := map[uint32]uint32{}
 	for index, number := range numbers {
 		if index == len(numbers)-1 {
-			err = l.readSegment(number, true, func(record *Record) { lastRecords = append(lastRecords, record[:]...) })
+			err = l.readVolume(number, true, func(record *Record) { lastRecords = append(lastRecords, record[:]...) })
 			lastNumber, recordCounts[number] = number, uint32(len(lastRecords)/RecordSize)
 		} else {
-			recordCounts[number], err = l.loadClosedSegment(number)
+			recordCounts[number], err = l.loadClosedVolume(number)
 		}
 		if err != nil {
 			return nil, err
@@ -110,31 +110,31 @@ func Open(directory string) (*Log, error) {
 	if err := l.checkInventory(stored, recordCounts); err != nil {
 		return nil, err
 	}
-	if stored == nil { // No segment of the current format may exist without an inventory.
+	if stored == nil { // No volume of the current format may exist without an inventory.
 		if err := l.writeInventory(); err != nil {
 			return nil, err
 		}
 	}
-	return l, l.startSegment(lastNumber, lastRecords)
+	return l, l.startVolume(lastNumber, lastRecords)
 }
 
-func (l *Log) loadClosedSegment(number uint32) (recordCount uint32, err error) {
-	current := l.addSegment(number)
-	err = l.readSegment(number, false, func(record *Record) {
-		current.filter.add(record.GetTransfer().GetPosition())
+func (l *Log) loadClosedVolume(number uint32) (recordCount uint32, err error) {
+	current := l.addVolume(number)
+	err = l.readVolume(number, false, func(record *Record) {
+		current.filter.add(record.GetTransfer().GetSenderNonce())
 		current.recordCount++
 	})
 	return current.recordCount, err
 }
 
-// Exists reports whether directory has a segment that this package wrote.
+// Exists reports whether directory has a volume that this package wrote.
 func Exists(directory string) (bool, error) {
-	numbers, err := durable.ListSegments(directory)
+	numbers, err := durable.ListVolumes(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
 	for _, number := range numbers {
-		if _, err := readHeader(durable.GetSegmentPath(directory, number)); !durable.IsLost(err) {
+		if _, err := readHeader(durable.GetVolumePath(directory, number)); !durable.IsLost(err) {
 			return err == nil, err
 		}
 	}
@@ -157,13 +157,13 @@ func readFile(path string, buffer *[]byte) error {
 	return err
 }
 
-func (l *Log) readSegment(number uint32, allowsTornTail bool, visit func(*Record)) error {
-	path := durable.GetSegmentPath(l.directory, number)
+func (l *Log) readVolume(number uint32, allowsTornTail bool, visit func(*Record)) error {
+	path := durable.GetVolumePath(l.directory, number)
 	buffer := cmp.Or(l.spareBuffer.Swap(nil), new([]byte))
 	defer l.spareBuffer.Store(buffer)
 	err := readFile(path, buffer)
 	if err == nil {
-		err = parseSegment(*buffer, allowsTornTail, visit)
+		err = parseVolume(*buffer, allowsTornTail, visit)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: read %s: %w", ErrUnusable, path, err)
@@ -171,10 +171,10 @@ func (l *Log) readSegment(number uint32, allowsTornTail bool, visit func(*Record
 	return nil
 }
 
-// scanSegment visits the records of a segment of an open log, and fails if any is missing. It requires fileMutex.
-func (l *Log) scanSegment(current *segment, visit func(*Record)) error {
+// scanVolume visits the records of a volume of an open log, and fails if any is missing. It requires fileMutex.
+func (l *Log) scanVolume(current *volume, visit func(*Record)) error {
 	var recordCount uint32
-	err := l.readSegment(current.number, false, func(record *Record) {
+	err := l.readVolume(current.number, false, func(record *Record) {
 		recordCount++
 		visit(record)
 	})
@@ -184,25 +184,25 @@ func (l *Log) scanSegment(current *segment, visit func(*Record)) error {
 	return l.checkRecordCount(inventoryEntry{current.number, current.recordCount}, recordCount)
 }
 
-func (l *Log) addSegment(number uint32) *segment {
+func (l *Log) addVolume(number uint32) *volume {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	added := &segment{number: number, filter: new(filter)}
-	l.segments = append(l.segments, added)
-	if len(l.segments) > maxFilters {
-		l.segments[len(l.segments)-1-maxFilters].filter = nil
+	added := &volume{number: number, filter: new(filter)}
+	l.volumes = append(l.volumes, added)
+	if len(l.volumes) > maxFilters {
+		l.volumes[len(l.volumes)-1-maxFilters].filter = nil
 	}
 	return added
 }
 
-// startSegment makes a file with records the active segment.
-func (l *Log) startSegment(number uint32, records []byte) (err error) {
-	path := durable.GetSegmentPath(l.directory, number)
-	data, marker := encodeSegment(records)
+// startVolume makes a file with records the active volume.
+func (l *Log) startVolume(number uint32, records []byte) (err error) {
+	path := durable.GetVolumePath(l.directory, number)
+	data, marker := encodeVolume(records)
 	if err := durable.ReplaceFile(path, data); err != nil {
 		return err
 	}
-	l.addSegment(number).recordCount = uint32(len(records) / RecordSize)
+	l.addVolume(number).recordCount = uint32(len(records) / RecordSize)
 	l.addToFilter(records)
 	l.marker, l.size = marker, len(data)
 	l.active, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
@@ -216,7 +216,7 @@ func (l *Log) addToFilter(records []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for record := range slices.Chunk(records, RecordSize) {
-		l.segments[len(l.segments)-1].filter.add((*Record)(record).GetTransfer().GetPosition())
+		l.volumes[len(l.volumes)-1].filter.add((*Record)(record).GetTransfer().GetSenderNonce())
 	}
 	l.writing = nil
 }
@@ -236,7 +236,7 @@ func (l *Log) Sync() error {
 }
 
 // SyncIfFull is Sync once maxBufferedBytes are waiting. A caller with an unbounded number of records calls it after
-// each, because a segment ends only between two writes, and is read as a whole.
+// each, because a volume ends only between two writes, and is read as a whole.
 func (l *Log) SyncIfFull() error {
 	l.mutex.Lock()
 	isFull := len(l.buffer) >= maxBufferedBytes
@@ -273,56 +273,56 @@ func (l *Log) writeFrame(records []byte) error {
 	}
 	l.addToFilter(records)
 	l.size += len(frame) + len(l.marker)
-	l.segments[len(l.segments)-1].recordCount += uint32(len(records) / RecordSize)
-	if l.size < segmentBytes {
+	l.volumes[len(l.volumes)-1].recordCount += uint32(len(records) / RecordSize)
+	if l.size < volumeBytes {
 		return l.writeInventory()
 	}
 	if err := errors.Join(l.active.Sync(), l.active.Close()); err != nil {
 		return err
 	}
-	return l.startSegment(l.segments[len(l.segments)-1].number+1, nil)
+	return l.startVolume(l.volumes[len(l.volumes)-1].number+1, nil)
 }
 
-func (s *segment) mayContainAny(positions map[types.Position]bool) bool {
-	for position := range positions {
-		if s.filter.mayContain(position) {
+func (s *volume) mayContainAny(senderNonces map[types.SenderNonce]bool) bool {
+	for senderNonce := range senderNonces {
+		if s.filter.mayContain(senderNonce) {
 			return true
 		}
 	}
 	return false
 }
 
-// MayContain reports whether the log may have one of positions, without reading from disk.
-func (l *Log) MayContain(positions map[types.Position]bool) bool {
+// MayContain reports whether the log may have one of senderNonces, without reading from disk.
+func (l *Log) MayContain(senderNonces map[types.SenderNonce]bool) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, records := range [][]byte{l.buffer, l.writing} {
 		for record := range slices.Chunk(records, RecordSize) {
-			if positions[(*Record)(record).GetTransfer().GetPosition()] {
+			if senderNonces[(*Record)(record).GetTransfer().GetSenderNonce()] {
 				return true
 			}
 		}
 	}
-	return slices.ContainsFunc(l.segments, func(current *segment) bool { return current.mayContainAny(positions) })
+	return slices.ContainsFunc(l.volumes, func(current *volume) bool { return current.mayContainAny(senderNonces) })
 }
 
 // Scan visits every record in the order of Append. A record is valid only during its visit.
 func (l *Log) Scan(visit func(*Record)) error {
-	return l.visitSegments(func(current *segment, _ bool) error { return l.scanSegment(current, visit) })
+	return l.visitVolumes(func(current *volume, _ bool) error { return l.scanVolume(current, visit) })
 }
 
-// ScanPending is Scan for the records that the head, at height, has not passed. It skips the segments
+// ScanPending is Scan for the records that the head, at height, has not passed. It skips the volumes
 // that an ancestor of the head has passed entirely.
-func (l *Log) ScanPending(height uint64, isPending func(types.Position) bool, visit func(*Record)) error {
-	return l.visitSegments(func(current *segment, isActive bool) error {
+func (l *Log) ScanPending(height uint64, isPending func(types.SenderNonce) bool, visit func(*Record)) error {
+	return l.visitVolumes(func(current *volume, isActive bool) error {
 		if current.passedHeight != 0 {
 			return nil
 		}
 		if !isActive {
 			current.passedHeight = height
 		}
-		return l.scanSegment(current, func(record *Record) {
-			if isPending(record.GetTransfer().GetPosition()) {
+		return l.scanVolume(current, func(record *Record) {
+			if isPending(record.GetTransfer().GetSenderNonce()) {
 				current.passedHeight = 0
 				visit(record)
 			}
@@ -332,7 +332,7 @@ func (l *Log) ScanPending(height uint64, isPending func(types.Position) bool, vi
 
 // RevertHead tells ScanPending that the blocks above height have left the head's chain.
 func (l *Log) RevertHead(height uint64) error {
-	return l.visitSegments(func(current *segment, _ bool) error {
+	return l.visitVolumes(func(current *volume, _ bool) error {
 		if current.passedHeight > height {
 			current.passedHeight = 0
 		}
@@ -340,72 +340,72 @@ func (l *Log) RevertHead(height uint64) error {
 	})
 }
 
-// Find is Scan for the records at positions.
-func (l *Log) Find(positions map[types.Position]bool, visit func(*Record)) error {
-	if !l.MayContain(positions) {
+// Find is Scan for the records at senderNonces.
+func (l *Log) Find(senderNonces map[types.SenderNonce]bool, visit func(*Record)) error {
+	if !l.MayContain(senderNonces) {
 		return nil
 	}
-	return l.visitSegments(func(current *segment, _ bool) error {
-		if !current.mayContainAny(positions) {
+	return l.visitVolumes(func(current *volume, _ bool) error {
+		if !current.mayContainAny(senderNonces) {
 			return nil
 		}
-		return l.scanSegment(current, func(record *Record) {
-			if positions[record.GetTransfer().GetPosition()] {
+		return l.scanVolume(current, func(record *Record) {
+			if senderNonces[record.GetTransfer().GetSenderNonce()] {
 				visit(record)
 			}
 		})
 	})
 }
 
-// visitSegments writes the buffer, then calls visit for each segment with fileMutex held. It releases
+// visitVolumes writes the buffer, then calls visit for each volume with fileMutex held. It releases
 // the mutex in between, so that a long scan does not delay an acknowledgement.
-func (l *Log) visitSegments(visit func(current *segment, isActive bool) error) error {
+func (l *Log) visitVolumes(visit func(current *volume, isActive bool) error) error {
 	l.fileMutex.Lock()
-	err, segments := l.flush(), slices.Clone(l.segments)
+	err, volumes := l.flush(), slices.Clone(l.volumes)
 	l.fileMutex.Unlock()
-	for _, current := range segments {
+	for _, current := range volumes {
 		l.fileMutex.Lock()
 		if err == nil && !current.isDeleted {
-			err = visit(current, current == l.segments[len(l.segments)-1])
+			err = visit(current, current == l.volumes[len(l.volumes)-1])
 		}
 		l.fileMutex.Unlock()
 	}
 	return err
 }
 
-// Compact drops the records that are no longer needed from the closed segments. It reads a segment
+// Compact drops the records that are no longer needed from the closed volumes. It reads a volume
 // again only once most of its samples are no longer needed.
-func (l *Log) Compact(isNeeded func(types.Position) bool) error {
-	return l.visitSegments(func(current *segment, isActive bool) error {
+func (l *Log) Compact(isNeeded func(types.SenderNonce) bool) error {
+	return l.visitVolumes(func(current *volume, isActive bool) error {
 		sampled := len(current.samples)
 		if isActive || 2*len(slices.DeleteFunc(slices.Clone(current.samples), isNeeded)) < sampled {
 			return nil
 		}
-		return l.compactSegment(current, isNeeded)
+		return l.compactVolume(current, isNeeded)
 	})
 }
 
-func (l *Log) compactSegment(current *segment, isNeeded func(types.Position) bool) error {
-	var needed []types.Position
-	count, path := 0, durable.GetSegmentPath(l.directory, current.number)
-	if err := l.scanSegment(current, func(record *Record) {
+func (l *Log) compactVolume(current *volume, isNeeded func(types.SenderNonce) bool) error {
+	var needed []types.SenderNonce
+	count, path := 0, durable.GetVolumePath(l.directory, current.number)
+	if err := l.scanVolume(current, func(record *Record) {
 		count++
-		if isNeeded(record.GetTransfer().GetPosition()) {
-			needed = append(needed, record.GetTransfer().GetPosition())
+		if isNeeded(record.GetTransfer().GetSenderNonce()) {
+			needed = append(needed, record.GetTransfer().GetSenderNonce())
 		}
 	}); err != nil {
 		return err
 	}
 	if len(needed) == 0 {
 		l.mutex.Lock()
-		l.segments, current.isDeleted = slices.DeleteFunc(l.segments, func(other *segment) bool { return other == current }), true
+		l.volumes, current.isDeleted = slices.DeleteFunc(l.volumes, func(other *volume) bool { return other == current }), true
 		l.mutex.Unlock()
 		if err := l.writeInventory(); err != nil {
 			return err
 		}
 		return os.Remove(path)
 	}
-	current.samples = make([]types.Position, sampleCount)
+	current.samples = make([]types.SenderNonce, sampleCount)
 	for index := range current.samples {
 		current.samples[index] = needed[index*len(needed)/sampleCount]
 	}
@@ -413,8 +413,8 @@ func (l *Log) compactSegment(current *segment, isNeeded func(types.Position) boo
 		return nil
 	}
 	var kept []byte
-	if err := l.scanSegment(current, func(record *Record) {
-		if isNeeded(record.GetTransfer().GetPosition()) {
+	if err := l.scanVolume(current, func(record *Record) {
+		if isNeeded(record.GetTransfer().GetSenderNonce()) {
 			kept = append(kept, record[:]...)
 		}
 	}); err != nil {
@@ -424,7 +424,7 @@ func (l *Log) compactSegment(current *segment, isNeeded func(types.Position) boo
 	if err := l.writeInventory(); err != nil {
 		return err
 	}
-	data, _ := encodeSegment(kept)
+	data, _ := encodeVolume(kept)
 	return durable.ReplaceFile(path, data)
 }
 
@@ -432,8 +432,8 @@ func (l *Log) compactSegment(current *segment, isNeeded func(types.Position) boo
 func (l *Log) MeasureFilters() (size, limit int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return min(len(l.segments), maxFilters) * filterBytes, maxFilters * filterBytes
+	return min(len(l.volumes), maxFilters) * filterBytes, maxFilters * filterBytes
 }
 
-// Close syncs and closes the active segment.
+// Close syncs and closes the active volume.
 func (l *Log) Close() error { return errors.Join(l.Sync(), l.active.Close()) }

@@ -35,7 +35,7 @@ func countRecords(t *testing.T, log *Log) (count int) {
 func TestTornWriteIsDroppedAndDamageIsFatal(t *testing.T) {
 	log := writeLog(t, 3, 1)
 	testchain.Check(t, log.Close())
-	path := durable.GetSegmentPath(log.directory, 0)
+	path := durable.GetVolumePath(log.directory, 0)
 	data, err := os.ReadFile(path)
 	testchain.Check(t, err)
 	markerSize := len(log.marker)
@@ -54,7 +54,7 @@ func TestTornWriteIsDroppedAndDamageIsFatal(t *testing.T) {
 	}
 	for offset := range len(data) - markerSize {
 		data[offset] ^= 1
-		if err := parseSegment(data, true, func(*Record) {}); !errors.Is(err, durable.ErrDamaged) {
+		if err := parseVolume(data, true, func(*Record) {}); !errors.Is(err, durable.ErrDamaged) {
 			t.Errorf("offset=%d: error=%v, expected %v", offset, err, durable.ErrDamaged)
 		}
 		data[offset] ^= 1
@@ -62,9 +62,11 @@ func TestTornWriteIsDroppedAndDamageIsFatal(t *testing.T) {
 }
 
 func TestCompactKeepsEveryNeededRecord(t *testing.T) {
-	const count, firstNeeded = 50_000, 30_000 // A segment closes after two batches.
+	const count, firstNeeded = 50_000, 30_000 // A volume closes after two batches.
 	log := writeLog(t, 10, count/10)
-	testchain.Check(t, errors.Join(log.Compact(func(position types.Position) bool { return position.Nonce >= firstNeeded || position.Nonce == 7 }), log.Close()))
+	testchain.Check(t, errors.Join(log.Compact(func(senderNonce types.SenderNonce) bool {
+		return senderNonce.Nonce >= firstNeeded || senderNonce.Nonce == 7
+	}), log.Close()))
 	log, err := Open(log.directory)
 	testchain.Check(t, err)
 	defer log.Close()
@@ -72,22 +74,22 @@ func TestCompactKeepsEveryNeededRecord(t *testing.T) {
 		t.Errorf("records=%d, expected %d", actual, count-firstNeeded+1)
 	}
 	foundCount := 0
-	testchain.Check(t, log.Find(map[types.Position]bool{{Nonce: 7}: true, {Nonce: 8}: true, {Nonce: count - 1}: true}, func(*Record) { foundCount++ }))
+	testchain.Check(t, log.Find(map[types.SenderNonce]bool{{Nonce: 7}: true, {Nonce: 8}: true, {Nonce: count - 1}: true}, func(*Record) { foundCount++ }))
 	if foundCount != 2 {
 		t.Errorf("found=%d, expected 2", foundCount)
 	}
 }
 
-func TestNeededSegmentDoesNotStopCompaction(t *testing.T) {
+func TestNeededVolumeDoesNotStopCompaction(t *testing.T) {
 	log := writeLog(t, 6, 5000)
 	defer log.Close()
-	testchain.Check(t, log.Compact(func(position types.Position) bool { return position.Nonce < 10_000 }))
+	testchain.Check(t, log.Compact(func(senderNonce types.SenderNonce) bool { return senderNonce.Nonce < 10_000 }))
 	if actual := countRecords(t, log); actual != 10_000 {
-		t.Errorf("records=%d, expected only the 10000 of the first segment", actual)
+		t.Errorf("records=%d, expected only the 10000 of the first volume", actual)
 	}
 }
 
-func TestScanPendingSkipsPassedSegmentsUntilAReorg(t *testing.T) {
+func TestScanPendingSkipsPassedVolumesUntilAReorg(t *testing.T) {
 	log := writeLog(t, 4, 5000)
 	defer log.Close()
 	for _, step := range []struct {
@@ -95,7 +97,7 @@ func TestScanPendingSkipsPassedSegmentsUntilAReorg(t *testing.T) {
 		expectedRead, expectedPending int
 	}{{9, 15_000, 20_000, 5000}, {5, 15_000, 10_000, 5000}, {4, 0, 20_000, 20_000}} {
 		readCount, pendingCount := 0, 0
-		isPending := func(position types.Position) bool { readCount++; return position.Nonce >= step.firstPending }
+		isPending := func(senderNonce types.SenderNonce) bool { readCount++; return senderNonce.Nonce >= step.firstPending }
 		testchain.Check(t, errors.Join(log.RevertHead(step.revertedTo), log.ScanPending(5, isPending, func(*Record) { pendingCount++ })))
 		if readCount != step.expectedRead || pendingCount != step.expectedPending {
 			t.Errorf("step=%+v: read=%d, pending=%d", step, readCount, pendingCount)
@@ -103,12 +105,12 @@ func TestScanPendingSkipsPassedSegmentsUntilAReorg(t *testing.T) {
 	}
 }
 
-func FuzzParseSegment(f *testing.F) {
-	data, _ := encodeSegment(make([]byte, 2*RecordSize))
+func FuzzParseVolume(f *testing.F) {
+	data, _ := encodeVolume(make([]byte, 2*RecordSize))
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		size := 0
-		_ = parseSegment(data, true, func(*Record) { size += RecordSize })
+		_ = parseVolume(data, true, func(*Record) { size += RecordSize })
 		if size > len(data) {
 			t.Fatalf("visited %d bytes of records in %d bytes", size, len(data))
 		}

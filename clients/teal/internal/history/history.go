@@ -190,23 +190,23 @@ type Inclusion struct {
 	Index     int
 }
 
-// FindTransfers returns the transfers that the head's chain has at positions, as far as the node
+// FindTransfers returns the transfers that the head's chain has at senderNonces, as far as the node
 // has their blocks. Each nonce must be below its sender's nonce in the head state.
-func (r Reader) FindTransfers(positions []types.Position) (map[types.Position]*Inclusion, error) {
-	if len(positions) == 0 {
+func (r Reader) FindTransfers(senderNonces []types.SenderNonce) (map[types.SenderNonce]*Inclusion, error) {
+	if len(senderNonces) == 0 {
 		return nil, nil
 	}
-	found, unresolved := map[types.Position]*Inclusion{}, map[types.Position]bool{}
-	for _, position := range positions {
-		unresolved[position] = true
+	found, unresolved := map[types.SenderNonce]*Inclusion{}, map[types.SenderNonce]bool{}
+	for _, senderNonce := range senderNonces {
+		unresolved[senderNonce] = true
 	}
 	return found, r.Store.SearchIndex(unresolved, func(slots map[uint64]bool) error {
 		for _, slot := range slices.Sorted(maps.Keys(slots)) {
 			root, err := r.GetRootAtSlot(slot)
 			if err == nil {
 				err = r.Store.FindInBlock(root, unresolved, func(transfer *types.TransferRecord, index int, result uint8) {
-					delete(unresolved, transfer.GetPosition())
-					found[transfer.GetPosition()] = &Inclusion{*transfer, transfer.ComputeHash(), result, slot, root, index}
+					delete(unresolved, transfer.GetSenderNonce())
+					found[transfer.GetSenderNonce()] = &Inclusion{*transfer, transfer.ComputeHash(), result, slot, root, index}
 				})
 			}
 			if err != nil && !errors.Is(err, chain.ErrNotFound) && !errors.Is(err, ErrUnavailable) {
@@ -218,15 +218,15 @@ func (r Reader) FindTransfers(positions []types.Position) (map[types.Position]*I
 }
 
 // NewIndexError describes a transfer that FindTransfers did not find, although the node has its block.
-func NewIndexError(position types.Position) error {
-	return fmt.Errorf("%w: the sender index lacks nonce=%d of sender=%d", durable.ErrDamaged, position.Nonce, position.Sender)
+func NewIndexError(senderNonce types.SenderNonce) error {
+	return fmt.Errorf("%w: the sender index lacks nonce=%d of sender=%d", durable.ErrDamaged, senderNonce.Nonce, senderNonce.Sender)
 }
 
 // UpdateTransfers is FindTransfers for a caller that has the result for an earlier head.
-func (r Reader) UpdateTransfers(earlier map[types.Position]*Inclusion, positions []types.Position) (map[types.Position]*Inclusion, error) {
-	kept, roots := map[types.Position]*Inclusion{}, map[uint64]types.Root{}
-	positions = slices.DeleteFunc(positions, func(position types.Position) bool {
-		inclusion := earlier[position]
+func (r Reader) UpdateTransfers(earlier map[types.SenderNonce]*Inclusion, senderNonces []types.SenderNonce) (map[types.SenderNonce]*Inclusion, error) {
+	kept, roots := map[types.SenderNonce]*Inclusion{}, map[uint64]types.Root{}
+	senderNonces = slices.DeleteFunc(senderNonces, func(senderNonce types.SenderNonce) bool {
+		inclusion := earlier[senderNonce]
 		if inclusion == nil {
 			return false
 		}
@@ -234,11 +234,11 @@ func (r Reader) UpdateTransfers(earlier map[types.Position]*Inclusion, positions
 			roots[inclusion.BlockSlot], _ = r.GetRootAtSlot(inclusion.BlockSlot) // On error the search below decides.
 		}
 		if roots[inclusion.BlockSlot] == inclusion.BlockRoot {
-			kept[position] = inclusion
+			kept[senderNonce] = inclusion
 		}
-		return kept[position] != nil
+		return kept[senderNonce] != nil
 	})
-	found, err := r.FindTransfers(positions)
+	found, err := r.FindTransfers(senderNonces)
 	maps.Copy(kept, found)
 	return kept, err
 }

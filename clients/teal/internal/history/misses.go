@@ -16,9 +16,9 @@ const (
 	scanPageHeaders = 64
 )
 
-// IndexMiss is a finalized position that FindTransfers did not find.
+// IndexMiss is a finalized sender nonce that FindTransfers did not find.
 type IndexMiss struct {
-	types.Position
+	types.SenderNonce
 	// FinalizedNonce is the sender's nonce in the state of the reader's finalized block.
 	FinalizedNonce uint64
 }
@@ -49,7 +49,7 @@ func NewMissVerifier() *MissVerifier {
 // The store must have had all those blocks throughout the search.
 func (v *MissVerifier) VerifyMisses(ctx context.Context, reader Reader, earliestSlot uint64, misses []IndexMiss) error {
 	if len(misses) > 0 && earliestSlot == 0 {
-		return NewIndexError(misses[0].Position)
+		return NewIndexError(misses[0].SenderNonce)
 	}
 	if len(v.selectUnverified(reader, earliestSlot, misses)) == 0 {
 		return nil
@@ -62,7 +62,7 @@ func (v *MissVerifier) VerifyMisses(ctx context.Context, reader Reader, earliest
 	err := v.lowerBounds(ctx, reader, bounds, earliestSlot)
 	for _, miss := range misses {
 		if bound, found := bounds[miss.Sender]; found && miss.Nonce >= bound.nonce {
-			return NewIndexError(miss.Position)
+			return NewIndexError(miss.SenderNonce)
 		}
 	}
 	return err
@@ -86,31 +86,31 @@ func (v *MissVerifier) selectUnverified(reader Reader, earliestSlot uint64, miss
 // lowerBounds moves each sender's bound down to firstSlot, or to the earliest slot if retention has passed
 // firstSlot. It caches its progress, and after an error deletes the bounds that it has not finished.
 func (v *MissVerifier) lowerBounds(ctx context.Context, reader Reader, bounds map[uint64]nonceBound, firstSlot uint64) error {
-	resumeSlot, endSlot, pending := uint64(types.MaxSlot), uint64(0), map[types.Position]bool{}
+	resumeSlot, endSlot, pending := uint64(types.MaxSlot), uint64(0), map[types.SenderNonce]bool{}
 	for sender, bound := range bounds {
 		idle, found := v.idleRanges.Get(sender)
 		if !found || idle.firstSlot > firstSlot {
 			idle.endSlot = firstSlot
 		}
-		pending[types.Position{Sender: sender}], resumeSlot, endSlot = true, min(resumeSlot, idle.endSlot), max(endSlot, bound.slot)
+		pending[types.SenderNonce{Sender: sender}], resumeSlot, endSlot = true, min(resumeSlot, idle.endSlot), max(endSlot, bound.slot)
 	}
 	nextSlot, err := reader.scanFirstTransfers(ctx, bounds, pending, max(resumeSlot, firstSlot), endSlot)
 	firstSlot = max(firstSlot, reader.Store.GetEarliestSlot())
 	for sender, bound := range bounds {
-		if err != nil && pending[types.Position{Sender: sender}] {
-			v.idleRanges.Put(sender, idleRange{firstSlot, nextSlot})
+		if err != nil && pending[types.SenderNonce{Sender: sender}] {
+			v.idleRanges.Add(sender, idleRange{firstSlot, nextSlot})
 			delete(bounds, sender)
 			continue
 		}
 		bounds[sender] = nonceBound{min(bound.slot, firstSlot), bound.nonce}
-		v.bounds.Put(sender, bounds[sender])
+		v.bounds.Add(sender, bounds[sender])
 	}
 	return err
 }
 
 // scanFirstTransfers reads the blocks from slot to before endSlot. At a pending sender's first transfer it sets
 // that sender's bound and removes it from pending. It returns the slot before which it has read every block.
-func (r Reader) scanFirstTransfers(ctx context.Context, bounds map[uint64]nonceBound, pending map[types.Position]bool, slot, endSlot uint64) (uint64, error) {
+func (r Reader) scanFirstTransfers(ctx context.Context, bounds map[uint64]nonceBound, pending map[types.SenderNonce]bool, slot, endSlot uint64) (uint64, error) {
 	for slot < endSlot && len(pending) > 0 {
 		headers, err := r.Store.GetFinalizedHeaders(slot, endSlot-1, scanPageHeaders)
 		if len(headers) == 0 {
@@ -125,7 +125,7 @@ func (r Reader) scanFirstTransfers(ctx context.Context, bounds map[uint64]nonceB
 				return slot, err
 			}
 			for sender, nonce := range nonces {
-				delete(pending, types.Position{Sender: sender})
+				delete(pending, types.SenderNonce{Sender: sender})
 				bounds[sender] = nonceBound{headers[index].Header.Slot, nonce}
 			}
 			slot = headers[index].Header.Slot + 1
@@ -134,13 +134,13 @@ func (r Reader) scanFirstTransfers(ctx context.Context, bounds map[uint64]nonceB
 	return slot, nil
 }
 
-// findLowestNonces returns the lowest nonce in a block for each of senders, whose positions have nonce 0.
+// findLowestNonces returns the lowest nonce in a block for each of senders, whose sender nonces have nonce 0.
 // The result is empty if retention has deleted the block.
-func (r Reader) findLowestNonces(root types.Root, senders map[types.Position]bool) (map[uint64]uint64, error) {
+func (r Reader) findLowestNonces(root types.Root, senders map[types.SenderNonce]bool) (map[uint64]uint64, error) {
 	nonces := map[uint64]uint64{}
 	err := r.Store.SeekInBlock(root, senders, func(transfer *types.TransferRecord, _ int, _ uint8) {
 		sender := transfer.GetSender()
-		if lowest, found := nonces[sender]; senders[types.Position{Sender: sender}] && (!found || transfer.GetNonce() < lowest) {
+		if lowest, found := nonces[sender]; senders[types.SenderNonce{Sender: sender}] && (!found || transfer.GetNonce() < lowest) {
 			nonces[sender] = transfer.GetNonce()
 		}
 	})

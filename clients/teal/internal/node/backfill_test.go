@@ -23,7 +23,7 @@ func newJoinedFixture(t *testing.T, server *fixture) *fixture {
 	for _, signed := range headers {
 		block, err := server.store.GetBlock(signed.Header.ComputeRoot())
 		testchain.Check(t, err)
-		testchain.Check(t, f.Ledger.ImportFetched(block))
+		testchain.Check(t, f.Chain.ImportFetched(block))
 	}
 	f.becomeReady()
 	return f

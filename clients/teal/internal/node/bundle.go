@@ -62,8 +62,8 @@ func downloadBundle(request *http.Request, timeout time.Duration) ([]byte, error
 }
 
 // loadBundle verifies and imports a checkpoint from a file or a URL (SYNC-BUNDLE-1). It runs before the node starts, without the lock.
-func (l *Ledger) loadBundle(ctx context.Context) error {
-	n, head := l.node, l.GetView().GetHead().Header
+func (c *ChainService) loadBundle(ctx context.Context) error {
+	n, head := c.node, c.GetView().GetHead().Header
 	if n.Options.CheckpointBundle == "" {
 		return nil
 	}
@@ -88,23 +88,23 @@ func (l *Ledger) loadBundle(ctx context.Context) error {
 	if bundle.Anchor.GetAnchorHeader().Slot <= head.Slot {
 		return nil
 	}
-	root, isPinPending := l.GetPendingPin()
+	root, isPinPending := c.GetPendingPin()
 	if !isPinPending {
-		return l.adoptBundle(bundle, nil)
+		return c.adoptBundle(bundle, nil)
 	}
 	for _, header := range append(slices.Clone(bundle.Anchor.Headers), bundle.Anchor.Record.SourceHeader, head) {
 		if header.ComputeRoot() == root {
-			return l.adoptBundle(bundle, &header)
+			return c.adoptBundle(bundle, &header)
 		}
 	}
-	n.Syncer.AwaitPinnedHeader(func(pinned *types.BlockHeader) { n.ExitOnError(l.adoptBundle(bundle, pinned)) })
+	n.Syncer.AwaitPinnedHeader(func(pinned *types.BlockHeader) { n.ExitOnError(c.adoptBundle(bundle, pinned)) })
 	return nil
 }
 
 // adoptBundle verifies a bundle, also against the pinned header unless that is nil, and syncs from it.
-func (l *Ledger) adoptBundle(bundle *types.CheckpointBundle, pinned *types.BlockHeader) error {
-	n, record := l.node, &bundle.Anchor.Record
-	err := l.UpdateChain(func(tree *chain.Chain) error {
+func (c *ChainService) adoptBundle(bundle *types.CheckpointBundle, pinned *types.BlockHeader) error {
+	n, record := c.node, &bundle.Anchor.Record
+	err := c.UpdateChain(func(tree *chain.Chain) error {
 		sets := proof.NewSetHistory(n.verifier, tree.GenesisSet).WithKnownPoint(tree.GetFinalized().Header.Slot, tree.GetFinalizedState().GetCommittee())
 		chunks, err := sets.VerifyBundle(bundle)
 		if err == nil {

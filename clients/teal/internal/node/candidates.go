@@ -39,7 +39,7 @@ type candidateService struct {
 	// memberMutexes admit one connection of each member at a time, so that members take turns. They are taken first.
 	memberMutexes [types.MaxMembers]sync.Mutex
 
-	// The Ledger's lock guards the remaining fields.
+	// The ChainService's lock guards the remaining fields.
 	unverified map[uint64]*unverifiedTransfers
 	counts     map[memberSlot]*forwardedCounts
 	timer      *time.Timer
@@ -54,7 +54,7 @@ func (c *candidateService) receiveBatch(member uint64, payload []byte) error {
 	c.memberMutexes[member].Lock()
 	defer c.memberMutexes[member].Unlock()
 	isFull := false
-	c.node.Ledger.withLock(func() { isFull = c.collectBatch(member, batch) })
+	c.node.Chain.withLock(func() { isFull = c.collectBatch(member, batch) })
 	if isFull {
 		c.verifyCollected()
 	}
@@ -69,11 +69,11 @@ func (c *candidateService) collectBatch(member uint64, batch *wire.TransferBatch
 	key := memberSlot{member, batch.Slot}
 	counts := cmp.Or(c.counts[key], &forwardedCounts{})
 	c.counts[key] = counts
-	allowance := 2*n.Ledger.chain.GetBlockLimit() - counts.takenCount
+	allowance := 2*n.Chain.chain.GetBlockLimit() - counts.takenCount
 	if counts.failedCount >= maxFailedSignatures {
 		allowance = 0
 	}
-	fresh := n.Ledger.pool.FilterForwarded(batch.Transfers, batch.Slot, allowance)
+	fresh := n.Chain.pool.FilterForwarded(batch.Transfers, batch.Slot, allowance)
 	if fresh.Len() == 0 {
 		return false
 	}
@@ -90,13 +90,13 @@ func (c *candidateService) collectBatch(member uint64, batch *wire.TransferBatch
 	return len(collected.counts) >= maxUnverifiedTransfers
 }
 
-// verifyCollected verifies the collected transfers without the Ledger's lock, and makes the valid ones candidates.
+// verifyCollected verifies the collected transfers without the ChainService's lock, and makes the valid ones candidates.
 func (c *candidateService) verifyCollected() {
 	c.verifyMutex.Lock()
 	defer c.verifyMutex.Unlock()
-	n, ledger := c.node, c.node.Ledger
+	n, service := c.node, c.node.Chain
 	var unverified map[uint64]*unverifiedTransfers
-	ledger.withLock(func() {
+	service.withLock(func() {
 		if len(c.unverified) > 0 {
 			unverified, c.unverified = c.unverified, map[uint64]*unverifiedTransfers{}
 			c.timer.Stop()
@@ -104,10 +104,10 @@ func (c *candidateService) verifyCollected() {
 	})
 	for _, slot := range slices.Sorted(maps.Keys(unverified)) {
 		batch := pool.NewBatch(n.Network, unverified[slot].transfers)
-		ledger.withLock(func() { ledger.pool.ScheduleChecks(batch, ledger.chain.GetHeadState(), ledger.chain.GetHeadState()) })
+		service.withLock(func() { service.pool.ScheduleChecks(batch, service.chain.GetHeadState(), service.chain.GetHeadState()) })
 		batch.Verify()
-		ledger.withLock(func() {
-			ledger.pool.AddCandidates(ledger.chain.GetHeadState(), batch, slot)
+		service.withLock(func() {
+			service.pool.AddCandidates(service.chain.GetHeadState(), batch, slot)
 			for index, counts := range unverified[slot].counts {
 				if batch.HasFailed(index) {
 					counts.failedCount++
@@ -117,9 +117,9 @@ func (c *candidateService) verifyCollected() {
 	}
 }
 
-// expireCandidates requires the Ledger's lock.
+// expireCandidates requires the ChainService's lock.
 func (c *candidateService) expireCandidates() {
 	n := c.node
-	n.Ledger.pool.ExpireCandidates(n.GetTimeMs())
+	n.Chain.pool.ExpireCandidates(n.GetTimeMs())
 	maps.DeleteFunc(c.counts, func(key memberSlot, _ *forwardedCounts) bool { return int64(key.slot) < n.GetClockSlot() })
 }

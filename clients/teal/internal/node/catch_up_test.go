@@ -50,7 +50,7 @@ func TestNodeThatMissedAPostponedUpgradeSyncsFromAPrunedPeer(t *testing.T) {
 			upgrade := server.builder.SignOperation(types.KindScheduleUpgrade, 0, &types.ScheduleUpgrade{Version: types.LatestVersion + 1, Epoch: epoch})
 			block := server.builder.Extend(1, state.Candidates{Operations: []types.SignedOperation{upgrade}}, nil)
 			for _, f := range []*fixture{returning, server}[index:] {
-				testchain.Check(t, f.Ledger.ImportFetched(block))
+				testchain.Check(t, f.Chain.ImportFetched(block))
 			}
 		}
 		server.importBlocks(t, 40, true)
@@ -62,7 +62,7 @@ func TestNodeThatMissedAPostponedUpgradeSyncsFromAPrunedPeer(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), server.Network.GetDuration(8))
 		defer cancel()
-		syncer.New(returning.Ledger, servingPorts{server: server}, returning.store, returning.verifier, returning.Logger).Run(ctx)
+		syncer.New(returning.Chain, servingPorts{server: server}, returning.store, returning.verifier, returning.Logger).Run(ctx)
 		if head := returning.GetSnapshot().GetHead().Header; head != server.builder.Block.Header {
 			t.Errorf("head slot=%d, expected %d", head.Slot, server.builder.Block.Header.Slot)
 		}
@@ -85,7 +85,7 @@ func TestBundleThatFailsThePinIsIgnoredOnlyIfItIsOlder(t *testing.T) {
 	joiner := newFixture(t, 20)
 	for epoch, expected := range map[uint64]types.Code{1: types.CodeWrongSetsRoot, 2: ""} {
 		joiner.pin = &options.Pin{Epoch: epoch}
-		err := joiner.Ledger.adoptBundle(bundle, new(types.BlockHeader))
+		err := joiner.Chain.adoptBundle(bundle, new(types.BlockHeader))
 		if slot := joiner.GetSnapshot().GetHead().Header.Slot; types.GetCode(err) != expected || slot != 0 {
 			t.Errorf("pin epoch=%d: error=%v and head slot=%d, expected code=%q and 0", epoch, err, slot, expected)
 		}

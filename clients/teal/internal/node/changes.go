@@ -17,14 +17,14 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-func (l *Ledger) publishSnapshot() *Snapshot {
-	n := l.node
+func (c *ChainService) publishSnapshot() *Snapshot {
+	n := c.node
 	old, clockSlot := n.snapshot.Load(), n.GetClockSlot()
 	snapshot := &Snapshot{
-		Reader: history.Reader{View: l.chain.GetView(), Store: n.store, Config: &n.Network.Config},
-		State:  l.machine.State, StateSince: time.Now(), IsPinned: l.isPinned,
+		Reader: history.Reader{View: c.chain.GetView(), Store: n.store, Config: &n.Network.Config},
+		State:  c.machine.State, StateSince: time.Now(), IsPinned: c.isPinned,
 	}
-	isSamePeriod := old != nil && old.State == snapshot.State && !l.hasPausedWhileSyncing()
+	isSamePeriod := old != nil && old.State == snapshot.State && !c.hasPausedWhileSyncing()
 	if isSamePeriod {
 		snapshot.StateSince = old.StateSince
 	}
@@ -40,18 +40,18 @@ func (l *Ledger) publishSnapshot() *Snapshot {
 
 // publishChanges tells every service what has changed in the chain or the sync state, those that
 // advance finality first.
-func (l *Ledger) publishChanges() {
-	n := l.node
-	l.updateHalt()
-	l.updateTargets()
-	old, chainEvents := n.snapshot.Load(), l.chain.TakeEvents()
-	if len(chainEvents) == 0 && old.State == l.machine.State && old.IsPinned == l.isPinned && l.chain.IsCurrent(old.View) {
-		if l.hasPausedWhileSyncing() {
-			l.publishSnapshot() // Starts a new period of syncing (SYNC-ROUND-4).
+func (c *ChainService) publishChanges() {
+	n := c.node
+	c.updateHalt()
+	c.updateTargets()
+	old, chainEvents := n.snapshot.Load(), c.chain.TakeEvents()
+	if len(chainEvents) == 0 && old.State == c.machine.State && old.IsPinned == c.isPinned && c.chain.IsCurrent(old.View) {
+		if c.hasPausedWhileSyncing() {
+			c.publishSnapshot() // Starts a new period of syncing (SYNC-ROUND-4).
 		}
 		return
 	}
-	current := l.publishSnapshot()
+	current := c.publishSnapshot()
 	hasNewState, hasNewHead := old.State != current.State, old.GetHead() != current.GetHead()
 	n.Votes.updateChain(current)
 	if !slices.EqualFunc(old.HeadCore.Members, current.HeadCore.Members, func(a, b types.Member) bool { return a.IsActive == b.IsActive }) {
@@ -59,22 +59,22 @@ func (l *Ledger) publishChanges() {
 	}
 	n.signers.reportChanges(old, current, chainEvents)
 	if hasNewState {
-		l.handleNewState(current)
+		c.handleNewState(current)
 	}
 	if hasNewState || old.HeadSchedule.Root != current.HeadSchedule.Root {
-		l.updateLinks(current)
+		c.updateLinks(current)
 	}
 	for _, event := range chainEvents {
-		l.handleChainEvent(event)
+		c.handleChainEvent(event)
 	}
-	if l.publishedHead == current.GetHead() {
-		l.publishedChain = current.Entries
+	if c.publishedHead == current.GetHead() {
+		c.publishedChain = current.Entries
 	}
-	l.reportFinality(old, current)
+	c.reportFinality(old, current)
 	if hasNewHead {
-		l.pool.HasStallBacklog = l.chain.HasStallBacklog()
-		n.ExitOnError(l.pool.UpdateHead(l.chain.GetHeadState(), findAncestorHeight(old.GetHead(), chainEvents)))
-		l.validator.ExpireOperations(n.GetTimeMs())
+		c.pool.HasStallBacklog = c.chain.HasStallBacklog()
+		n.ExitOnError(c.pool.UpdateHead(c.chain.GetHeadState(), findAncestorHeight(old.GetHead(), chainEvents)))
+		c.validator.ExpireOperations(n.GetTimeMs())
 	}
 	if hasNewState || hasNewHead {
 		n.Host.BroadcastStatus()
@@ -97,8 +97,8 @@ func findAncestorHeight(oldHead *chain.Entry, chainEvents []chain.Event) uint64 
 	return height
 }
 
-func (l *Ledger) handleNewState(current *Snapshot) {
-	n := l.node
+func (c *ChainService) handleNewState(current *Snapshot) {
+	n := c.node
 	n.Logger.Info("sync state changed", "state", current.State.String(), "head_slot", current.GetHead().Header.Slot, "clock_slot", n.GetClockSlot())
 	if !current.State.IsHalted() { // A halted node keeps what it had, to learn routes.
 		n.ExitOnError(n.Host.SetSubscribed(current.IsReady()))
@@ -110,16 +110,16 @@ func (l *Ledger) handleNewState(current *Snapshot) {
 	n.Syncer.Wake()
 }
 
-func (l *Ledger) updateLinks(current *Snapshot) {
+func (c *ChainService) updateLinks(current *Snapshot) {
 	var members []uint64
 	if current.IsReady() {
 		members = current.HeadSchedule.ListStakedMembers()
 	}
-	l.node.Links.SetMembers(members)
+	c.node.Links.SetMembers(members)
 }
 
-func (l *Ledger) reportFinality(old, current *Snapshot) {
-	n := l.node
+func (c *ChainService) reportFinality(old, current *Snapshot) {
+	n := c.node
 	if current.IsPinned {
 		n.Events.PublishFinality(old.View, current.View)
 	}
@@ -131,18 +131,18 @@ func (l *Ledger) reportFinality(old, current *Snapshot) {
 	}
 }
 
-func (l *Ledger) handleChainEvent(event chain.Event) {
-	n := l.node
+func (c *ChainService) handleChainEvent(event chain.Event) {
+	n := c.node
 	switch typed := event.(type) {
 	case chain.ImportEvent:
-		l.handleImport(typed)
+		c.handleImport(typed)
 	case chain.HeadEvent:
 		if typed.IsReorg() {
 			n.Metrics.reorgs.Inc()
 			n.Logger.Info("reorg", "old_head_slot", typed.Old.Header.Slot, "new_head_slot", typed.New.Header.Slot, "ancestor_slot", typed.Ancestor.Header.Slot)
 		}
-		if l.isReady() {
-			l.publishHead(typed)
+		if c.isReady() {
+			c.publishHead(typed)
 		}
 	case chain.FailureEvent:
 		n.Metrics.failedBlocks.Inc()
@@ -152,42 +152,42 @@ func (l *Ledger) handleChainEvent(event chain.Event) {
 }
 
 // publishHead describes a head change relative to the previous head event, which precedes any period of syncing.
-func (l *Ledger) publishHead(event chain.HeadEvent) {
-	n := l.node
-	if l.publishedHead != nil && l.publishedHead != event.Old {
-		ancestor, err := n.snapshot.Load().FindCommonAncestor(l.publishedChain)
+func (c *ChainService) publishHead(event chain.HeadEvent) {
+	n := c.node
+	if c.publishedHead != nil && c.publishedHead != event.Old {
+		ancestor, err := n.snapshot.Load().FindCommonAncestor(c.publishedChain)
 		if errors.Is(err, history.ErrUnavailable) { // After a checkpoint sync the node cannot tell.
 			n.Events.CloseReorgStreams()
 		} else {
 			n.ExitOnError(err)
 		}
-		event.Old, event.Ancestor = l.publishedHead, ancestor
+		event.Old, event.Ancestor = c.publishedHead, ancestor
 	}
-	l.publishedHead = event.New
+	c.publishedHead = event.New
 	n.Events.PublishHead(event)
 }
 
 // minHighThroughputTransfers is the average block size from which faster verification is worth its memory.
 const minHighThroughputTransfers = 16_384
 
-func (l *Ledger) handleImport(event chain.ImportEvent) {
-	n, slot := l.node, event.Entry.Header.Slot
+func (c *ChainService) handleImport(event chain.ImportEvent) {
+	n, slot := c.node, event.Entry.Header.Slot
 	n.Metrics.countImport(event.Block)
 	if n.Metrics.recentBlockBytes.Load() >= minHighThroughputTransfers*types.TransferSize {
 		edverify.EnableHighThroughput()
 	}
-	n.Transfers.partRoots.Put(event.Entry.Root, event.Block.Body.GetPartRoots())
-	l.lastImportedSlot = max(l.lastImportedSlot, slot)
+	n.Transfers.partRoots.Add(event.Entry.Root, event.Block.Body.GetPartRoots())
+	c.lastImportedSlot = max(c.lastImportedSlot, slot)
 	n.previews.expirePreviews()
 	n.Gossip.compareHeader(event.Block)
-	l.validator.PoolBlockEvidence(&event.Block.Body)
-	if event.Entry == l.chain.GetHead() {
-		l.pool.NoteHeadBlock(event.Block.Body.Transfers.Len())
+	c.validator.PoolBlockEvidence(&event.Block.Body)
+	if event.Entry == c.chain.GetHead() {
+		c.pool.NoteHeadBlock(event.Block.Body.Transfers.Len())
 	}
-	if event.Signers != nil && event.Entry == l.chain.GetHead() {
+	if event.Signers != nil && event.Entry == c.chain.GetHead() {
 		n.Votes.handleEvent(grid.VotersObserved{BlockSlot: event.Block.Body.Certificates[0].Data.Slot, GroupIDs: event.Signers, Committee: event.ParentCommittee})
 	}
-	if l.isReady() {
+	if c.isReady() {
 		n.Votes.handleEvent(grid.BlockImported{Data: event.Entry.GetVoteData()})
 		go n.Votes.hashExpectedVotes(event.Entry)
 		n.Events.PublishImport(event.Entry)
@@ -200,27 +200,27 @@ func describeFailure(failure *chain.Failure) []any {
 }
 
 // updateHalt enters and leaves the states diverged (FC-DIVERGE-2, FC-DIVERGE-3) and upgrade_required (FC-UPGRADE-1).
-func (l *Ledger) updateHalt() {
-	failure := l.chain.GetDivergence()
-	if failure != nil && failure != l.divergence {
-		l.exportDivergence(failure)
+func (c *ChainService) updateHalt() {
+	failure := c.chain.GetDivergence()
+	if failure != nil && failure != c.divergence {
+		c.exportDivergence(failure)
 	}
-	l.divergence = failure
+	c.divergence = failure
 	switch {
-	case l.chain.IsUpgradeRequired(l.node.GetTimeMs()):
-		l.machine.State = syncer.StateUpgradeRequired
+	case c.chain.IsUpgradeRequired(c.node.GetTimeMs()):
+		c.machine.State = syncer.StateUpgradeRequired
 	case failure != nil:
-		l.machine.State = syncer.StateDiverged
-	case l.machine.State.IsHalted():
-		l.machine.State = syncer.StateSyncing
+		c.machine.State = syncer.StateDiverged
+	case c.machine.State.IsHalted():
+		c.machine.State = syncer.StateSyncing
 	}
 }
 
-func (l *Ledger) exportDivergence(failure *chain.Failure) {
-	n := l.node
+func (c *ChainService) exportDivergence(failure *chain.Failure) {
+	n := c.node
 	directory := filepath.Join(n.Options.DataDirectory, "diverged", fmt.Sprintf("%#x", failure.Root))
 	n.Logger.Error("diverged: the network certified a block that fails here (FC-DIVERGE-2)", append(describeFailure(failure), "directory", directory)...)
-	preState, postState, err := l.chain.ExportDivergence()
+	preState, postState, err := c.chain.ExportDivergence()
 	n.ExitOnError(errors.Join(err, os.MkdirAll(directory, 0o700)))
 	for name, data := range map[string][]byte{"pre_state.ssz": preState, "block.ssz": ssz.Encode(failure.Block), "post_state.ssz": postState} {
 		n.ExitOnError(os.WriteFile(filepath.Join(directory, name), data, 0o600))

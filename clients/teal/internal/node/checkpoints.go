@@ -8,11 +8,11 @@ import (
 )
 
 func (n *Node) writeDeferredCheckpoint() {
-	n.Ledger.withLock(func() { n.ExitOnError(n.Ledger.chain.WriteDeferredCheckpoint()) })
+	n.Chain.withLock(func() { n.ExitOnError(n.Chain.chain.WriteDeferredCheckpoint()) })
 }
 
 // ReadCheckpointChunk returns a chunk of a checkpoint's state, which it first writes if that was deferred.
-// index must be within the state's manifest. The caller must not hold the Ledger's lock.
+// index must be within the state's manifest. The caller must not hold the ChainService's lock.
 func (n *Node) ReadCheckpointChunk(stateRoot types.Root, index int) ([]byte, error) {
 	chunk, err := n.store.GetChunk(stateRoot, index)
 	if errors.Is(err, store.ErrDeferred) {

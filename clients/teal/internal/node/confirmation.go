@@ -104,7 +104,7 @@ func (p *proposalService) confirmProposal(request *wire.ConfirmRequest) (*types.
 	n.candidates.verifyCollected()
 	block, err := body.manifest.BuildBlock(body.transfers, body.hashes), errCannotTell
 	n.cachePossessionProofs(block.Body.Operations...)
-	n.Ledger.ReadChain(func(tree *chain.Chain, snapshot *Snapshot) {
+	n.Chain.ReadChain(func(tree *chain.Chain, snapshot *Snapshot) {
 		if parent := tree.GetEntry(parentRoot); parent != nil && snapshot.IsReady() {
 			err = tree.ConfirmBlock(parent, block)
 			n.exitUnlessRejection(err)
@@ -119,7 +119,7 @@ func (p *proposalService) waitForSchedule(root types.Root) (schedule *committee.
 	deadline := time.Now().Add(n.Network.GetDuration(1) / confirmParentDivisor)
 	n.imports.waitWhile(func() (remaining time.Duration) {
 		isPending := n.imports.isPending(root)
-		n.Ledger.ReadChain(func(tree *chain.Chain, _ *Snapshot) {
+		n.Chain.ReadChain(func(tree *chain.Chain, _ *Snapshot) {
 			switch entry := tree.GetEntry(root); {
 			case entry == nil && isPending:
 				remaining = n.Network.GetDuration(1)

@@ -19,7 +19,7 @@ import (
 func newConflictingFixtures(t *testing.T, firstSlot uint64) (intact, server *fixture) {
 	intact, server = newFixture(t, 1), newFixture(t, int64(firstSlot))
 	intact.importBlocks(t, 5, true)
-	testchain.Check(t, server.Ledger.ImportFetched(server.builder.Extend(firstSlot, state.Candidates{}, nil)))
+	testchain.Check(t, server.Chain.ImportFetched(server.builder.Extend(firstSlot, state.Candidates{}, nil)))
 	server.importBlocks(t, 20, true)
 	intact.clockSlot.Store(server.GetClockSlot())
 	return intact, server

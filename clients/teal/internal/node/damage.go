@@ -49,7 +49,7 @@ func (n *Node) openHeldLog() error {
 		return err
 	}
 	if isExpected && !exists {
-		return fmt.Errorf("%w: %s has no readable segment", heldlog.ErrLost, directory)
+		return fmt.Errorf("%w: %s has no readable volume", heldlog.ErrLost, directory)
 	}
 	n.heldLog, err = heldlog.Open(directory)
 	if err != nil || isExpected {

@@ -93,7 +93,7 @@ func (f *fixture) openNode(t *testing.T, settings *options.Options) (err error) 
 }
 
 func (f *fixture) becomeReady() {
-	f.Ledger.withLockAndPublish(func() { f.Ledger.machine.State = syncer.StateReady })
+	f.Chain.withLockAndPublish(func() { f.Chain.machine.State = syncer.StateReady })
 }
 
 // newPass returns a pass of the current period that ends syncing unless it was interrupted.

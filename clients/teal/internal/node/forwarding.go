@@ -21,7 +21,7 @@ const (
 )
 
 // forwardingService decides when the held transfers go to which proposer (FORWARD-1 to FORWARD-3). The
-// Ledger's lock guards it, and its methods other than requestRoutes require that lock.
+// ChainService's lock guards it, and its methods other than requestRoutes require that lock.
 type forwardingService struct {
 	node *Node
 
@@ -43,7 +43,7 @@ func (f *forwardingService) getPhase() (uint64, pool.Phase) {
 	switch {
 	case n.getTimeUntil(clockSlot, deadlineSixths) <= 0:
 		return slot, pool.PhaseAfterDeadline
-	case n.getTimeUntil(clockSlot, halfSlotSixths) <= 0 || n.Ledger.lastImportedSlot >= slot:
+	case n.getTimeUntil(clockSlot, halfSlotSixths) <= 0 || n.Chain.lastImportedSlot >= slot:
 		return slot, pool.PhaseAfterBlock
 	}
 	return slot, pool.PhaseAwaitingBlock
@@ -61,7 +61,7 @@ func (f *forwardingService) noteAccepted(count int) {
 	case phase == pool.PhaseAfterDeadline && !f.isScheduled:
 		f.isScheduled = true
 		time.AfterFunc(n.Network.GetDuration(1)/forwardDelayDivisor, func() {
-			n.Ledger.withLock(func() {
+			n.Chain.withLock(func() {
 				f.isScheduled = false
 				f.forwardTransfers(true)
 			})
@@ -75,16 +75,16 @@ func (f *forwardingService) isActive() bool {
 
 // updateConnections maintains the connections to upcoming proposers and returns the nodes that get the plan for slot + 1 (FORWARD-2).
 func (f *forwardingService) updateConnections(slot uint64, isSending bool) (targets []wire.RouteNode, hasRoute bool) {
-	n, ledger := f.node, f.node.Ledger
-	proposers := [...]uint64{ledger.validator.GetProposerRoute(slot + 1).GroupID, ledger.validator.GetProposerRoute(slot + 2).GroupID}
+	n, service := f.node, f.node.Chain
+	proposers := [...]uint64{service.validator.GetProposerRoute(slot + 1).GroupID, service.validator.GetProposerRoute(slot + 2).GroupID}
 	var required, kept []wire.RouteNode
-	for _, signed := range ledger.validator.GetRoutes(slot) {
+	for _, signed := range service.validator.GetRoutes(slot) {
 		route := signed.Route
 		// A proposer reads its own queues.
 		others := f.listOtherNodes(&route)
 		kept = append(kept, others...)
 		// The head of a halted node does not give the proposers.
-		isUpcoming := route.Slot > slot && route.Slot <= slot+2 && (route.GroupID == proposers[route.Slot-slot-1] || ledger.machine.State.IsHalted())
+		isUpcoming := route.Slot > slot && route.Slot <= slot+2 && (route.GroupID == proposers[route.Slot-slot-1] || service.machine.State.IsHalted())
 		if route.HasNode(n.Key) || isSending && isUpcoming {
 			required = append(required, others...)
 		}
@@ -98,10 +98,10 @@ func (f *forwardingService) updateConnections(slot uint64, isSending bool) (targ
 
 // forwardTransfers may be called at any time. Unless isDue, a few transfers wait for more.
 func (f *forwardingService) forwardTransfers(isDue bool) {
-	n, ledger := f.node, f.node.Ledger
+	n, service := f.node, f.node.Chain
 	slot, phase := f.getPhase()
-	queuedCount := ledger.pool.CountForwardable()
-	isSending := (queuedCount > 0 || f.isActive()) && ledger.machine.State != syncer.StateSyncing
+	queuedCount := service.pool.CountForwardable()
+	isSending := (queuedCount > 0 || f.isActive()) && service.machine.State != syncer.StateSyncing
 	targets, hasRoute := f.updateConnections(slot, isSending)
 	if queuedCount == 0 && f.plan != nil && f.plan.Slot <= slot {
 		f.plan = nil
@@ -115,7 +115,7 @@ func (f *forwardingService) forwardTransfers(isDue bool) {
 	}
 	isPastHalf := n.getTimeUntil(n.GetClockSlot(), halfSlotSixths) <= 0
 	if len(targets) > 0 && (isDue || isPastHalf || queuedCount >= maxWaitingTransfers) {
-		f.plan = ledger.pool.UpdatePlan(f.plan, slot+1, phase, len(ledger.chain.GetHeadState().Core.Members), ledger.machine.State.IsHalted())
+		f.plan = service.pool.UpdatePlan(f.plan, slot+1, phase, len(service.chain.GetHeadState().Core.Members), service.machine.State.IsHalted())
 		n.Forwarder.Send(targets, f.plan)
 	}
 	if isDue {
@@ -136,7 +136,7 @@ func (f *forwardingService) requestRoutes() {
 		if err != nil {
 			return err
 		}
-		n.Ledger.withLock(func() { f.keepRoute(route) })
+		n.Chain.withLock(func() { f.keepRoute(route) })
 		count++
 		if count == maxRoutesPerResponse {
 			return wire.ErrStopReading
@@ -150,8 +150,8 @@ func (f *forwardingService) requestRoutes() {
 
 // keepRoute takes a route for this node's own use, without forwarding it.
 func (f *forwardingService) keepRoute(route *wire.SignedRoute) {
-	ledger := f.node.Ledger
-	err := ledger.validator.ValidateRoute(route, !ledger.machine.State.IsHalted(), f.node.GetTimeMs())
+	service := f.node.Chain
+	err := service.validator.ValidateRoute(route, !service.machine.State.IsHalted(), f.node.GetTimeMs())
 	if err == nil {
 		f.applyRoute(&route.Route)
 	}
@@ -160,7 +160,7 @@ func (f *forwardingService) keepRoute(route *wire.SignedRoute) {
 // applyRoute opens the links and forwarding connections that an accepted route requires.
 func (f *forwardingService) applyRoute(route *wire.Route) {
 	n := f.node
-	n.Links.AddRouteNodes(n.Ledger.chain.GetHeadState().Core.Groups[route.GroupID].Member, f.listOtherNodes(route))
+	n.Links.AddRouteNodes(n.Chain.chain.GetHeadState().Core.Groups[route.GroupID].Member, f.listOtherNodes(route))
 	f.forwardTransfers(false)
 }
 

@@ -26,7 +26,7 @@ func TestOtherNodesOfAnAcceptedRouteReachTheLinkManager(t *testing.T) {
 		f.Links = recorder
 		f.becomeReady()
 		signed := f.builder.SignRoute(wire.RouteNode{PublicKey: f.Key}, wire.RouteNode{PublicKey: types.EdKey{1}})
-		f.Ledger.withLock(func() {
+		f.Chain.withLock(func() {
 			f.forwarding.keepRoute(&wire.SignedRoute{Route: signed.Route})
 			if isGossip {
 				testchain.Check(t, f.Gossip.validateReceived(signed))

@@ -15,10 +15,10 @@ import (
 const parentWaitDivisor = 3
 
 // GossipService validates and publishes gossip messages and applies their effects.
-// Its unexported methods other than waitForParent require the Ledger's lock.
+// Its unexported methods other than waitForParent require the ChainService's lock.
 type GossipService struct {
 	node *Node
-	// submissionMutex lets the API's operations occupy one core and wait for the Ledger's lock one at a time.
+	// submissionMutex lets the API's operations occupy one core and wait for the ChainService's lock one at a time.
 	submissionMutex sync.Mutex
 }
 
@@ -29,7 +29,7 @@ func (g *GossipService) ValidateGossip(topic string, data []byte) error {
 		g.node.cacheGossipProofs(message)
 		g.waitForParent(message)
 		err = errStopped
-		g.node.Ledger.withLockAndPublish(func() { err = g.validateReceived(message) })
+		g.node.Chain.withLockAndPublish(func() { err = g.validateReceived(message) })
 	}
 	result := "accept"
 	if gossip.IsIgnored(err) {
@@ -52,19 +52,19 @@ func (g *GossipService) waitForParent(message any) {
 	}
 	deadline := time.Now().Add(g.node.Network.GetDuration(1) / parentWaitDivisor)
 	g.node.imports.waitWhile(func() time.Duration {
-		return min(time.Until(deadline), g.node.Ledger.GetSyncDelay(block.Header.ParentRoot))
+		return min(time.Until(deadline), g.node.Chain.GetSyncDelay(block.Header.ParentRoot))
 	})
 }
 
 func (g *GossipService) validateReceived(message any) error {
-	n, ledger := g.node, g.node.Ledger
+	n, service := g.node, g.node.Chain
 	err := g.validateMessage(message)
 	switch typed := message.(type) {
 	case *types.SignedBlock:
 		if err == nil {
 			n.imports.addBlock(typed)
-		} else if types.GetCode(err) == types.CodeUnknownParent && ledger.chain.GetFailure(typed.Header.ParentRoot) == nil {
-			ledger.orphans.addBlock(n.verifier, ledger.chain.GetHeadState().Core.Groups, typed, n.GetClockSlot())
+		} else if types.GetCode(err) == types.CodeUnknownParent && service.chain.GetFailure(typed.Header.ParentRoot) == nil {
+			service.orphans.addBlock(n.verifier, service.chain.GetHeadState().Core.Groups, typed, n.GetClockSlot())
 		}
 	case *types.BlockManifest:
 		if err == nil {
@@ -76,7 +76,7 @@ func (g *GossipService) validateReceived(message any) error {
 		}
 	case *wire.SignedRoute:
 		// A halted node's head no longer tells it the proposers.
-		if types.GetCode(err) == types.CodeWrongProposer && ledger.machine.State.IsHalted() {
+		if types.GetCode(err) == types.CodeWrongProposer && service.machine.State.IsHalted() {
 			n.forwarding.keepRoute(typed)
 		}
 	}
@@ -86,7 +86,7 @@ func (g *GossipService) validateReceived(message any) error {
 // startAssembly fetches the parts of a peer's manifest, unless the node has built or confirmed that block.
 func (g *GossipService) startAssembly(manifest *types.BlockManifest) {
 	n := g.node
-	if n.Ledger.chain.IsProcessed(manifest.Block.Header.ComputeRoot()) {
+	if n.Chain.chain.IsProcessed(manifest.Block.Header.ComputeRoot()) {
 		return
 	}
 	block := n.signers.signKeptBlock(manifest.Block.GetSignedHeader())
@@ -100,19 +100,19 @@ func (g *GossipService) startAssembly(manifest *types.BlockManifest) {
 
 func (g *GossipService) validateMessage(message any) error {
 	n := g.node
-	err := n.Ledger.validator.Validate(message, n.GetTimeMs())
+	err := n.Chain.validator.Validate(message, n.GetTimeMs())
 	n.exitUnlessRejection(err)
 	if signed, isRoute := message.(*wire.SignedRoute); isRoute && err == nil {
 		n.forwarding.applyRoute(&signed.Route)
 	}
-	g.publishEvidence(n.Ledger.validator.TakeDiscoveredEvidence()...)
+	g.publishEvidence(n.Chain.validator.TakeDiscoveredEvidence()...)
 	return err
 }
 
 // compareHeader looks for another block of a correctly signed block's proposer and slot (SYNC-FETCH-6).
 func (g *GossipService) compareHeader(block *types.SignedBlock) {
-	n, validator := g.node, g.node.Ledger.validator
-	competitors := n.Ledger.chain.ListCompetitors(&block.Header)
+	n, validator := g.node, g.node.Chain.validator
+	competitors := n.Chain.chain.ListCompetitors(&block.Header)
 	if len(competitors) == 0 && n.Network.IsOlderThan(block.Header.Slot, types.MaxCertificateAge, n.GetTimeMs()) {
 		return
 	}
@@ -152,7 +152,7 @@ func (g *GossipService) publishMessage(publication gossip.Publication) {
 
 // republishOperations repeats pooled operations, whose first publication may have been lost (GOSSIP-OPERATION-5).
 func (g *GossipService) republishOperations() {
-	for _, publication := range g.node.Ledger.validator.TakeDueOperations(g.node.GetTimeMs()) {
+	for _, publication := range g.node.Chain.validator.TakeDueOperations(g.node.GetTimeMs()) {
 		g.publishMessage(publication)
 	}
 }
@@ -170,7 +170,7 @@ func (g *GossipService) publishBlock(block *types.SignedBlock) {
 	// The manifest is a duplicate if another of the signer's nodes has published it first.
 	manifest := types.NewBlockManifest(block)
 	_ = g.validateAndPublish(gossip.Publication{Topic: gossip.TopicManifest, Message: manifest})
-	if n.Ledger.validator.IsManifestAccepted(&block.Header) && state.CheckBodyRoot(block) == nil {
+	if n.Chain.validator.IsManifestAccepted(&block.Header) && state.CheckBodyRoot(block) == nil {
 		n.Host.StartAssembly(manifest, block.Body.Transfers)
 		n.imports.addBlock(block)
 	}
@@ -182,14 +182,14 @@ func (g *GossipService) SubmitOperation(signed *types.SignedOperation) (err erro
 	g.submissionMutex.Lock()
 	defer g.submissionMutex.Unlock()
 	n.cacheOperationChecks(signed)
-	n.Ledger.withLock(func() {
+	n.Chain.withLock(func() {
 		err = n.GetSnapshot().CheckReady()
 		if err == nil {
 			err = g.validateAndPublish(gossip.Publication{Topic: gossip.TopicOperation, Message: signed})
 		}
 		if err == nil || types.GetCode(err) == types.CodeDuplicate {
 			err = nil
-			n.Ledger.validator.MarkOwnOperation(ssz.ComputeRoot(&signed.Operation))
+			n.Chain.validator.MarkOwnOperation(ssz.ComputeRoot(&signed.Operation))
 		}
 	})
 	return err

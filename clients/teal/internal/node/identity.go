@@ -131,7 +131,7 @@ func (i *Identity) HandleCredentialRefused(key types.EdKey, sent *wire.Hello) bo
 		i.selectCredential()
 	}
 	refusal, _ := i.peerRefusals.Get(key)
-	i.peerRefusals.Put(key, peerRefusal{sent.Credential, refusal.count + 1})
+	i.peerRefusals.Add(key, peerRefusal{sent.Credential, refusal.count + 1})
 	return refusal.count+1 < len(i.credentials)
 }
 

@@ -11,7 +11,7 @@ import (
 const maxBytesPerBlock = 512
 
 // importRecorder is a chain.Store that records imported blocks independently of the chain's entries.
-// The Ledger's lock guards it.
+// The ChainService's lock guards it.
 type importRecorder struct {
 	chain.Store
 	node *Node
@@ -26,11 +26,11 @@ func installImportRecorder(node *Node) (*importRecorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	recorder := &importRecorder{Store: node.Ledger.chain.Store, node: node, children: map[types.Root]map[types.Root]struct{}{}}
+	recorder := &importRecorder{Store: node.Chain.chain.Store, node: node, children: map[types.Root]map[types.Root]struct{}{}}
 	for index := range stored {
 		recorder.recordBlock(stored[index].Header.ComputeRoot(), stored[index].Header.ParentRoot)
 	}
-	node.Ledger.chain.Store = recorder
+	node.Chain.chain.Store = recorder
 	return recorder, nil
 }
 
@@ -56,10 +56,10 @@ func (r *importRecorder) countDescendants(root types.Root) (count int) {
 
 // checkTreeSize allows maxBytesPerBlock for the finalized block and for each imported descendant.
 func (r *importRecorder) checkTreeSize() error {
-	r.node.Ledger.mutex.Lock()
-	defer r.node.Ledger.mutex.Unlock()
-	size, _ := r.node.Ledger.chain.MeasureTree()
-	count := r.countDescendants(r.node.Ledger.chain.GetFinalized().Root)
+	r.node.Chain.mutex.Lock()
+	defer r.node.Chain.mutex.Unlock()
+	size, _ := r.node.Chain.chain.MeasureTree()
+	count := r.countDescendants(r.node.Chain.chain.GetFinalized().Root)
 	if limit := maxBytesPerBlock * (count + 1); size > limit {
 		return fmt.Errorf("NODE-MEMORY-1: block_tree=%d bytes, expected at most %d for unfinalized_block_count=%d", size, limit, count)
 	}

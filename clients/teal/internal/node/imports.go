@@ -47,11 +47,11 @@ func (q *importQueue) addBlock(block *types.SignedBlock) {
 
 func (q *importQueue) importQueued(block *types.SignedBlock) {
 	runtime.Gosched() // On one core, the block or its last have is forwarded first (PART-HAVE-1).
-	for ledger := q.node.Ledger; block != nil; block = q.finishImport(&q.queued, block) {
+	for service := q.node.Chain; block != nil; block = q.finishImport(&q.queued, block) {
 		q.node.cachePossessionProofs(block.Body.Operations...)
-		ledger.withLockAndPublish(func() {
-			if !ledger.chain.IsProcessed(block.Header.ComputeRoot()) {
-				_ = ledger.importBlock(block) // It logs a rejection.
+		service.withLockAndPublish(func() {
+			if !service.chain.IsProcessed(block.Header.ComputeRoot()) {
+				_ = service.importBlock(block) // It logs a rejection.
 			}
 		})
 		q.node.Host.StopPartRequests(block.Header.ComputeRoot())
@@ -66,7 +66,7 @@ func (q *importQueue) importNow(block *types.SignedBlock) (err error) {
 	defer q.finishImport(&q.fetched, block)
 	block.Body.GetRoot() // Hashes the transfers without the lock.
 	q.node.cachePossessionProofs(block.Body.Operations...)
-	q.node.Ledger.withLockAndPublish(func() { err = q.node.Ledger.importBlock(block) })
+	q.node.Chain.withLockAndPublish(func() { err = q.node.Chain.importBlock(block) })
 	return err
 }
 
@@ -120,20 +120,20 @@ func (q *importQueue) measureBlocks() (size, limit int) {
 
 // importBlock imports a block and then the orphans that it unblocks. It returns the first block's
 // rejection, if any.
-func (l *Ledger) importBlock(block *types.SignedBlock) error {
-	n, root, start := l.node, block.Header.ComputeRoot(), time.Now()
-	err := l.chain.Import(block, n.GetTimeMs())
+func (c *ChainService) importBlock(block *types.SignedBlock) error {
+	n, root, start := c.node, block.Header.ComputeRoot(), time.Now()
+	err := c.chain.Import(block, n.GetTimeMs())
 	n.exitUnlessRejection(err)
 	if err == nil {
 		n.Metrics.importSeconds.Observe(time.Since(start).Seconds())
 	}
-	if !l.chain.IsProcessed(root) {
+	if !c.chain.IsProcessed(root) {
 		n.Logger.Info("a block is not imported", "block_root", fmt.Sprintf("%#x", root), "slot", block.Header.Slot, "error", err)
 		return err
 	}
 	n.Host.StopPartRequests(root)
-	for _, child := range l.orphans.takeChildren(root) {
-		_ = l.importBlock(child)
+	for _, child := range c.orphans.takeChildren(root) {
+		_ = c.importBlock(child)
 	}
 	return err
 }

@@ -12,12 +12,12 @@ func TestCertificateThatArrivesAfterAnOutageIsDueAtOnce(t *testing.T) {
 		const certifiedSlot = 1
 		f := newFixture(t, certifiedSlot+delaySlots, testchain.UseVersion2)
 		branch := f.builder.Fork()
-		testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(certifiedSlot, state.Candidates{}, nil)))
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(certifiedSlot, state.Candidates{}, nil)))
 		for range 2 {
-			testchain.Check(t, f.Ledger.ImportFetched(branch.Extend(2, state.Candidates{}, nil)))
+			testchain.Check(t, f.Chain.ImportFetched(branch.Extend(2, state.Candidates{}, nil)))
 		}
-		testchain.Check(t, f.Ledger.AddPeerCertificate(&f.builder.Certify()[0]))
-		parent := f.Ledger.chain.SelectParent(uint64(f.GetClockSlot()+1), f.GetTimeMs())
+		testchain.Check(t, f.Chain.AddPeerCertificate(&f.builder.Certify()[0]))
+		parent := f.Chain.chain.SelectParent(uint64(f.GetClockSlot()+1), f.GetTimeMs())
 		if slot := parent.Header.Slot; (slot == certifiedSlot) != isDueExpected {
 			t.Errorf("delay_slots=%d: the parent has slot=%d, expected is_due=%t", delaySlots, slot, isDueExpected)
 		}

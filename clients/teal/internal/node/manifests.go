@@ -14,7 +14,7 @@ func (t *TransferService) GetManifest(root types.Root) (*types.BlockManifest, er
 	partRoots, _ := t.partRoots.Get(root)
 	block.Body.SetTransfers(types.HashedTransfers{Transfers: block.Body.Transfers, PartRoots: partRoots})
 	manifest := types.NewBlockManifest(block)
-	t.partRoots.Put(root, manifest.PartRoots)
+	t.partRoots.Add(root, manifest.PartRoots)
 	return manifest, nil
 }
 

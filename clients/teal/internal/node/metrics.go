@@ -107,15 +107,15 @@ type MemoryUsage struct{ Size, Limit int }
 
 // MeasureMemory returns the size and the limit of each bounded structure (NODE-MEMORY-1).
 func (n *Node) MeasureMemory() map[string]MemoryUsage {
-	usages, ledger := map[string]MemoryUsage{"database_cache": {store.CacheBytes, store.CacheBytes}}, n.Ledger
-	ledger.withLock(func() {
+	usages, service := map[string]MemoryUsage{"database_cache": {store.CacheBytes, store.CacheBytes}}, n.Chain
+	service.withLock(func() {
 		for name, measure := range map[string]func() (size, limit int){
-			"states": ledger.chain.MeasureStates, "block_tree": ledger.chain.MeasureTree, "failed_blocks": ledger.chain.MeasureFailures,
-			"orphan_buffer": ledger.orphans.measureBlocks, "import_queue": n.imports.measureBlocks,
-			"votes": n.Votes.measureRounds, "operations": ledger.validator.MeasureOperations, "signature_caches": n.verifier.MeasureCaches,
-			"transfer_queues": ledger.pool.MeasureQueues, "candidates": ledger.pool.MeasureCandidates, "held_filters": n.heldLog.MeasureFilters,
+			"states": service.chain.MeasureStates, "block_tree": service.chain.MeasureTree, "failed_blocks": service.chain.MeasureFailures,
+			"orphan_buffer": service.orphans.measureBlocks, "import_queue": n.imports.measureBlocks,
+			"votes": n.Votes.measureRounds, "operations": service.validator.MeasureOperations, "signature_caches": n.verifier.MeasureCaches,
+			"transfer_queues": service.pool.MeasureQueues, "candidates": service.pool.MeasureCandidates, "held_filters": n.heldLog.MeasureFilters,
 			"index_buffer": n.store.MeasureIndexBuffer, "address_book": n.book.Measure,
-			"assemblies": func() (size, limit int) { return n.Host.MeasureAssemblies(ledger.chain.GetBlockLimit()) },
+			"assemblies": func() (size, limit int) { return n.Host.MeasureAssemblies(service.chain.GetBlockLimit()) },
 		} {
 			size, limit := measure()
 			usages[name] = MemoryUsage{size, limit}
@@ -178,8 +178,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		addGauge("puddlewick_absent_groups", "Absent groups of a member.", float64(count), prometheus.Labels{"member": strconv.FormatUint(member, 10), "name": snapshot.getMemberName(member)})
 	}
 	addGauge("puddlewick_signers", "Attached signers.", float64(len(n.signers.listSessions())), nil)
-	n.Ledger.withLock(func() {
-		addGauge("puddlewick_pending_transfers", "Queued transfers.", float64(n.Ledger.pool.CountQueued()), nil)
+	n.Chain.withLock(func() {
+		addGauge("puddlewick_pending_transfers", "Queued transfers.", float64(n.Chain.pool.CountQueued()), nil)
 	})
 	for name, usage := range n.MeasureMemory() {
 		addGauge("puddlewick_memory_bytes", "Approximate size of a cache, pool or queue.", float64(usage.Size), prometheus.Labels{"name": name})

@@ -55,9 +55,9 @@ func checkMigration(t *testing.T, archivePath string) {
 			t.Errorf("start=%d: head slot=%d, finalized slot=%d and answers=%+v, expected 14, 12, final and pending", start, head.Header.Slot, finalized.Header.Slot, answers)
 		}
 		// Building on the finalized block reverts the head with its stored undo logs.
-		_, err = f.Ledger.chain.BuildBlock(finalized, 15, state.Candidates{})
+		_, err = f.Chain.chain.BuildBlock(finalized, 15, state.Candidates{})
 		testchain.Check(t, err)
-		if root := f.Ledger.chain.GetHeadState().ComputeRoot(); root != head.Header.StateRoot {
+		if root := f.Chain.chain.GetHeadState().ComputeRoot(); root != head.Header.StateRoot {
 			t.Errorf("start=%d: state_root=%x after a revert and a replay, expected %x", start, root, head.Header.StateRoot)
 		}
 		testchain.Check(t, f.Close())

@@ -4,13 +4,13 @@
 // whose locks are taken in this order:
 //
 //  1. the permits of TransferService, and candidateService.verifyMutex;
-//  2. Ledger: the chain, the gossip pools, the transfer pool, forwarding and the sync state;
+//  2. ChainService: the chain, the gossip pools, the transfer pool, forwarding and the sync state;
 //  3. links.Manager, then VoteService; readinessMutex;
 //  4. signerService, p2p.Host and forward.Forwarder;
 //  5. locks under which no other service is called: the import queue, the stores, the address book,
 //     the credentials and each connection's queue.
 //
-// Only the Ledger's lock is held across an import or an fsync, and no vote takes it.
+// Only the ChainService's lock is held across an import or an fsync, and no vote takes it.
 package node
 
 import (
@@ -106,7 +106,7 @@ type Node struct {
 	Events  *events.Broker
 	Metrics *Metrics
 
-	Ledger    *Ledger
+	Chain     *ChainService
 	Votes     *VoteService
 	Gossip    *GossipService
 	Transfers *TransferService
@@ -126,7 +126,7 @@ type Node struct {
 
 	snapshot     atomic.Pointer[Snapshot]
 	lastTickSlot atomic.Int64
-	// lastLockedSlot is the clock slot in which the last holder of the Ledger's lock began to wait for it. A long
+	// lastLockedSlot is the clock slot in which the last holder of the ChainService's lock began to wait for it. A long
 	// queue of short holds delays an import as much as one long hold.
 	lastLockedSlot  atomic.Int64
 	hasSyncedMarker atomic.Bool
@@ -161,7 +161,7 @@ func (n *Node) Run(ctx context.Context) error {
 
 // Close closes the ports and the stores. Run and all calls from the API must have returned.
 func (n *Node) Close() error {
-	n.Ledger.stop()
+	n.Chain.stop()
 	err := errors.Join(n.Forwarder.Close(), n.Direct.Close(), n.Host.Close())
 	return errors.Join(err, n.saveAddressBook(), n.heldLog.Close(), n.store.Close())
 }

@@ -58,20 +58,20 @@ func Open(ctx context.Context, parameters Parameters) (*Node, error) {
 		return nil, err
 	}
 	for _, step := range []func() error{
-		func() error { return n.Ledger.openChain(directory) }, n.Ledger.openPool, n.Ledger.loadSyncSettings, n.reloadCredentials,
-		func() error { return n.openPorts(bootNodes) }, func() error { return n.Ledger.loadBundle(ctx) },
+		func() error { return n.Chain.openChain(directory) }, n.Chain.openPool, n.Chain.loadSyncSettings, n.reloadCredentials,
+		func() error { return n.openPorts(bootNodes) }, func() error { return n.Chain.loadBundle(ctx) },
 	} {
 		if err := step(); err != nil {
 			return nil, err
 		}
 	}
-	n.Ledger.withLockAndPublish(n.Ledger.checkPin)
+	n.Chain.withLockAndPublish(n.Chain.checkPin)
 	return n, nil
 }
 
 func newNode(parameters Parameters) *Node {
 	n, permitCount := &Node{Parameters: parameters}, (runtime.GOMAXPROCS(0)+coresPerPermit-1)/coresPerPermit
-	n.Identity, n.Ledger, n.Gossip = &Identity{node: n, refusingMembers: map[uint64]bool{}}, &Ledger{node: n}, &GossipService{node: n}
+	n.Identity, n.Chain, n.Gossip = &Identity{node: n, refusingMembers: map[uint64]bool{}}, &ChainService{node: n}, &GossipService{node: n}
 	n.Transfers = &TransferService{n, make(chan struct{}, permitCount), make(chan struct{}, permitCount), lru.New[types.Root, []types.Root](partRootCacheBlocks), history.NewMissVerifier(), make(chan struct{}, 1)}
 	n.imports = &importQueue{node: n, finished: make(chan struct{})}
 	n.signers = &signerService{node: n, requestCounts: map[quotaKey]int{}, bannedUntil: map[types.EdKey]time.Time{}}
@@ -81,8 +81,8 @@ func newNode(parameters Parameters) *Node {
 	return n
 }
 
-func (l *Ledger) setNetwork(identity *store.Identity) (chain.Parameters, error) {
-	n := l.node
+func (c *ChainService) setNetwork(identity *store.Identity) (chain.Parameters, error) {
+	n := c.node
 	n.Network = types.NewNetwork(identity.Config, identity.Header.ComputeRoot())
 	n.verifier, n.Events = committee.NewVerifier(n.Network), events.NewBroker(n.Network)
 	n.damageLogLimiter.Interval = n.Network.GetDuration(int64(n.Network.SlotsPerEpoch))
@@ -93,24 +93,24 @@ func (l *Ledger) setNetwork(identity *store.Identity) (chain.Parameters, error) 
 	}
 	return chain.Parameters{
 		Verifier: n.verifier, GenesisSet: identity.Set, Store: n.store, ComputeRoot: n.Faults.ComputeRoot,
-		IsTransferVerified: func(transfer *types.TransferRecord, key *types.EdKey) bool { return l.pool.IsVerified(transfer, key) },
+		IsTransferVerified: func(transfer *types.TransferRecord, key *types.EdKey) bool { return c.pool.IsVerified(transfer, key) },
 	}, nil
 }
 
 // openChain loads the stored chain, or creates it in an empty store (NODE-GENESIS-1).
-func (l *Ledger) openChain(directory *options.NetworkDirectory) error {
-	n, identity := l.node, l.node.store.GetIdentity()
+func (c *ChainService) openChain(directory *options.NetworkDirectory) error {
+	n, identity := c.node, c.node.store.GetIdentity()
 	if identity == nil {
-		return l.createChain(directory)
+		return c.createChain(directory)
 	}
 	if err := directory.CheckRoot("the store", identity.Header.ComputeRoot()); err != nil {
 		return err
 	}
-	parameters, err := l.setNetwork(identity)
+	parameters, err := c.setNetwork(identity)
 	if err != nil {
 		return err
 	}
-	l.chain, err = chain.Restore(parameters, n.store)
+	c.chain, err = chain.Restore(parameters, n.store)
 	// A failed system call, such as a write to a full disk, says nothing about the stored data.
 	if err != nil && !store.IsSystemError(err) && !errors.Is(err, durable.ErrDamaged) {
 		err = fmt.Errorf("%w: %w", durable.ErrDamaged, err)
@@ -121,8 +121,8 @@ func (l *Ledger) openChain(directory *options.NetworkDirectory) error {
 	return nil
 }
 
-func (l *Ledger) createChain(directory *options.NetworkDirectory) error {
-	config, genesisState, block, err := directory.BuildGenesis(l.node.Faults.ComputeRoot)
+func (c *ChainService) createChain(directory *options.NetworkDirectory) error {
+	config, genesisState, block, err := directory.BuildGenesis(c.node.Faults.ComputeRoot)
 	if err != nil {
 		return err
 	}
@@ -130,25 +130,25 @@ func (l *Ledger) createChain(directory *options.NetworkDirectory) error {
 		return err
 	}
 	identity := &store.Identity{Config: config, Header: block.Header, Set: genesisState.Core.Sets.Active}
-	parameters, err := l.setNetwork(identity)
+	parameters, err := c.setNetwork(identity)
 	if err != nil {
 		return err
 	}
-	if err := l.node.store.SetIdentity(identity); err != nil {
+	if err := c.node.store.SetIdentity(identity); err != nil {
 		return err
 	}
-	l.chain, err = chain.NewAtGenesis(parameters, genesisState, block)
+	c.chain, err = chain.NewAtGenesis(parameters, genesisState, block)
 	return err
 }
 
-func (l *Ledger) openPool() error {
-	n := l.node
+func (c *ChainService) openPool() error {
+	n := c.node
 	if err := n.openHeldLog(); err != nil {
 		return err
 	}
-	l.chain.TakeEvents()
-	l.validator, l.pool = gossip.NewValidator(l.chain), pool.New(n.Network, n.heldLog, n.Options.PoolTransfers)
-	return cmp.Or(l.validator.PoolStoredEvidence(n.store.GetBlock), l.pool.Reload(l.chain.GetHeadState()))
+	c.chain.TakeEvents()
+	c.validator, c.pool = gossip.NewValidator(c.chain), pool.New(n.Network, n.heldLog, n.Options.PoolTransfers)
+	return cmp.Or(c.validator.PoolStoredEvidence(n.store.GetBlock), c.pool.Reload(c.chain.GetHeadState()))
 }
 
 // loadSetting returns the zero value for a setting that was never stored.
@@ -162,23 +162,23 @@ func loadSetting[T any](n *Node, name string) (value T, err error) {
 	return value, fmt.Errorf("read the setting %q: %w", name, err)
 }
 
-func (l *Ledger) loadSyncSettings() error {
-	n := l.node
+func (c *ChainService) loadSyncSettings() error {
+	n := c.node
 	hasSynced, syncedErr := loadSetting[bool](n, settingSynced)
 	established, pinErr := loadSetting[options.Pin](n, settingPin)
 	if err := cmp.Or(syncedErr, pinErr); err != nil {
 		return err
 	}
-	l.machine = syncer.Machine{SlotDuration: n.Network.GetDuration(1), HasSynced: hasSynced, AssumesSynced: n.Options.AssumeSynced}
+	c.machine = syncer.Machine{SlotDuration: n.Network.GetDuration(1), HasSynced: hasSynced, AssumesSynced: n.Options.AssumeSynced}
 	n.monitor.SlotDuration = n.Network.GetDuration(1)
-	l.isPinned = n.pin == nil || *n.pin == established && established.Root != (types.Root{})
-	l.publishSnapshot()
+	c.isPinned = n.pin == nil || *n.pin == established && established.Root != (types.Root{})
+	c.publishSnapshot()
 	n.hasSyncedMarker.Store(hasSynced)
 	if nowMs := n.GetTimeMs(); n.Network.GetSlotAt(nowMs) < 0 {
 		n.earlyStart.Store(&clockReading{time.Now(), nowMs})
 	}
 	if n.Options.AssumeSynced {
-		return l.writeSyncedMarker()
+		return c.writeSyncedMarker()
 	}
 	return nil
 }
@@ -193,12 +193,12 @@ func (n *Node) openPorts(bootNodes []wire.PeerEntry) error {
 		return err
 	}
 	member := n.GetHello().GetMember()
-	n.Ledger.machine.OwnMember, n.book, n.Votes = member, addressbook.New(n.Key, member, saved), newVoteService(n)
+	n.Chain.machine.OwnMember, n.book, n.Votes = member, addressbook.New(n.Key, member, saved), newVoteService(n)
 	n.Ports, err = n.OpenPorts(n, bootNodes)
 	if err != nil {
 		return err
 	}
-	n.Syncer = syncer.New(n.Ledger, n.Host, n.store, n.verifier, n.Logger)
+	n.Syncer = syncer.New(n.Chain, n.Host, n.store, n.verifier, n.Logger)
 	return nil
 }
 

@@ -38,10 +38,10 @@ func TestOperationApprovedAgainReplacesItsInvalidCopy(t *testing.T) {
 	f.becomeReady()
 	testchain.Check(t, f.Gossip.SubmitOperation(new(f.builder.SignOperation(types.KindRevokeCredential, 1, &types.RevokeCredential{Serial: 7}))))
 	rotation := f.builder.SignOperation(types.KindRotateMemberKey, 0, &types.RotateMemberKey{Member: 1, PublicKey: f.builder.NewKey("next")})
-	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{Operations: []types.SignedOperation{rotation}}, nil)))
+	testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{Operations: []types.SignedOperation{rotation}}, nil)))
 	renewed := f.builder.SignOperation(types.KindRevokeCredential, 1, &types.RevokeCredential{Serial: 7})
 	testchain.Check(t, f.Gossip.SubmitOperation(&renewed))
-	if pooled := f.Ledger.validator.GetCandidates(2).Operations; len(pooled) != 1 || !slices.Equal(pooled[0].Approvals, renewed.Approvals) {
+	if pooled := f.Chain.validator.GetCandidates(2).Operations; len(pooled) != 1 || !slices.Equal(pooled[0].Approvals, renewed.Approvals) {
 		t.Errorf("pooled operations=%d, expected only the one with the new approval", len(pooled))
 	}
 }

@@ -27,12 +27,12 @@ func TestInterruptedPassNeitherEndsSyncingNorWritesSyncedMarker(t *testing.T) {
 				pass := f.newPass()
 				for _, slot := range test.tickSlots {
 					f.clockSlot.Store(slot)
-					f.Ledger.withLockAndPublish(f.Ledger.tickMachine)
+					f.Chain.withLockAndPublish(f.Chain.tickMachine)
 				}
 				f.clockSlot.Store(test.endSlot)
-				f.Ledger.FinishPass(pass)
-				if f.Ledger.isReady() != test.isReadyExpected {
-					t.Errorf("is_ready=%t, expected %t", f.Ledger.isReady(), test.isReadyExpected)
+				f.Chain.FinishPass(pass)
+				if f.Chain.isReady() != test.isReadyExpected {
+					t.Errorf("is_ready=%t, expected %t", f.Chain.isReady(), test.isReadyExpected)
 				}
 				hasSynced, err := loadSetting[bool](f.Node, settingSynced)
 				testchain.Check(t, err)
@@ -49,13 +49,13 @@ func TestPauseDuringSyncedMarkerWriteDoesNotPublishReadyState(t *testing.T) {
 		f := newFixture(t, 0)
 		pass := f.newPass()
 		f.Clock = func() int64 {
-			if f.Ledger.machine.HasSynced {
+			if f.Chain.machine.HasSynced {
 				return f.Network.GetSlotStartMs(5)
 			}
 			return f.Network.GetSlotStartMs(0)
 		}
-		f.Ledger.FinishPass(pass)
-		if actual, since := f.Ledger.GetSyncState(); actual != syncer.StateSyncing || !since.After(pass.SyncingSince) {
+		f.Chain.FinishPass(pass)
+		if actual, since := f.Chain.GetSyncState(); actual != syncer.StateSyncing || !since.After(pass.SyncingSince) {
 			t.Errorf("state=%s for %s, expected a new period of syncing", actual, time.Since(since))
 		}
 	})

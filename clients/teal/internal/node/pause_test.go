@@ -15,12 +15,12 @@ func TestHeldMutexIsNoPauseAndClockStepStaysDetectable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var stepMs atomic.Int64
 		start := time.Now()
-		n := &Node{Network: types.NewNetwork(types.Config{SlotDurationMs: 1000}, types.Root{}), Ledger: new(Ledger)}
+		n := &Node{Network: types.NewNetwork(types.Config{SlotDurationMs: 1000}, types.Root{}), Chain: new(ChainService)}
 		n.Clock = func() int64 { return time.Since(start).Milliseconds() + stepMs.Load() }
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		n.Ledger.mutex.Lock()
-		defer n.Ledger.mutex.Unlock()
+		n.Chain.mutex.Lock()
+		defer n.Chain.mutex.Unlock()
 		go n.watchClock(ctx)
 		for _, offsetMs := range []int64{0, 5000} {
 			stepMs.Store(offsetMs)
@@ -38,11 +38,11 @@ func TestPauseStaysDetectableAfterTheTickThatFindsIt(t *testing.T) {
 	f := newFixture(t, 0)
 	f.becomeReady()
 	f.clockSlot.Store(6)
-	f.Ledger.mutex.Lock()
-	defer f.Ledger.mutex.Unlock()
-	f.Ledger.tickMachine()
-	if f.Ledger.isReady() || !syncer.IsClockStep(f.lastTickSlot.Load(), f.GetClockSlot()) {
-		t.Errorf("state=%s and last_tick_slot=%d, expected syncing and 0", f.Ledger.machine.State, f.lastTickSlot.Load())
+	f.Chain.mutex.Lock()
+	defer f.Chain.mutex.Unlock()
+	f.Chain.tickMachine()
+	if f.Chain.isReady() || !syncer.IsClockStep(f.lastTickSlot.Load(), f.GetClockSlot()) {
+		t.Errorf("state=%s and last_tick_slot=%d, expected syncing and 0", f.Chain.machine.State, f.lastTickSlot.Load())
 	}
 }
 
@@ -51,12 +51,12 @@ func TestPassFromBeforeAPauseDoesNotEndSyncing(t *testing.T) {
 		f := newFixture(t, 100)
 		f.hasSyncedMarker.Store(true)
 		pass := f.newPass()
-		if f.Ledger.hasPausedWhileSyncing() {
+		if f.Chain.hasPausedWhileSyncing() {
 			t.Fatal("has_paused=true at the start, expected false")
 		}
 		f.clockSlot.Store(107)
-		f.Ledger.FinishPass(pass)
-		if actual, since := f.Ledger.GetSyncState(); actual != syncer.StateSyncing || time.Since(since) != 0 || f.Ledger.hasPausedWhileSyncing() {
+		f.Chain.FinishPass(pass)
+		if actual, since := f.Chain.GetSyncState(); actual != syncer.StateSyncing || time.Since(since) != 0 || f.Chain.hasPausedWhileSyncing() {
 			t.Errorf("state=%s for %s, expected a new period of syncing", actual, time.Since(since))
 		}
 	})

@@ -7,7 +7,7 @@ import (
 )
 
 // cachePossessionProofs verifies the proofs of possession in operations, at one pairing check each, so
-// that the transition finds the results cached. The caller must not hold the Ledger's lock.
+// that the transition finds the results cached. The caller must not hold the ChainService's lock.
 func (n *Node) cachePossessionProofs(operations ...types.SignedOperation) {
 	for index := range operations {
 		state.CachePossessionProofs(n.verifier, &n.snapshot.Load().HeadCore, &operations[index])
@@ -28,7 +28,7 @@ func (n *Node) cacheGossipProofs(message any) {
 	}
 }
 
-// cacheOperationChecks runs the costly parts of GOSSIP-OPERATION-3 before the Ledger's lock is taken (GOSSIP-OPERATION-6).
+// cacheOperationChecks runs the costly parts of GOSSIP-OPERATION-3 before the ChainService's lock is taken (GOSSIP-OPERATION-6).
 func (n *Node) cacheOperationChecks(signed *types.SignedOperation) {
 	n.cachePossessionProofs(*signed)
 	var payload types.OpenAccounts

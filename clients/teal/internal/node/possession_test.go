@@ -47,7 +47,7 @@ func TestPossessionProofsAreVerifiedOnceWithoutLedgerLock(t *testing.T) {
 			_ = f.Gossip.ValidateGossip(gossip.TopicBlock, ssz.Encode(&block))
 		},
 		"queued block":  func(f *fixture, block types.SignedBlock) { f.imports.addBlock(&block) },
-		"fetched block": func(f *fixture, block types.SignedBlock) { _ = f.Ledger.ImportFetched(&block) },
+		"fetched block": func(f *fixture, block types.SignedBlock) { _ = f.Chain.ImportFetched(&block) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -56,7 +56,7 @@ func TestPossessionProofsAreVerifiedOnceWithoutLedgerLock(t *testing.T) {
 			signed := f.signSetChange()
 			block := f.buildBlockWith(&signed)
 			var deliveries sync.WaitGroup
-			f.Ledger.withLock(func() {
+			f.Chain.withLock(func() {
 				for range 3 {
 					deliveries.Go(func() { deliver(f, *block) })
 				}

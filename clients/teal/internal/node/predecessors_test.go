@@ -29,12 +29,12 @@ func newSubmissionFixture(t *testing.T) *submissionFixture {
 	f := &submissionFixture{fixture: newFixture(t, 4)}
 	f.Exit = func(err error) { f.exitErr = err }
 	transfers := f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), 0, 0)
-	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Fork().Extend(1, state.Candidates{}, transfers[:types.TransferSize])))
+	testchain.Check(t, f.Chain.ImportFetched(f.builder.Fork().Extend(1, state.Candidates{}, transfers[:types.TransferSize])))
 	f.becomeReady()
 	f.batch = pool.NewBatch(f.Network, transfers[types.TransferSize:])
 	search := &inclusionSearch{ids: f.batch.GetIDs()}
-	f.Ledger.withLock(func() {
-		search.start(f.Ledger)
+	f.Chain.withLock(func() {
+		search.start(f.Chain)
 		_, err := f.Transfers.enqueueBatch(search, f.batch)
 		testchain.Check(t, err)
 	})
@@ -50,7 +50,7 @@ func (f *submissionFixture) checkRetried(t *testing.T) {
 
 func TestSubmissionIsRetriedWhileFinalityDeletesItsBranch(t *testing.T) {
 	f, done := newSubmissionFixture(t), make(chan struct{})
-	testchain.Check(t, f.Ledger.UpdateChain(func(tree *chain.Chain) error {
+	testchain.Check(t, f.Chain.UpdateChain(func(tree *chain.Chain) error {
 		for range 4 {
 			testchain.Check(t, tree.Import(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, nil), f.GetTimeMs()))
 		}
@@ -67,9 +67,9 @@ func TestSubmissionIsRetriedWhileFinalityDeletesItsBranch(t *testing.T) {
 func TestSubmissionIsRetriedAfterItsBranchExpires(t *testing.T) {
 	f := newSubmissionFixture(t)
 	for range 2 {
-		testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(2, state.Candidates{}, nil)))
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(2, state.Candidates{}, nil)))
 	}
-	testchain.Check(t, f.Ledger.UpdateChain(func(tree *chain.Chain) error { return tree.PruneBranches(f.Network.GetSlotStartMs(100)) }))
+	testchain.Check(t, f.Chain.UpdateChain(func(tree *chain.Chain) error { return tree.PruneBranches(f.Network.GetSlotStartMs(100)) }))
 	f.checkRetried(t)
 }
 
@@ -95,7 +95,7 @@ type blockingHistory struct {
 	started, finished chan struct{}
 }
 
-func (h blockingHistory) FindTransfers([]types.Position) (map[types.Position]*history.Inclusion, error) {
+func (h blockingHistory) FindTransfers([]types.SenderNonce) (map[types.SenderNonce]*history.Inclusion, error) {
 	close(h.started)
 	<-h.finished
 	return nil, nil
@@ -104,13 +104,13 @@ func (h blockingHistory) FindTransfers([]types.Position) (map[types.Position]*hi
 func TestLongSearchDoesNotBlockOtherLargeSubmissions(t *testing.T) {
 	f, random := newFixture(t, maxShortSearchBlocks+1), rand.New(rand.NewPCG(1, 2))
 	for range maxShortSearchBlocks + 1 {
-		testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, f.builder.SignSequence(random, 0))))
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, f.builder.SignSequence(random, 0))))
 	}
 	f.becomeReady()
 	f.Transfers.submissionSemaphore = make(chan struct{}, 1)
 	source := blockingHistory{started: make(chan struct{}), finished: make(chan struct{})}
 	results := make(chan error, 3)
-	go func() { results <- f.Ledger.pool.HoldPredecessors(new(pool.Batch), source) }()
+	go func() { results <- f.Chain.pool.HoldPredecessors(new(pool.Batch), source) }()
 	<-source.started
 	for sender, submitTransfers := range []func(context.Context, types.Transfers) ([]pool.Answer, error){f.Transfers.SubmitWithLongSearch, f.Transfers.SubmitTransfers} {
 		transfers := f.builder.SignSequence(random, slices.Repeat([]uint64{uint64(sender)}, minLargeRequestItems)...)
@@ -119,7 +119,7 @@ func TestLongSearchDoesNotBlockOtherLargeSubmissions(t *testing.T) {
 			results <- err
 		}()
 		testchain.WaitUntil(t, "the submission is queued", func() (isQueued bool) {
-			f.Ledger.withLock(func() { isQueued = f.Ledger.pool.CountQueued() == (sender+1)*minLargeRequestItems })
+			f.Chain.withLock(func() { isQueued = f.Chain.pool.CountQueued() == (sender+1)*minLargeRequestItems })
 			return isQueued
 		})
 	}

@@ -26,7 +26,7 @@ const (
 type previewService struct {
 	node *Node
 
-	// The Ledger's lock guards the draft and its next sequence number.
+	// The ChainService's lock guards the draft and its next sequence number.
 	draft    *pool.Draft
 	sequence uint64
 
@@ -36,7 +36,7 @@ type previewService struct {
 }
 
 // getDraft returns the previewed start of the block of slot, which may be empty. Like the next three
-// methods, it requires the Ledger's lock.
+// methods, it requires the ChainService's lock.
 func (p *previewService) getDraft(slot uint64) *pool.Draft {
 	if p.draft != nil && p.draft.Slot == slot {
 		return p.draft
@@ -46,7 +46,7 @@ func (p *previewService) getDraft(slot uint64) *pool.Draft {
 
 // expirePreviews drops what an import or the clock has made useless.
 func (p *previewService) expirePreviews() {
-	importedSlot, clockSlot := p.node.Ledger.lastImportedSlot, p.node.GetClockSlot()
+	importedSlot, clockSlot := p.node.Chain.lastImportedSlot, p.node.GetClockSlot()
 	if p.draft != nil && (p.draft.Slot <= importedSlot || int64(p.draft.Slot) < clockSlot) {
 		p.draft = nil
 	}
@@ -56,10 +56,10 @@ func (p *previewService) expirePreviews() {
 func (p *previewService) isNextBuilder(slot uint64) bool {
 	n := p.node
 	currentSlot, phase := n.forwarding.getPhase()
-	if slot != currentSlot+1 || phase == pool.PhaseAwaitingBlock || n.GetClockSlot() < 0 || !n.Ledger.isReady() {
+	if slot != currentSlot+1 || phase == pool.PhaseAwaitingBlock || n.GetClockSlot() < 0 || !n.Chain.isReady() {
 		return false
 	}
-	route := n.Ledger.validator.GetProposerRoute(slot)
+	route := n.Chain.validator.GetProposerRoute(slot)
 	return len(route.Nodes) > 0 && route.Nodes[0].PublicKey == n.Key && n.signers.hasGroup(route.GroupID)
 }
 
@@ -78,7 +78,7 @@ func (p *previewService) publishPreviews(draft *pool.Draft) {
 	interval := n.Network.GetDuration(1) / previewsPerSlot
 	for {
 		isCurrent := false
-		n.Ledger.withLock(func() {
+		n.Chain.withLock(func() {
 			isCurrent = p.draft == draft && p.sequence < gossip.MaxPreviews && p.isNextBuilder(draft.Slot)
 			if isCurrent {
 				p.extendDraft(draft)
@@ -93,16 +93,16 @@ func (p *previewService) publishPreviews(draft *pool.Draft) {
 }
 
 func (p *previewService) extendDraft(draft *pool.Draft) {
-	n, tree := p.node, p.node.Ledger.chain
+	n, tree := p.node, p.node.Chain.chain
 	pending, _ := n.imports.listPending()
-	if n.Ledger.lastImportedSlot+1 < draft.Slot && len(pending)+len(n.Host.ListAssembling()) > 0 {
+	if n.Chain.lastImportedSlot+1 < draft.Slot && len(pending)+len(n.Host.ListAssembling()) > 0 {
 		return // The arriving block would include what is previewed now.
 	}
 	if n.Syncer.IsDelivering() || tree.GetHead().Header.Slot+maxPreviewHeadAgeSlots < draft.Slot {
 		return // The head is about to change, or the two slots before this one had no block.
 	}
 	elapsedFraction := 1 - float64(n.getTimeUntil(int64(draft.Slot), 0))/float64(n.Network.GetDuration(1))
-	added := n.Ledger.pool.ExtendDraft(draft, tree.GetHeadState(), tree.GetHead().Root, int(min(elapsedFraction, 1)*float64(tree.GetBlockLimit())), minPreviewParts)
+	added := n.Chain.pool.ExtendDraft(draft, tree.GetHeadState(), tree.GetHead().Root, int(min(elapsedFraction, 1)*float64(tree.GetBlockLimit())), minPreviewParts)
 	if len(added.PartRoots) == 0 {
 		return
 	}
@@ -135,7 +135,7 @@ func (p *previewService) HandlePreviewPart(root types.Root, transfers types.Tran
 // isBehind reports whether speculative verification would take CPU time from catching up.
 func (p *previewService) isBehind() bool {
 	n := p.node
-	return n.Syncer.IsDelivering() || n.GetClockSlot()-int64(n.Ledger.GetView().GetHead().Header.Slot) > maxPreviewHeadAgeSlots
+	return n.Syncer.IsDelivering() || n.GetClockSlot()-int64(n.Chain.GetView().GetHead().Header.Slot) > maxPreviewHeadAgeSlots
 }
 
 // takeParts returns the next parts whose previews are still kept. If there is none, verification ends.
@@ -157,14 +157,14 @@ func (p *previewService) takeParts(previous types.HashedTransfers) types.HashedT
 }
 
 func (p *previewService) verifyParts() {
-	n, ledger := p.node, p.node.Ledger
+	n, service := p.node, p.node.Chain
 	for parts := p.takeParts(types.HashedTransfers{}); len(parts.PartRoots) > 0; parts = p.takeParts(parts) {
 		batch := pool.NewHashedBatch(n.Network, parts.Transfers, parts.Hashes)
-		ledger.withLock(func() { ledger.pool.ScheduleChecks(batch, ledger.chain.GetHeadState(), ledger.chain.GetHeadState()) })
+		service.withLock(func() { service.pool.ScheduleChecks(batch, service.chain.GetHeadState(), service.chain.GetHeadState()) })
 		batch.Verify()
 		for index, root := range parts.PartRoots {
 			if keys := batch.ListValidKeys(index*types.PartTransfers, types.PartTransfers); keys != nil {
-				ledger.chain.GetSignatureCache().AddVerifiedPart(root, keys)
+				service.chain.GetSignatureCache().AddVerifiedPart(root, keys)
 			}
 		}
 	}

@@ -21,14 +21,14 @@ func (h peerHandler) ShouldProbe(signed *wire.SignedCredential, code types.Code)
 
 // ProbePeer implements p2p.Handler. It also decides SYNC-RETURN-1 (f).
 func (h peerHandler) ProbePeer(ctx context.Context, status *wire.PeerStatus) bool {
-	n, ledger := h.node, h.node.Ledger
+	n, service := h.node, h.node.Chain
 	record := n.Syncer.FetchLaterRecord(ctx, status)
 	if record == nil {
 		return false
 	}
-	ledger.withLockAndPublish(func() {
-		if ledger.isReady() && ledger.chain.GetFinalizedHorizon() < record.GetHorizon(&n.Network.Config) {
-			ledger.returnToSyncing("a probe has found a later record (NET-SESSION-5)")
+	service.withLockAndPublish(func() {
+		if service.isReady() && service.chain.GetFinalizedHorizon() < record.GetHorizon(&n.Network.Config) {
+			service.returnToSyncing("a probe has found a later record (NET-SESSION-5)")
 		}
 	})
 	return true

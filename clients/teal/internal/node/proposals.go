@@ -14,7 +14,7 @@ import (
 type proposalService struct {
 	node *Node
 
-	// The Ledger's lock guards the last request for sums.
+	// The ChainService's lock guards the last request for sums.
 	requestedData types.VoteData
 	requestedSlot uint64
 
@@ -23,20 +23,20 @@ type proposalService struct {
 	confirmations []*confirmation
 }
 
-// findBuildParent returns the build parent for slot and the proposer on it, or nil. It requires the Ledger's lock.
+// findBuildParent returns the build parent for slot and the proposer on it, or nil. It requires the ChainService's lock.
 func (p *proposalService) findBuildParent(slot uint64) (parent *chain.Entry, groupID uint64) {
 	n := p.node
-	parent = n.Ledger.chain.SelectParent(slot, n.GetTimeMs())
-	if parent == nil || !n.Ledger.isReady() {
+	parent = n.Chain.chain.SelectParent(slot, n.GetTimeMs())
+	if parent == nil || !n.Chain.isReady() {
 		return nil, 0
 	}
-	schedule, err := n.Ledger.chain.LoadSchedule(parent)
+	schedule, err := n.Chain.chain.LoadSchedule(parent)
 	n.ExitOnError(err)
 	return parent, schedule.GetProposer(n.Network.GenesisRoot, slot).GroupID
 }
 
 // requestSums asks all links for their late votes if an attached signer proposes next (GRID-PROPOSER-1).
-// It requires the Ledger's lock.
+// It requires the ChainService's lock.
 func (p *proposalService) requestSums() {
 	n, clockSlot := p.node, p.node.GetClockSlot()
 	if clockSlot < 1 || n.getTimeUntil(clockSlot, deadlineSixths) > 0 {
@@ -58,7 +58,7 @@ func (p *proposalService) listAwaitedBlocks(slot uint64) map[types.Root]int64 {
 	// A block moves from its assembly through the queue into the tree, so they are read in that order.
 	assembling := n.Host.ListAssembling()
 	pending, _ := n.imports.listPending()
-	n.Ledger.ReadChain(func(tree *chain.Chain, _ *Snapshot) {
+	n.Chain.ReadChain(func(tree *chain.Chain, _ *Snapshot) {
 		addHeader := func(header *types.BlockHeader, sixths int64) {
 			if root := header.ComputeRoot(); header.Slot < slot && header.Outranks(&tree.GetHead().Header) && !tree.IsProcessed(root) && tree.CountFailures(header.Slot) == 0 {
 				awaited[root] = sixths
@@ -97,21 +97,21 @@ func (p *proposalService) buildBlock(groupID, slot uint64) (block *types.SignedB
 	n, start := p.node, time.Now()
 	p.waitForParent(slot)
 	n.candidates.verifyCollected()
-	n.Ledger.withLock(func() {
+	n.Chain.withLock(func() {
 		parent, proposer := p.findBuildParent(slot)
 		if parent == nil || proposer != groupID {
 			return
 		}
-		candidates := n.Ledger.validator.GetCandidates(slot)
+		candidates := n.Chain.validator.GetCandidates(slot)
 		certificate := n.Votes.handleEvent(grid.ProposalStarted{Data: parent.GetVoteData()})
 		if certificate != nil {
 			candidates.Certificates = append(candidates.Certificates, *certificate)
 		}
 		candidates.SelectTransfers = func(parentState *state.State) types.HashedTransfers {
-			return n.Ledger.pool.SelectTransfers(n.previews.getDraft(slot), parentState, parent.Root)
+			return n.Chain.pool.SelectTransfers(n.previews.getDraft(slot), parentState, parent.Root)
 		}
 		var err error
-		block, err = n.Ledger.chain.BuildBlock(parent, slot, candidates)
+		block, err = n.Chain.chain.BuildBlock(parent, slot, candidates)
 		n.ExitOnError(err)
 	})
 	n.Logger.Debug("build finished", "slot", slot, "has_block", block != nil, "duration", time.Since(start))

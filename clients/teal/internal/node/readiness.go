@@ -13,7 +13,7 @@ import (
 // readinessChecksPerSlot is how often readiness is tested while no request tests it.
 const readinessChecksPerSlot = 4
 
-// expiry ends the period of readiness that began at readySince. The Ledger follows as soon as it has its lock.
+// expiry ends the period of readiness that began at readySince. The ChainService follows as soon as it has its lock.
 type expiry struct {
 	readySince time.Time
 	cause      string
@@ -30,7 +30,7 @@ func (n *Node) GetSnapshot() *Snapshot {
 		return snapshot
 	}
 	n.expiry.Store(&expiry{snapshot.StateSince, cause})
-	go n.Ledger.withLock(func() {})
+	go n.Chain.withLock(func() {})
 	return n.applyExpiry(snapshot)
 }
 
@@ -62,7 +62,7 @@ func (n *Node) getExpiryCause(snapshot *Snapshot) string {
 	return ""
 }
 
-// findDelayCause decides SYNC-RETURN-1 (a) and (e). A record is verified only with the Ledger's lock.
+// findDelayCause decides SYNC-RETURN-1 (a) and (e). A record is verified only with the ChainService's lock.
 func (n *Node) findDelayCause() string {
 	switch clockSlot := n.GetClockSlot(); {
 	case syncer.IsClockStep(n.lastTickSlot.Load(), clockSlot):
@@ -79,7 +79,7 @@ func (n *Node) observeChain(snapshot *Snapshot) syncer.Observation {
 	lacksStakeInStall := survey.ClockStake == 0 && int64(head.Slot) < clockSlot-stallSlots
 	return syncer.Observation{
 		ClockSlot: clockSlot, Head: head, IsProofWaiting: snapshot.IsProofWaiting, FinalizedHorizon: snapshot.FinalizedHorizon, Voters: snapshot.HeadSchedule.Committee,
-		IsIsolated:   (!survey.HasCurrentPeer || lacksStakeInStall) && n.Ledger.ArePeersConfigured(),
+		IsIsolated:   (!survey.HasCurrentPeer || lacksStakeInStall) && n.Chain.ArePeersConfigured(),
 		IsThirdAhead: survey.IsThirdAhead, MissingCertificateSlot: n.monitor.GetMissingCertificateSlot(),
 	}
 }
@@ -108,28 +108,28 @@ func (n *Node) addTargets(certificate *types.Certificate, voters *committee.Comm
 	}
 }
 
-// updateTargets passes the monitor the proofs that came in blocks and records. Like the next method, it requires the Ledger's lock.
-func (l *Ledger) updateTargets() {
-	monitor, proofSlots := &l.node.monitor, l.chain.GetProofSlots()
+// updateTargets passes the monitor the proofs that came in blocks and records. Like the next method, it requires the ChainService's lock.
+func (c *ChainService) updateTargets() {
+	monitor, proofSlots := &c.node.monitor, c.chain.GetProofSlots()
 	monitor.AddTarget(syncer.Target{Kind: syncer.TargetEpochProof, Slot: proofSlots.EpochSource})
 	monitor.AddTarget(syncer.Target{Kind: syncer.TargetBlockProof, Slot: proofSlots.BlockHorizon})
-	monitor.DropImportedTargets(func(root types.Root) bool { return l.chain.GetEntry(root) != nil })
+	monitor.DropImportedTargets(func(root types.Root) bool { return c.chain.GetEntry(root) != nil })
 }
 
 // followExpiry returns to syncing if readiness has expired, and reports whether it did.
-func (l *Ledger) followExpiry() bool {
-	n := l.node
-	if !l.isReady() {
+func (c *ChainService) followExpiry() bool {
+	n := c.node
+	if !c.isReady() {
 		return false
 	}
 	cause := cmp.Or(n.getExpiryCause(n.snapshot.Load()), n.findDelayCause())
 	if cause != "" {
-		l.returnToSyncing(cause)
+		c.returnToSyncing(cause)
 	}
 	return cause != ""
 }
 
-func (l *Ledger) returnToSyncing(cause string) {
-	l.machine.State = syncer.StateSyncing
-	l.node.Logger.Warn("returning to syncing (SYNC-RETURN-1)", "cause", cause)
+func (c *ChainService) returnToSyncing(cause string) {
+	c.machine.State = syncer.StateSyncing
+	c.node.Logger.Warn("returning to syncing (SYNC-RETURN-1)", "cause", cause)
 }

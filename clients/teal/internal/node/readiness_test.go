@@ -23,7 +23,7 @@ func (p statusPorts) ListStatuses() []wire.PeerStatus { return slices.Clone(p.st
 func TestReadinessExpiresWhileTheLedgerIsLocked(t *testing.T) {
 	f := newFixture(t, 0)
 	f.becomeReady()
-	f.Ledger.mutex.Lock()
+	f.Chain.mutex.Lock()
 	for slot := range int64(7) {
 		f.clockSlot.Store(slot)
 		f.lastTickSlot.Store(slot)
@@ -31,9 +31,9 @@ func TestReadinessExpiresWhileTheLedgerIsLocked(t *testing.T) {
 			t.Errorf("is_ready=%t after %d slots, expected %t", actual, slot, !actual)
 		}
 	}
-	f.Ledger.mutex.Unlock()
-	f.Ledger.withLock(func() {})
-	if actual, _ := f.Ledger.GetSyncState(); actual != syncer.StateSyncing {
+	f.Chain.mutex.Unlock()
+	f.Chain.withLock(func() {})
+	if actual, _ := f.Chain.GetSyncState(); actual != syncer.StateSyncing {
 		t.Errorf("state=%s once the lock is free, expected syncing", actual)
 	}
 }
@@ -72,14 +72,14 @@ func TestLongWaitBehindShortHoldsOfTheLedgerEndsReadiness(t *testing.T) {
 		defer isWaiting.Store(true)
 		return readClock()
 	}
-	f.Ledger.mutex.Lock()
+	f.Chain.mutex.Lock()
 	var waiter sync.WaitGroup
-	waiter.Go(func() { f.Ledger.withLock(func() {}) })
+	waiter.Go(func() { f.Chain.withLock(func() {}) })
 	testchain.WaitUntil(t, "the waiter has read the clock", isWaiting.Load)
 	for _, slot := range []*atomic.Int64{&f.clockSlot, &f.lastTickSlot, &f.lastLockedSlot} {
 		slot.Store(5)
 	}
-	f.Ledger.mutex.Unlock()
+	f.Chain.mutex.Unlock()
 	waiter.Wait()
 	if f.GetSnapshot().IsReady() {
 		t.Error("is_ready=true after a wait of 5 slots, expected false")

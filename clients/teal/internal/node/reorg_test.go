@@ -21,13 +21,13 @@ func TestReorgWhileSyncingIsReportedWithTheNextHead(t *testing.T) {
 			branch = f.builder.Fork()
 		}
 		f.becomeReady()
-		testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
-		f.Ledger.withLockAndPublish(func() { f.Ledger.machine.State = syncer.StateSyncing })
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
+		f.Chain.withLockAndPublish(func() { f.Chain.machine.State = syncer.StateSyncing })
 		for range 2 {
-			testchain.Check(t, f.Ledger.ImportFetched(branch.Extend(2, state.Candidates{}, nil)))
+			testchain.Check(t, f.Chain.ImportFetched(branch.Extend(2, state.Candidates{}, nil)))
 		}
 		f.becomeReady()
-		testchain.Check(t, f.Ledger.ImportFetched(branch.Extend(1, state.Candidates{}, nil)))
+		testchain.Check(t, f.Chain.ImportFetched(branch.Extend(1, state.Candidates{}, nil)))
 		if (len(subscription) == 1) != isReorg || isReorg && !strings.Contains(<-subscription, `"depth":"1"`) {
 			t.Errorf("is_reorg=%t: expected one event of depth 1 exactly after a reorg", isReorg)
 		}
@@ -47,7 +47,7 @@ func (f *fixture) adoptCheckpoint(t *testing.T, source *fixture) (anchorSlot uin
 		testchain.Check(t, err)
 		chunks = append(chunks, chunk...)
 	}
-	testchain.Check(t, f.Ledger.UpdateChain(func(tree *chain.Chain) error {
+	testchain.Check(t, f.Chain.UpdateChain(func(tree *chain.Chain) error {
 		_, err := tree.AdoptAnchor(&anchor.Record, block, state.NewFromChunks(&anchor.Manifest, chunks), true)
 		return err
 	}))
@@ -61,8 +61,8 @@ func TestCheckpointSyncClosesTheHeadAndReorgStreams(t *testing.T) {
 	source, f := newFixture(t, 1), newFixture(t, 1)
 	source.importBlocks(t, 12, true)
 	f.becomeReady()
-	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil))) // source has another block in slot 1.
-	f.Ledger.withLockAndPublish(func() { f.Ledger.machine.State = syncer.StateSyncing })
+	testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil))) // source has another block in slot 1.
+	f.Chain.withLockAndPublish(func() { f.Chain.machine.State = syncer.StateSyncing })
 	subscriptions := map[string]<-chan string{}
 	for _, topic := range []string{"head", "chain_reorg", "block"} {
 		subscription, unsubscribe := f.Events.Subscribe([]string{topic})
@@ -77,7 +77,7 @@ func TestCheckpointSyncClosesTheHeadAndReorgStreams(t *testing.T) {
 	child, err := source.store.GetBlock(childRoot)
 	testchain.Check(t, err)
 	f.becomeReady()
-	testchain.Check(t, f.Ledger.ImportFetched(child))
+	testchain.Check(t, f.Chain.ImportFetched(child))
 	for topic, subscription := range subscriptions {
 		select {
 		case event, isOpen := <-subscription:
@@ -92,11 +92,11 @@ func TestCheckpointSyncClosesTheHeadAndReorgStreams(t *testing.T) {
 
 func TestEvidenceOfAnUnfinalizedBlockIsPooledAcrossARestart(t *testing.T) {
 	f := newFixture(t, 2)
-	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
+	testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
 	evidence := types.VoteEvidence{First: *f.builder.SignVote(3, true), Second: *f.builder.SignVote(3, false)}
-	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{VoteEvidence: []types.VoteEvidence{evidence}}, nil)))
+	testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{VoteEvidence: []types.VoteEvidence{evidence}}, nil)))
 	for start := range 2 {
-		if count := len(f.Ledger.validator.GetCandidates(3).VoteEvidence); count != 1 {
+		if count := len(f.Chain.validator.GetCandidates(3).VoteEvidence); count != 1 {
 			t.Errorf("start=%d: pooled evidence=%d, expected 1", start, count)
 		}
 		f.restartNode(t)
@@ -106,10 +106,10 @@ func TestEvidenceOfAnUnfinalizedBlockIsPooledAcrossARestart(t *testing.T) {
 func TestLocatorListsTheOldestBlockOfAPrunedPeerAndTheAnchor(t *testing.T) {
 	f := newFixture(t, 1)
 	f.importBlocks(t, 15, false)
-	view := f.Ledger.GetView()
+	view := f.Chain.GetView()
 	var slots []uint64
 	for _, root := range view.BuildLocator(3, view.Entries[5]) {
-		slots = append(slots, f.Ledger.chain.GetEntry(root).Header.Slot)
+		slots = append(slots, f.Chain.chain.GetEntry(root).Header.Slot)
 	}
 	if expected := []uint64{15, 14, 13, 11, 7, 5, 3, 0}; !slices.Equal(slots, expected) {
 		t.Errorf("locator slots=%d, expected %d", slots, expected)

@@ -150,7 +150,7 @@ func (r responder) serveBlocksAfter(request *wire.BlocksAfterRequest) error {
 // serveCertifiedBlocksAfter answers from a view whose head is the highest certificate's block (REQ-BLOCKS-3).
 func (r responder) serveCertifiedBlocksAfter(request *wire.BlocksAfterRequest) error {
 	var view chain.View
-	r.Ledger.ReadChain(func(tree *chain.Chain, _ *Snapshot) { view.Entries = tree.ListCertifiedChain() })
+	r.Chain.ReadChain(func(tree *chain.Chain, _ *Snapshot) { view.Entries = tree.ListCertifiedChain() })
 	if view.Entries == nil {
 		return cmp.Or(checkBlockCount(request.Count), chain.ErrNotFound)
 	}
@@ -251,7 +251,7 @@ func (r responder) serveChunks(request *wire.ChunksRequest) error {
 // serveRoutes sends the kept routes (REQ-ROUTES-1).
 func (r responder) serveRoutes() error {
 	var routes []*wire.SignedRoute
-	r.Ledger.withLock(func() { routes = r.Ledger.validator.GetRoutes(uint64(max(r.GetClockSlot(), 0))) })
+	r.Chain.withLock(func() { routes = r.Chain.validator.GetRoutes(uint64(max(r.GetClockSlot(), 0))) })
 	for _, route := range routes[:min(len(routes), maxRoutesPerResponse)] {
 		if err := r.send.WriteBytes(ssz.Encode(route)); err != nil {
 			return err

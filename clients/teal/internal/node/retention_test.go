@@ -39,7 +39,7 @@ func runSlowCatchUp(t *testing.T, connectPeers func(*fixture), isRestarted bool)
 	slotScheduler := newScheduler(f.Node)
 	catchUp := func() {
 		for int64(f.builder.Block.Header.Slot) < f.GetClockSlot() {
-			testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, nil)))
+			testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, nil)))
 		}
 		slotScheduler.runEpochMaintenance(f.GetSnapshot())
 	}

@@ -37,7 +37,7 @@ func (s *signerService) runRoundTrips() {
 			s.node.Logger.Debug("a peer did not answer after a signer attached (SERVE-12)", "error", err)
 			continue
 		}
-		s.node.Ledger.withLock(func() {
+		s.node.Chain.withLock(func() {
 			s.sendStatus(sessions...)
 			for _, session := range sessions {
 				session.SendFrame(wire.NewFrame(wire.KindPeersAnswered, nil))

@@ -21,40 +21,40 @@ const (
 
 // buildDialDemand applies NET-PEERS-6: when a few members could mislead the node, it samples all. A ready
 // node calls it once a slot.
-func (l *Ledger) buildDialDemand(lacksStake bool) p2p.DialDemand {
-	n := l.node
-	voters, nowMs := l.chain.GetHeadState().GetCommittee(), n.GetTimeMs()
+func (c *ChainService) buildDialDemand(lacksStake bool) p2p.DialDemand {
+	n := c.node
+	voters, nowMs := c.chain.GetHeadState().GetCommittee(), n.GetTimeMs()
 	clocks, survey := wire.SampleClocks(n.Host.ListStatuses(), nowMs), n.SurveyPeers(n.snapshot.Load(), nowMs)
 	isFar := func(clockMs int64) bool {
 		return max(clockMs-nowMs, nowMs-clockMs) > sampleSlots*int64(n.Network.SlotDurationMs)
 	}
-	isSampleAhead := l.isReady() && survey.AheadStake > survey.SampledStake/2
-	needsClockStake := l.isReady() && int64(l.chain.GetHead().Header.Slot) < n.GetClockSlot()-oldHeadSlots && len(n.signers.listSessions()) > 0
-	needsSample := lacksStake || needsClockStake || isSampleAhead && l.wasSampleAhead || isFar(clocks.ComputePeerClockMs(voters.GetMemberStake, nowMs))
-	l.wasSampleAhead = isSampleAhead
-	demand := p2p.DialDemand{StakedMembers: voters.ListStakedMembers(), ReleasesSample: l.isReady() && !needsSample}
+	isSampleAhead := c.isReady() && survey.AheadStake > survey.SampledStake/2
+	needsClockStake := c.isReady() && int64(c.chain.GetHead().Header.Slot) < n.GetClockSlot()-oldHeadSlots && len(n.signers.listSessions()) > 0
+	needsSample := lacksStake || needsClockStake || isSampleAhead && c.wasSampleAhead || isFar(clocks.ComputePeerClockMs(voters.GetMemberStake, nowMs))
+	c.wasSampleAhead = isSampleAhead
+	demand := p2p.DialDemand{StakedMembers: voters.ListStakedMembers(), ReleasesSample: c.isReady() && !needsSample}
 	var sampledStake uint64
 	for member, clockMs := range clocks {
 		sampledStake += voters.GetMemberStake(member)
 		demand.ReleasesSample = demand.ReleasesSample && !isFar(clockMs)
 	}
-	if needsSample && 3*sampledStake < 2*voters.GetActiveStake() && time.Since(l.sampledAt) >= n.Network.GetDuration(sampleSlots) {
-		l.sampledAt = time.Now()
+	if needsSample && 3*sampledStake < 2*voters.GetActiveStake() && time.Since(c.sampledAt) >= n.Network.GetDuration(sampleSlots) {
+		c.sampledAt = time.Now()
 		demand.UnsampledMembers = slices.DeleteFunc(voters.ListStakedMembers(), func(member uint64) bool {
 			_, isSampled := clocks[member]
 			return isSampled
 		})
 	}
-	if l.isReady() && l.lacksRecentProof() {
+	if c.isReady() && c.lacksRecentProof() {
 		demandReachedStake(&demand, survey, voters, n.GetHello().GetMember())
 	}
 	return demand
 }
 
-func (l *Ledger) lacksRecentProof() bool {
-	clockSlot := l.node.GetClockSlot()
-	version := l.GetView().HeadSchedule.Upgrade.GetVersion(uint64(max(clockSlot, 0)))
-	return int64(l.chain.GetHead().Header.JustifiedSlot) < clockSlot-stallSlots || !version.HasBlockFinality()
+func (c *ChainService) lacksRecentProof() bool {
+	clockSlot := c.node.GetClockSlot()
+	version := c.GetView().HeadSchedule.Upgrade.GetVersion(uint64(max(clockSlot, 0)))
+	return int64(c.chain.GetHead().Header.JustifiedSlot) < clockSlot-stallSlots || !version.HasBlockFinality()
 }
 
 // demandReachedStake extends demand so that the reached stake exceeds a third and stays so (NET-PEERS-7).

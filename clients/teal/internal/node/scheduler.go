@@ -74,30 +74,30 @@ func (s *scheduler) run(ctx context.Context) {
 
 func (s *scheduler) startSlot(slot int64) {
 	s.Votes.handleEvent(grid.TimerExpired{})
-	recovered, ledger := s.Links.StartSlot(), s.Ledger
-	ledger.withLockAndPublish(func() {
-		ledger.tickMachine()
-		if ledger.divergence != nil {
-			_ = ledger.importBlock(ledger.divergence.Block) // A successful retry ends the divergence (FC-DIVERGE-3).
+	recovered, service := s.Links.StartSlot(), s.Chain
+	service.withLockAndPublish(func() {
+		service.tickMachine()
+		if service.divergence != nil {
+			_ = service.importBlock(service.divergence.Block) // A successful retry ends the divergence (FC-DIVERGE-3).
 		}
 	})
-	ledger.withLock(func() {
+	service.withLock(func() {
 		s.signers.startSlot(slot)
-		ledger.validator.Expire(s.GetTimeMs())
-		ledger.orphans.expireBlocks(slot)
-		if ledger.machine.State.IsHalted() {
-			s.ExitOnError(ledger.pool.LoadQueues(ledger.chain.GetHeadState()))
-			s.ExitOnError(ledger.pool.LoadPassed(ledger.chain.GetHeadState(), ledger.chain.GetFinalizedState()))
+		service.validator.Expire(s.GetTimeMs())
+		service.orphans.expireBlocks(slot)
+		if service.machine.State.IsHalted() {
+			s.ExitOnError(service.pool.LoadQueues(service.chain.GetHeadState()))
+			s.ExitOnError(service.pool.LoadPassed(service.chain.GetHeadState(), service.chain.GetFinalizedState()))
 		} else {
-			ledger.pool.DropPassed()
+			service.pool.DropPassed()
 		}
 		s.forwarding.startSlot()
 		s.previews.expirePreviews()
-		demand := ledger.buildDialDemand(false)
-		if ledger.isReady() {
+		demand := service.buildDialDemand(false)
+		if service.isReady() {
 			s.Gossip.republishOperations()
 			intervalSlots := int64(s.Network.SlotsPerEpoch)
-			if int64(ledger.chain.GetHead().Header.JustifiedSlot) < slot-stallSlots {
+			if int64(service.chain.GetHead().Header.JustifiedSlot) < slot-stallSlots {
 				intervalSlots, demand.Recovered = min(intervalSlots, stallSlots), recovered
 			}
 			demand.NeedsNewPeer = (slot+int64(s.Key[0]))%intervalSlots == 0
@@ -111,11 +111,11 @@ func (s *scheduler) startSlot(slot int64) {
 
 // runHalfSlot does the work that must not delay a block or its votes.
 func (s *scheduler) runHalfSlot() {
-	s.Ledger.withLockAndPublish(func() {
+	s.Chain.withLockAndPublish(func() {
 		s.forwarding.forwardTransfers(true)
 		s.previews.startPublishing()
 		s.candidates.expireCandidates()
-		s.ExitOnError(s.Ledger.chain.PruneBranches(s.GetTimeMs()))
+		s.ExitOnError(s.Chain.chain.PruneBranches(s.GetTimeMs()))
 		s.compactHeldTransfers()
 	})
 	snapshot, slot := s.snapshot.Load(), s.GetClockSlot()
@@ -133,7 +133,7 @@ func (s *scheduler) runHalfSlot() {
 		s.awaitedHorizon = 0
 	}
 	s.ExitOnError(s.store.FlushIndex())
-	s.ExitOnError(s.store.CompactSegment())
+	s.ExitOnError(s.store.CompactVolume())
 	s.ExitOnError(s.store.Sync())
 }
 
@@ -220,10 +220,10 @@ func (s *scheduler) checkCredentials(snapshot *Snapshot, slot int64) {
 // compactHeldTransfers drops from disk the held transfers that finality has passed (HOLD-2). Nothing
 // is final before the pin is established (SYNC-PIN-1).
 func (s *scheduler) compactHeldTransfers() {
-	if record := s.snapshot.Load().Record; record != s.compactedRecord && s.Ledger.isPinned {
+	if record := s.snapshot.Load().Record; record != s.compactedRecord && s.Chain.isPinned {
 		s.compactedRecord = record
-		finalized := s.Ledger.chain.GetFinalizedState()
-		s.ExitOnError(s.heldLog.Compact(func(position types.Position) bool { return !pool.IsUsed(finalized, position) }))
+		finalized := s.Chain.chain.GetFinalizedState()
+		s.ExitOnError(s.heldLog.Compact(func(senderNonce types.SenderNonce) bool { return !pool.IsUsed(finalized, senderNonce) }))
 	}
 }
 
@@ -236,7 +236,7 @@ func (s *scheduler) sendIdleStatus() {
 
 // runDeadline sends the next proposer what it needs.
 func (s *scheduler) runDeadline() {
-	s.Ledger.withLock(func() {
+	s.Chain.withLock(func() {
 		s.forwarding.forwardTransfers(true)
 		s.proposals.requestSums()
 	})

@@ -15,25 +15,25 @@ func (f *fixture) importCertified(t *testing.T, blockCount int) *types.SignedBlo
 	random, blocks := rand.New(rand.NewPCG(1, 2)), make([]*types.SignedBlock, blockCount)
 	for index := range blocks {
 		blocks[index] = f.builder.ExtendRandomly(random, 1, 5, true)
-		testchain.Check(t, f.Ledger.UpdateChain(func(tree *chain.Chain) error { return tree.Import(blocks[index], f.GetTimeMs()) }))
+		testchain.Check(t, f.Chain.UpdateChain(func(tree *chain.Chain) error { return tree.Import(blocks[index], f.GetTimeMs()) }))
 	}
 	return blocks[0]
 }
 
 func TestHeldTransfersAreKeptUntilThePinIsEstablished(t *testing.T) {
-	const closedSegmentRecords = 2 << 20 / heldlog.RecordSize
+	const closedVolumeRecords = 2 << 20 / heldlog.RecordSize
 	f := newFixture(t, 10)
 	transfer := f.importCertified(t, 10).Body.Transfers.Get(0)
-	for range closedSegmentRecords {
+	for range closedVolumeRecords {
 		f.heldLog.Append(transfer, &types.EdKey{})
 	}
 	testchain.Check(t, f.heldLog.Sync())
 	for _, isPinned := range []bool{false, true} {
-		f.Ledger.withLock(func() {
-			f.Ledger.isPinned = isPinned
+		f.Chain.withLock(func() {
+			f.Chain.isPinned = isPinned
 			newScheduler(f.Node).compactHeldTransfers()
 		})
-		if isHeld := f.heldLog.MayContain(map[types.Position]bool{transfer.GetPosition(): true}); isHeld == isPinned {
+		if isHeld := f.heldLog.MayContain(map[types.SenderNonce]bool{transfer.GetSenderNonce(): true}); isHeld == isPinned {
 			t.Errorf("isPinned=%t: isHeld=%t, expected %t (HOLD-2, SYNC-PIN-1)", isPinned, isHeld, !isPinned)
 		}
 	}

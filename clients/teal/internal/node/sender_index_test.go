@@ -19,10 +19,10 @@ func newDamagedIndexFixture(t *testing.T, earliestSlot uint64, status pool.Statu
 	const flushBlockCount = 128 // With fewer blocks, FlushIndex keeps the rows in memory.
 	f := newFixture(t, flushBlockCount+4)
 	importCertified := func(transfers types.Transfers) {
-		testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, transfers)))
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, transfers)))
 	}
 	for range flushBlockCount - 3 {
-		testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
 	}
 	importCertified(nil)
 	importCertified(nil)
@@ -81,7 +81,7 @@ func TestPrunedTransferIsUnavailableAndNotDamage(t *testing.T) {
 	f.Options.RetainEpochs = 2
 	f.connectClockPeer(0)
 	transfers := types.Transfers(f.builder.SignTransfer(types.Transfer{ExpirySlot: types.MaxSlot})[:])
-	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, transfers)))
+	testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, transfers)))
 	f.importBlocks(t, 42, true)
 	f.becomeReady()
 	answers, err := f.getStatuses(t, transfers)
@@ -93,11 +93,11 @@ func TestPrunedTransferIsUnavailableAndNotDamage(t *testing.T) {
 func TestDamagedSenderIndexRowIsReportedIfTheHeadChangesDuringTheSearch(t *testing.T) {
 	f, transfers := newDamagedIndexFixture(t, 8, pool.StatusIncluded)
 	search := &inclusionSearch{ids: pool.NewBatch(f.Network, transfers).GetIDs()}
-	f.Ledger.withLock(func() { search.start(f.Ledger) })
+	f.Chain.withLock(func() { search.start(f.Chain) })
 	testchain.Check(t, search.readBlocks(t.Context(), f.Transfers.missVerifier))
-	testchain.Check(t, f.Ledger.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
+	testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
 	var err error
-	f.Ledger.withLock(func() { _, err = search.finish(f.Ledger) })
+	f.Chain.withLock(func() { _, err = search.finish(f.Chain) })
 	if !errors.Is(err, durable.ErrDamaged) {
 		t.Errorf("error=%v, expected %v", err, durable.ErrDamaged)
 	}

@@ -50,8 +50,8 @@ func TestVoteIsRelayedWhileTheLedgerIsLocked(t *testing.T) {
 	f, signer, link := newFixture(t, 1), newScriptedSigner(0, 0), newScriptedSigner(0, 0)
 	f.becomeReady()
 	f.builder.Extend(1, state.Candidates{}, nil)
-	f.Ledger.mutex.Lock()
-	defer f.Ledger.mutex.Unlock()
+	f.Chain.mutex.Lock()
+	defer f.Chain.mutex.Unlock()
 	f.Votes.OpenLink(&grid.Origin{Endpoint: link, Period: 1, SentPeriod: 1})
 	signer.inbound <- wire.EncodeFrame(wire.KindRoute, new(wire.SignedRoute))
 	signer.inbound <- wire.EncodeFrame(wire.KindVote, &wire.SubmittedVote{Vote: f.builder.SignPointVote(0, f.builder.SignVote(0, true).Vote.Data), IsCarrier: true})
@@ -75,11 +75,11 @@ func TestOrphanBufferTakesOnlySignedBlocksAndEachOnce(t *testing.T) {
 	parent, child := f.builder.Extend(1, state.Candidates{}, nil), f.builder.Extend(1, state.Candidates{}, nil)
 	for index, block := range []*types.SignedBlock{{Header: child.Header}, child, child} {
 		err := f.Gossip.ValidateGossip(gossip.TopicBlock, ssz.Encode(block))
-		if !gossip.IsIgnored(err) || len(f.Ledger.orphans) != min(index, 1) {
-			t.Fatalf("message=%d: error=%v and orphans=%d, expected it ignored and %d", index, err, len(f.Ledger.orphans), min(index, 1))
+		if !gossip.IsIgnored(err) || len(f.Chain.orphans) != min(index, 1) {
+			t.Fatalf("message=%d: error=%v and orphans=%d, expected it ignored and %d", index, err, len(f.Chain.orphans), min(index, 1))
 		}
 	}
-	testchain.Check(t, f.Ledger.ImportFetched(parent))
+	testchain.Check(t, f.Chain.ImportFetched(parent))
 	if head := f.GetSnapshot().GetHead(); head.Header != child.Header {
 		t.Errorf("head slot=%d, expected the orphan's", head.Header.Slot)
 	}

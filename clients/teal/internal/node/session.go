@@ -13,7 +13,7 @@ import (
 
 const (
 	signerBanSlots = 8
-	// maxQueuedTasks bounds a connection's frames that wait for the Ledger.
+	// maxQueuedTasks bounds a connection's frames that wait for the ChainService.
 	maxQueuedTasks = 64
 )
 
@@ -30,10 +30,10 @@ type signerSession struct {
 	SignerConnection
 	node   *Node
 	origin *grid.Origin
-	// tasks run in order on a second goroutine, so that a vote never waits behind a frame that needs the Ledger.
+	// tasks run in order on a second goroutine, so that a vote never waits behind a frame that needs the ChainService.
 	tasks chan func()
 
-	// wasReady, guarded by the Ledger's lock, tells whether its last NodeStatus was ready.
+	// wasReady, guarded by the ChainService's lock, tells whether its last NodeStatus was ready.
 	wasReady bool
 	// kept, guarded by signerService.mutex, has the blocks built or confirmed for its latest slot (SERVE-6).
 	kept []*types.SignedBlock
@@ -86,7 +86,7 @@ func (s *signerSession) serveFrames() error {
 	defer n.Votes.handleEvent(grid.OriginClosed{Origin: s.origin})
 	defer close(s.tasks)
 	go func() {
-		n.Ledger.withLock(func() { n.signers.attachSession(s) })
+		n.Chain.withLock(func() { n.signers.attachSession(s) })
 		defer n.signers.detachSession(s)
 		for task := range s.tasks {
 			task()
@@ -138,10 +138,10 @@ func (s *signerSession) submitVote(submitted *wire.SubmittedVote) error {
 	return err
 }
 
-// runIfReady calls action with the Ledger's lock, unless the node is not ready and must drop it.
+// runIfReady calls action with the ChainService's lock, unless the node is not ready and must drop it.
 func (s *signerSession) runIfReady(action func()) {
-	s.node.Ledger.withLockAndPublish(func() {
-		if s.node.Ledger.isReady() {
+	s.node.Chain.withLockAndPublish(func() {
+		if s.node.Chain.isReady() {
 			action()
 		}
 	})

@@ -28,7 +28,7 @@ type quotaKey struct {
 }
 
 // signerService tracks the attached signers, their quotas and their unsigned blocks, and tells them
-// about the chain. The methods that send require the Ledger's lock, which orders the frames.
+// about the chain. The methods that send require the ChainService's lock, which orders the frames.
 type signerService struct {
 	node *Node
 
@@ -66,7 +66,7 @@ func (s *signerService) attachSession(session *signerSession) {
 	s.sessions = append(s.sessions, session)
 	s.mutex.Unlock()
 	s.sendStatus(session)
-	if s.node.Ledger.isReady() {
+	if s.node.Chain.isReady() {
 		s.offerHead(session)
 	}
 	s.queueRoundTrip(session)
@@ -144,7 +144,7 @@ func (s *signerService) startSlot(clockSlot int64) {
 	n := s.node
 	s.sendStatus(s.listSessions()...)
 	s.releaseBlocks(func(block *types.SignedBlock) bool {
-		return int64(block.Header.Slot) < clockSlot-keptBlockLifetimeSlots || n.Ledger.chain.GetEntry(block.Header.ComputeRoot()) != nil
+		return int64(block.Header.Slot) < clockSlot-keptBlockLifetimeSlots || n.Chain.chain.GetEntry(block.Header.ComputeRoot()) != nil
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -199,7 +199,7 @@ func (s *signerService) sendDurable(frame []byte, sessions ...*signerSession) {
 }
 
 func (s *signerService) sendCertified(sessions ...*signerSession) {
-	if highest := s.node.Ledger.chain.GetHighestCertificate(); highest != nil {
+	if highest := s.node.Chain.chain.GetHighestCertificate(); highest != nil {
 		s.sendDurable(wire.EncodeFrame(wire.KindCertified, &wire.Certified{Slot: highest.Data.Slot, BlockRoot: highest.Data.BlockRoot}), sessions...)
 	}
 }
@@ -208,9 +208,9 @@ func (s *signerService) sendStatus(sessions ...*signerSession) {
 	if len(sessions) == 0 {
 		return
 	}
-	n, ledger := s.node, s.node.Ledger
+	n, service := s.node, s.node.Chain
 	for _, session := range sessions {
-		if ledger.isReady() && !session.wasReady {
+		if service.isReady() && !session.wasReady {
 			s.sendCertified(session) // The signer's fence needs it (SIGNER-FENCE-1).
 		}
 	}
@@ -222,7 +222,7 @@ func (s *signerService) sendStatus(sessions ...*signerSession) {
 	survey := n.SurveyPeers(snapshot, nowMs)
 	clock := &wire.NodeClock{ClockMs: uint64(nowMs), ClockStake: survey.ClockStake, TotalStake: survey.TotalStake}
 	status := wire.NodeStatus{
-		State: uint8(snapshot.State), PeerClockMs: uint64(n.GetPeerClockMs(nowMs)), Head: n.Faults.FilterSignerHeader(ledger.chain.GetHead().Header),
+		State: uint8(snapshot.State), PeerClockMs: uint64(n.GetPeerClockMs(nowMs)), Head: n.Faults.FilterSignerHeader(service.chain.GetHead().Header),
 	}
 	for _, session := range sessions {
 		session.wasReady = snapshot.IsReady()
@@ -234,9 +234,9 @@ func (s *signerService) sendStatus(sessions ...*signerSession) {
 
 // listProposalSlots returns each group's coming slots, ascending and with repetitions.
 func (s *signerService) listProposalSlots() map[uint64][]uint64 {
-	n, tree := s.node, s.node.Ledger.chain
+	n, tree := s.node, s.node.Chain.chain
 	clockSlot, proposalSlots := n.GetClockSlot(), map[uint64][]uint64{}
-	for slot := uint64(max(clockSlot, 1)); n.Ledger.isReady() && slot <= uint64(max(clockSlot, 0))+proposalLookaheadSlots; slot++ {
+	for slot := uint64(max(clockSlot, 1)); n.Chain.isReady() && slot <= uint64(max(clockSlot, 0))+proposalLookaheadSlots; slot++ {
 		for _, parent := range slices.Compact([]*chain.Entry{tree.GetHead(), cmp.Or(tree.SelectParent(slot, n.GetTimeMs()), tree.GetHead())}) {
 			schedule, err := tree.LoadSchedule(parent)
 			n.ExitOnError(err)
@@ -249,7 +249,7 @@ func (s *signerService) listProposalSlots() map[uint64][]uint64 {
 }
 
 func (s *signerService) offerHead(sessions ...*signerSession) {
-	tree := s.node.Ledger.chain
+	tree := s.node.Chain.chain
 	s.offerBlock(sessions, tree.GetHead(), &tree.GetHeadState().Core.RecentRoots, tree.GetHeadState().GetCommittee())
 }
 
@@ -259,7 +259,7 @@ func (s *signerService) offerBlock(sessions []*signerSession, entry *chain.Entry
 		_, isVoter := voters.FindIndex(session.origin.GroupID)
 		return !isVoter
 	})
-	if len(sessions) == 0 || entry.Header.Height == 0 || n.Network.IsOlderThan(entry.Header.Slot, maxOfferAgeSlots, n.GetTimeMs()) || n.Ledger.chain.GetEntry(entry.Root) == nil {
+	if len(sessions) == 0 || entry.Header.Height == 0 || n.Network.IsOlderThan(entry.Header.Slot, maxOfferAgeSlots, n.GetTimeMs()) || n.Chain.chain.GetEntry(entry.Root) == nil {
 		return
 	}
 	s.sendDurable(n.Faults.EncodeOffer(wire.Offer{Header: entry.Header, Data: entry.GetVoteData(), RecentRoots: *recentRoots}), sessions...)

@@ -25,7 +25,7 @@ func (f *fixture) importBlocks(t *testing.T, count int, isCertified bool) {
 		block := f.builder.ExtendRandomly(random, 1, 1, isCertified)
 		f.clockSlot.Store(int64(block.Header.Slot))
 		f.lastTickSlot.Store(int64(block.Header.Slot))
-		testchain.Check(t, f.Ledger.ImportFetched(block))
+		testchain.Check(t, f.Chain.ImportFetched(block))
 		slotScheduler.runHalfSlot()
 	}
 }

@@ -12,118 +12,118 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-func (l *Ledger) isReady() bool { return l.machine.State == syncer.StateReady }
+func (c *ChainService) isReady() bool { return c.machine.State == syncer.StateReady }
 
 // hasPausedWhileSyncing reports a pause or clock step in the current period of syncing. The next
 // snapshot then starts a new period, because earlier statuses no longer describe the peers' heads.
-func (l *Ledger) hasPausedWhileSyncing() bool {
-	return l.machine.State == syncer.StateSyncing && syncer.IsClockStep(l.node.lastTickSlot.Load(), l.node.GetClockSlot())
+func (c *ChainService) hasPausedWhileSyncing() bool {
+	return c.machine.State == syncer.StateSyncing && syncer.IsClockStep(c.node.lastTickSlot.Load(), c.node.GetClockSlot())
 }
 
-func (l *Ledger) tickMachine() {
-	n, clockSlot := l.node, l.node.GetClockSlot()
+func (c *ChainService) tickMachine() {
+	n, clockSlot := c.node, c.node.GetClockSlot()
 	n.GetSnapshot()
-	l.followExpiry()
+	c.followExpiry()
 	// After a pause the old value keeps GetSnapshot from being ready until the syncing state is published.
-	if l.isReady() {
+	if c.isReady() {
 		n.lastTickSlot.Store(clockSlot)
-		l.markSynced(clockSlot)
+		c.markSynced(clockSlot)
 	}
 }
 
 // AddPeerCertificate implements syncer.Node.
-func (l *Ledger) AddPeerCertificate(certificate *types.Certificate) error {
-	voters := l.GetView().FindVoters(&certificate.Data)
+func (c *ChainService) AddPeerCertificate(certificate *types.Certificate) error {
+	voters := c.GetView().FindVoters(&certificate.Data)
 	if voters == nil {
 		return nil
 	}
-	if err := l.node.verifier.VerifyCertificate(voters, certificate); err != nil {
+	if err := c.node.verifier.VerifyCertificate(voters, certificate); err != nil {
 		return err
 	}
-	l.addCertificate(certificate)
+	c.addCertificate(certificate)
 	return nil
 }
 
 // ArePeersConfigured implements syncer.Node. A node whose own signers are a quorum needs no former peer.
-func (l *Ledger) ArePeersConfigured() bool {
-	n := l.node
-	return n.Host.HasBootNodes() || n.book.CountEntries() > 0 && !n.signers.isQuorum(l.GetView().HeadSchedule.Committee)
+func (c *ChainService) ArePeersConfigured() bool {
+	n := c.node
+	return n.Host.HasBootNodes() || n.book.CountEntries() > 0 && !n.signers.isQuorum(c.GetView().HeadSchedule.Committee)
 }
 
 // GetTimeMs implements syncer.Node.
-func (l *Ledger) GetTimeMs() int64 { return l.node.GetTimeMs() }
+func (c *ChainService) GetTimeMs() int64 { return c.node.GetTimeMs() }
 
 // ExitOnError implements syncer.Node.
-func (l *Ledger) ExitOnError(err error) { l.node.ExitOnError(err) }
+func (c *ChainService) ExitOnError(err error) { c.node.ExitOnError(err) }
 
 // GetView implements syncer.Node.
-func (l *Ledger) GetView() *chain.View { return l.node.snapshot.Load().View }
+func (c *ChainService) GetView() *chain.View { return c.node.snapshot.Load().View }
 
 // GetSyncState implements syncer.Node.
-func (l *Ledger) GetSyncState() (syncer.State, time.Time) {
-	snapshot := l.node.snapshot.Load()
+func (c *ChainService) GetSyncState() (syncer.State, time.Time) {
+	snapshot := c.node.snapshot.Load()
 	return snapshot.State, snapshot.StateSince
 }
 
 // GetSyncDelay implements syncer.Node.
-func (l *Ledger) GetSyncDelay(root types.Root) time.Duration {
-	if l.node.imports.isPending(root) {
-		return l.node.Network.GetDuration(1)
+func (c *ChainService) GetSyncDelay(root types.Root) time.Duration {
+	if c.node.imports.isPending(root) {
+		return c.node.Network.GetDuration(1)
 	}
-	return l.node.Host.GetSyncDelay(root)
+	return c.node.Host.GetSyncDelay(root)
 }
 
 // GetPendingPin implements syncer.Node.
-func (l *Ledger) GetPendingPin() (types.Root, bool) {
-	if pin := l.node.pin; pin != nil && l.GetView().FinalizedEpoch < pin.Epoch {
+func (c *ChainService) GetPendingPin() (types.Root, bool) {
+	if pin := c.node.pin; pin != nil && c.GetView().FinalizedEpoch < pin.Epoch {
 		return pin.Root, true
 	}
 	return types.Root{}, false
 }
 
 // GetUnestablishedPinSlot implements syncer.Node.
-func (l *Ledger) GetUnestablishedPinSlot() (uint64, bool) {
-	if n := l.node; !n.snapshot.Load().IsPinned {
+func (c *ChainService) GetUnestablishedPinSlot() (uint64, bool) {
+	if n := c.node; !n.snapshot.Load().IsPinned {
 		return n.pin.Epoch * n.Network.SlotsPerEpoch, true
 	}
 	return 0, false
 }
 
 // ImportFetched implements syncer.Node.
-func (l *Ledger) ImportFetched(block *types.SignedBlock) error {
-	l.node.Metrics.receivedBlockBytes.Add(float64(ssz.Measure(block)))
-	return l.node.imports.importNow(block)
+func (c *ChainService) ImportFetched(block *types.SignedBlock) error {
+	c.node.Metrics.receivedBlockBytes.Add(float64(ssz.Measure(block)))
+	return c.node.imports.importNow(block)
 }
 
 // FinishPass implements syncer.Node.
-func (l *Ledger) FinishPass(pass syncer.Pass) (verdict syncer.Verdict) {
-	l.withLockAndPublish(func() { verdict = l.judgePass(pass) })
+func (c *ChainService) FinishPass(pass syncer.Pass) (verdict syncer.Verdict) {
+	c.withLockAndPublish(func() { verdict = c.judgePass(pass) })
 	return verdict
 }
 
-func (l *Ledger) judgePass(pass syncer.Pass) syncer.Verdict {
-	n := l.node
-	l.checkPin()
-	l.machine.HasSynced = n.countsAsSynced()
+func (c *ChainService) judgePass(pass syncer.Pass) syncer.Verdict {
+	n := c.node
+	c.checkPin()
+	c.machine.HasSynced = n.countsAsSynced()
 	observation := n.observeChain(n.snapshot.Load())
 	// An interrupted pass ends nothing (SYNC-ROUND-4). If no tick has started the new period, publishChanges does.
-	if !l.isPinned || syncer.IsClockStep(n.lastTickSlot.Load(), observation.ClockSlot) || !pass.SyncingSince.Equal(n.snapshot.Load().StateSince) {
+	if !c.isPinned || syncer.IsClockStep(n.lastTickSlot.Load(), observation.ClockSlot) || !pass.SyncingSince.Equal(n.snapshot.Load().StateSince) {
 		return syncer.VerdictSyncing
 	}
 	if time.Since(pass.EndedAt) > n.Network.GetDuration(1) { // The wait for the lock has outlasted the statuses.
 		pass.VouchingMembers = nil
 	}
-	verdict := l.machine.HandlePass(pass, observation)
+	verdict := c.machine.HandlePass(pass, observation)
 	if verdict == syncer.VerdictLacksStake {
-		n.Host.RequestDials(l.buildDialDemand(true))
+		n.Host.RequestDials(c.buildDialDemand(true))
 	}
 	if verdict != syncer.VerdictReady {
 		return verdict
 	}
 	n.lastTickSlot.Store(observation.ClockSlot)
 	n.expiry.Store(nil)
-	l.markSynced(observation.ClockSlot)
-	l.followExpiry() // After a pause during the write, the ready state must not be published.
+	c.markSynced(observation.ClockSlot)
+	c.followExpiry() // After a pause during the write, the ready state must not be published.
 	return verdict
 }
 
@@ -144,19 +144,19 @@ func (n *Node) countsAsSynced() bool {
 }
 
 // markSynced writes the synced marker for a node that was ready in clockSlot, unless that is before genesis.
-func (l *Ledger) markSynced(clockSlot int64) {
-	if clockSlot >= 0 && !l.node.hasSyncedMarker.Load() {
-		l.node.ExitOnError(l.writeSyncedMarker())
+func (c *ChainService) markSynced(clockSlot int64) {
+	if clockSlot >= 0 && !c.node.hasSyncedMarker.Load() {
+		c.node.ExitOnError(c.writeSyncedMarker())
 	}
 }
 
-func (l *Ledger) writeSyncedMarker() error {
-	l.machine.HasSynced = true
-	if err := l.node.store.PutSetting(settingSynced, &l.machine.HasSynced); err != nil {
+func (c *ChainService) writeSyncedMarker() error {
+	c.machine.HasSynced = true
+	if err := c.node.store.PutSetting(settingSynced, &c.machine.HasSynced); err != nil {
 		return err
 	}
-	err := l.node.store.Sync()
-	l.node.hasSyncedMarker.Store(err == nil)
+	err := c.node.store.Sync()
+	c.node.hasSyncedMarker.Store(err == nil)
 	return err
 }
 
@@ -164,9 +164,9 @@ func (l *Ledger) writeSyncedMarker() error {
 const backfillDelaySlots = 2
 
 // GetBackfillFloor implements syncer.Node.
-func (l *Ledger) GetBackfillFloor() (uint64, bool) {
-	n := l.node
-	if pinSlot, isUnestablished := l.GetUnestablishedPinSlot(); isUnestablished {
+func (c *ChainService) GetBackfillFloor() (uint64, bool) {
+	n := c.node
+	if pinSlot, isUnestablished := c.GetUnestablishedPinSlot(); isUnestablished {
 		return pinSlot, true
 	}
 	snapshot := n.snapshot.Load()
@@ -176,9 +176,9 @@ func (l *Ledger) GetBackfillFloor() (uint64, bool) {
 }
 
 // checkPin establishes the pin, or ends the process if the finalized chain contradicts it (SYNC-PIN-1).
-func (l *Ledger) checkPin() {
-	n := l.node
-	if l.isPinned {
+func (c *ChainService) checkPin() {
+	n := c.node
+	if c.isPinned {
 		return
 	}
 	header, err := n.snapshot.Load().GetCheckpoint(n.pin.Epoch)
@@ -189,6 +189,6 @@ func (l *Ledger) checkPin() {
 	if header.ComputeRoot() != n.pin.Root {
 		n.Exit(fmt.Errorf("the finalized checkpoint of epoch=%d is block_root=%#x, expected %#x from --wss-checkpoint (SYNC-PIN-1)", n.pin.Epoch, header.ComputeRoot(), n.pin.Root))
 	}
-	l.isPinned = true
+	c.isPinned = true
 	n.ExitOnError(n.store.PutSetting(settingPin, n.pin))
 }

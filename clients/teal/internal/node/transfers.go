@@ -52,38 +52,38 @@ func acquirePermit(ctx context.Context, semaphore chan struct{}, itemCount int) 
 	}
 }
 
-// inclusionSearch finds the head's chain's transfers for some ids. It reads blocks without the Ledger's
+// inclusionSearch finds the head's chain's transfers for some ids. It reads blocks without the ChainService's
 // lock, and under it only what a new head has made uncertain.
 type inclusionSearch struct {
-	ids                           []types.TransferID
-	snapshot                      *Snapshot
-	positions, finalizedPositions []types.Position
-	finalizedNonces               []uint64 // The sender's nonce in the finalized state, for each of finalizedPositions.
-	inclusions                    map[types.Position]*history.Inclusion
+	ids                                 []types.TransferID
+	snapshot                            *Snapshot
+	senderNonces, finalizedSenderNonces []types.SenderNonce
+	finalizedNonces                     []uint64 // The sender's nonce in the finalized state, for each of finalizedSenderNonces.
+	inclusions                          map[types.SenderNonce]*history.Inclusion
 }
 
-// start requires the Ledger's lock.
-func (s *inclusionSearch) start(ledger *Ledger) {
-	s.snapshot = ledger.node.snapshot.Load()
-	s.positions = pool.ListUsedPositions(ledger.chain.GetHeadState(), s.ids)
-	s.finalizedPositions = pool.ListUsedPositions(ledger.chain.GetFinalizedState(), s.ids)
-	s.finalizedNonces = make([]uint64, len(s.finalizedPositions))
-	for index, position := range s.finalizedPositions {
-		s.finalizedNonces[index] = ledger.chain.GetFinalizedState().GetNonce(position.Sender)
+// start requires the ChainService's lock.
+func (s *inclusionSearch) start(service *ChainService) {
+	s.snapshot = service.node.snapshot.Load()
+	s.senderNonces = pool.ListUsedSenderNonces(service.chain.GetHeadState(), s.ids)
+	s.finalizedSenderNonces = pool.ListUsedSenderNonces(service.chain.GetFinalizedState(), s.ids)
+	s.finalizedNonces = make([]uint64, len(s.finalizedSenderNonces))
+	for index, senderNonce := range s.finalizedSenderNonces {
+		s.finalizedNonces[index] = service.chain.GetFinalizedState().GetNonce(senderNonce.Sender)
 	}
 }
 
 // readBlocks fails if the sender index lacks a transfer whose block the store must have (NODE-STORE-3).
 func (s *inclusionSearch) readBlocks(ctx context.Context, verifier *history.MissVerifier) (err error) {
 	earliestSlot := s.snapshot.Store.GetEarliestSlot()
-	s.inclusions, err = s.snapshot.FindTransfers(s.positions)
+	s.inclusions, err = s.snapshot.FindTransfers(s.senderNonces)
 	if err != nil {
 		return err
 	}
 	var misses []history.IndexMiss
-	for index, position := range s.finalizedPositions {
-		if s.inclusions[position] == nil {
-			misses = append(misses, history.IndexMiss{Position: position, FinalizedNonce: s.finalizedNonces[index]})
+	for index, senderNonce := range s.finalizedSenderNonces {
+		if s.inclusions[senderNonce] == nil {
+			misses = append(misses, history.IndexMiss{SenderNonce: senderNonce, FinalizedNonce: s.finalizedNonces[index]})
 		}
 	}
 	return verifier.VerifyMisses(ctx, s.snapshot.Reader, max(earliestSlot, s.snapshot.Store.GetEarliestSlot()), misses)
@@ -91,36 +91,36 @@ func (s *inclusionSearch) readBlocks(ctx context.Context, verifier *history.Miss
 
 // checkUnfinalizedFound fails if the sender index lacks a transfer of the unchanged head's unfinalized chain (NODE-STORE-3).
 func (s *inclusionSearch) checkUnfinalizedFound(finalized *state.State) error {
-	for _, position := range s.positions {
-		if s.inclusions[position] == nil && !pool.IsUsed(finalized, position) {
-			return history.NewIndexError(position)
+	for _, senderNonce := range s.senderNonces {
+		if s.inclusions[senderNonce] == nil && !pool.IsUsed(finalized, senderNonce) {
+			return history.NewIndexError(senderNonce)
 		}
 	}
 	return nil
 }
 
-// finish requires the Ledger's lock, and its result is valid while that is held.
-func (s *inclusionSearch) finish(ledger *Ledger) (current *pool.Chain, err error) {
-	current = &pool.Chain{Head: ledger.chain.GetHeadState(), Finalized: ledger.chain.GetFinalizedState(), Inclusions: s.inclusions}
-	latest := ledger.node.snapshot.Load()
+// finish requires the ChainService's lock, and its result is valid while that is held.
+func (s *inclusionSearch) finish(service *ChainService) (current *pool.Chain, err error) {
+	current = &pool.Chain{Head: service.chain.GetHeadState(), Finalized: service.chain.GetFinalizedState(), Inclusions: s.inclusions}
+	latest := service.node.snapshot.Load()
 	if latest.GetHead() == s.snapshot.GetHead() {
 		return current, s.checkUnfinalizedFound(current.Finalized)
 	}
 	// A new head does not make finalized history available, so that is not searched again.
-	isUnavailable := map[types.Position]bool{}
-	for _, position := range s.finalizedPositions {
-		isUnavailable[position] = s.inclusions[position] == nil
+	isUnavailable := map[types.SenderNonce]bool{}
+	for _, senderNonce := range s.finalizedSenderNonces {
+		isUnavailable[senderNonce] = s.inclusions[senderNonce] == nil
 	}
-	positions := slices.DeleteFunc(pool.ListUsedPositions(current.Head, s.ids), func(position types.Position) bool { return isUnavailable[position] })
-	current.Inclusions, err = latest.UpdateTransfers(s.inclusions, slices.Clone(positions))
+	senderNonces := slices.DeleteFunc(pool.ListUsedSenderNonces(current.Head, s.ids), func(senderNonce types.SenderNonce) bool { return isUnavailable[senderNonce] })
+	current.Inclusions, err = latest.UpdateTransfers(s.inclusions, slices.Clone(senderNonces))
 	if err != nil {
 		return nil, err
 	}
 	hasNewBlocks := latest.Store.GetEarliestSlot() <= s.snapshot.GetFinalized().Header.Slot // False after a checkpoint sync.
-	for _, position := range positions {
-		_, wasFinalized := isUnavailable[position]
-		if current.Inclusions[position] == nil && !wasFinalized && (hasNewBlocks || !pool.IsUsed(current.Finalized, position)) {
-			return nil, history.NewIndexError(position)
+	for _, senderNonce := range senderNonces {
+		_, wasFinalized := isUnavailable[senderNonce]
+		if current.Inclusions[senderNonce] == nil && !wasFinalized && (hasNewBlocks || !pool.IsUsed(current.Finalized, senderNonce)) {
+			return nil, history.NewIndexError(senderNonce)
 		}
 	}
 	return current, nil
@@ -138,9 +138,9 @@ func (t *TransferService) NeedsLongSearch(transfers types.Transfers) (isNeeded b
 	if len(t.node.snapshot.Load().Entries)-1 <= maxShortSearchBlocks {
 		return false
 	}
-	ledger := t.node.Ledger
-	ledger.withLock(func() {
-		isNeeded = ledger.pool.MayNeedPredecessors(&pool.Chain{Head: ledger.chain.GetHeadState(), Finalized: ledger.chain.GetFinalizedState()}, transfers)
+	service := t.node.Chain
+	service.withLock(func() {
+		isNeeded = service.pool.MayNeedPredecessors(&pool.Chain{Head: service.chain.GetHeadState(), Finalized: service.chain.GetFinalizedState()}, transfers)
 	})
 	return isNeeded
 }
@@ -167,11 +167,11 @@ func (t *TransferService) submitWithPermit(ctx context.Context, semaphore chan s
 
 // acceptTransfers is SubmitTransfers without the permit and the fsync, which concurrent submissions share.
 func (t *TransferService) acceptTransfers(ctx context.Context, transfers types.Transfers) (answers []pool.Answer, err error) {
-	ledger, batch := t.node.Ledger, pool.NewBatch(t.node.Network, transfers)
+	service, batch := t.node.Chain, pool.NewBatch(t.node.Network, transfers)
 	search := &inclusionSearch{ids: batch.GetIDs()}
-	ledger.withLock(func() {
-		ledger.pool.ScheduleChecks(batch, ledger.chain.GetHeadState(), ledger.chain.GetFinalizedState())
-		search.start(ledger)
+	service.withLock(func() {
+		service.pool.ScheduleChecks(batch, service.chain.GetHeadState(), service.chain.GetFinalizedState())
+		search.start(service)
 	})
 	batch.Verify()
 	if err := search.readBlocks(ctx, t.missVerifier); err != nil {
@@ -180,13 +180,13 @@ func (t *TransferService) acceptTransfers(ctx context.Context, transfers types.T
 	return t.enqueueWithPredecessors(search, batch)
 }
 
-// enqueueWithPredecessors reads the predecessors without the Ledger's lock. If their branch is deleted
+// enqueueWithPredecessors reads the predecessors without the ChainService's lock. If their branch is deleted
 // meanwhile, the batch is submitted again.
 func (t *TransferService) enqueueWithPredecessors(search *inclusionSearch, batch *pool.Batch) (answers []pool.Answer, err error) {
-	for n, ledger := t.node, t.node.Ledger; ; {
+	for n, service := t.node, t.node.Chain; ; {
 		var snapshot *Snapshot
 		answers, err = nil, errStopped // The result if withLock does not call its action.
-		ledger.withLock(func() {
+		service.withLock(func() {
 			snapshot = n.snapshot.Load()
 			answers, err = t.enqueueBatch(search, batch)
 		})
@@ -201,32 +201,32 @@ func (t *TransferService) enqueueWithPredecessors(search *inclusionSearch, batch
 
 // holdPredecessors reports false if a predecessor is missing because a block of snapshot may have been deleted.
 func (t *TransferService) holdPredecessors(batch *pool.Batch, snapshot *Snapshot) bool {
-	n, ledger := t.node, t.node.Ledger
-	err := ledger.pool.HoldPredecessors(batch, snapshot)
-	if errors.Is(err, durable.ErrDamaged) && !ledger.HasAllEntries(snapshot.View) {
+	n, service := t.node, t.node.Chain
+	err := service.pool.HoldPredecessors(batch, snapshot)
+	if errors.Is(err, durable.ErrDamaged) && !service.HasAllEntries(snapshot.View) {
 		return false
 	}
 	n.ExitOnError(err)
-	ledger.withLock(func() { n.ExitOnError(ledger.pool.FinishPredecessors(ledger.chain.GetHeadState(), batch)) })
+	service.withLock(func() { n.ExitOnError(service.pool.FinishPredecessors(service.chain.GetHeadState(), batch)) })
 	return true
 }
 
 func (t *TransferService) enqueueBatch(search *inclusionSearch, batch *pool.Batch) ([]pool.Answer, error) {
 	n := t.node
-	current, err := search.finish(n.Ledger)
+	current, err := search.finish(n.Chain)
 	if err := cmp.Or(err, n.GetSnapshot().CheckReady()); err != nil {
 		return nil, err
 	}
-	countBefore := n.Ledger.pool.CountQueued()
-	answers, err := n.Ledger.pool.Submit(current, batch)
+	countBefore := n.Chain.pool.CountQueued()
+	answers, err := n.Chain.pool.Submit(current, batch)
 	n.ExitOnError(err)
-	if count := n.Ledger.pool.CountQueued() - countBefore; count > 0 {
+	if count := n.Chain.pool.CountQueued() - countBefore; count > 0 {
 		n.forwarding.noteAccepted(count)
 	}
 	return answers, nil
 }
 
-// GetStatuses looks up the status of each transfer id (STATUS-1). It reads the log without the Ledger's lock. If finality advances
+// GetStatuses looks up the status of each transfer id (STATUS-1). It reads the log without the ChainService's lock. If finality advances
 // meanwhile, compaction may drop a record, so the query is repeated, at last with the lock.
 func (t *TransferService) GetStatuses(ctx context.Context, ids []types.TransferID) ([]pool.Answer, error) {
 	release, err := acquirePermit(ctx, t.statusSemaphore, len(ids))
@@ -245,7 +245,7 @@ func (t *TransferService) GetStatuses(ctx context.Context, ids []types.TransferI
 // queryStatuses returns neither answers nor an error if it must be repeated.
 func (t *TransferService) queryStatuses(ctx context.Context, ids []types.TransferID, keepsLock bool) (answers []pool.Answer, err error) {
 	n, search := t.node, &inclusionSearch{ids: ids}
-	n.Ledger.withLock(func() { search.start(n.Ledger) })
+	n.Chain.withLock(func() { search.start(n.Chain) })
 	if err := search.readBlocks(ctx, t.missVerifier); err != nil {
 		return nil, err
 	}
@@ -255,14 +255,14 @@ func (t *TransferService) queryStatuses(ctx context.Context, ids []types.Transfe
 		answers, err = query.Finish()
 		n.ExitOnError(err)
 	}
-	n.Ledger.withLock(func() {
+	n.Chain.withLock(func() {
 		var current *pool.Chain
-		current, err = search.finish(n.Ledger)
+		current, err = search.finish(n.Chain)
 		if err != nil {
 			return
 		}
 		snapshot = n.snapshot.Load()
-		query = n.Ledger.pool.StartStatusQuery(current, ids, snapshot.CheckReady())
+		query = n.Chain.pool.StartStatusQuery(current, ids, snapshot.CheckReady())
 		if keepsLock {
 			readLog()
 		}
@@ -290,12 +290,12 @@ func (t *TransferService) queryStatuses(ctx context.Context, ids []types.Transfe
 // ReadQueue returns at most maxCount of a sender's queued transfers from firstNonce on, or
 // chain.ErrNotFound for an unknown account.
 func (t *TransferService) ReadQueue(sender, firstNonce uint64, maxCount int) (transfers types.Transfers, err error) {
-	t.node.Ledger.ReadChain(func(tree *chain.Chain, snapshot *Snapshot) {
+	t.node.Chain.ReadChain(func(tree *chain.Chain, snapshot *Snapshot) {
 		err = snapshot.CheckReady()
 		if err == nil && tree.GetHeadState().GetAccount(sender) == nil {
 			err = chain.ErrNotFound
 		}
-		transfers = t.node.Ledger.pool.ReadQueue(sender, firstNonce, maxCount)
+		transfers = t.node.Chain.pool.ReadQueue(sender, firstNonce, maxCount)
 	})
 	t.node.ExitOnError(t.node.heldLog.Sync()) // A submission queues its transfers before their fsync (HOLD-1).
 	return transfers, err

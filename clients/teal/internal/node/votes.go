@@ -16,7 +16,7 @@ import (
 )
 
 // VoteService runs the vote pool: it passes it events under its own lock and performs its actions.
-// Whatever needs the Ledger continues on another goroutine. It implements links.Handler.
+// Whatever needs the ChainService continues on another goroutine. It implements links.Handler.
 type VoteService struct {
 	node *Node
 
@@ -93,10 +93,10 @@ func (v *VoteService) performAction(action grid.Action) {
 		go func() {
 			// The newest goroutine runs first, so on one core the certificate's frames would wait for an fsync.
 			runtime.Gosched()
-			n.Ledger.addCertificate(typed.Certificate)
+			n.Chain.addCertificate(typed.Certificate)
 		}()
 	case grid.EvidenceFound:
-		go n.Ledger.withLock(func() {
+		go n.Chain.withLock(func() {
 			n.Gossip.publishEvidence(gossip.Publication{Topic: gossip.TopicVoteEvidence, Message: typed.Evidence})
 		})
 	}

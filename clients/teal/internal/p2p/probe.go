@@ -46,7 +46,7 @@ func (h *Host) mayProbe(current *peer, code types.Code) bool {
 
 func (h *Host) startProbe(current *peer, rejection error) {
 	h.setPeerState(current, peerProbed)
-	h.probeTimes.Put(current.key, time.Now())
+	h.probeTimes.Add(current.key, time.Now())
 	h.probeCount++
 	close(current.probeStarted)
 	go func() {

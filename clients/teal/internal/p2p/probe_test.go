@@ -29,7 +29,7 @@ func TestInboundStrangerIsKeptOnlyAfterASuccessfulProbe(t *testing.T) {
 		// On a busy machine the status can miss probeStatusTimeout, and the stranger then dials again.
 		testchain.WaitUntil(t, "the stranger is probed", func() bool {
 			if len(probedKeys) == 0 && stranger.lockAndGetPeer(host.host.ID()) == nil {
-				host.probeTimes.Put(stranger.ownKey, time.Time{})
+				host.probeTimes.Add(stranger.ownKey, time.Time{})
 				_ = stranger.dialAddresses(host.ownKey, []string{address.String()})
 			}
 			return len(probedKeys) > 0
@@ -57,8 +57,8 @@ func TestProbesAreBounded(t *testing.T) {
 		"other_source": {func(h *Host) { h.probeCount, h.peers["a"] = 1, &peer{state: peerProbed} }, true},
 		"same_source":  {func(h *Host) { h.probeCount, h.peers["a"] = 1, &peer{state: peerProbed, source: source} }, false},
 		"two_probes":   {func(h *Host) { h.probeCount = 2 }, false},
-		"recent_key":   {func(h *Host) { h.probeTimes.Put(types.EdKey{}, time.Now().Add(-7*time.Hour)) }, false},
-		"old_key":      {func(h *Host) { h.probeTimes.Put(types.EdKey{}, time.Now().Add(-8*time.Hour)) }, true},
+		"recent_key":   {func(h *Host) { h.probeTimes.Add(types.EdKey{}, time.Now().Add(-7*time.Hour)) }, false},
+		"old_key":      {func(h *Host) { h.probeTimes.Add(types.EdKey{}, time.Now().Add(-8*time.Hour)) }, true},
 		"eight_kept": {func(h *Host) {
 			for _, id := range "abcdefgh" {
 				h.peers[libp2ppeer.ID(id)] = &peer{state: peerUnverified, hasPassedProbe: true}

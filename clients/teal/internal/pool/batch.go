@@ -73,7 +73,7 @@ func (b *Batch) scheduleCheck(index int, key *types.EdKey, isKnownValid bool) {
 func (p *Pool) ScheduleChecks(batch *Batch, head, floor *state.State) {
 	for index := range batch.checks {
 		transfer := batch.transfers.Get(index)
-		if account := head.GetAccount(transfer.GetSender()); account != nil && !IsUsed(floor, transfer.GetPosition()) {
+		if account := head.GetAccount(transfer.GetSender()); account != nil && !IsUsed(floor, transfer.GetSenderNonce()) {
 			batch.scheduleCheck(index, account.GetKey(), p.IsVerified(transfer, account.GetKey()))
 		}
 	}

@@ -37,14 +37,14 @@ type detachmentScan struct {
 func newDetachmentScan() detachmentScan { return detachmentScan{detachments{}, map[hashDigest]bool{}} }
 
 func (d detachmentScan) addRecord(head *state.State, record *heldlog.Record) {
-	position := record.GetTransfer().GetPosition()
-	added := detachment{account: getSequence(head.GetAccount(position.Sender)), minNonce: position.Nonce, maxNonce: position.Nonce}
+	senderNonce := record.GetTransfer().GetSenderNonce()
+	added := detachment{account: getSequence(head.GetAccount(senderNonce.Sender)), minNonce: senderNonce.Nonce, maxNonce: senderNonce.Nonce}
 	if !record.IsVerifiedUnder(&added.account.key) {
 		if digest := digestHash(record.GetTransfer().ComputeHash()); !d.staleDigests[digest] {
 			added.staleCount, d.staleDigests[digest] = 1, true
 		}
 	}
-	d.merge(position.Sender, added)
+	d.merge(senderNonce.Sender, added)
 }
 
 // discountSuperseded removes from the stale counts the transfers that finality has superseded (HOLD-3).
@@ -111,8 +111,8 @@ func (p *Pool) enqueueSenders(head *state.State, firstNonces map[uint64]uint64) 
 	if p.hasOverflow {
 		return p.Reload(head)
 	}
-	return p.enqueueFromLog(head, func(position types.Position) bool {
-		firstNonce, found := firstNonces[position.Sender]
-		return found && position.Nonce >= firstNonce
+	return p.enqueueFromLog(head, func(senderNonce types.SenderNonce) bool {
+		firstNonce, found := firstNonces[senderNonce.Sender]
+		return found && senderNonce.Nonce >= firstNonce
 	})
 }

@@ -13,18 +13,18 @@ func (p *Pool) LoadPassed(head, finalized *state.State) error {
 	query, highestNonces := &StatusQuery{pool: p, finalized: map[uint64]sequence{}}, map[uint64]uint64{}
 	var selected []types.TransferRecord
 	err := p.log.Scan(func(record *heldlog.Record) {
-		position := record.GetTransfer().GetPosition()
-		if !IsUsed(head, position) || IsUsed(finalized, position) {
+		senderNonce := record.GetTransfer().GetSenderNonce()
+		if !IsUsed(head, senderNonce) || IsUsed(finalized, senderNonce) {
 			return
 		}
-		account := getSequence(finalized.GetAccount(position.Sender))
-		if record.IsVerified() && !record.IsVerifiedUnder(&account.key) && !record.IsVerifiedUnder(head.GetAccount(position.Sender).GetKey()) {
+		account := getSequence(finalized.GetAccount(senderNonce.Sender))
+		if record.IsVerified() && !record.IsVerifiedUnder(&account.key) && !record.IsVerifiedUnder(head.GetAccount(senderNonce.Sender).GetKey()) {
 			return
 		}
 		recordCount++
 		if recordCount > p.passedCursor && len(selected) < limit {
 			selected = append(selected, *record.GetTransfer())
-			query.finalized[position.Sender], highestNonces[position.Sender] = account, max(highestNonces[position.Sender], position.Nonce)
+			query.finalized[senderNonce.Sender], highestNonces[senderNonce.Sender] = account, max(highestNonces[senderNonce.Sender], senderNonce.Nonce)
 		}
 	})
 	if err != nil {

@@ -150,10 +150,10 @@ func (p *Pool) UpdateHead(head *state.State, ancestorHeight uint64) error {
 
 // scanPending visits the held transfers that head has not passed.
 func (p *Pool) scanPending(head *state.State, visit func(*heldlog.Record)) error {
-	return p.log.ScanPending(head.Core.Height, func(position types.Position) bool { return !IsUsed(head, position) }, visit)
+	return p.log.ScanPending(head.Core.Height, func(senderNonce types.SenderNonce) bool { return !IsUsed(head, senderNonce) }, visit)
 }
 
-// IsUsed reports whether the chain that leads to current has used a position.
-func IsUsed(current *state.State, position types.Position) bool {
-	return position.Nonce < current.GetNonce(position.Sender)
+// IsUsed reports whether the chain that leads to current has used a sender nonce.
+func IsUsed(current *state.State, senderNonce types.SenderNonce) bool {
+	return senderNonce.Nonce < current.GetNonce(senderNonce.Sender)
 }

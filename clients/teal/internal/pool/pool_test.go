@@ -27,8 +27,8 @@ type fixture struct {
 	reorgCount byte
 }
 
-func (f *fixture) FindTransfers(positions []types.Position) (map[types.Position]*history.Inclusion, error) {
-	f.lookupCount += len(positions)
+func (f *fixture) FindTransfers(senderNonces []types.SenderNonce) (map[types.SenderNonce]*history.Inclusion, error) {
+	f.lookupCount += len(senderNonces)
 	return f.current.Inclusions, nil
 }
 
@@ -49,9 +49,9 @@ func (f *fixture) setHead(builder *testchain.Builder, isDescendant bool, include
 	if !isDescendant {
 		f.reorgCount++
 	}
-	f.current.Head, f.current.Inclusions = builder.State.Clone(), map[types.Position]*history.Inclusion{}
+	f.current.Head, f.current.Inclusions = builder.State.Clone(), map[types.SenderNonce]*history.Inclusion{}
 	for index, hash := range included.ComputeHashes() {
-		f.current.Inclusions[included.Get(index).GetPosition()] = &history.Inclusion{Transfer: *included.Get(index), Hash: hash, BlockRoot: types.Root{f.reorgCount}}
+		f.current.Inclusions[included.Get(index).GetSenderNonce()] = &history.Inclusion{Transfer: *included.Get(index), Hash: hash, BlockRoot: types.Root{f.reorgCount}}
 	}
 	var ancestorHeight uint64
 	if isDescendant {

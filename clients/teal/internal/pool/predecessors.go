@@ -20,7 +20,7 @@ const (
 
 // History is the head's chain as of a submission. history.Reader implements it.
 type History interface {
-	FindTransfers(positions []types.Position) (map[types.Position]*history.Inclusion, error)
+	FindTransfers(senderNonces []types.SenderNonce) (map[types.SenderNonce]*history.Inclusion, error)
 	GetRootAtSlot(slot uint64) (types.Root, error)
 }
 
@@ -61,16 +61,16 @@ func (s *submission) trackPredecessors(answer *Answer, wasChainHeld bool) {
 	if answer.Err != nil || answer.Status == StatusFinal {
 		return
 	}
-	position := answer.ID.GetPosition()
-	needed := s.batch.predecessors[position.Sender]
-	needed.firstNonce, needed.endNonce = s.Finalized.GetNonce(position.Sender), max(needed.endNonce, min(position.Nonce, s.Head.GetNonce(position.Sender)))
+	senderNonce := answer.ID.GetSenderNonce()
+	needed := s.batch.predecessors[senderNonce.Sender]
+	needed.firstNonce, needed.endNonce = s.Finalized.GetNonce(senderNonce.Sender), max(needed.endNonce, min(senderNonce.Nonce, s.Head.GetNonce(senderNonce.Sender)))
 	if answer.Status == StatusPending {
-		needed.chainTag = s.getChainTag(position.Sender)
+		needed.chainTag = s.getChainTag(senderNonce.Sender)
 	}
 	if wasChainHeld || needed.endNonce <= needed.firstNonce {
-		s.setChainTag(position.Sender, needed.chainTag)
+		s.setChainTag(senderNonce.Sender, needed.chainTag)
 	} else {
-		s.batch.predecessors[position.Sender] = needed
+		s.batch.predecessors[senderNonce.Sender] = needed
 	}
 }
 
@@ -78,9 +78,9 @@ func (s *submission) trackPredecessors(answer *Answer, wasChainHeld bool) {
 func (p *Pool) MayNeedPredecessors(current *Chain, transfers types.Transfers) bool {
 	s := &submission{Pool: p, Chain: current}
 	for index := range transfers.Len() {
-		position := transfers.Get(index).GetPosition()
-		hasPredecessors := min(position.Nonce, s.Head.GetNonce(position.Sender)) > s.Finalized.GetNonce(position.Sender)
-		if hasPredecessors && !s.isChainHeld(position.Sender) {
+		senderNonce := transfers.Get(index).GetSenderNonce()
+		hasPredecessors := min(senderNonce.Nonce, s.Head.GetNonce(senderNonce.Sender)) > s.Finalized.GetNonce(senderNonce.Sender)
+		if hasPredecessors && !s.isChainHeld(senderNonce.Sender) {
 			return true
 		}
 	}
@@ -95,7 +95,7 @@ func (b *Batch) NeedsPredecessors() bool { return len(b.predecessors) > 0 }
 func (p *Pool) HoldPredecessors(batch *Batch, source History) error {
 	p.predecessorMutex.Lock()
 	defer p.predecessorMutex.Unlock()
-	var positions []types.Position
+	var senderNonces []types.SenderNonce
 	for _, sender := range slices.Sorted(maps.Keys(batch.predecessors)) {
 		needed := batch.predecessors[sender]
 		if prefix, found := p.heldPrefixes.Get(sender); found {
@@ -104,28 +104,28 @@ func (p *Pool) HoldPredecessors(batch *Batch, source History) error {
 			}
 		}
 		for nonce := needed.firstNonce; nonce < needed.endNonce; nonce++ {
-			if len(positions) == predecessorBatchTransfers {
-				if err := p.holdPositions(positions, source); err != nil {
+			if len(senderNonces) == predecessorBatchTransfers {
+				if err := p.holdPositions(senderNonces, source); err != nil {
 					return err
 				}
-				positions = positions[:0]
+				senderNonces = senderNonces[:0]
 			}
-			positions = append(positions, types.Position{Sender: sender, Nonce: nonce})
+			senderNonces = append(senderNonces, types.SenderNonce{Sender: sender, Nonce: nonce})
 		}
 	}
-	return p.holdPositions(positions, source)
+	return p.holdPositions(senderNonces, source)
 }
 
-func (p *Pool) holdPositions(positions []types.Position, source History) error {
-	inclusions, err := source.FindTransfers(positions)
+func (p *Pool) holdPositions(senderNonces []types.SenderNonce, source History) error {
+	inclusions, err := source.FindTransfers(senderNonces)
 	if err != nil {
 		return err
 	}
-	ids := make([]types.TransferID, len(positions))
-	for index, position := range positions {
-		inclusion := inclusions[position]
+	ids := make([]types.TransferID, len(senderNonces))
+	for index, senderNonce := range senderNonces {
+		inclusion := inclusions[senderNonce]
 		if inclusion == nil {
-			return history.NewIndexError(position)
+			return history.NewIndexError(senderNonce)
 		}
 		ids[index] = types.NewTransferID(&inclusion.Transfer, inclusion.Hash)
 	}
@@ -133,15 +133,15 @@ func (p *Pool) holdPositions(positions []types.Position, source History) error {
 	if err != nil {
 		return err
 	}
-	for index, position := range positions {
-		inclusion := inclusions[position]
+	for index, senderNonce := range senderNonces {
+		inclusion := inclusions[senderNonce]
 		if held[ids[index]] == nil { // The sender's key may have changed since its block.
 			p.log.Append(&inclusion.Transfer, &types.EdKey{})
 			if err := p.log.SyncIfFull(); err != nil {
 				return err
 			}
 		}
-		p.heldPrefixes.Put(position.Sender, heldPrefix{position.Nonce + 1, inclusion.BlockSlot, inclusion.BlockRoot})
+		p.heldPrefixes.Add(senderNonce.Sender, heldPrefix{senderNonce.Nonce + 1, inclusion.BlockSlot, inclusion.BlockRoot})
 	}
 	return nil
 }

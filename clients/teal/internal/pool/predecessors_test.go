@@ -56,21 +56,21 @@ func TestEachPredecessorIsLookedUpOnceOnABranch(t *testing.T) {
 	}
 }
 
-// generatedHistory has a transfer at every position.
+// generatedHistory has a transfer at every sender nonce.
 type generatedHistory struct{ History }
 
-func (generatedHistory) FindTransfers(positions []types.Position) (map[types.Position]*history.Inclusion, error) {
-	inclusions := map[types.Position]*history.Inclusion{}
-	for _, position := range positions {
-		inclusions[position] = new(history.Inclusion)
-		copy(inclusions[position].Transfer[:], ssz.Encode(&types.Transfer{Sender: position.Sender, Nonce: position.Nonce}))
+func (generatedHistory) FindTransfers(senderNonces []types.SenderNonce) (map[types.SenderNonce]*history.Inclusion, error) {
+	inclusions := map[types.SenderNonce]*history.Inclusion{}
+	for _, senderNonce := range senderNonces {
+		inclusions[senderNonce] = new(history.Inclusion)
+		copy(inclusions[senderNonce].Transfer[:], ssz.Encode(&types.Transfer{Sender: senderNonce.Sender, Nonce: senderNonce.Nonce}))
 	}
 	return inclusions, nil
 }
 
-// A segment is buffered and read as a whole, so its size bounds the log's memory.
-func TestSegmentSizeDoesNotGrowWithTheNumberOfPredecessors(t *testing.T) {
-	const predecessorCount, maxSegmentBytes = 50_000, 3 << 19
+// A volume is buffered and read as a whole, so its size bounds the log's memory.
+func TestVolumeSizeDoesNotGrowWithTheNumberOfPredecessors(t *testing.T) {
+	const predecessorCount, maxVolumeBytes = 50_000, 3 << 19
 	directory := t.TempDir()
 	log, err := heldlog.Open(directory)
 	testchain.Check(t, err)
@@ -84,8 +84,8 @@ func TestSegmentSizeDoesNotGrowWithTheNumberOfPredecessors(t *testing.T) {
 	for _, entry := range entries {
 		information, err := entry.Info()
 		testchain.Check(t, err)
-		if information.Size() > maxSegmentBytes {
-			t.Errorf("file=%s has %d bytes, expected at most %d", entry.Name(), information.Size(), maxSegmentBytes)
+		if information.Size() > maxVolumeBytes {
+			t.Errorf("file=%s has %d bytes, expected at most %d", entry.Name(), information.Size(), maxVolumeBytes)
 		}
 	}
 }

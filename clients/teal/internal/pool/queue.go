@@ -77,8 +77,8 @@ func (p *Pool) addCounts(held *queue, queuedCount, loadedCount int) {
 	p.memberLoadedCounts[held.member] += loadedCount
 }
 
-func (p *Pool) isQueued(position types.Position, hash types.Root) bool {
-	queued := p.queues[position.Sender].findHash(position.Nonce)
+func (p *Pool) isQueued(senderNonce types.SenderNonce, hash types.Root) bool {
+	queued := p.queues[senderNonce.Sender].findHash(senderNonce.Nonce)
 	return queued != nil && *queued == digestHash(hash)
 }
 
@@ -194,7 +194,7 @@ func (p *Pool) fillWindow(head *state.State, window int) error {
 		if held == nil || transfer.GetNonce() != held.firstNonce+uint64(len(held.loaded)) || len(held.loaded) > 0 && p.memberLoadedCounts[held.member] >= quota {
 			return
 		}
-		if hash := transfer.ComputeHash(); p.isQueued(transfer.GetPosition(), hash) && p.verifyRecord(record, hash, &held.key) {
+		if hash := transfer.ComputeHash(); p.isQueued(transfer.GetSenderNonce(), hash) && p.verifyRecord(record, hash, &held.key) {
 			p.load(held, transfer)
 		}
 	})

@@ -16,7 +16,7 @@ func (p *Pool) Reload(head *state.State) error {
 	p.detached, p.unplanned = detachments{}, nil
 	p.updateLimits(head)
 	p.generation++
-	if err := p.enqueueFromLog(head, func(types.Position) bool { return true }); err != nil {
+	if err := p.enqueueFromLog(head, func(types.SenderNonce) bool { return true }); err != nil {
 		return err
 	}
 	return p.fillWindow(head, p.getWindow())
@@ -25,14 +25,14 @@ func (p *Pool) Reload(head *state.State) error {
 // enqueueFromLog queues the selected held transfers that head has not passed, and adds those that it
 // cannot queue to the detached ones. It reads the log in batches, and again while a transfer that came
 // before its predecessor may have become usable.
-func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.Position) bool) error {
+func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.SenderNonce) bool) error {
 	var batch []heldlog.Record
 	for {
 		unqueued, batchCount, startCount := newDetachmentScan(), 1, p.count
 		err := p.scanPending(head, func(record *heldlog.Record) {
-			switch position := record.GetTransfer().GetPosition(); {
-			case p.hasOverflow || !isSelected(position):
-			case !p.isWithinOneBatch(head, position):
+			switch senderNonce := record.GetTransfer().GetSenderNonce(); {
+			case p.hasOverflow || !isSelected(senderNonce):
+			case !p.isWithinOneBatch(head, senderNonce):
 				unqueued.addRecord(head, record)
 			default:
 				batch = append(batch, *record)
@@ -55,37 +55,37 @@ func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.Position)
 			return nil
 		}
 		if len(unqueued.detachments) < maxDetachedSenders {
-			isSelected = func(position types.Position) bool {
-				detached, found := unqueued.detachments[position.Sender]
-				return found && position.Nonce >= detached.minNonce
+			isSelected = func(senderNonce types.SenderNonce) bool {
+				detached, found := unqueued.detachments[senderNonce.Sender]
+				return found && senderNonce.Nonce >= detached.minNonce
 			}
 		}
 	}
 }
 
-// isWithinOneBatch reports whether one batch of the log can extend a sender's queue to position.
-func (p *Pool) isWithinOneBatch(head *state.State, position types.Position) bool {
-	account := head.GetAccount(position.Sender)
+// isWithinOneBatch reports whether one batch of the log can extend a sender's queue to senderNonce.
+func (p *Pool) isWithinOneBatch(head *state.State, senderNonce types.SenderNonce) bool {
+	account := head.GetAccount(senderNonce.Sender)
 	if account == nil {
 		return false
 	}
-	nonce, _ := p.getExpected(position.Sender, account)
-	return position.Nonce < nonce+reloadBatchRecords
+	nonce, _ := p.getExpected(senderNonce.Sender, account)
+	return senderNonce.Nonce < nonce+reloadBatchRecords
 }
 
 // predecessorKey is what a transfer needs of its predecessor.
 type predecessorKey struct {
-	position     types.Position
+	senderNonce  types.SenderNonce
 	previousHash [8]byte
 }
 
 func getPredecessorKey(transfer *types.TransferRecord) predecessorKey {
-	return predecessorKey{transfer.GetPosition(), transfer.GetPreviousHash()}
+	return predecessorKey{transfer.GetSenderNonce(), transfer.GetPreviousHash()}
 }
 
 // getSuccessorKey returns the predecessorKey of the transfers that continue a transfer.
-func getSuccessorKey(position types.Position, hash types.Root) predecessorKey {
-	return predecessorKey{types.Position{Sender: position.Sender, Nonce: position.Nonce + 1}, [8]byte(hash[:])}
+func getSuccessorKey(senderNonce types.SenderNonce, hash types.Root) predecessorKey {
+	return predecessorKey{types.SenderNonce{Sender: senderNonce.Sender, Nonce: senderNonce.Nonce + 1}, [8]byte(hash[:])}
 }
 
 // extendQueues appends to each queue the longest chain in records that continues it, and adds the
@@ -100,7 +100,7 @@ func (p *Pool) extendQueues(head *state.State, records []heldlog.Record, unqueue
 	longest := make(map[predecessorKey]chainStart, len(indices))
 	for _, index := range slices.Backward(indices) {
 		transfer := batch.transfers.Get(index)
-		if length := 1 + longest[getSuccessorKey(transfer.GetPosition(), batch.hashes[index])].length; length >= longest[getPredecessorKey(transfer)].length {
+		if length := 1 + longest[getSuccessorKey(transfer.GetSenderNonce(), batch.hashes[index])].length; length >= longest[getPredecessorKey(transfer)].length {
 			longest[getPredecessorKey(transfer)] = chainStart{index, length}
 		}
 	}
@@ -118,7 +118,7 @@ func (p *Pool) extendQueues(head *state.State, records []heldlog.Record, unqueue
 		p.enqueue(account, transfer, batch.hashes[index], false)
 	}
 	for index, hash := range batch.hashes {
-		if position := batch.transfers.Get(index).GetPosition(); !p.isQueued(position, hash) {
+		if senderNonce := batch.transfers.Get(index).GetSenderNonce(); !p.isQueued(senderNonce, hash) {
 			unqueued.addRecord(head, &records[index])
 		}
 	}

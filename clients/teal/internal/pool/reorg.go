@@ -27,9 +27,9 @@ func (p *Pool) requeueReverted(head *state.State) error {
 	clear(p.detached)
 	kept := maps.Clone(p.queues)
 	maps.Copy(kept, tails)
-	if err := p.enqueueFromLog(head, func(position types.Position) bool {
-		held := kept[position.Sender]
-		return held == nil || position.Nonce < held.firstNonce
+	if err := p.enqueueFromLog(head, func(senderNonce types.SenderNonce) bool {
+		held := kept[senderNonce.Sender]
+		return held == nil || senderNonce.Nonce < held.firstNonce
 	}); err != nil {
 		return err
 	}

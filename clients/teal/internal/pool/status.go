@@ -34,27 +34,27 @@ type Answer struct {
 // Chain is the chain as of one moment.
 type Chain struct {
 	Head, Finalized *state.State
-	// Inclusions has what history.Reader.FindTransfers returned for ListUsedPositions.
-	Inclusions map[types.Position]*history.Inclusion
+	// Inclusions has what history.Reader.FindTransfers returned for ListUsedSenderNonces.
+	Inclusions map[types.SenderNonce]*history.Inclusion
 }
 
-// ListUsedPositions returns the positions among ids that the chain of current has used.
-func ListUsedPositions(current *state.State, ids []types.TransferID) []types.Position {
-	positions := make([]types.Position, 0, len(ids))
+// ListUsedSenderNonces returns the sender nonces among ids that the chain of current has used.
+func ListUsedSenderNonces(current *state.State, ids []types.TransferID) []types.SenderNonce {
+	senderNonces := make([]types.SenderNonce, 0, len(ids))
 	for index := range ids {
-		if position := ids[index].GetPosition(); IsUsed(current, position) {
-			positions = append(positions, position)
+		if senderNonce := ids[index].GetSenderNonce(); IsUsed(current, senderNonce) {
+			senderNonces = append(senderNonces, senderNonce)
 		}
 	}
-	return positions
+	return senderNonces
 }
 
 // answerFinalized looks up a transfer's status for a nonce below the finalized account's (STATUS-1).
 func (c *Chain) answerFinalized(id types.TransferID) Answer {
-	position := id.GetPosition()
-	inclusion := c.Inclusions[position]
+	senderNonce := id.GetSenderNonce()
+	inclusion := c.Inclusions[senderNonce]
 	if inclusion == nil {
-		return Answer{ID: id, Err: types.Reject("STATUS-1", types.CodeHistoryUnavailable, "this node lacks the block that used nonce=%d of sender=%d", position.Nonce, position.Sender)}
+		return Answer{ID: id, Err: types.Reject("STATUS-1", types.CodeHistoryUnavailable, "this node lacks the block that used nonce=%d of sender=%d", senderNonce.Nonce, senderNonce.Sender)}
 	}
 	if inclusion.Hash != id.GetHash() {
 		return Answer{ID: id, Status: StatusSuperseded}
@@ -80,21 +80,21 @@ type StatusQuery struct {
 func (p *Pool) StartStatusQuery(current *Chain, ids []types.TransferID, notReady error) *StatusQuery {
 	q := &StatusQuery{pool: p, answers: make([]Answer, len(ids)), notReady: notReady, isFinal: make([]bool, len(ids)), head: map[uint64]sequence{}, finalized: map[uint64]sequence{}}
 	for index, id := range ids {
-		answer, position := &q.answers[index], id.GetPosition()
-		answer.ID, q.isFinal[index] = id, IsUsed(current.Finalized, position)
-		switch inclusion := current.Inclusions[position]; {
+		answer, senderNonce := &q.answers[index], id.GetSenderNonce()
+		answer.ID, q.isFinal[index] = id, IsUsed(current.Finalized, senderNonce)
+		switch inclusion := current.Inclusions[senderNonce]; {
 		case q.isFinal[index]:
 			*answer = current.answerFinalized(id)
 		case inclusion != nil && inclusion.Hash == id.GetHash():
 			answer.Status, answer.Inclusion = StatusIncluded, inclusion
-		case !p.isQueued(position, id.GetHash()):
+		case !p.isQueued(senderNonce, id.GetHash()):
 			answer.Err = types.Reject("STATUS-1", types.CodeTransferNotFound, "this node neither holds the transfer nor has it in the head's chain")
 			q.unresolved = append(q.unresolved, answer)
-			if account := current.Head.GetAccount(position.Sender); account != nil {
-				q.head[position.Sender] = getSequence(account)
+			if account := current.Head.GetAccount(senderNonce.Sender); account != nil {
+				q.head[senderNonce.Sender] = getSequence(account)
 			}
-			if account := current.Finalized.GetAccount(position.Sender); account != nil {
-				q.finalized[position.Sender] = getSequence(account)
+			if account := current.Finalized.GetAccount(senderNonce.Sender); account != nil {
+				q.finalized[senderNonce.Sender] = getSequence(account)
 			}
 		}
 	}
@@ -124,14 +124,14 @@ func (q *StatusQuery) RefuseUnfinalized(notReady error) {
 
 // findHeld returns the log's records for each of ids that it has.
 func (p *Pool) findHeld(ids []types.TransferID) (map[types.TransferID][]heldlog.Record, error) {
-	positions, held := map[types.Position]bool{}, map[types.TransferID][]heldlog.Record{}
+	senderNonces, held := map[types.SenderNonce]bool{}, map[types.TransferID][]heldlog.Record{}
 	for index := range ids {
-		positions[ids[index].GetPosition()] = true
+		senderNonces[ids[index].GetSenderNonce()] = true
 	}
 	if len(ids) == 0 {
 		return held, nil
 	}
-	return held, p.log.Find(positions, func(record *heldlog.Record) {
+	return held, p.log.Find(senderNonces, func(record *heldlog.Record) {
 		id := types.NewTransferID(record.GetTransfer(), record.GetTransfer().ComputeHash())
 		held[id] = append(held[id], *record)
 	})
@@ -151,15 +151,15 @@ func (q *StatusQuery) answerFromLog() error {
 	answers := slices.DeleteFunc(slices.Clone(q.unresolved), func(answer *Answer) bool { return held[answer.ID] == nil })
 	highestNonces := map[uint64]uint64{}
 	for _, answer := range answers {
-		position := answer.ID.GetPosition()
-		highestNonces[position.Sender] = max(highestNonces[position.Sender], position.Nonce)
+		senderNonce := answer.ID.GetSenderNonce()
+		highestNonces[senderNonce.Sender] = max(highestNonces[senderNonce.Sender], senderNonce.Nonce)
 	}
 	superseded, err := q.findSuperseded(highestNonces)
 	if err != nil {
 		return err
 	}
 	for _, answer := range answers {
-		account, exists := q.head[answer.ID.GetPosition().Sender]
+		account, exists := q.head[answer.ID.GetSenderNonce().Sender]
 		answer.Err = nil
 		if superseded[answer.ID] {
 			answer.Status = StatusSuperseded
@@ -175,16 +175,16 @@ func (q *StatusQuery) answerFromLog() error {
 // findFirstSuperseded returns the held transfers of the senders in highestNonces that have the finalized nonce
 // and another previous_hash. The log's filters apply, so the usual case of none costs no scan.
 func (q *StatusQuery) findFirstSuperseded(highestNonces map[uint64]uint64) (ids []types.TransferID, err error) {
-	positions := map[types.Position]bool{}
+	senderNonces := map[types.SenderNonce]bool{}
 	for sender := range highestNonces {
 		if account, exists := q.finalized[sender]; exists {
-			positions[types.Position{Sender: sender, Nonce: account.nonce}] = true
+			senderNonces[types.SenderNonce{Sender: sender, Nonce: account.nonce}] = true
 		}
 	}
-	if len(positions) == 0 {
+	if len(senderNonces) == 0 {
 		return nil, nil
 	}
-	err = q.pool.log.Find(positions, func(record *heldlog.Record) {
+	err = q.pool.log.Find(senderNonces, func(record *heldlog.Record) {
 		if transfer := record.GetTransfer(); transfer.GetPreviousHash() != q.finalized[transfer.GetSender()].previousHash {
 			ids = append(ids, types.NewTransferID(transfer, transfer.ComputeHash()))
 		}
@@ -201,7 +201,7 @@ func (q *StatusQuery) findSuperseded(highestNonces map[uint64]uint64) (map[types
 	}
 	isRelevant := map[uint64]bool{}
 	for _, id := range found {
-		isRelevant[id.GetPosition().Sender] = true
+		isRelevant[id.GetSenderNonce().Sender] = true
 	}
 	superseded, successors := map[types.TransferID]bool{}, map[predecessorKey][]types.TransferID{}
 	err = q.pool.log.Scan(func(record *heldlog.Record) {
@@ -211,7 +211,7 @@ func (q *StatusQuery) findSuperseded(highestNonces map[uint64]uint64) (map[types
 		}
 	})
 	for ; len(found) > 0; found = found[1:] {
-		next := getSuccessorKey(found[0].GetPosition(), found[0].GetHash())
+		next := getSuccessorKey(found[0].GetSenderNonce(), found[0].GetHash())
 		superseded[found[0]], found = true, append(found, successors[next]...)
 		delete(successors, next)
 	}

@@ -56,7 +56,7 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	ids := batch.GetIDs()
 	var unqueued []types.TransferID
 	for index, id := range ids {
-		if position := id.GetPosition(); !IsUsed(current.Finalized, position) && batch.checks[index].isChecked && (p.hasOverflow || p.detached[position.Sender].staleCount > 0 || current.Inclusions[position] != nil) {
+		if senderNonce := id.GetSenderNonce(); !IsUsed(current.Finalized, senderNonce) && batch.checks[index].isChecked && (p.hasOverflow || p.detached[senderNonce.Sender].staleCount > 0 || current.Inclusions[senderNonce] != nil) {
 			unqueued = append(unqueued, id)
 		}
 	}
@@ -69,7 +69,7 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	s.countStale()
 	answers := make([]Answer, len(ids))
 	for index, id := range ids {
-		wasChainHeld := s.isChainHeld(id.GetPosition().Sender)
+		wasChainHeld := s.isChainHeld(id.GetSenderNonce().Sender)
 		answers[index] = s.submitTransfer(index, id)
 		answers[index].ID = id
 		s.trackPredecessors(&answers[index], wasChainHeld)
@@ -91,31 +91,31 @@ func newRejection(rule string, code types.Code, format string, arguments ...any)
 }
 
 func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
-	transfer, position := s.batch.transfers.Get(index), id.GetPosition()
-	account := s.Head.GetAccount(position.Sender)
+	transfer, senderNonce := s.batch.transfers.Get(index), id.GetSenderNonce()
+	account := s.Head.GetAccount(senderNonce.Sender)
 	if account == nil {
-		return newRejection("SUBMIT-2", types.CodeUnknownSender, "sender=%d, expected below %d", position.Sender, s.Head.GetAccountCount())
+		return newRejection("SUBMIT-2", types.CodeUnknownSender, "sender=%d, expected below %d", senderNonce.Sender, s.Head.GetAccountCount())
 	}
-	if IsUsed(s.Finalized, position) {
+	if IsUsed(s.Finalized, senderNonce) {
 		if answer := s.answerFinalized(id); answer.Status != StatusSuperseded {
 			return answer
 		}
-		return newRejection("SUBMIT-3", types.CodeNonceReused, "a different finalized transfer of sender=%d has nonce=%d", position.Sender, position.Nonce)
+		return newRejection("SUBMIT-3", types.CodeNonceReused, "a different finalized transfer of sender=%d has nonce=%d", senderNonce.Sender, senderNonce.Nonce)
 	}
-	inclusion, isVerified := s.Inclusions[position], s.batch.checks[index].isValid
+	inclusion, isVerified := s.Inclusions[senderNonce], s.batch.checks[index].isValid
 	if !isVerified && (inclusion == nil || inclusion.Transfer != *transfer) {
-		return newRejection("SUBMIT-4", types.CodeBadSignature, "the signature does not verify under the key of sender=%d on this chain", position.Sender)
+		return newRejection("SUBMIT-4", types.CodeBadSignature, "the signature does not verify under the key of sender=%d on this chain", senderNonce.Sender)
 	}
 	if inclusion != nil && inclusion.Hash == id.GetHash() {
 		s.holdIncluded(id, transfer, account.GetKey(), isVerified)
 		return Answer{Status: StatusIncluded, Inclusion: inclusion}
 	}
-	expectedNonce, expectedHash := s.getExpected(position.Sender, account)
+	expectedNonce, expectedHash := s.getExpected(senderNonce.Sender, account)
 	switch {
-	case s.isQueued(position, id.GetHash()):
+	case s.isQueued(senderNonce, id.GetHash()):
 		return Answer{Status: StatusPending}
-	case position.Nonce < expectedNonce:
-		return newRejection("SUBMIT-5", types.CodeNonceConflict, "a different transfer of sender=%d has nonce=%d", position.Sender, position.Nonce)
+	case senderNonce.Nonce < expectedNonce:
+		return newRejection("SUBMIT-5", types.CodeNonceConflict, "a different transfer of sender=%d has nonce=%d", senderNonce.Sender, senderNonce.Nonce)
 	case s.hasOverflow && isHeldUnder(s.held[id], account.GetKey()):
 		return Answer{Status: StatusPending}
 	case s.Head.GetAccount(transfer.GetRecipient()) == nil:
@@ -124,8 +124,8 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 		return newRejection("SUBMIT-10", types.CodeRecipientNotFinalized, "recipient=%d exists only in unfinalized blocks", transfer.GetRecipient())
 	case s.hasOverflow:
 		return newRejection("SUBMIT-9", types.CodePoolFull, "a reorg or a restart returned more transfers than pool-transfers=%d", s.limit)
-	case position.Nonce > expectedNonce:
-		return Answer{Err: types.Reject("SUBMIT-7", types.CodeNonceGap, "nonce=%d, expected %d", position.Nonce, expectedNonce), ExpectedNonce: expectedNonce}
+	case senderNonce.Nonce > expectedNonce:
+		return Answer{Err: types.Reject("SUBMIT-7", types.CodeNonceGap, "nonce=%d, expected %d", senderNonce.Nonce, expectedNonce), ExpectedNonce: expectedNonce}
 	case transfer.GetPreviousHash() != expectedHash:
 		return newRejection("SUBMIT-8", types.CodeWrongPreviousHash, "previous_hash=%#x, expected %#x", transfer.GetPreviousHash(), expectedHash)
 	}
@@ -136,13 +136,13 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 	}
 	s.log.Append(transfer, account.GetKey())
 	s.enqueue(account, transfer, id.GetHash(), true)
-	if detached, isDetached := s.detached[position.Sender]; isDetached {
+	if detached, isDetached := s.detached[senderNonce.Sender]; isDetached {
 		renewedCount := min(len(s.held[id]), 1, detached.staleCount)
 		detached.staleCount -= renewedCount
 		s.staleCount -= renewedCount
 		s.memberStaleCounts[account.GetMember()] -= renewedCount
-		s.detached[position.Sender] = detached
-		s.extended[position.Sender] = position.Nonce + 1
+		s.detached[senderNonce.Sender] = detached
+		s.extended[senderNonce.Sender] = senderNonce.Nonce + 1
 	}
 	return Answer{Status: StatusPending}
 }

@@ -37,7 +37,7 @@ func NewSignatureCache() *SignatureCache {
 // AddVerifiedPart notes that every signature of a part verifies under keys, a result of
 // AppendSenderKeys without a key of small order (PART-PREVIEW-4).
 func (c *SignatureCache) AddVerifiedPart(partRoot types.Root, keys []byte) {
-	c.parts.Put(partRoot, sha256.Sum256(keys))
+	c.parts.Add(partRoot, sha256.Sum256(keys))
 }
 
 // The next four methods accept a nil cache.

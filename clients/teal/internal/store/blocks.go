@@ -27,8 +27,8 @@ func (s *Store) insertBlock(root types.Root, block *types.SignedBlock, hasParent
 	if err != nil {
 		return err
 	}
-	if err := s.database.execute("INSERT OR REPLACE INTO blocks (root, slot, segment, has_parent, entry, effects) VALUES (?, ?, ?, ?, ?, ?)",
-		root[:], block.Header.Slot, location.Segment, hasParent, durable.Seal(&blockEntry{block.GetSignedHeader(), location, uint32(len(keys))}), effects); err != nil {
+	if err := s.database.execute("INSERT OR REPLACE INTO blocks (root, slot, volume, has_parent, entry, effects) VALUES (?, ?, ?, ?, ?, ?)",
+		root[:], block.Header.Slot, location.Volume, hasParent, durable.Seal(&blockEntry{block.GetSignedHeader(), location, uint32(len(keys))}), effects); err != nil {
 		return err
 	}
 	s.index.addBlock(block, keys)
@@ -137,7 +137,7 @@ func (s *Store) DeleteBlocks(roots []types.Root) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, root := range roots {
-		if err := s.markSparseSegments("root = ?", root[:]); err != nil {
+		if err := s.markSparseVolumes("root = ?", root[:]); err != nil {
 			return err
 		}
 	}
@@ -246,7 +246,7 @@ func (s *Store) Reset(block *types.SignedBlock, snapshot *chain.Snapshot, finali
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.markSparseSegments("effects IS NOT NULL"); err != nil {
+	if err := s.markSparseVolumes("effects IS NOT NULL"); err != nil {
 		return err
 	}
 	if err := s.database.execute("DELETE FROM blocks WHERE effects IS NOT NULL"); err != nil {

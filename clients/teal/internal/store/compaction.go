@@ -9,33 +9,33 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// markSparseSegments notes the block files from which the blocks that match condition are about to be deleted.
-func (s *Store) markSparseSegments(condition string, arguments ...any) error {
-	return s.database.execute("INSERT OR IGNORE INTO sparse_segments SELECT segment FROM blocks WHERE "+condition, arguments...)
+// markSparseVolumes notes the block files from which the blocks that match condition are about to be deleted.
+func (s *Store) markSparseVolumes(condition string, arguments ...any) error {
+	return s.database.execute("INSERT OR IGNORE INTO sparse_volumes SELECT volume FROM blocks WHERE "+condition, arguments...)
 }
 
-// CompactSegment examines one closed block file from which orphaned blocks were deleted. If less than
+// CompactVolume examines one closed block file from which orphaned blocks were deleted. If less than
 // three quarters of it are in use, it moves the remaining blocks to the active file and deletes it.
-func (s *Store) CompactSegment() error {
+func (s *Store) CompactVolume() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	segments, err := queryColumn[uint32](s.database, "SELECT segment FROM sparse_segments WHERE segment < ? LIMIT 1", s.files.GetActiveSegment())
-	if err != nil || len(segments) == 0 {
+	volumes, err := queryColumn[uint32](s.database, "SELECT volume FROM sparse_volumes WHERE volume < ? LIMIT 1", s.files.GetActiveVolume())
+	if err != nil || len(volumes) == 0 {
 		return err
 	}
-	if err := s.compactSegment(segments[0]); err != nil && !durable.IsLost(err) {
+	if err := s.compactVolume(volumes[0]); err != nil && !durable.IsLost(err) {
 		return err
 	}
-	return s.database.execute("DELETE FROM sparse_segments WHERE segment = ?", segments[0])
+	return s.database.execute("DELETE FROM sparse_volumes WHERE volume = ?", volumes[0])
 }
 
-func (s *Store) compactSegment(segment uint32) error {
-	path := s.files.GetPath(blockfile.Location{Segment: segment})
+func (s *Store) compactVolume(volume uint32) error {
+	path := s.files.GetPath(blockfile.Location{Volume: volume})
 	information, err := os.Stat(path)
 	if err != nil {
 		return err
 	}
-	entries, err := querySealed[blockEntry](s.database, "SELECT entry FROM blocks WHERE segment = ?", segment)
+	entries, err := querySealed[blockEntry](s.database, "SELECT entry FROM blocks WHERE volume = ?", volume)
 	if err != nil {
 		return err
 	}
@@ -72,5 +72,5 @@ func (s *Store) moveBlock(entry *blockEntry) error {
 		return err
 	}
 	root := block.Header.ComputeRoot()
-	return s.database.execute("UPDATE blocks SET segment = ?, entry = ? WHERE root = ?", entry.Location.Segment, durable.Seal(entry), root[:])
+	return s.database.execute("UPDATE blocks SET volume = ?, entry = ? WHERE root = ?", entry.Location.Volume, durable.Seal(entry), root[:])
 }

@@ -12,13 +12,13 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// compactActiveSegment fills the active block file with an orphan, closes it by importing the returned block, and compacts it.
-func (f *fixture) compactActiveSegment(builder *testchain.Builder) *types.SignedBlock {
+// compactActiveVolume fills the active block file with an orphan, closes it by importing the returned block, and compacts it.
+func (f *fixture) compactActiveVolume(builder *testchain.Builder) *types.SignedBlock {
 	orphan := &types.SignedBlock{Header: types.BlockHeader{Slot: 99}, Body: types.BlockBody{Transfers: make(types.Transfers, 40_000*types.TransferSize), Results: make([]byte, 40_000)}}
 	testchain.Check(f.t, f.store.PutBlock(orphan.Header.ComputeRoot(), orphan, new(chain.Effects)))
 	block := f.extend(builder, 1, true)[0]
 	testchain.Check(f.t, f.store.DeleteBlocks([]types.Root{orphan.Header.ComputeRoot()}))
-	testchain.Check(f.t, f.store.CompactSegment())
+	testchain.Check(f.t, f.store.CompactVolume())
 	return block
 }
 
@@ -26,8 +26,8 @@ func TestOrphanedBlocksAreFreedAndOthersSurvive(t *testing.T) {
 	builder := testchain.New(t, 8, 1, 8)
 	f := newFixture(t, builder)
 	blocks := f.extend(builder, 4, true)
-	blocks = append(blocks, f.compactActiveSegment(builder))
-	if _, err := os.Stat(durable.GetSegmentPath(filepath.Join(f.directory, "blocks"), 0)); !os.IsNotExist(err) {
+	blocks = append(blocks, f.compactActiveVolume(builder))
+	if _, err := os.Stat(durable.GetVolumePath(filepath.Join(f.directory, "blocks"), 0)); !os.IsNotExist(err) {
 		t.Errorf("the first block file has error=%v, expected it to be deleted", err)
 	}
 	testchain.Check(t, f.crash(func() {}))
@@ -57,7 +57,7 @@ func TestBlockThatMovesTwiceDuringAReadIsNotDamage(t *testing.T) {
 	testchain.Check(t, f.store.ReadBlockWithHook(f.extend(builder, 1, true)[0].Header.ComputeRoot(), func() {
 		if moveCount < 2 {
 			moveCount++
-			f.compactActiveSegment(builder)
+			f.compactActiveVolume(builder)
 		}
 	}))
 }

@@ -184,9 +184,9 @@ func (s *Store) Prune(cutoffSlot uint64) error {
 	if err := s.commit(); err != nil {
 		return err
 	}
-	var segment uint32
+	var volume uint32
 	used := map[uint32]bool{}
-	if err := s.database.scanRows("SELECT DISTINCT segment FROM blocks", nil, func() error { used[segment] = true; return nil }, &segment); err != nil {
+	if err := s.database.scanRows("SELECT DISTINCT volume FROM blocks", nil, func() error { used[volume] = true; return nil }, &volume); err != nil {
 		return err
 	}
 	return errors.Join(s.files.DeleteUnused(used), s.updateEarliestSlot())

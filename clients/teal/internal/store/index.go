@@ -138,10 +138,10 @@ func (s *Store) insertIndexRows(rows []indexRow) error {
 		buckets[0], len(rows), lastSlot)
 }
 
-// SearchIndex looks for the positions in unresolved, newest rows first. For each part of the index
-// it passes resolve the slots that may have used some of them; resolve deletes the positions that
+// SearchIndex looks for the senderNonces in unresolved, newest rows first. For each part of the index
+// it passes resolve the slots that may have used some of them; resolve deletes the sender nonces that
 // it finds from unresolved. Every nonce must be below 2^62.
-func (s *Store) SearchIndex(unresolved map[types.Position]bool, resolve func(slots map[uint64]bool) error) error {
+func (s *Store) SearchIndex(unresolved map[types.SenderNonce]bool, resolve func(slots map[uint64]bool) error) error {
 	s.mutex.Lock()
 	buffered := s.index.blocks
 	buckets, err := queryColumn[int64](s.database, "SELECT bucket FROM buckets ORDER BY bucket DESC")
@@ -151,9 +151,9 @@ func (s *Store) SearchIndex(unresolved map[types.Position]bool, resolve func(slo
 	}
 	slots := map[uint64]bool{}
 	for _, rows := range buffered {
-		for position := range unresolved {
-			index, _ := slices.BinarySearchFunc(rows, indexRow{lastNonce: position.Nonce, sender: uint32(position.Sender)}, compareRows)
-			if index < len(rows) && uint64(rows[index].sender) == position.Sender && rows[index].lastNonce-position.Nonce < uint64(rows[index].count) {
+		for senderNonce := range unresolved {
+			index, _ := slices.BinarySearchFunc(rows, indexRow{lastNonce: senderNonce.Nonce, sender: uint32(senderNonce.Sender)}, compareRows)
+			if index < len(rows) && uint64(rows[index].sender) == senderNonce.Sender && rows[index].lastNonce-senderNonce.Nonce < uint64(rows[index].count) {
 				slots[rows[index].slot] = true
 				break
 			}
@@ -164,8 +164,8 @@ func (s *Store) SearchIndex(unresolved map[types.Position]bool, resolve func(slo
 			return err
 		}
 		clear(slots)
-		for position := range unresolved {
-			if err := s.searchBucket(bucket, position, slots); err != nil {
+		for senderNonce := range unresolved {
+			if err := s.searchBucket(bucket, senderNonce, slots); err != nil {
 				return err
 			}
 		}
@@ -173,10 +173,10 @@ func (s *Store) SearchIndex(unresolved map[types.Position]bool, resolve func(slo
 	return resolve(slots)
 }
 
-func (s *Store) searchBucket(bucket int64, position types.Position, slots map[uint64]bool) error {
+func (s *Store) searchBucket(bucket int64, senderNonce types.SenderNonce, slots map[uint64]bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var slot uint64
 	return s.database.scanRows("SELECT slot FROM senders WHERE bucket = ?1 AND sender = ?2 AND last_nonce BETWEEN ?3 AND ?3 + ?4 AND first_nonce <= ?3",
-		[]any{bucket, position.Sender, position.Nonce, types.MaxTransfers}, func() error { slots[slot] = true; return nil }, &slot)
+		[]any{bucket, senderNonce.Sender, senderNonce.Nonce, types.MaxTransfers}, func() error { slots[slot] = true; return nil }, &slot)
 }

@@ -54,26 +54,26 @@ func encodeLookupTable(body *types.BlockBody, keys []uint64) []byte {
 // TransferVisitor receives a transfer, valid only during the call, with its index and result.
 type TransferVisitor func(transfer *types.TransferRecord, index int, result uint8)
 
-// FindInBlock visits the transfers of a stored block that are at positions. visit may delete from
-// positions.
-func (s *Store) FindInBlock(root types.Root, positions map[types.Position]bool, visit TransferVisitor) error {
-	return s.SeekInBlock(root, positions, func(transfer *types.TransferRecord, index int, result uint8) {
-		if positions[transfer.GetPosition()] {
+// FindInBlock visits the transfers of a stored block that are at senderNonces. visit may delete from
+// senderNonces.
+func (s *Store) FindInBlock(root types.Root, senderNonces map[types.SenderNonce]bool, visit TransferVisitor) error {
+	return s.SeekInBlock(root, senderNonces, func(transfer *types.TransferRecord, index int, result uint8) {
+		if senderNonces[transfer.GetSenderNonce()] {
 			visit(transfer, index, result)
 		}
 	})
 }
 
-// SeekInBlock visits, for each of positions, a stored block's first transfer at or after it by sender and
+// SeekInBlock visits, for each of senderNonces, a stored block's first transfer at or after it by sender and
 // nonce. It also visits every other transfer that it reads.
-func (s *Store) SeekInBlock(root types.Root, positions map[types.Position]bool, visit TransferVisitor) error {
+func (s *Store) SeekInBlock(root types.Root, senderNonces map[types.SenderNonce]bool, visit TransferVisitor) error {
 	entry, err := s.lockAndGetEntry(root)
 	if err != nil || entry.TransferCount == 0 {
 		return err
 	}
-	if len(positions)*lookupCostTransfers < int(entry.TransferCount) {
+	if len(senderNonces)*lookupCostTransfers < int(entry.TransferCount) {
 		// After a failure the block itself decides, whose errors are handled in one place.
-		if s.searchLookupTable(entry, positions, visit) == nil {
+		if s.searchLookupTable(entry, senderNonces, visit) == nil {
 			return nil
 		}
 	}
@@ -105,7 +105,7 @@ func (s *Store) scanBlock(entry *blockEntry, visit TransferVisitor) error {
 	return nil
 }
 
-func (s *Store) searchLookupTable(entry *blockEntry, positions map[types.Position]bool, visit TransferVisitor) error {
+func (s *Store) searchLookupTable(entry *blockEntry, senderNonces map[types.SenderNonce]bool, visit TransferVisitor) error {
 	file, err := os.Open(s.files.GetPath(entry.Location))
 	if err != nil {
 		return err
@@ -115,7 +115,7 @@ func (s *Store) searchLookupTable(entry *blockEntry, positions map[types.Positio
 	transfersOffset := entry.getTransfersOffset()
 	var item lookupItem
 	transfer := (*types.TransferRecord)(item[:])
-	for position := range positions {
+	for senderNonce := range senderNonces {
 		for low, high := int64(0), count; low < high; {
 			middle := (low + high) / 2
 			if _, err := file.ReadAt(item.getEntry(), tableOffset+middle*lookupEntrySize); err != nil {
@@ -129,9 +129,9 @@ func (s *Store) searchLookupTable(entry *blockEntry, positions map[types.Positio
 				return fmt.Errorf("%w: entry=%d of a lookup table", durable.ErrDamaged, middle)
 			}
 			visit(transfer, index, item.getEntry()[3])
-			if actual := transfer.GetPosition(); actual == position {
+			if actual := transfer.GetSenderNonce(); actual == senderNonce {
 				break
-			} else if actual.Sender < position.Sender || actual.Sender == position.Sender && actual.Nonce < position.Nonce {
+			} else if actual.Sender < senderNonce.Sender || actual.Sender == senderNonce.Sender && actual.Nonce < senderNonce.Nonce {
 				low = middle + 1
 			} else {
 				high = middle

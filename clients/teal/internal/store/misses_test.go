@@ -27,8 +27,8 @@ func TestIndexMissIsDamageExactlyIfItsBlockIsStored(t *testing.T) {
 		earliestSlot := f.store.GetEarliestSlot()
 		for _, block := range blocks {
 			for index := 0; index < block.Body.Transfers.Len(); index += 1 + index/2 {
-				position := block.Body.Transfers.Get(index).GetPosition()
-				miss := history.IndexMiss{Position: position, FinalizedNonce: f.GetFinalizedState().GetNonce(position.Sender)}
+				senderNonce := block.Body.Transfers.Get(index).GetSenderNonce()
+				miss := history.IndexMiss{SenderNonce: senderNonce, FinalizedNonce: f.GetFinalizedState().GetNonce(senderNonce.Sender)}
 				var expected error
 				if block.Header.Slot >= earliestSlot {
 					expected = durable.ErrDamaged
@@ -79,8 +79,8 @@ func TestCancelledScanStopsAndKeepsItsProgress(t *testing.T) {
 	testchain.Check(t, errors.Join(f.store.SyncCheckpointStates(), f.store.Prune(earliestSlot)))
 	for lastNonce, expected := range []error{nil, durable.ErrDamaged} {
 		var misses []history.IndexMiss
-		for _, position := range []types.Position{{Sender: 0}, {Sender: 1}, {Sender: 2, Nonce: uint64(lastNonce)}} {
-			misses = append(misses, history.IndexMiss{Position: position, FinalizedNonce: f.GetFinalizedState().GetNonce(position.Sender)})
+		for _, senderNonce := range []types.SenderNonce{{Sender: 0}, {Sender: 1}, {Sender: 2, Nonce: uint64(lastNonce)}} {
+			misses = append(misses, history.IndexMiss{SenderNonce: senderNonce, FinalizedNonce: f.GetFinalizedState().GetNonce(senderNonce.Sender)})
 		}
 		verifier, err, attemptCount := history.NewMissVerifier(), context.Canceled, 0
 		for ; errors.Is(err, context.Canceled) && attemptCount < maxAttempts; attemptCount++ {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -13,7 +14,7 @@ import (
 // formatVersion covers the database, the block files and the snapshots (NODE-STORE-1). Version 3 may
 // have states and undo logs of the extended shape; those of version 2 decode unchanged. Version 4 counts its
 // commits, and has two redundant indices and the times of finalization.
-const formatVersion = 4
+const formatVersion = 5
 
 // SettingAddressBook names the stored addressbook.Saved.
 const SettingAddressBook = "address_book"
@@ -40,7 +41,6 @@ var version3Statements = []string{
 	`CREATE INDEX segment_blocks ON blocks (segment)`,
 	`CREATE TABLE sparse_segments (segment INTEGER PRIMARY KEY)`,
 	`DELETE FROM settings WHERE name = 'peers'`,
-	`PRAGMA user_version = 3`,
 	`WITH RECURSIVE numbers (segment) AS (SELECT 0 UNION ALL SELECT segment + 1 FROM numbers WHERE segment < (SELECT max(segment) FROM blocks))
 		INSERT INTO sparse_segments SELECT segment FROM numbers`,
 }
@@ -51,7 +51,12 @@ var version4Statements = []string{
 	`CREATE INDEX redundant_block_roots ON blocks (root)`,
 	`CREATE INDEX redundant_record_slots ON records (source_slot, boundary)`,
 	`CREATE TABLE finality_times (clock_slot INTEGER PRIMARY KEY, entry BLOB NOT NULL)`,
-	`PRAGMA user_version = 4`,
+}
+
+var version5Statements = []string{
+	`ALTER TABLE blocks RENAME COLUMN segment TO volume`,
+	`ALTER TABLE sparse_segments RENAME COLUMN segment TO volume`,
+	`ALTER TABLE sparse_segments RENAME TO sparse_volumes`,
 }
 
 // version2Peers is the address book of format version 2.
@@ -66,26 +71,31 @@ type version2Peers struct {
 // migrateSchema creates or upgrades the database in one transaction.
 func (s *Store) migrateSchema() error {
 	versions, err := queryColumn[int](s.database, "PRAGMA user_version")
-	switch {
-	case err != nil || versions[0] == formatVersion:
-		return err
-	case versions[0] == 0:
-		err = s.executeAll(schema)
-	case versions[0] == 2:
-		err = s.migrateAddressBook()
-	case versions[0] != 3:
-		err = fmt.Errorf("format_version=%d, expected 2 to %d (NODE-STORE-1)", versions[0], formatVersion)
-	}
-	if err == nil && versions[0] < 3 {
-		err = s.executeAll(version3Statements)
-	}
-	if err != nil {
+	if err != nil || versions[0] == formatVersion {
 		return err
 	}
-	if err := s.executeAll(version4Statements); err != nil {
-		return err
+	storedVersion := versions[0]
+	if storedVersion != 0 && (storedVersion < 2 || storedVersion > formatVersion) {
+		return fmt.Errorf("format_version=%d, expected 2 to %d (NODE-STORE-1)", storedVersion, formatVersion)
 	}
-	return s.database.commit()
+	for _, migration := range []struct {
+		version int
+		apply   func() error
+	}{
+		{2, func() error { return s.executeAll(schema) }},
+		{3, s.migrateAddressBook},
+		{3, func() error { return s.executeAll(version3Statements) }},
+		{4, func() error { return s.executeAll(version4Statements) }},
+		{5, func() error { return s.executeAll(version5Statements) }},
+	} {
+		if migration.version <= storedVersion {
+			continue
+		}
+		if err := migration.apply(); err != nil {
+			return fmt.Errorf("migrate to format_version=%d: %w", migration.version, err)
+		}
+	}
+	return cmp.Or(s.database.execute(fmt.Sprintf("PRAGMA user_version = %d", formatVersion)), s.database.commit())
 }
 
 func (s *Store) executeAll(statements []string) error {

@@ -90,14 +90,14 @@ func (f *fixture) checkHead(expected *types.SignedBlock) {
 func (f *fixture) checkIndexed(blocks []*types.SignedBlock, isExpected bool) {
 	f.t.Helper()
 	for _, block := range blocks {
-		var positions []types.Position
+		var senderNonces []types.SenderNonce
 		for index := range block.Body.Transfers.Len() {
-			positions = append(positions, block.Body.Transfers.Get(index).GetPosition())
+			senderNonces = append(senderNonces, block.Body.Transfers.Get(index).GetSenderNonce())
 		}
-		found, err := f.getReader().FindTransfers(positions)
+		found, err := f.getReader().FindTransfers(senderNonces)
 		testchain.Check(f.t, err)
-		for index, position := range positions {
-			if actual := found[position]; (actual != nil) != isExpected || isExpected && (actual.BlockRoot != block.Header.ComputeRoot() || actual.Index != index) {
+		for index, senderNonce := range senderNonces {
+			if actual := found[senderNonce]; (actual != nil) != isExpected || isExpected && (actual.BlockRoot != block.Header.ComputeRoot() || actual.Index != index) {
 				f.t.Fatalf("slot=%d, index=%d: inclusion=%v, expected found=%t", block.Header.Slot, index, actual, isExpected)
 			}
 		}
@@ -343,8 +343,8 @@ func TestOneTransferOfALargeBlockIsFoundWithoutReadingIt(t *testing.T) {
 	testchain.Check(t, errors.Join(err, file.Close()))
 	for index := range block.Body.Transfers.Len() {
 		transfer := block.Body.Transfers.Get(index)
-		found, err := f.getReader().FindTransfers([]types.Position{transfer.GetPosition()})
-		if actual := found[transfer.GetPosition()]; err != nil || actual == nil || actual.Transfer != *transfer || actual.Index != index || actual.Result != block.Body.Results[index] {
+		found, err := f.getReader().FindTransfers([]types.SenderNonce{transfer.GetSenderNonce()})
+		if actual := found[transfer.GetSenderNonce()]; err != nil || actual == nil || actual.Transfer != *transfer || actual.Index != index || actual.Result != block.Body.Results[index] {
 			t.Fatalf("index=%d: inclusion=%v, error=%v", index, actual, err)
 		}
 	}

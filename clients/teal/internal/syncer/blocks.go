@@ -72,7 +72,7 @@ func (f *fetch) fetchChain(kind uint8, lastSlot uint64, isNeeded func() bool) (e
 		current.isFinished = current.isFinished || current.maxReceivedSlot == previousMaxSlot
 	}
 	if err != nil && current.last != nil {
-		f.resumeRoots.Put(f.status.Key, current.last.ComputeRoot())
+		f.resumeRoots.Add(f.status.Key, current.last.ComputeRoot())
 	}
 	if current.hasSurplus {
 		f.reputation.noteSurplus(f.status)
@@ -93,7 +93,7 @@ func (f *fetch) buildLocator() []types.Root {
 		if resumeRoot, _ := f.resumeRoots.Get(f.status.Key); tree.GetEntry(resumeRoot) != nil {
 			locator = slices.Insert(locator, 0, resumeRoot)
 		}
-		f.resumeRoots.Put(f.status.Key, types.Root{})
+		f.resumeRoots.Add(f.status.Key, types.Root{})
 		return slices.Compact(locator)
 	})
 }

@@ -17,9 +17,9 @@ func (s *Syncer) recordPinResponse(status *wire.PeerStatus, err error) {
 	switch {
 	case !isUnestablished:
 	case err == nil:
-		s.pinMissTimes.Put(status.Key, time.Time{})
+		s.pinMissTimes.Add(status.Key, time.Time{})
 	case errors.Is(err, wire.ErrUnavailable) && status.FinalizedHorizon >= pinSlot && status.EarliestSlot > 1:
-		s.pinMissTimes.Put(status.Key, time.Now())
+		s.pinMissTimes.Add(status.Key, time.Now())
 	}
 }
 

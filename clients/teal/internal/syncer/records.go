@@ -113,7 +113,7 @@ func (r *recordBackfill) fetchCoveringRecord(ctx context.Context, slot uint64) (
 		err := (&fetch{Syncer: r.Syncer, ctx: ctx, status: &status}).fetchRecordAt(slot)
 		r.handleFailure(&status, err)
 		if errors.Is(err, wire.ErrInvalidRequest) {
-			r.unsupportedConnections.Put(status.Key, status.ConnectedAt)
+			r.unsupportedConnections.Add(status.Key, status.ConnectedAt)
 		}
 		if r.findSourceSlot(slot) <= slot+coveredSlots {
 			return true

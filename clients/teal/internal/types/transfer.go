@@ -56,11 +56,13 @@ func (t *TransferRecord) GetPreviousHash() [8]byte { return [8]byte(t[32:40]) }
 // GetExpirySlot returns expiry_slot.
 func (t *TransferRecord) GetExpirySlot() uint64 { return littleEndian.Uint64(t[40:]) }
 
-// Position is a nonce of one sender.
-type Position struct{ Sender, Nonce uint64 }
+// SenderNonce is a nonce of one sender.
+type SenderNonce struct{ Sender, Nonce uint64 }
 
-// GetPosition returns sender and nonce.
-func (t *TransferRecord) GetPosition() Position { return Position{t.GetSender(), t.GetNonce()} }
+// GetSenderNonce returns sender and nonce.
+func (t *TransferRecord) GetSenderNonce() SenderNonce {
+	return SenderNonce{t.GetSender(), t.GetNonce()}
+}
 
 // GetSignature returns the signature, in place.
 func (t *TransferRecord) GetSignature() *EdSignature { return (*EdSignature)(t[64:]) }
@@ -84,9 +86,9 @@ func NewTransferID(record *TransferRecord, hash Root) (id TransferID) {
 	return id
 }
 
-// GetPosition returns the sender and the nonce that the id names.
-func (id *TransferID) GetPosition() Position {
-	return Position{binary.BigEndian.Uint64(id[0:]), binary.BigEndian.Uint64(id[8:])}
+// GetSenderNonce returns the sender and the nonce that the id names.
+func (id *TransferID) GetSenderNonce() SenderNonce {
+	return SenderNonce{binary.BigEndian.Uint64(id[0:]), binary.BigEndian.Uint64(id[8:])}
 }
 
 // GetHash returns the hash that the id names.

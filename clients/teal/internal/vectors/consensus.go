@@ -14,13 +14,13 @@ import (
 )
 
 // ledger is a state with the last block that was applied to it.
-type ledger struct {
+type replay struct {
 	verifier *committee.Verifier
 	state    *state.State
 	block    *types.SignedBlock
 }
 
-func openLedger(in *input) (*ledger, error) {
+func openGenesis(in *input) (*replay, error) {
 	genesis, err := types.Decode[types.Genesis](in.Genesis)
 	if err != nil {
 		return nil, err
@@ -29,10 +29,10 @@ func openLedger(in *input) (*ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &ledger{committee.NewVerifier(types.NewNetwork(genesis.Config, block.Header.ComputeRoot())), genesisState, block}, nil
+	return &replay{committee.NewVerifier(types.NewNetwork(genesis.Config, block.Header.ComputeRoot())), genesisState, block}, nil
 }
 
-func (l *ledger) applyBlock(data []byte) error {
+func (l *replay) applyBlock(data []byte) error {
 	block, err := types.Decode[types.SignedBlock](data)
 	if err != nil {
 		return err
@@ -52,7 +52,7 @@ func describeState(current *state.State) object {
 }
 
 func runGenesis(in *input) (object, error) {
-	current, err := openLedger(in)
+	current, err := openGenesis(in)
 	if err != nil {
 		return nil, err
 	}
@@ -62,8 +62,8 @@ func runGenesis(in *input) (object, error) {
 }
 
 // openLedgerWithBlocks returns the state after the input's blocks.
-func openLedgerWithBlocks(in *input) (*ledger, error) {
-	current, err := openLedger(in)
+func replayBlocks(in *input) (*replay, error) {
+	current, err := openGenesis(in)
 	for index := 0; err == nil && index < len(in.Blocks); index++ {
 		err = current.applyBlock(in.Blocks[index])
 	}
@@ -71,7 +71,7 @@ func openLedgerWithBlocks(in *input) (*ledger, error) {
 }
 
 func runProposers(in *input) (object, error) {
-	current, err := openLedgerWithBlocks(in)
+	current, err := replayBlocks(in)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +94,7 @@ func formatSet(values []uint64) []jsontext.Uint {
 }
 
 func runTransition(in *input) (object, error) {
-	current, err := openLedger(in)
+	current, err := openGenesis(in)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func runTransition(in *input) (object, error) {
 func runCredential(in *input) (object, error) {
 	credential, credentialErr := types.Decode[wire.SignedCredential](in.Credential)
 	subject, subjectErr := types.Decode[[32]byte](in.Subject)
-	current, err := openLedgerWithBlocks(in)
+	current, err := replayBlocks(in)
 	if err := cmp.Or(credentialErr, subjectErr, err); err != nil {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func runCredential(in *input) (object, error) {
 func runRecord(in *input) (object, error) {
 	handoffs, handoffsErr := types.Decode[types.Handoffs](in.Handoffs)
 	record, recordErr := types.Decode[types.FinalizedRecord](in.Record)
-	current, err := openLedger(in)
+	current, err := openGenesis(in)
 	if err := cmp.Or(handoffsErr, recordErr, err); err != nil {
 		return nil, err
 	}
@@ -140,7 +140,7 @@ func runRecord(in *input) (object, error) {
 
 func runBundle(in *input) (object, error) {
 	bundle, bundleErr := types.Decode[types.CheckpointBundle](in.Bundle)
-	current, err := openLedger(in)
+	current, err := openGenesis(in)
 	if err := cmp.Or(bundleErr, err); err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ type stepRunner struct {
 }
 
 func runForkChoice(in *input) (object, error) {
-	genesis, err := openLedger(in)
+	genesis, err := openGenesis(in)
 	if err != nil {
 		return nil, err
 	}

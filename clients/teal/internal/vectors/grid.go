@@ -42,7 +42,7 @@ type gridRunner struct {
 }
 
 func runGrid(in *input) (object, error) {
-	genesis, err := openLedger(in)
+	genesis, err := openGenesis(in)
 	if err != nil {
 		return nil, err
 	}

@@ -19,26 +19,26 @@ type object = map[string]any
 
 var errUnsupported = errors.New("unsupported kind or type")
 
-// inputBytes is hex text or a list of repeated segments.
+// inputBytes is hex text or a list of repeated runs.
 type inputBytes []byte
 
 func (b *inputBytes) UnmarshalJSON(data []byte) error {
 	if !bytes.HasPrefix(data, []byte("[")) {
 		return json.Unmarshal(data, (*jsontext.Bytes)(b))
 	}
-	var segments []struct {
+	var runs []struct {
 		Hex    jsontext.Bytes
 		Repeat jsontext.Uint
 	}
-	if err := json.Unmarshal(data, &segments); err != nil {
+	if err := json.Unmarshal(data, &runs); err != nil {
 		return err
 	}
 	*b = inputBytes{}
-	for _, segment := range segments {
-		if segment.Repeat > 1<<31 || uint64(len(*b))+uint64(len(segment.Hex))*uint64(segment.Repeat) > 1<<31 {
-			return fmt.Errorf("segment with repeat=%d, expected at most 2 GiB in all", segment.Repeat)
+	for _, run := range runs {
+		if run.Repeat > 1<<31 || uint64(len(*b))+uint64(len(run.Hex))*uint64(run.Repeat) > 1<<31 {
+			return fmt.Errorf("run with repeat=%d, expected at most 2 GiB in all", run.Repeat)
 		}
-		*b = append(*b, bytes.Repeat(segment.Hex, int(segment.Repeat))...)
+		*b = append(*b, bytes.Repeat(run.Hex, int(run.Repeat))...)
 	}
 	return nil
 }

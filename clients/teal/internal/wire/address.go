@@ -38,7 +38,7 @@ func NewVersionWarner(config *types.Config, logger *slog.Logger) *VersionWarner 
 // Warn logs address unless it was logged recently.
 func (w *VersionWarner) Warn(address string) {
 	if at, _ := w.warnedAt.Get(address); time.Since(at) >= w.interval {
-		w.warnedAt.Put(address, time.Now())
+		w.warnedAt.Add(address, time.Now())
 		w.logger.Warn("peer does not support wire version 2 (NET-VERSION-1)", "address", address)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// A segment file is a sealed segmentHeader followed by frames and markers. A frame is a size, a
+// A volume file is a sealed volumeHeader followed by frames and markers. A frame is a size, a
 // checksum and records; each fsync covers one new frame. The marker, a random value from the
 // header, is written after each fsync. So an unreadable frame with a marker somewhere after it was
 // acknowledged and is damaged, and one without is a torn write (NODE-STORE-3).
@@ -23,14 +23,14 @@ const (
 	frameHeaderSize    = 8
 )
 
-type segmentHeader struct {
+type volumeHeader struct {
 	Version uint64
 	Marker  [16]byte
 }
 
-// encodeSegment returns a whole file with records, and its marker.
-func encodeSegment(records []byte) (data, marker []byte) {
-	header := segmentHeader{Version: formatVersion}
+// encodeVolume returns a whole file with records, and its marker.
+func encodeVolume(records []byte) (data, marker []byte) {
+	header := volumeHeader{Version: formatVersion}
 	rand.Read(header.Marker[:])
 	data = durable.Seal(&header)
 	if len(records) > 0 {
@@ -44,11 +44,11 @@ func encodeFrame(records []byte) []byte {
 	return append(binary.LittleEndian.AppendUint32(frame, durable.ComputeChecksum(records)), records...)
 }
 
-func parseHeader(data []byte) (*segmentHeader, error) {
-	return durable.Unseal[segmentHeader](data[:min(len(data), headerSize)])
+func parseHeader(data []byte) (*volumeHeader, error) {
+	return durable.Unseal[volumeHeader](data[:min(len(data), headerSize)])
 }
 
-func readHeader(path string) (*segmentHeader, error) {
+func readHeader(path string) (*volumeHeader, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -56,8 +56,8 @@ func readHeader(path string) (*segmentHeader, error) {
 	return parseHeader(data)
 }
 
-// parseSegment visits each record. Only if allowsTornTail may the data end in anything but a marker.
-func parseSegment(data []byte, allowsTornTail bool, visit func(*Record)) error {
+// parseVolume visits each record. Only if allowsTornTail may the data end in anything but a marker.
+func parseVolume(data []byte, allowsTornTail bool, visit func(*Record)) error {
 	header, err := parseHeader(data)
 	if err != nil {
 		return err
@@ -87,14 +87,14 @@ func parseSegment(data []byte, allowsTornTail bool, visit func(*Record)) error {
 	return nil
 }
 
-// filter is a Bloom filter of the positions in one segment: 16 bits a record and 4 probes give
+// filter is a Bloom filter of the sender nonces in one volume: 16 bits a record and 4 probes give
 // 0.24% false positives. A nil filter matches everything.
 type filter [filterBytes / 8]uint64
 
-const filterBytes = 2 * segmentBytes / RecordSize / 8 * 8
+const filterBytes = 2 * volumeBytes / RecordSize / 8 * 8
 
-func getProbes(position types.Position) (probes [4]uint64) {
-	hash := position.Sender*0x9e3779b97f4a7c15 ^ position.Nonce
+func getProbes(senderNonce types.SenderNonce) (probes [4]uint64) {
+	hash := senderNonce.Sender*0x9e3779b97f4a7c15 ^ senderNonce.Nonce
 	for index := range probes {
 		hash = (hash ^ hash>>31) * 0xbf58476d1ce4e5b9
 		hash += 0x94d049bb133111eb
@@ -103,16 +103,16 @@ func getProbes(position types.Position) (probes [4]uint64) {
 	return probes
 }
 
-func (f *filter) add(position types.Position) {
+func (f *filter) add(senderNonce types.SenderNonce) {
 	if f != nil {
-		for _, probe := range getProbes(position) {
+		for _, probe := range getProbes(senderNonce) {
 			f[probe/64] |= 1 << (probe % 64)
 		}
 	}
 }
 
-func (f *filter) mayContain(position types.Position) bool {
-	for _, probe := range getProbes(position) {
+func (f *filter) mayContain(senderNonce types.SenderNonce) bool {
+	for _, probe := range getProbes(senderNonce) {
 		if f != nil && f[probe/64]>>(probe%64)&1 == 0 {
 			return false
 		}

@@ -13,9 +13,9 @@ import (
 
 var errStopped = gossip.Ignore("GOSSIP-3", types.CodeSyncing, "the node is shutting down")
 
-// Ledger owns the chain and everything that must change together with it. Its unexported methods other
+// ChainService owns the chain and everything that must change together with it. Its unexported methods other
 // than withLock, withLockAndPublish and stop require its lock. It implements syncer.Node.
-type Ledger struct {
+type ChainService struct {
 	node *Node
 
 	mutex      sync.Mutex // Guards the fields below, and those of other services that name this lock.
@@ -40,63 +40,63 @@ type Ledger struct {
 
 // withLock calls action with the lock, after ending a readiness that has expired. action must not change
 // the chain or the sync state. Timers and connections may outlive Close, after which nothing is called.
-func (l *Ledger) withLock(action func()) {
-	requestSlot := l.node.GetClockSlot()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.isStopped {
+func (c *ChainService) withLock(action func()) {
+	requestSlot := c.node.GetClockSlot()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isStopped {
 		return
 	}
-	hasExpired := l.followExpiry()
+	hasExpired := c.followExpiry()
 	if hasExpired {
-		l.publishChanges()
+		c.publishChanges()
 	}
-	l.node.lastLockedSlot.Store(requestSlot)
+	c.node.lastLockedSlot.Store(requestSlot)
 	action()
 }
 
 // withLockAndPublish is withLock for an action that may change the chain or the sync state. It then publishes the changes.
-func (l *Ledger) withLockAndPublish(action func()) {
-	l.withLock(func() {
+func (c *ChainService) withLockAndPublish(action func()) {
+	c.withLock(func() {
 		action()
-		l.publishChanges()
+		c.publishChanges()
 	})
 }
 
-func (l *Ledger) stop() { l.withLock(func() { l.isStopped = true }) }
+func (c *ChainService) stop() { c.withLock(func() { c.isStopped = true }) }
 
 // UpdateChain calls update with exclusive access to the chain and returns its rejection, if any.
-func (l *Ledger) UpdateChain(update func(*chain.Chain) error) (err error) {
-	l.withLockAndPublish(func() {
-		err = update(l.chain)
-		l.node.exitUnlessRejection(err)
+func (c *ChainService) UpdateChain(update func(*chain.Chain) error) (err error) {
+	c.withLockAndPublish(func() {
+		err = update(c.chain)
+		c.node.exitUnlessRejection(err)
 	})
 	return err
 }
 
 // ReadChain calls read with exclusive access to the chain, and with the snapshot of that moment.
-func (l *Ledger) ReadChain(read func(*chain.Chain, *Snapshot)) {
-	l.withLock(func() { read(l.chain, l.node.loadSnapshot()) })
+func (c *ChainService) ReadChain(read func(*chain.Chain, *Snapshot)) {
+	c.withLock(func() { read(c.chain, c.node.loadSnapshot()) })
 }
 
 // HasAllEntries reports whether no entry of view has left the block tree. It asks the tree under the lock, because blocks
 // are deleted before the next snapshot is published. A block that is deleted and imported again has a new entry.
-func (l *Ledger) HasAllEntries(view *chain.View) (hasAll bool) {
-	l.withLock(func() {
-		hasAll = l.chain.GetFinalized() == view.GetFinalized() && l.chain.GetEntry(view.GetHead().Root) == view.GetHead()
+func (c *ChainService) HasAllEntries(view *chain.View) (hasAll bool) {
+	c.withLock(func() {
+		hasAll = c.chain.GetFinalized() == view.GetFinalized() && c.chain.GetEntry(view.GetHead().Root) == view.GetHead()
 	})
 	return hasAll
 }
 
 // addCertificate takes a verified certificate or block proof, unless its sets were retired meanwhile.
-func (l *Ledger) addCertificate(certificate *types.Certificate) {
-	n := l.node
-	if voters := l.GetView().FindVoters(&certificate.Data); voters != nil {
+func (c *ChainService) addCertificate(certificate *types.Certificate) {
+	n := c.node
+	if voters := c.GetView().FindVoters(&certificate.Data); voters != nil {
 		n.addTargets(certificate, voters)
 	}
-	l.withLockAndPublish(func() {
+	c.withLockAndPublish(func() {
 		if voters := n.snapshot.Load().FindVoters(&certificate.Data); voters != nil {
-			n.ExitOnError(l.chain.AddCertificate(certificate, voters, n.GetTimeMs()))
+			n.ExitOnError(c.chain.AddCertificate(certificate, voters, n.GetTimeMs()))
 		}
 	})
 }
