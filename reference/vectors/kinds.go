@@ -55,7 +55,7 @@ func (f *Failures) addRule(id string) {
 func (c Case) DecodeInput() (Input, error) {
 	for _, input := range []Input{
 		&SSZ{}, &Clock{}, &Ed25519{}, &BLS{}, &Transfer{}, &Genesis{}, &Proposers{},
-		&Transition{}, &Credential{}, &Record{}, &Bundle{}, &ForkChoice{}, &Collector{}, &Grid{}, &Receipt{},
+		&Transition{}, &Credential{}, &Record{}, &Bundle{}, &ForkChoice{}, &Collector{}, &Grid{}, &Receipt{}, &Readiness{},
 	} {
 		if input.Kind() == c.Kind {
 			return input, json.Unmarshal(c.Input, input)

@@ -27,6 +27,7 @@ func GenerateFiles() ([]File, error) {
 	suites := []*suite{
 		newSuite("ssz", addEncodingCases),
 		newSuite("clock", addClockCases),
+		newSuite("readiness", addReadinessCases),
 		newSuite("ed25519", addEd25519Cases),
 		newSuite("bls", addBLSCases),
 		newSuite("transfer", addTransferIDCases),
