@@ -102,7 +102,7 @@ func (v *Verifier) fetchBundle(ctx context.Context, client *sdk.Client) (*types.
 	}
 	bundle := &types.CheckpointBundle{
 		Version: proofs.FormatVersion, Anchor: *anchor,
-		Chunks: make([][]byte, len(anchor.Manifest.ValidatorChunkRoots)+len(anchor.Manifest.AccountChunkRoots)),
+		Chunks: make([][]byte, anchor.Manifest.GetChunkCount()),
 	}
 	// The record proves the manifest, and thus bounds the download of the chunks.
 	bundle.Handoffs, err = v.records.VerifyRecord(ctx, client, &anchor.Record)

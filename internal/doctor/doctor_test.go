@@ -38,7 +38,7 @@ func listProblems(t *testing.T, findings ...Finding) (problems []string) {
 
 // newObservation returns a healthy node of member 0 in slot 100. Each of 12 members, named A to L, has one group.
 func newObservation() observation {
-	core := &types.StateCore{Position: types.NewPlainPosition(100), Justified: types.Justified{Position: types.NewPlainPosition(99)}, IsExtended: true, UpgradeVersion: types.Version2, Missed: make([]uint8, 12)}
+	core := &types.StateCore{Position: types.NewPlainPosition(100), Justified: types.Justified{Position: types.NewPlainPosition(99)}, Shape: types.ExtendedShape, UpgradeVersion: types.Version2, Missed: make([]uint8, 12)}
 	for index := range uint64(12) {
 		core.Members = append(core.Members, types.Member{Name: [32]byte{'A' + byte(index)}, IsActive: true})
 		core.Sets.Active = append(core.Sets.Active, types.SetEntry{GroupID: index, Member: index, Stake: 1})

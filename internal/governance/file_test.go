@@ -180,7 +180,7 @@ func TestVersion2ApprovalsNeedTwoThirdsOfTheStake(t *testing.T) {
 	core := types.StateCore{Members: chain.state.Core.Members, Sets: types.Sets{Active: []types.SetEntry{{Member: 0, Stake: 20}, {Member: 3, Stake: 11}}}}
 	_, err := file.SelectApprovals(&core)
 	must(t, err)
-	core.IsExtended, core.UpgradeVersion = true, types.Version2
+	core.Shape, core.UpgradeVersion = types.ExtendedShape, types.Version2
 	_, err = file.SelectApprovals(&core)
 	expectError(t, err, "stake=20, expected two thirds of 31")
 	core.Sets.Active[1].Stake = 10

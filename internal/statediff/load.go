@@ -197,7 +197,7 @@ func checkRegistry(state *types.State) error {
 	if len(core.Participation) != len(core.Groups) {
 		return fmt.Errorf("participation length=%d, expected %d", len(core.Participation), len(core.Groups))
 	}
-	if core.IsExtended && (len(core.Missed) != len(core.Groups) || len(core.AccountAllowances) != len(core.Members)) {
+	if core.Shape >= types.ExtendedShape && (len(core.Missed) != len(core.Groups) || len(core.AccountAllowances) != len(core.Members)) {
 		return fmt.Errorf("missed and account_allowances have lengths=(%d, %d), expected (%d, %d)", len(core.Missed), len(core.AccountAllowances), len(core.Groups), len(core.Members))
 	}
 	for index, group := range core.Groups {

@@ -42,7 +42,7 @@ func TestCompare(t *testing.T) {
 }
 
 func TestCompareExtendedStates(t *testing.T) {
-	first := &types.State{Core: types.StateCore{IsExtended: true, Missed: []uint8{0, 2}, AccountAllowances: []uint64{7}}}
+	first := &types.State{Core: types.StateCore{Shape: types.ExtendedShape, Missed: []uint8{0, 2}, AccountAllowances: []uint64{7}}}
 	second := ssz.Clone(first)
 	if result := Compare(first, second, 5); result.DifferenceCount != 0 {
 		t.Errorf("differences=%v, expected none", result.Differences)

@@ -48,7 +48,7 @@ func SetCommitments(block *types.SignedBlock, state *types.State) {
 func DecodePayload(operation types.Operation) (types.Payload, error) {
 	payload := types.NewPayload(operation.Kind)
 	if payload == nil {
-		return nil, rule.Errorf("GOV-1", rule.MalformedOperation, "kind=%d, expected 1 to %d", operation.Kind, types.KindSetBlockLimit)
+		return nil, rule.Errorf("GOV-1", rule.MalformedOperation, "kind=%d, expected 1 to %d", operation.Kind, types.LastKind)
 	}
 	if err := ssz.UnmarshalAny(operation.Payload, payload); err != nil {
 		return nil, rule.Errorf("GOV-1", rule.MalformedOperation, "%v", err)

@@ -55,6 +55,10 @@ func checkGenesis(genesis *types.Genesis) error {
 		return err
 	}
 
+	if interval := genesis.SegmentIntervalMs; genesis.Shape == types.LedgerShape && !IsValidSegmentInterval(genesis.Config, interval) {
+		return rule.Errorf("GEN-CONFIG-1", rule.InvalidConfig, "segment_interval_ms=%d, expected 1 to slot_duration_ms=%d", interval, genesis.Config.SlotDurationMs)
+	}
+
 	memberCount := uint64(len(genesis.Members))
 	if memberCount == 0 {
 		return rule.Errorf("GEN-MEMBER-1", rule.InvalidMembers, "member count=0, expected at least 1")
@@ -104,11 +108,11 @@ func checkGenesis(genesis *types.Genesis) error {
 		supply += account.Balance
 	}
 
-	if !genesis.IsExtended {
+	if genesis.Shape == types.BaseShape {
 		return nil
 	}
-	if genesis.ProtocolVersion != types.Version2 {
-		return rule.Errorf("GEN-VERSION-1", rule.UnsupportedVersion, "protocol_version=%d, expected %d", genesis.ProtocolVersion, types.Version2)
+	if expected := types.Version1 + uint64(genesis.Shape); genesis.ProtocolVersion != expected {
+		return rule.Errorf("GEN-VERSION-1", rule.UnsupportedVersion, "protocol_version=%d, expected %d in this shape", genesis.ProtocolVersion, expected)
 	}
 	return checkGenesisEdKeys("GEN-WEAK-1", genesis, func(key types.EdKey) bool { return !ed25519.HasSmallOrder(key) })
 }
@@ -127,6 +131,11 @@ func checkGenesisEdKeys(ruleID string, genesis *types.Genesis, isAccountKeyValid
 		return rule.Errorf(ruleID, rule.WeakKey, "accounts[%d].public_key=%s, %s", index, accounts[index].PublicKey, expectation)
 	}
 	return nil
+}
+
+// IsValidSegmentInterval reports whether a chain may have this segment interval.
+func IsValidSegmentInterval(config types.Config, intervalMs uint64) bool {
+	return intervalMs >= 1 && intervalMs <= config.SlotDurationMs
 }
 
 // IsValidStake reports whether one validator may have this stake.
@@ -153,9 +162,12 @@ func buildGenesisState(genesis *types.Genesis) *types.State {
 	for _, account := range genesis.Accounts {
 		core.TotalSupply += account.Balance
 	}
-	if genesis.IsExtended {
+	if genesis.Shape >= types.ExtendedShape {
 		core.Extend(genesis.Config)
 		core.UpgradeVersion = genesis.ProtocolVersion
+	}
+	if genesis.Shape >= types.LedgerShape {
+		state.AdoptLedgerShape(genesis.SegmentIntervalMs)
 	}
 	return state
 }
@@ -170,7 +182,7 @@ func RegisterGroup(state *types.State, member uint64, key types.BLSKey, validato
 	}
 	state.Core.Groups = append(state.Core.Groups, group)
 	state.Core.Participation = append(state.Core.Participation, 0)
-	if state.Core.IsExtended {
+	if state.Core.Shape >= types.ExtendedShape {
 		state.Core.Missed = append(state.Core.Missed, 0)
 	}
 	return types.SetEntry{GroupID: groupID, Member: member, PublicKey: key, Stake: group.Stake}

@@ -36,13 +36,36 @@ func selectGroup(active []types.SetEntry, seed [32]byte) uint64 {
 	return active[0].GroupID
 }
 
-// GetProposer returns the proposer of slot, given the parent's post-state (SET-3).
-// In a stall `missed` is out of date, so no group is skipped then.
+// GetProposer returns the proposer of slot's view 0, given the parent's post-state (SET-3).
 func (c Chain) GetProposer(parent *types.StateCore, slot uint64) uint64 {
-	skipsAbsentGroups := parent.GetVersion(slot) >= types.Version2 && slot <= parent.Justified.Position.Unreviewed()+types.MaxCertificateAge
+	return c.GetViewProposer(parent, slot, 0)
+}
+
+// GetViewProposer returns the proposer of a view's first segment, given the parent's post-state. The backup of view v
+// is drawn like the proposer of slot + v, but skips every group that missed the last certificate.
+func (c Chain) GetViewProposer(parent *types.StateCore, slot, view uint64) uint64 {
+	if view == 0 {
+		return c.drawPresentGroup(parent, slot, types.MaxMissed)
+	}
+	return c.drawPresentGroup(parent, slot+view, 1)
+}
+
+// GetExpectedProposer returns the only group that may sign a child of parent at position (STF-HEADER-3).
+// A view keeps its proposer, even after a set change.
+func (c Chain) GetExpectedProposer(parent *types.StateCore, parentProposer uint64, position types.Position) uint64 {
+	if position.GetSlot() == parent.Position.GetSlot() && position.GetView() == parent.Position.GetView() {
+		return parentProposer
+	}
+	return c.GetViewProposer(parent, position.GetSlot(), position.GetView())
+}
+
+// drawPresentGroup returns slot's first draw whose `missed` is below missedLimit, or else its first draw.
+// In a stall `missed` is out of date, so no group is skipped then.
+func (c Chain) drawPresentGroup(parent *types.StateCore, slot uint64, missedLimit uint8) uint64 {
+	skipsAbsentGroups := parent.GetVersion(slot) >= types.Version2 && slot <= parent.Justified.Position.GetSlot()+types.MaxCertificateAge
 	var skipped []uint64
 	for groupID := range c.drawGroups(parent.Sets.Active, slot) {
-		if !skipsAbsentGroups || parent.Missed[groupID] < types.MaxMissed {
+		if !skipsAbsentGroups || parent.Missed[groupID] < missedLimit {
 			return groupID
 		}
 		skipped = append(skipped, groupID)

@@ -111,7 +111,7 @@ func Create(path string, genesis *types.Genesis, bootNodes []NodeAddress) (*Netw
 	if err := writeFile(path, GenesisFileName, ssz.MarshalUnchecked(genesis)); err != nil {
 		return nil, err
 	}
-	if genesis.IsExtended {
+	if genesis.Shape >= types.ExtendedShape {
 		return network, network.writePinFile(extendedFormatVersion)
 	}
 	return network, network.writePinFile(baseFormatVersion)

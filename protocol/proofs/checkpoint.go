@@ -13,7 +13,7 @@ import (
 // chunkDepth is the depth of the tree of CHUNK_ELEMENTS elements.
 const chunkDepth = 12
 
-// chunk is a run of validators or accounts. It encodes as the concatenation of its elements.
+// chunk is a run of validators, accounts or reference entries. It encodes as the concatenation of its elements.
 type chunk[Element any] []Element
 
 func (chunk[Element]) Limit() uint64 { return types.ChunkElements }
@@ -33,6 +33,7 @@ func SplitState(state *types.State) (manifest types.StateManifest, chunks [][]by
 	manifest = types.StateManifest{Core: *ssz.Clone(&state.Core), ValidatorCount: uint64(len(state.Validators)), AccountCount: uint64(len(state.Accounts))}
 	chunks, manifest.ValidatorChunkRoots = appendChunks(chunks, state.Validators)
 	chunks, manifest.AccountChunkRoots = appendChunks(chunks, state.Accounts)
+	chunks, manifest.ReferenceChunkRoots = appendChunks(chunks, state.References)
 	return manifest, chunks
 }
 
@@ -40,7 +41,7 @@ func SplitState(state *types.State) (manifest types.StateManifest, chunks [][]by
 func BuildCheckpoint(config types.Config, handoffs types.Handoffs, record types.FinalizedRecord, getSnapshot func(types.Root) (consensus.Snapshot, error)) (*types.CheckpointBundle, error) {
 	bundle := &types.CheckpointBundle{Version: FormatVersion, Handoffs: handoffs, Anchor: types.CheckpointAnchor{Record: record}}
 	anchor, err := getSnapshot(record.SourceHeader.Root())
-	for err == nil && anchor.Block.Header.Position.Unreviewed() > getEpochStart(config, &record) {
+	for err == nil && anchor.Block.Header.Position.IsAfter(getEpochStart(config, &record)) {
 		anchor, err = getSnapshot(anchor.Block.Header.ParentRoot)
 		if err == nil {
 			bundle.Anchor.Headers = append(bundle.Anchor.Headers, anchor.Block.Header)
@@ -54,8 +55,9 @@ func BuildCheckpoint(config types.Config, handoffs types.Handoffs, record types.
 	return bundle, nil
 }
 
-func getEpochStart(config types.Config, record *types.FinalizedRecord) uint64 {
-	return config.Epoch(record.Proof.Data.Source.Position.Unreviewed()) * config.SlotsPerEpoch
+// getEpochStart returns a plain position, so in version 3 the anchor is the last segment before the epoch's first slot.
+func getEpochStart(config types.Config, record *types.FinalizedRecord) types.Position {
+	return types.NewPlainPosition(config.Epoch(record.Proof.Data.Source.Position.GetSlot()) * config.SlotsPerEpoch)
 }
 
 // VerifyCheckpoint verifies a complete bundle and returns the anchor block with its state.
@@ -84,28 +86,43 @@ func (v *Verifier) VerifyCheckpoint(bundle *types.CheckpointBundle) (consensus.S
 func CheckAnchor(config types.Config, anchor *types.CheckpointAnchor) (types.BlockHeader, error) {
 	epochStart, header := getEpochStart(config, &anchor.Record), anchor.Record.SourceHeader
 	for index, parent := range anchor.Headers {
-		if header.Position.Unreviewed() <= epochStart || parent.Root() != header.ParentRoot {
+		if !header.Position.IsAfter(epochStart) || parent.Root() != header.ParentRoot {
 			return header, rule.Errorf("CHECKPOINT-1", rule.WrongAnchorHeaders, "headers[%d] has root=%s, expected the parent of a block after slot=%d", index, parent.Root(), epochStart)
 		}
 		header = parent
 	}
-	if header.Position.Unreviewed() > epochStart {
-		return header, rule.Errorf("CHECKPOINT-1", rule.WrongAnchorHeaders, "the last header has slot=%d, expected at most %d", header.Position.Unreviewed(), epochStart)
+	if header.Position.IsAfter(epochStart) {
+		return header, rule.Errorf("CHECKPOINT-1", rule.WrongAnchorHeaders, "the last header has position=%d, expected none after %d", header.Position, epochStart)
 	}
 
-	manifest := &anchor.Manifest
-	validatorsRoot, err := computeListRoot("validator", manifest.ValidatorChunkRoots, manifest.ValidatorCount, types.ValidatorListDepth)
+	stateRoot, err := computeStateRoot(&anchor.Manifest)
 	if err != nil {
 		return header, err
 	}
-	accountsRoot, err := computeListRoot("account", manifest.AccountChunkRoots, manifest.AccountCount, types.AccountListDepth)
-	if err != nil {
-		return header, err
-	}
-	if stateRoot := ssz.HashTreeRoot([3]types.Root{ssz.HashTreeRoot(&manifest.Core), validatorsRoot, accountsRoot}); stateRoot != header.StateRoot {
+	if stateRoot != header.StateRoot {
 		return header, rule.Errorf("CHECKPOINT-2", rule.WrongManifest, "the manifest gives state_root=%s, expected %s", stateRoot, header.StateRoot)
 	}
 	return header, nil
+}
+
+func computeStateRoot(manifest *types.StateManifest) (types.Root, error) {
+	validatorsRoot, err := computeListRoot("validator", manifest.ValidatorChunkRoots, manifest.ValidatorCount, types.ValidatorListDepth)
+	if err != nil {
+		return types.Root{}, err
+	}
+	accountsRoot, err := computeListRoot("account", manifest.AccountChunkRoots, manifest.AccountCount, types.AccountListDepth)
+	if err != nil {
+		return types.Root{}, err
+	}
+	var referencesRoot types.Root // A state without references has a zero leaf in their place.
+	if manifest.Core.Shape >= types.LedgerShape {
+		referencesRoot, err = computeListRoot("reference", manifest.ReferenceChunkRoots, countReferences(&manifest.Core), types.ReferenceListDepth)
+	}
+	return ssz.HashTreeRoot([4]types.Root{ssz.HashTreeRoot(&manifest.Core), validatorsRoot, accountsRoot, referencesRoot}), err
+}
+
+func countReferences(core *types.StateCore) uint64 {
+	return uint64(len(core.Members)) * types.ReferenceWindow
 }
 
 func computeListRoot(name string, chunkRoots []types.Root, count uint64, depth int) (types.Root, error) {
@@ -118,7 +135,8 @@ func computeListRoot(name string, chunkRoots []types.Root, count uint64, depth i
 // assembleState implements CHECKPOINT-3 for a manifest that passed CHECKPOINT-2.
 func assembleState(manifest *types.StateManifest, chunks [][]byte) (state *types.State, err error) {
 	validatorChunkCount := len(manifest.ValidatorChunkRoots)
-	if expected := validatorChunkCount + len(manifest.AccountChunkRoots); len(chunks) != expected {
+	firstReferenceChunk := validatorChunkCount + len(manifest.AccountChunkRoots)
+	if expected := manifest.GetChunkCount(); len(chunks) != expected {
 		return nil, rule.Errorf("CHECKPOINT-3", rule.WrongChunk, "chunk count=%d, expected %d", len(chunks), expected)
 	}
 	state = &types.State{Core: manifest.Core}
@@ -126,9 +144,13 @@ func assembleState(manifest *types.StateManifest, chunks [][]byte) (state *types
 	if err != nil {
 		return nil, fmt.Errorf("validators: %w", err)
 	}
-	state.Accounts, err = joinChunks[types.Account](chunks[validatorChunkCount:], manifest.AccountChunkRoots, manifest.AccountCount)
+	state.Accounts, err = joinChunks[types.Account](chunks[validatorChunkCount:firstReferenceChunk], manifest.AccountChunkRoots, manifest.AccountCount)
 	if err != nil {
 		return nil, fmt.Errorf("accounts: %w", err)
+	}
+	state.References, err = joinChunks[types.ReferenceEntry](chunks[firstReferenceChunk:], manifest.ReferenceChunkRoots, countReferences(&manifest.Core))
+	if err != nil {
+		return nil, fmt.Errorf("references: %w", err)
 	}
 	return state, nil
 }

@@ -38,9 +38,9 @@ func (v *Verifier) VerifyReceipt(receipt *types.Receipt) (Outcome, error) {
 		return Outcome{}, err
 	}
 	header := receipt.Record.SourceHeader
-	for position, link := range receipt.Links {
-		if link.Index >= types.RecentRootCount || ssz.ComputeBranchRoot(link.Header.Root(), link.Branch[:], link.Index) != header.RecentRootsRoot {
-			return Outcome{}, rule.Errorf("RECEIPT-2", rule.WrongLink, "links[%d] does not prove its header at index=%d under recent_roots_root=%s", position, link.Index, header.RecentRootsRoot)
+	for linkIndex, link := range receipt.Links {
+		if !isValidLink(header, link) {
+			return Outcome{}, rule.Errorf("RECEIPT-2", rule.WrongLink, "links[%d] does not prove its header at index=%d under block=%s", linkIndex, link.Index, header.Root())
 		}
 		header = link.Header
 	}
@@ -52,6 +52,13 @@ func (v *Verifier) VerifyReceipt(receipt *types.Receipt) (Outcome, error) {
 		return Outcome{}, rule.Errorf("RECEIPT-4", rule.WrongResultBranch, "results_branch does not prove chunk=%d under body_root=%s", index/resultsPerChunk, header.BodyRoot)
 	}
 	return Outcome{Header: header, Result: receipt.ResultsChunk[index%resultsPerChunk]}, nil
+}
+
+func isValidLink(current types.BlockHeader, link types.AncestorLink) bool {
+	if link.Index == types.ParentLinkIndex {
+		return link.Branch == [recentRootsDepth]types.Root{} && link.Header.Root() == current.ParentRoot
+	}
+	return link.Index < types.RecentRootCount && ssz.ComputeBranchRoot(link.Header.Root(), link.Branch[:], link.Index) == current.RecentRootsRoot
 }
 
 // HeaderLookup returns the header of the block with the given root.
@@ -117,34 +124,55 @@ func buildTransferBranch(manifest *types.BlockManifest, part *types.BlockPart, p
 }
 
 // BuildLinks returns the fewest links that lead from the header current to its ancestor target.
+// The recent roots show only a slot's last segment, so links to parents cover the rest of target's slot.
 func BuildLinks(current, target types.BlockHeader, getHeader HeaderLookup) (links []types.AncestorLink, err error) {
 	for current != target {
-		if current.Position.Unreviewed() <= target.Position.Unreviewed() {
-			return nil, fmt.Errorf("block=%s at slot=%d is not an ancestor of the record's source", target.Root(), target.Position.Unreviewed())
+		if !current.Position.IsAfter(target.Position) {
+			return nil, fmt.Errorf("block=%s at position=%d is not an ancestor of the record's source", target.Root(), target.Position)
 		}
-		// Rebuild the recent_roots of current from its ancestors, and link to the oldest of them that is not before target.
-		var link types.AncestorLink
-		recentRoots := make([]types.Root, types.RecentRootCount)
-		ancestor, ancestorRoot := current, types.Root{}
-		for age := uint64(1); age <= min(current.Position.Unreviewed(), types.RecentRootCount); age++ {
-			slot := current.Position.Unreviewed() - age
-			if ancestor.Position.Unreviewed() > slot {
-				ancestorRoot = ancestor.ParentRoot
-				ancestor, err = getHeader(ancestorRoot)
-				if err != nil {
-					return nil, fmt.Errorf("get header=%s: %w", ancestorRoot, err)
-				}
-				if ancestor.Root() != ancestorRoot {
-					return nil, fmt.Errorf("header has root=%s, expected %s", ancestor.Root(), ancestorRoot)
-				}
-			}
-			recentRoots[slot%types.RecentRootCount] = ancestorRoot
-			if slot >= target.Position.Unreviewed() {
-				link.Header, link.Index = ancestor, slot%types.RecentRootCount
-			}
+		link := types.AncestorLink{Index: types.ParentLinkIndex}
+		if targetSlot := target.Position.GetSlot(); current.Position.GetSlot() == targetSlot {
+			link.Header, err = getHeader.getParent(current)
+		} else {
+			link, err = buildRecentLink(current, targetSlot, getHeader)
 		}
-		link.Branch = [recentRootsDepth]types.Root(ssz.BuildBranch(recentRoots, link.Index, recentRootsDepth))
+		if err != nil {
+			return nil, err
+		}
 		links, current = append(links, link), link.Header
 	}
 	return links, nil
+}
+
+// buildRecentLink rebuilds the recent roots of current from its ancestors, and links to the oldest entry that is not before targetSlot.
+func buildRecentLink(current types.BlockHeader, targetSlot uint64, getHeader HeaderLookup) (link types.AncestorLink, err error) {
+	recentRoots := make([]types.Root, types.RecentRootCount)
+	currentSlot, ancestor, ancestorRoot := current.Position.GetSlot(), current, types.Root{}
+	for age := uint64(1); age <= min(currentSlot, types.RecentRootCount); age++ {
+		slot := currentSlot - age
+		for ancestor.Position.GetSlot() > slot {
+			ancestorRoot = ancestor.ParentRoot
+			ancestor, err = getHeader.getParent(ancestor)
+			if err != nil {
+				return link, err
+			}
+		}
+		recentRoots[slot%types.RecentRootCount] = ancestorRoot
+		if slot >= targetSlot {
+			link.Header, link.Index = ancestor, slot%types.RecentRootCount
+		}
+	}
+	link.Branch = [recentRootsDepth]types.Root(ssz.BuildBranch(recentRoots, link.Index, recentRootsDepth))
+	return link, nil
+}
+
+func (lookup HeaderLookup) getParent(child types.BlockHeader) (types.BlockHeader, error) {
+	parent, err := lookup(child.ParentRoot)
+	if err != nil {
+		return parent, fmt.Errorf("get header=%s: %w", child.ParentRoot, err)
+	}
+	if parent.Root() != child.ParentRoot {
+		return parent, fmt.Errorf("header has root=%s, expected %s", parent.Root(), child.ParentRoot)
+	}
+	return parent, nil
 }

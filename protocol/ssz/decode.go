@@ -44,8 +44,8 @@ func decodeValue(data []byte, t *Type, value reflect.Value) error {
 			getCodec(value).DecodeSSZ(data)
 			return nil
 		}
-		if t.HasExtension() {
-			t.ResetToShape(value, hasExtendedShape(data, t))
+		if t.HasShapes() {
+			return t.decodeShape(value, t.detectShape(data), func() error { return decodeChildren(data, t, value) })
 		}
 	case KindList:
 		length, err := getListLength(data, t)
@@ -72,18 +72,6 @@ func decodeCodecElements(data []byte, elementSize int, list reflect.Value) {
 	for index := range list.Len() {
 		getCodec(list.Index(index)).DecodeSSZ(data[index*elementSize:][:elementSize])
 	}
-}
-
-// hasExtendedShape reports whether the first offset in data is the size of the fixed part of all fields of t.
-func hasExtendedShape(data []byte, t *Type) bool {
-	offsetPosition, fixedSize := -1, 0
-	for _, field := range t.Fields {
-		if field.Type.Size == 0 && offsetPosition < 0 {
-			offsetPosition = fixedSize
-		}
-		fixedSize += field.Type.getHeadSize()
-	}
-	return len(data) >= fixedSize && int(binary.LittleEndian.Uint32(data[offsetPosition:])) == fixedSize
 }
 
 // resizeSequence checks length against t and, for a list or bitlist, allocates that many elements.

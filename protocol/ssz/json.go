@@ -53,10 +53,16 @@ func (t *Type) AppendJSON(output []byte, value reflect.Value) []byte {
 		childType, child := t.getChild(value, index)
 		output = childType.AppendJSON(output, child)
 	}
+	for _, field := range t.packedFields {
+		if child := value.Field(field.Index); !child.IsZero() {
+			output = append(strconv.AppendQuote(append(output, ','), field.Name), ':')
+			output = field.Type.AppendJSON(output, child)
+		}
+	}
 	return append(output, brackets[1])
 }
 
-// UnmarshalJSON decodes canonical JSON into *target. Every field is required,
+// UnmarshalJSON decodes canonical JSON into *target. Every field but a packed one is required,
 // an unknown field is an error, and list limits apply.
 func UnmarshalJSON[T any](data []byte, target *T) error { return UnmarshalJSONAny(data, target) }
 
@@ -110,6 +116,9 @@ func decodeJSON(document any, t *Type, value reflect.Value) error {
 			return nil
 		}
 	case map[string]any:
+		if t.HasShapes() {
+			return t.decodeShape(value, t.detectJSONShape(node), func() error { return decodeJSONObject(node, t, value) })
+		}
 		if t.Kind == KindContainer {
 			return decodeJSONObject(node, t, value)
 		}
@@ -118,9 +127,14 @@ func decodeJSON(document any, t *Type, value reflect.Value) error {
 }
 
 func decodeJSONObject(object map[string]any, t *Type, value reflect.Value) error {
-	if t.HasExtension() {
-		_, isExtended := object[t.Fields[t.BaseFieldCount].Name]
-		t.ResetToShape(value, isExtended)
+	for _, field := range t.packedFields {
+		value.Field(field.Index).SetZero()
+		if member, ok := object[field.Name]; ok {
+			if err := decodeJSON(member, field.Type, value.Field(field.Index)); err != nil {
+				return fmt.Errorf("%s: %w", field.Name, err)
+			}
+			delete(object, field.Name)
+		}
 	}
 	for index, field := range t.GetFields(value) {
 		member, ok := object[field.Name]

@@ -104,6 +104,8 @@ func (t *Type) hasLength() bool { return t.Kind == KindList || t.Kind == KindBit
 func (t *Type) getDepth(value reflect.Value) int {
 	chunkCount := t.Capacity
 	switch {
+	case t.treeCapacity > 0 && uint64(value.Len()) <= t.treeCapacity:
+		chunkCount = t.treeCapacity
 	case t.isBasic():
 		return 0
 	case t.Kind == KindContainer:

@@ -252,11 +252,11 @@ type extendedShape struct {
 }
 
 type twoShapes struct {
-	A          uint16
-	B          []byte `limit:"8"`
-	IsExtended Extension
-	C          uint64
-	D          []byte `limit:"8"`
+	A     uint16
+	B     []byte `limit:"8"`
+	Shape Shape
+	C     uint64 `shape:"1"`
+	D     []byte `limit:"8" shape:"1"`
 }
 
 func TestEachShapeEqualsItsPlainContainer(t *testing.T) {
@@ -266,14 +266,14 @@ func TestEachShapeEqualsItsPlainContainer(t *testing.T) {
 	}{
 		{twoShapes{}, baseShape{}},
 		{twoShapes{A: 1, B: []byte{18, 0, 0, 0}}, baseShape{1, []byte{18, 0, 0, 0}}},
-		{twoShapes{IsExtended: true}, extendedShape{}},
-		{twoShapes{1, []byte{2}, true, 3, []byte{4}}, extendedShape{1, []byte{2}, 3, []byte{4}}},
+		{twoShapes{Shape: 1}, extendedShape{}},
+		{twoShapes{1, []byte{2}, 1, 3, []byte{4}}, extendedShape{1, []byte{2}, 3, []byte{4}}},
 	} {
 		data, text := MarshalUnchecked(c.plain), MarshalJSON(c.plain)
 		if !bytes.Equal(MarshalUnchecked(c.value), data) || !bytes.Equal(MarshalJSON(c.value), text) || HashTreeRoot(c.value) != HashTreeRoot(c.plain) {
 			t.Errorf("value=%+v, expected the encodings and the root of %+v", c.value, c.plain)
 		}
-		fromSSZ := twoShapes{IsExtended: !c.value.IsExtended, C: 9}
+		fromSSZ := twoShapes{Shape: 1 - c.value.Shape, C: 9}
 		fromJSON := fromSSZ
 		err := errors.Join(Unmarshal(data, &fromSSZ), UnmarshalJSON(text, &fromJSON))
 		if err != nil || !reflect.DeepEqual(fromSSZ, c.value) || !reflect.DeepEqual(fromJSON, c.value) {

@@ -9,9 +9,10 @@
 //	struct                   Container; the `json` tag gives the field name
 //
 // A list takes its limit from the field's `limit:"N"` tag (`limit:"N,M"` for a
-// list of lists) or from its type's Limit method. Functions accept a value or a
+// list of lists) or from its type's Limit method. A list of containers whose limit was raised keeps
+// its old roots with `treelimit:"N"`: it is hashed with limit N while it fits. Functions accept a value or a
 // pointer to one. A Go type without an SSZ equivalent is a programming error
-// and causes a panic. A struct may have two shapes (Extension), and may replace
+// and causes a panic. A struct may have several shapes (Shape), and may replace
 // reflection with its own code (Codec).
 package ssz
 
@@ -27,13 +28,9 @@ import (
 // Bit is an element of a bitlist or bitvector.
 type Bit bool
 
-// Extension is the type of a marker field, which is not encoded. The fields after it are part of
-// the container only if it is true, and are zero otherwise. A variable-size field must precede
-// it, because a decoder tells the two shapes apart by the first offset.
-type Extension bool
-
-// Codec is implemented by pointers to fixed-size containers that are too frequent for reflection.
-// Every byte string of the right size must be a valid encoding.
+// Codec is implemented by pointers to fixed-size containers and vectors that are too frequent for reflection.
+// Every byte string of the right size must be a valid encoding. A field with the tag `packed:"true"` is one
+// that the codec stores in spare bits of other fields; JSON has it only if it is not zero.
 type Codec interface {
 	AppendSSZ(output []byte) []byte
 	DecodeSSZ(data []byte)
@@ -68,13 +65,16 @@ type Type struct {
 	Size int
 	// Capacity is the length of a vector or bitvector, or the limit of a list or bitlist.
 	Capacity uint64
+	// treeCapacity is the limit with which a list is hashed while it has at most that many elements, or 0.
+	treeCapacity uint64
 	// Element is the element type of a vector or list.
 	Element *Type
-	// Fields are the fields of a container, in order, including those after an Extension.
-	Fields []Field
-	// BaseFieldCount is the number of Fields before the Extension, or all of them if there is none.
-	BaseFieldCount int
-	hasCodec       bool
+	// Fields are the fields of a container, in order, including those that only later shapes have.
+	Fields       []Field
+	packedFields []Field
+	// shapePath leads to the Shape field of a container that has several shapes.
+	shapePath []int
+	hasCodec  bool
 }
 
 // Field is a named field of a container.
@@ -83,23 +83,8 @@ type Field struct {
 	Type *Type
 	// Index is the field's index in the Go struct.
 	Index int
-}
-
-// HasExtension reports whether t is a container with two shapes.
-func (t *Type) HasExtension() bool { return t.BaseFieldCount < len(t.Fields) }
-
-// GetFields returns the fields of the shape that value has.
-func (t *Type) GetFields(value reflect.Value) []Field {
-	if t.HasExtension() && !value.Field(t.BaseFieldCount).Bool() {
-		return t.Fields[:t.BaseFieldCount]
-	}
-	return t.Fields
-}
-
-// ResetToShape makes value the zero value of one shape of a container that has an Extension.
-func (t *Type) ResetToShape(value reflect.Value, isExtended bool) {
-	value.SetZero()
-	value.Field(t.BaseFieldCount).SetBool(isExtended)
+	// FirstShape is the lowest shape that has the field.
+	FirstShape Shape
 }
 
 // UnwrapUint returns the settable integer of an addressable value whose Kind is KindUint.
@@ -198,7 +183,7 @@ func describeType(goType reflect.Type, limits string) *Type {
 			return &Type{Kind: KindBitvector, Size: (length + 7) / 8, Capacity: uint64(length)}
 		}
 		element := describeType(goType.Elem(), limits)
-		return &Type{Kind: KindVector, Size: length * element.Size, Capacity: uint64(length), Element: element}
+		return &Type{Kind: KindVector, Size: length * element.Size, Capacity: uint64(length), Element: element, hasCodec: implementsCodec(goType)}
 	case reflect.Slice:
 		limit, innerLimits := parseLimit(goType, limits)
 		if isBits() {
@@ -228,32 +213,56 @@ func parseLimit(goType reflect.Type, limits string) (limit uint64, innerLimits s
 	return limit, innerLimits
 }
 
+func implementsCodec(goType reflect.Type) bool {
+	return reflect.PointerTo(goType).Implements(reflect.TypeFor[Codec]())
+}
+
 func describeContainer(goType reflect.Type) *Type {
-	t := &Type{Kind: KindContainer, BaseFieldCount: goType.NumField()}
-	t.hasCodec = reflect.PointerTo(goType).Implements(reflect.TypeFor[Codec]())
+	t := &Type{Kind: KindContainer, hasCodec: implementsCodec(goType)}
 	isVariable := false
 	for index := range goType.NumField() {
 		goField := goType.Field(index)
-		if goField.Type == reflect.TypeFor[Extension]() {
-			if !isVariable || t.BaseFieldCount < index {
-				panic(fmt.Sprintf("ssz: %s.%s, expected one Extension, after a variable-size field", goType, goField.Name))
-			}
-			t.BaseFieldCount = index
+		if goField.Type == reflect.TypeFor[Shape]() {
+			t.shapePath = []int{index}
 			continue
 		}
 		if goField.Anonymous {
 			t.hasCodec = false // The methods may be those of the embedded field.
 		}
-		name, _, _ := strings.Cut(goField.Tag.Get("json"), ",")
-		fieldType := describeType(goField.Type, goField.Tag.Get("limit"))
-		t.Fields = append(t.Fields, Field{Name: cmp.Or(name, goField.Name), Type: fieldType, Index: index})
-		t.Size += fieldType.Size
-		isVariable = isVariable || fieldType.Size == 0
+		field := describeField(goField)
+		if goField.Tag.Get("packed") != "" {
+			t.packedFields = append(t.packedFields, field)
+			continue
+		}
+		if field.FirstShape > 0 && !isVariable {
+			panic(fmt.Sprintf("ssz: %s.%s has a shape tag, expected a variable-size field before it", goType, goField.Name))
+		}
+		t.Fields = append(t.Fields, field)
+		t.Size += field.Type.Size
+		isVariable = isVariable || field.Type.Size == 0
 	}
 	if isVariable {
 		t.Size = 0
 	}
+	if first := t.Fields[0]; t.shapePath == nil && t.GetLastShape() > 0 {
+		t.shapePath = append([]int{first.Index}, first.Type.shapePath...)
+	}
 	return t
+}
+
+func describeField(goField reflect.StructField) Field {
+	name, _, _ := strings.Cut(goField.Tag.Get("json"), ",")
+	fieldType := describeType(goField.Type, goField.Tag.Get("limit"))
+	fieldType.treeCapacity = parseOptionalTag(goField, "treelimit")
+	return Field{Name: cmp.Or(name, goField.Name), Type: fieldType, Index: goField.Index[0], FirstShape: Shape(parseOptionalTag(goField, "shape"))}
+}
+
+func parseOptionalTag(goField reflect.StructField, key string) uint64 {
+	number, err := strconv.ParseUint(cmp.Or(goField.Tag.Get(key), "0"), 10, 64)
+	if err != nil {
+		panic(fmt.Sprintf("ssz: field %s has %s tag %q, expected a decimal number", goField.Name, key, goField.Tag.Get(key)))
+	}
+	return number
 }
 
 // Clone returns a deep copy of *value.

@@ -38,8 +38,9 @@ type VoteEvidence struct {
 }
 
 // BlockBody is the content of a block. Results has one element for each transfer.
+// From version 3, Certificates may have a second element, the attendance certificate.
 type BlockBody struct {
-	Certificates  []Certificate     `json:"certificates" limit:"1"`
+	Certificates  []Certificate     `json:"certificates" limit:"2" treelimit:"1"`
 	BlockEvidence []BlockEvidence   `json:"block_evidence" limit:"16"`
 	VoteEvidence  []VoteEvidence    `json:"vote_evidence" limit:"16"`
 	Operations    []SignedOperation `json:"operations" limit:"4"`
@@ -52,6 +53,11 @@ type SignedBlock struct {
 	Header    BlockHeader  `json:"header"`
 	Signature BLSSignature `json:"signature"`
 	Body      BlockBody    `json:"body"`
+}
+
+// Segments is the response of the API's segments endpoint: the block of one slot.
+type Segments struct {
+	Blocks []SignedBlock `json:"blocks" limit:"31"`
 }
 
 // Root returns the root of the block that has this header.

@@ -8,7 +8,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/ssz"
 )
 
-// Transfers and accounts are nearly all the bytes of blocks and states, so they implement ssz.Codec.
+// Transfers, accounts and reference entries are nearly all the bytes of blocks and states, so they implement ssz.Codec.
 
 func packBytes(data []byte) (chunk Root) {
 	copy(chunk[:], data)
@@ -46,8 +46,8 @@ func HashTransfers(transfers []SignedTransfer) []Root {
 
 // AppendSSZ implements ssz.Codec.
 func (t *Transfer) AppendSSZ(output []byte) []byte {
-	output = binary.LittleEndian.AppendUint64(output, t.Sender)
-	output = binary.LittleEndian.AppendUint64(output, t.Recipient)
+	output = binary.LittleEndian.AppendUint64(output, t.GetSenderWord())
+	output = binary.LittleEndian.AppendUint64(output, t.GetRecipientWord())
 	output = binary.LittleEndian.AppendUint64(output, t.Amount)
 	output = binary.LittleEndian.AppendUint64(output, t.Nonce)
 	output = append(output, t.PreviousHash[:]...)
@@ -58,19 +58,21 @@ func (t *Transfer) AppendSSZ(output []byte) []byte {
 // DecodeSSZ implements ssz.Codec.
 func (t *Transfer) DecodeSSZ(data []byte) {
 	*t = Transfer{
-		Sender:       binary.LittleEndian.Uint64(data),
-		Recipient:    binary.LittleEndian.Uint64(data[8:]),
-		Amount:       binary.LittleEndian.Uint64(data[16:]),
-		Nonce:        binary.LittleEndian.Uint64(data[24:]),
-		PreviousHash: [8]byte(data[32:]),
-		ExpirySlot:   binary.LittleEndian.Uint64(data[40:]),
-		Reference:    [16]byte(data[48:]),
+		Sender:        uint64(binary.LittleEndian.Uint32(data)),
+		Writer:        binary.LittleEndian.Uint32(data[4:]),
+		Recipient:     uint64(binary.LittleEndian.Uint32(data[8:])),
+		CheckedHeight: binary.LittleEndian.Uint32(data[12:]),
+		Amount:        binary.LittleEndian.Uint64(data[16:]),
+		Nonce:         binary.LittleEndian.Uint64(data[24:]),
+		PreviousHash:  [8]byte(data[32:]),
+		ExpirySlot:    binary.LittleEndian.Uint64(data[40:]),
+		Reference:     [16]byte(data[48:]),
 	}
 }
 
 func (t *Transfer) getLeaves() [8]Root {
 	return [8]Root{
-		ssz.PackUint(t.Sender), ssz.PackUint(t.Recipient), ssz.PackUint(t.Amount), ssz.PackUint(t.Nonce),
+		ssz.PackUint(t.GetSenderWord()), ssz.PackUint(t.GetRecipientWord()), ssz.PackUint(t.Amount), ssz.PackUint(t.Nonce),
 		packBytes(t.PreviousHash[:]), ssz.PackUint(t.ExpirySlot), packBytes(t.Reference[:]),
 	}
 }
@@ -172,6 +174,25 @@ func (a *GenesisAccount) HashSSZ() Root {
 func (*GenesisAccount) AppendRootsSSZ(roots []Root, elements any) []Root {
 	for _, account := range elements.([]GenesisAccount) {
 		roots = append(roots, account.HashSSZ())
+	}
+	return roots
+}
+
+// AppendSSZ implements ssz.Codec.
+func (e *ReferenceEntry) AppendSSZ(output []byte) []byte { return append(output, e[:]...) }
+
+// DecodeSSZ implements ssz.Codec.
+func (e *ReferenceEntry) DecodeSSZ(data []byte) { *e = ReferenceEntry(data) }
+
+// HashSSZ implements ssz.Codec.
+func (e *ReferenceEntry) HashSSZ() Root { return packBytes(e[:]) }
+
+// AppendRootsSSZ implements ssz.Codec.
+func (*ReferenceEntry) AppendRootsSSZ(roots []Root, elements any) []Root {
+	entries := elements.([]ReferenceEntry)
+	roots = slices.Grow(roots, len(entries))
+	for index := range entries {
+		roots = append(roots, entries[index].HashSSZ())
 	}
 	return roots
 }

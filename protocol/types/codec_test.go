@@ -2,31 +2,59 @@ package types
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
 )
 
+// getFieldValues prints the fields of a value in order, those of a transfer with its words whole.
+func getFieldValues(pointer any) string {
+	switch value := pointer.(type) {
+	case *Transfer:
+		senderWord, recipientWord := value.Sender+uint64(value.Writer)<<32, value.Recipient+uint64(value.CheckedHeight)<<32
+		return fmt.Sprintf("{%d %d %d %d %d %d %d}", senderWord, recipientWord, value.Amount, value.Nonce, value.PreviousHash, value.ExpirySlot, value.Reference)
+	case *SignedTransfer:
+		return fmt.Sprintf("{%s %d}", getFieldValues(&value.Transfer), value.Signature)
+	}
+	return fmt.Sprintf("%d", reflect.ValueOf(pointer).Elem().Interface())
+}
+
 func TestCodecsAgreeWithReflection(t *testing.T) {
 	// A defined type has the fields of its underlying type, but not its methods.
 	type (
-		plainTransfer       Transfer
-		plainSignedTransfer SignedTransfer
+		plainTransfer struct {
+			Sender, Recipient, Amount, Nonce uint64
+			PreviousHash                     [8]byte
+			ExpirySlot                       uint64
+			Reference                        [16]byte
+		}
+		plainSignedTransfer struct {
+			Transfer  plainTransfer
+			Signature EdSignature
+		}
 		plainAccount        Account
 		plainGenesisAccount GenesisAccount
 	)
 	random := rand.NewChaCha8([32]byte{})
-	for fast, plain := range map[ssz.Codec]any{&Transfer{}: &plainTransfer{}, &SignedTransfer{}: &plainSignedTransfer{}, &Account{}: &plainAccount{}, &GenesisAccount{}: &plainGenesisAccount{}} {
+	for fast, plain := range map[ssz.Codec]any{
+		&Transfer{}: &plainTransfer{}, &SignedTransfer{}: &plainSignedTransfer{}, &Account{}: &plainAccount{}, &GenesisAccount{}: &plainGenesisAccount{},
+		&ReferenceEntry{}: &[24]byte{},
+	} {
 		data := ssz.MarshalUnchecked(plain)
 		_, _ = random.Read(data)
 		fast.DecodeSSZ(data)
 		if err := ssz.UnmarshalAny(data, plain); err != nil {
 			t.Fatal(err)
 		}
-		if !bytes.Equal(ssz.MarshalJSON(fast), ssz.MarshalJSON(plain)) || !bytes.Equal(fast.AppendSSZ(nil), data) || fast.HashSSZ() != ssz.HashTreeRoot(plain) {
-			t.Errorf("%T=%+v, expected the fields, the encoding and the root of %+v", fast, fast, plain)
+		if actual, expected := getFieldValues(fast), getFieldValues(plain); actual != expected {
+			t.Errorf("%T has the fields %s, expected %s", fast, actual, expected)
+		}
+		if !bytes.Equal(fast.AppendSSZ(nil), data) || fast.HashSSZ() != ssz.HashTreeRoot(plain) {
+			t.Errorf("%T=%+v, expected the encoding and the root of %+v", fast, fast, plain)
 		}
 	}
 }

@@ -32,6 +32,9 @@ const (
 	MaxMissed               = 4
 	MaxProposerDraws        = 16
 	DefaultAccountAllowance = 1 << 14
+	ReferenceWindow         = 4096
+	MaxReferences           = MaxMembers * ReferenceWindow
+	MaxBlockedAccounts      = 256
 )
 
 // The protocol versions (spec/versions.md). A new network starts at LatestVersion.
@@ -41,6 +44,19 @@ const (
 	Version3      = 3
 	LatestVersion = Version2
 )
+
+// The shapes of Genesis and StateCore (SSZ-4). State and StateManifest follow their core.
+const (
+	// BaseShape is that of version 1, until an upgrade is scheduled.
+	BaseShape ssz.Shape = iota
+	// ExtendedShape lasts until the chain's first version 3 block.
+	ExtendedShape
+	// LedgerShape is that of version 3.
+	LedgerShape
+)
+
+// DefaultSegmentIntervalMs is the segment interval that tools write into a genesis whose slots are at least as long.
+const DefaultSegmentIntervalMs = 375
 
 // WireVersion is part of every protocol id, topic and ALPN name (NET-VERSION-1).
 const WireVersion = 2

@@ -49,23 +49,29 @@ type Genesis struct {
 	Validators []GenesisValidator `json:"validators" limit:"1048576"`
 	Accounts   []GenesisAccount   `json:"accounts" limit:"268435456"`
 
-	// IsExtended selects the shape (SSZ-4). Use GetProtocolVersion and SetProtocolVersion.
-	IsExtended      ssz.Extension `json:"-"`
-	ProtocolVersion uint64        `json:"protocol_version"`
+	// Shape selects the fields below (SSZ-4). Use GetProtocolVersion and SetProtocolVersion.
+	Shape             ssz.Shape `json:"-"`
+	ProtocolVersion   uint64    `json:"protocol_version" shape:"1"`
+	SegmentIntervalMs uint64    `json:"segment_interval_ms" shape:"2"`
 }
 
 // GetProtocolVersion returns the version at which the chain starts.
 func (g *Genesis) GetProtocolVersion() uint64 {
-	if !g.IsExtended {
+	if g.Shape == BaseShape {
 		return Version1
 	}
 	return g.ProtocolVersion
 }
 
 // SetProtocolVersion sets the version at which the chain starts, and the shape that goes with it.
+// For version 3 it also sets the default SegmentIntervalMs, so set Config first.
 func (g *Genesis) SetProtocolVersion(version uint64) {
-	g.IsExtended, g.ProtocolVersion = false, 0
-	if version != Version1 {
-		g.IsExtended, g.ProtocolVersion = true, version
+	switch {
+	case version == Version1:
+		g.Shape, g.ProtocolVersion, g.SegmentIntervalMs = BaseShape, 0, 0
+	case version < Version3:
+		g.Shape, g.ProtocolVersion, g.SegmentIntervalMs = ExtendedShape, version, 0
+	default:
+		g.Shape, g.ProtocolVersion, g.SegmentIntervalMs = LedgerShape, version, min(DefaultSegmentIntervalMs, g.Config.SlotDurationMs)
 	}
 }

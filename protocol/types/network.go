@@ -42,6 +42,11 @@ type Status struct {
 	IsReady          bool        `json:"is_ready"`
 }
 
+// Backing is session frame 8.
+type Backing struct {
+	IsBacked bool `json:"is_backed"`
+}
+
 // The reasons of a Goodbye.
 const (
 	ReasonShutdown uint8 = iota + 1

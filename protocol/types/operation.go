@@ -1,6 +1,10 @@
 package types
 
-import "puddlewick.example/puddlewick/protocol/ssz"
+import (
+	"encoding/binary"
+
+	"puddlewick.example/puddlewick/protocol/ssz"
+)
 
 // The kinds of operation.
 const (
@@ -16,6 +20,12 @@ const (
 	KindScheduleUpgrade
 	KindSetAccountAllowance
 	KindSetBlockLimit
+	KindSetSegmentInterval
+	KindSuspendMember
+	KindBlockAccounts
+
+	// LastKind is the highest kind of any protocol version.
+	LastKind = KindBlockAccounts
 )
 
 // Operation is a governance action. Payload is the SSZ encoding of the type that Kind names.
@@ -25,6 +35,16 @@ type Operation struct {
 	Nonce      uint64 `json:"nonce"`
 	ExpirySlot uint64 `json:"expiry_slot"`
 	Payload    []byte `json:"payload" limit:"262144"`
+}
+
+// GetNextNonce returns the nonce of the operation's authority after a block of this protocol version has applied it (GOV-3).
+// From version 3 it depends on the operation, so an operation that was signed to follow this one cannot follow another.
+func (o *Operation) GetNextNonce(version uint64) uint64 {
+	if version < Version3 {
+		return o.Nonce + 1
+	}
+	root := ssz.HashTreeRoot(o)
+	return o.Nonce + 1 + uint64(binary.LittleEndian.Uint32(root[:]))
 }
 
 // Approval is one member's signature of an Operation.
@@ -121,6 +141,23 @@ type SetBlockLimit struct {
 	BlockLimit uint64 `json:"block_limit"`
 }
 
+// SetSegmentInterval sets the interval from which the most segments in a slot follow.
+type SetSegmentInterval struct {
+	SegmentIntervalMs uint64 `json:"segment_interval_ms"`
+}
+
+// SuspendMember replaces a member's suspension, a combination of SuspendDebits and SuspendCredits.
+type SuspendMember struct {
+	Member     uint64 `json:"member"`
+	Suspension uint8  `json:"suspension"`
+}
+
+// BlockAccounts replaces both lists of the approving member's blocked accounts.
+type BlockAccounts struct {
+	DebitBlocked  []uint64 `json:"debit_blocked" limit:"256"`
+	CreditBlocked []uint64 `json:"credit_blocked" limit:"256"`
+}
+
 // Payload is the decoded payload of an operation.
 type Payload interface{ Kind() uint8 }
 
@@ -160,11 +197,21 @@ func (SetAccountAllowance) Kind() uint8 { return KindSetAccountAllowance }
 // Kind implements Payload.
 func (SetBlockLimit) Kind() uint8 { return KindSetBlockLimit }
 
+// Kind implements Payload.
+func (SetSegmentInterval) Kind() uint8 { return KindSetSegmentInterval }
+
+// Kind implements Payload.
+func (SuspendMember) Kind() uint8 { return KindSuspendMember }
+
+// Kind implements Payload.
+func (BlockAccounts) Kind() uint8 { return KindBlockAccounts }
+
 // NewPayload returns a pointer to a zero payload of the given kind, or nil for an unknown kind.
 func NewPayload(kind uint8) Payload {
 	payloads := []Payload{
 		&Issue{}, &Redeem{}, &AdmitMember{}, &RemoveMember{}, &ChangeSet{}, &RotateMemberKey{},
 		&OpenAccounts{}, &RotateAccountKey{}, &RevokeCredential{}, &ScheduleUpgrade{}, &SetAccountAllowance{}, &SetBlockLimit{},
+		&SetSegmentInterval{}, &SuspendMember{}, &BlockAccounts{},
 	}
 	if kind < KindIssue || int(kind) > len(payloads) {
 		return nil
@@ -174,11 +221,14 @@ func NewPayload(kind uint8) Payload {
 
 // IsConsortiumKind reports whether an operation of this kind needs two thirds of the members rather than one.
 func IsConsortiumKind(kind uint8) bool {
-	return kind <= KindRotateMemberKey || kind >= KindScheduleUpgrade
+	return kind <= KindRotateMemberKey || kind >= KindScheduleUpgrade && kind != KindBlockAccounts
 }
 
 // GetFirstVersion returns the lowest protocol version that has operations of this kind (GOV-7).
 func GetFirstVersion(kind uint8) uint64 {
+	if kind >= KindSetSegmentInterval {
+		return Version3
+	}
 	if kind >= KindSetAccountAllowance {
 		return Version2
 	}

@@ -32,6 +32,15 @@ func (p FinalityProof) GetHorizon(config Config) Position {
 	return p.Data.Source.Position.GetBoundary(config)
 }
 
+// GetLastClosedSlot returns the highest slot in which no further block can become final (PROOF-CLOSED-1).
+func (p FinalityProof) GetLastClosedSlot(config Config) uint64 {
+	slot := p.GetHorizon(config).GetSlot()
+	if p.Data.Source.Position.IsSegment() {
+		return max(slot, 1) - 1
+	}
+	return slot
+}
+
 // GetFinalityProof returns the commit votes of c. They are a proof only if consensus.ContainsFinalityProof holds.
 func (c Certificate) GetFinalityProof() FinalityProof {
 	return FinalityProof{Data: c.Data, Commit: c.Commit}
@@ -56,19 +65,26 @@ type Handoffs struct {
 	Records []FinalizedRecord `json:"records" limit:"65536"`
 }
 
-// StateManifest is a state whose two long lists are replaced by the roots of their chunks.
+// StateManifest is a state whose long lists are replaced by the roots of their chunks.
 type StateManifest struct {
 	Core                StateCore `json:"core"`
 	ValidatorCount      uint64    `json:"validator_count"`
 	AccountCount        uint64    `json:"account_count"`
 	ValidatorChunkRoots []Root    `json:"validator_chunk_roots" limit:"256"`
 	AccountChunkRoots   []Root    `json:"account_chunk_roots" limit:"65536"`
+	// ReferenceChunkRoots has the root of each member's window.
+	ReferenceChunkRoots []Root `json:"reference_chunk_roots" limit:"256" shape:"2"`
+}
+
+// GetChunkCount returns the number of the state's chunks: those of the validators, then the accounts, then the references.
+func (m *StateManifest) GetChunkCount() int {
+	return len(m.ValidatorChunkRoots) + len(m.AccountChunkRoots) + len(m.ReferenceChunkRoots)
 }
 
 // CheckpointAnchor proves that a manifest describes the state of a finalized checkpoint.
 type CheckpointAnchor struct {
 	Record   FinalizedRecord `json:"record"`
-	Headers  []BlockHeader   `json:"headers" limit:"32"`
+	Headers  []BlockHeader   `json:"headers" limit:"1024"`
 	Manifest StateManifest   `json:"manifest"`
 }
 
@@ -78,10 +94,13 @@ type CheckpointBundle struct {
 	Handoffs Handoffs         `json:"handoffs"`
 	Anchor   CheckpointAnchor `json:"anchor"`
 	Block    SignedBlock      `json:"block"`
-	Chunks   [][]byte         `json:"chunks" limit:"65792,294912"`
+	Chunks   [][]byte         `json:"chunks" limit:"66048,294912"`
 }
 
-// AncestorLink proves that Header is in the recent roots of a later block.
+// ParentLinkIndex is the Index of an AncestorLink to a block's parent. Its Branch is zero.
+const ParentLinkIndex = RecentRootCount
+
+// AncestorLink proves that Header is in the recent roots of a later block, or is its parent.
 type AncestorLink struct {
 	Header BlockHeader `json:"header"`
 	Index  uint64      `json:"index"`

@@ -79,3 +79,9 @@ type NodeClock struct {
 	ClockStake uint64 `json:"clock_stake"`
 	TotalStake uint64 `json:"total_stake"`
 }
+
+// SignerStatus is a signer's report to a node.
+type SignerStatus struct {
+	LockPosition Position `json:"lock_slot"`
+	HeadPosition Position `json:"head_slot"`
+}

@@ -2,11 +2,15 @@ package types
 
 import (
 	"encoding/binary"
+	"math"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
 )
 
 // Transfer is a payment order. Amount is in minor units and Reference is the UETR.
+//
+// The encoding packs Writer and CheckedHeight into the high 32 bits of the sender's and the recipient's word,
+// so a decoded Sender or Recipient is at most MaxAccountIndex. Refuse a higher one before signing.
 type Transfer struct {
 	Sender       uint64   `json:"sender"`
 	Recipient    uint64   `json:"recipient"`
@@ -15,6 +19,35 @@ type Transfer struct {
 	PreviousHash [8]byte  `json:"previous_hash"`
 	ExpirySlot   uint64   `json:"expiry_slot"`
 	Reference    [16]byte `json:"reference"`
+	// Writer identifies the signing process. It is 0 before version 3.
+	Writer uint32 `json:"writer" packed:"true"`
+	// CheckedHeight is the finalized height up to which the writer has searched for Reference. It is 0 before version 3.
+	CheckedHeight uint32 `json:"checked_height" packed:"true"`
+}
+
+// MaxAccountIndex is the highest account that a version 3 transfer can name. No such account can exist.
+const MaxAccountIndex = math.MaxUint32
+
+// packWord never truncates an account that is out of range to one that exists.
+func packWord(account uint64, highBits uint32) uint64 {
+	if highBits == 0 {
+		return account
+	}
+	return min(account, MaxAccountIndex) | uint64(highBits)<<32
+}
+
+// GetSenderWord returns the encoded sender, with the writer.
+func (t *Transfer) GetSenderWord() uint64 { return packWord(t.Sender, t.Writer) }
+
+// GetRecipientWord returns the encoded recipient, with the checked height.
+func (t *Transfer) GetRecipientWord() uint64 { return packWord(t.Recipient, t.CheckedHeight) }
+
+// GetAccounts returns the sender and the recipient as the block at position reads them: a block before version 3 reads both words whole.
+func (t *Transfer) GetAccounts(position Position) (sender, recipient uint64) {
+	if position.IsSegment() {
+		return t.GetSenderWord() & MaxAccountIndex, t.GetRecipientWord() & MaxAccountIndex
+	}
+	return t.GetSenderWord(), t.GetRecipientWord()
 }
 
 // SignedTransfer is a transfer with the sender account's signature.
@@ -27,7 +60,9 @@ type SignedTransfer struct {
 func (t Transfer) Hash() Root { return t.HashSSZ() }
 
 // ID returns the transfer's id (SIGN-ID-1).
-func (t Transfer) ID() TransferID { return NewTransferID(t.Sender, t.Nonce, t.Hash()) }
+func (t Transfer) ID() TransferID {
+	return NewTransferID(t.GetSenderWord()&MaxAccountIndex, t.Nonce, t.Hash())
+}
 
 // NewTransferID returns the id of the transfer with these fields and this hash.
 func NewTransferID(sender, nonce uint64, hash Root) (id TransferID) {
@@ -68,6 +103,9 @@ const (
 	ResultInsufficientFunds
 	ResultUnknownRecipient
 	ResultInactiveMember
+	ResultDuplicate
+	ResultUnchecked
+	ResultBlocked
 )
 
 // The reasons of a rejected transfer, as the API reports them.
@@ -75,7 +113,22 @@ const (
 	RejectionInsufficientFunds = "insufficient_funds"
 	RejectionUnknownRecipient  = "unknown_recipient"
 	RejectionInactiveMember    = "inactive_member"
+	RejectionBlocked           = "blocked"
 )
+
+// The reasons of an ignored transfer, as the API reports them.
+const (
+	IgnoredDuplicate = "duplicate"
+	IgnoredUnchecked = "unchecked"
+)
+
+// IsIgnored reports whether a result leaves the transfer's reference undecided. It never permits a payment under a new reference.
+func IsIgnored(result uint8) bool { return result == ResultDuplicate || result == ResultUnchecked }
+
+// IsInRecipientFeed reports whether a transfer with this result is in its recipient's feed (API-FEED-1).
+func IsInRecipientFeed(result uint8) bool {
+	return result == ResultSettled || result == ResultInsufficientFunds || result == ResultInactiveMember || result == ResultBlocked
+}
 
 // DescribeResult returns the status and the reason of a result. The status is empty for an unknown result.
 func DescribeResult(result uint8) (status, reason string) {
@@ -90,6 +143,12 @@ func DescribeResult(result uint8) (status, reason string) {
 		return "rejected", RejectionUnknownRecipient
 	case ResultInactiveMember:
 		return "rejected", RejectionInactiveMember
+	case ResultDuplicate:
+		return "ignored", IgnoredDuplicate
+	case ResultUnchecked:
+		return "ignored", IgnoredUnchecked
+	case ResultBlocked:
+		return "rejected", RejectionBlocked
 	}
 	return "", ""
 }

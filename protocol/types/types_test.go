@@ -32,6 +32,7 @@ func TestConstantsMatchThePreset(t *testing.T) {
 		"MAX_NEW_ACCOUNTS": MaxNewAccounts, "RECENT_ROOTS": RecentRootCount, "MAX_CERTIFICATE_AGE": MaxCertificateAge,
 		"CHUNK_ELEMENTS": ChunkElements, "CLOCK_TOLERANCE_MS": ClockToleranceMs,
 		"MAX_MISSED": MaxMissed, "MAX_PROPOSER_DRAWS": MaxProposerDraws, "DEFAULT_ACCOUNT_ALLOWANCE": DefaultAccountAllowance,
+		"SEGMENT_BASE": SegmentBase, "MAX_SEGMENTS": MaxSegments, "MAX_REFERENCES": MaxReferences, "MAX_BLOCKED_ACCOUNTS": MaxBlockedAccounts,
 	}
 	if expected := readConstants(t); !maps.Equal(actual, expected) {
 		t.Errorf("constants=%v, expected %v", actual, expected)
@@ -75,7 +76,7 @@ func TestContainersMatchTheSpecification(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, container := range containerPattern.FindAllStringSubmatch(regexp.MustCompile(`//.*|(?m)^extended:`).ReplaceAllString(string(text), ""), -1) {
+		for _, container := range containerPattern.FindAllStringSubmatch(regexp.MustCompile(`//.*|(?m)^(extended|ledger):`).ReplaceAllString(string(text), ""), -1) {
 			var fields []string
 			for _, field := range fieldPattern.FindAllStringSubmatch(container[2], -1) {
 				fields = append(fields, field[1]+":"+strings.ReplaceAll(cmp.Or(field[2], "uint64"), " ", ""))

@@ -72,7 +72,7 @@ func (b *Builder) Approve(state *types.State, operation types.Operation) types.S
 		}
 	}
 	count := (2*len(members) + 2) / 3
-	for bool(state.Core.IsExtended) && count < len(members) && !holdQuorumStake(state.Core.Sets, members[:count]) {
+	for state.Core.Shape >= types.ExtendedShape && count < len(members) && !holdQuorumStake(state.Core.Sets, members[:count]) {
 		count++
 	}
 	return b.ApproveAs(state, operation, members[:count]...)

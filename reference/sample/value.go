@@ -92,11 +92,11 @@ func (f Filler) fillValue(t *ssz.Type, value reflect.Value) {
 	case ssz.KindUint:
 		ssz.UnwrapUint(value).SetUint(f.GetUint() & (math.MaxUint64 >> (64 - 8*t.Size)))
 	case ssz.KindContainer:
-		if t.HasExtension() {
-			t.ResetToShape(value, f.GetUint()&1 == 1)
+		if t.HasShapes() {
+			t.ResetToShape(value, t.GetLastShape()-ssz.Shape(^f.GetUint()%uint64(t.GetLastShape()+1)))
 		}
-		for _, field := range t.GetFields(value) {
-			f.fillValue(field.Type, value.Field(field.Index))
+		for index := 0; index < len(t.GetFields(value)); index++ { // The first field may change an inherited shape.
+			f.fillValue(t.Fields[index].Type, value.Field(t.Fields[index].Index))
 		}
 	default:
 		if value.Kind() == reflect.Slice {

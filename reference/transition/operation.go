@@ -219,7 +219,7 @@ func (t *blockTransition) applyAdmitMember(admit *types.AdmitMember) error {
 		return err
 	}
 	t.core.Members = append(t.core.Members, types.Member{PublicKey: admit.PublicKey, Name: admit.Name, IsActive: true})
-	if t.core.IsExtended {
+	if t.core.Shape >= types.ExtendedShape {
 		t.core.AccountAllowances = append(t.core.AccountAllowances, types.DefaultAccountAllowance)
 	}
 	return nil

@@ -16,7 +16,7 @@ func (t *blockTransition) applyScheduleUpgrade(upgrade *types.ScheduleUpgrade) e
 	if upgrade.Epoch < firstEpoch || upgrade.Epoch > lastEpoch {
 		return rule.Errorf("GOV-UPGRADE-2", rule.WrongUpgradeEpoch, "epoch=%d, expected %d to %d", upgrade.Epoch, firstEpoch, lastEpoch)
 	}
-	if !t.core.IsExtended {
+	if t.core.Shape == types.BaseShape {
 		t.core.Extend(t.Config)
 	}
 	t.core.UpgradeVersion = upgrade.Version

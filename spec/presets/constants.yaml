@@ -1,4 +1,4 @@
-# Protocol constants. They are the same on every network, so every SSZ type has one shape.
+# Protocol constants. They are the same on every network.
 MAX_SLOT: 1099511627776            # 2^40
 MAX_MEMBERS: 256
 MAX_GROUPS: 32768                  # 2^15, counting every group ever registered
@@ -20,3 +20,7 @@ CLOCK_TOLERANCE_MS: 500
 MAX_MISSED: 4
 MAX_PROPOSER_DRAWS: 16
 DEFAULT_ACCOUNT_ALLOWANCE: 16384
+SEGMENT_BASE: 549755813888         # 2^39, the lowest position that is not a plain slot
+MAX_SEGMENTS: 31
+MAX_REFERENCES: 1048576            # 2^20, a window of 4,096 for each member
+MAX_BLOCKED_ACCOUNTS: 256

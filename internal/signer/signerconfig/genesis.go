@@ -40,10 +40,10 @@ func findGroupKey(genesis io.ReaderAt, groupID uint64) (*types.BLSKey, error) {
 	if err := readValueAt(genesis, 0, &prefix); err != nil {
 		return nil, err
 	}
-	// The extended shape has further fields between the prefix and the first list (SSZ-4).
+	// Each later shape has one more field between the prefix and the first list (SSZ-4).
 	baseSize, firstOffset := getEncodedSize(&prefix), int(prefix.MembersOffset)
-	if extendedSize := baseSize + getEncodedSize(new(uint64)); firstOffset != baseSize && firstOffset != extendedSize {
-		return nil, fmt.Errorf("SSZ-2: first offset=%d, expected %d or %d", firstOffset, baseSize, extendedSize)
+	if fieldSize := getEncodedSize(new(uint64)); firstOffset != baseSize && firstOffset != baseSize+fieldSize && firstOffset != baseSize+2*fieldSize {
+		return nil, fmt.Errorf("SSZ-2: first offset=%d, expected %d, %d or %d", firstOffset, baseSize, baseSize+fieldSize, baseSize+2*fieldSize)
 	}
 	var group types.GenesisGroup
 	offset := uint64(prefix.GroupsOffset) + groupID*uint64(getEncodedSize(&group))

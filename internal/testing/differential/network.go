@@ -38,7 +38,7 @@ func (g *generator) newNetwork() *network {
 		count := sample.Choose(g.Random, 16, 32, 64, 128, 256, 512, 1024) - g.IntN(3) - len(genesis.Accounts)
 		genesis.Accounts = append(genesis.Accounts, slices.Repeat([]types.GenesisAccount{unfunded}, count)...)
 	}
-	if !bool(genesis.IsExtended) && len(genesis.Accounts) > 0 && g.OneIn(3) {
+	if genesis.Shape == types.BaseShape && len(genesis.Accounts) > 0 && g.OneIn(3) {
 		genesis.Accounts[0].PublicKey = g.newWeakKey()
 	}
 	cancellingIDs := g.relateGroupKeys(keys, genesis)
@@ -328,7 +328,7 @@ func (n *network) newBody(parent snapshot, slot uint64) types.BlockBody {
 	if n.OneIn(n.transferRate) {
 		body.Transfers = n.newTransfers(parent.State, slot)
 	}
-	if n.schedulesUpgrade && !bool(parent.State.Core.IsExtended) {
+	if n.schedulesUpgrade && parent.State.Core.Shape == types.BaseShape {
 		upgrade := types.ScheduleUpgrade{Version: types.Version2, Epoch: n.Config.Epoch(slot) + 2}
 		body.Operations = append(body.Operations, n.BuildOperation(parent.State, 0, upgrade))
 	}

@@ -57,7 +57,7 @@ func addBlockBundleCases(s *suite) {
 	forged.Anchor.Manifest.Core.Missed[6]++
 	add("v2/wrong_missed", forged, "CHECKPOINT-2")
 	forged = build(tip, handoffs...)
-	forged.Anchor.Manifest.Core.IsExtended = false
+	forged.Anchor.Manifest.Core.Shape = types.BaseShape
 	add("v2/wrong_shape", forged, "CHECKPOINT-2")
 
 	n = s.newNetwork()

@@ -101,8 +101,8 @@ func addListLimitCases(s *suite, name string) {
 // newExtended returns a zero container, in the extended shape if it has two.
 func newExtended(name string) any {
 	container := types.NewContainer(name)
-	if t, value := ssz.Inspect(container); t.HasExtension() {
-		t.ResetToShape(value, true)
+	if t, value := ssz.Inspect(container); t.HasShapes() {
+		t.ResetToShape(value, types.ExtendedShape)
 	}
 	return container
 }
