@@ -1,5 +1,5 @@
 PREFIX  ?= /usr/local
-VERSION ?= 0.3.0
+VERSION ?= 0.4.0
 GOLANGCI_LINT_VERSION := v2.15.0
 
 # Adds each client's AVX-512 signature verifier, which it selects at run time (journal/README.md).

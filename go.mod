@@ -2,6 +2,8 @@ module puddlewick.example/puddlewick
 
 go 1.26.8
 
+toolchain go1.26.12
+
 require (
 	filippo.io/edwards25519 v1.2.0
 	github.com/attestantio/go-eth2-client v0.30.1

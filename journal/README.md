@@ -314,7 +314,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [714](bug-714-checkpoint-sync-dropped-stall.md) | a checkpoint sync over the end of a stall dropped its results |
 | [715](bug-715-waiting-revocation-took-new-key.md) | a waiting revocation also revoked the replacement key |
 | [716](bug-716-late-certificate-delayed-finality.md) | after an outage, finality waited for a locked member to propose |
-| [717](bug-717-doctor-passed-partly-revoked-key.md) | `doctor` passed a key whose earlier credential was revoked |
 | [718](bug-718-rollback-kept-pruned-pin.md) | the runbook for going back kept a pruned pin |
 | [719](bug-719-failover-ok-without-health.md) | `doctor` passed the failover of a signer that it could not ask |
 | [720](bug-720-peer-request-exit-loop.md) | a peer's request for damaged data stopped heron after each restart |
@@ -375,7 +374,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [833](bug-833-governance-stays-on-partitioned-node.md) | governance commands stay on a partitioned node (open) |
 | [834](bug-834-superseded-successor-survived-revocation.md) | a superseded successor survived a revocation |
 | [835](bug-835-doctor-fails-after-group-replacement.md) | `doctor` fails after a group replacement (open) |
-| [836](bug-836-revocation-refused-after-rotation.md) | a revocation by file is refused after a rotation (open) |
 | [837](bug-837-first-batch-becomes-ready.md) | the runbook said that the first upgraded batch stays syncing |
 | [850](bug-850-certified-block-is-ignored.md) | feeds, statements and account queries ignore a certified block |
 | [851](bug-851-markers-in-subtrees-are-paid.md) | markers inside AppHdr and in the message's attributes are paid |

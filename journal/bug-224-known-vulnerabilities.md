@@ -27,3 +27,5 @@ govulncheck still lists 20 entries, because it follows the call graph and not th
 | 6809 | System roots that still trust certain compromised intermediates | **Remains** for an `https` URL without a CA file, on a system with outdated roots. |
 
 **Cost.** Two deprecated functions of x/net.
+
+**The toolchain.** go.mod has `toolchain go1.26.12`, so the go command builds with that version by default, and downloads it as a module if need be. `go 1.26.12` would make it mandatory, but then a machine with Go 1.26.8 and `GOTOOLCHAIN=local` builds nothing ("go.mod requires go >= 1.26.12"), and the project's test machines are such. So the line has never been exercised, a build with `GOTOOLCHAIN=local` still has the three advisories, and both `http2.Configure` calls stay. `TestToolchainHasTheSecurityFixes` is an expected failure on such a build.

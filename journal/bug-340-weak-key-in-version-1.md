@@ -1,4 +1,4 @@
-# Bug 340: a version 1 block may spend from an account with a small-order key (open)
+# Bug 340: a version 1 block may spend from an account with a small-order key
 
 Known from the specification, and shown by an independent test of the operator's tools (model-labelled).
 
@@ -10,4 +10,6 @@ Known from the specification, and shown by an independent test of the operator's
 
 **Not tried.** The exclusion could end after 32 slots, when the block has normally long been outranked, which would free the locks.
 
-`make test-known-bugs BUG=340` shows it. Version 2 refuses these keys.
+**Decision.** No rule can repair version 1, and later versions refuse these keys. So no real network may be or stay at version 1: `genesis assemble` writes only the latest version, `genesis verify` refuses a version 1 genesis whose time has not come, and `doctor` fails on a real network at version 1. A stored genesis of version 1 still verifies, since its history needs it.
+
+**Tests.** `TestVerifyRefusesANewNetworkOfVersion1`, and a row of `TestNodeChecks`.

@@ -1,9 +1,19 @@
-# Bug 833: governance commands stay on a partitioned node (open)
+# Bug 833: governance commands stayed on a partitioned node
 
-**Found by** an independent test of the operator's tools (model-labelled), in 2 of 2 runs. The first `--node` was partitioned from the other members, and a later one was with the finalizing 75%. `rotate-account-key --submit` and `governance submit` waited without a message until `--timeout`, which by default never expires. Neither operation reached the finalizing chain, and the old key could still pay. With the connected node listed first, the rotation was finalized.
+**Found by** an independent test of the operator's tools (model-labelled), in 2 of 2 runs. The first `--node` was partitioned from the other members, and a later one was with the finalizing 75%. `rotate-account-key --submit` and `governance submit` waited without a message, and the old key could still pay.
 
-**Cause,** from reading. The pool selects the first ready node whose head is at most one slot old, whatever stake it reaches, and fails over only after a failed request. The draft, the resubmissions and the poll all succeed on the partitioned node. The check for a current node (bug 666) covers only `--wait included` of kinds that revoke nothing. `credential revoke` and `rotate-member-key` share the path, but were not run.
+**Cause.** The pool leaves a node only after a failed request, and a node on the minority side answers every request.
 
-**Fix.** No fix was tried.
+**Options.**
 
-**Test.** `TestSubmitFailsOverFromAPartitionedNode` in `internal/governance` is an expected failure. It submits an issue, and does not cover the draft.
+| Option | Verdict |
+|---|---|
+| Use only a node with a current finality proof | Rejected: a revocation must also work in a stall, and should reach the minority's head too |
+| Leave a node after some slots without finality | Rejected: one more timeout, during which the compromised key pays |
+| Submit to every node, and read from the one that reports the latest finalized block | Chosen. An operation applies at most once, so extra copies do no harm |
+
+**Fix.** `sdk.CallEach` and `sdk.CallMostFinalized`, used for the draft of a revoking kind, the submissions and the search for the outcome.
+
+**Test.** `TestSubmitFailsOverFromAPartitionedNode` timed out before with the partitioned node first.
+
+**Cost.** Each poll asks every `--node` for its finalized header, and waits one probe timeout for a silent one.

@@ -29,7 +29,7 @@ const (
 )
 
 // version is set by the build.
-var version = "0.3.0"
+var version = "0.4.0"
 
 func main() {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessors))

@@ -66,7 +66,7 @@ func (f issuerFlags) openIssuer(command *cobra.Command) (openedIssuer, error) {
 	case isRegistered && owner != member:
 		return openedIssuer{}, fmt.Errorf("member=%d, expected %d, which has this key", member, owner)
 	case !isRegistered:
-		printWarning(command, "member %d did not have this key at slot %d. What it signs works only while it is the member's key.", member, state.Core.Position.Unreviewed())
+		printWarning(command, "member %d did not have this key at slot %d. What it signs works only while it is the member's key.", member, state.Core.Position.GetSlot())
 	case f.registry.usesGenesis() && c.devnet == nil && c.network.Config.SlotAt(time.Now().UnixMilli()) > 0:
 		printWarning(command, "this is member %d's key in the genesis. If it was rotated since, what it signs does not work; --node checks that.", member)
 	}

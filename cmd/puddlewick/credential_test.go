@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/member"
 	"puddlewick.example/puddlewick/protocol/keys"
-	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -38,7 +36,7 @@ func (f *operatorFixture) readCredentials(name string) []types.SignedCredential 
 	return credentials
 }
 
-func TestSuccessorDoesNotShareASupersededSerial(t *testing.T) {
+func TestSuccessorDoesNotShareAReplacedSerial(t *testing.T) {
 	f := newOperatorFixture(t)
 	_, err := member.GenerateKeyFile(filepath.Join(f.directory, "next.key"))
 	f.requireNoError(err)
@@ -111,17 +109,12 @@ func TestKeyRotationIsDraftedOnAPartitionedNode(t *testing.T) {
 	}
 }
 
-// Serial 77 stands for a credential of version 0.2.0.
-func TestRevocationInAStallContinuesWithASupersededSerial(t *testing.T) {
+func TestRepeatedRevocationSaysWhetherTheFirstIsFinalized(t *testing.T) {
 	f := newOperatorFixture(t)
 	issuer, path := f.getGenesisIssuer(), filepath.Join(f.directory, "node.credential")
-	f.requireNoError(os.WriteFile(path, fmt.Appendf(nil, "%x\n", ssz.MarshalUnchecked(issuer.Issue(types.RoleNode, [32]byte{7}, 77))), 0o600))
 	f.requireNoError(issuer.Install(path, types.RoleNode, [32]byte{7}))
 	const line = "credential revoke DIR/node.credential --member 1 --output DIR/revoke.json"
-	f.expectFailure(line, "each needs an operation")
 	f.network.ApplyOperation(1, types.RevokeCredential{Serial: f.readCredentials("node.credential")[0].Credential.Serial})
-	f.requireNoError(f.tryCommand(line))
-	f.network.ApplyOperation(1, types.RevokeCredential{Serial: 77})
 	f.expectFailure(line, "is not finalized")
 	f.network.Advance()
 	f.expectFailure(line, "already revoked")

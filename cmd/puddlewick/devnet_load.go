@@ -63,7 +63,7 @@ func (l *demonstrationLoad) sendTransfers(ctx context.Context, directory *devnet
 	if clockSlot := directory.Network.Config.SlotAt(time.Now().UnixMilli()); clockSlot > resumeDrainSlots {
 		state, firstSlot = sdk.Finalized, uint64(clockSlot)+resumeDrainSlots
 	}
-	if _, err := governance.WaitForState(ctx, pool, state, func(core *types.StateCore) bool { return core.Position.Unreviewed() >= firstSlot }); err != nil {
+	if _, err := governance.WaitForState(ctx, pool, state, func(core *types.StateCore) bool { return core.Position.GetSlot() >= firstSlot }); err != nil {
 		return err
 	}
 	options, err := load.NewOptions(directory)

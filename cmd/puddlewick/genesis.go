@@ -49,10 +49,13 @@ The same files and flags give the same genesis root on any machine, in any order
 		if command.Flags().Changed("currency-decimals") && *decimals != currency.Decimals {
 			return fmt.Errorf("currency-decimals=%d, expected %d, which ISO 4217 gives for %s", *decimals, currency.Decimals, currency.Code)
 		}
-		config := options.GetConfig()
-		config.GenesisTime = uint64(genesisTime.Unix())
-		config.Currency, config.CurrencyDecimals = [3]byte([]byte(currency.Code)), currency.Decimals
-		assembly, err := genesis.Assemble(config, types.LatestVersion, contributions)
+		parameters, err := options.NewGenesis()
+		if err != nil {
+			return err
+		}
+		parameters.Config.GenesisTime = uint64(genesisTime.Unix())
+		parameters.Config.Currency, parameters.Config.CurrencyDecimals = [3]byte([]byte(currency.Code)), currency.Decimals
+		assembly, err := genesis.Assemble(*parameters, contributions)
 		if err != nil {
 			return err
 		}
@@ -112,12 +115,13 @@ func printGenesis(output io.Writer, isJSON bool, network *networkdir.Network, as
 	summary, config := assembly.Summarize(), network.Config
 	if isJSON {
 		return printJSON(output, struct {
-			GenesisRoot     types.Root             `json:"genesis_root"`
-			ProtocolVersion uint64                 `json:"protocol_version"`
-			Config          ssz.JSON[types.Config] `json:"config"`
+			GenesisRoot       types.Root             `json:"genesis_root"`
+			ProtocolVersion   uint64                 `json:"protocol_version"`
+			SegmentIntervalMs uint64                 `json:"segment_interval_ms,omitempty"`
+			Config            ssz.JSON[types.Config] `json:"config"`
 			genesis.Summary
 			AgreeingClients []string `json:"agreeing_clients,omitempty"`
-		}{network.GenesisRoot, assembly.Genesis.GetProtocolVersion(), ssz.JSON[types.Config]{Value: config}, summary, agreeingClients})
+		}{network.GenesisRoot, assembly.Genesis.GetProtocolVersion(), assembly.Genesis.SegmentIntervalMs, ssz.JSON[types.Config]{Value: config}, summary, agreeingClients})
 	}
 	c, table := connection{network: network}, tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "MEMBER\tNAME\tNODES\tCLIENTS\tSTAKE\tACCOUNTS\tBALANCE")
@@ -134,6 +138,9 @@ func printGenesis(output io.Writer, isJSON bool, network *networkdir.Network, as
 	}
 	fmt.Fprintf(table, "Starts at %s with protocol version %d, slots of %d ms and up to %d transfers a block.\nGenesis root: %s\n",
 		time.Unix(int64(config.GenesisTime), 0).UTC().Format(time.RFC3339), assembly.Genesis.GetProtocolVersion(), config.SlotDurationMs, config.MaxTransfersPerBlock, network.GenesisRoot)
+	if intervalMs := assembly.Genesis.SegmentIntervalMs; intervalMs > 0 {
+		fmt.Fprintf(table, "Its segment interval is %d ms.\n", intervalMs)
+	}
 	if len(agreeingClients) > 0 {
 		fmt.Fprintf(table, "The same root was computed by: %s\n", strings.Join(agreeingClients, ", "))
 	}

@@ -17,6 +17,7 @@ func newGovernanceCreateCommand() *cobra.Command {
 		newAdmitMemberCommand(), newRemoveMemberCommand(), newChangeSetCommand(), newRotateMemberKeyCommand(),
 		newOpenAccountsCommand(), newRotateAccountKeyCommand(), newRevokeCredentialCommand("revoke-credential"),
 		newScheduleUpgradeCommand(), newSetAccountAllowanceCommand(), newSetBlockLimitCommand(),
+		newSetSegmentIntervalCommand(), newSuspendMemberCommand(), newBlockAccountsCommand(),
 	)
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,8 @@ type draftInput struct {
 	finalized *types.StateManifest
 	// member is the active member whose operation it is, or 0 for one of the consortium.
 	member uint64
+	// predecessor is the operation of --after, or nil.
+	predecessor *governance.File
 }
 
 type payloadBuilder func(draftInput) (types.Payload, error)
@@ -43,6 +46,7 @@ type draftFlags struct {
 	submission   submitFlags
 	lifetime     lifetimeFlag
 	nonce        uint64
+	afterPath    string
 	outputPath   string
 	shouldSubmit bool
 }
@@ -53,7 +57,9 @@ func newDraftCommand(command *cobra.Command, authority authority, buildPayload p
 		connectionFlags: addOperatorFlags(command), authority: authority, signer: addMemberKeyFlags(command),
 		submission: addSubmitFlags(command), lifetime: addLifetimeFlag(command, defaultOperationLifetime),
 	}
-	addDecimalFlag(command, &flags.nonce, "nonce", "to draft several operations ahead (default: the authority's next nonce)")
+	addDecimalFlag(command, &flags.nonce, "nonce", "to replace a draft with that nonce (default: the authority's next nonce)")
+	command.Flags().StringVar(&flags.afterPath, "after", "", "the operation `file` that this one follows, to draft several operations ahead")
+	command.MarkFlagsMutuallyExclusive("nonce", "after")
 	command.Flags().StringVar(&flags.outputPath, "output", "", "the operation `file` to create, for the members to sign")
 	command.Flags().BoolVar(&flags.shouldSubmit, "submit", false, "sign with --member-key or the devnet's keys, submit and wait")
 	command.MarkFlagsOneRequired("output", "submit")
@@ -61,6 +67,11 @@ func newDraftCommand(command *cobra.Command, authority authority, buildPayload p
 		return flags.runDraft(command, arguments, buildPayload)
 	}
 	return command
+}
+
+// isDraftFixed reports whether the operator has chosen the draft's file or nonce, so that the command must not draft another.
+func isDraftFixed(command *cobra.Command) bool {
+	return command.Flags().Changed("output") || command.Flags().Changed("nonce") || command.Flags().Changed("after")
 }
 
 func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildPayload payloadBuilder) error {
@@ -77,17 +88,18 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 	if err != nil {
 		return err
 	}
+	if f.afterPath != "" {
+		if input.predecessor, err = governance.ReadFile(f.afterPath, c.network.GenesisRoot); err != nil {
+			return err
+		}
+	}
 	payload, err := buildPayload(input)
 	if err != nil {
 		return err
 	}
 	file, err := f.draftOperation(command, c, input, payload)
-	if err == nil && !command.Flags().Changed("nonce") {
-		err = file.WaitForFinalizedNonce(command.Context(), pool, c.network.Config, &input.finalized.Core)
-	}
-	if err == nil && file.IsRotationAfterUnfinalizedNonce(&input.finalized.Core) {
-		printWarning(command, "the operation with nonce=%d is not finalized. If a reorg undoes this rotation, keep its key and repeat it with the same --public-key: it can still apply, and override a rotation to another key, until slot %d.",
-			file.Operation.Nonce-1, file.Operation.ExpirySlot)
+	if err == nil && getNextVersion(input) < types.Version3 {
+		err = f.checkPlainNonce(command, pool, input, file)
 	}
 	if err == nil && f.shouldSubmit {
 		err = f.signer.approveOperation(c, &input.head.Core, file)
@@ -103,6 +115,22 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 		return err
 	}
 	return f.submission.submitOperation(command, c, pool, file)
+}
+
+func getNextVersion(input draftInput) uint64 {
+	return input.head.Core.GetVersion(input.head.Core.Position.GetSlot() + 1)
+}
+
+// checkPlainNonce guards against a reorg before version 3, where a nonce does not name the operation that precedes it.
+func (f *draftFlags) checkPlainNonce(command *cobra.Command, pool *sdk.Pool, input draftInput, file *governance.File) error {
+	if file.IsRotationAfterUnfinalizedNonce(&input.finalized.Core) {
+		printWarning(command, "the operation with nonce=%d is not finalized. If a reorg undoes this rotation, keep its key and repeat it with the same --public-key: it can still apply, and override a rotation to another key, until slot %d.",
+			file.Operation.Nonce-1, file.Operation.ExpirySlot)
+	}
+	if command.Flags().Changed("nonce") || input.predecessor != nil {
+		return nil
+	}
+	return file.WaitForFinalizedNonce(command.Context(), pool, input.network.Config, &input.finalized.Core)
 }
 
 // waitForInput repeats fetchInput while a node answers 429, until --timeout.
@@ -132,7 +160,7 @@ func (f *draftFlags) fetchInput(ctx context.Context, c *connection, pool *sdk.Po
 	var input draftInput
 	var err error
 	if f.authority == revocationAuthority || f.authority == consortiumRevocationAuthority {
-		input, err = sdk.Call(ctx, pool, fetchFromNode)
+		input, err = sdk.CallMostFinalized(ctx, pool, fetchFromNode)
 	} else {
 		input, err = governance.CallCurrentNode(ctx, pool, fetchFromNode)
 	}
@@ -163,16 +191,35 @@ func (f *draftFlags) draftOperation(command *cobra.Command, c *connection, input
 		return nil, err
 	}
 	nextNonce := file.Operation.Nonce
-	if command.Flags().Changed("nonce") {
-		file.Operation.Nonce = min(f.nonce, nextNonce)
+	nonce, err := f.selectNonce(command, input, file)
+	if err != nil {
+		return nil, err
 	}
+	file.Operation.Nonce = min(nonce, nextNonce)
 	err = file.CheckDraft(c.network.GetChain(), input.head, input.finalized)
-	if f.nonce <= nextNonce {
+	if nonce <= nextNonce {
 		return file, err
 	}
 	if err != nil {
 		printWarning(command, "unless an operation with a lower nonce changes that, %v", err)
 	}
-	file.Operation.Nonce = f.nonce
+	file.Operation.Nonce = nonce
 	return file, nil
+}
+
+// selectNonce returns the nonce that the flags give file, which has its authority's next one.
+func (f *draftFlags) selectNonce(command *cobra.Command, input draftInput, file *governance.File) (uint64, error) {
+	version := getNextVersion(input)
+	switch {
+	case input.predecessor != nil && !governance.HasSameAuthority(input.predecessor.Operation, file.Operation):
+		return 0, fmt.Errorf("%s has another authority, expected an operation whose nonce precedes this one's", f.afterPath)
+	case input.predecessor != nil:
+		return input.predecessor.Operation.GetNextNonce(version), nil
+	case !command.Flags().Changed("nonce"):
+		return file.Operation.Nonce, nil
+	case f.nonce > file.Operation.Nonce && version >= types.Version3:
+		return 0, fmt.Errorf("nonce=%d is above next_nonce=%d, but from version 3 each nonce depends on the operation before it; draft ahead with --after FILE",
+			f.nonce, file.Operation.Nonce)
+	}
+	return f.nonce, nil
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -39,4 +40,20 @@ func newSetBlockLimitCommand() *cobra.Command {
 	addDecimalFlag(command, &payload.BlockLimit, "max-transfers-per-block", "the new `limit`")
 	requireFlags(command, "max-transfers-per-block")
 	return newDraftCommand(command, consortiumAuthority, func(draftInput) (types.Payload, error) { return payload, nil })
+}
+
+func newSetSegmentIntervalCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set-segment-interval",
+		Short: "Set the shortest time between the segments of a slot's block",
+		Long: `Set the shortest time between the segments of a slot's block, of which a slot has at most 31.
+An interval of one slot gives one signed block and one proposer a slot.`,
+		Args: cobra.NoArgs,
+	}
+	interval := command.Flags().Duration("interval", 0, "the new interval, such as 375ms")
+	requireFlags(command, "interval")
+	return newDraftCommand(command, consortiumAuthority, func(input draftInput) (types.Payload, error) {
+		intervalMs, err := genesis.ConvertSegmentInterval(input.network.Config, *interval)
+		return types.SetSegmentInterval{SegmentIntervalMs: intervalMs}, err
+	})
 }

@@ -6,23 +6,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"puddlewick.example/puddlewick/internal/credential"
-	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 	"puddlewick.example/puddlewick/tests/knownbugs"
 )
-
-// Bug 717.
-func TestRevocationOfARandomSerialCoversItsRenewal(t *testing.T) {
-	f := newOperatorFixture(t)
-	renewed, err := keys.ReadCredentialFile(f.writeRenewedCredential())
-	f.requireNoError(err)
-	f.includeSubmittedOperations(func() { f.network.Advance() })
-	f.requireNoError(f.tryCommand("credential revoke 77 --skip-checksum --member-key DIR/genesis.key --submit"))
-	chain := f.network.GetFinalizedChain()
-	core := &chain[len(chain)-1].State.Core
-	knownbugs.ExpectFailure(t, !credential.IsRevoked(renewed[0].Credential, core), "revocations=%v, expected serial=%d among them", core.Revocations, renewed[0].Credential.Serial)
-}
 
 // Bug 751. The bank is member=0, and its rotation to the key is not submitted yet.
 func TestMemberCheckRefusesAnotherMemberWithAKeyOfNoAccount(t *testing.T) {

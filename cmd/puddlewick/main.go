@@ -14,7 +14,7 @@ import (
 )
 
 // version is set by the build with -X main.version.
-var version = "0.3.0"
+var version = "0.4.0"
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{

@@ -9,9 +9,9 @@ import (
 	"encoding/hex"
 	"fmt"
 	mathrand "math/rand/v2"
-	"slices"
 	"time"
 
+	credentialrules "puddlewick.example/puddlewick/protocol/credential"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -34,6 +34,14 @@ type Issuer struct {
 	// ExpiryJitterSeconds bounds a random time by which each node or signer credential expires
 	// earlier, so that a missed renewal stops one process at a time and not the network.
 	ExpiryJitterSeconds uint64
+}
+
+func (i Issuer) generateSerial() uint64 {
+	return credentialrules.GenerateSerial(i.Member, i.GenesisRoot)
+}
+
+func (i Issuer) getKeySerial(subject [32]byte) uint64 {
+	return credentialrules.GetKeySerial(i.Member, subject, i.GenesisRoot)
 }
 
 func (i Issuer) signCredential(role uint8, subject [32]byte, serial uint64) (types.SignedCredential, error) {
@@ -73,11 +81,6 @@ func panicOnError[T any](value T, err error) T {
 // HasSigned reports whether signed is by the issuer's key.
 func (i Issuer) HasSigned(signed types.SignedCredential) bool {
 	return types.VerifyEd(keys.GetPublicKey(i.Key), signed.Credential, i.GenesisRoot, signed.Signature)
-}
-
-// IsRevoked reports whether core has a revocation of credential.
-func IsRevoked(credential types.Credential, core *types.StateCore) bool {
-	return slices.Contains(core.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial})
 }
 
 // GetExpiryTime returns a credential's expiry time in UTC, limited to what time.Time represents.

@@ -49,14 +49,11 @@ func (i Issuer) Install(path string, role uint8, subject [32]byte) error {
 				path, earlier.Credential.Role, earlier.Credential.Subject, role, subject)
 		}
 	}
-	if err := i.recordSuperseded(path, existing); err != nil {
-		return err
-	}
 	index := slices.IndexFunc(existing, i.HasSigned)
 	if index < 0 {
 		index = len(existing)
 	}
-	signed, err := i.signCredential(role, subject, i.deriveSerial(subject))
+	signed, err := i.signCredential(role, subject, i.getKeySerial(subject))
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"puddlewick.example/puddlewick/internal/durable"
+	credentialrules "puddlewick.example/puddlewick/protocol/credential"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -59,7 +60,7 @@ func (i Issuer) Renew(paths []string, core *types.StateCore) (writtenPaths []str
 		previous := verified[0]
 		if previous.Role != types.RoleAPIToken {
 			err = i.CheckKey(path, previous.Subject, core)
-		} else if IsRevoked(previous, core) {
+		} else if credentialrules.IsRevoked(previous, core, i.GenesisRoot) {
 			err = fmt.Errorf("%s: serial=%d is revoked, expected a valid token; remove the file", path, previous.Serial)
 		} else {
 			err = i.checkTokenRenewal(path)
@@ -80,9 +81,6 @@ func (i Issuer) Renew(paths []string, core *types.StateCore) (writtenPaths []str
 			return nil, fmt.Errorf("renew %s: %w", paths[index], err)
 		}
 		writtenPaths = append(writtenPaths, path)
-		if superseded, err := readSuperseded(path); err == nil && len(superseded) > 0 { // It must be copied with the credential.
-			writtenPaths = append(writtenPaths, path+supersededSuffix)
-		}
 	}
 	return writtenPaths, nil
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	credentialrules "puddlewick.example/puddlewick/protocol/credential"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -104,19 +105,6 @@ func TestRenewRefusesARevokedCredentialOnAnyLine(t *testing.T) {
 	}
 }
 
-func TestRevocationByFileLeavesNoCredentialValid(t *testing.T) {
-	issuer := newTestIssuer(1)
-	paths, core := writeMemberFiles(t, issuer)
-	appendCredential(t, issuer, paths[1], 77)
-	if serial, err := ReadSerialToRevoke(paths[1], issuer.Member, issuer.GenesisRoot, core); err == nil {
-		t.Errorf("serial=%d, expected an error for two unrevoked credentials", serial)
-	}
-	core.Revocations = []types.Revocation{{Member: issuer.Member, Serial: readCredentials(t, paths[1])[0].Credential.Serial}}
-	if serial, err := ReadSerialToRevoke(paths[1], issuer.Member, issuer.GenesisRoot, core); err != nil || serial != 77 {
-		t.Errorf("serial=%d and error=%v, expected the remaining serial 77", serial, err)
-	}
-}
-
 func TestJitterSpreadsOnlyProcessCredentials(t *testing.T) {
 	issuer := newTestIssuer(1)
 	issuer.ExpiryJitterSeconds = 3
@@ -134,15 +122,15 @@ func TestJitterSpreadsOnlyProcessCredentials(t *testing.T) {
 
 func TestSerialChecksumDetectsMistakes(t *testing.T) {
 	root := types.Root{9}
-	if serial := newTestIssuer(1).generateSerial(); !HasValidChecksum(serial, 3, root) || serial >= 1<<53 {
+	if serial := newTestIssuer(1).generateSerial(); !credentialrules.HasValidChecksum(serial, 3, root) || serial >= 1<<53 {
 		t.Errorf("serial=%d, expected 53 bits with a valid checksum", serial)
 	}
-	serial := appendChecksum(123_456_789_012, 3, root)
-	if HasValidChecksum(serial, 2, root) || HasValidChecksum(serial, 3, types.Root{}) {
+	serial := credentialrules.GetKeySerial(3, [32]byte{7}, root)
+	if credentialrules.IsKeySerial(serial, 2, root) || credentialrules.IsKeySerial(serial, 3, types.Root{}) {
 		t.Error("the serial passes for another member or chain, expected a checksum failure")
 	}
 	for digitValue := uint64(1); digitValue < serial; digitValue *= 10 {
-		if HasValidChecksum(serial+digitValue, 3, root) {
+		if credentialrules.IsKeySerial(serial+digitValue, 3, root) {
 			t.Errorf("serial=%d passes, expected a checksum failure", serial+digitValue)
 		}
 	}

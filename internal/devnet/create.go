@@ -137,18 +137,20 @@ func writeNetwork(ctx context.Context, directory *devnetdir.Directory, options O
 // deriveGenesis returns the genesis without its time, and each group's signing key.
 func deriveGenesis(ctx context.Context, options Options) (*types.Genesis, []*bls.SecretKey, error) {
 	groupCount := options.NodeCount
-	genesis := &types.Genesis{
-		Config: options.GetConfig(), Members: make([]types.GenesisMember, options.MemberCount),
-		Groups: make([]types.GenesisGroup, groupCount), Accounts: make([]types.GenesisAccount, options.AccountCount),
+	genesis, err := options.NewGenesis()
+	if err != nil {
+		return nil, nil, err
 	}
-	genesis.SetProtocolVersion(options.ProtocolVersion)
+	genesis.Members = make([]types.GenesisMember, options.MemberCount)
+	genesis.Groups = make([]types.GenesisGroup, groupCount)
+	genesis.Accounts = make([]types.GenesisAccount, options.AccountCount)
 	for index := range genesis.Members {
 		genesis.Members[index].PublicKey = ed25519.GetPublicKey(options.Seed.DeriveMemberKey(uint64(index)))
 		copy(genesis.Members[index].Name[:], fmt.Sprintf("Bank %d", index))
 	}
 
 	signingKeys, validatorKeys := make([]*bls.SecretKey, groupCount), make([][]*bls.SecretKey, groupCount)
-	err := parallel.Run(ctx, groupCount, func(index int) error {
+	err = parallel.Run(ctx, groupCount, func(index int) error {
 		size := getGroupSize(options.ValidatorCount, groupCount, index)
 		group, err := options.Seed.DeriveGroup(index, size)
 		if err != nil {

@@ -33,6 +33,8 @@ type Options struct {
 	AccountCount    uint64
 	InitialBalance  uint64
 	SlotDuration    time.Duration
+	// SegmentInterval is the protocol's default if 0.
+	SegmentInterval time.Duration
 	SlotsPerEpoch   uint64
 	// SlotsPerCheckpoint is SlotsPerEpoch if 0.
 	SlotsPerCheckpoint   uint64
@@ -85,6 +87,18 @@ func (o Options) GetConfig() types.Config {
 	}
 }
 
+// NewGenesis returns a genesis that has only the chain's parameters, without its time.
+func (o Options) NewGenesis() (*types.Genesis, error) {
+	parameters := &types.Genesis{Config: o.GetConfig()}
+	parameters.SetProtocolVersion(o.ProtocolVersion)
+	if o.SegmentInterval == 0 {
+		return parameters, nil
+	}
+	var err error
+	parameters.SegmentIntervalMs, err = genesis.ConvertSegmentInterval(parameters.Config, o.SegmentInterval)
+	return parameters, err
+}
+
 // Validate checks everything that does not depend on the machine.
 func (o Options) Validate() error {
 	switch {
@@ -102,6 +116,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("GEN-SUPPLY-1: initial-balance=%d, expected at most %d for accounts=%d", o.InitialBalance, ^uint64(0)/o.AccountCount, o.AccountCount)
 	case o.SlotDuration <= 0 || o.SlotDuration%time.Millisecond != 0:
 		return fmt.Errorf("slot-duration=%s, expected a positive whole number of milliseconds", o.SlotDuration)
+	case o.SegmentInterval != 0 && o.ProtocolVersion < types.Version3:
+		return fmt.Errorf("segment-interval=%s with protocol-version=%d, expected version 3 or later", o.SegmentInterval, o.ProtocolVersion)
 	case o.GenesisDelay < 0:
 		return fmt.Errorf("genesis-delay=%s, expected at least 0", o.GenesisDelay)
 	case o.RetainEpochs != nil && *o.RetainEpochs == 1:
@@ -116,7 +132,8 @@ func (o Options) Validate() error {
 			return err
 		}
 	}
-	return consensus.CheckConfig(o.GetConfig())
+	_, err := o.NewGenesis()
+	return errors.Join(consensus.CheckConfig(o.GetConfig()), err)
 }
 
 func (o Options) getRetainEpochs() uint64 {

@@ -67,6 +67,7 @@ func TestNodeChecks(t *testing.T) {
 		change                         func(*observation)
 	}{
 		{"", "none of the 12 groups is absent", func(*observation) {}},
+		{"protocol:failure", "small-order key", func(o *observation) { o.core.Shape, o.core.UpgradeVersion = types.BaseShape, 0 }},
 		{"sync:failure", "syncing", func(o *observation) { o.status.State = sdk.NodeSyncing }},
 		{"sync:failure finality:warning", "12 slots ago", func(o *observation) { o.status.State, o.Head, o.FinalizedSlot = sdk.NodeSyncing, nil, 88 }},
 		{"sync:failure", "checkpoint export", func(o *observation) { o.status.State, o.status.IsPinUnavailable = sdk.NodeSyncing, true }},
@@ -74,7 +75,7 @@ func TestNodeChecks(t *testing.T) {
 		{"sync:failure", "upgrade required", func(o *observation) { o.status.State = sdk.NodeUpgradeRequired }},
 		{"finality:failure votes:warning", "100 slots ago", func(o *observation) { o.FinalizedSlot = 0 }},
 		{"finality:warning", `no block came from "`, func(o *observation) { o.FinalizedSlot, o.core.Position = 97, types.NewPlainPosition(97) }},
-		{"", "33 slots ago", func(o *observation) { o.FinalizedSlot, o.core.UpgradeSlot = 67, 320 }},
+		{"protocol:failure", "33 slots ago", func(o *observation) { o.FinalizedSlot, o.core.UpgradeSlot = 67, 320 }},
 		{"votes:warning", `83.3% of the stake votes, 16.7 points above two thirds; 2 of 12 groups are absent, of "C", "D"`, func(o *observation) { o.stopGroups(2, 3) }},
 		{"votes:warning", "only 0.0 points above", func(o *observation) { o.stopGroups(1, 2, 3, 4) }},
 		{"votes:failure", "Your own groups [0]", func(o *observation) { o.stopGroups(0, 5) }},

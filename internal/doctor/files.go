@@ -120,8 +120,6 @@ func (e fileExaminer) checkCredentials(check, credentialPath string, credentials
 			if err := issuer.CheckKey(credentialPath, holder.Subject, e.core); errors.Is(err, credential.ErrKeyRevoked) {
 				return newFinding(check, Failure, "Run `credential revoke` with this file, and replace the key (docs/operator/runbooks.md, \"A compromised key\").",
 					"%s still admits a key whose earlier credential is revoked, and cannot be renewed", credentialPath)
-			} else if err != nil && finding.Severity == Passed {
-				return newFinding(check, Warning, "Restore that file from the member directory, with the credential's owner.", "the key's earlier credentials were not checked for a revocation: %v", err)
 			}
 		}
 		if err == nil {
@@ -132,9 +130,12 @@ func (e fileExaminer) checkCredentials(check, credentialPath string, credentials
 	violation, isViolation := errors.AsType[*rule.Error](lastErr)
 	if isViolation && !e.isNodeReady && (violation.Code == rule.UnknownMember || violation.Code == rule.BadCredentialSignature) {
 		return newFinding(check, Warning, "That is expected until the node has synced the member's admission or key rotation. Otherwise issue a new one.",
-			"%s does not pass on the state of slot %d: %v", credentialPath, e.core.Position.Unreviewed(), lastErr)
+			"%s does not pass on the state of slot %d: %v", credentialPath, e.core.Position.GetSlot(), lastErr)
 	}
-	if holder.Role != types.RoleAPIToken && slices.ContainsFunc(credentials, func(signed types.SignedCredential) bool { return credential.IsRevoked(signed.Credential, e.core) }) {
+	isRevoked := func(signed types.SignedCredential) bool {
+		return credentialrules.IsRevoked(signed.Credential, e.core, e.network.GenesisRoot)
+	}
+	if holder.Role != types.RoleAPIToken && slices.ContainsFunc(credentials, isRevoked) {
 		return newFinding(check, Failure, "Replace the key (docs/operator/runbooks.md, \"A compromised key\"). A new credential would admit the revoked one again.", "%s: %v", credentialPath, lastErr)
 	}
 	return newFinding(check, Failure, issueAdvice, "%s: %v", credentialPath, lastErr)

@@ -98,6 +98,10 @@ func checkProtocol(observed observation) Finding {
 	if observed.node.HighestVersion < protocol.GetRequiredVersion() {
 		return newFinding("protocol", Failure, "Install a newer client and signer, and restart them.", "%s; this node implements only version %d", message, observed.node.HighestVersion)
 	}
+	if protocol.Version == types.Version1 && !observed.Chain.Config.IsDevelopment {
+		return newFinding("protocol", Failure, "Have the consortium schedule an upgrade, and rotate any such key until then.",
+			"%s; in version 1 a faulty proposer can spend from an account with a small-order key", message)
+	}
 	lacking := observed.peers.SelectLacking(protocol.GetRequiredVersion())
 	if len(lacking) > 0 {
 		return newFinding("protocol", Warning, "Tell those members; `puddlewick governance status` lists the nodes.", "%s; %d of %d peers lack version %d, of %s",

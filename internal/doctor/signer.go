@@ -26,6 +26,9 @@ func (e fileExaminer) examineSigner(ctx context.Context, signer *signerconfig.Fi
 	if err := cmp.Or(signer.Validate(), signer.CheckTrust(e.network.Config.IsDevelopment)); err != nil {
 		return []Finding{newFinding("configuration", Failure, "Correct the signer's file.", "%v", err)}
 	}
+	if e.hasGroupLeft(*signer.GroupID) { // Its signer must stay stopped, so its credential and its process no longer matter.
+		return []Finding{e.checkGroup(signer)}
+	}
 	findings := []Finding{e.checkIdentity("signer credential", types.RoleSigner, signer.SignerKey, signer.Credential), e.checkGroup(signer), checkDisk(signer.DataDirectory)}
 	if signer.MetricsPort != 0 {
 		failover, process := e.examineSignerProcess(ctx, signer)
@@ -35,6 +38,15 @@ func (e fileExaminer) examineSigner(ctx context.Context, signer *signerconfig.Fi
 		return append(findings, checkFailover(signer))
 	}
 	return append(findings, markFailoverUnconfirmed(checkFailover(signer)), newFinding("signer", Warning, "Set metrics-port in signer.yaml, and restart the signer.", "it has no health endpoint and no metrics"))
+}
+
+// hasGroupLeft reports whether a registered group is in neither validator set.
+func (e fileExaminer) hasGroupLeft(groupID uint64) bool {
+	if !e.isNodeReady || groupID >= uint64(len(e.core.Groups)) {
+		return false
+	}
+	_, isInCommittee := consensus.FindEntry(consensus.GetCommittee(e.core.Sets), groupID)
+	return !isInCommittee
 }
 
 func (e fileExaminer) checkGroup(signer *signerconfig.File) Finding {
@@ -50,12 +62,11 @@ func (e fileExaminer) checkGroup(signer *signerconfig.File) Finding {
 	if groupID >= uint64(len(e.core.Groups)) || e.core.Groups[groupID].PublicKey != key.PublicKey() {
 		return newFinding(check, Failure, "Correct group-id; `puddlewick governance status` lists the member's groups.", "the keystore does not hold the key of group %d", groupID)
 	}
-	_, isInCommittee := consensus.FindEntry(consensus.GetCommittee(e.core.Sets), groupID)
 	switch {
+	case e.hasGroupLeft(groupID):
+		return newFinding(check, Warning, "Keep this signer stopped; a removed group never returns.", "group %d has left the validator set", groupID)
 	case e.core.Groups[groupID].IsConvicted:
 		return newFinding(check, Failure, "Stop every copy of this signer, and register a new key group.", "group %d is convicted of double signing", groupID)
-	case !isInCommittee:
-		return newFinding(check, Warning, "Stop this signer; a removed group never returns.", "group %d has left the validator set", groupID)
 	case e.voting.IsGroupAbsent(groupID):
 		return newFinding(check, Failure, "Start the signer, or look for the reason in its log.", "group %d is not voting", groupID)
 	}

@@ -76,8 +76,8 @@ func TestRenewalOfARevokedCredentialFails(t *testing.T) {
 		t.Fatal(err)
 	}
 	current := credentials[0].Credential
-	superseded := devnet.NewIssuer(directory, current.Member).Issue(types.RoleSigner, current.Subject, 77)
-	if err := os.WriteFile(path+".superseded", fmt.Appendf(nil, "%x\n", ssz.MarshalUnchecked(superseded)), 0o600); err != nil {
+	earlier := devnet.NewIssuer(directory, current.Member).Issue(types.RoleSigner, current.Subject, 77)
+	if err := os.WriteFile(path, fmt.Appendf(nil, "%x\n%x\n", ssz.MarshalUnchecked(earlier), ssz.MarshalUnchecked(credentials[0])), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	examiner := fileExaminer{network: directory.Network, core: &origin.State.Core, isNodeReady: true, now: time.Unix(0, 0)}
@@ -86,19 +86,6 @@ func TestRenewalOfARevokedCredentialFails(t *testing.T) {
 		if finding := examiner.checkIdentity("signer credential", types.RoleSigner, keyPath, path); finding.Severity != expected {
 			t.Errorf("revoked serial=%d: finding=%+v, expected severity=%v", serial, finding, expected)
 		}
-	}
-}
-
-func TestUnreadableSupersededFileIsAWarning(t *testing.T) {
-	directory := createDevnet(t)
-	keyPath, path := filepath.Join(directory.GetNodePath(0), nodeconfig.SignerKeyFileName), filepath.Join(directory.GetNodePath(0), nodeconfig.SignerCredentialFileName)
-	_, origin, err := directory.Network.BuildGenesis()
-	if err := errors.Join(err, os.WriteFile(path+".superseded", []byte("damaged\n"), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	examiner := fileExaminer{network: directory.Network, core: &origin.State.Core, isNodeReady: true, now: time.Unix(0, 0)}
-	if finding := examiner.checkIdentity("signer credential", types.RoleSigner, keyPath, path); finding.Severity != Warning || !strings.Contains(finding.Message, ".superseded") {
-		t.Errorf("finding=%+v, expected a warning that names the superseded file", finding)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/protocol/consensus"
@@ -31,15 +32,27 @@ type Assembly struct {
 	Contributions []*Contribution
 }
 
-// Assemble builds a real network's genesis and applies GEN-KEYS-1. Members are numbered in the
-// byte order of their names, so the result does not depend on the order of contributions.
-func Assemble(config types.Config, protocolVersion uint64, contributions []*Contribution) (*Assembly, error) {
+// ConvertSegmentInterval returns interval in milliseconds, if a chain with config may have it.
+func ConvertSegmentInterval(config types.Config, interval time.Duration) (uint64, error) {
+	intervalMs := uint64(max(interval.Milliseconds(), 0))
+	if interval%time.Millisecond != 0 || !consensus.IsValidSegmentInterval(config, intervalMs) {
+		return 0, fmt.Errorf("segment interval=%s, expected a whole number of milliseconds from 1 to slot_duration_ms=%d", interval, config.SlotDurationMs)
+	}
+	return intervalMs, nil
+}
+
+// Assemble builds a real network's genesis with the configuration, version and segment interval of parameters, and applies
+// GEN-KEYS-1. Members are numbered in the byte order of their names, so the result does not depend on the order of contributions.
+func Assemble(parameters types.Genesis, contributions []*Contribution) (*Assembly, error) {
+	config := parameters.Config
 	if err := (paymentfile.Currency{Code: string(config.Currency[:]), Decimals: config.CurrencyDecimals}).Validate(); err != nil {
 		return nil, err
 	}
 	config.IsDevelopment = false
-	assembly := &Assembly{Genesis: &types.Genesis{Config: config}, Contributions: slices.Clone(contributions)}
-	assembly.Genesis.SetProtocolVersion(protocolVersion)
+	assembly := &Assembly{
+		Genesis:       &types.Genesis{Config: config, Shape: parameters.Shape, ProtocolVersion: parameters.ProtocolVersion, SegmentIntervalMs: parameters.SegmentIntervalMs},
+		Contributions: slices.Clone(contributions),
+	}
 	slices.SortFunc(assembly.Contributions, func(first, second *Contribution) int { return cmp.Compare(first.Name, second.Name) })
 
 	var proofs []types.BLSSignature
@@ -195,6 +208,9 @@ func Verify(network *networkdir.Network) (*Assembly, error) {
 	if err != nil {
 		return nil, err
 	}
+	if stored.GetProtocolVersion() == types.Version1 && stored.Config.SlotAt(time.Now().UnixMilli()) < 0 {
+		return nil, errors.New("protocol_version=1, in which a faulty proposer can spend from an account with a small-order key; assemble a new network again with this program")
+	}
 	contributions, err := ReadFoundingContributions(network)
 	if err != nil {
 		return nil, err
@@ -202,7 +218,7 @@ func Verify(network *networkdir.Network) (*Assembly, error) {
 	if len(contributions) == 0 {
 		return nil, fmt.Errorf("%s has no contributions, expected the network directory that `genesis assemble` wrote", network.Path)
 	}
-	assembly, err := Assemble(stored.Config, stored.GetProtocolVersion(), contributions)
+	assembly, err := Assemble(*stored, contributions)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/protocol/ed25519"
@@ -48,8 +49,14 @@ func newConfig() types.Config {
 	return config
 }
 
+func newParameters(version uint64) types.Genesis {
+	parameters := types.Genesis{Config: newConfig()}
+	parameters.SetProtocolVersion(version)
+	return parameters
+}
+
 func writeNetwork(t *testing.T, contributions ...*Contribution) *networkdir.Network {
-	assembly, err := Assemble(newConfig(), types.LatestVersion, contributions)
+	assembly, err := Assemble(newParameters(types.LatestVersion), contributions)
 	must(t, err)
 	network, err := assembly.Write(filepath.Join(t.TempDir(), "network"))
 	must(t, err)
@@ -79,8 +86,8 @@ func TestAssemblyIgnoresTheOrderOfContributions(t *testing.T) {
 }
 
 func TestVerifyAcceptsEachProtocolVersion(t *testing.T) {
-	for _, version := range []uint64{types.Version1, types.Version2} {
-		assembly, err := Assemble(newConfig(), version, []*Contribution{newContribution(t, 0, "Alder")})
+	for _, version := range []uint64{types.Version1, types.Version2, types.Version3} {
+		assembly, err := Assemble(newParameters(version), []*Contribution{newContribution(t, 0, "Alder")})
 		must(t, err)
 		network, err := assembly.Write(filepath.Join(t.TempDir(), "network"))
 		must(t, err)
@@ -89,6 +96,19 @@ func TestVerifyAcceptsEachProtocolVersion(t *testing.T) {
 		if actual := verified.Genesis.GetProtocolVersion(); actual != version {
 			t.Errorf("protocol version=%d, expected %d", actual, version)
 		}
+	}
+}
+
+// Bug 340.
+func TestVerifyRefusesANewNetworkOfVersion1(t *testing.T) {
+	parameters := newParameters(types.Version1)
+	parameters.Config.GenesisTime = uint64(time.Now().Add(time.Hour).Unix())
+	assembly, err := Assemble(parameters, []*Contribution{newContribution(t, 0, "Alder")})
+	must(t, err)
+	network, err := assembly.Write(filepath.Join(t.TempDir(), "network"))
+	must(t, err)
+	if _, err := Verify(network); err == nil || !strings.Contains(err.Error(), "protocol_version=1") {
+		t.Errorf("error=%v, expected a refusal of protocol_version=1", err)
 	}
 }
 
@@ -125,7 +145,7 @@ func TestAssembleRefusesBadContributions(t *testing.T) {
 	} {
 		other, changed := newContribution(t, 0, "Alder"), newContribution(t, 1, "Birch")
 		testCase.change(changed, other)
-		_, err := Assemble(newConfig(), types.LatestVersion, []*Contribution{other, changed})
+		_, err := Assemble(newParameters(types.LatestVersion), []*Contribution{other, changed})
 		expectError(t, err, testCase.expected)
 	}
 }

@@ -15,7 +15,7 @@ import (
 func NewChangeSet(core *types.StateCore, removed []uint64, contributions []*genesis.Contribution) (types.ChangeSet, error) {
 	change := types.ChangeSet{SetNumber: core.Sets.SetNumber, Removed: removed}
 	if len(core.Sets.Pending) > 0 {
-		return change, fmt.Errorf("GOV-SET-2: a set change is pending since slot=%d, expected none; try again when it is finalized", core.PendingPosition.Unreviewed())
+		return change, fmt.Errorf("GOV-SET-2: a set change is pending since slot=%d, expected none; try again when it is finalized", core.PendingPosition.GetSlot())
 	}
 	remaining, isValid := consensus.RemoveEntries(core.Sets.Active, removed)
 	if !isValid {

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -39,7 +40,7 @@ func (f *File) Describe(config types.Config, state *types.State) (Description, e
 		ExpirySlot: operation.ExpirySlot, ExpiryTime: getSlotTime(config, min(operation.ExpirySlot, types.MaxSlot)+1), ApprovedBy: []uint64{},
 	}
 	if types.IsConsortiumKind(operation.Kind) {
-		description.Authority = "two thirds of the active members (in protocol version 2, also of the stake)"
+		description.Authority = "two thirds of the active members (from protocol version 2, also of the stake)"
 	}
 	approvals, unverifiedMembers := f.classifyApprovals(&state.Core)
 	description.UnverifiedMembers = unverifiedMembers
@@ -82,14 +83,14 @@ func (f formatter) formatMoney(amount uint64) string {
 
 func (f formatter) formatMember(member uint64) string {
 	if member >= uint64(len(f.state.Core.Members)) {
-		return fmt.Sprintf("member %d (unknown at slot %d)", member, f.state.Core.Position.Unreviewed())
+		return fmt.Sprintf("member %d (unknown at slot %d)", member, f.state.Core.Position.GetSlot())
 	}
 	return fmt.Sprintf("member %d (%q)", member, GetMemberName(&f.state.Core, member))
 }
 
 func (f formatter) formatAccount(account uint64) string {
 	if account >= uint64(len(f.state.Accounts)) {
-		return fmt.Sprintf("account %d (owner unknown at slot %d)", account, f.state.Core.Position.Unreviewed())
+		return fmt.Sprintf("account %d (owner unknown at slot %d)", account, f.state.Core.Position.GetSlot())
 	}
 	return fmt.Sprintf("account %d of %s", account, f.formatMember(f.state.Accounts[account].Member))
 }
@@ -133,13 +134,23 @@ func (f formatter) describePayload(payload types.Payload, member uint64) (effect
 		addEffect("Allow %s to open %d more accounts.", f.formatMember(payload.Member), payload.Allowance)
 	case *types.SetBlockLimit:
 		addEffect("Limit each later block to %d transfers.", payload.BlockLimit)
+	case *types.SetSegmentInterval:
+		addEffect("Set the segment interval to %d ms. A slot has %d ms.", payload.SegmentIntervalMs, f.config.SlotDurationMs)
+	case *types.SuspendMember:
+		if payload.Suspension == 0 {
+			addEffect("End the suspension of %s.", f.formatMember(payload.Member))
+			break
+		}
+		addEffect("Suspend %s: reject the %s of all its accounts.", f.formatMember(payload.Member), cmp.Or(suspensionNames[payload.Suspension], "(invalid)"))
+	case *types.BlockAccounts:
+		addEffect("Replace the blocked accounts of %s: reject debits of %v, and credits of %v.", f.formatMember(member), payload.DebitBlocked, payload.CreditBlocked)
 	}
 	return effects, nil
 }
 
 func (f formatter) formatGroup(groupID uint64) string {
 	if groupID >= uint64(len(f.state.Core.Groups)) {
-		return fmt.Sprintf("key group %d (owner unknown at slot %d)", groupID, f.state.Core.Position.Unreviewed())
+		return fmt.Sprintf("key group %d (owner unknown at slot %d)", groupID, f.state.Core.Position.GetSlot())
 	}
 	return fmt.Sprintf("key group %d of %s", groupID, f.formatMember(f.state.Core.Groups[groupID].Member))
 }

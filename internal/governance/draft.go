@@ -42,7 +42,7 @@ func (f *File) CheckAdmission(core *types.StateCore) error {
 	}
 	if member, isFound := findMemberByName(core, genesis.DecodeName(admission.Name)); isFound {
 		return fmt.Errorf("at slot %d the active member %d already has name=%q, expected a new name; `change-set --add` adds a member's groups, and `rotate-member-key` replaces its key. If it was removed since, give a later state with --node or --checkpoint-bundle",
-			core.Position.Unreviewed(), member, GetMemberName(core, member))
+			core.Position.GetSlot(), member, GetMemberName(core, member))
 	}
 	return nil
 }
@@ -51,7 +51,7 @@ func (f *File) CheckAdmission(core *types.StateCore) error {
 // It also refuses an account or member that is not finalized, because a reorg can give its index to another,
 // and applies CheckAdmission.
 func (f *File) CheckDraft(chain consensus.Chain, head *types.State, finalized *types.StateManifest) error {
-	if err := transition.CheckDraftedOperation(chain, head, head.Core.Position.Unreviewed()+1, f.Operation); err != nil {
+	if err := transition.CheckDraftedOperation(chain, head, head.Core.Position.GetSlot()+1, f.Operation); err != nil {
 		return fmt.Errorf("no block could include this operation: %w", err)
 	}
 	payload, err := consensus.DecodePayload(f.Operation)
@@ -71,6 +71,8 @@ func (f *File) CheckDraft(chain consensus.Chain, head *types.State, finalized *t
 	case *types.RotateMemberKey:
 		return checkFinalizedIndex("member", payload.Member, memberCount)
 	case *types.SetAccountAllowance:
+		return checkFinalizedIndex("member", payload.Member, memberCount)
+	case *types.SuspendMember:
 		return checkFinalizedIndex("member", payload.Member, memberCount)
 	case *types.ChangeSet: // A removed group is active (GOV-SET-3), so the change that added it is finalized.
 		for _, group := range payload.Added {

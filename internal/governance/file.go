@@ -196,7 +196,7 @@ func checkApprovers(core *types.StateCore, signed types.SignedOperation) error {
 	if len(signed.Approvals) < requiredCount {
 		return fmt.Errorf("GOV-5: approval count=%d, expected %d", len(signed.Approvals), requiredCount)
 	}
-	if !types.IsConsortiumKind(signed.Operation.Kind) || core.GetVersion(core.Position.Unreviewed()+1) < types.Version2 {
+	if !types.IsConsortiumKind(signed.Operation.Kind) || core.GetVersion(core.Position.GetSlot()+1) < types.Version2 {
 		return nil
 	}
 	stakeByMember, totalStake := SumStakeByMember(core)

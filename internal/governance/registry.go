@@ -17,6 +17,8 @@ type Registry struct {
 	TotalStake        uint64          `json:"total_stake,string"`
 	AccountCount      uint64          `json:"account_count"`
 	BlockLimit        uint64          `json:"max_transfers_per_block"`
+	SegmentIntervalMs uint64          `json:"segment_interval_ms,omitempty"`
+	SegmentLimit      uint64          `json:"max_segments_per_slot"`
 	Members           []MemberSummary `json:"members"`
 }
 
@@ -33,14 +35,22 @@ type MemberSummary struct {
 	RevokedSerials []uint64    `json:"revoked_serials,omitempty"`
 	// AccountAllowance is the number of accounts that the member may still open, or nil before version 2 is scheduled.
 	AccountAllowance *uint64 `json:"account_allowance,omitempty"`
+	// Suspension names the transfers of the member that are rejected, if any are.
+	Suspension    string   `json:"suspension,omitempty"`
+	DebitBlocked  []uint64 `json:"debit_blocked,omitempty"`
+	CreditBlocked []uint64 `json:"credit_blocked,omitempty"`
+}
+
+var suspensionNames = map[uint8]string{
+	types.SuspendDebits: "debits", types.SuspendCredits: "credits", types.SuspendDebits | types.SuspendCredits: "debits and credits",
 }
 
 // SummarizeRegistry lists the members of core.
 func SummarizeRegistry(config types.Config, core *types.StateCore, accountCount uint64) Registry {
 	registry := Registry{
-		Slot: core.Position.Unreviewed(), Nonce: core.GovernanceNonce, RequiredApprovals: GetRequiredApprovals(core, types.KindIssue),
+		Slot: core.Position.GetSlot(), Nonce: core.GovernanceNonce, RequiredApprovals: GetRequiredApprovals(core, types.KindIssue),
 		SetNumber: core.Sets.SetNumber, IsChangePending: len(core.Sets.Pending) > 0, TotalSupply: core.TotalSupply, AccountCount: accountCount,
-		BlockLimit: core.GetBlockLimit(config),
+		BlockLimit: core.GetBlockLimit(config), SegmentIntervalMs: core.SegmentIntervalMs, SegmentLimit: core.GetSegmentLimit(config),
 	}
 	for index, member := range core.Members {
 		summary := MemberSummary{Index: uint64(index), Name: genesis.DecodeName(member.Name), PublicKey: member.PublicKey, IsActive: member.IsActive, Nonce: member.Nonce, ActiveGroups: []uint64{}}
@@ -62,6 +72,10 @@ func SummarizeRegistry(config types.Config, core *types.StateCore, accountCount 
 		}
 		if index < len(core.AccountAllowances) {
 			summary.AccountAllowance = &core.AccountAllowances[index]
+		}
+		if index < len(core.Ledgers) {
+			ledger := core.Ledgers[index]
+			summary.Suspension, summary.DebitBlocked, summary.CreditBlocked = suspensionNames[ledger.Suspension], ledger.DebitBlocked, ledger.CreditBlocked
 		}
 		registry.TotalStake += summary.Stake
 		registry.Members = append(registry.Members, summary)

@@ -41,8 +41,15 @@ func (s *operationSender) submitUnlessIncluded(ctx context.Context) error {
 	isNextNonce := operation.Nonce == s.headNonce
 	mayBeIncluded := false
 	s.refusal = nil
-	_, err = sdk.Call(ctx, s.pool, func(client *sdk.Client) (types.Root, error) {
-		root, err := client.SubmitOperation(ctx, signed)
+	answers := sdk.CallEach(ctx, s.pool, func(ctx context.Context, client *sdk.Client) (types.Root, error) {
+		return client.SubmitOperation(ctx, signed)
+	})
+	var failures []error
+	for _, submission := range answers {
+		err := submission.Err
+		if err != nil {
+			failures = append(failures, err)
+		}
 		answer, isAnswer := errors.AsType[*sdk.Error](err)
 		switch {
 		case errors.Is(err, sdk.ErrSyncing) || errors.Is(err, sdk.ErrDiverged) || errors.Is(err, sdk.ErrUpgradeRequired):
@@ -53,8 +60,10 @@ func (s *operationSender) submitUnlessIncluded(ctx context.Context) error {
 		case answer.StatusCode == http.StatusBadRequest:
 			s.refusal = err
 		}
-		return root, err
-	})
+	}
+	if len(failures) == len(answers) {
+		err = errors.Join(failures...)
+	}
 	if ctx.Err() != nil && s.lastErr != nil {
 		return nil // The timeout must not replace a node's reason.
 	}

@@ -30,9 +30,9 @@ type Result struct {
 	OpenedAccounts []OpenedAccount `json:"opened_accounts,omitempty"`
 }
 
-// GetManifest returns a state without its validators and accounts, from the first node that has it.
+// GetManifest returns a state without its validators and accounts, from the most finalized node that has it.
 func GetManifest(ctx context.Context, pool *sdk.Pool, state sdk.ID) (*types.StateManifest, error) {
-	return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.StateManifest, error) { return client.GetManifest(ctx, state) })
+	return sdk.CallMostFinalized(ctx, pool, func(client *sdk.Client) (*types.StateManifest, error) { return client.GetManifest(ctx, state) })
 }
 
 // WaitForState polls a state until isReached accepts it. It retries after failures of the nodes.
@@ -51,7 +51,7 @@ func WaitForState(ctx context.Context, pool *sdk.Pool, state sdk.ID, isReached f
 	}
 }
 
-// Submit submits the operation and waits until a block on the chain of tip (sdk.Head or
+// Submit submits the operation to every node and waits until a block on the chain of tip (sdk.Head or
 // sdk.Finalized) has it. It looks for the operation itself, because another one can use its nonce.
 // Only the finalized chain decides a failure, except as in findOutcome and checkNonceGap. Calling it again for an operation that is not yet finalized is safe.
 // With sdk.Head, pool needs a verifier.
@@ -61,7 +61,7 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 	}
 	// An outdated node can include an operation whose nonce the finalized chain has used.
 	needsCurrentNode := tip == sdk.Head && !isRevokingKind(file.Operation.Kind)
-	callNode := sdk.Call[*types.StateManifest]
+	callNode := sdk.CallMostFinalized[*types.StateManifest]
 	if needsCurrentNode {
 		callNode = CallCurrentNode
 	}
@@ -70,17 +70,17 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 		return Result{}, err
 	}
 	if transition.IsNonceUsed(&finalized.Core, file.Operation) {
-		return Result{}, fmt.Errorf("GOV-3: nonce=%d is already used in the finalized state, by this operation or by another; this run submitted nothing. Check its effect before you draft a new one", file.Operation.Nonce)
+		return Result{}, fmt.Errorf("GOV-3: nonce=%d is already used or passed in the finalized state, by this operation or by another; this run submitted nothing. Check its effect before you draft a new one", file.Operation.Nonce)
 	}
 	sender := operationSender{pool: pool, file: file}
 	if err := sender.submitUnlessIncluded(ctx); err != nil {
 		return Result{}, err
 	}
-	search := chainSearch{operation: file.Operation, afterSlot: finalized.Core.Position.Unreviewed(), examined: map[types.Root]searchOutcome{}}
+	search := chainSearch{operation: file.Operation, afterPosition: finalized.Core.Position, examined: map[types.Root]searchOutcome{}}
 	resubmitInterval := resubmitSlots * time.Duration(config.SlotDurationMs) * time.Millisecond
 	findOutcome := func(client *sdk.Client) (searchOutcome, error) { return search.findOutcome(ctx, client, tip) }
 	for lastSubmission := time.Now(); ; {
-		outcome, err := sdk.Call(ctx, pool, findOutcome)
+		outcome, err := sdk.CallMostFinalized(ctx, pool, findOutcome)
 		if err == nil && outcome.isDecided && outcome.failure == nil && needsCurrentNode {
 			outcome, err = CallCurrentNode(ctx, pool, findOutcome)
 		}
@@ -123,10 +123,10 @@ func getRetryAdvice(kind uint8) string {
 	return "this one has not replaced the key; rotate it again to the same public key, because this one can still apply"
 }
 
-// chainSearch looks for the use of an operation's nonce in the blocks after afterSlot.
+// chainSearch looks for the use of an operation's nonce in the blocks after afterPosition.
 type chainSearch struct {
-	operation types.Operation
-	afterSlot uint64
+	operation     types.Operation
+	afterPosition types.Position
 	// examined has the use of the nonce, if any, on the chain of each earlier tip.
 	examined map[types.Root]searchOutcome
 }
@@ -163,7 +163,7 @@ func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip 
 		return searchOutcome{}, err
 	}
 	var outcome searchOutcome
-	for root := tipHeader.Root; tipHeader.Header.Position.Unreviewed() > s.afterSlot && !outcome.isDecided; {
+	for root := tipHeader.Root; tipHeader.Header.Position.IsAfter(s.afterPosition) && !outcome.isDecided; {
 		if cached, isCached := s.examined[root]; isCached {
 			outcome = cached
 			break
@@ -172,13 +172,14 @@ func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip 
 		if err != nil {
 			return searchOutcome{}, err
 		}
-		if block.Header.Position.Unreviewed() <= s.afterSlot {
+		if !block.Header.Position.IsAfter(s.afterPosition) {
 			break
 		}
 		outcome, root = s.examineBlock(block), block.Header.ParentRoot
 	}
 	s.examined[tipHeader.Root] = outcome
-	if !outcome.isDecided && tipHeader.Header.Position.Unreviewed() >= s.operation.ExpirySlot {
+	// Only a slot's first block has operations, so that slot need not be closed.
+	if !outcome.isDecided && tipHeader.Header.Position.GetSlot() >= s.operation.ExpirySlot {
 		return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-4: the %s chain reached expiry_slot=%d without the operation", tip, s.operation.ExpirySlot)}, nil
 	}
 	return outcome, nil
@@ -187,23 +188,37 @@ func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip 
 func (s *chainSearch) examineBlock(block *types.SignedBlock) searchOutcome {
 	for _, signed := range block.Body.Operations {
 		included := signed.Operation
+		root := ssz.HashTreeRoot(included)
+		if block.Header.Position.IsSegment() && skipsNonce(included, s.operation) {
+			return searchOutcome{isDecided: true, hasOtherPayload: true, failure: fmt.Errorf(
+				"GOV-3: another operation, %s, replaced the one that precedes nonce=%d in slot %d; create this one again", root, s.operation.Nonce, block.Header.Position.GetSlot())}
+		}
 		if !hasSameNonce(included, s.operation) {
 			continue
 		}
-		root := ssz.HashTreeRoot(included)
 		if included.Kind != s.operation.Kind || !bytes.Equal(included.Payload, s.operation.Payload) {
-			return searchOutcome{isDecided: true, hasOtherPayload: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d; create this one again", root, included.Nonce, block.Header.Position.Unreviewed())}
+			return searchOutcome{isDecided: true, hasOtherPayload: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d; create this one again", root, included.Nonce, block.Header.Position.GetSlot())}
 		}
-		// A repeated revocation succeeds with the earlier draft, so that its command continues with the next serial.
+		// Another draft of a revocation has the same effect, and cannot apply twice.
 		if root != ssz.HashTreeRoot(s.operation) && included.Kind != types.KindRevokeCredential {
-			return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d and differs only in expiry_slot=%d, so this payload has taken effect; a new draft would apply it twice", root, included.Nonce, block.Header.Position.Unreviewed(), included.ExpirySlot)}
+			return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d and differs only in expiry_slot=%d, so this payload has taken effect; a new draft would apply it twice", root, included.Nonce, block.Header.Position.GetSlot(), included.ExpirySlot)}
 		}
-		return searchOutcome{isDecided: true, result: Result{Root: root, BlockSlot: block.Header.Position.Unreviewed(), BlockRoot: block.Root()}}
+		return searchOutcome{isDecided: true, result: Result{Root: root, BlockSlot: block.Header.Position.GetSlot(), BlockRoot: block.Root()}}
 	}
 	return searchOutcome{}
 }
 
+// HasSameAuthority reports whether two operations take their nonces from one sequence.
+func HasSameAuthority(first, second types.Operation) bool {
+	return types.IsConsortiumKind(first.Kind) == types.IsConsortiumKind(second.Kind) && first.Member == second.Member
+}
+
 // hasSameNonce reports whether two operations use one nonce of one authority, so that a chain has at most one of them.
 func hasSameNonce(first, second types.Operation) bool {
-	return types.IsConsortiumKind(first.Kind) == types.IsConsortiumKind(second.Kind) && first.Member == second.Member && first.Nonce == second.Nonce
+	return HasSameAuthority(first, second) && first.Nonce == second.Nonce
+}
+
+// skipsNonce reports whether included, in a version 3 block, takes its authority's nonce past that of waiting without using it.
+func skipsNonce(included, waiting types.Operation) bool {
+	return HasSameAuthority(included, waiting) && included.Nonce < waiting.Nonce && waiting.Nonce < included.GetNextNonce(types.Version3)
 }

@@ -57,7 +57,7 @@ func (o Observation) EvaluateFinality() Finality {
 		return Timely
 	case o.Head == nil:
 		return Unknown
-	case o.ClockSlot-int64(o.Head.Justified.Position.Unreviewed()) > maxCertificateAgeSlots:
+	case o.ClockSlot-int64(o.Head.Justified.Position.GetSlot()) > maxCertificateAgeSlots:
 		return Stalled
 	case o.Head.GetVersion(uint64(o.ClockSlot)-maxTimelyDelaySlots) >= types.Version2:
 		return Late
@@ -71,7 +71,7 @@ func (o Observation) ListMissingProposers() (members []uint64) {
 	if o.Head == nil {
 		return nil
 	}
-	for slot := o.Head.Position.Unreviewed() + 1; int64(slot) < o.ClockSlot && slot <= o.Head.Position.Unreviewed()+MaxEmptySlots; slot++ {
+	for slot := o.Head.Position.GetSlot() + 1; int64(slot) < o.ClockSlot && slot <= o.Head.Position.GetSlot()+MaxEmptySlots; slot++ {
 		index, isActive := consensus.FindEntry(o.Head.Sets.Active, o.Chain.GetProposer(o.Head, slot))
 		if isActive && !slices.Contains(members, o.Head.Sets.Active[index].Member) {
 			members = append(members, o.Head.Sets.Active[index].Member)

@@ -30,7 +30,7 @@ type Protocol struct {
 
 // GetProtocol returns the protocol at clockSlot, by core.
 func GetProtocol(config types.Config, core *types.StateCore, clockSlot int64) Protocol {
-	protocol := Protocol{Version: core.GetVersion(max(uint64(max(clockSlot, 0)), core.Position.Unreviewed()))}
+	protocol := Protocol{Version: core.GetVersion(max(uint64(max(clockSlot, 0)), core.Position.GetSlot()))}
 	if core.UpgradeVersion > protocol.Version {
 		protocol.ScheduledVersion, protocol.ScheduledEpoch = core.UpgradeVersion, config.Epoch(core.UpgradeSlot)
 	}

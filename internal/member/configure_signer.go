@@ -8,6 +8,7 @@ import (
 	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -39,6 +40,10 @@ func (c *configurator) configureSigner(result *ConfiguredNode, nodeIndex int, va
 		return nil
 	}
 	result.GroupID = &groupID
+	if _, isInCommittee := consensus.FindEntry(consensus.GetCommittee(c.Head.Sets), groupID); !isInCommittee {
+		result.addWarning("group %d has left the validator set, so its signer is not configured. Keep that signer stopped", groupID)
+		return nil
+	}
 	if groupID >= uint64(len(c.Finalized.Groups)) {
 		result.addWarning("group %d is not finalized yet. Start its signer now, and run this command again once the set change is finalized", groupID)
 	}

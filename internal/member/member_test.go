@@ -51,7 +51,9 @@ func assembleNetwork(t *testing.T, members ...*Directory) (*networkdir.Network, 
 	must(t, err)
 	config, _ := types.LoadPreset("small")
 	config.Currency = [3]byte{'E', 'U', 'R'}
-	assembly, err := genesis.Assemble(config, types.LatestVersion, contributions)
+	parameters := types.Genesis{Config: config}
+	parameters.SetProtocolVersion(types.LatestVersion)
+	assembly, err := genesis.Assemble(parameters, contributions)
 	must(t, err)
 	network, err := assembly.Write(filepath.Join(t.TempDir(), "network"))
 	must(t, err)

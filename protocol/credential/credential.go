@@ -2,8 +2,6 @@
 package credential
 
 import (
-	"slices"
-
 	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -31,8 +29,8 @@ func Verify(signed types.SignedCredential, holder Holder, nowMs uint64, core *ty
 	if !ed25519.IsStrongKey(key) || !types.VerifyEd(key, credential, genesisRoot, signed.Signature) {
 		return rule.Errorf("CRED-4", rule.BadCredentialSignature, "the key of member=%d is weak, or the signature does not verify under it", credential.Member)
 	}
-	if slices.Contains(core.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}) {
-		return rule.Errorf("CRED-5", rule.CredentialRevoked, "serial=%d of member=%d is revoked", credential.Serial, credential.Member)
+	if IsRevoked(credential, core, genesisRoot) {
+		return rule.Errorf("CRED-5", rule.CredentialRevoked, "serial=%d of member=%d, or its key, is revoked", credential.Serial, credential.Member)
 	}
 	return nil
 }

@@ -159,7 +159,7 @@ func (m *Monitor) measureRate(ctx context.Context, client *sdk.Client, config ty
 	}
 	counts, total := map[types.Root]int{}, 0
 	for _, signed := range headers {
-		if signed.Header.Position.Unreviewed() > lastSlot {
+		if signed.Header.Position.GetSlot() > lastSlot {
 			break
 		}
 		root := signed.Header.Root()

@@ -2,7 +2,6 @@ package governance
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/sdktest"
-	"puddlewick.example/puddlewick/tests/knownbugs"
 )
 
 // Bug 833. The networks have one genesis. Node 0 serves minority, which never finalizes, and node 1 serves majority.
@@ -43,8 +41,9 @@ func TestSubmitFailsOverFromAPartitionedNode(t *testing.T) {
 		})
 		return hasReachedMajority, err
 	}
-	_, err := submitIssue(1)
-	must(t, err)
-	hasReachedMajority, err := submitIssue(0)
-	knownbugs.ExpectFailure(t, !hasReachedMajority && errors.Is(err, context.DeadlineExceeded), "hasReachedMajority=%t and error=%v, expected finalization through node 1", hasReachedMajority, err)
+	for firstNodeIndex := range 2 {
+		if hasReachedMajority, err := submitIssue(firstNodeIndex); !hasReachedMajority || err != nil {
+			t.Errorf("first node=%d: hasReachedMajority=%t and error=%v, expected finalization through node 1", firstNodeIndex, hasReachedMajority, err)
+		}
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/protocol/types"
-	"puddlewick.example/puddlewick/tests/knownbugs"
 )
 
 // Bug 835.
@@ -32,8 +31,7 @@ func TestStoppedSignerOfARemovedGroupIsNoFailure(t *testing.T) {
 	core.Sets.Active = slices.DeleteFunc(core.Sets.Active, func(entry types.SetEntry) bool { return entry.GroupID == *signer.GroupID })
 	examiner := fileExaminer{network: directory.Network, core: core, isNodeReady: true, now: time.Unix(0, 0)}
 	problems := listProblems(t, examiner.examineSigner(t.Context(), signer)...)
-	if !slices.Contains(problems, "key group:warning") {
-		t.Fatalf("problems=%q, expected a key group warning", problems)
+	if expected := []string{"key group:warning"}; !slices.Equal(problems, expected) {
+		t.Errorf("problems=%q for the removed group=%d, expected %q", problems, *signer.GroupID, expected)
 	}
-	knownbugs.ExpectFailure(t, slices.Contains(problems, "signer:failure"), "problems=%q, expected no signer failure for the removed group=%d", problems, *signer.GroupID)
 }
