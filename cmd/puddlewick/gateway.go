@@ -27,6 +27,8 @@ type gatewayServerFlags struct {
 	address, callerTokenPath    string
 	certificatePath, tlsKeyPath string
 	mappingPath                 *string
+	settlementTimeZone          *time.Location
+	envelopeElements            []string
 	member                      uint64
 	maxRequests, maxQueued      uint64
 }
@@ -51,6 +53,7 @@ func newGatewayCommand() *cobra.Command {
 	addDecimalFlag(command, &flags.member, "member", "`index` of the member to serve (default with --devnet: all)")
 	addDecimalFlag(command, &flags.maxRequests, "max-requests", "`count` of requests in progress above which callers get 429")
 	addDecimalFlag(command, &flags.maxQueued, "max-queued-payments", "`count` of payments without a final result at which new ones get 429")
+	addMessageFlags(command, &flags.settlementTimeZone, &flags.envelopeElements)
 	requireFlags(command, "caller-token-file")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.RunE = func(command *cobra.Command, _ []string) error { return flags.runGateway(command) }
@@ -110,7 +113,7 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 
 func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) (gateway.Options, error) {
 	options := gateway.Options{
-		Config: c.network.Config, Currency: c.getCurrency(),
+		Config: c.network.Config, Currency: c.getCurrency(), SettlementTimeZone: f.settlementTimeZone, EnvelopeElements: f.envelopeElements,
 		Limits: gateway.Limits{RequestCount: int64(f.maxRequests), QueuedCount: int64(f.maxQueued)},
 	}
 	if min(f.maxRequests, f.maxQueued) == 0 || max(f.maxRequests, f.maxQueued) > math.MaxInt32 {

@@ -44,6 +44,10 @@ func addBatchFlags(command *cobra.Command) *batchFlags {
 
 // batchSummary counts a file's payments. Known ones were in the outbox or on the chain before this run.
 type batchSummary struct {
+	// PaidCount and PaidTotal cover the settled payments, of this run or an earlier one. A dry run has neither.
+	PaidCount *int   `json:"paid_count,omitempty"`
+	PaidTotal string `json:"paid_total,omitempty"`
+
 	IsDryRun     bool   `json:"dry_run"`
 	PaymentCount int    `json:"payments"`
 	Total        string `json:"total"`
@@ -75,6 +79,8 @@ func newTransferImportCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.AllowPastDates, "allow-past-dates", false, "settle now even if the settlement date is before today")
 	command.Flags().StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "`name` of a CSV column that does not affect the payments; may be repeated")
 	command.Flags().StringArrayVar(&options.ClearingSystems, "clearing-system", nil, "`code` in ClrSys or ClrChanl that your bank routes to this network; may be repeated")
+	addMessageFlags(command, &options.SettlementTimeZone, &options.EnvelopeElements)
+	addExpectedTotalFlags(command, &options)
 	command.MarkFlagsMutuallyExclusive("dry-run", "output")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -213,6 +219,8 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 			return failRun(deliveryError)
 		}
 	}
+	paidCount, paidTotal := paymentfile.SumPaid(batch.ConvertResults(results), c.getCurrency())
+	summary.PaidCount, summary.PaidTotal = &paidCount, paidTotal+" "+c.getCurrency().Code
 	summary.Statuses = map[sdk.Status]int{}
 	for _, result := range results {
 		summary.Statuses[result.Status]++
@@ -302,7 +310,11 @@ func (f *batchFlags) printSummary(command *cobra.Command, summary batchSummary) 
 	if *f.isJSON {
 		return printJSON(output, summary)
 	}
-	text := fmt.Sprintf("payments  %d (%d new, %d known from an earlier run)\n", summary.PaymentCount, summary.NewCount, summary.KnownCount)
+	text := ""
+	if summary.PaidCount != nil {
+		text = fmt.Sprintf("paid      %d, total %s\n", *summary.PaidCount, summary.PaidTotal)
+	}
+	text += fmt.Sprintf("payments  %d (%d new, %d known from an earlier run)\n", summary.PaymentCount, summary.NewCount, summary.KnownCount)
 	if summary.Total != "" {
 		text += fmt.Sprintf("total     %s\n", summary.Total)
 	}

@@ -54,6 +54,41 @@ func TestImportComparesDetailsAfterLossOfOutbox(t *testing.T) {
 	}
 }
 
+func TestImportPaysOnceAfterRemedy(t *testing.T) {
+	f := newBankFixture(t)
+	mapping := " --mapping " + f.writeFile("identifier,account\nAAAADEFF,0\nBBBBDEFF,1\n")
+	const header, row = "uetr,sender,recipient,name,amount,invoice\n", "11111111-1111-4111-8111-11111111111%d,0,1,Bob,1%s"
+	// The offset puts the deadline on the next date in every zone.
+	timedMessage := strings.NewReplacer("<NbOfTxs>", "<IntrBkSttlmDt>2100-01-01</IntrBkSttlmDt><NbOfTxs>",
+		"<DbtrAgt>", "<SttlmTmReq><RjctTm>23:30:00-14:00</RjctTm></SttlmTmReq><DbtrAgt>").Replace(fmt.Sprintf(pacsTemplate, 4, "A"))
+	for _, test := range []struct{ file, remedy, value string }{
+		{header + fmt.Sprintf(row, 1, ".00,4711\n"), "--expected-total", "1"},
+		{header + fmt.Sprintf(row, 2, ""), "--expected-total", "1.00"},
+		{"<Envelope><Type>R</Type>" + fmt.Sprintf(pacsTemplate, 3, "A") + "</Envelope>", "--envelope-element", "Type=R"},
+		{timedMessage, "--settlement-time-zone", "America/New_York"},
+	} {
+		line := "transfer import --allow-future-dates " + f.writeFile(test.file) + mapping
+		f.requireFailure(line, test.remedy)
+		f.runCommand(line+" "+test.remedy+" "+test.value, "paid      1, total 1.00 EUR\npayments  1 (1 new")
+		f.runCommand(line+" "+test.remedy+" "+test.value, "paid      1, total 1.00 EUR\npayments  1 (0 new")
+		f.runCommand(line, "0 new", "settled   1")
+	}
+}
+
+func TestImportOfFileCutBetweenRows(t *testing.T) {
+	f := newBankFixture(t)
+	const firstPart = "uetr,sender,recipient,amount\n11111111-1111-4111-8111-111111111111,0,1,1.25\n"
+	cutLine := "transfer import " + f.writeFile(firstPart)
+	for range 2 { // Before and after its row is paid.
+		f.requireFailure(cutLine+" --expected-count 2", "payment count is 1")
+		f.requireFailure(cutLine+" --expected-total 3.25", "amounts is 1.25")
+		f.runCommand(cutLine, "paid      1, total 1.25 EUR")
+	}
+	line := "transfer import --expected-count 2 --expected-total 3.25 " + f.writeFile(firstPart+"11111111-1111-4111-8111-111111111112,0,1,2\n")
+	f.runCommand(line, "paid      2, total 3.25 EUR", "1 new")
+	f.runCommand(line+" --json", `"paid_count"`, `"3.25 EUR"`)
+}
+
 // runRejected is runCommand for a command that must exit with exitRejected.
 func (f *bankFixture) runRejected(line string, expected ...string) string {
 	f.t.Helper()

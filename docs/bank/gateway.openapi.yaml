@@ -47,7 +47,11 @@ paths:
         - {name: wait, in: query, description: The default is finalized., schema: {$ref: "#/components/schemas/Wait"}}
         - {name: dry_run, in: query, description: Check the file and pay nothing., schema: {type: boolean}}
         - $ref: "#/components/parameters/Parties"
+        - $ref: "#/components/parameters/EnvelopeElement"
         - {name: decimal_separator, in: query, schema: {type: string, enum: [point, comma]}}
+        - {name: expected_total, in: query, description: "The sum of the file's amounts in major units, as in the file.", schema: {type: string, example: "1234.50"}}
+        - {name: expected_count, in: query, description: The number of payments in the file., schema: {$ref: "#/components/schemas/Integer"}}
+        - {name: settlement_time_zone, in: query, description: The IANA zone of the settlement dates. It replaces the gateway's flag., schema: {type: string}}
         - {name: allow_future_dates, in: query, schema: {type: boolean}}
         - {name: allow_past_dates, in: query, schema: {type: boolean}}
         - {name: clearing_system, in: query, description: Codes in ClrSys or ClrChanl that the bank routes to this network., schema: {type: array, items: {type: string}}}
@@ -119,6 +123,7 @@ paths:
       summary: Tell whether each transaction of a message from another bank has settled. It never pays.
       parameters:
         - $ref: "#/components/parameters/Parties"
+        - $ref: "#/components/parameters/EnvelopeElement"
       requestBody: {$ref: "#/components/requestBodies/PaymentFile"}
       responses:
         "200":
@@ -161,6 +166,11 @@ components:
   securitySchemes:
     callerToken: {type: http, scheme: bearer, description: A line of the gateway's --caller-token-file.}
   parameters:
+    EnvelopeElement:
+      name: envelope_element
+      in: query
+      description: NAME or NAME=VALUE of each further element or attribute of the envelope, in addition to the gateway's flag.
+      schema: {type: array, items: {type: string}}
     UETR: {name: uetr, in: path, required: true, schema: {$ref: "#/components/schemas/UETR"}}
     Parties: {name: parties, in: query, description: The elements that identify the accounts., schema: {type: string, enum: [agents, accounts]}}
   headers:

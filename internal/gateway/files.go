@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
@@ -15,6 +17,11 @@ import (
 	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
+
+var fileParameters = []string{
+	"wait", "dry_run", "parties", "envelope_element", "decimal_separator", "expected_total", "expected_count", "settlement_time_zone",
+	"allow_future_dates", "allow_past_dates", "clearing_system", "ignore_column",
+}
 
 func (g *Gateway) postPaymentFile(writer http.ResponseWriter, request *http.Request) error {
 	p := newParameters(request)
@@ -63,7 +70,7 @@ func (g *Gateway) checkBatch(ctx context.Context, writer http.ResponseWriter, ba
 }
 
 func (g *Gateway) parseFileOptions(p *parameters) paymentfile.Options {
-	return paymentfile.Options{
+	options := paymentfile.Options{
 		Currency:         g.Currency,
 		Mapping:          g.Mapping,
 		Parties:          parseChoice(p, "parties", paymentfile.PartiesAgents, paymentfile.PartiesAccounts),
@@ -72,7 +79,21 @@ func (g *Gateway) parseFileOptions(p *parameters) paymentfile.Options {
 		AllowPastDates:   p.parseBoolean("allow_past_dates"),
 		IgnoredColumns:   p.query["ignore_column"],
 		ClearingSystems:  p.query["clearing_system"],
+		EnvelopeElements: slices.Concat(g.EnvelopeElements, p.query["envelope_element"]),
 	}
+	options.SettlementTimeZone = g.SettlementTimeZone
+	if p.query.Has("settlement_time_zone") {
+		zone, err := paymentfile.LoadSettlementZone(p.query.Get("settlement_time_zone"))
+		p.recordError(err)
+		options.SettlementTimeZone = zone
+	}
+	if p.query.Has("expected_total") {
+		options.ExpectedTotal = new(p.query.Get("expected_total"))
+	}
+	if p.query.Has("expected_count") {
+		options.ExpectedCount = new(p.parseInteger("expected_count", 0, 0, math.MaxUint64))
+	}
+	return options
 }
 
 // acquireFile parses the body. Its payments count against a limit until releaseFile is called.

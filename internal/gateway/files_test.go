@@ -79,6 +79,27 @@ func TestFileWithUnknownConditionNeedsOption(t *testing.T) {
 	})
 }
 
+func TestFileParametersLiftRefusals(t *testing.T) {
+	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
+		f := newFixture(t, network, 0, DefaultLimits)
+		file := "uetr,sender,recipient,name,amount,invoice\n" + formatUETR(2) + ",0,1,Bob,1.50,4711\n"
+		message := "<Envelope><Type>R</Type>" + formatMessage() + "</Envelope>"
+		for query, expectedError := range map[string]string{
+			"": "ambiguous", "?expected_total=4711": "amounts is 1.50", "?expected_total=": "decimal number",
+			"?expected_total=1.50&expected_count=2": "payment count is 1", "?settlement_time_zone=Mars": "IANA",
+		} {
+			f.checkResponse(postFile+query, file, 400, expectedError)
+		}
+		f.checkResponse(postFile, message, 400, "--envelope-element Type")
+		checkTransferCount(t, network, 0, 0)
+		for range 2 {
+			f.checkResponse(postFile+"?expected_total=1.50&expected_count=1", file, 200, "paid_count=1", "paid_total=1.50")
+			f.checkResponse(postFile+"?envelope_element=Type%3DR&settlement_time_zone=UTC&allow_past_dates=true", message, 200, "<TxSts>ACSC")
+		}
+		checkTransferCount(t, network, 0, 2)
+	})
+}
+
 func TestReportEchoesIDsOfEachTransaction(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
 		second := regexp.MustCompile(`(?s)<CdtTrfTxInf>.*</CdtTrfTxInf>`).FindString(formatMessage(

@@ -32,6 +32,9 @@ type Options struct {
 	Tokens  CallerTokens
 	Limits  Limits
 	Logger  *slog.Logger
+	// SettlementTimeZone and EnvelopeElements are optional. A request's parameters replace the first and extend the second.
+	SettlementTimeZone *time.Location
+	EnvelopeElements   []string
 	// APITokenExpiry returns when nodes start to refuse the token of Nodes. It is nil without a token.
 	APITokenExpiry func() time.Time
 	// CheckMember returns an error while Members may name another bank. It must not block.
@@ -62,10 +65,10 @@ func (g *Gateway) listRoutes() []route {
 	return []route{
 		{http.MethodPut, "/v1/payments/{uetr}", []string{"wait"}, g.putPayment},
 		{http.MethodGet, "/v1/payments/{uetr}", []string{"wait", "sender"}, g.getPayment},
-		{http.MethodPost, "/v1/payment-files", []string{"wait", "dry_run", "parties", "decimal_separator", "allow_future_dates", "allow_past_dates", "clearing_system", "ignore_column"}, g.postPaymentFile},
+		{http.MethodPost, "/v1/payment-files", fileParameters, g.postPaymentFile},
 		{http.MethodGet, "/v1/incoming", []string{"cursor", "limit", "wait", "format", "member"}, g.listCredits},
 		{http.MethodGet, "/v1/incoming/{uetr}", nil, g.getIncomingPayments},
-		{http.MethodPost, "/v1/matches", []string{"parties"}, g.matchMessage},
+		{http.MethodPost, "/v1/matches", []string{"parties", "envelope_element"}, g.matchMessage},
 		{http.MethodGet, "/v1/health", nil, g.getHealth},
 		{http.MethodGet, metricsPath, nil, g.metrics.serveMetrics},
 	}

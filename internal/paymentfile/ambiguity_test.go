@@ -38,24 +38,24 @@ const (
 func TestRefuseShiftedCells(t *testing.T) {
 	checkRefusals(t, newOptions(t), map[string]string{
 		"uetr,sender,recipient,amount,note,currency\nU1,1,2,1,234.50,,\n": "cell count=7",
-		"uetr,amount,sender,recipient,note\nU1,12,50,1,2\n":               `"12,50"`,
+		"uetr,amount,sender,recipient,note\nU1,12,50,1,2\n":               "or 12.50 from account 1 to 2",
 		"uetr,amount,sender,recipient,note\nU1,12,1,2,Rent\n":             "",
 		"uetr,amount,sender,recipient,note\nU1,12,1,2\n":                  "",
 		"uetr;sender;recipient;amount;note\nU1;1;2;12;50\n":               "",
-		noteHeader + "U1,1,2,12,50\n":                                     `"12,50"`,
-		noteHeader + "U1,1,2,1,234.50\n":                                  `"1,234.50"`,
-		noteHeader + "U1,1,2,1,234\n":                                     `"1,234"`,
-		noteHeader + "U1,1,2,1 234,50 EUR\n":                              `"1 234,50 EUR"`,
+		noteHeader + "U1,1,2,12,50\n":                                     "or 12.50 from account 1 to 2",
+		noteHeader + "U1,1,2,1,234.50\n":                                  "or 1234.50",
+		noteHeader + "U1,1,2,1,234\n":                                     "or 1234.00",
+		noteHeader + "U1,1,2,1 234,50 EUR\n":                              "or 1234.50",
 		noteHeader + "U1,1,2,12.00,50\n":                                  "",
 		noteHeader + "\nU1,1,2, \"12\",50\n":                              "",
 		noteHeader + "U1,1,2,12,\"50\"\n":                                 "",
 		noteHeader + "U1,1,2,12,4711\nU2,1,2,12\n":                        "",
-		nameHeader + "U1,Flat 3,4,1,2,10.00\n":                            `"Flat 3,4"`,
-		nameHeader + "U1,Flat 3,4,1,2,10\nU2,Bob,1,2,10\n":                `"Flat 3,4"`,
-		nameHeader + "U1,Ann,1,2,10,4711\nU2,Bob,1,2,10,4712\n":           "",
-		nameHeader + "U1,Ann,1,2,10.00,4711\n":                            "",
+		nameHeader + "U1,Flat 3,4,1,2,10.00\n":                            "ambiguous",
+		nameHeader + "U1,Flat 3,4,1,2,10\nU2,Bob,1,2,10\n":                "ambiguous",
+		nameHeader + "U1,Ann,1,2,10,4711\nU2,Bob,1,2,10,4712\n":           "ambiguous",
+		nameHeader + "U1,Ann,1,2,10.00,4711\n":                            "ambiguous",
 		nameHeader + "U1,\"Ann\nLee\",1,2,\"10\",17\n":                    "",
-		nameHeader + "U1,1,2,10.00,4711\n":                                "cell count=5",
+		nameHeader + "U1,1,2,10.00,4711\n":                                "ambiguous",
 		nameHeader + "U1,Ann,1,2,10\n":                                    "",
 		dateHeader + "U1,1,2,10.00,2026-04-01\n":                          "cell count=5",
 		dateHeader + "U1,1,2,10.00,\"Rent,2026-04-01,Monitor 27\"\n":      "cell count=5",
@@ -66,7 +66,7 @@ func TestRefuseShiftedCells(t *testing.T) {
 func TestRefuseEveryCutOfLastRow(t *testing.T) {
 	for _, text := range []string{
 		csvHeader + "U1,1,2,1234.50", csvHeader + `U1,1,2,"1,234.50"`,
-		"uetr;sender;recipient;amount\nU2;1;2;5,00\nU1;1;2;1.234,50", "uetr\tsender\trecipient\tamount\nU1\t1\t2\t€12,345.00",
+		"uetr;sender;recipient;amount\nU2;1;2;5,00\nU1;1;2;1 234,50", "uetr\tsender\trecipient\tamount\nU1\t1\t2\t€12345.00",
 		"uetr,amount,sender,recipient\nU1,1.00,1,234", "uetr,amount,sender,recipient\nU1,1.00,1,BBBBFRPP123",
 		dateHeader + "U1,1,2,1.00,Rent,2026-3-15,x", "uetr,sender,recipient,amount,currency\nU1,1,2,1.00,USD", "uetr,sender,recipient,amount,status\nU1,1,2,1.00,hold",
 	} {
@@ -133,7 +133,7 @@ func TestRefuseMarkersInAnyEnvelope(t *testing.T) {
 		editPacs(application, "<BizSvc>swift.cbprplus.latest</BizSvc>"):                                   "",
 		editPacs(application, "<CpyDplct>COPY</CpyDplct>", "AppHdr", "Hdr"):                               "CpyDplct",
 		editPacs(application, "<Hdr><CpyDplct>COPY</CpyDplct></Hdr>"):                                     "CpyDplct",
-		editPacs(application, "<Rltd><CpyDplct>COPY</CpyDplct></Rltd>", "AppHdr", "Hdr"):                  "",
+		editPacs(application, "<Rltd><CpyDplct>COPY</CpyDplct></Rltd>"):                                   "",
 		editPacs(application, "<BizPrcgDt>2026-03-11</BizPrcgDt>", "AppHdr", "Hdr"):                       "after today",
 		editPacs("<!--envelope-->", "<TstInd>true</TstInd>"):                                              "a test",
 		editPacs("<!--envelope-->", "<TstInd>false</TstInd>"):                                             "",
@@ -152,6 +152,7 @@ func TestTimesApplyOnTheLocalSettlementDate(t *testing.T) {
 	}
 	for offsetHours, hour := range map[int]int{-12: 20, -5: 22, 0: 12, 9: 8, 14: 3} {
 		options.Now = time.Date(2026, 3, 10, hour, 30, 0, 0, time.FixedZone("", offsetHours*3600))
+		options.SettlementTimeZone = options.Now.Location()
 		formatTime := func(delay time.Duration) string { return options.Now.Add(delay).UTC().Format("15:04:05Z") }
 		addDate := func(days int) string {
 			return editPacs("<!--application-->", "<BizPrcgDt>"+options.Now.AddDate(0, 0, days).UTC().Format(time.RFC3339)+"</BizPrcgDt>")
@@ -166,7 +167,7 @@ func TestTimesApplyOnTheLocalSettlementDate(t *testing.T) {
 			t.Errorf("offset=%d h: the deadline is in %d ms, expected 60000", offsetHours, delayMs)
 		}
 	}
-	options.Now = time.Date(2026, 3, 10, 12, 0, 0, 0, time.FixedZone("", 3600))
+	options.Now, options.SettlementTimeZone = time.Date(2026, 3, 10, 12, 0, 0, 0, time.FixedZone("", 3600)), nil
 	checkRefusals(t, options, map[string]string{
 		addLimit("RjctTm", "23:58:59Z"): "ambiguous", addLimit("RjctTm", "23:59:59Z"): "ambiguous",
 		addLimit("RjctTm", "07:00:00+09:00"): "ambiguous", addLimit("RjctTm", "23:59:59+01:00"): "",
@@ -188,12 +189,12 @@ func TestRefuseMessageThatAnotherOneQuotesOrAccompanies(t *testing.T) {
 	}
 	const expected = "expected only pacs.008 or pacs.009"
 	checkRefusals(t, newOptions(t), map[string]string{
-		formatDocument("camt.025.001.05", "<Rct>"+envelopedPacs+"</Rct>"):                                            expected,
-		editPacs("<!--envelope-->", formatDocument("camt.008.001.08", "<CclTx/>")):                                   expected,
-		"<DataPDU><Header><TransmissionReport/></Header><Body>" + envelopedPacs + "</Body></DataPDU>":                expected,
-		"<Reply><OriginalMessage>" + envelopedPacs + "</OriginalMessage></Reply>":                                    expected,
-		"<DataPDU><Header><Message><OriginalSender/></Message></Header><Body>" + envelopedPacs + "</Body></DataPDU>": "",
-		formatDocument("head.002.001.01", "<Pyld>"+envelopedPacs+"</Pyld>"):                                          "",
+		formatDocument("camt.025.001.05", "<Rct>"+envelopedPacs+"</Rct>"):                                    expected,
+		editPacs("<!--envelope-->", formatDocument("camt.008.001.08", "<CclTx/>")):                           expected,
+		"<DataPDU><Header><TransmissionReport/></Header><Body>" + envelopedPacs + "</Body></DataPDU>":        expected,
+		"<Reply><OriginalMessage>" + envelopedPacs + "</OriginalMessage></Reply>":                            expected,
+		"<DataPDU><Header><Message><Sender/></Message></Header><Body>" + envelopedPacs + "</Body></DataPDU>": "",
+		formatDocument("head.002.001.01", "<Pyld>"+envelopedPacs+"</Pyld>"):                                  "",
 	})
 }
 

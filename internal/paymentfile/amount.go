@@ -52,7 +52,10 @@ func ParseAmount(text string, decimals uint8) (uint64, error) {
 
 // FormatAmount converts minor units to major units with exactly that many decimals.
 func FormatAmount(minorUnits uint64, decimals uint8) string {
-	digits := strconv.FormatUint(minorUnits, 10)
+	return insertDecimalPoint(strconv.FormatUint(minorUnits, 10), decimals)
+}
+
+func insertDecimalPoint(digits string, decimals uint8) string {
 	if decimals == 0 {
 		return digits
 	}

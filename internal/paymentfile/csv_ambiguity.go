@@ -1,42 +1,56 @@
 package paymentfile
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
-
-	"puddlewick.example/puddlewick/sdk"
 )
 
-// The indices in table.columnIndices of a payment CSV's required columns.
-const (
-	uetrColumn = iota
-	senderColumn
-	recipientColumn
-	amountColumn
-	requiredColumnCount
-)
+const quotingRemedy = "write every cell, in quotes"
 
-// ambiguityChecker finds valid rows that may stand for another payment, because their cells are shifted or cut.
+var errCutAmount = fmt.Errorf("%w or pass --expected-total", errUnterminatedRow)
+
+// secondReading is the Payment.Restriction of a row that may stand for another payment.
+// It is formatted on demand, because a total may exclude a million of them.
+type secondReading struct {
+	written, other rowTerms
+	decimals       uint8
+}
+
+func (r secondReading) Error() string {
+	describeTerms := func(terms rowTerms) string {
+		return fmt.Sprintf("%s from account %d to %d", FormatAmount(terms.amount, r.decimals), terms.sender, terms.recipient)
+	}
+	remedy := quotingRemedy
+	if r.other.amount != r.written.amount {
+		remedy += ", or confirm the amounts with a Total row or --expected-total"
+	}
+	return fmt.Sprintf("ambiguous: the row pays %s, or %s if a value has an unquoted delimiter or a cell is omitted; %s",
+		describeTerms(r.written), describeTerms(r.other), remedy)
+}
+
+// uncertainAmount is a payment whose other readings all change the sum, so that a total can exclude them.
+type uncertainAmount struct {
+	paymentIndex int
+	restriction  error
+	// difference is the first other reading's amount minus the written one, modulo 2^64. It is zero for a cut.
+	difference uint64
+}
+
+// ambiguityChecker refuses each row that has a second reading, unless a total excludes that reading.
 type ambiguityChecker struct {
-	rows    *table
-	options Options
+	*readingSearch
 	// conditions are the optional columns that decide whether or when to pay.
-	conditions        []extraColumn
-	lastRequiredIndex int
-	// decimalSeparators has each separator without which an earlier amount would be invalid.
-	decimalSeparators map[byte]bool
-
-	splitReadings []splitReading
-	// regularRowCounts counts, by shift, the rows that have a splitReading but no sign of a split value.
-	regularRowCounts [maxSplitCount + 1]int
-	hasShortRow      bool
+	conditions []extraColumn
+	// uncertainAmounts are those that no total has confirmed yet.
+	uncertainAmounts []uncertainAmount
 }
 
 func newAmbiguityChecker(rows *table, extraColumns []extraColumn, options Options) *ambiguityChecker {
-	c := &ambiguityChecker{rows: rows, options: options, lastRequiredIndex: slices.Max(rows.columnIndices[:requiredColumnCount]), decimalSeparators: map[byte]bool{}}
+	c := &ambiguityChecker{readingSearch: newReadingSearch(rows, extraColumns, options)}
 	c.conditions = slices.DeleteFunc(slices.Clone(extraColumns), func(column extraColumn) bool { return column.kind == columnRowNumber })
-	for _, index := range rows.columnIndices[requiredColumnCount:] {
+	for _, index := range rows.columnIndices[currencyColumn:] {
 		if index >= 0 {
 			c.conditions = append(c.conditions, extraColumn{index: index})
 		}
@@ -44,85 +58,71 @@ func newAmbiguityChecker(rows *table, extraColumns []extraColumn, options Option
 	return c
 }
 
-// checkRow returns the Payment.Restriction of the current row, which is valid.
-func (c *ambiguityChecker) checkRow(paymentIndex int) error {
-	rows := c.rows
-	c.hasShortRow = c.hasShortRow || len(rows.record) < len(rows.header)
-	if rows.lines.isUnterminated && c.canBeCut() {
+// checkRow returns the restriction of the current row, which is valid, that no total can lift. It records any other for restrictUncertainAmounts.
+func (c *ambiguityChecker) checkRow(paymentIndex int, written rowTerms) error {
+	if c.canCutHideAccountOrCondition() {
 		return errUnterminatedRow
 	}
-	c.addDecimalSeparator(rows.record[rows.columnIndices[amountColumn]])
-	if len(rows.record) < len(rows.header) && (c.canLackInnerCell() || c.canHaveStrayQuotes()) {
-		return fmt.Errorf("cell count=%d, expected %d, because the values also fit other columns; write every cell, also an empty one, and check the row's quotes", len(rows.record), len(rows.header))
+	if c.isShortRow() && (c.canLackCondition() || c.canHaveStrayQuotes()) {
+		return fmt.Errorf("cell count=%d, expected %d, because the values also fit other columns; write every cell, also an empty one, and check the row's quotes",
+			len(c.rows.record), len(c.rows.header))
 	}
-	c.addSplitReadings(paymentIndex)
-	return nil
-}
-
-// addDecimalSeparator records the decimal separator that a valid amount has or, like 2.000.000, implies.
-func (c *ambiguityChecker) addDecimalSeparator(amount string) {
-	index := strings.LastIndexAny(amount, ".,")
-	if index < 0 {
-		return
-	}
-	if isRepeated := strings.IndexByte(amount, amount[index]) < index; isRepeated == (amount[index] == '.') {
-		c.decimalSeparators[','] = true
-	} else {
-		c.decimalSeparators['.'] = true
-	}
-}
-
-// isPaymentAfterShift reads the row with value in column start, and each later column from shift cells further right.
-func (c *ambiguityChecker) isPaymentAfterShift(start int, value string, shift int) bool {
-	return c.isPayment(func(column int) string {
-		index := c.rows.columnIndices[column]
-		switch {
-		case index == start:
-			return value
-		case index > start:
-			index += shift
+	var sameSumRestriction error
+	uncertain := uncertainAmount{paymentIndex: paymentIndex}
+	err := c.visitReadings(written, false, func(other rowTerms) {
+		reading := secondReading{written, other, c.options.Currency.Decimals}
+		if other.amount == written.amount {
+			sameSumRestriction = reading
+		} else if uncertain.restriction == nil {
+			uncertain.restriction, uncertain.difference = reading, other.amount-written.amount
 		}
-		return c.rows.getCell(index)
 	})
-}
-
-func (c *ambiguityChecker) isPayment(getCell func(column int) string) bool {
-	isAccount := func(text string) bool {
-		_, isMapped := c.options.Mapping.GetAccount(text)
-		return isMapped || isInteger(text)
+	if uncertain.restriction == nil && c.canCutHideAmount() {
+		uncertain.restriction = errCutAmount
 	}
-	return c.isAmount(getCell(amountColumn)) && isAccount(getCell(senderColumn)) && isAccount(getCell(recipientColumn)) && isUETR(getCell(uetrColumn))
-}
-
-// isAmount accepts either decimal separator, since a row may violate --decimal-separator, but not also by excess zeros as in 100,4700.
-func (c *ambiguityChecker) isAmount(text string) bool {
-	if _, err := parseSpreadsheetAmount(text, c.options.Currency, DecimalPoint); err == nil {
-		return true
+	if uncertain.restriction != nil {
+		c.uncertainAmounts = append(c.uncertainAmounts, uncertain)
 	}
-	if _, fraction, _ := strings.Cut(text, ","); c.options.DecimalSeparator == DecimalPoint && isInteger(fraction) && len(fraction) > int(c.options.Currency.Decimals) {
-		return false
+	return cmp.Or(sameSumRestriction, err)
+}
+
+// applyTotalRow takes the current row, whose total equals the sum of the payments above it.
+// A total that has a second reading confirms nothing: 12,50 can be misread as 12 in both rows.
+func (c *ambiguityChecker) applyTotalRow(total uint64) {
+	hasSecondReading := c.canCutHideAmount()
+	err := c.visitReadings(rowTerms{amount: total}, true, func(rowTerms) { hasSecondReading = true })
+	if err == nil && !hasSecondReading {
+		c.confirmAmounts()
 	}
-	_, err := parseSpreadsheetAmount(text, c.options.Currency, DecimalComma)
-	return err == nil
 }
 
-func isInteger(text string) bool { return text != "" && containsOnlyDigits(text) }
-
-func isUETR(text string) bool {
-	_, err := sdk.ParseUETR(text)
-	return err == nil
+// confirmAmounts applies a total that equals the sum of the payments so far, unless the sum
+// is the same if all uncertain rows take their second reading, as from one faulty exporter.
+func (c *ambiguityChecker) confirmAmounts() {
+	var difference uint64
+	for _, uncertain := range c.uncertainAmounts {
+		difference += uncertain.difference
+	}
+	if difference != 0 {
+		c.uncertainAmounts = nil
+	}
+	c.uncertainAmounts = slices.DeleteFunc(c.uncertainAmounts, func(uncertain uncertainAmount) bool { return uncertain.difference == 0 })
 }
 
-// canLackInnerCell reports whether the cells that a short row lacks may be others than its last.
-func (c *ambiguityChecker) canLackInnerCell() bool {
+// restrictUncertainAmounts follows the last row of a file without errors. Read compares --expected-total afterwards.
+func (c *ambiguityChecker) restrictUncertainAmounts(payments []Payment) {
+	if c.options.ExpectedTotal != nil {
+		c.confirmAmounts()
+	}
+	for _, uncertain := range c.uncertainAmounts {
+		payment := &payments[uncertain.paymentIndex]
+		payment.Restriction = cmp.Or(payment.Restriction, uncertain.restriction)
+	}
+}
+
+// canLackCondition reports whether a short row may have the value of a condition that it omits in another column.
+func (c *ambiguityChecker) canLackCondition() bool {
 	rows := c.rows
-	if isInteger(rows.record[c.lastRequiredIndex]) {
-		for index := range c.lastRequiredIndex {
-			if !slices.Contains(rows.columnIndices, index) && c.isPaymentAfterShift(index, "", -1) {
-				return true
-			}
-		}
-	}
 	lacksCondition, lacksDate := false, false
 	for _, column := range c.conditions {
 		if column.index >= len(rows.record) {
@@ -135,62 +135,22 @@ func (c *ambiguityChecker) canLackInnerCell() bool {
 	})
 }
 
-// canBeCut reports whether more text at the end of the row could change the payment.
-func (c *ambiguityChecker) canBeCut() bool {
+// canHaveStrayQuotes reports whether a short row is also a payment if the quotes of one cell are text of two descriptions.
+func (c *ambiguityChecker) canHaveStrayQuotes() bool {
 	rows := c.rows
-	lastIndex := len(rows.record) - 1
-	cell := rows.record[lastIndex]
-	if slices.ContainsFunc(c.conditions, func(column extraColumn) bool { return column.index > lastIndex }) {
-		return true
+	for index, cell := range rows.record[:c.lastRequiredIndex] {
+		parts := strings.Split(cell, string(rows.reader.Comma))
+		lastIndex := index + len(parts) - 1
+		if lastIndex == index || lastIndex >= len(rows.header) || slices.Contains(rows.columnIndices, index) || slices.Contains(rows.columnIndices, lastIndex) {
+			continue
+		}
+		record := slices.Concat(rows.record[:index], parts, rows.record[index+1:])
+		getCell := func(column int) string { return trimCell(record[rows.columnIndices[column]]) }
+		_, senderError := parseAccount(getCell(senderColumn), c.options)
+		_, recipientError := parseAccount(getCell(recipientColumn), c.options)
+		if cmp.Or(senderError, recipientError) == nil && isUETR(getCell(uetrColumn)) && len(c.options.listAmountReadings(getCell(amountColumn))) > 0 {
+			return true
+		}
 	}
-	if rows.isQuoted(lastIndex) {
-		return false
-	}
-	switch slices.Index(rows.columnIndices, lastIndex) {
-	case senderColumn, recipientColumn:
-		return canAccountBeCut(cell)
-	case amountColumn:
-		return c.canAmountBeCut(cell)
-	}
-	return slices.ContainsFunc(c.conditions, func(column extraColumn) bool {
-		return column.index == lastIndex && (cell == "" || column.kind == columnDate && len(listDateReadings(cell+"0")) > 0)
-	})
-}
-
-// canAccountBeCut takes an account index or an identifier. An IBAN has a fixed length, and a BIC with its branch the maximum.
-func canAccountBeCut(text string) bool {
-	identifier := strings.ToUpper(strings.ReplaceAll(text, " ", ""))
-	isFullBIC := len(identifier) == 11 && bicPattern.MatchString(identifier)
-	return !isFullBIC && !getIBANPattern().MatchString(identifier)
-}
-
-func (c *ambiguityChecker) canAmountBeCut(text string) bool {
-	number := strings.TrimLeft(text, c.options.Currency.Code+currencySymbols[c.options.Currency.Code]+"+"+groupSeparators)
-	number = strings.TrimSpace(number)
-	if strings.TrimRight(number, "0123456789.,"+groupSeparators) == number { // The currency follows the number.
-		return false
-	}
-	integer, separator := c.splitCompleteAmount(number)
-	if separator == 0 {
-		return true
-	}
-	// 1.23 may be the start of 1.234,50 or 1.234.567. Without earlier amounts, a comma as the delimiter indicates a decimal point.
-	isSeparatorKnown := c.options.DecimalSeparator != DecimalUnspecified ||
-		len(c.decimalSeparators) == 1 && c.decimalSeparators[separator] || len(c.decimalSeparators) == 0 && c.rows.reader.Comma == ','
-	return !isSeparatorKnown && isValidGrouping([]string{integer, "000"})
-}
-
-// splitCompleteAmount returns separator=0 unless text ends with at least the currency's decimals.
-func (c *ambiguityChecker) splitCompleteAmount(text string) (integer string, separator byte) {
-	index := strings.LastIndexAny(text, ".,")
-	if index < 0 || len(text)-index-1 < max(int(c.options.Currency.Decimals), 1) {
-		return text, 0
-	}
-	separator = text[index]
-	isGroupSeparator := strings.IndexByte(text, separator) < index ||
-		separator == ',' && c.options.DecimalSeparator == DecimalPoint || separator == '.' && c.options.DecimalSeparator == DecimalComma
-	if isGroupSeparator {
-		return text, 0
-	}
-	return text[:index], separator
+	return false
 }

@@ -152,9 +152,10 @@ func TestDeriveStableUETR(t *testing.T) {
 func TestReadMessageInSchemeEnvelope(t *testing.T) {
 	const namespace = ` xmlns="` + isoNamespacePrefix + `pacs.008.001.08"`
 	for _, replacements := range [][]string{
-		{"<Document" + namespace, `<File xmlns="urn:scheme"`, "</Document", "</File", "<FIToFICstmrCdtTrf", "<FIToFICstmrCdtTrf" + namespace},
-		{"<Document", `<s:File xmlns:s="urn:scheme"`, "</Document", "</s:File", "FIToFICstmrCdtTrf", "s:FIToFICstmrCdtTrf"},
+		{"<Document" + namespace, `<BBkICFBlkCdtTrf xmlns="urn:scheme"`, "</Document", "</BBkICFBlkCdtTrf", "<FIToFICstmrCdtTrf", "<FIToFICstmrCdtTrf" + namespace},
+		{"<Document", `<s:SCTIcfBlkCredTrf xmlns:s="urn:scheme"`, "</Document", "</s:SCTIcfBlkCredTrf", "FIToFICstmrCdtTrf", "s:FIToFICstmrCdtTrf"},
 	} {
+		requireNoError(t, readEdited(t, replacements...).Restriction)
 		requireText(t, fmt.Sprint(readEdited(t, replacements...).GetDetails()), fmt.Sprint(readEdited(t).GetDetails()))
 	}
 }

@@ -3,32 +3,36 @@ package paymentfile
 import (
 	"cmp"
 	"encoding/xml"
+	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
-	"time"
-	"unicode"
 )
 
-// relatedHeaderName is the child of an application header that describes another message.
-const relatedHeaderName = "Rltd"
+const (
+	schemaInstanceNamespace = "http://www.w3.org/2001/XMLSchema-instance"
+	// maxReportedNameCount unknown names are listed in File.EnvelopeError.
+	maxReportedNameCount = 50
+)
 
 var (
 	// getMessageNamespacePattern captures the business area and the number of an ISO 20022 message, also in a scheme's namespace.
 	getMessageNamespacePattern = compileLazyPattern(`:([a-z]{4})\.([0-9]{3})\.[0-9]{3}\.[0-9]{2}`)
-	// getSchemeEnvelopePattern matches the elements that enclose a payment order in head.002, nvlp.001,
-	// SWIFT's Alliance Access, Fedwire, FedNow, STEP2 and the Bundesbank's SEPA-Clearer.
-	getSchemeEnvelopePattern = compileLazyPattern(`^(Xchg|BizMsgEnvlp|DataPDU|(FedwireFunds|FedNow)((Incoming|Outgoing)(Message)?|(Customer|(Financial)?Institution)CreditTransfer)|` +
-		`SCT(Icf|Scf)BlkCredTrf|BBk(ICF|SCF)BlkCdtTrf)$`)
-	// genericEnvelopes do not say what they carry, so they may have only headers beside the message.
-	genericEnvelopes  = strings.Fields("Document Doc Envelope Body Pyld Payload RequestPayload BizData BizMsg BusMsg BusinessMessage Message CreditTransfer File")
-	headerNamePattern = regexp.MustCompile(`(Hdr|Header)$|^(Signature|Sgntr|` + relatedHeaderName + `)$`)
-	// ordinaryWordPattern matches words that only happen to start or end with "test".
-	ordinaryWordPattern = regexp.MustCompile(`^test(ament|at|imon|if)|^(la|fas|grea|shor|con|pro|at)test$`)
 	// otherMessageElements are parts of ISO 20022 messages, and the reports of SWIFT's Alliance Access, whose body is the original.
 	otherMessageElements = strings.Fields("GrpHdr CdtTrfTxInf Assgnmt TransmissionReport DeliveryReport DeliveryNotification HistoryReport MessageStatus")
 )
+
+// unknownEnvelope is File.EnvelopeError: the elements and attributes that neither a standard nor --envelope-element describes.
+type unknownEnvelope struct {
+	firstValue string // The first of them that has a value, as name="value".
+	names      []string
+}
+
+func (e *unknownEnvelope) Error() string {
+	return fmt.Sprintf("%s is not part of a known envelope and may mark a report, expected only pacs.008 or pacs.009; if the message is a payment order, "+
+		"import its Document alone, or pass --envelope-element %s (NAME=VALUE accepts only that value)",
+		cmp.Or(e.firstValue, e.names[0]), strings.Join(e.names, " --envelope-element "))
+}
 
 // isOtherMessage reports whether an element outside the payment message is more than an envelope.
 func isOtherMessage(name xml.Name) bool {
@@ -44,169 +48,114 @@ func isOtherMessage(name xml.Name) bool {
 	return !isPayment && area != "head" && area != "nvlp"
 }
 
-// readEnvelopeChildren restricts the payments if the element encloses the message and is not a known envelope of a payment order.
-func (r *pacsReader) readEnvelopeChildren(name string) error {
-	hasMessage, otherChild := false, ""
+// readEnvelope consumes an element outside the message, or the message.
+func (r *pacsReader) readEnvelope(start xml.StartElement, parent *envelopeSchema) error {
+	name := start.Name.Local
+	if slices.Contains([]string{"FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnCdtTrf"}, name) { // The last is pacs.009.001.02.
+		return r.readMessage(start, parent)
+	}
+	if isOtherMessage(start.Name) {
+		// Another message in the same envelope, such as a cancellation, must not be dropped.
+		return fmt.Errorf("element %.80s with namespace=%.80q is outside FIToFICstmrCdtTrf and FICdtTrf, expected only pacs.008 or pacs.009", name, start.Name.Space)
+	}
+	schema := parent.findChild(start.Name)
+	if schema != nil && schema.isOpaque {
+		r.elementCount = 0 // Unlike readElement, this keeps remainingBytes: the enclosing elements' text is still in memory.
+		_, err := r.readSubtree(start)
+		return err
+	}
+	r.checkAttributes(name, start.Attr, false)
+	line := r.getLine()
 	var text []byte
 	err := r.readChildren(&text, func(child xml.StartElement) error {
-		earlierHeader, childName := r.header, child.Name.Local
-		err := r.readEnvelope(child)
-		if r.header != earlierHeader {
-			hasMessage = true
-		} else if getMarkerCheck(childName) == nil && !headerNamePattern.MatchString(childName) {
-			otherChild = childName
-		}
-		return err
+		return r.readEnvelope(child, cmp.Or(schema, getRootSchema())) // An element that the option names is a container.
 	})
-	r.checkEnvelopeField(name, string(text))
-	if err != nil || !hasMessage {
+	if err != nil {
 		return err
 	}
-	if slices.Contains(genericEnvelopes, name) {
-		if otherChild == "" {
-			return nil
-		}
-		name += "/" + otherChild
-	} else if getSchemeEnvelopePattern().MatchString(name) {
-		return nil
-	}
-	r.markPossibleReport(fmt.Errorf("element %.80s is not part of a known envelope and may mark a report, expected only pacs.008 or pacs.009; if the message is a payment order, import its Document alone", name))
-	return nil
-}
-
-// markPossibleReport sets File.EnvelopeError.
-func (r *pacsReader) markPossibleReport(cause error) {
-	r.restrictEnvelope(cause)
-	r.builder.file.EnvelopeError = cmp.Or(r.builder.file.EnvelopeError, cause)
-}
-
-// restrictEnvelope applies restriction, which may be nil, to every payment.
-func (r *pacsReader) restrictEnvelope(restriction error) {
 	r.finishValidation()
-	r.envelopeRestriction = cmp.Or(r.envelopeRestriction, restriction)
-}
-
-// markerChecks apply anywhere outside the message, because each scheme names and nests its headers
-// in its own way. PssblDplct needs no rule, because a UETR is paid once.
-var markerChecks = map[string]func(*pacsReader, *xmlElement) error{
-	"CpyDplct": refuseCopy, "CpyInd": checkCopyIndicator,
-	"TstCode": checkTestCode, "TestCode": checkTestCode,
-	"TstInd": checkTestIndicator, "TestInd": checkTestIndicator,
-	"BizSvc":    checkBusinessService,
-	"BizPrcgDt": (*pacsReader).readProcessingDate,
-}
-
-// getMarkerCheck ignores letter case, and returns nil if name is not a marker.
-func getMarkerCheck(name string) func(*pacsReader, *xmlElement) error {
-	for marker, check := range markerChecks {
-		if strings.EqualFold(marker, name) {
-			return check
-		}
-	}
+	r.builder.errors.addError(line, r.checkEnvelopeValue(name, strings.TrimSpace(string(text)), schema))
 	return nil
 }
 
-// readApplicationHeader checks a business application header (head.001).
-func (r *pacsReader) readApplicationHeader(header *xmlElement) error {
-	query := &xmlQuery{}
-	r.builder.file.BusinessMessageID = query.getIdentifier(header, "BizMsgIdr")
-	r.restrictEnvelope(checkApplicationHeaderChildren(header))
-	return cmp.Or(r.checkMarkers(header), query.err)
+func (r *pacsReader) readMessage(start xml.StartElement, parent *envelopeSchema) error {
+	if r.header != nil {
+		return errors.New("a second message, expected one in each file")
+	}
+	if !parent.isContainer {
+		return fmt.Errorf("element %s is inside a header, expected only pacs.008 or pacs.009 in a Document", start.Name.Local)
+	}
+	r.checkAttributes(start.Name.Local, start.Attr, true)
+	return r.readChildren(nil, r.readMessagePart)
 }
 
-// checkMarkers applies markerChecks to element and its descendants.
-func (r *pacsReader) checkMarkers(element *xmlElement) (err error) {
-	if check := getMarkerCheck(element.name); check != nil {
-		err = check(r, element)
-		visitNestedValues(element, func(value string) {
-			err = cmp.Or(err, check(r, &xmlElement{name: element.name, text: value}))
-		})
+// findChild returns nil for an unknown element.
+func (s *envelopeSchema) findChild(name xml.Name) *envelopeSchema {
+	child := s.children[name.Local]
+	if child == nil && s.isContainer {
+		child = getRootSchema().children[name.Local]
 	}
-	if element.name == relatedHeaderName {
+	if child != nil && child.isGeneric && !standardNamespacePattern.MatchString(name.Space) {
 		return nil
 	}
-	for _, child := range element.children {
-		err = cmp.Or(err, r.checkMarkers(child))
-	}
-	return err
+	return child
 }
 
-// visitNestedValues visits the non-empty values of the attributes and descendants of element.
-func visitNestedValues(element *xmlElement, visit func(value string)) {
-	for _, attribute := range element.attributes {
-		value := strings.TrimSpace(attribute.Value)
-		if value != "" && attribute.Name.Space != schemaInstanceNamespace && !isNamespaceDeclaration(attribute) {
-			visit(value)
-		}
+// checkEnvelopeValue checks the text of an element, whose schema is nil if it is unknown. No option overrides the error.
+func (r *pacsReader) checkEnvelopeValue(name, value string, schema *envelopeSchema) error {
+	if check := getMarkerCheck(name); check != nil {
+		return check(r, &xmlElement{name: name, text: value})
 	}
-	for _, child := range element.children {
-		if child.text != "" {
-			visit(child.text)
-		}
-		visitNestedValues(child, visit)
+	if schema == nil || value != "" && (schema.valuePattern == nil || !schema.valuePattern.MatchString(value)) {
+		r.requireNamedElement(name, value)
 	}
-}
-
-func refuseCopy(_ *pacsReader, element *xmlElement) error {
-	return fmt.Errorf("%s=%.20q marks a message that is for information only, expected the original", element.name, element.text)
-}
-
-func checkCopyIndicator(r *pacsReader, element *xmlElement) error {
-	if isFalse(element.text) {
-		return nil
-	}
-	return refuseCopy(r, element)
-}
-
-func isFalse(text string) bool { return text == "false" || text == "0" }
-
-// checkTestCode checks the element with which SEPA clearing houses' envelopes mark test files.
-func checkTestCode(_ *pacsReader, element *xmlElement) error {
-	if element.text != "P" {
-		return fmt.Errorf("%s=%.20q marks a test file, expected P", element.name, element.text)
+	if name == "BizMsgIdr" && schema != nil {
+		r.builder.file.BusinessMessageID = value
+		return checkLength(name, value, maxIdentifierLength)
 	}
 	return nil
 }
 
-func checkTestIndicator(_ *pacsReader, element *xmlElement) error {
-	if !isFalse(element.text) {
-		return fmt.Errorf("%s=%.20q marks a test file, expected false", element.name, element.text)
-	}
-	return nil
-}
-
-func checkBusinessService(_ *pacsReader, element *xmlElement) error {
-	return checkServiceName("BizSvc", element.text)
-}
-
-// checkServiceName refuses a free-form code with a word that marks an advice or a test.
-func checkServiceName(name, text string) error {
-	for word := range strings.FieldsFuncSeq(strings.ToLower(text), func(character rune) bool { return !unicode.IsLetter(character) }) {
-		isTest := (strings.HasPrefix(word, "test") || strings.HasSuffix(word, "test")) && !ordinaryWordPattern.MatchString(word)
-		if isTest || slices.Contains([]string{"adv", "advice", "tst", "uat"}, word) {
-			return fmt.Errorf("%s=%.40q marks an advice or a test, expected a payment order", name, text)
+// checkAttributes treats each attribute as an unknown element, except those that only serve XML itself.
+func (r *pacsReader) checkAttributes(elementName string, attributes []xml.Attr, isInMessage bool) {
+	for _, attribute := range attributes {
+		name, value := attribute.Name.Local, strings.TrimSpace(attribute.Value)
+		// In an envelope, xsi:type can rename an element: <Message xsi:type="Rejection">.
+		isRenaming := name == "type" && !isInMessage && value[strings.LastIndex(value, ":")+1:] != elementName
+		switch {
+		case attribute.Name.Space == "xmlns", name == "xmlns", isInMessage && name == "Ccy":
+		case attribute.Name.Space == schemaInstanceNamespace && !isRenaming:
+		default:
+			r.finishValidation()
+			if err := r.checkEnvelopeValue(name, value, nil); err != nil {
+				r.builder.file.EnvelopeError = cmp.Or(r.builder.file.EnvelopeError, err)
+			}
 		}
 	}
-	return nil
 }
 
-func (r *pacsReader) readProcessingDate(element *xmlElement) error {
-	if element.text == "" {
-		return nil
+// checkMessageAttributes checks elements and their descendants, because the message's
+// schema defines only Ccy. The content of SplmtryData has a schema of its own.
+func (r *pacsReader) checkMessageAttributes(elements ...*xmlElement) {
+	for _, element := range elements {
+		r.checkAttributes(element.name, element.attributes, true)
+		if element.name != "SplmtryData" {
+			r.checkMessageAttributes(element.children...)
+		}
 	}
-	options := r.builder.options
-	date, err := parseISODate(element.name, options.getLocalDate(element.text))
-	if err == nil {
-		r.envelopeRestriction = cmp.Or(r.envelopeRestriction, options.checkSettlementDate(element.name, date))
-	}
-	return err
 }
 
-// getLocalDate returns the date of an xs:dateTime in the bank's time zone. Midnight
-// is how a plain date is written in that type, so it keeps its date in every zone.
-func (o Options) getLocalDate(text string) string {
-	if instant, isInstant := parseInstant(text); isInstant {
-		return instant.In(o.Now.Location()).Format(time.DateOnly)
+// requireNamedElement restricts every payment unless --envelope-element has name, or name=value.
+func (r *pacsReader) requireNamedElement(name, value string) {
+	named := r.builder.options.EnvelopeElements
+	if slices.Contains(named, name) || slices.Contains(named, name+"="+value) {
+		return
 	}
-	return text[:min(len(text), len(time.DateOnly))]
+	unknown, name := &r.unknownEnvelope, fmt.Sprintf("%.80s", name)
+	if unknown.firstValue == "" && value != "" {
+		unknown.firstValue = fmt.Sprintf("%s=%.80q", name, value)
+	}
+	if len(unknown.names) < maxReportedNameCount && !slices.Contains(unknown.names, name) {
+		unknown.names = append(unknown.names, name)
+	}
 }

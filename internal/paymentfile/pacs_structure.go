@@ -28,9 +28,6 @@ var (
 	agentSchema       = elementSchema{{"FinInstnId", institutionSchema}}.addChildren(nil, "BrnchId", "Nm", "PstlAdr", "Id", "CtryOfRes", "CtctDtls")
 	accountSchema     = elementSchema{{"Id", elementSchema{{"IBAN", textSchema}, {"Othr", nil}}}}.addChildren(nil, "Tp", "Ccy", "Nm", "Prxy")
 	timeRequestSchema = elementSchema{}.addChildren(textSchema, knownChildren["SttlmTmReq"]...)
-	// applicationHeaderChildren are those of head.001 and of SWIFT's earlier header, except markerChecks.
-	applicationHeaderChildren = strings.Fields(`CharSet Fr To BizMsgIdr MsgDefIdr MktPrctc CreDt PssblDplct Prty Sgntr Rltd
-		From SvcName MsgName MsgRef CrDate Dup`)
 )
 
 func (s elementSchema) addChildren(schema elementSchema, names ...string) elementSchema {
@@ -85,13 +82,4 @@ func (o Options) checkStructure(query *xmlQuery, transaction, header *xmlElement
 		}
 	}
 	return restriction
-}
-
-func checkApplicationHeaderChildren(header *xmlElement) error {
-	for _, child := range header.children {
-		if getMarkerCheck(child.name) == nil && !slices.Contains(applicationHeaderChildren, child.name) {
-			return fmt.Errorf("element AppHdr/%.80s is unknown and may mark a copy, a test or another date, expected an element of head.001; correct or remove it", child.name)
-		}
-	}
-	return nil
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 )
+
+var errZoneRequired = errors.New("ambiguous: the day on which it applies depends on the time zone of the settlement date; " +
+	"pass --settlement-time-zone with that zone, such as UTC or America/New_York")
 
 // timing is when a transaction may settle.
 type timing struct {
@@ -38,12 +40,10 @@ func (r *pacsReader) readTiming(query *xmlQuery, transaction *xmlElement) (resul
 			return result, err
 		}
 		if element.name != "XpryDtTm" {
-			creation, isInstant := parseInstant(r.builder.file.CreationTime)
-			if result.date == "" && isInstant {
-				limit, err = options.moveToCreationDate(element, limit, creation)
-			} else {
-				canBeUTCDate := !isInstant || creation.UTC().Format(time.DateOnly) <= date
-				limit, err = options.moveToLocalDate(element, limit, date, canBeUTCDate)
+			written := limit
+			limit, err = options.moveToSettlementDate(element, written, date)
+			if options.SettlementTimeZone == nil && (!limit.Equal(written) || result.date == "" && !r.isCreationDateCertain(date, written)) {
+				err = describeValue(element.name, element.text, errZoneRequired)
 			}
 			result.restriction = cmp.Or(options.zoneError, result.restriction, err)
 		}
@@ -58,51 +58,32 @@ func (r *pacsReader) readTiming(query *xmlQuery, transaction *xmlElement) (resul
 	return result, nil
 }
 
-// moveToLocalDate returns the instant on date, in the bank's zone, that has the time of day of limit, which is on date in its own offset.
-// The two can be a day apart. UTC says nothing about the sender's calendar, so the bank's counts, unless that alone
-// decides whether the payment expires. Any other offset may be that of the sender's calendar, so the time is ambiguous.
-// canBeUTCDate is false if the message was created after date had ended in UTC.
-func (o Options) moveToLocalDate(element *xmlElement, limit time.Time, date string, canBeUTCDate bool) (_ time.Time, restriction error) {
-	dayCount := cmp.Compare(date, limit.In(o.Now.Location()).Format(time.DateOnly))
-	moved := limit.Add(time.Duration(dayCount) * 24 * time.Hour)
-	_, offsetSeconds := limit.Zone()
-	hasOnlyMovedPassed := !moved.After(o.Now) && limit.After(o.Now)
-	// A creation time in the future shows nothing.
-	hasOnlyLimitPassed := moved.After(o.Now) && !limit.After(o.Now) && (canBeUTCDate || o.Now.UTC().Format(time.DateOnly) == date)
-	isExpiryUncertain := element.name != "FrTm" && (hasOnlyMovedPassed || hasOnlyLimitPassed)
-	if dayCount != 0 && offsetSeconds != 0 || isExpiryUncertain {
-		restriction = describeValue(element.name, element.text, fmt.Errorf("ambiguous: %s or %s; write the time with the offset of TZ, %s, or set TZ to the zone of the settlement date",
-			limit.Format(time.RFC3339), moved.Format(time.RFC3339), o.Now.Format("-07:00")))
+// moveToSettlementDate returns the instant with the time of day of limit that is on date in the zone of o.Now.
+// A day with a change of daylight saving time can have none or two.
+func (o Options) moveToSettlementDate(element *xmlElement, limit time.Time, date string) (_ time.Time, restriction error) {
+	zone := o.Now.Location()
+	if limit.In(zone).Format(time.RFC3339) == limit.Format(time.RFC3339) {
+		return limit, nil
 	}
-	return moved, restriction
+	var instants []time.Time
+	for dayCount := -2; dayCount <= 2; dayCount++ { // Offsets differ by up to 26 hours.
+		instant := limit.Add(time.Duration(dayCount) * 24 * time.Hour)
+		if instant.In(zone).Format(time.DateOnly) == date {
+			instants = append(instants, instant)
+		}
+	}
+	if len(instants) != 1 {
+		return limit, describeValue(element.name, element.text,
+			fmt.Errorf("ambiguous: it occurs %d times on %s in %s; write it with that zone's offset", len(instants), date, zone))
+	}
+	return instants[0], nil
 }
 
-// moveToCreationDate returns the instant on the date of creation that has the time of day of limit: either the first
-// from creation on, or the last before it. The date depends on the zone, which may be the bank's or that of either time.
-// A creation time in UTC names no zone, because programs write timestamps in UTC everywhere; only its written date counts.
-func (o Options) moveToCreationDate(element *xmlElement, limit, creation time.Time) (_ time.Time, restriction error) {
-	const day = 24 * time.Hour
-	_, limitOffset := limit.Zone()
-	_, creationOffset := creation.Zone()
-	limitZone := time.FixedZone("", limitOffset)
-	zones := []*time.Location{o.Now.Location(), limitZone, time.FixedZone("", creationOffset)}
-	switch creationOffset {
-	case 0:
-		zones = zones[:2]
-	case limitOffset: // The message states the sender's zone.
-		zones = zones[1:]
-	}
-	next := creation.Add((limit.Sub(creation)%day + day) % day).In(limit.Location())
-	previous := next.Add(-day)
-	zoneIndex := slices.IndexFunc(zones, func(zone *time.Location) bool { return next.In(zone).Day() == creation.In(zone).Day() })
-	isOnWrittenDate := next.In(limitZone).Day() == creation.Day()
-	if zoneIndex < 0 && !isOnWrittenDate {
-		return previous, nil
-	}
-	if zoneIndex != 0 && next.After(o.Now) {
-		restriction = describeValue(element.name, element.text, fmt.Errorf("ambiguous: %s or %s; add IntrBkSttlmDt", previous.Format(time.RFC3339), next.Format(time.RFC3339)))
-	}
-	return next, restriction
+// isCreationDateCertain reports whether CreDtTm is on date both as written and in the offset of limit.
+func (r *pacsReader) isCreationDateCertain(date string, limit time.Time) bool {
+	creation, isInstant := parseInstant(r.builder.file.CreationTime)
+	_, offsetSeconds := limit.Zone()
+	return !isInstant || r.getCreationDate() == date && creation.In(time.FixedZone("", offsetSeconds)).Format(time.DateOnly) == date
 }
 
 func (r *pacsReader) readSettlementDate(query *xmlQuery, transaction *xmlElement) (settlementDate string, err error) {

@@ -77,7 +77,12 @@ type Options struct {
 	AllowPastDates   bool             // --allow-past-dates
 	IgnoredColumns   []string         // --ignore-column
 	ClearingSystems  []string         // --clearing-system
-	Now              time.Time        // Its date is the valid settlement date. The default is the local time.
+	EnvelopeElements []string         // --envelope-element, each NAME or NAME=VALUE
+	ExpectedTotal    *string          // --expected-total, in major units
+	ExpectedCount    *uint64          // --expected-count
+	// SettlementTimeZone is --settlement-time-zone. Without it, dates are in the zone of Now, and a time that depends on the zone is refused.
+	SettlementTimeZone *time.Location
+	Now                time.Time // Its date is the valid settlement date. The default is the local time.
 	// zoneError is why the local time is unknown. It restricts each payment that has a date or a time.
 	zoneError error
 }
@@ -99,7 +104,9 @@ func Read(input io.Reader, options Options) (*File, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	if options.Now.IsZero() {
+	if options.SettlementTimeZone != nil {
+		options.Now = cmp.Or(options.Now, time.Now()).In(options.SettlementTimeZone)
+	} else if options.Now.IsZero() {
 		zone, err := LoadLocalZone()
 		options.Now, options.zoneError = time.Now().In(cmp.Or(zone, time.UTC)), err
 	}
@@ -122,6 +129,9 @@ func Read(input io.Reader, options Options) (*File, error) {
 		return nil, builder.errors
 	case len(builder.file.Payments) == 0:
 		return nil, errors.New("the file has no payments, expected at least one")
+	}
+	if err := builder.checkExpectedTotals(); err != nil {
+		return nil, err
 	}
 	return new(builder.file), nil // The copy does not retain lineByUETR.
 }
@@ -180,6 +190,23 @@ func (b *fileBuilder) checkControlSum(name string, declared uint64) error {
 	decimals := b.options.Currency.Decimals
 	return fmt.Errorf("control sum %s=%s, expected the sum of the amounts, %s",
 		name, FormatAmount(declared, decimals), FormatAmount(b.file.Total, decimals))
+}
+
+// checkExpectedTotals returns an error, not a restriction: a cut file whose rows are all paid must not be reported as done either.
+func (b *fileBuilder) checkExpectedTotals() error {
+	var countError, totalError error
+	if count := b.options.ExpectedCount; count != nil && *count != uint64(b.file.PaymentCount) {
+		countError = fmt.Errorf("--expected-count=%d, but the file's payment count is %d; import the complete file", *count, b.file.PaymentCount)
+	}
+	if text := b.options.ExpectedTotal; text != nil {
+		decimals := b.options.Currency.Decimals
+		total, err := parseDecimal(*text, decimals)
+		if err == nil && total != b.file.Total {
+			err = fmt.Errorf("the sum of the file's amounts is %s; import the complete file, with every cell in quotes", FormatAmount(b.file.Total, decimals))
+		}
+		totalError = describeValue("--expected-total", *text, err)
+	}
+	return errors.Join(countError, totalError)
 }
 
 func (b *fileBuilder) checkCurrency(code string) error {

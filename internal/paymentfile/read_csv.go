@@ -41,33 +41,42 @@ func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
 			cmp.Or(uetrText, senderText, recipientText) == "" && slices.ContainsFunc(rows.record, totalLabelPattern.MatchString) {
 			builder.errors.addError(line, amountError)
 			builder.errors.addError(line, builder.checkControlSum("total", amount))
+			if len(builder.errors) == 0 {
+				checker.applyTotalRow(amount)
+			}
 			return
 		}
 		sender, senderError := parseAccountCell("sender", senderText, options)
 		recipient, recipientError := parseAccountCell("recipient", recipientText, options)
 		restriction, extraCellError := builder.checkExtraCells(extraColumns, rows.record, len(builder.file.Payments))
 		if cmp.Or(uetrError, senderError, recipientError, amountError) == nil {
-			restriction = cmp.Or(checker.checkRow(len(builder.file.Payments)), restriction)
+			restriction = cmp.Or(checker.checkRow(len(builder.file.Payments), rowTerms{sender, recipient, amount}), restriction)
 		}
 		builder.addPayment(Payment{UETR: uetr, Sender: sender, Recipient: recipient, Amount: amount, Line: line, Restriction: restriction},
 			uetrError, senderError, recipientError, amountError, builder.checkCurrencyCell(currencyText), extraCellError)
 	})
 	if len(builder.errors) == 0 {
-		checker.restrictSplitTexts(builder.file.Payments)
+		checker.restrictUncertainAmounts(builder.file.Payments)
 	}
 	return nil
 }
 
-// parseAccountCell accepts an account index or an identifier in the mapping.
 func parseAccountCell(name, text string, options Options) (uint64, error) {
+	account, err := parseAccount(text, options)
+	return account, describeValue(name, text, err)
+}
+
+var errNotAccount = errors.New("expected an account index or an identifier in the --mapping file")
+
+// parseAccount accepts an account index or an identifier in the mapping.
+func parseAccount(text string, options Options) (uint64, error) {
 	if account, exists := options.Mapping.GetAccount(text); exists {
 		return account, nil
 	}
-	if text != "" && text[0] >= '0' && text[0] <= '9' {
-		account, err := parseAccountIndex(text, options.DecimalSeparator)
-		return account, describeValue(name, text, err)
+	if !startsWithDigit(text) {
+		return 0, errNotAccount
 	}
-	return 0, describeValue(name, text, errors.New("expected an account index or an identifier in the --mapping file"))
+	return parseAccountIndex(text, options.DecimalSeparator)
 }
 
 func parseAccountIndex(text string, separator DecimalSeparator) (uint64, error) {

@@ -187,6 +187,8 @@ func BenchmarkRead100000(b *testing.B) {
 
 func FuzzRead(f *testing.F) {
 	f.Add(expandUETRs(cleanCSV))
+	f.Add(expandUETRs(describedHeader + "invoice,currency\nU1,1,2,Bob,100,47\nTotal,,,,100,\nU2,1,2,\"A,1\",5,"))
+	f.Add(expandUETRs(editPacs("<!--envelope-->", allianceEnvelope, "<!--transaction-->", formatTimeLimit("RjctTm", "01:00:00+09:00"))))
 	f.Add(expandUETRs(cleanPacs))
 	f.Add(expandUETRs(envelopedPacs))
 	options := newOptions(f)

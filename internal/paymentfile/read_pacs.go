@@ -38,13 +38,12 @@ type pacsReader struct {
 	batchOffset int64
 	validator   sync.WaitGroup
 
-	// statusField is the innermost open one, or nil.
-	statusField *statusField
+	unknownEnvelope unknownEnvelope
 }
 
 func readPacs(text *bufio.Reader, builder *fileBuilder) error {
 	reader := &pacsReader{xmlScanner: newXMLScanner(text), builder: builder}
-	err := reader.readChildren(nil, reader.readEnvelope)
+	err := reader.readChildren(nil, func(start xml.StartElement) error { return reader.readEnvelope(start, getRootSchema()) })
 	reader.finishValidation()
 	switch {
 	case errors.Is(err, errErrorLimit):
@@ -55,43 +54,14 @@ func readPacs(text *bufio.Reader, builder *fileBuilder) error {
 	default:
 		reader.checkTotals()
 	}
+	if len(reader.unknownEnvelope.names) > 0 && builder.file.EnvelopeError == nil {
+		builder.file.EnvelopeError = new(reader.unknownEnvelope) // The copy does not retain reader.
+	}
 	for index := range builder.file.Payments {
 		payment := &builder.file.Payments[index]
-		payment.Restriction = cmp.Or(payment.Restriction, reader.envelopeRestriction)
+		payment.Restriction = cmp.Or(payment.Restriction, reader.envelopeRestriction, builder.file.EnvelopeError)
 	}
 	return nil
-}
-
-func (r *pacsReader) readEnvelope(start xml.StartElement) error {
-	defer r.openEnvelopeField(start.Name.Local, start.Attr)()
-	if getMarkerCheck(start.Name.Local) != nil || start.Name.Local == relatedHeaderName {
-		return r.checkEnvelopeElement(start, r.checkMarkers)
-	}
-	switch start.Name.Local {
-	case "FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnCdtTrf": // The last is pacs.009.001.02.
-		if r.header != nil {
-			return errors.New("a second message, expected one in each file")
-		}
-		return r.readChildren(nil, r.readMessagePart)
-	case "AppHdr":
-		return r.checkEnvelopeElement(start, r.readApplicationHeader)
-	}
-	if isOtherMessage(start.Name) {
-		// Another message in the same envelope, such as a cancellation, must not be dropped.
-		return fmt.Errorf("element %.80s with namespace=%.80q is outside FIToFICstmrCdtTrf and FICdtTrf, expected only pacs.008 or pacs.009", start.Name.Local, start.Name.Space)
-	}
-	return r.readEnvelopeChildren(start.Name.Local)
-}
-
-func (r *pacsReader) checkEnvelopeElement(start xml.StartElement, check func(*xmlElement) error) error {
-	r.elementCount = 0 // Unlike readElement, this keeps remainingBytes: the enclosing elements' text is still in memory.
-	element, err := r.readSubtree(start)
-	r.finishValidation()
-	if err == nil {
-		r.builder.errors.addError(element.line, check(element))
-		r.checkEnvelopeContent(element)
-	}
-	return err
 }
 
 func (r *pacsReader) readMessagePart(start xml.StartElement) error {

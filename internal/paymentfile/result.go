@@ -3,6 +3,7 @@ package paymentfile
 import (
 	"fmt"
 	"iter"
+	"math/big"
 	"time"
 )
 
@@ -40,6 +41,18 @@ type Result struct {
 	Reason     string    // Such as "insufficient_funds"; empty if there is none.
 	BlockSlot  uint64    // Zero if no block includes the transfer.
 	Time       time.Time // The block's time; zero if there is no block.
+}
+
+// SumPaid returns the count of the settled payments, and their total in major units. An outbox's queue can exceed uint64.
+func SumPaid(results iter.Seq[Result], currency Currency) (count int, total string) {
+	var sum, amount big.Int
+	for result := range results {
+		if result.Status == StatusSettled {
+			count++
+			sum.Add(&sum, amount.SetUint64(result.Amount))
+		}
+	}
+	return count, insertDecimalPoint(sum.String(), currency.Decimals)
 }
 
 func validateResults(results iter.Seq[Result], currency Currency) error {

@@ -121,17 +121,6 @@ func (t *table) isQuoted(index int) bool {
 	return offset < len(t.lines.record) && t.lines.record[offset] == '"'
 }
 
-// hasLeadingSpace reports whether a space follows the delimiter before a cell of the current row.
-func (t *table) hasLeadingSpace(index int) bool {
-	return bytes.HasSuffix(t.lines.record[:min(t.getCellOffset(index), len(t.lines.record))], []byte(" "))
-}
-
-// hasPadding reports whether at least two spaces precede or follow the delimiter before a cell of the current row.
-func (t *table) hasPadding(index int) bool {
-	prefix := string(t.lines.record[:min(t.getCellOffset(index), len(t.lines.record))])
-	return strings.HasSuffix(prefix, "  ") || strings.HasSuffix(strings.TrimRight(prefix, " "), "  "+string(t.reader.Comma))
-}
-
 func (t *table) getCellOffset(index int) int {
 	firstLine, _ := t.reader.FieldPos(0)
 	line, column := t.reader.FieldPos(index)

@@ -22,6 +22,15 @@ func LoadLocalZone() (*time.Location, error) {
 	return zone, nil
 }
 
+// LoadSettlementZone parses the value of --settlement-time-zone.
+func LoadSettlementZone(name string) (*time.Location, error) {
+	zone, err := time.LoadLocation(name)
+	if err != nil || name == "" || name == "Local" {
+		return nil, fmt.Errorf("settlement time zone=%.80q, expected an IANA name such as UTC or America/New_York", name)
+	}
+	return zone, nil
+}
+
 func loadZone(name string) (*time.Location, error) {
 	switch {
 	case name == "":

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,7 +19,9 @@ func WriteResultsCSV(output io.Writer, currency Currency, results iter.Seq[Resul
 		return err
 	}
 	writer := csv.NewWriter(output) // Its Error method returns the first error of Write.
-	_ = writer.Write(resultColumns)
+	// A row of its own for the paid count and total would look like a payment to a program that reads the results.
+	paidCount, paidTotal := SumPaid(results, currency)
+	_ = writer.Write(slices.Concat(resultColumns, []string{"paid_count", "paid_total"}))
 	for result := range results {
 		blockSlot := ""
 		if result.BlockSlot != 0 {
@@ -27,7 +30,7 @@ func WriteResultsCSV(output io.Writer, currency Currency, results iter.Seq[Resul
 		_ = writer.Write([]string{
 			result.UETR.String(), formatInteger(result.Sender), formatInteger(result.Recipient),
 			FormatAmount(result.Amount, currency.Decimals), currency.Code, escapeCell(result.TransferID),
-			string(result.Status), escapeCell(result.Reason), blockSlot, formatTime(result.Time), csvFormatVersion,
+			string(result.Status), escapeCell(result.Reason), blockSlot, formatTime(result.Time), csvFormatVersion, strconv.Itoa(paidCount), paidTotal,
 		})
 	}
 	writer.Flush()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"strconv"
 
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -15,24 +16,31 @@ const maxAdditionalInformationLength = 105
 
 const resultsMessageName = "pacs.002.001.10"
 
+// absentIdentifier is the ISO 20022 convention for a mandatory id without a value.
+const absentIdentifier = "NOTPROVIDED"
+
 // WriteResultsPacs002 writes a pacs.002.001.10 status report. original is the
 // file that the results answer, or nil. It iterates more than once.
 func WriteResultsPacs002(output io.Writer, currency Currency, header MessageHeader, original *File, results iter.Seq[Result]) error {
 	if err := validateResults(results, currency); err != nil {
 		return err
 	}
+	original = cmp.Or(original, &File{})
+	paidCount, paidTotal := SumPaid(results, currency)
 	return writeDocument(output, resultsMessageName, "FIToFIPmtStsRpt", header, currency, func(w *xmlWriter) {
-		if original != nil && original.MessageID != "" {
-			w.writeGroup("OrgnlGrpInfAndSts", func() {
-				w.writeIdentifier("OrgnlMsgId", original.MessageID)
-				w.writeIdentifier("OrgnlMsgNmId", original.Format)
-				w.writeText("OrgnlCreDtTm", original.CreationTime)
-				w.writeText("OrgnlNbOfTxs", formatInteger(uint64(original.PaymentCount)))
-				if original.BusinessMessageID != "" {
-					w.writeText("StsRsnInf/AddtlInf", "BizMsgIdr="+original.BusinessMessageID)
-				}
+		w.writeGroup("OrgnlGrpInfAndSts", func() {
+			w.writeIdentifier("OrgnlMsgId", cmp.Or(original.MessageID, absentIdentifier))
+			w.writeIdentifier("OrgnlMsgNmId", cmp.Or(original.Format, absentIdentifier))
+			w.writeText("OrgnlCreDtTm", original.CreationTime)
+			if original.PaymentCount > 0 {
+				w.writeText("OrgnlNbOfTxs", strconv.Itoa(original.PaymentCount))
+			}
+			w.writeGroup("StsRsnInf", func() {
+				writeAdditionalInformation(w, "BizMsgIdr", original.BusinessMessageID)
+				writeAdditionalInformation(w, "paid_count", strconv.Itoa(paidCount))
+				writeAdditionalInformation(w, "paid_total", paidTotal)
 			})
-		}
+		})
 		for result := range results {
 			w.writeGroup("TxInfAndSts", func() { writeTransactionStatus(w, result) })
 		}

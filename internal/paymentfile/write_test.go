@@ -70,9 +70,9 @@ func TestWriteResultsCSV(t *testing.T) {
 	results[1].Reason = "=1+1"
 	var output strings.Builder
 	requireNoError(t, WriteResultsCSV(&output, euro, slices.Values(results)))
-	requireText(t, output.String(), expandUETRs(`uetr,sender,recipient,amount,currency,transfer_id,status,reason,block_slot,time,format_version
-U1,1,2,12.50,EUR,`+testID+`,settled,,9,2026-03-10T12:00:06Z,1
-U1,1,2,12.50,EUR,,pending,'=1+1,,,1
+	requireText(t, output.String(), expandUETRs(`uetr,sender,recipient,amount,currency,transfer_id,status,reason,block_slot,time,format_version,paid_count,paid_total
+U1,1,2,12.50,EUR,`+testID+`,settled,,9,2026-03-10T12:00:06Z,1,1,12.50
+U1,1,2,12.50,EUR,,pending,'=1+1,,,1,1,12.50
 `))
 }
 
@@ -98,6 +98,16 @@ func TestWriteResultsPacs002(t *testing.T) {
 	requireText(t, fmt.Sprint(document), expandUETRs("{M1 [{a&b U1  ACSC  12.50 1} {a&b U1  PDNG  12.50 1} {a&b U1  RJCT AM04 12.50 1} "+
 		"{a&b U1  PDNG  12.50 1} {a&b U1  RJCT TM01 12.50 1} {  01000000000000000000000000000000 RJCT NARR 0.01 0}]}"))
 	validateSchema(t, "pacs.002.001.10", output.Bytes())
+}
+
+func TestPacs002StartsWithPaidCountAndTotal(t *testing.T) {
+	for _, original := range []*File{nil, {Format: FormatCSV, PaymentCount: 6}, {Format: "pacs.008.001.08", MessageID: "M1", BusinessMessageID: "B1"}} {
+		var output bytes.Buffer
+		requireNoError(t, WriteResultsPacs002(&output, euro, messageHeader, original, slices.Values(newResults())))
+		group, _, _ := strings.Cut(output.String(), "<TxInfAndSts>")
+		requireText(t, fmt.Sprint(regexp.MustCompile(`paid_\w+=[\d.]+`).FindAllString(group, -1)), "[paid_count=1 paid_total=12.50]")
+		validateSchema(t, "pacs.002.001.10", output.Bytes())
+	}
 }
 
 func TestWriteStatementCSV(t *testing.T) {
