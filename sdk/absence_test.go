@@ -1,6 +1,7 @@
 package sdk_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -17,53 +19,66 @@ func omitSyncFields(_ string, body []byte) []byte {
 	return regexp.MustCompile(`"(backfill_slot|reached_stake|total_stake)"`).ReplaceAll(body, []byte(`"unknown_field"`))
 }
 
+// sleepUntilSlot advances the clock of testing/synctest.
+func sleepUntilSlot(network *sdktest.Network, slot uint64) {
+	time.Sleep(time.Until(time.UnixMilli(network.Config.SlotStartMs(slot))))
+}
+
+// newSystemClockPool returns a pool of own nodes that judges proofs by the system clock.
+func newSystemClockPool(network *sdktest.Network) *sdk.Pool {
+	pool := network.NewPool(0, network)
+	pool.GetVerifier().SetClock(nil)
+	return pool
+}
+
+func getFinalizedPosition(network *sdktest.Network) types.Position {
+	chain := network.GetFinalizedChain()
+	return chain[len(chain)-1].Block.Header.Position
+}
+
 func TestCheckAbsence(t *testing.T) {
-	const finalizedSlot = 20
-	gaps := []sdk.SlotRange{{FromSlot: 1, EndSlot: 5}}
+	const closedSlot = 20
+	gaps := []sdk.PositionRange{{From: types.NewPlainPosition(1), End: types.NewPlainPosition(5)}}
 	for name, test := range map[string]struct {
-		behavior             sdktest.Behavior
-		hasBlockProof        bool
-		ownNodeCount         int
-		clockSlot, slotsLate uint64
-		gaps                 []sdk.SlotRange
-		expected             error
-		expectedCure         string
+		behavior            sdktest.Behavior
+		clockSlot           uint64
+		lacksLastBlock      bool
+		gaps                []sdk.PositionRange
+		expected            error
+		expectedRemediation string
 	}{
-		"current_proof":        {clockSlot: 20},
-		"old_proof":            {clockSlot: 21, expected: sdk.ErrInconclusive, expectedCure: "--own-nodes"},
-		"future_proof":         {clockSlot: 19, expected: sdk.ErrInconclusive, expectedCure: "clock"},
-		"stall":                {clockSlot: 99, ownNodeCount: 1},
-		"recent_block_proof":   {clockSlot: 27, ownNodeCount: 1, hasBlockProof: true, expected: sdk.ErrInconclusive, expectedCure: "next proof"},
-		"old_block_proof":      {clockSlot: 28, ownNodeCount: 1, hasBlockProof: true},
-		"recent_epoch_proof":   {clockSlot: 27, ownNodeCount: 1, expected: sdk.ErrInconclusive, expectedCure: "next proof"},
-		"later_proof":          {clockSlot: 99, ownNodeCount: 1, slotsLate: 1, expected: sdk.ErrStaleProof},
-		"syncing_own_node":     {clockSlot: 99, ownNodeCount: 1, behavior: sdktest.Behavior{IsSyncing: true}, expected: sdk.ErrInconclusive},
-		"partitioned_own_node": {clockSlot: 99, ownNodeCount: 1, behavior: sdktest.Behavior{IsPartitioned: true}, expected: sdk.ErrInconclusive, expectedCure: "connections"},
-		"peers_without_votes":  {clockSlot: 99, ownNodeCount: 1, behavior: sdktest.Behavior{LacksVotes: true}, expected: sdk.ErrInconclusive, expectedCure: "signers"},
-		"no_reached_stake":     {clockSlot: 99, ownNodeCount: 1, behavior: sdktest.Behavior{AlterResponse: omitSyncFields}, expected: sdk.ErrInconclusive, expectedCure: "upgrade"},
-		"pruned_gap":           {clockSlot: 20, gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5}, expected: sdk.ErrHistoryUnavailable, expectedCure: "add a node"},
-		"readable_gap":         {clockSlot: 20, gaps: gaps, expected: sdk.ErrInconclusive},
-		"backfilling_gap":      {clockSlot: 20, gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5, IsBackfilling: true}, expected: sdk.ErrInconclusive, expectedCure: "wait"},
-		"no_backfill_slot":     {clockSlot: 20, gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5, AlterResponse: omitSyncFields}, expected: sdk.ErrInconclusive, expectedCure: "upgrade"},
-		"gap_in_an_outage":     {clockSlot: 20, gaps: gaps, behavior: sdktest.Behavior{IsDown: true}, expected: sdk.ErrInconclusive, expectedCure: "start that node"},
+		"current_proof": {clockSlot: 20},
+		"old_proof":     {clockSlot: 21, expected: sdk.ErrInconclusive, expectedRemediation: "wait for finality"},
+		"future_proof":  {clockSlot: 19, expected: sdk.ErrInconclusive, expectedRemediation: "clock"},
+		// Bugs 870 and 901: the own node is ready, and reports that it reaches all of the stake.
+		"stall":           {clockSlot: 99, expected: sdk.ErrInconclusive, expectedRemediation: "wait for finality"},
+		"later_proof":     {clockSlot: 99, lacksLastBlock: true, expected: sdk.ErrStaleProof},
+		"pruned_gap":      {gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5}, expected: sdk.ErrHistoryUnavailable, expectedRemediation: "add a node"},
+		"readable_gap":    {gaps: gaps, expected: sdk.ErrInconclusive},
+		"backfilling_gap": {gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5, IsBackfilling: true}, expected: sdk.ErrInconclusive, expectedRemediation: "wait"},
+		"no_backfill_slot": {
+			gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5, AlterResponse: omitSyncFields}, expected: sdk.ErrInconclusive, expectedRemediation: "upgrade",
+		},
+		"gap_in_an_outage": {gaps: gaps, behavior: sdktest.Behavior{IsDown: true}, expected: sdk.ErrInconclusive, expectedRemediation: "start that node"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network := sdktest.NewNetwork(1, 1)
-				advanceSlots(network, finalizedSlot)
-				if test.hasBlockProof {
+				var previous types.Position
+				for network.GetSlotAt(time.Now()) < closedSlot {
+					previous = getFinalizedPosition(network)
+					network.AddBlock()
 					network.FinalizeHead()
-				} else {
-					network.Advance()
 				}
-				time.Sleep(time.Until(time.UnixMilli(network.Config.SlotStartMs(test.clockSlot))))
+				sleepUntilSlot(network, cmp.Or(test.clockSlot, closedSlot))
+				coverage := sdk.Coverage{RequestTime: time.Now(), FinalizedPosition: getFinalizedPosition(network), Gaps: test.gaps}
+				if test.lacksLastBlock {
+					coverage.FinalizedPosition = previous
+				}
 				network.Nodes[0].SetBehavior(test.behavior)
-				options := sdk.Options{Transport: network, Verifier: network.NewPool(0, network).GetVerifier(), OwnNodeCount: test.ownNodeCount}
-				pool, err := sdk.NewPool([]string{network.Nodes[0].URL()}, options)
-				requireNoError(t, err)
-				err = pool.CheckAbsence(t.Context(), sdk.Coverage{RequestTime: time.Now(), FinalizedSlot: finalizedSlot - test.slotsLate, Gaps: test.gaps})
-				if !errors.Is(err, test.expected) || err != nil && !strings.Contains(err.Error(), test.expectedCure) {
-					t.Errorf("error=%v, expected %v with %q", err, test.expected, test.expectedCure)
+				err := newSystemClockPool(network).CheckAbsence(t.Context(), coverage)
+				if !errors.Is(err, test.expected) || err != nil && !strings.Contains(err.Error(), test.expectedRemediation) {
+					t.Errorf("error=%v, expected %v with %q", err, test.expected, test.expectedRemediation)
 				}
 			})
 		})

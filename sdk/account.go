@@ -17,19 +17,24 @@ func (h ShortHash) MarshalText() ([]byte, error) { return []byte(ssz.FormatHex(h
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (h *ShortHash) UnmarshalText(text []byte) error { return ssz.ParseHexInto(h[:], string(text)) }
 
-// Account is an account in the state at Slot. Balance is in minor units.
+// Account is an account in the state after the block at Position. Balance is in minor units.
 type Account struct {
-	Index        uint64      `json:"index,string"`
-	Member       uint64      `json:"member,string"`
-	PublicKey    types.EdKey `json:"public_key"`
-	Balance      uint64      `json:"balance,string"`
-	Nonce        uint64      `json:"nonce,string"`
-	PreviousHash ShortHash   `json:"previous_hash"`
-	Slot         uint64      `json:"slot,string"`
-	Finalized    bool        `json:"finalized"`
+	Index        uint64         `json:"index,string"`
+	Member       uint64         `json:"member,string"`
+	PublicKey    types.EdKey    `json:"public_key"`
+	Balance      uint64         `json:"balance,string"`
+	Nonce        uint64         `json:"nonce,string"`
+	PreviousHash ShortHash      `json:"previous_hash"`
+	Slot         uint64         `json:"slot,string"`
+	Position     types.Position `json:"position"`
+	// Height is zero from a node that lacks version 3.
+	Height    uint64 `json:"height,string"`
+	Finalized bool   `json:"finalized"`
+	// Freshness is set only in a proved account.
+	Freshness
 }
 
-// GetAccount returns an account of the finalized state, or ErrNotFound.
+// GetAccount returns an account of the node's finalized state, or ErrNotFound. Neither is proved, and both may be old: see Pool.GetAccount.
 func (c *Client) GetAccount(ctx context.Context, index uint64) (Account, error) {
 	return c.getAccount(ctx, index, "")
 }
@@ -42,6 +47,8 @@ func (c *Client) GetHeadAccount(ctx context.Context, index uint64) (Account, err
 func (c *Client) getAccount(ctx context.Context, index uint64, query string) (Account, error) {
 	result, err := fetchEnvelope[Account](ctx, c, request{path: fmt.Sprintf("/puddlewick/v1/accounts/%d%s", index, query)})
 	result.Data.Finalized = result.Finalized
+	result.Data.Position = resolvePosition(result.Data.Position, result.Data.Slot)
+	result.Data.Freshness = Freshness{} // A node must not be able to claim it.
 	return *result.Data, err
 }
 

@@ -3,7 +3,7 @@ package sdk
 import (
 	"context"
 	"fmt"
-	"math"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -11,7 +11,8 @@ import (
 
 // BalanceChange is a settled transfer, an issuance or a redemption of one account, in minor units.
 type BalanceChange struct {
-	BlockSlot uint64
+	BlockSlot     uint64
+	BlockPosition types.Position
 	// Credit and Debit are both set for a transfer to the same account.
 	Credit, Debit uint64
 	// Transfer is nil for an issuance or a redemption.
@@ -19,63 +20,77 @@ type BalanceChange struct {
 	IsRedemption bool
 }
 
-// AccountHistory is a proved account with every change of its balance from some slot to Account.Slot.
+// AccountHistory is a proved account with every change of its balance from some slot to Account.Position.
 type AccountHistory struct {
 	Account Account
 	Changes []BalanceChange // In the order of execution.
 }
 
-// GetAccount returns an account as of the node's latest finality proof. It applies the blocks since the
-// epoch checkpoint to GetCheckpointAccount. A node cannot falsify it but can serve an old one: check Slot,
-// which is set with ErrNotFound too.
+// GetAccount returns an account as of the node's latest finality proof. It applies the blocks since the epoch checkpoint
+// to GetCheckpointAccount. A node cannot falsify it but can serve an old one: check its Freshness, which
+// is set with ErrNotFound too, or use Pool.GetAccount.
 func (v *Verifier) GetAccount(ctx context.Context, client *Client, index uint64) (Account, error) {
-	history, err := v.GetAccountHistory(ctx, client, index, math.MaxUint64)
-	return history.Account, err
+	requestTime := time.Now()
+	replay, err := v.replayAccount(ctx, client, index, nil)
+	if err != nil {
+		return Account{}, err
+	}
+	return replay.getAccount(v.freshness.getFreshness(replay.account.Position, requestTime))
 }
 
 // GetAccountHistory is GetAccount, and also returns the changes from fromSlot on.
 // It downloads every block since then, so that a node cannot omit one.
 func (v *Verifier) GetAccountHistory(ctx context.Context, client *Client, index, fromSlot uint64) (AccountHistory, error) {
-	replay, err := v.readCheckpoint(ctx, client, index)
+	requestTime, from := time.Now(), types.NewPlainPosition(min(fromSlot, types.SegmentBase-1))
+	replay, err := v.replayAccount(ctx, client, index, &from)
 	if err != nil {
 		return AccountHistory{}, err
 	}
-	finalized, err := v.GetFinalizedHeader(ctx, client)
-	if err != nil {
-		return AccountHistory{}, err
-	}
-	if finalized.Position.Unreviewed() < replay.account.Slot {
-		return AccountHistory{}, fmt.Errorf("%s: the latest finality proof is for slot=%d, expected at least the checkpoint's slot=%d", client.URL(), finalized.Position.Unreviewed(), replay.account.Slot)
-	}
-	var history AccountHistory
-	err = v.visitFinalizedBlocks(ctx, client, finalized, min(fromSlot, replay.account.Slot+1), finalized.Position.Unreviewed(), func(block Block) error {
-		changes, err := listBalanceChanges(block, index)
-		if err == nil && block.Slot > replay.account.Slot {
-			err = replay.applyBlock(block, changes)
-		}
-		if block.Slot >= fromSlot {
-			history.Changes = append(history.Changes, changes...)
-		}
-		return err
-	})
-	if err != nil {
-		return AccountHistory{}, err
-	}
-	history.Account, err = replay.getAccount()
-	return history, err
+	account, err := replay.getAccount(v.freshness.getFreshness(replay.account.Position, requestTime))
+	return AccountHistory{account, replay.changes}, err
 }
 
-// ListBalanceChanges returns every change of an account's balance in fromSlot..toSlot, in the order of
-// execution. It downloads only the blocks of that range, and fails unless all of it is finalized.
-func (v *Verifier) ListBalanceChanges(ctx context.Context, client *Client, index, fromSlot, toSlot uint64) (changes []BalanceChange, err error) {
+// replayAccount follows an account to the node's finalized block. It keeps the changes from historyStart on, unless that is nil.
+func (v *Verifier) replayAccount(ctx context.Context, client *Client, index uint64, historyStart *types.Position) (*accountReplay, error) {
+	replay, err := v.readCheckpoint(ctx, client, index)
+	if err != nil {
+		return nil, err
+	}
 	finalized, err := v.GetFinalizedHeader(ctx, client)
 	if err != nil {
 		return nil, err
 	}
-	if toSlot > finalized.Position.Unreviewed() {
-		return nil, fmt.Errorf("%w: slot=%d, expected at most the finalized slot=%d", ErrNotFound, toSlot, finalized.Position.Unreviewed())
+	checkpoint := replay.account.Position
+	if finalized.Position.IsBefore(checkpoint) {
+		return nil, fmt.Errorf("%s: the latest finality proof is for position=%d, expected at least the checkpoint's %d", client.URL(), finalized.Position, checkpoint)
 	}
-	err = v.visitFinalizedBlocks(ctx, client, finalized, fromSlot, toSlot, func(block Block) error {
+	from := checkpoint.GetSuccessor()
+	if historyStart != nil {
+		from = types.MinPosition(from, *historyStart)
+	}
+	return replay, v.visitFinalizedBlocks(ctx, client, finalized, from, finalized.Position, func(block Block) error {
+		changes, err := listBalanceChanges(block, index)
+		if err == nil && block.Position.IsAfter(checkpoint) {
+			err = replay.applyBlock(block, changes)
+		}
+		if historyStart != nil && !block.Position.IsBefore(*historyStart) {
+			replay.changes = append(replay.changes, changes...)
+		}
+		return err
+	})
+}
+
+// ListBalanceChanges returns every change of an account's balance in the blocks at from..to, in the order of execution. For whole slots,
+// pass types.NewPlainPosition and GetSlotEnd. It downloads only the blocks of that range, and fails while another one can become final there.
+func (v *Verifier) ListBalanceChanges(ctx context.Context, client *Client, index uint64, from, to types.Position) (changes []BalanceChange, err error) {
+	finalized, err := v.GetFinalizedHeader(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	if closedSlot := v.GetClosedSlot(finalized.Position); to.IsAfter(finalized.Position) && to.GetSlot() > closedSlot {
+		return nil, fmt.Errorf("%w: slot=%d, expected at most the last closed slot=%d; %w", ErrInconclusive, to.GetSlot(), closedSlot, errLacksBlock)
+	}
+	err = v.visitFinalizedBlocks(ctx, client, finalized, from, to, func(block Block) error {
 		blockChanges, err := listBalanceChanges(block, index)
 		changes = append(changes, blockChanges...)
 		return err
@@ -95,11 +110,12 @@ func (v *Verifier) GetGenesisBalance(ctx context.Context, index uint64) (uint64,
 // GetCheckpointAccount returns an account as of the node's latest finalized epoch
 // checkpoint, proved by a record, a manifest and one chunk. It downloads no block.
 func (v *Verifier) GetCheckpointAccount(ctx context.Context, client *Client, index uint64) (Account, error) {
+	requestTime := time.Now()
 	replay, err := v.readCheckpoint(ctx, client, index)
 	if err != nil {
 		return Account{}, err
 	}
-	return replay.getAccount()
+	return replay.getAccount(v.freshness.getFreshness(replay.account.Position, requestTime))
 }
 
 func (v *Verifier) readCheckpoint(ctx context.Context, client *Client, index uint64) (*accountReplay, error) {
@@ -107,7 +123,7 @@ func (v *Verifier) readCheckpoint(ctx context.Context, client *Client, index uin
 	if err != nil {
 		return nil, err
 	}
-	replay := &accountReplay{account: Account{Index: index, Slot: state.Slot, Finalized: true}, accountCount: state.AccountCount}
+	replay := &accountReplay{account: Account{Index: index, Position: state.Position, Height: state.Height, Finalized: true}, accountCount: state.AccountCount}
 	err = state.VisitAccounts(ctx, client, index, min(index, types.MaxAccounts)+1, func(_ uint64, accounts []types.Account) { replay.setAccount(accounts[0]) })
 	return replay, err
 }
@@ -116,6 +132,7 @@ func (v *Verifier) readCheckpoint(ctx context.Context, client *Client, index uin
 type accountReplay struct {
 	account      Account
 	accountCount uint64
+	changes      []BalanceChange
 }
 
 func (r *accountReplay) setAccount(value types.Account) {
@@ -123,17 +140,20 @@ func (r *accountReplay) setAccount(value types.Account) {
 	a.Member, a.PublicKey, a.Balance, a.Nonce, a.PreviousHash = value.Member, value.PublicKey, value.Balance, value.Nonce, value.PreviousHash
 }
 
-func (r *accountReplay) getAccount() (Account, error) {
-	if r.account.Index >= r.accountCount {
-		return Account{Slot: r.account.Slot}, fmt.Errorf("%w: account=%d, expected an index below %d at the finalized slot=%d", ErrNotFound, r.account.Index, r.accountCount, r.account.Slot)
+// getAccount returns, with ErrNotFound, an account that has only the fields that say when.
+func (r *accountReplay) getAccount(freshness Freshness) (Account, error) {
+	account := r.account
+	account.Slot, account.Freshness = account.Position.GetSlot(), freshness
+	if account.Index >= r.accountCount {
+		return account, fmt.Errorf("%w: account=%d, expected an index below %d at %s", ErrNotFound, account.Index, r.accountCount, freshness)
 	}
-	return r.account, nil
+	return account, nil
 }
 
 // applyBlock applies STF-LEDGER-1 and the operations on accounts. changes are those of listBalanceChanges.
 func (r *accountReplay) applyBlock(block Block, changes []BalanceChange) error {
 	account := &r.account
-	account.Slot = block.Slot
+	account.Position, account.Height = block.Position, block.Height
 	for _, change := range changes {
 		account.Balance += change.Credit - change.Debit
 	}
@@ -166,10 +186,10 @@ func (r *accountReplay) applyBlock(block Block, changes []BalanceChange) error {
 
 // listBalanceChanges returns those of a finalized block, which applies its transfers before its operations.
 func listBalanceChanges(block Block, account uint64) (changes []BalanceChange, err error) {
-	slot := block.Slot
+	position, slot := block.Position, block.Position.GetSlot()
 	for index := range block.Body.Transfers {
 		if transfer := &block.Body.Transfers[index].Transfer; block.Body.Results[index] == types.ResultSettled && (transfer.Sender == account || transfer.Recipient == account) {
-			change := BalanceChange{BlockSlot: slot, Transfer: new(*transfer)} // The copy does not retain the block.
+			change := BalanceChange{BlockSlot: slot, BlockPosition: position, Transfer: new(*transfer)} // The copy does not retain the block.
 			if transfer.Recipient == account {
 				change.Credit = transfer.Amount
 			}
@@ -185,10 +205,10 @@ func listBalanceChanges(block Block, account uint64) (changes []BalanceChange, e
 			return nil, err
 		}
 		if issue, ok := payload.(*types.Issue); ok && issue.Account == account {
-			changes = append(changes, BalanceChange{BlockSlot: slot, Credit: issue.Amount})
+			changes = append(changes, BalanceChange{BlockSlot: slot, BlockPosition: position, Credit: issue.Amount})
 		}
 		if redeem, ok := payload.(*types.Redeem); ok && redeem.Account == account {
-			changes = append(changes, BalanceChange{BlockSlot: slot, Debit: redeem.Amount, IsRedemption: true})
+			changes = append(changes, BalanceChange{BlockSlot: slot, BlockPosition: position, Debit: redeem.Amount, IsRedemption: true})
 		}
 	}
 	return changes, nil

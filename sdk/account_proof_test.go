@@ -82,7 +82,7 @@ func TestAccountHistoryRefusesOmissionsAndChanges(t *testing.T) {
 			if !strings.Contains(path, "/finality_proofs/") || ssz.Unmarshal(body, &record) != nil {
 				return body
 			}
-			record.SourceHeader.Position = types.UnreviewedPosition(record.SourceHeader.Position.Unreviewed() + 1)
+			record.SourceHeader.Position = record.SourceHeader.Position.GetSuccessor()
 			return ssz.MarshalUnchecked(&record)
 		},
 	} {

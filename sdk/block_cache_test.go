@@ -12,7 +12,7 @@ func TestBlockCacheEvictsTheOldestAtEachLimit(t *testing.T) {
 		body := types.BlockBody{Transfers: make([]types.SignedTransfer, transferCount)}
 		const blockCount = 2 * maxCachedBlocks
 		for slot := range uint64(blockCount) {
-			cache.addBlockLocked(Block{BlockID: BlockID{slot, types.Root{byte(slot)}}, Body: &body})
+			cache.addBlockLocked(Block{BlockID: BlockID{types.NewPlainPosition(slot), types.Root{byte(slot)}}, Body: &body})
 		}
 		for slot := range uint64(blockCount) {
 			if _, isCached := cache.findBlock(types.Root{byte(slot)}); isCached != (slot >= blockCount-expectedCount) {

@@ -22,8 +22,12 @@ const (
 	Justified ID = "justified"
 )
 
-// AtSlot names the block of the head's chain at exactly slot, or its post-state.
+// AtSlot names the last block of the head's chain in exactly slot, or its post-state. GetBlock
+// gives ErrMultipleSegments if the slot has several segments: see GetSegments.
 func AtSlot(slot uint64) ID { return ID(strconv.FormatUint(slot, 10)) }
+
+// AtPosition names the block of the head's chain at exactly position, or its post-state.
+func AtPosition(position types.Position) ID { return ID(position.String()) }
 
 // AtRoot names a block by its root, or a state by its root.
 func AtRoot(root types.Root) ID { return ID(root.String()) }
@@ -62,10 +66,11 @@ type FinalityCheckpoints struct {
 
 // Checkpoint is the finalized checkpoint of an epoch (FC-FINAL-4).
 type Checkpoint struct {
-	Epoch     uint64     `json:"epoch,string"`
-	Slot      uint64     `json:"slot,string"`
-	BlockRoot types.Root `json:"block_root"`
-	StateRoot types.Root `json:"state_root"`
+	Epoch     uint64         `json:"epoch,string"`
+	Slot      uint64         `json:"slot,string"`
+	Position  types.Position `json:"position"`
+	BlockRoot types.Root     `json:"block_root"`
+	StateRoot types.Root     `json:"state_root"`
 }
 
 // GetGenesis returns the genesis time and root.
@@ -96,34 +101,47 @@ func (c *Client) GetConfig(ctx context.Context) (types.Config, types.Root, error
 	return config, data.GenesisRoot, err
 }
 
+// headerMessage is a BlockHeader as the Beacon API writes it.
+type headerMessage struct {
+	Slot              uint64         `json:"slot,string"`
+	Position          types.Position `json:"position"`
+	Proposer          uint64         `json:"proposer_index,string"`
+	ParentRoot        types.Root     `json:"parent_root"`
+	StateRoot         types.Root     `json:"state_root"`
+	BodyRoot          types.Root     `json:"body_root"`
+	Height            uint64         `json:"height,string"`
+	JustifiedSlot     uint64         `json:"justified_slot,string"`
+	JustifiedPosition types.Position `json:"justified_position"`
+	SetsRoot          types.Root     `json:"sets_root"`
+	RecentRootsRoot   types.Root     `json:"recent_roots_root"`
+}
+
+func (m headerMessage) getHeader() types.BlockHeader {
+	return types.BlockHeader{
+		Position: resolvePosition(m.Position, m.Slot), JustifiedPosition: resolvePosition(m.JustifiedPosition, m.JustifiedSlot),
+		Proposer: m.Proposer, ParentRoot: m.ParentRoot, StateRoot: m.StateRoot, BodyRoot: m.BodyRoot,
+		Height: m.Height, SetsRoot: m.SetsRoot, RecentRootsRoot: m.RecentRootsRoot,
+	}
+}
+
 // GetHeader returns the header of a block.
 func (c *Client) GetHeader(ctx context.Context, block ID) (Header, error) {
 	result, err := fetchEnvelope[struct {
 		Root      types.Root `json:"root"`
 		Canonical bool       `json:"canonical"`
 		Header    struct {
-			Message struct {
-				Position          types.Position `json:"slot"`
-				Proposer          uint64         `json:"proposer_index,string"`
-				ParentRoot        types.Root     `json:"parent_root"`
-				StateRoot         types.Root     `json:"state_root"`
-				BodyRoot          types.Root     `json:"body_root"`
-				Height            uint64         `json:"height,string"`
-				JustifiedPosition types.Position `json:"justified_slot"`
-				SetsRoot          types.Root     `json:"sets_root"`
-				RecentRootsRoot   types.Root     `json:"recent_roots_root"`
-			} `json:"message"`
+			Message   headerMessage                `json:"message"`
 			Signature ssz.JSON[types.BLSSignature] `json:"signature"`
 		} `json:"header"`
 	}](ctx, c, request{path: "/eth/v1/beacon/headers/" + block.escape()})
 	data := result.Data
-	signed := types.SignedBlockHeader{Header: types.BlockHeader(data.Header.Message), Signature: data.Header.Signature.Value}
+	signed := types.SignedBlockHeader{Header: data.Header.Message.getHeader(), Signature: data.Header.Signature.Value}
 	return Header{SignedBlockHeader: signed, Root: data.Root, Canonical: data.Canonical, Finalized: result.Finalized}, err
 }
 
-// GetHeaders returns up to count headers of the head's chain from fromSlot on, oldest first.
-func (c *Client) GetHeaders(ctx context.Context, fromSlot uint64, count int) ([]types.SignedBlockHeader, error) {
-	headers, _, err := getSSZ[types.Headers](ctx, c, fmt.Sprintf("/puddlewick/v1/headers?from_slot=%d&count=%d", fromSlot, count), maxProofBytes)
+// GetHeaders returns up to count headers of the head's chain from the position from on, oldest first.
+func (c *Client) GetHeaders(ctx context.Context, from types.Position, count int) ([]types.SignedBlockHeader, error) {
+	headers, _, err := getSSZ[types.Headers](ctx, c, fmt.Sprintf("/puddlewick/v1/headers?from_slot=%d&count=%d", from, count), maxProofBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +151,15 @@ func (c *Client) GetHeaders(ctx context.Context, fromSlot uint64, count int) ([]
 // GetBlock returns a complete block.
 func (c *Client) GetBlock(ctx context.Context, block ID) (signed *types.SignedBlock, isFinalized bool, err error) {
 	return getSSZ[types.SignedBlock](ctx, c, "/puddlewick/v1/blocks/"+block.escape(), maxBlockBytes)
+}
+
+// GetSegments returns the block of slot on the head's chain, as its segments in order. More can follow unless isClosed.
+func (c *Client) GetSegments(ctx context.Context, slot uint64) (segments []types.SignedBlock, isClosed bool, err error) {
+	list, isClosed, err := getSSZ[types.Segments](ctx, c, fmt.Sprintf("/puddlewick/v1/blocks/%d/segments", slot), maxBlockBytes)
+	if err != nil {
+		return nil, false, err
+	}
+	return list.Blocks, isClosed, nil
 }
 
 // GetBlockManifest returns a block without its transfers.
@@ -162,12 +189,18 @@ func (c *Client) GetFinalityCheckpoints(ctx context.Context, state ID) (Finality
 
 // GetCheckpoint returns the checkpoint of epoch, or ErrNotFound until it is finalized.
 func (c *Client) GetCheckpoint(ctx context.Context, epoch uint64) (Checkpoint, error) {
-	return getData[Checkpoint](ctx, c, fmt.Sprintf("/puddlewick/v1/checkpoints/%d", epoch))
+	return c.getCheckpoint(ctx, strconv.FormatUint(epoch, 10))
 }
 
 // GetFinalizedCheckpoint returns the checkpoint of the latest finalized epoch.
 func (c *Client) GetFinalizedCheckpoint(ctx context.Context) (Checkpoint, error) {
-	return getData[Checkpoint](ctx, c, "/puddlewick/v1/checkpoints/finalized")
+	return c.getCheckpoint(ctx, "finalized")
+}
+
+func (c *Client) getCheckpoint(ctx context.Context, id string) (Checkpoint, error) {
+	checkpoint, err := getData[Checkpoint](ctx, c, "/puddlewick/v1/checkpoints/"+id)
+	checkpoint.Position = resolvePosition(checkpoint.Position, checkpoint.Slot)
+	return checkpoint, err
 }
 
 // GetState returns the state of the head, the finalized block or one of the two latest epoch checkpoints.
@@ -190,9 +223,9 @@ func (c *Client) GetChunk(ctx context.Context, state ID, index uint64) ([]byte, 
 	return chunk, err
 }
 
-// GetFinalityProof returns the first stored record whose source block is at or after slot.
-func (c *Client) GetFinalityProof(ctx context.Context, slot uint64) (*types.FinalizedRecord, error) {
-	record, _, err := getSSZ[types.FinalizedRecord](ctx, c, fmt.Sprintf("/puddlewick/v1/finality_proofs/%d", slot), maxProofBytes)
+// GetFinalityProof returns the first stored record whose source block is at or after position.
+func (c *Client) GetFinalityProof(ctx context.Context, position types.Position) (*types.FinalizedRecord, error) {
+	record, _, err := getSSZ[types.FinalizedRecord](ctx, c, fmt.Sprintf("/puddlewick/v1/finality_proofs/%d", position), maxProofBytes)
 	return record, err
 }
 

@@ -57,8 +57,8 @@ type Options struct {
 	GenesisRoot types.Root
 	// Verifier proves what a Pool reads from a feed. The outbox, ReadFeed and FollowFeed need it.
 	Verifier *Verifier
-	// OwnNodeCount nodes at the start of a Pool's list belong to the bank's own member. Only they are believed
-	// about what has no proof: that finality has stalled, or that history is pruned. The default is none.
+	// OwnNodeCount nodes at the start of a Pool's list belong to the bank's own member. Only they are trusted
+	// when they report pruned history, which has no proof. The default is none.
 	OwnNodeCount int
 	// OnFailover, unless nil, is called when a Pool changes its node.
 	OnFailover func(previous, next *Client, cause error)
@@ -270,8 +270,9 @@ type envelope[T any] struct {
 	Data      *T   `json:"data"`
 	Finalized bool `json:"finalized"`
 	// The feed's fields.
-	NextCursor *Cursor `json:"next_cursor"`
-	IsComplete bool    `json:"is_complete"`
+	NextCursor        *Cursor        `json:"next_cursor"`
+	IsComplete        bool           `json:"is_complete"`
+	FinalizedPosition types.Position `json:"finalized_position"`
 }
 
 // boundedList is a JSON array of at most MaxBatchSize elements. The limit on a response's size

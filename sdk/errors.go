@@ -36,6 +36,7 @@ const (
 	ErrNotFound           Code = "not_found"
 	ErrTransferNotFound   Code = "transfer_not_found"
 	ErrHistoryUnavailable Code = "history_unavailable"
+	ErrMultipleSegments   Code = "multiple_segments"
 	ErrBatchTooLarge      Code = "batch_too_large"
 	ErrRateLimited        Code = "rate_limited"
 	ErrInternal           Code = "internal_error"
@@ -60,6 +61,8 @@ const (
 	ErrWrongChain    Code = "wrong_chain"
 	ErrRetiredSet    Code = "retired_set"
 	ErrUnknownMember Code = "unknown_member"
+	// ErrForeignCursor reports a cursor that this chain cannot have issued.
+	ErrForeignCursor Code = "foreign_cursor"
 	// ErrInconclusive is temporary: the nodes cannot show yet whether something is on the finalized chain.
 	ErrInconclusive Code = "inconclusive"
 )
@@ -75,7 +78,8 @@ func isSlowness(err error) bool {
 
 // isMissingData reports an answer that a healthy node gives for what it does not have.
 func isMissingData(err error) bool {
-	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrTransferNotFound) || errors.Is(err, ErrHistoryUnavailable) || errors.Is(err, ErrNoReceipt)
+	causes := []error{ErrNotFound, ErrTransferNotFound, ErrHistoryUnavailable, ErrNoReceipt, ErrForeignCursor, errLacksBlock}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // Error is a response whose HTTP status is not 2xx.
@@ -143,7 +147,7 @@ func GetRetryAfter(err error) time.Duration {
 }
 
 // IsPermanent reports whether repeating the request that gave err cannot
-// succeed, because the request itself, its token or the node's chain is wrong.
+// succeed, because the request itself, its cursor, its token or the node's chain is wrong.
 // An error of Call is permanent if it is so for every node.
 func IsPermanent(err error) bool {
 	if failures, ok := errors.AsType[nodeFailures](err); ok {
@@ -151,7 +155,7 @@ func IsPermanent(err error) bool {
 	}
 	apiError, ok := errors.AsType[*Error](err)
 	if !ok {
-		return errors.Is(err, ErrWrongChain) || errors.Is(err, ErrNoVerifier)
+		return errors.Is(err, ErrWrongChain) || errors.Is(err, ErrNoVerifier) || errors.Is(err, ErrForeignCursor) || errors.Is(err, ErrMalformedTransfer)
 	}
 	switch apiError.StatusCode {
 	case http.StatusNotFound, http.StatusGone, http.StatusTooManyRequests, http.StatusRequestTimeout:

@@ -34,18 +34,19 @@ var errStreamIdle = fmt.Errorf("no data for %s", streamIdleTimeout)
 
 // Event has the fields of every topic; those that its topic lacks are zero.
 type Event struct {
-	Topic           Topic      `json:"topic"`
-	Slot            uint64     `json:"slot,string"`
-	Block           types.Root `json:"block,omitzero"`
-	State           types.Root `json:"state,omitzero"`
-	Epoch           uint64     `json:"epoch,string,omitzero"`
-	Height          uint64     `json:"height,string,omitzero"`
-	EpochTransition bool       `json:"epoch_transition,omitzero"`
-	Depth           uint64     `json:"depth,string,omitzero"`
-	OldHeadBlock    types.Root `json:"old_head_block,omitzero"`
-	NewHeadBlock    types.Root `json:"new_head_block,omitzero"`
-	OldHeadState    types.Root `json:"old_head_state,omitzero"`
-	NewHeadState    types.Root `json:"new_head_state,omitzero"`
+	Topic           Topic          `json:"topic"`
+	Slot            uint64         `json:"slot,string"`
+	Position        types.Position `json:"position"`
+	Block           types.Root     `json:"block,omitzero"`
+	State           types.Root     `json:"state,omitzero"`
+	Epoch           uint64         `json:"epoch,string,omitzero"`
+	Height          uint64         `json:"height,string,omitzero"`
+	EpochTransition bool           `json:"epoch_transition,omitzero"`
+	Depth           uint64         `json:"depth,string,omitzero"`
+	OldHeadBlock    types.Root     `json:"old_head_block,omitzero"`
+	NewHeadBlock    types.Root     `json:"new_head_block,omitzero"`
+	OldHeadState    types.Root     `json:"old_head_state,omitzero"`
+	NewHeadState    types.Root     `json:"new_head_state,omitzero"`
 }
 
 // EventStream is a subscription. It does not reconnect: events that occur
@@ -104,7 +105,7 @@ func scanEvent(lines *bufio.Scanner, beforeLine func()) (Event, error) {
 		case len(lines.Bytes()) == 0 && data != nil:
 			var event Event
 			err := json.Unmarshal(data, &event)
-			event.Topic = topic
+			event.Topic, event.Position = topic, resolvePosition(event.Position, event.Slot)
 			return event, err
 		case string(name) == "event":
 			topic = Topic(value)

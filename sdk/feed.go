@@ -1,42 +1,13 @@
 package sdk
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
-
-// Cursor is a position on the finalized chain. It is the same on every node,
-// and its text form is SLOT-INDEX. The zero value is the start (API-FEED-1).
-type Cursor struct{ Slot, Index uint64 }
-
-func (c Cursor) String() string { return fmt.Sprintf("%d-%d", c.Slot, c.Index) }
-
-// Compare orders cursors as the chain does.
-func (c Cursor) Compare(other Cursor) int {
-	return cmp.Or(cmp.Compare(c.Slot, other.Slot), cmp.Compare(c.Index, other.Index))
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (c Cursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (c *Cursor) UnmarshalText(text []byte) error {
-	slotText, indexText, _ := strings.Cut(string(text), "-")
-	slot, slotError := strconv.ParseUint(slotText, 10, 64)
-	index, indexError := strconv.ParseUint(indexText, 10, 64)
-	if slotError != nil || indexError != nil {
-		return fmt.Errorf("cursor=%.50q, expected SLOT-INDEX, such as 0-0", text)
-	}
-	*c = Cursor{slot, index}
-	return nil
-}
 
 // Reference is a transfer's 16-byte reference, the UETR. Its text form is 0x hex.
 type Reference [16]byte
@@ -49,14 +20,18 @@ func (r *Reference) UnmarshalText(text []byte) error { return ssz.ParseHexInto(r
 
 // FeedItem is a finalized transfer with its result.
 type FeedItem struct {
-	Sender       uint64    `json:"sender,string"`
-	Recipient    uint64    `json:"recipient,string"`
-	Amount       uint64    `json:"amount,string"`
-	Nonce        uint64    `json:"nonce,string"`
-	PreviousHash ShortHash `json:"previous_hash"`
-	ExpirySlot   uint64    `json:"expiry_slot,string"`
-	Reference    Reference `json:"reference"`
+	Sender        uint64    `json:"sender,string"`
+	Recipient     uint64    `json:"recipient,string"`
+	Amount        uint64    `json:"amount,string"`
+	Nonce         uint64    `json:"nonce,string"`
+	PreviousHash  ShortHash `json:"previous_hash"`
+	ExpirySlot    uint64    `json:"expiry_slot,string"`
+	Reference     Reference `json:"reference"`
+	Writer        uint32    `json:"writer,string"`
+	CheckedHeight uint32    `json:"checked_height,string"`
 	TransferStatus
+	// ChainID binds GetNextCursor to the chain.
+	ChainID ChainID `json:"-"`
 	// IsOutgoing and IsIncoming tell whether the feed's member owns the sender and the recipient. Only a proved feed sets them.
 	IsOutgoing bool `json:"outgoing,omitempty"`
 	IsIncoming bool `json:"incoming,omitempty"`
@@ -66,12 +41,12 @@ type FeedItem struct {
 func (i *FeedItem) GetTransfer() types.Transfer {
 	return types.Transfer{
 		Sender: i.Sender, Recipient: i.Recipient, Amount: i.Amount, Nonce: i.Nonce,
-		PreviousHash: i.PreviousHash, ExpirySlot: i.ExpirySlot, Reference: i.Reference,
+		PreviousHash: i.PreviousHash, ExpirySlot: i.ExpirySlot, Reference: i.Reference, Writer: i.Writer, CheckedHeight: i.CheckedHeight,
 	}
 }
 
 // GetNextCursor returns the cursor that resumes the feed after an item of a FeedPage.
-func (i *FeedItem) GetNextCursor() Cursor { return Cursor{i.BlockSlot, *i.Index + 1} }
+func (i *FeedItem) GetNextCursor() Cursor { return Cursor{i.BlockPosition, *i.Index + 1, i.ChainID} }
 
 // FeedPage is a part of a member's feed.
 type FeedPage struct {
@@ -79,8 +54,8 @@ type FeedPage struct {
 	NextCursor Cursor
 	// IsComplete reports that the node has reached the end of its finalized chain.
 	IsComplete bool
-	// FinalizedSlot is that end, in a proved page. Pool.CheckAbsence tells whether the node is behind.
-	FinalizedSlot uint64
+	// Freshness names that end, which may be old. Only a proved page has its FinalizedTime and IsCurrent.
+	Freshness
 }
 
 // GetFeedPage returns up to limit (1 to MaxBatchSize) finalized transfers from or
@@ -96,6 +71,11 @@ func (c *Client) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, 
 		return FeedPage{}, c.wrapResponseError(path, errors.New("API-FEED-1: no next_cursor"))
 	}
 	page := FeedPage{Items: *result.Data, NextCursor: *result.NextCursor, IsComplete: result.IsComplete}
+	page.FinalizedPosition, page.FinalizedSlot = result.FinalizedPosition, result.FinalizedPosition.GetSlot()
+	for index := range page.Items {
+		page.Items[index].resolvePosition()
+		page.Items[index].ChainID = page.NextCursor.ChainID
+	}
 	if err := page.checkOrder(cursor); err != nil {
 		return FeedPage{}, c.wrapResponseError(path, err)
 	}
@@ -103,33 +83,37 @@ func (c *Client) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, 
 }
 
 func (p *FeedPage) checkOrder(start Cursor) error {
-	position := start
+	cursor := start
 	for index := range p.Items {
 		item := &p.Items[index]
-		if !item.Finalized || item.Index == nil || item.GetNextCursor().Compare(position) <= 0 {
-			return fmt.Errorf("API-FEED-1: item id=%s, expected a finalized transfer at or after %s", item.ID, position)
+		if !item.Finalized || item.Index == nil || item.GetNextCursor().Compare(cursor) <= 0 {
+			return fmt.Errorf("API-FEED-1: item id=%s, expected a finalized transfer at or after %s", item.ID, cursor)
 		}
-		position = item.GetNextCursor()
+		cursor = item.GetNextCursor()
 	}
-	if p.NextCursor.Compare(position) < 0 || p.NextCursor == start && !p.IsComplete {
-		return fmt.Errorf("API-FEED-1: next_cursor=%s, expected progress to at least %s", p.NextCursor, position)
+	if p.NextCursor.Compare(cursor) < 0 || p.NextCursor.Compare(start) == 0 && !p.IsComplete {
+		return fmt.Errorf("API-FEED-1: next_cursor=%s, expected progress to at least %s", p.NextCursor, cursor)
 	}
 	return nil
 }
 
-// NewFeedItem describes the transfer at index in the finalized block that has header.
+// NewFeedItem describes the transfer at index in the finalized block that has header. It has no ChainID.
 func NewFeedItem(transfer types.Transfer, header types.BlockHeader, index uint64, result uint8) FeedItem {
-	return newFeedItem(transfer, header.Position.Unreviewed(), header.Root(), index, result)
+	return newFeedItem(transfer, newBlockID(header), index, result)
 }
 
-func newFeedItem(transfer types.Transfer, blockSlot uint64, blockRoot types.Root, index uint64, result uint8) FeedItem {
+func newFeedItem(transfer types.Transfer, block BlockID, index uint64, result uint8) FeedItem {
 	status, reason := types.DescribeResult(result)
-	return FeedItem{
-		Sender: transfer.Sender, Recipient: transfer.Recipient, Amount: transfer.Amount, Nonce: transfer.Nonce,
-		PreviousHash: transfer.PreviousHash, ExpirySlot: transfer.ExpirySlot, Reference: transfer.Reference,
+	item := FeedItem{
+		Amount: transfer.Amount, Nonce: transfer.Nonce, PreviousHash: transfer.PreviousHash, ExpirySlot: transfer.ExpirySlot, Reference: transfer.Reference,
 		TransferStatus: TransferStatus{
 			ID: transfer.ID(), Status: Status(status), Finalized: true, Reason: reason,
-			BlockSlot: blockSlot, BlockRoot: blockRoot, Index: &index,
+			BlockSlot: block.Position.GetSlot(), BlockPosition: block.Position, BlockRoot: block.Root, Index: &index,
 		},
 	}
+	item.Sender, item.Recipient = transfer.GetAccounts(block.Position)
+	if block.Position.IsSegment() { // An earlier block reads those bits as a part of the account.
+		item.Writer, item.CheckedHeight = transfer.Writer, transfer.CheckedHeight
+	}
+	return item
 }

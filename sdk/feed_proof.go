@@ -3,13 +3,21 @@ package sdk
 import (
 	"context"
 	"fmt"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // GetFeedPage returns what Client.GetFeedPage should, without using the node's feed. It selects the items
 // from every finalized block of the page's range, so a node can neither omit, add nor change one.
+// It returns ErrForeignCursor for a cursor that this chain cannot have issued.
 func (v *Verifier) GetFeedPage(ctx context.Context, client *Client, member uint64, cursor Cursor, limit int) (FeedPage, error) {
 	if limit < 1 {
 		return FeedPage{}, fmt.Errorf("limit=%d, expected at least 1", limit)
+	}
+	requestTime := time.Now()
+	if err := v.checkCursorForm(cursor); err != nil {
+		return FeedPage{}, err
 	}
 	if err := v.checkMember(ctx, client, member); err != nil {
 		return FeedPage{}, err
@@ -18,11 +26,15 @@ func (v *Verifier) GetFeedPage(ctx context.Context, client *Client, member uint6
 	if err != nil {
 		return FeedPage{}, err
 	}
-	ids, err := v.ListFinalizedBlocks(ctx, client, finalized, cursor.Slot)
+	ids, err := v.ListFinalizedBlocks(ctx, client, finalized, cursor.Position)
+	if err == nil {
+		err = v.checkCursor(ctx, client, cursor, finalized, ids)
+	}
 	if err != nil {
 		return FeedPage{}, err
 	}
-	page := FeedPage{NextCursor: cursor, FinalizedSlot: finalized.Position.Unreviewed()}
+	cursor.ChainID = NewChainID(v.chain.GenesisRoot)
+	page := FeedPage{NextCursor: cursor, Freshness: v.freshness.getFreshness(finalized.Position, requestTime)}
 	for block, err := range v.ReadBlocks(ctx, client, ids) {
 		if err != nil {
 			return FeedPage{}, err
@@ -36,32 +48,34 @@ func (v *Verifier) GetFeedPage(ctx context.Context, client *Client, member uint6
 			return page, nil
 		}
 	}
-	page.IsComplete = max(page.NextCursor.Slot, 1) > finalized.Position.Unreviewed()
+	page.IsComplete = types.MaxPosition(page.NextCursor.Position, firstPosition).IsAfter(finalized.Position)
 	return page, nil
 }
 
 // appendItems adds the member's transfers of block from NextCursor on, and advances NextCursor.
 func (p *FeedPage) appendItems(block Block, owners []Owner, member uint64, limit int) (isFull bool) {
 	var firstIndex uint64
-	if block.Slot == p.NextCursor.Slot {
+	chainID := p.NextCursor.ChainID
+	if block.Position == p.NextCursor.Position {
 		firstIndex = p.NextCursor.Index
 	}
 	for index := firstIndex; index < uint64(len(block.Body.Transfers)); index++ {
 		transfer, result := &block.Body.Transfers[index].Transfer, block.Body.Results[index]
 		isOutgoing := owners[transfer.Sender].Member == member
-		isIncoming := IsListedForRecipient(result) && owners[transfer.Recipient].Member == member
+		isIncoming := types.IsInRecipientFeed(result) && owners[transfer.Recipient].Member == member
 		if !isOutgoing && !isIncoming {
 			continue
 		}
 		if len(p.Items) == limit {
-			p.NextCursor = Cursor{block.Slot, index}
+			p.NextCursor = Cursor{block.Position, index, chainID}
 			return true
 		}
-		item := newFeedItem(*transfer, block.Slot, block.Root, index, result)
+		item := newFeedItem(*transfer, block.BlockID, index, result)
 		item.IsOutgoing, item.IsIncoming = isOutgoing, isIncoming
+		item.ChainID = chainID
 		p.Items = append(p.Items, item)
 	}
-	p.NextCursor = Cursor{Slot: block.Slot + 1}
+	p.NextCursor = Cursor{Position: block.Position.GetSuccessor(), ChainID: chainID}
 	return false
 }
 
@@ -86,7 +100,8 @@ type unknownMemberError struct {
 }
 
 func (e *unknownMemberError) Error() string {
-	return fmt.Sprintf("%s (%s): member=%d, expected an index below %d", ErrUnknownMember, ErrNotFound, e.member, e.table.memberCount)
+	return fmt.Sprintf("%s (%s): member=%d, expected an index below %d at finalized slot=%d",
+		ErrUnknownMember, ErrNotFound, e.member, e.table.memberCount, e.table.position.GetSlot())
 }
 
 func (*unknownMemberError) Unwrap() []error { return []error{ErrUnknownMember, ErrNotFound} }

@@ -9,16 +9,16 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// ReadHeaders yields the headers of the node's chain with a slot in fromSlot..toSlot, oldest
-// first. toSlot should be finalized. It checks that each header is the child of the one before.
-func (c *Client) ReadHeaders(ctx context.Context, fromSlot, toSlot uint64) iter.Seq2[types.BlockHeader, error] {
+// ReadHeaders yields the headers of the node's chain with a position in from..to, oldest
+// first. to should be finalized. It checks that each header is the child of the one before.
+func (c *Client) ReadHeaders(ctx context.Context, from, to types.Position) iter.Seq2[types.BlockHeader, error] {
 	return func(yield func(types.BlockHeader, error) bool) {
 		var parentRoot types.Root
-		for maxCount := uint64(MaxHeaderCount); fromSlot <= toSlot; {
-			count := min(toSlot-fromSlot, maxCount-1) + 1
-			headers, err := c.GetHeaders(ctx, fromSlot, int(count))
+		for maxCount := uint64(MaxHeaderCount); !from.IsAfter(to); {
+			count := min(estimateBlockCount(from, to), maxCount)
+			headers, err := c.GetHeaders(ctx, from, int(count))
 			if errors.Is(err, ErrHistoryUnavailable) && count > 1 {
-				maxCount = count / 2 // With empty slots, the page may reach a gap after toSlot.
+				maxCount = count / 2 // With empty positions, the page may reach a gap after to.
 				continue
 			}
 			if err != nil {
@@ -29,26 +29,36 @@ func (c *Client) ReadHeaders(ctx context.Context, fromSlot, toSlot uint64) iter.
 			}
 			for _, signed := range headers {
 				header := signed.Header
-				if header.Position.Unreviewed() > toSlot {
+				if header.Position.IsAfter(to) {
 					return
 				}
-				if header.Position.Unreviewed() < fromSlot || parentRoot != (types.Root{}) && header.ParentRoot != parentRoot {
-					yield(header, fmt.Errorf("%s: header has slot=%d and parent_root=%s, expected at least %d and %s", c.baseURL, header.Position.Unreviewed(), header.ParentRoot, fromSlot, parentRoot))
+				if header.Position.IsBefore(from) || parentRoot != (types.Root{}) && header.ParentRoot != parentRoot {
+					yield(header, fmt.Errorf("%s: header has position=%d and parent_root=%s, expected at least %d and %s",
+						c.baseURL, header.Position, header.ParentRoot, from, parentRoot))
 					return
 				}
 				if !yield(header, nil) {
 					return
 				}
-				fromSlot, parentRoot = header.Position.Unreviewed()+1, header.Root()
+				from, parentRoot = header.Position.GetSuccessor(), header.Root()
 			}
 		}
 	}
 }
 
+// estimateBlockCount returns an upper bound of the number of blocks in from..to.
+func estimateBlockCount(from, to types.Position) uint64 {
+	slotCount := to.GetSlot() - from.GetSlot() + 1
+	if !to.IsSegment() {
+		return slotCount
+	}
+	return min(slotCount*types.MaxSegments, to.GetOrder()-from.GetOrder()+1)
+}
+
 // ReadBlocks yields the blocks of ReadHeaders. It does not check a body against its header.
-func (c *Client) ReadBlocks(ctx context.Context, fromSlot, toSlot uint64) iter.Seq2[*types.SignedBlock, error] {
+func (c *Client) ReadBlocks(ctx context.Context, from, to types.Position) iter.Seq2[*types.SignedBlock, error] {
 	return func(yield func(*types.SignedBlock, error) bool) {
-		for header, err := range c.ReadHeaders(ctx, fromSlot, toSlot) {
+		for header, err := range c.ReadHeaders(ctx, from, to) {
 			var block *types.SignedBlock
 			if err == nil {
 				block, err = c.GetBlockByRoot(ctx, header.Root())

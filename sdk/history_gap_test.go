@@ -66,13 +66,13 @@ func TestHistoryBeforeAGapIsReadable(t *testing.T) {
 		advanceSlots(network, 30)
 		network.Nodes[0].SetBehavior(sdktest.Behavior{GapFromSlot: 20, EarliestSlot: 40})
 		pool := network.NewPool(0, network)
-		if changes, err := pool.GetVerifier().ListBalanceChanges(t.Context(), pool.GetCurrent(), 1, 0, 19); err != nil || len(changes) != 1 {
+		if changes, err := pool.GetVerifier().ListBalanceChanges(t.Context(), pool.GetCurrent(), 1, types.Position{}, sdk.GetSlotEnd(19)); err != nil || len(changes) != 1 {
 			t.Errorf("changes=%+v error=%v, expected the credit of slot 19", changes, err)
 		}
-		if _, err := pool.GetVerifier().ListBalanceChanges(t.Context(), pool.GetCurrent(), 1, 0, 20); !errors.Is(err, sdk.ErrHistoryUnavailable) {
+		if _, err := pool.GetVerifier().ListBalanceChanges(t.Context(), pool.GetCurrent(), 1, types.Position{}, sdk.GetSlotEnd(20)); !errors.Is(err, sdk.ErrHistoryUnavailable) {
 			t.Errorf("error=%v for a period that ends in the gap, expected ErrHistoryUnavailable", err)
 		}
-		if items, cursor, err := readWholeFeed(t, pool); len(items) != 1 || cursor.Slot != 20 || !errors.Is(err, sdk.ErrHistoryUnavailable) {
+		if items, cursor, err := readWholeFeed(t, pool); len(items) != 1 || cursor.Position.GetSlot() != 20 || !errors.Is(err, sdk.ErrHistoryUnavailable) {
 			t.Errorf("item_count=%d cursor=%s error=%v, expected 1, 20-0 and ErrHistoryUnavailable", len(items), cursor, err)
 		}
 	})

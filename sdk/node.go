@@ -22,26 +22,26 @@ const (
 
 // SyncStatus is the response of node/syncing.
 type SyncStatus struct {
-	HeadSlot        uint64    `json:"head_slot,string"`
-	SyncDistance    uint64    `json:"sync_distance,string"`
-	IsSyncing       bool      `json:"is_syncing"`
-	State           NodeState `json:"state"`
-	Phase           string    `json:"phase"`
-	ProgressPercent uint64    `json:"progress_percent,string"`
-	SecondsLeft     uint64    `json:"seconds_left,string"`
-	ClockMs         int64     `json:"clock_ms,string"`
-	PeerClockMs     int64     `json:"peer_clock_ms,string"`
-	FinalizedSlot   uint64    `json:"finalized_slot,string"`
-	FinalizedEpoch  uint64    `json:"finalized_epoch,string"`
-	EarliestSlot    uint64    `json:"earliest_slot,string"`
+	HeadSlot          uint64         `json:"head_slot,string"`
+	HeadPosition      types.Position `json:"head_position"`
+	SyncDistance      uint64         `json:"sync_distance,string"`
+	IsSyncing         bool           `json:"is_syncing"`
+	State             NodeState      `json:"state"`
+	Phase             string         `json:"phase"`
+	ProgressPercent   uint64         `json:"progress_percent,string"`
+	SecondsLeft       uint64         `json:"seconds_left,string"`
+	ClockMs           int64          `json:"clock_ms,string"`
+	PeerClockMs       int64          `json:"peer_clock_ms,string"`
+	FinalizedSlot     uint64         `json:"finalized_slot,string"`
+	FinalizedPosition types.Position `json:"finalized_position"`
+	FinalizedEpoch    uint64         `json:"finalized_epoch,string"`
+	EarliestSlot      uint64         `json:"earliest_slot,string"`
 	// IsPinUnavailable is set if no peer can confirm the node's pin (SYNC-PIN-2).
 	IsPinUnavailable bool `json:"is_pin_unavailable,omitempty"`
-	// The next three fields (API-SYNC-1) are zero if the node lacks them, which confirms neither pruning nor a stall.
+	// The next three fields (API-SYNC-1) are zero if the node lacks them, which does not confirm pruning.
 	BackfillSlot uint64 `json:"backfill_slot,string"`
 	ReachedStake uint64 `json:"reached_stake,string"`
 	TotalStake   uint64 `json:"total_stake,string"`
-	// ReachedAgeMs is the age of the statuses in which more than a third of the stake had no later proof, or math.MaxUint32.
-	ReachedAgeMs uint64 `json:"reached_age_ms,string"`
 }
 
 // Identity is the response of node/identity.
@@ -73,6 +73,8 @@ type Protocol struct {
 	UpgradeVersion uint64 `json:"upgrade_version,string"`
 	UpgradeEpoch   uint64 `json:"upgrade_epoch,string"`
 	BlockLimit     uint64 `json:"block_limit,string"`
+	// SegmentIntervalMs is zero if the node lacks version 3.
+	SegmentIntervalMs uint64 `json:"segment_interval_ms,string"`
 }
 
 // Participation is the part of the active set that a node has not seen voting lately. It is not proved.
@@ -80,9 +82,6 @@ type Participation struct {
 	TotalStake   uint64                   `json:"total_stake,string"`
 	AbsentStake  uint64                   `json:"absent_stake,string"`
 	AbsentGroups boundedList[AbsentGroup] `json:"absent_groups"`
-	// VotedSlot is that of the latest block for which the node has seen votes of more than a third of the stake (GRID-ABSENT-3).
-	// It is zero if the node lacks the field.
-	VotedSlot uint64 `json:"voted_slot,string"`
 }
 
 // AbsentGroup is a key group that does not vote.
@@ -127,7 +126,10 @@ func (c *Client) GetVersion(ctx context.Context) (string, error) {
 
 // GetSyncStatus returns the node's head, finality and sync progress.
 func (c *Client) GetSyncStatus(ctx context.Context) (SyncStatus, error) {
-	return getData[SyncStatus](ctx, c, "/eth/v1/node/syncing")
+	status, err := getData[SyncStatus](ctx, c, "/eth/v1/node/syncing")
+	status.HeadPosition = resolvePosition(status.HeadPosition, status.HeadSlot)
+	status.FinalizedPosition = resolvePosition(status.FinalizedPosition, status.FinalizedSlot)
+	return status, err
 }
 
 // Position is a node's sync status with its head and its finalized block. A header that the node
@@ -144,13 +146,15 @@ func (c *Client) GetPosition(ctx context.Context) (position Position, err error)
 		return Position{}, err
 	}
 	if finalized, err := c.GetHeader(ctx, Finalized); err == nil {
-		position.Finalized, position.FinalizedSlot = finalized, finalized.Header.Position.Unreviewed()
+		position.Finalized = finalized
+		position.FinalizedPosition, position.FinalizedSlot = finalized.Header.Position, finalized.Header.Position.GetSlot()
 	}
 	if position.State != NodeReady {
 		return position, nil
 	}
 	if head, err := c.GetHeader(ctx, Head); err == nil {
-		position.Head, position.HeadSlot = head, head.Header.Position.Unreviewed()
+		position.Head = head
+		position.HeadPosition, position.HeadSlot = head.Header.Position, head.Header.Position.GetSlot()
 	}
 	return position, nil
 }

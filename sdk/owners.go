@@ -15,9 +15,9 @@ type Owner struct {
 	PublicKey types.EdKey
 }
 
-// ownerTable has the accounts and the number of members at a finalized slot. It is immutable.
+// ownerTable has the accounts and the number of members at a finalized block. It is immutable.
 type ownerTable struct {
-	slot        uint64
+	position    types.Position
 	owners      []Owner
 	memberCount int
 	// appliesRotations modifies owners, and so is set only in a table that is not shared.
@@ -34,8 +34,8 @@ func appendOwners(owners []Owner, accounts []types.Account) []Owner {
 // GetOwners returns, by account index, the owners that the verifier knows without a request. The caller must not modify them.
 func (v *Verifier) GetOwners() []Owner { return v.owners.Load().owners }
 
-// GetOwnersSlot returns a finalized slot whose accounts a later call of GetOwners has.
-func (v *Verifier) GetOwnersSlot() uint64 { return v.owners.Load().slot }
+// GetOwnersPosition returns the position of a finalized block whose accounts a later call of GetOwners has.
+func (v *Verifier) GetOwnersPosition() types.Position { return v.owners.Load().position }
 
 // RefreshOwners is GetOwners after learning, with proofs, every account of the node's finalized state.
 func (v *Verifier) RefreshOwners(ctx context.Context, client *Client) ([]Owner, error) {
@@ -46,20 +46,20 @@ func (v *Verifier) RefreshOwners(ctx context.Context, client *Client) ([]Owner, 
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if table.slot > v.owners.Load().slot {
+	if table.position.IsAfter(v.GetOwnersPosition()) {
 		v.owners.Store(&table)
 	}
 	return v.GetOwners(), nil
 }
 
 // ReadCurrentOwners is RefreshOwners with the keys of the node's finalized state, which may be old: check
-// finalizedSlot. It downloads every account.
-func (v *Verifier) ReadCurrentOwners(ctx context.Context, client *Client) (owners []Owner, finalizedSlot uint64, err error) {
+// finalized. It downloads every account.
+func (v *Verifier) ReadCurrentOwners(ctx context.Context, client *Client) (owners []Owner, finalized types.Position, err error) {
 	table := ownerTable{appliesRotations: true}
 	if err := v.extendOwnerTable(ctx, client, &table); err != nil {
-		return nil, 0, err
+		return nil, finalized, err
 	}
-	return table.owners, table.slot, nil
+	return table.owners, table.position, nil
 }
 
 func (v *Verifier) extendOwnerTable(ctx context.Context, client *Client, table *ownerTable) error {
@@ -67,8 +67,8 @@ func (v *Verifier) extendOwnerTable(ctx context.Context, client *Client, table *
 	if err != nil {
 		return err
 	}
-	if state.Slot > table.slot || len(table.owners) == 0 {
-		table.slot, table.memberCount = state.Slot, len(state.Core.Members)
+	if state.Position.IsAfter(table.position) || len(table.owners) == 0 {
+		table.position, table.memberCount = state.Position, len(state.Core.Members)
 		err := state.VisitAccounts(ctx, client, uint64(len(table.owners)), state.AccountCount, func(_ uint64, accounts []types.Account) {
 			table.owners = appendOwners(table.owners, accounts)
 		})
@@ -80,11 +80,11 @@ func (v *Verifier) extendOwnerTable(ctx context.Context, client *Client, table *
 	if err != nil {
 		return err
 	}
-	return v.visitFinalizedBlocks(ctx, client, finalized, table.slot+1, finalized.Position.Unreviewed(), table.applyBlock)
+	return v.visitFinalizedBlocks(ctx, client, finalized, table.position.GetSuccessor(), finalized.Position, table.applyBlock)
 }
 
 func (t *ownerTable) applyBlock(block Block) error {
-	t.slot = block.Slot
+	t.position = block.Position
 	for _, signed := range block.Body.Operations {
 		payload, err := consensus.DecodePayload(signed.Operation)
 		if err != nil {
@@ -106,18 +106,13 @@ func (t *ownerTable) applyBlock(block Block) error {
 	return nil
 }
 
-// IsListedForRecipient reports whether a transfer with result is in the feed of its recipient, which then exists (API-FEED-1).
-func IsListedForRecipient(result uint8) bool {
-	return result != types.ResultExpired && result != types.ResultUnknownRecipient
-}
-
-// GetBlockOwners is GetOwners, and covers each sender of a finalized block and each recipient for which IsListedForRecipient holds.
+// GetBlockOwners is GetOwners, and covers each sender of a finalized block and each recipient whose feed has the transfer.
 func (v *Verifier) GetBlockOwners(ctx context.Context, client *Client, block Block) ([]Owner, error) {
 	var accountCount uint64
 	for index := range block.Body.Transfers {
 		transfer := &block.Body.Transfers[index].Transfer
 		accountCount = max(accountCount, min(transfer.Sender, types.MaxAccounts)+1)
-		if IsListedForRecipient(block.Body.Results[index]) {
+		if types.IsInRecipientFeed(block.Body.Results[index]) {
 			accountCount = max(accountCount, min(transfer.Recipient, types.MaxAccounts)+1)
 		}
 	}
@@ -126,7 +121,7 @@ func (v *Verifier) GetBlockOwners(ctx context.Context, client *Client, block Blo
 	}
 	owners, err := v.RefreshOwners(ctx, client)
 	if err == nil && accountCount > uint64(len(owners)) {
-		err = fmt.Errorf("%s proves %d accounts, expected at least the %d of the block at slot=%d", client.URL(), len(owners), accountCount, block.Slot)
+		err = fmt.Errorf("%s proves %d accounts, expected at least the %d of the block at position=%d", client.URL(), len(owners), accountCount, block.Position)
 	}
 	return owners, err
 }

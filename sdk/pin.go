@@ -10,17 +10,17 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// Pin names a validator set and a slot at which it was active. A verifier with a pin accepts no
-// block after that slot on the word of an earlier set (PROOF-8). The zero value pins nothing.
-// Its text form is SET_NUMBER:SLOT:ROOT.
+// Pin names a validator set and the position of a block at which it was active. A verifier with a pin accepts no
+// block after that position from an earlier set (PROOF-8). The zero value pins nothing.
+// Its text form is SET_NUMBER:POSITION:ROOT.
 type Pin struct {
-	SetNumber uint64 `json:"set_number"`
-	Slot      uint64 `json:"slot"`
+	SetNumber uint64         `json:"set_number"`
+	Position  types.Position `json:"position"`
 	// Root commits to the changes that lead to the set. Retired keys could forge a set with any number.
 	Root types.Root `json:"root"`
 }
 
-func (p Pin) String() string { return fmt.Sprintf("%d:%d:%s", p.SetNumber, p.Slot, p.Root) }
+func (p Pin) String() string { return fmt.Sprintf("%d:%d:%s", p.SetNumber, p.Position, p.Root) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (p Pin) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
@@ -28,15 +28,15 @@ func (p Pin) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (p *Pin) UnmarshalText(text []byte) error {
 	setText, rest, _ := strings.Cut(strings.ToLower(strings.TrimSpace(string(text))), ":")
-	slotText, rootText, _ := strings.Cut(rest, ":")
+	positionText, rootText, _ := strings.Cut(rest, ":")
 	setNumber, setError := strconv.ParseUint(setText, 10, 64)
-	slot, slotError := strconv.ParseUint(slotText, 10, 64)
+	position, positionError := strconv.ParseUint(positionText, 10, 64)
 	var root types.Root
 	rootError := root.UnmarshalText([]byte(rootText))
-	if setError != nil || slotError != nil || rootError != nil {
-		return fmt.Errorf("pin=%.120q, expected SET_NUMBER:SLOT:ROOT as `puddlewick receipt pin` prints it", text)
+	if setError != nil || positionError != nil || position >= 2*types.SegmentBase || rootError != nil {
+		return fmt.Errorf("pin=%.120q, expected SET_NUMBER:POSITION:ROOT as `puddlewick receipt pin` prints it", text)
 	}
-	*p = Pin{setNumber, slot, root}
+	*p = Pin{setNumber, types.DecodePosition(position), root}
 	return nil
 }
 
@@ -78,15 +78,15 @@ func (v *Verifier) AddPin(pin Pin) error {
 
 // checkRetirement applies PROOF-8, with the pin and the verified handoffs as the known points. It needs the mutex.
 func (v *Verifier) checkRetirement(record *types.FinalizedRecord) error {
-	// The source's header may be older than the proof, but a forged one may claim any slot.
-	slot := max(record.Proof.GetHorizon(v.chain.Config).Unreviewed(), record.SourceHeader.Position.Unreviewed())
-	points := []proofs.KnownPoint{{Position: types.UnreviewedPosition(v.pin.Slot), SetNumber: v.pin.SetNumber}}
+	// The source's header may be older than the proof, but a forged one may claim any position.
+	position := types.MaxPosition(record.Proof.GetHorizon(v.chain.Config), record.SourceHeader.Position)
+	points := []proofs.KnownPoint{{Position: v.pin.Position, SetNumber: v.pin.SetNumber}}
 	for index := record.SetNumber; index < uint64(len(v.handoffs)); index++ {
 		source := &v.handoffs[index].SourceHeader
 		points = append(points, proofs.KnownPoint{Position: source.Position, SetNumber: index, PendingSetsRoot: source.SetsRoot})
 	}
 	for _, point := range points {
-		if err := point.CheckSigners(record, types.UnreviewedPosition(slot)); err != nil {
+		if err := point.CheckSigners(record, position); err != nil {
 			return fmt.Errorf("%w: %w", ErrRetiredSet, err)
 		}
 	}

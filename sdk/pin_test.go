@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -73,7 +74,7 @@ func TestRetiredSetCannotProveAnotherChain(t *testing.T) {
 }
 
 func FuzzPin(f *testing.F) {
-	f.Add(sdk.Pin{SetNumber: 2, Slot: 9}.String())
+	f.Add(sdk.Pin{SetNumber: 2, Position: types.NewPlainPosition(9)}.String())
 	f.Fuzz(func(t *testing.T, text string) {
 		var pin, again sdk.Pin
 		if pin.UnmarshalText([]byte(text)) == nil && (again.UnmarshalText([]byte(pin.String())) != nil || again != pin) {

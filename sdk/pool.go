@@ -1,10 +1,8 @@
 package sdk
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/url"
 	"slices"
 	"sync"
@@ -25,8 +23,6 @@ type Pool struct {
 	watcher    watcher
 	sampler    finalitySampler
 	hasBacklog atomic.Bool
-	// statusWaitCount counts the calls of CheckAbsence that lacked only statuses or votes from after their request.
-	statusWaitCount atomic.Uint64
 
 	mutex sync.Mutex // Guards the next fields and poolNode.failedAt, and is never held during a request.
 	// current is in use if isSelected. Otherwise the next call searches for a node, because of failure.
@@ -185,11 +181,6 @@ func Call[T any](ctx context.Context, p *Pool, call func(*Client) (T, error)) (r
 	}
 }
 
-// GetAccount is Client.GetAccount with failover. It is not proved: see Verifier.GetAccount.
-func (p *Pool) GetAccount(ctx context.Context, index uint64) (Account, error) {
-	return Call(ctx, p, func(c *Client) (Account, error) { return c.GetAccount(ctx, index) })
-}
-
 // GetHeadAccount is Client.GetHeadAccount with failover.
 func (p *Pool) GetHeadAccount(ctx context.Context, index uint64) (Account, error) {
 	return Call(ctx, p, func(c *Client) (Account, error) { return c.GetHeadAccount(ctx, index) })
@@ -202,7 +193,7 @@ func (p *Pool) ListHeadKeys(ctx context.Context, index uint64, excluded *Client)
 	sample, _ := splitSample(candidates)
 	publicKeys := make([]types.EdKey, len(sample))
 	var queries sync.WaitGroup
-	for position, node := range sample {
+	for sampleIndex, node := range sample {
 		if node.client == excluded {
 			continue
 		}
@@ -218,7 +209,7 @@ func (p *Pool) ListHeadKeys(ctx context.Context, index uint64, excluded *Client)
 				account, err = node.client.GetHeadAccount(queryContext, index)
 			}
 			if err == nil {
-				publicKeys[position] = account.PublicKey
+				publicKeys[sampleIndex] = account.PublicKey
 			} else if !hasFailed && !isMissingData(err) && ctx.Err() == nil {
 				p.markFailed(node, err)
 			}
@@ -234,25 +225,4 @@ func (p *Pool) GetTransferStatus(ctx context.Context, id types.TransferID) (Tran
 		return TransferStatus{}, ErrNoVerifier
 	}
 	return Call(ctx, p, func(c *Client) (TransferStatus, error) { return p.options.Verifier.GetTransferStatus(ctx, c, id) })
-}
-
-// GetFeedPage is Verifier.GetFeedPage with failover. It returns ErrInconclusive in place of
-// ErrUnknownMember or ErrHistoryUnavailable while the nodes may yet learn the member or fetch the history.
-func (p *Pool) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, limit int) (page FeedPage, err error) {
-	verifier, requestTime := p.options.Verifier, time.Now()
-	err = p.RetryInconclusive(ctx, func() (err error) {
-		page, err = Call(ctx, p, func(c *Client) (FeedPage, error) { return verifier.GetFeedPage(ctx, c, member, cursor, limit) })
-		if unknown, ok := errors.AsType[*unknownMemberError](err); ok {
-			return cmp.Or(p.CheckAbsence(ctx, Coverage{RequestTime: requestTime, FinalizedSlot: unknown.table.slot, Subject: NewExistenceSubject()}), error(unknown))
-		}
-		return err
-	})
-	if !AllFailedWith(err, ErrHistoryUnavailable) {
-		return page, err
-	}
-	if history := p.GetHistory(ctx); !history.IsFinal() {
-		return page, fmt.Errorf("%w: the blocks from slot=%d are missing, and %s", ErrInconclusive, cursor.Slot, history.describeGrowth())
-	}
-	// A backfill may have ended since the first attempt.
-	return Call(ctx, p, func(c *Client) (FeedPage, error) { return verifier.GetFeedPage(ctx, c, member, cursor, limit) })
 }

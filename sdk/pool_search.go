@@ -42,11 +42,6 @@ type probe struct {
 func (r probe) isHealthy() bool { return r.isReady() && r.status.SyncDistance <= 1 }
 func (r probe) isReady() bool   { return r.err == nil && r.status.State == NodeReady }
 
-// hasQuorumOverlap reports whether the node hears from a member of every quorum (API-SYNC-1).
-func (r probe) hasQuorumOverlap() bool {
-	return r.isReady() && r.status.ReachedStake > r.status.TotalStake/3
-}
-
 func (p *Pool) checkChain(ctx context.Context, node *poolNode) error {
 	if p.options.GenesisRoot == (types.Root{}) || node.isChainChecked.Load() {
 		return nil

@@ -1,7 +1,6 @@
 package sdk
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,45 +106,4 @@ func (p *Pool) WaitForTransfer(ctx context.Context, id types.TransferID, untilFi
 		return last, fmt.Errorf("wait for transfer id=%s with status=%q: %w", id, last.Status, err)
 	}
 	return last, nil
-}
-
-// ReadFeed passes the pages of a member's feed to handle, from cursor to the end of
-// the finalized chain, and returns the cursor after the last page that handle accepted.
-// Each page is proved to be complete, and a page that fails is read from the next node.
-func (p *Pool) ReadFeed(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) (Cursor, error) {
-	for {
-		page, err := p.GetFeedPage(ctx, member, cursor, MaxBatchSize)
-		if err == nil {
-			err = handle(page)
-		}
-		if err != nil {
-			return cursor, err
-		}
-		cursor = page.NextCursor
-		if page.IsComplete {
-			return cursor, nil
-		}
-	}
-}
-
-// FollowFeed is ReadFeed without an end. It retries after failures of the nodes, and returns
-// when ctx ends, handle fails, or no node will ever serve the request.
-func (p *Pool) FollowFeed(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) error {
-	return p.repeatOnEvents(ctx, func() (bool, error) {
-		var finalError error
-		err := p.Retry(ctx, nil, func() (err error) {
-			cursor, err = p.ReadFeed(ctx, member, cursor, func(page FeedPage) error {
-				finalError = handle(page)
-				return finalError
-			})
-			if AllFailedWith(err, ErrUnknownMember) {
-				finalError = err
-			}
-			if finalError != nil {
-				return nil
-			}
-			return err
-		})
-		return false, cmp.Or(finalError, err)
-	})
 }

@@ -38,16 +38,16 @@ type watcher struct {
 	mutex       sync.Mutex
 	subscribers map[*func(Event)]bool
 	stop        func() // Nil without subscribers.
-	// The slots of the latest events.
-	headSlot, finalizedSlot atomic.Uint64
+	// The encoded positions of the latest events.
+	headPosition, finalizedPosition atomic.Uint64
 }
 
 func (w *watcher) publishEvent(event Event) {
 	switch event.Topic {
 	case TopicHead:
-		w.headSlot.Store(event.Slot)
+		w.headPosition.Store(event.Position.Encode())
 	case TopicFinalizedBlock:
-		w.finalizedSlot.Store(event.Slot)
+		w.finalizedPosition.Store(event.Position.Encode())
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -138,11 +138,11 @@ func (p *Pool) pollStatus(ctx context.Context, latest *atomic.Pointer[probe]) {
 		if previous != nil && (previous.node != node || previous.status.State != status.State) {
 			p.watcher.publishEvent(Event{Topic: TopicNodeChange})
 		}
-		if status.State == NodeReady && status.HeadSlot != p.watcher.headSlot.Load() {
-			p.watcher.publishEvent(Event{Topic: TopicHead, Slot: status.HeadSlot})
+		if status.State == NodeReady && status.HeadPosition.Encode() != p.watcher.headPosition.Load() {
+			p.watcher.publishEvent(Event{Topic: TopicHead, Slot: status.HeadSlot, Position: status.HeadPosition})
 		}
-		if status.FinalizedSlot != p.watcher.finalizedSlot.Load() {
-			p.watcher.publishEvent(Event{Topic: TopicFinalizedBlock, Slot: status.FinalizedSlot})
+		if status.FinalizedPosition.Encode() != p.watcher.finalizedPosition.Load() {
+			p.watcher.publishEvent(Event{Topic: TopicFinalizedBlock, Slot: status.FinalizedSlot, Position: status.FinalizedPosition})
 		}
 	}
 }
@@ -162,7 +162,7 @@ func (p *Pool) compareNodes(ctx context.Context, latest *atomic.Pointer[probe]) 
 		if own.status.FinalizedSlot != previous.FinalizedSlot || own.status.State != previous.State {
 			previous, progressAt = own.status, time.Now()
 			// Otherwise a node could keep the pool by reporting progress for which it serves no proof.
-			if err := p.checkFinalizedSlot(ctx, *own); own.isReady() && errors.Is(err, errUnprovedStatus) {
+			if err := p.checkFinalizedPosition(ctx, *own); own.isReady() && errors.Is(err, errUnprovedStatus) {
 				p.markFailed(own.node, err)
 			}
 		}
@@ -207,7 +207,7 @@ func (p *Pool) leaveIfBehind(ctx context.Context, own probe, latest *atomic.Poin
 			return true
 		}
 		// Otherwise a faulty node could attract banks with a false status.
-		err := p.checkFinalizedSlot(ctx, other)
+		err := p.checkFinalizedPosition(ctx, other)
 		if err == nil {
 			ahead = other
 		} else if ctx.Err() == nil {
@@ -226,8 +226,8 @@ func (p *Pool) leaveIfBehind(ctx context.Context, own probe, latest *atomic.Poin
 		})
 	}
 	if now := *latest.Load(); now.node == own.node && ahead.isReady() && isBehind(now, ahead) {
-		cause := fmt.Errorf("%w: state=%s, head_slot=%d and finalized_slot=%d, while %s is ready with %d and %d",
-			errBehind, now.status.State, now.status.HeadSlot, now.status.FinalizedSlot, ahead.node.client.URL(), ahead.status.HeadSlot, ahead.status.FinalizedSlot)
+		cause := fmt.Errorf("%w: state=%s, head_slot=%d and finalized_position=%d, while %s is ready with %d and %d",
+			errBehind, now.status.State, now.status.HeadSlot, now.status.FinalizedPosition, ahead.node.client.URL(), ahead.status.HeadSlot, ahead.status.FinalizedPosition)
 		p.markFailed(own.node, cause)
 		p.switchNode(own.node, ahead.node, cause)
 		own.node.client.abortRequests(cause) // With a hung disk it answers probes, so the watchdog would not end them.
@@ -236,17 +236,18 @@ func (p *Pool) leaveIfBehind(ctx context.Context, own probe, latest *atomic.Poin
 
 // isBehind believes the other node's head, which has no proof, only if the own node admits to an old one.
 func isBehind(own, other probe) bool {
-	return !own.isReady() || other.status.FinalizedSlot > own.status.FinalizedSlot || !own.isHealthy() && other.status.HeadSlot > own.status.HeadSlot+1
+	isFinalityBehind := other.status.FinalizedPosition.IsAfter(own.status.FinalizedPosition)
+	return !own.isReady() || isFinalityBehind || !own.isHealthy() && other.status.HeadSlot > own.status.HeadSlot+1
 }
 
 var errUnprovedStatus = errors.New("the node does not prove its status")
 
-func (p *Pool) checkFinalizedSlot(ctx context.Context, result probe) error {
+func (p *Pool) checkFinalizedPosition(ctx context.Context, result probe) error {
 	ctx, cancel := context.WithTimeout(ctx, p.getProbeTimeout())
 	defer cancel()
 	header, err := p.options.Verifier.GetFinalizedHeader(ctx, result.node.client)
-	if err == nil && header.Position.Unreviewed() < result.status.FinalizedSlot {
-		err = fmt.Errorf("%w: it reports finalized_slot=%d, but proves slot=%d", errUnprovedStatus, result.status.FinalizedSlot, header.Position.Unreviewed())
+	if err == nil && header.Position.IsBefore(result.status.FinalizedPosition) {
+		err = fmt.Errorf("%w: it reports finalized_position=%d, but proves position=%d", errUnprovedStatus, result.status.FinalizedPosition, header.Position)
 	}
 	return err
 }

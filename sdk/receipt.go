@@ -39,7 +39,7 @@ func (v *Verifier) VerifyReceipt(encoded []byte) (FeedItem, error) {
 func (v *Verifier) ConfirmReceipt(ctx context.Context, client *Client, encoded []byte) (FeedItem, error) {
 	item, _, err := v.verifyReceiptProofs(encoded)
 	if err == nil {
-		err = v.CheckAncestry(ctx, client, BlockID{item.BlockSlot, item.BlockRoot})
+		err = v.CheckAncestry(ctx, client, BlockID{item.BlockPosition, item.BlockRoot})
 	}
 	if err != nil {
 		return FeedItem{}, err
@@ -47,7 +47,7 @@ func (v *Verifier) ConfirmReceipt(ctx context.Context, client *Client, encoded [
 	return item, nil
 }
 
-// verifyReceiptProofs also returns the number of the set on whose word the result rests.
+// verifyReceiptProofs also returns the number of the set that signed it.
 func (v *Verifier) verifyReceiptProofs(encoded []byte) (_ FeedItem, setNumber uint64, _ error) {
 	var receipt types.Receipt
 	if err := ssz.Unmarshal(encoded, &receipt); err != nil {
@@ -67,10 +67,12 @@ func (v *Verifier) verifyReceiptProofs(encoded []byte) (_ FeedItem, setNumber ui
 		return FeedItem{}, 0, err
 	}
 	// Otherwise a retired set could date its record before the pin, and link it to a later block.
-	if sourceSlot := receipt.Record.SourceHeader.Position.Unreviewed(); outcome.Header.Position.Unreviewed() > sourceSlot {
-		return FeedItem{}, 0, fmt.Errorf("RECEIPT-2: the transfer's block has slot=%d, expected at most the finalized slot=%d", outcome.Header.Position.Unreviewed(), sourceSlot)
+	if source := receipt.Record.SourceHeader.Position; outcome.Header.Position.IsAfter(source) {
+		return FeedItem{}, 0, fmt.Errorf("RECEIPT-2: the transfer's block has position=%d, expected at most the finalized %d", outcome.Header.Position, source)
 	}
-	return NewFeedItem(receipt.Transfer.Transfer, outcome.Header, receipt.TransferIndex, outcome.Result), receipt.Record.SetNumber, nil
+	item := NewFeedItem(receipt.Transfer.Transfer, outcome.Header, receipt.TransferIndex, outcome.Result)
+	item.ChainID = NewChainID(v.chain.GenesisRoot)
+	return item, receipt.Record.SetNumber, nil
 }
 
 // GetTransferStatus is Client.GetTransferStatus, and proves a final result with a receipt.
@@ -85,7 +87,7 @@ func (v *Verifier) GetTransferStatus(ctx context.Context, client *Client, id typ
 	case status.Finalized:
 		_, proven, err := v.GetReceipt(ctx, client, id)
 		if errors.Is(err, errMissingLink) {
-			return v.findInFinalizedBlock(ctx, client, id, status.BlockSlot)
+			return v.findInFinalizedBlock(ctx, client, id, status.BlockPosition)
 		}
 		return proven.TransferStatus, err
 	case status.Status != StatusPending && status.Status != StatusIncluded || status.Reason != "":
@@ -153,22 +155,22 @@ func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.Tr
 	return receipt, nil
 }
 
-// findInFinalizedBlock proves the result of id with the whole block at slot, and so needs no earlier header.
-func (v *Verifier) findInFinalizedBlock(ctx context.Context, client *Client, id types.TransferID, slot uint64) (status TransferStatus, err error) {
+// findInFinalizedBlock proves the result of id with the whole block at position, and so needs no earlier header.
+func (v *Verifier) findInFinalizedBlock(ctx context.Context, client *Client, id types.TransferID, position types.Position) (status TransferStatus, err error) {
 	finalized, err := v.GetFinalizedHeader(ctx, client)
 	if err != nil {
 		return status, err
 	}
-	err = v.visitFinalizedBlocks(ctx, client, finalized, slot, slot, func(block Block) error {
+	err = v.visitFinalizedBlocks(ctx, client, finalized, position, position, func(block Block) error {
 		for index, signed := range block.Body.Transfers {
 			if signed.Transfer.Nonce == id.Nonce() && signed.Transfer.ID() == id {
-				status = newFeedItem(signed.Transfer, block.Slot, block.Root, uint64(index), block.Body.Results[index]).TransferStatus
+				status = newFeedItem(signed.Transfer, block.BlockID, uint64(index), block.Body.Results[index]).TransferStatus
 			}
 		}
 		return nil
 	})
 	if err == nil && !status.Finalized {
-		err = fmt.Errorf("%s reports block_slot=%d for id=%s, but proves no such transfer", client.URL(), slot, id)
+		err = fmt.Errorf("%s reports block_position=%d for id=%s, but proves no such transfer", client.URL(), position, id)
 	}
 	return status, err
 }

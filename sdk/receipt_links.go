@@ -23,16 +23,14 @@ func (c *Client) linkToRecord(ctx context.Context, target types.BlockHeader) (*t
 	if err != nil {
 		return nil, nil, err
 	}
-	lastSlot := target.Position.Unreviewed() + types.RecentRootCount
-	if state.Core.Position.Unreviewed() <= lastSlot {
-		link := types.AncestorLink{Header: target, Index: target.Position.Unreviewed() % types.RecentRootCount}
-		copy(link.Branch[:], ssz.BuildBranch(state.Core.RecentRoots[:], link.Index, len(link.Branch)))
-		record, err := c.GetFinalityProof(ctx, state.Core.Position.Unreviewed())
-		return record, []types.AncestorLink{link}, err
+	targetSlot := target.Position.GetSlot()
+	lastSlot := targetSlot + types.RecentRootCount
+	if state.Core.Position.GetSlot() <= lastSlot {
+		return c.linkFromState(ctx, &state.Core, target)
 	}
 	// The last descendant whose recent_roots have target needs the fewest earlier roots.
 	descendant := target
-	for header, err := range c.ReadHeaders(ctx, target.Position.Unreviewed()+1, lastSlot) {
+	for header, err := range c.ReadHeaders(ctx, target.Position.GetSuccessor(), GetSlotEnd(lastSlot)) {
 		if err != nil {
 			return nil, nil, err
 		}
@@ -46,8 +44,27 @@ func (c *Client) linkToRecord(ctx context.Context, target types.BlockHeader) (*t
 	return record, append(links, lastLinks...), err
 }
 
+// linkFromState takes the recent roots from a finalized state. They show only the last segment of target's slot, whose parents lead to target.
+func (c *Client) linkFromState(ctx context.Context, core *types.StateCore, target types.BlockHeader) (*types.FinalizedRecord, []types.AncestorLink, error) {
+	link := types.AncestorLink{Header: target, Index: target.Position.GetSlot() % types.RecentRootCount}
+	copy(link.Branch[:], ssz.BuildBranch(core.RecentRoots[:], link.Index, len(link.Branch)))
+	if lastRoot := core.RecentRoots[link.Index]; lastRoot != target.Root() {
+		var err error
+		link.Header, err = c.getAncestorHeader(ctx, lastRoot)
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	parentLinks, err := c.buildLinks(ctx, link.Header, target)
+	if err != nil {
+		return nil, nil, err
+	}
+	record, err := c.GetFinalityProof(ctx, core.Position)
+	return record, append([]types.AncestorLink{link}, parentLinks...), err
+}
+
 func (c *Client) linkToNearestRecord(ctx context.Context, target types.BlockHeader) (*types.FinalizedRecord, []types.AncestorLink, error) {
-	record, err := c.GetFinalityProof(ctx, target.Position.Unreviewed())
+	record, err := c.GetFinalityProof(ctx, target.Position)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -12,8 +12,9 @@ import (
 
 // CheckpointState is the proved state of a finalized epoch checkpoint. Its accounts are downloaded on demand.
 type CheckpointState struct {
-	Slot, AccountCount uint64
-	Core               *types.StateCore
+	Position             types.Position
+	Height, AccountCount uint64
+	Core                 *types.StateCore
 
 	root     types.Root
 	manifest *types.StateManifest // Nil for the genesis.
@@ -45,7 +46,9 @@ func (v *Verifier) GetCheckpointState(ctx context.Context, client *Client) (*Che
 		return nil, err
 	}
 	manifest := &anchor.Manifest
-	return &CheckpointState{Slot: header.Position.Unreviewed(), AccountCount: manifest.AccountCount, Core: &manifest.Core, root: header.StateRoot, manifest: manifest}, nil
+	return &CheckpointState{
+		Position: header.Position, Height: header.Height, AccountCount: manifest.AccountCount, Core: &manifest.Core, root: header.StateRoot, manifest: manifest,
+	}, nil
 }
 
 // VisitAccounts passes the accounts that exist from fromIndex to before endIndex to visit, in consecutive runs.

@@ -2,7 +2,6 @@ package sdk
 
 import (
 	"context"
-	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 
@@ -16,13 +15,15 @@ const MaxBatchSize = 10_000
 // Status is the state of a transfer (STATUS-1).
 type Status string
 
-// The statuses. The last three are given only for finalized transfers.
+// The statuses. The last four are given only for finalized transfers.
 const (
 	StatusPending  Status = "pending"
 	StatusIncluded Status = "included"
 	StatusSettled  Status = "settled"
 	StatusRejected Status = "rejected"
 	StatusExpired  Status = "expired"
+	// StatusIgnored is no result of the payment: another transfer decides its UETR, or has. It never permits paying under a new UETR.
+	StatusIgnored Status = "ignored"
 )
 
 // ReasonSuperseded is the reason of a transfer that another finalized one made impossible.
@@ -37,16 +38,21 @@ type TransferStatus struct {
 	Finalized bool             `json:"finalized"`
 	Reason    string           `json:"reason,omitempty"`
 
-	// BlockSlot is zero if no block includes the transfer. Index is its position in the block.
-	BlockSlot uint64     `json:"block_slot,string,omitzero"`
-	BlockRoot types.Root `json:"block_root,omitzero"`
-	Index     *uint64    `json:"index,string,omitempty"`
+	// BlockSlot is zero if no block includes the transfer. Index counts within the block at BlockPosition.
+	BlockSlot     uint64         `json:"block_slot,string,omitzero"`
+	BlockPosition types.Position `json:"block_position,omitzero"`
+	BlockRoot     types.Root     `json:"block_root,omitzero"`
+	Index         *uint64        `json:"index,string,omitempty"`
 
 	// Code is the item error, or ErrStaleKey beside StatusPending.
 	Code          Code   `json:"error,omitempty"`
 	Message       string `json:"message,omitempty"`
 	Retryable     bool   `json:"retryable,omitempty"`
 	ExpectedNonce uint64 `json:"expected_nonce,string,omitzero"` // For ErrNonceGap.
+}
+
+func (s *TransferStatus) resolvePosition() {
+	s.BlockPosition = resolvePosition(s.BlockPosition, s.BlockSlot)
 }
 
 // Err returns nil, or an error that wraps Code.
@@ -57,15 +63,15 @@ func (s TransferStatus) Err() error {
 	return fmt.Errorf("transfer id=%s: %w: %s", s.ID, s.Code, removeControlCharacters(s.Message))
 }
 
-// SignTransfer signs transfer with its sender's key for the chain that genesisRoot names.
-func SignTransfer(key ed25519.PrivateKey, transfer types.Transfer, genesisRoot types.Root) types.SignedTransfer {
-	return types.SignedTransfer{Transfer: transfer, Signature: types.SignEd(key, transfer, genesisRoot)}
-}
-
 // SubmitTransfers submits 1 to MaxBatchSize transfers and returns one answer for
 // each, in order. Submitting a transfer again is safe. After an error, the node
 // may or may not hold the transfers.
 func (c *Client) SubmitTransfers(ctx context.Context, transfers []types.SignedTransfer) ([]TransferStatus, error) {
+	for index := range transfers {
+		if err := CheckTransfer(transfers[index].Transfer); err != nil {
+			return nil, fmt.Errorf("transfers[%d]: %w", index, err)
+		}
+	}
 	body := ssz.MarshalUnchecked(transferList(transfers))
 	return c.postBatch(ctx, request{path: "/puddlewick/v1/transfers", contentType: mediaTypeSSZ, body: body}, len(transfers))
 }
@@ -89,7 +95,9 @@ func (c *Client) GetQueue(ctx context.Context, sender, fromNonce uint64) ([]type
 
 // GetTransferStatus returns the status of one transfer, or ErrTransferNotFound.
 func (c *Client) GetTransferStatus(ctx context.Context, id types.TransferID) (TransferStatus, error) {
-	return getData[TransferStatus](ctx, c, "/puddlewick/v1/transfers/"+id.String())
+	status, err := getData[TransferStatus](ctx, c, "/puddlewick/v1/transfers/"+id.String())
+	status.resolvePosition()
+	return status, err
 }
 
 // GetTransferStatuses returns one answer for each of 1 to MaxBatchSize ids, in order.
@@ -108,6 +116,9 @@ func (c *Client) postBatch(ctx context.Context, r request, itemCount int) ([]Tra
 	}
 	if len(*result.Data) != itemCount {
 		return nil, c.wrapResponseError(r.path, fmt.Errorf("answer count=%d, expected %d", len(*result.Data), itemCount))
+	}
+	for index := range *result.Data {
+		(*result.Data)[index].resolvePosition()
 	}
 	return *result.Data, nil
 }

@@ -19,9 +19,11 @@ const maxProvedSources = 8
 // Verifier checks a node's responses against finality proofs (spec/finality-proofs.md). It trusts only
 // the genesis and its Pin, remembers the latest validator set that it has seen, and is safe for concurrent use.
 type Verifier struct {
-	chain  consensus.Chain
-	blocks blockCache
-	owners atomic.Pointer[ownerTable]
+	chain          consensus.Chain
+	genesisVersion uint64
+	blocks         blockCache
+	owners         atomic.Pointer[ownerTable]
+	freshness      freshnessChecker
 
 	// A goroutine sets the next two fields and proofs, and then closes genesisChecked.
 	genesis        *types.State
@@ -32,9 +34,15 @@ type Verifier struct {
 	proofs   *proofs.Verifier
 	handoffs []types.FinalizedRecord // Those that proofs has verified.
 	pin      Pin
-	// provedSources are the latest headers that the pin's set, or a later one, has finalized.
-	provedSources []types.BlockHeader
+	// provedSources are the latest that the pin's set, or a later one, has finalized.
+	provedSources []provedSource
 	waypoints     []BlockID // Finalized blocks, oldest first.
+}
+
+// provedSource is what a record claims. Records that differ only in their aggregates have the same one.
+type provedSource struct {
+	header types.BlockHeader
+	provedRange
 }
 
 // NewVerifier reads the genesis of network. It computes the genesis state in the background, and
@@ -50,7 +58,8 @@ func NewVerifier(network *Network) (*Verifier, error) {
 			owners[start+offset] = Owner{account.Member, account.PublicKey}
 		}
 	})
-	return newVerifier(network.GetChain(), &ownerTable{owners: owners, memberCount: len(genesis.Members)}, func() (*types.State, error) {
+	table := &ownerTable{owners: owners, memberCount: len(genesis.Members)}
+	return newVerifier(network.GetChain(), genesis.GetProtocolVersion(), table, func() (*types.State, error) {
 		origin, err := network.VerifyGenesis(genesis)
 		return origin.State, err
 	}), nil
@@ -59,11 +68,11 @@ func NewVerifier(network *Network) (*Verifier, error) {
 // NewVerifierFromGenesis trusts genesis as the genesis state of chain.
 func NewVerifierFromGenesis(chain consensus.Chain, genesis *types.State) *Verifier {
 	table := &ownerTable{owners: appendOwners(nil, genesis.Accounts), memberCount: len(genesis.Core.Members)}
-	return newVerifier(chain, table, func() (*types.State, error) { return genesis, nil })
+	return newVerifier(chain, genesis.Core.GetVersion(0), table, func() (*types.State, error) { return genesis, nil })
 }
 
-func newVerifier(chain consensus.Chain, owners *ownerTable, buildGenesis func() (*types.State, error)) *Verifier {
-	v := &Verifier{chain: chain, genesisChecked: make(chan struct{})}
+func newVerifier(chain consensus.Chain, genesisVersion uint64, owners *ownerTable, buildGenesis func() (*types.State, error)) *Verifier {
+	v := &Verifier{chain: chain, genesisVersion: genesisVersion, freshness: freshnessChecker{config: chain.Config}, genesisChecked: make(chan struct{})}
 	v.owners.Store(owners)
 	go func() {
 		defer close(v.genesisChecked)
@@ -76,6 +85,9 @@ func newVerifier(chain consensus.Chain, owners *ownerTable, buildGenesis func() 
 	}()
 	return v
 }
+
+// GetGenesisVersion returns the protocol version with which the chain began.
+func (v *Verifier) GetGenesisVersion() uint64 { return v.genesisVersion }
 
 func (v *Verifier) getGenesis(ctx context.Context) (*types.State, error) {
 	select {
@@ -107,7 +119,8 @@ func (v *Verifier) verifySource(ctx context.Context, client *Client, record *typ
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if slices.Contains(v.provedSources, record.SourceHeader) {
+	source := provedSource{record.SourceHeader, newProvedRange(v.chain.Config, record)}
+	if slices.Contains(v.provedSources, source) {
 		return true, nil
 	}
 	if err := v.acceptRecord(record); err != nil {
@@ -116,7 +129,8 @@ func (v *Verifier) verifySource(ctx context.Context, client *Client, record *typ
 	if record.SetNumber < v.pin.SetNumber {
 		return false, nil
 	}
-	v.provedSources = append(v.provedSources[max(len(v.provedSources)-maxProvedSources+1, 0):], record.SourceHeader)
+	v.provedSources = append(v.provedSources[max(len(v.provedSources)-maxProvedSources+1, 0):], source)
+	v.freshness.addProof(source.provedRange)
 	return true, nil
 }
 
@@ -129,9 +143,9 @@ func (v *Verifier) acceptRecord(record *types.FinalizedRecord) error {
 		return err
 	}
 	source := &record.SourceHeader
-	isStricter := record.SetNumber > v.pin.SetNumber || record.SetNumber == v.pin.SetNumber && source.Position.Unreviewed() < v.pin.Slot
+	isStricter := record.SetNumber > v.pin.SetNumber || record.SetNumber == v.pin.SetNumber && source.Position.IsBefore(v.pin.Position)
 	if isStricter && source.SetsRoot == record.Proof.Data.SetsRoot {
-		v.pin = Pin{record.SetNumber, source.Position.Unreviewed(), computePinRoot(v.handoffs[:record.SetNumber])}
+		v.pin = Pin{record.SetNumber, source.Position, computePinRoot(v.handoffs[:record.SetNumber])}
 		v.provedSources = nil
 	}
 	return nil

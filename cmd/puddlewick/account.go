@@ -1,14 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -34,40 +33,38 @@ func newAccountShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ctx, label := command.Context(), "finalized"
-		var account sdk.Account
+		account, label := sdk.Account{}, "finalized"
 		if *state == "head" {
-			account, err = nodes.GetHeadAccount(ctx, index)
-			account.Finalized, label = false, "head, not proved"
+			label = "head, not proved"
+			account, err = getHeadAccount(command.Context(), nodes, index)
 		} else {
-			account, err = getProvedAccount(ctx, nodes, index)
+			account, err = nodes.GetAccount(command.Context(), index)
 		}
-		if err != nil {
+		if err := c.recordFreshness(account.Freshness, err); err != nil {
 			return err
 		}
 		if *isJSON {
 			return printJSON(command.OutOrStdout(), account)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "account     %d\nmember      %d\nbalance     %s\nnonce       %d\npublic key  %s\nslot        %d (%s)\n",
-			account.Index, account.Member, c.formatMoney(account.Balance), account.Nonce, account.PublicKey, account.Slot, label)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "account     %d\nmember      %d\nbalance     %s\nnonce       %d\npublic key  %s\nslot        %d (%s)\n%s",
+			account.Index, account.Member, c.formatMoney(account.Balance), account.Nonce, account.PublicKey, account.Slot, label, c.describeFreshness())
 		return err
 	}
 	return command
 }
 
-// getProvedAccount says that an account does not exist only if a current state lacks it.
-func getProvedAccount(ctx context.Context, nodes *sdk.Pool, index uint64) (account sdk.Account, err error) {
-	coverage := sdk.Coverage{RequestTime: time.Now(), Subject: sdk.NewExistenceSubject()}
-	err = nodes.RetryInconclusive(ctx, func() (err error) {
-		account, err = sdk.Call(ctx, nodes, func(client *sdk.Client) (sdk.Account, error) {
-			account, err := nodes.GetVerifier().GetAccount(ctx, client, index)
-			coverage.FinalizedSlot = max(coverage.FinalizedSlot, account.Slot)
-			return account, err
-		})
-		if errors.Is(err, sdk.ErrNotFound) {
-			return cmp.Or(nodes.CheckAbsence(ctx, coverage), err)
-		}
-		return err
+// getHeadAccount returns a node's unproved head account, with the Freshness of that node's finalized block.
+func getHeadAccount(ctx context.Context, nodes *sdk.Pool, index uint64) (sdk.Account, error) {
+	account, freshness, err := governance.CallAtFinality(ctx, nodes, func(client *sdk.Client) (sdk.Account, error) {
+		return client.GetHeadAccount(ctx, index)
 	})
+	if errors.Is(err, sdk.ErrNotFound) { // A node's statement does not show that.
+		_, provedError := nodes.GetAccount(ctx, index)
+		if provedError == nil || errors.Is(provedError, sdk.ErrNotCurrent) {
+			return sdk.Account{}, fmt.Errorf("account=%d is finalized, but the nodes' heads lack it; repeat the command with --state finalized", index)
+		}
+		return sdk.Account{}, provedError
+	}
+	account.Finalized, account.Freshness = false, freshness
 	return account, err
 }

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"text/tabwriter"
 
@@ -15,38 +13,18 @@ import (
 type listedAccount struct {
 	Index     uint64      `json:"index,string"`
 	PublicKey types.EdKey `json:"public_key"`
-}
-
-// fetchAccountState returns a finalized state with all of member's accounts. They never change after
-// its removal, so any state that has the removal suffices; its own nodes receive no later one.
-func (c *connection) fetchAccountState(ctx context.Context, member uint64) (*types.State, error) {
-	state, currentErr := c.fetchCurrentState(ctx, sdk.Finalized)
-	if !errors.Is(currentErr, sdk.ErrInconclusive) {
-		return state, currentErr
-	}
-	pool, err := c.openOperatorPool(0)
-	if err != nil {
-		return nil, err
-	}
-	defer pool.Close()
-	return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.State, error) {
-		state, _, err := client.GetState(ctx, sdk.Finalized)
-		if err == nil && (member >= uint64(len(state.Core.Members)) || state.Core.Members[member].IsActive) {
-			return nil, currentErr
-		}
-		return state, err
-	})
+	sdk.Freshness
 }
 
 func newAccountListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List the indices and keys of a member's finalized accounts",
-		Long: `List the indices and keys of a member's accounts in a node's finalized state.
-"account show" proves an account from the genesis, with its balance.`,
+		Long: `List the indices and keys of a member's accounts in the finalized state, proved from the genesis.
+"account show" gives an account's balance.`,
 		Args: cobra.NoArgs,
 	}
-	flags, isJSON := addOperatorFlags(command), addJSONFlag(command)
+	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
 	var member uint64
 	addDecimalFlag(command, &member, "member", "the member's `index`")
 	requireFlags(command, "member")
@@ -55,17 +33,20 @@ func newAccountListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		state, err := c.fetchAccountState(command.Context(), member)
+		state, err := c.fetchFinalizedState(command.Context())
 		if err != nil {
 			return err
 		}
 		if member >= uint64(len(state.Core.Members)) {
-			return fmt.Errorf("member=%d, expected an index below %d", member, len(state.Core.Members))
+			return c.describeUnknownMember(member, len(state.Core.Members))
+		}
+		if !state.Core.Members[member].IsActive { // Its accounts never change again, and its own nodes receive no later proof.
+			c.freshness.IsCurrent, c.notCurrentError = true, nil
 		}
 		accounts := []listedAccount{}
 		for index, account := range state.Accounts {
 			if account.Member == member {
-				accounts = append(accounts, listedAccount{uint64(index), account.PublicKey})
+				accounts = append(accounts, listedAccount{uint64(index), account.PublicKey, *c.freshness})
 			}
 		}
 		if *isJSON {
@@ -76,7 +57,16 @@ func newAccountListCommand() *cobra.Command {
 		for _, account := range accounts {
 			fmt.Fprintf(table, "%d\t%s\n", account.Index, account.PublicKey)
 		}
+		fmt.Fprint(table, c.describeFreshness())
 		return table.Flush()
 	}
 	return command
+}
+
+// describeUnknownMember says that a member does not exist only after a current proof.
+func (c *connection) describeUnknownMember(member uint64, memberCount int) error {
+	if !c.freshness.IsCurrent {
+		return fmt.Errorf("%w: member=%d did not exist at %s, and no later proof is known", sdk.ErrInconclusive, member, c.freshness)
+	}
+	return fmt.Errorf("%w: member=%d, expected an index below %d at %s", sdk.ErrUnknownMember, member, memberCount, c.freshness)
 }

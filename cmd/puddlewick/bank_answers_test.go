@@ -25,7 +25,7 @@ func (f *bankFixture) executeLine(ctx context.Context, output io.Writer, line st
 	root.SetArgs(append(strings.Fields(line), "--network-dir", f.NetworkPath))
 	root.SetOut(output)
 	root.SetErr(io.Discard)
-	return root.ExecuteContext(ctx)
+	return root.ExecuteContext(withNetworkClock(ctx, f.network))
 }
 
 type unsyncableFile struct{ *os.File }

@@ -18,6 +18,7 @@ import (
 	"puddlewick.example/puddlewick/internal/statement"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
@@ -49,6 +50,11 @@ func newForgerFixture(t *testing.T) *bankFixture {
 	return &bankFixture{network.ServeBank(t), t, network}
 }
 
+// withNetworkClock makes a command judge proofs by the clock of network.
+func withNetworkClock(ctx context.Context, network *sdktest.Network) context.Context {
+	return context.WithValue(ctx, slotClockKey{}, sdk.SlotClock(network.GetSlotAt))
+}
+
 func (f *bankFixture) tryCommand(format string, values ...any) (string, error) {
 	arguments := append(strings.Fields(fmt.Sprintf(format, values...)), "--network-dir", f.NetworkPath)
 	root, output := newRootCommand(), &bytes.Buffer{}
@@ -64,7 +70,7 @@ func (f *bankFixture) tryCommand(format string, values ...any) (string, error) {
 	root.SetArgs(arguments)
 	root.SetOut(output)
 	root.SetErr(&bytes.Buffer{})
-	err = root.ExecuteContext(f.t.Context())
+	err = root.ExecuteContext(withNetworkClock(f.t.Context(), f.network))
 	return output.String(), err
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/internal/checkpoint"
-	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -19,7 +18,7 @@ func newCheckpointCommand() *cobra.Command {
 
 func newCheckpointExportCommand() *cobra.Command {
 	command := &cobra.Command{Use: "export", Short: "Download and verify the latest epoch checkpoint, for a node's --checkpoint-bundle", Args: cobra.NoArgs}
-	flags, isJSON := addOperatorFlags(command), addJSONFlag(command)
+	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
 	outputPath := command.Flags().String("output", "", "the bundle `file` to write")
 	requireFlags(command, "output")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -36,12 +35,20 @@ func newCheckpointExportCommand() *cobra.Command {
 			return err
 		}
 		defer pool.Close()
+		ctx := command.Context()
 		var summary checkpoint.Summary
 		err = writeOutput(command, *outputPath, func(output io.Writer) error {
-			bundle, err := governance.CallCurrentNode(command.Context(), pool, func(client *sdk.Client) (bundle *types.CheckpointBundle, err error) {
-				bundle, summary, err = verifier.Download(command.Context(), client)
-				return bundle, err
+			bundle, freshness, err := sdk.CallCurrent(ctx, pool, func(client *sdk.Client) (bundle *types.CheckpointBundle, _ types.Position, err error) {
+				finalized, err := pool.GetVerifier().GetFinalizedHeader(ctx, client)
+				if err == nil {
+					bundle, summary, err = verifier.Download(ctx, client)
+				}
+				if epoch := c.network.Config.Epoch(finalized.Position.GetSlot()); err == nil && summary.Epoch < epoch {
+					err = fmt.Errorf("%s serves the checkpoint of epoch=%d, expected at least its finalized epoch=%d", client.URL(), summary.Epoch, epoch)
+				}
+				return bundle, finalized.Position, err
 			})
+			err = c.recordFreshness(freshness, err)
 			if err == nil {
 				_, err = output.Write(ssz.MarshalUnchecked(bundle))
 			}
@@ -50,7 +57,7 @@ func newCheckpointExportCommand() *cobra.Command {
 		if err != nil || *outputPath == "-" {
 			return err
 		}
-		return printCheckpoint(command.OutOrStdout(), *isJSON, summary)
+		return c.printCheckpoint(command.OutOrStdout(), *isJSON, summary)
 	}
 	return command
 }
@@ -67,16 +74,16 @@ func newCheckpointVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printCheckpoint(command.OutOrStdout(), *isJSON, summary)
+		return c.printCheckpoint(command.OutOrStdout(), *isJSON, summary)
 	}
 	return command
 }
 
-func printCheckpoint(output io.Writer, isJSON bool, summary checkpoint.Summary) error {
+func (c *connection) printCheckpoint(output io.Writer, isJSON bool, summary checkpoint.Summary) error {
 	if isJSON {
-		return printJSON(output, summary)
+		return c.printAnswerJSON(output, summary)
 	}
-	_, err := fmt.Fprintf(output, "Verified the checkpoint of epoch %d: slot %d, %d accounts, state root %s.\nTo pin it on a node: --wss-checkpoint %s:%d\n",
-		summary.Epoch, summary.Slot, summary.AccountCount, summary.StateRoot, summary.BlockRoot, summary.Epoch)
+	_, err := fmt.Fprintf(output, "Verified the checkpoint of epoch %d: slot %d, %d accounts, state root %s.\nTo pin it on a node: --wss-checkpoint %s:%d\n%s",
+		summary.Epoch, summary.Slot, summary.AccountCount, summary.StateRoot, summary.BlockRoot, summary.Epoch, c.describeFreshness())
 	return err
 }

@@ -25,8 +25,13 @@ import (
 
 const defaultNodeURL = "http://127.0.0.1:5052"
 
+// slotClockKey is the context key of an sdk.SlotClock that replaces the system clock in a command's freshness checks.
+type slotClockKey struct{}
+
 // connectionFlags select a network, its nodes and a bank's keys and outbox. --devnet gives a default for each.
 type connectionFlags struct {
+	freshnessRecord
+	command                 *cobra.Command
 	devnetPath, networkPath string
 	nodeURLs                []string
 	tokenPath, caPath       string
@@ -38,7 +43,7 @@ type connectionFlags struct {
 
 // addNetworkFlags defines --devnet and --network-dir, for a command that works offline.
 func addNetworkFlags(command *cobra.Command) *connectionFlags {
-	flags := &connectionFlags{}
+	flags := &connectionFlags{command: command}
 	command.Flags().StringVar(&flags.devnetPath, "devnet", "", "`directory` of a development network; stands for the network, node, key and outbox options")
 	command.Flags().StringVar(&flags.networkPath, "network-dir", "", "`directory` with genesis.ssz and network.yaml")
 	command.MarkFlagsMutuallyExclusive("devnet", "network-dir")
@@ -48,10 +53,12 @@ func addNetworkFlags(command *cobra.Command) *connectionFlags {
 // addConnectionFlags also defines --node, --own-nodes, --token-file and --ca-file.
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	flags := addNetworkFlags(command)
+	flags.reportFreshness(command)
 	command.Flags().StringSliceVar(&flags.nodeURLs, "node", nil, "API `URL` of a node; repeat it for failover (default "+defaultNodeURL+")")
 	command.Flags().StringVar(&flags.tokenPath, "token-file", "", "`file` with the member's API token")
 	command.Flags().StringVar(&flags.caPath, "ca-file", "", "PEM `file` that verifies the nodes' certificates (default: the system's roots)")
-	command.Flags().Func("own-nodes", "`count` of nodes at the start of --node that your own member runs; only they can confirm a stall (default: none, or with --devnet all)", func(text string) error {
+	const ownNodesUsage = "`count` of nodes at the start of --node that your own member runs; only they can confirm pruning (default: none, or with --devnet all)"
+	command.Flags().Func("own-nodes", ownNodesUsage, func(text string) error {
 		count, err := strconv.ParseUint(text, 10, 16)
 		flags.ownNodeCount = cmp.Or(int(count), sdk.NoOwnNodes)
 		return err
@@ -140,6 +147,9 @@ func (c *connection) openVerifyingPool(member uint64) (*sdk.Pool, *sdk.Verifier,
 	}
 	if err != nil {
 		return nil, nil, err
+	}
+	if clock, exists := c.command.Context().Value(slotClockKey{}).(sdk.SlotClock); exists {
+		options.Verifier.SetClock(clock)
 	}
 	nodes, err := sdk.NewPool(nodeURLs, options)
 	return nodes, options.Verifier, err

@@ -12,7 +12,6 @@ import (
 	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/types"
-	"puddlewick.example/puddlewick/sdk"
 )
 
 func newCredentialCommand() *cobra.Command {
@@ -51,7 +50,7 @@ func (f issuerFlags) openIssuer(command *cobra.Command) (openedIssuer, error) {
 		return openedIssuer{}, err
 	}
 	if f.registry.usesNodes() { // In a stall, a revocation is in force long before it is finalized.
-		head, err := c.fetchCurrentState(command.Context(), sdk.Head)
+		head, err := c.fetchHeadState(command.Context(), &state.Core)
 		if err != nil {
 			return openedIssuer{}, err
 		}

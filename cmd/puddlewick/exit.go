@@ -12,6 +12,8 @@ const (
 	exitUnverified = 4
 	// exitUnconfirmed means that a receipt is shown to be neither valid nor invalid.
 	exitUnconfirmed = 5
+	// exitNotCurrent means that the command worked and wrote its output, but without a current finality proof, so that may be outdated.
+	exitNotCurrent = 6
 )
 
 // exitError is an error with its own exit status.

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -37,13 +38,13 @@ func (f *cursorFile) loadCursor(path string) error {
 		return nil
 	}
 	// A file without a cursor must not restart the feed, which would book every payment again.
-	missing := sdk.Cursor{Slot: math.MaxUint64}
+	missing := sdk.Cursor{Index: math.MaxUint64}
 	stored := cursorFile{Cursor: missing}
 	if err == nil {
 		err = json.Unmarshal(content, &stored)
 	}
 	if err == nil && stored.Cursor == missing {
-		err = errors.New("it has no cursor, expected SLOT-INDEX")
+		err = errors.New("it has no cursor, expected POSITION-INDEX-CHAIN")
 	}
 	f.Cursor, f.Pin = stored.Cursor, stored.Pin
 	if err == nil && stored != *f {
@@ -52,6 +53,7 @@ func (f *cursorFile) loadCursor(path string) error {
 	if err != nil {
 		return fmt.Errorf("--cursor-file %s: %w", path, err)
 	}
+	f.Cursor.ChainID = cmp.Or(f.Cursor.ChainID, sdk.NewChainID(f.GenesisRoot)) // The file binds an unbound cursor.
 	return nil
 }
 
@@ -71,12 +73,14 @@ func newFeedCommand() *cobra.Command {
 			"With --json, each line is one JSON object.",
 		Args: cobra.NoArgs,
 	}
-	position := cursorFile{FormatVersion: cursorFileVersion}
-	addDecimalFlag(command, &position.Member, "member", "the member's `index`")
+	progress := cursorFile{FormatVersion: cursorFileVersion}
+	addDecimalFlag(command, &progress.Member, "member", "the member's `index`")
 	requireFlags(command, "member")
-	command.Flags().TextVar(&position.Cursor, "cursor", sdk.Cursor{}, "start at this `SLOT-INDEX`")
+	command.Flags().TextVar(&progress.Cursor, "cursor", sdk.Cursor{}, "start at this `cursor`, as an earlier run printed it")
+	var fromSlot uint64
+	addDecimalFlag(command, &fromSlot, "from-slot", "start at this `slot`")
 	cursorPath := command.Flags().String("cursor-file", "", "start at the cursor in this `file`, and update it after each page is written")
-	command.MarkFlagsMutuallyExclusive("cursor", "cursor-file")
+	command.MarkFlagsMutuallyExclusive("cursor", "cursor-file", "from-slot")
 	isFollowing := command.Flags().Bool("follow", false, "keep listing new transfers until interrupted")
 	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
 
@@ -85,31 +89,34 @@ func newFeedCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		nodes, verifier, err := c.openVerifyingPool(position.Member)
+		nodes, verifier, err := c.openVerifyingPool(progress.Member)
 		if err != nil {
 			return err
 		}
-		position.GenesisRoot = c.network.GenesisRoot
+		progress.GenesisRoot = c.network.GenesisRoot
+		if command.Flags().Changed("from-slot") {
+			progress.Cursor = verifier.NewCursor(types.NewPlainPosition(min(fromSlot, types.SegmentBase-1)))
+		}
 		if command.Flags().Changed("cursor-file") {
-			if err := position.loadCursor(*cursorPath); err != nil {
+			if err := progress.loadCursor(*cursorPath); err != nil {
 				return err
 			}
 			// Fail now, not after the first page, if the file cannot be written.
-			if err := position.storeCursor(*cursorPath); err != nil {
+			if err := progress.storeCursor(*cursorPath); err != nil {
 				return err
 			}
 		}
-		if err := verifier.AddPin(position.Pin); err != nil {
+		if err := verifier.AddPin(progress.Pin); err != nil {
 			return err
 		}
 		if err := terminatePartialLine(command.OutOrStdout()); err != nil {
 			return err
 		}
-		var finalizedSlot uint64
+		var freshness sdk.Freshness
 		handlePage := func(page sdk.FeedPage) error {
-			finalizedSlot = page.FinalizedSlot
+			freshness = page.Freshness
 			err := c.printFeedPage(command.OutOrStdout(), page, *isJSON)
-			if err != nil || *cursorPath == "" || page.NextCursor == position.Cursor {
+			if err != nil || *cursorPath == "" || page.NextCursor == progress.Cursor {
 				return err
 			}
 			if len(page.Items) > 0 {
@@ -117,24 +124,21 @@ func newFeedCommand() *cobra.Command {
 					return err
 				}
 			}
-			position.Cursor, position.Pin = page.NextCursor, verifier.GetPin()
-			return position.storeCursor(*cursorPath)
+			progress.Cursor, progress.Pin = page.NextCursor, verifier.GetPin()
+			return progress.storeCursor(*cursorPath)
 		}
 		if !*isFollowing {
-			members := []uint64{position.Member}
-			endSlot, endError := c.selectCurrentNode(command.Context(), nodes, &sdk.Subject{SenderMembers: members, RecipientMembers: members})
-			if endError != nil && !errors.Is(endError, sdk.ErrInconclusive) {
-				return endError
-			}
-			if _, err := nodes.ReadFeed(command.Context(), position.Member, position.Cursor, handlePage); err != nil {
+			_, err := nodes.ReadFeed(command.Context(), progress.Member, progress.Cursor, handlePage)
+			if err := c.recordFreshness(freshness, err); err != nil {
 				return err
 			}
-			if endError != nil {
-				return fmt.Errorf("the output is valid, but could lack payments after finalized slot=%d: %w", finalizedSlot, endError)
+			if *isJSON { // Standard output has only transfers.
+				return json.NewEncoder(command.ErrOrStderr()).Encode(freshness)
 			}
-			return checkEndSlot(finalizedSlot, endSlot)
+			_, err = fmt.Fprint(command.ErrOrStderr(), c.describeFreshness())
+			return err
 		}
-		err = nodes.FollowFeed(command.Context(), position.Member, position.Cursor, handlePage)
+		err = nodes.FollowFeed(command.Context(), progress.Member, progress.Cursor, handlePage)
 		if command.Context().Err() != nil { // An interrupt is how it ends.
 			return nil
 		}
@@ -188,7 +192,7 @@ func (c *connection) printFeedPage(output io.Writer, page sdk.FeedPage, isJSON b
 		line := c.newFeedItemOutput(item)
 		line.Cursor = new(item.GetNextCursor())
 		if !isJSON {
-			fmt.Fprintf(writer, "%-12s %s\n", line.Cursor, c.describeFeedItem(item))
+			fmt.Fprintf(writer, "%-34s %s\n", line.Cursor, c.describeFeedItem(item))
 		} else if err := encoder.Encode(line); err != nil {
 			return err
 		}

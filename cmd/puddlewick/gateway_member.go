@@ -34,9 +34,7 @@ func getWrongMemberError(ctx context.Context) error {
 // continues in the background. checkMember returns an error until the check has passed. Keys of no account
 // pass, and are checked again until an account has one.
 func startKeyOwnerCheck(ctx context.Context, files *sdk.KeyFiles, nodes *sdk.Pool, member uint64, cancel context.CancelCauseFunc) (checkMember func() error) {
-	subject := sdk.NewExistenceSubject()
-	subject.OperationKinds = append(subject.OperationKinds, types.KindRotateAccountKey)
-	check := &keyOwnerCheck{files: files, nodes: nodes, member: member, coverage: sdk.Coverage{RequestTime: time.Now(), Subject: subject}}
+	check := &keyOwnerCheck{files: files, nodes: nodes, member: member, coverage: sdk.Coverage{RequestTime: time.Now()}}
 	check.lastError.Store(new(errors.New("no node has served its state yet")))
 	attempted := make(chan struct{})
 	markAttempted := sync.OnceFunc(func() { close(attempted) })
@@ -96,11 +94,11 @@ func (c *keyOwnerCheck) compareKeys(ctx context.Context) error {
 	}
 	owners, err := sdk.Call(ctx, c.nodes, func(client *sdk.Client) ([]sdk.Owner, error) {
 		header, err := verifier.GetFinalizedHeader(ctx, client)
-		if err != nil || header.Position.Unreviewed() <= c.coverage.FinalizedSlot {
+		if err != nil || !header.Position.IsAfter(c.coverage.FinalizedPosition) {
 			return nil, err
 		}
-		owners, slot, err := verifier.ReadCurrentOwners(ctx, client)
-		c.coverage.FinalizedSlot = max(c.coverage.FinalizedSlot, slot)
+		owners, position, err := verifier.ReadCurrentOwners(ctx, client)
+		c.coverage.FinalizedPosition = types.MaxPosition(c.coverage.FinalizedPosition, position)
 		return owners, err
 	})
 	if err != nil {

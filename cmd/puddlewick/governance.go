@@ -49,7 +49,7 @@ func (c *connection) printOperation(output io.Writer, isJSON bool, file *governa
 		return err
 	}
 	if isJSON {
-		return printJSON(output, description)
+		return c.printAnswerJSON(output, description)
 	}
 	expiry := fmt.Sprintf("after slot %d", description.ExpirySlot)
 	if !description.ExpiryTime.IsZero() {
@@ -229,7 +229,7 @@ func (f submitFlags) submitOperation(command *cobra.Command, c *connection, pool
 
 func newGovernanceSubmitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "submit FILE", Short: "Submit an approved operation and wait for it", Args: cobra.ExactArgs(1)}
-	flags, submission := addOperatorFlags(command), addSubmitFlags(command)
+	flags, submission := addConnectionFlags(command), addSubmitFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		c, err := flags.openConnection()
 		if err != nil {

@@ -54,7 +54,7 @@ type draftFlags struct {
 // newDraftCommand completes a command that drafts one kind of operation.
 func newDraftCommand(command *cobra.Command, authority authority, buildPayload payloadBuilder) *cobra.Command {
 	flags := &draftFlags{
-		connectionFlags: addOperatorFlags(command), authority: authority, signer: addMemberKeyFlags(command),
+		connectionFlags: addConnectionFlags(command), authority: authority, signer: addMemberKeyFlags(command),
 		submission: addSubmitFlags(command), lifetime: addLifetimeFlag(command, defaultOperationLifetime),
 	}
 	addDecimalFlag(command, &flags.nonce, "nonce", "to replace a draft with that nonce (default: the authority's next nonce)")
@@ -149,20 +149,27 @@ func (f *draftFlags) waitForInput(command *cobra.Command, c *connection, pool *s
 }
 
 func (f *draftFlags) fetchInput(ctx context.Context, c *connection, pool *sdk.Pool, arguments []string) (draftInput, error) {
-	fetchFromNode := func(client *sdk.Client) (draftInput, error) {
-		finalized, err := client.GetManifest(ctx, sdk.Finalized)
+	fetchFromNode := func(client *sdk.Client) (draftInput, types.Position, error) {
+		finalized, err := pool.GetVerifier().GetFinalizedManifest(ctx, client)
 		if err != nil {
-			return draftInput{}, err
+			return draftInput{}, types.Position{}, err
 		}
-		head, _, err := client.GetState(ctx, sdk.Head)
-		return draftInput{arguments: arguments, network: c.network, head: head, finalized: finalized}, err
+		head, err := getHeadState(ctx, client, &finalized.Core)
+		return draftInput{arguments: arguments, network: c.network, head: head, finalized: finalized}, finalized.Core.Position, err
 	}
 	var input draftInput
 	var err error
-	if f.authority == revocationAuthority || f.authority == consortiumRevocationAuthority {
-		input, err = sdk.CallMostFinalized(ctx, pool, fetchFromNode)
+	if f.authority == revocationAuthority || f.authority == consortiumRevocationAuthority { // It is urgent, and so waits for no proof.
+		input, err = sdk.CallMostFinalized(ctx, pool, func(client *sdk.Client) (draftInput, error) {
+			input, _, err := fetchFromNode(client)
+			return input, err
+		})
 	} else {
-		input, err = governance.CallCurrentNode(ctx, pool, fetchFromNode)
+		var freshness sdk.Freshness
+		input, freshness, err = sdk.CallCurrent(ctx, pool, fetchFromNode)
+		if !f.shouldSubmit { // An operation from an outdated state could repeat one that is finalized.
+			err = c.recordFreshness(freshness, err)
+		}
 	}
 	switch {
 	case err != nil || f.authority == consortiumAuthority || f.authority == consortiumRevocationAuthority:

@@ -35,7 +35,7 @@ func newGovernanceStatusCommand() *cobra.Command {
 It also lists the nodes that lack the latest version, among those of --node and their peers.`,
 		Args: cobra.NoArgs,
 	}
-	flags, isJSON := addOperatorFlags(command), addJSONFlag(command)
+	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
 	state := addChoiceFlag(command, "state", "finalized", "the state to read", "finalized", "head")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		c, err := flags.openConnection()
@@ -47,10 +47,8 @@ It also lists the nodes that lack the latest version, among those of --node and 
 			return err
 		}
 		defer pool.Close()
-		manifest, err := governance.CallCurrentNode(command.Context(), pool, func(client *sdk.Client) (*types.StateManifest, error) {
-			return client.GetManifest(command.Context(), sdk.ID(*state))
-		})
-		if err != nil {
+		manifest, freshness, err := fetchManifest(command.Context(), pool, sdk.ID(*state))
+		if err := c.recordFreshness(freshness, err); err != nil {
 			return err
 		}
 		protocol, err := c.fetchProtocolStatus(command.Context(), &manifest.Core)
@@ -59,7 +57,7 @@ It also lists the nodes that lack the latest version, among those of --node and 
 		}
 		registry := governance.SummarizeRegistry(c.network.Config, &manifest.Core, manifest.AccountCount)
 		if *isJSON {
-			return printJSON(command.OutOrStdout(), struct {
+			return c.printAnswerJSON(command.OutOrStdout(), struct {
 				governance.Registry
 				Protocol protocolStatus `json:"protocol"`
 			}{registry, protocol})
@@ -67,9 +65,28 @@ It also lists the nodes that lack the latest version, among those of --node and 
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		c.printRegistry(table, registry)
 		c.printProtocolStatus(table, protocol, &manifest.Core)
+		fmt.Fprint(table, c.describeFreshness())
 		return table.Flush()
 	}
 	return command
+}
+
+// fetchManifest returns the proved finalized manifest, or with sdk.Head the unproved head of the node that has served it.
+func fetchManifest(ctx context.Context, pool *sdk.Pool, id sdk.ID) (*types.StateManifest, sdk.Freshness, error) {
+	return sdk.CallCurrent(ctx, pool, func(client *sdk.Client) (*types.StateManifest, types.Position, error) {
+		finalized, err := pool.GetVerifier().GetFinalizedManifest(ctx, client)
+		if err != nil {
+			return nil, types.Position{}, err
+		}
+		if id == sdk.Finalized {
+			return finalized, finalized.Core.Position, nil
+		}
+		head, err := client.GetManifest(ctx, id)
+		if err != nil {
+			return nil, types.Position{}, err
+		}
+		return head, finalized.Core.Position, checkHeadPosition(client, &head.Core, &finalized.Core)
+	})
 }
 
 func (c *connection) fetchProtocolStatus(ctx context.Context, core *types.StateCore) (protocolStatus, error) {

@@ -13,7 +13,6 @@ import (
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/member"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
-	"puddlewick.example/puddlewick/sdk"
 )
 
 func newMemberCommand() *cobra.Command {
@@ -134,7 +133,7 @@ contribution is signed again.
 			printWarning(command, "this member runs only %s, so a bug in one client can stop or mislead its signers. `member add-node --validators 0` adds nodes without a set change.", strings.Join(clients, " and "))
 		}
 		if *isJSON {
-			return printJSON(command.OutOrStdout(), configuration)
+			return flags.printAnswerJSON(command.OutOrStdout(), configuration)
 		}
 		printMemberConfiguration(command.OutOrStdout(), configuration)
 		return nil
@@ -159,7 +158,7 @@ func readConfigureOptions(command *cobra.Command, flags *registryFlags, lifetime
 	if len(flags.nodeURLs) == 0 {
 		return options, nil
 	}
-	head, err := c.fetchCurrentState(command.Context(), sdk.Head)
+	head, err := c.fetchHeadState(command.Context(), &finalized.Core)
 	if err != nil {
 		printWarning(command, "only finalized key groups are configured, because the head state is unavailable: %v", err)
 		return options, nil

@@ -80,12 +80,12 @@ func newReceiptVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Verify a receipt offline, from the genesis alone",
-		Long: "Verify a receipt offline, from the genesis alone. The exit status is 0 only for a valid receipt.\nA valid receipt may prove a rejection or an expiry: read the status.\n" +
+		Long: "Verify a receipt offline, from the genesis alone. The exit status is 0 only for a valid receipt.\nA valid receipt may prove a rejection, an expiry or an ignored transfer: read the status.\n" +
 			"It is 5 if a validator set from before --pin signed the receipt. --node then confirms or refutes it, and need not be trusted.",
 		Args: cobra.ExactArgs(1),
 	}
 	var pin sdk.Pin
-	command.Flags().Func("pin", "believe no validator set from before this `SET_NUMBER:SLOT:ROOT`; see receipt pin", func(text string) error { return pin.UnmarshalText([]byte(text)) })
+	command.Flags().Func("pin", "trust no validator set from before this `SET_NUMBER:POSITION:ROOT`; see receipt pin", func(text string) error { return pin.UnmarshalText([]byte(text)) })
 	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -157,21 +157,18 @@ func newReceiptPinCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ctx, requestTime := command.Context(), time.Now()
-		err = nodes.RetryInconclusive(ctx, func() error {
-			header, err := sdk.Call(ctx, nodes, func(client *sdk.Client) (types.BlockHeader, error) { return verifier.GetFinalizedHeader(ctx, client) })
-			if err != nil {
-				return err
-			}
-			// An old proof omits every later change of the set.
-			return nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: requestTime, FinalizedSlot: header.Position.Unreviewed(), Subject: &sdk.Subject{IsGovernance: true}})
+		// An old proof omits every later change of the set.
+		_, freshness, err := sdk.CallCurrent(command.Context(), nodes, func(client *sdk.Client) (types.BlockHeader, types.Position, error) {
+			header, err := verifier.GetFinalizedHeader(command.Context(), client)
+			return header, header.Position, err
 		})
-		if err != nil {
+		if err := c.recordFreshness(freshness, err); err != nil {
 			return err
 		}
 		if *isJSON {
-			return printJSON(command.OutOrStdout(), map[string]sdk.Pin{"pin": verifier.GetPin()})
+			return c.printAnswerJSON(command.OutOrStdout(), map[string]sdk.Pin{"pin": verifier.GetPin()})
 		}
+		fmt.Fprint(command.ErrOrStderr(), c.describeFreshness()) // Standard output is only the value of --pin.
 		_, err = fmt.Fprintln(command.OutOrStdout(), verifier.GetPin())
 		return err
 	}

@@ -1,14 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/internal/checkpoint"
 	"puddlewick.example/puddlewick/internal/genesis"
-	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -23,7 +22,7 @@ type registryFlags struct {
 }
 
 func addRegistryFlags(command *cobra.Command) *registryFlags {
-	flags := &registryFlags{connectionFlags: addOperatorFlags(command)}
+	flags := &registryFlags{connectionFlags: addConnectionFlags(command)}
 	command.Flags().Lookup("node").Usage = "API `URL` of a node from which to read the registry (default: the genesis)"
 	command.Flags().StringVar(&flags.bundlePath, "checkpoint-bundle", "", "`file` from \"checkpoint export\" from which to read the registry")
 	command.MarkFlagsMutuallyExclusive("node", "checkpoint-bundle")
@@ -34,7 +33,7 @@ func (f *registryFlags) usesGenesis() bool { return len(f.nodeURLs) == 0 && f.bu
 
 func (f *registryFlags) usesNodes() bool { return len(f.nodeURLs) > 0 && f.bundlePath == "" }
 
-// openRegistry returns the current finalized state of --node, the verified state of --checkpoint-bundle, or else the genesis state.
+// openRegistry returns the proved state of --node, the verified state of --checkpoint-bundle, or else the genesis state.
 func (f *registryFlags) openRegistry(ctx context.Context) (c *connection, state *types.State, err error) {
 	c, err = f.openConnection()
 	switch {
@@ -45,32 +44,54 @@ func (f *registryFlags) openRegistry(ctx context.Context) (c *connection, state 
 	case f.bundlePath != "":
 		state, _, err = checkpoint.ReadFile(f.bundlePath, c.network)
 	default:
-		state, err = c.fetchCurrentState(ctx, sdk.Finalized)
+		state, err = c.fetchFinalizedState(ctx)
 	}
 	return c, state, err
 }
 
-// openOperatorPool opens a pool for governance.CallCurrentNode. Unless --own-nodes says otherwise, each
-// node may confirm a stall: an operator's commands take the whole state on its word anyway.
+// openOperatorPool opens a pool for sdk.CallCurrent.
 func (c *connection) openOperatorPool(member uint64) (*sdk.Pool, error) {
-	nodeURLs, _, err := c.selectNodes(member)
-	if err != nil {
-		return nil, err
-	}
-	c.ownNodeCount = cmp.Or(c.ownNodeCount, len(nodeURLs))
 	pool, _, err := c.openVerifyingPool(member)
 	return pool, err
 }
 
-// addOperatorFlags is addConnectionFlags for a command that uses openOperatorPool.
-func addOperatorFlags(command *cobra.Command) *connectionFlags {
-	flags := addConnectionFlags(command)
-	command.Flags().Lookup("own-nodes").Usage = "`count` of nodes at the start of --node that may confirm a stall (default: all)"
-	return flags
+// fetchFinalizedState returns a proved state, and records its freshness.
+func (c *connection) fetchFinalizedState(ctx context.Context) (*types.State, error) {
+	return c.fetchState(ctx, func(pool *sdk.Pool) (*types.State, error) {
+		state, freshness, err := sdk.CallCurrent(ctx, pool, func(client *sdk.Client) (*types.State, types.Position, error) {
+			state, err := pool.GetVerifier().GetFinalizedState(ctx, client)
+			if err != nil {
+				return nil, types.Position{}, err
+			}
+			return state, state.Core.Position, nil
+		})
+		return state, c.recordFreshness(freshness, err)
+	})
 }
 
-// fetchCurrentState returns the state from a node that has every finalized block.
-func (c *connection) fetchCurrentState(ctx context.Context, id sdk.ID) (*types.State, error) {
+// fetchHeadState returns an unproved head state that is not older than finalized.
+func (c *connection) fetchHeadState(ctx context.Context, finalized *types.StateCore) (*types.State, error) {
+	return c.fetchState(ctx, func(pool *sdk.Pool) (*types.State, error) {
+		return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.State, error) { return getHeadState(ctx, client, finalized) })
+	})
+}
+
+func getHeadState(ctx context.Context, client *sdk.Client, finalized *types.StateCore) (*types.State, error) {
+	head, _, err := client.GetState(ctx, sdk.Head)
+	if err != nil {
+		return nil, err
+	}
+	return head, checkHeadPosition(client, &head.Core, finalized)
+}
+
+func checkHeadPosition(client *sdk.Client, head, finalized *types.StateCore) error {
+	if head.Position.IsBefore(finalized.Position) {
+		return fmt.Errorf("%s is behind: its head has position=%d, expected at least the finalized %d", client.URL(), head.Position, finalized.Position)
+	}
+	return nil
+}
+
+func (c *connection) fetchState(ctx context.Context, fetch func(*sdk.Pool) (*types.State, error)) (*types.State, error) {
 	pool, err := c.openOperatorPool(0)
 	if err != nil {
 		return nil, err
@@ -78,12 +99,7 @@ func (c *connection) fetchCurrentState(ctx context.Context, id sdk.ID) (*types.S
 	defer pool.Close()
 	retryContext, cancel := context.WithTimeout(ctx, rateLimitRetryTimeout)
 	defer cancel()
-	return retryRateLimited(retryContext, func() (*types.State, error) {
-		return governance.CallCurrentNode(ctx, pool, func(client *sdk.Client) (*types.State, error) {
-			state, _, err := client.GetState(ctx, id)
-			return state, err
-		})
-	})
+	return retryRateLimited(retryContext, func() (*types.State, error) { return fetch(pool) })
 }
 
 func addContributionFlag(command *cobra.Command) *[]string {

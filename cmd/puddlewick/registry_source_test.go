@@ -56,7 +56,7 @@ func (f *operatorFixture) tryOfflineCommand(line string) error {
 	root.SetArgs(append(strings.Fields(strings.ReplaceAll(line, "DIR", f.directory)), "--network-dir", f.NetworkPath))
 	root.SetOut(io.Discard)
 	root.SetErr(io.Discard)
-	return root.ExecuteContext(f.t.Context())
+	return root.ExecuteContext(withNetworkClock(f.t.Context(), f.network))
 }
 
 func (f *operatorFixture) expectFailure(line, expected string) {

@@ -21,9 +21,10 @@ func newStateCommand() *cobra.Command {
 
 // stateSummary identifies one side of a comparison. The executable spec computes its root.
 type stateSummary struct {
-	Source string     `json:"source"`
-	Slot   uint64     `json:"slot,string"`
-	Root   types.Root `json:"root"`
+	Source   string         `json:"source"`
+	Slot     uint64         `json:"slot,string"`
+	Position types.Position `json:"position"`
+	Root     types.Root     `json:"root"`
 }
 
 type stateDiffReport struct {
@@ -37,7 +38,7 @@ func newStateDiffCommand() *cobra.Command {
 		Short: "Name the first fields in which two states differ",
 		Long: `A and B are each a node's URL, an SSZ state file, or a directory DATADIR/diverged/ROOT, which
 stands for the post-state that the diverged node computed. Two nodes are compared at the latest
-epoch checkpoint that both have finalized, and a node and a file at the file's slot. If two nodes'
+epoch checkpoint that both have finalized, and a node and a file at the file's position. If two nodes'
 finalized blocks conflict only after that checkpoint, their finalized states are compared.
 
 With --network-dir and no B, the diverged directory A is compared with the post-state that the
@@ -49,7 +50,7 @@ The exit status is 0 only if the states are equal.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	flags := command.Flags()
-	stateID := flags.String("state", "", "`id` of the state to request from nodes: head, finalized, a slot or a state root")
+	stateID := flags.String("state", "", "`id` of the state to request from nodes: head, finalized, a slot, a position or a state root")
 	networkPath := flags.String("network-dir", "", "network `directory`, to replay a diverged node's block")
 	limit := flags.Uint16("limit", 20, "number of differences to print")
 	tokenPath := flags.String("token-file", "", "`file` with the member's API token")
@@ -77,7 +78,7 @@ The exit status is 0 only if the states are equal.`,
 
 		report := stateDiffReport{Result: statediff.Compare(states[0], states[1], int(*limit))}
 		for index, state := range states {
-			report.States[index] = stateSummary{sources[index], state.Core.Position.Unreviewed(), ssz.HashTreeRoot(state)}
+			report.States[index] = stateSummary{sources[index], state.Core.Position.GetSlot(), state.Core.Position, ssz.HashTreeRoot(state)}
 		}
 		if *isJSON {
 			err = printJSON(command.OutOrStdout(), report)
@@ -102,7 +103,7 @@ func loadDivergence(networkPath, directory string) ([2]*types.State, error) {
 
 func printStateDiff(output io.Writer, report stateDiffReport) error {
 	for index, state := range report.States {
-		fmt.Fprintf(output, "%c: %s, slot %d, root %s\n", 'A'+index, state.Source, state.Slot, state.Root)
+		fmt.Fprintf(output, "%c: %s, slot %d, position %d, root %s\n", 'A'+index, state.Source, state.Slot, state.Position, state.Root)
 	}
 	if report.DifferenceCount == 0 {
 		_, err := fmt.Fprintln(output, "The states are equal. A node that reports another root for this state hashes it wrongly.")

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +24,7 @@ func newStatementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "statement --account INDEX",
 		Short: "Write an account's statement as CSV or camt.053",
-		Long:  "Write an account's settled transfers, issuances and redemptions, with the opening and the closing balance.\nBy default the period runs from the genesis to the finalized block.\nThe blocks of the period are downloaded and proved. Without --opening-balance, so are those\nbetween it and the nearest state: the genesis, the latest checkpoint or --checkpoint.",
+		Long:  "Write an account's settled transfers, issuances and redemptions, with the opening and the closing balance.\nBy default the period runs from the genesis to the last slot in which no further block can become final.\nThe blocks of the period are downloaded and proved. Without --opening-balance, so are those\nbetween it and the nearest state: the genesis, the latest checkpoint or --checkpoint.",
 		Args:  cobra.NoArgs,
 	}
 	var request statement.Request
@@ -29,7 +32,7 @@ func newStatementCommand() *cobra.Command {
 	addDecimalFlag(command, &request.Account, "account", "the account's `index`")
 	requireFlags(command, "account")
 	addDecimalFlag(command, &request.FromSlot, "from-slot", "first `slot` of the period")
-	addDecimalFlag(command, &request.ToSlot, "to-slot", "last `slot` of the period (default: the finalized block's)")
+	addDecimalFlag(command, &request.ToSlot, "to-slot", "last `slot` of the period (default: the last closed one)")
 	date := command.Flags().String("date", "", "one day that has ended, as `YYYY-MM-DD`")
 	timeZone := command.Flags().String("time-zone", "UTC", "IANA `name` of the time zone of --date, such as Europe/Berlin")
 	addDecimalFlag(command, &openingBalance, "opening-balance", "trust these `minor_units`, the previous statement's closing balance")
@@ -63,35 +66,18 @@ func newStatementCommand() *cobra.Command {
 				return err
 			}
 		}
-		nodes, verifier, err := c.openAccountPool(request.Account)
-		if err != nil {
-			return err
-		}
-		var endSlot uint64
-		if request.IsOpenEnded {
-			subject := &sdk.Subject{Accounts: []uint64{request.Account}, OperationKinds: []uint8{types.KindIssue, types.KindRedeem, types.KindAdmitMember, types.KindOpenAccounts}}
-			endSlot, err = c.selectCurrentNode(command.Context(), nodes, subject)
-		}
-		if errors.Is(err, sdk.ErrInconclusive) {
-			return fmt.Errorf("the statement could lack payments after finalized slot=%d; to end it there, pass --to-slot %[1]d: %w", endSlot, err)
-		}
-		if err != nil {
-			return err
-		}
-		result, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (paymentfile.Statement, error) {
-			result, err := statement.Build(command.Context(), c.network.Config, verifier, client, request)
-			if err != nil {
-				return result, err
-			}
-			return result, checkEndSlot(result.Closing.Slot, endSlot)
-		})
+		result, err := c.fetchStatement(command.Context(), request)
 		if err != nil {
 			return err
 		}
 		return writeOutput(command, *outputPath, func(output io.Writer) error {
 			switch {
 			case *isJSON:
-				return paymentfile.WriteStatementJSON(output, c.getCurrency(), result)
+				var object bytes.Buffer
+				if err := paymentfile.WriteStatementJSON(&object, c.getCurrency(), result); err != nil {
+					return err
+				}
+				return c.printAnswerJSON(output, json.RawMessage(object.Bytes()))
 			case *format == "csv":
 				return paymentfile.WriteStatementCSV(output, c.getCurrency(), result)
 			}
@@ -101,13 +87,53 @@ func newStatementCommand() *cobra.Command {
 	return command
 }
 
+// fetchStatement needs a current proof only for an open end. A period of closed slots never changes.
+func (c *connection) fetchStatement(ctx context.Context, request statement.Request) (result paymentfile.Statement, err error) {
+	nodes, verifier, err := c.openAccountPool(request.Account)
+	if err != nil {
+		return result, err
+	}
+	build := func(client *sdk.Client) (paymentfile.Statement, types.Position, error) {
+		return statement.Build(ctx, c.network.Config, verifier, client, request)
+	}
+	buildNow := func(client *sdk.Client) (paymentfile.Statement, error) {
+		result, _, err := build(client)
+		return result, err
+	}
+	if !request.IsOpenEnded {
+		result, err = sdk.Call(ctx, nodes, buildNow)
+		// A period that ends in the present slot closes with the next proof.
+		isClosing := errors.Is(err, statement.ErrOpenPeriod) && request.FromSlot <= request.ToSlot && request.ToSlot <= c.getClockSlot()
+		if !isClosing && !errors.Is(err, sdk.ErrNotFound) {
+			return result, err
+		}
+	}
+	result, freshness, err := sdk.CallCurrent(ctx, nodes, build)
+	switch {
+	case errors.Is(err, sdk.ErrNotFound): // It needs a current proof.
+		if _, accountError := nodes.GetAccount(ctx, request.Account); accountError != nil && !errors.Is(accountError, sdk.ErrNotCurrent) {
+			return result, accountError
+		}
+		return result, fmt.Errorf("%w: a node lacks data of account=%d, which exists; repeat the command: %s", sdk.ErrInconclusive, request.Account, err.Error())
+	case request.IsOpenEnded:
+		return result, c.recordFreshness(freshness, err)
+	case errors.Is(err, sdk.ErrNotCurrent):
+		return result, nil
+	}
+	return result, err
+}
+
+func (c *connection) getClockSlot() uint64 {
+	return uint64(max(c.network.Config.SlotAt(time.Now().UnixMilli()), 0))
+}
+
 // readSavedBalance gives zero for an account that was opened after the checkpoint.
 func readSavedBalance(bundlePath string, network *sdk.Network, account uint64) (*statement.BlockBalance, error) {
 	state, summary, err := checkpoint.ReadFile(bundlePath, network)
 	if err != nil {
 		return nil, err
 	}
-	saved := &statement.BlockBalance{BlockID: sdk.BlockID{Slot: summary.Slot, Root: summary.BlockRoot}}
+	saved := &statement.BlockBalance{BlockID: sdk.BlockID{Position: summary.Position, Root: summary.BlockRoot}}
 	if account < uint64(len(state.Accounts)) {
 		saved.Amount = state.Accounts[account].Balance
 	}

@@ -88,7 +88,7 @@ func downloadBlocks(ctx context.Context, client *sdk.Client, lastSlot uint64) it
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		listRoots := func(yield func(download) bool) {
-			for header, err := range client.ReadHeaders(ctx, 1, lastSlot) {
+			for header, err := range client.ReadHeaders(ctx, types.NewPlainPosition(1), types.UnreviewedPosition(lastSlot)) {
 				if !yield(download{root: header.Root(), err: err}) {
 					return
 				}

@@ -20,11 +20,12 @@ const concurrentChunkRequests = 8
 
 // Summary identifies a verified checkpoint.
 type Summary struct {
-	Epoch        uint64     `json:"epoch"`
-	Slot         uint64     `json:"slot"`
-	BlockRoot    types.Root `json:"block_root"`
-	StateRoot    types.Root `json:"state_root"`
-	AccountCount uint64     `json:"account_count"`
+	Epoch        uint64         `json:"epoch"`
+	Slot         uint64         `json:"slot"`
+	Position     types.Position `json:"position"`
+	BlockRoot    types.Root     `json:"block_root"`
+	StateRoot    types.Root     `json:"state_root"`
+	AccountCount uint64         `json:"account_count"`
 }
 
 // Verifier checks bundles against one network's genesis.
@@ -73,7 +74,7 @@ func (v *Verifier) Verify(bundle *types.CheckpointBundle) (*types.State, Summary
 	}
 	header := bundle.Block.Header
 	return snapshot.State, Summary{
-		Epoch: v.config.Epoch(bundle.Anchor.Record.Proof.Data.Source.Position.Unreviewed()), Slot: header.Position.Unreviewed(),
+		Epoch: v.config.Epoch(bundle.Anchor.Record.Proof.Data.Source.Position.GetSlot()), Slot: header.Position.GetSlot(), Position: header.Position,
 		BlockRoot: header.Root(), StateRoot: header.StateRoot, AccountCount: bundle.Anchor.Manifest.AccountCount,
 	}, nil
 }

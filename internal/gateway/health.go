@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -115,8 +114,7 @@ func (g *Gateway) getHealth(writer http.ResponseWriter, request *http.Request) e
 	if err == nil {
 		err = g.Outbox.CheckCurrent(ctx, g.getLagLimit())
 	}
-	// A run of empty slots in a stall must not take every gateway out of service. Requests wait for the next votes.
-	if err != nil && !errors.Is(err, sdk.ErrVotesPending) {
+	if err != nil {
 		return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v", err)
 	}
 	statistics := g.Outbox.GetStatistics()

@@ -98,24 +98,13 @@ func (g *Gateway) readCredits(ctx context.Context, member uint64, cursor sdk.Cur
 // readCreditPage calls a page complete only if its node is not behind. It fails in place of an empty one.
 func (g *Gateway) readCreditPage(ctx context.Context, member uint64, cursor sdk.Cursor, limit int) (gatewayapi.CreditPage, error) {
 	lagLimit := g.getLagLimit()
-	page, err := g.readCreditPageOnce(ctx, member, cursor, limit, lagLimit)
-	if errors.Is(err, sdk.ErrVotesPending) { // A stall has runs of empty slots.
-		err = g.Nodes.RetryInconclusive(ctx, func() (err error) {
-			page, err = g.readCreditPageOnce(ctx, member, cursor, limit, lagLimit)
-			return err
-		})
-	}
-	return page, err
-}
-
-func (g *Gateway) readCreditPageOnce(ctx context.Context, member uint64, cursor sdk.Cursor, limit int, lagLimit time.Time) (gatewayapi.CreditPage, error) {
 	feedPage, err := g.Nodes.GetFeedPage(ctx, member, cursor, limit)
 	if err != nil {
 		return gatewayapi.CreditPage{NextCursor: cursor}, err
 	}
 	page := g.selectCredits(feedPage, limit)
 	if page.IsComplete {
-		err = g.Nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: lagLimit, FinalizedSlot: feedPage.FinalizedSlot, Subject: &sdk.Subject{RecipientMembers: []uint64{member}}})
+		err = g.Nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: lagLimit, FinalizedPosition: feedPage.FinalizedPosition})
 	}
 	if err != nil && len(page.Data) > 0 {
 		page.IsComplete, err = false, nil

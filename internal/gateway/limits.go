@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"time"
-
-	"puddlewick.example/puddlewick/sdk"
 )
 
 // Limits bounds the work that callers can start.
@@ -39,7 +37,7 @@ const (
 	defaultPageSize    = 1000
 
 	// maxLagSlots without a finality proof do not fail the health check or an empty page of credits, so that the start of a stall does not.
-	maxLagSlots = sdk.StallSlots
+	maxLagSlots = 8
 
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute

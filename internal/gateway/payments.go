@@ -27,7 +27,7 @@ func (g *Gateway) putPayment(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	batch := []outbox.Payment{{UETR: uetr, Sender: order.Sender, Recipient: order.Recipient, Amount: order.Amount, ExpirySlot: order.ExpirySlot}}
-	ctx, cancel := g.Nodes.WithQueryTimeout(request.Context(), nodeTimeout)
+	ctx, cancel := context.WithTimeout(request.Context(), nodeTimeout)
 	defer cancel()
 	err = g.checkQueueLimit(ctx, batch)
 	if err != nil {
@@ -105,7 +105,7 @@ func (g *Gateway) findPayments(ctx context.Context, uetr sdk.UETR, filter outbox
 	if err := g.requireCheckedMember(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := g.Nodes.WithQueryTimeout(ctx, nodeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	results, err := g.Outbox.LookupFiltered(ctx, uetr, filter)
 	if errors.Is(err, outbox.ErrUnknownUETR) {

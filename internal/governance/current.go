@@ -4,29 +4,28 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// CallCurrentNode is sdk.Call among the nodes that have every block that is finalized now. Any other
-// node serves an old state, which can lack a revocation or a set change. pool needs a verifier.
-func CallCurrentNode[T any](ctx context.Context, pool *sdk.Pool, call func(*sdk.Client) (T, error)) (result T, err error) {
-	finalizedSlot, err := pool.ConfirmFinalizedSlot(ctx, time.Now())
-	if errors.Is(err, sdk.ErrInconclusive) {
-		return result, fmt.Errorf("the nodes' state may be outdated; name a ready node that reaches the other members as --node: %w", err)
-	}
-	if err != nil {
-		return result, err
-	}
-	return sdk.Call(ctx, pool, func(client *sdk.Client) (result T, err error) {
-		finalized, err := client.GetHeader(ctx, sdk.Finalized)
-		if err != nil {
-			return result, err
+// CallAtFinality is sdk.CallCurrent for an answer that has no proof of its own, such as a head state. It asks a node that proves the
+// required block, and so keeps out a node that is behind, but not one that lies. pool needs a verifier.
+func CallAtFinality[T any](ctx context.Context, pool *sdk.Pool, call func(*sdk.Client) (T, error)) (T, sdk.Freshness, error) {
+	return sdk.CallCurrent(ctx, pool, func(client *sdk.Client) (result T, position types.Position, err error) {
+		finalized, err := pool.GetVerifier().GetFinalizedHeader(ctx, client)
+		if err == nil {
+			result, err = call(client)
 		}
-		if finalized.Header.Position.Unreviewed() < finalizedSlot {
-			return result, fmt.Errorf("%s is behind: finalized slot=%d, expected at least %d", client.URL(), finalized.Header.Position.Unreviewed(), finalizedSlot)
-		}
-		return call(client)
+		return result, finalized.Position, err
 	})
+}
+
+// CallCurrentNode is CallAtFinality for a caller that cannot use an answer that may be outdated.
+func CallCurrentNode[T any](ctx context.Context, pool *sdk.Pool, call func(*sdk.Client) (T, error)) (T, error) {
+	result, _, err := CallAtFinality(ctx, pool, call)
+	if errors.Is(err, sdk.ErrInconclusive) {
+		return *new(T), fmt.Errorf("name a ready node that reaches the other members as --node, because %w", err)
+	}
+	return result, err
 }

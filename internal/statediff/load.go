@@ -104,7 +104,7 @@ func checkFinalizedBlocks(ctx context.Context, clients [2]*sdk.Client) (err erro
 	if finalized[1].Header.Position.Unreviewed() < earlier.Header.Position.Unreviewed() {
 		earlier, laterClient = finalized[1], clients[0]
 	}
-	headers, err := laterClient.GetHeaders(ctx, earlier.Header.Position.Unreviewed(), 1)
+	headers, err := laterClient.GetHeaders(ctx, earlier.Header.Position, 1)
 	switch {
 	case err != nil:
 		return err

@@ -18,7 +18,7 @@ import (
 // Period is an inclusive range of slots.
 type Period struct {
 	FromSlot, ToSlot uint64
-	// IsOpenEnded ends the period with the finalized block instead of ToSlot.
+	// IsOpenEnded ends the period with the last closed slot instead of ToSlot.
 	IsOpenEnded bool
 }
 
@@ -43,28 +43,45 @@ type BlockBalance struct {
 	Amount uint64
 }
 
-// Build returns the statement of an account for a finalized period. It reads the blocks of the period, and
-// those between the period and the nearest proved balance.
-func Build(ctx context.Context, config types.Config, verifier *sdk.Verifier, client *sdk.Client, request Request) (paymentfile.Statement, error) {
-	account, err := verifier.GetCheckpointAccount(ctx, client, request.Account)
-	if errors.Is(err, sdk.ErrNotFound) { // It may have been opened since the checkpoint.
-		account, err = verifier.GetAccount(ctx, client, request.Account)
-	}
+// ErrOpenPeriod reports a period in which another block can still become final.
+var ErrOpenPeriod = errors.New("the period is not closed")
+
+// Build returns the statement of an account for a period of closed slots, and the position of the node's finalized block.
+// It reads the blocks of the period, and those between the period and the nearest proved balance.
+func Build(ctx context.Context, config types.Config, verifier *sdk.Verifier, client *sdk.Client, request Request) (paymentfile.Statement, types.Position, error) {
+	latest, err := getCheckpointBalance(ctx, verifier, client, request.Account)
 	if err != nil {
-		return paymentfile.Statement{}, err
+		return paymentfile.Statement{}, types.Position{}, err
 	}
 	finalized, err := verifier.GetFinalizedHeader(ctx, client)
 	if err != nil {
-		return paymentfile.Statement{}, err
+		return paymentfile.Statement{}, types.Position{}, err
 	}
+	closedSlot := verifier.GetClosedSlot(finalized.Position)
 	if request.IsOpenEnded {
-		request.ToSlot = finalized.Position.Unreviewed()
+		request.ToSlot = closedSlot
 	}
-	if request.FromSlot > request.ToSlot || request.ToSlot > finalized.Position.Unreviewed() {
-		return paymentfile.Statement{}, fmt.Errorf("period is slots %d to %d, expected an ascending range that ends by %s, the finalized slot=%d",
-			request.FromSlot, request.ToSlot, GetSlotTime(config, finalized.Position.Unreviewed()).Format(time.RFC3339), finalized.Position.Unreviewed())
+	if request.FromSlot > request.ToSlot || request.ToSlot > closedSlot {
+		return paymentfile.Statement{}, types.Position{}, fmt.Errorf("%w: slots %d to %d, expected an ascending range that ends by %s, the last closed slot=%d",
+			ErrOpenPeriod, request.FromSlot, request.ToSlot, GetSlotTime(config, closedSlot).Format(time.RFC3339), closedSlot)
 	}
-	balance, changes, err := readPeriod(ctx, verifier, client, request, account)
+	result, err := buildClosedStatement(ctx, config, verifier, client, request, latest)
+	return result, finalized.Position, err
+}
+
+// getCheckpointBalance gives zero for an account that was opened since the node's latest checkpoint.
+func getCheckpointBalance(ctx context.Context, verifier *sdk.Verifier, client *sdk.Client, index uint64) (BlockBalance, error) {
+	account, err := verifier.GetCheckpointAccount(ctx, client, index)
+	if errors.Is(err, sdk.ErrNotFound) && account.Finalized {
+		_, err = verifier.GetAccount(ctx, client, index)
+	}
+	return BlockBalance{BlockID: sdk.BlockID{Position: account.Position}, Amount: account.Balance}, err
+}
+
+func buildClosedStatement(
+	ctx context.Context, config types.Config, verifier *sdk.Verifier, client *sdk.Client, request Request, latest BlockBalance,
+) (paymentfile.Statement, error) {
+	balance, changes, err := readPeriod(ctx, verifier, client, request, latest)
 	if err != nil {
 		return paymentfile.Statement{}, err
 	}
@@ -85,30 +102,31 @@ func Build(ctx context.Context, config types.Config, verifier *sdk.Verifier, cli
 }
 
 // readPeriod returns the opening balance, and the changes of at least the period.
-func readPeriod(ctx context.Context, verifier *sdk.Verifier, client *sdk.Client, request Request, latest sdk.Account) (uint64, []sdk.BalanceChange, error) {
+func readPeriod(ctx context.Context, verifier *sdk.Verifier, client *sdk.Client, request Request, latest BlockBalance) (uint64, []sdk.BalanceChange, error) {
+	period := positionRange{types.NewPlainPosition(request.FromSlot), sdk.GetSlotEnd(request.ToSlot)}
 	if request.OpeningBalance != nil {
-		changes, err := verifier.ListBalanceChanges(ctx, client, request.Account, request.FromSlot, request.ToSlot)
+		changes, err := verifier.ListBalanceChanges(ctx, client, request.Account, period.from, period.to)
 		return *request.OpeningBalance, changes, errors.Join(err, checkOpeningBalance(*request.OpeningBalance, changes))
 	}
 	genesisBalance, err := verifier.GetGenesisBalance(ctx, request.Account)
 	if err != nil {
 		return 0, nil, err
 	}
-	balances := []paymentfile.Balance{{Slot: latest.Slot, Amount: latest.Balance}, {Amount: genesisBalance}}
+	balances := []BlockBalance{latest, {Amount: genesisBalance}}
 	if saved := request.Saved; saved != nil {
 		// A retired set could have signed the bundle.
 		if err := verifier.CheckAncestry(ctx, client, saved.BlockID); err != nil {
 			return 0, nil, fmt.Errorf("confirm the checkpoint: %w", err)
 		}
-		balances = append(balances, paymentfile.Balance{Slot: saved.Slot, Amount: saved.Amount})
+		balances = append(balances, *saved)
 	}
-	slices.SortStableFunc(balances, func(a, b paymentfile.Balance) int {
-		return cmp.Compare(request.extendTo(a.Slot).countSlots(), request.extendTo(b.Slot).countSlots())
+	slices.SortStableFunc(balances, func(a, b BlockBalance) int {
+		return cmp.Compare(period.extendTo(a.Position).countSlots(), period.extendTo(b.Position).countSlots())
 	})
 	for _, known := range balances {
 		var changes []sdk.BalanceChange
-		period := request.extendTo(known.Slot)
-		changes, err = verifier.ListBalanceChanges(ctx, client, request.Account, period.FromSlot, period.ToSlot)
+		extended := period.extendTo(known.Position)
+		changes, err = verifier.ListBalanceChanges(ctx, client, request.Account, extended.from, extended.to)
 		if !errors.Is(err, sdk.ErrHistoryUnavailable) {
 			return deriveOpeningBalance(known, changes, request.FromSlot), changes, err
 		}
@@ -116,18 +134,21 @@ func readPeriod(ctx context.Context, verifier *sdk.Verifier, client *sdk.Client,
 	return 0, nil, err
 }
 
-// extendTo returns the slots that connect the period with a balance after balanceSlot.
-func (p Period) extendTo(balanceSlot uint64) Period {
-	return Period{FromSlot: min(p.FromSlot, balanceSlot+1), ToSlot: max(p.ToSlot, balanceSlot)}
+// positionRange is inclusive.
+type positionRange struct{ from, to types.Position }
+
+// extendTo returns the range that connects r with a balance after the block at position.
+func (r positionRange) extendTo(position types.Position) positionRange {
+	return positionRange{types.MinPosition(r.from, position.GetSuccessor()), types.MaxPosition(r.to, position)}
 }
 
-func (p Period) countSlots() uint64 { return p.ToSlot - p.FromSlot + 1 }
+func (r positionRange) countSlots() uint64 { return r.to.GetSlot() - r.from.GetSlot() + 1 }
 
 // deriveOpeningBalance returns the balance before fromSlot. Intermediate sums may wrap around.
-func deriveOpeningBalance(known paymentfile.Balance, changes []sdk.BalanceChange, fromSlot uint64) uint64 {
+func deriveOpeningBalance(known BlockBalance, changes []sdk.BalanceChange, fromSlot uint64) uint64 {
 	balance := known.Amount
 	for _, change := range changes {
-		if change.BlockSlot <= known.Slot {
+		if !change.BlockPosition.IsAfter(known.Position) {
 			balance -= change.Credit - change.Debit
 		}
 		if change.BlockSlot < fromSlot {

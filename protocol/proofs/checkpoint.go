@@ -95,7 +95,7 @@ func CheckAnchor(config types.Config, anchor *types.CheckpointAnchor) (types.Blo
 		return header, rule.Errorf("CHECKPOINT-1", rule.WrongAnchorHeaders, "the last header has position=%d, expected none after %d", header.Position, epochStart)
 	}
 
-	stateRoot, err := computeStateRoot(&anchor.Manifest)
+	stateRoot, err := ComputeStateRoot(&anchor.Manifest)
 	if err != nil {
 		return header, err
 	}
@@ -105,7 +105,8 @@ func CheckAnchor(config types.Config, anchor *types.CheckpointAnchor) (types.Blo
 	return header, nil
 }
 
-func computeStateRoot(manifest *types.StateManifest) (types.Root, error) {
+// ComputeStateRoot returns the root of the state that has manifest (CHECKPOINT-2).
+func ComputeStateRoot(manifest *types.StateManifest) (types.Root, error) {
 	validatorsRoot, err := computeListRoot("validator", manifest.ValidatorChunkRoots, manifest.ValidatorCount, types.ValidatorListDepth)
 	if err != nil {
 		return types.Root{}, err

@@ -16,6 +16,7 @@ import (
 	"os"
 	"strings"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
@@ -89,14 +90,14 @@ func proveResult(ctx context.Context, verifier *sdk.Verifier, nodes *sdk.Pool, r
 		return err
 	}
 	fmt.Fprintf(output, "a receipt of %d bytes proves: %s\n", len(receipt), proven.Status)
-	account, err := verifier.GetAccount(ctx, nodes.GetCurrent(), result.Sender)
+	account, err := nodes.GetAccount(ctx, result.Sender)
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(output, "verified balance in slot %d: %d\n", account.Slot, account.Balance)
 
 	// A real system stores page.NextCursor in the transaction that books page.Items.
-	_, err = nodes.ReadFeed(ctx, account.Member, sdk.Cursor{Slot: result.BlockSlot}, func(page sdk.FeedPage) error {
+	_, err = nodes.ReadFeed(ctx, account.Member, verifier.NewCursor(types.NewPlainPosition(result.BlockSlot)), func(page sdk.FeedPage) error {
 		for _, item := range page.Items {
 			if item.ID == result.ID {
 				fmt.Fprintf(output, "the feed of member %d has it before cursor %s\n", account.Member, item.GetNextCursor())

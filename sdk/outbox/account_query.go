@@ -114,7 +114,7 @@ func (o *Outbox) isKeyFinalized(ctx context.Context, client *sdk.Client, account
 		if err != nil || proved.PublicKey != publicKey {
 			return false
 		}
-		if proved.Slot >= sample.HighestSlot {
+		if !proved.Position.IsBefore(sample.HighestPosition) {
 			return true
 		}
 		if time.Now().After(deadline) || sdk.Sleep(ctx, sdk.PollInterval) != nil {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -28,12 +29,12 @@ func (o *Outbox) isGapAccepted(attempt gapAttempt) bool {
 
 // getOutgoingCoverage leaves out the gaps for which isTolerated, which may be nil, returns true.
 func (o *Outbox) getOutgoingCoverage(members []uint64, requestTime time.Time, isTolerated func(gapAttempt) bool) sdk.Coverage {
-	coverage := sdk.Coverage{RequestTime: requestTime, FinalizedSlot: math.MaxUint64, Subject: &sdk.Subject{}} // certified.go examines the UETRs.
+	coverage := sdk.Coverage{RequestTime: requestTime, FinalizedPosition: sdk.GetSlotEnd(math.MaxUint32)}
 	for _, member := range members {
 		state := o.store.getMember(member)
-		coverage.FinalizedSlot = min(coverage.FinalizedSlot, max(state.OutgoingSlot, 1)-1)
+		coverage.FinalizedPosition = types.MinPosition(coverage.FinalizedPosition, types.UnreviewedPosition(max(state.OutgoingSlot, 1)-1))
 		if !state.OutgoingGap.IsEmpty() && (isTolerated == nil || !isTolerated(o.getGapAttempt(member))) {
-			coverage.Gaps = append(coverage.Gaps, state.OutgoingGap)
+			coverage.Gaps = append(coverage.Gaps, toPositionRanges(state.OutgoingGap)...)
 		}
 	}
 	return coverage
@@ -142,12 +143,7 @@ func (o *Outbox) advanceCheck(c *chain) (hasAdvanced bool) {
 		}
 		// After an outage pendingTime is old, so a read that has passed it may still be far from the end of the chain.
 		isReadRecent := o.isWithinReadAge(o.readEndTime)
-		isChecked := isReadRecent && len(o.uncomparedPayments) == 0 && len(coverage.Gaps) == 0 && o.nodes.IsCurrent(coverage.FinalizedSlot, c.pendingTime)
-		c.certifiedError = nil
-		if isChecked {
-			c.certifiedError = o.checkCertifiedPayments(c, coverage)
-			isChecked = c.certifiedError == nil
-		}
+		isChecked := isReadRecent && len(o.uncomparedPayments) == 0 && len(coverage.Gaps) == 0 && o.nodes.IsCurrent(coverage.FinalizedPosition, c.pendingTime)
 		if !isChecked && !o.options.Testing.DisableSendCheck {
 			break
 		}
@@ -224,4 +220,18 @@ func (o *Outbox) checkChains(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+type slotRange struct {
+	FromSlot uint64 `json:"from_slot"`
+	EndSlot  uint64 `json:"end_slot"`
+}
+
+func (r slotRange) IsEmpty() bool { return r.FromSlot >= r.EndSlot }
+
+func toPositionRanges(ranges ...slotRange) (converted []sdk.PositionRange) {
+	for _, r := range ranges {
+		converted = append(converted, sdk.PositionRange{From: types.UnreviewedPosition(r.FromSlot), End: types.UnreviewedPosition(r.EndSlot)})
+	}
+	return converted
 }

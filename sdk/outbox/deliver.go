@@ -61,7 +61,7 @@ func (e *entry) getStatus() sdk.TransferStatus {
 	case e.stage == StageFinalized:
 		return qualifyStatus(e.getChainStatus(), e.isUnverified)
 	case e.stage == StageIncluded:
-		return sdk.TransferStatus{ID: e.link.id, Status: sdk.StatusIncluded, BlockSlot: e.link.block.Slot, BlockRoot: e.link.block.Root, Index: new(uint64(e.link.index))}
+		return sdk.TransferStatus{ID: e.link.id, Status: sdk.StatusIncluded, BlockSlot: e.link.block.Position.Unreviewed(), BlockRoot: e.link.block.Root, Index: new(uint64(e.link.index))}
 	case e.link == nil || e.isConflict:
 		return sdk.TransferStatus{Status: sdk.StatusPending}
 	}

@@ -57,9 +57,9 @@ type memberState struct {
 	OutgoingSlot uint64 `json:"outgoing_slot"`
 	IncomingSlot uint64 `json:"incoming_slot"`
 	// OutgoingGap, unless empty, has the first unread transfer of each account whose tip is behind OutgoingSlot.
-	OutgoingGap sdk.SlotRange `json:"outgoing_gap"`
+	OutgoingGap slotRange `json:"outgoing_gap"`
 	// IncomingGaps are the unread slots before IncomingSlot, in ascending order. The slice is immutable.
-	IncomingGaps []sdk.SlotRange `json:"incoming_gaps" limit:"64"`
+	IncomingGaps []slotRange `json:"incoming_gaps" limit:"64"`
 }
 
 // accountState is what the outbox knows of an account. With only Index set, it is true of any account at its opening.
@@ -90,7 +90,7 @@ func appendPayment(output []byte, p *Payment) []byte {
 
 // appendRecords encodes the payload of a recordsFrame. The records share one block.
 func appendRecords(output []byte, records []record) []byte {
-	output = appendIntegers(output, records[0].block.Slot)
+	output = appendIntegers(output, records[0].block.Position.Unreviewed())
 	output = append(output, records[0].block.Root[:]...)
 	for index := range records {
 		r := &records[index]
@@ -125,7 +125,7 @@ func (d *decoder) readPayment() Payment {
 func decodeRecords(payload []byte, only *UETR) iter.Seq[record] {
 	return func(yield func(record) bool) {
 		input := decoder(payload)
-		block := &sdk.BlockID{Slot: input.readInteger(), Root: types.Root(input.readBytes(32))}
+		block := &sdk.BlockID{Position: types.UnreviewedPosition(input.readInteger()), Root: types.Root(input.readBytes(32))}
 		for len(input) > 0 {
 			fields := decoder(input.readBytes(recordBytes))
 			if only != nil && UETR(fields) != *only {

@@ -71,7 +71,7 @@ func (a *admission) fetchOwners(ctx context.Context) error {
 	}
 	err := a.nodes.RetryInconclusive(ctx, func() error {
 		err := a.refreshOwners(ctx)
-		coverage := sdk.Coverage{RequestTime: a.requestTime, FinalizedSlot: a.verifier.GetOwnersSlot(), Subject: sdk.NewExistenceSubject()}
+		coverage := sdk.Coverage{RequestTime: a.requestTime, FinalizedPosition: a.verifier.GetOwnersPosition()}
 		if err != nil || a.highestAccount < uint64(len(a.verifier.GetOwners())) {
 			return err
 		}
@@ -103,9 +103,6 @@ func (a *admission) checkMembers(ctx context.Context) error {
 			a.nodes.ReportFailure(a.nodes.GetCurrent(), err)
 		}
 		wasStale = isStale
-		if err == nil && !a.isStored { // A stored payment gets checkCertifiedPayments before it is sent.
-			return a.checkCertifiedBatch(ctx, members)
-		}
 		return err
 	})
 	if gap, ok := errors.AsType[outgoingGapError](err); ok { // The payments may all be known by now.

@@ -151,7 +151,7 @@ func (o *Outbox) applyLatestBlocks(ctx context.Context, client *sdk.Client, fina
 // applyFinalizedBlocks applies every block from fromSlot to finalized.
 func (o *Outbox) applyFinalizedBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, fromSlot uint64, members *memberSet) error {
 	for fromSlot <= finalized.Position.Unreviewed() {
-		ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, fromSlot)
+		ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, types.UnreviewedPosition(fromSlot))
 		if err != nil {
 			return err
 		}
@@ -161,7 +161,7 @@ func (o *Outbox) applyFinalizedBlocks(ctx context.Context, client *sdk.Client, f
 		if err != nil {
 			return err
 		}
-		fromSlot = ids[len(ids)-1].Slot + 1
+		fromSlot = ids[len(ids)-1].Position.Unreviewed() + 1
 	}
 	return nil
 }
@@ -197,7 +197,7 @@ func (o *Outbox) applyFinalizedView(view *blockView) error {
 		writer.putRecord(r)
 	}
 	writer.flush()
-	o.countIdleFinalizedBlock(view.id.Slot, hasResult)
+	o.countIdleFinalizedBlock(view.id.Position.Unreviewed(), hasResult)
 	return nil
 }
 
@@ -236,7 +236,7 @@ func (o *Outbox) markRead(initial []memberState, finalized types.BlockHeader, pr
 			continue
 		}
 		if !o.current[state.Index] {
-			o.current[state.Index] = o.nodes.IsCurrent(finalized.Position.Unreviewed(), o.followedTime)
+			o.current[state.Index] = o.nodes.IsCurrent(finalized.Position, o.followedTime)
 			o.headSignal.notify()
 		}
 		if state.OutgoingSlot <= finalized.Position.Unreviewed() {
@@ -248,9 +248,9 @@ func (o *Outbox) markRead(initial []memberState, finalized types.BlockHeader, pr
 		o.store.putMetadata(change)
 	}
 	switch {
-	case finalized.Position.Unreviewed() > o.finalized.Slot:
-		o.finalized = sdk.BlockID{Slot: finalized.Position.Unreviewed(), Root: finalized.Root()}
-	case o.finalized.Slot == 0:
+	case finalized.Position.Unreviewed() > o.finalized.Position.Unreviewed():
+		o.finalized = sdk.BlockID{Position: types.UnreviewedPosition(finalized.Position.Unreviewed()), Root: finalized.Root()}
+	case o.finalized.Position.Unreviewed() == 0:
 		o.finalized.Root = o.nodes.GetGenesisRoot()
 	}
 	o.recordReadEnd(proofTime)

@@ -72,7 +72,7 @@ func (o *Outbox) readBranch(ctx context.Context, client *sdk.Client, finalized s
 				view, hasRefreshedOwners = newOutgoingView(block, owners, members), true
 			}
 		}
-		if view.id.Slot <= finalized.Slot {
+		if view.id.Position.Unreviewed() <= finalized.Position.Unreviewed() {
 			return nil, false, nil
 		}
 		if len(branch) == maxBranchLength {
@@ -107,7 +107,7 @@ func (o *Outbox) setBranch(branch []*blockView) {
 			hasInclusion = hasInclusion || c != nil
 			switch {
 			case c == nil:
-			case view.id.Slot == o.announcedFinalizedSlot.Load():
+			case view.id.Position.Unreviewed() == o.announcedFinalizedSlot.Load():
 				c.needsBranch = true // The block's results are about to need the loop, and supersede its inclusions.
 			default:
 				o.applyBranch(c)

@@ -77,7 +77,7 @@ func (o *Outbox) readCheckpointNonces(ctx context.Context, client *sdk.Client, m
 	}
 	histories := map[uint64]*missingHistory{}
 	for _, member := range members.listMembers() {
-		histories[member] = &missingHistory{member: member, toSlot: state.Slot, ranges: map[uint64]nonceRange{}}
+		histories[member] = &missingHistory{member: member, toSlot: state.Position.Unreviewed(), ranges: map[uint64]nonceRange{}}
 	}
 	err = state.VisitAccounts(ctx, client, 0, state.AccountCount, func(firstIndex uint64, accounts []types.Account) {
 		for offset := range accounts {
@@ -94,7 +94,7 @@ func (o *Outbox) readCheckpointNonces(ctx context.Context, client *sdk.Client, m
 func (o *Outbox) skipMemberToCheckpoint(ctx context.Context, missing *missingHistory, members *memberSet) error {
 	var initial memberState
 	err := o.update(ctx, func() { initial = o.store.getMember(missing.member) })
-	skipped := sdk.SlotRange{FromSlot: max(initial.OutgoingSlot, 1), EndSlot: missing.toSlot + 1}
+	skipped := slotRange{FromSlot: max(initial.OutgoingSlot, 1), EndSlot: missing.toSlot + 1}
 	if err != nil || skipped.IsEmpty() {
 		return err
 	}
@@ -114,7 +114,7 @@ func (o *Outbox) skipMemberToCheckpoint(ctx context.Context, missing *missingHis
 		}
 		state.OutgoingSlot = max(state.OutgoingSlot, skipped.EndSlot)
 		if gap := state.OutgoingGap; err != nil && len(missing.ranges) > 0 {
-			state.OutgoingGap = sdk.SlotRange{FromSlot: min(cmp.Or(gap.FromSlot, skipped.FromSlot), skipped.FromSlot), EndSlot: max(gap.EndSlot, skipped.EndSlot)}
+			state.OutgoingGap = slotRange{FromSlot: min(cmp.Or(gap.FromSlot, skipped.FromSlot), skipped.FromSlot), EndSlot: max(gap.EndSlot, skipped.EndSlot)}
 		}
 		o.store.putMetadata(metadata{Members: []memberState{state}})
 	})
@@ -169,7 +169,7 @@ func (o *Outbox) readHintedBlocks(ctx context.Context, client *sdk.Client, missi
 
 // findHintedSlot returns the first slot from fromSlot on for which the feed lists a missing transfer, or one after toSlot.
 func findHintedSlot(ctx context.Context, client *sdk.Client, missing *missingHistory, fromSlot uint64) (uint64, error) {
-	for page := (sdk.FeedPage{NextCursor: sdk.Cursor{Slot: fromSlot}}); !page.IsComplete && page.NextCursor.Slot <= missing.toSlot; {
+	for page := (sdk.FeedPage{NextCursor: sdk.Cursor{Position: types.UnreviewedPosition(fromSlot)}}); !page.IsComplete && page.NextCursor.Position.Unreviewed() <= missing.toSlot; {
 		var err error
 		page, err = client.GetFeedPage(ctx, missing.member, page.NextCursor, hintPageSize)
 		if err != nil {
@@ -191,7 +191,7 @@ func (o *Outbox) readUsefulBlocks(ctx context.Context, client *sdk.Client, missi
 	if err != nil {
 		return 0, err
 	}
-	ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, slot)
+	ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, types.UnreviewedPosition(slot))
 	if err != nil {
 		return 0, err
 	}
@@ -200,7 +200,7 @@ func (o *Outbox) readUsefulBlocks(ctx context.Context, client *sdk.Client, missi
 	}
 	uselessCount := 0
 	err = o.visitFinalizedViews(ctx, client, ids, members, func(view *blockView) (bool, error) {
-		slot = view.id.Slot + 1
+		slot = view.id.Position.Unreviewed() + 1
 		uselessCount++
 		err := o.execute(ctx, func() error {
 			err := o.applyFinalizedView(view)
@@ -257,7 +257,7 @@ func (o *Outbox) repairTips(ctx context.Context) error {
 }
 
 func (o *Outbox) repairTip(ctx context.Context, sender uint64) error {
-	finalized, err := o.nodes.GetAccount(ctx, sender)
+	finalized, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (sdk.Account, error) { return client.GetAccount(ctx, sender) })
 	if err == nil && sender >= uint64(len(o.verifier.GetOwners())) {
 		err = o.refreshOwners(ctx) // A file of format version 1 has only one node's word for the member.
 	}

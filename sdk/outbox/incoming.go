@@ -23,7 +23,7 @@ func (o *Outbox) readIncoming(ctx context.Context) error {
 	}
 	read := func(canSkip bool) error {
 		_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
-			unread := sdk.SlotRange{FromSlot: math.MaxUint64, EndSlot: math.MaxUint64}
+			unread := slotRange{FromSlot: math.MaxUint64, EndSlot: math.MaxUint64}
 			err := o.update(ctx, func() {
 				for _, member := range o.options.Members {
 					unread.FromSlot = min(unread.FromSlot, max(o.store.getMember(member).IncomingSlot, 1))
@@ -45,12 +45,16 @@ func (o *Outbox) readIncoming(ctx context.Context) error {
 
 // readIncomingGaps reads as much of the gaps as any node has.
 func (o *Outbox) readIncomingGaps(ctx context.Context) error {
-	var gaps []sdk.SlotRange
-	err := o.update(ctx, func() { gaps = o.addIncomingCoverage(sdk.Coverage{}).Gaps })
+	var gaps []slotRange
+	err := o.update(ctx, func() {
+		for _, gap := range o.addIncomingCoverage(sdk.Coverage{}).Gaps {
+			gaps = append(gaps, slotRange{gap.From.Unreviewed(), gap.End.Unreviewed()})
+		}
+	})
 	if err != nil || len(gaps) == 0 {
 		return err
 	}
-	slices.SortFunc(gaps, func(a, b sdk.SlotRange) int { return cmp.Compare(b.EndSlot, a.EndSlot) })
+	slices.SortFunc(gaps, func(a, b slotRange) int { return cmp.Compare(b.EndSlot, a.EndSlot) })
 	history := o.nodes.GetHistory(ctx)
 	for _, gap := range slices.Compact(gaps) {
 		if gap.EndSlot <= history.EarliestSlot {
@@ -72,7 +76,7 @@ func (o *Outbox) readIncomingGaps(ctx context.Context) error {
 
 // readIncomingRange reads the part of unread that the node has finalized. With canSkip it starts where the node's
 // history does. That is the node's word, so a gap is stored only together with a proved block after it.
-func (o *Outbox) readIncomingRange(ctx context.Context, client *sdk.Client, unread sdk.SlotRange, canSkip bool) error {
+func (o *Outbox) readIncomingRange(ctx context.Context, client *sdk.Client, unread slotRange, canSkip bool) error {
 	finalized, err := o.verifier.GetFinalizedHeader(ctx, client)
 	if err != nil {
 		return err
@@ -98,16 +102,16 @@ func (o *Outbox) readIncomingRange(ctx context.Context, client *sdk.Client, unre
 }
 
 // readIncomingBlocks returns the first slot that it has not read.
-func (o *Outbox) readIncomingBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, unread sdk.SlotRange) (uint64, error) {
+func (o *Outbox) readIncomingBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, unread slotRange) (uint64, error) {
 	var members memberSet
 	for _, member := range o.options.Members {
 		members[member] = true
 	}
-	ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, unread.FromSlot)
+	ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, types.UnreviewedPosition(unread.FromSlot))
 	if err != nil {
 		return 0, err
 	}
-	if last := slices.IndexFunc(ids, func(id sdk.BlockID) bool { return id.Slot+1 >= unread.EndSlot }); last >= 0 {
+	if last := slices.IndexFunc(ids, func(id sdk.BlockID) bool { return id.Position.Unreviewed()+1 >= unread.EndSlot }); last >= 0 {
 		ids = ids[:last+1]
 	}
 	for block, err := range o.verifier.ReadBlocks(ctx, client, ids) {
@@ -119,7 +123,7 @@ func (o *Outbox) readIncomingBlocks(ctx context.Context, client *sdk.Client, fin
 			return 0, err
 		}
 		view := newBlockView(block, func(transfer *types.Transfer, result uint8) bool {
-			return sdk.IsListedForRecipient(result) && members[owners[transfer.Recipient].Member] && !members[owners[transfer.Sender].Member]
+			return types.IsInRecipientFeed(result) && members[owners[transfer.Recipient].Member] && !members[owners[transfer.Sender].Member]
 		})
 		err = o.update(ctx, func() {
 			writer := recordWriter{store: o.store}
@@ -132,7 +136,7 @@ func (o *Outbox) readIncomingBlocks(ctx context.Context, client *sdk.Client, fin
 			writer.flush()
 			var change metadata
 			for _, member := range members.listMembers() {
-				change.Members = append(change.Members, o.store.getMember(member).addIncomingRange(sdk.SlotRange{FromSlot: unread.FromSlot, EndSlot: block.Slot + 1}))
+				change.Members = append(change.Members, o.store.getMember(member).addIncomingRange(slotRange{FromSlot: unread.FromSlot, EndSlot: block.Position.Unreviewed() + 1}))
 			}
 			o.store.putMetadata(change)
 		})
@@ -140,19 +144,19 @@ func (o *Outbox) readIncomingBlocks(ctx context.Context, client *sdk.Client, fin
 			return 0, err
 		}
 	}
-	return ids[len(ids)-1].Slot + 1, nil
+	return ids[len(ids)-1].Position.Unreviewed() + 1, nil
 }
 
 // addIncomingRange returns the state after the incoming transfers of read were recorded.
-func (m memberState) addIncomingRange(read sdk.SlotRange) memberState {
-	var gaps []sdk.SlotRange
+func (m memberState) addIncomingRange(read slotRange) memberState {
+	var gaps []slotRange
 	appendGap := func(fromSlot, endSlot uint64) {
 		switch {
 		case fromSlot >= endSlot:
 		case len(gaps) == maxIncomingGaps:
 			gaps[len(gaps)-1].EndSlot = endSlot
 		default:
-			gaps = append(gaps, sdk.SlotRange{FromSlot: fromSlot, EndSlot: endSlot})
+			gaps = append(gaps, slotRange{FromSlot: fromSlot, EndSlot: endSlot})
 		}
 	}
 	for _, gap := range m.IncomingGaps {
@@ -168,7 +172,7 @@ func (m memberState) addIncomingRange(read sdk.SlotRange) memberState {
 func (o *Outbox) addIncomingCoverage(coverage sdk.Coverage) sdk.Coverage {
 	for _, member := range o.options.Members {
 		state := o.store.getMember(member)
-		coverage.FinalizedSlot, coverage.Gaps = min(coverage.FinalizedSlot, max(state.IncomingSlot, 1)-1), append(coverage.Gaps, state.IncomingGaps...)
+		coverage.FinalizedPosition, coverage.Gaps = types.MinPosition(coverage.FinalizedPosition, types.UnreviewedPosition(max(state.IncomingSlot, 1)-1)), append(coverage.Gaps, toPositionRanges(state.IncomingGaps...)...)
 	}
 	return coverage
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -142,7 +143,7 @@ func (s *search) refreshResults(ctx context.Context) error {
 }
 
 func (s *search) readResults() (err error) {
-	ownersSlot := s.verifier.GetOwnersSlot()
+	ownersSlot := s.verifier.GetOwnersPosition()
 	s.results, s.hasUnknownOwner, err = s.findResults(s.uetr)
 	s.results = slices.DeleteFunc(s.results, s.filter.isExcluded)
 	if !s.filter.IsIncoming {
@@ -166,7 +167,7 @@ func (s *search) readResults() (err error) {
 		s.coverage = s.addIncomingCoverage(s.coverage)
 	}
 	if s.hasUnknownOwner {
-		s.coverage.FinalizedSlot = min(s.coverage.FinalizedSlot, ownersSlot)
+		s.coverage.FinalizedPosition = types.MinPosition(s.coverage.FinalizedPosition, ownersSlot)
 	}
 	return err
 }
@@ -209,17 +210,14 @@ func (s *search) searchChain(ctx context.Context) error {
 		s.coverage.Gaps = nil
 		err = s.nodes.CheckAbsence(ctx, s.coverage)
 	}
-	if err != nil {
-		return err
-	}
-	return s.checkCertifiedTransfers(ctx)
+	return err
 }
 
 // checkSenderHistory fails if the sender of a queued payment has transfers in the gap, since that payment may be one of them.
 func (s *search) checkSenderHistory(ctx context.Context) error {
 	account, err := sdk.Call(ctx, s.nodes, func(client *sdk.Client) (sdk.Account, error) {
 		account, err := s.verifier.GetCheckpointAccount(ctx, client, s.results[0].Sender)
-		hasLaterGap := slices.ContainsFunc(s.coverage.Gaps, func(gap sdk.SlotRange) bool { return gap.EndSlot > account.Slot+1 })
+		hasLaterGap := slices.ContainsFunc(s.coverage.Gaps, func(gap sdk.PositionRange) bool { return gap.End.IsAfter(account.Position.GetSuccessor()) })
 		if errors.Is(err, sdk.ErrNotFound) && !hasLaterGap { // The account was opened after every gap.
 			return account, nil
 		}
@@ -228,8 +226,8 @@ func (s *search) checkSenderHistory(ctx context.Context) error {
 	switch {
 	case err != nil || account.Nonce <= s.tipNonce:
 		return err
-	case account.Slot > s.coverage.FinalizedSlot:
-		return fmt.Errorf("%w: the chain was read to slot=%d, expected the checkpoint's slot=%d", sdk.ErrInconclusive, s.coverage.FinalizedSlot, account.Slot)
+	case account.Position.IsAfter(s.coverage.FinalizedPosition):
+		return fmt.Errorf("%w: the chain was read to slot=%d, expected the checkpoint's slot=%d", sdk.ErrInconclusive, s.coverage.FinalizedPosition, account.Slot)
 	}
 	return s.nodes.CheckAbsence(ctx, s.coverage)
 }

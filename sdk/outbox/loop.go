@@ -188,7 +188,7 @@ func (o *Outbox) runTransaction(first *command) {
 	if o.store.replayOffset != replayOffset {
 		o.requestSync()
 	}
-	o.statistics.QueuedCount, o.statistics.FinalizedSlot = len(o.store.queue), o.finalized.Slot
+	o.statistics.QueuedCount, o.statistics.FinalizedSlot = len(o.store.queue), o.finalized.Position.Unreviewed()
 	o.publishedStatistics.Store(new(o.statistics))
 	o.flushWakeUps()
 	for _, c := range group {

@@ -235,7 +235,7 @@ func (m *migration) copyRecords() error {
 		}
 		m.recordCounts[old.Payment.Sender]++
 		m.nextNonces[old.Payment.Sender] = max(m.nextNonces[old.Payment.Sender], old.ID.Nonce()+1)
-		writer.putRecord(record{Payment: old.Payment.getPayment(), id: old.ID, block: &sdk.BlockID{Slot: old.Position.Slot, Root: old.BlockRoot}, index: old.Position.Index, result: old.Result})
+		writer.putRecord(record{Payment: old.Payment.getPayment(), id: old.ID, block: &sdk.BlockID{Position: types.UnreviewedPosition(old.Position.Slot), Root: old.BlockRoot}, index: old.Position.Index, result: old.Result})
 		if len(m.target.index.recent) < migrationCommitInterval {
 			return nil
 		}

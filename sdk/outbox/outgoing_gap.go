@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -15,7 +16,7 @@ const gapRetrySlots = 2
 
 // gapAttempt is the last attempt that read all that the nodes had, and left gap.
 type gapAttempt struct {
-	gap sdk.SlotRange
+	gap slotRange
 	// history is from before the attempt, because a backfill may end just after it.
 	history sdk.History
 	endTime time.Time
@@ -83,7 +84,7 @@ func (o *Outbox) readOutgoingGap(ctx context.Context, state memberState, history
 	missing.fromSlot = remaining.FromSlot
 	err = o.readMissingHistory(ctx, missing, members)
 	if errors.Is(err, sdk.ErrHistoryUnavailable) {
-		remaining, err = sdk.Call(ctx, o.nodes, func(client *sdk.Client) (sdk.SlotRange, error) {
+		remaining, err = sdk.Call(ctx, o.nodes, func(client *sdk.Client) (slotRange, error) {
 			return o.readRemainingHistory(ctx, client, missing, members, state.OutgoingGap, history)
 		})
 	}
@@ -119,7 +120,7 @@ func (o *Outbox) readOutgoingGap(ctx context.Context, state memberState, history
 }
 
 // readRemainingHistory reads what the nodes still keep of gap, and returns the rest of it.
-func (o *Outbox) readRemainingHistory(ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet, gap sdk.SlotRange, history sdk.History) (_ sdk.SlotRange, err error) {
+func (o *Outbox) readRemainingHistory(ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet, gap slotRange, history sdk.History) (_ slotRange, err error) {
 	missing.fromSlot, err = findBlockSlot(ctx, client, history.EarliestSlot)
 	if err == nil {
 		err = o.readHintedBlocks(ctx, client, missing, members)
@@ -138,7 +139,7 @@ func (o *Outbox) readRemainingHistory(ctx context.Context, client *sdk.Client, m
 // findBlockSlot returns the slot of the node's first block from slot on. To prove that
 // the slots before it are empty needs its parent, which the node may have pruned.
 func findBlockSlot(ctx context.Context, client *sdk.Client, slot uint64) (uint64, error) {
-	headers, err := client.GetHeaders(ctx, slot, 1)
+	headers, err := client.GetHeaders(ctx, types.UnreviewedPosition(slot), 1)
 	if len(headers) == 0 {
 		return slot, err
 	}
@@ -153,7 +154,7 @@ func (o *Outbox) closeOutgoingGap(ctx context.Context, client *sdk.Client, initi
 		err := o.update(ctx, func() {
 			outgoingSlot = o.store.getMember(initial.Index).OutgoingSlot
 			if outgoingSlot <= fromSlot {
-				o.replaceOutgoingGap(initial, sdk.SlotRange{})
+				o.replaceOutgoingGap(initial, slotRange{})
 			}
 		})
 		if err != nil || outgoingSlot <= fromSlot {
@@ -174,7 +175,7 @@ func (o *Outbox) closeOutgoingGap(ctx context.Context, client *sdk.Client, initi
 }
 
 // replaceOutgoingGap does nothing if the gap has changed since initial.
-func (o *Outbox) replaceOutgoingGap(initial memberState, gap sdk.SlotRange) {
+func (o *Outbox) replaceOutgoingGap(initial memberState, gap slotRange) {
 	if state := o.store.getMember(initial.Index); state.OutgoingGap == initial.OutgoingGap && state.OutgoingGap != gap {
 		state.OutgoingGap = gap
 		o.store.putMetadata(metadata{Members: []memberState{state}})

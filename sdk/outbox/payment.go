@@ -62,7 +62,7 @@ func decodeExpiry(slot uint64) uint64 {
 
 func newFinalStatus(id types.TransferID, block sdk.BlockID, index uint64, result uint8) sdk.TransferStatus {
 	status, reason := types.DescribeResult(result)
-	return sdk.TransferStatus{ID: id, Status: sdk.Status(status), Finalized: true, Reason: reason, BlockSlot: block.Slot, BlockRoot: block.Root, Index: &index}
+	return sdk.TransferStatus{ID: id, Status: sdk.Status(status), Finalized: true, Reason: reason, BlockSlot: block.Position.GetSlot(), BlockPosition: block.Position, BlockRoot: block.Root, Index: &index}
 }
 
 func (r *record) getStatus() sdk.TransferStatus {

@@ -59,7 +59,7 @@ type store struct {
 	// cancelled has metadata.Cancelled, which a snapshot lists before its queue.
 	cancelled map[UETR]bool
 	// confirmedGaps has, by member, the gap of the last gapAttempt that was confirmed.
-	confirmedGaps map[uint64]sdk.SlotRange
+	confirmedGaps map[uint64]slotRange
 }
 
 // openStore creates the file if it is missing. The first call of begin reads its frames.
@@ -75,7 +75,7 @@ func openStore(path string, genesisRoot types.Root, observer storeObserver) (*st
 		return nil, err
 	}
 	s := &store{log: &logFile{file: file}, observer: observer, members: map[uint64]memberState{}, accounts: map[uint64]*accountState{}, queue: map[UETR]*entry{}, cancelled: map[UETR]bool{}}
-	s.index, s.confirmedGaps = newRecordIndex(s.log), map[uint64]sdk.SlotRange{}
+	s.index, s.confirmedGaps = newRecordIndex(s.log), map[uint64]slotRange{}
 	if err := s.loadHeader(genesisRoot); err != nil {
 		file.Close()
 		return nil, err
@@ -212,7 +212,7 @@ func (s *store) writeSnapshot() error {
 	return nil
 }
 
-func (s *store) putConfirmedGap(member uint64, gap sdk.SlotRange) {
+func (s *store) putConfirmedGap(member uint64, gap slotRange) {
 	s.log.appendFrame(confirmedGapFrame, confirmedGapBytes, func(output []byte) []byte { return appendIntegers(output, member, gap.FromSlot, gap.EndSlot) })
 	s.confirmedGaps[member] = gap
 }
@@ -246,7 +246,7 @@ func (s *store) applyFrame(offset int64, f frame) error {
 	case confirmedGapFrame:
 		input := decoder(f.getPayload())
 		member := input.readInteger()
-		s.confirmedGaps[member] = sdk.SlotRange{FromSlot: input.readInteger(), EndSlot: input.readInteger()}
+		s.confirmedGaps[member] = slotRange{FromSlot: input.readInteger(), EndSlot: input.readInteger()}
 	case metadataFrame, snapshotFrame, metadataV2Frame, snapshotV2Frame:
 		value, err := decodeMetadata(f)
 		if err != nil {
@@ -279,7 +279,7 @@ func (s *store) applyRecord(r *record) {
 	queued := s.findQueued(r.UETR, r.Sender)
 	if r.movesTip {
 		account := s.getAccount(r.Sender)
-		account.Nonce, account.PreviousHash, account.Slot = r.id.Nonce()+1, r.id.NextPreviousHash(), r.block.Slot
+		account.Nonce, account.PreviousHash, account.Slot = r.id.Nonce()+1, r.id.NextPreviousHash(), r.block.Position.Unreviewed()
 	} else if queued == nil {
 		return
 	}

@@ -89,7 +89,7 @@ func TestIndexKeepsThousandsOfUsesOfOneUETR(t *testing.T) {
 	s := openTestStore(t, filepath.Join(t.TempDir(), "outbox"))
 	writer := recordWriter{store: s}
 	for sender := range uint64(3000) {
-		writer.putRecord(record{Payment: Payment{UETR: UETR{1}, Sender: sender}, block: &sdk.BlockID{Slot: sender}})
+		writer.putRecord(record{Payment: Payment{UETR: UETR{1}, Sender: sender}, block: &sdk.BlockID{Position: types.UnreviewedPosition(sender)}})
 		if sender%700 == 0 {
 			requireNoError(t, s.writeSnapshot())
 		}
@@ -170,7 +170,7 @@ func (o *Outbox) FillBranchCache() error {
 		for index := range maxBranchLength + 1 {
 			view.parentRoot = types.Root{1, byte(index), byte(index >> 8)}
 			branch = append(branch, new(view))
-			view.id = &sdk.BlockID{Slot: view.id.Slot, Root: view.parentRoot}
+			view.id = &sdk.BlockID{Position: types.UnreviewedPosition(view.id.Position.Unreviewed()), Root: view.parentRoot}
 		}
 		o.views.setViews(branch)
 	})

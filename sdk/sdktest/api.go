@@ -5,11 +5,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
+	"strings"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/proofs"
@@ -18,15 +17,13 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// maxFeedPageSize is small, so that tests meet several pages.
-const maxFeedPageSize = 50
-
 // object is a JSON response. A handler returns one, or SSZ bytes, or an sdk.Code.
 type object = map[string]any
 
 var statusByCode = map[sdk.Code]int{
 	sdk.ErrMalformedRequest: http.StatusBadRequest, sdk.ErrNotFound: http.StatusNotFound, sdk.ErrTransferNotFound: http.StatusNotFound,
 	sdk.ErrHistoryUnavailable: http.StatusGone, sdk.ErrSyncing: http.StatusServiceUnavailable, sdk.ErrRateLimited: http.StatusTooManyRequests,
+	sdk.ErrMultipleSegments: http.StatusConflict,
 }
 
 // ServeHTTP implements http.Handler.
@@ -54,7 +51,7 @@ func (n *Node) newRouter() *http.ServeMux {
 		"GET /puddlewick/v1/accounts/{index}":           n.withSnapshot(serveAccount),
 		"GET /puddlewick/v1/checkpoints/finalized":      n.serveCheckpoint,
 		"GET /puddlewick/v1/headers":                    n.serveHeaders,
-		"GET /puddlewick/v1/finality_proofs/{slot}":     n.serveRecord,
+		"GET /puddlewick/v1/finality_proofs/{position}": n.serveRecord,
 		"GET /puddlewick/v1/handoffs":                   n.serveHandoffs,
 		"GET /puddlewick/v1/participation":              n.serveParticipation,
 		"GET /puddlewick/v1/protocol":                   n.serveProtocol,
@@ -132,17 +129,14 @@ func (n *Node) serveGenesis(*http.Request) any {
 }
 
 func (n *Node) serveSyncStatus(*http.Request) any {
-	finalizedSlot := n.network.chain[n.network.finalizedIndex].Block.Header.Position.Unreviewed()
+	head, finalized := n.network.getHead().Block.Header.Position, n.network.getFinalized().Block.Header.Position
 	status := sdk.SyncStatus{
-		HeadSlot: n.network.lastSlot, State: sdk.NodeReady, Phase: "none", EarliestSlot: n.behavior.EarliestSlot,
-		FinalizedSlot: finalizedSlot, FinalizedEpoch: n.network.Config.Epoch(finalizedSlot),
+		HeadSlot: head.GetSlot(), HeadPosition: head, State: sdk.NodeReady, Phase: "none", EarliestSlot: n.behavior.EarliestSlot,
+		FinalizedSlot: finalized.GetSlot(), FinalizedPosition: finalized, FinalizedEpoch: n.network.Config.Epoch(finalized.GetSlot()),
 		BackfillSlot: n.behavior.EarliestSlot, ReachedStake: MemberCount, TotalStake: MemberCount,
 	}
 	if n.behavior.IsBackfilling {
 		status.BackfillSlot = 0
-	}
-	if !n.behavior.LastStatusTime.IsZero() {
-		status.ReachedAgeMs = uint64(time.Since(n.behavior.LastStatusTime).Milliseconds())
 	}
 	if n.behavior.IsPartitioned {
 		status.ReachedStake = 1
@@ -156,35 +150,28 @@ func (n *Node) serveSyncStatus(*http.Request) any {
 }
 
 func (n *Node) serveProtocol(*http.Request) any {
-	version := n.network.getHead().State.Core.GetVersion(n.network.lastSlot)
-	return object{"data": sdk.Protocol{Version: version, HighestVersion: types.Version2, UpgradeVersion: version, BlockLimit: n.network.Config.MaxTransfersPerBlock}}
+	core, config := &n.network.getHead().State.Core, n.network.Config
+	return object{"data": sdk.Protocol{
+		Version: core.GetVersion(n.network.lastSlot), HighestVersion: types.LatestVersion,
+		UpgradeVersion: max(core.UpgradeVersion, types.Version1), UpgradeEpoch: config.Epoch(core.UpgradeSlot),
+		BlockLimit: core.GetBlockLimit(config), SegmentIntervalMs: cmp.Or(core.SegmentIntervalMs, config.SlotDurationMs),
+	}}
 }
 
 func (n *Node) serveParticipation(*http.Request) any {
 	if n.behavior.IsSyncing {
 		return sdk.ErrSyncing
 	}
-	participation := sdk.Participation{TotalStake: MemberCount, AbsentGroups: []sdk.AbsentGroup{}}
-	votedSlot := n.network.Config.SlotAt(time.Now().UnixMilli()) + 1
-	if !n.behavior.LastVoteTime.IsZero() {
-		votedSlot = n.network.Config.SlotAt(n.behavior.LastVoteTime.UnixMilli())
-	}
-	participation.VotedSlot = uint64(max(votedSlot, 0))
-	if n.behavior.LacksVotes {
-		participation.AbsentStake = MemberCount - 1
-	}
-	return object{"data": participation}
+	return object{"data": sdk.Participation{TotalStake: MemberCount, AbsentGroups: []sdk.AbsentGroup{}}}
 }
 
-// withSnapshot resolves the block or state id of a request (API-ID-1, API-READY-1).
+// withSnapshot resolves the block or state id of a request (API-ID-1, API-ID-2, API-READY-1).
 func (n *Node) withSnapshot(serve func(request *http.Request, snapshot consensus.Snapshot, isFinalized bool) any) func(*http.Request) any {
 	return func(request *http.Request) any {
 		id, chain := cmp.Or(request.PathValue("id"), request.URL.Query().Get("state"), "finalized"), n.network.chain
 		index, isNamed := map[string]int{"genesis": 0, "finalized": n.network.finalizedIndex, "head": len(chain) - 1}[id]
 		if !isNamed {
-			index = slices.IndexFunc(chain, func(s consensus.Snapshot) bool {
-				return id == fmt.Sprint(s.Block.Header.Position.Unreviewed()) || id == s.Block.Header.StateRoot.String() || id == s.Block.Root().String()
-			})
+			index = n.network.findBlock(id)
 		}
 		isFinalized := index <= n.network.finalizedIndex
 		switch {
@@ -192,18 +179,48 @@ func (n *Node) withSnapshot(serve func(request *http.Request, snapshot consensus
 			return sdk.ErrNotFound
 		case n.behavior.IsSyncing && (id == "head" || !isFinalized):
 			return sdk.ErrSyncing
-		case !isNamed && n.behavior.lacksSlot(chain[index].Block.Header.Position.Unreviewed()):
+		case !isNamed && n.behavior.lacksSlot(chain[index].Block.Header.Position.GetSlot()):
 			return sdk.ErrHistoryUnavailable
+		}
+		if header := chain[index].Block.Header; header.Position.IsSegment() && id == fmt.Sprint(header.Position.GetSlot()) {
+			if chain[index].State.Core.SlotSegmentCount > 1 && strings.Contains(request.URL.Path, "/blocks/") {
+				return sdk.ErrMultipleSegments
+			}
+			isFinalized = header.Position.GetSlot() <= n.network.clock.getClosedSlot()
 		}
 		request.SetPathValue("finalized", strconv.FormatBool(isFinalized))
 		return serve(request, chain[index], isFinalized)
 	}
 }
 
+// findBlock returns the index of the last block that a slot, a position or a root names, or -1.
+func (n *Network) findBlock(id string) int {
+	var root types.Root
+	isRoot := root.UnmarshalText([]byte(id)) == nil
+	for index, snapshot := range slices.Backward(n.chain) {
+		header := snapshot.Block.Header
+		isParentOfNext := index+1 < len(n.chain) && root == n.chain[index+1].Block.Header.ParentRoot
+		if isRoot && (isParentOfNext || root == header.StateRoot || index+1 == len(n.chain) && root == header.Root()) {
+			return index
+		}
+		if !isRoot && (id == header.Position.String() || id == fmt.Sprint(header.Position.GetSlot())) {
+			return index
+		}
+	}
+	return -1
+}
+
+// setPosition writes a position beside its slot (API-JSON-2).
+func setPosition(fields object, prefix string, position types.Position) {
+	fields[prefix+"slot"], fields[prefix+"position"] = fmt.Sprint(position.GetSlot()), position
+}
+
 func serveHeader(_ *http.Request, snapshot consensus.Snapshot, isFinalized bool) any {
 	message := toObject(ssz.JSON[types.BlockHeader]{Value: snapshot.Block.Header})
 	message["proposer_index"] = message["proposer"]
 	delete(message, "proposer")
+	setPosition(message, "", snapshot.Block.Header.Position)
+	setPosition(message, "justified_", snapshot.Block.Header.JustifiedPosition)
 	return wrapData(object{"root": snapshot.Block.Root(), "canonical": true, "header": object{"message": message, "signature": ssz.FormatHex(snapshot.Block.Signature[:])}}, isFinalized)
 }
 
@@ -264,29 +281,31 @@ func serveAccount(request *http.Request, snapshot consensus.Snapshot, isFinalize
 		return sdk.ErrNotFound
 	}
 	data := toObject(ssz.JSON[types.Account]{Value: snapshot.State.Accounts[index]})
-	data["index"], data["slot"] = fmt.Sprint(index), fmt.Sprint(snapshot.Block.Header.Position.Unreviewed())
+	data["index"], data["height"] = fmt.Sprint(index), fmt.Sprint(snapshot.Block.Header.Height)
+	setPosition(data, "", snapshot.Block.Header.Position)
 	return wrapData(data, isFinalized)
 }
 
 func (n *Node) serveCheckpoint(*http.Request) any {
 	index := n.network.finalizedIndex
-	epoch := n.network.Config.Epoch(n.network.chain[index].Block.Header.Position.Unreviewed())
-	for n.network.chain[index].Block.Header.Position.Unreviewed() > epoch*n.network.Config.SlotsPerEpoch {
+	epoch := n.network.Config.Epoch(n.network.chain[index].Block.Header.Position.GetSlot())
+	for n.network.chain[index].Block.Header.Position.IsAfter(types.NewPlainPosition(epoch * n.network.Config.SlotsPerEpoch)) {
 		index--
 	}
 	header := n.network.chain[index].Block.Header
-	return wrapData(sdk.Checkpoint{Epoch: epoch, Slot: header.Position.Unreviewed(), BlockRoot: header.Root(), StateRoot: header.StateRoot}, true)
+	checkpoint := sdk.Checkpoint{Epoch: epoch, Slot: header.Position.GetSlot(), Position: header.Position, BlockRoot: header.Root(), StateRoot: header.StateRoot}
+	return wrapData(checkpoint, true)
 }
 
 func (n *Node) serveHeaders(request *http.Request) any {
-	fromSlot, count := parseUint(request.URL.Query().Get("from_slot")), parseUint(request.URL.Query().Get("count"))
-	if n.behavior.lacksSlot(max(fromSlot, 1)) {
+	from, count := types.DecodePosition(parseUint(request.URL.Query().Get("from_slot"))), parseUint(request.URL.Query().Get("count"))
+	if n.behavior.lacksSlot(max(from.GetSlot(), 1)) {
 		return sdk.ErrHistoryUnavailable
 	}
 	var headers types.Headers
 	for _, snapshot := range n.network.chain {
-		if snapshot.Block.Header.Position.Unreviewed() >= fromSlot && uint64(len(headers.Headers)) < count {
-			if n.behavior.lacksSlot(max(snapshot.Block.Header.Position.Unreviewed(), 1)) {
+		if !snapshot.Block.Header.Position.IsBefore(from) && uint64(len(headers.Headers)) < count {
+			if n.behavior.lacksSlot(max(snapshot.Block.Header.Position.GetSlot(), 1)) {
 				return sdk.ErrHistoryUnavailable
 			}
 			headers.Headers = append(headers.Headers, snapshot.Block.SignedHeader())
@@ -297,9 +316,9 @@ func (n *Node) serveHeaders(request *http.Request) any {
 
 func (n *Node) serveRecord(request *http.Request) any {
 	records, index := n.network.records, len(n.network.records)-1
-	if slot := request.PathValue("slot"); slot != "latest" {
+	if position := request.PathValue("position"); position != "latest" {
 		index = slices.IndexFunc(records, func(record types.FinalizedRecord) bool {
-			return record.SourceHeader.Position.Unreviewed() >= parseUint(slot)
+			return !record.SourceHeader.Position.IsBefore(types.DecodePosition(parseUint(position)))
 		})
 	}
 	if index < 0 {
@@ -323,142 +342,4 @@ func (n *Node) serveAnchor(*http.Request) any {
 		panic(err)
 	}
 	return ssz.MarshalUnchecked(&bundle.Anchor)
-}
-
-func formatAnswer(status sdk.TransferStatus) object {
-	answer := toObject(status)
-	if status.Status == "" {
-		delete(answer, "finalized")
-		answer["retryable"] = status.Retryable
-	}
-	if status.Code == sdk.ErrNonceGap {
-		answer["expected_nonce"] = fmt.Sprint(status.ExpectedNonce)
-	}
-	return answer
-}
-
-// serveSubmission takes only the binary form.
-func (n *Node) serveSubmission(request *http.Request) any {
-	if n.behavior.IsSyncing {
-		return sdk.ErrSyncing
-	}
-	if n.behavior.IsRateLimited {
-		return sdk.ErrRateLimited
-	}
-	body, err := io.ReadAll(request.Body)
-	var answers []object
-	for encoded := range slices.Chunk(body, len(ssz.MarshalUnchecked(types.SignedTransfer{}))) {
-		var signed types.SignedTransfer
-		if err != nil || ssz.Unmarshal(encoded, &signed) != nil {
-			return sdk.ErrMalformedRequest
-		}
-		answers = append(answers, formatAnswer(n.submitTransfer(signed)))
-	}
-	return wrapAnswers(answers)
-}
-
-func wrapAnswers(answers []object) any {
-	if len(answers) == 0 || len(answers) > sdk.MaxBatchSize {
-		return sdk.ErrMalformedRequest
-	}
-	return object{"data": answers}
-}
-
-func (n *Node) serveStatuses(request *http.Request) any {
-	var ids []types.TransferID
-	if json.NewDecoder(request.Body).Decode(&ids) != nil {
-		return sdk.ErrMalformedRequest
-	}
-	var answers []object
-	for _, id := range ids {
-		answers = append(answers, formatAnswer(n.getStatus(id)))
-	}
-	return wrapAnswers(answers)
-}
-
-func (n *Node) serveStatus(request *http.Request) any {
-	var id types.TransferID
-	if id.UnmarshalText([]byte(request.PathValue("id"))) != nil {
-		return sdk.ErrMalformedRequest
-	}
-	status := n.getStatus(id)
-	if status.Status == "" {
-		return status.Code
-	}
-	return wrapData(status, status.Finalized)
-}
-
-func (n *Node) serveFeed(request *http.Request) any {
-	var cursor sdk.Cursor
-	if cursor.UnmarshalText([]byte(request.URL.Query().Get("cursor"))) != nil {
-		return sdk.ErrMalformedRequest
-	}
-	if max(cursor.Slot, 1) < n.behavior.EarliestSlot {
-		return sdk.ErrHistoryUnavailable
-	}
-	limit := min(parseUint(request.URL.Query().Get("limit")), maxFeedPageSize)
-	items := n.listFeedItems(parseUint(request.PathValue("member")), cursor, limit)
-	isComplete := uint64(len(items)) < limit
-	if end := (sdk.Cursor{Slot: n.network.chain[n.network.finalizedIndex].Block.Header.Position.Unreviewed() + 1}); !isComplete {
-		cursor = items[len(items)-1].GetNextCursor()
-	} else if end.Compare(cursor) > 0 {
-		cursor = end
-	}
-	response := wrapData(items, true)
-	response["next_cursor"], response["is_complete"] = cursor, isComplete
-	return response
-}
-
-func (n *Node) listFeedItems(member uint64, cursor sdk.Cursor, limit uint64) []sdk.FeedItem {
-	items := []sdk.FeedItem{}
-	for blockIndex, snapshot := range n.network.chain[:n.network.finalizedIndex+1] {
-		for position, signed := range snapshot.Block.Body.Transfers {
-			result, accounts := snapshot.Block.Body.Results[position], snapshot.State.Accounts
-			isIncoming := result != types.ResultExpired && result != types.ResultUnknownRecipient && accounts[signed.Transfer.Recipient].Member == member
-			isListed := isIncoming || accounts[signed.Transfer.Sender].Member == member
-			if isListed && cursor.Compare(sdk.Cursor{Slot: snapshot.Block.Header.Position.Unreviewed(), Index: uint64(position)}) <= 0 && uint64(len(items)) < limit {
-				items = append(items, n.network.describeTransfer(blockIndex, position))
-			}
-		}
-	}
-	return items
-}
-
-// publishEvent needs the mutex. Every subscriber gets both topics.
-func (n *Node) publishEvent(topic sdk.Topic, header types.BlockHeader) {
-	if n.behavior.IsPaused || n.behavior.IsSyncing && topic == sdk.TopicHead {
-		return
-	}
-	data := encodeJSON(object{"slot": fmt.Sprint(header.Position.Unreviewed()), "block": header.Root(), "state": header.StateRoot})
-	for subscriber := range n.subscribers {
-		select {
-		case subscriber <- fmt.Appendf(nil, "event: %s\ndata: %s\n\n", topic, data):
-		default: // A slow subscriber is disconnected, so that it cannot block the node (API-LIMIT-1).
-			close(subscriber)
-			delete(n.subscribers, subscriber)
-		}
-	}
-}
-
-func (n *Node) streamEvents(writer http.ResponseWriter, request *http.Request) {
-	events := make(chan []byte, 1024)
-	n.network.mutex.Lock()
-	n.subscribers[events] = true
-	n.network.mutex.Unlock()
-	defer func() {
-		defer n.network.lock()()
-		delete(n.subscribers, events)
-	}()
-	writer.Header().Set("Content-Type", "text/event-stream")
-	for event, isOpen := []byte(":\n\n"), true; isOpen; {
-		if _, err := writer.Write(event); err != nil {
-			return
-		}
-		writer.(http.Flusher).Flush()
-		select {
-		case event, isOpen = <-events:
-		case <-request.Context().Done():
-			return
-		}
-	}
 }

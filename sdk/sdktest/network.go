@@ -1,6 +1,6 @@
 // Package sdktest is an in-process network for testing a bank's software. Its blocks,
 // signatures and finality proofs are real, from the reference implementation. It has no
-// consensus and no clock: the test adds blocks, finalizes them and injects failures.
+// consensus: the test adds blocks, finalizes them and injects failures. Its clock follows its proofs.
 //
 // Its nodes serve the endpoints that packages sdk and outbox use for payments.
 package sdktest
@@ -43,6 +43,7 @@ type Network struct {
 	lastSlot       uint64
 	records        []types.FinalizedRecord
 	handoffs       []types.FinalizedRecord
+	clock          networkClock
 }
 
 // NewNetwork returns a network at its genesis, with slots of one second, that finalizes single blocks.
@@ -93,6 +94,13 @@ func (n *Network) lock() (unlock func()) {
 }
 
 func (n *Network) getHead() consensus.Snapshot { return n.chain[len(n.chain)-1] }
+
+func (n *Network) getFinalized() consensus.Snapshot { return n.chain[n.finalizedIndex] }
+
+// isVersion3Finalized includes a version 3 genesis.
+func (n *Network) isVersion3Finalized() bool {
+	return n.getFinalized().State.Core.Shape >= types.LedgerShape
+}
 
 // GetFinalizedChain returns the finalized blocks with their states, the genesis first.
 func (n *Network) GetFinalizedChain() []consensus.Snapshot {
@@ -173,6 +181,7 @@ func (n *Network) FinalizeHead() {
 func (n *Network) adoptRecord(finalizedIndex int, record types.FinalizedRecord) {
 	n.finalizedIndex, n.records = finalizedIndex, append(n.records, record)
 	header := n.chain[n.finalizedIndex].Block.Header
+	n.clock.advanceTo(record.Proof.GetLastClosedSlot(n.Config))
 	for _, node := range n.Nodes {
 		node.dropFinalizedTransfers()
 		node.publishEvent(sdk.TopicFinalizedBlock, header)
@@ -196,8 +205,8 @@ func (n *Network) extendChain(transfers []types.SignedTransfer, operations ...ty
 			n.handoffs = append(n.handoffs, record)
 		}
 	}
-	n.lastSlot = max(n.lastSlot, parent.Block.Header.Position.Unreviewed()) + 1
-	if n.lastSlot-parent.Block.Header.Position.Unreviewed() > types.MaxCertificateAge {
+	n.lastSlot = max(n.lastSlot, parent.Block.Header.Position.GetSlot()) + 1
+	if n.lastSlot-parent.Block.Header.Position.GetSlot() > types.MaxCertificateAge {
 		n.chain = append(n.chain, n.builder.Extend(parent, n.lastSlot, body))
 		n.extendChain(nil) // Finalize needs a head that certifies its parent.
 		return
@@ -228,8 +237,8 @@ func (n *Network) collectTransfers() (transfers []types.SignedTransfer) {
 	return transfers[:min(len(transfers), int(n.Config.MaxTransfersPerBlock))]
 }
 
-// findTransfer returns the block index and the position of a sender's nonce on the head's chain.
-func (n *Network) findTransfer(sender, nonce uint64) (blockIndex, position int, exists bool) {
+// findTransfer returns the block index and the transfer index of a sender's nonce on the head's chain.
+func (n *Network) findTransfer(sender, nonce uint64) (blockIndex, transferIndex int, exists bool) {
 	blockIndex = slices.IndexFunc(n.chain, func(s consensus.Snapshot) bool {
 		return sender < uint64(len(s.State.Accounts)) && s.State.Accounts[sender].Nonce > nonce
 	})
@@ -241,9 +250,9 @@ func (n *Network) findTransfer(sender, nonce uint64) (blockIndex, position int, 
 	}), true
 }
 
-func (n *Network) describeTransfer(blockIndex, position int) sdk.FeedItem {
+func (n *Network) describeTransfer(blockIndex, transferIndex int) sdk.FeedItem {
 	block := n.chain[blockIndex].Block
-	item := sdk.NewFeedItem(block.Body.Transfers[position].Transfer, block.Header, uint64(position), block.Body.Results[position])
+	item := sdk.NewFeedItem(block.Body.Transfers[transferIndex].Transfer, block.Header, uint64(transferIndex), block.Body.Results[transferIndex])
 	if blockIndex > n.finalizedIndex {
 		item.Status, item.Reason, item.Finalized = sdk.StatusIncluded, "", false
 	}

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -34,14 +33,8 @@ type Behavior struct {
 	GapFromSlot uint64
 	// IsBackfilling reports that it will fetch the blocks before EarliestSlot. Otherwise it has pruned them.
 	IsBackfilling bool
-	// IsPartitioned reports that it reaches only a quarter of the stake.
+	// IsPartitioned reports that it reaches only a quarter of the stake. See also Network.GetSlotAt.
 	IsPartitioned bool
-	// LastStatusTime, unless zero, is when it last heard from its peers. It is cut off, and has not noticed yet.
-	LastStatusTime time.Time
-	// LastVoteTime, unless zero, is when more than a third of the stake last voted on its branch. Otherwise the next slot's votes take no time.
-	LastVoteTime time.Time
-	// LacksVotes reports that only a quarter of the stake votes on its branch.
-	LacksVotes bool
 	// AlterResponse may replace the body of a successful response.
 	AlterResponse func(path string, body []byte) []byte
 }
@@ -129,8 +122,8 @@ func refuseTransfer(id types.TransferID, code sdk.Code) sdk.TransferStatus {
 
 // getStatus follows STATUS-1, except that it marks no held transfer as superseded.
 func (n *Node) getStatus(id types.TransferID) sdk.TransferStatus {
-	if blockIndex, position, exists := n.network.findTransfer(id.Sender(), id.Nonce()); exists {
-		status := n.network.describeTransfer(blockIndex, position).TransferStatus
+	if blockIndex, transferIndex, exists := n.network.findTransfer(id.Sender(), id.Nonce()); exists {
+		status := n.network.describeTransfer(blockIndex, transferIndex).TransferStatus
 		switch {
 		case status.Finalized && n.behavior.lacksSlot(status.BlockSlot):
 			return refuseTransfer(id, sdk.ErrHistoryUnavailable)
@@ -157,6 +150,10 @@ func (n *Node) getStatus(id types.TransferID) sdk.TransferStatus {
 
 func (n *Node) submitTransfer(signed types.SignedTransfer) sdk.TransferStatus {
 	transfer, id, accounts := signed.Transfer, signed.Transfer.ID(), n.network.getHead().State.Accounts
+	if !n.network.isVersion3Finalized() { // Until then both words are read whole (SIGN-WORDS-1).
+		transfer.Sender, transfer.Recipient = transfer.GetAccounts(types.Position{})
+		transfer.Writer, transfer.CheckedHeight = 0, 0
+	}
 	if transfer.Sender >= uint64(len(accounts)) {
 		return refuseTransfer(id, sdk.ErrUnknownSender)
 	}

@@ -30,6 +30,7 @@ func (n *Network) NewPool(firstIndex int, transport http.RoundTripper) *sdk.Pool
 		nodeURLs = append(nodeURLs, n.Nodes[(firstIndex+offset)%len(n.Nodes)].URL())
 	}
 	verifier := sdk.NewVerifierFromGenesis(n.Chain, n.builder.Origin.State)
+	verifier.SetClock(n.GetSlotAt)
 	pool, err := sdk.NewPool(nodeURLs, sdk.Options{Transport: transport, GenesisRoot: n.GenesisRoot, Verifier: verifier, OwnNodeCount: len(n.Nodes)})
 	if err != nil {
 		panic(err)

@@ -130,10 +130,10 @@ func checkChainEndpoints(h *harness) {
 	for _, snapshot := range h.chain.Blocks[2:] {
 		headers = append(headers, snapshot.Block.SignedHeader())
 	}
-	expectEqual(h, "headers?from_slot=2", must(h.node.GetHeaders(h.ctx, 2, 64))(h), headers)
-	expectEqual(h, "headers?from_slot=2&count=3", must(h.node.GetHeaders(h.ctx, 2, 3))(h), headers[:3])
+	expectEqual(h, "headers?from_slot=2", must(h.node.GetHeaders(h.ctx, types.NewPlainPosition(2), 64))(h), headers)
+	expectEqual(h, "headers?from_slot=2&count=3", must(h.node.GetHeaders(h.ctx, types.NewPlainPosition(2), 3))(h), headers[:3])
 	expectSameRoot(h, "finality_proofs/latest", must(h.node.GetLatestFinalityProof(h.ctx))(h), h.chain.Record)
-	expectEqual(h, "source slot of finality_proofs/16", must(h.node.GetFinalityProof(h.ctx, 16))(h).SourceHeader.Position.Unreviewed(), 17)
+	expectEqual(h, "source slot of finality_proofs/16", must(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(16)))(h).SourceHeader.Position.Unreviewed(), 17)
 	expectSameRoot(h, "handoffs", &types.Handoffs{Records: must(h.node.GetHandoffs(h.ctx, 0))(h)}, &h.chain.Handoffs)
 	h.waitUntilNoError("anchor", func() error { return h.checkAnchor(h.node.GetAnchor(h.ctx)) })
 	h.expectAccount(must(h.node.GetAccount(h.ctx, 1))(h), finalized, true)
@@ -302,7 +302,7 @@ func checkSyncingAnswers(h *harness) {
 	h.expectState(sdk.Finalized, finalized, true)
 	h.expectAccount(must(h.node.GetAccount(h.ctx, 1))(h), finalized, true)
 	h.expectStatuses("while syncing", append(transfers, h.buildTransfers(2, 1)...), "settled", "syncing")
-	expectEqual(h, "count of headers?from_slot=1 while syncing", len(must(h.node.GetHeaders(h.ctx, 1, 64))(h)), int(finalized.Block.Header.Position.Unreviewed()))
+	expectEqual(h, "count of headers?from_slot=1 while syncing", len(must(h.node.GetHeaders(h.ctx, types.NewPlainPosition(1), 64))(h)), int(finalized.Block.Header.Position.Unreviewed()))
 	h.waitForMetric("puddlewick_gossip_subscriptions", 0)
 	h.connect(h.startServer(h.newPeerOptions()))
 	h.finalizeHead()

@@ -83,7 +83,7 @@ func checkBackfilledRecords(h *harness) {
 	h.requireNoError(forger.Connect(h.node.peerAddress), "dial the peer port")
 	h.waitUntil("SYNC-BACKFILL-2: the node waits for a peer that has record_at", func() bool { return countRequests(forger, testpeer.RequestRecordAt) > 0 })
 	h.waitSlots(3)
-	sourceSlot := must(h.node.GetFinalityProof(h.ctx, 1))(h).SourceHeader.Position.Unreviewed()
+	sourceSlot := must(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(1)))(h).SourceHeader.Position.Unreviewed()
 	h.expect(sourceSlot > 2*maxRecordDistanceSlots, "after forged records the first has source_slot=%d, expected that of the checkpoint sync", sourceSlot)
 	expectEqual(h, "count of record_at to a peer that answers invalid_request", countRequests(h.peer, testpeer.RequestRecordAt), 1)
 	h.expectNotPenalized("a peer that answers invalid_request", h.peer)
@@ -106,7 +106,7 @@ func checkBackfilledRecords(h *harness) {
 
 func (h *harness) waitForCoveringRecord(slot uint64) (record *types.FinalizedRecord) {
 	h.waitUntilNoError("SYNC-BACKFILL-2", func() error {
-		record = must(h.node.GetFinalityProof(h.ctx, slot))(h)
+		record = must(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(slot)))(h)
 		if sourceSlot := record.SourceHeader.Position.Unreviewed(); sourceSlot < slot || sourceSlot > slot+maxRecordDistanceSlots {
 			return fmt.Errorf("the record for slot=%d has source_slot=%d, expected at most %d slots later", slot, sourceSlot, maxRecordDistanceSlots)
 		}

@@ -201,7 +201,7 @@ func checkResubmission(h *harness) {
 	h.waitForMetric("puddlewick_pending_transfers", 0)
 	expectEqual(h, "balance after resubmissions", must(h.node.GetAccount(h.ctx, 1))(h).Balance, initialBalance-5)
 
-	end := sdk.Cursor{Slot: block.Header.Position.Unreviewed() + 1}
+	end := sdk.Cursor{Position: block.Header.Position.GetSuccessor()}
 	expectEqual(h, "the sender's feed", must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 10))(h), sdk.FeedPage{Items: items, NextCursor: end, IsComplete: true})
 	expectEqual(h, "the recipient's feed", must(h.node.GetFeedPage(h.ctx, 2, sdk.Cursor{}, 10))(h).Items, []sdk.FeedItem{items[0], items[2]})
 	page := must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 3))(h)

@@ -36,19 +36,19 @@ func newLedger(initial *consensus.Snapshot) *ledger {
 // applyBlock replays the next finalized block, and returns the first difference from it.
 func (l *ledger) applyBlock(block sdk.Block) (firstError error) {
 	if block.ParentRoot != l.root {
-		firstError = fmt.Errorf("P1: finalized block=%s at slot=%d conflicts with finalized block=%s at slot=%d", block.Root, block.Slot, l.root, l.slot)
+		firstError = fmt.Errorf("P1: finalized block=%s at slot=%d conflicts with finalized block=%s at slot=%d", block.Root, block.Position.Unreviewed(), l.root, l.slot)
 	}
-	l.slot, l.root, l.rootBySlot[block.Slot] = block.Slot, block.Root, block.Root
+	l.slot, l.root, l.rootBySlot[block.Position.Unreviewed()] = block.Position.Unreviewed(), block.Root, block.Root
 	for index := range block.Body.Transfers {
 		err := l.applyTransfer(&block.Body.Transfers[index].Transfer, block.Body.Results[index])
 		if err != nil && firstError == nil {
-			firstError = fmt.Errorf("transfer at slot=%d index=%d: %w", block.Slot, index, err)
+			firstError = fmt.Errorf("transfer at slot=%d index=%d: %w", block.Position.Unreviewed(), index, err)
 		}
 	}
 	for _, signed := range block.Body.Operations {
 		err := l.applyOperation(signed.Operation)
 		if err != nil && firstError == nil {
-			firstError = fmt.Errorf("operation at slot=%d: %w", block.Slot, err)
+			firstError = fmt.Errorf("operation at slot=%d: %w", block.Position.Unreviewed(), err)
 		}
 	}
 	return firstError

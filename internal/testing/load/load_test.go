@@ -218,7 +218,7 @@ func TestLedgerDetectsWrongBlocks(t *testing.T) {
 	origin := sdktest.NewNetwork(1, 0).GetFinalizedChain()[0]
 	newBlock := func(slot uint64, result uint8) sdk.Block {
 		body := &types.BlockBody{Transfers: []types.SignedTransfer{{Transfer: types.Transfer{Recipient: 1, Amount: 5, ExpirySlot: 9}}}, Results: []uint8{result}}
-		return sdk.Block{BlockID: sdk.BlockID{Slot: slot, Root: types.Root{byte(slot)}}, ParentRoot: origin.Block.Root(), Body: body}
+		return sdk.Block{BlockID: sdk.BlockID{Position: types.NewPlainPosition(slot), Root: types.Root{byte(slot)}}, ParentRoot: origin.Block.Root(), Body: body}
 	}
 	l := newLedger(&origin)
 	if err := l.applyBlock(newBlock(1, types.ResultSettled)); err != nil {

@@ -37,12 +37,12 @@ func (r *runState) replayFinalizedChain(ctx context.Context) error {
 // replayThrough applies the ancestors of finalized up to toSlot. Its error is for blocks that could not be read.
 func (r *runState) replayThrough(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, toSlot uint64) error {
 	for r.ledger.slot < min(finalized.Position.Unreviewed(), toSlot) {
-		ids, err := r.Verifier.ListFinalizedBlocks(ctx, client, finalized, r.ledger.slot+1)
+		ids, err := r.Verifier.ListFinalizedBlocks(ctx, client, finalized, types.UnreviewedPosition(r.ledger.slot+1))
 		if err != nil {
 			return err
 		}
 		for block, err := range r.Verifier.ReadBlocks(ctx, client, ids) {
-			if err != nil || block.Slot > toSlot {
+			if err != nil || block.Position.Unreviewed() > toSlot {
 				return err
 			}
 			if err := r.ledger.applyBlock(block); err != nil {
@@ -56,8 +56,8 @@ func (r *runState) replayThrough(ctx context.Context, client *sdk.Client, finali
 // checkResultBlocks requires that all banks have seen the finalized chain that was replayed.
 func (r *runState) checkResultBlocks() {
 	for block := range r.statistics.resultBlocks {
-		if root := r.ledger.rootBySlot[block.Slot]; block.Slot <= r.ledger.slot && root != block.Root {
-			r.addProblem(fmt.Errorf("P1: a bank has a proof for block=%s at slot=%d, expected block=%s", block.Root, block.Slot, root))
+		if root := r.ledger.rootBySlot[block.Position.Unreviewed()]; block.Position.Unreviewed() <= r.ledger.slot && root != block.Root {
+			r.addProblem(fmt.Errorf("P1: a bank has a proof for block=%s at slot=%d, expected block=%s", block.Root, block.Position.Unreviewed(), root))
 		}
 	}
 }

@@ -174,7 +174,7 @@ func (s *statistics) addInclusion(e entry) {
 
 func (s *statistics) addResult(e entry, result *sdk.TransferStatus, finalizedAt time.Duration) {
 	s.progress.Finalized++
-	s.resultBlocks[sdk.BlockID{Slot: result.BlockSlot, Root: result.BlockRoot}] = true
+	s.resultBlocks[sdk.BlockID{Position: result.BlockPosition, Root: result.BlockRoot}] = true
 	switch result.Status {
 	case sdk.StatusSettled:
 		s.report.Transfers.Settled++

@@ -1,0 +1,121 @@
+package sdk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// GetFeedPage is Verifier.GetFeedPage with failover. It returns ErrInconclusive in place of
+// ErrUnknownMember or ErrHistoryUnavailable while the nodes may yet learn the member or fetch the history.
+func (p *Pool) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, limit int) (page FeedPage, err error) {
+	requestTime := time.Now()
+	readPage := func(c *Client) (FeedPage, error) {
+		return p.options.Verifier.GetFeedPage(ctx, c, member, cursor, limit)
+	}
+	err = p.RetryInconclusive(ctx, func() (err error) {
+		page, err = Call(ctx, p, readPage)
+		if unknown, ok := errors.AsType[*unknownMemberError](err); ok {
+			return cmp.Or(p.CheckAbsence(ctx, Coverage{RequestTime: requestTime, FinalizedPosition: unknown.table.position}), error(unknown))
+		}
+		return err
+	})
+	if !AllFailedWith(err, ErrHistoryUnavailable) {
+		return page, err
+	}
+	if history := p.GetHistory(ctx); !history.IsFinal() {
+		return page, fmt.Errorf("%w: the blocks from slot=%d are missing, and %s", ErrInconclusive, cursor.Position.GetSlot(), history.describeGrowth())
+	}
+	return Call(ctx, p, readPage) // A backfill may have ended since the first attempt.
+}
+
+// ReadFeed passes the pages of a member's feed to handle, from cursor to the end of the finalized chain, and returns the cursor after
+// the last page that handle accepted. Each page is proved to be complete, and a page that fails is read from the next node.
+// It ends with a page that IsCurrent for the time of the call or, after GetProofTimeout without a current proof, with ErrNotCurrent.
+func (p *Pool) ReadFeed(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) (Cursor, error) {
+	requestTime := time.Now()
+	var freshness Freshness
+	readPages := func() (err error) {
+		cursor, err = p.readFeedPages(ctx, member, cursor, func(page FeedPage) error {
+			page.Freshness = p.GetFreshness(page.FinalizedPosition, requestTime)
+			freshness = page.Freshness
+			return handle(page)
+		})
+		return err
+	}
+	if err := readPages(); err != nil || freshness.IsCurrent {
+		return cursor, err
+	}
+	required, waitError := p.WaitForCurrentProof(ctx, requestTime)
+	if waitError != nil && !errors.Is(waitError, ErrInconclusive) {
+		return cursor, waitError
+	}
+	if err := p.selectNodeAt(ctx, required); err != nil {
+		return cursor, err
+	}
+	if err := readPages(); err != nil {
+		return cursor, err
+	}
+	if !freshness.IsCurrent {
+		cause := cmp.Or(waitError, fmt.Errorf("%w: the node has not served the proved block at position=%d; repeat the request", ErrInconclusive, required))
+		return cursor, fmt.Errorf("%w: the feed is complete up to %s, and may lack later transfers: %w", ErrNotCurrent, freshness, cause)
+	}
+	return cursor, nil
+}
+
+// selectNodeAt moves the pool to a node that proves the block at position or a later one.
+func (p *Pool) selectNodeAt(ctx context.Context, position types.Position) error {
+	return p.RetryInconclusive(ctx, func() error {
+		_, err := Call(ctx, p, func(client *Client) (types.BlockHeader, error) {
+			header, err := p.options.Verifier.GetFinalizedHeader(ctx, client)
+			if err == nil && header.Position.IsBefore(position) {
+				err = fmt.Errorf("%w: %s proves position=%d, expected at least %d; %w", ErrInconclusive, client.URL(), header.Position, position, errLacksBlock)
+			}
+			return header, err
+		})
+		return err
+	})
+}
+
+// readFeedPages reads to the end of the current node's finalized chain.
+func (p *Pool) readFeedPages(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) (Cursor, error) {
+	for {
+		page, err := p.GetFeedPage(ctx, member, cursor, MaxBatchSize)
+		if err == nil {
+			err = handle(page)
+		}
+		if err != nil {
+			return cursor, err
+		}
+		cursor = page.NextCursor
+		if page.IsComplete {
+			return cursor, nil
+		}
+	}
+}
+
+// FollowFeed is ReadFeed without an end. It retries after failures of the nodes, and returns
+// when ctx ends, handle fails, or no node will ever serve the request.
+func (p *Pool) FollowFeed(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) error {
+	return p.repeatOnEvents(ctx, func() (bool, error) {
+		var finalError error
+		err := p.Retry(ctx, nil, func() (err error) {
+			cursor, err = p.readFeedPages(ctx, member, cursor, func(page FeedPage) error {
+				finalError = handle(page)
+				return finalError
+			})
+			if AllFailedWith(err, ErrUnknownMember) {
+				finalError = err
+			}
+			if finalError != nil {
+				return nil
+			}
+			return err
+		})
+		return false, cmp.Or(finalError, err)
+	})
+}
