@@ -1,25 +1,27 @@
 # Bug 109: an unquoted comma changed the amount and the accounts
 
-Found by an independent test of payment files and reports (model-labelled). `1,234.50` paid 1.00. `12,50,1,2` under `amount,sender,recipient,note` paid 12.00 from account 50.
+Found by an independent test of payment files (model-labelled). Under `name,amount,note`, `Rent,2027,1250` paid 2027.00 where 1250.00 for `Rent,2027` was meant.
 
-**Cause.** The cell count was waived for an empty optional last column, and a short row with a shifted cell has the right count anyway.
+**Cause.** A correct exporter and one that neither quotes nor writes an empty last cell can write the same bytes. Three earlier fixes rated the likelihood of a split, from signs in the row and from other rows. Each paid some faulty file and refused some correct one (bugs 541, 542, 565).
 
-**Fix.** The count is waived only if the last cell is validated and filled. Each valid row is then read again with neighbouring unquoted cells joined, and a short one with an inner cell missing. If that is a payment too, the row refuses the file, unless it is paid already.
+**Fix.** One rule. `csv_readings.go` enumerates the assignments of a row's cells to the columns, and any that gives another account or amount refuses a new payment. A total excludes those that change the sum. The ratings are deleted.
 
-**Test.** `TestRefuseShiftedCells`. 139 rewritten forms of three sample files give the same results as before.
+| Question | Choice |
+|---|---|
+| Which values count in a second reading | Those that the reader accepts, so the account `10.00` too. An amount counts with either decimal separator, since a faulty row may violate `--decimal-separator` |
+| An omitted description before the amount | It counts in a short row, as before. Counting only last cells would have reopened a wrong payment |
+| A `Total` row with a second reading | It confirms nothing: `12,50` is misread as 12 in the row and in its total |
+| Errors that cancel | A total is void if the sum is the same when all uncertain rows take their second reading, as with `A,1.50,2.50` and `B,2.50,1.50`. Checking every subset is a subset sum, and a large correct file is likely to have one, so that no total would help. A subset that cancels exactly stays undetected |
+| A wide row of numbers | Adjacent descriptions are one field, and the search stops after 20,000 steps with a refusal that quotes lift |
 
-**Cost.** An integer amount before a short number, such as `100,17` under `amount,invoice`, needs decimals or quotes. `TestCheckExtraColumns` had such rows and now writes `3.00`.
+**Mistakes.** The first version let a name absorb a valid currency, which brought back bug 541. It also read the cells `EUR` and `1` as the amount 0.10.
 
-**Alternatives and mistakes.** The first version refused `12,EUR`. One case remains open: a row that omits its last cell and has a split description without a sign, such as `Rent,2027,1250`, in a file where another row has a number in that column. That file equals an ordinary export with a column of numbers.
+**Tests.** `TestSecondReadingNeedsQuotesOrTotal` and `TestTotalExcludesOnlyReadingsThatChangeTheSum` fail on 4fd8e116. `TestVerdictEqualsEnumerationOfReadings` compares 3,489 valid seeded rows with a brute-force enumeration that has its own number parser: 3,093 are paid, 315 need a total and 81 need quotes. Its rows have no currency or date column. 142 re-saved forms of two CSV files and a message give the same results as on 4fd8e116.
 
-`TestRefuseFaultyFilesThatLookOrdinary` has the remaining case, as an expected failure.
+**Cost.** `Bob,100.50,4711` needs quotes or a total. The times below are those of a command that reads 300,000 rows and stops at a wrong total, in three alternate runs on a busy machine, so they are only indicative. Five rows take 0.01 to 0.03 s in both versions.
 
-**Why no reader can fix it.** Each file below is what a correct exporter writes for one payment, and what an exporter that neither quotes nor writes an empty last cell writes for another. The columns are `description,amount,note`, after the UETR and the accounts.
-
-| Rows | Correct file | Faulty file |
+| Last columns | 4fd8e116 | New |
 |---|---|---|
-| `Rent,2027,1250` and `Rent,2027,1275` | 2027.00 twice, with the notes 1250 and 1275 | 1250.00 and 1275.00 for `Rent,2027` |
-| `Ann,5,4711` and `Rent,2027,1275` | The second is 2027.00, with the note 1275 | It is 1275.00 for `Rent,2027` |
-| `Lease,12.05,1250` | 12.05, with the note 1250 | 1250.00 for `Lease,12.05` |
-
-A reader gets only the bytes, so it pays both or refuses both. The correct files are plain RFC 4180, as a spreadsheet saves them. Taking the name `note` as evidence against a number was considered and dropped: notes often hold an invoice number, and the same pairs exist under `invoice`. `TestReadEachMeaningOfAmbiguousRow` shows that quotes or a `Total` row decide such a pair.
+| `amount` | 0.66 to 0.81 s | 0.86 to 1.03 s |
+| `name,amount,note` | 1.17 to 1.26 s | 1.07 to 1.22 s |
+| `name,amount,invoice`, every row ambiguous | 1.67 to 1.85 s | 1.64 to 1.66 s |

@@ -1,15 +1,19 @@
-# Bug 519: a pacs.008 inside a rejection or beside its cancellation was paid
+# Bug 519: a report in a generic envelope was paid as an order
 
-Found by an independent test of the bank's programs (model-labelled). A camt.025, a transmission report and a camt.008 each led to a settled transfer.
+Found by an independent test of the bank's programs (model-labelled). A pacs.008 beside `<Header><Type>R</Type></Header>` settled, although that header marked a rejection.
 
-**Cause.** Another message was recognized only by three element names.
+**Cause.** A proprietary header was accepted unless it matched lists of names and values that mean a report. Each test found another word, and `R` is a request in one bank and a rejection in another.
 
-**Fix.** The envelope may have no ISO 20022 namespace except those of headers and of the payment, no delivery report, and only known envelopes around the message. A first version refused by name, and an independent test of the files' fixes (model-labelled) paid a message in `PaymentReturn`.
+**Fix.** The lists are deleted. `envelope_schema.go` has the elements and defined values of `AppHdr` and the standard envelopes. Anything else refuses new payments and matches, unless `--envelope-element` names it.
 
-**Test.** `TestRefuseMessageThatAnotherOneQuotesOrAccompanies`, `TestReadOnlyKnownEnvelopes`.
+| Option | Outcome |
+|---|---|
+| Only `Document` and `AppHdr` | Rejected: a header and a document need a common root. A container without text, attributes or a proprietary namespace states nothing |
+| A name covers its subtree | Rejected: naming `Header` once would pay a later `Header/Error` |
+| A name covers one element, and `NAME=VALUE` one value | Chosen. The error lists up to 50 unknown names, so one run gives the remedy |
 
-**Cost.** A bank with its own envelope must extract the `Document`. The list was not checked against the schemes' schemas.
+The checks for a test, a copy or an advice remain, and no option overrides them.
 
-**Within a header.** `<Header><Outcome>REJECTED</Outcome></Header>` in a known envelope was still paid, because a header's text and all attributes were discarded. Now a field whose whole value is a word for a rejection, or whose whole name is one for a status and whose value is not that of an order, refuses new payments: `TestRestrictEnvelopeWithReportStatus`. Matching parts of names or values would refuse `SignatureResult` and `Returned Goods Ltd`: `TestReadOrdinaryHeaders`.
+**Tests.** `TestUnknownEnvelopeElementNeedsOption` and the others in `pacs_envelope_test.go` fail on 4fd8e116. `TestImportPaysOnceAfterRemedy` pays through the option.
 
-**What no reader can decide.** `<Header><Type>R</Type></Header>` is a request in one bank's envelope and a rejection in another's. The bytes are the same, and a proprietary header has no public schema. It is paid, as is a rejection whose name and value are both outside the lists. Refusing it means refusing every proprietary header.
+**Limit.** The fields of `AppHdr` follow head.001. Those of the other envelopes were not checked against the schemes' schemas, so an ordinary order may need the option. Free-text fields, signatures and `Rltd` are not interpreted.

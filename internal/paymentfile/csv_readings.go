@@ -106,17 +106,16 @@ func (s *readingSearch) isShortRow() bool { return len(s.rows.record) < len(s.ro
 
 // assignCells gives the cells from index start to fields, in every valid way.
 func (s *readingSearch) assignCells(fields []rowField, start int, terms rowTerms) {
-	record := s.rows.record
 	s.remainingStepCount--
 	hasRequiredField := len(fields) > 0 && fields[0].firstIndex <= s.lastRequiredIndex
 	switch {
 	case s.remainingStepCount < 0, !hasRequiredField && terms == s.written:
-	case !hasRequiredField && !slices.ContainsFunc(record[start:], func(cell string) bool { return cell != "" }):
+	case !hasRequiredField && start >= s.rows.usedWidth:
 		s.visit(terms)
 	case len(fields) == 0:
 	case fields[0].kind == fieldText:
 		s.assignText(fields, start, terms)
-	case start < len(record):
+	case start < len(s.rows.record):
 		s.assignValue(fields, start, terms)
 	}
 }

@@ -25,6 +25,7 @@ type table struct {
 	lines         *lineReader
 	reader        *csv.Reader
 	record        []string // All cells of the current row, trimmed.
+	usedWidth     int      // Cell count of record, without trailing empty cells.
 	titleLines    []string // The lines above the header.
 	header        []string // Normalized column names, without trailing unnamed columns.
 	headerWidth   int      // Cell count of the header, with trailing unnamed columns.
@@ -203,6 +204,7 @@ func (t *table) readRows(validationErrors *ValidationErrors, handleRow func(line
 				usedWidth = index + 1
 			}
 		}
+		t.usedWidth = usedWidth
 		if usedWidth == 0 || slices.EqualFunc(record[:usedWidth], t.header, isColumnName) {
 			continue
 		}
