@@ -37,7 +37,7 @@ func TestKnownPointRefusesRetiredSets(t *testing.T) {
 		setNumber := uint64(len(c.activeSets) - 1)
 		sets := types.Sets{SetNumber: setNumber, Active: c.activeSets[setNumber], Pending: c.pending}
 		record := types.FinalizedRecord{SetNumber: setNumber}
-		record.Proof.Data = types.FinalizeVote{Position: types.UnreviewedPosition(c.slot), SetsRoot: ssz.HashTreeRoot(&sets)}.Encode().Data
+		record.Proof.Data = types.FinalizeVote{Position: types.NewPlainPosition(c.slot), SetsRoot: ssz.HashTreeRoot(&sets)}.Encode().Data
 		verifier := &Verifier{chain: consensus.Chain{}, activeSets: c.activeSets}
 		err := verifier.WithKnownPoint(types.NewPlainPosition(10), c.known).checkKnownPoint(&record)
 		if _, code := rule.Identify(err); (code == rule.RetiredSet) != c.isRetired {

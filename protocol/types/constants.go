@@ -42,7 +42,7 @@ const (
 	Version1      = 1
 	Version2      = 2
 	Version3      = 3
-	LatestVersion = Version2
+	LatestVersion = Version3
 )
 
 // The shapes of Genesis and StateCore (SSZ-4). State and StateManifest follow their core.

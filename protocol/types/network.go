@@ -100,6 +100,11 @@ type RecordAtRequest struct {
 	Position Position `json:"slot"`
 }
 
+// Time is the response to a time request, in Unix milliseconds (REQ-TIME-1).
+type Time struct {
+	TimeMs uint64 `json:"time_ms"`
+}
+
 // ChunksRequest asks for chunks of a checkpoint state.
 type ChunksRequest struct {
 	StateRoot Root     `json:"state_root"`

@@ -20,7 +20,7 @@ var containers = []any{
 	BlockPart{}, ScheduleUpgrade{}, SetAccountAllowance{}, SetBlockLimit{}, Preview{}, SignedPreview{},
 	Proposal{}, SubmittedVote{}, Certified{}, PointVote{}, PointAggregate{}, PointCertificate{},
 	MemberSum{}, LinkState{}, Attendance{}, NodeClock{}, RecordAtRequest{},
-	Ledger{}, SetSegmentInterval{}, SuspendMember{}, BlockAccounts{}, Segments{}, Backing{}, SignerStatus{},
+	Ledger{}, SetSegmentInterval{}, SuspendMember{}, BlockAccounts{}, Segments{}, Backing{}, SignerStatus{}, Time{},
 }
 
 // GetContainerNames returns the name of every container of the specification.

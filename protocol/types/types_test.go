@@ -77,6 +77,9 @@ func TestContainersMatchTheSpecification(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, container := range containerPattern.FindAllStringSubmatch(regexp.MustCompile(`//.*|(?m)^(extended|ledger):`).ReplaceAllString(string(text), ""), -1) {
+			if container[1] != "Backing" && strings.HasSuffix(path, "readiness.md") {
+				continue // The arguments of the readiness function are never encoded.
+			}
 			var fields []string
 			for _, field := range fieldPattern.FindAllStringSubmatch(container[2], -1) {
 				fields = append(fields, field[1]+":"+strings.ReplaceAll(cmp.Or(field[2], "uint64"), " ", ""))

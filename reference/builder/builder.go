@@ -47,7 +47,7 @@ func NewForGenesis(keys *Keyring, genesis *types.Genesis) *Builder {
 	return &Builder{Chain: chain, Keys: keys, Genesis: genesis, Origin: origin, snapshots: map[types.Root]consensus.Snapshot{chain.GenesisRoot: origin}}
 }
 
-// GetSnapshot returns the genesis block or a block that TryExtend built, by its root.
+// GetSnapshot returns the genesis block or a block that TryExtendAt built, by its root.
 func (b *Builder) GetSnapshot(root types.Root) (consensus.Snapshot, error) {
 	snapshot, ok := b.snapshots[root]
 	if !ok {
@@ -74,11 +74,16 @@ func (b *Builder) GetAncestry(tip consensus.Snapshot) (blocks []*types.SignedBlo
 	return blocks
 }
 
-// TryExtend returns a correctly signed block on parent with the given slot and
+// TryExtend is TryExtendAt for the initial position of slot, in the version that the chain has there.
+func (b *Builder) TryExtend(parent consensus.Snapshot, slot uint64, body types.BlockBody) (consensus.Snapshot, error) {
+	return b.TryExtendAt(parent, parent.State.Core.GetInitialPosition(slot), body)
+}
+
+// TryExtendAt returns a correctly signed block on parent with the given position and
 // body, and computes its results. If the body breaks a rule other than a
 // signature check, it returns the block together with that error.
-func (b *Builder) TryExtend(parent consensus.Snapshot, slot uint64, body types.BlockBody) (consensus.Snapshot, error) {
-	snapshot, err := transition.CompleteBlock(b.Chain, parent, &types.SignedBlock{Header: types.BlockHeader{Position: types.UnreviewedPosition(slot)}, Body: body})
+func (b *Builder) TryExtendAt(parent consensus.Snapshot, position types.Position, body types.BlockBody) (consensus.Snapshot, error) {
+	snapshot, err := transition.CompleteBlock(b.Chain, parent, &types.SignedBlock{Header: types.BlockHeader{Position: position}, Body: body})
 	snapshot.Block.Signature = b.SignHeader(parent.State, snapshot.Block.Header).Signature
 	return b.Remember(snapshot.Block, snapshot.State), err
 }
@@ -96,10 +101,24 @@ func (b *Builder) Extend(parent consensus.Snapshot, slot uint64, body types.Bloc
 
 // ExtendCertified is Extend with a certificate for parent in which every group commits. The genesis block gets none.
 func (b *Builder) ExtendCertified(parent consensus.Snapshot, slot uint64, body types.BlockBody) consensus.Snapshot {
-	if parent.Block.Header.Position.Unreviewed() > 0 {
+	if parent.Block.Header.Height > 0 {
 		body.Certificates = []types.Certificate{b.CertifyAll(parent)}
 	}
 	return b.Extend(parent, slot, body)
+}
+
+// ExtendAt returns a valid block at position. Unless body has a certificate or parent is the genesis block,
+// it gets one for parent in which every group commits, as a segment that is not initial needs.
+func (b *Builder) ExtendAt(parent consensus.Snapshot, position types.Position, body types.BlockBody) consensus.Snapshot {
+	if len(body.Certificates) == 0 && parent.Block.Header.Height > 0 {
+		body.Certificates = []types.Certificate{b.CertifyAll(parent)}
+	}
+	return must(b.TryExtendAt(parent, position, body))
+}
+
+// ExtendSegment is ExtendAt for the next segment of parent's slot and view.
+func (b *Builder) ExtendSegment(parent consensus.Snapshot, body types.BlockBody) consensus.Snapshot {
+	return b.ExtendAt(parent, parent.Block.Header.Position.GetSuccessor(), body)
 }
 
 // Alter returns a copy of a block that this builder built, changed by edit and then signed again by its

@@ -131,7 +131,9 @@ type Layout struct {
 	Config types.Config
 	// ProtocolVersion is the version at which the chain starts. Zero means version 1.
 	ProtocolVersion uint64
-	MemberCount     int
+	// SegmentIntervalMs applies from version 3. Zero means the default, which gives the small preset two segments a slot.
+	SegmentIntervalMs uint64
+	MemberCount       int
 	// Stakes[g][v] is the stake of validator v of group g.
 	Stakes [][]uint64
 	// Balances has one element for each account.
@@ -153,6 +155,9 @@ func NewSmallLayout() Layout {
 func (k *Keyring) NewGenesis(layout Layout) *types.Genesis {
 	genesis := &types.Genesis{Config: layout.Config}
 	genesis.SetProtocolVersion(max(layout.ProtocolVersion, types.Version1))
+	if genesis.Shape >= types.LedgerShape && layout.SegmentIntervalMs > 0 {
+		genesis.SegmentIntervalMs = layout.SegmentIntervalMs
+	}
 	for index := range layout.MemberCount {
 		member := types.GenesisMember{PublicKey: k.NewEdKey()}
 		copy(member.Name[:], fmt.Sprintf("Bank %d", index))

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -10,7 +11,11 @@ import (
 
 // NewTransfer returns a transfer that never expires. ChainTransfers completes it.
 func NewTransfer(sender, recipient, amount uint64) types.Transfer {
-	return types.Transfer{Sender: sender, Recipient: recipient, Amount: amount, ExpirySlot: math.MaxUint64, Reference: [16]byte{byte(sender), byte(recipient), 15: 1}}
+	return types.Transfer{Sender: sender, Recipient: recipient, Amount: amount, ExpirySlot: math.MaxUint64, Reference: getDefaultReference(sender, recipient)}
+}
+
+func getDefaultReference(sender, recipient uint64) [16]byte {
+	return [16]byte{byte(sender), byte(recipient), 15: 1}
 }
 
 func getAccount(state *types.State, index uint64) types.Account {
@@ -26,6 +31,7 @@ func (b *Builder) SignTransfer(state *types.State, transfer types.Transfer) type
 }
 
 // ChainTransfers sets the nonce and previous hash of each transfer so that, in order, they continue state, and signs them.
+// Once version 3 is scheduled, it makes a reference that NewTransfer chose unique, so that the ledger does not ignore the transfer.
 func (b *Builder) ChainTransfers(state *types.State, transfers ...types.Transfer) (signed []types.SignedTransfer) {
 	senders := map[uint64]types.Account{}
 	for _, transfer := range transfers {
@@ -34,6 +40,10 @@ func (b *Builder) ChainTransfers(state *types.State, transfers ...types.Transfer
 			sender = getAccount(state, transfer.Sender)
 		}
 		transfer.Nonce, transfer.PreviousHash = sender.Nonce, sender.PreviousHash
+		if state.Core.UpgradeVersion >= types.Version3 && transfer.Reference == getDefaultReference(transfer.Sender, transfer.Recipient) {
+			binary.LittleEndian.PutUint32(transfer.Reference[2:], uint32(transfer.Sender))
+			binary.LittleEndian.PutUint64(transfer.Reference[6:], transfer.Nonce)
+		}
 		senders[transfer.Sender] = types.Account{Nonce: sender.Nonce + 1, PreviousHash: transfer.ID().NextPreviousHash()}
 		signed = append(signed, b.SignTransfer(state, transfer))
 	}

@@ -77,13 +77,13 @@ func (b *Builder) BuildBlockRecord(target consensus.Snapshot, groupIDs []uint64)
 
 // BuildBlockEvidence returns two different headers for slot, signed by a group.
 func (b *Builder) BuildBlockEvidence(state *types.State, groupID, slot uint64) types.BlockEvidence {
-	first := types.BlockHeader{Position: types.UnreviewedPosition(slot), Proposer: groupID}
-	second := types.BlockHeader{Position: types.UnreviewedPosition(slot), Proposer: groupID, StateRoot: types.Root{1}}
+	first := types.BlockHeader{Position: state.Core.GetInitialPosition(slot), Proposer: groupID}
+	second := types.BlockHeader{Position: state.Core.GetInitialPosition(slot), Proposer: groupID, StateRoot: types.Root{1}}
 	return types.BlockEvidence{First: b.SignHeader(state, first), Second: b.SignHeader(state, second)}
 }
 
 // BuildVoteEvidence returns two votes for slot that differ only in their commit bit, signed by a group.
 func (b *Builder) BuildVoteEvidence(state *types.State, groupID, slot uint64) types.VoteEvidence {
-	data := types.VoteData{Position: types.UnreviewedPosition(slot)}
+	data := types.VoteData{Position: state.Core.GetInitialPosition(slot)}
 	return types.VoteEvidence{First: b.SignVote(state, groupID, types.Vote{Data: data}), Second: b.SignVote(state, groupID, types.Vote{Data: data, Commit: true})}
 }

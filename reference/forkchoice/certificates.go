@@ -56,7 +56,7 @@ func (c cachedCertificate) isBetterThan(other cachedCertificate) bool {
 }
 
 func (s *Store) dropOldCertificates() {
-	s.cached = slices.DeleteFunc(s.cached, func(cached cachedCertificate) bool { return s.IsOldSlot(cached.Data.Position.Unreviewed()) })
+	s.cached = slices.DeleteFunc(s.cached, func(cached cachedCertificate) bool { return s.IsOldSlot(cached.Data.Position.GetSlot()) })
 }
 
 // GetHighestCertificate returns the certificate on which signers may be locked (FC-CERT-2).
@@ -70,15 +70,16 @@ func (s *Store) GetHighestCertificate() (certificate types.Certificate, ok bool)
 func (s *Store) updateHighest(certificate types.Certificate) {
 	data := certificate.Data
 	block, found := s.FindBlock(data.BlockRoot)
-	if !found || block.Block.Header.Position.Unreviewed() != data.Position.Unreviewed() || block.Block.Header.SetsRoot != data.SetsRoot {
+	if !found || block.Block.Header.Position != data.Position || block.Block.Header.SetsRoot != data.SetsRoot {
 		return
 	}
-	if block.State.Core.GetVersion(data.Position.Unreviewed()) < types.Version2 || s.highest != nil && s.highest.Data.Position.Unreviewed() >= data.Position.Unreviewed() {
+	slot := data.Position.GetSlot()
+	if block.State.Core.GetVersion(slot) < types.Version2 || s.highest != nil && !data.Position.IsAfter(s.highest.Data.Position) {
 		return
 	}
-	delaySlots := max(s.GetClockSlot(), data.Position.Unreviewed()) - data.Position.Unreviewed()
+	delaySlots := max(s.GetClockSlot(), slot) - slot
 	if delaySlots > maxNetworkDelaySlots {
 		delaySlots = 0
 	}
-	s.highest = &highestCertificate{certificate, data.Position.Unreviewed() + min(dueSlotsPerDelaySlot*delaySlots, maxDueSlots)}
+	s.highest = &highestCertificate{certificate, slot + min(dueSlotsPerDelaySlot*delaySlots, maxDueSlots)}
 }

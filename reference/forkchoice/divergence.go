@@ -66,7 +66,7 @@ func (s *Store) NoteUnknownParent(block *types.SignedBlock) {
 		return
 	}
 	s.addFailedBlock(&s.descendants, maxFailedDescendants, failedBlock{block.Root(), parent.failedHeader})
-	for _, certificate := range block.Body.Certificates {
+	for _, certificate := range getOwnCertificates(block) {
 		if sets, found := s.FindSets(certificate.Data.SetsRoot); found && transition.VerifyCertificate(s.Chain, sets, certificate) == nil {
 			s.handleCertificate(sets, certificate)
 		}

@@ -18,16 +18,16 @@ type verifiedProof struct {
 // GetFinalized returns the finalized block.
 func (s *Store) GetFinalized() consensus.Snapshot { return s.tree[0] }
 
-// GetFinalizedHorizon returns the slot up to which the chain is fixed (FC-FINAL-1).
-func (s *Store) GetFinalizedHorizon() uint64 {
-	return s.finalizedProof.GetHorizon(s.Config).Unreviewed()
+// GetFinalizedHorizon returns the position up to which the chain is fixed (FC-FINAL-1).
+func (s *Store) GetFinalizedHorizon() types.Position {
+	return s.finalizedProof.GetHorizon(s.Config)
 }
 
 // GetCheckpoint returns the checkpoint of the finalized epoch (FC-FINAL-4).
 func (s *Store) GetCheckpoint() types.BlockHeader {
-	epochStart := s.Config.Epoch(s.finalizedProof.Data.Source.Position.Unreviewed()) * s.Config.SlotsPerEpoch
+	epochStart := types.NewPlainPosition(s.Config.Epoch(s.finalizedProof.Data.Source.Position.GetSlot()) * s.Config.SlotsPerEpoch)
 	index := len(s.history) - 1
-	for s.history[index].Position.Unreviewed() > epochStart {
+	for s.history[index].Position.IsAfter(epochStart) {
 		index--
 	}
 	return s.history[index]
@@ -48,7 +48,7 @@ func (s *Store) AddRecord(record *types.FinalizedRecord) error {
 	if err != nil {
 		return err
 	}
-	if slot := record.Proof.Data.Source.Position.Unreviewed(); s.IsFutureSlot(slot) {
+	if slot := record.Proof.Data.Source.Position.GetSlot(); s.IsFutureSlot(slot) {
 		return rule.Errorf("FC-FINAL-5", rule.FutureSlot, "source.slot=%d is in the future at clock_slot=%d", slot, s.GetClockSlot())
 	}
 	s.storeHandoff(*record)
@@ -70,17 +70,17 @@ func (s *Store) handleProof(proof verifiedProof) {
 	if found {
 		s.storeHandoff(proofs.BuildRecord(proof.FinalityProof, sourceBlock.Block.Header, proof.sets))
 	}
-	horizon := proof.GetHorizon(s.Config).Unreviewed()
-	if horizon <= s.GetFinalizedHorizon() {
+	horizon := proof.GetHorizon(s.Config)
+	if !horizon.IsAfter(s.GetFinalizedHorizon()) {
 		return
 	}
 	if found {
 		s.finalizedProof = proof.FinalityProof
 		s.pruneTree(source.Root)
-		if s.waiting != nil && s.waiting.GetHorizon(s.Config).Unreviewed() <= horizon {
+		if s.waiting != nil && !s.waiting.GetHorizon(s.Config).IsAfter(horizon) {
 			s.waiting = nil
 		}
-	} else if s.waiting == nil || horizon > s.waiting.GetHorizon(s.Config).Unreviewed() {
+	} else if s.waiting == nil || horizon.IsAfter(s.waiting.GetHorizon(s.Config)) {
 		s.waiting = &proof
 	}
 }

@@ -16,16 +16,14 @@ type Proposal struct {
 
 // GetBuildParent returns the block that a proposal for slot extends (FC-BUILD-1).
 func (s *Store) GetBuildParent(slot uint64) consensus.Snapshot {
-	for _, cached := range s.cached {
-		if block, found := s.FindBlock(cached.Data.BlockRoot); found && cached.Data.Position.Unreviewed()+1 == slot {
-			return block
-		}
-	}
 	head := s.GetHead()
+	if certified, found := s.findLastCertified(slot); found && !s.continuesSlot(head, certified.Block.Header) {
+		return certified
+	}
 	if s.highest == nil {
 		return head
 	}
-	isLoose := s.highest.Data.Position.Unreviewed() > head.Block.Header.JustifiedPosition.Unreviewed()
+	isLoose := s.highest.Data.Position.IsAfter(head.Block.Header.JustifiedPosition)
 	isStranded := isLoose && transition.CheckCertificateContext(head, slot, s.highest.Data) != nil
 	if isStranded && slot >= s.highest.dueSlot {
 		block, _ := s.FindBlock(s.highest.Data.BlockRoot)
@@ -34,10 +32,34 @@ func (s *Store) GetBuildParent(slot uint64) consensus.Snapshot {
 	return head
 }
 
+// findLastCertified returns the block in the tree with the highest cached certificate of the slot before nextSlot.
+func (s *Store) findLastCertified(nextSlot uint64) (certified consensus.Snapshot, found bool) {
+	var highest types.Position
+	for _, cached := range s.cached {
+		position := cached.Data.Position
+		block, isInTree := s.FindBlock(cached.Data.BlockRoot)
+		if isInTree && position.GetSlot()+1 == nextSlot && (!found || position.IsAfter(highest)) {
+			certified, highest, found = block, position, true
+		}
+	}
+	return certified, found
+}
+
+// continuesSlot reports whether tip is a later segment of ancestor's slot that descends from it.
+func (s *Store) continuesSlot(tip consensus.Snapshot, ancestor types.BlockHeader) bool {
+	for isInTree := true; isInTree && tip.Block.Header.Position.GetSlot() == ancestor.Position.GetSlot(); {
+		if tip.Block.Header.ParentRoot == ancestor.Root() {
+			return true
+		}
+		tip, isInTree = s.FindBlock(tip.Block.Header.ParentRoot)
+	}
+	return false
+}
+
 // ChooseProposal returns the build parent with its highest includable certificate (FC-BUILD-2). ok is false if there is no proposal.
 func (s *Store) ChooseProposal(slot uint64) (proposal Proposal, ok bool) {
 	proposal.Parent = s.GetBuildParent(slot)
-	if proposal.Parent.Block.Header.Position.Unreviewed() >= slot || transition.CheckVersion(&proposal.Parent.State.Core, slot) != nil {
+	if proposal.Parent.Block.Header.Position.GetSlot() >= slot || transition.CheckVersion(&proposal.Parent.State.Core, slot) != nil {
 		return Proposal{}, false
 	}
 	var candidates []types.Certificate
@@ -47,11 +69,11 @@ func (s *Store) ChooseProposal(slot uint64) (proposal Proposal, ok bool) {
 	if s.highest != nil {
 		candidates = append(candidates, s.highest.Certificate)
 	}
-	var highestSlot uint64
+	var highest types.Position
 	for _, candidate := range candidates {
 		// Each passed STF-CERT-4 to STF-CERT-6 under the sets that STF-CERT-3 compares.
-		if candidate.Data.Position.Unreviewed() > highestSlot && transition.CheckCertificateContext(proposal.Parent, slot, candidate.Data) == nil {
-			highestSlot, proposal.Certificates = candidate.Data.Position.Unreviewed(), []types.Certificate{*ssz.Clone(&candidate)}
+		if candidate.Data.Position.IsAfter(highest) && transition.CheckCertificateContext(proposal.Parent, slot, candidate.Data) == nil {
+			highest, proposal.Certificates = candidate.Data.Position, []types.Certificate{*ssz.Clone(&candidate)}
 		}
 	}
 	return proposal, true

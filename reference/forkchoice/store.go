@@ -94,11 +94,11 @@ func (s *Store) GetHead() consensus.Snapshot {
 // ImportBlock implements FC-IMPORT-1 to FC-IMPORT-5 and their effects. The store keeps block.
 func (s *Store) ImportBlock(block *types.SignedBlock) error {
 	header := block.Header
-	if s.IsFutureSlot(header.Position.Unreviewed()) {
-		return rule.Errorf("FC-IMPORT-1", rule.FutureSlot, "slot=%d is in the future at clock_slot=%d", header.Position.Unreviewed(), s.GetClockSlot())
+	if s.IsFutureSlot(header.Position.GetSlot()) {
+		return rule.Errorf("FC-IMPORT-1", rule.FutureSlot, "slot=%d is in the future at clock_slot=%d", header.Position.GetSlot(), s.GetClockSlot())
 	}
-	if finalizedSlot := s.GetFinalized().Block.Header.Position.Unreviewed(); header.Position.Unreviewed() <= finalizedSlot {
-		return rule.Errorf("FC-IMPORT-2", rule.FinalizedSlot, "slot=%d, expected above the finalized block's slot=%d", header.Position.Unreviewed(), finalizedSlot)
+	if finalized := s.GetFinalized().Block.Header.Position; !header.Position.IsAfter(finalized) {
+		return rule.Errorf("FC-IMPORT-2", rule.FinalizedSlot, "position=%d, expected one after the finalized block's position=%d", header.Position, finalized)
 	}
 	if _, found := s.FindBlock(block.Root()); found {
 		return rule.Errorf("FC-IMPORT-3", rule.Duplicate, "block=%s is in the tree", block.Root())
@@ -114,7 +114,7 @@ func (s *Store) ImportBlock(block *types.SignedBlock) error {
 	return s.ImportCorrectlySignedBlock(parent, block)
 }
 
-// ImportCorrectlySignedBlock is the rest of ImportBlock, for a block that is not in the tree and passed STF-HEADER-1 to STF-HEADER-5.
+// ImportCorrectlySignedBlock is the rest of ImportBlock, for a block that is not in the tree and passed STF-HEADER-1 to STF-HEADER-6.
 func (s *Store) ImportCorrectlySignedBlock(parent consensus.Snapshot, block *types.SignedBlock) error {
 	snapshot, err := transition.ApplyCorrectlySignedBlock(s.Chain, parent, block)
 	if err != nil {
@@ -126,7 +126,7 @@ func (s *Store) ImportCorrectlySignedBlock(parent consensus.Snapshot, block *typ
 		s.waiting = nil
 		s.handleProof(*waiting)
 	}
-	for _, certificate := range block.Body.Certificates {
+	for _, certificate := range getOwnCertificates(block) {
 		s.CacheCertificate(parent.State.Core.Sets, certificate)
 	}
 	for _, cached := range s.cached {
@@ -135,6 +135,11 @@ func (s *Store) ImportCorrectlySignedBlock(parent consensus.Snapshot, block *typ
 		}
 	}
 	return nil
+}
+
+// getOwnCertificates leaves out an attendance certificate, which only counts signers.
+func getOwnCertificates(block *types.SignedBlock) []types.Certificate {
+	return block.Body.Certificates[:min(len(block.Body.Certificates), 1)]
 }
 
 // IsUpgradeRequired reports whether the chain has reached a version that this program lacks (FC-UPGRADE-1).

@@ -73,8 +73,8 @@ type slotAndAuthority struct {
 // Node validates gossip against a store and applies the effects of accepted messages.
 type Node struct {
 	Store     *forkchoice.Store
-	blocks    map[slotAndGroup][]types.Root
-	manifests map[slotAndGroup][]types.Root
+	blocks    acceptedHeaders
+	manifests acceptedHeaders
 	// routes holds the accepted routes, whose sequence numbers ascend.
 	routes          map[slotAndGroup][]types.Route
 	previews        map[uint64][]types.Preview
@@ -88,8 +88,8 @@ type Node struct {
 func NewNode(store *forkchoice.Store) *Node {
 	return &Node{
 		Store:           store,
-		blocks:          map[slotAndGroup][]types.Root{},
-		manifests:       map[slotAndGroup][]types.Root{},
+		blocks:          acceptedHeaders{},
+		manifests:       acceptedHeaders{},
 		routes:          map[slotAndGroup][]types.Route{},
 		previews:        map[uint64][]types.Preview{},
 		operationCounts: map[slotAndAuthority]int{},

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxBlocksPerSlot is how many blocks of one group are forwarded for a slot: enough for evidence.
-	maxBlocksPerSlot          = 2
 	maxRouteLeadSlots         = 8
 	maxRoutesPerSlot          = 8
 	maxOperationsPerAuthority = 4
@@ -28,7 +26,7 @@ func (n *Node) validateBlock(block *types.SignedBlock) Verdict {
 	if verdict.Cause != nil {
 		return verdict
 	}
-	countAccepted(n.blocks, block.Header)
+	n.blocks.add(block.Header)
 	if _, isInTree := n.Store.FindBlock(block.Root()); !isInTree {
 		parent, _ := n.Store.FindBlock(block.Header.ParentRoot)
 		// The block is accepted even if it fails the rest of the transition (FC-DIVERGE-1).
@@ -52,37 +50,60 @@ func (n *Node) validateManifest(manifest *types.BlockManifest) Verdict {
 		return verdict
 	}
 	parent, _ := n.Store.FindBlock(manifest.Block.Header.ParentRoot)
-	if blockLimit := parent.State.Core.GetBlockLimit(n.Store.Config); count > blockLimit {
-		return reject("GOSSIP-MANIFEST-3", rule.TooManyTransfers, "transfer_count=%d, expected at most %d", count, blockLimit)
+	if room := parent.State.Core.GetTransferRoom(n.Store.Config, manifest.Block.Header.Position.GetSlot()); count > room {
+		return reject("GOSSIP-MANIFEST-3", rule.TooManyTransfers, "transfer_count=%d, expected at most %d", count, room)
 	}
-	countAccepted(n.manifests, manifest.Block.Header)
+	n.manifests.add(manifest.Block.Header)
 	return verdict
 }
 
-func countAccepted(acceptedRoots map[slotAndGroup][]types.Root, header types.BlockHeader) {
-	key := slotAndGroup{header.Position.Unreviewed(), header.Proposer}
-	acceptedRoots[key] = append(acceptedRoots[key], header.Root())
+// acceptedHeaders holds the headers that one topic has accepted, by slot and proposer.
+type acceptedHeaders map[slotAndGroup][]types.BlockHeader
+
+func (a acceptedHeaders) add(header types.BlockHeader) {
+	key := slotAndGroup{header.Position.GetSlot(), header.Proposer}
+	a[key] = append(a[key], header)
 }
 
-// validateHeader applies GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5, given the roots that were accepted on the topic.
-func (n *Node) validateHeader(acceptedRoots map[slotAndGroup][]types.Root, block *types.SignedBlock, bodyRoot types.Root) Verdict {
-	store, header, root := n.Store, block.Header, block.Root()
-	if store.IsFutureSlot(header.Position.Unreviewed()) {
-		return ignore("GOSSIP-BLOCK-1", rule.FutureSlot, "slot=%d, clock_slot=%d", header.Position.Unreviewed(), store.GetClockSlot())
+// isDuplicate lets one equivocation through for each slot and proposer, which is enough for evidence (GOSSIP-BLOCK-3).
+func (a acceptedHeaders) isDuplicate(header types.BlockHeader) bool {
+	accepted, isTaken := a[slotAndGroup{header.Position.GetSlot(), header.Proposer}], map[types.Position]bool{}
+	for _, other := range accepted {
+		isTaken[other.Position] = true
 	}
-	if finalizedSlot := store.GetFinalized().Block.Header.Position.Unreviewed(); header.Position.Unreviewed() <= finalizedSlot || store.IsOldSlot(header.Position.Unreviewed()) {
-		return ignore("GOSSIP-BLOCK-2", rule.OldSlot, "slot=%d, finalized slot=%d, clock_slot=%d", header.Position.Unreviewed(), finalizedSlot, store.GetClockSlot())
+	hasEquivocation := len(isTaken) < len(accepted)
+	return slices.Contains(accepted, header) || isTaken[header.Position] && hasEquivocation
+}
+
+// isStaleViewChange reports whether header is a view change that the head has overtaken (GOSSIP-BLOCK-7).
+func isStaleViewChange(header, head types.BlockHeader) bool {
+	rank := header.Rank()
+	rank.Position = head.Position
+	return header.Position.GetView() > 0 && header.Position.GetNumber() == 1 && rank.Compare(head.Rank()) < 0
+}
+
+// validateHeader applies GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5 and GOSSIP-BLOCK-7.
+func (n *Node) validateHeader(accepted acceptedHeaders, block *types.SignedBlock, bodyRoot types.Root) Verdict {
+	store, header, slot := n.Store, block.Header, block.Header.Position.GetSlot()
+	if store.IsFutureSlot(slot) {
+		return ignore("GOSSIP-BLOCK-1", rule.FutureSlot, "slot=%d, clock_slot=%d", slot, store.GetClockSlot())
 	}
-	key := slotAndGroup{header.Position.Unreviewed(), header.Proposer}
-	if accepted := acceptedRoots[key]; slices.Contains(accepted, root) || len(accepted) >= maxBlocksPerSlot {
-		return ignore("GOSSIP-BLOCK-3", rule.Duplicate, "block=%s or two others were accepted for slot=%d and proposer=%d", root, header.Position.Unreviewed(), header.Proposer)
+	if finalized := store.GetFinalized().Block.Header.Position; !header.Position.IsAfter(finalized) || store.IsOldSlot(slot) {
+		return ignore("GOSSIP-BLOCK-2", rule.OldSlot, "position=%d, finalized position=%d, clock_slot=%d", header.Position, finalized, store.GetClockSlot())
+	}
+	if accepted.isDuplicate(header) {
+		return ignore("GOSSIP-BLOCK-3", rule.Duplicate, "block=%s or another equivocation was accepted for slot=%d and proposer=%d", block.Root(), slot, header.Proposer)
+	}
+	if head := store.GetHead().Block.Header; isStaleViewChange(header, head) {
+		return ignore("GOSSIP-BLOCK-7", rule.StaleViewChange, "(justified_slot, height)=(%d, %d), expected at least the head's (%d, %d)",
+			header.JustifiedPosition, header.Height, head.JustifiedPosition, head.Height)
 	}
 	parent, found := store.FindBlock(header.ParentRoot)
 	if !found {
 		store.NoteUnknownParent(block)
 		return ignore("GOSSIP-BLOCK-4", rule.UnknownParent, "parent_root=%s is not in the tree", header.ParentRoot)
 	}
-	if err := transition.CheckSignedHeader(store.Chain, parent, block.SignedHeader(), bodyRoot); err != nil {
+	if err := transition.CheckSignedHeader(store.Chain, parent, block, bodyRoot); err != nil {
 		_, code := rule.Identify(err)
 		return Verdict{Cause: cite("GOSSIP-BLOCK-5", err), IsRejected: code != rule.UnsupportedVersion}
 	}
@@ -115,8 +136,8 @@ func (n *Node) validatePreview(signed *types.SignedPreview) Verdict {
 	if preview.Sequence >= maxPreviewsPerSlot || len(preview.PartRoots) == 0 {
 		return reject("GOSSIP-PREVIEW-1", rule.Malformed, "sequence=%d with %d part roots, expected below %d and at least 1", preview.Sequence, len(preview.PartRoots), maxPreviewsPerSlot)
 	}
-	if preview.Slot < clockSlot || preview.Slot > clockSlot+1 || preview.Slot <= core.Position.Unreviewed() {
-		return ignore("GOSSIP-PREVIEW-2", rule.WrongRouteSlot, "slot=%d, expected %d or the next, above the head's slot=%d", preview.Slot, clockSlot, core.Position.Unreviewed())
+	if preview.Slot < clockSlot || preview.Slot > clockSlot+1 || preview.Slot <= core.Position.GetSlot() {
+		return ignore("GOSSIP-PREVIEW-2", rule.WrongRouteSlot, "slot=%d, expected %d or the next, above the head's slot=%d", preview.Slot, clockSlot, core.Position.GetSlot())
 	}
 	routes := n.routes[slotAndGroup{preview.Slot, n.Store.GetProposer(core, preview.Slot)}]
 	isSigner := func(node types.RouteNode) bool { return node.PublicKey == signed.PublicKey }

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (
@@ -71,7 +72,7 @@ func (n *Node) getOwnGroups(r *round) consensus.Signers {
 // getBlockVotes returns the own votes in the block round of r's block.
 func (n *Node) getBlockVotes(r *round) []*term {
 	for _, other := range n.rounds {
-		if other.data.Position.Unreviewed() == r.data.GetBlockPosition().Unreviewed() && other.data.BlockRoot == r.data.BlockRoot {
+		if other.data.Position == r.data.GetBlockPosition() && other.data.BlockRoot == r.data.BlockRoot {
 			return other.selectTerms(false)
 		}
 	}
@@ -80,14 +81,14 @@ func (n *Node) getBlockVotes(r *round) []*term {
 
 // getExpectedGroups returns the groups that voted last time, so that an absent one delays only one round.
 func (n *Node) getExpectedGroups(r *round) consensus.Signers {
-	expected, latestSlot := consensus.Signers{}, uint64(0)
+	expected, latest := consensus.Signers{}, types.Position{}
 	for _, other := range n.rounds {
 		votes := other.selectTerms(false)
-		if len(votes) == 0 || other.data.Position.Unreviewed() >= r.data.Position.Unreviewed() || other.data.Position.Unreviewed() < latestSlot {
+		if len(votes) == 0 || other.data.IsFinalize() || !other.data.Position.IsBefore(r.data.Position) || other.data.Position.IsBefore(latest) {
 			continue
 		}
-		if other.data.Position.Unreviewed() > latestSlot {
-			expected, latestSlot = consensus.Signers{}, other.data.Position.Unreviewed()
+		if other.data.Position.IsAfter(latest) {
+			expected, latest = consensus.Signers{}, other.data.Position
 		}
 		maps.Copy(expected, getGroups(votes))
 	}

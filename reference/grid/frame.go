@@ -26,7 +26,12 @@ const (
 
 const (
 	maxLeadSlots = 4
-	// The vote data that one origin may name for a slot. Two cover an equivocating proposer.
+	// A segment that is not initial is voted on only within its slot.
+	maxLaterSegmentAgeSlots  = 2
+	maxLaterSegmentLeadSlots = 1
+	// maxForeignRoundsPerSegment bounds the vote data that a foreign origin names for a slot: two rounds of two blocks for each segment.
+	maxForeignRoundsPerSegment = 4
+	// The vote data that one origin may name for a position. Two cover an equivocating proposer.
 	maxForeignRounds = 2
 	maxOwnRounds     = 8
 )
@@ -69,14 +74,22 @@ func (n *Node) HandleFrame(link int, kind FrameKind, payload []byte) Verdict {
 		n.banLink(link)
 		return Verdict{rule.Errorf("GRID-FRAME-1", rule.Malformed, "%v", err), true}
 	}
-	if slot := f.data.GetBlockPosition().Unreviewed(); n.isExpired(f.data) || slot > n.getClockSlot()+maxLeadSlots {
-		return Verdict{Cause: rule.Errorf("GRID-FRAME-2", rule.WrongSlot, "block slot=%d at clock_slot=%d", slot, n.getClockSlot())}
+	if position := f.data.GetBlockPosition(); !n.isNearClock(position) {
+		return Verdict{Cause: rule.Errorf("GRID-FRAME-2", rule.WrongSlot, "block position=%d of slot=%d at clock_slot=%d", position, position.GetSlot(), n.getClockSlot())}
 	}
 	err = n.countNamedData(f)
 	if err != nil {
 		return Verdict{Cause: err}
 	}
 	return n.processFrame(f)
+}
+
+func (n *Node) isNearClock(position types.Position) bool {
+	slot, clockSlot := position.GetSlot(), n.getClockSlot()
+	if position.IsInitial() {
+		return slot+types.MaxCertificateAge >= clockSlot && slot <= clockSlot+maxLeadSlots
+	}
+	return slot+maxLaterSegmentAgeSlots >= clockSlot && slot <= clockSlot+maxLaterSegmentLeadSlots
 }
 
 func (f *frame) decodePayload(payload []byte) (err error) {
@@ -116,15 +129,24 @@ func (n *Node) countNamedData(f frame) error {
 		}
 		return nil
 	}
-	key, limit := linkAndSlot{f.link, f.data.Position.Unreviewed()}, maxForeignRounds
-	if n.linkMembers[f.link] == n.member || n.Config.IsDevelopment {
-		limit = maxOwnRounds
-	}
+	key := linkAndSlot{f.link, f.data.GetBlockPosition().GetSlot()}
 	if slices.Contains(n.namedData[key], f.data) {
 		return nil
 	}
-	if len(n.namedData[key]) >= limit {
-		return rule.Errorf("GRID-FRAME-3", rule.TooManyRounds, "link=%d has named %d other vote data with data.slot=%d", f.link, limit, f.data.Position.Unreviewed())
+	positionCount, positionLimit := 0, maxOwnRounds
+	for _, named := range n.namedData[key] {
+		if named.Position == f.data.Position {
+			positionCount++
+		}
+	}
+	if n.linkMembers[f.link] != n.member && !n.Config.IsDevelopment {
+		positionLimit = maxForeignRounds
+		if slotCount := uint64(len(n.namedData[key])); slotCount >= maxForeignRoundsPerSegment*n.segmentLimit {
+			return rule.Errorf("GRID-FRAME-3", rule.TooManyRounds, "link=%d has named %d other vote data with block slot=%d", f.link, slotCount, key.slot)
+		}
+	}
+	if positionCount >= positionLimit {
+		return rule.Errorf("GRID-FRAME-3", rule.TooManyRounds, "link=%d has named %d other vote data with data.slot=%d", f.link, positionCount, f.data.Position)
 	}
 	n.namedData[key] = append(n.namedData[key], f.data)
 	return nil
@@ -139,7 +161,7 @@ func (n *Node) processFrame(f frame) Verdict {
 			return Verdict{err, true}
 		}
 	}
-	if !isKnown || n.Config.IsFutureSlot(f.data.GetBlockPosition().Unreviewed(), n.nowMs) {
+	if !isKnown || n.Config.IsFutureSlot(f.data.GetBlockPosition().GetSlot(), n.nowMs) {
 		n.deferred = append(n.deferred, f)
 		return Verdict{}
 	}

@@ -28,11 +28,12 @@ type linkAndSlot struct {
 // Node holds the rounds of one node. It is not safe for concurrent use.
 type Node struct {
 	consensus.Chain
-	member      uint64
-	linkMembers []uint64
-	nowMs       int64
-	knownSets   map[types.Root]types.Sets
-	namedData   map[linkAndSlot][]types.VoteData
+	member       uint64
+	linkMembers  []uint64
+	segmentLimit uint64
+	nowMs        int64
+	knownSets    map[types.Root]types.Sets
+	namedData    map[linkAndSlot][]types.VoteData
 	// deferred holds the frames that precede their sets or their slot, in order of arrival.
 	deferred   []frame
 	rounds     []*round
@@ -41,10 +42,10 @@ type Node struct {
 	results    Results
 }
 
-// NewNode returns a node of member at the start of slot 0. Link i is to a node of linkMembers[i].
-func NewNode(chain consensus.Chain, member uint64, linkMembers []uint64) *Node {
+// NewNode returns a node of member at the start of slot 0. Link i is to a node of linkMembers[i]. segmentLimit is the head's.
+func NewNode(chain consensus.Chain, member uint64, linkMembers []uint64, segmentLimit uint64) *Node {
 	return &Node{
-		Chain: chain, member: member, linkMembers: linkMembers, nowMs: chain.Config.SlotStartMs(0),
+		Chain: chain, member: member, linkMembers: linkMembers, segmentLimit: segmentLimit, nowMs: chain.Config.SlotStartMs(0),
 		knownSets: map[types.Root]types.Sets{}, namedData: map[linkAndSlot][]types.VoteData{},
 		isBanned: map[int]bool{}, isOffender: map[uint64]bool{},
 	}
@@ -53,7 +54,7 @@ func NewNode(chain consensus.Chain, member uint64, linkMembers []uint64) *Node {
 func (n *Node) getClockSlot() uint64 { return uint64(n.Config.SlotAt(n.nowMs)) }
 
 func (n *Node) isExpired(data types.VoteData) bool {
-	return data.GetBlockPosition().Unreviewed()+types.MaxCertificateAge < n.getClockSlot()
+	return data.GetBlockPosition().GetSlot()+types.MaxCertificateAge < n.getClockSlot()
 }
 
 // SetClock advances the clock to nowMs and runs what is then due.

@@ -7,14 +7,14 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// maxVotesPerOrigin is how many different votes of one group and slot an origin may add: enough for evidence.
+// maxVotesPerOrigin is how many different votes of one group and position an origin may add: enough for evidence.
 const maxVotesPerOrigin = 2
 
 // findCopies returns the votes of a group with this data.slot, in all rounds.
-func (n *Node) findCopies(groupID, slot uint64) (copies []*term) {
+func (n *Node) findCopies(groupID uint64, position types.Position) (copies []*term) {
 	for _, r := range n.rounds {
 		for _, t := range r.terms {
-			if r.data.Position.Unreviewed() == slot && t.vote != nil && t.vote.GroupID == groupID {
+			if r.data.Position == position && t.vote != nil && t.vote.GroupID == groupID {
 				copies = append(copies, t)
 			}
 		}
@@ -23,7 +23,7 @@ func (n *Node) findCopies(groupID, slot uint64) (copies []*term) {
 }
 
 func (n *Node) addVote(r *round, link int, vote types.PointVote) {
-	copies := n.findCopies(vote.GroupID, r.data.Position.Unreviewed())
+	copies := n.findCopies(vote.GroupID, r.data.Position)
 	hasDifferentCopy := slices.ContainsFunc(copies, func(t *term) bool { return *t.vote != vote })
 	copies = slices.DeleteFunc(copies, func(t *term) bool { return t.link != link })
 	if len(copies) >= maxVotesPerOrigin || len(copies) == 1 && *copies[0].vote == vote {
@@ -42,7 +42,7 @@ func (n *Node) addVote(r *round, link int, vote types.PointVote) {
 	r.terms = append(r.terms, added)
 
 	if hasDifferentCopy {
-		n.resolveCopies(vote.GroupID, r.data.Position.Unreviewed())
+		n.resolveCopies(vote.GroupID, r.data.Position)
 	}
 	if added.isClaim {
 		n.collectClaims(r)
@@ -50,12 +50,12 @@ func (n *Node) addVote(r *round, link int, vote types.PointVote) {
 }
 
 // resolveCopies finds out whether differing votes are a forgery or a double signature (GRID-VOTE-2).
-func (n *Node) resolveCopies(groupID, slot uint64) {
-	for _, t := range n.findCopies(groupID, slot) {
+func (n *Node) resolveCopies(groupID uint64, position types.Position) {
+	for _, t := range n.findCopies(groupID, position) {
 		data := t.Votes.Data
 		n.verifySingly(n.openRound(data, n.knownSets[data.SetsRoot]), []*term{t})
 	}
-	valid := n.findCopies(groupID, slot)
+	valid := n.findCopies(groupID, position)
 	if slices.ContainsFunc(valid, func(t *term) bool { return t.vote.Vote != valid[0].vote.Vote }) {
 		n.isOffender[groupID] = true
 	}

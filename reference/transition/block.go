@@ -29,11 +29,17 @@ type blockTransition struct {
 	isPooledOperation bool
 	// isReplay is true in Replay, which applies STF-CERT-6 and STF-TRANSFER-7 on other goroutines.
 	isReplay bool
+	// referenceIndex is nil unless Replay keeps one from block to block.
+	referenceIndex referenceIndex
 }
 
 func newBlockTransition(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) *blockTransition {
 	state := ssz.Clone(parent.State)
-	return &blockTransition{Chain: chain, state: state, core: &state.Core, block: block, parentCore: &parent.State.Core, version: state.Core.GetVersion(block.Header.Position.Unreviewed())}
+	version := state.Core.GetVersion(block.Header.Position.GetSlot())
+	if version >= types.Version3 && state.Core.Shape < types.LedgerShape {
+		state.AdoptLedgerShape(chain.Config.SlotDurationMs) // STF-EXTEND-2: one segment a slot, until the consortium sets an interval.
+	}
+	return &blockTransition{Chain: chain, state: state, core: &state.Core, block: block, parentCore: &parent.State.Core, version: version}
 }
 
 // ApplyBlock runs the state transition. It reads only the header of parent.Block.
@@ -57,50 +63,21 @@ func ApplyCorrectlySignedBlock(chain consensus.Chain, parent consensus.Snapshot,
 }
 
 // CompleteBlock fills in the results and the header of a block on parent, given
-// its slot and the rest of its body. It verifies no signature and signs nothing.
+// its position and the rest of its body. It verifies no signature and signs nothing.
 // If the body breaks a rule, it returns that error and the state at the point
 // of failure, and still fills in the header, so that tests can sign invalid blocks.
 func CompleteBlock(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) (consensus.Snapshot, error) {
 	block.Header.ParentRoot = parent.Block.Root()
-	block.Header.Proposer = chain.GetProposer(&parent.State.Core, block.Header.Position.Unreviewed())
+	block.Header.Proposer = chain.GetExpectedProposer(&parent.State.Core, parent.Block.Header.Proposer, block.Header.Position)
 	block.Body.Results = make([]uint8, len(block.Body.Transfers))
 	t := newBlockTransition(chain, parent, block)
 	t.isProposal = true
-	err := checkSlot(parent, block.Header)
+	err := checkPosition(chain.Config, &parent.State.Core, block.Header.Position)
 	if err == nil {
 		err = t.processBody()
 	}
 	consensus.SetCommitments(block, t.state)
 	return consensus.Snapshot{Block: block, State: t.state}, err
-}
-
-// CheckCorrectlySigned checks that the slot's proposer signed this header and body, so that any later failure is the proposer's.
-func CheckCorrectlySigned(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) error {
-	return CheckSignedHeader(chain, parent, block.SignedHeader(), ssz.HashTreeRoot(&block.Body))
-}
-
-// CheckSignedHeader is CheckCorrectlySigned for a block whose body has the root bodyRoot.
-func CheckSignedHeader(chain consensus.Chain, parent consensus.Snapshot, signed types.SignedBlockHeader, bodyRoot types.Root) error {
-	header := signed.Header
-	if parentRoot := parent.Block.Root(); header.ParentRoot != parentRoot {
-		return rule.Errorf("STF-HEADER-1", rule.WrongParent, "parent_root=%s, expected %s", header.ParentRoot, parentRoot)
-	}
-	if err := checkSlot(parent, header); err != nil {
-		return err
-	}
-	if err := CheckVersion(&parent.State.Core, header.Position.Unreviewed()); err != nil {
-		return err
-	}
-	if proposer := chain.GetProposer(&parent.State.Core, header.Position.Unreviewed()); header.Proposer != proposer {
-		return rule.Errorf("STF-HEADER-3", rule.WrongProposer, "proposer=%d, expected %d", header.Proposer, proposer)
-	}
-	if !types.VerifyBLS(parent.State.Core.Groups[header.Proposer].PublicKey, header, chain.GenesisRoot, signed.Signature) {
-		return rule.Errorf("STF-HEADER-4", rule.BadBlockSignature, "the signature does not verify under the key of group=%d", header.Proposer)
-	}
-	if header.BodyRoot != bodyRoot {
-		return rule.Errorf("STF-HEADER-5", rule.WrongBodyRoot, "body_root=%s, expected %s", header.BodyRoot, bodyRoot)
-	}
-	return nil
 }
 
 // CheckVersion fails if this program lacks the version of a block at slot on parent (STF-VERSION-2).
@@ -116,21 +93,17 @@ func (t *blockTransition) refusesKey(key types.EdKey) bool {
 	return (t.version >= types.Version2 || t.isPooledOperation) && !ed25519.IsStrongKey(key)
 }
 
-func checkSlot(parent consensus.Snapshot, header types.BlockHeader) error {
-	if parentSlot := parent.Block.Header.Position.Unreviewed(); header.Position.Unreviewed() <= parentSlot || header.Position.Unreviewed() >= types.MaxSlot {
-		return rule.Errorf("STF-HEADER-2", rule.WrongSlot, "slot=%d, expected above the parent's slot=%d and below 2^40", header.Position.Unreviewed(), parentSlot)
-	}
-	return nil
+// isFirstInSlot reports whether the block's parent is of an earlier slot, as it always is before version 3.
+func (t *blockTransition) isFirstInSlot() bool {
+	return t.block.Header.Position.GetSlot() > t.parentCore.Position.GetSlot()
 }
 
 // processBody runs STF-SLOT-1 and steps 2 to 6.
 func (t *blockTransition) processBody() error {
 	body := &t.block.Body
-	advanceSlot(t.core, t.block.Header.ParentRoot, t.block.Header.Position.Unreviewed())
-	for _, certificate := range body.Certificates {
-		if err := t.processCertificate(certificate); err != nil {
-			return err
-		}
+	advancePosition(t.core, t.block.Header.ParentRoot, t.block.Header.Position)
+	if err := t.processCertificates(); err != nil {
+		return err
 	}
 	for index, evidence := range body.BlockEvidence {
 		if err := t.processEvidence(DescribeBlockEvidence(evidence)); err != nil {
@@ -154,16 +127,23 @@ func (t *blockTransition) processBody() error {
 	return nil
 }
 
-// advanceSlot implements STF-SLOT-1. On entry, core.Slot is the parent's slot.
-func advanceSlot(core *types.StateCore, parentRoot types.Root, slot uint64) {
+// advancePosition implements STF-SLOT-1. On entry, core.Position is the parent's.
+func advancePosition(core *types.StateCore, parentRoot types.Root, position types.Position) {
 	if core.Height == 0 {
 		core.Justified.Root = parentRoot
 	}
-	for pastSlot := max(core.Position.Unreviewed(), slot-min(slot, types.RecentRootCount)); pastSlot < slot; pastSlot++ {
+	parentSlot, slot := core.Position.GetSlot(), position.GetSlot()
+	for pastSlot := max(parentSlot, slot-min(slot, types.RecentRootCount)); pastSlot < slot; pastSlot++ {
 		core.RecentRoots[pastSlot%types.RecentRootCount] = parentRoot
 	}
-	core.Position = types.UnreviewedPosition(slot)
+	core.Position = position
 	core.Height++
+	if slot > parentSlot {
+		core.SlotSegmentCount, core.SlotTransferCount = 0, 0
+	}
+	if position.IsSegment() {
+		core.SlotSegmentCount++
+	}
 }
 
 // removeConvictedGroups makes the set without them pending, if this block's signers show that it is live (STF-REMOVE-1).
@@ -179,10 +159,10 @@ func (t *blockTransition) removeConvictedGroups() {
 func (t *blockTransition) checkCommitments(stateRoot types.Root) error {
 	header := t.block.Header
 	expected := consensus.SummarizeState(header, t.state, stateRoot)
-	if header.Height != expected.Height || header.JustifiedPosition.Unreviewed() != expected.JustifiedPosition.Unreviewed() || header.SetsRoot != expected.SetsRoot || header.RecentRootsRoot != expected.RecentRootsRoot {
+	if header.Height != expected.Height || header.JustifiedPosition != expected.JustifiedPosition || header.SetsRoot != expected.SetsRoot || header.RecentRootsRoot != expected.RecentRootsRoot {
 		return rule.Errorf("STF-POST-1", rule.WrongHeaderSummary, "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %s, %s), expected (%d, %d, %s, %s)",
-			header.Height, header.JustifiedPosition.Unreviewed(), header.SetsRoot, header.RecentRootsRoot,
-			expected.Height, expected.JustifiedPosition.Unreviewed(), expected.SetsRoot, expected.RecentRootsRoot)
+			header.Height, header.JustifiedPosition, header.SetsRoot, header.RecentRootsRoot,
+			expected.Height, expected.JustifiedPosition, expected.SetsRoot, expected.RecentRootsRoot)
 	}
 	if header.StateRoot != expected.StateRoot {
 		return rule.Errorf("STF-POST-2", rule.WrongStateRoot, "state_root=%s, expected %s", header.StateRoot, expected.StateRoot)

@@ -18,7 +18,7 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 		return rule.Errorf("GOV-SET-1", rule.WrongSetNumber, "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
 	}
 	if len(sets.Pending) > 0 {
-		return rule.Errorf("GOV-SET-2", rule.SetChangePending, "a set is pending since slot=%d", t.core.PendingPosition.Unreviewed())
+		return rule.Errorf("GOV-SET-2", rule.SetChangePending, "a set is pending since position=%d", t.core.PendingPosition)
 	}
 	newSet, newValidators, err := checkChangeSetShape(t.core, change)
 	if err != nil {

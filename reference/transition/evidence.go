@@ -7,9 +7,10 @@ import (
 
 // SignedMessage is one half of block evidence or vote evidence.
 type SignedMessage struct {
-	Offender, Slot uint64
-	Object         types.Signable
-	Signature      types.BLSSignature
+	Offender  uint64
+	Position  types.Position
+	Object    types.Signable
+	Signature types.BLSSignature
 }
 
 // Evidence is the form that block evidence and vote evidence have in common.
@@ -18,7 +19,7 @@ type Evidence [2]SignedMessage
 // DescribeBlockEvidence converts block evidence to the common form.
 func DescribeBlockEvidence(evidence types.BlockEvidence) (result Evidence) {
 	for index, signed := range []types.SignedBlockHeader{evidence.First, evidence.Second} {
-		result[index] = SignedMessage{signed.Header.Proposer, signed.Header.Position.Unreviewed(), signed.Header, signed.Signature}
+		result[index] = SignedMessage{signed.Header.Proposer, signed.Header.Position, signed.Header, signed.Signature}
 	}
 	return result
 }
@@ -26,7 +27,7 @@ func DescribeBlockEvidence(evidence types.BlockEvidence) (result Evidence) {
 // DescribeVoteEvidence converts vote evidence to the common form.
 func DescribeVoteEvidence(evidence types.VoteEvidence) (result Evidence) {
 	for index, signed := range []types.SignedVote{evidence.First, evidence.Second} {
-		result[index] = SignedMessage{signed.GroupID, signed.Vote.Data.Position.Unreviewed(), signed.Vote, signed.Signature}
+		result[index] = SignedMessage{signed.GroupID, signed.Vote.Data.Position, signed.Vote, signed.Signature}
 	}
 	return result
 }
@@ -37,8 +38,9 @@ func (e Evidence) GetOffender() uint64 { return e[0].Offender }
 // CheckConflict checks that a correct signer would not sign both messages.
 func (e Evidence) CheckConflict() error {
 	first, second := e[0], e[1]
-	if first.Offender != second.Offender || first.Slot != second.Slot || first.Object == second.Object {
-		return rule.Errorf("STF-EVIDENCE-1", rule.NotConflicting, "(group, slot)=(%d, %d) and (%d, %d), expected two different messages of one group for one slot", first.Offender, first.Slot, second.Offender, second.Slot)
+	if first.Offender != second.Offender || first.Position != second.Position || first.Object == second.Object {
+		return rule.Errorf("STF-EVIDENCE-1", rule.NotConflicting, "(group, position)=(%d, %d) and (%d, %d), expected two different messages of one group for one position",
+			first.Offender, first.Position, second.Offender, second.Position)
 	}
 	return nil
 }

@@ -30,8 +30,9 @@ func CheckDraftedOperation(chain consensus.Chain, state *types.State, slot uint6
 }
 
 func newPoolTransition(chain consensus.Chain, state *types.State, slot uint64) *blockTransition {
-	t := newBlockTransition(chain, consensus.Snapshot{State: state}, &types.SignedBlock{Header: types.BlockHeader{Position: types.UnreviewedPosition(slot)}})
-	t.core.Position, t.isPooledOperation = types.UnreviewedPosition(slot), true
+	position := state.Core.GetInitialPosition(slot)
+	t := newBlockTransition(chain, consensus.Snapshot{State: state}, &types.SignedBlock{Header: types.BlockHeader{Position: position}})
+	t.core.Position, t.isPooledOperation = position, true
 	return t
 }
 
@@ -48,12 +49,17 @@ func (t *blockTransition) checkApprovalSignatures(signed types.SignedOperation) 
 
 // checkUnsignedOperation applies the checks before GOV-5, and returns the payload.
 func (t *blockTransition) checkUnsignedOperation(operation types.Operation) (types.Payload, error) {
-	core, slot := t.core, t.core.Position.Unreviewed()
+	core, slot := t.core, t.core.Position.GetSlot()
 	payload, err := consensus.DecodePayload(operation)
 	if err != nil {
 		return nil, err
 	}
-	if firstVersion := types.GetFirstVersion(operation.Kind); t.version < firstVersion {
+	firstVersion := types.GetFirstVersion(operation.Kind)
+	if t.version < firstVersion && firstVersion >= types.Version3 {
+		// Programs that lack version 3 do not know these kinds, and give this code.
+		return nil, rule.Errorf("GOV-1", rule.MalformedOperation, "kind=%d needs protocol version=%d, but the slot has version=%d", operation.Kind, firstVersion, t.version)
+	}
+	if t.version < firstVersion {
 		return nil, rule.Errorf("GOV-7", rule.WrongVersion, "protocol version=%d, expected at least %d for kind=%d", t.version, firstVersion, operation.Kind)
 	}
 	isConsortium := types.IsConsortiumKind(operation.Kind)
@@ -140,7 +146,7 @@ func (t *blockTransition) applyOperation(operation types.Operation, payload type
 			return rule.Errorf("GOV-8", rule.WeakKey, "public_key=%s, expected a curve point that is not of small order", key)
 		}
 	}
-	*getOperationNonce(t.core, operation)++
+	*getOperationNonce(t.core, operation) = operation.GetNextNonce(t.version)
 
 	member := operation.Member
 	switch payload := payload.(type) {
@@ -166,6 +172,13 @@ func (t *blockTransition) applyOperation(operation types.Operation, payload type
 		return t.applySetAccountAllowance(payload)
 	case *types.SetBlockLimit:
 		return t.applySetBlockLimit(payload)
+	case *types.SetSegmentInterval:
+		return t.applySetSegmentInterval(payload)
+	case *types.SuspendMember:
+		return t.applySuspendMember(payload)
+	case *types.BlockAccounts:
+		t.applyBlockAccounts(member, payload)
+		return nil
 	default:
 		return t.applyRevokeCredential(member, payload.(*types.RevokeCredential))
 	}
@@ -221,6 +234,9 @@ func (t *blockTransition) applyAdmitMember(admit *types.AdmitMember) error {
 	t.core.Members = append(t.core.Members, types.Member{PublicKey: admit.PublicKey, Name: admit.Name, IsActive: true})
 	if t.core.Shape >= types.ExtendedShape {
 		t.core.AccountAllowances = append(t.core.AccountAllowances, types.DefaultAccountAllowance)
+	}
+	if t.core.Shape >= types.LedgerShape {
+		t.state.AddLedgers(1)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package transition
 
 import (
+	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -12,7 +13,7 @@ func (t *blockTransition) applyScheduleUpgrade(upgrade *types.ScheduleUpgrade) e
 	if upgrade.Version != t.version+1 {
 		return rule.Errorf("GOV-UPGRADE-1", rule.WrongVersion, "version=%d, expected %d", upgrade.Version, t.version+1)
 	}
-	firstEpoch, lastEpoch := t.Config.Epoch(t.core.Position.Unreviewed())+2, t.Config.Epoch(types.MaxSlot-1)
+	firstEpoch, lastEpoch := t.Config.Epoch(t.core.Position.GetSlot())+2, t.Config.Epoch(types.MaxSlot-1)
 	if upgrade.Epoch < firstEpoch || upgrade.Epoch > lastEpoch {
 		return rule.Errorf("GOV-UPGRADE-2", rule.WrongUpgradeEpoch, "epoch=%d, expected %d to %d", upgrade.Epoch, firstEpoch, lastEpoch)
 	}
@@ -41,6 +42,31 @@ func (t *blockTransition) applySetBlockLimit(change *types.SetBlockLimit) error 
 	}
 	t.core.BlockLimit = change.BlockLimit
 	return nil
+}
+
+func (t *blockTransition) applySetSegmentInterval(change *types.SetSegmentInterval) error {
+	if !consensus.IsValidSegmentInterval(t.Config, change.SegmentIntervalMs) {
+		return rule.Errorf("GOV-INTERVAL-1", rule.InvalidLimit, "segment_interval_ms=%d, expected 1 to %d", change.SegmentIntervalMs, t.Config.SlotDurationMs)
+	}
+	t.core.SegmentIntervalMs = change.SegmentIntervalMs
+	return nil
+}
+
+func (t *blockTransition) applySuspendMember(change *types.SuspendMember) error {
+	if !isActiveMember(t.core, change.Member) {
+		return rule.Errorf("GOV-SUSPEND-1", rule.UnknownMember, "member=%d, expected an active member", change.Member)
+	}
+	if maximum := types.SuspendDebits | types.SuspendCredits; change.Suspension > maximum {
+		return rule.Errorf("GOV-SUSPEND-2", rule.InvalidLimit, "suspension=%d, expected at most %d", change.Suspension, maximum)
+	}
+	t.core.Ledgers[change.Member].Suspension = change.Suspension
+	return nil
+}
+
+// applyBlockAccounts implements GOV-BLOCK-1.
+func (t *blockTransition) applyBlockAccounts(member uint64, change *types.BlockAccounts) {
+	ledger := &t.core.Ledgers[member]
+	ledger.DebitBlocked, ledger.CreditBlocked = change.DebitBlocked, change.CreditBlocked
 }
 
 // useAllowance accounts for newCount new accounts of member.

@@ -79,20 +79,21 @@ func (s *replayStep) getFirstError() error {
 }
 
 func describeInvalidBlock(header types.BlockHeader, cause error) error {
-	return fmt.Errorf("block at slot=%d with root=%s: %w", header.Position.Unreviewed(), header.Root(), cause)
+	return fmt.Errorf("block at slot=%d with root=%s: %w", header.Position.GetSlot(), header.Root(), cause)
 }
 
 // executeBlocks applies the body of each block to its predecessor's state, up to the first error.
 func executeBlocks(chain consensus.Chain, parent consensus.Snapshot, blocks iter.Seq2[*types.SignedBlock, error]) iter.Seq[replayStep] {
 	return func(yield func(replayStep) bool) {
+		references := referenceIndex{}
 		for block, err := range blocks {
 			if err != nil {
 				yield(replayStep{readErr: err})
 				return
 			}
 			step := replayStep{parent: parent, blockTransition: newBlockTransition(chain, parent, block)}
-			step.isReplay = true
-			step.ruleErr = checkSlot(parent, block.Header)
+			step.isReplay, step.referenceIndex = true, references
+			step.ruleErr = checkPosition(chain.Config, &parent.State.Core, block.Header.Position)
 			if step.ruleErr == nil {
 				step.ruleErr = step.processBody()
 			}

@@ -23,7 +23,7 @@ func TestSignatureQueueNamesFirstInvalidTransfer(t *testing.T) {
 			if slot >= invalidSlot {
 				items[4].Digest[0] = 1
 			}
-			err = cmp.Or(err, queue.addBlock(types.BlockHeader{Position: types.UnreviewedPosition(uint64(slot))}, items))
+			err = cmp.Or(err, queue.addBlock(types.BlockHeader{Position: types.NewPlainPosition(uint64(slot))}, items))
 		}
 		message := fmt.Sprint(cmp.Or(queue.verifyRemaining(), err))
 		if !strings.Contains(message, fmt.Sprintf("slot=%d ", invalidSlot)) || !strings.Contains(message, "transfers[4]") {

@@ -111,7 +111,7 @@ func BenchmarkReplay(bench *testing.B) {
 	for bench.Loop() {
 		var start time.Time
 		_, err := transition.Replay(genesis, yieldBlocks(blocks, nil), func(snapshot consensus.Snapshot) error {
-			if snapshot.Block.Header.Position.Unreviewed() == 0 {
+			if snapshot.Block.Header.Position.GetSlot() == 0 {
 				start = time.Now()
 			}
 			return nil

@@ -93,9 +93,9 @@ func (r *ForkChoiceRun) ApplyStep(step Step) string {
 		"result":                   result,
 		"head":                     r.Store.GetHead().Block.Root(),
 		"finalized_root":           r.Store.GetFinalized().Block.Root(),
-		"finalized_horizon":        Uint(r.Store.GetFinalizedHorizon()),
+		"finalized_horizon":        Uint(r.Store.GetFinalizedHorizon().Encode()),
 		"checkpoint_root":          r.Store.GetCheckpoint().Root(),
-		"highest_certificate_slot": Uint(highest.Data.Position.Unreviewed()),
+		"highest_certificate_slot": Uint(highest.Data.Position.Encode()),
 		"is_upgrade_required":      r.Store.IsUpgradeRequired(),
 		"is_diverged":              r.Store.IsDiverged(),
 	})
@@ -126,11 +126,11 @@ func (r *ForkChoiceRun) getResult(step Step) string {
 		if !ok {
 			return "none"
 		}
-		var certificateSlot uint64
+		var certified types.Position
 		for _, certificate := range proposal.Certificates {
-			certificateSlot = certificate.Data.Position.Unreviewed()
+			certified = certificate.Data.Position
 		}
-		return fmt.Sprintf("%s:%d", proposal.Parent.Block.Root(), certificateSlot)
+		return fmt.Sprintf("%s:%d", proposal.Parent.Block.Root(), certified)
 	}
 	verdict, err := r.node.HandleMessage(step.Topic, *step.Data)
 	require(err)

@@ -78,7 +78,7 @@ type GridRun struct {
 // StartGrid returns a run without steps.
 func StartGrid(genesis Bytes, member uint64, linkMembers []uint64) *GridRun {
 	chain, origin := requireGenesis(genesis)
-	node := grid.NewNode(chain, member, linkMembers)
+	node := grid.NewNode(chain, member, linkMembers, origin.State.Core.GetSegmentLimit(chain.Config))
 	node.AddSets(origin.State.Core.Sets)
 	input := Grid{Genesis: genesis, Member: Uint(member), LinkMembers: ConvertUints(linkMembers), Steps: []GridStep{}}
 	return &GridRun{Input: input, Node: node, outputs: []Object{}}

@@ -351,7 +351,7 @@ func (in Receipt) Run(failures *Failures) Object {
 	if err != nil {
 		return Object{"error": failures.Add(err)}
 	}
-	return Object{"id": receipt.Transfer.Transfer.ID(), "result": Uint(outcome.Result), "block_slot": Uint(outcome.Header.Position.Unreviewed())}
+	return Object{"id": receipt.Transfer.Transfer.ID(), "result": Uint(outcome.Result), "block_slot": Uint(outcome.Header.Position.GetSlot())}
 }
 
 // GetNodeContainerNames returns the types that the kind ssz may name. Nodes do not handle receipts.

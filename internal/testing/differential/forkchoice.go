@@ -81,7 +81,7 @@ func (h *history) applyStep(step vectors.Step) {
 		h.seenSets[block.Block.Header.SetsRoot] = true
 	}
 	h.countIf(h.getCheckpoint(h.store.GetHead().Block.Root(), head.Block.Header.Position.Unreviewed()) != head.Block.Root(), "reorgs")
-	h.countIf(h.store.GetFinalizedHorizon() > horizon, "finalizations")
+	h.countIf(h.store.GetFinalizedHorizon().IsAfter(horizon), "finalizations")
 	h.countIf(h.store.IsDiverged() && !wasDiverged, "nodes_diverged")
 }
 

@@ -101,7 +101,7 @@ func (m *model) sendStatus(peer int) {
 		m.host.SendSynced(peer)
 	}
 	m.host.SendStatus(peer, ssz.MarshalUnchecked(&types.Status{
-		ClockMs: uint64(m.host.GetUnixMs()), Head: m.getHead(), FinalizedHorizon: types.UnreviewedPosition(m.store.GetFinalizedHorizon()), IsReady: m.state == Ready,
+		ClockMs: uint64(m.host.GetUnixMs()), Head: m.getHead(), FinalizedHorizon: types.UnreviewedPosition(m.store.GetFinalizedHorizon().Unreviewed()), IsReady: m.state == Ready,
 	}))
 	m.sendLooseCertificate(peer)
 }
@@ -135,7 +135,7 @@ func (m *model) advanceSync() {
 		case head.Outranks(m.getHead()) && !m.store.IsFutureSlot(head.Position.Unreviewed()):
 			m.fetch(index, Frame{Kind: kindBlocksAfter, Payload: ssz.MarshalUnchecked(&types.BlocksAfterRequest{Count: 8, Locator: m.buildLocator(peer)})})
 			pendingCount++
-		case peer.status.FinalizedHorizon.Unreviewed() > m.store.GetFinalizedHorizon():
+		case peer.status.FinalizedHorizon.Unreviewed() > m.store.GetFinalizedHorizon().Unreviewed():
 			m.fetch(index, Frame{Kind: kindRecord})
 			pendingCount++
 		case !m.store.IsFutureSlot(head.Position.Unreviewed()):
@@ -189,8 +189,8 @@ func (m *model) fetch(index int, request Frame) {
 // applyResponse reports whether all frames were usable.
 func (m *model) applyResponse(peer *modelPeer, kind uint8, frames []Frame) bool {
 	if kind == kindRecord {
-		before := m.store.GetFinalizedHorizon()
-		return m.addRecord(frames[0].Payload) == nil && m.store.GetFinalizedHorizon() > before
+		before := m.store.GetFinalizedHorizon().Unreviewed()
+		return m.addRecord(frames[0].Payload) == nil && m.store.GetFinalizedHorizon().Unreviewed() > before
 	}
 	for _, frame := range frames {
 		var signed types.SignedBlock

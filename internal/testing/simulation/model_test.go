@@ -111,7 +111,7 @@ func (m *model) announceChanges() {
 	m.advanceSync()
 	previous, finalized := m.view, m.store.GetFinalized().Block.Header
 	m.view = Observation{State: m.state, HeadRoot: m.getHead().Root(), FinalizedRoot: finalized.Root(),
-		FinalizedStateRoot: finalized.StateRoot, FinalizedHorizon: m.store.GetFinalizedHorizon()}
+		FinalizedStateRoot: finalized.StateRoot, FinalizedHorizon: m.store.GetFinalizedHorizon().Unreviewed()}
 	if m.state == Ready || m.defect == "subscribes while syncing" {
 		m.view.Topics = []string{"block", "operation"}
 	}
@@ -157,7 +157,7 @@ func (m *model) Tick() {
 		m.lastTickSlot = slot
 		maps.DeleteFunc(m.rounds, func(data types.VoteData, _ *modelRound) bool {
 			if m.defect == "prunes votes only at finality" {
-				return data.Position.Unreviewed() < m.store.GetFinalizedHorizon()
+				return data.Position.Unreviewed() < m.store.GetFinalizedHorizon().Unreviewed()
 			}
 			return m.store.IsOldSlot(data.Position.Unreviewed())
 		})
@@ -209,7 +209,7 @@ func (m *model) addRecord(data []byte) error {
 }
 
 func (m *model) encodeRecord() []byte {
-	proof := m.proofs[m.store.GetFinalizedHorizon()]
+	proof := m.proofs[m.store.GetFinalizedHorizon().Unreviewed()]
 	return ssz.MarshalUnchecked(proofs.BuildRecord(proof, m.store.GetFinalized().Block.Header, m.sets[proof.Data.SetsRoot]))
 }
 

@@ -21,7 +21,7 @@ func (n network) acceptChain(name string, tip snapshot, rules string) {
 
 // rejectBlock adds a case in which rule rejects block. A valid sibling follows, which shows that the rejection changed nothing.
 func (n network) rejectBlock(name string, parent snapshot, block *signedBlock, rule string) {
-	sibling := n.Extend(parent, parent.Block.Header.Position.Unreviewed()+1, n.withPayment(parent, 1))
+	sibling := n.Extend(parent, parent.Block.Header.Position.GetSlot()+1, n.withPayment(parent, 1))
 	blocks := append(n.encodeAncestry(parent), vectors.Encode(block), vectors.Encode(sibling.Block))
 	n.addFailing(name, vectors.Transition{Genesis: n.encodedGenesis, Blocks: blocks}, rule)
 }
@@ -32,9 +32,15 @@ func (n network) buildBlock(parent snapshot, slot uint64, content body) *signedB
 	return built.Block
 }
 
+// rejectAt is rejectBlock for a correctly signed block at position.
+func (n network) rejectAt(name string, parent snapshot, position types.Position, content body, rule string) {
+	built, _ := n.TryExtendAt(parent, position, content)
+	n.rejectBlock(name, parent, built.Block, rule)
+}
+
 // rejectBody is rejectBlock for a correctly signed block in the slot after parent.
 func (n network) rejectBody(name string, parent snapshot, content body, rule string) {
-	n.rejectBlock(name, parent, n.buildBlock(parent, parent.Block.Header.Position.Unreviewed()+1, content), rule)
+	n.rejectBlock(name, parent, n.buildBlock(parent, parent.Block.Header.Position.GetSlot()+1, content), rule)
 }
 
 func addHeaderCases(s *suite) {
@@ -43,14 +49,18 @@ func addHeaderCases(s *suite) {
 	second := n.ExtendCertified(first, 2, n.withPayment(first, 5))
 	n.addPassing("header/no_blocks", vectors.Transition{Genesis: n.encodedGenesis, Blocks: []vectors.Bytes{}, IncludeState: true}, "GEN-STATE-1")
 	n.addPassing("header/first_blocks", vectors.Transition{Genesis: n.encodedGenesis, Blocks: n.encodeAncestry(second), IncludeState: true},
-		listRules("STF-HEADER", 1, 5)+"STF-SLOT-1 STF-POST-1 STF-POST-2 SIGN-1 SET-3")
+		listRules("STF-HEADER", 1, 6)+"STF-SLOT-1 STF-POST-1 STF-POST-2 SIGN-1 SET-3")
 	tip := n.Extend(n.Origin, 5, body{})
 	for _, gap := range []uint64{1, 2, 63, 64, 65, 1, 1000} {
-		tip = n.Extend(tip, tip.Block.Header.Position.Unreviewed()+gap, body{})
+		tip = n.Extend(tip, tip.Block.Header.Position.GetSlot()+gap, body{})
 	}
 	n.acceptChain("header/empty_slots", tip, "STF-SLOT-1")
 	n.acceptChain("header/first_block_after_64_slots", n.Extend(n.Origin, 70, body{}), "STF-SLOT-1")
-	n.acceptChain("header/highest_slot", n.Extend(first, types.MaxSlot-1, body{}), "STF-HEADER-2 STF-SLOT-1")
+	n.acceptChain("header/highest_slot", n.Extend(first, types.SegmentBase-1, body{}), "STF-HEADER-2 STF-SLOT-1")
+	n.rejectAt("header/segment_before_version_3", first, types.NewSegmentPosition(2, 0, 1), body{}, "STF-HEADER-2")
+	n.rejectAt("header/segment_base", first, types.DecodePosition(types.SegmentBase), body{}, "STF-HEADER-2")
+	n.rejectAt("header/last_segment_position", first, types.DecodePosition(types.MaxSlot-1), body{}, "STF-HEADER-2")
+	n.rejectBody("header/two_certificates", second, body{Certificates: []types.Certificate{n.CertifyAll(second), n.CertifyAll(first)}}, "STF-HEADER-6")
 	n.acceptChain("header/recent_roots_wrap", n.extendThrough(n.Origin, 30, 60, 62, 63, 64, 65, 66, 97, 128, 129), "STF-SLOT-1 STF-CERT-2 STF-CERT-7")
 
 	alter := func(name, rule string, edit func(b *signedBlock)) {
@@ -68,7 +78,7 @@ func addHeaderCases(s *suite) {
 	alter("wrong_body_root", "STF-HEADER-5", func(b *signedBlock) { b.Header.BodyRoot[0] ^= 1 })
 	alter("wrong_height", "STF-POST-1", func(b *signedBlock) { b.Header.Height++ })
 	alter("wrong_justified_slot", "STF-POST-1", func(b *signedBlock) {
-		b.Header.JustifiedPosition = types.UnreviewedPosition(b.Header.JustifiedPosition.Unreviewed() - 1)
+		b.Header.JustifiedPosition = types.Position{}
 	})
 	alter("wrong_sets_root", "STF-POST-1", func(b *signedBlock) { b.Header.SetsRoot[0] ^= 1 })
 	alter("wrong_recent_roots_root", "STF-POST-1", func(b *signedBlock) { b.Header.RecentRootsRoot = first.Block.Header.RecentRootsRoot })
@@ -93,10 +103,10 @@ func addHeaderCases(s *suite) {
 		return after
 	}
 	first = n.Extend(n.Origin, findSlot(0, false), body{})
-	forged := n.buildBlock(first, findSlot(first.Block.Header.Position.Unreviewed(), true), body{})
+	forged := n.buildBlock(first, findSlot(first.Block.Header.Position.GetSlot(), true), body{})
 	forged.Signature = bls.GetInfinitySignature()
 	certificate := n.Certify(first, ids{1, 2, 3, 4}, nil)
-	valid := n.Extend(first, findSlot(first.Block.Header.Position.Unreviewed(), false), withCertificate(certificate))
+	valid := n.Extend(first, findSlot(first.Block.Header.Position.GetSlot(), false), withCertificate(certificate))
 	withInvalidSigner := n.Alter(valid.Block, func(b *signedBlock) { b.Body.Certificates[0].Commit.Bits[0] = true })
 	blocks := []vectors.Bytes{vectors.Encode(first.Block), vectors.Encode(forged), vectors.Encode(withInvalidSigner), vectors.Encode(valid.Block)}
 	n.addFailing("header/invalid_genesis_key", vectors.Transition{Genesis: n.encodedGenesis, Blocks: blocks}, "STF-HEADER-4 STF-CERT-6")
@@ -125,7 +135,7 @@ func addCertificateCases(s *suite) {
 		return withCertificate(n.CertifyData(target.State.Core.Sets, data, all, nil))
 	}
 	n.acceptChain("certificate/source_is_not_checked", n.Extend(first, 2, certifyEdited(first, func(d *types.VoteData) {
-		d.Source = types.Justified{Position: types.UnreviewedPosition(math.MaxUint64), Root: types.Root{9}}
+		d.Source = types.Justified{Position: types.DecodePosition(math.MaxUint64), Root: types.Root{9}}
 	})), "STF-CERT-7")
 
 	second := n.extendThrough(first, 2)
@@ -133,7 +143,7 @@ func addCertificateCases(s *suite) {
 	n.rejectBody("certificate/already_justified", second, withCertificate(n.CertifyAll(first)), "STF-CERT-1")
 	n.rejectBody("certificate/block_proof", first, withCertificate(n.Finalize(first, all)), "STF-CERT-1")
 	n.rejectBody("certificate/own_slot", first, certifyEdited(first, func(d *types.VoteData) { d.Position = types.NewPlainPosition(2) }), "STF-CERT-1")
-	n.rejectBody("certificate/slot_maximum", first, certifyEdited(first, func(d *types.VoteData) { d.Position = types.UnreviewedPosition(math.MaxUint64) }), "STF-CERT-1")
+	n.rejectBody("certificate/slot_maximum", first, certifyEdited(first, func(d *types.VoteData) { d.Position = types.DecodePosition(math.MaxUint64) }), "STF-CERT-1")
 	if s.version == types.Version1 {
 		n.rejectBlock("certificate/too_old", first, n.buildBlock(first, 34, withCertificate(n.CertifyAll(first))), "STF-CERT-1")
 	}
@@ -165,7 +175,7 @@ func addCertificateCases(s *suite) {
 	reject("empty_plain_with_zero_signature", "STF-CERT-6", all, nil, func(c *types.Certificate) { c.Plain.Signature = types.BLSSignature{} })
 	reject("empty_commit_with_a_signature", "STF-CERT-6", nil, all, func(c *types.Certificate) { c.Commit.Signature = c.Plain.Signature })
 	reject("other_source", "STF-CERT-6", all, nil, func(c *types.Certificate) {
-		c.Data.Source.Position = types.UnreviewedPosition(c.Data.Source.Position.Unreviewed() + 1)
+		c.Data.Source.Position = c.Data.Source.Position.GetSuccessor()
 	})
 
 	// Stake decides, not the number of groups. The total is 100, of which 67 is a quorum and 66 is not.

@@ -46,7 +46,7 @@ func addClockCases(s *suite) {
 func addTransferIDCases(s *suite) {
 	random := sample.NewRandom(1, 0)
 	add := func(name string, genesisRoot types.Root, transfer types.Transfer) {
-		s.addPassing(name, vectors.Transfer{GenesisRoot: genesisRoot, Transfer: vectors.Encode(transfer)}, "SIGN-ID-1 SIGN-1")
+		s.addPassing(name, vectors.Transfer{GenesisRoot: genesisRoot, Transfer: vectors.Encode(transfer)}, "SIGN-ID-1 SIGN-WORDS-1 SIGN-1")
 	}
 	var transfer types.Transfer
 	add("zero", types.Root{}, transfer)

@@ -72,12 +72,12 @@ func addEncodingCases(s *suite) {
 
 // addListLimitCases adds, for each list field of a container, a value at its limit and one past it.
 func addListLimitCases(s *suite, name string) {
-	for _, node := range sample.ListNodes(newExtended(name)) {
+	for _, node := range sample.ListNodes(newInLastShape(name)) {
 		if node.Value.Kind() != reflect.Slice || strings.Count(node.Path, ".") > 1 {
 			continue
 		}
 		addResized := func(label string, length int, failingRules, passingRules string) {
-			value := newExtended(name)
+			value := newInLastShape(name)
 			nodes := sample.ListNodes(value)
 			nodes[slices.IndexFunc(nodes, func(other sample.Node) bool { return other.Path == node.Path })].Resize(length)
 			s.addCase(name+"/"+label+node.Path, vectors.SSZ{Type: name, Bytes: vectors.Encode(value)}, failingRules, passingRules)
@@ -98,27 +98,67 @@ func addListLimitCases(s *suite, name string) {
 	}
 }
 
-// newExtended returns a zero container, in the extended shape if it has two.
-func newExtended(name string) any {
+// newInLastShape returns a zero container, in its last shape if it has several.
+func newInLastShape(name string) any {
 	container := types.NewContainer(name)
 	if t, value := ssz.Inspect(container); t.HasShapes() {
-		t.ResetToShape(value, types.ExtendedShape)
+		t.ResetToShape(value, t.GetLastShape())
 	}
 	return container
 }
 
+func newInShape(name string, shape ssz.Shape) any {
+	container := types.NewContainer(name)
+	t, value := ssz.Inspect(container)
+	t.ResetToShape(value, shape)
+	return container
+}
+
 func addShapeCases(s *suite) {
+	shapeNames := []string{"base", "extended", "ledger"}
 	for _, c := range []struct {
-		name                string
-		firstOffsetPosition int
-	}{{"Genesis", 53}, {"StateCore", 2136}} {
-		base, extended := vectors.Encode(types.NewContainer(c.name)), vectors.Encode(newExtended(c.name))
-		s.addPassing(c.name+"/extended_zero", vectors.SSZ{Type: c.name, Bytes: extended}, "SSZ-4")
-		replaceOffset := func(data, source vectors.Bytes) vectors.SSZ {
-			corruption := sample.Corruption{Position: c.firstOffsetPosition, Replacement: source[c.firstOffsetPosition:][:4]}
-			return vectors.SSZ{Type: c.name, Bytes: corruption.Apply(data)}
+		name             string
+		firstOffsetIndex int
+	}{{"Genesis", 53}, {"StateCore", 2136}, {"State", 0}, {"StateManifest", 0}} {
+		for shape, shapeName := range shapeNames {
+			data := vectors.Encode(newInShape(c.name, ssz.Shape(shape)))
+			s.addPassing(c.name+"/"+shapeName+"_zero", vectors.SSZ{Type: c.name, Bytes: data}, "SSZ-4")
+			for otherShape, otherName := range shapeNames {
+				offset := vectors.Encode(newInShape(c.name, ssz.Shape(otherShape)))[c.firstOffsetIndex:][:4]
+				if edited := (sample.Corruption{Position: c.firstOffsetIndex, Replacement: offset}).Apply(data); !slices.Equal(edited, data) {
+					s.addFailing(fmt.Sprintf("%s/%s_with_the_%s_offset", c.name, shapeName, otherName), vectors.SSZ{Type: c.name, Bytes: edited}, "SSZ-2")
+				}
+			}
 		}
-		s.addFailing(c.name+"/base_with_the_extended_offset", replaceOffset(base, extended), "SSZ-2")
-		s.addFailing(c.name+"/extended_with_the_base_offset", replaceOffset(extended, base), "SSZ-2")
+	}
+
+	// Each of these is a well-formed container, whose core has a shape that does not go with it.
+	type shortState struct {
+		Core                 types.StateCore
+		Validators, Accounts []byte `limit:"1"`
+	}
+	type longState struct {
+		Core                             types.StateCore
+		Validators, Accounts, References []byte `limit:"1"`
+	}
+	type shortManifest struct {
+		Core                         types.StateCore
+		ValidatorCount, AccountCount uint64
+		Validators, Accounts         []byte `limit:"1"`
+	}
+	type longManifest struct {
+		Core                             types.StateCore
+		ValidatorCount, AccountCount     uint64
+		Validators, Accounts, References []byte `limit:"1"`
+	}
+	extended, ledger := types.StateCore{Shape: types.ExtendedShape}, types.StateCore{Shape: types.LedgerShape}
+	s.addFailing("State/ledger_core_only", vectors.SSZ{Type: "State", Bytes: vectors.Encode(shortState{Core: ledger})}, "SSZ-2")
+	s.addFailing("State/ledger_container_only", vectors.SSZ{Type: "State", Bytes: vectors.Encode(longState{Core: extended})}, "SSZ-2")
+	s.addFailing("StateManifest/ledger_core_only", vectors.SSZ{Type: "StateManifest", Bytes: vectors.Encode(shortManifest{Core: ledger})}, "SSZ-2")
+	s.addFailing("StateManifest/ledger_container_only", vectors.SSZ{Type: "StateManifest", Bytes: vectors.Encode(longManifest{Core: extended})}, "SSZ-2")
+
+	for count := range 3 {
+		content := body{Certificates: make([]types.Certificate, count)}
+		s.addPassing(fmt.Sprintf("BlockBody/%d_certificates", count), vectors.SSZ{Type: "BlockBody", Bytes: vectors.Encode(content)}, "SSZ-5")
 	}
 }

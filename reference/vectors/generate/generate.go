@@ -44,8 +44,16 @@ func GenerateFiles() ([]File, error) {
 		newSuite("grid", addCollectorCases, addFrameCases, addCollectionCases, addFlushCases, addInvalidSignatureCases, addDevelopmentCases),
 		newVersion2Suite("transition", addHeaderCases, addCertificateCases, addEvidenceCases, addLedgerCases, addPrecedenceCases, addParentCertificateCases, addScheduleCases),
 		newVersion2Suite("operation", addAuthorityCases, addSupplyCases, addPromotionCases, addRemovalCases, addWeakKeyCases, addParameterCases),
-		newVersion2Suite("fork_choice", addImportCases, addFinalityCases, addBlockFinalityCases, addHighestCertificateCases, addRetiredSetCases, addVersion2GossipCases),
+		newVersion2Suite("fork_choice", addImportCases, addFinalityCases, addBlockFinalityCases, addHighestCertificateCases, addFinalityFirstCases, addRetiredSetCases, addVersion2GossipCases),
 		newSuite("upgrade", addUpgradeCases, addBoundaryCases, addUpgradeScriptCases),
+		newVersion2Suite("upgrade", addVersion3UpgradeCases, addPostponedUpgradeCases, addUpgradeProofCases),
+		newVersion3Suite("transition", addPositionCases, addSegmentProposerCases, addSegmentCertificateCases, addAttendanceCases, addSegmentSetCases,
+			addSlotLimitCases, addUnsupportedVersionCases, addCertificateCases, addPrecedenceCases),
+		newVersion3Suite("ledger", addReferenceCases, addBlockingCases, addWindowCases),
+		newVersion3Suite("operation", addIntervalCases, addSuspensionCases, addNonceStepCases),
+		newVersion3Suite("proofs", addSegmentBundleCases, addSegmentReceiptCases),
+		newVersion3Suite("fork_choice", addSegmentImportCases, addSegmentProposalCases, addSegmentGossipCases, addReferenceReorgCases, addFinalityFirstCases),
+		newVersion3Suite("grid", addSegmentGridCases),
 	}
 	var workers sync.WaitGroup
 	for _, s := range suites {
@@ -80,6 +88,10 @@ func newSuite(name string, sections ...func(*suite)) *suite {
 
 func newVersion2Suite(name string, sections ...func(*suite)) *suite {
 	return &suite{name: "v2/" + name, version: types.Version2, sections: sections}
+}
+
+func newVersion3Suite(name string, sections ...func(*suite)) *suite {
+	return &suite{name: "v3/" + name, version: types.Version3, sections: sections}
 }
 
 // require records an error unless actual, a property of the case with the given name, is as expected.
@@ -134,12 +146,12 @@ type network struct {
 
 func (s *suite) newLayout() builder.Layout {
 	layout := builder.NewSmallLayout()
-	layout.ProtocolVersion = s.version
+	layout.ProtocolVersion, layout.SegmentIntervalMs = s.version, 250
 	return layout
 }
 
 // newNetwork returns a network with builder.NewSmallLayout after edits: groups 0 to 5 have stake 10 each and
-// belong to members 0, 1, 2, 0, 1, 2. K is 4 and an epoch has 8 slots.
+// belong to members 0, 1, 2, 0, 1, 2. K is 4 and an epoch has 8 slots. From version 3, a slot has up to 4 segments.
 func (s *suite) newNetwork(edits ...func(*builder.Layout)) network {
 	layout := s.newLayout()
 	for _, edit := range edits {
@@ -170,15 +182,15 @@ func (n network) extendThrough(tip snapshot, slots ...uint64) snapshot {
 
 // extendTo is extendThrough for every slot after tip, up to lastSlot.
 func (n network) extendTo(tip snapshot, lastSlot uint64) snapshot {
-	for tip.Block.Header.Position.Unreviewed() < lastSlot {
-		tip = n.extendThrough(tip, tip.Block.Header.Position.Unreviewed()+1)
+	for tip.Block.Header.Position.GetSlot() < lastSlot {
+		tip = n.extendThrough(tip, tip.Block.Header.Position.GetSlot()+1)
 	}
 	return tip
 }
 
 // getAncestor returns the latest ancestor of tip at or before slot.
 func (n network) getAncestor(tip snapshot, slot uint64) snapshot {
-	for tip.Block.Header.Position.Unreviewed() > slot {
+	for tip.Block.Header.Position.GetSlot() > slot {
 		tip = must(n.GetSnapshot(tip.Block.Header.ParentRoot))
 	}
 	return tip
@@ -215,7 +227,7 @@ func (n network) withConvictions(parent snapshot, groupIDs ...uint64) (result bo
 
 // applyOperation extends parent by one slot with a certified block that has one operation.
 func (n network) applyOperation(parent snapshot, member uint64, payload types.Payload) snapshot {
-	return n.ExtendCertified(parent, parent.Block.Header.Position.Unreviewed()+1, withOperations(n.BuildOperation(parent.State, member, payload)))
+	return n.ExtendCertified(parent, parent.Block.Header.Position.GetSlot()+1, withOperations(n.BuildOperation(parent.State, member, payload)))
 }
 
 // replaceGroup makes a set pending in which a new group of member 1 with stake 10 replaces groupID.

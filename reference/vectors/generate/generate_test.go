@@ -27,7 +27,7 @@ var (
 	generateOnce = sync.OnceValues(GenerateFiles)
 	// A rule is defined in bold. One at the start of a table row is a check, which can fail.
 	definitionPattern = regexp.MustCompile(`(?m)(^\| )?\*\*([A-Z]+(?:-[A-Z]+)*-\d+)\*\*`)
-	citationPattern   = regexp.MustCompile(`\b(?:SSZ|CRYPTO|SIGN|CLOCK|SET|GEN|STF|GOV|FC|PROOF|CHECKPOINT|RECEIPT|CRED|GOSSIP|GRID)(?:-[A-Z]+)*-\d+\b`)
+	citationPattern   = regexp.MustCompile(`\b(?:SSZ|POSITION|CRYPTO|SIGN|CLOCK|SET|GEN|STF|GOV|FC|PROOF|CHECKPOINT|RECEIPT|CRED|GOSSIP|GRID)(?:-[A-Z]+)*-\d+\b`)
 )
 
 // rulesWithoutVectors gives the reason for each rule of the covered chapters that no vector can express.
@@ -41,8 +41,8 @@ var rulesWithoutVectors = map[string]string{
 	"GRID-LINK-1": "the runner has no connections", "GRID-LINK-2": "the runner has no connections", "GRID-LINK-4": "the runner has no connections",
 	"GRID-VOTE-1": "the runner has no signer", "GRID-PROPOSER-1": "the runner has no signer",
 	"GRID-CERT-2": "it only sends", "GRID-REPAIR-1": "it only sends", "GRID-ABSENT-1": "it serves only the log, the API and the metrics", "GRID-ABSENT-2": "it serves only the log, the API and the metrics",
-	"GRID-ABSENT-3": "it serves only the API",
-	"CRED-6":        "the runner has no connections", "GOSSIP-OPERATION-6": "it is optional, and about CPU time",
+	"GRID-PROPOSER-2": "the runner has no signer", "PROOF-CLOSED-1": "it serves only readers of the API",
+	"CRED-6": "the runner has no connections", "GOSSIP-OPERATION-6": "it is optional, and about CPU time",
 }
 
 // checksWithoutFailingVectors gives the reason for each check that a vector can show only passing.

@@ -102,6 +102,24 @@ func addGenesisCases(s *suite) {
 	addVersion2("account_off_curve", "", func(g *genesis) { g.Accounts[0].PublicKey = sample.GetOffCurveEncoding() })
 	addVersion2("supply_before_version", "GEN-SUPPLY-1", func(g *genesis) { g.Accounts[0].Balance, g.ProtocolVersion = math.MaxUint64, 3 })
 	addVersion2("version_before_keys", "GEN-VERSION-1", func(g *genesis) { g.Members[0].PublicKey, g.ProtocolVersion = types.EdKey{}, 3 })
+	addVersion3 := func(name, failingRule string, edit func(g *genesis)) {
+		add("v3/"+name, failingRule, func(g *genesis) {
+			g.SetProtocolVersion(types.Version3)
+			edit(g)
+		})
+	}
+	addVersion3("small", "", func(*genesis) {})
+	for _, interval := range (ids{1, 1000}) {
+		addVersion3(fmt.Sprintf("interval_%d", interval), "", func(g *genesis) { g.SegmentIntervalMs = interval })
+	}
+	for _, interval := range (ids{0, 1001, 1<<32 + 1}) {
+		addVersion3(fmt.Sprintf("interval_%d", interval), configRule, func(g *genesis) { g.SegmentIntervalMs = interval })
+	}
+	for _, version := range (ids{1, 2, 4, 1<<32 + 3}) {
+		addVersion3(fmt.Sprintf("version_%d", version), "GEN-VERSION-1", func(g *genesis) { g.ProtocolVersion = version })
+	}
+	addVersion3("interval_before_members", configRule, func(g *genesis) { g.SegmentIntervalMs, g.Members = 0, nil })
+	addVersion3("small_order_account", "GEN-WEAK-1", func(g *genesis) { g.Accounts[7].PublicKey = types.EdKey{} })
 	s.addFailing("malformed", vectors.Genesis{Genesis: encodeTruncated(base, 1)}, "SSZ-2")
 }
 

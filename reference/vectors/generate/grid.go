@@ -147,11 +147,6 @@ func addCollectionCases(s *suite) {
 func addFlushCases(s *suite) {
 	n := s.newGridNetwork()
 	const rules = "GRID-FLUSH-1 GRID-FLUSH-2"
-	// sendForeignVotes leaves the round missingCount votes short of a quorum.
-	sendForeignVotes := func(g *gridScript, missingCount int) {
-		g.sendSum(1, getMemberGroups(1), nil, "")
-		g.sendSum(2, getMemberGroups(2)[missingCount:], nil, "")
-	}
 	n.addGridScript("flush/all_groups_at_once", rules, func(g *gridScript) {
 		sendForeignVotes(g, 1)
 		g.sendVotes(ids{0, 3, 6, 6, 9}, "certificate[0 1 3 4 5 6 7 8 9 10 11][]")
@@ -180,7 +175,7 @@ func addFlushCases(s *suite) {
 		g.advanceClock(490, "")
 		g.advanceClock(20, certificate)
 		next := g.data
-		next.Position = types.UnreviewedPosition(next.Position.Unreviewed() + 1)
+		next.Position = next.Position.GetSuccessor()
 		g.useFinalizeRound()
 		sendForeignVotes(g, 2)
 		g.sendVotes(ids{0, 3}, certificate)
@@ -250,4 +245,10 @@ func addDevelopmentCases(s *suite) {
 		}
 		g.sendSum(1, ids{1}, nil, "drop:too_many_rounds")
 	})
+}
+
+// sendForeignVotes leaves the round missingCount votes short of a quorum.
+func sendForeignVotes(g *gridScript, missingCount int) {
+	g.sendSum(1, getMemberGroups(1), nil, "")
+	g.sendSum(2, getMemberGroups(2)[missingCount:], nil, "")
 }

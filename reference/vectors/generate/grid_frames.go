@@ -23,7 +23,7 @@ func addFrameCases(s *suite) {
 		g.sendSum(1, ids{1}, ids{4}, "violation:malformed ban:1")
 		g.sendFrame(2, g.buildCertificate(getForeignGroups(), ids{0}), "violation:malformed ban:2")
 		otherSlot, otherRoot := g.data, g.data
-		otherSlot.Position = types.UnreviewedPosition(otherSlot.Position.Unreviewed() + 100)
+		otherSlot.Position = types.DecodePosition(otherSlot.Position.Encode() + 100)
 		otherRoot.Source.Root[0] ^= 1
 		g.sendFrame(3, otherSlot, "violation:malformed ban:3")
 		g.sendFrame(4, otherRoot, "violation:malformed ban:4")
@@ -35,12 +35,12 @@ func addFrameCases(s *suite) {
 			if slot == 8 || slot == 44 {
 				expected = ""
 			}
-			g.data.Position = types.UnreviewedPosition(slot)
+			g.data.Position = types.DecodePosition(slot)
 			g.sendSum(1, ids{1}, nil, expected)
 			g.useFinalizeRound()
 			g.sendSum(1, ids{1}, nil, expected)
 		}
-		g.data.Position = types.UnreviewedPosition(types.MaxSlot + 40)
+		g.data.Position = types.DecodePosition(types.MaxSlot + 40)
 		g.useFinalizeRound()
 		g.sendSum(1, ids{1}, nil, "drop:wrong_slot")
 	})
@@ -93,7 +93,7 @@ func addFrameCases(s *suite) {
 		g.sendVotes(ids{0}, "")
 	})
 	n.addGridScript("round/before_its_slot", "GRID-ROUND-1", func(g *gridScript) {
-		g.data.Position = types.UnreviewedPosition(g.data.Position.Unreviewed() + 1)
+		g.data.Position = g.data.Position.GetSuccessor()
 		g.sendSum(1, getMemberGroups(1), nil, "")
 		g.sendSum(2, getMemberGroups(2), nil, "")
 		g.advanceClock(5400, "")

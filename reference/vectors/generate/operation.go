@@ -21,7 +21,7 @@ func (n network) acceptOperation(name string, parent snapshot, member uint64, pa
 // rejectOperation adds a case in which rule rejects a correctly approved operation in a certified block.
 func (n network) rejectOperation(name string, parent snapshot, member uint64, payload types.Payload, rule string) {
 	content := withOperations(n.BuildOperation(parent.State, member, payload))
-	if parent.Block.Header.Position.Unreviewed() > 0 {
+	if parent.Block.Header.Position.GetSlot() > 0 {
 		content.Certificates = []types.Certificate{n.CertifyAll(parent)}
 	}
 	n.rejectBody(name, parent, content, rule)
@@ -29,10 +29,10 @@ func (n network) rejectOperation(name string, parent snapshot, member uint64, pa
 
 // withSequence returns a body with operations of one authority, each approved on the state that the earlier ones leave.
 func (n network) withSequence(parent snapshot, member uint64, payloads ...types.Payload) (content body) {
-	state := parent.State
+	state, position := parent.State, parent.State.Core.GetInitialPosition(parent.Block.Header.Position.GetSlot()+1)
 	for _, payload := range payloads {
 		content.Operations = append(content.Operations, n.BuildOperation(state, member, payload))
-		partial, _ := transition.CompleteBlock(n.Chain, parent, &signedBlock{Header: types.BlockHeader{Position: types.UnreviewedPosition(parent.Block.Header.Position.Unreviewed() + 1)}, Body: content})
+		partial, _ := transition.CompleteBlock(n.Chain, parent, &signedBlock{Header: types.BlockHeader{Position: position}, Body: content})
 		state = partial.State
 	}
 	return content
@@ -59,8 +59,8 @@ func addAuthorityCases(s *suite) {
 
 	reject("kind_0", build(issue, func(o *types.Operation) { o.Kind = 0 }, 0, 1), "GOV-1")
 	reject("kind_10", build(revoke, func(o *types.Operation) { o.Kind = 10 }, 1), "GOV-1")
-	reject("kind_13", build(revoke, func(o *types.Operation) { o.Kind = 13 }, 1), "GOV-1")
-	for kind := types.KindIssue; kind <= types.KindSetBlockLimit; kind++ {
+	reject("kind_16", build(revoke, func(o *types.Operation) { o.Kind = 16 }, 1), "GOV-1")
+	for kind := types.KindIssue; kind <= types.LastKind; kind++ {
 		reject(fmt.Sprintf("kind_%d_with_trailing_byte", kind), build(types.NewPayload(kind), func(o *types.Operation) { o.Payload = append(o.Payload, 0) }, 1), "GOV-1")
 	}
 	reject("empty_payload", build(types.OpenAccounts{}, func(o *types.Operation) { o.Payload = nil }, 1), "GOV-1")
@@ -184,12 +184,12 @@ func addAccountCases(s *suite) {
 		for offset := range uint64(4) {
 			payloads = append(payloads, types.RevokeCredential{Serial: serial + offset})
 		}
-		tip = n.Extend(tip, tip.Block.Header.Position.Unreviewed()+1, n.withSequence(tip, 1, payloads...))
+		tip = n.Extend(tip, tip.Block.Header.Position.GetSlot()+1, n.withSequence(tip, 1, payloads...))
 	}
 	blocks := n.encodeAncestry(tip)
 	for _, attempt := range [][2]uint64{{1, 0}, {1, 256}, {2, 256}} {
 		operation := n.BuildOperation(tip.State, attempt[0], types.RevokeCredential{Serial: attempt[1]})
-		blocks = append(blocks, vectors.Encode(n.buildBlock(tip, tip.Block.Header.Position.Unreviewed()+1, withOperations(operation))))
+		blocks = append(blocks, vectors.Encode(n.buildBlock(tip, tip.Block.Header.Position.GetSlot()+1, withOperations(operation))))
 	}
 	n.addCase("revoke/limit_of_one_member", vectors.Transition{Genesis: n.encodedGenesis, Blocks: blocks}, "GOV-REVOKE-1 GOV-REVOKE-2", "GOV-REVOKE-2")
 }

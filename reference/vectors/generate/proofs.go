@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"puddlewick.example/puddlewick/protocol/credential"
 	"puddlewick.example/puddlewick/protocol/proofs"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -18,6 +19,8 @@ func addCredentialCases(s *suite) {
 	tip := n.Extend(n.Origin, 1, n.withSequence(n.Origin, 0, types.RemoveMember{Member: 3},
 		types.RotateMemberKey{Member: 2, PublicKey: n.Keys.NewEdKey()}, types.AdmitMember{PublicKey: n.Keys.NewEdKey()}))
 	tip = n.applyOperation(tip, 1, types.RevokeCredential{Serial: 7})
+	keySerial := credential.GetKeySerial(0, [32]byte{6}, n.GenesisRoot)
+	tip = n.applyOperation(tip, 0, types.RevokeCredential{Serial: keySerial})
 	const expiryTime = 1_900_000_000
 	add := func(name, failingRule string, signingState *types.State, edit func(c *types.Credential)) {
 		credential := types.Credential{Member: 1, Role: types.RoleNode, Subject: [32]byte{5}, Serial: 1, ExpiryTime: expiryTime}
@@ -52,6 +55,16 @@ func addCredentialCases(s *suite) {
 	add("signature_before_revocation", "CRED-4", &types.State{}, func(c *types.Credential) { c.Serial = 7 })
 	add("revoked", "CRED-5", current, func(c *types.Credential) { c.Serial = 7 })
 	add("malformed", "SSZ-2", current, func(*types.Credential) {})
+
+	for _, c := range []struct {
+		name, failingRule string
+		member            uint64
+	}{{"key_serial_revoked", "CRED-5", 0}, {"key_serial_revoked_by_another_member", "", 1}} {
+		signed := n.SignCredential(current, types.Credential{Member: c.member, Role: types.RoleNode, Subject: [32]byte{6}, Serial: 1, ExpiryTime: expiryTime})
+		s.addCase(c.name, vectors.Credential{
+			Genesis: n.encodedGenesis, Blocks: n.encodeAncestry(tip), Credential: vectors.Encode(signed), Role: vectors.Uint(types.RoleNode), Subject: types.Root{6},
+		}, c.failingRule, "CRED-4")
+	}
 
 	weakened := n.applyOperation(n.Origin, 0, types.RotateMemberKey{Member: 1})
 	forged := types.SignedCredential{Credential: types.Credential{Member: 1, Role: types.RoleNode, ExpiryTime: expiryTime}}
@@ -120,7 +133,7 @@ func addRecordCases(s *suite) {
 	reject("quorum_of_the_pending_set_only", "PROOF-6", func(r *record) { *r = n.BuildRecord(fifth, ids{0, 2, 3, 6}) })
 	reject("plain_votes", "PROOF-7", func(r *record) { r.Proof.Commit = n.Certify(fifth, nil, ids{0, 1, 2, 3, 4, 5, 6}).Plain })
 	reject("other_source_slot", "PROOF-7", func(r *record) {
-		r.Proof.Data.Source.Position = types.UnreviewedPosition(r.Proof.Data.Source.Position.Unreviewed() + 4)
+		r.Proof.Data.Source.Position = types.DecodePosition(r.Proof.Data.Source.Position.Encode() + 4)
 	})
 
 	const handoffRule = "PROOF-HANDOFF-1"
@@ -236,7 +249,7 @@ func addReceiptCases(s *suite) {
 		r.Links[0] = types.AncestorLink{Header: n.Origin.Block.Header, Index: 64, Branch: [6]types.Root(proof.Branch)}
 	})
 	reject("link_to_another_header", "RECEIPT-2", func(r *receipt) {
-		r.Links[0].Header.Position = types.UnreviewedPosition(r.Links[0].Header.Position.Unreviewed() + 1)
+		r.Links[0].Header.Position = r.Links[0].Header.Position.GetSuccessor()
 	})
 	reject("link_omitted", "RECEIPT-3", func(r *receipt) { r.Links = nil })
 	reject("other_amount", "RECEIPT-3", func(r *receipt) { r.Transfer.Transfer.Amount++ })

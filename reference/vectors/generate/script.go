@@ -10,7 +10,7 @@ import (
 	"puddlewick.example/puddlewick/reference/vectors"
 )
 
-// script writes one fork-choice case. Each step states its expected result.
+// script writes one fork-choice case. Each step states its expected result, with positions as encoded integers.
 type script struct {
 	network
 	caseName string
@@ -39,7 +39,7 @@ func (s script) importBlock(block *signedBlock, result rule.Code) {
 // importChain imports those ancestors of tip that are after the finalized block and not in the tree.
 func (s script) importChain(tip snapshot) {
 	for _, block := range s.GetAncestry(tip) {
-		if _, found := s.run.Store.FindBlock(block.Root()); !found && block.Header.Position.Unreviewed() > s.run.Store.GetFinalized().Block.Header.Position.Unreviewed() {
+		if _, found := s.run.Store.FindBlock(block.Root()); !found && block.Header.Position.IsAfter(s.run.Store.GetFinalized().Block.Header.Position) {
 			s.importBlock(block, "ok")
 		}
 	}
@@ -55,7 +55,7 @@ func (s script) publish(topic string, message any, result string) {
 
 func (s script) addCertificate(certificate types.Certificate, result rule.Code) {
 	data := certificate.Data
-	s.expect("slot is current", !s.run.Store.IsFutureSlot(data.GetBlockPosition().Unreviewed()) && !s.run.Store.IsOldSlot(data.GetBlockPosition().Unreviewed()), true)
+	s.expect("slot is current", !s.run.Store.IsFutureSlot(data.GetBlockPosition().GetSlot()) && !s.run.Store.IsOldSlot(data.GetBlockPosition().GetSlot()), true)
 	s.expect("result", s.run.AddCertificate(vectors.Encode(certificate)), string(result))
 }
 
@@ -64,9 +64,9 @@ func (s script) addBlockProof(target snapshot) {
 	s.addCertificate(s.Finalize(target, builder.GetGroupIDs(target.State.Core.Sets)), "ok")
 }
 
-func (s script) expectHighest(slot uint64) {
+func (s script) expectHighest(position uint64) {
 	highest, _ := s.run.Store.GetHighestCertificate()
-	s.expect("highest certificate", highest.Data.Position.Unreviewed(), slot)
+	s.expect("highest certificate", highest.Data.Position, position)
 }
 
 // addQuorum adds a certificate for target by exactly a quorum of the genesis set.
@@ -78,8 +78,8 @@ func (s script) addQuorum(target snapshot, commit bool) {
 	s.addCertificate(s.Certify(target, commitIDs, plainIDs), "ok")
 }
 
-func (s script) expectProposal(slot uint64, parent snapshot, certificateSlot uint64) {
-	s.expect("proposal", s.run.Propose(slot), fmt.Sprintf("%s:%d", parent.Block.Root(), certificateSlot))
+func (s script) expectProposal(slot uint64, parent snapshot, certified uint64) {
+	s.expect("proposal", s.run.Propose(slot), fmt.Sprintf("%s:%d", parent.Block.Root(), certified))
 }
 
 func (s script) expectHead(head snapshot) {
@@ -107,7 +107,7 @@ func (s script) citeFailure(id string) {
 func (n network) extendPlain(tip snapshot, slots ...uint64) snapshot {
 	for _, slot := range slots {
 		var content body
-		if tip.Block.Header.Position.Unreviewed() > 0 {
+		if tip.Block.Header.Position.GetSlot() > 0 {
 			content = withCertificate(n.Certify(tip, nil, ids{0, 1, 2, 3, 4, 5, 6}))
 		}
 		tip = n.Extend(tip, slot, content)

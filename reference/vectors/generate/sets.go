@@ -25,7 +25,7 @@ func (n network) acceptSets(name string, tip snapshot, setNumber uint64, pending
 // extendSignedBy extends parent by one slot, with content and a certificate for parent by the given groups.
 func (n network) extendSignedBy(parent snapshot, commitIDs, plainIDs ids, content body) (snapshot, error) {
 	content.Certificates = []types.Certificate{n.Certify(parent, commitIDs, plainIDs)}
-	return n.TryExtend(parent, parent.Block.Header.Position.Unreviewed()+1, content)
+	return n.TryExtend(parent, parent.Block.Header.Position.GetSlot()+1, content)
 }
 
 func addSetChangeCases(s *suite) {

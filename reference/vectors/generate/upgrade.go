@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
 	"puddlewick.example/puddlewick/reference/vectors"
@@ -47,11 +46,7 @@ func addUpgradeCases(s *suite) {
 
 	// Scheduling version 3 keeps the parameters, and version 2's rules until its date.
 	next := n.Extend(beforeBoundary, upgradeSlot, n.withSequence(beforeBoundary, 1, types.SetBlockLimit{BlockLimit: 5}, newOpenAccounts(1), newUpgrade(3, 4), newOpenAccounts(1)))
-	last := n.acceptOperation("version_3/last_slot_of_version_2", n.Extend(next, 30, body{}), 0, types.SetBlockLimit{BlockLimit: 6}, rules)
-	unsupported := n.buildBlock(last, 32, body{})
-	blocks := append(n.encodeAncestry(last), vectors.Encode(n.buildBlock(last, types.MaxSlot, body{})), vectors.Encode(unsupported),
-		vectors.Encode(n.Alter(unsupported, func(b *signedBlock) { b.Header.Proposer = 99 })))
-	n.addFailing("version_3/unsupported", vectors.Transition{Genesis: n.encodedGenesis, Blocks: blocks}, "STF-HEADER-2 STF-VERSION-2")
+	n.acceptChain("version_3/after_version_2", n.extendTo(n.applyOperation(n.Extend(next, 30, body{}), 0, types.SetBlockLimit{BlockLimit: 6}), 34), rules+" STF-EXTEND-2")
 
 	grown := n.applyOperation(n.replaceGroup(scheduled, 1), 0, types.AdmitMember{PublicKey: n.Keys.NewEdKey()})
 	grown = n.applyOperation(grown, 4, newOpenAccounts(2))
@@ -155,27 +150,6 @@ func addUpgradeScriptCases(s *suite) {
 		s.publish("operation", operation, "ignore:wrong_version")
 		s.setSlot(upgradeSlot - 1)
 		s.publish("operation", operation, "accept")
-	})
-
-	upgraded := n.Extend(scheduled, upgradeSlot, body{})
-	next := n.applyOperation(upgraded, 0, newUpgrade(3, 4))
-	n.addScript("fork_choice/version_3", 31, "FC-UPGRADE-1 FC-BUILD-1", func(s script) {
-		expectRequired := func(expected bool) { s.expect("is_upgrade_required", s.run.Store.IsUpgradeRequired(), expected) }
-		s.importChain(next)
-		s.expectProposal(31, next, 0)
-		s.expect("proposal", s.run.Propose(32), "none")
-		s.run.SetClock(n.Config.SlotStartMs(32) - 1)
-		expectRequired(false)
-		s.setSlot(32)
-		expectRequired(true)
-		unsupported := n.Extend(next, 32, body{})
-		s.publish("block", unsupported.Block, "ignore:unsupported_version")
-		s.publish("manifest", n.buildManifest(unsupported.Block, 1), "ignore:unsupported_version")
-		s.importBlock(unsupported.Block, rule.UnsupportedVersion)
-		s.addRecord(n.BuildBlockRecord(unsupported, ids{0, 1, 2, 3}), "ok")
-		s.expectDiverged(false)
-		s.importChain(n.applyOperation(next, 0, newUpgrade(3, 5)))
-		expectRequired(false)
 	})
 
 	crowded := s.newEditedNetwork(func(g *types.Genesis) {

@@ -62,7 +62,7 @@ func (n network) findFirstDraw(parent snapshot, firstSlot, groupID uint64) uint6
 func (n network) addProposers(name string, tip snapshot) {
 	input := vectors.Proposers{Genesis: n.encodedGenesis, Blocks: n.encodeAncestry(tip)}
 	for offset := range uint64(48) {
-		input.Slots = append(input.Slots, vectors.Uint(tip.Block.Header.Position.Unreviewed()+offset))
+		input.Slots = append(input.Slots, vectors.Uint(tip.Block.Header.Position.GetSlot()+offset))
 	}
 	n.addPassing(name, input, "SET-3 SET-5")
 }

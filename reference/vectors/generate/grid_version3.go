@@ -1,0 +1,66 @@
+package generate
+
+import (
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/builder"
+)
+
+func addSegmentGridCases(s *suite) {
+	layout := newGridLayout()
+	layout.ProtocolVersion, layout.SegmentIntervalMs = types.Version3, 3000
+	n := s.wrapBuilder(builder.New(1, layout))
+	n.addGridScript("frame/slots", "GRID-FRAME-2", func(g *gridScript) {
+		const dropped = "drop:wrong_slot"
+		for _, c := range []struct {
+			position types.Position
+			expected string
+		}{
+			{segmentAt(7, 0, 1), dropped}, {segmentAt(8, 0, 1), ""}, {segmentAt(44, 0, 1), ""}, {segmentAt(45, 0, 1), dropped},
+			{segmentAt(37, 0, 2), dropped}, {segmentAt(38, 0, 2), ""}, {segmentAt(41, 1, 1), ""}, {segmentAt(42, 1, 1), dropped},
+			{types.NewPlainPosition(9), ""},
+		} {
+			g.data.Position = c.position
+			g.sendSum(1, ids{1}, nil, c.expected)
+			g.useFinalizeRound()
+			g.sendSum(1, ids{1}, nil, c.expected)
+		}
+	})
+	n.addGridScript("frame/rounds_of_one_slot", "GRID-FRAME-3", func(g *gridScript) {
+		blockData := g.data
+		for number := uint64(1); number <= 5; number++ {
+			expected := ""
+			if number > 4 { // N is 2, so a foreign origin names 8 vote data.
+				expected = "drop:too_many_rounds"
+			}
+			g.data = blockData
+			g.data.Position = segmentAt(40, 0, number)
+			for range 2 {
+				g.sendSum(1, ids{1}, nil, expected)
+				g.sendFrame(0, g.data, "")
+				if !g.data.IsFinalize() {
+					g.useFinalizeRound()
+				}
+			}
+		}
+		g.data = blockData
+		g.sendSum(1, ids{1, 4}, nil, "")
+		g.data.Position = segmentAt(39, 0, 2)
+		g.sendSum(1, ids{1}, nil, "")
+	})
+	n.addGridScript("vote/two_positions_are_no_evidence", "GRID-VOTE-2", func(g *gridScript) {
+		g.sendVotes(ids{0}, "")
+		g.data.Position, g.data.BlockRoot = segmentAt(40, 0, 2), types.Root{1}
+		g.sendVotes(ids{0}, "")
+		g.data.BlockRoot = types.Root{2}
+		g.sendVotes(ids{0}, "offender:0")
+	})
+	n.addGridScript("flush/expects_the_groups_of_the_last_segment", "GRID-FLUSH-2", func(g *gridScript) {
+		const certificate = "certificate[0 1 3 4 7 8 10 11][]"
+		sendForeignVotes(g, 2)
+		g.sendVotes(ids{0, 3}, "")
+		g.advanceClock(110, certificate)
+		g.data.Position = segmentAt(40, 0, 2)
+		sendForeignVotes(g, 2)
+		g.sendVotes(ids{3, 0}, certificate)
+	})
+}
