@@ -17,16 +17,17 @@ import (
 // downloadConcurrency is the number of blocks that are requested at once.
 const downloadConcurrency = 8
 
-// Summary describes a history in which every signature, result and root is right.
+// Summary describes a history in which every signature, result and root is right. From version 3, BlockCount counts segments.
 type Summary struct {
-	Node           string     `json:"node"`
-	BlockCount     uint64     `json:"block_count"`
-	TransferCount  uint64     `json:"transfer_count"`
-	OperationCount uint64     `json:"operation_count"`
-	Slot           uint64     `json:"slot"`
-	BlockRoot      types.Root `json:"block_root"`
-	StateRoot      types.Root `json:"state_root"`
-	TotalSupply    uint64     `json:"total_supply,string"`
+	Node           string         `json:"node"`
+	BlockCount     uint64         `json:"block_count"`
+	TransferCount  uint64         `json:"transfer_count"`
+	OperationCount uint64         `json:"operation_count"`
+	Slot           uint64         `json:"slot"`
+	Position       types.Position `json:"position"`
+	BlockRoot      types.Root     `json:"block_root"`
+	StateRoot      types.Root     `json:"state_root"`
+	TotalSupply    uint64         `json:"total_supply,string"`
 }
 
 // Run verifies the node's latest finality proof, and replays the chain from the genesis to the block
@@ -41,7 +42,7 @@ func Run(ctx context.Context, network *sdk.Network, client *sdk.Client, onBlock 
 	if err != nil {
 		return summary, err
 	}
-	last, err := transition.Replay(genesis, downloadBlocks(ctx, client, target.Position.Unreviewed()), func(snapshot consensus.Snapshot) error {
+	last, err := transition.Replay(genesis, downloadBlocks(ctx, client, target.Position), func(snapshot consensus.Snapshot) error {
 		summary.BlockCount = snapshot.Block.Header.Height
 		summary.TransferCount += uint64(len(snapshot.Block.Body.Transfers))
 		summary.OperationCount += uint64(len(snapshot.Block.Body.Operations))
@@ -54,9 +55,11 @@ func Run(ctx context.Context, network *sdk.Network, client *sdk.Client, onBlock 
 		return summary, err
 	}
 	if last.Block.Header != target {
-		return summary, fmt.Errorf("the history of %s ends with block=%s at slot=%d, expected the finalized block=%s at slot=%d", client.URL(), last.Block.Root(), last.Block.Header.Position.Unreviewed(), target.Root(), target.Position.Unreviewed())
+		return summary, fmt.Errorf("the history of %s ends with block=%s at position=%d, expected the finalized block=%s at position=%d",
+			client.URL(), last.Block.Root(), last.Block.Header.Position, target.Root(), target.Position)
 	}
-	summary.Slot, summary.BlockRoot, summary.StateRoot, summary.TotalSupply = target.Position.Unreviewed(), target.Root(), target.StateRoot, last.State.Core.TotalSupply
+	summary.Slot, summary.Position = target.Position.GetSlot(), target.Position
+	summary.BlockRoot, summary.StateRoot, summary.TotalSupply = target.Root(), target.StateRoot, last.State.Core.TotalSupply
 	return summary, nil
 }
 
@@ -70,7 +73,7 @@ func fetchFinalizedHeader(ctx context.Context, client *sdk.Client, chain consens
 	if err != nil {
 		return types.BlockHeader{}, err
 	}
-	if record.SourceHeader.Position.Unreviewed() <= reported.Header.Position.Unreviewed() && record.SourceHeader != reported.Header {
+	if !record.SourceHeader.Position.IsAfter(reported.Header.Position) && record.SourceHeader != reported.Header {
 		return types.BlockHeader{}, fmt.Errorf("%s proves block=%s, expected its finalized block=%s or a later one", client.URL(), record.SourceHeader.Root(), reported.Root)
 	}
 	_, err = sdk.NewVerifierFromGenesis(chain, origin.State).VerifyRecord(ctx, client, record)
@@ -78,7 +81,7 @@ func fetchFinalizedHeader(ctx context.Context, client *sdk.Client, chain consens
 }
 
 // downloadBlocks yields the blocks after the genesis block in order, and requests several ahead.
-func downloadBlocks(ctx context.Context, client *sdk.Client, lastSlot uint64) iter.Seq2[*types.SignedBlock, error] {
+func downloadBlocks(ctx context.Context, client *sdk.Client, last types.Position) iter.Seq2[*types.SignedBlock, error] {
 	type download struct {
 		root  types.Root
 		block *types.SignedBlock
@@ -88,7 +91,7 @@ func downloadBlocks(ctx context.Context, client *sdk.Client, lastSlot uint64) it
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		listRoots := func(yield func(download) bool) {
-			for header, err := range client.ReadHeaders(ctx, types.NewPlainPosition(1), types.UnreviewedPosition(lastSlot)) {
+			for header, err := range client.ReadHeaders(ctx, types.NewPlainPosition(1), last) {
 				if !yield(download{root: header.Root(), err: err}) {
 					return
 				}
@@ -118,7 +121,7 @@ func checkSupply(state *types.State) error {
 		sum += state.Accounts[index].Balance
 	}
 	if sum != state.Core.TotalSupply {
-		return fmt.Errorf("the balances at slot=%d add up to %d, expected total_supply=%d", state.Core.Position.Unreviewed(), sum, state.Core.TotalSupply)
+		return fmt.Errorf("the balances at slot=%d add up to %d, expected total_supply=%d", state.Core.Position.GetSlot(), sum, state.Core.TotalSupply)
 	}
 	return nil
 }

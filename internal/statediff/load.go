@@ -28,7 +28,7 @@ var ErrFinalityConflict = errors.New("the nodes' finalized blocks conflict")
 // LoadPair returns the states of two sources. A source is a node's URL, an SSZ
 // file, or a directory that a diverged node saved, which stands for its post-state.
 // Nodes are asked for stateID. If that is empty, two nodes are asked for the latest
-// epoch checkpoint that both have finalized, and one node for the slot of the file.
+// epoch checkpoint that both have finalized, and one node for the position of the file.
 // With ErrFinalityConflict it also returns two states that show the conflict.
 func LoadPair(ctx context.Context, sources [2]string, stateID sdk.ID, options sdk.Options) (states [2]*types.State, err error) {
 	var clients [2]*sdk.Client
@@ -52,7 +52,7 @@ func LoadPair(ctx context.Context, sources [2]string, stateID sdk.ID, options sd
 		switch other := states[1-index]; {
 		case stateID != "":
 		case other != nil:
-			stateID = sdk.AtSlot(other.Core.Position.Unreviewed())
+			stateID = sdk.AtPosition(other.Core.Position)
 		default:
 			return loadFinalizedPair(ctx, clients)
 		}
@@ -101,7 +101,7 @@ func checkFinalizedBlocks(ctx context.Context, clients [2]*sdk.Client) (err erro
 		}
 	}
 	earlier, laterClient := finalized[0], clients[1]
-	if finalized[1].Header.Position.Unreviewed() < earlier.Header.Position.Unreviewed() {
+	if finalized[1].Header.Position.IsBefore(earlier.Header.Position) {
 		earlier, laterClient = finalized[1], clients[0]
 	}
 	headers, err := laterClient.GetHeaders(ctx, earlier.Header.Position, 1)
@@ -109,14 +109,14 @@ func checkFinalizedBlocks(ctx context.Context, clients [2]*sdk.Client) (err erro
 	case err != nil:
 		return err
 	case len(headers) == 0:
-		return fmt.Errorf("%s has no header from slot=%d on, expected its finalized block", laterClient.URL(), earlier.Header.Position.Unreviewed())
+		return fmt.Errorf("%s has no header from position=%d on, expected its finalized block", laterClient.URL(), earlier.Header.Position)
 	case ssz.HashTreeRoot(headers[0].Header) != earlier.Root:
-		return fmt.Errorf("%w: block_root=%s of slot=%d is not on the chain of %s", ErrFinalityConflict, earlier.Root, earlier.Header.Position.Unreviewed(), laterClient.URL())
+		return fmt.Errorf("%w: block_root=%s of position=%d is not on the chain of %s", ErrFinalityConflict, earlier.Root, earlier.Header.Position, laterClient.URL())
 	}
 	return nil
 }
 
-// loadCommonCheckpoint asks for the states by slot, because two nodes that disagree have different roots.
+// loadCommonCheckpoint asks for the states by position, because two nodes that disagree have different roots.
 func loadCommonCheckpoint(ctx context.Context, clients [2]*sdk.Client) (states [2]*types.State, err error) {
 	var checkpoints [2]sdk.Checkpoint
 	for index, client := range clients {
@@ -130,7 +130,7 @@ func loadCommonCheckpoint(ctx context.Context, clients [2]*sdk.Client) (states [
 		if err != nil {
 			return states, err
 		}
-		states[index], err = downloadState(ctx, client, sdk.AtSlot(checkpoint.Slot))
+		states[index], err = downloadState(ctx, client, sdk.AtPosition(checkpoint.Position))
 		if err != nil {
 			return states, err
 		}
@@ -168,7 +168,7 @@ func LoadDivergence(chain consensus.Chain, directory string) (states [2]*types.S
 
 // replayDivergence returns the executable spec's post-state for the pre-state and the block in a
 // directory that a diverged node saved. The directory lacks the parent's header, so STF-HEADER-1 to
-// STF-HEADER-5, which a failed block has passed, are not checked again.
+// STF-HEADER-6, which a failed block has passed, are not checked again.
 func replayDivergence(chain consensus.Chain, directory string) (*types.State, error) {
 	preState, err := readFile[types.State](filepath.Join(directory, preStateFileName))
 	if err != nil {
@@ -199,6 +199,15 @@ func checkRegistry(state *types.State) error {
 	}
 	if core.Shape >= types.ExtendedShape && (len(core.Missed) != len(core.Groups) || len(core.AccountAllowances) != len(core.Members)) {
 		return fmt.Errorf("missed and account_allowances have lengths=(%d, %d), expected (%d, %d)", len(core.Missed), len(core.AccountAllowances), len(core.Groups), len(core.Members))
+	}
+	if core.Shape >= types.LedgerShape && (len(core.Ledgers) != len(core.Members) || len(state.References) != len(core.Members)*types.ReferenceWindow) {
+		return fmt.Errorf("ledgers and references have lengths=(%d, %d), expected one ledger and one window for each of %d members",
+			len(core.Ledgers), len(state.References), len(core.Members))
+	}
+	for index, account := range state.Accounts {
+		if account.Member >= uint64(len(core.Members)) {
+			return fmt.Errorf("accounts[%d].member=%d, expected below %d", index, account.Member, len(core.Members))
+		}
 	}
 	for index, group := range core.Groups {
 		if group.FirstValidator > validatorCount || group.ValidatorCount > validatorCount-group.FirstValidator {

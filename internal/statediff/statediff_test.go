@@ -70,11 +70,12 @@ func startNode(t *testing.T, finalizedEpoch uint64, headers ...types.BlockHeader
 	mux := http.NewServeMux()
 	mux.HandleFunc("/eth/v1/beacon/headers/finalized", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		fmt.Fprintf(w, `{"finalized":true,"data":{"root":"%s","header":{"message":{"slot":"%d"}}}}`, ssz.HashTreeRoot(finalized), finalized.Position.Unreviewed())
+		fmt.Fprintf(w, `{"finalized":true,"data":{"root":"%s","header":{"message":{"slot":"%d","position":"%d"}}}}`,
+			ssz.HashTreeRoot(finalized), finalized.Position.GetSlot(), finalized.Position)
 	})
 	mux.HandleFunc("/puddlewick/v1/headers", func(w http.ResponseWriter, r *http.Request) {
-		fromSlot, _ := strconv.ParseUint(r.FormValue("from_slot"), 10, 64)
-		index := slices.IndexFunc(headers, func(header types.BlockHeader) bool { return header.Position.Unreviewed() >= fromSlot })
+		from, _ := strconv.ParseUint(r.FormValue("from_slot"), 10, 64)
+		index := slices.IndexFunc(headers, func(header types.BlockHeader) bool { return !header.Position.IsBefore(types.DecodePosition(from)) })
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Puddlewick-Finalized", "true")
 		_, _ = w.Write(ssz.MarshalUnchecked(types.Headers{Headers: []types.SignedBlockHeader{{Header: headers[index]}}}))
@@ -87,14 +88,14 @@ func startNode(t *testing.T, finalizedEpoch uint64, headers ...types.BlockHeader
 		w.Header().Set("Content-Type", "application/json")
 		fmt.Fprintf(w, `{"finalized":true,"data":{"epoch":"%d","slot":"%d","block_root":"%s","state_root":"%[3]s"}}`, epoch, 8*epoch, types.Root{})
 	})
-	mux.HandleFunc("/puddlewick/v1/states/{slot}", func(w http.ResponseWriter, r *http.Request) {
-		slot, err := strconv.ParseUint(r.PathValue("slot"), 10, 64)
+	mux.HandleFunc("/puddlewick/v1/states/{id}", func(w http.ResponseWriter, r *http.Request) {
+		position, err := strconv.ParseUint(r.PathValue("id"), 10, 64)
 		if err != nil {
-			slot = finalized.Position.Unreviewed()
+			position = finalized.Position.Encode()
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Puddlewick-Finalized", "true")
-		_, _ = w.Write(ssz.MarshalUnchecked(types.State{Core: types.StateCore{Position: types.UnreviewedPosition(slot), Height: finalizedEpoch}}))
+		_, _ = w.Write(ssz.MarshalUnchecked(types.State{Core: types.StateCore{Position: types.DecodePosition(position), Height: finalizedEpoch}}))
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -105,6 +106,7 @@ func TestLoadPairSelectsComparableStates(t *testing.T) {
 	directory := t.TempDir()
 	file := writeFile(t, filepath.Join(directory, postStateFileName), types.State{Core: types.StateCore{Position: types.NewPlainPosition(21)}})
 	ahead, behind := startNode(t, 3), startNode(t, 2)
+	segmentFile := writeFile(t, filepath.Join(directory, "segment.ssz"), types.State{Core: types.StateCore{Position: types.NewSegmentPosition(1, 0, 2)}})
 	for _, c := range []struct {
 		sources  [2]string
 		stateID  sdk.ID
@@ -113,13 +115,14 @@ func TestLoadPairSelectsComparableStates(t *testing.T) {
 		{[2]string{ahead, behind}, "", "16/3 16/2"},
 		{[2]string{behind, ahead}, "5", "5/2 5/3"},
 		{[2]string{ahead, file}, "", "21/3 21/0"},
+		{[2]string{ahead, segmentFile}, "", "549755814018/3 549755814018/0"},
 		{[2]string{directory, behind}, "", "21/0 21/2"},
 	} {
 		states, err := LoadPair(t.Context(), c.sources, c.stateID, sdk.Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
-		if actual := fmt.Sprintf("%d/%d %d/%d", states[0].Core.Position.Unreviewed(), states[0].Core.Height, states[1].Core.Position.Unreviewed(), states[1].Core.Height); actual != c.expected {
+		if actual := fmt.Sprintf("%d/%d %d/%d", states[0].Core.Position, states[0].Core.Height, states[1].Core.Position, states[1].Core.Height); actual != c.expected {
 			t.Errorf("sources=%v: slot/height=%s, expected %s", c.sources, actual, c.expected)
 		}
 	}
@@ -130,32 +133,39 @@ func TestLoadPairSelectsComparableStates(t *testing.T) {
 }
 
 func TestLoadPairDetectsAConflictAfterTheCommonCheckpoint(t *testing.T) {
-	reference := startNode(t, 2, types.BlockHeader{Position: types.NewPlainPosition(17)}, types.BlockHeader{Position: types.NewPlainPosition(19)})
+	plain, segment := types.NewPlainPosition, types.NewSegmentPosition
+	reference := startNode(t, 2, types.BlockHeader{Position: plain(17)}, types.BlockHeader{Position: plain(19)},
+		types.BlockHeader{Position: segment(21, 0, 1)}, types.BlockHeader{Position: segment(21, 0, 2)})
 	for finalized, hasConflict := range map[types.BlockHeader]bool{
-		{Position: types.NewPlainPosition(17)}: false, {Position: types.NewPlainPosition(19)}: false,
-		{Position: types.NewPlainPosition(17), Proposer: 1}: true, {Position: types.NewPlainPosition(18)}: true, {Position: types.NewPlainPosition(19), Proposer: 1}: true, {Position: types.NewPlainPosition(20)}: true,
+		{Position: plain(17)}: false, {Position: plain(19)}: false, {Position: segment(21, 0, 1)}: false,
+		{Position: plain(17), Proposer: 1}: true, {Position: plain(18)}: true, {Position: plain(19), Proposer: 1}: true, {Position: plain(20)}: true,
+		{Position: segment(21, 1, 1)}: true, {Position: plain(22)}: true,
 	} {
 		states, err := LoadPair(t.Context(), [2]string{reference, startNode(t, 2, finalized)}, "", sdk.Options{})
-		expectedError, expectedSlot := "<nil>", uint64(16)
+		expectedError, expectedPosition := "<nil>", types.NewPlainPosition(16)
 		if hasConflict {
-			expectedError, expectedSlot = "finalized blocks conflict", finalized.Position.Unreviewed()
+			expectedError, expectedPosition = "finalized blocks conflict", finalized.Position
 		}
-		if !strings.Contains(fmt.Sprint(err), expectedError) || states[1].Core.Position.Unreviewed() != expectedSlot {
-			t.Errorf("slot=%d proposer=%d: error=%v, expected %s and the state of slot %d", finalized.Position.Unreviewed(), finalized.Proposer, err, expectedError, expectedSlot)
+		if !strings.Contains(fmt.Sprint(err), expectedError) || states[1].Core.Position != expectedPosition {
+			t.Errorf("position=%d proposer=%d: error=%v, expected %s and the state of position=%d", finalized.Position, finalized.Proposer, err, expectedError, expectedPosition)
 		}
 	}
 }
 
 func TestReplayDivergence(t *testing.T) {
-	b, directory := builder.New(1, builder.NewSmallLayout()), t.TempDir()
+	layout := builder.NewSmallLayout()
+	layout.ProtocolVersion = types.Version3
+	b, directory := builder.New(1, layout), t.TempDir()
 	first := b.Extend(b.Origin, 1, types.BlockBody{})
-	second := b.ExtendCertified(first, 2, types.BlockBody{Transfers: b.ChainTransfers(first.State, builder.NewTransfer(0, 1, 5))})
+	second := b.ExtendSegment(first, types.BlockBody{Transfers: b.ChainTransfers(first.State, builder.NewTransfer(0, 1, 5))})
 	writeFile(t, filepath.Join(directory, blockFileName), second.Block)
 	for expectedError, edit := range map[string]func(*types.State){
-		"<nil>":            func(*types.State) {},
-		"wrong_state_root": func(s *types.State) { s.Accounts[5].Balance++ },
-		"config_root":      func(s *types.State) { s.Core.ConfigRoot[0] ^= 1 },
-		"inconsistent":     func(s *types.State) { s.Core.Participation = nil },
+		"<nil>":              func(*types.State) {},
+		"wrong_state_root":   func(s *types.State) { s.Accounts[5].Balance++ },
+		"config_root":        func(s *types.State) { s.Core.ConfigRoot[0] ^= 1 },
+		"inconsistent":       func(s *types.State) { s.Core.Participation = nil },
+		"one window":         func(s *types.State) { s.References = s.References[1:] },
+		"accounts[0].member": func(s *types.State) { s.Accounts[0].Member = 4 },
 	} {
 		preState := ssz.Clone(first.State)
 		edit(preState)

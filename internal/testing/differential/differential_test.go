@@ -156,6 +156,8 @@ func TestGeneratorReachesRareSituations(t *testing.T) {
 	missing := []string{
 		"conviction_during_set_change_during_stall", "promotion_and_next_change_in_one_block", "reorgs", "finalizations", "nodes_diverged",
 		"upgrades", "skipped_proposers", "block_proofs", "cancelling_aggregates", "large_blocks", "large_batches", "grid_certificates", "banned_links",
+		"upgrades_to_version_3", "later_segments", "view_changes", "promotions_inside_a_slot", "attendance_certificates",
+		"duplicate_references", "unchecked_references", "blocked_transfers",
 	}
 	kinds := must(selectKinds([]string{"transition", "fork_choice", "grid", "ed25519"}))
 	for index := uint64(0); index < 800 && len(missing) > 0; index++ {

@@ -57,9 +57,9 @@ func (g *generator) generateForkChoice() vectors.Case {
 
 // leavesSpecification reports whether correct nodes may differ after the last step: the node returns to syncing,
 // lacks the next slot's version, or has finalized against its highest certificate, which takes a faulty third.
-func (h *history) leavesSpecification(previousHighestSlot uint64) bool {
+func (h *history) leavesSpecification(previousHighest types.Position) bool {
 	highest, _ := h.store.GetHighestCertificate()
-	hasLostHighest := highest.Data.Position.Unreviewed() < previousHighestSlot && h.store.GetFinalized().Block.Header.Position.Unreviewed() <= previousHighestSlot
+	hasLostHighest := highest.Data.Position.IsBefore(previousHighest) && !getPosition(h.store.GetFinalized()).IsAfter(previousHighest)
 	lacksVersion := h.store.GetHead().State.Core.GetVersion(h.store.GetClockSlot()+1) > types.LatestVersion
 	return h.store.GetRecoveryCount() > 0 || hasLostHighest || lacksVersion
 }
@@ -71,7 +71,7 @@ func (h *history) applyStep(step vectors.Step) {
 	head, horizon, wasDiverged := h.store.GetHead(), h.store.GetFinalizedHorizon(), h.store.IsDiverged()
 	highest, _ := h.store.GetHighestCertificate()
 	h.run.ApplyStep(step)
-	h.isOver = h.leavesSpecification(highest.Data.Position.Unreviewed())
+	h.isOver = h.leavesSpecification(highest.Data.Position)
 	if h.isOver {
 		h.run.DropLastStep()
 		return
@@ -80,14 +80,14 @@ func (h *history) applyStep(step vectors.Step) {
 		h.Remember(block.Block, block.State)
 		h.seenSets[block.Block.Header.SetsRoot] = true
 	}
-	h.countIf(h.getCheckpoint(h.store.GetHead().Block.Root(), head.Block.Header.Position.Unreviewed()) != head.Block.Root(), "reorgs")
+	h.countIf(h.getCheckpoint(h.store.GetHead().Block.Root(), getPosition(head)) != head.Block.Root(), "reorgs")
 	h.countIf(h.store.GetFinalizedHorizon().IsAfter(horizon), "finalizations")
 	h.countIf(h.store.IsDiverged() && !wasDiverged, "nodes_diverged")
 }
 
-// getCheckpoint returns the latest ancestor of root at or before slot.
-func (h *history) getCheckpoint(root types.Root, slot uint64) types.Root {
-	for header := must(h.GetHeader(root)); header.Position.Unreviewed() > slot; header = must(h.GetHeader(root)) {
+// getCheckpoint returns the latest ancestor of root at or before position.
+func (h *history) getCheckpoint(root types.Root, position types.Position) types.Root {
+	for header := must(h.GetHeader(root)); header.Position.IsAfter(position); header = must(h.GetHeader(root)) {
 		root = header.ParentRoot
 	}
 	return root
@@ -96,10 +96,10 @@ func (h *history) getCheckpoint(root types.Root, slot uint64) types.Root {
 // mayFinalize allows commit votes for data only if its source agrees with every earlier such source.
 func (h *history) mayFinalize(data types.VoteData) bool {
 	lower, higher := h.finalizable, types.Justified{Position: types.FinalityProof{Data: data}.GetHorizon(h.Config), Root: data.Source.Root}
-	if higher.Position.Unreviewed() < lower.Position.Unreviewed() {
+	if higher.Position.IsBefore(lower.Position) {
 		lower, higher = higher, lower
 	}
-	if h.getCheckpoint(higher.Root, lower.Position.Unreviewed()) != lower.Root {
+	if h.getCheckpoint(higher.Root, lower.Position) != lower.Root {
 		return false
 	}
 	h.finalizable = higher
@@ -130,12 +130,15 @@ func (h *history) advanceClock() {
 }
 
 // buildBlock returns a valid block or, at the failure rate, a correctly signed one with a wrong state root.
-func (h *history) buildBlock(parent snapshot, slot uint64) (child snapshot) {
+func (h *history) buildBlock(parent snapshot, position types.Position) (child snapshot) {
 	if h.OneIn(h.failureRate) {
-		child, _ = h.TryExtend(parent, slot, h.newBody(parent, slot))
+		child, _ = h.TryExtendAt(parent, position, h.newBody(parent, position))
+	}
+	// A block at an invalid position has no post-state on which others could be built.
+	if child.State != nil && child.State.Core.Position == position {
 		child = h.Remember(h.Alter(child.Block, func(b *types.SignedBlock) { b.Header.StateRoot[0] ^= 1 }), child.State)
 	} else {
-		child = h.extendValidly(parent, slot)
+		child = h.extendValidly(parent, position)
 	}
 	h.built = append(h.built, child)
 	return child
@@ -146,9 +149,10 @@ func (h *history) announceBranch() {
 	branch := []snapshot{sample.Choose(h.Random, h.store.GetHead(), h.store.GetHead(), h.store.GetFinalized())}
 	for range 2 + h.IntN(5) {
 		tip := branch[len(branch)-1]
-		branch = append(branch, h.buildBlock(tip, tip.Block.Header.Position.Unreviewed()+max(h.chooseGap(), 1+h.Uint64N(h.Config.SlotsPerCheckpoint))))
+		slot := getPosition(tip).GetSlot() + max(h.chooseGap(), 1+h.Uint64N(h.Config.SlotsPerCheckpoint))
+		branch = append(branch, h.buildBlock(tip, h.choosePosition(tip, slot)))
 	}
-	h.setClock(h.Config.SlotStartMs(branch[len(branch)-1].Block.Header.Position.Unreviewed()))
+	h.setClock(h.Config.SlotStartMs(branch[len(branch)-1].Block.Header.Position.GetSlot()))
 	for _, block := range branch[1:] {
 		if !h.OneIn(4) {
 			h.addRecordFor(block)
@@ -171,7 +175,8 @@ func (h *history) addBlock() {
 		slot = max(slot, h.store.GetClockSlot())
 	}
 
-	child := h.buildBlock(parent, slot)
+	child := h.buildBlock(parent, h.choosePosition(parent, slot))
+	slot = getPosition(child).GetSlot()
 	if h.store.IsFutureSlot(slot) && !h.OneIn(12) {
 		h.setClock(h.Config.SlotStartMs(slot))
 	}
@@ -212,7 +217,7 @@ func (h *history) deliverBlock(block snapshot) {
 		h.publishManifest(block.Block)
 	}
 	data := vectors.Encode(block.Block)
-	if h.OneIn(2) || h.store.IsOldSlot(block.Block.Header.Position.Unreviewed()) && !h.OneIn(4) {
+	if h.OneIn(2) || h.store.IsOldSlot(block.Block.Header.Position.GetSlot()) && !h.OneIn(4) {
 		h.applyStep(vectors.Step{Block: &data})
 	} else {
 		h.applyStep(vectors.Step{Topic: "block", Data: &data})
@@ -232,7 +237,7 @@ func (h *history) addRecordFor(target snapshot) {
 
 // deliverCertificate applies a certificate step, if the grid would deliver that certificate now.
 func (h *history) deliverCertificate(certificate types.Certificate) {
-	if slot := certificate.Data.GetBlockPosition().Unreviewed(); h.store.IsFutureSlot(slot) || h.store.IsOldSlot(slot) || h.isUnspecified(certificate.Data.SetsRoot) {
+	if slot := certificate.Data.GetBlockPosition().GetSlot(); h.store.IsFutureSlot(slot) || h.store.IsOldSlot(slot) || h.isUnspecified(certificate.Data.SetsRoot) {
 		return
 	}
 	if h.OneIn(10) {
@@ -246,7 +251,7 @@ func (h *history) addCertificate() {
 	target := h.chooseBlock()
 	h.deliverCertificate(h.newCertificate(target))
 	if h.OneIn(2) {
-		h.applyStep(vectors.Step{Propose: new(vectors.Uint(target.Block.Header.Position.Unreviewed() + sample.Choose[uint64](h.Random, 1, 2, 4, 5, 10, 33, 64)))})
+		h.applyStep(vectors.Step{Propose: new(vectors.Uint(target.Block.Header.Position.GetSlot() + sample.Choose[uint64](h.Random, 1, 2, 4, 5, 10, 33, 64)))})
 	}
 }
 
@@ -259,7 +264,7 @@ func (h *history) addBlockProof() {
 }
 
 func (h *history) propose() {
-	slot := sample.Choose(h.Random, h.store.GetClockSlot(), h.store.GetHead().Block.Header.Position.Unreviewed(), h.chooseBlock().Block.Header.Position.Unreviewed()) + sample.Choose(h.Random, 0, 1, 1, h.chooseGap(), 32, 33)
+	slot := sample.Choose(h.Random, h.store.GetClockSlot(), h.store.GetHead().Block.Header.Position.GetSlot(), h.chooseBlock().Block.Header.Position.GetSlot()) + sample.Choose(h.Random, 0, 1, 1, h.chooseGap(), 32, 33)
 	h.applyStep(vectors.Step{Propose: new(vectors.Uint(slot))})
 }
 

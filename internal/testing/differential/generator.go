@@ -27,7 +27,8 @@ type kind struct {
 }
 
 var allKinds = []kind{
-	{"ssz", 780, (*generator).generateEncoding},
+	{"ssz", 700, (*generator).generateEncoding},
+	{"readiness", 80, (*generator).generateReadiness},
 	{"genesis", 60, (*generator).generateGenesis},
 	{"clock", 40, (*generator).generateClock},
 	{"transfer", 20, (*generator).generateTransferID},

@@ -86,7 +86,7 @@ func (h *history) overfillOperationPool() {
 		h.publish("operation", ssz.Clone(&signed))
 		h.setClock(h.Config.SlotStartMs(h.store.GetClockSlot() + h.Uint64N(2)))
 	}
-	slot := max(head.Block.Header.Position.Unreviewed()+1, h.store.GetClockSlot())
+	slot := max(head.Block.Header.Position.GetSlot()+1, h.store.GetClockSlot())
 	if child, err := h.TryExtend(head, slot, types.BlockBody{Operations: []types.SignedOperation{signed}}); err == nil && h.OneIn(2) {
 		h.built = append(h.built, child)
 		h.setClock(h.Config.SlotStartMs(slot))

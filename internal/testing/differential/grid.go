@@ -43,6 +43,7 @@ func (g *generator) generateCollector() vectors.Case {
 func (g *generator) generateGrid() vectors.Case {
 	layout, keys := g.newLayout(), builder.NewKeyring(g.Uint64())
 	layout.Config.SlotDurationMs, layout.Config.IsDevelopment = 6000, g.OneIn(4)
+	layout.SegmentIntervalMs = g.chooseInterval(layout.Config)
 	layout.MemberCount = min(layout.MemberCount, maxStakedMembers+1)
 	genesis := keys.NewGenesis(layout)
 	r := &gridRound{generator: g, memberCount: max(layout.MemberCount-1, 1), plainIDs: g.relateGroupKeys(keys, genesis)}
@@ -59,8 +60,12 @@ func (g *generator) generateGrid() vectors.Case {
 		r.sets.Pending = r.sets.Active[g.IntN(len(r.sets.Active)):]
 		r.applyStep(vectors.GridStep{Sets: new(vectors.Encode(r.sets))})
 	}
-	r.data = types.VoteData{Position: types.UnreviewedPosition(1 + g.Uint64N(100)), BlockRoot: g.NewRoot(), SetsRoot: ssz.HashTreeRoot(&r.sets)}
-	r.nowMs = r.Config.SlotStartMs(r.data.Position.Unreviewed())
+	position := r.Origin.State.Core.GetInitialPosition(1 + g.Uint64N(100))
+	if position.IsSegment() && g.OneIn(2) {
+		position = types.NewSegmentPosition(position.GetSlot(), g.Uint64N(types.ViewCount), 1+g.Uint64N(3))
+	}
+	r.data = types.VoteData{Position: position, BlockRoot: g.NewRoot(), SetsRoot: ssz.HashTreeRoot(&r.sets)}
+	r.nowMs = r.Config.SlotStartMs(r.data.Position.GetSlot())
 	r.sendFrames()
 	r.data, r.plainIDs = types.FinalizeVote{Position: r.data.Position, BlockRoot: r.data.BlockRoot, SetsRoot: r.data.SetsRoot}.Encode().Data, nil
 	r.sendFrames()

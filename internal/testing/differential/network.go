@@ -26,6 +26,10 @@ type network struct {
 	// cancellingIDs are groups whose keys sum to infinity. absentIDs vote only if a quorum needs them.
 	cancellingIDs, absentIDs         []uint64
 	schedulesUpgrade, hasLargeBlocks bool
+	// slotRate is the rate at which a version 3 block begins a new slot although the last has room.
+	slotRate int
+	// fillsWindow makes the member of account 0 fill its window of references, which takes 4,096 signatures.
+	fillsWindow bool
 }
 
 func (g *generator) newNetwork() *network {
@@ -49,7 +53,8 @@ func (g *generator) newNetwork() *network {
 		setChangeRate: choose(2, 4, 100), operationRate: choose(1, 3, 10), transferRate: choose(1, 2, 5),
 		mayFinalize:   func(types.VoteData) bool { return true },
 		cancellingIDs: cancellingIDs, absentIDs: g.chooseGroups(genesis, sample.Choose(g.Random, 0, 1, 3)),
-		schedulesUpgrade: g.OneIn(2), hasLargeBlocks: g.OneIn(20),
+		schedulesUpgrade: g.OneIn(2), hasLargeBlocks: g.OneIn(20), slotRate: choose(1, 2, 2, 5),
+		fillsWindow: genesis.Shape == types.LedgerShape && genesis.Config.MaxTransfersPerBlock > types.ReferenceWindow && len(genesis.Accounts) > 0 && g.OneIn(6),
 	}
 }
 
@@ -81,15 +86,6 @@ func (g *generator) relateGroupKeys(keys *builder.Keyring, genesis *types.Genesi
 
 func (g *generator) newWeakKey() types.EdKey {
 	return sample.Choose(g.Random, append(sample.ListSmallOrderEncodings(), sample.GetOffCurveEncoding())...)
-}
-
-// chooseSlot returns the slot of a child of parent. It often skips to the last slots before an upgrade.
-func (n *network) chooseSlot(parent snapshot) uint64 {
-	core := &parent.State.Core
-	if core.UpgradeSlot > core.Position.Unreviewed()+3 && core.UpgradeSlot < core.Position.Unreviewed()+200 && n.OneIn(2) {
-		return core.UpgradeSlot - n.Uint64N(4)
-	}
-	return parent.Block.Header.Position.Unreviewed() + n.chooseGap()
 }
 
 func (n *network) encodeGenesis() vectors.Bytes { return vectors.Encode(n.Genesis) }
@@ -150,20 +146,6 @@ func (n *network) newCertificate(target snapshot) types.Certificate {
 	return n.Certify(target, groupIDs[plainCount:], groupIDs[:plainCount])
 }
 
-// newCertificates returns a certificate for parent or an earlier block, or none. Few of them are too old.
-func (n *network) newCertificates(parent snapshot, slot uint64) []types.Certificate {
-	target := parent
-	for target.Block.Header.Position.Unreviewed() > 0 && n.OneIn(10) {
-		target = n.getParent(target)
-	}
-	targetSlot := target.Block.Header.Position.Unreviewed()
-	isUsable := transition.CheckCertificateContext(parent, slot, target.GetVoteData()) == nil
-	if targetSlot == 0 || n.OneIn(n.missingCertificateRate) || !isUsable && !n.OneIn(4) {
-		return nil
-	}
-	return []types.Certificate{n.newCertificate(target)}
-}
-
 func (n *network) addEvidence(body *types.BlockBody, state *types.State) {
 	offender := n.chooseIndex(len(state.Core.Groups))
 	if n.OneIn(3) {
@@ -174,55 +156,6 @@ func (n *network) addEvidence(body *types.BlockBody, state *types.State) {
 	} else {
 		body.VoteEvidence = append(body.VoteEvidence, n.BuildVoteEvidence(state, offender, n.NewEdgeUint()))
 	}
-}
-
-// chooseAccount favours the first and the last accounts, so that senders repeat in a large ledger.
-func (n *network) chooseAccount(state *types.State) uint64 {
-	count := len(state.Accounts)
-	index := n.chooseIndex(min(count, 8))
-	if index < uint64(count) && n.OneIn(3) {
-		return sample.Choose(n.Random, uint64(count-1)-index, uint64(n.IntN(count)))
-	}
-	return index
-}
-
-// chooseAmount returns an amount around the balance of account, or any other.
-func (n *network) chooseAmount(state *types.State, account uint64) uint64 {
-	var balance uint64
-	if account < uint64(len(state.Accounts)) {
-		balance = state.Accounts[account].Balance
-	}
-	return sample.Choose(n.Random, balance, balance+1, balance/2, balance/3, n.Uint64N(20), n.Uint64N(20), n.NewEdgeUint())
-}
-
-func (n *network) chooseExpiry(slot uint64) uint64 {
-	if n.OneIn(5) {
-		return sample.Choose(n.Random, slot-1, slot, slot, slot+1, slot+2)
-	}
-	return math.MaxUint64
-}
-
-func (n *network) newTransfers(state *types.State, slot uint64) []types.SignedTransfer {
-	if len(state.Accounts) == 0 && !n.OneIn(10) {
-		return nil
-	}
-	count := sample.Choose(n.Random, 1, 2, 4, 1+n.Uint64N(40))
-	if n.hasLargeBlocks && n.OneIn(4) {
-		count += sample.LargeBatchSize
-	}
-	count = min(count, state.Core.GetBlockLimit(n.Config)+uint64(n.IntN(8)/7))
-	isLarge := count >= sample.LargeBatchSize
-	n.countIf(isLarge, "large_blocks")
-	transfers := make([]types.Transfer, count)
-	for index := range transfers {
-		sender := n.chooseAccount(state)
-		if len(state.Accounts) > 0 && (isLarge || !n.OneIn(8)) {
-			sender %= uint64(len(state.Accounts))
-		}
-		transfers[index] = types.Transfer{Sender: sender, Recipient: n.chooseAccount(state), Amount: n.chooseAmount(state, sender), ExpirySlot: n.chooseExpiry(slot)}
-		n.FillBytes(transfers[index].Reference[:])
-	}
-	return n.ChainTransfers(state, transfers...)
 }
 
 func (n *network) newSetChange(state *types.State) *types.ChangeSet {
@@ -258,7 +191,11 @@ func (n *network) newPayload(state *types.State) (member uint64, payload types.P
 	if n.OneIn(8) {
 		key = n.newWeakKey()
 	}
-	switch n.IntN(11) {
+	kindCount := 11
+	if core.UpgradeVersion >= types.Version3 || n.OneIn(10) {
+		kindCount = 16
+	}
+	switch n.IntN(kindCount) {
 	case 0:
 		return 0, &types.Issue{Account: account, Amount: sample.Choose(n.Random, n.Uint64N(500), n.Uint64N(500), math.MaxUint64-core.TotalSupply+n.Uint64N(2))}
 	case 1:
@@ -277,12 +214,18 @@ func (n *network) newPayload(state *types.State) (member uint64, payload types.P
 		}
 		return member, &types.RotateAccountKey{Account: account, PublicKey: key}
 	case 7:
-		version := core.GetVersion(core.Position.Unreviewed()) + sample.Choose[uint64](n.Random, 0, 1, 1, 1, 2)
-		return 0, &types.ScheduleUpgrade{Version: version, Epoch: n.Config.Epoch(core.Position.Unreviewed()) + sample.Choose[uint64](n.Random, 1, 2, 3, 500, 500)}
+		version := core.GetVersion(core.Position.GetSlot()) + sample.Choose[uint64](n.Random, 0, 1, 1, 1, 2)
+		return 0, &types.ScheduleUpgrade{Version: version, Epoch: n.Config.Epoch(core.Position.GetSlot()) + sample.Choose[uint64](n.Random, 1, 2, 3, 500, 500)}
 	case 8:
 		return 0, &types.SetAccountAllowance{Member: member, Allowance: sample.Choose(n.Random, n.Uint64N(4), n.Uint64N(4), types.MaxAccounts+n.Uint64N(2))}
 	case 9:
 		return 0, &types.SetBlockLimit{BlockLimit: sample.Choose(n.Random, n.Uint64N(5), 20, types.MaxTransfers+n.Uint64N(2))}
+	case 11, 12:
+		return 0, &types.SetSegmentInterval{SegmentIntervalMs: sample.Choose(n.Random, n.chooseInterval(n.Config), n.chooseInterval(n.Config), 0, n.Config.SlotDurationMs+1)}
+	case 13:
+		return 0, &types.SuspendMember{Member: member, Suspension: uint8(n.IntN(5))}
+	case 14, 15:
+		return member, &types.BlockAccounts{DebitBlocked: n.chooseAccounts(state), CreditBlocked: n.chooseAccounts(state)}
 	}
 	return member, &types.RevokeCredential{Serial: n.Uint64N(3)}
 }
@@ -314,40 +257,55 @@ func (n *network) newOperation(state *types.State, slot uint64, isSetChange bool
 }
 
 // predictState returns the state that body leaves, or the state at the point where it breaks a rule.
-func (n *network) predictState(parent snapshot, slot uint64, body types.BlockBody) *types.State {
-	predicted, _ := transition.CompleteBlock(n.Chain, parent, &types.SignedBlock{Header: types.BlockHeader{Position: types.UnreviewedPosition(slot)}, Body: body})
+func (n *network) predictState(parent snapshot, position types.Position, body types.BlockBody) *types.State {
+	predicted, _ := transition.CompleteBlock(n.Chain, parent, &types.SignedBlock{Header: types.BlockHeader{Position: position}, Body: body})
 	return predicted.State
 }
 
+// newUpgradeStep returns the operation that takes a network that upgrades toward several segments a slot, or nil.
+func (n *network) newUpgradeStep(core *types.StateCore, slot uint64) types.Payload {
+	switch version := core.GetVersion(slot); {
+	case !n.schedulesUpgrade || core.UpgradeVersion > version:
+		return nil
+	case version < types.LatestVersion:
+		return types.ScheduleUpgrade{Version: version + 1, Epoch: n.Config.Epoch(slot) + 2}
+	case core.GetSegmentLimit(n.Config) == 1 && n.OneIn(2):
+		return types.SetSegmentInterval{SegmentIntervalMs: n.chooseInterval(n.Config)}
+	}
+	return nil
+}
+
 // newBody returns a body that is usually valid.
-func (n *network) newBody(parent snapshot, slot uint64) types.BlockBody {
-	body := types.BlockBody{Certificates: n.newCertificates(parent, slot)}
+func (n *network) newBody(parent snapshot, position types.Position) types.BlockBody {
+	body, slot := types.BlockBody{Certificates: n.newCertificates(parent, position)}, position.GetSlot()
+	if n.OneIn(n.transferRate) || n.fillsWindow {
+		body.Transfers = n.newTransfers(parent.State, position)
+	}
+	if slot == getPosition(parent).GetSlot() && !n.OneIn(20) {
+		return body // Only a slot's first segment may have more.
+	}
 	for count := 0; count < types.MaxEvidence/2 && n.OneIn(n.evidenceRate); count++ {
 		n.addEvidence(&body, parent.State)
 	}
-	if n.OneIn(n.transferRate) {
-		body.Transfers = n.newTransfers(parent.State, slot)
-	}
-	if n.schedulesUpgrade && parent.State.Core.Shape == types.BaseShape {
-		upgrade := types.ScheduleUpgrade{Version: types.Version2, Epoch: n.Config.Epoch(slot) + 2}
-		body.Operations = append(body.Operations, n.BuildOperation(parent.State, 0, upgrade))
+	if payload := n.newUpgradeStep(&parent.State.Core, slot); payload != nil {
+		body.Operations = append(body.Operations, n.BuildOperation(parent.State, 0, payload))
 	}
 	if n.OneIn(n.setChangeRate) {
-		state := n.predictState(parent, slot, body)
+		state := n.predictState(parent, position, body)
 		if len(body.Certificates) > 0 && len(state.Core.Sets.Pending) == 0 || n.OneIn(10) {
 			body.Operations = append(body.Operations, n.newOperation(state, slot, true))
 		}
 	}
 	for hasMore := n.OneIn(n.operationRate); hasMore && len(body.Operations) < types.MaxOperations; hasMore = n.OneIn(3) {
-		body.Operations = append(body.Operations, n.newOperation(n.predictState(parent, slot, body), slot, false))
+		body.Operations = append(body.Operations, n.newOperation(n.predictState(parent, position, body), slot, false))
 	}
 	return body
 }
 
-// extendValidly returns a valid child of parent. Signatures are checked too, because a mutated operation can store a key that nobody holds.
-func (n *network) extendValidly(parent snapshot, slot uint64) snapshot {
+// extendValidly returns a valid child of parent, usually at position. Signatures are checked too, because a mutated operation can store a key that nobody holds.
+func (n *network) extendValidly(parent snapshot, position types.Position) snapshot {
 	for {
-		child, err := n.TryExtend(parent, slot, n.newBody(parent, slot))
+		child, err := n.TryExtendAt(parent, position, n.newBody(parent, position))
 		if err == nil {
 			_, err = transition.ApplyCorrectlySignedBlock(n.Chain, parent, child.Block)
 		}
@@ -355,7 +313,7 @@ func (n *network) extendValidly(parent snapshot, slot uint64) snapshot {
 			return child
 		}
 		if n.OneIn(4) {
-			return n.Extend(parent, slot, types.BlockBody{})
+			return n.Extend(parent, max(position.GetSlot(), getPosition(parent).GetSlot()+1), types.BlockBody{})
 		}
 	}
 }

@@ -15,10 +15,11 @@ import (
 // proofs runs these blocks, so their signatures are not checked.
 func (n *network) buildHistory() (tip snapshot, handoffs types.Handoffs) {
 	n.missingCertificateRate, n.transferRate, n.operationRate = 20, 5, 10
+	n.fillsWindow = false
 	tip = n.Extend(n.Origin, n.chooseGap(), types.BlockBody{})
 	for range n.IntN(14) {
-		slot := tip.Block.Header.Position.Unreviewed() + n.chooseGap()
-		child, err := n.TryExtend(tip, slot, n.newBody(tip, slot))
+		position := n.choosePosition(tip, n.chooseSlot(tip))
+		child, err := n.TryExtendAt(tip, position, n.newBody(tip, position))
 		if err != nil {
 			continue
 		}
@@ -69,12 +70,13 @@ func (g *generator) generateBundle() vectors.Case {
 func (g *generator) generateCredential() vectors.Case {
 	n := g.newNetwork()
 	n.operationRate, n.missingCertificateRate, n.setChangeRate, n.transferRate = 1, 1, 100, 100
+	n.fillsWindow = false
 	input, tip := vectors.Credential{Genesis: n.encodeGenesis(), Blocks: []vectors.Bytes{}}, n.Origin
 	for slot := range uint64(g.IntN(4)) {
 		if tip.State.Core.GetVersion(slot+1) > types.LatestVersion {
 			break
 		}
-		tip = n.extendValidly(tip, slot+1)
+		tip = n.extendValidly(tip, tip.State.Core.GetInitialPosition(slot+1))
 		input.Blocks = append(input.Blocks, vectors.Encode(tip.Block))
 	}
 	core, nowMs := &tip.State.Core, uint64(n.Config.SlotStartMs(5))+g.Uint64N(1000)

@@ -55,7 +55,8 @@ func (g *generator) newStake(scale uint64) uint64 {
 
 // newLayout returns a valid layout whose quorums are often met exactly, and whose supply is often near its limit.
 func (g *generator) newLayout() builder.Layout {
-	layout := builder.Layout{Config: g.newConfig(), ProtocolVersion: 1 + g.Uint64N(types.LatestVersion), MemberCount: 1 + g.IntN(6)}
+	layout := builder.Layout{Config: g.newConfig(), ProtocolVersion: min(1+g.Uint64N(types.LatestVersion+1), types.LatestVersion), MemberCount: 1 + g.IntN(6)}
+	layout.SegmentIntervalMs = g.chooseInterval(layout.Config)
 	scale := sample.Choose[uint64](g.Random, 1, 3, 10, types.MaxValidatorStake)
 	for range sample.Choose(g.Random, 1+g.IntN(4), 3, 6, 4+g.IntN(7)) {
 		stakes := []uint64{g.newStake(scale)}
@@ -117,6 +118,10 @@ func (g *generator) generateClock() vectors.Case {
 		nowMs = int64(g.NewEdgeUint() % (1 << 62))
 	}
 	return g.newCase(vectors.Clock{Config: vectors.Encode(config), NowMs: vectors.Uint(nowMs), Slot: vectors.Uint(slot)})
+}
+
+func (g *generator) generateReadiness() vectors.Case {
+	return g.newCase(vectors.NewReadiness(g.NewReadinessView()))
 }
 
 func (g *generator) generateTransferID() vectors.Case {

@@ -22,16 +22,18 @@ func (g *generator) generateTransition() vectors.Case {
 		if isStalled {
 			slot += types.MaxCertificateAge + g.Uint64N(100)
 		}
-		body := n.newBody(parent, slot)
+		position := n.choosePosition(parent, slot)
+		body := n.newBody(parent, position)
 		if isStalled && g.OneIn(2) {
 			n.addEvidence(&body, parent.State)
 		}
-		child, _ := n.TryExtend(parent, slot, body)
+		child, _ := n.TryExtendAt(parent, position, body)
 		if !g.OneIn(3) || run.ApplyBlock(n.mutateBlock(parent, child.Block)) != "ok" {
 			run.ApplyBlock(vectors.Encode(child.Block))
 		}
 		if run.Head != parent {
-			g.countIf(run.Head.Block.Header.Proposer != n.GetPossibleProposers(&parent.State.Core, slot)[0], "skipped_proposers")
+			firstDraw := n.GetPossibleProposers(&parent.State.Core, slot)[0]
+			g.countIf(position.IsInitial() && run.Head.Block.Header.Proposer != firstDraw, "skipped_proposers")
 			g.countTransitionEvents(parent, n.Remember(run.Head.Block, run.Head.State))
 		}
 	}
@@ -42,10 +44,18 @@ func (g *generator) generateTransition() vectors.Case {
 func (g *generator) countTransitionEvents(parent, child snapshot) {
 	before, after, body := &parent.State.Core, &child.State.Core, &child.Block.Body
 	hasConviction := len(body.BlockEvidence)+len(body.VoteEvidence) > 0
-	isStalled := after.Position.Unreviewed()-after.Justified.Position.Unreviewed() > types.MaxCertificateAge
+	isStalled := after.Position.GetSlot()-after.Justified.Position.GetSlot() > types.MaxCertificateAge
 	isPromoted := after.Sets.SetNumber > before.Sets.SetNumber
 	g.events["blocks_accepted"]++
-	g.countIf(after.GetVersion(after.Position.Unreviewed()) > before.GetVersion(before.Position.Unreviewed()), "upgrades")
+	g.countIf(after.GetVersion(after.Position.GetSlot()) > before.GetVersion(before.Position.GetSlot()), "upgrades")
+	g.countIf(after.SlotSegmentCount > 1, "later_segments")
+	g.countIf(after.Position.GetView() > 0 && after.Position.GetNumber() == 1, "view_changes")
+	g.countIf(isPromoted && after.SlotSegmentCount > 1, "promotions_inside_a_slot")
+	g.countIf(len(body.Certificates) > 1, "attendance_certificates")
+	g.countIf(slices.Contains(body.Results, types.ResultDuplicate), "duplicate_references")
+	g.countIf(slices.Contains(body.Results, types.ResultUnchecked), "unchecked_references")
+	g.countIf(slices.Contains(body.Results, types.ResultBlocked), "blocked_transfers")
+	g.countIf(after.Shape == types.LedgerShape && before.Shape < types.LedgerShape, "upgrades_to_version_3")
 	g.countIf(hasConviction, "convictions")
 	g.countIf(isPromoted, "promotions")
 	g.countIf(isPromoted && len(after.Sets.Pending) > 0, "promotion_and_next_change_in_one_block")
@@ -54,7 +64,7 @@ func (g *generator) countTransitionEvents(parent, child snapshot) {
 
 // mutateBlock returns the encoding of a nearly valid variant of block.
 func (n *network) mutateBlock(parent snapshot, block *types.SignedBlock) vectors.Bytes {
-	switch n.IntN(12) {
+	switch n.IntN(13) {
 	case 0:
 		return n.CorruptEncoding(block)
 	case 1:
@@ -63,11 +73,14 @@ func (n *network) mutateBlock(parent snapshot, block *types.SignedBlock) vectors
 		return vectors.Encode(unsigned)
 	case 2, 3:
 		return vectors.Encode(n.Alter(block, func(b *types.SignedBlock) { n.MutateValue(&b.Header) }))
+	case 7:
+		moved, _ := n.TryExtendAt(parent, n.chooseNearbyPosition(block.Header.Position), *ssz.Clone(&block.Body))
+		return vectors.Encode(moved.Block)
 	case 4, 5, 6:
 		// The results and the header are computed again, so only the changed item can be at fault.
 		body := ssz.Clone(&block.Body)
 		n.mutateSignedItem(parent, body)
-		mutant, _ := n.TryExtend(parent, block.Header.Position.Unreviewed(), *body)
+		mutant, _ := n.TryExtendAt(parent, block.Header.Position, *body)
 		return vectors.Encode(mutant.Block)
 	}
 	return vectors.Encode(n.Alter(block, func(b *types.SignedBlock) {
@@ -104,9 +117,14 @@ func appendPointers[T any](pointers []any, list []T) []any {
 func (n *network) mutateSignedItem(parent snapshot, body *types.BlockBody) {
 	switch sets := parent.State.Core.Sets; {
 	case len(body.Certificates) > 0 && n.OneIn(2):
-		data := body.Certificates[0].Data
-		n.MutateValue(&data)
-		body.Certificates[0] = n.CertifyData(sets, data, builder.GetGroupIDs(sets), nil)
+		index := n.IntN(len(body.Certificates))
+		data := body.Certificates[index].Data
+		if n.OneIn(3) {
+			data.Position = n.chooseNearbyPosition(data.Position)
+		} else {
+			n.MutateValue(&data)
+		}
+		body.Certificates[index] = n.CertifyData(sets, data, builder.GetGroupIDs(sets), nil)
 	case len(body.Transfers) > 0 && !n.OneIn(3):
 		index := n.IntN(len(body.Transfers))
 		transfer := body.Transfers[index].Transfer

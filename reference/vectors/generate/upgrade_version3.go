@@ -120,15 +120,13 @@ func addPostponedUpgradeCases(s *suite) {
 	})
 }
 
-func addUpgradeProofCases(s *suite) {
+func addUpgradeBundleCases(s *suite) {
 	n := s.newNetwork()
-	paying := n.Extend(n.Origin, 1, n.withPayment(n.Origin, 7))
-	lastOld := n.extendThrough(n.applyOperation(paying, 0, newUpgrade(3, 2)), 15)
+	lastOld := n.extendThrough(n.applyOperation(n.Origin, 0, newUpgrade(3, 2)), 15)
 	tip := n.extendSlots(n.applyOperation(lastOld, 0, types.SetSegmentInterval{SegmentIntervalMs: 250}), 2, 17)
 	bundle := n.acceptBlockBundle("bundle/first_anchor_has_the_extended_shape", tip, lastOld)
 	n.require("bundle/first_anchor", bundle.Anchor.Manifest.Core.Shape, types.ExtendedShape)
 	n.acceptBlockBundle("bundle/second_anchor", n.extendThrough(tip, 24), tip)
-	n.acceptReceipt("receipt/transfer_of_version_2", n.buildBlockRecord(tip), paying, 1)
 }
 
 func addUnsupportedVersionCases(s *suite) {
