@@ -31,11 +31,6 @@ func newSystemClockPool(network *sdktest.Network) *sdk.Pool {
 	return pool
 }
 
-func getFinalizedPosition(network *sdktest.Network) types.Position {
-	chain := network.GetFinalizedChain()
-	return chain[len(chain)-1].Block.Header.Position
-}
-
 func TestCheckAbsence(t *testing.T) {
 	const closedSlot = 20
 	gaps := []sdk.PositionRange{{From: types.NewPlainPosition(1), End: types.NewPlainPosition(5)}}
@@ -66,12 +61,12 @@ func TestCheckAbsence(t *testing.T) {
 				network := sdktest.NewNetwork(1, 1)
 				var previous types.Position
 				for network.GetSlotAt(time.Now()) < closedSlot {
-					previous = getFinalizedPosition(network)
+					previous = network.GetFinalizedPosition()
 					network.AddBlock()
 					network.FinalizeHead()
 				}
 				sleepUntilSlot(network, cmp.Or(test.clockSlot, closedSlot))
-				coverage := sdk.Coverage{RequestTime: time.Now(), FinalizedPosition: getFinalizedPosition(network), Gaps: test.gaps}
+				coverage := sdk.Coverage{RequestTime: time.Now(), FinalizedPosition: network.GetFinalizedPosition(), Gaps: test.gaps}
 				if test.lacksLastBlock {
 					coverage.FinalizedPosition = previous
 				}

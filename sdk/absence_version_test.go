@@ -28,7 +28,7 @@ func TestCheckAbsenceWithAnEpochProof(t *testing.T) {
 				network := sdktest.NewEpochNetwork(test.version, checkpointSlot)
 				advanceSlots(network, checkpointSlot+1)
 				sleepUntilSlot(network, test.requestSlot)
-				coverage := sdk.Coverage{RequestTime: time.Now(), FinalizedPosition: getFinalizedPosition(network)}
+				coverage := sdk.Coverage{RequestTime: time.Now(), FinalizedPosition: network.GetFinalizedPosition()}
 				if err := newSystemClockPool(network).CheckAbsence(t.Context(), coverage); !errors.Is(err, test.expected) {
 					t.Errorf("error=%v, expected %v", err, test.expected)
 				}

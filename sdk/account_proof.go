@@ -145,7 +145,7 @@ func (r *accountReplay) getAccount(freshness Freshness) (Account, error) {
 	account := r.account
 	account.Slot, account.Freshness = account.Position.GetSlot(), freshness
 	if account.Index >= r.accountCount {
-		return account, fmt.Errorf("%w: account=%d, expected an index below %d at %s", ErrNotFound, account.Index, r.accountCount, freshness)
+		return account, fmt.Errorf("%w: account=%d, expected an index below %d at %s", ErrNotFound, account.Index, r.accountCount, freshness.FormatFinality())
 	}
 	return account, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -39,7 +40,10 @@ func TestProvedAccountsEqualTheFinalizedState(t *testing.T) {
 			for _, change := range history.Changes {
 				balance += change.Credit - change.Debit
 			}
-			if actual, err := verifier.GetAccount(t.Context(), client, index); err != nil || actual != expected || history.Account != expected || balance != expected.Balance {
+			actual, err := verifier.GetAccount(t.Context(), client, index)
+			expected.FinalizedSlot, expected.FinalizedPosition = expected.Slot, expected.Position
+			expected.FinalizedTime = time.UnixMilli(network.Config.SlotStartMs(expected.Slot)).UTC()
+			if err != nil || actual != expected || history.Account != expected || balance != expected.Balance {
 				t.Fatalf("step=%d: account=%+v history=%+v error=%v, expected %+v", stepIndex, actual, history, err, expected)
 			}
 		}
@@ -67,8 +71,8 @@ func TestAccountHistoryRefusesOmissionsAndChanges(t *testing.T) {
 		}
 	}
 	for expected, alter := range map[string]func(string, []byte) []byte{
-		"has a parent with slot=1": omitHeader(0),
-		"parent_root=":             omitHeader(1),
+		"has a parent with position=": omitHeader(0),
+		"parent_root=":                omitHeader(1),
 		"root(body)=": func(path string, body []byte) []byte {
 			var block types.SignedBlock
 			if !strings.Contains(path, "/blocks/") || ssz.Unmarshal(body, &block) != nil {

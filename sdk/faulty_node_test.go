@@ -55,7 +55,7 @@ func TestFeedIsProvedAndFailsOver(t *testing.T) {
 		"omission":      replaceInFeed(`"data":\[.*\]`, `"data":[]`),
 		"index":         replaceInFeed(`"index":"1"`, `"index":"2"`),
 		"block_slot":    replaceInFeed(`"block_slot":"1"`, `"block_slot":"2"`),
-		"future_cursor": replaceInFeed(`"next_cursor":"\d+-0"`, `"next_cursor":"1000000-0"`),
+		"future_cursor": replaceInFeed(`"next_cursor":"[^"]+"`, `"next_cursor":"1000000-0"`),
 		"result_in_the_block_too": func(path string, body []byte) []byte {
 			if !strings.Contains(path, "/blocks/") {
 				return settleInFeed(path, body)
@@ -67,7 +67,7 @@ func TestFeedIsProvedAndFailsOver(t *testing.T) {
 		},
 		"cursor_in_the_proof_too": func(path string, body []byte) []byte {
 			if !strings.Contains(path, "/finality_proofs/") {
-				return replaceInFeed(`"next_cursor":"\d+-0"`, `"next_cursor":"1000000-0"`)(path, body)
+				return replaceInFeed(`"next_cursor":"[^"]+"`, `"next_cursor":"1000000-0"`)(path, body)
 			}
 			var record types.FinalizedRecord
 			requireNoError(t, ssz.Unmarshal(body, &record))
@@ -121,6 +121,7 @@ func TestFeedEqualsThatOfACorrectNode(t *testing.T) {
 				actual.Items = append(actual.Items, item)
 			}
 			actual.NextCursor, actual.IsComplete = page.NextCursor, page.IsComplete
+			actual.FinalizedSlot, actual.FinalizedPosition = page.FinalizedSlot, page.FinalizedPosition
 		}
 		if len(actual.Items) != expectedCount || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("member=%d has feed=%+v, expected %d items: %+v", member, actual, expectedCount, expected)

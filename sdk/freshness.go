@@ -23,7 +23,8 @@ type Freshness struct {
 	IsCurrent bool `json:"is_current"`
 }
 
-func (f Freshness) String() string {
+// FormatFinality names the finalized slot and its time. It is not String, which the types that embed Freshness would inherit.
+func (f Freshness) FormatFinality() string {
 	return fmt.Sprintf("finalized slot=%d (%s)", f.FinalizedSlot, f.FinalizedTime.Format(time.RFC3339))
 }
 

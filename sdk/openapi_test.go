@@ -87,7 +87,7 @@ func TestOpenAPIHasExactlyTheEndpointsOfTheChapter(t *testing.T) {
 
 func TestOpenAPIRefusesInconsistentAnswers(t *testing.T) {
 	schema := loadDocument(t).Components.Schemas["Answer"].Value
-	id, block := `"id":"0x`+strings.Repeat("a", 96)+`"`, `"block_slot":"1","index":"0","block_root":"0x`+strings.Repeat("b", 64)+`"`
+	id, block := `"id":"0x`+strings.Repeat("a", 96)+`"`, `"block_slot":"1","block_position":"1","index":"0","block_root":"0x`+strings.Repeat("b", 64)+`"`
 	for fields, isValid := range map[string]bool{
 		id + `,"status":"settled","finalized":true,` + block:                                                  true,
 		id + `,"status":"pending","finalized":false,"error":"stale_key"`:                                      true,

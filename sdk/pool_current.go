@@ -46,7 +46,7 @@ func CallCurrent[T any](ctx context.Context, p *Pool, call func(*Client) (T, typ
 	case err != nil:
 		return *new(T), Freshness{}, err
 	case !freshness.IsCurrent:
-		return result, freshness, fmt.Errorf("%w: it is true as of %s: %w", ErrNotCurrent, freshness, waitError)
+		return result, freshness, fmt.Errorf("%w: it is true as of %s: %w", ErrNotCurrent, freshness.FormatFinality(), waitError)
 	}
 	return result, freshness, nil
 }
@@ -97,5 +97,5 @@ func (p *Pool) GetAccount(ctx context.Context, index uint64) (Account, error) {
 		return account, absenceError
 	}
 	return account, fmt.Errorf("%w: account=%d did not exist at %s, and no later proof is known; wait for finality, or add a node that is current",
-		ErrInconclusive, index, freshness)
+		ErrInconclusive, index, freshness.FormatFinality())
 }

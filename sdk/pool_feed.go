@@ -62,7 +62,7 @@ func (p *Pool) ReadFeed(ctx context.Context, member uint64, cursor Cursor, handl
 	}
 	if !freshness.IsCurrent {
 		cause := cmp.Or(waitError, fmt.Errorf("%w: the node has not served the proved block at position=%d; repeat the request", ErrInconclusive, required))
-		return cursor, fmt.Errorf("%w: the feed is complete up to %s, and may lack later transfers: %w", ErrNotCurrent, freshness, cause)
+		return cursor, fmt.Errorf("%w: the feed is complete up to %s, and may lack later transfers: %w", ErrNotCurrent, freshness.FormatFinality(), cause)
 	}
 	return cursor, nil
 }

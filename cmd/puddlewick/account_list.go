@@ -66,7 +66,7 @@ func newAccountListCommand() *cobra.Command {
 // describeUnknownMember says that a member does not exist only after a current proof.
 func (c *connection) describeUnknownMember(member uint64, memberCount int) error {
 	if !c.freshness.IsCurrent {
-		return fmt.Errorf("%w: member=%d did not exist at %s, and no later proof is known", sdk.ErrInconclusive, member, c.freshness)
+		return fmt.Errorf("%w: member=%d did not exist at %s, and no later proof is known", sdk.ErrInconclusive, member, c.freshness.FormatFinality())
 	}
-	return fmt.Errorf("%w: member=%d, expected an index below %d at %s", sdk.ErrUnknownMember, member, memberCount, c.freshness)
+	return fmt.Errorf("%w: member=%d, expected an index below %d at %s", sdk.ErrUnknownMember, member, memberCount, c.freshness.FormatFinality())
 }

@@ -46,9 +46,9 @@ func (r *freshnessRecord) describeFreshness() string {
 	case r.freshness == nil:
 		return ""
 	case r.freshness.IsCurrent:
-		return fmt.Sprintf("As of %s, which is current.\n", r.freshness)
+		return fmt.Sprintf("As of %s, which is current.\n", r.freshness.FormatFinality())
 	}
-	return fmt.Sprintf("OUTDATED: as of %s; later blocks may have changed this.\n", r.freshness)
+	return fmt.Sprintf("OUTDATED: as of %s; later blocks may have changed this.\n", r.freshness.FormatFinality())
 }
 
 // printAnswerJSON is printJSON for an object, to which it appends the fields of sdk.Freshness if the command has read the chain.

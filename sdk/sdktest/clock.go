@@ -53,6 +53,21 @@ func (n *Network) SetStalled(isStalled bool) {
 	n.clock.isStalled = isStalled
 }
 
+// FollowClock adds and finalizes a block in each slot of the system clock until stop is called. With a recent
+// Options.GenesisTime, a program that has its own Verifier then gets current proofs.
+func (n *Network) FollowClock() (stop func()) {
+	return n.RunSlots(func(int) {
+		n.mutex.Lock()
+		lastSlot, clockSlot := n.lastSlot, n.Config.SlotAt(time.Now().UnixMilli())
+		n.mutex.Unlock()
+		if clockSlot > int64(lastSlot) {
+			n.SkipToSlot(uint64(clockSlot))
+			n.AddBlock()
+			n.FinalizeHead()
+		}
+	})
+}
+
 // RunSlots calls onSlot once a slot, with a count from 1, until stop is called. Pass a
 // function that calls Advance. Inside testing/synctest the slots take no real time.
 func (n *Network) RunSlots(onSlot func(count int)) (stop func()) {

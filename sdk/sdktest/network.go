@@ -6,6 +6,7 @@
 package sdktest
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ed25519"
 	"fmt"
@@ -46,41 +47,55 @@ type Network struct {
 	clock          networkClock
 }
 
-// NewNetwork returns a network at its genesis, with slots of one second, that finalizes single blocks.
-func NewNetwork(seed uint64, nodeCount int) *Network {
-	return buildNetwork(seed, nodeCount, newLayout())
+// Options describes a Network. The zero value is one node of the latest protocol version, with slots of one second.
+type Options struct {
+	Seed            uint64
+	NodeCount       int
+	ProtocolVersion uint64
+	SlotDuration    time.Duration
+	// SlotsPerEpoch, unless zero, gives each epoch one checkpoint, and makes Finalize give epoch proofs. Only a call
+	// of Finalize that directly follows the certificate of a block in a checkpoint slot then gives a proof as real nodes do.
+	SlotsPerEpoch uint64
+	// GenesisTime, unless zero, replaces a fixed date. See FollowClock.
+	GenesisTime time.Time
 }
 
-// NewNetworkWithSlotDuration returns a network of one node whose slots last for slotDuration.
-func NewNetworkWithSlotDuration(slotDuration time.Duration) *Network {
-	layout := newLayout()
-	layout.Config.SlotDurationMs = uint64(slotDuration.Milliseconds())
-	return buildNetwork(1, 1, layout)
-}
-
-// NewEpochNetwork returns a network of one node, with one checkpoint in each epoch. Only
-// a call of Finalize that directly follows a checkpoint's child gives a proof as real nodes do.
-func NewEpochNetwork(protocolVersion, slotsPerEpoch uint64) *Network {
-	layout := newLayout()
-	layout.ProtocolVersion, layout.Config.SlotsPerEpoch, layout.Config.SlotsPerCheckpoint = protocolVersion, slotsPerEpoch, slotsPerEpoch
-	return buildNetwork(1, 1, layout)
-}
-
-func newLayout() builder.Layout {
+// New returns a network at its genesis. From version 3 a slot can have 16 segments.
+func New(options Options) *Network {
+	const segmentCount = 16
 	layout := builder.NewSmallLayout()
+	layout.ProtocolVersion = cmp.Or(options.ProtocolVersion, types.LatestVersion)
 	layout.MemberCount, layout.Balances = MemberCount, slices.Repeat([]uint64{InitialBalance}, AccountCount)
-	layout.Config.SlotsPerCheckpoint, layout.Config.MaxTransfersPerBlock = 1, 10_000
-	layout.Config.Currency, layout.Config.CurrencyDecimals = [3]byte([]byte("EUR")), 2
-	return layout
-}
-
-func buildNetwork(seed uint64, nodeCount int, layout builder.Layout) *Network {
-	b := builder.New(seed, layout)
+	config := &layout.Config
+	config.SlotDurationMs = uint64(cmp.Or(options.SlotDuration, time.Second).Milliseconds())
+	config.SlotsPerEpoch, config.SlotsPerCheckpoint = cmp.Or(options.SlotsPerEpoch, config.SlotsPerEpoch), max(options.SlotsPerEpoch, 1)
+	config.MaxTransfersPerBlock = 10_000
+	config.Currency, config.CurrencyDecimals = [3]byte([]byte("EUR")), 2
+	if !options.GenesisTime.IsZero() {
+		config.GenesisTime = uint64(options.GenesisTime.Unix())
+	}
+	layout.SegmentIntervalMs = max(config.SlotDurationMs/segmentCount, 1)
+	b := builder.New(options.Seed, layout)
 	n := &Network{Chain: b.Chain, Genesis: b.Genesis, builder: b, chain: []consensus.Snapshot{b.Origin}}
-	for index := range nodeCount {
+	for index := range max(options.NodeCount, 1) {
 		n.Nodes = append(n.Nodes, newNode(n, index))
 	}
 	return n
+}
+
+// NewNetwork is New with a seed and a count of nodes.
+func NewNetwork(seed uint64, nodeCount int) *Network {
+	return New(Options{Seed: seed, NodeCount: nodeCount})
+}
+
+// NewNetworkWithSlotDuration is New with Options.SlotDuration.
+func NewNetworkWithSlotDuration(slotDuration time.Duration) *Network {
+	return New(Options{Seed: 1, SlotDuration: slotDuration})
+}
+
+// NewEpochNetwork is New with Options.ProtocolVersion and Options.SlotsPerEpoch.
+func NewEpochNetwork(protocolVersion, slotsPerEpoch uint64) *Network {
+	return New(Options{Seed: 1, ProtocolVersion: protocolVersion, SlotsPerEpoch: slotsPerEpoch})
 }
 
 // WriteDirectory writes the network directory to path.
@@ -108,6 +123,12 @@ func (n *Network) GetFinalizedChain() []consensus.Snapshot {
 	return slices.Clone(n.chain[:n.finalizedIndex+1])
 }
 
+// GetFinalizedPosition returns the position of the finalized block.
+func (n *Network) GetFinalizedPosition() types.Position {
+	defer n.lock()()
+	return n.getFinalized().Block.Header.Position
+}
+
 // GetKey implements sdk.Keys with every key of the network.
 func (n *Network) GetKey(_ uint64, publicKey types.EdKey) (crypto.Signer, error) {
 	defer n.lock()()
@@ -120,39 +141,35 @@ func (n *Network) GetAccountKey(account uint64) ed25519.PrivateKey {
 	return n.builder.Keys.GetEdKey(n.getHead().State.Accounts[account].PublicKey)
 }
 
-// AddBlock adds a block with the transfers that the running nodes hold.
+// AddBlock adds a block in the next slot, with the transfers that the running nodes hold.
 func (n *Network) AddBlock() {
 	defer n.lock()()
 	n.extendChain(n.collectTransfers())
+}
+
+// AddSegment is AddBlock for a further segment in the head's slot and view. The head must have version 3.
+func (n *Network) AddSegment() {
+	defer n.lock()()
+	n.extendSlot(n.getHead().Block.Header.Position.GetSuccessor())
+}
+
+// AddViewChange is AddSegment for the first segment of the slot's next backup proposer.
+func (n *Network) AddViewChange() {
+	defer n.lock()()
+	head := n.getHead().Block.Header.Position
+	n.extendSlot(types.NewSegmentPosition(head.GetSlot(), head.GetView()+1, 1))
+}
+
+// SkipToSlot leaves the slots before slot empty, so that the next block is in it.
+func (n *Network) SkipToSlot(slot uint64) {
+	defer n.lock()()
+	n.lastSlot = max(n.lastSlot+1, slot) - 1
 }
 
 // AddEmptyBlock adds a block without transfers.
 func (n *Network) AddEmptyBlock() {
 	defer n.lock()()
 	n.extendChain(nil)
-}
-
-// ApplyOperation adds a block without transfers, in which member or the consortium approves payload.
-func (n *Network) ApplyOperation(member uint64, payload types.Payload) {
-	defer n.lock()()
-	n.extendChain(nil, n.builder.BuildOperation(n.getHead().State, member, payload))
-}
-
-// RotateAccountKey applies the operation that gives account a new key.
-func (n *Network) RotateAccountKey(account uint64) {
-	n.mutex.Lock()
-	publicKey := n.builder.Keys.NewEdKey()
-	n.mutex.Unlock()
-	n.ApplyOperation(account%MemberCount, types.RotateAccountKey{Account: account, PublicKey: publicKey})
-}
-
-// ReplaceGroup starts a set change that replaces the first active group. It takes effect after a few blocks.
-func (n *Network) ReplaceGroup() {
-	n.mutex.Lock()
-	sets := n.getHead().State.Core.Sets
-	change := types.ChangeSet{SetNumber: sets.SetNumber, Removed: []uint64{sets.Active[0].GroupID}, Added: []types.NewGroup{n.builder.Keys.NewGroup(0, 10)}}
-	n.mutex.Unlock()
-	n.ApplyOperation(0, change)
 }
 
 // Reorganize replaces the unfinalized blocks with an empty one.
@@ -162,20 +179,33 @@ func (n *Network) Reorganize() {
 	n.extendChain(nil)
 }
 
-// Finalize finalizes the head's parent.
+// Finalize finalizes the head's parent or, with Options.SlotsPerEpoch, that block's checkpoint.
 func (n *Network) Finalize() {
 	defer n.lock()()
-	if len(n.chain)-2 > n.finalizedIndex {
-		n.adoptRecord(len(n.chain)-2, n.buildRecord())
+	parentIndex := len(n.chain) - 2
+	if parentIndex <= n.finalizedIndex {
+		return
+	}
+	if parent := n.chain[parentIndex]; parent.Block.Header.Position.IsSegment() && n.Config.SlotsPerCheckpoint == 1 {
+		n.finalizeBlock(parentIndex) // An epoch proof would finalize only the last segment before the parent's slot.
+		return
+	}
+	record := n.buildRecord()
+	if sourceIndex := n.findBlock(record.SourceHeader.Root().String()); sourceIndex > n.finalizedIndex {
+		n.adoptRecord(sourceIndex, record)
 	}
 }
 
 // FinalizeHead finalizes the head with a block proof.
 func (n *Network) FinalizeHead() {
 	defer n.lock()()
-	if head := n.getHead(); len(n.chain)-1 > n.finalizedIndex {
-		n.adoptRecord(len(n.chain)-1, n.builder.BuildBlockRecord(head, builder.GetGroupIDs(head.State.Core.Sets)))
+	if len(n.chain)-1 > n.finalizedIndex {
+		n.finalizeBlock(len(n.chain) - 1)
 	}
+}
+
+func (n *Network) finalizeBlock(index int) {
+	n.adoptRecord(index, n.builder.BuildBlockRecord(n.chain[index], builder.GetGroupIDs(n.chain[index].State.Core.Sets)))
 }
 
 func (n *Network) adoptRecord(finalizedIndex int, record types.FinalizedRecord) {
@@ -200,23 +230,39 @@ func (n *Network) buildRecord() types.FinalizedRecord {
 
 func (n *Network) extendChain(transfers []types.SignedTransfer, operations ...types.SignedOperation) {
 	parent, body := n.getHead(), types.BlockBody{Transfers: transfers, Operations: operations}
-	if sets := parent.State.Core.Sets; len(sets.Pending) > 0 && sets.SetNumber == uint64(len(n.handoffs)) {
-		if record := n.buildRecord(); proofs.IsHandoff(&record) {
-			n.handoffs = append(n.handoffs, record)
-		}
-	}
+	n.recordHandoff()
 	n.lastSlot = max(n.lastSlot, parent.Block.Header.Position.GetSlot()) + 1
 	if n.lastSlot-parent.Block.Header.Position.GetSlot() > types.MaxCertificateAge {
 		n.chain = append(n.chain, n.builder.Extend(parent, n.lastSlot, body))
 		n.extendChain(nil) // Finalize needs a head that certifies its parent.
 		return
 	}
-	n.chain = append(n.chain, n.builder.ExtendCertified(parent, n.lastSlot, body))
-	if _, err := transition.ApplyBlock(n.Chain, parent, n.getHead().Block); err != nil {
+	n.appendBlock(n.builder.ExtendCertified(parent, n.lastSlot, body))
+}
+
+func (n *Network) extendSlot(position types.Position) {
+	parent, transfers := n.getHead(), n.collectTransfers()
+	n.recordHandoff()
+	room := parent.State.Core.GetTransferRoom(n.Config, position.GetSlot())
+	n.appendBlock(n.builder.ExtendAt(parent, position, types.BlockBody{Transfers: transfers[:min(uint64(len(transfers)), room)]}))
+}
+
+// recordHandoff keeps the record with which the head's set hands over, before a child can promote the pending set.
+func (n *Network) recordHandoff() {
+	if sets := n.getHead().State.Core.Sets; len(sets.Pending) > 0 && sets.SetNumber == uint64(len(n.handoffs)) {
+		if record := n.buildRecord(); proofs.IsHandoff(&record) {
+			n.handoffs = append(n.handoffs, record)
+		}
+	}
+}
+
+func (n *Network) appendBlock(snapshot consensus.Snapshot) {
+	if _, err := transition.ApplyBlock(n.Chain, n.getHead(), snapshot.Block); err != nil {
 		panic(fmt.Errorf("sdktest built an invalid block: %w", err))
 	}
+	n.chain = append(n.chain, snapshot)
 	for _, node := range n.Nodes {
-		node.publishEvent(sdk.TopicHead, n.getHead().Block.Header)
+		node.publishEvent(sdk.TopicHead, snapshot.Block.Header)
 	}
 }
 
