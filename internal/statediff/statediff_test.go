@@ -122,7 +122,8 @@ func TestLoadPairSelectsComparableStates(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if actual := fmt.Sprintf("%d/%d %d/%d", states[0].Core.Position, states[0].Core.Height, states[1].Core.Position, states[1].Core.Height); actual != c.expected {
+		if actual := fmt.Sprintf("%d/%d %d/%d", states[0].Core.Position, states[0].Core.Height, states[1].Core.Position,
+			states[1].Core.Height); actual != c.expected {
 			t.Errorf("sources=%v: slot/height=%s, expected %s", c.sources, actual, c.expected)
 		}
 	}
@@ -147,7 +148,8 @@ func TestLoadPairDetectsAConflictAfterTheCommonCheckpoint(t *testing.T) {
 			expectedError, expectedPosition = "finalized blocks conflict", finalized.Position
 		}
 		if !strings.Contains(fmt.Sprint(err), expectedError) || states[1].Core.Position != expectedPosition {
-			t.Errorf("position=%d proposer=%d: error=%v, expected %s and the state of position=%d", finalized.Position, finalized.Proposer, err, expectedError, expectedPosition)
+			t.Errorf("position=%d proposer=%d: error=%v, expected %s and the state of position=%d", finalized.Position, finalized.Proposer, err, expectedError,
+				expectedPosition)
 		}
 	}
 }

@@ -25,7 +25,8 @@ type Snapshot struct {
 
 // GetVoteData returns what a block vote for this block signs (STF-VOTE-1).
 func (s Snapshot) GetVoteData() types.VoteData {
-	return types.VoteData{Position: s.Block.Header.Position, BlockRoot: s.Block.Root(), Source: s.State.Core.Justified, SetsRoot: ssz.HashTreeRoot(&s.State.Core.Sets)}
+	return types.VoteData{Position: s.Block.Header.Position, BlockRoot: s.Block.Root(), Source: s.State.Core.Justified,
+		SetsRoot: ssz.HashTreeRoot(&s.State.Core.Sets)}
 }
 
 // SummarizeState returns header with the five fields that commit to state replaced. stateRoot is the root of state.

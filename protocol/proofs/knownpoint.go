@@ -23,7 +23,8 @@ func (p KnownPoint) CheckSigners(record *types.FinalizedRecord, horizon types.Po
 	case record.SetNumber < p.SetNumber:
 		return rule.Errorf("PROOF-8", rule.RetiredSet, "set_number=%d, expected at least %d after position=%d", record.SetNumber, p.SetNumber, p.Position)
 	case record.SetNumber == p.SetNumber && p.PendingSetsRoot != types.Root{} && record.Proof.Data.SetsRoot != p.PendingSetsRoot:
-		return rule.Errorf("PROOF-8", rule.RetiredSet, "data.sets_root=%s, expected the sets with the change that is pending at position=%d", record.Proof.Data.SetsRoot, p.Position)
+		return rule.Errorf("PROOF-8", rule.RetiredSet, "data.sets_root=%s, expected the sets with the change that is pending at position=%d",
+			record.Proof.Data.SetsRoot, p.Position)
 	}
 	return nil
 }

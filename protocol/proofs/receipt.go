@@ -40,7 +40,8 @@ func (v *Verifier) VerifyReceipt(receipt *types.Receipt) (Outcome, error) {
 	header := receipt.Record.SourceHeader
 	for linkIndex, link := range receipt.Links {
 		if !isValidLink(header, link) {
-			return Outcome{}, rule.Errorf("RECEIPT-2", rule.WrongLink, "links[%d] does not prove its header at index=%d under block=%s", linkIndex, link.Index, header.Root())
+			return Outcome{}, rule.Errorf("RECEIPT-2", rule.WrongLink, "links[%d] does not prove its header at index=%d under block=%s", linkIndex, link.Index,
+				header.Root())
 		}
 		header = link.Header
 	}

@@ -92,7 +92,8 @@ func (n *Node) validateHeader(accepted acceptedHeaders, block *types.SignedBlock
 		return ignore("GOSSIP-BLOCK-2", rule.OldSlot, "position=%d, finalized position=%d, clock_slot=%d", header.Position, finalized, store.GetClockSlot())
 	}
 	if accepted.isDuplicate(header) {
-		return ignore("GOSSIP-BLOCK-3", rule.Duplicate, "block=%s or another equivocation was accepted for slot=%d and proposer=%d", block.Root(), slot, header.Proposer)
+		return ignore("GOSSIP-BLOCK-3", rule.Duplicate, "block=%s or another equivocation was accepted for slot=%d and proposer=%d", block.Root(), slot,
+			header.Proposer)
 	}
 	if head := store.GetHead().Block.Header; isStaleViewChange(header, head) {
 		return ignore("GOSSIP-BLOCK-7", rule.StaleViewChange, "(justified_slot, height)=(%d, %d), expected at least the head's (%d, %d)",
@@ -137,7 +138,8 @@ func (n *Node) validatePreview(signed *types.SignedPreview) Verdict {
 		return reject("GOSSIP-PREVIEW-1", rule.Malformed, "sequence=%d with %d part roots, expected below %d and at least 1", preview.Sequence, len(preview.PartRoots), maxPreviewsPerSlot)
 	}
 	if preview.Slot < clockSlot || preview.Slot > clockSlot+1 || preview.Slot <= core.Position.GetSlot() {
-		return ignore("GOSSIP-PREVIEW-2", rule.WrongRouteSlot, "slot=%d, expected %d or the next, above the head's slot=%d", preview.Slot, clockSlot, core.Position.GetSlot())
+		return ignore("GOSSIP-PREVIEW-2", rule.WrongRouteSlot, "slot=%d, expected %d or the next, above the head's slot=%d", preview.Slot, clockSlot,
+			core.Position.GetSlot())
 	}
 	routes := n.routes[slotAndGroup{preview.Slot, n.Store.GetProposer(core, preview.Slot)}]
 	isSigner := func(node types.RouteNode) bool { return node.PublicKey == signed.PublicKey }

@@ -75,7 +75,8 @@ func (n *Node) HandleFrame(link int, kind FrameKind, payload []byte) Verdict {
 		return Verdict{rule.Errorf("GRID-FRAME-1", rule.Malformed, "%v", err), true}
 	}
 	if position := f.data.GetBlockPosition(); !n.isNearClock(position) {
-		return Verdict{Cause: rule.Errorf("GRID-FRAME-2", rule.WrongSlot, "block position=%d of slot=%d at clock_slot=%d", position, position.GetSlot(), n.getClockSlot())}
+		return Verdict{Cause: rule.Errorf("GRID-FRAME-2", rule.WrongSlot, "block position=%d of slot=%d at clock_slot=%d", position, position.GetSlot(),
+			n.getClockSlot())}
 	}
 	err = n.countNamedData(f)
 	if err != nil {

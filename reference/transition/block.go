@@ -159,7 +159,8 @@ func (t *blockTransition) removeConvictedGroups() {
 func (t *blockTransition) checkCommitments(stateRoot types.Root) error {
 	header := t.block.Header
 	expected := consensus.SummarizeState(header, t.state, stateRoot)
-	if header.Height != expected.Height || header.JustifiedPosition != expected.JustifiedPosition || header.SetsRoot != expected.SetsRoot || header.RecentRootsRoot != expected.RecentRootsRoot {
+	if header.Height != expected.Height || header.JustifiedPosition != expected.JustifiedPosition || header.SetsRoot != expected.SetsRoot ||
+		header.RecentRootsRoot != expected.RecentRootsRoot {
 		return rule.Errorf("STF-POST-1", rule.WrongHeaderSummary, "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %s, %s), expected (%d, %d, %s, %s)",
 			header.Height, header.JustifiedPosition, header.SetsRoot, header.RecentRootsRoot,
 			expected.Height, expected.JustifiedPosition, expected.SetsRoot, expected.RecentRootsRoot)

@@ -140,7 +140,8 @@ func (t *blockTransition) checkLaterSegmentBody() error {
 	body := &t.block.Body
 	evidenceCount := len(body.BlockEvidence) + len(body.VoteEvidence)
 	if !t.isFirstInSlot() && (len(body.Certificates) > 1 || evidenceCount > 0 || len(body.Operations) > 0) {
-		return rule.Errorf("STF-SEGMENT-2", rule.NotFirstSegment, "%d certificates, %d items of evidence and %d operations, expected 1, 0 and 0 after a slot's first segment",
+		return rule.Errorf("STF-SEGMENT-2", rule.NotFirstSegment,
+			"%d certificates, %d items of evidence and %d operations, expected 1, 0 and 0 after a slot's first segment",
 			len(body.Certificates), evidenceCount, len(body.Operations))
 	}
 	return nil

@@ -39,7 +39,8 @@ func (e Evidence) GetOffender() uint64 { return e[0].Offender }
 func (e Evidence) CheckConflict() error {
 	first, second := e[0], e[1]
 	if first.Offender != second.Offender || first.Position != second.Position || first.Object == second.Object {
-		return rule.Errorf("STF-EVIDENCE-1", rule.NotConflicting, "(group, position)=(%d, %d) and (%d, %d), expected two different messages of one group for one position",
+		return rule.Errorf("STF-EVIDENCE-1", rule.NotConflicting,
+			"(group, position)=(%d, %d) and (%d, %d), expected two different messages of one group for one position",
 			first.Offender, first.Position, second.Offender, second.Position)
 	}
 	return nil

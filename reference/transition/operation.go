@@ -57,7 +57,8 @@ func (t *blockTransition) checkUnsignedOperation(operation types.Operation) (typ
 	firstVersion := types.GetFirstVersion(operation.Kind)
 	if t.version < firstVersion && firstVersion >= types.Version3 {
 		// Programs that lack version 3 do not know these kinds, and give this code.
-		return nil, rule.Errorf("GOV-1", rule.MalformedOperation, "kind=%d needs protocol version=%d, but the slot has version=%d", operation.Kind, firstVersion, t.version)
+		return nil, rule.Errorf("GOV-1", rule.MalformedOperation, "kind=%d needs protocol version=%d, but the slot has version=%d", operation.Kind, firstVersion,
+			t.version)
 	}
 	if t.version < firstVersion {
 		return nil, rule.Errorf("GOV-7", rule.WrongVersion, "protocol version=%d, expected at least %d for kind=%d", t.version, firstVersion, operation.Kind)

@@ -264,7 +264,8 @@ func (h *history) addBlockProof() {
 }
 
 func (h *history) propose() {
-	slot := sample.Choose(h.Random, h.store.GetClockSlot(), h.store.GetHead().Block.Header.Position.GetSlot(), h.chooseBlock().Block.Header.Position.GetSlot()) + sample.Choose(h.Random, 0, 1, 1, h.chooseGap(), 32, 33)
+	slot := sample.Choose(h.Random, h.store.GetClockSlot(), h.store.GetHead().Block.Header.Position.GetSlot(),
+		h.chooseBlock().Block.Header.Position.GetSlot()) + sample.Choose(h.Random, 0, 1, 1, h.chooseGap(), 32, 33)
 	h.applyStep(vectors.Step{Propose: new(vectors.Uint(slot))})
 }
 

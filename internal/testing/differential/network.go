@@ -221,7 +221,8 @@ func (n *network) newPayload(state *types.State) (member uint64, payload types.P
 	case 9:
 		return 0, &types.SetBlockLimit{BlockLimit: sample.Choose(n.Random, n.Uint64N(5), 20, types.MaxTransfers+n.Uint64N(2))}
 	case 11, 12:
-		return 0, &types.SetSegmentInterval{SegmentIntervalMs: sample.Choose(n.Random, n.chooseInterval(n.Config), n.chooseInterval(n.Config), 0, n.Config.SlotDurationMs+1)}
+		return 0, &types.SetSegmentInterval{SegmentIntervalMs: sample.Choose(n.Random, n.chooseInterval(n.Config), n.chooseInterval(n.Config), 0,
+			n.Config.SlotDurationMs+1)}
 	case 13:
 		return 0, &types.SuspendMember{Member: member, Suspension: uint8(n.IntN(5))}
 	case 14, 15:
@@ -302,7 +303,8 @@ func (n *network) newBody(parent snapshot, position types.Position) types.BlockB
 	return body
 }
 
-// extendValidly returns a valid child of parent, usually at position. Signatures are checked too, because a mutated operation can store a key that nobody holds.
+// extendValidly returns a valid child of parent, usually at position. Signatures are checked too, because a mutated operation
+// can store a key that nobody holds.
 func (n *network) extendValidly(parent snapshot, position types.Position) snapshot {
 	for {
 		child, err := n.TryExtendAt(parent, position, n.newBody(parent, position))

@@ -143,13 +143,16 @@ func addCertificateCases(s *suite) {
 	n.rejectBody("certificate/already_justified", second, withCertificate(n.CertifyAll(first)), "STF-CERT-1")
 	n.rejectBody("certificate/block_proof", first, withCertificate(n.Finalize(first, all)), "STF-CERT-1")
 	n.rejectBody("certificate/own_slot", first, certifyEdited(first, func(d *types.VoteData) { d.Position = types.NewPlainPosition(2) }), "STF-CERT-1")
-	n.rejectBody("certificate/slot_maximum", first, certifyEdited(first, func(d *types.VoteData) { d.Position = types.DecodePosition(math.MaxUint64) }), "STF-CERT-1")
+	n.rejectBody("certificate/slot_maximum", first, certifyEdited(first, func(d *types.VoteData) { d.Position = types.DecodePosition(math.MaxUint64) }),
+		"STF-CERT-1")
 	if s.version == types.Version1 {
 		n.rejectBlock("certificate/too_old", first, n.buildBlock(first, 34, withCertificate(n.CertifyAll(first))), "STF-CERT-1")
 	}
 	n.rejectBody("certificate/other_branch", first, withCertificate(n.CertifyAll(n.Extend(n.Origin, 1, n.withPayment(n.Origin, 1)))), "STF-CERT-2")
-	n.rejectBlock("certificate/empty_slot", first, n.buildBlock(first, 4, certifyEdited(first, func(d *types.VoteData) { d.Position = types.NewPlainPosition(2) })), "STF-CERT-2")
-	n.rejectBlock("certificate/genesis_in_an_empty_slot", n.Origin, n.buildBlock(n.Origin, 2, certifyEdited(n.Origin, func(d *types.VoteData) { d.Position = types.NewPlainPosition(1) })), "STF-CERT-2")
+	n.rejectBlock("certificate/empty_slot", first, n.buildBlock(first, 4,
+		certifyEdited(first, func(d *types.VoteData) { d.Position = types.NewPlainPosition(2) })), "STF-CERT-2")
+	n.rejectBlock("certificate/genesis_in_an_empty_slot", n.Origin,
+		n.buildBlock(n.Origin, 2, certifyEdited(n.Origin, func(d *types.VoteData) { d.Position = types.NewPlainPosition(1) })), "STF-CERT-2")
 	n.rejectBody("certificate/wrong_sets_root", first, certifyEdited(first, func(d *types.VoteData) { d.SetsRoot[0] ^= 1 }), "STF-CERT-3")
 
 	reject := func(name, rule string, commitIDs, plainIDs ids, edit func(c *types.Certificate)) {
@@ -203,7 +206,8 @@ func addEvidenceCases(s *suite) {
 	}
 	accept("blocks", withBlocks(blocks))
 	accept("votes_with_different_commit", withVotes(votes))
-	accept("votes_with_different_source", withVotes(types.VoteEvidence{First: votes.First, Second: n.SignVote(state, 1, types.Vote{Data: types.VoteData{Position: types.NewPlainPosition(7), Source: types.Justified{Position: types.NewPlainPosition(1)}}})}))
+	accept("votes_with_different_source", withVotes(types.VoteEvidence{First: votes.First, Second: n.SignVote(state, 1,
+		types.Vote{Data: types.VoteData{Position: types.NewPlainPosition(7), Source: types.Justified{Position: types.NewPlainPosition(1)}}})}))
 	accept("any_slot", body{BlockEvidence: []types.BlockEvidence{n.BuildBlockEvidence(state, 0, 0)}, VoteEvidence: []types.VoteEvidence{n.BuildVoteEvidence(state, 5, math.MaxUint64)}})
 	signFinalizeVote := func(root types.Root) types.SignedVote {
 		return n.SignVote(state, 1, types.FinalizeVote{Position: types.NewPlainPosition(7), BlockRoot: root}.Encode())

@@ -68,7 +68,8 @@ func addImportCases(s *suite) {
 		for slot := uint64(5); slot < 17; slot += 2 {
 			for _, tip := range []*snapshot{&left, &right} {
 				transfers := n.ChainTransfers(tip.State, builder.NewTransfer(0, 8, 100), builder.NewTransfer(1, 0, slot))
-				*tip = n.Extend(*tip, max(slot, left.Block.Header.Position.GetSlot()+1), body{Transfers: transfers, Certificates: []types.Certificate{n.Certify(*tip, nil, ids{0, 1, 2, 3, 4, 5, 6})}})
+				*tip = n.Extend(*tip, max(slot, left.Block.Header.Position.GetSlot()+1),
+					body{Transfers: transfers, Certificates: []types.Certificate{n.Certify(*tip, nil, ids{0, 1, 2, 3, 4, 5, 6})}})
 				s.importChain(*tip)
 				s.expectHead(*tip)
 			}

@@ -40,7 +40,8 @@ func addSuspensionCases(s *suite) {
 	}
 	n.acceptChain("suspend/new_member", n.Extend(parent, 2, n.withSequence(parent, 4,
 		types.AdmitMember{PublicKey: n.Keys.NewEdKey()}, types.SuspendMember{Member: 4, Suspension: 2}, types.BlockAccounts{DebitBlocked: ids{8}})), "GOV-SUSPEND-1")
-	n.rejectBody("suspend/by_one_member", parent, withOperations(n.ApproveAs(parent.State, builder.NewOperation(parent.State, 0, types.SuspendMember{}), 0)), "GOV-5")
+	n.rejectBody("suspend/by_one_member", parent, withOperations(n.ApproveAs(parent.State, builder.NewOperation(parent.State, 0, types.SuspendMember{}), 0)),
+		"GOV-5")
 
 	longest := slices.Repeat(ids{1}, types.MaxBlockedAccounts)
 	n.acceptOperation("block/longest_lists", parent, 1, types.BlockAccounts{DebitBlocked: longest, CreditBlocked: longest}, "GOV-BLOCK-1")

@@ -75,7 +75,8 @@ func addReferenceCases(s *suite) {
 		status, _ := types.DescribeResult(result)
 		n.rejectBlock("reference/duplicate_as_"+status, first, forged, "STF-TRANSFER-6")
 	}
-	n.rejectBlock("reference/duplicate_with_a_bad_signature", first, n.Alter(later.Block, func(b *signedBlock) { b.Body.Transfers[0].Signature[0] ^= 1 }), "STF-TRANSFER-7")
+	n.rejectBlock("reference/duplicate_with_a_bad_signature", first, n.Alter(later.Block, func(b *signedBlock) { b.Body.Transfers[0].Signature[0] ^= 1 }),
+		"STF-TRANSFER-7")
 	n.rejectBody("reference/unknown_sender_with_a_writer", first, body{Transfers: n.ChainTransfers(first.State, pay(8, 2, 7, 0))}, "STF-TRANSFER-3")
 	unsigned := n.ChainTransfers(first.State, pay(0, 2, 7, 0))
 	unsigned[0].Transfer.CheckedHeight++
@@ -86,7 +87,8 @@ func addBlockingCases(s *suite) {
 	n, pay := s.newNetwork(), builder.NewTransfer
 	// Accounts 1 and 5 are member 1's. Account 2 is not, so its entries have no effect.
 	blocked := n.applyOperation(n.Origin, 1, types.BlockAccounts{DebitBlocked: ids{2, 1, 1, 1<<32 + 5}, CreditBlocked: ids{5, 2, math.MaxUint64}})
-	n.acceptResults("blocked/accounts", blocked, []uint8{7, 0, 0, 7, 0, 0, 7}, pay(1, 0, 1), pay(0, 1, 1), pay(5, 0, 1), pay(0, 5, 1), pay(2, 0, 1), pay(0, 2, 1), pay(5, 5, 0))
+	n.acceptResults("blocked/accounts", blocked, []uint8{7, 0, 0, 7, 0, 0, 7}, pay(1, 0, 1), pay(0, 1, 1), pay(5, 0, 1), pay(0, 5, 1), pay(2, 0, 1),
+		pay(0, 2, 1), pay(5, 5, 0))
 	n.acceptResults("blocked/decides_the_reference", blocked, []uint8{7, 5}, newReferenced(1, 1, 7, 0), newReferenced(5, 1, 7, 0))
 	withoutMember := n.applyOperation(blocked, 0, types.RemoveMember{Member: 3})
 	expired := editTransfer(pay(1, 0, 1), func(t *types.Transfer) { t.ExpirySlot = 0 })

@@ -132,7 +132,8 @@ func addSegmentCertificateCases(s *suite) {
 	const missing = "STF-SEGMENT-1"
 	n.rejectAt("segment/without_a_certificate", second, third, body{}, missing)
 	n.rejectAt("segment/certificate_of_the_grandparent", second, third, withCertificate(n.CertifyAll(first)), missing)
-	n.rejectAt("segment/certificate_of_a_sibling_of_the_parent", second, third, withCertificate(n.CertifyAll(n.ExtendSegment(first, n.withPayment(first, 1)))), missing)
+	n.rejectAt("segment/certificate_of_a_sibling_of_the_parent", second, third,
+		withCertificate(n.CertifyAll(n.ExtendSegment(first, n.withPayment(first, 1)))), missing)
 	n.rejectAt("segment/parent_root_at_another_position", second, third, certifyAt(second, segmentAt(1, 1, 1)), missing)
 	n.rejectAt("segment/block_proof_of_the_parent", second, third, withCertificate(n.Finalize(second, ids{0, 1, 2, 3})), missing)
 	n.rejectAt("segment/view_change_without_a_certificate", second, segmentAt(2, 1, 1), body{}, missing)

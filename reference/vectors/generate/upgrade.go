@@ -46,7 +46,8 @@ func addUpgradeCases(s *suite) {
 
 	// Scheduling version 3 keeps the parameters, and version 2's rules until its date.
 	next := n.Extend(beforeBoundary, upgradeSlot, n.withSequence(beforeBoundary, 1, types.SetBlockLimit{BlockLimit: 5}, newOpenAccounts(1), newUpgrade(3, 4), newOpenAccounts(1)))
-	n.acceptChain("version_3/after_version_2", n.extendTo(n.applyOperation(n.Extend(next, 30, body{}), 0, types.SetBlockLimit{BlockLimit: 6}), 34), rules+" STF-EXTEND-2")
+	n.acceptChain("version_3/after_version_2", n.extendTo(n.applyOperation(n.Extend(next, 30, body{}), 0, types.SetBlockLimit{BlockLimit: 6}), 34),
+		rules+" STF-EXTEND-2")
 
 	grown := n.applyOperation(n.replaceGroup(scheduled, 1), 0, types.AdmitMember{PublicKey: n.Keys.NewEdKey()})
 	grown = n.applyOperation(grown, 4, newOpenAccounts(2))

@@ -12,7 +12,8 @@ import (
 func addVersion3UpgradeCases(s *suite) {
 	const rules = "STF-VERSION-1 STF-EXTEND-2 STF-HEADER-2 STF-INTERVAL-1"
 	n := s.newNetwork()
-	scheduled := n.Extend(n.Origin, 1, n.withSequence(n.Origin, 0, types.RemoveMember{Member: 3}, newUpgrade(3, 2), types.AdmitMember{PublicKey: n.Keys.NewEdKey()}))
+	scheduled := n.Extend(n.Origin, 1, n.withSequence(n.Origin, 0, types.RemoveMember{Member: 3}, newUpgrade(3, 2),
+		types.AdmitMember{PublicKey: n.Keys.NewEdKey()}))
 	lastOld := n.extendThrough(scheduled, upgradeSlot-2, upgradeSlot-1)
 	first := n.extendThrough(lastOld, upgradeSlot)
 	n.addPassing("first_block", vectors.Transition{Genesis: n.encodedGenesis, Blocks: n.encodeAncestry(first), IncludeState: true}, rules)
@@ -41,7 +42,8 @@ func addVersion3UpgradeCases(s *suite) {
 
 	// Version 2 reads both words whole and records no reference.
 	paid := n.extendWithResults("words", beforeLast, []uint8{0, 0, 3}, newReferenced(0, 1, 0, 0), newReferenced(0, 1, 0, 0), newReferenced(0, 2, 0, 1))
-	n.acceptResults("words/reference_of_version_2_is_not_in_the_window", paid, []uint8{0, 5, 0}, newReferenced(0, 1, 0, 0), newReferenced(0, 1, 0, 0), newReferenced(0, 2, 7, 1))
+	n.acceptResults("words/reference_of_version_2_is_not_in_the_window", paid, []uint8{0, 5, 0}, newReferenced(0, 1, 0, 0), newReferenced(0, 1, 0, 0),
+		newReferenced(0, 2, 7, 1))
 	n.rejectBody("words/writer_in_version_2", beforeLast, body{Transfers: n.ChainTransfers(beforeLast.State, newReferenced(0, 1, 7, 0))}, "STF-TRANSFER-3")
 
 	n.addScript("gossip/operation_for_the_first_block", upgradeSlot-2, "GOSSIP-OPERATION-1 GOSSIP-OPERATION-3", func(s script) {
