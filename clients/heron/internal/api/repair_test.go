@@ -14,14 +14,14 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 )
 
-// zeroBlock overwrites the canonical block at slot, which must be in the first segment.
+// zeroBlock overwrites the canonical block at slot, which must be in the first block file.
 func (s *testServer) zeroBlock(slot uint64) {
 	database := s.Core.Chain.Store
-	segment, err := database.FS.OpenReadWrite("/node/blocks/000000000000", vfs.WriteCategoryUnspecified)
+	file, err := database.FS.OpenReadWrite("/node/blocks/000000000000", vfs.WriteCategoryUnspecified)
 	fixture.Check(s.t, err)
 	entry := database.GetCanonical(slot)
-	_, err = segment.WriteAt(make([]byte, entry.Length), int64(entry.Offset))
-	fixture.Check(s.t, errors.Join(err, segment.Close()))
+	_, err = file.WriteAt(make([]byte, entry.Length), int64(entry.Offset))
+	fixture.Check(s.t, errors.Join(err, file.Close()))
 }
 
 func (s *testServer) getBlockStatusCode(slot uint64) int {

@@ -22,7 +22,7 @@ type Archive struct {
 	*Reader
 	states      *StateCache
 	editHistory func(edit func(batch *store.Batch, next *View))
-	// mutex serializes the writers of snapshot files and of finalized segments.
+	// mutex serializes the writers of snapshot files and of finalized block files.
 	mutex sync.Mutex
 	// recentFinalizations has at most one element for each epoch. mutex guards it.
 	recentFinalizations []recentFinalization
@@ -172,11 +172,11 @@ func (a *Archive) RepairBlock(root types.Root, block *types.Block) error {
 	return a.replaceBlock(block)
 }
 
-// replaceBlock returns only errors with store.ErrUnusableSegment.
+// replaceBlock returns only errors with store.ErrUnusableBlockFile.
 func (a *Archive) replaceBlock(block *types.Block) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	// If the segment was cut, other blocks may have the old range by now.
+	// If the block file was cut, other blocks may have the old range by now.
 	appended, err := a.Store.AppendCopy(block)
 	if err != nil {
 		return err

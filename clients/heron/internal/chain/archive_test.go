@@ -39,7 +39,7 @@ func TestBackfilledBlocksSurvivePowerLoss(t *testing.T) {
 	}
 }
 
-// The orphan is the first block of the first segment, and so is the canonical block of its slot after the backfill.
+// The orphan is the first block of the first block file, and so is the canonical block of its slot after the backfill.
 func TestIndexEntryOfAnOrphanIsIgnoredAfterPruningAndBackfill(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
 	transfers := network.MakeTransfers(1, nil, 2, 5)

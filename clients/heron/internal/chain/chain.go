@@ -6,7 +6,7 @@
 //
 // Locks are taken in this order:
 //
-//  1. Archive.mutex, for snapshot files and finalized segments.
+//  1. Archive.mutex, for snapshot files and finalized block files.
 //  2. Chain.importing, for a whole import or confirmation: the transition and the fsync of the block.
 //  3. Chain.writer, for a change of the tree. A finality proof takes only this one and the next.
 //  4. Reader.index, while the store's canonical chain differs from the view. No fsync runs under it.

@@ -130,9 +130,9 @@ func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
 	c.Store.Sync()
 	c = network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{RetainEpochs: 2})
 	checkHead(t, c, blocks[59])
-	segments, _ := fs.List("/node/blocks")
-	if view := c.GetView(); view.Earliest.Header.Slot != 39 || c.Archive.NeedsBackfill(view) || len(segments) != 1 {
-		t.Fatalf("earliest slot=%d with segments %v, expected 39, no backfill and one segment", view.Earliest.Header.Slot, segments)
+	files, _ := fs.List("/node/blocks")
+	if view := c.GetView(); view.Earliest.Header.Slot != 39 || c.Archive.NeedsBackfill(view) || len(files) != 1 {
+		t.Fatalf("earliest slot=%d with block files %v, expected 39, no backfill and one block file", view.Earliest.Header.Slot, files)
 	}
 	if c.FindBlockAtOrBefore(38) != nil || findInclusion(c, 1, 0) != nil || c.Store.FindRecord(0).SourceHeader.Slot > 39 {
 		t.Fatal("history before slot 39 is reported as present, or the record of slot 39 is missing")

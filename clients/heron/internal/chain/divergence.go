@@ -15,7 +15,7 @@ const (
 	maxDescendants  = 1024
 )
 
-// failedBlock's bytes are in a segment file, but it has no stored entry.
+// failedBlock's bytes are in a block file, but it has no stored entry.
 type failedBlock struct {
 	entry *store.Entry
 	cause error

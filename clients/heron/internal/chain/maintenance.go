@@ -162,5 +162,5 @@ func (a *Archive) pruneHistory(slot uint64) {
 		a.Store.FreePrunedBlock(oldest, kept.Header.Slot)
 	}
 	a.Store.DeleteGenerations(kept.Header.Slot)
-	a.Store.DeleteSegments(kept.Header.Slot)
+	a.Store.DeleteBlockFiles(kept.Header.Slot)
 }

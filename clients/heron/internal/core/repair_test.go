@@ -23,13 +23,13 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-const firstSegmentPath = "/node/blocks/000000000000"
+const firstBlockFilePath = "/node/blocks/000000000000"
 
 func zeroFirstBlock(t *testing.T, database *store.Store) {
-	segment, err := database.FS.OpenReadWrite(firstSegmentPath, vfs.WriteCategoryUnspecified)
+	file, err := database.FS.OpenReadWrite(firstBlockFilePath, vfs.WriteCategoryUnspecified)
 	fixture.Check(t, err)
-	_, err = segment.WriteAt(make([]byte, database.GetCanonical(1).Length), 0)
-	fixture.Check(t, errors.Join(err, segment.Close()))
+	_, err = file.WriteAt(make([]byte, database.GetCanonical(1).Length), 0)
+	fixture.Check(t, errors.Join(err, file.Close()))
 }
 
 func flipBit(t *testing.T, fileSystem vfs.FS, path string, offset int64) {
@@ -42,10 +42,10 @@ func flipBit(t *testing.T, fileSystem vfs.FS, path string, offset int64) {
 	fixture.Check(t, errors.Join(err, file.Close()))
 }
 
-// injectErrors makes operations of kind on the first segment fail with errno if they start below endOffset.
+// injectErrors makes operations of kind on the first block file fail with errno if they start below endOffset.
 func injectErrors(database *store.Store, errno syscall.Errno, endOffset int64, kind errorfs.OpKind) *errorfs.Toggle {
 	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == kind && operation.Path == firstSegmentPath && operation.Offset < endOffset {
+		if operation.Kind == kind && operation.Path == firstBlockFilePath && operation.Offset < endOffset {
 			return errno
 		}
 		return nil
@@ -147,7 +147,7 @@ func TestLastCopyOfADamagedBlockKeepsItsIntactTransfersAndItsRecord(t *testing.T
 	n := newTestNode(t, network, chain.Options{}, network.Extend(network.Genesis, 21, true, transfers...))
 	database, ids := n.Chain.Store, []types.TransferID{fixture.GetID(&transfers[0]), fixture.GetID(&transfers[1])}
 	lastResultOffset := int64(database.GetCanonical(1).Length - 1)
-	flipBit(t, database.FS, firstSegmentPath, lastResultOffset)
+	flipBit(t, database.FS, firstBlockFilePath, lastResultOffset)
 	n.Pool.GetStatuses(ids, nil)
 	if fatalError := n.runRepairs(t, 10); fatalError != nil {
 		t.Fatal(fatalError)
@@ -158,7 +158,7 @@ func TestLastCopyOfADamagedBlockKeepsItsIntactTransfersAndItsRecord(t *testing.T
 	if slot := database.FindRecord(1).SourceHeader.Slot; slot != 1 {
 		t.Errorf("the first record has source slot=%d, expected 1", slot)
 	}
-	flipBit(t, database.FS, firstSegmentPath, lastResultOffset) // The operator restores the file.
+	flipBit(t, database.FS, firstBlockFilePath, lastResultOffset) // The operator restores the file.
 	n.backfill()
 	if status := n.Pool.GetStatuses(ids, nil)[1]; status.Stage != pool.StageFinalized || n.Chain.GetView().Earliest.Header.Slot != 0 {
 		t.Errorf("status=%+v with the restored file, expected a finalized one and no gap", status)
@@ -245,7 +245,7 @@ func TestDamagedBlockThatNoPeerHasBecomesAGapUntilItIsBackfilled(t *testing.T) {
 func TestRestartWithADamagedFinalizedBlockWarnsOfLostTransfers(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	c := newTestNode(t, network, chain.Options{}, network.Extend(network.Genesis, 21, true)).Chain
-	flipBit(t, c.Store.FS, firstSegmentPath, int64(c.Store.GetCanonical(17).Offset))
+	flipBit(t, c.Store.FS, firstBlockFilePath, int64(c.Store.GetCanonical(17).Offset))
 	_, err := chain.Open(c.Options, nil)
 	for _, expected := range []string{"slot=17", "move the directory away", "resubmit"} {
 		if err == nil || !strings.Contains(err.Error(), expected) {

@@ -12,10 +12,10 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// slotsPerSegment slots share one segment file.
-const slotsPerSegment = 32
+// slotsPerBlockFile slots share one block file.
+const slotsPerBlockFile = 32
 
-// Entry is a stored block's header, its position in its segment file and its links in the tree.
+// Entry is a stored block's header, its position in its block file and its links in the tree.
 type Entry struct {
 	Root          types.Root
 	Header        types.BlockHeader
@@ -29,25 +29,25 @@ type Entry struct {
 	ChildCount  uint32
 }
 
-func (s *Store) getSegmentPath(slot uint64) string {
-	return s.getPath(segmentDirectory, fmt.Sprintf("%012d", slot-slot%slotsPerSegment))
+func (s *Store) getBlockFilePath(slot uint64) string {
+	return s.getPath(blockDirectory, fmt.Sprintf("%012d", slot-slot%slotsPerBlockFile))
 }
 
 // AppendBlock durably writes a block's bytes and returns an entry that is not stored yet. The
 // bytes are thus always durable before an entry that refers to them.
 func (s *Store) AppendBlock(block *types.Block) *Entry {
-	entry, err := s.appendToSegment(block)
-	s.check("open a segment", err)
+	entry, err := s.appendToBlockFile(block)
+	s.check("open a block file", err)
 	return entry
 }
 
-// ErrUnusableSegment is in the error chain of AppendCopy.
-var ErrUnusableSegment = errors.New("the block's segment file cannot hold a readable copy")
+// ErrUnusableBlockFile is in the error chain of AppendCopy.
+var ErrUnusableBlockFile = errors.New("the block's file cannot hold a readable copy")
 
 // AppendCopy is AppendBlock for the replacement of a damaged block. A peer's request can cause that, so
-// a segment that does not open or read is not fatal (NODE-STORE-3). A failed write still is.
+// a block file that does not open or read is not fatal (NODE-STORE-3). A failed write still is.
 func (s *Store) AppendCopy(block *types.Block) (*Entry, error) {
-	entry, err := s.appendToSegment(block)
+	entry, err := s.appendToBlockFile(block)
 	if err == nil {
 		_, err = s.ReadBlock(entry)
 	}
@@ -57,11 +57,11 @@ func (s *Store) AppendCopy(block *types.Block) (*Entry, error) {
 	if entry != nil {
 		s.FreeBlock(entry)
 	}
-	return nil, fmt.Errorf("%w: %w; repair the disk of %s, or copy that directory to another disk", ErrUnusableSegment, err, s.Directory)
+	return nil, fmt.Errorf("%w: %w; repair the disk of %s, or copy that directory to another disk", ErrUnusableBlockFile, err, s.Directory)
 }
 
-// appendToSegment returns an error if the segment does not open.
-func (s *Store) appendToSegment(block *types.Block) (*Entry, error) {
+// appendToBlockFile returns an error if the block file does not open.
+func (s *Store) appendToBlockFile(block *types.Block) (*Entry, error) {
 	encoding := block.GetEncoding()
 	entry := &Entry{
 		Root: block.Root, Header: block.Header, Signature: block.Signature, Length: uint64(len(encoding)),
@@ -72,15 +72,15 @@ func (s *Store) appendToSegment(block *types.Block) (*Entry, error) {
 	}
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
-	file, err := s.FS.OpenReadWrite(s.getSegmentPath(block.Header.Slot), vfs.WriteCategoryUnspecified)
+	file, err := s.FS.OpenReadWrite(s.getBlockFilePath(block.Header.Slot), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	info, err := file.Stat()
-	s.check("stat a segment", err)
+	s.check("stat a block file", err)
 	entry.Offset = uint64(info.Size())
 	if entry.Offset == 0 {
-		s.syncDirectory(s.getPath(segmentDirectory))
+		s.syncDirectory(s.getPath(blockDirectory))
 	}
 	_, err = file.WriteAt(encoding, int64(entry.Offset))
 	s.check("append a block", errors.Join(err, file.SyncData(), file.Close()))
@@ -92,7 +92,7 @@ func (s *Store) ReadBlock(entry *Entry) (*types.Block, error) {
 	if entry.Header.Slot == 0 {
 		return types.NewBlock(&types.SignedBlock{Header: entry.Header}, nil), nil
 	}
-	path := s.getSegmentPath(entry.Header.Slot)
+	path := s.getBlockFilePath(entry.Header.Slot)
 	file, err := s.FS.Open(path)
 	if err != nil {
 		return nil, s.recordReadError(entry, fmt.Errorf("read block %s: %w", entry.Root, err))
@@ -105,12 +105,12 @@ func (s *Store) ReadBlock(entry *Entry) (*types.Block, error) {
 	return types.DecodeBlock(encoding)
 }
 
-// DeleteSegments deletes the segment files whose slots are all below slot.
-func (s *Store) DeleteSegments(slot uint64) {
-	for _, firstSlot := range s.listNumberedFiles(segmentDirectory) {
-		if firstSlot+slotsPerSegment <= slot {
+// DeleteBlockFiles deletes the block files whose slots are all below slot.
+func (s *Store) DeleteBlockFiles(slot uint64) {
+	for _, firstSlot := range s.listNumberedFiles(blockDirectory) {
+		if firstSlot+slotsPerBlockFile <= slot {
 			s.Sync()
-			s.check("delete a segment", s.FS.Remove(s.getSegmentPath(firstSlot)))
+			s.check("delete a block file", s.FS.Remove(s.getBlockFilePath(firstSlot)))
 		}
 	}
 }
@@ -129,7 +129,7 @@ func (b *Batch) PutEntry(entry *Entry) {
 	b.putBytes(makeSlotKey(entry), nil)
 }
 
-// DeleteEntry forgets a block. Its bytes stay until its segment is finalized.
+// DeleteEntry forgets a block. Its bytes stay until its block file is finalized.
 func (b *Batch) DeleteEntry(entry *Entry) {
 	b.hasEntryChange = true
 	b.delete(makeRootKey(prefixEntry, entry.Root))

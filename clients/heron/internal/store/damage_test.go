@@ -62,7 +62,7 @@ func TestDamagedManifestIsRefusedAndDeletesNothing(t *testing.T) {
 	}
 }
 
-func TestLossOfHeldSegmentsAfterPowerLossIsReported(t *testing.T) {
+func TestLossOfHeldBlockFilesAfterPowerLossIsReported(t *testing.T) {
 	for _, path := range []string{"/store/held", "/store/held/000000000001"} {
 		t.Run(path, func(t *testing.T) {
 			fileSystem := vfs.NewCrashableMem()

@@ -40,7 +40,7 @@ func TestPromptlyFinalizedTransfersAreNeverIndexed(t *testing.T) {
 	s.HeldLog.Sync()
 	appendNonce(s, 21)
 	if nonces, files := listIndexedNonces(s), s.listNumberedFiles(heldDirectory); len(nonces) != 0 || len(files) != 2 {
-		t.Fatalf("indexed nonces=%v and segments=%v, expected none and two", nonces, files)
+		t.Fatalf("indexed nonces=%v and files=%v, expected none and two", nonces, files)
 	}
 	recovered := openInMemory(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 	if nonces := listIndexedNonces(recovered); !slices.Equal(nonces, []uint64{19, 20}) {
@@ -57,12 +57,12 @@ func TestStallBoundsTheLogAndLosesNothing(t *testing.T) {
 		releaseBelow(s, 0)
 	}
 	recovered := openInMemory(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
-	if nonces := listIndexedNonces(recovered); len(nonces) != transferCount || len(s.HeldLog.segments) != maxHeldSegments {
-		t.Fatalf("nonces=%v with %d segments, expected %d with %d", nonces, len(s.HeldLog.segments), transferCount, maxHeldSegments)
+	if nonces := listIndexedNonces(recovered); len(nonces) != transferCount || len(s.HeldLog.files) != maxHeldFiles {
+		t.Fatalf("nonces=%v with %d files, expected %d with %d", nonces, len(s.HeldLog.files), transferCount, maxHeldFiles)
 	}
 }
 
-// FuzzHeldLogDamage changes or truncates one of two fsynced segments, which must never open (NODE-STORE-3).
+// FuzzHeldLogDamage changes or truncates one of two fsynced files, which must never open (NODE-STORE-3).
 func FuzzHeldLogDamage(f *testing.F) {
 	for _, offset := range []uint16{0, 3, 5, 100, recordHeaderBytes + loggedTransferBytes} {
 		for _, isSealed := range []bool{false, true} {
@@ -78,11 +78,11 @@ func FuzzHeldLogDamage(f *testing.F) {
 		appendNonce(s, 1)
 		appendNonce(s, 2)
 		s.HeldLog.Sync()
-		segment := s.HeldLog.segments[1]
+		file := s.HeldLog.files[1]
 		if isSealed {
-			segment = s.HeldLog.segments[0]
+			file = s.HeldLog.files[0]
 		}
-		path := s.HeldLog.getSegmentPath(segment.number)
+		path := s.HeldLog.getFilePath(file.number)
 		data, err := s.readFile(path, 1<<20)
 		check(t, err)
 		index := int(offset) % len(data)

@@ -83,15 +83,15 @@ type TransferReader struct {
 	iterator    *pebble.Iterator
 	generations [][]byte
 	entries     map[uint64]*Entry
-	segments    map[uint64]vfs.File
+	files       map[uint64]vfs.File
 }
 
-// maxOpenSegments bounds the file descriptors of one TransferReader.
-const maxOpenSegments = 16
+// maxOpenBlockFiles bounds the file descriptors of one TransferReader.
+const maxOpenBlockFiles = 16
 
 // NewTransferReader returns a reader that the caller closes.
 func (s *Store) NewTransferReader() *TransferReader {
-	return &TransferReader{store: s, entries: map[uint64]*Entry{}, segments: map[uint64]vfs.File{}}
+	return &TransferReader{store: s, entries: map[uint64]*Entry{}, files: map[uint64]vfs.File{}}
 }
 
 // Close releases the reader.
@@ -99,14 +99,14 @@ func (r *TransferReader) Close() {
 	if r.iterator != nil {
 		_ = r.iterator.Close()
 	}
-	r.closeSegments()
+	r.closeBlockFiles()
 }
 
-func (r *TransferReader) closeSegments() {
-	for _, file := range r.segments {
+func (r *TransferReader) closeBlockFiles() {
+	for _, file := range r.files {
 		_ = file.Close()
 	}
-	clear(r.segments)
+	clear(r.files)
 }
 
 // Find returns the transfer that used a nonce of an existing sender on the head's chain, or nil
@@ -161,7 +161,7 @@ func (r *TransferReader) findInGeneration(generation []byte, sender, nonce uint6
 }
 
 // readInclusion returns nil if the block is damaged, or if the item is that of an orphan
-// whose slot and offset a backfill has reused after its segment was pruned.
+// whose slot and offset a backfill has reused after its block file was pruned.
 func (r *TransferReader) readInclusion(entry *Entry, item []byte) *Inclusion {
 	packed, slot := binary.LittleEndian.Uint32(item), entry.Header.Slot
 	inclusion := &Inclusion{BlockSlot: slot, BlockRoot: entry.Root, Position: packed >> 3, Result: uint8(packed & 7)}
@@ -169,7 +169,7 @@ func (r *TransferReader) readInclusion(entry *Entry, item []byte) *Inclusion {
 	if position >= entry.TransferCount {
 		return nil
 	}
-	file, err := r.openSegment(slot)
+	file, err := r.openBlockFile(slot)
 	var data []byte
 	if err == nil {
 		data, err = readRange(file, entry.getTransferOffset(position), types.SignedTransferBytes, binary.LittleEndian.Uint32(item[4:]))
@@ -188,16 +188,16 @@ func (r *TransferReader) readInclusion(entry *Entry, item []byte) *Inclusion {
 	return inclusion
 }
 
-func (r *TransferReader) openSegment(slot uint64) (vfs.File, error) {
-	if file := r.segments[slot/slotsPerSegment]; file != nil {
+func (r *TransferReader) openBlockFile(slot uint64) (vfs.File, error) {
+	if file := r.files[slot/slotsPerBlockFile]; file != nil {
 		return file, nil
 	}
-	if len(r.segments) == maxOpenSegments {
-		r.closeSegments()
+	if len(r.files) == maxOpenBlockFiles {
+		r.closeBlockFiles()
 	}
-	file, err := r.store.FS.Open(r.store.getSegmentPath(slot))
+	file, err := r.store.FS.Open(r.store.getBlockFilePath(slot))
 	if err == nil {
-		r.segments[slot/slotsPerSegment] = file
+		r.files[slot/slotsPerBlockFile] = file
 	}
 	return file, err
 }

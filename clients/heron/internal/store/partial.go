@@ -20,7 +20,7 @@ func (s *Store) OpenBlock(entry *Entry) (io.ReadCloser, error) {
 	if entry.Header.Slot == 0 {
 		return io.NopCloser(bytes.NewReader(ssz.Marshal(&types.SignedBlock{Header: entry.Header}))), nil
 	}
-	file, err := s.FS.Open(s.getSegmentPath(entry.Header.Slot))
+	file, err := s.FS.Open(s.getBlockFilePath(entry.Header.Slot))
 	if err != nil {
 		return nil, s.recordReadError(entry, fmt.Errorf("read block %s: %w", entry.Root, err))
 	}
@@ -62,7 +62,7 @@ func ComputePartChecksums(block *types.Block) (checksums []uint32) {
 	return checksums
 }
 
-// getTransferOffset returns the offset of a transfer in the segment. The transfers and their one-byte results end a block's encoding.
+// getTransferOffset returns the offset of a transfer in the block file. The transfers and their one-byte results end a block's encoding.
 func (e *Entry) getTransferOffset(position uint64) uint64 {
 	return e.Offset + e.Length - e.TransferCount*(types.SignedTransferBytes+1) + position*types.SignedTransferBytes
 }
@@ -86,7 +86,7 @@ func (s *Store) NewPartReader(entry *Entry, checksums []uint32) *PartReader {
 // ReadPart returns an existing part, which is valid until another is read.
 func (r *PartReader) ReadPart(index uint64) (_ []types.SignedTransfer, err error) {
 	if r.file == nil {
-		r.file, err = r.store.FS.Open(r.store.getSegmentPath(r.entry.Header.Slot))
+		r.file, err = r.store.FS.Open(r.store.getBlockFilePath(r.entry.Header.Slot))
 	}
 	if err == nil && (len(r.buffer) == 0 || index != r.bufferedIndex) {
 		first := index * types.PartTransfers

@@ -8,25 +8,25 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Space inside a segment file is freed by punching holes. The file keeps its size, so the other
+// Space inside a block file is freed by punching holes. The file keeps its size, so the other
 // blocks keep their offsets and no offset is used twice (journal/heron-store.md).
 
 type byteRange struct{ start, end uint64 }
 
 func (e *Entry) getRange() byteRange { return byteRange{e.Offset, e.Offset + e.Length} }
 
-// freeRanges frees ranges of the segment of slot to which no entry refers any more.
+// freeRanges frees ranges of the block file of slot to which no entry refers any more.
 func (s *Store) freeRanges(slot uint64, ranges []byteRange) {
 	if len(ranges) == 0 {
 		return
 	}
 	s.Sync() // A power loss must not restore an entry whose bytes are freed.
-	file, err := s.FS.OpenReadWrite(s.getSegmentPath(slot), vfs.WriteCategoryUnspecified)
-	s.check("open a segment", err)
+	file, err := s.FS.OpenReadWrite(s.getBlockFilePath(slot), vfs.WriteCategoryUnspecified)
+	s.check("open a block file", err)
 	for _, freed := range ranges {
 		err = errors.Join(err, punchHole(file, freed))
 	}
-	s.check("free space in a segment", errors.Join(err, file.Close()))
+	s.check("free space in a block file", errors.Join(err, file.Close()))
 }
 
 // FreeBlock frees the bytes of a block whose entry is not stored.
@@ -35,22 +35,22 @@ func (s *Store) FreeBlock(entry *Entry) {
 }
 
 // FreePrunedBlock frees the bytes of a block whose entries have been deleted, unless
-// DeleteSegments(keptSlot) is going to.
+// DeleteBlockFiles(keptSlot) is going to.
 func (s *Store) FreePrunedBlock(entry *Entry, keptSlot uint64) {
-	if entry.Header.Slot/slotsPerSegment == keptSlot/slotsPerSegment {
+	if entry.Header.Slot/slotsPerBlockFile == keptSlot/slotsPerBlockFile {
 		s.FreeBlock(entry)
 	}
 }
 
-// FreeOrphanedBlocks frees everything but the canonical blocks in the segments that end at or before
-// finalizedSlot, once for each segment. No block of those slots may be appended during the call.
+// FreeOrphanedBlocks frees everything but the canonical blocks in the block files that end at or before
+// finalizedSlot, once for each block file. No block of those slots may be appended during the call.
 func (s *Store) FreeOrphanedBlocks(finalizedSlot uint64) {
 	startSlot := *cmp.Or(load[uint64](s, []byte{keyFreedSlot}), new(uint64))
-	endSlot := (finalizedSlot + 1) / slotsPerSegment * slotsPerSegment
+	endSlot := (finalizedSlot + 1) / slotsPerBlockFile * slotsPerBlockFile
 	if endSlot <= startSlot {
 		return
 	}
-	for _, firstSlot := range s.listNumberedFiles(segmentDirectory) {
+	for _, firstSlot := range s.listNumberedFiles(blockDirectory) {
 		if firstSlot >= startSlot && firstSlot < endSlot {
 			s.freeRanges(firstSlot, s.listOrphanedRanges(firstSlot))
 		}
@@ -58,13 +58,13 @@ func (s *Store) FreeOrphanedBlocks(finalizedSlot uint64) {
 	s.Write(func(batch *Batch) { batch.put([]byte{keyFreedSlot}, &endSlot) })
 }
 
-// listOrphanedRanges returns the parts of a segment that no canonical block occupies.
+// listOrphanedRanges returns the parts of a block file that no canonical block occupies.
 func (s *Store) listOrphanedRanges(firstSlot uint64) (orphaned []byteRange) {
-	info, err := s.FS.Stat(s.getSegmentPath(firstSlot))
-	s.check("stat a segment", err)
+	info, err := s.FS.Stat(s.getBlockFilePath(firstSlot))
+	s.check("stat a block file", err)
 	occupied := []byteRange{{uint64(info.Size()), uint64(info.Size())}}
 	s.ScanCanonical(firstSlot, func(entry *Entry) bool {
-		if entry.Header.Slot >= firstSlot+slotsPerSegment {
+		if entry.Header.Slot >= firstSlot+slotsPerBlockFile {
 			return false
 		}
 		occupied = append(occupied, entry.getRange())

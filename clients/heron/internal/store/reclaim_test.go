@@ -26,7 +26,7 @@ func (f *crashingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, 
 func TestPowerLossRestoresNoEntryOfFreedBlock(t *testing.T) {
 	for name, freeBlock := range map[string]func(*Store, *Entry){
 		"pruned":   func(s *Store, entry *Entry) { s.FreePrunedBlock(entry, entry.Header.Slot+1) },
-		"orphaned": func(s *Store, _ *Entry) { s.FreeOrphanedBlocks(slotsPerSegment) },
+		"orphaned": func(s *Store, _ *Entry) { s.FreeOrphanedBlocks(slotsPerBlockFile) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			fileSystem := &crashingFS{MemFS: vfs.NewCrashableMem()}
@@ -35,10 +35,10 @@ func TestPowerLossRestoresNoEntryOfFreedBlock(t *testing.T) {
 			s.Write(func(batch *Batch) { batch.PutEntry(entry) })
 			s.Sync()
 			s.Write(func(batch *Batch) { batch.DeleteEntry(entry) })
-			fileSystem.path = s.getSegmentPath(entry.Header.Slot)
+			fileSystem.path = s.getBlockFilePath(entry.Header.Slot)
 			freeBlock(s, entry)
 			if fileSystem.crashed == nil {
-				t.Fatalf("segment=%s was not opened, expected its block to be freed", fileSystem.path)
+				t.Fatalf("block file=%s was not opened, expected its block to be freed", fileSystem.path)
 			}
 			if openInMemory(t, fileSystem.crashed).GetEntry(entry.Root) != nil {
 				t.Fatalf("freed block %s has an entry after a power loss, expected none", entry.Root)

@@ -1,5 +1,5 @@
 // Package store keeps a node's data: indices in Pebble, blocks and held transfers in
-// append-only segment files, and states in snapshot files (journal/heron-store.md).
+// append-only block files, and states in snapshot files (journal/heron-store.md).
 //
 // The file system is a parameter, so tests run in memory and can drop unsynced writes. A failed
 // write, or a read that Pebble cannot verify, ends the node through Options.Fatal (NODE-STORE-2).
@@ -63,7 +63,7 @@ const (
 
 const (
 	databaseDirectory = "index"
-	segmentDirectory  = "blocks"
+	blockDirectory    = "blocks"
 	snapshotDirectory = "states"
 	chunkDirectory    = "chunks"
 	heldDirectory     = "held"
@@ -83,7 +83,7 @@ type Store struct {
 	Options
 	HeldLog HeldLog
 	db      *pebble.DB
-	// appendMutex serializes appends to segment files.
+	// appendMutex serializes appends to block files.
 	appendMutex     sync.Mutex
 	syncs           syncCounter
 	entries         entryCache
@@ -119,7 +119,7 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) openDatabase() (err error) {
-	for _, name := range []string{databaseDirectory, segmentDirectory, snapshotDirectory, chunkDirectory, heldDirectory} {
+	for _, name := range []string{databaseDirectory, blockDirectory, snapshotDirectory, chunkDirectory, heldDirectory} {
 		if err := s.FS.MkdirAll(s.getPath(name), 0o700); err != nil {
 			return err
 		}
@@ -127,7 +127,7 @@ func (s *Store) openDatabase() (err error) {
 	if err := s.checkDatabaseFiles(); err != nil {
 		return err
 	}
-	hasData := slices.ContainsFunc([]string{segmentDirectory, snapshotDirectory, heldDirectory}, func(name string) bool { return len(s.listDirectory(name)) > 0 })
+	hasData := slices.ContainsFunc([]string{blockDirectory, snapshotDirectory, heldDirectory}, func(name string) bool { return len(s.listDirectory(name)) > 0 })
 	pebbleOptions := &pebble.Options{
 		FS: databaseFS{s.FS, s}, Logger: pebbleLogger{s.Fatal}, ErrorIfNotExists: hasData,
 		// This format reports damage in all but the log's last block; syncCounter covers that.

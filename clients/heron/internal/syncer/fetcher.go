@@ -133,7 +133,7 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 	request := &wire.AncestorsRequest{Root: child.Header.ParentRoot, Count: blocksPerRequest}
 	source := &server{Fetcher: f, ctx: ctx, peer: peers[attempt%len(peers)]}
 	err := source.requestBlocks(wire.RequestAncestors, request, blocksPerRequest, func(block *types.Block) error {
-		if err := f.chain.Archive.Backfill(child, block); errors.Is(err, store.ErrUnusableSegment) {
+		if err := f.chain.Archive.Backfill(child, block); errors.Is(err, store.ErrUnusableBlockFile) {
 			return err
 		} else if err != nil {
 			return rule.Reject(err)

@@ -50,7 +50,7 @@ func (f *Fetcher) repairBlock(ctx context.Context, entry *store.Entry, attempt i
 		return err
 	}
 	err = f.chain.Archive.RepairBlock(entry.Root, block)
-	if errors.Is(err, store.ErrUnusableSegment) {
+	if errors.Is(err, store.ErrUnusableBlockFile) {
 		return err
 	}
 	return source.reject(err)

@@ -14,7 +14,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// maxValueBytes bounds the expansion of a list of segments.
+// maxValueBytes bounds the expansion of a list of runs.
 const maxValueBytes = 1 << 30
 
 // object is a JSON object of the output.
@@ -29,7 +29,7 @@ func (n *number) UnmarshalText(text []byte) error {
 	return err
 }
 
-// hexBytes is 0x hex, or a list of repeated segments.
+// hexBytes is 0x hex, or a list of repeated runs.
 type hexBytes []byte
 
 func (h *hexBytes) UnmarshalJSON(data []byte) (err error) {
@@ -37,19 +37,19 @@ func (h *hexBytes) UnmarshalJSON(data []byte) (err error) {
 		*h, err = types.ParseHex(string(data[1 : len(data)-1]))
 		return err
 	}
-	var segments []struct {
+	var runs []struct {
 		Hex    hexBytes
 		Repeat number
 	}
-	if err := json.Unmarshal(data, &segments); err != nil {
+	if err := json.Unmarshal(data, &runs); err != nil {
 		return err
 	}
 	*h = hexBytes{}
-	for _, segment := range segments {
-		if segment.Repeat > maxValueBytes || len(*h)+len(segment.Hex)*int(segment.Repeat) > maxValueBytes {
-			return fmt.Errorf("the segments expand to more than %d bytes", maxValueBytes)
+	for _, run := range runs {
+		if run.Repeat > maxValueBytes || len(*h)+len(run.Hex)*int(run.Repeat) > maxValueBytes {
+			return fmt.Errorf("the runs expand to more than %d bytes", maxValueBytes)
 		}
-		*h = append(*h, bytes.Repeat(segment.Hex, int(segment.Repeat))...)
+		*h = append(*h, bytes.Repeat(run.Hex, int(run.Repeat))...)
 	}
 	return nil
 }

@@ -13,8 +13,8 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// A segment of the held-transfer log is a sequence of records: a transfer count, a checksum of the
-// count and the transfers, and the transfers. A record without transfers seals the segment.
+// A file of the held-transfer log is a sequence of records: a transfer count, a checksum of the
+// count and the transfers, and the transfers. A record without transfers seals the file.
 const (
 	recordHeaderBytes   = 8
 	loggedTransferBytes = types.SignedTransferBytes + 32
@@ -28,9 +28,9 @@ type LoggedTransfer struct {
 
 type nonceRange struct{ first, last uint64 }
 
-type heldSegment struct {
+type heldFile struct {
 	number uint64
-	file   vfs.File
+	handle vfs.File
 	// The first syncedBytes are durable, and the transfers in the first indexedBytes are in Pebble.
 	writtenBytes, syncedBytes, indexedBytes uint64
 	isSealed                                bool
@@ -42,37 +42,37 @@ func computeRecordChecksum(header, payload []byte) uint32 {
 	return crc32.Update(computeChecksum(header[:4]), checksumTable, payload)
 }
 
-func (g *heldSegment) appendRecord(transfers []LoggedTransfer) error {
+func (f *heldFile) appendRecord(transfers []LoggedTransfer) error {
 	payload := ssz.AsBytes(transfers)
 	record := binary.LittleEndian.AppendUint32(make([]byte, 0, recordHeaderBytes+len(payload)), uint32(len(transfers)))
 	record = binary.LittleEndian.AppendUint32(record, computeRecordChecksum(record, payload))
-	writtenCount, err := g.file.WriteAt(append(record, payload...), int64(g.writtenBytes))
-	g.writtenBytes += uint64(writtenCount)
-	g.isSealed = len(transfers) == 0
+	writtenCount, err := f.handle.WriteAt(append(record, payload...), int64(f.writtenBytes))
+	f.writtenBytes += uint64(writtenCount)
+	f.isSealed = len(transfers) == 0
 	for index := range transfers {
 		transfer := &transfers[index].SignedTransfer.Transfer
-		nonces, isPresent := g.unindexed[transfer.Sender]
+		nonces, isPresent := f.unindexed[transfer.Sender]
 		if !isPresent {
 			nonces.first = transfer.Nonce
 		}
-		g.unindexed[transfer.Sender] = nonceRange{min(nonces.first, transfer.Nonce), max(nonces.last, transfer.Nonce)}
+		f.unindexed[transfer.Sender] = nonceRange{min(nonces.first, transfer.Nonce), max(nonces.last, transfer.Nonce)}
 	}
 	return err
 }
 
 // readUnindexed visits the records after indexedBytes and advances it. It stops without an error
 // before the first record that is incomplete or fails its checksum.
-func (g *heldSegment) readUnindexed(visit func([]LoggedTransfer)) error {
-	reader := bufio.NewReader(io.NewSectionReader(g.file, int64(g.indexedBytes), int64(g.writtenBytes-g.indexedBytes)))
+func (f *heldFile) readUnindexed(visit func([]LoggedTransfer)) error {
+	reader := bufio.NewReader(io.NewSectionReader(f.handle, int64(f.indexedBytes), int64(f.writtenBytes-f.indexedBytes)))
 	var header [recordHeaderBytes]byte
 	var payload []byte
-	for g.indexedBytes+recordHeaderBytes <= g.writtenBytes {
+	for f.indexedBytes+recordHeaderBytes <= f.writtenBytes {
 		if _, err := io.ReadFull(reader, header[:]); err != nil {
 			return err
 		}
 		payloadBytes := loggedTransferBytes * uint64(binary.LittleEndian.Uint32(header[:]))
-		end := g.indexedBytes + recordHeaderBytes + payloadBytes
-		if end > g.writtenBytes {
+		end := f.indexedBytes + recordHeaderBytes + payloadBytes
+		if end > f.writtenBytes {
 			return nil
 		}
 		payload = slices.Grow(payload[:0], int(payloadBytes))[:payloadBytes]
@@ -83,7 +83,7 @@ func (g *heldSegment) readUnindexed(visit func([]LoggedTransfer)) error {
 			return nil
 		}
 		visit(ssz.FromBytes[LoggedTransfer](payload))
-		g.indexedBytes, g.isSealed = end, payloadBytes == 0
+		f.indexedBytes, f.isSealed = end, payloadBytes == 0
 	}
 	return nil
 }
