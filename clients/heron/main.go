@@ -19,7 +19,7 @@ import (
 )
 
 // version can be set with -ldflags "-X main.version=...".
-var version = "0.3.0"
+var version = "0.4.0"
 
 const usage = `Usage:
   heron [flags]                     run a node until SIGINT or SIGTERM

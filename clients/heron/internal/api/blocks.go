@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"io"
 	"net/http"
 	"slices"
@@ -67,9 +69,9 @@ func (c *summaryCache) find(root types.Root) (*blockSummary, []ssz.Hash) {
 // describeReadError tells a block that was just pruned, or that no peer serves, from one under repair. nil stays nil.
 func (s *Server) describeReadError(entry *store.Entry, err error) error {
 	if err != nil && s.Core.Chain.Store.GetEntry(entry.Root) == nil {
-		return newHistoryError(entry.Header.Slot)
+		return newHistoryError(entry.Header.GetSlot())
 	} else if err != nil && s.Core.Chain.Store.IsBlockUnavailable(entry.Root) {
-		return newError(rule.CodeHistoryUnavailable, "this node's copy of the block at slot=%d is damaged, and no peer serves it", entry.Header.Slot)
+		return newError(rule.CodeHistoryUnavailable, "this node's copy of the block at slot=%d is damaged, and no peer serves it", entry.Header.GetSlot())
 	} else if err != nil {
 		s.Logger.Error("cannot read a stored block; if it is damaged, the node fetches it from a peer", "rule", "NODE-STORE-3", "error", err)
 	}
@@ -77,28 +79,63 @@ func (s *Server) describeReadError(entry *store.Entry, err error) error {
 }
 
 func (s *Server) getBlock(r *request) error {
-	block, err := s.resolveBlock(r, false)
-	if err == nil {
-		err = r.reserveResponseBytes(min(int(block.Length), writeChunkBytes))
-	}
+	block, err := s.resolveWholeBlock(r)
 	if err != nil {
 		return err
 	}
-	reader, err := s.Core.Chain.Store.OpenBlock(block.Entry)
-	if err != nil {
-		return s.describeReadError(block.Entry, err)
+	return s.streamBlocks(r, nil, []*store.Entry{block.Entry}, block.isFinalized)
+}
+
+// getSegments gives a slot's block as wire.Segments.
+func (s *Server) getSegments(r *request) error {
+	const offsetBytes = 4
+	if number, err := parseNumber("slot", r.PathValue("id")); err != nil || types.DecodePosition(number).IsSegment() {
+		return newError(rule.CodeMalformedRequest, "slot=%.80q, expected a decimal integer below 2^39", r.PathValue("id"))
 	}
-	defer reader.Close()
-	r.setSSZHeaders(block.isFinalized)
-	r.writer.Header().Set("Content-Length", formatNumber(block.Length))
-	if _, err := io.Copy(r, reader); err != nil {
+	last, err := s.resolveBlock(r, false)
+	if err != nil {
+		return err
+	}
+	segments, isWhole := s.Core.Chain.ListSlotSegments(last.Entry)
+	if !isWhole {
+		return newHistoryError(last.Header.GetSlot())
+	}
+	offsets, offset := binary.LittleEndian.AppendUint32(nil, offsetBytes), uint64(offsetBytes*len(segments))
+	for _, segment := range segments {
+		offsets = binary.LittleEndian.AppendUint32(offsets, uint32(offset))
+		offset += segment.Length
+	}
+	return s.streamBlocks(r, offsets, segments, last.isFinalized)
+}
+
+// streamBlocks writes prefix and the blocks' encodings. It checks all blocks first, so that damage gets an error status.
+func (s *Server) streamBlocks(r *request, prefix []byte, entries []*store.Entry, isFinalized bool) error {
+	length := uint64(len(prefix))
+	for _, entry := range entries {
+		length += entry.Length
+	}
+	if err := r.reserveResponseBytes(min(int(length), writeChunkBytes)); err != nil {
+		return err
+	}
+	readers := []io.Reader{bytes.NewReader(prefix)}
+	for _, entry := range entries {
+		reader, err := s.Core.Chain.Store.OpenBlock(entry)
+		if err != nil {
+			return s.describeReadError(entry, err)
+		}
+		defer reader.Close()
+		readers = append(readers, reader)
+	}
+	r.setSSZHeaders(isFinalized)
+	r.writer.Header().Set("Content-Length", formatNumber(length))
+	if _, err := io.Copy(r, io.MultiReader(readers...)); err != nil {
 		panic(http.ErrAbortHandler)
 	}
 	return nil
 }
 
 func (s *Server) getBlockManifest(r *request) error {
-	block, err := s.resolveBlock(r, false)
+	block, err := s.resolveWholeBlock(r)
 	if err != nil {
 		return err
 	}
@@ -111,7 +148,7 @@ func (s *Server) getBlockManifest(r *request) error {
 
 func (s *Server) getBlockPart(r *request) error {
 	index, indexErr := parseNumber("index", r.PathValue("index"))
-	block, err := s.resolveBlock(r, false)
+	block, err := s.resolveWholeBlock(r)
 	if err := cmp.Or(indexErr, err); err != nil {
 		return err
 	}
@@ -162,7 +199,7 @@ func (s *Server) loadBlockSummary(entry *store.Entry, finalized *state.State, ne
 		summary.manifest = ssz.Marshal(block.BuildManifest())
 	}
 	if finalized != nil {
-		summary.feedMembers = listFeedMembers(finalized, &block.Body)
+		summary.feedMembers = listFeedMembers(finalized, block)
 	}
 	s.blocks.mutex.Lock()
 	defer s.blocks.mutex.Unlock()

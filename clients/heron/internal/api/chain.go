@@ -22,10 +22,12 @@ func (s *Server) getHeader(r *request) error {
 	}
 	header := &block.Header
 	message := object{
-		"slot": formatNumber(header.Slot), "proposer_index": formatNumber(header.Proposer), "parent_root": header.ParentRoot,
+		"proposer_index": formatNumber(header.Proposer), "parent_root": header.ParentRoot,
 		"state_root": header.StateRoot, "body_root": header.BodyRoot, "height": formatNumber(header.Height),
-		"justified_slot": formatNumber(header.JustifiedSlot), "sets_root": header.SetsRoot, "recent_roots_root": header.RecentRootsRoot,
+		"sets_root": header.SetsRoot, "recent_roots_root": header.RecentRootsRoot,
 	}
+	addPosition(message, "", header.Position)
+	addPosition(message, "justified_", header.JustifiedPosition)
 	return r.writeFinalizable(object{
 		"root": block.Root, "canonical": block.isCanonical, "header": object{"message": message, "signature": types.FormatHex(block.Signature[:])},
 	}, block.isFinalized)
@@ -56,7 +58,7 @@ func (s *Server) getFinalityCheckpoints(r *request) error {
 	justified := postState.Core.Justified
 	return r.writeFinalizable(object{
 		"previous_justified": finalized, "finalized": finalized,
-		"current_justified": object{"epoch": formatNumber(s.Core.Config.Epoch(justified.Slot)), "root": justified.Root},
+		"current_justified": object{"epoch": formatNumber(s.Core.Config.Epoch(justified.Position.GetSlot())), "root": justified.Root},
 	}, block.isFinalized)
 }
 
@@ -81,9 +83,8 @@ func (s *Server) getCheckpoint(r *request) (err error) {
 			return newHistoryError(epoch * s.Core.Config.SlotsPerEpoch)
 		}
 	}
-	return r.writeFinalizable(object{
-		"epoch": formatNumber(epoch), "slot": formatNumber(checkpoint.Header.Slot), "block_root": checkpoint.Root, "state_root": checkpoint.Header.StateRoot,
-	}, true)
+	fields := object{"epoch": formatNumber(epoch), "block_root": checkpoint.Root, "state_root": checkpoint.Header.StateRoot}
+	return r.writeFinalizable(addPosition(fields, "", checkpoint.Header.Position), true)
 }
 
 func (s *Server) getAccount(r *request) error {
@@ -105,42 +106,47 @@ func (s *Server) getAccount(r *request) error {
 	if account == nil {
 		return newError(rule.CodeNotFound, "index=%d, expected below %d", index, source.Accounts.Len())
 	}
-	return r.writeFinalizable(object{
+	fields := object{
 		"index": formatNumber(index), "member": formatNumber(account.Member), "public_key": types.FormatHex(account.PublicKey[:]),
 		"balance": formatNumber(account.Balance), "nonce": formatNumber(account.Nonce),
-		"previous_hash": types.FormatHex(account.PreviousHash[:]), "slot": formatNumber(source.Core.Slot),
-	}, source.Core.Slot == view.Finalized.Header.Slot)
+		"previous_hash": types.FormatHex(account.PreviousHash[:]), "height": formatNumber(source.Core.Height),
+	}
+	return r.writeFinalizable(addPosition(fields, "", source.Core.Position), source.Core.Position == view.Finalized.Header.Position)
 }
 
-// listChainFrom returns up to count consecutive blocks of the head's chain in fromSlot..lastSlot,
-// where lastSlot is a block's. It fails rather than skip history that the node lacks.
-func (s *Server) listChainFrom(fromSlot, lastSlot uint64, count int) ([]*store.Entry, error) {
-	if fromSlot > lastSlot {
+// listChainFrom returns up to count consecutive blocks of the head's chain in first..last,
+// where last is a block's position. It fails rather than skip history that the node lacks.
+func (s *Server) listChainFrom(first, last types.Position, count int) ([]*store.Entry, error) {
+	if first.IsAfter(last) {
 		return nil, nil
 	}
-	start := s.Core.Chain.FindBlockAtOrBefore(fromSlot)
+	start := s.Core.Chain.FindBlockAtOrBefore(first)
+	if initial := types.NewSegmentPosition(first.GetSlot(), 0, 1); start == nil && first.IsBefore(initial) { // The history may begin with this slot.
+		start = s.Core.Chain.Store.GetCanonical(initial)
+	}
 	if start == nil {
-		return nil, newHistoryError(fromSlot)
+		return nil, newHistoryError(first.GetSlot())
 	}
 	var entries []*store.Entry
 	for _, entry := range append([]*store.Entry{start}, s.Core.Chain.ListChain(start, count)...) {
-		if entry.Header.Slot >= fromSlot && entry.Header.Slot <= lastSlot && len(entries) < count {
+		if position := entry.Header.Position; position.IsAtOrAfter(first) && position.IsAtOrBefore(last) && len(entries) < count {
 			entries = append(entries, entry)
 		}
 	}
-	if len(entries) == 0 || entries[len(entries)-1].Header.Slot == 0 && lastSlot > 0 && count > 1 {
-		return nil, newHistoryError(max(fromSlot, 1))
+	if len(entries) == 0 || entries[len(entries)-1].Header.Position.IsZero() && !last.IsZero() && count > 1 {
+		return nil, newHistoryError(max(first.GetSlot(), 1))
 	}
 	return entries, nil
 }
 
 func (s *Server) getHeaders(r *request) error {
-	fromSlot, slotErr := r.parseQueryNumber("from_slot", 0, 0, math.MaxUint64)
+	firstEncoding, slotErr := r.parseQueryNumber("from_slot", 0, 0, math.MaxUint64)
 	count, err := r.parseQueryNumber("count", 64, 1, 1024)
 	err = cmp.Or(slotErr, err)
 	if err != nil {
 		return err
 	}
+	first := types.DecodePosition(firstEncoding)
 	var response wire.Headers
 	notReady, isFinalized := s.checkReady(), false
 	s.Core.Chain.Read(func(view *chain.View) {
@@ -148,19 +154,19 @@ func (s *Server) getHeaders(r *request) error {
 		last := view.Finalized
 		if notReady == nil {
 			last = view.Head
-		} else if fromSlot > last.Header.Slot {
+		} else if first.IsAfter(last.Header.Position) {
 			err = notReady
 			return
 		}
 		var entries []*store.Entry
-		entries, err = s.listChainFrom(fromSlot, last.Header.Slot, int(count))
+		entries, err = s.listChainFrom(first, last.Header.Position, int(count))
 		if length := len(entries); length > 0 && length < int(count) && entries[length-1].Root != last.Root {
-			err = newHistoryError(entries[length-1].Header.Slot + 1)
+			err = newHistoryError(entries[length-1].Header.Position.GetSuccessor().GetSlot())
 		}
 		err = cmp.Or(checkPin(view), err)
 		for _, entry := range entries {
 			response.Headers = append(response.Headers, types.SignedBlockHeader{Header: entry.Header, Signature: entry.Signature})
-			isFinalized = entry.Header.Slot <= view.Finalized.Header.Slot
+			isFinalized = entry.Header.Position.IsAtOrBefore(view.Finalized.Header.Position)
 		}
 	})
 	if err != nil {
@@ -241,8 +247,8 @@ func (s *Server) getFinalityProof(r *request) error {
 	view, id := s.Core.Chain.GetView(), r.PathValue("id")
 	record, err := view.Record, checkPin(view)
 	if id != "latest" {
-		slot, parseErr := parseNumber("slot", id)
-		record, err = s.Core.Chain.Archive.FindServedRecord(slot), cmp.Or(parseErr, err)
+		encoding, parseErr := parseNumber("position", id)
+		record, err = s.Core.Chain.Archive.FindServedRecord(types.DecodePosition(encoding)), cmp.Or(parseErr, err)
 	}
 	if err == nil && record == nil {
 		err = newError(rule.CodeNotFound, "this node has no finality proof for %s", id)

@@ -14,7 +14,7 @@ func TestLatestCheckpointStateIsServedAfterAForkAcrossTheEpochBoundary(t *testin
 	blocks := s.network.Extend(s.network.Genesis, 12, true)
 	for _, block := range blocks {
 		fixture.Check(t, s.Core.Chain.Import(block.Block))
-		if block.Header.Slot == 8 {
+		if block.Header.GetSlot() == 8 {
 			fixture.Check(t, s.Core.Chain.Import(s.network.Propose(blocks[6], 9, transition.Proposal{}).Block))
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/core"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 const (
@@ -30,10 +31,10 @@ type eventHub struct {
 	mutex       sync.Mutex
 	// subscribers maps each subscriber's queue to its topics. The hub closes a full queue.
 	subscribers map[chan *[]byte][]string
-	// lastHead is that of the latest head event, or nil. forkSlot is the lowest slot to which the head's
+	// lastHead is that of the latest head event, or nil. forkPosition is the lowest position to which the head's
 	// chain was cut since then. Both belong to publishChange, whose calls do not overlap.
-	lastHead *store.Entry
-	forkSlot uint64
+	lastHead     *store.Entry
+	forkPosition types.Position
 }
 
 func newEventHub(c *core.Core, connections *connectionTable) *eventHub {
@@ -64,54 +65,53 @@ func (h *eventHub) publish(topic string, fields object) {
 func (h *eventHub) publishChange(previous, current *chain.View, imported *chain.Import) {
 	isReady := h.Core.IsReady()
 	if isReady && h.lastHead == nil {
-		h.lastHead, h.forkSlot = previous.Head, previous.Head.Header.Slot
+		h.lastHead, h.forkPosition = previous.Head, previous.Head.Header.Position
 	}
 	if current.ReorgCount != previous.ReorgCount {
-		h.forkSlot = min(h.forkSlot, current.ForkSlot)
+		h.forkPosition = types.MinPosition(h.forkPosition, current.ForkPosition)
 	}
 	if isReady {
 		if imported != nil {
-			h.publish("block", object{"slot": formatNumber(imported.Block.Header.Slot), "block": imported.Block.Root, "execution_optimistic": false})
+			h.publish("block", addPosition(object{"block": imported.Block.Root, "execution_optimistic": false}, "", imported.Block.Header.Position))
 		}
 		if current.Head.Root != h.lastHead.Root {
 			h.publishHead(current.Head)
 		}
 	}
-	previousSlot, previousEpoch := h.Core.GetReportedFinality(previous)
-	slot, epoch := h.Core.GetReportedFinality(current)
+	previousPosition, previousEpoch := h.Core.GetReportedFinality(previous)
+	position, epoch := h.Core.GetReportedFinality(current)
 	if epoch > previousEpoch {
 		h.publish("finalized_checkpoint", object{
 			"block": current.Checkpoint.Root, "state": current.Checkpoint.Header.StateRoot, "epoch": formatNumber(epoch), "execution_optimistic": false,
 		})
 	}
-	if finalized := current.Finalized; slot > previousSlot {
-		h.publish("finalized_block", object{
-			"slot": formatNumber(slot), "block": finalized.Root, "state": finalized.Header.StateRoot, "height": formatNumber(finalized.Header.Height),
-		})
+	if finalized := current.Finalized; position.IsAfter(previousPosition) {
+		fields := object{"block": finalized.Root, "state": finalized.Header.StateRoot, "height": formatNumber(finalized.Header.Height)}
+		h.publish("finalized_block", addPosition(fields, "", position))
 	}
 }
 
 func (h *eventHub) publishHead(head *store.Entry) {
-	oldHead, forkSlot, config, genesisRoot := h.lastHead, h.forkSlot, h.Core.Config, h.Core.Chain.Rules.GenesisRoot
-	h.lastHead, h.forkSlot = head, head.Header.Slot
-	isOrphaned, isKnown := h.Core.Chain.IsOrphaned(oldHead, forkSlot)
+	oldHead, forkPosition, config, genesisRoot := h.lastHead, h.forkPosition, h.Core.Config, h.Core.Chain.Rules.GenesisRoot
+	h.lastHead, h.forkPosition = head, head.Header.Position
+	isOrphaned, isKnown := h.Core.Chain.IsOrphaned(oldHead, forkPosition)
 	if !isKnown {
 		h.closeHeadStreams()
 		return
 	}
 	if isOrphaned {
-		h.publish("chain_reorg", object{
-			"slot": formatNumber(head.Header.Slot), "depth": formatNumber(oldHead.Header.Slot - forkSlot),
+		h.publish("chain_reorg", addPosition(object{
+			"depth":          formatNumber(oldHead.Header.GetSlot() - forkPosition.GetSlot()),
 			"old_head_block": oldHead.Root, "new_head_block": head.Root, "old_head_state": oldHead.Header.StateRoot,
-			"new_head_state": head.Header.StateRoot, "epoch": formatNumber(config.Epoch(head.Header.Slot)), "execution_optimistic": false,
-		})
+			"new_head_state": head.Header.StateRoot, "epoch": formatNumber(config.Epoch(head.Header.GetSlot())), "execution_optimistic": false,
+		}, "", head.Header.Position))
 	}
 	parent := h.Core.Chain.Store.GetEntry(head.Header.ParentRoot)
-	h.publish("head", object{
-		"slot": formatNumber(head.Header.Slot), "block": head.Root, "state": head.Header.StateRoot,
-		"epoch_transition":             parent != nil && config.Epoch(parent.Header.Slot) != config.Epoch(head.Header.Slot),
+	h.publish("head", addPosition(object{
+		"block": head.Root, "state": head.Header.StateRoot,
+		"epoch_transition":             parent != nil && config.Epoch(parent.Header.GetSlot()) != config.Epoch(head.Header.GetSlot()),
 		"previous_duty_dependent_root": genesisRoot, "current_duty_dependent_root": genesisRoot, "execution_optimistic": false,
-	})
+	}, "", head.Header.Position))
 }
 
 // closeHeadStreams ends the streams that have the topic head or chain_reorg.

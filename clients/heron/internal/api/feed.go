@@ -2,10 +2,7 @@ package api
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
@@ -21,22 +18,7 @@ const (
 	maxFeedBytes = 64 << 20
 )
 
-type cursor struct{ slot, index uint64 }
-
-func (c cursor) String() string { return fmt.Sprintf("%d-%d", c.slot, c.index) }
-
-func parseCursor(text string) (parsed cursor, err error) {
-	slotText, indexText, _ := strings.Cut(text, "-")
-	var slotErr error
-	parsed.slot, slotErr = strconv.ParseUint(slotText, 10, 64)
-	parsed.index, err = strconv.ParseUint(indexText, 10, 64)
-	if slotErr != nil || err != nil {
-		return parsed, newError(rule.CodeMalformedRequest, "cursor=%.80q, expected <slot>-<index>", text)
-	}
-	return parsed, nil
-}
-
-// feedPage is a page in the making. next is the position after the last transfer examined.
+// feedPage is a page in the making. next follows the last transfer examined.
 type feedPage struct {
 	member    uint64
 	limit     int
@@ -47,9 +29,9 @@ type feedPage struct {
 
 // feedLocation is the part of an item that is not in its transfer.
 type feedLocation struct {
-	block    *store.Entry
-	position uint32
-	result   uint8
+	block  *store.Entry
+	index  uint32
+	result uint8
 }
 
 // feedItemBytes is the memory of an item while its page is written: transfer, location and hash.
@@ -57,8 +39,8 @@ const feedItemBytes = types.SignedTransferBytes + 16 + 32
 
 // addBlock reads only the parts that have an item. It reports whether it reached the block's end.
 func (p *feedPage) addBlock(database *store.Store, entry *store.Entry, summary *blockSummary) (isAtEnd bool, err error) {
-	if p.next.slot != entry.Header.Slot {
-		p.next = cursor{slot: entry.Header.Slot}
+	if p.next.position != entry.Header.Position {
+		p.next = cursor{position: entry.Header.Position}
 	}
 	parts := database.NewPartReader(entry, summary.partChecksums)
 	defer parts.Close()
@@ -84,7 +66,7 @@ func (s *Server) getFeed(r *request) error {
 	view := s.Core.Chain.GetView()
 	member, memberErr := parseNumber("member", r.PathValue("index"))
 	limit, limitErr := r.parseQueryNumber("limit", 1000, 1, maxBatchItems)
-	start, err := parseCursor(cmp.Or(r.URL.Query().Get("cursor"), "0-0"))
+	start, err := s.resolveCursor(view, cmp.Or(r.URL.Query().Get("cursor"), "0-0"))
 	err = cmp.Or(memberErr, limitErr, err, checkPin(view))
 	if err != nil {
 		return err
@@ -92,8 +74,8 @@ func (s *Server) getFeed(r *request) error {
 	if memberCount := len(view.FinalizedState.Core.Members); member >= uint64(memberCount) {
 		return newError(rule.CodeNotFound, "member=%d, expected below %d", member, memberCount)
 	}
-	lastSlot := view.Finalized.Header.Slot
-	entries, err := s.listChainFrom(start.slot, lastSlot, maxFeedBlocks)
+	finalized := view.Finalized.Header.Position
+	entries, err := s.listChainFrom(start.position, finalized, maxFeedBlocks)
 	if err != nil {
 		return err
 	}
@@ -104,7 +86,9 @@ func (s *Server) getFeed(r *request) error {
 	if err := r.reserveResponseBytes(feedItemBytes * cap(page.transfers)); err != nil {
 		return err
 	}
-	return r.writeFeed(page, page.next.slot > lastSlot)
+	fields := appendValue(appendValue(nil, "next_cursor", s.formatCursor(view, page.next)), "is_complete", page.next.position.IsAfter(finalized))
+	fields = appendNumber(appendNumber(fields, "finalized_slot", finalized.GetSlot()), "finalized_position", finalized.Encode())
+	return r.writeFeed(page, fields)
 }
 
 // fillFeedPage holds one of s.blockReads throughout, which also bounds the pages that are being filled.
@@ -124,7 +108,7 @@ func (s *Server) fillFeedPage(page *feedPage, view *chain.View, entries []*store
 		if !isAtEnd || len(page.transfers) == page.limit && entry.Root != view.Finalized.Root {
 			break
 		}
-		page.next = cursor{slot: entry.Header.Slot + 1}
+		page.next = cursor{position: entry.Header.Position.GetSuccessor()}
 		readBytes += entry.Length
 		if readBytes > maxFeedBytes {
 			break
@@ -133,31 +117,37 @@ func (s *Server) fillFeedPage(page *feedPage, view *chain.View, entries []*store
 	return nil
 }
 
-func (r *request) writeFeed(page *feedPage, isComplete bool) error {
+// writeFeed writes the page's items, and fields beside them.
+func (r *request) writeFeed(page *feedPage, fields []byte) error {
 	list := r.startList()
 	var inclusion store.Inclusion
 	for i, hash := range types.HashTransfers(page.transfers) {
 		transfer, location := &page.transfers[i].Transfer, page.locations[i]
-		inclusion = store.Inclusion{BlockSlot: location.block.Header.Slot, BlockRoot: location.block.Root, Position: location.position, Result: location.result}
+		inclusion = store.Inclusion{BlockPosition: location.block.Header.Position, BlockRoot: location.block.Root, Index: location.index, Result: location.result}
+		sender, recipient := transfer.GetAccounts(inclusion.BlockPosition.IsSegment())
+		checkedHeight := (transfer.RecipientWord - recipient) >> 32 // Before version 3, the whole word is the recipient.
 		list.addObject(func(output []byte) []byte {
-			output = appendNumber(appendNumber(output, "sender", transfer.Sender), "recipient", transfer.Recipient)
+			output = appendNumber(appendNumber(output, "sender", sender), "recipient", recipient)
+			output = appendNumber(appendNumber(output, "writer", transfer.GetWriter()), "checked_height", checkedHeight)
 			output = appendNumber(appendNumber(output, "amount", transfer.Amount), "nonce", transfer.Nonce)
 			output = appendNumber(appendHex(output, "previous_hash", transfer.PreviousHash[:]), "expiry_slot", transfer.ExpirySlot)
 			return appendStatusFields(appendHex(output, "reference", transfer.Reference[:]), &pool.Status{
-				ID: types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: hash}, Stage: pool.StageFinalized, Inclusion: &inclusion,
+				ID: types.TransferID{Sender: sender, Nonce: transfer.Nonce, Hash: hash}, Stage: pool.StageFinalized, Inclusion: &inclusion,
 			})
 		})
 	}
-	fields := appendValue(appendValue(nil, "next_cursor", page.next.String()), "is_complete", isComplete)
 	return list.finish(appendValue(appendValue(fields, "finalized", true), "execution_optimistic", false))
 }
 
 // listFeedMembers returns the members of each transfer's sender and, if it counts, its recipient (API-FEED-1).
-func listFeedMembers(finalized *state.State, body *types.BlockBody) [][2]uint8 {
+func listFeedMembers(finalized *state.State, block *types.Block) [][2]uint8 {
+	body := &block.Body
 	members := make([][2]uint8, len(body.Transfers))
 	for index := range members {
-		sender, recipient := body.Transfers[index].Transfer.Sender, body.Transfers[index].Transfer.Recipient
-		if result := body.Results[index]; result == types.ResultExpired || result == types.ResultUnknownRecipient {
+		sender, recipient := body.Transfers[index].Transfer.GetAccounts(block.Header.Position.IsSegment())
+		switch body.Results[index] {
+		case types.ResultSettled, types.ResultInsufficientFunds, types.ResultInactiveMember, types.ResultBlocked:
+		default: // The recipient may not exist.
 			recipient = sender
 		}
 		members[index] = [2]uint8{uint8(finalized.Accounts.GetTail(int(sender)).Member), uint8(finalized.Accounts.GetTail(int(recipient)).Member)}

@@ -33,7 +33,7 @@ func (s *Server) getVersion(r *request) error {
 
 func (s *Server) getSyncing(r *request) error {
 	state, view, nowMs := s.Core.Sync.RefreshState(), s.Core.Chain.GetView(), s.Core.Chain.Clock.NowMs()
-	finalizedSlot, finalizedEpoch := s.Core.GetReportedFinality(view)
+	finalized, finalizedEpoch := s.Core.GetReportedFinality(view)
 	peerClockMs, backfillSlot := s.Core.Sync.SurveyClocks().PeerClockMs, s.Core.Chain.Archive.GetBackfillSlot(view)
 	if state == syncer.Ready { // GetBackfillSlot can wait for the disk (SYNC-RETURN-2).
 		state = s.Core.Sync.RefreshState()
@@ -43,20 +43,19 @@ func (s *Server) getSyncing(r *request) error {
 		progress = s.Core.Fetcher.GetProgress()
 	}
 	isPinUnavailable := s.Core.Sync.IsPinUnavailable()
-	// The age is measured after every wait for a lock, against the view that gives finalized_slot (API-SYNC-1).
-	stakes, reachedAgeMs := s.Core.Sync.SurveyStakes(), s.Core.Sync.ComputeReachedAgeMs(view.Horizon)
+	stakes := s.Core.Sync.SurveyStakes()
 	if state != syncer.Ready {
-		stakes.ReachedStake, reachedAgeMs = 0, syncer.MaxReachedAgeMs
+		stakes.ReachedStake = 0
 	}
-	return r.writeData(object{
-		"head_slot": formatNumber(view.Head.Header.Slot), "sync_distance": formatNumber(uint64(max(0, s.Core.Config.SlotAt(nowMs)-int64(view.Head.Header.Slot)))),
-		"is_syncing": state != syncer.Ready, "is_optimistic": false, "el_offline": false, "state": state.String(),
+	fields := object{
+		"sync_distance": formatNumber(uint64(max(0, s.Core.Config.SlotAt(nowMs)-int64(view.Head.Header.GetSlot())))),
+		"is_syncing":    state != syncer.Ready, "is_optimistic": false, "el_offline": false, "state": state.String(),
 		"phase": progress.Phase, "progress_percent": formatNumber(progress.Percent), "seconds_left": formatNumber(progress.SecondsLeft),
 		"clock_ms": formatNumber(uint64(nowMs)), "peer_clock_ms": formatNumber(uint64(peerClockMs)),
-		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(finalizedEpoch), "earliest_slot": formatNumber(view.Earliest.Header.Slot),
-		"backfill_slot": formatNumber(backfillSlot), "reached_age_ms": formatNumber(reachedAgeMs),
+		"finalized_epoch": formatNumber(finalizedEpoch), "earliest_slot": formatNumber(view.GetEarliestSlot()), "backfill_slot": formatNumber(backfillSlot),
 		"reached_stake": formatNumber(stakes.ReachedStake), "total_stake": formatNumber(stakes.TotalStake), "is_pin_unavailable": isPinUnavailable,
-	})
+	}
+	return r.writeData(addPosition(addPosition(fields, "head_", view.Head.Header.Position), "finalized_", finalized))
 }
 
 func (s *Server) getIdentity(r *request) error {
@@ -137,7 +136,7 @@ func (s *Server) getProtocol(r *request) error {
 	return r.writeData(object{
 		"version": formatNumber(uint64(s.Core.Chain.GetCurrentVersion())), "highest_version": formatNumber(uint64(types.HighestVersion)),
 		"upgrade_version": formatNumber(max(parameters.UpgradeVersion, 1)), "upgrade_epoch": formatNumber(s.Core.Config.Epoch(parameters.UpgradeSlot)),
-		"block_limit": formatNumber(uint64(parameters.GetBlockLimit(s.Core.Config))),
+		"block_limit": formatNumber(uint64(parameters.GetBlockLimit(s.Core.Config))), "segment_interval_ms": formatNumber(parameters.GetSegmentIntervalMs(s.Core.Config)),
 	})
 }
 
@@ -151,6 +150,5 @@ func (s *Server) getParticipation(r *request) error {
 	}
 	return r.writeData(object{
 		"total_stake": formatNumber(participation.TotalStake), "absent_stake": formatNumber(participation.AbsentStake), "absent_groups": absentGroups,
-		"voted_slot": formatNumber(participation.VotedSlot),
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 var validItem = `{"sender":"1","recipient":"2","amount":"3","nonce":"4","previous_hash":"0x00000000000000AB","expiry_slot":"5","other":[1e999],` +
@@ -38,7 +39,7 @@ func TestParseTransfers(t *testing.T) {
 
 func TestStreamedStatusesAreValidJSON(t *testing.T) {
 	statuses := make([]pool.Status, 1000)
-	statuses[1] = pool.Status{Stage: pool.StageFinalized, Inclusion: &store.Inclusion{Result: 2, BlockSlot: 7}}
+	statuses[1] = pool.Status{Stage: pool.StageFinalized, Inclusion: &store.Inclusion{Result: 2, BlockPosition: types.NewPlainPosition(7)}}
 	statuses[2].Err = rule.NewError("SUBMIT-7", rule.CodeNonceGap, "quote=%q", `"`)
 	recorder := httptest.NewRecorder()
 	_ = (&request{Request: new(http.Request), writer: recorder}).writeStatuses(statuses)
@@ -61,8 +62,8 @@ func FuzzParsers(f *testing.F) {
 		if transfers, itemErrors, err := parseTransfers(mediaJSON, []byte(text)); err == nil && (!json.Valid([]byte(text)) || len(transfers) != len(itemErrors)) {
 			t.Fatalf("text=%q was accepted with %d items and %d verdicts", text, len(transfers), len(itemErrors))
 		}
-		if parsed, err := parseCursor(text); err == nil {
-			if again, _ := parseCursor(parsed.String()); again != parsed {
+		if parsed, _, err := parseCursor(text); err == nil {
+			if again, _, _ := parseCursor(parsed.String()); again != parsed {
 				t.Fatalf("cursor=%v parses as %v", parsed, again)
 			}
 		}

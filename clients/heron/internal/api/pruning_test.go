@@ -22,7 +22,6 @@ func TestBlockThatIsBeingPrunedIsFinalizedOrGone(t *testing.T) {
 	for range 200 {
 		head = s.network.Extend(head, 1, true)[0]
 		fixture.Check(t, c.Import(head.Block))
-		c.Archive.RecordFinalizationTime()
 	}
 	s.becomeReady()
 	var isPruned atomic.Bool
@@ -35,7 +34,7 @@ func TestBlockThatIsBeingPrunedIsFinalizedOrGone(t *testing.T) {
 		signalStart := sync.OnceFunc(started.Done)
 		finished.Go(func() {
 			for !isPruned.Load() {
-				recorder, target := httptest.NewRecorder(), fmt.Sprintf(format, max(c.GetView().Earliest.Header.Slot, 1))
+				recorder, target := httptest.NewRecorder(), fmt.Sprintf(format, max(c.GetView().GetEarliestSlot(), 1))
 				s.mux.ServeHTTP(recorder, s.newRequest("GET", target, "member", ""))
 				signalStart()
 				if recorder.Code != http.StatusOK && recorder.Code != http.StatusGone || strings.Contains(recorder.Body.String(), `"finalized":false`) {
@@ -49,5 +48,5 @@ func TestBlockThatIsBeingPrunedIsFinalizedOrGone(t *testing.T) {
 	c.Archive.MaintainStorage()
 	isPruned.Store(true)
 	finished.Wait()
-	s.checkBlockStatusCode(160, http.StatusGone)
+	s.checkBlockStatusCode(159, http.StatusGone)
 }

@@ -12,6 +12,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 // zeroBlock overwrites the canonical block at slot, which must be in the first block file.
@@ -19,7 +20,7 @@ func (s *testServer) zeroBlock(slot uint64) {
 	database := s.Core.Chain.Store
 	file, err := database.FS.OpenReadWrite("/node/blocks/000000000000", vfs.WriteCategoryUnspecified)
 	fixture.Check(s.t, err)
-	entry := database.GetCanonical(slot)
+	entry := database.GetCanonical(types.NewPlainPosition(slot))
 	_, err = file.WriteAt(make([]byte, entry.Length), int64(entry.Offset))
 	fixture.Check(s.t, errors.Join(err, file.Close()))
 }
@@ -63,10 +64,10 @@ func TestDamagedRecentBlockThatNoPeerServesStopsGiving500(t *testing.T) {
 			}
 			for _, id := range checkpointSnapshots {
 				if !slices.Contains(s.Core.Chain.Store.ListSnapshots(), id) {
-					t.Fatalf("the snapshot at slot=%d was deleted, expected it to stay (REQ-CHUNKS-2)", id.Slot)
+					t.Fatalf("the snapshot at slot=%d was deleted, expected it to stay (REQ-CHUNKS-2)", id.Position)
 				}
 			}
-			if slot <= s.Core.Chain.GetView().Finalized.Header.Slot { // A restart discards an unfinalized block.
+			if slot <= s.Core.Chain.GetView().Finalized.Header.GetSlot() { // A restart discards an unfinalized block.
 				_, err := chain.Open(s.Core.Chain.Options, nil)
 				fixture.Check(t, err)
 			}

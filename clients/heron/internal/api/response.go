@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 func newError(code rule.Code, format string, arguments ...any) error {
@@ -17,7 +18,7 @@ func newError(code rule.Code, format string, arguments ...any) error {
 
 var errorStatuses = map[rule.Code]int{
 	rule.CodeMalformedRequest: 400, rule.CodeUnauthorized: 401, rule.CodeNotFound: 404, rule.CodeTransferNotFound: 404, rule.CodeMethodNotAllowed: 405,
-	rule.CodeNotAcceptable: 406, rule.CodeHistoryUnavailable: 410, rule.CodeBatchTooLarge: 413, rule.CodeUnsupportedMediaType: 415,
+	rule.CodeNotAcceptable: 406, rule.CodeMultipleSegments: 409, rule.CodeHistoryUnavailable: 410, rule.CodeBatchTooLarge: 413, rule.CodeUnsupportedMediaType: 415,
 	rule.CodeRateLimited: 429, rule.CodeSyncing: 503, rule.CodeDiverged: 503, rule.CodeUpgradeRequired: 503,
 }
 
@@ -47,6 +48,12 @@ func (r *request) writeError(status int, err error) {
 type object = map[string]any
 
 func formatNumber(value uint64) string { return strconv.FormatUint(value, 10) }
+
+// addPosition sets the fields prefix + "slot" and prefix + "position" (API-JSON-2), and returns fields.
+func addPosition(fields object, prefix string, position types.Position) object {
+	fields[prefix+"slot"], fields[prefix+"position"] = formatNumber(position.GetSlot()), formatNumber(position.Encode())
+	return fields
+}
 
 func parseNumber(name, text string) (uint64, error) {
 	value, err := strconv.ParseUint(text, 10, 64)

@@ -134,6 +134,7 @@ func New(options Options) *Server {
 		"GET /puddlewick/v1/checkpoints/{id}":                 s.getCheckpoint,
 		"GET /puddlewick/v1/accounts/{index}":                 s.getAccount,
 		"GET /puddlewick/v1/blocks/{id}":                      requireSSZ(s.getBlock),
+		"GET /puddlewick/v1/blocks/{id}/segments":             requireSSZ(s.getSegments),
 		"GET /puddlewick/v1/blocks/{id}/manifest":             requireSSZ(s.getBlockManifest),
 		"GET /puddlewick/v1/blocks/{id}/parts/{index}":        requireSSZ(s.getBlockPart),
 		"GET /puddlewick/v1/accounts/{index}/queue":           requireSSZ(s.getAccountQueue),

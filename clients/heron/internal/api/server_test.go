@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
-	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -251,41 +250,6 @@ func TestTLSKeyMustBePrivate(t *testing.T) {
 			t.Errorf("mode=%#o: error=%v, expected one about the permissions unless they are 0600", mode, err)
 		}
 	}
-}
-
-func TestSyncingReportsTheAgeOfTheReachedStake(t *testing.T) {
-	s := newTestServerOf(t, fixture.NewNetworkOf(t, fixture.NewConfig(), fixture.Shape{MemberCount: 4, GroupCount: 4, AccountCount: 1, Version: 1}))
-	checkAge := func(expectedMs uint64) {
-		t.Helper()
-		recorder := httptest.NewRecorder()
-		s.mux.ServeHTTP(recorder, s.newRequest("GET", "/eth/v1/node/syncing", "member", ""))
-		if !strings.Contains(recorder.Body.String(), fmt.Sprintf(`"reached_age_ms":"%d"`, expectedMs)) {
-			t.Fatalf("API-SYNC-1: body=%s, expected reached_age_ms=%d", recorder.Body, expectedMs)
-		}
-	}
-	recordStatus := func(key byte, member, horizon uint64, delayMs int64) {
-		status := s.Core.BuildStatus()
-		status.IsReady, status.FinalizedHorizon, status.ClockMs = true, horizon, uint64(s.network.Clock.NowMs()-delayMs)
-		s.Core.Sync.RecordStatus(syncer.Peer{Key: types.EdKey{key}, Member: member}, status)
-	}
-	recordStatus(1, 1, 0, 0)
-	checkAge(math.MaxUint32) // The node is syncing.
-	s.becomeReady()
-	s.network.Clock.Advance(300 * time.Millisecond)
-	checkAge(300)
-	recordStatus(2, 0, 0, 0) // The own member counts once.
-	recordStatus(3, 2, 1, 0) // This peer has finalized more, although it is not ahead.
-	checkAge(300)
-	recordStatus(4, 1, 0, 200)
-	checkAge(200)
-	recordStatus(5, 3, 0, -500) // A fast clock does not hide the time since the arrival.
-	s.network.Clock.Advance(50 * time.Millisecond)
-	checkAge(50)
-	for range wire.LivenessSlots {
-		s.network.Clock.Advance(s.Core.Config.Slots(1))
-		s.becomeReady()
-	}
-	checkAge(math.MaxUint32)
 }
 
 // API-AUTH-3: each of four members has a quarter of the stake.

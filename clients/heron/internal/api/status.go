@@ -14,12 +14,15 @@ import (
 // writes one field and a comma; closeList replaces the last comma.
 
 // resultFields holds the status and reason of each result (types.md).
-var resultFields = [...]string{
+var resultFields = [types.ResultCount]string{
 	types.ResultSettled:           `"status":"settled",`,
 	types.ResultExpired:           `"status":"expired",`,
 	types.ResultInsufficientFunds: `"status":"rejected","reason":"insufficient_funds",`,
 	types.ResultUnknownRecipient:  `"status":"rejected","reason":"unknown_recipient",`,
 	types.ResultInactiveMember:    `"status":"rejected","reason":"inactive_member",`,
+	types.ResultDuplicate:         `"status":"ignored","reason":"duplicate",`,
+	types.ResultUnchecked:         `"status":"ignored","reason":"unchecked",`,
+	types.ResultBlocked:           `"status":"rejected","reason":"blocked",`,
 }
 
 // retryableCodes lists the item errors after which the same submission or query may succeed.
@@ -77,7 +80,8 @@ func appendStatusFields(output []byte, status *pool.Status) []byte {
 		output = append(append(output, resultFields[status.Inclusion.Result]...), `"finalized":true,`...)
 	}
 	if inclusion := status.Inclusion; inclusion != nil {
-		output = appendNumber(appendHex(appendNumber(output, "block_slot", inclusion.BlockSlot), "block_root", inclusion.BlockRoot[:]), "index", uint64(inclusion.Position))
+		output = appendNumber(appendNumber(output, "block_slot", inclusion.BlockPosition.GetSlot()), "block_position", inclusion.BlockPosition.Encode())
+		output = appendNumber(appendHex(output, "block_root", inclusion.BlockRoot[:]), "index", uint64(inclusion.Index))
 	}
 	if status.IsStale {
 		output = append(output, `"error":"stale_key",`...)

@@ -18,14 +18,14 @@ func TestConcurrentSubmissionsAreMergedAndGetTheirOwnStatuses(t *testing.T) {
 			calls <- true
 			time.Sleep(time.Millisecond) // The fsync, in virtual time.
 			for _, signed := range transfers {
-				statuses = append(statuses, pool.Status{ID: types.TransferID{Sender: signed.Transfer.Sender}})
+				statuses = append(statuses, pool.Status{ID: types.TransferID{Sender: signed.Transfer.GetSender()}})
 			}
 			return statuses
 		}}
 		var clients sync.WaitGroup
 		for sender := range uint64(clientCount) {
 			clients.Go(func() {
-				transfer := types.SignedTransfer{Transfer: types.Transfer{Sender: sender}}
+				transfer := types.SignedTransfer{Transfer: types.Transfer{SenderWord: sender}}
 				for range requestCount {
 					if statuses := s.submit([]types.SignedTransfer{transfer, transfer}); len(statuses) != 2 || statuses[0].ID.Sender != sender || statuses[1].ID.Sender != sender {
 						t.Errorf("sender=%d got statuses %v", sender, statuses)

@@ -56,7 +56,7 @@ func parseArray[Item any](body []byte, parseItem func(json.RawMessage) (Item, er
 	return items, itemErrors, checkBatchLength(len(items))
 }
 
-var transferFieldNames = []fieldName{"sender", "recipient", "amount", "nonce", "previous_hash", "expiry_slot", "reference", "signature"}
+var transferFieldNames = []fieldName{"sender", "recipient", "amount", "nonce", "previous_hash", "expiry_slot", "reference", "signature", "writer", "checked_height"}
 
 // fieldName decodes every unknown name as the empty one, so that unknown fields share one map entry (API-LIMIT-2).
 type fieldName string
@@ -86,15 +86,22 @@ func parseTransfer(text json.RawMessage) (signed types.SignedTransfer, err error
 		return signed, rule.NewError("SUBMIT-1", rule.CodeMalformedTransfer, "the item is not a JSON object")
 	}
 	var overflowErr error
-	parseInteger := func(name string) uint64 {
+	parseInteger := func(name string, bitCount int) uint64 {
 		digits := string(fields[fieldName(name)])
-		value, parseErr := strconv.ParseUint(digits, 10, 64)
+		value, parseErr := strconv.ParseUint(digits, 10, bitCount)
 		if name == "amount" && errors.Is(parseErr, strconv.ErrRange) && strings.Trim(digits, "0123456789") == "" {
 			overflowErr = rule.NewError("SUBMIT-1", rule.CodeAmountOverflow, "amount=%.80s, expected below 2^64", digits)
 		} else if parseErr != nil && err == nil {
-			err = rule.NewError("SUBMIT-1", rule.CodeMalformedTransfer, "%s=%.80q, expected a string of decimal digits below 2^64", name, digits)
+			err = rule.NewError("SUBMIT-1", rule.CodeMalformedTransfer, "%s=%.80q, expected a string of decimal digits below 2^%d", name, digits, bitCount)
 		}
 		return value
+	}
+	parseWord := func(accountName, optionalName string) uint64 {
+		word := parseInteger(accountName, 32)
+		if _, isPresent := fields[fieldName(optionalName)]; isPresent {
+			word |= parseInteger(optionalName, 32) << 32
+		}
+		return word
 	}
 	parseBytes := func(name string, output []byte) {
 		digits := string(fields[fieldName(name)])
@@ -103,8 +110,8 @@ func parseTransfer(text json.RawMessage) (signed types.SignedTransfer, err error
 		}
 	}
 	signed.Transfer = types.Transfer{
-		Sender: parseInteger("sender"), Recipient: parseInteger("recipient"), Amount: parseInteger("amount"),
-		Nonce: parseInteger("nonce"), ExpirySlot: parseInteger("expiry_slot"),
+		SenderWord: parseWord("sender", "writer"), RecipientWord: parseWord("recipient", "checked_height"), Amount: parseInteger("amount", 64),
+		Nonce: parseInteger("nonce", 64), ExpirySlot: parseInteger("expiry_slot", 64),
 	}
 	parseBytes("previous_hash", signed.Transfer.PreviousHash[:])
 	parseBytes("reference", signed.Transfer.Reference[:])

@@ -4,7 +4,6 @@
 package broadcast
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -40,7 +39,7 @@ type Exchange struct {
 	Options
 
 	mutex sync.Mutex
-	// assemblies is ordered by slot, and then by age.
+	// assemblies is ordered by position, and then by age.
 	assemblies []*assembly
 	peers      []*peer
 	// slowUntil ends the demotion of each member's peers (PART-REQUEST-2).
@@ -91,7 +90,7 @@ func (e *Exchange) findAssembly(root types.Root) *assembly {
 func (e *Exchange) addAssembly(block *types.Block, isPreview bool) *assembly {
 	blocks := slices.DeleteFunc(slices.Clone(e.assemblies), func(a *assembly) bool { return a.isPreview })
 	if !isPreview && len(blocks) == maxAssemblies {
-		if block.Header.Slot <= blocks[0].block.Header.Slot {
+		if block.Header.Position.IsAtOrBefore(blocks[0].block.Header.Position) {
 			return nil
 		}
 		e.assemblies = slices.DeleteFunc(e.assemblies, func(a *assembly) bool { return a == blocks[0] })
@@ -105,7 +104,7 @@ func (e *Exchange) addAssembly(block *types.Block, isPreview bool) *assembly {
 		added.partIndices[root] = index
 	}
 	e.assemblies = append(e.assemblies, added)
-	slices.SortStableFunc(e.assemblies, func(a, b *assembly) int { return cmp.Compare(a.block.Header.Slot, b.block.Header.Slot) })
+	slices.SortStableFunc(e.assemblies, func(a, b *assembly) int { return a.block.Header.Position.Compare(b.block.Header.Position) })
 	return added
 }
 

@@ -53,7 +53,7 @@ func (e *Exchange) sharePartsWithPreviews(source *assembly) {
 			isShared = isShared && block.GetPartRoots()[first+offset] == root && source.verified.has(first+offset)
 		}
 		if isShared {
-			a.block = types.NewPartList(a.block.Root, a.block.Header.Slot, block.Body.Transfers[start:end], block.GetTransferHashes()[start:end], roots)
+			a.block = types.NewPartList(a.block.Root, a.block.Header.GetSlot(), block.Body.Transfers[start:end], block.GetTransferHashes()[start:end], roots)
 		}
 	}
 }
@@ -106,6 +106,6 @@ func (e *Exchange) AbandonPreviews(lastSlot uint64) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, a := range e.assemblies {
-		a.isTaken = a.isTaken || a.isPreview && a.block.Header.Slot <= lastSlot
+		a.isTaken = a.isTaken || a.isPreview && a.block.Header.GetSlot() <= lastSlot
 	}
 }

@@ -162,7 +162,7 @@ func (e *Exchange) isObsolete(a *assembly, now time.Duration) bool {
 	lifetime := e.Config.Slots(maxAssemblySlots)
 	switch {
 	case a.isPreview:
-		return types.IsOlder(a.block.Header.Slot, e.Config.SlotAt(e.Clock.NowMs()), 0)
+		return types.IsOlder(a.block.Header.GetSlot(), e.Config.SlotAt(e.Clock.NowMs()), 0)
 	case !a.isComplete():
 		return now >= a.progressAt+lifetime
 	}

@@ -24,8 +24,6 @@ type Archive struct {
 	editHistory func(edit func(batch *store.Batch, next *View))
 	// mutex serializes the writers of snapshot files and of finalized block files.
 	mutex sync.Mutex
-	// recentFinalizations has at most one element for each epoch. mutex guards it.
-	recentFinalizations []recentFinalization
 }
 
 // BuildAnchor implements REQ-ANCHOR-1. It returns nil if there is none.
@@ -38,22 +36,22 @@ func (a *Archive) BuildAnchor() *types.CheckpointAnchor {
 		return anchor
 	}
 	if checkpoints := a.ListCheckpoints(view); len(checkpoints) > 1 {
-		return a.buildAnchorFor(a.Store.FindRecord(checkpoints[1].Header.Slot))
+		return a.buildAnchorFor(a.Store.FindRecord(checkpoints[1].Header.Position))
 	}
 	return nil
 }
 
 func (a *Archive) buildAnchorFor(record *types.FinalizedRecord) *types.CheckpointAnchor {
-	epochStart := a.Rules.Config.EpochStart(record.Proof.Data.Source.Slot)
+	boundary := a.Rules.Config.GetEpochBoundary(record.Proof.Data.Source.Position)
 	anchor := &types.CheckpointAnchor{Record: *record}
 	entry := a.Store.GetEntry(record.Proof.Data.Source.Root)
-	for entry != nil && entry.Header.Slot > epochStart {
+	for entry != nil && entry.Header.Position.IsAfter(boundary) {
 		entry = a.Store.GetEntry(entry.Header.ParentRoot)
 		if entry != nil {
 			anchor.Headers = append(anchor.Headers, entry.Header)
 		}
 	}
-	if entry == nil || epochStart == 0 {
+	if entry == nil || boundary.IsZero() {
 		return nil
 	}
 	source := a.states.OpenStateForPeer(entry)
@@ -65,14 +63,6 @@ func (a *Archive) buildAnchorFor(record *types.FinalizedRecord) *types.Checkpoin
 	return anchor
 }
 
-// GetBackfillSlot returns the slot down to which the node fetches history (API-SYNC-1).
-func (a *Archive) GetBackfillSlot(view *View) uint64 { return a.getRetentionSlot(view) }
-
-// NeedsBackfill reports whether the block before view.Earliest is missing and within the retention limit.
-func (a *Archive) NeedsBackfill(view *View) bool {
-	return view.Earliest.Header.Slot > a.getRetentionSlot(view)
-}
-
 // JoinStoredHistory extends Earliest over history that the store has from before a checkpoint sync or a
 // damaged block. It reports whether it did.
 func (a *Archive) JoinStoredHistory() bool {
@@ -80,7 +70,7 @@ func (a *Archive) JoinStoredHistory() bool {
 	earliest := start
 	for range maxBlocksPerStep {
 		parent := a.Store.GetEntry(earliest.Header.ParentRoot)
-		if parent == nil || !a.Store.IsCanonical(parent.Root, parent.Header.Slot) {
+		if parent == nil || !a.Store.IsCanonical(parent.Root, parent.Header.Position) {
 			break
 		}
 		if a.Store.IsGap(parent.Root) {
@@ -90,7 +80,7 @@ func (a *Archive) JoinStoredHistory() bool {
 			a.Store.Write(func(batch *store.Batch) { batch.DeleteGap(parent.Root) })
 		}
 		if earliest == start {
-			a.checkGapEnd(start, parent.Root, parent.Header.Slot)
+			a.checkGapEnd(start, parent.Root, parent.Header.Position)
 		}
 		earliest = parent
 	}
@@ -107,13 +97,13 @@ func (a *Archive) JoinStoredHistory() bool {
 
 // NewConflictError says that subject is finalized but does not descend from finalized (SYNC-JUMP-4).
 func NewConflictError(subject string, finalized *store.Entry) error {
-	return fmt.Errorf("SYNC-JUMP-4: %s conflicts with the finalized block %s at slot=%d; keep the data directory, and audit both chains", subject, finalized.Root, finalized.Header.Slot)
+	return fmt.Errorf("SYNC-JUMP-4: %s conflicts with the finalized block %s at slot=%d; keep the data directory, and audit both chains", subject, finalized.Root, finalized.Header.GetSlot())
 }
 
 // checkGapEnd exits if the parent of child bypasses the last block from before a checkpoint sync (SYNC-JUMP-4).
-func (a *Archive) checkGapEnd(child *store.Entry, parentRoot types.Root, parentSlot uint64) {
-	previous, _ := a.Store.FindCanonical(child.Header.Slot - 1)
-	if parentSlot <= previous.Header.Slot && parentRoot != previous.Root {
+func (a *Archive) checkGapEnd(child *store.Entry, parentRoot types.Root, parentPosition types.Position) {
+	previous := a.Store.FindCanonicalBefore(child.Header.Position)
+	if parentPosition.IsAtOrBefore(previous.Header.Position) && parentRoot != previous.Root {
 		a.Store.Fatal(NewConflictError("the chain of the latest checkpoint sync", previous))
 	}
 }
@@ -123,7 +113,7 @@ func (a *Archive) Backfill(child *store.Entry, block *types.Block) error {
 	if err := proof.VerifyAnchorBlock(a.Rules, block, child.Header.ParentRoot, a.GetView().FinalizedState); err != nil {
 		return fmt.Errorf("SYNC-BACKFILL-1: %w", err)
 	}
-	a.checkGapEnd(child, block.Root, block.Header.Slot)
+	a.checkGapEnd(child, block.Root, block.Header.Position)
 	if a.Store.IsGap(block.Root) {
 		err := a.replaceBlock(block)
 		a.JoinStoredHistory()
@@ -190,7 +180,7 @@ func (a *Archive) replaceBlock(block *types.Block) error {
 		entry.Offset = appended.Offset
 		batch.DeleteGap(root)
 		batch.PutEntry(entry)
-		if a.Store.IsCanonical(root, entry.Header.Slot) {
+		if a.Store.IsCanonical(root, entry.Header.Position) {
 			batch.PutCanonical(entry, block)
 		}
 		for _, field := range []**store.Entry{&next.Head, &next.Finalized, &next.Checkpoint, &next.Earliest} {
@@ -209,8 +199,8 @@ func (a *Archive) replaceBlock(block *types.Block) error {
 func (a *Archive) MarkBlockUnavailable(damaged store.DamagedBlock) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	slot := damaged.Header.Slot
-	if slot >= a.GetView().Checkpoint.Header.Slot || a.hasSnapshotBefore(slot+1) || !a.Store.IsCanonical(damaged.Root, slot) {
+	position := damaged.Header.Position
+	if position.IsAtOrAfter(a.GetView().Checkpoint.Header.Position) || a.hasSnapshotBefore(position.GetSuccessor()) || !a.Store.IsCanonical(damaged.Root, position) {
 		a.writeSnapshotAfter(damaged.Entry)
 		a.Store.MarkBlockUnavailable(damaged.Root)
 		return
@@ -220,30 +210,31 @@ func (a *Archive) MarkBlockUnavailable(damaged store.DamagedBlock) {
 		a.moveEarliestPast(next, damaged.Entry)
 	})
 	a.Store.Sync()
-	a.Logger.Error("cannot repair a damaged block; the history has a gap until a peer serves it or the file is restored", "rule", "NODE-STORE-3", "slot", slot, "root", damaged.Root, "cause", damaged.Cause)
+	a.Logger.Error("cannot repair a damaged block; the history has a gap until a peer serves it or the file is restored", "rule", "NODE-STORE-3",
+		"slot", position.GetSlot(), "root", damaged.Root, "cause", damaged.Cause)
 }
 
 // writeSnapshotAfter saves the finalized state if a restart would otherwise replay damaged to reach it. The caller holds a.mutex.
 func (a *Archive) writeSnapshotAfter(damaged *store.Entry) {
 	view := a.GetView()
 	hasLaterSnapshot := slices.ContainsFunc(a.Store.ListSnapshots(), func(id store.SnapshotID) bool {
-		return id.Slot >= damaged.Header.Slot && id.Slot <= view.Finalized.Header.Slot && a.Store.IsCanonical(id.Root, id.Slot)
+		return id.Position.IsAtOrAfter(damaged.Header.Position) && id.Position.IsAtOrBefore(view.Finalized.Header.Position) && a.Store.IsCanonical(id.Root, id.Position)
 	})
-	if damaged.Header.Slot <= view.Finalized.Header.Slot && !hasLaterSnapshot {
+	if damaged.Header.Position.IsAtOrBefore(view.Finalized.Header.Position) && !hasLaterSnapshot {
 		a.Store.WriteSnapshot(view.Finalized.GetSnapshotID(), view.FinalizedState)
 	}
 }
 
 // deleteFromHistory deletes a canonical block before the finalized one, and moves Earliest past it.
 func (a *Archive) deleteFromHistory(batch *store.Batch, next *View, entry *store.Entry) {
-	batch.DeleteCanonical(entry.Header.Slot)
+	batch.DeleteCanonical(entry.Header.Position)
 	batch.DeleteEntry(entry)
-	batch.DeleteRecords(entry.Header.Slot)
+	batch.DeleteRecords(entry.Header.Position)
 	a.moveEarliestPast(next, entry)
 }
 
 func (a *Archive) moveEarliestPast(next *View, entry *store.Entry) {
-	if next.Earliest.Header.Slot <= entry.Header.Slot {
-		_, next.Earliest = a.Store.FindCanonical(entry.Header.Slot)
+	if next.Earliest.Header.Position.IsAtOrBefore(entry.Header.Position) {
+		_, next.Earliest = a.Store.FindCanonical(entry.Header.Position)
 	}
 }

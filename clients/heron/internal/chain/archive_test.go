@@ -32,8 +32,8 @@ func TestBackfilledBlocksSurvivePowerLoss(t *testing.T) {
 		fixture.Check(t, c.Archive.Backfill(c.GetView().Earliest, block.Block))
 		c.Archive.JoinStoredHistory()
 		restarted := network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{})
-		actual, expected := restarted.GetView().Earliest.Header.Slot, c.GetView().Earliest.Header.Slot
-		if isFound := findInclusion(restarted, 1, 0) != nil; actual != expected || isFound != (expected == 0) {
+		actual, expected := restarted.GetView().Earliest.Header.Position, c.GetView().Earliest.Header.Position
+		if isFound := findInclusion(restarted, 1, 0) != nil; actual != expected || isFound != (expected.GetSlot() == 0) {
 			t.Fatalf("earliest slot=%d and is_found=%t after a power loss, expected %d", actual, isFound, expected)
 		}
 	}
@@ -56,7 +56,7 @@ func TestIndexEntryOfAnOrphanIsIgnoredAfterPruningAndBackfill(t *testing.T) {
 	}
 	c.Store.Sync()
 	c = network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{})
-	for _, block := range slices.Backward(blocks[:c.GetView().Earliest.Header.Slot-31]) {
+	for _, block := range slices.Backward(blocks[:c.GetView().Earliest.Header.GetSlot()-31]) {
 		fixture.Check(t, c.Archive.Backfill(c.GetView().Earliest, block.Block))
 	}
 	if inclusion := findInclusion(c, 1, 0); inclusion == nil || inclusion.Transfer != transfers[0] {

@@ -30,7 +30,7 @@ func BenchmarkImport(b *testing.B) {
 				for i := range transfers {
 					sender := senders.Uint64()
 					transfer := next[sender]
-					transfer.Sender, transfer.Recipient, transfer.Amount, transfer.ExpirySlot = sender, random.Uint64N(accountCount), 1, types.MaxSlot
+					transfer.SenderWord, transfer.RecipientWord, transfer.Amount, transfer.ExpirySlot = sender, random.Uint64N(accountCount), 1, types.MaxSlot
 					transfers[i] = types.SignedTransfer{Transfer: transfer, Signature: fixture.Sign(network.GetKey("account", sender), network.Rules.Domains.Transfer, &transfer)}
 					hash := ssz.Root(&transfer)
 					next[sender] = types.Transfer{Nonce: transfer.Nonce + 1, PreviousHash: [8]byte(hash[:])}

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -10,7 +9,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// maxCertificates is far above the one for each of 33 slots that honest signers allow.
+// maxCertificates covers 8 slots of 31 segments, or 33 slots of 7. A builder needs only the highest.
 const maxCertificates = 256
 
 // CertificatePool holds certificates in the order in which their data was first cached (FC-CERT-1).
@@ -47,18 +46,30 @@ func (p *CertificatePool) add(certificate *types.Certificate, committee *state.C
 	}
 }
 
-// List returns the cached certificates, highest slot first, then in the order cached.
+// Find returns the first cached certificate for the block with root, or nil.
+func (p *CertificatePool) Find(root types.Root) *types.Certificate {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for data, cached := range p.cached.All() {
+		if data.BlockRoot == root {
+			return cached.certificate
+		}
+	}
+	return nil
+}
+
+// List returns the cached certificates, highest position first, then in the order cached.
 func (p *CertificatePool) List() (certificates []*types.Certificate) {
 	clockSlot := p.GetClockSlot()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for data, cached := range p.cached.All() {
-		if types.IsOlder(data.Slot, clockSlot, types.MaxCertificateAge) {
+		if types.IsOlder(data.Position.GetSlot(), clockSlot, types.MaxCertificateAge) {
 			p.cached.Delete(data)
 		} else {
 			certificates = append(certificates, cached.certificate)
 		}
 	}
-	slices.SortStableFunc(certificates, func(a, b *types.Certificate) int { return cmp.Compare(b.Data.Slot, a.Data.Slot) })
+	slices.SortStableFunc(certificates, func(a, b *types.Certificate) int { return b.Data.Position.Compare(a.Data.Position) })
 	return certificates
 }

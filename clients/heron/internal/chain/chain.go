@@ -30,7 +30,7 @@ type Import struct {
 	Block     *types.Block
 	PostState *state.State
 	Duration  time.Duration
-	// Evidence is set if the tree has another block of this slot and proposer (SYNC-FETCH-6).
+	// Evidence is set if the tree has another block of this position and proposer (SYNC-FETCH-6).
 	Evidence *types.BlockEvidence
 }
 
@@ -49,8 +49,6 @@ type Hooks struct {
 	OnFailure func()
 	// OnDivergence follows each change of IsDiverged. Calls may overlap, so it reads the current value.
 	OnDivergence func()
-	// GetPeerClock returns peer_clock_ms, and whether enough peers confirm it to start a retention period (NODE-STORE-5).
-	GetPeerClock func() (clockMs int64, isConfirmed bool)
 	// ListUnverified is transition.Options.ListUnverified.
 	ListUnverified func(parent *state.State, block *types.Block) []int
 }
@@ -61,7 +59,7 @@ type Options struct {
 	Store  *store.Store
 	Clock  types.Clock
 	Logger *slog.Logger
-	// RetainEpochs is the number of finalized epochs to keep; 0 keeps all.
+	// RetainEpochs is the number of epochs with finality to keep; 0 keeps all.
 	RetainEpochs uint64
 	Pin          *store.Pin
 }

@@ -20,7 +20,7 @@ import (
 func checkHead(t *testing.T, c *chain.Chain, expected *fixture.Node) {
 	t.Helper()
 	if view := c.GetView(); view.Head.Root != expected.Root || view.HeadState.Commit() != expected.Header.StateRoot {
-		t.Fatalf("head is %s at slot=%d, expected %s at slot=%d with its state", view.Head.Root, view.Head.Header.Slot, expected.Root, expected.Header.Slot)
+		t.Fatalf("head is %s at slot=%d, expected %s at slot=%d with its state", view.Head.Root, view.Head.Header.Position, expected.Root, expected.Header.Position)
 	}
 }
 
@@ -52,15 +52,15 @@ func TestPowerLossKeepsFinalityAndTheSyncedHead(t *testing.T) {
 		fixture.Import(t, c, block)
 		if random.IntN(3) == 0 {
 			c.Store.Sync()
-			syncedSlot = block.Header.Slot
+			syncedSlot = block.Header.GetSlot()
 		}
 		restarted := network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{})
 		view := restarted.GetView()
-		if view.Finalized.Root != c.GetView().Finalized.Root || view.Head.Header.Slot < syncedSlot {
+		if view.Finalized.Root != c.GetView().Finalized.Root || view.Head.Header.GetSlot() < syncedSlot {
 			t.Fatalf("after slot=%d: finalized slot=%d and head slot=%d, expected %d and at least %d",
-				block.Header.Slot, view.Finalized.Header.Slot, view.Head.Header.Slot, c.GetView().Finalized.Header.Slot, syncedSlot)
+				block.Header.Position, view.Finalized.Header.Position, view.Head.Header.Position, c.GetView().Finalized.Header.Position, syncedSlot)
 		}
-		fixture.Import(t, restarted, blocks[view.Head.Header.Slot:index+1]...)
+		fixture.Import(t, restarted, blocks[view.Head.Header.GetSlot():index+1]...)
 		checkHead(t, restarted, block)
 	}
 }
@@ -120,7 +120,7 @@ func TestDamagedUnfinalizedBlockAndSnapshotAreDiscarded(t *testing.T) {
 
 func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
-	blocks := network.Extend(network.Genesis, 60, true, network.MakeTransfers(1, nil, 1, 5)...)
+	blocks := network.Extend(network.Genesis, 76, true, network.MakeTransfers(1, nil, 1, 5)...)
 	network.Clock.UnixMs = network.Rules.Config.SlotStartMs(0)
 	c := network.OpenChain(t, fs, chain.Options{RetainEpochs: 2})
 	for _, block := range blocks {
@@ -129,13 +129,13 @@ func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
 	}
 	c.Store.Sync()
 	c = network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{RetainEpochs: 2})
-	checkHead(t, c, blocks[59])
+	checkHead(t, c, blocks[75])
 	files, _ := fs.List("/node/blocks")
-	if view := c.GetView(); view.Earliest.Header.Slot != 39 || c.Archive.NeedsBackfill(view) || len(files) != 1 {
-		t.Fatalf("earliest slot=%d with block files %v, expected 39, no backfill and one block file", view.Earliest.Header.Slot, files)
+	if view := c.GetView(); view.Earliest.Header.GetSlot() != 40 || c.Archive.NeedsBackfill(view) || slices.Contains(files, "000000000000") {
+		t.Fatalf("earliest slot=%d with block files %v, expected 40, no backfill and no first block file", view.Earliest.Header.Position, files)
 	}
-	if c.FindBlockAtOrBefore(38) != nil || findInclusion(c, 1, 0) != nil || c.Store.FindRecord(0).SourceHeader.Slot > 39 {
-		t.Fatal("history before slot 39 is reported as present, or the record of slot 39 is missing")
+	if c.FindBlockAtOrBefore(types.NewPlainPosition(39)) != nil || findInclusion(c, 1, 0) != nil || c.Store.FindRecord(types.NewPlainPosition(0)).SourceHeader.GetSlot() != 40 {
+		t.Fatal("history before slot 40 is reported as present, or the record of slot 40 is missing")
 	}
 }
 
@@ -154,8 +154,8 @@ func TestUnfinalizedBlockBelowTheBoundaryIsNoCheckpoint(t *testing.T) {
 		checkHead(t, opened, blocks[6])
 		view := opened.GetView()
 		for _, checkpoint := range append(opened.ListCheckpoints(view), opened.FindCheckpoint(view, 1)) {
-			if view.Horizon != 16 || checkpoint.Root != blocks[5].Root {
-				t.Fatalf("boundary=%d with a checkpoint at slot=%d, expected 16 and 6", view.Horizon, checkpoint.Header.Slot)
+			if view.Horizon.GetSlot() != 16 || checkpoint.Root != blocks[5].Root {
+				t.Fatalf("boundary=%d with a checkpoint at slot=%d, expected 16 and 6", view.Horizon, checkpoint.Header.Position)
 			}
 		}
 	}
@@ -199,7 +199,7 @@ func TestForkAmongRecentEmptyBlocksNeedsNoReplay(t *testing.T) {
 	fixture.Import(t, c, blocks...)
 	for _, block := range blocks {
 		if c.States.OpenState(c.FindInTree(block.Root)) == nil {
-			t.Fatalf("the state of slot=%d is not cached", block.Header.Slot)
+			t.Fatalf("the state of slot=%d is not cached", block.Header.Position)
 		}
 	}
 	fixture.Import(t, c, network.Extend(blocks[5], 1, false, network.MakeTransfers(2, nil, 1, 5)...)...)
@@ -210,16 +210,16 @@ func TestForkAmongRecentEmptyBlocksNeedsNoReplay(t *testing.T) {
 
 func TestIndexFindsEveryRetainedTransferAcrossRetentionLimits(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
-	transfers, parent := network.MakeTransfers(1, nil, 200, 5), network.Genesis
+	transfers, parent := network.MakeTransfers(1, nil, 240, 5), network.Genesis
 	for _, retainEpochs := range []uint64{0, 2, 3, 0, 2} {
 		c := network.OpenChain(t, fs, chain.Options{RetainEpochs: retainEpochs})
-		for range 40 {
-			parent = network.Extend(parent, 1, true, transfers[parent.Header.Slot])[0]
+		for range 48 {
+			parent = network.Extend(parent, 1, true, transfers[parent.Header.GetSlot()])[0]
 			fixture.Import(t, c, parent)
-			for nonce := range parent.Header.Slot {
-				inclusion, isRetained := findInclusion(c, 1, nonce), nonce+1 >= c.GetView().Earliest.Header.Slot
+			for nonce := range parent.Header.GetSlot() {
+				inclusion, isRetained := findInclusion(c, 1, nonce), nonce+1 >= c.GetView().Earliest.Header.GetSlot()
 				if isFound := inclusion != nil && inclusion.Transfer == transfers[nonce]; isFound != isRetained {
-					t.Fatalf("retain_epochs=%d, slot=%d: nonce=%d has is_found=%t, expected %t", retainEpochs, parent.Header.Slot, nonce, isFound, isRetained)
+					t.Fatalf("retain_epochs=%d, slot=%d: nonce=%d has is_found=%t, expected %t", retainEpochs, parent.Header.Position, nonce, isFound, isRetained)
 				}
 			}
 		}
@@ -240,7 +240,7 @@ func TestRecordOfARetiredSetIsNotStoredAsItsHandoff(t *testing.T) {
 
 	forgedState := network.Genesis.State.Clone()
 	forgedState.SetSets(types.Sets{Active: active, Pending: active[:1]})
-	source := types.NewBlock(&types.SignedBlock{Header: types.BlockHeader{Slot: 1, SetsRoot: forgedState.Committee.Root}}, nil)
+	source := types.NewBlock(&types.SignedBlock{Header: types.BlockHeader{Position: types.NewPlainPosition(1), SetsRoot: forgedState.Committee.Root}}, nil)
 	proof := network.MakeBlockProof(&fixture.Node{Block: source, State: forgedState})
 	fixture.Check(t, c.AddRecord(&types.FinalizedRecord{
 		Proof: types.FinalityProof{Data: proof.Data, Commit: proof.Commit}, Delta: forgedState.Committee.GetDelta(), SourceHeader: source.Header,

@@ -17,18 +17,18 @@ func (c *Chain) AdoptAnchor(record *types.FinalizedRecord, block *types.Block, a
 	c.writer.Lock()
 	defer c.writer.Unlock()
 	next := &c.tree.next
-	if block.Header.Slot <= next.Finalized.Header.Slot || c.FindInTree(block.Root) != nil {
-		return fmt.Errorf("anchor block %s at slot=%d is in the tree or not above the finalized block", block.Root, block.Header.Slot)
+	if block.Header.Position.IsAtOrBefore(next.Finalized.Header.Position) || c.FindInTree(block.Root) != nil {
+		return fmt.Errorf("anchor block %s at position=%d is in the tree or not above the finalized block", block.Root, block.Header.Position)
 	}
 	entry := c.Store.AppendBlock(block)
 	c.Store.WriteSnapshot(entry.GetSnapshotID(), anchorState)
-	c.States.releaseBefore(types.MaxSlot)
+	c.States.releaseBefore(types.NewSlotEnd(types.MaxSlot))
 	c.States.add(block.Root, anchorState)
 	c.applyChange(nil, func() {
 		c.Store.Write(func(batch *store.Batch) {
-			c.tree.truncateCanonical(batch, next.Finalized.Header.Slot)
+			c.tree.truncateCanonical(batch, next.Finalized.Header.Position)
 			next.Head, next.Finalized, next.Checkpoint, next.Earliest, next.FinalizedState = entry, entry, entry, entry, anchorState
-			next.Horizon, next.Record = c.Rules.Config.EpochStart(c.GetHorizon(record)), nil
+			next.Horizon, next.Record = c.Rules.Config.GetEpochBoundary(c.GetHorizon(record)), nil
 			if record.Proof.Data.Source.Root == block.Root {
 				next.Horizon, next.Record = c.GetHorizon(record), record
 				batch.PutRecord(record, next.Horizon)
@@ -40,6 +40,9 @@ func (c *Chain) AdoptAnchor(record *types.FinalizedRecord, block *types.Block, a
 			batch.PutCanonical(entry, block)
 			c.tree.putFinality(batch)
 		})
+		if next.Record != nil {
+			c.noteStoredRecord(record)
+		}
 		c.tree.tips = append(c.tree.tips, entry)
 		c.tree.anchorRecord = record
 		c.tree.pruneConflictingBranches()

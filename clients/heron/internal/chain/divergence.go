@@ -100,7 +100,8 @@ func (c *Chain) recordFailure(block *types.Block, cause error) {
 	if c.Failures.IsFailedOrDescendant(block.Root) {
 		return
 	}
-	c.Logger.Warn("a correctly signed block failed", "root", block.Root, "slot", block.Header.Slot, "proposer", block.Header.Proposer, "error", cause)
+	c.Logger.Warn("a correctly signed block failed", "root", block.Root, "slot", block.Header.GetSlot(),
+		"position", block.Header.Position, "proposer", block.Header.Proposer, "error", cause)
 	if forgotten := c.Failures.evictOldestIfFull(); forgotten != nil {
 		c.Store.FreeBlock(forgotten.entry)
 	}
@@ -119,8 +120,7 @@ func (c *Chain) RecordFailedDescendant(block *types.Block) {
 	}
 	c.Failures.put(c.Failures.descendants, block.Root, failure)
 	c.testCachedForDivergence()
-	for i := range block.Body.Certificates {
-		certificate := &block.Body.Certificates[i]
+	if certificate := block.Body.GetCertificate(); certificate != nil {
 		if committee := c.States.FindCommittee(certificate.Data.SetsRoot); committee != nil && c.Rules.VerifyCertificate(committee, certificate) == nil {
 			if record := c.observeCertificate(certificate, committee); record != nil {
 				c.lockAndChange(func() { c.tree.handleProof(record) })
@@ -163,7 +163,7 @@ func (f *FailureTracker) testForDivergence(data *types.VoteData) {
 		f.Hooks.OnDivergence()
 	}
 	f.Logger.Error("diverged: a certified block fails this client's state transition", "rule", "FC-DIVERGE-2",
-		"root", failure.entry.Root, "slot", failure.entry.Header.Slot, "code", rule.GetCode(failure.cause), "error", failure.cause)
+		"root", failure.entry.Root, "slot", failure.entry.Header.GetSlot(), "position", failure.entry.Header.Position, "code", rule.GetCode(failure.cause), "error", failure.cause)
 	f.saveDivergence(failure)
 }
 
@@ -226,12 +226,12 @@ func (f *FailureTracker) clearFailures() {
 	}
 }
 
-// CountFailedAt returns the number of remembered failed blocks of slot.
-func (f *FailureTracker) CountFailedAt(slot uint64) (count int) {
+// CountFailedAt returns the number of remembered failed blocks at position.
+func (f *FailureTracker) CountFailedAt(position types.Position) (count int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, failure := range f.failed.All() {
-		if failure.entry.Header.Slot == slot {
+		if failure.entry.Header.Position == position {
 			count++
 		}
 	}

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"fmt"
-	"math"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
@@ -31,12 +30,12 @@ func (c *Chain) AddCertificate(certificate *types.Certificate, committee *state.
 	if !certificate.Data.IsFinalize() {
 		c.Certificates.add(certificate, committee)
 	}
-	record := c.observeCertificate(certificate, committee)
+	// The proof comes first, since it may remove the block of a higher certificate (FC-CERT-2).
+	if record := c.observeCertificate(certificate, committee); record != nil {
+		c.addProof(record)
+	}
 	if c.canBecomeHighest(c.GetView(), &certificate.Data) {
 		c.lockAndChange(func() { c.tree.raiseHighestCertificate(certificate) })
-	}
-	if record != nil {
-		c.addProof(record)
 	}
 }
 
@@ -79,7 +78,7 @@ func (c *Chain) observeProof(record *types.FinalizedRecord) {
 }
 
 func (c *Chain) addProof(record *types.FinalizedRecord) {
-	if c.GetHorizon(record) > c.GetView().Horizon {
+	if c.GetHorizon(record).IsAfter(c.GetView().Horizon) {
 		c.lockAndChange(func() { c.tree.handleProof(record) })
 	}
 }
@@ -87,7 +86,7 @@ func (c *Chain) addProof(record *types.FinalizedRecord) {
 // handleProof adopts a verified record, or keeps the highest one that has to wait for its block (FC-FINAL-2).
 func (t *tree) handleProof(record *types.FinalizedRecord) {
 	isResolved := t.resolveProof(record)
-	if !isResolved && (t.waiting == nil || t.GetHorizon(record) > t.GetHorizon(t.waiting)) {
+	if !isResolved && (t.waiting == nil || t.GetHorizon(record).IsAfter(t.GetHorizon(t.waiting))) {
 		t.waiting = record
 	}
 }
@@ -100,14 +99,14 @@ func (t *tree) adoptWaitingProofs() {
 		}
 	}
 	t.next.Waiting = t.waiting
-	if t.anchorRecord != nil && (t.waiting == nil || t.GetHorizon(t.anchorRecord) >= t.GetHorizon(t.waiting)) {
+	if t.anchorRecord != nil && (t.waiting == nil || t.GetHorizon(t.anchorRecord).IsAtOrAfter(t.GetHorizon(t.waiting))) {
 		t.next.Waiting = t.anchorRecord
 	}
 }
 
 // resolveProof adopts a proof if it can. It returns false if the proof has to wait.
 func (t *tree) resolveProof(record *types.FinalizedRecord) bool {
-	if t.GetHorizon(record) <= t.next.Horizon {
+	if t.GetHorizon(record).IsAtOrBefore(t.next.Horizon) {
 		return true
 	}
 	source := t.findInTree(&t.next, record.Proof.Data.Source.Root)
@@ -115,7 +114,7 @@ func (t *tree) resolveProof(record *types.FinalizedRecord) bool {
 		return false
 	}
 	sourceState, err := t.states.loadState(source)
-	if err == nil && !t.Store.IsCanonical(source.Root, source.Header.Slot) {
+	if err == nil && !t.Store.IsCanonical(source.Root, source.Header.Position) {
 		err = t.moveCanonical(source, nil)
 	}
 	if err != nil {
@@ -132,8 +131,9 @@ func (t *tree) resolveProof(record *types.FinalizedRecord) bool {
 		batch.PutRecord(&adopted, next.Horizon)
 		t.putFinality(batch)
 	})
+	t.noteStoredRecord(&adopted)
 	t.pruneConflictingBranches()
-	t.states.releaseBefore(source.Header.Slot)
+	t.states.releaseBefore(source.Header.Position)
 	return true
 }
 
@@ -148,15 +148,15 @@ func (t *tree) loadFinality() (err error) {
 	if next.Finalized == nil || next.Earliest == nil {
 		return t.describeDamage(fmt.Errorf("finalized block %s is missing", finality.Root))
 	}
-	next.Record = t.Store.GetRecord(next.Finalized.Header.Slot, next.Horizon)
+	next.Record = t.Store.GetRecord(next.Finalized.Header.Position, next.Horizon)
 	next.Checkpoint = t.FindCheckpoint(next, t.GetFinalizedEpoch(next))
-	next.Head, _ = t.Store.FindCanonical(math.MaxUint64)
+	next.Head = t.Store.FindLastCanonical()
 	next.IsPinPending = t.Pin != nil && (t.Store.GetPin() == nil || *t.Store.GetPin() != *t.Pin)
-	if record := t.Store.GetAnchorRecord(); record != nil && t.GetHorizon(record) > next.Horizon {
+	if record := t.Store.GetAnchorRecord(); record != nil && t.GetHorizon(record).IsAfter(next.Horizon) {
 		t.anchorRecord = record
 	}
 	if certificate := t.Store.GetHighestCertificate(); certificate != nil {
-		next.Highest = &HighestCertificate{certificate, certificate.Data.Slot}
+		next.Highest = &HighestCertificate{certificate, certificate.Data.Position.GetSlot()}
 	}
 	next.FinalizedState, err = t.states.loadState(next.Finalized)
 	if err != nil {
@@ -167,7 +167,7 @@ func (t *tree) loadFinality() (err error) {
 
 // CheckRecordSlot ignores a record from the future (FC-FINAL-5).
 func (r *Reader) CheckRecordSlot(record *types.FinalizedRecord) error {
-	if slot := record.Proof.Data.Source.Slot; r.Rules.Config.IsFuture(slot, r.Clock.NowMs()) {
+	if slot := record.Proof.Data.Source.Position.GetSlot(); r.Rules.Config.IsFuture(slot, r.Clock.NowMs()) {
 		return rule.NewError("FC-FINAL-5", rule.CodeFutureSlot, "source.slot=%d, expected at most clock_slot=%d", slot, r.GetClockSlot())
 	}
 	return nil

@@ -25,7 +25,7 @@ type HighestCertificate struct {
 
 // GetLooseCertificate returns the highest certificate if the head's chain does not include it, or else nil.
 func (v *View) GetLooseCertificate() *HighestCertificate {
-	if v.Highest != nil && v.Highest.Data.Slot > v.Head.Header.JustifiedSlot {
+	if v.Highest != nil && v.Highest.Data.Position.IsAfter(v.Head.Header.JustifiedPosition) {
 		return v.Highest
 	}
 	return nil
@@ -33,21 +33,21 @@ func (v *View) GetLooseCertificate() *HighestCertificate {
 
 // canBecomeHighest reports whether a verified certificate with data would replace view.Highest (FC-CERT-2).
 func (r *Reader) canBecomeHighest(view *View, data *types.VoteData) bool {
-	if view.Highest != nil && data.Slot <= view.Highest.Data.Slot || data.Slot < view.Finalized.Header.Slot {
+	if view.Highest != nil && data.Position.IsAtOrBefore(view.Highest.Data.Position) || data.Position.IsBefore(view.Finalized.Header.Position) {
 		return false
 	}
 	entry := r.findInTree(view, data.BlockRoot)
 	// An upgrade is scheduled epochs ahead, so a block's own parameters give its version too.
-	return entry != nil && entry.Header.Slot == data.Slot && entry.Header.SetsRoot == data.SetsRoot &&
-		r.Store.GetParameters(entry.Root).GetVersion(data.Slot).HasBlockProofs()
+	return entry != nil && entry.Header.Position == data.Position && entry.Header.SetsRoot == data.SetsRoot &&
+		r.Store.GetParameters(entry.Root).GetVersion(data.Position.GetSlot()).HasBlockProofs()
 }
 
 func (t *tree) raiseHighestCertificate(certificate *types.Certificate) {
 	if !t.canBecomeHighest(&t.next, &certificate.Data) {
 		return
 	}
-	delaySlots := uint64(max(0, t.GetClockSlot()-int64(certificate.Data.Slot)))
-	dueSlot := certificate.Data.Slot
+	delaySlots := uint64(max(0, t.GetClockSlot()-int64(certificate.Data.Position.GetSlot())))
+	dueSlot := certificate.Data.GetBlockSlot()
 	if delaySlots <= maxNetworkDelaySlots {
 		dueSlot += min(dueDelayFactor*delaySlots, maxDueSlots)
 	}
@@ -74,8 +74,8 @@ func (t *tree) dropPrunedCertificate() {
 // testCertificatesOf tests the certificate in an imported block, and those that arrived before the block itself.
 func (t *tree) testCertificatesOf(block *types.Block) {
 	t.dropPrunedCertificate()
-	for _, certificate := range block.Body.Certificates {
-		t.raiseHighestCertificate(&certificate)
+	if certificate := block.Body.GetCertificate(); certificate != nil {
+		t.raiseHighestCertificate(certificate)
 	}
 	for _, certificate := range t.certificates.List() {
 		if certificate.Data.BlockRoot == block.Root {

@@ -19,7 +19,7 @@ func TestCertificateThatIsOver16SlotsLateIsDueImmediately(t *testing.T) {
 		c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
 		fixture.Import(t, c, certified, head)
 		c.AddCertificate(network.MakeCertificate(certified), certified.State.Committee)
-		if isDue := c.Proposals.FindParent(head.Header.Slot+1).Root == certified.Root; isDue != isExpectedDue {
+		if isDue := c.Proposals.FindParent(head.Header.GetSlot()+1).Root == certified.Root; isDue != isExpectedDue {
 			t.Errorf("is_due=%t with a delay of %d slots, expected %t", isDue, delaySlots, isExpectedDue)
 		}
 	}

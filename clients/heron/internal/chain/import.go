@@ -16,12 +16,12 @@ var ErrFailed = errors.New("the block failed")
 
 // checkImport implements FC-IMPORT-1 to FC-IMPORT-4 and returns the parent.
 func (c *Chain) checkImport(block *types.Block) (*store.Entry, error) {
-	slot, finalizedSlot := block.Header.Slot, c.GetView().Finalized.Header.Slot
+	slot, finalized := block.Header.GetSlot(), c.GetView().Finalized.Header.Position
 	switch {
 	case c.Rules.Config.IsFuture(slot, c.Clock.NowMs()):
 		return nil, rule.NewError("FC-IMPORT-1", rule.CodeFutureSlot, "slot=%d, expected at most clock_slot=%d", slot, c.GetClockSlot())
-	case slot <= finalizedSlot:
-		return nil, rule.NewError("FC-IMPORT-2", rule.CodeFinalizedSlot, "slot=%d, expected above the finalized block's %d", slot, finalizedSlot)
+	case block.Header.Position.IsAtOrBefore(finalized):
+		return nil, rule.NewError("FC-IMPORT-2", rule.CodeFinalizedSlot, "position=%d, expected above the finalized block's %d", block.Header.Position, finalized)
 	case c.FindInTree(block.Root) != nil:
 		return nil, rule.NewError("FC-IMPORT-3", rule.CodeDuplicate, "block %s is in the tree", block.Root)
 	}
@@ -39,7 +39,7 @@ func (c *Chain) checkImport(block *types.Block) (*store.Entry, error) {
 }
 
 func newUnknownParentError(block *types.Block) error {
-	return rule.NewError("FC-IMPORT-4", rule.CodeUnknownParent, "parent_root=%s of slot=%d is not in the tree", block.Header.ParentRoot, block.Header.Slot)
+	return rule.NewError("FC-IMPORT-4", rule.CodeUnknownParent, "parent_root=%s of position=%d is not in the tree", block.Header.ParentRoot, block.Header.Position)
 }
 
 // Import implements FC-IMPORT-1 to FC-IMPORT-5 and what follows an import.
@@ -79,29 +79,27 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 	if parent == nil { // A proof has finalized another branch during the transition.
 		return newUnknownParentError(block)
 	}
-	for _, other := range c.Store.ListEntriesAt(block.Header.Slot) {
+	for _, other := range c.Store.ListEntriesAt(block.Header.Position) {
 		if other.Header.Proposer == block.Header.Proposer && other.Root != block.Root {
 			imported.Evidence = &types.BlockEvidence{First: types.SignedBlockHeader{Header: other.Header, Signature: other.Signature}, Second: block.GetSignedHeader()}
 		}
 	}
 	c.States.addImported(block, parentState, postState)
-	if block.Header.Slot%c.Rules.Config.SlotsPerEpoch == 0 {
+	if boundary := c.Rules.Config.GetEpochBoundary(block.Header.Position); block.Header.Position == boundary {
 		c.States.keepUntilSaved(block.Root, postState)
-	} else if parent.Header.Slot < c.Rules.Config.EpochStart(block.Header.Slot) {
+	} else if parent.Header.Position.IsBefore(boundary) {
 		c.States.keepUntilSaved(parent.Root, parentState)
 	}
-	// A handoff among these records is fsynced, which must not happen inside applyChange.
-	var records []*types.FinalizedRecord
-	for _, certificate := range block.Body.Certificates {
-		if record := c.observeCertificate(&certificate, parentState.Committee); record != nil {
-			records = append(records, record)
-		}
-		c.Certificates.add(&certificate, parentState.Committee)
+	// A handoff is fsynced, which must not happen inside applyChange.
+	var record *types.FinalizedRecord
+	if certificate := block.Body.GetCertificate(); certificate != nil {
+		record = c.observeCertificate(certificate, parentState.Committee)
+		c.Certificates.add(certificate, parentState.Committee)
 	}
 	c.applyChange(imported, func() {
 		c.tree.addToTree(parent, entry, postState)
 		c.tree.adoptWaitingProofs()
-		for _, record := range records {
+		if record != nil {
 			c.tree.handleProof(record)
 		}
 		c.tree.testCertificatesOf(block)

@@ -14,8 +14,8 @@ const (
 	// maxUnfinalizedSnapshots covers the checkpoints that the end of a stall finalizes. One more
 	// is kept while the justified block is in the epoch before the head's.
 	maxUnfinalizedSnapshots = 2
-	// maxReplayBlocks bounds the replay after a restart (NODE-STORE-4).
-	maxReplayBlocks = 128
+	// maxReplaySlots, a number of slots with a block, bounds the replay after a restart (NODE-STORE-4).
+	maxReplaySlots = 128
 )
 
 // CanDeferMaintenance reports whether MaintainStorage should wait. Nodes that share a disk would delay
@@ -24,15 +24,15 @@ const (
 func (a *Archive) CanDeferMaintenance(nodeSeed uint64) (canDefer bool) {
 	config, slot := &a.Rules.Config, a.GetCurrentSlot()
 	epochStart := config.EpochStart(slot)
-	maxDelaySlots := min(config.SlotsPerEpoch*3/4, maxReplayBlocks-min(config.SlotsPerEpoch, maxReplayBlocks))
+	maxDelaySlots := min(config.SlotsPerEpoch*3/4, maxReplaySlots-min(config.SlotsPerEpoch, maxReplaySlots))
 	if epochStart == 0 || slot >= epochStart+nodeSeed%(maxDelaySlots+1) {
 		return false
 	}
 	var current, previous *store.Entry
 	a.Read(func(view *View) {
-		canDefer = view.Head.Header.Slot >= epochStart
-		current, _ = a.Store.FindCanonical(epochStart)
-		previous, _ = a.Store.FindCanonical(epochStart - config.SlotsPerEpoch)
+		canDefer = view.Head.Header.GetSlot() >= epochStart
+		current, _ = a.Store.FindCanonical(types.NewPlainPosition(epochStart))
+		previous, _ = a.Store.FindCanonical(types.NewPlainPosition(epochStart - config.SlotsPerEpoch))
 	})
 	return canDefer && current != nil && previous != nil && a.states.findCachedState(current.Root) != nil &&
 		slices.Contains(a.Store.ListSnapshots(), previous.GetSnapshotID())
@@ -41,13 +41,11 @@ func (a *Archive) CanDeferMaintenance(nodeSeed uint64) (canDefer bool) {
 // MaintainStorage writes and deletes snapshots (NODE-STORE-4), applies the retention limit and
 // frees orphaned blocks. The node calls it in the background after each change.
 func (a *Archive) MaintainStorage() {
-	horizon := a.GetView().Horizon // A later one may follow a clock step that the stored times do not reflect yet.
-	a.RecordFinalizationTime()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	view, snapshots := a.writeMissingSnapshots()
-	a.pruneHistory(min(a.deleteExcessSnapshots(view, snapshots), a.getRetentionSlot(view), a.findExpiredSlot(horizon)))
-	a.Store.FreeOrphanedBlocks(view.Finalized.Header.Slot)
+	a.pruneHistory(types.MinPosition(a.deleteExcessSnapshots(view, snapshots), types.NewPlainPosition(a.GetBackfillSlot(view))))
+	a.Store.FreeOrphanedBlocks(min(view.Finalized.Header.GetSlot(), view.GetClosedSlot()))
 }
 
 // SaveCheckpoints writes the snapshots that MaintainStorage has yet to write. A restart or a fork can
@@ -63,18 +61,18 @@ func (a *Archive) writeMissingSnapshots() (view *View, snapshots []store.Snapsho
 	var expected []*store.Entry
 	a.Read(func(current *View) {
 		view, expected = current, a.ListCheckpoints(current)
-		headCheckpoint, _ := a.Store.FindCanonical(a.Rules.Config.EpochStart(view.Head.Header.Slot))
+		headCheckpoint, _ := a.Store.FindCanonical(a.Rules.Config.GetEpochBoundary(view.Head.Header.Position))
 		expected = append(expected, headCheckpoint)
 	})
 	snapshots = a.Store.ListSnapshots()
 	for _, entry := range slices.Backward(expected) {
-		isBeforeAnchor := len(snapshots) > 0 && entry.Header.Slot < snapshots[len(snapshots)-1].Slot && entry.Root != view.Checkpoint.Root
+		isBeforeAnchor := len(snapshots) > 0 && entry.Header.Position.IsBefore(snapshots[len(snapshots)-1].Position) && entry.Root != view.Checkpoint.Root
 		if isBeforeAnchor || slices.Contains(snapshots, entry.GetSnapshotID()) {
 			continue
 		}
 		postState, err := a.states.replayState(entry)
 		if err != nil {
-			a.Logger.Debug("cannot prepare a snapshot", "slot", entry.Header.Slot, "error", err)
+			a.Logger.Debug("cannot prepare a snapshot", "position", entry.Header.Position, "error", err)
 			continue
 		}
 		a.Store.WriteSnapshot(entry.GetSnapshotID(), postState)
@@ -84,69 +82,40 @@ func (a *Archive) writeMissingSnapshots() (view *View, snapshots []store.Snapsho
 	return view, snapshots
 }
 
-// deleteExcessSnapshots returns the slot of the oldest finalized snapshot that it keeps.
-func (a *Archive) deleteExcessSnapshots(view *View, snapshots []store.SnapshotID) (oldestSlot uint64) {
+// deleteExcessSnapshots returns the position of the oldest finalized snapshot that it keeps.
+func (a *Archive) deleteExcessSnapshots(view *View, snapshots []store.SnapshotID) (oldest types.Position) {
 	finalizedCount, unfinalizedCount, unfinalizedLimit := 0, 0, maxUnfinalizedSnapshots
-	if config := &a.Rules.Config; config.Epoch(view.Head.Header.JustifiedSlot)+1 == config.Epoch(view.Head.Header.Slot) {
+	if config := &a.Rules.Config; config.Epoch(view.Head.Header.JustifiedPosition.GetSlot())+1 == config.Epoch(view.Head.Header.GetSlot()) {
 		unfinalizedLimit++
 	}
 	checkpoints := a.ListCheckpoints(view)
 	for _, id := range snapshots {
-		isCanonical := a.Store.IsCanonical(id.Root, id.Slot)
+		isCanonical := a.Store.IsCanonical(id.Root, id.Position)
 		// A snapshot from writeSnapshotAfter must not displace one that peers download.
 		isServed := slices.ContainsFunc(checkpoints, func(entry *store.Entry) bool { return entry.Root == id.Root })
 		switch {
-		case isCanonical && id.Slot > view.Finalized.Header.Slot && unfinalizedCount < unfinalizedLimit:
+		case isCanonical && id.Position.IsAfter(view.Finalized.Header.Position) && unfinalizedCount < unfinalizedLimit:
 			unfinalizedCount++
-		case isCanonical && id.Slot <= view.Finalized.Header.Slot && (finalizedCount < maxFinalizedSnapshots || isServed):
+		case isCanonical && id.Position.IsAtOrBefore(view.Finalized.Header.Position) && (finalizedCount < maxFinalizedSnapshots || isServed):
 			finalizedCount++
-			oldestSlot = id.Slot
+			oldest = id.Position
 		default:
 			a.Store.DeleteSnapshot(id)
 		}
 	}
-	return oldestSlot
+	return oldest
 }
 
-// getRetentionSlot returns the slot from which the node keeps and backfills history. For a retention
-// period after a stall, that is the stall's start (NODE-STORE-5 item 1).
-func (a *Archive) getRetentionSlot(view *View) uint64 {
-	epoch := a.GetFinalizedEpoch(view)
-	if a.RetainEpochs == 0 || view.IsPinPending || epoch <= a.RetainEpochs {
-		return 0
-	}
-	config := &a.Rules.Config
-	firstSlot := (epoch - a.RetainEpochs) * config.SlotsPerEpoch
-	referenceSlot, reference := firstSlot+config.SlotsPerEpoch, view.Finalized
-	if referenceSlot < view.Finalized.Header.Slot {
-		if view.Earliest.Header.Slot > referenceSlot {
-			return firstSlot
-		}
-		_, reference = a.Store.FindCanonical(referenceSlot - 1)
-	}
-	return min(firstSlot, config.EpochStart(reference.Header.JustifiedSlot))
-}
-
-// findExpiredSlot returns the slot up to which the blocks were finalized a whole retention period ago (NODE-STORE-5).
-func (a *Archive) findExpiredSlot(horizon uint64) uint64 {
-	clockSlot, config := a.GetCurrentSlot(), &a.Rules.Config
-	elapsedSlot := min(clockSlot, horizon) // A wrong clock cannot advance the horizon.
-	if a.RetainEpochs == 0 || config.Epoch(elapsedSlot) < a.RetainEpochs {
-		return 0
-	}
-	return a.Store.ExpireFinalizations(elapsedSlot-a.RetainEpochs*config.SlotsPerEpoch, clockSlot)
-}
-
-// pruneHistory deletes the blocks before the latest one at or before slot, except the genesis block.
-func (a *Archive) pruneHistory(slot uint64) {
-	if slot == 0 {
+// pruneHistory deletes the blocks before the latest one at or before limit, except the genesis block.
+func (a *Archive) pruneHistory(limit types.Position) {
+	if limit.IsZero() {
 		return
 	}
-	kept, _ := a.Store.FindCanonical(slot)
+	kept, _ := a.Store.FindCanonical(limit)
 	needsDeleteIndex := sync.OnceValue(a.Store.NeedsDeleteIndex)
 	for {
-		_, oldest := a.Store.FindCanonical(0)
-		if oldest == nil || oldest.Header.Slot >= kept.Header.Slot {
+		_, oldest := a.Store.FindCanonical(types.NewPlainPosition(0))
+		if oldest == nil || oldest.Header.Position.IsAtOrAfter(kept.Header.Position) {
 			break
 		}
 		var block *types.Block
@@ -159,8 +128,8 @@ func (a *Archive) pruneHistory(slot uint64) {
 			}
 			a.deleteFromHistory(batch, next, oldest)
 		})
-		a.Store.FreePrunedBlock(oldest, kept.Header.Slot)
+		a.Store.FreePrunedBlock(oldest, kept.Header.GetSlot())
 	}
-	a.Store.DeleteGenerations(kept.Header.Slot)
-	a.Store.DeleteBlockFiles(kept.Header.Slot)
+	a.Store.DeleteGenerations(kept.Header.GetSlot())
+	a.Store.DeleteBlockFiles(kept.Header.GetSlot())
 }

@@ -23,7 +23,7 @@ type Proposals struct {
 // ChooseParent returns the build parent and its state, or nil if there is no proposal.
 func (p *Proposals) ChooseParent(slot uint64) (*store.Entry, *state.State) {
 	parent := p.FindParent(slot)
-	if parent.Header.Slot >= slot || p.Store.GetParameters(parent.Root).GetVersion(slot) > types.HighestVersion {
+	if parent.Header.GetSlot() >= slot || p.Store.GetParameters(parent.Root).GetVersion(slot) > types.HighestVersion {
 		return nil, nil
 	}
 	parentState, err := p.states.loadState(parent)
@@ -34,10 +34,10 @@ func (p *Proposals) ChooseParent(slot uint64) (*store.Entry, *state.State) {
 	return parent, parentState
 }
 
-// Build returns an unsigned block, whose import will not run the transition again.
+// Build returns the unsigned initial block of slot, whose import will not run the transition again.
 func (p *Proposals) Build(parent *store.Entry, parentState *state.State, slot uint64, proposal *transition.Proposal) *types.Block {
 
-	block, postState := p.Rules.Build(parent.Root, parentState, slot, proposal)
+	block, postState := p.Rules.Build(parent.Root, parentState, parentState.GetParameters().GetInitialPosition(slot), proposal)
 	p.states.addPrepared(block.Root, postState)
 	return block
 }
@@ -69,11 +69,17 @@ func (p *Proposals) Confirm(block *types.Block) error {
 func (p *Proposals) FindParent(slot uint64) *store.Entry {
 	view := p.GetView()
 	for _, certificate := range p.certificates.List() {
-		if certificate.Data.Slot == slot-1 {
-			if certified := p.findInTree(view, certificate.Data.BlockRoot); certified != nil {
-				return certified
-			}
+		if certificate.Data.GetBlockSlot() != slot-1 {
+			continue
 		}
+		certified := p.findInTree(view, certificate.Data.BlockRoot)
+		if certified == nil {
+			continue
+		}
+		if view.Head.Header.GetSlot() == certified.Header.GetSlot() && p.Store.IsCanonical(certified.Root, certified.Header.Position) {
+			return view.Head // It is the certified block, or a later segment whose certificate may be on its way.
+		}
+		return certified
 	}
 	loose := view.GetLooseCertificate()
 	if loose != nil && slot >= loose.DueSlot && p.Rules.CheckCertificateData(view.Head.Root, view.HeadState, slot, &loose.Data) != nil {
@@ -89,7 +95,7 @@ func (p *Proposals) ChooseCertificate(parent *store.Entry, parentState *state.St
 		certificates = append(certificates, highest.Certificate)
 	}
 	for _, certificate := range certificates {
-		isHigher := chosen == nil || certificate.Data.Slot > chosen.Data.Slot
+		isHigher := chosen == nil || certificate.Data.Position.IsAfter(chosen.Data.Position)
 		if isHigher && p.Rules.CheckCertificateData(parent.Root, parentState, slot, &certificate.Data) == nil {
 			chosen = certificate
 		}

@@ -17,21 +17,23 @@ type View struct {
 	HeadState      *state.State
 	Finalized      *store.Entry
 	FinalizedState *state.State
-	Horizon        uint64
+	Horizon        types.Position
 	// Record is nil at genesis, and after a checkpoint sync until the source is imported.
 	Record *types.FinalizedRecord
 	// Waiting is the highest verified record whose source is not in the tree, or nil. Its source header may be missing.
 	Waiting *types.FinalizedRecord
 	// Highest is the highest certificate, or nil (FC-CERT-2). It is durable after the next Store.Sync.
 	Highest *HighestCertificate
+	// HighestSlot is the latest slot of any block in the tree.
+	HighestSlot uint64
 	// Checkpoint is the checkpoint of the finalized epoch (FC-FINAL-4).
 	Checkpoint *store.Entry
 	// Earliest is the first block from which the head's chain has no gap.
 	Earliest *store.Entry
 	// ReorgCount rises whenever the head moves to a block that does not descend from the old head, and at a checkpoint sync.
 	ReorgCount uint64
-	// ForkSlot is the slot of the common ancestor in the latest reorg. A checkpoint sync sets a lower bound of it.
-	ForkSlot uint64
+	// ForkPosition is the position of the common ancestor in the latest reorg. A checkpoint sync sets a lower bound of it.
+	ForkPosition types.Position
 	// IsPinPending is set until the pinned checkpoint is established (SYNC-PIN-1).
 	IsPinPending bool
 }
@@ -40,6 +42,23 @@ func (v View) copyWithFinalityOf(other *View) *View {
 	v.Finalized, v.FinalizedState, v.Horizon = other.Finalized, other.FinalizedState, other.Horizon
 	v.Record, v.Checkpoint, v.IsPinPending = other.Record, other.Checkpoint, other.IsPinPending
 	return &v
+}
+
+// GetClosedSlot returns the last slot of which no further block can become final (PROOF-CLOSED-1).
+func (v *View) GetClosedSlot() uint64 {
+	slot := v.Horizon.GetSlot()
+	if slot > 0 && v.FinalizedState.GetParameters().GetVersion(slot).HasSegments() {
+		return slot - 1
+	}
+	return slot
+}
+
+// GetEarliestSlot returns earliest_slot, which counts only whole slots. Without its parent, only an initial block is known to start its slot.
+func (v *View) GetEarliestSlot() uint64 {
+	if position := v.Earliest.Header.Position; !position.IsInitial() {
+		return position.GetSlot() + 1
+	}
+	return v.Earliest.Header.GetSlot()
 }
 
 // Reader answers queries from the published view and the store. Every part of the chain shares one.
@@ -52,6 +71,7 @@ type Reader struct {
 	view  atomic.Pointer[View]
 	// nextServingErrorSlot limits the rate of LogServingFailure.
 	nextServingErrorSlot atomic.Uint64
+	retention            retentionCache
 }
 
 // GetView returns the current view.
@@ -72,7 +92,9 @@ func (r *Reader) GetClockSlot() int64 { return r.Rules.Config.SlotAt(r.Clock.Now
 func (r *Reader) GetCurrentSlot() uint64 { return uint64(max(r.GetClockSlot(), 0)) }
 
 // GetFinalizedEpoch returns the epoch of view.Horizon, which may be later than the finalized block's (FC-FINAL-4).
-func (r *Reader) GetFinalizedEpoch(view *View) uint64 { return r.Rules.Config.Epoch(view.Horizon) }
+func (r *Reader) GetFinalizedEpoch(view *View) uint64 {
+	return r.Rules.Config.Epoch(view.Horizon.GetSlot())
+}
 
 // IsPinUnfinalized reports whether the pin is pending and its epoch is above the finalized epoch of view.
 func (r *Reader) IsPinUnfinalized(view *View) bool {
@@ -83,7 +105,7 @@ func (r *Reader) IsPinUnfinalized(view *View) bool {
 func (r *Reader) FindInTree(root types.Root) *store.Entry { return r.findInTree(r.GetView(), root) }
 
 func (r *Reader) findInTree(view *View, root types.Root) *store.Entry {
-	if entry := r.Store.GetEntry(root); entry != nil && (entry.Header.Slot > view.Finalized.Header.Slot || root == view.Finalized.Root) {
+	if entry := r.Store.GetEntry(root); entry != nil && (entry.Header.Position.IsAfter(view.Finalized.Header.Position) || root == view.Finalized.Root) {
 		return entry
 	}
 	return nil
@@ -97,38 +119,38 @@ func (r *Reader) isDeepFork(root types.Root) bool {
 // listSideBranch returns the roots from entry back to, and without, its latest canonical
 // ancestor, and that ancestor; nil if a checkpoint sync has cut the branch off.
 func (r *Reader) listSideBranch(entry *store.Entry) (roots []types.Root, fork *store.Entry) {
-	for entry != nil && !r.Store.IsCanonical(entry.Root, entry.Header.Slot) {
+	for entry != nil && !r.Store.IsCanonical(entry.Root, entry.Header.Position) {
 		roots = append(roots, entry.Root)
 		entry = r.Store.GetEntry(entry.Header.ParentRoot)
 	}
 	return roots, entry
 }
 
-// FindBlockAtOrBefore returns the head's latest ancestor at or before slot, or nil if the node
-// lacks that history. For an unfinalized slot, call it inside Read.
-func (r *Reader) FindBlockAtOrBefore(slot uint64) *store.Entry {
-	entry, next := r.Store.FindCanonical(slot)
-	if entry.Header.Slot == slot || next == nil || next.Header.ParentRoot == entry.Root {
+// FindBlockAtOrBefore returns the head's latest ancestor at or before position, or nil if the node
+// lacks that history. For an unfinalized position, call it inside Read.
+func (r *Reader) FindBlockAtOrBefore(position types.Position) *store.Entry {
+	entry, next := r.Store.FindCanonical(position)
+	if entry.Header.Position == position || !entry.Header.Position.IsSegment() && entry.Header.GetSlot() == position.GetSlot() || next == nil || next.Header.ParentRoot == entry.Root {
 		return entry
 	}
 	return nil
 }
 
 // IsOrphaned reports whether a former head has left the head's chain, which has since been cut to
-// forkSlot at the lowest. isKnown is false if the history has a gap at its slot, as after a checkpoint sync.
-func (r *Reader) IsOrphaned(oldHead *store.Entry, forkSlot uint64) (isOrphaned, isKnown bool) {
-	if forkSlot >= oldHead.Header.Slot {
+// forkPosition at the lowest. isKnown is false if the history has a gap at its position, as after a checkpoint sync.
+func (r *Reader) IsOrphaned(oldHead *store.Entry, forkPosition types.Position) (isOrphaned, isKnown bool) {
+	if forkPosition.IsAtOrAfter(oldHead.Header.Position) {
 		return false, true
 	}
-	entry := r.FindBlockAtOrBefore(oldHead.Header.Slot)
+	entry := r.FindBlockAtOrBefore(oldHead.Header.Position)
 	return entry != nil && entry.Root != oldHead.Root, entry != nil
 }
 
 // FindCheckpoint returns the checkpoint of a finalized epoch (FC-FINAL-4), or nil if the node lacks
 // that history. The head's chain may have blocks between the finalized block and the boundary.
 func (r *Reader) FindCheckpoint(view *View, epoch uint64) *store.Entry {
-	if slot := epoch * r.Rules.Config.SlotsPerEpoch; slot < view.Finalized.Header.Slot {
-		return r.FindBlockAtOrBefore(slot)
+	if boundary := types.NewPlainPosition(epoch * r.Rules.Config.SlotsPerEpoch); boundary.IsBefore(view.Finalized.Header.Position) {
+		return r.FindBlockAtOrBefore(boundary)
 	}
 	return view.Finalized
 }
@@ -136,7 +158,7 @@ func (r *Reader) FindCheckpoint(view *View, epoch uint64) *store.Entry {
 // ListChain returns up to count consecutive blocks of the head's chain after the canonical block
 // previous. It stops at a gap.
 func (r *Reader) ListChain(previous *store.Entry, count int) (entries []*store.Entry) {
-	r.Store.ScanCanonical(previous.Header.Slot+1, func(entry *store.Entry) bool {
+	r.Store.ScanCanonical(previous.Header.Position.GetSuccessor(), func(entry *store.Entry) bool {
 		if entry.Header.ParentRoot != previous.Root {
 			return false
 		}
@@ -144,6 +166,21 @@ func (r *Reader) ListChain(previous *store.Entry, count int) (entries []*store.E
 		return len(entries) < count
 	})
 	return entries
+}
+
+// ListSlotSegments returns the stored blocks of last's slot on its chain, oldest first. isWhole is false if earlier ones may be missing.
+func (r *Reader) ListSlotSegments(last *store.Entry) (segments []*store.Entry, isWhole bool) {
+	for entry := last; entry != nil && !isWhole; {
+		segments = append(segments, entry)
+		if entry.Header.Position.IsInitial() {
+			isWhole = true
+			break
+		}
+		entry = r.Store.GetEntry(entry.Header.ParentRoot)
+		isWhole = entry != nil && entry.Header.GetSlot() < last.Header.GetSlot()
+	}
+	slices.Reverse(segments)
+	return segments, isWhole
 }
 
 // BuildLocator lists the head, ancestors at growing distances, and the finalized block (SYNC-FETCH-2).
@@ -160,12 +197,15 @@ func (r *Reader) BuildLocator(earliestSlot uint64, anchorRoot *types.Root) (root
 		}
 		var entries []*store.Entry
 		entry := view.Head
-		for distance := uint64(1); entry.Header.Slot > view.Finalized.Header.Slot && len(roots)+len(entries) < maxLocatorRoots; distance *= 2 {
+		for distance := uint64(1); entry.Header.Position.IsAfter(view.Finalized.Header.Position) && len(roots)+len(entries) < maxLocatorRoots; distance *= 2 {
 			entries = append(entries, entry)
-			entry, _ = r.Store.FindCanonical(min(entry.Header.Slot-1, view.Head.Header.Slot-min(distance, view.Head.Header.Slot)))
+			entry = r.Store.FindCanonicalBefore(entry.Header.Position)
+			if headSlot := view.Head.Header.GetSlot(); distance > 1 && entry.Header.GetSlot()+distance > headSlot {
+				entry, _ = r.Store.FindCanonical(types.NewSlotEnd(headSlot - min(distance, headSlot)))
+			}
 		}
-		if earliestSlot > view.Finalized.Header.Slot {
-			r.Store.ScanCanonical(earliestSlot, func(oldest *store.Entry) bool {
+		if earliestSlot > view.Finalized.Header.GetSlot() {
+			r.Store.ScanCanonical(types.NewPlainPosition(earliestSlot), func(oldest *store.Entry) bool {
 				entries = append(entries, oldest)
 				return false
 			})
@@ -173,7 +213,7 @@ func (r *Reader) BuildLocator(earliestSlot uint64, anchorRoot *types.Root) (root
 		if anchorRoot != nil {
 			entries = append(entries, cmp.Or(r.findInTree(view, *anchorRoot), view.Finalized))
 		}
-		slices.SortStableFunc(entries, func(a, b *store.Entry) int { return cmp.Compare(b.Header.Slot, a.Header.Slot) })
+		slices.SortStableFunc(entries, func(a, b *store.Entry) int { return b.Header.Position.Compare(a.Header.Position) })
 		for _, listed := range append(entries, view.Finalized) {
 			roots = append(roots, listed.Root)
 		}
@@ -189,7 +229,7 @@ func (r *Reader) BuildDenseLocator(firstSlot, spanSlots uint64) (roots []types.R
 	r.Read(func(view *View) {
 		roots = append(roots, view.Finalized.Root)
 		for slot := firstSlot; slot <= firstSlot+spanSlots; slot += stepSlots {
-			entry, _ := r.Store.FindCanonical(max(slot, view.Finalized.Header.Slot))
+			entry, _ := r.Store.FindCanonical(types.NewSlotEnd(max(slot, view.Finalized.Header.GetSlot())))
 			roots = append(roots, entry.Root)
 		}
 	})
@@ -208,8 +248,8 @@ func (r *Reader) ListCheckpoints(view *View) []*store.Entry {
 	return checkpoints
 }
 
-// GetHorizon returns the slot by which records are ordered (PROOF-KIND-1).
-func (r *Reader) GetHorizon(record *types.FinalizedRecord) uint64 {
+// GetHorizon returns the position by which records are ordered (PROOF-KIND-1).
+func (r *Reader) GetHorizon(record *types.FinalizedRecord) types.Position {
 	return r.Rules.Config.GetHorizon(&record.Proof.Data)
 }
 
@@ -217,6 +257,9 @@ func (r *Reader) GetHorizon(record *types.FinalizedRecord) uint64 {
 func (r *Reader) GetBlockLimit() int {
 	return r.GetView().HeadState.GetParameters().GetBlockLimit(&r.Rules.Config)
 }
+
+// GetSegmentLimit returns N, the head state's segment limit (STF-INTERVAL-1).
+func (r *Reader) GetSegmentLimit() int { return r.GetView().HeadState.GetSegmentLimit(&r.Rules.Config) }
 
 // IsUpgradeScheduled reports whether the head state schedules a version that this program lacks.
 func (v *View) IsUpgradeScheduled() bool {
@@ -239,10 +282,10 @@ func (r *Reader) ListBranch(tip *store.Entry, locator []types.Root, count int) (
 			return r.appendEntries(nil, sideRoots[index+1:], count), true
 		}
 		start := r.Store.GetEntry(root)
-		if start == nil || fork == nil || start.Header.Slot > fork.Header.Slot || !r.Store.IsCanonical(root, start.Header.Slot) {
+		if start == nil || fork == nil || start.Header.Position.IsAfter(fork.Header.Position) || !r.Store.IsCanonical(root, start.Header.Position) {
 			continue
 		}
-		entries = slices.DeleteFunc(r.ListChain(start, count), func(entry *store.Entry) bool { return entry.Header.Slot > fork.Header.Slot })
+		entries = slices.DeleteFunc(r.ListChain(start, count), func(entry *store.Entry) bool { return entry.Header.Position.IsAfter(fork.Header.Position) })
 		if root == fork.Root || len(entries) > 0 && entries[len(entries)-1].Root == fork.Root {
 			return r.appendEntries(entries, sideRoots, count), true
 		}

@@ -25,7 +25,7 @@ type replayError struct {
 }
 
 func (e *replayError) Error() string {
-	return fmt.Sprintf("stored block %s at slot=%d: %v", e.entry.Root, e.entry.Header.Slot, e.cause)
+	return fmt.Sprintf("stored block %s at position=%d: %v", e.entry.Root, e.entry.Header.Position, e.cause)
 }
 
 func (e *replayError) Unwrap() error { return e.cause }
@@ -70,8 +70,8 @@ func (s *StateCache) replayState(target *store.Entry) (*state.State, error) {
 		current = s.findCachedState(entry.Header.ParentRoot)
 		if current == nil {
 			entry = s.Store.GetEntry(entry.Header.ParentRoot)
-			if entry == nil || len(snapshots) == 0 || entry.Header.Slot < snapshots[len(snapshots)-1].Slot {
-				return nil, fmt.Errorf("no valid snapshot precedes block %s at slot=%d", target.Root, target.Header.Slot)
+			if entry == nil || len(snapshots) == 0 || entry.Header.Position.IsBefore(snapshots[len(snapshots)-1].Position) {
+				return nil, fmt.Errorf("no valid snapshot precedes block %s at position=%d", target.Root, target.Header.Position)
 			}
 		}
 	}
@@ -135,7 +135,7 @@ func (s *StateCache) discardIfDamaged(entry *store.Entry, cause error, onUnreada
 	if store.IsResourceError(cause) || errors.Is(cause, fs.ErrNotExist) {
 		return
 	}
-	if store.IsSystemError(cause) && !s.hasSnapshotBefore(entry.Header.Slot) {
+	if store.IsSystemError(cause) && !s.hasSnapshotBefore(entry.Header.Position) {
 		onUnreadable(s.describeDamage(cause))
 		return
 	}
@@ -143,8 +143,8 @@ func (s *StateCache) discardIfDamaged(entry *store.Entry, cause error, onUnreada
 	s.Store.DeleteSnapshot(entry.GetSnapshotID())
 }
 
-func (r *Reader) hasSnapshotBefore(slot uint64) bool {
-	return slices.ContainsFunc(r.Store.ListSnapshots(), func(id store.SnapshotID) bool { return id.Slot < slot })
+func (r *Reader) hasSnapshotBefore(position types.Position) bool {
+	return slices.ContainsFunc(r.Store.ListSnapshots(), func(id store.SnapshotID) bool { return id.Position.IsBefore(position) })
 }
 
 // servedSnapshot calls onError for each chunk that it cannot read.

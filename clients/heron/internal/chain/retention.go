@@ -1,69 +1,67 @@
 package chain
 
 import (
-	"slices"
-	"time"
+	"sync"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// recentFinalization is a finalization that this process has stored within the last retention period.
-type recentFinalization struct {
-	store.Finalization
-	epoch uint64
-	// recordedAt is a reading of the monotonic clock.
-	recordedAt time.Duration
+// retentionCache holds the retention limit, whose computation takes a seek for each retained epoch.
+type retentionCache struct {
+	mutex     sync.Mutex
+	isValid   bool
+	limitSlot uint64
+	// latest is the record that was stored last, or nil.
+	latest *types.FinalizedRecord
 }
 
-// RecordFinalizationTime stores a slot by which the finalized block was finalized. The retention period
-// starts there (NODE-STORE-5). It stores none while the system clock may be behind by an unknown amount,
-// and a block without a time does not expire.
-func (a *Archive) RecordFinalizationTime() {
-	if a.RetainEpochs == 0 {
-		return
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	view := a.GetView() // It is read before the clocks, so that its finalization precedes nowMs.
-	nowMs, isConfirmed := a.Clock.NowMs(), true
-	if a.Hooks.GetPeerClock != nil {
-		var peerClockMs int64
-		peerClockMs, isConfirmed = a.Hooks.GetPeerClock()
-		nowMs = max(nowMs, peerClockMs)
-	}
-	a.correctFinalizationTimes(nowMs)
-	if isConfirmed {
-		a.addFinalizationTime(view, nowMs)
+// noteStoredRecord follows the commit of each record. Of an epoch's records only the one with the lowest source matters.
+func (r *Reader) noteStoredRecord(record *types.FinalizedRecord) {
+	cache, config := &r.retention, &r.Rules.Config
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	previous := cache.latest
+	cache.latest = record
+	if previous == nil || record.SourceHeader.Position.IsBefore(previous.SourceHeader.Position) ||
+		config.Epoch(record.Proof.Data.GetBlockSlot()) != config.Epoch(previous.Proof.Data.GetBlockSlot()) {
+		cache.isValid = false
 	}
 }
 
-func (a *Archive) addFinalizationTime(view *View, nowMs int64) {
-	added := recentFinalization{epoch: a.GetFinalizedEpoch(view), recordedAt: a.Clock.Monotonic()}
-	// All clocks may be behind, so the head's slot and the time that this one replaces are lower bounds.
-	added.BlockSlot, added.ClockSlot = view.Finalized.Header.Slot, uint64(max(a.Rules.Config.SlotAt(nowMs), int64(view.Head.Header.Slot)))
-	if stored := a.Store.GetFinalization(added.epoch); stored != nil {
-		if stored.BlockSlot >= added.BlockSlot {
-			return
+// GetBackfillSlot returns the retention limit, from which the node keeps and fetches history (NODE-STORE-5).
+// It counts epochs with finality and reads no clock, so neither a stall nor a wrong clock uses up the retention period.
+func (r *Reader) GetBackfillSlot(view *View) uint64 {
+	if r.RetainEpochs == 0 || view.IsPinPending {
+		return 0
+	}
+	cache := &r.retention
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if !cache.isValid {
+		cache.limitSlot, cache.isValid = r.computeRetentionLimit(), true
+	}
+	return cache.limitSlot
+}
+
+func (r *Reader) computeRetentionLimit() uint64 {
+	config, laterEpochCount := &r.Rules.Config, uint64(0)
+	for epoch := range r.Store.ListProofEpochs(config) {
+		if laterEpochCount > r.RetainEpochs { // The latest epoch is incomplete, so it is not one of the retained.
+			sourceSlot, _ := r.Store.FindLowestSourceSlot(config, epoch)
+			return config.EpochStart(sourceSlot)
 		}
-		added.ClockSlot = max(added.ClockSlot, stored.ClockSlot)
+		laterEpochCount++
 	}
-	a.recentFinalizations = append(slices.DeleteFunc(a.recentFinalizations, func(recent recentFinalization) bool { return recent.epoch == added.epoch }), added)
-	a.Store.Write(func(batch *store.Batch) { batch.PutFinalization(added.epoch, added.Finalization) })
+	return 0
 }
 
-// correctFinalizationTimes raises each recent time to nowMs minus its age by the monotonic clock.
-func (a *Archive) correctFinalizationTimes(nowMs int64) {
-	now, config := a.Clock.Monotonic(), &a.Rules.Config
-	a.recentFinalizations = slices.DeleteFunc(a.recentFinalizations, func(recent recentFinalization) bool {
-		return config.Epoch(uint64((now-recent.recordedAt)/config.Slots(1))) >= a.RetainEpochs
-	})
-	a.Store.Write(func(batch *store.Batch) {
-		for index := range a.recentFinalizations {
-			recent := &a.recentFinalizations[index]
-			if slot := config.SlotAt(nowMs - (now - recent.recordedAt).Milliseconds()); slot > int64(recent.ClockSlot) {
-				recent.ClockSlot = uint64(slot)
-				batch.PutFinalization(recent.epoch, recent.Finalization)
-			}
-		}
-	})
+// NeedsBackfill reports whether the history lacks a block from the retention limit on.
+func (r *Reader) NeedsBackfill(view *View) bool {
+	return view.GetEarliestSlot() > r.GetBackfillSlot(view)
+}
+
+// NeedsEpochRecord reports whether the node has a retention limit, for which epoch does not count (SYNC-BACKFILL-1).
+func (r *Reader) NeedsEpochRecord(epoch uint64) bool {
+	_, isCounted := r.Store.FindLowestSourceSlot(&r.Rules.Config, epoch)
+	return r.RetainEpochs > 0 && !isCounted
 }

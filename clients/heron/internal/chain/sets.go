@@ -117,7 +117,7 @@ func (e *SetExtension) VerifyRecord(record *types.FinalizedRecord) error {
 	}
 	finalized := e.registry.GetView().FinalizedState
 	err := proof.NewKnownPoint(finalized).CheckNotRetired(&e.registry.Rules.Config, &record.Proof.Data, record.SetNumber)
-	if err != nil || e.registry.GetHorizon(record) <= finalized.Core.Slot {
+	if err != nil || e.registry.GetHorizon(record).IsAtOrBefore(finalized.Core.Position) {
 		return err
 	}
 	return e.checkLeadsTo(&finalized.Core.Sets, record.SetNumber)

@@ -30,6 +30,8 @@ const (
 	maxStates = maxTipStates + maxPreparedStates + maxJustifiedStates + 6
 	// recordBytes is the memory of an account with its cached roots.
 	recordBytes = 104
+	// windowBytes is the memory of a member's references with their cached roots and their index.
+	windowBytes = 148 << 10
 )
 
 type stateMap = bounded.Map[types.Root, *state.State]
@@ -101,7 +103,7 @@ func (s *StateCache) addImported(block *types.Block, parentState, postState *sta
 	s.fetched.Delete(parentRoot)
 	s.tips.Put(block.Root, postState)
 	s.committees.Put(postState.Committee.Root, postState.Committee)
-	deleteStatesBefore(s.prepared, block.Header.Slot)
+	deleteStatesBefore(s.prepared, block.Header.Position)
 	s.updateEmptyBlocks(block, postState)
 }
 
@@ -128,7 +130,7 @@ func (s *StateCache) KeepFetched(root types.Root) {
 		return
 	}
 	for _, kept := range s.fetched.All() {
-		if kept.Core.Slot < postState.Core.Slot {
+		if kept.Core.Position.IsBefore(postState.Core.Position) {
 			return
 		}
 	}
@@ -136,9 +138,9 @@ func (s *StateCache) KeepFetched(root types.Root) {
 	s.fetchedAgeBlocks = 0
 }
 
-func deleteStatesBefore(states *stateMap, slot uint64) {
+func deleteStatesBefore(states *stateMap, position types.Position) {
 	for root, cached := range states.All() {
-		if cached.Core.Slot < slot {
+		if cached.Core.Position.IsBefore(position) {
 			states.Delete(root)
 		}
 	}
@@ -171,11 +173,11 @@ func (s *StateCache) releaseSaved(ids []store.SnapshotID) {
 }
 
 // releaseBefore drops the states that finality has made useless.
-func (s *StateCache) releaseBefore(slot uint64) {
+func (s *StateCache) releaseBefore(position types.Position) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, states := range []*stateMap{s.tips, s.fetched, s.emptyBlocks, s.parent, s.justified, s.prepared} {
-		deleteStatesBefore(states, slot)
+		deleteStatesBefore(states, position)
 	}
 }
 
@@ -203,8 +205,9 @@ func (s *StateCache) getUsage(view *View) []bounded.Usage {
 			distinct[cached] = true
 		}
 	}
+	stateBytes := recordBytes*(view.HeadState.Accounts.Len()+view.HeadState.Validators.Len()) + windowBytes*len(view.HeadState.Core.Ledgers)
 	return []bounded.Usage{
-		bounded.NewUsage("states", len(distinct), maxStates, recordBytes*(view.HeadState.Accounts.Len()+view.HeadState.Validators.Len())),
+		bounded.NewUsage("states", len(distinct), maxStates, stateBytes),
 		s.committees.GetUsage("committees", 220*len(view.HeadState.Committee.Entries)),
 	}
 }
@@ -241,7 +244,8 @@ func (s *StateCache) FindSchedule(entry *store.Entry) *state.Schedule {
 	if committee == nil || s.Store.GetEntry(entry.Root) == nil { // A concurrent deletion also takes the parameters.
 		return nil
 	}
-	return &state.Schedule{Parameters: parameters, Committee: committee, Slot: entry.Header.Slot, JustifiedSlot: entry.Header.JustifiedSlot}
+	header := &entry.Header
+	return &state.Schedule{Parameters: parameters, Committee: committee, Position: header.Position, JustifiedPosition: header.JustifiedPosition, Proposer: header.Proposer}
 }
 
 // FindVotingCommittee returns the sets under which votes with data count, or nil if they are unknown or retired (FC-SETS-1).

@@ -77,21 +77,22 @@ func (t *tree) chooseHead(imported *Import) {
 	}
 	for len(t.tips) > minTipsForPruning {
 		worst := t.findWorstTip()
-		if len(t.tips) <= maxTips && worst.Header.Slot+staleBranchSlots >= t.next.Head.Header.Slot {
+		if len(t.tips) <= maxTips && worst.Header.GetSlot()+staleBranchSlots >= t.next.Head.Header.GetSlot() {
 			break
 		}
 		t.deleteBranch(worst)
 	}
+	t.next.HighestSlot = slices.MaxFunc(t.tips, func(a, b *store.Entry) int { return a.Header.Position.Compare(b.Header.Position) }).Header.GetSlot()
 }
 
-// truncateCanonical takes the blocks after slot off the head's chain.
-func (t *tree) truncateCanonical(batch *store.Batch, slot uint64) {
-	t.Store.ScanCanonical(slot+1, func(entry *store.Entry) bool {
-		batch.DeleteCanonical(entry.Header.Slot)
+// truncateCanonical takes the blocks after position off the head's chain.
+func (t *tree) truncateCanonical(batch *store.Batch, position types.Position) {
+	t.Store.ScanCanonical(position.GetSuccessor(), func(entry *store.Entry) bool {
+		batch.DeleteCanonical(entry.Header.Position)
 		return true
 	})
 	t.next.ReorgCount++
-	t.next.ForkSlot = slot
+	t.next.ForkPosition = position
 }
 
 // moveCanonical makes target, a block of the tree, the end of the canonical chain.
@@ -101,7 +102,7 @@ func (t *tree) moveCanonical(target *store.Entry, imported *Import) error {
 	}
 	roots, fork := t.listSideBranch(target)
 	if fork.Root != t.next.Head.Root {
-		t.Store.Write(func(batch *store.Batch) { t.truncateCanonical(batch, fork.Header.Slot) })
+		t.Store.Write(func(batch *store.Batch) { t.truncateCanonical(batch, fork.Header.Position) })
 		t.next.Head = fork
 	}
 	for _, root := range slices.Backward(roots) {
@@ -121,7 +122,7 @@ func (t *tree) moveCanonical(target *store.Entry, imported *Import) error {
 
 // deleteBranch deletes a tip and its ancestors, up to one that is canonical or has another child.
 func (t *tree) deleteBranch(tip *store.Entry) {
-	for tip != nil && !t.Store.IsCanonical(tip.Root, tip.Header.Slot) {
+	for tip != nil && !t.Store.IsCanonical(tip.Root, tip.Header.Position) {
 		parent := t.Store.GetEntry(tip.Header.ParentRoot)
 		t.removeFromTips(tip.Root)
 		t.Store.Write(func(batch *store.Batch) {
@@ -133,7 +134,7 @@ func (t *tree) deleteBranch(tip *store.Entry) {
 			}
 			parent.ChildCount--
 			batch.PutEntry(parent)
-			isHistory := parent.Header.Slot < t.next.Finalized.Header.Slot && t.Store.IsCanonical(parent.Root, parent.Header.Slot)
+			isHistory := parent.Header.Position.IsBefore(t.next.Finalized.Header.Position) && t.Store.IsCanonical(parent.Root, parent.Header.Position)
 			if parent.ChildCount == 0 && !isHistory {
 				batch.PutTip(parent.Root)
 				t.tips, tip = append(t.tips, parent), parent
@@ -145,10 +146,10 @@ func (t *tree) deleteBranch(tip *store.Entry) {
 // pruneConflictingBranches deletes the blocks that do not descend from the finalized block.
 func (t *tree) pruneConflictingBranches() {
 	for _, tip := range slices.Clone(t.tips) {
-		if _, fork := t.listSideBranch(tip); fork != nil && fork.Header.Slot >= t.next.Finalized.Header.Slot {
+		if _, fork := t.listSideBranch(tip); fork != nil && fork.Header.Position.IsAtOrAfter(t.next.Finalized.Header.Position) {
 			continue
 		}
-		if t.Store.IsCanonical(tip.Root, tip.Header.Slot) { // The finalized block from before a checkpoint sync.
+		if t.Store.IsCanonical(tip.Root, tip.Header.Position) { // The finalized block from before a checkpoint sync.
 			t.removeFromTips(tip.Root)
 			t.Store.Write(func(batch *store.Batch) { batch.DeleteTip(tip.Root) })
 		} else {
@@ -161,14 +162,14 @@ func (t *tree) pruneConflictingBranches() {
 // (NODE-STORE-3). Any other damage is fatal.
 func (t *tree) discardUnreadable(cause error) {
 	failure, isReplayError := errors.AsType[*replayError](cause)
-	if !isReplayError || store.IsSystemError(cause) || failure.entry.Header.Slot <= t.next.Finalized.Header.Slot {
+	if !isReplayError || store.IsSystemError(cause) || failure.entry.Header.Position.IsAtOrBefore(t.next.Finalized.Header.Position) {
 		t.Store.Fatal(t.describeDamage(cause))
 	}
 	damaged := failure.entry
 	t.Logger.Warn("discarding a stored block and its descendants", "rule", "NODE-STORE-3", "error", cause)
-	if t.Store.IsCanonical(damaged.Root, damaged.Header.Slot) {
+	if t.Store.IsCanonical(damaged.Root, damaged.Header.Position) {
 		t.next.Head = t.Store.GetEntry(damaged.Header.ParentRoot)
-		t.Store.Write(func(batch *store.Batch) { t.truncateCanonical(batch, t.next.Head.Header.Slot) })
+		t.Store.Write(func(batch *store.Batch) { t.truncateCanonical(batch, t.next.Head.Header.Position) })
 	}
 	for _, tip := range slices.Clone(t.tips) {
 		if roots, _ := t.listSideBranch(tip); slices.Contains(roots, damaged.Root) {

@@ -35,8 +35,14 @@ type Builder struct {
 	prefix        *pool.Prefix
 	previewCount  uint64
 	nextPreviewAt time.Duration
-	// summedRoot is the parent whose sums were requested.
-	summedRoot types.Root
+	// summed is the latest request for the parent's sums, and summedFirstRoot the first segment whose sums were requested.
+	summed          sumRequest
+	summedFirstRoot types.Root
+}
+
+type sumRequest struct {
+	parentRoot  types.Root
+	isCertified bool
 }
 
 // Prepare does what a proposer's node does in the slot before its own. It returns the time until
@@ -45,15 +51,15 @@ func (b *Builder) Prepare() time.Duration {
 	slot := b.core.Chain.GetCurrentSlot() + 1
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.slot <= b.core.Chain.GetView().Head.Header.Slot || b.slot+1 < slot {
+	if b.slot <= b.core.Chain.GetView().Head.Header.GetSlot() || b.slot+1 < slot {
 		b.prefix = nil
 	}
-	isPreviousDone := b.core.Chain.GetView().Head.Header.Slot+1 >= slot || b.core.IsSlotPast(1, 2)
+	isPreviousDone := b.core.Chain.GetView().Head.Header.GetSlot()+1 >= slot || b.core.IsSlotPast(1, 2)
 	if !isPreviousDone || !b.core.IsReady() {
 		return 0
 	}
 	if b.slot != slot {
-		b.slot, b.prefix, b.previewCount, b.nextPreviewAt, b.summedRoot = slot, nil, 0, 0, types.Root{}
+		b.slot, b.prefix, b.previewCount, b.nextPreviewAt, b.summed = slot, nil, 0, 0, sumRequest{}
 	}
 	if b.core.IsSlotPast(5, 6) {
 		b.requestSums()
@@ -73,13 +79,35 @@ func (b *Builder) requestSums() {
 	c := b.core
 	parent := c.Chain.Proposals.FindParent(b.slot)
 	schedule := c.Chain.States.FindSchedule(parent)
-	if parent.Root == b.summedRoot || parent.Header.Slot == 0 || schedule == nil || !c.Signers.isAttached(schedule.GetProposer(c.Chain.Rules.GenesisRoot, b.slot)) {
+	if parent.Header.Position.IsZero() || schedule == nil || !c.Signers.isAttached(schedule.GetProposer(c.Chain.Rules.GenesisRoot, b.slot)) {
 		return
 	}
-	if parent, parentState := c.Chain.Proposals.ChooseParent(b.slot); parent != nil {
-		b.summedRoot = parent.Root
-		c.Votes.Access(func(pool *grid.Pool) { pool.RequestSums(new(parentState.GetVoteData(parent.Root))) })
+	if b.summed == (sumRequest{parent.Root, c.Chain.Certificates.Find(parent.Root) != nil}) {
+		return
 	}
+	parent, parentState := c.Chain.Proposals.ChooseParent(b.slot)
+	if parent == nil {
+		return
+	}
+	b.summed = sumRequest{parent.Root, c.Chain.Certificates.Find(parent.Root) != nil}
+	c.Votes.Access(func(pool *grid.Pool) { pool.RequestSums(new(parentState.GetVoteData(parent.Root))) })
+	if data := b.findAttendanceData(parent); data != nil && data.BlockRoot != b.summedFirstRoot {
+		b.summedFirstRoot = data.BlockRoot
+		c.Votes.Access(func(pool *grid.Pool) { pool.RequestSums(data) })
+	}
+}
+
+// findAttendanceData returns the vote data of the first segment of parent's slot, or nil if that is parent. A slow
+// member has had most of a slot to vote for it, and no time for the last one (GRID-PROPOSER-2).
+func (b *Builder) findAttendanceData(parent *store.Entry) *types.VoteData {
+	segments, _ := b.core.Chain.ListSlotSegments(parent)
+	if len(segments) < 2 {
+		return nil
+	}
+	if certificate := b.core.Chain.Certificates.Find(segments[0].Root); certificate != nil {
+		return &certificate.Data
+	}
+	return nil
 }
 
 func (b *Builder) isPreviewer() bool {
@@ -91,7 +119,7 @@ func (b *Builder) isPreviewer() bool {
 func (b *Builder) publishPreview() {
 	c, view := b.core, b.core.Chain.GetView()
 	// A block that is on its way would invalidate most of the preview.
-	if !isPreviewUseful(view.Head.Header.Slot, b.slot) || b.getParentWait(b.slot, func(types.Root) bool { return true }) > 0 {
+	if !isPreviewUseful(view.Head.Header.GetSlot(), b.slot) || b.getParentWait(b.slot, func(types.Root) bool { return true }) > 0 {
 		return
 	}
 	prefix := cmp.Or(b.prefix, pool.NewPrefix(view.HeadState)).Rebase(view.HeadState)
@@ -129,11 +157,11 @@ func (b *Builder) publishPreview() {
 func (b *Builder) getParentWait(slot uint64, isAwaited func(types.Root) bool) time.Duration {
 	c, view := b.core, b.core.Chain.GetView()
 	isBetter := func(block *types.Block) bool {
-		return block.Header.Slot < slot && block.Header.Outranks(&view.Head.Header) && c.Chain.Failures.CountFailedAt(block.Header.Slot) == 0 && isAwaited(block.Root)
+		return block.Header.GetSlot() < slot && block.Header.Outranks(&view.Head.Header) && c.Chain.Failures.CountFailedAt(block.Header.Position) == 0 && isAwaited(block.Root)
 	}
 	isMissing := func(certificate *types.Certificate) bool {
 		data := &certificate.Data
-		return data.Slot < slot && data.Slot+2 >= slot && data.Slot > view.Finalized.Header.Slot && c.Chain.IsMissing(data.BlockRoot) && isAwaited(data.BlockRoot)
+		return data.Position.GetSlot() < slot && data.Position.GetSlot()+2 >= slot && data.Position.IsAfter(view.Finalized.Header.Position) && c.Chain.IsMissing(data.BlockRoot) && isAwaited(data.BlockRoot)
 	}
 	switch {
 	case c.Chain.Queue.ContainsFunc(isBetter) || slices.ContainsFunc(c.Chain.Certificates.List(), isMissing):
@@ -155,6 +183,9 @@ func (b *Builder) buildBlock(slot, groupID uint64) *types.Block {
 	}
 	proposal := &transition.Proposal{Certificates: b.listCertificates(parent, parentState, slot), Operations: c.Gossip.Operations.List(slot)}
 	c.Gossip.Evidence.AddTo(proposal)
+	if data := b.findAttendanceData(parent); data != nil {
+		c.Votes.Access(func(pool *grid.Pool) { proposal.Attendance = pool.CollectAgain(data) })
+	}
 	prefix, limit := pool.NewPrefix(parentState), parentState.GetParameters().GetBlockLimit(c.Config)
 	if c.Sync.IsCatchingUp() { // The block will be orphaned, so its transfers would be executed for nothing.
 		return c.Chain.Proposals.Build(parent, parentState, slot, proposal)

@@ -26,7 +26,7 @@ func runCatchUp(t *testing.T, checkMidway func(n *testNode, minority []*fixture.
 	}
 	n.runSlots(1)
 	if head := n.Chain.GetView().Head; head.Root != majority[15].Root || frameCount != len(majority) {
-		t.Fatalf("head slot=%d after %d frames, expected 16 and 16", head.Header.Slot, frameCount)
+		t.Fatalf("head slot=%d after %d frames, expected 16 and 16", head.Header.Position, frameCount)
 	}
 	return n
 }

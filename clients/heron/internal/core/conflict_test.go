@@ -10,6 +10,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func TestConflictingAnchorIsNotAdoptedSilently(t *testing.T) {
 				n.peers[0].backfill()
 				n.runSlots(1)
 				defer func() {
-					if fatalError := fmt.Sprint(recover()); !strings.Contains(fatalError, expectedMessage) || !n.Chain.Store.IsCanonical(own[3].Root, 4) {
+					if fatalError := fmt.Sprint(recover()); !strings.Contains(fatalError, expectedMessage) || !n.Chain.Store.IsCanonical(own[3].Root, types.NewPlainPosition(4)) {
 						t.Fatalf("fatal error=%s, expected %q with the old history intact", fatalError, expectedMessage)
 					}
 				}()
@@ -46,7 +47,7 @@ func TestConflictingAnchorIsNotAdoptedSilently(t *testing.T) {
 			n.Chain.Logger = slog.New(slog.NewTextHandler(&output, nil))
 			n.runSlots(3)
 			if finalized := n.Chain.GetView().Finalized; finalized.Root != own[3].Root || strings.Count(output.String(), expectedMessage) != 1 {
-				t.Fatalf("finalized slot=%d with log=%q, expected 4 with one error", finalized.Header.Slot, output.String())
+				t.Fatalf("finalized slot=%d with log=%q, expected 4 with one error", finalized.Header.Position, output.String())
 			}
 		})
 	}

@@ -62,8 +62,10 @@ type Signals struct {
 	Discovery wake.Signal
 	// Results follows new work for VoteService.ApplyResults.
 	Results wake.Signal
-	// Routes follows an accepted route, Transfers a submission, and Signers an attachment.
-	Routes, Transfers, Signers wake.Signal
+	// Routes follows an accepted route, Transfers a submission, and LivePeers a peer that has become live.
+	Routes, Transfers, LivePeers wake.Signal
+	// Signers follows an attachment, the end of a request of the Fence, and a signer's status that may back the node.
+	Signers wake.Signal
 	// Jobs follows anything that may shorten a Job's wait.
 	Jobs wake.Signal
 	// Previews follows the completion of a preview's assembly.
@@ -100,6 +102,7 @@ type Core struct {
 	Fetcher  *syncer.Fetcher
 	Votes    *VoteService
 	Signers  *SignerHub
+	Fence    *Fence
 	Previews *PreviewVerifier
 	Builder  *Builder
 
@@ -116,15 +119,14 @@ func New(options Options) *Core {
 	c.Sync = syncer.NewMachine(syncer.Options{
 		Chain: c.Chain, Member: c.Member, IsSyncAssumed: c.IsSyncAssumed, ArePeersConfigured: c.arePeersConfigured,
 		OnStateChange: c.Signals.State.Notify, OnStakeUnmet: c.Signals.Discovery.Notify, GetFetchDelay: c.Parts.GetFetchDelay,
-		HasSigner: func() bool { return c.Signers.GetCount() > 0 },
+		HasSigner: func() bool { return c.Signers.GetCount() > 0 }, IsBacked: func() bool { return c.Signers.IsBacked() }, OnLivePeer: c.Signals.LivePeers.Notify,
 	})
-	c.Fetcher = syncer.NewFetcher(c.Sync, c.Environment)
+	c.Fetcher, c.Fence = syncer.NewFetcher(c.Sync, c.Environment), newFence(c)
 	c.Votes, c.Signers, c.Builder = newVoteService(c), &SignerHub{core: c, quotas: map[uint64]*requestQuota{}}, &Builder{core: c}
 	c.Previews = &PreviewVerifier{core: c, verified: map[ssz.Hash]verifiedPart{}}
 	c.Chain.Hooks = chain.Hooks{
 		OnChange: c.handleChainChange, OnProof: c.Sync.RecordProof, OnDequeue: c.Signals.Jobs.Notify, OnFailure: c.Environment.OnFailedBlock,
 		OnCertificate: c.Sync.RecordVerifiedCertificate, OnDivergence: c.Sync.UpdateDivergence, ListUnverified: c.Previews.listUnverified,
-		GetPeerClock: c.Sync.GetPeerClock,
 	}
 	if c.IsSyncAssumed {
 		c.Chain.Store.MarkSynced()
@@ -135,6 +137,7 @@ func New(options Options) *Core {
 // handleChainChange runs under the chain's writer lock, so it only queues work.
 func (c *Core) handleChainChange(previous, current *chain.View, imported *chain.Import) {
 	if imported != nil {
+		c.Sync.RecordImport(imported.Block.Root)
 		c.Gossip.Evidence.AddFromBlock(imported.Block)
 		c.Signers.queueOffer(imported)
 		c.Votes.queueImport(imported, previous, current)
@@ -178,7 +181,6 @@ func (c *Core) FollowHead() {
 func (c *Core) RunSlotDuties() {
 	c.Chain.RetryFailedBlock()
 	c.FollowHead()
-	c.Chain.Archive.RecordFinalizationTime()        // MaintainStorage may be deferred for most of an epoch.
 	if c.Chain.GetClockSlot() >= 0 && c.IsReady() { // The node may have become ready before genesis.
 		c.Chain.Store.MarkSynced()
 	}
@@ -196,11 +198,11 @@ func (c *Core) GetUsage() []bounded.Usage {
 	})
 }
 
-// GetReportedFinality returns the finalized block's slot and the finalized epoch, or zeros while
+// GetReportedFinality returns the finalized block's position and the finalized epoch, or zeros while
 // a pinned checkpoint is not established (SYNC-PIN-1).
-func (c *Core) GetReportedFinality(view *chain.View) (slot, epoch uint64) {
+func (c *Core) GetReportedFinality(view *chain.View) (position types.Position, epoch uint64) {
 	if view.IsPinPending {
-		return 0, 0
+		return types.Position{}, 0
 	}
-	return view.Finalized.Header.Slot, c.Chain.GetFinalizedEpoch(view)
+	return view.Finalized.Header.Position, c.Chain.GetFinalizedEpoch(view)
 }

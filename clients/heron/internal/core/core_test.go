@@ -129,7 +129,7 @@ func (n *testNode) backfill() {
 func (n *testNode) check(t *testing.T, expectedState syncer.State, expectedHead *fixture.Node) {
 	t.Helper()
 	if actual, head := n.Sync.RefreshState(), n.Chain.GetView().Head; actual != expectedState || head.Root != expectedHead.Root {
-		t.Fatalf("state=%s with head slot=%d, expected %s with slot=%d", actual, head.Header.Slot, expectedState, expectedHead.Header.Slot)
+		t.Fatalf("state=%s with head slot=%d, expected %s with slot=%d", actual, head.Header.Position, expectedState, expectedHead.Header.Position)
 	}
 }
 
@@ -149,7 +149,7 @@ func TestJoinPastALyingServerThenBackfill(t *testing.T) {
 			t.Fatalf("kind=%d: status error=%v with %d bans, expected history_unavailable and a ban of the liar", kind, status.Err, len(joiner.banned))
 		}
 		joiner.backfill()
-		if status := joiner.Pool.GetStatuses(ids, nil)[0]; status.Stage != pool.StageFinalized || joiner.Chain.GetView().Earliest.Header.Slot != 0 {
+		if status := joiner.Pool.GetStatuses(ids, nil)[0]; status.Stage != pool.StageFinalized || joiner.Chain.GetView().Earliest.Header.GetSlot() != 0 {
 			t.Fatalf("kind=%d: status=%+v after the backfill, expected a finalized one", kind, status)
 		}
 	}
@@ -174,6 +174,7 @@ func TestReadinessWithAnOldHead(t *testing.T) {
 	blocks := network.Extend(network.Genesis, 3, true)
 	network.Clock.Advance(network.Rules.Config.Slots(10))
 	n := newTestNode(t, network, chain.Options{}, nil, newTestNode(t, network, chain.Options{}, blocks))
+	attachSigner(t, n, 0, 0)
 	n.runSlots(3)
 	n.check(t, syncer.Syncing, blocks[2]) // It has never been synced.
 	n.Chain.Store.MarkSynced()
@@ -182,7 +183,7 @@ func TestReadinessWithAnOldHead(t *testing.T) {
 	network.Clock.UnixMs -= 5 * int64(n.Config.SlotDurationMs)
 	n.check(t, syncer.Syncing, blocks[2])
 	n.runSlots(1)
-	n.check(t, syncer.Syncing, blocks[2]) // Exit (b) waits for a slot.
+	n.check(t, syncer.Syncing, blocks[2]) // It waits for a slot.
 	n.runSlots(2)
 	n.check(t, syncer.Ready, blocks[2])
 	n.Sync.RemovePeer(types.EdKey{})
@@ -197,7 +198,7 @@ func TestPinIsEstablishedByBackfillAndAWrongOneIsFatal(t *testing.T) {
 	n := newTestNode(t, network, chain.Options{Pin: &store.Pin{Root: blocks[7].Root, Epoch: 1}}, nil, server)
 	n.runSlots(1)
 	n.check(t, syncer.Syncing, blocks[20])
-	if n.BuildStatus().FinalizedHorizon != 0 {
+	if n.BuildStatus().FinalizedHorizon.GetSlot() != 0 {
 		t.Fatal("the status reports finality before the pin is established")
 	}
 	n.backfill()
@@ -244,22 +245,19 @@ func TestFetchOutlastsASlowPrefixOfKnownBlocks(t *testing.T) {
 func TestMinorityBranchRejoinsThroughAPruningPeer(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
 	common := network.Extend(network.Genesis, 48, false)
-	// One certificate finalizes nothing, but lets the peer's retention limit reach slot 48.
+	// One certificate finalizes nothing, but makes slot 48 the source of the majority's first proof.
 	common = append(common, network.Extend(common[47], 1, true)...)
 	common = append(common, network.Extend(common[48], 17, false)...)
-	majority := network.Extend(common[65], 4, true)
+	majority := network.Extend(common[65], 24, true)
 	minority := network.Extend(common[65], 70, false, network.MakeTransfers(1, nil, 1, 5)...)
 	peer := newTestNode(t, network, chain.Options{RetainEpochs: 2}, slices.Concat(common, majority))
 	network.Clock.Advance(peer.Config.Slots(16))
-	// The peer finalized slot 50 in time, which is a retention period below its horizon.
-	peer.Chain.Store.Write(func(batch *store.Batch) { batch.PutFinalization(0, store.Finalization{BlockSlot: 50, ClockSlot: 50}) })
-	peer.Chain.Archive.MaintainStorage()
 	if slot := peer.BuildStatus().EarliestSlot; slot != 48 {
 		t.Fatalf("the peer has earliest_slot=%d, expected 48", slot)
 	}
 	n := newTestNode(t, network, chain.Options{}, slices.Concat(common, minority), peer)
 	n.runSlots(3)
-	n.check(t, syncer.Syncing, majority[3])
+	n.check(t, syncer.Syncing, majority[23])
 }
 
 // SYNC-FETCH-2: a response without a later block ends the fetch.
@@ -351,7 +349,7 @@ func TestBlockProofDoesNotWaitForARunningImport(t *testing.T) {
 	}
 	err := n.Chain.Import(competitor.Block)
 	if view := n.Chain.GetView(); rule.GetCode(err) != rule.CodeUnknownParent || view.Finalized.Root != finalized.Root || view.Head.Root != finalized.Root {
-		t.Fatalf("error=%v with head slot=%d, expected unknown_parent and slot 1 finalized", err, view.Head.Header.Slot)
+		t.Fatalf("error=%v with head slot=%d, expected unknown_parent and slot 1 finalized", err, view.Head.Header.Position)
 	}
 }
 
@@ -363,7 +361,7 @@ func TestHigherHorizonAnnouncedDuringAPassCountsOnlyFromReadyPeers(t *testing.T)
 		n := newTestNode(t, network, chain.Options{}, blocks[:3], peer)
 		peer.onRequest = func(_ byte, payload []byte) []byte {
 			status := peer.BuildStatus()
-			status.IsReady, status.FinalizedHorizon = isPeerReady, 4
+			status.IsReady, status.FinalizedHorizon = isPeerReady, types.NewPlainPosition(4)
 			n.Sync.RecordStatus(syncer.Peer{}, status)
 			return payload
 		}
@@ -413,7 +411,7 @@ func TestSlowAnchorBlockIsRequestedFromOnePeerOnly(t *testing.T) {
 	joiner, requestCount := newTestNode(t, network, chain.Options{}, nil, peers...), 0
 	for _, peer := range peers {
 		peer.onRequest = func(kind byte, payload []byte) []byte {
-			if kind == wire.RequestAncestors && joiner.Chain.GetView().Head.Header.Slot == 0 {
+			if kind == wire.RequestAncestors && joiner.Chain.GetView().Head.Header.GetSlot() == 0 {
 				requestCount++
 				network.Clock.Elapsed += 2 * time.Second
 				joiner.runTasks()

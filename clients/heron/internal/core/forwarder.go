@@ -56,7 +56,7 @@ func (c *Core) PlanForwarding(previous ForwardPlan) ForwardPlan {
 	}
 	request := pool.ForwardRequest{
 		Slot: plan.Slot, IsHeadFrozen: isHeadFrozen, ReservedCount: c.Chain.GetBlockLimit() / earlyReserveDivisor,
-		IsResendDue: isHeadFrozen || c.Chain.GetView().Head.Header.Slot+1 >= plan.Slot || c.IsSlotPast(1, 2),
+		IsResendDue: isHeadFrozen || c.Chain.GetView().Head.Header.GetSlot()+1 >= plan.Slot || c.IsSlotPast(1, 2),
 	}
 	if c.IsSlotPast(5, 6) {
 		request.ReservedCount = c.Chain.GetBlockLimit() / lateReserveDivisor

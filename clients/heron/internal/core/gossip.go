@@ -105,7 +105,7 @@ func (c *Core) ImportAccepted(block *types.Block) {
 	}
 	err := c.Chain.Import(block)
 	if err != nil {
-		c.Chain.Logger.Debug("a gossiped block was not imported", "slot", block.Header.Slot, "error", err)
+		c.Chain.Logger.Debug("a gossiped block was not imported", "position", block.Header.Position, "error", err)
 	}
 }
 
@@ -113,7 +113,7 @@ func (c *Core) ImportAccepted(block *types.Block) {
 // that parent, whose import is therefore about to finish.
 func (c *Core) IsParentImportPending(block *types.Block) bool {
 	view, parentRoot := c.Chain.GetView(), block.Header.ParentRoot
-	isExpected := c.Gossip.Blocks.IsAcceptedAfter(parentRoot, view.Finalized.Header.Slot) || c.Chain.Queue.Contains(parentRoot)
+	isExpected := c.Gossip.Blocks.IsAcceptedAfter(parentRoot, view.Finalized.Header.Position) || c.Chain.Queue.Contains(parentRoot)
 	return isExpected && !c.Chain.Failures.IsFailedOrDescendant(parentRoot) && c.isAuthentic(block)
 }
 

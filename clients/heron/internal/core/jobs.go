@@ -12,7 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// maxRequestsPerSlot is the limit of SERVE-5, for builds and for confirmations.
+// maxRequestsPerSlot times the segment limit is the limit of SERVE-5, for builds and for confirmations.
 const maxRequestsPerSlot = 4
 
 // Job is the slow part of a signer's request. A signer's jobs run in order, apart from
@@ -37,7 +37,7 @@ func (s *Signer) admitRequest(slot uint64, getCounter func(*requestQuota) *bound
 	if h.quotas[s.groupID] == nil {
 		h.quotas[s.groupID] = new(requestQuota)
 	}
-	return getCounter(h.quotas[s.groupID]).Increment(clockSlot) <= maxRequestsPerSlot
+	return getCounter(h.quotas[s.groupID]).Increment(clockSlot) <= maxRequestsPerSlot*c.Chain.GetSegmentLimit()
 }
 
 // newBuildJob implements SERVE-4. It answers a refused request at once, and returns nil.
@@ -67,7 +67,7 @@ func (s *Signer) newConfirmJob(request *wire.ConfirmRequest) *Job {
 	respond := func(verdict uint8) {
 		s.connection.Send(wire.NewFrame(wire.KindConfirmResponse, &wire.ConfirmResponse{BlockRoot: header.Root(), Verdict: verdict}))
 	}
-	isAdmitted := header.Proposer == s.groupID && s.admitRequest(header.Slot, func(quota *requestQuota) *bounded.SlotCounter { return &quota.confirmations })
+	isAdmitted := header.Proposer == s.groupID && s.admitRequest(header.GetSlot(), func(quota *requestQuota) *bounded.SlotCounter { return &quota.confirmations })
 	if !isAdmitted {
 		respond(wire.VerdictCannotTell)
 		return nil
@@ -119,13 +119,13 @@ func (s *Signer) confirmBlock(partial *partialBlock) (verdict uint8) {
 	case code == rule.CodeUnknownParent || code == rule.CodeUnsupportedVersion:
 		return wire.VerdictCannotTell
 	}
-	c.Chain.Logger.Warn("a block that a signer asked to confirm is invalid", "slot", partial.block.Header.Slot, "error", err)
+	c.Chain.Logger.Warn("a block that a signer asked to confirm is invalid", "position", partial.block.Header.Position, "error", err)
 	return wire.VerdictMismatch
 }
 
 // newHeaderJob joins a signature with a kept body (SERVE-6).
 func (s *Signer) newHeaderJob(signed *types.SignedBlockHeader) *Job {
-	return s.newPublishJob(signed.Header.Slot, func() *types.Block {
+	return s.newPublishJob(signed.Header.GetSlot(), func() *types.Block {
 		if kept := s.findKeptBlock(signed.Header.Root()); kept != nil {
 			return kept.WithSignature(signed.Signature)
 		}
@@ -135,7 +135,7 @@ func (s *Signer) newHeaderJob(signed *types.SignedBlockHeader) *Job {
 
 // newProposalJob publishes a block that this node has neither built nor confirmed.
 func (s *Signer) newProposalJob(proposal *wire.Proposal) *Job {
-	return s.newPublishJob(proposal.Manifest.Block.Header.Slot, func() *types.Block {
+	return s.newPublishJob(proposal.Manifest.Block.Header.GetSlot(), func() *types.Block {
 		signed := proposal.Manifest.Block
 		slices.SortFunc(proposal.Parts, func(a, b wire.BlockPart) int { return cmp.Compare(a.Index, b.Index) })
 		for _, part := range proposal.Parts {

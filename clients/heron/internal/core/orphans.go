@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -18,12 +17,12 @@ const (
 
 type orphan struct {
 	*types.Block
-	// member is the proposer's. Each has one entry at most, so that none can fill the buffer.
+	// member is the proposer's. Each has at most one slot's segments in the buffer.
 	member    uint64
 	expiresAt time.Duration
 }
 
-// orphanBuffer keeps gossiped blocks with unknown parents, ordered by slot (SYNC-HOLD-1).
+// orphanBuffer keeps gossiped blocks with unknown parents, ordered by position (SYNC-HOLD-1).
 type orphanBuffer struct {
 	mutex  sync.Mutex
 	blocks []orphan
@@ -60,11 +59,20 @@ func (c *Core) bufferOrphan(peer types.EdKey, block *types.Block) {
 	b, member := &c.orphans, groups[block.Header.Proposer].Member
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if slices.ContainsFunc(b.blocks, func(buffered orphan) bool { return buffered.member == member }) {
+	memberCount := 0
+	for _, buffered := range b.blocks {
+		if buffered.Root == block.Root {
+			return
+		}
+		if buffered.member == member {
+			memberCount++
+		}
+	}
+	if memberCount >= c.Chain.GetSegmentLimit() {
 		return
 	}
 	b.blocks = append(b.blocks, orphan{block, member, c.Chain.Clock.Monotonic() + c.Config.Slots(orphanLifetimeSlots)})
-	slices.SortStableFunc(b.blocks, func(a, b orphan) int { return cmp.Compare(a.Header.Slot, b.Header.Slot) })
+	slices.SortStableFunc(b.blocks, func(a, b orphan) int { return a.Header.Position.Compare(b.Header.Position) })
 	for len(b.blocks) > maxOrphans || b.countBytes() > maxOrphanBytes {
 		b.blocks = slices.Delete(b.blocks, len(b.blocks)-1, len(b.blocks))
 	}

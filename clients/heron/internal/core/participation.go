@@ -13,8 +13,6 @@ type Participation struct {
 	// TotalStake and AbsentStake are those of the weaker set. AbsentGroups covers both sets.
 	TotalStake, AbsentStake uint64
 	AbsentGroups            []types.SetEntry
-	// VotedSlot is that of GRID-ABSENT-3.
-	VotedSlot uint64
 	// Members is the registry in which the groups' members are.
 	Members []types.Member
 }
@@ -37,9 +35,7 @@ func (p *Participation) CountAbsentByMember() map[uint64]int {
 func (v *VoteService) GetParticipation() *Participation {
 	head := v.core.Chain.GetView().HeadState
 	p := &Participation{Members: head.Core.Members}
-	v.Access(func(pool *grid.Pool) {
-		p.AbsentGroups, p.VotedSlot = pool.ListAbsentGroups(head.Committee), pool.GetVotedSlot()
-	})
+	v.Access(func(pool *grid.Pool) { p.AbsentGroups = pool.ListAbsentGroups(head.Committee) })
 	p.AbsentStake, p.TotalStake = p.sumStakes(head.Core.Sets.Active)
 	pendingAbsentStake, pendingTotalStake := p.sumStakes(head.Core.Sets.Pending)
 	// The shares are compared by their 128-bit cross products.

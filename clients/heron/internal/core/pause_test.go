@@ -51,6 +51,7 @@ func TestRoundInterruptedByAPauseDoesNotEndSyncing(t *testing.T) {
 			network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 			blocks := network.Extend(network.Genesis, 6, true)
 			n := newTestNode(t, network, chain.Options{}, blocks[:3], newTestNode(t, network, chain.Options{}, blocks[:3]))
+			attachSigner(t, n, 0, 0)
 			n.Chain.Store.MarkSynced()
 			n.runSlots(1)
 			network.Clock.Advance(n.Config.Slots(1))
@@ -119,6 +120,7 @@ func TestPauseDuringMarkSyncedDoesNotEndSyncing(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	blocks := network.Extend(network.Genesis, 3, true)
 	n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
+	attachSigner(t, n, 0, 0)
 	hasPaused, stateChange := false, n.Signals.State.Next()
 	n.Chain.Clock = fixture.HookedClock{Clock: network.Clock, BeforeRead: func() {
 		if !hasPaused && n.Chain.Store.WasSynced() {

@@ -18,6 +18,7 @@ type StatusPacer struct {
 	sentSlot  int64
 	sentHead  types.Root
 	sentState syncer.State
+	wasBacked bool
 }
 
 // TakeDue reports whether a status is due, and counts it as sent. If one is only delayed, it returns the wait.
@@ -25,14 +26,15 @@ func (p *StatusPacer) TakeDue(c *Core) (isDue bool, wait time.Duration) {
 	nowMs, now := c.Chain.Clock.NowMs(), c.Chain.Clock.Monotonic()
 	slot, head, state := c.Config.SlotAt(nowMs), c.Chain.GetView().Head.Root, c.Sync.RefreshState()
 	isEarly := 3*(nowMs-c.Config.SlotStartMs(slot)) < 2*int64(c.Config.SlotDurationMs)
-	if head == p.sentHead && state == p.sentState && (slot == p.sentSlot || isEarly) {
+	isBacked := c.Signers.IsBacked()
+	if head == p.sentHead && state == p.sentState && (p.wasBacked || !isBacked) && (slot == p.sentSlot || isEarly) {
 		return false, 0
 	}
 	wait = p.sentAt + c.Config.Slots(1)/maxStatusesPerSlot - now
 	if p.hasSent && wait > 0 {
 		return false, wait
 	}
-	*p = StatusPacer{true, now, slot, head, state}
+	*p = StatusPacer{true, now, slot, head, state, isBacked}
 	return true, 0
 }
 
@@ -41,10 +43,10 @@ func (c *Core) BuildStatus() *wire.Status {
 	view := c.Chain.GetView()
 	status := &wire.Status{
 		ClockMs: uint64(max(c.Chain.Clock.NowMs(), 0)), Head: view.Head.Header,
-		FinalizedHorizon: view.Horizon, EarliestSlot: view.Earliest.Header.Slot, IsReady: c.IsReady(),
+		FinalizedHorizon: view.Horizon, EarliestSlot: view.GetEarliestSlot(), IsReady: c.IsReady(),
 	}
 	if view.IsPinPending {
-		status.FinalizedHorizon = 0
+		status.FinalizedHorizon = types.Position{}
 	}
 	return status
 }
@@ -57,7 +59,7 @@ func (c *Core) NeedsSyncedFrame(status *wire.Status) bool {
 // FindStatusCertificate returns the certificate that follows each status, or nil. Signers may be
 // locked on it, and the next block has not included it (NET-STATUS-3).
 func (c *Core) FindStatusCertificate() *types.Certificate {
-	if loose := c.Chain.GetView().GetLooseCertificate(); loose != nil && types.IsOlder(loose.Data.Slot, c.Chain.GetClockSlot(), 1) {
+	if loose := c.Chain.GetView().GetLooseCertificate(); loose != nil && types.IsOlder(loose.Data.Position.GetSlot(), c.Chain.GetClockSlot(), 1) {
 		return loose.Certificate
 	}
 	return nil

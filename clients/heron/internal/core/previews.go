@@ -32,7 +32,7 @@ func (v *PreviewVerifier) VerifyCompleted() {
 		if parts == nil {
 			return
 		}
-		if head := v.core.Chain.GetView().HeadState; isPreviewUseful(head.Core.Slot, parts.Header.Slot) && !v.core.Sync.IsCatchingUp() {
+		if head := v.core.Chain.GetView().HeadState; isPreviewUseful(head.Core.Position.GetSlot(), parts.Header.GetSlot()) && !v.core.Sync.IsCatchingUp() {
 			v.verifyParts(parts, head)
 		}
 	}
@@ -44,13 +44,13 @@ func (v *PreviewVerifier) verifyParts(parts *types.Block, head *state.State) {
 	defer v.mutex.Unlock()
 	transfers := parts.Body.Transfers
 	for index := range transfers {
-		if !head.HasAccount(transfers[index].Transfer.Sender) {
+		if !head.HasAccount(transfers[index].Transfer.GetSender()) {
 			return
 		}
 	}
 	if v.core.Chain.Rules.VerifyTransfers(head, parts, v.core.Pool.ListUnverified(head, transfers)) {
 		for _, root := range parts.GetPartRoots() {
-			v.verified[root] = verifiedPart{head, parts.Header.Slot}
+			v.verified[root] = verifiedPart{head, parts.Header.GetSlot()}
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (v *PreviewVerifier) listUnverified(parent *state.State, block *types.Block
 // haveSameKeys compares the keys of the transfers' senders, which exist in both states.
 func haveSameKeys(a, b *state.State, transfers []types.SignedTransfer) bool {
 	for index := 0; a != b && index < len(transfers); index++ {
-		if sender := int(transfers[index].Transfer.Sender); *a.Accounts.GetKey(sender) != *b.Accounts.GetKey(sender) {
+		if sender := int(transfers[index].Transfer.GetSender()); *a.Accounts.GetKey(sender) != *b.Accounts.GetKey(sender) {
 			return false
 		}
 	}
@@ -83,7 +83,7 @@ func haveSameKeys(a, b *state.State, transfers []types.SignedTransfer) bool {
 
 // dropObsolete forgets the previews of slots that have a block or have ended (PART-PREVIEW-3).
 func (v *PreviewVerifier) dropObsolete() {
-	lastSlot := max(v.core.Chain.GetView().Head.Header.Slot, uint64(max(v.core.Chain.GetClockSlot()-1, 0)))
+	lastSlot := max(v.core.Chain.GetView().Head.Header.GetSlot(), uint64(max(v.core.Chain.GetClockSlot()-1, 0)))
 	v.core.Parts.AbandonPreviews(lastSlot)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

@@ -31,8 +31,8 @@ func TestBackfillFetchesRecordsOnceAPeerServesThem(t *testing.T) {
 	n.runSlots(1)
 	n.backfill()
 	for _, block := range blocks[:73] {
-		if slot := n.Chain.Store.FindRecord(block.Header.Slot).SourceHeader.Slot; slot > block.Header.Slot+64 {
-			t.Fatalf("the record for slot=%d has source slot=%d, expected at most 64 slots later", block.Header.Slot, slot)
+		if slot := n.Chain.Store.FindRecord(block.Header.Position).SourceHeader.Position; slot.GetSlot() > block.Header.GetSlot()+64 {
+			t.Fatalf("the record for slot=%d has source slot=%d, expected at most 64 slots later", block.Header.Position, slot)
 		}
 	}
 	if refusalCount != 1 || len(n.banned) > 0 {
@@ -48,7 +48,7 @@ func TestBackfillOfRecordsIsRepeatedOnceAPeerIsUpgraded(t *testing.T) {
 	joiner := &testNode{Core: older.Core}
 	n := newTestNode(t, network, chain.Options{}, nil, older, joiner)
 	n.runSlots(1)
-	for n.Chain.GetView().Earliest.Header.Slot > 0 && n.Fetcher.RunBackfill(t.Context(), 0) {
+	for n.Chain.GetView().Earliest.Header.GetSlot() > 0 && n.Fetcher.RunBackfill(t.Context(), 0) {
 	}
 	older.requestError, joiner.requestError = newInvalidRequestError("unknown kind"), wire.ErrUnavailable
 	n.backfill()
@@ -57,7 +57,7 @@ func TestBackfillOfRecordsIsRepeatedOnceAPeerIsUpgraded(t *testing.T) {
 	for elapsedSlots := 1; elapsedSlots <= 16; elapsedSlots++ {
 		n.runSlots(2)
 		n.backfill()
-		if slot := n.Chain.Store.FindRecord(1).SourceHeader.Slot; (slot == 1) != (elapsedSlots == 16) {
+		if slot := n.Chain.Store.FindRecord(types.NewPlainPosition(1)).SourceHeader.Position; (slot.GetSlot() == 1) != (elapsedSlots == 16) {
 			t.Fatalf("the first record has source slot=%d after %d slots, expected 1 after 16 slots and no sooner", slot, elapsedSlots)
 		}
 	}

@@ -28,7 +28,7 @@ const firstBlockFilePath = "/node/blocks/000000000000"
 func zeroFirstBlock(t *testing.T, database *store.Store) {
 	file, err := database.FS.OpenReadWrite(firstBlockFilePath, vfs.WriteCategoryUnspecified)
 	fixture.Check(t, err)
-	_, err = file.WriteAt(make([]byte, database.GetCanonical(1).Length), 0)
+	_, err = file.WriteAt(make([]byte, database.GetCanonical(types.NewPlainPosition(1)).Length), 0)
 	fixture.Check(t, errors.Join(err, file.Close()))
 }
 
@@ -127,8 +127,8 @@ func TestUnreadableBlockThatAPeerRequestsCausesNoExit(t *testing.T) {
 				if fatalError := n.runRepairs(t, 10); fatalError != nil || len(n.banned) > 0 {
 					t.Fatalf("fatal error=%v with %d bans, expected neither", fatalError, len(n.banned))
 				}
-				_, err := database.ReadBlock(database.GetCanonical(1))
-				if slot := n.Chain.GetView().Earliest.Header.Slot; (err == nil) != isRepaired || (slot == 2) != isGap || database.IsBlockUnavailable(blocks[0].Root) != isGap {
+				_, err := database.ReadBlock(database.GetCanonical(types.NewPlainPosition(1)))
+				if slot := n.Chain.GetView().Earliest.Header.Position; (err == nil) != isRepaired || (slot.GetSlot() == 2) != isGap || database.IsBlockUnavailable(blocks[0].Root) != isGap {
 					t.Fatalf("read error=%v with earliest slot=%d, expected is_repaired=%t and is_gap=%t", err, slot, isRepaired, isGap)
 				}
 			}
@@ -146,7 +146,7 @@ func TestLastCopyOfADamagedBlockKeepsItsIntactTransfersAndItsRecord(t *testing.T
 	transfers := network.MakeTransfers(1, nil, 2, 5)
 	n := newTestNode(t, network, chain.Options{}, network.Extend(network.Genesis, 21, true, transfers...))
 	database, ids := n.Chain.Store, []types.TransferID{fixture.GetID(&transfers[0]), fixture.GetID(&transfers[1])}
-	lastResultOffset := int64(database.GetCanonical(1).Length - 1)
+	lastResultOffset := int64(database.GetCanonical(types.NewPlainPosition(1)).Length - 1)
 	flipBit(t, database.FS, firstBlockFilePath, lastResultOffset)
 	n.Pool.GetStatuses(ids, nil)
 	if fatalError := n.runRepairs(t, 10); fatalError != nil {
@@ -155,12 +155,12 @@ func TestLastCopyOfADamagedBlockKeepsItsIntactTransfersAndItsRecord(t *testing.T
 	if statuses := n.Pool.GetStatuses(ids, nil); statuses[0].Stage != pool.StageFinalized || rule.GetCode(statuses[1].Err) != rule.CodeHistoryUnavailable {
 		t.Errorf("statuses=%+v, expected a finalized one and history_unavailable", statuses)
 	}
-	if slot := database.FindRecord(1).SourceHeader.Slot; slot != 1 {
+	if slot := database.FindRecord(types.NewPlainPosition(1)).SourceHeader.Position; slot.GetSlot() != 1 {
 		t.Errorf("the first record has source slot=%d, expected 1", slot)
 	}
 	flipBit(t, database.FS, firstBlockFilePath, lastResultOffset) // The operator restores the file.
 	n.backfill()
-	if status := n.Pool.GetStatuses(ids, nil)[1]; status.Stage != pool.StageFinalized || n.Chain.GetView().Earliest.Header.Slot != 0 {
+	if status := n.Pool.GetStatuses(ids, nil)[1]; status.Stage != pool.StageFinalized || n.Chain.GetView().Earliest.Header.GetSlot() != 0 {
 		t.Errorf("status=%+v with the restored file, expected a finalized one and no gap", status)
 	}
 }
@@ -174,7 +174,7 @@ func TestDamagedIndexThatAPeerRequestsCausesNoExit(t *testing.T) {
 		storedValue, request any
 		kind                 byte
 	}{
-		"record":          {&c.Store.FindRecord(30).Proof.Commit.Signature, &wire.RecordAtRequest{Slot: 30}, wire.RequestRecordAt},
+		"record":          {&c.Store.FindRecord(types.NewPlainPosition(30)).Proof.Commit.Signature, &wire.RecordAtRequest{Position: types.NewPlainPosition(30)}, wire.RequestRecordAt},
 		"canonical entry": {&blocks[29].Signature, &wire.BlocksAfterRequest{Count: 1, Locator: []types.Root{blocks[28].Root}}, wire.RequestBlocksAfter},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -193,7 +193,7 @@ func TestDamagedIndexThatAPeerRequestsCausesNoExit(t *testing.T) {
 				}
 			}
 			n.checkUnavailable(t, test.kind, test.request)
-			fixture.Check(t, n.servePeer(t, wire.RequestRecordAt, &wire.RecordAtRequest{Slot: 60}))
+			fixture.Check(t, n.servePeer(t, wire.RequestRecordAt, &wire.RecordAtRequest{Position: types.NewPlainPosition(60)}))
 		})
 	}
 }
@@ -208,7 +208,7 @@ func TestUnreadableSnapshotThatAPeerRequestsStaysAndCausesNoExit(t *testing.T) {
 		}
 		return nil
 	}))
-	request := &wire.ChunksRequest{StateRoot: database.GetCanonical(8).Header.StateRoot, Indices: []uint64{0}}
+	request := &wire.ChunksRequest{StateRoot: database.GetCanonical(types.NewPlainPosition(8)).Header.StateRoot, Indices: []uint64{0}}
 	n.checkUnavailable(t, wire.RequestChunks, request)
 	database.FS = intact
 	fixture.Check(t, n.servePeer(t, wire.RequestChunks, request))
@@ -228,7 +228,7 @@ func TestDamagedBlockThatNoPeerHasBecomesAGapUntilItIsBackfilled(t *testing.T) {
 	reopened, err := chain.Open(n.Chain.Options, nil)
 	fixture.Check(t, err)
 	for _, c := range []*chain.Chain{n.Chain, reopened} {
-		if slot := c.GetView().Earliest.Header.Slot; slot != 2 || !c.Store.IsBlockUnavailable(blocks[0].Root) {
+		if slot := c.GetView().Earliest.Header.Position; slot.GetSlot() != 2 || !c.Store.IsBlockUnavailable(blocks[0].Root) {
 			t.Fatalf("earliest slot=%d, expected 2 and a gap at slot=1", slot)
 		}
 	}
@@ -236,7 +236,7 @@ func TestDamagedBlockThatNoPeerHasBecomesAGapUntilItIsBackfilled(t *testing.T) {
 	n.peers = []*testNode{newTestNode(t, network, chain.Options{}, blocks)}
 	n.runSlots(2)
 	n.backfill()
-	if status := n.Pool.GetStatuses(ids, nil)[0]; status.Stage != pool.StageFinalized || n.Chain.GetView().Earliest.Header.Slot != 0 {
+	if status := n.Pool.GetStatuses(ids, nil)[0]; status.Stage != pool.StageFinalized || n.Chain.GetView().Earliest.Header.GetSlot() != 0 {
 		t.Fatalf("status=%+v after the backfill, expected a finalized one and no gap", status)
 	}
 }
@@ -245,9 +245,9 @@ func TestDamagedBlockThatNoPeerHasBecomesAGapUntilItIsBackfilled(t *testing.T) {
 func TestRestartWithADamagedFinalizedBlockWarnsOfLostTransfers(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	c := newTestNode(t, network, chain.Options{}, network.Extend(network.Genesis, 21, true)).Chain
-	flipBit(t, c.Store.FS, firstBlockFilePath, int64(c.Store.GetCanonical(17).Offset))
+	flipBit(t, c.Store.FS, firstBlockFilePath, int64(c.Store.GetCanonical(types.NewPlainPosition(17)).Offset))
 	_, err := chain.Open(c.Options, nil)
-	for _, expected := range []string{"slot=17", "move the directory away", "resubmit"} {
+	for _, expected := range []string{"position=17", "move the directory away", "resubmit"} {
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error=%v, expected one with %q", err, expected)
 		}

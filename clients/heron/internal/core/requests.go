@@ -60,7 +60,7 @@ func (c *Core) ServeRequest(kind byte, payload []byte, send SendFunc) error {
 	case wire.RequestRecordAt:
 		return serveDecoded(payload, send, func(request *wire.RecordAtRequest, send SendFunc) error {
 			var record *types.FinalizedRecord
-			c.Chain.ReadForPeer(func(reader *chain.Reader, _ *chain.View) { record = reader.FindServedRecord(request.Slot) })
+			c.Chain.ReadForPeer(func(reader *chain.Reader, _ *chain.View) { record = reader.FindServedRecord(request.Position) })
 			return sendIfPresent(record, send)
 		})
 	case wire.RequestHandoffs:
@@ -76,6 +76,8 @@ func (c *Core) ServeRequest(kind byte, payload []byte, send SendFunc) error {
 		return sendIfPresent(view.Record, send)
 	case kind == wire.RequestAnchor:
 		return sendIfPresent(c.Chain.Archive.BuildAnchor(), send)
+	case kind == wire.RequestTime:
+		return send.sendValue(&wire.Time{TimeMs: uint64(max(c.GetTimeMs(), 0))})
 	case kind == wire.RequestRoutes:
 		routes := c.Gossip.Routes.List()
 		for _, route := range routes[:min(len(routes), wire.MaxRoutesPerRequest)] {
@@ -147,7 +149,7 @@ func (c *Core) serveAncestors(request *wire.AncestorsRequest, send SendFunc) err
 	}
 	var entries []*store.Entry
 	c.Chain.ReadForPeer(func(reader *chain.Reader, _ *chain.View) {
-		for entry := reader.Store.GetEntry(request.Root); entry != nil && entry.Header.Slot > 0 && uint64(len(entries)) < request.Count; {
+		for entry := reader.Store.GetEntry(request.Root); entry != nil && entry.Header.GetSlot() > 0 && uint64(len(entries)) < request.Count; {
 			entries, entry = append(entries, entry), reader.Store.GetEntry(entry.Header.ParentRoot)
 		}
 	})

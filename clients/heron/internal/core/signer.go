@@ -36,11 +36,9 @@ type Signer struct {
 	connection SignerConnection
 	groupID    uint64
 	isAttached bool
-	// hasRoundTripStarted belongs to SignerHub.RunRoundTrip, which sets hasRoundTripSucceeded until the next Update.
-	hasRoundTripStarted   bool
-	hasRoundTripSucceeded atomic.Bool
-	// isPeersAnsweredDue, reported and reportedCertificate belong to SignerHub.Update.
-	isPeersAnsweredDue  bool
+	// report is nil until the signer sends a SignerStatus.
+	report atomic.Pointer[signerReport]
+	// reported and reportedCertificate belong to SignerHub.Update.
 	reported            reportedStatus
 	reportedCertificate *chain.HighestCertificate
 	// confirmation is the one that waits for parts, or nil.
@@ -63,6 +61,7 @@ func (h *SignerHub) Connect(key types.EdKey, member uint64, connection SignerCon
 // Disconnect ends the connection.
 func (s *Signer) Disconnect() {
 	s.core.Votes.Access(func(pool *grid.Pool) { pool.DetachSigner(s.Origin) })
+	s.core.Fence.removeSigner(s)
 	h := s.core.Signers
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -89,6 +88,8 @@ func (s *Signer) HandleFrame(kind byte, payload []byte) (job *Job, err error) {
 		err = wire.DecodeOrReject(payload, s.submitVote)
 	case wire.KindSubmitRoute:
 		err = ssz.DecodeThen(payload, func(signed *wire.SignedRoute) error { return s.submitRoute(&signed.Route, payload) })
+	case wire.KindSignerStatus:
+		err = ssz.DecodeThen(payload, s.recordStatus)
 	case wire.KindBuildRequest:
 		return decodeJob(payload, s.newBuildJob)
 	case wire.KindConfirmRequest:
@@ -124,6 +125,7 @@ func (s *Signer) attach(request *wire.Attach) error {
 	s.isAttached = true
 	s.core.Chain.Logger.Info("a signer attached", "group", s.groupID)
 	s.core.Votes.Access(func(pool *grid.Pool) { pool.AttachSigner(s.Origin, s.groupID) })
+	s.core.Fence.addSigner(s)
 	h := s.core.Signers
 	h.mutex.Lock()
 	h.signers = append(h.signers, s)
@@ -158,7 +160,9 @@ func (s *Signer) submitRoute(route *wire.Route, encoding []byte) error {
 func (s *Signer) keepBlock(block *types.Block) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.kept = slices.DeleteFunc(s.kept, func(kept *types.Block) bool { return kept.Header.Slot < block.Header.Slot || kept.Root == block.Root })
+	s.kept = slices.DeleteFunc(s.kept, func(kept *types.Block) bool {
+		return kept.Header.GetSlot() < block.Header.GetSlot() || kept.Root == block.Root
+	})
 	s.kept = append(slices.Delete(s.kept, 0, max(0, len(s.kept)+1-maxKeptBlocks)), block)
 }
 
@@ -167,8 +171,8 @@ func (s *Signer) dropObsoleteBlocks() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.kept = slices.DeleteFunc(s.kept, func(kept *types.Block) bool {
-		isOvertaken := kept.Header.Slot+1 < head.Header.Slot
-		return isOvertaken || types.IsOlder(kept.Header.Slot, clockSlot, keptBlockSlots) || kept.Root != head.Root && s.core.Chain.Store.GetEntry(kept.Root) != nil
+		isOvertaken := kept.Header.GetSlot()+1 < head.Header.GetSlot()
+		return isOvertaken || types.IsOlder(kept.Header.GetSlot(), clockSlot, keptBlockSlots) || kept.Root != head.Root && s.core.Chain.Store.GetEntry(kept.Root) != nil
 	})
 }
 

@@ -81,7 +81,7 @@ func TestSignerCannotHaveArbitraryBlocksExecuted(t *testing.T) {
 	if other := attachSigner(t, n, 1-signer.Origin.Member, signer.groupID); rule.GetCode(other.refusal) != rule.CodeWrongMember {
 		t.Errorf("another member's signer got refusal=%v, expected wrong_member", other.refusal)
 	}
-	farBlock, _ := network.Rules.Build(network.Genesis.Root, network.Genesis.State, 9, new(transition.Proposal))
+	farBlock, _ := network.Rules.Build(network.Genesis.Root, network.Genesis.State, types.NewPlainPosition(9), new(transition.Proposal))
 	farSigner := attachSigner(t, n, farBlock.Header.Proposer%fixture.MemberCount, farBlock.Header.Proposer)
 	if response := call[wire.ConfirmResponse](farSigner, wire.KindConfirmRequest, &wire.ConfirmRequest{Proposal: wire.NewProposal(farBlock)}); response.Verdict != wire.VerdictCannotTell {
 		t.Errorf("a block of a distant slot got verdict=%d, expected cannot tell", response.Verdict)
@@ -183,11 +183,12 @@ func TestReportedCertificateSurvivesAPowerLossAndSpreads(t *testing.T) {
 	network.Clock.Advance(n.Config.Slots(100))
 	n.Core = New(Options{Chain: network.OpenChain(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), chain.Options{}), Environment: n})
 	peer := newTestNode(t, network, chain.Options{}, []*fixture.Node{head}, n)
+	attachSigner(t, peer, 0, 0)
 	peer.Chain.Store.MarkSynced()
 	peer.runSlots(3)
 	fixture.Check(t, peer.Sync.RecordCertificate(types.EdKey{}, n.FindStatusCertificate()))
 	peer.runTasks()
 	if parent := peer.Chain.Proposals.FindParent(105); parent.Root != certified.Root {
-		t.Fatalf("the peer builds on slot=%d, expected the certified block", parent.Header.Slot)
+		t.Fatalf("the peer builds on slot=%d, expected the certified block", parent.Header.Position)
 	}
 }

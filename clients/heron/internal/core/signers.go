@@ -75,7 +75,7 @@ func (h *SignerHub) sendIfReady(origin grid.Origin, frame wire.Frame) {
 
 // buildOffer returns nil if the block is not offered (SERVE-2).
 func (c *Core) buildOffer(header *types.BlockHeader, postState *state.State) *offer {
-	if header.Slot == 0 || types.IsOlder(header.Slot, c.Chain.GetClockSlot(), maxOfferAgeSlots) || !c.IsReady() {
+	if header.GetSlot() == 0 || types.IsOlder(header.GetSlot(), c.Chain.GetClockSlot(), maxOfferAgeSlots) || !c.IsReady() {
 		return nil
 	}
 	message := &wire.Offer{Header: *header, Data: postState.GetVoteData(header.Root()), RecentRoots: postState.Core.RecentRoots}
@@ -105,21 +105,22 @@ type signerUpdate struct {
 	status reportedStatus
 	view   *chain.View
 	offers []*offer
+	// isPeersAnsweredDue marks the signers that get PeersAnswered if the node is ready.
+	isPeersAnsweredDue map[*Signer]bool
 	// syncStore makes view, and the offered blocks, durable. A signer's vote or lock rests on that.
 	syncStore      func()
 	getPeerClockMs func() int64
 	listSchedules  func() map[uint64][]*state.Schedule
 }
 
-// Update implements SERVE-1, SERVE-2 and SERVE-9. One goroutine calls it at the start of each slot,
-// and after each attachment and each change of the chain or of the sync state.
+// Update implements SERVE-1, SERVE-2 and SERVE-9. One goroutine calls it on each tick,
+// and after Signals.Signers and each change of the chain or of the sync state.
 func (h *SignerHub) Update() {
 	c, signers := h.core, h.listSigners()
-	for _, signer := range signers { // This precedes the reading of the clocks (SERVE-12).
-		hasRoundTripSucceeded := signer.hasRoundTripSucceeded.Swap(false)
-		signer.isPeersAnsweredDue = signer.isPeersAnsweredDue || hasRoundTripSucceeded
+	u := &signerUpdate{core: c, syncStore: sync.OnceFunc(c.Chain.Store.Sync), isPeersAnsweredDue: map[*Signer]bool{}}
+	for _, signer := range signers { // This precedes the reading of the clocks that the signer gets (SERVE-12).
+		u.isPeersAnsweredDue[signer] = c.Fence.isPassed(signer)
 	}
-	u := &signerUpdate{core: c, syncStore: sync.OnceFunc(c.Chain.Store.Sync)}
 	h.mutex.Lock()
 	u.offers, h.offers = h.offers, nil
 	h.mutex.Unlock()
@@ -146,7 +147,7 @@ func (u *signerUpdate) updateSigner(signer *Signer) {
 	isNewlyReady := isReady && (!previous.isSent || previous.state != syncer.Ready)
 	if highest := u.view.Highest; isReady && highest != nil && (isNewlyReady || highest != signer.reportedCertificate) {
 		u.syncStore()
-		frames = append(frames, wire.NewFrame(wire.KindCertified, &wire.Certified{Slot: highest.Data.Slot, BlockRoot: highest.Data.BlockRoot}))
+		frames = append(frames, wire.NewFrame(wire.KindCertified, &wire.Certified{Position: highest.Data.Position, BlockRoot: highest.Data.BlockRoot}))
 	}
 	offers := u.offers
 	if isNewlyReady {
@@ -159,16 +160,20 @@ func (u *signerUpdate) updateSigner(signer *Signer) {
 			offerFrames = append(offerFrames, queued.frame)
 		}
 	}
-	if previous != u.status || signer.isPeersAnsweredDue {
+	isPeersAnsweredDue := isReady && u.isPeersAnsweredDue[signer]
+	if previous != u.status || isPeersAnsweredDue {
 		frames = append(frames, wire.NewFrame(wire.KindNodeClock, new(u.core.Sync.SurveyStakes().NodeClock)))
 		frames = append(frames, wire.NewFrame(wire.KindNodeStatus, u.buildNodeStatus(signer.groupID)))
 	}
-	if signer.isPeersAnsweredDue {
+	if isPeersAnsweredDue {
 		frames = append(frames, wire.Frame{Kind: wire.KindPeersAnswered})
 	}
 	// A pause during the fsync ends readiness. The state change then causes another update.
 	if len(frames)+len(offerFrames) > 0 && u.core.Sync.RefreshState() == u.status.state {
-		signer.reported, signer.reportedCertificate, signer.isPeersAnsweredDue = u.status, u.view.Highest, false
+		signer.reported, signer.reportedCertificate = u.status, u.view.Highest
+		if isPeersAnsweredDue {
+			u.core.Fence.removeSigner(signer)
+		}
 		signer.connection.Send(append(frames, offerFrames...)...)
 	}
 }

@@ -73,10 +73,11 @@ type simulatedNode struct {
 	pacer        StatusPacer
 	isSubscribed bool
 	// voteTimerID identifies the latest timer, since the simulator cannot stop one.
-	voteTimerID int
-	coroutines  []*coroutine
-	running     *coroutine
-	isClosed    bool
+	voteTimerID  int
+	coroutines   []*coroutine
+	running      *coroutine
+	timeRequests []func(context.Context)
+	isClosed     bool
 	// lastSlot is the slot of the last slot duties, and view the chain of the last maintenance.
 	lastSlot int64
 	view     *chain.View
@@ -114,7 +115,16 @@ func newSimulatedNode(environment simulation.Environment) (simulation.Node, erro
 			}
 		})
 	}
-	n.addCoroutine(func() { n.Signers.RunRoundTrip(context.Background()) })
+	for range n.Peers { // Each may hold a time request.
+		n.addCoroutine(func() {
+			n.timeRequests = append(n.timeRequests, n.Fence.TakeDueRequests()...)
+			if len(n.timeRequests) > 0 {
+				request := n.timeRequests[0]
+				n.timeRequests = n.timeRequests[1:]
+				request(context.Background())
+			}
+		})
+	}
 	attempt := 0
 	n.addCoroutine(func() {
 		attempt++
@@ -323,7 +333,7 @@ func (n *simulatedNode) Observe() simulation.Observation {
 	}
 	return simulation.Observation{
 		State: simulation.SyncState(syncState), HeadRoot: view.Head.Root, FinalizedRoot: view.Finalized.Root,
-		FinalizedStateRoot: view.Finalized.Header.StateRoot, FinalizedHorizon: view.Horizon, Topics: topics,
+		FinalizedStateRoot: view.Finalized.Header.StateRoot, FinalizedHorizon: view.Horizon.Encode(), Topics: topics,
 	}
 }
 
@@ -337,7 +347,7 @@ func (n *simulatedNode) GetMemoryBytes() (byteCount uint64) {
 		case "accepted_headers":
 			n.failOn(checkWindow(usage, listSlots(n.Gossip.Blocks, "accepted"), maxHeaderBytesPerSlot))
 		case "votes":
-			n.failOn(checkWindow(usage, listSlots(n.Votes.pool, "slots"), maxVoteBytesPerSlot))
+			n.failOn(checkWindow(usage, listSlots(n.Votes.pool, "positions"), maxVoteBytesPerSlot))
 		default:
 			byteCount += uint64(usage.Bytes)
 		}
@@ -358,7 +368,10 @@ const (
 // reflection because another package's export_test.go is not compiled into this package's tests.
 func listSlots(owner any, fieldName string) (slots []uint64) {
 	for _, key := range reflect.ValueOf(owner).Elem().FieldByName(fieldName).MapKeys() {
-		slots = append(slots, key.Uint()%types.MaxSlot) // A finalize round counts with its block's slot.
+		if key.Kind() == reflect.Struct { // A position.
+			key = key.Field(0)
+		}
+		slots = append(slots, types.DecodePosition(key.Uint()%types.MaxSlot).GetSlot()) // A finalize round counts with its block's slot.
 	}
 	slices.Sort(slots)
 	return slices.Compact(slots)

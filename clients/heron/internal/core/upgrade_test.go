@@ -12,20 +12,25 @@ import (
 )
 
 func TestNodeThatMissedThePostponementOfAnUpgradeSyncsFromACheckpoint(t *testing.T) {
-	network := newVersion2Network(t, 16)
+	network := newVersion3Network(t)
 	var blocks []*fixture.Node
 	parent := network.Genesis
-	for nonce, epoch := range []uint64{2, 100} {
-		operation := types.Operation{Kind: types.KindScheduleUpgrade, Nonce: uint64(nonce), ExpirySlot: 9, Payload: ssz.Marshal(&types.ScheduleUpgrade{Version: 3, Epoch: epoch})}
-		parent = network.Propose(parent, uint64(nonce+1), transition.Proposal{Operations: []*types.SignedOperation{network.SignOperation(operation, "member", 0, 1)}})
+	for index, epoch := range []uint64{2, 100} {
+		operation := types.Operation{Kind: types.KindScheduleUpgrade, Nonce: parent.State.Core.GovernanceNonce, ExpirySlot: 9}
+		operation.Payload = ssz.Marshal(&types.ScheduleUpgrade{Version: uint64(types.HighestVersion + 1), Epoch: epoch})
+		parent = network.Propose(parent, uint64(index+1), transition.Proposal{Operations: []*types.SignedOperation{network.SignOperation(operation, "member", 0, 1)}})
 		blocks = append(blocks, parent)
 	}
-	blocks = append(blocks, network.Extend(parent, 40, true)...)
+	blocks = append(blocks, network.Extend(parent, 48, true)...)
 	peer := newTestNode(t, network, chain.Options{RetainEpochs: 2}, blocks)
 	network.Clock.Advance(peer.Config.Slots(16))
 	peer.Chain.Archive.MaintainStorage()
 	n := newTestNode(t, network, chain.Options{}, blocks[:1], peer)
 	n.check(t, syncer.UpgradeRequired, blocks[0])
 	n.runSlots(3)
-	n.check(t, syncer.Syncing, blocks[41])
+	n.check(t, syncer.Syncing, blocks[49])
+}
+
+func newVersion3Network(t *testing.T) *fixture.Network {
+	return fixture.NewNetworkOf(t, fixture.NewConfig(), fixture.Shape{MemberCount: 2, GroupCount: 4, AccountCount: 4, Version: 3})
 }

@@ -43,7 +43,7 @@ type voteQueue struct {
 // importNotice is what the grid needs of an imported block.
 type importNotice struct {
 	data types.VoteData
-	// signers, if set, are those of the certificate in a new head, as bits of committee.
+	// signers, if set, are those of a new head that is its slot's first block, as bits of committee.
 	signers       ssz.Bitlist
 	committee     *state.Committee
 	certifiedSlot uint64
@@ -58,7 +58,7 @@ func (g gridChain) FindCommittee(data *types.VoteData) *state.Committee {
 
 func (g gridChain) GetHead() grid.Head {
 	view := g.chain.GetView()
-	return grid.Head{Root: view.Head.Root, State: view.HeadState, FinalizedHorizon: view.Horizon}
+	return grid.Head{Root: view.Head.Root, State: view.HeadState, FinalizedHorizon: view.Horizon, Finalized: view.Finalized.Header.Position}
 }
 
 func newVoteService(c *Core) *VoteService {
@@ -142,9 +142,10 @@ func (v *VoteService) enqueue(edit func(*voteQueue)) {
 func (v *VoteService) queueImport(imported *chain.Import, previous, current *chain.View) {
 	block := imported.Block
 	notice := importNotice{data: imported.PostState.GetVoteData(block.Root)}
-	if certificates := block.Body.Certificates; len(certificates) > 0 && current.Head.Root == block.Root && previous.Head.Root != block.Root {
-		notice.signers, notice.committee = certificates[0].Commit.Bits.Union(certificates[0].Plain.Bits), v.core.Chain.States.FindCommittee(certificates[0].Data.SetsRoot)
-		notice.certifiedSlot = certificates[0].Data.Slot
+	isNewHead, isFirstInSlot := current.Head.Root == block.Root && previous.Head.Root != block.Root, imported.PostState.Core.SlotSegmentCount <= 1
+	if certificate := block.Body.GetCertificate(); certificate != nil && isNewHead && isFirstInSlot {
+		notice.signers, notice.committee = block.Body.GetSigners(), v.core.Chain.States.FindCommittee(certificate.Data.SetsRoot)
+		notice.certifiedSlot = certificate.Data.GetBlockSlot()
 	}
 	v.enqueue(func(queued *voteQueue) {
 		queued.imports = append(queued.imports[max(0, len(queued.imports)+1-maxQueuedImports):], notice)
@@ -196,7 +197,7 @@ func (v *VoteService) prepareVoteMessages(queued *voteQueue) {
 	}
 	for _, result := range queued.results {
 		if data := &result.Certificate.Data; !data.IsFinalize() {
-			prepareMessage(types.NewFinalizeData(data.Slot, data.BlockRoot, data.SetsRoot))
+			prepareMessage(types.NewFinalizeData(data.Position, data.BlockRoot, data.SetsRoot))
 		}
 	}
 }

@@ -43,8 +43,10 @@ type connection struct {
 	isClosing atomic.Bool
 
 	// writeMutex keeps the parts of a frame together, and guards the counts of frames behind the socket's backlog.
-	writeMutex                        sync.Mutex
-	queuedFrameCount, maxQueuedFrames int
+	writeMutex       sync.Mutex
+	queuedFrameCount int
+	// getQueueLimit is nil until the queue is enabled.
+	getQueueLimit func() int
 }
 
 // goodbyeError is a Goodbye from the other side.
@@ -69,7 +71,7 @@ func (s *Server) newConnection(tcp net.Conn, newStream func(net.Conn, *tls.Confi
 func (c *connection) write(writeFrames func() error) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if c.maxQueuedFrames == 0 {
+	if c.getQueueLimit == nil {
 		if err := c.stream.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 			return err
 		}
@@ -77,11 +79,11 @@ func (c *connection) write(writeFrames func() error) error {
 	return writeFrames()
 }
 
-// enableQueue makes Send return at once, and close the connection when more than maxFrames are waiting.
-func (c *connection) enableQueue(maxFrames int) error {
+// enableQueue makes Send return at once, and close the connection when more frames than getLimit gives are waiting.
+func (c *connection) enableQueue(getLimit func() int) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.maxQueuedFrames, c.idleTimeout = maxFrames, 0
+	c.getQueueLimit, c.idleTimeout = getLimit, 0
 	c.socket.EnableQueue()
 	return c.stream.SetDeadline(time.Time{})
 }
@@ -94,7 +96,7 @@ func (c *connection) Send(frames ...wire.Frame) {
 		if !c.socket.HasBacklog() {
 			c.queuedFrameCount = 0
 		}
-		if c.queuedFrameCount > c.maxQueuedFrames {
+		if c.queuedFrameCount > 0 && c.queuedFrameCount > c.getQueueLimit() {
 			return errors.New("the other side is not reading")
 		}
 		return err
@@ -142,7 +144,7 @@ var frameLimits = func() map[byte]int {
 	limits := map[byte]int{
 		wire.KindLinkState: wire.PeerListFrameLimit, wire.KindTransferBatch: wire.BatchFrameLimit, wire.KindBuilderPart: wire.PartFrameLimit,
 		wire.KindBuildResponse: wire.ProposalFrameLimit, wire.KindConfirmRequest: wire.ProposalFrameLimit, wire.KindPublishBlock: wire.ProposalFrameLimit,
-		wire.KindBuilderPartRequest: wire.DefaultFrameLimit,
+		wire.KindBuilderPartRequest: wire.DefaultFrameLimit, wire.KindSignerStatus: wire.DefaultFrameLimit,
 	}
 	for _, kinds := range [][2]byte{{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindAttendance}, {wire.KindAttach, wire.KindPeersAnswered}} {
 		for kind := kinds[0]; kind <= kinds[1]; kind++ {

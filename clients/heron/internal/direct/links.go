@@ -102,7 +102,7 @@ func (c *connection) getOrigin() grid.Origin { return grid.Origin{Key: c.key, Me
 func (t *LinkTable) open(c *connection, header frameHeader) error {
 	state, err := readMessage[wire.LinkState](c, header, wire.KindLinkState)
 	if err == nil {
-		err = errors.Join(c.enableQueue(maxQueuedLinkFrames), c.socket.DetectDeadPeer(wire.GetRequestTimeout(t.server.Core.Config)))
+		err = errors.Join(c.enableQueue(func() int { return maxQueuedLinkFrames }), c.socket.DetectDeadPeer(wire.GetRequestTimeout(t.server.Core.Config)))
 	}
 	if err == nil {
 		err = t.checkLinkState(c, state)

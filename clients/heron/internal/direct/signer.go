@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxQueuedSignerFrames is the limit of SERVE-8.
+	// maxQueuedSignerFrames times the segment limit is the limit of SERVE-8.
 	maxQueuedSignerFrames = 64
 	// maxQueuedJobs exceeds the requests that one slot admits, so that votes are read behind any of them.
 	maxQueuedJobs  = 16
@@ -32,7 +32,7 @@ func (s *Server) serveSigner(c *connection) error {
 		c.sendGoodbye(&wire.Goodbye{Reason: wire.ReasonViolation})
 		return errors.New("GRID-BAN-1: the signer is banned")
 	}
-	if err := c.enableQueue(maxQueuedSignerFrames); err != nil {
+	if err := c.enableQueue(func() int { return maxQueuedSignerFrames * s.Core.Chain.GetSegmentLimit() }); err != nil {
 		return err
 	}
 	signer, err := s.Core.Signers.Connect(c.key, c.member, signerConnection{c})

@@ -24,13 +24,20 @@ const (
 // exaggeration is what a lie adds to a slot or a height.
 const exaggeration = 1000
 
+func exaggeratePosition(position types.Position) types.Position {
+	if position.IsSegment() {
+		return types.NewSegmentPosition(position.GetSlot()+exaggeration, position.GetView(), position.GetNumber())
+	}
+	return types.NewPlainPosition(position.GetSlot() + exaggeration)
+}
+
 // DistortStatus implements lie_to_peers.
 func (i *Injector) DistortStatus(status *wire.Status) *wire.Status {
 	if i.current.Load().LiesToPeers {
 		status.ClockMs += uint64(time.Hour.Milliseconds())
-		status.Head.JustifiedSlot += exaggeration
+		status.Head.JustifiedPosition = exaggeratePosition(status.Head.JustifiedPosition)
 		status.Head.Height += exaggeration
-		status.FinalizedHorizon += exaggeration
+		status.FinalizedHorizon = exaggeratePosition(status.FinalizedHorizon)
 	}
 	return status
 }
@@ -63,7 +70,7 @@ func (i *Injector) DistortSignerFrames(frames []wire.Frame) (distorted []wire.Fr
 			distorted = append(distorted, editFrame(frame, func(offer *wire.Offer) {
 				distortHeader(&offer.Header)
 				offer.Data.BlockRoot = offer.Header.Root()
-				certified = wire.Certified{Slot: offer.Header.Slot, BlockRoot: offer.Data.BlockRoot}
+				certified = wire.Certified{Position: offer.Header.Position, BlockRoot: offer.Data.BlockRoot}
 			}))
 			frame = wire.NewFrame(wire.KindCertified, &certified)
 		}

@@ -27,50 +27,74 @@ type BlockFilter struct {
 	accepted map[uint64][]acceptedHeader
 }
 
-// IsAcceptedAfter reports whether a block with root was accepted for a slot above minSlot.
-func (f *BlockFilter) IsAcceptedAfter(root types.Root, minSlot uint64) bool {
+// IsAcceptedAfter reports whether a block with root was accepted for a position after finalized.
+func (f *BlockFilter) IsAcceptedAfter(root types.Root, finalized types.Position) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for slot, headers := range f.accepted {
-		if slot > minSlot && slices.ContainsFunc(headers, func(header acceptedHeader) bool { return header.root == root }) {
+	for _, headers := range f.accepted {
+		if slices.ContainsFunc(headers, func(header acceptedHeader) bool {
+			return header.root == root && header.signed.Header.Position.IsAfter(finalized)
+		}) {
 			return true
 		}
 	}
 	return false
 }
 
-// checkNew implements GOSSIP-BLOCK-3 for one topic, and returns the proposer's first other header on either, if any.
+// checkNew implements GOSSIP-BLOCK-3 for one topic: one equivocation in a slot is enough for evidence, so a proposer
+// gets no more. It returns the proposer's first other header at the block's position, on either topic, if any.
 func (f *BlockFilter) checkNew(topic string, block *types.Block) (other *types.SignedBlockHeader, err error) {
-	topicCount := 0
-	for _, header := range f.accepted[block.Header.Slot] {
+	var positions []types.Position
+	hasEquivocated := false
+	for _, header := range f.accepted[block.Header.GetSlot()] {
+		position := header.signed.Header.Position
 		if header.signed.Header.Proposer != block.Header.Proposer {
 			continue
 		}
 		if header.topic == topic {
-			topicCount++
-			if header.root == block.Root || topicCount == 2 {
-				return nil, rule.NewError("GOSSIP-BLOCK-3", rule.CodeDuplicate, "block %s or two others were accepted for slot=%d", block.Root, block.Header.Slot)
+			if header.root == block.Root {
+				return nil, rule.NewError("GOSSIP-BLOCK-3", rule.CodeDuplicate, "block %s was accepted", block.Root)
 			}
+			hasEquivocated = hasEquivocated || slices.Contains(positions, position)
+			positions = append(positions, position)
 		}
-		if other == nil && header.root != block.Root {
+		if other == nil && position == block.Header.Position && header.root != block.Root {
 			other = &header.signed
 		}
+	}
+	if hasEquivocated && slices.Contains(positions, block.Header.Position) {
+		return nil, rule.NewError("GOSSIP-BLOCK-3", rule.CodeDuplicate, "proposer=%d already has a second block in slot=%d", block.Header.Proposer, block.Header.GetSlot())
 	}
 	return other, nil
 }
 
-// add implements GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5. It returns evidence for a second header.
+// checkViewChange ignores a backup's segment on a block that the head has passed (GOSSIP-BLOCK-7).
+func (f *BlockFilter) checkViewChange(header *types.BlockHeader) error {
+	rank, headRank := header.GetRank(), f.chain.GetView().Head.Header.GetRank()
+	headRank.Position = rank.Position
+	if header.Position.IsViewChange() && headRank.Outranks(rank) {
+		return rule.NewError("GOSSIP-BLOCK-7", rule.CodeStaleViewChange, "the view change has the justified position=%d and height=%d, expected at least the head's %d and %d",
+			rank.JustifiedPosition, rank.Height, headRank.JustifiedPosition, headRank.Height)
+	}
+	return nil
+}
+
+// add implements GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5 and GOSSIP-BLOCK-7. It returns evidence for a second header.
 func (f *BlockFilter) add(topic string, block *types.Block) (*types.BlockEvidence, error) {
-	slot, clockSlot := block.Header.Slot, f.chain.GetClockSlot()
+	slot, clockSlot := block.Header.GetSlot(), f.chain.GetClockSlot()
 	if f.chain.Rules.Config.IsFuture(slot, f.chain.Clock.NowMs()) {
 		return nil, rule.NewError("GOSSIP-BLOCK-1", rule.CodeFutureSlot, "slot=%d, expected at most clock_slot=%d", slot, clockSlot)
 	}
-	if finalizedSlot := f.chain.GetView().Finalized.Header.Slot; slot <= finalizedSlot || types.IsOlder(slot, clockSlot, maxBlockAgeSlots) {
-		return nil, rule.NewError("GOSSIP-BLOCK-2", rule.CodeOldSlot, "slot=%d, expected above %d and at least %d", slot, finalizedSlot, clockSlot-maxBlockAgeSlots)
+	if finalized := f.chain.GetView().Finalized.Header.Position; block.Header.Position.IsAtOrBefore(finalized) || types.IsOlder(slot, clockSlot, maxBlockAgeSlots) {
+		return nil, rule.NewError("GOSSIP-BLOCK-2", rule.CodeOldSlot, "position=%d, expected above %d and at least slot %d",
+			block.Header.Position, finalized, clockSlot-maxBlockAgeSlots)
 	}
 	f.mutex.Lock()
 	_, err := f.checkNew(topic, block)
 	f.mutex.Unlock()
+	if err == nil {
+		err = f.checkViewChange(&block.Header)
+	}
 	if err == nil {
 		err = f.checkHeader(topic, block)
 	}
@@ -106,7 +130,7 @@ func (f *BlockFilter) checkHeader(topic string, block *types.Block) error {
 	} else if err != nil {
 		return rule.Reject(err)
 	}
-	if count, limit := len(block.Body.Results), schedule.GetBlockLimit(&f.chain.Rules.Config); topic == TopicManifest && count > limit {
+	if count, limit := len(block.Body.Results), schedule.GetTransferRoom(&f.chain.Rules.Config, block.Header.Position); topic == TopicManifest && count > limit {
 		return rule.Reject(rule.NewError("GOSSIP-MANIFEST-3", rule.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", count, limit))
 	}
 	return nil
@@ -115,5 +139,5 @@ func (f *BlockFilter) checkHeader(topic string, block *types.Block) error {
 func (f *BlockFilter) getUsage() bounded.Usage {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return bounded.NewUsage("accepted_headers", len(f.accepted), maxBlockAgeSlots+6, 1024)
+	return bounded.NewUsage("accepted_headers", len(f.accepted), maxBlockAgeSlots+6, 1024*f.chain.GetSegmentLimit())
 }

@@ -84,7 +84,7 @@ func newEvidencePool(c *chain.Chain) *EvidencePool {
 	p := &EvidencePool{chain: c, pooled: map[uint64]pooledEvidence{}}
 	c.Read(func(view *chain.View) {
 		expectedCount := countConvicted(view.HeadState) - countConvicted(view.FinalizedState)
-		c.Store.ScanCanonical(view.Finalized.Header.Slot+1, func(entry *store.Entry) bool {
+		c.Store.ScanCanonical(view.Finalized.Header.Position.GetSuccessor(), func(entry *store.Entry) bool {
 			if len(p.pooled) >= expectedCount {
 				return false
 			}

@@ -35,7 +35,7 @@ func (f *PreviewFilter) add(signed *wire.SignedPreview) error {
 		return rule.Reject(rule.NewError("GOSSIP-PREVIEW-1", rule.CodeMalformed, "sequence=%d with %d part roots, expected below %d with at least one", preview.Sequence, len(preview.PartRoots), MaxPreviewsPerSlot))
 	}
 	isCurrent := preview.Slot < types.MaxSlot && (int64(preview.Slot) == clockSlot || int64(preview.Slot) == clockSlot+1)
-	if headSlot := f.chain.GetView().Head.Header.Slot; !isCurrent || preview.Slot <= headSlot {
+	if headSlot := f.chain.GetView().Head.Header.GetSlot(); !isCurrent || preview.Slot <= headSlot {
 		return rule.NewError("GOSSIP-PREVIEW-2", rule.CodeWrongRouteSlot, "slot=%d, expected clock_slot=%d or the next, above the head's %d", preview.Slot, clockSlot, headSlot)
 	}
 	if route := f.routes.FindProposerRoute(preview.Slot); route == nil || !route.HasNode(signed.PublicKey) {

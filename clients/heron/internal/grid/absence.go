@@ -35,13 +35,10 @@ func (o *observation) isGroupMissing(groupID uint64) bool {
 // absenceTracker tells operators who is not voting (GRID-ABSENT-1). No consensus rule reads it.
 type absenceTracker struct {
 	latest, previous *observation
-	// votedSlot is the highest block slot that more than a third of the stake was observed to vote for (GRID-ABSENT-3).
-	votedSlot uint64
 	// polled is the round of the running poll, or nil. pollCount counts the polls since the last certificate.
 	polled       *round
 	pollCount    int
 	lastPollSlot int64
-	lastPollRoot types.Root
 	// lastTestedSlot is the latest clock slot at whose start a poll was considered.
 	lastTestedSlot int64
 }
@@ -49,20 +46,7 @@ type absenceTracker struct {
 // ObserveSigners records the groups, as well-formed bits of committee, that voted for a block of blockSlot.
 func (p *Pool) ObserveSigners(committee *state.Committee, signers ssz.Bitlist, blockSlot uint64) {
 	p.absence.previous, p.absence.latest = p.absence.latest, &observation{committee, signers, blockSlot}
-	var votedStake, totalStake uint64
-	for _, entry := range p.Chain.GetHead().State.Core.Sets.Active {
-		totalStake += entry.Stake
-		if p.absence.latest.hasGroup(entry.GroupID) {
-			votedStake += entry.Stake
-		}
-	}
-	if votedStake > totalStake/3 {
-		p.absence.votedSlot = max(p.absence.votedSlot, blockSlot)
-	}
 }
-
-// GetVotedSlot implements GRID-ABSENT-3.
-func (p *Pool) GetVotedSlot() uint64 { return p.absence.votedSlot }
 
 // ListAbsentGroups returns the groups of committee that are missing from the two latest observations, or
 // that are detached and have not voted since.
@@ -99,7 +83,7 @@ func (p *Pool) pollAbsentGroups() {
 	a.lastTestedSlot = clockSlot
 	head := p.Chain.GetHead()
 	data := head.State.GetVoteData(head.Root)
-	if data.Slot == 0 || int64(data.Slot) >= clockSlot || !p.isInWindow(data.Slot) || len(p.links)+len(p.signers) == 0 {
+	if data.Position.GetSlot() == 0 || int64(data.Position.GetSlot()) >= clockSlot || !p.isInWindow(data.Position) || len(p.links)+len(p.signers) == 0 {
 		return
 	}
 	r := p.getRound(&data, p.Self.Member)
@@ -108,10 +92,10 @@ func (p *Pool) pollAbsentGroups() {
 		a.pollCount = 0
 		return
 	}
-	if a.pollCount >= initialPollCount && head.Root == a.lastPollRoot && clockSlot >= a.lastPollSlot && clockSlot < a.lastPollSlot+pollIntervalSlots {
+	if a.pollCount >= initialPollCount && clockSlot >= a.lastPollSlot && clockSlot < a.lastPollSlot+pollIntervalSlots {
 		return
 	}
-	a.polled, a.lastPollSlot, a.lastPollRoot = r, clockSlot, head.Root
+	a.polled, a.lastPollSlot = r, clockSlot
 	a.pollCount++
 	links := p.sampleLinks(len(p.links), func(l *link) bool { return !p.isOwn(l.Origin) && len(r.committee.ListMemberIndices(l.Member)) > 0 })
 	slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(a.Member, b.Member) })

@@ -78,7 +78,7 @@ func (p *Pool) acceptCertificate(r *round, certificate *term, isFromOwnLink bool
 	p.sendCertificate(r, p.sampleLinks(fanout, func(l *link) bool { return !p.isOwn(l.Origin) && lacksIt(l) }))
 
 	if !r.data.IsFinalize() && p.Chain.GetHead().State.GetParameters().GetVersion(r.blockSlot).HasBlockProofs() {
-		p.expectCertificate(new(types.NewFinalizeData(r.blockSlot, r.data.BlockRoot, r.data.SetsRoot)))
+		p.expectCertificate(new(types.NewFinalizeData(r.data.Position, r.data.BlockRoot, r.data.SetsRoot)))
 	}
 }
 
@@ -93,7 +93,7 @@ func (p *Pool) sendCertificate(r *round, links []*link) {
 // HandleImport starts to expect the certificate of a recent block, also on a node that gets no votes.
 func (p *Pool) HandleImport(data *types.VoteData) {
 	const maxAgeSlots = 4
-	if !types.IsOlder(data.Slot, p.getClockSlot(), maxAgeSlots) {
+	if !types.IsOlder(data.GetBlockSlot(), p.getClockSlot(), maxAgeSlots) && p.isInWindow(data.Position) {
 		p.expectCertificate(data)
 	}
 }
@@ -111,13 +111,13 @@ func (p *Pool) requestCertificateIfDue(r *round) {
 		return
 	}
 	head := p.Chain.GetHead()
-	reachedSlot := head.State.Core.Justified.Slot
+	reached := head.State.Core.Justified.Position
 	if r.data.IsFinalize() {
-		reachedSlot = head.FinalizedHorizon
+		reached = head.FinalizedHorizon
 	}
 	// After a delay, several steps of the schedule send one request.
 	previousCount := r.requestCount
-	for reachedSlot < r.blockSlot && r.requestCount < len(requestTicks) && p.checkOrSetDeadline(r, r.requestsStartAt+p.getTicks(requestTicks[r.requestCount])) {
+	for reached.IsBefore(r.data.GetBlockPosition()) && r.requestCount < len(requestTicks) && p.checkOrSetDeadline(r, r.requestsStartAt+p.getTicks(requestTicks[r.requestCount])) {
 		r.requestCount++
 	}
 	if r.requestCount == previousCount {

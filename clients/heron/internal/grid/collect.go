@@ -90,7 +90,7 @@ func (p *Pool) collect(r *round) {
 
 // RequestSums asks every link for all of its member's votes, late ones included (GRID-PROPOSER-1).
 func (p *Pool) RequestSums(data *types.VoteData) {
-	if p.isInWindow(data.Slot) {
+	if p.isInWindow(data.Position) {
 		p.requestSums(p.getRound(data, p.Self.Member), p.links)
 	}
 }

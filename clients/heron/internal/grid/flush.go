@@ -3,6 +3,8 @@ package grid
 import (
 	"slices"
 	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 // Limits of GRID-FLUSH-2 and GRID-REPAIR-1.
@@ -39,8 +41,8 @@ func (p *Pool) getOwnWeights(r *round) (present, total uint64) {
 
 // findBlockRound returns the block round, with own votes, that precedes a finalize round, or nil.
 func (p *Pool) findBlockRound(finalize *round) *round {
-	if slot := p.slots[finalize.blockSlot]; slot != nil && finalize.data.IsFinalize() {
-		for _, r := range slot.rounds {
+	if shared := p.positions[finalize.data.GetBlockPosition()]; shared != nil && finalize.data.IsFinalize() {
+		for _, r := range shared.rounds {
 			if r.data.BlockRoot == finalize.data.BlockRoot && len(r.votes) > 0 {
 				return r
 			}
@@ -54,11 +56,18 @@ func (p *Pool) listPreviousVotes(r *round) (votes []*term) {
 	if blockRound := p.findBlockRound(r); blockRound != nil {
 		return blockRound.votes
 	}
-	for slot := r.blockSlot; len(votes) == 0 && !r.data.IsFinalize() && slot > 0 && p.isInWindow(slot-1); slot-- {
-		if earlier := p.slots[slot-1]; earlier != nil {
-			for _, other := range earlier.rounds {
-				votes = append(votes, other.votes...)
-			}
+	if r.data.IsFinalize() {
+		return nil
+	}
+	var latest types.Position
+	for _, other := range p.rounds {
+		if position := other.data.Position; len(other.votes) > 0 && !other.data.IsFinalize() && position.IsBefore(r.data.Position) {
+			latest = types.MaxPosition(latest, position)
+		}
+	}
+	if shared := p.positions[latest]; shared != nil {
+		for _, other := range shared.rounds {
+			votes = append(votes, other.votes...)
 		}
 	}
 	return votes

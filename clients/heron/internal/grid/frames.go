@@ -9,7 +9,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// maxFramesPerSlot is the limit for a foreign link (GRID-BAN-1).
+// maxFramesPerSlot times the segment limit is the limit for a foreign link (GRID-BAN-1).
 const maxFramesPerSlot = 1024
 
 // HandleFrame takes one of the frames 18 to 23 from a link. The error says why the frame was
@@ -21,8 +21,8 @@ func (p *Pool) HandleFrame(key types.EdKey, frame wire.Frame) error {
 	}
 	frameCount := l.frames.Increment(p.getClockSlot())
 	var err error
-	if frameCount > maxFramesPerSlot && !p.isOwn(l.Origin) && !p.Rules.Config.IsDevelopment {
-		err = newViolation("GRID-BAN-1", rule.CodeRateLimited, "more than %d frames in one slot", maxFramesPerSlot)
+	if limit := maxFramesPerSlot * p.getSegmentLimit(); frameCount > limit && !p.isTrusted(l.Origin) {
+		err = newViolation("GRID-BAN-1", rule.CodeRateLimited, "more than %d frames in one slot", limit)
 	} else {
 		err = p.dispatchFrame(l, frame)
 	}
@@ -90,7 +90,7 @@ func getVoteSubject(vote *wire.PointVote) frameSubject {
 // receive applies a decoded frame to its round, now or as soon as the round is active.
 func (p *Pool) receive(subject frameSubject, frame deferredFrame) error {
 	data := subject.data
-	if data.IsFinalize() && (subject.hasPlainVote || *data != types.NewFinalizeData(data.GetBlockSlot(), data.BlockRoot, data.SetsRoot)) {
+	if data.IsFinalize() && (subject.hasPlainVote || *data != types.NewFinalizeData(data.GetBlockPosition(), data.BlockRoot, data.SetsRoot)) {
 		return newViolation("GRID-FRAME-1", rule.CodeMalformed, "finalize data of slot=%d, expected its own block as the source and only commit votes", data.GetBlockSlot())
 	}
 	r, err := p.admitData(frame.origin, data, subject.isRelayed)

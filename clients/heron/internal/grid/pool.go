@@ -30,7 +30,9 @@ type Chain interface {
 type Head struct {
 	Root             types.Root
 	State            *state.State
-	FinalizedHorizon uint64
+	FinalizedHorizon types.Position
+	// Finalized is the finalized block's position.
+	Finalized types.Position
 }
 
 // Origin is where a frame came from: a link, or the connection of a signer.
@@ -103,8 +105,10 @@ type Pool struct {
 	reports []voteReport
 
 	rounds []*round
-	// slots is keyed by data.slot, so a block's two rounds are in different entries.
-	slots map[uint64]*slotVotes
+	// positions is keyed by VoteData.Position, so a block's two rounds are in different entries.
+	positions map[types.Position]*positionVotes
+	// namedCounts counts the vote data that each foreign origin has named, by block slot (GRID-FRAME-3).
+	namedCounts map[uint64]map[Origin]int
 	// deferredBytes counts each member's frames that wait for their sets or their slot.
 	deferredBytes map[uint64]int
 
@@ -116,7 +120,8 @@ type Pool struct {
 func NewPool(options Options) *Pool {
 	return &Pool{
 		Options: options, collectorPeriod: 1, attendance: attendanceTracker{linkClosedAt: map[uint64]time.Duration{}},
-		linksByKey: map[types.EdKey]*link{}, slots: map[uint64]*slotVotes{}, deferredBytes: map[uint64]int{},
+		linksByKey: map[types.EdKey]*link{}, positions: map[types.Position]*positionVotes{},
+		namedCounts: map[uint64]map[Origin]int{}, deferredBytes: map[uint64]int{},
 	}
 }
 
@@ -126,6 +131,8 @@ const never = time.Duration(math.MaxInt64)
 func (p *Pool) getNow() time.Duration { return p.Clock.Monotonic() }
 func (p *Pool) getClockSlot() int64   { return p.Rules.Config.SlotAt(p.Clock.NowMs()) }
 func (p *Pool) isOwn(o Origin) bool   { return o.Member == p.Self.Member }
+
+func (p *Pool) getSegmentLimit() int { return p.Chain.GetHead().State.GetSegmentLimit(&p.Rules.Config) }
 
 func (p *Pool) getTicks(count int) time.Duration { return p.Rules.Config.Slots(count) / TicksPerSlot }
 
@@ -200,7 +207,9 @@ func (p *Pool) GetUsage() bounded.Usage {
 	}
 	for member := range uint64(len(head.Core.Members)) {
 		quota := p.getQuota(Origin{Member: member})
-		roundCount := 2 * (maxLeadSlots + 1 + types.MaxCertificateAge) * quota.roundsPerMember
+		// Of a slot's 124 positions, all but the initial one have the short window.
+		positionCount := maxLeadSlots + 1 + types.MaxCertificateAge + (maxSegmentAgeSlots+1+maxSegmentLeadSlots)*(types.ViewCount*types.MaxSegmentsPerSlot-1)
+		roundCount := 2 * positionCount * quota.roundsPerMember
 		usage.Bytes += p.deferredBytes[member]
 		usage.LimitBytes += quota.deferredBytes + roundCount*(roundBytes+termBytes*MaxLinksPerMember)
 	}

@@ -64,7 +64,7 @@ func newTestGrid(t testing.TB) *testGrid {
 	g := &testGrid{Network: fixture.NewNetworkOf(t, config, fixture.Shape{MemberCount: testMemberCount, GroupCount: testNodeCount, Version: 2})}
 	g.head = Head{Root: g.Genesis.Root, State: g.Genesis.State}
 	g.Clock.Advance(config.Slots(1))
-	g.data = types.VoteData{Slot: 1, BlockRoot: types.Root{1}, SetsRoot: g.Genesis.State.Committee.Root}
+	g.data = types.VoteData{Position: types.NewPlainPosition(1), BlockRoot: types.Root{1}, SetsRoot: g.Genesis.State.Committee.Root}
 	for index := range testNodeCount {
 		p := NewPool(Options{Rules: g.Rules, Clock: g.Clock, Chain: g, Self: getLinkOrigin(index), Random: rand.New(rand.NewPCG(uint64(index), 0))})
 		p.SetCollectorPeriod(2)
@@ -129,7 +129,7 @@ func TestHealthyRoundCostsEachNodeAtMostTwoPairings(t *testing.T) {
 			}
 			n.results, n.pairingCount = nil, 0
 		}
-		g.data = types.NewFinalizeData(g.data.GetBlockSlot(), g.data.BlockRoot, g.data.SetsRoot)
+		g.data = types.NewFinalizeData(types.NewPlainPosition(g.data.GetBlockSlot()), g.data.BlockRoot, g.data.SetsRoot)
 	}
 }
 
@@ -205,8 +205,8 @@ func TestReconnectingWithNewKeysLeavesNothingBehind(t *testing.T) {
 	}
 	g.Clock.Advance(p.Rules.Config.Slots(40))
 	p.Update()
-	if len(p.slots) != 0 {
-		t.Fatalf("%d slots remain after their window, expected 0", len(p.slots))
+	if len(p.positions) != 0 {
+		t.Fatalf("%d slots remain after their window, expected 0", len(p.positions))
 	}
 }
 

@@ -10,8 +10,15 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// maxLeadSlots is how far ahead of the clock a frame is kept (GRID-FRAME-2).
-const maxLeadSlots = 4
+const (
+	// maxLeadSlots is how far ahead of the clock a frame is kept. A segment that is not initial is
+	// voted on within its slot, so its frames have a shorter window (GRID-FRAME-2).
+	maxLeadSlots        = 4
+	maxSegmentLeadSlots = 1
+	maxSegmentAgeSlots  = 2
+	// namedDataPerSegment times the segment limit bounds what a foreign origin names in a block slot (GRID-FRAME-3).
+	namedDataPerSegment = 4
+)
 
 // quota bounds what one origin, and one member with any number of keys, can make a pool hold.
 type quota struct {
@@ -20,15 +27,17 @@ type quota struct {
 	deferredBytes                    int
 }
 
+func (p *Pool) isTrusted(origin Origin) bool { return p.isOwn(origin) || p.Rules.Config.IsDevelopment }
+
 func (p *Pool) getQuota(origin Origin) quota {
-	if p.isOwn(origin) || p.Rules.Config.IsDevelopment {
+	if p.isTrusted(origin) {
 		return quota{roundsPerOrigin: 8, roundsPerMember: 32, deferredBytes: 4 << 20}
 	}
 	return quota{roundsPerOrigin: 2, roundsPerMember: 8, deferredBytes: 256 << 10}
 }
 
-// slotVotes is what the rounds with one data.slot share.
-type slotVotes struct {
+// positionVotes is what the rounds with one data.slot share.
+type positionVotes struct {
 	rounds []*round
 	// copies holds the different votes of each group, normally one (GRID-VOTE-2).
 	copies map[uint64][]*term
@@ -46,6 +55,8 @@ type round struct {
 	data      types.VoteData
 	blockSlot uint64
 	creator   uint64
+	// expiresAt is never until a later block than a segment that is not initial is finalized (GRID-ROUND-1).
+	expiresAt time.Duration
 	// hasFrame is false while only a timer of this node refers to the round.
 	hasFrame bool
 	// committee is nil, and frames wait in deferred, until the sets are known and the slot has come.
@@ -55,7 +66,7 @@ type round struct {
 
 	// votes holds the counted votes of own groups, in the order of arrival.
 	votes []*term
-	// hasKeptVote is set once slotVotes.copies may refer to this round.
+	// hasKeptVote is set once positionVotes.copies may refer to this round.
 	hasKeptVote bool
 	// submitted holds the votes that came from an attached signer.
 	submitted []submittedVote
@@ -98,8 +109,8 @@ func (r *round) getExchange(l *link) *exchange {
 }
 
 func (p *Pool) findRound(data *types.VoteData) *round {
-	if slot := p.slots[data.Slot]; slot != nil {
-		for _, r := range slot.rounds {
+	if shared := p.positions[data.Position]; shared != nil {
+		for _, r := range shared.rounds {
 			if r.data == *data {
 				return r
 			}
@@ -108,61 +119,85 @@ func (p *Pool) findRound(data *types.VoteData) *round {
 	return nil
 }
 
-func (p *Pool) isInWindow(blockSlot uint64) bool {
-	return isInWindowAt(blockSlot, p.getClockSlot())
-}
+func (p *Pool) isInWindow(block types.Position) bool { return isInWindowAt(block, p.getClockSlot()) }
 
-func isInWindowAt(blockSlot uint64, clockSlot int64) bool {
-	return !types.IsOlder(blockSlot, clockSlot, types.MaxCertificateAge) && blockSlot < types.MaxSlot && int64(blockSlot) <= clockSlot+maxLeadSlots
+func isInWindowAt(block types.Position, clockSlot int64) bool {
+	ageSlots, leadSlots := int64(types.MaxCertificateAge), int64(maxLeadSlots)
+	if !block.IsInitial() {
+		ageSlots, leadSlots = maxSegmentAgeSlots, maxSegmentLeadSlots
+	}
+	return !types.IsOlder(block.GetSlot(), clockSlot, ageSlots) && block.Encode() < types.MaxSlot && int64(block.GetSlot()) <= clockSlot+leadSlots
 }
 
 // admitData returns the round for a frame of origin, unless GRID-FRAME-2 or GRID-FRAME-3 drops the frame.
 func (p *Pool) admitData(origin Origin, data *types.VoteData, isRelayed bool) (*round, error) {
-	if !p.isInWindow(data.GetBlockSlot()) {
-		return nil, rule.NewError("GRID-FRAME-2", rule.CodeWrongSlot, "block slot=%d, expected -%d..+%d from clock_slot=%d", data.GetBlockSlot(), types.MaxCertificateAge, maxLeadSlots, p.getClockSlot())
+	if !p.isInWindow(data.GetBlockPosition()) {
+		return nil, rule.NewError("GRID-FRAME-2", rule.CodeWrongSlot, "block position=%d has slot=%d, expected one near clock_slot=%d",
+			data.GetBlockPosition(), data.GetBlockSlot(), p.getClockSlot())
 	}
-	slot, r, limit := p.getSlot(data.Slot), p.findRound(data), p.getQuota(origin)
+	shared, r, limit := p.getPositionVotes(data.Position), p.findRound(data), p.getQuota(origin)
 	if isRelayed && (r == nil || !r.hasFrame) {
-		return nil, rule.NewError("GRID-FRAME-3", rule.CodeTooManyRounds, "a relayed sum cannot start a round with slot=%d", data.Slot)
+		return nil, rule.NewError("GRID-FRAME-3", rule.CodeTooManyRounds, "a relayed sum cannot start a round with position=%d", data.Position)
 	} else if isRelayed {
 		return r, nil
 	}
 	namedCount, createdCount := 0, 0
-	for index := range slot.named {
-		if named := &slot.named[index]; named.origin == origin && *named.data == *data {
+	for index := range shared.named {
+		if named := &shared.named[index]; named.origin == origin && *named.data == *data {
 			return p.getRound(data, origin.Member), nil
 		} else if named.origin == origin {
 			namedCount++
 		}
 	}
-	for _, other := range slot.rounds {
+	for _, other := range shared.rounds {
 		if other.creator == origin.Member {
 			createdCount++
 		}
 	}
 	if namedCount >= limit.roundsPerOrigin || r == nil && createdCount >= limit.roundsPerMember {
-		return nil, rule.NewError("GRID-FRAME-3", rule.CodeTooManyRounds, "the origin has named %d other vote data with slot=%d, and member=%d has created %d", namedCount, data.Slot, origin.Member, createdCount)
+		return nil, rule.NewError("GRID-FRAME-3", rule.CodeTooManyRounds, "the origin has named %d other vote data with position=%d, and member=%d has created %d", namedCount, data.Position, origin.Member, createdCount)
+	}
+	if err := p.countNamedData(origin, data.GetBlockSlot()); err != nil {
+		return nil, err
 	}
 	r = p.getRound(data, origin.Member)
-	// Only a member that keeps changing its keys reaches this limit, and its own quota still applies.
-	const maxNamedRounds = 1024
-	slot.named = append(slot.named[max(0, len(slot.named)+1-maxNamedRounds):], namedRound{origin, &r.data})
+	shared.named = append(shared.named[max(0, len(shared.named)+1-maxNamedRounds):], namedRound{origin, &r.data})
 	return r, nil
 }
 
-func (p *Pool) getSlot(dataSlot uint64) *slotVotes {
-	if p.slots[dataSlot] == nil {
-		p.slots[dataSlot] = &slotVotes{copies: map[uint64][]*term{}}
+// maxNamedRounds bounds what is remembered of origins for one position or slot. Only a member that keeps
+// changing its keys reaches it, and its own quota still applies.
+const maxNamedRounds = 1024
+
+// countNamedData keeps a foreign origin from opening rounds at all of a slot's 124 positions.
+func (p *Pool) countNamedData(origin Origin, blockSlot uint64) error {
+	if p.isTrusted(origin) {
+		return nil
 	}
-	return p.slots[dataSlot]
+	if p.namedCounts[blockSlot] == nil || len(p.namedCounts[blockSlot]) > maxNamedRounds {
+		p.namedCounts[blockSlot] = map[Origin]int{}
+	}
+	if count := p.namedCounts[blockSlot][origin]; count >= namedDataPerSegment*p.getSegmentLimit() {
+		return rule.NewError("GRID-FRAME-3", rule.CodeTooManyRounds, "the origin has named %d other vote data with block slot=%d", count, blockSlot)
+	}
+	p.namedCounts[blockSlot][origin]++
+	return nil
+}
+
+func (p *Pool) getPositionVotes(position types.Position) *positionVotes {
+	if p.positions[position] == nil {
+		p.positions[position] = &positionVotes{copies: map[uint64][]*term{}}
+	}
+	return p.positions[position]
 }
 
 func (p *Pool) getRound(data *types.VoteData, creator uint64) *round {
 	r := p.findRound(data)
 	if r == nil {
-		r = &round{data: *data, blockSlot: data.GetBlockSlot(), creator: creator, deadline: never, requestsStartAt: never, exchanges: map[*link]*exchange{}}
-		slot := p.getSlot(data.Slot)
-		slot.rounds, p.rounds = append(slot.rounds, r), append(p.rounds, r)
+		r = &round{data: *data, blockSlot: data.GetBlockSlot(), creator: creator, expiresAt: never,
+			deadline: never, requestsStartAt: never, exchanges: map[*link]*exchange{}}
+		shared := p.getPositionVotes(data.Position)
+		shared.rounds, p.rounds = append(shared.rounds, r), append(p.rounds, r)
 	}
 	return r
 }
@@ -209,21 +244,38 @@ func (r *round) isEmpty() bool {
 // dropExpiredRounds also drops empty rounds, and those that a backward clock step has put far ahead.
 func (p *Pool) dropExpiredRounds() {
 	var kept []*round
-	clockSlot := p.getClockSlot()
+	clockSlot, now, finalized := p.getClockSlot(), p.getNow(), p.Chain.GetHead().Finalized
 	for _, r := range p.rounds {
-		switch slot := p.slots[r.data.Slot]; {
-		case !isInWindowAt(r.blockSlot, clockSlot):
-			p.dropDeferred(r, func(deferredFrame) bool { return true })
-		case r.creator != p.Self.Member && r.isEmpty():
-			slot.rounds = slices.DeleteFunc(slot.rounds, func(other *round) bool { return other == r })
-		default:
+		block := r.data.GetBlockPosition()
+		if !block.IsInitial() && finalized.IsAfter(block) {
+			r.expiresAt = min(r.expiresAt, now+p.Rules.Config.Slots(1))
+		}
+		if isInWindowAt(block, clockSlot) && now < r.expiresAt && (r.creator == p.Self.Member || !r.isEmpty()) {
 			kept = append(kept, r)
+		} else {
+			p.dropRound(r)
 		}
 	}
 	p.rounds = kept
-	maps.DeleteFunc(p.slots, func(dataSlot uint64, _ *slotVotes) bool {
-		return !isInWindowAt((&types.VoteData{Slot: dataSlot}).GetBlockSlot(), clockSlot)
+	maps.DeleteFunc(p.positions, func(position types.Position, _ *positionVotes) bool {
+		return !isInWindowAt((&types.VoteData{Position: position}).GetBlockPosition(), clockSlot)
 	})
+	maps.DeleteFunc(p.namedCounts, func(slot uint64, _ map[Origin]int) bool {
+		return !isInWindowAt(types.NewPlainPosition(slot), clockSlot)
+	})
+}
+
+// dropRound removes every reference to r, except that in p.rounds.
+func (p *Pool) dropRound(r *round) {
+	p.dropDeferred(r, func(deferredFrame) bool { return true })
+	shared := p.positions[r.data.Position]
+	shared.rounds = slices.DeleteFunc(shared.rounds, func(other *round) bool { return other == r })
+	if !r.hasKeptVote {
+		return
+	}
+	for groupID, copies := range shared.copies {
+		shared.copies[groupID] = slices.DeleteFunc(copies, func(t *term) bool { return t.vote.Vote.Data == r.data })
+	}
 }
 
 // dropTerm removes an invalid or unsupported vote or claim.
@@ -235,7 +287,7 @@ func (p *Pool) dropTerm(r *round, t *term) {
 	r.claims = slices.DeleteFunc(r.claims, isSame)
 	r.submitted = slices.DeleteFunc(r.submitted, func(vote submittedVote) bool { return vote.term == t })
 	if t.vote != nil {
-		copies := p.slots[r.data.Slot].copies
+		copies := p.positions[r.data.Position].copies
 		copies[t.vote.GroupID] = slices.DeleteFunc(copies[t.vote.GroupID], isSame)
 	}
 }

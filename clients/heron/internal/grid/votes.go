@@ -19,7 +19,7 @@ const (
 	voteReportTicks = 2
 )
 
-// maxVotesPerOrigin different votes of one group and slot are enough for evidence (GRID-VOTE-2).
+// maxVotesPerOrigin different votes of one group and position are enough for evidence (GRID-VOTE-2).
 const maxVotesPerOrigin = 2
 
 type attachedSigner struct {
@@ -113,7 +113,7 @@ func hasGroupVote(terms []*term, groupID uint64) bool {
 
 // keepVote implements GRID-VOTE-2. It returns nil if the vote is not kept.
 func (p *Pool) keepVote(r *round, origin Origin, vote *wire.PointVote, committeeIndex int) *term {
-	copies, sentCount := p.slots[r.data.Slot].copies, 0
+	copies, sentCount := p.positions[r.data.Position].copies, 0
 	var t *term
 	for _, other := range copies[vote.GroupID] {
 		if *other.vote == *vote {

@@ -27,7 +27,7 @@ const (
 
 // applyBundle implements SYNC-BUNDLE-1. A node that has a chain of its own starts although the bundle is gone.
 func applyBundle(ctx context.Context, c *core.Core, location string) error {
-	headSlot, timeout := c.Chain.GetView().Head.Header.Slot, requiredBundleTimeout
+	headSlot, timeout := c.Chain.GetView().Head.Header.GetSlot(), requiredBundleTimeout
 	if headSlot > 0 {
 		timeout = optionalBundleTimeout
 	}

@@ -49,16 +49,20 @@ func (n *node) OnChainChange(previous, current *chain.View, imported *chain.Impo
 		if n.core.IsReady() {
 			log = n.logger.Info
 		}
-		log("imported a block", "slot", block.Header.Slot, "root", block.Root, "transfers", len(block.Body.Transfers),
-			"duration", imported.Duration.Round(10*time.Microsecond), "justified_slot", block.Header.JustifiedSlot, "finalized_slot", current.Finalized.Header.Slot)
+		log("imported a block", "slot", block.Header.GetSlot(), "position", block.Header.Position, "root", block.Root, "transfers", len(block.Body.Transfers),
+			"duration", imported.Duration.Round(10*time.Microsecond), "justified_slot", block.Header.JustifiedPosition.GetSlot(),
+			"finalized_slot", current.Finalized.Header.GetSlot())
 	}
-	if slot := current.Finalized.Header.Slot; slot != previous.Finalized.Header.Slot {
-		n.logger.Debug("finalized a block", "slot", slot, "slot_offset_ms", n.core.Chain.Clock.NowMs()-n.core.Config.SlotStartMs(int64(slot)))
+	if finalized := &current.Finalized.Header; finalized.Position != previous.Finalized.Header.Position {
+		slot := finalized.GetSlot()
+		n.logger.Debug("finalized a block", "slot", slot, "position", finalized.Position,
+			"slot_offset_ms", n.core.Chain.Clock.NowMs()-n.core.Config.SlotStartMs(int64(slot)))
 	}
 	if current.ReorgCount != previous.ReorgCount {
-		if isOrphaned, _ := n.core.Chain.IsOrphaned(previous.Head, current.ForkSlot); isOrphaned {
+		if isOrphaned, _ := n.core.Chain.IsOrphaned(previous.Head, current.ForkPosition); isOrphaned {
 			n.metrics.Reorgs.Inc()
-			n.logger.Info("the head moved to another branch", "old_slot", previous.Head.Header.Slot, "new_slot", current.Head.Header.Slot, "fork_slot", current.ForkSlot)
+			n.logger.Info("the head moved to another branch",
+				"old_slot", previous.Head.Header.GetSlot(), "new_slot", current.Head.Header.GetSlot(), "fork_slot", current.ForkPosition.GetSlot())
 		}
 	}
 	n.api.HandleChainChange(previous, current, imported)

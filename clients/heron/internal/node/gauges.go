@@ -21,17 +21,17 @@ func (n *node) registerGauges() {
 	}
 	add := n.metrics.AddGauge
 	add("libp2p_peers", "Authenticated peers.", func() float64 { return float64(len(n.ListPeers())) })
-	add("beacon_head_slot", "The head's slot.", func() float64 { return float64(c.Chain.GetView().Head.Header.Slot) })
+	add("beacon_head_slot", "The head's slot.", func() float64 { return float64(c.Chain.GetView().Head.Header.GetSlot()) })
 	add("beacon_finalized_epoch", "The finalized epoch.", func() float64 {
 		_, epoch := c.GetReportedFinality(c.Chain.GetView())
 		return float64(epoch)
 	})
 	add("puddlewick_finalized_slot", "The finalized block's slot.", func() float64 {
-		slot, _ := c.GetReportedFinality(c.Chain.GetView())
-		return float64(slot)
+		position, _ := c.GetReportedFinality(c.Chain.GetView())
+		return float64(position.GetSlot())
 	})
 	add("beacon_current_justified_epoch", "The epoch of the head's justified slot.", func() float64 {
-		return float64(c.Config.Epoch(c.Chain.GetView().Head.Header.JustifiedSlot))
+		return float64(c.Config.Epoch(c.Chain.GetView().Head.Header.JustifiedPosition.GetSlot()))
 	})
 	add("beacon_current_active_validators", "Validators of the head's active set.", func() (count float64) {
 		head := &c.Chain.GetView().HeadState.Core

@@ -26,14 +26,20 @@ func (n *node) startLoops(ctx context.Context) {
 	go wake.RunOnSignals(ctx, n.newClock())
 	go wake.RunOnSignals(ctx, n.followSyncState, &signals.State)
 	go wake.CallOnSignals(ctx, c.Votes.ApplyResults, &signals.Results)
-	go wake.CallOnSignals(ctx, c.Signers.Update, &signals.Slot, &signals.State, &signals.Chain, &signals.Signers)
-	go wake.CallOnSignals(ctx, func() { c.Signers.RunRoundTrip(ctx) }, &signals.Signers)
+	go wake.CallOnSignals(ctx, c.Signers.Update, &signals.Tick, &signals.State, &signals.Chain, &signals.Signers)
+	go wake.CallOnSignals(ctx, func() { n.startTimeRequests(ctx) }, &signals.Tick, &signals.Signers, &signals.LivePeers)
 	go wake.CallOnSignals(ctx, c.FollowHead, &signals.Head)
 	go wake.CallOnSignals(ctx, c.Previews.VerifyCompleted, &signals.Previews)
-	go wake.RunOnSignals(ctx, c.Builder.Prepare, &signals.Tick, &signals.Head, &signals.Routes)
+	go wake.RunOnSignals(ctx, c.Builder.Prepare, &signals.Tick, &signals.Chain, &signals.Routes)
 	go wake.RunOnSignals(ctx, n.newMaintenance(), &signals.Head)
 	go wake.RunOnSignals(ctx, func() time.Duration { return n.startSyncTasks(ctx) }, &signals.SyncTasks, &signals.State, &signals.Signers)
 	go wake.RunOnSignals(ctx, n.newBackfill(ctx), &signals.State, &signals.Slot)
+}
+
+func (n *node) startTimeRequests(ctx context.Context) {
+	for _, request := range n.core.Fence.TakeDueRequests() {
+		go request(ctx)
+	}
 }
 
 // followSyncState logs a syncing node's progress (SYNC-STATE-1), and ends its rotation of credentials afterwards.

@@ -35,7 +35,7 @@ func (n *node) newMaintenance() func() time.Duration {
 		isDue, wait := schedule.takeDue(c.Chain.Clock.NowMs())
 		warnings.checkConditions(n.getCredentialExpiry())
 		// A node that is catching up passes many epochs in one slot, and needs their snapshots (NODE-STORE-4).
-		isStorageDue := isDue || types.IsOlder(c.Chain.GetView().Head.Header.Slot, c.Chain.GetClockSlot(), 1)
+		isStorageDue := isDue || types.IsOlder(c.Chain.GetView().Head.Header.GetSlot(), c.Chain.GetClockSlot(), 1)
 		if isStorageDue && !c.Chain.Archive.CanDeferMaintenance(binary.LittleEndian.Uint64(n.identity.PublicKey[:])) {
 			c.Chain.Archive.MaintainStorage()
 		}

@@ -93,7 +93,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	view := n.core.Chain.GetView()
 	n.logger.Info("started", "client", options.Client, "public_key", fmt.Sprintf("%#x", n.identity.PublicKey), "peer_address", n.identity.PeerAddress,
-		"direct_address", n.identity.DirectAddress, "head_slot", view.Head.Header.Slot, "finalized_slot", view.Finalized.Header.Slot)
+		"direct_address", n.identity.DirectAddress, "head_slot", view.Head.Header.GetSlot(), "finalized_slot", view.Finalized.Header.GetSlot())
 	n.startLoops(ctx)
 	n.Run(ctx)
 	n.core.Chain.Store.Sync()

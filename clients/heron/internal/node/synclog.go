@@ -12,7 +12,10 @@ func logSyncProgress(logger *slog.Logger, c *chain.Chain, progress syncer.Progre
 	view := c.GetView()
 	attributes := []any{
 		"phase", progress.Phase, "progress_percent", progress.Percent, "seconds_left", progress.SecondsLeft,
-		"head_slot", view.Head.Header.Slot, "clock_slot", c.GetClockSlot(), "peers", peerCount,
+		"head_slot", view.Head.Header.GetSlot(), "clock_slot", c.GetClockSlot(), "peers", peerCount,
+	}
+	if progress.Reason != "" {
+		attributes = append(attributes, "reason", progress.Reason)
 	}
 	if progress.IsPinUnavailable {
 		attributes = append(attributes, "wait_reason", "the peers have pruned the block of --wss-checkpoint; set a newer one (SYNC-PIN-2)",

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/addressbook"
+	"puddlewick.example/puddlewick/clients/heron/internal/readiness"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
@@ -22,20 +23,24 @@ const (
 	// discoveryDebounce batches the changes that wake discovery.
 	discoveryDebounce = 20 * time.Millisecond
 	// A node is stalled after stallSlots without a certificate, and then dials every stallSlots (NET-PEERS-4).
-	stallSlots = syncer.StallSlots
+	stallSlots = readiness.StallSlots
+	// maxFenceDials is the limit for one slot (NET-PEERS-8).
+	maxFenceDials = 8
+	// maxUnbackedPeers of one member are kept while the node looks for a backed one (NET-PEERS-6).
+	maxUnbackedPeers = 2
 	// maxPeersRequestDelaySlots ends the doubling intervals of requests by a node that is short of peers (NET-PEERS-2).
 	maxPeersRequestDelaySlots = 16
 )
 
-// discovery implements NET-PEERS-2, NET-PEERS-4 and NET-PEERS-6. One goroutine runs it.
+// discovery implements NET-PEERS-2, NET-PEERS-4 and NET-PEERS-6 to NET-PEERS-8. One goroutine runs it.
 type discovery struct {
 	*Network
 	ctx      context.Context
 	lastSlot int64
 	// shortSlotCount counts the slots for which the node has been short of peers or addresses.
 	shortSlotCount int
-	// nextSurveyAt and nextRecoveryAt pace the dials of NET-PEERS-6 and of step 2 of NET-PEERS-4.
-	nextSurveyAt, nextRecoveryAt time.Time
+	// nextSurveyAt and nextRecoveryAt pace the dials of NET-PEERS-6 and of step 2 of NET-PEERS-4, and nextFenceAt those of NET-PEERS-8.
+	nextSurveyAt, nextRecoveryAt, nextFenceAt time.Time
 }
 
 // peerCounts describes the peers that are useful or may soon be.
@@ -55,7 +60,7 @@ func (n *Network) runDiscovery(ctx context.Context) {
 		time.Sleep(discoveryDebounce - time.Since(lastStepAt))
 		lastStepAt = time.Now()
 		return d.adjustPeers()
-	}, &n.Core.Signals.Slot, &n.Core.Signals.Discovery, &n.Book.Changed, &n.peersChanged)
+	}, &n.Core.Signals.Slot, &n.Core.Signals.Discovery, &n.Core.Signals.Signers, &n.Core.Signals.State, &n.Book.Changed, &n.peersChanged)
 }
 
 // HandleLinkRecovery takes the key of a node to which a grid link has opened after a failure.
@@ -103,8 +108,14 @@ func (d *discovery) adjustPeers() time.Duration {
 		d.dialBootNodes(c)
 	}
 	d.dialRandomEntries(c, d.TargetPeers-c.outboundCount)
+	if survey.NeedsBackedPeers && time.Now().After(d.nextSurveyAt) {
+		d.dialUnbackedMembers(c)
+	}
 	if survey.NeedsMoreMembers && time.Now().After(d.nextSurveyAt) {
 		d.dialUnsampledMembers(c)
+	}
+	if wait, isWaiting := d.Core.Fence.GetLongestWait(); isWaiting && d.Core.IsReady() && time.Now().After(d.nextFenceAt) {
+		d.dialForFence(c, wait)
 	}
 	isStalled := d.Core.Sync.IsStalled()
 	recoveredKey := d.recoveredKey.Swap(nil)
@@ -138,7 +149,7 @@ func (d *discovery) runSlotDuties(c *peerCounts, isStalled bool, survey syncer.C
 		d.dialUnreachedMembers()
 	}
 	unneeded := d.appendSurplus(nil, c.outbound, len(c.outbound)-d.TargetPeers, needsReach)
-	if d.Core.IsReady() && survey.IsUnanimous && !survey.NeedsSamples {
+	if _, isSignerWaiting := d.Core.Fence.GetLongestWait(); d.Core.IsReady() && survey.IsUnanimous && !survey.NeedsSamples && !isSignerWaiting {
 		unneeded = d.appendSurplus(unneeded, c.extra, 1, needsReach)
 	}
 	for _, s := range unneeded {
@@ -247,7 +258,39 @@ func (d *discovery) dialUnsampledMembers(c *peerCounts) {
 	}
 }
 
-// dialUnreachedMembers raises the reached stake, on which a bank relies without a recent proof (NET-PEERS-7).
+// dialUnbackedMembers looks for peers that can vouch, since a member's node may be cut off from its signers (NET-PEERS-6).
+func (d *discovery) dialUnbackedMembers(c *peerCounts) {
+	isBacked := d.Core.Sync.SurveyStakes().IsBacked
+	for _, member := range d.listStakedMembers() {
+		entry := d.chooseEntry(member, true)
+		if entry == nil || isBacked[member] {
+			continue
+		}
+		extra := slices.DeleteFunc(slices.Clone(c.extra), func(s *session) bool { return s.getInfo().member != member })
+		if len(extra) >= maxUnbackedPeers {
+			go d.sendGoodbye(extra[0], &wire.Goodbye{Reason: wire.ReasonNotNeeded})
+		}
+		d.nextSurveyAt = time.Now().Add(d.Core.Config.Slots(2))
+		d.dialer.startDial(d.ctx, dialRequest{*entry, true})
+	}
+}
+
+// dialForFence finds more members for a signer that has waited for that long (NET-PEERS-8).
+func (d *discovery) dialForFence(c *peerCounts, wait time.Duration) {
+	stakes, members, dialCount := d.Core.Sync.SurveyStakes(), d.listStakedMembers(), 0
+	if wait < d.Core.Config.Slots(1) && syncer.IsAboveOneThird(stakes.SampledStake, stakes.TotalStake) {
+		return
+	}
+	for _, index := range rand.Perm(len(members)) {
+		if entry := d.chooseEntry(members[index], true); entry != nil && !c.isSampled[members[index]] && dialCount < maxFenceDials {
+			dialCount++
+			d.nextFenceAt = time.Now().Add(d.Core.Config.Slots(1) / 2) // Each slot's start is then due.
+			d.dialer.startDial(d.ctx, dialRequest{*entry, true})
+		}
+	}
+}
+
+// dialUnreachedMembers raises the reached stake, which tells a stalled network from a node that is cut off (NET-PEERS-7).
 func (d *discovery) dialUnreachedMembers() {
 	stakes, members, dialCount := d.Core.Sync.SurveyStakes(), d.listStakedMembers(), 0
 	if syncer.IsAboveOneThird(stakes.ReachedStake, stakes.TotalStake) {

@@ -142,7 +142,7 @@ func (n *Network) runStatusBroadcast(ctx context.Context) {
 			}
 		}
 		return wait
-	}, &n.Core.Signals.Tick, &n.Core.Signals.Head, &n.Core.Signals.State)
+	}, &n.Core.Signals.Tick, &n.Core.Signals.Head, &n.Core.Signals.State, &n.Core.Signals.Signers)
 }
 
 // PeerInfo describes an authenticated peer.

@@ -87,7 +87,7 @@ func (t *probeTable) releasePeer(s *session) {
 // mayBeNewerCredential reports whether an admission or a key rotation after the head state would explain the failure with code.
 func (n *Network) mayBeNewerCredential(checker *wire.CredentialChecker, code rule.Code) bool {
 	head, credential := &n.Core.Chain.GetView().HeadState.Core, &checker.Signed.Credential
-	if checker.IsDenied || slices.Contains(head.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}) {
+	if checker.IsDenied || credential.CheckRevocation(n.Core.Chain.Rules.GenesisRoot, head.Revocations) != nil {
 		return false
 	}
 	return code == rule.CodeBadCredentialSignature || code == rule.CodeUnknownMember && credential.Member >= uint64(len(head.Members))
@@ -124,6 +124,9 @@ func (n *Network) runProbe(s *session, source socket.Source) {
 	n.checkCredential(s)
 	s.mutex.Lock()
 	isRetained, hasSynced := s.info.trust == trustUnverified || s.info.trust.isServed(), s.hasSyncedFrame
+	if isRetained && s.isUnbacked {
+		n.Core.Sync.RecordBacking(s.key, false)
+	}
 	s.mutex.Unlock()
 	if !isRetained {
 		return

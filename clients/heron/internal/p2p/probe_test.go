@@ -99,7 +99,7 @@ func TestProbeKeepsOnlyAPeerWithLaterFinality(t *testing.T) {
 				task, _ := n.Core.Sync.NextTask()
 				n.Core.Fetcher.Run(ctx, task)
 				if head := n.Core.Chain.GetView().Head; head.Root != blocks[5].Root {
-					t.Fatalf("head slot=%d, expected 6", head.Header.Slot)
+					t.Fatalf("head slot=%d, expected 6", head.Header.Position)
 				}
 			}
 		})

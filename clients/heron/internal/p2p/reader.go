@@ -46,6 +46,11 @@ func (n *Network) readSession(stream network.Stream) {
 			})
 		case kind == wire.KindSynced && hasHello:
 			n.handleSynced(s)
+		case kind == wire.KindBacking && hasHello:
+			err = ssz.DecodeThen(payload, func(backing *wire.Backing) error {
+				n.handleBacking(s, backing)
+				return nil
+			})
 		case kind == wire.KindLooseCertificate && hasHello:
 			err = ssz.DecodeThen(payload, func(certificate *types.Certificate) error {
 				n.handleCertificate(s, certificate)
@@ -98,6 +103,15 @@ func (n *Network) handleSynced(s *session) {
 	s.hasSyncedFrame = true
 	if s.info.trust == trustAuthenticated || s.info.trust == trustUnverified {
 		n.Core.Sync.RecordSynced(s.key)
+	}
+}
+
+func (n *Network) handleBacking(s *session, backing *wire.Backing) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isUnbacked = !backing.IsBacked
+	if s.info.trust == trustAuthenticated || s.info.trust == trustUnverified {
+		n.Core.Sync.RecordBacking(s.key, backing.IsBacked)
 	}
 }
 

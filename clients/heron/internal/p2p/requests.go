@@ -88,12 +88,16 @@ func (n *Network) request(ctx context.Context, key types.EdKey, request wire.Fra
 	if s == nil {
 		return wire.ErrDisconnected
 	}
-	release, err := acquire(ctx, s.requests)
-	if err != nil {
-		return err
-	}
-	defer release()
 	timeout := wire.GetRequestTimeout(n.Core.Config)
+	if request.Kind == wire.RequestTime { // A signer waits for it, however slow the link is (REQ-TIME-2).
+		timeout = max(n.Core.Config.Slots(32), 30*time.Second)
+	} else {
+		release, err := acquire(ctx, s.requests)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	stream, err := n.openStream(ctx, key, requestProtocol, timeout)
 	if err != nil {
 		return err
@@ -212,6 +216,11 @@ func (n *Network) answerRequest(s *session, stream network.Stream) error {
 	if n.Faults.IgnoresRequests() {
 		<-s.ctx.Done()
 		return s.ctx.Err()
+	}
+	if kind == wire.RequestTime && len(payload) == 0 { // It waits neither for a worker nor for bandwidth (REQ-TIME-2).
+		return n.Core.ServeRequest(kind, nil, func(length int, data io.Reader) error {
+			return writeOrReset(stream, func() error { return wire.CopyFrame(stream, wire.ResponseData, length, data) })
+		})
 	}
 	member := s.getInfo().member
 	for _, semaphore := range []chan struct{}{s.activeResponses, n.server.memberWorkers[member], n.server.workers} {

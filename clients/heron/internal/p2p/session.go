@@ -93,9 +93,11 @@ type session struct {
 	info       sessionInfo
 	credential *wire.CredentialChecker
 	entry      wire.PeerEntry
-	// probedStatuses passes a status to the probe, and hasSyncedFrame keeps a Synced frame until its end.
-	probedStatuses chan *wire.Status
-	hasSyncedFrame bool
+	// probedStatuses passes a status to the probe, and hasSyncedFrame and isUnbacked keep those frames until its end.
+	probedStatuses             chan *wire.Status
+	hasSyncedFrame, isUnbacked bool
+	// hasNewWriter is set until the next status. A new connection may lead to a new process of the peer, which has been told nothing.
+	hasNewWriter atomic.Bool
 	// readerCount counts the open session streams that had a Hello; helloTimer runs while it is 0.
 	readerCount                      int
 	helloTimer                       *time.Timer
@@ -261,6 +263,7 @@ func (n *Network) openSession(ctx context.Context, connection network.Conn) {
 	s.writeMutex.Lock()
 	s.writers = append(s.writers, stream)
 	s.writeMutex.Unlock()
+	s.hasNewWriter.Store(true)
 	s.requestStatus()
 }
 

@@ -76,6 +76,7 @@ func (s *session) requestStatus() {
 // write, so a slow peer needs no queue.
 func (n *Network) writeSessionFrames(s *session) {
 	var frames []byte
+	wasBacked := true // A peer assumes so (SYNC-BACKING-1).
 	for s.waitForWake(s.framesDue) {
 		frames = frames[:0]
 		for _, frame := range n.Core.Parts.TakeFrames(s.key) {
@@ -85,6 +86,10 @@ func (n *Network) writeSessionFrames(s *session) {
 			status := n.Core.BuildStatus()
 			if n.Core.NeedsSyncedFrame(status) {
 				frames = append(frames, wire.EncodeFrames(wire.Frame{Kind: wire.KindSynced})...)
+			}
+			hasNewWriter := s.hasNewWriter.Swap(false)
+			if isBacked := n.Core.Signers.IsBacked(); isBacked != wasBacked || hasNewWriter && !isBacked {
+				frames, wasBacked = appendFrame(frames, wire.KindBacking, &wire.Backing{IsBacked: isBacked}), isBacked
 			}
 			frames = appendFrame(frames, wire.KindStatus, n.Faults.DistortStatus(status))
 			if certificate := n.Core.FindStatusCertificate(); certificate != nil {

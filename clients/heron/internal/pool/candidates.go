@@ -79,7 +79,7 @@ func (s *candidateSet) getUsage(key quotaKey) *quotaUsage {
 }
 
 func (s *candidateSet) find(transfer *types.Transfer, key *types.EdKey) *candidate {
-	if list := s.lists[transfer.Sender]; list != nil && list.key == *key {
+	if list := s.lists[transfer.GetSender()]; list != nil && list.key == *key {
 		competitors := list.listAt(transfer.Nonce)
 		for i := range competitors {
 			if competitors[i].Transfer == *transfer {
@@ -106,7 +106,7 @@ func (s *candidateSet) admit(transfer *types.Transfer, account *types.Account, s
 // add merges one sender's transfers, in any order, into its list.
 func (s *candidateSet) add(added []candidate, account *types.Account) {
 	compareNonces := func(a, b candidate) int { return cmp.Compare(a.Transfer.Nonce, b.Transfer.Nonce) }
-	sender := added[0].Transfer.Sender
+	sender := added[0].Transfer.GetSender()
 	if s.lists[sender] == nil {
 		s.lists[sender] = &candidateList{member: account.Member, key: account.PublicKey}
 	}
@@ -186,7 +186,7 @@ func (s *candidateSet) trimArrivals(arrivals []arrival, memberCount int) []arriv
 	}
 	added := map[uint64]senderRun{}
 	for _, a := range arrivals {
-		sender := a.transfer.Transfer.Sender
+		sender := a.transfer.Transfer.GetSender()
 		added[sender] = senderRun{a.member, sender, added[sender].count + 1}
 	}
 	shares := make(map[uint64]int, len(added))
@@ -197,11 +197,11 @@ func (s *candidateSet) trimArrivals(arrivals []arrival, memberCount int) []arriv
 	}
 	return slices.DeleteFunc(arrivals, func(a arrival) bool {
 		transfer, lowerCount := &a.transfer.Transfer, 0
-		if list := s.lists[transfer.Sender]; list != nil {
+		if list := s.lists[transfer.GetSender()]; list != nil {
 			lowerCount = list.search(transfer.Nonce)
 		}
-		shares[transfer.Sender]--
-		return shares[transfer.Sender] < lowerCount
+		shares[transfer.GetSender()]--
+		return shares[transfer.GetSender()] < lowerCount
 	})
 }
 

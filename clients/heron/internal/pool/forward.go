@@ -87,9 +87,9 @@ func (p *Pool) AppendUnsent(sent []types.SignedTransfer, request ForwardRequest)
 // restoreProgress marks what was sent in this slot before the queues were reloaded (FORWARD-3, step 2).
 func (p *Pool) restoreProgress(sent []types.SignedTransfer) {
 	p.isProgressLost = false
-	for position, hash := range types.HashTransfers(sent) {
-		transfer := &sent[position].Transfer
-		if q := p.queues[transfer.Sender]; q != nil && q.hasTransfer(types.TransferID{Nonce: transfer.Nonce, Hash: hash}) {
+	for sentIndex, hash := range types.HashTransfers(sent) {
+		transfer := &sent[sentIndex].Transfer
+		if q := p.queues[transfer.GetSender()]; q != nil && q.hasTransfer(types.TransferID{Nonce: transfer.Nonce, Hash: hash}) {
 			q.progress.markTaken(q.findIndex(transfer.Nonce))
 		}
 	}
@@ -151,15 +151,19 @@ func (l *lookup) appendShares(sent []types.SignedTransfer, request ForwardReques
 	return sent
 }
 
-// inclusion says whether a head's block was full, and how many queued transfers it included.
+// inclusion says whether a slot's block was full, and how many queued transfers it included.
 type inclusion struct {
 	isFull    bool
 	heldCount int
 }
 
 func (p *Pool) recordInclusion(view *chain.View, heldCount int) {
-	copy(p.inclusions[1:], p.inclusions[:])
-	p.inclusions[0] = inclusion{isFull: view.Head.TransferCount >= uint64(p.chain.GetBlockLimit()), heldCount: heldCount}
+	if slot := view.Head.Header.GetSlot(); slot != p.inclusionSlot {
+		copy(p.inclusions[1:], p.inclusions[:])
+		p.inclusions[0], p.inclusionSlot = inclusion{}, slot
+	}
+	p.inclusions[0].isFull = max(view.Head.TransferCount, view.HeadState.Core.SlotTransferCount) >= uint64(p.chain.GetBlockLimit())
+	p.inclusions[0].heldCount += heldCount
 }
 
 func (p *Pool) getForwardLimit(request ForwardRequest) int {

@@ -25,24 +25,26 @@ type entry struct {
 }
 
 func (e *entry) getID() types.TransferID {
-	return types.TransferID{Sender: e.Transfer.Sender, Nonce: e.Transfer.Nonce, Hash: e.hash}
+	return types.TransferID{Sender: e.Transfer.GetSender(), Nonce: e.Transfer.Nonce, Hash: e.hash}
 }
 
-// position is the nonce and previous hash that an account's next transfer must have.
-type position struct {
+// continuation is the nonce and previous hash that an account's next transfer must have.
+type continuation struct {
 	nonce        uint64
 	previousHash [8]byte
 }
 
-func getAccountPosition(account *types.Account) position {
-	return position{account.Nonce, account.PreviousHash}
+func getAccountContinuation(account *types.Account) continuation {
+	return continuation{account.Nonce, account.PreviousHash}
 }
-func getTransferPosition(transfer *types.Transfer) position {
-	return position{transfer.Nonce, transfer.PreviousHash}
+func getTransferContinuation(transfer *types.Transfer) continuation {
+	return continuation{transfer.Nonce, transfer.PreviousHash}
 }
 
-// getNext returns the position after the transfer with hash at p.
-func (p position) getNext(hash *types.Root) position { return position{p.nonce + 1, [8]byte(hash[:])} }
+// getNext returns what follows the transfer with hash that continues p.
+func (p continuation) getNext(hash *types.Root) continuation {
+	return continuation{p.nonce + 1, [8]byte(hash[:])}
+}
 
 // Pool is safe for concurrent use. Its lock is taken inside chain.Read, never the reverse.
 type Pool struct {
@@ -56,8 +58,8 @@ type Pool struct {
 	received      []forwardedBatch
 	receivedCount int
 
-	// nextReleaseSlot follows the finalized slot of the latest scan by ReleaseFinalized, which owns it.
-	nextReleaseSlot uint64
+	// nextReleaseHeight follows the finalized height of the latest scan by ReleaseFinalized, which owns it.
+	nextReleaseHeight uint64
 
 	mutex sync.Mutex
 	// view is the chain that the queues and candidates continue; nil before the first use.
@@ -77,8 +79,9 @@ type Pool struct {
 	forwardSlot uint64
 	// isProgressLost is set from a reload of the queues until the next AppendUnsent.
 	isProgressLost bool
-	// inclusions describes the latest heads, newest first.
-	inclusions [4]inclusion
+	// inclusions describes the latest slots with a head, from inclusionSlot backward.
+	inclusions    [4]inclusion
+	inclusionSlot uint64
 	// heldBuffer is the memory of submission.held, which only the holder of mutex uses.
 	heldBuffer []store.LoggedTransfer
 	// unsent holds the queues that may have entries to forward.
@@ -145,7 +148,7 @@ func (p *Pool) IsActive() (isActive bool) {
 // isVerified reports whether the pool has verified these bytes under key.
 func (p *Pool) isVerified(transfer *types.SignedTransfer, key *types.EdKey) bool {
 	// With a frozen head, a queue may begin with transfers that an earlier key signed.
-	if q := p.queues[transfer.Transfer.Sender]; q != nil && q.key == *key && !p.isHeadFrozen {
+	if q := p.queues[transfer.Transfer.GetSender()]; q != nil && q.key == *key && !p.isHeadFrozen {
 		if index := q.findIndex(transfer.Transfer.Nonce); index >= 0 && index < len(q.transfers) && q.transfers[index] == *transfer {
 			return true
 		}
@@ -161,7 +164,7 @@ func (p *Pool) ListUnverified(parent *state.State, transfers []types.SignedTrans
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index := range transfers {
-		if sender := transfers[index].Transfer.Sender; parent.HasAccount(sender) && !p.isVerified(&transfers[index], parent.Accounts.GetKey(int(sender))) {
+		if sender := transfers[index].Transfer.GetSender(); parent.HasAccount(sender) && !p.isVerified(&transfers[index], parent.Accounts.GetKey(int(sender))) {
 			indices = append(indices, index)
 		}
 	}

@@ -78,7 +78,7 @@ func (p *testPool) checkSelected(expected []types.SignedTransfer) {
 
 func (p *testPool) resign(transfer types.SignedTransfer, keyName string, edit func(*types.Transfer)) types.SignedTransfer {
 	edit(&transfer.Transfer)
-	transfer.Signature = fixture.Sign(p.GetKey(keyName, transfer.Transfer.Sender), p.Rules.Domains.Transfer, &transfer.Transfer)
+	transfer.Signature = fixture.Sign(p.GetKey(keyName, transfer.Transfer.GetSender()), p.Rules.Domains.Transfer, &transfer.Transfer)
 	return transfer
 }
 
@@ -89,7 +89,7 @@ func TestSubmissionChecks(t *testing.T) {
 	forged.Signature[0]++
 	p.checkStatuses(p.Submit([]types.SignedTransfer{
 		p.MakeTransfers(8, nil, 1, 5)[0], own[0], own[0], forged, p.MakeTransfers(1, nil, 1, 6)[0], own[2],
-		p.resign(own[1], "account", func(transfer *types.Transfer) { transfer.Recipient = 8 }),
+		p.resign(own[1], "account", func(transfer *types.Transfer) { transfer.RecipientWord = 8 }),
 		p.resign(own[1], "account", func(transfer *types.Transfer) { transfer.PreviousHash[0]++ }),
 		own[1], own[2], own[3], p.MakeTransfers(2, nil, 1, 5)[0],
 	}), "unknown_sender", "pending", "pending", "bad_signature", "nonce_conflict", "nonce_gap", "unknown_recipient", "wrong_previous_hash", "pending", "pending", "pool_full", "pending")
@@ -248,7 +248,7 @@ func TestBacklogStaysOnDiskAndDrainsInOrder(t *testing.T) {
 	p.checkStatuses(p.Submit(own[len(own)-2:]), "pending", "pending")
 	for part := range slices.Chunk(own, blockLength) {
 		p.checkSelected(part)
-		if sent := p.AppendUnsent(nil, getLateRequest(parent.Header.Slot+1)); !slices.Equal(sent, part) || p.countTransfersInMemory() != blockLength {
+		if sent := p.AppendUnsent(nil, getLateRequest(parent.Header.GetSlot()+1)); !slices.Equal(sent, part) || p.countTransfersInMemory() != blockLength {
 			t.Fatalf("sent %d transfers with %d in memory, expected the next %d for both", len(sent), p.countTransfersInMemory(), blockLength)
 		}
 		parent = p.Extend(parent, 1, true, part...)[0]

@@ -62,7 +62,7 @@ func TestSubmissionMemoryDoesNotGrowWithItsPredecessors(t *testing.T) {
 // checkQueueAfterReorg orphans every block, and compares the queue of sender 1 with expected.
 func (p *testPool) checkQueueAfterReorg(expected []types.SignedTransfer) {
 	p.t.Helper()
-	p.importBlocks(p.Extend(p.Genesis, int(p.chain.GetView().Head.Header.Slot)+1, false)...)
+	p.importBlocks(p.Extend(p.Genesis, int(p.chain.GetView().Head.Header.GetSlot())+1, false)...)
 	if queued := p.ListQueue(1, 0, len(expected)+1); !slices.Equal(queued, expected) {
 		p.t.Fatalf("the queue has %d transfers after a reorg, expected all %d", len(queued), len(expected))
 	}

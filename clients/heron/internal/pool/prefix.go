@@ -11,8 +11,8 @@ import (
 type Prefix struct {
 	parent *state.State
 	parts  []prefixPart
-	// positions holds what follows the parts, for their senders.
-	positions map[uint64]position
+	// continuations holds what follows the parts, for their senders.
+	continuations map[uint64]continuation
 }
 
 type prefixPart struct {
@@ -23,17 +23,17 @@ type prefixPart struct {
 
 // NewPrefix returns the empty prefix of a block on parent.
 func NewPrefix(parent *state.State) *Prefix {
-	return &Prefix{parent: parent, positions: map[uint64]position{}}
+	return &Prefix{parent: parent, continuations: map[uint64]continuation{}}
 }
 
 // CountTransfers returns the prefix's length.
 func (p *Prefix) CountTransfers() int { return len(p.parts) * types.PartTransfers }
 
-func (p *Prefix) getNext(sender uint64, account *types.Account) position {
-	if next, isInPrefix := p.positions[sender]; isInPrefix {
+func (p *Prefix) getNext(sender uint64, account *types.Account) continuation {
+	if next, isInPrefix := p.continuations[sender]; isInPrefix {
 		return next
 	}
-	return getAccountPosition(account)
+	return getAccountContinuation(account)
 }
 
 // Append adds full parts that SelectTransfers has returned for this prefix.
@@ -47,8 +47,8 @@ func (p *Prefix) appendPart(part prefixPart) {
 	p.parts = append(p.parts, part)
 	for index := range part.transfers {
 		// A sender's transfers are adjacent, and only the last one matters.
-		if transfer := &part.transfers[index].Transfer; index+1 == len(part.transfers) || part.transfers[index+1].Transfer.Sender != transfer.Sender {
-			p.positions[transfer.Sender] = getTransferPosition(transfer).getNext((*types.Root)(&part.hashes[index]))
+		if transfer := &part.transfers[index].Transfer; index+1 == len(part.transfers) || part.transfers[index+1].Transfer.GetSender() != transfer.GetSender() {
+			p.continuations[transfer.GetSender()] = getTransferContinuation(transfer).getNext((*types.Root)(&part.hashes[index]))
 		}
 	}
 }
@@ -72,11 +72,11 @@ func (p *Prefix) Rebase(parent *state.State) *Prefix {
 func (p *Prefix) isContinuedBy(part prefixPart, verified *state.State) bool {
 	for index := range part.transfers {
 		transfer := &part.transfers[index].Transfer
-		if index > 0 && part.transfers[index-1].Transfer.Sender == transfer.Sender {
+		if index > 0 && part.transfers[index-1].Transfer.GetSender() == transfer.GetSender() {
 			continue
 		}
-		account := p.parent.GetAccount(transfer.Sender)
-		if account == nil || account.PublicKey != verified.GetAccount(transfer.Sender).PublicKey || p.getNext(transfer.Sender, account) != getTransferPosition(transfer) {
+		account := p.parent.GetAccount(transfer.GetSender())
+		if account == nil || account.PublicKey != verified.GetAccount(transfer.GetSender()).PublicKey || p.getNext(transfer.GetSender(), account) != getTransferContinuation(transfer) {
 			return false
 		}
 	}

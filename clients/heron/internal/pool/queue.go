@@ -26,7 +26,7 @@ const maxSkippedSenders = 1024
 type queue struct {
 	sender, member uint64
 	key            types.EdKey
-	start          position
+	start          continuation
 	// hashes covers the whole queue. transfers is the prefix that is in memory; the rest is read
 	// from disk when it is forwarded or proposed.
 	hashes    []types.Root
@@ -41,18 +41,18 @@ type queue struct {
 }
 
 func newQueue(sender uint64, account *types.Account) *queue {
-	return &queue{sender: sender, member: account.Member, key: account.PublicKey, start: getAccountPosition(account)}
+	return &queue{sender: sender, member: account.Member, key: account.PublicKey, start: getAccountContinuation(account)}
 }
 
-// getPosition returns the position of the transfer at index <= len(q.hashes).
-func (q *queue) getPosition(index int) position {
+// getContinuation returns the continuation of the transfer at index <= len(q.hashes).
+func (q *queue) getContinuation(index int) continuation {
 	if index == 0 {
 		return q.start
 	}
-	return position{q.start.nonce + uint64(index), [8]byte(q.hashes[index-1][:])}
+	return continuation{q.start.nonce + uint64(index), [8]byte(q.hashes[index-1][:])}
 }
 
-func (q *queue) getEnd() position { return q.getPosition(len(q.hashes)) }
+func (q *queue) getEnd() continuation { return q.getContinuation(len(q.hashes)) }
 
 // findIndex returns the index of the transfer with nonce, or -1.
 func (q *queue) findIndex(nonce uint64) int {
@@ -120,8 +120,8 @@ func (p *Pool) extendQueue(q *queue, cursor *store.HeldCursor) {
 	}
 	end := q.getEnd()
 	var chainNodes []chainNode
-	// chainNodeIndices maps the position after each reachable transfer of the last two nonces to its chainNode.
-	chainNodeIndices := map[position]int{end: -1}
+	// chainNodeIndices maps the continuation after each reachable transfer of the last two nonces to its chainNode.
+	chainNodeIndices := map[continuation]int{end: -1}
 	lastNonce, room := end.nonce, uint64(max(0, p.getCapacity()-p.queuedCount))
 	headNonce := p.view.HeadState.GetAccount(q.sender).Nonce
 	q.isTruncated = false
@@ -133,7 +133,7 @@ func (p *Pool) extendQueue(q *queue, cursor *store.HeldCursor) {
 		if held.IsSuperseded {
 			continue
 		}
-		parent, isReachable := chainNodeIndices[getTransferPosition(&held.Transfer)]
+		parent, isReachable := chainNodeIndices[getTransferContinuation(&held.Transfer)]
 		if !isReachable || held.Transfer.Nonce >= headNonce && p.isStale(held, &q.key) {
 			q.hasOthers = true
 			continue
@@ -143,9 +143,9 @@ func (p *Pool) extendQueue(q *queue, cursor *store.HeldCursor) {
 			break
 		}
 		chainNodes = append(chainNodes, chainNode{held.Hash, parent})
-		next := getTransferPosition(&held.Transfer).getNext(&held.Hash)
+		next := getTransferContinuation(&held.Transfer).getNext(&held.Hash)
 		if next.nonce > lastNonce {
-			maps.DeleteFunc(chainNodeIndices, func(passed position, _ int) bool { return passed.nonce < lastNonce })
+			maps.DeleteFunc(chainNodeIndices, func(passed continuation, _ int) bool { return passed.nonce < lastNonce })
 		}
 		chainNodeIndices[next], lastNonce = len(chainNodes)-1, next.nonce
 	}
@@ -168,7 +168,7 @@ func (p *Pool) loadQueue(sender uint64, cursor *store.HeldCursor) {
 	}
 	q := newQueue(sender, account)
 	if p.isHeadFrozen {
-		q.start = getAccountPosition(cmp.Or(p.view.FinalizedState.GetAccount(sender), new(types.Account)))
+		q.start = getAccountContinuation(cmp.Or(p.view.FinalizedState.GetAccount(sender), new(types.Account)))
 	}
 	p.extendQueue(q, cursor)
 	if q.hasOthers {
@@ -203,7 +203,7 @@ func (p *Pool) reloadQueues(previous *state.State) {
 	cursor := p.chain.Store.NewHeldCursor()
 	defer cursor.Close()
 	for held := cursor.Seek(types.TransferID{}); held != nil; {
-		sender := held.Transfer.Sender
+		sender := held.Transfer.GetSender()
 		if !isUnaffected(sender) {
 			p.loadQueue(sender, cursor)
 		}
@@ -224,12 +224,12 @@ func (p *Pool) advanceQueues() {
 		if account == nil {
 			continue
 		}
-		start := getAccountPosition(account)
+		start := getAccountContinuation(account)
 		isUnchanged := start == q.start && account.PublicKey == q.key && account.Member == q.member
 		includedCount := q.findIndex(start.nonce)
 		switch {
 		case isUnchanged:
-		case includedCount >= 0 && account.PublicKey == q.key && q.getPosition(includedCount) == start:
+		case includedCount >= 0 && account.PublicKey == q.key && q.getContinuation(includedCount) == start:
 			q.hashes, q.transfers = dropFirst(q.hashes, includedCount), dropFirst(q.transfers, includedCount)
 			q.start = start
 			q.progress.shiftIndices(includedCount)

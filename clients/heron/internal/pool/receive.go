@@ -47,7 +47,7 @@ func (p *Pool) verifyReceived() {
 			usage := p.candidates.getUsage(batch.quotaKey)
 			for index := range batch.transfers {
 				transfer := &batch.transfers[index]
-				if account := verifiedState.GetAccount(transfer.Transfer.Sender); account != nil && p.candidates.admit(&transfer.Transfer, account, batch.slot, usage) {
+				if account := verifiedState.GetAccount(transfer.Transfer.GetSender()); account != nil && p.candidates.admit(&transfer.Transfer, account, batch.slot, usage) {
 					arrivals = append(arrivals, arrival{transfer, account.Member, batch.slot, usage})
 				}
 			}
@@ -56,7 +56,7 @@ func (p *Pool) verifyReceived() {
 		fresh = make([]types.SignedTransfer, len(arrivals))
 		for index, a := range arrivals {
 			fresh[index] = *a.transfer
-			if !p.isVerified(a.transfer, verifiedState.Accounts.GetKey(int(a.transfer.Transfer.Sender))) {
+			if !p.isVerified(a.transfer, verifiedState.Accounts.GetKey(int(a.transfer.Transfer.GetSender()))) {
 				unverified = append(unverified, index)
 			}
 		}
@@ -67,7 +67,7 @@ func (p *Pool) verifyReceived() {
 	bySender := map[uint64][]candidate{}
 	for index := range fresh {
 		if _, isInvalid := slices.BinarySearch(invalid, index); !isInvalid {
-			sender := fresh[index].Transfer.Sender
+			sender := fresh[index].Transfer.GetSender()
 			bySender[sender] = append(bySender[sender], candidate{entry{fresh[index], hashes[index]}, arrivals[index].slot})
 		}
 	}

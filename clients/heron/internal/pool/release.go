@@ -22,19 +22,19 @@ func (p *Pool) ReleaseFinalized() {
 		return account != nil && nonce < account.Nonce
 	}, &p.mutex)
 	// Only a new finalized state releases or supersedes a transfer. In a stall, the scan would read the whole backlog in each slot.
-	if finalized.Core.Slot+1 == p.nextReleaseSlot {
+	if finalized.Core.Height+1 == p.nextReleaseHeight {
 		return
 	}
-	p.nextReleaseSlot = finalized.Core.Slot + 1
+	p.nextReleaseHeight = finalized.Core.Height + 1
 	cursor := p.chain.Store.NewHeldCursor()
 	defer cursor.Close()
-	// superseded holds the positions that follow a superseded transfer of the current sender.
-	superseded := map[position]bool{}
+	// superseded holds the continuations that follow a superseded transfer of the current sender.
+	superseded := map[continuation]bool{}
 	markedSenders := map[uint64]bool{}
 	for held := cursor.Seek(types.TransferID{}); held != nil; {
 		p.chain.Store.Write(func(batch *store.Batch) {
 			for writeCount := 0; held != nil && writeCount < maxBatchWrites; writeCount++ {
-				sender, wasMarked := held.Transfer.Sender, held.IsSuperseded
+				sender, wasMarked := held.Transfer.GetSender(), held.IsSuperseded
 				if releaseHeld(batch, held, finalized.GetAccount(sender), superseded) {
 					if held.IsSuperseded && !wasMarked {
 						markedSenders[sender] = true
@@ -43,7 +43,7 @@ func (p *Pool) ReleaseFinalized() {
 				} else {
 					held = cursor.Seek(types.TransferID{Sender: sender + 1})
 				}
-				if held != nil && held.Transfer.Sender != sender {
+				if held != nil && held.Transfer.GetSender() != sender {
 					clear(superseded)
 				}
 			}
@@ -61,8 +61,8 @@ func (p *Pool) ReleaseFinalized() {
 }
 
 // releaseHeld deletes or marks one transfer. It returns false if the sender's later ones need neither.
-func releaseHeld(batch *store.Batch, held *store.Held, account *types.Account, superseded map[position]bool) bool {
-	current := getTransferPosition(&held.Transfer)
+func releaseHeld(batch *store.Batch, held *store.Held, account *types.Account, superseded map[continuation]bool) bool {
+	current := getTransferContinuation(&held.Transfer)
 	switch {
 	case account == nil || current.nonce > account.Nonce && len(superseded) == 0:
 		return false

@@ -37,7 +37,7 @@ func TestReorgVisitsOnlyTheSendersThatItAffects(t *testing.T) {
 	for range 8 {
 		fixture.Import(t, c, network.Extend(head, 1, false, orphaned...)...)
 		p.Update()
-		head = network.Propose(head, head.Header.Slot+2, transition.Proposal{})
+		head = network.Propose(head, head.Header.GetSlot()+2, transition.Proposal{})
 		fixture.Import(t, c, head)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

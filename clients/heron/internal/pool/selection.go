@@ -15,16 +15,17 @@ type successor struct {
 }
 
 // findSuccessor returns a transfer at next that is verified under key: this node's own if it has one.
-func findSuccessor(q *queue, list *candidateList, key *types.EdKey, next position) (found successor, isFound bool) {
+// Without hasLedgers it skips a candidate with a writer, which would be invalid (FORWARD-5).
+func findSuccessor(q *queue, list *candidateList, key *types.EdKey, next continuation, hasLedgers bool) (found successor, isFound bool) {
 	if q != nil && q.key == *key {
-		if index := q.findIndex(next.nonce); index >= 0 && q.getPosition(index) == next {
+		if index := q.findIndex(next.nonce); index >= 0 && q.getContinuation(index) == next {
 			return successor{hash: &q.hashes[index], queue: q, index: index}, true
 		}
 	}
 	if list != nil && list.key == *key {
 		competitors := list.listAt(next.nonce)
 		for i := range competitors {
-			if competitors[i].Transfer.PreviousHash == next.previousHash {
+			if transfer := &competitors[i].Transfer; transfer.PreviousHash == next.previousHash && (hasLedgers || transfer.GetWriter() == 0) {
 				return successor{hash: &competitors[i].hash, candidate: &competitors[i]}, true
 			}
 		}
@@ -32,11 +33,13 @@ func findSuccessor(q *queue, list *candidateList, key *types.EdKey, next positio
 	return successor{}, false
 }
 
-// visitSuccessors visits up to limit consecutive transfers from next on, and returns their number.
-func (p *Pool) visitSuccessors(sender uint64, key *types.EdKey, next position, limit int, visit func(successor)) (count int) {
+// visitSuccessors visits up to limit consecutive transfers of an existing sender after prefix, and returns their number.
+func (p *Pool) visitSuccessors(prefix *Prefix, slot, sender uint64, limit int, visit func(successor)) (count int) {
+	account := prefix.parent.GetAccount(sender)
+	next, hasLedgers := prefix.getNext(sender, account), prefix.parent.GetParameters().GetVersion(slot).HasLedgers()
 	q, list := p.queues[sender], p.candidates.lists[sender]
 	for ; count < limit; count++ {
-		found, isFound := findSuccessor(q, list, key, next)
+		found, isFound := findSuccessor(q, list, &account.PublicKey, next, hasLedgers)
 		if !isFound {
 			break
 		}
@@ -47,13 +50,13 @@ func (p *Pool) visitSuccessors(sender uint64, key *types.EdKey, next position, l
 }
 
 // listAvailableRuns counts, for each sender, the transfers that continue prefix.
-func (p *Pool) listAvailableRuns(prefix *Prefix, limit int, isExcluded func(member uint64) bool) (runs []senderRun) {
+func (p *Pool) listAvailableRuns(prefix *Prefix, slot uint64, limit int, isExcluded func(member uint64) bool) (runs []senderRun) {
 	addRun := func(sender uint64) {
 		account := prefix.parent.GetAccount(sender)
 		if account == nil || isExcluded != nil && isExcluded(account.Member) {
 			return
 		}
-		if count := p.visitSuccessors(sender, &account.PublicKey, prefix.getNext(sender, account), limit, func(successor) {}); count > 0 {
+		if count := p.visitSuccessors(prefix, slot, sender, limit, func(successor) {}); count > 0 {
 			runs = append(runs, senderRun{account.Member, sender, count})
 		}
 	}
@@ -79,15 +82,14 @@ func (p *Pool) SelectTransfers(prefix *Prefix, slot uint64, limit int, isExclude
 		if p.isHeadFrozen {
 			return
 		}
-		runs := p.listAvailableRuns(prefix, limit, isExcluded)
+		runs := p.listAvailableRuns(prefix, slot, limit, isExcluded)
 		shareFairly(runs, limit, slot, len(prefix.parent.Core.Members))
 		transfers = make([]types.SignedTransfer, 0, sumCounts(runs))
 		hashes = make([]ssz.Hash, 0, cap(transfers))
 		l := p.newLookup()
 		defer l.close()
 		for _, r := range runs {
-			account := prefix.parent.GetAccount(r.sender)
-			p.visitSuccessors(r.sender, &account.PublicKey, prefix.getNext(r.sender, account), r.count, func(found successor) {
+			p.visitSuccessors(prefix, slot, r.sender, r.count, func(found successor) {
 				hashes = append(hashes, *found.hash)
 				if found.candidate != nil {
 					transfers = append(transfers, found.candidate.SignedTransfer)

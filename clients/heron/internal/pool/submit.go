@@ -89,7 +89,7 @@ func (p *Pool) verifySubmitted(s *submission, transfers []types.SignedTransfer, 
 		s.verifiedState = view.HeadState
 		for index := range transfers {
 			transfer := &transfers[index].Transfer
-			if account := view.HeadState.GetAccount(transfer.Sender); account != nil && !isNonceFinalized(view, transfer.Sender, transfer.Nonce) {
+			if account := view.HeadState.GetAccount(transfer.GetSender()); account != nil && !isNonceFinalized(view, transfer.GetSender(), transfer.Nonce) {
 				verdicts[index] = verdictValid
 				if !p.isVerified(&transfers[index], &account.PublicKey) {
 					indices = append(indices, index)
@@ -104,7 +104,7 @@ func (p *Pool) verifySubmitted(s *submission, transfers []types.SignedTransfer, 
 }
 
 func (s *submission) isSignatureValid(submitted *entry, account *types.Account, verdict signatureVerdict) bool {
-	if verdict != verdictUnknown && s.verifiedState.GetAccount(submitted.Transfer.Sender).PublicKey == account.PublicKey {
+	if verdict != verdictUnknown && s.verifiedState.GetAccount(submitted.Transfer.GetSender()).PublicKey == account.PublicKey {
 		return verdict == verdictValid
 	}
 	return s.chain.Rules.VerifyTransfer(&account.PublicKey, submitted.hash, &submitted.Signature)
@@ -127,9 +127,11 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 	refuse := func(ruleID string, code rule.Code, format string, arguments ...any) Status {
 		return Status{ID: id, Err: rule.NewError(ruleID, code, format, arguments...)}
 	}
-	account := head.GetAccount(id.Sender)
+	// A reorg can undo the upgrade until it is final, and an earlier version would read the words as other accounts.
+	sender, recipient := transfer.GetAccounts(s.view.FinalizedState.HasLedgers())
+	account := head.GetAccount(sender)
 	if account == nil {
-		return refuse("SUBMIT-2", rule.CodeUnknownSender, "sender=%d, expected below %d", id.Sender, head.Accounts.Len())
+		return refuse("SUBMIT-2", rule.CodeUnknownSender, "sender=%d, expected below %d", sender, head.Accounts.Len())
 	}
 	if isNonceFinalized(s.view, id.Sender, id.Nonce) {
 		if status := s.getFinalizedStatus(id); status.Stage != StageSuperseded {
@@ -172,10 +174,10 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 	switch {
 	case id.Nonce < expected.nonce:
 		return refuse("SUBMIT-5", rule.CodeNonceConflict, "a different transfer has nonce=%d; the expected nonce is %d", id.Nonce, expected.nonce)
-	case !head.HasAccount(transfer.Recipient):
-		return refuse("SUBMIT-6", rule.CodeUnknownRecipient, "recipient=%d, expected below %d", transfer.Recipient, head.Accounts.Len())
-	case !s.view.FinalizedState.HasAccount(transfer.Recipient):
-		return refuse("SUBMIT-10", rule.CodeRecipientNotFinalized, "recipient=%d is not finalized yet, so a reorg could give its index to another member", transfer.Recipient)
+	case !head.HasAccount(recipient):
+		return refuse("SUBMIT-6", rule.CodeUnknownRecipient, "recipient=%d, expected below %d", recipient, head.Accounts.Len())
+	case !s.view.FinalizedState.HasAccount(recipient):
+		return refuse("SUBMIT-10", rule.CodeRecipientNotFinalized, "recipient=%d is not finalized yet, so a reorg could give its index to another member", recipient)
 	case q.isTruncated:
 		return refuse("SUBMIT-9", rule.CodePoolFull, "the queue of sender=%d continues on disk, past the limit of %d transfers", id.Sender, s.getCapacity())
 	case id.Nonce > expected.nonce:

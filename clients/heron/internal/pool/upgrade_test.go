@@ -38,7 +38,7 @@ func TestStoreOfFormatVersion1OpensWithItsHeldTransfers(t *testing.T) {
 		transfers, _ := New(opened, 100).SelectTransfers(NewPrefix(opened.GetView().HeadState), 100, 100, nil)
 		var actual [][2]uint64
 		for _, signed := range transfers {
-			actual = append(actual, [2]uint64{signed.Transfer.Sender, signed.Transfer.Nonce})
+			actual = append(actual, [2]uint64{signed.Transfer.GetSender(), signed.Transfer.Nonce})
 		}
 		if expected := [][2]uint64{{1, 1}, {1, 2}, {3, 0}}; !slices.Equal(actual, expected) {
 			t.Fatalf("held senders and nonces=%v, expected %v", actual, expected)

@@ -12,15 +12,16 @@ import (
 // VerifyAnchor implements CHECKPOINT-1 and CHECKPOINT-2 for an anchor whose record is verified.
 // It returns the anchor block's header and the state's empty chunk set.
 func VerifyAnchor(config *types.Config, anchor *types.CheckpointAnchor) (*types.BlockHeader, *state.Chunks, error) {
-	epochStart := config.EpochStart(anchor.Record.Proof.Data.Source.Slot)
+	boundary := config.GetEpochBoundary(anchor.Record.Proof.Data.Source.Position)
 	headers := slices.Concat([]types.BlockHeader{anchor.Record.SourceHeader}, anchor.Headers)
 	for i := range headers {
-		if (headers[i].Slot <= epochStart) != (i == len(headers)-1) || i > 0 && headers[i].Root() != headers[i-1].ParentRoot {
-			return nil, nil, rule.NewError("CHECKPOINT-1", rule.CodeWrongAnchorHeaders, "header %d of %d has slot=%d, expected a chain that ends with the first slot at or below %d", i+1, len(headers), headers[i].Slot, epochStart)
+		if headers[i].Position.IsAtOrBefore(boundary) != (i == len(headers)-1) || i > 0 && headers[i].Root() != headers[i-1].ParentRoot {
+			return nil, nil, rule.NewError("CHECKPOINT-1", rule.CodeWrongAnchorHeaders, "header %d of %d has position=%d, expected a chain that ends with the first at or below %d",
+				i+1, len(headers), headers[i].Position, boundary)
 		}
 	}
 	header := &headers[len(headers)-1]
-	chunks, err := state.NewChunks(&anchor.Manifest, header.StateRoot)
+	chunks, err := state.NewChunks(&anchor.Manifest, header)
 	return header, chunks, err
 }
 

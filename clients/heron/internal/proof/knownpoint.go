@@ -9,23 +9,24 @@ import (
 
 // KnownPoint is a finalized block whose sets are known.
 type KnownPoint struct {
-	Slot, SetNumber uint64
-	SetsRoot        types.Root
-	HasPendingSet   bool
+	Position      types.Position
+	SetNumber     uint64
+	SetsRoot      types.Root
+	HasPendingSet bool
 }
 
 // NewKnownPoint describes the finalized block with that post-state.
 func NewKnownPoint(finalized *state.State) KnownPoint {
-	return KnownPoint{finalized.Core.Slot, finalized.Core.Sets.SetNumber, finalized.Committee.Root, len(finalized.Core.Sets.Pending) > 0}
+	return KnownPoint{finalized.Core.Position, finalized.Core.Sets.SetNumber, finalized.Committee.Root, len(finalized.Core.Sets.Pending) > 0}
 }
 
 // CheckNotRetired refuses sets that were replaced before the point, for anything newer than it:
 // their keys may have leaked since (PROOF-8).
 func (p KnownPoint) CheckNotRetired(config *types.Config, data *types.VoteData, setNumber uint64) error {
 	horizon := config.GetHorizon(data)
-	if horizon > p.Slot && (setNumber < p.SetNumber || setNumber == p.SetNumber && p.HasPendingSet && data.SetsRoot != p.SetsRoot) {
-		return rule.NewError("PROOF-8", rule.CodeRetiredSet, "horizon=%d has set_number=%d and sets_root=%s, expected no earlier sets than number %d with root %s, which are final at slot=%d",
-			horizon, setNumber, data.SetsRoot, p.SetNumber, p.SetsRoot, p.Slot)
+	if horizon.IsAfter(p.Position) && (setNumber < p.SetNumber || setNumber == p.SetNumber && p.HasPendingSet && data.SetsRoot != p.SetsRoot) {
+		return rule.NewError("PROOF-8", rule.CodeRetiredSet, "horizon=%d has set_number=%d and sets_root=%s, expected no earlier sets than number %d with root %s, which are final at position=%d",
+			horizon, setNumber, data.SetsRoot, p.SetNumber, p.SetsRoot, p.Position)
 	}
 	return nil
 }
@@ -41,7 +42,7 @@ func (h *SetHistory) CheckAgainstPin(record *types.FinalizedRecord, pinned *type
 		next, _ := applyDelta(active, delta) // These deltas were verified.
 		for _, pending := range [][]types.SetEntry{nil, next} {
 			if ssz.Root(&types.Sets{SetNumber: number, Active: active, Pending: pending}) == pinned.SetsRoot {
-				return KnownPoint{pinned.Slot, number, pinned.SetsRoot, len(pending) > 0}.CheckNotRetired(&h.rules.Config, &record.Proof.Data, record.SetNumber)
+				return KnownPoint{pinned.Position, number, pinned.SetsRoot, len(pending) > 0}.CheckNotRetired(&h.rules.Config, &record.Proof.Data, record.SetNumber)
 			}
 		}
 		active = next

@@ -97,7 +97,7 @@ func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
 	case !committee.IsQuorum(commit.Bits):
 		return rule.NewError("PROOF-6", rule.CodeNoQuorum, "%d of %d groups signed, expected two thirds of the stake", commit.Bits.Count(), len(committee.Entries))
 	case commit.Signature == bls.InfinitySignature() || !h.rules.VerifyAggregate(committee, data, true, commit):
-		return rule.NewError("PROOF-7", rule.CodeBadCertificateSignature, "the aggregate for slot=%d does not verify", data.Slot)
+		return rule.NewError("PROOF-7", rule.CodeBadCertificateSignature, "the aggregate for position=%d does not verify", data.Position)
 	}
 	return nil
 }

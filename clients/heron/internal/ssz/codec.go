@@ -96,10 +96,18 @@ func (s *schema) newMalformedError(format string, arguments ...any) error {
 }
 
 func (s *schema) decode(data []byte, value reflect.Value) error {
-	if s.base != nil {
-		value.Field(len(s.fields)).SetBool(s.isExtendedEncoding(data))
-		s = s.selectShape(value)
+	if s.shapes == nil {
+		return s.decodeShape(data, value)
 	}
+	*s.getShapeIndex(value) = s.findEncodedShape(data)
+	err := s.selectShape(value).decodeShape(data, value)
+	if checker, isChecked := value.Addr().Interface().(ShapeChecker); err == nil && isChecked && !checker.CheckShape() {
+		return s.newMalformedError("shape=%d, expected that of its fields (SSZ-4)", *s.getShapeIndex(value))
+	}
+	return err
+}
+
+func (s *schema) decodeShape(data []byte, value reflect.Value) error {
 	if s.size != 0 && len(data) != s.size {
 		return s.newMalformedError("size=%d, expected %d", len(data), s.size)
 	}

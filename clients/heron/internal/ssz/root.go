@@ -51,6 +51,9 @@ func (s *schema) putRoot(hasher *fastssz.Hasher, value reflect.Value) {
 		return
 	}
 	start, count, chunkLimit := hasher.Index(), s.getChildCount(value), s.count
+	if s.hashLimit > 0 && count <= s.hashLimit {
+		chunkLimit = s.hashLimit
+	}
 	switch {
 	case s.kind != kindContainer && s.element.isBasic():
 		chunkLimit = (s.count*s.element.size + 31) / 32

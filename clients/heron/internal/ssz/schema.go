@@ -3,16 +3,19 @@
 // Structs are containers, arrays are vectors and slices are lists. A slice field names its
 // limit in the tag `limit:"N"`, or `limit:"N,M"` for a list of lists. A list with the tag
 // `alias:"true"` shares memory with the decoder's input. Types whose memory layout is their
-// encoding ("flat" types) are copied as bytes and hashed in batches.
+// encoding ("flat" types) are copied as bytes and hashed in batches. The tag `hashlimit:"N"` names an
+// earlier, lower limit, with which a list that fits it is still hashed (SSZ-5).
 //
-// A container with two shapes (SSZ-4) ends with a bool that has the tag `extends:"Field"`. That bool
-// is not encoded: it says whether Field and the fields after it are present.
+// A container with several shapes (SSZ-4) ends with a bool or a uint8 that has the tag `extends:"A,B"`.
+// It is not encoded, and counts the groups of fields that are present: those from A on, then those
+// from B on. A struct whose only field is an unexported integer is that integer.
 package ssz
 
 import (
 	"encoding/binary"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -40,14 +43,22 @@ type schema struct {
 	// fixedPartSize is the size of a container's fixed part.
 	fixedPartSize int
 	// count is a vector's length or a list's limit.
-	count     int
+	count int
+	// hashLimit, if not 0, replaces the limit in the root of a list that is not longer.
+	hashLimit int
 	element   *schema
 	fields    []*schema
 	name      string
 	isFlat    bool
 	isAliased bool
-	// base is the base shape of a container that has two, or nil.
-	base *schema
+	// shapes lists a container's earlier shapes, from the one with the fewest fields.
+	shapes []*schema
+}
+
+// ShapeChecker is a container whose shape depends on that of a field.
+type ShapeChecker interface {
+	// CheckShape reports whether the shapes agree.
+	CheckShape() bool
 }
 
 // schemas memoizes compile, a pure function of the type.
@@ -87,10 +98,18 @@ func compile(goType reflect.Type, name, limits string) *schema {
 		}
 	case reflect.Struct:
 		fieldCount := goType.NumField()
-		if first, hasShapes := goType.FieldByName(goType.Field(fieldCount - 1).Tag.Get("extends")); hasShapes {
+		last := goType.Field(fieldCount - 1)
+		if fieldCount == 1 && !last.IsExported() {
+			return compile(last.Type, name, limits)
+		}
+		if firstNames, hasShapes := last.Tag.Lookup("extends"); hasShapes {
 			fieldCount--
-			s.base = &schema{name: name}
-			compileContainer(s.base, goType, first.Index[0])
+			for firstName := range strings.SplitSeq(firstNames, ",") {
+				first, _ := goType.FieldByName(firstName)
+				shape := &schema{name: name}
+				compileContainer(shape, goType, first.Index[0])
+				s.shapes = append(s.shapes, shape)
+			}
 		}
 		compileContainer(s, goType, fieldCount)
 	default:
@@ -106,6 +125,7 @@ func compileContainer(s *schema, goType reflect.Type, fieldCount int) {
 		goField := goType.Field(i)
 		field := compile(goField.Type, goType.Name()+"."+goField.Name, goField.Tag.Get("limit"))
 		field.isAliased = goField.Tag.Get("alias") == "true"
+		field.hashLimit, _ = strconv.Atoi(goField.Tag.Get("hashlimit"))
 		s.fields = append(s.fields, field)
 		s.fixedPartSize += field.getInlineSize()
 		isFixed, s.isFlat = isFixed && field.size != 0, s.isFlat && field.isFlat
@@ -181,17 +201,31 @@ func FromBytes[T any](data []byte) []T {
 
 // selectShape returns the schema of the shape that value has.
 func (s *schema) selectShape(value reflect.Value) *schema {
-	if s.base != nil && !value.Field(len(s.fields)).Bool() {
-		return s.base
+	if s.shapes != nil {
+		if index := int(*s.getShapeIndex(value)); index < len(s.shapes) {
+			return s.shapes[index]
+		}
 	}
 	return s
 }
 
-// isExtendedEncoding reports whether the first offset in data is that of the extended shape.
-func (s *schema) isExtendedEncoding(data []byte) bool {
-	position := 0
+// getShapeIndex returns the memory of the field with the tag "extends".
+func (s *schema) getShapeIndex(value reflect.Value) *uint8 {
+	return (*uint8)(value.Field(len(s.fields)).Addr().UnsafePointer())
+}
+
+// findEncodedShape returns the index of the shape whose first offset data has. Without one it returns 0, which then fails to decode.
+func (s *schema) findEncodedShape(data []byte) uint8 {
+	start := 0
 	for index := 0; s.fields[index].size != 0; index++ {
-		position += s.fields[index].size
+		start += s.fields[index].size
 	}
-	return len(data) >= position+offsetBytes && int(binary.LittleEndian.Uint32(data[position:])) == s.fixedPartSize
+	if len(data) < start+offsetBytes {
+		return 0
+	}
+	firstOffset := int(binary.LittleEndian.Uint32(data[start:]))
+	if firstOffset == s.fixedPartSize {
+		return uint8(len(s.shapes))
+	}
+	return uint8(max(0, slices.IndexFunc(s.shapes, func(shape *schema) bool { return shape.fixedPartSize == firstOffset })))
 }

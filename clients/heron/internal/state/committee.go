@@ -178,6 +178,9 @@ func (c *Committee) GetMemberStake(member uint64) uint64 {
 	return c.memberStakes[member]
 }
 
+// ListMemberStakes returns GetMemberStake of each possible member. The caller must not modify them.
+func (c *Committee) ListMemberStakes() []uint64 { return c.memberStakes[:] }
+
 // GetTotalStake returns the stake of the active set.
 func (c *Committee) GetTotalStake() uint64 { return c.totalWeights[0] }
 

@@ -64,6 +64,11 @@ func checkGenesisRegistry(genesis *types.Genesis) error {
 // IsValidStake reports whether a new validator may have stake.
 func IsValidStake(stake uint64) bool { return stake >= 1 && stake <= types.MaxValidatorStake }
 
+// IsValidSegmentInterval reports whether a genesis or an operation may set intervalMs.
+func IsValidSegmentInterval(config *types.Config, intervalMs uint64) bool {
+	return intervalMs >= 1 && intervalMs <= config.SlotDurationMs
+}
+
 func sumGenesisBalances(genesis *types.Genesis) (totalSupply uint64, err error) {
 	var carryCount uint64
 	for index, account := range genesis.Accounts {
@@ -84,6 +89,9 @@ func sumGenesisBalances(genesis *types.Genesis) (totalSupply uint64, err error) 
 func BuildGenesis(genesis *types.Genesis) (*State, *types.Block, error) {
 	if err := CheckConfig(&genesis.Config); err != nil {
 		return nil, nil, err
+	}
+	if intervalMs := genesis.SegmentIntervalMs; genesis.Shape >= types.ShapeLedger && !IsValidSegmentInterval(&genesis.Config, intervalMs) {
+		return nil, nil, rule.NewError("GEN-CONFIG-1", rule.CodeInvalidConfig, "segment_interval_ms=%d, expected 1..%d", intervalMs, genesis.Config.SlotDurationMs)
 	}
 	if err := checkGenesisRegistry(genesis); err != nil {
 		return nil, nil, err
@@ -111,9 +119,12 @@ func BuildGenesis(genesis *types.Genesis) (*State, *types.Block, error) {
 	for _, account := range genesis.Accounts {
 		s.Accounts.Append(types.Account{PublicKey: account.PublicKey, Balance: account.Balance, Member: account.Member})
 	}
-	if genesis.IsExtended {
+	if genesis.Shape >= types.ShapeExtended {
 		s.Extend(&genesis.Config)
 		s.Core.UpgradeVersion = genesis.ProtocolVersion
+	}
+	if genesis.Shape >= types.ShapeLedger {
+		s.AdoptLedgers(genesis.SegmentIntervalMs)
 	}
 	var block types.SignedBlock
 	block.Header.BodyRoot = block.Body.ComputeRoot(nil)
@@ -131,7 +142,7 @@ func (s *State) RegisterGroup(member uint64, publicKey types.BLSKey, validators 
 	}
 	groups, participation := s.EditGroups(), s.EditParticipation()
 	*groups, *participation = append(*groups, group), append(*participation, 0)
-	if s.Core.IsExtended {
+	if s.Core.Shape >= types.ShapeExtended {
 		s.Core.Missed = append(slices.Clip(s.Core.Missed), 0)
 	}
 	return types.SetEntry{GroupID: groupID, Member: member, PublicKey: publicKey, Stake: group.Stake}
@@ -140,17 +151,17 @@ func (s *State) RegisterGroup(member uint64, publicKey types.BLSKey, validators 
 // FillHeader commits the state and sets the header fields that describe a post-state.
 func (s *State) FillHeader(header *types.BlockHeader) {
 	header.StateRoot = s.Commit()
-	header.Height, header.JustifiedSlot = s.Core.Height, s.Core.Justified.Slot
+	header.Height, header.JustifiedPosition = s.Core.Height, s.Core.Justified.Position
 	header.SetsRoot, header.RecentRootsRoot = s.Committee.Root, ssz.Root(&s.Core.RecentRoots)
 }
 
 // checkGenesisExtension implements GEN-VERSION-1 and GEN-WEAK-1. It does not decode account keys, which would slow every start.
 func checkGenesisExtension(genesis *types.Genesis) error {
-	if !genesis.IsExtended {
+	if genesis.Shape == types.ShapeBase {
 		return nil
 	}
-	if version := types.Version(genesis.ProtocolVersion); version < 2 || version > types.HighestVersion {
-		return rule.NewError("GEN-VERSION-1", rule.CodeUnsupportedVersion, "protocol_version=%d, expected 2..%d", version, types.HighestVersion)
+	if expected := uint64(genesis.Shape) + 1; genesis.ProtocolVersion != expected {
+		return rule.NewError("GEN-VERSION-1", rule.CodeUnsupportedVersion, "protocol_version=%d, expected %d in a genesis of this shape", genesis.ProtocolVersion, expected)
 	}
 	for index, member := range genesis.Members {
 		if edbatch.IsWeakKey(member.PublicKey) {

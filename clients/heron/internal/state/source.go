@@ -19,7 +19,7 @@ type Source interface {
 
 // CountChunks returns the number of chunks that a manifest lists.
 func CountChunks(manifest *types.StateManifest) int {
-	return len(manifest.ValidatorChunkRoots) + len(manifest.AccountChunkRoots)
+	return len(manifest.ValidatorChunkRoots) + len(manifest.AccountChunkRoots) + len(manifest.ReferenceChunkRoots)
 }
 
 // Close implements Source.
@@ -38,12 +38,17 @@ func (c *Chunks) ReadChunk(index int) ([]byte, error) {
 
 // WriteEncoding streams a state's SSZ encoding, one chunk at a time.
 func WriteEncoding(writer io.Writer, source Source) error {
-	const fixedPartBytes = 12
+	const offsetBytes = 4
 	manifest := source.GetManifest()
 	core := ssz.Marshal(&manifest.Core)
-	var data []byte
-	for _, offset := range []int{0, len(core), len(core) + int(manifest.ValidatorCount)*validatorBytes} {
-		data = binary.LittleEndian.AppendUint32(data, uint32(fixedPartBytes+offset))
+	lists := allocateChunks(manifest).lists
+	offset := offsetBytes * (1 + len(lists))
+	data := binary.LittleEndian.AppendUint32(nil, uint32(offset))
+	offset += len(core)
+	for _, list := range lists {
+		data = binary.LittleEndian.AppendUint32(data, uint32(offset))
+		listBytes, _ := list.getEncodedBytes()
+		offset += listBytes
 	}
 	_, err := writer.Write(append(data, core...))
 	for index := 0; err == nil && index < CountChunks(manifest); index++ {

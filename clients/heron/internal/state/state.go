@@ -13,19 +13,17 @@ import (
 // reads; to change it, Clone it. The slices of Core are shared between versions, so they are
 // changed only through the Edit methods and SetSets, or replaced by a modified copy.
 type State struct {
-	Core       types.StateCore
+	Core types.StateCore
+	// Proposer is that of the block whose post-state this is. It is no part of the state, but a segment's child reads it (SET-7).
+	Proposer   uint64
 	Committee  *Committee
 	Validators pagedlist.List[types.Validator, types.ValidatorTail]
 	Accounts   pagedlist.List[types.Account, types.AccountTail]
 	// A zero root marks a list that this version owns and has changed since Commit.
-	membersRoot, groupsRoot, participationRoot, revocationsRoot types.Root
-}
-
-// New builds a committed state from its parts.
-func New(core *types.StateCore, validators pagedlist.List[types.Validator, types.ValidatorTail], accounts pagedlist.List[types.Account, types.AccountTail]) *State {
-	s := &State{Core: *core, Committee: NewCommittee(core.Sets), Validators: validators, Accounts: accounts}
-	s.Commit()
-	return s
+	membersRoot, groupsRoot, participationRoot, revocationsRoot, ledgersRoot types.Root
+	// ledgers has an element for each of Core.Ledgers. referencesRoot is valid while ledgersRoot is.
+	ledgers        []ledgerCache
+	referencesRoot types.Root
 }
 
 // Clone returns an independent version of a committed state.
@@ -68,30 +66,38 @@ func (s *State) Commit() types.Root {
 		}
 		return *cachedRoot
 	}
+	s.commitLedgers()
 	// A Root is its own hash tree root, so this container has the root of StateCore.
 	summary := struct {
 		ConfigRoot                                  types.Root
-		Slot, Height                                uint64
+		Position                                    types.Position
+		Height                                      uint64
 		Justified                                   types.Justified
 		RecentRoots, Sets                           types.Root
-		PendingSlot, TotalSupply, GovernanceNonce   uint64
+		PendingPosition                             types.Position
+		TotalSupply, GovernanceNonce                uint64
 		Members, Groups, Participation, Revocations types.Root
 		UpgradeVersion, UpgradeSlot, BlockLimit     uint64
 		Missed                                      []uint8  `limit:"32768"`
 		AccountAllowances                           []uint64 `limit:"256"`
-		IsExtended                                  bool     `extends:"UpgradeVersion"`
+
+		SegmentIntervalMs, SlotSegmentCount, SlotTransferCount uint64
+		Ledgers                                                types.Root
+		Shape                                                  types.Shape `extends:"UpgradeVersion,SegmentIntervalMs"`
 	}{
-		s.Core.ConfigRoot, s.Core.Slot, s.Core.Height, s.Core.Justified, ssz.Root(&s.Core.RecentRoots), s.Committee.Root,
-		s.Core.PendingSlot, s.Core.TotalSupply, s.Core.GovernanceNonce,
+		s.Core.ConfigRoot, s.Core.Position, s.Core.Height, s.Core.Justified, ssz.Root(&s.Core.RecentRoots), s.Committee.Root,
+		s.Core.PendingPosition, s.Core.TotalSupply, s.Core.GovernanceNonce,
 		getCachedRoot(&s.membersRoot, "Members"), getCachedRoot(&s.groupsRoot, "Groups"),
 		getCachedRoot(&s.participationRoot, "Participation"), getCachedRoot(&s.revocationsRoot, "Revocations"),
-		s.Core.UpgradeVersion, s.Core.UpgradeSlot, s.Core.BlockLimit, s.Core.Missed, s.Core.AccountAllowances, s.Core.IsExtended,
+		s.Core.UpgradeVersion, s.Core.UpgradeSlot, s.Core.BlockLimit, s.Core.Missed, s.Core.AccountAllowances,
+		s.Core.SegmentIntervalMs, s.Core.SlotSegmentCount, s.Core.SlotTransferCount, s.ledgersRoot, s.Core.Shape,
 	}
-	return combineRoots(ssz.Root(&summary), s.Validators.Commit(), s.Accounts.Commit())
+	return combineRoots(ssz.Root(&summary), s.Validators.Commit(), s.Accounts.Commit(), s.referencesRoot)
 }
 
-func combineRoots(core, validators, accounts ssz.Hash) types.Root {
-	return ssz.Merkleize([]ssz.Hash{core, validators, accounts}, 0, 2)
+// combineRoots takes a zero references root for a state without that list, whose tree has the same padding.
+func combineRoots(core, validators, accounts, references ssz.Hash) types.Root {
+	return ssz.Merkleize([]ssz.Hash{core, validators, accounts, references}, 0, 2)
 }
 
 // HasAccount reports whether an account exists at index.
@@ -118,13 +124,13 @@ func (s *State) IsActiveMember(member uint64) bool {
 
 // GetVoteData implements STF-VOTE-1 for the block whose post-state is s.
 func (s *State) GetVoteData(blockRoot types.Root) types.VoteData {
-	return types.VoteData{Slot: s.Core.Slot, BlockRoot: blockRoot, Source: s.Core.Justified, SetsRoot: s.Committee.Root}
+	return types.VoteData{Position: s.Core.Position, BlockRoot: blockRoot, Source: s.Core.Justified, SetsRoot: s.Committee.Root}
 }
 
 // Extend gives a state of the base shape the extended one (STF-EXTEND-1).
 func (s *State) Extend(config *types.Config) {
-	if !s.Core.IsExtended {
-		s.Core.IsExtended, s.Core.BlockLimit, s.Core.Missed = true, config.MaxTransfersPerBlock, make([]uint8, len(s.Core.Groups))
+	if s.Core.Shape == types.ShapeBase {
+		s.Core.Shape, s.Core.BlockLimit, s.Core.Missed = types.ShapeExtended, config.MaxTransfersPerBlock, make([]uint8, len(s.Core.Groups))
 		s.Core.AccountAllowances = slices.Repeat([]uint64{types.DefaultAccountAllowance}, len(s.Core.Members))
 	}
 }

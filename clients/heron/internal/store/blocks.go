@@ -15,7 +15,7 @@ import (
 // slotsPerBlockFile slots share one block file.
 const slotsPerBlockFile = 32
 
-// Entry is a stored block's header, its position in its block file and its links in the tree.
+// Entry is a stored block's header, its byte range in its block file and its links in the tree.
 type Entry struct {
 	Root          types.Root
 	Header        types.BlockHeader
@@ -67,12 +67,12 @@ func (s *Store) appendToBlockFile(block *types.Block) (*Entry, error) {
 		Root: block.Root, Header: block.Header, Signature: block.Signature, Length: uint64(len(encoding)),
 		TransferCount: uint64(len(block.Body.Transfers)), Checksum: computeChecksum(encoding),
 	}
-	if block.Header.Slot == 0 {
+	if block.Header.GetSlot() == 0 {
 		return entry, nil
 	}
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
-	file, err := s.FS.OpenReadWrite(s.getBlockFilePath(block.Header.Slot), vfs.WriteCategoryUnspecified)
+	file, err := s.FS.OpenReadWrite(s.getBlockFilePath(block.Header.GetSlot()), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -89,10 +89,10 @@ func (s *Store) appendToBlockFile(block *types.Block) (*Entry, error) {
 
 // ReadBlock reads and checks a block (NODE-STORE-3).
 func (s *Store) ReadBlock(entry *Entry) (*types.Block, error) {
-	if entry.Header.Slot == 0 {
+	if entry.Header.GetSlot() == 0 {
 		return types.NewBlock(&types.SignedBlock{Header: entry.Header}, nil), nil
 	}
-	path := s.getBlockFilePath(entry.Header.Slot)
+	path := s.getBlockFilePath(entry.Header.GetSlot())
 	file, err := s.FS.Open(path)
 	if err != nil {
 		return nil, s.recordReadError(entry, fmt.Errorf("read block %s: %w", entry.Root, err))
@@ -126,7 +126,7 @@ func (s *Store) GetEntry(root types.Root) *Entry {
 func (b *Batch) PutEntry(entry *Entry) {
 	b.hasEntryChange = true
 	b.put(makeRootKey(prefixEntry, entry.Root), entry)
-	b.putBytes(makeSlotKey(entry), nil)
+	b.putBytes(makeEntryPositionKey(entry), nil)
 }
 
 // DeleteEntry forgets a block. Its bytes stay until its block file is finalized.
@@ -134,7 +134,7 @@ func (b *Batch) DeleteEntry(entry *Entry) {
 	b.hasEntryChange = true
 	b.delete(makeRootKey(prefixEntry, entry.Root))
 	b.delete(makeRootKey(prefixParameters, entry.Root))
-	b.delete(makeSlotKey(entry))
+	b.delete(makeEntryPositionKey(entry))
 	b.DeleteGap(entry.Root)
 }
 
@@ -157,41 +157,63 @@ func (s *Store) ListTips() (tips []*Entry) {
 
 // PutCanonical puts a block on the head's chain and indexes its transfers.
 func (b *Batch) PutCanonical(entry *Entry, block *types.Block) {
-	b.put(makeKey(prefixCanonical, entry.Header.Slot), entry)
+	b.put(makePositionKey(prefixCanonical, entry.Header.Position), entry)
 	b.indexTransfers(entry, block)
 }
 
-// DeleteCanonical takes the block at slot off the head's chain, which invalidates its index entries.
-func (b *Batch) DeleteCanonical(slot uint64) { b.delete(makeKey(prefixCanonical, slot)) }
+// DeleteCanonical takes the block at position off the head's chain, which invalidates its index entries.
+func (b *Batch) DeleteCanonical(position types.Position) {
+	b.delete(makePositionKey(prefixCanonical, position))
+}
 
-// GetCanonical returns the head's chain's block at exactly slot, or nil. Like ScanCanonical and
+// GetCanonical returns the head's chain's block at exactly position, or nil. Like ScanCanonical and
 // FindCanonical, it returns a copy whose ChildCount is not maintained.
-func (s *Store) GetCanonical(slot uint64) *Entry {
-	return load[Entry](s, makeKey(prefixCanonical, slot))
+func (s *Store) GetCanonical(position types.Position) *Entry {
+	// A plain slot shares its key with a position of number 0, which no block has.
+	if entry := load[Entry](s, makePositionKey(prefixCanonical, position)); entry != nil && entry.Header.Position == position {
+		return entry
+	}
+	return nil
 }
 
 // IsCanonical reports whether a block is on the head's chain.
-func (s *Store) IsCanonical(root types.Root, slot uint64) bool {
-	entry := s.GetCanonical(slot)
+func (s *Store) IsCanonical(root types.Root, position types.Position) bool {
+	entry := s.GetCanonical(position)
 	return entry != nil && entry.Root == root
 }
 
-// ScanCanonical visits the stored blocks of the head's chain from slot on, until visit returns
+// ScanCanonical visits the stored blocks of the head's chain from position on, until visit returns
 // false. History may have gaps.
-func (s *Store) ScanCanonical(slot uint64, visit func(*Entry) bool) {
-	s.scan(makeKey(prefixCanonical, slot), func(_, value []byte) bool { return visit(decodeValue[Entry](s, value)) })
+func (s *Store) ScanCanonical(position types.Position, visit func(*Entry) bool) {
+	s.scan(makePositionKey(prefixCanonical, position), func(_, value []byte) bool { return visit(decodeValue[Entry](s, value)) })
 }
 
-// FindCanonical returns the latest stored block of the head's chain at or before slot, and the
+// FindCanonical returns the latest stored block of the head's chain at or before position, and the
 // stored block after it or nil. The genesis block is always stored.
-func (s *Store) FindCanonical(slot uint64) (entry, next *Entry) {
+func (s *Store) FindCanonical(position types.Position) (entry, next *Entry) {
+	return s.findCanonicalBelow(append(makePositionKey(prefixCanonical, position), 0))
+}
+
+// FindCanonicalBefore returns the latest stored block of the head's chain before position, which is not the genesis block's.
+func (s *Store) FindCanonicalBefore(position types.Position) *Entry {
+	entry, _ := s.findCanonicalBelow(makePositionKey(prefixCanonical, position))
+	return entry
+}
+
+// FindLastCanonical returns the stored end of the head's chain.
+func (s *Store) FindLastCanonical() *Entry {
+	entry, _ := s.findCanonicalBelow(makeKey(prefixCanonical + 1))
+	return entry
+}
+
+func (s *Store) findCanonicalBelow(key []byte) (entry, next *Entry) {
 	iterator := s.newIterator(prefixCanonical)
 	defer iterator.Close()
-	if !s.checkPosition(iterator, iterator.SeekLT(append(makeKey(prefixCanonical, slot), 0))) {
+	if !s.checkSeek(iterator, iterator.SeekLT(key)) {
 		s.check("find a block", errors.New("the genesis block is missing"))
 	}
 	entry = decodeValue[Entry](s, s.getValue(iterator))
-	if s.checkPosition(iterator, iterator.Next()) {
+	if s.checkSeek(iterator, iterator.Next()) {
 		next = decodeValue[Entry](s, s.getValue(iterator))
 	}
 	return entry, next
@@ -208,17 +230,17 @@ func (s *Store) GetParameters(root types.Root) state.Parameters {
 	return *cmp.Or(load[state.Parameters](s, makeRootKey(prefixParameters, root)), new(state.Parameters))
 }
 
-func makeSlotKey(entry *Entry) []byte {
-	return append(makeKey(prefixSlot, entry.Header.Slot), entry.Root[:]...)
+func makeEntryPositionKey(entry *Entry) []byte {
+	return append(makePositionKey(prefixPosition, entry.Header.Position), entry.Root[:]...)
 }
 
-// ListEntriesAt returns the blocks of slot on all branches, except those that format version 1 stored.
-func (s *Store) ListEntriesAt(slot uint64) (entries []*Entry) {
-	prefix := makeKey(prefixSlot, slot)
+// ListEntriesAt returns the blocks at position on all branches, except those that format version 1 stored.
+func (s *Store) ListEntriesAt(position types.Position) (entries []*Entry) {
+	prefix := makePositionKey(prefixPosition, position)
 	s.scan(prefix, func(key, _ []byte) bool {
-		root, isAtSlot := bytes.CutPrefix(key, prefix)
-		if !isAtSlot {
-			return false
+		root, hasPrefix := bytes.CutPrefix(key, prefix)
+		if !hasPrefix || len(root) != len(types.Root{}) { // Another branch may have the other form of position in this slot.
+			return hasPrefix
 		}
 		if entry := s.GetEntry(types.Root(root)); entry != nil {
 			entries = append(entries, entry)

@@ -58,7 +58,7 @@ func copyWithoutSync(t *testing.T, source, target *Store, path string) {
 
 func TestRestoredStoreSurvivesPowerLoss(t *testing.T) {
 	original := openInMemory(t, vfs.NewMem())
-	entry := original.AppendBlock(types.NewBlock(&types.SignedBlock{Header: types.BlockHeader{Slot: 1}}, nil))
+	entry := original.AppendBlock(types.NewBlock(&types.SignedBlock{Header: types.BlockHeader{Position: types.NewPlainPosition(1)}}, nil))
 	fileSystem := vfs.NewCrashableMem()
 	copyWithoutSync(t, original, &Store{Options: Options{FS: fileSystem, Fatal: original.Fatal}}, original.Directory)
 	restored := openInMemory(t, fileSystem)

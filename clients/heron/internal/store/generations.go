@@ -36,7 +36,7 @@ func (s *Store) listGenerations() (generations [][]byte) {
 	const prefixBytes = 9
 	iterator := s.newIterator(prefixGeneration)
 	defer iterator.Close()
-	for isValid := iterator.Last(); s.checkPosition(iterator, isValid); {
+	for isValid := iterator.Last(); s.checkSeek(iterator, isValid); {
 		generation := slices.Clone(iterator.Key()[:prefixBytes])
 		generations = append(generations, generation)
 		isValid = iterator.SeekLT(generation)
@@ -58,5 +58,5 @@ func (s *Store) DeleteGenerations(slot uint64) {
 func (s *Store) NeedsDeleteIndex() bool {
 	iterator := s.newIterator(prefixIndex)
 	defer iterator.Close()
-	return s.checkPosition(iterator, iterator.First())
+	return s.checkSeek(iterator, iterator.First())
 }

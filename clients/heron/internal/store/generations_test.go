@@ -47,14 +47,14 @@ func TestIndexFindsEachTransferAcrossReorgsPruningAndRetentionChanges(t *testing
 	for range 400 {
 		s.SetRetainedSlots([]uint64{0, 2, 4, 4, 7}[random.IntN(5)])
 		for len(canonical) > 1 && random.IntN(3) == 0 {
-			s.Write(func(batch *Batch) { batch.DeleteCanonical(canonical[len(canonical)-1].Header.Slot) })
+			s.Write(func(batch *Batch) { batch.DeleteCanonical(canonical[len(canonical)-1].Header.Position) })
 			canonical = canonical[:len(canonical)-1]
 		}
 		next := canonical[len(canonical)-1]
-		signed := &types.SignedBlock{Header: types.BlockHeader{Slot: next.Header.Slot + 1 + random.Uint64N(2)}}
+		signed := &types.SignedBlock{Header: types.BlockHeader{Position: types.NewPlainPosition(next.Header.GetSlot() + 1 + random.Uint64N(2))}}
 		for range random.IntN(6) {
 			sender := random.Uint64N(3)
-			signed.Body.Transfers = append(signed.Body.Transfers, types.SignedTransfer{Transfer: types.Transfer{Sender: sender, Nonce: next.nextNonces[sender], Amount: random.Uint64()}})
+			signed.Body.Transfers = append(signed.Body.Transfers, types.SignedTransfer{Transfer: types.Transfer{SenderWord: sender, Nonce: next.nextNonces[sender], Amount: random.Uint64()}})
 			signed.Body.Results = append(signed.Body.Results, 0)
 			next.nextNonces[sender]++
 		}
@@ -64,7 +64,7 @@ func TestIndexFindsEachTransferAcrossReorgsPruningAndRetentionChanges(t *testing
 		if len(canonical) > 20 {
 			s.Write(func(batch *Batch) { batch.DeleteIndex(canonical[0].Block) })
 			canonical = canonical[1:]
-			s.DeleteGenerations(canonical[0].Header.Slot)
+			s.DeleteGenerations(canonical[0].Header.GetSlot())
 		}
 		for _, block := range canonical {
 			checkIndexed(t, s, block.Block)
@@ -77,9 +77,9 @@ func checkIndexed(t *testing.T, s *Store, block *types.Block) {
 	reader := s.NewTransferReader()
 	defer reader.Close()
 	for position, expected := range block.Body.Transfers {
-		actual := reader.Find(expected.Transfer.Sender, expected.Transfer.Nonce)
-		if actual == nil || actual.Transfer != expected || actual.BlockSlot != block.Header.Slot || int(actual.Position) != position {
-			t.Fatalf("inclusion=%+v, expected position=%d of slot=%d", actual, position, block.Header.Slot)
+		actual := reader.Find(expected.Transfer.GetSender(), expected.Transfer.Nonce)
+		if actual == nil || actual.Transfer != expected || actual.BlockPosition != block.Header.Position || int(actual.Index) != position {
+			t.Fatalf("inclusion=%+v, expected position=%d of slot=%d", actual, position, block.Header.Position)
 		}
 	}
 }
@@ -101,9 +101,11 @@ func BenchmarkIndexAndPrune(b *testing.B) {
 				block := new(types.Block)
 				block.Body.Transfers, block.Body.Results = make([]types.SignedTransfer, 2000), make([]uint8, 2000)
 				for index := range block.Body.Transfers {
-					block.Body.Transfers[index].Transfer = types.Transfer{Sender: senders.Uint64(), Nonce: slot}
+					block.Body.Transfers[index].Transfer = types.Transfer{SenderWord: senders.Uint64(), Nonce: slot}
 				}
-				s.Write(func(batch *Batch) { batch.PutCanonical(&Entry{Header: types.BlockHeader{Slot: slot}}, block) })
+				s.Write(func(batch *Batch) {
+					batch.PutCanonical(&Entry{Header: types.BlockHeader{Position: types.NewPlainPosition(slot)}}, block)
+				})
 				blocks = append(blocks, block)
 				if len(blocks) < 96 {
 					continue

@@ -25,7 +25,7 @@ type Held struct {
 
 // GetID returns the transfer's id.
 func (h *Held) GetID() types.TransferID {
-	return types.TransferID{Sender: h.Transfer.Sender, Nonce: h.Transfer.Nonce, Hash: h.Hash}
+	return types.TransferID{Sender: h.Transfer.GetSender(), Nonce: h.Transfer.Nonce, Hash: h.Hash}
 }
 
 func makeHeldKey(id types.TransferID) []byte {
@@ -84,7 +84,7 @@ func (c *HeldCursor) seekBelow(id types.TransferID, upperBound []byte) *Held {
 func (c *HeldCursor) Next() *Held { return c.read(c.iterator.Next()) }
 
 func (c *HeldCursor) read(isValid bool) *Held {
-	if !c.store.checkPosition(c.iterator, isValid) {
+	if !c.store.checkSeek(c.iterator, isValid) {
 		return nil
 	}
 	key, value := c.iterator.Key(), c.store.getValue(c.iterator)

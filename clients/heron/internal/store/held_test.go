@@ -17,7 +17,7 @@ func TestSeekInSenderDoesNotVisitTheTombstonesOfOtherSenders(t *testing.T) {
 	defer s.Close()
 	s.Write(func(batch *Batch) {
 		for _, sender := range []uint64{1, 3} {
-			batch.PutHeld(&Held{SignedTransfer: types.SignedTransfer{Transfer: types.Transfer{Sender: sender}}})
+			batch.PutHeld(&Held{SignedTransfer: types.SignedTransfer{Transfer: types.Transfer{SenderWord: sender}}})
 		}
 		for nonce := range uint64(100) {
 			batch.DeleteHeld(types.TransferID{Sender: 2, Nonce: nonce})
@@ -29,7 +29,7 @@ func TestSeekInSenderDoesNotVisitTheTombstonesOfOtherSenders(t *testing.T) {
 	if keyCount := cursor.iterator.Stats().InternalStats.PointCount; !hasFirst || hasNext || keyCount > 2 {
 		t.Fatalf("has_first=%t and has_next=%t after %d keys, expected true and false after at most 2", hasFirst, hasNext, keyCount)
 	}
-	if held := cursor.Seek(types.TransferID{Sender: 2}); held == nil || held.Transfer.Sender != 3 {
+	if held := cursor.Seek(types.TransferID{Sender: 2}); held == nil || held.Transfer.GetSender() != 3 {
 		t.Fatalf("Seek returned %+v, expected the transfer of sender=3", held)
 	}
 }

@@ -51,11 +51,11 @@ func (f *heldFile) appendRecord(transfers []LoggedTransfer) error {
 	f.isSealed = len(transfers) == 0
 	for index := range transfers {
 		transfer := &transfers[index].SignedTransfer.Transfer
-		nonces, isPresent := f.unindexed[transfer.Sender]
+		nonces, isPresent := f.unindexed[transfer.GetSender()]
 		if !isPresent {
 			nonces.first = transfer.Nonce
 		}
-		f.unindexed[transfer.Sender] = nonceRange{min(nonces.first, transfer.Nonce), max(nonces.last, transfer.Nonce)}
+		f.unindexed[transfer.GetSender()] = nonceRange{min(nonces.first, transfer.Nonce), max(nonces.last, transfer.Nonce)}
 	}
 	return err
 }

@@ -34,9 +34,9 @@ type HeldLog struct {
 	nextNumber uint64
 }
 
-// logPosition is the content of the marker: earlier files are sealed and durable, and so are
+// logMarker is the content of the marker: earlier files are sealed and durable, and so are
 // ByteCount bytes of this one.
-type logPosition struct{ FileNumber, ByteCount uint64 }
+type logMarker struct{ FileNumber, ByteCount uint64 }
 
 func (l *HeldLog) getFilePath(number uint64) string {
 	return l.store.getPath(heldDirectory, fmt.Sprintf("%012d", number))
@@ -44,7 +44,7 @@ func (l *HeldLog) getFilePath(number uint64) string {
 
 // open indexes and deletes the files of the previous process.
 func (l *HeldLog) open(s *Store) (err error) {
-	var synced logPosition
+	var synced logMarker
 	l.store = s
 	// Release 0.2.0 kept the marker inside the log's directory.
 	if err := s.readMarker(s.getPath(heldDirectory, "synced"), &synced); err != nil {
@@ -65,7 +65,7 @@ func (l *HeldLog) open(s *Store) (err error) {
 	return nil
 }
 
-func (l *HeldLog) recoverFile(number uint64, synced logPosition) error {
+func (l *HeldLog) recoverFile(number uint64, synced logMarker) error {
 	path := l.getFilePath(number)
 	file := &heldFile{number: number}
 	info, err := l.store.FS.Stat(path)
@@ -152,14 +152,14 @@ func (l *HeldLog) Sync() {
 // syncFile runs under l.syncMutex, which guards syncedBytes.
 func (l *HeldLog) syncFile(file *heldFile) {
 	l.mutex.Lock()
-	position := logPosition{file.number, file.writtenBytes}
+	synced := logMarker{file.number, file.writtenBytes}
 	l.mutex.Unlock()
 	l.store.check("fsync held transfers", file.handle.SyncData())
 	if file.syncedBytes == 0 {
 		l.store.syncDirectory(l.store.getPath(heldDirectory))
 	}
-	file.syncedBytes = position.ByteCount
-	l.store.writeDurableMarker(l.marker, &position)
+	file.syncedBytes = synced.ByteCount
+	l.store.writeDurableMarker(l.marker, &synced)
 }
 
 // HasUnindexed reports whether the log may have a transfer of sender in firstNonce..lastNonce that a new HeldCursor would not see.

@@ -13,7 +13,7 @@ import (
 )
 
 func appendNonce(s *Store, nonce uint64) {
-	s.HeldLog.Append([]LoggedTransfer{{SignedTransfer: types.SignedTransfer{Transfer: types.Transfer{Sender: 1, Nonce: nonce}}}})
+	s.HeldLog.Append([]LoggedTransfer{{SignedTransfer: types.SignedTransfer{Transfer: types.Transfer{SenderWord: 1, Nonce: nonce}}}})
 }
 
 func releaseBelow(s *Store, finalizedNonce uint64) {

@@ -14,21 +14,34 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// An index value is the block's slot and offset as varints, then one item for each of the
-// sender's transfers in the block: position<<3|result, and the transfer's checksum. The checksum
+// An index value is the block's position and offset as varints, then one item for each of the
+// sender's transfers in the block: its index << resultBits | its result, and the transfer's checksum. The checksum
 // lets a lookup read 128 bytes instead of the block.
-const indexItemBytes = 8
+const (
+	indexItemBytes = 8
+	resultBits     = 3
+	// This constant overflows, and so fails the build, if a result does not fit. That takes a new format.
+	_ = uint(1<<resultBits - types.ResultCount)
+)
+
+// packIndexItem is fatal for a result that would corrupt transferIndex. The transition gives none.
+func (s *Store) packIndexItem(transferIndex uint32, result uint8) uint32 {
+	if result >= types.ResultCount {
+		s.check("index a block", fmt.Errorf("transfer %d has result=%d, expected below %d", transferIndex, result, types.ResultCount))
+	}
+	return transferIndex<<resultBits | uint32(result)
+}
 
 func appendIndexKey(key []byte, sender, nonce uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(key, uint32(sender)), nonce)
 }
 
-// groupBySender yields each sender's index key and its positions (in the low 32 bits), ascending.
+// groupBySender yields each sender's index key and the indices of its transfers (in the low 32 bits), ascending.
 func groupBySender(generation []byte, transfers []types.SignedTransfer) iter.Seq2[[]byte, []uint64] {
 	return func(yield func([]byte, []uint64) bool) {
 		order := make([]uint64, len(transfers))
-		for position := range transfers {
-			order[position] = transfers[position].Transfer.Sender<<32 | uint64(position)
+		for transferIndex := range transfers {
+			order[transferIndex] = transfers[transferIndex].Transfer.GetSender()<<32 | uint64(transferIndex)
 		}
 		slices.Sort(order)
 		var key []byte
@@ -37,7 +50,7 @@ func groupBySender(generation []byte, transfers []types.SignedTransfer) iter.Seq
 				end++
 			}
 			last := &transfers[uint32(order[end-1])].Transfer
-			key = appendIndexKey(append(key[:0], generation...), last.Sender, last.Nonce)
+			key = appendIndexKey(append(key[:0], generation...), last.GetSender(), last.Nonce)
 			if !yield(key, order[start:end]) {
 				return
 			}
@@ -47,14 +60,14 @@ func groupBySender(generation []byte, transfers []types.SignedTransfer) iter.Seq
 
 func (b *Batch) indexTransfers(entry *Entry, block *types.Block) {
 	encoding := ssz.AsBytes(block.Body.Transfers)
-	value := binary.AppendUvarint(binary.AppendUvarint(nil, entry.Header.Slot), entry.Offset)
+	value := binary.AppendUvarint(binary.AppendUvarint(nil, entry.Header.Position.Encode()), entry.Offset)
 	prefixLength := len(value)
-	for key, positions := range groupBySender(b.store.getGeneration(entry.Header.Slot), block.Body.Transfers) {
+	for key, indices := range groupBySender(b.store.getGeneration(entry.Header.GetSlot()), block.Body.Transfers) {
 		value = value[:prefixLength]
-		for _, packed := range positions {
-			position := uint32(packed)
-			value = binary.LittleEndian.AppendUint32(value, position<<3|uint32(block.Body.Results[position]))
-			value = binary.LittleEndian.AppendUint32(value, computeChecksum(encoding[position*types.SignedTransferBytes:][:types.SignedTransferBytes]))
+		for _, packed := range indices {
+			transferIndex := uint32(packed)
+			value = binary.LittleEndian.AppendUint32(value, b.store.packIndexItem(transferIndex, block.Body.Results[transferIndex]))
+			value = binary.LittleEndian.AppendUint32(value, computeChecksum(encoding[transferIndex*types.SignedTransferBytes:][:types.SignedTransferBytes]))
 		}
 		b.putBytes(key, value)
 	}
@@ -69,11 +82,11 @@ func (b *Batch) DeleteIndex(block *types.Block) {
 
 // Inclusion is a transfer on the head's chain.
 type Inclusion struct {
-	Transfer  types.SignedTransfer
-	BlockSlot uint64
-	BlockRoot types.Root
-	Position  uint32
-	Result    uint8
+	Transfer      types.SignedTransfer
+	BlockPosition types.Position
+	BlockRoot     types.Root
+	Index         uint32
+	Result        uint8
 }
 
 // TransferReader looks up transfers while the head's chain does not change. It is not safe for
@@ -82,7 +95,7 @@ type TransferReader struct {
 	store       *Store
 	iterator    *pebble.Iterator
 	generations [][]byte
-	entries     map[uint64]*Entry
+	entries     map[types.Position]*Entry
 	files       map[uint64]vfs.File
 }
 
@@ -91,7 +104,7 @@ const maxOpenBlockFiles = 16
 
 // NewTransferReader returns a reader that the caller closes.
 func (s *Store) NewTransferReader() *TransferReader {
-	return &TransferReader{store: s, entries: map[uint64]*Entry{}, files: map[uint64]vfs.File{}}
+	return &TransferReader{store: s, entries: map[types.Position]*Entry{}, files: map[uint64]vfs.File{}}
 }
 
 // Close releases the reader.
@@ -127,33 +140,34 @@ func (r *TransferReader) Find(sender, nonce uint64) *Inclusion {
 func (r *TransferReader) findInGeneration(generation []byte, sender, nonce uint64) *Inclusion {
 	r.iterator.SetBounds(generation[:1], []byte{generation[0] + 1})
 	start, nonceOffset := appendIndexKey(slices.Clip(generation), sender, nonce), len(generation)+4
-	// laterSlot is the first slot that is known to have a later nonce. An orphan's entry may precede that block's own.
-	var laterSlot uint64
-	for isValid := r.iterator.SeekGE(start); r.store.checkPosition(r.iterator, isValid); isValid = r.iterator.Next() {
+	// laterPosition is the first block that is known to have a later nonce. An orphan's entry may precede that block's own.
+	var laterPosition types.Position
+	for isValid := r.iterator.SeekGE(start); r.store.checkSeek(r.iterator, isValid); isValid = r.iterator.Next() {
 		key, value := r.iterator.Key(), r.store.getValue(r.iterator)
 		if string(key[:nonceOffset]) != string(start[:nonceOffset]) {
 			break
 		}
-		slot, slotLength := binary.Uvarint(value)
-		offset, offsetLength := binary.Uvarint(value[slotLength:])
-		entry, isCached := r.entries[slot]
+		encoding, positionLength := binary.Uvarint(value)
+		position := types.DecodePosition(encoding)
+		offset, offsetLength := binary.Uvarint(value[positionLength:])
+		entry, isCached := r.entries[position]
 		if !isCached {
-			entry = r.store.GetCanonical(slot)
-			r.entries[slot] = entry
+			entry = r.store.GetCanonical(position)
+			r.entries[position] = entry
 		}
 		if entry == nil || entry.Offset != offset {
 			continue
 		}
-		items, laterCount := value[slotLength+offsetLength:], binary.BigEndian.Uint64(key[nonceOffset:])-nonce
+		items, laterCount := value[positionLength+offsetLength:], binary.BigEndian.Uint64(key[nonceOffset:])-nonce
 		itemCount := uint64(len(items) / indexItemBytes)
 		inclusion := r.readInclusion(entry, items[(itemCount-1-min(laterCount, itemCount-1))*indexItemBytes:])
 		switch {
 		case inclusion == nil:
-		case inclusion.Transfer.Transfer.Sender == sender && inclusion.Transfer.Transfer.Nonce == nonce:
+		case inclusion.Transfer.Transfer.GetSender() == sender && inclusion.Transfer.Transfer.Nonce == nonce:
 			return inclusion
-		case laterSlot == 0:
-			laterSlot = slot
-		case slot != laterSlot:
+		case laterPosition.IsZero():
+			laterPosition = position
+		case position != laterPosition:
 			return nil
 		}
 	}
@@ -161,21 +175,21 @@ func (r *TransferReader) findInGeneration(generation []byte, sender, nonce uint6
 }
 
 // readInclusion returns nil if the block is damaged, or if the item is that of an orphan
-// whose slot and offset a backfill has reused after its block file was pruned.
+// whose position and offset a backfill has reused after its block file was pruned.
 func (r *TransferReader) readInclusion(entry *Entry, item []byte) *Inclusion {
-	packed, slot := binary.LittleEndian.Uint32(item), entry.Header.Slot
-	inclusion := &Inclusion{BlockSlot: slot, BlockRoot: entry.Root, Position: packed >> 3, Result: uint8(packed & 7)}
-	position := uint64(inclusion.Position)
-	if position >= entry.TransferCount {
+	packed, slot := binary.LittleEndian.Uint32(item), entry.Header.GetSlot()
+	inclusion := &Inclusion{BlockPosition: entry.Header.Position, BlockRoot: entry.Root, Index: packed >> resultBits, Result: uint8(packed % (1 << resultBits))}
+	transferIndex := uint64(inclusion.Index)
+	if transferIndex >= entry.TransferCount {
 		return nil
 	}
 	file, err := r.openBlockFile(slot)
 	var data []byte
 	if err == nil {
-		data, err = readRange(file, entry.getTransferOffset(position), types.SignedTransferBytes, binary.LittleEndian.Uint32(item[4:]))
+		data, err = readRange(file, entry.getTransferOffset(transferIndex), types.SignedTransferBytes, binary.LittleEndian.Uint32(item[4:]))
 	}
 	if err == nil {
-		_, err = readRange(file, entry.getTransferOffset(entry.TransferCount)+position, 1, computeChecksum([]byte{inclusion.Result}))
+		_, err = readRange(file, entry.getTransferOffset(entry.TransferCount)+transferIndex, 1, computeChecksum([]byte{inclusion.Result}))
 	}
 	if err != nil {
 		_, blockErr := r.store.ReadBlock(entry) // It records any damage.

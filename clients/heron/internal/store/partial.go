@@ -17,10 +17,10 @@ import (
 // OpenBlock checks a block's bytes and returns a reader of them, so that serving a block takes no
 // memory in proportion to it. If the bytes change meanwhile, the reader fails before their end.
 func (s *Store) OpenBlock(entry *Entry) (io.ReadCloser, error) {
-	if entry.Header.Slot == 0 {
+	if entry.Header.GetSlot() == 0 {
 		return io.NopCloser(bytes.NewReader(ssz.Marshal(&types.SignedBlock{Header: entry.Header}))), nil
 	}
-	file, err := s.FS.Open(s.getBlockFilePath(entry.Header.Slot))
+	file, err := s.FS.Open(s.getBlockFilePath(entry.Header.GetSlot()))
 	if err != nil {
 		return nil, s.recordReadError(entry, fmt.Errorf("read block %s: %w", entry.Root, err))
 	}
@@ -63,8 +63,8 @@ func ComputePartChecksums(block *types.Block) (checksums []uint32) {
 }
 
 // getTransferOffset returns the offset of a transfer in the block file. The transfers and their one-byte results end a block's encoding.
-func (e *Entry) getTransferOffset(position uint64) uint64 {
-	return e.Offset + e.Length - e.TransferCount*(types.SignedTransferBytes+1) + position*types.SignedTransferBytes
+func (e *Entry) getTransferOffset(transferIndex uint64) uint64 {
+	return e.Offset + e.Length - e.TransferCount*(types.SignedTransferBytes+1) + transferIndex*types.SignedTransferBytes
 }
 
 // PartReader reads single parts of a block into one buffer. It is not safe for concurrent use.
@@ -86,7 +86,7 @@ func (s *Store) NewPartReader(entry *Entry, checksums []uint32) *PartReader {
 // ReadPart returns an existing part, which is valid until another is read.
 func (r *PartReader) ReadPart(index uint64) (_ []types.SignedTransfer, err error) {
 	if r.file == nil {
-		r.file, err = r.store.FS.Open(r.store.getBlockFilePath(r.entry.Header.Slot))
+		r.file, err = r.store.FS.Open(r.store.getBlockFilePath(r.entry.Header.GetSlot()))
 	}
 	if err == nil && (len(r.buffer) == 0 || index != r.bufferedIndex) {
 		first := index * types.PartTransfers

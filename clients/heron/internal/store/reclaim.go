@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 // Space inside a block file is freed by punching holes. The file keeps its size, so the other
@@ -31,22 +33,22 @@ func (s *Store) freeRanges(slot uint64, ranges []byteRange) {
 
 // FreeBlock frees the bytes of a block whose entry is not stored.
 func (s *Store) FreeBlock(entry *Entry) {
-	s.freeRanges(entry.Header.Slot, []byteRange{entry.getRange()})
+	s.freeRanges(entry.Header.GetSlot(), []byteRange{entry.getRange()})
 }
 
 // FreePrunedBlock frees the bytes of a block whose entries have been deleted, unless
 // DeleteBlockFiles(keptSlot) is going to.
 func (s *Store) FreePrunedBlock(entry *Entry, keptSlot uint64) {
-	if entry.Header.Slot/slotsPerBlockFile == keptSlot/slotsPerBlockFile {
+	if entry.Header.GetSlot()/slotsPerBlockFile == keptSlot/slotsPerBlockFile {
 		s.FreeBlock(entry)
 	}
 }
 
 // FreeOrphanedBlocks frees everything but the canonical blocks in the block files that end at or before
-// finalizedSlot, once for each block file. No block of those slots may be appended during the call.
-func (s *Store) FreeOrphanedBlocks(finalizedSlot uint64) {
+// closedSlot, once for each block file. No block of those slots may be appended during the call.
+func (s *Store) FreeOrphanedBlocks(closedSlot uint64) {
 	startSlot := *cmp.Or(load[uint64](s, []byte{keyFreedSlot}), new(uint64))
-	endSlot := (finalizedSlot + 1) / slotsPerBlockFile * slotsPerBlockFile
+	endSlot := (closedSlot + 1) / slotsPerBlockFile * slotsPerBlockFile
 	if endSlot <= startSlot {
 		return
 	}
@@ -63,8 +65,8 @@ func (s *Store) listOrphanedRanges(firstSlot uint64) (orphaned []byteRange) {
 	info, err := s.FS.Stat(s.getBlockFilePath(firstSlot))
 	s.check("stat a block file", err)
 	occupied := []byteRange{{uint64(info.Size()), uint64(info.Size())}}
-	s.ScanCanonical(firstSlot, func(entry *Entry) bool {
-		if entry.Header.Slot >= firstSlot+slotsPerBlockFile {
+	s.ScanCanonical(types.NewPlainPosition(firstSlot), func(entry *Entry) bool {
+		if entry.Header.GetSlot() >= firstSlot+slotsPerBlockFile {
 			return false
 		}
 		occupied = append(occupied, entry.getRange())

@@ -25,17 +25,17 @@ func (f *crashingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, 
 // NODE-STORE-2: a hole can reach the disk at once, so the deletion of its entry must be there first.
 func TestPowerLossRestoresNoEntryOfFreedBlock(t *testing.T) {
 	for name, freeBlock := range map[string]func(*Store, *Entry){
-		"pruned":   func(s *Store, entry *Entry) { s.FreePrunedBlock(entry, entry.Header.Slot+1) },
+		"pruned":   func(s *Store, entry *Entry) { s.FreePrunedBlock(entry, entry.Header.GetSlot()+1) },
 		"orphaned": func(s *Store, _ *Entry) { s.FreeOrphanedBlocks(slotsPerBlockFile) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			fileSystem := &crashingFS{MemFS: vfs.NewCrashableMem()}
 			s := openInMemory(t, fileSystem)
-			entry := s.AppendBlock(types.NewBlock(&types.SignedBlock{Header: types.BlockHeader{Slot: 1}}, nil))
+			entry := s.AppendBlock(types.NewBlock(&types.SignedBlock{Header: types.BlockHeader{Position: types.NewPlainPosition(1)}}, nil))
 			s.Write(func(batch *Batch) { batch.PutEntry(entry) })
 			s.Sync()
 			s.Write(func(batch *Batch) { batch.DeleteEntry(entry) })
-			fileSystem.path = s.getBlockFilePath(entry.Header.Slot)
+			fileSystem.path = s.getBlockFilePath(entry.Header.GetSlot())
 			freeBlock(s, entry)
 			if fileSystem.crashed == nil {
 				t.Fatalf("block file=%s was not opened, expected its block to be freed", fileSystem.path)

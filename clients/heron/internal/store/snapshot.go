@@ -21,7 +21,7 @@ import (
 type snapshotFooter struct {
 	Version   uint64
 	Manifest  types.StateManifest
-	Checksums []uint32 `limit:"65792"`
+	Checksums []uint32 `limit:"66048"`
 }
 
 const (
@@ -33,30 +33,29 @@ const (
 
 // SnapshotID names the block whose post-state a snapshot holds.
 type SnapshotID struct {
-	Slot uint64
-	Root types.Root
+	Position types.Position
+	Root     types.Root
 }
 
 // GetSnapshotID returns the id of the snapshot of the entry's post-state.
-func (e *Entry) GetSnapshotID() SnapshotID { return SnapshotID{e.Header.Slot, e.Root} }
+func (e *Entry) GetSnapshotID() SnapshotID { return SnapshotID{e.Header.Position, e.Root} }
 
 func (s *Store) getSnapshotPath(id SnapshotID) string {
-	return s.getPath(snapshotDirectory, fmt.Sprintf("%012d-%s", id.Slot, id.Root))
+	return s.getPath(snapshotDirectory, fmt.Sprintf("%012d-%s", id.Position, id.Root))
 }
 
 // ListSnapshots returns the stored snapshots, newest first.
 func (s *Store) ListSnapshots() (ids []SnapshotID) {
 	for _, name := range s.listDirectory(snapshotDirectory) {
-		var id SnapshotID
-		var err error
-		slotText, rootText, _ := strings.Cut(name, "-")
-		id.Slot, err = strconv.ParseUint(slotText, 10, 64)
+		positionText, rootText, _ := strings.Cut(name, "-")
+		encoding, err := strconv.ParseUint(positionText, 10, 64)
+		id := SnapshotID{Position: types.DecodePosition(encoding)}
 		if err == nil && id.Root.UnmarshalText([]byte(rootText)) == nil {
 			ids = append(ids, id)
 		}
 	}
 	slices.SortFunc(ids, func(a, b SnapshotID) int {
-		return cmp.Or(cmp.Compare(b.Slot, a.Slot), slices.Compare(a.Root[:], b.Root[:]))
+		return cmp.Or(b.Position.Compare(a.Position), slices.Compare(a.Root[:], b.Root[:]))
 	})
 	return ids
 }
@@ -109,13 +108,13 @@ func (s *Store) OpenSnapshot(entry *Entry) (*Snapshot, error) {
 		return nil, err
 	}
 	snapshot := &Snapshot{file: file}
-	if err := snapshot.readFooter(entry.Header.StateRoot); err != nil {
+	if err := snapshot.readFooter(&entry.Header); err != nil {
 		return nil, errors.Join(fmt.Errorf("snapshot %s: %w", path, err), file.Close())
 	}
 	return snapshot, nil
 }
 
-func (n *Snapshot) readFooter(stateRoot types.Root) error {
+func (n *Snapshot) readFooter(header *types.BlockHeader) error {
 	info, err := n.file.Stat()
 	if err != nil {
 		return err
@@ -140,7 +139,7 @@ func (n *Snapshot) readFooter(stateRoot types.Root) error {
 	if err != nil {
 		return err
 	}
-	n.chunks, err = state.NewChunks(&footer.Manifest, stateRoot)
+	n.chunks, err = state.NewChunks(&footer.Manifest, header)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -23,16 +24,16 @@ import (
 )
 
 const (
-	// formatVersion 2 adds the held-transfer log and the states of protocol version 2. Of a store of
-	// version 1, only the address book needs converting.
-	formatVersion   = 2
+	// formatVersion 2 adds the held-transfer log and the states of protocol version 2. Version 3 adds
+	// segments, and replaces the times of finalization with the index of records by their proofs.
+	formatVersion   = 3
 	memTableBytes   = 2 << 20
 	blockCacheBytes = 2 << 20
 	// maxMemTables counts the table being written and those being flushed.
 	maxMemTables = 2
 )
 
-// The first byte of each Pebble key. Integers in keys are big-endian.
+// The first byte of each Pebble key. Integers in keys are big-endian, and appendPosition encodes positions.
 const (
 	keyVersion         = 'v'
 	keyNetwork         = 'n'
@@ -49,14 +50,15 @@ const (
 	keyCertificate     = 'q'
 	prefixEntry        = 'b' // block root
 	prefixParameters   = 'd' // block root
-	prefixSlot         = 'g' // slot, block root
+	prefixPosition     = 'g' // position, block root
 	prefixTip          = 't' // block root
-	prefixCanonical    = 'c' // slot
-	prefixRecord       = 'r' // source block's slot, horizon
+	prefixCanonical    = 'c' // position
+	prefixRecord       = 'r' // source block's position, horizon
+	prefixProofSlot    = 'u' // proof's block slot, then as prefixRecord
 	prefixHandoff      = 'o' // set number
 	prefixIndex        = 'i' // sender, its last nonce in the block
 	prefixGeneration   = 'k' // end slot, then as prefixIndex
-	prefixFinalization = 'z' // finalized epoch
+	prefixFinalization = 'z' // finalized epoch; only before format 3
 	prefixGap          = 'x' // block root
 	prefixHeld         = 'h' // transfer id
 )
@@ -88,6 +90,7 @@ type Store struct {
 	syncs           syncCounter
 	entries         entryCache
 	generationSlots uint64
+	wasSynced       atomic.Bool
 	damaged         damageList
 	manifestMarker  vfs.File
 	logs            closedLogs
@@ -115,6 +118,7 @@ func Open(options Options) (*Store, error) {
 	if err := s.HeldLog.open(s); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	s.wasSynced.Store(load[bool](s, []byte{keyWasSynced}) != nil)
 	return s, nil
 }
 
@@ -160,20 +164,6 @@ func (s *Store) openDatabase() (err error) {
 		return s.NewDamageError(err)
 	}
 	s.closers = append(s.closers, s.db)
-	return nil
-}
-
-func (s *Store) migrateFormat() error {
-	if version := load[uint64](s, []byte{keyVersion}); version == nil || *version < formatVersion {
-		s.Write(func(batch *Batch) {
-			batch.migrateAddressBook()
-			batch.put([]byte{keyVersion}, new(uint64(formatVersion)))
-		})
-		// A program of version 1 would ignore the log, so it must refuse the store before the log has content.
-		s.check("fsync the format version", s.db.LogData(nil, pebble.Sync))
-	} else if *version != formatVersion {
-		return fmt.Errorf("the store in %s has format version=%d, expected at most %d", s.Directory, *version, formatVersion)
-	}
 	return nil
 }
 
@@ -229,6 +219,20 @@ func makeKey(prefix byte, numbers ...uint64) []byte {
 	return key
 }
 
+// appendPosition appends the slot and, unless it is 0, the offset in the slot. Keys thus sort by get_order,
+// and those of plain slots are the same in all formats. A key continues with a zero byte or a root.
+func appendPosition(key []byte, position types.Position) []byte {
+	key = binary.BigEndian.AppendUint64(key, position.GetSlot())
+	if offset := position.GetSlotOffset(); offset > 0 {
+		key = append(key, offset)
+	}
+	return key
+}
+
+func makePositionKey(prefix byte, position types.Position) []byte {
+	return appendPosition(makeKey(prefix), position)
+}
+
 func decodeValue[T any](s *Store, data []byte) *T {
 	value, err := ssz.Decode[T](data)
 	s.check("decode a value", err)
@@ -252,9 +256,9 @@ func (s *Store) newIterator(prefix byte) *pebble.Iterator {
 	return iterator
 }
 
-// checkPosition passes on the result of a seek. A seek that failed is fatal, so that damage
+// checkSeek passes on the result of a seek. A seek that failed is fatal, so that damage
 // never looks like a missing key.
-func (s *Store) checkPosition(iterator *pebble.Iterator, isValid bool) bool {
+func (s *Store) checkSeek(iterator *pebble.Iterator, isValid bool) bool {
 	if !isValid {
 		s.check("iterate", iterator.Error())
 	}
@@ -271,7 +275,7 @@ func (s *Store) getValue(iterator *pebble.Iterator) []byte {
 func (s *Store) scan(start []byte, visit func(key, value []byte) bool) {
 	iterator := s.newIterator(start[0])
 	defer iterator.Close()
-	for isValid := iterator.SeekGE(start); s.checkPosition(iterator, isValid) && visit(iterator.Key(), s.getValue(iterator)); {
+	for isValid := iterator.SeekGE(start); s.checkSeek(iterator, isValid) && visit(iterator.Key(), s.getValue(iterator)); {
 		isValid = iterator.Next()
 	}
 }

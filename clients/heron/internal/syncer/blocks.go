@@ -13,8 +13,8 @@ import (
 const (
 	// maxDescendantsPerFetch is how far a fetch reads past a failed block, looking for its certificate (SYNC-FETCH-5).
 	maxDescendantsPerFetch = 64
-	// maxBlocksPerSlot is enough for evidence; further blocks of a slot are surplus (SYNC-FETCH-6).
-	maxBlocksPerSlot = 2
+	// maxBlocksPerPosition is enough for evidence; further blocks at a position are surplus (SYNC-FETCH-6).
+	maxBlocksPerPosition = 2
 )
 
 // fetchBlocks makes one request of SYNC-FETCH-2 or SYNC-FETCH-4, and reports whether another may be useful.
@@ -25,13 +25,13 @@ func (s *server) fetchBlocks(kind byte, result *Result) bool {
 	} else if result.lastRoot != (types.Root{}) {
 		request.Locator = slices.Insert(request.Locator, 0, result.lastRoot)
 	}
-	parents, previousSlot := request.Locator, result.lastSlot
+	parents, previousPosition := request.Locator, result.lastPosition
 	err := s.requestBlocks(kind, request, wire.MaxBlocksPerRequest, func(block *types.Block) error {
 		if !slices.Contains(parents, block.Header.ParentRoot) {
 			return newUnexpectedError("block %s has parent_root=%s, expected a locator root or the previous block", block.Root, block.Header.ParentRoot)
 		}
-		parents, result.lastRoot, result.lastSlot = []types.Root{block.Root}, block.Root, block.Header.Slot
-		s.setProgress(PhaseBlocks, block.Header.Slot, s.task.status.Head.Slot)
+		parents, result.lastRoot, result.lastPosition = []types.Root{block.Root}, block.Root, block.Header.Position
+		s.setProgress(PhaseBlocks, block.Header.GetSlot(), s.task.status.Head.GetSlot())
 		s.fetchNewlyAnnouncedRecord(result)
 		if err := s.importFetched(block, result); err != nil {
 			return err
@@ -39,7 +39,7 @@ func (s *server) fetchBlocks(kind byte, result *Result) bool {
 		return s.narrowForkSearch(block)
 	})
 	result.isUnavailable = errors.Is(err, wire.ErrUnavailable) && kind == wire.RequestBlocksAfter
-	return s.denseLocator != nil || err == nil && result.lastSlot > previousSlot
+	return s.denseLocator != nil || err == nil && result.lastPosition.IsAfter(previousPosition)
 }
 
 // narrowForkSearch stops a response that repeats the head's chain far below the head. The locator's
@@ -47,8 +47,8 @@ func (s *server) fetchBlocks(kind byte, result *Result) bool {
 // locator divides that span by its own length.
 func (s *server) narrowForkSearch(block *types.Block) error {
 	const minSpanSlots = 8
-	slot, headSlot := block.Header.Slot, s.chain.GetView().Head.Header.Slot
-	if !s.wasLastBlockKnown || headSlot <= slot || !s.chain.Store.IsCanonical(block.Root, slot) {
+	slot, headSlot := block.Header.GetSlot(), s.chain.GetView().Head.Header.GetSlot()
+	if !s.wasLastBlockKnown || headSlot <= slot || !s.chain.Store.IsCanonical(block.Root, block.Header.Position) {
 		return nil
 	}
 	spanSlots := cmp.Or(s.forkSpanSlots, headSlot-slot)
@@ -65,7 +65,7 @@ func (s *server) fetchCertifiedChain(result *Result) {
 	if certificate == nil {
 		return
 	}
-	result.lastRoot, result.lastSlot, s.denseLocator = types.Root{}, 0, nil
+	result.lastRoot, result.lastPosition, s.denseLocator = types.Root{}, types.Position{}, nil
 	for hasProgress := !result.isUnavailable; hasProgress && needsCertifiedBlock(s.chain, certificate); {
 		hasProgress = s.fetchBlocks(wire.RequestCertifiedBlocksAfter, result)
 	}
@@ -84,7 +84,7 @@ func (s *server) importFetched(block *types.Block, result *Result) error {
 		if err == nil {
 			result.hasImported = true
 			s.task.hasImported.Store(true)
-			s.task.lastImportedSlot.Store(block.Header.Slot)
+			s.task.lastImportedSlot.Store(block.Header.GetSlot())
 			s.chain.States.KeepFetched(block.Root)
 			return nil
 		}
@@ -103,7 +103,7 @@ func (s *server) importFetched(block *types.Block, result *Result) error {
 // classifyImportError returns nil if the response is still useful, and a rejection if the server is at fault.
 func (s *server) classifyImportError(block *types.Block, result *Result, err error) error {
 	switch code := rule.GetCode(err); {
-	case code == rule.CodeDuplicate || code == rule.CodeFinalizedSlot && s.chain.Store.IsCanonical(block.Root, block.Header.Slot):
+	case code == rule.CodeDuplicate || code == rule.CodeFinalizedSlot && s.chain.Store.IsCanonical(block.Root, block.Header.Position):
 		s.wasLastBlockKnown = true
 		if s.machine.isOtherTaskDelivering(s.task) {
 			result.isRedundant = true
@@ -121,17 +121,17 @@ func (s *server) classifyImportError(block *types.Block, result *Result, err err
 
 // isSurplus limits the work that an equivocating proposer causes. A chain that a quorum has voted for is always fetched.
 func (s *server) isSurplus(block *types.Block) bool {
-	c, slot := s.chain, block.Header.Slot
-	if len(c.Store.ListEntriesAt(slot))+c.Failures.CountFailedAt(slot) < maxBlocksPerSlot || c.Store.GetEntry(block.Root) != nil {
+	c, position := s.chain, block.Header.Position
+	if len(c.Store.ListEntriesAt(position))+c.Failures.CountFailedAt(position) < maxBlocksPerPosition || c.Store.GetEntry(block.Root) != nil {
 		return false
 	}
-	if horizon, isWaiting := getWaitingHorizon(c); isWaiting && s.task.status.FinalizedHorizon >= horizon {
+	if horizon, isWaiting := getWaitingHorizon(c); isWaiting && s.task.status.FinalizedHorizon.IsAtOrAfter(horizon) {
 		return false
 	}
 	targets := []types.Root{block.Root, s.task.headRoot, s.task.status.Head.ParentRoot}
 
 	return !slices.ContainsFunc(c.Certificates.List(), func(certificate *types.Certificate) bool {
-		return certificate.Data.Slot >= slot && slices.Contains(targets, certificate.Data.BlockRoot) && c.IsMissing(certificate.Data.BlockRoot)
+		return certificate.Data.Position.IsAtOrAfter(position) && slices.Contains(targets, certificate.Data.BlockRoot) && c.IsMissing(certificate.Data.BlockRoot)
 	}) && !s.hasVerifiedLooseCertificate()
 }
 

@@ -49,7 +49,7 @@ func verifyDecodedBundle(c *chain.Chain, decoded *types.CheckpointBundle) (_ *Bu
 // ApplyBundle implements SYNC-BUNDLE-1. If the bundle has to be checked against a pinned header
 // that it does not contain, it waits until a peer has sent that header.
 func (f *Fetcher) ApplyBundle(decoded *types.CheckpointBundle) error {
-	if headSlot := f.chain.GetView().Head.Header.Slot; headSlot > 0 && decoded.Block.Header.Slot <= headSlot {
+	if head := f.chain.GetView().Head.Header.Position; !head.IsZero() && decoded.Block.Header.Position.IsAtOrBefore(head) {
 		return nil
 	}
 	bundle, err := verifyDecodedBundle(f.chain, decoded)
@@ -65,10 +65,10 @@ func (f *Fetcher) ApplyBundle(decoded *types.CheckpointBundle) error {
 
 func (f *Fetcher) adoptBundle(bundle *Bundle) error {
 	view := f.chain.GetView()
-	if bundle.block.Header.Slot <= view.Head.Header.Slot {
+	if bundle.block.Header.Position.IsAtOrBefore(view.Head.Header.Position) {
 		return nil
 	}
-	if isConflict, _ := compareRecentRoots(view.Finalized, bundle.block.Header.Slot, bundle.State.Core.RecentRoots[:]); isConflict {
+	if isConflict, _ := compareRecentRoots(&view.FinalizedState.Core, view.Finalized.Root, &bundle.State.Core); isConflict {
 		return chain.NewConflictError("the bundle's anchor", view.Finalized)
 	}
 	if err := f.chain.CheckRecordSlot(bundle.record); err != nil {
@@ -76,7 +76,7 @@ func (f *Fetcher) adoptBundle(bundle *Bundle) error {
 	}
 	if f.chain.IsPinUnfinalized(view) {
 		err := bundle.extension.CheckAgainstPin(bundle.record, f.findPinnedHeader(nil))
-		if epoch := f.chain.Rules.Config.Epoch(bundle.record.Proof.Data.Source.Slot); err != nil && epoch < f.chain.Pin.Epoch {
+		if epoch := f.chain.Rules.Config.Epoch(bundle.record.Proof.Data.Source.Position.GetSlot()); err != nil && epoch < f.chain.Pin.Epoch {
 			f.chain.Logger.Warn("ignoring --checkpoint-bundle: it is older than --wss-checkpoint, and the validator set may have changed in between",
 				"bundle_epoch", epoch, "pin_epoch", f.chain.Pin.Epoch, "error", err)
 			return nil

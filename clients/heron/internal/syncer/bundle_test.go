@@ -16,12 +16,12 @@ func TestBundleWithoutThePinnedSetsIsIgnoredOnlyIfItIsOlder(t *testing.T) {
 	blocks, exporter := network.Extend(network.Genesis, 10, true), network.OpenChain(t, vfs.NewMem(), chain.Options{})
 	fixture.Import(t, exporter, blocks...)
 	for pinEpoch, isIgnored := range map[uint64]bool{1: false, 2: true} {
-		pinned := &types.BlockHeader{Slot: 8 * pinEpoch, SetsRoot: types.Root{1}}
+		pinned := &types.BlockHeader{Position: types.NewPlainPosition(8 * pinEpoch), SetsRoot: types.Root{1}}
 		c := network.OpenChain(t, vfs.NewMem(), chain.Options{Pin: &store.Pin{Root: pinned.Root(), Epoch: pinEpoch}})
 		fetcher := NewFetcher(NewMachine(Options{Chain: c}), nil)
 		fetcher.pinnedHeader.Store(pinned)
 		err := fetcher.adoptBundle(&Bundle{State: blocks[7].State, block: blocks[7].Block, record: exporter.GetView().Record, extension: c.Sets.StartExtension()})
-		if headSlot := c.GetView().Head.Header.Slot; (err == nil) != isIgnored || headSlot != 0 {
+		if headSlot := c.GetView().Head.Header.Position; (err == nil) != isIgnored || headSlot.GetSlot() != 0 {
 			t.Errorf("pin_epoch=%d: error=%v with head slot=%d, expected is_ignored=%t with 0", pinEpoch, err, headSlot, isIgnored)
 		}
 	}

@@ -14,15 +14,15 @@ const catchUpAgeSlots = 4
 //
 // The announcement is unverified, so the result is false while the head's justified_slot is recent,
 // and as soon as the fetch's next frame is overdue.
-func (m *Machine) IsCatchingUp() bool {
-	head, clockSlot := &m.Chain.GetView().Head.Header, m.Chain.GetClockSlot()
-	if !types.IsOlder(head.JustifiedSlot, clockSlot, catchUpAgeSlots) {
+func (s *Scheduler) IsCatchingUp() bool {
+	head, clockSlot := &s.Chain.GetView().Head.Header, s.Chain.GetClockSlot()
+	if !types.IsOlder(head.JustifiedPosition.GetSlot(), clockSlot, catchUpAgeSlots) {
 		return false
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return slices.ContainsFunc(m.running, func(task *Task) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.running, func(task *Task) bool {
 		importedSlot := task.lastImportedSlot.Load()
-		return importedSlot > 0 && types.IsOlder(importedSlot, clockSlot, catchUpAgeSlots) && !m.isOverdue(task) && task.status.Head.Outranks(head)
+		return importedSlot > 0 && types.IsOlder(importedSlot, clockSlot, catchUpAgeSlots) && !s.isOverdue(task) && task.status.Head.Outranks(head)
 	})
 }

@@ -43,15 +43,16 @@ func (f *Fetcher) shouldSyncCheckpoint(task *Task) bool {
 	if waiting == nil || f.isUpgradeFinalized.Load() || !f.machine.RefreshState().RunsPasses() {
 		return false
 	}
-	view, epochStart := f.chain.GetView(), f.chain.Rules.Config.EpochStart(waiting.Proof.Data.Source.Slot)
-	headSlot := view.Head.Header.Slot
-	return epochStart > headSlot+maxReplaySlots || epochStart > headSlot && headSlot == 0 || epochStart > view.Finalized.Header.Slot && task.isHistoryUnavailable
+	view, boundary := f.chain.GetView(), f.chain.Rules.Config.GetEpochBoundary(waiting.Proof.Data.Source.Position)
+	head := view.Head.Header.Position
+	return boundary.GetSlot() > head.GetSlot()+maxReplaySlots || boundary.IsAfter(head) && head.IsZero() ||
+		boundary.IsAfter(view.Finalized.Header.Position) && task.isHistoryUnavailable
 }
 
 // syncCheckpoint tries checkpoint sync with each peer, this server first, and reports whether one succeeded (SYNC-JUMP-2).
 func (s *server) syncCheckpoint() bool {
 	horizon := s.chain.GetView().Horizon
-	peers := s.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon > horizon })
+	peers := s.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon.IsAfter(horizon) })
 	peers = slices.DeleteFunc(peers, s.machine.isAnchorRequestDelayed)
 	if index := slices.Index(peers, s.peer); index > 0 {
 		peers[0], peers[index] = peers[index], peers[0]
@@ -84,21 +85,21 @@ func (s *server) syncToAnchor() error {
 	if err != nil {
 		return s.reject(err)
 	}
-	if err := s.checkAnchorAncestry(header.Slot, anchor.Manifest.Core.RecentRoots[:]); err != nil {
+	if err := s.checkAnchorAncestry(&anchor.Manifest.Core); err != nil {
 		return err
 	}
 	parameters := state.Parameters{UpgradeVersion: anchor.Manifest.Core.UpgradeVersion, UpgradeSlot: anchor.Manifest.Core.UpgradeSlot}
-	if version := parameters.GetVersion(header.Slot); version > types.HighestVersion {
+	if version := parameters.GetVersion(header.GetSlot()); version > types.HighestVersion {
 		return rule.NewError("FC-UPGRADE-1", rule.CodeUnsupportedVersion, "the anchor has version=%d, expected at most %d", version, types.HighestVersion)
 	}
 	if entry := s.chain.FindInTree(header.Root()); entry != nil {
 		s.knownAnchor.Store(&entry.Root)
-		return fmt.Errorf("the anchor block at slot=%d is in the tree, so the node replays from it", header.Slot)
+		return fmt.Errorf("the anchor block at position=%d is in the tree, so the node replays from it", header.Position)
 	}
 	// A node on a branch that no peer can bridge uses checkpoint sync even if its own head is later.
 	view := s.chain.GetView()
-	if header.Slot <= view.Finalized.Header.Slot || header.Slot <= view.Head.Header.Slot && !s.task.isHistoryUnavailable {
-		return fmt.Errorf("anchor slot=%d, expected above the head's %d", header.Slot, view.Head.Header.Slot)
+	if header.Position.IsAtOrBefore(view.Finalized.Header.Position) || header.Position.IsAtOrBefore(view.Head.Header.Position) && !s.task.isHistoryUnavailable {
+		return fmt.Errorf("anchor position=%d, expected above the head's %d", header.Position, view.Head.Header.Position)
 	}
 	chunks.Reuse(view.HeadState)
 	isOnlyDownload := s.download.CompareAndSwap(nil, &download{header.StateRoot, chunks})
@@ -128,7 +129,7 @@ func (f *Fetcher) adoptCheckpoint(record *types.FinalizedRecord, block *types.Bl
 		return err
 	}
 	f.recordBackfill.needsRestart.Store(true)
-	f.chain.Logger.Info("checkpoint sync completed", "slot", block.Header.Slot, "root", block.Root, "state_root", block.Header.StateRoot)
+	f.chain.Logger.Info("checkpoint sync completed", "slot", block.Header.GetSlot(), "root", block.Root, "state_root", block.Header.StateRoot)
 	return nil
 }
 
@@ -141,7 +142,7 @@ func (f *Fetcher) downloadChunks(ctx context.Context, header *types.BlockHeader,
 	}
 	var failedPeers sync.Map
 	for missing := chunks.ListMissing(); len(missing) > 0; missing = chunks.ListMissing() {
-		peers := slices.DeleteFunc(f.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon >= header.Slot }), func(peer Peer) bool {
+		peers := slices.DeleteFunc(f.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon.IsAtOrAfter(header.Position) }), func(peer Peer) bool {
 			_, hasFailed := failedPeers.Load(peer)
 			return hasFailed
 		})

@@ -49,50 +49,55 @@ type ClockSurvey struct {
 	NeedsSamples bool
 	// IsUnanimous is set if no member's clock is far from the node's.
 	IsUnanimous bool
-	// isQuorumSampled is set if the sampled members hold two thirds of the stake.
-	isQuorumSampled bool
+	// NeedsBackedPeers is set while the node is syncing for a reason of stake.
+	NeedsBackedPeers bool
 }
 
 // SurveyClocks never waits for more samples.
-func (m *Machine) SurveyClocks() ClockSurvey {
+func (m *Monitor) SurveyClocks() ClockSurvey {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	ownMs, committee, byMember := m.Chain.Clock.NowMs(), m.Chain.GetView().HeadState.Committee, map[uint64][]clockSample{}
+	view, byMember := m.buildView(nil), map[uint64][]clockSample{}
+	ownMs := view.NowMs
 	isFar := func(clockMs int64) bool {
 		return max(clockMs-ownMs, ownMs-clockMs) > maxClockDifferenceSlots*int64(m.config.SlotDurationMs)
 	}
-	for _, peer := range m.listLivePeers() {
-		clockMs := int64(min(peer.status.ClockMs, 1<<62)) + (m.getNow() - peer.receivedAt).Milliseconds()
-		byMember[peer.Member] = append(byMember[peer.Member], clockSample{clockMs, 1})
+	for _, peer := range m.peers {
+		if m.isLivePeer(peer) {
+			byMember[peer.Member] = append(byMember[peer.Member], clockSample{m.estimateClockMs(peer), 1})
+		}
 	}
 	var samples []clockSample
 	var sampledStake uint64
 	for member, peerSamples := range byMember {
-		samples = append(samples, clockSample{computeMedian(peerSamples, ownMs), committee.GetMemberStake(member)})
-		sampledStake += committee.GetMemberStake(member)
+		samples = append(samples, clockSample{computeMedian(peerSamples, ownMs), view.Stakes[member]})
+		sampledStake += view.Stakes[member]
 	}
 	peerClockMs := computeMedian(samples, ownMs)
-	isReady, aheadStake := m.state == Ready, m.findMembers(m.isAhead).sumStakes(committee)
-	isBehind := m.behindMajority.updateCondition(isReady && 2*aheadStake > sampledStake, m.getNow(), m.config.Slots(1))
-	needsClockStake := isReady && types.IsOlder(m.Chain.GetView().Head.Header.Slot, m.config.SlotAt(ownMs), maxUnsampledHeadAgeSlots) && m.HasSigner()
-	needsSamples := isFar(peerClockMs) || m.period.isStakeUnmet || isBehind || needsClockStake
-	isQuorumSampled := state.IsTwoThirds(sampledStake, committee.GetTotalStake())
+	m.behindMajority.update(view.IsReady && 2*view.GetStake(view.IsAhead) > sampledStake, m.getNow())
+	isBehind := m.behindMajority.getDuration(m.getNow()) >= m.config.Slots(1)
+	needsClockStake := view.IsReady && types.IsOlder(view.Head.Position.GetSlot(), m.config.SlotAt(ownMs), maxUnsampledHeadAgeSlots) && m.HasSigner()
+	needsSamples := isFar(peerClockMs) || isEndedByPeers(m.reason) || isBehind || needsClockStake
 	return ClockSurvey{
-		isQuorumSampled:  isQuorumSampled,
 		NeedsSamples:     needsSamples,
 		PeerClockMs:      peerClockMs,
-		NeedsMoreMembers: !isQuorumSampled && needsSamples,
+		NeedsMoreMembers: needsSamples && !state.IsTwoThirds(sampledStake, view.GetTotalStake()),
+		NeedsBackedPeers: m.reason.IsOfStake(),
 		IsUnanimous:      !slices.ContainsFunc(samples, func(sample clockSample) bool { return isFar(sample.clockMs) }),
 	}
 }
 
-// GetPeerClock implements chain.Hooks.GetPeerClock. A node whose clock is far behind stays syncing, but
-// dials members until it has sampled a quorum (NET-PEERS-6).
-func (m *Machine) GetPeerClock() (clockMs int64, isConfirmed bool) {
-	isReady := m.RefreshState() == Ready
-	survey := m.SurveyClocks()
-	if survey.NeedsMoreMembers { // One member may decide the median, and must not postpone pruning.
-		return m.Chain.Clock.NowMs(), !m.ArePeersConfigured()
+// estimateClockMs advances the clock in a peer's latest status by the time since its arrival (NET-STATUS-2).
+func (m *Monitor) estimateClockMs(peer *monitoredPeer) int64 {
+	return getClockMs(peer.status) + (m.getNow() - peer.receivedAt).Milliseconds()
+}
+
+// GetPeerClockMs returns the clock of one peer, if that is live.
+func (m *Monitor) GetPeerClockMs(key types.EdKey) (clockMs int64, isLive bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if peer := m.peers[key]; peer != nil && m.isLivePeer(peer) {
+		return m.estimateClockMs(peer), true
 	}
-	return survey.PeerClockMs, isReady || survey.isQuorumSampled || !m.ArePeersConfigured()
+	return 0, false
 }

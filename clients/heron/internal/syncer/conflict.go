@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/readiness"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -16,22 +17,32 @@ import (
 
 const conflictErrorIntervalSlots = 8
 
-// compareRecentRoots is step 1 of SYNC-JUMP-4. isConclusive is false if the anchor is too far after finalized.
-func compareRecentRoots(finalized *store.Entry, anchorSlot uint64, recentRoots []types.Root) (isConflict, isConclusive bool) {
-	slot, rootCount := finalized.Header.Slot, uint64(len(recentRoots))
-	if slot == 0 || anchorSlot <= slot { // An anchor that is not above the finalized block is never adopted.
+// compareRecentRoots is step 1 of SYNC-JUMP-4, on the states of the finalized block and of the anchor.
+func compareRecentRoots(finalized *types.StateCore, finalizedRoot types.Root, anchor *types.StateCore) (isConflict, isConclusive bool) {
+	const rootCount = types.RecentRootCount
+	slot := finalized.Position.GetSlot()
+	if slot == 0 || anchor.Position.IsAtOrBefore(finalized.Position) { // An anchor that is not above the finalized block is never adopted.
 		return false, true
 	}
-	isConclusive = anchorSlot <= slot+rootCount
-	return isConclusive && recentRoots[slot%rootCount] != finalized.Root, isConclusive
+	distance := anchor.Position.GetSlot() - slot
+	if distance >= 1 && distance <= rootCount && anchor.RecentRoots[slot%rootCount] == finalizedRoot {
+		return false, true
+	}
+	if !finalized.Position.IsSegment() {
+		return distance <= rootCount, distance <= rootCount
+	}
+	// A later segment of the slot may have taken the finalized block's entry, but not that of the slot before.
+	isConflict = distance < rootCount && anchor.RecentRoots[(slot-1)%rootCount] != finalized.RecentRoots[(slot-1)%rootCount]
+	return isConflict, isConflict
 }
 
 // checkAnchorAncestry keeps the node from leaving its finalized chain for a conflicting one (SYNC-JUMP-4).
-func (s *server) checkAnchorAncestry(anchorSlot uint64, recentRoots []types.Root) error {
-	finalized := s.chain.GetView().Finalized
-	isConflict, isConclusive := compareRecentRoots(finalized, anchorSlot, recentRoots)
+func (s *server) checkAnchorAncestry(anchor *types.StateCore) error {
+	view := s.chain.GetView()
+	finalized := view.Finalized
+	isConflict, isConclusive := compareRecentRoots(&view.FinalizedState.Core, finalized.Root, anchor)
 	isPruned := false
-	s.machine.editPeer(s.peer.Key, func(peer *peerState) { isPruned = peer.status.EarliestSlot > finalized.Header.Slot })
+	s.machine.editPeerState(s.peer.Key, func(peer *peerState) { isPruned = peer.status.EarliestSlot > finalized.Header.GetSlot() })
 	switch {
 	case isConclusive:
 	case isPruned:
@@ -51,8 +62,8 @@ func (s *server) checkAnchorAncestry(anchorSlot uint64, recentRoots []types.Root
 		cause = fmt.Errorf("%w; the peers may instead have a damaged copy of that block", cause)
 	}
 	s.machine.logConflict(s.peer, cause)
-	s.machine.editPeer(s.peer.Key, func(peer *peerState) { peer.anchorRetryAt = s.machine.getNow() + s.machine.config.Slots(1) })
-	return fmt.Errorf("SYNC-JUMP-4: the anchor at slot=%d does not descend from the finalized block at slot=%d", anchorSlot, finalized.Header.Slot)
+	s.machine.editPeerState(s.peer.Key, func(peer *peerState) { peer.anchorRetryAt = s.machine.getNow() + s.machine.config.Slots(1) })
+	return fmt.Errorf("SYNC-JUMP-4: the anchor at position=%d does not descend from the finalized block at %d", anchor.Position, finalized.Header.Position)
 }
 
 // isMissingFromOneThird reports whether members with more than a third of the stake answer unavailable for
@@ -65,7 +76,7 @@ func (s *server) isMissingFromOneThird(finalized *store.Entry) bool {
 	var mutex sync.Mutex
 	var unavailableStake, pendingStake uint64
 	var workers []func()
-	for _, peer := range s.machine.selectHistoryPeers(finalized.Header.Slot) {
+	for _, peer := range s.machine.selectHistoryPeers(finalized.Header.GetSlot()) {
 		stake := committee.GetMemberStake(peer.Member)
 		pendingStake += stake
 		workers = append(workers, func() {
@@ -89,16 +100,16 @@ func (s *server) isMissingFromOneThird(finalized *store.Entry) bool {
 
 // selectHistoryPeers returns, for each member, the live peer with the highest horizon among those whose history
 // covers slot and whose horizon is above this node's. Excluded peers count, since a refused anchor excludes its server.
-func (m *Machine) selectHistoryPeers(slot uint64) (peers []Peer) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	livePeers, horizon := m.listLivePeers(), m.Chain.GetView().Horizon
+func (s *Scheduler) selectHistoryPeers(slot uint64) (peers []Peer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	livePeers, horizon := s.listLivePeers(), s.Chain.GetView().Horizon
 	slices.SortFunc(livePeers, func(a, b *peerState) int {
-		return cmp.Or(cmp.Compare(b.status.FinalizedHorizon, a.status.FinalizedHorizon), slices.Compare(a.Key[:], b.Key[:]))
+		return cmp.Or(b.status.FinalizedHorizon.Compare(a.status.FinalizedHorizon), slices.Compare(a.Key[:], b.Key[:]))
 	})
-	var isSelected memberSet
+	var isSelected readiness.MemberSet
 	for _, peer := range livePeers {
-		if !isSelected[peer.Member] && peer.status.EarliestSlot <= slot && peer.status.FinalizedHorizon > horizon {
+		if !isSelected[peer.Member] && peer.status.EarliestSlot <= slot && peer.status.FinalizedHorizon.IsAfter(horizon) {
 			isSelected[peer.Member] = true
 			peers = append(peers, peer.Peer)
 		}
@@ -107,16 +118,16 @@ func (m *Machine) selectHistoryPeers(slot uint64) (peers []Peer) {
 }
 
 // isAnchorRequestDelayed reports whether the peer served a conflicting anchor less than a slot ago.
-func (m *Machine) isAnchorRequestDelayed(target Peer) (isDelayed bool) {
-	m.editPeer(target.Key, func(peer *peerState) { isDelayed = m.getNow() < peer.anchorRetryAt })
+func (s *Scheduler) isAnchorRequestDelayed(target Peer) (isDelayed bool) {
+	s.editPeerState(target.Key, func(peer *peerState) { isDelayed = s.getNow() < peer.anchorRetryAt })
 	return isDelayed
 }
 
-func (m *Machine) logConflict(peer Peer, cause error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.getNow() >= m.nextConflictErrorAt {
-		m.nextConflictErrorAt = m.getNow() + m.config.Slots(conflictErrorIntervalSlots)
-		m.Chain.Logger.Error("refusing a peer's anchor", "peer", types.FormatHex(peer.Key[:]), "member", peer.Member, "error", cause)
+func (s *Scheduler) logConflict(peer Peer, cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.getNow() >= s.nextConflictErrorAt {
+		s.nextConflictErrorAt = s.getNow() + s.config.Slots(conflictErrorIntervalSlots)
+		s.Chain.Logger.Error("refusing a peer's anchor", "peer", types.FormatHex(peer.Key[:]), "member", peer.Member, "error", cause)
 	}
 }

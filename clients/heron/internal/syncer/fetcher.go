@@ -59,7 +59,7 @@ func (f *Fetcher) GetProgress() Progress {
 		return Progress{Phase: PhaseConnecting}
 	}
 	progress := f.progress.get(f.chain.Clock.Monotonic())
-	progress.IsPinUnavailable = f.machine.IsPinUnavailable()
+	progress.IsPinUnavailable, progress.Reason = f.machine.IsPinUnavailable(), f.machine.GetSyncingReason()
 	return progress
 }
 
@@ -88,7 +88,7 @@ func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
 	if needsRecord(f.chain, &task.status) {
 		knownHorizon := getKnownHorizon(f.chain)
 		err = source.fetchRecord()
-		result.hasRecord = getKnownHorizon(f.chain) > knownHorizon
+		result.hasRecord = getKnownHorizon(f.chain).IsAfter(knownHorizon)
 	}
 	result.lacksPin = source.lacksPin
 	if err != nil && !errors.Is(err, wire.ErrUnavailable) && rule.GetCode(err) != rule.CodeFutureSlot {
@@ -101,7 +101,8 @@ func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
 				result.hasImported, task.isHistoryUnavailable, result.lastRoot = true, false, types.Root{}
 			}
 		}
-		hasProgress = (needsBlocks(f.chain, &task.status) || needsParent(f.chain, task.orphan)) && source.fetchBlocks(wire.RequestBlocksAfter, &result)
+		hasProgress = (needsBlocks(f.chain, &task.status) || task.isTowardFuture && f.chain.IsMissing(task.headRoot) ||
+			needsParent(f.chain, task.orphan)) && source.fetchBlocks(wire.RequestBlocksAfter, &result)
 	}
 	source.fetchCertifiedChain(&result)
 	return result
@@ -120,7 +121,7 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 	if f.chain.Archive.JoinStoredHistory() {
 		return true
 	}
-	peers := f.machine.ListPeers(func(status *wire.Status) bool { return status.EarliestSlot < view.Earliest.Header.Slot })
+	peers := f.machine.ListPeers(func(status *wire.Status) bool { return status.EarliestSlot < view.GetEarliestSlot() })
 	isTowardPin := view.IsPinPending && !f.chain.IsPinUnfinalized(view)
 	if isTowardPin {
 		peers = f.machine.selectPinBackfillPeers(peers)
@@ -129,7 +130,8 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 		return false
 	}
 	const blocksPerRequest = 16 // Small requests leave the server's rotation to joiners.
-	child := view.Earliest
+	child, earliestSlot := view.Earliest, view.GetEarliestSlot()
+	var completedEpochs []uint64
 	request := &wire.AncestorsRequest{Root: child.Header.ParentRoot, Count: blocksPerRequest}
 	source := &server{Fetcher: f, ctx: ctx, peer: peers[attempt%len(peers)]}
 	err := source.requestBlocks(wire.RequestAncestors, request, blocksPerRequest, func(block *types.Block) error {
@@ -139,7 +141,8 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 			return rule.Reject(err)
 		}
 		current := f.chain.GetView()
-		child = current.Earliest
+		completedEpochs = appendCompletedEpochs(completedEpochs, f.machine.config, current.GetEarliestSlot(), earliestSlot)
+		child, earliestSlot = current.Earliest, current.GetEarliestSlot()
 		if child.Root != block.Root || !f.chain.Archive.NeedsBackfill(current) || f.chain.Store.GetEntry(child.Header.ParentRoot) != nil {
 			return errStop
 		}
@@ -148,5 +151,6 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 	if isTowardPin {
 		f.machine.recordPinResponse(source.peer, err)
 	}
+	f.fetchEpochRecords(ctx, source.peer, completedEpochs)
 	return child != view.Earliest
 }

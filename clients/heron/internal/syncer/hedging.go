@@ -10,49 +10,60 @@ import (
 // the same blocks from all members at once.
 
 // getFrameTimeout returns the wait for one frame that makes a fetch slow (SYNC-FETCH-3).
-func (m *Machine) getFrameTimeout() time.Duration {
-	return max(m.config.Slots(1)/6, 500*time.Millisecond)
+func (s *Scheduler) getFrameTimeout() time.Duration {
+	return max(s.config.Slots(1)/6, 500*time.Millisecond)
 }
 
-func (m *Machine) isOverdue(task *Task) bool {
-	return task.isWaiting && m.getNow() >= task.waitingSince+m.getFrameTimeout()
+func (s *Scheduler) isOverdue(task *Task) bool {
+	return task.isWaiting && s.getNow() >= task.waitingSince+s.getFrameTimeout()
 }
 
 // canHedge reports whether a member that was slow may be asked now. The number of tasks doubles with
 // each frame timeout, so n members that withhold delay a correct one by log2(n) + 1 timeouts.
-func (m *Machine) canHedge() bool {
+func (s *Scheduler) canHedge() bool {
 	overdueCount := 0
-	for _, task := range m.running {
-		if m.isOverdue(task) {
+	for _, task := range s.running {
+		if s.isOverdue(task) {
 			overdueCount++
 		}
 	}
-	return len(m.running) < max(1, 2*overdueCount)
+	return len(s.running) < max(1, 2*overdueCount)
 }
 
 // cancelObsoleteTasks ends the slow tasks that still wait for what has arrived from elsewhere.
-func (m *Machine) cancelObsoleteTasks() {
-	for _, task := range m.running {
-		if task.isSlow && task.isWaiting && !task.hasImported.Load() && !task.isDownloading.Load() && !m.isTaskNeeded(task) {
+func (s *Scheduler) cancelObsoleteTasks() {
+	for _, task := range s.running {
+		if task.isSlow && task.isWaiting && !task.hasImported.Load() && !task.isDownloading.Load() && !s.isTaskNeeded(task) {
 			task.cancel()
 		}
 	}
 }
 
-func (m *Machine) isTaskNeeded(task *Task) bool {
-	return m.requiresFetch(&task.announcement) || needsParent(m.Chain, task.orphan) || needsCertifiedBlock(m.Chain, task.certificate) ||
-		needsHandoffs(m.Chain) || m.Chain.GetView().IsPinPending
+func (s *Scheduler) isTaskNeeded(task *Task) bool {
+	return s.requiresFetch(&task.announcement) || needsParent(s.Chain, task.orphan) || needsCertifiedBlock(s.Chain, task.certificate) ||
+		needsHandoffs(s.Chain) || s.Chain.GetView().IsPinPending
 }
 
 // isOtherTaskDelivering reports whether a task other than task has imported a block and is not overdue.
-func (m *Machine) isOtherTaskDelivering(task *Task) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return slices.ContainsFunc(m.running, func(other *Task) bool { return other != task && other.hasImported.Load() && !m.isOverdue(other) })
+func (s *Scheduler) isOtherTaskDelivering(task *Task) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.running, func(other *Task) bool { return other != task && other.hasImported.Load() && !s.isOverdue(other) })
 }
 
-func (m *Machine) setTaskCancel(task *Task, cancel context.CancelFunc) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+func (s *Scheduler) setTaskCancel(task *Task, cancel context.CancelFunc) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	task.cancel = cancel
+}
+
+// setTaskWaiting starts or ends a task's wait for a frame. Without isRestarted, the previous wait continues.
+func (s *Scheduler) setTaskWaiting(task *Task, isWaiting, isRestarted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateSlowness(task)
+	task.isWaiting = isWaiting
+	if isWaiting && isRestarted {
+		task.waitingSince = s.getNow()
+	}
 }

@@ -6,16 +6,16 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-func getWaitingHorizon(c *chain.Chain) (horizon uint64, isWaiting bool) {
+func getWaitingHorizon(c *chain.Chain) (horizon types.Position, isWaiting bool) {
 	if waiting := c.GetView().Waiting; waiting != nil {
 		return c.GetHorizon(waiting), true
 	}
-	return 0, false
+	return types.Position{}, false
 }
 
 // needsRecord implements the condition of SYNC-FETCH-1.
 func needsRecord(c *chain.Chain, status *wire.Status) bool {
-	return status.FinalizedHorizon > getKnownHorizon(c)
+	return status.FinalizedHorizon.IsAfter(getKnownHorizon(c))
 }
 
 // needsParent reports whether an orphan is worth a fetch. One that the head outranks is not:
@@ -26,10 +26,11 @@ func needsParent(c *chain.Chain, orphan *types.BlockHeader) bool {
 
 // needsBlocks implements the conditions of SYNC-FETCH-2.
 func needsBlocks(c *chain.Chain, status *wire.Status) bool {
-	if horizon, isWaiting := getWaitingHorizon(c); isWaiting && status.FinalizedHorizon >= horizon {
+	if horizon, isWaiting := getWaitingHorizon(c); isWaiting && status.FinalizedHorizon.IsAtOrAfter(horizon) {
 		return true
 	}
-	return status.Head.Outranks(&c.GetView().Head.Header) && !c.Rules.Config.IsFuture(status.Head.Slot, c.Clock.NowMs()) && c.IsMissing(status.Head.Root())
+	return status.Head.Outranks(&c.GetView().Head.Header) && !c.Rules.Config.IsFuture(status.Head.GetSlot(), c.Clock.NowMs()) &&
+		!c.Failures.IsFailedOrDescendant(status.Head.Root()) // It outranks the head, so it is not in the tree.
 }
 
 // needsHandoffs implements the last sentence of PROOF-HANDOFF-2.
@@ -41,12 +42,13 @@ func needsHandoffs(c *chain.Chain) bool {
 // isCertificateNew reports whether a peer's loose certificate can become the highest (NET-STATUS-3).
 func isCertificateNew(c *chain.Chain, data *types.VoteData) bool {
 	view := c.GetView()
-	return data.Slot > view.Head.Header.JustifiedSlot && (view.Highest == nil || data.Slot > view.Highest.Data.Slot) && !c.Rules.Config.IsFuture(data.Slot, c.Clock.NowMs())
+	return !data.IsFinalize() && data.Position.IsAfter(view.Head.Header.JustifiedPosition) && (view.Highest == nil || data.Position.IsAfter(view.Highest.Data.Position)) &&
+		!c.Rules.Config.IsFuture(data.Position.GetSlot(), c.Clock.NowMs())
 }
 
 // needsCertifiedBlock reports whether signers may be locked on a block that this node lacks (SYNC-FETCH-4).
 func needsCertifiedBlock(c *chain.Chain, certificate *types.Certificate) bool {
-	return certificate != nil && isCertificateNew(c, &certificate.Data) && certificate.Data.Slot > c.GetView().Finalized.Header.Slot && c.IsMissing(certificate.Data.BlockRoot)
+	return certificate != nil && isCertificateNew(c, &certificate.Data) && certificate.Data.Position.IsAfter(c.GetView().Finalized.Header.Position) && c.IsMissing(certificate.Data.BlockRoot)
 }
 
 // addLooseCertificate returns an error only for a certificate that it can verify and that is invalid.
@@ -63,7 +65,7 @@ func addLooseCertificate(c *chain.Chain, certificate *types.Certificate) error {
 }
 
 // getKnownHorizon returns the highest horizon of a verified record.
-func getKnownHorizon(c *chain.Chain) uint64 {
+func getKnownHorizon(c *chain.Chain) types.Position {
 	waitingHorizon, _ := getWaitingHorizon(c)
-	return max(c.GetView().Horizon, waitingHorizon)
+	return types.MaxPosition(c.GetView().Horizon, waitingHorizon)
 }

@@ -27,7 +27,7 @@ func (n mockNetwork) Request(_ context.Context, _ types.EdKey, _ wire.Frame, han
 }
 
 // exitFixture is a restarted node with an old head. Of four members, member 1 announces the same
-// head and member 2 a better one, so only an open fetch prevents exit (b) of SYNC-ROUND-2.
+// head and member 2 a better one, so only an open fetch prevents old_head of SYNC-READY-2.
 type exitFixture struct {
 	t       *testing.T
 	machine *Machine
@@ -43,11 +43,16 @@ func newExitFixture(t *testing.T) *exitFixture {
 	opened := network.OpenChain(t, vfs.NewMem(), chain.Options{})
 	fixture.Import(t, opened, blocks[:6]...)
 	opened.Store.MarkSynced()
-	machine := NewMachine(Options{
+	return &exitFixture{t, newTestMachine(opened), network.Clock, blocks}
+}
+
+// newTestMachine returns the machine of a backed node with configured peers.
+func newTestMachine(opened *chain.Chain) *Machine {
+	return NewMachine(Options{
 		Chain: opened, OnStakeUnmet: func() {}, OnStateChange: func() {}, ArePeersConfigured: func() bool { return true },
+		IsBacked: func() bool { return true }, OnLivePeer: func() {},
 		GetFetchDelay: func(types.Root) time.Duration { return 0 },
 	})
-	return &exitFixture{t, machine, network.Clock, blocks}
 }
 
 // buildStatus returns a ready status that was written ageSlots ago.
@@ -119,7 +124,7 @@ func TestFetchOfKnownBlocksBecomesSlowAndResumesAfterThem(t *testing.T) {
 		}
 		return os.ErrDeadlineExceeded
 	})
-	if root := f.machine.peers[types.EdKey{2}].resumeRoot; root != f.blocks[3].Root {
+	if root := f.machine.Scheduler.peers[types.EdKey{2}].resumeRoot; root != f.blocks[3].Root {
 		t.Fatalf("resumeRoot=%s, expected the last block received, %s", root, f.blocks[3].Root)
 	}
 	f.checkStateDuringSlowFetch(Ready)

@@ -2,11 +2,9 @@ package syncer
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -46,8 +44,8 @@ type peerState struct {
 	announcement
 	// receivedAt is when the status arrived, announcedAt when its head or horizon first did.
 	receivedAt, announcedAt time.Duration
-	// isStale is set if the status arrived before the latest pause or clock step (SYNC-ROUND-4).
-	isStale bool
+	// clockGapCount is the period's when the status arrived. One from before a pause or a clock step completes no pass (SYNC-ROUND-4).
+	clockGapCount uint64
 	// isAttempted is set once a ready node has acted on this status.
 	isAttempted bool
 	// lastEmptyFetchAt is when the peer's latest task ended, if it delivered nothing; otherwise 0.
@@ -63,168 +61,103 @@ type peerState struct {
 	anchorRetryAt time.Duration
 }
 
-type exclusion struct {
-	quotaID        Peer
-	client         string
-	until          time.Duration
-	hasInvalidData bool
-}
-
-// RecordStatus records a peer's status. It reports whether NextTask may have a new result.
-func (m *Machine) RecordStatus(sender Peer, status *wire.Status) bool {
-	headRoot := status.Head.Root()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.detectClockGap()
-	now, peer := m.getNow(), m.peers[sender.Key]
-	if peer == nil || peer.isStale || !m.isRecent(peer) || peer.Peer != sender || status.FinalizedHorizon > peer.status.FinalizedHorizon {
-		m.period.isPassDue = true
+func (s *Scheduler) recordStatus(sender Peer, status *wire.Status, headRoot types.Root) (hasWork bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.followPeriod()
+	now, peer := s.getNow(), s.peers[sender.Key]
+	if peer == nil || peer.clockGapCount != s.period.clockGapCount || !s.isLive(peer.receivedAt) || peer.Peer != sender || status.FinalizedHorizon.IsAfter(peer.status.FinalizedHorizon) {
+		s.period.isPassDue = true
 	}
-	if !sender.IsUnverified && (peer == nil || peer.IsUnverified || !m.isRecent(peer)) {
-		m.newLivePeerCount++
+	if !sender.IsUnverified && (peer == nil || peer.IsUnverified || !s.isLive(peer.receivedAt)) {
+		s.newLivePeerCount++
 	}
 	if peer == nil {
 		peer = new(peerState)
-		m.peers[sender.Key] = peer
+		s.peers[sender.Key] = peer
 	}
 	if peer.headRoot != headRoot || peer.status.FinalizedHorizon != status.FinalizedHorizon {
 		// A peer whose announcements keep changing does not delay the fetch for ever.
-		if peer.isAttempted || !m.requiresFetch(&peer.announcement) {
+		if peer.isAttempted || !s.requiresFetch(&peer.announcement) {
 			peer.announcedAt = now
 		}
 	}
-	if peer.resumeRoot != (types.Root{}) && !m.requiresFetch(&peer.announcement) {
+	if peer.resumeRoot != (types.Root{}) && !s.requiresFetch(&peer.announcement) {
 		peer.resumeRoot = types.Root{}
 	}
 	peer.Peer, peer.status, peer.headRoot, peer.receivedAt = sender, *status, headRoot, now
-	peer.isStale, peer.isAttempted = false, false
-	if status.IsReady {
-		m.isEstablished[sender.Key] = true
+	peer.clockGapCount, peer.isAttempted = s.period.clockGapCount, false
+	if slices.Contains(s.period.lastCompleted, peer) && s.requiresFetch(&peer.announcement) {
+		s.period.isPassDue = true
 	}
-	if slices.Contains(m.period.lastCompleted, peer) && m.requiresFetch(&peer.announcement) {
-		m.period.isPassDue = true
+	if slices.Contains(s.period.lastAged, peer) && s.isFresh(status) {
+		s.period.isPassDue = true
 	}
-	if slices.Contains(m.period.lastAged, peer) && m.isFresh(status) {
-		m.period.isPassDue = true
+	if !s.period.hasStatus {
+		s.period.hasStatus, s.period.firstStatusAt = true, now
 	}
-	if !m.period.hasStatus {
-		m.period.hasStatus, m.period.firstStatusAt = true, now
-	}
-	return m.state.RunsPasses() || m.requiresFetch(&peer.announcement) || needsHandoffs(m.Chain)
+	return s.period.state.RunsPasses() || s.requiresFetch(&peer.announcement) || s.isFutureFetchDue(&peer.announcement) || needsHandoffs(s.Chain)
 }
 
-// RecordSynced handles a peer's Synced frame (NET-STATUS-4).
-func (m *Machine) RecordSynced(key types.EdKey) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.isEstablished[key] = true
-}
-
-func (m *Machine) editPeer(key types.EdKey, edit func(*peerState)) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if peer := m.peers[key]; peer != nil {
+func (s *Scheduler) editPeerState(key types.EdKey, edit func(*peerState)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if peer := s.peers[key]; peer != nil {
 		edit(peer)
 	}
 }
 
 // RecordOrphan asks for the chain of a peer that gossiped a block with an unknown parent (SYNC-HOLD-1).
-func (m *Machine) RecordOrphan(key types.EdKey, header types.BlockHeader) {
-	m.editPeer(key, func(peer *peerState) { peer.orphan = &header })
+func (s *Scheduler) RecordOrphan(key types.EdKey, header types.BlockHeader) {
+	s.editPeerState(key, func(peer *peerState) { peer.orphan = &header })
 }
 
 // RecordCertificate handles a peer's loose certificate (NET-STATUS-3). An error calls for the peer's ban.
-func (m *Machine) RecordCertificate(key types.EdKey, certificate *types.Certificate) error {
-	err := addLooseCertificate(m.Chain, certificate)
-	if err == nil && needsCertifiedBlock(m.Chain, certificate) {
-		m.editPeer(key, func(peer *peerState) { peer.certificate = certificate })
+func (s *Scheduler) RecordCertificate(key types.EdKey, certificate *types.Certificate) error {
+	err := addLooseCertificate(s.Chain, certificate)
+	if err == nil && needsCertifiedBlock(s.Chain, certificate) {
+		s.editPeerState(key, func(peer *peerState) { peer.certificate = certificate })
 	}
 	return err
 }
 
-// RemovePeer forgets a disconnected peer.
-func (m *Machine) RemovePeer(key types.EdKey) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	delete(m.peers, key)
-	delete(m.isEstablished, key)
+func (s *Scheduler) removePeer(key types.EdKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.peers, key)
 }
 
-// ExcludePeer leaves a peer out of the passes (SYNC-ROUND-3).
-func (m *Machine) ExcludePeer(peer Peer, cause error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.excludePeer(peer, cause)
-}
-
-func (m *Machine) excludePeer(peer Peer, cause error) {
-	previous, wasExcluded := m.exclusions[peer.Key]
-	if !wasExcluded {
-		m.Chain.Logger.Warn("excluding a peer from sync", "rule", "SYNC-ROUND-3", "peer", types.FormatHex(peer.Key[:]), "member", peer.Member, "error", cause)
-	}
-	m.exclusions[peer.Key] = exclusion{peer.getQuotaID(), peer.Client, m.getNow() + m.config.Slots(exclusionSlots), previous.hasInvalidData || errors.Is(cause, rule.ErrReject)}
-}
-
-// isExcluded also covers the other peers of a member with two excluded ones, since it can issue new keys.
-func (m *Machine) isExcluded(peer *peerState) bool {
-	var excludedClients []string
-	for key, excluded := range m.exclusions {
-		if key == peer.Key {
-			return true
-		}
-		if excluded.quotaID == peer.getQuotaID() {
-			excludedClients = append(excludedClients, excluded.client)
-		}
-	}
-	return wire.ExtendsPenalty(excludedClients, 2, peer.Client)
-}
-
-func (m *Machine) isRecent(peer *peerState) bool {
-	return m.getNow()-peer.receivedAt <= m.config.Slots(wire.LivenessSlots)
-}
-
-func (m *Machine) listLivePeers() (peers []*peerState) {
-	for _, peer := range m.peers {
-		if !peer.IsUnverified && m.isRecent(peer) {
+func (s *Scheduler) listLivePeers() (peers []*peerState) {
+	for _, peer := range s.peers {
+		if !peer.IsUnverified && s.isLive(peer.receivedAt) {
 			peers = append(peers, peer)
 		}
 	}
 	return peers
 }
 
-// ListLiveKeys returns the keys of the live peers, ascending.
-func (m *Machine) ListLiveKeys() (keys []types.EdKey) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, peer := range m.listLivePeers() {
-		keys = append(keys, peer.Key)
-	}
-	slices.SortFunc(keys, func(a, b types.EdKey) int { return slices.Compare(a[:], b[:]) })
-	return keys
-}
-
 // listUsablePeers returns the live and unverified peers that take part in passes, best head first.
-func (m *Machine) listUsablePeers() []*peerState {
+func (s *Scheduler) listUsablePeers() []*peerState {
 	var usable, reusable []*peerState
-	for key, peer := range m.peers {
-		switch {
-		case !m.isRecent(peer) || m.exclusions[key].hasInvalidData:
-		case m.isExcluded(peer):
+	for _, peer := range s.peers {
+		switch isExcluded, hasInvalidData := s.reputation.getExclusion(peer.Peer); {
+		case !s.isLive(peer.receivedAt) || hasInvalidData:
+		case isExcluded:
 			reusable = append(reusable, peer)
 		default:
 			usable = append(usable, peer)
 		}
 	}
 	// Other joiners with nothing to offer do not count as peers that are left.
-	hasServer := slices.ContainsFunc(usable, func(peer *peerState) bool { return peer.status.IsReady || m.requiresFetch(&peer.announcement) })
-	if horizon, isWaiting := getWaitingHorizon(m.Chain); isWaiting {
-		hasServer = slices.ContainsFunc(usable, func(peer *peerState) bool { return peer.status.FinalizedHorizon >= horizon })
+	hasServer := slices.ContainsFunc(usable, func(peer *peerState) bool { return peer.status.IsReady || s.requiresFetch(&peer.announcement) })
+	if horizon, isWaiting := getWaitingHorizon(s.Chain); isWaiting {
+		hasServer = slices.ContainsFunc(usable, func(peer *peerState) bool { return peer.status.FinalizedHorizon.IsAtOrAfter(horizon) })
 	}
-	if !hasServer || m.period.isStakeUnmet {
+	if !hasServer || isEndedByPeers(s.monitor.GetSyncingReason()) {
 		usable = append(usable, reusable...)
 	}
 	slices.SortFunc(usable, func(a, b *peerState) int {
-		switch slowness := m.compareSlowness(a, b); {
+		switch slowness := s.reputation.compareSlowness(a.Peer, b.Peer); {
 		case slowness != 0:
 			return slowness
 		case a.status.Head.Outranks(&b.status.Head):
@@ -239,33 +172,13 @@ func (m *Machine) listUsablePeers() []*peerState {
 }
 
 // ListPeers returns the usable peers whose status satisfies isSuitable and whose member is not keeping a slow fetch waiting, best head first.
-func (m *Machine) ListPeers(isSuitable func(*wire.Status) bool) (peers []Peer) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, peer := range m.listUsablePeers() {
-		if task := m.findRunningTask(peer.Peer); isSuitable(&peer.status) && (task == nil || !task.isSlow || !task.isWaiting) {
+func (s *Scheduler) ListPeers(isSuitable func(*wire.Status) bool) (peers []Peer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, peer := range s.listUsablePeers() {
+		if task := s.findRunningTask(peer.Peer); isSuitable(&peer.status) && (task == nil || !task.isSlow || !task.isWaiting) {
 			peers = append(peers, peer.Peer)
 		}
 	}
 	return peers
-}
-
-// IsLive reports whether an authenticated peer has sent a status in the last four slots (NET-STATUS-1).
-func (m *Machine) IsLive(key types.EdKey) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	peer := m.peers[key]
-	return peer != nil && !peer.IsUnverified && m.isRecent(peer)
-}
-
-// sumMemberStakes counts each member of peers once.
-func (m *Machine) sumMemberStakes(peers []*peerState, isCounted func(*peerState) bool) (stake uint64) {
-	committee, counted := m.Chain.GetView().HeadState.Committee, map[uint64]bool{}
-	for _, peer := range peers {
-		if !counted[peer.Member] && isCounted(peer) {
-			counted[peer.Member] = true
-			stake += committee.GetMemberStake(peer.Member)
-		}
-	}
-	return stake
 }

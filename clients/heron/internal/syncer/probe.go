@@ -12,7 +12,7 @@ import (
 // nil if the peer has proved a horizon above the finalized one (NET-SESSION-5). A record that
 // is already waiting counts too, since this peer may be the only one with its source.
 func (f *Fetcher) ProbeRecord(ctx context.Context, key types.EdKey, status *wire.Status) error {
-	if horizon := f.chain.GetView().Horizon; status.FinalizedHorizon <= horizon {
+	if horizon := f.chain.GetView().Horizon; status.FinalizedHorizon.IsAtOrBefore(horizon) {
 		return fmt.Errorf("the status has finalized_horizon=%d, expected above %d", status.FinalizedHorizon, horizon)
 	}
 	source := &server{Fetcher: f, ctx: ctx, peer: Peer{Key: key, IsUnverified: true}, isProbed: true}
@@ -20,7 +20,7 @@ func (f *Fetcher) ProbeRecord(ctx context.Context, key types.EdKey, status *wire
 	if err != nil {
 		return err
 	}
-	if actual, horizon := f.chain.GetHorizon(record), f.chain.GetView().Horizon; actual <= horizon {
+	if actual, horizon := f.chain.GetHorizon(record), f.chain.GetView().Horizon; actual.IsAtOrBefore(horizon) {
 		return fmt.Errorf("the record has horizon=%d, expected above %d", actual, horizon)
 	}
 	if err := f.chain.AddRecord(record); err != nil {
@@ -28,18 +28,4 @@ func (f *Fetcher) ProbeRecord(ctx context.Context, key types.EdKey, status *wire
 	}
 	f.machine.endReadinessIfProofWaits()
 	return nil
-}
-
-// endReadinessIfProofWaits implements SYNC-RETURN-1 (f).
-func (m *Machine) endReadinessIfProofWaits() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.state == Ready && m.Chain.GetView().Waiting != nil {
-		m.setState(Syncing, "SYNC-RETURN-1: a probe has found a later record")
-	}
-}
-
-// IsStalled reports whether the node is ready and sees a stall (NET-PEERS-4).
-func (m *Machine) IsStalled() bool {
-	return m.RefreshState() == Ready && types.IsOlder(m.Chain.GetView().Head.Header.JustifiedSlot, m.Chain.GetClockSlot(), StallSlots)
 }

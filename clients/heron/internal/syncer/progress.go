@@ -3,6 +3,8 @@ package syncer
 import (
 	"sync"
 	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/readiness"
 )
 
 // Phases of SYNC-STATE-1.
@@ -18,7 +20,8 @@ type Progress struct {
 	Phase       string
 	Percent     uint64
 	SecondsLeft uint64
-	// IsPinUnavailable is Machine.IsPinUnavailable.
+	// Reason is Monitor.GetSyncingReason, and IsPinUnavailable is Scheduler.IsPinUnavailable.
+	Reason           readiness.Reason
 	IsPinUnavailable bool
 }
 

@@ -25,19 +25,37 @@ type recordBackfill struct {
 	// needsRestart is set by a checkpoint sync.
 	needsRestart atomic.Bool
 	isComplete   bool
-	// slot is the first one that has not been passed, and askedKeys lists the peers that were asked for it.
-	slot      uint64
+	// position is the first one that has not been passed, and askedKeys lists the peers that were asked for it.
+	position  types.Position
 	askedKeys []types.EdKey
 	// isRepeatNeeded is set once the scan has passed an uncovered block while a peer lacked record_at, and
-	// newLivePeerCount is the Machine's at that time. repeatAt is 0 until the scan starts (step 4).
+	// newLivePeerCount is the Scheduler's at that time. repeatAt is 0 until the scan starts (step 4).
 	isRepeatNeeded   bool
 	newLivePeerCount uint64
 	repeatAt         time.Duration
 }
 
-func (b *recordBackfill) moveToSlot(slot uint64) {
-	if slot != b.slot {
-		b.slot, b.askedKeys = slot, nil
+func (b *recordBackfill) moveTo(position types.Position) {
+	if position != b.position {
+		b.position, b.askedKeys = position, nil
+	}
+}
+
+// appendCompletedEpochs appends the epochs that start in firstSlot..endSlot-1, latest first. A block has extended the history
+// over that range, so all but the two outer ones are empty, and record_at would give the same answer for them.
+func appendCompletedEpochs(epochs []uint64, config *types.Config, firstSlot, endSlot uint64) []uint64 {
+	if firstSlot >= endSlot || config.EpochStart(endSlot-1) < firstSlot {
+		return epochs
+	}
+	return slices.Compact(append(epochs, config.Epoch(endSlot-1), config.Epoch(firstSlot+config.SlotsPerEpoch-1)))
+}
+
+// fetchEpochRecords makes backfilled epochs with finality count, so that the retention limit ends the backfill (SYNC-BACKFILL-1).
+func (f *Fetcher) fetchEpochRecords(ctx context.Context, peer Peer, epochs []uint64) {
+	for _, epoch := range epochs {
+		if f.chain.NeedsEpochRecord(epoch) {
+			f.fetchRecordAt(ctx, peer, types.NewPlainPosition(epoch*f.machine.config.SlotsPerEpoch))
+		}
 	}
 }
 
@@ -47,35 +65,39 @@ func (f *Fetcher) backfillRecords(ctx context.Context, view *chain.View, attempt
 	needsRestart := b.needsRestart.Swap(false)
 	if needsRestart || f.isRecordScanDue() {
 		b.isComplete, b.isRepeatNeeded, b.repeatAt = false, false, 0
-		b.moveToSlot(0)
+		b.moveTo(types.Position{})
 		return true // The view may be from before the checkpoint sync.
 	}
 	if b.isComplete {
 		return false
 	}
 	b.repeatAt = cmp.Or(b.repeatAt, f.machine.getNow()+f.machine.config.Slots(minRecordScanSlots))
-	slot, isUncovered := f.chain.Archive.FindUncoveredSlot(view, b.slot)
-	b.moveToSlot(slot)
+	position, isUncovered := f.chain.Archive.FindUncoveredBlock(view, b.position)
+	b.moveTo(position)
 	if !isUncovered {
-		b.isComplete = slot > view.Finalized.Header.Slot
+		b.isComplete = position.IsAfter(view.Finalized.Header.Position)
 		return true
 	}
 	newLivePeerCount, hasOlderPeer := f.machine.surveyRecordPeers() // A peer that arrives after the next line must count as new.
-	peers := slices.DeleteFunc(f.machine.listRecordServers(slot), func(peer Peer) bool { return slices.Contains(b.askedKeys, peer.Key) })
+	peers := slices.DeleteFunc(f.machine.listRecordServers(position.GetSlot()), func(peer Peer) bool { return slices.Contains(b.askedKeys, peer.Key) })
 	switch {
 	case len(peers) > 0 && len(b.askedKeys) < maxPeersPerRecord:
-		f.fetchRecordAt(ctx, peers[attempt%len(peers)], slot)
+		peer := peers[attempt%len(peers)]
+		isSupported := f.fetchRecordAt(ctx, peer, position)
+		if isSupported {
+			b.askedKeys = append(b.askedKeys, peer.Key)
+		}
 	case len(b.askedKeys) == 0:
 		return false
 	default: // A stall leaves blocks that no record covers.
-		next := f.chain.Store.FindRecord(slot)
+		next := f.chain.Store.FindRecord(position)
 		if next == nil {
 			return false
 		}
 		if hasOlderPeer && !b.isRepeatNeeded {
 			b.isRepeatNeeded, b.newLivePeerCount = true, newLivePeerCount
 		}
-		b.moveToSlot(next.SourceHeader.Slot + 1)
+		b.moveTo(next.SourceHeader.Position.GetSuccessor())
 	}
 	return true
 }
@@ -87,34 +109,35 @@ func (f *Fetcher) isRecordScanDue() bool {
 	return b.isComplete && b.isRepeatNeeded && newLivePeerCount > b.newLivePeerCount && f.machine.getNow() >= b.repeatAt
 }
 
-// surveyRecordPeers returns m.newLivePeerCount, and whether a connected peer lacks record_at.
-func (m *Machine) surveyRecordPeers() (newLivePeerCount uint64, hasOlderPeer bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, peer := range m.peers {
+// surveyRecordPeers returns s.newLivePeerCount, and whether a connected peer lacks record_at.
+func (s *Scheduler) surveyRecordPeers() (newLivePeerCount uint64, hasOlderPeer bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, peer := range s.peers {
 		hasOlderPeer = hasOlderPeer || peer.lacksRecordAt
 	}
-	return m.newLivePeerCount, hasOlderPeer
+	return s.newLivePeerCount, hasOlderPeer
 }
 
-func (f *Fetcher) fetchRecordAt(ctx context.Context, peer Peer, slot uint64) {
+// fetchRecordAt stores the peer's answer if it is useful. It reports false if the peer lacks the request.
+func (f *Fetcher) fetchRecordAt(ctx context.Context, peer Peer, position types.Position) (isSupported bool) {
 	source := &server{Fetcher: f, ctx: ctx, peer: peer}
-	record, err := requestOne[types.FinalizedRecord](source, wire.RequestRecordAt, &wire.RecordAtRequest{Slot: slot})
+	record, err := requestOne[types.FinalizedRecord](source, wire.RequestRecordAt, &wire.RecordAtRequest{Position: position})
 	if rule.GetCode(err) == rule.CodeInvalidRequest {
-		f.machine.editPeer(peer.Key, func(state *peerState) { state.lacksRecordAt = true })
-		return
+		f.machine.editPeerState(peer.Key, func(state *peerState) { state.lacksRecordAt = true })
+		return false
 	}
-	f.recordBackfill.askedKeys = append(f.recordBackfill.askedKeys, peer.Key)
 	if err == nil {
-		_ = source.reject(f.chain.BackfillRecord(slot, record)) // reject has logged any fault of the peer.
+		_ = source.reject(f.chain.BackfillRecord(position, record)) // reject has logged any fault of the peer.
 	}
+	return true
 }
 
 // listRecordServers returns the live peers that may answer record_at for slot.
-func (m *Machine) listRecordServers(slot uint64) (peers []Peer) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, peer := range m.listUsablePeers() {
+func (s *Scheduler) listRecordServers(slot uint64) (peers []Peer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, peer := range s.listUsablePeers() {
 		if !peer.IsUnverified && !peer.lacksRecordAt && peer.status.EarliestSlot <= slot {
 			peers = append(peers, peer.Peer)
 		}

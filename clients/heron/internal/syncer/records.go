@@ -83,8 +83,8 @@ func (s *server) fetchRecord() error {
 // partition that fetch is long, and without a proof the node would stay ready with an old head (SYNC-RETURN-1).
 func (s *server) fetchNewlyAnnouncedRecord(result *Result) {
 	var latest wire.Status
-	s.machine.editPeer(s.peer.Key, func(peer *peerState) { latest = peer.status })
-	isNew := latest.FinalizedHorizon > s.task.status.FinalizedHorizon && needsRecord(s.chain, &latest)
+	s.machine.editPeerState(s.peer.Key, func(peer *peerState) { latest = peer.status })
+	isNew := latest.FinalizedHorizon.IsAfter(s.task.status.FinalizedHorizon) && needsRecord(s.chain, &latest)
 	if isNew && !result.hasRepeatedRecord && s.machine.RefreshState() == Ready {
 		result.hasRepeatedRecord = true
 		_ = s.fetchRecord() // It has penalized the server for any fault, and the blocks are still needed.

@@ -19,7 +19,7 @@ const repairTimeoutSlots = 8
 func (f *Fetcher) RepairBlocks(ctx context.Context, attempt int) {
 	now, deadlines := f.chain.Clock.Monotonic(), map[types.Root]time.Duration{}
 	for _, damaged := range f.chain.Store.ListDamagedBlocks() {
-		logger := f.chain.Logger.With("rule", "NODE-STORE-3", "slot", damaged.Header.Slot, "root", damaged.Root, "cause", damaged.Cause)
+		logger := f.chain.Logger.With("rule", "NODE-STORE-3", "slot", damaged.Header.GetSlot(), "root", damaged.Root, "cause", damaged.Cause)
 		err := f.repairBlock(ctx, damaged.Entry, attempt)
 		if ctx.Err() != nil {
 			return
@@ -40,7 +40,7 @@ func (f *Fetcher) RepairBlocks(ctx context.Context, attempt int) {
 }
 
 func (f *Fetcher) repairBlock(ctx context.Context, entry *store.Entry, attempt int) error {
-	peers := f.machine.ListPeers(func(status *wire.Status) bool { return status.EarliestSlot <= entry.Header.Slot })
+	peers := f.machine.ListPeers(func(status *wire.Status) bool { return status.EarliestSlot <= entry.Header.GetSlot() })
 	if len(peers) == 0 {
 		return wire.ErrUnavailable
 	}

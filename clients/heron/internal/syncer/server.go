@@ -29,15 +29,8 @@ type server struct {
 }
 
 func (s *server) setWaiting(isWaiting bool) {
-	if s.task == nil {
-		return
-	}
-	s.machine.mutex.Lock()
-	defer s.machine.mutex.Unlock()
-	s.machine.updateSlowness(s.task)
-	s.task.isWaiting = isWaiting
-	if isWaiting && !s.wasLastBlockKnown {
-		s.task.waitingSince = s.machine.getNow()
+	if s.task != nil {
+		s.machine.setTaskWaiting(s.task, isWaiting, !s.wasLastBlockKnown)
 	}
 }
 

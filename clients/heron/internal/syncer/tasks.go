@@ -5,11 +5,32 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/readiness"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
+
+// Scheduler chooses what to fetch from whom. It sends nothing, but it reads the store to see which blocks are missing.
+type Scheduler struct {
+	*environment
+	monitor    *Monitor
+	reputation *Reputation
+
+	mutex  sync.Mutex
+	peers  map[types.EdKey]*peerState
+	period syncingPeriod
+	// running lists the tasks that have not ended. All but one are slow (SYNC-FETCH-3).
+	running []*Task
+	// These times limit to one a slot the fetches of a version that this program lacks (FC-UPGRADE-1), and toward a future head (SYNC-FETCH-2).
+	unsupportedRetryAt, futureRetryAt time.Duration
+	// newLivePeerCount rises whenever a peer becomes live.
+	newLivePeerCount uint64
+	// These times limit the rate of log records.
+	nextPinErrorAt, nextConflictErrorAt time.Duration
+}
 
 // Task is the fetching that one peer's announcement calls for.
 type Task struct {
@@ -17,15 +38,15 @@ type Task struct {
 	announcement
 	// isHistoryUnavailable is set if no peer could serve the next blocks in the last pass (SYNC-JUMP-1).
 	isHistoryUnavailable bool
-	// isSurplusLimited ends the task at a third block of one slot (SYNC-FETCH-6).
+	// isSurplusLimited ends the task at a third block of one position (SYNC-FETCH-6).
 	isSurplusLimited bool
 	pass             *pass
-	// canCompletePass is false for an unverified peer and for a stale status.
-	canCompletePass bool
-	// Machine.mutex guards isSlow, and the wait for a frame that began at waitingSince.
+	// isTowardFuture is set for a fetch of the blocks before a head that is in the future.
+	isTowardFuture bool
+	// Scheduler.mutex guards isSlow, and the wait for a frame that began at waitingSince.
 	isSlow, isWaiting bool
 	waitingSince      time.Duration
-	// cancel ends the task's requests. Machine.mutex guards it, and it is nil until the task runs.
+	// cancel ends the task's requests. Scheduler.mutex guards it, and it is nil until the task runs.
 	cancel context.CancelFunc
 	// A task that isDownloading a state delays all others even if its own server is slow.
 	isDownloading, hasImported atomic.Bool
@@ -50,70 +71,83 @@ type Result struct {
 	hasSurplusBlock bool
 	// hasUnsupportedBlock is set if the peer's chain has a block of a version that this program lacks.
 	hasUnsupportedBlock bool
-	// lastRoot and lastSlot name the last block received.
+	// lastRoot and lastPosition name the last block received.
 	lastRoot        types.Root
-	lastSlot        uint64
+	lastPosition    types.Position
 	descendantCount int
 }
 
-func (m *Machine) requiresFetch(a *announcement) bool {
-	return needsRecord(m.Chain, &a.status) || a.headRoot != m.failedHead && m.getNow() >= m.unsupportedRetryAt && needsBlocks(m.Chain, &a.status)
+func (s *Scheduler) requiresFetch(a *announcement) bool {
+	return needsRecord(s.Chain, &a.status) || s.getNow() >= s.unsupportedRetryAt && needsBlocks(s.Chain, &a.status) && !s.monitor.isFailedHead(a.headRoot)
+}
+
+// isFutureFetchDue keeps a node with a slightly slow clock at the latest block that it can import.
+func (s *Scheduler) isFutureFetchDue(a *announcement) bool {
+	head, nowMs := &a.status.Head, s.Chain.Clock.NowMs()
+	return s.config.IsFuture(head.GetSlot(), nowMs) && head.Outranks(&s.Chain.GetView().Head.Header) &&
+		readiness.IsCurrent(s.config, getClockMs(&a.status), nowMs) && s.getNow() >= s.futureRetryAt
 }
 
 // NextTask returns a task to run, concurrently with those that are slow. Without one, it returns
 // how long to wait at most before asking again; a status, a state change or the end of a task should end the wait.
-func (m *Machine) NextTask() (task *Task, wait time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.cancelObsoleteTasks()
-	for _, running := range m.running {
-		wait := m.updateSlowness(running)
+func (s *Scheduler) NextTask() (task *Task, wait time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.followPeriod()
+	s.cancelObsoleteTasks()
+	for _, running := range s.running {
+		wait := s.updateSlowness(running)
 		if !running.isSlow || running.isDownloading.Load() {
 			return nil, wait
 		}
 	}
-	if m.state.RunsPasses() {
-		task, wait = m.nextPassTask()
+	if s.period.state.RunsPasses() {
+		task, wait = s.nextPassTask()
 	}
-	if !m.state.RunsPasses() {
-		task, wait = m.nextReadyTask()
+	if !s.period.state.RunsPasses() {
+		task, wait = s.nextReadyTask()
 	}
 	if task != nil {
-		task.isSlow = m.state == Ready && m.wasSlow(task.peer)
-		task.isSurplusLimited = m.getNow() < m.surplusLimitedUntil[task.peer.getQuotaID()]
-		m.running = append(m.running, task)
+		task.isSlow = s.period.state == Ready && s.reputation.wasSlow(task.peer)
+		task.isSurplusLimited = s.reputation.isSurplusLimited(task.peer)
+		task.isTowardFuture = s.isFutureFetchDue(&task.announcement)
+		if task.isTowardFuture {
+			s.futureRetryAt = s.getNow() + s.config.Slots(1)
+		}
+		s.running = append(s.running, task)
 		// The fetch counts from the task's start, because the record request that precedes it may be slow too.
-		if m.state == Syncing && needsBlocks(m.Chain, &task.status) {
-			m.period.recordBlockFetch(task)
+		if s.period.state == Syncing && needsBlocks(s.Chain, &task.status) {
+			s.period.recordBlockFetch(task)
 		}
 	}
 	return task, wait
 }
 
 // nextReadyTask first leaves gossip and the grid time to deliver (SYNC-FETCH-3), also on a diverged node.
-func (m *Machine) nextReadyTask() (*Task, time.Duration) {
-	wait := m.config.Slots(1)
+func (s *Scheduler) nextReadyTask() (*Task, time.Duration) {
+	wait := s.config.Slots(1)
 	// A peer that announces much and delivers nothing waits behind the others.
-	peers := m.listUsablePeers()
+	peers := s.listUsablePeers()
 	slices.SortStableFunc(peers, func(a, b *peerState) int {
-		return cmp.Or(m.compareSlowness(a, b), cmp.Compare(a.lastEmptyFetchAt, b.lastEmptyFetchAt))
+		return cmp.Or(s.reputation.compareSlowness(a.Peer, b.Peer), cmp.Compare(a.lastEmptyFetchAt, b.lastEmptyFetchAt))
 	})
 	for _, peer := range peers {
 		var remaining time.Duration
 		switch {
-		case m.findRunningTask(peer.Peer) != nil:
+		case s.findRunningTask(peer.Peer) != nil:
 			continue
-		case m.wasSlow(peer.Peer) && !m.canHedge():
-			wait = min(wait, m.getFrameTimeout())
+		case s.reputation.wasSlow(peer.Peer) && !s.canHedge():
+			wait = min(wait, s.getFrameTimeout())
 			continue
-		case needsParent(m.Chain, peer.orphan):
-			remaining = m.GetFetchDelay(peer.orphan.ParentRoot)
-		case needsCertifiedBlock(m.Chain, peer.certificate):
-		case peer.isAttempted || !m.requiresFetch(&peer.announcement) && !needsHandoffs(m.Chain):
+		case needsParent(s.Chain, peer.orphan):
+			remaining = s.GetFetchDelay(peer.orphan.ParentRoot)
+		case needsCertifiedBlock(s.Chain, peer.certificate):
+		case peer.isAttempted || !s.requiresFetch(&peer.announcement) && !s.isFutureFetchDue(&peer.announcement) && !needsHandoffs(s.Chain):
 			peer.orphan, peer.certificate = nil, nil
 			continue
 		default:
-			remaining = max(peer.announcedAt+m.config.Slots(1)/6-m.getNow(), m.GetFetchDelay(peer.headRoot), m.GetFetchDelay(peer.status.Head.ParentRoot))
+			deliveryWait := min(s.config.Slots(1)/6, s.config.Slots(1)/time.Duration(2*s.Chain.GetSegmentLimit()))
+			remaining = max(peer.announcedAt+deliveryWait-s.getNow(), s.GetFetchDelay(peer.headRoot), s.GetFetchDelay(peer.status.Head.ParentRoot))
 		}
 		if remaining <= 0 {
 			task := &Task{peer: peer.Peer, announcement: peer.announcement}
@@ -126,51 +160,45 @@ func (m *Machine) nextReadyTask() (*Task, time.Duration) {
 }
 
 // CompleteTask records the result of a task that NextTask returned.
-func (m *Machine) CompleteTask(task *Task, result Result) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.running = slices.DeleteFunc(m.running, func(other *Task) bool { return other == task })
+func (s *Scheduler) CompleteTask(task *Task, result Result) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.running = slices.DeleteFunc(s.running, func(other *Task) bool { return other == task })
 	if result.hasFailedBlock {
-		m.failedHead = task.headRoot
+		s.monitor.setFailedHead(task.headRoot)
 	}
 	if result.hasUnsupportedBlock {
-		m.unsupportedRetryAt = m.getNow() + m.config.Slots(1)
+		s.unsupportedRetryAt = s.getNow() + s.config.Slots(1)
 	}
 	if result.hasSurplusBlock {
-		m.surplusLimitedUntil[task.peer.getQuotaID()] = m.getNow() + m.config.Slots(exclusionSlots)
+		s.reputation.limitSurplus(task.peer)
 	}
-	if peer := m.peers[task.peer.Key]; peer != nil && result.isRedundant {
+	if peer := s.peers[task.peer.Key]; peer != nil && result.isRedundant {
 		peer.resumeRoot = types.Root{}
 	} else if peer != nil {
-		m.recordDelivery(peer, task, result)
+		s.recordDelivery(peer, task, result)
 	}
 	if task.pass != nil {
-		m.addToPass(task, result)
+		s.addToPass(result)
 	}
 }
 
 // updateSlowness marks a task that has waited too long for a frame, so that it delays no other
 // member's (SYNC-FETCH-3). It returns the time until that can next happen.
-func (m *Machine) updateSlowness(task *Task) time.Duration {
-	timeout, now := m.getFrameTimeout(), m.getNow()
+func (s *Scheduler) updateSlowness(task *Task) time.Duration {
+	timeout, now := s.getFrameTimeout(), s.getNow()
 	if remaining := task.waitingSince + timeout - now; task.isWaiting && remaining > 0 {
 		return remaining
 	} else if task.isWaiting {
-		task.isSlow, m.slowUntil[task.peer.getQuotaID()] = true, now+m.config.Slots(exclusionSlots)
+		task.isSlow = true
+		s.reputation.markSlow(task.peer)
 	}
 	return timeout
 }
 
-func (m *Machine) wasSlow(peer Peer) bool { return m.getNow() < m.slowUntil[peer.getQuotaID()] }
-
-// compareSlowness orders the peers of members that were slow last.
-func (m *Machine) compareSlowness(a, b *peerState) int {
-	return cmp.Compare(min(m.slowUntil[a.getQuotaID()], 1), min(m.slowUntil[b.getQuotaID()], 1))
-}
-
 // findRunningTask returns the task of the peer's member, or nil.
-func (m *Machine) findRunningTask(peer Peer) *Task {
-	for _, task := range m.running {
+func (s *Scheduler) findRunningTask(peer Peer) *Task {
+	for _, task := range s.running {
 		if task.peer.getQuotaID() == peer.getQuotaID() {
 			return task
 		}
@@ -179,8 +207,8 @@ func (m *Machine) findRunningTask(peer Peer) *Task {
 }
 
 // recordDelivery excludes a peer that keeps announcing what it does not deliver (SYNC-ROUND-3).
-func (m *Machine) recordDelivery(peer *peerState, task *Task, result Result) {
-	isIncomplete := m.requiresFetch(&task.announcement)
+func (s *Scheduler) recordDelivery(peer *peerState, task *Task, result Result) {
+	isIncomplete := s.requiresFetch(&task.announcement)
 	peer.resumeRoot = types.Root{}
 	if isIncomplete {
 		peer.resumeRoot = result.lastRoot
@@ -189,13 +217,14 @@ func (m *Machine) recordDelivery(peer *peerState, task *Task, result Result) {
 		peer.lastEmptyFetchAt = 0
 		return
 	}
-	now := m.getNow()
+	now := s.getNow()
 	peer.lastEmptyFetchAt = now
 	if task.pass == nil || result.lacksPin {
 		return
 	}
 	if now < peer.emptyPassExpiry {
-		m.excludePeer(peer.Peer, fmt.Errorf("in two passes it delivered nothing, last toward head slot=%d and horizon=%d", task.status.Head.Slot, task.status.FinalizedHorizon))
+		status := &task.status
+		s.reputation.ExcludePeer(peer.Peer, fmt.Errorf("in two passes it delivered nothing, last toward position=%d and horizon=%d", status.Head.Position, status.FinalizedHorizon))
 	}
-	peer.emptyPassExpiry = now + m.config.Slots(exclusionSlots)
+	peer.emptyPassExpiry = s.reputation.getPenaltyEnd()
 }

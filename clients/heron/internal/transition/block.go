@@ -20,38 +20,48 @@ type Options struct {
 
 // execution is one block's transition in progress.
 type execution struct {
-	rules      *Rules
-	state      *state.State
-	version    types.Version
-	parent     *state.State
-	parentRoot types.Root
+	rules         *Rules
+	state         *state.State
+	version       types.Version
+	slot          uint64
+	isFirstInSlot bool
+	parent        *state.State
+	parentRoot    types.Root
 	// isPolicyApplied adds the restrictions on what this node pools and proposes (FC-POLICY-1).
 	isPolicyApplied bool
-	// signerIDs holds the group ids of the certificate's signers.
+	// signerIDs holds the group ids of the block's signers.
 	signerIDs map[uint64]bool
 	// isPoolCheck relaxes GOV-SET-1 and GOV-SET-7, which depend on the block's certificate (GOSSIP-OPERATION-3).
 	isPoolCheck bool
 }
 
-// CheckHeader implements STF-HEADER-2 to STF-HEADER-5 and STF-VERSION-2, which need only the parent's schedule.
+// CheckHeader implements STF-HEADER-2 to STF-HEADER-6 and STF-VERSION-2, which need only the parent's schedule.
 func (r *Rules) CheckHeader(schedule *state.Schedule, block *types.Block, options Options) error {
-	header, parentSlot, committee := &block.Header, schedule.Slot, schedule.Committee
-	if header.Slot <= parentSlot || header.Slot >= types.MaxSlot {
-		return rule.NewError("STF-HEADER-2", rule.CodeWrongSlot, "slot=%d, expected above the parent's %d and below 2^40", header.Slot, parentSlot)
+	header := &block.Header
+	if !schedule.IsNextPosition(&r.Config, header.Position) {
+		return rule.NewError("STF-HEADER-2", rule.CodeWrongSlot, "position=%d cannot follow the parent's %d, with %d of %d segments in its slot",
+			header.Position, schedule.Position, schedule.SlotSegmentCount, schedule.GetSegmentLimit(&r.Config))
 	}
-	if version := schedule.GetVersion(header.Slot); version > types.HighestVersion {
-		return rule.NewError("STF-VERSION-2", rule.CodeUnsupportedVersion, "slot=%d has version=%d, expected at most %d", header.Slot, version, types.HighestVersion)
+	version := schedule.GetVersion(header.GetSlot())
+	if version > types.HighestVersion {
+		return rule.NewError("STF-VERSION-2", rule.CodeUnsupportedVersion, "slot=%d has version=%d, expected at most %d", header.GetSlot(), version, types.HighestVersion)
 	}
-	if expected := schedule.GetProposer(r.GenesisRoot, header.Slot); header.Proposer != expected {
-		return rule.NewError("STF-HEADER-3", rule.CodeWrongProposer, "proposer=%d, expected %d for slot=%d", header.Proposer, expected, header.Slot)
+	if expected := schedule.GetSegmentProposer(r.GenesisRoot, header.Position); header.Proposer != expected {
+		return rule.NewError("STF-HEADER-3", rule.CodeWrongProposer, "proposer=%d, expected %d for position=%d", header.Proposer, expected, header.Position)
 	}
-	index, _ := committee.FindGroup(header.Proposer)
+	key := &schedule.ProposerKey
+	if index, isInCommittee := schedule.Committee.FindGroup(header.Proposer); isInCommittee {
+		key = &schedule.Committee.Entries[index].PublicKey
+	}
 	if !options.IsUnsigned && !options.IsReplay &&
-		!r.VerifyGroupSignature(committee, header.Proposer, &committee.Entries[index].PublicKey, r.Domains.Block.ComputeMessage(block.Root), &block.Signature) {
+		!r.VerifyGroupSignature(schedule.Committee, header.Proposer, key, r.Domains.Block.ComputeMessage(block.Root), &block.Signature) {
 		return rule.NewError("STF-HEADER-4", rule.CodeBadBlockSignature, "the signature of block %s does not verify for proposer=%d", block.Root, header.Proposer)
 	}
 	if bodyRoot := block.GetBodyRoot(); header.BodyRoot != bodyRoot {
 		return rule.NewError("STF-HEADER-5", rule.CodeWrongBodyRoot, "body_root=%s, expected %s", header.BodyRoot, bodyRoot)
+	}
+	if count := len(block.Body.Certificates); count > 1 && !version.HasSegments() {
+		return rule.NewError("STF-HEADER-6", rule.CodeTooManyCertificates, "certificate count=%d, expected at most 1 in version=%d", count, version)
 	}
 	return nil
 }
@@ -66,7 +76,8 @@ func (r *Rules) Apply(parentRoot types.Root, parent *state.State, block *types.B
 	if err := r.CheckHeader(parent.GetSchedule(), block, options); err != nil {
 		return nil, err
 	}
-	e := r.startExecution(parentRoot, parent, block.Header.Slot)
+	e := r.startExecution(parentRoot, parent, block.Header.Position)
+	e.state.Proposer = block.Header.Proposer
 	err := e.processBody(block, options)
 	computed := block.Header
 	e.fillHeader(&computed, options.IsReplay)
@@ -84,18 +95,35 @@ func (r *Rules) Apply(parentRoot types.Root, parent *state.State, block *types.B
 	return e.state, nil
 }
 
-// startExecution clones parent and advances the clone to slot (STF-SLOT-1).
-func (r *Rules) startExecution(parentRoot types.Root, parent *state.State, slot uint64) *execution {
-	e := &execution{rules: r, state: parent.Clone(), version: parent.GetParameters().GetVersion(slot), parent: parent, parentRoot: parentRoot}
+// newExecution clones parent, in the shape of a block at position.
+func (r *Rules) newExecution(parent *state.State, position types.Position) *execution {
+	e := &execution{rules: r, state: parent.Clone(), slot: position.GetSlot(), isFirstInSlot: position.IsFirstInSlot(parent.Core.Position), parent: parent}
+	e.version = parent.GetParameters().GetVersion(e.slot)
+	if e.version.HasLedgers() && !parent.HasLedgers() {
+		e.state.AdoptLedgers(r.Config.SlotDurationMs)
+	}
+	e.state.Core.Position = position
+	return e
+}
+
+// startExecution clones parent and advances the clone to position (STF-SLOT-1).
+func (r *Rules) startExecution(parentRoot types.Root, parent *state.State, position types.Position) *execution {
+	e := r.newExecution(parent, position)
+	e.parentRoot = parentRoot
 	core := &e.state.Core
 	if core.Height == 0 {
 		core.Justified.Root = parentRoot
 	}
-	for t := slot - min(slot-core.Slot, types.RecentRootCount); t < slot; t++ {
+	for t := e.slot - min(e.slot-parent.Core.Position.GetSlot(), types.RecentRootCount); t < e.slot; t++ {
 		core.RecentRoots[t%types.RecentRootCount] = parentRoot
 	}
-	core.Slot = slot
 	core.Height++
+	if e.version.HasSegments() {
+		if e.isFirstInSlot {
+			core.SlotSegmentCount, core.SlotTransferCount = 0, 0
+		}
+		core.SlotSegmentCount++
+	}
 	return e
 }
 
@@ -108,11 +136,10 @@ func (e *execution) fillHeader(header *types.BlockHeader, isReplay bool) {
 
 func (e *execution) processBody(block *types.Block, options Options) error {
 	body := &block.Body
-	for i := range body.Certificates {
-		if err := e.processCertificate(&body.Certificates[i], options.IsReplay); err != nil {
-			return err
-		}
+	if err := e.checkCertificates(body, options.IsReplay); err != nil {
+		return err
 	}
+	e.applyCertificates(body)
 	for i := range body.BlockEvidence {
 		if err := e.processEvidence(e.rules.NewBlockConflict(&body.BlockEvidence[i])); err != nil {
 			return err

@@ -8,7 +8,9 @@ import (
 
 // Proposal lists the candidates for a block's body, each list in order of preference.
 type Proposal struct {
-	Certificates  []*types.Certificate
+	Certificates []*types.Certificate
+	// Attendance, if set, is a certificate for an earlier segment of the parent's slot (GRID-PROPOSER-2).
+	Attendance    *types.Certificate
 	BlockEvidence []types.BlockEvidence
 	VoteEvidence  []types.VoteEvidence
 	Operations    []*types.SignedOperation
@@ -20,17 +22,17 @@ type Proposal struct {
 	PartRoots []ssz.Hash
 }
 
-// Build returns an unsigned block for a slot above the parent's, and its post-state. It leaves
-// out each candidate that is invalid (FC-BUILD-2, FC-BUILD-3).
-func (r *Rules) Build(parentRoot types.Root, parent *state.State, slot uint64, proposal *Proposal) (*types.Block, *state.State) {
-	e := r.startExecution(parentRoot, parent, slot)
-	block := types.SignedBlock{Header: types.BlockHeader{Slot: slot, Proposer: parent.GetSchedule().GetProposer(r.GenesisRoot, slot), ParentRoot: parentRoot}}
+// Build returns an unsigned block at a position that can follow the parent's, and its post-state. It leaves out each candidate
+// that is invalid (FC-BUILD-2, FC-BUILD-3). Only a slot's first block takes evidence and operations.
+func (r *Rules) Build(parentRoot types.Root, parent *state.State, position types.Position, proposal *Proposal) (*types.Block, *state.State) {
+	e := r.startExecution(parentRoot, parent, position)
+	e.state.Proposer = parent.GetSchedule().GetSegmentProposer(r.GenesisRoot, position)
+	block := types.SignedBlock{Header: types.BlockHeader{Position: position, Proposer: e.state.Proposer, ParentRoot: parentRoot}}
 	body := &block.Body
-	for _, certificate := range proposal.Certificates {
-		if e.processCertificate(certificate, false) == nil {
-			body.Certificates = []types.Certificate{*certificate}
-			break
-		}
+	body.Certificates = e.selectCertificates(proposal)
+	e.applyCertificates(body)
+	if !e.isFirstInSlot {
+		proposal = &Proposal{Transfers: proposal.Transfers, TransferHashes: proposal.TransferHashes, PartRoots: proposal.PartRoots}
 	}
 	for _, evidence := range proposal.BlockEvidence {
 		if len(body.BlockEvidence) < types.MaxEvidence && e.processEvidence(r.NewBlockConflict(&evidence)) == nil {
@@ -50,6 +52,7 @@ func (r *Rules) Build(parentRoot types.Root, parent *state.State, slot uint64, p
 			hashes = append(hashes, proposal.TransferHashes[i])
 		}
 	}
+	e.countTransfers(len(body.Transfers))
 	for _, operation := range proposal.Operations {
 		if len(body.Operations) == types.MaxOperations {
 			break
@@ -68,4 +71,23 @@ func (r *Rules) Build(parentRoot types.Root, parent *state.State, slot uint64, p
 	}
 	e.fillHeader(&block.Header, false)
 	return types.NewBuiltBlock(&block, hashes, partRoots), e.state
+}
+
+// selectCertificates returns the first valid certificate, and the attendance certificate if that adds a signer.
+func (e *execution) selectCertificates(proposal *Proposal) []types.Certificate {
+	for _, certificate := range proposal.Certificates {
+		selected := []types.Certificate{*certificate}
+		if e.checkCertificates(&types.BlockBody{Certificates: selected}, false) != nil {
+			continue
+		}
+		attendance := proposal.Attendance
+		if attendance == nil || !e.isFirstInSlot || e.checkAttendance(attendance, certificate.Data.Position, false) != nil {
+			return selected
+		}
+		if signers := attendance.GetSigners(); signers.CountCommon(certificate.GetSigners()) < signers.Count() {
+			selected = append(selected, *attendance)
+		}
+		return selected
+	}
+	return nil
 }

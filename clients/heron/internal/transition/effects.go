@@ -67,8 +67,11 @@ func (e *execution) admitMember(_ uint64, payload *types.AdmitMember) error {
 	}
 	members := e.state.EditMembers()
 	*members = append(*members, types.Member{PublicKey: payload.PublicKey, Name: payload.Name, IsActive: true})
-	if core := &e.state.Core; core.IsExtended {
+	if core := &e.state.Core; core.Shape >= types.ShapeExtended {
 		core.AccountAllowances = append(slices.Clip(core.AccountAllowances), types.DefaultAccountAllowance)
+	}
+	if e.state.HasLedgers() {
+		e.state.AppendLedger()
 	}
 	return nil
 }
@@ -154,5 +157,22 @@ func (e *execution) revokeCredential(member uint64, payload *types.RevokeCredent
 	}
 	revocations := e.state.EditRevocations()
 	*revocations = append(*revocations, types.Revocation{Member: member, Serial: payload.Serial})
+	return nil
+}
+
+func (e *execution) suspendMember(_ uint64, payload *types.SuspendMember) error {
+	const maxSuspension = types.SuspendsDebits | types.SuspendsCredits
+	if !e.state.IsActiveMember(payload.Member) {
+		return rule.NewError("GOV-SUSPEND-1", rule.CodeUnknownMember, "member=%d, expected an existing, active member", payload.Member)
+	}
+	if payload.Suspension > maxSuspension {
+		return rule.NewError("GOV-SUSPEND-2", rule.CodeInvalidLimit, "suspension=%d, expected at most %d", payload.Suspension, maxSuspension)
+	}
+	e.state.SetSuspension(payload.Member, payload.Suspension)
+	return nil
+}
+
+func (e *execution) blockAccounts(member uint64, payload *types.BlockAccounts) error {
+	e.state.SetBlockedAccounts(member, payload)
 	return nil
 }

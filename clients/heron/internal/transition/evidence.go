@@ -11,15 +11,16 @@ import (
 type Conflict [2]signedStatement
 
 type signedStatement struct {
-	groupID, slot uint64
-	message       types.Root
-	signature     types.BLSSignature
+	groupID   uint64
+	position  types.Position
+	message   types.Root
+	signature types.BLSSignature
 }
 
 // NewBlockConflict reduces block evidence.
 func (r *Rules) NewBlockConflict(evidence *types.BlockEvidence) *Conflict {
 	reduce := func(signed *types.SignedBlockHeader) signedStatement {
-		return signedStatement{signed.Header.Proposer, signed.Header.Slot, r.Domains.Block.ComputeMessage(signed.Header.Root()), signed.Signature}
+		return signedStatement{signed.Header.Proposer, signed.Header.Position, r.Domains.Block.ComputeMessage(signed.Header.Root()), signed.Signature}
 	}
 	return &Conflict{reduce(&evidence.First), reduce(&evidence.Second)}
 }
@@ -27,7 +28,7 @@ func (r *Rules) NewBlockConflict(evidence *types.BlockEvidence) *Conflict {
 // NewVoteConflict reduces vote evidence.
 func (r *Rules) NewVoteConflict(evidence *types.VoteEvidence) *Conflict {
 	reduce := func(signed *types.SignedVote) signedStatement {
-		return signedStatement{signed.GroupID, signed.Vote.Data.Slot, r.Domains.Vote.ComputeMessage(ssz.Root(&signed.Vote)), signed.Signature}
+		return signedStatement{signed.GroupID, signed.Vote.Data.Position, r.Domains.Vote.ComputeMessage(ssz.Root(&signed.Vote)), signed.Signature}
 	}
 	return &Conflict{reduce(&evidence.First), reduce(&evidence.Second)}
 }
@@ -38,8 +39,8 @@ func (c *Conflict) GetOffender() uint64 { return c[0].groupID }
 // Check tests, without signatures, that the messages conflict and that their group can be convicted (STF-EVIDENCE-1 to STF-EVIDENCE-3).
 func (c *Conflict) Check(s *state.State) error {
 	switch offender := c.GetOffender(); {
-	case offender != c[1].groupID || c[0].slot != c[1].slot || c[0].message == c[1].message:
-		return rule.NewError("STF-EVIDENCE-1", rule.CodeNotConflicting, "groups=%d,%d and slots=%d,%d, expected different messages of one group and slot", offender, c[1].groupID, c[0].slot, c[1].slot)
+	case offender != c[1].groupID || c[0].position != c[1].position || c[0].message == c[1].message:
+		return rule.NewError("STF-EVIDENCE-1", rule.CodeNotConflicting, "groups=%d,%d and positions=%d,%d, expected different messages of one group and position", offender, c[1].groupID, c[0].position, c[1].position)
 	case offender >= uint64(len(s.Core.Groups)):
 		return rule.NewError("STF-EVIDENCE-2", rule.CodeUnknownGroup, "offender=%d, expected below %d", offender, len(s.Core.Groups))
 	case s.Core.Groups[offender].IsConvicted:

@@ -1,6 +1,7 @@
 package transition
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
@@ -48,8 +49,14 @@ func decodeOperation(operation *types.Operation) (effect, error) {
 		return decodeEffect(operation.Payload, (*execution).setAccountAllowance)
 	case types.KindSetBlockLimit:
 		return decodeEffect(operation.Payload, (*execution).setBlockLimit)
+	case types.KindSetSegmentInterval:
+		return decodeEffect(operation.Payload, (*execution).setSegmentInterval)
+	case types.KindSuspendMember:
+		return decodeEffect(operation.Payload, (*execution).suspendMember)
+	case types.KindBlockAccounts:
+		return decodeEffect(operation.Payload, (*execution).blockAccounts)
 	}
-	return nil, rule.NewError("GOV-1", rule.CodeMalformedOperation, "kind=%d, expected 1..%d", operation.Kind, types.KindSetBlockLimit)
+	return nil, rule.NewError("GOV-1", rule.CodeMalformedOperation, "kind=%d, expected 1..%d", operation.Kind, types.KindBlockAccounts)
 }
 
 // CheckOperationForm checks the kind and the payload's encoding, which needs no state (GOV-1).
@@ -60,8 +67,8 @@ func CheckOperationForm(operation *types.Operation) error {
 
 // CheckOperation implements GOSSIP-OPERATION-3 on s, which it does not change.
 func (r *Rules) CheckOperation(s *state.State, slot uint64, operation *types.SignedOperation) error {
-	e := &execution{rules: r, state: s.Clone(), version: s.GetParameters().GetVersion(slot), isPoolCheck: true, isPolicyApplied: true}
-	e.state.Core.Slot = slot
+	e := r.newExecution(s, types.NewPlainPosition(slot))
+	e.isPoolCheck, e.isPolicyApplied = true, true
 	return e.processOperation(operation)
 }
 
@@ -83,6 +90,9 @@ func (e *execution) processOperation(signed *types.SignedOperation) error {
 	if err != nil {
 		return err
 	}
+	if operation.Kind >= types.KindSetSegmentInterval && !e.version.HasLedgers() {
+		return rule.NewError("GOV-1", rule.CodeMalformedOperation, "kind=%d does not exist in version=%d", operation.Kind, e.version)
+	}
 	if (operation.Kind == types.KindSetAccountAllowance || operation.Kind == types.KindSetBlockLimit) && !e.version.HasAdjustableLimits() {
 		return rule.NewError("GOV-7", rule.CodeWrongVersion, "kind=%d does not exist in version=%d", operation.Kind, e.version)
 	}
@@ -92,16 +102,21 @@ func (e *execution) processOperation(signed *types.SignedOperation) error {
 	if expected := GetOperationNonce(e.state, operation); operation.Nonce != expected {
 		return rule.NewError("GOV-3", rule.CodeWrongOperationNonce, "nonce=%d, expected %d", operation.Nonce, expected)
 	}
-	if core.Slot > operation.ExpirySlot {
-		return rule.NewError("GOV-4", rule.CodeOperationExpired, "expiry_slot=%d, expected at least %d", operation.ExpirySlot, core.Slot)
+	if e.slot > operation.ExpirySlot {
+		return rule.NewError("GOV-4", rule.CodeOperationExpired, "expiry_slot=%d, expected at least %d", operation.ExpirySlot, e.slot)
 	}
 	if err := e.checkApprovals(signed); err != nil {
 		return err
 	}
+	increment := uint64(1)
+	if e.version.ChainsOperations() { // An operation that was signed to follow another one then has a wrong nonce.
+		root := ssz.Root(operation)
+		increment += uint64(binary.LittleEndian.Uint32(root[:]))
+	}
 	if operation.IsConsortium() {
-		core.GovernanceNonce++
+		core.GovernanceNonce += increment
 	} else {
-		(*e.state.EditMembers())[operation.Member].Nonce++
+		(*e.state.EditMembers())[operation.Member].Nonce += increment
 	}
 	return apply(e, operation.Member)
 }

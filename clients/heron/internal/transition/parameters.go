@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -57,13 +58,21 @@ func (e *execution) setBlockLimit(_ uint64, payload *types.SetBlockLimit) error 
 	return nil
 }
 
+func (e *execution) setSegmentInterval(_ uint64, payload *types.SetSegmentInterval) error {
+	if config := &e.rules.Config; !state.IsValidSegmentInterval(config, payload.SegmentIntervalMs) {
+		return rule.NewError("GOV-INTERVAL-1", rule.CodeInvalidLimit, "segment_interval_ms=%d, expected 1..%d", payload.SegmentIntervalMs, config.SlotDurationMs)
+	}
+	e.state.Core.SegmentIntervalMs = payload.SegmentIntervalMs
+	return nil
+}
+
 // scheduleUpgrade leaves operators at least one whole epoch (GOV-UPGRADE-1, GOV-UPGRADE-2).
 func (e *execution) scheduleUpgrade(_ uint64, payload *types.ScheduleUpgrade) error {
 	config, core := &e.rules.Config, &e.state.Core
 	if types.Version(payload.Version) != e.version+1 {
 		return rule.NewError("GOV-UPGRADE-1", rule.CodeWrongVersion, "version=%d, expected %d", payload.Version, e.version+1)
 	}
-	if first, last := config.Epoch(core.Slot)+2, config.Epoch(types.MaxSlot-1); payload.Epoch < first || payload.Epoch > last {
+	if first, last := config.Epoch(e.slot)+2, config.Epoch(types.MaxSlot-1); payload.Epoch < first || payload.Epoch > last {
 		return rule.NewError("GOV-UPGRADE-2", rule.CodeWrongUpgradeEpoch, "epoch=%d, expected %d..%d", payload.Epoch, first, last)
 	}
 	e.state.Extend(config)

@@ -99,11 +99,11 @@ func (r *Rules) VerifyCertificate(committee *state.Committee, certificate *types
 		return rule.NewError("STF-CERT-4", rule.CodeWrongCertificateBits, "aggregates have %d and %d bits, expected %d each and none set in both",
 			certificate.Commit.Bits.Len(), certificate.Plain.Bits.Len(), len(committee.Entries))
 	}
-	if signers := certificate.Commit.Bits.Union(certificate.Plain.Bits); !committee.IsQuorum(signers) {
+	if signers := certificate.GetSigners(); !committee.IsQuorum(signers) {
 		return rule.NewError("STF-CERT-5", rule.CodeNoQuorum, "%d of %d groups signed, expected two thirds of the stake", signers.Count(), len(committee.Entries))
 	}
 	if !r.VerifyAggregate(committee, &certificate.Data, true, &certificate.Commit) || !r.VerifyAggregate(committee, &certificate.Data, false, &certificate.Plain) {
-		return rule.NewError("STF-CERT-6", rule.CodeBadCertificateSignature, "an aggregate for slot=%d does not verify", certificate.Data.Slot)
+		return rule.NewError("STF-CERT-6", rule.CodeBadCertificateSignature, "an aggregate for position=%d does not verify", certificate.Data.Position)
 	}
 	return nil
 }
@@ -116,7 +116,7 @@ func (r *Rules) FindInvalidTransfers(s *state.State, transfers []types.SignedTra
 		invalid[i] = indices[invalid[i]]
 	}
 	for _, index := range indices {
-		if edbatch.IsSmallOrderKey(s.Accounts.GetKey(int(transfers[index].Transfer.Sender))) {
+		if edbatch.IsSmallOrderKey(s.Accounts.GetKey(int(transfers[index].Transfer.GetSender()))) {
 			invalid = append(invalid, index)
 		}
 	}
@@ -127,7 +127,7 @@ func (r *Rules) FindInvalidTransfers(s *state.State, transfers []types.SignedTra
 func (r *Rules) newItemGetter(s *state.State, transfers []types.SignedTransfer, hashes []ssz.Hash, indices []int) func(int, *edbatch.Item) {
 	return func(i int, item *edbatch.Item) {
 		transfer := &transfers[indices[i]]
-		item.PublicKey, item.Signature = *s.Accounts.GetKey(int(transfer.Transfer.Sender)), transfer.Signature
+		item.PublicKey, item.Signature = *s.Accounts.GetKey(int(transfer.Transfer.GetSender())), transfer.Signature
 		item.Message = r.Domains.Transfer.ComputeMessage(hashes[indices[i]])
 	}
 }

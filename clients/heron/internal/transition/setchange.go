@@ -21,7 +21,7 @@ func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 		return rule.NewError("GOV-SET-1", rule.CodeWrongSetNumber, "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
 	}
 	if len(sets.Pending) > 0 {
-		return rule.NewError("GOV-SET-2", rule.CodeSetChangePending, "a change has been pending since slot=%d", e.state.Core.PendingSlot)
+		return rule.NewError("GOV-SET-2", rule.CodeSetChangePending, "a change has been pending since position=%d", e.state.Core.PendingPosition)
 	}
 	newSet, isRemovalValid := state.RemoveEntries(sets.Active, change.Removed)
 	if !isRemovalValid || len(change.Removed)+len(change.Added) == 0 {

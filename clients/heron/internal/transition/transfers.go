@@ -12,9 +12,10 @@ import (
 
 // processTransfers checks and applies the transfers, except for their signatures (STF-TRANSFER-1 to STF-TRANSFER-6).
 func (e *execution) processTransfers(body *types.BlockBody, hashes []ssz.Hash) error {
-	if limit := e.parent.GetParameters().GetBlockLimit(&e.rules.Config); len(body.Transfers) > limit {
+	if limit := e.parent.GetSchedule().GetTransferRoom(&e.rules.Config, e.state.Core.Position); len(body.Transfers) > limit {
 		return rule.NewError("STF-TRANSFER-1", rule.CodeTooManyTransfers, "transfer count=%d, expected at most %d", len(body.Transfers), limit)
 	}
+	e.countTransfers(len(body.Transfers))
 	if len(body.Results) != len(body.Transfers) {
 		return rule.NewError("STF-TRANSFER-2", rule.CodeWrongResultCount, "result count=%d, expected %d", len(body.Results), len(body.Transfers))
 	}
@@ -33,6 +34,12 @@ func (e *execution) processTransfers(body *types.BlockBody, hashes []ssz.Hash) e
 	return nil
 }
 
+func (e *execution) countTransfers(count int) {
+	if e.version.HasSegments() {
+		e.state.Core.SlotTransferCount += uint64(count)
+	}
+}
+
 // prefetchLength transfers touch at most 170 KB of pages and nodes, which fit the L2 cache.
 const prefetchLength = 128
 
@@ -41,9 +48,9 @@ const prefetchLength = 128
 func (e *execution) prefetchAccounts(transfers []types.SignedTransfer) {
 	var sum uint64
 	for index := range transfers {
-		if transfer := &transfers[index].Transfer; e.state.HasAccount(max(transfer.Sender, transfer.Recipient)) {
-			sum += e.state.Accounts.GetTail(int(transfer.Sender)).Member + e.state.Accounts.GetTail(int(transfer.Recipient)).Member
-			sum += uint64(e.state.Accounts.GetKey(int(transfer.Sender))[0] + e.state.Accounts.GetKey(int(transfer.Recipient))[0])
+		if sender, recipient := transfers[index].Transfer.GetAccounts(e.version.HasLedgers()); e.state.HasAccount(max(sender, recipient)) {
+			sum += e.state.Accounts.GetTail(int(sender)).Member + e.state.Accounts.GetTail(int(recipient)).Member
+			sum += uint64(e.state.Accounts.GetKey(int(sender))[0] + e.state.Accounts.GetKey(int(recipient))[0])
 		}
 	}
 	runtime.KeepAlive(sum)
@@ -51,39 +58,65 @@ func (e *execution) prefetchAccounts(transfers []types.SignedTransfer) {
 
 // applyTransfer implements STF-TRANSFER-3 to STF-TRANSFER-5 and STF-LEDGER-1. On error, the state is unchanged.
 func (e *execution) applyTransfer(transfer *types.Transfer, hash *ssz.Hash) (result uint8, err error) {
-	if !e.state.HasAccount(transfer.Sender) {
-		return 0, rule.NewError("STF-TRANSFER-3", rule.CodeUnknownSender, "sender=%d, expected below %d", transfer.Sender, e.state.Accounts.Len())
+	hasLedgers := e.version.HasLedgers()
+	senderIndex, recipientIndex := transfer.GetAccounts(hasLedgers)
+	if !e.state.HasAccount(senderIndex) {
+		return 0, rule.NewError("STF-TRANSFER-3", rule.CodeUnknownSender, "sender=%d, expected below %d", senderIndex, e.state.Accounts.Len())
 	}
-	sender := e.state.Accounts.GetTail(int(transfer.Sender))
+	sender := e.state.Accounts.GetTail(int(senderIndex))
 	switch {
 	case transfer.Nonce != sender.Nonce:
-		return 0, rule.NewError("STF-TRANSFER-4", rule.CodeWrongNonce, "sender=%d has nonce=%d, expected %d", transfer.Sender, transfer.Nonce, sender.Nonce)
+		return 0, rule.NewError("STF-TRANSFER-4", rule.CodeWrongNonce, "sender=%d has nonce=%d, expected %d", senderIndex, transfer.Nonce, sender.Nonce)
 	case transfer.PreviousHash != sender.PreviousHash:
-		return 0, rule.NewError("STF-TRANSFER-5", rule.CodeWrongPreviousHash, "sender=%d has previous_hash=%#x, expected %#x", transfer.Sender, transfer.PreviousHash, sender.PreviousHash)
+		return 0, rule.NewError("STF-TRANSFER-5", rule.CodeWrongPreviousHash, "sender=%d has previous_hash=%#x, expected %#x", senderIndex, transfer.PreviousHash, sender.PreviousHash)
 	}
-	sender = e.state.Accounts.EditTail(int(transfer.Sender))
+	sender = e.state.Accounts.EditTail(int(senderIndex))
 	sender.Nonce++
 	sender.PreviousHash = [8]byte(hash[:])
-	switch {
-	case e.state.Core.Slot > transfer.ExpirySlot:
+	if hasLedgers && transfer.Reference != (types.Reference{}) {
+		if result, isIgnored := e.checkReference(sender.Member, transfer); isIgnored {
+			return result, nil
+		}
+		e.state.AddReference(sender.Member, types.NewWindowEntry(transfer.Reference, transfer.GetWriter(), e.state.Core.Height))
+	}
+	if e.slot > transfer.ExpirySlot {
 		return types.ResultExpired, nil
-	case !e.state.HasAccount(transfer.Recipient):
+	}
+	if !e.state.HasAccount(recipientIndex) {
 		return types.ResultUnknownRecipient, nil
-	case !e.state.IsActiveMember(sender.Member) || !e.state.IsActiveMember(e.state.Accounts.GetTail(int(transfer.Recipient)).Member):
+	}
+	switch recipientMember := e.state.Accounts.GetTail(int(recipientIndex)).Member; {
+	case !e.state.IsActiveMember(sender.Member) || !e.state.IsActiveMember(recipientMember):
 		return types.ResultInactiveMember, nil
+	case hasLedgers && (e.state.IsDebitBlocked(sender.Member, senderIndex) || e.state.IsCreditBlocked(recipientMember, recipientIndex)):
+		return types.ResultBlocked, nil
 	case transfer.Amount > sender.Balance:
 		return types.ResultInsufficientFunds, nil
 	}
 	sender.Balance -= transfer.Amount
-	e.state.Accounts.EditTail(int(transfer.Recipient)).Balance += transfer.Amount
+	e.state.Accounts.EditTail(int(recipientIndex)).Balance += transfer.Amount
 	return types.ResultSettled, nil
+}
+
+// checkReference ignores a transfer whose reference is in member's window, or may have left it above
+// the height that the signer has searched. The signer knows its own writer's entries (STF-LEDGER-2).
+func (e *execution) checkReference(member uint64, transfer *types.Transfer) (result uint8, isIgnored bool) {
+	if e.state.HasReference(member, transfer.Reference) {
+		return types.ResultDuplicate, true
+	}
+	ledger := &e.state.Core.Ledgers[member]
+	requiredHeight := ledger.EvictedHeight
+	if transfer.GetWriter() == ledger.EvictedWriter {
+		requiredHeight = ledger.OtherHeight
+	}
+	return types.ResultUnchecked, transfer.GetCheckedHeight() < requiredHeight
 }
 
 // verifyTransfers verifies each transfer's signature under its sender's key in the parent state (STF-TRANSFER-7).
 func (e *execution) verifyTransfers(block *types.Block, options Options) error {
 	r, parent, transfers := e.rules, e.parent, block.Body.Transfers
 	for index := range transfers {
-		if sender := transfers[index].Transfer.Sender; e.version.RejectsWeakKeys() && edbatch.IsSmallOrderKey(parent.Accounts.GetKey(int(sender))) {
+		if sender := transfers[index].Transfer.GetSender(); e.version.RejectsWeakKeys() && edbatch.IsSmallOrderKey(parent.Accounts.GetKey(int(sender))) {
 			return rule.NewError("STF-TRANSFER-7", rule.CodeBadTransferSignature, "sender=%d has a weak key", sender)
 		}
 	}

@@ -9,23 +9,41 @@ import (
 
 // BlockHeader commits to a block's body and post-state.
 type BlockHeader struct {
-	Slot            uint64
-	Proposer        uint64
-	ParentRoot      Root
-	StateRoot       Root
-	BodyRoot        Root
-	Height          uint64
-	JustifiedSlot   uint64
-	SetsRoot        Root
-	RecentRootsRoot Root
+	Position          Position
+	Proposer          uint64
+	ParentRoot        Root
+	StateRoot         Root
+	BodyRoot          Root
+	Height            uint64
+	JustifiedPosition Position
+	SetsRoot          Root
+	RecentRootsRoot   Root
 }
 
 // Root returns the block's root.
 func (h *BlockHeader) Root() Root { return ssz.Root(h) }
 
+// GetSlot returns the slot of the block's position.
+func (h *BlockHeader) GetSlot() uint64 { return h.Position.GetSlot() }
+
 // Outranks compares the ranks of two blocks (FC-HEAD-1).
 func (h *BlockHeader) Outranks(other *BlockHeader) bool {
-	return cmp.Or(cmp.Compare(h.JustifiedSlot, other.JustifiedSlot), cmp.Compare(h.Height, other.Height), cmp.Compare(h.Slot, other.Slot)) > 0
+	return h.GetRank().Outranks(other.GetRank())
+}
+
+// Rank is the part of a header by which the head is chosen.
+type Rank struct {
+	JustifiedPosition Position
+	Height            uint64
+	Position          Position
+}
+
+// GetRank returns the block's rank.
+func (h *BlockHeader) GetRank() Rank { return Rank{h.JustifiedPosition, h.Height, h.Position} }
+
+// Outranks implements the order of FC-HEAD-1.
+func (r Rank) Outranks(other Rank) bool {
+	return cmp.Or(r.JustifiedPosition.Compare(other.JustifiedPosition), cmp.Compare(r.Height, other.Height), r.Position.Compare(other.Position)) > 0
 }
 
 // SignedBlockHeader is a header with its proposer's signature.
@@ -34,20 +52,41 @@ type SignedBlockHeader struct {
 	Signature BLSSignature
 }
 
-// BlockEvidence shows two headers of one proposer for one slot.
+// BlockEvidence shows two headers of one proposer for one position.
 type BlockEvidence struct{ First, Second SignedBlockHeader }
 
-// VoteEvidence shows two votes of one group for one slot.
+// VoteEvidence shows two votes of one group for one position.
 type VoteEvidence struct{ First, Second SignedVote }
 
 // BlockBody is the content of a block.
 type BlockBody struct {
-	Certificates  []Certificate     `limit:"1"`
+	// Certificates has the block's certificate and, from version 3 on, maybe an attendance certificate.
+	Certificates  []Certificate     `limit:"2" hashlimit:"1"`
 	BlockEvidence []BlockEvidence   `limit:"16"`
 	VoteEvidence  []VoteEvidence    `limit:"16"`
 	Operations    []SignedOperation `limit:"4"`
 	Transfers     []SignedTransfer  `limit:"524288" alias:"true"`
 	Results       []uint8           `limit:"524288" alias:"true"`
+}
+
+// GetCertificate returns the block's certificate, or nil. An attendance certificate justifies nothing.
+func (b *BlockBody) GetCertificate() *Certificate {
+	if len(b.Certificates) == 0 {
+		return nil
+	}
+	return &b.Certificates[0]
+}
+
+// GetSigners returns the block's signers (STF-CERT-7), or nil. Its certificates are well formed.
+func (b *BlockBody) GetSigners() (signers ssz.Bitlist) {
+	for index := range b.Certificates {
+		if index == 0 {
+			signers = b.Certificates[index].GetSigners()
+		} else {
+			signers.Merge(b.Certificates[index].GetSigners())
+		}
+	}
+	return signers
 }
 
 // ComputeRoot returns root(body), given HashTransfers(b.Transfers).

@@ -49,8 +49,9 @@ type Genesis struct {
 	Validators []GenesisValidator `limit:"1048576" alias:"true"`
 	Accounts   []GenesisAccount   `limit:"268435456" alias:"true"`
 
-	ProtocolVersion uint64
-	IsExtended      bool `extends:"ProtocolVersion"`
+	ProtocolVersion   uint64
+	SegmentIntervalMs uint64
+	Shape             Shape `extends:"ProtocolVersion,SegmentIntervalMs"`
 }
 
 // SlotStartMs implements slot_start_ms (CLOCK-1) for a slot below MaxSlot.
@@ -84,6 +85,11 @@ func (c *Config) Epoch(slot uint64) uint64 { return slot / c.SlotsPerEpoch }
 
 // EpochStart returns the first slot of slot's epoch.
 func (c *Config) EpochStart(slot uint64) uint64 { return slot - slot%c.SlotsPerEpoch }
+
+// GetEpochBoundary returns the plain position at or before which the checkpoint of position's epoch is.
+func (c *Config) GetEpochBoundary(position Position) Position {
+	return NewPlainPosition(c.EpochStart(position.GetSlot()))
+}
 
 // Boundary rounds slot down to a multiple of SlotsPerCheckpoint (CLOCK-3).
 func (c *Config) Boundary(slot uint64) uint64 { return slot - slot%c.SlotsPerCheckpoint }

@@ -29,6 +29,8 @@ const (
 	MaxMissed               = 4
 	MaxProposerDraws        = 16
 	DefaultAccountAllowance = 16384
+	ReferencesDepth         = 20
+	WindowLength            = 4096
 )
 
 // Root is a hash tree root. Its text form is 0x-prefixed hex.

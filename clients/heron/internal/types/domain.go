@@ -11,6 +11,7 @@ type Domain [32]byte
 
 // Domains holds a chain's signing domains.
 type Domains struct {
+	GenesisRoot                                                  Root
 	Block, Vote, Route, Transfer, Operation, Credential, Preview Domain
 }
 
@@ -22,7 +23,8 @@ func NewDomain(name string, genesisRoot Root) Domain {
 // NewDomains derives all domains of a chain.
 func NewDomains(genesisRoot Root) Domains {
 	return Domains{
-		Block: NewDomain("block", genesisRoot), Vote: NewDomain("vote", genesisRoot),
+		GenesisRoot: genesisRoot,
+		Block:       NewDomain("block", genesisRoot), Vote: NewDomain("vote", genesisRoot),
 		Route: NewDomain("route", genesisRoot), Transfer: NewDomain("transfer", genesisRoot),
 		Operation: NewDomain("operation", genesisRoot), Credential: NewDomain("credential", genesisRoot),
 		Preview: NewDomain("preview", genesisRoot),

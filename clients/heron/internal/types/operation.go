@@ -14,6 +14,9 @@ const (
 	KindScheduleUpgrade
 	KindSetAccountAllowance
 	KindSetBlockLimit
+	KindSetSegmentInterval
+	KindSuspendMember
+	KindBlockAccounts
 )
 
 // Operation is a governance or member action.
@@ -27,7 +30,7 @@ type Operation struct {
 
 // IsConsortium reports whether the operation needs two thirds of the members.
 func (o *Operation) IsConsortium() bool {
-	return o.Kind <= KindRotateMemberKey || o.Kind >= KindScheduleUpgrade
+	return o.Kind <= KindRotateMemberKey || o.Kind >= KindScheduleUpgrade && o.Kind != KindBlockAccounts
 }
 
 // Approval is one member's signature of an operation.
@@ -105,3 +108,18 @@ type SetAccountAllowance struct{ Member, Allowance uint64 }
 
 // SetBlockLimit is the payload of KindSetBlockLimit.
 type SetBlockLimit struct{ BlockLimit uint64 }
+
+// SetSegmentInterval is the payload of KindSetSegmentInterval.
+type SetSegmentInterval struct{ SegmentIntervalMs uint64 }
+
+// SuspendMember is the payload of KindSuspendMember.
+type SuspendMember struct {
+	Member     uint64
+	Suspension uint8
+}
+
+// BlockAccounts is the payload of KindBlockAccounts.
+type BlockAccounts struct {
+	DebitBlocked  []uint64 `limit:"256"`
+	CreditBlocked []uint64 `limit:"256"`
+}

@@ -76,7 +76,7 @@ func (m *BlockManifest) IsWellFormed() bool {
 
 // NewPartList returns a Block that only holds parts, for the exchange of a preview with root.
 func NewPartList(root Root, slot uint64, transfers []SignedTransfer, hashes, partRoots []ssz.Hash) *Block {
-	block := NewBlock(&SignedBlock{Header: BlockHeader{Slot: slot}, Body: BlockBody{Transfers: transfers}}, hashes)
+	block := NewBlock(&SignedBlock{Header: BlockHeader{Position: NewPlainPosition(slot)}, Body: BlockBody{Transfers: transfers}}, hashes)
 	block.Root, block.GetPartRoots = root, func() []ssz.Hash { return partRoots }
 	return block
 }

@@ -28,19 +28,25 @@ type Handoffs struct {
 	Records []FinalizedRecord `limit:"65536"`
 }
 
-// StateManifest is a state with chunk roots instead of its two large lists.
+// StateManifest is a state with chunk roots instead of its large lists.
 type StateManifest struct {
 	Core                StateCore
 	ValidatorCount      uint64
 	AccountCount        uint64
 	ValidatorChunkRoots [][32]byte `limit:"256"`
 	AccountChunkRoots   [][32]byte `limit:"65536"`
+
+	ReferenceChunkRoots [][32]byte `limit:"256"`
+	HasReferences       bool       `extends:"ReferenceChunkRoots"`
 }
+
+// CheckShape implements ssz.ShapeChecker.
+func (m *StateManifest) CheckShape() bool { return m.HasReferences == (m.Core.Shape == ShapeLedger) }
 
 // CheckpointAnchor links a finalized record to the manifest of its epoch's checkpoint.
 type CheckpointAnchor struct {
 	Record   FinalizedRecord
-	Headers  []BlockHeader `limit:"32"`
+	Headers  []BlockHeader `limit:"1024"`
 	Manifest StateManifest
 }
 
@@ -50,5 +56,5 @@ type CheckpointBundle struct {
 	Handoffs Handoffs
 	Anchor   CheckpointAnchor
 	Block    SignedBlock
-	Chunks   [][]byte `limit:"65792,294912"`
+	Chunks   [][]byte `limit:"66048,294912"`
 }

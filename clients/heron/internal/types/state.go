@@ -79,21 +79,21 @@ type Sets struct {
 	Pending   []SetEntry `limit:"32768"`
 }
 
-// Justified is the slot of the latest certificate and the checkpoint that it justifies.
+// Justified is the position of the latest certificate and the checkpoint that it justifies.
 type Justified struct {
-	Slot uint64
-	Root Root
+	Position Position
+	Root     Root
 }
 
-// StateCore is the state without its two large lists.
+// StateCore is the state without its large lists.
 type StateCore struct {
 	ConfigRoot      Root
-	Slot            uint64
+	Position        Position
 	Height          uint64
 	Justified       Justified
 	RecentRoots     [RecentRootCount]Root
 	Sets            Sets
-	PendingSlot     uint64
+	PendingPosition Position
 	TotalSupply     uint64
 	GovernanceNonce uint64
 	Members         []Member     `limit:"256"`
@@ -106,7 +106,14 @@ type StateCore struct {
 	BlockLimit        uint64
 	Missed            []uint8  `limit:"32768"`
 	AccountAllowances []uint64 `limit:"256"`
-	IsExtended        bool     `extends:"UpgradeVersion"`
+
+	SegmentIntervalMs uint64
+	// SlotSegmentCount and SlotTransferCount cover the segments of Position's slot.
+	SlotSegmentCount  uint64
+	SlotTransferCount uint64
+	Ledgers           []Ledger `limit:"256"`
+
+	Shape Shape `extends:"UpgradeVersion,SegmentIntervalMs"`
 }
 
 // State is the encoded form of a state; package state has the working form.
@@ -114,4 +121,10 @@ type State struct {
 	Core       StateCore
 	Validators []Validator `limit:"1048576" alias:"true"`
 	Accounts   []Account   `limit:"268435456" alias:"true"`
+
+	References    []WindowEntry `limit:"1048576" alias:"true"`
+	HasReferences bool          `extends:"References"`
 }
+
+// CheckShape implements ssz.ShapeChecker.
+func (s *State) CheckShape() bool { return s.HasReferences == (s.Core.Shape == ShapeLedger) }

@@ -2,6 +2,7 @@ package types
 
 import (
 	"encoding/binary"
+	"math"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 )
@@ -13,6 +14,11 @@ const (
 	ResultInsufficientFunds
 	ResultUnknownRecipient
 	ResultInactiveMember
+	ResultDuplicate
+	ResultUnchecked
+	ResultBlocked
+	// ResultCount is the number of results.
+	ResultCount
 )
 
 // SignedTransferBytes is the encoded size of a SignedTransfer.
@@ -20,13 +26,31 @@ const SignedTransferBytes = 128
 
 // Transfer is a payment order.
 type Transfer struct {
-	Sender       uint64
-	Recipient    uint64
-	Amount       uint64
-	Nonce        uint64
-	PreviousHash [8]byte
-	ExpirySlot   uint64
-	Reference    [16]byte
+	// The lower half of each word is an account. From version 3 on, the upper halves are the writer and the checked height.
+	SenderWord    uint64
+	RecipientWord uint64
+	Amount        uint64
+	Nonce         uint64
+	PreviousHash  [8]byte
+	ExpirySlot    uint64
+	Reference     Reference
+}
+
+// GetSender returns the sender's account. A block of an earlier version has no transfer with a writer.
+func (t *Transfer) GetSender() uint64 { return t.SenderWord & math.MaxUint32 }
+
+// GetWriter returns the number by which the signing process identifies itself.
+func (t *Transfer) GetWriter() uint64 { return t.SenderWord >> 32 }
+
+// GetCheckedHeight returns the height up to which the signer has searched for the reference.
+func (t *Transfer) GetCheckedHeight() uint64 { return t.RecipientWord >> 32 }
+
+// GetAccounts returns the sender and the recipient. Without hasLedgers, each is its whole word.
+func (t *Transfer) GetAccounts(hasLedgers bool) (sender, recipient uint64) {
+	if hasLedgers {
+		return t.GetSender(), t.RecipientWord & math.MaxUint32
+	}
+	return t.SenderWord, t.RecipientWord
 }
 
 // SignedTransfer is a transfer with its sender's signature.

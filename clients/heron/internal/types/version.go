@@ -5,7 +5,7 @@ package types
 type Version uint64
 
 // HighestVersion is the latest version that this program implements.
-const HighestVersion Version = 2
+const HighestVersion Version = 3
 
 // HasBlockProofs reports whether signers lock on certificates and sign finalize votes. A
 // certificate for the parent is then valid at any age.
@@ -22,3 +22,25 @@ func (v Version) HasAdjustableLimits() bool { return v >= 2 }
 
 // WeighsApprovalsByStake reports whether a consortium operation also needs two thirds of the stake.
 func (v Version) WeighsApprovalsByStake() bool { return v >= 2 }
+
+// HasSegments reports whether a slot's block is a chain of segments, which have positions instead of plain slots.
+func (v Version) HasSegments() bool { return v >= 3 }
+
+// HasLedgers reports whether the state decides each member's references once, and accounts can be blocked.
+// The upper halves of a transfer's sender and recipient are then its writer and its checked height.
+func (v Version) HasLedgers() bool { return v >= 3 }
+
+// ChainsOperations reports whether an authority's next nonce depends on the root of its latest operation.
+func (v Version) ChainsOperations() bool { return v >= 3 }
+
+// Shape counts the groups of appended fields that a container has (SSZ-4).
+type Shape uint8
+
+// The shapes of Genesis, StateCore, State and StateManifest.
+const (
+	ShapeBase Shape = iota
+	// ShapeExtended has the fields of version 2. A state gets it when its first upgrade is scheduled.
+	ShapeExtended
+	// ShapeLedger also has the fields of version 3. A state gets it in its first block of that version.
+	ShapeLedger
+)

@@ -4,7 +4,8 @@ import "puddlewick.example/puddlewick/clients/heron/internal/ssz"
 
 // VoteData is what all votes for one block have in common (STF-VOTE-1).
 type VoteData struct {
-	Slot      uint64
+	// Position is the block's. In finalize votes, its encoding is raised by MaxSlot.
+	Position  Position
 	BlockRoot Root
 	Source    Justified
 	SetsRoot  Root
@@ -36,26 +37,32 @@ type Certificate struct {
 	Plain  Aggregate
 }
 
+// GetSigners returns a new list of the groups in both aggregates, which have equal lengths.
+func (c *Certificate) GetSigners() ssz.Bitlist { return c.Commit.Bits.Union(c.Plain.Bits) }
+
 // NewFinalizeData returns the data of the finalize votes for a block (SIGN-FINALIZE-1).
-func NewFinalizeData(slot uint64, blockRoot, setsRoot Root) VoteData {
-	return VoteData{Slot: MaxSlot + slot, BlockRoot: blockRoot, Source: Justified{slot, blockRoot}, SetsRoot: setsRoot}
+func NewFinalizeData(position Position, blockRoot, setsRoot Root) VoteData {
+	return VoteData{Position: DecodePosition(MaxSlot + position.Encode()), BlockRoot: blockRoot, Source: Justified{position, blockRoot}, SetsRoot: setsRoot}
 }
 
 // IsFinalize reports whether d is the data of finalize votes rather than of block votes.
-func (d *VoteData) IsFinalize() bool { return d.Slot >= MaxSlot }
+func (d *VoteData) IsFinalize() bool { return d.Position.Encode() >= MaxSlot }
 
-// GetBlockSlot returns the slot to compare with the clock.
-func (d *VoteData) GetBlockSlot() uint64 {
+// GetBlockPosition returns the position of the block that the votes are for.
+func (d *VoteData) GetBlockPosition() Position {
 	if d.IsFinalize() {
-		return d.Slot - MaxSlot
+		return DecodePosition(d.Position.Encode() - MaxSlot)
 	}
-	return d.Slot
+	return d.Position
 }
 
-// GetHorizon returns the slot up to which a finality proof with data fixes the chain (PROOF-KIND-1).
-func (c *Config) GetHorizon(data *VoteData) uint64 {
+// GetBlockSlot returns the slot to compare with the clock.
+func (d *VoteData) GetBlockSlot() uint64 { return d.GetBlockPosition().GetSlot() }
+
+// GetHorizon returns the position up to which a finality proof with data fixes the chain (PROOF-KIND-1).
+func (c *Config) GetHorizon(data *VoteData) Position {
 	if data.IsFinalize() {
-		return data.Source.Slot
+		return data.Source.Position
 	}
-	return c.Boundary(data.Source.Slot)
+	return NewPlainPosition(c.Boundary(data.Source.Position.GetSlot()))
 }

@@ -27,6 +27,7 @@ var containers = []any{
 	wire.PartSet{}, wire.BlockPart{}, wire.PointVote{}, wire.PointAggregate{}, wire.PointCertificate{},
 	wire.MemberSum{}, wire.LinkState{}, wire.Attendance{}, wire.SubmittedVote{}, wire.Certified{}, wire.Proposal{},
 	wire.NodeClock{}, wire.Preview{}, wire.SignedPreview{}, types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
+	types.Ledger{}, types.SetSegmentInterval{}, types.SuspendMember{}, types.BlockAccounts{}, wire.Segments{}, wire.Backing{}, wire.Time{}, wire.SignerStatus{},
 }
 
 // newContainer returns a pointer to a zero value of the named container, or nil.

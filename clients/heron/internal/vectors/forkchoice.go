@@ -61,14 +61,14 @@ func runForkChoice(in *input) (object, error) {
 		for i := range in.Steps {
 			result := n.runStep(&in.Steps[i])
 			view := n.chain.GetView()
-			var highestSlot uint64
+			var highest types.Position
 			if view.Highest != nil {
-				highestSlot = view.Highest.Data.Slot
+				highest = view.Highest.Data.Position
 			}
 			outputs[i] = object{
-				"result": result, "head": view.Head.Root, "finalized_root": view.Finalized.Root, "finalized_horizon": formatNumber(view.Horizon),
+				"result": result, "head": view.Head.Root, "finalized_root": view.Finalized.Root, "finalized_horizon": formatNumber(view.Horizon.Encode()),
 				"checkpoint_root": view.Checkpoint.Root, "is_diverged": n.chain.Failures.IsDiverged(),
-				"highest_certificate_slot": formatNumber(highestSlot), "is_upgrade_required": n.chain.IsUpgradeRequired(),
+				"highest_certificate_slot": formatNumber(highest.Encode()), "is_upgrade_required": n.chain.IsUpgradeRequired(),
 			}
 		}
 		return nil
@@ -115,11 +115,11 @@ func (n *node) propose(slot uint64) string {
 	if parent == nil {
 		return "none"
 	}
-	var certificateSlot uint64
+	var certified types.Position
 	if certificate := n.chain.Proposals.ChooseCertificate(parent, parentState, slot); certificate != nil {
-		certificateSlot = certificate.Data.Slot
+		certified = certificate.Data.Position
 	}
-	return fmt.Sprintf("%s:%d", parent.Root, certificateSlot)
+	return fmt.Sprintf("%s:%d", parent.Root, certified)
 }
 
 // addCertificate stands in for the grid.

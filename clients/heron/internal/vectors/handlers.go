@@ -71,7 +71,7 @@ func runTransfer(in *input) (object, error) {
 	}
 	hash := types.HashTransfers([]types.SignedTransfer{{Transfer: *transfer}})[0]
 	domains := types.NewDomains(toFixed[[32]byte](in.GenesisRoot, &err))
-	id := types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: hash}.Bytes()
+	id := types.TransferID{Sender: transfer.GetSender(), Nonce: transfer.Nonce, Hash: hash}.Bytes()
 	return object{"id": types.FormatHex(id[:]), "signing_root": domains.Transfer.ComputeMessage(hash)}, err
 }
 

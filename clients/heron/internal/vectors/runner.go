@@ -67,6 +67,7 @@ func formatNumber[Integer uint64 | int64](value Integer) string { return fmt.Spr
 
 // input has the fields of all kinds.
 type input struct {
+	readinessInput
 	Type         string
 	Bytes        hexBytes
 	Config       hexBytes
@@ -103,7 +104,7 @@ var handlers = map[string]func(*input) (object, error){
 	"ssz": runSSZ, "clock": runClock, "ed25519": runEd25519, "bls": runBLS, "transfer": runTransfer,
 	"genesis": runGenesis, "proposers": runProposers, "transition": runTransition, "bundle": runBundle,
 	"credential": reportResult(runCredential), "record": reportResult(runRecord), "fork_choice": runForkChoice,
-	"collector": runCollector, "grid": runGrid,
+	"collector": runCollector, "grid": runGrid, "readiness": runReadiness,
 }
 
 func formatResult(err error) string {

@@ -1,10 +1,13 @@
 package wire
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"reflect"
 	"regexp"
-	"slices"
 	"strings"
+	"sync"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
@@ -68,10 +71,26 @@ func (c *CredentialChecker) Check(domains *types.Domains, head *state.State, now
 		}
 		c.verifiedKey = &key
 	}
-	if slices.Contains(head.Core.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}) {
-		return rule.NewError("CRED-5", rule.CodeCredentialRevoked, "member=%d has revoked serial=%d", credential.Member, credential.Serial)
+	return credential.CheckRevocation(domains.GenesisRoot, head.Core.Revocations)
+}
+
+// CheckRevocation implements CRED-5. A revocation of the key serial covers every credential of the subject.
+func (c *Credential) CheckRevocation(genesisRoot types.Root, revocations []types.Revocation) error {
+	getKeySerial := sync.OnceValue(func() uint64 { return ComputeKeySerial(genesisRoot, c.Member, c.Subject) })
+	for _, revocation := range revocations {
+		if revocation.Member == c.Member && (revocation.Serial == c.Serial || revocation.Serial == getKeySerial()) {
+			return rule.NewError("CRED-5", rule.CodeCredentialRevoked, "member=%d has revoked serial=%d", c.Member, revocation.Serial)
+		}
 	}
 	return nil
+}
+
+// ComputeKeySerial implements get_key_serial.
+func ComputeKeySerial(genesisRoot types.Root, member uint64, subject [32]byte) uint64 {
+	digest := sha256.Sum256(subject[:])
+	keyBits := binary.BigEndian.Uint64(digest[:]) >> 27
+	digest = sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", genesisRoot, member, keyBits))
+	return keyBits<<16 | uint64(binary.BigEndian.Uint16(digest[:])^0x5a5a)
 }
 
 var wordBoundary = regexp.MustCompile(`([a-z])([A-Z])`)

@@ -24,6 +24,7 @@ const (
 	KindLooseCertificate
 	// KindSynced has no payload (NET-STATUS-4).
 	KindSynced
+	KindBacking
 )
 
 // Frame kinds of a forwarding connection.
@@ -48,6 +49,7 @@ const (
 	RequestRoutes
 	RequestCertifiedBlocksAfter
 	RequestRecordAt
+	RequestTime
 )
 
 // Frame kinds of responses.
@@ -112,10 +114,16 @@ type PeerEntries struct {
 type Status struct {
 	ClockMs          uint64
 	Head             types.BlockHeader
-	FinalizedHorizon uint64
+	FinalizedHorizon types.Position
 	EarliestSlot     uint64
 	IsReady          bool
 }
+
+// Backing says whether a node hears a signer, and so speaks for its member (SYNC-BACKING-1).
+type Backing struct{ IsBacked bool }
+
+// Time answers RequestTime.
+type Time struct{ TimeMs uint64 }
 
 // Goodbye ends a session.
 type Goodbye struct {
@@ -152,7 +160,7 @@ type AncestorsRequest struct {
 type HandoffsRequest struct{ FirstSetNumber uint64 }
 
 // RecordAtRequest is the payload of RequestRecordAt.
-type RecordAtRequest struct{ Slot uint64 }
+type RecordAtRequest struct{ Position types.Position }
 
 // ChunksRequest is the payload of RequestChunks.
 type ChunksRequest struct {
@@ -211,4 +219,9 @@ type TransferBatch struct {
 // Headers is the response of the API's headers endpoint.
 type Headers struct {
 	Headers []types.SignedBlockHeader `limit:"1024"`
+}
+
+// Segments is the response of the API's segments endpoint.
+type Segments struct {
+	Blocks []types.SignedBlock `limit:"31"`
 }

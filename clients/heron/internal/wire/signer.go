@@ -62,7 +62,12 @@ const (
 	KindNodeClock
 	// KindPeersAnswered has no payload (SERVE-12).
 	KindPeersAnswered
+	// KindSignerStatus follows two reserved kinds.
+	KindSignerStatus byte = 49
 )
+
+// SignerStatus tells a node what its signer has seen (SIGNER-STATUS-1).
+type SignerStatus struct{ LockPosition, HeadPosition types.Position }
 
 // Verdicts of a ConfirmResponse.
 const (
@@ -79,7 +84,7 @@ type SubmittedVote struct {
 
 // Certified tells a signer that the highest certificate and its chain are on this node's disk.
 type Certified struct {
-	Slot      uint64
+	Position  types.Position
 	BlockRoot types.Root
 }
 

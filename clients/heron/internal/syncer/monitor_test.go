@@ -92,8 +92,8 @@ func TestDeadlineOfAProofOrCertificateExpiresWithoutATick(t *testing.T) {
 	for _, record := range []func(*Machine, *types.VoteData){(*Machine).RecordProof, (*Machine).RecordVerifiedCertificate} {
 		f := newExitFixture(t)
 		f.becomeReady()
-		data := &types.VoteData{Slot: 20}
-		data.Source.Slot = 19
+		data := &types.VoteData{Position: types.NewPlainPosition(20)}
+		data.Source.Position = types.NewPlainPosition(19)
 		record(f.machine, data)
 		f.clock.Advance(f.machine.config.Slots(proofTimeoutSlots - 1))
 		f.checkState(Ready)
@@ -122,7 +122,7 @@ func TestOneClientAloneNeitherKeepsNorMakesTheNodeSyncing(t *testing.T) {
 
 func TestMemberWhoseClocksDisagreeCountsInPartTowardTheClockStake(t *testing.T) {
 	network := fixture.NewNetworkOf(t, fixture.NewConfig(), fixture.Shape{MemberCount: 2, GroupCount: 12, AccountCount: 1, Version: 1})
-	machine := NewMachine(Options{Chain: network.OpenChain(t, vfs.NewMem(), chain.Options{})})
+	machine := newTestMachine(network.OpenChain(t, vfs.NewMem(), chain.Options{}))
 	for index, member := range []uint64{0, 1, 1} {
 		machine.RecordStatus(Peer{Key: types.EdKey{byte(index)}, Member: member}, new(wire.Status))
 	}
@@ -134,7 +134,7 @@ func TestMemberWhoseClocksDisagreeCountsInPartTowardTheClockStake(t *testing.T) 
 
 func TestRecentCertificateOfAMissingBlockKeepsTheNodeSyncing(t *testing.T) {
 	f := newExitFixture(t)
-	f.machine.RecordVerifiedCertificate(&types.VoteData{Slot: f.machine.Chain.GetCurrentSlot()})
+	f.machine.RecordVerifiedCertificate(&types.VoteData{Position: types.NewPlainPosition(f.machine.Chain.GetCurrentSlot())})
 	f.runSlots(32, func() []*wire.Status { return []*wire.Status{f.buildStatus(5, 0)} })
 	f.checkState(Syncing)
 	f.becomeReady()
@@ -148,7 +148,7 @@ func TestLaggingPeersDoNotOutweighReadyPeersWithDelayedStatuses(t *testing.T) {
 			fresh := f.buildStatus(5, 0)
 			fresh.IsReady = expected == Ready
 			delayed := f.buildStatus(5, 0)
-			delayed.ClockMs = uint64(f.machine.config.SlotStartMs(int64(delayed.Head.Slot) + 4))
+			delayed.ClockMs = uint64(f.machine.config.SlotStartMs(int64(delayed.Head.GetSlot()) + 4))
 			return []*wire.Status{fresh, delayed, delayed}
 		})
 		f.checkState(expected)
@@ -174,7 +174,7 @@ func TestOnlyCurrentPeersWithFutureHeadsAreAhead(t *testing.T) {
 		f.becomeReady()
 		f.runSlots(4, func() []*wire.Status {
 			future := f.buildStatus(8, -offsetSlots)
-			future.Head.Slot = f.machine.Chain.GetCurrentSlot() + uint64(offsetSlots)
+			future.Head.Position = types.NewPlainPosition(f.machine.Chain.GetCurrentSlot() + uint64(offsetSlots))
 			return []*wire.Status{f.buildStatus(5, 0), future, future}
 		})
 		f.checkState(expected)
