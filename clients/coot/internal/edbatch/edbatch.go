@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// maxSegmentLength bounds one equation and so the scratch memory, about 800 bytes a signature.
-	maxSegmentLength = 4096
-	// minSegmentLength is the length below which the fixed cost of an equation outweighs another core.
-	minSegmentLength = 1024
+	// maxEquationLength bounds one equation and so the scratch memory, about 800 bytes a signature.
+	maxEquationLength = 4096
+	// minEquationLength is the length below which the fixed cost of an equation outweighs another core.
+	minEquationLength = 1024
 )
 
 var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
@@ -36,29 +36,29 @@ func Verify(publicKey [32]byte, message []byte, signature [64]byte) bool {
 
 // Verifier verifies batches and caches decompressed public keys. It is safe for concurrent use.
 type Verifier struct {
-	keys     keyCache
-	segments sync.Pool
+	keys      keyCache
+	equations sync.Pool
 }
 
 // NewVerifier returns a verifier with an empty key cache.
 func NewVerifier() *Verifier {
-	return &Verifier{keys: newKeyCache(), segments: sync.Pool{New: func() any { return newSegment() }}}
+	return &Verifier{keys: newKeyCache(), equations: sync.Pool{New: func() any { return newEquation() }}}
 }
 
 // FindInvalid returns the indices of the items whose signature is invalid, in ascending order.
-// One invalid signature doubles the multi-scalar multiplication of its own segment only.
+// One invalid signature doubles the multi-scalar multiplication of its own equation only.
 func (v *Verifier) FindInvalid(items []Item) []int {
 	if len(items) == 0 {
 		return nil
 	}
 	order := groupByKey(items)
-	segmentCount := max(divideRoundingUp(len(items), maxSegmentLength), min(runtime.GOMAXPROCS(0), len(items)/minSegmentLength))
+	equationCount := max(divideRoundingUp(len(items), maxEquationLength), min(runtime.GOMAXPROCS(0), len(items)/minEquationLength))
 	var mutex sync.Mutex
 	var invalid []int
-	parallel.RunRanges(len(items), divideRoundingUp(len(items), segmentCount), func(start, end int) {
-		scratch := v.segments.Get().(*segment)
+	parallel.RunRanges(len(items), divideRoundingUp(len(items), equationCount), func(start, end int) {
+		scratch := v.equations.Get().(*equation)
 		found := scratch.findInvalid(&v.keys, items, order[start:end])
-		v.segments.Put(scratch)
+		v.equations.Put(scratch)
 		mutex.Lock()
 		defer mutex.Unlock()
 		invalid = append(invalid, found...)

@@ -36,7 +36,7 @@ func makeItems(itemCount int) []Item {
 // expectVectorVerdict tests verifyVectorized by itself, because FindInvalid would hide a wrong rejection.
 func expectVectorVerdict(t *testing.T, items []Item, expected bool) {
 	t.Helper()
-	if edvector.IsSupported() && newSegment().verifyVectorized(items, groupByKey(items)) != expected {
+	if edvector.IsSupported() && newEquation().verifyVectorized(items, groupByKey(items)) != expected {
 		t.Fatalf("verifyVectorized=%t for %d items, expected %t", !expected, len(items), expected)
 	}
 }

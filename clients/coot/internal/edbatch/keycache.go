@@ -11,7 +11,7 @@ import (
 
 const (
 	keyCacheLength = 8192
-	// smallKeyCacheLength is enough with edvector, which leaves only short and invalid segments to use the cache.
+	// smallKeyCacheLength is enough with edvector, which leaves only short and invalid equations to use the cache.
 	smallKeyCacheLength = 1024
 	keyEntryBytes       = 200
 )

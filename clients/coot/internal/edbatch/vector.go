@@ -12,7 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/edvector"
 )
 
-// minVectorLength is the segment length from which edvector, with its fixed cost of about 0.4 ms, is faster than the library.
+// minVectorLength is the equation length from which edvector, with its fixed cost of about 0.4 ms, is faster than the library.
 const minVectorLength = 48
 
 // weightBias is the difference between a weight's biased digits, read as an integer, and the weight.
@@ -23,7 +23,7 @@ var groupOrder, _ = new(big.Int).SetString("1000000000000000000000000000000014de
 // verifyVectorized reports whether items[i] is valid for each i in order.
 // It evaluates the equation of term with edvector. Its weights are uniform in a range of 2^128 integers around zero.
 // Products are summed as integers and reduced once for each key, which saves about ten reductions for each signature.
-func (s *segment) verifyVectorized(items []Item, order []int32) bool {
+func (s *equation) verifyVectorized(items []Item, order []int32) bool {
 	s.sum.Reset(len(order))
 	var weight, factor, product, keySum, responseSum big.Int
 	var biasedDigits [weightBytes]byte
@@ -57,7 +57,7 @@ func setLittleEndian(target *big.Int, encoded []byte) *big.Int {
 }
 
 // addVectorTerm overwrites factor and scratch.
-func (s *segment) addVectorTerm(point *[32]byte, factor, scratch *big.Int) {
+func (s *equation) addVectorTerm(point *[32]byte, factor, scratch *big.Int) {
 	var encoded [scalar.ScalarSize]byte
 	scratch.DivMod(factor, groupOrder, factor)
 	slices.Reverse(factor.FillBytes(encoded[:]))

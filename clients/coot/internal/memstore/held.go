@@ -23,8 +23,8 @@ func (h *HeldLog) CopyDurable() *HeldLog {
 
 func (h *HeldLog) Append(entries []pool.LogEntry) { h.entries = append(h.entries, entries...) }
 func (h *HeldLog) Sync()                          { h.syncedCount = len(h.entries) }
-func (h *HeldLog) ListSegments() []uint32         { return append(slices.Sorted(maps.Keys(h.closed)), h.last) }
-func (h *HeldLog) DeleteSegment(segment uint32)   { delete(h.closed, segment) }
+func (h *HeldLog) ListVolumes() []uint32          { return append(slices.Sorted(maps.Keys(h.closed)), h.last) }
+func (h *HeldLog) DeleteVolume(volume uint32)     { delete(h.closed, volume) }
 
 func (h *HeldLog) Rotate() {
 	if h.closed == nil {
@@ -36,9 +36,9 @@ func (h *HeldLog) Rotate() {
 	}
 }
 
-func (h *HeldLog) Scan(segment uint32, visit func(*pool.LogEntry) bool) bool {
-	entries := h.closed[segment]
-	if segment == h.last {
+func (h *HeldLog) Scan(volume uint32, visit func(*pool.LogEntry) bool) bool {
+	entries := h.closed[volume]
+	if volume == h.last {
 		entries = h.entries
 	}
 	return !slices.ContainsFunc(entries, func(entry pool.LogEntry) bool { return !visit(&entry) })

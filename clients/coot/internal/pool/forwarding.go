@@ -142,7 +142,7 @@ func (p *Pool) takeLogPage() (transfers []types.SignedTransfer) {
 	defer p.log.lock()()
 	position, start, hasMore := 0, pass.logPosition, false
 	superseded := newSupersededFilter(p.view.FinalizedState)
-	p.log.scanSegments(p.log.ListSegments(), func(entry *LogEntry) bool {
+	p.log.scanVolumes(p.log.ListVolumes(), func(entry *LogEntry) bool {
 		position++
 		switch {
 		case superseded.isSuperseded(entry) || position <= start || !p.isUnfinalizedAndValid(entry):
@@ -173,7 +173,7 @@ func (p *Pool) isUnfinalizedAndValid(entry *LogEntry) bool {
 
 // HasLogEntries reports whether the node may hold a transfer, queued or not.
 func (p *Pool) HasLogEntries() bool {
-	return slices.ContainsFunc(p.log.ListSegments(), func(segment uint32) bool {
-		return !p.log.Scan(segment, func(*LogEntry) bool { return false })
+	return slices.ContainsFunc(p.log.ListVolumes(), func(volume uint32) bool {
+		return !p.log.Scan(volume, func(*LogEntry) bool { return false })
 	})
 }

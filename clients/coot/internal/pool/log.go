@@ -22,69 +22,69 @@ func (e *LogEntry) getID() types.TransferID {
 	return types.TransferID{Sender: e.Signed.Transfer.Sender, Nonce: e.Signed.Transfer.Nonce, Hash: e.Hash}
 }
 
-// Log keeps held transfers in the order of acceptance, in segments. It is safe for concurrent use, and does not return if the disk fails.
+// Log keeps held transfers in the order of acceptance, in volumes. It is safe for concurrent use, and does not return if the disk fails.
 type Log interface {
 	Append([]LogEntry)
 	// Sync makes all earlier appends durable.
 	Sync()
-	// Rotate starts a new segment unless the last one is empty.
+	// Rotate starts a new volume unless the last one is empty.
 	Rotate()
-	// ListSegments returns the ascending segment numbers. Only the last segment grows.
-	ListSegments() []uint32
-	// Scan reports whether visit returned true for every entry of a segment. An entry is valid during the call only.
-	Scan(segment uint32, visit func(*LogEntry) bool) bool
-	DeleteSegment(segment uint32)
+	// ListVolumes returns the ascending volume numbers. Only the last volume grows.
+	ListVolumes() []uint32
+	// Scan reports whether visit returned true for every entry of a volume. An entry is valid during the call only.
+	Scan(volume uint32, visit func(*LogEntry) bool) bool
+	DeleteVolume(volume uint32)
 }
 
-// segmentedLog knows the segments that the head has passed, so that reading the queues does not cost more as a stall goes on.
-type segmentedLog struct {
+// markedLog knows the volumes that the head has passed, so that reading the queues does not cost more as a stall goes on.
+type markedLog struct {
 	Log
 	// mutex is taken after Pool.mutex. It guards passedBy, and keeps the positions of scanUnpassedLocked stable.
 	mutex sync.Mutex
-	// passedBy has, for each such segment, a block of the head's chain that has passed all its nonces.
+	// passedBy has, for each such volume, a block of the head's chain that has passed all its nonces.
 	passedBy map[uint32]*chain.Entry
 }
 
-// scanSegments visits the entries of segments until visit returns false. One transfer may have several.
-func (l *segmentedLog) scanSegments(segments []uint32, visit func(*LogEntry) bool) {
-	for _, segment := range segments {
-		if !l.Scan(segment, visit) {
+// scanVolumes visits the entries of volumes until visit returns false. One transfer may have several.
+func (l *markedLog) scanVolumes(volumes []uint32, visit func(*LogEntry) bool) {
+	for _, volume := range volumes {
+		if !l.Scan(volume, visit) {
 			return
 		}
 	}
 }
 
-// orderFromBothEnds alternates between the newest and the oldest segments, whose transfers a bank asks for most.
-func orderFromBothEnds(segments []uint32) (ordered []uint32) {
-	for index, segment := range segments {
-		ordered = append(ordered, segments[len(segments)-1-index], segment)
+// orderFromBothEnds alternates between the newest and the oldest volumes, whose transfers a bank asks for most.
+func orderFromBothEnds(volumes []uint32) (ordered []uint32) {
+	for index, volume := range volumes {
+		ordered = append(ordered, volumes[len(volumes)-1-index], volume)
 	}
-	return ordered[:len(segments)]
+	return ordered[:len(volumes)]
 }
 
-func (l *segmentedLog) listUnpassed() []uint32 {
+func (l *markedLog) listUnpassed() []uint32 {
 	defer l.lock()()
 	return l.listUnpassedLocked()
 }
 
-func (l *segmentedLog) listUnpassedLocked() []uint32 {
-	return slices.DeleteFunc(l.ListSegments(), func(segment uint32) bool { return l.passedBy[segment] != nil })
+func (l *markedLog) listUnpassedLocked() []uint32 {
+	return slices.DeleteFunc(l.ListVolumes(), func(volume uint32) bool { return l.passedBy[volume] != nil })
 }
 
 // scanUnpassedLocked visits at least the entries that the head has not passed. The caller holds both locks.
-func (l *segmentedLog) scanUnpassedLocked(visit func(*LogEntry)) {
-	l.scanSegments(l.listUnpassedLocked(), func(entry *LogEntry) bool {
+func (l *markedLog) scanUnpassedLocked(visit func(*LogEntry)) {
+	l.scanVolumes(l.listUnpassedLocked(), func(entry *LogEntry) bool {
 		visit(entry)
 		return true
 	})
 }
 
-func (l *segmentedLog) lock() (unlock func()) {
+func (l *markedLog) lock() (unlock func()) {
 	l.mutex.Lock()
 	return l.mutex.Unlock
 }
 
-func (l *segmentedLog) forgetOrphanedMarks(blockChain *chain.Chain) {
+func (l *markedLog) forgetOrphanedMarks(blockChain *chain.Chain) {
 	defer l.lock()()
 	maps.DeleteFunc(l.passedBy, func(_ uint32, block *chain.Entry) bool {
 		isCanonical, _ := blockChain.Tree.ClassifyEntry(block)
@@ -92,41 +92,41 @@ func (l *segmentedLog) forgetOrphanedMarks(blockChain *chain.Chain) {
 	})
 }
 
-func (l *segmentedLog) isPassedBy(segment uint32, post *state.State) bool {
-	return l.Scan(segment, func(entry *LogEntry) bool {
+func (l *markedLog) isPassedBy(volume uint32, post *state.State) bool {
+	return l.Scan(volume, func(entry *LogEntry) bool {
 		return isPassed(post, entry.Signed.Transfer.Sender, entry.Signed.Transfer.Nonce)
 	})
 }
 
-// deletePassedSegment first hides the segment from scanUnpassedLocked, so that it need not hold the lock during the deletion.
-func (l *segmentedLog) deletePassedSegment(segment uint32, finalized *chain.Entry) {
+// deletePassedVolume first hides the volume from scanUnpassedLocked, so that it need not hold the lock during the deletion.
+func (l *markedLog) deletePassedVolume(volume uint32, finalized *chain.Entry) {
 	unlock := l.lock()
-	l.passedBy[segment] = finalized
+	l.passedBy[volume] = finalized
 	unlock()
-	l.DeleteSegment(segment)
+	l.DeleteVolume(volume)
 	defer l.lock()()
-	delete(l.passedBy, segment)
+	delete(l.passedBy, volume)
 }
 
-// Compact marks the segments that the head has passed, and deletes those that the finalized nonces have passed (HOLD-2).
+// Compact marks the volumes that the head has passed, and deletes those that the finalized nonces have passed (HOLD-2).
 // Call it about once an epoch, from one goroutine.
 func (p *Pool) Compact() {
 	p.log.Rotate()
-	segments := p.log.ListSegments()
-	for _, segment := range segments[:len(segments)-1] {
+	volumes := p.log.ListVolumes()
+	for _, volume := range volumes[:len(volumes)-1] {
 		var view *chain.View
 		var mark *chain.Entry
 		p.withLock(func() {
 			defer p.log.lock()()
-			view, mark = p.view, p.log.passedBy[segment]
+			view, mark = p.view, p.log.passedBy[volume]
 		})
-		if p.log.isPassedBy(segment, view.FinalizedState) {
-			p.log.deletePassedSegment(segment, view.Finalized)
-		} else if mark == nil && p.log.isPassedBy(segment, view.HeadState) {
+		if p.log.isPassedBy(volume, view.FinalizedState) {
+			p.log.deletePassedVolume(volume, view.Finalized)
+		} else if mark == nil && p.log.isPassedBy(volume, view.HeadState) {
 			p.withLock(func() {
 				defer p.log.lock()()
 				if p.view.ReorgCount == view.ReorgCount {
-					p.log.passedBy[segment] = view.Head
+					p.log.passedBy[volume] = view.Head
 				}
 			})
 		}

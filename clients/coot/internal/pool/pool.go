@@ -108,7 +108,7 @@ const resubmittedLength = 8192
 type Pool struct {
 	chain *chain.Chain
 	clock clock.Clock
-	log   *segmentedLog
+	log   *markedLog
 	// configuredLimit is --pool-transfers, or 0 for the default.
 	configuredLimit int
 	// batcher verifies one batch at a time, without the lock, so that on one core an import gets at least half of it.
@@ -146,7 +146,7 @@ type Pool struct {
 // New loads the queues from the log. limit is --pool-transfers, or 0 for the default.
 func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *Pool {
 	p := &Pool{
-		chain: blockChain, clock: timeSource, log: &segmentedLog{Log: log, passedBy: map[uint32]*chain.Entry{}}, configuredLimit: limit,
+		chain: blockChain, clock: timeSource, log: &markedLog{Log: log, passedBy: map[uint32]*chain.Entry{}}, configuredLimit: limit,
 		batcher:       parallel.Batcher[verify.TransferCheck]{Verify: blockChain.Processor.FindRefusedTransfers},
 		verifiedParts: limits.NewCache[[sha256.Size]byte, struct{}](maxVerifiedParts),
 		resubmitted:   limits.NewCache[[sha256.Size]byte, struct{}](resubmittedLength),

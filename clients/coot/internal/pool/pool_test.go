@@ -201,11 +201,11 @@ type hookedLog struct {
 	beforeScan func()
 }
 
-func (l *hookedLog) Scan(segment uint32, visit func(*pool.LogEntry) bool) bool {
+func (l *hookedLog) Scan(volume uint32, visit func(*pool.LogEntry) bool) bool {
 	if l.beforeScan != nil {
 		l.beforeScan()
 	}
-	return l.Log.Scan(segment, visit)
+	return l.Log.Scan(volume, visit)
 }
 
 func TestImportDoesNotWaitForAReload(t *testing.T) {

@@ -19,8 +19,8 @@ func (p *Pool) refillQueues() (unordered map[uint64]bool) {
 		rest := p.queues.overflows[sender]
 		return rest == nil || !p.queues.fitsInMemory(sender, rest.member)
 	}
-	for _, segment := range p.log.listUnpassedLocked() {
-		p.log.Scan(segment, func(entry *LogEntry) bool {
+	for _, volume := range p.log.listUnpassedLocked() {
+		p.log.Scan(volume, func(entry *LogEntry) bool {
 			if sender := entry.Signed.Transfer.Sender; waiting[sender] && !isDone(sender, true) {
 				p.loadIfNext(entry)
 			}

@@ -90,11 +90,11 @@ func (p *Pool) GetStatuses(ids []types.TransferID, notReadyCode types.Code) ([]A
 func (p *Pool) findStatuses(ids []types.TransferID) ([]Answer, error) {
 	answers, mayBeOnDisk := make([]Answer, len(ids)), make([]bool, len(ids))
 	var view *chain.View
-	// A queued transfer is in a segment that the head has not passed. Any other needs the whole log.
-	var segments []uint32
+	// A queued transfer is in a volume that the head has not passed. Any other needs the whole log.
+	var volumes []uint32
 	needsWholeLog := false
 	p.withLock(func() {
-		view, segments = p.view, p.log.listUnpassed()
+		view, volumes = p.view, p.log.listUnpassed()
 		for index, id := range ids {
 			if p.queues.lists[id.Sender].findHash(id.Nonce, id.Hash) != nil {
 				answers[index] = Answer{ID: id, Status: StatusPending}
@@ -132,7 +132,7 @@ func (p *Pool) findStatuses(ids []types.TransferID) ([]Answer, error) {
 	if needsWholeLog {
 		p.searchLog(onDisk)
 	} else {
-		p.searchQueued(segments, onDisk)
+		p.searchQueued(volumes, onDisk)
 	}
 	for index, id := range ids {
 		if answer := onDisk[id]; answer != nil {
@@ -146,11 +146,11 @@ func (p *Pool) findStatuses(ids []types.TransferID) ([]Answer, error) {
 }
 
 // searchQueued sets the answers of regular senders' transfers. Those are queued if they are in the log, so one entry of each is enough.
-func (p *Pool) searchQueued(segments []uint32, answers map[types.TransferID]*Answer) {
+func (p *Pool) searchQueued(volumes []uint32, answers map[types.TransferID]*Answer) {
 	p.searchMutex.Lock()
 	defer p.searchMutex.Unlock()
 	senders, missingCount := collectSenders(answers), len(answers)
-	p.log.scanSegments(orderFromBothEnds(segments), func(entry *LogEntry) bool {
+	p.log.scanVolumes(orderFromBothEnds(volumes), func(entry *LogEntry) bool {
 		if !senders[entry.Signed.Transfer.Sender] {
 			return true
 		}
@@ -179,7 +179,7 @@ func (p *Pool) searchLog(answers map[types.TransferID]*Answer) {
 	var checks []verify.TransferCheck
 	var checked []*Answer
 	senders := collectSenders(answers)
-	p.log.scanSegments(p.log.ListSegments(), func(entry *LogEntry) bool {
+	p.log.scanVolumes(p.log.ListVolumes(), func(entry *LogEntry) bool {
 		if !senders[entry.Signed.Transfer.Sender] {
 			return true
 		}

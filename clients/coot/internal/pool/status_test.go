@@ -6,15 +6,15 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 )
 
-// countingLog counts the segments that are read.
+// countingLog counts the volumes that are read.
 type countingLog struct {
 	pool.Log
 	scanCount int
 }
 
-func (l *countingLog) Scan(segment uint32, visit func(*pool.LogEntry) bool) bool {
+func (l *countingLog) Scan(volume uint32, visit func(*pool.LogEntry) bool) bool {
 	l.scanCount++
-	return l.Log.Scan(segment, visit)
+	return l.Log.Scan(volume, visit)
 }
 
 func TestSearchOfABacklogStopsWhenAllTransfersAreFound(t *testing.T) {

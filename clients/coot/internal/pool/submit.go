@@ -93,7 +93,7 @@ func (p *Pool) findInOverflow(submissions []submission) map[types.Root]bool {
 		defer p.isScanningLog.Store(false)
 		defer p.log.lock()()
 		missingCount := len(isOnDisk)
-		p.log.scanSegments(orderFromBothEnds(p.log.listUnpassedLocked()), func(entry *LogEntry) bool {
+		p.log.scanVolumes(orderFromBothEnds(p.log.listUnpassedLocked()), func(entry *LogEntry) bool {
 			if isFound, isSought := isOnDisk[entry.Hash]; isSought && !isFound {
 				isOnDisk[entry.Hash] = true
 				missingCount--

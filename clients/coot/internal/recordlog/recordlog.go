@@ -1,4 +1,4 @@
-// Package recordlog is an append-only log of records in numbered page files, called segments.
+// Package recordlog is an append-only log of records in numbered page files, called volumes.
 // A record is a 4-byte length and a payload. It starts on a page boundary, so an append never rewrites an earlier record's sector.
 package recordlog
 
@@ -17,18 +17,18 @@ import (
 )
 
 const (
-	lengthBytes   = 4
-	segmentFormat = "%08d.log"
+	lengthBytes  = 4
+	volumeFormat = "%08d.log"
 )
 
-// Position is a segment number in the upper 32 bits and a page index in the lower. Segments start at 1.
+// Position is a volume number in the upper 32 bits and a page index in the lower. Volumes start at 1.
 type Position uint64
 
-// GetSegmentStart returns the position of a segment's first record.
-func GetSegmentStart(segment uint32) Position { return Position(segment) << 32 }
+// GetVolumeStart returns the position of a volume's first record.
+func GetVolumeStart(volume uint32) Position { return Position(volume) << 32 }
 
-// GetSegment returns the position's segment number.
-func (p Position) GetSegment() uint32 { return uint32(p >> 32) }
+// GetVolume returns the position's volume number.
+func (p Position) GetVolume() uint32 { return uint32(p >> 32) }
 
 // Advance returns the position after a record at p.
 func (p Position) Advance(payloadBytes int64) Position {
@@ -40,12 +40,12 @@ func (p Position) getPage() int64 { return int64(uint32(p)) }
 // Log is safe for concurrent use. It latches the first error of a write or an fsync and returns it from every later
 // Append, Rotate and Sync: Linux reports a failed writeback once, so a second fsync would succeed although the data is lost.
 type Log struct {
-	directory    string
-	segmentPages int64
+	directory   string
+	volumePages int64
 
-	mutex    sync.Mutex
-	segments []uint32
-	// closedEnds has the end of each segment but the active one.
+	mutex   sync.Mutex
+	volumes []uint32
+	// closedEnds has the end of each volume but the active one.
 	closedEnds map[uint32]Position
 	active     *os.File
 	end        Position
@@ -57,20 +57,20 @@ type Log struct {
 }
 
 // Open opens or creates a log, which must not end before durable. It removes a torn tail after that position.
-// The segment of each of requiredEnds must be present up to that position.
-func Open(directory string, segmentBytes int64, durable Position, requiredEnds ...Position) (*Log, error) {
+// The volume of each of requiredEnds must be present up to that position.
+func Open(directory string, volumeBytes int64, durable Position, requiredEnds ...Position) (*Log, error) {
 	names, err := pagefile.OpenDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
-	log := &Log{directory: directory, segmentPages: segmentBytes / pagefile.PageBytes, closedEnds: map[uint32]Position{}}
+	log := &Log{directory: directory, volumePages: volumeBytes / pagefile.PageBytes, closedEnds: map[uint32]Position{}}
 	for _, name := range names {
-		var segment uint32
-		if _, err := fmt.Sscanf(name, segmentFormat, &segment); err == nil {
-			log.segments = append(log.segments, segment)
+		var volume uint32
+		if _, err := fmt.Sscanf(name, volumeFormat, &volume); err == nil {
+			log.volumes = append(log.volumes, volume)
 		}
 	}
-	if durable > 0 && (len(log.segments) == 0 || slices.Max(log.segments) <= durable.GetSegment()) {
+	if durable > 0 && (len(log.volumes) == 0 || slices.Max(log.volumes) <= durable.GetVolume()) {
 		requiredEnds = append(slices.Clip(requiredEnds), durable)
 	}
 	for _, end := range requiredEnds {
@@ -78,39 +78,39 @@ func Open(directory string, segmentBytes int64, durable Position, requiredEnds .
 			return nil, err
 		}
 	}
-	if len(log.segments) == 0 {
-		return log, log.createSegment(1)
+	if len(log.volumes) == 0 {
+		return log, log.createVolume(1)
 	}
-	for _, segment := range log.segments[:len(log.segments)-1] {
-		log.closedEnds[segment], err = log.readFileEnd(segment)
+	for _, volume := range log.volumes[:len(log.volumes)-1] {
+		log.closedEnds[volume], err = log.readFileEnd(volume)
 		if err != nil {
 			return nil, err
 		}
 	}
-	// Earlier segments were fsynced before their successor was created.
-	last := log.segments[len(log.segments)-1]
+	// Earlier volumes were fsynced before their successor was created.
+	last := log.volumes[len(log.volumes)-1]
 	log.active, err = os.OpenFile(log.getPath(last), os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
-	if err := log.recoverTail(max(durable, GetSegmentStart(last))); err != nil {
+	if err := log.recoverTail(max(durable, GetVolumeStart(last))); err != nil {
 		return nil, errors.Join(err, log.active.Close())
 	}
 	return log, nil
 }
 
-// readFileEnd returns the position after the last page of a segment's file. A partial page counts, and reads as damaged.
-func (l *Log) readFileEnd(segment uint32) (Position, error) {
-	info, err := os.Stat(l.getPath(segment))
+// readFileEnd returns the position after the last page of a volume's file. A partial page counts, and reads as damaged.
+func (l *Log) readFileEnd(volume uint32) (Position, error) {
+	info, err := os.Stat(l.getPath(volume))
 	if err != nil {
 		return 0, err
 	}
-	return GetSegmentStart(segment) + Position((info.Size()+pagefile.PageBytes-1)/pagefile.PageBytes), nil
+	return GetVolumeStart(volume) + Position((info.Size()+pagefile.PageBytes-1)/pagefile.PageBytes), nil
 }
 
-// checkPresent returns ErrDamaged unless the file of end's segment reaches end.
+// checkPresent returns ErrDamaged unless the file of end's volume reaches end.
 func (l *Log) checkPresent(end Position) error {
-	path := l.getPath(end.GetSegment())
+	path := l.getPath(end.GetVolume())
 	info, err := os.Stat(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%s is missing: %w", path, pagefile.ErrDamaged)
@@ -123,7 +123,7 @@ func (l *Log) checkPresent(end Position) error {
 
 // recoverTail keeps the intact records after durable, and makes them durable.
 func (l *Log) recoverTail(durable Position) (err error) {
-	l.end, err = l.scanSegment(durable, ^Position(0), func(_ Position, record *io.SectionReader) error {
+	l.end, err = l.scanVolume(durable, ^Position(0), func(_ Position, record *io.SectionReader) error {
 		_, err := io.Copy(io.Discard, record)
 		return err
 	})
@@ -135,20 +135,20 @@ func (l *Log) recoverTail(durable Position) (err error) {
 	return errors.Join(l.active.Truncate(endOffset), pagefile.RewriteRange(l.active, durable.getPage()*pagefile.PageBytes, endOffset))
 }
 
-func (l *Log) getPath(segment uint32) string {
-	return filepath.Join(l.directory, fmt.Sprintf(segmentFormat, segment))
+func (l *Log) getPath(volume uint32) string {
+	return filepath.Join(l.directory, fmt.Sprintf(volumeFormat, volume))
 }
 
-func (l *Log) createSegment(segment uint32) (err error) {
-	l.active, err = os.OpenFile(l.getPath(segment), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+func (l *Log) createVolume(volume uint32) (err error) {
+	l.active, err = os.OpenFile(l.getPath(volume), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	l.segments, l.end, l.synced = append(l.segments, segment), GetSegmentStart(segment), GetSegmentStart(segment)
+	l.volumes, l.end, l.synced = append(l.volumes, volume), GetVolumeStart(volume), GetVolumeStart(volume)
 	return pagefile.SyncDirectory(l.directory)
 }
 
-// Rotate starts a new segment unless the active one is empty.
+// Rotate starts a new volume unless the active one is empty.
 func (l *Log) Rotate() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
@@ -163,15 +163,15 @@ func (l *Log) Rotate() error {
 	}
 	l.failure = errors.Join(l.failure, l.active.Close())
 	if l.failure == nil {
-		l.closedEnds[l.end.GetSegment()] = l.end
-		l.failure = l.createSegment(l.end.GetSegment() + 1)
+		l.closedEnds[l.end.GetVolume()] = l.end
+		l.failure = l.createVolume(l.end.GetVolume() + 1)
 	}
 	return l.failure
 }
 
 // Append writes the concatenated parts as one record. It is durable after Sync.
 func (l *Log) Append(parts ...[]byte) (Position, error) {
-	if l.GetEnd().getPage() >= l.segmentPages {
+	if l.GetEnd().getPage() >= l.volumePages {
 		if err := l.Rotate(); err != nil {
 			return 0, err
 		}
@@ -197,7 +197,7 @@ func (l *Log) Append(parts ...[]byte) (Position, error) {
 	nextPage, finishErr := writer.Finish()
 	l.failure = errors.Join(err, finishErr)
 	if l.failure == nil {
-		l.end = GetSegmentStart(position.GetSegment()) + Position(nextPage)
+		l.end = GetVolumeStart(position.GetVolume()) + Position(nextPage)
 	}
 	return position, l.failure
 }
@@ -240,9 +240,9 @@ func openRecord(reader *pagefile.Reader, position Position) (*io.SectionReader, 
 	return io.NewSectionReader(reader, offset+lengthBytes, int64(binary.LittleEndian.Uint32(length[:]))), err
 }
 
-// Read passes the record at a position to use. The error wraps os.ErrNotExist if its segment was deleted.
+// Read passes the record at a position to use. The error wraps os.ErrNotExist if its volume was deleted.
 func (l *Log) Read(position Position, use func(record *io.SectionReader) error) error {
-	file, err := os.Open(l.getPath(position.GetSegment()))
+	file, err := os.Open(l.getPath(position.GetVolume()))
 	if err != nil {
 		return err
 	}
@@ -257,10 +257,10 @@ func (l *Log) Read(position Position, use func(record *io.SectionReader) error) 
 // Visitor receives a record, which is valid during the call.
 type Visitor func(position Position, record *io.SectionReader) error
 
-// scanSegment visits the records of start's segment below end, and returns the position after the last that succeeded.
+// scanVolume visits the records of start's volume below end, and returns the position after the last that succeeded.
 // A file that ends before end gives ErrDamaged.
-func (l *Log) scanSegment(start, end Position, visit Visitor) (Position, error) {
-	file, err := os.Open(l.getPath(start.GetSegment()))
+func (l *Log) scanVolume(start, end Position, visit Visitor) (Position, error) {
+	file, err := os.Open(l.getPath(start.GetVolume()))
 	if err != nil {
 		return start, err
 	}
@@ -291,50 +291,50 @@ func (e *ScanError) Unwrap() error { return e.cause }
 
 // Scan visits the records with positions in [start, end) that were appended before the call, in order. Its error is a *ScanError.
 func (l *Log) Scan(start, end Position, visit Visitor) error {
-	for _, segmentEnd := range l.ListSegmentEnds() {
-		segment := segmentEnd.GetSegment()
-		if segment < start.GetSegment() || GetSegmentStart(segment) >= end {
+	for _, volumeEnd := range l.ListVolumeEnds() {
+		volume := volumeEnd.GetVolume()
+		if volume < start.GetVolume() || GetVolumeStart(volume) >= end {
 			continue
 		}
-		position, err := l.scanSegment(max(start, GetSegmentStart(segment)), min(end, segmentEnd), visit)
-		if err != nil && slices.Contains(l.ListSegments(), segment) {
+		position, err := l.scanVolume(max(start, GetVolumeStart(volume)), min(end, volumeEnd), visit)
+		if err != nil && slices.Contains(l.ListVolumes(), volume) {
 			return &ScanError{position, err}
 		}
 	}
 	return nil
 }
 
-// ListSegments returns the ascending segment numbers. The last is the active one.
-func (l *Log) ListSegments() []uint32 {
+// ListVolumes returns the ascending volume numbers. The last is the active one.
+func (l *Log) ListVolumes() []uint32 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.Clone(l.segments)
+	return slices.Clone(l.volumes)
 }
 
-// ListSegmentEnds returns the end of each segment, in ascending order. The last is the active one's.
-func (l *Log) ListSegmentEnds() []Position {
+// ListVolumeEnds returns the end of each volume, in ascending order. The last is the active one's.
+func (l *Log) ListVolumeEnds() []Position {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	ends := make([]Position, 0, len(l.segments))
-	for _, segment := range l.segments[:len(l.segments)-1] {
-		ends = append(ends, l.closedEnds[segment])
+	ends := make([]Position, 0, len(l.volumes))
+	for _, volume := range l.volumes[:len(l.volumes)-1] {
+		ends = append(ends, l.closedEnds[volume])
 	}
 	return append(ends, l.end)
 }
 
-// DeleteSegment deletes a segment, unless it is the active one or already gone.
-func (l *Log) DeleteSegment(segment uint32) error {
+// DeleteVolume deletes a volume, unless it is the active one or already gone.
+func (l *Log) DeleteVolume(volume uint32) error {
 	l.mutex.Lock()
-	index := slices.Index(l.segments[:len(l.segments)-1], segment)
+	index := slices.Index(l.volumes[:len(l.volumes)-1], volume)
 	if index >= 0 {
-		l.segments = slices.Delete(l.segments, index, index+1)
-		delete(l.closedEnds, segment)
+		l.volumes = slices.Delete(l.volumes, index, index+1)
+		delete(l.closedEnds, volume)
 	}
 	l.mutex.Unlock()
 	if index < 0 {
 		return nil
 	}
-	return os.Remove(l.getPath(segment))
+	return os.Remove(l.getPath(volume))
 }
 
 // Close closes the log without an fsync.
@@ -342,7 +342,7 @@ func (l *Log) Close() error { return l.active.Close() }
 
 // DeallocateRecord frees the disk space of a durable record, except its first page, if the file system can. The rest then reads as damaged.
 func (l *Log) DeallocateRecord(position Position, payloadBytes int64) error {
-	file, err := os.OpenFile(l.getPath(position.GetSegment()), os.O_WRONLY, 0)
+	file, err := os.OpenFile(l.getPath(position.GetVolume()), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}

@@ -24,8 +24,8 @@ func readRecords(t *testing.T, log *Log) (records [][]byte) {
 	return records
 }
 
-func openLog(t *testing.T, directory string, segmentBytes int64) *Log {
-	log, err := Open(directory, segmentBytes, 0)
+func openLog(t *testing.T, directory string, volumeBytes int64) *Log {
+	log, err := Open(directory, volumeBytes, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,8 +50,8 @@ func TestRecordsSurviveRotationAndReopening(t *testing.T) {
 	expected := appendRecords(t, openLog(t, directory, 2048), append([]int{600_000}, payloadSizes...))
 	log := openLog(t, directory, 2048)
 	actual := readRecords(t, log)
-	if len(actual) != len(expected) || !bytes.Equal(bytes.Join(actual, []byte("|")), bytes.Join(expected, []byte("|"))) || len(log.ListSegments()) != 4 {
-		t.Fatalf("record_count=%d segments=%v, expected %d equal records in 4 segments", len(actual), log.ListSegments(), len(expected))
+	if len(actual) != len(expected) || !bytes.Equal(bytes.Join(actual, []byte("|")), bytes.Join(expected, []byte("|"))) || len(log.ListVolumes()) != 4 {
+		t.Fatalf("record_count=%d volumes=%v, expected %d equal records in 4 volumes", len(actual), log.ListVolumes(), len(expected))
 	}
 }
 

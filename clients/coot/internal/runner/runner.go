@@ -14,21 +14,21 @@ import (
 
 type object = map[string]any
 
-// byteString is 0x hex, or a list of repeated segments.
+// byteString is 0x hex, or a list of repeated runs.
 type byteString []byte
 
 func (b *byteString) UnmarshalJSON(text []byte) error {
 	if !bytes.HasPrefix(text, []byte("[")) {
 		return json.Unmarshal(text, (*types.Bytes)(b))
 	}
-	var segments []struct {
+	var runs []struct {
 		Hex    types.Bytes
 		Repeat uint32 `json:",string"`
 	}
-	err := json.Unmarshal(text, &segments)
+	err := json.Unmarshal(text, &runs)
 	*b = byteString{}
-	for _, segment := range segments {
-		*b = append(*b, bytes.Repeat(segment.Hex, int(segment.Repeat))...)
+	for _, run := range runs {
+		*b = append(*b, bytes.Repeat(run.Hex, int(run.Repeat))...)
 	}
 	return err
 }

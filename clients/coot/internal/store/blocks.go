@@ -22,19 +22,19 @@ import (
 const (
 	blockPrefixBytes  = 9
 	signedHeaderBytes = types.BlockHeaderBytes + 96
-	// blockSegmentBytes is the granularity of retention.
-	blockSegmentBytes = 4 << 20
+	// blockVolumeBytes is the granularity of retention.
+	blockVolumeBytes = 4 << 20
 )
 
 // Keys of the table that the chain does not use.
 var (
-	committedEndKey  = []byte("#end")
-	freedKeyPrefix   = []byte("#freed")   // Followed by the location of a dead block that is damaged, or whose body may be a hole.
-	segmentKeyPrefix = []byte("#segment") // Followed by the segment number; the value is its highest slot.
+	committedEndKey = []byte("#end")
+	freedKeyPrefix  = []byte("#freed")   // Followed by the location of a dead block that is damaged, or whose body may be a hole.
+	volumeKeyPrefix = []byte("#segment") // Followed by the volume number; the value is its highest slot. Released stores have this spelling.
 )
 
-func makeSegmentKey(segment uint32) []byte {
-	return binary.BigEndian.AppendUint32(slices.Clip(segmentKeyPrefix), segment)
+func makeVolumeKey(volume uint32) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clip(volumeKeyPrefix), volume)
 }
 
 func makeFreedKey(position recordlog.Position) []byte {
@@ -96,23 +96,23 @@ func (l indexedLog) Sync() error {
 }
 
 func (l indexedLog) GetLiveness() func(uint64) bool {
-	segments := l.blocks.ListSegments()
+	volumes := l.blocks.ListVolumes()
 	return func(location uint64) bool {
-		_, isFound := slices.BinarySearch(segments, recordlog.Position(location).GetSegment())
+		_, isFound := slices.BinarySearch(volumes, recordlog.Position(location).GetVolume())
 		return isFound
 	}
 }
 
 func (s *Store) openBlocks() (err error) {
 	s.committedEnd = recordlog.Position(s.getNumber(committedEndKey))
-	s.blocks, err = recordlog.Open(filepath.Join(s.chainDirectory, "blocks"), blockSegmentBytes, s.committedEnd)
+	s.blocks, err = recordlog.Open(filepath.Join(s.chainDirectory, "blocks"), blockVolumeBytes, s.committedEnd)
 	if err != nil {
 		return err
 	}
 	if s.committedEnd > 0 && chain.ReadOrigin(s) == nil {
 		return fmt.Errorf("%s has commits but no genesis: %w", s.database.Path(), pagefile.ErrDamaged)
 	}
-	if err := s.checkMissingSegments(); err != nil {
+	if err := s.checkMissingVolumes(); err != nil {
 		return err
 	}
 	s.index, err = transferindex.Open(s.getIndexDirectory(), indexedLog{s.blocks}, uint64(s.blocks.GetEnd()))
@@ -141,7 +141,7 @@ func (s *Store) indexBlock(position recordlog.Position, recordBytes int64, trans
 }
 
 func (s *Store) noteSlot(position recordlog.Position, slot uint64) {
-	key := makeSegmentKey(position.GetSegment())
+	key := makeVolumeKey(position.GetVolume())
 	s.putNumber(key, max(slot, s.getNumber(key)))
 }
 
@@ -173,8 +173,8 @@ func (s *Store) Commit(rows []chain.Row) {
 	end, err := s.blocks.Sync()
 	s.check(err)
 	s.putNumber(committedEndKey, uint64(end))
-	for _, segment := range s.takeSegments(&s.deletedSegments) {
-		s.deleteSegmentRows(segment)
+	for _, volume := range s.takeVolumes(&s.deletedVolumes) {
+		s.deleteVolumeRows(volume)
 	}
 	rows = slices.Clip(rows)
 	for key, value := range s.pendingRows {

@@ -33,8 +33,8 @@ func expectRefusal(t *testing.T, directory string) {
 	}
 }
 
-// newHeldSegments returns a store with three segments of two records each.
-func newHeldSegments(t *testing.T) *fixture {
+// newHeldVolumes returns a store with three volumes of two records each.
+func newHeldVolumes(t *testing.T) *fixture {
 	f := newFixture(t, testchain.New(t, 1, 1), chain.Options{})
 	for range 3 {
 		f.store.Held.Rotate()
@@ -55,7 +55,7 @@ func TestLostHeldRecordsAreRefused(t *testing.T) {
 		{"held", os.RemoveAll}, {"held/watermark", truncateTo(0)}, {"held/manifest", os.RemoveAll}, {"format", os.Remove},
 	} {
 		t.Run(test.path, func(t *testing.T) {
-			f := newHeldSegments(t)
+			f := newHeldVolumes(t)
 			f.close()
 			mustSucceed(t, test.damage(filepath.Join(f.directory, test.path)))
 			expectRefusal(t, f.directory)
@@ -63,14 +63,14 @@ func TestLostHeldRecordsAreRefused(t *testing.T) {
 	}
 }
 
-func TestDeletedHeldSegmentsAreNotDamage(t *testing.T) {
-	f := newHeldSegments(t)
+func TestDeletedHeldVolumesAreNotDamage(t *testing.T) {
+	f := newHeldVolumes(t)
 	f.store.Held.Rotate()
-	f.store.Held.DeleteSegment(1)
-	f.store.Held.DeleteSegment(3)
+	f.store.Held.DeleteVolume(1)
+	f.store.Held.DeleteVolume(3)
 	f.restart()
-	if segments := f.store.Held.ListSegments(); !slices.Equal(segments, []uint32{2, 4}) {
-		t.Fatalf("segments=%v, expected [2 4]", segments)
+	if volumes := f.store.Held.ListVolumes(); !slices.Equal(volumes, []uint32{2, 4}) {
+		t.Fatalf("volumes=%v, expected [2 4]", volumes)
 	}
 }
 
@@ -97,7 +97,7 @@ func TestLostChainDataIsRefused(t *testing.T) {
 	}
 }
 
-func TestMissingBlockSegmentIsRefused(t *testing.T) {
+func TestMissingBlockVolumeIsRefused(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
 	senders := f.newSenders()
 	blocks := f.extend(f.Genesis, senders, 3, true, 1)

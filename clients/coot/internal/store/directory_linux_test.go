@@ -28,7 +28,7 @@ func hasDelayedExtent(t *testing.T, path string) bool {
 }
 
 func TestRestoredFilesAreSyncedAtOpen(t *testing.T) {
-	f := newHeldSegments(t)
+	f := newHeldVolumes(t)
 	f.close()
 	backup := os.DirFS(f.directory)
 	f.directory = t.TempDir()

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	heldSegmentBytes = 4 << 20
+	heldVolumeBytes = 4 << 20
 	// heldEntryBytes has the SignedTransfer, its hash and the key that verified it.
 	heldEntryBytes = types.SignedTransferBytes + 64
 	// scanBufferEntries of a record are read at a time.
@@ -34,7 +34,7 @@ type HeldLog struct {
 	directory string
 
 	// syncMutex guards the two files that tell lost records from a torn write (NODE-STORE-3). The watermark has the fsynced
-	// end of the log, and the manifest that of each closed segment. Both are durable before an acknowledgement.
+	// end of the log, and the manifest that of each closed volume. Both are durable before an acknowledgement.
 	syncMutex sync.Mutex
 	watermark *pagefile.Watermark
 }
@@ -66,10 +66,10 @@ func (h *HeldLog) recoverLog(isRequired bool) (err error) {
 		if err != nil {
 			return err
 		}
-		// Only earlier formats leave the watermark in a deleted segment.
+		// Only earlier formats leave the watermark in a deleted volume.
 		requiredEnds = append(requiredEnds, durable)
 	}
-	h.log, err = recordlog.Open(h.directory, heldSegmentBytes, durable, requiredEnds...)
+	h.log, err = recordlog.Open(h.directory, heldVolumeBytes, durable, requiredEnds...)
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (h *HeldLog) recoverLog(isRequired bool) (err error) {
 }
 
 func (h *HeldLog) listClosedEnds() []recordlog.Position {
-	ends := h.log.ListSegmentEnds()
+	ends := h.log.ListVolumeEnds()
 	return ends[:len(ends)-1]
 }
 
@@ -142,7 +142,7 @@ func (h *HeldLog) Sync() {
 	}
 	end, err := h.log.Sync() // It also covers the callers that are waiting for syncMutex.
 	h.check(err)
-	if end.GetSegment() > recorded.GetSegment() {
+	if end.GetVolume() > recorded.GetVolume() {
 		h.check(h.writeManifest(h.listClosedEnds()))
 	}
 	h.check(h.watermark.WriteValue(uint64(end)))
@@ -152,10 +152,10 @@ func (h *HeldLog) Sync() {
 var errStop = errors.New("stop")
 
 // Scan implements pool.Log.
-func (h *HeldLog) Scan(segment uint32, visit func(*pool.LogEntry) bool) (isComplete bool) {
+func (h *HeldLog) Scan(volume uint32, visit func(*pool.LogEntry) bool) (isComplete bool) {
 	var entry pool.LogEntry
 	buffer := make([]byte, scanBufferEntries*heldEntryBytes)
-	err := h.log.Scan(recordlog.GetSegmentStart(segment), recordlog.GetSegmentStart(segment+1), func(_ recordlog.Position, record *io.SectionReader) error {
+	err := h.log.Scan(recordlog.GetVolumeStart(volume), recordlog.GetVolumeStart(volume+1), func(_ recordlog.Position, record *io.SectionReader) error {
 		for offset := int64(0); offset < record.Size(); offset += int64(len(buffer)) {
 			rest := buffer[:min(int64(len(buffer)), record.Size()-offset)]
 			if _, err := record.ReadAt(rest, offset); err != nil {
@@ -179,16 +179,16 @@ func (h *HeldLog) Scan(segment uint32, visit func(*pool.LogEntry) bool) (isCompl
 // Rotate implements pool.Log.
 func (h *HeldLog) Rotate() { h.check(h.log.Rotate()) }
 
-// ListSegments implements pool.Log.
-func (h *HeldLog) ListSegments() []uint32 { return h.log.ListSegments() }
+// ListVolumes implements pool.Log.
+func (h *HeldLog) ListVolumes() []uint32 { return h.log.ListVolumes() }
 
-// DeleteSegment implements pool.Log.
-func (h *HeldLog) DeleteSegment(segment uint32) {
-	h.Sync() // The watermark leaves the segment.
+// DeleteVolume implements pool.Log.
+func (h *HeldLog) DeleteVolume(volume uint32) {
+	h.Sync() // The watermark leaves the volume.
 	h.syncMutex.Lock()
 	defer h.syncMutex.Unlock()
-	h.check(h.writeManifest(slices.DeleteFunc(h.listClosedEnds(), func(end recordlog.Position) bool { return end.GetSegment() == segment })))
-	h.check(h.log.DeleteSegment(segment))
+	h.check(h.writeManifest(slices.DeleteFunc(h.listClosedEnds(), func(end recordlog.Position) bool { return end.GetVolume() == volume })))
+	h.check(h.log.DeleteVolume(volume))
 }
 
 func (h *HeldLog) close() error { return errors.Join(h.log.Close(), h.watermark.Close()) }

@@ -18,27 +18,27 @@ import (
 
 // PruneBlocks implements chain.Store.
 func (s *Store) PruneBlocks(slot uint64) {
-	expired := s.selectSegments(func(segment uint32) bool { return s.getNumber(makeSegmentKey(segment)) < slot })
+	expired := s.selectVolumes(func(volume uint32) bool { return s.getNumber(makeVolumeKey(volume)) < slot })
 	s.pruneMutex.Lock()
 	defer s.pruneMutex.Unlock()
-	s.expiredSegments = expired
+	s.expiredVolumes = expired
 }
 
-// takeSegments empties a list that pruneMutex guards, and returns its elements.
-func (s *Store) takeSegments(list *[]uint32) (segments []uint32) {
+// takeVolumes empties a list that pruneMutex guards, and returns its elements.
+func (s *Store) takeVolumes(list *[]uint32) (volumes []uint32) {
 	s.pruneMutex.Lock()
 	defer s.pruneMutex.Unlock()
-	segments, *list = *list, nil
-	return segments
+	volumes, *list = *list, nil
+	return volumes
 }
 
-func (s *Store) deleteExpiredSegments() { s.deleteSegments(s.takeSegments(&s.expiredSegments)) }
+func (s *Store) deleteExpiredVolumes() { s.deleteVolumes(s.takeVolumes(&s.expiredVolumes)) }
 
-// FreeBlocks implements chain.Store. It deletes the segments of locations in which no block is needed, and makes holes in the others.
+// FreeBlocks implements chain.Store. It deletes the volumes of locations in which no block is needed, and makes holes in the others.
 func (s *Store) FreeBlocks(locations []uint64, isReferenced func(types.Root, uint64) bool) {
-	s.deleteSegments(s.selectSegments(func(segment uint32) bool {
-		isInSegment := func(location uint64) bool { return recordlog.Position(location).GetSegment() == segment }
-		return slices.ContainsFunc(locations, isInSegment) && !s.isSegmentNeeded(segment, isReferenced)
+	s.deleteVolumes(s.selectVolumes(func(volume uint32) bool {
+		isInVolume := func(location uint64) bool { return recordlog.Position(location).GetVolume() == volume }
+		return slices.ContainsFunc(locations, isInVolume) && !s.isVolumeNeeded(volume, isReferenced)
 	}))
 	s.deallocateBlocks(locations)
 }
@@ -46,13 +46,13 @@ func (s *Store) FreeBlocks(locations []uint64, isReferenced func(types.Root, uin
 // minDeallocatedBytes is the size of a dead block from which its space is worth a commit.
 const minDeallocatedBytes = 16 << 10
 
-// deallocateBlocks returns the space of dead blocks in shared segments to the file system. Their headers stay, so that
+// deallocateBlocks returns the space of dead blocks in shared volumes to the file system. Their headers stay, so that
 // scans can pass them. The marks are durable first, so that a rebuild of the index never takes a hole for damage.
 // A block with a damaged header gets only the mark, by which FindTransfers knows that it is dead.
 func (s *Store) deallocateBlocks(locations []uint64) {
 	sizes, needsCommit := map[recordlog.Position]int64{}, false
 	for _, location := range locations {
-		// An error means that the segment is deleted, or that the record's size is unknown.
+		// An error means that the volume is deleted, or that the record's size is unknown.
 		err := s.useBlockRecord(location, func(record *blockRecord) error {
 			if record.Size() >= minDeallocatedBytes {
 				sizes[recordlog.Position(location)] = record.Size()
@@ -68,16 +68,16 @@ func (s *Store) deallocateBlocks(locations []uint64) {
 		s.Commit(nil)
 	}
 	for position, size := range sizes {
-		// Maintain may have deleted the segment meanwhile.
+		// Maintain may have deleted the volume meanwhile.
 		if err := s.blocks.DeallocateRecord(position, size); !errors.Is(err, os.ErrNotExist) {
 			s.check(err)
 		}
 	}
 }
 
-// isSegmentNeeded reports whether a segment has a referenced block, or damage that may hide one.
-func (s *Store) isSegmentNeeded(segment uint32, isReferenced func(types.Root, uint64) bool) bool {
-	err := s.blocks.Scan(recordlog.GetSegmentStart(segment), recordlog.GetSegmentStart(segment+1), func(position recordlog.Position, reader *io.SectionReader) error {
+// isVolumeNeeded reports whether a volume has a referenced block, or damage that may hide one.
+func (s *Store) isVolumeNeeded(volume uint32, isReferenced func(types.Root, uint64) bool) bool {
+	err := s.blocks.Scan(recordlog.GetVolumeStart(volume), recordlog.GetVolumeStart(volume+1), func(position recordlog.Position, reader *io.SectionReader) error {
 		record, err := openBlockRecord(reader)
 		if err == nil && isReferenced(types.ComputeRoot(&record.signedHeader.Header), uint64(position)) {
 			return errStop
@@ -90,52 +90,52 @@ func (s *Store) isSegmentNeeded(segment uint32, isReferenced func(types.Root, ui
 	return err != nil
 }
 
-// selectSegments returns the block segments that isSelected accepts, except the active one.
-func (s *Store) selectSegments(isSelected func(segment uint32) bool) []uint32 {
-	segments := s.blocks.ListSegments()
-	return slices.DeleteFunc(segments[:len(segments)-1], func(segment uint32) bool { return !isSelected(segment) })
+// selectVolumes returns the block volumes that isSelected accepts, except the active one.
+func (s *Store) selectVolumes(isSelected func(volume uint32) bool) []uint32 {
+	volumes := s.blocks.ListVolumes()
+	return slices.DeleteFunc(volumes[:len(volumes)-1], func(volume uint32) bool { return !isSelected(volume) })
 }
 
-// deleteSegments makes the deletion durable before Commit deletes the segments' rows: without those, holes would read as damage.
-func (s *Store) deleteSegments(segments []uint32) {
-	if len(segments) == 0 {
+// deleteVolumes makes the deletion durable before Commit deletes the volumes' rows: without those, holes would read as damage.
+func (s *Store) deleteVolumes(volumes []uint32) {
+	if len(volumes) == 0 {
 		return
 	}
-	for _, segment := range segments {
-		s.check(s.blocks.DeleteSegment(segment))
+	for _, volume := range volumes {
+		s.check(s.blocks.DeleteVolume(volume))
 	}
 	s.check(pagefile.SyncDirectory(filepath.Join(s.chainDirectory, "blocks")))
 	s.pruneMutex.Lock()
 	defer s.pruneMutex.Unlock()
-	s.deletedSegments = append(s.deletedSegments, segments...)
+	s.deletedVolumes = append(s.deletedVolumes, volumes...)
 }
 
-// deleteSegmentRows adds the deletion of a segment's highest slot and freed marks to the next commit.
-func (s *Store) deleteSegmentRows(segment uint32) {
-	s.pendingRows[string(makeSegmentKey(segment))] = nil
-	start := makeFreedKey(recordlog.GetSegmentStart(segment))
+// deleteVolumeRows adds the deletion of a volume's highest slot and freed marks to the next commit.
+func (s *Store) deleteVolumeRows(volume uint32) {
+	s.pendingRows[string(makeVolumeKey(volume))] = nil
+	start := makeFreedKey(recordlog.GetVolumeStart(volume))
 	prefix := start[:len(start)-4]
 	for row := s.FindNext(prefix, chain.Ascending); bytes.HasPrefix(row.Key, prefix); row = s.FindNext(row.Key, chain.Ascending) {
 		s.pendingRows[string(row.Key)] = nil
 	}
 }
 
-// checkMissingSegments tells a lost segment from one that was deleted just before a crash: both have rows but no file.
-func (s *Store) checkMissingSegments() error {
-	present := s.blocks.ListSegments()
-	for row := s.FindNext(segmentKeyPrefix, chain.Ascending); bytes.HasPrefix(row.Key, segmentKeyPrefix); row = s.FindNext(row.Key, chain.Ascending) {
-		segment := binary.BigEndian.Uint32(row.Key[len(segmentKeyPrefix):])
-		if _, isPresent := slices.BinarySearch(present, segment); !isPresent {
-			s.deletedSegments = append(s.deletedSegments, segment)
+// checkMissingVolumes tells a lost volume from one that was deleted just before a crash: both have rows but no file.
+func (s *Store) checkMissingVolumes() error {
+	present := s.blocks.ListVolumes()
+	for row := s.FindNext(volumeKeyPrefix, chain.Ascending); bytes.HasPrefix(row.Key, volumeKeyPrefix); row = s.FindNext(row.Key, chain.Ascending) {
+		volume := binary.BigEndian.Uint32(row.Key[len(volumeKeyPrefix):])
+		if _, isPresent := slices.BinarySearch(present, volume); !isPresent {
+			s.deletedVolumes = append(s.deletedVolumes, volume)
 		}
 	}
-	if len(s.deletedSegments) == 0 {
+	if len(s.deletedVolumes) == 0 {
 		return nil
 	}
 	for entry := range chain.ScanStoredEntries(s) {
-		segment := recordlog.Position(entry.Location).GetSegment()
-		if _, isMissing := slices.BinarySearch(s.deletedSegments, segment); isMissing {
-			return fmt.Errorf("block segment=%d with slot=%d is missing: %w", segment, entry.Header.Slot, pagefile.ErrDamaged)
+		volume := recordlog.Position(entry.Location).GetVolume()
+		if _, isMissing := slices.BinarySearch(s.deletedVolumes, volume); isMissing {
+			return fmt.Errorf("block volume=%d with slot=%d is missing: %w", volume, entry.Header.Slot, pagefile.ErrDamaged)
 		}
 	}
 	return nil

@@ -24,7 +24,7 @@ func TestDeadBranchIsPrunedWithoutFinality(t *testing.T) {
 		f.Clock.Set(f.GetSlotStart(slot))
 		f.chain.PruneDeadBranches()
 	}
-	// Segment 1 has only dead blocks. Segment 2 has dead blocks and the head's chain.
+	// Volume 1 has only dead blocks. Volume 2 has dead blocks and the head's chain.
 	deadSenders := f.newSenders()
 	dead := f.extend(f.Genesis, deadSenders, 3, false, 1)
 	mustSucceed(t, f.store.blocks.Rotate())
@@ -47,8 +47,8 @@ func TestDeadBranchIsPrunedWithoutFinality(t *testing.T) {
 		f.expectInTree(growing, true)
 		f.expectHead(getLast(canonical))
 		f.expectTransfers(canonical)
-		if segments := f.store.blocks.ListSegments(); !slices.Equal(segments, []uint32{2, 3}) {
-			t.Fatalf("segments=%v, expected [2 3]", segments)
+		if volumes := f.store.blocks.ListVolumes(); !slices.Equal(volumes, []uint32{2, 3}) {
+			t.Fatalf("volumes=%v, expected [2 3]", volumes)
 		}
 		f.restart()
 	}

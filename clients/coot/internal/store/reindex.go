@@ -16,7 +16,7 @@ import (
 // indexMissingBlocks indexes the blocks that no index file covers. It skips damage only in committed records to which the table does not refer.
 func (s *Store) indexMissingBlocks() error {
 	start, listReferenced := recordlog.Position(s.index.GetEnd()), sync.OnceValue(s.listReferencedPositions)
-	if err := s.checkTruncatedSegments(start, listReferenced); err != nil {
+	if err := s.checkTruncatedVolumes(start, listReferenced); err != nil {
 		return err
 	}
 	for {
@@ -63,18 +63,18 @@ func (s *Store) listReferencedPositions() (positions []recordlog.Position) {
 	return positions
 }
 
-// checkTruncatedSegments finds a referenced block from start on that lies past the end of its file, which a scan would omit without an error.
-// A segment is closed by the record that reaches blockSegmentBytes, so one that is truncated between two records is shorter than that.
-func (s *Store) checkTruncatedSegments(start recordlog.Position, listReferenced func() []recordlog.Position) error {
-	ends := s.blocks.ListSegmentEnds()
+// checkTruncatedVolumes finds a referenced block from start on that lies past the end of its file, which a scan would omit without an error.
+// A volume is closed by the record that reaches blockVolumeBytes, so one that is truncated between two records is shorter than that.
+func (s *Store) checkTruncatedVolumes(start recordlog.Position, listReferenced func() []recordlog.Position) error {
+	ends := s.blocks.ListVolumeEnds()
 	for _, end := range ends[:len(ends)-1] {
-		segment := end.GetSegment()
-		if segment < start.GetSegment() || end >= recordlog.GetSegmentStart(segment)+blockSegmentBytes/pagefile.PageBytes {
+		volume := end.GetVolume()
+		if volume < start.GetVolume() || end >= recordlog.GetVolumeStart(volume)+blockVolumeBytes/pagefile.PageBytes {
 			continue
 		}
 		referenced := listReferenced()
-		if index, _ := slices.BinarySearch(referenced, max(start, end)); index < len(referenced) && referenced[index].GetSegment() == segment {
-			return fmt.Errorf("block segment=%d ends before location=%#x: %w", segment, referenced[index], pagefile.ErrDamaged)
+		if index, _ := slices.BinarySearch(referenced, max(start, end)); index < len(referenced) && referenced[index].GetVolume() == volume {
+			return fmt.Errorf("block volume=%d ends before location=%#x: %w", volume, referenced[index], pagefile.ErrDamaged)
 		}
 	}
 	return nil

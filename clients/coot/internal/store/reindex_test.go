@@ -111,7 +111,7 @@ func TestIndexRebuildRefusesADamagedReplacement(t *testing.T) {
 	}
 }
 
-func TestIndexRebuildRefusesATruncatedSegment(t *testing.T) {
+func TestIndexRebuildRefusesATruncatedVolume(t *testing.T) {
 	for _, recordCount := range []int{0, 4} {
 		f, blocks := newIndexedBlocks(t)
 		mustSucceed(t, f.store.blocks.Rotate())
@@ -122,7 +122,7 @@ func TestIndexRebuildRefusesATruncatedSegment(t *testing.T) {
 	}
 }
 
-func TestIndexRebuildAcceptsASegmentThatLostOnlyDiscardedBlocks(t *testing.T) {
+func TestIndexRebuildAcceptsAVolumeThatLostOnlyDiscardedBlocks(t *testing.T) {
 	for _, keptBytes := range []int{0, 100, pagefile.PageBytes} {
 		f, blocks := newIndexedBlocks(t)
 		mustSucceed(t, f.store.blocks.Rotate())

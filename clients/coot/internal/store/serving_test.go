@@ -31,7 +31,7 @@ func makeUnreadable(t *testing.T, path string) {
 }
 
 func TestPeerRequestThatFindsDamageCausesNoExit(t *testing.T) {
-	const segmentName = "blocks/00000001.log"
+	const volumeName = "blocks/00000001.log"
 	for name, damage := range map[string]func(t *testing.T, f *fixture, finalized, unfinalized *testchain.Tip) wire.Frame{
 		"record": func(t *testing.T, f *fixture, finalized, _ *testchain.Tip) wire.Frame {
 			damageValue(t, f, "table.db", f.chain.Tree.FindRecord(finalized.Header.Slot))
@@ -42,15 +42,15 @@ func TestPeerRequestThatFindsDamageCausesNoExit(t *testing.T) {
 			return wire.NewFrame(wire.RequestBlocksAfter, &types.BlocksAfterRequest{Locator: []types.Root{finalized.Header.ParentRoot}, Count: 1})
 		},
 		"finalized block": func(t *testing.T, f *fixture, finalized, _ *testchain.Tip) wire.Frame {
-			damageValue(t, f, segmentName, finalized.Signature[:])
+			damageValue(t, f, volumeName, finalized.Signature[:])
 			return wire.NewFrame(wire.RequestAncestors, &types.AncestorsRequest{Root: finalized.Root, Count: 1})
 		},
 		"unreadable finalized block": func(t *testing.T, f *fixture, finalized, _ *testchain.Tip) wire.Frame {
-			makeUnreadable(t, filepath.Join(f.directory, "chain", segmentName))
+			makeUnreadable(t, filepath.Join(f.directory, "chain", volumeName))
 			return wire.NewFrame(wire.RequestAncestors, &types.AncestorsRequest{Root: finalized.Root, Count: 1})
 		},
 		"unreadable unfinalized block": func(t *testing.T, f *fixture, _, unfinalized *testchain.Tip) wire.Frame {
-			makeUnreadable(t, filepath.Join(f.directory, "chain", segmentName))
+			makeUnreadable(t, filepath.Join(f.directory, "chain", volumeName))
 			return wire.NewFrame(wire.RequestAncestors, &types.AncestorsRequest{Root: unfinalized.Root, Count: 1})
 		},
 		"unreadable chunk": func(t *testing.T, f *fixture, _, _ *testchain.Tip) wire.Frame {

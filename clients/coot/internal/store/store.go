@@ -40,9 +40,9 @@ type Store struct {
 	compaction   limits.Signal
 	workers      sync.WaitGroup
 
-	// pruneMutex guards the block segments that Maintain must delete, and those whose rows the next Commit must delete.
-	pruneMutex                       sync.Mutex
-	expiredSegments, deletedSegments []uint32
+	// pruneMutex guards the block volumes that Maintain must delete, and those whose rows the next Commit must delete.
+	pruneMutex                     sync.Mutex
+	expiredVolumes, deletedVolumes []uint32
 }
 
 // Open locks a data directory and opens or creates its store. After an I/O error, exit is called and must not return.
@@ -138,7 +138,7 @@ func (s *Store) GetUsage(blockLimit, stateBytes int) []limits.Usage {
 
 // Maintain implements chain.Store.
 func (s *Store) Maintain() {
-	s.deleteExpiredSegments()
+	s.deleteExpiredVolumes()
 	s.SyncSnapshots()
 	s.compaction.Notify()
 }

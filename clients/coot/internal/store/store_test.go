@@ -534,7 +534,7 @@ func countAllocatedBytes(t *testing.T, pattern string) (byteCount int64) {
 	return byteCount
 }
 
-func TestOrphanedBlocksAreFreedInASharedSegment(t *testing.T) {
+func TestOrphanedBlocksAreFreedInASharedVolume(t *testing.T) {
 	const transferCount = 2000
 	f := newFixture(t, testchain.New(t, 8, transferCount), chain.Options{})
 	senders, orphanedSender := f.newSenders(), f.NewSender(3)

@@ -25,8 +25,8 @@ type term struct {
 	keyIndex          int32
 }
 
-// segment is the reusable scratch memory of one batch equation.
-type segment struct {
+// equation is the reusable scratch memory of one batch equation.
+type equation struct {
 	random     *rand.ChaCha8
 	terms      []term
 	keys       []curve.EdwardsPoint
@@ -37,14 +37,14 @@ type segment struct {
 	sum        edvector.Sum
 }
 
-func newSegment() *segment {
+func newEquation() *equation {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
-	return &segment{random: rand.NewChaCha8(seed)}
+	return &equation{random: rand.NewChaCha8(seed)}
 }
 
 // findInvalid verifies items[i] for each i in order. Adjacent items with one public key share its term.
-func (s *segment) findInvalid(cache *keyCache, items []Item, order []int32) (invalid []int) {
+func (s *equation) findInvalid(cache *keyCache, items []Item, order []int32) (invalid []int) {
 	if len(order) >= minVectorLength && edvector.IsSupported() && s.verifyVectorized(items, order) {
 		return nil
 	}
@@ -69,7 +69,7 @@ func (s *segment) findInvalid(cache *keyCache, items []Item, order []int32) (inv
 }
 
 // prepareTerm reports whether the signature is well formed: s canonical and R on the curve.
-func (s *segment) prepareTerm(target *term, item *Item) bool {
+func (s *equation) prepareTerm(target *term, item *Item) bool {
 	if _, err := target.commitment.SetCompressedY((*curve.CompressedEdwardsY)(item.Signature[:32])); err != nil {
 		return false
 	}
@@ -78,19 +78,19 @@ func (s *segment) prepareTerm(target *term, item *Item) bool {
 }
 
 // drawWeight sets weight to a random integer.
-func (s *segment) drawWeight(weight *scalar.Scalar) {
+func (s *equation) drawWeight(weight *scalar.Scalar) {
 	var encoded [scalar.ScalarSize]byte
 	_, _ = s.random.Read(encoded[:weightBytes])
 	_, _ = weight.SetBits(encoded[:]) // It fails only on a wrong input length.
 }
 
-func (s *segment) hashChallenge(item *Item) [sha512.Size]byte {
+func (s *equation) hashChallenge(item *Item) [sha512.Size]byte {
 	s.hashInput = append(append(append(s.hashInput[:0], item.Signature[:32]...), item.PublicKey[:]...), item.Message...)
 	return sha512.Sum512(s.hashInput)
 }
 
 // weighScalars sets target's products with its weight, and reports whether s is canonical.
-func (s *segment) weighScalars(target *term, item *Item) bool {
+func (s *equation) weighScalars(target *term, item *Item) bool {
 	response := item.Signature[32:]
 	if !scalar.ScMinimalVartime(response) {
 		return false
@@ -105,7 +105,7 @@ func (s *segment) weighScalars(target *term, item *Item) bool {
 }
 
 // sumTerms evaluates the equation's left side, without the cofactor, for consecutive terms.
-func (s *segment) sumTerms(terms []term) *curve.EdwardsPoint {
+func (s *equation) sumTerms(terms []term) *curve.EdwardsPoint {
 	var responseSum scalar.Scalar
 	s.scalars, s.points = s.scalars[:0], s.points[:0]
 	for index := range terms {
@@ -125,7 +125,7 @@ func (s *segment) sumTerms(terms []term) *curve.EdwardsPoint {
 }
 
 // bisect appends the invalid items among terms, whose sum is given. The right half's sum is a subtraction.
-func (s *segment) bisect(terms []term, sum *curve.EdwardsPoint, invalid []int) []int {
+func (s *equation) bisect(terms []term, sum *curve.EdwardsPoint, invalid []int) []int {
 	if sum.IsSmallOrder() {
 		return invalid
 	}
