@@ -20,7 +20,7 @@ import (
 )
 
 // version is set by the build.
-var version = "0.3.0"
+var version = "0.4.0"
 
 var exitMutex sync.Mutex
 

@@ -3,9 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
-	"io"
 	"math"
-	"strconv"
 	"strings"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
@@ -21,6 +19,8 @@ const maxHeaderCount = 1024
 type resolved struct {
 	*chain.Entry
 	isCanonical, isFinalized bool
+	// isSlot says that the id is a slot, of which this is the last block.
+	isSlot bool
 	// view is the one in which the id was resolved.
 	view *chain.View
 }
@@ -33,6 +33,7 @@ func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.
 	var entry *chain.Entry
 	var err error
 	var root types.Root
+	isSlot, isOpenSlot := false, false
 	needsReady := id == "head" || id == "justified" && allowsJustified
 	switch {
 	case id == "head":
@@ -53,19 +54,20 @@ func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.
 		entry = findRoot(root)
 		needsReady = entry == nil
 	default:
-		slot, parseErr := parseNumber("id", id)
+		number, parseErr := parseNumber("id", id)
 		if parseErr != nil {
 			return nil, parseErr
 		}
-		entry, err = c.Chain.Tree.GetAncestorAt(slot)
-		if err == nil && entry.Header.Slot != slot {
-			entry = nil
-		}
-		needsReady = slot > view.Finalized.Header.Slot
+		position := types.Position{Encoded: number}
+		entry, err = c.findBlockAt(position)
+		isSlot = !position.IsSegment()
+		isOpenSlot = isSlot && number > view.GetClosedSlot()
+		needsReady = position.IsAfter(view.Finalized.Header.Position) || isOpenSlot
 	}
-	found := &resolved{Entry: entry, view: view}
+	found := &resolved{Entry: entry, isSlot: isSlot, view: view}
 	if entry != nil {
 		found.isCanonical, found.isFinalized = c.Chain.Tree.ClassifyEntry(entry)
+		found.isFinalized = found.isFinalized && !isOpenSlot
 		if !found.isCanonical && c.Chain.Tree.GetEntry(entry.Root) == nil {
 			return c.resolveID(allowsJustified, findRoot) // It was deleted after the lookup, and may have been finalized.
 		}
@@ -81,6 +83,19 @@ func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.
 		err = newNotFoundError("no block or state has id=%s", id)
 	}
 	return found, err
+}
+
+// findBlockAt returns the head's chain's segment at a position, or the last block of a plain slot, or nil (API-ID-2).
+func (c *call) findBlockAt(position types.Position) (*chain.Entry, error) {
+	last := position
+	if !position.IsSegment() {
+		last = types.NewSegmentPosition(position.GetSlot(), types.MaxView, types.MaxSegmentsPerSlot)
+	}
+	entry, err := c.Chain.Tree.GetAncestorAt(last)
+	if err != nil || entry.Header.GetSlot() != position.GetSlot() || position.IsSegment() && entry.Header.Position != position {
+		return nil, err
+	}
+	return entry, nil
 }
 
 // resolveBlockID leaves out the view, whose states a slow download would retain.
@@ -101,7 +116,13 @@ func (c *call) getHeader() error {
 	if err != nil {
 		return err
 	}
-	header := &types.SignedBlockHeader{Header: block.Header, Signature: block.Signature}
+	message := &block.Header
+	header := object{"signature": block.Signature, "message": object{
+		"slot": formatNumber(message.GetSlot()), "position": message.Position, "proposer_index": formatNumber(message.Proposer),
+		"parent_root": message.ParentRoot, "state_root": message.StateRoot, "body_root": message.BodyRoot, "height": formatNumber(message.Height),
+		"justified_slot": formatNumber(message.JustifiedPosition.GetSlot()), "justified_position": message.JustifiedPosition,
+		"sets_root": message.SetsRoot, "recent_roots_root": message.RecentRootsRoot,
+	}}
 	return c.writeFlaggedData(object{"root": block.Root, "canonical": block.isCanonical, "header": header}, block.isFinalized)
 }
 
@@ -124,16 +145,16 @@ func (c *call) getFinalityCheckpoints() error {
 		return newNotFoundError("id=%s, expected head or finalized", c.PathValue("id"))
 	}
 	finalized := object{"epoch": "0", "root": types.Root{}}
-	if _, sourceSlot := c.Chain.GetReportedFinality(view); c.Chain.Network.GetEpoch(sourceSlot) > 0 {
-		finalized = object{"epoch": formatNumber(c.Chain.Network.GetEpoch(sourceSlot)), "root": view.Checkpoint.Root}
+	if _, source := c.Chain.GetReportedFinality(view); c.Chain.Network.GetEpoch(source.GetSlot()) > 0 {
+		finalized = object{"epoch": formatNumber(c.Chain.Network.GetEpoch(source.GetSlot())), "root": view.Checkpoint.Root}
 	}
-	justified := object{"epoch": formatNumber(c.Chain.Network.GetEpoch(post.Justified.Slot)), "root": post.Justified.Root}
+	justified := object{"epoch": formatNumber(c.Chain.Network.GetEpoch(post.Justified.Position.GetSlot())), "root": post.Justified.Root}
 	return c.writeFlaggedData(object{"previous_justified": finalized, "current_justified": justified, "finalized": finalized}, block.isFinalized)
 }
 
 func (c *call) getCheckpoint() (err error) {
-	_, sourceSlot := c.Chain.GetReportedFinality(c.Chain.GetView())
-	finalizedEpoch := c.Chain.Network.GetEpoch(sourceSlot)
+	_, source := c.Chain.GetReportedFinality(c.Chain.GetView())
+	finalizedEpoch := c.Chain.Network.GetEpoch(source.GetSlot())
 	epoch := finalizedEpoch
 	text := c.PathValue("epoch")
 	if text != "finalized" {
@@ -150,7 +171,8 @@ func (c *call) getCheckpoint() (err error) {
 		return err
 	}
 	return c.writeFlaggedData(object{
-		"epoch": formatNumber(epoch), "slot": formatNumber(checkpoint.Header.Slot), "block_root": checkpoint.Root, "state_root": checkpoint.Header.StateRoot,
+		"epoch": formatNumber(epoch), "slot": formatNumber(checkpoint.Header.GetSlot()), "position": checkpoint.Header.Position,
+		"block_root": checkpoint.Root, "state_root": checkpoint.Header.StateRoot,
 	}, true)
 }
 
@@ -178,50 +200,9 @@ func (c *call) getAccount() error {
 	}
 	return c.writeFlaggedData(object{
 		"index": formatNumber(index), "member": formatNumber(account.Member), "public_key": account.PublicKey, "balance": formatNumber(account.Balance),
-		"nonce": formatNumber(account.Nonce), "previous_hash": account.PreviousHash, "slot": formatNumber(post.Slot),
-	}, post.Slot == view.FinalizedState.Slot)
-}
-
-func (c *call) getBlock() error {
-	block, err := c.resolveBlockID()
-	if err != nil {
-		return err
-	}
-	return c.Chain.Tree.UseEncodedBlock(block.Entry, func(encoded *io.SectionReader) error {
-		c.setSSZHeaders(block.isFinalized)
-		c.writer.Header().Set("Content-Length", strconv.FormatInt(encoded.Size(), 10))
-		_, err := io.Copy(c, encoded)
-		return err
-	})
-}
-
-func (c *call) getBlockManifest() error {
-	block, err := c.resolveBlockID()
-	if err != nil {
-		return err
-	}
-	manifest, err := c.Chain.Tree.ReadManifest(block.Entry)
-	if err != nil {
-		return err
-	}
-	return c.writeSSZ(types.Encode(manifest), block.isFinalized)
-}
-
-func (c *call) getBlockPart() error {
-	index, indexErr := parseNumber("index", c.PathValue("index"))
-	block, blockErr := c.resolveBlockID()
-	if err := cmp.Or(indexErr, blockErr); err != nil {
-		return err
-	}
-	transfers, err := c.Chain.Tree.ReadPart(block.Entry, index)
-	if err != nil {
-		return err
-	}
-	if transfers == nil {
-		return newNotFoundError("the block at slot=%d has no part with index=%d", block.Header.Slot, index)
-	}
-	part := &types.EncodedPart{BlockRoot: block.Root, Index: index}
-	return c.writeSSZ(append(part.EncodePrefix(), transfers...), block.isFinalized)
+		"nonce": formatNumber(account.Nonce), "previous_hash": account.PreviousHash, "slot": formatNumber(post.Position.GetSlot()),
+		"position": post.Position, "height": formatNumber(post.Height),
+	}, post.Position == view.FinalizedState.Position)
 }
 
 func (c *call) getQueue() error {
@@ -237,20 +218,20 @@ func (c *call) getQueue() error {
 }
 
 func (c *call) getHeaders() error {
-	firstSlot, slotErr := c.getQueryNumber("from_slot", 0, 0, math.MaxUint64)
+	from, slotErr := c.getQueryNumber("from_slot", 0, 0, math.MaxUint64)
 	count, countErr := c.getQueryNumber("count", 64, 1, maxHeaderCount)
 	if err := errors.Join(slotErr, countErr); err != nil {
 		return err
 	}
-	notReadyErr, lastSlot := c.requireReady(), uint64(types.MaxSlot)
-	finalizedSlot, _ := c.Chain.GetReportedFinality(c.Chain.GetView())
+	notReadyErr, first, last := c.requireReady(), types.Position{Encoded: from}, types.LastPosition
+	finalized, _ := c.Chain.GetReportedFinality(c.Chain.GetView())
 	if notReadyErr != nil {
-		lastSlot = finalizedSlot
-		if firstSlot > finalizedSlot {
+		last = finalized
+		if first.IsAfter(finalized) {
 			return notReadyErr
 		}
 	}
-	entries, err := c.Chain.Tree.ListBlocksWithoutGap(firstSlot, lastSlot, int(count))
+	entries, err := c.Chain.Tree.ListBlocksWithoutGap(first, last, int(count))
 	if err != nil {
 		return err
 	}
@@ -258,7 +239,7 @@ func (c *call) getHeaders() error {
 	for _, entry := range entries {
 		list.Headers = append(list.Headers, types.SignedBlockHeader{Header: entry.Header, Signature: entry.Signature})
 	}
-	return c.writeSSZ(types.Encode(&list), len(entries) > 0 && entries[len(entries)-1].Header.Slot <= finalizedSlot)
+	return c.writeSSZ(types.Encode(&list), len(entries) > 0 && !entries[len(entries)-1].Header.Position.IsAfter(finalized))
 }
 
 func (c *call) openState() (source state.Source, isFinalized bool, err error) {
@@ -274,7 +255,7 @@ func (c *call) openState() (source state.Source, isFinalized bool, err error) {
 	default:
 		source, err = c.Chain.States.OpenState(block.Entry)
 		if err == nil && source == nil {
-			err = newNotFoundError("the state at slot=%d is not kept", block.Header.Slot)
+			err = newNotFoundError("the state at slot=%d is not kept", block.Header.Position)
 		}
 	}
 	return source, block.isFinalized, err
@@ -338,7 +319,7 @@ func (c *call) getFinalityProof() error {
 		if err != nil {
 			return err
 		}
-		encoded = c.Chain.Tree.FindRecord(slot)
+		encoded = c.Chain.Tree.FindRecord(types.Position{Encoded: slot})
 	} else if view.Record != nil {
 		encoded = types.Encode(view.Record)
 	}

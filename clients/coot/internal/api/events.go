@@ -12,13 +12,14 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 const (
 	maxQueuedEvents   = 1024 // A slower reader is disconnected (API-LIMIT-1).
 	keepAliveInterval = 10 * time.Second
 	// maxEventBytes is above the longest event. Subscribers share an event's bytes.
-	maxEventBytes = 640
+	maxEventBytes = 704
 )
 
 var eventTopics = []string{"block", "head", "chain_reorg", "finalized_checkpoint", "finalized_block"}
@@ -33,9 +34,9 @@ type subscriber struct {
 type Events struct {
 	mutex       sync.Mutex
 	subscribers []*subscriber
-	// lastHead is the head at the last update of a ready node, or nil. forkSlot is the lowest slot at which a later head has left its chain.
+	// lastHead is the head at the last update of a ready node, or nil. fork is the lowest position at which a later head has left its chain.
 	lastHead *chain.Entry
-	forkSlot uint64
+	fork     types.Position
 	// hasCheckpointSync says that there was a checkpoint sync after lastHead.
 	hasCheckpointSync bool
 }
@@ -94,44 +95,44 @@ func isCanonical(blockChain *chain.Chain, entry *chain.Entry) bool {
 func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isReady bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	old, head, forkSlot, hasCheckpointSync := update.Old.Head, update.New.Head, update.ForkSlot, update.IsCheckpointSync
+	old, head, fork, hasCheckpointSync := update.Old.Head, update.New.Head, update.Fork, update.IsCheckpointSync
 	if e.lastHead != nil {
-		old, forkSlot, hasCheckpointSync = e.lastHead, min(forkSlot, e.forkSlot), hasCheckpointSync || e.hasCheckpointSync
+		old, fork, hasCheckpointSync = e.lastHead, types.SelectEarlier(fork, e.fork), hasCheckpointSync || e.hasCheckpointSync
 	}
-	e.forkSlot, e.hasCheckpointSync = forkSlot, hasCheckpointSync
+	e.fork, e.hasCheckpointSync = fork, hasCheckpointSync
 	if isReady {
-		e.lastHead, e.forkSlot, e.hasCheckpointSync = head, head.Header.Slot, false
+		e.lastHead, e.fork, e.hasCheckpointSync = head, head.Header.Position, false
 	}
 	if len(e.subscribers) == 0 || !blockChain.IsPinEstablished() {
 		return
 	}
 	if block := update.Imported; isReady && block != nil {
-		e.publish("block", object{"slot": formatNumber(block.Header.Slot), "block": block.Root})
+		e.publish("block", object{"slot": formatNumber(block.Header.GetSlot()), "position": block.Header.Position, "block": block.Root})
 	}
-	epoch := blockChain.Network.GetEpoch(head.Header.Slot)
-	mayBeReorg := isReady && forkSlot < old.Header.Slot && !isCanonical(blockChain, old)
-	if mayBeReorg && (hasCheckpointSync || old.Header.Slot < update.New.Earliest.Header.Slot) {
+	epoch := blockChain.Network.GetEpoch(head.Header.GetSlot())
+	mayBeReorg := isReady && fork.IsBefore(old.Header.Position) && !isCanonical(blockChain, old)
+	if mayBeReorg && (hasCheckpointSync || old.Header.Position.IsBefore(update.New.Earliest.Header.Position)) {
 		e.endHeadStreams()
 	} else if mayBeReorg {
 		e.publish("chain_reorg", object{
-			"slot": formatNumber(head.Header.Slot), "depth": formatNumber(old.Header.Slot - forkSlot), "epoch": formatNumber(epoch),
+			"slot": formatNumber(head.Header.GetSlot()), "position": head.Header.Position, "depth": formatNumber(old.Header.GetSlot() - fork.GetSlot()), "epoch": formatNumber(epoch),
 			"old_head_block": old.Root, "new_head_block": head.Root, "old_head_state": old.Header.StateRoot, "new_head_state": head.Header.StateRoot,
 		})
 	}
 	if isReady && head.Root != old.Root {
 		parent := blockChain.Tree.GetEntry(head.Header.ParentRoot)
 		e.publish("head", object{
-			"slot": formatNumber(head.Header.Slot), "block": head.Root, "state": head.Header.StateRoot,
-			"epoch_transition":             parent != nil && blockChain.Network.GetEpoch(parent.Header.Slot) != epoch,
+			"slot": formatNumber(head.Header.GetSlot()), "position": head.Header.Position, "block": head.Root, "state": head.Header.StateRoot,
+			"epoch_transition":             parent != nil && blockChain.Network.GetEpoch(parent.Header.GetSlot()) != epoch,
 			"previous_duty_dependent_root": blockChain.Network.GenesisRoot, "current_duty_dependent_root": blockChain.Network.GenesisRoot,
 		})
 	}
-	if finalizedEpoch, checkpoint := blockChain.Network.GetEpoch(update.New.SourceSlot), update.New.Checkpoint; finalizedEpoch > blockChain.Network.GetEpoch(update.Old.SourceSlot) {
+	if finalizedEpoch, checkpoint := blockChain.Network.GetEpoch(update.New.Source.GetSlot()), update.New.Checkpoint; finalizedEpoch > blockChain.Network.GetEpoch(update.Old.Source.GetSlot()) {
 		e.publish("finalized_checkpoint", object{"block": checkpoint.Root, "state": checkpoint.Header.StateRoot, "epoch": formatNumber(finalizedEpoch)})
 	}
 	if finalized := update.New.Finalized; finalized.Root != update.Old.Finalized.Root {
 		e.publish("finalized_block", object{
-			"slot": formatNumber(finalized.Header.Slot), "block": finalized.Root, "state": finalized.Header.StateRoot, "height": formatNumber(finalized.Header.Height),
+			"slot": formatNumber(finalized.Header.GetSlot()), "position": finalized.Header.Position, "block": finalized.Root, "state": finalized.Header.StateRoot, "height": formatNumber(finalized.Header.Height),
 		})
 	}
 }

@@ -45,7 +45,7 @@ func TestCheckpointSyncEndsHeadStreamsWithoutAReorg(t *testing.T) {
 	observer.chain = network.Open(new(memstore.Store), chain.Options{Observer: observer})
 	server, tip := network.Open(new(memstore.Store), chain.Options{}), network.ExtendCertified(network.Genesis)
 	network.Import(observer.chain, tip)
-	for server.GetView().Finalized.Header.Slot < 2*network.SlotsPerEpoch {
+	for server.GetView().Finalized.Header.GetSlot() < 2*network.SlotsPerEpoch {
 		network.Import(server, tip)
 		tip = network.ExtendCertified(tip)
 	}

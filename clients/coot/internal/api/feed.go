@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
@@ -20,6 +21,9 @@ const (
 	feedReadTransfers = 64
 	feedBufferBytes   = 16 << 10
 )
+
+// recipientResults put a transfer into the feed of its recipient too.
+var recipientResults = []uint8{types.ResultSettled, types.ResultInsufficientFunds, types.ResultInactiveMember, types.ResultBlocked}
 
 // feedPage is one response of API-FEED-1 in progress. It is written as it is read, so a slow reader costs only its buffers.
 type feedPage struct {
@@ -38,7 +42,7 @@ func (c *call) getFeed() error {
 	page.member, errs[0] = parseNumber("member", c.PathValue("member"))
 	page.limit, errs[1] = c.getQueryNumber("limit", 1000, 1, maxBatchItems)
 	if c.query.Has("cursor") {
-		page.next, errs[2] = parseCursor(c.query.Get("cursor"))
+		page.next, errs[2] = parseCursor(c.query.Get("cursor"), c.getChainSuffix())
 	}
 	view, pinErr := c.getFinalizedView()
 	errs[3] = pinErr
@@ -48,24 +52,29 @@ func (c *call) getFeed() error {
 	if memberCount := len(view.FinalizedState.Members); page.member >= uint64(memberCount) {
 		return newNotFoundError("member=%d, expected below %d", page.member, memberCount)
 	}
-	if page.next.slot == 0 {
-		page.next = cursor{slot: 1} // The genesis block has no transfers.
+	if err := c.checkCursor(page.next, view); err != nil {
+		return err
+	}
+	if !page.next.position.IsAfter(types.Position{}) {
+		page.next = cursor{position: types.NewSlotPosition(1)} // The genesis block has no transfers.
 	}
 	c.writer.Header().Set("Content-Type", mediaJSON)
 	_, _ = page.output.WriteString(`{"data":[`) // Flush repeats a write error.
-	finalizedSlot := view.Finalized.Header.Slot
-	if page.next.slot <= finalizedSlot {
-		if err := page.writeBlocks(finalizedSlot); err != nil {
+	finalized := view.Finalized.Header.Position
+	if !page.next.position.IsAfter(finalized) {
+		if err := page.writeBlocks(finalized); err != nil {
 			return err
 		}
 	}
-	_, _ = fmt.Fprintf(page.output, `],"finalized":true,"execution_optimistic":false,"next_cursor":"%s","is_complete":%t}`, page.next, page.next.slot > finalizedSlot)
+	_, _ = fmt.Fprintf(page.output, `],"finalized":true,"execution_optimistic":false,"next_cursor":"%s","is_complete":%t,`,
+		c.formatCursor(page.next, view), page.next.position.IsAfter(finalized))
+	_, _ = fmt.Fprintf(page.output, `"finalized_slot":"%d","finalized_position":"%d"}`, finalized.GetSlot(), finalized.Encoded)
 	return page.output.Flush()
 }
 
-func (p *feedPage) writeBlocks(finalizedSlot uint64) error {
+func (p *feedPage) writeBlocks(finalized types.Position) error {
 	tree, examinedCount := p.call.Chain.Tree, int64(0)
-	entries, err := tree.ListBlocks(p.next.slot, finalizedSlot, maxFeedBlocks)
+	entries, err := tree.ListBlocks(p.next.position, finalized, maxFeedBlocks)
 	for _, entry := range entries {
 		if err != nil || p.itemCount == p.limit || examinedCount >= maxFeedTransfers {
 			break
@@ -83,8 +92,8 @@ func (p *feedPage) writeBlock(entry *chain.Entry, block *io.SectionReader) error
 	if err != nil {
 		return err
 	}
-	if p.next.slot != entry.Header.Slot {
-		p.next = cursor{slot: entry.Header.Slot}
+	if p.next.position != entry.Header.Position {
+		p.next = cursor{position: entry.Header.Position}
 	}
 	var resultBytes [feedReadTransfers]byte
 	for p.next.index < uint64(results.Size()) && p.itemCount < p.limit {
@@ -101,7 +110,7 @@ func (p *feedPage) writeBlock(entry *chain.Entry, block *io.SectionReader) error
 		}
 	}
 	if p.itemCount < p.limit {
-		p.next = cursor{slot: entry.Header.Slot + 1}
+		p.next = cursor{position: entry.Header.Position.GetSuccessor()}
 	}
 	return nil
 }
@@ -113,14 +122,14 @@ func (p *feedPage) writeTransfers(entry *chain.Entry, transfers []types.SignedTr
 		return p.call.Chain.GetView().FinalizedState.Accounts.Get(account).Member == p.member
 	}
 	for index := 0; index < len(transfers) && p.itemCount < p.limit; index++ {
-		transfer, result, position := &transfers[index].Transfer, results[index], int(p.next.index)
+		transfer, result, blockIndex := &transfers[index].Transfer, results[index], int(p.next.index)
 		p.next.index++
-		hasRecipient := result != types.ResultExpired && result != types.ResultUnknownRecipient
-		if !isOwned(transfer.Sender) && (!hasRecipient || !isOwned(transfer.Recipient)) {
+		sender, recipient := transfer.GetAccounts(entry.Header.Position.IsSegment())
+		if !isOwned(sender) && (!slices.Contains(recipientResults, result) || !isOwned(recipient)) {
 			continue
 		}
-		id := types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: types.HashTransfers(transfers[index : index+1])[0]}
-		if err := p.writeItem(transfer, pool.NewFinalAnswer(id, result, entry, position)); err != nil {
+		id := types.TransferID{Sender: transfer.GetSender(), Nonce: transfer.Nonce, Hash: types.HashTransfers(transfers[index : index+1])[0]}
+		if err := p.writeItem(transfer, pool.NewFinalAnswer(id, result, entry, blockIndex)); err != nil {
 			return err
 		}
 	}
@@ -135,8 +144,12 @@ func (p *feedPage) writeItem(transfer *types.Transfer, answer pool.Answer) error
 	}
 	p.itemCount++
 	item.encoded = append(item.encoded, '{')
-	item.addNumber("sender", transfer.Sender)
-	item.addNumber("recipient", transfer.Recipient)
+	sender, recipient := transfer.GetAccounts(answer.Block.Header.Position.IsSegment())
+	item.addNumber("sender", sender)
+	item.addNumber("recipient", recipient)
+	// What the accounts leave of the two words is zero before version 3.
+	item.addNumber("writer", (transfer.SenderWord-sender)>>32)
+	item.addNumber("checked_height", (transfer.RecipientWord-recipient)>>32)
 	item.addNumber("amount", transfer.Amount)
 	item.addNumber("nonce", transfer.Nonce)
 	item.addHex("previous_hash", transfer.PreviousHash[:])

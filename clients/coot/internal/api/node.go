@@ -15,7 +15,7 @@ func (c *call) getHealth() error {
 	if err != nil {
 		return err
 	}
-	status := [...]int{syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable, syncer.UpgradeRequired: http.StatusServiceUnavailable}[c.Syncer.GetState()]
+	status := [...]int{syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable, syncer.UpgradeRequired: http.StatusServiceUnavailable}[c.Syncer.RefreshState()]
 	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		c.writer.Header().Set("Retry-After", "1")
 	}
@@ -26,27 +26,26 @@ func (c *call) getHealth() error {
 func (c *call) getVersion() error { return c.writeData(object{"version": c.Identity.Client}) }
 
 func (c *call) getSyncStatus() error {
-	syncState, progress, view, now := c.Syncer.GetState(), c.Syncer.GetProgress(), c.Chain.GetView(), c.Identity.Clock.Now()
+	syncState, progress, view, now := c.Syncer.RefreshState(), c.Syncer.GetProgress(), c.Chain.GetView(), c.Identity.Clock.Now()
 	if syncState != syncer.Syncing {
 		progress = syncer.Progress{Phase: "none", Percent: 100}
 	} else if progress.Phase == "none" {
 		progress.Phase = "blocks"
 	}
 	survey := c.Syncer.SurveyPeers()
-	reachedAgeMs := c.Syncer.ComputeReachedAgeMs(survey, view)
 	if syncState != syncer.Ready {
-		survey.ReachedStake, reachedAgeMs = 0, syncer.UnreachedAgeMs
+		survey.ReachedStake = 0
 	}
-	finalizedSlot, sourceSlot := c.Chain.GetReportedFinality(view)
+	finalized, source := c.Chain.GetReportedFinality(view)
 	return c.writeData(object{
-		"head_slot": formatNumber(view.Head.Header.Slot), "sync_distance": formatNumber(uint64(max(0, c.Chain.Network.GetSlotAt(now)-int64(view.Head.Header.Slot)))),
+		"head_slot": formatNumber(view.Head.Header.GetSlot()), "sync_distance": formatNumber(uint64(max(0, c.Chain.Network.GetSlotAt(now)-int64(view.Head.Header.GetSlot())))),
 		"is_syncing": syncState != syncer.Ready, "is_optimistic": false, "el_offline": false, "state": syncState.String(),
 		"phase": progress.Phase, "progress_percent": formatNumber(progress.Percent), "seconds_left": formatNumber(progress.SecondsLeft),
 		"clock_ms": formatNumber(uint64(now.UnixMilli())), "peer_clock_ms": formatNumber(c.GetPeerClockMs()),
-		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(c.Chain.Network.GetEpoch(sourceSlot)),
-		"earliest_slot": formatNumber(view.Earliest.Header.Slot), "backfill_slot": formatNumber(c.Chain.GetRetainedSlot(view)),
-		"reached_stake": formatNumber(survey.ReachedStake), "reached_age_ms": formatNumber(reachedAgeMs), "total_stake": formatNumber(survey.TotalStake),
-		"is_pin_unavailable": c.Syncer.IsPinUnavailable(),
+		"finalized_slot": formatNumber(finalized.GetSlot()), "finalized_epoch": formatNumber(c.Chain.Network.GetEpoch(source.GetSlot())),
+		"earliest_slot": formatNumber(view.GetEarliestSlot()), "backfill_slot": formatNumber(c.Chain.GetRetentionLimit(view)),
+		"reached_stake": formatNumber(survey.ReachedStake), "total_stake": formatNumber(survey.TotalStake),
+		"head_position": view.Head.Header.Position, "finalized_position": finalized, "is_pin_unavailable": c.Syncer.IsPinUnavailable(),
 	})
 }
 
@@ -116,7 +115,8 @@ func (c *call) getProtocol() error {
 	return c.writeData(object{
 		"version": formatNumber(upgrade.GetVersion(network.GetNonNegativeSlot(c.Identity.Clock.Now()))), "highest_version": formatNumber(types.HighestVersion),
 		"upgrade_version": formatNumber(upgrade.Version), "upgrade_epoch": formatNumber(network.GetEpoch(upgrade.Slot)),
-		"block_limit": formatNumber(uint64(schedule.BlockLimit)),
+		"block_limit":         formatNumber(uint64(schedule.BlockLimit)),
+		"segment_interval_ms": formatNumber(network.GetSegmentIntervalMs(&c.Chain.GetView().HeadState.StateCore)),
 	})
 }
 
@@ -131,6 +131,5 @@ func (c *call) getParticipation() error {
 	share := c.Chain.GetView().HeadState.Committee.ComputeAbsentShare(absent)
 	return c.writeData(object{
 		"total_stake": formatNumber(share.TotalStake), "absent_stake": formatNumber(share.AbsentStake), "absent_groups": groups,
-		"voted_slot": formatNumber(c.GetVotedSlot()),
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"mime"
 	"net/http"
 	"slices"
@@ -147,12 +148,25 @@ func (d *decimal) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// halfWord is a decimal that shares one word of a transfer with another (SIGN-WORDS-1).
+type halfWord uint32
+
+func (h *halfWord) UnmarshalText(text []byte) error {
+	var value decimal
+	err := value.UnmarshalText(text)
+	if value > math.MaxUint32 {
+		return errors.New("expected below 2^32")
+	}
+	*h = halfWord(value)
+	return err
+}
+
 // transferFieldName decodes all unknown names as the empty one, so that they share one map entry.
 type transferFieldName string
 
 func (n *transferFieldName) UnmarshalText(text []byte) error {
 	switch string(text) {
-	case "sender", "recipient", "amount", "nonce", "previous_hash", "expiry_slot", "reference", "signature":
+	case "sender", "recipient", "amount", "nonce", "previous_hash", "expiry_slot", "reference", "signature", "writer", "checked_height":
 		*n = transferFieldName(text)
 	}
 	return nil
@@ -165,16 +179,21 @@ func parseTransfer(element json.RawMessage) (signed types.SignedTransfer, itemEr
 		return signed, &pool.Answer{Error: types.CodeMalformedTransfer, Message: "SUBMIT-1: the item is not an object"}
 	}
 	transfer := &signed.Transfer
+	var sender, recipient, writer, checkedHeight halfWord
 	for _, field := range []struct {
 		name   transferFieldName
 		target encoding.TextUnmarshaler
 	}{
-		{"sender", (*decimal)(&transfer.Sender)}, {"recipient", (*decimal)(&transfer.Recipient)}, {"nonce", (*decimal)(&transfer.Nonce)},
+		{"sender", &sender}, {"recipient", &recipient}, {"writer", &writer}, {"checked_height", &checkedHeight}, {"nonce", (*decimal)(&transfer.Nonce)},
 		{"previous_hash", &transfer.PreviousHash}, {"expiry_slot", (*decimal)(&transfer.ExpirySlot)}, {"reference", &transfer.Reference},
 		{"signature", &signed.Signature}, {"amount", (*decimal)(&transfer.Amount)},
 	} {
 		err := errors.New("expected a string")
-		if value := values[field.name]; bytes.HasPrefix(value, []byte{'"'}) {
+		value, isPresent := values[field.name]
+		if !isPresent && (field.name == "writer" || field.name == "checked_height") {
+			continue
+		}
+		if bytes.HasPrefix(value, []byte{'"'}) {
 			err = json.Unmarshal(value, field.target)
 		}
 		if err == nil {
@@ -186,6 +205,7 @@ func parseTransfer(element json.RawMessage) (signed types.SignedTransfer, itemEr
 		}
 		break
 	}
+	transfer.SenderWord, transfer.RecipientWord = uint64(writer)<<32|uint64(sender), uint64(checkedHeight)<<32|uint64(recipient)
 	return signed, itemError
 }
 
@@ -218,17 +238,4 @@ func parseID(element json.RawMessage) (id types.TransferID, itemError *pool.Answ
 		return id, &pool.Answer{Error: types.CodeMalformedRequest, Message: "expected an id: 0x and 96 hex digits"}
 	}
 	return id, nil
-}
-
-// cursor is a position in the feed.
-type cursor struct{ slot, index uint64 }
-
-func (c cursor) String() string { return fmt.Sprintf("%d-%d", c.slot, c.index) }
-
-func parseCursor(text string) (parsed cursor, err error) {
-	slot, index, _ := strings.Cut(text, "-")
-	if errors.Join((*decimal)(&parsed.slot).UnmarshalText([]byte(slot)), (*decimal)(&parsed.index).UnmarshalText([]byte(index))) != nil {
-		err = newMalformedError("cursor=%.80q, expected <slot>-<index>", text)
-	}
-	return parsed, err
 }

@@ -74,8 +74,8 @@ func FuzzParseText(f *testing.F) {
 		if _, isWellFormed := parseToken(text); isWellFormed && len(text) < len("Bearer ")+306 {
 			t.Fatalf("token=%q is accepted", text)
 		}
-		if parsed, err := parseCursor(text); err == nil {
-			if again, _ := parseCursor(parsed.String()); again != parsed {
+		if parsed, err := parseCursor(text, "-00"); err == nil {
+			if again, _ := parseCursor(fmt.Sprintf("%d-%d-00", parsed.position.Encoded, parsed.index), "-00"); again != parsed {
 				t.Fatalf("cursor=%q gives %v and then %v", text, parsed, again)
 			}
 		}

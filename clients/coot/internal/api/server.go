@@ -64,7 +64,6 @@ type Options struct {
 	IsRefusedAsRemoved func() bool
 
 	GetPeerClockMs   func() uint64
-	GetVotedSlot     func() uint64
 	ListAbsentGroups func() []types.SetEntry
 }
 
@@ -116,6 +115,7 @@ func listRoutes() []route {
 		{"GET", own + "accounts/{index}", "", (*call).getAccount},
 		{"GET", own + "accounts/{index}/queue", mediaSSZ, (*call).getQueue},
 		{"GET", own + "blocks/{id}", mediaSSZ, (*call).getBlock},
+		{"GET", own + "blocks/{id}/segments", mediaSSZ, (*call).getSegments},
 		{"GET", own + "blocks/{id}/manifest", mediaSSZ, (*call).getBlockManifest},
 		{"GET", own + "blocks/{id}/parts/{index}", mediaSSZ, (*call).getBlockPart},
 		{"GET", own + "headers", mediaSSZ, (*call).getHeaders},
@@ -226,7 +226,7 @@ func isAcceptable(accept, mediaType string) bool {
 
 // getNotReadyCode returns the sync state's name, or "" for a ready node.
 func (s *Server) getNotReadyCode() types.Code {
-	if current := s.Syncer.GetState(); current != syncer.Ready {
+	if current := s.Syncer.RefreshState(); current != syncer.Ready {
 		return types.Code(current.String())
 	}
 	return ""
@@ -235,7 +235,7 @@ func (s *Server) getNotReadyCode() types.Code {
 // requireReady refuses a request whose answer could be stale on a node that is not ready (API-READY-1).
 // After it has passed, it fails once the node has returned to syncing, even if that is ready again.
 func (c *call) requireReady() error {
-	current, period := c.Syncer.GetPeriod()
+	current, period := c.Syncer.RefreshPeriod()
 	if current == syncer.Ready && c.readyPeriod != 0 && c.readyPeriod != period {
 		current = syncer.Syncing
 	}

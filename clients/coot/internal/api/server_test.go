@@ -31,6 +31,7 @@ type peerlessNode struct {
 func (peerlessNode) IsConfigured() bool                    { return false }
 func (peerlessNode) ListStatuses() []wire.PeerStatus       { return nil }
 func (peerlessNode) ListSilentStatuses() []wire.PeerStatus { return nil }
+func (peerlessNode) IsBacked() bool                        { return false }
 func (peerlessNode) HandleStateChange()                    {}
 
 // newTestServer returns the server of a node that is syncing until its first Syncer.Step.
@@ -45,8 +46,8 @@ func newTestServer(t *testing.T, network *testchain.Network) *Server {
 	}
 	return NewServer(Options{
 		Identity: identity, Chain: blockChain, Pool: pool.New(blockChain, network.Clock, new(memstore.HeldLog), 0), Logger: logger, NoteAcceptance: func() {},
-		IsRefusedAsRemoved: func() bool { return false }, GetVotedSlot: func() uint64 { return 0 },
-		Syncer: syncer.New(syncer.Options{Chain: blockChain, Clock: network.Clock, Network: peerlessNode{}, Host: peerlessNode{}, Logger: logger}),
+		IsRefusedAsRemoved: func() bool { return false },
+		Syncer:             syncer.New(syncer.Options{Chain: blockChain, Clock: network.Clock, Network: peerlessNode{}, Host: peerlessNode{}, Logger: logger}),
 	})
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	// The usual encoded sizes of an answer without a block, and of the members that name one.
 	pendingAnswerBytes = 160
-	blockMembersBytes  = 128
+	blockMembersBytes  = 160
 )
 
 // objectWriter appends JSON members without reflection: a batch's answer has up to 10,000 objects.
@@ -82,7 +82,8 @@ func (w *objectWriter) addAnswer(answer *pool.Answer, hasID bool) {
 	w.addWord("reason", string(answer.Reason))
 	w.addBoolean("finalized", answer.IsFinalized)
 	if answer.Block != nil {
-		w.addNumber("block_slot", answer.Block.Header.Slot)
+		w.addNumber("block_slot", answer.Block.Header.GetSlot())
+		w.addNumber("block_position", answer.Block.Header.Position.Encoded)
 		w.addHex("block_root", answer.Block.Root[:])
 		w.addNumber("index", uint64(answer.Index))
 	}

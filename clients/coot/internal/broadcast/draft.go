@@ -9,7 +9,8 @@ import (
 // Draft is a block or a preview with those of its parts that have been verified against their roots.
 type Draft struct {
 	root types.Root
-	slot uint64
+	// position is a plain slot for a preview.
+	position types.Position
 	// manifest is nil for a preview.
 	manifest      *types.BlockManifest
 	partRoots     []types.Root
@@ -27,14 +28,14 @@ type Draft struct {
 func NewDraft(manifest *types.BlockManifest) *Draft {
 	header := &manifest.Block.Header
 	return &Draft{
-		root: types.ComputeRoot(header), slot: header.Slot, manifest: manifest,
+		root: types.ComputeRoot(header), position: header.Position, manifest: manifest,
 		partRoots: manifest.PartRoots, transferCount: int(manifest.TransferCount), verified: types.NewBits(len(manifest.PartRoots)),
 	}
 }
 
 func newPreviewDraft(preview *types.Preview) *Draft {
 	return &Draft{
-		root: types.ComputeRoot(preview), slot: preview.Slot,
+		root: types.ComputeRoot(preview), position: types.NewSlotPosition(preview.Slot),
 		partRoots: preview.PartRoots, transferCount: len(preview.PartRoots) * types.PartTransfers, verified: types.NewBits(len(preview.PartRoots)),
 	}
 }

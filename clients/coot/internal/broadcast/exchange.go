@@ -3,7 +3,6 @@
 package broadcast
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -73,7 +72,7 @@ func (e *Exchange) startBlockAssembly(draft *Draft) (completed []*types.Block) {
 	}
 	blocks := slices.DeleteFunc(slices.Clone(e.assemblies), (*assembly).isPreview)
 	if len(blocks) == maxAssemblies {
-		if draft.slot <= blocks[0].slot {
+		if !draft.position.IsAfter(blocks[0].position) {
 			return nil
 		}
 		e.assemblies = slices.DeleteFunc(e.assemblies, func(current *assembly) bool { return current == blocks[0] })
@@ -93,7 +92,7 @@ func (e *Exchange) addAssembly(draft *Draft) *assembly {
 		progressByPeer: map[*Peer]*peerProgress{}, granted: map[types.EdKey]types.Bits{}, acceptedAt: now, progressAt: now,
 	}
 	e.assemblies = append(e.assemblies, added)
-	slices.SortStableFunc(e.assemblies, func(left, right *assembly) int { return cmp.Compare(left.slot, right.slot) })
+	slices.SortStableFunc(e.assemblies, func(left, right *assembly) int { return left.position.Compare(right.position) })
 	e.Signal.Notify()
 	return added
 }
@@ -124,7 +123,7 @@ func (e *Exchange) ServeBlock(block *types.Block) {
 func (e *Exchange) HandleImport(block *types.Block) {
 	defer e.lock()()
 	for _, current := range e.assemblies {
-		if current.isPreview() && current.slot <= block.Header.Slot {
+		if current.isPreview() && !current.position.IsAfter(block.Header.Position) {
 			current.finishPreview(block)
 		}
 	}
@@ -237,7 +236,7 @@ func (e *Exchange) getExpiry(current *assembly) time.Duration {
 	lifetime := e.config.GetDuration(lifetimeSlots)
 	switch {
 	case current.isPreview():
-		untilEnd := e.config.GetSlotStart(int64(current.slot) + 1).Sub(e.clock.Now())
+		untilEnd := e.config.GetSlotStart(int64(current.position.GetSlot()) + 1).Sub(e.clock.Now())
 		return min(e.clock.Elapsed()+untilEnd, current.acceptedAt+2*lifetime) // The second bound is for a clock step.
 	case !current.IsComplete():
 		return current.progressAt + lifetime

@@ -16,7 +16,7 @@ var testConfig = types.Config{SlotDurationMs: 6000, MaxTransfersPerBlock: 30_000
 
 // newBlock returns a block whose last part has one transfer.
 func newBlock(slot uint64, partCount int) *types.Block {
-	signed := &types.SignedBlock{Header: types.BlockHeader{Slot: slot}}
+	signed := &types.SignedBlock{Header: types.BlockHeader{Position: types.NewSlotPosition(slot)}}
 	for index := range (partCount-1)*types.PartTransfers + 1 {
 		signed.Body.Transfers = append(signed.Body.Transfers, types.SignedTransfer{Transfer: types.Transfer{Amount: slot, Nonce: uint64(index)}, Signature: types.EdSignature{63: 1}})
 		signed.Body.Results = append(signed.Body.Results, byte(index%5))
@@ -294,7 +294,7 @@ func TestAssemblyLimitAndExpiry(t *testing.T) {
 		t.Helper()
 		var slots []uint64
 		for _, current := range f.assemblies {
-			slots = append(slots, current.manifest.Block.Header.Slot)
+			slots = append(slots, current.manifest.Block.Header.GetSlot())
 		}
 		if !slices.Equal(slots, expected) || f.GetUsage(1).Bytes != 0 {
 			t.Fatalf("PART-ASSEMBLE-2: slots=%d usage=%+v, expected slots=%d and no bytes before the first part", slots, f.GetUsage(1), expected)

@@ -54,7 +54,7 @@ func (e *Exchange) HandleStatus(peer *Peer, status *types.Status) {
 		peer.readyUntil = e.clock.Elapsed() + e.config.GetDuration(wire.LivenessSlots)
 	}
 	for _, current := range e.assemblies {
-		if current.IsComplete() && status.Head.Slot < current.slot && slices.Contains(e.peers, peer) {
+		if current.IsComplete() && status.Head.Position.IsBefore(current.position) && slices.Contains(e.peers, peer) {
 			e.announceToPeer(current, peer)
 		}
 	}

@@ -57,9 +57,9 @@ func (t *Tree) UseEncodedBlock(entry *Entry, use func(*io.SectionReader) error) 
 func (t *Tree) findDamage(entry *Entry, err error) error {
 	isReferenced := func(*View) bool { return t.index.hasBlockAt(entry.Root, entry.Location) }
 	if (errors.Is(err, pagefile.ErrDamaged) || errors.Is(err, ErrHistoryUnavailable)) && readTree(t, isReferenced) {
-		return fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, errors.Join(err, pagefile.ErrDamaged))
+		return fmt.Errorf("read the block at slot=%d: %w", entry.Header.Position, errors.Join(err, pagefile.ErrDamaged))
 	} else if pagefile.IsUnreadable(err) {
-		return fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, err)
+		return fmt.Errorf("read the block at slot=%d: %w", entry.Header.Position, err)
 	}
 	return nil
 }

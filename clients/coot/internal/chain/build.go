@@ -2,6 +2,7 @@ package chain
 
 import (
 	"errors"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/transition"
@@ -13,21 +14,22 @@ var ErrNoProposal = errors.New("no proposal")
 
 // BuildPlan is the parent and the certificate of a block to build.
 type BuildPlan struct {
-	Slot       uint64
-	ParentRoot types.Root
-	Parent     *state.State
+	Position    types.Position
+	Parent      *Entry
+	ParentState *state.State
 	// Certificates is in order of preference. The block includes the first valid one.
 	Certificates []types.Certificate
 }
 
 // GetBuildParent returns the block that a proposal for slot extends (FC-BUILD-1). It takes no write lock and never replays.
 func (c *Chain) GetBuildParent(slot uint64) types.Root {
-	for _, certificate := range c.ListCertificates() {
-		if certificate.Data.Slot+1 == slot && c.Tree.GetTreeEntry(certificate.Data.BlockRoot) != nil {
-			return certificate.Data.BlockRoot
+	certified, view := c.findCertifiedBlock(slot-1), c.GetView()
+	if certified != nil {
+		isCanonical, _ := c.Tree.ClassifyEntry(certified)
+		if head := view.Head; !isCanonical || head.Root == certified.Root || head.Header.GetSlot() != certified.Header.GetSlot() {
+			return certified.Root
 		}
 	}
-	view := c.GetView()
 	if loose := view.GetLooseCertificate(); loose != nil && slot >= loose.dueSlot {
 		isStranded := c.Processor.SelectCertificate(view.Head.Root, view.HeadState, slot, []*types.Certificate{loose.Certificate}) == nil
 		if isStranded {
@@ -37,25 +39,40 @@ func (c *Chain) GetBuildParent(slot uint64) types.Root {
 	return view.Head.Root
 }
 
-// PlanBlock chooses the parent and the certificate for slot (FC-BUILD-1, FC-BUILD-2).
+// findCertifiedBlock returns the block of the tree that the highest cached certificate of a slot names, or nil.
+func (c *Chain) findCertifiedBlock(slot uint64) *Entry {
+	certificates := slices.DeleteFunc(c.ListCertificates(), func(cached *types.Certificate) bool { return cached.Data.GetSlot() != slot })
+	slices.SortStableFunc(certificates, func(left, right *types.Certificate) int {
+		return right.Data.GetPosition().Compare(left.Data.GetPosition())
+	})
+	for _, certificate := range certificates {
+		if entry := c.Tree.GetTreeEntry(certificate.Data.BlockRoot); entry != nil {
+			return entry
+		}
+	}
+	return nil
+}
+
+// PlanBlock chooses the parent and the certificate for a slot's initial block (FC-BUILD-1, FC-BUILD-2).
 func (c *Chain) PlanBlock(slot uint64) (*BuildPlan, error) {
 	parentRoot := c.GetBuildParent(slot)
-	parent := c.GetTreeState(parentRoot)
-	if parent == nil || parent.Slot >= slot || parent.GetUpgrade().GetVersion(slot) > types.HighestVersion {
+	entry, parent := c.Tree.GetTreeEntry(parentRoot), c.GetTreeState(parentRoot)
+	if entry == nil || parent == nil || parent.Position.GetSlot() >= slot || parent.GetUpgrade().GetVersion(slot) > types.HighestVersion {
 		return nil, ErrNoProposal
 	}
 	certificates := c.ListCertificates()
 	if highest := c.GetView().Highest; highest != nil {
 		certificates = append(certificates, highest.Certificate)
 	}
-	return &BuildPlan{slot, parentRoot, parent, makeOptional(c.Processor.SelectCertificate(parentRoot, parent, slot, certificates))}, nil
+	selected := c.Processor.SelectCertificate(parentRoot, parent, slot, certificates)
+	return &BuildPlan{parent.GetUpgrade().GetInitialPosition(slot), entry, parent, makeOptional(selected)}, nil
 }
 
 // BuildBlock returns an unsigned block with the valid items of candidates, and keeps its post-state for the import.
 func (c *Chain) BuildBlock(plan *BuildPlan, candidates *transition.Candidates) *types.Block {
 	candidates.Body.Certificates = plan.Certificates
 	c.States.evictOldestIfFull()
-	block, post := c.Processor.Build(plan.ParentRoot, plan.Parent, plan.Slot, candidates)
+	block, post := c.Processor.Build(&plan.Parent.Header, plan.ParentState, plan.Position, candidates)
 	c.States.prepared.Add(block.Root, post)
 	return block
 }
@@ -63,14 +80,14 @@ func (c *Chain) BuildBlock(plan *BuildPlan, candidates *transition.Candidates) *
 // Confirm runs the transition without STF-HEADER-4 (SERVE-5), and keeps the post-state for the import.
 // The block is unsigned, so it never causes a replay.
 func (c *Chain) Confirm(block *types.Block) error {
-	parent := c.States.findStateInMemory(block.Header.ParentRoot)
-	if parent == nil || c.Tree.GetTreeEntry(block.Header.ParentRoot) == nil {
+	entry, parent := c.Tree.GetTreeEntry(block.Header.ParentRoot), c.States.findStateInMemory(block.Header.ParentRoot)
+	if entry == nil || parent == nil {
 		return types.Reject("SERVE-5", types.CodeUnknownParent, "parent_root=%s is not a recent block of the tree", block.Header.ParentRoot)
 	}
-	if _, err := transition.CheckProposer(parent.GetSchedule(c.Network), &block.Header); err != nil {
+	if err := transition.CheckProposer(&entry.Header, parent.GetSchedule(c.Network), &block.Header); err != nil {
 		return err
 	}
-	if err := transition.CheckBodyRoot(block); err != nil {
+	if err := transition.CheckBodyForm(block); err != nil {
 		return err
 	}
 	// The signer may publish the block on another node's word meanwhile. The lock makes the two share one transition.

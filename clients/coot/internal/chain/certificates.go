@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxCachedCertificates is far above the one for each slot and set that fewer than one third of faulty stake allows.
+	// maxCachedCertificates has the latest 8 slots with all their segments. An older certificate is superseded by any of those.
 	maxCachedCertificates = 256
 	// A certificate that arrived n slots late is due min(dueDelayFactor * n, maxDueDelaySlots) slots after its own (FC-CERT-3).
 	dueDelayFactor   = 5
@@ -29,18 +29,18 @@ type HighestCertificate struct {
 
 // GetLooseCertificate returns the highest certificate if the head's chain does not include it or a later one, and otherwise nil.
 func (v *View) GetLooseCertificate() *HighestCertificate {
-	if v.Highest == nil || v.Highest.Data.Slot <= v.Head.Header.JustifiedSlot {
+	if v.Highest == nil || !v.Highest.Data.GetPosition().IsAfter(v.Head.Header.JustifiedPosition) {
 		return nil
 	}
 	return v.Highest
 }
 
-// GetCertifiedSlot returns the highest slot that the head or the highest certificate justifies.
-func (v *View) GetCertifiedSlot() uint64 {
+// GetCertifiedPosition returns the highest position that the head or the highest certificate justifies.
+func (v *View) GetCertifiedPosition() types.Position {
 	if loose := v.GetLooseCertificate(); loose != nil {
-		return loose.Data.Slot
+		return loose.Data.GetPosition()
 	}
-	return v.Head.Header.JustifiedSlot
+	return v.Head.Header.JustifiedPosition
 }
 
 // certificateCache has recent certificates in the order in which their vote data was first cached (FC-CERT-1). It is safe for concurrent use.
@@ -68,7 +68,7 @@ func (c cachedCertificate) isBetterThan(other cachedCertificate) bool {
 func (c *certificateCache) removeExpired() {
 	now := c.clock.Now()
 	c.cached = slices.DeleteFunc(c.cached, func(cached cachedCertificate) bool {
-		return c.config.IsOlderThan(cached.Data.Slot, types.MaxCertificateAge, now)
+		return c.config.IsOlderThan(cached.Data.GetSlot(), types.MaxCertificateAge, now)
 	})
 	c.cached = c.cached[max(0, len(c.cached)-maxCachedCertificates):]
 }
@@ -112,7 +112,7 @@ func extractProof(certificate *types.Certificate, committee *state.Committee) *t
 // HandleCertificate takes a verified certificate or block proof that came outside a block (GRID-CERT-1). It does not wait for an import.
 func (c *Chain) HandleCertificate(certificate *types.Certificate, committee *state.Committee) {
 	data, view := &certificate.Data, c.GetView()
-	if point := view.getKnownPoint(); max(data.GetBlockSlot(), data.Source.Slot) > point.Slot && point.IsRetired(committee.SetNumber, committee.Root) {
+	if point := view.getKnownPoint(); types.SelectLater(data.GetPosition(), data.Source.Position).IsAfter(point.Position) && point.IsRetired(committee.SetNumber, committee.Root) {
 		return
 	}
 	record := extractProof(certificate, committee)
@@ -120,28 +120,29 @@ func (c *Chain) HandleCertificate(certificate *types.Certificate, committee *sta
 		c.noteProof(*data) // SYNC-RETURN-1 counts from now, also while a long replay holds writeMutex.
 	}
 	if !data.IsFinalize() {
-		storeIfHigher(&c.highestCertified, *data, func(data *types.VoteData) uint64 { return data.Slot })
+		storeIfHigher(&c.highestCertified, *data, (*types.VoteData).GetPosition)
 		c.certificates.addCertificate(certificate, record != nil)
 	}
 	c.testDivergence(data)
-	if !data.IsFinalize() && (view.Highest == nil || data.Slot > view.Highest.Data.Slot) {
-		c.lockAndApplyEdit(func(edit *edit) { edit.testHighest(certificate) })
-	}
 	if record != nil {
 		c.handleVerifiedProof(record, false)
+	}
+	// The proof may have removed the highest certificate's block, and this certificate then replaces it (FC-CERT-2).
+	if highest := c.GetView().Highest; !data.IsFinalize() && (highest == nil || data.GetPosition().IsAfter(highest.Data.GetPosition())) {
+		c.lockAndApplyEdit(func(edit *edit) { edit.testHighest(certificate) })
 	}
 }
 
 // applyCertificates handles the certificate in an imported block, and cached ones that arrived before that block.
 func (e *edit) applyCertificates(block *types.Block, parentCommittee *state.Committee) {
-	for _, certificate := range block.Body.Certificates { // A copy, so that the cache does not retain the body.
-		record := extractProof(&certificate, parentCommittee)
+	if certificate := block.Body.GetCertificate(); certificate != nil {
+		record := extractProof(certificate, parentCommittee)
 		if record != nil {
 			e.handleProof(record, false)
 		}
-		e.chain.certificates.addCertificate(&certificate, record != nil)
+		e.chain.certificates.addCertificate(certificate, record != nil)
 		e.chain.testDivergence(&certificate.Data)
-		e.testHighest(&certificate)
+		e.testHighest(certificate)
 	}
 	for _, certificate := range e.chain.ListCertificates() {
 		if certificate.Data.BlockRoot == block.Root {
@@ -164,25 +165,25 @@ const maxNetworkDelaySlots = 16
 func (e *edit) testHighest(certificate *types.Certificate) {
 	c, data := e.chain, &certificate.Data
 	e.dropPrunedHighest()
-	if e.Highest != nil && data.Slot <= e.Highest.Data.Slot {
+	if e.Highest != nil && !data.GetPosition().IsAfter(e.Highest.Data.GetPosition()) {
 		return
 	}
 	entry := c.index.getTreeEntry(data.BlockRoot, e.Finalized)
-	if entry == nil || entry.Header.Height == 0 || entry.Header.Slot != data.Slot || entry.Header.SetsRoot != data.SetsRoot {
+	if entry == nil || entry.Header.Height == 0 || entry.Header.Position != data.GetPosition() || entry.Header.SetsRoot != data.SetsRoot {
 		return
 	}
 	schedule := c.States.GetSchedule(entry.Root)
 	if schedule == nil && e.getState(entry) != nil {
 		schedule = c.States.GetSchedule(entry.Root)
 	}
-	if schedule == nil || schedule.Upgrade.GetVersion(data.Slot) < types.Version2 {
+	if schedule == nil || schedule.Upgrade.GetVersion(data.GetSlot()) < types.Version2 {
 		return
 	}
-	delay := max(c.Network.GetNonNegativeSlot(c.clock.Now()), data.Slot) - data.Slot
+	delay := max(c.Network.GetNonNegativeSlot(c.clock.Now()), data.GetSlot()) - data.GetSlot()
 	if delay > maxNetworkDelaySlots {
 		delay = 0
 	}
-	e.Highest = &HighestCertificate{certificate, schedule, data.Slot + min(dueDelayFactor*delay, maxDueDelaySlots)}
+	e.Highest = &HighestCertificate{certificate, schedule, data.GetSlot() + min(dueDelayFactor*delay, maxDueDelaySlots)}
 	c.index.Put(highestCertificateKey, types.Encode(certificate))
 }
 
@@ -192,7 +193,7 @@ func (e *edit) restoreHighest() {
 		e.testHighest(stored)
 	}
 	if e.Highest != nil {
-		e.Highest.dueSlot = e.Highest.Data.Slot
+		e.Highest.dueSlot = e.Highest.Data.GetSlot()
 	}
 }
 

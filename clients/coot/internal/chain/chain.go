@@ -24,10 +24,10 @@ import (
 type View struct {
 	Head, Finalized           *Entry
 	HeadState, FinalizedState *state.State
-	// SourceSlot is source.slot of the finalized record, or the anchor's epoch start after a checkpoint sync.
-	SourceSlot uint64
-	// Horizon is the slot up to which the chain is final, empty slots included.
-	Horizon uint64
+	// Source is source.slot of the finalized record, or the anchor's epoch start after a checkpoint sync.
+	Source types.Position
+	// Horizon is the position up to which the chain is final, empty slots included.
+	Horizon types.Position
 	// Highest may be nil.
 	Highest *HighestCertificate
 	// Record is nil at genesis and after a checkpoint sync until its source is imported.
@@ -45,12 +45,35 @@ type View struct {
 	retentionLimit uint64
 }
 
+// GetEarliestSlot returns the slot from which the head's chain has every block. Only whole slots count.
+func (v *View) GetEarliestSlot() uint64 {
+	if position := v.Earliest.Header.Position; !position.IsInitial() {
+		return position.GetSlot() + 1
+	}
+	return v.Earliest.Header.GetSlot()
+}
+
+// GetClosedSlot returns the latest slot of which no further block can become final (PROOF-CLOSED-1).
+func (v *View) GetClosedSlot() uint64 {
+	slot, hasSegments := v.Horizon.GetSlot(), v.Source.IsSegment()
+	if v.Record == nil {
+		hasSegments = v.FinalizedState.GetUpgrade().GetVersion(slot) >= types.Version3
+	}
+	if hasSegments {
+		return max(slot, 1) - 1
+	}
+	return slot
+}
+
+// HasFinalizedVersion3 reports whether the finalized block has version 3. A genesis block can have it.
+func (v *View) HasFinalizedVersion3() bool { return v.FinalizedState.Shape >= types.ShapeLedger }
+
 // Update describes one change of the view.
 type Update struct {
 	Old, New *View
-	// ForkSlot is the slot of the common ancestor of the two heads if ReorgCount rose.
-	ForkSlot uint64
-	// IsCheckpointSync says that an anchor replaced the tree. ForkSlot is then only a lower bound, and there may be no fork.
+	// Fork is the position of the common ancestor of the two heads if ReorgCount rose.
+	Fork types.Position
+	// IsCheckpointSync says that an anchor replaced the tree. Fork is then only a lower bound, and there may be no fork.
 	IsCheckpointSync bool
 	// Imported is the block that caused the change, if any.
 	Imported       *types.Block
@@ -70,8 +93,6 @@ type Options struct {
 	LoadGenesis func() (*state.State, error)
 	// RetainEpochs is --retain-epochs.
 	RetainEpochs uint64
-	// GetRetentionTime replaces Clock for the times of finalization, unless it is nil. It is called under writeMutex.
-	GetRetentionTime func() (now time.Time, isKnown bool)
 	// Pin is --wss-checkpoint, or nil.
 	Pin *Pin
 }
@@ -113,8 +134,6 @@ type Chain struct {
 	uncommittedCount   int
 	sideTip            sideTip
 	lastImportLocation uint64
-	// clockOrigin is the system time minus the monotonic time at the last edit.
-	clockOrigin time.Time
 }
 
 // Origin is what a store records about the genesis, so that a restart need not compute it.
@@ -127,7 +146,7 @@ type Origin struct {
 // finalityMark is the persistent part of a View. Each list has the record, if there is one.
 type finalityMark struct {
 	FinalizedRoot, EarliestRoot types.Root
-	SourceSlot                  uint64
+	Source                      types.Position
 	Record                      []types.FinalizedRecord `ssz-max:"1"`
 	Waiting                     []types.FinalizedRecord `ssz-max:"1"`
 }
@@ -164,22 +183,22 @@ func Open(options Options) (*Chain, error) {
 		return nil, fmt.Errorf("the store has no finalized block: %w", pagefile.ErrDamaged)
 	}
 	view := &View{
-		Finalized: c.index.requireEntry(mark.FinalizedRoot), Earliest: c.index.requireEntry(mark.EarliestRoot), SourceSlot: mark.SourceSlot,
+		Finalized: c.index.requireEntry(mark.FinalizedRoot), Earliest: c.index.requireEntry(mark.EarliestRoot), Source: mark.Source,
 		Record: getOptional(mark.Record), Waiting: getOptional(mark.Waiting), Sets: proof.NewSetHistory(ReadOrigin(options.Store).Set),
 	}
 	for _, value := range c.index.scan([]byte{prefixHandoff}) {
 		view.Sets = view.Sets.Append(decodeValue[types.FinalizedRecord](options.Store, value))
 	}
-	view.Head, view.Checkpoint = view.Finalized, c.index.findCheckpoint(view, c.Network.GetEpoch(view.SourceSlot))
-	view.Horizon = c.getHorizon(view.SourceSlot, view.Record)
+	view.Head, view.Checkpoint = view.Finalized, c.index.findCheckpoint(view, c.Network.GetEpoch(view.Source.GetSlot()))
+	view.Horizon = c.getHorizon(view.Source, view.Record)
 	tree.publish(c.index.clone(), view)
 	c.restoreCheckpointSnapshot(view.Checkpoint)
 	finalizedState, _, err := c.States.computeState(c.index, view.Finalized)
 	if err != nil {
-		return nil, fmt.Errorf("restore the finalized state at slot=%d: %w", view.Finalized.Header.Slot, err)
+		return nil, fmt.Errorf("restore the finalized state at slot=%d: %w", view.Finalized.Header.Position, err)
 	}
 	view.HeadState, view.FinalizedState = finalizedState, finalizedState
-	c.highestProof.Store(&types.VoteData{Source: types.Justified{Slot: view.SourceSlot}})
+	c.highestProof.Store(&types.VoteData{Source: types.Justified{Position: view.Source}})
 	c.highestCertified.Store(new(types.VoteData))
 	c.isPinEstablished.Store(options.Pin == nil || c.HasFlag(options.Pin.String()))
 	c.store.VisitUncommittedBlocks(func(signed *types.SignedBlockHeader, location uint64) {
@@ -189,6 +208,7 @@ func Open(options Options) (*Chain, error) {
 		}
 	})
 	c.applyEdit(func(edit *edit) {
+		edit.indexProgress()
 		edit.updateRetentionLimit()
 		edit.chooseHead()
 		edit.retryWaiting()
@@ -224,6 +244,11 @@ func (c *Chain) IsKnown(root types.Root) bool {
 
 // GetBlockLimit returns the head state's limit on a block's transfers.
 func (c *Chain) GetBlockLimit() int { return c.Network.GetBlockLimit(&c.GetView().HeadState.StateCore) }
+
+// GetSegmentLimit returns N by the head state.
+func (c *Chain) GetSegmentLimit() int {
+	return c.Network.GetSegmentLimit(&c.GetView().HeadState.StateCore)
+}
 
 // GetHeadSchedule returns the schedule of the head's children.
 func (c *Chain) GetHeadSchedule() *state.Schedule {

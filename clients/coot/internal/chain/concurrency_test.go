@@ -27,9 +27,9 @@ func TestQueriesDuringCommitSeeThePreviousView(t *testing.T) {
 	blockChain, tip, commitCount := network.Open(store, chain.Options{}), network.Genesis, 0
 	store.afterCommit = func() {
 		commitCount++
-		head, err := blockChain.Tree.GetAncestorAt(types.MaxSlot)
+		head, err := blockChain.Tree.GetAncestorAt(types.LastPosition)
 		if err != nil || head.Root != blockChain.GetView().Head.Root || head.Root == tip.Root {
-			t.Errorf("head=%v error=%v during the commit of slot=%d, expected its parent", head, err, tip.Header.Slot)
+			t.Errorf("head=%v error=%v during the commit of slot=%d, expected its parent", head, err, tip.Header.Position)
 		}
 	}
 	for range 5 {
@@ -54,7 +54,7 @@ func TestProofIsNotedWhileAnotherEditHoldsTheLock(t *testing.T) {
 		handler.Go(func() { blockChain.HandleCertificate(certificate, tip.State.Committee) })
 		for deadline := time.Now().Add(20 * time.Second); *blockChain.GetHighestProof() != certificate.Data; runtime.Gosched() {
 			if time.Now().After(deadline) {
-				t.Fatalf("SYNC-RETURN-1: source_slot=%d, expected %d", blockChain.GetHighestProof().Source.Slot, certificate.Data.Source.Slot)
+				t.Fatalf("SYNC-RETURN-1: source_slot=%d, expected %d", blockChain.GetHighestProof().Source.Position, certificate.Data.Source.Position)
 			}
 		}
 	}

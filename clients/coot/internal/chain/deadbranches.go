@@ -42,7 +42,7 @@ func (t *blockIndex) listDeadBlocks(lastLocation uint64, highest *HighestCertifi
 		roots = append(roots, types.Root(root))
 	}
 	hasLiveChild := map[types.Root]bool{}
-	for _, root := range slices.Backward(roots) { // Children come first, because keys start with the slot.
+	for _, root := range slices.Backward(roots) { // Children come first, because keys start with the position.
 		if entry := t.requireEntry(root); entry.Location > lastLocation || hasLiveChild[root] || highest != nil && highest.Data.BlockRoot == root {
 			hasLiveChild[entry.Header.ParentRoot] = true
 		} else {

@@ -24,7 +24,7 @@ type Failure struct {
 }
 
 func (f *Failure) Error() string {
-	return fmt.Sprintf("block root=%s at slot=%d failed: %v", f.Root, f.Header.Slot, f.Cause)
+	return fmt.Sprintf("block root=%s at slot=%d failed: %v", f.Root, f.Header.Position, f.Cause)
 }
 
 func (f *Failure) Unwrap() error { return f.Cause }
@@ -46,6 +46,11 @@ func (f *Failures) FindFailure(root types.Root) *Failure {
 		failure, _ = f.descendants.Peek(root)
 	}
 	return failure
+}
+
+// HasFailedHeader is FindFailure for a header, which it hashes only if a block has failed.
+func (f *Failures) HasFailedHeader(header *types.BlockHeader) bool {
+	return f.failed.Len() > 0 && f.FindFailure(types.ComputeRoot(header)) != nil
 }
 
 // GetLatestFailedDescendants returns the roots of the latest failed descendant and the latest failed block, as far as there are any.
@@ -137,13 +142,14 @@ func (c *Chain) testFailedDescendant(block *types.SignedBlock, root types.Root) 
 	}
 	c.Failures.descendants.Add(root, failure)
 	c.testHeldCertificates()
-	for _, certificate := range block.Body.Certificates {
-		committee := c.States.GetCommittee(certificate.Data.SetsRoot)
-		if committee == nil || c.Processor.VerifyCertificate(committee, &certificate) != nil {
-			continue
-		}
+	certificate := block.Body.GetCertificate()
+	if certificate == nil {
+		return true
+	}
+	committee := c.States.GetCommittee(certificate.Data.SetsRoot)
+	if committee != nil && !certificate.Data.IsFinalize() && c.Processor.VerifyCertificate(committee, certificate) == nil {
 		c.testDivergence(&certificate.Data)
-		if record := extractProof(&certificate, committee); record != nil && c.GetView().getKnownPoint().CheckRecord(&c.Network.Config, record, nil) == nil {
+		if record := extractProof(certificate, committee); record != nil && c.GetView().getKnownPoint().CheckRecord(&c.Network.Config, record, nil) == nil {
 			c.applyEdit(func(edit *edit) { edit.handleProof(record, false) })
 		}
 	}
@@ -159,7 +165,7 @@ func (c *Chain) RetryDivergence() {
 	if c.Tree.GetTreeEntry(failure.Header.ParentRoot) != nil {
 		block, err := c.Tree.readBlock(&failure.Entry)
 		if err != nil {
-			c.store.Fail(fmt.Errorf("read the failed block at slot=%d: %w", failure.Header.Slot, err))
+			c.store.Fail(fmt.Errorf("read the failed block at slot=%d: %w", failure.Header.Position, err))
 		}
 		if c.Import(block) != nil && c.Tree.GetTreeEntry(failure.Root) == nil {
 			return
@@ -195,10 +201,10 @@ func (c *Chain) IsUpgradeRequired() bool {
 // IsHalted reports whether the node cannot follow the network's chain, because it has diverged or lacks its version.
 func (c *Chain) IsHalted() bool { return c.Failures.GetDivergence() != nil || c.IsUpgradeRequired() }
 
-// ListFailedAt returns the remembered failed blocks of a slot.
-func (f *Failures) ListFailedAt(slot uint64) (entries []*Entry) {
+// ListFailedAt returns the remembered failed blocks at a position.
+func (f *Failures) ListFailedAt(position types.Position) (entries []*Entry) {
 	for _, failure := range f.failed.Values() {
-		if failure.Header.Slot == slot {
+		if failure.Header.Position == position {
 			entries = append(entries, &failure.Entry)
 		}
 	}

@@ -1,8 +1,6 @@
 package chain
 
 import (
-	"math"
-
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -27,10 +25,8 @@ func (c *Chain) lockAndApplyEdit(apply func(*edit)) {
 // applyEdit runs apply, publishes its result atomically and tells the observer. The caller holds writeMutex.
 func (c *Chain) applyEdit(apply func(*edit)) {
 	next := *c.GetView()
-	current := &edit{View: &next, chain: c, update: Update{Old: c.GetView(), New: &next, ForkSlot: math.MaxUint64}}
-	current.followClockStep()
+	current := &edit{View: &next, chain: c, update: Update{Old: c.GetView(), New: &next, Fork: types.LastPosition}}
 	apply(current)
-	current.recordFinalizationTime()
 	current.resolveHeadState()
 	current.dropPrunedHighest()
 	if !c.index.isCanonical(current.update.Old.Head) {
@@ -44,7 +40,7 @@ func (c *Chain) applyEdit(apply func(*edit)) {
 	} else {
 		c.Tree.publish(c.index.clone(), &next)
 	}
-	c.States.dropFinalizedStates(next.Finalized.Header.Slot)
+	c.States.dropFinalizedStates(next.Finalized.Header.Position)
 	if c.observer != nil {
 		c.observer.HandleUpdate(&current.update)
 	}
@@ -61,7 +57,7 @@ func (c *Chain) applyEdit(apply func(*edit)) {
 
 // commit makes the index and the finality of view durable, and then publishes both. The caller holds writeMutex.
 func (c *Chain) commit(view *View) {
-	c.index.Put(finalityKey, types.Encode(&finalityMark{view.Finalized.Root, view.Earliest.Root, view.SourceSlot, makeOptional(view.Record), makeOptional(view.Waiting)}))
+	c.index.Put(finalityKey, types.Encode(&finalityMark{view.Finalized.Root, view.Earliest.Root, view.Source, makeOptional(view.Record), makeOptional(view.Waiting)}))
 	c.Tree.preserveRows(c.index.rows)
 	c.index.commit()
 	c.uncommittedCount = 0
@@ -69,7 +65,7 @@ func (c *Chain) commit(view *View) {
 }
 
 func (e *edit) setHead(head *Entry) {
-	e.update.ForkSlot = min(e.update.ForkSlot, e.chain.index.setHead(head))
+	e.update.Fork = types.SelectEarlier(e.update.Fork, e.chain.index.setHead(head))
 	e.Head = head
 }
 

@@ -30,14 +30,14 @@ func (c *Chain) VerifyRecord(sets *proof.SetHistory, record *types.FinalizedReco
 	if err := c.GetView().getKnownPoint().CheckRecord(&c.Network.Config, record, sets); err != nil {
 		return nil, err
 	}
-	if slot := record.Proof.Data.Source.Slot; c.Network.IsFuture(slot, c.clock.Now()) {
+	if slot := record.Proof.Data.Source.Position.GetSlot(); c.Network.IsFuture(slot, c.clock.Now()) {
 		return nil, types.Reject("FC-FINAL-5", types.CodeFutureSlot, "source.slot=%d is in the future", slot)
 	}
 	return committee, nil
 }
 
 func (v *View) getKnownPoint() proof.KnownPoint {
-	return proof.KnownPoint{Slot: v.Finalized.Header.Slot, Sets: v.FinalizedState.Sets, SetsRoot: v.Finalized.Header.SetsRoot}
+	return proof.KnownPoint{Position: v.Finalized.Header.Position, Sets: v.FinalizedState.Sets, SetsRoot: v.Finalized.Header.SetsRoot}
 }
 
 // HandleHandoffs verifies and stores the handoffs that the chain lacks. Retired sets may have forged them,
@@ -72,22 +72,22 @@ func (c *Chain) GetHighestProof() *types.VoteData { return c.highestProof.Load()
 func (c *Chain) GetHighestCertified() *types.VoteData { return c.highestCertified.Load() }
 
 func (c *Chain) noteProof(data types.VoteData) {
-	storeIfHigher(&c.highestProof, data, func(data *types.VoteData) uint64 { return data.Source.Slot })
+	storeIfHigher(&c.highestProof, data, func(data *types.VoteData) types.Position { return data.Source.Position })
 }
 
-func storeIfHigher(target *atomic.Pointer[types.VoteData], data types.VoteData, getSlot func(*types.VoteData) uint64) {
+func storeIfHigher(target *atomic.Pointer[types.VoteData], data types.VoteData, getPosition func(*types.VoteData) types.Position) {
 	for {
 		highest := target.Load()
-		if getSlot(&data) <= getSlot(highest) || target.CompareAndSwap(highest, &data) {
+		if !getPosition(&data).IsAfter(getPosition(highest)) || target.CompareAndSwap(highest, &data) {
 			return
 		}
 	}
 }
 
-// getHorizon returns the finalized horizon. Without a record, sourceSlot is the start of an epoch.
-func (c *Chain) getHorizon(sourceSlot uint64, record *types.FinalizedRecord) uint64 {
+// getHorizon returns the finalized horizon. Without a record, source is the start of an epoch.
+func (c *Chain) getHorizon(source types.Position, record *types.FinalizedRecord) types.Position {
 	if record == nil {
-		return sourceSlot
+		return source
 	}
 	return c.Network.GetHorizon(&record.Proof.Data)
 }
@@ -96,7 +96,7 @@ func (c *Chain) getHorizon(sourceSlot uint64, record *types.FinalizedRecord) uin
 func (c *Chain) handleVerifiedProof(record *types.FinalizedRecord, hasHeader bool) {
 	view := c.GetView()
 	c.noteProof(record.Proof.Data)
-	if c.Network.GetHorizon(&record.Proof.Data) > view.Horizon || !record.Delta.IsEmpty() && record.SetNumber >= view.Sets.CountHandoffs() {
+	if c.Network.GetHorizon(&record.Proof.Data).IsAfter(view.Horizon) || !record.Delta.IsEmpty() && record.SetNumber >= view.Sets.CountHandoffs() {
 		c.lockAndApplyEdit(func(edit *edit) { edit.handleProof(record, hasHeader) })
 	}
 }
@@ -128,7 +128,7 @@ func (e *edit) handleProof(verified *types.FinalizedRecord, hasHeader bool) {
 		e.storeHandoff(&record)
 	}
 	horizon := c.Network.GetHorizon(&record.Proof.Data)
-	if horizon <= e.Horizon {
+	if !horizon.IsAfter(e.Horizon) {
 		return
 	}
 	var sourceState *state.State
@@ -139,23 +139,22 @@ func (e *edit) handleProof(verified *types.FinalizedRecord, hasHeader bool) {
 		if !c.index.isCanonical(source) {
 			e.setHead(source)
 		}
-		e.finalize(source, sourceState, record.Proof.Data.Source.Slot, &record)
-	} else if e.Waiting == nil || horizon > c.Network.GetHorizon(&e.Waiting.Proof.Data) {
+		e.finalize(source, sourceState, record.Proof.Data.Source.Position, &record)
+	} else if e.Waiting == nil || horizon.IsAfter(c.Network.GetHorizon(&e.Waiting.Proof.Data)) {
 		e.Waiting = &record
 	}
 }
 
 // finalize makes a canonical block the finalized block. The record may be nil.
-func (e *edit) finalize(block *Entry, post *state.State, sourceSlot uint64, record *types.FinalizedRecord) {
+func (e *edit) finalize(block *Entry, post *state.State, source types.Position, record *types.FinalizedRecord) {
 	c := e.chain
-	e.Finalized, e.FinalizedState, e.SourceSlot, e.Record, e.needsCommit = block, post, sourceSlot, record, true
-	e.Checkpoint = c.index.findCheckpoint(e.View, c.Network.GetEpoch(sourceSlot))
+	e.Finalized, e.FinalizedState, e.Source, e.Record, e.needsCommit = block, post, source, record, true
+	e.Checkpoint = c.index.findCheckpoint(e.View, c.Network.GetEpoch(source.GetSlot()))
 	if record != nil {
-		c.index.Put(makeKey(prefixRecord, block.Header.Slot, sourceSlot), types.Encode(record))
+		e.storeRecord(record)
 	}
-	e.updateRetentionLimit()
-	e.Horizon = c.getHorizon(sourceSlot, record)
-	if e.Waiting != nil && c.Network.GetHorizon(&e.Waiting.Proof.Data) <= e.Horizon {
+	e.Horizon = c.getHorizon(source, record)
+	if e.Waiting != nil && !c.Network.GetHorizon(&e.Waiting.Proof.Data).IsAfter(e.Horizon) {
 		e.Waiting = nil
 	}
 	e.chooseHead()
@@ -166,19 +165,19 @@ func (c *Chain) ApplyAnchor(anchor *types.CheckpointAnchor, block *types.Block, 
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	view := c.GetView()
-	if block.Header.Slot <= view.Horizon || c.index.getEntry(block.Root) != nil {
+	if !block.Header.Position.IsAfter(view.Horizon) || c.index.getEntry(block.Root) != nil {
 		return nil
 	}
-	if _, err := CheckAnchorAncestry(anchor, view.Finalized); err != nil {
+	if _, err := view.CheckAnchorAncestry(anchor); err != nil {
 		return err // The finalized block has advanced since the caller's test.
 	}
 	// Such an anchor leaves no gap, so no backfill would find the conflict.
-	if parent := c.index.getEntry(block.Header.ParentRoot); parent != nil && parent.Header.Slot < view.Finalized.Header.Slot {
-		return NewConflictError(block.Header.Slot, view.Finalized)
+	if parent := c.index.getEntry(block.Header.ParentRoot); parent != nil && parent.Header.Position.IsBefore(view.Finalized.Header.Position) {
+		return NewConflictError(block.Header.Position, view.Finalized)
 	}
 	post, err := state.Load(chunks, block.Header.StateRoot, view.HeadState)
 	if err != nil {
-		return fmt.Errorf("load the anchor state at slot=%d: %w", block.Header.Slot, err)
+		return fmt.Errorf("load the anchor state at slot=%d: %w", block.Header.Position, err)
 	}
 	entry := &Entry{block.Header, block.Signature, block.Root, c.store.AppendBlock(block, KindBackfilled)}
 	c.store.SaveSnapshot(entry.getSnapshotID(), post)
@@ -191,9 +190,9 @@ func (c *Chain) ApplyAnchor(anchor *types.CheckpointAnchor, block *types.Block, 
 		c.index.addCanonical(entry)
 		record := anchor.Record // A copy, so that the view does not retain the manifest.
 		if record.Proof.Data.Source.Root == entry.Root {
-			edit.finalize(entry, post, record.Proof.Data.Source.Slot, &record)
+			edit.finalize(entry, post, record.Proof.Data.Source.Position, &record)
 		} else {
-			edit.finalize(entry, post, c.Network.GetEpochStart(record.Proof.Data.Source.Slot), nil)
+			edit.finalize(entry, post, c.Network.GetEpochStart(record.Proof.Data.Source.Position), nil)
 		}
 		edit.handleProof(&record, true)
 		edit.setEarliest(entry)

@@ -18,7 +18,7 @@ func (c *Chain) Import(block *types.Block) error {
 		return err
 	}
 	post, isPrepared := c.States.prepared.Peek(block.Root)
-	evictUpToSlot(c.States.prepared, block.Header.Slot)
+	evictUpTo(c.States.prepared, block.Header.Position)
 	if !isPrepared {
 		c.States.evictOldestIfFull()
 		post, err = c.Processor.ApplyBody(parent, block)
@@ -58,11 +58,11 @@ func rejectUnknownParent(block *types.Block) error {
 // checkImport runs the checks that precede the transition, and returns the parent's state.
 func (c *Chain) checkImport(block *types.Block) (*state.State, error) {
 	header, finalized := &block.Header, c.GetView().Finalized
-	if c.Network.IsFuture(header.Slot, c.clock.Now()) {
-		return nil, types.Reject("FC-IMPORT-1", types.CodeFutureSlot, "slot=%d is in the future", header.Slot)
+	if c.Network.IsFuture(header.GetSlot(), c.clock.Now()) {
+		return nil, types.Reject("FC-IMPORT-1", types.CodeFutureSlot, "slot=%d is in the future", header.Position)
 	}
-	if header.Slot <= finalized.Header.Slot {
-		return nil, types.Reject("FC-IMPORT-2", types.CodeFinalizedSlot, "slot=%d, expected above the finalized %d", header.Slot, finalized.Header.Slot)
+	if !header.Position.IsAfter(finalized.Header.Position) {
+		return nil, types.Reject("FC-IMPORT-2", types.CodeFinalizedSlot, "slot=%d, expected above the finalized %d", header.Position, finalized.Header.Position)
 	}
 	if c.Tree.GetEntry(block.Root) != nil {
 		return nil, types.Reject("FC-IMPORT-3", types.CodeDuplicate, "root=%s is in the tree", block.Root)
@@ -71,12 +71,12 @@ func (c *Chain) checkImport(block *types.Block) (*state.State, error) {
 		return nil, err
 	}
 
-	parent := c.GetTreeState(header.ParentRoot)
-	if parent == nil {
+	entry, parent := c.Tree.GetTreeEntry(header.ParentRoot), c.GetTreeState(header.ParentRoot)
+	if entry == nil || parent == nil {
 		c.TestFailedDescendant(&block.SignedBlock, block.Root)
 		return nil, rejectUnknownParent(block)
 	}
-	return parent, c.Processor.CheckCorrectlySigned(header.ParentRoot, parent, block)
+	return parent, c.Processor.CheckCorrectlySigned(&entry.Header, parent, block)
 }
 
 // checkBeforeReplay runs the header checks that need no state, because only a block that a proposer has signed may cost a replay.
@@ -86,11 +86,11 @@ func (c *Chain) checkBeforeReplay(block *types.Block) error {
 		return nil
 	}
 	if schedule := c.States.GetSchedule(parent.Root); schedule != nil {
-		return cmp.Or(c.Processor.CheckSignedHeader(schedule, &block.SignedBlock), transition.CheckBodyRoot(block))
+		return cmp.Or(c.Processor.CheckSignedHeader(&parent.Header, schedule, &block.SignedBlock), transition.CheckBodyForm(block))
 	}
 	// A later version may draw its proposers differently.
 	if committee := c.States.GetCommittee(parent.Header.SetsRoot); committee != nil && c.GetView().HeadState.UpgradeVersion <= types.HighestVersion {
-		return cmp.Or(transition.CheckSlot(parent.Header.Slot, &block.Header), c.Processor.CheckDrawnSigner(committee, &block.SignedBlock), transition.CheckBodyRoot(block))
+		return cmp.Or(c.Processor.CheckDrawnSigner(&parent.Header, committee, &block.SignedBlock), transition.CheckBodyForm(block))
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func (r PeerReader) ServeEncodedBlock(entry *Entry, send func(*io.SectionReader)
 		return send(block)
 	})
 	if damage := r.Tree.findDamage(entry, err); damage != nil {
-		if errors.Is(damage, pagefile.ErrDamaged) && entry.Header.Slot > r.Tree.GetView().Finalized.Header.Slot && r.isReadAtRestart(entry) {
+		if errors.Is(damage, pagefile.ErrDamaged) && entry.Header.Position.IsAfter(r.Tree.GetView().Finalized.Header.Position) && r.isReadAtRestart(entry) {
 			r.chain.store.Fail(damage)
 		}
 		abortRead(damage)

@@ -22,7 +22,7 @@ func (c *Chain) IsPinEstablished() bool { return c.isPinEstablished.Load() }
 
 // GetUnfinalizedPin returns the pin if its epoch is not finalized on this node yet, and otherwise nil.
 func (c *Chain) GetUnfinalizedPin() *Pin {
-	if c.IsPinEstablished() || c.options.Pin.Epoch <= c.Network.GetEpoch(c.GetView().SourceSlot) {
+	if c.IsPinEstablished() || c.options.Pin.Epoch <= c.Network.GetEpoch(c.GetView().Source.GetSlot()) {
 		return nil
 	}
 	return c.options.Pin

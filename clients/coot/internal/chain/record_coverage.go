@@ -1,52 +1,48 @@
 package chain
 
-import (
-	"encoding/binary"
-
-	"puddlewick.example/puddlewick/clients/coot/internal/types"
-)
+import "puddlewick.example/puddlewick/clients/coot/internal/types"
 
 // maxRecordDistanceSlots is how far after a block the source of a record may be to cover it (SYNC-BACKFILL-2).
 const maxRecordDistanceSlots = 64
 
-// findRecordSlot returns the source block slot of the nearest record at or above slot, or with Descending below it, or zero.
-func (t *blockIndex) findRecordSlot(slot uint64, direction Direction) uint64 {
-	row := t.FindNext(makeKey(prefixRecord, slot), direction)
+// findRecordSource returns the position of the source block of the nearest record at or above a position,
+// or with Descending below it. It returns zero if there is none.
+func (t *blockIndex) findRecordSource(position types.Position, direction Direction) types.Position {
+	row := t.FindNext(makePositionKey(prefixRecord, position), direction)
 	if row.Key == nil || row.Key[0] != prefixRecord {
-		return 0
+		return types.Position{}
 	}
-	return binary.BigEndian.Uint64(row.Key[1:])
+	return decodeValue[types.FinalizedRecord](t.store, row.Value).SourceHeader.Position
 }
 
-// FindRecordSlot returns the slot of the source block of FindRecord's result, or zero.
-func (t *Tree) FindRecordSlot(slot uint64) uint64 {
-	return readTree(t, func(*View) uint64 { return t.index.findRecordSlot(slot, Ascending) })
+// FindRecordSource returns the position of the source block of FindRecord's result, or zero.
+func (t *Tree) FindRecordSource(position types.Position) types.Position {
+	return readTree(t, func(*View) types.Position { return t.index.findRecordSource(position, Ascending) })
 }
 
-// FindUncoveredSlot returns the slot of the first finalized block after passedSlot that no record covers, or zero.
-func (t *Tree) FindUncoveredSlot(passedSlot uint64) uint64 {
+// FindUncoveredBlock returns the position of the first finalized block from start on that no record covers, or zero.
+func (t *Tree) FindUncoveredBlock(start types.Position) types.Position {
 	view := t.GetView()
-	for passedSlot = max(passedSlot+1, view.Earliest.Header.Slot) - 1; passedSlot < view.Finalized.Header.Slot; {
-		slot := readTree(t, func(*View) uint64 { return t.index.findAfter(passedSlot).Header.Slot })
-		passedSlot = readTree(t, func(*View) uint64 { return t.index.findRecordSlot(slot+maxRecordDistanceSlots+1, Descending) })
-		if passedSlot < slot {
-			return slot
+	start = types.SelectLater(types.SelectLater(start, view.Earliest.Header.Position), types.NewSlotPosition(1))
+	for !start.IsAfter(view.Finalized.Header.Position) {
+		position := readTree(t, func(*View) types.Position { return t.index.findAtOrAfter(start).Header.Position })
+		end := types.NewSlotPosition(position.GetSlot() + maxRecordDistanceSlots + 1)
+		covered := readTree(t, func(*View) types.Position { return t.index.findRecordSource(end, Descending) })
+		if covered.IsBefore(position) {
+			return position
 		}
+		start = covered.GetSuccessor()
 	}
-	return 0
+	return types.Position{}
 }
 
 // AddHistoricalRecord stores a verified record of a finalized block that has none. It does not adopt the record.
 func (c *Chain) AddHistoricalRecord(record *types.FinalizedRecord) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	view, data := c.GetView(), &record.Proof.Data
-	source := c.index.getEntry(data.Source.Root)
-	if source == nil || source.Header.Slot > view.Finalized.Header.Slot || !c.index.isCanonical(source) || c.Network.GetHorizon(data) > view.Horizon {
-		return
-	}
-	if slot := source.Header.Slot; c.index.findRecordSlot(slot, Ascending) != slot {
-		c.index.Put(makeKey(prefixRecord, slot, data.Source.Slot), types.Encode(record))
-		c.commit(view)
-	}
+	c.lockAndApplyEdit(func(edit *edit) {
+		source, position := c.index.getEntry(record.Proof.Data.Source.Root), record.SourceHeader.Position
+		isFinalized := source != nil && !position.IsAfter(edit.Finalized.Header.Position) && c.index.isCanonical(source)
+		if isFinalized && !c.Network.GetHorizon(&record.Proof.Data).IsAfter(edit.Horizon) && c.index.findRecordSource(position, Ascending) != position {
+			edit.storeRecord(record)
+		}
+	})
 }

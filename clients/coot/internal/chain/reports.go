@@ -2,18 +2,18 @@ package chain
 
 import "puddlewick.example/puddlewick/clients/coot/internal/types"
 
-// GetReportedFinality returns the finalized block's slot and source.slot, which are zero until the pin is established.
-func (c *Chain) GetReportedFinality(view *View) (blockSlot, sourceSlot uint64) {
+// GetReportedFinality returns the finalized block's position and source.slot, which are zero until the pin is established.
+func (c *Chain) GetReportedFinality(view *View) (block, source types.Position) {
 	if !c.IsPinEstablished() {
-		return 0, 0
+		return block, source
 	}
-	return view.Finalized.Header.Slot, view.SourceSlot
+	return view.Finalized.Header.Position, view.Source
 }
 
 // GetStatus returns the chain's part of a Status.
 func (c *Chain) GetStatus() *types.Status {
 	view := c.GetView()
-	status := &types.Status{ClockMs: uint64(c.clock.Now().UnixMilli()), Head: view.Head.Header, EarliestSlot: view.Earliest.Header.Slot}
+	status := &types.Status{ClockMs: uint64(c.clock.Now().UnixMilli()), Head: view.Head.Header, EarliestSlot: view.GetEarliestSlot()}
 	if c.IsPinEstablished() {
 		status.FinalizedHorizon = view.Horizon
 	}
@@ -25,7 +25,7 @@ func (c *Chain) GetAnchor() (*types.CheckpointAnchor, error) { return c.readAnch
 
 func (c *Chain) readAnchor(tree *Tree, states *States) (*types.CheckpointAnchor, error) {
 	view := c.GetView()
-	if view.Record == nil || c.Network.GetEpoch(view.SourceSlot) == 0 || !c.IsPinEstablished() {
+	if view.Record == nil || c.Network.GetEpoch(view.Source.GetSlot()) == 0 || !c.IsPinEstablished() {
 		return nil, nil
 	}
 	source, err := states.OpenState(view.Checkpoint)

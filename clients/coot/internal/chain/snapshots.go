@@ -8,11 +8,12 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 const (
-	// snapshotIntervalBlocks bounds the replay after a restart in a stall (NODE-STORE-4).
-	snapshotIntervalBlocks = 64
+	// The head is saved once it is this many blocks and slots after the newest snapshot, which bounds the replay after a restart (NODE-STORE-4).
+	snapshotIntervalBlocks, snapshotIntervalSlots = 64, 64
 	// Of the unfinalized snapshots, the first of each of the latest keptIntervalCount intervals is kept for deep reorgs,
 	// and the latest servedCheckpointCount for the end of the stall.
 	keptIntervalCount     = 3
@@ -25,17 +26,17 @@ const (
 // With its snapshot, the end of the stall needs no replay, which would hold further whole states in memory.
 func (e *edit) findStalledCheckpoint() *Entry {
 	c := e.chain
-	startSlot := c.Network.GetEpochStart(e.Head.Header.Slot)
-	if c.Network.GetEpoch(startSlot) < c.Network.GetEpoch(e.SourceSlot)+2 || c.Network.IsOlderThan(startSlot, servedCheckpointCount*int64(c.Network.SlotsPerEpoch), c.clock.Now()) {
+	start := c.Network.GetEpochStart(e.Head.Header.Position)
+	if c.Network.GetEpoch(start.GetSlot()) < c.Network.GetEpoch(e.Source.GetSlot())+2 || c.Network.IsOlderThan(start.GetSlot(), servedCheckpointCount*int64(c.Network.SlotsPerEpoch), c.clock.Now()) {
 		return nil
 	}
-	if checkpoint := c.index.findAtOrBefore(startSlot); checkpoint.Header.Slot > e.Finalized.Header.Slot {
+	if checkpoint := c.index.findAtOrBefore(start); checkpoint.Header.Position.IsAfter(e.Finalized.Header.Position) {
 		return checkpoint
 	}
 	return nil
 }
 
-// maintainSnapshots saves the states of new and stalled checkpoints, and one of the head every snapshotIntervalBlocks.
+// maintainSnapshots saves the states of new and stalled checkpoints, and one of the head in each interval.
 func (e *edit) maintainSnapshots() {
 	c, old := e.chain, e.update.Old
 	if e.Head.Root == old.Head.Root && e.Checkpoint.Root == old.Checkpoint.Root {
@@ -49,7 +50,7 @@ func (e *edit) maintainSnapshots() {
 	isKept := map[SnapshotID]bool{}
 	for _, checkpoint := range c.index.findServedCheckpoints(e.View) {
 		isKept[checkpoint.getSnapshotID()] = true
-		if _, isStored := snapshots[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 && checkpoint.Header.Slot >= old.Finalized.Header.Slot {
+		if _, isStored := snapshots[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 && !checkpoint.Header.Position.IsBefore(old.Finalized.Header.Position) {
 			if post := e.getState(checkpoint); post != nil {
 				save(checkpoint, post)
 			}
@@ -68,7 +69,7 @@ func (e *edit) maintainSnapshots() {
 		return entry == nil || !c.index.isCanonical(entry)
 	})
 	slices.SortFunc(canonical, func(left, right SnapshotID) int { return cmp.Compare(right.Height, left.Height) })
-	if newest := append(canonical, SnapshotID{})[0]; e.Head.Header.Height >= newest.Height+snapshotIntervalBlocks {
+	if e.isHeadSnapshotDue(canonical) {
 		save(e.Head, e.HeadState)
 		canonical = slices.Insert(canonical, 0, e.Head.getSnapshotID())
 	}
@@ -96,6 +97,15 @@ func (e *edit) maintainSnapshots() {
 	}
 }
 
+// isHeadSnapshotDue takes the snapshots of the head's chain, newest first.
+func (e *edit) isHeadSnapshotDue(canonical []SnapshotID) bool {
+	var newest types.BlockHeader
+	if len(canonical) > 0 {
+		newest = e.chain.index.requireEntry(canonical[0].BlockRoot).Header
+	}
+	return e.Head.Header.Height >= newest.Height+snapshotIntervalBlocks && e.Head.Header.GetSlot() >= newest.GetSlot()+snapshotIntervalSlots
+}
+
 // restoreCheckpointSnapshot saves the state of the finalized epoch's checkpoint if the previous run stopped before it could.
 func (c *Chain) restoreCheckpointSnapshot(checkpoint *Entry) {
 	if _, isStored := c.store.ListSnapshots()[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 {
@@ -121,7 +131,7 @@ func (c checkedSnapshot) AppendChunk(output []byte, index int) ([]byte, error) {
 // The file is first replaced by one of the finalized state, so that the next start needs no repair. An unreadable file is kept.
 func (s *States) checkSnapshotError(entry *Entry, err error) error {
 	if pagefile.IsUnreadable(err) {
-		s.failUnreadable(fmt.Errorf("read the snapshot at slot=%d: %w", entry.Header.Slot, err))
+		s.failUnreadable(fmt.Errorf("read the snapshot at slot=%d: %w", entry.Header.Position, err))
 	}
 	if err == nil || !isDamage(err) {
 		return err
@@ -131,7 +141,7 @@ func (s *States) checkSnapshotError(entry *Entry, err error) error {
 		store.DeleteSnapshot(entry.getSnapshotID())
 		store.SaveSnapshot(view.Finalized.getSnapshotID(), view.FinalizedState)
 		store.SyncSnapshots()
-		store.Fail(fmt.Errorf("the snapshot at slot=%d is damaged and has been deleted; start the node again: %s", entry.Header.Slot, err.Error()))
+		store.Fail(fmt.Errorf("the snapshot at slot=%d is damaged and has been deleted; start the node again: %s", entry.Header.Position, err.Error()))
 	}
 	return err
 }

@@ -103,9 +103,9 @@ func (s *States) loadState(entry *Entry, snapshots map[SnapshotID]bool) (*state.
 		loaded, err = state.Load(source, entry.Header.StateRoot, s.tree.GetView().HeadState)
 	}
 	if err != nil && !isDamage(err) {
-		s.tree.store.Fail(fmt.Errorf("read the snapshot at slot=%d: %w", entry.Header.Slot, err))
+		s.tree.store.Fail(fmt.Errorf("read the snapshot at slot=%d: %w", entry.Header.Position, err))
 	} else if err != nil {
-		s.logger.Warn("discarding a damaged snapshot", "slot", entry.Header.Slot, "error", err)
+		s.logger.Warn("discarding a damaged snapshot", "slot", entry.Header.GetSlot(), "error", err)
 		s.tree.store.DeleteSnapshot(entry.getSnapshotID())
 	}
 	return loaded, nil
@@ -129,7 +129,7 @@ func (s *States) computeState(index *blockIndex, target *Entry) (post *state.Sta
 		}
 		parent := index.getEntry(entry.Header.ParentRoot)
 		if parent == nil {
-			return nil, entry, fmt.Errorf("no snapshot at or before slot=%d: %w", entry.Header.Slot, pagefile.ErrDamaged)
+			return nil, entry, fmt.Errorf("no snapshot at or before slot=%d: %w", entry.Header.Position, pagefile.ErrDamaged)
 		}
 		path, entry = append(path, entry.Root), parent
 	}
@@ -150,7 +150,7 @@ func (s *States) computeState(index *blockIndex, target *Entry) (post *state.Sta
 // replayPath applies consecutive blocks to post. If they fail together, it applies them one by one to return the one that fails.
 func (s *States) replayPath(index *blockIndex, post *state.State, path []types.Root) (*state.State, *Entry, error) {
 	if len(path) > 1 {
-		readBlock := func(position int) (*types.Block, error) { return s.tree.readBlock(index.requireEntry(path[position])) }
+		readBlock := func(offset int) (*types.Block, error) { return s.tree.readBlock(index.requireEntry(path[offset])) }
 		if replayed, err := s.processor.ReplayChain(post, len(path), readBlock); err == nil {
 			return replayed, nil, nil
 		}
@@ -162,7 +162,7 @@ func (s *States) replayPath(index *blockIndex, post *state.State, path []types.R
 			post, err = s.processor.Replay(post, block)
 		}
 		if err != nil {
-			return nil, entry, fmt.Errorf("replay the block at slot=%d: %w", entry.Header.Slot, err)
+			return nil, entry, fmt.Errorf("replay the block at slot=%d: %w", entry.Header.Position, err)
 		}
 	}
 	return post, nil, nil
@@ -193,7 +193,7 @@ func (e *edit) getState(entry *Entry) *state.State {
 // discard removes an unfinalized block and its descendants (NODE-STORE-3).
 func (e *edit) discard(failed *Entry, cause error) {
 	index := e.chain.index
-	if failed.Header.Slot <= e.Finalized.Header.Slot || !isDamage(cause) {
+	if !failed.Header.Position.IsAfter(e.Finalized.Header.Position) || !isDamage(cause) {
 		e.chain.store.Fail(cause)
 	}
 	e.chain.options.Logger.Warn("discarding a stored block and its descendants", "root", failed.Root, "error", cause)
@@ -217,22 +217,22 @@ func (e *edit) resolveHeadState() {
 
 // dropOrphanedStates frees the previous head's branch after a reorg of more than an epoch, when it shares little with the new one.
 func (e *edit) dropOrphanedStates() {
-	if previous := e.update.Old.Head; previous.Header.Slot > e.update.ForkSlot+e.chain.Network.SlotsPerEpoch {
+	if previous := e.update.Old.Head; previous.Header.GetSlot() > e.update.Fork.GetSlot()+e.chain.Network.SlotsPerEpoch {
 		e.chain.States.recent.Remove(previous.Root)
 		e.chain.States.recent.Remove(previous.Header.ParentRoot)
 	}
 }
 
-// dropFinalizedStates evicts the states at or before finalizedSlot: the view has the finalized one, and no import can use the others.
+// dropFinalizedStates evicts the states at or before a position: the view has the finalized one, and no import can use the others.
 // While each slot is finalized the cache does not overflow, so they would stay until they share no account with the head.
-func (s *States) dropFinalizedStates(finalizedSlot uint64) {
-	evictUpToSlot(s.recent, finalizedSlot)
-	evictUpToSlot(s.prepared, finalizedSlot)
+func (s *States) dropFinalizedStates(finalized types.Position) {
+	evictUpTo(s.recent, finalized)
+	evictUpTo(s.prepared, finalized)
 }
 
-func evictUpToSlot(cache *lru.Cache[types.Root, *state.State], lastSlot uint64) {
+func evictUpTo(cache *lru.Cache[types.Root, *state.State], last types.Position) {
 	for _, root := range cache.Keys() {
-		if cached, isCached := cache.Peek(root); isCached && cached.Slot <= lastSlot {
+		if cached, isCached := cache.Peek(root); isCached && !cached.Position.IsAfter(last) {
 			cache.Remove(root)
 		}
 	}

@@ -80,7 +80,7 @@ type Store interface {
 	// UseBlock passes the encoded block at a location to use, and returns its error. The reader is valid during the call.
 	UseBlock(location uint64, use func(*io.SectionReader) error) error
 	// FindTransfers returns a record for the sender and nonce of each id, from the blocks that isCanonical accepts.
-	FindTransfers(ids []types.TransferID, isCanonical func(slot, location uint64) bool) ([]TransferRecord, error)
+	FindTransfers(ids []types.TransferID, isCanonical func(position types.Position, location uint64) bool) ([]TransferRecord, error)
 	// FreeBlocks may delete the blocks at locations, and others that isReferenced rejects.
 	FreeBlocks(locations []uint64, isReferenced func(root types.Root, location uint64) bool)
 	// PruneBlocks lets Maintain delete the blocks below a slot.

@@ -2,7 +2,7 @@ package chain
 
 import (
 	"bytes"
-	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +10,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -74,20 +75,20 @@ func (t *Tree) ClassifyEntry(entry *Entry) (isCanonical, isFinalized bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	isCanonical = t.index.isCanonical(entry)
-	return isCanonical, isCanonical && entry.Header.Slot <= t.GetView().Finalized.Header.Slot
+	return isCanonical, isCanonical && !entry.Header.Position.IsAfter(t.GetView().Finalized.Header.Position)
 }
 
-// GetAncestorAt returns the latest block of the head's chain up to slot, or ErrHistoryUnavailable.
-func (t *Tree) GetAncestorAt(slot uint64) (*Entry, error) {
-	if entry := readTree(t, func(*View) *Entry { return t.index.findAncestorAt(slot) }); entry != nil {
+// GetAncestorAt returns the latest block of the head's chain up to a position, or ErrHistoryUnavailable.
+func (t *Tree) GetAncestorAt(position types.Position) (*Entry, error) {
+	if entry := readTree(t, func(*View) *Entry { return t.index.findAncestorAt(position) }); entry != nil {
 		return entry, nil
 	}
-	return nil, fmt.Errorf("slot=%d: %w", slot, ErrHistoryUnavailable)
+	return nil, fmt.Errorf("position=%d: %w", position, ErrHistoryUnavailable)
 }
 
 // GetCheckpoint returns the last block at or before an epoch's start (FC-FINAL-4). It returns nil for an epoch that is not finalized.
 func (t *Tree) GetCheckpoint(epoch uint64) (*Entry, error) {
-	if epoch > t.config.GetEpoch(t.GetView().SourceSlot) {
+	if epoch > t.config.GetEpoch(t.GetView().Source.GetSlot()) {
 		return nil, nil
 	}
 	if entry := readTree(t, func(view *View) *Entry { return t.index.findCheckpoint(view, epoch) }); entry != nil {
@@ -101,38 +102,40 @@ func (t *Tree) GetServedCheckpoints() []*Entry {
 	return readTree(t, func(view *View) []*Entry { return t.index.findServedCheckpoints(view) })
 }
 
-// ListBlocks returns up to limit consecutive blocks of the head's chain with slots in firstSlot..lastSlot.
+// ListBlocks returns up to limit consecutive blocks of the head's chain with positions in first..last.
 // It stops at a gap in the history, and returns ErrHistoryUnavailable if the range starts in one.
-func (t *Tree) ListBlocks(firstSlot, lastSlot uint64, limit int) ([]*Entry, error) {
+func (t *Tree) ListBlocks(first, last types.Position, limit int) ([]*Entry, error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.listBlocksLocked(firstSlot, lastSlot, limit)
+	return t.listBlocksLocked(first, last, limit)
 }
 
 // ListBlocksWithoutGap is ListBlocks that also returns ErrHistoryUnavailable if a gap ends the list early.
-func (t *Tree) ListBlocksWithoutGap(firstSlot, lastSlot uint64, limit int) ([]*Entry, error) {
+func (t *Tree) ListBlocksWithoutGap(first, last types.Position, limit int) ([]*Entry, error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	entries, err := t.listBlocksLocked(firstSlot, lastSlot, limit)
-	if earliestSlot := t.GetView().Earliest.Header.Slot; len(entries) > 0 && len(entries) < limit && entries[len(entries)-1].Header.Slot < min(earliestSlot, lastSlot) {
-		return nil, fmt.Errorf("the blocks before slot=%d: %w", earliestSlot, ErrHistoryUnavailable)
+	entries, err := t.listBlocksLocked(first, last, limit)
+	earliest := t.GetView().Earliest.Header.Position
+	if len(entries) > 0 && len(entries) < limit && entries[len(entries)-1].Header.Position.IsBefore(types.SelectEarlier(earliest, last)) {
+		return nil, fmt.Errorf("the blocks before position=%d: %w", earliest, ErrHistoryUnavailable)
 	}
 	return entries, err
 }
 
-func (t *Tree) listBlocksLocked(firstSlot, lastSlot uint64, limit int) (entries []*Entry, err error) {
+func (t *Tree) listBlocksLocked(first, last types.Position, limit int) (entries []*Entry, err error) {
 	var previous *Entry
-	for entry := range t.index.scanEntries(makeKey(prefixCanonical, firstSlot)) {
-		if previous == nil && entry.Header.Slot > firstSlot {
-			previous = t.index.findAtOrBefore(firstSlot)
+	for entry := range t.index.scanEntries(makePositionKey(prefixCanonical, first)) {
+		// No block lies between a plain slot and its initial segment.
+		if position := entry.Header.Position; previous == nil && position.IsAfter(first) && (!position.IsInitial() || position.GetSlot() > first.GetSlot()) {
+			previous = t.index.findAtOrBefore(first)
 		}
 		if previous != nil && entry.Header.ParentRoot != previous.Root {
 			if len(entries) == 0 {
-				err = fmt.Errorf("slot=%d: %w", firstSlot, ErrHistoryUnavailable)
+				err = fmt.Errorf("position=%d: %w", first, ErrHistoryUnavailable)
 			}
 			break
 		}
-		if entry.Header.Slot > lastSlot || len(entries) == limit {
+		if entry.Header.Position.IsAfter(last) || len(entries) == limit {
 			break
 		}
 		entries, previous = append(entries, entry), entry
@@ -150,7 +153,7 @@ func (t *Tree) ListBlocksAfter(locator []types.Root, limit int) ([]*Entry, error
 		if isCanonical, _ := t.ClassifyEntry(start); !isCanonical {
 			continue
 		}
-		entries, err := t.ListBlocks(start.Header.Slot+1, types.MaxSlot, limit)
+		entries, err := t.ListBlocks(start.Header.Position.GetSuccessor(), types.LastPosition, limit)
 		if len(entries) == 0 || entries[0].Header.ParentRoot == root {
 			return entries, err
 		}
@@ -165,7 +168,7 @@ func (t *Tree) ListBlocksAfter(locator []types.Root, limit int) ([]*Entry, error
 func (t *Tree) GetLocator(peerEarliestSlot uint64, anchor *types.Root) []types.Root {
 	const walkedBlocks, sideSlots, consecutiveBlocks = 64, 16, 8
 	return readTree(t, func(view *View) (roots []types.Root) {
-		entry, headSlot := view.Head, view.Head.Header.Slot
+		entry, headSlot := view.Head, view.Head.Header.GetSlot()
 		// An overloaded network forks often. Without the recent side blocks, each fetch would repeat a branch from its fork.
 		for _, root := range t.index.scan(makeKey(prefixSide, headSlot-min(headSlot, sideSlots))) {
 			roots = append(roots, types.Root(root))
@@ -173,24 +176,24 @@ func (t *Tree) GetLocator(peerEarliestSlot uint64, anchor *types.Root) []types.R
 		slices.Reverse(roots)
 		roots = roots[:min(len(roots), sideSlots)]
 		var listed []*Entry
-		for distance := 0; entry.Header.Slot > view.Finalized.Header.Slot; distance++ {
+		for distance := 0; entry.Header.Position.IsAfter(view.Finalized.Header.Position); distance++ {
 			if distance < consecutiveBlocks || distance&(distance-1) == 0 || distance > walkedBlocks {
 				listed = append(listed, entry)
 			}
 			if distance < walkedBlocks {
 				entry = t.index.requireEntry(entry.Header.ParentRoot)
 			} else {
-				entry = t.index.findAtOrBefore(headSlot - min(headSlot, 2*(headSlot-entry.Header.Slot)))
+				entry = t.index.findAtOrBefore(types.NewSlotPosition(headSlot - min(headSlot, 2*(headSlot-entry.Header.GetSlot()))))
 			}
 		}
-		if peerEarliestSlot > view.Finalized.Header.Slot {
-			listed = append(listed, t.index.findAfter(peerEarliestSlot-1))
+		if peerEarliestSlot > view.Finalized.Header.GetSlot() {
+			listed = append(listed, t.index.findAtOrAfter(types.NewSlotPosition(min(peerEarliestSlot, headSlot+1))))
 		}
 		if anchor != nil && *anchor != view.Finalized.Root {
 			listed = append(listed, t.index.getTreeEntry(*anchor, view.Finalized))
 		}
 		listed = slices.DeleteFunc(listed, func(entry *Entry) bool { return entry == nil })
-		slices.SortStableFunc(listed, func(left, right *Entry) int { return cmp.Compare(right.Header.Slot, left.Header.Slot) })
+		slices.SortStableFunc(listed, func(left, right *Entry) int { return right.Header.Position.Compare(left.Header.Position) })
 		for _, entry := range listed {
 			roots = append(roots, entry.Root)
 		}
@@ -200,14 +203,14 @@ func (t *Tree) GetLocator(peerEarliestSlot uint64, anchor *types.Root) []types.R
 
 // FindByStateRoot searches the genesis block, the served checkpoints, the finalized block and the rest of the head's chain, a few blocks under each lock.
 func (t *Tree) FindByStateRoot(stateRoot types.Root) *Entry {
-	genesis := readTree(t, func(*View) *Entry { return t.index.findAtOrBefore(0) })
-	for entries, nextSlot := append(t.GetServedCheckpoints(), genesis), t.GetView().Finalized.Header.Slot; len(entries) > 0; {
+	genesis := readTree(t, func(*View) *Entry { return t.index.findAtOrBefore(types.Position{}) })
+	for entries, next := append(t.GetServedCheckpoints(), genesis), t.GetView().Finalized.Header.Position; len(entries) > 0; {
 		if index := slices.IndexFunc(entries, func(entry *Entry) bool { return entry.Header.StateRoot == stateRoot }); index >= 0 {
 			return entries[index]
 		}
-		entries, _ = t.ListBlocks(nextSlot, types.MaxSlot, 64)
+		entries, _ = t.ListBlocks(next, types.LastPosition, 64)
 		if len(entries) > 0 {
-			nextSlot = entries[len(entries)-1].Header.Slot + 1
+			next = entries[len(entries)-1].Header.Position.GetSuccessor()
 		}
 	}
 	return nil
@@ -225,8 +228,8 @@ func (t *Tree) FindTransfers(ids []types.TransferID) ([]Inclusion, error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	blocks := map[uint64]*Entry{}
-	records, err := t.store.FindTransfers(ids, func(slot, location uint64) bool {
-		if block := t.index.findAtOrBefore(slot); block.Location == location {
+	records, err := t.store.FindTransfers(ids, func(position types.Position, location uint64) bool {
+		if block := t.index.findAtOrBefore(position); block.Location == location {
 			blocks[location] = block
 		}
 		return blocks[location] != nil
@@ -238,10 +241,10 @@ func (t *Tree) FindTransfers(ids []types.TransferID) ([]Inclusion, error) {
 	return inclusions, err
 }
 
-// FindRecord returns the first adopted record whose source block is at or above slot, or nil (NODE-STORE-5).
-func (t *Tree) FindRecord(slot uint64) []byte {
+// FindRecord returns the first adopted record whose source block is at or above a position, or nil (NODE-STORE-5).
+func (t *Tree) FindRecord(position types.Position) []byte {
 	return readTree(t, func(*View) []byte {
-		for _, encoded := range t.index.scan(makeKey(prefixRecord, slot)) {
+		for _, encoded := range t.index.scan(makePositionKey(prefixRecord, position)) {
 			return encoded
 		}
 		return nil
@@ -263,37 +266,70 @@ func (t *Tree) ListHandoffs(firstSetNumber uint64, maxBytes int) *types.Handoffs
 	})
 }
 
-// GetVoteData returns the vote data of a block of the tree other than the genesis block (STF-VOTE-1), or nil. It needs no state.
+// GetVoteData returns the vote data of a stored block other than the genesis block (STF-VOTE-1), or nil. It needs no state.
 func (t *Tree) GetVoteData(root types.Root) *types.VoteData {
-	return readTree(t, func(view *View) *types.VoteData {
-		entry := t.index.getTreeEntry(root, view.Finalized)
+	return readTree(t, func(*View) *types.VoteData {
+		entry := t.index.getEntry(root)
 		if entry == nil || entry.Header.Height == 0 {
 			return nil
 		}
-		header, boundary := &entry.Header, t.config.GetBoundary(entry.Header.JustifiedSlot)
-		for entry.Header.Slot > boundary && !t.index.isCanonical(entry) {
+		header, boundary := &entry.Header, t.config.GetBoundary(entry.Header.JustifiedPosition)
+		for entry.Header.Position.IsAfter(boundary) && !t.index.isCanonical(entry) {
 			entry = t.index.requireEntry(entry.Header.ParentRoot)
 		}
-		if entry.Header.Slot > boundary {
+		if entry.Header.Position.IsAfter(boundary) {
 			entry = t.index.findAtOrBefore(boundary)
 		}
-		return &types.VoteData{Slot: header.Slot, BlockRoot: root, Source: types.Justified{Slot: header.JustifiedSlot, Root: entry.Root}, SetsRoot: header.SetsRoot}
+		return &types.VoteData{Round: header.Position.Encoded, BlockRoot: root, Source: types.Justified{Position: header.JustifiedPosition, Root: entry.Root}, SetsRoot: header.SetsRoot}
 	})
 }
 
-// ListEntriesAt returns the blocks of a slot, on any branch.
-func (t *Tree) ListEntriesAt(slot uint64) []*Entry {
+// ListEntriesAt returns the blocks at a position, on any branch.
+func (t *Tree) ListEntriesAt(position types.Position) []*Entry {
 	return readTree(t, func(*View) (entries []*Entry) {
-		for _, prefix := range [][]byte{makeKey(prefixCanonical, slot), makeKey(prefixSide, slot)} {
+		for _, prefix := range [][]byte{makePositionKey(prefixCanonical, position), makePositionKey(prefixSide, position)} {
 			for key, root := range t.index.scan(prefix) {
 				if !bytes.HasPrefix(key, prefix) {
 					break
 				}
-				entries = append(entries, t.index.requireEntry(types.Root(root)))
+				// A plain slot's key is also a prefix of those of its segments.
+				if entry := t.index.requireEntry(types.Root(root)); entry.Header.Position == position {
+					entries = append(entries, entry)
+				}
 			}
 		}
 		return entries
 	})
+}
+
+// FindFirstSegment returns the oldest ancestor of a block in that block's slot, or nil if the history lacks a part of the slot.
+func (t *Tree) FindFirstSegment(entry *Entry) *Entry {
+	for !entry.Header.Position.IsInitial() {
+		parent := t.GetEntry(entry.Header.ParentRoot)
+		if parent == nil {
+			return nil
+		}
+		if parent.Header.GetSlot() < entry.Header.GetSlot() {
+			break
+		}
+		entry = parent
+	}
+	return entry
+}
+
+// ComputeTimeMs returns the later of a clock and the start of the highest slot of any block of the tree but the genesis block (REQ-TIME-1).
+func (t *Tree) ComputeTimeMs(timeSource clock.Clock) uint64 {
+	highestSlot := readTree(t, func(view *View) uint64 {
+		if row := t.index.FindNext([]byte{prefixSide + 1}, Descending); row.Key != nil && row.Key[0] == prefixSide {
+			return max(view.Head.Header.GetSlot(), binary.BigEndian.Uint64(row.Key[1:]))
+		}
+		return view.Head.Header.GetSlot()
+	})
+	timeMs := timeSource.Now().UnixMilli()
+	if highestSlot > 0 {
+		timeMs = max(timeMs, t.config.GetSlotStart(int64(highestSlot)).UnixMilli())
+	}
+	return uint64(timeMs)
 }
 
 // ListCertifiedBlocksAfter is ListBlocksAfter along the chain of the highest certificate's block (REQ-BLOCKS-3).
@@ -318,14 +354,14 @@ func (t *Tree) ListCertifiedBlocksAfter(locator []types.Root, limit int) ([]*Ent
 		if index := slices.IndexFunc(branch, func(entry *Entry) bool { return entry.Root == root }); index >= 0 {
 			return branch[index+1 : min(len(branch), index+1+limit)], nil
 		}
-		if start := t.GetEntry(root); start == nil || start.Header.Slot > fork.Header.Slot {
+		if start := t.GetEntry(root); start == nil || start.Header.Position.IsAfter(fork.Header.Position) {
 			continue
 		}
 		entries, err := t.ListBlocksAfter([]types.Root{root}, limit)
 		if err != nil {
 			continue
 		}
-		entries = slices.DeleteFunc(entries, func(entry *Entry) bool { return entry.Header.Slot > fork.Header.Slot })
+		entries = slices.DeleteFunc(entries, func(entry *Entry) bool { return entry.Header.Position.IsAfter(fork.Header.Position) })
 		if root == fork.Root || len(entries) > 0 && entries[len(entries)-1].Root == fork.Root {
 			entries = append(entries, branch...)
 		}

@@ -29,7 +29,7 @@ const (
 	applicationProtocol = wire.Prefix + "direct"
 	writeTimeout        = 30 * time.Second
 	goodbyeTimeout      = time.Second
-	// A connection is closed when more than this waits behind a full kernel buffer.
+	// A connection is closed when more than this waits behind a full kernel buffer. The frames are for each segment of a slot.
 	maxQueuedFrames = 64
 	maxQueuedBytes  = 8 << 20
 	// ConnectionBytes estimates an idle connection's buffers and goroutine.
@@ -261,7 +261,7 @@ func (c *Conn) Send(frames ...wire.Frame) {
 	if c.isClosing.Load() {
 		return
 	}
-	if c.queuedFrameCount > maxQueuedFrames || queuedBytes > maxQueuedBytes {
+	if c.queuedFrameCount > maxQueuedFrames*c.identity.Chain.GetSegmentLimit() || queuedBytes > maxQueuedBytes {
 		c.Close()
 	} else if _, err := c.secured.Write(wire.EncodeFrames(frames...)); err != nil {
 		c.Close()

@@ -29,11 +29,12 @@ const (
 	KindCertified
 	KindNodeClock
 	KindPeersAnswered
+	KindSignerStatus uint8 = 49
 )
 
 func isKnownKind(kind uint8) bool {
 	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= grid.KindAttendance ||
-		kind == KindPartRequest || kind == KindPart || kind >= KindAttach && kind <= KindPeersAnswered
+		kind == KindPartRequest || kind == KindPart || kind >= KindAttach && kind <= KindPeersAnswered || kind == KindSignerStatus
 }
 
 // getFrameLimit returns the limit of a frame that the connection expects.

@@ -121,13 +121,20 @@ func (i *Injector) IsLyingToPeers() bool { return i.current.Load().LieToPeers }
 // falseLead is what a lying node adds to slots and heights.
 const falseLead = 1000
 
+func addFalseLead(position types.Position) types.Position {
+	if position.IsSegment() {
+		return types.NewSegmentPosition(position.GetSlot()+falseLead, position.GetView(), position.GetNumber())
+	}
+	return types.NewSlotPosition(position.GetSlot() + falseLead)
+}
+
 // DistortStatus applies lie_to_peers.
 func (i *Injector) DistortStatus(status *types.Status) {
 	if i.IsLyingToPeers() {
 		status.ClockMs += uint64(time.Hour.Milliseconds())
-		status.Head.JustifiedSlot += falseLead
+		status.Head.JustifiedPosition = addFalseLead(status.Head.JustifiedPosition)
 		status.Head.Height += falseLead
-		status.FinalizedHorizon += falseLead
+		status.FinalizedHorizon = addFalseLead(status.FinalizedHorizon)
 	}
 }
 
@@ -151,7 +158,7 @@ func (i *Injector) DistortSignerFrames(frames []wire.Frame) (distorted []wire.Fr
 			offer, _ := types.Decode[types.Offer](frame.Payload)
 			distortHeader(&offer.Header)
 			offer.Data.BlockRoot = types.ComputeRoot(&offer.Header)
-			certified := &types.Certified{Slot: offer.Data.Slot, BlockRoot: offer.Data.BlockRoot}
+			certified := &types.Certified{Position: offer.Data.GetPosition(), BlockRoot: offer.Data.BlockRoot}
 			distorted = append(distorted, wire.NewFrame(frame.Kind, offer), wire.NewFrame(direct.KindCertified, certified))
 		default:
 			distorted = append(distorted, frame)

@@ -117,7 +117,7 @@ func (f *Forwarder) Step() time.Duration {
 	offset := now.Sub(f.config.GetSlotStart(int64(slot)))
 	window := pool.ForwardingWindow{
 		Slot: slot + 1, IsLate: offset >= f.config.GetDuration(reserveOffsetSlots), IsHalted: f.options.Chain.IsHalted(),
-		IsResendDue: f.options.Chain.GetView().Head.Header.Slot >= slot || offset >= f.config.GetDuration(resendOffsetSlots),
+		IsResendDue: f.options.Chain.GetView().Head.Header.GetSlot() >= slot || offset >= f.config.GetDuration(resendOffsetSlots),
 	}
 	wait := f.config.GetDuration(redialSlots)
 	for _, offsetSlots := range []float64{resendOffsetSlots, lateOffsetSlots, reserveOffsetSlots, 1} {

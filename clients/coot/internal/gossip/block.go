@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -15,9 +16,11 @@ type acceptedHeader struct {
 	types.SignedBlockHeader
 	root  types.Root
 	topic string
+	// isEquivocation says that the topic had accepted another header of this position and proposer.
+	isEquivocation bool
 }
 
-type headerPool = lockedList[acceptedHeader]
+type headerPool = lockedList[*acceptedHeader]
 
 // ValidateOwnBlock validates a signer's block for the topic that its size selects (PART-PUBLISH-1). It neither imports nor assembles it.
 func (v *Validator) ValidateOwnBlock(block *types.Block) (topic string, result Result) {
@@ -61,22 +64,27 @@ func (v *Validator) validateManifest(manifest *types.BlockManifest) Result {
 	return result
 }
 
-// findConflictingHeader applies GOSSIP-BLOCK-3 and returns the first other header of that slot and proposer that either topic has accepted, if any.
-func (h *acceptedHeader) findConflictingHeader(earlier []acceptedHeader) (conflicting *types.SignedBlockHeader, err error) {
-	acceptedCount := 0
+// findConflictingHeader applies GOSSIP-BLOCK-3, and sets isEquivocation. It returns the first other header
+// of that position and proposer that either topic has accepted, if any.
+func (h *acceptedHeader) findConflictingHeader(earlier []*acceptedHeader) (conflicting *types.SignedBlockHeader, err error) {
+	hasEquivocated := false
 	for _, accepted := range earlier {
-		if accepted.Header.Slot != h.Header.Slot || accepted.Header.Proposer != h.Header.Proposer {
+		if accepted.Header.GetSlot() != h.Header.GetSlot() || accepted.Header.Proposer != h.Header.Proposer {
 			continue
 		}
-		if accepted.topic == h.topic {
-			acceptedCount++
+		isSameTopic, isSamePosition := accepted.topic == h.topic, accepted.Header.Position == h.Header.Position
+		if isSameTopic && accepted.root == h.root {
+			return nil, types.Reject("GOSSIP-BLOCK-3", types.CodeDuplicate, "root=%s was accepted", h.root)
 		}
-		if accepted.topic == h.topic && accepted.root == h.root || acceptedCount == 2 {
-			return nil, types.Reject("GOSSIP-BLOCK-3", types.CodeDuplicate, "root=%s or two others were accepted for slot=%d", h.root, h.Header.Slot)
-		}
-		if conflicting == nil && accepted.root != h.root {
+		hasEquivocated = hasEquivocated || isSameTopic && accepted.isEquivocation
+		h.isEquivocation = h.isEquivocation || isSameTopic && isSamePosition
+		if conflicting == nil && isSamePosition && accepted.root != h.root {
 			conflicting = new(accepted.SignedBlockHeader)
 		}
+	}
+	// One pair is evidence, and more would let a proposer double the imports at each of its positions.
+	if h.isEquivocation && hasEquivocated {
+		return nil, types.Reject("GOSSIP-BLOCK-3", types.CodeDuplicate, "proposer=%d already has a second header in slot=%d", h.Header.Proposer, h.Header.GetSlot())
 	}
 	return conflicting, nil
 }
@@ -84,25 +92,28 @@ func (h *acceptedHeader) findConflictingHeader(earlier []acceptedHeader) (confli
 // acceptHeader runs the checks that blocks and manifests share. The effect of its result submits the evidence, if there is any.
 func (v *Validator) acceptHeader(topic string, signed *types.SignedBlock, computeBodyRoot func() types.Root) Result {
 	header := &signed.Header
-	if err := v.checkBlockSlot(header.Slot); err != nil {
+	if err := v.checkBlockSlot(header.GetSlot()); err != nil {
 		return ignore(err)
 	}
-	if finalizedSlot := v.chain.GetView().Finalized.Header.Slot; header.Slot <= finalizedSlot {
-		return ignore(types.Reject("GOSSIP-BLOCK-2", types.CodeOldSlot, "slot=%d, expected above the finalized %d", header.Slot, finalizedSlot))
+	if finalized := v.chain.GetView().Finalized.Header.Position; !header.Position.IsAfter(finalized) {
+		return ignore(types.Reject("GOSSIP-BLOCK-2", types.CodeOldSlot, "position=%d, expected after the finalized %d", header.Position, finalized))
 	}
-	accepted := acceptedHeader{signed.GetSignedHeader(), types.ComputeRoot(header), topic}
+	accepted := acceptedHeader{signed.GetSignedHeader(), types.ComputeRoot(header), topic, false}
 	var conflicting *types.SignedBlockHeader
-	checkNew := func(earlier []acceptedHeader) (err error) {
+	checkNew := func(earlier []*acceptedHeader) (err error) {
 		conflicting, err = accepted.findConflictingHeader(earlier)
 		return err
 	}
 	if err := checkNew(v.headers.listItems()); err != nil {
 		return ignore(err)
 	}
+	if err := checkViewChange(header, &v.chain.GetView().Head.Header); err != nil {
+		return ignore(err)
+	}
 	if result := v.checkAgainstParent(&accepted, signed, computeBodyRoot); result.Verdict != Accept {
 		return result
 	}
-	if err := v.headers.appendIf(accepted, checkNew); err != nil {
+	if err := v.headers.appendIf(&accepted, checkNew); err != nil {
 		return ignore(err)
 	}
 	if conflicting == nil {
@@ -115,34 +126,46 @@ func (v *Validator) acceptHeader(topic string, signed *types.SignedBlock, comput
 func (v *Validator) checkAgainstParent(accepted *acceptedHeader, signed *types.SignedBlock, computeBodyRoot func() types.Root) Result {
 	parentRoot := signed.Header.ParentRoot
 	v.host.WaitForImport(parentRoot)
-	if v.chain.Tree.GetTreeEntry(parentRoot) == nil {
+	parent := v.chain.Tree.GetTreeEntry(parentRoot)
+	if parent == nil {
 		result := ignore(types.Reject("GOSSIP-BLOCK-4", types.CodeUnknownParent, "parent_root=%s is not in the tree", parentRoot))
 		if !v.chain.TestFailedDescendant(signed, accepted.root) {
 			result.MissingParent = &parentRoot
 		}
 		return result
 	}
+
 	schedule := v.chain.States.GetSchedule(parentRoot)
 	if schedule == nil {
 		return ignore(types.Reject("GOSSIP-BLOCK-5", types.CodeUnknownSets, "the schedule of parent_root=%s is not in memory", parentRoot))
 	}
-	err := v.chain.Processor.CheckSignedHeader(schedule, signed)
+	err := v.chain.Processor.CheckSignedHeader(&parent.Header, schedule, signed)
 	if types.GetCode(err) == types.CodeUnsupportedVersion {
 		return ignore(err)
 	}
 	if err == nil {
-		err = transition.CheckBodyRoot(&types.Block{SignedBlock: *signed, ActualBodyRoot: computeBodyRoot()})
+		err = transition.CheckBodyForm(&types.Block{SignedBlock: *signed, ActualBodyRoot: computeBodyRoot()})
 	}
 	if err != nil {
 		return reject(err)
 	}
-	if transferCount := len(signed.Body.Results); accepted.topic == TopicManifest && transferCount > schedule.BlockLimit {
-		return reject(types.Reject("GOSSIP-MANIFEST-3", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", transferCount, schedule.BlockLimit))
+	transferCount, limit := len(signed.Body.Results), schedule.GetTransferLimit(signed.Header.Position)
+	if accepted.topic == TopicManifest && transferCount > limit {
+		return reject(types.Reject("GOSSIP-MANIFEST-3", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", transferCount, limit))
 	}
 	return Result{Verdict: Accept}
 }
 
+// checkViewChange refuses a backup's segment on a block that the chain has already passed (GOSSIP-BLOCK-7).
+func checkViewChange(header, head *types.BlockHeader) error {
+	if header.Position.IsViewChange() && cmp.Or(header.JustifiedPosition.Compare(head.JustifiedPosition), cmp.Compare(header.Height, head.Height)) < 0 {
+		return types.Reject("GOSSIP-BLOCK-7", types.CodeStaleViewChange, "justified_position=%d height=%d, expected at least the head's %d and %d",
+			header.JustifiedPosition, header.Height, head.JustifiedPosition, head.Height)
+	}
+	return nil
+}
+
 // HasAcceptedBlock reports whether either topic has accepted a block.
 func (v *Validator) HasAcceptedBlock(root types.Root) bool {
-	return slices.ContainsFunc(v.headers.listItems(), func(accepted acceptedHeader) bool { return accepted.root == root })
+	return slices.ContainsFunc(v.headers.listItems(), func(accepted *acceptedHeader) bool { return accepted.root == root })
 }

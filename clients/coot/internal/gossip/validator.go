@@ -143,7 +143,10 @@ func (v *Validator) getNonNegativeSlot() uint64 {
 // Expire forgets what the clock or the chain has made obsolete. Call it in each slot and on each change of the chain.
 func (v *Validator) Expire() {
 	view := v.chain.GetView()
-	v.headers.removeIf(func(accepted acceptedHeader) bool { return v.checkBlockSlot(accepted.Header.Slot) != nil })
+	v.headers.removeIf(func(accepted *acceptedHeader) bool {
+		slot := accepted.Header.GetSlot()
+		return slot < view.Finalized.Header.GetSlot() || v.checkBlockSlot(slot) != nil
+	})
 	v.previews.removeIf(func(accepted acceptedPreview) bool { return v.checkRouteSlot(accepted.slot) != nil })
 	v.routes.removeIf(func(pooled pooledRoute) bool { return v.checkRouteSlot(pooled.Route.Slot) != nil })
 	v.operations.removePassed(view, v.getNonNegativeSlot()+1)
@@ -157,8 +160,10 @@ func (v *Validator) Expire() {
 func (v *Validator) GetUsage() []limits.Usage {
 	head := v.chain.GetView().HeadState
 	const slotCount = maxMessageAgeSlots + 6 // The clock tolerance is up to 5 slots.
+	// Each topic takes a header for each of a proposer's positions, and one more.
+	headerCount := 2 * (v.chain.GetSegmentLimit()*(types.MaxView+1) + 1)
 	return []limits.Usage{
-		limits.CountUsage("gossip_blocks", len(v.headers.listItems()), slotCount*4*min(len(head.Groups), committeesPerSlot*types.MaxProposerDraws), 336),
+		limits.CountUsage("gossip_blocks", len(v.headers.listItems()), slotCount*headerCount*min(len(head.Groups), committeesPerSlot*types.MaxProposerDraws), 336),
 		limits.CountUsage("routes", len(v.routes.listItems()), (maxRouteLeadSlots+1)*maxRouteGroupsPerSlot, 768),
 		v.operations.getUsage(len(head.Members)),
 		limits.CountUsage("evidence", len(v.evidence.listItems()), len(head.Groups), 640),

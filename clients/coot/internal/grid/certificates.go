@@ -90,7 +90,7 @@ func (p *Pool) adoptCertificate(current *round, verified *term, isFromOwnLink bo
 	p.options.Verifier.NoteCertificate(delivery.Certificate)
 	p.actions = append(p.actions, delivery)
 
-	if !current.data.IsFinalize() && p.options.Chain.GetView().HeadState.GetUpgrade().GetVersion(current.data.Slot) >= types.Version2 {
+	if !current.data.IsFinalize() && p.options.Chain.GetView().HeadState.GetUpgrade().GetVersion(current.data.GetSlot()) >= types.Version2 {
 		finalizeData := current.data.GetFinalizeData()
 		p.startRequests(p.openRound(&finalizeData))
 	}
@@ -117,11 +117,11 @@ func (p *Pool) startRequests(current *round) {
 // requestCertificate sends the request that is due, and returns the time of the next.
 func (p *Pool) requestCertificate(current *round) (deadline time.Duration) {
 	requests, view := &current.requests, p.options.Chain.GetView()
-	reachedSlot := view.Head.Header.JustifiedSlot
+	reached := view.Head.Header.JustifiedPosition
 	if current.data.IsFinalize() {
-		reachedSlot = view.Horizon
+		reached = view.Horizon
 	}
-	if requests.startedAt == 0 || current.certificate != nil || reachedSlot >= current.data.GetBlockSlot() {
+	if requests.startedAt == 0 || current.certificate != nil || !reached.IsBefore(current.data.GetPosition()) {
 		return clock.Never
 	}
 	for ; requests.count < maxRequestCount; requests.count++ {

@@ -57,7 +57,7 @@ func (p *Pool) addSum(current *round, received *message) {
 	sum := decodeTerm(received.votes, origin)
 	current.addClaim(sum, received.member, source)
 	p.collectClaims(current)
-	if !p.isOwn(origin) && current.certificate == nil && !IsCollector(p.options.Key, p.collectorPeriod, current.data.GetBlockSlot()) {
+	if !p.isOwn(origin) && current.certificate == nil && !IsCollector(p.options.Key, p.collectorPeriod, current.data.GetSlot()) {
 		p.relaySum(current, received.member, sum)
 	}
 }

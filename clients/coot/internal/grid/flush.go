@@ -129,17 +129,17 @@ func (p *Pool) weighOwnVotes(current *round, votes []*vote) (present, total uint
 	return present, total
 }
 
-// listPreviousVotes returns the own votes of a finalize round's block round, or of the latest slot with any before a block round.
+// listPreviousVotes returns the own votes of a finalize round's block round, or of the latest position with any before a block round.
 func (p *Pool) listPreviousVotes(current *round) (votes []*vote) {
 	if current.data.IsFinalize() {
-		for _, blockRound := range p.listRounds(current.data.GetBlockSlot()) {
+		for _, blockRound := range p.listRounds(current.data.GetPosition().Encoded) {
 			if blockRound.data.GetFinalizeData() == current.data && len(blockRound.votes) > len(votes) {
 				votes = blockRound.listOwnVotes()
 			}
 		}
 		return votes
 	}
-	for index, _ := p.searchSlot(current.data.Slot); index > 0 && len(votes) == 0; index-- {
+	for index, _ := p.searchSlot(current.data.Round); index > 0 && len(votes) == 0; index-- {
 		for _, earlier := range p.slots[index-1].rounds {
 			votes = append(votes, earlier.listOwnVotes()...)
 		}

@@ -14,9 +14,11 @@ import (
 
 const (
 	// An origin may name this many vote data with one data.slot (GRID-FRAME-3).
-	maxForeignRounds        = 2
-	maxOwnRounds            = 8
-	maxForeignFramesPerSlot = 1024
+	maxForeignRounds = 2
+	maxOwnRounds     = 8
+	// A foreign origin has N times these limits for one slot.
+	maxForeignRoundsPerSegment = 4
+	maxForeignFramesPerSegment = 1024
 )
 
 // message is a decoded frame. A vote has vote, a sum has member and votes, a certificate has votes, and a request has only data.
@@ -60,8 +62,9 @@ func (p *Pool) HandleFrame(key types.EdKey, kind uint8, payload []byte) error {
 	sender := p.links[index]
 	sender.frameCount++
 	sender.hasSentSum = sender.hasSentSum || kind == KindSum
-	if sender.frameCount > maxForeignFramesPerSlot && !p.isOwn(sender.Origin) && !p.config.IsDevelopment {
-		return p.reportViolation(sender.Origin, fmt.Errorf("GRID-BAN-1: more than %d frames in one slot", maxForeignFramesPerSlot))
+	frameLimit := maxForeignFramesPerSegment * p.getSegmentLimit()
+	if sender.frameCount > frameLimit && !p.isOwn(sender.Origin) && !p.config.IsDevelopment {
+		return p.reportViolation(sender.Origin, fmt.Errorf("GRID-BAN-1: more than %d frames in one slot", frameLimit))
 	}
 	if kind == KindAttendance {
 		return p.handleAttendance(sender, payload)
@@ -87,14 +90,14 @@ func (p *Pool) admitMessage(received message) error {
 	data, origin := received.data, received.origin
 	hasPlainVote := received.vote != nil && !received.vote.Vote.Commit || received.votes != nil && received.votes.Plain.Bits.Count() > 0
 	if data.IsFinalize() && (*data != data.GetFinalizeData() || hasPlainVote) {
-		return p.reportViolation(origin, types.Reject("GRID-FRAME-1", types.CodeMalformed, "finalize data for slot=%d has another source or a vote without commit", data.GetBlockSlot()))
+		return p.reportViolation(origin, types.Reject("GRID-FRAME-1", types.CodeMalformed, "finalize data for slot=%d has another source or a vote without commit", data.GetSlot()))
 	}
 	if !p.isInWindow(data) {
-		return types.Reject("GRID-FRAME-2", types.CodeWrongSlot, "slot=%d, expected at most %d before and %d after clock_slot=%d", data.GetBlockSlot(), maxAgeSlots, maxLeadSlots, p.getClockSlot())
+		return types.Reject("GRID-FRAME-2", types.CodeWrongSlot, "position=%d is too far from clock_slot=%d", data.GetPosition(), p.getClockSlot())
 	}
 	current := p.nameRound(&received)
 	if current == nil {
-		return types.Reject("GRID-FRAME-3", types.CodeTooManyRounds, "the origin or its member=%d has named too many vote data with slot=%d", origin.Member, data.Slot)
+		return types.Reject("GRID-FRAME-3", types.CodeTooManyRounds, "the origin or its member=%d has named too many vote data with slot=%d", origin.Member, data.Round)
 	}
 	received.receivedAt = p.getTime()
 	if err := p.checkMessage(current, &received); err != nil {
@@ -126,22 +129,31 @@ func (p *Pool) nameRound(received *message) *round {
 		}
 		return nil
 	}
-	slot := p.openSlot(data.Slot)
+	slot := p.openSlot(data.Round)
 	named := slot.namedRounds[origin]
 	if index := slices.IndexFunc(named, func(current *round) bool { return current.data == *data }); index >= 0 {
 		return named[index]
 	}
-	limit := maxForeignRounds
-	if p.isOwn(origin) || p.config.IsDevelopment {
-		limit = maxOwnRounds
+	isFull := len(named) == maxOwnRounds
+	if !p.isOwn(origin) && !p.config.IsDevelopment {
+		isFull = len(named) == maxForeignRounds || p.countNamedRounds(origin, data.GetSlot()) >= maxForeignRoundsPerSegment*p.getSegmentLimit()
 	}
-	if len(named) == limit || !p.reserveBytes(slot, origin.Member, p.getEntryBytes()) {
+	if isFull || !p.reserveBytes(slot, origin.Member, p.getEntryBytes()) {
 		return nil
 	}
 	current := p.openRound(data)
 	current.hasMessage = true
 	slot.namedRounds[origin] = append(named, current)
 	return current
+}
+
+func (p *Pool) countNamedRounds(origin Origin, blockSlot uint64) (roundCount int) {
+	for _, slot := range p.slots {
+		if slot.getPosition().GetSlot() == blockSlot {
+			roundCount += len(slot.namedRounds[origin])
+		}
+	}
+	return roundCount
 }
 
 // resolveCommittee looks up a round's sets, and reports whether they are known.
@@ -153,7 +165,7 @@ func (p *Pool) resolveCommittee(current *round) bool {
 }
 
 func (p *Pool) isActive(current *round) bool {
-	return current.committee != nil && !p.config.IsFuture(current.data.GetBlockSlot(), p.options.Clock.Now())
+	return current.committee != nil && !p.config.IsFuture(current.data.GetSlot(), p.options.Clock.Now())
 }
 
 // checkMessage runs GRID-FRAME-4 and GRID-FRAME-5 if the sets are known.
@@ -218,7 +230,7 @@ func (p *Pool) applyDeferred(current *round) (deadline time.Duration) {
 		}
 	}
 	if !p.isActive(current) {
-		untilStart := p.config.GetSlotStart(int64(current.data.GetBlockSlot())).Sub(p.options.Clock.Now())
+		untilStart := p.config.GetSlotStart(int64(current.data.GetSlot())).Sub(p.options.Clock.Now())
 		return p.getTime() + untilStart - types.ClockToleranceMs*time.Millisecond
 	}
 	for len(current.deferred) > 0 {

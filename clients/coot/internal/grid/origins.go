@@ -68,7 +68,7 @@ func (p *Pool) HandleLinkState(origin Origin, collectorPeriod uint64) {
 	opened := &link{Origin: origin, collectorPeriod: collectorPeriod}
 	p.links = slices.Insert(p.links, index, opened)
 	for current := range p.visitRounds {
-		if current.certificate != nil || int64(current.data.GetBlockSlot()) < p.getClockSlot()-1 {
+		if current.certificate != nil || int64(current.data.GetSlot()) < p.getClockSlot()-1 {
 			continue
 		}
 		for _, kept := range current.votes {
@@ -106,7 +106,7 @@ func (p *Pool) removeOrigin(origin Origin) {
 func (p *Pool) isOwn(origin Origin) bool { return origin.Member == p.options.Member }
 
 func (l *link) isCollector(current *round) bool {
-	return IsCollector(l.Key, l.collectorPeriod, current.data.GetBlockSlot())
+	return IsCollector(l.Key, l.collectorPeriod, current.data.GetSlot())
 }
 
 func (p *Pool) selectLinks(matches func(*link) bool) (keys []types.EdKey) {

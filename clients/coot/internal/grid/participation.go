@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// While the head has no certificate, the node polls in the first eagerPollCount slots, for each new head, and otherwise every pollIntervalSlots.
+	// While the head has no certificate, the node polls in the first eagerPollCount slots, and then every pollIntervalSlots.
 	eagerPollCount    = 2
 	pollIntervalSlots = 4
 )
@@ -25,7 +25,6 @@ type participation struct {
 	pollEndsAt time.Duration
 	pollCount  int
 	pollSlot   int64
-	polledRoot types.Root
 }
 
 func (p *participation) addObservation(blockSlot uint64, committee *state.Committee, signers types.Bits) {
@@ -37,47 +36,35 @@ func (p *participation) addObservation(blockSlot uint64, committee *state.Commit
 	p.observations = [2]map[uint64]bool{p.observations[1], groups}
 }
 
-// observeVotes records an observation, and raises votedSlot if its groups have more than a third of the head's active stake.
-func (p *Pool) observeVotes(blockSlot uint64, committee *state.Committee, signers types.Bits) {
-	p.participation.addObservation(blockSlot, committee, signers)
-	var votedStake, totalStake uint64
-	for _, entry := range p.options.Chain.GetView().HeadState.Sets.Active {
-		totalStake += entry.Stake
-		if p.participation.observations[1][entry.GroupID] {
-			votedStake += entry.Stake
-		}
+// HandleHeadCertificates is called with the certificates of a new head that is its slot's first block and has one.
+func (p *Pool) HandleHeadCertificates(certificates []types.Certificate) {
+	committee := p.options.Chain.GetCommittee(certificates[0].Data.SetsRoot)
+	if committee == nil {
+		return
 	}
-	if votedStake > totalStake/3 {
-		p.votedSlot = max(p.votedSlot, blockSlot)
+	signers := types.NewBits(len(committee.Entries))
+	for _, certificate := range certificates {
+		signers.SetAll(certificate.Commit.Bits)
+		signers.SetAll(certificate.Plain.Bits)
 	}
-}
-
-// GetVotedSlot returns the voted slot of GRID-ABSENT-3.
-func (p *Pool) GetVotedSlot() uint64 { return p.votedSlot }
-
-// HandleHeadCertificate is called with the certificate in a new head.
-func (p *Pool) HandleHeadCertificate(certificate *types.Certificate) {
-	if committee := p.options.Chain.GetCommittee(certificate.Data.SetsRoot); committee != nil {
-		p.observeVotes(certificate.Data.GetBlockSlot(), committee, certificate.Commit.Bits.Union(certificate.Plain.Bits))
-	}
+	p.participation.addObservation(certificates[0].Data.GetSlot(), committee, signers)
 }
 
 func (p *Pool) startPoll() {
 	view, clockSlot, polls := p.options.Chain.GetView(), p.getClockSlot(), &p.participation
 	data := view.HeadState.GetVoteData(view.Head.Root)
-	if view.Head.Header.Height == 0 || int64(data.Slot) >= clockSlot || !p.isInWindow(&data) {
+	if view.Head.Header.Height == 0 || int64(data.GetSlot()) >= clockSlot || !p.isInWindow(&data) {
 		return
 	}
 	current := p.openRound(&data)
-	if current.certificate != nil || view.GetCertifiedSlot() >= data.Slot || view.Horizon >= data.Slot {
+	if current.certificate != nil || !view.GetCertifiedPosition().IsBefore(data.GetPosition()) || !view.Horizon.IsBefore(data.GetPosition()) {
 		polls.pollCount = 0
 		return
 	}
-	if polls.polledRoot == data.BlockRoot && polls.pollCount >= eagerPollCount && clockSlot >= polls.pollSlot && clockSlot < polls.pollSlot+pollIntervalSlots {
+	if polls.pollCount >= eagerPollCount && clockSlot >= polls.pollSlot && clockSlot < polls.pollSlot+pollIntervalSlots {
 		return
 	}
 	polls.pollCount++
-	polls.polledRoot = data.BlockRoot
 	polls.polled, polls.pollSlot, polls.pollEndsAt = current, clockSlot, p.getTime()+p.config.GetDuration(0.5)
 	current.committee = view.HeadState.Committee
 	isAsked := map[uint64]bool{p.options.Member: true}
@@ -105,7 +92,7 @@ func (p *Pool) finishPoll() (deadline time.Duration) {
 		signers.SetAll(kept.getSigners())
 	}
 	p.participation.polled = nil
-	p.observeVotes(current.data.Slot, current.committee, signers)
+	p.participation.addObservation(current.data.GetSlot(), current.committee, signers)
 	return clock.Never
 }
 

@@ -38,36 +38,19 @@ func TestPendingGroupIsAbsentAfterTwoObservationsOfItsCommittee(t *testing.T) {
 	}
 }
 
-func TestVotedSlotFollowsEachHeadWithOverAThirdOfTheStake(t *testing.T) {
+func TestNewHeadsInAStallCauseNoFurtherPolls(t *testing.T) {
 	network := testchain.New(t, 1, 1)
 	opened, tip := network.Open(new(memstore.Store), chain.Options{}), network.Genesis
 	pool := New(Options{Chain: testChain{opened.Tree, opened.States}, Verifier: network.Verifier, Clock: network.Clock, Random: rand.New(rand.NewPCG(1, 2))})
-	expectAfterPoll := func(voterCount int, expected uint64) {
-		t.Helper()
-		network.Clock.Set(network.GetSlotStart(pool.getClockSlot() + 1))
-		pool.HandleSlot(true)
-		voters := types.NewBits(testchain.MemberCount)
-		for index := range voterCount {
-			voters.Set(index)
-		}
-		pool.openRound(new(tip.State.GetVoteData(tip.Root))).claims = []claim{{signers: voters}}
-		network.Clock.Set(network.Clock.Now().Add(network.GetDuration(0.5)))
-		pool.HandleTimer()
-		if actual := pool.GetVotedSlot(); actual != expected {
-			t.Fatalf("GRID-ABSENT-3: head_slot=%d voted_slot=%d, expected %d", tip.Header.Slot, actual, expected)
-		}
-	}
-	const lastVotedSlot = 6
-	for slot := uint64(1); slot <= lastVotedSlot; slot++ {
-		tip = network.Extend(tip, slot, types.BlockBody{})
+	var pollSlots []int64
+	for slot := range uint64(10) {
+		tip = network.Extend(tip, slot+1, types.BlockBody{})
 		network.Import(opened, tip)
-		expectAfterPoll(2, slot)
+		network.Clock.Set(network.GetSlotStart(int64(slot + 2)))
+		pool.HandleSlot(true)
+		pollSlots = append(pollSlots, pool.participation.pollSlot)
 	}
-	for range pollIntervalSlots {
-		expectAfterPoll(2, lastVotedSlot)
+	if actual, expected := slices.Compact(pollSlots), []int64{2, 3, 7, 11}; !slices.Equal(actual, expected) {
+		t.Fatalf("GRID-ABSENT-1: poll_slots=%v, expected %v", actual, expected)
 	}
-	pool.HandleSlot(false)
-	tip = network.Extend(tip, uint64(pool.getClockSlot()), types.BlockBody{})
-	network.Import(opened, tip)
-	expectAfterPoll(1, lastVotedSlot)
 }

@@ -20,6 +20,8 @@ const (
 	// A round's block slot is at most maxAgeSlots before the clock's and maxLeadSlots after it (GRID-FRAME-2).
 	maxAgeSlots  = types.MaxCertificateAge
 	maxLeadSlots = 4
+	// The window of a segment that is not initial is narrower, because a slot has 123 such positions.
+	maxSegmentAgeSlots, maxSegmentLeadSlots = 2, 1
 )
 
 // Chain is what the pool reads. Neither method may block.
@@ -54,8 +56,8 @@ type Pool struct {
 	collectorPeriod uint64
 	participation   participation
 	attendance      attendance
-	// votedSlot outlasts a period of syncing, unlike participation.
-	votedSlot uint64
+	// lastFinalized is the finalized block's position at the start of the slot.
+	lastFinalized types.Position
 
 	actions           []Action
 	deadline          time.Duration
@@ -146,7 +148,7 @@ func (p *Pool) visitRounds(yield func(*round) bool) {
 }
 
 func (p *Pool) findRound(data *types.VoteData) *round {
-	for _, current := range p.listRounds(data.Slot) {
+	for _, current := range p.listRounds(data.Round) {
 		if current.data == *data {
 			return current
 		}
@@ -168,7 +170,7 @@ func (p *Pool) openSlot(dataSlot uint64) *slotRounds {
 func (p *Pool) openRound(data *types.VoteData) *round {
 	current := p.findRound(data)
 	if current == nil {
-		current = &round{data: *data, slot: p.openSlot(data.Slot), deadline: clock.Never, exchanges: map[types.EdKey]linkHistory{}}
+		current = &round{data: *data, slot: p.openSlot(data.Round), deadline: clock.Never, exchanges: map[types.EdKey]linkHistory{}}
 		current.slot.rounds = append(current.slot.rounds, current)
 	}
 	return current
@@ -194,7 +196,11 @@ func (p *Pool) advanceRound(current *round) {
 
 // HandleSlot is called at the start of each slot.
 func (p *Pool) HandleSlot(isReady bool) {
-	p.slots = slices.DeleteFunc(p.slots, func(slot *slotRounds) bool { return !p.isInWindow(&types.VoteData{Slot: slot.dataSlot}) })
+	p.slots = slices.DeleteFunc(p.slots, func(slot *slotRounds) bool {
+		position := slot.getPosition()
+		return !p.isNearClock(position, maxAgeSlots, maxLeadSlots) || !position.IsInitial() && position.IsBefore(p.lastFinalized)
+	})
+	p.lastFinalized = p.options.Chain.GetView().Finalized.Header.Position
 	p.reportSilentLinks()
 	if isReady {
 		p.finishPoll() // Its timer may be late.
@@ -208,14 +214,30 @@ func (p *Pool) HandleSlot(isReady bool) {
 	p.HandleTimer()
 }
 
+// isInWindow reports whether frames for data are taken (GRID-FRAME-2).
 func (p *Pool) isInWindow(data *types.VoteData) bool {
-	blockSlot, clockSlot := int64(min(data.GetBlockSlot(), types.MaxSlot)), p.getClockSlot()
-	return blockSlot >= clockSlot-maxAgeSlots && blockSlot <= clockSlot+maxLeadSlots
+	if position := data.GetPosition(); !position.IsInitial() {
+		return p.isNearClock(position, maxSegmentAgeSlots, maxSegmentLeadSlots)
+	}
+	return p.isNearClock(data.GetPosition(), maxAgeSlots, maxLeadSlots)
+}
+
+func (p *Pool) isNearClock(position types.Position, ageSlots, leadSlots int64) bool {
+	blockSlot, clockSlot := int64(position.GetSlot()), p.getClockSlot()
+	return blockSlot >= clockSlot-ageSlots && blockSlot <= clockSlot+leadSlots
+}
+
+func (s *slotRounds) getPosition() types.Position {
+	return (&types.VoteData{Round: s.dataSlot}).GetPosition()
+}
+
+func (p *Pool) getSegmentLimit() int {
+	return p.config.GetSegmentLimit(&p.options.Chain.GetView().HeadState.StateCore)
 }
 
 // HandleImport is called with the vote data of an imported block, whose sets deferred messages may have waited for.
 func (p *Pool) HandleImport(data *types.VoteData) {
-	if !p.config.IsOlderThan(data.Slot, maxRequestAgeSlots, p.options.Clock.Now()) {
+	if !p.config.IsOlderThan(data.GetSlot(), maxRequestAgeSlots, p.options.Clock.Now()) {
 		p.startRequests(p.openRound(data))
 	}
 	p.HandleTimer()
@@ -238,7 +260,14 @@ func (p *Pool) getMemberLimit(member uint64) int {
 
 // reserveBytes charges a member for something that a slot keeps, unless that would pass its limit.
 func (p *Pool) reserveBytes(slot *slotRounds, member uint64, byteCount int) bool {
-	if slot.memberBytes[member]+byteCount > p.getMemberLimit(member) {
+	limit, blockSlot, slotBytes := p.getMemberLimit(member), slot.getPosition().GetSlot(), byteCount
+	for _, other := range p.slots {
+		if other.getPosition().GetSlot() == blockSlot {
+			slotBytes += other.memberBytes[member]
+		}
+	}
+	// A slot has two rounds for each of N segments, but many more positions.
+	if slot.memberBytes[member]+byteCount > limit || slotBytes > 2*p.getSegmentLimit()*limit {
 		return false
 	}
 	slot.memberBytes[member] += byteCount
@@ -249,7 +278,7 @@ func (p *Pool) reserveBytes(slot *slotRounds, member uint64, byteCount int) bool
 func (p *Pool) GetUsage() limits.Usage {
 	usage := limits.Usage{Name: "grid_rounds"}
 	for member := range p.options.Chain.GetView().HeadState.Members {
-		usage.LimitBytes += 2 * (maxAgeSlots + 1 + maxLeadSlots) * p.getMemberLimit(uint64(member))
+		usage.LimitBytes += 2 * p.getSegmentLimit() * (maxAgeSlots + 1 + maxLeadSlots) * p.getMemberLimit(uint64(member))
 	}
 	for _, slot := range p.slots {
 		for _, byteCount := range slot.memberBytes {

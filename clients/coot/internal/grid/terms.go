@@ -113,7 +113,7 @@ func (p *Pool) verifySum(current *round, terms []*term) *term {
 
 // dropInvalidTerm bans a term's origins, except own links that have relayed a signer's vote unverified (GRID-BAN-1).
 func (p *Pool) dropInvalidTerm(current *round, invalid *term) {
-	cause := fmt.Errorf("GRID-VERIFY-1: a signature for slot=%d does not verify", current.data.GetBlockSlot())
+	cause := fmt.Errorf("GRID-VERIFY-1: a signature for slot=%d does not verify", current.data.GetSlot())
 	voteIndex := slices.IndexFunc(current.votes, func(kept *vote) bool { return &kept.term == invalid })
 	if voteIndex >= 0 {
 		current.removeVote(current.votes[voteIndex])

@@ -93,13 +93,13 @@ func (s *Store) UseBlock(location uint64, use func(*io.SectionReader) error) err
 	return use(io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded))))
 }
 
-func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(slot, location uint64) bool) ([]chain.TransferRecord, error) {
+func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(position types.Position, location uint64) bool) ([]chain.TransferRecord, error) {
 	records := make([]chain.TransferRecord, len(ids))
 	for blockIndex, block := range s.getBlocks() {
 		location := uint64(blockIndex + 1)
 		for index, signed := range block.Body.Transfers {
 			for idIndex, id := range ids {
-				if signed.Transfer.Sender == id.Sender && signed.Transfer.Nonce == id.Nonce && isCanonical(block.Header.Slot, location) {
+				if signed.Transfer.GetSender() == id.Sender && signed.Transfer.Nonce == id.Nonce && isCanonical(block.Header.Position, location) {
 					records[idIndex] = chain.TransferRecord{Signed: signed, Result: block.Body.Results[index], Index: index, Location: location}
 				}
 			}

@@ -21,6 +21,7 @@ type HashFunc[T any] func(elements []T, indices []uint64, scratch []Chunk)
 // Schema describes a list type.
 type Schema[T any] struct {
 	height  int
+	zero    T
 	batches sync.Pool
 }
 
@@ -63,9 +64,10 @@ func (s *Schema[T]) NewList() List[T] { return List[T]{schema: s, top: newNode[T
 // Len returns the number of elements.
 func (l *List[T]) Len() uint64 { return l.length }
 
+// findNode returns nil within a range that AppendZeros has added and nothing has changed.
 func (l *List[T]) findNode(index uint64, height int) *node[T] {
 	current := l.top
-	for currentHeight := l.schema.height; currentHeight > height; currentHeight -= 2 {
+	for currentHeight := l.schema.height; currentHeight > height && current != nil; currentHeight -= 2 {
 		current = current.nodes[getChildIndex(index, currentHeight)]
 	}
 	return current
@@ -76,12 +78,18 @@ func (l *List[T]) Get(index uint64) *T {
 	if index >= l.length {
 		return nil
 	}
-	return &l.findNode(index, 4).pages[getChildIndex(index, 4)][index%fanout]
+	if parent := l.findNode(index, 4); parent != nil && parent.pages[getChildIndex(index, 4)] != nil {
+		return &parent.pages[getChildIndex(index, 4)][index%fanout]
+	}
+	return &l.schema.zero
 }
 
 // GetSubtreeRoot returns the root of the 2^height elements around index. The height must be even and index below Len.
 func (l *List[T]) GetSubtreeRoot(index uint64, height int) Chunk {
-	return l.findNode(index, height+2).roots[getChildIndex(index, height+2)]
+	if parent := l.findNode(index, height+2); parent != nil {
+		return parent.roots[getChildIndex(index, height+2)]
+	}
+	return zeroRoots[height]
 }
 
 // ComputeRoot returns hash_tree_root of the list.
@@ -146,6 +154,9 @@ func (e *Editor[T]) Append(element T) {
 	e.length++
 	*e.GetMutable(e.length - 1) = element
 }
+
+// AppendZeros adds zero elements, which take no memory until they change. The root of a zero element must be the zero chunk.
+func (e *Editor[T]) AppendZeros(count uint64) { e.length += count }
 
 // Commit hashes the modified subtrees level by level and returns the new version. The editor may be used further.
 func (e *Editor[T]) Commit(hash HashFunc[T]) List[T] {

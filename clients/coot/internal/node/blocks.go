@@ -63,7 +63,7 @@ func (n *core) verifyPreviews() time.Duration {
 		return clock.Never
 	}
 	view := n.chain.GetView()
-	isCatchingUp := !n.IsReady() || view.Waiting != nil && n.network.IsOlderThan(view.Head.Header.Slot, 2, n.clock.Now())
+	isCatchingUp := !n.IsReady() || view.Waiting != nil && n.network.IsOlderThan(view.Head.Header.GetSlot(), 2, n.clock.Now())
 	if !isCatchingUp {
 		n.pool.VerifyPreviewParts(parts)
 	}
@@ -86,7 +86,7 @@ func (n *core) QueueImport(block *types.Block) func() {
 			return
 		}
 		if err := n.chain.Import(block); err != nil {
-			n.logger.Debug("a gossiped block was not imported", "slot", block.Header.Slot, "error", err)
+			n.logger.Debug("a gossiped block was not imported", "slot", block.Header.GetSlot(), "error", err)
 		}
 	}
 }
@@ -124,7 +124,7 @@ func (n *core) CompleteDraft(draft *broadcast.Draft, builder types.RouteNode, sl
 // reportEquivocation publishes evidence if an imported or failed block conflicts with another, however the two arrived (SYNC-FETCH-6).
 func (n *core) reportEquivocation(signed types.SignedBlockHeader) {
 	header := &signed.Header
-	for _, other := range append(n.chain.Tree.ListEntriesAt(header.Slot), n.chain.Failures.ListFailedAt(header.Slot)...) {
+	for _, other := range append(n.chain.Tree.ListEntriesAt(header.Position), n.chain.Failures.ListFailedAt(header.Position)...) {
 		if other.Header != *header && other.Header.Proposer == header.Proposer {
 			evidence := &types.BlockEvidence{First: types.SignedBlockHeader{Header: other.Header, Signature: other.Signature}, Second: signed}
 			n.StartJob(func() { n.Submit(gossip.TopicBlockEvidence, types.Encode(evidence)) })

@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/api"
@@ -101,8 +100,6 @@ type core struct {
 	metrics   *metrics.Metrics
 	events    api.Events
 	imports   importTracker
-	// peerClockOrigin is the last sample of the members' clock minus the monotonic time, or nil.
-	peerClockOrigin atomic.Pointer[time.Time]
 
 	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal limits.Signal
 
@@ -124,7 +121,6 @@ func newCore(options coreOptions) (n *core, err error) {
 	chainOptions := options.chainOptions
 	chainOptions.Clock, chainOptions.Logger, chainOptions.Observer = n.clock, n.logger, n
 	chainOptions.Processor = &transition.Processor{Verifier: verify.New(n.network), ComputeStateRoot: n.faults.ComputeStateRoot, DropVerified: n.dropVerified}
-	chainOptions.GetRetentionTime = n.getRetentionTime
 	n.chain, err = chain.Open(chainOptions)
 	if err != nil {
 		return nil, err
@@ -136,7 +132,7 @@ func newCore(options coreOptions) (n *core, err error) {
 	n.exchange = broadcast.New(&n.network.Config, n.clock, rand.New(rand.NewPCG(random.Uint64(), random.Uint64())))
 	n.votes = newVoteService(n, rand.New(random))
 	n.proposer = &proposer{node: n, signal: limits.NewSignal()}
-	n.signers = signerport.New(n.chain, n.clock, n, n.logger)
+	n.signers = signerport.New(n.chain, n.clock, n, n.member, n.logger)
 	n.syncer = syncer.New(syncer.Options{
 		Chain: n.chain, Clock: n.clock, Network: n, Host: n, Chunks: n.chunks, Logger: n.logger,
 		OwnMember: n.member, ChunkRequestCount: chunkRequestCount, AssumeSynced: n.assumesSynced,
@@ -145,7 +141,7 @@ func newCore(options coreOptions) (n *core, err error) {
 		Chain: n.chain, Clock: n.clock, Pool: n.pool, Validator: n.validator, OwnKey: n.getPublicKey(),
 		Dial: n.DialForwarding, RequestRoutes: func() { n.StartJob(n.requestRoutes) }, Signal: n.forwardSignal,
 	})
-	n.server = &serve.Server{Chain: n.chain, OpenCheckpointSync: n.syncer.OpenCheckpointSync, ListRoutes: func() []*types.SignedRoute {
+	n.server = &serve.Server{Chain: n.chain, Clock: n.clock, OpenCheckpointSync: n.syncer.OpenCheckpointSync, ListRoutes: func() []*types.SignedRoute {
 		return n.validator.ListRoutes(n.network.GetNonNegativeSlot(n.clock.Now()), types.MaxSlot)
 	}}
 	return n, n.validator.RestoreEvidence()
@@ -184,10 +180,7 @@ func (n *core) listTasks() []task {
 		{n.exchange.Signal, n.exchange.Step},
 		{n.exchange.PreviewSignal, n.verifyPreviews},
 		{n.forwardSignal, n.forwarder.Step},
-		{n.signers.Signal, func() time.Duration {
-			n.signers.Step()
-			return clock.Never
-		}},
+		{n.signers.Signal, n.signers.Step},
 		{n.syncer.Signal, func() time.Duration { return n.syncer.Step(n.ctx) }},
 		{n.backfillSignal, func() time.Duration {
 			wait, err := n.syncer.Backfill(n.ctx)
@@ -205,7 +198,6 @@ func (n *core) runTick() time.Duration {
 	slot := n.network.GetSlotAt(now)
 	offset := now.Sub(n.network.GetSlotStart(slot))
 	n.syncer.Tick()
-	n.samplePeerClock()
 	if slot != n.lastSlot {
 		n.lastSlot = slot
 		for _, signal := range []limits.Signal{n.signers.Signal, n.forwardSignal, n.proposer.signal, n.maintenanceSignal, n.slotSignal} {
@@ -240,7 +232,7 @@ func (n *core) runMaintenance() time.Duration {
 
 // applyState tells every part about the sync state.
 func (n *core) applyState() time.Duration {
-	current := n.GetState()
+	current := n.RefreshState()
 	// A node that cannot follow the chain stays subscribed if it was, to learn routes (FC-DIVERGE-2).
 	if current <= syncer.Ready {
 		if err := n.SetSubscribed(current == syncer.Ready); err != nil && n.ctx.Err() == nil {

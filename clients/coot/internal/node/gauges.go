@@ -13,10 +13,10 @@ import (
 
 // readSamples reads the gauges for a scrape.
 func (n *node) readSamples() ([]metrics.Sample, []limits.Usage) {
-	parts, syncState := n.core, n.core.GetState()
+	parts, syncState := n.core, n.core.RefreshState()
 	view, now := parts.chain.GetView(), parts.clock.Now()
 	head := view.HeadState
-	finalizedSlot, sourceSlot := parts.chain.GetReportedFinality(view)
+	finalized, source := parts.chain.GetReportedFinality(view)
 	var activeValidators uint64
 	for _, entry := range head.Sets.Active {
 		activeValidators += head.Groups[entry.GroupID].ValidatorCount
@@ -28,12 +28,12 @@ func (n *node) readSamples() ([]metrics.Sample, []limits.Usage) {
 		samples = append(samples, metrics.Sample{Name: name, Help: help, Value: value})
 	}
 	add("libp2p_peers", "Authenticated peers.", float64(len(n.peers.ListPeers())))
-	add("beacon_head_slot", "Slot of the head.", float64(head.Slot))
-	add("beacon_finalized_epoch", "The finalized epoch.", float64(parts.network.GetEpoch(sourceSlot)))
-	add("beacon_current_justified_epoch", "Epoch of the head state's justified slot.", float64(parts.network.GetEpoch(head.Justified.Slot)))
+	add("beacon_head_slot", "Slot of the head.", float64(head.Position.GetSlot()))
+	add("beacon_finalized_epoch", "The finalized epoch.", float64(parts.network.GetEpoch(source.GetSlot())))
+	add("beacon_current_justified_epoch", "Epoch of the head state's justified slot.", float64(parts.network.GetEpoch(head.Justified.Position.GetSlot())))
 	add("beacon_current_active_validators", "Validators of the head state's active set.", float64(activeValidators))
 	add("puddlewick_clock_slot", "Slot of the node's clock.", float64(parts.getClockSlot()))
-	add("puddlewick_finalized_slot", "Slot of the finalized block.", float64(finalizedSlot))
+	add("puddlewick_finalized_slot", "Slot of the finalized block.", float64(finalized.GetSlot()))
 	add("puddlewick_syncing", "1 while the node is syncing.", isState[syncer.Syncing])
 	add("puddlewick_diverged", "1 while the node is diverged.", isState[syncer.Diverged])
 	add("puddlewick_upgrade_required", "1 while the node lacks the current protocol version.", isState[syncer.UpgradeRequired])

@@ -41,14 +41,14 @@ func TestBurstOfSmallBlocksIsImported(t *testing.T) {
 	target, tip := newTestCore(t, network, new(memstore.Store)), network.Genesis
 	var imports []func()
 	for range 4 * maxQueuedImports {
-		tip = network.Extend(tip, tip.Header.Slot+1, types.BlockBody{})
+		tip = network.Extend(tip, tip.Header.GetSlot()+1, types.BlockBody{})
 		imports = append(imports, target.QueueImport(tip.Block))
 	}
 	for _, runImport := range imports {
 		runImport()
 	}
 	if head := target.chain.GetView().Head; head.Root != tip.Root {
-		t.Fatalf("head_slot=%d, expected %d", head.Header.Slot, tip.Header.Slot)
+		t.Fatalf("head_slot=%d, expected %d", head.Header.Position, tip.Header.Position)
 	}
 	for range 1000 {
 		target.QueueImport(tip.Block)

@@ -11,14 +11,14 @@ import (
 
 // The methods of this file implement gossip.Host, syncer.Host, p2p.Node and signerport.Node.
 
-func (n *core) GetState() syncer.State { return n.syncer.GetState() }
+func (n *core) RefreshState() syncer.State { return n.syncer.RefreshState() }
 
 func (n *core) IsSyncing() bool { return n.syncer.IsCatchingUp() }
 
-func (n *core) IsReady() bool { return n.GetState() == syncer.Ready }
+func (n *core) IsReady() bool { return n.RefreshState() == syncer.Ready }
 
 func (n *core) GetReadyPeriod() (isReady bool, periodStart time.Duration) {
-	current, periodStart := n.syncer.GetPeriod()
+	current, periodStart := n.syncer.RefreshPeriod()
 	return current == syncer.Ready, periodStart
 }
 
@@ -51,7 +51,19 @@ func (n *core) HandleRoute(route *types.Route) {
 	n.proposer.signal.Notify()
 }
 
-func (n *core) HandleStatus(status *types.Status) { n.syncer.HandleStatus(status) }
+func (n *core) HandleStatus(status *types.Status) {
+	n.syncer.HandleStatus(status)
+	if _, isWaiting := n.signers.GetLongestWait(); isWaiting {
+		n.signers.Signal.Notify() // The peer may have become live.
+	}
+}
+
+func (n *core) IsBacked() bool { return n.signers.IsBacked() }
+
+func (n *core) HandleBackingChange() {
+	n.BroadcastStatus()
+	n.syncer.Signal.Notify()
+}
 
 func (n *core) HandleLooseCertificate(sender types.EdKey, payload []byte) error {
 	certificate, err := wire.Decode[types.Certificate](payload)
@@ -63,7 +75,7 @@ func (n *core) HandleLooseCertificate(sender types.EdKey, payload []byte) error 
 
 // EncodeLooseCertificate spreads a certificate that no block has included in time, because signers may be locked on it (NET-STATUS-3).
 func (n *core) EncodeLooseCertificate() []byte {
-	if loose := n.chain.GetView().GetLooseCertificate(); loose != nil && n.network.IsOlderThan(loose.Data.Slot, 1, n.clock.Now()) {
+	if loose := n.chain.GetView().GetLooseCertificate(); loose != nil && n.network.IsOlderThan(loose.Data.GetSlot(), 1, n.clock.Now()) {
 		return types.Encode(loose.Certificate)
 	}
 	return nil
@@ -84,7 +96,7 @@ func (n *core) CountReceivedBlockBytes(byteCount int) {
 func (n *core) CountBan() { n.metrics.BannedPeers.Inc() }
 
 func (n *core) GetStatus() *types.Status {
-	isReady := n.GetState() == syncer.Ready
+	isReady := n.RefreshState() == syncer.Ready
 	status := n.chain.GetStatus()
 	status.IsReady = isReady
 	n.faults.DistortStatus(status)

@@ -51,9 +51,9 @@ func TestFormat1StoreOpensWhole(t *testing.T) {
 		book := addressbook.New(types.EdKey{}, 0)
 		requireSuccess(book.Load(dataDirectory))
 		view, heldCount := blockChain.GetView(), pool.New(blockChain, timeSource, opened.Held, 1000).CountQueued()
-		if view.Head.Header.Slot != 47 || view.Finalized.Header.Slot != 46 || heldCount != 15 || book.CountEntries() != 3 {
+		if view.Head.Header.GetSlot() != 47 || view.Finalized.Header.GetSlot() != 46 || heldCount != 15 || book.CountEntries() != 3 {
 			t.Errorf("head_slot=%d finalized_slot=%d held_count=%d peer_count=%d, expected 47, 46, 15 and 3",
-				view.Head.Header.Slot, view.Finalized.Header.Slot, heldCount, book.CountEntries())
+				view.Head.Header.Position, view.Finalized.Header.Position, heldCount, book.CountEntries())
 		}
 		_, err = blockChain.VerifyRecord(view.Sets, view.Record)
 		requireSuccess(err)
@@ -65,11 +65,11 @@ func TestFormat1StoreOpensWhole(t *testing.T) {
 			}))
 			block, err := types.DecodeBlock(encoded.Bytes())
 			requireSuccess(err)
-			requireSuccess(transition.CheckBodyRoot(block))
+			requireSuccess(transition.CheckBodyForm(block))
 			for _, signed := range block.Body.Transfers {
-				found, err := blockChain.Tree.FindTransfers([]types.TransferID{{Sender: signed.Transfer.Sender, Nonce: signed.Transfer.Nonce}})
+				found, err := blockChain.Tree.FindTransfers([]types.TransferID{{Sender: signed.Transfer.GetSender(), Nonce: signed.Transfer.Nonce}})
 				if err != nil || found[0].Signed != signed {
-					t.Fatalf("transfer=%+v at slot=%d is not in the index: error=%v", signed.Transfer, entry.Header.Slot, err)
+					t.Fatalf("transfer=%+v at slot=%d is not in the index: error=%v", signed.Transfer, entry.Header.Position, err)
 				}
 			}
 		}

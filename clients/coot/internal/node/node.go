@@ -95,7 +95,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	view := n.core.chain.GetView()
 	logger.Info("started", "version", options.Client, "public_key", n.identity.GetPublicKey(), "genesis_root", networkFile.GenesisRoot,
-		"head_slot", view.Head.Header.Slot, "finalized_slot", view.Finalized.Header.Slot)
+		"head_slot", view.Head.Header.GetSlot(), "finalized_slot", view.Finalized.Header.GetSlot())
 	n.startLoops()
 	heaplimit.Start()
 	<-ctx.Done()
@@ -202,7 +202,7 @@ func (n *node) createPorts(networkFile *config.NetworkFile) error {
 		Metrics: parts.metrics.NewHandler(n.readSamples), Logger: n.logger,
 		RequiresToken: settings.TLSCertificateFile != "", TokenMembers: settings.HTTPMembers, TransfersPerSecond: int(settings.HTTPRateLimit),
 		NoteAcceptance: parts.forwarder.NoteAcceptance, SubmitOperation: parts.submitOperation,
-		GetPeerClockMs: parts.GetPeerClockMs, ListAbsentGroups: parts.votes.listAbsentGroups, GetVotedSlot: parts.votes.getVotedSlot,
+		GetPeerClockMs: parts.GetPeerClockMs, ListAbsentGroups: parts.votes.listAbsentGroups,
 		IsRefusedAsRemoved: n.peers.IsRefusedAsRemoved,
 	})
 	return nil

@@ -12,7 +12,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 	n.signers.HandleUpdate(update)
 	old, view := update.Old, update.New
 	if block := update.Imported; block != nil {
-		n.pool.NoteImport(block)
+		n.pool.NoteImport(block, update.ImportedState)
 		n.validator.PoolIncludedEvidence(&block.Body)
 		n.exchange.HandleImport(block)
 		n.reportEquivocation(block.GetSignedHeader())
@@ -21,16 +21,16 @@ func (n *core) HandleUpdate(update *chain.Update) {
 		n.metrics.ImportedTransfers.Add(float64(len(block.Body.Transfers)))
 		n.metrics.ImportedBlockBytes.Add(float64(block.CountBytes()))
 		n.metrics.ImportSeconds.Observe(update.ImportDuration.Seconds())
-		n.logger.Debug("imported a block", "slot", block.Header.Slot, "root", block.Root, "transfer_count", len(block.Body.Transfers), "duration", update.ImportDuration)
+		n.logger.Debug("imported a block", "slot", block.Header.GetSlot(), "root", block.Root, "transfer_count", len(block.Body.Transfers), "duration", update.ImportDuration)
 	}
 	if view.ReorgCount != old.ReorgCount && !update.IsCheckpointSync {
 		n.metrics.Reorgs.Inc()
-		n.logger.Info("reorg", "old_head_slot", old.Head.Header.Slot, "head_slot", view.Head.Header.Slot, "fork_slot", update.ForkSlot)
+		n.logger.Info("reorg", "old_head_slot", old.Head.Header.GetSlot(), "head_slot", view.Head.Header.GetSlot(), "fork_slot", update.Fork.GetSlot())
 	}
-	if epoch := n.chain.Network.GetEpoch(view.SourceSlot); epoch != n.chain.Network.GetEpoch(old.SourceSlot) {
-		n.logger.Info("finalized an epoch", "epoch", epoch, "root", view.Checkpoint.Root, "head_slot", view.Head.Header.Slot)
+	if epoch := n.chain.Network.GetEpoch(view.Source.GetSlot()); epoch != n.chain.Network.GetEpoch(old.Source.GetSlot()) {
+		n.logger.Info("finalized an epoch", "epoch", epoch, "root", view.Checkpoint.Root, "head_slot", view.Head.Header.GetSlot())
 	}
-	n.events.HandleUpdate(n.chain, update, n.GetState() == syncer.Ready)
+	n.events.HandleUpdate(n.chain, update, n.RefreshState() == syncer.Ready)
 	if view.Head.Root != old.Head.Root {
 		n.BroadcastStatus()
 		n.validator.Expire()
@@ -51,13 +51,13 @@ func (n *core) passImportToGrid(update *chain.Update) {
 	}
 	block := update.Imported
 	data := update.ImportedState.GetVoteData(block.Root)
-	if int64(data.Slot) >= n.getClockSlot() {
+	if int64(data.GetSlot()) >= n.getClockSlot() {
 		n.StartJob(func() { n.chain.Processor.PrepareVote(data) })
 	}
 	n.votes.applyEvent(func(votes *grid.Pool) {
 		votes.HandleImport(&data)
-		if block.Root == update.New.Head.Root && len(block.Body.Certificates) > 0 {
-			votes.HandleHeadCertificate(&block.Body.Certificates[0])
+		if block.Root == update.New.Head.Root && len(block.Body.Certificates) > 0 && update.ImportedState.SlotSegmentCount <= 1 {
+			votes.HandleHeadCertificates(block.Body.Certificates)
 		}
 	})
 }
@@ -67,12 +67,12 @@ func (n *core) HandleFailedBlock(failure *chain.Failure) {
 	n.exchange.StopRequests(failure.Root)
 	n.reportEquivocation(types.SignedBlockHeader{Header: failure.Header, Signature: failure.Signature})
 	n.metrics.FailedBlocks.Inc()
-	n.logger.Warn("a correctly signed block failed", "root", failure.Root, "slot", failure.Header.Slot, "error", failure.Cause)
+	n.logger.Warn("a correctly signed block failed", "root", failure.Root, "slot", failure.Header.GetSlot(), "error", failure.Cause)
 }
 
 // HandleDivergence implements chain.Observer and the report of FC-DIVERGE-2.
 func (n *core) HandleDivergence(failure *chain.Failure) {
-	n.logger.Error("diverged: a block that fails on this node has a certificate", "root", failure.Root, "slot", failure.Header.Slot,
+	n.logger.Error("diverged: a block that fails on this node has a certificate", "root", failure.Root, "slot", failure.Header.GetSlot(), "position", failure.Header.Position.Encoded,
 		"code", types.GetCode(failure.Cause), "error", failure.Cause)
 	n.stateSignal.Notify()
 	n.StartJob(func() {

@@ -51,7 +51,7 @@ func (n *node) Exit(err error) { n.options.Exit(err) }
 
 func (n *node) CheckConnections() {
 	n.peers.CheckPeers()
-	n.peers.SampleMembers(n.core.needsMemberSample())
+	n.peers.SampleMembers(n.core.getSampleNeeds())
 	n.direct.CheckConnections()
 	n.links.CheckConnections()
 	n.linkSignal.Notify()

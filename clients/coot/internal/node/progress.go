@@ -11,14 +11,14 @@ func logSyncProgress(logger *slog.Logger, blockChain *chain.Chain, progress sync
 	view := blockChain.GetView()
 	attributes := []any{
 		"phase", progress.Phase, "progress_percent", progress.Percent, "seconds_left", progress.SecondsLeft,
-		"head_slot", view.Head.Header.Slot, "clock_slot", clockSlot,
+		"head_slot", view.Head.Header.Position, "clock_slot", clockSlot,
 	}
 	if isPinUnavailable {
 		attributes = append(attributes, "reason", "the peers have pruned the block of --wss-checkpoint; use a newer pin, or a boot node with that history",
 			"wss_checkpoint", blockChain.GetPin().String())
 	} else if pin := blockChain.GetUnfinalizedPin(); pin != nil {
 		attributes = append(attributes, "reason", "the epoch of --wss-checkpoint is not finalized yet",
-			"wss_checkpoint", pin.String(), "finalized_epoch", blockChain.Network.GetEpoch(view.SourceSlot))
+			"wss_checkpoint", pin.String(), "finalized_epoch", blockChain.Network.GetEpoch(view.Source.GetSlot()))
 	}
 	logger.Info("syncing", attributes...)
 }

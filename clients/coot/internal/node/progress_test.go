@@ -21,7 +21,7 @@ func TestSyncLogNamesThePinUntilItsEpochIsFinalized(t *testing.T) {
 		var output strings.Builder
 		logSyncProgress(slog.New(slog.NewTextHandler(&output, nil)), blockChain, syncer.Progress{Phase: "blocks"}, 0, false)
 		// The block of slot 10 finalizes slot 8.
-		if expected := tip.Header.Slot < 10; strings.Contains(output.String(), `not finalized yet" wss_checkpoint=`+pin.String()) != expected {
+		if expected := tip.Header.GetSlot() < 10; strings.Contains(output.String(), `not finalized yet" wss_checkpoint=`+pin.String()) != expected {
 			t.Fatalf("log=%q, expected names_pin=%t", output.String(), expected)
 		}
 	}

@@ -34,13 +34,20 @@ const (
 type proposer struct {
 	node   *core
 	signal limits.Signal
-	// These belong to prepareNextSlot.
-	recollectedSlot uint64
-	recollectedRoot types.Root
+	// recollected belongs to prepareNextSlot.
+	recollected recollection
 
 	// mutex guards previews, and is taken before the pool's locks.
 	mutex    sync.Mutex
 	previews previewState
+}
+
+// recollection is what the node has last asked its links for.
+type recollection struct {
+	slot                  uint64
+	parentRoot, firstRoot types.Root
+	// hasCertificate says that the parent's certificate was cached by then.
+	hasCertificate bool
 }
 
 // previewState is what has been previewed for one slot.
@@ -55,7 +62,7 @@ type previewState struct {
 func (p *proposer) prepareNextSlot() time.Duration {
 	n, now := p.node, p.node.clock.Now()
 	clockSlot := n.network.GetNonNegativeSlot(now)
-	p.dropPreviewsUpTo(max(n.chain.GetView().Head.Header.Slot, max(clockSlot, 1)-1))
+	p.dropPreviewsUpTo(max(n.chain.GetView().Head.Header.GetSlot(), max(clockSlot, 1)-1))
 	if n.signers.CountSigners() == 0 || !n.IsReady() {
 		return clock.Never
 	}
@@ -77,30 +84,52 @@ func (p *proposer) requestSums(slot uint64, offset time.Duration) (nextOffset ti
 	n := p.node
 	parentRoot := n.chain.GetBuildParent(slot)
 	schedule := n.chain.States.GetSchedule(parentRoot)
-	if schedule == nil || !n.signers.HasGroup(schedule.GetProposer(slot).GroupID) || slot == p.recollectedSlot && parentRoot == p.recollectedRoot {
+	if schedule == nil || !n.signers.HasGroup(schedule.GetProposer(slot).GroupID) {
 		return clock.Never
 	}
 	if dueOffset := n.network.GetDuration(recollectionSlots); offset < dueOffset {
 		return dueOffset
 	}
-	p.recollectedSlot, p.recollectedRoot = slot, parentRoot
-	if data := n.chain.Tree.GetVoteData(parentRoot); data != nil {
-		n.votes.applyEvent(func(votes *grid.Pool) { votes.RequestSums(data) })
+	previous, firstRoot := p.recollected, n.findEarlierFirstSegment(parentRoot)
+	hasCertificate := slices.ContainsFunc(n.chain.ListCertificates(), func(cached *types.Certificate) bool { return cached.Data.BlockRoot == parentRoot })
+	p.recollected = recollection{slot, parentRoot, firstRoot, hasCertificate}
+	if p.recollected != previous {
+		p.requestBlockSums(parentRoot)
+	}
+	if slot != previous.slot || firstRoot != previous.firstRoot {
+		p.requestBlockSums(firstRoot)
 	}
 	return clock.Never
+}
+
+func (p *proposer) requestBlockSums(root types.Root) {
+	if data := p.node.chain.Tree.GetVoteData(root); data != nil {
+		p.node.votes.applyEvent(func(votes *grid.Pool) { votes.RequestSums(data) })
+	}
+}
+
+// findEarlierFirstSegment returns the root of the first segment of a block's slot, or zero if that is the block itself.
+// Slow groups have had time to vote for it, unlike for the slot's last segment (GRID-PROPOSER-2).
+func (n *core) findEarlierFirstSegment(root types.Root) types.Root {
+	if entry := n.chain.Tree.GetEntry(root); entry != nil {
+		if first := n.chain.Tree.FindFirstSegment(entry); first != nil && first.Root != root {
+			return first.Root
+		}
+	}
+	return types.Root{}
 }
 
 // publishPreview publishes the preview that is due, and returns the offset in the slot of the next.
 func (p *proposer) publishPreview(slot uint64, offset time.Duration) (nextOffset time.Duration) {
 	n, head := p.node, p.node.chain.GetView().HeadState
 	nodes := n.validator.ListProposerNodes(slot)
-	if len(nodes) == 0 || nodes[0].PublicKey != n.getPublicKey() || head.Slot >= slot || !n.signers.HasGroup(head.GetSchedule(n.network).GetProposer(slot).GroupID) {
+	if len(nodes) == 0 || nodes[0].PublicKey != n.getPublicKey() || head.Position.GetSlot() >= slot || !n.signers.HasGroup(head.GetSchedule(n.network).GetProposer(slot).GroupID) {
 		return clock.Never
 	}
 	interval := n.network.GetDuration(previewIntervalSlots)
 	nextOffset = max(0, offset).Truncate(interval) + interval
 	isBlockExpected := offset < n.network.GetDuration(0.5) || len(n.imports.listHeaders())+len(n.exchange.ListIncomplete()) > 0
-	if head.Slot+1 < slot && isBlockExpected {
+	if head.Position.GetSlot()+1 < slot && isBlockExpected {
 		return nextOffset
 	}
 	preview, content := p.selectPreview(head, slot, offset, nextOffset)
@@ -149,18 +178,23 @@ func (n *core) BuildBlock(slot, groupID uint64) *types.Block {
 	n.waitForBuildParent(slot)
 	start := n.clock.Elapsed()
 	plan, err := n.chain.PlanBlock(slot)
-	if err != nil || plan.Parent.GetSchedule(n.network).GetProposer(slot).GroupID != groupID {
+	if err != nil || plan.ParentState.GetSchedule(n.network).GetProposer(slot).GroupID != groupID {
 		return nil
 	}
 	// The cached certificate may have been crafted to leave out correct groups, so the node's own collection comes first.
-	parentData := plan.Parent.GetVoteData(plan.ParentRoot)
+	parentData, firstData := plan.ParentState.GetVoteData(plan.Parent.Root), n.chain.Tree.GetVoteData(n.findEarlierFirstSegment(plan.Parent.Root))
+	candidates := &transition.Candidates{Body: n.validator.GetBlockCandidates(slot)}
 	n.votes.applyEvent(func(votes *grid.Pool) {
 		collected := votes.CollectForBlock(&parentData)
 		if collected != nil {
 			plan.Certificates = slices.Insert(plan.Certificates, 0, *collected)
 		}
+		if firstData != nil {
+			candidates.Attendance = votes.CollectForBlock(firstData)
+		}
 	})
-	block := n.chain.BuildBlock(plan, &transition.Candidates{Body: n.validator.GetBlockCandidates(slot), Transfers: n.proposer.selectTransfersInTime(plan)})
+	candidates.Transfers = n.proposer.selectTransfersInTime(plan)
+	block := n.chain.BuildBlock(plan, candidates)
 	n.logger.Debug("built a block", "slot", slot, "transfer_count", len(block.Body.Transfers), "duration", n.clock.Elapsed()-start)
 	return block
 }
@@ -174,7 +208,7 @@ func (p *proposer) selectTransfersInTime(plan *chain.BuildPlan) []types.HashedTr
 		close(done)
 	})
 	if !n.clock.Wait(done, n.network.GetDuration(selectionTimeoutSlots)) {
-		n.logger.Warn("building a block without transfers, because their selection timed out", "slot", plan.Slot)
+		n.logger.Warn("building a block without transfers, because their selection timed out", "slot", plan.Position.GetSlot())
 		return nil
 	}
 	return selected
@@ -185,10 +219,10 @@ func (p *proposer) selectTransfers(plan *chain.BuildPlan) []types.HashedTransfer
 	n, selection := p.node, new(pool.Selection)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.previews.slot == plan.Slot {
+	if p.previews.slot == plan.Position.GetSlot() {
 		selection, p.previews.nextOffset = &p.previews.selection, clock.Never
 	}
-	rest := n.pool.SelectForBlock(selection, plan.Parent, plan.Slot, n.network.GetBlockLimit(&plan.Parent.StateCore), n.faults.IsCensored)
+	rest := n.pool.SelectForBlock(selection, plan.ParentState, plan.Position.GetSlot(), n.network.GetBlockLimit(&plan.ParentState.StateCore), n.faults.IsCensored)
 	return append(slices.Clip(selection.Batches), rest)
 }
 
@@ -217,7 +251,7 @@ func (n *core) listAwaitedBlocks(slot uint64) map[types.Root]float64 {
 	view, awaited := n.chain.GetView(), map[types.Root]float64{}
 	addHeaders := func(headers []*types.BlockHeader, limitSlots float64) {
 		for _, header := range headers {
-			if header.Slot < slot && types.CompareRank(header, &view.Head.Header) > 0 && len(n.chain.Failures.ListFailedAt(header.Slot)) == 0 {
+			if header.GetSlot() < slot && types.CompareRank(header, &view.Head.Header) > 0 && len(n.chain.Failures.ListFailedAt(header.Position)) == 0 {
 				awaited[types.ComputeRoot(header)] = limitSlots
 			}
 		}
@@ -225,7 +259,7 @@ func (n *core) listAwaitedBlocks(slot uint64) map[types.Root]float64 {
 	addHeaders(assembling, assemblyWaitSlots)
 	addHeaders(importing, 1)
 	for _, certificate := range n.chain.ListCertificates() {
-		if data := &certificate.Data; data.Slot < slot && data.Slot+2 >= slot && data.Slot > view.Finalized.Header.Slot {
+		if data := &certificate.Data; data.GetSlot() < slot && data.GetSlot()+2 >= slot && data.GetPosition().IsAfter(view.Finalized.Header.Position) {
 			awaited[data.BlockRoot] = 1
 		}
 	}

@@ -209,7 +209,7 @@ func (n *simulatedNode) Observe() simulation.Observation {
 	view := n.core.chain.GetView()
 	return simulation.Observation{
 		State: simulation.SyncState(n.core.appliedState), HeadRoot: view.Head.Root, FinalizedRoot: view.Finalized.Root,
-		FinalizedStateRoot: view.Finalized.Header.StateRoot, FinalizedHorizon: view.Horizon, Topics: n.topics,
+		FinalizedStateRoot: view.Finalized.Header.StateRoot, FinalizedHorizon: view.Horizon.Encoded, Topics: n.topics,
 	}
 }
 

@@ -74,6 +74,7 @@ func (s *voteService) runAction(action grid.Action) {
 		n.StartJob(func() {
 			n.chain.HandleCertificate(action.Certificate, action.Committee)
 			if data := action.Certificate.Data; !data.IsFinalize() {
+				n.proposer.signal.Notify()
 				runtime.Gosched() // The signers are told first.
 				n.chain.Processor.PrepareVote(data.GetFinalizeData())
 			}
@@ -110,12 +111,6 @@ func (s *voteService) listAbsentGroups() []types.SetEntry {
 	return s.pool.ListAbsentGroups()
 }
 
-func (s *voteService) getVotedSlot() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.pool.GetVotedSlot()
-}
-
 func (s *voteService) getUsage() limits.Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -147,7 +142,7 @@ func (n *core) HandleCollectorPeriod(period uint64) {
 func (n *core) HandleSignerAttached(origin grid.Origin, groupID uint64) {
 	n.votes.applyEvent(func(votes *grid.Pool) { votes.HandleSignerAttached(origin, groupID) })
 	n.proposer.signal.Notify()
-	n.syncer.Signal.Notify()
+	n.stateSignal.Notify() // It wakes the syncer, and dials the members that the signer waits for.
 }
 
 func (n *core) HandleSignerDetached(origin grid.Origin) { n.HandleLinkClosed(origin) }

@@ -89,8 +89,8 @@ func (n *node) logWarnings() {
 		warnings.absentMembers = names
 		n.logger.Warn("groups are not voting", attributes...)
 	}
-	isStalled := summary.PreventsQuorum() || int64(head.Justified.Slot) < slot-stallWarningSlots
+	isStalled := summary.PreventsQuorum() || int64(head.Justified.Position.GetSlot()) < slot-stallWarningSlots
 	if warnings.stall.update(isReady && isStalled, slot, epochSlots) {
-		n.logger.Warn("finality has stalled", append(attributes, "finalized_slot", view.Finalized.Header.Slot)...)
+		n.logger.Warn("finality has stalled", append(attributes, "finalized_slot", view.Finalized.Header.Position)...)
 	}
 }

@@ -33,15 +33,15 @@ type discoveryState struct {
 	unreachedBootNodes map[types.EdKey]bool
 	// reachedPeers is the last argument of MaintainReach.
 	reachedPeers map[types.EdKey]uint64
-	// needsSample is the last argument of SampleMembers.
-	needsSample bool
+	// needs is the last argument of SampleMembers.
+	needs SampleNeeds
 	// extraDialCount entries are due beyond the target (NET-PEERS-4).
 	extraDialCount                 int
 	isStalled, hasDialledRecovered bool
 	// shortSlotCount is the number of consecutive slots in which the node has lacked peers or entries.
-	shortSlotCount                         int
-	nextSampleAt, nextSaveAt, configuredAt time.Duration
-	isStopped                              bool
+	shortSlotCount                                           int
+	nextSampleAt, nextSignerDialAt, nextSaveAt, configuredAt time.Duration
+	isStopped                                                bool
 }
 
 // HasAddressBook reports whether the book has had an entry for long enough that a status could have arrived.
@@ -68,7 +68,7 @@ func (n *Network) HandleSlot(isReady, isPinUnavailable bool) {
 
 	defer n.lock()()
 	discovery := &n.discovery
-	discovery.isStalled, discovery.hasDialledRecovered = isReady && int64(view.Head.Header.JustifiedSlot) < slot-wire.StallSlots, false
+	discovery.isStalled, discovery.hasDialledRecovered = isReady && int64(view.Head.Header.JustifiedPosition.GetSlot()) < slot-wire.StallSlots, false
 	if isEpochTurn || isPinUnavailable || discovery.isStalled && slot%stallDialSlots == 0 {
 		discovery.extraDialCount = 1
 	}
@@ -84,7 +84,7 @@ func (n *Network) HandleSlot(isReady, isPinUnavailable bool) {
 		discovery.nextSaveAt = n.getElapsed() + n.config.GetDuration(bookSaveSlots)
 		go n.saveBook()
 	}
-	if isReady && !discovery.needsSample && !n.lacksReach() && !n.hasDistantClock(statuses) {
+	if isReady && discovery.needs == (SampleNeeds{}) && !n.lacksReach() && !n.hasDistantClock(statuses) {
 		n.releaseSamplePeer()
 	}
 	n.DialSignal.Notify()
@@ -123,31 +123,6 @@ func (n *Network) hasDistantClock(statuses []wire.PeerStatus) bool {
 
 func (n *Network) getCommittee() *state.Committee {
 	return n.Identity.Chain.GetView().HeadState.Committee
-}
-
-// SampleMembers dials every unsampled member if too little stake is sampled, and either needsSample is set or the peers' clock is distant (NET-PEERS-6).
-func (n *Network) SampleMembers(needsSample bool) {
-	unlock := n.lock()
-	n.discovery.needsSample = needsSample
-	unlock()
-	statuses, committee, isSampled := n.ListStatuses(), n.getCommittee(), map[uint64]bool{}
-	for _, status := range statuses {
-		isSampled[status.Member] = true
-	}
-	if committee.CanBeQuorum(committee.SumMemberStakes(isSampled)) || !needsSample && !n.isDistantClock(wire.ComputePeerClockMs(statuses, committee, n.Identity.Clock)) {
-		return
-	}
-	defer n.lock()()
-	if n.getElapsed() < n.discovery.nextSampleAt {
-		return
-	}
-	n.discovery.nextSampleAt = n.getElapsed() + n.config.GetDuration(sampleDialSlots)
-	for _, member := range committee.ListStakedMembers() {
-		entry := n.sampleEntry(member, true)
-		if entry != nil && !isSampled[member] {
-			n.startDial(dialTarget{PeerEntry: entry.PeerEntry, isSample: true})
-		}
-	}
 }
 
 // releaseSamplePeer lets one peer of NET-PEERS-6 count toward the target again, which disconnects the oldest if there are too many.

@@ -61,6 +61,7 @@ type Node interface {
 	// GetReadyPeriod returns whether the node is ready, and a value that changes whenever it returns to syncing.
 	GetReadyPeriod() (isReady bool, periodStart time.Duration)
 	HasSyncedMarker() bool
+	IsBacked() bool
 	// ProbePeer reports whether a peer serves a valid record above the finalized horizon (NET-SESSION-5).
 	ProbePeer(ctx context.Context, status wire.PeerStatus) bool
 	// HandleStatus is called after a status has arrived. It must not block.

@@ -35,6 +35,8 @@ type testNode struct {
 
 func (*testNode) GetStatus() *types.Status { return &types.Status{IsReady: true} }
 
+func (*testNode) IsBacked() bool { return true }
+
 func (*testNode) IsSyncing() bool { return false }
 
 func (*testNode) GetReadyPeriod() (bool, time.Duration) { return true, 0 }
@@ -107,7 +109,7 @@ func startMemberNode(t testing.TB, genesis *testchain.Network, member, keyNumber
 
 func TestPartsAreRelayedOverTwoHops(t *testing.T) {
 	genesis := testchain.New(t, 1, 20_000)
-	signed := &types.SignedBlock{Header: types.BlockHeader{Slot: 1}}
+	signed := &types.SignedBlock{Header: types.BlockHeader{Position: types.NewSlotPosition(1)}}
 	for nonce := range uint64(10_000) {
 		signed.Body.Transfers = append(signed.Body.Transfers, types.SignedTransfer{Transfer: types.Transfer{Nonce: nonce}})
 	}

@@ -53,7 +53,7 @@ type remote struct {
 
 	status                        *types.Status
 	statusAt                      time.Duration
-	isEstablished                 bool
+	isEstablished, isUnbacked     bool
 	statusCounter, partSetCounter slotCounter
 }
 

@@ -49,7 +49,7 @@ func (n *Network) probeOrKeepPeer(current *remote, own syncState, cause error) b
 		// own may have been read before the probe returned the node to syncing.
 		return own.isSyncing || own.readAt < *current.probePassedAt
 	}
-	isStalled := own.isReady && n.config.IsOlderThan(n.Identity.Chain.GetView().Head.Header.JustifiedSlot, wire.StallSlots, n.Identity.Clock.Now())
+	isStalled := own.isReady && n.config.IsOlderThan(n.Identity.Chain.GetView().Head.Header.JustifiedPosition.GetSlot(), wire.StallSlots, n.Identity.Clock.Now())
 	if !own.isSyncing && !isStalled || !n.hasProbeCapacity(current) {
 		return false
 	}

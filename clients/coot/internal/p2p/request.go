@@ -43,12 +43,14 @@ func (n *Network) Request(ctx context.Context, request *wire.Request) error {
 	if current == nil {
 		return fmt.Errorf("peer=%s is %w", key, wire.ErrDisconnected)
 	}
-	release, err := limits.Acquire(ctx, current.requestSlots)
-	if err != nil {
-		return err
+	if request.Kind != wire.RequestTime {
+		release, err := limits.Acquire(ctx, current.requestSlots)
+		if err != nil {
+			return err
+		}
+		defer release()
 	}
-	defer release()
-	err = n.runRequest(ctx, current, request)
+	err := n.runRequest(ctx, current, request)
 	if timeout, isNetworkError := errors.AsType[net.Error](err); isNetworkError && timeout.Timeout() {
 		return fmt.Errorf("%w: %w", wire.ErrTimeout, err)
 	} else if errors.Is(err, wire.ErrStop) {
@@ -73,7 +75,7 @@ func (n *Network) openStream(ctx context.Context, current *remote, name protocol
 }
 
 func (n *Network) runRequest(ctx context.Context, current *remote, request *wire.Request) error {
-	timeout := wire.GetRequestTimeout(n.config)
+	timeout := wire.GetRequestTimeout(n.config, request.Kind)
 	stream, err := n.openStream(ctx, current, requestProtocol, timeout)
 	if err != nil {
 		return err
@@ -163,10 +165,14 @@ func (n *Network) answerRequest(current *remote, stream network.Stream) error {
 		return err
 	}
 	if n.Node.IsWithholding() {
-		time.Sleep(2 * wire.GetRequestTimeout(n.config))
+		time.Sleep(2 * wire.GetRequestTimeout(n.config, wire.RequestBlocksAfter))
 		return errors.New("the response is withheld")
 	}
-	for _, semaphore := range []chan struct{}{current.serveSlots, n.memberServeSlots[member], n.serveSlots} {
+	semaphores := []chan struct{}{current.serveSlots, n.memberServeSlots[member], n.serveSlots}
+	if kind == wire.RequestTime {
+		semaphores = nil // A signer waits for it (REQ-TIME-2).
+	}
+	for _, semaphore := range semaphores {
 		select {
 		case semaphore <- struct{}{}:
 			defer func() { <-semaphore }()

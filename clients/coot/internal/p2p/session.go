@@ -51,6 +51,8 @@ func (n *Network) writeSession(current *remote, connection network.Conn, signal 
 	err = n.writeHello(current, stream)
 	_ = stream.SetDeadline(time.Time{})
 	signal.Notify()
+	// The peer may remember a frame of an earlier connection, so the first status always has one.
+	var announced *types.Backing
 	for err == nil {
 		select {
 		case <-signal:
@@ -68,7 +70,13 @@ func (n *Network) writeSession(current *remote, connection network.Conn, signal 
 			return
 		}
 		if state.isServed() {
-			err = n.writeStatus(stream)
+			var frames []wire.Frame
+			backing := &types.Backing{IsBacked: n.Node.IsBacked()}
+			if announced == nil || *announced != *backing {
+				frames = append(frames, wire.NewFrame(wire.KindBacking, backing))
+			}
+			announced = backing
+			err = n.writeStatus(stream, frames)
 		}
 	}
 	_ = connection.Close()
@@ -95,13 +103,14 @@ func (n *Network) writeHello(current *remote, stream network.Stream) error {
 	return wire.WriteFrame(stream, wire.KindHello, types.Encode(hello))
 }
 
-func (n *Network) writeStatus(stream io.Writer) error {
+// writeStatus puts backing, which has at most one frame, directly before the status.
+func (n *Network) writeStatus(stream io.Writer, backing []wire.Frame) error {
 	var frames []wire.Frame
 	status := n.Node.GetStatus()
 	if !status.IsReady && n.Node.HasSyncedMarker() {
 		frames = append(frames, wire.Frame{Kind: wire.KindSynced})
 	}
-	frames = append(frames, wire.NewFrame(wire.KindStatus, status))
+	frames = append(append(frames, backing...), wire.NewFrame(wire.KindStatus, status))
 	if certificate := n.Node.EncodeLooseCertificate(); certificate != nil {
 		frames = append(frames, wire.Frame{Kind: wire.KindCertificate, Payload: certificate})
 	}
@@ -132,6 +141,8 @@ func (n *Network) readSession(stream network.Stream) {
 			err = n.handleStatus(current, payload)
 		case kind == wire.KindSynced && hasHello:
 			n.handleSynced(current)
+		case kind == wire.KindBacking && hasHello:
+			err = n.handleBacking(current, payload)
 		case (kind == wire.KindPartHave || kind == wire.KindPartRequest) && hasHello:
 			err = n.handlePartSet(current, kind, payload)
 		case kind == wire.KindCertificate && n.isAuthenticated(current.id):

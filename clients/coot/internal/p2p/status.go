@@ -78,8 +78,21 @@ func (n *Network) handleSynced(current *remote) {
 	current.isEstablished = true
 }
 
+func (n *Network) handleBacking(current *remote, payload []byte) error {
+	backing, err := wire.Decode[types.Backing](payload)
+	if err != nil {
+		return err
+	}
+	defer n.lock()()
+	current.isUnbacked = !backing.IsBacked
+	return nil
+}
+
 func (r *remote) getStatus() wire.PeerStatus {
-	return wire.PeerStatus{Status: *r.status, Key: r.key, ConnectedAt: r.connectedAt, ReceivedAt: r.statusAt, Member: r.member, Client: r.client, IsEstablished: r.isEstablished}
+	return wire.PeerStatus{
+		Status: *r.status, Key: r.key, ConnectedAt: r.connectedAt, ReceivedAt: r.statusAt, Member: r.member, Client: r.client,
+		IsEstablished: r.isEstablished, IsUnbacked: r.isUnbacked,
+	}
 }
 
 func (n *Network) hasRecentStatus(current *remote) bool {

@@ -5,18 +5,21 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 const (
-	// There is a backlog while backlogFullBlocks of the head's last backlogWindowBlocks are full (FORWARD-3).
-	backlogWindowBlocks = 4
-	backlogFullBlocks   = 2
-	maxBlockSummaries   = 32
+	// There is a backlog while backlogFullSlots of the head's last backlogWindowSlots with a block have reached the block limit (FORWARD-3).
+	backlogWindowSlots = 4
+	backlogFullSlots   = 2
+	maxBlockSummaries  = 2 * backlogWindowSlots * types.MaxSegmentsPerSlot
 )
 
+// blockSummary describes a slot up to one of its blocks.
 type blockSummary struct {
-	parentRoot    types.Root
+	// previousRoot is the last block of the slots before.
+	previousRoot  types.Root
 	transferCount int
 }
 
@@ -24,33 +27,39 @@ type blockSummary struct {
 type backlogTracker struct {
 	// summaries has its own lock, because an import must not wait for the pool's.
 	summaries *lru.Cache[types.Root, blockSummary]
-	// includedCounts has the number of held transfers that each block included, by height modulo its length.
-	includedCounts [backlogWindowBlocks]int
+	// includedCounts has the number of held transfers that each of the latest slots with a block included, newest first.
+	includedCounts [backlogWindowSlots]int
 }
 
-// NoteImport is called with each imported block.
-func (p *Pool) NoteImport(block *types.Block) {
-	p.backlog.summaries.Add(block.Root, blockSummary{block.Header.ParentRoot, len(block.Body.Transfers)})
+// NoteImport is called with each imported block and its post-state.
+func (p *Pool) NoteImport(block *types.Block, post *state.State) {
+	transferCount := max(len(block.Body.Transfers), int(post.SlotTransferCount))
+	p.backlog.summaries.Add(block.Root, blockSummary{post.RecentRoots.GetAt(block.Header.GetSlot() - 1), transferCount})
 }
 
-// noteInclusions divides includedCount evenly among the blocks by which the head has advanced.
-func (b *backlogTracker) noteInclusions(oldHeight, height uint64, includedCount int) {
-	for distance := range min(height-oldHeight, backlogWindowBlocks) {
-		b.includedCounts[(height-distance)%backlogWindowBlocks] = includedCount / int(height-oldHeight)
+// noteInclusions divides includedCount evenly among the slots by which the head has advanced.
+func (b *backlogTracker) noteInclusions(oldHead, head *types.BlockHeader, includedCount int) {
+	slotCount := min(head.GetSlot()-oldHead.GetSlot(), head.Height-oldHead.Height)
+	if slotCount == 0 {
+		b.includedCounts[0] += includedCount
+	}
+	for range min(slotCount, backlogWindowSlots) {
+		copy(b.includedCounts[1:], b.includedCounts[:])
+		b.includedCounts[0] = includedCount / int(slotCount)
 	}
 }
 
 // getForwardingLimit returns the number of transfers to send for one slot. In a backlog, a proposer takes only a small share from each node.
 func (p *Pool) getForwardingLimit() int {
 	blockLimit, root, fullCount := p.queues.blockLength, p.view.Head.Root, 0
-	for range backlogWindowBlocks {
+	for range backlogWindowSlots {
 		summary, _ := p.backlog.summaries.Peek(root)
 		if summary.transferCount >= blockLimit {
 			fullCount++
 		}
-		root = summary.parentRoot
+		root = summary.previousRoot
 	}
-	if fullCount < backlogFullBlocks {
+	if fullCount < backlogFullSlots {
 		return blockLimit
 	}
 	return min(blockLimit, max(2*slices.Max(p.backlog.includedCounts[:]), blockLimit/16, bulkQueueLength))

@@ -60,7 +60,7 @@ func (p *Pool) admitCandidates(origin quotaKey, transfers []types.SignedTransfer
 	p.unverified = slices.Grow(p.unverified, len(transfers))
 	for index := range transfers {
 		transfer := &transfers[index].Transfer
-		account := p.view.HeadState.Accounts.Get(transfer.Sender)
+		account := p.view.HeadState.Accounts.Get(transfer.GetSender())
 		if account == nil || transfer.Nonce < account.Nonce || p.renewCandidate(transfer, hashes[index], origin.slot) {
 			continue
 		}
@@ -96,7 +96,7 @@ func (p *Pool) verifyCandidates(minCount int) {
 		}
 	}
 	slices.SortFunc(sorted, func(left, right *submission) int {
-		return cmp.Or(cmp.Compare(left.Signed.Transfer.Sender, right.Signed.Transfer.Sender), cmp.Compare(left.Signed.Transfer.Nonce, right.Signed.Transfer.Nonce))
+		return cmp.Or(cmp.Compare(left.Signed.Transfer.GetSender(), right.Signed.Transfer.GetSender()), cmp.Compare(left.Signed.Transfer.Nonce, right.Signed.Transfer.Nonce))
 	})
 	defer p.lockAndFollowHead()()
 	for index := range batch {
@@ -108,10 +108,10 @@ func (p *Pool) verifyCandidates(minCount int) {
 	}
 	for len(sorted) > 0 {
 		count := 1
-		for count < len(sorted) && sorted[count].Signed.Transfer.Sender == sorted[0].Signed.Transfer.Sender {
+		for count < len(sorted) && sorted[count].Signed.Transfer.GetSender() == sorted[0].Signed.Transfer.GetSender() {
 			count++
 		}
-		p.mergeCandidates(sorted[0].Signed.Transfer.Sender, sorted[:count])
+		p.mergeCandidates(sorted[0].Signed.Transfer.GetSender(), sorted[:count])
 		sorted = sorted[count:]
 	}
 	p.evictCandidates()
@@ -145,7 +145,7 @@ func (p *Pool) mergeCandidates(sender uint64, verified []*submission) {
 
 // renewCandidate reports whether the transfer is a candidate already, and then raises its slot.
 func (p *Pool) renewCandidate(transfer *types.Transfer, hash types.Root, slot uint64) bool {
-	existing := p.candidates.lists[transfer.Sender].findHash(transfer.Nonce, hash)
+	existing := p.candidates.lists[transfer.GetSender()].findHash(transfer.Nonce, hash)
 	if existing != nil {
 		existing.targetSlot = max(existing.targetSlot, slot)
 	}
@@ -175,7 +175,7 @@ func (p *Pool) expireCandidates() {
 	isObsolete := func(slot uint64) bool { return clockSlot > slot+1 || slot > clockSlot+2 }
 	maps.DeleteFunc(p.quotas, func(key quotaKey, _ quota) bool { return isObsolete(key.slot) })
 	p.unverified = slices.DeleteFunc(p.unverified, func(current submission) bool {
-		return isObsolete(current.origin.slot) || isPassed(p.view.HeadState, current.Signed.Transfer.Sender, current.Signed.Transfer.Nonce)
+		return isObsolete(current.origin.slot) || isPassed(p.view.HeadState, current.Signed.Transfer.GetSender(), current.Signed.Transfer.Nonce)
 	})
 	if len(p.unverified) == 0 {
 		p.unverified = nil // Only a proposer's node needs the buffer.

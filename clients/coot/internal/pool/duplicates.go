@@ -18,9 +18,9 @@ type repeatedRuns map[senderLink]bool
 // addEntry starts or extends a run. A run that reaches tail, the link that follows the queue, is a duplicate and is removed.
 func (r repeatedRuns) addEntry(entry *LogEntry, tail link) {
 	transfer := &entry.Signed.Transfer
-	delete(r, senderLink{transfer.Sender, getLink(transfer)})
+	delete(r, senderLink{transfer.GetSender(), getLink(transfer)})
 	if successor := getSuccessorLink(transfer, entry.Hash); successor != tail {
-		r[senderLink{transfer.Sender, successor}] = true
+		r[senderLink{transfer.GetSender(), successor}] = true
 	}
 }
 
@@ -38,9 +38,9 @@ func (r queueLoader) removeDuplicateRuns(runs repeatedRuns) {
 		return isFound
 	}
 	r.scanUnpassed(hasRuns, func(_ int, entry *LogEntry, account *state.Account) {
-		if transfer := &entry.Signed.Transfer; entry.isVerifiedBy(account) && getLink(transfer) == next[transfer.Sender] {
-			next[transfer.Sender] = getSuccessorLink(transfer, entry.Hash)
-			delete(runs, senderLink{transfer.Sender, next[transfer.Sender]})
+		if transfer := &entry.Signed.Transfer; entry.isVerifiedBy(account) && getLink(transfer) == next[transfer.GetSender()] {
+			next[transfer.GetSender()] = getSuccessorLink(transfer, entry.Hash)
+			delete(runs, senderLink{transfer.GetSender(), next[transfer.GetSender()]})
 		}
 	})
 }

@@ -122,7 +122,7 @@ func (p *Pool) appendUnsent(transfers []types.SignedTransfer, totalLimit, sender
 	transfers = slices.Grow(transfers, len(selected))
 	for _, current := range selected {
 		current.targetSlot = pass.slot
-		pass.sentCounts[current.Transfer.Sender]++
+		pass.sentCounts[current.Transfer.GetSender()]++
 		transfers = append(transfers, current.SignedTransfer)
 	}
 	pass.sentCount += len(selected)
@@ -163,7 +163,7 @@ func (p *Pool) takeLogPage() (transfers []types.SignedTransfer) {
 
 // isUnfinalizedAndValid also accepts the finalized key for a transfer that the head includes, since a later rotation may be orphaned too.
 func (p *Pool) isUnfinalizedAndValid(entry *LogEntry) bool {
-	sender, nonce := entry.Signed.Transfer.Sender, entry.Signed.Transfer.Nonce
+	sender, nonce := entry.Signed.Transfer.GetSender(), entry.Signed.Transfer.Nonce
 	head, finalized := p.view.HeadState.Accounts.Get(sender), p.view.FinalizedState.Accounts.Get(sender)
 	if head == nil || isPassed(p.view.FinalizedState, sender, nonce) {
 		return false

@@ -19,7 +19,7 @@ type LogEntry struct {
 }
 
 func (e *LogEntry) getID() types.TransferID {
-	return types.TransferID{Sender: e.Signed.Transfer.Sender, Nonce: e.Signed.Transfer.Nonce, Hash: e.Hash}
+	return types.TransferID{Sender: e.Signed.Transfer.GetSender(), Nonce: e.Signed.Transfer.Nonce, Hash: e.Hash}
 }
 
 // Log keeps held transfers in the order of acceptance, in volumes. It is safe for concurrent use, and does not return if the disk fails.
@@ -94,7 +94,7 @@ func (l *markedLog) forgetOrphanedMarks(blockChain *chain.Chain) {
 
 func (l *markedLog) isPassedBy(volume uint32, post *state.State) bool {
 	return l.Scan(volume, func(entry *LogEntry) bool {
-		return isPassed(post, entry.Signed.Transfer.Sender, entry.Signed.Transfer.Nonce)
+		return isPassed(post, entry.Signed.Transfer.GetSender(), entry.Signed.Transfer.Nonce)
 	})
 }
 

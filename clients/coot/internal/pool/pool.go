@@ -197,9 +197,9 @@ func (p *Pool) lockAndFollowHead() (unlock func()) {
 		p.reload(nil)
 		p.expireCandidates()
 	} else if p.view.Head.Root != old.Head.Root {
-		queuedCount, oldHeight := p.queues.countAll(), old.Head.Header.Height // The old states are garbage during a reload.
+		queuedCount, oldHead := p.queues.countAll(), &old.Head.Header // The old states are garbage during a reload.
 		p.followHead(old.HeadState)
-		p.backlog.noteInclusions(oldHeight, p.view.Head.Header.Height, queuedCount-p.queues.countAll())
+		p.backlog.noteInclusions(oldHead, &p.view.Head.Header, queuedCount-p.queues.countAll())
 		p.expireCandidates()
 	}
 	if p.view.FinalizedState != oldFinalized {

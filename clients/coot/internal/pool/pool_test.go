@@ -116,7 +116,7 @@ func TestReorgReturnsTransfersFromDisk(t *testing.T) {
 	tip := f.Genesis
 	for pair := range slices.Chunk(own, 2) {
 		f.expectSubmission("pending pending", pair...)
-		tip = f.importBlock(tip, tip.Header.Slot+1, pair...)
+		tip = f.importBlock(tip, tip.Header.GetSlot()+1, pair...)
 		f.pool.Compact()
 	}
 	f.expectSelection()
@@ -371,9 +371,9 @@ func TestBacklogLimitsForwardingToTwiceTheIncludedShare(t *testing.T) {
 	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(own))), own...)
 	tip := f.Genesis
 	for index, expectedCount := range []int{blockLimit - blockLimit/32, 2*shareCount - 2*shareCount/32} {
-		tip = f.importBlock(tip, tip.Header.Slot+1, append(signMany(other, blockLimit-shareCount), own[index*shareCount:][:shareCount]...)...)
-		f.pool.NoteImport(tip.Block)
-		sent := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: tip.Header.Slot + 1, IsResendDue: true, IsLate: true})
+		tip = f.importBlock(tip, tip.Header.GetSlot()+1, append(signMany(other, blockLimit-shareCount), own[index*shareCount:][:shareCount]...)...)
+		f.pool.NoteImport(tip.Block, tip.State)
+		sent := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: tip.Header.GetSlot() + 1, IsResendDue: true, IsLate: true})
 		if len(sent) != expectedCount {
 			t.Fatalf("FORWARD-3: sent_count=%d after %d full blocks, expected %d", len(sent), index+1, expectedCount)
 		}

@@ -27,19 +27,19 @@ func (b *heldBatch) flush() {
 // addSubmission adds an accepted transfer, after those of its predecessors in unfinalized blocks that the log may lack (HOLD-5).
 func (b *heldBatch) addSubmission(current *submission, account *state.Account) error {
 	transfer := &current.Signed.Transfer
-	start := describeSender(b.view.FinalizedState.Accounts.Get(transfer.Sender)).link
-	if tail := b.heldTails[transfer.Sender]; tail.nonce > start.nonce && b.isOnChain(transfer.Sender, tail, account) {
+	start := describeSender(b.view.FinalizedState.Accounts.Get(transfer.GetSender())).link
+	if tail := b.heldTails[transfer.GetSender()]; tail.nonce > start.nonce && b.isOnChain(transfer.GetSender(), tail, account) {
 		start = tail
 	}
 	end := getAccountLink(account)
 	if transfer.Nonce < end.nonce {
 		end = getLink(transfer)
 	}
-	if err := b.addIncluded(transfer.Sender, start, end, account); err != nil {
+	if err := b.addIncluded(transfer.GetSender(), start, end, account); err != nil {
 		return err
 	}
 	if transfer.Nonce >= start.nonce {
-		b.heldTails[transfer.Sender] = getSuccessorLink(transfer, current.Hash)
+		b.heldTails[transfer.GetSender()] = getSuccessorLink(transfer, current.Hash)
 	}
 	if current.isValid {
 		current.Key = *current.checkedKey

@@ -87,7 +87,7 @@ func (q *queueSet) computeMemberShare() int {
 
 // push appends the transfer that follows a sender's queue.
 func (q *queueSet) push(account *state.Account, added item) {
-	sender := added.Transfer.Sender
+	sender := added.Transfer.GetSender()
 	if q.overflows[sender] == nil && q.fitsInMemory(sender, account.Member) {
 		list := q.getList(sender, account)
 		q.setItems(sender, list, append(list.items, added))

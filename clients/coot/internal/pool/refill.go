@@ -21,7 +21,7 @@ func (p *Pool) refillQueues() (unordered map[uint64]bool) {
 	}
 	for _, volume := range p.log.listUnpassedLocked() {
 		p.log.Scan(volume, func(entry *LogEntry) bool {
-			if sender := entry.Signed.Transfer.Sender; waiting[sender] && !isDone(sender, true) {
+			if sender := entry.Signed.Transfer.GetSender(); waiting[sender] && !isDone(sender, true) {
 				p.loadIfNext(entry)
 			}
 			return len(waiting) > 0
@@ -34,20 +34,20 @@ func (p *Pool) refillQueues() (unordered map[uint64]bool) {
 // loadIfNext moves an entry to memory if it is the first of its sender's overflow.
 func (p *Pool) loadIfNext(entry *LogEntry) {
 	transfer, queues := &entry.Signed.Transfer, &p.queues
-	rest := queues.overflows[transfer.Sender]
+	rest := queues.overflows[transfer.GetSender()]
 	if getLink(transfer) != rest.first {
 		return
 	}
-	account := p.view.HeadState.Accounts.Get(transfer.Sender)
+	account := p.view.HeadState.Accounts.Get(transfer.GetSender())
 	if !entry.isVerifiedBy(account) {
 		return
 	}
-	list := queues.getList(transfer.Sender, account)
-	queues.setItems(transfer.Sender, list, append(list.items, item{SignedTransfer: entry.Signed, hash: entry.Hash}))
+	list := queues.getList(transfer.GetSender(), account)
+	queues.setItems(transfer.GetSender(), list, append(list.items, item{SignedTransfer: entry.Signed, hash: entry.Hash}))
 	rest.first = getSuccessorLink(transfer, entry.Hash)
-	queues.addOverflow(transfer.Sender, rest.member, -1, rest.first, rest.tail)
+	queues.addOverflow(transfer.GetSender(), rest.member, -1, rest.first, rest.tail)
 	if rest.count == 0 {
-		delete(queues.overflows, transfer.Sender)
+		delete(queues.overflows, transfer.GetSender())
 	}
-	p.forwarding.unsent[transfer.Sender] = 0
+	p.forwarding.unsent[transfer.GetSender()] = 0
 }

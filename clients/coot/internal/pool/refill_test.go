@@ -66,7 +66,7 @@ func BenchmarkFollowHeadInABacklog(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		b.StopTimer()
-		slot := tip.Header.Slot + 1
+		slot := tip.Header.GetSlot() + 1
 		tip = network.Extend(tip, slot, types.BlockBody{Transfers: held.SelectForBlock(new(pool.Selection), tip.State, slot, 1000, nil).Transfers})
 		if len(tip.Body.Transfers) == 0 {
 			b.Skip("the backlog has drained; use -benchtime 20x")

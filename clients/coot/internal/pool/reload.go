@@ -61,13 +61,13 @@ func (p *Pool) readQueues(senders map[uint64]bool) {
 	branching, repeated := map[uint64]bool{}, repeatedRuns{}
 	r.scanUnpassed(isSelected, func(_ int, entry *LogEntry, account *state.Account) {
 		transfer := &entry.Signed.Transfer
-		switch tail, isVerified := p.queues.getTail(transfer.Sender, account), entry.isVerifiedBy(account); {
+		switch tail, isVerified := p.queues.getTail(transfer.GetSender(), account), entry.isVerifiedBy(account); {
 		case isVerified && getLink(transfer) == tail:
 			p.queues.push(account, r.makeItem(entry))
 		case isVerified && transfer.Nonce < tail.nonce && len(repeated) < maxRepeatedRuns:
 			repeated.addEntry(entry, tail)
 		default:
-			branching[transfer.Sender] = true
+			branching[transfer.GetSender()] = true
 		}
 	})
 	r.removeDuplicateRuns(repeated)
@@ -84,7 +84,7 @@ func (e *LogEntry) isVerifiedBy(account *state.Account) bool {
 }
 
 func (r queueLoader) makeItem(entry *LogEntry) item {
-	r.forwarding.unsent[entry.Signed.Transfer.Sender] = 0
+	r.forwarding.unsent[entry.Signed.Transfer.GetSender()] = 0
 	return item{SignedTransfer: entry.Signed, hash: entry.Hash, targetSlot: r.sentSlots[entry.Hash.GetPrefix()]}
 }
 
@@ -95,10 +95,10 @@ func (r queueLoader) markIrregular(sender uint64, hasUnlinked bool) {
 }
 
 func (r queueLoader) markStale(transfer *types.Transfer) {
-	r.markIrregular(transfer.Sender, false)
-	marked := r.irregular[transfer.Sender]
+	r.markIrregular(transfer.GetSender(), false)
+	marked := r.irregular[transfer.GetSender()]
 	marked.staleEnd = max(marked.staleEnd, transfer.Nonce+1)
-	r.irregular[transfer.Sender] = marked
+	r.irregular[transfer.GetSender()] = marked
 }
 
 // scanUnpassed visits the entries that could still be included, with their position in the log. It marks the senders of superseded ones.
@@ -108,13 +108,13 @@ func (r queueLoader) scanUnpassed(isSelected func(sender uint64) bool, visit fun
 	r.log.scanUnpassedLocked(func(entry *LogEntry) {
 		transfer := &entry.Signed.Transfer
 		position++
-		if !isSelected(transfer.Sender) {
+		if !isSelected(transfer.GetSender()) {
 			return
 		}
-		switch isSuperseded, account := superseded.isSuperseded(entry), r.view.HeadState.Accounts.Get(transfer.Sender); {
+		switch isSuperseded, account := superseded.isSuperseded(entry), r.view.HeadState.Accounts.Get(transfer.GetSender()); {
 		case account != nil && transfer.Nonce < account.Nonce:
 		case account == nil || isSuperseded:
-			r.markIrregular(transfer.Sender, false)
+			r.markIrregular(transfer.GetSender(), false)
 		default:
 			*visited = *account
 			visit(position, entry, visited)
@@ -145,7 +145,7 @@ func (r queueLoader) resolveBranches(senders map[uint64]bool) {
 		r.queues.remove(sender)
 		loadedCount := 0
 		for ; loadedCount < len(longest) && r.queues.fitsInMemory(sender, account.Member); loadedCount++ {
-			r.queues.push(account, item{SignedTransfer: types.SignedTransfer{Transfer: types.Transfer{Sender: sender}}})
+			r.queues.push(account, item{SignedTransfer: types.SignedTransfer{Transfer: types.Transfer{SenderWord: sender}}})
 		}
 		for index, loaded := range longest[:loadedCount] {
 			targets[loaded.position] = &r.queues.lists[sender].items[index]
@@ -168,14 +168,14 @@ func (r queueLoader) collectEdges(senders map[uint64]bool) map[uint64][]edge {
 	add := func(position int, entry *LogEntry) {
 		transfer := &entry.Signed.Transfer
 		edgeCount++
-		if edgeCount > 2*r.queues.maxItemCount+minWindowItems || isLeftOut[transfer.Sender] {
-			edgeCount -= 1 + len(edges[transfer.Sender])
-			isLeftOut[transfer.Sender] = true
-			delete(edges, transfer.Sender)
-			r.markIrregular(transfer.Sender, true)
+		if edgeCount > 2*r.queues.maxItemCount+minWindowItems || isLeftOut[transfer.GetSender()] {
+			edgeCount -= 1 + len(edges[transfer.GetSender()])
+			isLeftOut[transfer.GetSender()] = true
+			delete(edges, transfer.GetSender())
+			r.markIrregular(transfer.GetSender(), true)
 			return
 		}
-		edges[transfer.Sender] = append(edges[transfer.Sender], edge{getLink(transfer), getSuccessorLink(transfer, entry.Hash), position})
+		edges[transfer.GetSender()] = append(edges[transfer.GetSender()], edge{getLink(transfer), getSuccessorLink(transfer, entry.Hash), position})
 	}
 	var unverified []*LogEntry
 	var positions []int

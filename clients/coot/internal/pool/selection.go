@@ -102,8 +102,8 @@ func (s *Selection) getNextLink(sender uint64, account *state.Account) link {
 func (s *Selection) Append(batch types.HashedTransfers) {
 	for index := range batch.Transfers {
 		transfer := &batch.Transfers[index].Transfer
-		if index+1 == len(batch.Transfers) || batch.Transfers[index+1].Transfer.Sender != transfer.Sender {
-			s.tails[transfer.Sender] = getSuccessorLink(transfer, batch.Hashes[index])
+		if index+1 == len(batch.Transfers) || batch.Transfers[index+1].Transfer.GetSender() != transfer.GetSender() {
+			s.tails[transfer.GetSender()] = getSuccessorLink(transfer, batch.Hashes[index])
 		}
 	}
 	s.Batches = append(s.Batches, batch)
@@ -117,12 +117,12 @@ func (s *Selection) rebase(parent *state.State) {
 	for _, batch := range previous.Batches {
 		for index := range batch.Transfers {
 			transfer := &batch.Transfers[index].Transfer
-			account := parent.Accounts.Get(transfer.Sender)
-			if account == nil || account.PublicKey != previous.parent.Accounts.Get(transfer.Sender).PublicKey || getLink(transfer) != s.getNextLink(transfer.Sender, account) {
+			account := parent.Accounts.Get(transfer.GetSender())
+			if account == nil || account.PublicKey != previous.parent.Accounts.Get(transfer.GetSender()).PublicKey || getLink(transfer) != s.getNextLink(transfer.GetSender(), account) {
 				s.Append(batch.Slice(0, index))
 				return
 			}
-			s.tails[transfer.Sender] = getSuccessorLink(transfer, batch.Hashes[index])
+			s.tails[transfer.GetSender()] = getSuccessorLink(transfer, batch.Hashes[index])
 		}
 		s.Append(batch)
 	}

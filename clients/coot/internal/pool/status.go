@@ -12,16 +12,18 @@ import (
 // Status is how far a transfer has come (STATUS-1).
 type Status string
 
-// The values of Status. The last three are final.
+// The values of Status. The last four are final.
 const (
 	StatusPending  Status = "pending"
 	StatusIncluded Status = "included"
 	StatusSettled  Status = "settled"
 	StatusExpired  Status = "expired"
 	StatusRejected Status = "rejected"
+	// StatusIgnored decides nothing about the payment.
+	StatusIgnored Status = "ignored"
 )
 
-// Reason is why a transfer has StatusRejected.
+// Reason is why a transfer has StatusRejected or StatusIgnored.
 type Reason string
 
 // The values of Reason.
@@ -30,6 +32,9 @@ const (
 	ReasonUnknownRecipient  Reason = "unknown_recipient"
 	ReasonInactiveMember    Reason = "inactive_member"
 	ReasonSuperseded        Reason = "superseded"
+	ReasonBlocked           Reason = "blocked"
+	ReasonDuplicate         Reason = "duplicate"
+	ReasonUnchecked         Reason = "unchecked"
 )
 
 // Answer is a status or an item error (api.md). An item error has no Status.
@@ -47,13 +52,23 @@ type Answer struct {
 	ExpectedNonce uint64
 }
 
+var resultAnswers = [...]struct {
+	status Status
+	reason Reason
+}{
+	types.ResultSettled:           {StatusSettled, ""},
+	types.ResultExpired:           {StatusExpired, ""},
+	types.ResultInsufficientFunds: {StatusRejected, ReasonInsufficientFunds},
+	types.ResultUnknownRecipient:  {StatusRejected, ReasonUnknownRecipient},
+	types.ResultInactiveMember:    {StatusRejected, ReasonInactiveMember},
+	types.ResultDuplicate:         {StatusIgnored, ReasonDuplicate},
+	types.ResultUnchecked:         {StatusIgnored, ReasonUnchecked},
+	types.ResultBlocked:           {StatusRejected, ReasonBlocked},
+}
+
 // NewFinalAnswer returns the status of a transfer in a finalized block.
 func NewFinalAnswer(id types.TransferID, result uint8, block *chain.Entry, index int) Answer {
-	return Answer{
-		ID: id, IsFinalized: true, Block: block, Index: index,
-		Status: [...]Status{StatusSettled, StatusExpired, StatusRejected, StatusRejected, StatusRejected}[result],
-		Reason: [...]Reason{"", "", ReasonInsufficientFunds, ReasonUnknownRecipient, ReasonInactiveMember}[result],
-	}
+	return Answer{ID: id, Status: resultAnswers[result].status, Reason: resultAnswers[result].reason, IsFinalized: true, Block: block, Index: index}
 }
 
 func newSupersededAnswer(id types.TransferID) Answer {
@@ -151,7 +166,7 @@ func (p *Pool) searchQueued(volumes []uint32, answers map[types.TransferID]*Answ
 	defer p.searchMutex.Unlock()
 	senders, missingCount := collectSenders(answers), len(answers)
 	p.log.scanVolumes(orderFromBothEnds(volumes), func(entry *LogEntry) bool {
-		if !senders[entry.Signed.Transfer.Sender] {
+		if !senders[entry.Signed.Transfer.GetSender()] {
 			return true
 		}
 		if answer := answers[entry.getID()]; answer != nil && answer.Status == "" {
@@ -180,7 +195,7 @@ func (p *Pool) searchLog(answers map[types.TransferID]*Answer) {
 	var checked []*Answer
 	senders := collectSenders(answers)
 	p.log.scanVolumes(p.log.ListVolumes(), func(entry *LogEntry) bool {
-		if !senders[entry.Signed.Transfer.Sender] {
+		if !senders[entry.Signed.Transfer.GetSender()] {
 			return true
 		}
 		id := entry.getID()

@@ -60,8 +60,8 @@ func (p *Pool) listChecks(submissions []submission) (checks []verify.TransferChe
 	for index := range submissions {
 		current := &submissions[index]
 		transfer := &current.Signed.Transfer
-		account := p.view.HeadState.Accounts.Get(transfer.Sender)
-		if account == nil || current.checkedKey != nil && *current.checkedKey == account.PublicKey || isPassed(p.view.FinalizedState, transfer.Sender, transfer.Nonce) {
+		account := p.view.HeadState.Accounts.Get(transfer.GetSender())
+		if account == nil || current.checkedKey != nil && *current.checkedKey == account.PublicKey || isPassed(p.view.FinalizedState, transfer.GetSender(), transfer.Nonce) {
 			continue
 		}
 		current.checkedKey, current.isValid = &account.PublicKey, true
@@ -84,7 +84,7 @@ func (p *Pool) findInOverflow(submissions []submission) map[types.Root]bool {
 	isOnDisk := map[types.Root]bool{}
 	for index := range submissions {
 		transfer := &submissions[index].Signed.Transfer
-		if rest := p.queues.overflows[transfer.Sender]; rest != nil && transfer.Nonce < rest.tail.nonce && rest.tail.nonce-transfer.Nonce <= uint64(rest.count) {
+		if rest := p.queues.overflows[transfer.GetSender()]; rest != nil && transfer.Nonce < rest.tail.nonce && rest.tail.nonce-transfer.Nonce <= uint64(rest.count) {
 			isOnDisk[submissions[index].Hash] = false
 		}
 	}
@@ -121,8 +121,8 @@ func (p *Pool) acceptBatch(submissions []submission, answers []Answer) error {
 		current, isWritten := &submissions[index], false
 		answers[index], isWritten = p.accept(current, lookups[index], isOnDisk, held)
 		// An included transfer is behind the head, so it cannot link anything to the queue.
-		if isWritten && !lookups[index].isSame && p.irregular[current.Signed.Transfer.Sender].hasUnlinked {
-			relinked[current.Signed.Transfer.Sender] = true
+		if isWritten && !lookups[index].isSame && p.irregular[current.Signed.Transfer.GetSender()].hasUnlinked {
+			relinked[current.Signed.Transfer.GetSender()] = true
 		}
 	}
 	held.flush()
@@ -139,9 +139,11 @@ func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root
 	refuse := func(code types.Code, format string, arguments ...any) (Answer, bool) {
 		return newItemError(id, code, format, arguments...), false
 	}
-	account := accounts.Get(id.Sender)
+	// Until a version 3 block is final, a block that reads the whole words could still include the transfer.
+	sender, recipient := transfer.GetAccounts(p.view.HasFinalizedVersion3())
+	account := accounts.Get(sender)
 	if account == nil {
-		return refuse(types.CodeUnknownSender, "SUBMIT-2: sender=%d, expected below %d", id.Sender, accounts.Len())
+		return refuse(types.CodeUnknownSender, "SUBMIT-2: sender=%d, expected below %d", sender, accounts.Len())
 	}
 	if isPassed(p.view.FinalizedState, id.Sender, id.Nonce) {
 		if found.Block != nil && !found.isSame {
@@ -173,10 +175,10 @@ func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root
 	switch {
 	case id.Nonce < expected.nonce:
 		return refuse(types.CodeNonceConflict, "SUBMIT-5: another transfer of sender=%d has nonce=%d", id.Sender, id.Nonce)
-	case transfer.Recipient >= accounts.Len():
-		return refuse(types.CodeUnknownRecipient, "SUBMIT-6: recipient=%d, expected below %d", transfer.Recipient, accounts.Len())
-	case transfer.Recipient >= p.view.FinalizedState.Accounts.Len():
-		return refuse(types.CodeRecipientNotFinalized, "SUBMIT-10: recipient=%d, expected below the finalized account count %d", transfer.Recipient, p.view.FinalizedState.Accounts.Len())
+	case recipient >= accounts.Len():
+		return refuse(types.CodeUnknownRecipient, "SUBMIT-6: recipient=%d, expected below %d", recipient, accounts.Len())
+	case recipient >= p.view.FinalizedState.Accounts.Len():
+		return refuse(types.CodeRecipientNotFinalized, "SUBMIT-10: recipient=%d, expected below the finalized account count %d", recipient, p.view.FinalizedState.Accounts.Len())
 	case id.Nonce > expected.nonce:
 		answer = newItemError(id, types.CodeNonceGap, "SUBMIT-7: nonce=%d, expected %d", id.Nonce, expected.nonce)
 		answer.ExpectedNonce = expected.nonce

@@ -22,11 +22,11 @@ func newSupersededFilter(finalized *state.State) supersededFilter {
 
 func (f supersededFilter) isSuperseded(entry *LogEntry) bool {
 	transfer := &entry.Signed.Transfer
-	account := f.finalized.Accounts.Get(transfer.Sender)
+	account := f.finalized.Accounts.Get(transfer.GetSender())
 	if account == nil || transfer.Nonce < account.Nonce {
 		return false
 	}
-	links := f.next[transfer.Sender]
+	links := f.next[transfer.GetSender()]
 	if (transfer.Nonce != account.Nonce || transfer.PreviousHash == account.PreviousHash) && !slices.Contains(links, getLink(transfer)) {
 		return false
 	}
@@ -34,6 +34,6 @@ func (f supersededFilter) isSuperseded(entry *LogEntry) bool {
 	if index := max(0, slices.Index(links, getLink(transfer))); len(links) == maxSupersededLinks {
 		links = slices.Delete(links, index, index+1)
 	}
-	f.next[transfer.Sender] = append(links, getSuccessorLink(transfer, entry.Hash))
+	f.next[transfer.GetSender()] = append(links, getSuccessorLink(transfer, entry.Hash))
 	return true
 }

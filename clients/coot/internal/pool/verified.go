@@ -30,7 +30,7 @@ func (p *Pool) VerifyPreviewParts(parts []broadcast.PreviewPart) {
 		checks := remaining[len(remaining):]
 		for index := range part.Transfers {
 			signed := &part.Transfers[index]
-			sender := accounts.Get(signed.Transfer.Sender)
+			sender := accounts.Get(signed.Transfer.GetSender())
 			if sender == nil {
 				return
 			}
@@ -76,6 +76,6 @@ func (p *Pool) appendUnverified(remaining []verify.TransferCheck, transfers []ty
 }
 
 func (p *Pool) hasVerified(signed *types.SignedTransfer, key *types.EdKey) bool {
-	sender := signed.Transfer.Sender
+	sender := signed.Transfer.GetSender()
 	return p.candidates.lists[sender].hasVerified(signed, key) || p.queues.lists[sender].hasVerified(signed, key)
 }

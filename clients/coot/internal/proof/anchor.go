@@ -11,16 +11,16 @@ import (
 
 // VerifyAnchorHeaders checks that an anchor's headers and manifest follow from its record (CHECKPOINT-1, CHECKPOINT-2).
 func VerifyAnchorHeaders(config *types.Config, anchor *types.CheckpointAnchor) error {
-	epochStart := config.GetEpochStart(anchor.Record.Proof.Data.Source.Slot)
+	epochStart := config.GetEpochStart(anchor.Record.Proof.Data.Source.Position)
 	current := &anchor.Record.SourceHeader
 	for index := range anchor.Headers {
-		if current.Slot <= epochStart || types.ComputeRoot(&anchor.Headers[index]) != current.ParentRoot {
+		if !current.Position.IsAfter(epochStart) || types.ComputeRoot(&anchor.Headers[index]) != current.ParentRoot {
 			return types.Reject("CHECKPOINT-1", types.CodeWrongAnchorHeaders, "header %d is not the parent of a block after slot=%d", index, epochStart)
 		}
 		current = &anchor.Headers[index]
 	}
-	if current.Slot > epochStart {
-		return types.Reject("CHECKPOINT-1", types.CodeWrongAnchorHeaders, "the last header has slot=%d, expected at most %d", current.Slot, epochStart)
+	if current.Position.IsAfter(epochStart) {
+		return types.Reject("CHECKPOINT-1", types.CodeWrongAnchorHeaders, "the last header has slot=%d, expected at most %d", current.Position, epochStart)
 	}
 	return state.VerifyManifest(&anchor.Manifest, current.StateRoot)
 }

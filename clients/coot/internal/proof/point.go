@@ -9,7 +9,7 @@ import (
 // KnownPoint is a finalized block whose sets the verifier knows. Retired sets cannot finalize anything after it (PROOF-8).
 type KnownPoint struct {
 	types.Sets
-	Slot     uint64
+	Position types.Position
 	SetsRoot types.Root
 }
 
@@ -28,8 +28,8 @@ func (p KnownPoint) IsOnHistory(history *SetHistory, setNumber uint64) bool {
 // history has verified the record; it is nil if the sets came from a state.
 func (p KnownPoint) CheckRecord(config *types.Config, record *types.FinalizedRecord, history *SetHistory) error {
 	data := &record.Proof.Data
-	if config.GetHorizon(data) > p.Slot && (p.IsRetired(record.SetNumber, data.SetsRoot) || history != nil && !p.IsOnHistory(history, record.SetNumber)) {
-		return types.Reject("PROOF-8", types.CodeRetiredSet, "set_number=%d with sets_root=%s does not follow set_number=%d of the block at slot=%d", record.SetNumber, data.SetsRoot, p.SetNumber, p.Slot)
+	if config.GetHorizon(data).IsAfter(p.Position) && (p.IsRetired(record.SetNumber, data.SetsRoot) || history != nil && !p.IsOnHistory(history, record.SetNumber)) {
+		return types.Reject("PROOF-8", types.CodeRetiredSet, "set_number=%d with sets_root=%s does not follow set_number=%d of the block at slot=%d", record.SetNumber, data.SetsRoot, p.SetNumber, p.Position)
 	}
 	return nil
 }
@@ -41,7 +41,7 @@ func (h *SetHistory) CheckPinnedBlock(config *types.Config, pinned *types.BlockH
 		pending, _ := applyDelta(active, &delta)
 		for _, sets := range []types.Sets{{SetNumber: uint64(setNumber), Active: active}, {SetNumber: uint64(setNumber), Active: active, Pending: pending}} {
 			if types.ComputeRoot(&sets) == pinned.SetsRoot {
-				return KnownPoint{sets, pinned.Slot, pinned.SetsRoot}.CheckRecord(config, record, h)
+				return KnownPoint{sets, pinned.Position, pinned.SetsRoot}.CheckRecord(config, record, h)
 			}
 		}
 		active = pending

@@ -85,7 +85,7 @@ func (h *SetHistory) VerifyRecord(verifier *verify.Verifier, record *types.Final
 		return nil, rejection
 	}
 	if !committee.IsFinalityProof(&record.Proof.Commit) {
-		return nil, types.Reject("PROOF-7", types.CodeBadCertificateSignature, "the signature for slot=%d is infinity", data.Slot)
+		return nil, types.Reject("PROOF-7", types.CodeBadCertificateSignature, "the signature for slot=%d is infinity", data.GetPosition())
 	}
 	return committee, nil
 }

@@ -81,11 +81,11 @@ func runForkChoice(in *input) (object, error) {
 		view := node.chain.GetView()
 		var highestSlot uint64
 		if view.Highest != nil {
-			highestSlot = view.Highest.Data.Slot
+			highestSlot = view.Highest.Data.Round
 		}
 		outputs = append(outputs, object{
 			"result": result, "head": view.Head.Root, "finalized_root": view.Finalized.Root, "checkpoint_root": view.Checkpoint.Root,
-			"finalized_horizon": fmt.Sprint(view.Horizon), "highest_certificate_slot": fmt.Sprint(highestSlot),
+			"finalized_horizon": view.Horizon, "highest_certificate_slot": fmt.Sprint(highestSlot),
 			"is_upgrade_required": node.chain.IsUpgradeRequired(), "is_diverged": node.chain.Failures.GetDivergence() != nil,
 		})
 	}
@@ -116,7 +116,7 @@ func (n *isolatedNode) runStep(current *step) string {
 		if err != nil {
 			return "none"
 		}
-		return fmt.Sprintf("%s:%d", proposal.ParentRoot, append(proposal.Certificates, types.Certificate{})[0].Data.Slot)
+		return fmt.Sprintf("%s:%d", proposal.Parent.Root, append(proposal.Certificates, types.Certificate{})[0].Data.Round)
 	}
 	result := n.validator.Validate(current.Topic, current.Data)
 	if result.Effect != nil {

@@ -52,7 +52,7 @@ func runGrid(in *input) (object, error) {
 	}
 	entry, committee := &chain.Entry{Header: genesis.block.Header, Root: genesis.block.Root}, genesis.state.Committee
 	g := &isolatedGrid{
-		network: genesis.Network, clock: clock.NewManual(genesis.GetSlotStart(0)), view: &chain.View{Head: entry, HeadState: genesis.state},
+		network: genesis.Network, clock: clock.NewManual(genesis.GetSlotStart(0)), view: &chain.View{Head: entry, Finalized: entry, HeadState: genesis.state},
 		committees: map[types.Root]*state.Committee{committee.Root: committee}, bannedLinks: map[uint64]bool{}, offenders: map[uint64]bool{},
 	}
 	g.pool = grid.New(grid.Options{Chain: g, Verifier: genesis.Verifier, Clock: g.clock, Random: rand.New(rand.NewPCG(0, 0)), Member: uint64(in.Member)})

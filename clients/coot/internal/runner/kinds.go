@@ -23,7 +23,7 @@ func runClock(in *input) (object, error) {
 	now, slot := time.UnixMilli(int64(in.NowMs)), uint64(in.Slot)
 	return object{
 		"clock_slot": fmt.Sprint(config.GetSlotAt(now)), "is_future": config.IsFuture(slot, now), "epoch": fmt.Sprint(config.GetEpoch(slot)),
-		"boundary": fmt.Sprint(config.GetBoundary(slot)), "slot_start_ms": fmt.Sprint(config.GetSlotStart(int64(slot)).UnixMilli()),
+		"boundary": fmt.Sprint(config.GetBoundarySlot(slot)), "slot_start_ms": fmt.Sprint(config.GetSlotStart(int64(slot)).UnixMilli()),
 	}, nil
 }
 
@@ -63,7 +63,7 @@ func runTransfer(in *input) (object, error) {
 	}
 	hash := types.HashTransfers([]types.SignedTransfer{{Transfer: *transfer}})[0]
 	return object{
-		"id":           types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: hash},
+		"id":           types.TransferID{Sender: transfer.GetSender(), Nonce: transfer.Nonce, Hash: hash},
 		"signing_root": types.NewNetwork(types.Config{}, in.GenesisRoot).Domains.Transfer.GetSigningRoot(hash),
 	}, nil
 }
@@ -92,7 +92,7 @@ func (t *tip) applyBlock(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := t.CheckCorrectlySigned(t.block.Root, t.state, block); err != nil {
+	if err := t.CheckCorrectlySigned(&t.block.Header, t.state, block); err != nil {
 		return err
 	}
 	post, err := t.ApplyBody(t.state, block)

@@ -44,6 +44,7 @@ func (n *number) UnmarshalText(text []byte) error {
 
 // input has the fields of all kinds.
 type input struct {
+	readinessInput
 	Type                                           string
 	Bytes, Config, Message, Signature, Transfer    byteString
 	Genesis, Credential, Subject, Handoffs, Record byteString
@@ -73,7 +74,7 @@ func findHandler(kind string) func(*input) (object, error) {
 		"ssz": runSSZ, "clock": runClock, "ed25519": runEd25519, "bls": runBLS, "transfer": runTransfer,
 		"genesis": runGenesis, "proposers": runProposers, "transition": runTransition,
 		"credential": reportResult(checkCredential), "record": reportResult(checkRecord), "bundle": runBundle, "fork_choice": runForkChoice,
-		"collector": runCollector, "grid": runGrid,
+		"collector": runCollector, "grid": runGrid, "readiness": runReadiness,
 	}[kind]
 }
 

@@ -13,7 +13,7 @@ var containers = func() map[string]reflect.Type {
 	named := map[string]reflect.Type{}
 	for name, value := range map[string]any{
 		"State": types.FlatState{}, "AdmitMember": types.AdmitMember{}, "Issue": types.SupplyChange{}, "Redeem": types.SupplyChange{},
-		"RotateMemberKey": types.KeyRotation{}, "RotateAccountKey": types.KeyRotation{},
+		"RotateMemberKey": types.KeyRotation{}, "RotateAccountKey": types.KeyRotation{}, "Ledger": types.MemberLedger{},
 	} {
 		named[name] = reflect.TypeOf(value)
 	}
@@ -33,6 +33,7 @@ var containers = func() map[string]reflect.Type {
 		types.BlockManifest{}, types.BlockPart{}, types.PartSet{}, types.Preview{}, types.SignedPreview{}, types.RecordAtRequest{},
 		types.PointVote{}, types.PointAggregate{}, types.PointCertificate{}, types.MemberSum{}, types.LinkState{}, types.Attendance{},
 		types.Proposal{}, types.SubmittedVote{}, types.Certified{}, types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
+		types.SetSegmentInterval{}, types.SuspendMember{}, types.BlockAccounts{}, types.Segments{}, types.Backing{}, types.SignerStatus{}, types.Time{},
 	} {
 		named[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)
 	}
@@ -54,8 +55,6 @@ func runSSZ(in *input) (object, error) {
 	case *types.FlatState:
 		decoded := state.FromFlat(typed)
 		return object{"root": decoded.ComputeRoot(), "sha256": hashEncoding(decoded)}, nil
-	case *types.BlockBody:
-		root = types.ComputeBodyRoot(typed, types.HashTransfers(typed.Transfers))
 	case *types.Transfer:
 		root = types.HashTransfers([]types.SignedTransfer{{Transfer: *typed}})[0]
 	default:

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
@@ -24,6 +25,7 @@ const (
 // Server is safe for concurrent use.
 type Server struct {
 	Chain *chain.Chain
+	Clock clock.Clock
 	// ListRoutes returns the routes for the current and later slots.
 	ListRoutes func() []*types.SignedRoute
 	// OpenCheckpointSync returns the chunks of an unfinished checkpoint sync to that state, or nil.
@@ -75,6 +77,8 @@ func (s handler) serveRequest(kind uint8, payload []byte, send wire.Send) (err e
 		err = s.serveAnchor(send)
 	case kind == wire.RequestRoutes && len(payload) == 0:
 		err = s.serveRoutes(send)
+	case kind == wire.RequestTime && len(payload) == 0:
+		err = sendEncoded(send, &types.Time{TimeMs: s.reader.Tree.ComputeTimeMs(s.Clock)})
 	default:
 		err = fmt.Errorf("%w: kind=%d with %d bytes is not a request", wire.ErrInvalidRequest, kind, len(payload))
 	}
@@ -140,11 +144,11 @@ func (s handler) serveRecord(send wire.Send) error {
 	return sendEncoded(send, record)
 }
 
-// serveRecordAt sends the first record whose source block is at or after a slot (REQ-RECORD-2).
+// serveRecordAt sends the first record whose source block is at or after a position (REQ-RECORD-2).
 func (s handler) serveRecordAt(request *types.RecordAtRequest, send wire.Send) error {
-	encoded := s.reader.Tree.FindRecord(request.Slot)
+	encoded := s.reader.Tree.FindRecord(request.Position)
 	if encoded == nil || !s.Chain.IsPinEstablished() {
-		return fmt.Errorf("%w: no finalized record for slot=%d", wire.ErrUnavailable, request.Slot)
+		return fmt.Errorf("%w: no finalized record for position=%d", wire.ErrUnavailable, request.Position)
 	}
 	return send(bytes.NewReader(encoded))
 }

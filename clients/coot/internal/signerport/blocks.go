@@ -66,7 +66,7 @@ func openProposal(proposal *types.Proposal) (*broadcast.Draft, error) {
 func (p *Port) keepBlock(added keptBlock) {
 	defer p.lock()()
 	p.kept = slices.DeleteFunc(p.kept, func(kept keptBlock) bool {
-		return kept.session == added.session && kept.Header.Slot < added.Header.Slot
+		return kept.session == added.session && kept.Header.GetSlot() < added.Header.GetSlot()
 	})
 	if len(p.kept) == maxKeptBlocks {
 		p.kept = slices.Delete(p.kept, 0, 1)
@@ -96,7 +96,7 @@ func (s *Session) publishKept(signed *types.SignedBlockHeader) {
 func (s *Session) publishProposal(proposal *types.Proposal) {
 	draft, err := openProposal(proposal)
 	if err != nil || !draft.IsComplete() {
-		s.port.logger.Warn("a signer's block is malformed or lacks parts", "slot", proposal.Manifest.Block.Header.Slot, "error", err)
+		s.port.logger.Warn("a signer's block is malformed or lacks parts", "slot", proposal.Manifest.Block.Header.GetSlot(), "error", err)
 		return
 	}
 	s.publishBlock(draft.GetBlock())
@@ -105,7 +105,7 @@ func (s *Session) publishProposal(proposal *types.Proposal) {
 // publishBlock delays the block of a signer whose clock is ahead, because peers would ignore it.
 func (s *Session) publishBlock(block *types.Block) {
 	p := s.port
-	if nextSlot := p.getClockSlot() + 1; int64(block.Header.Slot) == nextSlot {
+	if nextSlot := p.getClockSlot() + 1; int64(block.Header.GetSlot()) == nextSlot {
 		p.clock.Wait(nil, p.chain.Network.GetSlotStart(nextSlot).Sub(p.clock.Now())-(types.ClockToleranceMs-1)*time.Millisecond)
 	}
 	if p.isReady() {

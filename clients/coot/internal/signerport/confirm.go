@@ -46,14 +46,14 @@ func (s *Session) confirmBlock(request *types.ConfirmRequest) {
 	header := &request.Proposal.Manifest.Block.Header
 	response := &types.ConfirmResponse{BlockRoot: types.ComputeRoot(header), Verdict: verdictCannotTell}
 	err := errCannotTell
-	if header.Proposer == s.groupID && s.admitRequest(direct.KindConfirmRequest, header.Slot) {
+	if header.Proposer == s.groupID && s.admitRequest(direct.KindConfirmRequest, header.GetSlot()) {
 		err = s.executeProposal(request, response.BlockRoot)
 	}
 	if err == nil {
 		response.Verdict = verdictConfirmed
 	} else if !errors.Is(err, errCannotTell) && types.GetCode(err) != types.CodeUnknownParent {
 		response.Verdict = verdictMismatch
-		s.port.logger.Warn("a block to confirm fails the transition", "slot", header.Slot, "error", err)
+		s.port.logger.Warn("a block to confirm fails the transition", "slot", header.GetSlot(), "error", err)
 	}
 	s.connection.Send(wire.NewFrame(direct.KindConfirmResponse, response))
 }
@@ -61,16 +61,16 @@ func (s *Session) confirmBlock(request *types.ConfirmRequest) {
 func (s *Session) executeProposal(request *types.ConfirmRequest, blockRoot types.Root) error {
 	p, header := s.port, &request.Proposal.Manifest.Block.Header
 	p.node.WaitForParent(header.ParentRoot, p.chain.Network.GetDuration(parentTimeoutSlots))
-	schedule := p.chain.States.GetSchedule(header.ParentRoot)
-	if schedule == nil || p.chain.Tree.GetTreeEntry(header.ParentRoot) == nil {
+	parent, schedule := p.chain.Tree.GetTreeEntry(header.ParentRoot), p.chain.States.GetSchedule(header.ParentRoot)
+	if parent == nil || schedule == nil {
 		return errCannotTell
 	}
 	// Only the slot's proposer may make the node allocate and fetch a block.
-	if _, err := transition.CheckProposer(schedule, header); err != nil {
+	if err := transition.CheckProposer(&parent.Header, schedule, header); err != nil {
 		return err
 	}
-	if transferCount := request.Proposal.Manifest.TransferCount; transferCount > uint64(schedule.BlockLimit) {
-		return fmt.Errorf("transfer_count=%d, expected at most %d", transferCount, schedule.BlockLimit)
+	if transferCount, limit := request.Proposal.Manifest.TransferCount, schedule.GetTransferLimit(header.Position); transferCount > uint64(max(0, limit)) {
+		return fmt.Errorf("transfer_count=%d, expected at most %d", transferCount, limit)
 	}
 	draft, err := openProposal(&request.Proposal)
 	if err == nil && !draft.IsComplete() {
@@ -99,7 +99,7 @@ func (p *Port) fetchParts(current *confirmation, request *types.ConfirmRequest) 
 
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	p.node.CompleteDraft(current.draft, request.Builder, request.Proposal.Manifest.Block.Header.Slot)
+	p.node.CompleteDraft(current.draft, request.Builder, request.Proposal.Manifest.Block.Header.GetSlot())
 	for current.failure == nil && !current.draft.IsComplete() {
 		current.mutex.Unlock()
 		hasProgress := p.clock.Wait(current.progress, p.chain.Network.GetDuration(partTimeoutSlots))

@@ -13,7 +13,7 @@ const maxRunningTasks = 16
 
 func isSignerKind(kind uint8) bool {
 	switch kind {
-	case direct.KindVote, direct.KindRoute, direct.KindBuildRequest, direct.KindConfirmRequest, direct.KindPublishHeader, direct.KindPublishBlock:
+	case direct.KindVote, direct.KindRoute, direct.KindBuildRequest, direct.KindConfirmRequest, direct.KindPublishHeader, direct.KindPublishBlock, direct.KindSignerStatus:
 		return true
 	}
 	return false

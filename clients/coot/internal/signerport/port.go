@@ -25,11 +25,14 @@ const banSlots = 8
 
 // Node is what the port needs from the rest of the node. It is called without the port's lock.
 type Node interface {
-	GetState() syncer.State
+	RefreshState() syncer.State
 	GetPeerClockMs() uint64
 	GetNodeClock() *types.NodeClock
-	// PingPeers sends a request to each live peer, without blocking. It calls finish when all have ended; a disconnection counts as an answer.
-	PingPeers(finish func(haveAllAnswered bool))
+	ListStatuses() []wire.PeerStatus
+	// RequestTime asks a peer for its time, without blocking. Unless the request fails, finish gets an answer.
+	RequestTime(peer types.EdKey, finish func(answer *types.Time))
+	// HandleBackingChange is called when the result of Port.IsBacked has changed.
+	HandleBackingChange()
 	HandleSignerAttached(origin grid.Origin, groupID uint64)
 	HandleSignerDetached(origin grid.Origin)
 	// BuildBlock returns nil if the group has no proposal for slot.
@@ -57,10 +60,13 @@ type Port struct {
 	// Signal is notified when Step must run.
 	Signal limits.Signal
 
-	chain  *chain.Chain
-	clock  clock.Clock
-	node   Node
-	logger *slog.Logger
+	chain     *chain.Chain
+	clock     clock.Clock
+	node      Node
+	logger    *slog.Logger
+	ownMember uint64
+	// wasBacked belongs to Step.
+	wasBacked bool
 
 	// mutex guards the fields below. Nothing is called under it.
 	mutex         sync.Mutex
@@ -72,15 +78,14 @@ type Port struct {
 	confirmations []*confirmation
 	requestSlot   int64
 	requestCounts map[requestKey]int
-	// hasOpenPeerRequests says that Node.PingPeers has not finished.
-	hasOpenPeerRequests bool
+	timeRequests  map[types.EdKey]timeRequest
 }
 
 // New returns a port without signers.
-func New(blockChain *chain.Chain, timeSource clock.Clock, node Node, logger *slog.Logger) *Port {
+func New(blockChain *chain.Chain, timeSource clock.Clock, node Node, ownMember uint64, logger *slog.Logger) *Port {
 	return &Port{
-		Signal: limits.NewSignal(), chain: blockChain, clock: timeSource, node: node, logger: logger,
-		bannedUntil: map[types.EdKey]time.Duration{}, requestCounts: map[requestKey]int{},
+		Signal: limits.NewSignal(), chain: blockChain, clock: timeSource, node: node, ownMember: ownMember, logger: logger,
+		bannedUntil: map[types.EdKey]time.Duration{}, requestCounts: map[requestKey]int{}, timeRequests: map[types.EdKey]timeRequest{},
 	}
 }
 
@@ -91,7 +96,7 @@ func (p *Port) lock() (unlock func()) {
 
 func (p *Port) getClockSlot() int64 { return p.chain.Network.GetSlotAt(p.clock.Now()) }
 
-func (p *Port) isReady() bool { return p.node.GetState() == syncer.Ready }
+func (p *Port) isReady() bool { return p.node.RefreshState() == syncer.Ready }
 
 func (p *Port) listSessions() []*Session {
 	defer p.lock()()
@@ -153,10 +158,12 @@ func (p *Port) Ban(origin grid.Origin, cause error) {
 func (p *Port) removeExpired() {
 	now, elapsed := p.clock.Now(), p.clock.Elapsed()
 	defer p.lock()()
+	clockSlot := p.chain.Network.GetSlotAt(now)
+	maps.DeleteFunc(p.timeRequests, func(_ types.EdKey, latest timeRequest) bool { return !latest.isOpen && latest.clockSlot != clockSlot })
 	maps.DeleteFunc(p.bannedUntil, func(_ types.EdKey, until time.Duration) bool { return until <= elapsed })
 	p.kept = slices.DeleteFunc(p.kept, func(kept keptBlock) bool {
 		// Without finality, imported blocks would otherwise stay for keptBlockSlots.
-		isImported := p.chain.Network.IsOlderThan(kept.Header.Slot, 0, now) && p.chain.Tree.GetEntry(kept.Root) != nil
-		return isImported || p.chain.Network.IsOlderThan(kept.Header.Slot, keptBlockSlots, now) || kept.Header.Slot <= p.chain.GetView().Finalized.Header.Slot
+		isImported := p.chain.Network.IsOlderThan(kept.Header.GetSlot(), 0, now) && p.chain.Tree.GetEntry(kept.Root) != nil
+		return isImported || p.chain.Network.IsOlderThan(kept.Header.GetSlot(), keptBlockSlots, now) || !kept.Header.Position.IsAfter(p.chain.GetView().Finalized.Header.Position)
 	})
 }

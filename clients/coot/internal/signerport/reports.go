@@ -3,8 +3,10 @@ package signerport
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
@@ -16,7 +18,7 @@ const (
 	maxOfferAgeSlots  = 4
 	proposalLeadSlots = 4
 	// maxPendingOffers wait for one fsync. More arrive only while the node catches up, and then the latest matter.
-	maxPendingOffers = 16
+	maxPendingOffers = 2 * types.MaxSegmentsPerSlot
 )
 
 type pendingOffer struct {
@@ -49,9 +51,22 @@ func (p *Port) HandleUpdate(update *chain.Update) {
 }
 
 // Step sends statuses, offers and Certified frames (SERVE-1, SERVE-2, SERVE-9). Run it at the start of each slot and after a change of the sync state.
-func (p *Port) Step() {
+// It returns the time after which to call it again.
+func (p *Port) Step() time.Duration {
 	p.removeExpired()
-	p.requestPeerAnswers()
+	if isBacked := p.IsBacked(); isBacked != p.wasBacked {
+		p.wasBacked = isBacked
+		p.node.HandleBackingChange()
+	}
+	p.sendReports()
+	if _, isWaiting := p.GetLongestWait(); !isWaiting {
+		return clock.Never
+	}
+	p.requestTimes()
+	return p.chain.Network.GetDuration(fenceIntervalSlots)
+}
+
+func (p *Port) sendReports() {
 	unlock := p.lock()
 	sessions, offers := slices.Clone(p.sessions), p.offers
 	p.offers = nil
@@ -61,14 +76,14 @@ func (p *Port) Step() {
 	}
 	// Whatever a signer learns from a ready node must be durable first. The state is read again
 	// after the fsyncs, because the process may have been paused during them.
-	syncState, view := p.node.GetState(), p.chain.GetView()
+	syncState, view := p.node.RefreshState(), p.chain.GetView()
 	var highest *chain.HighestCertificate
 	if syncState == syncer.Ready {
 		p.chain.SyncBlocks()
 		if slices.ContainsFunc(sessions, func(current *Session) bool { return current.lacksCertified(view.Highest) }) {
 			highest = p.chain.SyncHighestCertificate()
 		}
-		syncState = p.node.GetState()
+		syncState = p.node.RefreshState()
 	}
 	for _, current := range sessions {
 		if current.checkGroup() != nil {
@@ -88,8 +103,8 @@ func (s *Session) lacksCertified(highest *chain.HighestCertificate) bool {
 func (s *Session) listReports(syncState syncer.State, view *chain.View, highest *chain.HighestCertificate, offers []pendingOffer) (frames []wire.Frame) {
 	p, last := s.port, &s.reported
 	isReady, clockSlot := syncState == syncer.Ready, p.getClockSlot()
-	// The flag is read before the peers' clock, so that the status is from after the round trip.
-	havePeersAnswered := s.isPeersAnsweredDue.Swap(false)
+	// The wait ends before the clocks are read, so that the status is from after the round trips.
+	havePeersAnswered := isReady && s.endWait(view.HeadState.Committee)
 	isStatusDue := havePeersAnswered || !last.hasStatus || last.state != syncState || last.clockSlot != clockSlot || isReady && last.headRoot != view.Head.Root
 	if isReady && last.state != syncer.Ready {
 		offers = []pendingOffer{newOffer(&view.Head.Header, view.Head.Root, view.HeadState)}
@@ -99,7 +114,7 @@ func (s *Session) listReports(syncState syncer.State, view *chain.View, highest 
 		last.offeredRoot, last.certifiedRoot, offers = types.Root{}, types.Root{}, nil
 	} else if s.lacksCertified(highest) {
 		last.certifiedRoot = highest.Data.BlockRoot
-		frames = append(frames, wire.NewFrame(direct.KindCertified, &types.Certified{Slot: highest.Data.Slot, BlockRoot: highest.Data.BlockRoot}))
+		frames = append(frames, wire.NewFrame(direct.KindCertified, &types.Certified{Position: highest.Data.GetPosition(), BlockRoot: highest.Data.BlockRoot}))
 	}
 	if isStatusDue {
 		status := &types.NodeStatus{State: uint8(syncState), PeerClockMs: p.node.GetPeerClockMs(), Head: view.Head.Header}
@@ -113,7 +128,7 @@ func (s *Session) listReports(syncState syncer.State, view *chain.View, highest 
 	}
 	for _, offer := range offers {
 		_, isVoter := state.FindEntry(offer.committee.Entries, s.groupID)
-		isRecent := !p.chain.Network.IsOlderThan(offer.Header.Slot, maxOfferAgeSlots, p.clock.Now())
+		isRecent := !p.chain.Network.IsOlderThan(offer.Header.GetSlot(), maxOfferAgeSlots, p.clock.Now())
 		if isVoter && isRecent && offer.Header.Height > 0 && last.offeredRoot != offer.Data.BlockRoot {
 			last.offeredRoot = offer.Data.BlockRoot
 			frames = append(frames, wire.NewFrame(direct.KindOffer, offer.Offer))

@@ -11,8 +11,8 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// maxRequestsPerSlot builds, and as many confirmations, are served for one group (SERVE-5).
-const maxRequestsPerSlot = 4
+// maxRequestsPerSegment builds, and as many confirmations, are served for one group (SERVE-5).
+const maxRequestsPerSegment = 4
 
 type requestKey struct {
 	groupID uint64
@@ -26,9 +26,9 @@ type Session struct {
 	origin     grid.Origin
 	groupID    uint64
 	reported   reported
-	// hasPeerRequests says that this signer's requests of SERVE-12 have started. The port's mutex guards it.
-	hasPeerRequests    bool
-	isPeersAnsweredDue atomic.Bool
+	// wait is nil once the signer has been sent PeersAnswered. The port's mutex guards it.
+	wait   *fenceWait
+	status atomic.Pointer[receivedStatus]
 }
 
 // Attach starts the session of a signer with a key and a member's credential, given its Attach frame.
@@ -56,6 +56,7 @@ func (p *Port) addSession(added *Session) (isAdded bool) {
 		return false
 	}
 	p.sessionCount++
+	added.wait = &fenceWait{p.clock.Elapsed(), map[uint64]uint64{}}
 	added.origin.Connection = p.sessionCount
 	p.sessions = append(p.sessions, added)
 	return true
@@ -77,6 +78,7 @@ func (s *Session) checkGroup() error {
 func (s *Session) Detach() {
 	p := s.port
 	p.node.HandleSignerDetached(s.origin)
+	defer p.Signal.Notify()
 	defer p.lock()()
 	p.sessions = slices.DeleteFunc(p.sessions, func(other *Session) bool { return other == s })
 	p.kept = slices.DeleteFunc(p.kept, func(kept keptBlock) bool { return kept.session == s })
@@ -88,6 +90,8 @@ func (s *Session) HandleFrame(kind uint8, payload []byte) (task func(), err erro
 	switch kind {
 	case direct.KindVote:
 		return nil, s.submitVote(payload)
+	case direct.KindSignerStatus:
+		return nil, s.handleStatus(payload)
 	case direct.KindRoute:
 		return s.makeRouteTask(payload)
 	case direct.KindBuildRequest:
@@ -157,5 +161,5 @@ func (s *Session) admitRequest(kind uint8, slot uint64) bool {
 		clear(p.requestCounts)
 	}
 	p.requestCounts[key]++
-	return p.requestCounts[key] <= maxRequestsPerSlot
+	return p.requestCounts[key] <= maxRequestsPerSegment*p.chain.GetSegmentLimit()
 }

@@ -22,7 +22,7 @@ type countingNode struct {
 	buildCount, voteCount int
 }
 
-func (*countingNode) GetState() syncer.State { return syncer.Ready }
+func (*countingNode) RefreshState() syncer.State { return syncer.Ready }
 
 func (*countingNode) HandleSignerAttached(grid.Origin, uint64) {}
 
@@ -51,7 +51,7 @@ func (c *recordingConnection) CloseWithGoodbye(goodbye *types.Goodbye) { c.goodb
 func newPort(t *testing.T) (*Port, *countingNode) {
 	network, node := testchain.New(t, 1, 1), new(countingNode)
 	network.Clock.Set(network.GetSlotStart(clockSlot))
-	return New(network.Open(new(memstore.Store), chain.Options{}), network.Clock, node, slog.New(slog.DiscardHandler)), node
+	return New(network.Open(new(memstore.Store), chain.Options{}), network.Clock, node, 1, slog.New(slog.DiscardHandler)), node
 }
 
 // attachSigner attaches a signer of member 1, which owns group 1.
@@ -88,11 +88,11 @@ func TestBuildsAreLimitedBySlotAndByGroup(t *testing.T) {
 	if node.buildCount != 0 {
 		t.Fatalf("SERVE-5: build_count=%d for distant slots, expected 0", node.buildCount)
 	}
-	for range 2 * maxRequestsPerSlot {
+	for range 2 * maxRequestsPerSegment {
 		requestBuild(clockSlot)
 	}
-	if node.buildCount != maxRequestsPerSlot {
-		t.Fatalf("SERVE-5: build_count=%d over all connections, expected %d", node.buildCount, maxRequestsPerSlot)
+	if node.buildCount != maxRequestsPerSegment {
+		t.Fatalf("SERVE-5: build_count=%d over all connections, expected %d", node.buildCount, maxRequestsPerSegment)
 	}
 }
 

@@ -8,24 +8,6 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// MaxChunkBytes is the size of a full validator chunk.
-const MaxChunkBytes = types.ChunkElements * ValidatorBytes
-
-func countChunks(elementCount uint64) int {
-	return int((elementCount + types.ChunkElements - 1) / types.ChunkElements)
-}
-
-// locateChunk returns the list and the element range of a chunk (CHECKPOINT-CHUNK-1).
-func locateChunk(validatorCount, accountCount uint64, index int) (isAccountChunk bool, start, end uint64) {
-	elementCount := validatorCount
-	isAccountChunk = index >= countChunks(validatorCount)
-	if isAccountChunk {
-		index, elementCount = index-countChunks(validatorCount), accountCount
-	}
-	start = uint64(index) * types.ChunkElements
-	return isAccountChunk, start, min(start+types.ChunkElements, elementCount)
-}
-
 // Source provides a state as a manifest and chunks, from memory or from disk.
 type Source interface {
 	GetManifest() *types.StateManifest
@@ -35,16 +17,22 @@ type Source interface {
 
 // AppendChunk implements Source and never fails.
 func (s *State) AppendChunk(output []byte, index int) ([]byte, error) {
-	isAccountChunk, start, end := locateChunk(s.Validators.Len(), s.Accounts.Len(), index)
-	output = slices.Grow(output, int(end-start)*ValidatorBytes)
-	for element := start; element < end; element++ {
-		if isAccountChunk {
-			output = appendAccount(output, s.Accounts.Get(element))
-		} else {
+	return s.appendElements(output, locateChunk([listCount]uint64{s.Validators.Len(), s.Accounts.Len(), s.References.Len()}, index)), nil
+}
+
+func (s *State) appendElements(output []byte, chunk chunkRange) []byte {
+	output = slices.Grow(output, int(chunk.end-chunk.start)*ValidatorBytes)
+	for element := chunk.start; element < chunk.end; element++ {
+		switch chunk.list {
+		case validatorList:
 			output = appendValidator(output, s.Validators.Get(element))
+		case accountList:
+			output = appendAccount(output, s.Accounts.Get(element))
+		default:
+			output = append(output, s.References.Get(element)[:]...)
 		}
 	}
-	return output, nil
+	return output
 }
 
 // VisitChunks calls visit for each chunk in order. The bytes are valid during the call only.
@@ -76,13 +64,15 @@ func WriteChunks(writer io.Writer, prefix []byte, source Source) error {
 
 // WriteSSZ streams the encoding of State, one chunk at a time.
 func WriteSSZ(writer io.Writer, source Source) error {
-	const fixedBytes = 12
+	const offsetBytes = 4
 	manifest := source.GetManifest()
-	core := types.Encode(&manifest.Core)
-	validatorsOffset := fixedBytes + uint64(len(core))
-	var prefix []byte
-	for _, offset := range []uint64{fixedBytes, validatorsOffset, validatorsOffset + ValidatorBytes*manifest.ValidatorCount} {
+	core, layouts, encodedListCount := types.Encode(&manifest.Core), describeLists(manifest), countLists(manifest.Core.Shape)
+	offset := offsetBytes * (1 + int(encodedListCount))
+	prefix := littleEndian.AppendUint32(nil, uint32(offset))
+	offset += len(core)
+	for _, layout := range layouts[:encodedListCount] {
 		prefix = littleEndian.AppendUint32(prefix, uint32(offset))
+		offset += int(layout.elementCount) * layout.elementBytes
 	}
 	return WriteChunks(writer, append(prefix, core...), source)
 }
@@ -100,45 +90,8 @@ func (s *State) GetManifest() *types.StateManifest {
 	return &types.StateManifest{
 		Core: s.StateCore, ValidatorCount: s.Validators.Len(), AccountCount: s.Accounts.Len(),
 		ValidatorChunkRoots: getChunkRoots(&s.Validators), AccountChunkRoots: getChunkRoots(s.Accounts.ledgers),
+		ReferenceChunkRoots: getChunkRoots(&s.References),
 	}
-}
-
-// VerifyManifest checks a manifest against stateRoot, after which each chunk can be verified alone (CHECKPOINT-2).
-func VerifyManifest(manifest *types.StateManifest, stateRoot types.Root) error {
-	if manifest.ValidatorCount > types.MaxValidators || len(manifest.ValidatorChunkRoots) != countChunks(manifest.ValidatorCount) ||
-		manifest.AccountCount > types.MaxAccounts || len(manifest.AccountChunkRoots) != countChunks(manifest.AccountCount) {
-		return types.Reject("CHECKPOINT-2", types.CodeWrongManifest, "validator_count=%d with %d chunk roots, account_count=%d with %d chunk roots",
-			manifest.ValidatorCount, len(manifest.ValidatorChunkRoots), manifest.AccountCount, len(manifest.AccountChunkRoots))
-	}
-	actual := combineRoots(types.ComputeRoot(&manifest.Core),
-		merkle.MixLength(merkle.Merkleize(slices.Clone(manifest.ValidatorChunkRoots), chunkHeight, validatorsHeight), manifest.ValidatorCount),
-		merkle.MixLength(merkle.Merkleize(slices.Clone(manifest.AccountChunkRoots), chunkHeight, accountsHeight), manifest.AccountCount))
-	if actual != stateRoot {
-		return types.Reject("CHECKPOINT-2", types.CodeWrongManifest, "state_root=%s, expected %s", actual, stateRoot)
-	}
-	return nil
-}
-
-// CountManifestChunks returns the number of chunks of a verified manifest.
-func CountManifestChunks(manifest *types.StateManifest) int {
-	return len(manifest.ValidatorChunkRoots) + len(manifest.AccountChunkRoots)
-}
-
-// GetChunkExtent returns a chunk's offset in the concatenation of all chunks, and its length.
-func GetChunkExtent(manifest *types.StateManifest, index int) (offset int64, length int) {
-	isAccountChunk, start, end := locateChunk(manifest.ValidatorCount, manifest.AccountCount, index)
-	if isAccountChunk {
-		return int64(manifest.ValidatorCount*ValidatorBytes + start*AccountBytes), int(end-start) * AccountBytes
-	}
-	return int64(start * ValidatorBytes), int(end-start) * ValidatorBytes
-}
-
-// GetChunkRoot returns the root that a verified manifest has for a chunk.
-func GetChunkRoot(manifest *types.StateManifest, index int) types.Root {
-	if index < len(manifest.ValidatorChunkRoots) {
-		return manifest.ValidatorChunkRoots[index]
-	}
-	return manifest.AccountChunkRoots[index-len(manifest.ValidatorChunkRoots)]
 }
 
 // VerifyChunk checks a chunk's length and root (CHECKPOINT-3) for a verified manifest.
@@ -147,14 +100,19 @@ func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
 		return types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunk %d has %d bytes, expected %d", index, len(chunk), length)
 	}
 	var actual types.Root
-	if index >= len(manifest.ValidatorChunkRoots) {
-		editor := new(newAccountList()).edit()
-		setAccounts(editor, 0, chunk)
-		actual = editor.commit().ledgers.GetSubtreeRoot(0, chunkHeight)
-	} else {
+	switch locateManifestChunk(manifest, index).list {
+	case validatorList:
 		editor := new(validatorSchema.NewList()).Edit()
 		setValidators(editor, 0, chunk)
 		actual = new(editor.Commit(hashValidators)).GetSubtreeRoot(0, chunkHeight)
+	case accountList:
+		editor := new(newAccountList()).edit()
+		setAccounts(editor, 0, chunk)
+		actual = editor.commit().ledgers.GetSubtreeRoot(0, chunkHeight)
+	default:
+		editor := new(referenceSchema.NewList()).Edit()
+		setWindow(editor, 0, chunk)
+		actual = new(editor.Commit(hashWindowEntries)).GetSubtreeRoot(0, chunkHeight)
 	}
 	if expected := GetChunkRoot(manifest, index); actual != expected {
 		return types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunk %d has root=%s, expected %s", index, actual, expected)
@@ -173,12 +131,18 @@ func Load(source Source, stateRoot types.Root, base *State) (*State, error) {
 	if base != nil && base.Validators.Len() <= manifest.ValidatorCount && base.Accounts.Len() <= manifest.AccountCount {
 		initial.Validators, initial.Accounts = base.Validators, base.Accounts
 	}
+	if base != nil && base.References.Len() <= describeLists(manifest)[referenceList].elementCount {
+		initial.References = base.References
+	}
 	draft := initial.Edit()
 	err := VisitChunks(source, func(index int, chunk []byte) error {
-		if isAccountChunk, start, _ := locateChunk(manifest.ValidatorCount, manifest.AccountCount, index); isAccountChunk {
-			setAccounts(draft.Accounts, start, chunk)
-		} else {
-			setValidators(draft.Validators, start, chunk)
+		switch located := locateManifestChunk(manifest, index); located.list {
+		case validatorList:
+			setValidators(draft.Validators, located.start, chunk)
+		case accountList:
+			setAccounts(draft.Accounts, located.start, chunk)
+		default:
+			setWindow(draft.references, located.start, chunk)
 		}
 		return nil
 	})
@@ -186,13 +150,14 @@ func Load(source Source, stateRoot types.Root, base *State) (*State, error) {
 		return nil, err
 	}
 	loaded := draft.Commit()
+	loaded.indexWindows()
 	if actual := loaded.ComputeRoot(); actual != stateRoot {
 		return nil, types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "the chunks give state_root=%s, expected %s", actual, stateRoot)
 	}
 	return loaded, nil
 }
 
-// setAccounts and setValidators leave equal elements shared.
+// setAccounts, setValidators and setWindow leave equal elements shared.
 func setAccounts(editor *AccountEditor, index uint64, chunk []byte) {
 	for encoded := range slices.Chunk(chunk, AccountBytes) {
 		owner, ledger := decodeAccount(encoded)
@@ -217,6 +182,18 @@ func setValidators(editor *merkle.Editor[types.Validator], index uint64, chunk [
 			editor.Append(validator)
 		} else if *existing != validator {
 			*editor.GetMutable(index) = validator
+		}
+		index++
+	}
+}
+
+func setWindow(editor *merkle.Editor[types.WindowEntry], index uint64, chunk []byte) {
+	if index == editor.Len() {
+		editor.AppendZeros(types.WindowEntries)
+	}
+	for encoded := range slices.Chunk(chunk, entryBytes) {
+		if entry := types.WindowEntry(encoded); *editor.Get(index) != entry {
+			*editor.GetMutable(index) = entry
 		}
 		index++
 	}

@@ -9,27 +9,30 @@ import (
 // to change one, replace it with a modified copy.
 type Draft struct {
 	types.StateCore
-	Committee  *Committee
-	Validators *merkle.Editor[types.Validator]
-	Accounts   *AccountEditor
-	base       *State
+	Committee    *Committee
+	Validators   *merkle.Editor[types.Validator]
+	Accounts     *AccountEditor
+	references   *merkle.Editor[types.WindowEntry]
+	memberCaches []*memberCache
+	base         *State
 }
 
 // Edit returns a draft that starts equal to s.
 func (s *State) Edit() *Draft {
-	return &Draft{s.StateCore, s.Committee, s.Validators.Edit(), s.Accounts.edit(), s}
+	return &Draft{s.StateCore, s.Committee, s.Validators.Edit(), s.Accounts.edit(), s.References.Edit(), s.memberCaches, s}
 }
 
 // SetSets replaces the validator sets.
-func (d *Draft) SetSets(sets types.Sets, pendingSlot uint64) {
-	d.Sets, d.Committee, d.PendingSlot = sets, NewCommittee(sets), pendingSlot
+func (d *Draft) SetSets(sets types.Sets, pendingPosition types.Position) {
+	d.Sets, d.Committee, d.PendingPosition = sets, NewCommittee(sets), pendingPosition
 }
 
-// Commit hashes what changed and returns the new state.
+// Commit hashes what changed and returns the new state. The draft must not be used afterwards.
 func (d *Draft) Commit() *State {
 	committed := *d.base
 	committed.StateCore, committed.Committee = d.StateCore, d.Committee
 	committed.Validators, committed.Accounts = d.Validators.Commit(hashValidators), d.Accounts.commit()
+	committed.References, committed.memberCaches = d.references.Commit(hashWindowEntries), d.memberCaches
 	if !isSameSlice(d.Members, d.base.Members) {
 		committed.membersRoot = computeMembersRoot(d.Members)
 	}

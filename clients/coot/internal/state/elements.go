@@ -11,17 +11,20 @@ import (
 const (
 	AccountBytes   = 64
 	ValidatorBytes = 72
+	entryBytes     = len(types.WindowEntry{})
 )
 
 const (
 	accountsHeight   = 28
 	validatorsHeight = 20
+	referencesHeight = 20
 	chunkHeight      = 12
 )
 
 var (
 	accountSchema   = merkle.NewSchema[Ledger](accountsHeight)
 	validatorSchema = merkle.NewSchema[types.Validator](validatorsHeight)
+	referenceSchema = merkle.NewSchema[types.WindowEntry](referencesHeight)
 )
 
 // memberSubtreeRoots has the right half of an account's tree, which depends on the member alone.
@@ -72,6 +75,13 @@ func hashValidators(validators []types.Validator, _ []uint64, scratch []merkle.C
 		scratch[4*index+3] = merkle.EncodeUint64(validator.Member)
 	}
 	merkle.HashLevel(merkle.HashLevel(scratch))
+}
+
+func hashWindowEntries(entries []types.WindowEntry, _ []uint64, scratch []merkle.Chunk) {
+	for index := range entries {
+		scratch[index] = merkle.Chunk{}
+		copy(scratch[index][:], entries[index][:])
+	}
 }
 
 var littleEndian = binary.LittleEndian

@@ -11,23 +11,64 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// Schedule is the part of a block's post-state that decides its children's version, proposer and block limit.
+// Schedule is the part of a block's post-state that decides its children's position, version, proposer and limits.
 // It is immutable and small, so a node keeps many more schedules than states.
 type Schedule struct {
 	Committee  *Committee
-	Slot       uint64
+	Position   types.Position
 	Upgrade    types.Upgrade
 	BlockLimit int
+	// SegmentLimit is N. The two counts are those of the block's slot up to that block.
+	SegmentLimit                        int
+	slotSegmentCount, slotTransferCount int
 
 	genesisRoot   types.Root
 	justifiedSlot uint64
 	missed        []uint8
+	groups        []types.Group
 }
 
 // GetSchedule returns a schedule that does not retain the state.
 func (s *State) GetSchedule(network *types.Network) *Schedule {
-	return &Schedule{s.Committee, s.Slot, s.GetUpgrade(), network.GetBlockLimit(&s.StateCore), network.GenesisRoot, s.Justified.Slot, s.Missed}
+	return &Schedule{
+		Committee: s.Committee, Position: s.Position, Upgrade: s.GetUpgrade(),
+		BlockLimit: network.GetBlockLimit(&s.StateCore), SegmentLimit: network.GetSegmentLimit(&s.StateCore),
+		slotSegmentCount: int(s.SlotSegmentCount), slotTransferCount: int(s.SlotTransferCount),
+		genesisRoot: network.GenesisRoot, justifiedSlot: s.Justified.Position.GetSlot(), missed: s.Missed, groups: s.Groups,
+	}
 }
+
+// IsNextPosition reports whether a child of the block may have a position (STF-HEADER-2).
+func (s *Schedule) IsNextPosition(position types.Position) bool {
+	slot := position.GetSlot()
+	switch {
+	case position.Encoded >= types.MaxSlot || !position.IsAfter(s.Position):
+		return false
+	case s.Upgrade.GetVersion(slot) < types.Version3:
+		return !position.IsSegment()
+	case !position.IsSegment() || slot == 0:
+		return false
+	case slot > s.Position.GetSlot():
+		return position.IsInitial() || position.IsViewChange() && s.SegmentLimit > 1
+	case s.slotSegmentCount >= s.SegmentLimit:
+		return false
+	case position.IsInSameView(s.Position):
+		return position.GetNumber() == s.Position.GetNumber()+1
+	}
+	return position.IsViewChange()
+}
+
+// GetTransferLimit returns the most transfers in a child at a position: a slot's segments share the block limit (STF-TRANSFER-1).
+// It is negative if an operation has lowered the limit below what the slot has.
+func (s *Schedule) GetTransferLimit(position types.Position) int {
+	if position.GetSlot() > s.Position.GetSlot() {
+		return s.BlockLimit
+	}
+	return s.BlockLimit - s.slotTransferCount
+}
+
+// GetGroupKey returns the key of a registered group, which may have left the sets.
+func (s *Schedule) GetGroupKey(groupID uint64) types.BLSKey { return s.groups[groupID].PublicKey }
 
 // DrawGroups iterates over the draws of a slot, each weighted by stake (SET-3).
 func (c *Committee) DrawGroups(genesisRoot types.Root, slot uint64) iter.Seq[*types.SetEntry] {
@@ -48,15 +89,31 @@ func (c *Committee) DrawGroups(genesisRoot types.Root, slot uint64) iter.Seq[*ty
 }
 
 // GetProposer returns the first draw that is still voting, or draw 0 in version 1 and in a stall (SET-3).
-func (s *Schedule) GetProposer(slot uint64) (first *types.SetEntry) {
+func (s *Schedule) GetProposer(slot uint64) *types.SetEntry {
+	return s.drawProposer(slot, types.MaxMissed)
+}
+
+func (s *Schedule) drawProposer(slot uint64, missedLimit uint8) (first *types.SetEntry) {
 	skipsAbsent := s.Upgrade.GetVersion(slot) >= types.Version2 && slot <= s.justifiedSlot+types.MaxCertificateAge
 	for entry := range s.Committee.DrawGroups(s.genesisRoot, slot) {
-		if !skipsAbsent || s.missed[entry.GroupID] < types.MaxMissed {
+		if !skipsAbsent || s.missed[entry.GroupID] < missedLimit {
 			return entry
 		}
 		first = cmp.Or(first, entry)
 	}
 	return first
+}
+
+// GetChildProposer returns the group that proposes at a position on parent, the block of this schedule (SET-7).
+// A backup is drawn among the possible proposers of a later slot, so that it has published a route.
+func (s *Schedule) GetChildProposer(parent *types.BlockHeader, position types.Position) (groupID uint64) {
+	switch {
+	case position.IsInSameView(parent.Position):
+		return parent.Proposer
+	case position.GetView() == 0:
+		return s.GetProposer(position.GetSlot()).GroupID
+	}
+	return s.drawProposer(position.GetSlot()+position.GetView(), 1).GroupID
 }
 
 // IsPossibleProposer reports whether later blocks could make a group the proposer of a slot (SET-5).

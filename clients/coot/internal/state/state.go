@@ -16,6 +16,9 @@ type State struct {
 	Committee  *Committee
 	Validators merkle.List[types.Validator]
 	Accounts   AccountList
+	// References has the windows of all members, and is empty before version 3.
+	References   merkle.List[types.WindowEntry]
+	memberCaches []*memberCache
 	// The roots of the core's lists that seldom change.
 	membersRoot, groupsRoot, revocationsRoot types.Root
 }
@@ -38,11 +41,11 @@ func computeRevocationsRoot(revocations []types.Revocation) types.Root {
 	}{revocations})
 }
 
-// newState returns a state with empty validator and account lists.
+// newState returns a state with empty lists beside its core.
 func newState(core *types.StateCore) *State {
 	return &State{
 		StateCore: *core, Committee: NewCommittee(core.Sets),
-		Validators: validatorSchema.NewList(), Accounts: newAccountList(),
+		Validators: validatorSchema.NewList(), Accounts: newAccountList(), References: referenceSchema.NewList(),
 		membersRoot: computeMembersRoot(core.Members), groupsRoot: computeGroupsRoot(core.Groups),
 		revocationsRoot: computeRevocationsRoot(core.Revocations),
 	}
@@ -57,13 +60,19 @@ func FromFlat(flat *types.FlatState) *State {
 	for _, account := range flat.Accounts {
 		draft.Accounts.Append(Owner{account.PublicKey, account.Member}, Ledger{account.Balance, account.Nonce, account.PreviousHash})
 	}
-	return draft.Commit()
+	for _, entry := range flat.References {
+		draft.references.Append(entry)
+	}
+	decoded := draft.Commit()
+	decoded.indexWindows()
+	return decoded
 }
 
-// ShareWith returns an equal state that uses base's memory for the accounts that they have in common.
+// ShareWith returns an equal state that uses base's memory for the accounts and references that they have in common.
 func (s *State) ShareWith(base *State) *State {
 	shared := *s
 	shared.Accounts.ledgers = new(s.Accounts.ledgers.ShareWith(base.Accounts.ledgers))
+	shared.References = s.References.ShareWith(&base.References)
 	return &shared
 }
 
@@ -71,20 +80,25 @@ func (s *State) ShareWith(base *State) *State {
 func (s *State) ComputeRoot() types.Root {
 	const participationHeight, missedHeight, allowancesHeight = 13, 10, 6
 	fields := []merkle.Chunk{
-		s.ConfigRoot, merkle.EncodeUint64(s.Slot), merkle.EncodeUint64(s.Height),
-		merkle.HashPair(merkle.EncodeUint64(s.Justified.Slot), s.Justified.Root), s.ComputeRecentRootsRoot(), s.Committee.Root,
-		merkle.EncodeUint64(s.PendingSlot), merkle.EncodeUint64(s.TotalSupply), merkle.EncodeUint64(s.GovernanceNonce),
+		s.ConfigRoot, merkle.EncodeUint64(s.Position.Encoded), merkle.EncodeUint64(s.Height),
+		merkle.HashPair(merkle.EncodeUint64(s.Justified.Position.Encoded), s.Justified.Root), s.ComputeRecentRootsRoot(), s.Committee.Root,
+		merkle.EncodeUint64(s.PendingPosition.Encoded), merkle.EncodeUint64(s.TotalSupply), merkle.EncodeUint64(s.GovernanceNonce),
 		s.membersRoot, s.groupsRoot, computeNumbersRoot(s.Participation, participationHeight), s.revocationsRoot,
 	}
-	if s.IsExtended {
+	if s.Shape >= types.ShapeExtended {
 		fields = append(fields,
 			merkle.EncodeUint64(s.UpgradeVersion), merkle.EncodeUint64(s.UpgradeSlot), merkle.EncodeUint64(s.BlockLimit),
 			merkle.MixLength(merkle.MerkleizeBytes(s.Missed, missedHeight), uint64(len(s.Missed))),
 			computeNumbersRoot(s.AccountAllowances, allowancesHeight),
 		)
 	}
+	if s.Shape >= types.ShapeLedger {
+		fields = append(fields,
+			merkle.EncodeUint64(s.SegmentIntervalMs), merkle.EncodeUint64(s.SlotSegmentCount), merkle.EncodeUint64(s.SlotTransferCount), s.computeLedgersRoot(),
+		)
+	}
 	coreRoot := merkle.Merkleize(fields, 0, bits.Len(uint(len(fields)-1)))
-	return combineRoots(coreRoot, s.Validators.ComputeRoot(), s.Accounts.ledgers.ComputeRoot())
+	return combineRoots(s.Shape, coreRoot, [listCount]merkle.Chunk{s.Validators.ComputeRoot(), s.Accounts.ledgers.ComputeRoot(), s.References.ComputeRoot()})
 }
 
 func computeNumbersRoot(numbers []uint64, height int) merkle.Chunk {
@@ -95,8 +109,8 @@ func computeNumbersRoot(numbers []uint64, height int) merkle.Chunk {
 	return merkle.MixLength(merkle.MerkleizeBytes(packed, height), uint64(len(numbers)))
 }
 
-func combineRoots(core, validators, accounts types.Root) types.Root {
-	return merkle.Merkleize([]merkle.Chunk{core, validators, accounts}, 0, 2)
+func combineRoots(shape types.Shape, coreRoot types.Root, listRoots [listCount]merkle.Chunk) types.Root {
+	return merkle.Merkleize(append([]merkle.Chunk{coreRoot}, listRoots[:countLists(shape)]...), 0, 2)
 }
 
 // ComputeRecentRootsRoot returns root(recent_roots).
@@ -104,13 +118,13 @@ func (s *State) ComputeRecentRootsRoot() types.Root { return types.ComputeRoot(&
 
 // Summarize sets the header fields that STF-POST-1 and STF-POST-2 check.
 func (s *State) Summarize(header *types.BlockHeader) {
-	header.StateRoot, header.Height, header.JustifiedSlot = s.ComputeRoot(), s.Height, s.Justified.Slot
+	header.StateRoot, header.Height, header.JustifiedPosition = s.ComputeRoot(), s.Height, s.Justified.Position
 	header.SetsRoot, header.RecentRootsRoot = s.Committee.Root, s.ComputeRecentRootsRoot()
 }
 
 // GetVoteData returns what groups sign (STF-VOTE-1) for the block whose post-state this is.
 func (s *State) GetVoteData(blockRoot types.Root) types.VoteData {
-	return types.VoteData{Slot: s.Slot, BlockRoot: blockRoot, Source: s.Justified, SetsRoot: s.Committee.Root}
+	return types.VoteData{Round: s.Position.Encoded, BlockRoot: blockRoot, Source: s.Justified, SetsRoot: s.Committee.Root}
 }
 
 // GetCredentialsVersion returns a value that changes when the members or the revocations do.
@@ -120,5 +134,7 @@ func (s *State) GetCredentialsVersion() [2]types.Root {
 
 // EstimateBytes returns the memory of a state that shares nothing: its elements and 192 bytes of tree for each 12.
 func (s *State) EstimateBytes() int {
-	return int(s.Validators.Len())*(ValidatorBytes+16) + int(s.Accounts.Len())*(AccountBytes+8+16) + len(s.Groups)*168
+	const linkBytes = 4
+	listBytes := int(s.Validators.Len())*(ValidatorBytes+16) + int(s.Accounts.Len())*(AccountBytes+8+16) + int(s.References.Len())*(entryBytes+16+linkBytes)
+	return listBytes + len(s.Groups)*168
 }

@@ -161,7 +161,7 @@ func (s *Store) AppendBlock(block *types.Block, kind chain.BlockKind) uint64 {
 	position, err := s.blocks.Append(prefix, block.EncodePrefix(), block.EncodedBody, table)
 	s.check(err)
 	s.check(s.indexBlock(position, int64(len(prefix)+block.CountBytes()+len(table)), transfers, positions))
-	s.noteSlot(position, block.Header.Slot)
+	s.noteSlot(position, block.Header.GetSlot())
 	return uint64(position)
 }
 
@@ -187,7 +187,7 @@ func (s *Store) Commit(rows []chain.Row) {
 // VisitUncommittedBlocks implements chain.Store.
 func (s *Store) VisitUncommittedBlocks(visit func(*types.SignedBlockHeader, uint64)) {
 	s.check(s.scanBlocks(s.committedEnd, func(position recordlog.Position, record *blockRecord) error {
-		s.noteSlot(position, record.signedHeader.Header.Slot)
+		s.noteSlot(position, record.signedHeader.Header.GetSlot())
 		if record.kind == chain.KindImported {
 			visit(record.signedHeader, uint64(position))
 		}

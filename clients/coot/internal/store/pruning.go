@@ -135,7 +135,7 @@ func (s *Store) checkMissingVolumes() error {
 	for entry := range chain.ScanStoredEntries(s) {
 		volume := recordlog.Position(entry.Location).GetVolume()
 		if _, isMissing := slices.BinarySearch(s.deletedVolumes, volume); isMissing {
-			return fmt.Errorf("block volume=%d with slot=%d is missing: %w", volume, entry.Header.Slot, pagefile.ErrDamaged)
+			return fmt.Errorf("block volume=%d with slot=%d is missing: %w", volume, entry.Header.Position, pagefile.ErrDamaged)
 		}
 	}
 	return nil

@@ -13,7 +13,7 @@ func (f *fixture) expectInTree(blocks []*testchain.Tip, expected bool) {
 	f.t.Helper()
 	for _, block := range blocks {
 		if isInTree := f.chain.Tree.GetEntry(block.Root) != nil; isInTree != expected {
-			f.t.Fatalf("NODE-STORE-4: the block at slot=%d has is_in_tree=%t, expected %t", block.Header.Slot, isInTree, expected)
+			f.t.Fatalf("NODE-STORE-4: the block at slot=%d has is_in_tree=%t, expected %t", block.Header.Position, isInTree, expected)
 		}
 	}
 }
@@ -73,8 +73,8 @@ func TestRetentionCountsFromFinalization(t *testing.T) {
 			blockCount = 10
 		}
 		tip = getLast(f.extend(tip, senders, blockCount, true, 2))
-		if earliestSlot := f.chain.GetView().Earliest.Header.Slot; (earliestSlot == 0) != isKept {
-			t.Fatalf("NODE-STORE-5: earliest_slot=%d at clock_slot=%d, expected is_kept=%t for the stall", earliestSlot, tip.Header.Slot, isKept)
+		if earliestSlot := f.chain.GetView().Earliest.Header.Position; (earliestSlot.GetSlot() == 0) != isKept {
+			t.Fatalf("NODE-STORE-5: earliest_slot=%d at clock_slot=%d, expected is_kept=%t for the stall", earliestSlot, tip.Header.Position, isKept)
 		}
 	}
 }
@@ -86,7 +86,7 @@ func TestClockAheadDoesNotShortenRetention(t *testing.T) {
 	f.store.Maintain()
 	f.Clock.Set(f.GetSlotStart(14_400))
 	f.extend(tip, senders, 6, true, 2)
-	if earliestSlot := f.chain.GetView().Earliest.Header.Slot; earliestSlot != 0 {
+	if earliestSlot := f.chain.GetView().Earliest.Header.Position; earliestSlot.GetSlot() != 0 {
 		t.Fatalf("NODE-STORE-5: earliest_slot=%d 8 slots after a stall, expected 0", earliestSlot)
 	}
 }

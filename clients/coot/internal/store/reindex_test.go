@@ -35,7 +35,7 @@ func newIndexedBlocks(t *testing.T) (f *fixture, blocks []*testchain.Tip) {
 		for range 16 {
 			body.Transfers = append(body.Transfers, sender.Sign(1, 1))
 		}
-		tip = f.Extend(tip, tip.Header.Slot+1, body)
+		tip = f.Extend(tip, tip.Header.GetSlot()+1, body)
 		f.Import(f.chain, tip)
 	}
 	f.restart()

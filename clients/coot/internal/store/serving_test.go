@@ -34,8 +34,8 @@ func TestPeerRequestThatFindsDamageCausesNoExit(t *testing.T) {
 	const volumeName = "blocks/00000001.log"
 	for name, damage := range map[string]func(t *testing.T, f *fixture, finalized, unfinalized *testchain.Tip) wire.Frame{
 		"record": func(t *testing.T, f *fixture, finalized, _ *testchain.Tip) wire.Frame {
-			damageValue(t, f, "table.db", f.chain.Tree.FindRecord(finalized.Header.Slot))
-			return wire.NewFrame(wire.RequestRecordAt, &types.RecordAtRequest{Slot: finalized.Header.Slot})
+			damageValue(t, f, "table.db", f.chain.Tree.FindRecord(finalized.Header.Position))
+			return wire.NewFrame(wire.RequestRecordAt, &types.RecordAtRequest{Position: finalized.Header.Position})
 		},
 		"entry": func(t *testing.T, f *fixture, finalized, _ *testchain.Tip) wire.Frame {
 			damageValue(t, f, "table.db", finalized.Signature[:])

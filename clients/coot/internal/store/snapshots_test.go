@@ -32,7 +32,7 @@ func (f *fixture) expectServedCheckpoints() {
 	for _, checkpoint := range f.chain.Tree.GetServedCheckpoints() {
 		source, err := f.chain.States.OpenSnapshot(checkpoint)
 		if source == nil {
-			f.t.Fatalf("REQ-CHUNKS-2: slot=%d error=%v, expected a state", checkpoint.Header.Slot, err)
+			f.t.Fatalf("REQ-CHUNKS-2: slot=%d error=%v, expected a state", checkpoint.Header.Position, err)
 		}
 		manifest := source.GetManifest()
 		mustSucceed(f.t, state.VerifyManifest(manifest, checkpoint.Header.StateRoot))

@@ -74,7 +74,7 @@ func (f *fixture) restart() {
 func (f *fixture) expectHead(expected *testchain.Tip) {
 	f.t.Helper()
 	if view := f.chain.GetView(); view.Head.Root != expected.Root || view.HeadState.ComputeRoot() != expected.Header.StateRoot {
-		f.t.Fatalf("head slot=%d root=%s, expected slot=%d root=%s and its state", view.Head.Header.Slot, view.Head.Root, expected.Header.Slot, expected.Root)
+		f.t.Fatalf("head slot=%d root=%s, expected slot=%d root=%s and its state", view.Head.Header.Position, view.Head.Root, expected.Header.Position, expected.Root)
 	}
 }
 
@@ -86,7 +86,7 @@ func (f *fixture) expectTransfers(blocks []*testchain.Tip) {
 		entry := f.chain.Tree.GetEntry(block.Root)
 		for index, signed := range block.Body.Transfers {
 			// Each transfer is followed by an unused nonce of its sender.
-			ids = append(ids, testchain.GetID(signed), types.TransferID{Sender: signed.Transfer.Sender, Nonce: 1 << 40})
+			ids = append(ids, testchain.GetID(signed), types.TransferID{Sender: signed.Transfer.GetSender(), Nonce: 1 << 40})
 			expected = append(expected,
 				chain.Inclusion{TransferRecord: &chain.TransferRecord{Signed: signed, Result: block.Body.Results[index], Index: index, Location: entry.Location}, Block: entry},
 				chain.Inclusion{TransferRecord: new(chain.TransferRecord)})
@@ -113,7 +113,7 @@ func (f *fixture) extend(tip *testchain.Tip, senders []testchain.Sender, blockCo
 		if isCertified {
 			tip = f.ExtendCertified(tip, transfers...)
 		} else {
-			tip = f.Extend(tip, tip.Header.Slot+1, types.BlockBody{Transfers: transfers})
+			tip = f.Extend(tip, tip.Header.GetSlot()+1, types.BlockBody{Transfers: transfers})
 		}
 		f.Import(f.chain, tip)
 		blocks = append(blocks, tip)
@@ -141,7 +141,7 @@ func TestDeepReorgAndRestartKeepHeadAndIndex(t *testing.T) {
 		f.expectHead(getLast(winning))
 		f.expectTransfers(slices.Concat(common, winning))
 		if entry := f.chain.Tree.GetEntry(orphaned[0].Root); entry != nil || f.chain.GetView().Finalized.Root != winning[102].Root {
-			t.Fatalf("orphan=%v finalized_slot=%d, expected no orphan and slot %d", entry, f.chain.GetView().Finalized.Header.Slot, winning[102].Header.Slot)
+			t.Fatalf("orphan=%v finalized_slot=%d, expected no orphan and slot %d", entry, f.chain.GetView().Finalized.Header.Position, winning[102].Header.Position)
 		}
 		f.close()
 		mustSucceed(t, os.RemoveAll(filepath.Join(f.directory, "chain", "index")))
@@ -171,14 +171,14 @@ func TestRetentionPrunesOldHistory(t *testing.T) {
 	blocks := f.extend(f.Genesis, senders, 38, true, 1)
 	f.store.Maintain()
 	f.restart()
-	blocks = append(blocks, f.extend(getLast(blocks), senders, 6, true, 2)...)
+	blocks = append(blocks, f.extend(getLast(blocks), senders, 20, true, 2)...)
 	f.restart()
-	if earliest := f.chain.GetView().Earliest.Header.Slot; earliest != 21 {
-		t.Fatalf("earliest_slot=%d, expected 21, the last block that was finalized in epoch 2 of the clock", earliest)
+	if earliest := f.chain.GetView().Earliest.Header.Position; earliest.GetSlot() != 24 {
+		t.Fatalf("earliest_slot=%d, expected 24: epoch 4 is the fourth latest, and its first record has source slot 31", earliest)
 	}
-	f.expectTransfers(blocks[20:])
+	f.expectTransfers(blocks[23:])
 	_, checkpointErr := f.chain.Tree.GetCheckpoint(2)
-	_, listErr := f.chain.Tree.ListBlocks(1, 30, 64)
+	_, listErr := f.chain.Tree.ListBlocks(types.NewSlotPosition(1), types.NewSlotPosition(30), 64)
 	if found, _ := f.chain.Tree.FindTransfers([]types.TransferID{{}}); found[0].Block != nil || !errors.Is(checkpointErr, chain.ErrHistoryUnavailable) || !errors.Is(listErr, chain.ErrHistoryUnavailable) {
 		t.Fatalf("NODE-STORE-5: transfer=%v, errors=%v and %v, expected unavailable history", found, checkpointErr, listErr)
 	}
@@ -298,8 +298,8 @@ func TestEndOfAStallCausesNoReplay(t *testing.T) {
 	senders := f.newSenders()
 	f.extend(getLast(f.extend(f.Genesis, senders, 41, false, 1)), senders, 4, true, 2)
 	for index, checkpoint := range f.chain.Tree.GetServedCheckpoints() {
-		if source, err := f.chain.States.OpenSnapshot(checkpoint); source == nil || checkpoint.Header.Slot != uint64(32+8*index) || readCount > 0 {
-			t.Fatalf("checkpoint_slot=%d error=%v read_count=%d, expected a snapshot at slot %d and no replay", checkpoint.Header.Slot, err, readCount, 32+8*index)
+		if source, err := f.chain.States.OpenSnapshot(checkpoint); source == nil || checkpoint.Header.GetSlot() != uint64(32+8*index) || readCount > 0 {
+			t.Fatalf("checkpoint_slot=%d error=%v read_count=%d, expected a snapshot at slot %d and no replay", checkpoint.Header.Position, err, readCount, 32+8*index)
 		}
 	}
 }
@@ -319,8 +319,8 @@ func TestFinalityEvictsOlderStates(t *testing.T) {
 	const finalizedSlot = 5
 	for _, block := range blocks {
 		source, err := f.chain.States.OpenState(f.chain.Tree.GetEntry(block.Root))
-		if expected := block.Header.Slot >= finalizedSlot; err != nil || (source != nil) != expected {
-			t.Errorf("slot=%d finalized_slot=%d: has_state=%t error=%v, expected %t", block.Header.Slot, f.chain.GetView().Finalized.Header.Slot, source != nil, err, expected)
+		if expected := block.Header.GetSlot() >= finalizedSlot; err != nil || (source != nil) != expected {
+			t.Errorf("slot=%d finalized_slot=%d: has_state=%t error=%v, expected %t", block.Header.Position, f.chain.GetView().Finalized.Header.Position, source != nil, err, expected)
 		}
 	}
 }
@@ -333,7 +333,7 @@ func TestSideBranchIsNotReplayedWhileTheHeadAdvances(t *testing.T) {
 		if sideCount != 1 {
 			head = getLast(f.extend(head, senders, 5, false, 1))
 		}
-		side = f.Extend(side, side.Header.Slot+2, types.BlockBody{})
+		side = f.Extend(side, side.Header.GetSlot()+2, types.BlockBody{})
 		f.Import(f.chain, side)
 	}
 	f.expectHead(head)
@@ -402,7 +402,7 @@ func TestCheckpointSyncToASideBranchAndBackfill(t *testing.T) {
 	joiner.restart()
 	joiner.expectHead(getLast(later))
 	joiner.expectTransfers(history)
-	if earliest := joiner.chain.GetView().Earliest.Header.Slot; earliest != 0 {
+	if earliest := joiner.chain.GetView().Earliest.Header.Position; earliest.GetSlot() != 0 {
 		t.Fatalf("SYNC-BACKFILL-1: earliest_slot=%d, expected 0", earliest)
 	}
 }

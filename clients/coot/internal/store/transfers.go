@@ -15,7 +15,7 @@ import (
 )
 
 // FindTransfers implements chain.Store. It calls isCanonical at most once for each block.
-func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(slot, location uint64) bool) ([]chain.TransferRecord, error) {
+func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(position types.Position, location uint64) bool) ([]chain.TransferRecord, error) {
 	var readErr error
 	var errorLocation uint64
 	isCanonicalAt := map[uint64]bool{}
@@ -31,7 +31,7 @@ func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(slot, loc
 		result, isKnown := isCanonicalAt[location]
 		if !isKnown {
 			useUnlessPruned(location, func(block *blockRecord) error {
-				result = isCanonical(block.signedHeader.Header.Slot, location)
+				result = isCanonical(block.signedHeader.Header.Position, location)
 				return nil
 			})
 			isCanonicalAt[location] = result
@@ -55,7 +55,7 @@ func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(slot, loc
 		return nil, readErr
 	}
 	for index, id := range ids {
-		if transfer := &records[index].Signed.Transfer; records[index].Location != 0 && (transfer.Sender != id.Sender || transfer.Nonce != id.Nonce) {
+		if transfer := &records[index].Signed.Transfer; records[index].Location != 0 && (transfer.GetSender() != id.Sender || transfer.Nonce != id.Nonce) {
 			s.checkIndex(fmt.Errorf("the index entry for sender=%d nonce=%d names another transfer: %w", id.Sender, id.Nonce, pagefile.ErrDamaged))
 		}
 	}

@@ -24,6 +24,7 @@ type backfillState struct {
 	requestCount int
 	nextPinLogAt time.Duration
 	records      recordBackfill
+	epochs       epochBackfill
 	// startAt is a monotonic time, or zero while the node is not ready.
 	startAt time.Duration
 }
@@ -39,16 +40,22 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 		s.Signal.Notify()
 	}
 	root, isMissing := s.Chain.GetMissingAncestor()
+	if isMissing {
+		s.backfill.epochs.end = max(s.backfill.epochs.end, s.Chain.Network.GetEpoch(s.Chain.GetView().Earliest.Header.GetSlot())+1)
+	}
 	idle := s.Chain.Network.GetDuration(1)
 	if !s.Chain.IsPinEstablished() {
 		idle /= 8
-	} else if s.GetState() != Ready {
+	} else if s.RefreshState() != Ready {
 		s.backfill.startAt = 0
 		return idle, nil
 	} else {
 		s.backfill.startAt = cmp.Or(s.backfill.startAt, s.Clock.Elapsed()+s.getDuration(backfillDelaySlots))
 		if wait := s.backfill.startAt - s.Clock.Elapsed(); wait > 0 {
 			return wait, nil
+		}
+		if s.backfillEpochRecord(ctx) {
+			return 0, nil
 		}
 		if !isMissing {
 			return s.backfillRecord(ctx), nil
@@ -61,7 +68,8 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 	// A peer with a gap in its history may still have the block, so the others are asked only if no peer announces it.
 	slices.SortStableFunc(peers, func(left, right wire.PeerStatus) int { return cmp.Compare(left.EarliestSlot, right.EarliestSlot) })
 	earliest, start := s.Chain.GetView().Earliest, s.Clock.Elapsed()
-	if count := slices.IndexFunc(peers, func(peer wire.PeerStatus) bool { return peer.EarliestSlot >= earliest.Header.Slot }); count > 0 {
+	earliestSlot := s.Chain.GetView().GetEarliestSlot()
+	if count := slices.IndexFunc(peers, func(peer wire.PeerStatus) bool { return peer.EarliestSlot >= earliestSlot }); count > 0 {
 		peers = peers[:count]
 	}
 	s.backfill.requestCount++
@@ -96,7 +104,7 @@ func (f *fetch) fetchAncestors(root types.Root) error {
 			return wire.MarkInvalid(err)
 		}
 		batch, batchBytes, root = append(batch, block), batchBytes+len(frame), block.Header.ParentRoot
-		if block.Header.Slot <= f.Chain.GetRetainedSlot(f.Chain.GetView()) || f.Chain.Tree.GetEntry(root) != nil {
+		if !f.Chain.IsAboveRetentionLimit(f.Chain.GetView(), block.Header.Position) || f.Chain.Tree.GetEntry(root) != nil {
 			return wire.ErrStop
 		}
 		if batchBytes >= backfillBatchBytes {

@@ -39,8 +39,8 @@ func TestBackfilledBlockIsDurableWhenVisible(t *testing.T) {
 	if _, err := syncer.Backfill(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	visibleSlot, durableSlot := joiner.GetView().Earliest.Header.Slot, network.Open(disk.CopyDurable(), chain.Options{}).GetView().Earliest.Header.Slot
-	if visibleSlot != 7 || durableSlot != 7 {
+	visibleSlot, durableSlot := joiner.GetView().Earliest.Header.Position, network.Open(disk.CopyDurable(), chain.Options{}).GetView().Earliest.Header.Position
+	if visibleSlot.GetSlot() != 7 || durableSlot.GetSlot() != 7 {
 		t.Fatalf("NODE-STORE-2: earliest_slot=%d before a power loss and %d after it, expected 7", visibleSlot, durableSlot)
 	}
 }
@@ -66,8 +66,8 @@ func TestBackfillFetchesRecordsAndPassesAStall(t *testing.T) {
 		}
 	}
 	for _, slot := range []uint64{1, 4, 80, 83} {
-		if !bytes.Equal(syncer.Chain.Tree.FindRecord(slot), server.Tree.FindRecord(slot)) {
-			t.Errorf("SYNC-BACKFILL-2: slot=%d has a record at slot %d, expected the server's", slot, syncer.Chain.Tree.FindRecordSlot(slot))
+		if !bytes.Equal(syncer.Chain.Tree.FindRecord(types.NewSlotPosition(slot)), server.Tree.FindRecord(types.NewSlotPosition(slot))) {
+			t.Errorf("SYNC-BACKFILL-2: slot=%d has a record at slot %d, expected the server's", slot, syncer.Chain.Tree.FindRecordSource(types.NewSlotPosition(slot)))
 		}
 	}
 	if !syncer.backfill.records.isDone || syncer.Chain.GetView().Horizon != horizon {
@@ -107,7 +107,7 @@ func TestRecordBackfillIsRepeatedAfterAPeerUpgrade(t *testing.T) {
 		for range 8 {
 			syncer.backfillRecord(t.Context())
 		}
-		if slot := syncer.Chain.Tree.FindRecordSlot(1); (slot == 1) != expected {
+		if slot := syncer.Chain.Tree.FindRecordSource(types.NewSlotPosition(1)).GetSlot(); (slot == 1) != expected {
 			t.Fatalf("SYNC-BACKFILL-2: clock_slot=%d first_record_slot=%d, expected is_covered=%t", clockSlot, slot, expected)
 		}
 	}
@@ -122,23 +122,30 @@ func TestRecordBackfillIsRepeatedAfterAPeerUpgrade(t *testing.T) {
 	expectCovered(84+16, true)
 }
 
+// The stall begins after slot 44, in epoch 5, and finality resumes in epoch 14. Four epochs with finality must remain.
 func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
 	for name, test := range map[string]struct {
 		stallSlots     []uint64
+		certifiedSlot  uint64
 		certifiedCount int
 		expectedSlot   uint64
 	}{
-		"end within the retained epochs":    {[]uint64{21, 40, 71, 72, 73, 80, 81, 90}, 3, 16},
-		"empty slots before the end":        {[]uint64{21, 40, 90}, 9, 16},
-		"end before the retained epochs":    {[]uint64{21, 40, 88, 90}, 17, 88},
-		"regular certificates from slot 21": {nil, 80, 80},
+		"no certificate in the stall":       {[]uint64{45, 64, 95, 96, 97, 104, 105, 114}, 0, 3, 24},
+		"a certificate in the stall":        {[]uint64{45, 64, 95, 96, 97, 104, 105, 114}, 96, 3, 24},
+		"three epochs of finality after it": {[]uint64{45, 64, 112, 114}, 0, 17, 40},
+		"four epochs of finality after it":  {[]uint64{45, 64, 112, 114}, 0, 27, 112},
+		"regular certificates from slot 45": {nil, 0, 80, 96},
 	} {
 		t.Run(name, func(t *testing.T) {
 			network, disk, options := testchain.New(t, 1, 1), new(memstore.Store), chain.Options{RetainEpochs: 2}
 			server := network.Open(new(memstore.Store), options)
-			tip := extendChain(network, server, network.Genesis, 20)[19]
+			tip := extendChain(network, server, network.Genesis, 44)[43]
 			for _, slot := range test.stallSlots {
-				tip = network.Extend(tip, slot, types.BlockBody{})
+				var body types.BlockBody
+				if slot == test.certifiedSlot {
+					body.Certificates = []types.Certificate{network.Certify(tip)}
+				}
+				tip = network.Extend(tip, slot, body)
 				network.Import(server, tip)
 			}
 			extendChain(network, server, tip, test.certifiedCount)
@@ -147,17 +154,17 @@ func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
 			syncer.Chain, syncer.Host = joiner, inlineHost{joiner}
 			syncer.Step(t.Context())
 			syncer.state, syncer.backfill.startAt = Ready, 1
-			for range 4 {
-				if view := joiner.GetView(); view.Earliest.Header.Slot > test.expectedSlot && view.Earliest.Header.Slot <= joiner.GetRetainedSlot(view) {
-					t.Fatalf("API-SYNC-1: the backfill ended at earliest_slot=%d, expected %d", view.Earliest.Header.Slot, test.expectedSlot)
+			for range 32 {
+				if view := joiner.GetView(); view.GetEarliestSlot() > test.expectedSlot && view.GetEarliestSlot() <= joiner.GetRetentionLimit(view) {
+					t.Fatalf("API-SYNC-1: the backfill ended at earliest_slot=%d, expected %d", view.GetEarliestSlot(), test.expectedSlot)
 				}
 				if _, err := syncer.Backfill(t.Context()); err != nil {
 					t.Fatal(err)
 				}
 			}
 			for _, opened := range []*chain.Chain{joiner, network.Open(disk.CopyDurable(), options)} {
-				if view := opened.GetView(); view.Earliest.Header.Slot != test.expectedSlot || opened.GetRetainedSlot(view) != test.expectedSlot {
-					t.Errorf("NODE-STORE-5: earliest_slot=%d backfill_slot=%d, expected %d", view.Earliest.Header.Slot, opened.GetRetainedSlot(view), test.expectedSlot)
+				if view := opened.GetView(); view.GetEarliestSlot() > test.expectedSlot || opened.GetRetentionLimit(view) != test.expectedSlot {
+					t.Errorf("NODE-STORE-5: earliest_slot=%d backfill_slot=%d, expected %d", view.GetEarliestSlot(), opened.GetRetentionLimit(view), test.expectedSlot)
 				}
 			}
 		})

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
@@ -15,18 +17,29 @@ import (
 const (
 	maxFailedDescendantReads = 64
 	maxLocatorLength         = 64
-	// A block is surplus if the tree has maxBlocksPerSlot others of its slot (SYNC-FETCH-6).
+	// A block is surplus if the tree has maxBlocksPerSlot others at its position (SYNC-FETCH-6).
 	maxBlocksPerSlot = 2
-	surplusSlots     = 32
 	maxResumePoints  = 256
 	// resumeSlots outlasts the exclusion that follows a timeout.
 	resumeSlots = 2 * exclusionSlots
 )
 
+// chainCursors lets a fetch continue where earlier ones have stopped. It is safe for concurrent use.
+type chainCursors struct {
+	// lastImported lets a fetch continue a side branch.
+	lastImported atomic.Pointer[types.Root]
+	// knownAnchor is a verified anchor block that the tree already had (SYNC-JUMP-2).
+	knownAnchor atomic.Pointer[types.Root]
+	// resumePoints has the end of each peer's last incomplete fetch (SYNC-FETCH-2).
+	resumePoints *lru.Cache[types.EdKey, resumePoint]
+	// nextUnusableFetchAt is the monotonic time before which no chain with a failed block or an unknown version is read again.
+	nextUnusableFetchAt atomic.Int64
+}
+
 // resumePoint is the last block of a fetch that ended early.
 type resumePoint struct {
 	root types.Root
-	// seenImport is Syncer.lastImported at that time. After another fetch's import, the point may be far behind.
+	// seenImport is chainCursors.lastImported at that time. After another fetch's import, the point may be far behind.
 	seenImport *types.Root
 	expiresAt  time.Duration
 }
@@ -37,10 +50,10 @@ type chainFetch struct {
 	isNeeded func() bool
 	cancel   context.CancelFunc
 	// parents has the roots that the next block may have as its parent.
-	parents  []types.Root
-	last     []types.Root
-	lastSlot uint64
-	// seenImport is Syncer.lastImported as of the start, or of this fetch's last import.
+	parents      []types.Root
+	last         []types.Root
+	lastPosition types.Position
+	// seenImport is chainCursors.lastImported as of the start, or of this fetch's last import.
 	seenImport *types.Root
 	// frameCount counts the current response's blocks.
 	frameCount, failedCount                         int
@@ -52,6 +65,10 @@ func (f *fetch) fetchChains() {
 	hinted := f.takeHint(f.peer.Key)
 	err := f.fetchChain(wire.RequestBlocksAfter, f.isCertifiedHead(), func() bool { return f.needsParent(hinted) || f.needsBlocks(&f.peer) })
 	f.lacksHistory = errors.Is(err, wire.ErrUnavailable)
+	if f.isFutureFetchDue(&f.peer) {
+		f.reputation.markMember(f.peer.Member, markFutureFetch)
+		_ = f.fetchChain(wire.RequestBlocksAfter, false, func() bool { return types.CompareRank(&f.peer.Head, &f.Chain.GetView().Head.Header) > 0 })
+	}
 	if !f.needsCertifiedBlock(hinted) {
 		return
 	}
@@ -65,22 +82,22 @@ func (f *fetch) fetchChains() {
 // fetchChain imports blocks while isNeeded holds and the peer makes progress.
 func (f *fetch) fetchChain(requestKind uint8, hasCertifiedTarget bool, isNeeded func() bool) error {
 	head := f.Chain.GetView().HeadState
-	isUnusable := f.Chain.Failures.FindFailure(f.peer.Head.ParentRoot) != nil || head.GetUpgrade().GetVersion(f.peer.Head.Slot) > types.HighestVersion
-	if isUnusable && int64(f.Clock.Elapsed()) < f.nextUnusableFetchAt.Load() {
+	isUnusable := f.Chain.Failures.FindFailure(f.peer.Head.ParentRoot) != nil || head.GetUpgrade().GetVersion(f.peer.Head.Position.GetSlot()) > types.HighestVersion
+	if isUnusable && int64(f.Clock.Elapsed()) < f.cursors.nextUnusableFetchAt.Load() {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
 	current := &chainFetch{
 		fetch: f, isNeeded: isNeeded, cancel: cancel, canContinue: true,
-		hasCertifiedTarget: hasCertifiedTarget, refusesSurplus: f.hasServedSurplus(f.peer.Member), seenImport: f.lastImported.Load(),
+		hasCertifiedTarget: hasCertifiedTarget, refusesSurplus: f.reputation.hasMark(f.peer.Member, markSurplus), seenImport: f.cursors.lastImported.Load(),
 	}
 	f.openChain.Store(current)
 	defer f.openChain.Store(nil)
 	current.loadResumePoint()
 	defer current.saveResumePoint()
 	for current.canContinue && isNeeded() {
-		locator := slices.Concat(current.last, f.Chain.Failures.GetLatestFailedDescendants(), f.listSideTip(), f.Chain.Tree.GetLocator(f.peer.EarliestSlot, f.knownAnchor.Load()))
+		locator := slices.Concat(current.last, f.Chain.Failures.GetLatestFailedDescendants(), f.listSideTip(), f.Chain.Tree.GetLocator(f.peer.EarliestSlot, f.cursors.knownAnchor.Load()))
 		current.parents, current.canContinue, current.frameCount = locator[:min(len(locator), maxLocatorLength)], false, 0
 		request := &types.BlocksAfterRequest{Count: wire.MaxRequestCount, Locator: current.parents}
 		if err := f.sendRequest(ctx, requestKind, request, current.handleBlock); err != nil {
@@ -91,8 +108,8 @@ func (f *fetch) fetchChain(requestKind uint8, hasCertifiedTarget bool, isNeeded 
 }
 
 func (f *chainFetch) loadResumePoint() {
-	point, _ := f.resumePoints.Peek(f.peer.Key)
-	f.resumePoints.Remove(f.peer.Key)
+	point, _ := f.cursors.resumePoints.Peek(f.peer.Key)
+	f.cursors.resumePoints.Remove(f.peer.Key)
 	if f.Clock.Elapsed() < point.expiresAt && point.seenImport == f.seenImport && f.Chain.Tree.GetTreeEntry(point.root) != nil {
 		f.last = []types.Root{point.root}
 	}
@@ -100,7 +117,7 @@ func (f *chainFetch) loadResumePoint() {
 
 func (f *chainFetch) saveResumePoint() {
 	if len(f.last) > 0 && f.isNeeded() {
-		f.resumePoints.Add(f.peer.Key, resumePoint{f.last[0], f.seenImport, f.Clock.Elapsed() + f.getDuration(resumeSlots)})
+		f.cursors.resumePoints.Add(f.peer.Key, resumePoint{f.last[0], f.seenImport, f.Clock.Elapsed() + f.getDuration(resumeSlots)})
 	}
 }
 
@@ -110,24 +127,24 @@ func (f *chainFetch) handleBlock(payload []byte) error {
 		return wire.MarkInvalid(err)
 	}
 	if !slices.Contains(f.parents, block.Header.ParentRoot) {
-		return fmt.Errorf("%w: block at slot=%d has parent_root=%s, which was not asked for", wire.ErrInvalid, block.Header.Slot, block.Header.ParentRoot)
+		return fmt.Errorf("%w: block at slot=%d has parent_root=%s, which was not asked for", wire.ErrInvalid, block.Header.Position, block.Header.ParentRoot)
 	}
 	f.frameCount++
 	if f.frameCount > wire.MaxRequestCount {
 		return fmt.Errorf("%w: more than the %d blocks that were asked for", wire.ErrInvalid, wire.MaxRequestCount)
 	}
 	f.canContinue = false
-	// Slots must rise, or a peer could repeat known blocks for ever. An honest peer goes back only after a reorg.
-	if block.Header.Slot <= f.lastSlot {
+	// Positions must rise, or a peer could repeat known blocks for ever. An honest peer goes back only after a reorg.
+	if !block.Header.Position.IsAfter(f.lastPosition) {
 		return wire.ErrStop
 	}
-	f.parents, f.last, f.lastSlot = []types.Root{block.Root}, []types.Root{block.Root}, block.Header.Slot
+	f.parents, f.last, f.lastPosition = []types.Root{block.Root}, []types.Root{block.Root}, block.Header.Position
 	isImported, err := f.importBlock(block)
 	f.isFrameRedundant = !isImported
 	if err != nil {
 		return err
 	}
-	if !isImported && f.failedCount == 0 && (f.lastImported.Load() != f.seenImport || !f.isNeeded()) {
+	if !isImported && f.failedCount == 0 && (f.cursors.lastImported.Load() != f.seenImport || !f.isNeeded()) {
 		f.isSuperseded = true
 		return wire.ErrStop
 	}
@@ -138,20 +155,20 @@ func (f *chainFetch) handleBlock(payload []byte) error {
 // importBlock returns wire.ErrStop if the rest of the chain is of no use.
 func (f *chainFetch) importBlock(block *types.Block) (isImported bool, err error) {
 	isSurplus := !f.Chain.IsKnown(block.Root) && !f.hasCertifiedTarget &&
-		len(f.Chain.Tree.ListEntriesAt(block.Header.Slot))+len(f.Chain.Failures.ListFailedAt(block.Header.Slot)) >= maxBlocksPerSlot
+		len(f.Chain.Tree.ListEntriesAt(block.Header.Position))+len(f.Chain.Failures.ListFailedAt(block.Header.Position)) >= maxBlocksPerSlot
 	if isSurplus && f.refusesSurplus {
 		return false, wire.ErrStop
 	}
 
 	if isSurplus {
-		f.noteSurplus(f.peer.Member)
+		f.reputation.markMember(f.peer.Member, markSurplus)
 	}
 	if f.Chain.Failures.FindFailure(block.Root) == nil {
 		err = f.Host.ImportBlock(block)
 	}
 	code, hasFailed := types.GetCode(err), f.Chain.Failures.FindFailure(block.Root) != nil
 	if hasFailed || code == types.CodeUnsupportedVersion {
-		f.nextUnusableFetchAt.Store(int64(f.Clock.Elapsed() + f.getDuration(1)))
+		f.cursors.nextUnusableFetchAt.Store(int64(f.Clock.Elapsed() + f.getDuration(1)))
 		f.failedCount++
 	}
 	switch {
@@ -174,31 +191,20 @@ func (f *chainFetch) noteImport(block *types.Block) {
 	f.hasImported = true
 	f.hasImportedBlock.Store(true)
 	f.seenImport = new(block.Root)
-	f.lastImported.Store(f.seenImport)
-	f.setProgress("blocks", block.Header.Slot, min(f.peer.Head.Slot, f.Chain.Network.GetNonNegativeSlot(f.Clock.Now())))
+	f.cursors.lastImported.Store(f.seenImport)
+	f.setProgress("blocks", block.Header.GetSlot(), min(f.peer.Head.Position.GetSlot(), f.Chain.Network.GetNonNegativeSlot(f.Clock.Now())))
 }
 
 // isCertifiedHead reports whether the peer's chain should lead to a block that a verified certificate or proof names.
 func (f *fetch) isCertifiedHead() bool {
 	waiting, root := f.Chain.GetView().Waiting, types.ComputeRoot(&f.peer.Head)
-	return waiting != nil && f.peer.FinalizedHorizon >= f.Chain.Network.GetHorizon(&waiting.Proof.Data) ||
+	return waiting != nil && !f.peer.FinalizedHorizon.IsBefore(f.Chain.Network.GetHorizon(&waiting.Proof.Data)) ||
 		slices.ContainsFunc(f.Chain.ListCertificates(), func(cached *types.Certificate) bool { return cached.Data.BlockRoot == root })
-}
-
-func (s *Syncer) noteSurplus(member uint64) {
-	defer s.lock()()
-	s.surplusUntil[member] = s.Clock.Elapsed() + s.getDuration(surplusSlots)
-}
-
-func (s *Syncer) hasServedSurplus(member uint64) bool {
-	defer s.lock()()
-	maps.DeleteFunc(s.surplusUntil, func(_ uint64, until time.Duration) bool { return until <= s.Clock.Elapsed() })
-	return s.surplusUntil[member] > 0
 }
 
 // listSideTip returns lastImported if it is on a side branch.
 func (s *Syncer) listSideTip() []types.Root {
-	root := s.lastImported.Load()
+	root := s.cursors.lastImported.Load()
 	if root == nil {
 		return nil
 	}

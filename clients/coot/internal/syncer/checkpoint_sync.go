@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
@@ -11,6 +12,20 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
+
+// conflictLogSlots separates two errors about conflicting anchors (SYNC-JUMP-4).
+const conflictLogSlots = 8
+
+// anchorState is what the fetches share about checkpoint sync. It is safe for concurrent use.
+type anchorState struct {
+	running atomic.Pointer[checkpointSync]
+	// hasNewAnchor restarts the backfill of records.
+	hasNewAnchor   atomic.Bool
+	pinnedHeader   atomic.Pointer[types.BlockHeader]
+	deferredBundle atomic.Pointer[proof.Bundle]
+	// nextConflictLogAt is a monotonic time.
+	nextConflictLogAt atomic.Int64
+}
 
 // checkpointSync is a verified anchor whose chunks are being downloaded. It is a state.Source of those that have arrived.
 type checkpointSync struct {
@@ -32,7 +47,7 @@ func (j *checkpointSync) AppendChunk(output []byte, index int) ([]byte, error) {
 
 // OpenCheckpointSync returns the chunks of the running checkpoint sync if it is to that state, and otherwise nil (REQ-CHUNKS-2).
 func (s *Syncer) OpenCheckpointSync(stateRoot types.Root) state.Source {
-	if running := s.checkpointSync.Load(); running != nil && running.anchor.GetAnchorHeader().StateRoot == stateRoot {
+	if running := s.anchors.running.Load(); running != nil && running.anchor.GetAnchorHeader().StateRoot == stateRoot {
 		return running
 	}
 	return nil
@@ -54,15 +69,15 @@ const (
 // syncCheckpointIfDue runs checkpoint sync from the peer's anchor if the waiting proof calls for it (SYNC-JUMP-1, SYNC-JUMP-2).
 func (f *fetch) syncCheckpointIfDue(mode checkpointSyncMode) {
 	view, config := f.Chain.GetView(), f.Chain.Network
-	baseSlot, distance := view.Head.Header.Slot, uint64(maxReplaySlots)
+	base, distance := view.Head.Header.Position, uint64(maxReplaySlots)
 	if mode == checkpointSyncAlways || view.Head.Header.Height == 0 {
-		baseSlot, distance = view.Horizon, 0
+		base, distance = view.Horizon, 0
 	}
-	if mode == checkpointSyncNever || view.Waiting == nil || config.GetEpochStart(view.Waiting.Proof.Data.Source.Slot) <= baseSlot+distance {
+	if mode == checkpointSyncNever || view.Waiting == nil || config.GetEpochStart(view.Waiting.Proof.Data.Source.Position).GetSlot() <= base.GetSlot()+distance {
 		return
 	}
 	f.hasDeferred = true
-	if config.GetEpochStart(f.peer.FinalizedHorizon) <= baseSlot {
+	if !config.GetEpochStart(f.peer.FinalizedHorizon).IsAfter(base) {
 		return
 	}
 	anchor, err := f.fetchAnchor()
@@ -72,15 +87,15 @@ func (f *fetch) syncCheckpointIfDue(mode checkpointSyncMode) {
 	header := anchor.GetAnchorHeader()
 	root := types.ComputeRoot(header)
 	if f.Chain.Tree.GetTreeEntry(root) != nil {
-		f.knownAnchor.Store(&root)
+		f.cursors.knownAnchor.Store(&root)
 	}
 	// The view is read again, because the request may have been slow while another fetch applied an anchor.
 	view = f.Chain.GetView()
-	if header.Slot <= max(baseSlot, view.Horizon) || f.Chain.IsKnown(root) {
+	if !header.Position.IsAfter(types.SelectLater(base, view.Horizon)) || f.Chain.IsKnown(root) {
 		f.hasDeferred = false
 		return
 	}
-	err = f.checkAnchorAncestry(anchor, view.Finalized)
+	err = f.checkAnchorAncestry(anchor, view)
 	if err == nil {
 		err = f.syncToAnchor(anchor)
 	}
@@ -96,18 +111,19 @@ func (f *fetch) syncCheckpointIfDue(mode checkpointSyncMode) {
 }
 
 // checkAnchorAncestry implements steps 1 and 2 of SYNC-JUMP-4.
-func (f *fetch) checkAnchorAncestry(anchor *types.CheckpointAnchor, finalized *chain.Entry) error {
-	isDecided, err := chain.CheckAnchorAncestry(anchor, finalized)
+func (f *fetch) checkAnchorAncestry(anchor *types.CheckpointAnchor, view *chain.View) error {
+	isDecided, err := view.CheckAnchorAncestry(anchor)
 	if isDecided {
 		return err
 	}
-	canTestServer := f.peer.EarliestSlot <= finalized.Header.Slot
+	finalized := view.Finalized
+	canTestServer := f.peer.EarliestSlot <= finalized.Header.GetSlot()
 	if canTestServer {
 		err = f.checkBlockServed(finalized.Root)
 	}
-	anchorSlot := anchor.GetAnchorHeader().Slot
-	if errors.Is(err, wire.ErrUnavailable) || !canTestServer && f.isUnknownToOverAThird(finalized, anchorSlot) {
-		return fmt.Errorf("%w; the peers may instead have a damaged copy of that finalized block", chain.NewConflictError(anchorSlot, finalized))
+	anchorPosition := anchor.GetAnchorHeader().Position
+	if errors.Is(err, wire.ErrUnavailable) || !canTestServer && f.isUnknownToOverAThird(finalized, anchorPosition) {
+		return fmt.Errorf("%w; the peers may instead have a damaged copy of that finalized block", chain.NewConflictError(anchorPosition, finalized))
 	}
 	return err
 }
@@ -116,14 +132,17 @@ func (f *fetch) checkBlockServed(root types.Root) error {
 	return requestOne(f, wire.RequestAncestors, &types.AncestorsRequest{Root: root, Count: 1}, func(*types.SignedBlock) error { return nil })
 }
 
-// isUnknownToOverAThird applies step 2 to one peer of each member that has finalized anchorSlot, in place of a server without that history.
+// isUnknownToOverAThird applies step 2 to one peer of each member that has finalized anchorPosition, in place of a server without that history.
 // It requires more than a third of the stake, so that faulty members cannot prevent a sync from pruned servers.
-func (f *fetch) isUnknownToOverAThird(finalized *chain.Entry, anchorSlot uint64) bool {
+func (f *fetch) isUnknownToOverAThird(finalized *chain.Entry, anchorPosition types.Position) bool {
 	committee, lacksBlock := f.Chain.GetView().HeadState.Committee, map[uint64]bool{}
 	archives := slices.DeleteFunc(f.Network.ListStatuses(), func(peer wire.PeerStatus) bool {
-		return peer.EarliestSlot > finalized.Header.Slot || peer.FinalizedHorizon < anchorSlot
+		return peer.EarliestSlot > finalized.Header.GetSlot() || peer.FinalizedHorizon.IsBefore(anchorPosition)
 	})
-	mayLackBlock := selectMembers(archives, (*wire.PeerStatus).IsLive)
+	mayLackBlock := map[uint64]bool{}
+	for _, peer := range archives {
+		mayLackBlock[peer.Member] = peer.IsLive()
+	}
 	isOverAThird := func(members map[uint64]bool) bool {
 		return committee.SumMemberStakes(members) > committee.GetTotalStake()/3
 	}
@@ -137,10 +156,8 @@ func (f *fetch) isUnknownToOverAThird(finalized *chain.Entry, anchorSlot uint64)
 }
 
 func (f *fetch) logConflict(cause error) {
-	const intervalSlots = 8
-	defer f.lock()()
-	if now := f.Clock.Elapsed(); now >= f.nextConflictLogAt {
-		f.nextConflictLogAt = now + f.getDuration(intervalSlots)
+	now, dueAt := f.Clock.Elapsed(), f.anchors.nextConflictLogAt.Load()
+	if int64(now) >= dueAt && f.anchors.nextConflictLogAt.CompareAndSwap(dueAt, int64(now+f.getDuration(conflictLogSlots))) {
 		f.Logger.Error("refusing an anchor that conflicts with the finalized block", "peer", f.peer.Key, "error", cause)
 	}
 }
@@ -158,14 +175,14 @@ func (f *fetch) fetchAnchor() (anchor *types.CheckpointAnchor, err error) {
 
 func (f *fetch) syncToAnchor(anchor *types.CheckpointAnchor) error {
 	current := &checkpointSync{anchor: anchor, chunks: f.Chunks}
-	if version := anchor.Manifest.Core.GetUpgrade().GetVersion(anchor.GetAnchorHeader().Slot); version > types.HighestVersion && f.GetState() == UpgradeRequired {
+	if version := anchor.Manifest.Core.GetUpgrade().GetVersion(anchor.GetAnchorHeader().Position.GetSlot()); version > types.HighestVersion && f.RefreshState() == UpgradeRequired {
 		return fmt.Errorf("the anchor has version=%d, expected at most %d", version, types.HighestVersion)
 	}
-	if !f.IsCatchingUp() || !f.checkpointSync.CompareAndSwap(nil, current) {
+	if !f.IsCatchingUp() || !f.anchors.running.CompareAndSwap(nil, current) {
 		return errors.New("the node is no longer syncing, or is downloading another state")
 	}
-	defer f.checkpointSync.Store(nil)
-	f.Logger.Info("syncing from a checkpoint", "slot", anchor.GetAnchorHeader().Slot, "peer", f.peer.Key)
+	defer f.anchors.running.Store(nil)
+	f.Logger.Info("syncing from a checkpoint", "slot", anchor.GetAnchorHeader().Position.GetSlot(), "peer", f.peer.Key)
 	block, err := f.downloadCheckpoint(f.ctx, current)
 	if err != nil {
 		return err
@@ -176,7 +193,7 @@ func (f *fetch) syncToAnchor(anchor *types.CheckpointAnchor) error {
 	if err := f.Chain.ApplyAnchor(anchor, block, &checkpointSync{anchor, f.Chunks, true}); err != nil {
 		return err
 	}
-	f.hasNewAnchor.Store(true)
+	f.anchors.hasNewAnchor.Store(true)
 	f.Chunks.DeleteChunks()
 	return nil
 }

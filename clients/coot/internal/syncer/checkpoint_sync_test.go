@@ -51,8 +51,8 @@ func TestCheckpointSyncPassesAPostponedUpgrade(t *testing.T) {
 	syncer.Network, syncer.Chunks, syncer.ChunkRequestCount = peer, memstore.Chunks{}, 1
 	for _, expected := range []State{UpgradeRequired, Syncing} {
 		syncer.Step(t.Context())
-		if current := syncer.GetState(); current != expected {
-			t.Fatalf("FC-UPGRADE-1: state=%s head_slot=%d, expected %s", current, syncer.Chain.GetView().Head.Header.Slot, expected)
+		if current := syncer.RefreshState(); current != expected {
+			t.Fatalf("FC-UPGRADE-1: state=%s head_slot=%d, expected %s", current, syncer.Chain.GetView().Head.Header.Position, expected)
 		}
 		outdated.Clock.Set(outdated.GetSlotStart(11))
 	}
@@ -70,8 +70,8 @@ func TestBundleWithoutThePinnedSetsIsIgnoredOnlyIfOlder(t *testing.T) {
 	for pinEpoch, isFatal := range map[uint64]bool{1: true, 2: false} {
 		joiner := network.Open(new(memstore.Store), chain.Options{Pin: &chain.Pin{Epoch: pinEpoch}})
 		syncer := New(Options{Chain: joiner, Clock: network.Clock, Logger: slog.New(slog.DiscardHandler)})
-		syncer.pinnedHeader.Store(&types.BlockHeader{SetsRoot: types.Root{1}})
-		if err := syncer.ApplyBundle(bundle); (err != nil) != isFatal || joiner.GetView().Head.Header.Slot != 0 {
+		syncer.anchors.pinnedHeader.Store(&types.BlockHeader{SetsRoot: types.Root{1}})
+		if err := syncer.ApplyBundle(bundle); (err != nil) != isFatal || joiner.GetView().Head.Header.GetSlot() != 0 {
 			t.Errorf("SYNC-PIN-1: error=%v with pin_epoch=%d, expected is_fatal=%t and no sync", err, pinEpoch, isFatal)
 		}
 	}

@@ -117,7 +117,7 @@ func (d *download) selectPeer() *wire.PeerStatus {
 	}
 	// A peer that has finalized the anchor is preferred to one that may be joining itself.
 	getCost := func(peer wire.PeerStatus) int {
-		if peer.FinalizedHorizon < d.target.anchor.GetAnchorHeader().Slot {
+		if peer.FinalizedHorizon.IsBefore(d.target.anchor.GetAnchorHeader().Position) {
 			return openCounts[peer.Member] + d.ChunkRequestCount
 		}
 		return openCounts[peer.Member]

@@ -77,7 +77,7 @@ func (s *Syncer) getTimeUntilIdle() (wait time.Duration) {
 	for _, running := range s.fetches {
 		remaining := running.getTimeUntilSlow()
 		if remaining == 0 && !running.isDone.Load() {
-			s.noteSlowMember(running.peer.Member)
+			s.reputation.markMember(running.peer.Member, markSlow)
 		}
 		if !running.startedSlow {
 			wait = max(wait, remaining)
@@ -90,7 +90,7 @@ func (s *Syncer) getTimeUntilIdle() (wait time.Duration) {
 func (s *Syncer) cancelObsoleteFetches() {
 	for _, running := range s.fetches {
 		if open := running.openChain.Load(); open != nil && running.getTimeUntilSlow() == 0 && !open.isNeeded() {
-			s.noteSlowMember(running.peer.Member)
+			s.reputation.markMember(running.peer.Member, markSlow)
 			open.cancel()
 		}
 	}
@@ -102,7 +102,7 @@ func (s *Syncer) startFetch(ctx context.Context, peer wire.PeerStatus, job func(
 		return nil
 	}
 	started := s.newFetch(ctx, peer)
-	started.startedSlow = s.GetState() == Ready && s.isSlowMember(peer.Member)
+	started.startedSlow = s.RefreshState() == Ready && s.reputation.hasMark(peer.Member, markSlow)
 	s.fetches = append(s.fetches, started)
 	s.Host.StartJob(func() {
 		job(started)
@@ -156,4 +156,21 @@ func requestOne[T any](f *fetch, kind uint8, message any, handle func(*T) error)
 		return cmp.Or(handle(value), wire.ErrStop)
 	})
 	return cmp.Or(err, result)
+}
+
+// listPeers returns the peers to fetch from, best head first.
+func (s *Syncer) listPeers() []wire.PeerStatus {
+	peers := s.Network.ListStatuses()
+	usable, excluded := s.reputation.classifyPeers(slices.Clone(peers), s.lacksStake.Load())
+	// While a proof is waiting, a peer without its source replaces no excluded one.
+	isWaiting := s.Chain.GetView().Waiting != nil
+	if len(excluded) > 0 && !slices.ContainsFunc(usable, func(peer wire.PeerStatus) bool { return !isWaiting || s.needsWaitingSource(&peer) }) {
+		usable, _ = s.reputation.classifyPeers(peers, true)
+	}
+	return usable
+}
+
+func (s *Syncer) excludePeer(peer *wire.PeerStatus, hasSentInvalidData bool, cause error) {
+	s.Logger.Warn("excluding a peer from sync (SYNC-ROUND-3)", "peer", peer.Key, "error", cause)
+	s.reputation.addExclusion(peer, hasSentInvalidData)
 }

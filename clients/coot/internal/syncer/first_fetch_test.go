@@ -54,7 +54,7 @@ func (f *slowFetchFixture) ListStatuses() []wire.PeerStatus {
 	now, clockMs := f.network.Clock.Elapsed(), uint64(f.network.Clock.Now().UnixMilli())
 	return []wire.PeerStatus{
 		{Key: types.EdKey{1}, Member: 1, ReceivedAt: now, Status: types.Status{ClockMs: clockMs, Head: f.head.Header}},
-		{Key: types.EdKey{2}, Member: 2, ReceivedAt: now, Status: types.Status{ClockMs: clockMs, Head: types.BlockHeader{Slot: 19, JustifiedSlot: 18}}},
+		{Key: types.EdKey{2}, Member: 2, ReceivedAt: now, Status: types.Status{ClockMs: clockMs, Head: types.BlockHeader{Position: types.NewSlotPosition(19), JustifiedPosition: types.NewSlotPosition(18)}}},
 	}
 }
 
@@ -89,8 +89,8 @@ func (f *slowFetchFixture) assertStateAfter(delay time.Duration, expected State)
 		f.syncer.Step(f.t.Context())
 		synctest.Wait()
 	}
-	if state := f.syncer.GetState(); state != expected {
-		f.t.Fatalf("SYNC-ROUND-2: state=%s at clock_slot=%d, expected %s", state, f.syncer.getClockSlot(), expected)
+	if state := f.syncer.RefreshState(); state != expected {
+		f.t.Fatalf("SYNC-READY-2: state=%s at clock_slot=%d, expected %s", state, f.syncer.getClockSlot(), expected)
 	}
 }
 
@@ -115,7 +115,7 @@ func TestNewPeriodResetsFirstBlockFetch(t *testing.T) {
 func TestFirstFetchDelaysExitWhileItMakesProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSlowFetchFixture(t)
-		slotDuration, timeout := f.network.GetDuration(1), wire.GetRequestTimeout(&f.syncer.Chain.Network.Config)
+		slotDuration, timeout := f.network.GetDuration(1), wire.GetRequestTimeout(&f.syncer.Chain.Network.Config, wire.RequestBlocksAfter)
 		for elapsed := 2 * slotDuration; elapsed <= timeout; elapsed += slotDuration {
 			f.assertStateAfter(slotDuration, Syncing)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/readiness"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -25,16 +26,14 @@ type passState struct {
 }
 
 type pass struct {
-	startedAt         time.Duration
-	startHorizon      uint64
-	peers             []wire.PeerStatus
-	mode              checkpointSyncMode
-	wasPinEstablished bool
-	visitedCount      int
-	fetches           []*fetch
-	isFinished        bool
-	// isStale has the peers that failed to vouch only because of their status's age.
-	isStale map[types.EdKey]bool
+	startedAt                    time.Duration
+	startHorizon                 types.Position
+	peers                        []wire.PeerStatus
+	mode                         checkpointSyncMode
+	wasPinEstablished, wasBacked bool
+	visitedCount                 int
+	fetches                      []*fetch
+	isFinished                   bool
 }
 
 // LacksStake reports whether only a condition on stake keeps the node syncing, so that it should dial more members (NET-PEERS-6).
@@ -67,15 +66,15 @@ func (s *Syncer) stepPasses(ctx context.Context) time.Duration {
 // startPass returns zero if it has started one, and otherwise the time to wait.
 func (s *Syncer) startPass() (wait time.Duration) {
 	passes, peers := &s.passes, s.listPeers()
-	isUrgent := passes.latest == nil || passes.latest.wasPinEstablished != s.Chain.IsPinEstablished()
+	isUrgent := passes.latest == nil || passes.latest.wasPinEstablished != s.Chain.IsPinEstablished() || !passes.latest.wasBacked && s.Host.IsBacked()
 	for _, peer := range peers {
 		if peer.ReceivedAt >= passes.periodStart && (passes.firstStatusAt == 0 || peer.ReceivedAt < passes.firstStatusAt) {
 			passes.firstStatusAt = peer.ReceivedAt
 		}
 		isUrgent = isUrgent || !slices.ContainsFunc(passes.latest.peers, func(other wire.PeerStatus) bool {
-			return other.Key == peer.Key && other.Member == peer.Member && other.FinalizedHorizon >= peer.FinalizedHorizon &&
+			return other.Key == peer.Key && other.Member == peer.Member && !other.FinalizedHorizon.IsBefore(peer.FinalizedHorizon) &&
 				(other.Head == peer.Head || !s.needsBlocks(&peer) || s.needsFetch(&other)) &&
-				(other == peer || !passes.latest.isStale[peer.Key] || !s.isFresh(&peer))
+				(s.isFresh(&other) || !s.isFresh(&peer)) && (!other.IsUnbacked || peer.IsUnbacked)
 		})
 	}
 	if s.Network.IsConfigured() && (len(peers) == 0 || passes.firstStatusAt == 0) {
@@ -86,8 +85,15 @@ func (s *Syncer) startPass() (wait time.Duration) {
 	if now < passes.nextPassAt && !isUrgent {
 		return passes.nextPassAt - now
 	}
-	passes.latest = &pass{startedAt: now, startHorizon: s.Chain.GetView().Horizon, peers: peers, mode: passes.nextMode, wasPinEstablished: s.Chain.IsPinEstablished()}
+	passes.latest = &pass{
+		startedAt: now, startHorizon: s.Chain.GetView().Horizon, peers: peers, mode: passes.nextMode,
+		wasPinEstablished: s.Chain.IsPinEstablished(), wasBacked: s.Host.IsBacked(),
+	}
 	return 0
+}
+
+func (s *Syncer) isFresh(peer *wire.PeerStatus) bool {
+	return peer.GetAge(s.Clock.Now()) <= s.getDuration(readiness.MaxFreshAgeSlots)
 }
 
 // visitPeer updates a peer's status, and starts the fetch that it calls for.
@@ -99,7 +105,7 @@ func (s *Syncer) visitPeer(ctx context.Context, current *pass, peer *wire.PeerSt
 	}
 	*peer = usable[index]
 	needsChain := s.needsBlocks(peer) || s.needsCertifiedBlock(s.listHints(usable)[peer.Key])
-	if !needsChain && !s.needsFetch(peer) || s.isExcluded(peer.Key) && current.summarize().hasImported {
+	if !needsChain && !s.needsFetch(peer) && !s.isFutureFetchDue(peer) || s.reputation.isExcluded(peer.Key) && current.summarize().hasImported {
 		return
 	}
 	started := s.startFetch(ctx, *peer, func(f *fetch) {
@@ -127,7 +133,7 @@ func (p *passState) recordBlockFetch(started *fetch) {
 	}
 }
 
-// delaysExit reports whether exit (b) of SYNC-ROUND-2 waits for open. REQ-LIMIT-3 ends a first fetch that makes no progress.
+// delaysExit reports whether open counts for is_fetching of SYNC-READY-2. REQ-LIMIT-3 ends a first fetch that makes no progress.
 func (s *Syncer) delaysExit(open *fetch) bool {
 	return open.hasImportedBlock.Load() || s.passes.firstBlockFetches[open.peer.Member] == open
 }
@@ -153,7 +159,7 @@ func (s *Syncer) finishPass(finished *pass) {
 		passes.nextPassAt = waitEndsAt
 	}
 	switch {
-	case result.hasImported || s.Chain.GetView().Horizon > finished.startHorizon:
+	case result.hasImported || s.Chain.GetView().Horizon.IsAfter(finished.startHorizon):
 		passes.nextPassAt = 0
 	case finished.mode == checkpointSyncIfFar && result.hasDeferred:
 		passes.nextPassAt, passes.nextMode = 0, checkpointSyncNever
@@ -167,12 +173,13 @@ func (s *Syncer) finishPass(finished *pass) {
 			passes.recordBlockFetch(open)
 		}
 	}
-	cause, lacksStake := s.findExit(finished, result.hasImported)
-	if s.lacksStake.Swap(lacksStake) != lacksStake {
+	decision := s.evaluatePass(passSummary{
+		periodStart: passes.periodStart, statuses: finished.peers, isSettled: finished.startedAt >= passes.firstStatusAt+s.getDuration(1),
+		isFetching: result.hasImported || slices.ContainsFunc(s.fetches, s.delaysExit),
+	})
+	s.Logger.Debug("a sync pass has ended", "is_ready", decision.IsReady, "reason", decision.Reason)
+	if s.lacksStake.Swap(decision.LacksStake) != decision.LacksStake {
 		s.Host.HandleStateChange()
-	}
-	if cause != "" {
-		s.endSyncing(cause)
 	}
 }
 
@@ -186,7 +193,7 @@ func (s *Syncer) excludePeersWithEmptyFetches(finished *pass) {
 			continue
 		}
 		if emptyFetchAt[peer.Key] > 0 {
-			s.excludePeer(peer, false, fmt.Errorf("a second fetch got nothing toward head_slot=%d and finalized_horizon=%d", peer.Head.Slot, peer.FinalizedHorizon))
+			s.excludePeer(peer, false, fmt.Errorf("a second fetch got nothing toward head_position=%d and finalized_horizon=%d", peer.Head.Position, peer.FinalizedHorizon))
 		}
 		emptyFetchAt[peer.Key] = now
 	}

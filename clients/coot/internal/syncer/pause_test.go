@@ -47,7 +47,7 @@ type pauseFixture struct {
 	afterList func()
 }
 
-// newPauseFixture starts at slot pauseSlots, so the head is too old for exit (a) of SYNC-ROUND-2.
+// newPauseFixture starts at slot pauseSlots, so the head is not recent for SYNC-READY-2.
 func newPauseFixture(t *testing.T, wasSynced bool) *pauseFixture {
 	network := testchain.New(t, 1, 1)
 	network.Clock.Set(network.GetSlotStart(pauseSlots))
@@ -86,7 +86,7 @@ func (f *pauseFixture) advanceClock(slotCount float64) {
 	f.clock.Set(f.clock.Manual.Now().Add(f.syncer.Chain.Network.GetDuration(slotCount)))
 }
 
-// prepareExit delivers a live peer's status and lets exit (b)'s wait of a slot pass, so the next pass can end syncing.
+// prepareExit delivers a live peer's status and lets the wait of a slot for is_settled pass, so the next pass can end syncing.
 func (f *pauseFixture) prepareExit() {
 	f.t.Helper()
 	f.receiveStatus(wire.PeerStatus{})
@@ -103,7 +103,7 @@ func (f *pauseFixture) simulatePause() {
 func (f *pauseFixture) assertStateAfterStep(expected State) {
 	f.t.Helper()
 	f.syncer.Step(f.t.Context())
-	if state := f.syncer.GetState(); state != expected {
+	if state := f.syncer.RefreshState(); state != expected {
 		f.t.Fatalf("SYNC-ROUND-4: state=%s at clock_slot=%d with head_slot=0, expected %s", state, f.syncer.getClockSlot(), expected)
 	}
 }
@@ -139,14 +139,14 @@ func TestStatusFromBeforeClockStepCompletesNoPass(t *testing.T) {
 	f.assertStateAfterStep(Syncing)
 	f.advanceClock(1)
 	f.assertStateAfterStep(Syncing)
-	f.prepareExit()
+	f.receiveStatus(wire.PeerStatus{})
 	f.assertStateAfterStep(Ready)
 }
 
 func TestInterruptedPassDoesNotSetSyncedFlag(t *testing.T) {
 	f := newPauseFixture(t, false)
 	f.prepareExit()
-	// After this clock step the head meets exit (a).
+	// After this clock step the head is recent.
 	f.afterList = func() { f.clock.offset = -f.syncer.Chain.Network.GetDuration(pauseSlots) }
 	f.assertStateAfterStep(Syncing)
 	if f.syncer.Chain.HasFlag(syncedFlag) {

@@ -2,12 +2,9 @@ package syncer
 
 import (
 	"errors"
-	"maps"
 	"math"
 	"slices"
-	"time"
 
-	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
@@ -19,12 +16,11 @@ const (
 
 // isPinRetryPending reports whether a peer has lacked the pin within the last pinRetrySlots.
 func (s *Syncer) isPinRetryPending(peer wire.PeerStatus) bool {
-	defer s.lock()()
-	return !s.Chain.IsPinEstablished() && s.Clock.Elapsed() < s.pinRetryAt[peer.Key]
+	return !s.Chain.IsPinEstablished() && s.reputation.hasLackedPinRecently(peer.Key)
 }
 
 func (s *Syncer) hasFinalizedPinEpoch(peer *wire.PeerStatus) bool {
-	return s.Chain.Network.GetEpoch(peer.FinalizedHorizon) >= s.Chain.GetPin().Epoch
+	return s.Chain.Network.GetEpoch(peer.FinalizedHorizon.GetSlot()) >= s.Chain.GetPin().Epoch
 }
 
 // recordPinResponse takes the result of a request for the pinned block or for a block of the backfill.
@@ -33,11 +29,8 @@ func (f *fetch) recordPinResponse(err error) {
 		return
 	}
 	f.lacksPin = errors.Is(err, wire.ErrUnavailable) && f.hasFinalizedPinEpoch(&f.peer) && f.peer.EarliestSlot > 1
-	defer f.lock()()
-	if f.lacksPin {
-		f.pinRetryAt[f.peer.Key] = f.Clock.Elapsed() + f.getDuration(pinRetrySlots)
-	} else if err == nil {
-		delete(f.pinRetryAt, f.peer.Key)
+	if f.lacksPin || err == nil {
+		f.reputation.setLacksPin(f.peer.Key, f.lacksPin)
 	}
 }
 
@@ -53,13 +46,10 @@ func (s *Syncer) surveyPin() (isUnavailable bool, earliestSlot uint64) {
 		return false, 0
 	}
 	peers := slices.Concat(s.Network.ListStatuses(), s.Network.ListSilentStatuses())
-	defer s.lock()()
-	maps.DeleteFunc(s.pinRetryAt, func(key types.EdKey, retryAt time.Duration) bool {
-		return retryAt <= s.Clock.Elapsed() && !slices.ContainsFunc(peers, func(peer wire.PeerStatus) bool { return peer.Key == key })
-	})
+	withoutPin := s.reputation.listPeersWithoutPin(peers)
 	earliestSlot = math.MaxUint64
 	for _, peer := range peers {
-		if _, lacksPin := s.pinRetryAt[peer.Key]; lacksPin {
+		if slices.Contains(withoutPin, peer.Key) {
 			isUnavailable, earliestSlot = true, min(earliestSlot, peer.EarliestSlot)
 		} else if peer.IsLive() && s.hasFinalizedPinEpoch(&peer) {
 			return false, 0

@@ -34,7 +34,7 @@ func (f readinessFixture) runSlots(slotCount int, edit func(*wire.PeerStatus), m
 
 func (f readinessFixture) expectState(expected State) {
 	f.t.Helper()
-	if state := f.syncer.GetState(); state != expected {
+	if state := f.syncer.RefreshState(); state != expected {
 		f.t.Fatalf("state=%s at clock_slot=%d, expected %s", state, f.syncer.getClockSlot(), expected)
 	}
 }
@@ -45,11 +45,12 @@ func delayBySlots(slotCount uint64) func(*wire.PeerStatus) {
 	return func(peer *wire.PeerStatus) { peer.ClockMs -= slotCount * 6000 }
 }
 
-func TestOnlyFreshEstablishedStakeVouches(t *testing.T) {
+func TestOnlyFreshEstablishedBackedStakeVouches(t *testing.T) {
 	for name, edit := range map[string]func(*wire.PeerStatus){
-		"delayed status": delayBySlots(3),
-		"joining peer":   func(peer *wire.PeerStatus) { peer.IsEstablished = false },
-		"quarter":        func(peer *wire.PeerStatus) { peer.Member = 0 },
+		"cut off from its signers": func(peer *wire.PeerStatus) { peer.IsUnbacked = true },
+		"delayed status":           delayBySlots(3),
+		"joining peer":             func(peer *wire.PeerStatus) { peer.IsEstablished = false },
+		"quarter":                  func(peer *wire.PeerStatus) { peer.Member = 0 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newReadinessFixture(t)
@@ -62,7 +63,9 @@ func TestOnlyFreshEstablishedStakeVouches(t *testing.T) {
 }
 
 func TestReadinessEndsWithItsEvidence(t *testing.T) {
-	moveAhead := func(peer *wire.PeerStatus) { peer.Head = types.BlockHeader{Slot: 9, Height: minAheadDistance} }
+	moveAhead := func(peer *wire.PeerStatus) {
+		peer.Head = types.BlockHeader{Position: types.NewSlotPosition(9), Height: 3}
+	}
 	for name, test := range map[string]struct {
 		edit     func(*wire.PeerStatus)
 		members  []uint64
@@ -95,7 +98,7 @@ func TestExcludedPeerIsUsedIfNoOtherHasTheWaitingSource(t *testing.T) {
 	f, network := newReadinessFixture(t), testchain.New(t, 1, 1)
 	blocks := extendChain(network, network.Open(new(memstore.Store), chain.Options{}), network.Genesis, 3)
 	f.syncer.Chain.HandleCertificate(&blocks[2].Body.Certificates[0], network.Genesis.State.Committee)
-	server := wire.PeerStatus{Key: types.EdKey{2}, Member: 2, Status: types.Status{FinalizedHorizon: 1}}
+	server := wire.PeerStatus{Key: types.EdKey{2}, Member: 2, Status: types.Status{FinalizedHorizon: types.NewSlotPosition(1)}}
 	f.receiveStatus(wire.PeerStatus{Key: types.EdKey{1}, Member: 1})
 	f.receiveStatus(server)
 	f.syncer.excludePeer(&server, false, wire.ErrTimeout)
@@ -109,7 +112,7 @@ func TestOneClientsFalseHeadsStopNoNode(t *testing.T) {
 	// Peers 1 to 3 are correct. Peers 5 to 7 belong to the same members.
 	distort := func(peer *wire.PeerStatus) {
 		if peer.Member >= testchain.MemberCount {
-			peer.Member, peer.Client, peer.Head = peer.Member-testchain.MemberCount, "faulty", types.BlockHeader{Slot: 9, Height: 9}
+			peer.Member, peer.Client, peer.Head = peer.Member-testchain.MemberCount, "faulty", types.BlockHeader{Position: types.NewSlotPosition(9), Height: 9}
 		}
 	}
 	f.runSlots(2, distort, 1, 2, 3, 5, 6, 7)
@@ -145,7 +148,7 @@ func TestMarkerIsWrittenOnlyIfReadyAfterGenesis(t *testing.T) {
 		}
 		f.runSlots(4, keepStatus, 1, 2)
 		if hasMarker := f.syncer.Chain.HasFlag(syncedFlag); hasMarker == isClockStepped {
-			t.Errorf("SYNC-ROUND-2: has_marker=%t with is_clock_stepped=%t, expected the opposite", hasMarker, isClockStepped)
+			t.Errorf("SYNC-MARKER-1: has_marker=%t with is_clock_stepped=%t, expected the opposite", hasMarker, isClockStepped)
 		}
 	}
 }
@@ -214,7 +217,7 @@ func TestFutureHeadIsAheadOnlyFromACurrentPeer(t *testing.T) {
 		f.runSlots(3, func(peer *wire.PeerStatus) {
 			if peer.Member > 1 {
 				peer.ClockMs += offsetSlots * 6000
-				peer.Head = types.BlockHeader{Slot: uint64(f.syncer.getClockSlot()) + offsetSlots, Height: minAheadDistance}
+				peer.Head = types.BlockHeader{Position: types.NewSlotPosition(uint64(f.syncer.getClockSlot()) + offsetSlots), Height: 3}
 			}
 		}, 1, 2, 3)
 		f.expectState(expected)

@@ -30,10 +30,11 @@ func getConnectionID(peer wire.PeerStatus) connectionID {
 
 // recordBackfill is the progress of SYNC-BACKFILL-2. It belongs to the goroutine that calls Backfill.
 type recordBackfill struct {
-	isDone     bool
-	passedSlot uint64
-	// requestCount and answeredPeers describe the requests for the block at requestedSlot.
-	requestedSlot uint64
+	isDone bool
+	// next is the position from which blocks are yet to be tested.
+	next types.Position
+	// requestCount and answeredPeers describe the requests for the block at requested.
+	requested     types.Position
 	requestCount  int
 	answeredPeers []types.EdKey
 	// unsupportedPeers are connected, and have answered invalid_request.
@@ -49,34 +50,34 @@ type recordBackfill struct {
 func (s *Syncer) backfillRecord(ctx context.Context) time.Duration {
 	search, idle, start := &s.backfill.records, s.getDuration(1), s.Clock.Elapsed()
 	s.noteNewRecordServers()
-	if s.hasNewAnchor.Swap(false) || search.hasNewPeer && search.isDone && start >= search.retryAt {
+	if s.anchors.hasNewAnchor.Swap(false) || search.hasNewPeer && search.isDone && start >= search.retryAt {
 		*search = recordBackfill{unsupportedPeers: search.unsupportedPeers}
 	}
 	if search.isDone {
 		return idle
 	}
 	search.retryAt = cmp.Or(search.retryAt, start+s.getDuration(recordRetrySlots))
-	slot := s.Chain.Tree.FindUncoveredSlot(search.passedSlot)
-	if slot == 0 {
+	position := s.Chain.Tree.FindUncoveredBlock(search.next)
+	if position.IsZero() {
 		search.isDone = true
 		return idle
 	}
-	if slot != search.requestedSlot {
-		search.passedSlot, search.requestedSlot, search.requestCount, search.answeredPeers = slot-1, slot, 0, nil
+	if position != search.requested {
+		search.next, search.requested, search.requestCount, search.answeredPeers = position, position, 0, nil
 	}
-	peers := s.listRecordServers(slot)
+	peers := s.listRecordServers(position.GetSlot())
 	if search.requestCount >= maxRecordRequests || len(peers) == 0 && len(search.answeredPeers) > 0 {
 		if len(search.unsupportedPeers) > 0 && !search.needsRetry {
 			search.needsRetry, search.knownPeers = true, s.listLiveConnections()
 		}
-		search.passedSlot = s.Chain.Tree.FindRecordSlot(slot)
-		search.isDone = search.passedSlot == 0
+		source := s.Chain.Tree.FindRecordSource(position)
+		search.next, search.isDone = source.GetSuccessor(), source.IsZero()
 		return 0
 	}
 	if len(peers) == 0 {
 		return idle
 	}
-	switch err := s.newFetch(ctx, peers[0]).fetchRecordAt(slot); {
+	switch err := s.newFetch(ctx, peers[0]).fetchRecordAt(position); {
 	case errors.Is(err, wire.ErrInvalidRequest):
 		search.unsupportedPeers = append(search.unsupportedPeers, getConnectionID(peers[0]))
 	case err == nil || errors.Is(err, wire.ErrUnavailable):
@@ -118,15 +119,48 @@ func (s *Syncer) listRecordServers(slot uint64) []wire.PeerStatus {
 	})
 }
 
-func (f *fetch) fetchRecordAt(slot uint64) error {
-	return requestOne(f, wire.RequestRecordAt, &types.RecordAtRequest{Slot: slot}, func(record *types.FinalizedRecord) error {
+func (f *fetch) fetchRecordAt(position types.Position) error {
+	return requestOne(f, wire.RequestRecordAt, &types.RecordAtRequest{Position: position}, func(record *types.FinalizedRecord) error {
 		_, err := f.Chain.GetView().Sets.VerifyRecord(f.Chain.Processor.Verifier, record)
 		if types.GetCode(err) == types.CodeUnknownSet {
 			return err
 		}
-		if err == nil && record.SourceHeader.Slot >= slot {
+		if err == nil && !record.SourceHeader.Position.IsBefore(position) {
 			f.Chain.AddHistoricalRecord(record)
 		}
 		return wire.MarkInvalid(err)
 	})
+}
+
+// maxEpochRecordRequests are made for one epoch. Without the record the node only keeps more history.
+const maxEpochRecordRequests = 3
+
+// epochBackfill follows the backfill down through the epochs, and asks for the records that the retention limit counts.
+type epochBackfill struct {
+	// end follows the next epoch to test. It is zero while no block has been missing.
+	end          uint64
+	requestCount int
+}
+
+// backfillEpochRecord makes one request for a completed epoch that does not count, and reports whether one was due (SYNC-BACKFILL-1).
+func (s *Syncer) backfillEpochRecord(ctx context.Context) (isDue bool) {
+	search, view := &s.backfill.epochs, s.Chain.GetView()
+	lowestSlot := max(view.GetEarliestSlot(), s.Chain.GetRetentionLimit(view))
+	for ; search.end > 0 && (search.end-1)*s.Chain.Network.SlotsPerEpoch >= lowestSlot; search.end, search.requestCount = search.end-1, 0 {
+		if !s.Chain.LacksProgressRecord(search.end-1) || search.requestCount == maxEpochRecordRequests {
+			continue
+		}
+		firstSlot := (search.end - 1) * s.Chain.Network.SlotsPerEpoch
+		peers := slices.DeleteFunc(s.listPeers(), func(peer wire.PeerStatus) bool { return !peer.IsLive() || peer.EarliestSlot > firstSlot })
+		if len(peers) == 0 {
+			continue
+		}
+		err := s.newFetch(ctx, peers[search.requestCount%len(peers)]).fetchRecordAt(types.NewSlotPosition(firstSlot))
+		search.requestCount++
+		if err == nil {
+			search.requestCount = maxEpochRecordRequests
+		}
+		return true
+	}
+	return false
 }

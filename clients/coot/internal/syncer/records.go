@@ -20,10 +20,10 @@ const maxFetchedHandoffs = 1 << 16
 func (s *Syncer) repairHandoffs(ctx context.Context, peers []wire.PeerStatus) {
 	view, now := s.Chain.GetView(), s.Clock.Elapsed()
 	setNumber := view.FinalizedState.Sets.SetNumber
-	if setNumber <= view.Sets.CountHandoffs() || len(peers) == 0 || now < s.nextHandoffRepairAt {
+	if setNumber <= view.Sets.CountHandoffs() || len(peers) == 0 || now < s.follow.nextHandoffRepairAt {
 		return
 	}
-	s.nextHandoffRepairAt = now + s.getDuration(1)
+	s.follow.nextHandoffRepairAt = now + s.getDuration(1)
 	s.startFetch(ctx, peers[int(now/time.Millisecond)%len(peers)], func(f *fetch) {
 		_, handoffs := f.fetchHandoffs(setNumber)
 		if err := f.Chain.HandleHandoffs(handoffs); err != nil {
@@ -80,10 +80,10 @@ func (s *Syncer) findPinnedHeader(pin *chain.Pin, headers []types.BlockHeader) *
 	}
 	for _, header := range headers {
 		if types.ComputeRoot(&header) == pin.Root {
-			s.pinnedHeader.Store(&header)
+			s.anchors.pinnedHeader.Store(&header)
 		}
 	}
-	return s.pinnedHeader.Load()
+	return s.anchors.pinnedHeader.Load()
 }
 
 func (f *fetch) fetchPinnedHeader(pin *chain.Pin, headers []types.BlockHeader) (*types.BlockHeader, error) {
@@ -114,7 +114,7 @@ func (f *fetch) fetchRecord() {
 }
 
 // requestRecord passes the peer's finalized record to the chain, and returns its horizon.
-func (f *fetch) requestRecord() (horizon uint64, err error) {
+func (f *fetch) requestRecord() (horizon types.Position, err error) {
 	err = requestOne(f, wire.RequestRecord, nil, func(record *types.FinalizedRecord) error {
 		if err := f.verifyRecord(record, nil); err != nil {
 			return err
@@ -129,16 +129,15 @@ func (f *fetch) requestRecord() (horizon uint64, err error) {
 // A ready node that lacks the record's source returns to syncing.
 func (s *Syncer) ProbePeer(ctx context.Context, peer wire.PeerStatus) bool {
 	ownHorizon := s.Chain.GetView().Horizon
-	if peer.FinalizedHorizon <= ownHorizon {
+	if !peer.FinalizedHorizon.IsAfter(ownHorizon) {
 		return false
 	}
 	horizon, err := s.newFetch(ctx, peer).requestRecord()
-	if err != nil || horizon <= ownHorizon {
+	if err != nil || !horizon.IsAfter(ownHorizon) {
 		return false
 	}
-	defer s.lock()()
-	if s.state == Ready && s.Chain.GetView().Horizon < horizon {
-		s.setState(Syncing, fmt.Sprintf("a peer with an unverified credential has a record with horizon=%d", horizon))
+	if s.Chain.GetView().Horizon.IsBefore(horizon) {
+		s.returnToSyncing(fmt.Sprintf("a peer with an unverified credential has a record with horizon=%d", horizon))
 	}
 	return true
 }
@@ -147,7 +146,7 @@ func (s *Syncer) ProbePeer(ctx context.Context, peer wire.PeerStatus) bool {
 // If it lacks the block of --wss-checkpoint, it is applied once a peer has served that block, and an error is then passed to Host.Exit.
 func (s *Syncer) ApplyBundle(bundle *proof.Bundle) error {
 	view := s.Chain.GetView()
-	if bundle.AnchorBlock.Header.Slot <= view.Head.Header.Slot {
+	if !bundle.AnchorBlock.Header.Position.IsAfter(view.Head.Header.Position) {
 		return nil
 	}
 	record := &bundle.Anchor.Record
@@ -157,11 +156,11 @@ func (s *Syncer) ApplyBundle(bundle *proof.Bundle) error {
 	if pin := s.Chain.GetUnfinalizedPin(); pin != nil {
 		pinned := s.findPinnedHeader(pin, append(slices.Clip(bundle.Anchor.Headers), record.SourceHeader))
 		if pinned == nil {
-			s.deferredBundle.Store(bundle)
+			s.anchors.deferredBundle.Store(bundle)
 			return nil
 		}
 		err := bundle.Sets.CheckPinnedBlock(&s.Chain.Network.Config, pinned, record)
-		if epoch := s.Chain.Network.GetEpoch(record.Proof.Data.Source.Slot); err != nil && epoch < pin.Epoch {
+		if epoch := s.Chain.Network.GetEpoch(record.Proof.Data.Source.Position.GetSlot()); err != nil && epoch < pin.Epoch {
 			s.Logger.Warn("ignoring a checkpoint bundle that is older than --wss-checkpoint", "bundle_epoch", epoch, "error", err)
 			return nil
 		}
@@ -169,7 +168,7 @@ func (s *Syncer) ApplyBundle(bundle *proof.Bundle) error {
 			return err
 		}
 	}
-	if _, err := chain.CheckAnchorAncestry(&bundle.Anchor, view.Finalized); err != nil {
+	if _, err := view.CheckAnchorAncestry(&bundle.Anchor); err != nil {
 		return err
 	}
 	if err := s.Chain.HandleHandoffs(bundle.Handoffs.Records[:record.SetNumber]); err != nil {
@@ -179,7 +178,7 @@ func (s *Syncer) ApplyBundle(bundle *proof.Bundle) error {
 }
 
 func (s *Syncer) applyDeferredBundle() {
-	bundle := s.deferredBundle.Swap(nil)
+	bundle := s.anchors.deferredBundle.Swap(nil)
 	if bundle != nil {
 		if err := s.ApplyBundle(bundle); err != nil {
 			s.Host.Exit(fmt.Errorf("--checkpoint-bundle: %w", err))

@@ -43,6 +43,7 @@ func (p *repeatingPeer) Request(_ context.Context, request *wire.Request) error 
 type inlineHost struct{ chain *chain.Chain }
 
 func (inlineHost) IsArriving(types.Root) bool             { return false }
+func (inlineHost) IsBacked() bool                         { return true }
 func (inlineHost) HandleStateChange()                     {}
 func (inlineHost) StartJob(job func())                    { job() }
 func (inlineHost) Exit(err error)                         { panic(err) }
@@ -62,32 +63,32 @@ func TestNodeIsReadyBeforeGenesis(t *testing.T) {
 	network.Clock.Set(network.GetSlotStart(-5))
 	syncer := newSyncer(network, &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: network.Genesis.Header}}})
 	syncer.Step(t.Context())
-	if syncer.GetState() != Ready {
-		t.Fatalf("SYNC-ROUND-2: state=%s, expected ready", syncer.GetState())
+	if syncer.RefreshState() != Ready {
+		t.Fatalf("SYNC-READY-2: state=%s, expected ready", syncer.RefreshState())
 	}
 }
 
 func TestRepeatedKnownBlockEndsTheFetch(t *testing.T) {
 	network := testchain.New(t, 1, 1)
 	known := network.ExtendCertified(network.Genesis)
-	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Slot: 1, JustifiedSlot: 1 << 39}}}, frame: known.Encode()}
+	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Position: types.NewSlotPosition(1), JustifiedPosition: types.NewSlotPosition(1 << 38)}}}, frame: known.Encode()}
 	syncer := newSyncer(network, peer)
 	network.Import(syncer.Chain, known)
 	syncer.Step(t.Context())
-	if peer.requestCount != 2 || syncer.GetState() != Syncing {
-		t.Fatalf("SYNC-FETCH-2: request_count=%d state=%s, expected 2 and syncing", peer.requestCount, syncer.GetState())
+	if peer.requestCount != 2 || syncer.RefreshState() != Syncing {
+		t.Fatalf("SYNC-FETCH-2: request_count=%d state=%s, expected 2 and syncing", peer.requestCount, syncer.RefreshState())
 	}
 }
 
 func TestKnownBlockIsProgressAndTheNextFetchResumesAfterIt(t *testing.T) {
 	network := testchain.New(t, 1, 1)
 	known := network.ExtendCertified(network.Genesis)
-	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Slot: 1, JustifiedSlot: 1 << 39}}}, frame: known.Encode()}
+	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Position: types.NewSlotPosition(1), JustifiedPosition: types.NewSlotPosition(1 << 38)}}}, frame: known.Encode()}
 	syncer := newSyncer(network, peer)
 	network.Import(syncer.Chain, known, network.Extend(known, 2, types.BlockBody{}))
 	peer.beforeResponse = func() { network.Clock.Set(network.GetSlotStart(5)) }
 	syncer.Step(t.Context())
-	if syncer.exclusions[peer.status.Key].until > 0 {
+	if syncer.reputation.exclusions[peer.status.Key].until > 0 {
 		t.Error("REQ-LIMIT-3: the peer is excluded, expected its known block to count as a frame")
 	}
 	syncer.Step(t.Context())
@@ -103,7 +104,7 @@ func TestLocatorHasTheOldestBlockOfAPruningPeer(t *testing.T) {
 	const earliestSlot = 15
 	network := testchain.New(t, 1, 1)
 	network.Clock.Set(network.GetSlotStart(40))
-	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Slot: 40, JustifiedSlot: 39}, EarliestSlot: earliestSlot}}}
+	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Position: types.NewSlotPosition(40), JustifiedPosition: types.NewSlotPosition(39)}, EarliestSlot: earliestSlot}}}
 	syncer, blocks := newSyncer(network, peer), []*testchain.Tip{network.Genesis}
 	for slot := range uint64(40) {
 		blocks = append(blocks, network.Extend(blocks[slot], slot+1, types.BlockBody{}))

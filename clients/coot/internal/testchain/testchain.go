@@ -44,9 +44,14 @@ func GetPublicKey(number uint64) types.EdKey { return types.EdKey(GetKey(number)
 
 func getGroupKey(groupID uint64) bls.SecretKey { return bls.NewSecretKey([]byte{1, byte(groupID)}) }
 
-// New returns a network with 8-slot epochs that finalizes every block.
-func New(t testing.TB, accountCount, maxTransfersPerBlock uint64) *Network {
-	genesis := &types.Genesis{IsExtended: true, ProtocolVersion: types.Version2, Config: types.Config{
+// UseVersion3 is an option of New. It allows 16 segments in a slot.
+func UseVersion3(genesis *types.Genesis) {
+	genesis.Shape, genesis.ProtocolVersion, genesis.SegmentIntervalMs = types.ShapeLedger, types.Version3, 375
+}
+
+// New returns a version 2 network with 8-slot epochs that finalizes every block, unless options change that.
+func New(t testing.TB, accountCount, maxTransfersPerBlock uint64, options ...func(*types.Genesis)) *Network {
+	genesis := &types.Genesis{Shape: types.ShapeExtended, ProtocolVersion: types.Version2, Config: types.Config{
 		GenesisTime: 1_800_000_000, SlotDurationMs: 6000, SlotsPerEpoch: 8, SlotsPerCheckpoint: 1, MaxTransfersPerBlock: maxTransfersPerBlock, VoteSubnetCount: 2,
 	}}
 	for member := range uint64(MemberCount) {
@@ -57,6 +62,9 @@ func New(t testing.TB, accountCount, maxTransfersPerBlock uint64) *Network {
 	}
 	for index := range accountCount {
 		genesis.Accounts = append(genesis.Accounts, types.GenesisAccount{PublicKey: GetPublicKey(index), Balance: 1_000_000, Member: index % MemberCount})
+	}
+	for _, option := range options {
+		option(genesis)
 	}
 	genesisState, block, err := state.NewGenesis(genesis)
 	if err != nil {
@@ -85,11 +93,21 @@ func (n *Network) Open(store chain.Store, options chain.Options) *chain.Chain {
 
 // Extend returns a signed child of parent, and moves the clock up to its slot. Invalid items of body are left out.
 func (n *Network) Extend(parent *Tip, slot uint64, body types.BlockBody) *Tip {
-	if start := n.GetSlotStart(int64(slot)); start.After(n.Clock.Now()) {
+	return n.ExtendAt(parent, parent.State.GetUpgrade().GetInitialPosition(slot), body)
+}
+
+// ExtendSegment returns the next segment of the parent's view, which has the parent's certificate.
+func (n *Network) ExtendSegment(parent *Tip, transfers ...types.SignedTransfer) *Tip {
+	return n.ExtendAt(parent, parent.Header.Position.GetSuccessor(), types.BlockBody{Certificates: []types.Certificate{n.Certify(parent)}, Transfers: transfers})
+}
+
+// ExtendAt is Extend for any position.
+func (n *Network) ExtendAt(parent *Tip, position types.Position, body types.BlockBody) *Tip {
+	if start := n.GetSlotStart(int64(position.GetSlot())); start.After(n.Clock.Now()) {
 		n.Clock.Set(start)
 	}
 	transfers := types.HashedTransfers{Transfers: body.Transfers, Hashes: types.HashTransfers(body.Transfers)}
-	block, post := n.Build(parent.Root, parent.State, slot, &transition.Candidates{Body: body, Transfers: []types.HashedTransfers{transfers}})
+	block, post := n.Build(&parent.Header, parent.State, position, &transition.Candidates{Body: body, Transfers: []types.HashedTransfers{transfers}})
 	return &Tip{block.WithSignature(n.signAsGroup(block.Header.Proposer, n.GetHeaderSigningRoot(&block.Header)).Bytes()), post}
 }
 
@@ -97,16 +115,33 @@ func (n *Network) Extend(parent *Tip, slot uint64, body types.BlockBody) *Tip {
 func (n *Network) ExtendCertified(parent *Tip, transfers ...types.SignedTransfer) *Tip {
 	body := types.BlockBody{Transfers: transfers}
 	if parent.Header.Height > 0 {
-		certificate := types.Certificate{Data: parent.State.GetVoteData(parent.Root), Commit: parent.State.Committee.NewEmptyAggregate(), Plain: parent.State.Committee.NewEmptyAggregate()}
-		var sum bls.Signature
-		for groupID := range uint64(MemberCount) {
-			certificate.Commit.Bits.Set(int(groupID))
-			sum.Add(n.signAsGroup(groupID, n.GetVoteSigningRoot(&types.Vote{Data: certificate.Data, Commit: true})))
-		}
-		certificate.Commit.Signature = sum.Bytes()
-		body.Certificates = []types.Certificate{certificate}
+		body.Certificates = []types.Certificate{n.Certify(parent)}
 	}
-	return n.Extend(parent, parent.Header.Slot+1, body)
+	return n.Extend(parent, parent.Header.GetSlot()+1, body)
+}
+
+// Certify returns a block's certificate with the commit votes of all groups.
+func (n *Network) Certify(block *Tip) types.Certificate {
+	return n.SignCertificate(block.State.GetVoteData(block.Root), 0, 1, 2, 3)
+}
+
+// Finalize returns a block's proof, in the form in which the grid delivers it.
+func (n *Network) Finalize(block *Tip) types.Certificate {
+	data := block.State.GetVoteData(block.Root)
+	return n.SignCertificate(data.GetFinalizeData(), 0, 1, 2, 3)
+}
+
+// SignCertificate returns the commit votes of some groups of the genesis set.
+func (n *Network) SignCertificate(data types.VoteData, groupIDs ...uint64) types.Certificate {
+	committee := n.Genesis.State.Committee
+	certificate := types.Certificate{Data: data, Commit: committee.NewEmptyAggregate(), Plain: committee.NewEmptyAggregate()}
+	var sum bls.Signature
+	for _, groupID := range groupIDs {
+		certificate.Commit.Bits.Set(int(groupID))
+		sum.Add(n.signAsGroup(groupID, n.GetVoteSigningRoot(&types.Vote{Data: data, Commit: true})))
+	}
+	certificate.Commit.Signature = sum.Bytes()
+	return certificate
 }
 
 func (n *Network) signAsGroup(groupID uint64, signingRoot types.Root) *bls.Signature {
@@ -124,7 +159,7 @@ func (n *Network) Import(target *chain.Chain, blocks ...*Tip) {
 	n.t.Helper()
 	for _, block := range blocks {
 		if err := target.Import(block.Block); err != nil {
-			n.t.Fatalf("import slot=%d: %v", block.Header.Slot, err)
+			n.t.Fatalf("import slot=%d: %v", block.Header.Position, err)
 		}
 	}
 }
@@ -138,13 +173,13 @@ type Sender struct {
 
 // NewSender starts at nonce 0.
 func (n *Network) NewSender(index uint64) *Sender {
-	return &Sender{n, GetKey(index), types.Transfer{Sender: index, ExpirySlot: types.MaxSlot}}
+	return &Sender{n, GetKey(index), types.Transfer{SenderWord: index, ExpirySlot: types.MaxSlot}}
 }
 
 // Sign returns the next transfer.
 func (s *Sender) Sign(recipient, amount uint64) types.SignedTransfer {
 	signed := types.SignedTransfer{Transfer: s.next}
-	signed.Transfer.Recipient, signed.Transfer.Amount = recipient, amount
+	signed.Transfer.RecipientWord, signed.Transfer.Amount = recipient, amount
 	hash := GetID(signed).Hash
 	signingRoot := s.network.Domains.Transfer.GetSigningRoot(hash)
 	signed.Signature = types.EdSignature(ed25519.Sign(s.Key, signingRoot[:]))
@@ -154,7 +189,7 @@ func (s *Sender) Sign(recipient, amount uint64) types.SignedTransfer {
 
 // GetID returns a transfer's id.
 func GetID(signed types.SignedTransfer) types.TransferID {
-	return types.TransferID{Sender: signed.Transfer.Sender, Nonce: signed.Transfer.Nonce, Hash: types.ComputeRoot(&signed.Transfer)}
+	return types.TransferID{Sender: signed.Transfer.GetSender(), Nonce: signed.Transfer.Nonce, Hash: types.ComputeRoot(&signed.Transfer)}
 }
 
 // SignKeyRotation returns the owner's first operation, which gives an account the key with that number.

@@ -117,7 +117,7 @@ func (x *Index) GetUsage(maxTransfersPerBlock uint64) limits.Usage {
 func SortPositions(transfers []types.SignedTransfer) []uint32 {
 	keys := make([]uint64, len(transfers))
 	for position := range transfers {
-		keys[position] = transfers[position].Transfer.Sender<<32 | uint64(position)
+		keys[position] = transfers[position].Transfer.GetSender()<<32 | uint64(position)
 	}
 	slices.Sort(keys)
 	positions := make([]uint32, len(keys))
@@ -134,10 +134,10 @@ func (x *Index) Add(location, end uint64, transfers []types.SignedTransfer, posi
 	for start := 0; start < len(positions); {
 		first := &transfers[positions[start]].Transfer
 		next := start + 1
-		for next < len(positions) && transfers[positions[next]].Transfer.Sender == first.Sender {
+		for next < len(positions) && transfers[positions[next]].Transfer.GetSender() == first.GetSender() {
 			next++
 		}
-		entry := Entry{uint32(first.Sender), uint32(next - start), first.Nonce, location, uint32(start)}
+		entry := Entry{uint32(first.GetSender()), uint32(next - start), first.Nonce, location, uint32(start)}
 		encoded, start = entry.appendTo(encoded), next
 	}
 	x.mutex.Lock()

@@ -21,8 +21,8 @@ func rejectNotConflicting(firstGroup, firstSlot, secondGroup, secondSlot uint64)
 // GetBlockOffence returns the offence of two headers, or an error if they do not conflict (STF-EVIDENCE-1).
 func (p *Processor) GetBlockOffence(evidence *types.BlockEvidence) (*Offence, error) {
 	first, second := &evidence.First.Header, &evidence.Second.Header
-	if first.Proposer != second.Proposer || first.Slot != second.Slot || *first == *second {
-		return nil, rejectNotConflicting(first.Proposer, first.Slot, second.Proposer, second.Slot)
+	if first.Proposer != second.Proposer || first.Position != second.Position || *first == *second {
+		return nil, rejectNotConflicting(first.Proposer, first.Position.Encoded, second.Proposer, second.Position.Encoded)
 	}
 	return &Offence{
 		first.Proposer, [2]types.Root{p.GetHeaderSigningRoot(first), p.GetHeaderSigningRoot(second)},
@@ -33,8 +33,8 @@ func (p *Processor) GetBlockOffence(evidence *types.BlockEvidence) (*Offence, er
 // GetVoteOffence returns the offence of two votes, or an error if they do not conflict (STF-EVIDENCE-1).
 func (p *Processor) GetVoteOffence(evidence *types.VoteEvidence) (*Offence, error) {
 	first, second := &evidence.First, &evidence.Second
-	if first.GroupID != second.GroupID || first.Vote.Data.Slot != second.Vote.Data.Slot || first.Vote == second.Vote {
-		return nil, rejectNotConflicting(first.GroupID, first.Vote.Data.Slot, second.GroupID, second.Vote.Data.Slot)
+	if first.GroupID != second.GroupID || first.Vote.Data.Round != second.Vote.Data.Round || first.Vote == second.Vote {
+		return nil, rejectNotConflicting(first.GroupID, first.Vote.Data.Round, second.GroupID, second.Vote.Data.Round)
 	}
 	return &Offence{
 		first.GroupID, [2]types.Root{p.GetVoteSigningRoot(&first.Vote), p.GetVoteSigningRoot(&second.Vote)},

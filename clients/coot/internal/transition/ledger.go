@@ -11,12 +11,13 @@ import (
 // applyTransfers checks and executes the block's transfers in order (STF-TRANSFER-1 to STF-TRANSFER-7).
 func (e *execution) applyTransfers(block *types.Block) error {
 	body, hashes := &block.Body, block.TransferHashes
-	if limit := e.processor.GetBlockLimit(&e.StateCore); len(body.Transfers) > limit {
+	if limit := e.processor.GetBlockLimit(&e.StateCore) - int(e.SlotTransferCount); len(body.Transfers) > limit {
 		return types.Reject("STF-TRANSFER-1", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", len(body.Transfers), limit)
 	}
 	if len(body.Results) != len(body.Transfers) {
 		return types.Reject("STF-TRANSFER-2", types.CodeWrongResultCount, "result_count=%d, expected %d", len(body.Results), len(body.Transfers))
 	}
+	e.countTransfers(len(body.Transfers))
 	checks := make([]verify.TransferCheck, len(body.Transfers))
 	for index := range body.Transfers {
 		signed := &body.Transfers[index]
@@ -44,35 +45,67 @@ func (e *execution) applyTransfers(block *types.Block) error {
 	return nil
 }
 
-// applyTransfer consumes the nonce, moves the amount and returns the result (STF-TRANSFER-3 to STF-TRANSFER-5, STF-LEDGER-1). An error leaves the state unchanged.
-func (e *execution) applyTransfer(transfer *types.Transfer, hash *types.Root) (sender state.Account, result uint8, err error) {
-	if transfer.Sender >= e.Accounts.Len() {
-		return sender, 0, types.Reject("STF-TRANSFER-3", types.CodeUnknownSender, "sender=%d, expected below %d", transfer.Sender, e.Accounts.Len())
+func (e *execution) countTransfers(transferCount int) {
+	if e.version >= types.Version3 {
+		e.SlotTransferCount += uint64(transferCount)
 	}
-	sender = e.Accounts.GetMutable(transfer.Sender)
+}
+
+// applyTransfer consumes the nonce and returns the result (STF-TRANSFER-3 to STF-TRANSFER-5, STF-LEDGER-1). An error leaves the state unchanged.
+func (e *execution) applyTransfer(transfer *types.Transfer, hash *types.Root) (sender state.Account, result uint8, err error) {
+	senderIndex, recipientIndex := transfer.GetAccounts(e.version >= types.Version3)
+	if senderIndex >= e.Accounts.Len() {
+		return sender, 0, types.Reject("STF-TRANSFER-3", types.CodeUnknownSender, "sender=%d, expected below %d", senderIndex, e.Accounts.Len())
+	}
+	sender = e.Accounts.GetMutable(senderIndex)
 	if transfer.Nonce != sender.Nonce {
-		return sender, 0, types.Reject("STF-TRANSFER-4", types.CodeWrongNonce, "sender=%d nonce=%d, expected %d", transfer.Sender, transfer.Nonce, sender.Nonce)
+		return sender, 0, types.Reject("STF-TRANSFER-4", types.CodeWrongNonce, "sender=%d nonce=%d, expected %d", senderIndex, transfer.Nonce, sender.Nonce)
 	}
 	if transfer.PreviousHash != sender.PreviousHash {
 		return sender, 0, types.Reject("STF-TRANSFER-5", types.CodeWrongPreviousHash, "sender=%d previous_hash=%#x, expected %#x",
-			transfer.Sender, transfer.PreviousHash, sender.PreviousHash)
+			senderIndex, transfer.PreviousHash, sender.PreviousHash)
 	}
 	sender.Nonce++
 	sender.PreviousHash = hash.GetPrefix()
-	if e.Slot > transfer.ExpirySlot {
-		return sender, types.ResultExpired, nil
+	if e.version >= types.Version3 && transfer.Reference != (types.Reference{}) {
+		switch {
+		case e.HasReference(sender.Member, transfer.Reference):
+			return sender, types.ResultDuplicate, nil
+		case transfer.GetCheckedHeight() < getRequiredHeight(&e.Ledgers[sender.Member], transfer.GetWriter()):
+			return sender, types.ResultUnchecked, nil
+		}
+		e.AddReference(sender.Member, transfer.Reference, transfer.GetWriter())
 	}
-	if transfer.Recipient >= e.Accounts.Len() {
-		return sender, types.ResultUnknownRecipient, nil
+	return sender, e.decidePayment(transfer, sender, recipientIndex), nil
+}
+
+// getRequiredHeight returns the height of the latest entry of another writer that the window has lost.
+// A writer that has not searched the chain up to there may be repeating that entry's reference (STF-LEDGER-2).
+func getRequiredHeight(ledger *types.MemberLedger, writer uint64) uint64 {
+	if writer == ledger.EvictedWriter {
+		return ledger.OtherHeight
 	}
-	recipient := e.Accounts.GetMutable(transfer.Recipient)
-	if !e.IsActiveMember(sender.Member) || !e.IsActiveMember(recipient.Member) {
-		return sender, types.ResultInactiveMember, nil
+	return ledger.EvictedHeight
+}
+
+// decidePayment moves the amount if it returns ResultSettled.
+func (e *execution) decidePayment(transfer *types.Transfer, sender state.Account, recipientIndex uint64) (result uint8) {
+	if e.Position.GetSlot() > transfer.ExpirySlot {
+		return types.ResultExpired
 	}
-	if transfer.Amount > sender.Balance {
-		return sender, types.ResultInsufficientFunds, nil
+	if recipientIndex >= e.Accounts.Len() {
+		return types.ResultUnknownRecipient
+	}
+	recipient := e.Accounts.GetMutable(recipientIndex)
+	switch {
+	case !e.IsActiveMember(sender.Member) || !e.IsActiveMember(recipient.Member):
+		return types.ResultInactiveMember
+	case e.version >= types.Version3 && (e.IsDebitBlocked(sender.Member, transfer.GetSender()) || e.IsCreditBlocked(recipient.Member, recipientIndex)):
+		return types.ResultBlocked
+	case transfer.Amount > sender.Balance:
+		return types.ResultInsufficientFunds
 	}
 	sender.Balance -= transfer.Amount
 	recipient.Balance += transfer.Amount
-	return sender, types.ResultSettled, nil
+	return types.ResultSettled
 }

@@ -1,6 +1,7 @@
 package transition
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -64,8 +65,14 @@ func decodeOperation(operation *types.Operation) (*decodedOperation, error) {
 		return decodePayload(operation, (*execution).setAccountAllowance)
 	case types.KindSetBlockLimit:
 		return decodePayload(operation, (*execution).setBlockLimit)
+	case types.KindSetSegmentInterval:
+		return decodePayload(operation, (*execution).setSegmentInterval)
+	case types.KindSuspendMember:
+		return decodePayload(operation, (*execution).suspendMember)
+	case types.KindBlockAccounts:
+		return decodePayload(operation, (*execution).blockAccounts)
 	}
-	return nil, types.Reject("GOV-1", types.CodeMalformedOperation, "kind=%d, expected 1..12", operation.Kind)
+	return nil, types.Reject("GOV-1", types.CodeMalformedOperation, "kind=%d, expected 1..15", operation.Kind)
 }
 
 // CheckOperationForm requires a known kind and a payload of that kind's type, and needs no state (GOV-1).
@@ -77,7 +84,8 @@ func CheckOperationForm(operation *types.Operation) error {
 // CheckOperation decides whether an operation is worth relaying (GOSSIP-OPERATION-3): it runs the checks on head as if in a block at slot, with every group as a signer.
 func (p *Processor) CheckOperation(head *state.State, slot uint64, signed *types.SignedOperation) error {
 	current := &execution{Draft: head.Edit(), processor: p, version: head.GetUpgrade().GetVersion(slot), appliesPolicy: true, isAnySetLive: true}
-	current.Slot = slot
+	current.Position = types.NewSlotPosition(slot)
+	current.adoptShape()
 	if signed.Operation.Kind == types.KindChangeSet && len(head.Sets.Pending) > 0 {
 		// The next change may be pooled while this one is pending.
 		if change, err := types.Decode[types.ChangeSet](signed.Operation.Payload); err == nil && change.SetNumber == head.Sets.SetNumber+1 {
@@ -101,6 +109,9 @@ func GetOperationNonce(core *types.StateCore, operation *types.Operation) uint64
 // applyOperation leaves the state unchanged on an error. No kind reads a nonce, so the increment comes last.
 func (e *execution) applyOperation(signed *types.SignedOperation) error {
 	operation := &signed.Operation
+	if operation.Kind > types.KindSetBlockLimit && e.version < types.Version3 {
+		return types.Reject("GOV-1", types.CodeMalformedOperation, "kind=%d in version=%d, expected 1..12", operation.Kind, e.version)
+	}
 	decoded, err := decodeOperation(operation)
 	if err != nil {
 		return err
@@ -114,8 +125,8 @@ func (e *execution) applyOperation(signed *types.SignedOperation) error {
 	if expected := GetOperationNonce(&e.StateCore, operation); operation.Nonce != expected {
 		return types.Reject("GOV-3", types.CodeWrongOperationNonce, "nonce=%d, expected %d", operation.Nonce, expected)
 	}
-	if e.Slot > operation.ExpirySlot {
-		return types.Reject("GOV-4", types.CodeOperationExpired, "expiry_slot=%d, expected at least %d", operation.ExpirySlot, e.Slot)
+	if e.Position.GetSlot() > operation.ExpirySlot {
+		return types.Reject("GOV-4", types.CodeOperationExpired, "expiry_slot=%d, expected at least %d", operation.ExpirySlot, e.Position)
 	}
 	if err := e.checkApprovals(signed); err != nil {
 		return err
@@ -128,10 +139,16 @@ func (e *execution) applyOperation(signed *types.SignedOperation) error {
 	if err := decoded.apply(e); err != nil {
 		return err
 	}
+	increment := uint64(1)
+	if e.version >= types.Version3 {
+		// The next nonce then names this operation, so the successor of an orphaned one cannot follow it.
+		root := types.ComputeRoot(operation)
+		increment += uint64(binary.LittleEndian.Uint32(root[:]))
+	}
 	if operation.IsConsortiumKind() {
-		e.GovernanceNonce++
+		e.GovernanceNonce += increment
 	} else {
-		e.getMutableMember(operation.Member).Nonce++
+		e.getMutableMember(operation.Member).Nonce += increment
 	}
 	return nil
 }
@@ -231,7 +248,10 @@ func (e *execution) admitMember(_ uint64, payload *types.AdmitMember) error {
 		return err
 	}
 	e.Members = append(slices.Clip(e.Members), types.Member{PublicKey: payload.PublicKey, Name: payload.Name, IsActive: true})
-	if e.IsExtended {
+	if e.Shape >= types.ShapeLedger {
+		e.AppendLedger()
+	}
+	if e.Shape >= types.ShapeExtended {
 		e.AccountAllowances = append(slices.Clip(e.AccountAllowances), types.DefaultAccountAllowance)
 	}
 	return nil

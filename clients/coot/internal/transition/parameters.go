@@ -32,7 +32,7 @@ func (e *execution) scheduleUpgrade(_ uint64, payload *types.ScheduleUpgrade) er
 		return types.Reject("GOV-UPGRADE-1", types.CodeWrongVersion, "version=%d, expected %d", payload.Version, e.version+1)
 	}
 	config := &e.processor.Config
-	firstEpoch, lastEpoch := config.GetEpoch(e.Slot)+2, config.GetEpoch(types.MaxSlot-1)
+	firstEpoch, lastEpoch := config.GetEpoch(e.Position.GetSlot())+2, config.GetEpoch(types.MaxSlot-1)
 	if payload.Epoch < firstEpoch || payload.Epoch > lastEpoch {
 		return types.Reject("GOV-UPGRADE-2", types.CodeWrongUpgradeEpoch, "epoch=%d, expected %d..%d", payload.Epoch, firstEpoch, lastEpoch)
 	}
@@ -57,5 +57,30 @@ func (e *execution) setBlockLimit(_ uint64, payload *types.SetBlockLimit) error 
 		return types.Reject("GOV-LIMIT-1", types.CodeInvalidLimit, "block_limit=%d, expected 1..%d", payload.BlockLimit, types.MaxTransfers)
 	}
 	e.BlockLimit = payload.BlockLimit
+	return nil
+}
+
+func (e *execution) setSegmentInterval(_ uint64, payload *types.SetSegmentInterval) error {
+	if limitMs := e.processor.SlotDurationMs; payload.SegmentIntervalMs == 0 || payload.SegmentIntervalMs > limitMs {
+		return types.Reject("GOV-INTERVAL-1", types.CodeInvalidLimit, "segment_interval_ms=%d, expected 1..%d", payload.SegmentIntervalMs, limitMs)
+	}
+	e.SegmentIntervalMs = payload.SegmentIntervalMs
+	return nil
+}
+
+func (e *execution) suspendMember(_ uint64, payload *types.SuspendMember) error {
+	const maxSuspension = types.SuspendDebits | types.SuspendCredits
+	if err := e.checkActiveMember("GOV-SUSPEND-1", payload.Member); err != nil {
+		return err
+	}
+	if payload.Suspension > maxSuspension {
+		return types.Reject("GOV-SUSPEND-2", types.CodeInvalidLimit, "suspension=%d, expected at most %d", payload.Suspension, maxSuspension)
+	}
+	e.GetMutableLedger(payload.Member).Suspension = payload.Suspension
+	return nil
+}
+
+func (e *execution) blockAccounts(member uint64, payload *types.BlockAccounts) error {
+	e.SetBlockedAccounts(member, payload)
 	return nil
 }

@@ -16,7 +16,7 @@ func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 		return types.Reject("GOV-SET-1", types.CodeWrongSetNumber, "set_number=%d, expected %d", change.SetNumber, e.Sets.SetNumber)
 	}
 	if len(e.Sets.Pending) > 0 {
-		return types.Reject("GOV-SET-2", types.CodeSetChangePending, "the change of slot=%d is pending", e.PendingSlot)
+		return types.Reject("GOV-SET-2", types.CodeSetChangePending, "the change of slot=%d is pending", e.PendingPosition)
 	}
 	newSet, isValid := state.RemoveEntries(e.Sets.Active, change.Removed)
 	if !isValid || len(change.Removed)+len(change.Added) == 0 {

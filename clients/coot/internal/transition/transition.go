@@ -31,60 +31,17 @@ type execution struct {
 	parentRoot types.Root
 	// parentCheckpoint is what a certificate of the parent justifies. A long gap overwrites its entry of recent_roots.
 	parentCheckpoint types.Justified
+	// isFirst says that the parent is of an earlier slot, as it always is before version 3.
+	isFirst bool
 	// appliesPolicy adds version 2's restrictions to what this node pools and proposes in version 1 (FC-POLICY-1).
 	appliesPolicy bool
 	// isTrusted skips the signature checks, for content that this node has verified before.
 	isTrusted bool
-	// signers has the certificate's signers, as entries of signerCommittee; it is nil without a certificate.
+	// signers has the signers of both certificates, as entries of signerCommittee; it is nil without a certificate.
 	signers         types.Bits
 	signerCommittee *state.Committee
 	// isAnySetLive waives the signer condition of GOV-SET-7.
 	isAnySetLive bool
-}
-
-// CheckSignedHeader is CheckProposer followed by the check of the proposer's signature.
-func (p *Processor) CheckSignedHeader(parent *state.Schedule, block *types.SignedBlock) error {
-	proposer, err := CheckProposer(parent, &block.Header)
-	if err != nil {
-		return err
-	}
-	return p.checkHeaderSignature(proposer, block)
-}
-
-// CheckDrawnSigner is the part of CheckSignedHeader that needs only the parent's committee: some draw of the slot has signed.
-func (p *Processor) CheckDrawnSigner(committee *state.Committee, block *types.SignedBlock) error {
-	for entry := range committee.DrawGroups(p.GenesisRoot, block.Header.Slot) {
-		if entry.GroupID == block.Header.Proposer {
-			return p.checkHeaderSignature(entry, block)
-		}
-	}
-	return types.Reject("STF-HEADER-3", types.CodeWrongProposer, "proposer=%d is no draw of slot=%d", block.Header.Proposer, block.Header.Slot)
-}
-
-func (p *Processor) checkHeaderSignature(proposer *types.SetEntry, block *types.SignedBlock) error {
-	if !p.VerifyGroupSignature(proposer.PublicKey, p.GetHeaderSigningRoot(&block.Header), block.Signature) {
-		return types.Reject("STF-HEADER-4", types.CodeBadBlockSignature, "the signature at slot=%d does not verify for group=%d", block.Header.Slot, proposer.GroupID)
-	}
-	return nil
-}
-
-// CheckBodyRoot requires the body that the header commits to (STF-HEADER-5).
-func CheckBodyRoot(block *types.Block) error {
-	if block.Header.BodyRoot != block.ActualBodyRoot {
-		return types.Reject("STF-HEADER-5", types.CodeWrongBodyRoot, "body_root=%s, expected %s", block.Header.BodyRoot, block.ActualBodyRoot)
-	}
-	return nil
-}
-
-// CheckCorrectlySigned runs the checks after which any failure is the proposer's fault and not the sender's (STF-HEADER-1 to STF-HEADER-5).
-func (p *Processor) CheckCorrectlySigned(parentRoot types.Root, parent *state.State, block *types.Block) error {
-	if block.Header.ParentRoot != parentRoot {
-		return types.Reject("STF-HEADER-1", types.CodeWrongParent, "parent_root=%s, expected %s", block.Header.ParentRoot, parentRoot)
-	}
-	if err := p.CheckSignedHeader(parent.GetSchedule(p.Network), &block.SignedBlock); err != nil {
-		return err
-	}
-	return CheckBodyRoot(block)
 }
 
 // ApplyBody runs the transition from STF-SLOT-1 on. With an error, the state is the one at the point of failure.
@@ -105,7 +62,7 @@ func (p *Processor) ReplayChain(parent *state.State, blockCount int, readBlock f
 	for index := range blockCount {
 		block, err := readBlock(index)
 		if err == nil {
-			err = p.startExecution(draft, block.Header.ParentRoot, block.Header.Slot, true).applyBody(block)
+			err = p.startExecution(draft, block.Header.ParentRoot, block.Header.Position, true).applyBody(block)
 		}
 		if err != nil {
 			return nil, err
@@ -120,7 +77,7 @@ func (p *Processor) ReplayChain(parent *state.State, blockCount int, readBlock f
 }
 
 func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted bool) (*state.State, error) {
-	current := p.startExecution(parent.Edit(), block.Header.ParentRoot, block.Header.Slot, isTrusted)
+	current := p.startExecution(parent.Edit(), block.Header.ParentRoot, block.Header.Position, isTrusted)
 	err := current.applyBody(block)
 	post := current.Commit()
 	if err != nil {
@@ -142,31 +99,46 @@ func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted boo
 	return post, nil
 }
 
-// startExecution advances a draft of the parent's state to slot (STF-SLOT-1).
-func (p *Processor) startExecution(draft *state.Draft, parentRoot types.Root, slot uint64, isTrusted bool) *execution {
+// startExecution advances a draft of the parent's state to a position (STF-SLOT-1).
+func (p *Processor) startExecution(draft *state.Draft, parentRoot types.Root, position types.Position, isTrusted bool) *execution {
+	slot, parentSlot := position.GetSlot(), draft.Position.GetSlot()
 	started := &execution{
-		Draft: draft, processor: p, isTrusted: isTrusted, version: draft.GetUpgrade().GetVersion(slot),
-		parentRoot: parentRoot, parentCheckpoint: types.Justified{Slot: draft.Slot, Root: parentRoot},
+		Draft: draft, processor: p, isTrusted: isTrusted, version: draft.GetUpgrade().GetVersion(slot), isFirst: slot > parentSlot,
+		parentRoot: parentRoot, parentCheckpoint: types.Justified{Position: draft.Position, Root: parentRoot},
 	}
-	if boundary := p.GetBoundary(draft.Slot); boundary != draft.Slot {
-		started.parentCheckpoint.Root = draft.RecentRoots.GetAt(boundary)
+	if p.GetBoundary(draft.Position) != draft.Position {
+		started.parentCheckpoint.Root = started.findCheckpointRoot(draft.Position)
 	}
+	started.adoptShape()
 	if draft.Height == 0 {
 		draft.Justified.Root = parentRoot
 	}
-	for earlier := max(draft.Slot, slot-min(slot, types.RecentRootCount)); earlier < slot; earlier++ {
+	for earlier := max(parentSlot, slot-min(slot, types.RecentRootCount)); earlier < slot; earlier++ {
 		draft.RecentRoots[earlier%types.RecentRootCount] = parentRoot
 	}
-	draft.Slot = slot
+	draft.Position = position
 	draft.Height++
+	if started.isFirst {
+		draft.SlotSegmentCount, draft.SlotTransferCount = 0, 0
+	}
+	if started.version >= types.Version3 {
+		draft.SlotSegmentCount++
+	}
 	return started
+}
+
+// adoptShape gives the state the ledger shape in a chain's first version 3 block (STF-EXTEND-2).
+func (e *execution) adoptShape() {
+	if e.version >= types.Version3 && e.Shape < types.ShapeLedger {
+		e.AdoptLedgerShape(e.processor.SlotDurationMs)
+	}
 }
 
 func (e *execution) refusesWeakKeys() bool { return e.version >= types.Version2 || e.appliesPolicy }
 
 func (e *execution) applyBody(block *types.Block) error {
 	body := &block.Body
-	if err := applyEach(body.Certificates, e.applyCertificate); err != nil {
+	if err := e.applyCertificates(body); err != nil {
 		return err
 	}
 	if err := applyEach(body.BlockEvidence, e.applyBlockEvidence); err != nil {
@@ -209,34 +181,11 @@ func (e *execution) removeConvicted() {
 // isLiveSet reports whether set is not empty and this block's signers hold two thirds of it.
 func (e *execution) isLiveSet(set []types.SetEntry) bool {
 	return len(set) > 0 && e.signers != nil && state.HoldsTwoThirds(set, func(index int) bool {
-		position, isFound := state.FindEntry(e.signerCommittee.Entries, set[index].GroupID)
-		return isFound && e.signers.Has(position)
+		entryIndex, isFound := state.FindEntry(e.signerCommittee.Entries, set[index].GroupID)
+		return isFound && e.signers.Has(entryIndex)
 	})
 }
 
 func (e *execution) setPending(pending []types.SetEntry) {
-	e.SetSets(types.Sets{SetNumber: e.Sets.SetNumber, Active: e.Sets.Active, Pending: pending}, e.Slot)
-}
-
-// CheckProposer checks a header's slot, version and proposer against its parent's schedule, and returns the proposer.
-func CheckProposer(parent *state.Schedule, header *types.BlockHeader) (*types.SetEntry, error) {
-	if err := CheckSlot(parent.Slot, header); err != nil {
-		return nil, err
-	}
-	if version := parent.Upgrade.GetVersion(header.Slot); version > types.HighestVersion {
-		return nil, types.Reject("STF-VERSION-2", types.CodeUnsupportedVersion, "version=%d at slot=%d, expected at most %d", version, header.Slot, types.HighestVersion)
-	}
-	proposer := parent.GetProposer(header.Slot)
-	if header.Proposer != proposer.GroupID {
-		return nil, types.Reject("STF-HEADER-3", types.CodeWrongProposer, "proposer=%d at slot=%d, expected %d", header.Proposer, header.Slot, proposer.GroupID)
-	}
-	return proposer, nil
-}
-
-// CheckSlot checks that a header's slot follows its parent's.
-func CheckSlot(parentSlot uint64, header *types.BlockHeader) error {
-	if header.Slot <= parentSlot || header.Slot >= types.MaxSlot {
-		return types.Reject("STF-HEADER-2", types.CodeWrongSlot, "slot=%d, expected above the parent's %d and below 2^40", header.Slot, parentSlot)
-	}
-	return nil
+	e.SetSets(types.Sets{SetNumber: e.Sets.SetNumber, Active: e.Sets.Active, Pending: pending}, e.Position)
 }

@@ -10,10 +10,11 @@ import (
 // Votes, certificates and blocks.
 type (
 	VoteData struct {
-		Slot      uint64    `json:"slot,string"`
-		BlockRoot Root      `json:"block_root"`
-		Source    Justified `json:"source"`
-		SetsRoot  Root      `json:"sets_root"`
+		// Round is the encoded position of the block, plus MaxSlot in a finalize vote.
+		Round     uint64
+		BlockRoot Root
+		Source    Justified
+		SetsRoot  Root
 	}
 	Vote struct {
 		Data   VoteData
@@ -25,32 +26,33 @@ type (
 		Signature BLSSignature
 	}
 	Aggregate struct {
-		Bits      Bits         `json:"bits" ssz-type:"bitlist" ssz-max:"32768"`
-		Signature BLSSignature `json:"signature"`
+		Bits      Bits `ssz-type:"bitlist" ssz-max:"32768"`
+		Signature BLSSignature
 	}
 	Certificate struct {
 		Data          VoteData
 		Commit, Plain Aggregate
 	}
 	BlockHeader struct {
-		Slot            uint64 `json:"slot,string"`
-		Proposer        uint64 `json:"proposer_index,string"`
-		ParentRoot      Root   `json:"parent_root"`
-		StateRoot       Root   `json:"state_root"`
-		BodyRoot        Root   `json:"body_root"`
-		Height          uint64 `json:"height,string"`
-		JustifiedSlot   uint64 `json:"justified_slot,string"`
-		SetsRoot        Root   `json:"sets_root"`
-		RecentRootsRoot Root   `json:"recent_roots_root"`
+		Position          Position
+		Proposer          uint64
+		ParentRoot        Root
+		StateRoot         Root
+		BodyRoot          Root
+		Height            uint64
+		JustifiedPosition Position
+		SetsRoot          Root
+		RecentRootsRoot   Root
 	}
 	SignedBlockHeader struct {
-		Header    BlockHeader  `json:"message"`
-		Signature BLSSignature `json:"signature"`
+		Header    BlockHeader
+		Signature BLSSignature
 	}
 	BlockEvidence struct{ First, Second SignedBlockHeader }
 	VoteEvidence  struct{ First, Second SignedVote }
 	BlockBody     struct {
-		Certificates  []Certificate     `ssz-max:"1"`
+		// Certificates has the block's certificate, and then its attendance certificate.
+		Certificates  []Certificate     `ssz-max:"2"`
 		BlockEvidence []BlockEvidence   `ssz-max:"16"`
 		VoteEvidence  []VoteEvidence    `ssz-max:"16"`
 		Operations    []SignedOperation `ssz-max:"4"`
@@ -64,9 +66,12 @@ type (
 	}
 )
 
+// GetSlot returns the slot of the block.
+func (h *BlockHeader) GetSlot() uint64 { return h.Position.GetSlot() }
+
 // CompareRank orders headers by FC-HEAD-1.
 func CompareRank(left, right *BlockHeader) int {
-	return cmp.Or(cmp.Compare(left.JustifiedSlot, right.JustifiedSlot), cmp.Compare(left.Height, right.Height), cmp.Compare(left.Slot, right.Slot))
+	return cmp.Or(left.JustifiedPosition.Compare(right.JustifiedPosition), cmp.Compare(left.Height, right.Height), left.Position.Compare(right.Position))
 }
 
 // Block is a SignedBlock with the hashes that every user needs. It is immutable.
@@ -133,17 +138,36 @@ func ComputeBodyRoot(body *BlockBody, transferHashes []Root) Root {
 	return combineBodyRoot(body, computeTransfersRoot(ComputePartRoots(body.Transfers, transferHashes), uint64(len(body.Transfers))))
 }
 
+// HashTreeRoot replaces the codec's own hashing, which cannot apply SSZ-5.
+func (b *BlockBody) HashTreeRoot() ([32]byte, error) {
+	return ComputeBodyRoot(b, HashTransfers(b.Transfers)), nil
+}
+
+// GetCertificate returns a copy of the certificate that the block justifies with, or nil. A copy does not retain the body.
+func (b *BlockBody) GetCertificate() *Certificate {
+	if len(b.Certificates) == 0 {
+		return nil
+	}
+	return new(b.Certificates[0])
+}
+
+func computeListRoot[T any](elements []T, height int) merkle.Chunk {
+	roots := make([]merkle.Chunk, len(elements))
+	for index := range elements {
+		roots[index] = ComputeRoot(&elements[index])
+	}
+	return merkle.MixLength(merkle.Merkleize(roots, 0, height), uint64(len(elements)))
+}
+
 // combineBodyRoot returns root(body) with transfersRoot as the root of its transfers.
 func combineBodyRoot(body *BlockBody, transfersRoot Root) Root {
-	const resultsHeight = 14
-	// The first four fields are the left half of the body's tree.
-	left := ComputeRoot(&struct {
-		Certificates  []Certificate     `ssz-max:"1"`
-		BlockEvidence []BlockEvidence   `ssz-max:"16"`
-		VoteEvidence  []VoteEvidence    `ssz-max:"16"`
-		Operations    []SignedOperation `ssz-max:"4"`
-	}{body.Certificates, body.BlockEvidence, body.VoteEvidence, body.Operations})
-	resultsRoot := merkle.MixLength(merkle.MerkleizeBytes(body.Results, resultsHeight), uint64(len(body.Results)))
-	right := merkle.Merkleize([]merkle.Chunk{transfersRoot, resultsRoot}, 0, 2)
-	return merkle.HashPair(left, right)
+	const evidenceHeight, operationsHeight, resultsHeight, bodyHeight = 4, 2, 14, 3
+	// The list has a second leaf only if that is used, so that the roots of earlier versions stay (SSZ-5).
+	certificatesHeight := len(body.Certificates) / 2
+	return merkle.Merkleize([]merkle.Chunk{
+		computeListRoot(body.Certificates, certificatesHeight),
+		computeListRoot(body.BlockEvidence, evidenceHeight), computeListRoot(body.VoteEvidence, evidenceHeight),
+		computeListRoot(body.Operations, operationsHeight),
+		transfersRoot, merkle.MixLength(merkle.MerkleizeBytes(body.Results, resultsHeight), uint64(len(body.Results))),
+	}, 0, bodyHeight)
 }

@@ -49,15 +49,20 @@ func (c *Config) IsOlderThan(slot uint64, ageSlots int64, now time.Time) bool {
 // GetEpoch returns the epoch that contains a slot (CLOCK-3).
 func (c *Config) GetEpoch(slot uint64) uint64 { return slot / c.SlotsPerEpoch }
 
-// GetBoundary returns the latest checkpoint slot at or before slot (CLOCK-3).
-func (c *Config) GetBoundary(slot uint64) uint64 { return slot - slot%c.SlotsPerCheckpoint }
+// GetBoundarySlot returns the latest checkpoint slot at or before slot (CLOCK-3).
+func (c *Config) GetBoundarySlot(slot uint64) uint64 { return slot - slot%c.SlotsPerCheckpoint }
 
-// GetHorizon returns the slot up to which a finality proof with this data fixes the chain (PROOF-KIND-1).
-func (c *Config) GetHorizon(data *VoteData) uint64 {
+// GetBoundary is GetBoundarySlot for a position. The result is plain, so that slot's segments are after it.
+func (c *Config) GetBoundary(position Position) Position {
+	return NewSlotPosition(c.GetBoundarySlot(position.GetSlot()))
+}
+
+// GetHorizon returns the position up to which a finality proof with this data fixes the chain (PROOF-KIND-1).
+func (c *Config) GetHorizon(data *VoteData) Position {
 	if data.IsFinalize() {
-		return data.Source.Slot
+		return data.Source.Position
 	}
-	return c.GetBoundary(data.Source.Slot)
+	return c.GetBoundary(data.Source.Position)
 }
 
 // GetNonNegativeSlot returns the slot at a time, or 0 before genesis.
@@ -94,5 +99,8 @@ func NewNetwork(config Config, genesisRoot Root) *Network {
 	}}
 }
 
-// GetEpochStart returns the first slot of a slot's epoch.
-func (c *Config) GetEpochStart(slot uint64) uint64 { return slot - slot%c.SlotsPerEpoch }
+// GetEpochStart returns the first slot of a position's epoch, as a plain slot.
+func (c *Config) GetEpochStart(position Position) Position {
+	slot := position.GetSlot()
+	return NewSlotPosition(slot - slot%c.SlotsPerEpoch)
+}

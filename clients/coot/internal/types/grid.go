@@ -29,18 +29,21 @@ type (
 )
 
 // IsFinalize reports whether the data is that of a finalize vote (SIGN-FINALIZE-1).
-func (d *VoteData) IsFinalize() bool { return d.Slot >= MaxSlot }
+func (d *VoteData) IsFinalize() bool { return d.Round >= MaxSlot }
 
-// GetBlockSlot returns the slot to compare with the clock.
-func (d *VoteData) GetBlockSlot() uint64 {
+// GetPosition returns the position of the block that the vote is for.
+func (d *VoteData) GetPosition() Position {
 	if d.IsFinalize() {
-		return d.Slot - MaxSlot
+		return Position{d.Round - MaxSlot}
 	}
-	return d.Slot
+	return Position{d.Round}
 }
+
+// GetSlot returns the slot to compare with the clock.
+func (d *VoteData) GetSlot() uint64 { return d.GetPosition().GetSlot() }
 
 // GetFinalizeData returns the data of the finalize vote for the same block.
 func (d *VoteData) GetFinalizeData() VoteData {
-	slot := d.GetBlockSlot()
-	return VoteData{MaxSlot + slot, d.BlockRoot, Justified{slot, d.BlockRoot}, d.SetsRoot}
+	position := d.GetPosition()
+	return VoteData{MaxSlot + position.Encoded, d.BlockRoot, Justified{position, d.BlockRoot}, d.SetsRoot}
 }

@@ -14,6 +14,9 @@ const (
 	KindScheduleUpgrade
 	KindSetAccountAllowance
 	KindSetBlockLimit
+	KindSetSegmentInterval
+	KindSuspendMember
+	KindBlockAccounts
 )
 
 // Operations and their payloads.
@@ -61,9 +64,18 @@ type (
 	ScheduleUpgrade     struct{ Version, Epoch uint64 }
 	SetAccountAllowance struct{ Member, Allowance uint64 }
 	SetBlockLimit       struct{ BlockLimit uint64 }
+	SetSegmentInterval  struct{ SegmentIntervalMs uint64 }
+	SuspendMember       struct {
+		Member     uint64
+		Suspension uint8
+	}
+	BlockAccounts struct {
+		DebitBlocked  []uint64 `ssz-max:"256"`
+		CreditBlocked []uint64 `ssz-max:"256"`
+	}
 )
 
 // IsConsortiumKind reports whether the operation uses the governance nonce.
 func (o *Operation) IsConsortiumKind() bool {
-	return o.Kind < KindOpenAccounts || o.Kind > KindRevokeCredential
+	return (o.Kind < KindOpenAccounts || o.Kind > KindRevokeCredential) && o.Kind != KindBlockAccounts
 }

@@ -30,6 +30,7 @@ const (
 	MaxProposerDraws        = 16
 	DefaultAccountAllowance = 16_384
 	ChunkElements           = 4096
+	WindowEntries           = 4096
 	ClockToleranceMs        = 500
 )
 

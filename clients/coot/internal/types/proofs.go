@@ -24,10 +24,12 @@ type (
 		ValidatorCount, AccountCount uint64
 		ValidatorChunkRoots          [][32]byte `ssz-max:"256"`
 		AccountChunkRoots            [][32]byte `ssz-max:"65536"`
+		// ReferenceChunkRoots is encoded only if the core has ShapeLedger.
+		ReferenceChunkRoots [][32]byte `ssz-max:"256"`
 	}
 	CheckpointAnchor struct {
 		Record   FinalizedRecord
-		Headers  []BlockHeader `ssz-max:"32"`
+		Headers  []BlockHeader `ssz-max:"1024"`
 		Manifest StateManifest
 	}
 	CheckpointBundle struct {
@@ -35,7 +37,7 @@ type (
 		Handoffs Handoffs
 		Anchor   CheckpointAnchor
 		Block    SignedBlock
-		Chunks   [][]byte `ssz-max:"65792,294912"`
+		Chunks   [][]byte `ssz-max:"66048,294912"`
 	}
 )
 

@@ -26,9 +26,10 @@ type (
 		Validators []GenesisValidator `ssz-max:"1048576"`
 		Accounts   []GenesisAccount   `ssz-max:"268435456"`
 
-		// ProtocolVersion is encoded only if IsExtended.
-		ProtocolVersion uint64
-		IsExtended      bool
+		// Each of these fields starts a further shape.
+		ProtocolVersion   uint64
+		SegmentIntervalMs uint64
+		Shape             Shape
 	}
 	Member struct {
 		PublicKey EdKey
@@ -65,33 +66,49 @@ type (
 		Pending   []SetEntry `ssz-max:"32768"`
 	}
 	Justified struct {
-		Slot uint64 `json:"slot,string"`
-		Root Root   `json:"root"`
+		Position Position
+		Root     Root
 	}
 	RecentRoots [RecentRootCount]Root
 	StateCore   struct {
-		ConfigRoot                                Root
-		Slot, Height                              uint64
-		Justified                                 Justified
-		RecentRoots                               RecentRoots
-		Sets                                      Sets
-		PendingSlot, TotalSupply, GovernanceNonce uint64
-		Members                                   []Member     `ssz-max:"256"`
-		Groups                                    []Group      `ssz-max:"32768"`
-		Participation                             []uint64     `ssz-max:"32768"`
-		Revocations                               []Revocation `ssz-max:"65536"`
+		ConfigRoot                   Root
+		Position                     Position
+		Height                       uint64
+		Justified                    Justified
+		RecentRoots                  RecentRoots
+		Sets                         Sets
+		PendingPosition              Position
+		TotalSupply, GovernanceNonce uint64
+		Members                      []Member     `ssz-max:"256"`
+		Groups                       []Group      `ssz-max:"32768"`
+		Participation                []uint64     `ssz-max:"32768"`
+		Revocations                  []Revocation `ssz-max:"65536"`
 
-		// These are encoded only if IsExtended.
+		// ShapeExtended adds these fields.
 		UpgradeVersion, UpgradeSlot, BlockLimit uint64
 		Missed                                  []uint8  `ssz-max:"32768"`
 		AccountAllowances                       []uint64 `ssz-max:"256"`
-		IsExtended                              bool
+		// ShapeLedger adds these fields.
+		SegmentIntervalMs, SlotSegmentCount, SlotTransferCount uint64
+		Ledgers                                                []MemberLedger `ssz-max:"256"`
+		Shape                                                  Shape
 	}
+	// MemberLedger is the Ledger container: what a member's window of references has lost, and what blocks its transfers.
+	MemberLedger struct {
+		ReferenceCount, EvictedWriter, EvictedHeight, OtherHeight uint64
+		Suspension                                                uint8
+		DebitBlocked                                              []uint64 `ssz-max:"256"`
+		CreditBlocked                                             []uint64 `ssz-max:"256"`
+	}
+	// WindowEntry has a reference, and then its writer and height in 4 little-endian bytes each.
+	WindowEntry [24]byte
 	// FlatState is the State container. The node works on state.State.
 	FlatState struct {
 		Core       StateCore
 		Validators []Validator `ssz-max:"1048576"`
 		Accounts   []Account   `ssz-max:"268435456"`
+		// References is encoded only if the core has ShapeLedger.
+		References []WindowEntry `ssz-max:"1048576"`
 	}
 )
 
@@ -102,3 +119,9 @@ func (r *RecentRoots) GetAt(slot uint64) Root { return r[slot%RecentRootCount] }
 func (c *StateCore) IsActiveMember(member uint64) bool {
 	return member < uint64(len(c.Members)) && c.Members[member].IsActive
 }
+
+// The bits of MemberLedger.Suspension.
+const (
+	SuspendDebits = 1 << iota
+	SuspendCredits
+)

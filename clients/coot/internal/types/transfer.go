@@ -18,23 +18,44 @@ const (
 	ResultInsufficientFunds
 	ResultUnknownRecipient
 	ResultInactiveMember
+	ResultDuplicate
+	ResultUnchecked
+	ResultBlocked
 )
 
 // Transfer is a payment order.
 type Transfer struct {
-	Sender       uint64     `json:"sender,string"`
-	Recipient    uint64     `json:"recipient,string"`
-	Amount       uint64     `json:"amount,string"`
-	Nonce        uint64     `json:"nonce,string"`
-	PreviousHash HashPrefix `json:"previous_hash"`
-	ExpirySlot   uint64     `json:"expiry_slot,string"`
-	Reference    Reference  `json:"reference"`
+	// Each word has an account in its low half. Version 3 reads the writer and the checked height from the high halves.
+	SenderWord    uint64
+	RecipientWord uint64
+	Amount        uint64
+	Nonce         uint64
+	PreviousHash  HashPrefix
+	ExpirySlot    uint64
+	Reference     Reference
 }
+
+// GetSender returns the paying account. Before version 3, a transfer with a writer is invalid.
+func (t *Transfer) GetSender() uint64 { return uint64(uint32(t.SenderWord)) }
+
+// GetWriter returns the number of the process that has signed the transfer.
+func (t *Transfer) GetWriter() uint64 { return t.SenderWord >> 32 }
+
+// GetAccounts returns the sender and the recipient. Before version 3 they are the whole words.
+func (t *Transfer) GetAccounts(isVersion3 bool) (sender, recipient uint64) {
+	if isVersion3 {
+		return t.GetSender(), uint64(uint32(t.RecipientWord))
+	}
+	return t.SenderWord, t.RecipientWord
+}
+
+// GetCheckedHeight returns the finalized height up to which the writer has found no decision of the reference.
+func (t *Transfer) GetCheckedHeight() uint64 { return t.RecipientWord >> 32 }
 
 // SignedTransfer is a transfer with its sender's signature.
 type SignedTransfer struct {
-	Transfer  Transfer    `json:"transfer"`
-	Signature EdSignature `json:"signature"`
+	Transfer  Transfer
+	Signature EdSignature
 }
 
 // GetPrefix returns the part of a transfer's hash that its successor repeats.
@@ -104,8 +125,8 @@ func HashTransfers(transfers []SignedTransfer) []Root {
 		clear(chunks)
 		for index := range end - start {
 			transfer, fields := &transfers[start+index].Transfer, chunks[8*index:8*index+8]
-			binary.LittleEndian.PutUint64(fields[0][:], transfer.Sender)
-			binary.LittleEndian.PutUint64(fields[1][:], transfer.Recipient)
+			binary.LittleEndian.PutUint64(fields[0][:], transfer.SenderWord)
+			binary.LittleEndian.PutUint64(fields[1][:], transfer.RecipientWord)
 			binary.LittleEndian.PutUint64(fields[2][:], transfer.Amount)
 			binary.LittleEndian.PutUint64(fields[3][:], transfer.Nonce)
 			copy(fields[4][:], transfer.PreviousHash[:])
@@ -139,7 +160,7 @@ func computeBatchRoots(transfers []SignedTransfer, hashes []Root) []merkle.Chunk
 // AppendTo appends the SSZ encoding, without reflection.
 func (s *SignedTransfer) AppendTo(output []byte) []byte {
 	transfer, order := &s.Transfer, binary.LittleEndian
-	output = order.AppendUint64(order.AppendUint64(output, transfer.Sender), transfer.Recipient)
+	output = order.AppendUint64(order.AppendUint64(output, transfer.SenderWord), transfer.RecipientWord)
 	output = order.AppendUint64(order.AppendUint64(output, transfer.Amount), transfer.Nonce)
 	output = order.AppendUint64(append(output, transfer.PreviousHash[:]...), transfer.ExpirySlot)
 	return append(append(output, transfer.Reference[:]...), s.Signature[:]...)

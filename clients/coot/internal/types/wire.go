@@ -42,11 +42,13 @@ type (
 		HighestVersion uint64
 	}
 	Status struct {
-		ClockMs                        uint64
-		Head                           BlockHeader
-		FinalizedHorizon, EarliestSlot uint64
-		IsReady                        bool
+		ClockMs          uint64
+		Head             BlockHeader
+		FinalizedHorizon Position
+		EarliestSlot     uint64
+		IsReady          bool
 	}
+	Backing struct{ IsBacked bool }
 	Goodbye struct {
 		Reason  uint8
 		Message []byte `ssz-max:"256"`
@@ -70,7 +72,7 @@ type (
 		Count uint64
 	}
 	HandoffsRequest struct{ FirstSetNumber uint64 }
-	RecordAtRequest struct{ Slot uint64 }
+	RecordAtRequest struct{ Position Position }
 	ChunksRequest   struct {
 		StateRoot Root
 		Indices   []uint64 `ssz-max:"16"`
@@ -99,7 +101,9 @@ type (
 		Head          BlockHeader
 		ProposalSlots []uint64 `ssz-max:"8"`
 	}
-	Offer struct {
+	SignerStatus struct{ Lock, Head Position }
+	Time         struct{ TimeMs uint64 }
+	Offer        struct {
 		Header      BlockHeader
 		Data        VoteData
 		RecentRoots RecentRoots
@@ -119,7 +123,7 @@ type (
 		IsCarrier bool
 	}
 	Certified struct {
-		Slot      uint64
+		Position  Position
 		BlockRoot Root
 	}
 	ConfirmRequest struct {
@@ -129,6 +133,9 @@ type (
 	ConfirmResponse struct {
 		BlockRoot Root
 		Verdict   uint8
+	}
+	Segments struct {
+		Blocks []SignedBlock `ssz-max:"31"`
 	}
 	Headers struct {
 		Headers []SignedBlockHeader `ssz-max:"1024"`

@@ -1,6 +1,9 @@
 package verify
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -43,6 +46,19 @@ func (h *CredentialHolder) Check(network *types.Network, head *state.State, now 
 	if slices.Contains(head.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}) {
 		return types.Reject("CRED-5", types.CodeCredentialRevoked, "member=%d revoked serial=%d", credential.Member, credential.Serial)
 	}
+	keySerial := ComputeKeySerial(network.GenesisRoot, credential.Member, credential.Subject)
+	if slices.Contains(head.Revocations, types.Revocation{Member: credential.Member, Serial: keySerial}) {
+		return types.Reject("CRED-5", types.CodeCredentialRevoked, "member=%d revoked serial=%d, which covers every credential of this key", credential.Member, keySerial)
+	}
 	h.verifiedVersion = head.GetCredentialsVersion()
 	return nil
+}
+
+// ComputeKeySerial returns the serial whose revocation covers all of a member's credentials for a subject (CRED-5).
+func ComputeKeySerial(genesisRoot types.Root, member uint64, subject [32]byte) uint64 {
+	const discardedBits, checkBits, checkMask = 27, 16, 0x5a5a
+	subjectDigest := sha256.Sum256(subject[:])
+	keyBits := binary.BigEndian.Uint64(subjectDigest[:]) >> discardedBits
+	textDigest := sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", genesisRoot, member, keyBits))
+	return keyBits<<checkBits | uint64(binary.BigEndian.Uint16(textDigest[:])^checkMask)
 }

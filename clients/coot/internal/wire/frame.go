@@ -32,6 +32,7 @@ const (
 	KindPart
 	KindCertificate
 	KindSynced
+	KindBacking
 )
 
 // Prefix starts every protocol id, topic and ALPN name. It has the wire version.

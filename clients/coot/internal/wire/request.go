@@ -22,6 +22,7 @@ const (
 	RequestRoutes
 	RequestCertifiedBlocksAfter
 	RequestRecordAt
+	RequestTime
 )
 
 // Request is a request to a peer with the handlers of its response.
@@ -92,8 +93,11 @@ func DecodeResponseError(kind uint8, text []byte) error {
 	return fmt.Errorf("%w: response kind=%d, expected 0..3", ErrInvalid, kind)
 }
 
-// GetRequestTimeout returns the time that a requester waits for a frame (REQ-LIMIT-3).
-func GetRequestTimeout(config *types.Config) time.Duration {
+// GetRequestTimeout returns the time that a requester waits for a frame (REQ-LIMIT-3, REQ-TIME-2).
+func GetRequestTimeout(config *types.Config, requestKind uint8) time.Duration {
+	if requestKind == RequestTime {
+		return max(config.GetDuration(32), 30*time.Second) // A signer signs nothing without the answers, however slow the links are.
+	}
 	return max(config.GetDuration(2), 5*time.Second)
 }
 

@@ -31,6 +31,8 @@ type PeerStatus struct {
 	ConnectedAt, ReceivedAt time.Duration
 	// IsEstablished says that the peer has sent Synced or a ready status since it connected (NET-STATUS-4).
 	IsEstablished bool
+	// IsUnbacked says that the peer hears no signer that agrees with its head (SYNC-BACKING-1).
+	IsUnbacked bool
 	// IsSilent says that the status arrived more than LivenessSlots ago.
 	IsSilent bool
 }
@@ -49,6 +51,11 @@ func (p PeerStatus) GetAge(now time.Time) time.Duration {
 // GetClockTime returns the peer's clock when it wrote the status.
 func (p PeerStatus) GetClockTime() time.Time {
 	return time.UnixMilli(int64(min(p.ClockMs, math.MaxInt64/2)))
+}
+
+// EstimateClockMs returns the peer's clock at a monotonic time of this node (NET-STATUS-2).
+func (p PeerStatus) EstimateClockMs(elapsed time.Duration) uint64 {
+	return uint64(p.GetClockTime().UnixMilli() + (elapsed - p.ReceivedAt).Milliseconds())
 }
 
 // ClockSample is a clock in Unix milliseconds with its weight in a median.
@@ -78,8 +85,8 @@ func SampleMemberClocks(statuses []PeerStatus, committee *state.Committee, own c
 	peerClocks, now := map[uint64][]ClockSample{}, own.Elapsed()
 	for _, status := range statuses {
 		if status.IsLive() {
-			clockMs := min(status.ClockMs, math.MaxInt64/2) + uint64((now - status.ReceivedAt).Milliseconds())
-			peerClocks[status.Member] = append(peerClocks[status.Member], ClockSample{clockMs, 1})
+
+			peerClocks[status.Member] = append(peerClocks[status.Member], ClockSample{status.EstimateClockMs(now), 1})
 		}
 	}
 	samples := make(map[uint64]ClockSample, len(peerClocks))
