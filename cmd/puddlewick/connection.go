@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strconv"
 	"time"
@@ -80,8 +79,6 @@ type connection struct {
 	*connectionFlags
 	network *sdk.Network
 	devnet  *devnetdir.Directory
-	// isQueryOnly makes openOutbox set outbox.Options.IsQueryOnly for a file that exists.
-	isQueryOnly bool
 }
 
 // openConnection reads the network's files. It contacts no node.
@@ -199,9 +196,6 @@ func (c *connection) openOutbox(applyTimeout func() (context.Context, context.Ca
 	options, err := c.newOutboxOptions(account, log)
 	if err != nil {
 		return nil, err
-	}
-	if _, err := os.Stat(c.getOutboxPath()); err == nil {
-		options.IsQueryOnly = c.isQueryOnly
 	}
 	ctx, cancel := applyTimeout()
 	defer cancel()

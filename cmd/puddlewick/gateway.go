@@ -38,13 +38,13 @@ func newGatewayCommand() *cobra.Command {
 		Use:   "gateway --caller-token-file FILE",
 		Short: "Serve the outbox and the member's incoming payments over HTTP",
 		Long: "Serve the outbox and the member's incoming payments over HTTP, for a bank's systems in any language.\n" +
-			"A UETR is paid once, also if it is sent to several gateways with the same sending account.",
+			"A UETR is paid once, also if it is sent to several gateways. Before protocol version 3, send it from one account.",
 		Example: "  puddlewick gateway --devnet DIR --listen 127.0.0.1:5080 --caller-token-file caller.token",
 		Args:    cobra.NoArgs,
 	}
 	flags := &gatewayServerFlags{
 		connectionFlags: addOutboxFlags(command), mappingPath: addMappingFlag(command),
-		maxRequests: uint64(gateway.DefaultLimits.RequestCount), maxQueued: uint64(gateway.DefaultLimits.QueuedCount),
+		maxRequests: uint64(gateway.DefaultLimits.RequestCount), maxQueued: gateway.DefaultMaxQueuedCount,
 	}
 	command.Flags().StringVar(&flags.address, "listen", "127.0.0.1:5080", "`HOST:PORT` to listen on; any but a loopback address needs TLS")
 	command.Flags().StringVar(&flags.callerTokenPath, "caller-token-file", "", "`file` with the tokens that callers present, one on each line")
@@ -52,7 +52,7 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.tlsKeyPath, "tls-key", "", "PEM `file` with that certificate's key")
 	addDecimalFlag(command, &flags.member, "member", "`index` of the member to serve (default with --devnet: all)")
 	addDecimalFlag(command, &flags.maxRequests, "max-requests", "`count` of requests in progress above which callers get 429")
-	addDecimalFlag(command, &flags.maxQueued, "max-queued-payments", "`count` of payments without a final result at which new ones get 429")
+	addDecimalFlag(command, &flags.maxQueued, "max-queued-payments", "`count` of payments without a final result above which new ones get 429")
 	addMessageFlags(command, &flags.settlementTimeZone, &flags.envelopeElements)
 	requireFlags(command, "caller-token-file")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -95,6 +95,7 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 		return getWrongMemberError(ctx)
 	}
 	outboxOptions.Members, outboxOptions.CheckMembers, outboxOptions.DeliverAll = options.Members, options.CheckMember, true
+	outboxOptions.MaxQueuedCount = int(f.maxQueued)
 	options.Nodes = outboxOptions.Nodes
 	options.Outbox, err = c.openOutboxFile(command.Context(), outboxOptions)
 	if err != nil {
@@ -114,7 +115,7 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) (gateway.Options, error) {
 	options := gateway.Options{
 		Config: c.network.Config, Currency: c.getCurrency(), SettlementTimeZone: f.settlementTimeZone, EnvelopeElements: f.envelopeElements,
-		Limits: gateway.Limits{RequestCount: int64(f.maxRequests), QueuedCount: int64(f.maxQueued)},
+		Limits: gateway.Limits{RequestCount: int64(f.maxRequests)},
 	}
 	if min(f.maxRequests, f.maxQueued) == 0 || max(f.maxRequests, f.maxQueued) > math.MaxInt32 {
 		return options, fmt.Errorf("--max-requests=%d and --max-queued-payments=%d, expected both in 1..%d", f.maxRequests, f.maxQueued, math.MaxInt32)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -16,12 +17,15 @@ const (
 	// memberCheckStartTimeout bounds how long the check of --member delays the gateway's start.
 	memberCheckStartTimeout = 5 * time.Second
 	memberCheckInterval     = time.Second
-	// memberRecheckInterval applies while no account has one of the keys. Each check downloads every account.
+	// The interval doubles up to memberRecheckInterval while no account has one of the keys. Each check downloads every account.
 	memberRecheckInterval = time.Minute
 )
 
 // wrongMemberError reports a mistyped --member, with which the gateway would serve another bank's incoming payments.
 type wrongMemberError struct{ error }
+
+// memberMismatchError does not end the gateway: it may use another member's node, and one of its keys may yet be finalized.
+type memberMismatchError struct{ error }
 
 // getWrongMemberError returns nil unless startKeyOwnerCheck has cancelled ctx.
 func getWrongMemberError(ctx context.Context) error {
@@ -29,18 +33,17 @@ func getWrongMemberError(ctx context.Context) error {
 	return cause.error
 }
 
-// startKeyOwnerCheck cancels ctx if files has only other members' keys. Without a genesis key it needs a finalized
-// state that has one of the keys or is current. After a failed request or memberCheckStartTimeout it
-// continues in the background. checkMember returns an error until the check has passed. Keys of no account
-// pass, and are checked again until an account has one.
+// startKeyOwnerCheck cancels ctx if files has only other members' keys. Without a genesis key it needs a finalized state.
+// After a failed request or memberCheckStartTimeout it continues in the background. checkMember returns an error
+// until member owns one of the keys or, while no account has one, is that of the API token or of the bank's own node.
 func startKeyOwnerCheck(ctx context.Context, files *sdk.KeyFiles, nodes *sdk.Pool, member uint64, cancel context.CancelCauseFunc) (checkMember func() error) {
-	check := &keyOwnerCheck{files: files, nodes: nodes, member: member, coverage: sdk.Coverage{RequestTime: time.Now()}}
+	check := &keyOwnerCheck{files: files, nodes: nodes, member: member}
 	check.lastError.Store(new(errors.New("no node has served its state yet")))
 	attempted := make(chan struct{})
 	markAttempted := sync.OnceFunc(func() { close(attempted) })
 	go func() {
 		defer markAttempted()
-		for ctx.Err() == nil {
+		for recheckInterval := memberCheckInterval; ctx.Err() == nil; {
 			err := check.compareKeys(ctx)
 			_, isWrongMember := errors.AsType[wrongMemberError](err)
 			if hasPassed := *check.lastError.Load() == nil; !hasPassed || isWrongMember {
@@ -52,12 +55,10 @@ func startKeyOwnerCheck(ctx context.Context, files *sdk.KeyFiles, nodes *sdk.Poo
 			if isWrongMember {
 				cancel(err)
 			}
-			if !errors.Is(err, sdk.ErrInconclusive) {
-				markAttempted()
-			}
+			markAttempted()
 			interval := memberCheckInterval
-			if err == nil {
-				interval = memberRecheckInterval
+			if _, isMismatch := errors.AsType[memberMismatchError](err); err == nil || isMismatch {
+				interval, recheckInterval = recheckInterval, min(2*recheckInterval, memberRecheckInterval)
 			}
 			_ = sdk.Sleep(ctx, interval) // The loop tests ctx.
 		}
@@ -68,7 +69,7 @@ func startKeyOwnerCheck(ctx context.Context, files *sdk.KeyFiles, nodes *sdk.Poo
 	}
 	return func() error {
 		if err := *check.lastError.Load(); err != nil {
-			return fmt.Errorf("--member=%d is not checked against --key yet, which needs a node with a current finalized state: %w", member, err)
+			return fmt.Errorf("--member=%d is not checked yet, which needs a finalized account with a key of --key, or a token or an own node of that member: %w", member, err)
 		}
 		return nil
 	}
@@ -79,13 +80,13 @@ type keyOwnerCheck struct {
 	files  *sdk.KeyFiles
 	nodes  *sdk.Pool
 	member uint64
-	// coverage has the slot of the latest state that was read and has none of the keys.
-	coverage    sdk.Coverage
-	hasKnownKey bool
-	lastError   atomic.Pointer[error]
+	// searchedPosition is that of the latest state that was read and has none of the keys.
+	searchedPosition types.Position
+	hasKnownKey      bool
+	lastError        atomic.Pointer[error]
 }
 
-// compareKeys returns nil if the member owns one of the keys, or the current state has none of them.
+// compareKeys returns nil if the member owns one of the keys, or the state has none of them and compareIdentity passes.
 func (c *keyOwnerCheck) compareKeys(ctx context.Context) error {
 	verifier := c.nodes.GetVerifier()
 	if isKnown, err := checkKeyOwner(c.files, verifier.GetOwners(), c.member); isKnown {
@@ -94,11 +95,11 @@ func (c *keyOwnerCheck) compareKeys(ctx context.Context) error {
 	}
 	owners, err := sdk.Call(ctx, c.nodes, func(client *sdk.Client) ([]sdk.Owner, error) {
 		header, err := verifier.GetFinalizedHeader(ctx, client)
-		if err != nil || !header.Position.IsAfter(c.coverage.FinalizedPosition) {
+		if err != nil || !header.Position.IsAfter(c.searchedPosition) {
 			return nil, err
 		}
 		owners, position, err := verifier.ReadCurrentOwners(ctx, client)
-		c.coverage.FinalizedPosition = types.MaxPosition(c.coverage.FinalizedPosition, position)
+		c.searchedPosition = types.MaxPosition(c.searchedPosition, position)
 		return owners, err
 	})
 	if err != nil {
@@ -108,7 +109,24 @@ func (c *keyOwnerCheck) compareKeys(ctx context.Context) error {
 		c.hasKnownKey = true
 		return err
 	}
-	return c.nodes.CheckAbsence(ctx, c.coverage)
+	return c.compareIdentity(ctx)
+}
+
+// compareIdentity takes a node that needs no token for the bank's own: such an API listens only on loopback.
+func (c *keyOwnerCheck) compareIdentity(ctx context.Context) error {
+	source := "the API token"
+	member, hasToken := credential.GetTokenMember(c.nodes.GetCurrent().FindUsableToken(ctx))
+	if !hasToken {
+		identity, err := sdk.Call(ctx, c.nodes, func(client *sdk.Client) (sdk.Identity, error) { return client.GetIdentity(ctx) })
+		if err != nil {
+			return err
+		}
+		source, member = "the node", identity.Member
+	}
+	if member != c.member {
+		return memberMismatchError{fmt.Errorf("no account has one of the keys, and %s belongs to member=%d", source, member)}
+	}
+	return nil
 }
 
 // checkKeyOwner accepts keys of accounts that owners does not have yet. isKnown is false if it has none of them.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -13,7 +14,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
@@ -109,8 +113,9 @@ func TestMemberCheckRefusesAKeyThatIsFinalizedLater(t *testing.T) {
 		ctx, cancel := context.WithCancelCause(t.Context())
 		defer cancel(nil)
 		checkMember := startKeyOwnerCheck(ctx, files, network.NewPool(0, network), 1, cancel)
-		if err := checkMember(); err != nil {
-			t.Fatalf("error=%v, expected a key of no account to pass", err)
+		time.Sleep(2 * memberRecheckInterval)
+		if err := checkMember(); err == nil || !strings.Contains(err.Error(), "the node belongs to member=0") {
+			t.Fatalf("error=%v, expected --member=1 not to pass with a key of no account", err)
 		}
 		network.RotateAccountKey(0)
 		network.Advance()
@@ -119,6 +124,65 @@ func TestMemberCheckRefusesAKeyThatIsFinalizedLater(t *testing.T) {
 			t.Errorf("error=%v, expected a refusal of --member=1", err)
 		}
 	})
+}
+
+// The node belongs to member=0, and no account has the key.
+func TestMemberCheckPrefersTheTokenToTheNode(t *testing.T) {
+	files := openRotatedKey(t)
+	synctest.Test(t, func(t *testing.T) {
+		network := sdktest.NewNetwork(1, 1)
+		signed := types.SignedCredential{Credential: types.Credential{Member: 2}}
+		token := ssz.FormatHex(append(ssz.MarshalUnchecked(&signed), make([]byte, 32)...))
+		options := sdk.Options{Transport: network, Token: token, GenesisRoot: network.GenesisRoot, Verifier: network.NewPool(0, network).GetVerifier()}
+		nodes, err := sdk.NewPool([]string{strings.Replace(network.Nodes[0].URL(), "http:", "https:", 1)}, options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithCancelCause(t.Context())
+		defer cancel(nil)
+		for member := range uint64(3) {
+			if err := startKeyOwnerCheck(ctx, files, nodes, member, cancel)(); (err == nil) != (member == 2) {
+				t.Errorf("--member=%d gave error=%v, expected only the token's member=2 to pass", member, err)
+			}
+		}
+	})
+}
+
+// The bank is member=0, and its rotation to the key is not submitted yet.
+func TestGatewayWithAMistypedMemberStoresAndAnswersNothing(t *testing.T) {
+	f := newBankFixture(t)
+	rotated := sdktest.NewNetwork(1, 1)
+	rotated.RotateAccountKey(0)
+	const uetr = "11111111-2222-4333-8444-000000000001"
+	paidPath := filepath.Join(t.TempDir(), "outbox")
+	stop := f.network.RunSlots(func(int) { f.network.Advance() })
+	defer stop()
+	ctx, cancel := context.WithTimeout(withNetworkClock(t.Context(), f.network), time.Minute)
+	defer cancel()
+	nodeOption := " --node " + f.NodeURLs[1]
+	if err := f.executeLine(ctx, io.Discard, "transfer send --from 1 --to 2 --amount 5 --uetr "+uetr+nodeOption+" --outbox "+paidPath+" --key "+f.KeyPath); err != nil {
+		t.Fatal(err)
+	}
+
+	_, port, _ := net.SplitHostPort(strings.TrimPrefix(f.NodeURLs[1], "http://")) // The node reserves it on 127.0.0.1.
+	address, token := "127.0.0.2:"+port, strings.Repeat("a", 32)
+	line := "gateway --listen " + address + " --member 1 --caller-token-file " + f.writeFile(token) + nodeOption
+	line += " --outbox " + f.OutboxPath + " --key " + filepath.Join(rotated.ServeBank(t).KeyPath, "0.key")
+	gatewayContext, stopGateway := context.WithCancel(ctx)
+	exitError := make(chan error, 1)
+	go func() { exitError <- f.executeLine(gatewayContext, io.Discard, line) }()
+	for _, path := range []string{"payments/" + uetr, "incoming", "health"} {
+		if status, body := waitForResponse(ctx, "http://"+address+"/v1/"+path, token); status != http.StatusServiceUnavailable {
+			t.Errorf("%s: status=%d body=%s, expected 503", path, status, body)
+		}
+	}
+	stopGateway()
+	if err := <-exitError; err != nil {
+		t.Fatal(err)
+	}
+	if err := f.executeLine(ctx, io.Discard, "transfer status "+uetr+nodeOption+" --outbox "+f.OutboxPath); !errors.Is(err, outbox.ErrUnknownUETR) {
+		t.Errorf("error=%v, expected the file not to know member=1's payment", err)
+	}
 }
 
 func TestMemberCheckDelaysTheStartByAtMostItsTimeout(t *testing.T) {

@@ -102,7 +102,6 @@ func newTransferImportCommand() *cobra.Command {
 			return err
 		}
 		inputPaths := []string{c.getOutboxPath(), arguments[0], *mappingPath}
-		c.isQueryOnly = *isDryRun
 		box, err := c.openOutbox(flags.applyTimeout, file.Payments[0].Sender, command.ErrOrStderr())
 		if err != nil {
 			return errors.Join(describeUnsentRun(err), flags.writeUnknownResults(command, c, file, inputPaths))

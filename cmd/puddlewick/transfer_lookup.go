@@ -137,7 +137,6 @@ func (f *lookupFlags) findOutboxPayments(ctx context.Context, command *cobra.Com
 	if err != nil {
 		return nil, err
 	}
-	options.IsQueryOnly = true
 	box, err := c.openOutboxFile(ctx, options)
 	if err != nil {
 		return nil, err

@@ -78,15 +78,17 @@ paths:
       parameters:
         - {name: cursor, in: query, description: The default is the start of the chain., schema: {$ref: "#/components/schemas/Cursor"}}
         - {name: limit, in: query, description: A page may be shorter or empty before the end., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
-        - {name: wait, in: query, description: At the end of the chain wait up to 25 s for a payment., schema: {type: string, enum: [finalized]}}
+        - {name: wait, in: query, description: "At the end of the chain wait up to 25 s for a payment. Without it, an empty page waits up to 3 slots for is_current.", schema: {type: string, enum: [finalized]}}
         - {name: format, in: query, schema: {type: string, enum: [json, camt.054], default: json}}
         - {name: member, in: query, description: Needed only if the gateway serves a whole development network., schema: {$ref: "#/components/schemas/Integer"}}
       responses:
         "200":
-          description: A page as JSON, or as camt.054.001.08 with the two headers.
+          description: A page as JSON, or as camt.054.001.08 with its other fields as headers.
           headers:
             Puddlewick-Next-Cursor: {$ref: "#/components/headers/NextCursor"}
             Puddlewick-Is-Complete: {$ref: "#/components/headers/IsComplete"}
+            Puddlewick-Is-Current: {$ref: "#/components/headers/IsCurrent"}
+            Puddlewick-Finalized-Slot: {$ref: "#/components/headers/FinalizedSlot"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/CreditPage"}
@@ -97,6 +99,8 @@ paths:
           headers:
             Puddlewick-Next-Cursor: {$ref: "#/components/headers/NextCursor"}
             Puddlewick-Is-Complete: {$ref: "#/components/headers/IsComplete"}
+            Puddlewick-Is-Current: {$ref: "#/components/headers/IsCurrent"}
+            Puddlewick-Finalized-Slot: {$ref: "#/components/headers/FinalizedSlot"}
         default: {$ref: "#/components/responses/Error"}
   /v1/incoming/{uetr}:
     get:
@@ -111,7 +115,8 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [data, is_complete]
+                allOf: [{$ref: "#/components/schemas/Freshness"}]
+                required: [data, is_complete, finalized_slot, finalized_position, finalized_time, is_current]
                 properties:
                   data: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Payment"}}
                   is_complete: {type: boolean, description: False if the gateway cannot tell whether there are more. The list then has only settled transfers.}
@@ -139,7 +144,7 @@ paths:
   /v1/health:
     get:
       operationId: getHealth
-      summary: Succeed if a node is ready, and the outbox is current and accepts new payments.
+      summary: Succeed if a node is ready and the outbox can send new payments, in protocol version 3 also in a stall.
       responses:
         "200":
           description: The gateway can take payments.
@@ -176,6 +181,8 @@ components:
   headers:
     NextCursor: {schema: {$ref: "#/components/schemas/Cursor"}}
     IsComplete: {schema: {type: boolean}}
+    IsCurrent: {schema: {type: boolean}}
+    FinalizedSlot: {schema: {$ref: "#/components/schemas/Integer"}}
   requestBodies:
     PaymentFile:
       description: pacs.008, pacs.009 or CSV, as in payment-files.md. The content decides the format.
@@ -204,13 +211,15 @@ components:
     Integer: {type: string, pattern: "^(0|[1-9][0-9]{0,19})$", example: "1250"}
     Root: {type: string, pattern: "^0x[0-9a-f]{64}$"}
     UETR: {type: string, format: uuid}
-    Cursor: {type: string, pattern: "^[0-9]+-[0-9]+$", description: A position on the chain. It is valid at every gateway.}
+    Cursor: {type: string, pattern: "^[0-9]+-[0-9]+(-[0-9a-f]{8})?$", description: A position on the chain. It is valid at every gateway of this network. One of another network gives 400.}
     Wait: {type: string, enum: [acknowledged, included, finalized]}
     Order:
       type: object
       additionalProperties: false
       required: [sender, recipient, amount]
-      description: Two account indices and a positive amount. After expiry_slot the payment expires; a known UETR keeps its first one, and until it is final an earlier one gives 409.
+      description: >-
+        Two account indices and a positive amount. After expiry_slot the payment expires; a known UETR keeps its first one,
+        and until it is final an earlier one gives 409. The 2^62 slots from 2^63 on are reserved, and give 400.
       properties:
         sender: {$ref: "#/components/schemas/Integer"}
         recipient: {$ref: "#/components/schemas/Integer"}
@@ -227,11 +236,20 @@ components:
         id: {type: string, pattern: "^0x[0-9a-f]{96}$", description: The transfer's id. It may change until it is finalized.}
         status: {type: string, enum: [pending, included, settled, rejected, expired], description: The last three are final and proved.}
         finalized: {type: boolean}
-        reason: {type: string, description: "Why it was rejected, such as insufficient_funds."}
+        reason: {type: string, description: "Why it was rejected, such as insufficient_funds or blocked."}
         block_slot: {type: string, nullable: true, pattern: "^[0-9]+$"}
+        block_position: {$ref: "#/components/schemas/Integer"}
         block_root: {$ref: "#/components/schemas/Root"}
         index: {$ref: "#/components/schemas/Integer"}
         time: {type: string, format: date-time, description: The start of the block's slot.}
+    Freshness:
+      type: object
+      description: The finalized block up to which the answer holds.
+      properties:
+        finalized_slot: {$ref: "#/components/schemas/Integer"}
+        finalized_position: {$ref: "#/components/schemas/Integer"}
+        finalized_time: {type: string, format: date-time, description: The start of finalized_slot.}
+        is_current: {type: boolean, description: "No later block was final when the request began, by the gateway's clock. Otherwise the answer may be old."}
     Credit:
       allOf:
         - $ref: "#/components/schemas/Payment"
@@ -241,13 +259,16 @@ components:
             cursor: {$ref: "#/components/schemas/Cursor"}
     CreditPage:
       type: object
-      required: [data, next_cursor, is_complete]
+      allOf: [{$ref: "#/components/schemas/Freshness"}]
+      required: [data, next_cursor, is_complete, finalized_slot, finalized_position, finalized_time, is_current]
       properties:
         data: {type: array, items: {$ref: "#/components/schemas/Credit"}}
         next_cursor: {$ref: "#/components/schemas/Cursor"}
-        is_complete: {type: boolean, description: The page reaches the end of the finalized chain as of at most 8 slots ago.}
+        is_complete: {type: boolean, description: "The page reaches finalized_position, which is at most 8 slots old."}
     Match:
       type: object
+      description: not_found has the fields of Freshness.
+      allOf: [{$ref: "#/components/schemas/Freshness"}]
       required: [match, uetr]
       properties:
         match:
@@ -270,13 +291,16 @@ components:
         total: {$ref: "#/components/schemas/Integer"}
     Health:
       type: object
-      required: [genesis_root, finalized_slot, queued_payments]
+      required: [genesis_root, finalized_slot, finality_lag_slots, queued_payments]
       properties:
         genesis_root: {$ref: "#/components/schemas/Root"}
         finalized_slot: {$ref: "#/components/schemas/Integer"}
+        finality_lag_slots: {$ref: "#/components/schemas/Integer"}
         queued_payments: {$ref: "#/components/schemas/Integer"}
     Error:
       type: object
+      description: payment_not_found has the fields of Freshness.
+      allOf: [{$ref: "#/components/schemas/Freshness"}]
       required: [code, error, message]
       properties:
         code: {type: integer, description: The HTTP status.}

@@ -115,6 +115,12 @@ func GetTokenExpiry(token string) time.Time {
 	return GetExpiryTime(signed.Credential)
 }
 
+// GetTokenMember returns the member that has issued token, which it does not verify.
+func GetTokenMember(token string) (member uint64, isToken bool) {
+	signed, isToken := parseToken(token)
+	return signed.Credential.Member, isToken
+}
+
 func parseToken(text string) (signed types.SignedCredential, isToken bool) {
 	token, err := hex.DecodeString(strings.TrimPrefix(strings.TrimSpace(text), "0x"))
 	if err != nil || len(token) < tokenSecretBytes {

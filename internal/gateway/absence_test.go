@@ -10,7 +10,7 @@ import (
 
 func TestPartitionedNodeGivesNoNegativeAnswer(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		f, node := newFixture(t, network, 1, DefaultLimits), network.Nodes[0]
+		f, node := newFixture(t, network, 1, defaultLimits), network.Nodes[0]
 		time.Sleep(3 * time.Second)
 		oldProof, _, err := node.NewClient().GetBytes(t.Context(), "/puddlewick/v1/finality_proofs/latest")
 		requireNoError(t, err)
@@ -38,10 +38,10 @@ func TestPartitionedNodeGivesNoNegativeAnswer(t *testing.T) {
 
 func TestOnlyAnOutgoingGapFailsTheHealthCheck(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		newFixture(t, network, 0, DefaultLimits).settleOrder(1, 0, 1, 1250)
+		newFixture(t, network, 0, defaultLimits).settleOrder(1, 0, 1, 1250)
 		time.Sleep(30 * time.Second)
 		network.Nodes[0].SetBehavior(sdktest.Behavior{EarliestSlot: 20})
-		sender, receiver := newFixture(t, network, 0, DefaultLimits), newFixture(t, network, 1, DefaultLimits)
+		sender, receiver := newFixture(t, network, 0, defaultLimits), newFixture(t, network, 1, defaultLimits)
 		sender.checkResponse("GET /v1/health", "", 503, "add a node")
 		sender.checkResponse("PUT "+paymentPath, formatOrder(4, 1, 1250), 410, "--allow-history-gap")
 		receiver.checkResponse("GET /v1/health", "", 200)
@@ -57,10 +57,10 @@ func TestOnlyAnOutgoingGapFailsTheHealthCheck(t *testing.T) {
 func TestPaidFileWithAPastDateOutlastsAnOutage(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
 		message := formatMessage(time.Now().Format(time.DateOnly), "2020-01-02")
-		newFixture(t, network, 0, DefaultLimits).checkResponse("POST /v1/payment-files?allow_past_dates=true", message, 200, "ACSC")
+		newFixture(t, network, 0, defaultLimits).checkResponse("POST /v1/payment-files?allow_past_dates=true", message, 200, "ACSC")
 		network.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
 		time.AfterFunc(3*time.Second, func() { network.Nodes[0].SetBehavior(sdktest.Behavior{}) })
-		newFixture(t, network, 0, DefaultLimits).checkResponse("POST /v1/payment-files", message, 200, "ACSC")
+		newFixture(t, network, 0, defaultLimits).checkResponse("POST /v1/payment-files", message, 200, "ACSC")
 		checkTransferCount(t, network, 0, 1)
 	})
 }

@@ -18,14 +18,14 @@ func TestFailoverCostsAtMostTwoSlots(t *testing.T) {
 	for _, standbyNode := range []int{0, 1} {
 		t.Run(fmt.Sprint("standby uses node ", standbyNode), func(t *testing.T) {
 			runOnNodes(t, 2, func(t *testing.T, network *sdktest.Network) {
-				first := newFixture(t, network, 0, DefaultLimits)
+				first := newFixture(t, network, 0, defaultLimits)
 				for number := range paymentCount {
 					first.checkResponse("PUT /v1/payments/"+formatUETR(2*number), formatOrder(0, 1, 5), 200)
 					time.Sleep(time.Second / paymentsPerSlot)
 				}
 				requireNoError(t, first.Outbox.Close())
 				nextSlot := uint64(network.Config.SlotAt(time.Now().UnixMilli())) + 1
-				standby := newFixtureOnNode(t, network, standbyNode, 0, DefaultLimits)
+				standby := newFixtureOnNode(t, network, standbyNode, 0, defaultLimits)
 				var group sync.WaitGroup
 				for number := 2*paymentCount - 1; number >= 0; number-- {
 					group.Go(func() {

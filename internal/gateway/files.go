@@ -29,6 +29,9 @@ func (g *Gateway) postPaymentFile(writer http.ResponseWriter, request *http.Requ
 	if p.err != nil {
 		return p.err
 	}
+	if err := g.requireCheckedMember(); err != nil {
+		return err
+	}
 	file, err := g.acquireFile(writer, request, options)
 	if err != nil {
 		return err
@@ -42,10 +45,6 @@ func (g *Gateway) postPaymentFile(writer http.ResponseWriter, request *http.Requ
 	defer cancel()
 	if isDryRun {
 		return g.checkBatch(ctx, writer, batch)
-	}
-	err = g.checkQueueLimit(ctx, batch.Payments)
-	if err != nil {
-		return err
 	}
 	_, err = batch.Enqueue(ctx, g.Outbox)
 	if err != nil {

@@ -27,8 +27,8 @@ func runForEachTimeLimit(t *testing.T, test func(t *testing.T, network *sdktest.
 
 func TestSecondGatewayComparesDetails(t *testing.T) {
 	runForEachTimeLimit(t, func(t *testing.T, network *sdktest.Network, formatMessage func(...string) string) {
-		newFixture(t, network, 0, DefaultLimits).checkResponse(postFile, formatMessage(), 200, "<TxSts>ACSC")
-		second := newFixture(t, network, 0, DefaultLimits)
+		newFixture(t, network, 0, defaultLimits).checkResponse(postFile, formatMessage(), 200, "<TxSts>ACSC")
+		second := newFixture(t, network, 0, defaultLimits)
 		for range 2 {
 			second.checkResponse(postFile, formatMessage("Creditor", "Other"), 409, "other business details")
 			second.checkResponse(postFile, formatMessage(), 200, "<TxSts>ACSC")
@@ -40,7 +40,7 @@ func TestSecondGatewayComparesDetailsOfPendingPayment(t *testing.T) {
 	for creditor, expected := range map[string]string{"Creditor": "<TxSts>ACSC", "Other": "<Cd>AM05"} {
 		t.Run(creditor, func(t *testing.T) {
 			runForEachTimeLimit(t, func(t *testing.T, network *sdktest.Network, formatMessage func(...string) string) {
-				first, second := newFixture(t, network, 0, DefaultLimits), newFixture(t, network, 0, DefaultLimits)
+				first, second := newFixture(t, network, 0, defaultLimits), newFixture(t, network, 0, defaultLimits)
 				first.checkResponse(postFile+"?wait=acknowledged", formatMessage(), 200, "<TxSts>PDNG")
 				second.checkResponse(postFile, formatMessage("Creditor", creditor), 200, expected)
 				first.checkResponse(postFile, formatMessage(), 200, "<TxSts>ACSC")
@@ -51,8 +51,8 @@ func TestSecondGatewayComparesDetailsOfPendingPayment(t *testing.T) {
 
 func TestUncomparedDetailsAreNeitherSettledNorRejected(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		first := newFixture(t, network, 0, DefaultLimits)
-		second := newFixture(t, network, 0, DefaultLimits)
+		first := newFixture(t, network, 0, defaultLimits)
+		second := newFixture(t, network, 0, defaultLimits)
 		expected := []string{"<TxSts>PDNG", "status=unverified", "could not be compared", "id=0x"}
 		// A payment without details is still queued when the first gateway gets the message, and final for the second.
 		first.checkResponse("PUT /v1/payments/"+formatUETR(2), formatOrder(0, 1, 1250), 200, "pending")
@@ -65,7 +65,7 @@ func TestUncomparedDetailsAreNeitherSettledNorRejected(t *testing.T) {
 
 func TestFileWithUnknownConditionNeedsOption(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		f := newFixture(t, network, 0, DefaultLimits)
+		f := newFixture(t, network, 0, defaultLimits)
 		for index, test := range []struct{ file, expectedError, query string }{
 			{"uetr,sender,recipient,amount,Gesperrt\n" + formatUETR(2) + ",0,1,5,ja", `--ignore-column \"gesperrt\"`, "?ignore_column=Gesperrt"},
 			{formatMessage("</SttlmMtd>", "</SttlmMtd><ClrSys><Cd>TGT</Cd></ClrSys>"), `--clearing-system \"TGT\"`, "?clearing_system=FDW&clearing_system=TGT"},
@@ -81,7 +81,7 @@ func TestFileWithUnknownConditionNeedsOption(t *testing.T) {
 
 func TestFileParametersLiftRefusals(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		f := newFixture(t, network, 0, DefaultLimits)
+		f := newFixture(t, network, 0, defaultLimits)
 		file := "uetr,sender,recipient,name,amount,invoice\n" + formatUETR(2) + ",0,1,Bob,1.50,4711\n"
 		message := "<Envelope><Type>R</Type>" + formatMessage() + "</Envelope>"
 		for query, expectedError := range map[string]string{
@@ -105,7 +105,7 @@ func TestReportEchoesIDsOfEachTransaction(t *testing.T) {
 		second := regexp.MustCompile(`(?s)<CdtTrfTxInf>.*</CdtTrfTxInf>`).FindString(formatMessage(
 			"<EndToEndId>E1</EndToEndId>", "<InstrId>I2</InstrId><TxId>T2</TxId>", "</PmtId>", "<ClrSysRef>C2</ClrSysRef></PmtId>", formatUETR(1), formatUETR(2)))
 		message := formatMessage("<NbOfTxs>1", "<NbOfTxs>2", "</CdtTrfTxInf>", "</CdtTrfTxInf>"+second)
-		report := newFixture(t, network, 0, DefaultLimits).checkResponse(postFile, message, 200, "<OrgnlNbOfTxs>2").Body.String()
+		report := newFixture(t, network, 0, defaultLimits).checkResponse(postFile, message, 200, "<OrgnlNbOfTxs>2").Body.String()
 		actual := regexp.MustCompile(`Orgnl(InstrId|EndToEndId|TxId|UETR)>[\w-]+|ClrSysRef=\w+`).FindAllString(report, -1)
 		expected := []string{"OrgnlEndToEndId>E1", "OrgnlUETR>" + formatUETR(1), "OrgnlInstrId>I2", "OrgnlTxId>T2", "OrgnlUETR>" + formatUETR(2), "ClrSysRef=C2"}
 		if !slices.Equal(actual, expected) {

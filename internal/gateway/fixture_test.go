@@ -54,6 +54,13 @@ func runOnNodes(t *testing.T, nodeCount int, test func(*testing.T, *sdktest.Netw
 	})
 }
 
+type testLimits struct {
+	Limits
+	queuedCount int
+}
+
+var defaultLimits = testLimits{DefaultLimits, DefaultMaxQueuedCount}
+
 // fixture is a gateway with an empty outbox. It checks every response against the OpenAPI file.
 type fixture struct {
 	*Gateway
@@ -61,13 +68,15 @@ type fixture struct {
 	openAPI routers.Router
 }
 
-func newFixture(t *testing.T, network *sdktest.Network, member uint64, limits Limits) *fixture {
+func newFixture(t *testing.T, network *sdktest.Network, member uint64, limits testLimits) *fixture {
 	return newFixtureOnNode(t, network, 0, member, limits)
 }
 
-func newFixtureOnNode(t *testing.T, network *sdktest.Network, nodeIndex int, member uint64, limits Limits) *fixture {
+func newFixtureOnNode(t *testing.T, network *sdktest.Network, nodeIndex int, member uint64, limits testLimits) *fixture {
 	nodes, members := network.NewPool(nodeIndex, network), []uint64{member}
-	box, err := outbox.Open(filepath.Join(t.TempDir(), "outbox.db"), outbox.Options{Config: network.Config, Nodes: nodes, Keys: network, Members: members, DeliverAll: true})
+	box, err := outbox.Open(filepath.Join(t.TempDir(), "outbox.db"), outbox.Options{
+		Config: network.Config, Nodes: nodes, Keys: network, Members: members, DeliverAll: true, MaxQueuedCount: limits.queuedCount,
+	})
 	requireNoError(t, err)
 	t.Cleanup(func() { box.Close() })
 	mapping, err := paymentfile.ReadMapping(strings.NewReader("identifier,account\nAAAADEFF,0\nBBBBDEFF,1\nCCCCDEFF,2\nAAAADEFF002,4\n"))
@@ -76,7 +85,7 @@ func newFixtureOnNode(t *testing.T, network *sdktest.Network, nodeIndex int, mem
 	requireNoError(t, err)
 	return &fixture{New(Options{
 		Config: network.Config, Currency: paymentfile.Currency{Code: "EUR", Decimals: 2}, Outbox: box, Nodes: nodes, Members: members, Mapping: mapping,
-		Tokens: CallerTokens{sha256.Sum256([]byte(callerToken))}, Limits: limits, Logger: slog.New(slog.DiscardHandler),
+		Tokens: CallerTokens{sha256.Sum256([]byte(callerToken))}, Limits: limits.Limits, Logger: slog.New(slog.DiscardHandler),
 	}), t, openAPI}
 }
 

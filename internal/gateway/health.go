@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
@@ -93,6 +94,30 @@ func (g *Gateway) waitForStage(ctx context.Context, batch []outbox.Payment, stag
 	return g.Outbox.WaitFor(ctx, batch, stage)
 }
 
+// withProofTimeout bounds a request that may need a current proof. In an outage it ends after nodeTimeout, until which the outbox's file may answer it.
+func (g *Gateway) withProofTimeout(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(parent, g.Nodes.GetProofTimeout())
+	ctx, cancelCause := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(nodeTimeout, func() {
+		period := g.monitor.getPeriod()
+		select {
+		case <-period.Done():
+			cancelCause(context.Cause(period))
+		case <-ctx.Done():
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancelCause(nil)
+		cancel()
+	}
+}
+
+// getFinalityLag returns the slots from the last proved block to the clock.
+func getFinalityLag(config types.Config, statistics outbox.Statistics) uint64 {
+	return uint64(max(config.SlotAt(time.Now().UnixMilli())-int64(statistics.FinalizedSlot), 0))
+}
+
 // getLagLimit returns the time as of which a gateway that is not behind has read the chain.
 func (g *Gateway) getLagLimit() time.Time {
 	return time.Now().Add(-maxLagSlots * time.Duration(g.Config.SlotDurationMs) * time.Millisecond)
@@ -118,6 +143,9 @@ func (g *Gateway) getHealth(writer http.ResponseWriter, request *http.Request) e
 		return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v", err)
 	}
 	statistics := g.Outbox.GetStatistics()
-	writeData(writer, gatewayapi.Health{GenesisRoot: g.Nodes.GetGenesisRoot(), FinalizedSlot: statistics.FinalizedSlot, QueuedCount: uint64(statistics.QueuedCount)})
+	writeData(writer, gatewayapi.Health{
+		GenesisRoot: g.Nodes.GetGenesisRoot(), FinalizedSlot: statistics.FinalizedSlot,
+		FinalityLagSlots: getFinalityLag(g.Config, statistics), QueuedCount: uint64(statistics.QueuedCount),
+	})
 	return nil
 }

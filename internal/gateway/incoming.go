@@ -25,12 +25,12 @@ func (g *Gateway) getIncomingPayments(writer http.ResponseWriter, request *http.
 	if p.err != nil {
 		return p.err
 	}
-	results, err := g.findPayments(request.Context(), uetr, outbox.Filter{IsIncoming: true})
-	if len(results) == 0 {
+	listing, err := g.listPayments(request.Context(), uetr, outbox.Filter{IsIncoming: true})
+	if len(listing.Results) == 0 {
 		return err
 	}
-	list := gatewayapi.IncomingList{IsComplete: err == nil}
-	for _, result := range results {
+	list := gatewayapi.IncomingList{IsComplete: err == nil, Freshness: listing.Freshness}
+	for _, result := range listing.Results {
 		list.Data = append(list.Data, g.describePayment(result))
 	}
 	writeJSON(writer, http.StatusOK, list)
@@ -57,7 +57,7 @@ func (g *Gateway) listCredits(writer http.ResponseWriter, request *http.Request)
 		return gatewayapi.NewError(gatewayapi.ErrRateLimited, "%d readers of incoming payments are in progress, which is the limit", maxFeedReaderCount)
 	}
 	defer g.feedPermits.Release(1)
-	page, err := g.readCredits(request.Context(), member, cursor, limit, isWaiting)
+	page, err := g.readCredits(request.Context(), creditQuery{member, limit, time.Now()}, cursor, isWaiting)
 	if err != nil {
 		return err
 	}
@@ -68,19 +68,47 @@ func (g *Gateway) listCredits(writer http.ResponseWriter, request *http.Request)
 	return nil
 }
 
-func (g *Gateway) readCredits(ctx context.Context, member uint64, cursor sdk.Cursor, limit int, isWaiting bool) (gatewayapi.CreditPage, error) {
+// creditQuery is one request for a page of credits.
+type creditQuery struct {
+	member     uint64
+	limit      int
+	receivedAt time.Time
+}
+
+// readCredits answers at once if there are credits. Otherwise it waits for a current proof or, with isWaiting, for a credit.
+func (g *Gateway) readCredits(ctx context.Context, query creditQuery, cursor sdk.Cursor, isWaiting bool) (gatewayapi.CreditPage, error) {
 	ctx, cancel := g.monitor.cancelOnOutage(ctx)
 	defer cancel()
-	deadline := time.Now().Add(pollTimeout)
-	page, err := g.readCreditPage(ctx, member, cursor, limit)
-	isAtEnd := errors.Is(err, sdk.ErrInconclusive) || err == nil && len(page.Data) == 0 && page.IsComplete
-	if !isAtEnd || !isWaiting {
+	page, isAtEnd, err := g.readCreditPage(ctx, query, cursor)
+	switch {
+	case err != nil || len(page.Data) > 0 || !isAtEnd:
 		return page, err
+	case isWaiting:
+		return g.waitForCredit(ctx, query, page.NextCursor)
 	}
-	pollContext, cancelPoll := context.WithDeadlineCause(ctx, deadline, errPageReady)
+	err = g.Nodes.RetryInconclusive(ctx, func() (err error) {
+		if err := g.Nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: query.receivedAt, FinalizedPosition: page.FinalizedPosition}); err == nil {
+			page.IsComplete, page.IsCurrent = true, true
+			return nil
+		}
+		page, isAtEnd, err = g.readCreditPage(ctx, query, page.NextCursor)
+		if err == nil && len(page.Data) == 0 && isAtEnd && !page.IsCurrent {
+			return sdk.ErrInconclusive
+		}
+		return err
+	})
+	if errors.Is(err, sdk.ErrInconclusive) && ctx.Err() == nil { // The page says that it is old.
+		return page, nil
+	}
+	return page, err
+}
+
+func (g *Gateway) waitForCredit(ctx context.Context, query creditQuery, cursor sdk.Cursor) (gatewayapi.CreditPage, error) {
+	pollContext, cancelPoll := context.WithDeadlineCause(ctx, query.receivedAt.Add(pollTimeout), errPageReady)
 	defer cancelPoll()
-	err = g.Nodes.FollowFeed(pollContext, member, page.NextCursor, func(feedPage sdk.FeedPage) error {
-		page = g.selectCredits(feedPage, limit)
+	page := gatewayapi.CreditPage{NextCursor: cursor}
+	err := g.Nodes.FollowFeed(pollContext, query.member, cursor, func(feedPage sdk.FeedPage) error {
+		page = g.buildCreditPage(ctx, query, feedPage)
 		if len(page.Data) > 0 {
 			return errPageReady
 		}
@@ -90,26 +118,28 @@ func (g *Gateway) readCredits(ctx context.Context, member uint64, cursor sdk.Cur
 	case len(page.Data) > 0:
 		return page, nil
 	case errors.Is(context.Cause(pollContext), errPageReady):
-		return g.readCreditPage(ctx, member, page.NextCursor, limit)
+		page, _, err = g.readCreditPage(ctx, query, page.NextCursor)
 	}
 	return page, err
 }
 
-// readCreditPage calls a page complete only if its node is not behind. It fails in place of an empty one.
-func (g *Gateway) readCreditPage(ctx context.Context, member uint64, cursor sdk.Cursor, limit int) (gatewayapi.CreditPage, error) {
-	lagLimit := g.getLagLimit()
-	feedPage, err := g.Nodes.GetFeedPage(ctx, member, cursor, limit)
+// readCreditPage also reports whether it has read to the end of its node's finalized chain.
+func (g *Gateway) readCreditPage(ctx context.Context, query creditQuery, cursor sdk.Cursor) (_ gatewayapi.CreditPage, isAtEnd bool, _ error) {
+	feedPage, err := g.Nodes.GetFeedPage(ctx, query.member, cursor, query.limit)
 	if err != nil {
-		return gatewayapi.CreditPage{NextCursor: cursor}, err
+		return gatewayapi.CreditPage{}, false, err
 	}
-	page := g.selectCredits(feedPage, limit)
+	return g.buildCreditPage(ctx, query, feedPage), feedPage.IsComplete, nil
+}
+
+// buildCreditPage calls a page complete only if its node is at most maxLagSlots behind.
+func (g *Gateway) buildCreditPage(ctx context.Context, query creditQuery, feedPage sdk.FeedPage) gatewayapi.CreditPage {
+	page := g.selectCredits(feedPage, query.limit)
 	if page.IsComplete {
-		err = g.Nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: lagLimit, FinalizedPosition: feedPage.FinalizedPosition})
+		page.IsComplete = g.Nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: g.getLagLimit(), FinalizedPosition: feedPage.FinalizedPosition}) == nil
 	}
-	if err != nil && len(page.Data) > 0 {
-		page.IsComplete, err = false, nil
-	}
-	return page, err
+	page.Freshness = g.Nodes.GetFreshness(feedPage.FinalizedPosition, query.receivedAt)
+	return page
 }
 
 // selectCredits keeps the transfers that raised a balance of the member. A transfer to the
@@ -146,6 +176,8 @@ func (g *Gateway) writeNotification(writer http.ResponseWriter, page gatewayapi.
 	}
 	writer.Header().Set("Puddlewick-Next-Cursor", page.NextCursor.String())
 	writer.Header().Set("Puddlewick-Is-Complete", strconv.FormatBool(page.IsComplete))
+	writer.Header().Set("Puddlewick-Is-Current", strconv.FormatBool(page.IsCurrent))
+	writer.Header().Set("Puddlewick-Finalized-Slot", strconv.FormatUint(page.FinalizedSlot, 10))
 	if len(entries) == 0 {
 		writer.WriteHeader(http.StatusNoContent)
 		return nil

@@ -18,7 +18,7 @@ func (f *fixture) settleOrder(number int, sender, recipient, amount uint64) {
 
 func TestStreamHasEachCreditOnce(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		sender, receiver := newFixture(t, network, 0, DefaultLimits), newFixture(t, network, 1, DefaultLimits)
+		sender, receiver := newFixture(t, network, 0, defaultLimits), newFixture(t, network, 1, defaultLimits)
 		sender.settleOrder(1, 0, 1, 10)
 		sender.settleOrder(2, 0, 1, 2*sdktest.InitialBalance) // Rejected.
 		sender.settleOrder(3, 0, 2, 30)                       // Another member's.
@@ -59,12 +59,12 @@ func TestStreamHasEachCreditOnce(t *testing.T) {
 
 func TestOnlyTheExactPaymentMatches(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		sender, receiver := newFixture(t, network, 0, DefaultLimits), newFixture(t, network, 1, DefaultLimits)
+		sender, receiver := newFixture(t, network, 0, defaultLimits), newFixture(t, network, 1, defaultLimits)
 		checkMatch := func(expected gatewayapi.MatchOutcome, replacements ...string) {
 			t.Helper()
 			receiver.checkResponse("POST /v1/matches", formatMessage(replacements...), 200, `"match":"`+string(expected))
 		}
-		newFixture(t, network, 2, DefaultLimits).settleOrder(1, 2, 1, 1250)
+		newFixture(t, network, 2, defaultLimits).settleOrder(1, 2, 1, 1250)
 		checkMatch(gatewayapi.MatchNotFound)
 		sender.checkResponse("POST /v1/payment-files", formatMessage(), 200, "ACSC")
 		sender.checkResponse("POST /v1/matches", formatMessage(), 200, "not_found")
@@ -85,8 +85,8 @@ func TestOnlyTheExactPaymentMatches(t *testing.T) {
 func TestMatchWithinOneMemberComparesDetails(t *testing.T) {
 	runForEachTimeLimit(t, func(t *testing.T, network *sdktest.Network, formatMessage func(...string) string) {
 		paid, other := formatMessage("BBBBDEFF", "AAAADEFF002"), formatMessage("BBBBDEFF", "AAAADEFF002", "Creditor", "Other")
-		newFixture(t, network, 0, DefaultLimits).checkResponse(postFile, paid, 200, "<TxSts>ACSC")
-		second := newFixture(t, network, 0, DefaultLimits)
+		newFixture(t, network, 0, defaultLimits).checkResponse(postFile, paid, 200, "<TxSts>ACSC")
+		second := newFixture(t, network, 0, defaultLimits)
 		second.checkResponse("POST /v1/matches", other, 200, `"match":"duplicate"`)
 		second.checkResponse(postFile, other, 409, "other business details")
 		second.checkResponse("POST /v1/matches", paid, 200, `"match":"settled"`)

@@ -8,12 +8,13 @@ import (
 type Limits struct {
 	// RequestCount bounds the requests in progress. Each takes about 40 KiB while it waits.
 	RequestCount int64
-	// QueuedCount is the number of payments without a final result at which new ones are refused.
-	QueuedCount int64
 }
 
-// DefaultLimits let 3,333 payments a second each wait 15 s for finality, and queue five minutes of them in a stall.
-var DefaultLimits = Limits{RequestCount: 50_000, QueuedCount: 1_000_000}
+// DefaultLimits let 3,333 payments a second each wait 15 s for finality.
+var DefaultLimits = Limits{RequestCount: 50_000}
+
+// DefaultMaxQueuedCount is the outbox.Options.MaxQueuedCount that queues five minutes of those payments in a stall.
+const DefaultMaxQueuedCount = 1_000_000
 
 const (
 	maxOrderBytes  = 4 << 10
@@ -36,7 +37,7 @@ const (
 	maxFeedReaderCount = 64
 	defaultPageSize    = 1000
 
-	// maxLagSlots without a finality proof do not fail the health check or an empty page of credits, so that the start of a stall does not.
+	// maxLagSlots without a finality proof leave a page of credits complete and, before protocol version 3, the gateway healthy.
 	maxLagSlots = 8
 
 	headerTimeout = 10 * time.Second

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
@@ -32,6 +33,7 @@ func (g *Gateway) matchMessage(writer http.ResponseWriter, request *http.Request
 	if file.EnvelopeError != nil {
 		return gatewayapi.NewError(gatewayapi.ErrInvalidPayment, "%v", file.EnvelopeError)
 	}
+	receivedAt := time.Now() // With a time of its own, each unpaid transaction would wait for another proof.
 	matches := make([]gatewayapi.Match, len(file.Payments))
 	group, ctx := errgroup.WithContext(request.Context())
 	group.SetLimit(matchConcurrency)
@@ -40,7 +42,7 @@ func (g *Gateway) matchMessage(writer http.ResponseWriter, request *http.Request
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			matches[index], err = g.matchPayment(ctx, payment)
+			matches[index], err = g.matchPayment(ctx, payment, receivedAt)
 			return err
 		})
 	}
@@ -53,14 +55,15 @@ func (g *Gateway) matchMessage(writer http.ResponseWriter, request *http.Request
 }
 
 // matchPayment ignores Restriction, which concerns only when to send.
-func (g *Gateway) matchPayment(ctx context.Context, claimed paymentfile.Payment) (gatewayapi.Match, error) {
+func (g *Gateway) matchPayment(ctx context.Context, claimed paymentfile.Payment, receivedAt time.Time) (gatewayapi.Match, error) {
 	details := claimed.GetDetails()
 	match := gatewayapi.Match{
 		Outcome: gatewayapi.MatchNotFound, UETR: uuid.UUID(claimed.UETR),
 		InstructionID: details.InstructionID, EndToEndID: details.EndToEndID, TransactionID: details.TransactionID,
 	}
-	actual, err := g.findClaimedTransfer(ctx, claimed)
-	if errors.Is(err, gatewayapi.ErrPaymentNotFound) {
+	actual, err := g.findClaimedTransfer(ctx, claimed, receivedAt)
+	if failure, ok := errors.AsType[*gatewayapi.Error](err); ok && failure.Code == gatewayapi.ErrPaymentNotFound {
+		match.Freshness = failure.Freshness
 		return match, nil
 	}
 	if err != nil {
@@ -80,18 +83,18 @@ func (g *Gateway) matchPayment(ctx context.Context, claimed paymentfile.Payment)
 
 // findClaimedTransfer returns the sender's transfer with the claimed recipient and amount, or else its first.
 // Any member can put any UETR on a transfer, so only the named sender's counts.
-func (g *Gateway) findClaimedTransfer(ctx context.Context, claimed paymentfile.Payment) (outbox.Result, error) {
+func (g *Gateway) findClaimedTransfer(ctx context.Context, claimed paymentfile.Payment, receivedAt time.Time) (outbox.Result, error) {
 	hasClaimedTerms := func(result outbox.Result) bool {
 		return result.Sender == claimed.Sender && result.Recipient == claimed.Recipient && result.Amount == claimed.Amount
 	}
-	results, err := g.findPayments(ctx, claimed.UETR, outbox.Filter{IsIncoming: true, Sender: &claimed.Sender})
+	results, err := g.findPayments(ctx, claimed.UETR, outbox.Filter{IsIncoming: true, Sender: &claimed.Sender, RequestTime: receivedAt})
 	if err != nil {
 		return outbox.Result{}, err
 	}
 	first := results[0]
 	if first.Status == sdk.StatusSettled && !slices.ContainsFunc(results, hasClaimedTerms) {
 		// A lookup for one sender ends at a settled transfer. Only the whole list shows that no later one exists.
-		results, err = g.findPayments(ctx, claimed.UETR, outbox.Filter{IsIncoming: true})
+		results, err = g.findPayments(ctx, claimed.UETR, outbox.Filter{IsIncoming: true, RequestTime: receivedAt})
 	}
 	if index := slices.IndexFunc(results, hasClaimedTerms); index >= 0 {
 		return results[index], nil

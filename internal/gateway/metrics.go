@@ -29,11 +29,11 @@ func newMetrics(options Options) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "queued_payments", Help: "Payments without a final result."},
 		func() float64 { return float64(getStatistics().QueuedCount) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "finality_lag_slots", Help: "Slots from the last proved block to the clock."},
-		func() float64 {
-			return max(0, float64(options.Config.SlotAt(time.Now().UnixMilli()))-float64(getStatistics().FinalizedSlot))
-		})
+		func() float64 { return float64(getFinalityLag(options.Config, getStatistics())) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "resent_transfers_total", Help: "Transfers that were submitted again."},
 		func() float64 { return float64(getStatistics().ResentCount) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "unchecked_transfers_total", Help: "Transfers that the ledger ignored as unchecked, and that were signed again."},
+		func() float64 { return float64(getStatistics().UncheckedCount) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "node_backpressure_total", Help: "Submissions that a node deferred."},
 		func() float64 { return float64(getStatistics().BackpressureCount) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "duplicate_payments_total", Help: "Settled transfers whose UETR another account of the member had settled."},

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -27,12 +26,11 @@ func (g *Gateway) putPayment(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	batch := []outbox.Payment{{UETR: uetr, Sender: order.Sender, Recipient: order.Recipient, Amount: order.Amount, ExpirySlot: order.ExpirySlot}}
-	ctx, cancel := context.WithTimeout(request.Context(), nodeTimeout)
-	defer cancel()
-	err = g.checkQueueLimit(ctx, batch)
-	if err != nil {
+	if err := g.requireCheckedMember(); err != nil {
 		return err
 	}
+	ctx, cancel := g.withProofTimeout(request.Context())
+	defer cancel()
 	_, err = g.Outbox.Enqueue(ctx, batch)
 	if err != nil {
 		return err
@@ -42,19 +40,6 @@ func (g *Gateway) putPayment(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	return g.writePayment(writer, results[0], receivedAt)
-}
-
-// checkQueueLimit lets known payments through, so that a full queue hides no result.
-func (g *Gateway) checkQueueLimit(ctx context.Context, batch []outbox.Payment) error {
-	queuedCount := int64(g.Outbox.GetStatistics().QueuedCount)
-	if queuedCount < g.Limits.QueuedCount {
-		return nil
-	}
-	results, err := g.Outbox.Check(ctx, batch)
-	if err == nil && slices.ContainsFunc(results, func(result outbox.Result) bool { return result.IsNew }) {
-		return gatewayapi.NewError(gatewayapi.ErrRateLimited, "%d payments have no final result, expected fewer than %d", queuedCount, g.Limits.QueuedCount)
-	}
-	return err
 }
 
 // getPayment leaves out incoming payments: a bank that passes one on keeps its UETR, and must
@@ -94,7 +79,7 @@ func (g *Gateway) waitForUETR(ctx context.Context, known []outbox.Result, filter
 		return awaited, err
 	}
 	results, err := g.findPayments(ctx, queued.UETR, filter)
-	if errors.Is(err, gatewayapi.ErrPaymentNotFound) { // filter.Sender is that of the cancelled order.
+	if errors.Is(err, gatewayapi.ErrPaymentNotFound) { // filter.Sender is that of the order that has lost.
 		return awaited, nil
 	}
 	return results, err
@@ -102,17 +87,25 @@ func (g *Gateway) waitForUETR(ctx context.Context, known []outbox.Result, filter
 
 // findPayments returns at least one result, or gatewayapi.ErrPaymentNotFound.
 func (g *Gateway) findPayments(ctx context.Context, uetr sdk.UETR, filter outbox.Filter) ([]outbox.Result, error) {
+	listing, err := g.listPayments(ctx, uetr, filter)
+	return listing.Results, err
+}
+
+func (g *Gateway) listPayments(ctx context.Context, uetr sdk.UETR, filter outbox.Filter) (outbox.Listing, error) {
 	if err := g.requireCheckedMember(); err != nil {
-		return nil, err
+		return outbox.Listing{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	ctx, cancel := g.withProofTimeout(ctx)
 	defer cancel()
-	results, err := g.Outbox.LookupFiltered(ctx, uetr, filter)
-	if errors.Is(err, outbox.ErrUnknownUETR) {
-		return nil, gatewayapi.NewError(gatewayapi.ErrPaymentNotFound,
-			"neither this gateway nor the finalized chain has such a payment with uetr=%s; it may still be on its way, so pay it only under the same UETR", uetr)
+	listing, err := g.Outbox.ListPayments(ctx, uetr, filter)
+	if !errors.Is(err, outbox.ErrUnknownUETR) {
+		return listing, err
 	}
-	return results, err
+	failure := gatewayapi.NewError(gatewayapi.ErrPaymentNotFound,
+		"neither this gateway nor the chain up to %s has such a payment with uetr=%s; it may still be on its way, so pay it only under the same UETR",
+		listing.Freshness.FormatFinality(), uetr)
+	failure.Freshness = &listing.Freshness
+	return listing, failure
 }
 
 func (g *Gateway) writePayment(writer http.ResponseWriter, result outbox.Result, receivedAt time.Time) error {

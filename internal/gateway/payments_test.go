@@ -18,7 +18,7 @@ var paymentPath = "/v1/payments/" + formatUETR(1)
 
 func TestPaymentIsMadeOnce(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		first, second := newFixture(t, network, 0, DefaultLimits), newFixture(t, network, 0, DefaultLimits)
+		first, second := newFixture(t, network, 0, defaultLimits), newFixture(t, network, 0, defaultLimits)
 		first.checkResponse("GET "+paymentPath+"?wait=finalized", "", 404, "payment_not_found")
 		first.checkResponse("PUT "+paymentPath, formatOrder(0, 1, 1250), 200, `"status":"pending"`, `"block_slot":null`, `"id":"0x`)
 		first.checkResponse("GET "+paymentPath, "", 200, `"status":"pending"`, `"id":"0x`)
@@ -30,7 +30,7 @@ func TestPaymentIsMadeOnce(t *testing.T) {
 		}
 		result := first.checkResponse("GET "+paymentPath+"?wait=finalized", "", 200, `"finalized":true`).Body.String()
 		group.Wait()
-		for _, f := range []*fixture{first, second, newFixture(t, network, 0, DefaultLimits)} {
+		for _, f := range []*fixture{first, second, newFixture(t, network, 0, defaultLimits)} {
 			f.checkResponse("GET "+paymentPath, "", 200, result)
 			f.checkResponse("PUT "+paymentPath, formatOrder(0, 1, 1250), 200, result)
 			for _, order := range []string{formatOrder(4, 1, 1250), formatOrder(0, 2, 1250), formatOrder(0, 1, 1251)} {
@@ -44,7 +44,7 @@ func TestPaymentIsMadeOnce(t *testing.T) {
 
 func TestInvalidRequestsPayNothing(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		f := newFixture(t, network, 0, DefaultLimits)
+		f := newFixture(t, network, 0, defaultLimits)
 		order := formatOrder(0, 1, 5)
 		for _, test := range []struct{ original, replacement, expected string }{
 			{`"sender":"0",`, "", "sender is missing"},
@@ -76,7 +76,7 @@ func TestInvalidRequestsPayNothing(t *testing.T) {
 
 func TestFileWithReusedIdentifiersIsRefused(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		f := newFixture(t, network, 0, DefaultLimits)
+		f := newFixture(t, network, 0, defaultLimits)
 		for _, message := range []string{formatMessage(), formatMessage("<UETR>"+formatUETR(1)+"</UETR>", "")} {
 			for range 2 {
 				f.checkResponse("POST /v1/payment-files", message, 200, "<TxSts>ACSC", "<OrgnlEndToEndId>E1", "<OrgnlUETR>")
@@ -90,7 +90,7 @@ func TestFileWithReusedIdentifiersIsRefused(t *testing.T) {
 
 func TestFileReportsRejections(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		f := newFixture(t, network, 0, DefaultLimits)
+		f := newFixture(t, network, 0, defaultLimits)
 		time.Sleep(3 * time.Second)
 		timeLimit := "<SttlmTmReq><RjctTm>" + time.Now().Format("15:04:05Z07:00") + "</RjctTm></SttlmTmReq>"
 		f.checkResponse("POST /v1/payment-files", formatMessage("<DbtrAgt>", timeLimit+"<DbtrAgt>"), 200, "<TxSts>RJCT", "TM01")
@@ -100,7 +100,7 @@ func TestFileReportsRejections(t *testing.T) {
 
 func TestOutageEndsWaitsAndKeepsPayment(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		f := newFixture(t, network, 0, Limits{RequestCount: 1, QueuedCount: 1})
+		f := newFixture(t, network, 0, testLimits{Limits{RequestCount: 1}, 1})
 		var monitor errgroup.Group
 		monitor.Go(func() error { return f.monitorNodes(t.Context()) })
 		t.Cleanup(func() { requireNoError(t, monitor.Wait()) })
@@ -146,7 +146,7 @@ func FuzzParseOrder(f *testing.F) {
 func TestSecondGatewayRefusesEarlierExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, order := sdktest.NewNetwork(1, 1), formatOrder(0, 1, 10)
-		first, second := newFixture(t, network, 0, DefaultLimits), newFixture(t, network, 0, DefaultLimits)
+		first, second := newFixture(t, network, 0, defaultLimits), newFixture(t, network, 0, defaultLimits)
 		addExpiry := func(slot string) string { return strings.Replace(order, "}", `,"expiry_slot":"`+slot+`"}`, 1) }
 		unlimited, limited := " /v1/payments/"+formatUETR(1), " /v1/payments/"+formatUETR(2)
 		first.checkResponse("PUT"+unlimited, order, 200)
@@ -169,7 +169,7 @@ func TestStoredFileGetsNoConflictForAnotherGatewaysExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := sdktest.NewNetwork(1, 1)
 		time.Sleep(time.Until(time.UnixMilli(network.Config.SlotStartMs(0))))
-		first, second := newFixture(t, network, 0, DefaultLimits), newFixture(t, network, 0, DefaultLimits)
+		first, second := newFixture(t, network, 0, defaultLimits), newFixture(t, network, 0, defaultLimits)
 		first.checkResponse("POST /v1/payment-files?wait=acknowledged", formatMessage(), 200)
 		other := formatMessage(formatUETR(1), formatUETR(2), "E1", "E2")
 		other = other[strings.Index(other, "<CdtTrfTxInf>"):strings.Index(other, "</FIToFICstmrCdtTrf>")]

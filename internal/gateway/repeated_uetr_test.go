@@ -29,7 +29,7 @@ func submitTransfer(t *testing.T, network *sdktest.Network, sender, amount uint6
 func TestWaitForCancelledOrderReturnsSettledPayment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := sdktest.NewNetwork(1, 1)
-		f, path := newFixture(t, network, 0, DefaultLimits), "/v1/payments/"+formatUETR(1)
+		f, path := newFixture(t, network, 0, defaultLimits), "/v1/payments/"+formatUETR(1)
 		f.checkResponse("PUT "+path, formatOrder(0, 1, 10), 200, "pending")
 		var group sync.WaitGroup
 		waitForPayment := func() { f.checkResponse("GET "+path+"?wait=finalized", "", 200, "settled", `"sender":"4"`) }
@@ -49,7 +49,7 @@ func TestWaitForCancelledOrderReturnsSettledPayment(t *testing.T) {
 
 func TestEverySettledTransferOfSenderIsListedAndMatched(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		receiver := newFixture(t, network, 1, DefaultLimits)
+		receiver := newFixture(t, network, 1, defaultLimits)
 		for _, amount := range []uint64{700, 1250} {
 			submitTransfer(t, network, 0, amount)
 			time.Sleep(5 * time.Second)
@@ -71,7 +71,7 @@ func TestEverySettledTransferOfSenderIsListedAndMatched(t *testing.T) {
 func TestQueuedPaymentRefusesEarlierExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := sdktest.NewNetwork(1, 1)
-		f, order := newFixture(t, network, 0, DefaultLimits), formatOrder(0, 1, 10)
+		f, order := newFixture(t, network, 0, defaultLimits), formatOrder(0, 1, 10)
 		addExpiry := func(slot string) string { return strings.Replace(order, "}", `,"expiry_slot":"`+slot+`"}`, 1) }
 		unlimited, limited := "PUT /v1/payments/"+formatUETR(1), "PUT /v1/payments/"+formatUETR(2)
 		f.checkResponse(unlimited, order, 200)

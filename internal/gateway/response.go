@@ -23,9 +23,16 @@ func classifyError(err error) *gatewayapi.Error {
 	apiError, isClassified := errors.AsType[*gatewayapi.Error](err)
 	_, isRefusedPayment := errors.AsType[outbox.PaymentErrors](err)
 	_, isRefusedFile := errors.AsType[paymentfile.ValidationErrors](err)
+	full, isQueueFull := errors.AsType[*outbox.QueueFullError](err)
 	switch {
 	case isClassified:
 		return apiError
+	case isQueueFull && full.NewCount > full.MaxQueuedCount:
+		return gatewayapi.NewError(gatewayapi.ErrTooLarge, "%v; split the file, or raise --max-queued-payments", err)
+	case isQueueFull:
+		return gatewayapi.NewError(gatewayapi.ErrRateLimited, "%v", err)
+	case errors.Is(err, sdk.ErrForeignCursor):
+		return gatewayapi.NewError(gatewayapi.ErrMalformedRequest, "%v", err)
 	case errors.Is(err, outbox.ErrConflict):
 		return gatewayapi.NewError(gatewayapi.ErrConflict, "%v", err)
 	case isRefusedPayment || isRefusedFile:

@@ -80,7 +80,7 @@ func TestHTTP2IsServedByXNet(t *testing.T) {
 	certificateSource.StartTLS()
 	defer certificateSource.Close()
 	for _, scheme := range []string{"http", "https"} {
-		f := newFixture(t, sdktest.NewNetwork(1, 1), 0, DefaultLimits)
+		f := newFixture(t, sdktest.NewNetwork(1, 1), 0, defaultLimits)
 		f.router.HandleFunc("/stack", func(writer http.ResponseWriter, _ *http.Request) { writeData(writer, string(debug.Stack())) })
 		listener, err := Listen("127.0.0.1:0", "", "", DefaultLimits)
 		requireNoError(t, err)
@@ -105,7 +105,7 @@ func formatLargeMessage() string {
 
 func TestWaitingUploadsNeitherBlockTheirConnectionNorTimeOut(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		f := newFixture(t, network, 0, DefaultLimits)
+		f := newFixture(t, network, 0, defaultLimits)
 		client := f.connectHTTP2()
 		requireNoError(t, f.largeFilePermits.Acquire(t.Context(), maxLargeFileCount))
 		const uploadCount = 20
@@ -133,7 +133,7 @@ func TestWaitingUploadsNeitherBlockTheirConnectionNorTimeOut(t *testing.T) {
 
 func TestUploadTimesOutOnlyWithoutProgress(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		client := newFixture(t, network, 0, DefaultLimits).connectHTTP2()
+		client := newFixture(t, network, 0, defaultLimits).connectHTTP2()
 		for interval, expectedStatus := range map[time.Duration]int{transferTimeout / 3: 200, transferTimeout * 2: 503} {
 			reader, writer := io.Pipe()
 			go func() {

@@ -17,7 +17,7 @@ import (
 )
 
 func TestEveryRouteIsDocumentedAndNeedsToken(t *testing.T) {
-	f, document := newFixture(t, sdktest.NewNetwork(1, 1), 0, DefaultLimits), loadOpenAPI(t)
+	f, document := newFixture(t, sdktest.NewNetwork(1, 1), 0, defaultLimits), loadOpenAPI(t)
 	operationCount := 0
 	for _, item := range document.Paths.Map() {
 		operationCount += len(item.Operations())
@@ -80,7 +80,7 @@ func TestRealNetworkNeedsLongPrivateTokens(t *testing.T) {
 func TestClientPaysOverSocketUntilShutdown(t *testing.T) {
 	network := sdktest.NewNetwork(1, 1)
 	network.Nodes[0].AdvanceOnSubmission()
-	f := newFixture(t, network, 0, DefaultLimits)
+	f := newFixture(t, network, 0, defaultLimits)
 	listener, err := Listen("127.0.0.1:0", "", "", DefaultLimits)
 	requireNoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -115,7 +115,7 @@ func TestClientPaysOverSocketUntilShutdown(t *testing.T) {
 
 func TestTokenExpiryMetricExistsOnlyWithToken(t *testing.T) {
 	const name = "puddlewick_gateway_api_token_expiry_timestamp_seconds"
-	f := newFixture(t, sdktest.NewNetwork(1, 1), 0, DefaultLimits)
+	f := newFixture(t, sdktest.NewNetwork(1, 1), 0, defaultLimits)
 	if strings.Contains(f.checkResponse("GET /metrics", "", 200).Body.String(), name) {
 		t.Errorf("%s is exported without a token, expected no series", name)
 	}

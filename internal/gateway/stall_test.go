@@ -21,7 +21,7 @@ import (
 
 // newServingFixture runs a gateway of member 0 with its monitor, and returns the path of its outbox.
 func newServingFixture(t *testing.T, network *sdktest.Network, keys sdk.Keys, expectedServeError error) (*fixture, string) {
-	f, path := newFixture(t, network, 0, DefaultLimits), filepath.Join(t.TempDir(), "outbox.db")
+	f, path := newFixture(t, network, 0, defaultLimits), filepath.Join(t.TempDir(), "outbox.db")
 	requireNoError(t, f.Outbox.Close())
 	box, err := outbox.Open(path, outbox.Options{Config: f.Config, Nodes: f.Nodes, Keys: keys, Members: f.Members, DeliverAll: true})
 	requireNoError(t, err)

@@ -136,6 +136,7 @@ func TestFailedReadRenewsTheSendCheck(t *testing.T) {
 		f.sleepUntilSlot(1)
 		nodes, err := sdk.NewPoolFromClients([]*sdk.Client{f.Nodes[0].NewClient()}, sdk.Options{GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, f.Network).GetVerifier(), OwnNodeCount: 1})
 		f.requireNoError(err)
+		nodes.GetVerifier().SetClock(nil)
 		box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Nodes: nodes})
 		f.finalize(box, unpaidPayments)
 		f.sleepUntilSlot(30)

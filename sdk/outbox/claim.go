@@ -2,14 +2,18 @@ package outbox
 
 import (
 	"crypto/sha256"
-	"slices"
+	"encoding/binary"
 
 	"github.com/google/uuid"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
 // A time limit leaves no room for a tag, so such a payment is queued behind its claim: a transfer of 0 to the sender's
 // own account that carries the tag (docs/bank/payment-files.md). Every outbox derives the same UETR for it, and
 // an account uses a UETR once. So the chain has one claim, which tells whose payment the later transfer is.
+// It is derived directly before its payment, with that one's stamp, so the payment is unchecked whenever the claim is.
 // Claims stay on the chain, so the derivation may not change.
 const claimDomain = "puddlewick/1/claim"
 
@@ -21,7 +25,10 @@ func (p Payment) isClaim() bool { return p.Amount == 0 && p.Sender == p.Recipien
 
 // deriveClaimUETR covers all terms, so that a claim says nothing about a transfer with other ones.
 func (p Payment) deriveClaimUETR() UETR {
-	terms := appendIntegers([]byte(claimDomain), p.Sender, p.Recipient, p.Amount, p.ExpirySlot)
+	terms := []byte(claimDomain)
+	for _, term := range []uint64{p.Sender, p.Recipient, p.Amount, p.ExpirySlot} {
+		terms = binary.LittleEndian.AppendUint64(terms, term)
+	}
 	return UETR(uuid.NewHash(sha256.New(), uuid.UUID(p.UETR), terms, 8))
 }
 
@@ -29,31 +36,44 @@ func (p Payment) buildClaim(tag uint64) Payment {
 	return Payment{UETR: p.deriveClaimUETR(), Sender: p.Sender, Recipient: p.Sender, ExpirySlot: tag, Digest: p.Digest}
 }
 
-// findClaim returns the finalized claim for the terms of payment, or nil.
-func (s *store) findClaim(payment Payment) (*record, error) {
+// findQueuedClaim returns nil unless e, which may be nil, has a claim that is not decided.
+func (s *submitter) findQueuedClaim(e *entry) *entry {
+	if e == nil || !e.needsClaim() {
+		return nil
+	}
+	return s.findQueued(e.deriveClaimUETR(), e.Sender)
+}
+
+// removeUnusedClaims removes those whose payments are final, which format versions 2 and 3 kept in the queue.
+func (s *submitter) removeUnusedClaims() {
+	isUsed := map[*entry]bool{}
+	for _, e := range s.entries {
+		isUsed[s.findQueuedClaim(e)] = true
+	}
+	for _, e := range s.entries {
+		if e.isClaim() && !isUsed[e] {
+			s.store.PutRemoval(e.UETR)
+		}
+	}
+}
+
+// findClaim returns the decided claim for the terms of payment, or nil.
+func (e *environment) findClaim(payment Payment) (*storage.Record, error) {
 	if !payment.hasTimeLimit() {
 		return nil, nil
 	}
-	return s.findSenderRecord(payment.deriveClaimUETR(), payment.Sender)
+	return e.findSenderDecision(payment.deriveClaimUETR(), payment.Sender)
 }
 
-// findSenderRecord returns nil if sender has no record with uetr.
-func (s *store) findSenderRecord(uetr UETR, sender uint64) (*record, error) {
-	records, err := s.findRecords(uetr)
-	index := slices.IndexFunc(records, func(r record) bool { return r.Sender == sender })
-	if index < 0 {
-		return nil, err
-	}
-	return &records[index], nil
+// isClaimOf reports whether claim, which may be nil, precedes the transfer with id. A later one is void: another outbox sent that transfer without details.
+func isClaimOf(claim *storage.Record, id types.TransferID) bool {
+	return claim != nil && claim.ID.Nonce() < id.Nonce()
 }
-
-// isBefore reports whether r, which may be nil, precedes nonce. A claim after its transfer is void: another outbox sent that one without details.
-func (r *record) isBefore(nonce uint64) bool { return r != nil && r.id.Nonce() < nonce }
 
 // checkClaim refuses a new payment whose terms another payment has claimed, and notes a claim that must not be sent again.
 func (a *admission) checkClaim(index int) error {
 	payment := a.batch[index]
-	claim, err := a.store.findClaim(payment)
+	claim, err := a.findClaim(payment)
 	if claim == nil {
 		return err
 	}
@@ -64,21 +84,25 @@ func (a *admission) checkClaim(index int) error {
 	return nil
 }
 
-// compareClaim decides whether r, which has a time limit and is about to be stored, has the details of the queued payment.
-func (o *Outbox) compareClaim(r *record, writer *recordWriter) error {
-	queued := o.store.findQueued(r.UETR, r.Sender)
+// compareClaim decides whether r, which is about to be stored, has the details of a queued payment with a time limit.
+func (s *submitter) compareClaim(r *storage.Record, writer *storage.RecordWriter) error {
+	decided := Payment(r.Payment)
+	if !decided.hasTimeLimit() {
+		return nil
+	}
+	queued := s.findQueued(r.UETR, r.Sender)
 	if queued == nil || !queued.hasDigest() {
 		return nil
 	}
-	writer.flush() // The claim is usually the previous record.
-	claim, err := o.store.findClaim(r.Payment)
-	if !claim.isBefore(r.id.Nonce()) {
+	writer.Flush() // The claim is usually the previous record.
+	claim, err := s.findClaim(decided)
+	if !isClaimOf(claim, r.ID) {
 		return err
 	}
 	isConfirmed := claim.Digest == queued.Digest
-	if signer := o.signers[r.Sender]; !isConfirmed && signer != nil && signer.tagKey != nil {
+	if signer := s.signers[r.Sender]; !isConfirmed && signer != nil && signer.tagKey != nil {
 		tag := signer.tagKey.computeTag(queued.Payment)
-		isConfirmed, r.hasConflictingClaim = tag == claim.ExpirySlot, areTagsInConflict(tag, claim.ExpirySlot)
+		isConfirmed, queued.hasConflictingClaim = tag == claim.ExpirySlot, areTagsInConflict(tag, claim.ExpirySlot)
 	}
 	if isConfirmed {
 		r.Digest = queued.Digest

@@ -263,7 +263,7 @@ func TestDroppedPaymentsAreListedUntilTheyAreEnqueuedAgain(t *testing.T) {
 		f.finalize(box, newPayments(0, 0, 1))
 		_, err := box.Enqueue(f.t.Context(), batch)
 		f.requireNoError(errors.Join(err, box.Close()))
-		outbox.DropQueue(f.t, path, f.GenesisRoot)
+		f.requireNoError(outbox.DropQueue(path, f.GenesisRoot))
 		requireDropped := func(expected []outbox.Payment) {
 			f.t.Helper()
 			f.requireNoError(box.Close())

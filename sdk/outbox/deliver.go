@@ -37,95 +37,11 @@ func (p Progress) GetCount(stage Stage) int {
 	return [...]int{p.Total, p.Acknowledged, p.Included, p.Finalized}[stage]
 }
 
-// entry is a payment that is, or has been, in the queue.
-type entry struct {
-	Payment
-	sequence uint64
-	// link is its transfer, or nil if it has none yet.
-	link       *link
-	deliveries *deliveryList
-	stage      Stage
-	result     uint8 // At StageFinalized.
-	// isConflict is set if link is another payment with its UETR.
-	isConflict   bool
-	hasPaidTerms bool // At StageFinalized, link has its accounts and amount.
-	isUnverified bool // At StageFinalized, the details of link are unknown.
-	isWaiting    bool // It is in chain.waiting.
-	isCancelled  bool // It is in metadata.Cancelled.
-}
-
-func (e *entry) getStatus() sdk.TransferStatus {
-	switch {
-	case e.stage == StageFinalized && e.isConflict:
-		return conflictStatus
-	case e.stage == StageFinalized:
-		return qualifyStatus(e.getChainStatus(), e.isUnverified)
-	case e.stage == StageIncluded:
-		return sdk.TransferStatus{ID: e.link.id, Status: sdk.StatusIncluded, BlockSlot: e.link.block.Position.Unreviewed(), BlockRoot: e.link.block.Root, Index: new(uint64(e.link.index))}
-	case e.link == nil || e.isConflict:
-		return sdk.TransferStatus{Status: sdk.StatusPending}
-	}
-	return sdk.TransferStatus{ID: e.link.id, Status: sdk.StatusPending}
-}
-
-func (e *entry) getChainStatus() sdk.TransferStatus {
-	return newFinalStatus(e.link.id, *e.link.block, uint64(e.link.index), e.result)
-}
-
-// getCallerStatus is getStatus for a caller that waits with payment. The entry's business details may be another caller's.
-func (e *entry) getCallerStatus(payment Payment) sdk.TransferStatus {
-	if e.hasPaidTerms && !payment.hasDigest() {
-		return e.getChainStatus()
-	}
-	return qualifyStatus(e.getStatus(), payment.isUnverifiedBy(e.Payment))
-}
-
-// updateStage follows a change of link. e may be nil, as for a foreign link.
-func (e *entry) updateStage() {
-	switch {
-	case e == nil:
-	case e.link == nil || e.isConflict:
-		e.setStage(stageQueued)
-	case e.link.block != nil:
-		e.setStage(StageIncluded)
-	case e.link.isAcknowledged:
-		e.setStage(StageAcknowledged)
-	default:
-		e.setStage(stageQueued)
-	}
-}
-
-func (e *entry) setResult(r *record) {
-	if e.stage == StageFinalized {
-		return // publishResults has set it, and a caller may be reading it.
-	}
-	if e.link == nil || e.link.id != r.id {
-		e.link = &link{id: r.id}
-	}
-	e.link.block, e.link.index = r.block, uint32(r.index)
-	e.result, e.isConflict, e.isUnverified = r.result, r.hasConflictingClaim || e.conflictsWith(r.Payment), e.isUnverifiedBy(r.Payment)
-	e.hasPaidTerms = e.hasSameTerms(r.Payment)
-	e.setStage(StageFinalized)
-}
-
-func (e *entry) setStage(stage Stage) {
-	previous := e.stage
-	e.stage = stage
-	for list := e.deliveries; list != nil; list = list.next {
-		d := list.delivery
-		d.counts[previous]--
-		d.counts[stage]++
-		if d.getProgress().GetCount(d.stage) == len(d.batch) {
-			d.finish(nil)
-		}
-	}
-}
-
 // delivery is one call of Deliver or WaitFor. The loop owns it until done is closed.
 type delivery struct {
-	outbox *Outbox
-	batch  []Payment
-	stage  Stage
+	submitter *submitter
+	batch     []Payment
+	stage     Stage
 	// entries has one element for each payment, or is nil if one is not enqueued.
 	entries []*entry
 	counts  [StageFinalized + 1]int
@@ -193,7 +109,7 @@ func (d *delivery) finish(err error) {
 			d.statuses[index] = e.getCallerStatus(d.batch[index])
 		}
 	}
-	d.outbox.wakeCaller(d)
+	d.submitter.callers.wakeCaller(d)
 }
 
 func (d *delivery) checkForeignExpiries() error {
@@ -230,9 +146,9 @@ func (d *delivery) yieldResults(yield func(int, Result) bool) {
 }
 
 // listDeliveries returns those that have not finished.
-func (o *Outbox) listDeliveries() []*delivery {
+func (s *submitter) listDeliveries() []*delivery {
 	isListed := map[*delivery]bool{}
-	for _, e := range o.store.queue {
+	for _, e := range s.entries {
 		for list := e.deliveries; list != nil; list = list.next {
 			if !list.delivery.isFinished {
 				isListed[list.delivery] = true
@@ -249,11 +165,11 @@ func (d *delivery) checkFailures() {
 		if e.stage >= d.stage {
 			continue
 		}
-		chainFailure := d.outbox.chains[e.Sender].failure
-		if chainFailure == nil {
+		queueFailure := d.submitter.queues[e.Sender].failure
+		if queueFailure == nil {
 			return
 		}
-		failure = cmp.Or(failure, chainFailure)
+		failure = cmp.Or(failure, queueFailure)
 	}
 	d.finish(failure)
 }
@@ -289,11 +205,11 @@ func (o *Outbox) WaitFor(ctx context.Context, batch []Payment, stage Stage) ([]R
 }
 
 func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage, isReleased bool, onProgress func(Progress)) (iter.Seq2[int, Result], error) {
-	d := &delivery{outbox: o, batch: batch, stage: stage, entries: make([]*entry, len(batch)), done: make(chan struct{})}
+	d := &delivery{submitter: o.submitter, batch: batch, stage: stage, entries: make([]*entry, len(batch)), done: make(chan struct{})}
 	deferred, release := o.deferCancellation(ctx)
 	defer release()
 	detachBatch := func() { d.batch = slices.Clone(batch) }
-	if err := o.executeDetachable(deferred, func() error { return o.startDelivery(ctx, d, isReleased) }, detachBatch); err != nil {
+	if err := o.executeDetachable(deferred, func() error { return o.submitter.startDelivery(ctx, d, isReleased) }, detachBatch); err != nil {
 		d.markAbandoned()
 		return nil, err
 	}
@@ -316,7 +232,7 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 			if onProgress != nil {
 				onProgress(d.progress)
 			}
-			d.resolveUnverified(ctx)
+			o.resolveUnverified(ctx, d)
 			return d.yieldResults, d.err
 		case <-ticks:
 			var progress Progress
@@ -327,18 +243,18 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 	}
 }
 
-func (o *Outbox) describeTimeout(ctx context.Context) error {
-	cause, recent := context.Cause(ctx), o.warnings.getRecentCause()
+func (s *submitter) describeTimeout(ctx context.Context) error {
+	cause, recent := context.Cause(ctx), s.warnings.getRecentCause()
 	if recent == nil || errors.Is(recent, cause) {
 		return cause
 	}
 	return fmt.Errorf("%w; last error: %w", cause, recent)
 }
 
-func (o *Outbox) startDelivery(ctx context.Context, d *delivery, isReleased bool) (err error) {
+func (s *submitter) startDelivery(ctx context.Context, d *delivery, isReleased bool) (err error) {
 	for index := range d.batch {
 		payment := d.batch[index] // A caller that returns during a read replaces d.batch.
-		d.entries[index], err = o.findEntry(payment)
+		d.entries[index], err = s.findEntry(payment)
 		if err != nil {
 			return err
 		}
@@ -348,8 +264,8 @@ func (o *Outbox) startDelivery(ctx context.Context, d *delivery, isReleased bool
 		}
 	}
 	d.unwatchContext = context.AfterFunc(ctx, func() {
-		cause := o.describeTimeout(ctx)
-		_ = o.update(o.ctx, func() { d.finish(cause) }) // If the outbox has stopped, so has the call.
+		cause := s.describeTimeout(ctx)
+		_ = s.update(s.ctx, func() { d.finish(cause) }) // If the outbox has stopped, so has the call.
 	})
 	onlyThis := &deliveryList{delivery: d} // Shared by the entries that have no other.
 	for _, e := range d.entries {
@@ -358,14 +274,14 @@ func (o *Outbox) startDelivery(ctx context.Context, d *delivery, isReleased bool
 			continue
 		}
 		e.deliveries = prependUnfinished(e.deliveries, onlyThis)
-		c := o.chains[e.Sender]
-		o.followMember(o.getChainMember(c))
-		if isReleased && c.failure != nil {
-			c.failure, c.isBlocked = nil, false
-			o.checkSignal.notify()
+		q := s.queues[e.Sender]
+		s.reader.followMember(s.getQueueMember(q))
+		if isReleased && q.failure != nil {
+			q.failure, q.isBlocked = nil, false
+			s.gateSignal.notify()
 		}
 		if isReleased {
-			o.releasePayment(e)
+			s.releasePayment(e)
 		}
 	}
 	if d.getProgress().GetCount(d.stage) == len(d.batch) {
@@ -374,27 +290,41 @@ func (o *Outbox) startDelivery(ctx context.Context, d *delivery, isReleased bool
 	return nil
 }
 
-// findEntry returns nil if payment is neither queued nor finalized.
-func (o *Outbox) findEntry(payment Payment) (*entry, error) {
-	if e := o.store.queue[payment.UETR]; e != nil && e.hasSameTerms(payment) {
-		return e, nil
+// failDeliveries ends every waiting call with an error that a retry would repeat.
+func (s *submitter) failDeliveries(cause error) {
+	for _, d := range s.listDeliveries() {
+		d.finish(cause)
 	}
-	records, err := o.store.findRecords(payment.UETR)
-	index := slices.IndexFunc(records, func(r record) bool { return r.Sender == payment.Sender })
-	if index < 0 {
-		return nil, err
-	}
-	e := &entry{Payment: payment}
-	e.setResult(&records[index])
-	return e, nil
 }
 
-// failDeliveries ends every waiting call with an error that retrying cannot cure.
-func (o *Outbox) failDeliveries(cause error) {
-	o.warnings.addWarning("the nodes refuse this outbox", cause)
-	_ = o.update(o.ctx, func() { // If the outbox has stopped, so have the calls.
-		for _, d := range o.listDeliveries() {
-			d.finish(cause)
+// wakeUpGroupSize callers are woken by one goroutine.
+const wakeUpGroupSize = 512
+
+// callerWaker closes the channels of finished deliveries on other goroutines: waking a caller costs more than finalizing its payment.
+type callerWaker struct {
+	goroutines *sync.WaitGroup
+	wakeUps    []*delivery
+}
+
+func (w *callerWaker) wakeCaller(d *delivery) {
+	w.wakeUps = append(w.wakeUps, d)
+	if len(w.wakeUps) == wakeUpGroupSize {
+		w.flushWakeUps()
+	}
+}
+
+func (w *callerWaker) flushWakeUps() {
+	wakeUps := w.wakeUps
+	w.wakeUps = nil
+	if len(wakeUps) == 0 {
+		return
+	}
+	w.goroutines.Go(func() {
+		for _, d := range wakeUps {
+			close(d.done)
+		}
+		for _, d := range wakeUps {
+			d.unwatchContext()
 		}
 	})
 }

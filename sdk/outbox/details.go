@@ -68,7 +68,7 @@ func (p Payment) hasOtherDetails(other Payment) bool {
 	if p.hasDigest() && other.hasDigest() {
 		return p.Digest != other.Digest
 	}
-	return p.hasTag() && areTagsInConflict(p.ExpirySlot, other.ExpirySlot)
+	return p.hasDigest() && p.hasTag() && areTagsInConflict(p.ExpirySlot, other.ExpirySlot)
 }
 
 // isUnverifiedBy reports whether p has business details that known does not confirm.
@@ -90,9 +90,9 @@ func (p Payment) deriveMatchUETR() UETR {
 
 // resolveUnverified runs on the caller's goroutine after d has finished. It compares the payments that another
 // outbox's transfers have finalized, for which the loop had no key. If that fails, they stay unverified.
-func (d *delivery) resolveUnverified(ctx context.Context) {
+func (o *Outbox) resolveUnverified(ctx context.Context, d *delivery) {
 	var indices []int
-	comparison := &admission{Outbox: d.outbox}
+	comparison := &admission{Outbox: o}
 	for index, payment := range d.batch {
 		if payment.hasDigest() && d.getStatus(index).Status == StatusUnverified {
 			indices, comparison.batch = append(indices, index), append(comparison.batch, payment)
@@ -102,16 +102,16 @@ func (d *delivery) resolveUnverified(ctx context.Context) {
 	if comparison.isDetached {
 		return
 	}
-	for position, result := range comparison.results {
+	for offset, result := range comparison.results {
 		if result.Finalized {
-			d.resolvedStatuses = setElement(d.resolvedStatuses, uint64(indices[position]), result.TransferStatus)
+			d.resolvedStatuses = setElement(d.resolvedStatuses, uint64(indices[offset]), result.TransferStatus)
 		}
 	}
 }
 
 // findTagKey returns nil if the bank lacks the sender's key, or if it has noted a need for it.
 func (a *admission) findTagKey(sender uint64) *tagKey {
-	signer := a.signers[sender]
+	signer := a.submitter.signers[sender]
 	query, isFetched := a.keys[sender]
 	if isFetched {
 		signer = query.signer

@@ -25,8 +25,8 @@ type deviceSignature struct {
 	value  types.EdSignature
 }
 
-func (l *link) hasSignatureOf(signer *accountSigner) bool {
-	return l.deviceSignature != nil && l.deviceSignature.signer.publicKey == signer.publicKey
+func (t *pendingTransfer) hasSignatureOf(signer *accountSigner) bool {
+	return t.deviceSignature != nil && t.deviceSignature.signer.publicKey == signer.publicKey
 }
 
 func (s *accountSigner) isInDevice() bool {
@@ -34,80 +34,80 @@ func (s *accountSigner) isInDevice() bool {
 	return isMonitored
 }
 
-// startDeviceJob has the links of c from position start on signed, and c scheduled again. A chain has one job at a time.
-func (o *Outbox) startDeviceJob(c *chain, signer *accountSigner, start int) {
-	if c.hasDeviceJob {
+// startDeviceJob has the pending transfers of q from start on signed, and q scheduled again. A queue has one job at a time.
+func (s *submitter) startDeviceJob(q *senderQueue, signer *accountSigner, start int) {
+	if q.hasDeviceJob {
 		return
 	}
-	c.hasDeviceJob = true
-	c.deriveLinks(start + maxDeviceJobTransfers)
+	q.hasDeviceJob = true
+	s.deriveTransfers(q, start+maxDeviceJobTransfers, s.assignStamp)
 	var b batch
-	for position := start; position < min(len(c.links), start+maxDeviceJobTransfers) && c.links[position].isSignable(); position++ {
-		b.addTransfer(c, position, signer)
+	for index := start; index < min(len(q.pending), start+maxDeviceJobTransfers) && s.canSign(q.pending[index]); index++ {
+		b.addTransfer(q, index, signer)
 	}
-	o.goroutines.Go(func() {
-		reportSignature, release := o.deviceJobs.acquirePermit(o.ctx)
+	s.goroutines.Go(func() {
+		reportSignature, release := s.keys.deviceJobs.acquirePermit(s.ctx)
 		startTime := time.Now()
 		var signatureTime atomic.Pointer[time.Time] // Of the latest success.
-		err := o.signBatch(o.ctx, &b, func(err error) {
+		err := s.signBatch(s.ctx, &b, func(err error) {
 			reportSignature()
 			if err == nil {
 				signatureTime.Store(new(time.Now()))
 			}
 		})
 		release()
-		_ = o.update(o.ctx, func() { // It fails only if the outbox has stopped.
-			c.hasDeviceJob = false
+		_ = s.update(s.ctx, func() { // It fails only if the outbox has stopped.
+			q.hasDeviceJob = false
 			for index, item := range b.items { // Also after an error, or a device that often fails would complete no job.
 				if signature := b.transfers[index].Signature; signature != (types.EdSignature{}) {
-					item.link.deviceSignature = &deviceSignature{signer, signature}
+					item.transfer.deviceSignature = &deviceSignature{signer, signature}
 				}
 			}
 			if latest := signatureTime.Load(); latest != nil {
-				c.keyOutage, startTime = keyOutage{}, *latest
-				c.clearKeyFailure()
+				q.keyOutage, startTime = keyOutage{}, *latest
+				q.clearKeyFailure()
 			}
 			switch {
-			case o.ctx.Err() != nil:
+			case s.ctx.Err() != nil:
 			case err != nil:
-				o.handleSignError(c, startTime, err)
+				s.handleSignError(q, startTime, err)
 			default:
-				o.scheduleChain(c)
+				s.scheduleQueue(q)
 			}
 		})
 	})
 }
 
-// startKeyJob has the signer of c found, and c scheduled again. It counts as the chain's device job, because the search may call a device.
-func (o *Outbox) startKeyJob(c *chain) {
-	if c.hasDeviceJob {
+// startKeyJob has the signer of q found, and q scheduled again. It counts as the queue's device job, because the search may call a device.
+func (s *submitter) startKeyJob(q *senderQueue) {
+	if q.hasDeviceJob {
 		return
 	}
-	c.hasDeviceJob = true
-	query, node, hadFailure := newAccountQuery(c), o.node, c.failure != nil
-	o.goroutines.Go(func() {
-		reportProgress, release := o.keyJobs.acquirePermit(o.ctx)
-		_, err := sdk.Call(o.ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
-			ctx, cancel := context.WithTimeout(o.ctx, stallTimeout+o.computeSubmitTimeout(0))
+	q.hasDeviceJob = true
+	query, node, hadFailure := newAccountQuery(q), s.session.node, q.failure != nil
+	s.goroutines.Go(func() {
+		reportProgress, release := s.keys.keyJobs.acquirePermit(s.ctx)
+		err := s.callNode(s.ctx, func(client *sdk.Client) error {
+			ctx, cancel := context.WithTimeout(s.ctx, stallTimeout+s.computeSubmitTimeout(0))
 			defer cancel()
-			return struct{}{}, o.runQuery(ctx, client, &query)
+			return s.runQuery(ctx, client, &query)
 		})
 		reportProgress()
 		release()
-		_ = o.update(o.ctx, func() { // It fails only if the outbox has stopped.
-			c.hasDeviceJob = false
+		_ = s.update(s.ctx, func() { // It fails only if the outbox has stopped.
+			q.hasDeviceJob = false
 			switch {
-			case o.ctx.Err() != nil:
+			case s.ctx.Err() != nil:
 			case err != nil:
-				o.warnings.addRetry(err)
-				o.resetCheck(c)
-				o.blockChain(c)
-			case query.keyError != nil && hadFailure && c.failure == nil:
-				o.scheduleChain(c) // A caller has retried during the search, and may have supplied the key first.
+				s.warnings.addRetry(err)
+				s.resetGate(q)
+				s.blockQueue(q)
+			case query.keyError != nil && hadFailure && q.failure == nil:
+				s.scheduleQueue(q) // A caller has retried during the search, and may have supplied the key first.
 			default:
 				// A refusal by the previous node is no reason to leave the current one.
-				query.isAnswered, query.needsKey = true, query.needsKey && o.node == node
-				o.applyQuery(&query)
+				query.isAnswered, query.needsKey = true, query.needsKey && s.session.node == node
+				s.applyQuery(&query)
 			}
 		})
 	})
@@ -121,16 +121,16 @@ type deviceJobLimiter struct {
 }
 
 // acquirePermit returns when a job may start, or ctx has ended. The job calls reportSignature after each signature.
-func (l *deviceJobLimiter) acquirePermit(ctx context.Context) (reportSignature, release func()) {
+func (t *deviceJobLimiter) acquirePermit(ctx context.Context) (reportSignature, release func()) {
 	for ctx.Err() == nil {
-		previousCount := l.signatureCount.Load()
+		previousCount := t.signatureCount.Load()
 		select {
-		case l.permits <- struct{}{}:
-			return func() { l.signatureCount.Add(1) }, func() { <-l.permits }
+		case t.permits <- struct{}{}:
+			return func() { t.signatureCount.Add(1) }, func() { <-t.permits }
 		case <-ctx.Done():
 		case <-time.After(permitTimeout):
 		}
-		if l.signatureCount.Load() == previousCount {
+		if t.signatureCount.Load() == previousCount {
 			break
 		}
 	}

@@ -89,7 +89,7 @@ func (a *admission) checkMembers(ctx context.Context) error {
 	members := slices.Collect(maps.Keys(a.staleMembers))
 	err := a.update(ctx, func() {
 		for _, member := range members {
-			a.followMember(member)
+			a.outgoing.followMember(member)
 		}
 	})
 	if err != nil {
@@ -97,7 +97,7 @@ func (a *admission) checkMembers(ctx context.Context) error {
 	}
 	wasStale := false
 	err = a.nodes.RetryInconclusive(ctx, func() error {
-		err := a.checkOutgoing(ctx, members, a.requestTime, a.isGapAccepted)
+		err := a.submitter.checkHistory(ctx, members, a.requestTime, !a.isStored)
 		isStale := errors.Is(err, sdk.ErrStaleProof)
 		if isStale && wasStale { // Correct nodes finalize a block at slightly different times.
 			a.nodes.ReportFailure(a.nodes.GetCurrent(), err)
@@ -113,7 +113,9 @@ func (a *admission) checkMembers(ctx context.Context) error {
 	return a.update(ctx, func() {
 		for _, member := range members {
 			a.checkedMembers = setElement(a.checkedMembers, member, true)
-			a.current[member] = a.current[member] || a.gapError == nil
+			if a.gapError == nil {
+				a.submitter.gate.caughtUp[member] = true
+			}
 		}
 	})
 }
@@ -126,7 +128,7 @@ func (a *admission) fetchKeys(ctx context.Context) error {
 		query := &accountQuery{sender: sender, publicKey: publicKey, needsKey: true}
 		a.keys = setElement(a.keys, sender, query)
 		group.Go(func() error {
-			query.signer, query.keyError = a.findSigner(sender, publicKey)
+			query.signer, query.keyError = a.submitter.keys.findSigner(sender, publicKey)
 			if query.keyError == nil {
 				return nil
 			}
@@ -170,6 +172,5 @@ func (a *admission) completeSigner(signer *accountSigner) (err error) {
 }
 
 func (a *admission) fetchHeadKey(ctx context.Context, query *accountQuery) error {
-	_, err := sdk.Call(ctx, a.nodes, func(client *sdk.Client) (struct{}, error) { return struct{}{}, a.runQuery(ctx, client, query) })
-	return err
+	return a.callNode(ctx, func(client *sdk.Client) error { return a.submitter.runQuery(ctx, client, query) })
 }

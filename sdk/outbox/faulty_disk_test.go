@@ -5,6 +5,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
 // FaultyDisk models the device below one outbox file, whose real content stands for the page cache.
@@ -49,7 +51,7 @@ func (d *FaultyDisk) GetDurableContent() []byte {
 
 // GetOptions puts an outbox on the disk. What the file has at the first Open is durable.
 func (d *FaultyDisk) GetOptions() Options {
-	return Options{Testing: Testing{wrapFile: func(file storageFile) storageFile {
+	return Options{Testing: Testing{wrapFile: func(file storage.File) storage.File {
 		if d.durable == nil {
 			d.durable, _ = os.ReadFile(file.Name())
 		}
@@ -58,7 +60,7 @@ func (d *FaultyDisk) GetOptions() Options {
 }
 
 type faultyFile struct {
-	storageFile
+	storage.File
 	disk *FaultyDisk
 }
 
@@ -69,7 +71,7 @@ func (f faultyFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if onRead != nil {
 		onRead()
 	}
-	return f.storageFile.ReadAt(buffer, offset)
+	return f.File.ReadAt(buffer, offset)
 }
 
 func (f faultyFile) WriteAt(content []byte, offset int64) (int, error) {
@@ -78,7 +80,7 @@ func (f faultyFile) WriteAt(content []byte, offset int64) (int, error) {
 	if faults.CapacityBytes > 0 {
 		accepted = content[:min(int64(len(content)), max(faults.CapacityBytes-offset, 0))]
 	}
-	count, err := f.storageFile.WriteAt(accepted, offset)
+	count, err := f.File.WriteAt(accepted, offset)
 	f.disk.dirty = append(f.disk.dirty, diskWrite{offset, bytes.Clone(accepted)})
 	f.disk.mutex.Unlock()
 	if faults.OnWrite != nil {

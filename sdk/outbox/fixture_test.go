@@ -126,7 +126,7 @@ func (f *fixture) requirePaidOnce(results []outbox.Result) {
 		for index, signed := range body.Transfers {
 			k := key{signed.Transfer.Reference, signed.Transfer.Sender}
 			if first, exists := items[k]; exists {
-				f.t.Fatalf("uetr=%s was paid in slot %d and again in slot %d", k.uetr, first.BlockSlot, snapshot.Block.Header.Position.Unreviewed())
+				f.t.Fatalf("uetr=%s was paid in slot %d and again in slot %d", k.uetr, first.BlockSlot, snapshot.Block.Header.Position.GetSlot())
 			}
 			items[k] = sdk.NewFeedItem(signed.Transfer, snapshot.Block.Header, uint64(index), body.Results[index])
 		}

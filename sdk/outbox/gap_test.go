@@ -265,23 +265,6 @@ func TestTransferAfterAGapIsKnownAndEndsItsQueuedPayment(t *testing.T) {
 	})
 }
 
-func TestQueryLeavesAFormat2FileUnchanged(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		f.payAndAge()
-		path := f.copyFile("testdata/format-2-gaps.outbox", f.newPath())
-		content := f.readFile(path)
-		box := f.openWith(path, outbox.Options{IsQueryOnly: true})
-		f.requireLookup(box, unpaidPayments, nil)
-		f.requireLookup(box, outgoingPayments, nil)
-		if !slices.Equal(f.readFile(path), content) {
-			f.t.Error("the query changed the file")
-		}
-		if _, err := box.Enqueue(f.t.Context(), newPayments(0, 2, 1)); err == nil {
-			f.t.Error("Enqueue succeeded with IsQueryOnly, expected an error")
-		}
-	})
-}
-
 func TestAcceptedGapSurvivesRestartWithUnreachableNode(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()

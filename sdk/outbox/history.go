@@ -1,39 +1,37 @@
 package outbox
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"math"
-	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
 const (
 	// hintPageSize is the number of feed items in which the next missing transfer is sought.
 	hintPageSize = 1000
-	// maxUselessBlocks in a row without a missing transfer make the outbox consult the feed again.
-	maxUselessBlocks = 8
+	// maxUnmatchedBlocks in a row without a missing transfer make the outbox consult the feed again.
+	maxUnmatchedBlocks = 8
 )
 
 // nonceRange is the part of an account's finalized transfers that the outbox has not read.
 type nonceRange struct{ next, end uint64 }
 
-// missingHistory has the finalized transfers of one member, in fromSlot..toSlot, that the outbox lacks.
+// missingHistory has the finalized transfers of one member, in the blocks from first to last, that the outbox lacks.
 type missingHistory struct {
-	member           uint64
-	fromSlot, toSlot uint64
-	ranges           map[uint64]nonceRange // By sender.
+	member      uint64
+	first, last types.Position
+	ranges      map[uint64]nonceRange // By sender.
 }
 
-// updateRange compares a sender's range with its tip. The loop calls it.
-func (m *missingHistory) updateRange(s *store, sender uint64) (hasShrunk bool) {
+// updateRange compares a sender's range with its finalized nonce. The loop calls it.
+func (m *missingHistory) updateRange(store *storage.Store, sender uint64) (hasShrunk bool) {
 	missing, exists := m.ranges[sender]
-	next := s.findAccount(sender).Nonce
+	next := store.FindAccount(sender).FinalizedNonce
 	switch {
 	case !exists:
 		return false
@@ -45,39 +43,48 @@ func (m *missingHistory) updateRange(s *store, sender uint64) (hasShrunk bool) {
 	return next > missing.next
 }
 
-// skipToCheckpoint compares the tips with the proved nonces of a checkpoint, and reads only the blocks
+func (m *missingHistory) hasSender(sender uint64) bool {
+	_, exists := m.ranges[sender]
+	return exists
+}
+
+// skipToCheckpoint compares the stored nonces with the proved ones of a checkpoint, and reads only the blocks
 // with transfers that it lacks. So an idle outbox needs no history at all, however old the chain is.
-func (o *Outbox) skipToCheckpoint(ctx context.Context) error {
+func (r *outgoingReader) skipToCheckpoint(ctx context.Context) error {
 	var members memberSet
-	if err := o.update(ctx, func() { members, o.readEndTime, o.sendCheckTime = o.followed, time.Time{}, time.Time{} }); err != nil {
+	err := r.update(ctx, func() {
+		members = r.followed
+		r.observer.handleSkipStart()
+	})
+	if err != nil {
 		return err
 	}
-	histories, err := o.readCheckpointHistories(ctx, &members)
+	histories, err := r.readCheckpointHistories(ctx, &members)
 	if err != nil {
 		return err
 	}
 	for _, member := range members.listMembers() {
-		if err := o.skipMemberToCheckpoint(ctx, histories[member], &members); err != nil {
+		if err := r.skipMemberToCheckpoint(ctx, histories[member], &members); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (o *Outbox) readCheckpointHistories(ctx context.Context, members *memberSet) (map[uint64]*missingHistory, error) {
-	return sdk.Call(ctx, o.nodes, func(client *sdk.Client) (map[uint64]*missingHistory, error) {
-		return o.readCheckpointNonces(ctx, client, members)
+func (r *outgoingReader) readCheckpointHistories(ctx context.Context, members *memberSet) (map[uint64]*missingHistory, error) {
+	return sdk.Call(ctx, r.nodes, func(client *sdk.Client) (map[uint64]*missingHistory, error) {
+		return r.readCheckpointNonces(ctx, client, members)
 	})
 }
 
-func (o *Outbox) readCheckpointNonces(ctx context.Context, client *sdk.Client, members *memberSet) (map[uint64]*missingHistory, error) {
-	state, err := o.verifier.GetCheckpointState(ctx, client)
+func (r *outgoingReader) readCheckpointNonces(ctx context.Context, client *sdk.Client, members *memberSet) (map[uint64]*missingHistory, error) {
+	state, err := r.verifier.GetCheckpointState(ctx, client)
 	if err != nil {
 		return nil, err
 	}
 	histories := map[uint64]*missingHistory{}
 	for _, member := range members.listMembers() {
-		histories[member] = &missingHistory{member: member, toSlot: state.Position.Unreviewed(), ranges: map[uint64]nonceRange{}}
+		histories[member] = &missingHistory{member: member, last: state.Position, ranges: map[uint64]nonceRange{}}
 	}
 	err = state.VisitAccounts(ctx, client, 0, state.AccountCount, func(firstIndex uint64, accounts []types.Account) {
 		for offset := range accounts {
@@ -89,196 +96,166 @@ func (o *Outbox) readCheckpointNonces(ctx context.Context, client *sdk.Client, m
 	return histories, err
 }
 
-// skipMemberToCheckpoint stores a gap for history that the nodes lack. A tip never moves over a gap,
+// skipMemberToCheckpoint stores a gap for history that the nodes lack. A finalized nonce never advances over a gap,
 // and the queued payments of the accounts that sent nothing in that time get their results.
-func (o *Outbox) skipMemberToCheckpoint(ctx context.Context, missing *missingHistory, members *memberSet) error {
-	var initial memberState
-	err := o.update(ctx, func() { initial = o.store.getMember(missing.member) })
-	skipped := slotRange{FromSlot: max(initial.OutgoingSlot, 1), EndSlot: missing.toSlot + 1}
+func (r *outgoingReader) skipMemberToCheckpoint(ctx context.Context, missing *missingHistory, members *memberSet) error {
+	var initial storage.Member
+	err := r.update(ctx, func() { initial = r.store.GetMember(missing.member) })
+	skipped := sdk.PositionRange{From: getFirstUnread(initial.NextOutgoing), End: missing.last.GetSuccessor()}
 	if err != nil || skipped.IsEmpty() {
 		return err
 	}
-	missing.fromSlot = skipped.FromSlot
+	missing.first = skipped.From
 	if initial.OutgoingGap.IsEmpty() {
-		err = o.readMissingHistory(ctx, missing, members)
-	} else { // The nonce of an account whose tip is behind does not show what it has sent since the gap.
-		err = o.readEveryBlock(ctx, missing.fromSlot, missing.toSlot, members)
+		err = r.readMissingHistory(ctx, missing, members)
+	} else { // The nonce of an account that is behind does not show what it has sent since the gap.
+		err = r.readEveryBlock(ctx, missing.first, missing.last, members)
 	}
 	if err != nil && !errors.Is(err, sdk.ErrHistoryUnavailable) {
 		return err
 	}
-	return o.update(ctx, func() {
-		state := o.store.getMember(missing.member)
+	hasGap := err != nil && len(missing.ranges) > 0
+	return r.update(ctx, func() {
+		state := r.store.GetMember(missing.member)
 		if !initial.OutgoingGap.IsEmpty() && state.OutgoingGap.IsEmpty() { // As in markRead, the blocks are read again.
 			return
 		}
-		state.OutgoingSlot = max(state.OutgoingSlot, skipped.EndSlot)
-		if gap := state.OutgoingGap; err != nil && len(missing.ranges) > 0 {
-			state.OutgoingGap = slotRange{FromSlot: min(cmp.Or(gap.FromSlot, skipped.FromSlot), skipped.FromSlot), EndSlot: max(gap.EndSlot, skipped.EndSlot)}
+		state.NextOutgoing = types.MaxPosition(state.NextOutgoing, skipped.End)
+		if hasGap {
+			state.OutgoingGap = extendRange(state.OutgoingGap, skipped)
 		}
-		o.store.putMetadata(metadata{Members: []memberState{state}})
+		r.store.PutMember(state)
 	})
 }
 
-// readEveryBlock applies every finalized block from fromSlot to at least toSlot.
-func (o *Outbox) readEveryBlock(ctx context.Context, fromSlot, toSlot uint64, members *memberSet) error {
-	_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
-		finalized, err := o.verifier.GetFinalizedHeader(ctx, client)
-		if err == nil && finalized.Position.Unreviewed() < toSlot {
-			err = fmt.Errorf("%s proves finalized slot=%d, expected at least the checkpoint's slot=%d", client.URL(), finalized.Position.Unreviewed(), toSlot)
+// extendRange returns the smallest range that has both gap, which may be empty, and added.
+func extendRange(gap, added sdk.PositionRange) sdk.PositionRange {
+	if gap.IsEmpty() {
+		return added
+	}
+	return sdk.PositionRange{From: types.MinPosition(gap.From, added.From), End: types.MaxPosition(gap.End, added.End)}
+}
+
+// readEveryBlock applies every finalized block from first to at least last.
+func (r *outgoingReader) readEveryBlock(ctx context.Context, first, last types.Position, members *memberSet) error {
+	return r.callNode(ctx, func(client *sdk.Client) error {
+		finalized, err := r.verifier.GetFinalizedHeader(ctx, client)
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			err = o.applyFinalizedBlocks(ctx, client, finalized, fromSlot, members)
+		if finalized.Position.IsBefore(last) {
+			return fmt.Errorf("%s proves finalized position=%d, expected at least the checkpoint's position=%d", client.URL(), finalized.Position, last)
 		}
-		return struct{}{}, err
+		return r.applyFinalizedBlocks(ctx, client, finalized, first, members)
 	})
-	return err
 }
 
 // readMissingHistory fails unless it finds every missing transfer.
-func (o *Outbox) readMissingHistory(ctx context.Context, missing *missingHistory, members *memberSet) error {
-	_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
-		err := o.readHintedBlocks(ctx, client, missing, members)
+func (r *outgoingReader) readMissingHistory(ctx context.Context, missing *missingHistory, members *memberSet) error {
+	return r.callNode(ctx, func(client *sdk.Client) error {
+		err := r.readHintedBlocks(ctx, client, missing, members)
 		if err == nil && len(missing.ranges) > 0 {
 			err = fmt.Errorf("API-FEED-1: the feed of member=%d at %s omits finalized transfers of %d accounts", missing.member, client.URL(), len(missing.ranges))
 		}
-		return struct{}{}, err
+		return err
 	})
-	return err
 }
 
 // readHintedBlocks uses the node's feed only to find blocks. It takes the transfers from the proved blocks.
-func (o *Outbox) readHintedBlocks(ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet) error {
-	slot := uint64(math.MaxUint64)
-	err := o.update(ctx, func() {
+func (r *outgoingReader) readHintedBlocks(ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet) error {
+	next := endOfChain
+	err := r.update(ctx, func() {
 		for sender := range maps.Keys(missing.ranges) {
-			missing.updateRange(o.store, sender)
+			missing.updateRange(r.store, sender)
 		}
 		for sender := range missing.ranges {
-			slot = min(slot, max(o.store.findAccount(sender).Slot, missing.fromSlot))
+			next = types.MinPosition(next, types.MaxPosition(r.store.FindAccount(sender).Position, missing.first))
 		}
 	})
-	for err == nil && len(missing.ranges) > 0 && slot <= missing.toSlot {
-		slot, err = findHintedSlot(ctx, client, missing, slot)
-		if err == nil && slot <= missing.toSlot {
-			slot, err = o.readUsefulBlocks(ctx, client, missing, members, slot)
+	for err == nil && len(missing.ranges) > 0 && !next.IsAfter(missing.last) {
+		next, err = r.findHintedBlock(ctx, client, missing, next)
+		if err == nil && !next.IsAfter(missing.last) {
+			next, err = r.readMatchingBlocks(ctx, client, missing, members, next)
 		}
 	}
 	return err
 }
 
-// findHintedSlot returns the first slot from fromSlot on for which the feed lists a missing transfer, or one after toSlot.
-func findHintedSlot(ctx context.Context, client *sdk.Client, missing *missingHistory, fromSlot uint64) (uint64, error) {
-	for page := (sdk.FeedPage{NextCursor: sdk.Cursor{Position: types.UnreviewedPosition(fromSlot)}}); !page.IsComplete && page.NextCursor.Position.Unreviewed() <= missing.toSlot; {
+// findHintedBlock returns the first position from from on at which the feed lists a missing transfer, or one after missing.last.
+func (r *outgoingReader) findHintedBlock(ctx context.Context, client *sdk.Client, missing *missingHistory, from types.Position) (types.Position, error) {
+	for page := (sdk.FeedPage{NextCursor: r.verifier.NewCursor(from)}); !page.IsComplete && !page.NextCursor.Position.IsAfter(missing.last); {
 		var err error
 		page, err = client.GetFeedPage(ctx, missing.member, page.NextCursor, hintPageSize)
 		if err != nil {
-			return 0, err
+			return from, err
 		}
 		for index := range page.Items {
 			item := &page.Items[index]
 			if nonces, exists := missing.ranges[item.Sender]; exists && item.Nonce == nonces.next {
-				return item.BlockSlot, nil
+				return item.BlockPosition, nil
 			}
 		}
 	}
-	return missing.toSlot + 1, nil
+	return missing.last.GetSuccessor(), nil
 }
 
-// readUsefulBlocks applies blocks from slot on while they have missing transfers, and returns the first unread slot.
-func (o *Outbox) readUsefulBlocks(ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet, slot uint64) (uint64, error) {
-	finalized, err := o.verifier.GetFinalizedHeader(ctx, client)
+// readMatchingBlocks applies blocks from next on while they have missing transfers, and returns the first unread position.
+func (r *outgoingReader) readMatchingBlocks(
+	ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet, next types.Position,
+) (types.Position, error) {
+	finalized, err := r.verifier.GetFinalizedHeader(ctx, client)
 	if err != nil {
-		return 0, err
+		return next, err
 	}
-	ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, types.UnreviewedPosition(slot))
+	ids, err := r.verifier.ListFinalizedBlocks(ctx, client, finalized, next)
 	if err != nil {
-		return 0, err
+		return next, err
 	}
 	if len(ids) == 0 {
-		return 0, fmt.Errorf("API-FEED-1: %s lists a transfer at slot=%d, expected at most its finalized slot=%d", client.URL(), slot, finalized.Position.Unreviewed())
+		return next, fmt.Errorf("API-FEED-1: %s lists a transfer at position=%d, expected at most its finalized position=%d", client.URL(), next, finalized.Position)
 	}
-	uselessCount := 0
-	err = o.visitFinalizedViews(ctx, client, ids, members, func(view *blockView) (bool, error) {
-		slot = view.id.Position.Unreviewed() + 1
-		uselessCount++
-		err := o.execute(ctx, func() error {
-			err := o.applyFinalizedView(view)
-			for sender := range view.positionsBySender {
-				if missing.updateRange(o.store, sender) {
-					uselessCount = 0
+	unmatchedCount := 0
+	err = r.visitFinalizedViews(ctx, client, ids, members, func(view *blockView) (bool, error) {
+		next = view.id.Position.GetSuccessor()
+		unmatchedCount++
+		err := r.execute(ctx, func() error {
+			err := r.observer.applyFinalizedView(view)
+			for sender := range view.offsetsBySender {
+				if missing.updateRange(r.store, sender) {
+					unmatchedCount = 0
 				}
 			}
 			return err
 		})
-		return err == nil && uselessCount < maxUselessBlocks && len(missing.ranges) > 0, err
+		return err == nil && unmatchedCount < maxUnmatchedBlocks && len(missing.ranges) > 0, err
 	})
-	return slot, err
+	return next, err
 }
 
-// repairTips handles the senders whose finalized account a node reports to be ahead of the tip. Nearly always
-// the outbox has just not read the latest block. Otherwise their transfers are in history that was skipped.
-func (o *Outbox) repairTips(ctx context.Context) error {
-	if err := o.outgoingTask.run(ctx); err != nil {
-		return err
-	}
-	var behind []uint64
-	err := o.update(ctx, func() {
-		for sender, c := range o.chains {
-			if c.isBehind {
-				behind = append(behind, sender)
-			}
-		}
-	})
-	if err != nil {
-		return err
-	}
-	failures := map[uint64]error{}
-	err = o.nodes.Retry(ctx, o.warnings.addRetry, func() (lastFailure error) {
-		for _, sender := range behind {
-			failures[sender] = o.repairTip(ctx, sender)
-			lastFailure = cmp.Or(failures[sender], lastFailure)
-		}
-		return lastFailure
-	})
-	if !sdk.AllFailedWith(err, sdk.ErrHistoryUnavailable) {
-		return err
-	}
-	return o.update(ctx, func() {
-		for sender, failure := range failures {
-			if c := o.chains[sender]; c != nil && c.isBehind {
-				c.failure = failure
-				if errors.Is(failure, sdk.ErrHistoryUnavailable) {
-					c.historyError = failure
-				}
-			}
-		}
-	})
-}
-
-func (o *Outbox) repairTip(ctx context.Context, sender uint64) error {
-	finalized, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (sdk.Account, error) { return client.GetAccount(ctx, sender) })
-	if err == nil && sender >= uint64(len(o.verifier.GetOwners())) {
-		err = o.refreshOwners(ctx) // A file of format version 1 has only one node's word for the member.
+// readAccountHistory reads the transfers of sender that a node reports to be finalized and the file lacks.
+func (r *outgoingReader) readAccountHistory(ctx context.Context, sender uint64) error {
+	finalized, err := sdk.Call(ctx, r.nodes, func(client *sdk.Client) (sdk.Account, error) { return client.GetAccount(ctx, sender) })
+	if err == nil && sender >= uint64(len(r.verifier.GetOwners())) {
+		err = r.refreshOwners(ctx) // In a file of format version 1 the member is unverified.
 	}
 	if err != nil {
 		return err
 	}
-	var owner sdk.Owner
-	var tip accountState
+	missing := &missingHistory{last: finalized.Position}
+	var stored storage.Account
 	var members memberSet
-	err = o.update(ctx, func() {
-		owner, _ = o.findOwner(sender) // finalized.Member is not proved.
-		o.followMember(owner.Member)
-		tip, members = o.store.findAccount(sender), o.followed
+	err = r.update(ctx, func() {
+		missing.member = r.getMember(sender) // finalized.Member is not proved.
+		r.followMember(missing.member)
+		stored, members = r.store.FindAccount(sender), r.followed
 	})
-	if err != nil || finalized.Nonce <= tip.Nonce {
+	if err != nil || finalized.Nonce <= stored.FinalizedNonce {
 		return err
 	}
-	missing := &missingHistory{member: owner.Member, toSlot: finalized.Slot, ranges: map[uint64]nonceRange{sender: {tip.Nonce, finalized.Nonce}}}
-	if err := o.readMissingHistory(ctx, missing, &members); err != nil {
+	missing.ranges = map[uint64]nonceRange{sender: {stored.FinalizedNonce, finalized.Nonce}}
+	if err := r.readMissingHistory(ctx, missing, &members); err != nil {
 		return fmt.Errorf("account=%d has finalized nonce=%d, but the outbox knows only %d of its transfers and needs a node that has the history from slot=%d: %w",
-			sender, finalized.Nonce, tip.Nonce, tip.Slot, err)
+			sender, finalized.Nonce, stored.FinalizedNonce, stored.Position.GetSlot(), err)
 	}
 	return nil
 }

@@ -1,40 +1,50 @@
 package outbox
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
-// maxIncomingGaps is the limit of memberState.IncomingGaps. Beyond it, the last gap grows over slots that were read.
-const maxIncomingGaps = 64
+// incomingReader records the transfers from other members to Options.Members. It is apart from
+// the outgoingReader, because it reads every block, and payments must not wait for that.
+type incomingReader struct {
+	*environment
+	// isQueued reports, on the loop, whether sender has a queued payment with uetr.
+	isQueued func(uetr UETR, sender uint64) bool
+	trigger  signal
+	task     *sharedTask
+}
 
-// readIncoming records the transfers from other members to Options.Members, up to the end of a node's finalized chain. Blocks
-// that no node has become a gap. It is apart from the outgoing transfers, because it reads every block, and payments must not wait for that.
-func (o *Outbox) readIncoming(ctx context.Context) error {
-	if len(o.listCheckedMembers()) == 0 {
+func newIncomingReader(env *environment, isQueued func(UETR, uint64) bool) *incomingReader {
+	r := &incomingReader{environment: env, isQueued: isQueued, trigger: newSignal()}
+	r.task = newSharedTask(r.readLatest)
+	return r
+}
+
+// readLatest reads up to the end of a node's finalized chain. Blocks that no node has become a gap.
+func (r *incomingReader) readLatest(ctx context.Context) error {
+	if len(r.listCheckedMembers()) == 0 {
 		return nil
 	}
 	read := func(canSkip bool) error {
-		_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
-			unread := slotRange{FromSlot: math.MaxUint64, EndSlot: math.MaxUint64}
-			err := o.update(ctx, func() {
-				for _, member := range o.options.Members {
-					unread.FromSlot = min(unread.FromSlot, max(o.store.getMember(member).IncomingSlot, 1))
+		return r.callNode(ctx, func(client *sdk.Client) error {
+			unread := sdk.PositionRange{From: endOfChain, End: endOfChain}
+			err := r.update(ctx, func() {
+				for _, member := range r.options.Members {
+					unread.From = types.MinPosition(unread.From, getFirstUnread(r.store.GetMember(member).NextIncoming))
 				}
 			})
-			if err == nil {
-				err = o.readIncomingRange(ctx, client, unread, canSkip)
+			if err != nil {
+				return err
 			}
-			return struct{}{}, err
+			return r.readRange(ctx, client, unread, canSkip)
 		})
-		return err
 	}
 	err := read(false)
 	if errors.Is(err, sdk.ErrHistoryUnavailable) {
@@ -43,29 +53,25 @@ func (o *Outbox) readIncoming(ctx context.Context) error {
 	return err
 }
 
-// readIncomingGaps reads as much of the gaps as any node has.
-func (o *Outbox) readIncomingGaps(ctx context.Context) error {
-	var gaps []slotRange
-	err := o.update(ctx, func() {
-		for _, gap := range o.addIncomingCoverage(sdk.Coverage{}).Gaps {
-			gaps = append(gaps, slotRange{gap.From.Unreviewed(), gap.End.Unreviewed()})
-		}
-	})
+// readGaps reads as much of the gaps as any node has.
+func (r *incomingReader) readGaps(ctx context.Context) error {
+	var gaps []sdk.PositionRange
+	err := r.update(ctx, func() { gaps = r.restrictCoverage(sdk.Coverage{}).Gaps })
 	if err != nil || len(gaps) == 0 {
 		return err
 	}
-	slices.SortFunc(gaps, func(a, b slotRange) int { return cmp.Compare(b.EndSlot, a.EndSlot) })
-	history := o.nodes.GetHistory(ctx)
+	slices.SortFunc(gaps, func(a, b sdk.PositionRange) int { return b.End.Compare(a.End) })
+	earliest := types.NewPlainPosition(r.nodes.GetHistory(ctx).EarliestSlot)
 	for _, gap := range slices.Compact(gaps) {
-		if gap.EndSlot <= history.EarliestSlot {
+		if !gap.End.IsAfter(earliest) {
 			break
 		}
-		_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
-			err := o.readIncomingRange(ctx, client, gap, false)
+		err := r.callNode(ctx, func(client *sdk.Client) error {
+			err := r.readRange(ctx, client, gap, false)
 			if errors.Is(err, sdk.ErrHistoryUnavailable) {
-				err = o.readIncomingRange(ctx, client, gap, true)
+				err = r.readRange(ctx, client, gap, true)
 			}
-			return struct{}{}, err
+			return err
 		})
 		if err != nil {
 			return err
@@ -74,105 +80,110 @@ func (o *Outbox) readIncomingGaps(ctx context.Context) error {
 	return nil
 }
 
-// readIncomingRange reads the part of unread that the node has finalized. With canSkip it starts where the node's
-// history does. That is the node's word, so a gap is stored only together with a proved block after it.
-func (o *Outbox) readIncomingRange(ctx context.Context, client *sdk.Client, unread slotRange, canSkip bool) error {
-	finalized, err := o.verifier.GetFinalizedHeader(ctx, client)
+// readRange reads the part of unread that the node has finalized. With canSkip it starts where the node's
+// history does. That is unverified, so a gap is stored only together with a proved block after it.
+func (r *incomingReader) readRange(ctx context.Context, client *sdk.Client, unread sdk.PositionRange, canSkip bool) error {
+	finalized, err := r.verifier.GetFinalizedHeader(ctx, client)
 	if err != nil {
 		return err
 	}
 	if canSkip {
 		status, err := client.GetSyncStatus(ctx)
 		if err == nil {
-			unread.FromSlot, err = findBlockSlot(ctx, client, max(unread.FromSlot, status.EarliestSlot))
+			unread.From, err = findFirstBlock(ctx, client, types.MaxPosition(unread.From, types.NewPlainPosition(status.EarliestSlot)))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	isBlockExpected := canSkip || unread.EndSlot != math.MaxUint64
-	unread.EndSlot = min(unread.EndSlot, finalized.Position.Unreviewed()+1)
+	isBlockExpected := canSkip || unread.End != endOfChain
+	unread.End = types.MinPosition(unread.End, finalized.Position.GetSuccessor())
 	if unread.IsEmpty() && isBlockExpected {
-		return fmt.Errorf("%s: %w: it has no unread block before slot=%d", client.URL(), sdk.ErrHistoryUnavailable, unread.EndSlot)
+		return fmt.Errorf("%s: %w: it has no unread block before position=%d", client.URL(), sdk.ErrHistoryUnavailable, unread.End)
 	}
 	for err == nil && !unread.IsEmpty() {
-		unread.FromSlot, err = o.readIncomingBlocks(ctx, client, finalized, unread)
+		unread.From, err = r.readBlocks(ctx, client, finalized, unread)
 	}
 	return err
 }
 
-// readIncomingBlocks returns the first slot that it has not read.
-func (o *Outbox) readIncomingBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, unread slotRange) (uint64, error) {
+// readBlocks returns the first position that it has not read.
+func (r *incomingReader) readBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, unread sdk.PositionRange) (types.Position, error) {
 	var members memberSet
-	for _, member := range o.options.Members {
+	for _, member := range r.options.Members {
 		members[member] = true
 	}
-	ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, types.UnreviewedPosition(unread.FromSlot))
+	ids, err := r.verifier.ListFinalizedBlocks(ctx, client, finalized, unread.From)
 	if err != nil {
-		return 0, err
+		return unread.From, err
 	}
-	if last := slices.IndexFunc(ids, func(id sdk.BlockID) bool { return id.Position.Unreviewed()+1 >= unread.EndSlot }); last >= 0 {
+	if last := slices.IndexFunc(ids, func(id sdk.BlockID) bool { return !id.Position.GetSuccessor().IsBefore(unread.End) }); last >= 0 {
 		ids = ids[:last+1]
 	}
-	for block, err := range o.verifier.ReadBlocks(ctx, client, ids) {
+	for block, err := range r.verifier.ReadBlocks(ctx, client, ids) {
 		if err != nil {
-			return 0, err
+			return unread.From, err
 		}
-		owners, err := o.verifier.GetBlockOwners(ctx, client, block)
+		owners, err := r.verifier.GetBlockOwners(ctx, client, block)
 		if err != nil {
-			return 0, err
+			return unread.From, err
 		}
 		view := newBlockView(block, func(transfer *types.Transfer, result uint8) bool {
 			return types.IsInRecipientFeed(result) && members[owners[transfer.Recipient].Member] && !members[owners[transfer.Sender].Member]
 		})
-		err = o.update(ctx, func() {
-			writer := recordWriter{store: o.store}
-			for position := range view.transfers {
-				// A queued payment gets its record from the outgoing read, which compares its claim and moves its tip.
-				if r := view.getRecord(position); o.store.findQueued(r.UETR, r.Sender) == nil {
-					writer.putRecord(r)
-				}
-			}
-			writer.flush()
-			var change metadata
-			for _, member := range members.listMembers() {
-				change.Members = append(change.Members, o.store.getMember(member).addIncomingRange(slotRange{FromSlot: unread.FromSlot, EndSlot: block.Position.Unreviewed() + 1}))
-			}
-			o.store.putMetadata(change)
-		})
-		if err != nil {
-			return 0, err
+		if err := r.update(ctx, func() { r.storeView(view, unread.From) }); err != nil {
+			return unread.From, err
 		}
 	}
-	return ids[len(ids)-1].Position.Unreviewed() + 1, nil
+	return ids[len(ids)-1].Position.GetSuccessor(), nil
 }
 
-// addIncomingRange returns the state after the incoming transfers of read were recorded.
-func (m memberState) addIncomingRange(read slotRange) memberState {
-	var gaps []slotRange
-	appendGap := func(fromSlot, endSlot uint64) {
+// storeView also records that every block from from to that of view is read.
+func (r *incomingReader) storeView(view *blockView, from types.Position) {
+	writer := r.store.NewRecordWriter(len(view.transfers))
+	for offset := range view.transfers {
+		// A queued payment gets its record from the outgoingReader, which compares its claim and advances its sender's nonce.
+		if record := view.getRecord(offset); !r.isQueued(record.UETR, record.Sender) {
+			writer.PutRecord(record)
+		}
+	}
+	writer.Flush()
+	var change storage.Metadata
+	read := sdk.PositionRange{From: from, End: view.id.Position.GetSuccessor()}
+	for _, member := range r.options.Members {
+		change.Members = append(change.Members, addIncomingRange(r.store.GetMember(member), read))
+	}
+	r.store.PutMetadata(change)
+}
+
+// addIncomingRange returns member after the incoming transfers of read were recorded.
+// Beyond storage.MaxIncomingGaps, the last gap grows over blocks that were read.
+func addIncomingRange(member storage.Member, read sdk.PositionRange) storage.Member {
+	var gaps []sdk.PositionRange
+	appendGap := func(from, end types.Position) {
 		switch {
-		case fromSlot >= endSlot:
-		case len(gaps) == maxIncomingGaps:
-			gaps[len(gaps)-1].EndSlot = endSlot
+		case !from.IsBefore(end):
+		case len(gaps) == storage.MaxIncomingGaps:
+			gaps[len(gaps)-1].End = end
 		default:
-			gaps = append(gaps, slotRange{FromSlot: fromSlot, EndSlot: endSlot})
+			gaps = append(gaps, sdk.PositionRange{From: from, End: end})
 		}
 	}
-	for _, gap := range m.IncomingGaps {
-		appendGap(gap.FromSlot, min(gap.EndSlot, read.FromSlot))
-		appendGap(max(gap.FromSlot, read.EndSlot), gap.EndSlot)
+	for _, gap := range member.IncomingGaps {
+		appendGap(gap.From, types.MinPosition(gap.End, read.From))
+		appendGap(types.MaxPosition(gap.From, read.End), gap.End)
 	}
-	appendGap(max(m.IncomingSlot, 1), read.FromSlot)
-	m.IncomingSlot, m.IncomingGaps = max(m.IncomingSlot, read.EndSlot), gaps
-	return m
+	appendGap(getFirstUnread(member.NextIncoming), read.From)
+	member.NextIncoming, member.IncomingGaps = types.MaxPosition(member.NextIncoming, read.End), gaps
+	return member
 }
 
-// addIncomingCoverage restricts coverage to the slots whose incoming transfers are recorded.
-func (o *Outbox) addIncomingCoverage(coverage sdk.Coverage) sdk.Coverage {
-	for _, member := range o.options.Members {
-		state := o.store.getMember(member)
-		coverage.FinalizedPosition, coverage.Gaps = types.MinPosition(coverage.FinalizedPosition, types.UnreviewedPosition(max(state.IncomingSlot, 1)-1)), append(coverage.Gaps, toPositionRanges(state.IncomingGaps...)...)
+// restrictCoverage restricts coverage to the blocks whose incoming transfers are recorded.
+func (r *incomingReader) restrictCoverage(coverage sdk.Coverage) sdk.Coverage {
+	for _, member := range r.options.Members {
+		state := r.store.GetMember(member)
+		coverage.FinalizedPosition = types.MinPosition(coverage.FinalizedPosition, getLastRead(state.NextIncoming))
+		coverage.Gaps = append(coverage.Gaps, state.IncomingGaps...)
 	}
 	return coverage
 }

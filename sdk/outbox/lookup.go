@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,60 +19,17 @@ func (o *Outbox) CatchUp(ctx context.Context) error { return o.readChain(ctx, tr
 func (o *Outbox) readChain(ctx context.Context, needsIncoming bool) error {
 	ctx, release := o.bindContext(ctx)
 	defer release()
-	err := o.update(ctx, o.followOwnMembers)
+	err := o.update(ctx, o.outgoing.followOwnMembers)
 	if err == nil {
-		err = o.readOutgoingHistory(ctx)
+		err = o.outgoing.readWithGaps(ctx)
 	}
 	if err == nil {
-		err = o.headTask.run(ctx)
+		err = o.submitter.head.task.run(ctx)
 	}
 	if err == nil && needsIncoming {
-		err = o.incomingTask.run(ctx)
+		err = o.incoming.task.run(ctx)
 	}
 	return err
-}
-
-// listCheckedMembers returns Options.Members once Options.CheckMembers has passed.
-func (o *Outbox) listCheckedMembers() []uint64 {
-	if o.options.CheckMembers == nil || o.options.CheckMembers() == nil {
-		return o.options.Members
-	}
-	return nil
-}
-
-func (o *Outbox) followConfiguredMembers() {
-	for _, member := range o.listCheckedMembers() {
-		o.followMember(member)
-	}
-}
-
-// waitForMemberCheck follows Options.Members once they have passed Options.CheckMembers.
-func (o *Outbox) waitForMemberCheck() {
-	for len(o.listCheckedMembers()) == 0 {
-		if sdk.Sleep(o.ctx, sdk.PollInterval) != nil {
-			return
-		}
-	}
-	_ = o.update(o.ctx, o.followConfiguredMembers) // It fails only if the outbox has stopped.
-}
-
-// followOwnMembers follows the members of the sending accounts, and Options.Members or else those of the file.
-func (o *Outbox) followOwnMembers() {
-	o.followConfiguredMembers()
-	if len(o.options.Members) == 0 {
-		for member := range o.store.members {
-			o.followMember(member)
-		}
-	}
-	if o.scannedAccountCount == len(o.store.accounts) {
-		return
-	}
-	o.scannedAccountCount = len(o.store.accounts)
-	for index, account := range o.store.accounts {
-		if owner, _ := o.findOwner(index); account.IsSender {
-			o.followMember(owner.Member)
-		}
-	}
 }
 
 // Filter selects among the payments with one UETR. The zero value selects all.
@@ -80,6 +38,8 @@ type Filter struct {
 	IsOutgoing, IsIncoming bool
 	// Sender, unless nil, is the sending account.
 	Sender *uint64
+	// RequestTime, unless zero, replaces the time of the call as the one that a proof must cover. Lookups that share it wait for one proof.
+	RequestTime time.Time
 }
 
 func (f Filter) isExcluded(result Result) bool {
@@ -97,7 +57,20 @@ func (o *Outbox) Lookup(ctx context.Context, uetr UETR) ([]Result, error) {
 // With filter.IsIncoming it returns every settled transfer of a sender that has repeated uetr, oldest first. If it then
 // cannot tell whether there are more, it returns the settled ones that it knows together with the error.
 func (o *Outbox) LookupFiltered(ctx context.Context, uetr UETR, filter Filter) ([]Result, error) {
-	s := &search{Outbox: o, uetr: uetr, filter: filter, requestTime: time.Now()}
+	listing, err := o.ListPayments(ctx, uetr, filter)
+	return listing.Results, err
+}
+
+// Listing has the payments of a lookup.
+type Listing struct {
+	Results []Result
+	// Freshness tells up to which block the chain was searched.
+	Freshness sdk.Freshness
+}
+
+// ListPayments is LookupFiltered, and also tells how far it has searched. It does so with ErrUnknownUETR too.
+func (o *Outbox) ListPayments(ctx context.Context, uetr UETR, filter Filter) (Listing, error) {
+	s := &search{Outbox: o, uetr: uetr, filter: filter, requestTime: cmp.Or(filter.RequestTime, time.Now())}
 	err := s.refreshResults(ctx)
 	if err == nil && !s.isSufficient() {
 		err = o.nodes.RetryInconclusive(ctx, func() error { return s.searchChain(ctx) })
@@ -105,16 +78,20 @@ func (o *Outbox) LookupFiltered(ctx context.Context, uetr UETR, filter Filter) (
 	if err == nil && s.synced != nil {
 		err = o.waitForSync(ctx, s.synced)
 	}
-	if err == nil && len(s.results) == 0 {
-		err = ErrUnknownUETR
+	listing := Listing{Results: s.settledIncoming, Freshness: o.nodes.GetFreshness(s.searchedPosition, s.requestTime)}
+	switch {
+	case err != nil:
+		return listing, fmt.Errorf("uetr=%s: %w", uetr, err)
+	case len(s.results) > 0:
+		listing.Results = s.results
+		return listing, nil
+	case s.hasMembers:
+		return listing, fmt.Errorf("uetr=%s: %w, and neither has the chain up to %s", uetr, ErrUnknownUETR, listing.Freshness.FormatFinality())
 	}
-	if err != nil {
-		return s.settledIncoming, fmt.Errorf("uetr=%s: %w", uetr, err)
-	}
-	return s.results, nil
+	return listing, fmt.Errorf("uetr=%s: %w", uetr, ErrUnknownUETR)
 }
 
-// search is the state of one call of LookupFiltered.
+// search is the state of one call of ListPayments.
 type search struct {
 	*Outbox
 	uetr        UETR
@@ -123,12 +100,13 @@ type search struct {
 
 	results  []Result
 	coverage sdk.Coverage
-	// settledIncoming is a part of results that the loop never touches, so it is valid after a cancellation.
-	settledIncoming []Result
+	// settledIncoming and searchedPosition are copies that the loop never touches, so they are valid after a cancellation.
+	settledIncoming  []Result
+	searchedPosition types.Position
 	// synced, unless nil, is closed when a queued payment among results is durable.
 	synced <-chan struct{}
-	// tipNonce is that of such a payment's sender.
-	tipNonce uint64
+	// finalizedNonce is that of such a payment's sender.
+	finalizedNonce uint64
 	// hasUnknownOwner is set if the direction of a payment is uncertain.
 	hasUnknownOwner                       bool
 	hasMembers, hasOutgoingGap, isCurrent bool
@@ -136,6 +114,9 @@ type search struct {
 
 func (s *search) refreshResults(ctx context.Context) error {
 	err := s.execute(ctx, s.readResults)
+	if err == nil && s.hasMembers {
+		s.searchedPosition = s.coverage.FinalizedPosition
+	}
 	if err == nil && s.filter.IsIncoming && s.hasSettledResult() {
 		s.settledIncoming = slices.DeleteFunc(slices.Clone(s.results), func(result Result) bool { return result.Status != sdk.StatusSettled })
 	}
@@ -143,31 +124,31 @@ func (s *search) refreshResults(ctx context.Context) error {
 }
 
 func (s *search) readResults() (err error) {
-	ownersSlot := s.verifier.GetOwnersPosition()
+	ownersPosition := s.verifier.GetOwnersPosition()
 	s.results, s.hasUnknownOwner, err = s.findResults(s.uetr)
 	s.results = slices.DeleteFunc(s.results, s.filter.isExcluded)
 	if !s.filter.IsIncoming {
 		s.results = slices.CompactFunc(s.results, func(a, b Result) bool { return a.Sender == b.Sender })
 	}
 	if len(s.results) > 0 && !s.results[0].Finalized {
-		s.synced, s.tipNonce = s.requestSync(), s.store.findAccount(s.results[0].Sender).Nonce
+		s.synced, s.finalizedNonce = s.requestSync(), s.store.FindAccount(s.results[0].Sender).FinalizedNonce
 	}
-	members := s.followed.listMembers()
+	members := s.outgoing.followed.listMembers()
 	s.hasMembers = len(members) > 0
-	s.isCurrent = s.hasMembers && s.current == s.followed
+	s.isCurrent = s.hasMembers && s.submitter.gate.caughtUp == s.outgoing.followed
 	needsIncoming := !s.filter.IsOutgoing && len(s.options.Members) > 0
 	if s.filter.Sender != nil && needsIncoming {
-		if owner, isKnown := s.findOwner(*s.filter.Sender); isKnown && !s.followed[owner.Member] {
+		if owner, isKnown := s.findOwner(*s.filter.Sender); isKnown && !s.outgoing.followed[owner.Member] {
 			members = nil
 		}
 	}
-	s.coverage = s.getOutgoingCoverage(members, s.requestTime, nil)
+	s.coverage = s.outgoing.getCoverage(members, s.requestTime, nil)
 	s.hasOutgoingGap = len(s.coverage.Gaps) > 0
 	if needsIncoming {
-		s.coverage = s.addIncomingCoverage(s.coverage)
+		s.coverage = s.incoming.restrictCoverage(s.coverage)
 	}
 	if s.hasUnknownOwner {
-		s.coverage.FinalizedPosition = types.MinPosition(s.coverage.FinalizedPosition, ownersSlot)
+		s.coverage.FinalizedPosition = types.MinPosition(s.coverage.FinalizedPosition, ownersPosition)
 	}
 	return err
 }
@@ -224,31 +205,13 @@ func (s *search) checkSenderHistory(ctx context.Context) error {
 		return account, err
 	})
 	switch {
-	case err != nil || account.Nonce <= s.tipNonce:
+	case err != nil || account.Nonce <= s.finalizedNonce:
 		return err
 	case account.Position.IsAfter(s.coverage.FinalizedPosition):
-		return fmt.Errorf("%w: the chain was read to slot=%d, expected the checkpoint's slot=%d", sdk.ErrInconclusive, s.coverage.FinalizedPosition, account.Slot)
+		return fmt.Errorf("%w: the chain was read to position=%d, expected the checkpoint's position=%d",
+			sdk.ErrInconclusive, s.coverage.FinalizedPosition, account.Position)
 	}
 	return s.nodes.CheckAbsence(ctx, s.coverage)
-}
-
-func (o *Outbox) refreshOwners(ctx context.Context) error {
-	_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) ([]sdk.Owner, error) { return o.verifier.RefreshOwners(ctx, client) })
-	return err
-}
-
-// findKnown returns the queued payment and the finalized ones with uetr.
-func (o *Outbox) findKnown(uetr UETR) (known []Result, err error) {
-	if e := o.store.queue[uetr]; e != nil {
-		known = append(known, Result{Payment: e.Payment, TransferStatus: e.getStatus()})
-	}
-	records, err := o.store.findRepeatedRecords(uetr)
-	for index := range records {
-		if r := &records[index]; o.store.findQueued(uetr, r.Sender) == nil && !r.isCancellation() {
-			known = append(known, Result{Payment: r.Payment, TransferStatus: r.getStatus()})
-		}
-	}
-	return known, err
 }
 
 // findResults leaves out a payment that it cannot show to be from or to one of the outbox's members.
@@ -259,14 +222,13 @@ func (o *Outbox) findResults(uetr UETR) (_ []Result, hasUnknownOwner bool, _ err
 		if len(o.options.Members) > 0 {
 			return isKnown && slices.Contains(o.options.Members, owner.Member)
 		}
-		_, wasFollowed := o.store.members[owner.Member]
-		return isKnown && (wasFollowed || o.followed[owner.Member])
+		return isKnown && (o.store.HasMember(owner.Member) || o.outgoing.followed[owner.Member])
 	}
 	var outgoing, others []Result
-	known, err := o.findKnown(uetr)
+	known, err := o.submitter.findKnown(uetr)
 	for _, result := range known {
 		isSenderFollowed := isOwn(result.Sender)
-		result.IsOutgoing = o.store.findAccount(result.Sender).IsSender || isSenderFollowed && !o.hasAmbiguousMember(result.Sender)
+		result.IsOutgoing = o.store.FindAccount(result.Sender).IsSender || isSenderFollowed && !o.hasAmbiguousMember(result.Sender)
 		result.IsIncoming = result.Finalized && isOwn(result.Recipient)
 		if result.IsOutgoing {
 			outgoing = append(outgoing, result)
@@ -278,13 +240,13 @@ func (o *Outbox) findResults(uetr UETR) (_ []Result, hasUnknownOwner bool, _ err
 }
 
 // hasAmbiguousMember reports whether the member of account may be in the file only through a mistyped Options.Members,
-// which alone sets IncomingSlot: the file has other members too, and has never queued a payment of this one.
+// which alone sets NextIncoming: the file has other members too, and has never queued a payment of this one.
 func (o *Outbox) hasAmbiguousMember(account uint64) bool {
 	owner, _ := o.findOwner(account)
-	if len(o.options.Members) > 0 || len(o.store.members) < 2 || o.store.getMember(owner.Member).IncomingSlot == 0 {
+	if len(o.options.Members) > 0 || o.store.CountMembers() < 2 || o.store.GetMember(owner.Member).NextIncoming == (types.Position{}) {
 		return false
 	}
-	for _, other := range o.store.accounts {
+	for other := range o.store.ListAccounts() {
 		if other.IsSender && other.Member == owner.Member {
 			return false
 		}

@@ -7,7 +7,6 @@ import (
 
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
-	"puddlewick.example/puddlewick/tests/knownbugs"
 )
 
 func TestMemberIsStoredOnlyAfterItsCheck(t *testing.T) {
@@ -41,7 +40,7 @@ func (f *fixture) storeMember(path string, member uint64) {
 
 // isOutgoingInFile looks payment up without Options.Members, as a command does.
 func (f *fixture) isOutgoingInFile(path string, payment outbox.Payment) bool {
-	box := f.openWith(path, outbox.Options{IsQueryOnly: true})
+	box := f.openWith(path, outbox.Options{})
 	results, err := box.Lookup(f.t.Context(), payment.UETR)
 	f.requireNoError(errors.Join(err, box.Close()))
 	return results[0].IsOutgoing
@@ -64,19 +63,6 @@ func TestCorrectedMemberHasNoOutgoingPayments(t *testing.T) {
 			}
 		}
 	})
-}
-
-// The bank is member=1. Its file equals that of a standby gateway of member=0.
-func TestUncorrectedMemberHasNoOutgoingPayments(t *testing.T) {
-	var isOutgoing bool
-	runFixture(t, func(f *fixture) {
-		foreign, path := newPayments(0, 1, 1), f.newPath()
-		f.finalize(f.open(f.newPath(), 0), foreign)
-		defer f.runHealthySlots()()
-		f.storeMember(path, 0)
-		isOutgoing = f.isOutgoingInFile(path, foreign[0])
-	})
-	knownbugs.ExpectFailure(t, isOutgoing, "IsOutgoing=%t, expected false", isOutgoing)
 }
 
 // The incoming and the outgoing read race for each block, so the test has many payments.

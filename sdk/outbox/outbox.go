@@ -1,21 +1,17 @@
 // Package outbox sends each payment exactly once, keyed by its UETR.
 //
-// The outbox stores, for each sending account, the end of its finalized chain of
-// transfers (the tip) and a queue of payments. It moves the tip only over
-// consecutive transfers of proved blocks, and with the same write records their
-// UETRs and removes them from the queue. Each transfer that it signs names its
-// predecessor in previous_hash, so it is valid only after exactly the transfers
-// that the outbox knew, and none of those has its UETR.
+// The outbox stores a queue of payments and, for each sending account, its finalized nonce. It advances that only
+// over consecutive transfers of proved blocks, and with the same write records their UETRs and removes them from the
+// queue. Each transfer that it signs names its predecessor in previous_hash, so it is valid only after exactly the
+// transfers that the outbox knew, and none of those decides its UETR (sender_queue.go).
 //
-// That argument needs neither an up-to-date file nor a single copy of it. After a
-// crash, a restore from a backup or a start of two copies, payments may be delayed,
-// but no account pays one UETR twice (journal/outbox.md).
-//
-// Between a member's accounts there is no such link. There the outbox reads the chain
-// before it sends (coverage.go), and cancels what another account has paid (cancel.go).
+// Between a member's accounts, the ledger of protocol version 3 decides a UETR once (writer.go). Neither argument needs
+// a clock, an up-to-date file or a single copy of it. After a crash, a restore from a backup or a start of two copies,
+// payments may be delayed, but none is made twice (journal/outbox.md). Earlier protocol versions protect only each
+// account, so there the outbox reads the chain before it sends (send_check.go, cancel.go).
 //
 // One goroutine, the loop, owns the file and all state. Callers, and the goroutines
-// that talk to nodes, pass it functions through Outbox.execute.
+// that talk to nodes, pass it functions through loop.execute.
 package outbox
 
 import (
@@ -33,6 +29,7 @@ import (
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
 // Options configures an Outbox.
@@ -55,9 +52,8 @@ type Options struct {
 	// the outbox has not read. It is off because another account then pays such a UETR again
 	// (journal/bug-103-pruned-uetr.md). Turn it on only if no node and no backup has that history, and the bank's own systems never repeat a UETR.
 	AllowHistoryGap bool
-	// IsQueryOnly makes Enqueue and BindDigests fail, and leaves a file of format version 2 unchanged,
-	// because an earlier program may have it open. The outbox then uses a temporary copy.
-	IsQueryOnly bool
+	// MaxQueuedCount, unless 0, makes Enqueue and Check fail with a QueueFullError if the queue would have more payments.
+	MaxQueuedCount int
 	// OnStatus, unless nil, is called when a queued payment is included in a block, and when it is
 	// finalized. Results that the file has at Open are not reported. After a crash, the latest may be reported again.
 	// It must return quickly, and must not call the outbox.
@@ -68,43 +64,13 @@ type Options struct {
 
 // Outbox is safe for concurrent use, and several processes may share its file.
 type Outbox struct {
-	options      Options
-	nodes        *sdk.Pool
-	verifier     *sdk.Verifier
-	path         string
-	slotDuration time.Duration
+	*environment
+	submitter *submitter
+	outgoing  *outgoingReader
+	incoming  *incomingReader
 
-	// ctx ends with ErrClosed, or with a failure of the file.
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
-	goroutines sync.WaitGroup
-	close      func() error
-	commands   chan *command
-	// fileError is the first failure of the file. It is not the cause of ctx if Close came first.
-	fileError atomic.Pointer[error]
-
-	// Each signal wakes one goroutine.
-	syncSignal, submitSignal, headSignal, outgoingSignal, incomingSignal, repairSignal, contentionSignal, checkSignal signal
-
-	headTask, outgoingTask, incomingTask, outgoingGapTask *sharedTask
-	// subscribedNode is that of the latest event subscription. hasReconnected is set if the one before had it too.
-	subscribedNode atomic.Pointer[sdk.Client]
-	hasReconnected atomic.Bool
-	// announcedHead is the root of the latest head event, or zero.
-	announcedHead atomic.Pointer[types.Root]
-	// announcedFinalizedSlot is that of the latest finalized_block event. It is unproved, and only orders work.
-	announcedFinalizedSlot atomic.Uint64
-	publishedStatistics    atomic.Pointer[Statistics]
-	views                  viewCache
-	warnings               warningLog
-	// tagKeyCache maps a types.EdKey to its *tagKey.
-	tagKeyCache sync.Map
-	fileStalls  stallMonitor[fileOperation]
-	keyStalls   stallMonitor[types.EdKey]
-	// A search for a key does not wait for the permits of devices that are signing.
-	deviceJobs, keyJobs deviceJobLimiter
-
-	loopState
+	closeOnce           func() error
+	publishedStatistics atomic.Pointer[Statistics]
 }
 
 // Open opens or creates the outbox file at path, and converts a file of an earlier format. The caller closes the outbox.
@@ -119,104 +85,117 @@ func Open(path string, options Options) (*Outbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	if options.IsQueryOnly {
-		return openForQuery(path, options)
-	}
-	return openFile(path, options)
-}
-
-func openFile(path string, options Options) (_ *Outbox, err error) {
 	o := newOutbox(path, options)
-	o.store, err = openStore(path, o.nodes.GetGenesisRoot(), o)
-	if errors.Is(err, errUnknownFormat) {
-		err = migrateFile(o.ctx, path, options)
-		if err == nil {
-			o.store, err = openStore(path, o.nodes.GetGenesisRoot(), o)
-		}
-	}
+	store, err := o.openStore(o.submitter)
 	if err != nil {
 		return nil, o.wrapFileError(err)
 	}
-	if options.Testing.wrapFile != nil {
-		o.store.log.file = options.Testing.wrapFile(o.store.log.file)
-	}
-	o.store.log.file = monitoredFile{o.store.log.file, &o.fileStalls}
-	o.goroutines.Go(o.runLoop)
-	o.goroutines.Go(o.syncFile)
-	var synced <-chan struct{}
-	err = o.execute(o.ctx, func() error {
-		synced = o.requestSync() // What the file has may be only in the page cache.
-		return o.initializeState()
-	})
-	if err == nil {
-		err = o.waitForSync(o.ctx, synced)
-	}
-	if err != nil {
+	if err := o.start(store); err != nil {
 		return nil, errors.Join(err, o.Close())
 	}
 	return o, nil
 }
 
 func newOutbox(path string, options Options) *Outbox {
-	o := &Outbox{
-		options: options, nodes: options.Nodes, verifier: options.Nodes.GetVerifier(), path: path,
+	env := &environment{
+		loop: newLoop(path), options: options, nodes: options.Nodes, verifier: options.Nodes.GetVerifier(),
 		slotDuration: time.Duration(options.Config.SlotDurationMs) * time.Millisecond,
-		commands:     make(chan *command), loopState: newLoopState(),
 	}
-	o.warnings.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	o.deviceJobs.permits = make(chan struct{}, maxDeviceJobs)
-	o.keyJobs.permits = make(chan struct{}, queryConcurrency)
-	o.ctx, o.cancel = context.WithCancelCause(context.Background())
-	o.close = sync.OnceValue(o.closeFile)
-	for _, s := range []*signal{&o.syncSignal, &o.submitSignal, &o.headSignal, &o.outgoingSignal, &o.incomingSignal, &o.repairSignal, &o.contentionSignal, &o.checkSignal} {
-		*s = make(signal, 1)
-	}
-	o.headTask, o.outgoingTask, o.incomingTask = newSharedTask(o.readHead), newSharedTask(o.readOutgoing), newSharedTask(o.readIncoming)
-	o.outgoingGapTask = newSharedTask(o.readOutgoingGaps)
+	env.warnings.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s := newSubmitter(env, newKeyring(env.ctx, options.Keys, env.nodes.GetGenesisRoot()))
+	o := &Outbox{environment: env, submitter: s}
+	o.outgoing = newOutgoingReader(env, s, func() { o.goroutines.Go(o.followNodes) })
+	o.incoming = newIncomingReader(env, func(uetr UETR, sender uint64) bool { return s.findQueued(uetr, sender) != nil })
+	s.reader = o.outgoing
+	o.closeOnce = sync.OnceValue(o.stop)
 	return o
+}
+
+// start returns when the file is read and durable: what it has may be only in the page cache.
+func (o *Outbox) start(store *storage.Store) error {
+	if o.options.Testing.wrapFile != nil {
+		store.SetFile(o.options.Testing.wrapFile(store.GetFile()))
+	}
+	store.SetFile(monitoredFile{store.GetFile(), &o.fileStalls})
+	o.store, o.submitter.writer.stamps = store, store.NewStampWriter()
+	o.goroutines.Go(func() {
+		o.runCommands(o.publishChanges)
+		// Deliveries do not select on o.ctx: a block's callers would all contend for its channel's lock.
+		o.submitter.failDeliveries(context.Cause(o.ctx))
+		o.submitter.callers.flushWakeUps()
+	})
+	o.goroutines.Go(o.syncFile)
+	var synced <-chan struct{}
+	err := o.execute(o.ctx, func() error {
+		synced = o.requestSync()
+		return o.initializeState()
+	})
+	if err != nil {
+		return err
+	}
+	return o.waitForSync(o.ctx, synced)
 }
 
 // initializeState is the loop's first command, before which it has read the file.
 func (o *Outbox) initializeState() error {
 	o.applyInitialState()
-	o.followConfiguredMembers()
-	if len(o.options.Members) > 0 && !o.followed[o.options.Members[0]] {
-		o.followOwnMembers() // Queued payments do not wait for the check.
-		o.goroutines.Go(o.waitForMemberCheck)
+	o.outgoing.followConfiguredMembers()
+	if len(o.options.Members) > 0 && !o.outgoing.followed[o.options.Members[0]] {
+		o.outgoing.followOwnMembers() // Queued payments do not wait for the check.
+		o.goroutines.Go(o.outgoing.waitForMemberCheck)
 	}
-	o.uncomparedPayments = slices.Collect(maps.Values(o.store.queue))
-	return errors.Join(o.compareStoredQueue(), o.verifier.AddPin(o.store.pin))
+	s := o.submitter
+	s.removeUnusedClaims()
+	s.gate.uncompared = slices.Collect(maps.Values(s.entries))
+	return errors.Join(s.compareStoredQueue(), o.verifier.AddPin(o.store.GetPin()))
 }
 
-func (o *Outbox) wrapFileError(err error) error { return fmt.Errorf("outbox %s: %w", o.path, err) }
+// publishChanges ends each transaction of the loop.
+func (o *Outbox) publishChanges() {
+	statistics := o.submitter.statistics
+	statistics.QueuedCount, statistics.FinalizedSlot = o.submitter.CountPayments(), o.outgoing.finalized.Position.GetSlot()
+	o.publishedStatistics.Store(&statistics)
+	o.submitter.callers.flushWakeUps()
+}
 
 // Close stops the outbox, and fails the calls that wait with ErrClosed. Queued payments stay in the file.
 // It returns the failure of a write that was in progress, and does not wait for a stalled file (CheckFile).
 func (o *Outbox) Close() error {
-	_, err := runAbandonable(func() (struct{}, error) { return struct{}{}, o.close() }, o.CheckFile)
+	_, err := runAbandonable(func() (struct{}, error) { return struct{}{}, o.closeOnce() }, o.CheckFile)
 	return err
 }
 
-func (o *Outbox) closeFile() error {
+func (o *Outbox) stop() error {
 	o.cancel(ErrClosed)
 	o.goroutines.Wait()
-	log := o.store.log
-	var err error
-	switch failure := o.fileError.Load(); {
-	case !errors.Is(context.Cause(o.ctx), ErrClosed): // Callers have got the failure.
-	case failure != nil:
-		err = *failure
+	err := o.closeFile()
+	if err != nil {
 		o.warnings.addWarning("the last write failed; queued payments are kept, and results will be read from the chain again", err)
-	case o.store.replayOffset > o.syncedReplayOffset: // The next process would replay everything since the previous snapshot.
-		err = log.file.Sync()
-		o.fileStalls.startCall(lockOperation)
-		err = errors.Join(err, log.lock())
-		o.fileStalls.endCall(lockOperation)
-		if err == nil {
-			err = log.publishSync(log.length, o.store.replayOffset)
-		}
 	}
-	return errors.Join(err, log.file.Close())
+	return err
+}
+
+// CheckFile fails while the outbox has waited for 5 s for its file's lock or its disk. It does not block.
+func (o *Outbox) CheckFile() error { return o.checkFile() }
+
+// CheckSigning fails while the key of an account with queued payments has failed, or not answered, for 5 s.
+func (o *Outbox) CheckSigning(ctx context.Context) error {
+	var failure error
+	err := o.update(ctx, func() {
+		for _, q := range o.submitter.queues {
+			failure = cmp.Or(failure, q.keyOutage.failure)
+		}
+	})
+	return cmp.Or(err, failure)
+}
+
+// CheckCurrent is CatchUp, and fails unless the outbox can send new payments of Options.Members. Before protocol
+// version 3, that needs a proof that was current at requestTime. From then on it needs none, so it passes in a stall.
+func (o *Outbox) CheckCurrent(ctx context.Context, requestTime time.Time) error {
+	if err := o.CatchUp(ctx); err != nil || len(o.options.Members) == 0 {
+		return err
+	}
+	return o.submitter.checkHistory(ctx, o.options.Members, requestTime, false)
 }
 
 // Pay enqueues one payment and delivers it until it is finalized. After any error, call it again with the same UETR.
@@ -235,10 +214,10 @@ func (o *Outbox) Pay(ctx context.Context, payment Payment) (Result, error) {
 // ListQueued returns the payments without a final result, by sender and in order.
 // Pass them to Deliver after a restart.
 func (o *Outbox) ListQueued() (queued []Payment, err error) {
-	ctx, cancel := context.WithTimeout(o.ctx, lockTimeout)
+	ctx, cancel := context.WithTimeout(o.ctx, storage.LockTimeout)
 	defer cancel()
 	err = o.update(ctx, func() {
-		for _, e := range o.store.listQueue() {
+		for _, e := range o.submitter.listEntries() {
 			if !e.isClaim() { // It is sent with its payment.
 				queued = append(queued, e.Payment)
 			}
@@ -257,6 +236,8 @@ type Statistics struct {
 	ResentCount uint64
 	// BackpressureCount counts the submissions that met pool_full or rate_limited.
 	BackpressureCount uint64
+	// UncheckedCount counts the transfers that the ledger has ignored as unchecked, and that were signed again.
+	UncheckedCount uint64
 	// DuplicateCount counts the settled transfers whose UETR another account of their member had settled.
 	DuplicateCount uint64
 	// Failure is why the outbox has stopped, or nil.

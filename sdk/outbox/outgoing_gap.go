@@ -9,6 +9,8 @@ import (
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/legacy"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
 // gapRetrySlots is the least time between two attempts during a backfill. Each downloads a checkpoint's accounts.
@@ -16,7 +18,7 @@ const gapRetrySlots = 2
 
 // gapAttempt is the last attempt that read all that the nodes had, and left gap.
 type gapAttempt struct {
-	gap slotRange
+	gap sdk.PositionRange
 	// history is from before the attempt, because a backfill may end just after it.
 	history sdk.History
 	endTime time.Time
@@ -43,156 +45,154 @@ func (a gapAttempt) isOutdatedBy(history sdk.History, retryInterval time.Duratio
 }
 
 // getGapAttempt returns the zero value unless the member's present gap was attempted.
-func (o *Outbox) getGapAttempt(member uint64) gapAttempt {
-	if attempt := o.gapAttempts[member]; attempt.gap == o.store.getMember(member).OutgoingGap {
+func (r *outgoingReader) getGapAttempt(member uint64) gapAttempt {
+	if attempt := r.gapAttempts[member]; attempt.gap == r.store.GetMember(member).OutgoingGap {
 		return attempt
 	}
 	return gapAttempt{}
 }
 
-// readOutgoingGaps reads as much of the followed members' gaps as any node has.
-func (o *Outbox) readOutgoingGaps(ctx context.Context) error {
+// isGapAccepted reports whether new payments are admitted in spite of the gap that attempt has left.
+// Once a gap was confirmed, a node that is down or syncing delays nothing. One that backfills may be about to have it.
+func (r *outgoingReader) isGapAccepted(attempt gapAttempt) bool {
+	return r.options.AllowHistoryGap && (attempt.isConfirmed() || attempt.wasConfirmed && !attempt.history.IsAnyBackfilling)
+}
+
+// hasBlockingGap reports whether the member has a gap that is not accepted.
+func (r *outgoingReader) hasBlockingGap(member uint64) bool {
+	return !r.store.GetMember(member).OutgoingGap.IsEmpty() && !r.isGapAccepted(r.getGapAttempt(member))
+}
+
+// readGaps reads as much of the followed members' gaps as any node has.
+func (r *outgoingReader) readGaps(ctx context.Context) error {
 	var members memberSet
-	var states []memberState
+	var states []storage.Member
 	var attempts []gapAttempt
-	err := o.update(ctx, func() {
-		members = o.followed
+	err := r.update(ctx, func() {
+		members = r.followed
 		for _, member := range members.listMembers() {
-			if state := o.store.getMember(member); !state.OutgoingGap.IsEmpty() {
-				states, attempts = append(states, state), append(attempts, o.getGapAttempt(member))
+			if state := r.store.GetMember(member); !state.OutgoingGap.IsEmpty() {
+				states, attempts = append(states, state), append(attempts, r.getGapAttempt(member))
 			}
 		}
 	})
 	if err != nil || len(states) == 0 {
 		return err
 	}
-	history := o.nodes.GetHistory(ctx)
+	history := r.nodes.GetHistory(ctx)
 	for index, state := range states {
-		if attempts[index].isOutdatedBy(history, gapRetrySlots*o.slotDuration) {
-			err = errors.Join(err, o.readOutgoingGap(ctx, state, history, &members))
+		if attempts[index].isOutdatedBy(history, gapRetrySlots*r.slotDuration) {
+			err = errors.Join(err, r.readGap(ctx, state, history, &members))
 		}
 	}
 	return err
 }
 
-func (o *Outbox) readOutgoingGap(ctx context.Context, state memberState, history sdk.History, members *memberSet) error {
-	histories, err := o.readCheckpointHistories(ctx, members)
+func (r *outgoingReader) readGap(ctx context.Context, state storage.Member, history sdk.History, members *memberSet) error {
+	histories, err := r.readCheckpointHistories(ctx, members)
 	if err != nil {
 		return err
 	}
 	missing, remaining := histories[state.Index], state.OutgoingGap
-	missing.fromSlot = remaining.FromSlot
-	err = o.readMissingHistory(ctx, missing, members)
+	missing.first = remaining.From
+	err = r.readMissingHistory(ctx, missing, members)
 	if errors.Is(err, sdk.ErrHistoryUnavailable) {
-		remaining, err = sdk.Call(ctx, o.nodes, func(client *sdk.Client) (slotRange, error) {
-			return o.readRemainingHistory(ctx, client, missing, members, state.OutgoingGap, history)
+		remaining, err = sdk.Call(ctx, r.nodes, func(client *sdk.Client) (sdk.PositionRange, error) {
+			return r.readRemainingHistory(ctx, client, missing, members, state.OutgoingGap, history)
 		})
 	}
 	if err != nil {
 		return err
 	}
 	if len(missing.ranges) == 0 {
-		_, err = sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
-			return struct{}{}, o.closeOutgoingGap(ctx, client, state, missing.toSlot+1, members)
+		return r.callNode(ctx, func(client *sdk.Client) error {
+			return r.closeGap(ctx, client, state, missing.last.GetSuccessor(), members)
 		})
-		return err
 	}
-	hasRestoredTips := false
-	err = o.execute(ctx, func() (err error) {
-		attempt := gapAttempt{remaining, history, time.Now(), o.store.confirmedGaps[state.Index] == remaining}
-		if o.isGapAccepted(attempt) {
-			hasRestoredTips, err = o.store.restoreConvertedTips(missing.ranges)
+	hasRestoredAccounts := false
+	err = r.execute(ctx, func() (err error) {
+		attempt := gapAttempt{remaining, history, time.Now(), r.store.GetConfirmedGap(state.Index) == remaining}
+		if r.isGapAccepted(attempt) {
+			hasRestoredAccounts, err = legacy.RestoreResetAccounts(r.store, missing.hasSender)
 		}
-		if err != nil || hasRestoredTips {
+		if err != nil || hasRestoredAccounts {
 			return err
 		}
 		if attempt.isConfirmed() && !attempt.wasConfirmed {
-			o.store.putConfirmedGap(state.Index, remaining)
+			r.store.PutConfirmedGap(state.Index, remaining)
 		}
-		o.gapAttempts[state.Index] = attempt
-		o.replaceOutgoingGap(state, remaining)
+		r.gapAttempts[state.Index] = attempt
+		r.replaceGap(state, remaining)
 		return nil
 	})
-	if err != nil || !hasRestoredTips {
+	if err != nil || !hasRestoredAccounts {
 		return err
 	}
-	return o.readOutgoingGap(ctx, state, history, members)
+	return r.readGap(ctx, state, history, members)
 }
 
 // readRemainingHistory reads what the nodes still keep of gap, and returns the rest of it.
-func (o *Outbox) readRemainingHistory(ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet, gap slotRange, history sdk.History) (_ slotRange, err error) {
-	missing.fromSlot, err = findBlockSlot(ctx, client, history.EarliestSlot)
+func (r *outgoingReader) readRemainingHistory(
+	ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet, gap sdk.PositionRange, history sdk.History,
+) (_ sdk.PositionRange, err error) {
+	missing.first, err = findFirstBlock(ctx, client, types.NewPlainPosition(history.EarliestSlot))
 	if err == nil {
-		err = o.readHintedBlocks(ctx, client, missing, members)
+		err = r.readHintedBlocks(ctx, client, missing, members)
 	}
 	if !history.IsFinal() {
 		return gap, err
 	}
 	// The nonces do not show whether a missing transfer is in a pruned block, or was omitted from the feed.
-	for slot := max(missing.fromSlot, gap.FromSlot); err == nil && len(missing.ranges) > 0 && slot < gap.EndSlot; {
-		slot, err = o.readUsefulBlocks(ctx, client, missing, members, slot)
+	for next := types.MaxPosition(missing.first, gap.From); err == nil && len(missing.ranges) > 0 && next.IsBefore(gap.End); {
+		next, err = r.readMatchingBlocks(ctx, client, missing, members, next)
 	}
-	gap.EndSlot = min(gap.EndSlot, max(missing.fromSlot, gap.FromSlot+1))
+	gap.End = types.MinPosition(gap.End, types.MaxPosition(missing.first, gap.From.GetSuccessor()))
 	return gap, err
 }
 
-// findBlockSlot returns the slot of the node's first block from slot on. To prove that
-// the slots before it are empty needs its parent, which the node may have pruned.
-func findBlockSlot(ctx context.Context, client *sdk.Client, slot uint64) (uint64, error) {
-	headers, err := client.GetHeaders(ctx, types.UnreviewedPosition(slot), 1)
+// findFirstBlock returns the position of the node's first block from from on. To prove that
+// no block lies between the two needs its parent, which the node may have pruned.
+func findFirstBlock(ctx context.Context, client *sdk.Client, from types.Position) (types.Position, error) {
+	headers, err := client.GetHeaders(ctx, from, 1)
 	if len(headers) == 0 {
-		return slot, err
+		return from, err
 	}
-	return max(slot, headers[0].Header.Position.Unreviewed()), nil
+	return types.MaxPosition(from, headers[0].Header.Position), nil
 }
 
-// closeOutgoingGap removes the gap of initial, whose tips have every transfer before fromSlot. It first
-// reads the later blocks again, because their transfers did not move a tip that was behind.
-func (o *Outbox) closeOutgoingGap(ctx context.Context, client *sdk.Client, initial memberState, fromSlot uint64, members *memberSet) error {
+// closeGap removes the gap of initial, whose accounts have a record for every transfer before from. It first
+// reads the later blocks again, because their transfers did not advance a nonce that was behind.
+func (r *outgoingReader) closeGap(ctx context.Context, client *sdk.Client, initial storage.Member, from types.Position, members *memberSet) error {
 	for {
-		var outgoingSlot uint64
-		err := o.update(ctx, func() {
-			outgoingSlot = o.store.getMember(initial.Index).OutgoingSlot
-			if outgoingSlot <= fromSlot {
-				o.replaceOutgoingGap(initial, slotRange{})
+		var next types.Position
+		err := r.update(ctx, func() {
+			next = r.store.GetMember(initial.Index).NextOutgoing
+			if !next.IsAfter(from) {
+				r.replaceGap(initial, sdk.PositionRange{})
 			}
 		})
-		if err != nil || outgoingSlot <= fromSlot {
+		if err != nil || !next.IsAfter(from) {
 			return err
 		}
-		finalized, err := o.verifier.GetFinalizedHeader(ctx, client)
+		finalized, err := r.verifier.GetFinalizedHeader(ctx, client)
 		if err != nil {
 			return err
 		}
-		if finalized.Position.Unreviewed() < fromSlot {
-			return fmt.Errorf("%s proves finalized slot=%d, expected at least %d, which the outbox has read", client.URL(), finalized.Position.Unreviewed(), outgoingSlot-1)
+		if finalized.Position.IsBefore(from) {
+			return fmt.Errorf("%s proves finalized position=%d, expected at least %d, which the outbox has read", client.URL(), finalized.Position, getLastRead(next))
 		}
-		if err := o.applyFinalizedBlocks(ctx, client, finalized, fromSlot, members); err != nil {
+		if err := r.applyFinalizedBlocks(ctx, client, finalized, from, members); err != nil {
 			return err
 		}
-		fromSlot = finalized.Position.Unreviewed() + 1
+		from = finalized.Position.GetSuccessor()
 	}
 }
 
-// replaceOutgoingGap does nothing if the gap has changed since initial.
-func (o *Outbox) replaceOutgoingGap(initial memberState, gap slotRange) {
-	if state := o.store.getMember(initial.Index); state.OutgoingGap == initial.OutgoingGap && state.OutgoingGap != gap {
+// replaceGap does nothing if the gap has changed since initial.
+func (r *outgoingReader) replaceGap(initial storage.Member, gap sdk.PositionRange) {
+	if state := r.store.GetMember(initial.Index); state.OutgoingGap == initial.OutgoingGap && state.OutgoingGap != gap {
 		state.OutgoingGap = gap
-		o.store.putMetadata(metadata{Members: []memberState{state}})
+		r.store.PutMember(state)
 	}
-	o.resumeCheckedChains()
-}
-
-// pollGaps runs read once a slot: no event tells that a node has fetched earlier blocks.
-func (o *Outbox) pollGaps(read func(context.Context) error) {
-	for o.ctx.Err() == nil {
-		o.reportGapError(o.ctx, read(o.ctx))
-		_ = sdk.Sleep(o.ctx, o.slotDuration) // The loop tests the context.
-	}
-}
-
-func (o *Outbox) reportGapError(ctx context.Context, err error) {
-	if err != nil && ctx.Err() == nil {
-		o.warnings.addWarning("retrying to read a gap in the history", errors.New(err.Error())) // A node's code must not classify a caller's error.
-	}
+	r.observer.handleGapChange()
 }

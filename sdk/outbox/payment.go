@@ -8,6 +8,7 @@ import (
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
 // UETR is a payment's unique end-to-end transaction reference, a UUID.
@@ -25,7 +26,8 @@ type Payment struct {
 	Sender, Recipient, Amount uint64
 	// ExpirySlot is the last slot in which the payment may settle. Zero means that it
 	// never expires. A payment that the outbox knows keeps its first ExpirySlot, so until it is finalized an earlier
-	// one gives ErrConflict. In a payment that the outbox returns, a value of 2^63 or more never expires either: it is a tag of Digest.
+	// one gives ErrConflict. The 2^62 values from 2^63 on are tags of a Digest, which the outbox
+	// sets. They never expire either, and a new payment without a Digest gets ErrReservedExpiry for one.
 	ExpirySlot uint64
 	// Digest identifies the payment's business details, which stay off the chain. Zero means none.
 	// The same UETR with two different non-zero digests gives ErrConflict, also in another
@@ -34,7 +36,7 @@ type Payment struct {
 }
 
 // Digest is the first 16 bytes of a cryptographic hash.
-type Digest [16]byte
+type Digest = storage.Digest
 
 func (p Payment) hasSameTerms(other Payment) bool {
 	return p.Sender == other.Sender && p.Recipient == other.Recipient && p.Amount == other.Amount
@@ -45,11 +47,21 @@ func (p Payment) conflictsWith(other Payment) bool {
 	return !p.hasSameTerms(other) || p.hasOtherDetails(other)
 }
 
-func (p Payment) buildTransfer(nonce uint64, previousHash [8]byte) types.Transfer {
+func (p Payment) buildTransfer(stamp storage.Stamp, nonce uint64, previousHash [8]byte) types.Transfer {
 	return types.Transfer{
 		Sender: p.Sender, Recipient: p.Recipient, Amount: p.Amount, Nonce: nonce,
 		PreviousHash: previousHash, ExpirySlot: cmp.Or(p.ExpirySlot, math.MaxUint64), Reference: p.convertReference(),
+		Writer: stamp.Writer, CheckedHeight: stamp.CheckedHeight,
 	}
+}
+
+// decodeTransfer is the inverse of buildTransfer.
+func decodeTransfer(transfer *types.Transfer) (Payment, storage.Stamp) {
+	payment := Payment{
+		UETR: transfer.Reference, Sender: transfer.Sender, Recipient: transfer.Recipient, Amount: transfer.Amount, ExpirySlot: decodeExpiry(transfer.ExpirySlot),
+	}
+	payment.UETR = payment.convertReference()
+	return payment, storage.Stamp{Writer: transfer.Writer, CheckedHeight: transfer.CheckedHeight}
 }
 
 // decodeExpiry converts a transfer's expiry_slot to a Payment.ExpirySlot.
@@ -60,22 +72,25 @@ func decodeExpiry(slot uint64) uint64 {
 	return slot
 }
 
-func newFinalStatus(id types.TransferID, block sdk.BlockID, index uint64, result uint8) sdk.TransferStatus {
-	status, reason := types.DescribeResult(result)
-	return sdk.TransferStatus{ID: id, Status: sdk.Status(status), Finalized: true, Reason: reason, BlockSlot: block.Position.GetSlot(), BlockPosition: block.Position, BlockRoot: block.Root, Index: &index}
+func newIncludedStatus(id types.TransferID, block sdk.BlockID, index uint64) sdk.TransferStatus {
+	return sdk.TransferStatus{ID: id, Status: sdk.StatusIncluded, BlockSlot: block.Position.GetSlot(), BlockPosition: block.Position, BlockRoot: block.Root, Index: &index}
 }
 
-func (r *record) getStatus() sdk.TransferStatus {
-	return newFinalStatus(r.id, *r.block, r.index, r.result)
+func newFinalStatus(id types.TransferID, block sdk.BlockID, index uint64, result uint8) sdk.TransferStatus {
+	status := newIncludedStatus(id, block, index)
+	name, reason := types.DescribeResult(result)
+	status.Status, status.Reason = sdk.Status(name), reason
+	status.Finalized = true
+	return status
 }
 
 var conflictStatus = sdk.TransferStatus{Status: sdk.StatusRejected, Reason: ReasonConflict, Finalized: true}
 
-// ReasonConflict is the reason of a queued payment whose UETR another copy of the
-// outbox has finalized with another sender, recipient or amount. Its status is rejected.
+// ReasonConflict is the reason of a queued payment whose UETR its member has
+// decided with another sender, recipient or amount. Its status is rejected.
 const ReasonConflict = "uetr_conflict"
 
-// Result is the state of a payment. Its ID may change until it is finalized.
+// Result is the state of a payment. Its ID may change until it is finalized. Its Status is never sdk.StatusIgnored.
 type Result struct {
 	Payment
 	sdk.TransferStatus
@@ -94,16 +109,24 @@ var (
 	ErrUnknownUETR    = errors.New("the outbox has no payment with this UETR")
 	ErrNotEnqueued    = errors.New("the payment was not enqueued")
 	ErrZeroAmount     = errors.New("amount=0, expected at least 1 minor unit")
+	ErrReservedExpiry = errors.New("expiry_slot is in the range of the tags of business details, expected one below 2^63, or none for no expiry")
 )
 
 // The failures of an outbox as a whole.
 var (
 	ErrClosed = errors.New("the outbox is closed")
-	// ErrDamaged reports a wrong checksum or a truncated file. Nothing is paid on the strength of such a file.
-	ErrDamaged = errors.New("the file is damaged")
+	// ErrDamaged reports a wrong checksum or a truncated file. Nothing is paid from such a file.
+	ErrDamaged = storage.ErrDamaged
 	// ErrPossiblyQueued accompanies an error of Enqueue that arose while the payments were being stored.
 	ErrPossiblyQueued = errors.New("the payments may be in the outbox and may still settle")
 )
+
+// QueueFullError refuses NewCount payments that would exceed Options.MaxQueuedCount. Nothing was stored.
+type QueueFullError struct{ QueuedCount, NewCount, MaxQueuedCount int }
+
+func (e *QueueFullError) Error() string {
+	return fmt.Sprintf("%d payments have no final result and %d are new, expected at most %d together", e.QueuedCount, e.NewCount, e.MaxQueuedCount)
+}
 
 // maxReportedErrors is the length of PaymentErrors.
 const maxReportedErrors = 20

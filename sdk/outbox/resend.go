@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -14,68 +15,88 @@ import (
 const (
 	// minResendWindow transfers are resent after such a change. Each inclusion then allows two more.
 	minResendWindow = 256
-	// maxBackoffShift bounds the doubling of maxIdleBlocks and overdueSlots.
+	// maxBackoffShift bounds the doubling of maxIdleSlots and overdueSlots.
 	maxBackoffShift = 4
 )
 
+// nodeSession is what the submitter knows of the node to which it submits.
+type nodeSession struct {
+	// node is the one to which senderQueue.heldCount refers.
+	node       *sdk.Client
+	nodeNumber uint16 // It counts the changes of node, and may wrap around.
+	// unrecoveredCount changes of node have not cleared the backlog. At the last, the queue ended with changeSequence.
+	unrecoveredCount int
+	changeSequence   uint64
+	// resendWindow acknowledged transfers may be submitted again.
+	resendWindow int
+	batchLimit   int
+	// refusedAt is when a node was last left for a refusal.
+	refusedAt time.Time
+	// idleSlotCount consecutive slots have included nothing of what waits.
+	idleSlotCount int
+	idleFinality  idleFinality
+	// contestedSender, unless nil, has lost a nonce to a transfer that node did not hold.
+	contestedSender *uint64
+}
+
 // useNode forgets what the previous node has acknowledged if client is another one.
-func (o *Outbox) useNode(client *sdk.Client) {
-	if o.node == client {
+func (s *submitter) useNode(client *sdk.Client) {
+	if s.session.node == client {
 		return
 	}
-	if o.node != nil {
-		o.unrecoveredCount++
-		for _, c := range o.chains {
-			o.resetCheck(c)
+	if s.session.node != nil {
+		s.session.unrecoveredCount++
+		for _, q := range s.queues {
+			s.resetGate(q)
 		}
 	}
-	if o.unrecoveredCount > 1 {
-		o.resendWindow = minResendWindow
+	if s.session.unrecoveredCount > 1 {
+		s.session.resendWindow = minResendWindow
 	}
-	o.nodeNumber++
-	o.changeSequence = o.store.lastSequence
-	o.node, o.idleBlockCount, o.batchLimit = client, 0, maxSubmitBatch
-	oldestFirst := slices.SortedFunc(maps.Values(o.chains), func(a, b *chain) int { return cmp.Compare(a.getOldestSequence(), b.getOldestSequence()) })
-	for _, c := range oldestFirst {
-		c.needsProbe = true
-		o.rewindChain(c, c.includedCount)
+	s.session.nodeNumber++
+	s.session.changeSequence = s.lastSequence
+	s.session.node, s.session.idleSlotCount, s.session.batchLimit = client, 0, maxSubmitBatch
+	oldestFirst := slices.SortedFunc(maps.Values(s.queues), func(a, b *senderQueue) int { return cmp.Compare(a.getOldestSequence(), b.getOldestSequence()) })
+	for _, q := range oldestFirst {
+		q.needsProbe = true
+		s.rewindQueue(q, q.includedCount)
 	}
-	o.unblockChains()
+	s.unblockQueues()
 }
 
 // getOldestSequence returns that of the first transfer that the head does not include.
-func (c *chain) getOldestSequence() uint64 {
-	if c.includedCount == len(c.links) || c.links[c.includedCount].entry == nil {
+func (q *senderQueue) getOldestSequence() uint64 {
+	if q.includedCount == len(q.pending) || q.pending[q.includedCount].entry == nil {
 		return math.MaxUint64
 	}
-	return c.links[c.includedCount].entry.sequence
+	return q.pending[q.includedCount].entry.sequence
 }
 
-// rewindChain has the links from position on submitted again.
-func (o *Outbox) rewindChain(c *chain, position int) {
-	if !o.options.Testing.DisableResubmission {
-		c.heldCount, c.resumeNonce = min(c.heldCount, position), 0
-		o.scheduleChain(c)
+// rewindQueue has the pending transfers from index on submitted again.
+func (s *submitter) rewindQueue(q *senderQueue, index int) {
+	if !s.options.Testing.DisableResubmission {
+		q.heldCount, q.resumeNonce = min(q.heldCount, index), 0
+		s.scheduleQueue(q)
 	}
 }
 
 // checkRecovery lifts the limits once the head includes everything that was queued at the last change of node.
-func (o *Outbox) checkRecovery() {
-	if o.unrecoveredCount == 0 {
+func (s *submitter) checkRecovery() {
+	if s.session.unrecoveredCount == 0 {
 		return
 	}
-	if !o.hasPendingTransfers() { // No inclusion could open the window.
-		o.resendWindow = max(o.resendWindow, minResendWindow)
+	if !s.hasPendingTransfers() { // No inclusion could open the window.
+		s.session.resendWindow = max(s.session.resendWindow, minResendWindow)
 	}
-	if o.isIncludedThrough(o.changeSequence) {
-		o.unrecoveredCount, o.resendWindow = 0, math.MaxInt32
+	if s.isIncludedThrough(s.session.changeSequence) {
+		s.session.unrecoveredCount, s.session.resendWindow = 0, math.MaxInt32
 	}
 }
 
 // isIncludedThrough reports whether the head includes every submitted payment up to sequence.
-func (o *Outbox) isIncludedThrough(sequence uint64) bool {
-	for _, c := range o.chains {
-		if c.failure == nil && c.getOldestSequence() <= min(sequence, c.releasedSequence) {
+func (s *submitter) isIncludedThrough(sequence uint64) bool {
+	for _, q := range s.queues {
+		if q.failure == nil && q.getOldestSequence() <= min(sequence, q.releasedSequence) {
 			return false
 		}
 	}

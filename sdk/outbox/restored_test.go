@@ -22,7 +22,7 @@ func (f *fixture) payAfterBackup() (backupPath string, repeated []outbox.Payment
 	f.advanceSlots(4)
 	chain := f.GetFinalizedChain()
 	f.finalize(box, newPayments(0, 1, 1))
-	return backupPath, newPayments(sdktest.MemberCount, 1, 1), chain[len(chain)-1].Block.Header.Position.Unreviewed()
+	return backupPath, newPayments(sdktest.MemberCount, 1, 1), chain[len(chain)-1].Block.Header.Position.GetSlot()
 }
 
 func (f *fixture) requireConflict(box *outbox.Outbox, batch []outbox.Payment) {

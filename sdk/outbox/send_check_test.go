@@ -23,6 +23,7 @@ func (f *fixture) openCurrentOutboxWith(transport http.RoundTripper, hooks outbo
 	f.sleepUntilSlot(1)
 	nodes, err := sdk.NewPool([]string{f.Nodes[0].URL()}, sdk.Options{Transport: transport, GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, transport).GetVerifier(), OwnNodeCount: 1})
 	f.requireNoError(err)
+	nodes.GetVerifier().SetClock(nil)
 	box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Nodes: nodes, Testing: hooks})
 	f.finalize(box, unpaidPayments)
 	f.finalizeClockSlot(30)
@@ -33,7 +34,7 @@ func (f *fixture) openCurrentOutboxWith(transport http.RoundTripper, hooks outbo
 
 func (f *fixture) finalizeClockSlot(slot uint64) {
 	f.sleepUntilSlot(slot)
-	for chain := f.GetFinalizedChain(); chain[len(chain)-1].Block.Header.Position.Unreviewed() < slot; chain = f.GetFinalizedChain() {
+	for chain := f.GetFinalizedChain(); chain[len(chain)-1].Block.Header.Position.GetSlot() < slot; chain = f.GetFinalizedChain() {
 		f.Advance()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
 const (
@@ -77,43 +78,43 @@ const (
 
 // monitoredFile reports its reads, writes and fsyncs to stalls. Only the loop reads through it.
 type monitoredFile struct {
-	storageFile
+	storage.File
 	stalls *stallMonitor[fileOperation]
 }
 
 func (f monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.stalls.startCall(readOperation)
 	defer f.stalls.endCall(readOperation)
-	return f.storageFile.ReadAt(buffer, offset)
+	return f.File.ReadAt(buffer, offset)
 }
 
 func (f monitoredFile) WriteAt(content []byte, offset int64) (int, error) {
 	f.stalls.startCall(writeOperation)
 	defer f.stalls.endCall(writeOperation)
-	return f.storageFile.WriteAt(content, offset)
+	return f.File.WriteAt(content, offset)
 }
 
 func (f monitoredFile) Sync() error {
 	f.stalls.startCall(syncOperation)
 	defer f.stalls.endCall(syncOperation)
-	return f.storageFile.Sync()
+	return f.File.Sync()
 }
 
-// CheckFile fails while the outbox has waited for 5 s for its file's lock or its disk. It does not block.
-func (o *Outbox) CheckFile() error {
+// checkFile fails while the loop has waited for 5 s for its file's lock or its disk. It does not block.
+func (l *loop) checkFile() error {
 	switch {
-	case o.fileStalls.isStalled(lockOperation):
-		return o.wrapFileError(fmt.Errorf("%w for %s; resume or end that process", errLocked, stallTimeout))
-	case o.fileStalls.isStalled(readOperation):
-		return o.wrapFileError(fmt.Errorf("a read has not returned for %s; check its disk", stallTimeout))
-	case o.fileStalls.isStalled(writeOperation) || o.fileStalls.isStalled(syncOperation):
-		return o.wrapFileError(fmt.Errorf("a write or an fsync has not returned for %s; check its disk", stallTimeout))
+	case l.fileStalls.isStalled(lockOperation):
+		return l.wrapFileError(fmt.Errorf("%w for %s; resume or end that process", storage.ErrLocked, stallTimeout))
+	case l.fileStalls.isStalled(readOperation):
+		return l.wrapFileError(fmt.Errorf("a read has not returned for %s; check its disk", stallTimeout))
+	case l.fileStalls.isStalled(writeOperation) || l.fileStalls.isStalled(syncOperation):
+		return l.wrapFileError(fmt.Errorf("a write or an fsync has not returned for %s; check its disk", stallTimeout))
 	}
 	return nil
 }
 
-func (o *Outbox) describeCancellation(ctx context.Context) error {
-	cause, stall := context.Cause(ctx), o.CheckFile()
+func (l *loop) describeCancellation(ctx context.Context) error {
+	cause, stall := context.Cause(ctx), l.checkFile()
 	if stall == nil || stall.Error() == cause.Error() {
 		return cause
 	}
@@ -122,12 +123,12 @@ func (o *Outbox) describeCancellation(ctx context.Context) error {
 
 // deferCancellation returns a context that ends once ctx has ended and the file is stalled.
 // With a working file, a caller whose ctx has ended still learns the outcome of its call.
-func (o *Outbox) deferCancellation(ctx context.Context) (_ context.Context, release func()) {
+func (l *loop) deferCancellation(ctx context.Context) (_ context.Context, release func()) {
 	deferred, cancel := context.WithCancelCause(context.Background())
 	unregister := context.AfterFunc(ctx, func() {
 		for sdk.Sleep(deferred, stallPollInterval) == nil {
-			if o.CheckFile() != nil {
-				cancel(o.describeCancellation(ctx))
+			if l.checkFile() != nil {
+				cancel(l.describeCancellation(ctx))
 			}
 		}
 	})

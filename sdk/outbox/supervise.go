@@ -14,35 +14,35 @@ const overdueSlots = 2
 // maxOverdueQueries senders are asked about in one request.
 const maxOverdueQueries = 2048
 
-// superviseChains handles, twice a slot, what no event announces: a node that has lost its disk,
-// a rotated key, and blocked chains when no block comes.
-func (o *Outbox) superviseChains() {
-	defer o.nodes.SetBacklog(false)
+// superviseQueues handles, twice a slot, what no event announces: a node that has lost its disk,
+// a rotated key, and blocked queues when no block comes.
+func (s *submitter) superviseQueues() {
+	defer s.nodes.SetBacklog(false)
 	lastSequences := make([]uint64, 2*overdueSlots) // Of the latest iterations, oldest first.
-	for sdk.Sleep(o.ctx, o.slotDuration/2) == nil {
+	for sdk.Sleep(s.ctx, s.slotDuration/2) == nil {
 		var overdue []batchItem
 		var node *sdk.Client
-		err := o.update(o.ctx, func() {
-			o.checkFailures()
-			o.checkRecovery()
-			o.nodes.SetBacklog(!o.isIncludedThrough(lastSequences[0]))
-			lastSequences = append(lastSequences[1:], o.store.lastSequence)
-			o.unblockChains()
-			overdue, node = o.listOverdue(), o.node
+		err := s.update(s.ctx, func() {
+			s.checkFailures()
+			s.checkRecovery()
+			s.nodes.SetBacklog(!s.isIncludedThrough(lastSequences[0]))
+			lastSequences = append(lastSequences[1:], s.lastSequence)
+			s.unblockQueues()
+			overdue, node = s.listOverdue(), s.session.node
 		})
 		if err == nil && len(overdue) > 0 {
-			err = o.queryStatuses(o.ctx, node, overdue)
+			err = s.queryStatuses(s.ctx, node, overdue)
 		}
-		if err != nil && o.ctx.Err() == nil {
-			o.warnings.addRetry(err)
+		if err != nil && s.ctx.Err() == nil {
+			s.warnings.addRetry(err)
 		}
 	}
 }
 
-func (o *Outbox) checkFailures() {
-	for _, c := range o.chains {
-		if c.failure != nil {
-			for _, d := range o.listDeliveries() {
+func (s *submitter) checkFailures() {
+	for _, q := range s.queues {
+		if q.failure != nil {
+			for _, d := range s.listDeliveries() {
 				d.checkFailures()
 			}
 			return
@@ -51,30 +51,30 @@ func (o *Outbox) checkFailures() {
 }
 
 // listOverdue returns the oldest pending transfer of each sender that has waited too long. In a backlog, the interval doubles with each query.
-func (o *Outbox) listOverdue() (overdue []batchItem) {
-	hasReconnected := o.hasReconnected.Swap(false)
-	for _, c := range o.chains {
+func (s *submitter) listOverdue() (overdue []batchItem) {
+	hasReconnected := s.head.hasReconnected.Swap(false)
+	for _, q := range s.queues {
 		if hasReconnected { // The node may have restarted without its disk.
-			c.queryCount = 0
+			q.queryCount = 0
 		}
-		interval := overdueSlots * o.slotDuration << min(c.queryCount, maxBackoffShift)
-		if c.heldCount > c.includedCount && time.Since(c.checkedAt) > interval && len(overdue) < maxOverdueQueries {
-			c.queryCount++
-			c.checkedAt = time.Now()
-			oldest := c.links[c.includedCount]
-			overdue = append(overdue, batchItem{chain: c, link: oldest, uetr: oldest.getUETR()})
+		interval := overdueSlots * s.slotDuration << min(q.queryCount, maxBackoffShift)
+		if q.heldCount > q.includedCount && time.Since(q.heldAt) > interval && len(overdue) < maxOverdueQueries {
+			q.queryCount++
+			q.heldAt = time.Now()
+			oldest := q.pending[q.includedCount]
+			overdue = append(overdue, batchItem{queue: q, transfer: oldest, uetr: oldest.getPayment().UETR})
 		}
 	}
 	return overdue
 }
 
-func (o *Outbox) queryStatuses(ctx context.Context, node *sdk.Client, items []batchItem) error {
+func (s *submitter) queryStatuses(ctx context.Context, node *sdk.Client, items []batchItem) error {
 	ids := make([]types.TransferID, len(items))
 	for index, item := range items {
-		ids[index] = item.link.id
+		ids[index] = item.transfer.id
 	}
 	requestTime := time.Now()
-	answers, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) ([]sdk.TransferStatus, error) {
+	answers, err := sdk.Call(ctx, s.nodes, func(client *sdk.Client) ([]sdk.TransferStatus, error) {
 		if client != node {
 			return nil, nil // The new node gets every transfer anyway.
 		}
@@ -83,20 +83,20 @@ func (o *Outbox) queryStatuses(ctx context.Context, node *sdk.Client, items []ba
 	if len(answers) == 0 {
 		return err
 	}
-	o.reportExchange(Exchange{Client: node, RequestTime: requestTime, Answers: answers}, items)
-	return o.update(ctx, func() {
-		for index, item := range items {
-			c, answer := item.chain, &answers[index]
-			position := c.findPosition(item.link)
+	s.reportExchange(Exchange{Client: node, RequestTime: requestTime, Answers: answers}, items)
+	return s.update(ctx, func() {
+		for itemIndex, item := range items {
+			q, answer := item.queue, &answers[itemIndex]
+			index := q.findIndex(item.transfer)
 			switch {
-			case position < 0 || o.node != node:
-			case isAcknowledgement(answer, item.link):
-				o.applyAcknowledgement(c, position, answer)
+			case index < 0 || s.session.node != node:
+			case isAcknowledgement(answer, item.transfer):
+				s.applyAcknowledgement(q, index, answer)
 			case answer.Code == sdk.ErrTransferNotFound:
-				o.resetCheck(c)
-				o.rewindChain(c, c.includedCount)
+				s.resetGate(q)
+				s.rewindQueue(q, q.includedCount)
 			default:
-				o.applyRefusal(c, position, answer)
+				s.applyRefusal(q, index, answer)
 			}
 		}
 	})

@@ -1,9 +1,7 @@
 package outbox
 
 import (
-	"cmp"
 	"context"
-	"crypto"
 	"errors"
 	"fmt"
 
@@ -82,7 +80,7 @@ func (a *admission) fetchTagKeys(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		derived, err := a.getAccountTagKeys(sender, publicKeys)
+		derived, err := a.submitter.keys.getAccountTagKeys(sender, publicKeys)
 		if err != nil && request.undecided != nil {
 			return keyAccessError{fmt.Errorf("account=%d: %w", sender, err)}
 		}
@@ -90,17 +88,10 @@ func (a *admission) fetchTagKeys(ctx context.Context) error {
 	}
 	if len(search.requestedKeys) > 0 {
 		var err error
-		search.listedKeys, err = a.getTagKeys(a.listSigners())
+		search.listedKeys, err = a.submitter.keys.getTagKeys(a.submitter.keys.listSigners())
 		if err != nil { // It may be another account's device, which must not stop this one.
 			a.warnings.addWarning("a key cannot compare business details", err)
 		}
-	}
-	return nil
-}
-
-func (o *Outbox) listSigners() []crypto.Signer {
-	if lister, ok := o.options.Keys.(sdk.KeyLister); ok {
-		return lister.ListKeys()
 	}
 	return nil
 }
@@ -128,44 +119,10 @@ func (o *Outbox) listPublicKeys(ctx context.Context, sender uint64, request tagK
 		return publicKeys, err
 	}
 	signed := block.Body.Transfers[*request.undecided.Index]
-	for _, signer := range o.listSigners() {
+	for _, signer := range o.submitter.keys.listSigners() {
 		if publicKey := keys.GetPublicKey(signer); types.VerifyEd(publicKey, signed.Transfer, o.nodes.GetGenesisRoot(), signed.Signature) {
 			return append(publicKeys, publicKey), nil
 		}
 	}
 	return publicKeys, nil
-}
-
-// getAccountTagKeys is getTagKeys for those of publicKeys that the bank has.
-func (o *Outbox) getAccountTagKeys(sender uint64, publicKeys []types.EdKey) (_ []*tagKey, failure error) {
-	var signers []crypto.Signer
-	for _, publicKey := range publicKeys {
-		signer, err := o.getKey(sender, publicKey)
-		if err == nil {
-			signers = append(signers, signer)
-		} else if !errors.Is(err, sdk.ErrKeyNotFound) {
-			failure = err
-		}
-	}
-	derived, err := o.getTagKeys(signers)
-	return derived, cmp.Or(failure, err)
-}
-
-// getTagKeys signs once with each key. With an error it still returns the tag keys that it could derive.
-func (o *Outbox) getTagKeys(signers []crypto.Signer) (derived []*tagKey, failure error) {
-	for _, signer := range signers {
-		publicKey := keys.GetPublicKey(signer)
-		if cached, exists := o.tagKeyCache.Load(publicKey); exists {
-			derived = append(derived, cached.(*tagKey))
-			continue
-		}
-		key, err := deriveTagKey(monitoredSigner{signer, o, publicKey}, o.nodes.GetGenesisRoot())
-		if err != nil {
-			failure = err
-			continue
-		}
-		o.tagKeyCache.Store(publicKey, key)
-		derived = append(derived, key)
-	}
-	return derived, failure
 }

@@ -11,6 +11,8 @@ import (
 // signal wakes one goroutine. Notifications that it has not seen yet count as one.
 type signal chan struct{}
 
+func newSignal() signal { return make(signal, 1) }
+
 func (s signal) notify() {
 	select {
 	case s <- struct{}{}:

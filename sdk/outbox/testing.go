@@ -5,6 +5,7 @@ import (
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
 // Testing has the options with which a load generator records and tests a network. A bank leaves it zero.
@@ -20,13 +21,10 @@ type Testing struct {
 	// DisableResubmission never sends an acknowledged transfer again, which shows whether nodes lose any.
 	// It is off because a lost node would then lose payments (journal/load-generator.md).
 	DisableResubmission bool
-	// DisableSendCheck sends a payment without first reading the chain as of its release, so that a cut-off node gets load too.
-	// It is off because the outbox would then pay a UETR that another account has paid meanwhile.
-	DisableSendCheck bool
 	// AllowZeroAmounts admits the transfers of nothing that a trace may have.
 	AllowZeroAmounts bool
 	// wrapFile, unless nil, lets this package's tests inject disk faults.
-	wrapFile func(storageFile) storageFile
+	wrapFile func(storage.File) storage.File
 }
 
 // Exchange is one request with a node's unproved answers. The three slices have one element for each transfer.
@@ -39,28 +37,30 @@ type Exchange struct {
 	Answers                 []sdk.TransferStatus
 }
 
-func (o *Outbox) reportExchange(exchange Exchange, items []batchItem) {
-	if o.options.Testing.OnExchange == nil {
+func (e *environment) reportExchange(exchange Exchange, items []batchItem) {
+	if e.options.Testing.OnExchange == nil {
 		return
 	}
 	exchange.AnswerTime, exchange.UETRs, exchange.IDs = time.Now(), make([]UETR, len(items)), make([]types.TransferID, len(items))
 	for index, item := range items {
-		exchange.UETRs[index], exchange.IDs[index] = item.uetr, item.link.id
+		exchange.UETRs[index], exchange.IDs[index] = item.uetr, item.transfer.id
 	}
-	o.options.Testing.OnExchange(exchange)
+	e.options.Testing.OnExchange(exchange)
 }
 
 func (o *Outbox) applyInitialState() {
 	state, member := o.options.Testing.InitialState, o.options.Testing.InitialMember
-	if state == nil || len(o.store.members) > 0 {
+	if state == nil || o.store.CountMembers() > 0 {
 		return
 	}
-	change := metadata{Members: []memberState{{Index: member, OutgoingSlot: state.Core.Position.Unreviewed() + 1}}}
+	change := storage.Metadata{Members: []storage.Member{{Index: member, NextOutgoing: state.Core.Position.GetSuccessor()}}}
 	for index, account := range state.Accounts {
 		if account.Member == member && account.Nonce > 0 {
-			change.Accounts = append(change.Accounts, accountState{Index: uint64(index), Nonce: account.Nonce, PreviousHash: account.PreviousHash, Slot: state.Core.Position.Unreviewed()})
+			change.Accounts = append(change.Accounts, storage.Account{
+				Index: uint64(index), FinalizedNonce: account.Nonce, PreviousHash: account.PreviousHash, Position: state.Core.Position,
+			})
 		}
 	}
-	o.store.putMetadata(change)
-	o.followMember(member)
+	o.store.PutMetadata(change)
+	o.outgoing.followMember(member)
 }

@@ -6,6 +6,7 @@ import (
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
 // memberSet has one element for each member index.
@@ -22,7 +23,7 @@ func (s *memberSet) listMembers() (members []uint64) {
 
 // blockView has the transfers of a block that concern the outbox, in order. It is immutable.
 type blockView struct {
-	id         *sdk.BlockID // Links share it, and so do not retain the view.
+	id         *sdk.BlockID // Pending transfers share it, and so do not retain the view.
 	parentRoot types.Root
 	transfers  []types.SignedTransfer
 	// For each transfer, its hash, its index in the block and its result.
@@ -33,8 +34,9 @@ type blockView struct {
 	// The next fields are set in a view of outgoing transfers.
 	members memberSet
 	// isComplete is false if the owner of a sender was not known.
-	isComplete        bool
-	positionsBySender map[uint64][]int32
+	isComplete bool
+	// offsetsBySender has indices of transfers.
+	offsetsBySender map[uint64][]int32
 }
 
 func newBlockView(block sdk.Block, isSelected func(transfer *types.Transfer, result uint8) bool) *blockView {
@@ -45,8 +47,8 @@ func newBlockView(block sdk.Block, isSelected func(transfer *types.Transfer, res
 		}
 	}
 	view.transfers, view.results = make([]types.SignedTransfer, len(view.indices)), make([]uint8, len(view.indices))
-	for position, index := range view.indices {
-		view.transfers[position], view.results[position] = block.Body.Transfers[index], block.Body.Results[index]
+	for offset, index := range view.indices {
+		view.transfers[offset], view.results[offset] = block.Body.Transfers[index], block.Body.Results[index]
 	}
 	view.hashes = types.HashTransfers(view.transfers)
 	return view
@@ -59,19 +61,21 @@ func newOutgoingView(block sdk.Block, owners []sdk.Owner, members *memberSet) *b
 		isComplete = isComplete && isKnown
 		return isKnown && members[owners[transfer.Sender].Member]
 	})
-	view.members, view.isComplete, view.positionsBySender = *members, isComplete, map[uint64][]int32{}
-	for position := range view.transfers {
-		sender := view.transfers[position].Transfer.Sender
-		view.positionsBySender[sender] = append(view.positionsBySender[sender], int32(position))
+	view.members, view.isComplete, view.offsetsBySender = *members, isComplete, map[uint64][]int32{}
+	for offset := range view.transfers {
+		sender := view.transfers[offset].Transfer.Sender
+		view.offsetsBySender[sender] = append(view.offsetsBySender[sender], int32(offset))
 	}
 	return view
 }
 
-func (v *blockView) getRecord(position int) record {
-	transfer := &v.transfers[position].Transfer
-	return record{
-		Payment: newPayment(transfer), id: types.NewTransferID(transfer.Sender, transfer.Nonce, v.hashes[position]),
-		block: v.id, index: uint64(v.indices[position]), result: v.results[position],
+func (v *blockView) getRecord(offset int) storage.Record {
+	transfer := &v.transfers[offset].Transfer
+	payment, _ := decodeTransfer(transfer)
+	_, payment.Recipient = transfer.GetAccounts(v.id.Position)
+	return storage.Record{
+		Payment: storage.Payment(payment), ID: types.NewTransferID(transfer.Sender, transfer.Nonce, v.hashes[offset]),
+		Block: v.id, Index: uint64(v.indices[offset]), Result: v.results[offset],
 	}
 }
 
@@ -114,9 +118,9 @@ func (c *viewCache) setViews(branch []*blockView) {
 }
 
 // visitFinalizedViews passes the complete view of each finalized block to visit, until it returns false.
-func (o *Outbox) visitFinalizedViews(ctx context.Context, client *sdk.Client, ids []sdk.BlockID, members *memberSet, visit func(*blockView) (bool, error)) error {
+func (r *outgoingReader) visitFinalizedViews(ctx context.Context, client *sdk.Client, ids []sdk.BlockID, members *memberSet, visit func(*blockView) (bool, error)) error {
 	for ; len(ids) > 0; ids = ids[1:] {
-		view := o.views.findView(ids[0].Root, members)
+		view := r.views.findView(ids[0].Root, members)
 		if view == nil || !view.isComplete {
 			break
 		}
@@ -125,13 +129,13 @@ func (o *Outbox) visitFinalizedViews(ctx context.Context, client *sdk.Client, id
 			return err
 		}
 	}
-	for block, err := range o.verifier.ReadBlocks(ctx, client, ids) {
+	for block, err := range r.verifier.ReadBlocks(ctx, client, ids) {
 		if err != nil {
 			return err
 		}
-		view := o.views.buildView(block, o.verifier.GetOwners(), members)
+		view := r.views.buildView(block, r.verifier.GetOwners(), members)
 		if !view.isComplete {
-			owners, err := o.verifier.GetBlockOwners(ctx, client, block)
+			owners, err := r.verifier.GetBlockOwners(ctx, client, block)
 			if err != nil {
 				return err
 			}

@@ -39,6 +39,7 @@ func (n *Node) newRouter() *http.ServeMux {
 	router.HandleFunc("GET /eth/v1/events", n.streamEvents)
 	for pattern, handle := range map[string]func(*http.Request) any{
 		"GET /eth/v1/node/syncing":                      n.serveSyncStatus,
+		"GET /eth/v1/node/identity":                     n.serveIdentity,
 		"GET /eth/v1/beacon/genesis":                    n.serveGenesis,
 		"GET /eth/v1/beacon/headers/{id}":               n.withSnapshot(serveHeader),
 		"GET /puddlewick/v1/blocks/{id}":                n.withSnapshot(serveBlock),
@@ -127,6 +128,9 @@ func parseUint(text string) uint64 {
 func (n *Node) serveGenesis(*http.Request) any {
 	return object{"data": object{"genesis_time": fmt.Sprint(n.network.Config.GenesisTime), "genesis_validators_root": n.network.GenesisRoot, "genesis_fork_version": "0x00000001"}}
 }
+
+// serveIdentity says that every node belongs to member 0.
+func (n *Node) serveIdentity(*http.Request) any { return object{"data": sdk.Identity{}} }
 
 func (n *Node) serveSyncStatus(*http.Request) any {
 	head, finalized := n.network.getHead().Block.Header.Position, n.network.getFinalized().Block.Header.Position

@@ -57,6 +57,8 @@ type IncomingList struct {
 	Data []Payment `json:"data"`
 	// IsComplete is false if the gateway cannot tell whether there are more. Data then has only settled ones.
 	IsComplete bool `json:"is_complete"`
+	// Freshness tells up to which block a complete list has every transfer.
+	sdk.Freshness
 }
 
 // CreditPage is the body of GET /v1/incoming.
@@ -64,6 +66,8 @@ type CreditPage struct {
 	Data       []Credit   `json:"data"`
 	NextCursor sdk.Cursor `json:"next_cursor"`
 	IsComplete bool       `json:"is_complete"`
+	// Freshness tells up to which block a complete page has every credit.
+	sdk.Freshness
 }
 
 // MatchOutcome compares a transaction of a received message with the chain.
@@ -86,6 +90,8 @@ type Match struct {
 	EndToEndID    string       `json:"end_to_end_id,omitempty"`
 	TransactionID string       `json:"transaction_id,omitempty"`
 	Payment       *Payment     `json:"payment,omitempty"`
+	// Freshness is set with MatchNotFound, which holds up to that block.
+	*sdk.Freshness
 }
 
 // FileSummary is the answer to a dry run. Total is in minor units.
@@ -100,7 +106,9 @@ type FileSummary struct {
 type Health struct {
 	GenesisRoot   types.Root `json:"genesis_root"`
 	FinalizedSlot uint64     `json:"finalized_slot,string"`
-	QueuedCount   uint64     `json:"queued_payments,string"`
+	// FinalityLagSlots lie between FinalizedSlot and the gateway's clock. They grow in a stall, and if the gateway is cut off.
+	FinalityLagSlots uint64 `json:"finality_lag_slots,string"`
+	QueuedCount      uint64 `json:"queued_payments,string"`
 }
 
 // Code identifies an error.
@@ -144,11 +152,13 @@ type Error struct {
 	HTTPStatus int    `json:"code"`
 	Code       Code   `json:"error"`
 	Message    string `json:"message"`
+	// Freshness is set with ErrPaymentNotFound, which holds up to that block.
+	*sdk.Freshness
 }
 
 // NewError formats an error's message.
 func NewError(code Code, format string, values ...any) *Error {
-	return &Error{httpStatusByCode[code], code, fmt.Sprintf(format, values...)}
+	return &Error{HTTPStatus: httpStatusByCode[code], Code: code, Message: fmt.Sprintf(format, values...)}
 }
 
 func (e *Error) Error() string {

@@ -82,7 +82,7 @@ func (r *runState) openBank(member uint64, directory string) (b *bank, err error
 		Config: r.Chain.Config, Nodes: b.nodes, Keys: accountKeys{r}, DeliverAll: true, OnStatus: b.handleStatus,
 		Testing: outbox.Testing{
 			OnSigned: b.handleSigned, OnExchange: b.handleExchange, InitialState: r.Initial.State, InitialMember: member,
-			DisableResubmission: r.DisableResubmission, AllowZeroAmounts: true, DisableSendCheck: true,
+			DisableResubmission: r.DisableResubmission, AllowZeroAmounts: true,
 		},
 	})
 	return b, err

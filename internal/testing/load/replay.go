@@ -27,22 +27,22 @@ func (r *runState) replayFinalizedChain(ctx context.Context) error {
 	_, err := sdk.Call(ctx, r.banks[0].nodes, func(client *sdk.Client) (struct{}, error) {
 		finalized, err := r.Verifier.GetFinalizedHeader(ctx, client)
 		if err == nil {
-			err = r.replayThrough(ctx, client, finalized, finalized.Position.Unreviewed())
+			err = r.replayThrough(ctx, client, finalized, finalized.Position)
 		}
 		return struct{}{}, err
 	})
 	return err
 }
 
-// replayThrough applies the ancestors of finalized up to toSlot. Its error is for blocks that could not be read.
-func (r *runState) replayThrough(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, toSlot uint64) error {
-	for r.ledger.slot < min(finalized.Position.Unreviewed(), toSlot) {
-		ids, err := r.Verifier.ListFinalizedBlocks(ctx, client, finalized, types.UnreviewedPosition(r.ledger.slot+1))
+// replayThrough applies the ancestors of finalized up to last. Its error is for blocks that could not be read.
+func (r *runState) replayThrough(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, last types.Position) error {
+	for r.ledger.position.IsBefore(types.MinPosition(finalized.Position, last)) {
+		ids, err := r.Verifier.ListFinalizedBlocks(ctx, client, finalized, r.ledger.position.GetSuccessor())
 		if err != nil {
 			return err
 		}
 		for block, err := range r.Verifier.ReadBlocks(ctx, client, ids) {
-			if err != nil || block.Position.Unreviewed() > toSlot {
+			if err != nil || block.Position.IsAfter(last) {
 				return err
 			}
 			if err := r.ledger.applyBlock(block); err != nil {
@@ -56,8 +56,8 @@ func (r *runState) replayThrough(ctx context.Context, client *sdk.Client, finali
 // checkResultBlocks requires that all banks have seen the finalized chain that was replayed.
 func (r *runState) checkResultBlocks() {
 	for block := range r.statistics.resultBlocks {
-		if root := r.ledger.rootBySlot[block.Position.Unreviewed()]; block.Position.Unreviewed() <= r.ledger.slot && root != block.Root {
-			r.addProblem(fmt.Errorf("P1: a bank has a proof for block=%s at slot=%d, expected block=%s", block.Root, block.Position.Unreviewed(), root))
+		if root := r.ledger.rootByPosition[block.Position]; !block.Position.IsAfter(r.ledger.position) && root != block.Root {
+			r.addProblem(fmt.Errorf("P1: a bank has a proof for block=%s at position=%d, expected block=%s", block.Root, block.Position, root))
 		}
 	}
 }

@@ -24,7 +24,7 @@ func fetchFinalizedSnapshot(ctx context.Context, client *sdk.Client) (*consensus
 	if err != nil {
 		return nil, err
 	}
-	header, err := client.GetHeader(ctx, sdk.AtSlot(state.Core.Position.Unreviewed()))
+	header, err := client.GetHeader(ctx, sdk.AtPosition(state.Core.Position))
 	return &consensus.Snapshot{Block: &types.SignedBlock{Header: header.Header}, State: state}, err
 }
 
@@ -62,7 +62,7 @@ func (r *runState) checkBalances(ctx context.Context) {
 			isClientChecked[node.ClientName] = err == nil
 			if err == nil {
 				report := &r.statistics.report
-				report.BalanceChecks = append(report.BalanceChecks, BalanceCheck{node.Index, node.ClientName, r.ledger.slot})
+				report.BalanceChecks = append(report.BalanceChecks, BalanceCheck{node.Index, node.ClientName, r.ledger.position.GetSlot()})
 			}
 		}
 		return !isAnyBehind
@@ -80,14 +80,14 @@ func (r *runState) checkNodeBalances(ctx context.Context, node Node) error {
 	if err != nil {
 		return err
 	}
-	if snapshot.Block.Header.Position.Unreviewed() < r.ledger.slot {
+	if snapshot.Block.Header.Position.IsBefore(r.ledger.position) {
 		return errNodeBehind
 	}
 	finalized, err := r.Verifier.GetFinalizedHeader(ctx, node.API)
 	if err != nil {
 		return err
 	}
-	if err := r.replayThrough(ctx, node.API, finalized, snapshot.Block.Header.Position.Unreviewed()); err != nil {
+	if err := r.replayThrough(ctx, node.API, finalized, snapshot.Block.Header.Position); err != nil {
 		return err
 	}
 	err = r.ledger.compareAccounts(snapshot.State.Accounts)
@@ -95,7 +95,7 @@ func (r *runState) checkNodeBalances(ctx context.Context, node Node) error {
 		err = fmt.Errorf("P1: block=%s, expected the proved block=%s", root, r.ledger.root)
 	}
 	if err != nil {
-		r.addProblem(fmt.Errorf("finalized state of node=%d (%s) at slot=%d: %w", node.Index, node.ClientName, snapshot.Block.Header.Position.Unreviewed(), err))
+		r.addProblem(fmt.Errorf("finalized state of node=%d (%s) at position=%d: %w", node.Index, node.ClientName, snapshot.Block.Header.Position, err))
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package outbox
+package storage
 
 import (
 	"errors"
@@ -26,7 +26,7 @@ func copyFrames(log *logFile, output io.Writer) error {
 		return err
 	}
 	header, err := readFileHeader(log.file)
-	if errors.Is(err, errUnknownFormat) {
+	if errors.Is(err, ErrUnknownFormat) {
 		return fmt.Errorf("%w; if it has format version 1, open it once, as `puddlewick transfer resume` does", err)
 	}
 	if err != nil {

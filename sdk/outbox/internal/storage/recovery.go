@@ -1,4 +1,4 @@
-package outbox
+package storage
 
 import (
 	"errors"
@@ -25,7 +25,7 @@ func createFile(path string, genesisRoot types.Root) error {
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = file.Write(newFileHeader(genesisRoot).encode())
+	_, err = file.Write(EncodeEmptyFile(genesisRoot))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
@@ -36,7 +36,7 @@ func createFile(path string, genesisRoot types.Root) error {
 }
 
 // loadFrames reads the file for the first time. The caller holds the lock.
-func (s *store) loadFrames(size int64) error {
+func (s *Store) loadFrames(size int64) error {
 	header, err := readFileHeader(s.log.file)
 	if err != nil {
 		return err

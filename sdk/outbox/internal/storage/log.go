@@ -1,9 +1,7 @@
-package outbox
+package storage
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,15 +12,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // An outbox file is a header followed by frames, which are only ever appended. Every
 // prefix of it is therefore an earlier outbox, and safe to use (journal/outbox-store.md).
 const (
 	fileMagic     = "puddlewickoutbox"
-	formatVersion = 3
+	formatVersion = 4
 	// headerBytes is one sector, which a disk writes atomically.
 	headerBytes = 512
 	// A frame starts with a checksum (4 bytes), the length of its payload (4) and its kind (1).
@@ -31,8 +27,8 @@ const (
 	readAheadBytes = 4096
 	maxBufferBytes = 1 << 20
 
-	// lockTimeout bounds the wait for another process's transaction where the caller has no context.
-	lockTimeout      = time.Minute
+	// LockTimeout bounds the wait for another process's transaction where the caller has no context.
+	LockTimeout      = time.Minute
 	lockPollInterval = time.Millisecond
 )
 
@@ -49,66 +45,20 @@ const (
 	metadataFrame     // Changes of the metadata.
 	snapshotFrame     // All the metadata. The whole queue follows, in frames of payments.
 	confirmedGapFrame // A member, and its outgoing gap that every node has pruned. Those of a snapshot follow its queue.
+	stampsFrame       // A Stamp, and the queued payments that have it. Those of a snapshot follow its queue.
+	removalFrame      // A payment that has left the queue without a record.
 )
 
-// fileHeader is the only part of the file that is overwritten. A checksum follows it.
-type fileHeader struct {
-	Magic         [len(fileMagic)]byte
-	FormatVersion uint64
-	GenesisRoot   types.Root
-	// Salt is random. It binds the frames to this file, and keys the hash function of the index.
-	Salt [16]byte
-	// SyncedLength bytes were fsynced. An invalid frame after them is an interrupted write, and among them it is damage.
-	SyncedLength int64
-	// ReplayOffset is that of the latest fsynced snapshot, or of the first frame.
-	ReplayOffset int64
-	// IsQueueComplete is set in a new file, and in an earlier one once ListDropped has found nothing.
-	IsQueueComplete bool
-}
+// ErrDamaged reports a wrong checksum or a truncated file.
+var ErrDamaged = errors.New("the file is damaged")
 
-func newFileHeader(genesisRoot types.Root) fileHeader {
-	header := fileHeader{FormatVersion: formatVersion, GenesisRoot: genesisRoot, SyncedLength: headerBytes, ReplayOffset: headerBytes, IsQueueComplete: true}
-	copy(header.Magic[:], fileMagic)
-	rand.Read(header.Salt[:])
-	return header
-}
-
-func (h fileHeader) encode() []byte {
-	encoded := make([]byte, headerBytes-crc32.Size, headerBytes)
-	_, _ = binary.Encode(encoded, binary.LittleEndian, h) // It has a fixed size, which fits.
-	return binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable))
-}
-
-// errUnknownFormat reports a file that does not start with fileMagic.
-var errUnknownFormat = errors.New("it is not an outbox file, or its first bytes are damaged")
-
-func readFileHeader(file io.ReaderAt) (header fileHeader, err error) {
-	var encoded [headerBytes]byte
-	if _, err := file.ReadAt(encoded[:], 0); err != nil && !errors.Is(err, io.EOF) {
-		return header, err
-	}
-	if !bytes.HasPrefix(encoded[:], []byte(fileMagic)) {
-		return header, errUnknownFormat
-	}
-	content, checksum := encoded[:headerBytes-crc32.Size], encoded[headerBytes-crc32.Size:]
-	if crc32.Checksum(content, checksumTable) != binary.LittleEndian.Uint32(checksum) {
-		return header, describeDamage("the header has a wrong checksum")
-	}
-	if _, err := binary.Decode(content, binary.LittleEndian, &header); err != nil {
-		return header, err
-	}
-	if header.FormatVersion != 2 && header.FormatVersion != formatVersion {
-		return header, fmt.Errorf("format_version=%d, expected 2 or %d", header.FormatVersion, formatVersion)
-	}
-	return header, nil
-}
-
-func describeDamage(format string, values ...any) error {
+// DescribeDamage returns an error that wraps ErrDamaged, and names the remedy.
+func DescribeDamage(format string, values ...any) error {
 	return fmt.Errorf("%w: %s; restore a backup, or move the file away and send its unfinalized payments again", ErrDamaged, fmt.Sprintf(format, values...))
 }
 
-// storageFile is the part of os.File that an outbox uses.
-type storageFile interface {
+// File is the part of os.File that an outbox uses.
+type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
@@ -121,7 +71,7 @@ type storageFile interface {
 
 // logFile reads and appends frames. It is not safe for concurrent use.
 type logFile struct {
-	file storageFile
+	file File
 	salt [16]byte
 	// length is the end of the readable frames. buffer has appended frames that are not written yet.
 	length int64
@@ -135,11 +85,12 @@ type logFile struct {
 	isQueueComplete bool
 }
 
-var errLocked = errors.New("another process has held its lock")
+// ErrLocked is the cause of a timeout of Store.Lock.
+var ErrLocked = errors.New("another process has held its lock")
 
 // lock excludes other processes.
 func (l *logFile) lock() error {
-	ctx, cancel := context.WithTimeoutCause(context.Background(), lockTimeout, fmt.Errorf("%w for %s", errLocked, lockTimeout))
+	ctx, cancel := context.WithTimeoutCause(context.Background(), LockTimeout, fmt.Errorf("%w for %s", ErrLocked, LockTimeout))
 	defer cancel()
 	return l.waitForLock(ctx)
 }
@@ -161,8 +112,8 @@ func (l *logFile) getEnd() int64 { return l.length + int64(len(l.buffer)) }
 
 // computeChecksum covers the salt and the offset, so that a frame is valid only where it was written.
 func (l *logFile) computeChecksum(offset int64, frame []byte) uint32 {
-	position := binary.LittleEndian.AppendUint64(l.salt[:], uint64(offset))
-	return crc32.Update(crc32.Checksum(position, checksumTable), checksumTable, frame[crc32.Size:])
+	prefix := binary.LittleEndian.AppendUint64(l.salt[:], uint64(offset))
+	return crc32.Update(crc32.Checksum(prefix, checksumTable), checksumTable, frame[crc32.Size:])
 }
 
 func (l *logFile) reserveBytes(count int) { l.buffer = slices.Grow(l.buffer, count) }
@@ -213,7 +164,7 @@ func (l *logFile) readBytes(offset, count int64) ([]byte, error) {
 		return l.buffer[offset-l.length:][:count], nil
 	}
 	if offset < headerBytes || offset+count > l.length {
-		return nil, describeDamage("the frame at offset=%d has %d bytes, but the file has %d", offset, count, l.length)
+		return nil, DescribeDamage("the frame at offset=%d has %d bytes, but the file has %d", offset, count, l.length)
 	}
 	if offset < l.readOffset || offset+count > l.readOffset+int64(len(l.readBuffer)) {
 		readCount := int(min(max(count, readAheadBytes), l.length-offset))
@@ -235,6 +186,9 @@ type frame []byte
 
 func (f frame) getKind() frameKind { return frameKind(f[8]) }
 func (f frame) getPayload() []byte { return f[framePrefixBytes:] }
+func (f frame) isSnapshot() bool {
+	return f.getKind() == snapshotFrame || f.getKind() == snapshotV2Frame
+}
 
 // readFrame returns a frame that is valid until its next call.
 func (l *logFile) readFrame(offset int64) (frame, error) {
@@ -247,7 +201,7 @@ func (l *logFile) readFrame(offset int64) (frame, error) {
 		return nil, err
 	}
 	if binary.LittleEndian.Uint32(encoded) != l.computeChecksum(offset, encoded) {
-		return nil, describeDamage("the frame at offset=%d has a wrong checksum", offset)
+		return nil, DescribeDamage("the frame at offset=%d has a wrong checksum", offset)
 	}
 	return encoded, nil
 }
@@ -258,7 +212,7 @@ func (l *logFile) readPayload(offset int64, expected frameKind) ([]byte, error) 
 		return nil, err
 	}
 	if f.getKind() != expected {
-		return nil, describeDamage("the frame at offset=%d has kind=%d, expected %d", offset, f.getKind(), expected)
+		return nil, DescribeDamage("the frame at offset=%d has kind=%d, expected %d", offset, f.getKind(), expected)
 	}
 	return f.getPayload(), nil
 }
@@ -280,20 +234,4 @@ func (l *logFile) visitFrames(offset, syncedLength int64, visit func(offset int6
 		offset += int64(len(f))
 	}
 	return offset, nil
-}
-
-// publishSync records in the header that an fsync has covered length bytes, with a snapshot at replayOffset.
-func (l *logFile) publishSync(length, replayOffset int64) error {
-	header, err := readFileHeader(l.file)
-	if err != nil {
-		return err
-	}
-	header.SyncedLength, header.ReplayOffset = max(header.SyncedLength, length), max(header.ReplayOffset, replayOffset)
-	header.IsQueueComplete = header.IsQueueComplete || l.isQueueComplete
-	return l.writeHeader(header)
-}
-
-func (l *logFile) writeHeader(header fileHeader) error {
-	_, err := l.file.WriteAt(header.encode(), 0)
-	return err
 }

@@ -1,4 +1,4 @@
-package outbox
+package storage
 
 import (
 	"cmp"
@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"puddlewick.example/puddlewick/sdk"
 )
 
 const (
@@ -57,7 +59,7 @@ func (x *recordIndex) setRoot(root int64) {
 }
 
 // hashUETR is keyed, because other members choose the UETRs of incoming payments.
-func (x *recordIndex) hashUETR(uetr UETR) uint64 {
+func (x *recordIndex) hashUETR(uetr sdk.UETR) uint64 {
 	var input [32]byte
 	copy(input[:], x.log.salt[:])
 	copy(input[len(x.log.salt):], uetr[:])
@@ -65,7 +67,7 @@ func (x *recordIndex) hashUETR(uetr UETR) uint64 {
 	return binary.LittleEndian.Uint64(hash[:])
 }
 
-func (x *recordIndex) addRecord(uetr UETR, offset int64) {
+func (x *recordIndex) addRecord(uetr sdk.UETR, offset int64) {
 	hash := x.hashUETR(uetr)
 	if _, exists := x.recent[hash]; exists {
 		x.repeated[hash] = append(x.repeated[hash], offset)
@@ -75,7 +77,7 @@ func (x *recordIndex) addRecord(uetr UETR, offset int64) {
 }
 
 // findOffsets returns, in ascending order, the offset of every frame that may have a record with uetr.
-func (x *recordIndex) findOffsets(uetr UETR) (offsets []int64, err error) {
+func (x *recordIndex) findOffsets(uetr sdk.UETR) (offsets []int64, err error) {
 	hash := x.hashUETR(uetr)
 	if offset, exists := x.recent[hash]; exists {
 		offsets = append(append(offsets, offset), x.repeated[hash]...)

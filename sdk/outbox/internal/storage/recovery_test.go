@@ -1,10 +1,11 @@
-package outbox
+package storage
 
 import (
 	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -16,26 +17,14 @@ func writeTestFile(t *testing.T, content []byte) string {
 	return path
 }
 
-// DropQueue leaves the file at path as version 0.2.0 did: its last snapshot lacks the queue, and a synced frame follows it.
-func DropQueue(t *testing.T, path string, genesisRoot types.Root) {
-	s, err := openStore(path, genesisRoot, &migration{})
-	requireNoError(t, err)
-	requireNoError(t, s.begin())
-	clear(s.queue)
-	requireNoError(t, s.writeSnapshot())
-	s.putMetadata(metadata{})
-	header, err := readFileHeader(s.log.file)
-	header.SyncedLength, header.ReplayOffset, header.IsQueueComplete = s.log.getEnd(), s.replayOffset, false
-	requireNoError(t, errors.Join(err, s.commit(), s.log.writeHeader(header), s.log.file.Close()))
-}
-
-func newQueuedStore(t *testing.T, paymentCount int) *store {
+func newQueuedStore(t *testing.T, paymentCount int) *Store {
 	s := openTestStore(t, filepath.Join(t.TempDir(), "outbox"))
 	putBlock(t, s, 10)
+	var payments []Payment
 	for number := range paymentCount {
-		s.applyPayment(Payment{UETR: newNumberedUETR(uint64(100 + number)), Sender: 1, Amount: 1})
+		payments = append(payments, Payment{UETR: newNumberedUETR(uint64(100 + number)), Sender: 1, Amount: 1})
 	}
-	s.appendPayments(s.listQueue())
+	s.PutPayments(paymentCount, slices.Values(payments))
 	requireNoError(t, s.log.flush())
 	return s
 }
@@ -45,7 +34,7 @@ func TestHeaderThatNamesIncompleteSnapshotIsRepaired(t *testing.T) {
 	const paymentCount, lastFrameBytes = 8192 + 100, framePrefixBytes + 100*paymentBytes
 	original := newQueuedStore(t, paymentCount)
 	start := original.log.length
-	requireNoError(t, errors.Join(original.writeSnapshot(), original.log.flush()))
+	requireNoError(t, errors.Join(original.WriteSnapshot(), original.log.flush()))
 	end := original.log.length
 	queueOffset := end - lastFrameBytes - framePrefixBytes - 8192*paymentBytes
 	for name, test := range map[string]struct{ syncedLength, size int64 }{
@@ -71,8 +60,8 @@ func TestHeaderThatNamesIncompleteSnapshotIsRepaired(t *testing.T) {
 				s := openTestStore(t, path)
 				putBlock(t, s, 1)
 				requireNoError(t, s.log.publishSync(s.log.length, s.replayOffset))
-				if records, err := s.findRecords(newNumberedUETR(0)); err != nil || len(records) != 1 || len(s.queue) != paymentCount {
-					t.Fatalf("%d records, %d queued payments and error=%v, expected 1 and %d", len(records), len(s.queue), err, paymentCount)
+				if records, err := s.FindRecords(newNumberedUETR(0)); err != nil || len(records) != 1 || s.queue.CountPayments() != paymentCount {
+					t.Fatalf("%d records, %d queued payments and error=%v, expected 1 and %d", len(records), s.queue.CountPayments(), err, paymentCount)
 				}
 			}
 		})
@@ -82,7 +71,7 @@ func TestHeaderThatNamesIncompleteSnapshotIsRepaired(t *testing.T) {
 func TestTruncatedBackupOfUnsyncedFramesIsDamage(t *testing.T) {
 	var backup bytes.Buffer
 	requireNoError(t, Backup(newQueuedStore(t, 10).log.file.Name(), &backup))
-	if _, err := openStore(writeTestFile(t, backup.Bytes()[:backup.Len()-1]), types.Root{1}, &migration{}); !errors.Is(err, ErrDamaged) {
+	if _, err := Open(writeTestFile(t, backup.Bytes()[:backup.Len()-1]), types.Root{1}, newTestQueue()); !errors.Is(err, ErrDamaged) {
 		t.Errorf("error=%v, expected ErrDamaged", err)
 	}
 }
@@ -92,7 +81,7 @@ func TestFileIsCreatedThroughSymbolicLinks(t *testing.T) {
 	target := filepath.Join(t.TempDir(), "outbox")
 	requireNoError(t, errors.Join(os.MkdirAll("a/b", 0o700), os.Symlink("a/b", "directory"), os.Symlink("../second", "a/b/first"), os.Symlink(target, "a/second")))
 	openTestStore(t, "directory/first")
-	if !hasCurrentFormat(target) {
+	if !HasFormat(target) {
 		t.Errorf("target=%s is not an outbox file", target)
 	}
 }

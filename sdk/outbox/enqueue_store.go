@@ -1,0 +1,80 @@
+package outbox
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
+)
+
+func (a *admission) storeBatch() error {
+	a.storeSenders()
+	if newCount := a.countNewPayments(); newCount > 0 {
+		a.store.PutPayments(newCount, a.yieldNewPayments)
+	}
+	writer := a.store.NewRecordWriter(len(a.digests))
+	for _, index := range a.digests {
+		payment := a.batch[index]
+		r, err := a.findDecision(payment.UETR, payment.hasSameTerms)
+		if err != nil {
+			return err
+		}
+		r.Digest, r.AdvancesNonce = payment.Digest, false
+		if a.matchIndices[uint64(index)] {
+			r.UETR = payment.deriveMatchUETR()
+		}
+		writer.PutRecord(*r)
+	}
+	writer.Flush()
+	if a.hasQueued || a.isKnownOnly || len(a.digests) > 0 { // A concurrent call may have written a payment or a digest without an fsync so far.
+		a.synced = a.requestSync()
+	}
+	return nil
+}
+
+// yieldNewPayments puts a claim before each payment that needs one.
+func (a *admission) yieldNewPayments(yield func(storage.Payment) bool) {
+	for index, payment := range a.batch {
+		if !a.isNew[index] {
+			continue
+		}
+		if payment.hasDigest() { // The tag is stored, so that a rotation of the key does not change the transfer's id.
+			tag := a.findTagKey(payment.Sender).computeTag(payment)
+			if !payment.hasTimeLimit() {
+				payment.ExpirySlot = tag
+			} else if !a.claimedIndices[uint64(index)] && !yield(storage.Payment(payment.buildClaim(tag))) {
+				return
+			}
+		}
+		if !yield(storage.Payment(payment)) {
+			return
+		}
+	}
+}
+
+func (a *admission) storeSenders() {
+	var change storage.Metadata
+	for _, sender := range slices.Sorted(maps.Keys(a.keys)) {
+		query := a.keys[sender]
+		if query.keyError != nil {
+			continue
+		}
+		a.submitter.setSigner(sender, query.signer)
+		if q := a.submitter.queues[sender]; q != nil && errors.Is(q.failure, sdk.ErrKeyNotFound) {
+			q.clearKeyFailure()
+		}
+		owner, _ := a.findOwner(sender)
+		account := a.store.FindAccount(sender)
+		stored := account
+		account.IsSender, account.Member, account.PublicKey = true, owner.Member, query.publicKey
+		if account != stored {
+			change.Accounts = append(change.Accounts, account)
+		}
+	}
+	change.AccountCount = uint64(len(a.verifier.GetOwners()))
+	if len(change.Accounts) > 0 || change.AccountCount > a.store.GetAccountCount() {
+		a.store.PutMetadata(change)
+	}
+}

@@ -1,0 +1,78 @@
+package outbox
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"iter"
+	"os"
+	"slices"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
+)
+
+// WriteSnapshot lets a test reach the index on disk with a few payments.
+func (o *Outbox) WriteSnapshot() error {
+	var synced <-chan struct{}
+	err := o.execute(o.ctx, func() error {
+		synced = o.requestSync()
+		return o.store.WriteSnapshot()
+	})
+	if err == nil {
+		<-synced
+	}
+	return err
+}
+
+// EnqueueUnchecked queues payment without comparing it with the records.
+func (o *Outbox) EnqueueUnchecked(payment Payment) error {
+	return o.update(o.ctx, func() { o.store.PutPayments(1, slices.Values([]storage.Payment{storage.Payment(payment)})) })
+}
+
+// FillBranchCache gives the head maxBranchLength unfinalized ancestors in the cache. Real blocks would take minutes to build.
+func (o *Outbox) FillBranchCache() error {
+	return o.update(o.ctx, func() {
+		view := *o.submitter.head.branch[len(o.submitter.head.branch)-1]
+		var branch []*blockView
+		for index := range maxBranchLength + 1 {
+			view.parentRoot = types.Root{1, byte(index), byte(index >> 8)}
+			branch = append(branch, new(view))
+			view.id = &sdk.BlockID{Position: view.id.Position, Root: view.parentRoot}
+		}
+		o.outgoing.views.setViews(branch)
+	})
+}
+
+// emptyQueue forgets every payment.
+type emptyQueue struct{}
+
+func (emptyQueue) ApplyPayment(storage.Payment)   {}
+func (emptyQueue) ApplyStamp(UETR, storage.Stamp) {}
+func (emptyQueue) ApplyCancellation(UETR)         {}
+func (emptyQueue) ApplyRemoval(UETR)              {}
+func (emptyQueue) ApplyRecord(*storage.Record)    {}
+func (emptyQueue) CountPayments() int             { return 0 }
+func (emptyQueue) ListPayments() iter.Seq[storage.QueuedPayment] {
+	return func(func(storage.QueuedPayment) bool) {}
+}
+
+// DropQueue leaves the file at path as version 0.2.0 did: its last snapshot lacks the queue, and a synced frame follows it.
+func DropQueue(path string, genesisRoot types.Root) error {
+	store, err := storage.Open(path, genesisRoot, emptyQueue{})
+	if err != nil {
+		return err
+	}
+	err = errors.Join(store.Lock(), store.Begin(), store.WriteSnapshot())
+	store.PutMetadata(storage.Metadata{})
+	err = errors.Join(err, store.Commit(), store.PublishSync(store.GetSyncPoint()), store.GetFile().Close())
+	content, readError := os.ReadFile(path)
+	if err != nil || readError != nil {
+		return errors.Join(err, readError)
+	}
+	const isQueueCompleteOffset, checksumOffset = 88, 508
+	content[isQueueCompleteOffset] = 0
+	binary.LittleEndian.PutUint32(content[checksumOffset:], crc32.Checksum(content[:checksumOffset], crc32.MakeTable(crc32.Castagnoli)))
+	return os.WriteFile(path, content, 0o600)
+}

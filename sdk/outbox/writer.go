@@ -1,0 +1,155 @@
+package outbox
+
+import (
+	"math"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
+)
+
+// From protocol version 3 on, the ledger decides each UETR of a member once (spec/paying-once.md). The outbox meets PAY-WRITER-2 so:
+//  1. A payment leaves the queue with the record of any decision by its member, and gets a height only up to which every record is stored.
+//  2. The queue has one payment for each UETR, which keeps its account until it is decided.
+//  3. A senderQueue signs no transfer after one with its UETR, until that one is final and unchecked.
+const (
+	// Beside another writer, the member has at most maxSharedTransfers with a stamp and without a final result.
+	// With half of the ledger's window each, neither evicts an entry that the other has not read.
+	maxSharedTransfers = types.ReferenceWindow / 2
+	// sharingSlots is how long that lasts after the other writer's latest transfer was read.
+	sharingSlots = 4
+	// maxSharedTurnTransfers of one account are stamped at a time then, so that a large file leaves some to other accounts.
+	maxSharedTurnTransfers = 256
+)
+
+// writer is this process's identity in the ledger, and what it has read of each member.
+type writer struct {
+	// id is never taken from the file, which may be a copy that another process uses.
+	id uint32
+	// isActive is set once a finalized block has protocol version 3 (PAY-WRITER-1).
+	isActive bool
+	members  [types.MaxMembers]writerMember
+	stamps   *storage.StampWriter
+	// isAwaitingRead is set if a queue is blocked until the end of the next read.
+	isAwaitingRead bool
+}
+
+type writerMember struct {
+	// checkedHeight is that of the finalized block at which the last read has ended.
+	checkedHeight uint32
+	// hasHeight is false before the first read, and from a result unchecked to the end of that read.
+	hasHeight bool
+	// otherWriterSlot, unless 0, has a finalized transfer of another writer that the current read has found.
+	otherWriterSlot uint64
+	sharedUntil     time.Time
+	// remainingCount payments may get a stamp in the current round of submissions.
+	remainingCount int
+}
+
+func newWriter(isActive bool) writer {
+	return writer{id: sdk.NewWriter(), isActive: isActive}
+}
+
+// setStamp keeps stampedCount. stamp is zero for a payment that needs a new one, or none.
+func (q *senderQueue) setStamp(e *entry, stamp storage.Stamp) {
+	if e.stamp.Writer != 0 {
+		q.stampedCount -= e.countTransfers()
+	}
+	e.stamp = stamp
+	if e.stamp.Writer != 0 {
+		q.stampedCount += e.countTransfers()
+	}
+}
+
+// hasStamp is assignStamp for a caller that needs only the payments that a node can have already.
+func (s *submitter) hasStamp(q *senderQueue, e *entry) bool {
+	return !s.writer.isActive || e.stamp.Writer != 0 && s.assignStamp(q, e)
+}
+
+// assignStamp reports whether e can be signed. It stores a stamp at the first signature, so that every later
+// process of the file derives the same transfer. A lost stamp only makes another transfer, with another writer.
+func (s *submitter) assignStamp(q *senderQueue, e *entry) bool {
+	w := &s.writer
+	if !w.isActive {
+		return true
+	}
+	// With a newer stamp than its claim, the payment could settle although the claim is unchecked.
+	if claim := s.findQueuedClaim(e); claim != nil && claim.transfer != nil && claim.transfer.stamp.Writer != 0 && claim.transfer.stamp != e.stamp {
+		w.stamps.PutStamp(e.UETR, claim.transfer.stamp)
+	}
+	if e.stamp.Writer != 0 {
+		return true
+	}
+	member := &w.members[s.getQueueMember(q)]
+	if !member.hasHeight || member.remainingCount < e.countTransfers() {
+		w.isAwaitingRead = true
+		return false
+	}
+	member.remainingCount -= e.countTransfers()
+	w.stamps.PutStamp(e.UETR, storage.Stamp{Writer: w.id, CheckedHeight: member.checkedHeight})
+	return true
+}
+
+func (s *submitter) isShared(member uint64) bool {
+	return s.writer.isActive && s.commandTime.Before(s.writer.members[member].sharedUntil)
+}
+
+// resetStampLimits precedes a round of submissions.
+func (s *submitter) resetStampLimits() {
+	isAnyShared := false
+	for member := range s.writer.members {
+		s.writer.members[member].remainingCount = math.MaxInt
+		if s.isShared(uint64(member)) {
+			s.writer.members[member].remainingCount, isAnyShared = maxSharedTransfers, true
+		}
+	}
+	if !isAnyShared {
+		return
+	}
+	for _, q := range s.queues {
+		s.writer.members[s.getQueueMember(q)].remainingCount -= q.stampedCount
+	}
+}
+
+func (s *submitter) noteOtherWriter(member uint64) {
+	s.writer.members[member].sharedUntil = s.commandTime.Add(sharingSlots * s.slotDuration)
+}
+
+// hasOtherWriter reports whether the transfer of view at offset competes with this process for its member's window.
+func (s *submitter) hasOtherWriter(view *blockView, offset int) bool {
+	transfer := &view.transfers[offset].Transfer
+	return view.id.Position.IsSegment() && transfer.Reference != [16]byte{} && transfer.Writer != s.writer.id
+}
+
+// handleUnchecked has e signed again, with the height of the current read. It keeps its order among the payments without a transfer.
+func (s *submitter) handleUnchecked(q *senderQueue, e *entry) {
+	q.setStamp(e, storage.Stamp{})
+	s.writer.members[s.getQueueMember(q)].hasHeight = false
+	s.reader.trigger.notify() // Another process may have read the block.
+	if s.store.IsLoaded() {
+		s.statistics.UncheckedCount++
+	}
+}
+
+// advanceCheckedHeights follows a read of members up to finalized. A gap before it closes the gate.
+func (s *submitter) advanceCheckedHeights(members []uint64, finalized types.BlockHeader) {
+	w := &s.writer
+	w.isActive = w.isActive || finalized.Position.IsSegment()
+	isVersion3 := finalized.Position.IsSegment() || s.verifier.GetGenesisVersion() >= types.Version3
+	for _, index := range members {
+		member := &w.members[index]
+		if isVersion3 {
+			member.checkedHeight = max(member.checkedHeight, uint32(min(finalized.Height, math.MaxUint32-1)))
+			member.hasHeight = true
+		}
+		if member.otherWriterSlot != 0 && member.otherWriterSlot+sharingSlots > finalized.Position.GetSlot() { // Older ones are history.
+			s.noteOtherWriter(index)
+		}
+		member.otherWriterSlot = 0
+	}
+	if w.isAwaitingRead {
+		w.isAwaitingRead = false
+		s.unblockQueues()
+	}
+}
