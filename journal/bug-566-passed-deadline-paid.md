@@ -4,8 +4,8 @@ Found by an independent test of the files' later fixes (model-labelled). In Toky
 
 **Cause.** The fix of bug 543 read every deadline of 23:59 as the end of the date in its own offset.
 
-**Fix.** That exemption is removed. A deadline that has passed in one of its readings is refused as ambiguous.
+**Fix.** That exemption is removed. Such a time now needs `--settlement-time-zone` (bug 646).
 
 **Test.** `TestRefuseEndOfDayDeadlineThatMayHavePassed`.
 
-**Cost.** 23:59:59Z is refused in Berlin again; write the local offset, or import with `TZ=UTC`. Two tests had expected its payment. `TestReadOrdinaryFilesThatLookFaulty` now has it as an expected failure.
+**Cost.** In Berlin, 23:59:59Z needs that option too.

@@ -11,7 +11,8 @@ import (
 
 // addMessageFlags adds the flags that describe a bank's pacs messages, for transfer import and the gateway.
 func addMessageFlags(command *cobra.Command, zone **time.Location, envelopeElements *[]string) {
-	command.Flags().Func("settlement-time-zone", "IANA `zone` of the settlement dates; required if a time limit's day depends on it", func(name string) (err error) {
+	const zoneUsage = "IANA `zone` of the settlement dates; required if a time limit's day depends on it"
+	command.Flags().Func("settlement-time-zone", zoneUsage, func(name string) (err error) {
 		*zone, err = paymentfile.LoadSettlementZone(name)
 		return err
 	})

@@ -50,7 +50,8 @@ func TestStandardEnvelopeNeedsDefinedValues(t *testing.T) {
 	wrapMessage := func(replacements ...string) string {
 		return strings.NewReplacer(append(replacements, "<!--body-->", envelopedPacs)...).Replace(allianceEnvelope)
 	}
-	const header = "<Fr><FIId><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></FIId></Fr><To><OrgId><Id><OrgId><Othr><Id>7</Id></Othr></OrgId></Id></OrgId></To>" +
+	const header = "<Fr><FIId><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></FIId></Fr>" +
+		"<To><OrgId><Id><OrgId><Othr><Id>7</Id></Othr></OrgId></Id></OrgId></To>" +
 		"<MsgDefIdr>pacs.008.001.08</MsgDefIdr><CreDt>2026-03-10T08:00:00Z</CreDt><Sgntr><Signature Id='1'/></Sgntr><Rltd><CpyDplct>COPY</CpyDplct></Rltd>"
 	checkRefusals(t, newOptions(t), map[string]string{
 		wrapMessage(): "", wrapMessage("Original", "Report"): reportRefusal, wrapMessage("pacs.008", "pacs.002"): reportRefusal,
