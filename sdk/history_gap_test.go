@@ -55,10 +55,17 @@ func TestStatusIsProvedWhereNoReceiptCanBeBuilt(t *testing.T) {
 	}
 }
 
+// In version 3 only a block of the gap could show that the slot before it has no further segment.
 func TestHistoryBeforeAGapIsReadable(t *testing.T) {
+	for version, creditSlot := range map[uint64]uint64{types.Version2: 19, types.Version3: 18} {
+		testHistoryBeforeAGap(t, version, creditSlot)
+	}
+}
+
+func testHistoryBeforeAGap(t *testing.T, version, creditSlot uint64) {
 	synctest.Test(t, func(t *testing.T) {
-		network := sdktest.NewNetwork(1, 1)
-		for range 16 {
+		network := sdktest.New(sdktest.Options{ProtocolVersion: version})
+		for range creditSlot - 3 {
 			network.Reorganize() // With empty slots, a page of one header for each slot reaches into the gap.
 		}
 		advanceSlots(network, 2)
@@ -66,14 +73,14 @@ func TestHistoryBeforeAGapIsReadable(t *testing.T) {
 		advanceSlots(network, 30)
 		network.Nodes[0].SetBehavior(sdktest.Behavior{GapFromSlot: 20, EarliestSlot: 40})
 		pool := network.NewPool(0, network)
-		if changes, err := pool.GetVerifier().ListBalanceChanges(t.Context(), pool.GetCurrent(), 1, types.Position{}, sdk.GetSlotEnd(19)); err != nil || len(changes) != 1 {
-			t.Errorf("changes=%+v error=%v, expected the credit of slot 19", changes, err)
+		if changes, err := pool.GetVerifier().ListBalanceChanges(t.Context(), pool.GetCurrent(), 1, types.Position{}, sdk.GetSlotEnd(creditSlot)); err != nil || len(changes) != 1 {
+			t.Errorf("changes=%+v error=%v, expected the credit of slot=%d", changes, err, creditSlot)
 		}
-		if _, err := pool.GetVerifier().ListBalanceChanges(t.Context(), pool.GetCurrent(), 1, types.Position{}, sdk.GetSlotEnd(20)); !errors.Is(err, sdk.ErrHistoryUnavailable) {
+		if _, err := pool.GetVerifier().ListBalanceChanges(t.Context(), pool.GetCurrent(), 1, types.Position{}, sdk.GetSlotEnd(creditSlot+1)); !errors.Is(err, sdk.ErrHistoryUnavailable) {
 			t.Errorf("error=%v for a period that ends in the gap, expected ErrHistoryUnavailable", err)
 		}
-		if items, cursor, err := readWholeFeed(t, pool); len(items) != 1 || cursor.Position.GetSlot() != 20 || !errors.Is(err, sdk.ErrHistoryUnavailable) {
-			t.Errorf("item_count=%d cursor=%s error=%v, expected 1, 20-0 and ErrHistoryUnavailable", len(items), cursor, err)
+		if items, cursor, err := readWholeFeed(t, pool); len(items) != 1 || cursor.Position != types.NewInitialPosition(version, 19).GetSuccessor() || !errors.Is(err, sdk.ErrHistoryUnavailable) {
+			t.Errorf("item_count=%d cursor=%s error=%v, expected 1, the cursor after slot 19 and ErrHistoryUnavailable", len(items), cursor, err)
 		}
 	})
 }

@@ -135,8 +135,8 @@ func TestVerifierDoesNotTrustTheNode(t *testing.T) {
 	ids := submitTransfers(t, network, client, 7, math.MaxUint64)
 	network.ReplaceGroup()
 	advanceSlots(network, 10)
-	if account, err := verifier.GetCheckpointAccount(t.Context(), client, 1); err != nil || account.Balance != sdktest.InitialBalance+7 || account.Slot != 8 {
-		t.Fatalf("account=%+v, error=%v, expected 7 more at slot 8", account, err)
+	if account, err := verifier.GetCheckpointAccount(t.Context(), client, 1); err != nil || account.Balance != sdktest.InitialBalance+7 || account.Slot != 7 {
+		t.Fatalf("account=%+v, error=%v, expected 7 more at slot 7, the last before the epoch", account, err)
 	}
 	for _, altered := range []string{"/chunks/", "/anchor", "/handoffs"} {
 		network.Nodes[0].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
@@ -225,9 +225,10 @@ func TestWaitingRetriesAfterFailures(t *testing.T) {
 func TestPoolPrefersAReadyNode(t *testing.T) {
 	network := sdktest.NewNetwork(1, 2)
 	network.Nodes[0].SetBehavior(sdktest.Behavior{IsSyncing: true})
+	getAccount := func(client *sdk.Client) (sdk.Account, error) { return client.GetAccount(t.Context(), 0) }
 	for _, expected := range []*sdktest.Node{network.Nodes[1], network.Nodes[0]} {
 		pool := network.NewPool(0, network)
-		if _, err := pool.GetAccount(t.Context(), 0); err != nil || pool.GetCurrent().URL() != expected.URL() {
+		if _, err := sdk.Call(t.Context(), pool, getAccount); err != nil || pool.GetCurrent().URL() != expected.URL() {
 			t.Errorf("node=%s and error=%v, expected an answer of %s", pool.GetCurrent().URL(), err, expected.URL())
 		}
 		network.Nodes[1].SetBehavior(sdktest.Behavior{IsDown: true})

@@ -1,0 +1,146 @@
+package sdk_test
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+// newLaggingNetworks returns a chain whose account 1 gets 7 in slot 4, and its prefix without that payment.
+func newLaggingNetworks(t *testing.T) (network, lagging *sdktest.Network) {
+	network, lagging = sdktest.NewNetwork(1, 2), sdktest.NewNetwork(1, 2)
+	advanceSlots(network, 3)
+	advanceSlots(lagging, 3)
+	submitTransfers(t, network, network.Nodes[0].NewClient(), 7)
+	advanceSlots(network, 3)
+	return network, lagging
+}
+
+// routeRequests sends the requests that isLagging selects to lagging.
+func routeRequests(network, lagging *sdktest.Network, isLagging func(*http.Request) bool) http.RoundTripper {
+	return sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+		if isLagging(request) {
+			return lagging.RoundTrip(request)
+		}
+		return network.RoundTrip(request)
+	})
+}
+
+// Bug 905.
+func TestOldAnswersSaySo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, lagging := newLaggingNetworks(t)
+		pool := network.NewPool(0, lagging)
+		position := lagging.GetFinalizedPosition()
+		expected := sdk.Freshness{FinalizedSlot: 2, FinalizedPosition: position, FinalizedTime: time.UnixMilli(network.Config.SlotStartMs(2)).UTC()}
+
+		account, err := pool.GetAccount(t.Context(), 1)
+		if !errors.Is(err, sdk.ErrNotCurrent) || account.Freshness != expected || account.Balance != sdktest.InitialBalance {
+			t.Errorf("account=%+v and error=%v, expected ErrNotCurrent with the old balance and %+v", account, err, expected)
+		}
+		if _, err := pool.GetAccount(t.Context(), sdktest.AccountCount); !errors.Is(err, sdk.ErrInconclusive) || errors.Is(err, sdk.ErrNotFound) {
+			t.Errorf("an unknown account gives error=%v, expected only ErrInconclusive", err)
+		}
+		var last sdk.FeedPage
+		_, err = pool.ReadFeed(t.Context(), 1, sdk.Cursor{}, func(page sdk.FeedPage) error {
+			last = page
+			return nil
+		})
+		if !errors.Is(err, sdk.ErrNotCurrent) || !last.IsComplete || last.Freshness != expected {
+			t.Errorf("page=%+v and error=%v, expected ErrNotCurrent and %+v", last, err, expected)
+		}
+	})
+}
+
+func TestCurrentNodeReplacesALaggingOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, lagging := newLaggingNetworks(t)
+		transport := routeRequests(network, lagging, func(request *http.Request) bool {
+			return strings.HasPrefix(request.URL.String(), network.Nodes[0].URL())
+		})
+		if account, err := network.NewPool(0, transport).GetAccount(t.Context(), 1); err != nil || !account.IsCurrent || account.Balance != sdktest.InitialBalance+7 {
+			t.Errorf("account=%+v and error=%v, expected the current balance", account, err)
+		}
+		if _, err := network.NewPool(0, transport).GetAccount(t.Context(), sdktest.AccountCount); !errors.Is(err, sdk.ErrNotFound) {
+			t.Errorf("an unknown account gives error=%v, expected ErrNotFound", err)
+		}
+		if items, _, err := readWholeFeed(t, network.NewPool(0, transport)); err != nil || len(items) != 1 {
+			t.Errorf("items=%+v and error=%v, expected the payment", items, err)
+		}
+	})
+}
+
+func TestCurrentProofDoesNotValidateAnOldAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, lagging := newLaggingNetworks(t)
+		hasProved := false
+		pool := network.NewPool(0, routeRequests(network, lagging, func(request *http.Request) bool {
+			isLagging := hasProved
+			hasProved = hasProved || strings.HasSuffix(request.URL.Path, "/finality_proofs/latest")
+			return isLagging
+		}))
+		if account, err := pool.GetAccount(t.Context(), 1); !errors.Is(err, sdk.ErrInconclusive) || account.IsCurrent {
+			t.Errorf("account=%+v and error=%v, expected ErrInconclusive", account, err)
+		}
+	})
+}
+
+func TestSlowClockGivesNoCurrentAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := sdktest.NewNetwork(1, 1)
+		advanceSlots(network, 30)
+		sleepUntilSlot(network, 2)
+		if account, err := newSystemClockPool(network).GetAccount(t.Context(), 1); !errors.Is(err, sdk.ErrNotCurrent) || !strings.Contains(err.Error(), "clock") {
+			t.Errorf("account=%+v and error=%v, expected ErrNotCurrent that names the clock", account, err)
+		}
+	})
+}
+
+func TestAnswerWaitsForTheProofThatClosesItsSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := sdktest.New(sdktest.Options{GenesisTime: time.Now(), SlotDuration: 6 * time.Second})
+		defer network.FollowClock()()
+		time.Sleep(13 * time.Second)
+		startTime := time.Now()
+		account, err := newSystemClockPool(network).GetAccount(t.Context(), 1)
+		if elapsed := time.Since(startTime); err != nil || account.FinalizedSlot != 3 || elapsed > 5*time.Second+sdk.PollInterval {
+			t.Errorf("account=%+v and error=%v after %s, expected slot 3 as soon as it is final", account, err, elapsed)
+		}
+	})
+}
+
+func TestFinalizedStateIsProved(t *testing.T) {
+	network, lagging := newLaggingNetworks(t)
+	client, verifier := network.Nodes[0].NewClient(), newVerifier(t, network)
+	state, err := verifier.GetFinalizedState(t.Context(), client)
+	requireNoError(t, err)
+	manifest, err := verifier.GetFinalizedManifest(t.Context(), client)
+	requireNoError(t, err)
+	// The node dates an old state, and one with a changed registry, at its latest proof.
+	old, _, err := lagging.Nodes[0].NewClient().GetState(t.Context(), sdk.Finalized)
+	requireNoError(t, err)
+	old.Core.Position, manifest.Core.Members[0].IsActive = state.Core.Position, false
+	network.Nodes[0].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
+		switch path {
+		case "/puddlewick/v1/states/finalized":
+			return ssz.MarshalUnchecked(old)
+		case "/puddlewick/v1/states/finalized/manifest":
+			return ssz.MarshalUnchecked(manifest)
+		}
+		return body
+	}})
+	_, stateError := verifier.GetFinalizedState(t.Context(), client)
+	_, manifestError := verifier.GetFinalizedManifest(t.Context(), client)
+	for _, err := range []error{stateError, manifestError} {
+		if err == nil || !strings.Contains(err.Error(), "has root=") {
+			t.Errorf("error=%v, expected one that names the state root", err)
+		}
+	}
+}
