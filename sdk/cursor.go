@@ -123,6 +123,9 @@ func (v *Verifier) checkCursorAfterEnd(cursor Cursor, finalized types.BlockHeade
 	if cursor.ChainID != (ChainID{}) {
 		return nil
 	}
+	if finalized.Position.IsSegment() && !cursor.Position.IsSegment() {
+		return v.checkCursorPredecessor(cursor, finalized.Position)
+	}
 	return fmt.Errorf("%w: cursor=%s is after the finalized position=%d, so it cannot be checked; %w", ErrInconclusive, cursor, finalized.Position, errLacksBlock)
 }
 

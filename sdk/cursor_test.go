@@ -24,7 +24,6 @@ func TestCursorOfAnotherChainIsRefused(t *testing.T) {
 		"segment_in_the_future":     {types.Version3, fmt.Sprint(types.NewSegmentPosition(31, 0, 2), "-0")},
 		"index_in_an_empty_slot":    {types.Version2, "5-1"},
 		"index_beyond_the_block":    {types.Version2, "9-2"},
-		"index_after_the_end":       {types.Version2, "21-1"},
 		"slot_on_a_segmented_chain": {types.Version3, "10-0"},
 		"slot_at_the_segmented_end": {types.Version3, "21-0"},
 		"segment_on_a_plain_chain":  {types.Version2, fmt.Sprint(types.NewSegmentPosition(10, 0, 2), "-0")},

@@ -14,8 +14,9 @@ import (
 func (c *Client) ReadHeaders(ctx context.Context, from, to types.Position) iter.Seq2[types.BlockHeader, error] {
 	return func(yield func(types.BlockHeader, error) bool) {
 		var parentRoot types.Root
+		blocksPerSlot := uint64(1)
 		for maxCount := uint64(MaxHeaderCount); !from.IsAfter(to); {
-			count := min(estimateBlockCount(from, to), maxCount)
+			count := min(estimateBlockCount(from, to, blocksPerSlot), maxCount)
 			headers, err := c.GetHeaders(ctx, from, int(count))
 			if errors.Is(err, ErrHistoryUnavailable) && count > 1 {
 				maxCount = count / 2 // With empty positions, the page may reach a gap after to.
@@ -27,6 +28,8 @@ func (c *Client) ReadHeaders(ctx context.Context, from, to types.Position) iter.
 			if len(headers) == 0 {
 				return
 			}
+			pageSlotCount := headers[len(headers)-1].Header.Position.GetSlot() - from.GetSlot()
+			blocksPerSlot = min(uint64(len(headers))/max(pageSlotCount, 1), types.MaxSegments)
 			for _, signed := range headers {
 				header := signed.Header
 				if header.Position.IsAfter(to) {
@@ -46,13 +49,14 @@ func (c *Client) ReadHeaders(ctx context.Context, from, to types.Position) iter.
 	}
 }
 
-// estimateBlockCount returns an upper bound of the number of blocks in from..to.
-func estimateBlockCount(from, to types.Position) uint64 {
+// estimateBlockCount sizes a request for the headers in from..to. The upper bound would download up to 31 times too many.
+func estimateBlockCount(from, to types.Position, blocksPerSlot uint64) uint64 {
+	const minCount = 2 * types.MaxSegments // A reader that follows the chain then needs one request.
 	slotCount := to.GetSlot() - from.GetSlot() + 1
 	if !to.IsSegment() {
 		return slotCount
 	}
-	return min(slotCount*types.MaxSegments, to.GetOrder()-from.GetOrder()+1)
+	return min(max(slotCount*blocksPerSlot, minCount), to.GetOrder()-from.GetOrder()+1)
 }
 
 // ReadBlocks yields the blocks of ReadHeaders. It does not check a body against its header.

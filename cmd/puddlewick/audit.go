@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/internal/audit"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -15,7 +16,7 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit",
 		Short: "Replay a node's finalized history with the reference implementation",
 		Long: "Verify a node's latest finality proof, and every signature, result and state root from the genesis on.\n" +
-			"The node is the first one that is ready and has the whole history. The exit status is 0 only if everything is right.",
+			"The node is the first one that is ready and has the whole history. The exit status is 0 only if everything is right, and current.",
 		Args: cobra.NoArgs,
 	}
 	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
@@ -29,9 +30,10 @@ func newAuditCommand() *cobra.Command {
 			return err
 		}
 		if *isJSON {
-			return printJSON(command.OutOrStdout(), summary)
+			return c.printAnswerJSON(command.OutOrStdout(), summary)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "%s\nblock root    %s\nstate root    %s\ntotal supply  %s\n", describeAudit(summary), summary.BlockRoot, summary.StateRoot, c.formatMoney(summary.TotalSupply))
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s\nblock root    %s\nstate root    %s\ntotal supply  %s\n%s",
+			describeAudit(summary), summary.BlockRoot, summary.StateRoot, c.formatMoney(summary.TotalSupply), c.describeFreshness())
 		return err
 	}
 	return command
@@ -39,7 +41,7 @@ func newAuditCommand() *cobra.Command {
 
 // runAudit does not fail over once it has chosen a node: another node's right history must not hide a wrong one.
 func (c *connection) runAudit(command *cobra.Command) (audit.Summary, error) {
-	nodes, err := c.openPool(0)
+	nodes, verifier, err := c.openVerifyingPool(0)
 	if err != nil {
 		return audit.Summary{}, err
 	}
@@ -56,13 +58,20 @@ func (c *connection) runAudit(command *cobra.Command) (audit.Summary, error) {
 	if err != nil {
 		return audit.Summary{}, err
 	}
-	bar := newProgressBar(command, 1, "replaying blocks")
-	summary, err := audit.Run(command.Context(), c.network, client, func(count, total uint64) {
-		bar.ChangeMax(int(total) + 1)
-		_ = bar.Set(int(count)) // A failure to draw does not stop the audit.
-	})
-	_ = bar.Finish()
+	audited, err := sdk.NewPoolFromClients([]*sdk.Client{client}, sdk.Options{Verifier: verifier})
 	if err != nil {
+		return audit.Summary{}, err
+	}
+	summary, freshness, err := sdk.CallCurrent(command.Context(), audited, func(client *sdk.Client) (audit.Summary, types.Position, error) {
+		bar := newProgressBar(command, 1, "replaying blocks")
+		summary, err := audit.Run(command.Context(), c.network, client, func(count, total uint64) {
+			bar.ChangeMax(int(total) + 1)
+			_ = bar.Set(int(count)) // A failure to draw does not stop the audit.
+		})
+		_ = bar.Finish()
+		return summary, summary.Position, err
+	})
+	if err := c.recordFreshness(freshness, err); err != nil {
 		return summary, errors.Join(fmt.Errorf("the audit of %s failed", client.URL()), err)
 	}
 	return summary, nil

@@ -133,7 +133,7 @@ func TestSendStatusAndReceipt(t *testing.T) {
 	f.requireFailure("transfer status 22222222-2222-4222-8222-222222222222", "repeat it only with the same UETR")
 	f.runCommand("receipt verify " + path + " --pin " + f.runCommand("receipt pin"))
 	f.requireFailure("receipt verify "+path+" --pin 1:0:0x"+strings.Repeat("1", 64), "retired_set")
-	f.requireFailure("receipt verify "+path+" --pin 1:0", "expected SET_NUMBER:SLOT:ROOT")
+	f.requireFailure("receipt verify "+path+" --pin 1:0", "expected SET_NUMBER:POSITION:ROOT")
 	f.network.Nodes[1].SetBehavior(sdktest.Behavior{IsDown: true})
 	f.runCommand("receipt verify "+path, "1.00 EUR from account 0 to account 1  settled")
 	receipt, _ := os.ReadFile(path)
@@ -238,15 +238,16 @@ func TestStatementFeedAndAudit(t *testing.T) {
 	f.network.ApplyOperation(0, types.Redeem{Account: 0, Amount: 500})
 	f.network.ReplaceGroup()
 	f.runCommand("transfer send --from 4 --to 0 --amount 3 --wait finalized")
-	if lines := f.runCommand("feed --member 0 --json --cursor-file "+cursorPath, `"amount":"3"`, `"cursor":"6-1"`); strings.Count(lines, "\n") != 1 {
+	if lines := f.runCommand("feed --member 0 --json --cursor-file "+cursorPath, `"amount":"3"`, fmt.Sprintf(`"cursor":"%d-1-`, types.NewSegmentPosition(6, 0, 1))); strings.Count(lines, "\n") != 1 {
 		t.Errorf("feed=%q, expected only the new transfer", lines)
 	}
 	f.requireFailure("feed --member 1 --cursor-file "+cursorPath, "member=0")
 	stored, _ := os.ReadFile(cursorPath)
 	for _, replacement := range []string{`"cursor": null, "x": "`, `"x": "`, `"cursor": "x`} {
-		f.requireFailure("feed --member 0 --cursor-file "+f.writeFile(strings.Replace(string(stored), `"cursor": "`, replacement, 1)), "expected SLOT-INDEX")
+		f.requireFailure("feed --member 0 --cursor-file "+f.writeFile(strings.Replace(string(stored), `"cursor": "`, replacement, 1)), "expected POSITION-INDEX-CHAIN")
 	}
 
+	f.network.Advance() // It closes the slot of the last payment.
 	f.runCommand("statement --account 0", "opening_balance,0,,,,,,10000.00", "issuance,", "redemption,", "closing_balance,0,,,,,,9987.46")
 	f.runCommand("statement --account 0 --from-slot 2 --to-slot 3", "opening_balance,0,,,,,,9987.43", "closing_balance,0,,,,,,9992.43")
 	f.runCommand("statement --account 0 --from-slot 4 --to-slot 5", "opening_balance,0,,,,,,9992.43", "closing_balance,0,,,,,,9987.43")
@@ -255,8 +256,8 @@ func TestStatementFeedAndAudit(t *testing.T) {
 	f.runCommand("statement --account 0 --from-slot 4 --format camt.053", "<FrDtTm>"+statement.GetSlotTime(f.network.Config, 4).Format("2006-01-02T15:04:05"))
 	f.runCommand("statement --account 0 --format camt.053", "CLBD", "9987.46")
 	f.runCommand("statement --account 0 --json", `"balance": "998746"`)
-	f.requireFailure("statement --account 0 --to-slot 99", "finalized slot=6")
-	for range 3 {
+	f.requireFailure("statement --account 0 --to-slot 99", "last closed slot=6")
+	for range 2 {
 		f.network.Advance()
 	}
 	f.runCommand("audit", "9 blocks, 4 transfers, 3 operations")
@@ -278,6 +279,7 @@ func TestQueriesDoNotTrustTheNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.runCommand("transfer send --from 0 --to 1 --amount 7 --wait finalized")
+	f.network.Advance() // It closes the slot of the last payment.
 	replaceText := func(pairs ...string) {
 		f.network.Nodes[1].SetBehavior(sdktest.Behavior{AlterResponse: func(_ string, body []byte) []byte {
 			return []byte(strings.NewReplacer(pairs...).Replace(string(body)))

@@ -127,16 +127,7 @@ func (c *connection) getTokenPath(member uint64) string {
 	return c.tokenPath
 }
 
-// openPool fails over between the nodes of selectNodes.
-func (c *connection) openPool(member uint64) (*sdk.Pool, error) {
-	nodeURLs, options, err := c.selectNodes(member)
-	if err != nil {
-		return nil, err
-	}
-	return sdk.NewPool(nodeURLs, options)
-}
-
-// openVerifyingPool is openPool with a verifier, which it also returns. It computes the genesis state.
+// openVerifyingPool fails over between the nodes of selectNodes, and also returns its verifier. It computes the genesis state.
 func (c *connection) openVerifyingPool(member uint64) (*sdk.Pool, *sdk.Verifier, error) {
 	nodeURLs, options, err := c.selectNodes(member)
 	if err == nil {

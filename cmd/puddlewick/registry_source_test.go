@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,10 +14,11 @@ import (
 	"puddlewick.example/puddlewick/internal/member"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
-// operatorFixture runs commands with the manual's $ONLINE. Its chain has stalled, so no proof is from the clock's slot.
+// operatorFixture runs commands with the manual's $ONLINE.
 type operatorFixture struct {
 	sdktest.Bank
 	t         *testing.T
@@ -66,26 +68,39 @@ func (f *operatorFixture) expectFailure(line, expected string) {
 	}
 }
 
-func TestOperatorCommandsRefuseAStateThatMayBeOld(t *testing.T) {
-	for name, line := range map[string]string{
-		"issue":  "credential issue token --member-key DIR/member.key --output DIR/output",
-		"export": "checkpoint export --output DIR/output",
-		"status": "governance status",
-		"draft":  "governance create issue --account 1 --amount 5 --output DIR/output",
-		"list":   "account list --member 0",
+// Bug 905.
+func TestOperatorCommandsMarkAStateThatMayBeOld(t *testing.T) {
+	for name, test := range map[string]struct {
+		line          string
+		hasOutputFile bool
+	}{
+		"issue":  {"credential issue token --member-key DIR/member.key --output DIR/output", true},
+		"export": {"checkpoint export --output DIR/output", true},
+		"status": {"governance status", false},
+		"draft":  {"governance create issue --account 1 --amount 5 --output DIR/output", true},
+		"list":   {"account list --member 0", false},
 	} {
-		for _, isSyncing := range []bool{true, false} {
-			t.Run(fmt.Sprintf("%s/syncing=%t", name, isSyncing), func(t *testing.T) {
-				f := newOperatorFixture(t)
-				f.network.Nodes[0].SetBehavior(sdktest.Behavior{IsSyncing: isSyncing, IsPartitioned: !isSyncing})
-				f.expectFailure(line, "may be outdated")
-				if _, err := os.Stat(filepath.Join(f.directory, "output")); err == nil {
-					t.Fatal("the output file exists, expected none")
-				}
-				f.network.Nodes[0].SetBehavior(sdktest.Behavior{})
-				f.requireNoError(f.tryCommand(line))
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			f := newOperatorFixture(t)
+			f.network.SetStalled(true)
+			if err := f.tryCommand(test.line); getExitStatus(err) != exitNotCurrent || !strings.Contains(err.Error(), "finalized slot=17 (2027-01-15T08:00:17Z)") {
+				t.Errorf("error=%v, expected exit status %d and the finalized slot", err, exitNotCurrent)
+			}
+			if err := os.Remove(filepath.Join(f.directory, "output")); (err == nil) != test.hasOutputFile {
+				t.Errorf("removing the output gave error=%v, expected hasOutputFile=%t", err, test.hasOutputFile)
+			}
+			f.network.SetStalled(false)
+			f.requireNoError(f.tryCommand(test.line))
+		})
+	}
+}
+
+func TestOperationFromAStateThatMayBeOldIsNotSubmitted(t *testing.T) {
+	f := newOperatorFixture(t)
+	f.network.SetStalled(true)
+	err := f.tryCommand("governance create issue --account 1 --amount 5 --member-key DIR/member.key --submit")
+	if getExitStatus(err) != exitFailure || !errors.Is(err, sdk.ErrNotCurrent) {
+		t.Errorf("error=%v, expected a failure with ErrNotCurrent", err)
 	}
 }
 

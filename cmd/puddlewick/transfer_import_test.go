@@ -31,6 +31,7 @@ func TestStatementOmitsClaims(t *testing.T) {
 	message := strings.Replace(fmt.Sprintf(pacsTemplate, 1, "First"), "<NbOfTxs>", "<XpryDtTm>2100-01-01T00:00:00Z</XpryDtTm><NbOfTxs>", 1)
 	f.runCommand("transfer import --mapping "+f.writeFile("identifier,account\nAAAADEFF,0\nBBBBDEFF,1\n")+" "+f.writeFile(message), "1 new", "settled   1")
 	f.runCommand("feed --member 0", "0.00 EUR from account 0 to account 0", "1.00 EUR from account 0 to account 1")
+	f.network.Advance() // It closes the slot of the payment.
 	if output := f.runCommand("statement --account 0"); strings.Count(output, "\ntransfer,") != 1 {
 		t.Fatalf("statement:\n%s\nexpected one transfer", output)
 	}
