@@ -211,7 +211,7 @@ components:
     Integer: {type: string, pattern: "^(0|[1-9][0-9]{0,19})$", example: "1250"}
     Root: {type: string, pattern: "^0x[0-9a-f]{64}$"}
     UETR: {type: string, format: uuid}
-    Cursor: {type: string, pattern: "^[0-9]+-[0-9]+(-[0-9a-f]{8})?$", description: A position on the chain. It is valid at every gateway of this network. One of another network gives 400.}
+    Cursor: {type: string, pattern: "^[0-9]+-[0-9]+(-[0-9a-f]{16})?$", description: A position on the chain. It is valid at every gateway of this network. One of another network gives 400.}
     Wait: {type: string, enum: [acknowledged, included, finalized]}
     Order:
       type: object

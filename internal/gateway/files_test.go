@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -111,5 +112,27 @@ func TestReportEchoesIDsOfEachTransaction(t *testing.T) {
 		if !slices.Equal(actual, expected) {
 			t.Fatalf("ids=%q, expected %q", actual, expected)
 		}
+	})
+}
+
+func TestQueueLimitCountsTheRowsOfAFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := sdktest.NewNetwork(1, 1)
+		f := newFixture(t, network, 0, testLimits{DefaultLimits, 5})
+		formatFile := func(first, count int) string {
+			file := "uetr,sender,recipient,amount\n"
+			for number := first; number < first+count; number++ {
+				file += formatUETR(number) + ",0,1,1.00\n"
+			}
+			return file
+		}
+		f.checkResponse(postFile+"?wait=acknowledged", formatFile(1, 500), 413, "split the file")
+		f.checkResponse(postFile+"?wait=acknowledged", formatFile(1, 3), 200)
+		f.checkResponse(postFile+"?wait=acknowledged", formatFile(4, 3), 429, "3 payments have no final result and 3 are new")
+		f.checkResponse(postFile+"?wait=acknowledged", formatFile(1, 5), 200) // Known rows do not count again.
+		defer network.RunSlots(func(int) { network.Advance() })()
+		f.checkResponse(postFile, formatFile(1, 5), 200, "ACSC")
+		f.checkResponse(postFile, formatFile(4, 3), 200, "ACSC")
+		checkTransferCount(t, network, 0, 6)
 	})
 }

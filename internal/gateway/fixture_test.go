@@ -19,6 +19,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 
 	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -45,9 +46,13 @@ func runOnNetwork(t *testing.T, test func(*testing.T, *sdktest.Network)) {
 }
 
 func runOnNodes(t *testing.T, nodeCount int, test func(*testing.T, *sdktest.Network)) {
+	runWithOptions(t, sdktest.Options{Seed: 1, NodeCount: nodeCount}, test)
+}
+
+func runWithOptions(t *testing.T, options sdktest.Options, test func(*testing.T, *sdktest.Network)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network := sdktest.NewNetwork(1, nodeCount)
+		network := sdktest.New(options)
 		time.Sleep(time.Until(time.Unix(int64(network.Config.GenesisTime), 0)))
 		t.Cleanup(network.RunSlots(func(int) { network.Advance() }))
 		test(t, network)
@@ -73,7 +78,11 @@ func newFixture(t *testing.T, network *sdktest.Network, member uint64, limits te
 }
 
 func newFixtureOnNode(t *testing.T, network *sdktest.Network, nodeIndex int, member uint64, limits testLimits) *fixture {
-	nodes, members := network.NewPool(nodeIndex, network), []uint64{member}
+	return newFixtureWithNodes(t, network, network.NewPool(nodeIndex, network), member, limits)
+}
+
+func newFixtureWithNodes(t *testing.T, network *sdktest.Network, nodes *sdk.Pool, member uint64, limits testLimits) *fixture {
+	members := []uint64{member}
 	box, err := outbox.Open(filepath.Join(t.TempDir(), "outbox.db"), outbox.Options{
 		Config: network.Config, Nodes: nodes, Keys: network, Members: members, DeliverAll: true, MaxQueuedCount: limits.queuedCount,
 	})

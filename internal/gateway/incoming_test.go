@@ -93,3 +93,15 @@ func TestMatchWithinOneMemberComparesDetails(t *testing.T) {
 		second.checkResponse(postFile, paid, 200, "<TxSts>ACSC")
 	})
 }
+
+func TestCursorOfAnotherNetworkIsRefused(t *testing.T) {
+	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
+		newFixture(t, network, 0, defaultLimits).settleOrder(1, 0, 1, 10)
+		receiver, other := newFixture(t, network, 1, defaultLimits), sdktest.NewNetwork(2, 1)
+		foreign := other.NewPool(0, other).GetVerifier().NewCursor(network.GetFinalizedPosition())
+		for _, query := range []string{"cursor=" + foreign.String(), "cursor=900000-0", "wait=finalized&cursor=900000-0"} {
+			receiver.checkResponse("GET /v1/incoming?"+query, "", 400, "cursor")
+		}
+		receiver.checkResponse("GET /v1/incoming?cursor=1-0", "", 200, `"amount":"10"`)
+	})
+}

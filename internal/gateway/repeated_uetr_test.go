@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -16,9 +17,13 @@ import (
 
 // submitTransfer sends UETR 1 to account 1, as software without an outbox does.
 func submitTransfer(t *testing.T, network *sdktest.Network, sender, amount uint64) {
+	submitThrough(t, network, network.Nodes[0], sender, amount)
+}
+
+func submitThrough(t *testing.T, network *sdktest.Network, node *sdktest.Node, sender, amount uint64) {
 	uetr, err := sdk.ParseUETR(formatUETR(1))
 	requireNoError(t, err)
-	client := network.Nodes[0].NewClient()
+	client := node.NewClient()
 	account, err := client.GetHeadAccount(t.Context(), sender)
 	requireNoError(t, err)
 	transfer := types.Transfer{Sender: sender, Recipient: 1, Amount: amount, Nonce: account.Nonce, PreviousHash: account.PreviousHash, ExpirySlot: 1000, Reference: uetr}
@@ -47,8 +52,9 @@ func TestWaitForCancelledOrderReturnsSettledPayment(t *testing.T) {
 	})
 }
 
+// The ledger of version 3 ignores such a repetition.
 func TestEverySettledTransferOfSenderIsListedAndMatched(t *testing.T) {
-	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
+	runWithOptions(t, sdktest.Options{ProtocolVersion: types.Version2}, func(t *testing.T, network *sdktest.Network) {
 		receiver := newFixture(t, network, 1, defaultLimits)
 		for _, amount := range []uint64{700, 1250} {
 			submitTransfer(t, network, 0, amount)
@@ -84,5 +90,22 @@ func TestQueuedPaymentRefusesEarlierExpiry(t *testing.T) {
 		defer network.RunSlots(func(int) { network.Advance() })()
 		f.settleOrder(1, 0, 1, 10)
 		f.checkResponse(unlimited, addExpiry("500"), 200, "settled")
+	})
+}
+
+func TestExpiryInTheRangeOfTagsIsRefused(t *testing.T) {
+	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
+		f := newFixture(t, network, 0, defaultLimits)
+		put := func(expirySlot uint64, expectedStatus int, expectedText string) {
+			t.Helper()
+			order := strings.Replace(formatOrder(0, 1, 10), "}", fmt.Sprintf(`,"expiry_slot":"%d"}`, expirySlot), 1)
+			f.checkResponse("PUT "+paymentPath+"?wait=finalized", order, expectedStatus, expectedText)
+		}
+		put(1<<63, 400, "expected one below 2^63")
+		put(1<<63+1<<62-1, 400, "expected one below 2^63")
+		put(1<<63-1, 200, "settled")
+		put(1<<63+1, 200, "settled")
+		f.checkResponse("PUT /v1/payments/"+formatUETR(2), formatOrder(0, 1<<32+1, 10), 400, "unknown account")
+		checkTransferCount(t, network, 0, 1)
 	})
 }

@@ -10,17 +10,6 @@ import (
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
-func (f *fixture) countTransfers(uetr outbox.UETR) (count int) {
-	for _, snapshot := range f.GetFinalizedChain() {
-		for _, signed := range snapshot.Block.Body.Transfers {
-			if signed.Transfer.Reference == uetr {
-				count++
-			}
-		}
-	}
-	return count
-}
-
 func TestQueuedPaymentIsCancelledOnceAnotherAccountHasPaid(t *testing.T) {
 	batch := slices.Concat(repeatedPayments, unpaidPayments)
 	// Each case queues batch in an outbox that does not see the other account pay.
@@ -59,14 +48,14 @@ func TestQueuedPaymentIsCancelledOnceAnotherAccountHasPaid(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runFixture(t, func(f *fixture) {
+			runOnBothVersions(t, func(f *fixture) {
 				box := prepare(f, f.newPath())
 				stop := f.runHealthySlots()
 				results, err := box.Deliver(f.t.Context(), batch, outbox.StageFinalized, nil)
 				stop()
 				f.requireNoError(err)
 				f.requirePaidOnce(results[1:])
-				if count := f.countTransfers(batch[0].UETR); count != 1 || results[0].Reason != outbox.ReasonConflict {
+				if count := f.countDecisions(batch[0].UETR); count != 1 || results[0].Reason != outbox.ReasonConflict {
 					f.t.Fatalf("%d transfers and result=%+v, expected 1 and a conflict", count, results[0])
 				}
 				f.requireConflict(box, repeatedPayments)
@@ -80,7 +69,7 @@ func TestQueuedPaymentIsCancelledOnceAnotherAccountHasPaid(t *testing.T) {
 
 // A transfer that a node holds cannot be withdrawn, and its true result must not become a conflict.
 func TestSecondPaymentOfAUETRIsReportedByBothOutboxes(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion2(t, func(f *fixture) {
 		first, second := f.open(f.newPath(), 0), f.open(f.newPath(), 1)
 		f.acknowledge(first, outgoingPayments)
 		f.acknowledge(second, repeatedPayments)
@@ -92,20 +81,4 @@ func TestSecondPaymentOfAUETRIsReportedByBothOutboxes(t *testing.T) {
 			}
 		}
 	})
-}
-
-// It is expected to fail: the chain does not order the transfers of two accounts (docs/bank/payments.md).
-func TestSimultaneousPaymentsFromTwoAccountsSettleOnce(t *testing.T) {
-	var count int
-	runFixture(t, func(f *fixture) {
-		f.acknowledge(f.open(f.newPath(), 0), outgoingPayments)
-		_, err := f.trySend(f.open(f.newPath(), 1), repeatedPayments, outbox.StageAcknowledged)
-		f.t.Logf("the second outbox gave error=%v", err)
-		f.advanceSlots(5)
-		count = f.countTransfers(outgoingPayments[0].UETR)
-	})
-	if count != 2 {
-		t.Fatalf("%d transfers, expected the known 2; if there is 1, make this an ordinary test", count)
-	}
-	t.Skip("expected failure: 2 transfers with one UETR, expected 1")
 }

@@ -26,14 +26,14 @@ func (f *fixture) observeBlockRequests(onRequest func()) http.RoundTripper {
 	})
 }
 
-func (f *fixture) requireCancellation(box *outbox.Outbox, batch []outbox.Payment) {
+func (f *fixture) requireConflictResult(box *outbox.Outbox, batch []outbox.Payment) {
 	f.t.Helper()
 	defer f.runHealthySlots()()
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
 	results, err := box.Deliver(ctx, batch, outbox.StageFinalized, nil)
 	f.requireNoError(err)
-	if count := f.countTransfers(batch[0].UETR); count != 1 || results[0].Reason != outbox.ReasonConflict {
+	if count := f.countDecisions(batch[0].UETR); count != 1 || results[0].Reason != outbox.ReasonConflict {
 		f.t.Fatalf("%d transfers and reason=%q, expected 1 and a conflict", count, results[0].Reason)
 	}
 }
@@ -41,7 +41,7 @@ func (f *fixture) requireCancellation(box *outbox.Outbox, batch []outbox.Payment
 func TestNothingIsSentDuringACatchUp(t *testing.T) {
 	for name, isPaidDuringCatchUp := range map[string]bool{"paid_after_the_checkpoint": false, "paid_during_the_catch_up": true} {
 		t.Run(name, func(t *testing.T) {
-			runFixture(t, func(f *fixture) {
+			runOnBothVersions(t, func(f *fixture) {
 				f.sleepUntilSlot(1)
 				var isLinkDown, isLinkSlow atomic.Bool
 				finalizeOtherPayment := sync.OnceFunc(func() { f.advanceSlots(2) })
@@ -83,7 +83,7 @@ func TestNothingIsSentDuringACatchUp(t *testing.T) {
 					time.Sleep(100 * time.Millisecond)
 				}
 				isLinkSlow.Store(false)
-				f.requireCancellation(box, repeatedPayments)
+				f.requireConflictResult(box, repeatedPayments)
 			})
 		})
 	}
@@ -93,14 +93,14 @@ func TestNothingIsSentDuringACatchUp(t *testing.T) {
 func TestStoredQueueIsComparedWithStoredRecords(t *testing.T) {
 	for name, sender := range map[string]uint64{"genesis_account": 0, "new_account": sdktest.AccountCount} {
 		t.Run(name, func(t *testing.T) {
-			runFixture(t, func(f *fixture) {
+			runOnBothVersions(t, func(f *fixture) {
 				f.payFromNewAccount()
 				path, repeated := f.newPath(), newPayments(sdktest.MemberCount, 2, 1)
 				box, forwarded := f.openWith(path, outbox.Options{Members: []uint64{0}}), newPayments(sdktest.MemberCount, 4, 1)
 				f.finalize(f.open(f.newPath(), 0), slices.Concat(newPayments(sender, 2, 1), incomingPayments))
 				f.requireNoError(errors.Join(box.CatchUp(f.t.Context()), box.EnqueueUnchecked(repeated[0]), box.EnqueueUnchecked(forwarded[0]), box.Close()))
 				box = f.open(path, 0)
-				f.requireCancellation(box, repeated)
+				f.requireConflictResult(box, repeated)
 				f.finalize(box, forwarded)
 			})
 		})
@@ -132,7 +132,7 @@ func TestOutboxWithAnAcceptedGapReadsOnlyNewBlocks(t *testing.T) {
 }
 
 func TestFailedReadRenewsTheSendCheck(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion2(t, func(f *fixture) {
 		f.sleepUntilSlot(1)
 		nodes, err := sdk.NewPoolFromClients([]*sdk.Client{f.Nodes[0].NewClient()}, sdk.Options{GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, f.Network).GetVerifier(), OwnNodeCount: 1})
 		f.requireNoError(err)
@@ -154,6 +154,6 @@ func TestFailedReadRenewsTheSendCheck(t *testing.T) {
 		f.Nodes[0].SetBehavior(behind)
 		time.Sleep(10 * time.Second)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{})
-		f.requireCancellation(box, repeatedPayments)
+		f.requireConflictResult(box, repeatedPayments)
 	})
 }

@@ -16,7 +16,7 @@ func newExpiringBatch(digest byte) []outbox.Payment {
 
 func TestConcurrentPaymentsWithOneTimeLimitAreCompared(t *testing.T) {
 	for paidDigest, expected := range []sdk.Status{outbox.StatusUnverified, sdk.StatusSettled, sdk.StatusRejected} {
-		runFixture(t, func(f *fixture) {
+		runOnBothVersions(t, func(f *fixture) {
 			first, second, paid := f.open(f.newPath(), 0), f.open(f.newPath(), 0), newExpiringBatch(byte(paidDigest))
 			_, err := second.Enqueue(f.t.Context(), newExpiringBatch(1))
 			f.requireNoError(err)

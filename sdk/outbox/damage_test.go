@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
@@ -154,7 +155,7 @@ func (f *fixture) setEveryBehavior(behavior sdktest.Behavior) {
 }
 
 func TestFormat1IsMigratedWhole(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized, queued := f.restoreFormat1()
 		f.setEveryBehavior(sdktest.Behavior{IsDown: true}) // Everything must come from the file.
 		f.requireNoError(f.open(path, 0).Close())
@@ -181,8 +182,8 @@ func (f *fixture) restoreFormat1WithoutRecord() (path string, finalized []outbox
 	return path, finalized
 }
 
-func TestFormat1KeepsTipThatPrunedNodesCannotRestore(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+func TestFormat1KeepsNonceThatPrunedNodesCannotRestore(t *testing.T) {
+	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, _ := f.restoreFormat1WithoutRecord()
 		f.advanceSlots(40)
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: 10})
@@ -196,7 +197,7 @@ func TestFormat1KeepsTipThatPrunedNodesCannotRestore(t *testing.T) {
 }
 
 func TestFormat1WithoutARecordDoesNotPayItAgain(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized := f.restoreFormat1WithoutRecord()
 		f.requireNoError(f.checkKnown(path, finalized))
 		f.finalize(f.open(path, 0), finalized)
@@ -204,7 +205,7 @@ func TestFormat1WithoutARecordDoesNotPayItAgain(t *testing.T) {
 }
 
 func TestDamagedFormat1IsRefusedAndKept(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized, _ := f.restoreFormat1()
 		content, random := f.readFile(path), rand.New(rand.NewPCG(1, 0))
 		key := append(finalized[7].UETR[:], make([]byte, 8)...)
@@ -230,7 +231,7 @@ func TestFormat1KeepsItsOwner(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can give a file to another user")
 	}
-	runFixture(t, func(f *fixture) {
+	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, _, _ := f.restoreFormat1()
 		f.requireNoError(os.Chown(path, 1234, 5678))
 		f.open(path, 0)
@@ -242,8 +243,8 @@ func TestFormat1KeepsItsOwner(t *testing.T) {
 }
 
 // Version 0.2.0 reset such a tip whatever the nodes kept.
-func TestTipThatConversionResetIsRestoredWithAcceptedGap(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+func TestNonceThatConversionResetIsRestoredWithAcceptedGap(t *testing.T) {
+	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized := f.restoreFormat1WithoutRecord()
 		f.requireNoError(f.open(path, 0).Close())
 		f.advanceSlots(40)

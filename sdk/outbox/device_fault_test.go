@@ -52,7 +52,7 @@ func (d *slowDevice) Sign(random io.Reader, message []byte, options crypto.Signe
 }
 
 func TestPaymentIsCancelledWhileItsDeviceSigns(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnBothVersions(t, func(f *fixture) {
 		sender := repeatedPayments[0].Sender
 		f.installSlowDevice(&slowDevice{account: sender, latency: 100 * time.Millisecond})
 		box := f.openCurrentOutbox(f.Network)
@@ -61,7 +61,7 @@ func TestPaymentIsCancelledWhileItsDeviceSigns(t *testing.T) {
 		f.finalizeClockSlot(33)
 		f.payFromOtherAccount()
 		time.Sleep(15 * time.Second)
-		f.requireCancellation(box, repeatedPayments)
+		f.requireConflictResult(box, repeatedPayments)
 	})
 }
 

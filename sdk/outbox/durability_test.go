@@ -67,7 +67,7 @@ func TestPaymentsOfFailedFsyncAreWrittenAgain(t *testing.T) {
 }
 
 func TestFailedWriteQueuesNothing(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion2(t, func(f *fixture) {
 		var disk outbox.FaultyDisk
 		path, batch := f.newPath(), newPayments(0, 0, 3700)
 		box := f.openWith(path, disk.GetOptions())

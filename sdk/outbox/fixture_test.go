@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
@@ -23,11 +25,42 @@ type fixture struct {
 	keys sdk.Keys
 }
 
-func runFixture(t *testing.T, test func(*fixture)) {
+func runFixture(t *testing.T, test func(*fixture)) { runOnVersion(t, types.LatestVersion, test) }
+
+func runOnVersion2(t *testing.T, test func(*fixture)) { runOnVersion(t, types.Version2, test) }
+
+func runOnBothVersions(t *testing.T, test func(*fixture)) {
+	for _, version := range []uint64{types.Version2, types.Version3} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runOnVersion(t, version, test) })
+	}
+}
+
+func runOnVersion(t *testing.T, version uint64, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		network := sdktest.NewNetwork(1, 3)
+		network := sdktest.New(sdktest.Options{Seed: 1, NodeCount: 3, ProtocolVersion: version})
 		test(&fixture{network, t, network})
 	})
+}
+
+// listTransfers returns the finalized transfers with their results, also the ignored ones.
+func (f *fixture) listTransfers() (items []sdk.FeedItem) {
+	for _, snapshot := range f.GetFinalizedChain() {
+		body := snapshot.Block.Body
+		for index, signed := range body.Transfers {
+			items = append(items, sdk.NewFeedItem(signed.Transfer, snapshot.Block.Header, uint64(index), body.Results[index]))
+		}
+	}
+	return items
+}
+
+// countDecisions counts the finalized transfers with uetr that the ledger has not ignored.
+func (f *fixture) countDecisions(uetr outbox.UETR) (count int) {
+	for _, item := range f.listTransfers() {
+		if outbox.UETR(item.Reference) == uetr && item.Status != sdk.StatusIgnored {
+			count++
+		}
+	}
+	return count
 }
 
 func (f *fixture) requireNoError(err error) {
@@ -111,8 +144,8 @@ func (f *fixture) advanceSlots(count int) {
 	}
 }
 
-// requirePaidOnce first finalizes whatever any node still holds. No account may have used a
-// UETR twice, and each result must be that of the chain's transfer.
+// requirePaidOnce first finalizes whatever any node still holds. No account may have decided a UETR
+// twice, nor in version 3 a member, and each result must be that of the chain's transfer.
 func (f *fixture) requirePaidOnce(results []outbox.Result) {
 	f.t.Helper()
 	f.advanceSlots(len(f.Nodes) + 2)
@@ -121,15 +154,18 @@ func (f *fixture) requirePaidOnce(results []outbox.Result) {
 		sender uint64
 	}
 	items := map[key]sdk.FeedItem{}
-	for _, snapshot := range f.GetFinalizedChain() {
-		body := snapshot.Block.Body
-		for index, signed := range body.Transfers {
-			k := key{signed.Transfer.Reference, signed.Transfer.Sender}
-			if first, exists := items[k]; exists {
-				f.t.Fatalf("uetr=%s was paid in slot %d and again in slot %d", k.uetr, first.BlockSlot, snapshot.Block.Header.Position.GetSlot())
-			}
-			items[k] = sdk.NewFeedItem(signed.Transfer, snapshot.Block.Header, uint64(index), body.Results[index])
+	memberItems := map[key]sdk.FeedItem{}
+	for _, item := range f.listTransfers() {
+		if item.Status == sdk.StatusIgnored {
+			continue
 		}
+		senderKey, memberKey := key{outbox.UETR(item.Reference), item.Sender}, key{outbox.UETR(item.Reference), item.Sender % sdktest.MemberCount}
+		_, hasSenderDecided := items[senderKey]
+		first, hasMemberDecided := memberItems[memberKey]
+		if hasSenderDecided || hasMemberDecided && item.Writer != 0 {
+			f.t.Fatalf("uetr=%s was paid in slot %d and again in slot %d", senderKey.uetr, first.BlockSlot, item.BlockSlot)
+		}
+		items[senderKey], memberItems[memberKey] = item, item
 	}
 	for _, result := range results {
 		item, exists := items[key{result.UETR, result.Sender}]

@@ -93,7 +93,7 @@ func TestPrunedTransferBlocksNewPaymentsUntilItIsRead(t *testing.T) {
 }
 
 func TestQueuedPaymentWaitsUntilAGapIsReadOrAccepted(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnBothVersions(t, func(f *fixture) {
 		path := f.newPath()
 		box := f.open(path, 0)
 		_, err := box.Enqueue(f.t.Context(), unpaidPayments)
@@ -111,7 +111,7 @@ func TestQueuedPaymentWaitsUntilAGapIsReadOrAccepted(t *testing.T) {
 		f.finalize(box, otherMemberPayments)
 		f.finalize(f.openWith(path, outbox.Options{AllowHistoryGap: true}), unpaidPayments)
 		f.Nodes[2].SetBehavior(sdktest.Behavior{})
-		f.requireCancellation(box, repeatedPayments)
+		f.requireConflictResult(box, repeatedPayments)
 	})
 }
 
@@ -135,7 +135,7 @@ func TestNodeAtTheGenesisDoesNotClearAGap(t *testing.T) {
 }
 
 func TestFirstNodeIsNotOwnByDefault(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion2(t, func(f *fixture) {
 		f.advanceSlots(3)
 		withholding := f.withholdLaterProofs()
 		first := f.open(f.newPath(), 0)
@@ -168,7 +168,7 @@ func (f *fixture) withholdProofsAfter(source *sdktest.Node) sdktest.Behavior {
 
 // Version 1 has no trace of an account whose transfers it skipped.
 func TestFormat1WithSkippedHistoryIsRepaired(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized, _ := f.restoreFormat1()
 		database, err := bbolt.Open(path, 0o600, nil)
 		f.requireNoError(err)
@@ -188,7 +188,7 @@ func TestFormat1WithSkippedHistoryIsRepaired(t *testing.T) {
 // The program of format version 2 wrote the file for member 0, on nodes that had pruned the payments of
 // payAndAge, with unpaidPayments in its queue. A node at the genesis then made it lose its outgoing gap.
 func TestFormat2WithGapsIsRepaired(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion(t, types.Version1, func(f *fixture) {
 		f.payAndAge()
 		path := f.copyFile("testdata/format-2-gaps.outbox", f.newPath())
 		for range 2 {

@@ -120,7 +120,7 @@ func TestOtherMemberIsNeverAdopted(t *testing.T) {
 
 // Other software may repeat a UETR after a rejection.
 func TestRejectedIncomingTransferDoesNotHideASettledOne(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion2(t, func(f *fixture) {
 		transfer := types.Transfer{Sender: 1, Amount: 2 * sdktest.InitialBalance, ExpirySlot: 1000, Reference: outbox.UETR{1}}
 		submitTransfer := func() {
 			_, err := f.Nodes[0].NewClient().SubmitTransfers(f.t.Context(), []types.SignedTransfer{sdk.SignTransfer(f.GetAccountKey(1), transfer, f.GenesisRoot)})

@@ -105,7 +105,7 @@ func TestRestoreFromABackupAtEachStage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			for node := range 2 {
-				runFixture(t, func(f *fixture) {
+				runOnBothVersions(t, func(f *fixture) {
 					path, batch := f.newPath(), newPayments(0, 0, 70)
 					box := f.open(path, 0)
 					f.finalize(box, batch[:5])
@@ -126,7 +126,7 @@ func TestRestoreFromABackupAtEachStage(t *testing.T) {
 }
 
 func TestTwoCopiesAndTwoUsersOfOneFile(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnBothVersions(t, func(f *fixture) {
 		stop := f.runHealthySlots()
 		paths := []string{f.newPath(), f.newPath()}
 		boxes := []*outbox.Outbox{f.open(paths[0], 0), f.open(paths[1], 1)}

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
@@ -27,7 +28,7 @@ func TestRandomSchedulesNeverPayTwice(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runFixture(t, func(f *fixture) {
+			runOnBothVersions(t, func(f *fixture) {
 				s := runSchedule(f, seed, slices.Concat(newPayments(0, 0, 40), newPayments(4, 40, 10), newPayments(1, 50, 10)))
 				f.finalize(f.open(s.paths[0], 0), s.payments)
 				f.requirePaidOnce(s.reported)
@@ -42,7 +43,7 @@ func TestRandomSchedulesSettleOneDigest(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runFixture(t, func(f *fixture) {
+			runOnBothVersions(t, func(f *fixture) {
 				payments := newPayments(0, 0, 40)
 				for index := range payments {
 					payments[index].Digest[0], payments[index].ExpirySlot = 1, uint64(index%2*10_000)
@@ -72,12 +73,75 @@ func TestRandomSchedulesSettleOneDigest(t *testing.T) {
 	}
 }
 
-// runSchedule ends with healthy nodes.
-func runSchedule(f *fixture, seed uint64, payments []outbox.Payment) *schedule {
+// TestRandomSchedulesDecideAUETROnce also gives each UETR to three accounts of a member, half of them with a claim,
+// and lets another writer turn over the ledger's window. Every second schedule starts with transfers that version 2 has left pending.
+func TestRandomSchedulesDecideAUETROnce(t *testing.T) {
+	for seed := range *seedCount / 3 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runOnVersion(t, types.Version3-seed%2, func(f *fixture) {
+				payments := slices.Concat(newPayments(0, 0, 30), newPayments(4, 0, 30), newPayments(8, 0, 30))
+				for index := 0; index < len(payments); index += 2 {
+					payments[index].Digest[0], payments[index].ExpirySlot = 1, 10_000
+				}
+				s := newSchedule(f, seed, payments)
+				s.hasConflicts = true
+				if seed%2 == 1 {
+					f.Nodes[2].SetBehavior(sdktest.Behavior{WithholdsTransfers: true})
+					held := f.open(s.paths[2], 2)
+					f.acknowledge(held, payments[60:70])
+					f.requireNoError(held.Close())
+					f.Upgrade(types.Version3)
+				}
+				for step := range 60 {
+					s.runStep()
+					if step == 30 {
+						f.turnOverWindow(1_000)
+					}
+				}
+				f.setEveryBehavior(sdktest.Behavior{})
+				for _, path := range slices.Concat(s.paths, s.backups) {
+					s.resumeQueue(path)
+				}
+				s.requireReportsMatchDecisions()
+			})
+		})
+	}
+}
+
+// requireReportsMatchDecisions allows a conflict only for a payment whose UETR another account has decided.
+func (s *schedule) requireReportsMatchDecisions() {
+	var decided []outbox.Result
+	senders := map[outbox.UETR]uint64{}
+	for _, item := range s.listTransfers() {
+		if item.Status != sdk.StatusIgnored {
+			senders[outbox.UETR(item.Reference)] = item.Sender
+		}
+	}
+	for _, result := range s.reported {
+		if result.Reason != outbox.ReasonConflict {
+			decided = append(decided, result)
+		} else if sender, isDecided := senders[result.UETR]; !isDecided || sender == result.Sender {
+			s.t.Errorf("result=%+v, expected a conflict only with another account's decision", result)
+		}
+	}
+	if len(decided) == 0 {
+		s.t.Error("no payment was reported as decided")
+	}
+	s.requirePaidOnce(decided)
+}
+
+func newSchedule(f *fixture, seed uint64, payments []outbox.Payment) *schedule {
 	s := &schedule{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), payments: payments, paths: []string{f.newPath(), f.newPath(), f.newPath()}}
 	for _, path := range s.paths {
 		f.requireNoError(f.open(path, 0).Close())
 	}
+	return s
+}
+
+// runSchedule ends with healthy nodes.
+func runSchedule(f *fixture, seed uint64, payments []outbox.Payment) *schedule {
+	s := newSchedule(f, seed, payments)
 	for range 60 {
 		s.runStep()
 	}
@@ -103,6 +167,8 @@ type schedule struct {
 	payments       []outbox.Payment
 	paths, backups []string
 	reported       []outbox.Result
+	// hasConflicts is set if payments has several with one UETR. They keep their digests.
+	hasConflicts bool
 }
 
 func pickElement[T any](random *rand.Rand, elements []T) T {
@@ -167,7 +233,7 @@ func (s *schedule) sendUntilCrash(path string) {
 	for range 1 + s.random.IntN(6) {
 		batch = append(batch, pickElement(s.random, s.payments))
 	}
-	hasDigests := batch[0].Digest != outbox.Digest{}
+	hasDigests := batch[0].Digest != outbox.Digest{} && !s.hasConflicts
 	if hasDigests {
 		digest := outbox.Digest{byte(1 + s.random.IntN(2))}
 		for index := range batch {
@@ -175,7 +241,7 @@ func (s *schedule) sendUntilCrash(path string) {
 		}
 	}
 	if _, err := box.Enqueue(ctx, batch); err != nil {
-		if _, isRefused := err.(outbox.PaymentErrors); isRefused && (!hasDigests || !errors.Is(err, outbox.ErrConflict)) { //nolint:errorlint // Enqueue does not wrap it.
+		if _, isRefused := err.(outbox.PaymentErrors); isRefused && (!hasDigests && !s.hasConflicts || !errors.Is(err, outbox.ErrConflict)) { //nolint:errorlint // Enqueue does not wrap it.
 			s.t.Fatal(err)
 		}
 		return

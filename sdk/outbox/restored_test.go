@@ -60,7 +60,7 @@ func TestRestoredFileDetectsOmittedFeedItem(t *testing.T) {
 
 // An old proof is valid, and omits every later block.
 func TestRestoredFileDetectsStaleFinalityProof(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion2(t, func(f *fixture) {
 		f.advanceSlots(3)
 		withholding := f.withholdLaterProofs()
 		backupPath, repeated, _ := f.payAfterBackup()
@@ -96,7 +96,7 @@ func (f *fixture) requireEnqueueTimeout(box *outbox.Outbox, batch []outbox.Payme
 func TestOtherMembersCannotSimulateAStall(t *testing.T) {
 	for name, ownBehavior := range map[string]sdktest.Behavior{"own_node_down": {IsDown: true}, "own_node_syncing": {IsSyncing: true}} {
 		t.Run(name, func(t *testing.T) {
-			runFixture(t, func(f *fixture) {
+			runOnVersion2(t, func(f *fixture) {
 				f.sleepUntilSlot(100)
 				f.advanceSlots(3)
 				oldProof, _, err := f.Nodes[0].NewClient().GetBytes(f.t.Context(), "/puddlewick/v1/finality_proofs/latest")

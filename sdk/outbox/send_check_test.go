@@ -11,7 +11,6 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
-	"puddlewick.example/puddlewick/tests/knownbugs"
 )
 
 // openCurrentOutbox returns an outbox that uses only node 0, and has just read the proof of the clock's slot, which is 30.
@@ -41,13 +40,13 @@ func (f *fixture) finalizeClockSlot(slot uint64) {
 
 func (f *fixture) payFromOtherAccount() {
 	f.acknowledge(f.open(f.newPath(), 1), outgoingPayments)
-	for f.countTransfers(outgoingPayments[0].UETR) == 0 {
+	for f.countDecisions(outgoingPayments[0].UETR) == 0 {
 		f.Advance()
 	}
 }
 
 func TestSendCheckExpiresInAnOutage(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion2(t, func(f *fixture) {
 		box := f.openCurrentOutbox(f.Network)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
 		time.Sleep(400 * time.Millisecond)
@@ -63,12 +62,12 @@ func TestSendCheckExpiresInAnOutage(t *testing.T) {
 		}})
 		time.Sleep(10 * time.Second)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{})
-		f.requireCancellation(box, repeatedPayments)
+		f.requireConflictResult(box, repeatedPayments)
 	})
 }
 
 func TestSendCheckExpiresBetweenSigningAndSubmission(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion2(t, func(f *fixture) {
 		var isPaused atomic.Bool
 		box := f.openCurrentOutboxWith(f.Network, outbox.Testing{OnSigned: func(types.SignedTransfer, types.TransferID) {
 			if isPaused.Swap(false) {
@@ -81,12 +80,12 @@ func TestSendCheckExpiresBetweenSigningAndSubmission(t *testing.T) {
 		f.finalizeClockSlot(31)
 		f.payFromOtherAccount()
 		time.Sleep(10 * time.Second)
-		f.requireCancellation(box, repeatedPayments)
+		f.requireConflictResult(box, repeatedPayments)
 	})
 }
 
 func TestInterruptedReadIsNotRecent(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion2(t, func(f *fixture) {
 		var isPaused atomic.Bool
 		resumed := make(chan struct{})
 		box := f.openCurrentOutbox(sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
@@ -107,12 +106,12 @@ func TestInterruptedReadIsNotRecent(t *testing.T) {
 		close(resumed)
 		time.Sleep(10 * time.Second)
 		isPaused.Store(false)
-		f.requireCancellation(box, repeatedPayments)
+		f.requireConflictResult(box, repeatedPayments)
 	})
 }
 
 func TestOldSendCheckIsRenewedAfterAPartition(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnVersion2(t, func(f *fixture) {
 		box := f.openCurrentOutbox(f.Network)
 		partitioned := f.withholdProofsAfter(f.Nodes[1])
 		partitioned.IsPartitioned = true
@@ -130,14 +129,14 @@ func TestOldSendCheckIsRenewedAfterAPartition(t *testing.T) {
 		f.Nodes[0].SetBehavior(behind)
 		time.Sleep(10 * time.Second)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{})
-		f.requireCancellation(box, repeatedPayments)
+		f.requireConflictResult(box, repeatedPayments)
 	})
 }
 
 func TestSendCheckPassesOnASlowLink(t *testing.T) {
 	for _, delay := range []time.Duration{400 * time.Millisecond, 1500 * time.Millisecond, 2500 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
-			runFixture(t, func(f *fixture) {
+			runOnBothVersions(t, func(f *fixture) {
 				var isSlow atomic.Bool
 				box := f.openCurrentOutbox(sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
 					if isSlow.Load() {
@@ -154,9 +153,8 @@ func TestSendCheckPassesOnASlowLink(t *testing.T) {
 	}
 }
 
-// It is expected to fail: no check covers the time between the start of a submission and its arrival.
+// No send check of version 2 covers the time between the start of a submission and its arrival.
 func TestDelayedSubmissionSettlesOnce(t *testing.T) {
-	var count int
 	runFixture(t, func(f *fixture) {
 		var isPaused atomic.Bool
 		resumed := make(chan struct{})
@@ -175,19 +173,18 @@ func TestDelayedSubmissionSettlesOnce(t *testing.T) {
 		close(resumed)
 		time.Sleep(time.Second)
 		f.advanceSlots(len(f.Nodes) + 2)
-		count = f.countTransfers(repeatedPayments[0].UETR)
+		f.Nodes[0].SetBehavior(sdktest.Behavior{})
+		f.requireConflictResult(box, repeatedPayments)
 	})
-	knownbugs.ExpectFailure(t, count == 2, "%d transfers with one UETR, expected 1", count)
 }
 
-// It is expected to fail: an old check is repeated only once.
+// Version 2 repeats an old send check only once.
 func TestPaymentQueuedAcrossTwoPartitionsSettlesOnce(t *testing.T) {
-	var count int
 	runFixture(t, func(f *fixture) {
 		box := f.openCurrentOutbox(f.Network)
 		captureProof := func() sdktest.Behavior {
 			behavior := f.withholdProofsAfter(f.Nodes[1])
-			behavior.IsPartitioned = true
+			behavior.IsPartitioned, behavior.WithholdsTransfers = true, true
 			return behavior
 		}
 		f.Nodes[0].SetBehavior(captureProof())
@@ -204,7 +201,7 @@ func TestPaymentQueuedAcrossTwoPartitionsSettlesOnce(t *testing.T) {
 		f.Nodes[0].SetBehavior(behind)
 		time.Sleep(10 * time.Second)
 		f.advanceSlots(len(f.Nodes) + 2)
-		count = f.countTransfers(repeatedPayments[0].UETR)
+		f.Nodes[0].SetBehavior(sdktest.Behavior{})
+		f.requireConflictResult(box, repeatedPayments)
 	})
-	knownbugs.ExpectFailure(t, count == 2, "%d transfers with one UETR, expected 1", count)
 }

@@ -209,7 +209,7 @@ func TestDeliveryOutlastsAnOutageAndABackfill(t *testing.T) {
 }
 
 func TestLongQueueIsNotSubmittedAgain(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runOnBothVersions(t, func(f *fixture) {
 		path, log := f.newPath(), &requestLog{next: f.Network}
 		f.acknowledge(f.open(path, 0), newPayments(0, 0, 300))
 		second := f.openThrough(path, 0, log)

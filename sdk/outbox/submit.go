@@ -230,6 +230,7 @@ func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigne
 			q.truncate(unincluded + offset) // The outbox cannot probe with a transfer that it must not sign.
 		}
 		s.deriveTransfers(q, math.MaxInt, s.hasStamp)
+		s.deriveTransfers(q, len(q.pending)+1, s.assignStamp)
 		start = max(start, len(q.pending)-1)
 	}
 	q.needsProbe = false
