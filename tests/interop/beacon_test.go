@@ -84,7 +84,7 @@ func (c beaconClient) checkHeader(t *testing.T, id string) (header *apiv1.Beacon
 	checkError(t, err)
 	block := c.getBlock(t, response.Data.Root)
 	expectEqual(t, id+" message", *response.Data.Header.Message, phase0.BeaconBlockHeader{
-		Slot: phase0.Slot(block.Header.Position.Unreviewed()), ProposerIndex: phase0.ValidatorIndex(block.Header.Proposer), ParentRoot: phase0.Root(block.Header.ParentRoot),
+		Slot: phase0.Slot(block.Header.Position.GetSlot()), ProposerIndex: phase0.ValidatorIndex(block.Header.Proposer), ParentRoot: phase0.Root(block.Header.ParentRoot),
 		StateRoot: phase0.Root(block.Header.StateRoot), BodyRoot: phase0.Root(block.Header.BodyRoot),
 	})
 	expectEqual(t, id+" signature", types.BLSSignature(response.Data.Header.Signature), block.Signature)
@@ -102,6 +102,12 @@ func (c beaconClient) checkHeaders(t *testing.T) {
 		t.Errorf("head slot=%d, expected above the finalized slot=%d", head.Header.Message.Slot, finalized.Header.Message.Slot)
 	}
 	slotID := strconv.FormatUint(uint64(finalized.Header.Message.Slot), 10)
+	if c.protocolVersion >= types.Version3 { // A slot's id names its last segment, and is finalized only once the slot is closed (API-ID-2).
+		waitUntil(c.ctx, t, "slot "+slotID+" is closed", func() (isClosed bool) {
+			finalized, isClosed = c.checkHeader(t, slotID)
+			return isClosed
+		})
+	}
 	for _, id := range []string{slotID, finalized.Root.String()} {
 		header, isFinalized := c.checkHeader(t, id)
 		expectEqual(t, id+" root", header.Root, finalized.Root)
@@ -165,10 +171,10 @@ func (c beaconClient) checkEvent(t *testing.T, event *apiv1.Event) {
 	switch data := event.Data.(type) {
 	case *apiv1.HeadEvent:
 		header := c.getBlock(t, data.Block).Header
-		expectEqual(t, "head event's slot", uint64(data.Slot), header.Position.Unreviewed())
+		expectEqual(t, "head event's slot", uint64(data.Slot), header.Position.GetSlot())
 		expectEqual(t, "head event's state", types.Root(data.State), header.StateRoot)
 	case *apiv1.BlockEvent:
-		expectEqual(t, "block event's slot", uint64(data.Slot), c.getBlock(t, data.Block).Header.Position.Unreviewed())
+		expectEqual(t, "block event's slot", uint64(data.Slot), c.getBlock(t, data.Block).Header.Position.GetSlot())
 	case *apiv1.FinalizedCheckpointEvent:
 		checkpoint, err := c.client.GetCheckpoint(c.ctx, uint64(data.Epoch))
 		checkError(t, err)

@@ -59,7 +59,7 @@ func waitUntil(ctx context.Context, t *testing.T, description string, isReached 
 
 func TestInteroperability(t *testing.T) {
 	binDirectory := shell.PrepareBinDirectory(t)
-	for _, version := range []uint64{types.Version1, types.Version2} {
+	for _, version := range []uint64{types.Version1, types.Version2, types.Version3} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { checkNetwork(t, binDirectory, version) })
 	}
 }

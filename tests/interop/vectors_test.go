@@ -21,7 +21,7 @@ import (
 func TestVerifierOnVectors(t *testing.T) {
 	var lines bytes.Buffer
 	var cases []vectors.Case
-	for _, c := range slices.Concat(readVectors(t, "record"), readVectors(t, "ssz")) {
+	for _, c := range slices.Concat(readVectors(t, "record"), readVectors(t, "receipt"), readVectors(t, "ssz")) {
 		input := buildVerifierInput(t, c)
 		if input != nil {
 			checkError(t, json.NewEncoder(&lines).Encode(input))
@@ -33,8 +33,14 @@ func TestVerifierOnVectors(t *testing.T) {
 		t.Fatalf("result count=%d for %d cases, expected one for each and at least one", len(results), len(cases))
 	}
 	for index, c := range cases {
-		var expected struct{ Result, Root, Error string }
+		var expected struct {
+			Result, Root, Error, ID string
+			BlockSlot               string `json:"block_slot"`
+		}
 		checkError(t, json.Unmarshal(c.Expected, &expected))
+		if expected.ID != "" {
+			expected.Result = strings.Join([]string{expected.BlockSlot, expected.ID, expected.Result}, ":")
+		}
 		expectEqual(t, c.Name, results[index], cmp.Or(expected.Result, expected.Root, expected.Error))
 	}
 	t.Logf("compared %d cases", len(cases))
@@ -48,23 +54,32 @@ func readVectors(t *testing.T, name string) []vectors.Case {
 	return cases
 }
 
-// buildVerifierInput returns nil unless c is about a record or the encoding of a state.
+// buildVerifierInput returns nil unless c is about a record, a receipt or the encoding of a state.
 func buildVerifierInput(t *testing.T, c vectors.Case) any {
 	input, err := c.DecodeInput()
 	checkError(t, err)
 	if strings.HasPrefix(c.Name, "ssz/State/") {
 		return input
 	}
-	record, isRecord := input.(*vectors.Record)
-	if !isRecord {
-		return nil
+	switch input := input.(type) {
+	case *vectors.Record:
+		return struct {
+			*vectors.Record
+			GenesisRoot types.Root `json:"genesis_root"`
+		}{input, computeGenesisRoot(t, input.Genesis)}
+	case *vectors.Receipt:
+		return struct {
+			*vectors.Receipt
+			GenesisRoot types.Root `json:"genesis_root"`
+		}{input, computeGenesisRoot(t, input.Genesis)}
 	}
+	return nil
+}
+
+func computeGenesisRoot(t *testing.T, encoded []byte) types.Root {
 	var genesis types.Genesis
-	checkError(t, ssz.Unmarshal(record.Genesis, &genesis))
+	checkError(t, ssz.Unmarshal(encoded, &genesis))
 	chain, _, err := consensus.BuildGenesis(&genesis)
 	checkError(t, err)
-	return struct {
-		*vectors.Record
-		GenesisRoot types.Root `json:"genesis_root"`
-	}{record, chain.GenesisRoot}
+	return chain.GenesisRoot
 }

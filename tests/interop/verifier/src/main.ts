@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { BitArray, fromHexString, toHexString } from "@chainsafe/ssz";
 import { BlockHeader, FinalizedRecord, Genesis, Handoffs, State } from "./types.js";
-import { getProofKind, type RecordValue, type StateValue, Verifier, verifyState } from "./verifier.js";
+import { getProofKind, getSlot, type RecordValue, type StateValue, Verifier, verifyState } from "./verifier.js";
 
 const MAX_ATTEMPTS = 20;
 
@@ -90,6 +90,7 @@ const stateEdits: ((copy: StateValue) => unknown)[] = [
   (copy) => (copy.core.totalSupply += 1n),
   (copy) => copy.accounts.pop(),
 ];
+if (state.references) stateEdits.push((copy) => { invertBit(getLast(copy.references ?? []), 0, 1); });
 for (const edit of stateEdits) {
   const copy = State.deserialize(stateBytes.slice());
   edit(copy);
@@ -102,7 +103,8 @@ console.log(
     block_root: toHexString(record.proof.data.source.root),
     state_root: toHexString(State.hashTreeRoot(state)),
     proof_kind: getProofKind(record),
-    is_extended_state: State.isExtended(state),
+    state_shape: State.getShapeName(state),
+    slot: Number(getSlot(record.sourceHeader.slot)),
     handoff_count: handoffs.length,
     transfer_count: Number(state.accounts.reduce((sum, account) => sum + account.nonce, 0n)),
     rejected_count: recordEdits.length + stateEdits.length + 1,

@@ -1,38 +1,41 @@
 import type { Type } from "@chainsafe/ssz";
 
-/** The position of a container's first offset, and its value in each shape. */
-interface FirstOffset {
-  byteIndex: number;
-  base: number;
-  extended: number;
+export type ShapeName = "base" | "extended" | "ledger";
+
+/** One of the ordinary SSZ containers that SSZ-4 defines for a type. */
+export interface Shape<Value> {
+  name: ShapeName;
+  type: Type<Value>;
+  /** The byte index of each offset that identifies this shape, with its value. */
+  offsets: [byteIndex: number, value: number][];
 }
 
-/** Selects one of the two ordinary SSZ containers that SSZ-4 defines for a type. */
-export class TwoShapeType<Base, Extended extends Base> {
+/** Selects a type's shape: by its first offsets when decoding, and otherwise by a value's fields. */
+export class MultiShapeType<Value> {
   constructor(
-    private readonly base: Type<Base>,
-    private readonly extended: Type<Extended>,
-    private readonly firstOffset: FirstOffset,
-    private readonly hasExtendedFields: (value: Base) => boolean,
+    private readonly shapes: Shape<Value>[],
+    readonly getShapeName: (value: Value) => ShapeName,
   ) {}
 
-  isExtended(value: Base): value is Extended {
-    return this.hasExtendedFields(value);
+  deserialize(bytes: Uint8Array): Value {
+    const view = new DataView(bytes.buffer, bytes.byteOffset, bytes.byteLength);
+    const shape = this.shapes.find(({ offsets }) => offsets.every(([byteIndex, value]) => view.getUint32(byteIndex, true) === value));
+    if (shape === undefined) throw new Error("the first offsets fit no shape, expected those of SSZ-4");
+    return shape.type.deserialize(bytes);
   }
 
-  deserialize(bytes: Uint8Array): Base {
-    const { byteIndex, base, extended } = this.firstOffset;
-    const offset = new DataView(bytes.buffer, bytes.byteOffset, bytes.byteLength).getUint32(byteIndex, true);
-    if (offset === base) return this.base.deserialize(bytes);
-    if (offset === extended) return this.extended.deserialize(bytes);
-    throw new Error(`first offset=${offset}, expected ${base} or ${extended}`);
+  serialize(value: Value): Uint8Array {
+    return this.getType(value).serialize(value);
   }
 
-  serialize(value: Base): Uint8Array {
-    return this.isExtended(value) ? this.extended.serialize(value) : this.base.serialize(value);
+  hashTreeRoot(value: Value): Uint8Array {
+    return this.getType(value).hashTreeRoot(value);
   }
 
-  hashTreeRoot(value: Base): Uint8Array {
-    return this.isExtended(value) ? this.extended.hashTreeRoot(value) : this.base.hashTreeRoot(value);
+  private getType(value: Value): Type<Value> {
+    const name = this.getShapeName(value);
+    const shape = this.shapes.find((candidate) => candidate.name === name);
+    if (shape === undefined) throw new Error(`shape=${name} is not declared`);
+    return shape.type;
   }
 }

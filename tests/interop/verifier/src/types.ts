@@ -7,9 +7,10 @@ import {
   ListBasicType,
   ListCompositeType,
   UintBigintType,
+  type ValueOf,
   VectorCompositeType,
 } from "@chainsafe/ssz";
-import { TwoShapeType } from "./shapes.js";
+import { MultiShapeType } from "./shapes.js";
 
 const MAX_MEMBERS = 256;
 const MAX_GROUPS = 2 ** 15;
@@ -17,8 +18,11 @@ const MAX_VALIDATORS = 2 ** 20;
 const MAX_ACCOUNTS = 2 ** 28;
 const MAX_REVOCATIONS = 65536;
 const MAX_NEW_VALIDATORS = 1024;
-const RECENT_ROOTS = 64;
+const MAX_REFERENCES = 2 ** 20;
+const MAX_BLOCKED_ACCOUNTS = 256;
+export const RECENT_ROOTS = 64;
 
+const uint8 = new UintBigintType(1);
 const uint64 = new UintBigintType(8);
 const bool = new BooleanType();
 const Bytes32 = new ByteVectorType(32);
@@ -72,22 +76,53 @@ const stateListFields = {
   accounts: new ListCompositeType(Account, MAX_ACCOUNTS),
 };
 
-export const State = new TwoShapeType(
-  new ContainerType({ core: new ContainerType(baseCoreFields), ...stateListFields }),
-  new ContainerType({
-    core: new ContainerType({
-      ...baseCoreFields,
-      upgradeVersion: uint64,
-      upgradeSlot: uint64,
-      blockLimit: uint64,
-      missed: new ListBasicType(new UintBigintType(1), MAX_GROUPS),
-      accountAllowances: new ListBasicType(uint64, MAX_MEMBERS),
-    }),
-    ...stateListFields,
+const extendedCoreFields = {
+  ...baseCoreFields,
+  upgradeVersion: uint64,
+  upgradeSlot: uint64,
+  blockLimit: uint64,
+  missed: new ListBasicType(uint8, MAX_GROUPS),
+  accountAllowances: new ListBasicType(uint64, MAX_MEMBERS),
+};
+
+const Ledger = new ContainerType({
+  referenceCount: uint64,
+  evictedWriter: uint64,
+  evictedHeight: uint64,
+  otherHeight: uint64,
+  suspension: uint8,
+  debitBlocked: new ListBasicType(uint64, MAX_BLOCKED_ACCOUNTS),
+  creditBlocked: new ListBasicType(uint64, MAX_BLOCKED_ACCOUNTS),
+});
+
+const BaseState = new ContainerType({ core: new ContainerType(baseCoreFields), ...stateListFields });
+
+const LedgerState = new ContainerType({
+  core: new ContainerType({
+    ...extendedCoreFields,
+    segmentIntervalMs: uint64,
+    slotSegmentCount: uint64,
+    slotTransferCount: uint64,
+    ledgers: new ListCompositeType(Ledger, MAX_MEMBERS),
   }),
-  // The core follows the three offsets of State.
-  { byteIndex: 12 + 2136, base: 2180, extended: 2212 },
-  (state) => "upgradeVersion" in state.core,
+  ...stateListFields,
+  references: new ListCompositeType(new ByteVectorType(24), MAX_REFERENCES),
+});
+
+/** The byte index of the first offset in a StateCore, which follows the offsets of State. */
+const CORE_OFFSET_INDEX = 2136;
+
+export const State = new MultiShapeType<ValueOf<typeof BaseState> & Partial<Pick<ValueOf<typeof LedgerState>, "references">>>(
+  [
+    { name: "base", type: BaseState, offsets: [[0, 12], [12 + CORE_OFFSET_INDEX, 2180]] },
+    {
+      name: "extended",
+      type: new ContainerType({ core: new ContainerType(extendedCoreFields), ...stateListFields }),
+      offsets: [[0, 12], [12 + CORE_OFFSET_INDEX, 2212]],
+    },
+    { name: "ledger", type: LedgerState, offsets: [[0, 16], [16 + CORE_OFFSET_INDEX, 2240]] },
+  ],
+  ({ core }) => ("ledgers" in core ? "ledger" : "upgradeVersion" in core ? "extended" : "base"),
 );
 
 export const BlockHeader = new ContainerType({
@@ -132,9 +167,42 @@ const baseGenesisFields = {
   accounts: new ListCompositeType(new ContainerType({ publicKey: Bytes32, balance: uint64, member: uint64 }), MAX_ACCOUNTS),
 };
 
-export const Genesis = new TwoShapeType(
-  new ContainerType(baseGenesisFields),
-  new ContainerType({ ...baseGenesisFields, protocolVersion: uint64 }),
-  { byteIndex: CONFIG_BYTES, base: 69, extended: 77 },
-  (genesis) => "protocolVersion" in genesis,
+const BaseGenesis = new ContainerType(baseGenesisFields);
+const extendedGenesisFields = { ...baseGenesisFields, protocolVersion: uint64 };
+
+export const Genesis = new MultiShapeType<ValueOf<typeof BaseGenesis>>(
+  [
+    { name: "base", type: BaseGenesis, offsets: [[CONFIG_BYTES, 69]] },
+    { name: "extended", type: new ContainerType(extendedGenesisFields), offsets: [[CONFIG_BYTES, 77]] },
+    { name: "ledger", type: new ContainerType({ ...extendedGenesisFields, segmentIntervalMs: uint64 }), offsets: [[CONFIG_BYTES, 85]] },
+  ],
+  (genesis) => ("segmentIntervalMs" in genesis ? "ledger" : "protocolVersion" in genesis ? "extended" : "base"),
 );
+
+/** sender and recipient are whole words, with the writer and the checked height (SIGN-WORDS-1). */
+export const Transfer = new ContainerType({
+  sender: uint64,
+  recipient: uint64,
+  amount: uint64,
+  nonce: uint64,
+  previousHash: new ByteVectorType(8),
+  expirySlot: uint64,
+  reference: new ByteVectorType(16),
+});
+
+export const SignedTransfer = new ContainerType({ transfer: Transfer, signature: new ByteVectorType(64) });
+
+const AncestorLink = new ContainerType({ header: BlockHeader, index: uint64, branch: new VectorCompositeType(Bytes32, 6) });
+
+export const Receipt = new ContainerType({
+  version: uint64,
+  genesisRoot: Bytes32,
+  handoffs: Handoffs,
+  record: FinalizedRecord,
+  links: new ListCompositeType(AncestorLink, 65536),
+  transfer: SignedTransfer,
+  transferIndex: uint64,
+  transferBranch: new VectorCompositeType(Bytes32, 23),
+  resultsChunk: Bytes32,
+  resultsBranch: new VectorCompositeType(Bytes32, 18),
+});

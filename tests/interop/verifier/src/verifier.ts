@@ -11,6 +11,8 @@ type ValidatorSet = ValueOf<typeof SetEntry>[];
 const CIPHERSUITE = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const MAX_GROUP_STAKE = 2n ** 50n;
 const MAX_SLOT = 2n ** 40n;
+const SEGMENT_BASE = 2n ** 39n;
+const POSITIONS_PER_SLOT = 128n;
 
 /** A failed check, with the specification's rejection code. */
 export class Rejection extends Error {
@@ -22,15 +24,15 @@ export class Rejection extends Error {
   }
 }
 
-function check(condition: boolean, code: string, detail: string): asserts condition {
+export function check(condition: boolean, code: string, detail: string): asserts condition {
   if (!condition) throw new Rejection(code, detail);
 }
 
-function checkRoot(actual: Uint8Array, expected: Uint8Array, code: string): void {
+export function checkRoot(actual: Uint8Array, expected: Uint8Array, code: string): void {
   check(Buffer.from(actual).equals(expected), code, `root=${toHexString(actual)}, expected ${toHexString(expected)}`);
 }
 
-function hashParts(first: Uint8Array | string, second: Uint8Array): Uint8Array {
+export function hashParts(first: Uint8Array | string, second: Uint8Array): Uint8Array {
   return createHash("sha256").update(first).update(second).digest();
 }
 
@@ -125,4 +127,9 @@ export function verifyState(state: StateValue, record: RecordValue): void {
 /** Returns the kind of a record's proof (PROOF-KIND-1). */
 export function getProofKind(record: RecordValue): "block" | "epoch" {
   return record.proof.data.slot >= MAX_SLOT ? "block" : "epoch";
+}
+
+/** Returns the slot of a header's `slot` field, which holds a position from version 3 on (POSITION-1). */
+export function getSlot(position: bigint): bigint {
+  return position < SEGMENT_BASE ? position : (position - SEGMENT_BASE) / POSITIONS_PER_SLOT;
 }
