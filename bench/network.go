@@ -161,15 +161,15 @@ func (n *network) checkAgreement(ctx context.Context) error {
 	}
 	for index, client := range n.clients {
 		var actual sdk.Header
-		err := workload.WaitUntil(ctx, fmt.Sprintf("node=%d finalizes slot=%d", index, expected.Header.Position.Unreviewed()), 16*n.slotDuration, func() bool {
-			actual, err = client.GetHeader(ctx, sdk.AtSlot(expected.Header.Position.Unreviewed()))
+		err := workload.WaitUntil(ctx, fmt.Sprintf("node=%d finalizes slot=%d", index, expected.Header.Position.GetSlot()), 16*n.slotDuration, func() bool {
+			actual, err = client.GetHeader(ctx, sdk.ID(expected.Header.Position.String()))
 			return err == nil && actual.Finalized
 		})
 		if err != nil {
 			return err
 		}
 		if actual.Root != expected.Root {
-			return fmt.Errorf("P2: node=%d finalized block=%s at slot=%d, expected %s", index, actual.Root, expected.Header.Position.Unreviewed(), expected.Root)
+			return fmt.Errorf("P2: node=%d finalized block=%s at slot=%d, expected %s", index, actual.Root, expected.Header.Position.GetSlot(), expected.Root)
 		}
 	}
 	return nil

@@ -59,14 +59,14 @@ func newFixture(nodeCount int) fixture {
 }
 
 func (f fixture) addBlock(parent sdk.Header, slot uint64, transferCount int) (header sdk.Header) {
-	header.Header = types.BlockHeader{Position: types.UnreviewedPosition(slot), ParentRoot: parent.Root, Height: parent.Header.Height + 1}
+	header.Header = types.BlockHeader{Position: types.NewPlainPosition(slot), ParentRoot: parent.Root, Height: parent.Header.Height + 1}
 	header.Root = header.Header.Root()
 	f.tree[header.Root] = &block{BlockHeader: header.Header, root: header.Root, transferCount: transferCount}
 	return header
 }
 
 func (f fixture) setPosition(index int, head, finalized sdk.Header) {
-	f.nodes[index].Position = sdk.Position{SyncStatus: sdk.SyncStatus{State: sdk.NodeReady, HeadSlot: head.Header.Position.Unreviewed(), FinalizedSlot: finalized.Header.Position.Unreviewed()}, Head: head, Finalized: finalized}
+	f.nodes[index].Position = sdk.Position{SyncStatus: sdk.SyncStatus{State: sdk.NodeReady, HeadSlot: head.Header.Position.GetSlot(), FinalizedSlot: finalized.Header.Position.GetSlot()}, Head: head, Finalized: finalized}
 }
 
 func (f fixture) buildView() *view {

@@ -276,7 +276,7 @@ func TestNodeWithRecentCertificateIsNotIsolated(t *testing.T) {
 		for index := range f.nodes {
 			f.setPosition(index, f.headers[100], f.headers[test.finalizedSlot])
 			node := &f.nodes[index]
-			node.ReachedStake, node.TotalStake, node.Head.Header.JustifiedPosition = 10, 40, types.UnreviewedPosition(test.justifiedSlot)
+			node.ReachedStake, node.TotalStake, node.Head.Header.JustifiedPosition = 10, 40, types.NewPlainPosition(test.justifiedSlot)
 		}
 		v := f.buildView()
 		expectEqual(t, "ready count", v.ReadyCount, 40)

@@ -41,7 +41,7 @@ func (n *nodeState) hasFinalized() bool { return n.Finalized.Root != types.Root{
 // isIsolated reports whether a ready node reaches so little stake that the rest can finalize without it (NET-STATUS-5).
 // The reached stake counts only direct peers, so a recent certificate, which needs two thirds of the stake, overrides it.
 func (o *observation) isIsolated(node *nodeState) bool {
-	certificateAgeSlots := o.clockSlot - int64(max(node.Head.Header.JustifiedPosition.Unreviewed(), node.FinalizedSlot))
+	certificateAgeSlots := o.clockSlot - int64(max(node.Head.Header.JustifiedPosition.GetSlot(), node.FinalizedSlot))
 	return node.State == sdk.NodeReady && node.TotalStake > 0 && node.ReachedStake <= node.TotalStake/3 && certificateAgeSlots > maxCertificateAgeSlots
 }
 
@@ -161,11 +161,11 @@ func (o *observation) lacksFinalizedBlock(node *nodeState) bool {
 	if o.finalized == nil {
 		return false
 	}
-	root, slot := node.Head.Root, node.HeadSlot
-	for known := o.tree[root]; known != nil && slot > o.finalized.FinalizedSlot; known = o.tree[known.ParentRoot] {
-		root, slot = known.root, known.Position.Unreviewed()
+	root, position, finalized := node.Head.Root, node.Head.Header.Position, o.finalized.Finalized
+	for known := o.tree[root]; known != nil && position.IsAfter(finalized.Header.Position); known = o.tree[known.ParentRoot] {
+		root, position = known.root, known.Position
 	}
-	return slot <= o.finalized.FinalizedSlot && root != o.finalized.Finalized.Root
+	return !position.IsAfter(finalized.Header.Position) && root != finalized.Root
 }
 
 // getDelaySlots returns the age of the finalized block, which must be known.

@@ -42,10 +42,10 @@ func (s searcher) findBlockByRoot(root types.Root) card {
 	}
 	result.Notice = "This block is on a fork. Search for a transfer's id to see its status on the chain."
 	if result.Fields == nil {
-		result.Title = fmt.Sprintf("Block at slot %d", fork.Position.Unreviewed())
+		result.Title = fmt.Sprintf("Block at slot %d", fork.Position.GetSlot())
 		result.Fields = []field{
 			{Name: "Status", Value: "not on the chain; the nodes no longer serve its content"},
-			{Name: "Time", Value: formatSlotTime(s.config, fork.Position.Unreviewed())},
+			{Name: "Time", Value: formatSlotTime(s.config, fork.Position.GetSlot())},
 			{Name: "Root", Value: root.String()},
 			{Name: "Parent", Value: fork.ParentRoot.String(), Query: fork.ParentRoot.String()},
 			{Name: "Content", Value: formatQuantity(fork.transferCount, "transfer")},
@@ -62,7 +62,7 @@ func (s searcher) findBlock(id sdk.ID) card {
 			return card{}, err
 		}
 		return card{
-			Title: fmt.Sprintf("Block at slot %d", signed.Header.Position.Unreviewed()), Fields: s.describeBlock(signed, isFinalized),
+			Title: fmt.Sprintf("Block at slot %d", signed.Header.Position.GetSlot()), Fields: s.describeBlock(signed, isFinalized),
 			Transfers: s.selectTransferPage(signed, isFinalized), canChange: !isFinalized,
 		}, nil
 	})
@@ -79,13 +79,13 @@ func (s searcher) describeBlock(signed *types.SignedBlock, isFinalized bool) []f
 	}
 	return []field{
 		{Name: "Status", Value: status},
-		{Name: "Time", Value: formatSlotTime(s.config, header.Position.Unreviewed())},
+		{Name: "Time", Value: formatSlotTime(s.config, header.Position.GetSlot())},
 		{Name: "Root", Value: signed.Root().String()},
 		{Name: "Parent", Value: header.ParentRoot.String(), Query: header.ParentRoot.String()},
 		{Name: "State root", Value: header.StateRoot.String()},
 		{Name: "Height", Value: fmt.Sprint(header.Height)},
 		{Name: "Proposer", Value: proposer},
-		newSlotField("Justified slot", header.JustifiedPosition.Unreviewed()),
+		newSlotField("Justified slot", header.JustifiedPosition.GetSlot()),
 		{Name: "Content", Value: fmt.Sprintf("transfers: %s, operations: %d, evidence: %d", formatCount(len(body.Transfers)), len(body.Operations), len(body.BlockEvidence)+len(body.VoteEvidence))},
 	}
 }

@@ -34,10 +34,10 @@ func (d *Dashboard) readChain(ctx context.Context, o *observation) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // The next poll continues an unfinished download.
 	defer cancel()
 	firstSlot, _ := o.getWindow()
-	maps.DeleteFunc(d.tree, func(_ types.Root, known *block) bool { return known.Position.Unreviewed()+windowSlots < firstSlot })
+	maps.DeleteFunc(d.tree, func(_ types.Root, known *block) bool { return known.Position.GetSlot()+windowSlots < firstSlot })
 	isVisited := map[types.Root]bool{}
 	visit := func(client *sdk.Client, tip sdk.Header) {
-		if tip.Root != (types.Root{}) && !isVisited[tip.Root] && tip.Header.Position.Unreviewed() >= firstSlot {
+		if tip.Root != (types.Root{}) && !isVisited[tip.Root] && tip.Header.Position.GetSlot() >= firstSlot {
 			isVisited[tip.Root] = true
 			d.tree.addBranch(ctx, client, tip.Root, firstSlot)
 		}
@@ -67,16 +67,16 @@ func (d *Dashboard) readRegistry(ctx context.Context, o *observation) {
 		d.core = &manifest.Core
 	}
 	head := d.tree[source.Head.Root]
-	if head != nil && head.nextProposers == nil && d.core != nil && d.core.Position.Unreviewed() == head.Position.Unreviewed() {
+	if head != nil && head.nextProposers == nil && d.core != nil && d.core.Position == head.Position {
 		for offset := range uint64(windowSlots) {
-			head.nextProposers = append(head.nextProposers, d.network.GetChain().GetProposer(d.core, head.Position.Unreviewed()+1+offset))
+			head.nextProposers = append(head.nextProposers, d.network.GetChain().GetProposer(d.core, head.Position.GetSlot()+1+offset))
 		}
 	}
 }
 
 // addBranch adds a block and its ancestors down to firstSlot, as far as the node serves them.
 func (t blockTree) addBranch(ctx context.Context, client *sdk.Client, root types.Root, firstSlot uint64) {
-	for range 2 * windowSlots {
+	for range 2 * windowSlots * types.MaxSegments {
 		if t[root] == nil {
 			manifest, err := client.GetBlockManifest(ctx, sdk.AtRoot(root))
 			if err != nil || manifest.Block.Root() != root {
@@ -84,7 +84,7 @@ func (t blockTree) addBranch(ctx context.Context, client *sdk.Client, root types
 			}
 			t[root] = &block{BlockHeader: manifest.Block.Header, root: root, source: client, transferCount: int(min(manifest.TransferCount, types.MaxTransfers))}
 		}
-		if t[root].Position.Unreviewed() <= firstSlot {
+		if t[root].Position.GetSlot() <= firstSlot {
 			return
 		}
 		root = t[root].ParentRoot
@@ -93,20 +93,24 @@ func (t blockTree) addBranch(ctx context.Context, client *sdk.Client, root types
 
 // branch is a block with its ancestors. It is complete for the slots from firstKnownSlot on.
 type branch struct {
+	// blocksBySlot has each slot's last segment, and roots has them all.
 	blocksBySlot   map[uint64]*block
+	roots          map[types.Root]bool
 	firstKnownSlot uint64
 }
 
 func (t blockTree) getBranch(tip sdk.Header) branch {
-	result := branch{blocksBySlot: map[uint64]*block{}, firstKnownSlot: tip.Header.Position.Unreviewed() + 1}
+	result := branch{blocksBySlot: map[uint64]*block{}, roots: map[types.Root]bool{}, firstKnownSlot: tip.Header.Position.GetSlot() + 1}
 	for known := t[tip.Root]; known != nil; known = t[known.ParentRoot] {
-		result.blocksBySlot[known.Position.Unreviewed()], result.firstKnownSlot = known, known.Position.Unreviewed()
+		slot := known.Position.GetSlot()
+		result.roots[known.root], result.firstKnownSlot = true, slot
+		result.blocksBySlot[slot] = cmp.Or(result.blocksBySlot[slot], known)
 	}
 	return result
 }
 
 func (b branch) contains(known *block) bool {
-	return b.blocksBySlot[known.Position.Unreviewed()] == known
+	return b.roots[known.root]
 }
 
 // copyForkBlocks returns the blocks that are known to be outside the best chain.
@@ -114,7 +118,7 @@ func (o *observation) copyForkBlocks() map[types.Root]block {
 	canonical, _ := o.getBranches()
 	forkBlocks := map[types.Root]block{}
 	for root, known := range o.tree {
-		if known.Position.Unreviewed() >= canonical.firstKnownSlot && !canonical.contains(known) {
+		if known.Position.GetSlot() >= canonical.firstKnownSlot && !canonical.contains(known) {
 			forkBlocks[root] = *known
 		}
 	}

@@ -98,8 +98,8 @@ func countProposals(o *observation, canonical branch, rowsByGroup map[uint64][]*
 				row.AssignedCount++
 				row.ProposedCount++
 			}
-		case parent != nil && slot-parent.Position.Unreviewed() <= uint64(len(parent.nextProposers)):
-			for _, row := range rowsByGroup[parent.nextProposers[slot-parent.Position.Unreviewed()-1]] {
+		case parent != nil && slot-parent.Position.GetSlot() <= uint64(len(parent.nextProposers)):
+			for _, row := range rowsByGroup[parent.nextProposers[slot-parent.Position.GetSlot()-1]] {
 				row.AssignedCount++
 			}
 		}

@@ -66,12 +66,12 @@ func buildTimeline(o *observation, canonical, finalized branch) (t timeline) {
 
 	lanes, laneTips := map[types.Root]int{}, []*block{}
 	for _, known := range slices.SortedFunc(maps.Values(o.tree), func(first, second *block) int {
-		return cmp.Or(cmp.Compare(first.Position.Unreviewed(), second.Position.Unreviewed()), slices.Compare(first.root[:], second.root[:]))
+		return cmp.Or(first.Position.Compare(second.Position), slices.Compare(first.root[:], second.root[:]))
 	}) {
-		if known.Position.Unreviewed() < firstSlot || known.Position.Unreviewed() > lastSlot {
+		if known.Position.GetSlot() < firstSlot || known.Position.GetSlot() > lastSlot {
 			continue
 		}
-		cell := timelineCell{Class: "unfinalized", Root: known.root.String(), X: getX(known.Position.Unreviewed()), Y: chainY}
+		cell := timelineCell{Class: "unfinalized", Root: known.root.String(), X: getX(known.Position.GetSlot()), Y: chainY}
 		switch {
 		case canonical.contains(known):
 			if finalized.contains(known) {
@@ -79,17 +79,17 @@ func buildTimeline(o *observation, canonical, finalized branch) (t timeline) {
 			}
 			cell.BarHeight = max(known.transferCount*maxBarHeight/max(t.MaxTransfers, 1), min(known.transferCount, 1))
 			cell.BarY = chainY - 6 - cell.BarHeight
-		case o.head == nil || known.Position.Unreviewed() < canonical.firstKnownSlot:
+		case o.head == nil || known.Position.GetSlot() < canonical.firstKnownSlot:
 			continue // The head's chain is not known at this slot.
 		default:
 			lanes[known.root], laneTips = assignLane(laneTips, known)
 			cell.Class, cell.Y = "fork", chainY+laneHeight*lanes[known.root]
 			if parent := o.tree[known.ParentRoot]; parent != nil {
-				t.Links = append(t.Links, timelineLink{getX(parent.Position.Unreviewed()), chainY + laneHeight*lanes[parent.root], cell.X, cell.Y})
+				t.Links = append(t.Links, timelineLink{getX(parent.Position.GetSlot()), chainY + laneHeight*lanes[parent.root], cell.X, cell.Y})
 			}
 			t.ForkBlockCount++
 		}
-		cell.Title = fmt.Sprintf("Slot %d: %s, %s, %s, group %d", known.Position.Unreviewed(), cell.Class, abbreviateRoot(known.root), formatQuantity(known.transferCount, "transfer"), known.Proposer)
+		cell.Title = fmt.Sprintf("Slot %d: %s, %s, %s, group %d", known.Position.GetSlot(), cell.Class, abbreviateRoot(known.root), formatQuantity(known.transferCount, "transfer"), known.Proposer)
 		t.Cells = append(t.Cells, cell)
 	}
 	t.LabelY = chainY + laneHeight*len(laneTips) + 32

@@ -67,7 +67,7 @@ func (o *observation) getProtocol() health.Protocol {
 // getHealth requires o.finalized.
 func (o *observation) getHealth() health.Observation {
 	result := health.Observation{Chain: o.network.GetChain(), ClockSlot: o.clockSlot, FinalizedSlot: o.finalized.FinalizedSlot}
-	if o.head != nil && o.core != nil && o.core.Position.Unreviewed() >= o.head.HeadSlot {
+	if o.head != nil && o.core != nil && o.core.Position.GetSlot() >= o.head.HeadSlot {
 		result.Head = o.core
 	}
 	if o.voting != nil {

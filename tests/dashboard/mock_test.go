@@ -117,7 +117,7 @@ func (m *mockNetwork) getHeadSlot() uint64 {
 }
 
 func (m *mockNetwork) getCore() types.StateCore {
-	core := types.StateCore{Position: types.UnreviewedPosition(m.getHeadSlot()), UpgradeVersion: types.Version2, Members: make([]types.Member, mockMemberCount)}
+	core := types.StateCore{Position: types.NewPlainPosition(m.getHeadSlot()), UpgradeVersion: types.Version2, Members: make([]types.Member, mockMemberCount)}
 	for member := range core.Members {
 		copy(core.Members[member].Name[:], fmt.Sprint("Bank ", member))
 	}

@@ -45,7 +45,7 @@ func testRecordBackfillBesideOldNodes(t *testing.T) {
 		t.Cleanup(client.Close)
 		d.WaitUntil(fmt.Sprintf("%s has a record at most 64 slots after slot=%d", node.Client, querySlot), func() bool {
 			record, err := client.GetFinalityProof(d.Ctx, querySlot)
-			return err == nil && record.SourceHeader.Position.Unreviewed() <= querySlot+64
+			return err == nil && record.SourceHeader.Position.GetSlot() <= querySlot+64
 		})
 	}
 }

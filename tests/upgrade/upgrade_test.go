@@ -134,7 +134,7 @@ func (n *network) upgradeProtocol() {
 	epoch := n.getClockSlot()/slotsPerEpoch + 4
 	manifest, err := n.clients[0].GetManifest(n.Ctx, sdk.Finalized)
 	n.Must(err)
-	if manifest.Core.GetVersion(manifest.Core.Position.Unreviewed()) < types.Version2 {
+	if manifest.Core.GetVersion(manifest.Core.Position.GetSlot()) < types.Version2 {
 		n.Run(fmt.Sprintf("governance create schedule-upgrade --protocol-version 2 --epoch %d --devnet net --submit", epoch))
 	}
 	n.waitForSlot(epoch * slotsPerEpoch)

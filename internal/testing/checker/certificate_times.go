@@ -22,7 +22,7 @@ func (c *certificateCounts) addProcess(isFast bool) {
 	}
 }
 
-// measureFastCertificateShare returns the lower share of the two rounds, over every version 2 block for which a quorum voted, finalized or not.
+// measureFastCertificateShare returns the lower share of the two rounds, over every block from version 2 for which a quorum voted, finalized or not.
 func (a *audit) measureFastCertificateShare(w window) float64 {
 	blockVotes, finalizeVotes := map[types.Root][]*recording.Signature{}, map[types.Root][]*recording.Signature{}
 	for vote, signatures := range a.votes {
@@ -34,7 +34,7 @@ func (a *audit) measureFastCertificateShare(w window) float64 {
 	}
 	var blockRound, finalizeRound certificateCounts
 	for root, header := range a.signedHeaders {
-		if w.containsSlot(header.Position.Unreviewed()) && a.getVersion(header.Position.Unreviewed()) > types.Version1 {
+		if w.containsSlot(header.Position.GetSlot()) && a.getVersion(header.Position.GetSlot()) > types.Version1 {
 			a.countCertificates(&blockRound, &finalizeRound, header, blockVotes[root], finalizeVotes[root])
 		}
 	}
@@ -50,7 +50,7 @@ func (a *audit) countCertificates(blockRound, finalizeRound *certificateCounts, 
 	if !hasSets || blockQuorumMs == never {
 		return
 	}
-	fromMs, toMs := a.config.SlotStartMs(header.Position.Unreviewed()), blockQuorumMs+fastCertificateMs
+	fromMs, toMs := a.config.SlotStartMs(header.Position.GetSlot()), blockQuorumMs+fastCertificateMs
 	if finalizeQuorumMs != never {
 		toMs = finalizeQuorumMs + fastCertificateMs
 	}
@@ -75,15 +75,15 @@ func (a *audit) countCertificates(blockRound, finalizeRound *certificateCounts, 
 	}
 	for node := range a.Manifest.Nodes {
 		if isReachable(node, recording.ProcessNode) {
-			finalizeRound.addProcess(finalizeQuorumMs != never && a.hasReportedFinality(node, header.Position.Unreviewed(), interval{fromMs, toMs}))
+			finalizeRound.addProcess(finalizeQuorumMs != never && a.hasReportedFinality(node, header.Position, interval{fromMs, toMs}))
 		}
 	}
 }
 
-// hasReportedFinality reports whether a node named slot or a later one as finalized during period.
-func (a *audit) hasReportedFinality(node int, slot uint64, period interval) bool {
+// hasReportedFinality reports whether a node named the block at position or a later one as finalized during period.
+func (a *audit) hasReportedFinality(node int, position types.Position, period interval) bool {
 	claims := a.nodeClaims[node]
 	first := sort.Search(len(claims), func(index int) bool { return claims[index].timeMs >= period.fromMs })
 	end := sort.Search(len(claims), func(index int) bool { return claims[index].timeMs > period.toMs })
-	return slices.ContainsFunc(claims[min(first, end):end], func(claim nodeClaim) bool { return claim.slot >= slot })
+	return slices.ContainsFunc(claims[min(first, end):end], func(claim nodeClaim) bool { return !a.finalized[claim.height].header.Position.IsBefore(position) })
 }

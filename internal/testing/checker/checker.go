@@ -28,11 +28,11 @@ type audit struct {
 	votes map[types.Vote][]*recording.Signature
 
 	// finalized is the replayed chain, indexed by height.
-	finalized    []finalizedBlock
-	heightOfRoot map[types.Root]int
-	heightOfSlot map[uint64]int
-	setsByRoot   map[types.Root]types.Sets
-	lastState    *types.State
+	finalized        []finalizedBlock
+	heightOfRoot     map[types.Root]int
+	heightOfPosition map[types.Position]int
+	setsByRoot       map[types.Root]types.Sets
+	lastState        *types.State
 	// proposers has the scheduled group of each slot after genesis, up to the last finalized block.
 	proposers map[uint64]uint64
 	// finalityTimes has, by height, when any node first reported that block or a descendant as finalized.

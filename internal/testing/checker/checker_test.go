@@ -98,7 +98,7 @@ func (f *fixture) deleteEvents(isDeleted func(recording.Event) bool) {
 // findVote returns the steady node's first vote from a slot on.
 func (f *fixture) findVote(slot uint64) *recording.Signature {
 	return findFirst(f, f.Signatures, func(signature recording.Signature) bool {
-		return signature.Vote != nil && signature.GroupID == steadyNode && signature.Slot >= slot
+		return signature.Vote != nil && signature.GroupID == steadyNode && signature.GetSlot() >= slot
 	})
 }
 
@@ -234,7 +234,7 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 			f.Signatures = append(f.Signatures, second)
 		}},
 		{"two blocks for a slot", P3, "two blocks", func(f *fixture) {
-			second := *findFirst(f, f.Signatures, func(signature recording.Signature) bool { return signature.Header != nil && signature.Slot < 20 })
+			second := *findFirst(f, f.Signatures, func(signature recording.Signature) bool { return signature.Header != nil && signature.GetSlot() < 20 })
 			second.Header = ssz.Clone(second.Header)
 			second.Header.BodyRoot[0]++
 			f.Signatures = append(f.Signatures, second)
@@ -243,7 +243,7 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 		{"a commit after a vote on another branch", P3, "SIGNER-VOTE-2", func(f *fixture) {
 			earlier := f.findVote(24)
 			earlier.Vote.Data.BlockRoot[0]++
-			f.findVote(earlier.Slot + 1).Vote.Commit = true
+			f.findVote(earlier.GetSlot() + 1).Vote.Commit = true
 		}},
 		{"a real equivocation without its fault", P3, "is convicted", func(f *fixture) {
 			f.Manifest.Faults = slices.DeleteFunc(f.Manifest.Faults, func(fault recording.Fault) bool { return fault.Action == recording.Equivocate })
@@ -254,11 +254,11 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 			f.editProbes(joinerNode, 18, 20, func(probe *recording.Event) { markSyncing(probe); probe.SubscriptionCount = 3 })
 		}},
 		{"a syncing node serves a signer", P4, "SERVE-1", func(f *fixture) { f.editProbes(steadyNode, 10, 18, markSyncing) }},
-		{"a joiner is ready with an old head", P4, "SYNC-ROUND-2", func(f *fixture) {
+		{"a joiner is ready with an old head", P4, "SYNC-READY-2", func(f *fixture) {
 			old, first := f.findEvent(recording.KindHead, steadyNode, 5), f.findProbe(recording.StateReady, joinerNode, 0)
 			first.Slot, first.Root, first.StateRoot = old.Slot, old.Root, old.StateRoot
 		}},
-		{"a joiner is ready with an old head during a delay", P4, "SYNC-ROUND-2", func(f *fixture) {
+		{"a joiner is ready with an old head during a delay", P4, "SYNC-READY-2", func(f *fixture) {
 			f.Manifest.Faults = append(f.Manifest.Faults, recording.Fault{Action: recording.Delay, PeerDelayMs: 60_000})
 			old, first := f.findEvent(recording.KindHead, steadyNode, 10), f.findProbe(recording.StateReady, joinerNode, 0)
 			first.Slot, first.Root, first.StateRoot = old.Slot, old.Root, old.StateRoot
@@ -370,7 +370,7 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 		{"a proof has a wrong signature", Replay, "PROOF-7", func(f *fixture) {
 			event, record := f.findEvent(recording.KindRecord, steadyNode, 10), new(types.FinalizedRecord)
 			f.require(ssz.Unmarshal(event.Data, record))
-			record.Proof.Data.Position = types.UnreviewedPosition(record.Proof.Data.Position.Unreviewed() + 1)
+			record.Proof.Data.Position = types.NewPlainPosition(record.Proof.Data.Position.GetSlot() + 1)
 			event.Data = ssz.MarshalUnchecked(record)
 		}},
 
@@ -404,7 +404,7 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 				return event.Node == steadyNode && event.Kind == recording.KindCheckpoint
 			})
 		}},
-		{"no finalized record", Recording, "records reach slot=0", func(f *fixture) {
+		{"no finalized record", Recording, "records reach position=0", func(f *fixture) {
 			f.deleteEvents(func(event recording.Event) bool { return event.Kind == recording.KindRecord })
 		}},
 		{"no finalized record for the last blocks", Recording, "records reach", func(f *fixture) {

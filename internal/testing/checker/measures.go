@@ -64,7 +64,7 @@ func getMeasures() map[string]func(*audit, window) float64 {
 			return a.getStallMaximum(w, func(s Stall) Number { return s.BacklogSeconds })
 		},
 		"protocol_version": func(a *audit, w window) float64 {
-			return float64(a.getVersion(a.finalized[a.getHeightAt(w.toSlot)].header.Position.Unreviewed()))
+			return float64(a.getVersion(a.finalized[a.getHeightAt(w.toSlot)].header.Position.GetSlot()))
 		},
 		"join_seconds": func(a *audit, w window) float64 { return getQuantile(a.getJoinSeconds(w), 1) },
 		"finality_p99_seconds": func(a *audit, w window) float64 {
@@ -139,11 +139,11 @@ func (a *audit) getBestChainSlots() map[uint64]bool {
 		}
 	}
 	slots := map[uint64]bool{}
-	for header, ok := best, true; ok && header.Position.Unreviewed() > last.header.Position.Unreviewed(); header, ok = a.signedHeaders[header.ParentRoot] {
-		slots[header.Position.Unreviewed()] = true
+	for header, ok := best, true; ok && header.Position.IsAfter(last.header.Position); header, ok = a.signedHeaders[header.ParentRoot] {
+		slots[header.Position.GetSlot()] = true
 	}
-	for slot := range a.heightOfSlot {
-		slots[slot] = true
+	for position := range a.heightOfPosition {
+		slots[position.GetSlot()] = true
 	}
 	return slots
 }
@@ -174,24 +174,25 @@ func (a *audit) measureFinalityDelay(w window) (longestSlots float64) {
 	return longestSlots
 }
 
-// measureSameSlotFinality returns the share of the finalized blocks that a node reported as finalized within their own slot.
+// measureSameSlotFinality returns the share of the slots with a finalized block whose first segment a node reported as
+// finalized within the slot, and whose last one, which may be made at the slot's end, within lastSegmentGraceMs more.
 func (a *audit) measureSameSlotFinality(w window) float64 {
-	var timelyCount, blockCount float64
-	for height, block := range a.finalized {
-		if !w.containsSlot(block.header.Position.Unreviewed()) {
-			continue
-		}
-		blockCount++
-		if a.finalityTimes[height] < a.config.SlotStartMs(block.header.Position.Unreviewed()+1) {
+	const lastSegmentGraceMs = 500
+	var timelyCount, slotCount float64
+	for first, last := range a.listSlotHeights(w) {
+		slotCount++
+		endMs := a.config.SlotStartMs(a.finalized[first].header.Position.GetSlot() + 1)
+		if a.finalityTimes[first] < endMs && a.finalityTimes[last] < endMs+lastSegmentGraceMs {
 			timelyCount++
 		}
 	}
-	return timelyCount / blockCount
+	return timelyCount / slotCount
 }
 
+// countFinalizedBlocks counts the slots of which any segment was finalized within the window.
 func (a *audit) countFinalizedBlocks(w window) (count float64) {
-	for height, block := range a.finalized {
-		if w.containsSlot(block.header.Position.Unreviewed()) && a.finalityTimes[height] < w.toMs {
+	for first := range a.listSlotHeights(w) {
+		if a.finalityTimes[first] < w.toMs {
 			count++
 		}
 	}
@@ -210,7 +211,7 @@ func (a *audit) countUnfinalizedBlocks(w window) float64 {
 
 func (a *audit) countOrphanedBlocks(w window) float64 {
 	roots := map[types.Root]bool{}
-	lastSlot := a.finalized[len(a.finalized)-1].header.Position.Unreviewed()
+	lastSlot := a.finalized[len(a.finalized)-1].header.Position.GetSlot()
 	for _, event := range a.Events {
 		if _, ok := a.heightOfRoot[event.Root]; !ok && event.Kind == recording.KindImport && w.containsSlot(event.Slot) && event.Slot <= lastSlot {
 			roots[event.Root] = true
@@ -235,7 +236,7 @@ func (a *audit) measureConvictedShare(w window) float64 {
 func (a *audit) countForgedVotes(w window) (count float64) {
 	nodes := a.getGroupNodes()
 	for index := range a.Signatures {
-		if signature := &a.Signatures[index]; w.containsSlot(signature.Slot) && a.isForForgedBlock(nodes[signature.GroupID], signature) {
+		if signature := &a.Signatures[index]; w.containsSlot(signature.GetSlot()) && a.isForForgedBlock(nodes[signature.GroupID], signature) {
 			count++
 		}
 	}
@@ -244,7 +245,7 @@ func (a *audit) countForgedVotes(w window) (count float64) {
 
 func (a *audit) countFinalizeVotes(w window) (count float64) {
 	for index := range a.Signatures {
-		if signature := &a.Signatures[index]; w.containsSlot(signature.Slot) && signature.IsFinalizeVote() {
+		if signature := &a.Signatures[index]; w.containsSlot(signature.GetSlot()) && signature.IsFinalizeVote() {
 			count++
 		}
 	}
@@ -311,7 +312,7 @@ func (a *audit) countJoinerResyncs(w window) (count float64) {
 
 // measureComparedStateShare returns the share of the pairs of an initial node and a finalized epoch whose state was downloaded.
 func (a *audit) measureComparedStateShare(w window) float64 {
-	firstEpoch, lastEpoch := a.config.Epoch(w.fromSlot-1)+1, a.config.Epoch(min(w.toSlot, a.finalized[len(a.finalized)-1].header.Position.Unreviewed()))
+	firstEpoch, lastEpoch := a.config.Epoch(w.fromSlot-1)+1, a.config.Epoch(min(w.toSlot, a.finalized[len(a.finalized)-1].header.Position.GetSlot()))
 	downloads := map[[2]uint64]bool{}
 	for _, event := range a.Events {
 		if event.Kind == recording.KindStateDigest && firstEpoch <= event.Epoch && event.Epoch <= lastEpoch && !a.Manifest.Nodes[event.Node].IsJoiner {
@@ -331,7 +332,7 @@ func (a *audit) measureDivergenceReport(w window) float64 {
 			continue
 		}
 		height := min(a.getHeightAt(uint64(a.config.SlotAt(fault.StartMs)))+1, len(a.finalized)-1)
-		fromMs := a.config.SlotStartMs(a.finalized[height].header.Position.Unreviewed())
+		fromMs := a.config.SlotStartMs(a.finalized[height].header.Position.GetSlot())
 		for _, node := range fault.Nodes {
 			delay := math.Inf(1)
 			if index := slices.IndexFunc(a.probes[node], func(probe recording.Event) bool {

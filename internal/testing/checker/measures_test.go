@@ -92,7 +92,7 @@ func TestCorrectBlockShareCountsOnlySlotsOfCorrectProposers(t *testing.T) {
 			Faults: []recording.Fault{{Nodes: []int{1, 4}}},
 		}},
 		proposers:    map[uint64]uint64{1: 0, 2: 1, 3: 2, 4: 3, 5: 1, 6: 0, 7: 0},
-		heightOfSlot: map[uint64]int{1: 1, 5: 2, 7: 3},
+		heightOfPosition: map[types.Position]int{types.NewPlainPosition(1): 1, types.NewPlainPosition(5): 2, types.NewPlainPosition(7): 3},
 		finalized:    []finalizedBlock{{header: types.BlockHeader{Position: types.NewPlainPosition(7)}}},
 		lastState:    &types.State{Core: types.StateCore{Sets: types.Sets{Active: []types.SetEntry{{GroupID: 0, Stake: 1}}}, Missed: []uint8{0}}},
 	}
@@ -123,7 +123,7 @@ func TestCorrectBlockShareMatchesRecordedProposers(t *testing.T) {
 		f.addFault(recording.LieToSigners, steadyNode, 1, 2)
 		var headers []types.BlockHeader
 		for _, header := range f.Headers {
-			if slot := header.Position.Unreviewed() - f.Manifest.BaseSlot; header.Position.Unreviewed() > f.Manifest.BaseSlot {
+			if slot := header.Position.GetSlot() - f.Manifest.BaseSlot; header.Position.GetSlot() > f.Manifest.BaseSlot {
 				headers = append(headers, header)
 				f.Manifest.Expectations = append(f.Manifest.Expectations, recording.Expectation{Measure: "correct_block_share", FromSlot: slot, ToSlot: slot})
 			}
@@ -136,7 +136,7 @@ func TestCorrectBlockShareMatchesRecordedProposers(t *testing.T) {
 				excludedCount++
 			}
 			if cmp.Compare(outcome.Value, expected) != 0 {
-				t.Errorf("%s: correct_block_share=%s for slot=%d proposer=%d, expected %s", path, outcome.Value, header.Position.Unreviewed(), header.Proposer, expected)
+				t.Errorf("%s: correct_block_share=%s for slot=%d proposer=%d, expected %s", path, outcome.Value, header.Position.GetSlot(), header.Proposer, expected)
 			}
 		}
 		if excludedCount == 0 || excludedCount == len(headers) {
@@ -161,10 +161,10 @@ func newScheduleAudit() *audit {
 		},
 	}
 	for _, block := range a.finalized[1:] {
-		a.Signatures = append(a.Signatures, recording.Signature{GroupID: block.header.Proposer, Slot: block.header.Position.Unreviewed(), Header: &block.header})
+		a.Signatures = append(a.Signatures, recording.Signature{GroupID: block.header.Proposer, Header: &block.header})
 	}
 	finalizeVote := types.NewFinalizeVote(a.finalized[1].header).Encode()
-	a.Signatures = append(a.Signatures, recording.Signature{Slot: 1, Vote: &finalizeVote}, recording.Signature{GroupID: 1, Slot: 3, Vote: &types.Vote{}})
+	a.Signatures = append(a.Signatures, recording.Signature{Vote: &finalizeVote}, recording.Signature{GroupID: 1, Vote: &types.Vote{Data: types.VoteData{Position: types.NewPlainPosition(3)}}})
 	for intendedMs, height := range map[int64]int{1400: 3, 2400: 3, 4000: 0} {
 		a.transfers = append(a.transfers, transfer{Submission: recording.Submission{IntendedMs: intendedMs}, height: height})
 	}

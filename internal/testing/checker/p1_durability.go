@@ -29,7 +29,7 @@ func (a *audit) getFinalityClaims(yield func(finalityClaim) bool) {
 		}
 		if event.Kind == recording.KindProbe && event.State != recording.StateUnreachable {
 			event.Slot, event.Root = event.FinalizedSlot, types.Root{}
-			if !yield(finalityClaim{event, getOr(a.heightOfSlot, event.Slot, -1)}) {
+			if !yield(finalityClaim{event, getOr(a.heightOfPosition, event.GetFinalizedPosition(), -1)}) {
 				return
 			}
 		}
@@ -49,23 +49,24 @@ func (a *audit) checkDurability() {
 	a.finalityTimes = newTimes(len(a.finalized))
 	a.nodeClaims = make([][]nodeClaim, len(a.Manifest.Nodes))
 	progress := finalityProgress{map[int][]finalityClaim{}, map[claimSource][]finalityClaim{}}
-	var drainedSlot uint64
+	var drained types.Position
 	for claim := range a.getFinalityClaims {
 		a.count(P1)
-		if claim.height < 0 || a.finalized[claim.height].header.Position.Unreviewed() != claim.Slot {
+		if claim.height < 0 || a.finalized[claim.height].header.Position.GetSlot() != claim.Slot {
 			a.fail(P1, "%s reports slot=%d root=%s as finalized in a %s, which is not on the finalized chain", a.describe(claim.Node, claim.TimeMs), claim.Slot, claim.Root, claim.Kind)
 			continue
 		}
 		a.finalityTimes[claim.height] = min(a.finalityTimes[claim.height], claim.TimeMs)
 		if claim.TimeMs <= a.Manifest.DrainedMs {
-			drainedSlot = max(drainedSlot, claim.Slot)
+			drained = types.MaxPosition(drained, a.finalized[claim.height].header.Position)
 		}
 		a.checkProgress(progress, claim)
 	}
 	propagateToAncestors(a.finalityTimes)
 	for node, last := range a.getLastProbes() {
-		if last.State == recording.StateReady && last.FinalizedSlot < drainedSlot {
-			a.fail(P1, "%s ends with finalized_slot=%d, expected at least %d", a.describe(node, last.TimeMs), last.FinalizedSlot, drainedSlot)
+		if last.State == recording.StateReady && last.GetFinalizedPosition().IsBefore(drained) {
+			a.fail(P1, "%s ends with finalized_slot=%d at position=%d, expected at least position=%d",
+				a.describe(node, last.TimeMs), last.FinalizedSlot, last.GetFinalizedPosition(), drained)
 		}
 	}
 	for _, fault := range a.Manifest.Faults {

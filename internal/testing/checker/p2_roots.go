@@ -35,17 +35,17 @@ func (a *audit) checkStateRoots() {
 	a.markExercised(P2, len(clients) > 1)
 }
 
-// getCheckpoint returns the latest finalized block at or before the first slot of epoch (FC-FINAL-4).
+// getCheckpoint returns the latest finalized block at or before the plain position of epoch's first slot (FC-FINAL-4).
 func (a *audit) getCheckpoint(epoch uint64) finalizedBlock {
-	return a.finalized[a.getHeightAt(epoch*a.config.SlotsPerEpoch)]
+	return a.finalized[a.getHeightUpTo(types.NewPlainPosition(epoch*a.config.SlotsPerEpoch))]
 }
 
 func (a *audit) checkCheckpoint(event recording.Event) {
 	a.count(P2)
 	expected := a.getCheckpoint(event.Epoch)
-	if event.Slot != expected.header.Position.Unreviewed() || event.Root != expected.root || event.StateRoot != expected.header.StateRoot {
+	if event.Slot != expected.header.Position.GetSlot() || event.Root != expected.root || event.StateRoot != expected.header.StateRoot {
 		a.fail(P2, "%s reports epoch=%d with slot=%d block_root=%s state_root=%s, expected slot=%d block_root=%s state_root=%s (FC-FINAL-4)",
-			a.describe(event.Node, event.TimeMs), event.Epoch, event.Slot, event.Root, event.StateRoot, expected.header.Position.Unreviewed(), expected.root, expected.header.StateRoot)
+			a.describe(event.Node, event.TimeMs), event.Epoch, event.Slot, event.Root, event.StateRoot, expected.header.Position.GetSlot(), expected.root, expected.header.StateRoot)
 	}
 }
 
@@ -59,8 +59,8 @@ func (a *audit) checkReportedBlock(event recording.Event) {
 		return
 	}
 	a.count(P2)
-	if event.Slot != header.Position.Unreviewed() || event.StateRoot != header.StateRoot {
+	if event.Slot != header.Position.GetSlot() || event.StateRoot != header.StateRoot {
 		a.fail(P2, "%s reports block root=%s with slot=%d state_root=%s in a %s, expected slot=%d state_root=%s",
-			a.describe(event.Node, event.TimeMs), event.Root, event.Slot, event.StateRoot, event.Kind, header.Position.Unreviewed(), header.StateRoot)
+			a.describe(event.Node, event.TimeMs), event.Root, event.Slot, event.StateRoot, event.Kind, header.Position.GetSlot(), header.StateRoot)
 	}
 }

@@ -1,9 +1,7 @@
 package checker
 
 import (
-	"cmp"
 	"maps"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -31,7 +29,7 @@ func (a *audit) indexSignatures(genesis types.BlockHeader) {
 // checkLogged tests that the signature logs have every signature in a finalized block.
 func (a *audit) checkLogged(sets types.Sets, block *types.SignedBlock) {
 	if _, ok := a.signedHeaders[block.Root()]; !ok {
-		a.fail(Recording, "the signature of finalized block slot=%d by group=%d is in no signature log", block.Header.Position.Unreviewed(), block.Header.Proposer)
+		a.fail(Recording, "the signature of finalized block slot=%d by group=%d is in no signature log", block.Header.Position.GetSlot(), block.Header.Proposer)
 	}
 	committee := consensus.GetCommittee(sets)
 	for _, certificate := range block.Body.Certificates {
@@ -41,7 +39,7 @@ func (a *audit) checkLogged(sets types.Sets, block *types.SignedBlock) {
 				delete(missing, signature.GroupID)
 			}
 			if len(missing) > 0 {
-				a.fail(Recording, "the certified votes for slot=%d by groups=%v are in no signature log", certificate.Data.Position.Unreviewed(), slices.Sorted(maps.Keys(missing)))
+				a.fail(Recording, "the certified votes for slot=%d by groups=%v are in no signature log", certificate.Data.Position.GetSlot(), slices.Sorted(maps.Keys(missing)))
 			}
 		}
 	}
@@ -67,7 +65,7 @@ func (a *audit) checkSignatures() {
 			isForgeryAgreed := a.isForForgedBlock(node, signature) && a.hasRequiredLyingClients(node, a.getReportInterval(node, signature))
 			return isForgeryAgreed || a.hasFault(node, recording.ProcessSigner, signed.fromMs-a.slotMs, signed.toMs, recording.Equivocate, recording.DuplicateSigner)
 		})
-		slices.SortStableFunc(signatures, func(x, y *recording.Signature) int { return cmp.Compare(x.Slot, y.Slot) })
+		slices.SortStableFunc(signatures, func(x, y *recording.Signature) int { return x.GetPosition().Compare(y.GetPosition()) })
 		a.checkGroup(node, signatures)
 		a.checkFinalizeVotes(node, byGroup[groupID], signatures)
 	}
@@ -89,7 +87,7 @@ func (a *audit) isForForgedBlock(node int, signature *recording.Signature) bool 
 
 // getReportInterval returns the time from the slot before a signature's until its signing.
 func (a *audit) getReportInterval(node int, signature *recording.Signature) interval {
-	return interval{a.config.SlotStartMs(signature.Slot) - a.slotMs, a.getSigningTime(node, signature).toMs}
+	return interval{a.config.SlotStartMs(signature.GetSlot()) - a.slotMs, a.getSigningTime(node, signature).toMs}
 }
 
 // countLyingClients returns the number of different clients among the nodes that lied to a signer during period.
@@ -108,26 +106,27 @@ func (a *audit) hasRequiredLyingClients(signerNode int, period interval) bool {
 // checkpointVote is a vote with its block's checkpoint at the boundary of its slot.
 type checkpointVote struct {
 	*recording.Signature
-	boundary       uint64
+	boundary       types.Position
 	checkpointRoot types.Root
 }
 
-// checkGroup tests the signatures of one group, in ascending slot order.
+// checkGroup tests the signatures of one group, in the order of their positions.
 func (a *audit) checkGroup(node int, signatures []*recording.Signature) {
 	var lastBlock *recording.Signature
 	var votes []checkpointVote
 	for _, signature := range signatures {
 		a.count(P3)
 		if signature.Header != nil {
-			if lastBlock != nil && lastBlock.Slot == signature.Slot && *lastBlock.Header != *signature.Header {
-				a.fail(P3, "group=%d signed two blocks for slot=%d: root=%s and root=%s", signature.GroupID, signature.Slot, lastBlock.Header.Root(), signature.Header.Root())
+			if lastBlock != nil && lastBlock.GetSlot() == signature.GetSlot() && *lastBlock.Header != *signature.Header && signature.Header.ParentRoot != lastBlock.Header.Root() {
+				a.fail(P3, "group=%d signed two blocks for slot=%d: root=%s, and root=%s which does not continue it",
+					signature.GroupID, signature.GetSlot(), lastBlock.Header.Root(), signature.Header.Root())
 			}
 			lastBlock = signature
 			continue
 		}
 		if a.isForForgedBlock(node, signature) {
 			a.fail(P3, "group=%d voted in slot=%d for the forged block_root=%s, although fewer than required_clients=%d lied (SIGNER-AGREE-1)",
-				signature.GroupID, signature.Slot, signature.Vote.Data.BlockRoot, a.getRequiredClientCount(node))
+				signature.GroupID, signature.GetSlot(), signature.Vote.Data.BlockRoot, a.getRequiredClientCount(node))
 		}
 		if signature.IsFinalizeVote() {
 			continue
@@ -136,7 +135,7 @@ func (a *audit) checkGroup(node int, signatures []*recording.Signature) {
 			a.checkConsecutiveVotes(node, votes[len(votes)-1].Signature, signature)
 		}
 		a.checkCommit(votes, signature)
-		boundary := a.config.Boundary(signature.Slot)
+		boundary := signature.GetPosition().GetBoundary(a.config)
 		votes = append(votes, checkpointVote{signature, boundary, a.getAncestor(signature.Vote.Data.BlockRoot, boundary)})
 	}
 }
@@ -146,12 +145,18 @@ func (a *audit) checkConsecutiveVotes(node int, earlier, later *recording.Signat
 	hasLostRecord := a.hasLostData(node, recording.ProcessSigner, fromMs, toMs)
 	a.markExercised(P3, hasLostRecord || a.hasFault(node, recording.ProcessSigner, fromMs, toMs, recording.Kill, recording.Pause, recording.CrashAfterRecord, recording.FullDisk, recording.ClockSkew))
 	switch {
-	case earlier.Slot == later.Slot && *earlier.Vote != *later.Vote:
-		a.fail(P3, "group=%d signed two votes for slot=%d: block_root=%s commit=%t and block_root=%s commit=%t", later.GroupID, later.Slot,
+	case earlier.GetSlot() == later.GetSlot() && *earlier.Vote != *later.Vote && !a.isVoteForChild(earlier, later):
+		a.fail(P3, "group=%d signed two votes for slot=%d: block_root=%s commit=%t and block_root=%s commit=%t", later.GroupID, later.GetSlot(),
 			earlier.Vote.Data.BlockRoot, earlier.Vote.Commit, later.Vote.Data.BlockRoot, later.Vote.Commit)
-	case later.Vote.Data.Source.Position.Unreviewed() < earlier.Vote.Data.Source.Position.Unreviewed() && !hasLostRecord:
-		a.fail(P3, "group=%d voted in slot=%d with source.slot=%d, below its lock_slot=%d (SIGNER-VOTE-1)", later.GroupID, later.Slot, later.Vote.Data.Source.Position.Unreviewed(), earlier.Vote.Data.Source.Position.Unreviewed())
+	case later.Vote.Data.Source.Position.IsBefore(earlier.Vote.Data.Source.Position) && !hasLostRecord:
+		a.fail(P3, "group=%d voted in slot=%d with source.slot=%d, below its lock_slot=%d (SIGNER-VOTE-1)", later.GroupID, later.GetSlot(), later.Vote.Data.Source.Position.GetSlot(), earlier.Vote.Data.Source.Position.GetSlot())
 	}
+}
+
+// isVoteForChild reports whether later is for the next segment after that of earlier. A group's votes in one slot lie on one chain.
+func (a *audit) isVoteForChild(earlier, later *recording.Signature) bool {
+	header, isSigned := a.signedHeaders[later.Vote.Data.BlockRoot]
+	return isSigned && later.GetPosition().IsAfter(earlier.GetPosition()) && header.ParentRoot == earlier.Vote.Data.BlockRoot
 }
 
 // checkCommit tests what a commit bit asserts (SIGNER-VOTE-2): each earlier vote at a slot after
@@ -160,9 +165,9 @@ func (a *audit) checkCommit(earlierVotes []checkpointVote, signature *recording.
 	if !signature.Vote.Commit {
 		return
 	}
-	root, boundary := signature.Vote.Data.BlockRoot, uint64(math.MaxUint64)
+	root, boundary := signature.Vote.Data.BlockRoot, getLastPosition(signature.GetSlot())
 	for _, earlier := range slices.Backward(earlierVotes) {
-		if earlier.Slot <= signature.Vote.Data.Source.Position.Unreviewed() {
+		if !earlier.GetPosition().IsAfter(signature.Vote.Data.Source.Position) {
 			return
 		}
 		if earlier.boundary != boundary {
@@ -170,15 +175,15 @@ func (a *audit) checkCommit(earlierVotes []checkpointVote, signature *recording.
 		}
 		if root != earlier.checkpointRoot {
 			a.fail(P3, "group=%d committed in slot=%d with source.slot=%d, although its vote in slot=%d has another checkpoint (SIGNER-VOTE-2)",
-				signature.GroupID, signature.Slot, signature.Vote.Data.Source.Position.Unreviewed(), earlier.Slot)
+				signature.GroupID, signature.GetSlot(), signature.Vote.Data.Source.Position.GetSlot(), earlier.GetSlot())
 			return
 		}
 	}
 }
 
-// getAncestor returns the root of a block's latest ancestor at or before slot, or of the first one that is in no log.
-func (a *audit) getAncestor(root types.Root, slot uint64) types.Root {
-	for header, ok := a.signedHeaders[root]; ok && header.Position.Unreviewed() > slot; header, ok = a.signedHeaders[root] {
+// getAncestor returns the root of a block's latest ancestor at or before position, or of the first one that is in no log.
+func (a *audit) getAncestor(root types.Root, position types.Position) types.Root {
+	for header, ok := a.signedHeaders[root]; ok && header.Position.IsAfter(position); header, ok = a.signedHeaders[root] {
 		root = header.ParentRoot
 	}
 	return root
@@ -194,7 +199,7 @@ func (a *audit) verifyLoggedSignatures() {
 			if !a.verifySum(object, signatures) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				a.fail(Recording, "a logged signature of a %T for slot=%d does not verify", object, signatures[0].Slot)
+				a.fail(Recording, "a logged signature of a %T for slot=%d does not verify", object, signatures[0].GetSlot())
 			}
 			return nil
 		})

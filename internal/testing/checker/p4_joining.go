@@ -40,11 +40,11 @@ func (a *audit) checkJoins() {
 		for _, key := range signature.NodeKeys {
 			a.count(P4)
 			if len(listed) > 0 && !slices.ContainsFunc(listed, func(node int) bool { return a.Manifest.Nodes[node].PublicKey == key }) {
-				a.fail(P4, "group=%d signed for slot=%d with node_key=%s, expected one of its member's nodes=%v (SIGNER-NODES-1)", signature.GroupID, signature.Slot, key, listed)
+				a.fail(P4, "group=%d signed for slot=%d with node_key=%s, expected one of its member's nodes=%v (SIGNER-NODES-1)", signature.GroupID, signature.GetSlot(), key, listed)
 			}
 			if slices.ContainsFunc(notReady[key], func(period interval) bool { return period.fromMs < signed.fromMs && signed.toMs < period.toMs }) {
 				node := slices.IndexFunc(a.Manifest.Nodes, func(node recording.Node) bool { return node.PublicKey == key })
-				a.fail(P4, "group=%d signed for slot=%d on the word of %s, which was not ready (SERVE-1)", signature.GroupID, signature.Slot, a.describe(node, signature.TimeMs))
+				a.fail(P4, "group=%d signed for slot=%d on a report of %s, which was not ready (SERVE-1)", signature.GroupID, signature.GetSlot(), a.describe(node, signature.TimeMs))
 			}
 		}
 	}
@@ -179,7 +179,7 @@ func (a *audit) checkCaughtUp(node int, notReadyMs int64, answer recording.Event
 	head := getMedianHead(heads)
 	isExempt := a.hasSyncedMarker(node, notReadyMs) && a.lacksOnlyBlocksInTransit(answer, head.Root, referenceMs, getPeerProbes)
 	if answer.Slot+2 < head.Slot && a.signedHeaders[head.Root].Outranks(a.signedHeaders[answer.Root]) && !isExempt {
-		a.fail(P4, "%s became ready with head_slot=%d, expected within 2 slots of its peers' head_slot=%d (SYNC-ROUND-2)", a.describe(node, answer.TimeMs), answer.Slot, head.Slot)
+		a.fail(P4, "%s became ready with head_slot=%d, expected within 2 slots of its peers' head_slot=%d (SYNC-READY-2)", a.describe(node, answer.TimeMs), answer.Slot, head.Slot)
 	}
 	if expected := getMedian(earlier, func(probe recording.Event) uint64 { return probe.FinalizedSlot }).FinalizedSlot; answer.FinalizedSlot < expected {
 		a.fail(P4, "%s became ready with finalized_slot=%d, expected at least its peers' %d (SYNC-FETCH-1)", a.describe(node, answer.TimeMs), answer.FinalizedSlot, expected)
@@ -201,7 +201,7 @@ func (a *audit) getClockLagMs(node int, fromMs, toMs int64) (lagMs int64) {
 }
 
 // hasSyncedMarker reports whether a node was ready before timeMs with the same store. Only such a
-// node may become ready without a recent block (SYNC-ROUND-2, exit (b)).
+// node may become ready without a recent block (SYNC-READY-2, old_head).
 func (a *audit) hasSyncedMarker(node int, timeMs int64) bool {
 	return slices.ContainsFunc(a.probes[node], func(probe recording.Event) bool {
 		return probe.State == recording.StateReady && probe.TimeMs < timeMs && !a.hasLostData(node, recording.ProcessNode, probe.TimeMs, timeMs)
@@ -211,10 +211,10 @@ func (a *audit) hasSyncedMarker(node int, timeMs int64) bool {
 // lacksOnlyBlocksInTransit reports whether headRoot descends from the head of answer, and the slot of the first
 // block in between began during an injected delay, too shortly before timeMs to fetch it.
 // That time is at most the two slots of P4, however many empty slots precede the block.
-// It is false if most peers had a better head in time for their statuses to arrive, since the node must then wait (SYNC-ROUND-2).
+// It is false if most peers had a better head in time for their statuses to arrive, since the node must then wait (SYNC-READY-2).
 func (a *audit) lacksOnlyBlocksInTransit(answer recording.Event, headRoot types.Root, timeMs int64, getPeerProbes func(timeMs int64) []recording.Event) bool {
 	wasCurrentAt := func(earlierMs int64) bool {
-		return a.getAncestor(headRoot, uint64(max(a.config.SlotAt(earlierMs), 0))) == answer.Root
+		return a.getAncestor(headRoot, getLastPosition(uint64(max(a.config.SlotAt(earlierMs), 0)))) == answer.Root
 	}
 	return slices.ContainsFunc(a.Manifest.Faults, func(fault recording.Fault) bool {
 		announced := getPeerProbes(timeMs - fault.PeerDelayMs - a.slotMs/4)

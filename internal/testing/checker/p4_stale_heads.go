@@ -29,7 +29,7 @@ func (a *audit) checkHeadsAreCurrent(node int, probes []recording.Event) {
 		}
 		fromMs := probe.StartMs - limitMs
 		finalizedCount := sort.Search(len(a.finalityTimes), func(height int) bool { return a.finalityTimes[height] > fromMs })
-		expectedSlot := a.finalized[max(finalizedCount-1, 0)].header.Position.Unreviewed()
+		expectedSlot := a.finalized[max(finalizedCount-1, 0)].header.Position.GetSlot()
 		if probe.Slot < expectedSlot && a.hasFollowedChain(node, fromMs, probe.TimeMs) && a.isNextBlockServed(probe.Slot, fromMs, probe.TimeMs) {
 			a.fail(P4, "%s stays ready with head_slot=%d, expected at least slot=%d, which the network finalized over %d ms earlier (SYNC-RETURN-1)",
 				a.describe(node, probe.TimeMs), probe.Slot, expectedSlot, limitMs)
@@ -39,13 +39,13 @@ func (a *audit) checkHeadsAreCurrent(node int, probes []recording.Event) {
 
 // isNextBlockServed reports whether, throughout fromMs..toMs, some running node had the first finalized block after
 // headSlot, which must exist. While every node that has it is down, the others cannot distinguish that from a stall
-// (SYNC-ROUND-2). A node that is not ready counts by its finalized slot, because it still serves peers (SYNC-STATE-1).
+// (SYNC-READY-2). A node that is not ready counts by its finalized slot, because it still serves peers (SYNC-STATE-1).
 func (a *audit) isNextBlockServed(headSlot uint64, fromMs, toMs int64) bool {
-	nextHeight := sort.Search(len(a.finalized), func(height int) bool { return a.finalized[height].header.Position.Unreviewed() > headSlot })
+	nextHeight := a.getHeightAt(headSlot) + 1
 	var servedTimes []int64
 	for _, probes := range a.probes {
 		for _, probe := range probes {
-			if max(probe.Slot, probe.FinalizedSlot) >= a.finalized[nextHeight].header.Position.Unreviewed() {
+			if max(probe.Slot, probe.FinalizedSlot) >= a.finalized[nextHeight].header.Position.GetSlot() {
 				servedTimes = append(servedTimes, probe.TimeMs)
 			}
 		}

@@ -55,7 +55,7 @@ func (a *audit) findProofTimes() {
 		if !ok {
 			last := a.finalized[len(a.finalized)-1]
 			height = len(a.finalized) - 1
-			if a.getAncestor(vote.Data.Source.Root, last.header.Position.Unreviewed()) != last.root {
+			if a.getAncestor(vote.Data.Source.Root, last.header.Position) != last.root {
 				continue
 			}
 		}

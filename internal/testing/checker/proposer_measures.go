@@ -45,7 +45,7 @@ func (a *audit) getCorrectGroups() map[uint64]bool {
 func (a *audit) countSkippedCorrectGroups(w window) (count float64) {
 	for groupID := range a.getCorrectGroups() {
 		isSkipped := slices.ContainsFunc(a.finalized, func(block finalizedBlock) bool {
-			return w.containsSlot(block.header.Position.Unreviewed()) && groupID < uint64(len(block.missed)) && block.missed[groupID] >= types.MaxMissed
+			return w.containsSlot(block.header.Position.GetSlot()) && groupID < uint64(len(block.missed)) && block.missed[groupID] >= types.MaxMissed
 		})
 		if isSkipped {
 			count++
@@ -60,7 +60,7 @@ func (a *audit) measureCorrectMissed(w window) float64 {
 	var counts []float64
 	for _, block := range a.finalized {
 		for groupID, count := range block.missed {
-			if w.containsSlot(block.header.Position.Unreviewed()) && correctGroups[uint64(groupID)] {
+			if w.containsSlot(block.header.Position.GetSlot()) && correctGroups[uint64(groupID)] {
 				counts = append(counts, float64(count))
 			}
 		}
@@ -80,7 +80,7 @@ func (a *audit) measureRecoveredProposerShare(w window) float64 {
 		}
 		slotCount++
 		if slices.ContainsFunc(a.Signatures, func(signature recording.Signature) bool {
-			return signature.Header != nil && signature.Slot == slot && signature.GroupID == groupID
+			return signature.Header != nil && signature.GetSlot() == slot && signature.GroupID == groupID
 		}) {
 			signedCount++
 		}

@@ -3,6 +3,7 @@ package checker
 import (
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 
@@ -29,9 +30,28 @@ type finalizedBlock struct {
 	missed []uint8
 }
 
-// getHeightAt returns the height of the latest finalized block at or before slot.
-func (a *audit) getHeightAt(slot uint64) int {
-	return sort.Search(len(a.finalized), func(height int) bool { return a.finalized[height].header.Position.Unreviewed() > slot }) - 1
+// getHeightUpTo returns the height of the latest finalized block at or before position.
+func (a *audit) getHeightUpTo(position types.Position) int {
+	return sort.Search(len(a.finalized), func(height int) bool { return a.finalized[height].header.Position.IsAfter(position) }) - 1
+}
+
+// getHeightAt returns the height of the last finalized block of slot, or of the latest one before it.
+func (a *audit) getHeightAt(slot uint64) int { return a.getHeightUpTo(getLastPosition(slot)) }
+
+// getLastPosition returns a position that no block of slot is after.
+func getLastPosition(slot uint64) types.Position {
+	return types.NewSegmentPosition(slot, types.ViewCount-1, types.MaxSegments)
+}
+
+// listSlotHeights yields the first and the last height of each slot of w that has a finalized block.
+func (a *audit) listSlotHeights(w window) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		for slot := w.fromSlot; slot <= w.toSlot; slot++ {
+			if first, last := a.getHeightAt(slot-1)+1, a.getHeightAt(slot); first <= last && !yield(first, last) {
+				return
+			}
+		}
+	}
 }
 
 // getVersion returns the protocol version of a slot by the last finalized state.
@@ -47,10 +67,10 @@ func (a *audit) getProposer(slot uint64) uint64 {
 
 // findChain returns the roots from the first block to the latest stored block that a node reported as finalized.
 func (a *audit) findChain() (roots []types.Root) {
-	root, slot := a.chain.GenesisRoot, uint64(0)
+	root, position := a.chain.GenesisRoot, types.Position{}
 	for _, event := range a.Events {
-		if header, ok := a.Headers[event.Root]; ok && event.Kind == recording.KindFinalized && header.Position.Unreviewed() > slot {
-			root, slot = event.Root, header.Position.Unreviewed()
+		if header, ok := a.Headers[event.Root]; ok && event.Kind == recording.KindFinalized && header.Position.IsAfter(position) {
+			root, position = event.Root, header.Position
 		}
 	}
 	for root != a.chain.GenesisRoot {
@@ -86,7 +106,7 @@ func (a *audit) readStoredBlock(root types.Root) (stored storedBlock) {
 // replayChain runs the reference over the finalized chain, verifying every signature and root.
 // The reference spreads a block's signatures and hashes over the cores.
 func (a *audit) replayChain(head consensus.Snapshot) {
-	a.heightOfRoot, a.heightOfSlot, a.setsByRoot = map[types.Root]int{}, map[uint64]int{}, map[types.Root]types.Sets{}
+	a.heightOfRoot, a.heightOfPosition, a.setsByRoot = map[types.Root]int{}, map[types.Position]int{}, map[types.Root]types.Sets{}
 	a.proposers = map[uint64]uint64{}
 	downloaded := map[types.Root]bool{}
 	for _, event := range a.Events {
@@ -105,12 +125,12 @@ func (a *audit) replayChain(head consensus.Snapshot) {
 		parent := head
 		head, err = transition.ApplyBlock(a.chain, parent, block)
 		if err != nil {
-			a.fail(Replay, "finalized block slot=%d root=%s: %v", block.Header.Position.Unreviewed(), block.Root(), err)
-			a.fail(P2, "the reference rejects finalized block slot=%d, so no root from there on is confirmed", block.Header.Position.Unreviewed())
+			a.fail(Replay, "finalized block slot=%d root=%s: %v", block.Header.Position.GetSlot(), block.Root(), err)
+			a.fail(P2, "the reference rejects finalized block slot=%d, so no root from there on is confirmed", block.Header.Position.GetSlot())
 			break
 		}
 		a.count(Replay)
-		for slot := parent.Block.Header.Position.Unreviewed() + 1; slot <= block.Header.Position.Unreviewed(); slot++ {
+		for slot := parent.Block.Header.Position.GetSlot() + 1; slot <= block.Header.Position.GetSlot(); slot++ {
 			a.proposers[slot] = a.chain.GetProposer(&parent.State.Core, slot)
 		}
 		a.checkLogged(parent.State.Core.Sets, block)
@@ -121,7 +141,7 @@ func (a *audit) replayChain(head consensus.Snapshot) {
 	}
 	a.markExercised(Replay, len(a.finalized) > 1)
 	if a.FinalState != nil && !ledger.isCompared {
-		a.fail(Conservation, "the final state has slot=%d, which is not the slot of a finalized block", a.FinalState.Core.Position.Unreviewed())
+		a.fail(Conservation, "the final state has slot=%d, which is not the slot of a finalized block", a.FinalState.Core.Position.GetSlot())
 	}
 	a.checkRecords()
 }
@@ -132,14 +152,14 @@ func (a *audit) appendFinalized(snapshot consensus.Snapshot, ledger *ledger, dow
 	if downloaded[header.StateRoot] {
 		block.stateDigest = sha256.Sum256(ssz.MarshalUnchecked(snapshot.State))
 	}
-	a.heightOfRoot[block.root], a.heightOfSlot[header.Position.Unreviewed()] = len(a.finalized), len(a.finalized)
+	a.heightOfRoot[block.root], a.heightOfPosition[header.Position] = len(a.finalized), len(a.finalized)
 	a.finalized = append(a.finalized, block)
 	a.setsByRoot[header.SetsRoot] = snapshot.State.Core.Sets
 	a.lastState = snapshot.State
-	if a.FinalState != nil && a.FinalState.Core.Position.Unreviewed() == header.Position.Unreviewed() {
+	if a.FinalState != nil && a.FinalState.Core.Position == header.Position {
 		ledger.compare(a.FinalState)
 		if root := ssz.HashTreeRoot(a.FinalState); root != header.StateRoot {
-			a.fail(P2, "the final state has root=%s at slot=%d, expected %s", root, header.Position.Unreviewed(), header.StateRoot)
+			a.fail(P2, "the final state has root=%s at slot=%d, expected %s", root, header.Position.GetSlot(), header.StateRoot)
 		}
 	}
 }
@@ -155,7 +175,7 @@ func (a *audit) checkRecords() {
 		activeSets[last.SetNumber+1] = last.Pending
 	}
 	verified := map[string]bool{}
-	var provenSlot uint64
+	var proven types.Position
 	for _, event := range a.Events {
 		if event.Kind != recording.KindRecord || verified[string(event.Data)] {
 			continue
@@ -171,10 +191,10 @@ func (a *audit) checkRecords() {
 			a.fail(Replay, "%s served an invalid finalized record: %v", a.describe(event.Node, event.TimeMs), err)
 			continue
 		}
-		provenSlot = max(provenSlot, record.SourceHeader.Position.Unreviewed())
+		proven = types.MaxPosition(proven, record.SourceHeader.Position)
 	}
-	if lastSlot := a.finalized[len(a.finalized)-1].header.Position.Unreviewed(); provenSlot < lastSlot {
-		a.fail(Recording, "the valid finalized records reach slot=%d, expected the last finalized slot=%d", provenSlot, lastSlot)
+	if last := a.finalized[len(a.finalized)-1].header.Position; proven.IsBefore(last) {
+		a.fail(Recording, "the valid finalized records reach position=%d, expected the last finalized position=%d", proven, last)
 	}
 }
 

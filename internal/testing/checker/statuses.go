@@ -25,7 +25,7 @@ func (a *audit) checkNotFinalYet(submitted *transfer, answer recording.Answer) {
 // orphaned block, so it can refute that block only if one of its ancestors has the transfer.
 func (a *audit) checkInclusion(submitted *transfer, answer recording.Answer) {
 	header, isSigned := a.signedHeaders[answer.BlockRoot]
-	if !isSigned || header.Position.Unreviewed() != answer.BlockSlot {
+	if !isSigned || header.Position.GetSlot() != answer.BlockSlot {
 		a.fail(Transfers, "%s answers id=%s with block_slot=%d block_root=%s, which nobody signed", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.BlockSlot, answer.BlockRoot)
 		return
 	}
@@ -34,7 +34,7 @@ func (a *audit) checkInclusion(submitted *transfer, answer recording.Answer) {
 		return
 	}
 	_, isFinalized := a.heightOfRoot[answer.BlockRoot]
-	if isFinalized || submitted.height > 0 && a.getAncestor(answer.BlockRoot, including.header.Position.Unreviewed()) == including.root {
+	if isFinalized || submitted.height > 0 && a.getAncestor(answer.BlockRoot, including.header.Position) == including.root {
 		a.fail(Transfers, "%s answers id=%s with block_slot=%d block_root=%s, which does not include it (STATUS-1)", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.BlockSlot, answer.BlockRoot)
 	}
 }
@@ -53,7 +53,7 @@ func (a *audit) checkHistoryUnavailable(submitted *transfer, answer recording.An
 	if submitted.height == 0 {
 		return // checkAnswers reports a transfer without a result.
 	}
-	blockSlot, retainEpochs := a.finalized[submitted.height].header.Position.Unreviewed(), a.Manifest.Nodes[answer.Node].RetainEpochs
+	blockSlot, retainEpochs := a.finalized[submitted.height].header.Position.GetSlot(), a.Manifest.Nodes[answer.Node].RetainEpochs
 	a.checkFinalityLabel(answer.Node, answer.TimeMs, blockSlot, submitted.height)
 	pruningSlot := (blockSlot/a.config.SlotsPerEpoch + retainEpochs) * a.config.SlotsPerEpoch
 	if retainEpochs > 0 && answer.TimeMs >= a.config.SlotStartMs(pruningSlot) {

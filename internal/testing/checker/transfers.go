@@ -42,21 +42,21 @@ func (a *audit) readSubmissions() {
 
 // recordInclusions matches the transfers of the next finalized block with the submissions.
 func (a *audit) recordInclusions(block *types.SignedBlock, ids []types.TransferID) {
-	for position, signed := range block.Body.Transfers {
-		id := ids[position]
+	for transferIndex, signed := range block.Body.Transfers {
+		id := ids[transferIndex]
 		index, ok := a.transferIndex[id]
 		if !ok {
 			if !a.Manifest.IsExternal {
-				a.fail(Transfers, "finalized block slot=%d includes id=%s, which no bank submitted", block.Header.Position.Unreviewed(), id)
+				a.fail(Transfers, "finalized block slot=%d includes id=%s, which no bank submitted", block.Header.Position.GetSlot(), id)
 			}
 			continue
 		}
 		submitted := &a.transfers[index]
 		if submitted.height != 0 || submitted.Recipient != signed.Transfer.Recipient || submitted.Amount != signed.Transfer.Amount {
 			a.fail(Transfers, "finalized block slot=%d includes id=%s with recipient=%d amount=%d, expected one inclusion with recipient=%d amount=%d",
-				block.Header.Position.Unreviewed(), id, signed.Transfer.Recipient, signed.Transfer.Amount, submitted.Recipient, submitted.Amount)
+				block.Header.Position.GetSlot(), id, signed.Transfer.Recipient, signed.Transfer.Amount, submitted.Recipient, submitted.Amount)
 		}
-		submitted.height, submitted.result = len(a.finalized), block.Body.Results[position]
+		submitted.height, submitted.result = len(a.finalized), block.Body.Results[transferIndex]
 	}
 }
 
@@ -91,6 +91,9 @@ func (a *audit) checkAnswers() {
 		case submitted.finalMs == never:
 			counts.Unresolved++
 			a.fail(Transfers, "id=%s, due at time_ms=%d, has no final result: last acknowledged by node=%d, on the finalized chain=%t", submitted.ID, submitted.IntendedMs, submitted.lastNode, submitted.height > 0)
+		case types.IsIgnored(submitted.result): // Each row has its own reference, and each member one writer.
+			counts.Unresolved++
+			a.fail(Transfers, "id=%s has result=%d, expected the ledger to decide its payment (STF-LEDGER-2)", submitted.ID, submitted.result)
 		case submitted.result == types.ResultSettled:
 			counts.Settled++
 		case submitted.result == types.ResultExpired:
@@ -135,9 +138,9 @@ func (a *audit) checkFinalAnswer(submitted *transfer, answer recording.Answer) {
 	if submitted.height == 0 {
 		status, reason = "none", ""
 	}
-	if !answer.IsFinalized || answer.Status != status || answer.Reason != reason || answer.BlockSlot != block.header.Position.Unreviewed() || answer.BlockRoot != block.root {
+	if !answer.IsFinalized || answer.Status != status || answer.Reason != reason || answer.BlockSlot != block.header.Position.GetSlot() || answer.BlockRoot != block.root {
 		a.fail(Transfers, "%s answers id=%s with status=%s reason=%q finalized=%t block_slot=%d block_root=%s, expected status=%s reason=%q block_slot=%d block_root=%s (STATUS-1)",
-			a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Status, answer.Reason, answer.IsFinalized, answer.BlockSlot, answer.BlockRoot, status, reason, block.header.Position.Unreviewed(), block.root)
+			a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Status, answer.Reason, answer.IsFinalized, answer.BlockSlot, answer.BlockRoot, status, reason, block.header.Position.GetSlot(), block.root)
 		return
 	}
 	a.checkFinalityLabel(answer.Node, answer.TimeMs, answer.BlockSlot, submitted.height)

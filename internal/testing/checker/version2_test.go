@@ -19,7 +19,7 @@ const (
 
 func (f *fixture) findRoundVote(slot uint64, isFinalize bool) *recording.Signature {
 	return findFirst(f, f.Signatures, func(signature recording.Signature) bool {
-		return signature.Vote != nil && signature.GroupID == correctGroupID && signature.Slot == slot && signature.IsFinalizeVote() == isFinalize
+		return signature.Vote != nil && signature.GroupID == correctGroupID && signature.GetSlot() == slot && signature.IsFinalizeVote() == isFinalize
 	})
 }
 
@@ -45,7 +45,7 @@ func TestPlantedVersion2ViolationIsCaught(t *testing.T) {
 		{P3, "without a block vote", func(f *fixture) { f.findRoundVote(version2Slot, false).Vote.Data.BlockRoot[0] ^= 1 }},
 		{P3, "in version 1", func(f *fixture) {
 			planted := *f.findRoundVote(version1Slot, false)
-			planted.Vote = new(types.FinalizeVote{Position: types.UnreviewedPosition(planted.Slot), BlockRoot: planted.Vote.Data.BlockRoot, SetsRoot: planted.Vote.Data.SetsRoot}.Encode())
+			planted.Vote = new(types.FinalizeVote{Position: planted.GetPosition(), BlockRoot: planted.Vote.Data.BlockRoot, SetsRoot: planted.Vote.Data.SetsRoot}.Encode())
 			f.Signatures = append(f.Signatures, planted)
 		}},
 		{P3, "SIGNER-LOCK-1", func(f *fixture) {
@@ -58,7 +58,7 @@ func TestPlantedVersion2ViolationIsCaught(t *testing.T) {
 		}},
 		{P5, "before two thirds of the stake had signed", func(f *fixture) {
 			f.Signatures = slices.DeleteFunc(f.Signatures, func(signature recording.Signature) bool {
-				return signature.IsFinalizeVote() && signature.Slot == version2Slot && signature.GroupID < 5
+				return signature.IsFinalizeVote() && signature.GetSlot() == version2Slot && signature.GroupID < 5
 			})
 		}},
 		{Replay, "invalid finalized record", func(f *fixture) {
@@ -67,7 +67,7 @@ func TestPlantedVersion2ViolationIsCaught(t *testing.T) {
 			})
 			var record types.FinalizedRecord
 			f.require(ssz.Unmarshal(event.Data, &record))
-			record.Proof.Data.Source.Position = types.UnreviewedPosition(record.Proof.Data.Source.Position.Unreviewed() + 1)
+			record.Proof.Data.Source.Position = types.NewPlainPosition(record.Proof.Data.Source.Position.GetSlot() + 1)
 			event.Data = ssz.MarshalUnchecked(&record)
 		}},
 		{Transfers, "API-FEED-1", func(f *fixture) { f.Manifest.Feeds[0].AddItem(types.Transfer{}, "settled", 1) }},
@@ -121,9 +121,9 @@ func TestLiesExcuseVotesOnlyFromRequiredClients(t *testing.T) {
 				f.addFault(recording.LieToSigners, node, 1, 2)
 			}
 			finalize := *findFirst(f, f.Signatures, func(signature recording.Signature) bool {
-				return signature.IsBlockVote() && signature.GroupID == lyingNode && signature.Slot == version1Slot
+				return signature.IsBlockVote() && signature.GroupID == lyingNode && signature.GetSlot() == version1Slot
 			})
-			finalize.Vote = new(types.FinalizeVote{Position: types.UnreviewedPosition(finalize.Slot), BlockRoot: finalize.Vote.Data.BlockRoot, SetsRoot: finalize.Vote.Data.SetsRoot}.Encode())
+			finalize.Vote = new(types.FinalizeVote{Position: finalize.GetPosition(), BlockRoot: finalize.Vote.Data.BlockRoot, SetsRoot: finalize.Vote.Data.SetsRoot}.Encode())
 			f.Signatures = append(f.Signatures, finalize)
 			violations := strings.Join(f.check().GetCheck(P3).Violations, "\n")
 			for _, text := range []string{"SIGNER-AGREE-1", "in version 1"} {

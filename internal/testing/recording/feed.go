@@ -10,11 +10,11 @@ import (
 // Feed summarizes the items that a bank read from its feed, from genesis up to a cursor.
 type Feed struct {
 	Member uint64 `json:"member"`
-	// EndSlot and EndIndex are the cursor: the first transfer that was not examined.
-	EndSlot   uint64     `json:"end_slot"`
-	EndIndex  uint64     `json:"end_index"`
-	ItemCount uint64     `json:"item_count"`
-	Digest    types.Root `json:"digest"`
+	// EndPosition, in its encoded form, and EndIndex are the cursor: the first transfer that was not examined.
+	EndPosition uint64     `json:"end_slot"`
+	EndIndex    uint64     `json:"end_index"`
+	ItemCount   uint64     `json:"item_count"`
+	Digest      types.Root `json:"digest"`
 }
 
 // AddItem extends the digest, which thus depends on the order of the items.

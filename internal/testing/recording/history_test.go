@@ -13,14 +13,14 @@ import (
 )
 
 func formatVoteLine(slot uint64) string {
-	vote := types.SignedVote{GroupID: 3, Vote: types.Vote{Data: types.VoteData{Position: types.UnreviewedPosition(slot)}}}
+	vote := types.SignedVote{GroupID: 3, Vote: types.Vote{Data: types.VoteData{Position: types.NewPlainPosition(slot)}}}
 	return fmt.Sprintf(`{"time_ms":"5","kind":"vote","group_id":"3","slot":"%d","message":"%s","nodes":["0x01"]}`+"\n", slot, ssz.FormatHex(ssz.MarshalUnchecked(&vote)))
 }
 
 func TestParseSignatureLogSkipsOnlyTornLines(t *testing.T) {
 	log := formatVoteLine(1) + formatVoteLine(2)[:40] + formatVoteLine(3) + formatVoteLine(4)[:90]
 	signatures, err := ParseSignatureLog([]byte(log))
-	if err != nil || len(signatures) != 2 || signatures[0].Slot != 1 || signatures[1].Slot != 3 || signatures[1].GroupID != 3 {
+	if err != nil || len(signatures) != 2 || signatures[0].GetSlot() != 1 || signatures[1].GetSlot() != 3 || signatures[1].GroupID != 3 {
 		t.Fatalf("signatures=%+v err=%v, expected the votes of group 3 for slots 1 and 3", signatures, err)
 	}
 	if _, err := ParseSignatureLog([]byte(formatVoteLine(1) + `{"kind":"vote","message":"0x00"}`)); err == nil || !strings.Contains(err.Error(), "line 2") {

@@ -10,7 +10,7 @@ type Kind string
 
 // The values of Kind, with the fields that each sets besides Node and TimeMs.
 const (
-	// KindProbe is a poll of the sync status and the head: StartMs, State, FinalizedSlot, HeadStatus,
+	// KindProbe is a poll of the sync status and the head: StartMs, State, FinalizedSlot, FinalizedSegment, HeadStatus,
 	// SubscriptionCount (only while syncing), and Slot, Root, StateRoot and IsFinalized if HeadStatus is 200.
 	KindProbe Kind = "probe"
 	// KindImport is a block event: Slot and Root.
@@ -51,27 +51,29 @@ type Event struct {
 	Kind Kind `json:"kind"`
 	Node int  `json:"node"`
 	// TimeMs is when the answer arrived, and StartMs when the request was sent.
-	TimeMs            int64      `json:"time_ms"`
-	StartMs           int64      `json:"start_ms,omitzero"`
-	State             string     `json:"state,omitzero"`
-	HeadStatus        int        `json:"head_status,omitzero"`
-	SubscriptionCount int        `json:"subscription_count,omitzero"`
-	FinalizedSlot     uint64     `json:"finalized_slot,omitzero"`
-	Epoch             uint64     `json:"epoch,omitzero"`
-	Slot              uint64     `json:"slot,omitzero"`
-	Root              types.Root `json:"root,omitzero"`
-	StateRoot         types.Root `json:"state_root,omitzero"`
-	Digest            types.Root `json:"digest,omitzero"`
-	IsFinalized       bool       `json:"is_finalized,omitzero"`
-	Data              []byte     `json:"data,omitzero"`
-	Process           Process    `json:"process,omitzero"`
-	ExitCode          int        `json:"exit_code,omitzero"`
-	Message           string     `json:"message,omitzero"`
-	IsExpected        bool       `json:"is_expected,omitzero"`
-	CPUMs             float64    `json:"cpu_ms,omitzero"`
-	RSSBytes          uint64     `json:"rss_bytes,omitzero"`
-	AnonymousBytes    uint64     `json:"anonymous_bytes,omitzero"`
-	DiskBytes         uint64     `json:"disk_bytes,omitzero"`
+	TimeMs            int64  `json:"time_ms"`
+	StartMs           int64  `json:"start_ms,omitzero"`
+	State             string `json:"state,omitzero"`
+	HeadStatus        int    `json:"head_status,omitzero"`
+	SubscriptionCount int    `json:"subscription_count,omitzero"`
+	FinalizedSlot     uint64 `json:"finalized_slot,omitzero"`
+	// FinalizedSegment is the position of the finalized block if that is a segment. Other blocks are identified by Root.
+	FinalizedSegment types.Position `json:"finalized_segment,omitzero"`
+	Epoch            uint64         `json:"epoch,omitzero"`
+	Slot             uint64         `json:"slot,omitzero"`
+	Root             types.Root     `json:"root,omitzero"`
+	StateRoot        types.Root     `json:"state_root,omitzero"`
+	Digest           types.Root     `json:"digest,omitzero"`
+	IsFinalized      bool           `json:"is_finalized,omitzero"`
+	Data             []byte         `json:"data,omitzero"`
+	Process          Process        `json:"process,omitzero"`
+	ExitCode         int            `json:"exit_code,omitzero"`
+	Message          string         `json:"message,omitzero"`
+	IsExpected       bool           `json:"is_expected,omitzero"`
+	CPUMs            float64        `json:"cpu_ms,omitzero"`
+	RSSBytes         uint64         `json:"rss_bytes,omitzero"`
+	AnonymousBytes   uint64         `json:"anonymous_bytes,omitzero"`
+	DiskBytes        uint64         `json:"disk_bytes,omitzero"`
 
 	ReceivedBlockBytes float64 `json:"received_block_bytes,omitzero"`
 	ImportedBlockBytes float64 `json:"imported_block_bytes,omitzero"`
@@ -84,6 +86,14 @@ type Event struct {
 	CertificateCount     float64 `json:"certificate_count,omitzero"`
 	FastCertificateCount float64 `json:"fast_certificate_count,omitzero"`
 	LiveHeapBytes        float64 `json:"live_heap_bytes,omitzero"`
+}
+
+// GetFinalizedPosition returns the position of a probe's finalized block.
+func (e Event) GetFinalizedPosition() types.Position {
+	if e.FinalizedSegment.IsSegment() {
+		return e.FinalizedSegment
+	}
+	return types.NewPlainPosition(e.FinalizedSlot)
 }
 
 // Submission is one transfer that a bank signed.

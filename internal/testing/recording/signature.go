@@ -12,15 +12,25 @@ import (
 // Signature is one line of a signature log (SIGNER-LOG-1). Exactly one of Header and Vote is set.
 type Signature struct {
 	// TimeMs is on the signer's clock.
-	TimeMs int64
-	// Slot is the block's, also for a finalize vote.
-	GroupID, Slot uint64
-	Header        *types.BlockHeader
-	Vote          *types.Vote
-	Signature     types.BLSSignature
+	TimeMs    int64
+	GroupID   uint64
+	Header    *types.BlockHeader
+	Vote      *types.Vote
+	Signature types.BLSSignature
 	// NodeKeys are the keys, in hex, of the nodes whose reports the signer acted on.
 	NodeKeys []string
 }
+
+// GetPosition returns the position of the block, also for a finalize vote.
+func (s *Signature) GetPosition() types.Position {
+	if s.Header != nil {
+		return s.Header.Position
+	}
+	return s.Vote.Data.GetBlockPosition()
+}
+
+// GetSlot returns the slot of GetPosition.
+func (s *Signature) GetSlot() uint64 { return s.GetPosition().GetSlot() }
 
 // IsBlockVote reports whether s is a vote of a block's first round.
 func (s *Signature) IsBlockVote() bool { return s.Vote != nil && !s.Vote.Data.IsFinalize() }
@@ -66,13 +76,13 @@ func parseSignature(line []byte) (Signature, error) {
 	case "block":
 		var signed types.SignedBlockHeader
 		err = ssz.Unmarshal(message, &signed)
-		result.Header, result.GroupID, result.Slot, result.Signature = &signed.Header, signed.Header.Proposer, signed.Header.Position.Unreviewed(), signed.Signature
+		result.Header, result.GroupID, result.Signature = &signed.Header, signed.Header.Proposer, signed.Signature
 	case "vote", "finalize_vote":
 		var signed types.SignedVote
 		err = ssz.Unmarshal(message, &signed)
-		result.Vote, result.GroupID, result.Slot, result.Signature = &signed.Vote, signed.GroupID, signed.Vote.Data.GetBlockPosition().Unreviewed(), signed.Signature
+		result.Vote, result.GroupID, result.Signature = &signed.Vote, signed.GroupID, signed.Signature
 		if err == nil && result.IsBlockVote() != (entry.Kind == "vote") {
-			err = fmt.Errorf("kind=%q, expected the kind of a vote with data.slot=%d", entry.Kind, signed.Vote.Data.Position.Unreviewed())
+			err = fmt.Errorf("kind=%q, expected the kind of a vote with data.slot=%d", entry.Kind, signed.Vote.Data.Position)
 		}
 	default:
 		err = fmt.Errorf("kind=%q, expected block, vote or finalize_vote", entry.Kind)

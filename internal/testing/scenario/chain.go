@@ -34,7 +34,7 @@ func newChainCollector(r *recorder, genesisRoot types.Root) *chainCollector {
 func (c *chainCollector) handleFinalized(reporter *observer, header types.BlockHeader) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if header.Position.Unreviewed() > c.latest.Position.Unreviewed() {
+	if header.Position.IsAfter(c.latest.Position) {
 		c.latest, c.reporter = header, reporter
 		select {
 		case c.wakeup <- struct{}{}:

@@ -34,7 +34,7 @@ func (r *feedReader) recordPage(page sdk.FeedPage) error {
 	for _, item := range page.Items {
 		r.feed.AddItem(item.GetTransfer(), string(item.Status), item.BlockSlot)
 	}
-	r.cursor, r.feed.EndSlot, r.feed.EndIndex = page.NextCursor, page.NextCursor.Position.Unreviewed(), page.NextCursor.Index
+	r.cursor, r.feed.EndPosition, r.feed.EndIndex = page.NextCursor, page.NextCursor.Position.Encode(), page.NextCursor.Index
 	return nil
 }
 

@@ -140,7 +140,7 @@ func (o *observer) queryHead(ctx context.Context, probe *recording.Event) error 
 		probe.HeadStatus = refusal.StatusCode
 		return nil
 	}
-	probe.HeadStatus, probe.Slot, probe.Root, probe.StateRoot, probe.IsFinalized = http.StatusOK, head.Header.Position.Unreviewed(), head.Root, head.Header.StateRoot, head.Finalized
+	probe.HeadStatus, probe.Slot, probe.Root, probe.StateRoot, probe.IsFinalized = http.StatusOK, head.Header.Position.GetSlot(), head.Root, head.Header.StateRoot, head.Finalized
 	return err
 }
 
@@ -185,7 +185,7 @@ func (o *observer) queryFinality(ctx context.Context, status sdk.SyncStatus) {
 	if err != nil {
 		return
 	}
-	o.record(recording.Event{Kind: recording.KindFinalized, StartMs: startMs, Slot: header.Header.Position.Unreviewed(), Root: header.Root, StateRoot: header.Header.StateRoot})
+	o.record(recording.Event{Kind: recording.KindFinalized, StartMs: startMs, Slot: header.Header.Position.GetSlot(), Root: header.Root, StateRoot: header.Header.StateRoot})
 	o.recorder.chain.handleFinalized(o, header.Header)
 	firstEpoch := o.lastStatus.FinalizedEpoch + 1
 	if status.FinalizedEpoch < o.lastStatus.FinalizedEpoch {

@@ -88,7 +88,7 @@ func (p *parser) parseNetwork(node *yaml.Node, overrides Overrides) error {
 		"nodes": &n.NodeCount, "validators": &n.ValidatorCount, "members": &n.MemberCount, "accounts": &n.AccountCount,
 		"initial_balance": &n.InitialBalance, "slot_duration": &n.SlotDuration, "slots_per_epoch": &n.SlotsPerEpoch,
 		"slots_per_checkpoint": &n.SlotsPerCheckpoint, "max_transfers_per_block": &n.MaxTransfersPerBlock,
-		"clients": &n.Clients, "retain_epochs": &n.RetainEpochs, "protocol_version": &n.ProtocolVersion,
+		"clients": &n.Clients, "retain_epochs": &n.RetainEpochs, "protocol_version": &n.ProtocolVersion, "segment_interval": &n.SegmentInterval,
 	})
 	if err != nil {
 		return err
