@@ -118,3 +118,12 @@ func TestRevocationIsDraftedAgainAfterAReorg(t *testing.T) {
 		t.Errorf("finalized revocations=%v, expected %v", revocations, expected)
 	}
 }
+
+// Bug 717. Serial 77 stands for a credential of version 0.2.0, whose renewal has the key serial.
+func TestRandomSerialOfAnOlderNetworkNeedsItsFile(t *testing.T) {
+	f := newOperatorFixtureAt(t, types.Version2)
+	f.writeRenewedCredential()
+	const line = "credential revoke 77 --skip-checksum --member-key DIR/genesis.key --output DIR/revoke.json"
+	f.expectFailure(line, "give the key's credential file")
+	f.requireNoError(f.tryCommand(line + " --token"))
+}

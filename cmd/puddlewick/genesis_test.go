@@ -33,7 +33,7 @@ func TestOfflineLaunchCommands(t *testing.T) {
 		{assemble + "--output yen --currency JPY --currency-decimals 2", "currency-decimals=2, expected 0", true},
 		{assemble + "--output yen --currency jpy", " 1234 JPY", false},
 		{assemble + "--output dinar --currency KWD", " 1.234 KWD", false},
-		{assemble + "--output euro --currency EUR", "protocol version 2", false},
+		{assemble + "--output euro --currency EUR", "protocol version 3", false},
 		{"member configure --dir alder --network-dir yen", "runs only heron", false},
 		{issueToken + "--member-key alder/member.key --output first.token", "If it was rotated since", false},
 		{issueToken + "--member-key alder/member.key --member 1 --output second.token", "member=1, expected 0", true},

@@ -28,8 +28,12 @@ type operatorFixture struct {
 }
 
 func newOperatorFixture(t *testing.T) *operatorFixture {
+	return newOperatorFixtureAt(t, types.LatestVersion)
+}
+
+func newOperatorFixtureAt(t *testing.T, protocolVersion uint64) *operatorFixture {
 	t.Parallel()
-	network := sdktest.NewNetwork(1, 1)
+	network := sdktest.New(sdktest.Options{Seed: 1, NodeCount: 1, ProtocolVersion: protocolVersion})
 	for range 2 * network.Config.SlotsPerEpoch {
 		network.Advance()
 	}
@@ -216,8 +220,9 @@ func TestWaitForInclusionRefusesAPartitionedNode(t *testing.T) {
 	f.expectFailure(line, "may be outdated")
 }
 
+// From version 3 the draft's nonce names that operation, so no wait is needed.
 func TestSupplyChangeIsNotDraftedAfterAnUnfinalizedOperation(t *testing.T) {
-	f := newOperatorFixture(t)
+	f := newOperatorFixtureAt(t, types.Version2)
 	f.network.ApplyOperation(0, types.Issue{Account: 1, Amount: 5})
 	f.expectFailure("governance create redeem --account 1 --amount 1 --output DIR/redeem.json", "nonce=1 is not finalized")
 	const line = "governance create issue --account 1 --amount 1 --output DIR/"

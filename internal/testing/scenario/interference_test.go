@@ -143,7 +143,7 @@ func TestImpossibleFaultsAreRefused(t *testing.T) {
 		"action: kill, nodes: 'members:6', duration_slots: 1":         "range in 0-5",
 		"action: kill, nodes: all, duration_slots: 1, after_ms: 6000": "after_ms=6000",
 		"action: delay, delay_ms: 1, duration_slots: 1, port: api":    `port="api"`,
-		"action: schedule_upgrade, epoch: 5":                          "protocol_version=2",
+		"action: schedule_upgrade, epoch: 5":                          "protocol_version=3",
 		"action: cpu_spike, count: 17, duration_slots: 1":             "count=17",
 	} {
 		if _, err := Parse([]byte("slots: 9\nfaults: [{slot: 1, "+fault+"}]"), Overrides{}); err == nil || !strings.Contains(err.Error(), expectedText) {

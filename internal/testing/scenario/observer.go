@@ -54,7 +54,7 @@ func (o *observer) start(ctx context.Context, goroutines *sync.WaitGroup) {
 			case <-ctx.Done():
 				return
 			case status := <-o.statuses:
-				if status.FinalizedSlot != o.lastStatus.FinalizedSlot || status.FinalizedEpoch != o.lastStatus.FinalizedEpoch {
+				if status.FinalizedPosition != o.lastStatus.FinalizedPosition || status.FinalizedEpoch != o.lastStatus.FinalizedEpoch {
 					o.queryFinality(ctx, status)
 				}
 			}
@@ -124,6 +124,9 @@ func (o *observer) probe(ctx context.Context) (probe recording.Event, status sdk
 		status, err = o.client.GetSyncStatus(ctx)
 	}
 	probe.State, probe.FinalizedSlot = string(status.State), status.FinalizedSlot
+	if status.FinalizedPosition.IsSegment() {
+		probe.FinalizedSegment = status.FinalizedPosition
+	}
 	if status.State != sdk.NodeSyncing {
 		probe.SubscriptionCount = 0
 	}
