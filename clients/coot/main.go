@@ -4,17 +4,22 @@ package main
 import (
 	"context"
 	"fmt"
+	"log"
+	"log/slog"
 	"os"
 	"os/signal"
 	"runtime"
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
+	"github.com/libp2p/go-libp2p/gologshim"
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/config"
 	"puddlewick.example/puddlewick/clients/coot/internal/faults"
+	"puddlewick.example/puddlewick/clients/coot/internal/logqueue"
 	"puddlewick.example/puddlewick/clients/coot/internal/node"
 	"puddlewick.example/puddlewick/clients/coot/internal/runner"
 )
@@ -22,12 +27,18 @@ import (
 // version is set by the build.
 var version = "0.4.0"
 
-var exitMutex sync.Mutex
+// exitTimeout is how long the last lines wait for a log stream that is not being read.
+const exitTimeout = time.Second
+
+var (
+	exitMutex sync.Mutex
+	logOutput = logqueue.New(os.Stderr)
+)
 
 // exit prints a fatal error as one line. Of concurrent callers, only the first prints.
 func exit(err error) {
 	exitMutex.Lock()
-	fmt.Fprintln(os.Stderr, "coot:", strings.ReplaceAll(err.Error(), "\n", "; "))
+	logOutput.Finish("coot: "+strings.ReplaceAll(err.Error(), "\n", "; ")+"\n", exitTimeout)
 	os.Exit(1)
 }
 
@@ -37,6 +48,23 @@ func main() {
 	if err := newCommand().ExecuteContext(ctx); err != nil {
 		exit(err)
 	}
+	logOutput.Finish("", exitTimeout)
+}
+
+// startLogging sends every log line through the queue, those of libp2p and of the standard library too.
+func startLogging(settings *config.Settings) (*slog.Logger, error) {
+	logger, err := settings.NewLogger(logOutput)
+	if err != nil {
+		return nil, err
+	}
+	// A terminal that closes, or a log reader that exits, must not stop the node. Writes then fail with EPIPE or EIO.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+	logOutput.SetDropReporter(func(lineCount int) {
+		logger.Warn("log lines were dropped, because standard error did not take them", "line_count", lineCount)
+	})
+	log.SetOutput(logOutput)
+	gologshim.SetDefaultHandler(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: slog.LevelError}))
+	return logger, nil
 }
 
 func newCommand() *cobra.Command {
@@ -50,12 +78,16 @@ func newCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use: "coot", Short: "Run a Puddlewick node", Version: options.Client, Args: cobra.NoArgs, PreRunE: readSettings,
 		SilenceUsage: true, SilenceErrors: true, CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := options.Settings.Validate(); err != nil {
 				return err
 			}
 			if options.Settings.ProfilePort == 0 {
 				runtime.MemProfileRate = 0 // Nothing could read the profile.
+			}
+			options.Logger, err = startLogging(options.Settings)
+			if err != nil {
+				return err
 			}
 			return node.Run(command.Context(), options)
 		},

@@ -3,6 +3,7 @@ package config
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -75,7 +76,7 @@ func TestValueSpellings(t *testing.T) {
 	} {
 		settings, err := loadSettings(t, "network-dir: a\ndatadir: b\nnode-key: c\ncredential: d\n"+content)
 		if err == nil {
-			_, loggerErr := settings.NewLogger()
+			_, loggerErr := settings.NewLogger(io.Discard)
 			err = errors.Join(loggerErr, settings.Validate())
 		}
 		if (err == nil) != expectedValid {

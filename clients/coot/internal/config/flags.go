@@ -4,10 +4,10 @@ package config
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -180,17 +180,17 @@ func (s *Settings) Validate() error {
 // JoinAddress returns host:port.
 func JoinAddress(host string, port uint16) string { return net.JoinHostPort(host, fmt.Sprint(port)) }
 
-// NewLogger returns a logger to standard error.
-func (s *Settings) NewLogger() (*slog.Logger, error) {
+// NewLogger returns a logger with the format and level of the flags.
+func (s *Settings) NewLogger(output io.Writer) (*slog.Logger, error) {
 	level, isKnown := map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError}[strings.ToLower(s.DebugLevel)]
 	if !isKnown {
 		return nil, fmt.Errorf("--debug-level=%q, expected debug, info, warn or error", s.DebugLevel)
 	}
 	switch options := (&slog.HandlerOptions{Level: level}); strings.ToLower(s.LogFormat) {
 	case "text":
-		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+		return slog.New(slog.NewTextHandler(output, options)), nil
 	case "json":
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+		return slog.New(slog.NewJSONHandler(output, options)), nil
 	}
 	return nil, fmt.Errorf("--log-format=%q, expected text or json", s.LogFormat)
 }

@@ -38,6 +38,7 @@ import (
 type Options struct {
 	Settings *config.Settings
 	Faults   *faults.Injector
+	Logger   *slog.Logger
 	// Client is name/version.
 	Client string
 	// Exit ends the process after a fatal error.
@@ -65,10 +66,7 @@ type node struct {
 
 // Run runs a node until ctx ends. It leaves the store as a crash would, which loses nothing.
 func Run(ctx context.Context, options Options) error {
-	logger, err := options.Settings.NewLogger()
-	if err != nil {
-		return err
-	}
+	logger := options.Logger
 	networkFile, err := config.ReadNetworkFile(options.Settings.NetworkDirectory)
 	if err != nil {
 		return err
