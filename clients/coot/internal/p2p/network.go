@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -257,30 +256,6 @@ func (n *Network) GetUsage() []limits.Usage {
 		n.responseFrames.getUsage(),
 		n.router.admission.budget.GetUsage("gossip_validation", 1),
 	}
-}
-
-// ToMultiaddr converts host:port to a TCP multiaddress.
-func ToMultiaddr(address string) (multiaddr.Multiaddr, error) {
-	name, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
-	}
-	protocol := "dns"
-	if ip, err := netip.ParseAddr(name); err == nil && ip.Is4() {
-		protocol = "ip4"
-	} else if err == nil {
-		protocol = "ip6"
-	}
-	// Separate components, so that a name with a slash cannot add a protocol.
-	hostPart, err := multiaddr.NewComponent(protocol, name)
-	if err != nil {
-		return nil, err
-	}
-	portPart, err := multiaddr.NewComponent("tcp", port)
-	if err != nil {
-		return nil, err
-	}
-	return multiaddr.Multiaddr{*hostPart, *portPart}, nil
 }
 
 func toPeerID(key types.EdKey) peer.ID {
