@@ -16,6 +16,9 @@ type Overlay struct {
 	rows []Row
 }
 
+// NewOverlay retains rows, which must be sorted by key and distinct.
+func NewOverlay(base Table, rows []Row) *Overlay { return &Overlay{base, rows} }
+
 func (o *Overlay) searchKey(key []byte) (index int, isFound bool) {
 	return slices.BinarySearchFunc(o.rows, key, func(row Row, key []byte) int { return bytes.Compare(row.Key, key) })
 }

@@ -110,7 +110,7 @@ func (s *Store) openBlocks() (err error) {
 		return err
 	}
 	if s.committedEnd > 0 && chain.ReadOrigin(s) == nil {
-		return fmt.Errorf("%s has commits but no genesis: %w", s.database.Path(), pagefile.ErrDamaged)
+		return fmt.Errorf("%s has commits but no genesis: %w", s.base.database.Path(), pagefile.ErrDamaged)
 	}
 	if err := s.checkMissingVolumes(); err != nil {
 		return err
@@ -180,7 +180,7 @@ func (s *Store) Commit(rows []chain.Row) {
 	for key, value := range s.pendingRows {
 		rows = append(rows, chain.Row{Key: []byte(key), Value: value})
 	}
-	s.writeRows(rows)
+	s.commitRows(rows)
 	clear(s.pendingRows)
 }
 

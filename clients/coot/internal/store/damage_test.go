@@ -90,6 +90,7 @@ func TestLostChainDataIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
 			f.extend(f.Genesis, f.newSenders(), 5, true, 1)
+			f.store.flushRows()
 			f.close()
 			damageFile(t, filepath.Join(f.directory, "chain", "table.db"), damage)
 			expectRefusal(t, f.directory)

@@ -20,7 +20,11 @@ import (
 // formatVersion covers every file in the data directory (NODE-STORE-1).
 // Version 2 adds states of the extended shape, the highest certificate and holes in block files.
 // Version 3 adds the manifest of held/ and the watermark of chain/. Open creates both for an earlier store, and changes nothing else.
-const formatVersion = 3
+// Version 4 adds the journal of the table, which starts empty, and what protocol version 3 stores.
+const formatVersion = 4
+
+// manifestFormatVersion is the first in which held/ must have its manifest.
+const manifestFormatVersion = 3
 
 const (
 	clientName       = "coot"

@@ -52,8 +52,8 @@ func TestDamagedTableKeyIsNotAbsent(t *testing.T) {
 		directory := t.TempDir()
 		opened, err := openTable(directory, false, panicWith)
 		mustSucceed(t, err)
-		opened.writeRows([]chain.Row{{Key: []byte("key-3"), Value: []byte{1}}, {Key: key, Value: []byte{2}}, {Key: []byte("key-7"), Value: []byte{3}}})
-		mustSucceed(t, opened.closeTable())
+		opened.writeRows([]chain.Row{{Key: []byte("key-3"), Value: []byte{1}}, {Key: key, Value: []byte{2}}, {Key: []byte("key-7"), Value: []byte{3}}}, 1)
+		mustSucceed(t, opened.database.Close())
 		damageFile(t, filepath.Join(directory, "table.db"), func(content []byte) []byte { return bytes.ReplaceAll(content, key, []byte(damagedKey)) })
 		var failure error
 		opened, err = openTable(directory, true, func(cause error) { failure = cause })
@@ -61,6 +61,6 @@ func TestDamagedTableKeyIsNotAbsent(t *testing.T) {
 		if value := opened.Get(key); !errors.Is(failure, pagefile.ErrDamaged) {
 			t.Errorf("NODE-STORE-3: damaged_key=%s gives value=%x and error=%v, expected %v", damagedKey, value, failure, pagefile.ErrDamaged)
 		}
-		mustSucceed(t, opened.closeTable())
+		mustSucceed(t, opened.database.Close())
 	}
 }

@@ -67,7 +67,7 @@ func TestPeerRequestThatFindsDamageCausesNoExit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
 			blocks := f.extend(f.Genesis, f.newSenders(), 20, true, 1)
-			f.store.SyncSnapshots()
+			f.store.Maintain()
 			request := damage(t, f, blocks[4], getLast(blocks))
 			server := serve.Server{Chain: f.chain, OpenCheckpointSync: func(types.Root) state.Source { return nil }}
 			defer func() {
@@ -95,7 +95,7 @@ func TestPeerRequestThatFindsNoValidMetaPageIsFatal(t *testing.T) {
 	opened, err := openTable(t.TempDir(), false, func(err error) { fatalError = err })
 	mustSucceed(t, err)
 	damageFile(t, opened.database.Path(), func(content []byte) []byte { return make([]byte, len(content)) })
-	opened.NewTableReader(func(err error) { requestError = err }).Get(commitCountKey)
+	opened.newReader(func(err error) { requestError = err }).Get(commitCountKey)
 	if !errors.Is(fatalError, pagefile.ErrDamaged) || requestError != nil {
 		t.Fatalf("NODE-STORE-3: fatal_error=%v request_error=%v, expected only a fatal error", fatalError, requestError)
 	}

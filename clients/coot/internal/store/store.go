@@ -1,5 +1,5 @@
 // Package store is the node's disk: a chain.Store of append-only block files, their transfer index,
-// state snapshots and a bbolt table, and the log of held transfers.
+// state snapshots and a bbolt table with its journal, and the log of held transfers.
 package store
 
 import (
@@ -22,7 +22,7 @@ import (
 
 // Store implements chain.Store.
 type Store struct {
-	*table
+	*journal
 	*snapshots
 	// Held is the log of held transfers, and Chunks has the chunks of an unfinished checkpoint sync.
 	Held   *HeldLog
@@ -65,6 +65,11 @@ func Open(directory string, exit func(error)) (*Store, error) {
 			s.checkIndex(s.index.Compact())
 		}
 	})
+	s.workers.Go(func() {
+		for range s.flushSignal {
+			s.flushRows()
+		}
+	})
 	return s, nil
 }
 
@@ -74,7 +79,7 @@ func (s *Store) openFiles(directory string) error {
 	if err != nil {
 		return err
 	}
-	s.Held, err = openHeldLog(filepath.Join(directory, "held"), storedVersion == formatVersion, s.exit)
+	s.Held, err = openHeldLog(filepath.Join(directory, "held"), storedVersion >= manifestFormatVersion, s.exit)
 	if err != nil {
 		return err
 	}
@@ -92,7 +97,7 @@ func (s *Store) openChain() error {
 		return err
 	}
 	// The table is created before the directory of blocks.
-	s.table, err = openTable(s.chainDirectory, slices.Contains(names, "blocks"), s.Fail)
+	s.journal, err = openJournal(s.chainDirectory, slices.Contains(names, "blocks"), s.Fail)
 	if err != nil {
 		return err
 	}
@@ -102,7 +107,7 @@ func (s *Store) openChain() error {
 		err = errors.Join(s.openBlocks(), pagefile.SyncDirectory(s.chainDirectory))
 	}
 	if err != nil {
-		return errors.Join(err, s.closeTable())
+		return errors.Join(err, s.closeJournal())
 	}
 	return nil
 }
@@ -131,13 +136,14 @@ func (s *Store) check(err error) {
 // GetUsage reports the collections in memory.
 func (s *Store) GetUsage(blockLimit, stateBytes int) []limits.Usage {
 	return []limits.Usage{
-		s.index.GetUsage(uint64(blockLimit)),
+		s.index.GetUsage(uint64(blockLimit)), s.getUsage(),
 		limits.CountUsage("snapshot_queue", len(s.listPendingSnapshots()), chain.MaxPendingSnapshots, stateBytes),
 	}
 }
 
 // Maintain implements chain.Store.
 func (s *Store) Maintain() {
+	s.flushRows()
 	s.deleteExpiredVolumes()
 	s.SyncSnapshots()
 	s.compaction.Notify()
@@ -148,6 +154,7 @@ func (s *Store) Maintain() {
 func (s *Store) Close() error {
 	close(s.compaction)
 	close(s.saveSignal)
+	close(s.flushSignal)
 	s.workers.Wait()
-	return errors.Join(s.closeTable(), s.index.Close(), s.blocks.Close(), s.Held.close(), s.lock.Unlock())
+	return errors.Join(s.closeJournal(), s.index.Close(), s.blocks.Close(), s.Held.close(), s.lock.Unlock())
 }

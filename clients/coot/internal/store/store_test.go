@@ -58,7 +58,7 @@ func (f *fixture) open() {
 	f.chain = f.Open(f.store, f.options)
 }
 
-// close rolls back the table's open transaction, as a crash does.
+// close flushes nothing, like a crash.
 func (f *fixture) close() {
 	if f.store != nil {
 		mustSucceed(f.t, f.store.Close())
@@ -245,6 +245,7 @@ func TestTruncatedTableIsAnError(t *testing.T) {
 	for _, length := range []int{100, 2 << 12, 3 << 12} {
 		f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
 		f.extend(f.Genesis, f.newSenders(), 20, true, 1)
+		f.store.flushRows()
 		f.close()
 		damageFile(t, filepath.Join(f.directory, "chain", "table.db"), func(content []byte) []byte { return content[:length] })
 		if _, err := Open(f.directory, panicWith); !errors.Is(err, pagefile.ErrDamaged) {

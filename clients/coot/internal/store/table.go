@@ -23,8 +23,7 @@ var bucketName, commitCountKey = []byte("chain"), []byte("#commits")
 // table is a chain.Table in bbolt. bbolt checks only its meta pages, so each value ends in a checksum of its key and content.
 type table struct {
 	database *bbolt.DB
-	// watermark repeats the row commitCountKey, because bbolt takes a damaged meta page for a torn write and opens the previous commit.
-	watermark   *pagefile.Watermark
+	// commitCount is the row commitCountKey when the table was opened: the number of the journal's commits that it has.
 	commitCount uint64
 	fail        func(error)
 	// failOperation replaces fail for an error within a transaction.
@@ -46,12 +45,8 @@ func openTable(directory string, isRequired bool, fail func(error)) (opened *tab
 		return nil, fmt.Errorf("open %s: %w: %w", path, err, pagefile.ErrDamaged)
 	}
 	opened = &table{database: database, fail: fail, failOperation: fail}
-	opened.watermark, err = pagefile.OpenWatermark(filepath.Join(directory, watermarkName))
-	if err != nil {
-		return nil, errors.Join(err, database.Close())
-	}
 	if err := database.Update(func(transaction *bbolt.Tx) error { return opened.openBucket(transaction, isRequired) }); err != nil {
-		return nil, errors.Join(err, opened.closeTable())
+		return nil, errors.Join(err, database.Close())
 	}
 	return opened, nil
 }
@@ -65,7 +60,7 @@ func rewriteMetaPages(path string) error {
 	return errors.Join(pagefile.RewriteRange(file, 0, 2*int64(os.Getpagesize())), file.Close())
 }
 
-// openBucket refuses a table that has lost a commit (NODE-STORE-3).
+// openBucket refuses a table that is cut or empty (NODE-STORE-3).
 func (t *table) openBucket(transaction *bbolt.Tx, isRequired bool) error {
 	path := t.database.Path()
 	info, err := os.Stat(path)
@@ -88,13 +83,8 @@ func (t *table) openBucket(transaction *bbolt.Tx, isRequired bool) error {
 		}
 		t.commitCount = binary.BigEndian.Uint64(stored)
 	}
-	if expected := t.watermark.GetValue(); t.commitCount < expected {
-		return fmt.Errorf("%s has commit_count=%d, expected at least %d: %w", path, t.commitCount, expected, pagefile.ErrDamaged)
-	}
 	return nil
 }
-
-func (t *table) closeTable() error { return errors.Join(t.database.Close(), t.watermark.Close()) }
 
 // recoverDamage turns bbolt's panic on a damaged page, or the fault from a page past the end of its mapped file, into an error.
 func recoverDamage(err *error) {
@@ -167,7 +157,8 @@ func seekPrevious(cursor *bbolt.Cursor, key []byte) (previous, stored []byte) {
 	return cursor.Prev()
 }
 
-func (t *table) NewTableReader(fail func(error)) chain.Table {
+// newReader returns the same table, whose failed reads call fail unless no further read is possible.
+func (t *table) newReader(fail func(error)) *table {
 	return &table{database: t.database, fail: t.fail, failOperation: fail}
 }
 
@@ -192,10 +183,9 @@ func (t *table) FindNext(key []byte, direction chain.Direction) chain.Row {
 	})
 }
 
-// writeRows commits rows. Calls must not overlap.
-func (t *table) writeRows(rows []chain.Row) {
-	t.commitCount++
-	rows = append(slices.Clip(rows), chain.Row{Key: commitCountKey, Value: binary.BigEndian.AppendUint64(nil, t.commitCount)})
+// writeRows durably applies the rows of the journal up to commitCount.
+func (t *table) writeRows(rows []chain.Row, commitCount uint64) {
+	rows = append(slices.Clip(rows), chain.Row{Key: commitCountKey, Value: binary.BigEndian.AppendUint64(nil, commitCount)})
 	t.useBucket(t.database.Update, func(bucket *bbolt.Bucket) (err error) {
 		for _, row := range rows {
 			if row.Value == nil {
@@ -209,7 +199,4 @@ func (t *table) writeRows(rows []chain.Row) {
 		}
 		return nil
 	})
-	if err := t.watermark.WriteValue(t.commitCount); err != nil {
-		t.fail(err)
-	}
 }

@@ -176,6 +176,15 @@ func (n *Network) NewSender(index uint64) *Sender {
 	return &Sender{n, GetKey(index), types.Transfer{SenderWord: index, ExpirySlot: types.MaxSlot}}
 }
 
+// SignPayment is Sign with a reference, a writer and a checked height.
+func (s *Sender) SignPayment(recipient, amount uint64, reference types.Reference, writer, checkedHeight uint64) types.SignedTransfer {
+	plain := s.next
+	s.next.SenderWord, s.next.Reference = writer<<32|plain.SenderWord, reference
+	signed := s.Sign(checkedHeight<<32|recipient, amount)
+	s.next.SenderWord, s.next.Reference = plain.SenderWord, plain.Reference
+	return signed
+}
+
 // Sign returns the next transfer.
 func (s *Sender) Sign(recipient, amount uint64) types.SignedTransfer {
 	signed := types.SignedTransfer{Transfer: s.next}
