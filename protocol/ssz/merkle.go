@@ -33,6 +33,7 @@ func HashPair(left, right Root) Root {
 	var input [2 * chunkSize]byte
 	copy(input[:], left[:])
 	copy(input[chunkSize:], right[:])
+	clearUpperVectorHalves()
 	return sha256.Sum256(input[:])
 }
 
@@ -41,6 +42,7 @@ func HashPair(left, right Root) Root {
 func HashPairs(nodes []Root) []Root {
 	if len(nodes) >= 2 {
 		chunks := unsafe.Slice((*[chunkSize]byte)(&nodes[0]), len(nodes)&^1)
+		clearUpperVectorHalves()
 		gohashtree.HashChunks(chunks, chunks)
 	}
 	return nodes[:len(nodes)/2]
