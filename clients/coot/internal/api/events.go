@@ -12,6 +12,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -166,7 +167,7 @@ func (c *call) streamEvents() error {
 	defer c.Events.subscribe(current)()
 	c.writer.Header().Set("Content-Type", "text/event-stream")
 	c.writer.Header().Set("Cache-Control", "no-cache")
-	keepAlive := time.NewTicker(min(keepAliveInterval, c.Chain.Network.GetDuration(1)))
+	keepAlive := time.NewTicker(min(keepAliveInterval, c.Chain.Network.GetDuration(timing.Slot)))
 	defer keepAlive.Stop()
 	for controller.Flush() == nil && ctx.Err() == nil {
 		event := []byte(":\n\n")

@@ -12,16 +12,12 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// The values of PART-ASSEMBLE-2 and PART-SYNC-1.
-const (
-	maxAssemblies     = 4
-	lifetimeSlots     = 2
-	idleLifetimeSlots = 0.5
-	syncFallbackSlots = 1.0 / 3
-)
+// maxAssemblies is that of PART-ASSEMBLE-2.
+const maxAssemblies = 4
 
 // Exchange is safe for concurrent use. It hashes parts outside its lock.
 type Exchange struct {
@@ -161,7 +157,7 @@ func (e *Exchange) StopRequests(root types.Root) {
 func (e *Exchange) IsAssembling(root types.Root) bool {
 	defer e.lock()()
 	current := e.findAssembly(root)
-	return current != nil && e.clock.Elapsed() < current.progressAt+e.config.GetDuration(syncFallbackSlots)
+	return current != nil && e.clock.Elapsed() < current.progressAt+e.config.GetSegmentDuration(timing.SyncFallback)
 }
 
 // noteDelivery restarts the timeout of a peer that was asked for a part. It returns the assembly if that lacks the part.
@@ -218,7 +214,7 @@ func (e *Exchange) noteProgress(current *assembly) (completed []*types.Block) {
 	current.progressAt, current.hasUnannouncedParts = e.clock.Elapsed(), true
 	// The last part usually follows at once, and one have then announces both.
 	if wasAnnounced && current.verified.Count() == current.countParts()-1 {
-		current.nextHaveAt = current.progressAt + e.config.GetDuration(haveIntervalSlots)
+		current.nextHaveAt = current.progressAt + e.config.GetSegmentDuration(timing.HaveInterval)
 	}
 	if current.IsComplete() || current.progressAt >= current.nextHaveAt {
 		e.announceParts(current)
@@ -233,7 +229,7 @@ func (e *Exchange) noteProgress(current *assembly) (completed []*types.Block) {
 }
 
 func (e *Exchange) getExpiry(current *assembly) time.Duration {
-	lifetime := e.config.GetDuration(lifetimeSlots)
+	lifetime := e.config.GetDuration(timing.AssemblyLifetime)
 	switch {
 	case current.isPreview():
 		untilEnd := e.config.GetSlotStart(int64(current.position.GetSlot()) + 1).Sub(e.clock.Now())
@@ -243,7 +239,7 @@ func (e *Exchange) getExpiry(current *assembly) time.Duration {
 	case !current.isStopped:
 		return clock.Never // Its block is in the import queue.
 	}
-	return min(current.acceptedAt+lifetime, max(current.progressAt, current.servedAt)+e.config.GetDuration(idleLifetimeSlots))
+	return min(current.acceptedAt+lifetime, max(current.progressAt, current.servedAt)+e.config.GetDuration(timing.IdleAssemblyLifetime))
 }
 
 // Step does the timed work that is due, and returns the time after which to call it again.

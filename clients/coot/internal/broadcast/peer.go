@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
-	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 // Peer is an authenticated peer. Exchange.mutex guards its unexported fields.
@@ -51,7 +51,7 @@ func (e *Exchange) HandleStatus(peer *Peer, status *types.Status) {
 	defer e.lock()()
 	peer.head, peer.readyUntil = status.Head, 0
 	if status.IsReady {
-		peer.readyUntil = e.clock.Elapsed() + e.config.GetDuration(wire.LivenessSlots)
+		peer.readyUntil = e.clock.Elapsed() + e.config.GetDuration(timing.PeerLiveness)
 	}
 	for _, current := range e.assemblies {
 		if current.IsComplete() && status.Head.Position.IsBefore(current.position) && slices.Contains(e.peers, peer) {

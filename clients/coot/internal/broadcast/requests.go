@@ -5,17 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 // The values of PART-HAVE-1, PART-REQUEST-1 and PART-REQUEST-2.
 const (
-	maxHavesPerPeer      = 24 // Above the required 8, because a slot can have 16 previews.
-	maxOutstandingParts  = 8
-	deliveryTimeoutSlots = 1.0 / 6
-	partTimeoutSlots     = 1.0 / 3
-	slowPeerTimeoutSlots = 1.0 / 24
-	slowPeerSlots        = 8
+	maxHavesPerPeer     = 24 // Above the required 8, because a slot can have 16 previews.
+	maxOutstandingParts = 8
 )
 
 // HandleHave notes a peer's parts and requests the missing ones. It retains have.
@@ -111,11 +108,11 @@ func (e *Exchange) requestPart(current *assembly, chosen *source, index int) {
 	if !slices.ContainsFunc(current.requests, func(request partRequest) bool { return request.peer == chosen.peer }) {
 		e.restartTimeout(chosen.peerProgress)
 	}
-	timeoutSlots := partTimeoutSlots
+	timeoutSlots := timing.PartTimeout
 	if chosen.isSlow {
-		timeoutSlots = slowPeerTimeoutSlots
+		timeoutSlots = timing.SlowPeerPartTimeout
 	}
-	current.requests[index] = partRequest{chosen.peer, e.clock.Elapsed() + e.config.GetDuration(timeoutSlots), chosen.isSlow}
+	current.requests[index] = partRequest{chosen.peer, e.clock.Elapsed() + e.config.GetSegmentDuration(timeoutSlots), chosen.isSlow}
 	if chosen.unsent == nil {
 		chosen.unsent = types.NewBits(current.countParts())
 	}
@@ -127,7 +124,7 @@ func (e *Exchange) requestPart(current *assembly, chosen *source, index int) {
 }
 
 func (e *Exchange) restartTimeout(supplier *peerProgress) {
-	supplier.deadline = e.clock.Elapsed() + e.config.GetDuration(deliveryTimeoutSlots)
+	supplier.deadline = e.clock.Elapsed() + e.config.GetSegmentDuration(timing.DeliveryTimeout)
 }
 
 // cancelRequests makes all parts that are outstanding at a peer overdue.
@@ -155,7 +152,7 @@ func (e *Exchange) expireRequests(current *assembly) time.Duration {
 		case request.wasSlow:
 			current.requests[index] = partRequest{}
 		default:
-			e.slowUntil[request.peer.member] = now + e.config.GetDuration(slowPeerSlots)
+			e.slowUntil[request.peer.member] = now + e.config.GetDuration(timing.SlowSupplier)
 			current.cancelRequests(request.peer)
 		}
 	}

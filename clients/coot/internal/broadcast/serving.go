@@ -3,15 +3,13 @@ package broadcast
 import (
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// haveIntervalSlots separates two announcements of an incomplete assembly. It is half the limit of PART-HAVE-1, because timers fire late.
-const haveIntervalSlots = 1.0 / 480
-
 // announceParts tells each ready peer which parts have been verified (PART-HAVE-1).
 func (e *Exchange) announceParts(current *assembly) {
-	current.hasUnannouncedParts, current.nextHaveAt = false, e.clock.Elapsed()+e.config.GetDuration(haveIntervalSlots)
+	current.hasUnannouncedParts, current.nextHaveAt = false, e.clock.Elapsed()+e.config.GetSegmentDuration(timing.HaveInterval)
 	for _, peer := range e.peers {
 		e.announceToPeer(current, peer)
 	}

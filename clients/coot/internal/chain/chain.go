@@ -176,7 +176,7 @@ func Open(options Options) (*Chain, error) {
 		Network: network, Processor: options.Processor, Tree: tree, States: newStates(tree, &options), Failures: newFailures(),
 		certificates: &certificateCache{config: &network.Config, clock: options.Clock},
 		options:      options, store: options.Store, clock: options.Clock, index: newBlockIndex(options.Store, &network.Config),
-		damageLog: rate.Sometimes{Interval: network.GetDuration(float64(network.SlotsPerEpoch))},
+		damageLog: rate.Sometimes{Interval: network.GetEpochDuration()},
 	}
 	mark := decodeValue[finalityMark](options.Store, c.index.Get(finalityKey))
 	if mark == nil {

@@ -4,11 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
-
-// deadBranchSlots is the time without a new block after which a side branch may be deleted (NODE-STORE-4).
-const deadBranchSlots = 64
 
 // branchSweep is the monotonic time of a run of PruneDeadBranches, and the location of the latest block that was imported before it.
 type branchSweep struct {
@@ -16,11 +14,11 @@ type branchSweep struct {
 	location  uint64
 }
 
-// PruneDeadBranches deletes, at most once in deadBranchSlots, the side branches without an import since it last did so.
+// PruneDeadBranches deletes, at most once in timing.DeadBranch, the side branches without an import since it last did so.
 // The time of import counts, not the slot, so an old branch survives while it is being fetched. Call it from one goroutine.
 func (c *Chain) PruneDeadBranches() {
 	previous, now := c.lastSweep, c.clock.Elapsed()
-	if previous.startedAt > 0 && now < previous.startedAt+c.Network.GetDuration(deadBranchSlots) {
+	if previous.startedAt > 0 && now < previous.startedAt+c.Network.GetDuration(timing.DeadBranch) {
 		return
 	}
 	c.writeMutex.Lock()

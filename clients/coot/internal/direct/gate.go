@@ -10,8 +10,6 @@ import (
 const (
 	// maxLargeBatches above wire.DefaultFrameLimit are read and verified at a time. The others wait in the sockets.
 	maxLargeBatches = 2
-	// batchReadSlots is how long a batch that is still arriving counts towards maxLargeBatches.
-	batchReadSlots = 1.0 / 60
 )
 
 // batchGate limits the memory of forwarded batches when many nodes send a backlog at once.

@@ -13,6 +13,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -23,7 +24,6 @@ const (
 	maxOwnConnections              = 1024
 	maxForeignConnections          = 1024
 	maxConnectionsPerForeignMember = 256
-	maxSilentSlots                 = 8
 )
 
 // Handler serves authenticated connections. Each Serve method returns when its connection has failed.
@@ -54,7 +54,7 @@ type Server struct {
 func NewServer(endpoint *Endpoint, book *addressbook.Book, handler Handler) *Server {
 	return &Server{
 		endpoint: endpoint, identity: endpoint.identity, book: book, handler: handler, byMember: map[uint64][]*Conn{},
-		gate: newBatchGate(endpoint.identity.Chain.Network.GetDuration(batchReadSlots)), unauthenticated: limits.NewIdleSet[net.Conn](limits.FitToDescriptors(maxUnauthenticated)),
+		gate: newBatchGate(endpoint.identity.Chain.Network.GetDuration(timing.BatchRead)), unauthenticated: limits.NewIdleSet[net.Conn](limits.FitToDescriptors(maxUnauthenticated)),
 	}
 }
 
@@ -120,7 +120,7 @@ func (s *Server) isTrusted(connection *Conn) bool {
 func (s *Server) serveNode(connection *Conn) error {
 	servedParts := map[types.Root]types.Bits{}
 	for isFirst := true; ; isFirst = false {
-		connection.SetReadTimeout(s.identity.Chain.Network.GetDuration(maxSilentSlots))
+		connection.SetReadTimeout(s.identity.Chain.Network.GetDuration(timing.DirectSilence))
 		kind, payloadLength, err := connection.readPrefix(func(kind uint8) bool {
 			return kind == KindTransferBatch || kind == KindPartRequest || kind == grid.KindLinkState && isFirst
 		})

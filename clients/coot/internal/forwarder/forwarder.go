@@ -13,23 +13,13 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-const (
-	// Transfers are collected until flushTransferCount are waiting. From lateOffsetSlots into the slot, a little before
-	// FORWARD-3 requires it, they are collected for lateIntervalSlots only.
-	flushTransferCount = 1024
-	lateOffsetSlots    = 0.82
-	lateIntervalSlots  = 1.0 / 240
-	// The reserve for small senders shrinks at reserveOffsetSlots, and resendOffsetSlots ends the wait for the slot's block.
-	reserveOffsetSlots = 5.0 / 6
-	resendOffsetSlots  = 0.5
-	// recentAcceptanceSlots is how long a node dials ahead after its last acceptance (FORWARD-2).
-	recentAcceptanceSlots = 32
-	redialSlots           = 1.0 / 6
-)
+// Transfers are collected until flushTransferCount are waiting, or the slot is nearly over.
+const flushTransferCount = 1024
 
 // Connection is a forwarding connection that is being dialled, is open or has failed. No method blocks.
 type Connection interface {
@@ -105,7 +95,7 @@ func (f *Forwarder) Step() time.Duration {
 	now, elapsed := f.options.Clock.Now(), f.options.Clock.Elapsed()
 	slot, hasQueue := f.config.GetNonNegativeSlot(now), f.options.Pool.CountQueued() > 0 || f.options.Chain.IsHalted() && f.options.Pool.HasLogEntries()
 	acceptedAt := time.Duration(f.acceptedAt.Load())
-	f.updateTargets(slot, hasQueue || acceptedAt > 0 && elapsed < acceptedAt+f.config.GetDuration(recentAcceptanceSlots))
+	f.updateTargets(slot, hasQueue || acceptedAt > 0 && elapsed < acceptedAt+f.config.GetDuration(timing.RecentAcceptance))
 	if f.window.Slot != slot+1 {
 		f.outbox = nil
 		f.outboxBytes.Store(0)
@@ -116,17 +106,17 @@ func (f *Forwarder) Step() time.Duration {
 
 	offset := now.Sub(f.config.GetSlotStart(int64(slot)))
 	window := pool.ForwardingWindow{
-		Slot: slot + 1, IsLate: offset >= f.config.GetDuration(reserveOffsetSlots), IsHalted: f.options.Chain.IsHalted(),
-		IsResendDue: f.options.Chain.GetView().Head.Header.GetSlot() >= slot || offset >= f.config.GetDuration(resendOffsetSlots),
+		Slot: slot + 1, IsLate: offset >= f.config.GetDuration(timing.ReserveOffset), IsHalted: f.options.Chain.IsHalted(),
+		IsResendDue: f.options.Chain.GetView().Head.Header.GetSlot() >= slot || offset >= f.config.GetDuration(timing.ResendOffset),
 	}
-	wait := f.config.GetDuration(redialSlots)
-	for _, offsetSlots := range []float64{resendOffsetSlots, lateOffsetSlots, reserveOffsetSlots, 1} {
+	wait := f.config.GetDuration(timing.ForwardingRedial)
+	for _, offsetSlots := range []timing.SlotTimer{timing.ResendOffset, timing.ForwardingLateOffset, timing.ReserveOffset, timing.Slot} {
 		if remaining := f.config.GetDuration(offsetSlots) - offset; remaining > 0 {
 			wait = min(wait, remaining)
 		}
 	}
 	receivers := f.listReceivers(window)
-	isUrgent := offset >= f.config.GetDuration(lateOffsetSlots)
+	isUrgent := offset >= f.config.GetDuration(timing.ForwardingLateOffset)
 	switch {
 	case len(receivers) == 0:
 	case window != f.window || isUrgent && elapsed >= f.nextFlushAt || f.options.Pool.CountNewlyQueued() >= flushTransferCount:
@@ -146,7 +136,7 @@ func (f *Forwarder) fillOutbox(window pool.ForwardingWindow) {
 		payload := (&types.TransferBatch{Slot: window.Slot, Transfers: batch}).Encode()
 		f.outbox = append(f.outbox, wire.Frame{Kind: direct.KindTransferBatch, Payload: payload})
 		f.outboxBytes.Add(int64(len(payload)))
-		f.nextFlushAt = f.options.Clock.Elapsed() + f.config.GetDuration(lateIntervalSlots)
+		f.nextFlushAt = f.options.Clock.Elapsed() + f.config.GetSegmentDuration(timing.ForwardingInterval)
 	}
 }
 
@@ -170,7 +160,7 @@ func (f *Forwarder) listReceivers(window pool.ForwardingWindow) (receivers []*ta
 	}
 	now := f.options.Clock.Elapsed()
 	if len(nodes) == 0 && now >= f.nextRouteRequestAt {
-		f.nextRouteRequestAt = now + f.config.GetDuration(0.5)
+		f.nextRouteRequestAt = now + f.config.GetDuration(timing.RouteRequestInterval)
 		f.options.RequestRoutes()
 	}
 	f.mutex.Lock()
@@ -210,7 +200,7 @@ func (f *Forwarder) updateTargets(slot uint64, isForwarding bool) {
 func (f *Forwarder) openTarget(node types.RouteNode, slot uint64) *target {
 	key, now := targetKey{node.PublicKey, string(node.DirectAddress)}, f.options.Clock.Elapsed()
 	current := f.targets[key]
-	if current == nil || current.IsClosed() && now >= current.openedAt+f.config.GetDuration(redialSlots) {
+	if current == nil || current.IsClosed() && now >= current.openedAt+f.config.GetDuration(timing.ForwardingRedial) {
 		current = &target{Connection: f.options.Dial(node), openedAt: now}
 		f.targets[key] = current
 	}

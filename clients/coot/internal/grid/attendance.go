@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -50,7 +51,7 @@ func (p *Pool) isDetached(entry *types.SetEntry, links []*link) bool {
 	}
 	if len(links) == 0 {
 		closedAt, hadLink := p.attendance.linkClosedAt[entry.Member]
-		return hadLink && p.getTime() > closedAt+p.config.GetDuration(1)
+		return hadLink && p.getTime() > closedAt+p.config.GetDuration(timing.Slot)
 	}
 	return !slices.ContainsFunc(links, func(foreign *link) bool { return !foreign.listsGroup(entry.GroupID) })
 }

@@ -5,6 +5,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -65,7 +66,7 @@ func (p *Pool) startPoll() {
 		return
 	}
 	polls.pollCount++
-	polls.polled, polls.pollSlot, polls.pollEndsAt = current, clockSlot, p.getTime()+p.config.GetDuration(0.5)
+	polls.polled, polls.pollSlot, polls.pollEndsAt = current, clockSlot, p.getTime()+p.config.GetDuration(timing.PollOffset)
 	current.committee = view.HeadState.Committee
 	isAsked := map[uint64]bool{p.options.Member: true}
 	p.sendFrame(p.sampleLinks(len(p.links), func(receiver *link) bool {

@@ -11,12 +11,12 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
 
 const (
-	ticksPerSlot = 120
 	// A round's block slot is at most maxAgeSlots before the clock's and maxLeadSlots after it (GRID-FRAME-2).
 	maxAgeSlots  = types.MaxCertificateAge
 	maxLeadSlots = 4
@@ -102,7 +102,7 @@ type round struct {
 func New(options Options) *Pool {
 	config := &options.Verifier.Config
 	return &Pool{
-		options: options, config: config, tick: config.GetDuration(1) / ticksPerSlot, collectorPeriod: 1, deadline: clock.Never,
+		options: options, config: config, tick: config.GetSegmentDuration(timing.GridTick), collectorPeriod: 1, deadline: clock.Never,
 		attendance: attendance{linkClosedAt: map[uint64]time.Duration{}},
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -22,13 +23,6 @@ const (
 	foreignSelectionCount  = 2
 	maxUnconfirmedOwnNodes = 8
 	maxConcurrentDials     = 32
-	// The values of GRID-LINK-2.
-	maxOwnBackoffSlots     = 8
-	maxForeignBackoffSlots = 32
-	stableLinkSlots        = 4
-	silenceIntervalSlots   = 4
-	// stableSelectionSlots pass before a new selection replaces working links.
-	stableSelectionSlots = 2
 )
 
 // dialKey includes the member, so that a false entry under one member cannot delay the dials of another's node.
@@ -140,7 +134,7 @@ func (m *Manager) noteSelection(member uint64, selected []*addressbook.Entry) (s
 	if !slices.EqualFunc(pacing.selected, selected, func(a, b *addressbook.Entry) bool { return a.PublicKey == b.PublicKey }) {
 		pacing.selected, pacing.selectedAt = selected, m.getTime()
 	}
-	return pacing.selectedAt + m.config.GetDuration(stableSelectionSlots)
+	return pacing.selectedAt + m.config.GetDuration(timing.StableSelection)
 }
 
 func (m *Manager) dialUnlinked(ctx context.Context, entries []*addressbook.Entry) (areAllLinked bool) {
@@ -210,7 +204,7 @@ func (m *Manager) startDial(ctx context.Context, entry *addressbook.Entry) {
 
 // dialNode returns a connection that the other side has accepted as a link, and its LinkState.
 func (m *Manager) dialNode(ctx context.Context, entry *addressbook.Entry) (dialled connection, linkState []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, max(m.config.GetDuration(0.5), 2*time.Second))
+	ctx, cancel := context.WithTimeout(ctx, max(m.config.GetDuration(timing.LinkDialTimeout), 2*time.Second))
 	defer cancel()
 	opened, err := m.endpoint.Dial(ctx, &types.RouteNode{PublicKey: entry.PublicKey, DirectAddress: entry.DirectAddress})
 	if err != nil {
@@ -257,7 +251,7 @@ func getGoodbyeReason(err error) uint8 {
 // noteClosedLink starts a backoff unless one side has closed the link as unneeded or this node has refused it. The caller holds mutex.
 func (m *Manager) noteClosedLink(closed connection, cause error) {
 	key := makeNodeKey(closed.Key, closed.GetMember())
-	if m.getTime() >= closed.openedAt+m.config.GetDuration(stableLinkSlots) {
+	if m.getTime() >= closed.openedAt+m.config.GetDuration(timing.StableLink) {
 		m.backoffs.Remove(key)
 	}
 	if reason := getGoodbyeReason(cause); reason != types.GoodbyeNotNeeded && !closed.HasSentGoodbye() {
@@ -267,12 +261,12 @@ func (m *Manager) noteClosedLink(closed connection, cause error) {
 
 func (m *Manager) startBackoff(key dialKey, wasRefused, hasFailedDial bool) {
 	previous, _ := m.backoffs.Peek(key)
-	slotCount := min(math.Ldexp(1, previous.failureCount), maxForeignBackoffSlots)
+	slotCount := min(timing.SlotTimer(math.Ldexp(1, previous.failureCount)), timing.MaxForeignBackoff)
 	if key.member == m.identity.GetMember() {
-		slotCount = min(slotCount, maxOwnBackoffSlots)
+		slotCount = min(slotCount, timing.MaxOwnBackoff)
 	}
 	if wasRefused {
-		slotCount = maxForeignBackoffSlots
+		slotCount = timing.MaxForeignBackoff
 	}
 	m.backoffs.Add(key, backoff{m.getTime() + m.config.GetDuration(slotCount), previous.failureCount + 1, hasFailedDial, wasRefused})
 }
@@ -290,13 +284,13 @@ func (m *Manager) ReportSilence(key types.EdKey) {
 	if !containsKey(selected, key) {
 		return
 	}
-	m.backoffs.Add(makeNodeKey(key, member), backoff{until: m.getTime() + m.config.GetDuration(maxForeignBackoffSlots)})
+	m.backoffs.Add(makeNodeKey(key, member), backoff{until: m.getTime() + m.config.GetDuration(timing.MaxForeignBackoff)})
 	// A member without a further node keeps the link.
 	if replacements, _ := m.selectNodes(member, false); len(replacements) < len(selected) {
 		m.backoffs.Remove(makeNodeKey(key, member))
 		return
 	}
 	// When the whole network is slow, every link seems silent, and handshakes would add to the load.
-	m.nextSilenceAt = m.getTime() + m.config.GetDuration(silenceIntervalSlots)
+	m.nextSilenceAt = m.getTime() + m.config.GetDuration(timing.SilenceInterval)
 	m.signal.Notify()
 }

@@ -8,6 +8,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -71,7 +72,7 @@ func (m *Manager) announceLinkState() (deadline time.Duration) {
 	if now < m.announced.nextAt {
 		return m.announced.nextAt
 	}
-	m.announced = announcement{period: linkState.CollectorPeriod, listed: map[types.EdKey]bool{}, nextAt: now + m.config.GetDuration(1)}
+	m.announced = announcement{period: linkState.CollectorPeriod, listed: map[types.EdKey]bool{}, nextAt: now + m.config.GetDuration(timing.Slot)}
 	for _, entry := range linkState.Nodes {
 		m.announced.listed[entry.PublicKey] = true
 	}

@@ -14,6 +14,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -21,9 +22,7 @@ import (
 const (
 	maxInboundPerForeignMember = 16
 	maxAcceptedPerWindow       = 32
-	churnWindowSlots           = 8
 	maxOwnLinks                = 256
-	banSlots                   = 256
 	// From minRestrictingBans banned keys on, a foreign member gets one new link in each epoch.
 	minRestrictingBans = 2
 )
@@ -99,7 +98,7 @@ type memberState struct {
 	forcedDialCount                   int
 	selected                          []*addressbook.Entry
 	selectedAt                        time.Duration
-	// acceptedAt has the times of the links that were accepted in the last churnWindowSlots.
+	// acceptedAt has the times of the links that were accepted in the last timing.ChurnWindow.
 	acceptedAt []time.Duration
 	// routeNodes is ordered by the latest route, newest first.
 	routeNodes []routeNode
@@ -137,7 +136,7 @@ func (m *Manager) Ban(origin grid.Origin, cause error) {
 	m.identity.Logger.Warn("banning a link (GRID-BAN-1)", "key", origin.Key, "member", origin.Member, "error", cause)
 	m.banCount++
 	client, _ := m.clients.Peek(origin.Key)
-	m.bans[origin.Key] = ban{origin.Member, client, m.getTime() + m.config.GetDuration(banSlots)}
+	m.bans[origin.Key] = ban{origin.Member, client, m.getTime() + m.config.GetDuration(timing.LinkBan)}
 	if current := m.links[origin.Key]; current != nil {
 		for _, open := range current.connections {
 			open.CloseWithGoodbye(wire.NewGoodbye(types.GoodbyeProtocolViolation, cause.Error()))
@@ -173,7 +172,7 @@ func (m *Manager) runConnection(current connection, linkState []byte) (err error
 	origin := grid.Origin{Key: current.Key, Member: current.GetMember()}
 	m.clients.Add(current.Key, wire.GetClientName(current.Hello))
 	current.ClearReadTimeout()
-	current.SetAcknowledgementTimeout(max(m.config.GetDuration(2), 5*time.Second))
+	current.SetAcknowledgementTimeout(max(m.config.GetDuration(timing.LinkAcknowledgementTimeout), 5*time.Second))
 	err = m.openConnection(current, origin, linkState)
 	if current.isDialled {
 		m.finishDial(makeNodeKey(origin.Key, origin.Member), err)
@@ -259,7 +258,7 @@ func (m *Manager) checkAdmission(current connection) *types.Goodbye {
 	if current.isDialled || member == m.identity.GetMember() {
 		return nil
 	}
-	pacing, windowStart := &m.members[member], m.getTime()-m.config.GetDuration(churnWindowSlots)
+	pacing, windowStart := &m.members[member], m.getTime()-m.config.GetDuration(timing.ChurnWindow)
 	pacing.acceptedAt = slices.DeleteFunc(pacing.acceptedAt, func(acceptedAt time.Duration) bool { return acceptedAt <= windowStart })
 	if inboundCount >= maxInboundPerForeignMember || len(pacing.acceptedAt) >= maxAcceptedPerWindow {
 		return wire.NewGoodbye(types.GoodbyeTooManyPeers, fmt.Sprintf("member=%d has %d links and has opened %d recently", member, inboundCount, len(pacing.acceptedAt)))
@@ -277,7 +276,7 @@ func (m *Manager) addConnection(added connection) (hadFailed bool) {
 		current = new(link)
 		m.links[added.Key] = current
 		if m.isRestricted(added.Key, member) {
-			m.members[member].nextAdmissionAt = m.getTime() + m.config.GetDuration(float64(m.config.SlotsPerEpoch))
+			m.members[member].nextAdmissionAt = m.getTime() + m.config.GetEpochDuration()
 		}
 	}
 	if index := slices.IndexFunc(current.connections, func(older connection) bool { return older.isDialled == added.isDialled }); index >= 0 {

@@ -6,12 +6,11 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 const (
-	// parentWaitSlots is how long a gossiped block waits for its parent's assembly and import.
-	parentWaitSlots = 1.0 / 3
 	// previewBatchParts are verified together.
 	previewBatchParts = 4
 )
@@ -104,13 +103,13 @@ func (n *core) waitUntil(condition func() bool, timeout time.Duration) {
 
 // WaitForImport implements gossip.Host.
 func (n *core) WaitForImport(root types.Root) {
-	n.waitUntil(func() bool { return !n.IsArriving(root) }, n.network.GetDuration(parentWaitSlots))
+	n.waitUntil(func() bool { return !n.IsArriving(root) }, n.network.GetSegmentDuration(timing.ParentWait))
 }
 
 // WaitForParent implements signerport.Node.
 func (n *core) WaitForParent(root types.Root, timeout time.Duration) {
 	n.waitUntil(func() bool { return n.chain.IsKnown(root) }, timeout)
-	n.waitUntil(func() bool { return n.chain.IsKnown(root) || !n.imports.isRunning(root) }, n.network.GetDuration(2))
+	n.waitUntil(func() bool { return n.chain.IsKnown(root) || !n.imports.isRunning(root) }, n.network.GetSegmentDuration(timing.ConfirmImportTimeout))
 }
 
 // CompleteDraft implements signerport.Node.

@@ -23,14 +23,12 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/serve"
 	"puddlewick.example/puddlewick/clients/coot/internal/signerport"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/transition"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
-
-// ticksPerSlot puts a tick at the start and at two thirds of each slot.
-const ticksPerSlot = 3
 
 const (
 	progressLogInterval = 3 * time.Second
@@ -194,7 +192,7 @@ func (n *core) listTasks() []task {
 
 // runTick does the timed work that must not wait for an import.
 func (n *core) runTick() time.Duration {
-	now, tickDuration := n.clock.Now(), n.network.GetDuration(1)/ticksPerSlot+1
+	now, tickDuration := n.clock.Now(), n.network.GetDuration(timing.TickInterval)+time.Microsecond
 	slot := n.network.GetSlotAt(now)
 	offset := now.Sub(n.network.GetSlotStart(slot))
 	n.syncer.Tick()

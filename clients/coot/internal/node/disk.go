@@ -4,14 +4,13 @@ import (
 	"encoding/binary"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 const (
 	// maxDiskCycleSlots bounds the blocks that a deferred snapshot adds to the replay after a crash (NODE-STORE-4).
 	maxDiskCycleSlots = 32
-	// A cycle starts between these fractions of a slot, after the slot's votes.
-	earliestDiskFraction, latestDiskFraction = 0.55, 0.85
 )
 
 // getDiskCycle returns the number of a node's current cycle of disk maintenance, and the time until the next one.
@@ -19,9 +18,9 @@ const (
 func getDiskCycle(config *types.Config, nodeKey types.EdKey, now time.Time) (cycle int64, remaining time.Duration) {
 	cycleSlots := min(config.SlotsPerEpoch, maxDiskCycleSlots)
 	phaseSlot := binary.LittleEndian.Uint64(nodeKey[:]) % cycleSlots
-	fraction := earliestDiskFraction + (latestDiskFraction-earliestDiskFraction)*float64(nodeKey[8])/256
+	fraction := timing.EarliestDiskOffset + (timing.LatestDiskOffset-timing.EarliestDiskOffset)*timing.SlotTimer(nodeKey[8])/256
 	origin := config.GetSlotStart(int64(phaseSlot) - int64(cycleSlots)).Add(config.GetDuration(fraction))
-	elapsed, period := max(0, now.Sub(origin)), config.GetDuration(float64(cycleSlots))
+	elapsed, period := max(0, now.Sub(origin)), config.GetDuration(timing.SlotTimer(cycleSlots))
 	return int64(elapsed / period), period - elapsed%period
 }
 

@@ -15,6 +15,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 	"puddlewick.example/puddlewick/internal/testing/simulation"
@@ -60,7 +61,7 @@ func (e *simulatedEnvironment) SendLinkFrame(key types.EdKey, frame wire.Frame) 
 
 func (e *simulatedEnvironment) ListStatuses() (live []wire.PeerStatus) {
 	for _, status := range e.statuses {
-		if status != nil && e.Elapsed() <= status.ReceivedAt+e.core.network.GetDuration(wire.LivenessSlots) {
+		if status != nil && e.Elapsed() <= status.ReceivedAt+e.core.network.GetDuration(timing.PeerLiveness) {
 			live = append(live, *status)
 		}
 	}
@@ -72,7 +73,7 @@ func (e *simulatedEnvironment) ListStatuses() (live []wire.PeerStatus) {
 
 func (e *simulatedEnvironment) ListSilentStatuses() (silent []wire.PeerStatus) {
 	for _, status := range e.statuses {
-		if status != nil && e.Elapsed() > status.ReceivedAt+e.core.network.GetDuration(wire.LivenessSlots) {
+		if status != nil && e.Elapsed() > status.ReceivedAt+e.core.network.GetDuration(timing.PeerLiveness) {
 			silent = append(silent, *status)
 			silent[len(silent)-1].IsSilent = true
 		}

@@ -14,21 +14,13 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/transition"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-const (
-	// The proposer's nodes collect again at recollectionSlots into the slot before (GRID-PROPOSER-1).
-	recollectionSlots = 5.0 / 6
-	// A preview is due every previewIntervalSlots, if it has minPreviewParts (PART-PREVIEW-1).
-	previewIntervalSlots = 1.0 / 12
-	minPreviewParts      = 4
-	// assemblyWaitSlots is how long a mere manifest delays a build (FC-BUILD-4).
-	assemblyWaitSlots = 1.0 / 6
-	// selectionTimeoutSlots is how long a build waits for the pool.
-	selectionTimeoutSlots = 1.0 / 3
-)
+// A preview needs minPreviewParts (PART-PREVIEW-1).
+const minPreviewParts = 4
 
 // proposer prepares and builds the blocks of attached signers.
 type proposer struct {
@@ -68,7 +60,7 @@ func (p *proposer) prepareNextSlot() time.Duration {
 	}
 	offset := now.Sub(n.network.GetSlotStart(int64(clockSlot)))
 	nextOffset := min(p.requestSums(clockSlot+1, offset), p.publishPreview(clockSlot+1, offset))
-	return min(nextOffset, n.network.GetDuration(2)) - offset - n.clock.Now().Sub(now)
+	return min(nextOffset, n.network.GetDuration(timing.MaxProposerWait)) - offset - n.clock.Now().Sub(now)
 }
 
 func (p *proposer) dropPreviewsUpTo(slot uint64) {
@@ -87,7 +79,7 @@ func (p *proposer) requestSums(slot uint64, offset time.Duration) (nextOffset ti
 	if schedule == nil || !n.signers.HasGroup(schedule.GetProposer(slot).GroupID) {
 		return clock.Never
 	}
-	if dueOffset := n.network.GetDuration(recollectionSlots); offset < dueOffset {
+	if dueOffset := n.network.GetDuration(timing.RecollectionOffset); offset < dueOffset {
 		return dueOffset
 	}
 	previous, firstRoot := p.recollected, n.findEarlierFirstSegment(parentRoot)
@@ -126,9 +118,9 @@ func (p *proposer) publishPreview(slot uint64, offset time.Duration) (nextOffset
 	if len(nodes) == 0 || nodes[0].PublicKey != n.getPublicKey() || head.Position.GetSlot() >= slot || !n.signers.HasGroup(head.GetSchedule(n.network).GetProposer(slot).GroupID) {
 		return clock.Never
 	}
-	interval := n.network.GetDuration(previewIntervalSlots)
+	interval := n.network.GetDuration(timing.PreviewInterval)
 	nextOffset = max(0, offset).Truncate(interval) + interval
-	isBlockExpected := offset < n.network.GetDuration(0.5) || len(n.imports.listHeaders())+len(n.exchange.ListIncomplete()) > 0
+	isBlockExpected := offset < n.network.GetDuration(timing.PreviewBlockOffset) || len(n.imports.listHeaders())+len(n.exchange.ListIncomplete()) > 0
 	if head.Position.GetSlot()+1 < slot && isBlockExpected {
 		return nextOffset
 	}
@@ -153,7 +145,7 @@ func (p *proposer) selectPreview(head *state.State, slot uint64, offset, nextOff
 		*previews = previewState{slot: slot}
 	}
 	// Late transfers still get their share of the block.
-	limit := int(float64(n.network.GetBlockLimit(&head.StateCore)) * offset.Seconds() / n.network.GetDuration(1).Seconds())
+	limit := int(float64(n.network.GetBlockLimit(&head.StateCore)) * offset.Seconds() / n.network.GetDuration(timing.Slot).Seconds())
 	selectedCount := previews.selection.Count
 	if offset < previews.nextOffset || previews.nextSequence >= gossip.MaxPreviewsPerSlot || min(limit, n.pool.CountSelectable())-selectedCount < minTransferCount {
 		return nil, types.HashedTransfers{}
@@ -207,7 +199,7 @@ func (p *proposer) selectTransfersInTime(plan *chain.BuildPlan) []types.HashedTr
 		selected = p.selectTransfers(plan)
 		close(done)
 	})
-	if !n.clock.Wait(done, n.network.GetDuration(selectionTimeoutSlots)) {
+	if !n.clock.Wait(done, n.network.GetSegmentDuration(timing.SelectionTimeout)) {
 		n.logger.Warn("building a block without transfers, because their selection timed out", "slot", plan.Position.GetSlot())
 		return nil
 	}
@@ -230,14 +222,14 @@ func (p *proposer) selectTransfers(plan *chain.BuildPlan) []types.HashedTransfer
 func (n *core) waitForBuildParent(slot uint64) {
 	awaited := n.listAwaitedBlocks(slot)
 	for n.ctx.Err() == nil {
-		changed, offsetSlots := n.imports.getChangeSignal(), 0.0
+		changed, offsetSlots := n.imports.getChangeSignal(), timing.SlotTimer(0)
 		for root, limitSlots := range n.listAwaitedBlocks(slot) {
 			if awaited[root] > 0 {
 				offsetSlots = max(offsetSlots, limitSlots)
 			}
 		}
 		timeout := n.network.GetSlotStart(int64(slot)).Add(n.network.GetDuration(offsetSlots)).Sub(n.clock.Now())
-		if offsetSlots == 0 || timeout <= 0 || timeout > n.network.GetDuration(2) {
+		if offsetSlots == 0 || timeout <= 0 || timeout > n.network.GetDuration(timing.MaxProposerWait) {
 			return
 		}
 		n.clock.Wait(changed, timeout)
@@ -245,24 +237,24 @@ func (n *core) waitForBuildParent(slot uint64) {
 }
 
 // listAwaitedBlocks maps the blocks that a builder waits for to the fraction of slot at which it gives up.
-func (n *core) listAwaitedBlocks(slot uint64) map[types.Root]float64 {
+func (n *core) listAwaitedBlocks(slot uint64) map[types.Root]timing.SlotTimer {
 	// A block moves from its assembly to the import queue and then to the tree, so they are read in that order.
 	assembling, importing := n.exchange.ListIncomplete(), n.imports.listHeaders()
-	view, awaited := n.chain.GetView(), map[types.Root]float64{}
-	addHeaders := func(headers []*types.BlockHeader, limitSlots float64) {
+	view, awaited := n.chain.GetView(), map[types.Root]timing.SlotTimer{}
+	addHeaders := func(headers []*types.BlockHeader, limitSlots timing.SlotTimer) {
 		for _, header := range headers {
 			if header.GetSlot() < slot && types.CompareRank(header, &view.Head.Header) > 0 && len(n.chain.Failures.ListFailedAt(header.Position)) == 0 {
 				awaited[types.ComputeRoot(header)] = limitSlots
 			}
 		}
 	}
-	addHeaders(assembling, assemblyWaitSlots)
-	addHeaders(importing, 1)
+	addHeaders(assembling, timing.BuildAssemblyOffset)
+	addHeaders(importing, timing.BuildImportOffset)
 	for _, certificate := range n.chain.ListCertificates() {
 		if data := &certificate.Data; data.GetSlot() < slot && data.GetSlot()+2 >= slot && data.GetPosition().IsAfter(view.Finalized.Header.Position) {
-			awaited[data.BlockRoot] = 1
+			awaited[data.BlockRoot] = timing.BuildImportOffset
 		}
 	}
-	maps.DeleteFunc(awaited, func(root types.Root, _ float64) bool { return n.chain.IsKnown(root) })
+	maps.DeleteFunc(awaited, func(root types.Root, _ timing.SlotTimer) bool { return n.chain.IsKnown(root) })
 	return awaited
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/p2p"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -18,7 +19,7 @@ func (n *core) getSampleNeeds() p2p.SampleNeeds {
 	isHeadOld := n.network.IsOlderThan(n.chain.GetView().Head.Header.GetSlot(), clockStakeSlots, n.clock.Now())
 	return p2p.SampleNeeds{
 		NeedsQuorum: n.syncer.IsBehindSample() || isHeadOld && isReady && n.signers.CountSigners() > 0, NeedsBacking: n.syncer.LacksStake(),
-		IsSignerWaiting: isReady && isWaiting, IsSignerOverdue: isReady && wait >= n.network.GetDuration(1),
+		IsSignerWaiting: isReady && isWaiting, IsSignerOverdue: isReady && wait >= n.network.GetDuration(timing.Slot),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
@@ -85,7 +86,6 @@ func (n *Network) cancelAuthenticationTimeouts(current *remote) {
 // updateDepartures starts the grace period of each member whose removal the node has finalized while ready (CRED-6).
 // The end of readiness ends all of them.
 func (n *Network) updateDepartures(own syncState) {
-	const departureSlots = 8
 	if !own.isReady || own.periodStart != n.servedPeriodStart {
 		clear(n.servedUntil[:])
 		n.servedPeriodStart = own.periodStart
@@ -97,7 +97,7 @@ func (n *Network) updateDepartures(own syncState) {
 		if registered.IsActive {
 			n.servedUntil[member] = clock.Never
 		} else if n.servedUntil[member] == clock.Never {
-			n.servedUntil[member] = n.getElapsed() + n.config.GetDuration(departureSlots)
+			n.servedUntil[member] = n.getElapsed() + n.config.GetDuration(timing.Departure)
 		}
 	}
 }
@@ -193,7 +193,7 @@ func (n *Network) CheckPeers() {
 		clear(n.refusingMembers)
 	}
 	for _, current := range n.peers {
-		isSilent := current.state != sessionDeparting && n.getElapsed() > max(current.connectedAt, current.statusAt)+n.config.GetDuration(maxSilentSlots)
+		isSilent := current.state != sessionDeparting && n.getElapsed() > max(current.connectedAt, current.statusAt)+n.config.GetDuration(timing.SessionSilence)
 		if n.Identity.IsBlocked(current.key) || isSilent {
 			n.disconnect(current)
 		} else if current.hello != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peerstore"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/addressbook"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -18,9 +19,7 @@ import (
 const (
 	maxBootDials = 8
 	dialTimeout  = 10 * time.Second
-	// fullPeerSlots is how long a node is left alone after it had too many peers (NET-PEERS-3).
-	fullPeerSlots = 32
-	maxBackoffs   = 4096
+	maxBackoffs  = 4096
 )
 
 type dialTarget struct {
@@ -40,7 +39,7 @@ func (n *Network) runDiscovery() {
 		var retry <-chan time.Time
 		hasLivePeer := n.maintainPeers()
 		if !hasLivePeer {
-			retry = time.After(n.config.GetDuration(1.0 / 8))
+			retry = time.After(n.config.GetDuration(timing.FirstPeerRedial))
 		}
 		select {
 		case <-n.ctx.Done():
@@ -53,7 +52,7 @@ func (n *Network) runDiscovery() {
 
 // isLiveOrNew reports whether a peer is live or may be about to be.
 func (n *Network) isLiveOrNew(current *remote) bool {
-	return current.state != sessionClosing && (n.hasRecentStatus(current) || n.getElapsed() < current.connectedAt+n.config.GetDuration(wire.LivenessSlots))
+	return current.state != sessionClosing && (n.hasRecentStatus(current) || n.getElapsed() < current.connectedAt+n.config.GetDuration(timing.PeerLiveness))
 }
 
 // isConnected includes a running dial.
@@ -181,7 +180,7 @@ func (n *Network) startDial(target dialTarget) {
 	go func() {
 		err := n.dialPeer(&target.PeerEntry)
 		defer n.lock()()
-		n.backoffs.Add(backoffKey{target.PublicKey, string(target.PeerAddress)}, n.getElapsed()+n.config.GetDuration(1))
+		n.backoffs.Add(backoffKey{target.PublicKey, string(target.PeerAddress)}, n.getElapsed()+n.config.GetDuration(timing.Slot))
 		delete(n.discovery.dialing, target.PublicKey)
 		n.DialSignal.Notify()
 		if err != nil {
@@ -197,7 +196,7 @@ func (n *Network) logFailedDial(target *dialTarget, cause error) {
 		n.Logger.Debug("a dial failed", attributes...)
 		return
 	}
-	n.nextBootWarningAt[target.PublicKey] = n.getElapsed() + n.config.GetDuration(float64(n.config.SlotsPerEpoch))
+	n.nextBootWarningAt[target.PublicKey] = n.getElapsed() + n.config.GetEpochDuration()
 	n.Logger.Warn("cannot reach a boot node", attributes...)
 }
 

@@ -7,19 +7,15 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 const (
 	// A ready node that sees a stall dials every stallDialSlots (NET-PEERS-4).
-	stallDialSlots = 4
-	// Clocks disagree past maxClockDistanceSlots. Unsampled members are then dialled every sampleDialSlots (NET-PEERS-6).
-	maxClockDistanceSlots       = 2
-	sampleDialSlots             = 2
+	stallDialSlots              = 4
 	maxPeerRequestIntervalSlots = 16
-	// bookSaveSlots limits the fsyncs of a book that keeps changing.
-	bookSaveSlots = 4
 	// firstStatusTimeout is how long the first entry of an empty book waits to count, so that its status can arrive.
 	firstStatusTimeout = time.Second
 )
@@ -81,7 +77,7 @@ func (n *Network) HandleSlot(isReady, isPinUnavailable bool) {
 		go n.requestPeers(statuses[0].Key, statuses[0].Member)
 	}
 	if n.getElapsed() >= discovery.nextSaveAt {
-		discovery.nextSaveAt = n.getElapsed() + n.config.GetDuration(bookSaveSlots)
+		discovery.nextSaveAt = n.getElapsed() + n.config.GetDuration(timing.BookSaveInterval)
 		go n.saveBook()
 	}
 	if isReady && discovery.needs == (SampleNeeds{}) && !n.lacksReach() && !n.hasDistantClock(statuses) {
@@ -109,7 +105,7 @@ func (n *Network) requestPeers(key types.EdKey, member uint64) {
 }
 
 func (n *Network) isDistantClock(clockMs uint64) bool {
-	return time.UnixMilli(int64(clockMs)).Sub(n.Identity.Clock.Now()).Abs() > n.config.GetDuration(maxClockDistanceSlots)
+	return time.UnixMilli(int64(clockMs)).Sub(n.Identity.Clock.Now()).Abs() > n.config.GetDuration(timing.MaxClockDistance)
 }
 
 func (n *Network) hasDistantClock(statuses []wire.PeerStatus) bool {

@@ -32,6 +32,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -146,7 +147,7 @@ func New(options Options) (*Network, error) {
 		unauthenticated: limits.NewIdleSet[string](limits.FitToDescriptors(maxPendingPeers)), backoffs: limits.NewCache[backoffKey, time.Duration](maxBackoffs),
 		probedSources: map[netip.Prefix]bool{}, nextProbeAt: limits.NewCache[types.EdKey, time.Duration](maxProbedKeys), refusingMembers: map[uint64]bool{},
 	}
-	n.scores = newScoreBoard(options.Identity.Clock, n.config.GetDuration(1))
+	n.scores = newScoreBoard(options.Identity.Clock, n.config.GetDuration(timing.Slot))
 	n.BootNodes = slices.DeleteFunc(slices.Clone(n.BootNodes), func(entry types.PeerEntry) bool { return entry.PublicKey == n.Identity.GetPublicKey() })
 	for _, entry := range n.BootNodes {
 		n.discovery.unreachedBootNodes[entry.PublicKey] = true

@@ -10,6 +10,7 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -19,7 +20,6 @@ const (
 	maxProbes          = 2
 	maxProbedKeys      = 256
 	maxKeptProbedPeers = 8
-	probeIntervalSlots = 8
 	probeStatusTimeout = time.Second
 	probeTimeout       = 10 * time.Second
 )
@@ -54,7 +54,7 @@ func (n *Network) probeOrKeepPeer(current *remote, own syncState, cause error) b
 		return false
 	}
 	n.probedSources[current.source] = true
-	n.nextProbeAt.Add(current.key, n.getElapsed()+n.config.GetDuration(probeIntervalSlots))
+	n.nextProbeAt.Add(current.key, n.getElapsed()+n.config.GetDuration(timing.ProbeInterval))
 	current.member, current.probePassedAt = wire.GetUnverifiedMember(current.key), nil
 	n.setSessionState(current, sessionProbed)
 	n.cancelAuthenticationTimeouts(current)

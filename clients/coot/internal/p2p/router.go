@@ -16,6 +16,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func newRouter(n *Network) (r *router, err error) {
 	for _, name := range names {
 		fullNames = append(fullNames, r.prefix+name)
 	}
-	parameters, slot := pubsub.DefaultGossipSubParams(), n.config.GetDuration(1)
+	parameters, slot := pubsub.DefaultGossipSubParams(), n.config.GetDuration(timing.Slot)
 	parameters.D, parameters.Dlo, parameters.Dhi, parameters.Dout, parameters.Dlazy = 6, 4, 8, 2, 6
 	parameters.HeartbeatInterval = min(2*time.Second, slot/3)
 	parameters.PruneBackoff, parameters.UnsubscribeBackoff = max(slot, time.Second), max(slot, time.Second)

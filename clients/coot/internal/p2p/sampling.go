@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -40,7 +41,7 @@ func (n *Network) SampleMembers(needs SampleNeeds) {
 	discovery, now, members := &n.discovery, n.getElapsed(), committee.ListStakedMembers()
 	discovery.needs = needs
 	if (needsQuorum || needs.NeedsBacking) && now >= discovery.nextSampleAt {
-		discovery.nextSampleAt = now + n.config.GetDuration(sampleDialSlots)
+		discovery.nextSampleAt = now + n.config.GetDuration(timing.SampleDialInterval)
 		for _, member := range members {
 			if !isSampled[member] || needs.NeedsBacking && !isBacked[member] {
 				n.dialSample(member)
@@ -50,7 +51,7 @@ func (n *Network) SampleMembers(needs SampleNeeds) {
 	isSampled[n.Identity.GetMember()] = true
 	hasEnough := !needs.IsSignerOverdue && committee.SumMemberStakes(isSampled) > committee.GetTotalStake()/3
 	if needs.IsSignerWaiting && !hasEnough && now >= discovery.nextSignerDialAt {
-		discovery.nextSignerDialAt = now + n.config.GetDuration(0.5) // The caller runs once a slot, and on events.
+		discovery.nextSignerDialAt = now + n.config.GetDuration(timing.SignerDialInterval)
 		members = slices.DeleteFunc(members, func(member uint64) bool { return isSampled[member] })
 		for _, index := range rand.Perm(len(members))[:min(len(members), maxSignerDials)] {
 			n.dialSample(members[index])

@@ -13,6 +13,7 @@ import (
 	"github.com/multiformats/go-multistream"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -187,9 +188,9 @@ func (n *Network) handleGoodbye(current *remote, payload []byte) error {
 	}
 
 	if goodbye.Reason == types.GoodbyeTooManyPeers && current.hello != nil {
-		n.backoffs.Add(backoffKey{key: current.key}, n.getElapsed()+n.config.GetDuration(fullPeerSlots))
+		n.backoffs.Add(backoffKey{key: current.key}, n.getElapsed()+n.config.GetDuration(timing.FullPeerBackoff))
 		// The dial did not fail, so a node without a live peer need not wait a slot to ask for peers again.
-		n.backoffs.Add(backoffKey{current.key, string(current.hello.PeerAddress)}, current.connectedAt+min(dismissalDelay, n.config.GetDuration(1)))
+		n.backoffs.Add(backoffKey{current.key, string(current.hello.PeerAddress)}, current.connectedAt+min(dismissalDelay, n.config.GetDuration(timing.Slot)))
 	}
 	n.disconnect(current)
 	return nil

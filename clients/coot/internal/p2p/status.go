@@ -5,16 +5,12 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-const (
-	// maxSilentSlots without a status end a session; NET-SESSION-4 asks for at least 64.
-	maxSilentSlots          = 96
-	maxSentStatusesPerSlot  = 15
-	maxTakenStatusesPerSlot = 64
-)
+const maxTakenStatusesPerSlot = 64
 
 // BroadcastStatus sends the status to all peers, within the rate of NET-STATUS-1.
 func (n *Network) BroadcastStatus() { n.statusSignal.Notify() }
@@ -40,7 +36,7 @@ func (n *Network) runStatusBroadcasts() {
 			current.wakeSessions()
 		}
 		unlock()
-		time.Sleep(n.config.GetDuration(1.0 / maxSentStatusesPerSlot))
+		time.Sleep(n.config.GetSegmentDuration(timing.StatusInterval))
 	}
 }
 
@@ -96,7 +92,7 @@ func (r *remote) getStatus() wire.PeerStatus {
 }
 
 func (n *Network) hasRecentStatus(current *remote) bool {
-	return current.status != nil && n.getElapsed() <= current.statusAt+n.config.GetDuration(wire.LivenessSlots)
+	return current.status != nil && n.getElapsed() <= current.statusAt+n.config.GetDuration(timing.PeerLiveness)
 }
 
 // ListStatuses returns the live and the unverified peers, in random order.

@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// maxBackingDistanceSlots bounds both the age of a SignerStatus and how far it may be ahead of the node (SYNC-BACKING-1).
+// maxBackingDistanceSlots bounds how far a SignerStatus may be ahead of the node (SYNC-BACKING-1).
 const maxBackingDistanceSlots = 2
 
 // receivedStatus is a signer's latest status, with the monotonic time of its arrival.
@@ -30,7 +31,7 @@ func (s *Session) handleStatus(payload []byte) error {
 // IsBacked reports whether the node hears a signer that has seen nothing much later than the node has.
 // Otherwise the member may be voting through other nodes, and this one cannot vouch for it.
 func (p *Port) IsBacked() bool {
-	view, oldest := p.chain.GetView(), p.clock.Elapsed()-p.chain.Network.GetDuration(maxBackingDistanceSlots)
+	view, oldest := p.chain.GetView(), p.clock.Elapsed()-p.chain.Network.GetDuration(timing.SignerStatusLifetime)
 	return slices.ContainsFunc(p.listSessions(), func(current *Session) bool {
 		status := current.status.Load()
 		if status == nil {

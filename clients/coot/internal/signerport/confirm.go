@@ -9,15 +9,10 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/transition"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
-)
-
-// The timeouts of SERVE-5.
-const (
-	parentTimeoutSlots = 1.0 / 12
-	partTimeoutSlots   = 1.0 / 6
 )
 
 // The verdicts of a ConfirmResponse.
@@ -60,7 +55,7 @@ func (s *Session) confirmBlock(request *types.ConfirmRequest) {
 
 func (s *Session) executeProposal(request *types.ConfirmRequest, blockRoot types.Root) error {
 	p, header := s.port, &request.Proposal.Manifest.Block.Header
-	p.node.WaitForParent(header.ParentRoot, p.chain.Network.GetDuration(parentTimeoutSlots))
+	p.node.WaitForParent(header.ParentRoot, p.chain.Network.GetSegmentDuration(timing.ConfirmParentTimeout))
 	parent, schedule := p.chain.Tree.GetTreeEntry(header.ParentRoot), p.chain.States.GetSchedule(header.ParentRoot)
 	if parent == nil || schedule == nil {
 		return errCannotTell
@@ -102,7 +97,7 @@ func (p *Port) fetchParts(current *confirmation, request *types.ConfirmRequest) 
 	p.node.CompleteDraft(current.draft, request.Builder, request.Proposal.Manifest.Block.Header.GetSlot())
 	for current.failure == nil && !current.draft.IsComplete() {
 		current.mutex.Unlock()
-		hasProgress := p.clock.Wait(current.progress, p.chain.Network.GetDuration(partTimeoutSlots))
+		hasProgress := p.clock.Wait(current.progress, p.chain.Network.GetSegmentDuration(timing.ConfirmPartTimeout))
 		current.mutex.Lock()
 		if !hasProgress {
 			current.failure = errCannotTell

@@ -9,9 +9,6 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// fenceIntervalSlots separates two evaluations of SERVE-12 while a signer waits.
-const fenceIntervalSlots = 1.0 / 6
-
 // timeRequest is the latest request for one peer's time.
 type timeRequest struct {
 	// sessionCount signers had attached when it began, and its answer is valid for those only.

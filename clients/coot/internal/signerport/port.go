@@ -16,12 +16,10 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
-
-// banSlots is how long a signer's key is refused after a violation (GRID-BAN-1).
-const banSlots = 8
 
 // Node is what the port needs from the rest of the node. It is called without the port's lock.
 type Node interface {
@@ -146,7 +144,7 @@ func (p *Port) ReportVote(origin grid.Origin, vote *types.PointVote) {
 func (p *Port) Ban(origin grid.Origin, cause error) {
 	p.logger.Warn("banning a signer (GRID-BAN-1)", "key", origin.Key, "error", cause)
 	unlock := p.lock()
-	p.bannedUntil[origin.Key] = p.clock.Elapsed() + p.chain.Network.GetDuration(banSlots)
+	p.bannedUntil[origin.Key] = p.clock.Elapsed() + p.chain.Network.GetDuration(timing.SignerBan)
 	unlock()
 	for _, current := range p.listSessions() {
 		if current.origin.Key == origin.Key {

@@ -10,6 +10,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -63,7 +64,7 @@ func (p *Port) Step() time.Duration {
 		return clock.Never
 	}
 	p.requestTimes()
-	return p.chain.Network.GetDuration(fenceIntervalSlots)
+	return p.chain.Network.GetDuration(timing.FenceInterval)
 }
 
 func (p *Port) sendReports() {

@@ -9,12 +9,10 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
-
-// backfillDelaySlots after becoming ready are left to the links' handshakes, and to the peers' other joiners.
-const backfillDelaySlots = 3
 
 // backfillBatchBytes of blocks, or the rest of a response, share one commit.
 const backfillBatchBytes = 1 << 20
@@ -43,14 +41,14 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 	if isMissing {
 		s.backfill.epochs.end = max(s.backfill.epochs.end, s.Chain.Network.GetEpoch(s.Chain.GetView().Earliest.Header.GetSlot())+1)
 	}
-	idle := s.Chain.Network.GetDuration(1)
+	idle := s.Chain.Network.GetDuration(timing.Slot)
 	if !s.Chain.IsPinEstablished() {
 		idle /= 8
 	} else if s.RefreshState() != Ready {
 		s.backfill.startAt = 0
 		return idle, nil
 	} else {
-		s.backfill.startAt = cmp.Or(s.backfill.startAt, s.Clock.Elapsed()+s.getDuration(backfillDelaySlots))
+		s.backfill.startAt = cmp.Or(s.backfill.startAt, s.Clock.Elapsed()+s.getDuration(timing.BackfillDelay))
 		if wait := s.backfill.startAt - s.Clock.Elapsed(); wait > 0 {
 			return wait, nil
 		}

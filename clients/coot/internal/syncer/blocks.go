@@ -10,6 +10,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -20,8 +21,6 @@ const (
 	// A block is surplus if the tree has maxBlocksPerSlot others at its position (SYNC-FETCH-6).
 	maxBlocksPerSlot = 2
 	maxResumePoints  = 256
-	// resumeSlots outlasts the exclusion that follows a timeout.
-	resumeSlots = 2 * exclusionSlots
 )
 
 // chainCursors lets a fetch continue where earlier ones have stopped. It is safe for concurrent use.
@@ -117,7 +116,7 @@ func (f *chainFetch) loadResumePoint() {
 
 func (f *chainFetch) saveResumePoint() {
 	if len(f.last) > 0 && f.isNeeded() {
-		f.cursors.resumePoints.Add(f.peer.Key, resumePoint{f.last[0], f.seenImport, f.Clock.Elapsed() + f.getDuration(resumeSlots)})
+		f.cursors.resumePoints.Add(f.peer.Key, resumePoint{f.last[0], f.seenImport, f.Clock.Elapsed() + f.getDuration(timing.ResumePointLifetime)})
 	}
 }
 
@@ -168,7 +167,7 @@ func (f *chainFetch) importBlock(block *types.Block) (isImported bool, err error
 	}
 	code, hasFailed := types.GetCode(err), f.Chain.Failures.FindFailure(block.Root) != nil
 	if hasFailed || code == types.CodeUnsupportedVersion {
-		f.cursors.nextUnusableFetchAt.Store(int64(f.Clock.Elapsed() + f.getDuration(1)))
+		f.cursors.nextUnusableFetchAt.Store(int64(f.Clock.Elapsed() + f.getDuration(timing.Slot)))
 		f.failedCount++
 	}
 	switch {

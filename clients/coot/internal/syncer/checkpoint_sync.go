@@ -9,12 +9,10 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
-
-// conflictLogSlots separates two errors about conflicting anchors (SYNC-JUMP-4).
-const conflictLogSlots = 8
 
 // anchorState is what the fetches share about checkpoint sync. It is safe for concurrent use.
 type anchorState struct {
@@ -157,7 +155,7 @@ func (f *fetch) isUnknownToOverAThird(finalized *chain.Entry, anchorPosition typ
 
 func (f *fetch) logConflict(cause error) {
 	now, dueAt := f.Clock.Elapsed(), f.anchors.nextConflictLogAt.Load()
-	if int64(now) >= dueAt && f.anchors.nextConflictLogAt.CompareAndSwap(dueAt, int64(now+f.getDuration(conflictLogSlots))) {
+	if int64(now) >= dueAt && f.anchors.nextConflictLogAt.CompareAndSwap(dueAt, int64(now+f.getDuration(timing.ConflictLogInterval))) {
 		f.Logger.Error("refusing an anchor that conflicts with the finalized block", "peer", f.peer.Key, "error", cause)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -59,7 +60,7 @@ func (s *Syncer) newFetch(ctx context.Context, peer wire.PeerStatus) *fetch {
 }
 
 func (s *Syncer) getSlowTimeout() time.Duration {
-	return max(s.getDuration(1.0/6), 500*time.Millisecond)
+	return max(s.getDuration(timing.SlowFetch), 500*time.Millisecond)
 }
 
 // getTimeUntilSlow returns zero for a fetch that has ended or is slow (SYNC-FETCH-3).

@@ -8,12 +8,10 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/readiness"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
-
-// gossipDelaySlots is the time that a ready node gives gossip and the grid (SYNC-FETCH-3).
-const gossipDelaySlots = 1.0 / 6
 
 // followState belongs to Step. Its times are monotonic.
 type followState struct {
@@ -135,9 +133,11 @@ func (s *Syncer) HandleLooseCertificate(peer types.EdKey, certificate *types.Cer
 // followPeers starts the fetches of a node that is not syncing, after gossip has had its time (SYNC-FETCH-3).
 func (s *Syncer) followPeers(ctx context.Context) (wait time.Duration) {
 	s.cancelObsoleteFetches()
-	peers, previous, delay := s.listPeers(), s.follow.dueAt, s.getDuration(min(gossipDelaySlots, 0.5/float64(s.Chain.GetSegmentLimit())))
+	peers, previous := s.listPeers(), s.follow.dueAt
+	segmentInterval := s.getDuration(timing.Slot) / time.Duration(s.Chain.GetSegmentLimit())
+	delay := min(s.Chain.Network.GetSegmentDuration(timing.GossipDelay), segmentInterval/2)
 	hints := s.listHints(peers)
-	s.follow.dueAt, wait = map[types.EdKey]time.Duration{}, s.getDuration(1)
+	s.follow.dueAt, wait = map[types.EdKey]time.Duration{}, s.getDuration(timing.Slot)
 	for _, peer := range peers {
 		hinted, now := hints[peer.Key], s.Clock.Elapsed()
 		isHinted := s.needsParent(hinted) || s.needsCertifiedBlock(hinted)

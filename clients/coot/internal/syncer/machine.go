@@ -12,6 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -126,7 +127,9 @@ func (s *Syncer) Step(ctx context.Context) time.Duration {
 	return s.followPeers(ctx)
 }
 
-func (o *Options) getDuration(slots float64) time.Duration { return o.Chain.Network.GetDuration(slots) }
+func (o *Options) getDuration(timer timing.SlotTimer) time.Duration {
+	return o.Chain.Network.GetDuration(timer)
+}
 
 func (o *Options) getClockSlot() int64 { return o.Chain.Network.GetSlotAt(o.Clock.Now()) }
 

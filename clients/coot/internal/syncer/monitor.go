@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/readiness"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -27,14 +28,8 @@ func (s State) String() string {
 	return [...]string{"syncing", "ready", "diverged", "upgrade_required"}[s]
 }
 
-// The limits of SYNC-RETURN-1 (a) and (c).
-const (
-	maxTickDistanceSlots = 4
-	proofTimeoutSlots    = 4
-)
-
-// evaluationIntervalSlots is how long the readers of the state share one evaluation of SYNC-READY-3.
-const evaluationIntervalSlots = 1.0 / 12
+// maxTickDistanceSlots is the limit of SYNC-RETURN-1 (a).
+const maxTickDistanceSlots = 4
 
 // proofDeadline is the monotonic time by which the node must have caught up with a finality proof or a certificate.
 type proofDeadline struct {
@@ -125,11 +120,11 @@ func (m *monitor) checkProofDeadlines() {
 	now := m.Clock.Elapsed()
 	if data := m.Chain.GetHighestProof(); data.Source.Position.IsAfter(m.highestProof) {
 		m.highestProof = data.Source.Position
-		m.proofDeadlines = append(m.proofDeadlines, proofDeadline{data, false, now + m.getDuration(proofTimeoutSlots)})
+		m.proofDeadlines = append(m.proofDeadlines, proofDeadline{data, false, now + m.getDuration(timing.ProofTimeout)})
 	}
 	if data := m.Chain.GetHighestCertified(); data.GetPosition().IsAfter(m.highestCertified) {
 		m.highestCertified = data.GetPosition()
-		m.proofDeadlines = append(m.proofDeadlines, proofDeadline{data, true, now + m.getDuration(proofTimeoutSlots)})
+		m.proofDeadlines = append(m.proofDeadlines, proofDeadline{data, true, now + m.getDuration(timing.ProofTimeout)})
 	}
 	for ; len(m.proofDeadlines) > 0 && m.proofDeadlines[0].deadline <= now; m.proofDeadlines = m.proofDeadlines[1:] {
 		if due := m.proofDeadlines[0]; m.state == Ready && !m.hasCaughtUp(due) {
@@ -153,7 +148,7 @@ func (m *monitor) hasCaughtUp(due proofDeadline) bool {
 // evaluateReadyNode applies SYNC-READY-3.
 func (m *monitor) evaluateReadyNode() {
 	view, now := m.describeView(m.listAuthenticatedPeers()), m.Clock.Elapsed()
-	m.nextEvaluationAt = now + m.getDuration(evaluationIntervalSlots)
+	m.nextEvaluationAt = now + m.getDuration(timing.ReadinessInterval)
 	view.IsReady, view.ArePeersConfigured = true, m.isConfigured
 	view.BehindMs = uint64((now - cmp.Or(m.behindSince, now)).Milliseconds())
 	decision := readiness.Decide(view)
@@ -257,7 +252,7 @@ func (m *monitor) RefreshPeriod() (current State, periodStart time.Duration) {
 // IsBehindSample reports whether the node is ready although most of the sampled stake has been ahead for a slot (NET-PEERS-6).
 func (m *monitor) IsBehindSample() bool {
 	defer m.lock()()
-	return m.state == Ready && m.majorityAheadSince > 0 && m.Clock.Elapsed() >= m.majorityAheadSince+m.getDuration(1)
+	return m.state == Ready && m.majorityAheadSince > 0 && m.Clock.Elapsed() >= m.majorityAheadSince+m.getDuration(timing.Slot)
 }
 
 // Tick is the slot tick of SYNC-RETURN-1. Call it at least once a slot.

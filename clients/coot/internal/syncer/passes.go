@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/readiness"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -79,7 +80,7 @@ func (s *Syncer) startPass() (wait time.Duration) {
 	}
 	if s.Network.IsConfigured() && (len(peers) == 0 || passes.firstStatusAt == 0) {
 		s.setProgress("connecting", 0, 0)
-		return s.getDuration(1)
+		return s.getDuration(timing.Slot)
 	}
 	now := s.Clock.Elapsed()
 	if now < passes.nextPassAt && !isUrgent {
@@ -154,8 +155,8 @@ func (p *pass) summarize() (union outcome) {
 func (s *Syncer) finishPass(finished *pass) {
 	passes, result := &s.passes, finished.summarize()
 	finished.isFinished = true
-	passes.nextPassAt, passes.nextMode = finished.startedAt+s.getDuration(1), checkpointSyncIfFar
-	if waitEndsAt := passes.firstStatusAt + s.getDuration(1); passes.firstStatusAt > 0 && finished.startedAt < waitEndsAt {
+	passes.nextPassAt, passes.nextMode = finished.startedAt+s.getDuration(timing.Slot), checkpointSyncIfFar
+	if waitEndsAt := passes.firstStatusAt + s.getDuration(timing.Slot); passes.firstStatusAt > 0 && finished.startedAt < waitEndsAt {
 		passes.nextPassAt = waitEndsAt
 	}
 	switch {
@@ -174,7 +175,7 @@ func (s *Syncer) finishPass(finished *pass) {
 		}
 	}
 	decision := s.evaluatePass(passSummary{
-		periodStart: passes.periodStart, statuses: finished.peers, isSettled: finished.startedAt >= passes.firstStatusAt+s.getDuration(1),
+		periodStart: passes.periodStart, statuses: finished.peers, isSettled: finished.startedAt >= passes.firstStatusAt+s.getDuration(timing.Slot),
 		isFetching: result.hasImported || slices.ContainsFunc(s.fetches, s.delaysExit),
 	})
 	s.Logger.Debug("a sync pass has ended", "is_ready", decision.IsReady, "reason", decision.Reason)
@@ -186,7 +187,7 @@ func (s *Syncer) finishPass(finished *pass) {
 // excludePeersWithEmptyFetches excludes the peers that have twice announced something and not delivered it (SYNC-ROUND-3).
 func (s *Syncer) excludePeersWithEmptyFetches(finished *pass) {
 	now, emptyFetchAt := s.Clock.Elapsed(), s.passes.emptyFetchAt
-	maps.DeleteFunc(emptyFetchAt, func(_ types.EdKey, endedAt time.Duration) bool { return now > endedAt+s.getDuration(exclusionSlots) })
+	maps.DeleteFunc(emptyFetchAt, func(_ types.EdKey, endedAt time.Duration) bool { return now > endedAt+s.getDuration(timing.Exclusion) })
 	for _, ended := range finished.fetches {
 		peer := &ended.peer
 		if !ended.isDone.Load() || ended.hasImported || ended.hasRecord || ended.hasDeferred || ended.isSuperseded || ended.lacksPin || !s.needsFetch(peer) {

@@ -11,6 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -67,7 +68,7 @@ func (f *pauseFixture) IsConfigured() bool { return true }
 func (f *pauseFixture) ListStatuses() []wire.PeerStatus {
 	defer runHookOnce(&f.afterList)
 	return slices.DeleteFunc(slices.Clone(f.statuses), func(peer wire.PeerStatus) bool {
-		return f.clock.Elapsed() > peer.ReceivedAt+f.syncer.Chain.Network.GetDuration(wire.LivenessSlots)
+		return f.clock.Elapsed() > peer.ReceivedAt+f.syncer.Chain.Network.GetDuration(timing.PeerLiveness)
 	})
 }
 
@@ -82,7 +83,7 @@ func (f *pauseFixture) receiveStatus(peer wire.PeerStatus) {
 	f.statuses = append(slices.DeleteFunc(f.statuses, func(other wire.PeerStatus) bool { return other.Key == peer.Key }), peer)
 }
 
-func (f *pauseFixture) advanceClock(slotCount float64) {
+func (f *pauseFixture) advanceClock(slotCount timing.SlotTimer) {
 	f.clock.Set(f.clock.Manual.Now().Add(f.syncer.Chain.Network.GetDuration(slotCount)))
 }
 

@@ -5,16 +5,11 @@ import (
 	"math"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// The intervals of SYNC-PIN-2.
-const (
-	pinRetrySlots = 8
-	pinLogSlots   = 32
-)
-
-// isPinRetryPending reports whether a peer has lacked the pin within the last pinRetrySlots.
+// isPinRetryPending reports whether a peer has lacked the pin within the last timing.PinRetry.
 func (s *Syncer) isPinRetryPending(peer wire.PeerStatus) bool {
 	return !s.Chain.IsPinEstablished() && s.reputation.hasLackedPinRecently(peer.Key)
 }
@@ -62,7 +57,7 @@ func (s *Syncer) surveyPin() (isUnavailable bool, earliestSlot uint64) {
 func (s *Syncer) logUnavailablePin() {
 	isUnavailable, earliestSlot := s.surveyPin()
 	if now := s.Clock.Elapsed(); isUnavailable && now >= s.backfill.nextPinLogAt {
-		s.backfill.nextPinLogAt = now + s.getDuration(pinLogSlots)
+		s.backfill.nextPinLogAt = now + s.getDuration(timing.PinLogInterval)
 		s.Logger.Error("no peer has the pinned block: set --wss-checkpoint to a newer pin, or add a boot node with that history",
 			"pin", s.Chain.GetPin().String(), "earliest_slot", earliestSlot)
 	}

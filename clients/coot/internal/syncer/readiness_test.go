@@ -6,6 +6,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -90,7 +91,7 @@ func TestCertificateEndsReadinessWithoutATick(t *testing.T) {
 	f.runSlots(2, keepStatus, 1)
 	f.receiveCertificateOfMissingBlock()
 	f.expectState(Ready)
-	f.advanceClock(proofTimeoutSlots)
+	f.advanceClock(timing.ProofTimeout)
 	f.expectState(Syncing)
 }
 

@@ -7,16 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-const (
-	// maxRecordRequests are made for one uncovered block.
-	maxRecordRequests = 8
-	// recordRetrySlots separate the starts of two traversals of the history.
-	recordRetrySlots = 16
-)
+// maxRecordRequests are made for one uncovered block.
+const maxRecordRequests = 8
 
 // connectionID tells a peer from the same peer after a restart.
 type connectionID struct {
@@ -48,7 +45,7 @@ type recordBackfill struct {
 
 // backfillRecord makes one request of SYNC-BACKFILL-2, if one is due, and returns the time after which to call it again.
 func (s *Syncer) backfillRecord(ctx context.Context) time.Duration {
-	search, idle, start := &s.backfill.records, s.getDuration(1), s.Clock.Elapsed()
+	search, idle, start := &s.backfill.records, s.getDuration(timing.Slot), s.Clock.Elapsed()
 	s.noteNewRecordServers()
 	if s.anchors.hasNewAnchor.Swap(false) || search.hasNewPeer && search.isDone && start >= search.retryAt {
 		*search = recordBackfill{unsupportedPeers: search.unsupportedPeers}
@@ -56,7 +53,7 @@ func (s *Syncer) backfillRecord(ctx context.Context) time.Duration {
 	if search.isDone {
 		return idle
 	}
-	search.retryAt = cmp.Or(search.retryAt, start+s.getDuration(recordRetrySlots))
+	search.retryAt = cmp.Or(search.retryAt, start+s.getDuration(timing.RecordRetry))
 	position := s.Chain.Tree.FindUncoveredBlock(search.next)
 	if position.IsZero() {
 		search.isDone = true

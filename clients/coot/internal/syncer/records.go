@@ -9,6 +9,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -23,7 +24,7 @@ func (s *Syncer) repairHandoffs(ctx context.Context, peers []wire.PeerStatus) {
 	if setNumber <= view.Sets.CountHandoffs() || len(peers) == 0 || now < s.follow.nextHandoffRepairAt {
 		return
 	}
-	s.follow.nextHandoffRepairAt = now + s.getDuration(1)
+	s.follow.nextHandoffRepairAt = now + s.getDuration(timing.Slot)
 	s.startFetch(ctx, peers[int(now/time.Millisecond)%len(peers)], func(f *fetch) {
 		_, handoffs := f.fetchHandoffs(setNumber)
 		if err := f.Chain.HandleHandoffs(handoffs); err != nil {

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 const (
-	exclusionSlots = 32
 	// maxExcludedPeers of a member exclude its others (NET-MEMBER-2).
 	maxExcludedPeers = 2
 )
@@ -30,7 +30,7 @@ const (
 	markFutureFetch
 )
 
-var markLifetimeSlots = [...]float64{markSlow: 32, markSurplus: 32, markFutureFetch: 1}
+var markLifetimes = [...]timing.SlotTimer{markSlow: timing.SlowMember, markSurplus: timing.SurplusRefusal, markFutureFetch: timing.Slot}
 
 type markKey struct {
 	member uint64
@@ -102,7 +102,7 @@ func (r *reputation) classifyPeers(peers []wire.PeerStatus, isLenient bool) (usa
 func (r *reputation) addExclusion(peer *wire.PeerStatus, hasSentInvalidData bool) {
 	defer r.lock()()
 	hasSentInvalidData = hasSentInvalidData || r.exclusions[peer.Key].hasSentInvalidData
-	r.exclusions[peer.Key] = exclusion{peer.Member, peer.Client, r.clock.Elapsed() + r.config.GetDuration(exclusionSlots), hasSentInvalidData}
+	r.exclusions[peer.Key] = exclusion{peer.Member, peer.Client, r.clock.Elapsed() + r.config.GetDuration(timing.Exclusion), hasSentInvalidData}
 }
 
 func (r *reputation) isExcluded(key types.EdKey) bool {
@@ -112,7 +112,7 @@ func (r *reputation) isExcluded(key types.EdKey) bool {
 
 func (r *reputation) markMember(member uint64, mark memberMark) {
 	defer r.lock()()
-	r.markedUntil[markKey{member, mark}] = r.clock.Elapsed() + r.config.GetDuration(markLifetimeSlots[mark])
+	r.markedUntil[markKey{member, mark}] = r.clock.Elapsed() + r.config.GetDuration(markLifetimes[mark])
 }
 
 func (r *reputation) hasMark(member uint64, mark memberMark) bool {
@@ -124,7 +124,7 @@ func (r *reputation) setLacksPin(key types.EdKey, lacksPin bool) {
 	defer r.lock()()
 	delete(r.pinRetryAt, key)
 	if lacksPin {
-		r.pinRetryAt[key] = r.clock.Elapsed() + r.config.GetDuration(pinRetrySlots)
+		r.pinRetryAt[key] = r.clock.Elapsed() + r.config.GetDuration(timing.PinRetry)
 	}
 }
 

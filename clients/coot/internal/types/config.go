@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 )
 
 // Config is the part of the genesis that parameterizes the protocol.
@@ -68,9 +69,19 @@ func (c *Config) GetHorizon(data *VoteData) Position {
 // GetNonNegativeSlot returns the slot at a time, or 0 before genesis.
 func (c *Config) GetNonNegativeSlot(now time.Time) uint64 { return uint64(max(c.GetSlotAt(now), 0)) }
 
-// GetDuration converts a number of slots to a duration.
-func (c *Config) GetDuration(slots float64) time.Duration {
-	return time.Duration(slots * float64(c.SlotDurationMs) * float64(time.Millisecond))
+// GetDuration converts a slot timer to a duration.
+func (c *Config) GetDuration(timer timing.SlotTimer) time.Duration {
+	return time.Duration(float64(timer) * float64(c.SlotDurationMs) * float64(time.Millisecond))
+}
+
+// GetSegmentDuration converts a segment timer to a duration.
+func (c *Config) GetSegmentDuration(timer timing.SegmentTimer) time.Duration {
+	return c.GetDuration(timing.SlotTimer(timer))
+}
+
+// GetEpochDuration returns the length of an epoch.
+func (c *Config) GetEpochDuration() time.Duration {
+	return c.GetDuration(timing.SlotTimer(c.SlotsPerEpoch))
 }
 
 // Domain separates the signatures of one object type on one chain (SIGN-1).

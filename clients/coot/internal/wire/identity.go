@@ -18,6 +18,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
@@ -81,7 +82,7 @@ func (i *Identity) RefreshCredential(isReady bool) error {
 	if err == nil {
 		i.credentials, i.presented = credentials, i.presented%len(credentials)
 	}
-	i.credentialsVersion, i.nextReadAt = version, now+i.Chain.Network.GetDuration(float64(i.Chain.Network.SlotsPerEpoch)-0.5)
+	i.credentialsVersion, i.nextReadAt = version, now+i.Chain.Network.GetDuration(timing.SlotTimer(i.Chain.Network.SlotsPerEpoch)-timing.Slot/2)
 	if i.isRotating {
 		return err
 	}
@@ -150,7 +151,7 @@ func (i *Identity) GetMember() uint64 { return i.GetCredential().Credential.Memb
 
 // WarnOfWireVersion logs, at most once an epoch for each address, that a program speaks another wire version (NET-VERSION-1).
 func (i *Identity) WarnOfWireVersion(address string) {
-	now, epoch := i.Clock.Elapsed(), i.Chain.Network.GetDuration(float64(i.Chain.Network.SlotsPerEpoch))
+	now, epoch := i.Clock.Elapsed(), i.Chain.Network.GetEpochDuration()
 	if warnedAt, hasWarned := i.versionWarnings.Get(address); !hasWarned || now >= warnedAt+epoch {
 		i.versionWarnings.Add(address, now)
 		i.Logger.Warn("a peer does not support wire version 2", "address", address)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -96,9 +97,9 @@ func DecodeResponseError(kind uint8, text []byte) error {
 // GetRequestTimeout returns the time that a requester waits for a frame (REQ-LIMIT-3, REQ-TIME-2).
 func GetRequestTimeout(config *types.Config, requestKind uint8) time.Duration {
 	if requestKind == RequestTime {
-		return max(config.GetDuration(32), 30*time.Second) // A signer signs nothing without the answers, however slow the links are.
+		return max(config.GetDuration(timing.TimeRequestTimeout), 30*time.Second) // A signer signs nothing without the answers, however slow the links are.
 	}
-	return max(config.GetDuration(2), 5*time.Second)
+	return max(config.GetDuration(timing.RequestTimeout), 5*time.Second)
 }
 
 // GetResponseLimit returns the frame limit of a request's data frames.

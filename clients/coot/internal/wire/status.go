@@ -13,9 +13,6 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// LivenessSlots is how long a peer is live after a status (NET-STATUS-1).
-const LivenessSlots = 4
-
 // StallSlots is the age of the head's justified slot past which a node sees a stall (NET-PEERS-4).
 const StallSlots = 4
 
@@ -33,7 +30,7 @@ type PeerStatus struct {
 	IsEstablished bool
 	// IsUnbacked says that the peer hears no signer that agrees with its head (SYNC-BACKING-1).
 	IsUnbacked bool
-	// IsSilent says that the status arrived more than LivenessSlots ago.
+	// IsSilent says that the status arrived more than timing.PeerLiveness ago.
 	IsSilent bool
 }
 
