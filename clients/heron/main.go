@@ -5,15 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
+	"log/slog"
 	"os"
 	"os/signal"
 	"strings"
 	"syscall"
 
+	"github.com/libp2p/go-libp2p/gologshim"
 	"github.com/spf13/pflag"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/config"
 	"puddlewick.example/puddlewick/clients/heron/internal/faults"
+	"puddlewick.example/puddlewick/clients/heron/internal/logstream"
 	"puddlewick.example/puddlewick/clients/heron/internal/node"
 	"puddlewick.example/puddlewick/clients/heron/internal/vectors"
 )
@@ -29,14 +33,19 @@ const usage = `Usage:
 Flags:
 `
 
+// logOutput is standard error for everything that the process logs.
+var logOutput = logstream.New(os.Stderr)
+
 func main() {
 	if err := run(os.Args[1:]); err != nil && !errors.Is(err, pflag.ErrHelp) {
 		exitWithError(err)
 	}
+	logOutput.Flush()
 }
 
 func exitWithError(err error) {
-	fmt.Fprintln(os.Stderr, "heron:", strings.Join(strings.Fields(err.Error()), " "))
+	fmt.Fprintln(logOutput, "heron:", strings.Join(strings.Fields(err.Error()), " "))
+	logOutput.Flush()
 	os.Exit(1)
 }
 
@@ -66,9 +75,15 @@ func run(arguments []string) error {
 	if err := injector.Load(); err != nil {
 		return err
 	}
+	// The end of a terminal or of the log's reader is no reason to stop.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+	logger := settings.NewLogger(logOutput)
+	logOutput.ReportDropsTo(logger)
+	gologshim.SetDefaultHandler(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: slog.LevelError}))
+	log.SetOutput(logOutput)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
-	return node.Run(ctx, node.Options{Flags: settings, Faults: injector, Client: "heron/" + version, Fatal: exitWithError})
+	return node.Run(ctx, node.Options{Flags: settings, Faults: injector, Logger: logger, Client: "heron/" + version, Fatal: exitWithError})
 }
 
 func printGenesisRoot(networkDirectory string, injector *faults.Injector) error {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 )
@@ -41,6 +42,23 @@ func (b *byteBudget) read(reader io.Reader, maxBytes int) (body []byte, err erro
 	return body, nil
 }
 
+// readBody is byteBudget.read, with a short timeout if the sender has many uploads in progress.
+func (s *Server) readBody(r *request, maxBytes int) ([]byte, error) {
+	uploadCount, limit := r.getCounts().uploads.Add(1), int64(s.connections.limit/slowUploadsDivisor)
+	defer r.getCounts().uploads.Add(-1)
+	if uploadCount <= limit {
+		return r.getBodyBudget().read(r.Body, maxBytes)
+	}
+	controller := http.NewResponseController(r.writer)
+	_ = controller.SetReadDeadline(time.Now().Add(hurriedBodyTimeout))
+	body, err := r.getBodyBudget().read(r.Body, maxBytes)
+	if err != nil {
+		return body, newError(rule.CodeRateLimited, "this member or source has %d uploads in progress, and this one took over %s", limit, hurriedBodyTimeout)
+	}
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+	return body, nil
+}
+
 // withBody calls use with the media type, one of allowedTypes, and the body (API-LIMIT-1).
 func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType string, body []byte) error) error {
 	mediaType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
@@ -52,7 +70,7 @@ func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType 
 		if r.ContentLength >= 0 {
 			maxBytes = int(r.ContentLength)
 		}
-		body, err := r.getBodyBudget().read(r.Body, maxBytes)
+		body, err := s.readBody(r, maxBytes)
 		defer r.getBodyBudget().release(cap(body)) // Holds no reference, so a parsed body can be collected.
 		if err != nil {
 			return err

@@ -67,13 +67,16 @@ func (b *byteBudget) release(byteCount int) {
 // sourceBudget is the budgets that one source's requests without tokens share. The embedded one counts bodies.
 type sourceBudget struct {
 	byteBudget
-	responses    byteBudget
+	responses byteBudget
+	counts    requestCounts
+	// requestCount also counts the requests that counts has not admitted.
 	requestCount int
 }
 
 // budgets bounds the memory of the requests in progress. Without tokens, a source counts like a member.
 type budgets struct {
 	bodies, memberResponses [types.MaxMembers]byteBudget
+	memberCounts            [types.MaxMembers]requestCounts
 	responses               byteBudget
 	released                wake.Signal
 	allSources              byteBudget
@@ -121,6 +124,13 @@ func (r *request) getBodyBudget() *byteBudget {
 		return &r.sourceBudget.byteBudget
 	}
 	return &r.budgets.bodies[r.getMember()]
+}
+
+func (r *request) getCounts() *requestCounts {
+	if r.sourceBudget != nil {
+		return &r.sourceBudget.counts
+	}
+	return &r.budgets.memberCounts[r.getMember()]
 }
 
 func (r *request) getResponseBudget() *byteBudget {

@@ -5,12 +5,26 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 )
 
 // maxConnections is the limit of API-LIMIT-2. Half of them may be event streams.
 const maxConnections = 2048
+
+// One member or, without tokens, one source has at most these shares of the connections (API-LIMIT-2).
+const (
+	runningRequestsDivisor = 4
+	slowUploadsDivisor     = 8
+	// hurriedBodyTimeout replaces bodyTimeout for an upload beyond that share. Stalled uploads thus
+	// end quickly, and the same sender's other submissions still go through.
+	hurriedBodyTimeout = 250 * time.Millisecond
+)
+
+// requestCounts counts the requests in progress of one member or source.
+type requestCounts struct{ running, uploads atomic.Int64 }
 
 // connectionTable makes room for each new connection, so that nobody can lock others out by
 // holding many. It is safe for concurrent use.

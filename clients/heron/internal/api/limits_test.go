@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -10,9 +11,11 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 )
 
@@ -25,7 +28,7 @@ func newMemberRequest(t *testing.T, shared *budgets, member uint64, body io.Read
 func TestOneMembersUploadsDoNotLimitAnothers(t *testing.T) {
 	shared, body := new(budgets), make([]byte, maxBodyBytes)
 	upload := func(member uint64, whileOpen func() error) error {
-		return new(Server).withBody(newMemberRequest(t, shared, member, bytes.NewReader(body)), []string{mediaSSZ}, func(string, []byte) error { return whileOpen() })
+		return (&Server{connections: newConnectionTable(maxConnections)}).withBody(newMemberRequest(t, shared, member, bytes.NewReader(body)), []string{mediaSSZ}, func(string, []byte) error { return whileOpen() })
 	}
 	var fillBudget func() error
 	fillBudget = func() error {
@@ -93,7 +96,7 @@ func TestFullConnectionTableClosesIdleThenActiveConnectionsButNoStream(t *testin
 
 // API-LIMIT-2: each upload stays open during the next, and a source sends them until one is refused.
 func TestUploadsWithoutTokensAreLimitedForEachSourceAndOverall(t *testing.T) {
-	s, body := &Server{connections: newConnectionTable(2)}, make([]byte, maxBodyBytes-1)
+	s, body := &Server{connections: newConnectionTable(maxConnections)}, make([]byte, maxBodyBytes-1)
 	var acceptedCounts [5]int
 	var sendUpload func(sourceIndex int)
 	sendUpload = func(sourceIndex int) {
@@ -148,4 +151,53 @@ func TestSlowStateDownloadDoesNotBlockItsMembersNextOne(t *testing.T) {
 	if writer.Code != http.StatusOK || writeCount == 0 {
 		t.Fatalf("status=%d after %d writes, expected 200 after at least 1", writer.Code, writeCount)
 	}
+}
+
+// Bug 801: one source opens more uploads than the node has connections, and sends no body.
+func TestStalledUploadsLeaveRoomForOtherRequests(t *testing.T) {
+	const connectionLimit = 32
+	s := newTestServer(t)
+	s.becomeReady()
+	s.CertificatePath, s.connections = "", newConnectionTable(connectionLimit)
+	server := httptest.NewUnstartedServer(s.mux)
+	server.Config.ConnState = s.connections.updateState
+	server.Start()
+	t.Cleanup(server.Close)
+	startUpload := func() net.Conn {
+		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		fixture.Check(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		_, err = fmt.Fprint(connection, "POST /puddlewick/v1/transfers HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n",
+			"Content-Length: 4\r\nExpect: 100-continue\r\n\r\n")
+		fixture.Check(t, err)
+		fixture.Check(t, connection.SetDeadline(time.Now().Add(bodyTimeout/2)))
+		return connection
+	}
+	readStatusCode := func(connection net.Conn) int {
+		response, err := http.ReadResponse(bufio.NewReaderSize(iotest.OneByteReader(connection), 16), nil)
+		fixture.Check(t, err)
+		fixture.Check(t, response.Body.Close())
+		return response.StatusCode
+	}
+	finishUpload := func(connection net.Conn) {
+		_, err := connection.Write([]byte("[{}]"))
+		fixture.Check(t, err)
+		if code := readStatusCode(connection); code != http.StatusOK {
+			t.Fatalf("status=%d for a complete upload, expected 200", code)
+		}
+	}
+	first := startUpload()
+	readStatusCode(first) // 100 Continue shows that the handler is reading.
+	var stalled []net.Conn
+	for range 2 * connectionLimit {
+		stalled = append(stalled, startUpload())
+		readStatusCode(stalled[len(stalled)-1])
+	}
+	for _, hurried := range stalled[connectionLimit/slowUploadsDivisor:] {
+		_, _ = io.Copy(io.Discard, hurried) // The node closes it.
+	}
+	finishUpload(first)
+	later := startUpload()
+	readStatusCode(later)
+	finishUpload(later)
 }

@@ -24,6 +24,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -110,7 +111,7 @@ func New(options Options) *Server {
 	s.submitter.process = func(transfers []types.SignedTransfer) []pool.Status {
 		return s.Core.Pool.SubmitIfReady(transfers, s.checkReady)
 	}
-	s.submitter.window = min(s.Core.Config.Slots(1)/100, maxGroupWindow)
+	s.submitter.window = min(timing.SubmissionWindow.Get(s.Core.Config), maxGroupWindow)
 
 	routes := map[string]handler{
 		"GET /metrics": func(r *request) error {
@@ -208,6 +209,13 @@ func (s *Server) adapt(handle handler) http.HandlerFunc {
 		}
 		r.extendWriteDeadline()
 		err := s.authenticate(r)
+		if err == nil && r.URL.Path != healthPath && r.URL.Path != eventsPath {
+			runningCount := r.getCounts().running.Add(1)
+			defer r.getCounts().running.Add(-1)
+			if limit := int64(s.connections.limit / runningRequestsDivisor); runningCount > limit {
+				err = newError(rule.CodeRateLimited, "this member or source has %d requests in progress", limit)
+			}
+		}
 		if err == nil && r.URL.Path != healthPath {
 			s.connections.markActive(r.RemoteAddr)
 		} else if r.ContentLength != 0 || rule.GetCode(err) == rule.CodeUnauthorized {

@@ -1,10 +1,10 @@
 package bls
 
 import (
-	"crypto/sha256"
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/digest"
 )
 
 const (
@@ -17,12 +17,7 @@ type Claim [32]byte
 
 // NewClaim hashes the inputs of a verification. At most one part may vary in length.
 func NewClaim(kind byte, parts ...[]byte) Claim {
-	hasher := sha256.New()
-	hasher.Write([]byte{kind})
-	for _, part := range parts {
-		hasher.Write(part)
-	}
-	return Claim(hasher.Sum(nil))
+	return digest.SumParts(append([][]byte{{kind}}, parts...)...)
 }
 
 // Verifier remembers recently hashed messages and valid claims, so that nothing is verified

@@ -12,6 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -193,7 +194,7 @@ func (e *Exchange) GetFetchDelay(root types.Root) time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if a := e.findAssembly(root); a != nil && !e.IsKnown(root) {
-		return max(a.progressAt+e.Config.Slots(1)/3-e.Clock.Monotonic(), 0)
+		return max(a.progressAt+timing.AssemblyProgress.Get(e.Config)-e.Clock.Monotonic(), 0)
 	}
 	return 0
 }
@@ -226,7 +227,7 @@ func (e *Exchange) startAssembly(block *types.Block, isPreview bool) {
 func (e *Exchange) markVerified(a *assembly, index int) {
 	a.progressAt = e.Clock.Monotonic()
 	if a.verified.count() == a.announcedCount {
-		a.announceAt = a.progressAt + e.Config.Slots(1)/haveDelaysPerSlot
+		a.announceAt = a.progressAt + timing.HaveDelay.Get(e.Config)
 	}
 	a.verified.add(index)
 	for _, l := range a.peerProgress {

@@ -4,19 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 const (
 	// maxOutstandingParts is the limit of PART-REQUEST-1.
 	maxOutstandingParts = 8
-	// The durations of PART-REQUEST-2.
-	idleTimeoutsPerSlot     = 6
-	partTimeoutsPerSlot     = 3
-	slowPeerTimeoutsPerSlot = 24
-	slowPeerSlots           = 8
-	// haveDelaysPerSlot leaves half of the limit of PART-HAVE-1 to a late timer.
-	haveDelaysPerSlot = 480
+	// slowPeerSlots is the demotion of PART-REQUEST-2.
+	slowPeerSlots = 8
 )
 
 // Work is the result of Schedule.
@@ -75,7 +71,7 @@ func (e *Exchange) Schedule() (work Work) {
 func (e *Exchange) getTimeout(l *peerProgress) (deadline time.Duration, isRunning bool) {
 	for _, r := range l.outstanding {
 		if !r.hasTimedOut {
-			return min(max(l.progressAt, r.sentAt)+e.Config.Slots(1)/idleTimeoutsPerSlot, r.sentAt+e.Config.Slots(1)/partTimeoutsPerSlot), true
+			return min(max(l.progressAt, r.sentAt)+timing.PartIdle.Get(e.Config), r.sentAt+timing.Part.Get(e.Config)), true
 		}
 	}
 	return 0, false
@@ -132,9 +128,9 @@ func (e *Exchange) assignParts(a *assembly, now time.Duration) {
 		if chosen == nil || len(chosen.outstanding) == maxOutstandingParts {
 			continue
 		}
-		timeout := e.Config.Slots(1) / partTimeoutsPerSlot
+		timeout := timing.Part.Get(e.Config)
 		if chosen.isSlow {
-			timeout = e.Config.Slots(1) / slowPeerTimeoutsPerSlot
+			timeout = timing.SlowPeerPart.Get(e.Config)
 		}
 		chosen.outstanding = append(chosen.outstanding, request{index: index, sentAt: now, overdueAt: now + timeout})
 		chosen.requested.add(index)
@@ -166,7 +162,7 @@ func (e *Exchange) isObsolete(a *assembly, now time.Duration) bool {
 	case !a.isComplete():
 		return now >= a.progressAt+lifetime
 	}
-	isIdle := now >= max(a.progressAt, a.servedAt)+e.Config.Slots(1)/2
+	isIdle := now >= max(a.progressAt, a.servedAt)+timing.AssemblyIdle.Get(e.Config)
 	for _, l := range a.peerProgress {
 		isIdle = isIdle && len(l.queue) == 0
 	}

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -14,14 +15,18 @@ import (
 )
 
 // BenchmarkImport times decoding, verifying, applying, storing and indexing new blocks with
-// Zipf(1.1) senders and uniform recipients among 100,000 accounts. The store is in memory.
+// Zipf(1.1) senders and uniform recipients among 100,000 accounts of 40 members, each with a new reference. The store is in memory.
 func BenchmarkImport(b *testing.B) {
 	const accountCount, warmUpCount, timedCount = 100_000, 2, 4
 	config := fixture.NewConfig()
 	config.MaxTransfersPerBlock, config.SlotsPerEpoch = 100_000, 32
-	network := fixture.NewNetwork(b, config, accountCount)
-	for _, transferCount := range []int{2000, 20_000, 100_000} {
-		b.Run(fmt.Sprintf("transfers=%d", transferCount), func(b *testing.B) {
+	for _, test := range []struct {
+		version       types.Version
+		transferCount int
+	}{{2, 128}, {3, 128}, {2, 2000}, {3, 2000}, {2, 20_000}, {3, 20_000}, {2, 100_000}, {3, 100_000}} {
+		transferCount := test.transferCount
+		b.Run(fmt.Sprintf("transfers=%d/version=%d", transferCount, test.version), func(b *testing.B) {
+			network := fixture.NewNetworkOf(b, config, fixture.Shape{MemberCount: 40, GroupCount: 40, AccountCount: accountCount, Version: test.version})
 			random := rand.New(rand.NewPCG(1, 1))
 			senders, next := rand.NewZipf(random, 1.1, 1, accountCount-1), make([]types.Transfer, accountCount)
 			var encodings [][]byte
@@ -31,6 +36,7 @@ func BenchmarkImport(b *testing.B) {
 					sender := senders.Uint64()
 					transfer := next[sender]
 					transfer.SenderWord, transfer.RecipientWord, transfer.Amount, transfer.ExpirySlot = sender, random.Uint64N(accountCount), 1, types.MaxSlot
+					binary.LittleEndian.PutUint64(transfer.Reference[:], random.Uint64())
 					transfers[i] = types.SignedTransfer{Transfer: transfer, Signature: fixture.Sign(network.GetKey("account", sender), network.Rules.Domains.Transfer, &transfer)}
 					hash := ssz.Root(&transfer)
 					next[sender] = types.Transfer{Nonce: transfer.Nonce + 1, PreviousHash: [8]byte(hash[:])}

@@ -7,10 +7,11 @@
 // Locks are taken in this order:
 //
 //  1. Archive.mutex, for snapshot files and finalized block files.
-//  2. Chain.importing, for a whole import or confirmation: the transition and the fsync of the block.
-//  3. Chain.writer, for a change of the tree. A finality proof takes only this one and the next.
-//  4. Reader.index, while the store's canonical chain differs from the view. No fsync runs under it.
-//  5. The mutex of one of StateCache, SetRegistry, CertificatePool, ImportQueue and FailureTracker.
+//  2. Chain.importing, for the transition of an import or a confirmation.
+//  3. Chain.committing, from the end of an import's transition, over the fsync of its block, until that is in the tree.
+//  4. Chain.writer, for a change of the tree. A finality proof takes only this one and the next.
+//  5. Reader.index, while the store's canonical chain differs from the view. No fsync runs under it.
+//  6. The mutex of one of StateCache, SetRegistry, CertificatePool, ImportQueue and FailureTracker.
 package chain
 
 import (
@@ -62,6 +63,8 @@ type Options struct {
 	// RetainEpochs is the number of epochs with finality to keep; 0 keeps all.
 	RetainEpochs uint64
 	Pin          *store.Pin
+	// StartJob, if set, runs job concurrently. Without it a block is written after its transition instead of during it.
+	StartJob func(job func())
 }
 
 // Chain orders the changes of its parts, each of which owns its state. It is safe for concurrent
@@ -76,7 +79,9 @@ type Chain struct {
 	Archive      *Archive
 	Queue        *ImportQueue
 
-	importing sync.Mutex
+	importing, committing sync.Mutex
+	// committedRoot is the latest block that has taken committing. importing guards it.
+	committedRoot types.Root
 	// writer guards tree.
 	writer sync.Mutex
 	tree   *tree
@@ -134,9 +139,15 @@ func Open(options Options, genesisState *state.State) (*Chain, error) {
 func (c *Chain) WaitForImport() {
 	c.importing.Lock()
 	defer c.importing.Unlock()
+	c.waitForCommit()
 }
 
-// IsImporting reports whether an import is running.
+func (c *Chain) waitForCommit() {
+	c.committing.Lock()
+	defer c.committing.Unlock()
+}
+
+// IsImporting reports whether a transition is running.
 func (c *Chain) IsImporting() bool {
 	if !c.importing.TryLock() {
 		return true

@@ -14,6 +14,7 @@ func (c *Chain) AdoptAnchor(record *types.FinalizedRecord, block *types.Block, a
 	defer c.Archive.mutex.Unlock()
 	c.importing.Lock()
 	defer c.importing.Unlock()
+	c.waitForCommit()
 	c.writer.Lock()
 	defer c.writer.Unlock()
 	next := &c.tree.next

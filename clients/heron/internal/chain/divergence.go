@@ -96,7 +96,7 @@ func (f *FailureTracker) IsDiverged() bool { return f.getDivergence() != nil }
 // IsHeadFrozen reports whether the node cannot follow the chain, so that its head knows neither proposers nor inclusions.
 func (c *Chain) IsHeadFrozen() bool { return c.Failures.IsDiverged() || c.IsUpgradeRequired() }
 
-func (c *Chain) recordFailure(block *types.Block, cause error) {
+func (c *Chain) recordFailure(block *types.Block, getEntry func() *store.Entry, cause error) {
 	if c.Failures.IsFailedOrDescendant(block.Root) {
 		return
 	}
@@ -105,7 +105,7 @@ func (c *Chain) recordFailure(block *types.Block, cause error) {
 	if forgotten := c.Failures.evictOldestIfFull(); forgotten != nil {
 		c.Store.FreeBlock(forgotten.entry)
 	}
-	c.Failures.put(c.Failures.failed, block.Root, &failedBlock{c.Store.AppendBlock(block), cause})
+	c.Failures.put(c.Failures.failed, block.Root, &failedBlock{getEntry(), cause})
 	if c.Hooks.OnFailure != nil {
 		c.Hooks.OnFailure()
 	}

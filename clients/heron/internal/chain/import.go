@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
@@ -16,6 +17,9 @@ var ErrFailed = errors.New("the block failed")
 
 // checkImport implements FC-IMPORT-1 to FC-IMPORT-4 and returns the parent.
 func (c *Chain) checkImport(block *types.Block) (*store.Entry, error) {
+	if block.Root == c.committedRoot || block.Header.ParentRoot == c.committedRoot {
+		c.waitForCommit()
+	}
 	slot, finalized := block.Header.GetSlot(), c.GetView().Finalized.Header.Position
 	switch {
 	case c.Rules.Config.IsFuture(slot, c.Clock.NowMs()):
@@ -46,28 +50,46 @@ func newUnknownParentError(block *types.Block) error {
 func (c *Chain) Import(block *types.Block) error {
 	removeFromQueue := c.Queue.Add(block)
 	defer removeFromQueue()
+	getEntry := sync.OnceValue(func() *store.Entry { return c.Store.AppendBlock(block) })
+	imported, parentState, err := c.executeBlock(block, getEntry)
+	if err != nil {
+		return err
+	}
+	defer c.committing.Unlock()
+	return c.commitImport(imported, getEntry(), parentState)
+}
+
+// executeBlock runs the transition, while getEntry writes the block. On success the caller holds c.committing.
+// The next transition thus waits for this block's fsync only if it needs the block.
+func (c *Chain) executeBlock(block *types.Block, getEntry func() *store.Entry) (_ *Import, parentState *state.State, _ error) {
 	c.importing.Lock()
 	defer c.importing.Unlock()
 	parent, err := c.checkImport(block)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	parentState, err := c.States.loadState(parent)
+	parentState, err = c.States.loadState(parent)
 	if err != nil {
 		c.lockAndChange(func() { c.tree.discardIfUnreadable(parent.Root) })
-		return newUnknownParentError(block)
+		return nil, nil, newUnknownParentError(block)
 	}
 	startTime := c.Clock.Monotonic()
+	if err := c.Rules.CheckHeader(parentState.GetSchedule(), block, transition.Options{}); err != nil {
+		return nil, nil, err
+	}
+	// A correctly signed block is written once, whether it is valid or fails.
+	if c.StartJob != nil && !c.Failures.IsFailedOrDescendant(block.Root) {
+		c.StartJob(func() { getEntry() })
+	}
 	postState, err := c.runTransition(parentState, block)
 	if err != nil {
-		if postState == nil {
-			return err
-		}
-		c.recordFailure(block, err)
-		return fmt.Errorf("%w: %w", ErrFailed, err)
+		c.recordFailure(block, getEntry, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrFailed, err)
 	}
 	imported := &Import{Block: block, PostState: postState, Duration: c.Clock.Monotonic() - startTime}
-	return c.commitImport(imported, c.Store.AppendBlock(block), parentState)
+	c.committing.Lock()
+	c.committedRoot = block.Root
+	return imported, parentState, nil
 }
 
 // commitImport adds an executed block, whose bytes are durable, to the tree.
@@ -108,12 +130,9 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 	return nil
 }
 
-// runTransition reuses the post-state of a block that this node has built or confirmed.
+// runTransition takes a correctly signed block. It reuses the post-state of a block that this node has built or confirmed.
 func (c *Chain) runTransition(parentState *state.State, block *types.Block) (*state.State, error) {
 	if postState := c.States.takePrepared(block.Root); postState != nil {
-		if err := c.Rules.CheckHeader(parentState.GetSchedule(), block, transition.Options{}); err != nil {
-			return nil, err
-		}
 		return postState, nil
 	}
 	return c.Rules.Apply(block.Header.ParentRoot, parentState, block, transition.Options{ListUnverified: c.Hooks.ListUnverified})

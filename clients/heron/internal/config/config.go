@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -229,12 +230,12 @@ func (c *Config) checkOptions() error {
 }
 
 // NewLogger returns the logger that the flags describe.
-func (c *Config) NewLogger() *slog.Logger {
+func (c *Config) NewLogger(output io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
 	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(output, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(output, options))
 }
 
 // JoinAddress returns host:port.

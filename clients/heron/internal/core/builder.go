@@ -12,6 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -19,8 +20,7 @@ import (
 
 // Limits of PART-PREVIEW-1.
 const (
-	previewStepsPerSlot = 12
-	minPreviewParts     = 4
+	minPreviewParts = 4
 )
 
 // Builder prepares and builds the blocks of the attached signers.
@@ -54,21 +54,21 @@ func (b *Builder) Prepare() time.Duration {
 	if b.slot <= b.core.Chain.GetView().Head.Header.GetSlot() || b.slot+1 < slot {
 		b.prefix = nil
 	}
-	isPreviousDone := b.core.Chain.GetView().Head.Header.GetSlot()+1 >= slot || b.core.IsSlotPast(1, 2)
+	isPreviousDone := b.core.Chain.GetView().Head.Header.GetSlot()+1 >= slot || b.core.IsSlotPast(timing.BlockOverdue)
 	if !isPreviousDone || !b.core.IsReady() {
 		return 0
 	}
 	if b.slot != slot {
 		b.slot, b.prefix, b.previewCount, b.nextPreviewAt, b.summed = slot, nil, 0, 0, sumRequest{}
 	}
-	if b.core.IsSlotPast(5, 6) {
+	if b.core.IsSlotPast(timing.SumRequest) {
 		b.requestSums()
 	}
 	if !b.isPreviewer() || b.core.Sync.IsCatchingUp() {
 		return 0
 	}
 	if now := b.core.Chain.Clock.Monotonic(); now >= b.nextPreviewAt {
-		b.nextPreviewAt = now + b.core.Config.Slots(1)/previewStepsPerSlot
+		b.nextPreviewAt = now + timing.PreviewInterval.Get(b.core.Config)
 		b.publishPreview()
 	}
 	return max(b.nextPreviewAt-b.core.Chain.Clock.Monotonic(), time.Millisecond)
@@ -167,7 +167,7 @@ func (b *Builder) getParentWait(slot uint64, isAwaited func(types.Root) bool) ti
 	case c.Chain.Queue.ContainsFunc(isBetter) || slices.ContainsFunc(c.Chain.Certificates.List(), isMissing):
 		return c.getTimeUntilSlot(slot + 1)
 	case c.Parts.IsAssembling(isBetter):
-		return c.getTimeUntilSlot(slot) + c.Config.Slots(1)/6
+		return c.getTimeUntilSlot(slot) + timing.BuildAssemblyWait.Get(c.Config)
 	}
 	return 0
 }

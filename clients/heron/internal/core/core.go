@@ -15,6 +15,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
@@ -159,9 +160,9 @@ func (c *Core) arePeersConfigured() bool {
 // IsReady reports whether the node may serve signers, head queries and submissions.
 func (c *Core) IsReady() bool { return c.Sync.RefreshState() == syncer.Ready }
 
-// IsSlotPast reports whether the clock is at least numerator/denominator into its slot.
-func (c *Core) IsSlotPast(numerator, denominator int) bool {
-	return c.Config.GetSlotOffset(c.Chain.Clock.NowMs()) >= c.Config.Slots(numerator)/time.Duration(denominator)
+// IsSlotPast reports whether the clock has reached offset in its slot.
+func (c *Core) IsSlotPast(offset timing.SlotOffset) bool {
+	return c.Config.GetSlotOffset(c.Chain.Clock.NowMs()) >= offset.Get(c.Config)
 }
 
 // getTimeUntilSlot is negative once slot has started.

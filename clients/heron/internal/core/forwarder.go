@@ -5,6 +5,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -56,9 +57,9 @@ func (c *Core) PlanForwarding(previous ForwardPlan) ForwardPlan {
 	}
 	request := pool.ForwardRequest{
 		Slot: plan.Slot, IsHeadFrozen: isHeadFrozen, ReservedCount: c.Chain.GetBlockLimit() / earlyReserveDivisor,
-		IsResendDue: isHeadFrozen || c.Chain.GetView().Head.Header.GetSlot()+1 >= plan.Slot || c.IsSlotPast(1, 2),
+		IsResendDue: isHeadFrozen || c.Chain.GetView().Head.Header.GetSlot()+1 >= plan.Slot || c.IsSlotPast(timing.BlockOverdue),
 	}
-	if c.IsSlotPast(5, 6) {
+	if c.IsSlotPast(timing.LateForwarding) {
 		request.ReservedCount = c.Chain.GetBlockLimit() / lateReserveDivisor
 	}
 	plan.Transfers = c.Pool.AppendUnsent(plan.Transfers, request)

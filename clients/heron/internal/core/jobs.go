@@ -8,6 +8,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -76,7 +77,7 @@ func (s *Signer) newConfirmJob(request *wire.ConfirmRequest) *Job {
 		respond(wire.VerdictMismatch)
 		return nil
 	}
-	parentDeadline := c.Chain.Clock.Monotonic() + c.Config.Slots(1)/12
+	parentDeadline := c.Chain.Clock.Monotonic() + timing.ConfirmationParent.Get(c.Config)
 	getPartial := sync.OnceValue(func() *partialBlock {
 		partial := c.newPartialBlock(&request.Proposal, request.Builder.PublicKey)
 		s.confirmation.Store(partial)
@@ -87,7 +88,7 @@ func (s *Signer) newConfirmJob(request *wire.ConfirmRequest) *Job {
 	})
 	return &Job{
 		GetWait: func() time.Duration {
-			partsWait := getPartial().getWait(c.Config.Slots(1) / 6)
+			partsWait := getPartial().getWait(timing.ConfirmationPart.Get(c.Config))
 			switch {
 			case c.Chain.Queue.Contains(header.ParentRoot):
 				return c.Config.Slots(1)

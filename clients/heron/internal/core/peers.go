@@ -4,12 +4,10 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
-
-// maxStatusesPerSlot paces the statuses that follow head changes (NET-STATUS-1).
-const maxStatusesPerSlot = 16
 
 // StatusPacer decides when all peers get a status (NET-STATUS-1). Its zero value has sent none.
 type StatusPacer struct {
@@ -25,12 +23,12 @@ type StatusPacer struct {
 func (p *StatusPacer) TakeDue(c *Core) (isDue bool, wait time.Duration) {
 	nowMs, now := c.Chain.Clock.NowMs(), c.Chain.Clock.Monotonic()
 	slot, head, state := c.Config.SlotAt(nowMs), c.Chain.GetView().Head.Root, c.Sync.RefreshState()
-	isEarly := 3*(nowMs-c.Config.SlotStartMs(slot)) < 2*int64(c.Config.SlotDurationMs)
+	isEarly := c.Config.GetSlotOffset(nowMs) < timing.IdleStatus.Get(c.Config)
 	isBacked := c.Signers.IsBacked()
 	if head == p.sentHead && state == p.sentState && (p.wasBacked || !isBacked) && (slot == p.sentSlot || isEarly) {
 		return false, 0
 	}
-	wait = p.sentAt + c.Config.Slots(1)/maxStatusesPerSlot - now
+	wait = p.sentAt + timing.StatusInterval.Get(c.Config) - now
 	if p.hasSent && wait > 0 {
 		return false, wait
 	}

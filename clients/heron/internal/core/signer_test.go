@@ -20,7 +20,7 @@ import (
 // testSigner is a signer's side of a connection. It implements SignerConnection.
 type testSigner struct {
 	*Signer
-	t        *testing.T
+	t        testing.TB
 	received map[byte][]byte
 	kinds    []byte
 	refusal  error
@@ -35,7 +35,7 @@ func (s *testSigner) Send(frames ...wire.Frame) {
 	}
 }
 
-func attachSigner(t *testing.T, n *testNode, member, groupID uint64) *testSigner {
+func attachSigner(t testing.TB, n *testNode, member, groupID uint64) *testSigner {
 	s := &testSigner{t: t, received: map[byte][]byte{}}
 	var err error
 	s.Signer, err = n.Signers.Connect(types.EdKey{}, member, s)

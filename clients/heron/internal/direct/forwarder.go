@@ -10,6 +10,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/core"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -19,9 +20,6 @@ const (
 	maxRouteRequestsPerSlot = 2
 	// minEarlyBatchTransfers accepted transfers are sent at once. Fewer wait for the next tick (FORWARD-3).
 	minEarlyBatchTransfers = 1024
-	// lateFlushesPerSlot paces the batches at the end of a slot; FORWARD-3 requires at least 120.
-	lateFlushesPerSlot = 150
-	redialsPerSlot     = 6
 )
 
 // Forwarder carries out the core's forwarding plans.
@@ -60,9 +58,9 @@ func (f *Forwarder) run(ctx context.Context) {
 // paceFlushes follows submissions. For most of a slot the ticks send them, in few batches.
 func (f *Forwarder) paceFlushes() time.Duration {
 	c := f.server.Core
-	if c.IsSlotPast(5, 6) {
+	if c.IsSlotPast(timing.LateForwarding) {
 		f.isFlushDue.Notify()
-		time.Sleep(c.Config.Slots(1) / lateFlushesPerSlot)
+		time.Sleep(timing.LateFlushInterval.Get(c.Config))
 	} else if c.Pool.GetAcceptedCount()-f.plannedCount.Load() >= minEarlyBatchTransfers {
 		f.isFlushDue.Notify()
 	}
@@ -80,8 +78,8 @@ func (f *Forwarder) forward(ctx context.Context) time.Duration {
 	for _, node := range f.plan.Targets {
 		f.getTarget(node).setTransfers(f.plan.Slot, f.plan.Transfers)
 	}
-	if f.plan.LacksRoute && c.IsSlotPast(1, 6) && time.Now().After(f.nextRequestAt) {
-		f.nextRequestAt = time.Now().Add(c.Config.Slots(1) / 3)
+	if f.plan.LacksRoute && c.IsSlotPast(timing.RouteRequestStart) && time.Now().After(f.nextRequestAt) {
+		f.nextRequestAt = time.Now().Add(timing.RouteRequestInterval.Get(c.Config))
 		requestCount := f.routeRequests.Increment(c.Chain.GetClockSlot())
 		if requestCount <= maxRouteRequestsPerSlot {
 			go f.server.RequestRoutes(ctx)

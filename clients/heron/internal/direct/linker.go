@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -93,7 +94,7 @@ func (t *LinkTable) listDialableEntries(member uint64) (entries []*wire.PeerEntr
 func (t *LinkTable) adjustMember(ctx context.Context, entries, routeEntries []*wire.PeerEntry, linkedKeys []types.EdKey, previouslySelectedAt map[grid.Origin]time.Time) {
 	now := time.Now()
 	selected, areAllLinked := t.policy.selectNodes(entries, now), true
-	minSelectionAge := t.server.Core.Config.Slots(1) / 2
+	minSelectionAge := timing.LinkReselection.Get(t.server.Core.Config)
 	if len(linkedKeys) >= 2 {
 		minSelectionAge = t.server.Core.Config.Slots(1) // With two links to the member, another is not urgent (GRID-LINK-1).
 	}
@@ -174,7 +175,7 @@ func (t *LinkTable) startDial(ctx context.Context, entry *wire.PeerEntry) {
 
 // dialLink may return a connection with an error; the caller finishes it.
 func (t *LinkTable) dialLink(ctx context.Context, entry *wire.PeerEntry) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(t.server.Core.Config.Slots(1)/2, 2*time.Second))
+	ctx, cancel := context.WithTimeout(ctx, max(timing.LinkDial.Get(t.server.Core.Config), 2*time.Second))
 	defer cancel()
 	c, err := t.server.dial(ctx, entry.PublicKey, string(entry.DirectAddress))
 	if err != nil {

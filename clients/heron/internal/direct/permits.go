@@ -10,8 +10,6 @@ const (
 	// verifies one at a time. Without a permit, a batch above smallBatchBytes stays in its socket.
 	maxBatchPermits = 4
 	smallBatchBytes = 32 << 10
-	// permitLeasesPerSlot bounds how long a slow sender keeps a permit from the others.
-	permitLeasesPerSlot = 6
 )
 
 // permitPool limits the large payloads in memory. Its capacity is the number of permits.

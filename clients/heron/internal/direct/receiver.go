@@ -3,6 +3,7 @@ package direct
 import (
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -40,7 +41,7 @@ func (s *Server) receiveBatch(c *connection, header frameHeader) error {
 		s.Core.Pool.ReceiveBatch(c.member, batch)
 		return nil
 	}
-	lease := s.Core.Config.Slots(1) / permitLeasesPerSlot
+	lease := timing.BatchPermitLease.Get(s.Core.Config)
 	if header.length <= smallBatchBytes {
 		return s.memberPermits[c.member].runWithPermit(lease, read, handle)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -33,7 +34,7 @@ func startTarget(server *Server, address targetAddress) *target {
 	go wake.RunOnSignals(ctx, func() time.Duration {
 		err := t.connectAndSend(ctx)
 		server.Logger.Debug("a forwarding connection ended", "address", t.address, "error", err)
-		return server.Core.Config.Slots(1) / redialsPerSlot
+		return timing.Redial.Get(server.Core.Config)
 	})
 	return t
 }

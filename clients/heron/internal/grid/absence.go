@@ -6,6 +6,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -68,7 +69,7 @@ func (p *Pool) ListAbsentGroups(committee *state.Committee) (absent []types.SetE
 // pollAbsentGroups asks each member who has voted, when no certificate shows it.
 func (p *Pool) pollAbsentGroups() {
 	a, config, clockSlot := &p.absence, &p.Rules.Config, p.getClockSlot()
-	isFirstHalf := config.GetSlotOffset(p.Clock.NowMs()) < config.Slots(1)/2
+	isFirstHalf := config.GetSlotOffset(p.Clock.NowMs()) < timing.PollEnd.Get(config)
 	if a.polled != nil && (!isFirstHalf || clockSlot != a.lastPollSlot) {
 		signers := ssz.NewBitlist(len(a.polled.committee.Entries))
 		for _, t := range slices.Concat(a.polled.votes, a.polled.claims) {

@@ -11,13 +11,11 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
-
-// TicksPerSlot defines the unit of the grid's timers.
-const TicksPerSlot = 120
 
 // Chain is what a Pool reads of the chain. Neither method may wait for an import.
 type Chain interface {
@@ -134,7 +132,9 @@ func (p *Pool) isOwn(o Origin) bool   { return o.Member == p.Self.Member }
 
 func (p *Pool) getSegmentLimit() int { return p.Chain.GetHead().State.GetSegmentLimit(&p.Rules.Config) }
 
-func (p *Pool) getTicks(count int) time.Duration { return p.Rules.Config.Slots(count) / TicksPerSlot }
+func (p *Pool) getTicks(count int) time.Duration {
+	return (timing.BlockTimer(count) * timing.GridTick).Get(&p.Rules.Config)
+}
 
 // TakeActions returns the actions since the last call.
 func (p *Pool) TakeActions() Actions {

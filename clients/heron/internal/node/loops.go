@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 )
 
 const (
-	// ticksPerSlot ticks are aligned to the slot, so that they hit its start, half, two thirds and five sixths.
-	ticksPerSlot        = 6
 	progressLogInterval = 2 * time.Second
 	// backfillDelaySlots leaves the servers to nodes that started together with this one and are still joining.
 	backfillDelaySlots = 4
@@ -99,9 +98,9 @@ func (n *node) newClock() func() time.Duration {
 		slot := config.SlotAt(nowMs)
 		n.sendTick(slot != lastSlot)
 		lastSlot = slot
-		nextTick := (nowMs-config.SlotStartMs(slot))*ticksPerSlot/durationMs + 1
-		nextMs := config.SlotStartMs(slot) + (nextTick*durationMs+ticksPerSlot-1)/ticksPerSlot
-		return time.Duration(min(max(nextMs-clock.NowMs(), 1), durationMs/ticksPerSlot+1)) * time.Millisecond
+		nextTick := (nowMs-config.SlotStartMs(slot))*timing.TicksPerSlot/durationMs + 1
+		nextMs := config.SlotStartMs(slot) + (nextTick*durationMs+timing.TicksPerSlot-1)/timing.TicksPerSlot
+		return time.Duration(min(max(nextMs-clock.NowMs(), 1), durationMs/timing.TicksPerSlot+1)) * time.Millisecond
 	}
 }
 

@@ -30,6 +30,7 @@ import (
 type Options struct {
 	Flags  *config.Config
 	Faults *faults.Injector
+	Logger *slog.Logger
 	// Client is "name/version".
 	Client string
 	// Fatal reports an unrecoverable error and ends the process.
@@ -124,7 +125,7 @@ func openNode(options Options, network *config.Network) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &node{logger: flags.NewLogger(), faults: options.Faults, metrics: metrics.New(), collector: startCollectorTuner()}
+	n := &node{logger: options.Logger, faults: options.Faults, metrics: metrics.New(), collector: startCollectorTuner()}
 	c, err := openChain(options, network, n.logger)
 	if err != nil {
 		return nil, err

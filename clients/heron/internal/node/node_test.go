@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -44,5 +45,5 @@ func TestSignalDuringTheStartIsNoError(t *testing.T) {
 	cancel()
 	// Run leaves the store open, so its background work may fail once the test has removed the directory.
 	stopGoroutine := func(error) { runtime.Goexit() }
-	fixture.Check(t, Run(ctx, Options{Flags: settings, Faults: injector, Fatal: stopGoroutine}))
+	fixture.Check(t, Run(ctx, Options{Logger: slog.New(slog.DiscardHandler), Flags: settings, Faults: injector, Fatal: stopGoroutine}))
 }

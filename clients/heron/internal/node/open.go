@@ -92,5 +92,6 @@ func openChain(options Options, network *config.Network, logger *slog.Logger) (*
 	rules.DistortStateRoot = options.Faults.DistortStateRoot
 	return chain.Open(chain.Options{
 		Rules: rules, Store: database, Clock: systemClock{time.Now(), options.Faults}, Logger: logger, RetainEpochs: flags.RetainEpochs, Pin: flags.Pin,
+		StartJob: func(job func()) { go job() },
 	}, genesisState)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -157,7 +158,7 @@ func (n *Network) handleRefusal(s *session) {
 	}
 	s.mutex.Unlock()
 	if hasUntried {
-		time.AfterFunc(n.Core.Config.Slots(5)/4, func() {
+		time.AfterFunc(timing.CredentialRedial.Get(n.Core.Config), func() {
 			if n.dialer.canDial(s.key, true) {
 				n.dialer.startDial(n.gossip.ctx, dialRequest{entry: entry})
 			}

@@ -11,6 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/heron/internal/readiness"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -128,7 +129,7 @@ func (d *discovery) adjustPeers() time.Duration {
 		d.runSlotDuties(c, isStalled, survey)
 	}
 	if len(c.live) == 0 { // Each delayed address is tried as soon as its delay ends.
-		return d.Core.Config.Slots(1) / 6
+		return timing.Redial.Get(d.Core.Config)
 	}
 	return 0
 }
@@ -284,7 +285,7 @@ func (d *discovery) dialForFence(c *peerCounts, wait time.Duration) {
 	for _, index := range rand.Perm(len(members)) {
 		if entry := d.chooseEntry(members[index], true); entry != nil && !c.isSampled[members[index]] && dialCount < maxFenceDials {
 			dialCount++
-			d.nextFenceAt = time.Now().Add(d.Core.Config.Slots(1) / 2) // Each slot's start is then due.
+			d.nextFenceAt = time.Now().Add(timing.FenceDialInterval.Get(d.Core.Config))
 			d.dialer.startDial(d.ctx, dialRequest{*entry, true})
 		}
 	}

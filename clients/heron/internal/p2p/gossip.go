@@ -2,7 +2,6 @@ package p2p
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -17,9 +16,11 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"google.golang.org/protobuf/proto"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/digest"
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
 	"puddlewick.example/puddlewick/clients/heron/internal/metrics"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -205,7 +206,7 @@ func (g *gossipRouter) retryAfterImports(attempt func() (isFinal bool)) {
 	}
 	select {
 	case g.delayed <- struct{}{}:
-		wake.WaitUntil(&g.Core.Signals.Chain, g.Core.Config.Slots(1)/3, attempt)
+		wake.WaitUntil(&g.Core.Signals.Chain, timing.ParentImport.Get(g.Core.Config), attempt)
 		<-g.delayed
 	default:
 	}
@@ -241,9 +242,6 @@ func (n *Network) scheduleImport(block *types.Block) {
 
 // computeMessageID implements GOSSIP-1. The zero byte delimits topic, which can be a prefix of another topic.
 func computeMessageID(topic, data []byte) [20]byte {
-	hasher := sha256.New()
-	hasher.Write(topic)
-	hasher.Write([]byte{0})
-	hasher.Write(data)
-	return [20]byte(hasher.Sum(make([]byte, 0, sha256.Size)))
+	sum := digest.SumParts(topic, []byte{0}, data)
+	return [20]byte(sum[:])
 }

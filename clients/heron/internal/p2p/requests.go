@@ -16,6 +16,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/core"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -240,7 +241,7 @@ func (n *Network) answerRequest(s *session, stream network.Stream) error {
 		if changed := n.Core.Signals.Chain.Next(); length > throttleBytes && n.Core.Chain.IsImporting() {
 			select {
 			case <-changed:
-			case <-time.After(n.Core.Config.Slots(1) / 6):
+			case <-time.After(timing.ImportPriority.Get(n.Core.Config)):
 			}
 		}
 		writeErr = wire.CopyFrame(writer, wire.ResponseData, length, data)

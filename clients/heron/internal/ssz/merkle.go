@@ -1,11 +1,10 @@
 package ssz
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
-	"github.com/prysmaticlabs/gohashtree"
+	"puddlewick.example/puddlewick/clients/heron/internal/digest"
 )
 
 // Hash is a node of a Merkle tree.
@@ -27,12 +26,12 @@ func HashPair(left, right Hash) Hash {
 	var input [64]byte
 	copy(input[:], left[:])
 	copy(input[32:], right[:])
-	return sha256.Sum256(input[:])
+	return digest.Sum(input[:])
 }
 
 // HashLayer replaces an even number of nodes with their parents, in place, and returns the parents.
 func HashLayer(nodes []Hash) []Hash {
-	if err := gohashtree.Hash(nodes, nodes); err != nil {
+	if err := digest.SumPairs(nodes, nodes); err != nil {
 		panic(fmt.Sprintf("ssz: hash a layer of %d nodes: %v", len(nodes), err))
 	}
 	return nodes[:len(nodes)/2]

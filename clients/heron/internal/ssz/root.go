@@ -7,13 +7,14 @@ import (
 	"sync"
 
 	fastssz "github.com/ferranbt/fastssz"
-	"github.com/prysmaticlabs/gohashtree"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/digest"
 )
 
 // batchValueCount values are hashed together: enough for the SIMD lanes, few enough for the L1 cache.
 const batchValueCount = 64
 
-var hashers = sync.Pool{New: func() any { return fastssz.NewHasherWithHashFn(gohashtree.HashByteSlice) }}
+var hashers = sync.Pool{New: func() any { return fastssz.NewHasherWithHashFn(digest.SumBytePairs) }}
 
 var nodeBuffers = sync.Pool{New: func() any { return new([]Hash) }}
 

@@ -2,10 +2,10 @@ package state
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/digest"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -125,12 +125,12 @@ func (s *Schedule) GetSegmentProposer(genesisRoot types.Root, position types.Pos
 // drawGroups yields a slot's draws, from number 0.
 func (s *Schedule) drawGroups(genesisRoot types.Root, slot uint64) iter.Seq2[int, uint64] {
 	return func(yield func(int, uint64) bool) {
-		seed := sha256.Sum256(binary.LittleEndian.AppendUint64(genesisRoot[:], slot))
+		seed := digest.Sum(binary.LittleEndian.AppendUint64(genesisRoot[:], slot))
 		for number := range types.MaxProposerDraws {
 			if !yield(number, s.Committee.drawGroup(seed)) {
 				return
 			}
-			seed = sha256.Sum256(seed[:])
+			seed = digest.Sum(seed[:])
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 )
 
 // A node that lacks CPU finds every peer slow. The rules in this file keep it from then fetching
@@ -11,7 +13,7 @@ import (
 
 // getFrameTimeout returns the wait for one frame that makes a fetch slow (SYNC-FETCH-3).
 func (s *Scheduler) getFrameTimeout() time.Duration {
-	return max(s.config.Slots(1)/6, 500*time.Millisecond)
+	return max(timing.FetchFrame.Get(s.config), 500*time.Millisecond)
 }
 
 func (s *Scheduler) isOverdue(task *Task) bool {

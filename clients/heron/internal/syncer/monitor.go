@@ -8,6 +8,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/readiness"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -117,7 +118,7 @@ func (m *Monitor) refreshPeriod() period {
 
 // isValid reports whether the chain is unchanged, and both clocks have advanced by a negligible share of any deadline.
 func (m *Monitor) isValid(cached *evaluation) bool {
-	nowMs, lifetime := m.Chain.Clock.NowMs(), m.config.Slots(1)/1000
+	nowMs, lifetime := m.Chain.Clock.NowMs(), timing.ReadinessCache.Get(m.config)
 	return cached.view == m.Chain.GetView() && m.getNow()-cached.now <= lifetime &&
 		nowMs >= cached.nowMs && nowMs-cached.nowMs <= lifetime.Milliseconds() && m.config.SlotAt(nowMs) == m.config.SlotAt(cached.nowMs)
 }

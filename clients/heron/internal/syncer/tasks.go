@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/readiness"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -146,7 +147,7 @@ func (s *Scheduler) nextReadyTask() (*Task, time.Duration) {
 			peer.orphan, peer.certificate = nil, nil
 			continue
 		default:
-			deliveryWait := min(s.config.Slots(1)/6, s.config.Slots(1)/time.Duration(2*s.Chain.GetSegmentLimit()))
+			deliveryWait := timing.GossipDelivery.Get(s.config, s.Chain.GetSegmentLimit())
 			remaining = max(peer.announcedAt+deliveryWait-s.getNow(), s.GetFetchDelay(peer.headRoot), s.GetFetchDelay(peer.status.Head.ParentRoot))
 		}
 		if remaining <= 0 {

@@ -1,0 +1,11 @@
+//go:build goexperiment.simd && amd64 && !go1.28
+
+package digest
+
+import "simd/archsimd"
+
+func clearUpperHalves() {
+	if archsimd.X86.AVX() {
+		archsimd.ClearAVXUpperBits()
+	}
+}
