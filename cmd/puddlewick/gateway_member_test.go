@@ -153,16 +153,21 @@ func TestGatewayWithAMistypedMemberStoresAndAnswersNothing(t *testing.T) {
 	f := newBankFixture(t)
 	rotated := sdktest.NewNetwork(1, 1)
 	rotated.RotateAccountKey(0)
-	const uetr = "11111111-2222-4333-8444-000000000001"
-	paidPath := filepath.Join(t.TempDir(), "outbox")
 	stop := f.network.RunSlots(func(int) { f.network.Advance() })
 	defer stop()
 	ctx, cancel := context.WithTimeout(withNetworkClock(t.Context(), f.network), time.Minute)
 	defer cancel()
 	nodeOption := " --node " + f.NodeURLs[1]
-	if err := f.executeLine(ctx, io.Discard, "transfer send --from 1 --to 2 --amount 5 --uetr "+uetr+nodeOption+" --outbox "+paidPath+" --key "+f.KeyPath); err != nil {
+	payer, err := outbox.Open(filepath.Join(t.TempDir(), "outbox"), outbox.Options{Config: f.network.Config, Nodes: f.network.NewPool(1, f.network), Keys: f.network})
+	if err != nil {
 		t.Fatal(err)
 	}
+	payment := outbox.Payment{UETR: sdk.NewUETR(), Sender: 1, Recipient: 2, Amount: 5}
+	_, err = payer.Pay(ctx, payment)
+	if err := errors.Join(err, payer.Close()); err != nil {
+		t.Fatal(err)
+	}
+	uetr := payment.UETR.String()
 
 	_, port, _ := net.SplitHostPort(strings.TrimPrefix(f.NodeURLs[1], "http://")) // The node reserves it on 127.0.0.1.
 	address, token := "127.0.0.2:"+port, strings.Repeat("a", 32)
