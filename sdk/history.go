@@ -29,7 +29,7 @@ func (c *Client) ReadHeaders(ctx context.Context, from, to types.Position) iter.
 				return
 			}
 			pageSlotCount := headers[len(headers)-1].Header.Position.GetSlot() - from.GetSlot()
-			blocksPerSlot = min(uint64(len(headers))/max(pageSlotCount, 1), types.MaxSegments)
+			blocksPerSlot = max(uint64(len(headers))/max(pageSlotCount, 1), 1)
 			for _, signed := range headers {
 				header := signed.Header
 				if header.Position.IsAfter(to) {

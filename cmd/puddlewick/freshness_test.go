@@ -72,10 +72,12 @@ func TestAnswersWithoutACurrentProofAreMarked(t *testing.T) {
 
 func TestNotFoundNeedsACurrentProof(t *testing.T) {
 	t.Parallel()
+	id := types.Transfer{Amount: 1}.ID().String()
 	for line, absence := range map[string]sdk.Code{
 		"account show 99": sdk.ErrNotFound, "account show 99 --state head": sdk.ErrNotFound,
 		"statement --account 99": sdk.ErrNotFound, "statement --account 99 --to-slot 1": sdk.ErrNotFound,
 		"account list --member 99": sdk.ErrUnknownMember, "feed --member 99": sdk.ErrUnknownMember,
+		"transfer status " + id: sdk.ErrTransferNotFound, "receipt get --output - " + id: sdk.ErrTransferNotFound,
 	} {
 		t.Run(line, func(t *testing.T) {
 			f := newBankFixture(t)
@@ -88,6 +90,18 @@ func TestNotFoundNeedsACurrentProof(t *testing.T) {
 				t.Errorf("error=%v in a stall, expected only ErrInconclusive", err)
 			}
 		})
+	}
+}
+
+func TestNodeCannotDenyAFinalizedTransfer(t *testing.T) {
+	f := newBankFixture(t)
+	f.payInSegments(7)
+	f.advanceSlots(2)
+	id := f.network.GetFinalizedChain()[1].Block.Body.Transfers[0].Transfer.ID()
+	nodes := f.network.NewPool(1, f.network)
+	_, err := queryTransfer(t.Context(), nodes, id, func() (sdk.TransferStatus, error) { return sdk.TransferStatus{}, sdk.ErrTransferNotFound })
+	if !errors.Is(err, sdk.ErrInconclusive) || errors.Is(err, sdk.ErrTransferNotFound) {
+		t.Errorf("error=%v, expected only ErrInconclusive", err)
 	}
 }
 

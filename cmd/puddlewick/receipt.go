@@ -54,9 +54,11 @@ func newReceiptGetCommand() *cobra.Command {
 			return err
 		}
 		var proven sdk.FeedItem
-		receipt, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (receipt []byte, err error) {
-			receipt, proven, err = verifier.GetReceipt(command.Context(), client, id)
-			return receipt, err
+		receipt, err := queryTransfer(command.Context(), nodes, id, func() ([]byte, error) {
+			return sdk.Call(command.Context(), nodes, func(client *sdk.Client) (receipt []byte, err error) {
+				receipt, proven, err = verifier.GetReceipt(command.Context(), client, id)
+				return receipt, err
+			})
 		})
 		if err != nil {
 			return err

@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -54,9 +56,28 @@ func (c *connection) getTransferStatus(ctx context.Context, id types.TransferID,
 		return sdk.TransferStatus{}, err
 	}
 	if wait == "" {
-		return nodes.GetTransferStatus(ctx, id)
+		return queryTransfer(ctx, nodes, id, func() (sdk.TransferStatus, error) { return nodes.GetTransferStatus(ctx, id) })
 	}
 	return nodes.WaitForTransfer(ctx, id, wait == "finalized")
+}
+
+// queryTransfer returns the sdk.ErrTransferNotFound of query only after a current proof that no finalized block has used id's nonce.
+func queryTransfer[T any](ctx context.Context, nodes *sdk.Pool, id types.TransferID, query func() (T, error)) (T, error) {
+	result, err := query()
+	if !errors.Is(err, sdk.ErrTransferNotFound) {
+		return result, err
+	}
+	sender, proofError := nodes.GetAccount(ctx, id.Sender())
+	if sender.IsCurrent && sender.Nonce <= id.Nonce() { // An account that does not exist has nonce 0.
+		return result, fmt.Errorf("%w\nno block up to %s has it", err, sender.FormatFinality())
+	}
+	// The pool has moved to the node with the latest proof.
+	result, err = query()
+	if !errors.Is(err, sdk.ErrTransferNotFound) {
+		return result, err
+	}
+	cause := cmp.Or(proofError, fmt.Errorf("a finalized block has used nonce=%d of account=%d; add another node", id.Nonce(), id.Sender()))
+	return result, fmt.Errorf("%w: the nodes do not report id=%s, which may be finalized: %s", sdk.ErrInconclusive, id, cause.Error())
 }
 
 // printResult prints only the status if result has no payment.
