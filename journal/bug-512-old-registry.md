@@ -8,7 +8,7 @@
 
 **Fix.** `governance.CallCurrentNode` confirms the latest finalized slot with `Pool.CheckAbsence`, and calls only a node that has it. The status, the export and every command that reads the registry with `--node` use it.
 
-**Test.** `TestOperatorCommandsRefuseAStateThatMayBeOld`, for a syncing and a cut-off node. It also shows that the commands work in a stall. It failed before the fix.
+**Test.** It failed before the fix, for a syncing and a cut-off node. [Bug 905](bug-905-old-answers.md) has since replaced the refusal by a mark, proved the registry, and replaced the test.
 
 **Cost.** These commands now compute the genesis state and verify the handoffs. They fail after two slots without a current node, which includes a removed member's node and, in a stall or on version 1, a node of 0.2.0. `--checkpoint-bundle` still works offline.
 
