@@ -46,13 +46,17 @@ func TestCheckAbsence(t *testing.T) {
 		"old_proof":     {clockSlot: 21, expected: sdk.ErrInconclusive, expectedRemediation: "wait for finality"},
 		"future_proof":  {clockSlot: 19, expected: sdk.ErrInconclusive, expectedRemediation: "clock"},
 		// Bugs 870 and 901: the own node is ready, and reports that it reaches all of the stake.
-		"stall":           {clockSlot: 99, expected: sdk.ErrInconclusive, expectedRemediation: "wait for finality"},
-		"later_proof":     {clockSlot: 99, lacksLastBlock: true, expected: sdk.ErrStaleProof},
-		"pruned_gap":      {gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5}, expected: sdk.ErrHistoryUnavailable, expectedRemediation: "add a node"},
-		"readable_gap":    {gaps: gaps, expected: sdk.ErrInconclusive},
-		"backfilling_gap": {gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5, IsBackfilling: true}, expected: sdk.ErrInconclusive, expectedRemediation: "wait"},
+		"stall":        {clockSlot: 99, expected: sdk.ErrInconclusive, expectedRemediation: "wait for finality"},
+		"later_proof":  {clockSlot: 99, lacksLastBlock: true, expected: sdk.ErrStaleProof},
+		"pruned_gap":   {gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5}, expected: sdk.ErrHistoryUnavailable, expectedRemediation: "add a node"},
+		"readable_gap": {gaps: gaps, expected: sdk.ErrInconclusive},
+		"backfilling_gap": {
+			gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5, IsBackfilling: true},
+			expected: sdk.ErrInconclusive, expectedRemediation: "wait",
+		},
 		"no_backfill_slot": {
-			gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5, AlterResponse: omitSyncFields}, expected: sdk.ErrInconclusive, expectedRemediation: "upgrade",
+			gaps: gaps, behavior: sdktest.Behavior{EarliestSlot: 5, AlterResponse: omitSyncFields},
+			expected: sdk.ErrInconclusive, expectedRemediation: "upgrade",
 		},
 		"gap_in_an_outage": {gaps: gaps, behavior: sdktest.Behavior{IsDown: true}, expected: sdk.ErrInconclusive, expectedRemediation: "start that node"},
 	} {

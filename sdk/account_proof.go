@@ -62,7 +62,8 @@ func (v *Verifier) replayAccount(ctx context.Context, client *Client, index uint
 	}
 	checkpoint := replay.account.Position
 	if finalized.Position.IsBefore(checkpoint) {
-		return nil, fmt.Errorf("%s: the latest finality proof is for position=%d, expected at least the checkpoint's %d", client.URL(), finalized.Position, checkpoint)
+		return nil, fmt.Errorf("%s: the latest finality proof is for position=%d, expected at least the checkpoint's %d",
+			client.URL(), finalized.Position, checkpoint)
 	}
 	from := checkpoint.GetSuccessor()
 	if historyStart != nil {

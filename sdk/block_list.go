@@ -175,7 +175,8 @@ func (v *Verifier) listAncestors(ctx context.Context, client *Client, from types
 		return nil, err
 	}
 	if !parent.Position.IsBefore(from) {
-		return nil, fmt.Errorf("%s: the first header from position=%d has a parent with position=%d, expected an earlier one", client.URL(), from, parent.Position)
+		return nil, fmt.Errorf("%s: the first header from position=%d has a parent with position=%d, expected an earlier one",
+			client.URL(), from, parent.Position)
 	}
 	return ids, nil
 }

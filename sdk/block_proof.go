@@ -45,7 +45,8 @@ func (v *Verifier) GetBlock(ctx context.Context, client *Client, root types.Root
 			return Block{}, fmt.Errorf("%s: the block at position=%d has root(body)=%s, expected %s", client.URL(), header.Position, bodyRoot, header.BodyRoot)
 		}
 		if len(body.Results) != len(body.Transfers) {
-			return Block{}, fmt.Errorf("STF-TRANSFER-2: %s: the block at position=%d has %d results, expected %d", client.URL(), header.Position, len(body.Results), len(body.Transfers))
+			return Block{}, fmt.Errorf("STF-TRANSFER-2: %s: the block at position=%d has %d results, expected %d",
+				client.URL(), header.Position, len(body.Results), len(body.Transfers))
 		}
 		return Block{BlockID{header.Position, root}, header.ParentRoot, header.Height, body}, nil
 	})
@@ -74,7 +75,9 @@ func (v *Verifier) ReadBlocks(ctx context.Context, client *Client, ids []BlockID
 }
 
 // visitFinalizedBlocks passes every block in from..to to visit. finalized comes from GetFinalizedHeader.
-func (v *Verifier) visitFinalizedBlocks(ctx context.Context, client *Client, finalized types.BlockHeader, from, to types.Position, visit func(Block) error) error {
+func (v *Verifier) visitFinalizedBlocks(
+	ctx context.Context, client *Client, finalized types.BlockHeader, from, to types.Position, visit func(Block) error,
+) error {
 	to = types.MinPosition(to, finalized.Position)
 	for from = types.MaxPosition(from, firstPosition); !from.IsAfter(to); {
 		ids, err := v.ListFinalizedBlocks(ctx, client, finalized, from)

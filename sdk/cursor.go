@@ -126,7 +126,8 @@ func (v *Verifier) checkCursorAfterEnd(cursor Cursor, finalized types.BlockHeade
 	if finalized.Position.IsSegment() && !cursor.Position.IsSegment() {
 		return v.checkCursorPredecessor(cursor, finalized.Position)
 	}
-	return fmt.Errorf("%w: cursor=%s is after the finalized position=%d, so it cannot be checked; %w", ErrInconclusive, cursor, finalized.Position, errLacksBlock)
+	return fmt.Errorf("%w: cursor=%s is after the finalized position=%d, so it cannot be checked; %w",
+		ErrInconclusive, cursor, finalized.Position, errLacksBlock)
 }
 
 // checkCursorPredecessor checks an unbound cursor between two blocks against the position of the earlier one.

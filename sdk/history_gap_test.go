@@ -73,13 +73,16 @@ func testHistoryBeforeAGap(t *testing.T, version, creditSlot uint64) {
 		advanceSlots(network, 30)
 		network.Nodes[0].SetBehavior(sdktest.Behavior{GapFromSlot: 20, EarliestSlot: 40})
 		pool := network.NewPool(0, network)
-		if changes, err := pool.GetVerifier().ListBalanceChanges(t.Context(), pool.GetCurrent(), 1, types.Position{}, sdk.GetSlotEnd(creditSlot)); err != nil || len(changes) != 1 {
+		changes, err := pool.GetVerifier().ListBalanceChanges(t.Context(), pool.GetCurrent(), 1, types.Position{}, sdk.GetSlotEnd(creditSlot))
+		if err != nil || len(changes) != 1 {
 			t.Errorf("changes=%+v error=%v, expected the credit of slot=%d", changes, err, creditSlot)
 		}
-		if _, err := pool.GetVerifier().ListBalanceChanges(t.Context(), pool.GetCurrent(), 1, types.Position{}, sdk.GetSlotEnd(creditSlot+1)); !errors.Is(err, sdk.ErrHistoryUnavailable) {
+		_, err = pool.GetVerifier().ListBalanceChanges(t.Context(), pool.GetCurrent(), 1, types.Position{}, sdk.GetSlotEnd(creditSlot+1))
+		if !errors.Is(err, sdk.ErrHistoryUnavailable) {
 			t.Errorf("error=%v for a period that ends in the gap, expected ErrHistoryUnavailable", err)
 		}
-		if items, cursor, err := readWholeFeed(t, pool); len(items) != 1 || cursor.Position != types.NewInitialPosition(version, 19).GetSuccessor() || !errors.Is(err, sdk.ErrHistoryUnavailable) {
+		items, cursor, err := readWholeFeed(t, pool)
+		if len(items) != 1 || cursor.Position != types.NewInitialPosition(version, 19).GetSuccessor() || !errors.Is(err, sdk.ErrHistoryUnavailable) {
 			t.Errorf("item_count=%d cursor=%s error=%v, expected 1, the cursor after slot 19 and ErrHistoryUnavailable", len(items), cursor, err)
 		}
 	})

@@ -32,7 +32,8 @@ func CallCurrent[T any](ctx context.Context, p *Pool, call func(*Client) (T, typ
 		}
 		freshness = p.GetFreshness(position, requestTime)
 		if position.IsBefore(required) && !freshness.IsCurrent {
-			return result, fmt.Errorf("%w: %s answers as of position=%d, expected at least %d; %w", ErrInconclusive, client.URL(), position, required, errLacksBlock)
+			return result, fmt.Errorf("%w: %s answers as of position=%d, expected at least %d; %w",
+				ErrInconclusive, client.URL(), position, required, errLacksBlock)
 		}
 		// A proof that was current stays so when the answer is later, although that may be ahead of the clock.
 		freshness.IsCurrent = freshness.IsCurrent || waitError == nil

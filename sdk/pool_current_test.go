@@ -65,7 +65,8 @@ func TestCurrentNodeReplacesALaggingOne(t *testing.T) {
 		transport := routeRequests(network, lagging, func(request *http.Request) bool {
 			return strings.HasPrefix(request.URL.String(), network.Nodes[0].URL())
 		})
-		if account, err := network.NewPool(0, transport).GetAccount(t.Context(), 1); err != nil || !account.IsCurrent || account.Balance != sdktest.InitialBalance+7 {
+		account, err := network.NewPool(0, transport).GetAccount(t.Context(), 1)
+		if err != nil || !account.IsCurrent || account.Balance != sdktest.InitialBalance+7 {
 			t.Errorf("account=%+v and error=%v, expected the current balance", account, err)
 		}
 		if _, err := network.NewPool(0, transport).GetAccount(t.Context(), sdktest.AccountCount); !errors.Is(err, sdk.ErrNotFound) {
@@ -97,7 +98,8 @@ func TestSlowClockGivesNoCurrentAnswer(t *testing.T) {
 		network := sdktest.NewNetwork(1, 1)
 		advanceSlots(network, 30)
 		sleepUntilSlot(network, 2)
-		if account, err := newSystemClockPool(network).GetAccount(t.Context(), 1); !errors.Is(err, sdk.ErrNotCurrent) || !strings.Contains(err.Error(), "clock") {
+		account, err := newSystemClockPool(network).GetAccount(t.Context(), 1)
+		if !errors.Is(err, sdk.ErrNotCurrent) || !strings.Contains(err.Error(), "clock") {
 			t.Errorf("account=%+v and error=%v, expected ErrNotCurrent that names the clock", account, err)
 		}
 	})

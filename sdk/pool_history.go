@@ -49,7 +49,8 @@ func (h History) describeGaps(gaps []PositionRange) error {
 	case h.EarliestSlot <= max(fromSlot, 1):
 		remediation = "a node has them; repeat the request"
 	case h.IsFinal():
-		code, remediation = ErrHistoryUnavailable, fmt.Sprintf("no node keeps blocks before slot=%d; add a node that keeps all history, or restore a backup of the outbox", h.EarliestSlot)
+		code = ErrHistoryUnavailable
+		remediation = fmt.Sprintf("no node keeps blocks before slot=%d; add a node that keeps all history, or restore a backup of the outbox", h.EarliestSlot)
 	}
 	return fmt.Errorf("%w: blocks in slots %d..%d are unread, and %s", code, fromSlot, toSlot, remediation)
 }

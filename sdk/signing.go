@@ -23,7 +23,8 @@ func NewCheckedHeight(height uint64) (uint32, error) {
 // CheckTransfer refuses an account index whose high bits version 3 would read as a writer or a height, and its low bits as another account.
 func CheckTransfer(transfer types.Transfer) error {
 	if max(transfer.Sender, transfer.Recipient) > types.MaxAccountIndex {
-		return fmt.Errorf("%w: sender=%d and recipient=%d, expected at most %d", ErrMalformedTransfer, transfer.Sender, transfer.Recipient, uint64(types.MaxAccountIndex))
+		return fmt.Errorf("%w: sender=%d and recipient=%d, expected at most %d",
+			ErrMalformedTransfer, transfer.Sender, transfer.Recipient, uint64(types.MaxAccountIndex))
 	}
 	return nil
 }

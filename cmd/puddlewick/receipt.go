@@ -82,12 +82,14 @@ func newReceiptVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Verify a receipt offline, from the genesis alone",
-		Long: "Verify a receipt offline, from the genesis alone. The exit status is 0 only for a valid receipt.\nA valid receipt may prove a rejection, an expiry or an ignored transfer: read the status.\n" +
+		Long: "Verify a receipt offline, from the genesis alone. The exit status is 0 only for a valid receipt.\n" +
+			"A valid receipt may prove a rejection, an expiry or an ignored transfer: read the status.\n" +
 			"It is 5 if a validator set from before --pin signed the receipt. --node then confirms or refutes it, and need not be trusted.",
 		Args: cobra.ExactArgs(1),
 	}
 	var pin sdk.Pin
-	command.Flags().Func("pin", "trust no validator set from before this `SET_NUMBER:POSITION:ROOT`; see receipt pin", func(text string) error { return pin.UnmarshalText([]byte(text)) })
+	const pinUsage = "trust no validator set from before this `SET_NUMBER:POSITION:ROOT`; see receipt pin"
+	command.Flags().Func("pin", pinUsage, func(text string) error { return pin.UnmarshalText([]byte(text)) })
 	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -87,7 +87,8 @@ func TestOperatorCommandsMarkAStateThatMayBeOld(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newOperatorFixture(t)
 			f.network.SetStalled(true)
-			if err := f.tryCommand(test.line); getExitStatus(err) != exitNotCurrent || !strings.Contains(err.Error(), "finalized slot=17 (2027-01-15T08:00:17Z)") {
+			err := f.tryCommand(test.line)
+			if getExitStatus(err) != exitNotCurrent || !strings.Contains(err.Error(), "finalized slot=17 (2027-01-15T08:00:17Z)") {
 				t.Errorf("error=%v, expected exit status %d and the finalized slot", err, exitNotCurrent)
 			}
 			if err := os.Remove(filepath.Join(f.directory, "output")); (err == nil) != test.hasOutputFile {

@@ -24,8 +24,11 @@ func newStatementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "statement --account INDEX",
 		Short: "Write an account's statement as CSV or camt.053",
-		Long:  "Write an account's settled transfers, issuances and redemptions, with the opening and the closing balance.\nBy default the period runs from the genesis to the last slot in which no further block can become final.\nThe blocks of the period are downloaded and proved. Without --opening-balance, so are those\nbetween it and the nearest state: the genesis, the latest checkpoint or --checkpoint.",
-		Args:  cobra.NoArgs,
+		Long: "Write an account's settled transfers, issuances and redemptions, with the opening and the closing balance.\n" +
+			"By default the period runs from the genesis to the last slot in which no further block can become final.\n" +
+			"The blocks of the period are downloaded and proved. Without --opening-balance, so are those\n" +
+			"between it and the nearest state: the genesis, the latest checkpoint or --checkpoint.",
+		Args: cobra.NoArgs,
 	}
 	var request statement.Request
 	var openingBalance uint64

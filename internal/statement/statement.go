@@ -48,7 +48,9 @@ var ErrOpenPeriod = errors.New("the period is not closed")
 
 // Build returns the statement of an account for a period of closed slots, and the position of the node's finalized block.
 // It reads the blocks of the period, and those between the period and the nearest proved balance.
-func Build(ctx context.Context, config types.Config, verifier *sdk.Verifier, client *sdk.Client, request Request) (paymentfile.Statement, types.Position, error) {
+func Build(
+	ctx context.Context, config types.Config, verifier *sdk.Verifier, client *sdk.Client, request Request,
+) (paymentfile.Statement, types.Position, error) {
 	latest, err := getCheckpointBalance(ctx, verifier, client, request.Account)
 	if err != nil {
 		return paymentfile.Statement{}, types.Position{}, err
