@@ -68,7 +68,7 @@ bench: programs
 test-install:
 	go test -tags install -count=1 ./tests/install
 
-# Upgrades a loaded network from the programs of the commit FROM to this checkout's. Takes about eight minutes.
+# Upgrades a loaded network from the programs of the commit FROM to this checkout's. Takes about ten minutes.
 test-upgrade: programs
 	PUDDLEWICK_UPGRADE_FROM='$(FROM)' go test -tags upgrade -count=1 -timeout 30m ./tests/upgrade
 

@@ -12,6 +12,7 @@ import (
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/testing/scenario"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/tests/testnet"
 )
 
 // testFirstBlockInTransit stops the signers and the nodes without stake. Those nodes restart on delayed links,
@@ -21,23 +22,23 @@ func testFirstBlockInTransit(t *testing.T) {
 	const linkDelay, restartInterval, outageDuration = 1200 * time.Millisecond, 800 * time.Millisecond, 10 * time.Second
 	options := devnet.NewOptions()
 	options.AdvertisedHost = "127.0.0.2" // Where scenario.ServeRelay listens.
-	d := createDevnet(t, stakedCount, stakedCount, options)
+	d := testnet.Create(t, stakedCount, stakedCount, options)
 	var relays []func(time.Duration)
-	restarted := d.addNodes(12)
-	for _, node := range d.network.GetDirectory().Nodes {
-		relays = append(relays, d.startRelay(node))
+	restarted := d.AddNodes(12)
+	for _, node := range d.Network.GetDirectory().Nodes {
+		relays = append(relays, startRelay(d, node))
 	}
-	d.Must(d.network.StartAll(d.Ctx))
-	d.requireFinalizedSlot(d.clients, 4)
-	d.WaitUntil("the nodes without stake are ready", func() bool { return d.countReadyNodes(restarted) == len(restarted) })
+	d.Must(d.Network.StartAll(d.Ctx))
+	d.RequireFinalizedSlot(d.Clients, 4)
+	d.WaitUntil("the nodes without stake are ready", func() bool { return d.CountReadyNodes(restarted) == len(restarted) })
 
 	var signers []devnet.Target
 	for index := range stakedCount {
 		signers = append(signers, devnet.Target{Index: index, Process: devnetdir.SignerProcess})
 	}
-	d.Must(d.network.Kill(signers))
+	d.Must(d.Network.Kill(signers))
 	d.Must(sdk.Sleep(d.Ctx, outageDuration))
-	d.Must(d.network.Kill(restarted))
+	d.Must(d.Network.Kill(restarted))
 	for _, setDelay := range relays {
 		setDelay(linkDelay)
 	}
@@ -47,27 +48,27 @@ func testFirstBlockInTransit(t *testing.T) {
 	peerHeadSlots, hasBeenReady := map[int]uint64{}, map[int]bool{}
 	for startedCount, startTime := 0, time.Now(); len(hasBeenReady) < len(restarted) && lagSlots <= maxLagSlots; {
 		if startedCount < len(restarted) && time.Since(startTime) >= time.Duration(startedCount)*restartInterval {
-			d.Must(d.network.Start(restarted[startedCount : startedCount+1]))
+			d.Must(d.Network.Start(restarted[startedCount : startedCount+1]))
 			startedCount++
+			if startedCount == 1 { // No node can become ready before a signer backs its peers (SYNC-BACKING-1).
+				d.Must(d.Network.Start(signers))
+			}
 		}
 		var headSlot uint64
 		for index := range stakedCount {
-			headSlot = max(headSlot, d.getSyncStatus(index).HeadSlot)
+			headSlot = max(headSlot, d.GetSyncStatus(index).HeadSlot)
 		}
 		for _, target := range restarted[:startedCount] {
 			if hasBeenReady[target.Index] {
 				continue
 			}
-			status, err := d.clients[target.Index].GetSyncStatus(d.Ctx)
+			status, err := d.Clients[target.Index].GetSyncStatus(d.Ctx)
 			if err != nil || status.IsSyncing { // A node that is starting gives an error.
 				peerHeadSlots[target.Index] = headSlot
 				continue
 			}
 			hasBeenReady[target.Index] = true
 			lagSlots = max(lagSlots, int64(peerHeadSlots[target.Index])-int64(status.HeadSlot))
-			if len(hasBeenReady) == 1 {
-				d.Must(d.network.Start(signers))
-			}
 		}
 		d.Must(sdk.Sleep(d.Ctx, 50*time.Millisecond))
 	}
@@ -75,7 +76,7 @@ func testFirstBlockInTransit(t *testing.T) {
 }
 
 // startRelay relays the connections to node until the test ends, at first without a delay.
-func (d *testDevnet) startRelay(node devnetdir.Node) (setDelay func(time.Duration)) {
+func startRelay(d *testnet.Devnet, node devnetdir.Node) (setDelay func(time.Duration)) {
 	settingsReader, settingsWriter := io.Pipe()
 	replyReader, replyWriter := io.Pipe()
 	d.Cleanup(func() { d.Must(settingsWriter.Close()) })

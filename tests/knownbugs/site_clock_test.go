@@ -12,6 +12,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/tests/testnet"
 )
 
 // testSiteWithWrongClock restarts one site first after an outage, with its clocks an hour ahead. It has half
@@ -19,11 +20,11 @@ import (
 // and all other processes start.
 func testSiteWithWrongClock(t *testing.T) {
 	const wrongClockDuration, recoveryTimeout = 20 * time.Second, 40 * time.Second
-	d := startDevnet(t, 24, 4)
+	d := testnet.Start(t, 24, 4)
 	var site, others []devnet.Target
 	nodeCountByMember := map[uint64]int{}
-	for _, node := range d.network.GetDirectory().Nodes {
-		targets, err := d.network.GetTargets(node.Index)
+	for _, node := range d.Network.GetDirectory().Nodes {
+		targets, err := d.Network.GetTargets(node.Index)
 		d.Must(err)
 		nodeCountByMember[node.Member]++
 		if node.Member < 3 && nodeCountByMember[node.Member] <= 3 {
@@ -34,22 +35,22 @@ func testSiteWithWrongClock(t *testing.T) {
 	}
 	setSiteClockOffset := func(offset time.Duration) {
 		for _, target := range site {
-			d.Must(d.network.SetFaults(target, devnet.Faults{ClockOffsetMs: offset.Milliseconds()}))
+			d.Must(d.Network.SetFaults(target, devnet.Faults{ClockOffsetMs: offset.Milliseconds()}))
 		}
 	}
-	d.Must(d.network.Kill(slices.Concat(site, others)))
+	d.Must(d.Network.Kill(slices.Concat(site, others)))
 	setSiteClockOffset(time.Hour)
-	d.startTargets(site)
+	d.StartTargets(site)
 	d.Must(sdk.Sleep(d.Ctx, wrongClockDuration))
 	setSiteClockOffset(0)
 	d.Must(sdk.Sleep(d.Ctx, time.Second)) // The processes poll their fault files.
-	d.startTargets(others)
+	d.StartTargets(others)
 
-	restartSlot := d.getClockSlot()
-	finalizedSlot := waitForFinalizedSlot(d.Shell, d.clients, restartSlot, recoveryTimeout)
+	restartSlot := d.GetClockSlot()
+	finalizedSlot := testnet.WaitForFinalizedSlot(d.Shell, d.Clients, restartSlot, recoveryTimeout)
 	futureSignerCount := 0
-	for index := range d.clients {
-		if d.readHighestSignedSlot(index) > d.getClockSlot()+1 {
+	for index := range d.Clients {
+		if readHighestSignedSlot(d, index) > d.GetClockSlot()+1 {
 			futureSignerCount++
 		}
 	}
@@ -57,11 +58,11 @@ func testSiteWithWrongClock(t *testing.T) {
 		t.Fatalf("finalized_slot=%d, expected at least %d, because no signer has signed for a future slot", finalizedSlot, restartSlot)
 	}
 	ExpectFailure(t, futureSignerCount > 0, "%d signers have signed for a future slot, expected 0; finalized_slot=%d at clock_slot=%d",
-		futureSignerCount, finalizedSlot, d.getClockSlot())
+		futureSignerCount, finalizedSlot, d.GetClockSlot())
 }
 
-func (d *testDevnet) readHighestSignedSlot(index int) (highestSlot uint64) {
-	content, err := os.ReadFile(d.network.GetDirectory().GetSignatureLogPath(index))
+func readHighestSignedSlot(d *testnet.Devnet, index int) (highestSlot uint64) {
+	content, err := os.ReadFile(d.Network.GetDirectory().GetSignatureLogPath(index))
 	d.Must(err)
 	for line := range strings.Lines(string(content)) {
 		if !strings.HasSuffix(line, "\n") { // The signer is appending it.

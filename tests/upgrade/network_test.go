@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	testTimeout   = 15 * time.Minute
+	testTimeout   = 20 * time.Minute
 	nodeCount     = 9
 	slotsPerEpoch = 8
 	accountCount  = 5000

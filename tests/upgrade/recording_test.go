@@ -12,7 +12,7 @@ import (
 )
 
 // loadSlotCount leaves about 80 slots more than the upgrade takes.
-const loadSlotCount = 2*thirdIntervalSlots + 200
+const loadSlotCount = 2*thirdIntervalSlots + 300
 
 // declaredFaults tells the checker that the two wire versions act as a partition.
 const declaredFaults = `faults:

@@ -1,6 +1,6 @@
 //go:build upgrade
 
-// Package upgrade replaces the programs of a loaded network, a third at a time, with those of
+// Package upgrade replaces the programs of a loaded network, one node at a time, with those of
 // this checkout, and then upgrades its protocol: make test-upgrade FROM=COMMIT
 package upgrade
 
@@ -17,11 +17,11 @@ import (
 )
 
 const (
-	// thirdNodeCount nodes, with their signers, are upgraded together.
+	// thirdNodeCount nodes, with their signers, are upgraded together if the wire version changes.
 	thirdNodeCount = nodeCount / 3
 	// thirdIntervalSlots is longer than a certificate's age limit, and than the distance at which a node uses checkpoint sync.
 	thirdIntervalSlots = 100
-	// recentHeadSlots is the age up to which a head needs no vouchers (SYNC-ROUND-2).
+	// recentHeadSlots is the age up to which a head needs no vouchers (SYNC-READY-2).
 	recentHeadSlots = 2
 )
 
@@ -30,6 +30,7 @@ func TestUpgradeKeepsDataAndFinality(t *testing.T) {
 	finishRecording := n.startRecording()
 	saved := n.saveHistory()
 	payment := n.payThroughOldOutbox()
+	n.readFeed(n.oldShell, payment)
 
 	// Programs of different wire versions refuse each other, so the first third cannot finalize alone.
 	heldIDs := n.replaceThird(0, n.upgraded.Stop, saved)
@@ -39,7 +40,7 @@ func TestUpgradeKeepsDataAndFinality(t *testing.T) {
 		if !n.lacksVouchers(index) {
 			n.waitForNewFinality(n.clients[index : index+1])
 		} else if state := n.getSyncStatus(index).State; state != sdk.NodeSyncing {
-			n.Fatalf("node=%d has state=%s beside the finalizing old programs, expected syncing (SYNC-ROUND-2)", index, state)
+			n.Fatalf("node=%d has state=%s beside the finalizing old programs, expected syncing (SYNC-READY-2)", index, state)
 		}
 	}
 
@@ -65,14 +66,27 @@ func TestUpgradeKeepsDataAndFinality(t *testing.T) {
 	}
 }
 
-// lacksVouchers reports whether a node, once its third is replaced, reaches too little stake to become ready (SYNC-ROUND-2).
+// lacksVouchers reports whether a node, once its third is replaced, reaches too little stake to become ready (SYNC-READY-2).
 func (n *network) lacksVouchers(index int) bool {
 	return n.isWireVersionChanged && index < thirdNodeCount
 }
 
 // replaceThird returns the id of a transfer that each node held when it was replaced.
+// Unless the wire version changes, the old and the new programs finalize together after each node.
 func (n *network) replaceThird(third int, stop func([]devnet.Target) error, saved savedHistory) (heldIDs []types.TransferID) {
 	firstIndex, endIndex := third*thirdNodeCount, (third+1)*thirdNodeCount
+	if n.isWireVersionChanged {
+		return n.replaceNodes(firstIndex, endIndex, stop, saved)
+	}
+	for index := firstIndex; index < endIndex; index++ {
+		heldIDs = append(heldIDs, n.replaceNodes(index, index+1, stop, saved)...)
+		n.waitForNewSignature(index, "finalize_vote")
+		n.waitForNewFinality(n.clients)
+	}
+	return heldIDs
+}
+
+func (n *network) replaceNodes(firstIndex, endIndex int, stop func([]devnet.Target) error, saved savedHistory) (heldIDs []types.TransferID) {
 	signers, otherSigners := listTargets(devnetdir.SignerProcess)[firstIndex:endIndex], slices.Delete(listTargets(devnetdir.SignerProcess), firstIndex, endIndex)
 	n.Must(stop(signers))
 	// Without signers there is no block, so a transfer is pending only if the new program has read it from the old store.
@@ -89,13 +103,11 @@ func (n *network) replaceThird(third int, stop func([]devnet.Target) error, save
 	for index := firstIndex; index < endIndex; index++ {
 		n.checkPending(index, heldIDs[index-firstIndex])
 	}
-	if n.lacksVouchers(firstIndex) {
-		// As in the runbook, these nodes wait for the second third without --assume-synced.
-		nodes := listTargets(devnetdir.NodeProcess)[firstIndex:endIndex]
-		n.Must(stop(nodes))
-		n.waitForSlot(n.getClockSlot() + recentHeadSlots + 1)
-		n.startUpgraded(nodes)
-	}
+	// As in the runbook, the nodes must also become ready without --assume-synced, or else wait for the second third.
+	nodes := listTargets(devnetdir.NodeProcess)[firstIndex:endIndex]
+	n.Must(stop(nodes))
+	n.waitForSlot(n.getClockSlot() + recentHeadSlots + 1)
+	n.startUpgraded(nodes)
 	n.Must(n.upgraded.Signal(otherSigners, syscall.SIGCONT))
 	n.startUpgraded(signers)
 	return heldIDs
@@ -109,10 +121,10 @@ func (n *network) replaceNode(index int, stop func([]devnet.Target) error, saved
 	before := n.getSyncStatus(index)
 	n.Must(stop(targets))
 	n.Must(n.upgraded.Signal(upgradedNodes, syscall.SIGSTOP))
-	// Only a ready node answers checkPending. replaceThird then restarts it without the flag.
+	// Only a ready node answers checkPending, and no peer vouches while the signers are paused. replaceNodes then restarts it without the flag.
 	path := fmt.Sprintf("net/nodes/%d/node.yaml", index)
 	configuration := n.ReadFile(path)
-	n.WriteFile(path, fmt.Sprintf("%sassume-synced: %t\n", configuration, n.lacksVouchers(index)))
+	n.WriteFile(path, configuration+"assume-synced: true\n")
 	n.startUpgraded(targets)
 	n.WriteFile(path, configuration)
 	if after := n.getSyncStatus(index); after.FinalizedSlot < before.FinalizedSlot || after.EarliestSlot > before.EarliestSlot {
@@ -129,14 +141,25 @@ func (n *network) checkPending(index int, id types.TransferID) {
 	}
 }
 
-// upgradeProtocol schedules version 2, unless the chain began with it, and kills a node in that epoch's first slot.
+// upgradeProtocol moves the chain through each later version, and then gives it segments.
 func (n *network) upgradeProtocol() {
-	epoch := n.getClockSlot()/slotsPerEpoch + 4
+	for version := n.getFinalizedVersion() + 1; version <= types.LatestVersion; version++ {
+		n.moveToVersion(version)
+	}
+	n.Run("governance create set-segment-interval --interval 375ms --devnet net --submit")
+	n.waitForNewFinality(n.clients)
+}
+
+func (n *network) getFinalizedVersion() uint64 {
 	manifest, err := n.clients[0].GetManifest(n.Ctx, sdk.Finalized)
 	n.Must(err)
-	if manifest.Core.GetVersion(manifest.Core.Position.GetSlot()) < types.Version2 {
-		n.Run(fmt.Sprintf("governance create schedule-upgrade --protocol-version 2 --epoch %d --devnet net --submit", epoch))
-	}
+	return manifest.Core.GetVersion(manifest.Core.Position.GetSlot())
+}
+
+// moveToVersion kills a node in the version's first slot.
+func (n *network) moveToVersion(version uint64) {
+	epoch := n.getClockSlot()/slotsPerEpoch + 4
+	n.Run(fmt.Sprintf("governance create schedule-upgrade --protocol-version %d --epoch %d --devnet net --submit", version, epoch))
 	n.waitForSlot(epoch * slotsPerEpoch)
 	killed := []devnet.Target{{Index: 4, Process: devnetdir.NodeProcess}}
 	n.Must(n.upgraded.Kill(killed))
@@ -145,6 +168,9 @@ func (n *network) upgradeProtocol() {
 		n.waitForNewSignature(index, "finalize_vote")
 	}
 	n.waitForNewFinality(n.clients)
+	if actual := n.getFinalizedVersion(); actual != version {
+		n.Fatalf("the finalized block has version=%d, expected %d", actual, version)
+	}
 }
 
 func (n *network) addNodeOfEachClient() {
