@@ -1,29 +1,34 @@
-# Bug 207: a node on a congested link was ready far behind (a rare case is open)
+# Bug 207: a node was ready far behind
 
-Found by an independent test of joining and syncing (model-labelled).
+Found by an independent test of joining and syncing (model-labelled): on a congested link, a node became ready up to 27 slots behind, and once 45.
 
-**How it showed.** A node on a congested link becomes ready up to 27 slots behind.
+**Cause.** Without a recent certificate, a node takes the word of members with over a third of the stake that nothing later exists. Any node of a member spoke for all of its stake, even one that was itself cut off. Lagging nodes of several members therefore vouched for each other.
 
-The specification counted a status as fresh from its arrival. Its age is now measured by its `clock_ms` (NET-STATUS-5), only a fresh one vouches, and readiness ends when no peer is current, when a certificate stays ahead, or when over a third of the stake is ahead (SYNC-RETURN-1). `sync/delayed_statuses`, `sync/no_current_peer` and `sync/members_ahead` failed on all three clients before.
+**What was tried before.** Each step helped, and none ended it.
 
-That first rule was wrong in two ways. Lagging nodes vouched for each other with fresh statuses, which SYNC-ROUND-6 and `sync/lagging_peers` now cover. And it let one client's false statuses stop every ready node ([bug 502](bug-502-one-client-blocks-readiness.md)).
+| Change | Outcome |
+|---|---|
+| Date a status by its own clock, not by its arrival | Still 22 to 23 slots behind: the lagging nodes' statuses were the fresh ones, since their links carried no blocks |
+| Let a late status of a ready peer dispute the head | At most 4 slots behind in 10 runs, but once 45. It fails when the connections to the other nodes have ended |
+| Let any client's statuses end readiness | One client's bug then stopped every node ([bug 502](bug-502-one-client-blocks-readiness.md)) |
 
-One later run of `slow_link_stays_ready.py` still had teal answer briefly 45 slots behind, while coot lacked the fix of bug 535. The cause is not known; the lagging nodes there belong to members with three quarters of the stake, which is outside A4 once they lose their other peers.
+The rule was also prose, and the three clients ordered its tests differently.
 
-**Test of the open case.** `make test-known-bugs BUG=207` is an expected failure. Three nodes without stake, of three of the four members, lose all peers, and then only the links between them recover. None should become ready over 8 slots behind the finalized block. This models the suspected cause with blocked links; it does not throttle any.
+**Options for the remaining case.**
 
-## heron
+| Option | Verdict |
+|---|---|
+| Answer head queries only with a recent head, and serve signers earlier | Rejected: the promise covers votes too, and a bank could submit nothing in an outage |
+| Only peers that are ready, or were lately, vouch | A whole network that restarts has none. Ready nodes that are cut off together stay ready, and would vouch too |
+| Count the stake of the signers that each peer hears | Exact, but a node hears 3 of 600 groups, so a restart would need 67 to 200 connections from every node |
+| A peer vouches for its member only while a signer is attached whose lock and agreed head are within two slots of its own | Chosen (SYNC-BACKING-1) |
 
-heron dated a status by its arrival, and a ready node never compared its head with its peers'. It now uses the status's own clock for vouching and for SYNC-RETURN-1 (b), and implements (d), the certificate case of (c), the certificate test of exit (b) and SYNC-ROUND-6. These tests failed without their rules: `TestDelayedStatusesDoNotVouch`, `TestReadinessEndsWithoutACurrentPeer`, `TestReadinessEndsOnlyIfMoreThanAThirdIsAhead`, `TestRecentCertificateOfAMissingBlockKeepsTheNodeSyncing` and `TestLaggingPeersDoNotOutweighReadyPeersWithDelayedStatuses`. `congested_link_becomes_ready.py` and its control passed before the last two rules. With them, `slow_link_stays_ready.py` passed 3 of 3 runs and its control. An older test fixture sent statuses with a clock of 0; it now sends the right clock and the `Synced` frame.
+The signers are the one thing that tells a restarted network from nodes that are cut off. A peer counts as backed until it says otherwise, so that released nodes and signers need no special case.
 
-## coot
+**Fix.** Readiness is one pure function (spec/readiness.md), with reference code, 910 vectors and a kind in the differential fuzzer. It compares slots, not heights: multiplying the margin of three blocks by the segment limit would have made it 48 slots in a stall, which has one segment a slot.
 
-coot counted a status as fresh from its arrival. It now uses the status's own clock, both for vouching and for staying ready, and counts silent peers whose last status was ahead. `TestOnlyFreshEstablishedStakeVouches` and `TestReadinessEndsWithItsEvidence` failed before, and `congested_link_becomes_ready.py` and its control pass.
+**Test.** `TestLaggingNodesDoNotVouchForEachOther` in tests/readiness was an expected failure before.
 
-That was not enough: `slow_link_stays_ready.py` still failed 5 of 5 runs, with coot up to 22 slots behind. A dump of coot's peers at the exit showed that the other lagging nodes vouched with fresh statuses, while those of the up-to-date peers were 7 to 20 s old and so disputed nothing. Exit (b) now counts a ready peer whose status is not fresh as having a better head, unless a ready peer with a fresh status agrees with the node. It also waits while a verified certificate of the last 32 slots is above the head. Without the "unless", three conformance cases failed, because one silent peer blocked the exit. `TestLaggingPeersDoNotOutvoteDelayedReadyOnes` and `TestRecentCertificateAboveTheHeadKeepsTheNodeSyncing` failed before. With coot as every node, 4 of 4 runs of about 40 slots then passed, at most 4 slots behind.
+**Cost.** While signers with two thirds of the stake are down, a restarted node stays syncing, and accepts no transfer. Nodes that kept running stay ready. `--assume-synced` overrides it.
 
-Cost: a node whose clock is over 5 slots from all of its peers' is not ready, and after an outage dead connections or an unavailable certified block can delay exit (b).
-
-## teal
-
-teal counted a status as fresh from its arrival. Only a status written within two slots now vouches, and a node without a current peer returns to syncing. That was not enough: the slow-link script still showed teal 23 slots behind. A log of its passes showed the lagging nodes, of different staked members, vouching for each other, because their own connections carried no blocks. A recent certificate without its block, and late statuses of ready peers, now block that exit. Test: `TestOnlyAFreshStatusOfAnEstablishedPeerVouches`, `TestDelayedStatusesDoNotKeepANodeReady`, `TestLaggingPeersDoNotMakeEachOtherReady`, seen failing with the fix taken out. In three later runs teal was at most 4 slots behind. The congested-link script passed with the first part. The controls were not run. Cost: a node on such a link answers 503 for longer.
+**What remains.** A member whose signers are cut off from each other vouches with all of its stake on both sides. A node that is ready stays so when it is cut off with a minority.
