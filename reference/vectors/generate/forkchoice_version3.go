@@ -131,6 +131,19 @@ func addSegmentProposalCases(s *suite) {
 		s.expectProposal(3, head, encodePosition(second))
 		s.expectProposal(34, second, encodePosition(second))
 	})
+	n.addScript("proposal/highest_certificate_of_the_last_slot", 2, rules, func(s script) {
+		s.importChain(third)
+		s.importChain(changed)
+		s.addQuorum(changed, false) // It is a slot late, so it is not yet due.
+		s.expectProposal(2, changed, encodePosition(changed))
+		s.expectProposal(3, third, 0)
+	})
+	n.addScript("proposal/cache_expires_by_slot", 1, rules, func(s script) {
+		s.addQuorum(second, false)
+		s.setSlot(34)
+		s.importChain(second)
+		s.expectHighest(encodePosition(first))
+	})
 	n.addScript("proposal/due_is_counted_in_slots", 3, rules, func(s script) {
 		head := n.extendThrough(first, 2)
 		s.importChain(head)
@@ -174,7 +187,7 @@ func addSegmentGossipCases(s *suite) {
 		s.publish("block", n.Extend(n.Origin, 1, body{}).Block, "ignore:duplicate")
 	})
 	n.addScript("gossip/stale_view_change", 2, "GOSSIP-BLOCK-7", func(s script) {
-		s.importChain(second)
+		s.importChain(n.ExtendAt(first, segmentAt(1, 3, 1), body{}))
 		s.publish("block", n.ExtendAt(first, segmentAt(1, 1, 1), body{}).Block, "accept")
 		s.importChain(third)
 		stale := n.ExtendAt(first, segmentAt(1, 2, 1), body{})
@@ -186,6 +199,12 @@ func addSegmentGossipCases(s *suite) {
 		s.publish("block", n.ExtendAt(second, segmentAt(1, 3, 1), body{}).Block, "ignore:stale_view_change")
 		s.importBlock(stale.Block, "ok")
 		s.publish("block", n.ExtendSegment(stale, body{}).Block, "accept")
+	})
+	n.addScript("gossip/preview_after_a_segment", 1, "GOSSIP-PREVIEW-2", func(s script) {
+		s.importChain(second)
+		for slot, result := range []string{"ignore:wrong_route_slot", "ignore:wrong_proposer"} {
+			s.publish("preview", n.SignPreview(n.Keys.NewEdKey(), types.Preview{Slot: uint64(1 + slot), PartRoots: make([]types.Root, 1)}), result)
+		}
 	})
 	n.addScript("gossip/segment_checks", 1, "GOSSIP-BLOCK-1 GOSSIP-BLOCK-2 GOSSIP-BLOCK-5 GOSSIP-MANIFEST-3", func(s script) {
 		s.importChain(first)

@@ -56,10 +56,13 @@ func addSegmentGridCases(s *suite) {
 	})
 	n.addGridScript("flush/expects_the_groups_of_the_last_segment", "GRID-FLUSH-2", func(g *gridScript) {
 		const certificate = "certificate[0 1 3 4 7 8 10 11][]"
+		g.sendVotes(ids{6, 9}, "")
+		g.advanceClock(500, "")
+		g.data.Position = segmentAt(40, 0, 2)
 		sendForeignVotes(g, 2)
 		g.sendVotes(ids{0, 3}, "")
 		g.advanceClock(110, certificate)
-		g.data.Position = segmentAt(40, 0, 2)
+		g.data.Position = segmentAt(40, 0, 3)
 		sendForeignVotes(g, 2)
 		g.sendVotes(ids{3, 0}, certificate)
 	})

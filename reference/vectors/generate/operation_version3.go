@@ -64,6 +64,12 @@ func addNonceStepCases(s *suite) {
 		n.rejectBody("nonce/step_of_one/"+[]string{"consortium", "member"}[index], stepped, withOperations(n.Approve(stepped.State, operation)), "GOV-3")
 	}
 
+	expiring := builder.NewOperation(stepped.State, 0, issue)
+	expiring.ExpirySlot = 2
+	content := withOperations(n.Approve(stepped.State, expiring))
+	n.acceptChain("expiry/last_slot", n.ExtendAt(stepped, segmentAt(2, 3, 1), content), "GOV-4")
+	n.rejectAt("expiry/next_slot", stepped, segmentAt(3, 0, 1), content, "GOV-4")
+
 	// A key rotation was signed to follow an operation that another one has replaced, so it must never apply.
 	abandoned := n.withSequence(n.Origin, 1, revoke, types.RotateAccountKey{Account: 1, PublicKey: n.Keys.NewEdKey()})
 	n.acceptChain("nonce/rotation_after_its_predecessor", n.Extend(n.Origin, 1, abandoned), "GOV-3")
