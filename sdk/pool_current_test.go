@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,10 +82,10 @@ func TestCurrentNodeReplacesALaggingOne(t *testing.T) {
 func TestCurrentProofDoesNotValidateAnOldAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, lagging := newLaggingNetworks(t)
-		hasProved := false
+		var hasProved atomic.Bool
 		pool := network.NewPool(0, routeRequests(network, lagging, func(request *http.Request) bool {
-			isLagging := hasProved
-			hasProved = hasProved || strings.HasSuffix(request.URL.Path, "/finality_proofs/latest")
+			isLagging := hasProved.Load()
+			hasProved.CompareAndSwap(false, strings.HasSuffix(request.URL.Path, "/finality_proofs/latest"))
 			return isLagging
 		}))
 		if account, err := pool.GetAccount(t.Context(), 1); !errors.Is(err, sdk.ErrInconclusive) || account.IsCurrent {
