@@ -102,7 +102,7 @@ func TestUnpaidTransactionsOfAMessageShareOneProof(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
 		f := newFixture(t, network, 1, defaultLimits)
 		f.Nodes.GetVerifier().SetClock(nil)
-		const transactionCount = 6 * matchConcurrency
+		const transactionCount = 12 * matchConcurrency
 		file := "uetr,sender,recipient,amount\n"
 		for number := range transactionCount {
 			file += formatUETR(number) + ",0,1,1.00\n"

@@ -228,6 +228,26 @@ func TestUncheckedClaimMovesWithItsPayment(t *testing.T) {
 	})
 }
 
+// The node has the claim of a process that has ended, and not its payment. That claim will be unchecked.
+func TestPaymentTakesTheStampOfAnotherWritersClaim(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		batch := newExpiringBatch(1)[:1]
+		f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true, PoolSize: 1})
+		first := f.openOnNode(f.newPath(), 0, outbox.Options{DeliverAll: true})
+		_, err := first.Enqueue(f.t.Context(), batch)
+		time.Sleep(time.Second)
+		f.requireNoError(errors.Join(err, first.Close()))
+		f.turnOverWindow(1000)
+
+		f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true})
+		second := f.openOnNode(f.newPath(), 0, outbox.Options{})
+		f.acknowledge(second, batch)
+		f.Nodes[0].SetBehavior(sdktest.Behavior{})
+		f.requireFinalStatus(second, batch, sdk.StatusSettled)
+		f.requireReasons(0, "unchecked", "unchecked", "settled", "settled")
+	})
+}
+
 func TestClaimLeavesTheQueueWithItsPayment(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		batch := newExpiringBatch(1)[:1]
@@ -366,6 +386,27 @@ func TestReadMarksContinueInsideASlot(t *testing.T) {
 				f.t.Errorf("sender=%d has results=%+v and error=%v, expected a settled payment in slot 1", payment.Sender, results, err)
 			}
 		}
+	})
+}
+
+// A list of blocks has at most 256, and so ends inside a slot.
+func TestLongReadContinuesInsideASlot(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const slotCount, segmentCount = 19, 15
+		payer, batch := f.open(f.newPath(), 0), newSmallPayments(0, 0, slotCount*segmentCount)
+		for index := range batch {
+			f.acknowledge(payer, batch[index:][:1])
+			if index%segmentCount == 0 {
+				f.AddBlock()
+			} else {
+				f.AddSegment()
+			}
+		}
+		f.requireNoError(payer.Close())
+		f.FinalizeHead()
+		results, err := f.open(f.newPath(), 0).Enqueue(f.t.Context(), batch)
+		f.requireNoError(err)
+		f.requirePaidOnce(results)
 	})
 }
 
