@@ -21,3 +21,5 @@ Queries set `Options.IsQueryOnly`, which reads a file of format 2 through a temp
 ## Cost
 
 Until the file is converted, each query copies it and compares it with a checkpoint's nonces. A query that is killed leaves its copy, with mode 0600.
+
+**Removed since.** `IsQueryOnly` and its test only kept a program of 0.2.0 running beside a newer one. Every command now converts the file, and the upgrade steps say to stop earlier programs first.

@@ -14,11 +14,11 @@ No read failed, so the send check still asked for the chain as of the payment's 
 
 A check that would pass more than two slots after its time is repeated once, as of the present. Always requiring a proof of the last two slots was rejected: without an own node, nothing would be sent while finality lags by more.
 
-**Open:** a second partition of the node during the repeated check has the old effect.
+**On protocol versions 1 and 2** a second partition of the node during the repeated check has the old effect. In version 3 the ledger ignores the second transfer, however old the outbox's view is ([outbox-ledger.md](outbox-ledger.md)).
 
 ## Test
 
-`TestOldSendCheckIsRenewedAfterAPartition` in `sdk/outbox` pays twice without the fix. The script passes, with 409. `TestPaymentQueuedAcrossTwoPartitionsSettlesOnce` is the expected failure.
+`TestOldSendCheckIsRenewedAfterAPartition` in `sdk/outbox` pays twice without the fix. The script passes, with 409. `TestPaymentQueuedAcrossTwoPartitionsSettlesOnce` paid twice on version 2, and pays once on version 3.
 
 ## Cost
 

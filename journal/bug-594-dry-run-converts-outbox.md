@@ -9,3 +9,5 @@
 **Test.** `TestDryRunLeavesFormat2OutboxUnchanged`.
 
 **Cost.** A dry run copies a file of format 2 to `$TMPDIR`.
+
+**Removed since.** `IsQueryOnly` and its test only kept a program of 0.2.0 running beside a newer one. Every command now converts the file, and the upgrade steps say to stop earlier programs first.

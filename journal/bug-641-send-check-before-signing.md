@@ -10,4 +10,4 @@
 
 **Cost.** A batch whose check expires during its signing is signed again, unless a device signed it.
 
-**Rejected, and what remains.** A second test on the loop would itself return only after a write. No check covers a delay within the request, including its connection's handshake: `TestDelayedSubmissionSettlesOnce` is an expected failure.
+**Rejected, and what remains.** A second test on the loop would itself return only after a write. No check covers a delay within the request, including its connection's handshake. That stays so on protocol versions 1 and 2. In version 3 a transfer may arrive at any time, because the ledger ignores it ([outbox-ledger.md](outbox-ledger.md)): `TestDelayedSubmissionSettlesOnce`, which paid twice on version 2, pays once.

@@ -1,13 +1,13 @@
-# Bug 751: a key of no account ended the check of `--member` for good
+# Bug 751: a gateway took a mistyped `--member` for the bank
 
 **Found by** a review of the fix of bug 688 (model-labelled), and reproduced in a test. A gateway that started before its key was finalized kept a mistyped `--member`, and so served another member's incoming payments.
 
-**Cause.** The check ended once a current state had none of the keys.
+**Cause.** The check compared `--member` only with the owners of the keys, and passed if no account had one.
 
-**Fix.** It repeats each minute until an account has one, and ends the gateway if that is another member's.
+**First fix.** It repeated each minute until an account had one. With a key that no account ever gets, `--member` stayed unchecked. Refusing all queries meanwhile would have stopped a gateway that only receives.
 
-**Test.** `TestMemberCheckRefusesAKeyThatIsFinalizedLater` failed before.
+**Fix.** While no account has one of the keys, `--member` must be the member of the API token or, without a token, of the node. A node that needs no token listens only on loopback, so it is the bank's own without `--own-nodes`. Until one matches, every request but `/metrics` gets 503, and the outbox follows no member. A mismatch does not end the gateway: a member without a node uses another's, and its key may yet be finalized. The check needs no current proof any more, so it also passes in a stall.
 
-**Cost.** Until then, the gateway downloads every account once a minute.
+**Tests.** `TestGatewayWithAMistypedMemberStoresAndAnswersNothing`, `TestMemberCheckPrefersTheTokenToTheNode` and `TestMemberCheckRefusesAKeyThatIsFinalizedLater` fail if `compareIdentity` accepts every member.
 
-**Rejected.** Refusing queries meanwhile would stop a gateway that only receives, or whose rotation is pending. With a key that no account ever gets, `--member` therefore stays unchecked.
+**A wrong guess.** A mismatch first waited the whole minute for its next check, which delayed the verdict after a stale node. The interval now doubles from a second.

@@ -6,3 +6,4 @@
 - **First attempt, reverted.** `checkSetChange` made `CheckAbsence` inconclusive while the own node's chain had a pending set. It failed `TestStatementFeedAndAudit`, and would have left [bug 901](bug-901-faulty-votes-confirm-a-stall.md), which needs no set change.
 - **Fix.** That of bug 901: no node's report confirms a stall, whatever the sets are.
 - **Test.** `TestCheckAbsence/stall`. The decision no longer has an input that a set change could affect.
+- **At the gateway.** `TestCutOffGatewayDeniesNoPaymentAndPaysOnce` expects 503 for the lookup, and one payment after a `PUT` from the other account.

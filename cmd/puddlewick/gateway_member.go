@@ -69,7 +69,8 @@ func startKeyOwnerCheck(ctx context.Context, files *sdk.KeyFiles, nodes *sdk.Poo
 	}
 	return func() error {
 		if err := *check.lastError.Load(); err != nil {
-			return fmt.Errorf("--member=%d is not checked yet, which needs a finalized account with a key of --key, or a token or an own node of that member: %w", member, err)
+			return fmt.Errorf("--member=%d is not checked yet, which needs a finalized account with a key of --key, "+
+				"or a token or an own node of that member: %w", member, err)
 		}
 		return nil
 	}

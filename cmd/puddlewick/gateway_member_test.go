@@ -158,7 +158,8 @@ func TestGatewayWithAMistypedMemberStoresAndAnswersNothing(t *testing.T) {
 	ctx, cancel := context.WithTimeout(withNetworkClock(t.Context(), f.network), time.Minute)
 	defer cancel()
 	nodeOption := " --node " + f.NodeURLs[1]
-	payer, err := outbox.Open(filepath.Join(t.TempDir(), "outbox"), outbox.Options{Config: f.network.Config, Nodes: f.network.NewPool(1, f.network), Keys: f.network})
+	payer, err := outbox.Open(filepath.Join(t.TempDir(), "outbox"),
+		outbox.Options{Config: f.network.Config, Nodes: f.network.NewPool(1, f.network), Keys: f.network})
 	if err != nil {
 		t.Fatal(err)
 	}

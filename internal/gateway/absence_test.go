@@ -91,7 +91,8 @@ func TestNegativeAnswersNameTheirBlock(t *testing.T) {
 		f := newFixture(t, network, 1, defaultLimits)
 		time.Sleep(5500 * time.Millisecond)
 		position := fmt.Sprintf(`"finalized_position":"%d"`, network.GetFinalizedPosition())
-		for line, status := range map[string]int{"GET " + paymentPath: 404, "GET /v1/incoming/" + formatUETR(1): 404, "GET /v1/incoming": 200, "POST /v1/matches": 200} {
+		statuses := map[string]int{"GET " + paymentPath: 404, "GET /v1/incoming/" + formatUETR(1): 404, "GET /v1/incoming": 200, "POST /v1/matches": 200}
+		for line, status := range statuses {
 			f.checkResponse(line, formatMessage(), status, position, `"finalized_time"`, `"is_current":true`)
 		}
 	})
@@ -102,6 +103,7 @@ func TestUnpaidTransactionsOfAMessageShareOneProof(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
 		f := newFixture(t, network, 1, defaultLimits)
 		f.Nodes.GetVerifier().SetClock(nil)
+		time.Sleep(5500 * time.Millisecond) // The genesis closes slot 0 at once.
 		const transactionCount = 12 * matchConcurrency
 		file := "uetr,sender,recipient,amount\n"
 		for number := range transactionCount {

@@ -32,7 +32,7 @@ func newMetrics(options Options) *metrics {
 		func() float64 { return float64(getFinalityLag(options.Config, getStatistics())) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "resent_transfers_total", Help: "Transfers that were submitted again."},
 		func() float64 { return float64(getStatistics().ResentCount) })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "unchecked_transfers_total", Help: "Transfers that the ledger ignored as unchecked, and that were signed again."},
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "unchecked_transfers_total", Help: "Unchecked transfers, which were signed again."},
 		func() float64 { return float64(getStatistics().UncheckedCount) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "node_backpressure_total", Help: "Submissions that a node deferred."},
 		func() float64 { return float64(getStatistics().BackpressureCount) })

@@ -157,7 +157,8 @@ func (a *admission) checkNewPayment(payment Payment, others []Result) error {
 			role, account = "sender", payment.Sender
 		}
 		a.requestOwner(account)
-		return fmt.Errorf("%w: %s=%d, expected an index below %d; a new account can be used once its opening is finalized", ErrUnknownAccount, role, account, accountCount)
+		return fmt.Errorf("%w: %s=%d, expected an index below %d; a new account can be used once its opening is finalized",
+			ErrUnknownAccount, role, account, accountCount)
 	}
 	// A UETR is end-to-end: a bank may pass on, under the same UETR, a payment that it received.
 	for _, other := range others {

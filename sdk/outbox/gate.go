@@ -65,7 +65,8 @@ func (s *submitter) checkHistory(ctx context.Context, members []uint64, requestT
 	case !errors.Is(err, sdk.ErrHistoryUnavailable):
 		return err
 	case len(unattempted.Gaps) > 0:
-		return fmt.Errorf("%w: the outbox has not yet read all that the nodes keep of the transfers of member=%v; repeat the request", sdk.ErrInconclusive, members)
+		return fmt.Errorf("%w: the outbox has not yet read all that the nodes keep of the transfers of member=%v; repeat the request",
+			sdk.ErrInconclusive, members)
 	}
 	return outgoingGapError{fmt.Errorf("member=%v has sent transfers whose UETRs this outbox lacks: %w; "+
 		"or accept that such a UETR can be paid again, with --allow-history-gap and --own-nodes (Options.AllowHistoryGap)", members, err)}

@@ -55,7 +55,9 @@ func (s *submitter) readHead(ctx context.Context) error {
 }
 
 // readBranch returns the blocks after finalized, oldest first, if the head descends from it.
-func (s *submitter) readBranch(ctx context.Context, client *sdk.Client, finalized sdk.BlockID, members *memberSet) (branch []*blockView, isFound bool, err error) {
+func (s *submitter) readBranch(
+	ctx context.Context, client *sdk.Client, finalized sdk.BlockID, members *memberSet,
+) (branch []*blockView, isFound bool, err error) {
 	var root types.Root
 	if announced := s.head.announcedHead.Swap(nil); announced != nil {
 		root = *announced

@@ -212,7 +212,8 @@ func (r *outgoingReader) readMatchingBlocks(
 		return next, err
 	}
 	if len(ids) == 0 {
-		return next, fmt.Errorf("API-FEED-1: %s lists a transfer at position=%d, expected at most its finalized position=%d", client.URL(), next, finalized.Position)
+		return next, fmt.Errorf("API-FEED-1: %s lists a transfer at position=%d, expected at most its finalized position=%d",
+			client.URL(), next, finalized.Position)
 	}
 	unmatchedCount := 0
 	err = r.visitFinalizedViews(ctx, client, ids, members, func(view *blockView) (bool, error) {

@@ -209,7 +209,9 @@ func (r *outgoingReader) applyLatestBlocks(
 }
 
 // applyFinalizedBlocks applies every block with a position from from to that of finalized.
-func (r *outgoingReader) applyFinalizedBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, from types.Position, members *memberSet) error {
+func (r *outgoingReader) applyFinalizedBlocks(
+	ctx context.Context, client *sdk.Client, finalized types.BlockHeader, from types.Position, members *memberSet,
+) error {
 	for !from.IsAfter(finalized.Position) {
 		ids, err := r.verifier.ListFinalizedBlocks(ctx, client, finalized, from)
 		if err != nil {

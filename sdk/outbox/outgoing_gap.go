@@ -179,7 +179,8 @@ func (r *outgoingReader) closeGap(ctx context.Context, client *sdk.Client, initi
 			return err
 		}
 		if finalized.Position.IsBefore(from) {
-			return fmt.Errorf("%s proves finalized position=%d, expected at least %d, which the outbox has read", client.URL(), finalized.Position, getLastRead(next))
+			return fmt.Errorf("%s proves finalized position=%d, expected at least %d, which the outbox has read",
+				client.URL(), finalized.Position, getLastRead(next))
 		}
 		if err := r.applyFinalizedBlocks(ctx, client, finalized, from, members); err != nil {
 			return err

@@ -73,7 +73,10 @@ func decodeExpiry(slot uint64) uint64 {
 }
 
 func newIncludedStatus(id types.TransferID, block sdk.BlockID, index uint64) sdk.TransferStatus {
-	return sdk.TransferStatus{ID: id, Status: sdk.StatusIncluded, BlockSlot: block.Position.GetSlot(), BlockPosition: block.Position, BlockRoot: block.Root, Index: &index}
+	return sdk.TransferStatus{
+		ID: id, Status: sdk.StatusIncluded,
+		BlockSlot: block.Position.GetSlot(), BlockPosition: block.Position, BlockRoot: block.Root, Index: &index,
+	}
 }
 
 func newFinalStatus(id types.TransferID, block sdk.BlockID, index uint64, result uint8) sdk.TransferStatus {

@@ -241,7 +241,8 @@ func (s *schedule) sendUntilCrash(path string) {
 		}
 	}
 	if _, err := box.Enqueue(ctx, batch); err != nil {
-		if _, isRefused := err.(outbox.PaymentErrors); isRefused && (!hasDigests && !s.hasConflicts || !errors.Is(err, outbox.ErrConflict)) { //nolint:errorlint // Enqueue does not wrap it.
+		isExpectedConflict := (hasDigests || s.hasConflicts) && errors.Is(err, outbox.ErrConflict)
+		if _, isRefused := errors.AsType[outbox.PaymentErrors](err); isRefused && !isExpectedConflict {
 			s.t.Fatal(err)
 		}
 		return

@@ -118,7 +118,9 @@ func (c *viewCache) setViews(branch []*blockView) {
 }
 
 // visitFinalizedViews passes the complete view of each finalized block to visit, until it returns false.
-func (r *outgoingReader) visitFinalizedViews(ctx context.Context, client *sdk.Client, ids []sdk.BlockID, members *memberSet, visit func(*blockView) (bool, error)) error {
+func (r *outgoingReader) visitFinalizedViews(
+	ctx context.Context, client *sdk.Client, ids []sdk.BlockID, members *memberSet, visit func(*blockView) (bool, error),
+) error {
 	for ; len(ids) > 0; ids = ids[1:] {
 		view := r.views.findView(ids[0].Root, members)
 		if view == nil || !view.isComplete {

@@ -49,7 +49,8 @@ func launchTwoGatewayBank(t *testing.T) *twoGatewayBank {
 	publicKey := strings.TrimSpace(c.Run("keys generate " + keysPath + "/second.key"))
 	c.Run(fmt.Sprintf("governance create open-accounts %s --member-key %s --submit %s", publicKey, b.member.KeyPath, online))
 	secondAccount := uint64(len(c.Members))
-	c.Run(fmt.Sprintf("transfer send --from 0 --to %d --amount %d --key %s --outbox funding.outbox %s", secondAccount, consortium.InitialBalance/2, keysPath, online))
+	c.Run(fmt.Sprintf("transfer send --from 0 --to %d --amount %d --key %s --outbox funding.outbox %s",
+		secondAccount, consortium.InitialBalance/2, keysPath, online))
 	token := rand.Text() + rand.Text()
 	c.Must(os.WriteFile(c.GetPath("caller.token"), []byte(token), 0o600))
 	for index, sender := range []uint64{0, secondAccount} {

@@ -44,7 +44,8 @@ func newLedger(initial *consensus.Snapshot) *ledger {
 // applyBlock replays the next finalized block, and returns the first difference from it.
 func (l *ledger) applyBlock(block sdk.Block) (firstError error) {
 	if block.ParentRoot != l.root {
-		firstError = fmt.Errorf("P1: finalized block=%s at position=%d conflicts with finalized block=%s at position=%d", block.Root, block.Position, l.root, l.position)
+		firstError = fmt.Errorf("P1: finalized block=%s at position=%d conflicts with finalized block=%s at position=%d",
+			block.Root, block.Position, l.root, l.position)
 	}
 	l.position, l.root = block.Position, block.Root
 	l.rootByPosition[block.Position] = block.Root

@@ -24,7 +24,8 @@ func TestLedgerReplaysEveryResultOfVersion3(t *testing.T) {
 		body := types.BlockBody{Transfers: b.ChainTransfers(head.State, transfers...), Operations: operations}
 		head = b.Extend(head, head.Block.Header.Position.GetSlot()+1, body)
 		header := &head.Block.Header
-		block := sdk.Block{BlockID: sdk.BlockID{Position: header.Position, Root: header.Root()}, ParentRoot: header.ParentRoot, Height: header.Height, Body: &head.Block.Body}
+		id := sdk.BlockID{Position: header.Position, Root: header.Root()}
+		block := sdk.Block{BlockID: id, ParentRoot: header.ParentRoot, Height: header.Height, Body: &head.Block.Body}
 		for index, l := range ledgers {
 			if err := l.applyBlock(block); err != nil {
 				t.Fatalf("the replay from height=%d: %v", index, err)

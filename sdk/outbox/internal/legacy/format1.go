@@ -106,11 +106,12 @@ func ConvertFormat1(path string, genesisRoot types.Root, canReadHistory func() (
 	var database *bbolt.DB
 	var file *os.File
 	err = readBolt(func() (err error) {
-		// It is opened for writing to take the exclusive lock.
-		database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: storage.LockTimeout, OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
+		openFile := func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
 			file, err = os.OpenFile(name, flag, mode)
 			return file, err
-		}})
+		}
+		// It is opened for writing to take the exclusive lock.
+		database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: storage.LockTimeout, OpenFile: openFile})
 		return err
 	})
 	if errors.Is(err, storage.ErrDamaged) { // bbolt has panicked with the lock held, and its memory map would keep it.

@@ -72,7 +72,8 @@ func putBlock(t testing.TB, s *Store, count int) {
 	writer, block := s.NewRecordWriter(count), &sdk.BlockID{}
 	for range count {
 		nonce := s.FindAccount(0).FinalizedNonce
-		writer.PutRecord(Record{Payment: Payment{UETR: newNumberedUETR(nonce), Amount: nonce}, ID: types.NewTransferID(0, nonce, types.Root{}), Block: block, AdvancesNonce: true})
+		payment := Payment{UETR: newNumberedUETR(nonce), Amount: nonce}
+		writer.PutRecord(Record{Payment: payment, ID: types.NewTransferID(0, nonce, types.Root{}), Block: block, AdvancesNonce: true})
 	}
 	writer.Flush()
 	requireNoError(t, s.Commit())
