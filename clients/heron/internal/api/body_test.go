@@ -14,7 +14,8 @@ func TestOversizedBodyClosesConnection(t *testing.T) {
 		chunked.ContentLength = -1
 		chunked.Header.Set("Content-Type", mediaSSZ)
 		recorder := httptest.NewRecorder()
-		err := (&Server{connections: newConnectionTable(maxConnections)}).withBody(&request{Request: chunked, writer: recorder, budgets: new(budgets)}, []string{mediaSSZ}, func(string, []byte) error { return nil })
+		err := (&Server{connections: newConnectionTable(maxConnections)}).withBody(&request{Request: chunked, writer: recorder,
+			budgets: new(budgets)}, []string{mediaSSZ}, func(string, []byte) error { return nil })
 		if actual := recorder.Header().Get("Connection"); actual != expected || (err == nil) != (expected == "") {
 			t.Errorf("body of %d bytes: Connection=%q with error=%v, expected %q", bodyBytes, actual, err, expected)
 		}

@@ -57,7 +57,8 @@ func (s *Server) resolveCursor(view *chain.View, text string) (cursor, error) {
 	case index > 0 && parsed.position.IsAtOrBefore(view.Finalized.Header.Position):
 		entry := s.Core.Chain.FindBlockAtOrBefore(parsed.position)
 		if entry != nil && (entry.Header.Position != parsed.position || entry.TransferCount < index) {
-			return parsed, newError(rule.CodeMalformedRequest, "cursor=%s is of another chain: this one has no block with %d transfers at that position", text, index)
+			return parsed, newError(rule.CodeMalformedRequest,
+				"cursor=%s is of another chain: this one has no block with %d transfers at that position", text, index)
 		}
 	}
 	return parsed, nil

@@ -123,7 +123,8 @@ func (r *request) writeFeed(page *feedPage, fields []byte) error {
 	var inclusion store.Inclusion
 	for i, hash := range types.HashTransfers(page.transfers) {
 		transfer, location := &page.transfers[i].Transfer, page.locations[i]
-		inclusion = store.Inclusion{BlockPosition: location.block.Header.Position, BlockRoot: location.block.Root, Index: location.index, Result: location.result}
+		inclusion = store.Inclusion{BlockPosition: location.block.Header.Position, BlockRoot: location.block.Root, Index: location.index,
+			Result: location.result}
 		sender, recipient := transfer.GetAccounts(inclusion.BlockPosition.IsSegment())
 		checkedHeight := (transfer.RecipientWord - recipient) >> 32 // Before version 3, the whole word is the recipient.
 		list.addObject(func(output []byte) []byte {

@@ -28,7 +28,8 @@ func newMemberRequest(t *testing.T, shared *budgets, member uint64, body io.Read
 func TestOneMembersUploadsDoNotLimitAnothers(t *testing.T) {
 	shared, body := new(budgets), make([]byte, maxBodyBytes)
 	upload := func(member uint64, whileOpen func() error) error {
-		return (&Server{connections: newConnectionTable(maxConnections)}).withBody(newMemberRequest(t, shared, member, bytes.NewReader(body)), []string{mediaSSZ}, func(string, []byte) error { return whileOpen() })
+		return (&Server{connections: newConnectionTable(maxConnections)}).withBody(newMemberRequest(t, shared, member, bytes.NewReader(body)),
+			[]string{mediaSSZ}, func(string, []byte) error { return whileOpen() })
 	}
 	var fillBudget func() error
 	fillBudget = func() error {

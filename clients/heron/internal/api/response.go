@@ -18,8 +18,9 @@ func newError(code rule.Code, format string, arguments ...any) error {
 
 var errorStatuses = map[rule.Code]int{
 	rule.CodeMalformedRequest: 400, rule.CodeUnauthorized: 401, rule.CodeNotFound: 404, rule.CodeTransferNotFound: 404, rule.CodeMethodNotAllowed: 405,
-	rule.CodeNotAcceptable: 406, rule.CodeMultipleSegments: 409, rule.CodeHistoryUnavailable: 410, rule.CodeBatchTooLarge: 413, rule.CodeUnsupportedMediaType: 415,
-	rule.CodeRateLimited: 429, rule.CodeSyncing: 503, rule.CodeDiverged: 503, rule.CodeUpgradeRequired: 503,
+	rule.CodeNotAcceptable: 406, rule.CodeMultipleSegments: 409, rule.CodeHistoryUnavailable: 410, rule.CodeBatchTooLarge: 413,
+	rule.CodeUnsupportedMediaType: 415,
+	rule.CodeRateLimited:          429, rule.CodeSyncing: 503, rule.CodeDiverged: 503, rule.CodeUpgradeRequired: 503,
 }
 
 func getErrorStatus(err error) int {

@@ -56,7 +56,8 @@ func parseArray[Item any](body []byte, parseItem func(json.RawMessage) (Item, er
 	return items, itemErrors, checkBatchLength(len(items))
 }
 
-var transferFieldNames = []fieldName{"sender", "recipient", "amount", "nonce", "previous_hash", "expiry_slot", "reference", "signature", "writer", "checked_height"}
+var transferFieldNames = []fieldName{"sender", "recipient", "amount", "nonce", "previous_hash", "expiry_slot", "reference", "signature", "writer",
+	"checked_height"}
 
 // fieldName decodes every unknown name as the empty one, so that unknown fields share one map entry (API-LIMIT-2).
 type fieldName string

@@ -97,7 +97,8 @@ func (a *Archive) JoinStoredHistory() bool {
 
 // NewConflictError says that subject is finalized but does not descend from finalized (SYNC-JUMP-4).
 func NewConflictError(subject string, finalized *store.Entry) error {
-	return fmt.Errorf("SYNC-JUMP-4: %s conflicts with the finalized block %s at slot=%d; keep the data directory, and audit both chains", subject, finalized.Root, finalized.Header.GetSlot())
+	return fmt.Errorf("SYNC-JUMP-4: %s conflicts with the finalized block %s at slot=%d; keep the data directory, and audit both chains", subject,
+		finalized.Root, finalized.Header.GetSlot())
 }
 
 // checkGapEnd exits if the parent of child bypasses the last block from before a checkpoint sync (SYNC-JUMP-4).
@@ -200,7 +201,8 @@ func (a *Archive) MarkBlockUnavailable(damaged store.DamagedBlock) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	position := damaged.Header.Position
-	if position.IsAtOrAfter(a.GetView().Checkpoint.Header.Position) || a.hasSnapshotBefore(position.GetSuccessor()) || !a.Store.IsCanonical(damaged.Root, position) {
+	if position.IsAtOrAfter(a.GetView().Checkpoint.Header.Position) || a.hasSnapshotBefore(position.GetSuccessor()) ||
+		!a.Store.IsCanonical(damaged.Root, position) {
 		a.writeSnapshotAfter(damaged.Entry)
 		a.Store.MarkBlockUnavailable(damaged.Root)
 		return
@@ -218,7 +220,8 @@ func (a *Archive) MarkBlockUnavailable(damaged store.DamagedBlock) {
 func (a *Archive) writeSnapshotAfter(damaged *store.Entry) {
 	view := a.GetView()
 	hasLaterSnapshot := slices.ContainsFunc(a.Store.ListSnapshots(), func(id store.SnapshotID) bool {
-		return id.Position.IsAtOrAfter(damaged.Header.Position) && id.Position.IsAtOrBefore(view.Finalized.Header.Position) && a.Store.IsCanonical(id.Root, id.Position)
+		return id.Position.IsAtOrAfter(damaged.Header.Position) && id.Position.IsAtOrBefore(view.Finalized.Header.Position) &&
+			a.Store.IsCanonical(id.Root, id.Position)
 	})
 	if damaged.Header.Position.IsAtOrBefore(view.Finalized.Header.Position) && !hasLaterSnapshot {
 		a.Store.WriteSnapshot(view.Finalized.GetSnapshotID(), view.FinalizedState)

@@ -20,7 +20,8 @@ import (
 func checkHead(t *testing.T, c *chain.Chain, expected *fixture.Node) {
 	t.Helper()
 	if view := c.GetView(); view.Head.Root != expected.Root || view.HeadState.Commit() != expected.Header.StateRoot {
-		t.Fatalf("head is %s at slot=%d, expected %s at slot=%d with its state", view.Head.Root, view.Head.Header.Position, expected.Root, expected.Header.Position)
+		t.Fatalf("head is %s at slot=%d, expected %s at slot=%d with its state", view.Head.Root, view.Head.Header.Position, expected.Root,
+			expected.Header.Position)
 	}
 }
 
@@ -134,7 +135,8 @@ func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
 	if view := c.GetView(); view.Earliest.Header.GetSlot() != 40 || c.Archive.NeedsBackfill(view) || slices.Contains(files, "000000000000") {
 		t.Fatalf("earliest slot=%d with block files %v, expected 40, no backfill and no first block file", view.Earliest.Header.Position, files)
 	}
-	if c.FindBlockAtOrBefore(types.NewPlainPosition(39)) != nil || findInclusion(c, 1, 0) != nil || c.Store.FindRecord(types.NewPlainPosition(0)).SourceHeader.GetSlot() != 40 {
+	if c.FindBlockAtOrBefore(types.NewPlainPosition(39)) != nil || findInclusion(c, 1, 0) != nil ||
+		c.Store.FindRecord(types.NewPlainPosition(0)).SourceHeader.GetSlot() != 40 {
 		t.Fatal("history before slot 40 is reported as present, or the record of slot 40 is missing")
 	}
 }
@@ -219,7 +221,8 @@ func TestIndexFindsEveryRetainedTransferAcrossRetentionLimits(t *testing.T) {
 			for nonce := range parent.Header.GetSlot() {
 				inclusion, isRetained := findInclusion(c, 1, nonce), nonce+1 >= c.GetView().Earliest.Header.GetSlot()
 				if isFound := inclusion != nil && inclusion.Transfer == transfers[nonce]; isFound != isRetained {
-					t.Fatalf("retain_epochs=%d, slot=%d: nonce=%d has is_found=%t, expected %t", retainEpochs, parent.Header.Position, nonce, isFound, isRetained)
+					t.Fatalf("retain_epochs=%d, slot=%d: nonce=%d has is_found=%t, expected %t", retainEpochs, parent.Header.Position, nonce, isFound,
+						isRetained)
 				}
 			}
 		}

@@ -163,7 +163,8 @@ func (f *FailureTracker) testForDivergence(data *types.VoteData) {
 		f.Hooks.OnDivergence()
 	}
 	f.Logger.Error("diverged: a certified block fails this client's state transition", "rule", "FC-DIVERGE-2",
-		"root", failure.entry.Root, "slot", failure.entry.Header.GetSlot(), "position", failure.entry.Header.Position, "code", rule.GetCode(failure.cause), "error", failure.cause)
+		"root", failure.entry.Root, "slot", failure.entry.Header.GetSlot(), "position", failure.entry.Header.Position, "code",
+		rule.GetCode(failure.cause), "error", failure.cause)
 	f.saveDivergence(failure)
 }
 

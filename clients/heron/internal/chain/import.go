@@ -25,7 +25,8 @@ func (c *Chain) checkImport(block *types.Block) (*store.Entry, error) {
 	case c.Rules.Config.IsFuture(slot, c.Clock.NowMs()):
 		return nil, rule.NewError("FC-IMPORT-1", rule.CodeFutureSlot, "slot=%d, expected at most clock_slot=%d", slot, c.GetClockSlot())
 	case block.Header.Position.IsAtOrBefore(finalized):
-		return nil, rule.NewError("FC-IMPORT-2", rule.CodeFinalizedSlot, "position=%d, expected above the finalized block's %d", block.Header.Position, finalized)
+		return nil, rule.NewError("FC-IMPORT-2", rule.CodeFinalizedSlot, "position=%d, expected above the finalized block's %d",
+			block.Header.Position, finalized)
 	case c.FindInTree(block.Root) != nil:
 		return nil, rule.NewError("FC-IMPORT-3", rule.CodeDuplicate, "block %s is in the tree", block.Root)
 	}
@@ -43,7 +44,8 @@ func (c *Chain) checkImport(block *types.Block) (*store.Entry, error) {
 }
 
 func newUnknownParentError(block *types.Block) error {
-	return rule.NewError("FC-IMPORT-4", rule.CodeUnknownParent, "parent_root=%s of position=%d is not in the tree", block.Header.ParentRoot, block.Header.Position)
+	return rule.NewError("FC-IMPORT-4", rule.CodeUnknownParent, "parent_root=%s of position=%d is not in the tree", block.Header.ParentRoot,
+		block.Header.Position)
 }
 
 // Import implements FC-IMPORT-1 to FC-IMPORT-5 and what follows an import.

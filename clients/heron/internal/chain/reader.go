@@ -130,7 +130,8 @@ func (r *Reader) listSideBranch(entry *store.Entry) (roots []types.Root, fork *s
 // lacks that history. For an unfinalized position, call it inside Read.
 func (r *Reader) FindBlockAtOrBefore(position types.Position) *store.Entry {
 	entry, next := r.Store.FindCanonical(position)
-	if entry.Header.Position == position || !entry.Header.Position.IsSegment() && entry.Header.GetSlot() == position.GetSlot() || next == nil || next.Header.ParentRoot == entry.Root {
+	if entry.Header.Position == position || !entry.Header.Position.IsSegment() && entry.Header.GetSlot() == position.GetSlot() || next == nil ||
+		next.Header.ParentRoot == entry.Root {
 		return entry
 	}
 	return nil

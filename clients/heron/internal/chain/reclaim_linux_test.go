@@ -30,7 +30,8 @@ func TestOrphanedAndPrunedBlocksAreFreed(t *testing.T) {
 		for index, block := range slices.Concat(winning, orphaned) {
 			isKept := index < len(winning) && (retainEpochs == 0 || block.Header.GetSlot() >= 48)
 			if _, err := c.Store.ReadBlock(entries[block.Root]); (err == nil) != isKept {
-				t.Fatalf("retain_epochs=%d: block %d at slot=%d has read error=%v, expected is_kept=%t", retainEpochs, index, block.Header.Position, err, isKept)
+				t.Fatalf("retain_epochs=%d: block %d at slot=%d has read error=%v, expected is_kept=%t", retainEpochs, index, block.Header.Position,
+					err, isKept)
 			}
 		}
 	}

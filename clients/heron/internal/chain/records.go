@@ -54,7 +54,8 @@ func (c *Chain) BackfillRecord(position types.Position, record *types.FinalizedR
 	c.Archive.mutex.Lock() // Pruning deletes a record only with its source block.
 	defer c.Archive.mutex.Unlock()
 	view, source, horizon := c.GetView(), record.SourceHeader.Position, c.GetHorizon(record)
-	if source.IsBefore(position) || source.IsAfter(view.Finalized.Header.Position) || horizon.IsAfter(view.Horizon) || !c.Store.IsCanonical(record.Proof.Data.Source.Root, source) {
+	if source.IsBefore(position) || source.IsAfter(view.Finalized.Header.Position) || horizon.IsAfter(view.Horizon) ||
+		!c.Store.IsCanonical(record.Proof.Data.Source.Root, source) {
 		return nil
 	}
 	if stored := c.Store.FindRecord(source); stored == nil || stored.SourceHeader.Position != source {

@@ -46,7 +46,8 @@ func TestOnlyTwoBlocksAtOnePositionAreEvidence(t *testing.T) {
 		fixture.Check(t, err)
 		fixture.Import(t, c, block)
 		if isExpected := block == second; (message.Evidence != nil) != isExpected || (importEvidence != nil) != isExpected {
-			t.Fatalf("position=%d gave evidence=%v on gossip and %v on import, expected is_evidence=%t", block.Header.Position, message.Evidence, importEvidence, isExpected)
+			t.Fatalf("position=%d gave evidence=%v on gossip and %v on import, expected is_evidence=%t", block.Header.Position, message.Evidence,
+				importEvidence, isExpected)
 		}
 	}
 }
@@ -70,8 +71,10 @@ func TestIndexFindsEachSegmentsTransfersAndResultsAcrossAReorgAndARestart(t *tes
 			result        uint8
 		}{{1, 0, initial, types.ResultSettled}, {1, 1, winner, types.ResultDuplicate}, {3, 0, last, types.ResultSettled}} {
 			found := findInclusion(c, expected.sender, expected.nonce)
-			if found == nil || found.BlockRoot != expected.block.Root || found.BlockPosition != expected.block.Header.Position || found.Result != expected.result {
-				t.Fatalf("sender=%d and nonce=%d gave %+v, expected result=%d at position=%d", expected.sender, expected.nonce, found, expected.result, expected.block.Header.Position)
+			if found == nil || found.BlockRoot != expected.block.Root || found.BlockPosition != expected.block.Header.Position ||
+				found.Result != expected.result {
+				t.Fatalf("sender=%d and nonce=%d gave %+v, expected result=%d at position=%d", expected.sender, expected.nonce, found,
+					expected.result, expected.block.Header.Position)
 			}
 		}
 	}
@@ -103,7 +106,8 @@ func TestChainRestartsInEachShapeOfTheState(t *testing.T) {
 		switch slot {
 		case 10, 25:
 			upgrade := &types.ScheduleUpgrade{Version: uint64(head.State.GetParameters().GetVersion(slot) + 1), Epoch: slot/8 + 2}
-			operation := types.Operation{Kind: types.KindScheduleUpgrade, Nonce: head.State.Core.GovernanceNonce, ExpirySlot: slot, Payload: ssz.Marshal(upgrade)}
+			operation := types.Operation{Kind: types.KindScheduleUpgrade, Nonce: head.State.Core.GovernanceNonce, ExpirySlot: slot,
+				Payload: ssz.Marshal(upgrade)}
 			proposal.Operations = []*types.SignedOperation{network.SignOperation(operation, "member", 0, 1)}
 		case 41:
 			proposal.Transfers = []types.SignedTransfer{payment}

@@ -245,7 +245,8 @@ func (s *StateCache) FindSchedule(entry *store.Entry) *state.Schedule {
 		return nil
 	}
 	header := &entry.Header
-	return &state.Schedule{Parameters: parameters, Committee: committee, Position: header.Position, JustifiedPosition: header.JustifiedPosition, Proposer: header.Proposer}
+	return &state.Schedule{Parameters: parameters, Committee: committee, Position: header.Position, JustifiedPosition: header.JustifiedPosition,
+		Proposer: header.Proposer}
 }
 
 // FindVotingCommittee returns the sets under which votes with data count, or nil if they are unknown or retired (FC-SETS-1).

@@ -157,11 +157,13 @@ func (b *Builder) publishPreview() {
 func (b *Builder) getParentWait(slot uint64, isAwaited func(types.Root) bool) time.Duration {
 	c, view := b.core, b.core.Chain.GetView()
 	isBetter := func(block *types.Block) bool {
-		return block.Header.GetSlot() < slot && block.Header.Outranks(&view.Head.Header) && c.Chain.Failures.CountFailedAt(block.Header.Position) == 0 && isAwaited(block.Root)
+		return block.Header.GetSlot() < slot && block.Header.Outranks(&view.Head.Header) &&
+			c.Chain.Failures.CountFailedAt(block.Header.Position) == 0 && isAwaited(block.Root)
 	}
 	isMissing := func(certificate *types.Certificate) bool {
 		data := &certificate.Data
-		return data.Position.GetSlot() < slot && data.Position.GetSlot()+2 >= slot && data.Position.IsAfter(view.Finalized.Header.Position) && c.Chain.IsMissing(data.BlockRoot) && isAwaited(data.BlockRoot)
+		return data.Position.GetSlot() < slot && data.Position.GetSlot()+2 >= slot && data.Position.IsAfter(view.Finalized.Header.Position) &&
+			c.Chain.IsMissing(data.BlockRoot) && isAwaited(data.BlockRoot)
 	}
 	switch {
 	case c.Chain.Queue.ContainsFunc(isBetter) || slices.ContainsFunc(c.Chain.Certificates.List(), isMissing):

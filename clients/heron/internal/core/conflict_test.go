@@ -36,7 +36,8 @@ func TestConflictingAnchorIsNotAdoptedSilently(t *testing.T) {
 				n.peers[0].backfill()
 				n.runSlots(1)
 				defer func() {
-					if fatalError := fmt.Sprint(recover()); !strings.Contains(fatalError, expectedMessage) || !n.Chain.Store.IsCanonical(own[3].Root, types.NewPlainPosition(4)) {
+					if fatalError := fmt.Sprint(recover()); !strings.Contains(fatalError, expectedMessage) ||
+						!n.Chain.Store.IsCanonical(own[3].Root, types.NewPlainPosition(4)) {
 						t.Fatalf("fatal error=%s, expected %q with the old history intact", fatalError, expectedMessage)
 					}
 				}()

@@ -120,7 +120,8 @@ func New(options Options) *Core {
 	c.Sync = syncer.NewMachine(syncer.Options{
 		Chain: c.Chain, Member: c.Member, IsSyncAssumed: c.IsSyncAssumed, ArePeersConfigured: c.arePeersConfigured,
 		OnStateChange: c.Signals.State.Notify, OnStakeUnmet: c.Signals.Discovery.Notify, GetFetchDelay: c.Parts.GetFetchDelay,
-		HasSigner: func() bool { return c.Signers.GetCount() > 0 }, IsBacked: func() bool { return c.Signers.IsBacked() }, OnLivePeer: c.Signals.LivePeers.Notify,
+		HasSigner: func() bool { return c.Signers.GetCount() > 0 }, IsBacked: func() bool { return c.Signers.IsBacked() },
+		OnLivePeer: c.Signals.LivePeers.Notify,
 	})
 	c.Fetcher, c.Fence = syncer.NewFetcher(c.Sync, c.Environment), newFence(c)
 	c.Votes, c.Signers, c.Builder = newVoteService(c), &SignerHub{core: c, quotas: map[uint64]*requestQuota{}}, &Builder{core: c}

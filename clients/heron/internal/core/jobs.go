@@ -68,7 +68,8 @@ func (s *Signer) newConfirmJob(request *wire.ConfirmRequest) *Job {
 	respond := func(verdict uint8) {
 		s.connection.Send(wire.NewFrame(wire.KindConfirmResponse, &wire.ConfirmResponse{BlockRoot: header.Root(), Verdict: verdict}))
 	}
-	isAdmitted := header.Proposer == s.groupID && s.admitRequest(header.GetSlot(), func(quota *requestQuota) *bounded.SlotCounter { return &quota.confirmations })
+	isAdmitted := header.Proposer == s.groupID && s.admitRequest(header.GetSlot(),
+		func(quota *requestQuota) *bounded.SlotCounter { return &quota.confirmations })
 	if !isAdmitted {
 		respond(wire.VerdictCannotTell)
 		return nil

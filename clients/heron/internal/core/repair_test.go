@@ -128,7 +128,8 @@ func TestUnreadableBlockThatAPeerRequestsCausesNoExit(t *testing.T) {
 					t.Fatalf("fatal error=%v with %d bans, expected neither", fatalError, len(n.banned))
 				}
 				_, err := database.ReadBlock(database.GetCanonical(types.NewPlainPosition(1)))
-				if slot := n.Chain.GetView().Earliest.Header.Position; (err == nil) != isRepaired || (slot.GetSlot() == 2) != isGap || database.IsBlockUnavailable(blocks[0].Root) != isGap {
+				if slot := n.Chain.GetView().Earliest.Header.Position; (err == nil) != isRepaired || (slot.GetSlot() == 2) != isGap ||
+					database.IsBlockUnavailable(blocks[0].Root) != isGap {
 					t.Fatalf("read error=%v with earliest slot=%d, expected is_repaired=%t and is_gap=%t", err, slot, isRepaired, isGap)
 				}
 			}
@@ -174,7 +175,8 @@ func TestDamagedIndexThatAPeerRequestsCausesNoExit(t *testing.T) {
 		storedValue, request any
 		kind                 byte
 	}{
-		"record":          {&c.Store.FindRecord(types.NewPlainPosition(30)).Proof.Commit.Signature, &wire.RecordAtRequest{Position: types.NewPlainPosition(30)}, wire.RequestRecordAt},
+		"record": {&c.Store.FindRecord(types.NewPlainPosition(30)).Proof.Commit.Signature,
+			&wire.RecordAtRequest{Position: types.NewPlainPosition(30)}, wire.RequestRecordAt},
 		"canonical entry": {&blocks[29].Signature, &wire.BlocksAfterRequest{Count: 1, Locator: []types.Root{blocks[28].Root}}, wire.RequestBlocksAfter},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -19,7 +19,8 @@ func (n *testNode) checkEarliestSlot(t *testing.T, expectedSlot uint64) {
 	t.Helper()
 	view := n.Chain.GetView()
 	if slot := view.GetEarliestSlot(); slot != expectedSlot || n.Chain.NeedsBackfill(view) {
-		t.Fatalf("earliest_slot=%d with backfill_slot=%d at head=%d, expected %d and no backfill", slot, n.Chain.GetBackfillSlot(view), view.Head.Header.GetSlot(), expectedSlot)
+		t.Fatalf("earliest_slot=%d with backfill_slot=%d at head=%d, expected %d and no backfill", slot, n.Chain.GetBackfillSlot(view),
+			view.Head.Header.GetSlot(), expectedSlot)
 	}
 }
 

@@ -34,7 +34,8 @@ func TestCheckpointSyncWithALongAnchorEndsInsideASlot(t *testing.T) {
 	n.runSlots(1)
 	n.check(t, syncer.Ready, head)
 	view := n.Chain.GetView()
-	if view.Finalized.Root != finalized.Root || view.GetClosedSlot() != 24 || n.BuildStatus().EarliestSlot != 16 || !view.HeadState.HasReference(1, types.Reference{1}) {
+	if view.Finalized.Root != finalized.Root || view.GetClosedSlot() != 24 || n.BuildStatus().EarliestSlot != 16 ||
+		!view.HeadState.HasReference(1, types.Reference{1}) {
 		t.Fatalf("finalized=%d with closed slot=%d and earliest_slot=%d, expected %d, 24, 16 and the payment's reference",
 			view.Finalized.Header.Position, view.GetClosedSlot(), view.GetEarliestSlot(), finalized.Header.Position)
 	}

@@ -172,7 +172,8 @@ func (s *Signer) dropObsoleteBlocks() {
 	defer s.mutex.Unlock()
 	s.kept = slices.DeleteFunc(s.kept, func(kept *types.Block) bool {
 		isOvertaken := kept.Header.GetSlot()+1 < head.Header.GetSlot()
-		return isOvertaken || types.IsOlder(kept.Header.GetSlot(), clockSlot, keptBlockSlots) || kept.Root != head.Root && s.core.Chain.Store.GetEntry(kept.Root) != nil
+		return isOvertaken || types.IsOlder(kept.Header.GetSlot(), clockSlot, keptBlockSlots) || kept.Root != head.Root &&
+			s.core.Chain.Store.GetEntry(kept.Root) != nil
 	})
 }
 

@@ -18,7 +18,8 @@ func TestNodeThatMissedThePostponementOfAnUpgradeSyncsFromACheckpoint(t *testing
 	for index, epoch := range []uint64{2, 100} {
 		operation := types.Operation{Kind: types.KindScheduleUpgrade, Nonce: parent.State.Core.GovernanceNonce, ExpirySlot: 9}
 		operation.Payload = ssz.Marshal(&types.ScheduleUpgrade{Version: uint64(types.HighestVersion + 1), Epoch: epoch})
-		parent = network.Propose(parent, uint64(index+1), transition.Proposal{Operations: []*types.SignedOperation{network.SignOperation(operation, "member", 0, 1)}})
+		parent = network.Propose(parent, uint64(index+1),
+			transition.Proposal{Operations: []*types.SignedOperation{network.SignOperation(operation, "member", 0, 1)}})
 		blocks = append(blocks, parent)
 	}
 	blocks = append(blocks, network.Extend(parent, 48, true)...)

@@ -63,7 +63,8 @@ func (f *BlockFilter) checkNew(topic string, block *types.Block) (other *types.S
 		}
 	}
 	if hasEquivocated && slices.Contains(positions, block.Header.Position) {
-		return nil, rule.NewError("GOSSIP-BLOCK-3", rule.CodeDuplicate, "proposer=%d already has a second block in slot=%d", block.Header.Proposer, block.Header.GetSlot())
+		return nil, rule.NewError("GOSSIP-BLOCK-3", rule.CodeDuplicate, "proposer=%d already has a second block in slot=%d", block.Header.Proposer,
+			block.Header.GetSlot())
 	}
 	return other, nil
 }
@@ -73,7 +74,8 @@ func (f *BlockFilter) checkViewChange(header *types.BlockHeader) error {
 	rank, headRank := header.GetRank(), f.chain.GetView().Head.Header.GetRank()
 	headRank.Position = rank.Position
 	if header.Position.IsViewChange() && headRank.Outranks(rank) {
-		return rule.NewError("GOSSIP-BLOCK-7", rule.CodeStaleViewChange, "the view change has the justified position=%d and height=%d, expected at least the head's %d and %d",
+		return rule.NewError("GOSSIP-BLOCK-7", rule.CodeStaleViewChange,
+			"the view change has the justified position=%d and height=%d, expected at least the head's %d and %d",
 			rank.JustifiedPosition, rank.Height, headRank.JustifiedPosition, headRank.Height)
 	}
 	return nil
@@ -85,7 +87,8 @@ func (f *BlockFilter) add(topic string, block *types.Block) (*types.BlockEvidenc
 	if f.chain.Rules.Config.IsFuture(slot, f.chain.Clock.NowMs()) {
 		return nil, rule.NewError("GOSSIP-BLOCK-1", rule.CodeFutureSlot, "slot=%d, expected at most clock_slot=%d", slot, clockSlot)
 	}
-	if finalized := f.chain.GetView().Finalized.Header.Position; block.Header.Position.IsAtOrBefore(finalized) || types.IsOlder(slot, clockSlot, maxBlockAgeSlots) {
+	if finalized := f.chain.GetView().Finalized.Header.Position; block.Header.Position.IsAtOrBefore(finalized) ||
+		types.IsOlder(slot, clockSlot, maxBlockAgeSlots) {
 		return nil, rule.NewError("GOSSIP-BLOCK-2", rule.CodeOldSlot, "position=%d, expected above %d and at least slot %d",
 			block.Header.Position, finalized, clockSlot-maxBlockAgeSlots)
 	}
@@ -130,7 +133,8 @@ func (f *BlockFilter) checkHeader(topic string, block *types.Block) error {
 	} else if err != nil {
 		return rule.Reject(err)
 	}
-	if count, limit := len(block.Body.Results), schedule.GetTransferRoom(&f.chain.Rules.Config, block.Header.Position); topic == TopicManifest && count > limit {
+	if count, limit := len(block.Body.Results), schedule.GetTransferRoom(&f.chain.Rules.Config, block.Header.Position); topic == TopicManifest &&
+		count > limit {
 		return rule.Reject(rule.NewError("GOSSIP-MANIFEST-3", rule.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", count, limit))
 	}
 	return nil

@@ -117,7 +117,8 @@ func (p *Pool) requestCertificateIfDue(r *round) {
 	}
 	// After a delay, several steps of the schedule send one request.
 	previousCount := r.requestCount
-	for reached.IsBefore(r.data.GetBlockPosition()) && r.requestCount < len(requestTicks) && p.checkOrSetDeadline(r, r.requestsStartAt+p.getTicks(requestTicks[r.requestCount])) {
+	for reached.IsBefore(r.data.GetBlockPosition()) && r.requestCount < len(requestTicks) &&
+		p.checkOrSetDeadline(r, r.requestsStartAt+p.getTicks(requestTicks[r.requestCount])) {
 		r.requestCount++
 	}
 	if r.requestCount == previousCount {

@@ -155,7 +155,9 @@ func (p *Pool) admitData(origin Origin, data *types.VoteData, isRelayed bool) (*
 		}
 	}
 	if namedCount >= limit.roundsPerOrigin || r == nil && createdCount >= limit.roundsPerMember {
-		return nil, rule.NewError("GRID-FRAME-3", rule.CodeTooManyRounds, "the origin has named %d other vote data with position=%d, and member=%d has created %d", namedCount, data.Position, origin.Member, createdCount)
+		return nil, rule.NewError("GRID-FRAME-3", rule.CodeTooManyRounds,
+			"the origin has named %d other vote data with position=%d, and member=%d has created %d",
+			namedCount, data.Position, origin.Member, createdCount)
 	}
 	if err := p.countNamedData(origin, data.GetBlockSlot()); err != nil {
 		return nil, err

@@ -29,7 +29,8 @@ func (s *maintenanceSchedule) takeDue(nowMs int64) (isDue bool, wait time.Durati
 // newMaintenance writes snapshots, deletes what finality has released and runs the other duties of each slot.
 func (n *node) newMaintenance() func() time.Duration {
 	c := n.core
-	schedule := maintenanceSchedule{config: c.Config, offset: timing.MaintenanceStart.Get(c.Config) + rand.N(timing.MaintenanceSpread.Get(c.Config)), lastSlot: math.MinInt64}
+	schedule := maintenanceSchedule{config: c.Config, offset: timing.MaintenanceStart.Get(c.Config) + rand.N(timing.MaintenanceSpread.Get(c.Config)),
+		lastSlot: math.MinInt64}
 	warnings := &warner{core: c, logger: n.logger, warnedSlots: map[string]int64{}}
 	return func() time.Duration {
 		startedAt := time.Now()

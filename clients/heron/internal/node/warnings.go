@@ -73,6 +73,7 @@ func (w *warner) checkConditions(credentialExpiry uint64) {
 	if hasWarned {
 		w.absentMembers = absentMembers
 	}
-	isStalled := !state.IsTwoThirds(participation.TotalStake-participation.AbsentStake, participation.TotalStake) || types.IsOlder(head.Justified.Position.GetSlot(), clockSlot, stalledJustificationSlots)
+	isStalled := !state.IsTwoThirds(participation.TotalStake-participation.AbsentStake, participation.TotalStake) ||
+		types.IsOlder(head.Justified.Position.GetSlot(), clockSlot, stalledJustificationSlots)
 	w.warnIf(isStalled, "finality has stalled", append(attributes, "finalized_slot", view.Finalized.Header.GetSlot())...)
 }

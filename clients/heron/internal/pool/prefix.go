@@ -76,7 +76,8 @@ func (p *Prefix) isContinuedBy(part prefixPart, verified *state.State) bool {
 			continue
 		}
 		account := p.parent.GetAccount(transfer.GetSender())
-		if account == nil || account.PublicKey != verified.GetAccount(transfer.GetSender()).PublicKey || p.getNext(transfer.GetSender(), account) != getTransferContinuation(transfer) {
+		if account == nil || account.PublicKey != verified.GetAccount(transfer.GetSender()).PublicKey ||
+			p.getNext(transfer.GetSender(), account) != getTransferContinuation(transfer) {
 			return false
 		}
 	}

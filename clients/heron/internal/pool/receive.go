@@ -47,7 +47,8 @@ func (p *Pool) verifyReceived() {
 			usage := p.candidates.getUsage(batch.quotaKey)
 			for index := range batch.transfers {
 				transfer := &batch.transfers[index]
-				if account := verifiedState.GetAccount(transfer.Transfer.GetSender()); account != nil && p.candidates.admit(&transfer.Transfer, account, batch.slot, usage) {
+				if account := verifiedState.GetAccount(transfer.Transfer.GetSender()); account != nil &&
+					p.candidates.admit(&transfer.Transfer, account, batch.slot, usage) {
 					arrivals = append(arrivals, arrival{transfer, account.Member, batch.slot, usage})
 				}
 			}

@@ -177,7 +177,8 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 	case !head.HasAccount(recipient):
 		return refuse("SUBMIT-6", rule.CodeUnknownRecipient, "recipient=%d, expected below %d", recipient, head.Accounts.Len())
 	case !s.view.FinalizedState.HasAccount(recipient):
-		return refuse("SUBMIT-10", rule.CodeRecipientNotFinalized, "recipient=%d is not finalized yet, so a reorg could give its index to another member", recipient)
+		return refuse("SUBMIT-10", rule.CodeRecipientNotFinalized,
+			"recipient=%d is not finalized yet, so a reorg could give its index to another member", recipient)
 	case q.isTruncated:
 		return refuse("SUBMIT-9", rule.CodePoolFull, "the queue of sender=%d continues on disk, past the limit of %d transfers", id.Sender, s.getCapacity())
 	case id.Nonce > expected.nonce:

@@ -16,7 +16,8 @@ func VerifyAnchor(config *types.Config, anchor *types.CheckpointAnchor) (*types.
 	headers := slices.Concat([]types.BlockHeader{anchor.Record.SourceHeader}, anchor.Headers)
 	for i := range headers {
 		if headers[i].Position.IsAtOrBefore(boundary) != (i == len(headers)-1) || i > 0 && headers[i].Root() != headers[i-1].ParentRoot {
-			return nil, nil, rule.NewError("CHECKPOINT-1", rule.CodeWrongAnchorHeaders, "header %d of %d has position=%d, expected a chain that ends with the first at or below %d",
+			return nil, nil, rule.NewError("CHECKPOINT-1", rule.CodeWrongAnchorHeaders,
+				"header %d of %d has position=%d, expected a chain that ends with the first at or below %d",
 				i+1, len(headers), headers[i].Position, boundary)
 		}
 	}

@@ -25,7 +25,8 @@ func NewKnownPoint(finalized *state.State) KnownPoint {
 func (p KnownPoint) CheckNotRetired(config *types.Config, data *types.VoteData, setNumber uint64) error {
 	horizon := config.GetHorizon(data)
 	if horizon.IsAfter(p.Position) && (setNumber < p.SetNumber || setNumber == p.SetNumber && p.HasPendingSet && data.SetsRoot != p.SetsRoot) {
-		return rule.NewError("PROOF-8", rule.CodeRetiredSet, "horizon=%d has set_number=%d and sets_root=%s, expected no earlier sets than number %d with root %s, which are final at position=%d",
+		return rule.NewError("PROOF-8", rule.CodeRetiredSet,
+			"horizon=%d has set_number=%d and sets_root=%s, expected no earlier sets than number %d with root %s, which are final at position=%d",
 			horizon, setNumber, data.SetsRoot, p.SetNumber, p.SetsRoot, p.Position)
 	}
 	return nil
@@ -42,7 +43,8 @@ func (h *SetHistory) CheckAgainstPin(record *types.FinalizedRecord, pinned *type
 		next, _ := applyDelta(active, delta) // These deltas were verified.
 		for _, pending := range [][]types.SetEntry{nil, next} {
 			if ssz.Root(&types.Sets{SetNumber: number, Active: active, Pending: pending}) == pinned.SetsRoot {
-				return KnownPoint{pinned.Position, number, pinned.SetsRoot, len(pending) > 0}.CheckNotRetired(&h.rules.Config, &record.Proof.Data, record.SetNumber)
+				return KnownPoint{pinned.Position, number, pinned.SetsRoot, len(pending) > 0}.CheckNotRetired(&h.rules.Config, &record.Proof.Data,
+					record.SetNumber)
 			}
 		}
 		active = next

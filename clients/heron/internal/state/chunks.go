@@ -48,7 +48,8 @@ func NewChunks(manifest *types.StateManifest, header *types.BlockHeader) (*Chunk
 	if manifest.ValidatorCount > types.MaxValidators || manifest.AccountCount > types.MaxAccounts ||
 		len(manifest.ValidatorChunkRoots) != pagedlist.CountChunks(int(manifest.ValidatorCount)) ||
 		len(manifest.AccountChunkRoots) != pagedlist.CountChunks(int(manifest.AccountCount)) ||
-		manifest.HasReferences && (len(manifest.ReferenceChunkRoots) != len(manifest.Core.Members) || len(manifest.Core.Ledgers) != len(manifest.Core.Members)) {
+		manifest.HasReferences && (len(manifest.ReferenceChunkRoots) != len(manifest.Core.Members) ||
+			len(manifest.Core.Ledgers) != len(manifest.Core.Members)) {
 		return nil, rule.NewError("CHECKPOINT-2", rule.CodeWrongManifest,
 			"validator_count=%d with %d roots, account_count=%d with %d roots, %d members with %d roots, expected one root for each chunk",
 			manifest.ValidatorCount, len(manifest.ValidatorChunkRoots), manifest.AccountCount, len(manifest.AccountChunkRoots),
@@ -90,7 +91,8 @@ func (c *Chunks) addList(roots []ssz.Hash, list chunkList) {
 	listBytes, chunkBytes := list.getEncodedBytes()
 	for index, root := range roots {
 		start := index * chunkBytes
-		c.descriptors = append(c.descriptors, chunkDescriptor{list: list, listIndex: index, root: root, offset: listOffset + start, size: min(chunkBytes, listBytes-start)})
+		c.descriptors = append(c.descriptors, chunkDescriptor{list: list, listIndex: index, root: root, offset: listOffset + start,
+			size: min(chunkBytes, listBytes-start)})
 	}
 	c.lists = append(c.lists, list)
 }

@@ -91,7 +91,8 @@ func BuildGenesis(genesis *types.Genesis) (*State, *types.Block, error) {
 		return nil, nil, err
 	}
 	if intervalMs := genesis.SegmentIntervalMs; genesis.Shape >= types.ShapeLedger && !IsValidSegmentInterval(&genesis.Config, intervalMs) {
-		return nil, nil, rule.NewError("GEN-CONFIG-1", rule.CodeInvalidConfig, "segment_interval_ms=%d, expected 1..%d", intervalMs, genesis.Config.SlotDurationMs)
+		return nil, nil, rule.NewError("GEN-CONFIG-1", rule.CodeInvalidConfig, "segment_interval_ms=%d, expected 1..%d", intervalMs,
+			genesis.Config.SlotDurationMs)
 	}
 	if err := checkGenesisRegistry(genesis); err != nil {
 		return nil, nil, err
@@ -161,7 +162,8 @@ func checkGenesisExtension(genesis *types.Genesis) error {
 		return nil
 	}
 	if expected := uint64(genesis.Shape) + 1; genesis.ProtocolVersion != expected {
-		return rule.NewError("GEN-VERSION-1", rule.CodeUnsupportedVersion, "protocol_version=%d, expected %d in a genesis of this shape", genesis.ProtocolVersion, expected)
+		return rule.NewError("GEN-VERSION-1", rule.CodeUnsupportedVersion, "protocol_version=%d, expected %d in a genesis of this shape",
+			genesis.ProtocolVersion, expected)
 	}
 	for index, member := range genesis.Members {
 		if edbatch.IsWeakKey(member.PublicKey) {

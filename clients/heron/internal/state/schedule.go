@@ -54,7 +54,8 @@ func (s *State) GetParameters() Parameters {
 	core := &s.Core
 	parameters := Parameters{UpgradeVersion: core.UpgradeVersion, UpgradeSlot: core.UpgradeSlot, BlockLimit: core.BlockLimit, Missed: core.Missed}
 	if s.HasLedgers() {
-		parameters.SegmentIntervalMs, parameters.SlotSegmentCount, parameters.SlotTransferCount = core.SegmentIntervalMs, core.SlotSegmentCount, core.SlotTransferCount
+		parameters.SegmentIntervalMs, parameters.SlotSegmentCount, parameters.SlotTransferCount = core.SegmentIntervalMs, core.SlotSegmentCount,
+			core.SlotTransferCount
 		parameters.ProposerKey, parameters.HasSegments = core.Groups[s.Proposer].PublicKey, true
 	}
 	return parameters

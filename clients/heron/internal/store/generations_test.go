@@ -54,7 +54,8 @@ func TestIndexFindsEachTransferAcrossReorgsPruningAndRetentionChanges(t *testing
 		signed := &types.SignedBlock{Header: types.BlockHeader{Position: types.NewPlainPosition(next.Header.GetSlot() + 1 + random.Uint64N(2))}}
 		for range random.IntN(6) {
 			sender := random.Uint64N(3)
-			signed.Body.Transfers = append(signed.Body.Transfers, types.SignedTransfer{Transfer: types.Transfer{SenderWord: sender, Nonce: next.nextNonces[sender], Amount: random.Uint64()}})
+			signed.Body.Transfers = append(signed.Body.Transfers,
+				types.SignedTransfer{Transfer: types.Transfer{SenderWord: sender, Nonce: next.nextNonces[sender], Amount: random.Uint64()}})
 			signed.Body.Results = append(signed.Body.Results, 0)
 			next.nextNonces[sender]++
 		}

@@ -131,7 +131,8 @@ func (s *server) isSurplus(block *types.Block) bool {
 	targets := []types.Root{block.Root, s.task.headRoot, s.task.status.Head.ParentRoot}
 
 	return !slices.ContainsFunc(c.Certificates.List(), func(certificate *types.Certificate) bool {
-		return certificate.Data.Position.IsAtOrAfter(position) && slices.Contains(targets, certificate.Data.BlockRoot) && c.IsMissing(certificate.Data.BlockRoot)
+		return certificate.Data.Position.IsAtOrAfter(position) && slices.Contains(targets, certificate.Data.BlockRoot) &&
+			c.IsMissing(certificate.Data.BlockRoot)
 	}) && !s.hasVerifiedLooseCertificate()
 }
 

@@ -142,7 +142,8 @@ func (f *Fetcher) downloadChunks(ctx context.Context, header *types.BlockHeader,
 	}
 	var failedPeers sync.Map
 	for missing := chunks.ListMissing(); len(missing) > 0; missing = chunks.ListMissing() {
-		peers := slices.DeleteFunc(f.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon.IsAtOrAfter(header.Position) }), func(peer Peer) bool {
+		hasFinalized := func(status *wire.Status) bool { return status.FinalizedHorizon.IsAtOrAfter(header.Position) }
+		peers := slices.DeleteFunc(f.machine.ListPeers(hasFinalized), func(peer Peer) bool {
 			_, hasFailed := failedPeers.Load(peer)
 			return hasFailed
 		})

@@ -87,9 +87,9 @@ func (m *Machine) RecordStatus(sender Peer, status *wire.Status) bool {
 
 // RecordBacking handles a peer's Backing frame, which a status follows (SYNC-BACKING-1).
 func (m *Machine) RecordBacking(key types.EdKey, isBacked bool) {
-	m.Monitor.editPeer(key, func(peer *monitoredPeer) { peer.isUnbacked = !isBacked })
+	m.editPeer(key, func(peer *monitoredPeer) { peer.isUnbacked = !isBacked })
 	if isBacked {
-		m.Scheduler.requestPass()
+		m.requestPass()
 	}
 }
 
@@ -101,7 +101,7 @@ func (m *Machine) RemovePeer(key types.EdKey) {
 
 // Tick implements SYNC-RETURN-1 and SYNC-ROUND-4. The node calls it at least once a slot.
 func (m *Machine) Tick() {
-	m.Monitor.tick()
-	m.Reputation.dropExpired()
-	m.Scheduler.logUnavailablePin()
+	m.tick()
+	m.dropExpired()
+	m.logUnavailablePin()
 }

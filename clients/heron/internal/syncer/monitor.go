@@ -56,7 +56,8 @@ type evaluation struct {
 }
 
 func newMonitor(shared *environment) *Monitor {
-	m := &Monitor{environment: shared, isAssumedSynced: shared.IsSyncAssumed, lastTickSlot: shared.Chain.GetClockSlot(), peers: map[types.EdKey]*monitoredPeer{}}
+	m := &Monitor{environment: shared, isAssumedSynced: shared.IsSyncAssumed, lastTickSlot: shared.Chain.GetClockSlot(),
+		peers: map[types.EdKey]*monitoredPeer{}}
 	m.startOffsetMs = m.getClockOffsetMs()
 	m.isMarkerAssumed.Store(m.Chain.GetClockSlot() < 0)
 	return m

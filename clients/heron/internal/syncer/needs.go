@@ -42,13 +42,15 @@ func needsHandoffs(c *chain.Chain) bool {
 // isCertificateNew reports whether a peer's loose certificate can become the highest (NET-STATUS-3).
 func isCertificateNew(c *chain.Chain, data *types.VoteData) bool {
 	view := c.GetView()
-	return !data.IsFinalize() && data.Position.IsAfter(view.Head.Header.JustifiedPosition) && (view.Highest == nil || data.Position.IsAfter(view.Highest.Data.Position)) &&
+	return !data.IsFinalize() && data.Position.IsAfter(view.Head.Header.JustifiedPosition) &&
+		(view.Highest == nil || data.Position.IsAfter(view.Highest.Data.Position)) &&
 		!c.Rules.Config.IsFuture(data.Position.GetSlot(), c.Clock.NowMs())
 }
 
 // needsCertifiedBlock reports whether signers may be locked on a block that this node lacks (SYNC-FETCH-4).
 func needsCertifiedBlock(c *chain.Chain, certificate *types.Certificate) bool {
-	return certificate != nil && isCertificateNew(c, &certificate.Data) && certificate.Data.Position.IsAfter(c.GetView().Finalized.Header.Position) && c.IsMissing(certificate.Data.BlockRoot)
+	return certificate != nil && isCertificateNew(c, &certificate.Data) && certificate.Data.Position.IsAfter(c.GetView().Finalized.Header.Position) &&
+		c.IsMissing(certificate.Data.BlockRoot)
 }
 
 // addLooseCertificate returns an error only for a certificate that it can verify and that is invalid.

@@ -152,7 +152,8 @@ func (s *Scheduler) nextPassTask() (*Task, time.Duration) {
 		for len(current.remaining) > 0 {
 			task := current.remaining[0]
 			current.remaining = current.remaining[1:]
-			if s.peers[task.peer.Key] != nil && s.findRunningTask(task.peer) == nil && (s.requiresFetch(&task.announcement) || s.isFutureFetchDue(&task.announcement)) {
+			if s.peers[task.peer.Key] != nil && s.findRunningTask(task.peer) == nil &&
+				(s.requiresFetch(&task.announcement) || s.isFutureFetchDue(&task.announcement)) {
 				return task, 0
 			}
 		}

@@ -66,7 +66,8 @@ func (s *Scheduler) recordStatus(sender Peer, status *wire.Status, headRoot type
 	defer s.mutex.Unlock()
 	s.followPeriod()
 	now, peer := s.getNow(), s.peers[sender.Key]
-	if peer == nil || peer.clockGapCount != s.period.clockGapCount || !s.isLive(peer.receivedAt) || peer.Peer != sender || status.FinalizedHorizon.IsAfter(peer.status.FinalizedHorizon) {
+	if peer == nil || peer.clockGapCount != s.period.clockGapCount || !s.isLive(peer.receivedAt) || peer.Peer != sender ||
+		status.FinalizedHorizon.IsAfter(peer.status.FinalizedHorizon) {
 		s.period.isPassDue = true
 	}
 	if !sender.IsUnverified && (peer == nil || peer.IsUnverified || !s.isLive(peer.receivedAt)) {

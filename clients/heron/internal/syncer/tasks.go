@@ -225,7 +225,8 @@ func (s *Scheduler) recordDelivery(peer *peerState, task *Task, result Result) {
 	}
 	if now < peer.emptyPassExpiry {
 		status := &task.status
-		s.reputation.ExcludePeer(peer.Peer, fmt.Errorf("in two passes it delivered nothing, last toward position=%d and horizon=%d", status.Head.Position, status.FinalizedHorizon))
+		s.reputation.ExcludePeer(peer.Peer, fmt.Errorf("in two passes it delivered nothing, last toward position=%d and horizon=%d",
+			status.Head.Position, status.FinalizedHorizon))
 	}
 	peer.emptyPassExpiry = s.reputation.getPenaltyEnd()
 }

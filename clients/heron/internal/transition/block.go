@@ -44,7 +44,8 @@ func (r *Rules) CheckHeader(schedule *state.Schedule, block *types.Block, option
 	}
 	version := schedule.GetVersion(header.GetSlot())
 	if version > types.HighestVersion {
-		return rule.NewError("STF-VERSION-2", rule.CodeUnsupportedVersion, "slot=%d has version=%d, expected at most %d", header.GetSlot(), version, types.HighestVersion)
+		return rule.NewError("STF-VERSION-2", rule.CodeUnsupportedVersion, "slot=%d has version=%d, expected at most %d", header.GetSlot(), version,
+			types.HighestVersion)
 	}
 	if expected := schedule.GetSegmentProposer(r.GenesisRoot, header.Position); header.Proposer != expected {
 		return rule.NewError("STF-HEADER-3", rule.CodeWrongProposer, "proposer=%d, expected %d for position=%d", header.Proposer, expected, header.Position)

@@ -13,7 +13,8 @@ import (
 func (e *execution) checkCertificates(body *types.BlockBody, isReplay bool) error {
 	certificate, position := body.GetCertificate(), e.state.Core.Position
 	if !position.IsInitial() && (certificate == nil || !e.isParentCertificate(&certificate.Data)) {
-		return rule.NewError("STF-SEGMENT-1", rule.CodeMissingParentCertificate, "position=%d is not initial, and lacks the certificate of its parent %s", position, e.parentRoot)
+		return rule.NewError("STF-SEGMENT-1", rule.CodeMissingParentCertificate,
+			"position=%d is not initial, and lacks the certificate of its parent %s", position, e.parentRoot)
 	}
 	if certificate == nil {
 		return nil
@@ -38,7 +39,8 @@ func (e *execution) checkCertificates(body *types.BlockBody, isReplay bool) erro
 func (e *execution) checkAttendance(attendance *types.Certificate, certified types.Position, isReplay bool) error {
 	data := &attendance.Data
 	if data.IsFinalize() || data.Position.GetSlot() != certified.GetSlot() || data.Position.IsAtOrAfter(certified) {
-		return rule.NewError("STF-CERT-9", rule.CodeWrongCertificateSlot, "the attendance certificate has position=%d, expected one below %d in its slot", data.Position, certified)
+		return rule.NewError("STF-CERT-9", rule.CodeWrongCertificateSlot,
+			"the attendance certificate has position=%d, expected one below %d in its slot", data.Position, certified)
 	}
 	if err := e.checkCertificateSets(data); err != nil {
 		return err
@@ -125,10 +127,12 @@ func (e *execution) checkCertificateData(data *types.VoteData) error {
 	isRecent := certifiedSlot < e.slot && e.slot-certifiedSlot <= types.MaxCertificateAge
 	switch {
 	case data.IsFinalize() || data.Position.IsAtOrBefore(core.Justified.Position) || data.Position.IsAtOrAfter(core.Position) || !isForParent && !isRecent:
-		return rule.NewError("STF-CERT-1", rule.CodeWrongCertificateSlot, "data has position=%d, expected one above the justified %d and 1..%d slots before slot=%d",
+		return rule.NewError("STF-CERT-1", rule.CodeWrongCertificateSlot,
+			"data has position=%d, expected one above the justified %d and 1..%d slots before slot=%d",
 			data.Position, core.Justified.Position, types.MaxCertificateAge, e.slot)
 	case !isForParent && (getRecentRoot(certifiedSlot) != data.BlockRoot || getRecentRoot(certifiedSlot-1) == data.BlockRoot):
-		return rule.NewError("STF-CERT-2", rule.CodeWrongCertificateBlock, "data.block_root=%s is not this chain's last block of slot=%d", data.BlockRoot, certifiedSlot)
+		return rule.NewError("STF-CERT-2", rule.CodeWrongCertificateBlock, "data.block_root=%s is not this chain's last block of slot=%d",
+			data.BlockRoot, certifiedSlot)
 	}
 	return e.checkCertificateSets(data)
 }

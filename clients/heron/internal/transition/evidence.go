@@ -40,7 +40,9 @@ func (c *Conflict) GetOffender() uint64 { return c[0].groupID }
 func (c *Conflict) Check(s *state.State) error {
 	switch offender := c.GetOffender(); {
 	case offender != c[1].groupID || c[0].position != c[1].position || c[0].message == c[1].message:
-		return rule.NewError("STF-EVIDENCE-1", rule.CodeNotConflicting, "groups=%d,%d and positions=%d,%d, expected different messages of one group and position", offender, c[1].groupID, c[0].position, c[1].position)
+		return rule.NewError("STF-EVIDENCE-1", rule.CodeNotConflicting,
+			"groups=%d,%d and positions=%d,%d, expected different messages of one group and position",
+			offender, c[1].groupID, c[0].position, c[1].position)
 	case offender >= uint64(len(s.Core.Groups)):
 		return rule.NewError("STF-EVIDENCE-2", rule.CodeUnknownGroup, "offender=%d, expected below %d", offender, len(s.Core.Groups))
 	case s.Core.Groups[offender].IsConvicted:

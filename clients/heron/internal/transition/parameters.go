@@ -60,7 +60,8 @@ func (e *execution) setBlockLimit(_ uint64, payload *types.SetBlockLimit) error 
 
 func (e *execution) setSegmentInterval(_ uint64, payload *types.SetSegmentInterval) error {
 	if config := &e.rules.Config; !state.IsValidSegmentInterval(config, payload.SegmentIntervalMs) {
-		return rule.NewError("GOV-INTERVAL-1", rule.CodeInvalidLimit, "segment_interval_ms=%d, expected 1..%d", payload.SegmentIntervalMs, config.SlotDurationMs)
+		return rule.NewError("GOV-INTERVAL-1", rule.CodeInvalidLimit, "segment_interval_ms=%d, expected 1..%d", payload.SegmentIntervalMs,
+			config.SlotDurationMs)
 	}
 	e.state.Core.SegmentIntervalMs = payload.SegmentIntervalMs
 	return nil

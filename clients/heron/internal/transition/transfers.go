@@ -68,7 +68,8 @@ func (e *execution) applyTransfer(transfer *types.Transfer, hash *ssz.Hash) (res
 	case transfer.Nonce != sender.Nonce:
 		return 0, rule.NewError("STF-TRANSFER-4", rule.CodeWrongNonce, "sender=%d has nonce=%d, expected %d", senderIndex, transfer.Nonce, sender.Nonce)
 	case transfer.PreviousHash != sender.PreviousHash:
-		return 0, rule.NewError("STF-TRANSFER-5", rule.CodeWrongPreviousHash, "sender=%d has previous_hash=%#x, expected %#x", senderIndex, transfer.PreviousHash, sender.PreviousHash)
+		return 0, rule.NewError("STF-TRANSFER-5", rule.CodeWrongPreviousHash, "sender=%d has previous_hash=%#x, expected %#x", senderIndex,
+			transfer.PreviousHash, sender.PreviousHash)
 	}
 	sender = e.state.Accounts.EditTail(int(senderIndex))
 	sender.Nonce++

@@ -29,7 +29,8 @@ type reportInput struct {
 
 func (r *reportInput) toReport() readiness.Report {
 	headState := map[string]readiness.HeadState{"known": readiness.HeadKnown, "failed": readiness.HeadFailed}[r.HeadState]
-	return readiness.Report{ClockMs: int64(r.ClockMs), Head: r.Head.toRank(), FinalizedHorizon: r.FinalizedHorizon.toPosition(), IsReady: r.IsReady, HeadState: headState}
+	return readiness.Report{ClockMs: int64(r.ClockMs), Head: r.Head.toRank(), FinalizedHorizon: r.FinalizedHorizon.toPosition(), IsReady: r.IsReady,
+		HeadState: headState}
 }
 
 type peerInput struct {
@@ -80,7 +81,8 @@ func runReadiness(in *input) (object, error) {
 		view.Stakes = append(view.Stakes, uint64(stake))
 	}
 	for _, p := range in.Peers {
-		peer := readiness.Peer{Member: uint64(p.Member), Client: p.Client, IsLive: p.IsLive, IsEstablished: p.IsEstablished, IsBacked: p.IsBacked, Latest: p.Latest.toReport()}
+		peer := readiness.Peer{Member: uint64(p.Member), Client: p.Client, IsLive: p.IsLive, IsEstablished: p.IsEstablished, IsBacked: p.IsBacked,
+			Latest: p.Latest.toReport()}
 		if p.Pass != nil {
 			peer.Pass = new(p.Pass.toReport())
 		}
