@@ -175,9 +175,9 @@ func (f *fixture) handleMessage(index int, conn *direct.Conn, message direct.Mes
 		f.voteCounts[index]++
 		f.handleVote(must(message.Vote.Compress()))
 	case *direct.PublishHeader:
-		recordSigned(f, f.headers, message.Header.Position.Unreviewed(), types.SignedBlockHeader(*message), "block")
+		recordSigned(f, f.headers, message.Header.Position.GetSlot(), types.SignedBlockHeader(*message), "block")
 	case *direct.PublishBlock:
-		recordSigned(f, f.headers, message.Manifest.Block.Header.Position.Unreviewed(), message.Manifest.Block.SignedHeader(), "block")
+		recordSigned(f, f.headers, message.Manifest.Block.Header.Position.GetSlot(), message.Manifest.Block.SignedHeader(), "block")
 	}
 }
 
@@ -185,10 +185,10 @@ func (f *fixture) handleMessage(index int, conn *direct.Conn, message direct.Mes
 func (f *fixture) handleVote(signed types.SignedVote) {
 	data := signed.Vote.Data
 	if data.IsFinalize() {
-		recordSigned(f, f.finalizeVotes, data.GetBlockPosition().Unreviewed(), signed, store.KindFinalizeVote)
+		recordSigned(f, f.finalizeVotes, data.GetBlockPosition().GetSlot(), signed, store.KindFinalizeVote)
 		return
 	}
-	recordSigned(f, f.votes, data.Position.Unreviewed(), signed, store.KindVote)
+	recordSigned(f, f.votes, data.Position.GetSlot(), signed, store.KindVote)
 	for conn := range f.conns {
 		_ = conn.Send(&direct.Certified{Position: data.Position, BlockRoot: data.BlockRoot})
 	}
@@ -239,8 +239,8 @@ func (f *fixture) produceBlocks() {
 	defer ticker.Stop()
 	for variant := byte(0); f.t.Context().Err() == nil; variant++ {
 		f.runLocked(func() {
-			slot := max(f.getClockSlot(), f.head.Header.Position.Unreviewed())
-			if slot == f.head.Header.Position.Unreviewed() {
+			slot := max(f.getClockSlot(), f.head.Header.Position.GetSlot())
+			if slot == f.head.Header.Position.GetSlot() {
 				f.head = f.head.Parent
 			}
 			f.head = f.head.ExtendCertified(slot, variant)

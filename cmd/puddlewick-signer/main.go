@@ -76,7 +76,7 @@ func runSlashingProtection(line *commandLine) (err error) {
 		return fmt.Errorf("arguments=%q, expected none or slashing-protection export|import FILE", operands)
 	}
 	if err == nil {
-		fmt.Printf("last_block_slot=%d last_vote_slot=%d lock_slot=%d\n", record.LastBlockSlot, record.LastVoteSlot, record.LockSlot)
+		fmt.Printf("last_block_slot=%d last_vote_slot=%d lock_slot=%d lock_position=%d\n", record.LastBlockSlot, record.LastVoteSlot, record.LockPosition.GetSlot(), record.LockPosition)
 	}
 	return err
 }

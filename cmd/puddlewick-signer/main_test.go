@@ -57,8 +57,8 @@ func TestSignerSignsAndStopsCleanly(t *testing.T) {
 		if !types.VerifyBLS(f.key.PublicKey(), vote.Vote, testGenesisRoot, vote.Signature) || !types.VerifyBLS(f.key.PublicKey(), header.Header, testGenesisRoot, header.Signature) {
 			t.Error("a signature does not verify")
 		}
-		if record.LastVoteSlot < vote.Vote.Data.Position.Unreviewed() || record.LockSlot < vote.Vote.Data.Source.Position.Unreviewed() || record.LastBlockSlot < header.Header.Position.Unreviewed() {
-			t.Errorf("record=%+v does not cover vote=%+v and block slot=%d", record, vote.Vote, header.Header.Position.Unreviewed())
+		if record.LastVoteSlot < vote.Vote.Data.Position.GetSlot() || record.LockPosition.GetSlot() < vote.Vote.Data.Source.Position.GetSlot() || record.LastBlockSlot < header.Header.Position.GetSlot() {
+			t.Errorf("record=%+v does not cover vote=%+v and block slot=%d", record, vote.Vote, header.Header.Position.GetSlot())
 		}
 	})
 }
@@ -115,7 +115,7 @@ func TestAnotherCopyGivesExitStatus3(t *testing.T) {
 	p := f.startSigner(productionBinary)
 	f.waitForSignatures()
 	f.waitUntil("the exit", func() bool {
-		vote := types.Vote{Data: types.VoteData{Position: types.UnreviewedPosition(findLastSlot(f.votes))}}
+		vote := types.Vote{Data: types.VoteData{Position: types.NewPlainPosition(findLastSlot(f.votes))}}
 		for conn := range f.conns {
 			_ = conn.Send(&direct.ObservedVote{Vote: vote, Signature: must(types.SignBLS(f.key, vote, testGenesisRoot).Decompress())})
 		}

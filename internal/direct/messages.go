@@ -25,6 +25,7 @@ const (
 	KindCertified       Kind = 44
 	KindNodeClock       Kind = 45
 	KindPeersAnswered   Kind = 46
+	KindSignerStatus    Kind = 49
 )
 
 // Hello is the first frame in each direction.
@@ -93,8 +94,11 @@ type Certified types.Certified
 // NodeClock precedes each NodeStatus with the node's own clock and the stake that confirms it (SERVE-1).
 type NodeClock types.NodeClock
 
-// PeersAnswered reports a round trip to each live peer since Attach (SERVE-12).
+// PeersAnswered reports that members with over a third of the stake have confirmed the node's clock since Attach (SERVE-12).
 type PeersAnswered struct{}
+
+// SignerStatus tells a node what the signer knows of the chain (SIGNER-STATUS-1).
+type SignerStatus types.SignerStatus
 
 // FrameKind implements Message.
 func (*Hello) FrameKind() Kind { return KindHello }
@@ -150,6 +154,9 @@ func (*NodeClock) FrameKind() Kind { return KindNodeClock }
 // FrameKind implements Message.
 func (*PeersAnswered) FrameKind() Kind { return KindPeersAnswered }
 
+// FrameKind implements Message.
+func (*SignerStatus) FrameKind() Kind { return KindSignerStatus }
+
 // newMessage returns a zero message of the given kind, or nil for an unknown kind.
 func newMessage(kind Kind) Message {
 	switch kind {
@@ -189,6 +196,8 @@ func newMessage(kind Kind) Message {
 		return new(NodeClock)
 	case KindPeersAnswered:
 		return new(PeersAnswered)
+	case KindSignerStatus:
+		return new(SignerStatus)
 	default:
 		return newNodeMessage(kind)
 	}

@@ -94,7 +94,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		RequiredClients: config.RequiredClients, Nodes: config.Nodes, Logger: options.Logger,
 	}, record)
 	p.logger.Info("signer started", "group_id", *config.GroupID, "public_key", group.owner.GroupKey, "required_clients", config.RequiredClients,
-		"last_block_slot", record.LastBlockSlot, "last_vote_slot", record.LastVoteSlot, "lock_slot", record.LockSlot)
+		"last_block_slot", record.LastBlockSlot, "last_vote_slot", record.LastVoteSlot, "lock_slot", record.LockPosition.GetSlot(), "lock_position", record.LockPosition)
 	if group.network.Config.IsDevelopment {
 		p.logger.Warn("this is a development network: its keys are public")
 	}
@@ -203,7 +203,7 @@ func (p *process) executeAction(ctx context.Context, action core.Action) error {
 		return p.logSignature(action)
 	case core.Stop:
 		return fmt.Errorf("%w: nodes report a vote by group %d for slot %d that this process did not sign",
-			ErrDuplicate, action.Vote.GroupID, action.Vote.Vote.Data.Position.Unreviewed())
+			ErrDuplicate, action.Vote.GroupID, action.Vote.Vote.Data.Position.GetSlot())
 	}
 	return nil
 }
@@ -216,7 +216,7 @@ func (p *process) logSignature(action core.LogSignature) error {
 	if action.Header != nil {
 		entry.SetBlock(action.Header)
 	} else {
-		entry.SetVote(action.Vote)
+		entry.SetVote(action.Vote, action.VotedHeader)
 	}
 	for _, node := range action.Nodes {
 		entry.Nodes = append(entry.Nodes, p.config.Nodes[node].PublicKey)

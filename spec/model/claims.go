@@ -42,11 +42,11 @@ func (t *tree) getProofSourceSlot(p proof) uint64 {
 // getHorizon returns the slot up to which p fixes the chain.
 func (t *tree) getHorizon(p proof) uint64 {
 	sourceSlot := t.getProofSourceSlot(p)
-	data := types.VoteData{Source: types.Justified{Position: types.UnreviewedPosition(sourceSlot)}}
+	data := types.VoteData{Source: types.Justified{Position: types.NewPlainPosition(sourceSlot)}}
 	if t.bounds.Mutation == HorizonNeverRounded || p.kind == blockProof && t.bounds.Mutation != HorizonAlwaysRounded {
-		data = types.FinalizeVote{Position: types.UnreviewedPosition(sourceSlot)}.Encode().Data
+		data = types.FinalizeVote{Position: types.NewPlainPosition(sourceSlot)}.Encode().Data
 	}
-	return types.FinalityProof{Data: data}.GetHorizon(types.Config{SlotsPerCheckpoint: t.bounds.SlotsPerCheckpoint}).Unreviewed()
+	return types.FinalityProof{Data: data}.GetHorizon(types.Config{SlotsPerCheckpoint: t.bounds.SlotsPerCheckpoint}).GetSlot()
 }
 
 // claims holds what the safety claims forbid in a tree.

@@ -147,7 +147,8 @@ func (r *FenceResult) addCase(mutation Mutation, stored protection.Record, clock
 		state.LastVoteSlot--
 	}
 	signedBefore := findHighestSignableSlot(trueSlot)
-	if state.CheckVote(types.Rank{Height: 1, Position: types.UnreviewedPosition(signedBefore)}) == protection.Allowed || state.RecordBlock(signedBefore) {
+	position := types.NewPlainPosition(signedBefore)
+	if state.CheckVote(types.Rank{Height: 1, Position: position}, types.Root{}) == protection.Allowed || state.RecordBlock(protection.BlockID{Position: position}, types.Root{}) {
 		r.DoubleSignCount++
 	}
 	// Before the correction, a node may have it sign for the highest slot that its clock allows.

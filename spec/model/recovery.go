@@ -1,6 +1,9 @@
 package model
 
-import "puddlewick.example/puddlewick/internal/signer/protection"
+import (
+	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/protocol/types"
+)
 
 // maxCertificateAge is MAX_CERTIFICATE_AGE, scaled down so that it binds within a small tree.
 const maxCertificateAge = 2
@@ -64,7 +67,7 @@ func (r *recovery) restartAll(slot uint64) {
 	if t.bounds.Mutation == CertificateLostInRestart || t.bounds.Mutation == CertifiedBlockLostInRestart && !head.ancestors.contains(r.view.certified) {
 		r.view.certified = 0
 	}
-	fence := protection.ComputeFence(protection.FenceInput{ClockSlot: int64(slot), PeerSlot: int64(slot), CertifiedSlot: max(head.getSourceSlot(), t.blocks[r.view.certified].getSlot())})
+	fence := protection.ComputeFence(protection.FenceInput{ClockSlot: int64(slot), PeerSlot: int64(slot), CertifiedPosition: types.MaxPosition(head.view.Rank.JustifiedPosition, t.blocks[r.view.certified].view.Rank.Position)})
 	for group := range r.signers {
 		r.signers[group] = r.restartSigner(r.signers[group])
 		r.signers[group].rule.Merge(fence)

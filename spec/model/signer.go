@@ -45,7 +45,7 @@ func (r *signerRules) loadState(state *signerState) {
 	r.real.VoteState, r.real.Open = state.rule, r.real.Open[:0]
 	for index := range state.open.listIndices {
 		b := &r.tree.blocks[index]
-		r.real.Open = append(r.real.Open, types.FinalizeVote{Position: types.UnreviewedPosition(b.getSlot()), BlockRoot: b.view.Root})
+		r.real.Open = append(r.real.Open, types.FinalizeVote{Position: types.NewPlainPosition(b.getSlot()), BlockRoot: b.view.Root})
 	}
 }
 
@@ -69,9 +69,12 @@ func (r *signerRules) castVote(state *signerState) bool {
 	t := r.tree
 	b, rule := &t.blocks[t.blockCount], &r.real
 	r.loadState(state)
+	if r.mutation == RestartPassesTest && rule.LastVote == (protection.BlockID{}) {
+		rule.LastVote = protection.BlockID{Position: types.NewPlainPosition(rule.LastVoteSlot), Root: types.Root{1}}
+	}
 	if r.mutation == RestartPassesTest && !rule.HasLastTarget ||
 		r.mutation == DescendantPassesTest && rule.HasLastTarget && b.ancestors.contains(getBlockIndex(rule.LastTarget)) {
-		rule.LastTarget, rule.HasLastTarget = b.view.FindCheckpoint(rule.LastVoteSlot, t.bounds.SlotsPerCheckpoint)
+		rule.LastTarget, rule.HasLastTarget = b.view.FindCheckpoint(rule.LastVote.Position, t.bounds.SlotsPerCheckpoint)
 	}
 	commit, refusal := rule.RecordVote(&b.view, t.bounds.SlotsPerCheckpoint)
 	if refusal != protection.Allowed {
@@ -91,9 +94,9 @@ func (r *signerRules) mutateAfterVote(state *signerState, previousOpen blockMask
 	newest := r.tree.blockCount
 	switch r.mutation {
 	case NoLock:
-		state.rule.LockSlot = 0
+		state.rule.LockPosition = types.Position{}
 	case BreakSlotForgotten:
-		state.rule.BreakSlot = 0
+		state.rule.BreakPosition = types.Position{}
 	case OpenNotPruned:
 		state.open |= previousOpen
 		r.loadState(state)
@@ -111,20 +114,20 @@ func (r *signerRules) mutateAfterVote(state *signerState, previousOpen blockMask
 
 // lockEarly reports the certificate of a block to the signer, and whether it locked.
 func (r *signerRules) lockEarly(state *signerState, index int) bool {
-	b, previousLockSlot := &r.tree.blocks[index], state.rule.LockSlot
-	if r.mutation == EarlyLockAfterLaterVote && state.votes.contains(index) && b.getSlot() > previousLockSlot {
-		state.rule.LockSlot = b.getSlot()
+	b, previousLock := &r.tree.blocks[index], state.rule.LockPosition
+	if r.mutation == EarlyLockAfterLaterVote && state.votes.contains(index) && b.view.Rank.Position.IsAfter(previousLock) {
+		state.rule.LockPosition = b.view.Rank.Position
 		state.finalizeVotes |= 1 << index
 		return true
 	}
 	r.loadState(state)
-	if !r.real.RecordEarlyLock(b.getSlot(), b.view.Root) {
+	if !r.real.RecordEarlyLock(protection.BlockID{Position: b.view.Rank.Position, Root: b.view.Root}) {
 		return false
 	}
 	r.storeState(state)
 	state.earlyLocks |= 1 << index
 	if r.mutation == NoEarlyLock {
-		state.rule.LockSlot = previousLockSlot
+		state.rule.LockPosition = previousLock
 	}
 	return true
 }
@@ -134,9 +137,9 @@ func (r *signerRules) restartSigner(state signerState) signerState {
 	state.rule, state.open = protection.VoteState{Record: state.rule.Record}, 0
 	switch r.mutation {
 	case LostLock:
-		state.rule.LockSlot = 0
+		state.rule.LockPosition = types.Position{}
 	case EarlyLockLostInRestart:
-		state.rule.LockSlot = r.tree.blocks[state.votes.findLastIndex()].getSourceSlot()
+		state.rule.LockPosition = r.tree.blocks[state.votes.findLastIndex()].view.Rank.JustifiedPosition
 	case OpenRebuiltAfterRestart:
 		state.open = state.votes
 	}

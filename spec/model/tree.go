@@ -49,8 +49,8 @@ type block struct {
 	usedSetCount         int
 }
 
-func (b *block) getSlot() uint64       { return b.view.Rank.Position.Unreviewed() }
-func (b *block) getSourceSlot() uint64 { return b.view.Rank.JustifiedPosition.Unreviewed() }
+func (b *block) getSlot() uint64       { return b.view.Rank.Position.GetSlot() }
+func (b *block) getSourceSlot() uint64 { return b.view.Rank.JustifiedPosition.GetSlot() }
 
 // tree is a block tree that grows and shrinks at its end. Slots never decrease with the index.
 type tree struct {
@@ -157,13 +157,14 @@ func (t *tree) writeBlock(slot uint64, parent, certified int, isPromoting bool) 
 	b.parent, b.certified, b.ancestors = parent, certified, parentBlock.ancestors|1<<t.blockCount
 	b.justified, b.sets, b.pendingSlot = parentBlock.justified, parentBlock.sets, parentBlock.pendingSlot
 	b.requiredCertificates, b.requiredProofs, b.usedSetCount = previous.requiredCertificates, previous.requiredProofs, previous.usedSetCount
-	b.view.Rank = types.Rank{JustifiedPosition: types.UnreviewedPosition(parentBlock.getSourceSlot()), Height: parentBlock.view.Rank.Height + 1, Position: types.UnreviewedPosition(slot)}
+	b.view.Rank = types.Rank{JustifiedPosition: types.NewPlainPosition(parentBlock.getSourceSlot()), Height: parentBlock.view.Rank.Height + 1, Position: types.NewPlainPosition(slot)}
+	b.view.ParentRoot = parentBlock.view.Root
 	copy(b.recentRoots[:], parentBlock.recentRoots[:parentBlock.getSlot()])
 	for earlierSlot := parentBlock.getSlot(); earlierSlot < slot; earlierSlot++ {
 		b.recentRoots[earlierSlot] = parentBlock.view.Root
 	}
 	if certified != none {
-		b.view.Rank.JustifiedPosition = types.UnreviewedPosition(t.blocks[certified].getSlot())
+		b.view.Rank.JustifiedPosition = types.NewPlainPosition(t.blocks[certified].getSlot())
 		b.justified = t.findAncestor(parent, t.getBoundary(b.getSourceSlot()))
 		b.requiredCertificates |= 1 << certified
 	}

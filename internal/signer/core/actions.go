@@ -35,6 +35,8 @@ type Persist struct {
 type LogSignature struct {
 	Header *types.SignedBlockHeader
 	Vote   *types.SignedVote
+	// VotedHeader is set for a block vote.
+	VotedHeader *types.BlockHeader
 	// Nodes are those whose reports caused the signature.
 	Nodes []int
 }

@@ -28,15 +28,17 @@ type report struct {
 
 // checkHeader refuses a header that no valid block has, so that its slots are safe to add to and to persist.
 func checkHeader(header *types.BlockHeader) error {
-	if header.Position.Unreviewed() >= types.MaxSlot || header.JustifiedPosition.Unreviewed() > 0 && header.JustifiedPosition.Unreviewed() >= header.Position.Unreviewed() {
-		return fmt.Errorf("SIGNER-AGREE-1: header has slot=%d and justified_slot=%d, expected justified_slot < slot < %d",
-			header.Position.Unreviewed(), header.JustifiedPosition.Unreviewed(), types.MaxSlot)
+	position, justified := header.Position, header.JustifiedPosition
+	if max(position.Encode(), justified.Encode()) >= types.MaxSlot || justified != (types.Position{}) && !justified.IsBefore(position) {
+		return fmt.Errorf("SIGNER-AGREE-1: header has slot=%d and justified_slot=%d, expected the second before the first, and both below %d",
+			position, justified, types.MaxSlot)
 	}
 	return nil
 }
 
 func newProtectionBlock(offer *direct.Offer) *protection.Block {
-	return &protection.Block{Rank: offer.Header.Rank(), Root: offer.Data.BlockRoot, SetsRoot: offer.Data.SetsRoot, RecentRoots: &offer.RecentRoots}
+	return &protection.Block{Rank: offer.Header.Rank(), Root: offer.Data.BlockRoot, ParentRoot: offer.Header.ParentRoot,
+		SetsRoot: offer.Data.SetsRoot, RecentRoots: &offer.RecentRoots}
 }
 
 // checkOffer compares an offer with its header (SIGNER-AGREE-1). Two offers that pass it are
@@ -52,7 +54,7 @@ func (c *Core) checkOffer(offer *direct.Offer) error {
 	expected := types.VoteData{Position: header.Position, BlockRoot: header.Root(), SetsRoot: header.SetsRoot,
 		Source: types.Justified{Position: header.JustifiedPosition, Root: offer.Data.Source.Root}}
 	// The header determines source.root only while recent_roots reaches its boundary (STF-CERT-7).
-	if root, isKnown := newProtectionBlock(offer).FindCheckpoint(header.JustifiedPosition.Unreviewed(), c.config.Chain.SlotsPerCheckpoint); isKnown {
+	if root, isKnown := newProtectionBlock(offer).FindCheckpoint(header.JustifiedPosition, c.config.Chain.SlotsPerCheckpoint); isKnown {
 		expected.Source.Root = root
 	}
 	if offer.Data != expected {
@@ -62,7 +64,7 @@ func (c *Core) checkOffer(offer *direct.Offer) error {
 }
 
 func (c *Core) handleOffer(conn *connection, offer *direct.Offer) error {
-	if offer.Header.Position.Unreviewed() == 0 {
+	if offer.Header.Position == (types.Position{}) {
 		return nil // STF-VOTE-1: the genesis block has no vote data.
 	}
 	if err := c.checkOffer(offer); err != nil {

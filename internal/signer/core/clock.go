@@ -2,15 +2,18 @@ package core
 
 import (
 	"fmt"
-	"slices"
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func (c *Core) handleNodeClock(conn *connection, clock *direct.NodeClock) error {
 	if clock.ClockMs > maxPeerClockMs || clock.ClockStake > clock.TotalStake {
 		return fmt.Errorf("SERVE-1: clock_ms=%d and clock_stake=%d, expected at most %d and total_stake=%d", clock.ClockMs, clock.ClockStake, maxPeerClockMs, clock.TotalStake)
+	}
+	if conn.hasRoundTrip && !c.isFenced && clock.ClockMs < conn.answeredClockMs {
+		return fmt.Errorf("SIGNER-FENCE-1: clock_ms=%d, expected at least %d, which the node's peers had confirmed", clock.ClockMs, conn.answeredClockMs)
 	}
 	conn.clock, conn.clockTimeMs = clock, c.now.MonotonicMs
 	return nil
@@ -36,7 +39,7 @@ func (c *Core) confirmClock() {
 	if c.agreedHead == nil {
 		return
 	}
-	if protection.IsHeadRecent(c.agreedHead.Position.Unreviewed(), c.clockSlot) || c.hasRequiredClients(filterConnections(c.listUsableConnections(), hasClockQuorum)) {
+	if protection.IsHeadRecent(c.agreedHead.Position.GetSlot(), c.clockSlot) || c.hasRequiredClients(filterConnections(c.listUsableConnections(), hasClockQuorum)) {
 		c.confirmedOffsetMs = max(c.confirmedOffsetMs, c.getClockOffsetMs())
 	}
 }
@@ -46,18 +49,27 @@ func (c *Core) isClockConfirmed() bool {
 	return c.getClockOffsetMs() <= c.confirmedOffsetMs+protection.MaxClockDifferenceSlots*c.slotMs
 }
 
-// findFenceCertifiedSlot returns J of SIGNER-FENCE-1. It needs an agreed head.
-func (c *Core) findFenceCertifiedSlot(usable []*connection) uint64 {
-	return max(c.agreedHead.JustifiedPosition.Unreviewed(), c.findReachedCertifiedSlot(usable))
+// findFenceCertifiedPosition returns J of SIGNER-FENCE-1. It needs an agreed head.
+func (c *Core) findFenceCertifiedPosition(usable []*connection) types.Position {
+	return types.MaxPosition(c.agreedHead.JustifiedPosition, c.findReachedCertifiedPosition(usable))
 }
 
-// isRoundTripPending reports whether a link's delay may still keep peer_slot below the slot in which this
-// process started. The fence of a missing record allows for that delay instead (SIGNER-FENCE-1).
-func (c *Core) isRoundTripPending(usable []*connection) bool {
-	if c.protection.Record == (protection.Record{}) || !slices.ContainsFunc(usable, func(conn *connection) bool { return !conn.hasRoundTrip }) {
-		return false
+func (conn *connection) handlePeersAnswered() {
+	conn.hasRoundTrip = true
+	if conn.clock != nil {
+		conn.answeredClockMs = conn.clock.ClockMs
 	}
-	return !c.hasReached(c.startTimeMs + protection.MaxClockDifferenceSlots*c.slotMs)
+}
+
+// isRoundTripPending reports whether the nodes' clocks may still be behind a slot in which an earlier process signed.
+// No timeout ends this: any delay that it allowed for could be exceeded (SIGNER-FENCE-1).
+func (c *Core) isRoundTripPending(usable []*connection) bool {
+	return !c.hasRequiredClients(filterConnections(usable, func(conn *connection) bool {
+		if conn.highestVersion < types.Version3 { // Such a node's frame promises less, and it may send none.
+			return c.hasReached(c.startTimeMs + protection.MaxClockDifferenceSlots*c.slotMs)
+		}
+		return conn.hasRoundTrip
+	}))
 }
 
 // applyFence raises the record above all that an earlier process may have signed, in case the
@@ -71,10 +83,10 @@ func (c *Core) applyFence() {
 		return
 	}
 	input := protection.FenceInput{
-		Stored: c.protection.Record, ClockSlot: c.clockSlot, PeerSlot: c.getPeerSlot(usable[0]), HeadSlot: c.agreedHead.Position.Unreviewed(),
-		CertifiedSlot: c.findFenceCertifiedSlot(usable),
+		Stored: c.protection.Record, ClockSlot: c.clockSlot, PeerSlot: c.getPeerSlot(usable[0]), HeadSlot: c.agreedHead.Position.GetSlot(),
+		CertifiedPosition: c.findFenceCertifiedPosition(usable),
 	}
-	if !protection.IsCertificatePlausible(input.CertifiedSlot, c.clockSlot) {
+	if !protection.IsCertificatePlausible(input.CertifiedPosition.GetSlot(), c.clockSlot) {
 		return // Either the certificate or the clock is wrong. Signing nothing is safe in both cases.
 	}
 	for _, conn := range usable {
@@ -84,5 +96,5 @@ func (c *Core) applyFence() {
 	c.isFenced, c.inheritedVoteSlot = true, c.protection.LastVoteSlot
 	c.emit(Persist{Record: c.protection.Record})
 	c.logger.Info("SIGNER-FENCE-1: fence set", "clock_slot", c.clockSlot, "last_block_slot", c.protection.LastBlockSlot,
-		"last_vote_slot", c.protection.LastVoteSlot, "lock_slot", c.protection.LockSlot)
+		"last_vote_slot", c.protection.LastVoteSlot, "lock_slot", c.protection.LockPosition.GetSlot())
 }

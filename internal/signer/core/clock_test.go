@@ -47,10 +47,64 @@ func TestFenceCoversDelayedLink(t *testing.T) {
 			h.advanceTime(5 * testSlotMs)
 			h.importBlock(h.head.Extend(20, 12, 1), 0, 1, 2)
 			h.requireVoteSlots(13, 20)
+			expectedSlot := uint64(23)
+			if test.answeredCount < h.config.RequiredClients { // No timeout replaces the answers, and the fence follows them.
+				h.sendPeersAnswered()
+				h.advanceTime(5 * testSlotMs)
+				expectedSlot = 27
+			}
 			h.advanceTime(2 * testSlotMs)
-			h.importBlock(h.head.Extend(23, 12, 1), 0, 1, 2)
-			h.requireVoteSlots(13, 20, 23)
+			h.importBlock(h.head.Extend(expectedSlot, 12, 1), 0, 1, 2)
+			h.requireVoteSlots(13, 20, expectedSlot)
 		})
+	}
+}
+
+func (h *harness) sendPeersAnswered() {
+	h.sendStatuses()
+	for index := range h.nodes {
+		h.sendMessage(index, &direct.PeersAnswered{})
+	}
+}
+
+// Bug 706. The peers' clocks are right, but a link delays them by eight slots. The other clocks are as slow.
+func TestFenceCoversALinkDelayOfEightSlots(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	oldRecord := h.disk
+	h.advanceTime(7 * testSlotMs)
+	h.importBlock(h.head.Extend(20, 12, 0), 0, 1, 2)
+	h.requireVoteSlots(13, 20)
+
+	h.disk, h.skewMs = oldRecord, -8*testSlotMs
+	for _, node := range h.nodes {
+		node.clockOffsetMs, node.isRoundTripPending, node.head = h.skewMs, true, h.head
+	}
+	h.restartSigner()
+	h.advanceTime(8 * testSlotMs) // The nodes' clocks reach the time in their peers' answers (SERVE-12).
+	h.importBlock(h.head.Extend(20, 12, 1), 0, 1, 2)
+	h.sendPeersAnswered()
+	h.requireVoteSlots(13, 20)
+	h.advanceTime(3 * testSlotMs)
+	h.importBlock(h.head.Extend(23, 12, 1), 0, 1, 2)
+	h.requireVoteSlots(13, 20, 23)
+}
+
+func TestNodeClockThatFallsAfterItsConfirmationClosesTheConnection(t *testing.T) {
+	h := newHarness(t, 3, 3, func(h *harness) { h.nodes[1].isRoundTripPending, h.nodes[2].isRoundTripPending = true, true })
+	h.nodes[0].clockOffsetMs = -testSlotMs
+	h.sendStatuses()
+	if h.core.isFenced || h.nodes[0].isConnected {
+		t.Fatalf("isFenced=%t and isConnected=%t, expected neither", h.core.isFenced, h.nodes[0].isConnected)
+	}
+}
+
+func TestSignerReportsItsLockAndHeadInEachSlot(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	h.advanceTime(testSlotMs)
+	statuses := listReceived[*direct.SignerStatus](h.nodes[2])
+	expected := direct.SignerStatus{LockPosition: types.NewPlainPosition(12), HeadPosition: types.NewPlainPosition(13)}
+	if len(statuses) != 5 || *statuses[4] != expected {
+		t.Fatalf("status count=%d and last=%+v, expected one for each of the slots 10 to 14, and %+v", len(statuses), statuses[len(statuses)-1], expected)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -64,7 +65,8 @@ func (c *Core) advanceConfirmation(p *proposal) {
 		return // SIGNER-CLOCK-1: no node confirms the clock at the moment.
 	}
 	c.proposal = nil
-	isAllowed := c.protection.RecordBlock(p.slot)
+	header := &p.block.Manifest.Block.Header
+	isAllowed := c.protection.RecordBlock(protection.BlockID{Position: header.Position, Root: p.root}, header.ParentRoot)
 	if !isAllowed {
 		return
 	}

@@ -31,14 +31,18 @@ type connection struct {
 	// routeNode has the address in the node's Hello: the one that the signer dials may be private.
 	routeNode types.RouteNode
 
-	status       *direct.NodeStatus // the latest, or nil
-	statusTimeMs int64
-	clock        *direct.NodeClock // the latest, or nil
-	clockTimeMs  int64
-	reports      []*report          // oldest first, at most maxReportCount
-	certified    []direct.Certified // oldest first, at most maxCertifiedCount
-	// hasRoundTrip is set by PeersAnswered (SERVE-12).
-	hasRoundTrip bool
+	status         *direct.NodeStatus // the latest, or nil
+	statusTimeMs   int64
+	clock          *direct.NodeClock // the latest, or nil
+	clockTimeMs    int64
+	reports        []*report          // oldest first, at most maxReportCount
+	certified      []direct.Certified // oldest first, at most maxCertifiedCount
+	highestVersion uint64
+	// hasRoundTrip is set by PeersAnswered (SERVE-12), and answeredClockMs is the node's clock before that frame.
+	hasRoundTrip    bool
+	answeredClockMs uint64
+	// nextStatusSlot is the clock slot after that of the latest SignerStatus.
+	nextStatusSlot int64
 	// loggedProblem is the latest reason for being unusable that was logged.
 	loggedProblem string
 }
@@ -90,7 +94,27 @@ func (c *Core) establishConnection(conn *connection, hello *direct.Hello) {
 	if hello.HighestVersion != types.LatestVersion {
 		c.warnAboutNode(conn, "the node and the signer implement different protocol versions; upgrade the older program", "node_version", hello.HighestVersion, "signer_version", types.LatestVersion)
 	}
+	conn.highestVersion = hello.HighestVersion
 	c.sendMessage(&direct.Attach{GroupID: c.config.GroupID}, conn)
+	c.sendSignerStatus(conn)
+}
+
+// sendSignerStatus lets a node that has an old head tell whether this signer votes elsewhere (SIGNER-STATUS-1).
+func (c *Core) sendSignerStatus(conn *connection) {
+	status := &direct.SignerStatus{LockPosition: c.protection.LockPosition}
+	if c.agreedHead != nil {
+		status.HeadPosition = c.agreedHead.Position
+	}
+	conn.nextStatusSlot = c.clockSlot + 1
+	c.sendMessage(status, conn)
+}
+
+func (c *Core) sendDueSignerStatuses() {
+	for _, conn := range c.connections {
+		if conn.isEstablished && conn.nextStatusSlot != c.clockSlot+1 {
+			c.sendSignerStatus(conn)
+		}
+	}
 }
 
 func (c *Core) closeConnection(conn *connection) {
@@ -110,7 +134,7 @@ func (c *Core) dispatchMessage(conn *connection, message direct.Message) error {
 	case *direct.NodeClock:
 		return c.handleNodeClock(conn, message)
 	case *direct.PeersAnswered:
-		conn.hasRoundTrip = true
+		conn.handlePeersAnswered()
 	case *direct.NodeStatus:
 		return c.handleStatus(conn, message)
 	case *direct.Offer:

@@ -167,6 +167,7 @@ func (c *Core) handleEvent(now Time, apply func()) []Action {
 		c.advanceFailover(list)
 	}
 	c.publishRoutes()
+	c.sendDueSignerStatuses()
 	c.warnAboutMissingVote()
 	return c.actions
 }

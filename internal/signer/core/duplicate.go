@@ -16,7 +16,7 @@ func (c *Core) isVoteForgotten(slot uint64) bool {
 
 // mayHaveSigned reports whether this process or an earlier one of this signer may have signed vote.
 func (c *Core) mayHaveSigned(vote types.Vote) bool {
-	return !c.isFenced || vote.Data.IsFinalize() || vote.Data.Position.Unreviewed() <= c.inheritedVoteSlot || c.isVoteForgotten(vote.Data.Position.Unreviewed()) ||
+	return !c.isFenced || vote.Data.IsFinalize() || vote.Data.Position.GetSlot() <= c.inheritedVoteSlot || c.isVoteForgotten(vote.Data.Position.GetSlot()) ||
 		slices.ContainsFunc(c.blockVotes, func(signed *signedVote) bool { return signed.Vote == vote })
 }
 
@@ -31,10 +31,10 @@ func (c *Core) handleObservedVote(conn *connection, observed *types.PointVote) e
 	}
 	signed, err := observed.Compress()
 	if err != nil || !types.VerifyBLS(c.publicKey, signed.Vote, c.config.GenesisRoot, signed.Signature) {
-		c.warnAboutNode(conn, "SIGNER-DUPLICATE-1: ignoring a reported vote with an invalid signature", "slot", signed.Vote.Data.Position.Unreviewed())
+		c.warnAboutNode(conn, "SIGNER-DUPLICATE-1: ignoring a reported vote with an invalid signature", "slot", signed.Vote.Data.Position.GetSlot())
 		return nil
 	}
-	c.logger.Error("SIGNER-DUPLICATE-1: a node reports a valid vote that this process did not sign", "node", c.describeNode(conn), "slot", signed.Vote.Data.Position.Unreviewed())
+	c.logger.Error("SIGNER-DUPLICATE-1: a node reports a valid vote that this process did not sign", "node", c.describeNode(conn), "slot", signed.Vote.Data.Position.GetSlot())
 	c.isStopped = true
 	c.emit(Stop{Vote: signed})
 	return nil

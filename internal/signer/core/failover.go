@@ -110,7 +110,7 @@ func (c *Core) getHealth(conn *connection) health {
 // isIsolated reports whether a usable node sees no certificates and reaches too little stake to form one.
 // Nodes that are cut off together agree with each other, so getHealth does not show it.
 func (c *Core) isIsolated(conn *connection) bool {
-	return c.isUsable(conn) && conn.clock != nil && !hasClockQuorum(conn) && c.clockSlot > int64(conn.status.Head.JustifiedPosition.Unreviewed())+maxCertificateAgeSlots
+	return c.isUsable(conn) && conn.clock != nil && !hasClockQuorum(conn) && c.clockSlot > int64(conn.status.Head.JustifiedPosition.GetSlot())+maxCertificateAgeSlots
 }
 
 // mayBeCutOff reports whether a usable node lacks certificates for another reason than a few empty slots.
@@ -122,9 +122,9 @@ func (c *Core) mayBeCutOff(conn *connection) bool {
 	head := &conn.status.Head
 	// The first block after empty slots has an old certificate too, so it takes a second one.
 	hasUncertifiedBlocks := slices.ContainsFunc(conn.reports, func(reported *report) bool {
-		return head.JustifiedPosition.Unreviewed()+maxCertificateAgeSlots < reported.header.Position.Unreviewed() && reported.header.Position.Unreviewed() < head.Position.Unreviewed()
+		return head.JustifiedPosition.GetSlot()+maxCertificateAgeSlots < reported.header.Position.GetSlot() && reported.header.Position.GetSlot() < head.Position.GetSlot()
 	})
-	return hasUncertifiedBlocks || c.clockSlot > int64(head.JustifiedPosition.Unreviewed())+maxEmptySlots || c.isIsolated(conn)
+	return hasUncertifiedBlocks || c.clockSlot > int64(head.JustifiedPosition.GetSlot())+maxEmptySlots || c.isIsolated(conn)
 }
 
 func (c *Core) advanceFailover(l *failoverList) {
@@ -220,10 +220,11 @@ func (c *Core) isCutOffFrom(conn, other *connection) bool {
 		return false
 	}
 	head, otherHead := conn.status.Head, other.status.Head
-	if otherHead.JustifiedPosition.Unreviewed() > head.JustifiedPosition.Unreviewed()+maxCertificateAgeSlots {
+	if otherHead.JustifiedPosition.GetSlot() > head.JustifiedPosition.GetSlot()+maxCertificateAgeSlots {
 		return true
 	}
-	return c.isIsolated(conn) && otherHead.JustifiedPosition.Unreviewed() >= head.JustifiedPosition.Unreviewed() && (!head.Outranks(otherHead) || otherHead.Position.Unreviewed() >= head.Position.Unreviewed())
+	return c.isIsolated(conn) && otherHead.JustifiedPosition.GetSlot() >= head.JustifiedPosition.GetSlot() &&
+		(!head.Outranks(otherHead) || otherHead.Position.GetSlot() >= head.Position.GetSlot())
 }
 
 func (c *Core) isCandidateBetter(l *failoverList) bool {

@@ -159,7 +159,7 @@ func TestForeignNodesCannotObtainAVote(t *testing.T) {
 	}
 	for _, entry := range h.logged {
 		if slices.Max(entry.Nodes) >= 3 {
-			t.Fatalf("signed for slot %d on the word of nodes %v, expected only own nodes", entry.Vote.Vote.Data.Position.Unreviewed(), entry.Nodes)
+			t.Fatalf("signed for slot %d on the word of nodes %v, expected only own nodes", entry.Vote.Vote.Data.Position.GetSlot(), entry.Nodes)
 		}
 	}
 	if h.disk.LastVoteSlot != h.getSlot() {

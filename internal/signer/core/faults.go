@@ -43,10 +43,10 @@ type equivocation struct {
 
 func (c *Core) isEquivocating() bool { return c.faults.Equivocate }
 
-func (c *Core) signFaultyVote(vote types.Vote, witnesses []*connection) {
+func (c *Core) signFaultyVote(vote types.Vote, header *types.BlockHeader, witnesses []*connection) {
 	if c.faults.Equivocate {
 		vote.Commit = !vote.Commit
-		c.blockVotes = append(c.blockVotes, c.signVote(vote, witnesses))
+		c.blockVotes = append(c.blockVotes, c.signVote(vote, header, witnesses))
 	}
 }
 
@@ -74,12 +74,12 @@ func (c *Core) startEquivocation(first signedBlock) {
 		return
 	}
 	pending.builder, pending.deadlineMs = others[len(others)-1], c.now.MonotonicMs+c.getBuildTimeoutMs()
-	c.sendMessage(&direct.BuildRequest{Slot: first.getHeader().Position.Unreviewed()}, pending.builder)
+	c.sendMessage(&direct.BuildRequest{Slot: first.getHeader().Position.GetSlot()}, pending.builder)
 }
 
 func (c *Core) handleFaultyBuildResponse(conn *connection, response *direct.BuildResponse) {
 	pending := c.faults.equivocation
-	if pending == nil || conn != pending.builder || response.Slot != pending.first.getHeader().Position.Unreviewed() {
+	if pending == nil || conn != pending.builder || response.Slot != pending.first.getHeader().Position.GetSlot() {
 		return
 	}
 	var second *types.Proposal
@@ -141,7 +141,7 @@ func (c *Core) advanceFaults() {
 	if pending != nil && (pending.builder.isClosed || c.hasReached(pending.deadlineMs)) {
 		c.finishEquivocation(nil)
 	}
-	for len(c.faults.withheld) > 0 && c.clockSlot >= int64(c.faults.withheld[0].getHeader().Position.Unreviewed())+withholdSlots {
+	for len(c.faults.withheld) > 0 && c.clockSlot >= int64(c.faults.withheld[0].getHeader().Position.GetSlot())+withholdSlots {
 		c.publishWholeBlock(c.faults.withheld[0], c.listUsableConnections())
 		c.faults.withheld = c.faults.withheld[1:]
 	}

@@ -11,7 +11,7 @@ import (
 type faultState struct{}
 
 func (c *Core) isEquivocating() bool                                         { return c.faults != faultState{} }
-func (c *Core) signFaultyVote(types.Vote, []*connection)                     {}
+func (c *Core) signFaultyVote(types.Vote, *types.BlockHeader, []*connection) {}
 func (c *Core) divertBlock(*types.Proposal, []*connection) bool              { return false }
 func (c *Core) handleFaultyBuildResponse(*connection, *direct.BuildResponse) {}
 func (c *Core) advanceFaults()                                               {}

@@ -49,7 +49,7 @@ func TestEquivocatingSignerSendsTwoBlocksToDifferentNodes(t *testing.T) {
 			h.requireBuilders(test.builders...)
 			first := listReceived[*direct.PublishHeader](h.nodes[0])[0]
 			second := listReceived[*direct.PublishBlock](h.nodes[test.nodeCount-1])[0].Manifest.Block
-			if second.Header == first.Header || second.Header.Position.Unreviewed() != 14 || second.Header.BodyRoot != ssz.HashTreeRoot(&second.Body) ||
+			if second.Header == first.Header || second.Header.Position.GetSlot() != 14 || second.Header.BodyRoot != ssz.HashTreeRoot(&second.Body) ||
 				!types.VerifyBLS(h.config.Key.PublicKey(), second.Header, h.config.GenesisRoot, second.Signature) {
 				t.Fatalf("second block=%+v, expected another correctly signed block for slot 14", second)
 			}

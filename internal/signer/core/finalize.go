@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -12,8 +13,8 @@ import (
 const maxCertifiedCount = 8
 
 func (conn *connection) addCertified(certified *direct.Certified) error {
-	if certified.Position.Unreviewed() >= types.MaxSlot {
-		return fmt.Errorf("SERVE-9: certified slot=%d, expected less than %d", certified.Position.Unreviewed(), types.MaxSlot)
+	if certified.Position.Encode() >= types.MaxSlot {
+		return fmt.Errorf("SERVE-9: certified slot=%d, expected less than %d", certified.Position, types.MaxSlot)
 	}
 	if len(conn.certified) == maxCertifiedCount {
 		conn.certified = slices.Delete(conn.certified, 0, 1)
@@ -24,24 +25,24 @@ func (conn *connection) addCertified(certified *direct.Certified) error {
 
 func hasSentCertified(conn *connection) bool { return len(conn.certified) > 0 }
 
-// getCertifiedSlot returns the slot of the node's latest Certified, or 0.
-func (conn *connection) getCertifiedSlot() uint64 {
+// getCertifiedPosition returns the position of the node's latest Certified, or the genesis block's.
+func (conn *connection) getCertifiedPosition() types.Position {
 	if !hasSentCertified(conn) {
-		return 0
+		return types.Position{}
 	}
-	return conn.certified[len(conn.certified)-1].Position.Unreviewed()
+	return conn.certified[len(conn.certified)-1].Position
 }
 
-// findReachedCertifiedSlot returns the highest slot that the required clients have each reached, so
+// findReachedCertifiedPosition returns the latest position that the required clients have each reached, so
 // that one client cannot raise the fence's lock above every real certificate.
-func (c *Core) findReachedCertifiedSlot(usable []*connection) (highestSlot uint64) {
+func (c *Core) findReachedCertifiedPosition(usable []*connection) (latest types.Position) {
 	for _, conn := range usable {
-		slot := conn.getCertifiedSlot()
-		if c.hasRequiredClients(filterConnections(usable, func(other *connection) bool { return other.getCertifiedSlot() >= slot })) {
-			highestSlot = max(highestSlot, slot)
+		position := conn.getCertifiedPosition()
+		if c.hasRequiredClients(filterConnections(usable, func(other *connection) bool { return !other.getCertifiedPosition().IsBefore(position) })) {
+			latest = types.MaxPosition(latest, position)
 		}
 	}
-	return highestSlot
+	return latest
 }
 
 // lockEarly locks on the certificate of the latest vote (SIGNER-LOCK-1). After two thirds of the slot
@@ -51,7 +52,7 @@ func (c *Core) lockEarly(usable []*connection) {
 		return
 	}
 	data := &c.blockVotes[len(c.blockVotes)-1].Vote.Data
-	if 3*(c.now.UnixMs-c.config.Chain.SlotStartMs(data.Position.Unreviewed())) >= 2*c.slotMs {
+	if 3*(c.now.UnixMs-c.config.Chain.SlotStartMs(data.Position.GetSlot())) >= 2*c.slotMs {
 		return
 	}
 	certified := direct.Certified{Position: data.Position, BlockRoot: data.BlockRoot}
@@ -59,7 +60,7 @@ func (c *Core) lockEarly(usable []*connection) {
 	if !c.hasRequiredClients(witnesses) {
 		return
 	}
-	isLocked := c.protection.RecordEarlyLock(certified.Position.Unreviewed(), certified.BlockRoot)
+	isLocked := c.protection.RecordEarlyLock(protection.BlockID{Position: certified.Position, Root: certified.BlockRoot})
 	if isLocked {
 		c.emit(Persist{Record: c.protection.Record, IsForSignature: true, IsEarlyLock: true})
 		c.castFinalizeVote(usable, witnesses)
@@ -76,8 +77,8 @@ func (c *Core) castFinalizeVote(usable, witnesses []*connection) {
 	if !isDue {
 		return
 	}
-	signed := c.signVote(vote.Encode(), witnesses)
-	c.activity.FinalizeVotes.recordSlot(vote.Position.Unreviewed())
+	signed := c.signVote(vote.Encode(), nil, witnesses)
+	c.activity.FinalizeVotes.recordSlot(vote.Position.GetSlot())
 	for _, conn := range witnesses {
 		c.submitVote(signed, conn)
 	}
@@ -88,7 +89,7 @@ func (c *Core) castFinalizeVote(usable, witnesses []*connection) {
 // is optional and changes no action.
 func (c *Core) PrecomputeFinalizeVote() {
 	open := c.protection.Open
-	isLatestVoteOpen := len(open) > 0 && open[len(open)-1].Position.Unreviewed() == c.protection.LastVoteSlot
+	isLatestVoteOpen := len(open) > 0 && open[len(open)-1].Position == c.protection.LastVote.Position
 	if isLatestVoteOpen && slices.ContainsFunc(c.connections, hasSentCertified) {
 		c.computeVoteSignature(open[len(open)-1].Encode())
 	}

@@ -23,11 +23,11 @@ func (h *harness) requireFinalizeVotes(expectedLockSlot uint64, expectedSlots ..
 			h.t.Fatalf("the signature of %+v does not verify", entry.Vote.Vote)
 		}
 		if entry.Vote != nil && entry.Vote.Vote.Data.IsFinalize() {
-			slots = append(slots, entry.Vote.Vote.Data.GetBlockPosition().Unreviewed())
+			slots = append(slots, entry.Vote.Vote.Data.GetBlockPosition().GetSlot())
 		}
 	}
-	if !slices.Equal(slots, expectedSlots) || h.disk.LockSlot != expectedLockSlot {
-		h.t.Fatalf("finalize votes for slots %v and lock_slot=%d, expected %v and %d", slots, h.disk.LockSlot, expectedSlots, expectedLockSlot)
+	if !slices.Equal(slots, expectedSlots) || h.disk.LockPosition.GetSlot() != expectedLockSlot {
+		h.t.Fatalf("finalize votes for slots %v and lock_slot=%d, expected %v and %d", slots, h.disk.LockPosition.GetSlot(), expectedSlots, expectedLockSlot)
 	}
 }
 
@@ -126,7 +126,7 @@ func TestFenceRestoresALostEarlyLock(t *testing.T) {
 		}
 	})
 	for index, slot := range []uint64{500, 9} {
-		h.sendMessage(index, &direct.Certified{Position: types.UnreviewedPosition(slot)})
+		h.sendMessage(index, &direct.Certified{Position: types.NewPlainPosition(slot)})
 		h.nodes[index].state = direct.StateReady
 	}
 	h.sendStatuses()

@@ -88,7 +88,7 @@ func newHarness(t failer, nodeCount, clientCount int, options ...func(*harness))
 		h.config.Nodes = append(h.config.Nodes, signerconfig.Node{Client: client, Address: fmt.Sprintf("node%d:9001", index), PublicKey: types.EdKey{byte(index)}, Member: new(uint64)})
 		node := &mockNode{helloClient: client + "/0.1.0", state: direct.StateReady, clockStake: testTotalStake, head: h.head, confirm: answerWith(direct.VerdictConfirmed)}
 		node.build = func(slot uint64) *direct.BuildResponse {
-			if node.head.Header.Position.Unreviewed() >= slot {
+			if node.head.Header.Position.GetSlot() >= slot {
 				return &direct.BuildResponse{Slot: slot}
 			}
 			return node.head.ExtendCertified(slot, byte(100+index)).NewBuildResponse()
@@ -167,8 +167,8 @@ func (h *harness) executeAction(action Action) {
 		}
 		h.disk = action.Record
 	case LogSignature:
-		if action.Vote != nil && (h.disk.LastVoteSlot < action.Vote.Vote.Data.GetBlockPosition().Unreviewed() || h.disk.LockSlot < action.Vote.Vote.Data.Source.Position.Unreviewed()) ||
-			action.Header != nil && h.disk.LastBlockSlot < action.Header.Header.Position.Unreviewed() {
+		if action.Vote != nil && (h.disk.LastVoteSlot < action.Vote.Vote.Data.GetBlockPosition().GetSlot() || h.disk.LockPosition.GetSlot() < action.Vote.Vote.Data.Source.Position.GetSlot()) ||
+			action.Header != nil && h.disk.LastBlockSlot < action.Header.Header.Position.GetSlot() {
 			h.t.Fatalf("SIGNER-LOG-1: %+v precedes its record; stored %+v", action, h.disk)
 		}
 		if h.observeSignature != nil {
@@ -229,7 +229,7 @@ func (h *harness) deliverToNode(index int, message direct.Message) {
 	switch message := message.(type) {
 	case *direct.Attach:
 		h.queueMessage(index, h.newStatus(node))
-		if node.state == direct.StateReady && int64(node.head.Header.Position.Unreviewed()) >= h.config.Chain.SlotAt(h.timeMs)-4 {
+		if node.state == direct.StateReady && int64(node.head.Header.Position.GetSlot()) >= h.config.Chain.SlotAt(h.timeMs)-4 {
 			h.queueMessage(index, node.head.NewOffer())
 		}
 		if !node.isRoundTripPending {
@@ -347,7 +347,7 @@ func (h *harness) requireVoteSlots(expected ...uint64) {
 	h.t.Helper()
 	var slots []uint64
 	for _, signed := range h.listVotes() {
-		slots = append(slots, signed.Vote.Data.Position.Unreviewed())
+		slots = append(slots, signed.Vote.Data.Position.GetSlot())
 	}
 	if !slices.Equal(slots, expected) {
 		h.t.Fatalf("voted in slots %v, expected %v", slots, expected)

@@ -37,7 +37,7 @@ func TestProposalIntervalFollowsBlockDelay(t *testing.T) {
 				h.importBlock(h.head, 0)
 			}
 			if test.isCertified {
-				h.importBlock(h.head.ExtendCertified(h.head.Header.Position.Unreviewed()+1, 0), 0)
+				h.importBlock(h.head.ExtendCertified(h.head.Header.Position.GetSlot()+1, 0), 0)
 			}
 			h.advanceTime(int64(39-h.getSlot()) * testSlotMs)
 			for slot := uint64(40); slot <= 44; slot++ {

@@ -30,26 +30,6 @@ func TestQuorumWithTwoWrongNodeClocksProposesAfterLongOutage(t *testing.T) {
 	knownbugs.ExpectFailure(t, h.core.GetStatus().Blocks.Count == 0, "problem=%q", h.core.GetStatus().Problem)
 }
 
-// The peers' clocks are right, but a link delays them by eight slots. The other clocks are as slow.
-func TestFenceCoversALinkDelayOfEightSlots(t *testing.T) {
-	h := newVotingHarness(t, 3, 3)
-	oldRecord := h.disk
-	h.advanceTime(7 * testSlotMs)
-	h.importBlock(h.head.Extend(20, 12, 0), 0, 1, 2)
-	h.requireVoteSlots(13, 20)
-
-	h.disk, h.skewMs = oldRecord, -8*testSlotMs
-	for _, node := range h.nodes {
-		node.clockOffsetMs, node.isRoundTripPending, node.head = h.skewMs, true, h.head
-	}
-	h.restartSigner()
-	h.advanceTime(5 * testSlotMs)
-	if h.disk == oldRecord {
-		t.Fatalf("record=%+v, expected a fence", h.disk)
-	}
-	knownbugs.ExpectFailure(t, h.disk.LastVoteSlot < 20, "last_vote_slot=%d, expected at least 20", h.disk.LastVoteSlot)
-}
-
 func TestQuarterOfTheStakeProposesAfterLongOutage(t *testing.T) {
 	h := newVotingHarness(t, 3, 3)
 	h.timeMs += 600 * testSlotMs

@@ -33,12 +33,12 @@ func (r *randomRun) checkSignature(entry LogSignature) {
 	if entry.Header != nil {
 		r.counts["blocks"]++
 		for _, earlier := range r.logged {
-			if earlier.Header != nil && earlier.Header.Header.Position.Unreviewed() == entry.Header.Header.Position.Unreviewed() {
-				r.t.Fatalf("STF-EVIDENCE-1: two blocks for slot %d", entry.Header.Header.Position.Unreviewed())
+			if earlier.Header != nil && earlier.Header.Header.Position.GetSlot() == entry.Header.Header.Position.GetSlot() {
+				r.t.Fatalf("STF-EVIDENCE-1: two blocks for slot %d", entry.Header.Header.Position.GetSlot())
 			}
 		}
-		if entry.Header.Header.Position.Unreviewed() > clockSlot+1 {
-			r.t.Fatalf("SIGNER-CLOCK-1: block slot=%d at clock_slot=%d", entry.Header.Header.Position.Unreviewed(), clockSlot)
+		if entry.Header.Header.Position.GetSlot() > clockSlot+1 {
+			r.t.Fatalf("SIGNER-CLOCK-1: block slot=%d at clock_slot=%d", entry.Header.Header.Position.GetSlot(), clockSlot)
 		}
 		return
 	}
@@ -53,21 +53,21 @@ func (r *randomRun) checkSignature(entry LogSignature) {
 		r.checkFinalizeVote(block, vote)
 		return
 	}
-	if vote.Data.Source.Position.Unreviewed() < r.finalizeSlot {
-		r.t.Fatalf("SIGNER-LOCK-1: source.slot=%d after a finalize vote for slot %d", vote.Data.Source.Position.Unreviewed(), r.finalizeSlot)
+	if vote.Data.Source.Position.GetSlot() < r.finalizeSlot {
+		r.t.Fatalf("SIGNER-LOCK-1: source.slot=%d after a finalize vote for slot %d", vote.Data.Source.Position.GetSlot(), r.finalizeSlot)
 	}
-	if len(r.offerers[block.Root]) < r.config.RequiredClients || vote.Data != block.NewOffer().Data || vote.Data.Position.Unreviewed() > clockSlot+1 {
+	if len(r.offerers[block.Root]) < r.config.RequiredClients || vote.Data != block.NewOffer().Data || vote.Data.Position.GetSlot() > clockSlot+1 {
 		r.t.Fatalf("SIGNER-AGREE-1, SIGNER-CLOCK-1: vote=%+v at clock_slot=%d, held by clients %v", vote, clockSlot, r.offerers[block.Root])
 	}
 	for index, earlier := range r.voted {
-		slot := earlier.Header.Position.Unreviewed()
+		slot := earlier.Header.Position.GetSlot()
 		switch {
-		case slot == vote.Data.Position.Unreviewed():
+		case slot == vote.Data.Position.GetSlot():
 			r.t.Fatalf("STF-EVIDENCE-1: two votes for slot %d", slot)
-		case index >= r.lockedFrom && earlier.Header.JustifiedPosition.Unreviewed() > vote.Data.Source.Position.Unreviewed():
-			r.t.Fatalf("SIGNER-VOTE-1: source.slot=%d after %d", vote.Data.Source.Position.Unreviewed(), earlier.Header.JustifiedPosition.Unreviewed())
-		case vote.Commit && slot > vote.Data.Source.Position.Unreviewed() && earlier.FindCheckpoint(slot) != block.FindCheckpoint(slot):
-			r.t.Fatalf("SIGNER-VOTE-2: commit in slot %d contradicts the vote in slot %d", vote.Data.Position.Unreviewed(), slot)
+		case index >= r.lockedFrom && earlier.Header.JustifiedPosition.GetSlot() > vote.Data.Source.Position.GetSlot():
+			r.t.Fatalf("SIGNER-VOTE-1: source.slot=%d after %d", vote.Data.Source.Position.GetSlot(), earlier.Header.JustifiedPosition.GetSlot())
+		case vote.Commit && slot > vote.Data.Source.Position.GetSlot() && earlier.FindCheckpoint(slot) != block.FindCheckpoint(slot):
+			r.t.Fatalf("SIGNER-VOTE-2: commit in slot %d contradicts the vote in slot %d", vote.Data.Position.GetSlot(), slot)
 		}
 	}
 	r.voted = append(r.voted, block)
@@ -80,14 +80,14 @@ func (r *randomRun) checkFinalizeVote(block *signertest.Block, vote types.Vote) 
 		r.t.Fatalf("SIGNER-FINALIZE-1: vote=%+v, expected the finalize vote of a block with a block vote", vote)
 	}
 	for _, later := range r.voted[index:] {
-		for later.Header.Position.Unreviewed() > block.Header.Position.Unreviewed() {
+		for later.Header.Position.GetSlot() > block.Header.Position.GetSlot() {
 			later = later.Parent
 		}
 		if later.Root != block.Root {
-			r.t.Fatalf("SIGNER-FINALIZE-1: finalize vote for slot %d after a vote on another branch", block.Header.Position.Unreviewed())
+			r.t.Fatalf("SIGNER-FINALIZE-1: finalize vote for slot %d after a vote on another branch", block.Header.Position.GetSlot())
 		}
 	}
-	r.finalizeSlot = block.Header.Position.Unreviewed()
+	r.finalizeSlot = block.Header.Position.GetSlot()
 	r.counts["finalize votes"]++
 }
 
@@ -110,12 +110,12 @@ func (r *randomRun) offerBlock(block *signertest.Block, index int) {
 func (r *randomRun) addRandomBlock() {
 	parent := r.blocks[max(0, len(r.blocks)-1-r.random.IntN(4))]
 	slot := r.getSlot() + uint64(r.random.IntN(5)) - 2
-	if slot <= parent.Header.Position.Unreviewed() {
+	if slot <= parent.Header.Position.GetSlot() {
 		return
 	}
-	justifiedSlot := parent.Header.JustifiedPosition.Unreviewed()
+	justifiedSlot := parent.Header.JustifiedPosition.GetSlot()
 	if r.random.IntN(2) == 0 {
-		justifiedSlot = parent.Header.Position.Unreviewed()
+		justifiedSlot = parent.Header.Position.GetSlot()
 	}
 	block := parent.Extend(slot, justifiedSlot, byte(r.random.IntN(2)))
 	for _, index := range r.random.Perm(len(r.nodes))[r.random.IntN(len(r.nodes)):] {
@@ -191,7 +191,7 @@ func (r *randomRun) requireRecovery() {
 		}
 	}
 	if votes := r.listVotes(); len(votes) == 0 || votes[len(votes)-1].Vote != (types.Vote{Data: head.NewOffer().Data, Commit: true}) {
-		r.t.Fatalf("no commit vote for the head at slot %d; record=%+v", head.Header.Position.Unreviewed(), r.disk)
+		r.t.Fatalf("no commit vote for the head at slot %d; record=%+v", head.Header.Position.GetSlot(), r.disk)
 	}
 	r.requireCurrentNodes(0, 1, 2)
 }

@@ -153,8 +153,9 @@ func (c *Core) handleBuildResponse(conn *connection, response *direct.BuildRespo
 
 func (c *Core) checkManifest(manifest *types.BlockManifest, slot uint64) error {
 	header := &manifest.Block.Header
-	if header.Position.Unreviewed() != slot || header.Proposer != c.config.GroupID {
-		return fmt.Errorf("slot=%d proposer=%d, expected %d and %d", header.Position.Unreviewed(), header.Proposer, slot, c.config.GroupID)
+	position := header.Position
+	if position.Encode() >= types.MaxSlot || position.GetSlot() != slot || !position.IsInitial() || header.Proposer != c.config.GroupID {
+		return fmt.Errorf("position=%d proposer=%d, expected the initial block of slot=%d and %d", position, header.Proposer, slot, c.config.GroupID)
 	}
 	if manifest.TransferCount > types.MaxTransfers {
 		return fmt.Errorf("transfer_count=%d, expected at most %d", manifest.TransferCount, types.MaxTransfers)

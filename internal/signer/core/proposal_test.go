@@ -33,7 +33,7 @@ func TestProposal(t *testing.T) {
 		"empty_response":      {func(h *harness) { editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Proposals = nil }) }, 1, 0, []int{1, 1, 1}},
 		"wrong_slot": {func(h *harness) {
 			editBuild(h.nodes[0], func(r *direct.BuildResponse) {
-				r.Proposals[0].Manifest.Block.Header.Position = types.UnreviewedPosition(r.Proposals[0].Manifest.Block.Header.Position.Unreviewed() + 1)
+				r.Proposals[0].Manifest.Block.Header.Position = types.NewPlainPosition(r.Proposals[0].Manifest.Block.Header.Position.GetSlot() + 1)
 			})
 		}, 1, 0, []int{1, 1, 1}},
 		"wrong_proposer": {func(h *harness) {
@@ -255,15 +255,15 @@ func TestReturnToEarlierNodeWaitsForProposal(t *testing.T) {
 
 func TestCrashAtEachActionOfProposalSignsAtMostOnce(t *testing.T) {
 	var signatureCounts []int
-	for actionCount := 1; actionCount <= 6; actionCount++ {
+	for actionCount := 1; actionCount <= 9; actionCount++ {
 		h := newVotingHarness(t, 3, 3)
 		h.scheduleProposal(14)
 		h.actionsUntilCrash = actionCount
 		h.advanceTime(2 * testSlotMs)
 		signatureCounts = append(signatureCounts, len(h.logged)-1)
 	}
-	// The actions are BuildRequest, ConfirmRequest, Persist, LogSignature and PublishHeader.
-	if expected := []int{0, 0, 0, 0, 1, 1}; !slices.Equal(signatureCounts, expected) {
+	// The actions are BuildRequest, three SignerStatus, ConfirmRequest, Persist, LogSignature and PublishHeader.
+	if expected := []int{0, 0, 0, 0, 0, 0, 0, 1, 1}; !slices.Equal(signatureCounts, expected) {
 		t.Fatalf("block signatures by crash point=%v, expected %v", signatureCounts, expected)
 	}
 }

@@ -33,9 +33,9 @@ type Status struct {
 
 // GetStatus returns the state as of the last event.
 func (c *Core) GetStatus() Status {
-	status := Status{Activity: c.activity, ClockSlot: c.clockSlot, LockSlot: c.protection.LockSlot, UsableClientCount: c.countClients(c.listUsableConnections())}
+	status := Status{Activity: c.activity, ClockSlot: c.clockSlot, LockSlot: c.protection.LockPosition.GetSlot(), UsableClientCount: c.countClients(c.listUsableConnections())}
 	if c.agreedHead != nil {
-		status.AgreedHeadSlot = c.agreedHead.Position.Unreviewed()
+		status.AgreedHeadSlot = c.agreedHead.Position.GetSlot()
 	}
 	// Only a signer that was fenced before genesis misses no slot.
 	isFirstVotePending := c.activity.Votes.Count == 0 && (!c.isFenced || c.inheritedVoteSlot > 0)
@@ -69,26 +69,26 @@ func (c *Core) explainMissingVote() string {
 	if head == nil {
 		return fmt.Sprintf("the clients agree on no header (%s)", c.describeClients())
 	}
-	refusal := c.protection.CheckVote(head.Rank())
+	refusal := c.protection.CheckVote(head.Rank(), head.ParentRoot)
 	switch {
 	case !c.isClockConfirmed():
-		return fmt.Sprintf("SIGNER-CLOCK-2: clock_slot=%d is far past the head's slot=%d, and members with three fifths of the stake have not confirmed it; check the clock, or wait for more members", c.clockSlot, head.Position.Unreviewed())
+		return fmt.Sprintf("SIGNER-CLOCK-2: clock_slot=%d is far past the head's slot=%d, and members with three fifths of the stake have not confirmed it; check the clock, or wait for more members", c.clockSlot, head.Position.GetSlot())
 	case !c.isFenced && c.isRoundTripPending(usable):
-		return "SIGNER-FENCE-1: waiting up to 4 slots for a node's peers to answer"
+		return "SIGNER-FENCE-1: waiting until members with over a third of the stake have confirmed the nodes' clocks; check those clocks and the nodes' peers"
 	case !c.isFenced:
-		return fmt.Sprintf("SIGNER-FENCE-1: the nodes report a certificate for slot=%d, far past clock_slot=%d; check the clocks, or restart the nodes (%s)", c.findFenceCertifiedSlot(usable), c.clockSlot, c.describeClients())
+		return fmt.Sprintf("SIGNER-FENCE-1: the nodes report a certificate for slot=%d, far past clock_slot=%d; check the clocks, or restart the nodes (%s)", c.findFenceCertifiedPosition(usable).GetSlot(), c.clockSlot, c.describeClients())
 	case c.clockSlot <= int64(c.inheritedVoteSlot):
 		return fmt.Sprintf("the fence or the record forbids votes up to slot %d", c.inheritedVoteSlot)
 	case refusal == protection.SlotNotAboveLastVote:
-		return fmt.Sprintf("the clients agree on no block after slot %d (%s)", head.Position.Unreviewed(), c.describeClients())
+		return fmt.Sprintf("the clients agree on no block after slot %d (%s)", head.Position.GetSlot(), c.describeClients())
 	case refusal == protection.SourceBelowLock:
-		return fmt.Sprintf("the head has justified_slot=%d, expected at least lock_slot=%d", head.JustifiedPosition.Unreviewed(), c.protection.LockSlot)
+		return fmt.Sprintf("the head has justified_slot=%d, expected at least lock_slot=%d", head.JustifiedPosition.GetSlot(), c.protection.LockPosition.GetSlot())
 	case refusal == protection.RankNotAboveLastVote:
 		return fmt.Sprintf("the head has rank=%+v, expected more than the last vote's %+v", head.Rank(), c.protection.LastRank)
-	case !protection.IsSlotSignable(head.Position.Unreviewed(), c.clockSlot):
-		return fmt.Sprintf("the head has slot=%d, which is ahead of the signer's clock", head.Position.Unreviewed())
+	case !protection.IsSlotSignable(head.Position.GetSlot(), c.clockSlot):
+		return fmt.Sprintf("the head has slot=%d, which is ahead of the signer's clock", head.Position.GetSlot())
 	default:
-		return fmt.Sprintf("too few clients offer the head of slot %d: it arrived over 4 slots late, or group %d is not in its committee", head.Position.Unreviewed(), c.config.GroupID)
+		return fmt.Sprintf("too few clients offer the head of slot %d: it arrived over 4 slots late, or group %d is not in its committee", head.Position.GetSlot(), c.config.GroupID)
 	}
 }
 
@@ -107,7 +107,7 @@ func (c *Core) describeState(conn *connection) string {
 	case !c.isUsable(conn):
 		return c.findProblem(conn)
 	default:
-		return fmt.Sprintf("head %.10s at slot %d", conn.status.Head.Root(), conn.status.Head.Position.Unreviewed())
+		return fmt.Sprintf("head %.10s at slot %d", conn.status.Head.Root(), conn.status.Head.Position.GetSlot())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func TestLogAndStatusNameTheReasonForNotVoting(t *testing.T) {
@@ -17,7 +18,7 @@ func TestLogAndStatusNameTheReasonForNotVoting(t *testing.T) {
 		"differ by more than 4 slots": func(h *harness) { h.skewMs = 9 * testSlotMs },
 		"no block after slot 13":      func(h *harness) { h.nodes[0].isStuck, h.nodes[1].isStuck = true, true },
 		"lock_slot=500": func(h *harness) {
-			h.disk.LockSlot = 500
+			h.disk.LockPosition = types.NewPlainPosition(500)
 			h.restartSigner()
 		},
 		"forbids votes up to slot 500": func(h *harness) {

@@ -47,13 +47,19 @@ func (c *Core) expireLastRank() {
 	}
 }
 
-// isOfferPreferred puts the lower slot first, so that a vote for a later block does not forfeit it, and
-// within a slot the better rank. A slow disk leaves time for only one vote, which goes to the best rank.
+// isOfferPreferred puts the earlier position first, so that a vote for a later block does not forfeit it, and
+// at one position the better rank. A slow disk leaves time for only one vote, which goes to the best rank.
 func (c *Core) isOfferPreferred(header, other *types.BlockHeader) bool {
-	if header.Position.Unreviewed() == other.Position.Unreviewed() || c.isDiskSlow() {
+	if header.Position == other.Position || c.isDiskSlow() {
 		return header.Outranks(*other)
 	}
-	return header.Position.Unreviewed() < other.Position.Unreviewed()
+	return header.Position.IsBefore(other.Position)
+}
+
+// mayVote implements SIGNER-VOTE-1 and SIGNER-CLOCK-1.
+func (c *Core) mayVote(header *types.BlockHeader) bool {
+	return header.Position.IsInitial() && protection.IsSlotSignable(header.Position.GetSlot(), c.clockSlot) &&
+		c.protection.CheckVote(header.Rank(), header.ParentRoot) == protection.Allowed
 }
 
 // findNextOffer returns the preferred one of the agreed offers that the rules allow a vote for.
@@ -61,7 +67,7 @@ func (c *Core) findNextOffer(usable []*connection) (next *direct.Offer, nextWitn
 	for _, conn := range usable {
 		for _, reported := range conn.reports {
 			offer, header := reported.offer, &reported.header
-			if offer == nil || !protection.IsSlotSignable(header.Position.Unreviewed(), c.clockSlot) || c.protection.CheckVote(header.Rank()) != protection.Allowed {
+			if offer == nil || !c.mayVote(header) {
 				continue
 			}
 			if next != nil && !c.isOfferPreferred(header, &next.Header) {
@@ -79,27 +85,28 @@ func (c *Core) findNextOffer(usable []*connection) (next *direct.Offer, nextWitn
 func (c *Core) signBlockVote(offer *direct.Offer, witnesses []*connection) {
 	commit, refusal := c.protection.RecordVote(newProtectionBlock(offer), c.config.Chain.SlotsPerCheckpoint)
 	if refusal != protection.Allowed {
-		panic(fmt.Sprintf("SIGNER-VOTE-1: refusal=%d for slot=%d, which findNextOffer allowed", refusal, offer.Header.Position.Unreviewed()))
+		panic(fmt.Sprintf("SIGNER-VOTE-1: refusal=%d for slot=%d, which findNextOffer allowed", refusal, offer.Header.Position.GetSlot()))
 	}
 	c.emit(Persist{Record: c.protection.Record, IsForSignature: true})
-	c.blockVotes = slices.DeleteFunc(c.blockVotes, func(signed *signedVote) bool { return c.isVoteForgotten(signed.Vote.Data.Position.Unreviewed()) })
+	c.blockVotes = slices.DeleteFunc(c.blockVotes, func(signed *signedVote) bool { return c.isVoteForgotten(signed.Vote.Data.Position.GetSlot()) })
 	vote := types.Vote{Data: offer.Data, Commit: commit}
-	signed := c.signVote(vote, witnesses)
-	signed.proposer, signed.delaySlots = offer.Header.Proposer, c.clockSlot-int64(offer.Header.Position.Unreviewed())
+	signed := c.signVote(vote, &offer.Header, witnesses)
+	signed.proposer, signed.delaySlots = offer.Header.Proposer, c.clockSlot-int64(offer.Header.Position.GetSlot())
 	c.blockVotes = append(c.blockVotes, signed)
-	c.signFaultyVote(vote, witnesses)
-	c.activity.Votes.recordSlot(offer.Header.Position.Unreviewed())
+	c.signFaultyVote(vote, &offer.Header, witnesses)
+	c.activity.Votes.recordSlot(offer.Header.Position.GetSlot())
 	c.lastVoteTimeMs = c.now.MonotonicMs
 }
 
-func (c *Core) signVote(vote types.Vote, witnesses []*connection) *signedVote {
+// signVote takes the voted header for the log, or nil for a finalize vote.
+func (c *Core) signVote(vote types.Vote, header *types.BlockHeader, witnesses []*connection) *signedVote {
 	signed := &types.SignedVote{Vote: vote, GroupID: c.config.GroupID, Signature: c.computeVoteSignature(vote)}
 	uncompressed, err := signed.Decompress()
 	if err != nil {
 		panic(fmt.Sprintf("decompress a new signature: %v", err))
 	}
-	c.emit(LogSignature{Vote: signed, Nodes: listNodeIndices(witnesses)})
-	c.logger.Debug("signed vote", "slot", vote.Data.GetBlockPosition().Unreviewed(), "is_finalize", vote.Data.IsFinalize(), "source_slot", vote.Data.Source.Position.Unreviewed(), "commit", vote.Commit)
+	c.emit(LogSignature{Vote: signed, VotedHeader: header, Nodes: listNodeIndices(witnesses)})
+	c.logger.Debug("signed vote", "slot", vote.Data.GetBlockPosition().GetSlot(), "is_finalize", vote.Data.IsFinalize(), "source_slot", vote.Data.Source.Position.GetSlot(), "commit", vote.Commit)
 	return &signedVote{PointVote: uncompressed}
 }
 

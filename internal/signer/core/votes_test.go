@@ -14,9 +14,10 @@ func TestVotesStartAfterFenceAndReachEveryAgreeingNode(t *testing.T) {
 	h.produceBlocks(5)
 	h.requireVoteSlots(13, 14, 15)
 	requireCounts[*direct.SubmitVote](h, 3, 3, 3)
-	for _, signed := range h.listVotes() {
-		if !signed.Vote.Commit || !types.VerifyBLS(h.config.Key.PublicKey(), signed.Vote, h.config.GenesisRoot, signed.Signature) {
-			t.Fatalf("vote=%+v, expected commit and a valid signature", signed)
+	// The first vote's source is in the fence's slot, in which an earlier process may have voted for a later segment.
+	for index, signed := range h.listVotes() {
+		if signed.Vote.Commit != (index > 0) || !types.VerifyBLS(h.config.Key.PublicKey(), signed.Vote, h.config.GenesisRoot, signed.Signature) {
+			t.Fatalf("vote=%+v, expected commit after the first, and a valid signature", signed)
 		}
 	}
 	if nodes := h.logged[0].Nodes; !slices.Equal(nodes, []int{0, 1}) {
@@ -37,11 +38,13 @@ func TestFence(t *testing.T) {
 		"clock":                      {func(*harness) {}, protection.Record{LastBlockSlot: 12, LastVoteSlot: 12}},
 		"highest_peer_slot":          {func(h *harness) { h.nodes[1].clockOffsetMs = 4 * testSlotMs }, protection.Record{LastBlockSlot: 16, LastVoteSlot: 16}},
 		"unusable_peer_slot_ignored": {func(h *harness) { h.nodes[1].clockOffsetMs = 5 * testSlotMs }, protection.Record{LastBlockSlot: 12, LastVoteSlot: 12}},
-		"justified_slot_ahead":       {func(h *harness) { setHeads(h, 31, 30, 0, 1, 2) }, protection.Record{LastBlockSlot: 32, LastVoteSlot: 32, LockSlot: 30}},
+		"justified_slot_ahead":       {func(h *harness) { setHeads(h, 31, 30, 0, 1, 2) }, protection.Record{LastBlockSlot: 32, LastVoteSlot: 32, LockPosition: types.NewPlainPosition(30)}},
 		"one_client_cannot_raise_it": {func(h *harness) { setHeads(h, 31, 30, 0) }, protection.Record{LastBlockSlot: 12, LastVoteSlot: 12}},
 		"before_genesis":             {func(h *harness) { h.timeMs -= 12 * testSlotMs }, protection.Record{}},
-		"stored_record_is_kept": {func(h *harness) { h.disk = protection.Record{LastBlockSlot: 3, LastVoteSlot: 50, LockSlot: 40} },
-			protection.Record{LastBlockSlot: 12, LastVoteSlot: 50, LockSlot: 40}},
+		"stored_record_is_kept": {func(h *harness) {
+			h.disk = protection.Record{LastBlockSlot: 3, LastVoteSlot: 50, LockPosition: types.NewPlainPosition(40)}
+		},
+			protection.Record{LastBlockSlot: 12, LastVoteSlot: 50, LockPosition: types.NewPlainPosition(40)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if h := newHarness(t, 3, 3, test.prepare); !h.core.isFenced || h.disk != test.expected {
@@ -132,22 +135,22 @@ func TestInvalidMessageClosesConnection(t *testing.T) {
 		}
 	}
 	for name, newMessage := range map[string]func(*harness) direct.Message{
-		"slot":       editOffer(func(o *direct.Offer) { o.Data.Position = types.UnreviewedPosition(o.Data.Position.Unreviewed() - 1) }),
+		"slot":       editOffer(func(o *direct.Offer) { o.Data.Position = types.NewPlainPosition(o.Data.Position.GetSlot() - 1) }),
 		"block_root": editOffer(func(o *direct.Offer) { o.Data.BlockRoot[0] ^= 1 }),
 		"source_slot": editOffer(func(o *direct.Offer) {
-			o.Data.Source.Position = types.UnreviewedPosition(o.Data.Source.Position.Unreviewed() - 1)
+			o.Data.Source.Position = types.NewPlainPosition(o.Data.Source.Position.GetSlot() - 1)
 		}),
 		"source_root":  editOffer(func(o *direct.Offer) { o.Data.Source.Root[0] ^= 1 }),
 		"sets_root":    editOffer(func(o *direct.Offer) { o.Data.SetsRoot[0] ^= 1 }),
 		"recent_roots": editOffer(func(o *direct.Offer) { o.RecentRoots[1][0] ^= 1 }),
 		"justified_slot": func(*harness) direct.Message {
-			return &direct.NodeStatus{State: direct.StateReady, Head: types.BlockHeader{Position: types.NewPlainPosition(5), JustifiedPosition: types.UnreviewedPosition(1<<64 - 1)}}
+			return &direct.NodeStatus{State: direct.StateReady, Head: types.BlockHeader{Position: types.NewPlainPosition(5), JustifiedPosition: types.NewPlainPosition(1<<64 - 1)}}
 		},
 		"peer_clock_ms": func(*harness) direct.Message { return &direct.NodeStatus{PeerClockMs: 1<<64 - 1} },
 		"wrong_role":    func(*harness) direct.Message { return &direct.BuildRequest{} },
 		"another_group": func(*harness) direct.Message { return &direct.ObservedVote{GroupID: 1} },
 		"certified_slot": func(*harness) direct.Message {
-			return &direct.Certified{Position: types.UnreviewedPosition(types.MaxSlot)}
+			return &direct.Certified{Position: types.NewPlainPosition(types.MaxSlot)}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -186,10 +189,11 @@ func TestLockRankAndCommit(t *testing.T) {
 func TestCheckpointOlderThanRecentRootsClearsCommit(t *testing.T) {
 	for slot, expected := range map[uint64]bool{12 + 64: true, 12 + 65: false} {
 		h := newVotingHarness(t, 1, 1)
-		h.advanceTime(int64(slot-13) * testSlotMs)
-		h.importBlock(h.head.Extend(slot, 12, 0), 0)
-		h.requireVoteSlots(13, slot)
-		if h.listVotes()[1].Vote.Commit != expected {
+		h.produceBlocks(1)
+		h.advanceTime(int64(slot-14) * testSlotMs)
+		h.importBlock(h.head.Extend(slot, 13, 0), 0)
+		h.requireVoteSlots(13, 14, slot)
+		if h.listVotes()[2].Vote.Commit != expected {
 			t.Fatalf("slot %d: commit=%v, expected %v", slot, !expected, expected)
 		}
 	}
@@ -220,7 +224,7 @@ func TestWrongClockStopsSigningAndMovesNoWatermark(t *testing.T) {
 			}
 			h.skewMs = 0
 			h.produceBlocks(4)
-			if h.disk.LastVoteSlot != 37 || h.disk.LockSlot != 36 {
+			if h.disk.LastVoteSlot != 37 || h.disk.LockPosition.GetSlot() != 36 {
 				t.Fatalf("skewMs=%d: record=%+v, expected a vote in slot 37", skewMs, h.disk)
 			}
 		}
@@ -231,7 +235,9 @@ func TestWrongClockStopsSigningAndMovesNoWatermark(t *testing.T) {
 func TestRestartNeverVotesTwiceInOneSlot(t *testing.T) {
 	for name, damage := range map[string]func(*harness){
 		"empty_disk": func(h *harness) { h.disk = protection.Record{} },
-		"old_disk":   func(h *harness) { h.disk = protection.Record{LastBlockSlot: 12, LastVoteSlot: 13, LockSlot: 12} },
+		"old_disk": func(h *harness) {
+			h.disk = protection.Record{LastBlockSlot: 12, LastVoteSlot: 13, LockPosition: types.NewPlainPosition(12)}
+		},
 		"all_clocks_stepped_back": func(h *harness) {
 			h.skewMs = -10 * testSlotMs
 			for _, node := range h.nodes {
@@ -261,7 +267,7 @@ func TestDuplicateDetection(t *testing.T) {
 		return (*direct.ObservedVote)(&uncompressed)
 	}
 	signVote := func(h *harness, slot uint64) *direct.ObservedVote {
-		vote := types.Vote{Data: types.VoteData{Position: types.UnreviewedPosition(slot)}}
+		vote := types.Vote{Data: types.VoteData{Position: types.NewPlainPosition(slot)}}
 		return newReport(&types.SignedVote{Vote: vote, Signature: types.SignBLS(h.config.Key, vote, h.config.GenesisRoot)})
 	}
 	for name, test := range map[string]struct {

@@ -1,7 +1,7 @@
 // Package interchange converts a signer's record to and from EIP-3076, format version 5.
 //
 // The file has one entry, for the group's key, in the EIP's minimal form. Votes here name slots
-// where Ethereum's name epochs, so source_epoch holds lock_slot and target_epoch holds
+// where Ethereum's name epochs, so source_epoch holds lock_slot, a position, and target_epoch holds
 // last_vote_slot. genesis_validators_root holds genesis_root. The EIP's conditions then mean the
 // same as SIGNER-VOTE-1 and SIGNER-BLOCK-3: no source below the stored one, and no target or block
 // slot at or below the stored one.
@@ -47,7 +47,7 @@ func EncodeRecord(owner store.Owner, record protection.Record) ([]byte, error) {
 	output := file{Data: []entry{{
 		PublicKey: owner.GroupKey,
 		Blocks:    []signedBlock{{Slot: &record.LastBlockSlot}},
-		Votes:     []signedVote{{SourceSlot: &record.LockSlot, Slot: &record.LastVoteSlot}},
+		Votes:     []signedVote{{SourceSlot: new(record.LockPosition.Encode()), Slot: &record.LastVoteSlot}},
 	}}}
 	output.Metadata.Version, output.Metadata.GenesisRoot = formatVersion, owner.GenesisRoot
 	content, err := json.MarshalIndent(output, "", "  ")
@@ -96,7 +96,7 @@ func (e *entry) mergeInto(record *protection.Record) error {
 		if !isValid(vote.SourceSlot) || !isValid(vote.Slot) {
 			return fmt.Errorf("signed_attestations[%d]: expected source_epoch and target_epoch below %d", index, types.MaxSlot)
 		}
-		record.Merge(protection.Record{LastVoteSlot: *vote.Slot, LockSlot: *vote.SourceSlot})
+		record.Merge(protection.Record{LastVoteSlot: *vote.Slot, LockPosition: types.DecodePosition(*vote.SourceSlot)})
 	}
 	return nil
 }

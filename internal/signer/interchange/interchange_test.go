@@ -16,7 +16,7 @@ import (
 
 var (
 	testOwner  = store.Owner{GenesisRoot: types.Root{1}, GroupKey: types.BLSKey{2}}
-	testRecord = protection.Record{LastBlockSlot: 7, LastVoteSlot: 9, LockSlot: 8}
+	testRecord = protection.Record{LastBlockSlot: 7, LastVoteSlot: 9, LockPosition: types.NewPlainPosition(8)}
 )
 
 func must[T any](value T, err error) T {
@@ -40,7 +40,7 @@ func TestPublicExampleGivesHighestSlots(t *testing.T) {
 		owner.GroupKey.UnmarshalText([]byte("0xb845089a1457f811bfc000588fbb4e713669be8ce060ea6be3c6ece09afc3794106c91ca73acda5e5457122d58723bed")) != nil {
 		t.Fatal("invalid hex")
 	}
-	expected := protection.Record{LastBlockSlot: 81952, LastVoteSlot: 3008, LockSlot: 2290}
+	expected := protection.Record{LastBlockSlot: 81952, LastVoteSlot: 3008, LockPosition: types.NewPlainPosition(2290)}
 	if record, err := DecodeRecord(readPublicVector(t, "example.json"), owner); err != nil || record != expected {
 		t.Fatalf("record=%+v err=%v, expected %+v", record, err, expected)
 	}

@@ -1,5 +1,7 @@
 package protection
 
+import "puddlewick.example/puddlewick/protocol/types"
+
 const (
 	// MaxClockDifferenceSlots is the largest distance between peer_slot and clock_slot at which a node is usable.
 	MaxClockDifferenceSlots = 4
@@ -47,13 +49,15 @@ type FenceInput struct {
 	Stored Record
 	// ClockSlot is the highest of its own and the usable nodes' clocks, and PeerSlot the highest peer_slot.
 	ClockSlot, PeerSlot int64
-	// HeadSlot is the agreed head's, and CertifiedSlot that of the highest agreed certificate.
-	HeadSlot, CertifiedSlot uint64
+	// HeadSlot is the agreed head's.
+	HeadSlot uint64
+	// CertifiedPosition is that of the highest agreed certificate.
+	CertifiedPosition types.Position
 }
 
 // ComputeFence returns the record that a starting signer merges into its own (SIGNER-FENCE-1).
 func ComputeFence(input FenceInput) Record {
-	// A link's delay puts peer_slot behind, by as much as a signer with a right clock tolerates.
+	// A second defence beside SERVE-12: a link's delay puts peer_slot behind, by as much as a signer with a right clock tolerates.
 	latestSlot := input.PeerSlot + MaxClockDifferenceSlots
 	isRecordLost := input.Stored == Record{} && input.HeadSlot > 0
 	presentSlot := max(input.ClockSlot, input.PeerSlot)
@@ -63,8 +67,8 @@ func ComputeFence(input FenceInput) Record {
 		presentSlot = max(presentSlot, min(int64(input.HeadSlot), latestSlot))
 	}
 	fenceSlot := uint64(max(0, presentSlot+fenceMarginSlots))
-	if input.CertifiedSlot > 0 {
-		fenceSlot = max(fenceSlot, input.CertifiedSlot+fenceMarginSlots)
+	if certifiedSlot := input.CertifiedPosition.GetSlot(); certifiedSlot > 0 {
+		fenceSlot = max(fenceSlot, certifiedSlot+fenceMarginSlots)
 	}
-	return Record{LastBlockSlot: fenceSlot, LastVoteSlot: fenceSlot, LockSlot: input.CertifiedSlot}
+	return Record{LastBlockSlot: fenceSlot, LastVoteSlot: fenceSlot, LockPosition: input.CertifiedPosition}
 }

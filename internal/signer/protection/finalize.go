@@ -6,9 +6,10 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// hasAncestor is false for a vote that is older than RecentRoots, since nothing then shows the relation.
+// hasAncestor is false for a vote that is neither for the parent nor in RecentRoots, since nothing then shows the relation.
 func (b *Block) hasAncestor(vote types.FinalizeVote) bool {
-	return b.Rank.Position.Unreviewed()-vote.Position.Unreviewed() <= types.RecentRootCount && b.RecentRoots[vote.Position.Unreviewed()%types.RecentRootCount] == vote.BlockRoot
+	root, isKnown := b.findRecentRoot(vote.Position.GetSlot())
+	return vote.BlockRoot == b.ParentRoot || isKnown && root == vote.BlockRoot
 }
 
 func (s *State) addOpenVote(block *Block) {
@@ -18,22 +19,19 @@ func (s *State) addOpenVote(block *Block) {
 
 // RecordEarlyLock raises the lock to a certified block if that has the latest vote, and reports
 // whether it did. The caller must persist s.Record before it releases the finalize vote.
-func (s *State) RecordEarlyLock(slot uint64, blockRoot types.Root) bool {
-	if slot != s.LastVoteSlot || slot <= s.LockSlot || len(s.Open) == 0 {
+func (s *State) RecordEarlyLock(certified BlockID) bool {
+	isOpen := len(s.Open) > 0 && s.Open[len(s.Open)-1].BlockRoot == certified.Root
+	if certified != s.LastVote || !certified.Position.IsAfter(s.LockPosition) || !isOpen {
 		return false
 	}
-	latest := s.Open[len(s.Open)-1]
-	if latest.Position.Unreviewed() != slot || latest.BlockRoot != blockRoot {
-		return false
-	}
-	s.LockSlot = slot
+	s.LockPosition = certified.Position
 	return true
 }
 
-// TakeLockedVote removes and returns the open vote at the lock's slot, whose finalize vote is safe:
+// TakeLockedVote removes and returns the open vote at the lock's position, whose finalize vote is safe:
 // no earlier vote contradicts it, because it is open, and no later one can, because of the lock.
 func (s *State) TakeLockedVote() (types.FinalizeVote, bool) {
-	index := slices.IndexFunc(s.Open, func(vote types.FinalizeVote) bool { return vote.Position.Unreviewed() == s.LockSlot })
+	index := slices.IndexFunc(s.Open, func(vote types.FinalizeVote) bool { return vote.Position == s.LockPosition })
 	if index < 0 {
 		return types.FinalizeVote{}, false
 	}

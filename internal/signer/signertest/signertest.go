@@ -25,13 +25,19 @@ func NewGenesis(slotsPerCheckpoint uint64) *Block {
 
 // Extend returns a child with an empty body, proposed by group 0. Children that differ only in variant are different blocks.
 func (b *Block) Extend(slot, justifiedSlot uint64, variant byte) *Block {
+	return b.ExtendAt(types.NewPlainPosition(slot), types.NewPlainPosition(justifiedSlot), variant)
+}
+
+// ExtendAt is Extend for any positions.
+func (b *Block) ExtendAt(position, justified types.Position, variant byte) *Block {
+	slot := position.GetSlot()
 	child := &Block{Parent: b, slotsPerCheckpoint: b.slotsPerCheckpoint, recentRoots: b.recentRoots}
-	for earlierSlot := max(b.Header.Position.Unreviewed(), slot-min(slot, types.RecentRootCount)); earlierSlot < slot; earlierSlot++ {
+	for earlierSlot := max(b.Header.Position.GetSlot(), slot-min(slot, types.RecentRootCount)); earlierSlot < slot; earlierSlot++ {
 		child.recentRoots[earlierSlot%types.RecentRootCount] = b.Root
 	}
 	child.Header = types.BlockHeader{
-		Position: types.UnreviewedPosition(slot), ParentRoot: b.Root, StateRoot: types.Root{variant}, BodyRoot: ssz.HashTreeRoot(&types.BlockBody{}),
-		Height: b.Header.Height + 1, JustifiedPosition: types.UnreviewedPosition(justifiedSlot), RecentRootsRoot: ssz.HashTreeRoot(&child.recentRoots),
+		Position: position, ParentRoot: b.Root, StateRoot: types.Root{variant}, BodyRoot: ssz.HashTreeRoot(&types.BlockBody{}),
+		Height: b.Header.Height + 1, JustifiedPosition: justified, RecentRootsRoot: ssz.HashTreeRoot(&child.recentRoots),
 	}
 	child.Root = child.Header.Root()
 	return child
@@ -39,12 +45,12 @@ func (b *Block) Extend(slot, justifiedSlot uint64, variant byte) *Block {
 
 // ExtendCertified returns a child that justifies b.
 func (b *Block) ExtendCertified(slot uint64, variant byte) *Block {
-	return b.Extend(slot, b.Header.Position.Unreviewed(), variant)
+	return b.Extend(slot, b.Header.Position.GetSlot(), variant)
 }
 
 // FindCheckpoint follows parent links to the latest ancestor at or before boundary(slot).
 func (b *Block) FindCheckpoint(slot uint64) *Block {
-	for b.Header.Position.Unreviewed() > slot/b.slotsPerCheckpoint*b.slotsPerCheckpoint {
+	for b.Header.Position.IsAfter(types.NewPlainPosition(slot / b.slotsPerCheckpoint * b.slotsPerCheckpoint)) {
 		b = b.Parent
 	}
 	return b
@@ -52,13 +58,13 @@ func (b *Block) FindCheckpoint(slot uint64) *Block {
 
 // NewOffer returns the offer that a node sends for b.
 func (b *Block) NewOffer() *direct.Offer {
-	source := types.Justified{Position: b.Header.JustifiedPosition, Root: b.FindCheckpoint(b.Header.JustifiedPosition.Unreviewed()).Root}
+	source := types.Justified{Position: b.Header.JustifiedPosition, Root: b.FindCheckpoint(b.Header.JustifiedPosition.GetSlot()).Root}
 	return &direct.Offer{Header: b.Header, Data: types.VoteData{Position: b.Header.Position, BlockRoot: b.Root, Source: source}, RecentRoots: b.recentRoots}
 }
 
 // NewBuildResponse returns the response of a node that has built b.
 func (b *Block) NewBuildResponse() *direct.BuildResponse {
-	return &direct.BuildResponse{Slot: b.Header.Position.Unreviewed(), Proposals: []types.Proposal{types.NewProposal(&types.SignedBlock{Header: b.Header})}}
+	return &direct.BuildResponse{Slot: b.Header.Position.GetSlot(), Proposals: []types.Proposal{types.NewProposal(&types.SignedBlock{Header: b.Header})}}
 }
 
 // NewCertified returns the report of a node that has b's certificate.

@@ -24,18 +24,18 @@ type Owner struct {
 
 // recordFile is the record's encoding. The file is its SSZ bytes followed by their SHA-256, 144 bytes in all.
 type recordFile struct {
-	FormatVersion uint64       `json:"format_version"`
-	GenesisRoot   types.Root   `json:"genesis_root"`
-	GroupKey      types.BLSKey `json:"group_key"`
-	LastBlockSlot uint64       `json:"last_block_slot"`
-	LastVoteSlot  uint64       `json:"last_vote_slot"`
-	LockSlot      uint64       `json:"lock_slot"`
+	FormatVersion uint64         `json:"format_version"`
+	GenesisRoot   types.Root     `json:"genesis_root"`
+	GroupKey      types.BLSKey   `json:"group_key"`
+	LastBlockSlot uint64         `json:"last_block_slot"`
+	LastVoteSlot  uint64         `json:"last_vote_slot"`
+	LockPosition  types.Position `json:"lock_slot"`
 }
 
 func encodeRecord(owner Owner, record protection.Record) []byte {
 	return appendChecksum(ssz.MarshalUnchecked(&recordFile{
 		FormatVersion: recordFormatVersion, GenesisRoot: owner.GenesisRoot, GroupKey: owner.GroupKey,
-		LastBlockSlot: record.LastBlockSlot, LastVoteSlot: record.LastVoteSlot, LockSlot: record.LockSlot,
+		LastBlockSlot: record.LastBlockSlot, LastVoteSlot: record.LastVoteSlot, LockPosition: record.LockPosition,
 	}))
 }
 
@@ -64,5 +64,5 @@ func decodeRecord(content []byte, owner Owner) (protection.Record, error) {
 	if file.GroupKey != owner.GroupKey {
 		return protection.Record{}, fmt.Errorf("the record has group key %s, expected the keystore's %s", file.GroupKey, owner.GroupKey)
 	}
-	return protection.Record{LastBlockSlot: file.LastBlockSlot, LastVoteSlot: file.LastVoteSlot, LockSlot: file.LockSlot}, nil
+	return protection.Record{LastBlockSlot: file.LastBlockSlot, LastVoteSlot: file.LastVoteSlot, LockPosition: file.LockPosition}, nil
 }

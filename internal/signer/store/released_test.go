@@ -15,7 +15,7 @@ const releasedRecord = "0100000000000000d55480a3a1495cb387547ea26871018805130274
 func TestReleasedRecordOpensUnchanged(t *testing.T) {
 	content, _ := hex.DecodeString(releasedRecord)
 	owner := Owner{GenesisRoot: types.Root(content[8:40]), GroupKey: types.BLSKey(content[40:88])}
-	expected := protection.Record{LastBlockSlot: 12, LastVoteSlot: 16, LockSlot: 15}
+	expected := protection.Record{LastBlockSlot: 12, LastVoteSlot: 16, LockPosition: types.NewPlainPosition(15)}
 	if record, err := decodeRecord(content, owner); err != nil || record != expected {
 		t.Fatalf("record=%+v err=%v, expected %+v", record, err, expected)
 	}

@@ -14,7 +14,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// maxLogLineBytes is far above the longest line, which has about 1,200 bytes with three clients.
+// maxLogLineBytes is far above the longest line, which has about 1,600 bytes with three clients.
 const maxLogLineBytes = 64 << 10
 
 // logLinePrefix starts every line.
@@ -24,12 +24,15 @@ const logLinePrefix = `{"time_ms":"`
 type LogEntry struct {
 	TimeMs int64 `json:"time_ms,string"`
 	// Kind is KindBlock, KindVote or KindFinalizeVote.
-	Kind    string `json:"kind"`
-	GroupID uint64 `json:"group_id,string"`
-	Slot    uint64 `json:"slot,string"`
+	Kind     string         `json:"kind"`
+	GroupID  uint64         `json:"group_id,string"`
+	Slot     uint64         `json:"slot,string"`
+	Position types.Position `json:"position"`
 	// Message is the SSZ of a SignedBlockHeader or a SignedVote in 0x hex.
-	Message string        `json:"message"`
-	Nodes   []types.EdKey `json:"nodes"`
+	Message string `json:"message"`
+	// Header is the SSZ of a block vote's BlockHeader in 0x hex.
+	Header string        `json:"header,omitempty"`
+	Nodes  []types.EdKey `json:"nodes"`
 }
 
 // The values of LogEntry.Kind.
@@ -39,14 +42,20 @@ const (
 	KindFinalizeVote = "finalize_vote"
 )
 
-// SetBlock sets Kind, Slot and Message.
+// SetBlock describes a signed block.
 func (e *LogEntry) SetBlock(signed *types.SignedBlockHeader) {
-	e.Kind, e.Slot, e.Message = KindBlock, signed.Header.Position.Unreviewed(), ssz.FormatHex(ssz.MarshalUnchecked(signed))
+	e.Kind, e.Message = KindBlock, ssz.FormatHex(ssz.MarshalUnchecked(signed))
+	e.Slot, e.Position = signed.Header.Position.GetSlot(), signed.Header.Position
 }
 
-// SetVote sets Kind, Slot and Message. The slot of a finalize vote is its block's.
-func (e *LogEntry) SetVote(signed *types.SignedVote) {
-	e.Kind, e.Slot, e.Message = KindVote, signed.Vote.Data.GetBlockPosition().Unreviewed(), ssz.FormatHex(ssz.MarshalUnchecked(signed))
+// SetVote describes a vote. votedHeader is nil for a finalize vote, whose position is its block's.
+func (e *LogEntry) SetVote(signed *types.SignedVote, votedHeader *types.BlockHeader) {
+	e.Kind, e.Message = KindVote, ssz.FormatHex(ssz.MarshalUnchecked(signed))
+	e.Position = signed.Vote.Data.GetBlockPosition()
+	e.Slot = e.Position.GetSlot()
+	if votedHeader != nil {
+		e.Header = ssz.FormatHex(ssz.MarshalUnchecked(votedHeader))
+	}
 	if signed.Vote.Data.IsFinalize() {
 		e.Kind = KindFinalizeVote
 	}

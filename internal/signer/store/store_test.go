@@ -17,7 +17,7 @@ import (
 
 var (
 	testOwner  = Owner{GenesisRoot: types.Root{1}, GroupKey: types.BLSKey{2}}
-	testRecord = protection.Record{LastBlockSlot: 7, LastVoteSlot: 9, LockSlot: 8}
+	testRecord = protection.Record{LastBlockSlot: 7, LastVoteSlot: 9, LockPosition: types.NewPlainPosition(8)}
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -43,7 +43,7 @@ func TestRecordSurvivesReopeningAndNeverDecreases(t *testing.T) {
 	requireNoError(t, errors.Join(store.Save(testRecord), store.Save(protection.Record{LastBlockSlot: 10}), store.Close()))
 	store = openStore(t, directory)
 	defer store.Close()
-	if record, expected := store.GetRecord(), (protection.Record{LastBlockSlot: 10, LastVoteSlot: 9, LockSlot: 8}); record != expected {
+	if record, expected := store.GetRecord(), (protection.Record{LastBlockSlot: 10, LastVoteSlot: 9, LockPosition: types.NewPlainPosition(8)}); record != expected {
 		t.Fatalf("record=%+v, expected %+v", record, expected)
 	}
 }
@@ -137,14 +137,14 @@ func TestFailedWriteIsPermanent(t *testing.T) {
 }
 
 func TestSignatureLogRemovesOnlyIncompleteLastLine(t *testing.T) {
-	const line = `{"time_ms":"5","kind":"vote","group_id":"7","slot":"9","message":"0x01","nodes":["0x0300000000000000000000000000000000000000000000000000000000000000"]}` + "\n"
+	const line = `{"time_ms":"5","kind":"vote","group_id":"7","slot":"9","position":"9","message":"0x01","nodes":["0x0300000000000000000000000000000000000000000000000000000000000000"]}` + "\n"
 	for _, tail := range []string{"", line[:1], line[:40], line[:len(line)-1], "\x00\x00" + line[2:30], line[:3] + "\x00\x00"} {
 		for _, complete := range []string{"", line} {
 			path := filepath.Join(t.TempDir(), "log")
 			requireNoError(t, os.WriteFile(path, []byte(complete+tail), 0o600))
 			log, err := OpenSignatureLog(path)
 			requireNoError(t, err)
-			requireNoError(t, log.Append(LogEntry{TimeMs: 5, Kind: "vote", GroupID: 7, Slot: 9, Message: "0x01", Nodes: []types.EdKey{{3}}}))
+			requireNoError(t, log.Append(LogEntry{TimeMs: 5, Kind: "vote", GroupID: 7, Slot: 9, Position: types.NewPlainPosition(9), Message: "0x01", Nodes: []types.EdKey{{3}}}))
 			requireNoError(t, log.Close())
 			if content, err := os.ReadFile(path); err != nil || string(content) != complete+line {
 				t.Fatalf("tail %q: content=%q err=%v, expected %q", tail, content, err, complete+line)
