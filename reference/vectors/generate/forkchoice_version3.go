@@ -144,6 +144,15 @@ func addSegmentProposalCases(s *suite) {
 		s.importChain(second)
 		s.expectHighest(encodePosition(first))
 	})
+	n.addScript("proposal/head_after_the_slot", 2, rules, func(s script) {
+		s.importChain(second)
+		s.addQuorum(second, false)
+		s.setSlot(8)
+		s.importChain(n.Extend(second, 8, body{}))
+		// The highest certificate is loose and due, but it is on the head's chain and so not stranded.
+		s.expect("proposal", s.run.Propose(7), "none")
+		s.expect("proposal", s.run.Propose(8), "none")
+	})
 	n.addScript("proposal/due_is_counted_in_slots", 3, rules, func(s script) {
 		head := n.extendThrough(first, 2)
 		s.importChain(head)
