@@ -163,3 +163,20 @@ func TestFsyncOfABlockDelaysItsVisibilityButNoOtherTransition(t *testing.T) {
 	fixture.Check(t, <-result)
 	checkHead(t, c, block)
 }
+
+// The slots are above RecentRootCount, where a slot below the head's once overwrote every recent root.
+func TestCertifiedAncestorIsNotStrandedForASlotBelowTheHead(t *testing.T) {
+	network := newVersion3Network(t)
+	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
+	certified := network.Propose(network.Genesis, 70, transition.Proposal{})
+	fixture.Import(t, c, certified)
+	c.AddCertificate(network.MakePlainCertificate(certified), certified.State.Committee)
+	head := network.Propose(certified, 76, transition.Proposal{})
+	fixture.Import(t, c, head)
+	if c.GetView().GetLooseCertificate() == nil {
+		t.Fatal("the certificate is not loose")
+	}
+	if parent := c.Proposals.FindParent(75); parent.Root != head.Root {
+		t.Fatalf("the build parent has position=%d, expected the head's %d", parent.Header.Position, head.Header.Position)
+	}
+}

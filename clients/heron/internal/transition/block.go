@@ -115,7 +115,8 @@ func (r *Rules) startExecution(parentRoot types.Root, parent *state.State, posit
 	if core.Height == 0 {
 		core.Justified.Root = parentRoot
 	}
-	for t := e.slot - min(e.slot-parent.Core.Position.GetSlot(), types.RecentRootCount); t < e.slot; t++ {
+	// FC-CERT-3 also asks about a slot below the parent's, which adds no root.
+	for t := max(parent.Core.Position.GetSlot(), e.slot-min(e.slot, types.RecentRootCount)); t < e.slot; t++ {
 		core.RecentRoots[t%types.RecentRootCount] = parentRoot
 	}
 	core.Height++
