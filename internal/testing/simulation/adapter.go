@@ -61,7 +61,7 @@ type Environment struct {
 	// Genesis is the content of genesis.ssz, and GenesisRoot is its pinned root.
 	Genesis     []byte
 	GenesisRoot [32]byte
-	// Index is this node's index in Peers. Peers are always configured (SYNC-ROUND-2).
+	// Index is this node's index in Peers. Peers are always configured (SYNC-READY-2).
 	Index int
 	Peers []Peer
 	// Disk is empty, or has what an earlier process left. It is a result of Options.NewDisk or Disk.Snapshot.

@@ -13,20 +13,20 @@ func (n *nodeProcess) checkCertified(report *direct.Certified) {
 	h, image := &n.world.history, &n.owner.image
 	n.checkService("reported a certificate")
 	certified := h.blocks[report.BlockRoot]
-	if certified == nil || certified.header.Position.Unreviewed() != report.Position.Unreviewed() || !certified.hasFinalizeRound() ||
+	if certified == nil || certified.header.Position != report.Position || !certified.hasFinalizeRound() ||
 		!h.voters[certified.GetVoteData()].AreQuorum(certified.State.Core.Sets) {
-		n.world.fail("SERVE-9", "%s reported block %s as certified in slot=%d, expected a version 2 block with the votes of a quorum", n.name, h.describe(report.BlockRoot), report.Position.Unreviewed())
+		n.world.fail("SERVE-9", "%s reported block %s as certified in slot=%d, expected a block of version 2 or later with the votes of a quorum", n.name, h.describe(report.BlockRoot), report.Position.GetSlot())
 		return
 	}
 	n.hasReportedCertified = true
-	if image.certified == nil || report.Position.Unreviewed() > image.certified.header.Position.Unreviewed() {
+	if image.certified == nil || report.Position.IsAfter(image.certified.header.Position) {
 		image.certified = certified
 	}
 }
 
 // mustKeep reports whether b, which may be nil, can be in the node's tree.
 func (n *nodeProcess) mustKeep(b *block) bool {
-	return b != nil && b.descendsFrom(n.owner.image.finalized) && !n.world.chain.Config.IsFutureSlot(b.header.Position.Unreviewed(), n.getUnixMs())
+	return b != nil && b.descendsFrom(n.owner.image.finalized) && !n.world.chain.Config.IsFutureSlot(b.header.Position.GetSlot(), n.getUnixMs())
 }
 
 // checkRecoveredCertificate checks that a restarted node tells each signer, before its first ready
@@ -35,11 +35,11 @@ func (l *signerLink) checkRecoveredCertificate(message direct.Message) {
 	n := l.node
 	switch message := message.(type) {
 	case *direct.Certified:
-		l.certifiedSlot = max(l.certifiedSlot, message.Position.Unreviewed())
+		l.certifiedPosition = types.MaxPosition(l.certifiedPosition, message.Position)
 	case *direct.NodeStatus:
-		if message.State == direct.StateReady && n.mustKeep(n.certifiedAtStart) && l.certifiedSlot < n.certifiedAtStart.header.Position.Unreviewed() {
+		if message.State == direct.StateReady && n.mustKeep(n.certifiedAtStart) && l.certifiedPosition.IsBefore(n.certifiedAtStart.header.Position) {
 			n.world.fail("NODE-STORE-2", "%s told %s that it is ready after Certified for slot=%d, expected at least %s, which it reported before its crash (SERVE-9)",
-				n.name, l.signer.name, l.certifiedSlot, n.world.history.describe(n.certifiedAtStart.root))
+				n.name, l.signer.name, l.certifiedPosition.GetSlot(), n.world.history.describe(n.certifiedAtStart.root))
 		}
 	}
 }
@@ -48,7 +48,8 @@ func (l *signerLink) checkRecoveredCertificate(message direct.Message) {
 func (n *nodeProcess) checkLooseCertificate(s *session, status *types.Status) {
 	certified := n.owner.image.certified
 	if !n.hasReportedCertified || !n.mustKeep(certified) ||
-		certified.header.Position.Unreviewed() <= max(status.Head.JustifiedPosition.Unreviewed(), n.getHead().JustifiedPosition.Unreviewed()) || int64(certified.header.Position.Unreviewed()) > n.getClockSlot()-2 {
+		!certified.header.Position.IsAfter(types.MaxPosition(status.Head.JustifiedPosition, n.getHead().JustifiedPosition)) ||
+		int64(certified.header.Position.GetSlot()) > n.getClockSlot()-2 {
 		s.bareStatusCount = 0
 		return
 	}

@@ -58,7 +58,7 @@ func checkPayload[T any](payload []byte, checkValue func(T) error) error {
 
 func (h *history) checkPointVote(uncompressed types.PointVote) error {
 	vote, err := uncompressed.Compress()
-	if err != nil || h.signedVotes[groupSlot{vote.GroupID, vote.Vote.Data.Position.Unreviewed()}] != vote {
+	if err != nil || h.signedVotes[groupPosition{vote.GroupID, vote.Vote.Data.Position}] != vote {
 		return fmt.Errorf("group=%d released no such vote: %+v", vote.GroupID, vote.Vote)
 	}
 	return nil
@@ -80,14 +80,14 @@ func (h *history) checkAggregate(committee []types.SetEntry, vote types.Vote, ag
 	}
 	signatures := []bls.Signature{bls.GetInfinitySignature()}
 	for groupID := range consensus.GetSigners(committee, aggregate) {
-		released := h.signedVotes[groupSlot{groupID, vote.Data.Position.Unreviewed()}]
+		released := h.signedVotes[groupPosition{groupID, vote.Data.Position}]
 		if released.Vote != vote {
 			return fmt.Errorf("group=%d released no such vote: %+v", groupID, vote)
 		}
 		signatures = append(signatures, released.Signature)
 	}
 	if must(bls.AggregateSignatures(signatures)) != aggregate.Signature {
-		return fmt.Errorf("the signature for block slot=%d and commit=%t is not the sum of its bits' votes", vote.Data.GetBlockPosition().Unreviewed(), vote.Commit)
+		return fmt.Errorf("the signature for block slot=%d and commit=%t is not the sum of its bits' votes", vote.Data.GetBlockPosition().GetSlot(), vote.Commit)
 	}
 	return nil
 }

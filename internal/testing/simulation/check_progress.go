@@ -27,13 +27,13 @@ func (w *world) checkRecovery() {
 	}
 	endSlot := uint64(w.chain.Config.SlotAt(w.plan.endMs))
 	elapsedSlots := int(w.getSlot()) - int(endSlot)
-	hasResumed := w.history.finalized.header.Position.Unreviewed() > endSlot
+	hasResumed := w.history.finalized.header.Position.GetSlot() > endSlot
 	if hasResumed && w.result.RecoverySlots == 0 {
 		w.result.RecoverySlots = elapsedSlots
 	}
 	var problems []string
 	for _, node := range w.nodes {
-		if view := node.current.view; view.State != Ready || node.image.finalized.header.Position.Unreviewed() <= endSlot {
+		if view := node.current.view; view.State != Ready || node.image.finalized.header.Position.GetSlot() <= endSlot {
 			problems = append(problems, fmt.Sprintf("%s has state=%d head=%s finalized=%s", node.name, view.State, w.history.describe(view.HeadRoot), w.history.describe(view.FinalizedRoot)))
 		}
 	}
@@ -77,7 +77,7 @@ func (w *world) expectFinalityInEachSlot(period interval, nodes []*nodeMachine) 
 				continue
 			}
 			hasSigner := w.chain.GetProposer(&finalized.State.Core, slot) < groupCount
-			if hasSigner && finalized.State.Core.GetVersion(slot) >= types.Version2 && finalized.header.Position.Unreviewed() < slot {
+			if hasSigner && finalized.State.Core.GetVersion(slot) >= types.Version2 && finalized.header.Position.GetSlot() < slot {
 				w.fail("LATENCY", "%s has finalized=%s at the end of slot=%d, expected that slot's block", node.name, w.history.describe(finalized.root), slot)
 			}
 		}
@@ -89,7 +89,7 @@ func (w *world) expectFailover(period interval, healthyNodes []*nodeMachine) {
 	period.startMs += failoverSlots*slotMs + 1
 	w.checkAtSlotEnds(period, func(slot uint64) {
 		for groupID := range uint64(groupCount) {
-			if _, hasVoted := w.history.signedVotes[groupSlot{groupID, slot}]; !hasVoted {
+			if _, hasVoted := w.history.signedVotes[groupPosition{groupID, w.history.finalized.State.Core.GetInitialPosition(slot)}]; !hasVoted {
 				w.fail("SIGNER-NODES-1", "signer%d has no vote for slot=%d, although the nodes of two clients were healthy", groupID, slot)
 			}
 		}

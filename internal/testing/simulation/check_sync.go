@@ -45,7 +45,7 @@ func (n *nodeProcess) recordStatus(member uint64, status types.Status, isEstabli
 	n.lastStatusMs = n.world.nowMs
 	ageMs := n.getUnixMs() - int64(status.ClockMs)
 	canVouch := isEstablished && -(freshSlots+liveSlots)*slotMs <= ageMs && ageMs <= freshSlots*slotMs
-	n.statuses = append(n.statuses, receivedStatus{status, member, n.lastStatusMs, n.world.chain.Config.IsFutureSlot(status.Head.Position.Unreviewed(), n.getUnixMs()), canVouch})
+	n.statuses = append(n.statuses, receivedStatus{status, member, n.lastStatusMs, n.world.chain.Config.IsFutureSlot(status.Head.Position.GetSlot(), n.getUnixMs()), canVouch})
 }
 
 // recordClockStep records a step of stepMs, in either direction, that has just happened.
@@ -105,23 +105,23 @@ func (n *nodeProcess) checkSyncState() {
 	}
 }
 
-// checkSyncExit checks the necessary conditions of SYNC-ROUND-2 that are visible from outside.
+// checkSyncExit checks the necessary conditions of SYNC-READY-2 that are visible from outside.
 func (n *nodeProcess) checkSyncExit(action string) {
 	w, head, image := n.world, n.getHead(), &n.owner.image
 	completedMembers, vouchingMembers := n.listCompletedMembers()
 	isNearClock := n.isNearClock()
-	isCertified := isNearClock && int64(head.JustifiedPosition.Unreviewed()) >= n.getClockSlot()-4
+	isCertified := isNearClock && int64(head.JustifiedPosition.GetSlot()) >= n.getClockSlot()-4
 	switch {
 	case len(completedMembers) == 0:
-		w.fail("P4", "%s %s with head_slot=%d horizon=%d, before it caught up with any peer's status (SYNC-ROUND-2)", n.name, action, head.Position.Unreviewed(), n.view.FinalizedHorizon)
+		w.fail("P4", "%s %s with head_slot=%d horizon=%d, before it caught up with any peer's status (SYNC-READY-2)", n.name, action, head.Position.GetSlot(), n.view.FinalizedHorizon)
 	case !isNearClock && !image.mayHaveSynced:
-		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d, on a disk that was never synced (SYNC-ROUND-2)", n.name, action, head.Position.Unreviewed(), n.getClockSlot())
+		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d, on a disk that was never synced (SYNC-READY-2)", n.name, action, head.Position.GetSlot(), n.getClockSlot())
 	case !isCertified && !exceedsThirdOfStake(&w.history.blocks[n.view.HeadRoot].State.Core, vouchingMembers):
-		w.fail("P4", "%s %s with justified_slot=%d at clock_slot=%d with vouching members %v, expected more than a third of the stake (SYNC-ROUND-2)",
-			n.name, action, head.JustifiedPosition.Unreviewed(), n.getClockSlot(), vouchingMembers)
+		w.fail("P4", "%s %s with justified_slot=%d at clock_slot=%d with vouching members %v, expected more than a third of the stake (SYNC-READY-2)",
+			n.name, action, head.JustifiedPosition.GetSlot(), n.getClockSlot(), vouchingMembers)
 	case !isCertified && w.nowMs < n.syncStartMs+slotMs:
-		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d after %d ms of syncing, expected at least a slot (SYNC-ROUND-2)",
-			n.name, action, head.Position.Unreviewed(), n.getClockSlot(), w.nowMs-n.syncStartMs)
+		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d after %d ms of syncing, expected at least a slot (SYNC-READY-2)",
+			n.name, action, head.Position.GetSlot(), n.getClockSlot(), w.nowMs-n.syncStartMs)
 	}
 	image.mayHaveSynced, n.isResyncDue = true, false
 }
@@ -133,9 +133,9 @@ func (n *nodeProcess) listCompletedMembers() (members, vouchingMembers []uint64)
 		vouchingMembers = append(vouchingMembers, n.world.peers[n.index].Member)
 	}
 	for _, status := range n.statuses {
-		isFuture := status.isFuture || n.world.chain.Config.IsFutureSlot(status.Head.Position.Unreviewed(), n.getUnixMs())
+		isFuture := status.isFuture || n.world.chain.Config.IsFutureSlot(status.Head.Position.GetSlot(), n.getUnixMs())
 		hasBetterHead := !isFuture && status.Head.Outranks(n.getHead()) && n.mayImport(status.Head)
-		if !hasBetterHead && status.FinalizedHorizon.Unreviewed() <= n.view.FinalizedHorizon {
+		if !hasBetterHead && status.FinalizedHorizon.GetSlot() <= n.getHorizon().GetSlot() {
 			members = append(members, status.member)
 			if status.canVouch && !slices.Contains(vouchingMembers, status.member) {
 				vouchingMembers = append(vouchingMembers, status.member)
@@ -160,9 +160,9 @@ func exceedsThirdOfStake(state *types.StateCore, members []uint64) bool {
 	return 3*stake > totalStake
 }
 
-// isNearClock is the condition is_recent of SYNC-ROUND-2.
+// isNearClock is the condition is_recent of SYNC-READY-2.
 func (n *nodeProcess) isNearClock() bool {
-	return int64(n.getHead().Position.Unreviewed()) >= n.getClockSlot()-2
+	return int64(n.getHead().Position.GetSlot()) >= n.getClockSlot()-2
 }
 
 // mayImport reports whether a peer's head descends from the node's finalized block.

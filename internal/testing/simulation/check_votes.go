@@ -12,8 +12,10 @@ type groupHistory struct {
 	// voted has the blocks of its block votes, oldest first.
 	voted                          []*block
 	lastVoteSlot, lastFinalizeSlot uint64
-	// lockSlot is the lowest source.slot that its votes so far allow.
-	lockSlot uint64
+	// lock is the lowest source.slot that its votes so far allow.
+	lock types.Position
+	// lastSigned is its latest block, or nil.
+	lastSigned *block
 	// hasLostRecord is true if an old or empty disk may have lowered its lock.
 	hasLostRecord bool
 }
@@ -31,16 +33,16 @@ func (s signersByData) addVote(signed *types.SignedVote) {
 // recordVote checks P3, and P1 for every finality proof that could be assembled from the released votes.
 func (w *world) recordVote(signed *types.SignedVote) {
 	h, data, group := &w.history, signed.Vote.Data, &w.history.groups[signed.GroupID]
-	w.trace("signer%d votes for %s: is_finalize=%t source_slot=%d commit=%t", signed.GroupID, h.describe(data.BlockRoot), data.IsFinalize(), data.Source.Position.Unreviewed(), signed.Vote.Commit)
-	key := groupSlot{signed.GroupID, data.Position.Unreviewed()}
+	w.trace("signer%d votes for %s: is_finalize=%t source_slot=%d commit=%t", signed.GroupID, h.describe(data.BlockRoot), data.IsFinalize(), data.Source.Position.GetSlot(), signed.Vote.Commit)
+	key := groupPosition{signed.GroupID, data.Position}
 	if earlier, exists := h.signedVotes[key]; exists && earlier.Vote != signed.Vote {
-		w.fail("P3", "group=%d signed two votes for slot=%d: %+v and %+v", key.groupID, key.slot, earlier.Vote, signed.Vote)
+		w.fail("P3", "group=%d signed two votes for position=%d: %+v and %+v", key.groupID, key.position, earlier.Vote, signed.Vote)
 	}
 	// The source of a finalize vote is its own block, so this also checks the early lock.
-	if data.Source.Position.Unreviewed() < group.lockSlot && !group.hasLostRecord {
-		w.fail("P3", "group=%d voted with source.slot=%d, expected at least its lock_slot=%d", key.groupID, data.Source.Position.Unreviewed(), group.lockSlot)
+	if data.Source.Position.IsBefore(group.lock) && !group.hasLostRecord {
+		w.fail("P3", "group=%d voted with source.slot=%d, expected at least its lock_slot=%d", key.groupID, data.Source.Position, group.lock)
 	}
-	h.signedVotes[key], group.lockSlot = *signed, data.Source.Position.Unreviewed()
+	h.signedVotes[key], group.lock = *signed, data.Source.Position
 	target := h.blocks[data.BlockRoot]
 	if target == nil || data != target.GetVoteData() && signed.Vote != types.NewFinalizeVote(target.header).Encode() {
 		w.fail("P2", "group=%d voted for %+v, expected the reference's vote data of a signed block", key.groupID, data)
@@ -48,9 +50,12 @@ func (w *world) recordVote(signed *types.SignedVote) {
 	}
 	if data.IsFinalize() {
 		w.checkFinalizeVote(signed.GroupID, target)
-		group.lastFinalizeSlot = target.header.Position.Unreviewed()
+		group.lastFinalizeSlot = target.header.Position.GetSlot()
 	} else {
-		group.voted, group.lastVoteSlot = append(group.voted, target), target.header.Position.Unreviewed()
+		if len(group.voted) > 0 {
+			w.checkOneChain(signed.GroupID, group.voted[len(group.voted)-1], target)
+		}
+		group.voted, group.lastVoteSlot = append(group.voted, target), target.header.Position.GetSlot()
 	}
 	h.voters.addVote(signed)
 	if signed.Vote.Commit {
@@ -58,6 +63,13 @@ func (w *world) recordVote(signed *types.SignedVote) {
 	}
 	if h.committers[data].AreQuorum(target.State.Core.Sets) {
 		w.recordProof(types.FinalityProof{Data: data})
+	}
+}
+
+// checkOneChain checks P3 for two blocks that a group signed, or voted for, in a row. earlier may be nil.
+func (w *world) checkOneChain(groupID uint64, earlier, later *block) {
+	if earlier != nil && earlier.header.Position.GetSlot() == later.header.Position.GetSlot() && !later.descendsFrom(earlier) {
+		w.fail("P3", "group=%d signed for %s and then %s, expected one chain in a slot", groupID, w.history.describe(earlier.root), w.history.describe(later.root))
 	}
 }
 
@@ -72,7 +84,7 @@ func (w *world) checkFinalizeVote(groupID uint64, target *block) {
 
 func (w *world) recordProof(proof types.FinalityProof) {
 	h := &w.history
-	h.provenHorizon = max(h.provenHorizon, proof.GetHorizon(w.chain.Config).Unreviewed())
+	h.provenHorizon = types.MaxPosition(h.provenHorizon, proof.GetHorizon(w.chain.Config))
 	if source := h.blocks[proof.Data.Source.Root]; source.descendsFrom(h.proven) {
 		h.proven = source
 	} else if !h.proven.descendsFrom(source) {

@@ -18,7 +18,7 @@ type plan struct {
 	descriptions []string
 	// startMs is when the first fault starts or the joiner joins, and endMs when the last fault ends.
 	startMs, endMs int64
-	operationCount uint64
+	nextNonce      uint64
 	// diskVictim is the only index whose node and signer lose a disk, and clockVictim another whose clocks
 	// step. That keeps the run within the assumptions of the promises.
 	diskVictim, clockVictim int
@@ -132,8 +132,8 @@ func (w *world) addSetChange(slot int64) {
 func (w *world) addOperation(slot int64, description string, payload types.Payload) {
 	state := w.chain.Origin.State
 	operation := builder.NewOperation(state, 0, payload)
-	operation.Nonce = w.plan.operationCount
-	w.plan.operationCount++
+	operation.Nonce = w.plan.nextNonce
+	w.plan.nextNonce = operation.GetNextNonce(w.profile.versions.first) // Only the last operation can follow an upgrade.
 	members := slices.Compact(slices.Sorted(slices.Values(w.profile.topology.listNodeMembers())))
 	encoded := ssz.MarshalUnchecked(w.chain.ApproveAs(state, operation, members...))
 	w.plan.descriptions = append(w.plan.descriptions, fmt.Sprintf("slot %d: node0 receives %s", slot, description))

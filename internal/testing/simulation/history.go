@@ -18,17 +18,20 @@ type block struct {
 
 // descendsFrom is true for b itself.
 func (b *block) descendsFrom(ancestor *block) bool {
-	for b.header.Position.Unreviewed() > ancestor.header.Position.Unreviewed() {
+	for b.header.Position.IsAfter(ancestor.header.Position) {
 		b = b.parent
 	}
 	return b == ancestor
 }
 
-func (b *block) getVersion() uint64 { return b.State.Core.GetVersion(b.header.Position.Unreviewed()) }
+func (b *block) getVersion() uint64 { return b.State.Core.GetVersion(b.header.Position.GetSlot()) }
 
 func (b *block) hasFinalizeRound() bool { return b.getVersion() >= types.Version2 }
 
-type groupSlot struct{ groupID, slot uint64 }
+type groupPosition struct {
+	groupID  uint64
+	position types.Position
+}
 
 // history has every signature that a signer has released, and what follows from them.
 type history struct {
@@ -36,8 +39,8 @@ type history struct {
 	blocks  map[types.Root]*block
 	// bodies has the bodies of the blocks that nodes have built, by block root.
 	bodies       map[types.Root]types.BlockBody
-	signedBlocks map[groupSlot]types.Root
-	signedVotes  map[groupSlot]types.SignedVote
+	signedBlocks map[groupPosition]types.Root
+	signedVotes  map[groupPosition]types.SignedVote
 	groups       [groupCount]groupHistory
 	// voters has all votes, and committers those with commit.
 	voters, committers signersByData
@@ -45,7 +48,7 @@ type history struct {
 	isValidFrame map[string]bool
 	// proven is the latest block for which a quorum has signed commit votes, and provenHorizon the highest horizon.
 	proven        *block
-	provenHorizon uint64
+	provenHorizon types.Position
 	// finalized is the latest block that a node has reported as finalized.
 	finalized *block
 }
@@ -54,14 +57,14 @@ func newHistory(origin consensus.Snapshot) history {
 	genesis := &block{Snapshot: origin, header: origin.Block.Header, root: origin.Block.Root()}
 	return history{
 		genesis: genesis, proven: genesis, finalized: genesis, blocks: map[types.Root]*block{genesis.root: genesis},
-		bodies: map[types.Root]types.BlockBody{}, signedBlocks: map[groupSlot]types.Root{}, signedVotes: map[groupSlot]types.SignedVote{},
+		bodies: map[types.Root]types.BlockBody{}, signedBlocks: map[groupPosition]types.Root{}, signedVotes: map[groupPosition]types.SignedVote{},
 		voters: signersByData{}, committers: signersByData{}, isValidFrame: map[string]bool{},
 	}
 }
 
 func (h *history) describe(root types.Root) string {
 	if b := h.blocks[root]; b != nil {
-		return fmt.Sprintf("%s@%d", formatRoot(root), b.header.Position.Unreviewed())
+		return fmt.Sprintf("%s@%d", formatRoot(root), b.header.Position.GetSlot())
 	}
 	return formatRoot(root)
 }
@@ -69,23 +72,25 @@ func (h *history) describe(root types.Root) string {
 // recordBlock checks P3, and P2 by executing the block with the reference.
 func (w *world) recordBlock(signed *types.SignedBlockHeader) {
 	h, header, root := &w.history, signed.Header, signed.Header.Root()
-	w.trace("signer%d signs block %s@%d on %s", header.Proposer, formatRoot(root), header.Position.Unreviewed(), h.describe(header.ParentRoot))
-	key := groupSlot{header.Proposer, header.Position.Unreviewed()}
+	w.trace("signer%d signs block %s@%d on %s", header.Proposer, formatRoot(root), header.Position.GetSlot(), h.describe(header.ParentRoot))
+	key := groupPosition{header.Proposer, header.Position}
 	if earlier, exists := h.signedBlocks[key]; exists && earlier != root {
-		w.fail("P3", "group=%d signed blocks %s and %s for slot=%d", key.groupID, earlier, root, key.slot)
+		w.fail("P3", "group=%d signed blocks %s and %s for position=%d", key.groupID, earlier, root, key.position)
 		return
 	}
 	h.signedBlocks[key] = root
 	parent := h.blocks[header.ParentRoot]
 	if parent == nil {
-		w.fail("FC-BUILD-1", "the block of slot=%d has parent_root=%s, expected a signed block", header.Position.Unreviewed(), header.ParentRoot)
+		w.fail("FC-BUILD-1", "the block of slot=%d has parent_root=%s, expected a signed block", header.Position.GetSlot(), header.ParentRoot)
 		return
 	}
 	snapshot, err := transition.ApplyBlock(w.chain.Chain, parent.Snapshot, &types.SignedBlock{Header: header, Signature: signed.Signature, Body: h.bodies[root]})
 	if err != nil {
-		w.fail("P2", "the reference rejects block %s of slot=%d: %v", root, header.Position.Unreviewed(), err)
+		w.fail("P2", "the reference rejects block %s of slot=%d: %v", root, header.Position.GetSlot(), err)
 	} else if h.blocks[root] == nil {
 		h.blocks[root] = &block{Snapshot: snapshot, header: header, root: root, parent: parent}
+		w.checkOneChain(header.Proposer, h.groups[header.Proposer].lastSigned, h.blocks[root])
+		h.groups[header.Proposer].lastSigned = h.blocks[root]
 	}
 }
 
@@ -100,17 +105,17 @@ func (n *nodeProcess) checkView() bool {
 		w.fail("P2", "%s is diverged, but the reference accepts every signed block", n.name)
 	case finalized.header.StateRoot != view.FinalizedStateRoot:
 		w.fail("P2", "%s has state root %#x for block %s, expected %s", n.name, view.FinalizedStateRoot, h.describe(finalized.root), finalized.header.StateRoot)
-	case !h.proven.descendsFrom(finalized) || view.FinalizedHorizon > h.provenHorizon:
+	case !h.proven.descendsFrom(finalized) || n.getHorizon().IsAfter(h.provenHorizon):
 		w.fail("P5", "%s reports finalized=%s horizon=%d, but quorums have committed only to %s horizon=%d",
 			n.name, h.describe(finalized.root), view.FinalizedHorizon, h.describe(h.proven.root), h.provenHorizon)
-	case !finalized.descendsFrom(image.finalized) || view.FinalizedHorizon < image.finalizedHorizon:
+	case !finalized.descendsFrom(image.finalized) || n.getHorizon().IsBefore(image.finalizedHorizon):
 		w.fail("P1", "%s reports finalized=%s horizon=%d, after %s horizon=%d on the same disk (FC-FINAL-3)",
 			n.name, h.describe(finalized.root), view.FinalizedHorizon, h.describe(image.finalized.root), image.finalizedHorizon)
 	case !head.descendsFrom(finalized):
 		w.fail("P1", "%s has head=%s, expected a descendant of its finalized block %s", n.name, h.describe(head.root), h.describe(finalized.root))
 	default:
-		image.finalized, image.finalizedHorizon = finalized, view.FinalizedHorizon
-		if finalized.header.Position.Unreviewed() > h.finalized.header.Position.Unreviewed() {
+		image.finalized, image.finalizedHorizon = finalized, n.getHorizon()
+		if finalized.header.Position.IsAfter(h.finalized.header.Position) {
 			h.finalized = finalized
 		}
 		return true

@@ -101,7 +101,7 @@ func (m *model) sendStatus(peer int) {
 		m.host.SendSynced(peer)
 	}
 	m.host.SendStatus(peer, ssz.MarshalUnchecked(&types.Status{
-		ClockMs: uint64(m.host.GetUnixMs()), Head: m.getHead(), FinalizedHorizon: types.UnreviewedPosition(m.store.GetFinalizedHorizon().Unreviewed()), IsReady: m.state == Ready,
+		ClockMs: uint64(m.host.GetUnixMs()), Head: m.getHead(), FinalizedHorizon: m.store.GetFinalizedHorizon(), IsReady: m.state == Ready,
 	}))
 	m.sendLooseCertificate(peer)
 }
@@ -132,13 +132,13 @@ func (m *model) advanceSync() {
 			continue
 		}
 		switch head := peer.status.Head; {
-		case head.Outranks(m.getHead()) && !m.store.IsFutureSlot(head.Position.Unreviewed()):
+		case head.Outranks(m.getHead()) && !m.store.IsFutureSlot(head.Position.GetSlot()):
 			m.fetch(index, Frame{Kind: kindBlocksAfter, Payload: ssz.MarshalUnchecked(&types.BlocksAfterRequest{Count: 8, Locator: m.buildLocator(peer)})})
 			pendingCount++
-		case peer.status.FinalizedHorizon.Unreviewed() > m.store.GetFinalizedHorizon().Unreviewed():
+		case peer.status.FinalizedHorizon.IsAfter(m.store.GetFinalizedHorizon()):
 			m.fetch(index, Frame{Kind: kindRecord})
 			pendingCount++
-		case !m.store.IsFutureSlot(head.Position.Unreviewed()):
+		case !m.store.IsFutureSlot(head.Position.GetSlot()):
 			hasCompletedPeer = true
 			if peer.isEstablished && m.isWithinAge(peer, freshSlots) {
 				vouchingMembers = append(vouchingMembers, m.environment.Peers[index].Member)
@@ -149,9 +149,9 @@ func (m *model) advanceSync() {
 		return
 	}
 	_, hasSynced := m.disk.Read("synced")
-	isNearClock := int64(m.getHead().Position.Unreviewed()) >= m.getClockSlot()-2
+	isNearClock := int64(m.getHead().Position.GetSlot()) >= m.getClockSlot()-2
 	hasWaited := m.getMonotonicMs() >= m.firstStatusMs+slotMs || m.defect == "does not wait a slot"
-	isCertified := isNearClock && int64(m.getHead().JustifiedPosition.Unreviewed()) >= m.getClockSlot()-4
+	isCertified := isNearClock && int64(m.getHead().JustifiedPosition.GetSlot()) >= m.getClockSlot()-4
 	if hasSynced {
 		vouchingMembers = append(vouchingMembers, m.environment.Peers[m.environment.Index].Member)
 	}
@@ -189,8 +189,8 @@ func (m *model) fetch(index int, request Frame) {
 // applyResponse reports whether all frames were usable.
 func (m *model) applyResponse(peer *modelPeer, kind uint8, frames []Frame) bool {
 	if kind == kindRecord {
-		before := m.store.GetFinalizedHorizon().Unreviewed()
-		return m.addRecord(frames[0].Payload) == nil && m.store.GetFinalizedHorizon().Unreviewed() > before
+		before := m.store.GetFinalizedHorizon()
+		return m.addRecord(frames[0].Payload) == nil && m.store.GetFinalizedHorizon().IsAfter(before)
 	}
 	for _, frame := range frames {
 		var signed types.SignedBlock

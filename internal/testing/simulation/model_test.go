@@ -33,7 +33,7 @@ type model struct {
 	transfers []types.SignedTransfer
 	// sets is by root, and proofs by horizon.
 	sets    map[types.Root]types.Sets
-	proofs  map[uint64]types.FinalityProof
+	proofs  map[types.Position]types.FinalityProof
 	rounds  map[types.VoteData]*modelRound
 	signers map[int]*modelSigner
 
@@ -44,9 +44,9 @@ type model struct {
 }
 
 type modelSigner struct {
-	groupID       uint64
-	certifiedSlot uint64
-	block         types.SignedBlock
+	groupID           uint64
+	certifiedPosition types.Position
+	block             types.SignedBlock
 }
 
 func getModelOptions(planted defect) Options {
@@ -59,7 +59,7 @@ func getModelOptions(planted defect) Options {
 			environment: environment, host: environment.Host, disk: environment.Disk.(*MemoryDisk), defect: planted, store: forkchoice.NewStore(chain, origin),
 			blocks: map[types.Root]consensus.Snapshot{chain.GenesisRoot: origin},
 			sets:   map[types.Root]types.Sets{origin.Block.Header.SetsRoot: origin.State.Core.Sets},
-			proofs: map[uint64]types.FinalityProof{}, rounds: map[types.VoteData]*modelRound{}, signers: map[int]*modelSigner{},
+			proofs: map[types.Position]types.FinalityProof{}, rounds: map[types.VoteData]*modelRound{}, signers: map[int]*modelSigner{},
 		}
 		return m, m.recoverDisk()
 	}}
@@ -111,7 +111,7 @@ func (m *model) announceChanges() {
 	m.advanceSync()
 	previous, finalized := m.view, m.store.GetFinalized().Block.Header
 	m.view = Observation{State: m.state, HeadRoot: m.getHead().Root(), FinalizedRoot: finalized.Root(),
-		FinalizedStateRoot: finalized.StateRoot, FinalizedHorizon: m.store.GetFinalizedHorizon().Unreviewed()}
+		FinalizedStateRoot: finalized.StateRoot, FinalizedHorizon: m.store.GetFinalizedHorizon().Encode()}
 	if m.state == Ready || m.defect == "subscribes while syncing" {
 		m.view.Topics = []string{"block", "operation"}
 	}
@@ -157,9 +157,9 @@ func (m *model) Tick() {
 		m.lastTickSlot = slot
 		maps.DeleteFunc(m.rounds, func(data types.VoteData, _ *modelRound) bool {
 			if m.defect == "prunes votes only at finality" {
-				return data.Position.Unreviewed() < m.store.GetFinalizedHorizon().Unreviewed()
+				return data.GetBlockPosition().IsBefore(m.store.GetFinalizedHorizon())
 			}
-			return m.store.IsOldSlot(data.Position.Unreviewed())
+			return m.store.IsOldSlot(data.GetBlockPosition().GetSlot())
 		})
 		m.checkLivePeers()
 		m.broadcastStatus()
@@ -180,7 +180,7 @@ func (m *model) importBlock(signed *types.SignedBlock) error {
 		return errors.New("the block's own certificate finalized another branch")
 	}
 	m.blocks[signed.Root()], m.sets[signed.Header.SetsRoot] = snapshot, snapshot.State.Core.Sets
-	m.disk.Write("block/"+formatSortable(signed.Header.Position.Unreviewed())+signed.Root().String(), ssz.MarshalUnchecked(signed))
+	m.disk.Write("block/"+formatSortable(signed.Header.Position.GetOrder())+signed.Root().String(), ssz.MarshalUnchecked(signed))
 	for _, certificate := range signed.Body.Certificates {
 		m.noteProof(parent.State.Core.Sets, certificate)
 	}
@@ -192,7 +192,7 @@ func (m *model) importBlock(signed *types.SignedBlock) error {
 
 func (m *model) noteProof(sets types.Sets, certificate types.Certificate) {
 	if consensus.ContainsFinalityProof(sets, certificate) {
-		m.proofs[certificate.GetFinalityProof().GetHorizon(m.store.Config).Unreviewed()] = types.FinalityProof{Data: certificate.Data, Commit: certificate.Commit}
+		m.proofs[certificate.GetFinalityProof().GetHorizon(m.store.Config)] = types.FinalityProof{Data: certificate.Data, Commit: certificate.Commit}
 	}
 }
 
@@ -204,12 +204,12 @@ func (m *model) addRecord(data []byte) error {
 	if err := m.store.AddRecord(&record); err != nil {
 		return err
 	}
-	m.proofs[record.Proof.GetHorizon(m.store.Config).Unreviewed()] = record.Proof
+	m.proofs[record.Proof.GetHorizon(m.store.Config)] = record.Proof
 	return nil
 }
 
 func (m *model) encodeRecord() []byte {
-	proof := m.proofs[m.store.GetFinalizedHorizon().Unreviewed()]
+	proof := m.proofs[m.store.GetFinalizedHorizon()]
 	return ssz.MarshalUnchecked(proofs.BuildRecord(proof, m.store.GetFinalized().Block.Header, m.sets[proof.Data.SetsRoot]))
 }
 
@@ -257,7 +257,7 @@ func (m *model) sendNodeStatus(connection int) {
 
 func (m *model) sendOffer(connection int, snapshot consensus.Snapshot) {
 	header := snapshot.Block.Header
-	if m.state != Ready && m.defect != "offers while syncing" || header.Position.Unreviewed() == 0 || int64(header.Position.Unreviewed()) < m.getClockSlot()-4 {
+	if m.state != Ready && m.defect != "offers while syncing" || header.Position.GetSlot() == 0 || int64(header.Position.GetSlot()) < m.getClockSlot()-4 {
 		return
 	}
 	if m.defect != "does not sync before an offer" {
@@ -316,7 +316,7 @@ func (m *model) publishBlock(signed *types.SignedBlock) {
 }
 
 func (m *model) buildBlock(proposal forkchoice.Proposal, slot uint64) types.SignedBlock {
-	built := types.SignedBlock{Header: types.BlockHeader{Position: types.UnreviewedPosition(slot)}, Body: types.BlockBody{Certificates: proposal.Certificates}}
+	built := types.SignedBlock{Header: types.BlockHeader{Position: proposal.Parent.State.Core.GetInitialPosition(slot)}, Body: types.BlockBody{Certificates: proposal.Certificates}}
 	for _, signed := range m.operations {
 		// A set change needs the block's signers, and an upgrade two epochs of notice.
 		isValid := len(proposal.Certificates) > 0

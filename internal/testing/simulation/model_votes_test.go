@@ -88,7 +88,7 @@ func (m *model) countVote(vote types.SignedVote) {
 }
 
 func (m *model) cacheCertificate(sets types.Sets, certificate types.Certificate) {
-	if !m.store.IsFutureSlot(certificate.Data.GetBlockPosition().Unreviewed()) {
+	if !m.store.IsFutureSlot(certificate.Data.GetBlockPosition().GetSlot()) {
 		m.getRound(certificate.Data).hasCertificate = true
 		m.noteProof(sets, certificate)
 		m.store.CacheCertificate(sets, certificate)
@@ -111,7 +111,8 @@ func (m *model) cacheEncodedCertificate(data []byte) {
 
 func (m *model) sendLooseCertificate(peer int) {
 	highest, _ := m.store.GetHighestCertificate()
-	if highest.Data.Position.Unreviewed() > m.getHead().JustifiedPosition.Unreviewed() && int64(highest.Data.Position.Unreviewed()) <= m.getClockSlot()-2 && m.defect != "does not send a loose certificate" {
+	if highest.Data.Position.IsAfter(m.getHead().JustifiedPosition) &&
+		int64(highest.Data.Position.GetSlot()) <= m.getClockSlot()-2 && m.defect != "does not send a loose certificate" {
 		m.host.SendCertificate(peer, ssz.MarshalUnchecked(&highest))
 	}
 }
@@ -123,7 +124,7 @@ func (m *model) reportHighestCertificate() {
 	}
 	for _, connection := range slices.Sorted(maps.Keys(m.signers)) {
 		signer := m.signers[connection]
-		if m.state != Ready || highest.Data.Position.Unreviewed() <= signer.certifiedSlot {
+		if m.state != Ready || !highest.Data.Position.IsAfter(signer.certifiedPosition) {
 			continue
 		}
 		m.disk.Write("highest", ssz.MarshalUnchecked(&highest))
@@ -131,7 +132,7 @@ func (m *model) reportHighestCertificate() {
 			m.disk.Sync("highest")
 			m.disk.Sync("block/")
 		}
-		signer.certifiedSlot = highest.Data.Position.Unreviewed()
+		signer.certifiedPosition = highest.Data.Position
 		m.sendMessage(connection, &direct.Certified{Position: highest.Data.Position, BlockRoot: highest.Data.BlockRoot})
 	}
 }

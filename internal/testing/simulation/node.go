@@ -20,10 +20,10 @@ type nodeMachine struct {
 // diskImage is a disk with what the node has promised to keep on it (NODE-STORE-2).
 type diskImage struct {
 	disk Disk // nil stands for an empty one
-	// mayHaveSynced is false only if the store cannot have the record of SYNC-ROUND-2.
+	// mayHaveSynced is false only if the store cannot have the record of SYNC-READY-2.
 	mayHaveSynced    bool
 	finalized        *block
-	finalizedHorizon uint64
+	finalizedHorizon types.Position
 	// bestOffer is the best-ranked block that the node has offered to a signer, or nil.
 	bestOffer *block
 	// certified is the latest block that the node has reported to a signer as certified, or nil.
@@ -103,6 +103,10 @@ func (m *nodeMachine) crash() {
 func (m *nodeMachine) pause() { m.current.isPaused = true }
 
 func (m *nodeMachine) resume() { m.current.resume(m.current.tick) }
+
+func (n *nodeProcess) getHorizon() types.Position {
+	return types.DecodePosition(n.view.FinalizedHorizon)
+}
 
 func (n *nodeProcess) getClockSlot() int64 { return n.world.chain.Config.SlotAt(n.getUnixMs()) }
 

@@ -24,8 +24,8 @@ var profiles = []profile{
 	{name: "clocks", addFaults: (*world).planClocks},
 	{name: "outage", addFaults: (*world).planOutage},
 	{name: "mixed", addFaults: (*world).planMixed},
-	{name: "locks", addFaults: (*world).planLocks, topology: realTopology, versions: version2},
-	{name: "upgrade", addFaults: (*world).planUpgrade, versions: upgrade},
+	{name: "locks", addFaults: (*world).planLocks, topology: realTopology, versions: version3},
+	{name: "upgrade", addFaults: (*world).planUpgrade, versions: upgradeTo3},
 	{name: "stale", addFaults: (*world).planStale, topology: realTopology},
 }
 
@@ -34,8 +34,8 @@ func (w *world) planFaults() {
 	order := w.random.Perm(groupCount)
 	w.plan.diskVictim, w.plan.clockVictim = order[0], order[1]
 	w.plan.startMs = math.MaxInt64
-	if w.profile.versions == upgrade {
-		w.addOperation(0, "a scheduled upgrade", types.ScheduleUpgrade{Version: types.Version2, Epoch: upgradeEpoch})
+	if w.profile.versions.last > w.profile.versions.first {
+		w.addOperation(0, "a scheduled upgrade", types.ScheduleUpgrade{Version: w.profile.versions.last, Epoch: upgradeEpoch})
 	}
 	w.profile.addFaults(w)
 	w.expectFinalityInEachSlot(interval{w.getSlotStartMs(1), w.plan.startMs}, w.nodes)

@@ -63,8 +63,8 @@ type signerLink struct {
 	node   *nodeProcess
 	// entry is the node's index in the signer's configuration, and connection the number that the node sees.
 	entry, connection int
-	// certifiedSlot is the highest that the node has reported on this connection.
-	certifiedSlot uint64
+	// certifiedPosition is the highest that the node has reported on this connection.
+	certifiedPosition types.Position
 	// queuedClock, unless nil, waits for the NodeStatus that shares its segment.
 	queuedClock *direct.NodeClock
 }
@@ -145,7 +145,7 @@ func (s *signerProcess) executeAction(action core.Action) {
 			s.world.recordVote(action.Vote)
 		}
 	case core.Stop:
-		s.world.fail("SIGNER-DUPLICATE-1", "%s stopped on a vote for slot=%d, but no second copy is running", s.name, action.Vote.Vote.Data.Position.Unreviewed())
+		s.world.fail("SIGNER-DUPLICATE-1", "%s stopped on a vote for slot=%d, but no second copy is running", s.name, action.Vote.Vote.Data.Position.GetSlot())
 	}
 }
 

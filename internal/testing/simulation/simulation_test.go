@@ -33,10 +33,10 @@ func TestSeedDeterminesRun(t *testing.T) {
 	}
 }
 
-func TestUpgradeProfileReachesVersion2(t *testing.T) {
+func TestUpgradeProfileReachesVersion3(t *testing.T) {
 	t.Parallel()
-	if result, err := Run(9, getModelOptions("")); err != nil || result.Profile != "upgrade" || result.Version != types.Version2 {
-		t.Errorf("result=%+v error=%v, expected the profile upgrade and version 2", result, err)
+	if result, err := Run(9, getModelOptions("")); err != nil || result.Profile != "upgrade" || result.Version != types.Version3 {
+		t.Errorf("result=%+v error=%v, expected the profile upgrade and version 3", result, err)
 	}
 }
 

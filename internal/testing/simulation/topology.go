@@ -34,15 +34,19 @@ func (t topology) listNodeMembers() []uint64 {
 }
 
 // versions names the protocol versions of a run.
-type versions string
+type versions struct{ first, last uint64 }
 
-const (
-	version1 versions = "1"
-	version2 versions = "2"
-	upgrade  versions = "1-2"
+func (v versions) String() string { return fmt.Sprintf("%d-%d", v.first, v.last) }
 
-	upgradeEpoch = 2
+var (
+	version1   = versions{types.Version1, types.Version1}
+	version2   = versions{types.Version2, types.Version2}
+	version3   = versions{types.Version3, types.Version3}
+	upgradeTo2 = versions{types.Version1, types.Version2}
+	upgradeTo3 = versions{types.Version2, types.Version3}
 )
+
+const upgradeEpoch = 2
 
 // selectProfile fills in what the seed's profile leaves open. The three periods have no common factor, so every combination occurs.
 func selectProfile(seed uint64) profile {
@@ -50,8 +54,8 @@ func selectProfile(seed uint64) profile {
 	if selected.topology == "" {
 		selected.topology = [...]topology{realTopology, realTopology, developmentTopology}[seed%3]
 	}
-	if selected.versions == "" {
-		selected.versions = [...]versions{upgrade, version2, version2, version2, version1}[seed%5]
+	if selected.versions == (versions{}) {
+		selected.versions = [...]versions{upgradeTo3, version3, version3, version3, version1, upgradeTo2, version2}[seed%7]
 	}
 	return selected
 }
@@ -61,9 +65,7 @@ func (w *world) buildChain() *builder.Builder {
 	layout.Config.SlotDurationMs, layout.Config.SlotsPerCheckpoint = slotMs, pick[uint64](w, 1, 1, 2, 4)
 	layout.Config.IsDevelopment = w.profile.topology == developmentTopology
 	layout.MemberCount, layout.Stakes = int(slices.Max(members))+1, layout.Stakes[:groupCount]
-	if w.profile.versions == version2 {
-		layout.ProtocolVersion = types.Version2
-	}
+	layout.ProtocolVersion = w.profile.versions.first
 	keys := builder.NewKeyring(w.seed)
 	genesis := keys.NewGenesis(layout)
 	for index, member := range members {
