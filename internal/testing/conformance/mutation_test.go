@@ -46,8 +46,8 @@ func insertStatement(path, nextStatement, statement string) sourceEdit {
 func getMutants() map[string]mutant {
 	const staysBehind = "the node follows the chain: not within"
 	const keepsForgedCheckpoint = staysBehind + ".*HeadSlot:28 .*EarliestSlot:24 "
-	noFetchIsSlow := insertStatement("syncer/fetch.go", "return max(s.getDuration(1.0/6)", "return time.Hour")
-	noMemberIsExcluded := insertStatement("syncer/peers.go", "s.exclusions[peer.Key] = exclusion{", "peer = new(*peer); peer.Member = types.MaxMembers - 1")
+	noFetchIsSlow := insertStatement("syncer/fetch.go", "return max(s.getDuration(timing.SlowFetch)", "return time.Hour")
+	noMemberIsExcluded := insertStatement("syncer/reputation.go", "r.exclusions[peer.Key] = exclusion{", "peer = new(*peer); peer.Member = types.MaxMembers - 1")
 	return map[string]mutant{
 		"member/silent_heads": newMutant(staysBehind, noFetchIsSlow, noMemberIsExcluded),
 		"member/slow_frames":  newMutant(staysBehind, noFetchIsSlow),
@@ -55,14 +55,14 @@ func getMutants() map[string]mutant {
 			"for member := range uint64(types.MaxMembers) { b.removeKey(member, entry.PublicKey) }")),
 		"member/siblings": newMutant("imported block 4 of one slot", disableCondition("syncer/blocks.go", "f.refusesSurplus")),
 		// The first forged record is waiting, so the node does not request the second.
-		"member/retired_set":           newMutant("the node requests the record", disableCondition("proof/point.go", "config.GetHorizon(data) > p.Slot")),
+		"member/retired_set":           newMutant("the node requests the record", disableCondition("proof/point.go", "config.GetHorizon(data).IsAfter(p.Position)")),
 		"member/retired_set_with_pin":  newMutant(keepsForgedCheckpoint, insertStatement("proof/point.go", "active := h.genesis", "return nil")),
 		"member/own_handoffs_with_pin": newMutant(keepsForgedCheckpoint, insertStatement("proof/point.go", "active := h.genesis", "if record.SetNumber > 0 { return nil }")),
-		"member/false_horizon":         newMutant(staysBehind, forceCondition("syncer/exit.go", "!s.Chain.Network.IsOlderThan(view.Head.Header.JustifiedSlot, maxHorizonAgeSlots, now)")),
-		"member/repeated_blocks":       newMutant(staysBehind, disableCondition("syncer/blocks.go", "block.Header.Slot <= f.lastSlot")),
-		"member/first_peer":            newMutant("the node announced is_ready", forceCondition("syncer/exit.go", "!s.Chain.Network.IsOlderThan(view.Head.Header.JustifiedSlot, maxJustifiedAgeSlots, now)")),
-		"member/quarter_of_the_stake": newMutant("peers have no stake: state=ready", disableCondition("syncer/exit.go", "!s.isVouchingWaived()"),
-			disableCondition("syncer/state.go", "survey.ClockStake == 0")),
+		"member/false_horizon":         newMutant(staysBehind, forceCondition("readiness/decision.go", "v.isWithin(v.Head.Justified, maxHorizonAgeSlots)")),
+		"member/repeated_blocks":       newMutant(staysBehind, disableCondition("syncer/blocks.go", "!block.Header.Position.IsAfter(f.lastPosition)")),
+		"member/first_peer":            newMutant("the node announced is_ready", forceCondition("readiness/decision.go", "v.isWithin(v.Head.Justified, maxJustifiedAgeSlots)")),
+		"member/quarter_of_the_stake": newMutant("peers have no stake: state=ready", disableCondition("readiness/decision.go", "!v.IsAssumedSynced"),
+			disableCondition("readiness/predicates.go", "v.getStake(v.Member) == 0")),
 		"member/false_clocks": newMutant("peer clock offset in NodeStatus=1h", insertStatement("wire/status.go", "return samples",
 			"for member, sample := range samples { samples[member] = ClockSample{sample.ClockMs, uint64(len(peerClocks[member]))} }")),
 		"member/operation_flood": newMutant(`forwarded \d+ operations of one member`, disableCondition("gossip/operation.go", "p.acceptedCounts[getAuthority(&added.Operation)] >= maxAcceptedPerSlot")),
