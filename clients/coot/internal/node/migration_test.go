@@ -19,16 +19,32 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// The archive has the directories of a node of release 0.1.0 that accepted transfers after its network's signers had stopped.
-// The expected slots and counts are those that the same program reports for it.
-func TestFormat1StoreOpensWhole(t *testing.T) {
+// releasedStore describes an archive with the directories of a node of an earlier release, as that release's program reports them.
+type releasedStore struct {
+	headSlot, finalizedSlot, earliestSlot uint64
+	heldCount                             int
+}
+
+func TestStoresOfEveryReleaseOpenWhole(t *testing.T) {
+	for release, expected := range map[string]releasedStore{
+		// The node accepted transfers after its network's signers had stopped.
+		"0.1.0": {headSlot: 47, finalizedSlot: 46, heldCount: 15},
+		// These two ran with --retain-epochs 5, so their tables have times of finalization.
+		"0.2.0": {headSlot: 47, finalizedSlot: 47, earliestSlot: 24},
+		"0.3.0": {headSlot: 47, finalizedSlot: 46, earliestSlot: 23},
+	} {
+		t.Run(release, func(t *testing.T) { checkReleasedStore(t, "testdata/store-"+release+".zip", expected) })
+	}
+}
+
+func checkReleasedStore(t *testing.T, archivePath string, expected releasedStore) {
 	requireSuccess := func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	archive, err := zip.OpenReader("testdata/store-format-1.zip")
+	archive, err := zip.OpenReader(archivePath)
 	requireSuccess(err)
 	defer archive.Close()
 	directory := t.TempDir()
@@ -51,13 +67,13 @@ func TestFormat1StoreOpensWhole(t *testing.T) {
 		book := addressbook.New(types.EdKey{}, 0)
 		requireSuccess(book.Load(dataDirectory))
 		view, heldCount := blockChain.GetView(), pool.New(blockChain, timeSource, opened.Held, 1000).CountQueued()
-		if view.Head.Header.GetSlot() != 47 || view.Finalized.Header.GetSlot() != 46 || heldCount != 15 || book.CountEntries() != 3 {
-			t.Errorf("head_slot=%d finalized_slot=%d held_count=%d peer_count=%d, expected 47, 46, 15 and 3",
-				view.Head.Header.Position, view.Finalized.Header.Position, heldCount, book.CountEntries())
+		actual := releasedStore{view.Head.Header.GetSlot(), view.Finalized.Header.GetSlot(), view.GetEarliestSlot(), heldCount}
+		if actual != expected || book.CountEntries() != 3 {
+			t.Errorf("store=%+v peer_count=%d, expected %+v and 3", actual, book.CountEntries(), expected)
 		}
 		_, err = blockChain.VerifyRecord(view.Sets, view.Record)
 		requireSuccess(err)
-		for entry := view.Head; entry.Header.Height > 0; entry = blockChain.Tree.GetEntry(entry.Header.ParentRoot) {
+		for entry := view.Head; entry.Root != view.Earliest.Root; entry = blockChain.Tree.GetEntry(entry.Header.ParentRoot) {
 			var encoded bytes.Buffer
 			requireSuccess(blockChain.Tree.UseEncodedBlock(entry, func(reader *io.SectionReader) error {
 				_, err := encoded.ReadFrom(reader)
