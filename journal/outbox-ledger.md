@@ -13,7 +13,7 @@ One account's transfers form a chain, but a member's accounts did not. So the ou
 | A payment whose UETR another account has decided | Cancel it if it was ever signed with writer 0; decide by the other transfer | By the other transfer. A restored backup cannot know how its payment was signed later. If the deciding transfer has a writer, the ledger ignores ours whatever its writer is, and a removal frame ends it. Otherwise it is cancelled as before |
 | Its transfer, which a node may hold | Derive the account's later transfers again; keep it | It stays in the sequence as a foreign transfer, which is never signed again, so its successors keep their ids |
 | Where an `unchecked` payment goes | The end of the queue; its original order among the unsigned ones | Its original order, which reorders a file less and needs nothing stored. It waits for the end of the current read, or it would get the same height again |
-| Claims | Entries that are moved with their payment; derived by their payment | Derived directly before it, with its stamp. The two results can be in different blocks, and a claim that moved at its own result got an older stamp than its payment. If another writer's claim is pending, the payment takes that stamp |
+| Claims | Entries that are moved with their payment; derived by their payment | Derived directly before it, with its stamp. The two results can be in different blocks, and a claim that moved at its own result would get an older stamp than its payment. If another writer's claim is pending, the payment takes that stamp |
 | `duplicate` without a known decision | Sign again; a conflict | A conflict, which is stored. The decision is then in an accepted gap, and a retry would pay once it had left the window |
 | A pending transfer with writer 0 after the upgrade | Sign it again; replace it | A node that holds it keeps it. If it must be sent again, it gets a writer, since there is no send check any more |
 | The limit beside another writer | First come, first served; turns | Turns of 256 transfers for each account. Without them a file took all 2,048, and another account's payment missed that round |
@@ -22,7 +22,7 @@ A transfer of 0 now counts as a decision for other accounts. It did not before, 
 
 ## Structure
 
-`Outbox` had 68 fields and 172 methods, and now has 6 and 35. The file format is `internal/storage`, and the conversion of format 1 and the repairs after 0.2.0 are `internal/legacy`. The loop, the keyring and the two readers are types that know nothing of the queue. What is left in `submitter` is still large, with 110 methods in 14 files.
+`Outbox` had 68 fields and 172 methods, and now has 6 and 35. The file format is `internal/storage`, and the conversion of format 1 and the repairs after 0.2.0 are `internal/legacy`. The loop, the keyring and the two readers are types that reach the queue only through callbacks, if at all. What is left in `submitter` is still large, with 110 methods in 19 files.
 
 The review expected the package to shrink. It grew by about 1,100 lines: versions 1 and 2 keep the send check and cancellations, gaps, claims and tags stay, and only 120 lines could be deleted. Conversions stay automatic, because a separate command would cost every user a step and gain none anything.
 

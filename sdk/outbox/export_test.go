@@ -45,6 +45,9 @@ func (o *Outbox) FillBranchCache() error {
 	})
 }
 
+// DeriveClaimUETR is deriveClaimUETR.
+func (p Payment) DeriveClaimUETR() UETR { return p.deriveClaimUETR() }
+
 // emptyQueue forgets every payment.
 type emptyQueue struct{}
 

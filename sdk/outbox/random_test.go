@@ -110,15 +110,24 @@ func TestRandomSchedulesDecideAUETROnce(t *testing.T) {
 }
 
 // requireReportsMatchDecisions allows a conflict only for a payment whose UETR another account has decided.
+// Each payment with a time limit must follow its claim. Only that of account 0, whose key is rotated, may be unverified.
 func (s *schedule) requireReportsMatchDecisions() {
 	var decided []outbox.Result
 	senders := map[outbox.UETR]uint64{}
 	for _, item := range s.listTransfers() {
-		if item.Status != sdk.StatusIgnored {
-			senders[outbox.UETR(item.Reference)] = item.Sender
+		if item.Status == sdk.StatusIgnored {
+			continue
+		}
+		payment := outbox.Payment{UETR: outbox.UETR(item.Reference), Sender: item.Sender, Recipient: item.Recipient, Amount: item.Amount, ExpirySlot: item.ExpirySlot}
+		senders[payment.UETR] = item.Sender
+		if _, hasClaim := senders[payment.DeriveClaimUETR()]; !hasClaim && item.ExpirySlot == 10_000 && item.Sender != 12 {
+			s.t.Errorf("transfer=%+v is decided before its claim", item)
 		}
 	}
 	for _, result := range s.reported {
+		if result.Status == outbox.StatusUnverified && result.Sender == 0 {
+			result.Status = sdk.StatusSettled
+		}
 		if result.Reason != outbox.ReasonConflict {
 			decided = append(decided, result)
 		} else if sender, isDecided := senders[result.UETR]; !isDecided || sender == result.Sender {
