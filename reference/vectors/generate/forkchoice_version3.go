@@ -3,6 +3,7 @@ package generate
 import (
 	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/builder"
 )
 
 func encodePosition(block snapshot) uint64 { return getPosition(block).Encode() }
@@ -144,15 +145,6 @@ func addSegmentProposalCases(s *suite) {
 		s.importChain(second)
 		s.expectHighest(encodePosition(first))
 	})
-	n.addScript("proposal/head_after_the_slot", 2, rules, func(s script) {
-		s.importChain(second)
-		s.addQuorum(second, false)
-		s.setSlot(8)
-		s.importChain(n.Extend(second, 8, body{}))
-		// The highest certificate is loose and due, but it is on the head's chain and so not stranded.
-		s.expect("proposal", s.run.Propose(7), "none")
-		s.expect("proposal", s.run.Propose(8), "none")
-	})
 	n.addScript("proposal/due_is_counted_in_slots", 3, rules, func(s script) {
 		head := n.extendThrough(first, 2)
 		s.importChain(head)
@@ -160,6 +152,20 @@ func addSegmentProposalCases(s *suite) {
 		s.addQuorum(second, false)
 		s.expectProposal(10, head, 0)
 		s.expectProposal(11, second, encodePosition(second))
+	})
+}
+
+// addEarlyHeadCases has slots so short that the clock's tolerance admits a head after the slot of a proposal.
+// They are above 64, so that a client that fills recent_roots for a negative gap overwrites every entry.
+func addEarlyHeadCases(s *suite) {
+	n := s.newNetwork(func(layout *builder.Layout) { layout.Config.SlotDurationMs, layout.SegmentIntervalMs = 100, 100 })
+	certified := n.extendPlain(n.Origin, 1, 74, 75)
+	n.addScript("proposal/head_after_the_slot", 75, "FC-BUILD-1 FC-CERT-3", func(s script) {
+		s.importChain(n.Extend(certified, 78, body{}))
+		s.addQuorum(certified, false)
+		// The highest certificate is loose and due, but it is on the head's chain and so not stranded.
+		s.expect("proposal", s.run.Propose(77), "none")
+		s.expect("proposal", s.run.Propose(78), "none")
 	})
 }
 

@@ -45,7 +45,7 @@ func GenerateFiles() ([]File, error) {
 		newVersion2Suite("transition", addHeaderCases, addCertificateCases, addEvidenceCases, addLedgerCases, addPrecedenceCases, addParentCertificateCases, addScheduleCases),
 		newVersion2Suite("operation", addAuthorityCases, addSupplyCases, addPromotionCases, addRemovalCases, addWeakKeyCases, addParameterCases),
 		newVersion2Suite("fork_choice", addImportCases, addFinalityCases, addBlockFinalityCases, addHighestCertificateCases, addFinalityFirstCases,
-			addRetiredSetCases, addVersion2GossipCases),
+			addEarlyHeadCases, addRetiredSetCases, addVersion2GossipCases),
 		newSuite("upgrade", addUpgradeCases, addBoundaryCases, addUpgradeScriptCases),
 		newVersion2Suite("upgrade", addVersion3UpgradeCases, addPostponedUpgradeCases, addUpgradeBundleCases),
 		newVersion3Suite("transition", addPositionCases, addSegmentProposerCases, addSegmentCertificateCases, addAttendanceCases, addSegmentSetCases,
@@ -53,7 +53,8 @@ func GenerateFiles() ([]File, error) {
 		newVersion3Suite("ledger", addReferenceCases, addBlockingCases, addWindowCases),
 		newVersion3Suite("operation", addIntervalCases, addSuspensionCases, addNonceStepCases),
 		newVersion3Suite("bundle", addSegmentBundleCases),
-		newVersion3Suite("fork_choice", addSegmentImportCases, addSegmentProposalCases, addSegmentGossipCases, addReferenceReorgCases, addFinalityFirstCases),
+		newVersion3Suite("fork_choice", addSegmentImportCases, addSegmentProposalCases, addSegmentGossipCases, addReferenceReorgCases, addFinalityFirstCases,
+			addEarlyHeadCases),
 		newVersion3Suite("grid", addSegmentGridCases),
 	}
 	var workers sync.WaitGroup
