@@ -143,5 +143,10 @@ func (f *BlockFilter) checkHeader(topic string, block *types.Block) error {
 func (f *BlockFilter) getUsage() bounded.Usage {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return bounded.NewUsage("accepted_headers", len(f.accepted), maxBlockAgeSlots+6, 1024*f.chain.GetSegmentLimit())
+	const headerBytes = 512
+	headerCount := 0
+	for _, headers := range f.accepted {
+		headerCount += len(headers)
+	}
+	return bounded.NewUsage("accepted_headers", headerCount, 2*(maxBlockAgeSlots+6)*f.chain.GetSegmentLimit(), headerBytes)
 }
