@@ -141,3 +141,8 @@ type TransferBatch struct {
 type Headers struct {
 	Headers []SignedBlockHeader `json:"headers" limit:"1024"`
 }
+
+// Ping measures a link's round trip (SEGMENT-PING-1). Its answer has the same value.
+type Ping struct {
+	Sequence uint64 `json:"sequence"`
+}

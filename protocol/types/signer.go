@@ -85,3 +85,19 @@ type SignerStatus struct {
 	LockPosition Position `json:"lock_slot"`
 	HeadPosition Position `json:"head_slot"`
 }
+
+// SegmentRequest asks a node for a segment that is not initial (SEGMENT-BUILD-1).
+type SegmentRequest struct {
+	Position   Position `json:"position"`
+	ParentRoot Root     `json:"parent_root"`
+	WaitMs     uint64   `json:"wait_ms"`
+	TimeoutMs  uint64   `json:"timeout_ms"`
+}
+
+// SegmentStatus is what a signer needs from a node to time segments (SEGMENT-STATUS-1).
+type SegmentStatus struct {
+	SegmentLimit      uint64   `json:"segment_limit"`
+	RoundTripMs       uint64   `json:"round_trip_ms"`
+	FinalizedPosition Position `json:"finalized_position"`
+	ImportingPosition Position `json:"importing_position"`
+}
