@@ -13,7 +13,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/vectors"
 )
 
-var version = "0.3.0"
+var version = "0.4.0"
 
 func main() {
 	command := newRunCommand("teal/" + version)

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
@@ -21,6 +23,7 @@ import (
 const (
 	maxHeaderCount     = 1024
 	defaultHeaderCount = 64
+	offsetBytes        = 4
 	maxChunkBytes      = types.ChunkElements * types.ValidatorSize
 	// headerBytes covers a signed header and its encoding.
 	headerBytes = 2 * 288
@@ -31,6 +34,8 @@ type resolvedBlock struct {
 	*types.SignedBlockHeader
 	root                     types.Root
 	isCanonical, isFinalized bool
+	// isWholeSlot is true if the id is a slot, of which this is the last block.
+	isWholeSlot bool
 }
 
 // resolveID finds the block, and checks readiness where required, for the path's block id or, with isState, state id (API-ID-1 and API-READY-1).
@@ -43,10 +48,13 @@ func (c *call) resolveID(isState bool) (*resolvedBlock, error) {
 	block.SignedBlockHeader, err = c.snapshot.Store.GetHeader(root)
 	if err == nil {
 		block.isCanonical, err = c.snapshot.IsCanonical(&block.Header)
-		block.isFinalized = block.isCanonical && c.snapshot.IsFinalized(block.Header.Slot)
+		block.isFinalized = block.isCanonical && c.snapshot.IsFinalized(block.Header.Position)
+	}
+	if slot, isSlot := parseSlotID(c.request.PathValue("id")); isSlot {
+		block.isWholeSlot, block.isFinalized = true, block.isFinalized && c.snapshot.IsSlotFinalized(slot)
 	}
 	if block.isCanonical {
-		c.canonicalRoot, c.canonicalSlot = root, block.Header.Slot
+		c.canonicalRoot, c.canonicalPosition = root, block.Header.Position
 	}
 	switch {
 	case !block.isFinalized:
@@ -62,7 +70,7 @@ func (c *call) findRoot(id string, isState bool) (root types.Root, err error) {
 	case id == "genesis" || id == "finalized" && !c.snapshot.IsPinned:
 		return c.node.Network.GenesisRoot, nil
 	case id == "finalized":
-		c.canonicalRoot, c.canonicalSlot = c.snapshot.GetFinalized().Root, c.snapshot.GetFinalized().Header.Slot
+		c.canonicalRoot, c.canonicalPosition = c.snapshot.GetFinalized().Root, c.snapshot.GetFinalized().Header.Position
 		return c.canonicalRoot, nil
 	case id == "head":
 		return c.snapshot.GetHead().Root, c.requireReady()
@@ -77,21 +85,47 @@ func (c *call) findRoot(id string, isState bool) (root types.Root, err error) {
 		}
 		return root, nil
 	}
-	slot, err := parseUint("id", id)
+	encoded, err := parseUint("id", id)
 	if err != nil {
 		return root, err
 	}
-	if !c.snapshot.IsFinalized(slot) {
+	return c.findRootAt(types.Position{Encoded: encoded})
+}
+
+// parseSlotID reports whether id is a plain slot, and returns it (API-ID-2).
+func parseSlotID(id string) (slot uint64, isSlot bool) {
+	slot, err := strconv.ParseUint(id, 10, 64)
+	return slot, err == nil && slot < types.SegmentBase
+}
+
+// findRootAt returns the root of the segment at position or, for a plain position, of that slot's last block.
+func (c *call) findRootAt(position types.Position) (root types.Root, err error) {
+	isFinalized := c.snapshot.IsFinalized(position) && (position.IsSegment() || c.snapshot.IsSlotFinalized(position.GetSlot()))
+	if !isFinalized {
 		err = c.requireReady()
-	} else if slot > 0 {
+	} else if !position.IsZero() {
 		err = c.requirePin()
 	}
 	if err != nil {
 		return root, err
 	}
-	root, err = c.snapshot.GetRootAtSlot(slot)
-	c.canonicalRoot, c.canonicalSlot = root, slot
+	if position.IsSegment() {
+		root, err = c.snapshot.GetRootAt(position)
+	} else {
+		root, position, err = c.snapshot.FindLastInSlot(position.GetSlot())
+	}
+	c.canonicalRoot, c.canonicalPosition = root, position
 	return root, err
+}
+
+// resolveBlock is resolveID for a block's contents, of which a slot's are never given in part (API-ID-2).
+func (c *call) resolveBlock() (*resolvedBlock, error) {
+	block, err := c.resolveID(false)
+	if err == nil && block.isWholeSlot && !block.Header.IsFirstInSlot() {
+		return nil, newHTTPError(http.StatusConflict, types.CodeMultipleSegments,
+			"slot=%d has several segments, which /puddlewick/v1/blocks/%[1]d/segments gives", block.Header.GetSlot())
+	}
+	return block, err
 }
 
 // findStateRoot returns the root of the block with a post-state root.
@@ -116,9 +150,11 @@ func (c *call) getHeader() error {
 	}
 	header := &block.Header
 	message := object{
-		"slot": jsontext.Uint(header.Slot), "proposer_index": jsontext.Uint(header.Proposer), "parent_root": jsontext.FormatRoot(header.ParentRoot),
+		"slot": jsontext.Uint(header.GetSlot()), "position": jsontext.Uint(header.Position.Encoded),
+		"proposer_index": jsontext.Uint(header.Proposer), "parent_root": jsontext.FormatRoot(header.ParentRoot),
 		"state_root": jsontext.FormatRoot(header.StateRoot), "body_root": jsontext.FormatRoot(header.BodyRoot), "height": jsontext.Uint(header.Height),
-		"justified_slot": jsontext.Uint(header.JustifiedSlot), "sets_root": jsontext.FormatRoot(header.SetsRoot),
+		"justified_slot": jsontext.Uint(header.GetJustifiedSlot()), "justified_position": jsontext.Uint(header.JustifiedPosition.Encoded),
+		"sets_root":         jsontext.FormatRoot(header.SetsRoot),
 		"recent_roots_root": jsontext.FormatRoot(header.RecentRootsRoot),
 	}
 	return c.writeJSON(withFinality(object{
@@ -148,20 +184,20 @@ func (c *call) getFinalityCheckpoints() error {
 		finalizedRoot = c.snapshot.Checkpoint.ComputeRoot()
 	}
 	finalized := object{"epoch": jsontext.Uint(c.snapshot.FinalizedEpoch), "root": jsontext.FormatRoot(finalizedRoot)}
-	justified := object{"epoch": jsontext.Uint(c.node.Network.GetEpoch(entry.Justified.Slot)), "root": jsontext.FormatRoot(entry.Justified.Root)}
+	justified := object{"epoch": jsontext.Uint(c.node.Network.GetEpoch(entry.Justified.Position.GetSlot())), "root": jsontext.FormatRoot(entry.Justified.Root)}
 	return c.writeJSON(withFinality(object{"previous_justified": finalized, "current_justified": justified, "finalized": finalized}, block.isFinalized))
 }
 
 func (c *call) getCheckpoint() (err error) {
 	_, horizon := c.snapshot.GetReportedFinality()
-	epoch := c.node.Network.GetEpoch(horizon)
+	epoch := c.node.Network.GetEpoch(horizon.GetSlot())
 	if c.request.PathValue("epoch") != "finalized" {
 		epoch, err = c.parsePathUint("epoch")
 		if err != nil {
 			return err
 		}
 	}
-	if finalizedEpoch := c.node.Network.GetEpoch(horizon); epoch > finalizedEpoch {
+	if finalizedEpoch := c.node.Network.GetEpoch(horizon.GetSlot()); epoch > finalizedEpoch {
 		return failNotFound("epoch=%d, expected at most the finalized epoch %d", epoch, finalizedEpoch)
 	}
 	header, err := c.snapshot.GetCheckpoint(epoch)
@@ -169,7 +205,7 @@ func (c *call) getCheckpoint() (err error) {
 		return err
 	}
 	return c.writeJSON(withFinality(object{
-		"epoch": jsontext.Uint(epoch), "slot": jsontext.Uint(header.Slot),
+		"epoch": jsontext.Uint(epoch), "slot": jsontext.Uint(header.GetSlot()), "position": jsontext.Uint(header.Position.Encoded),
 		"block_root": jsontext.FormatRoot(header.ComputeRoot()), "state_root": jsontext.FormatRoot(header.StateRoot),
 	}, true))
 }
@@ -193,14 +229,15 @@ func (c *call) getAccount() error {
 		return failMalformed("state=%q, expected finalized or head", which)
 	}
 	var account types.AccountRecord
-	var slot uint64
+	var position types.Position
+	var height uint64
 	if err := c.readChain(func(tree *chain.Chain) error {
 		current, err := tree.GetFinalizedState(), c.requirePin()
 		if which == "head" {
 			current, err = tree.GetHeadState(), c.requireReady()
 		}
 		if found := current.GetAccount(index); found != nil {
-			account, slot = *found, current.Core.Slot
+			account, position, height = *found, current.Core.Position, current.Core.Height
 			return err
 		}
 		return cmp.Or(err, failNotFound("account=%d, expected below %d in the %s state", index, current.GetAccountCount(), which))
@@ -211,12 +248,12 @@ func (c *call) getAccount() error {
 	return c.writeJSON(withFinality(object{
 		"index": jsontext.Uint(index), "member": jsontext.Uint(account.GetMember()), "public_key": jsontext.FormatRoot(*account.GetKey()),
 		"balance": jsontext.Uint(account.GetBalance()), "nonce": jsontext.Uint(account.GetNonce()), "previous_hash": jsontext.Bytes(previousHash[:]),
-		"slot": jsontext.Uint(slot),
-	}, c.snapshot.IsFinalized(slot)))
+		"slot": jsontext.Uint(position.GetSlot()), "position": jsontext.Uint(position.Encoded), "height": jsontext.Uint(height),
+	}, c.snapshot.IsFinalized(position)))
 }
 
 func (c *call) getBlock() error {
-	block, err := c.resolveID(false)
+	block, err := c.resolveBlock()
 	if err != nil {
 		return err
 	}
@@ -229,7 +266,7 @@ func (c *call) getBlock() error {
 }
 
 func (c *call) getBlockManifest() error {
-	block, err := c.resolveID(false)
+	block, err := c.resolveBlock()
 	if err != nil {
 		return err
 	}
@@ -261,7 +298,7 @@ func (c *call) readBlocks(read func() error) error {
 
 func (c *call) getBlockPart() error {
 	index, indexErr := c.parsePathUint("index")
-	block, err := c.resolveID(false)
+	block, err := c.resolveBlock()
 	if err := cmp.Or(indexErr, err); err != nil {
 		return err
 	}
@@ -276,15 +313,15 @@ func (c *call) getBlockPart() error {
 }
 
 func (c *call) getHeaders() error {
-	first, firstErr := c.parseQueryUint("from_slot", 0, 0, math.MaxUint64)
+	encoded, firstErr := c.parseQueryUint("from_slot", 0, 0, math.MaxUint64)
 	count, countErr := c.parseQueryUint("count", defaultHeaderCount, 1, maxHeaderCount)
 	if err := cmp.Or(firstErr, countErr, c.requirePin()); err != nil {
 		return err
 	}
-	last := uint64(math.MaxUint64)
+	first, last := types.Position{Encoded: encoded}, types.GetMaxPosition()
 	if err := c.requireReady(); err != nil {
-		last = c.snapshot.GetFinalized().Header.Slot
-		if first > last {
+		last = c.snapshot.GetFinalized().Header.Position
+		if first.IsAfter(last) {
 			return err
 		}
 	}
@@ -295,10 +332,10 @@ func (c *call) getHeaders() error {
 	if err != nil {
 		return err
 	}
-	if size := len(headers); size > 0 && size < int(count) && headers[size-1].Header.Slot < c.snapshot.GetFinalized().Header.Slot {
+	if size := len(headers); size > 0 && size < int(count) && headers[size-1].Header.Position.IsBefore(c.snapshot.GetFinalized().Header.Position) {
 		return history.ErrUnavailable // They stop at a gap.
 	}
-	return c.writeSSZ(ssz.Encode(&wire.Headers{Headers: headers}), len(headers) > 0 && c.snapshot.IsFinalized(headers[len(headers)-1].Header.Slot))
+	return c.writeSSZ(ssz.Encode(&wire.Headers{Headers: headers}), len(headers) > 0 && c.snapshot.IsFinalized(headers[len(headers)-1].Header.Position))
 }
 
 // writeFromState answers with the bytes that fromMemory takes from the head's or the finalized
@@ -322,7 +359,7 @@ func (c *call) writeFromState(fromMemory func(*state.State, types.ChunkRoots) ([
 	if err == nil && !isInMemory {
 		manifest := c.snapshot.Store.GetManifest(block.Header.StateRoot)
 		if manifest == nil {
-			return failNotFound("this node does not keep the state of slot=%d", block.Header.Slot)
+			return failNotFound("this node does not keep the state of position=%d", block.Header.Position)
 		}
 		data, err = fromDisk(block.Header.StateRoot, manifest)
 	}
@@ -346,9 +383,12 @@ func (c *call) getState() error {
 
 // encodeState returns the encoding of a manifest's state. It makes one copy of the records.
 func encodeState(manifest *types.StateManifest, readChunk func(index int) ([]byte, error)) ([]byte, error) {
-	const accountsOffsetPosition = 8
-	data := ssz.Encode(&types.State{Core: manifest.Core})
-	binary.LittleEndian.PutUint32(data[accountsOffsetPosition:], uint32(len(data))+uint32(manifest.ValidatorCount*types.ValidatorSize))
+	data := ssz.Encode(&types.State{Core: manifest.Core, HasLedgers: manifest.HasLedgers})
+	offset := len(data)
+	for index, list := range manifest.GetLists() { // Their offsets follow that of the core.
+		binary.LittleEndian.PutUint32(data[offsetBytes*(1+index):], uint32(offset))
+		offset += list.GetDataSize()
+	}
 	data = slices.Grow(data, manifest.GetDataSize())
 	for index := range manifest.GetChunkCount() {
 		chunk, err := readChunk(index)
@@ -381,7 +421,7 @@ func (c *call) getChunk() error {
 	}
 	outOfRange := failNotFound("the state has no chunk with index=%d", index)
 	return c.writeFromState(func(current *state.State, roots types.ChunkRoots) ([]byte, error) {
-		if index >= uint64(len(roots.Validators)+len(roots.Accounts)) {
+		if index >= uint64(len(roots.Validators)+len(roots.Accounts)+len(roots.References)) {
 			return nil, outOfRange
 		}
 		return append([]byte(nil), current.ReadChunk(int(index), new([]byte))...), nil
@@ -396,11 +436,11 @@ func (c *call) getChunk() error {
 func (c *call) getFinalityProof() error {
 	record := c.snapshot.Record
 	if c.request.PathValue("slot") != "latest" {
-		slot, err := c.parsePathUint("slot")
+		encoded, err := c.parsePathUint("slot")
 		if err != nil {
 			return err
 		}
-		record, err = c.snapshot.Store.GetRecord(slot)
+		record, err = c.snapshot.Store.GetRecord(types.Position{Encoded: encoded})
 		if err != nil && !errors.Is(err, chain.ErrNotFound) {
 			return err
 		}
@@ -437,5 +477,5 @@ func (c *call) runHandler(handle func(*call) error) error {
 	if !errors.Is(err, chain.ErrNotFound) || c.canonicalRoot == (types.Root{}) {
 		return err
 	}
-	return cmp.Or(c.node.GetSnapshot().CheckRetained(c.canonicalRoot, c.canonicalSlot), err)
+	return cmp.Or(c.node.GetSnapshot().CheckRetained(c.canonicalRoot, c.canonicalPosition), err)
 }

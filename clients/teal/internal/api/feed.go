@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
@@ -21,43 +20,43 @@ const (
 	inclusionBytes   = 216
 )
 
-type cursor struct{ slot, index uint64 }
-
-func parseCursor(text string) (cursor, error) {
-	slotText, indexText, _ := strings.Cut(text, "-")
-	slot, slotErr := parseUint("cursor's slot", slotText)
-	index, indexErr := parseUint("cursor's index", indexText)
-	return cursor{slot, index}, cmp.Or(slotErr, indexErr)
-}
-
 type feedItem struct {
-	Sender       jsontext.Uint  `json:"sender"`
-	Recipient    jsontext.Uint  `json:"recipient"`
-	Amount       jsontext.Uint  `json:"amount"`
-	Nonce        jsontext.Uint  `json:"nonce"`
-	PreviousHash jsontext.Bytes `json:"previous_hash"`
-	ExpirySlot   jsontext.Uint  `json:"expiry_slot"`
-	Reference    jsontext.Bytes `json:"reference"`
+	Sender        jsontext.Uint  `json:"sender"`
+	Recipient     jsontext.Uint  `json:"recipient"`
+	Writer        jsontext.Uint  `json:"writer"`
+	CheckedHeight jsontext.Uint  `json:"checked_height"`
+	Amount        jsontext.Uint  `json:"amount"`
+	Nonce         jsontext.Uint  `json:"nonce"`
+	PreviousHash  jsontext.Bytes `json:"previous_hash"`
+	ExpirySlot    jsontext.Uint  `json:"expiry_slot"`
+	Reference     jsontext.Bytes `json:"reference"`
 	answer
 }
 
 func newFeedItem(inclusion *history.Inclusion) feedItem {
 	transfer := &inclusion.Transfer
+	parties := transfer.GetParties(inclusion.BlockPosition.IsSegment())
 	return feedItem{
-		jsontext.Uint(transfer.GetSender()), jsontext.Uint(transfer.GetRecipient()), jsontext.Uint(transfer.GetAmount()), jsontext.Uint(transfer.GetNonce()),
+		jsontext.Uint(parties.Sender), jsontext.Uint(parties.Recipient), jsontext.Uint(parties.Writer), jsontext.Uint(parties.CheckedHeight),
+		jsontext.Uint(transfer.GetAmount()), jsontext.Uint(transfer.GetNonce()),
 		transfer[32:40], jsontext.Uint(transfer.GetExpirySlot()), transfer[48:64],
 		formatAnswer(&pool.Answer{ID: types.NewTransferID(transfer, transfer.ComputeHash()), Status: pool.StatusFinal, Inclusion: inclusion}),
 	}
 }
 
+func isInRecipientFeed(result uint8) bool {
+	return result == types.ResultSettled || result == types.ResultInsufficientFunds || result == types.ResultInactiveMember || result == types.ResultBlocked
+}
+
 // selectMemberTransfers returns the indices, from first on, of at most limit of a finalized block's
 // transfers that belong in a member's feed.
-func (c *call) selectMemberTransfers(body *types.BlockBody, member, first uint64, limit int) (indices []int) {
+func (c *call) selectMemberTransfers(block *types.SignedBlock, member, first uint64, limit int) (indices []int) {
+	body := &block.Body
 	c.node.Chain.ReadChain(func(tree *chain.Chain, _ *node.Snapshot) {
 		isOwned := func(index uint64) bool { return tree.GetFinalizedState().GetAccount(index).GetMember() == member }
 		for index := int(min(first, types.MaxTransfers)); index < body.Transfers.Len() && len(indices) < limit; index++ {
-			transfer, result := body.Transfers.Get(index), body.Results[index]
-			if isOwned(transfer.GetSender()) || result != types.ResultExpired && result != types.ResultUnknownRecipient && isOwned(transfer.GetRecipient()) {
+			parties := body.Transfers.Get(index).GetParties(block.Header.Position.IsSegment())
+			if isOwned(parties.Sender) || isInRecipientFeed(body.Results[index]) && isOwned(parties.Recipient) {
 				indices = append(indices, index)
 			}
 		}
@@ -68,7 +67,7 @@ func (c *call) selectMemberTransfers(body *types.BlockBody, member, first uint64
 // getFeed returns one page of the feed (API-FEED-1).
 func (c *call) getFeed() error {
 	member, memberErr := c.parsePathUint("member")
-	next, cursorErr := parseCursor(cmp.Or(c.query.Get("cursor"), "0-0"))
+	next, cursorErr := c.parseCursor(cmp.Or(c.query.Get("cursor"), "0-0"))
 	limit, limitErr := c.parseQueryUint("limit", defaultFeedItems, 1, maxBatchItems)
 	if err := cmp.Or(memberErr, cursorErr, limitErr, c.requirePin()); err != nil {
 		return err
@@ -79,10 +78,13 @@ func (c *call) getFeed() error {
 		return failNotFound("member=%d, expected below %d", member, count)
 	}
 	// The genesis block has no transfers, and a node that lacks its child must not step over the gap.
-	finalizedSlot := c.snapshot.GetFinalized().Header.Slot
-	headers, err := c.snapshot.GetHeaders(max(next.slot, 1), finalizedSlot, maxFeedBlocks)
+	finalized := c.snapshot.GetFinalized().Header.Position
+	headers, err := c.snapshot.GetHeaders(types.GetLater(next.position, types.NewPlainPosition(1)), finalized, maxFeedBlocks)
 	if err != nil {
 		return err
+	}
+	if next.index > 0 && c.snapshot.IsFinalized(next.position) && (len(headers) == 0 || headers[0].Header.Position != next.position) {
+		return failForeignIndex(next)
 	}
 	if err := c.reserveResponse(int(limit) * inclusionBytes); err != nil {
 		return err
@@ -91,10 +93,11 @@ func (c *call) getFeed() error {
 	if err := c.readBlocks(func() error { return c.fillPage(page, headers) }); err != nil {
 		return err
 	}
-	if finalizedSlot == 0 && page.next.slot == 0 {
-		page.next = cursor{1, 0}
+	if finalized.IsZero() && !page.next.position.IsAfter(finalized) {
+		page.next = cursor{finalized.GetSuccessor(), 0}
 	}
-	suffix := fmt.Sprintf(`,"finalized":true,"execution_optimistic":false,"next_cursor":"%d-%d","is_complete":%t`, page.next.slot, page.next.index, page.next.slot > finalizedSlot)
+	suffix := fmt.Sprintf(`,"finalized":true,"execution_optimistic":false,"next_cursor":"%s","is_complete":%t,"finalized_slot":"%d","finalized_position":"%d"`,
+		c.formatCursor(page.next), page.next.position.IsAfter(finalized), finalized.GetSlot(), finalized)
 	return writeItems(c, len(page.inclusions), func(index int) feedItem { return newFeedItem(&page.inclusions[index]) }, suffix)
 }
 
@@ -108,26 +111,30 @@ type feedPage struct {
 
 func (c *call) fillPage(page *feedPage, headers []types.SignedBlockHeader) error {
 	for _, signed := range headers {
-		root, slot := signed.Header.ComputeRoot(), signed.Header.Slot
+		root, position := signed.Header.ComputeRoot(), signed.Header.Position
 		block, err := c.feedBlocks.getBlock(c.snapshot.Store, root)
 		if errors.Is(err, chain.ErrNotFound) {
 			return history.ErrUnavailable
 		} else if err != nil {
 			return err
 		}
-		if slot > page.next.slot {
-			page.next = cursor{slot, 0}
+		if position != page.next.position {
+			page.next = cursor{position, 0}
+		} else if page.next.index > uint64(block.Body.Transfers.Len()) {
+			return failForeignIndex(page.next)
 		}
-		indices := c.selectMemberTransfers(&block.Body, page.member, page.next.index, page.limit-len(page.inclusions))
+		indices := c.selectMemberTransfers(block, page.member, page.next.index, page.limit-len(page.inclusions))
 		page.inclusions = slices.Grow(page.inclusions, len(indices))
 		for _, index := range indices {
-			page.inclusions = append(page.inclusions, history.Inclusion{Transfer: *block.Body.Transfers.Get(index), Result: block.Body.Results[index], BlockSlot: slot, BlockRoot: root, Index: index})
+			page.inclusions = append(page.inclusions, history.Inclusion{
+				Transfer: *block.Body.Transfers.Get(index), Result: block.Body.Results[index], BlockPosition: position, BlockRoot: root, Index: index,
+			})
 		}
 		if len(page.inclusions) == page.limit {
 			page.next.index = uint64(indices[len(indices)-1]) + 1
 			return nil
 		}
-		page.next = cursor{slot + 1, 0}
+		page.next = cursor{position.GetSuccessor(), 0}
 	}
 	return nil
 }

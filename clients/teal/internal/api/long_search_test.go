@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
@@ -24,10 +23,7 @@ func TestExhaustedSearchBudgetRejectsOnlySubmissionsThatNeedPredecessors(t *test
 		testchain.Check(t, server.node.Chain.ImportFetched(builder.Extend(1, state.Candidates{}, builder.SignSequence(random, 0))))
 	}
 	testchain.WaitUntil(t, "the node is ready", func() bool {
-		members := map[uint64]bool{1: true, 2: true, 3: true}
-		return syncer.VerdictReady == server.node.Chain.FinishPass(syncer.Pass{
-			IsConfigured: true, SyncingSince: server.node.GetSnapshot().StateSince, Delay: time.Minute, CompletedMembers: members, VouchingMembers: members, EndedAt: time.Now(),
-		})
+		return server.node.Chain.FinishPass(syncer.Pass{SyncingSince: server.node.GetSnapshot().StateSince, IsSettled: true}).IsReady
 	})
 	newSubmission := func(host string, transfers types.Transfers) *call {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", bytes.NewReader(transfers))

@@ -35,33 +35,27 @@ func (c *call) getHealth() error {
 func (c *call) getVersion() error { return c.writeData(object{"version": c.node.Client}) }
 
 func (c *call) getSyncing() error {
-	earliestSlot := c.snapshot.Store.GetEarliestSlot()
-	backfillSlot, err := c.node.GetRetentionSlot(c.snapshot)
-	if err != nil {
-		return err
-	}
-	if latest := c.node.GetSnapshot(); c.snapshot.IsReady() && !latest.IsReady() { // Readiness expired during the read.
-		c.snapshot = latest
-		return c.getSyncing()
-	}
-	nowMs, headSlot, progress := c.node.GetTimeMs(), c.snapshot.GetHead().Header.Slot, syncer.Progress{Phase: "none", Percent: 100}
+	earliestSlot, backfillSlot := c.snapshot.Store.GetEarliestSlot(), c.node.GetRetentionSlot(c.snapshot)
+	nowMs, head, progress := c.node.GetTimeMs(), c.snapshot.GetHead().Header.Position, syncer.Progress{Phase: "none", Percent: 100}
 	if c.snapshot.State == syncer.StateSyncing {
 		progress = c.node.Syncer.GetProgress()
 	}
-	finalizedSlot, horizon := c.snapshot.GetReportedFinality()
+	finalized, horizon := c.snapshot.GetReportedFinality()
 	survey := c.node.SurveyPeers(c.snapshot, nowMs)
 	if !c.snapshot.IsReady() {
-		survey.ReachedStake, survey.ReachedAgeMs = 0, syncer.UnknownAgeMs
+		survey.ReachedStake = 0
 	}
 	_, isPinUnavailable := c.node.Syncer.FindPinUnavailability()
 	return c.writeData(object{
-		"head_slot": jsontext.Uint(headSlot), "sync_distance": jsontext.Uint(max(0, c.node.Network.GetSlotAt(nowMs)-int64(headSlot))),
-		"is_syncing": c.snapshot.State != syncer.StateReady, "is_optimistic": false, "el_offline": false, "state": c.snapshot.State.String(),
+		"head_slot": jsontext.Uint(head.GetSlot()), "head_position": jsontext.Uint(head.Encoded),
+		"sync_distance": jsontext.Uint(max(0, c.node.Network.GetSlotAt(nowMs)-int64(head.GetSlot()))),
+		"is_syncing":    c.snapshot.State != syncer.StateReady, "is_optimistic": false, "el_offline": false, "state": c.snapshot.State.String(),
 		"phase": progress.Phase, "progress_percent": jsontext.Uint(progress.Percent), "seconds_left": jsontext.Uint(progress.SecondsLeft),
 		"clock_ms": jsontext.Uint(nowMs), "peer_clock_ms": jsontext.Uint(c.node.GetPeerClockMs(nowMs)),
-		"finalized_slot": jsontext.Uint(finalizedSlot), "finalized_epoch": jsontext.Uint(c.node.Network.GetEpoch(horizon)),
-		"earliest_slot": jsontext.Uint(earliestSlot), "backfill_slot": jsontext.Uint(backfillSlot),
-		"reached_stake": jsontext.Uint(survey.ReachedStake), "reached_age_ms": jsontext.Uint(survey.ReachedAgeMs), "total_stake": jsontext.Uint(survey.TotalStake),
+		"finalized_slot": jsontext.Uint(finalized.GetSlot()), "finalized_position": jsontext.Uint(finalized.Encoded),
+		"finalized_epoch": jsontext.Uint(c.node.Network.GetEpoch(horizon.GetSlot())),
+		"earliest_slot":   jsontext.Uint(earliestSlot), "backfill_slot": jsontext.Uint(backfillSlot),
+		"reached_stake": jsontext.Uint(survey.ReachedStake), "total_stake": jsontext.Uint(survey.TotalStake),
 		"is_pin_unavailable": isPinUnavailable,
 	})
 }
@@ -149,7 +143,7 @@ func (c *call) getProtocol() error {
 	return c.writeData(object{
 		"version": jsontext.Uint(upgrade.GetVersion(uint64(max(c.node.GetClockSlot(), 0)))), "highest_version": jsontext.Uint(types.LatestVersion),
 		"upgrade_version": jsontext.Uint(upgrade.Version), "upgrade_epoch": jsontext.Uint(c.node.Network.GetEpoch(upgrade.Slot)),
-		"block_limit": jsontext.Uint(c.snapshot.GetBlockLimit()),
+		"block_limit": jsontext.Uint(c.snapshot.GetBlockLimit()), "segment_interval_ms": jsontext.Uint(c.snapshot.HeadCore.GetSegmentIntervalMs(c.snapshot.Config)),
 	})
 }
 
@@ -163,7 +157,6 @@ func (c *call) getParticipation() error {
 	}
 	return c.writeData(object{
 		"total_stake": jsontext.Uint(participation.TotalStake), "absent_stake": jsontext.Uint(participation.AbsentStake), "absent_groups": groups,
-		"voted_slot": jsontext.Uint(participation.VotedSlot),
 	})
 }
 

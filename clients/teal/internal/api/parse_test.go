@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/node"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -56,9 +57,13 @@ func FuzzParseTransfers(f *testing.F) {
 
 func FuzzParseCursor(f *testing.F) {
 	f.Add("12-3")
+	f.Add("549755814017-0-0000000000000000")
+	served := &node.Node{Network: types.NewNetwork(types.Config{SlotDurationMs: 1000}, types.Root{})}
+	served.Clock = func() int64 { return 1 << 40 }
+	parseCursor := (&call{Server: &Server{node: served}}).parseCursor
 	f.Fuzz(func(t *testing.T, text string) {
 		if parsed, err := parseCursor(text); err == nil {
-			if again, err := parseCursor(fmt.Sprintf("%d-%d", parsed.slot, parsed.index)); err != nil || again != parsed {
+			if again, err := parseCursor(fmt.Sprintf("%d-%d", parsed.position, parsed.index)); err != nil || again != parsed {
 				t.Fatalf("cursor=%q does not survive formatting", text)
 			}
 		}

@@ -14,6 +14,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
 func TestBlockThatIsBeingPrunedIsFinalizedOrUnavailable(t *testing.T) {
@@ -48,7 +49,7 @@ func TestBlockThatIsBeingPrunedIsFinalizedOrUnavailable(t *testing.T) {
 		})
 	}
 	for cutoffSlot := range uint64(lastCutoffSlot + 1) {
-		testchain.Check(t, snapshot.Store.Prune(cutoffSlot))
+		testchain.Check(t, snapshot.Store.Prune(types.NewPlainPosition(cutoffSlot)))
 	}
 	if slot := snapshot.Store.GetEarliestSlot(); slot != lastCutoffSlot {
 		t.Errorf("earliest_slot=%d, expected %d", slot, lastCutoffSlot)

@@ -50,9 +50,9 @@ type call struct {
 	snapshot *node.Snapshot
 	// readySnapshot is the snapshot on whose readiness the answer depends, or nil.
 	readySnapshot *node.Snapshot
-	// canonicalRoot and canonicalSlot identify the path's block once it is known to be on the head's chain.
-	canonicalRoot types.Root
-	canonicalSlot uint64
+	// canonicalRoot and canonicalPosition identify the path's block once it is known to be on the head's chain.
+	canonicalRoot     types.Root
+	canonicalPosition types.Position
 	// member is the member of the request's token, if tokens are on.
 	member   uint64
 	query    url.Values
@@ -162,6 +162,7 @@ func (s *Server) addRoutes() {
 		"GET /puddlewick/v1/blocks/{id}/manifest":             requireSSZ((*call).getBlockManifest),
 		"GET /puddlewick/v1/blocks/{id}/parts/{index}":        requireSSZ((*call).getBlockPart),
 		"GET /puddlewick/v1/blocks/{id}":                      requireSSZ((*call).getBlock),
+		"GET /puddlewick/v1/blocks/{id}/segments":             requireSSZ((*call).getSegments),
 		"GET /puddlewick/v1/headers":                          requireSSZ((*call).getHeaders),
 		"GET /puddlewick/v1/states/{id}":                      requireSSZ((*call).getState),
 		"GET /puddlewick/v1/states/{id}/manifest":             requireSSZ((*call).getManifest),

@@ -33,6 +33,7 @@ type answer struct {
 	Finalized     *bool          `json:"finalized,omitempty"`
 	Reason        string         `json:"reason,omitempty"`
 	BlockSlot     *jsontext.Uint `json:"block_slot,omitempty"`
+	BlockPosition *jsontext.Uint `json:"block_position,omitempty"`
 	BlockRoot     jsontext.Bytes `json:"block_root,omitempty"`
 	Index         *jsontext.Uint `json:"index,omitempty"`
 	Error         types.Code     `json:"error,omitempty"`
@@ -48,6 +49,7 @@ var (
 	resultNames = [...]struct{ status, reason string }{
 		types.ResultSettled: {"settled", ""}, types.ResultExpired: {"expired", ""}, types.ResultInsufficientFunds: {"rejected", string(types.CodeInsufficientFunds)},
 		types.ResultUnknownRecipient: {"rejected", string(types.CodeUnknownRecipient)}, types.ResultInactiveMember: {"rejected", string(types.CodeInactiveMember)},
+		types.ResultDuplicate: {"ignored", "duplicate"}, types.ResultUnchecked: {"ignored", "unchecked"}, types.ResultBlocked: {"rejected", "blocked"},
 	}
 )
 
@@ -76,7 +78,8 @@ func formatAnswer(source *pool.Answer) (formatted answer) {
 		formatted = answer{Status: "pending", Finalized: new(false)}
 	}
 	if inclusion := source.Inclusion; inclusion != nil {
-		formatted.BlockSlot, formatted.BlockRoot, formatted.Index = (*jsontext.Uint)(&inclusion.BlockSlot), inclusion.BlockRoot[:], new(jsontext.Uint(inclusion.Index))
+		formatted.BlockSlot, formatted.BlockPosition = new(jsontext.Uint(inclusion.BlockPosition.GetSlot())), (*jsontext.Uint)(&inclusion.BlockPosition.Encoded)
+		formatted.BlockRoot, formatted.Index = inclusion.BlockRoot[:], new(jsontext.Uint(inclusion.Index))
 	}
 	formatted.ID = source.ID[:]
 	return formatted
@@ -155,12 +158,13 @@ func parseArray(body []byte, parseItem func(json.RawMessage) error) (itemErrors 
 // transferFields gives each JSON field's range in a TransferRecord. amount is last, because its
 // overflow is reported only if everything else is well formed.
 var transferFields = []struct {
-	name       string
-	start, end int
-	isInteger  bool
+	name                  string
+	start, end            int
+	isInteger, isOptional bool
 }{
-	{"sender", 0, 8, true}, {"recipient", 8, 16, true}, {"nonce", 24, 32, true}, {"previous_hash", 32, 40, false},
-	{"expiry_slot", 40, 48, true}, {"reference", 48, 64, false}, {"signature", 64, 128, false}, {"amount", 16, 24, true},
+	{"sender", 0, 4, true, false}, {"writer", 4, 8, true, true}, {"recipient", 8, 12, true, false}, {"checked_height", 12, 16, true, true},
+	{"nonce", 24, 32, true, false}, {"previous_hash", 32, 40, false, false}, {"expiry_slot", 40, 48, true, false},
+	{"reference", 48, 64, false, false}, {"signature", 64, 128, false, false}, {"amount", 16, 24, true, false},
 }
 
 // fieldIndex is an index of transferFields as a JSON key. All unknown names are -1, and so share one map entry.
@@ -186,18 +190,21 @@ func parseTransfer(item json.RawMessage) (record types.TransferRecord, err error
 		return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "the item is not a JSON object")
 	}
 	for index, field := range transferFields {
+		if field.isOptional && values[fieldIndex(index)] == nil {
+			continue
+		}
 		var text string
 		_ = json.Unmarshal(values[fieldIndex(index)], &text) // Anything but a string leaves it empty.
 		if target := record[field.start:field.end]; !field.isInteger {
 			if jsontext.ParseFixed(text, target) != nil {
 				return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "%s is missing or is not a 0x hex string of %d bytes", field.name, len(target))
 			}
-		} else if value, err := strconv.ParseUint(text, 10, 64); err == nil {
-			binary.LittleEndian.PutUint64(target, value)
+		} else if value, err := strconv.ParseUint(text, 10, 8*len(target)); err == nil {
+			copy(target, binary.LittleEndian.AppendUint64(make([]byte, 0, 8), value))
 		} else if field.name == "amount" && text != "" && strings.Trim(text, "0123456789") == "" {
 			return record, types.Reject("SUBMIT-1", types.CodeAmountOverflow, "amount has %d digits, expected a value below 2^64", len(text))
 		} else {
-			return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "%s is missing or is not a decimal string below 2^64", field.name)
+			return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "%s is missing or is not a decimal string below 2^%d", field.name, 8*len(target))
 		}
 	}
 	return record, nil

@@ -1,7 +1,6 @@
 package broadcast
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -59,7 +58,7 @@ func (a *assembly) countParts() int { return len(a.manifest.PartRoots) }
 
 func (a *assembly) isComplete() bool { return a.verified.Count() == a.countParts() }
 
-func (a *assembly) getSlot() uint64 { return a.manifest.Block.Header.Slot }
+func (a *assembly) getPosition() types.Position { return a.manifest.Block.Header.Position }
 
 func (a *assembly) openPeerExchange(peer types.EdKey) *peerExchange {
 	if a.peerExchanges[peer] == nil {
@@ -101,8 +100,8 @@ func (e *Exchange) StartAssembly(manifest *types.BlockManifest, transfers types.
 	if current == nil {
 		blocks := slices.DeleteFunc(slices.Clone(e.assemblies), func(other *assembly) bool { return other.isPreview })
 		if len(blocks) == maxAssemblies {
-			lowest := slices.MinFunc(blocks, func(a, b *assembly) int { return cmp.Compare(a.getSlot(), b.getSlot()) })
-			if lowest.getSlot() >= manifest.Block.Header.Slot {
+			lowest := slices.MinFunc(blocks, func(a, b *assembly) int { return a.getPosition().Compare(b.getPosition()) })
+			if !lowest.getPosition().IsBefore(manifest.Block.Header.Position) {
 				return
 			}
 			e.assemblies = slices.DeleteFunc(e.assemblies, func(other *assembly) bool { return other == lowest })

@@ -27,7 +27,7 @@ func newTestBlock(slot uint64, partCount int) *testBlock {
 	count := (partCount-1)*types.PartTransfers + 1
 	block := &types.SignedBlock{Body: types.BlockBody{Transfers: make(types.Transfers, count*types.TransferSize), Results: make([]byte, count)}}
 	_, _ = rand.NewChaCha8([32]byte{byte(slot), byte(partCount)}).Read(block.Body.Transfers)
-	block.Header = types.BlockHeader{Slot: slot, BodyRoot: ssz.ComputeRoot(&block.Body)}
+	block.Header = types.BlockHeader{Position: types.NewPlainPosition(slot), BodyRoot: ssz.ComputeRoot(&block.Body)}
 	return &testBlock{block, block.Header.ComputeRoot(), types.NewBlockManifest(block)}
 }
 

@@ -13,7 +13,7 @@ import (
 // its transfers and their hashes, and other nodes nil.
 func (e *Exchange) StartPreview(preview *wire.Preview, transfers types.Transfers, hashes []types.Root, now time.Time) {
 	manifest := &types.BlockManifest{TransferCount: uint64(len(preview.PartRoots)) * types.PartTransfers, PartRoots: preview.PartRoots}
-	manifest.Block.Header.Slot = preview.Slot
+	manifest.Block.Header.Position = types.NewPlainPosition(preview.Slot)
 	added := e.addAssembly(ssz.ComputeRoot(preview), manifest, now)
 	added.isPreview = true
 	e.fillAssembly(added, transfers, hashes, now)
@@ -21,9 +21,11 @@ func (e *Exchange) StartPreview(preview *wire.Preview, transfers types.Transfers
 
 // ExpirePreviews stops requesting the parts of previews up to importedSlot, and drops those of slots that have ended.
 func (e *Exchange) ExpirePreviews(importedSlot uint64, clockSlot int64) {
-	e.assemblies = slices.DeleteFunc(e.assemblies, func(current *assembly) bool { return current.isPreview && int64(current.getSlot()) < clockSlot })
+	e.assemblies = slices.DeleteFunc(e.assemblies, func(current *assembly) bool {
+		return current.isPreview && int64(current.getPosition().GetSlot()) < clockSlot
+	})
 	for _, current := range e.assemblies {
-		if current.isPreview && current.getSlot() <= importedSlot {
+		if current.isPreview && current.getPosition().GetSlot() <= importedSlot {
 			current.isNeeded, current.hashes = false, nil
 		}
 	}

@@ -37,7 +37,7 @@ func (c *Chain) AddCertificate(certificate *types.Certificate, voters *committee
 	}
 	certificate = new(*certificate) // The copy releases the block that contains the certificate.
 	c.ExpireCertificates(nowMs)
-	if !c.Verifier.IsOlderThan(certificate.Data.Slot, types.MaxCertificateAge, nowMs) {
+	if !c.Verifier.IsOlderThan(certificate.Data.GetBlockSlot(), types.MaxCertificateAge, nowMs) {
 		c.cacheCertificate(cachedCertificate{certificate, voters.ContainsProof(certificate), certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count()})
 	}
 	return c.raiseHighest(certificate, nowMs)
@@ -52,25 +52,30 @@ func (c *Chain) cacheCertificate(added cachedCertificate) {
 	}
 }
 
+// HasCertificate reports whether a certificate for data is cached.
+func (c *Chain) HasCertificate(data types.VoteData) bool {
+	return slices.ContainsFunc(c.certificates, func(cached cachedCertificate) bool { return cached.certificate.Data == data })
+}
+
 // ExpireCertificates drops the cached certificates that are too old for a block (FC-CERT-1).
 func (c *Chain) ExpireCertificates(nowMs int64) {
 	c.certificates = slices.DeleteFunc(c.certificates, func(cached cachedCertificate) bool {
-		return c.Verifier.IsOlderThan(cached.certificate.Data.Slot, types.MaxCertificateAge, nowMs)
+		return c.Verifier.IsOlderThan(cached.certificate.Data.GetBlockSlot(), types.MaxCertificateAge, nowMs)
 	})
 }
 
 // findLockableEntry returns the block of data if a certificate for it can be the highest, or nil.
 func (c *Chain) findLockableEntry(data *types.VoteData) *Entry {
 	entry := c.entries[data.BlockRoot]
-	if entry == nil || !entry.Version.HasBlockFinality() || entry.Header.Slot != data.Slot || entry.Header.SetsRoot != data.SetsRoot {
+	if entry == nil || !entry.Version.HasBlockFinality() || entry.Header.Position != data.Position || entry.Header.SetsRoot != data.SetsRoot {
 		return nil
 	}
 	return entry
 }
 
 func (c *Chain) raiseHighest(certificate *types.Certificate, nowMs int64) error {
-	entry, slot := c.findLockableEntry(&certificate.Data), certificate.Data.Slot
-	if entry == nil || c.highest != nil && c.highest.certificate.Data.Slot >= slot {
+	entry, slot := c.findLockableEntry(&certificate.Data), certificate.Data.GetBlockSlot()
+	if entry == nil || c.highest != nil && !certificate.Data.Position.IsAfter(c.highest.certificate.Data.Position) {
 		return nil
 	}
 	delay := uint64(max(0, c.Verifier.GetSlotAt(nowMs)-int64(slot)))
@@ -106,7 +111,7 @@ func (c *Chain) GetHighestCertificate() *types.Certificate {
 // blocks are neither in the tree nor failed.
 func (c *Chain) ListMissingCertified() (missing []types.VoteData) {
 	for _, cached := range c.certificates {
-		if data := cached.certificate.Data; data.Slot > c.GetFinalized().Header.Slot && !c.IsProcessed(data.BlockRoot) {
+		if data := cached.certificate.Data; data.Position.IsAfter(c.GetFinalized().Header.Position) && !c.IsProcessed(data.BlockRoot) {
 			missing = append(missing, data)
 		}
 	}
@@ -121,7 +126,7 @@ func (c *Chain) isStrandedAndDue(slot uint64) bool {
 		return false
 	}
 	data := &c.highest.certificate.Data
-	return data.Slot > head.Header.JustifiedSlot && !c.main.state.CanInclude(c.Verifier, head.Root, slot, data)
+	return data.Position.IsAfter(head.Header.JustifiedPosition) && !c.main.state.CanInclude(c.Verifier, head.Root, slot, data)
 }
 
 // ListCertifiedChain returns the entries from the finalized block to the highest certificate's, or nil.

@@ -34,12 +34,17 @@ type Entry struct {
 	parent     *Entry
 	sequence   uint64 // The order of import.
 	importSlot int64
+	// firstInSlot is the vote data of the first segment of its slot, if that is an ancestor that this process has had in the tree.
+	firstInSlot *types.VoteData
 }
 
 // GetVoteData returns the data that a vote for this block signs (STF-VOTE-1).
 func (e *Entry) GetVoteData() types.VoteData {
-	return types.VoteData{Slot: e.Header.Slot, BlockRoot: e.Root, Source: e.Justified, SetsRoot: e.Header.SetsRoot}
+	return types.VoteData{Position: e.Header.Position, BlockRoot: e.Root, Source: e.Justified, SetsRoot: e.Header.SetsRoot}
 }
+
+// FindFirstInSlot returns the vote data of the ancestor that began the block's slot, or nil if there is none or it is unknown.
+func (e *Entry) FindFirstInSlot() *types.VoteData { return e.firstInSlot }
 
 // Parameters are the dependencies of a Chain.
 type Parameters struct {
@@ -63,8 +68,8 @@ type Chain struct {
 	// finalizedState are overlays of the state of main.
 	main, side    *cursor
 	snapshotEntry *Entry
-	// stallHeight is the height of the latest head in a stall while the trees are shrunk, and otherwise 0.
-	stallHeight uint64
+	// stallSlot is the slot of the latest head in a stall while the trees are shrunk, and otherwise 0.
+	stallSlot uint64
 	// shrunkBytes is the memory that shrinking them has freed.
 	shrunkBytes int
 
@@ -74,7 +79,7 @@ type Chain struct {
 	checkpoint          types.BlockHeader
 	deferredCheckpoint  *Snapshot // The state of checkpoint, as an overlay of main, until it is written.
 	waiting             *verifiedProof
-	proofSlots          ProofSlots
+	proofPositions      ProofPositions
 	sets                proof.SetHistory
 
 	committees     *lru.Cache[types.Root, *committee.Committee]
@@ -109,7 +114,7 @@ func (c *Chain) reset(block *types.SignedBlock, postState *state.State, finality
 }
 
 func (c *Chain) setFinalizedBlock(header *types.BlockHeader, postState *state.State) {
-	entry := &Entry{Root: header.ComputeRoot(), Header: *header, Justified: postState.Core.Justified, Version: postState.Core.GetUpgrade().GetVersion(header.Slot)}
+	entry := &Entry{Root: header.ComputeRoot(), Header: *header, Justified: postState.Core.Justified, Version: postState.Core.GetVersion()}
 	c.entries, c.headChain = map[types.Root]*Entry{entry.Root: entry}, []*Entry{entry}
 	if c.main != nil { // The existing Merkle trees are valid for the records that are equal.
 		c.releaseSide()
@@ -131,13 +136,13 @@ func (c *Chain) GetFinalized() *Entry { return c.headChain[0] }
 // GetEntry returns a block of the tree, or nil.
 func (c *Chain) GetEntry(root types.Root) *Entry { return c.entries[root] }
 
-// ListCompetitors returns the other blocks of the tree that have the slot of header.
+// ListCompetitors returns the other blocks of the tree that have the position of header.
 func (c *Chain) ListCompetitors(header *types.BlockHeader) (competitors []*Entry) {
-	if len(c.entries) == len(c.headChain) && (header.Slot > c.GetHead().Header.Slot || *header == c.GetHead().Header) {
+	if len(c.entries) == len(c.headChain) && (header.Position.IsAfter(c.GetHead().Header.Position) || *header == c.GetHead().Header) {
 		return nil
 	}
 	for _, entry := range c.entries {
-		if entry.Header.Slot == header.Slot && entry.Header != *header {
+		if entry.Header.Position == header.Position && entry.Header != *header {
 			competitors = append(competitors, entry)
 		}
 	}
@@ -175,9 +180,9 @@ func (c *Chain) GetCommittee(setsRoot types.Root) *committee.Committee {
 func (c *Chain) FindSchedule(entry *Entry) *committee.Schedule {
 	switch entry {
 	case c.main.entry:
-		return c.main.state.GetSchedule()
+		return c.main.state.GetSchedule(&c.Verifier.Config)
 	case c.GetFinalized():
-		return c.finalizedState.GetSchedule()
+		return c.finalizedState.GetSchedule(&c.Verifier.Config)
 	}
 	schedule, _ := c.schedules.Get(entry.Root)
 	return schedule
@@ -192,7 +197,7 @@ func (c *Chain) LoadSchedule(entry *Entry) (*committee.Schedule, error) {
 	if err != nil {
 		return nil, err
 	}
-	schedule := working.state.GetSchedule()
+	schedule := working.state.GetSchedule(&c.Verifier.Config)
 	c.schedules.Add(entry.Root, schedule)
 	c.committees.Add(schedule.Root, schedule.Committee)
 	return schedule, c.restoreMain()
@@ -200,6 +205,9 @@ func (c *Chain) LoadSchedule(entry *Entry) (*committee.Schedule, error) {
 
 // GetSignatureCache returns the cache that imports consult.
 func (c *Chain) GetSignatureCache() *state.SignatureCache { return c.signatureCache }
+
+// GetHeadSchedule returns the schedule of the head's post-state.
+func (c *Chain) GetHeadSchedule() *committee.Schedule { return c.FindSchedule(c.GetHead()) }
 
 // GetBlockLimit returns the head state's block limit.
 func (c *Chain) GetBlockLimit() int { return c.main.state.Core.GetBlockLimit(&c.Verifier.Config) }
@@ -217,13 +225,13 @@ func (c *Chain) isOnHeadChain(entry *Entry) bool {
 // checkImport runs the checks that precede the transition and returns the parent (FC-IMPORT-1 to FC-IMPORT-4).
 func (c *Chain) checkImport(header *types.BlockHeader, nowMs int64) (*Entry, error) {
 	parent := c.entries[header.ParentRoot]
-	switch finalizedSlot := c.GetFinalized().Header.Slot; {
-	case c.Verifier.IsFuture(header.Slot, nowMs):
-		return nil, types.Reject("FC-IMPORT-1", types.CodeFutureSlot, "slot=%d, expected at most clock_slot=%d", header.Slot, c.Verifier.GetSlotAt(nowMs))
-	case header.Slot <= finalizedSlot:
-		return nil, types.Reject("FC-IMPORT-2", types.CodeFinalizedSlot, "slot=%d, expected above %d", header.Slot, finalizedSlot)
+	switch finalized := c.GetFinalized().Header.Position; {
+	case c.Verifier.IsFuture(header.GetSlot(), nowMs):
+		return nil, types.Reject("FC-IMPORT-1", types.CodeFutureSlot, "slot=%d, expected at most clock_slot=%d", header.GetSlot(), c.Verifier.GetSlotAt(nowMs))
+	case !header.Position.IsAfter(finalized):
+		return nil, types.Reject("FC-IMPORT-2", types.CodeFinalizedSlot, "position=%d, expected after %d", header.Position, finalized)
 	case c.entries[header.ComputeRoot()] != nil:
-		return nil, types.Reject("FC-IMPORT-3", types.CodeDuplicate, "the block at slot=%d is in the tree", header.Slot)
+		return nil, types.Reject("FC-IMPORT-3", types.CodeDuplicate, "the block at position=%d is in the tree", header.Position)
 	case parent == nil:
 		return nil, types.Reject("FC-IMPORT-4", types.CodeUnknownParent, "parent_root=%#x is not in the tree", header.ParentRoot)
 	}
@@ -278,8 +286,8 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 		return err
 	}
 	postState := working.state
-	entry := c.addEntry(parent, &StoredBlock{block.Header, postState.Core.Justified, schedule.Upgrade.GetVersion(block.Header.Slot)}, c.Verifier.GetSlotAt(nowMs))
-	c.schedules.Add(root, postState.GetSchedule())
+	entry := c.addEntry(parent, &StoredBlock{block.Header, postState.Core.Justified, postState.Core.GetVersion()}, c.Verifier.GetSlotAt(nowMs))
+	c.schedules.Add(root, postState.GetSchedule(&c.Verifier.Config))
 	working.entry = entry
 	c.committees.Add(voters.Root, voters)
 	c.committees.Add(entry.Header.SetsRoot, postState.GetCommittee())
@@ -287,8 +295,8 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 		return err
 	}
 	event := ImportEvent{Entry: entry, Block: block, RecentRoots: postState.Core.RecentRoots, Committee: postState.GetCommittee(), ParentCommittee: voters}
-	for index := range block.Body.Certificates {
-		event.Signers = voters.GetSigners(&block.Body.Certificates[index])
+	if block.Header.IsFirstInSlot() {
+		event.Signers = voters.GetSigners(block.Body.Certificates...)
 	}
 	c.events = append(c.events, event)
 	c.noteSuccess(root)
@@ -300,8 +308,8 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 	if err := c.retryWaitingProofs(); err != nil {
 		return err
 	}
-	for index := range block.Body.Certificates {
-		if err := c.AddCertificate(&block.Body.Certificates[index], voters, nowMs); err != nil {
+	if len(block.Body.Certificates) > 0 { // An attendance certificate has no effect here.
+		if err := c.AddCertificate(&block.Body.Certificates[0], voters, nowMs); err != nil {
 			return err
 		}
 	}
@@ -322,6 +330,12 @@ func (c *Chain) addEntry(parent *Entry, block *StoredBlock, clockSlot int64) *En
 	entry := &Entry{
 		Root: block.Header.ComputeRoot(), Header: block.Header, Justified: block.Justified, Version: block.Version,
 		parent: parent, sequence: c.sequence, importSlot: clockSlot,
+	}
+	if !block.Header.IsFirstInSlot() {
+		entry.firstInSlot = parent.firstInSlot
+		if parent.Header.IsFirstInSlot() {
+			entry.firstInSlot = new(parent.GetVoteData())
+		}
 	}
 	c.entries[entry.Root] = entry
 	return entry
@@ -349,7 +363,7 @@ func (c *Chain) setHead(head *Entry) error {
 	}
 	c.headChain = append(kept, applied...)
 	event := HeadEvent{Old: old, New: head, Ancestor: kept[len(kept)-1]}
-	event.IsEpochTransition = head.parent != nil && c.Verifier.GetEpoch(head.parent.Header.Slot) != c.Verifier.GetEpoch(head.Header.Slot)
+	event.IsEpochTransition = head.parent != nil && c.Verifier.GetEpoch(head.parent.Header.GetSlot()) != c.Verifier.GetEpoch(head.Header.GetSlot())
 	c.events = append(c.events, event)
 	return c.restoreMain()
 }

@@ -15,9 +15,9 @@ const (
 	maxMainDistance = 3
 	// maxConfirmDistance bounds the replay that a signer's request can cause.
 	maxConfirmDistance = 8
-	// Finality that is minStallSlots later than usual is a stall. Its backlog is expected to drain within drainBlocks.
+	// Finality that is minStallSlots later than usual is a stall. Its backlog is expected to drain within drainSlots.
 	minStallSlots = 16
-	drainBlocks   = 256
+	drainSlots    = 256
 )
 
 var errReplayFailed = errors.New("a stored block fails on replay")
@@ -123,7 +123,7 @@ func (c *Chain) replayBlock(target *state.State, root types.Root, computeRoot st
 		return err
 	}
 	if _, err := target.ApplyBlock(c.Verifier, block, state.Options{SkipSignatures: true, ComputeRoot: computeRoot}); err != nil {
-		return fmt.Errorf("%w: slot=%d: %s", errReplayFailed, block.Header.Slot, err.Error())
+		return fmt.Errorf("%w: position=%d: %s", errReplayFailed, block.Header.Position, err.Error())
 	}
 	return nil
 }
@@ -137,21 +137,21 @@ func (c *Chain) resizeTrees() {
 		usualLagSlots = c.Verifier.SlotsPerCheckpoint // That of a node which replays blocks after a checkpoint.
 	}
 	switch {
-	case head.Header.Slot > c.GetFinalized().Header.Slot+usualLagSlots+minStallSlots:
-		if c.stallHeight == 0 {
+	case head.Header.GetSlot() > c.GetFinalized().Header.GetSlot()+usualLagSlots+minStallSlots:
+		if c.stallSlot == 0 {
 			fullBytes := headState.Measure()
 			headState.ShrinkTrees()
 			c.shrunkBytes = fullBytes - headState.Measure()
 		}
-		c.stallHeight = head.Header.Height
-	case c.stallHeight != 0 && head.Header.Height > c.stallHeight+drainBlocks:
+		c.stallSlot = head.Header.GetSlot()
+	case c.stallSlot != 0 && head.Header.GetSlot() > c.stallSlot+drainSlots:
 		headState.RestoreTrees()
-		c.stallHeight, c.shrunkBytes = 0, 0
+		c.stallSlot, c.shrunkBytes = 0, 0
 	}
 }
 
-// HasStallBacklog reports whether finality is stalled or was within the last drainBlocks.
-func (c *Chain) HasStallBacklog() bool { return c.stallHeight != 0 }
+// HasStallBacklog reports whether finality is stalled or was within the last drainSlots.
+func (c *Chain) HasStallBacklog() bool { return c.stallSlot != 0 }
 
 // MeasureStates returns the bytes of the states with their Merkle trees, and their limit, which is
 // reached if the checkpoint, the finalized block and a side branch all differ from the head in every record.

@@ -58,10 +58,10 @@ func (c *Chain) listFailedRoots() (roots []types.Root) {
 	return roots
 }
 
-// CountFailures returns the number of remembered failed blocks of slot.
-func (c *Chain) CountFailures(slot uint64) (count int) {
+// CountFailures returns the number of remembered failed blocks at position.
+func (c *Chain) CountFailures(position types.Position) (count int) {
 	for _, failure := range c.failures.failures {
-		if failure.Block.Header.Slot == slot {
+		if failure.Block.Header.Position == position {
 			count++
 		}
 	}
@@ -124,8 +124,8 @@ func (c *Chain) NoteFailedDescendant(block *types.SignedBlock) error {
 	}
 	c.failures.descendants.Add(block.Header.ComputeRoot(), failure.Root)
 	c.testCachedCertificates()
-	for index := range block.Body.Certificates {
-		certificate := &block.Body.Certificates[index]
+	if len(block.Body.Certificates) > 0 {
+		certificate := &block.Body.Certificates[0]
 		if voters := c.GetCommittee(certificate.Data.SetsRoot); voters != nil && c.Verifier.VerifyCertificate(voters, certificate) == nil {
 			return c.handleCertificate(certificate, voters)
 		}

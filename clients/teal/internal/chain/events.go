@@ -14,9 +14,9 @@ type ImportEvent struct {
 	Block       *types.SignedBlock
 	RecentRoots types.RecentRoots
 	Committee   *committee.Committee
-	// Signers has the ascending group ids of the block's certificate, or is nil.
+	// Signers has the ascending group ids of the block's signers if it is its slot's first, or is nil (STF-CERT-7).
 	Signers []uint64
-	// ParentCommittee is the committee of that certificate.
+	// ParentCommittee is the committee of its certificates.
 	ParentCommittee *committee.Committee
 }
 

@@ -18,20 +18,20 @@ type verifiedProof struct {
 
 // GetSetHistory returns a copy of the verified handoffs, with the finalized block as its known point.
 func (c *Chain) GetSetHistory() proof.SetHistory {
-	return c.sets.WithKnownPoint(c.GetFinalized().Header.Slot, c.finalizedState.GetCommittee())
+	return c.sets.WithKnownPoint(c.GetFinalized().Header.Position, c.finalizedState.GetCommittee())
 }
 
-// ProofSlots describes the finality proofs that were verified since the start.
-type ProofSlots struct {
+// ProofPositions describes the finality proofs that were verified since the start.
+type ProofPositions struct {
 	// EpochSource is the highest source.slot of an epoch proof, and BlockHorizon the highest horizon of a block proof.
-	EpochSource, BlockHorizon uint64
+	EpochSource, BlockHorizon types.Position
 }
 
-// GetProofSlots returns how far verified proofs reach, whether or not their blocks are known.
-func (c *Chain) GetProofSlots() ProofSlots { return c.proofSlots }
+// GetProofPositions returns how far verified proofs reach, whether or not their blocks are known.
+func (c *Chain) GetProofPositions() ProofPositions { return c.proofPositions }
 
 // GetFinalizedHorizon returns the finalized horizon (FC-FINAL-1).
-func (c *Chain) GetFinalizedHorizon() uint64 { return c.finality.Horizon }
+func (c *Chain) GetFinalizedHorizon() types.Position { return c.finality.Horizon }
 
 // GetWaitingRecord returns the waiting proof, perhaps without its source header, or nil.
 func (c *Chain) GetWaitingRecord() *types.FinalizedRecord {
@@ -100,9 +100,9 @@ func (c *Chain) handleProof(verified *verifiedProof) error {
 	record := &verified.record
 	source := c.entries[record.GetSource().Root]
 	if record.Proof.Data.IsFinalize() {
-		c.proofSlots.BlockHorizon = max(c.proofSlots.BlockHorizon, record.GetSource().Slot)
+		c.proofPositions.BlockHorizon = types.GetLater(c.proofPositions.BlockHorizon, record.GetSource().Position)
 	} else {
-		c.proofSlots.EpochSource = max(c.proofSlots.EpochSource, record.GetSource().Slot)
+		c.proofPositions.EpochSource = types.GetLater(c.proofPositions.EpochSource, record.GetSource().Position)
 	}
 	if source != nil {
 		record.SourceHeader, verified.hasHeader = source.Header, true
@@ -113,16 +113,16 @@ func (c *Chain) handleProof(verified *verifiedProof) error {
 		}
 	}
 	switch horizon := c.getHorizon(record); {
-	case horizon <= c.finality.Horizon:
+	case !horizon.IsAfter(c.finality.Horizon):
 	case source != nil:
 		return c.adoptRecord(record, source)
-	case c.waiting == nil || horizon > c.getHorizon(&c.waiting.record):
+	case c.waiting == nil || horizon.IsAfter(c.getHorizon(&c.waiting.record)):
 		c.waiting = verified
 	}
 	return nil
 }
 
-func (c *Chain) getHorizon(record *types.FinalizedRecord) uint64 {
+func (c *Chain) getHorizon(record *types.FinalizedRecord) types.Position {
 	return record.GetHorizon(&c.Verifier.Config)
 }
 
@@ -154,7 +154,7 @@ func (c *Chain) adoptRecord(record *types.FinalizedRecord, source *Entry) error 
 	}
 	c.finalizedState.Compact()
 	finality := Finality{Root: source.Root, Horizon: horizon, Record: []types.FinalizedRecord{*record}}
-	if pending := c.finality.AnchorRecord; len(pending) > 0 && c.getHorizon(&pending[0]) > horizon {
+	if pending := c.finality.AnchorRecord; len(pending) > 0 && c.getHorizon(&pending[0]).IsAfter(horizon) {
 		finality.AnchorRecord = pending
 	}
 	roots := make([]types.Root, len(path))
@@ -173,7 +173,7 @@ func (c *Chain) adoptRecord(record *types.FinalizedRecord, source *Entry) error 
 }
 
 func (c *Chain) expireAfterFinality() {
-	if c.waiting != nil && c.getHorizon(&c.waiting.record) <= c.finality.Horizon {
+	if c.waiting != nil && !c.getHorizon(&c.waiting.record).IsAfter(c.finality.Horizon) {
 		c.waiting = nil
 	}
 	if failure := c.failures.certified; failure != nil && c.entries[failure.Block.Header.ParentRoot] == nil {
@@ -215,10 +215,10 @@ func (c *Chain) removeConflicting(source *Entry, path []*Entry) error {
 
 // advanceFinalizedState applies path to the finalized state, and stores the states of the two
 // latest epoch checkpoints on the way (REQ-CHUNKS-2).
-func (c *Chain) advanceFinalizedState(path []*Entry, horizon uint64) error {
-	current, newEpoch := c.GetFinalized(), c.Verifier.GetEpoch(horizon)
-	advanceTo := func(slot uint64) error {
-		count := sort.Search(len(path), func(index int) bool { return path[index].Header.Slot > slot })
+func (c *Chain) advanceFinalizedState(path []*Entry, horizon types.Position) error {
+	current, newEpoch := c.GetFinalized(), c.Verifier.GetEpoch(horizon.GetSlot())
+	advanceTo := func(last types.Position) error {
+		count := sort.Search(len(path), func(index int) bool { return path[index].Header.Position.IsAfter(last) })
 		if count == 0 {
 			return nil
 		}
@@ -226,8 +226,8 @@ func (c *Chain) advanceFinalizedState(path []*Entry, horizon uint64) error {
 		current, path = applied[count-1], path[count:]
 		return c.applyFinalized(applied)
 	}
-	for epoch := max(c.Verifier.GetEpoch(c.finality.Horizon)+1, max(newEpoch, 1)-1); epoch <= newEpoch; epoch++ {
-		if err := advanceTo(epoch * c.Verifier.SlotsPerEpoch); err != nil {
+	for epoch := max(c.Verifier.GetEpoch(c.finality.Horizon.GetSlot())+1, max(newEpoch, 1)-1); epoch <= newEpoch; epoch++ {
+		if err := advanceTo(types.NewPlainPosition(epoch * c.Verifier.SlotsPerEpoch)); err != nil {
 			return err
 		}
 		if c.checkpoint != current.Header {
@@ -236,7 +236,7 @@ func (c *Chain) advanceFinalizedState(path []*Entry, horizon uint64) error {
 			}
 		}
 	}
-	return advanceTo(types.MaxSlot)
+	return advanceTo(types.GetMaxPosition())
 }
 
 // applyFinalized moves the finalized state along a non-empty path. In a healthy slot the path ends at
@@ -267,7 +267,7 @@ func (c *Chain) AdoptAnchor(record *types.FinalizedRecord, block *types.SignedBl
 	if !c.CanAdoptAnchor(&block.Header, isReplayImpossible) {
 		return false, nil
 	}
-	finality := Finality{Root: block.Header.ComputeRoot(), Horizon: c.Verifier.GetEpochStart(record.GetSource().Slot), AnchorRecord: []types.FinalizedRecord{*record}}
+	finality := Finality{Root: block.Header.ComputeRoot(), Horizon: c.Verifier.GetEpochStart(record.GetSource().Position), AnchorRecord: []types.FinalizedRecord{*record}}
 	if err := c.reset(block, anchorState, finality); err != nil {
 		return false, err
 	}
@@ -281,5 +281,6 @@ func (c *Chain) AdoptAnchor(record *types.FinalizedRecord, block *types.SignedBl
 // CanAdoptAnchor reports whether an anchor block is above the head or, if no peer can serve the blocks in
 // between, above the finalized block and on another branch (SYNC-JUMP-2).
 func (c *Chain) CanAdoptAnchor(anchor *types.BlockHeader, isReplayImpossible bool) bool {
-	return anchor.Slot > c.GetHead().Header.Slot || isReplayImpossible && anchor.Slot > c.GetFinalized().Header.Slot && c.entries[anchor.ComputeRoot()] == nil
+	return anchor.Position.IsAfter(c.GetHead().Header.Position) ||
+		isReplayImpossible && anchor.Position.IsAfter(c.GetFinalized().Header.Position) && c.entries[anchor.ComputeRoot()] == nil
 }

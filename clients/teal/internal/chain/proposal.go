@@ -11,23 +11,33 @@ import (
 // SelectParent chooses the block on which to build (FC-BUILD-1). It returns nil if there is no proposal for slot.
 func (c *Chain) SelectParent(slot uint64, nowMs int64) *Entry {
 	c.ExpireCertificates(nowMs)
-	parent := c.GetHead()
-	if c.isStrandedAndDue(slot) {
+	parent := c.findCertifiedParent(slot)
+	if parent == nil && c.isStrandedAndDue(slot) {
 		parent = c.highest.entry
 	}
-	for _, cached := range c.certificates {
-		if data := &cached.certificate.Data; data.Slot+1 == slot && c.entries[data.BlockRoot] != nil {
-			parent = c.entries[data.BlockRoot]
-			break
-		}
-	}
-	if parent.Header.Slot >= slot {
+	parent = cmp.Or(parent, c.GetHead())
+	if parent.Header.GetSlot() >= slot {
 		return nil
 	}
 	return parent
 }
 
-// BuildBlock assembles an unsigned block (FC-BUILD-2 and FC-BUILD-3). It adds the cached certificates to those of
+// findCertifiedParent returns the last certified block of the slot before slot, unless the head continues it within that slot.
+func (c *Chain) findCertifiedParent(slot uint64) (parent *Entry) {
+	var highest types.Position
+	for _, cached := range c.certificates {
+		data := &cached.certificate.Data
+		if entry := c.entries[data.BlockRoot]; entry != nil && data.GetBlockSlot()+1 == slot && (parent == nil || data.Position.IsAfter(highest)) {
+			parent, highest = entry, data.Position
+		}
+	}
+	if head := c.GetHead(); parent != nil && parent != head && head.Header.GetSlot()+1 == slot && head.Header.GetSlot() == parent.Header.GetSlot() && c.isOnHeadChain(parent) {
+		return nil
+	}
+	return parent
+}
+
+// BuildBlock assembles the unsigned initial block of slot (FC-BUILD-2 and FC-BUILD-3). It adds the cached certificates to those of
 // candidates, which are preferred for their slots. The block is nil if this program lacks its version.
 func (c *Chain) BuildBlock(parent *Entry, slot uint64, candidates state.Candidates) (*types.SignedBlock, error) {
 	for _, cached := range c.certificates {
@@ -36,15 +46,16 @@ func (c *Chain) BuildBlock(parent *Entry, slot uint64, candidates state.Candidat
 	if c.highest != nil {
 		candidates.Certificates = append(candidates.Certificates, *c.highest.certificate)
 	}
-	slices.SortStableFunc(candidates.Certificates, func(a, b types.Certificate) int { return cmp.Compare(b.Data.Slot, a.Data.Slot) })
+	slices.SortStableFunc(candidates.Certificates, func(a, b types.Certificate) int { return b.Data.Position.Compare(a.Data.Position) })
 	working, err := c.openCursor(parent)
 	if err != nil {
 		return nil, err
 	}
-	if working.state.Core.GetUpgrade().GetVersion(slot) > types.LatestVersion {
+	upgrade := working.state.Core.GetUpgrade()
+	if upgrade.GetVersion(slot) > types.LatestVersion {
 		return nil, c.restoreMain()
 	}
-	block := working.state.BuildBlock(c.Verifier, parent.Root, slot, &candidates, c.ComputeRoot)
+	block := working.state.BuildBlock(c.Verifier, &parent.Header, upgrade.GetInitialPosition(slot), &candidates, c.ComputeRoot)
 	c.verifiedBlocks.Add(block.Header.ComputeRoot(), struct{}{})
 	return block, c.restoreMain()
 }
@@ -61,10 +72,10 @@ func (c *Chain) ConfirmBlock(parent *Entry, block *types.SignedBlock) error {
 }
 
 func (c *Chain) tryBlock(working *cursor, block *types.SignedBlock) error {
-	if _, err := state.CheckHeader(c.Verifier.Network, &working.entry.Header, working.state.GetSchedule(), &block.Header); err != nil {
+	if _, err := state.CheckHeader(c.Verifier.Network, &working.entry.Header, working.state.GetSchedule(&c.Verifier.Config), &block.Header); err != nil {
 		return err
 	}
-	if err := state.CheckBodyRoot(block); err != nil {
+	if err := state.CheckBody(block); err != nil {
 		return err
 	}
 	root := block.Header.ComputeRoot()

@@ -67,7 +67,7 @@ func loadCheckedState(archive Archive, header *types.BlockHeader) (*state.State,
 		return nil, err
 	}
 	if root := loaded.ComputeRoot(); root != header.StateRoot {
-		return nil, fmt.Errorf("the stored state of slot=%d has state_root=%#x, expected %#x", header.Slot, root, header.StateRoot)
+		return nil, fmt.Errorf("the stored state of position=%d has state_root=%#x, expected %#x", header.Position, root, header.StateRoot)
 	}
 	return loaded, nil
 }
@@ -81,8 +81,8 @@ func (c *Chain) restoreFinalized(archive Archive, start *types.BlockHeader) erro
 		if err != nil {
 			return fmt.Errorf("read block_root=%#x: %w", root, err)
 		}
-		if signed.Header.Slot <= start.Slot {
-			return fmt.Errorf("the stored state of slot=%d is not finalized", start.Slot)
+		if !signed.Header.Position.IsAfter(start.Position) {
+			return fmt.Errorf("the stored state of position=%d is not finalized", start.Position)
 		}
 		headers = append(headers, signed.Header)
 	}
@@ -98,7 +98,7 @@ func (c *Chain) restoreFinalized(archive Archive, start *types.BlockHeader) erro
 		if err := c.replayBlock(current, last.ComputeRoot(), (*state.State).ComputeRoot); err != nil {
 			return err
 		}
-		if last.Slot <= epochStart && (index+1 == len(headers) || headers[index+1].Slot > epochStart) {
+		if !last.Position.IsAfter(epochStart) && (index+1 == len(headers) || headers[index+1].Position.IsAfter(epochStart)) {
 			c.checkpoint = *last
 			if err := c.Store.PutCheckpointState(&Snapshot{*last, current, current.ComputeChunkRoots()}); err != nil {
 				return err
@@ -158,7 +158,7 @@ func (c *Chain) restoreHighest(archive Archive) error {
 		return fmt.Errorf("read the highest certificate: %w", err)
 	}
 	if entry := c.findLockableEntry(&certificate.Data); entry != nil {
-		c.highest = &highestCertificate{certificate, entry, certificate.Data.Slot}
+		c.highest = &highestCertificate{certificate, entry, certificate.Data.GetBlockSlot()}
 	}
 	return nil
 }
@@ -203,7 +203,7 @@ func (c *Chain) replayChecked(target *Entry) (*Entry, error) {
 			return nil, err
 		}
 		c.main.entry = entry
-		c.schedules.Add(entry.Root, c.main.state.GetSchedule())
+		c.schedules.Add(entry.Root, c.main.state.GetSchedule(&c.Verifier.Config))
 		c.committees.Add(entry.Header.SetsRoot, c.main.state.GetCommittee())
 	}
 	return nil, nil

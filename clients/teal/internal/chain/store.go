@@ -21,7 +21,7 @@ type Effects struct {
 // Finality is the persistent part of FC-FINAL-1.
 type Finality struct {
 	Root    types.Root
-	Horizon uint64
+	Horizon types.Position
 	// Record is empty at genesis, and after a checkpoint sync until a record is adopted.
 	Record []types.FinalizedRecord `max:"1"`
 	// AnchorRecord is the record of SYNC-JUMP-3 while its source is missing.

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"cmp"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
@@ -13,7 +12,7 @@ import (
 type View struct {
 	// Entries runs from the finalized block to the head.
 	Entries          []*Entry
-	FinalizedHorizon uint64
+	FinalizedHorizon types.Position
 	FinalizedEpoch   uint64
 	// Checkpoint is the checkpoint of FinalizedEpoch.
 	Checkpoint types.BlockHeader
@@ -29,14 +28,18 @@ type View struct {
 	HighestCertificate *types.Certificate
 
 	// WaitingHorizon and WaitingRoot are the horizon and the source of the waiting proof, or zero.
-	WaitingHorizon   uint64
+	WaitingHorizon   types.Position
 	WaitingRoot      types.Root
 	FinalizedMembers []types.Member
+	// HighestSlot is the highest slot of any block in the tree.
+	HighestSlot uint64
 
-	failedRoots        []types.Root
-	failedDescendants  *lru.Cache[types.Root, types.Root]
-	finalizedCommittee *committee.Committee
-	committees         *lru.Cache[types.Root, *committee.Committee]
+	// rootBeforeFinalizedSlot is the latest ancestor of the finalized block in an earlier slot.
+	rootBeforeFinalizedSlot types.Root
+	failedRoots             []types.Root
+	failedDescendants       *lru.Cache[types.Root, types.Root]
+	finalizedCommittee      *committee.Committee
+	committees              *lru.Cache[types.Root, *committee.Committee]
 }
 
 // FindVoters returns the committee that votes on data, or nil if its sets are unknown, or retired for
@@ -48,25 +51,27 @@ func (v *View) FindVoters(data *types.VoteData) *committee.Committee {
 			voters = known
 		}
 	}
-	if voters == nil || voters.IsRetiredBy(v.finalizedCommittee) && max(data.GetBlockSlot(), data.Source.Slot) > v.GetFinalized().Header.Slot {
+	if voters == nil || voters.IsRetiredBy(v.finalizedCommittee) && types.GetLater(data.GetBlockPosition(), data.Source.Position).IsAfter(v.GetFinalized().Header.Position) {
 		return nil
 	}
 	return voters
 }
 
-// IsHigherCertificate reports whether slot is above both head.justified_slot and the highest certificate's.
-func (v *View) IsHigherCertificate(slot uint64) bool {
-	return slot > v.GetHead().Header.JustifiedSlot && (v.HighestCertificate == nil || slot > v.HighestCertificate.Data.Slot)
+// IsHigherCertificate reports whether position is after both head.justified_slot and the highest certificate's.
+func (v *View) IsHigherCertificate(position types.Position) bool {
+	return position.IsAfter(v.GetHead().Header.JustifiedPosition) && (v.HighestCertificate == nil || position.IsAfter(v.HighestCertificate.Data.Position))
 }
 
 // GetView returns the current view.
 func (c *Chain) GetView() *View {
 	view := &View{
-		Entries: slices.Clip(c.headChain), FinalizedHorizon: c.finality.Horizon, FinalizedEpoch: c.Verifier.GetEpoch(c.finality.Horizon),
-		StateBytes: c.main.state.Measure() + c.shrunkBytes, Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core, HeadSchedule: c.main.state.GetSchedule(),
+		Entries: slices.Clip(c.headChain), FinalizedHorizon: c.finality.Horizon, FinalizedEpoch: c.Verifier.GetEpoch(c.finality.Horizon.GetSlot()),
+		StateBytes: c.main.state.Measure() + c.shrunkBytes, Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core,
+		HeadSchedule: c.GetHeadSchedule(), HighestSlot: c.findHighestSlot(),
 		HighestCertificate: c.GetHighestCertificate(), finalizedCommittee: c.finalizedState.GetCommittee(), committees: c.committees,
 	}
 	view.FinalizedMembers, view.failedRoots, view.failedDescendants = c.finalizedState.Core.Members, c.listFailedRoots(), c.failures.descendants
+	view.rootBeforeFinalizedSlot = c.finalizedState.Core.RecentRoots[(c.GetFinalized().Header.GetSlot()-1)%types.RecentRootCount]
 	if waiting := c.GetWaitingRecord(); waiting != nil {
 		view.IsProofWaiting, view.WaitingHorizon, view.WaitingRoot = true, c.getHorizon(waiting), waiting.GetSource().Root
 	}
@@ -74,6 +79,16 @@ func (c *Chain) GetView() *View {
 		view.Record = &c.finality.Record[0]
 	}
 	return view
+}
+
+func (c *Chain) findHighestSlot() uint64 {
+	slot := c.GetHead().Header.GetSlot()
+	if len(c.entries) > len(c.headChain) {
+		for _, entry := range c.entries {
+			slot = max(slot, entry.Header.GetSlot())
+		}
+	}
+	return slot
 }
 
 // IsCurrent reports whether view still describes the chain.
@@ -96,31 +111,43 @@ func (v *View) HasFailed(root types.Root) bool {
 	return slices.Contains(v.failedRoots, root)
 }
 
+// HasHeaderFailed is HasFailed for a header, which it hashes only if some block has failed.
+func (v *View) HasHeaderFailed(header *types.BlockHeader) bool {
+	return len(v.failedRoots) > 0 && v.HasFailed(header.ComputeRoot())
+}
+
+// IsSlotFinalized reports whether slot is at most the finalized block's, and no further block of it can become final (PROOF-CLOSED-1).
+func (v *View) IsSlotFinalized(slot uint64) bool {
+	finalized := v.GetFinalized().Header.Position
+	return slot < finalized.GetSlot() || slot == finalized.GetSlot() && (!finalized.IsSegment() || v.FinalizedHorizon.GetSlot() > slot)
+}
+
 // GetHead returns the head.
 func (v *View) GetHead() *Entry { return v.Entries[len(v.Entries)-1] }
 
 // GetFinalized returns the finalized block.
 func (v *View) GetFinalized() *Entry { return v.Entries[0] }
 
-// FindSlot returns the index of the first entry at or after slot, and whether it is at slot.
-func (v *View) FindSlot(slot uint64) (int, bool) {
-	return slices.BinarySearchFunc(v.Entries, slot, func(entry *Entry, slot uint64) int { return cmp.Compare(entry.Header.Slot, slot) })
+// FindPosition returns the index of the first entry that is not before position, and whether it is at position.
+func (v *View) FindPosition(position types.Position) (int, bool) {
+	index, found := slices.BinarySearchFunc(v.Entries, position, func(entry *Entry, target types.Position) int { return entry.Header.Position.Compare(target) })
+	return index, found && v.Entries[index].Header.Position == position
 }
 
-// BuildLocator lists the roots among which a peer finds a common ancestor, by descending slot (SYNC-FETCH-2).
+// BuildLocator lists the roots among which a peer finds a common ancestor, by descending position (SYNC-FETCH-2).
 // They include the oldest block that a peer with earliestSlot can have, and anchor unless that is nil.
 func (v *View) BuildLocator(earliestSlot uint64, anchor *Entry) (locator []types.Root) {
 	entries := []*Entry{v.GetFinalized()}
 	for distance := 0; distance < len(v.Entries)-1; distance = max(1, 2*distance) {
 		entries = append(entries, v.Entries[len(v.Entries)-1-distance])
 	}
-	if index, _ := v.FindSlot(earliestSlot); index < len(v.Entries) {
+	if index, _ := v.FindPosition(types.NewPlainPosition(min(earliestSlot, types.SegmentBase-1))); index < len(v.Entries) {
 		entries = append(entries, v.Entries[index])
 	}
 	if anchor != nil {
 		entries = append(entries, anchor)
 	}
-	slices.SortStableFunc(entries, func(a, b *Entry) int { return cmp.Compare(b.Header.Slot, a.Header.Slot) })
+	slices.SortStableFunc(entries, func(a, b *Entry) int { return b.Header.Position.Compare(a.Header.Position) })
 	for _, entry := range slices.Compact(entries) {
 		locator = append(locator, entry.Root)
 	}

@@ -116,13 +116,15 @@ func HoldsTwoThirds(groupIDs []uint64, set []types.SetEntry) bool {
 	return isTwoThirds(stake, total)
 }
 
-// GetSigners returns the ascending group ids of a well-formed certificate's signers.
-func (c *Committee) GetSigners(certificate *types.Certificate) []uint64 {
-	var groupIDs []uint64
-	for index := range c.Entries {
-		if certificate.Commit.Bits.Get(index) || certificate.Plain.Bits.Get(index) {
-			groupIDs = append(groupIDs, c.Entries[index].GroupID)
-		}
+// GetSigners returns the ascending ids of the groups that signed any of the well-formed certificates.
+func (c *Committee) GetSigners(certificates ...types.Certificate) (groupIDs []uint64) {
+	signers := ssz.NewBitlist(len(c.Entries))
+	for index := range certificates {
+		signers.SetAll(certificates[index].Commit.Bits)
+		signers.SetAll(certificates[index].Plain.Bits)
+	}
+	for index := range signers.Indices() {
+		groupIDs = append(groupIDs, c.Entries[index].GroupID)
 	}
 	return groupIDs
 }
@@ -182,3 +184,12 @@ func (c *Committee) GetMemberWeight(member uint64) uint64 { return c.memberWeigh
 
 // ListStakedMembers returns the members that have a committee entry, ascending.
 func (c *Committee) ListStakedMembers() []uint64 { return slices.Sorted(maps.Keys(c.memberWeights)) }
+
+// ListMemberStakes returns the stake in the active set of each member, by index, up to the last one that has any.
+func (c *Committee) ListMemberStakes() (stakes []uint64) {
+	for member, stake := range c.memberStakes {
+		stakes = append(stakes, make([]uint64, max(0, int(member)+1-len(stakes)))...)
+		stakes[member] = stake
+	}
+	return stakes
+}

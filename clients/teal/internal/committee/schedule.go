@@ -16,15 +16,58 @@ import (
 type Schedule struct {
 	*Committee
 	Upgrade types.Upgrade
+	// SegmentLimit is N of STF-INTERVAL-1, and BlockLimit the most transfers of a slot.
+	SegmentLimit, BlockLimit int
 
+	position      types.Position
 	justifiedSlot uint64
 	missed        []uint8
-	blockLimit    uint64 // 0 in the base shape.
+	groups        []types.Group
+	// slotSegmentCount and slotTransferCount are those of the slot of position.
+	slotSegmentCount, slotTransferCount int
 }
 
 // NewSchedule returns the schedule of core, whose committee is voters.
-func NewSchedule(voters *Committee, core *types.StateCore) *Schedule {
-	return &Schedule{voters, core.GetUpgrade(), core.Justified.Slot, core.Missed, core.BlockLimit}
+func NewSchedule(config *types.Config, voters *Committee, core *types.StateCore) *Schedule {
+	return &Schedule{
+		Committee: voters, Upgrade: core.GetUpgrade(), SegmentLimit: core.GetSegmentLimit(config), BlockLimit: core.GetBlockLimit(config),
+		position: core.Position, justifiedSlot: core.Justified.Position.GetSlot(), missed: core.Missed, groups: core.Groups,
+		slotSegmentCount: int(core.SlotSegmentCount), slotTransferCount: int(core.SlotTransferCount),
+	}
+}
+
+// IsNextPosition reports whether a child may have position (STF-HEADER-2).
+func (s *Schedule) IsNextPosition(position types.Position) bool {
+	slot, parent := position.GetSlot(), s.position
+	switch {
+	case position.Encoded >= types.MaxSlot || !position.IsAfter(parent):
+		return false
+	case !s.Upgrade.GetVersion(slot).HasSegments():
+		return !position.IsSegment()
+	case !position.IsSegment() || slot == 0:
+		return false
+	case slot > parent.GetSlot():
+		return position.GetNumber() == 1 && (position.GetView() == 0 || s.SegmentLimit > 1)
+	case s.slotSegmentCount >= s.SegmentLimit:
+		return false
+	case position.GetView() == parent.GetView():
+		return position.GetNumber() == parent.GetNumber()+1
+	}
+	return position.GetNumber() == 1
+}
+
+// GetChildProposer returns the group that proposes the child of parent at position, and its key (SET-7).
+func (s *Schedule) GetChildProposer(genesisRoot types.Root, parent *types.BlockHeader, position types.Position) (uint64, *types.BLSKey) {
+	var groupID uint64
+	switch slot, view := position.GetSlot(), position.GetView(); {
+	case slot == parent.GetSlot() && view == parent.Position.GetView():
+		groupID = parent.Proposer // It may have left the sets since.
+	case view == 0:
+		groupID = s.GetProposer(genesisRoot, slot).GroupID
+	default:
+		groupID = s.drawPresentEntry(genesisRoot, slot+view, 1).GroupID
+	}
+	return groupID, &s.groups[groupID].PublicKey
 }
 
 // iterateDraws yields the draws of SET-3 for a slot, in order.
@@ -51,10 +94,15 @@ func (s *Schedule) drawEntry(seed [32]byte) *types.SetEntry {
 
 // GetProposer returns the set entry that proposes in slot (SET-3).
 func (s *Schedule) GetProposer(genesisRoot types.Root, slot uint64) *types.SetEntry {
+	return s.drawPresentEntry(genesisRoot, slot, types.MaxMissed)
+}
+
+// drawPresentEntry returns the first draw for slot that has missed fewer than missedLimit certificates.
+func (s *Schedule) drawPresentEntry(genesisRoot types.Root, slot uint64, missedLimit uint8) *types.SetEntry {
 	skipsAbsent := s.Upgrade.GetVersion(slot).SkipsAbsentProposers() && slot <= s.justifiedSlot+types.MaxCertificateAge
 	var first *types.SetEntry
 	for entry := range s.iterateDraws(genesisRoot, slot) {
-		if !skipsAbsent || s.missed[entry.GroupID] < types.MaxMissed {
+		if !skipsAbsent || s.missed[entry.GroupID] < missedLimit {
 			return entry
 		}
 		first = cmp.Or(first, entry)
@@ -73,7 +121,10 @@ func (s *Schedule) ListPossibleProposers(genesisRoot types.Root, slot uint64) (g
 	return groupIDs
 }
 
-// GetBlockLimit returns the most transfers that a child may have.
-func (s *Schedule) GetBlockLimit(config *types.Config) uint64 {
-	return cmp.Or(s.blockLimit, config.MaxTransfersPerBlock)
+// GetTransferRoom returns the most transfers that a child in slot may have (STF-TRANSFER-1).
+func (s *Schedule) GetTransferRoom(slot uint64) int {
+	if slot != s.position.GetSlot() {
+		return s.BlockLimit
+	}
+	return s.BlockLimit - s.slotTransferCount
 }

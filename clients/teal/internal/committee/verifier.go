@@ -174,7 +174,7 @@ func (v *Verifier) VerifyCertificate(committee *Committee, certificate *types.Ce
 			certificate.Commit.Bits.Count()+certificate.Plain.Bits.Count(), len(committee.Entries))
 	}
 	if !v.VerifyBothAggregates(committee, certificate) {
-		return types.Reject("STF-CERT-6", types.CodeBadCertificateSignature, "an aggregate for slot=%d does not verify", certificate.Data.Slot)
+		return types.Reject("STF-CERT-6", types.CodeBadCertificateSignature, "an aggregate for position=%d does not verify", certificate.Data.Position)
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ import (
 
 const (
 	goodbyeTimeout = time.Second
-	// A connection is closed past this many unsent frames: a signer's by SERVE-8. A link may get one
+	// A connection is closed past this many unsent frames: a signer's, for each segment of a slot, by SERVE-8. A link may get one
 	// vote of each own group at once.
 	maxQueuedSignerFrames = 64
 	maxQueuedLinkFrames   = 2048
@@ -105,14 +105,14 @@ func (c *Connection) SendFrame(frame []byte) {
 }
 
 func (c *Connection) queueFrame(frame []byte) {
-	limit := maxQueuedSignerFrames
+	limit := maxQueuedSignerFrames * c.port.handler.GetSegmentLimit()
 	if c.isLink.Load() {
 		limit = maxQueuedLinkFrames
 	}
 	switch {
 	case c.isClosing:
 		return
-	case len(c.queued) == limit:
+	case len(c.queued) >= limit:
 		c.Abort()
 		return
 	}

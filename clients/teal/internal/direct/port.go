@@ -42,6 +42,8 @@ var errBlocked = errors.New("the key is blocked")
 
 // Handler is the node behind a Port. Only ServeDirect may block.
 type Handler interface {
+	// GetSegmentLimit returns N of the head state. It does not block.
+	GetSegmentLimit() int
 	GetHello() *wire.Hello
 	IsBlocked(key types.EdKey) bool
 	CheckCredential(credential *wire.SignedCredential, role uint8, subject [32]byte) error

@@ -91,7 +91,10 @@ func (b *Broker) CloseReorgStreams() {
 
 // PublishImport sends the event for an imported block.
 func (b *Broker) PublishImport(entry *chain.Entry) {
-	b.publish(topicBlock, fields{"slot": jsontext.Uint(entry.Header.Slot), "block": jsontext.FormatRoot(entry.Root), "execution_optimistic": false})
+	b.publish(topicBlock, fields{
+		"slot": jsontext.Uint(entry.Header.GetSlot()), "position": jsontext.Uint(entry.Header.Position.Encoded),
+		"block": jsontext.FormatRoot(entry.Root), "execution_optimistic": false,
+	})
 }
 
 // PublishHead sends the events for a head change.
@@ -99,15 +102,17 @@ func (b *Broker) PublishHead(event chain.HeadEvent) {
 	old, head := event.Old, event.New
 	if event.IsReorg() {
 		b.publish(topicReorg, fields{
-			"slot": jsontext.Uint(head.Header.Slot), "depth": jsontext.Uint(old.Header.Slot - event.Ancestor.Header.Slot),
+			"slot": jsontext.Uint(head.Header.GetSlot()), "position": jsontext.Uint(head.Header.Position.Encoded),
+			"depth":          jsontext.Uint(old.Header.GetSlot() - event.Ancestor.Header.GetSlot()),
 			"old_head_block": jsontext.FormatRoot(old.Root), "new_head_block": jsontext.FormatRoot(head.Root),
 			"old_head_state": jsontext.FormatRoot(old.Header.StateRoot), "new_head_state": jsontext.FormatRoot(head.Header.StateRoot),
-			"epoch": jsontext.Uint(b.network.GetEpoch(head.Header.Slot)), "execution_optimistic": false,
+			"epoch": jsontext.Uint(b.network.GetEpoch(head.Header.GetSlot())), "execution_optimistic": false,
 		})
 	}
 	genesisRoot := jsontext.FormatRoot(b.network.GenesisRoot)
 	b.publish(topicHead, fields{
-		"slot": jsontext.Uint(head.Header.Slot), "block": jsontext.FormatRoot(head.Root), "state": jsontext.FormatRoot(head.Header.StateRoot),
+		"slot": jsontext.Uint(head.Header.GetSlot()), "position": jsontext.Uint(head.Header.Position.Encoded),
+		"block": jsontext.FormatRoot(head.Root), "state": jsontext.FormatRoot(head.Header.StateRoot),
 		"epoch_transition": event.IsEpochTransition, "previous_duty_dependent_root": genesisRoot, "current_duty_dependent_root": genesisRoot,
 		"execution_optimistic": false,
 	})
@@ -123,7 +128,8 @@ func (b *Broker) PublishFinality(old, view *chain.View) {
 	}
 	if finalized := view.GetFinalized(); finalized != old.GetFinalized() {
 		b.publish(topicFinalizedBlock, fields{
-			"slot": jsontext.Uint(finalized.Header.Slot), "block": jsontext.FormatRoot(finalized.Root),
+			"slot": jsontext.Uint(finalized.Header.GetSlot()), "position": jsontext.Uint(finalized.Header.Position.Encoded),
+			"block": jsontext.FormatRoot(finalized.Root),
 			"state": jsontext.FormatRoot(finalized.Header.StateRoot), "height": jsontext.Uint(finalized.Header.Height),
 		})
 	}

@@ -155,11 +155,18 @@ func (i *Injector) FilterGridFrame(frame []byte, ownMember, targetMember uint64)
 func (i *Injector) FilterStatus(status *wire.Status) *wire.Status {
 	if i.getSettings().LieToPeers {
 		status.ClockMs += uint64(time.Hour.Milliseconds())
-		status.Head.JustifiedSlot += exaggeration
+		status.Head.JustifiedPosition = exaggeratePosition(status.Head.JustifiedPosition)
 		status.Head.Height += exaggeration
-		status.FinalizedHorizon += exaggeration
+		status.FinalizedHorizon = exaggeratePosition(status.FinalizedHorizon)
 	}
 	return status
+}
+
+func exaggeratePosition(position types.Position) types.Position {
+	if position.IsSegment() {
+		return types.NewSegmentPosition(position.GetSlot()+exaggeration, position.GetView(), position.GetNumber())
+	}
+	return types.NewPlainPosition(position.GetSlot() + exaggeration)
 }
 
 // IsUnresponsive implements the unanswered requests of lie_to_peers.
@@ -181,7 +188,7 @@ func (i *Injector) EncodeOffer(offer wire.Offer) []byte {
 	}
 	offer.Header = i.FilterSignerHeader(offer.Header)
 	offer.Data.BlockRoot = offer.Header.ComputeRoot()
-	return append(wire.EncodeFrame(wire.KindOffer, &offer), wire.EncodeFrame(wire.KindCertified, &wire.Certified{Slot: offer.Data.Slot, BlockRoot: offer.Data.BlockRoot})...)
+	return append(wire.EncodeFrame(wire.KindOffer, &offer), wire.EncodeFrame(wire.KindCertified, &wire.Certified{Position: offer.Data.Position, BlockRoot: offer.Data.BlockRoot})...)
 }
 
 // IsCensored implements censor_member.

@@ -17,12 +17,28 @@ type acceptedHeader struct {
 
 // listAccepted returns the headers accepted on topic for the slot and the proposer of header.
 func (v *Validator) listAccepted(topic string, header *types.BlockHeader) (headers []types.BlockHeader) {
-	for _, accepted := range v.headers[groupSlot{header.Proposer, header.Slot}] {
+	for _, accepted := range v.headers[groupSlot{header.Proposer, header.GetSlot()}] {
 		if accepted.topic == topic {
 			headers = append(headers, accepted.signed.Header)
 		}
 	}
 	return headers
+}
+
+// isSurplus reports whether topic has had header, or header is a second one for its position and its proposer has
+// already had such a one in this slot. One pair suffices as evidence (GOSSIP-BLOCK-3).
+func (v *Validator) isSurplus(topic string, header *types.BlockHeader) bool {
+	accepted, isTaken := v.listAccepted(topic, header), map[types.Position]bool{}
+	for index := range accepted {
+		isTaken[accepted[index].Position] = true
+	}
+	return slices.Contains(accepted, *header) || isTaken[header.Position] && len(accepted) > len(isTaken)
+}
+
+// isStaleViewChange reports whether header changes the view on a parent that the head has passed (GOSSIP-BLOCK-7).
+func (v *Validator) isStaleViewChange(header *types.BlockHeader) bool {
+	head := &v.chain.GetHead().Header
+	return header.Position.IsViewChange() && cmp.Or(header.JustifiedPosition.Compare(head.JustifiedPosition), cmp.Compare(header.Height, head.Height)) < 0
 }
 
 // IsManifestAccepted reports whether a manifest with this header was accepted.
@@ -40,14 +56,16 @@ func (v *Validator) validateManifest(manifest *types.BlockManifest, nowMs int64)
 
 func (v *Validator) validateBlock(topic string, block *types.SignedBlock, nowMs int64) error {
 	header := &block.Header
-	accepted, parent := v.listAccepted(topic, header), v.chain.GetEntry(header.ParentRoot)
+	parent := v.chain.GetEntry(header.ParentRoot)
 	switch {
-	case v.verifier.IsFuture(header.Slot, nowMs):
-		return Ignore("GOSSIP-BLOCK-1", types.CodeFutureSlot, "slot=%d is in the future", header.Slot)
-	case header.Slot <= v.chain.GetFinalized().Header.Slot || v.verifier.IsOlderThan(header.Slot, maxAgeSlots, nowMs):
-		return Ignore("GOSSIP-BLOCK-2", types.CodeOldSlot, "slot=%d is finalized or more than %d slots old", header.Slot, maxAgeSlots)
-	case len(accepted) == 2 || slices.Contains(accepted, *header):
-		return Ignore("GOSSIP-BLOCK-3", types.CodeDuplicate, "this block or two others of proposer=%d were accepted for slot=%d", header.Proposer, header.Slot)
+	case v.verifier.IsFuture(header.GetSlot(), nowMs):
+		return Ignore("GOSSIP-BLOCK-1", types.CodeFutureSlot, "slot=%d is in the future", header.GetSlot())
+	case !header.Position.IsAfter(v.chain.GetFinalized().Header.Position) || v.verifier.IsOlderThan(header.GetSlot(), maxAgeSlots, nowMs):
+		return Ignore("GOSSIP-BLOCK-2", types.CodeOldSlot, "position=%d is finalized or more than %d slots old", header.Position, maxAgeSlots)
+	case v.isSurplus(topic, header):
+		return Ignore("GOSSIP-BLOCK-3", types.CodeDuplicate, "this block or an equivocation of proposer=%d was accepted for slot=%d", header.Proposer, header.GetSlot())
+	case v.isStaleViewChange(header):
+		return Ignore("GOSSIP-BLOCK-7", types.CodeStaleViewChange, "the view change at position=%d ranks below the head", header.Position)
 	case parent == nil:
 		v.chain.ExpireCertificates(nowMs)
 		if err := v.chain.NoteFailedDescendant(block); err != nil {
@@ -57,14 +75,14 @@ func (v *Validator) validateBlock(topic string, block *types.SignedBlock, nowMs 
 	}
 	schedule := v.chain.FindSchedule(parent)
 	if schedule == nil {
-		return Ignore("GOSSIP-BLOCK-5", types.CodeUnknownSets, "the schedule after slot=%d is no longer in memory", parent.Header.Slot)
+		return Ignore("GOSSIP-BLOCK-5", types.CodeUnknownSets, "the schedule after position=%d is no longer in memory", parent.Header.Position)
 	}
 	if err := state.CheckSigned(v.verifier, &parent.Header, schedule, block); types.GetCode(err) == types.CodeUnsupportedVersion {
 		return ignored{err}
 	} else if err != nil {
 		return err
 	}
-	if count, limit := uint64(len(block.Body.Results)), schedule.GetBlockLimit(&v.verifier.Config); topic == TopicManifest && count > limit {
+	if count, limit := len(block.Body.Results), schedule.GetTransferRoom(header.GetSlot()); topic == TopicManifest && count > limit {
 		return types.Reject("GOSSIP-MANIFEST-3", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", count, limit)
 	}
 	v.recordHeader(topic, block.GetSignedHeader())
@@ -72,9 +90,10 @@ func (v *Validator) validateBlock(topic string, block *types.SignedBlock, nowMs 
 }
 
 func (v *Validator) recordHeader(topic string, signed types.SignedBlockHeader) {
-	key := groupSlot{signed.Header.Proposer, signed.Header.Slot}
+	key := groupSlot{signed.Header.Proposer, signed.Header.GetSlot()}
 	v.headers[key] = append(v.headers[key], acceptedHeader{topic, signed})
-	if first := v.headers[key][0].signed; first.Header != signed.Header {
+	index := slices.IndexFunc(v.headers[key], func(other acceptedHeader) bool { return other.signed.Header.Position == signed.Header.Position })
+	if first := v.headers[key][index].signed; first.Header != signed.Header {
 		v.discovered = append(v.discovered, Publication{TopicBlockEvidence, &types.BlockEvidence{First: first, Second: signed}})
 	}
 }
@@ -82,7 +101,7 @@ func (v *Validator) recordHeader(topic string, signed types.SignedBlockHeader) {
 // NoteSignedHeader compares a correctly signed header, however it arrived, with the others (SYNC-FETCH-6).
 func (v *Validator) NoteSignedHeader(signed types.SignedBlockHeader) {
 	const noTopic = ""
-	if known := v.listAccepted(noTopic, &signed.Header); len(known) < 2 && !slices.Contains(known, signed.Header) {
+	if !v.isSurplus(noTopic, &signed.Header) {
 		v.recordHeader(noTopic, signed)
 	}
 }

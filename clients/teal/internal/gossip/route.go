@@ -25,7 +25,7 @@ func (v *Validator) ValidateRoute(signed *wire.SignedRoute, checksProposer bool,
 	if v.verifier.IsOlderThan(route.Slot, 0, nowMs) || route.Slot >= v.getNextSlot(nowMs)+routeLookaheadSlots {
 		return Ignore("GOSSIP-ROUTE-1", types.CodeWrongRouteSlot, "slot=%d, expected clock_slot=%d to %d slots later", route.Slot, v.verifier.GetSlotAt(nowMs), routeLookaheadSlots)
 	}
-	proposers := head.GetSchedule().ListPossibleProposers(v.verifier.GenesisRoot, route.Slot)
+	proposers := v.chain.GetHeadSchedule().ListPossibleProposers(v.verifier.GenesisRoot, route.Slot)
 	if checksProposer && !slices.Contains(proposers, route.GroupID) || route.GroupID >= uint64(len(head.Core.Groups)) {
 		return Ignore("GOSSIP-ROUTE-2", types.CodeWrongProposer, "group_id=%d, expected one of %d", route.GroupID, proposers)
 	}
@@ -60,7 +60,7 @@ func (v *Validator) GetRoutes(firstSlot uint64) (routes []*wire.SignedRoute) {
 
 // GetProposerRoute returns the kept route of a slot's proposer by the head state. It has no node if none is kept.
 func (v *Validator) GetProposerRoute(slot uint64) wire.Route {
-	groupID := v.chain.GetHeadState().GetSchedule().GetProposer(v.verifier.GenesisRoot, slot).GroupID
+	groupID := v.chain.GetHeadSchedule().GetProposer(v.verifier.GenesisRoot, slot).GroupID
 	if held := v.routes[groupSlot{groupID, slot}]; held != nil {
 		return held.latest.Route
 	}

@@ -76,7 +76,7 @@ type Publication struct {
 	Message any
 }
 
-// groupSlot identifies what one group may sign once.
+// groupSlot identifies one group in one slot.
 type groupSlot struct{ groupID, slot uint64 }
 
 // Validator holds the accepted messages of the last 32 slots.

@@ -68,7 +68,7 @@ func (p *Pool) adoptCertificate(current *round, votes *wire.PointCertificate, or
 	p.actions = append(p.actions, action)
 	if current.data.IsFinalize() {
 		current.claims = nil
-	} else if p.chain.HeadSchedule.Upgrade.GetVersion(current.data.Slot).HasBlockFinality() {
+	} else if p.chain.HeadSchedule.Upgrade.GetVersion(current.data.GetBlockSlot()).HasBlockFinality() {
 		p.startRequests(current.data.ToFinalize())
 	}
 }
@@ -104,7 +104,7 @@ func (p *Pool) receiveCertificateRequest(current *round, origin *Origin) {
 }
 
 func (e BlockImported) applyTo(p *Pool) {
-	if !p.Verifier.IsOlderThan(e.Data.Slot, maxImportAgeSlots, p.now.UnixMs) {
+	if !p.Verifier.IsOlderThan(e.Data.GetBlockSlot(), maxImportAgeSlots, p.now.UnixMs) {
 		p.startRequests(e.Data)
 	}
 }
@@ -118,11 +118,11 @@ func (p *Pool) startRequests(data types.VoteData) {
 
 // getRequestTime returns when the next requests of GRID-CERT-2 are due, or the zero time.
 func (p *Pool) getRequestTime(current *round) time.Time {
-	reachedSlot := p.chain.Head.Source.Slot
+	reached := p.chain.Head.Source.Position
 	if current.data.IsFinalize() {
-		reachedSlot = p.chain.FinalizedHorizon
+		reached = p.chain.FinalizedHorizon
 	}
-	if current.certificate != nil || current.requestsFrom.IsZero() || current.requestCount == len(requestTicks) || reachedSlot >= current.data.GetBlockSlot() {
+	if current.certificate != nil || current.requestsFrom.IsZero() || current.requestCount == len(requestTicks) || !reached.IsBefore(current.data.GetBlockPosition()) {
 		return time.Time{}
 	}
 	return current.requestsFrom.Add(requestTicks[current.requestCount] * p.tick)

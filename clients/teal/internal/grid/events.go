@@ -63,10 +63,11 @@ type VoteSubmitted struct {
 
 // ChainChanged has all that the pool knows of the chain. It must be the first event.
 type ChainChanged struct {
-	IsReady          bool
-	Head             types.VoteData
-	HeadSchedule     *committee.Schedule
-	FinalizedHorizon uint64
+	IsReady      bool
+	Head         types.VoteData
+	HeadSchedule *committee.Schedule
+	// FinalizedPosition is that of the finalized block.
+	FinalizedPosition, FinalizedHorizon types.Position
 	// FindCommittee returns nil if the sets of data are unknown or retired. It must not block.
 	FindCommittee func(data *types.VoteData) *committee.Committee
 }
@@ -131,7 +132,7 @@ type Certified struct {
 // Recollected has the verified certificate that a proposal should include.
 type Recollected struct{ Certificate *types.Certificate }
 
-// EvidenceFound has two verified votes of one group for one slot.
+// EvidenceFound has two verified votes of one group for one position.
 type EvidenceFound struct{ Evidence *types.VoteEvidence }
 
 func (Send) isAction()           {}

@@ -42,7 +42,7 @@ func (r *round) getLastVoteTime() time.Time { return r.ownVotes[len(r.ownVotes)-
 // findBlockRound returns the round with own votes that a finalize round follows, or nil.
 func (p *Pool) findBlockRound(finalize *round) *round {
 	for _, other := range p.rounds {
-		if len(other.ownVotes) > 0 && other.data.Slot+types.MaxSlot == finalize.data.Slot && other.data.ToFinalize() == finalize.data {
+		if len(other.ownVotes) > 0 && other.data.Position == finalize.data.GetBlockPosition() && other.data.ToFinalize() == finalize.data {
 			return other
 		}
 	}
@@ -57,13 +57,13 @@ func (p *Pool) listExpectedVotes(current *round) (expected []*claim) {
 		}
 		return nil
 	}
-	var latestSlot uint64
+	var latest types.Position
 	for _, other := range p.rounds {
-		switch slot := other.data.Slot; {
-		case slot >= current.data.Slot || len(other.ownVotes) == 0:
-		case slot > latestSlot:
-			latestSlot, expected = slot, other.ownVotes
-		case slot == latestSlot:
+		switch position := other.data.Position; {
+		case other.data.IsFinalize() || !position.IsBefore(current.data.Position) || len(other.ownVotes) == 0:
+		case position.IsAfter(latest):
+			latest, expected = position, other.ownVotes
+		case position == latest:
 			expected = slices.Concat(expected, other.ownVotes)
 		}
 	}

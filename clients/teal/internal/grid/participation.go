@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Without a certificate, the first eagerPollCount slots have a poll, and then those with a new head and every pollIntervalSlots-th.
+	// Without a certificate, the first eagerPollCount slots have a poll, and then every pollIntervalSlots-th.
 	eagerPollCount    = 2
 	pollIntervalSlots = 4
 )
@@ -19,26 +19,12 @@ type participation struct {
 	observations []VotersObserved // The latest two, oldest first.
 	pollCount    int
 	lastPollSlot int64
-	lastPollRoot types.Root
-	votedSlot    uint64
 }
 
 func (e VotersObserved) applyTo(p *Pool) {
 	observations := append(p.participation.observations, e)
 	p.participation.observations = observations[max(0, len(observations)-2):]
-	var votedStake uint64
-	for _, entry := range p.chain.HeadSchedule.Sets.Active {
-		if containsGroup(e.GroupIDs, entry.GroupID) {
-			votedStake += entry.Stake
-		}
-	}
-	if votedStake > p.chain.HeadSchedule.GetActiveStake()/3 {
-		p.participation.votedSlot = max(p.participation.votedSlot, e.BlockSlot)
-	}
 }
-
-// GetVotedSlot returns the highest slot of a block for which more than a third of the stake was observed to vote (GRID-ABSENT-3).
-func (p *Pool) GetVotedSlot() uint64 { return p.participation.votedSlot }
 
 // ListAbsent returns the absent entries of the head's active and pending sets, and the stakes of the weaker set.
 func (p *Pool) ListAbsent() (absent []types.SetEntry, absentStake, totalStake uint64) {
@@ -71,20 +57,20 @@ func (p *Pool) isAbsent(groupID uint64) bool {
 // pollVoters finds out who still votes while there is no certificate to show it.
 func (p *Pool) pollVoters() {
 	head, clockSlot, polls := p.chain.Head, p.getClockSlot(), &p.participation
-	if !p.chain.IsReady || head.Slot == 0 || int64(head.Slot) >= clockSlot || p.isExpired(head) {
+	if !p.chain.IsReady || head.Position.IsZero() || int64(head.GetBlockSlot()) >= clockSlot || p.isExpired(head) {
 		return
 	}
 	current := p.openRound(head)
-	if current.certificate != nil || p.chain.FinalizedHorizon >= head.Slot {
+	if current.certificate != nil || !p.chain.FinalizedHorizon.IsBefore(head.Position) {
 		polls.pollCount = 0
 		return
 	}
-	if polls.pollCount >= eagerPollCount && head.BlockRoot == polls.lastPollRoot && clockSlot < polls.lastPollSlot+pollIntervalSlots {
+	if polls.pollCount >= eagerPollCount && clockSlot < polls.lastPollSlot+pollIntervalSlots {
 		return
 	}
 	current.isPolled = true
 	polls.pollCount++
-	polls.lastPollSlot, polls.lastPollRoot = clockSlot, head.BlockRoot
+	polls.lastPollSlot = clockSlot
 	for _, member := range p.chain.HeadSchedule.ListStakedMembers() {
 		p.sendFrame(wire.KindSumRequest, &head, p.sampleLinks(1, func(link *Origin) bool { return p.isForeign(link) && link.Entry.Member == member })...)
 	}
@@ -104,5 +90,5 @@ func (p *Pool) observeRound(current *round) {
 	for index := range bits.Indices() {
 		groupIDs = append(groupIDs, current.voters.Entries[index].GroupID)
 	}
-	VotersObserved{BlockSlot: current.data.Slot, GroupIDs: groupIDs, Committee: current.voters}.applyTo(p)
+	VotersObserved{BlockSlot: current.data.GetBlockSlot(), GroupIDs: groupIDs, Committee: current.voters}.applyTo(p)
 }

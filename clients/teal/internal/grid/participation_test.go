@@ -3,10 +3,8 @@ package grid
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
-	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -31,29 +29,5 @@ func TestAbsenceCoversThePendingSetAndReportsTheWeakerSet(t *testing.T) {
 		if _, absentStake, totalStake := f.ListAbsent(); absentStake != test.absentStake || totalStake != test.totalStake {
 			t.Errorf("observation=%d: absent_stake=%d of %d, expected %d of %d", index, absentStake, totalStake, test.absentStake, test.totalStake)
 		}
-	}
-}
-
-func TestVotedSlotFollowsEachNewHeadThatMoreThanAThirdVotesFor(t *testing.T) {
-	f := newFixture(t) // Each of the three own groups has a sixth of the stake.
-	for index, test := range []struct{ voterCount, expectedSlot uint64 }{{2, 0}, {3, 2}, {3, 3}, {3, 4}, {2, 4}, {3, 6}} {
-		changed := f.chain
-		changed.Head = f.builder.SignVote(0, true).Vote.Data
-		f.handleEvent(changed)
-		for groupID := range test.voterCount {
-			f.submitVote(groupID, changed.Head, true)
-		}
-		f.clock = time.UnixMilli(f.Verifier.GetSlotStartMs(int64(index + 2)))
-		f.handleEvent(SlotStarted{})
-		f.clock = f.clock.Add(f.Verifier.GetDuration(1) / 2)
-		f.handleEvent(TimerExpired{})
-		if slot := f.GetVotedSlot(); slot != test.expectedSlot {
-			t.Errorf("head_slot=%d: voted_slot=%d, expected %d", changed.Head.Slot, slot, test.expectedSlot)
-		}
-		f.builder.Extend(1, state.Candidates{}, nil)
-	}
-	f.handleEvent(VotersObserved{BlockSlot: 1, GroupIDs: []uint64{0, 1, 2, 3}, Committee: f.chain.HeadSchedule.Committee})
-	if slot := f.GetVotedSlot(); slot != 6 {
-		t.Errorf("voted_slot=%d after an older certificate, expected 6", slot)
 	}
 }

@@ -44,7 +44,7 @@ type Pool struct {
 	// rounds is in the order of creation, so that equal events give equal actions.
 	rounds       []*round
 	roundsByData map[types.VoteData]*round
-	votes        map[groupSlot][]*vote
+	votes        map[groupPosition][]*vote
 
 	period        uint64
 	listedKeys    map[types.EdKey]bool
@@ -58,7 +58,7 @@ type Pool struct {
 func NewPool(parameters Parameters) *Pool {
 	return &Pool{
 		Parameters: parameters, tick: parameters.Verifier.GetDuration(1) / ticksPerSlot, period: 1,
-		roundsByData: map[types.VoteData]*round{}, votes: map[groupSlot][]*vote{}, listedKeys: map[types.EdKey]bool{},
+		roundsByData: map[types.VoteData]*round{}, votes: map[groupPosition][]*vote{}, listedKeys: map[types.EdKey]bool{},
 	}
 }
 
@@ -127,6 +127,9 @@ func (e ChainChanged) applyTo(p *Pool) {
 	}
 	p.chain = e
 	for _, current := range p.rounds {
+		if position := current.data.GetBlockPosition(); current.dropTime.IsZero() && !position.IsInitial() && e.FinalizedPosition.IsAfter(position) {
+			current.dropTime = p.now.Monotonic.Add(p.Verifier.GetDuration(1))
+		}
 		if current.voters == nil || !current.deadline.IsZero() {
 			p.touchRound(current)
 		}
@@ -134,8 +137,8 @@ func (e ChainChanged) applyTo(p *Pool) {
 }
 
 func (SlotStarted) applyTo(p *Pool) {
-	p.dropRounds(func(current *round) bool { return p.isExpired(current.data) })
-	maps.DeleteFunc(p.votes, func(key groupSlot, _ []*vote) bool { return p.isExpired(types.VoteData{Slot: key.slot}) })
+	p.dropRounds(func(current *round) bool { return p.isExpired(current.data) || p.isDue(current.dropTime) })
+	maps.DeleteFunc(p.votes, func(key groupPosition, _ []*vote) bool { return p.isTooOld(types.VoteData{Position: key.position}) })
 	p.reportSilentLinks()
 	p.announceLinkState()
 	p.announceAttendance()
@@ -171,6 +174,6 @@ func (p *Pool) Measure() (size, limit int) {
 	}
 	// Rounds outlive their links, so the two selected links of each member always count.
 	originCount := 1 + max(len(p.links), 2*len(p.chain.HeadSchedule.ListStakedMembers())) + len(p.signers)
-	dataSlotCount := 2 * (maxAgeSlots + 1 + maxLeadSlots)
+	dataSlotCount := 2 * (maxAgeSlots + 1 + maxLeadSlots) * p.chain.HeadSchedule.SegmentLimit
 	return size, dataSlotCount * (originCount*maxTrustedRounds*(roundBytes+claimBytes) + 2*groupCount*(voteBytes+claimBytes))
 }

@@ -32,7 +32,7 @@ func newFixture(t testing.TB) *fixture {
 	builder.Extend(1, state.Candidates{}, nil)
 	f := &fixture{t: t, builder: builder, data: builder.SignVote(0, true).Vote.Data, clock: time.UnixMilli(builder.Verifier.GetSlotStartMs(1))}
 	f.Pool = NewPool(Parameters{Verifier: builder.Verifier, Random: rand.New(rand.NewPCG(1, 2)), GetVoteLimit: func() int { return types.MaxGroups }})
-	schedule := builder.State.GetSchedule()
+	schedule := builder.State.GetSchedule(&builder.Verifier.Config)
 	f.handleEvent(ChainChanged{IsReady: true, Head: f.data, HeadSchedule: schedule, FindCommittee: func(*types.VoteData) *committee.Committee { return schedule.Committee }})
 	f.own, f.foreign = &Origin{Period: 1}, &Origin{Entry: wire.PeerEntry{Member: 3}, Period: 1}
 	for _, origin := range []*Origin{f.own, f.foreign, {IsSigner: true}, {IsSigner: true, GroupID: 1}, {IsSigner: true, GroupID: 2}} {
@@ -112,7 +112,7 @@ func TestProposerCollectsLateVotesAgain(t *testing.T) {
 func TestClosedForeignLinkLeavesNoRound(t *testing.T) {
 	f := newFixture(t)
 	for index := range byte(5) {
-		f.receive(f.foreign, wire.KindCertificateRequest, &types.VoteData{Slot: 1, BlockRoot: types.Root{index}})
+		f.receive(f.foreign, wire.KindCertificateRequest, &types.VoteData{Position: types.NewPlainPosition(1), BlockRoot: types.Root{index}})
 	}
 	countBefore := len(f.rounds)
 	f.handleEvent(OriginClosed{f.foreign})
@@ -123,7 +123,7 @@ func TestClosedForeignLinkLeavesNoRound(t *testing.T) {
 
 // Without a signature by this member, no frame may lead to a certificate.
 func FuzzFrame(f *testing.F) {
-	f.Add(uint8(3), ssz.Encode(&types.VoteData{Slot: 1}))
+	f.Add(uint8(3), ssz.Encode(&types.VoteData{Position: types.NewPlainPosition(1)}))
 	f.Add(uint8(1), ssz.Encode(&wire.MemberSum{Member: 3}))
 	f.Fuzz(func(t *testing.T, kindOffset uint8, payload []byte) {
 		node := newFixture(t)

@@ -15,9 +15,14 @@ import (
 const (
 	maxAgeSlots  = 32
 	maxLeadSlots = 4
+	// A segment that is not initial is voted on only within its slot, so its frames are taken for less time (GRID-FRAME-2).
+	maxSegmentAgeSlots  = 2
+	maxSegmentLeadSlots = 1
 	// An origin may name this many vote data with one data.slot (GRID-FRAME-3).
 	maxForeignRounds = 2
 	maxTrustedRounds = 8
+	// A foreign origin may name this many vote data with one block slot, for each segment that the slot can have.
+	maxForeignRoundsPerSegment = 4
 	// maxDeferredMessages bounds what a trusted member keeps in a round that has not started.
 	maxDeferredMessages = 2048
 	maxFramesPerSlot    = 1024
@@ -32,6 +37,8 @@ type round struct {
 	peers    map[*Origin]*roundPeer
 	// deadline is when advanceRound has work to do, or zero.
 	deadline time.Time
+	// dropTime is zero unless the round is of a segment that is not initial, and a later block is finalized.
+	dropTime time.Time
 
 	// ownVotes are the counted votes in the order of arrival. ownSum is their verified sum, or nil if stale.
 	ownVotes []*claim
@@ -93,6 +100,20 @@ func (p *Pool) isExpired(data types.VoteData) bool {
 	return p.Verifier.IsOlderThan(data.GetBlockSlot(), maxAgeSlots, p.now.UnixMs)
 }
 
+// isTooOld reports whether frames with data are no longer taken (GRID-FRAME-2).
+func (p *Pool) isTooOld(data types.VoteData) bool {
+	return p.isExpired(data) || !data.GetBlockPosition().IsInitial() && p.Verifier.IsOlderThan(data.GetBlockSlot(), maxSegmentAgeSlots, p.now.UnixMs)
+}
+
+// isTooEarly reports whether frames with data are not taken yet (GRID-FRAME-2).
+func (p *Pool) isTooEarly(data types.VoteData) bool {
+	lastSlot := p.getClockSlot() + maxSegmentLeadSlots
+	if data.GetBlockPosition().IsInitial() {
+		lastSlot = p.getClockSlot() + maxLeadSlots
+	}
+	return lastSlot < 0 || data.GetBlockSlot() > uint64(lastSlot)
+}
+
 func (p *Pool) openRound(data types.VoteData) *round {
 	current := p.roundsByData[data]
 	if current == nil {
@@ -143,8 +164,8 @@ func (e FrameReceived) applyTo(p *Pool) {
 func (p *Pool) receiveFrame(frame FrameReceived) error {
 	origin := frame.Origin
 	origin.frameCount++
-	if origin.frameCount > maxFramesPerSlot && !p.isTrusted(origin) {
-		return types.Reject("GRID-BAN-1", types.CodeRateLimited, "more than %d frames in one slot", maxFramesPerSlot)
+	if limit := maxFramesPerSlot * p.chain.HeadSchedule.SegmentLimit; origin.frameCount > limit && !p.isTrusted(origin) {
+		return types.Reject("GRID-BAN-1", types.CodeRateLimited, "more than %d frames in one slot", limit)
 	}
 	if frame.Kind == wire.KindLinkState {
 		linkState, err := wire.DecodeLinkState(frame.Payload)
@@ -176,12 +197,11 @@ func (e VoteSubmitted) applyTo(p *Pool) {
 
 // receiveMessage applies the checks that need no sets. Its error is a violation.
 func (p *Pool) receiveMessage(received message, data types.VoteData, hasPlain bool) error {
-	slot := data.GetBlockSlot()
-	if data.IsFinalize() && (hasPlain || data.Source != types.Justified{Slot: slot, Root: data.BlockRoot}) {
-		return types.Reject("GRID-FRAME-1", types.CodeMalformed, "finalize data for slot=%d has another source than its block, or a vote without commit", slot)
+	position := data.GetBlockPosition()
+	if data.IsFinalize() && (hasPlain || data.Source != types.Justified{Position: position, Root: data.BlockRoot}) {
+		return types.Reject("GRID-FRAME-1", types.CodeMalformed, "finalize data for position=%d has another source than its block, or a vote without commit", position)
 	}
-	lastSlot := p.getClockSlot() + maxLeadSlots
-	if p.isExpired(data) || lastSlot < 0 || slot > uint64(lastSlot) {
+	if p.isTooOld(data) || p.isTooEarly(data) {
 		p.actions = append(p.actions, Drop{types.CodeWrongSlot})
 		return nil
 	}
@@ -203,14 +223,22 @@ func (p *Pool) receiveMessage(received message, data types.VoteData, hasPlain bo
 	return p.dispatchMessage(current, received)
 }
 
+// mayNameRound applies the quotas of GRID-FRAME-3.
 func (p *Pool) mayNameRound(origin *Origin, data types.VoteData) bool {
-	otherCount := 0
+	positionCount, slotCount := 0, 0
 	for _, other := range p.rounds {
-		if other.data.Slot == data.Slot && other.data != data && other.readPeer(origin).hasNamedRound {
-			otherCount++
+		if other.data.GetBlockSlot() != data.GetBlockSlot() || other.data == data || !other.readPeer(origin).hasNamedRound {
+			continue
+		}
+		slotCount++
+		if other.data.Position == data.Position {
+			positionCount++
 		}
 	}
-	return otherCount < maxForeignRounds || p.isTrusted(origin) && otherCount < maxTrustedRounds
+	if p.isTrusted(origin) {
+		return positionCount < maxTrustedRounds
+	}
+	return positionCount < maxForeignRounds && slotCount < maxForeignRoundsPerSegment*p.chain.HeadSchedule.SegmentLimit
 }
 
 // hasMessages reports whether an origin has contributed to a round, which may be nil.

@@ -17,8 +17,11 @@ const (
 
 const maxVotesPerOrigin = 2
 
-// groupSlot identifies what one group may sign once.
-type groupSlot struct{ groupID, slot uint64 }
+// groupPosition identifies what one group may sign once. position is that of vote data, with the offset of finalize data.
+type groupPosition struct {
+	groupID  uint64
+	position types.Position
+}
 
 // vote is all the equal copies of a vote.
 type vote struct {
@@ -67,7 +70,7 @@ func (p *Pool) receiveVote(current *round, origin *Origin, received *wire.PointV
 
 // keepVote stores a received vote (GRID-VOTE-2). It returns nil for a vote that is invalid or past the origin's quota.
 func (p *Pool) keepVote(origin *Origin, received *wire.PointVote, groupKey *types.BLSKey) *vote {
-	key := groupSlot{received.GroupID, received.Vote.Data.Slot}
+	key := groupPosition{received.GroupID, received.Vote.Data.Position}
 	var kept *vote
 	originCount := 0
 	for _, other := range p.votes[key] {
@@ -100,7 +103,7 @@ func (p *Pool) keepVote(origin *Origin, received *wire.PointVote, groupKey *type
 
 // resolveConflict verifies a group's differing votes singly. Valid signatures are unique, so two
 // that remain are evidence.
-func (p *Pool) resolveConflict(key groupSlot, added *vote) {
+func (p *Pool) resolveConflict(key groupPosition, added *vote) {
 	if len(p.votes[key]) < 2 {
 		return
 	}

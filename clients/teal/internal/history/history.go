@@ -25,8 +25,10 @@ type Reader struct {
 	Config *types.Config
 }
 
-// IsFinalized reports whether a slot of the head's chain is finalized.
-func (r Reader) IsFinalized(slot uint64) bool { return slot <= r.GetFinalized().Header.Slot }
+// IsFinalized reports whether a position of the head's chain is finalized.
+func (r Reader) IsFinalized(position types.Position) bool {
+	return !position.IsAfter(r.GetFinalized().Header.Position)
+}
 
 func requireHistory(err error) error {
 	if errors.Is(err, chain.ErrNotFound) {
@@ -35,20 +37,20 @@ func requireHistory(err error) error {
 	return err
 }
 
-// FindLatestFinalized returns the finalized block's latest ancestor with a slot of at most slot.
-func (r Reader) FindLatestFinalized(slot uint64) (*types.SignedBlockHeader, error) {
-	finalizedSlot := r.GetFinalized().Header.Slot
-	next, err := r.Store.GetFinalizedHeaders(min(slot, finalizedSlot), finalizedSlot, 1)
+// FindLatestFinalized returns the finalized block's latest ancestor that is not after position.
+func (r Reader) FindLatestFinalized(position types.Position) (*types.SignedBlockHeader, error) {
+	finalized := r.GetFinalized().Header.Position
+	next, err := r.Store.GetFinalizedHeaders(types.GetEarlier(position, finalized), finalized, 1)
 	switch {
 	case err != nil:
 		return nil, err
 	case len(next) == 0:
 		return nil, ErrUnavailable
-	case next[0].Header.Slot <= slot:
+	case !next[0].Header.Position.IsAfter(position):
 		return &next[0], nil
 	}
 	parent, err := r.Store.GetHeader(next[0].Header.ParentRoot)
-	if err == nil && parent.Header.Slot > slot {
+	if err == nil && parent.Header.Position.IsAfter(position) {
 		return nil, ErrUnavailable
 	}
 	return parent, requireHistory(err)
@@ -64,42 +66,76 @@ func (r Reader) GetCheckpoint(epoch uint64) (*types.BlockHeader, error) {
 	case epoch == r.FinalizedEpoch:
 		return &r.Checkpoint, nil
 	}
-	signed, err := r.FindLatestFinalized(epoch * r.Config.SlotsPerEpoch)
+	signed, err := r.FindLatestFinalized(types.NewPlainPosition(epoch * r.Config.SlotsPerEpoch))
 	if err != nil {
 		return nil, err
 	}
 	return &signed.Header, nil
 }
 
-// GetRootAtSlot returns the root of the head's chain's block at exactly slot.
-func (r Reader) GetRootAtSlot(slot uint64) (types.Root, error) {
-	if index, found := r.FindSlot(slot); found {
+// GetRootAt returns the root of the head's chain's block at exactly position.
+func (r Reader) GetRootAt(position types.Position) (types.Root, error) {
+	if index, found := r.FindPosition(position); found {
 		return r.Entries[index].Root, nil
 	} else if index > 0 {
 		return types.Root{}, chain.ErrNotFound
 	}
-	signed, err := r.FindLatestFinalized(slot)
+	signed, err := r.FindLatestFinalized(position)
 	if err != nil {
 		return types.Root{}, err
 	}
-	if signed.Header.Slot != slot {
+	if signed.Header.Position != position {
 		return types.Root{}, chain.ErrNotFound
 	}
 	return signed.Header.ComputeRoot(), nil
 }
 
+// FindLastInSlot returns the root and the position of the last block of slot on the head's chain.
+func (r Reader) FindLastInSlot(slot uint64) (types.Root, types.Position, error) {
+	end, last := types.GetLastPosition(slot), new(types.BlockHeader)
+	if count, _ := r.FindPosition(end.GetSuccessor()); count > 0 {
+		last = &r.Entries[count-1].Header
+	} else if slot == 0 {
+		last = &r.Store.GetIdentity().Header
+	} else {
+		signed, err := r.FindLatestFinalized(end)
+		if err != nil {
+			return types.Root{}, types.Position{}, err
+		}
+		last = &signed.Header
+	}
+	if last.GetSlot() != slot {
+		return types.Root{}, types.Position{}, chain.ErrNotFound
+	}
+	return last.ComputeRoot(), last.Position, nil
+}
+
+// ListSlotRoots returns the roots of the blocks of last's slot, up to last, in order.
+func (r Reader) ListSlotRoots(last *types.BlockHeader) ([]types.Root, error) {
+	roots := []types.Root{last.ComputeRoot()}
+	for header := last; !header.IsFirstInSlot(); {
+		parent, err := r.Store.GetHeader(header.ParentRoot)
+		if err != nil {
+			return nil, requireHistory(err)
+		}
+		roots, header = append(roots, header.ParentRoot), &parent.Header
+	}
+	slices.Reverse(roots)
+	return roots, nil
+}
+
 // IsCanonical reports whether a stored block is on the head's chain.
 func (r Reader) IsCanonical(header *types.BlockHeader) (bool, error) {
-	root, err := r.GetRootAtSlot(header.Slot)
+	root, err := r.GetRootAt(header.Position)
 	if errors.Is(err, chain.ErrNotFound) {
 		return false, nil
 	}
 	return root == header.ComputeRoot(), err
 }
 
-// CheckRetained returns ErrUnavailable if the store lacks the block with root, and its slot is below the earliest slot.
-func (r Reader) CheckRetained(root types.Root, slot uint64) error {
-	if slot >= r.Store.GetEarliestSlot() {
+// CheckRetained returns ErrUnavailable if the store lacks the block with root, and its position is before the start of the history.
+func (r Reader) CheckRetained(root types.Root, position types.Position) error {
+	if r.Store.GetHistoryStart().Covers(position) {
 		return nil
 	}
 	_, err := r.Store.GetHeader(root)
@@ -109,7 +145,7 @@ func (r Reader) CheckRetained(root types.Root, slot uint64) error {
 // FindCommonAncestor returns the last of entries, an earlier view's, that is on the head's chain.
 func (r Reader) FindCommonAncestor(entries []*chain.Entry) (*chain.Entry, error) {
 	for _, entry := range slices.Backward(entries[1:]) {
-		root, err := r.GetRootAtSlot(entry.Header.Slot)
+		root, err := r.GetRootAt(entry.Header.Position)
 		if err != nil && !errors.Is(err, chain.ErrNotFound) {
 			return nil, err
 		}
@@ -120,21 +156,24 @@ func (r Reader) FindCommonAncestor(entries []*chain.Entry) (*chain.Entry, error)
 	return entries[0], nil
 }
 
-// GetHeaders returns up to count consecutive headers of the head's chain with slots in first..last.
+// GetHeaders returns up to count consecutive headers of the head's chain with positions in first..last.
 // It stops before a gap in the history, and fails if the first header is in one.
-func (r Reader) GetHeaders(first, last uint64, count int) ([]types.SignedBlockHeader, error) {
-	headers, err := r.Store.GetFinalizedHeaders(first, min(last, r.GetFinalized().Header.Slot), count)
+func (r Reader) GetHeaders(first, last types.Position, count int) ([]types.SignedBlockHeader, error) {
+	start := r.Store.GetHistoryStart()
+	headers, err := r.Store.GetFinalizedHeaders(first, types.GetEarlier(last, r.GetFinalized().Header.Position), count)
 	if err != nil {
 		return nil, err
 	}
 	if r.IsFinalized(first) {
-		if len(headers) == 0 || headers[0].Header.Slot > first {
+		// A slot that starts the history is whole, although the block before it is missing.
+		isCovered := start.Covers(first) && r.Store.GetHistoryStart().Covers(first)
+		if !isCovered && (len(headers) == 0 || headers[0].Header.Position.IsAfter(first)) {
 			previous, err := r.FindLatestFinalized(first)
 			if err != nil {
 				return nil, err
 			}
 			// The backfill may have closed a gap since headers were read.
-			if len(headers) > 0 && (previous.Header.Slot == first || headers[0].Header.Height != previous.Header.Height+1) {
+			if len(headers) > 0 && (previous.Header.Position == first || headers[0].Header.Height != previous.Header.Height+1) {
 				return nil, ErrUnavailable
 			}
 		}
@@ -147,9 +186,9 @@ func (r Reader) GetHeaders(first, last uint64, count int) ([]types.SignedBlockHe
 			return headers, nil
 		}
 	}
-	start, _ := r.FindSlot(first)
-	for _, entry := range r.Entries[max(start, 1):] {
-		if len(headers) == count || entry.Header.Slot > last {
+	firstIndex, _ := r.FindPosition(first)
+	for _, entry := range r.Entries[max(firstIndex, 1):] {
+		if len(headers) == count || entry.Header.Position.IsAfter(last) {
 			break
 		}
 		signed, err := r.Store.GetHeader(entry.Root)
@@ -170,7 +209,7 @@ func (r Reader) GetAnchor() (*types.CheckpointAnchor, error) {
 		return nil, chain.ErrNotFound
 	}
 	anchor := &types.CheckpointAnchor{Record: *r.Record, Manifest: *manifest}
-	for anchor.GetAnchorHeader().Slot > r.Checkpoint.Slot {
+	for anchor.GetAnchorHeader().Position.IsAfter(r.Checkpoint.Position) {
 		parent, err := r.Store.GetHeader(anchor.GetAnchorHeader().ParentRoot)
 		if err != nil {
 			return nil, err
@@ -182,12 +221,12 @@ func (r Reader) GetAnchor() (*types.CheckpointAnchor, error) {
 
 // Inclusion is a transfer in a block of the head's chain.
 type Inclusion struct {
-	Transfer  types.TransferRecord
-	Hash      types.Root
-	Result    uint8
-	BlockSlot uint64
-	BlockRoot types.Root
-	Index     int
+	Transfer      types.TransferRecord
+	Hash          types.Root
+	Result        uint8
+	BlockPosition types.Position
+	BlockRoot     types.Root
+	Index         int
 }
 
 // FindTransfers returns the transfers that the head's chain has at senderNonces, as far as the node
@@ -200,13 +239,13 @@ func (r Reader) FindTransfers(senderNonces []types.SenderNonce) (map[types.Sende
 	for _, senderNonce := range senderNonces {
 		unresolved[senderNonce] = true
 	}
-	return found, r.Store.SearchIndex(unresolved, func(slots map[uint64]bool) error {
-		for _, slot := range slices.Sorted(maps.Keys(slots)) {
-			root, err := r.GetRootAtSlot(slot)
+	return found, r.Store.SearchIndex(unresolved, func(positions map[types.Position]bool) error {
+		for _, position := range slices.SortedFunc(maps.Keys(positions), types.Position.Compare) {
+			root, err := r.GetRootAt(position)
 			if err == nil {
 				err = r.Store.FindInBlock(root, unresolved, func(transfer *types.TransferRecord, index int, result uint8) {
 					delete(unresolved, transfer.GetSenderNonce())
-					found[transfer.GetSenderNonce()] = &Inclusion{*transfer, transfer.ComputeHash(), result, slot, root, index}
+					found[transfer.GetSenderNonce()] = &Inclusion{*transfer, transfer.ComputeHash(), result, position, root, index}
 				})
 			}
 			if err != nil && !errors.Is(err, chain.ErrNotFound) && !errors.Is(err, ErrUnavailable) {
@@ -224,16 +263,16 @@ func NewIndexError(senderNonce types.SenderNonce) error {
 
 // UpdateTransfers is FindTransfers for a caller that has the result for an earlier head.
 func (r Reader) UpdateTransfers(earlier map[types.SenderNonce]*Inclusion, senderNonces []types.SenderNonce) (map[types.SenderNonce]*Inclusion, error) {
-	kept, roots := map[types.SenderNonce]*Inclusion{}, map[uint64]types.Root{}
+	kept, roots := map[types.SenderNonce]*Inclusion{}, map[types.Position]types.Root{}
 	senderNonces = slices.DeleteFunc(senderNonces, func(senderNonce types.SenderNonce) bool {
 		inclusion := earlier[senderNonce]
 		if inclusion == nil {
 			return false
 		}
-		if _, found := roots[inclusion.BlockSlot]; !found {
-			roots[inclusion.BlockSlot], _ = r.GetRootAtSlot(inclusion.BlockSlot) // On error the search below decides.
+		if _, found := roots[inclusion.BlockPosition]; !found {
+			roots[inclusion.BlockPosition], _ = r.GetRootAt(inclusion.BlockPosition) // On error the search below decides.
 		}
-		if roots[inclusion.BlockSlot] == inclusion.BlockRoot {
+		if roots[inclusion.BlockPosition] == inclusion.BlockRoot {
 			kept[senderNonce] = inclusion
 		}
 		return kept[senderNonce] != nil

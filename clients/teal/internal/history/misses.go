@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
@@ -23,11 +24,14 @@ type IndexMiss struct {
 	FinalizedNonce uint64
 }
 
-// nonceBound says that the finalized blocks before slot used exactly a sender's nonces below nonce.
-type nonceBound struct{ slot, nonce uint64 }
+// nonceBound says that the finalized blocks before end used exactly a sender's nonces below nonce.
+type nonceBound struct {
+	end   types.Position
+	nonce uint64
+}
 
-// idleRange says that the finalized blocks from firstSlot to before endSlot have no transfer of a sender.
-type idleRange struct{ firstSlot, endSlot uint64 }
+// idleRange says that the finalized blocks from first to before end have no transfer of a sender.
+type idleRange struct{ first, end types.Position }
 
 // MissVerifier distinguishes missing history from a damaged sender index, which has no checksums. It reads
 // only blocks, never that index. It is safe for concurrent use.
@@ -45,21 +49,21 @@ func NewMissVerifier() *MissVerifier {
 	}
 }
 
-// VerifyMisses returns durable.ErrDamaged if a block from earliestSlot on has one of misses (NODE-STORE-3).
+// VerifyMisses returns durable.ErrDamaged if a block from oldest on has one of misses (NODE-STORE-3).
 // The store must have had all those blocks throughout the search.
-func (v *MissVerifier) VerifyMisses(ctx context.Context, reader Reader, earliestSlot uint64, misses []IndexMiss) error {
-	if len(misses) > 0 && earliestSlot == 0 {
+func (v *MissVerifier) VerifyMisses(ctx context.Context, reader Reader, oldest types.Position, misses []IndexMiss) error {
+	if len(misses) > 0 && oldest.IsZero() {
 		return NewIndexError(misses[0].SenderNonce)
 	}
-	if len(v.selectUnverified(reader, earliestSlot, misses)) == 0 {
+	if len(v.selectUnverified(reader, oldest, misses)) == 0 {
 		return nil
 	}
 	if err := v.scanPermit.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer v.scanPermit.Release(1)
-	bounds := v.selectUnverified(reader, earliestSlot, misses)
-	err := v.lowerBounds(ctx, reader, bounds, earliestSlot)
+	bounds := v.selectUnverified(reader, oldest, misses)
+	err := v.lowerBounds(ctx, reader, bounds, oldest)
 	for _, miss := range misses {
 		if bound, found := bounds[miss.Sender]; found && miss.Nonce >= bound.nonce {
 			return NewIndexError(miss.SenderNonce)
@@ -68,70 +72,74 @@ func (v *MissVerifier) VerifyMisses(ctx context.Context, reader Reader, earliest
 	return err
 }
 
-// selectUnverified returns a bound for each sender with a miss that is not known to precede earliestSlot.
-func (v *MissVerifier) selectUnverified(reader Reader, earliestSlot uint64, misses []IndexMiss) map[uint64]nonceBound {
+// selectUnverified returns a bound for each sender with a miss that is not known to precede oldest.
+func (v *MissVerifier) selectUnverified(reader Reader, oldest types.Position, misses []IndexMiss) map[uint64]nonceBound {
 	bounds := map[uint64]nonceBound{}
 	for _, miss := range misses {
 		bound, found := v.bounds.Get(miss.Sender)
 		if !found || miss.Nonce >= bound.nonce {
-			bound = nonceBound{reader.GetFinalized().Header.Slot + 1, miss.FinalizedNonce}
+			bound = nonceBound{reader.GetFinalized().Header.Position.GetSuccessor(), miss.FinalizedNonce}
 		}
-		if bound.slot > max(earliestSlot, bounds[miss.Sender].slot) {
+		if bound.end.IsAfter(types.GetLater(oldest, bounds[miss.Sender].end)) {
 			bounds[miss.Sender] = bound
 		}
 	}
 	return bounds
 }
 
-// lowerBounds moves each sender's bound down to firstSlot, or to the earliest slot if retention has passed
-// firstSlot. It caches its progress, and after an error deletes the bounds that it has not finished.
-func (v *MissVerifier) lowerBounds(ctx context.Context, reader Reader, bounds map[uint64]nonceBound, firstSlot uint64) error {
-	resumeSlot, endSlot, pending := uint64(types.MaxSlot), uint64(0), map[types.SenderNonce]bool{}
+// lowerBounds moves each sender's bound down to first, or to the start of the history if retention has passed
+// first. It caches its progress, and after an error deletes the bounds that it has not finished.
+func (v *MissVerifier) lowerBounds(ctx context.Context, reader Reader, bounds map[uint64]nonceBound, first types.Position) error {
+	resume, end, pending := types.GetMaxPosition(), types.Position{}, map[types.SenderNonce]bool{}
 	for sender, bound := range bounds {
 		idle, found := v.idleRanges.Get(sender)
-		if !found || idle.firstSlot > firstSlot {
-			idle.endSlot = firstSlot
+		if !found || idle.first.IsAfter(first) {
+			idle.end = first
 		}
-		pending[types.SenderNonce{Sender: sender}], resumeSlot, endSlot = true, min(resumeSlot, idle.endSlot), max(endSlot, bound.slot)
+		pending[types.SenderNonce{Sender: sender}] = true
+		resume, end = types.GetEarlier(resume, idle.end), types.GetLater(end, bound.end)
 	}
-	nextSlot, err := reader.scanFirstTransfers(ctx, bounds, pending, max(resumeSlot, firstSlot), endSlot)
-	firstSlot = max(firstSlot, reader.Store.GetEarliestSlot())
+	next, err := reader.scanFirstTransfers(ctx, bounds, pending, types.GetLater(resume, first), end)
+	first = types.GetLater(first, reader.Store.GetHistoryStart().Oldest)
 	for sender, bound := range bounds {
 		if err != nil && pending[types.SenderNonce{Sender: sender}] {
-			v.idleRanges.Add(sender, idleRange{firstSlot, nextSlot})
+			v.idleRanges.Add(sender, idleRange{first, next})
 			delete(bounds, sender)
 			continue
 		}
-		bounds[sender] = nonceBound{min(bound.slot, firstSlot), bound.nonce}
+		bounds[sender] = nonceBound{types.GetEarlier(bound.end, first), bound.nonce}
 		v.bounds.Add(sender, bounds[sender])
 	}
 	return err
 }
 
-// scanFirstTransfers reads the blocks from slot to before endSlot. At a pending sender's first transfer it sets
-// that sender's bound and removes it from pending. It returns the slot before which it has read every block.
-func (r Reader) scanFirstTransfers(ctx context.Context, bounds map[uint64]nonceBound, pending map[types.SenderNonce]bool, slot, endSlot uint64) (uint64, error) {
-	for slot < endSlot && len(pending) > 0 {
-		headers, err := r.Store.GetFinalizedHeaders(slot, endSlot-1, scanPageHeaders)
+// scanFirstTransfers reads the blocks from next to before end. At a pending sender's first transfer it sets
+// that sender's bound and removes it from pending. It returns the position before which it has read every block.
+func (r Reader) scanFirstTransfers(
+	ctx context.Context, bounds map[uint64]nonceBound, pending map[types.SenderNonce]bool, next, end types.Position,
+) (types.Position, error) {
+	for next.IsBefore(end) && len(pending) > 0 {
+		headers, err := r.Store.GetFinalizedHeaders(next, end, scanPageHeaders)
+		headers = slices.DeleteFunc(headers, func(signed types.SignedBlockHeader) bool { return !signed.Header.Position.IsBefore(end) })
 		if len(headers) == 0 {
-			return slot, err
+			return next, err
 		}
 		for index := 0; index < len(headers) && len(pending) > 0; index++ {
 			if err := ctx.Err(); err != nil {
-				return slot, err
+				return next, err
 			}
 			nonces, err := r.findLowestNonces(headers[index].Header.ComputeRoot(), pending)
 			if err != nil {
-				return slot, err
+				return next, err
 			}
 			for sender, nonce := range nonces {
 				delete(pending, types.SenderNonce{Sender: sender})
-				bounds[sender] = nonceBound{headers[index].Header.Slot, nonce}
+				bounds[sender] = nonceBound{headers[index].Header.Position, nonce}
 			}
-			slot = headers[index].Header.Slot + 1
+			next = headers[index].Header.Position.GetSuccessor()
 		}
 	}
-	return slot, nil
+	return next, nil
 }
 
 // findLowestNonces returns the lowest nonce in a block for each of senders, whose sender nonces have nonce 0.

@@ -160,3 +160,5 @@ func TestEachReportedAddressOfAKeyIsDialled(t *testing.T) {
 		})
 	}
 }
+
+func (*testNode) GetSegmentLimit() int { return 1 }

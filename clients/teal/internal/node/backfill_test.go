@@ -18,7 +18,7 @@ import (
 // newJoinedFixture returns a ready node that has the latest checkpoint of server and the blocks after it.
 func newJoinedFixture(t *testing.T, server *fixture) *fixture {
 	f := newFixture(t, server.GetClockSlot())
-	headers, err := server.GetSnapshot().GetHeaders(f.adoptCheckpoint(t, server)+1, types.MaxSlot, 64)
+	headers, err := server.GetSnapshot().GetHeaders(types.NewPlainPosition(f.adoptCheckpoint(t, server)+1), types.GetMaxPosition(), 64)
 	testchain.Check(t, err)
 	for _, signed := range headers {
 		block, err := server.store.GetBlock(signed.Header.ComputeRoot())
@@ -30,18 +30,18 @@ func newJoinedFixture(t *testing.T, server *fixture) *fixture {
 }
 
 func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
-	for laterBlockCount, expectedSlot := range map[int]uint64{16: 16, 32: 64} {
+	for laterBlockCount, expectedSlot := range map[int]uint64{16: 8, 32: 56} {
 		synctest.Test(t, func(t *testing.T) {
 			server := newFixture(t, 1)
 			server.importBlocks(t, 20, true)
 			server.importBlocks(t, 40, false)
 			server.importBlocks(t, laterBlockCount, true)
 			f := newJoinedFixture(t, server)
-			f.Options.RetainEpochs = 3
+			testchain.Check(t, f.store.SetRetainEpochs(3))
 			f.setPeerPort(servingPorts{server: server})
 			f.runSyncer(t, 4)
-			if slot := f.store.GetEarliestSlot(); slot != expectedSlot {
-				t.Errorf("%d slots after the stall: earliest_slot=%d, expected %d", laterBlockCount, slot, expectedSlot)
+			if limit, earliest := f.store.GetRetentionSlot(), f.store.GetEarliestSlot(); limit != expectedSlot || earliest > limit {
+				t.Errorf("%d slots after the stall: backfill_slot=%d and earliest_slot=%d, expected %d and at most that", laterBlockCount, limit, earliest, expectedSlot)
 			}
 		})
 	}
@@ -87,9 +87,9 @@ func TestRecordBackfillIsRepeatedAfterAPeerIsUpgraded(t *testing.T) {
 			ports := upgradingPorts{servingPorts{server: server}, time.Now().Add(f.Network.GetDuration(test.upgradeSlots)), new(atomic.Int64)}
 			f.setPeerPort(ports)
 			f.runSyncer(t, test.runSlots)
-			record, err := f.store.GetRecord(1)
+			record, err := f.store.GetRecord(types.NewPlainPosition(1))
 			testchain.Check(t, err)
-			if slot, count := record.SourceHeader.Slot, ports.requestCount.Load(); (slot == 1) != test.isRepeatExpected || (count > 2) != test.isRepeatExpected {
+			if slot, count := record.SourceHeader.GetSlot(), ports.requestCount.Load(); (slot == 1) != test.isRepeatExpected || (count > 2) != test.isRepeatExpected {
 				t.Errorf("%+v: the first record has source_slot=%d after %d requests", test, slot, count)
 			}
 		})
@@ -108,8 +108,8 @@ func TestHeadersSkipNoBlockWhileTheBackfillReachesThem(t *testing.T) {
 		readers.Go(func() {
 			for ctx.Err() == nil {
 				firstSlot := max(f.store.GetEarliestSlot(), 2) - 1
-				headers, err := f.snapshot.Load().GetHeaders(firstSlot, types.MaxSlot, 1)
-				if !errors.Is(err, history.ErrUnavailable) && (len(headers) != 1 || headers[0].Header.Slot != firstSlot) {
+				headers, err := f.snapshot.Load().GetHeaders(types.NewPlainPosition(firstSlot), types.GetMaxPosition(), 1)
+				if !errors.Is(err, history.ErrUnavailable) && (len(headers) != 1 || headers[0].Header.GetSlot() != firstSlot) {
 					t.Errorf("error=%v with %d headers, expected the header of slot=%d", err, len(headers), firstSlot)
 					return
 				}

@@ -85,7 +85,7 @@ func (c *ChainService) loadBundle(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("load checkpoint-bundle: %w", err)
 	}
-	if bundle.Anchor.GetAnchorHeader().Slot <= head.Slot {
+	if !bundle.Anchor.GetAnchorHeader().Position.IsAfter(head.Position) {
 		return nil
 	}
 	root, isPinPending := c.GetPendingPin()
@@ -105,20 +105,20 @@ func (c *ChainService) loadBundle(ctx context.Context) error {
 func (c *ChainService) adoptBundle(bundle *types.CheckpointBundle, pinned *types.BlockHeader) error {
 	n, record := c.node, &bundle.Anchor.Record
 	err := c.UpdateChain(func(tree *chain.Chain) error {
-		sets := proof.NewSetHistory(n.verifier, tree.GenesisSet).WithKnownPoint(tree.GetFinalized().Header.Slot, tree.GetFinalizedState().GetCommittee())
+		sets := proof.NewSetHistory(n.verifier, tree.GenesisSet).WithKnownPoint(tree.GetFinalized().Header.Position, tree.GetFinalizedState().GetCommittee())
 		chunks, err := sets.VerifyBundle(bundle)
 		if err == nil {
 			err = sets.VerifyRecordAt(record, n.GetTimeMs())
 		}
 		if err == nil && pinned != nil {
 			err = sets.CheckPin(record, pinned)
-			if epoch := n.Network.GetEpoch(record.GetHorizon(&n.Network.Config)); err != nil && epoch < n.pin.Epoch {
+			if epoch := n.Network.GetEpoch(record.GetHorizon(&n.Network.Config).GetSlot()); err != nil && epoch < n.pin.Epoch {
 				n.Logger.Warn("checkpoint-bundle is ignored: it is older than wss-checkpoint and does not lead to it (SYNC-PIN-1)", "epoch", epoch, "error", err)
 				return nil
 			}
 		}
 		if err == nil {
-			_, err = chain.CheckAnchorDescent(&bundle.Anchor, tree.GetFinalized())
+			_, err = tree.GetView().CheckAnchorDescent(&bundle.Anchor)
 		}
 		if err == nil {
 			err = tree.AddHandoffs(bundle.Handoffs.Records[:record.SetNumber]...)

@@ -45,7 +45,7 @@ func (p servingPorts) Request(_ context.Context, _ types.EdKey, kind uint8, requ
 
 func TestNodeThatMissedAPostponedUpgradeSyncsFromAPrunedPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server, returning := newFixture(t, 2, testchain.UseVersion2), newFixture(t, 2, testchain.UseVersion2)
+		server, returning := newFixture(t, 2, testchain.UseVersion3), newFixture(t, 2, testchain.UseVersion3)
 		for index, epoch := range []uint64{3, 100} {
 			upgrade := server.builder.SignOperation(types.KindScheduleUpgrade, 0, &types.ScheduleUpgrade{Version: types.LatestVersion + 1, Epoch: epoch})
 			block := server.builder.Extend(1, state.Candidates{Operations: []types.SignedOperation{upgrade}}, nil)
@@ -54,7 +54,7 @@ func TestNodeThatMissedAPostponedUpgradeSyncsFromAPrunedPeer(t *testing.T) {
 			}
 		}
 		server.importBlocks(t, 40, true)
-		testchain.Check(t, server.store.Prune(16))
+		testchain.Check(t, server.store.Prune(types.NewPlainPosition(16)))
 		returning.clockSlot.Store(server.GetClockSlot())
 		returning.restartNode(t)
 		if actual := returning.GetSnapshot().State; actual != syncer.StateUpgradeRequired {
@@ -62,9 +62,9 @@ func TestNodeThatMissedAPostponedUpgradeSyncsFromAPrunedPeer(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), server.Network.GetDuration(8))
 		defer cancel()
-		syncer.New(returning.Chain, servingPorts{server: server}, returning.store, returning.verifier, returning.Logger).Run(ctx)
+		syncer.New(returning.Chain, servingPorts{server: server}, syncer.SystemClock{}, returning.store, returning.verifier, returning.Logger).Run(ctx)
 		if head := returning.GetSnapshot().GetHead().Header; head != server.builder.Block.Header {
-			t.Errorf("head slot=%d, expected %d", head.Slot, server.builder.Block.Header.Slot)
+			t.Errorf("head slot=%d, expected %d", head.Position, server.builder.Block.Header.Position)
 		}
 	})
 }
@@ -86,7 +86,7 @@ func TestBundleThatFailsThePinIsIgnoredOnlyIfItIsOlder(t *testing.T) {
 	for epoch, expected := range map[uint64]types.Code{1: types.CodeWrongSetsRoot, 2: ""} {
 		joiner.pin = &options.Pin{Epoch: epoch}
 		err := joiner.Chain.adoptBundle(bundle, new(types.BlockHeader))
-		if slot := joiner.GetSnapshot().GetHead().Header.Slot; types.GetCode(err) != expected || slot != 0 {
+		if slot := joiner.GetSnapshot().GetHead().Header.GetSlot(); types.GetCode(err) != expected || slot != 0 {
 			t.Errorf("pin epoch=%d: error=%v and head slot=%d, expected code=%q and 0", epoch, err, slot, expected)
 		}
 	}
@@ -99,9 +99,9 @@ func TestBackfillFetchesARecordNearEachBlock(t *testing.T) {
 		joiner.setPeerPort(servingPorts{server: server})
 		joiner.runSyncer(t, 10)
 		for slot := uint64(1); slot <= 80; slot++ {
-			record, err := joiner.store.GetRecord(slot)
+			record, err := joiner.store.GetRecord(types.NewPlainPosition(slot))
 			testchain.Check(t, err)
-			if actual := record.SourceHeader.Slot; actual > slot+64 {
+			if actual := record.SourceHeader.GetSlot(); actual > slot+64 {
 				t.Fatalf("slot=%d: source slot=%d, expected at most %d", slot, actual, slot+64)
 			}
 		}

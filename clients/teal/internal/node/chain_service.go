@@ -18,15 +18,17 @@ var errStopped = gossip.Ignore("GOSSIP-3", types.CodeSyncing, "the node is shutt
 type ChainService struct {
 	node *Node
 
-	mutex      sync.Mutex // Guards the fields below, and those of other services that name this lock.
-	isStopped  bool
-	chain      *chain.Chain
-	validator  *gossip.Validator
-	pool       *pool.Pool
-	machine    syncer.Machine
-	isPinned   bool
-	divergence *chain.Failure
-	orphans    orphanBuffer
+	mutex     sync.Mutex // Guards the fields below, and those of other services that name this lock.
+	isStopped bool
+	chain     *chain.Chain
+	validator *gossip.Validator
+	pool      *pool.Pool
+	state     syncer.State
+	// assumesSynced is --assume-synced, until the node is first ready.
+	assumesSynced bool
+	isPinned      bool
+	divergence    *chain.Failure
+	orphans       orphanBuffer
 	// lastImportedSlot is the highest slot of a block imported on any branch.
 	lastImportedSlot uint64
 	// publishedHead is the block of the last head event, and publishedChain its chain from a finalized block on.

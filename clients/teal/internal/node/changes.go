@@ -22,7 +22,7 @@ func (c *ChainService) publishSnapshot() *Snapshot {
 	old, clockSlot := n.snapshot.Load(), n.GetClockSlot()
 	snapshot := &Snapshot{
 		Reader: history.Reader{View: c.chain.GetView(), Store: n.store, Config: &n.Network.Config},
-		State:  c.machine.State, StateSince: time.Now(), IsPinned: c.isPinned,
+		State:  c.state, StateSince: time.Now(), IsPinned: c.isPinned,
 	}
 	isSamePeriod := old != nil && old.State == snapshot.State && !c.hasPausedWhileSyncing()
 	if isSamePeriod {
@@ -45,7 +45,7 @@ func (c *ChainService) publishChanges() {
 	c.updateHalt()
 	c.updateTargets()
 	old, chainEvents := n.snapshot.Load(), c.chain.TakeEvents()
-	if len(chainEvents) == 0 && old.State == c.machine.State && old.IsPinned == c.isPinned && c.chain.IsCurrent(old.View) {
+	if len(chainEvents) == 0 && old.State == c.state && old.IsPinned == c.isPinned && c.chain.IsCurrent(old.View) {
 		if c.hasPausedWhileSyncing() {
 			c.publishSnapshot() // Starts a new period of syncing (SYNC-ROUND-4).
 		}
@@ -99,7 +99,7 @@ func findAncestorHeight(oldHead *chain.Entry, chainEvents []chain.Event) uint64 
 
 func (c *ChainService) handleNewState(current *Snapshot) {
 	n := c.node
-	n.Logger.Info("sync state changed", "state", current.State.String(), "head_slot", current.GetHead().Header.Slot, "clock_slot", n.GetClockSlot())
+	n.Logger.Info("sync state changed", "state", current.State.String(), "head_slot", current.GetHead().Header.GetSlot(), "clock_slot", n.GetClockSlot())
 	if !current.State.IsHalted() { // A halted node keeps what it had, to learn routes.
 		n.ExitOnError(n.Host.SetSubscribed(current.IsReady()))
 	}
@@ -108,6 +108,7 @@ func (c *ChainService) handleNewState(current *Snapshot) {
 		n.clearRefusingMembers()
 	}
 	n.Syncer.Wake()
+	n.roundTrips.wakeUp()
 }
 
 func (c *ChainService) updateLinks(current *Snapshot) {
@@ -124,10 +125,10 @@ func (c *ChainService) reportFinality(old, current *Snapshot) {
 		n.Events.PublishFinality(old.View, current.View)
 	}
 	if current.GetFinalized() != old.GetFinalized() {
-		n.Logger.Debug("block finalized", "slot", current.GetFinalized().Header.Slot)
+		n.Logger.Debug("block finalized", "slot", current.GetFinalized().Header.GetSlot())
 	}
 	if current.FinalizedEpoch > old.FinalizedEpoch {
-		n.Logger.Info("epoch finalized", "epoch", current.FinalizedEpoch, "slot", current.Checkpoint.Slot, "state_root", fmt.Sprintf("%#x", current.Checkpoint.StateRoot))
+		n.Logger.Info("epoch finalized", "epoch", current.FinalizedEpoch, "slot", current.Checkpoint.GetSlot(), "state_root", fmt.Sprintf("%#x", current.Checkpoint.StateRoot))
 	}
 }
 
@@ -139,7 +140,7 @@ func (c *ChainService) handleChainEvent(event chain.Event) {
 	case chain.HeadEvent:
 		if typed.IsReorg() {
 			n.Metrics.reorgs.Inc()
-			n.Logger.Info("reorg", "old_head_slot", typed.Old.Header.Slot, "new_head_slot", typed.New.Header.Slot, "ancestor_slot", typed.Ancestor.Header.Slot)
+			n.Logger.Info("reorg", "old_head_slot", typed.Old.Header.GetSlot(), "new_head_slot", typed.New.Header.GetSlot(), "ancestor_slot", typed.Ancestor.Header.GetSlot())
 		}
 		if c.isReady() {
 			c.publishHead(typed)
@@ -171,7 +172,7 @@ func (c *ChainService) publishHead(event chain.HeadEvent) {
 const minHighThroughputTransfers = 16_384
 
 func (c *ChainService) handleImport(event chain.ImportEvent) {
-	n, slot := c.node, event.Entry.Header.Slot
+	n, slot := c.node, event.Entry.Header.GetSlot()
 	n.Metrics.countImport(event.Block)
 	if n.Metrics.recentBlockBytes.Load() >= minHighThroughputTransfers*types.TransferSize {
 		edverify.EnableHighThroughput()
@@ -182,10 +183,10 @@ func (c *ChainService) handleImport(event chain.ImportEvent) {
 	n.Gossip.compareHeader(event.Block)
 	c.validator.PoolBlockEvidence(&event.Block.Body)
 	if event.Entry == c.chain.GetHead() {
-		c.pool.NoteHeadBlock(event.Block.Body.Transfers.Len())
+		c.pool.NoteHeadBlock(slot, max(event.Block.Body.Transfers.Len(), int(c.chain.GetHeadState().Core.SlotTransferCount)))
 	}
 	if event.Signers != nil && event.Entry == c.chain.GetHead() {
-		n.Votes.handleEvent(grid.VotersObserved{BlockSlot: event.Block.Body.Certificates[0].Data.Slot, GroupIDs: event.Signers, Committee: event.ParentCommittee})
+		n.Votes.handleEvent(grid.VotersObserved{BlockSlot: event.Block.Body.Certificates[0].Data.GetBlockSlot(), GroupIDs: event.Signers, Committee: event.ParentCommittee})
 	}
 	if c.isReady() {
 		n.Votes.handleEvent(grid.BlockImported{Data: event.Entry.GetVoteData()})
@@ -196,7 +197,10 @@ func (c *ChainService) handleImport(event chain.ImportEvent) {
 }
 
 func describeFailure(failure *chain.Failure) []any {
-	return []any{"block_root", fmt.Sprintf("%#x", failure.Root), "slot", failure.Block.Header.Slot, "code", types.GetCode(failure.Err), "error", failure.Err}
+	return []any{
+		"block_root", fmt.Sprintf("%#x", failure.Root), "slot", failure.Block.Header.GetSlot(), "position", failure.Block.Header.Position.Encoded,
+		"code", types.GetCode(failure.Err), "error", failure.Err,
+	}
 }
 
 // updateHalt enters and leaves the states diverged (FC-DIVERGE-2, FC-DIVERGE-3) and upgrade_required (FC-UPGRADE-1).
@@ -208,11 +212,11 @@ func (c *ChainService) updateHalt() {
 	c.divergence = failure
 	switch {
 	case c.chain.IsUpgradeRequired(c.node.GetTimeMs()):
-		c.machine.State = syncer.StateUpgradeRequired
+		c.state = syncer.StateUpgradeRequired
 	case failure != nil:
-		c.machine.State = syncer.StateDiverged
-	case c.machine.State.IsHalted():
-		c.machine.State = syncer.StateSyncing
+		c.state = syncer.StateDiverged
+	case c.state.IsHalted():
+		c.state = syncer.StateSyncing
 	}
 }
 

@@ -94,7 +94,7 @@ func (p *proposalService) confirmProposal(request *wire.ConfirmRequest) (*types.
 	if schedule == nil {
 		return nil, errCannotTell
 	}
-	body, err := newProposalBody(&request.Proposal, schedule.GetBlockLimit(&n.Network.Config))
+	body, err := newProposalBody(&request.Proposal, uint64(schedule.GetTransferRoom(request.Proposal.Manifest.Block.Header.GetSlot())))
 	if err != nil {
 		return nil, err
 	}

@@ -29,12 +29,12 @@ func TestConflictingAnchorIsRefused(t *testing.T) {
 	for _, firstSlot := range []uint64{1, 80} {
 		synctest.Test(t, func(t *testing.T) {
 			intact, server := newConflictingFixtures(t, firstSlot)
-			expected := intact.GetSnapshot().GetFinalized().Header.Slot
+			expected := intact.GetSnapshot().GetFinalized().Header.Position
 			var output strings.Builder
 			intact.Logger = slog.New(slog.NewTextHandler(&output, nil))
 			intact.setPeerPort(servingPorts{server: server})
 			intact.runSyncer(t, 6)
-			actual, errorCount := intact.GetSnapshot().GetFinalized().Header.Slot, strings.Count(output.String(), "conflicts with the finalized block")
+			actual, errorCount := intact.GetSnapshot().GetFinalized().Header.Position, strings.Count(output.String(), "conflicts with the finalized block")
 			if actual != expected || errorCount != 1 {
 				t.Errorf("first_slot=%d: finalized_slot=%d and error_count=%d, expected %d and 1", firstSlot, actual, errorCount, expected)
 			}
@@ -103,15 +103,15 @@ func TestAnchorOfAnUntestableServerIsCheckedWithOtherMembers(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			intact, server := newConflictingFixtures(t, 80)
-			expected := intact.GetSnapshot().GetFinalized().Header.Slot
+			expected := intact.GetSnapshot().GetFinalized().Header.Position
 			if !test.isConflicting {
 				server = newFixture(t, 1)
 				server.importBlocks(t, 100, true)
-				expected = server.GetSnapshot().GetFinalized().Header.Slot
+				expected = server.GetSnapshot().GetFinalized().Header.Position
 			}
 			intact.setPeerPort(untestableServerPorts{servingPorts{server: server}, test.peerErrors})
 			intact.runSyncer(t, 6)
-			if actual := intact.GetSnapshot().GetFinalized().Header.Slot; actual != expected {
+			if actual := intact.GetSnapshot().GetFinalized().Header.Position; actual != expected {
 				t.Errorf("%s: finalized_slot=%d, expected %d", name, actual, expected)
 			}
 		})

@@ -93,14 +93,11 @@ func (f *fixture) openNode(t *testing.T, settings *options.Options) (err error) 
 }
 
 func (f *fixture) becomeReady() {
-	f.Chain.withLockAndPublish(func() { f.Chain.machine.State = syncer.StateReady })
+	f.Chain.withLockAndPublish(func() { f.Chain.state = syncer.StateReady })
 }
 
 // newPass returns a pass of the current period that ends syncing unless it was interrupted.
 func (f *fixture) newPass() syncer.Pass {
 	defer time.Sleep(time.Millisecond) // A later period has a different StateSince.
-	return syncer.Pass{
-		IsConfigured: true, SyncingSince: f.snapshot.Load().StateSince, Delay: time.Second,
-		CompletedMembers: map[uint64]bool{1: true, 2: true}, VouchingMembers: map[uint64]bool{1: true, 2: true}, EndedAt: time.Now(),
-	}
+	return syncer.Pass{SyncingSince: f.snapshot.Load().StateSince, IsSettled: true}
 }

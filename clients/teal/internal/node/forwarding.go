@@ -84,7 +84,7 @@ func (f *forwardingService) updateConnections(slot uint64, isSending bool) (targ
 		others := f.listOtherNodes(&route)
 		kept = append(kept, others...)
 		// The head of a halted node does not give the proposers.
-		isUpcoming := route.Slot > slot && route.Slot <= slot+2 && (route.GroupID == proposers[route.Slot-slot-1] || service.machine.State.IsHalted())
+		isUpcoming := route.Slot > slot && route.Slot <= slot+2 && (route.GroupID == proposers[route.Slot-slot-1] || service.state.IsHalted())
 		if route.HasNode(n.Key) || isSending && isUpcoming {
 			required = append(required, others...)
 		}
@@ -101,7 +101,7 @@ func (f *forwardingService) forwardTransfers(isDue bool) {
 	n, service := f.node, f.node.Chain
 	slot, phase := f.getPhase()
 	queuedCount := service.pool.CountForwardable()
-	isSending := (queuedCount > 0 || f.isActive()) && service.machine.State != syncer.StateSyncing
+	isSending := (queuedCount > 0 || f.isActive()) && service.state != syncer.StateSyncing
 	targets, hasRoute := f.updateConnections(slot, isSending)
 	if queuedCount == 0 && f.plan != nil && f.plan.Slot <= slot {
 		f.plan = nil
@@ -115,7 +115,7 @@ func (f *forwardingService) forwardTransfers(isDue bool) {
 	}
 	isPastHalf := n.getTimeUntil(n.GetClockSlot(), halfSlotSixths) <= 0
 	if len(targets) > 0 && (isDue || isPastHalf || queuedCount >= maxWaitingTransfers) {
-		f.plan = service.pool.UpdatePlan(f.plan, slot+1, phase, len(service.chain.GetHeadState().Core.Members), service.machine.State.IsHalted())
+		f.plan = service.pool.UpdatePlan(f.plan, slot+1, phase, len(service.chain.GetHeadState().Core.Members), service.state.IsHalted())
 		n.Forwarder.Send(targets, f.plan)
 	}
 	if isDue {
@@ -151,7 +151,7 @@ func (f *forwardingService) requestRoutes() {
 // keepRoute takes a route for this node's own use, without forwarding it.
 func (f *forwardingService) keepRoute(route *wire.SignedRoute) {
 	service := f.node.Chain
-	err := service.validator.ValidateRoute(route, !service.machine.State.IsHalted(), f.node.GetTimeMs())
+	err := service.validator.ValidateRoute(route, !service.state.IsHalted(), f.node.GetTimeMs())
 	if err == nil {
 		f.applyRoute(&route.Route)
 	}

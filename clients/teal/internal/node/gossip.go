@@ -64,7 +64,7 @@ func (g *GossipService) validateReceived(message any) error {
 		if err == nil {
 			n.imports.addBlock(typed)
 		} else if types.GetCode(err) == types.CodeUnknownParent && service.chain.GetFailure(typed.Header.ParentRoot) == nil {
-			service.orphans.addBlock(n.verifier, service.chain.GetHeadState().Core.Groups, typed, n.GetClockSlot())
+			service.orphans.addBlock(n.verifier, service.chain.GetHeadState().Core.Groups, n.GetSegmentLimit(), typed, n.GetClockSlot())
 		}
 	case *types.BlockManifest:
 		if err == nil {
@@ -76,7 +76,7 @@ func (g *GossipService) validateReceived(message any) error {
 		}
 	case *wire.SignedRoute:
 		// A halted node's head no longer tells it the proposers.
-		if types.GetCode(err) == types.CodeWrongProposer && service.machine.State.IsHalted() {
+		if types.GetCode(err) == types.CodeWrongProposer && service.state.IsHalted() {
 			n.forwarding.keepRoute(typed)
 		}
 	}
@@ -109,11 +109,11 @@ func (g *GossipService) validateMessage(message any) error {
 	return err
 }
 
-// compareHeader looks for another block of a correctly signed block's proposer and slot (SYNC-FETCH-6).
+// compareHeader looks for another block of a correctly signed block's proposer and position (SYNC-FETCH-6).
 func (g *GossipService) compareHeader(block *types.SignedBlock) {
 	n, validator := g.node, g.node.Chain.validator
 	competitors := n.Chain.chain.ListCompetitors(&block.Header)
-	if len(competitors) == 0 && n.Network.IsOlderThan(block.Header.Slot, types.MaxCertificateAge, n.GetTimeMs()) {
+	if len(competitors) == 0 && n.Network.IsOlderThan(block.Header.GetSlot(), types.MaxCertificateAge, n.GetTimeMs()) {
 		return
 	}
 	for _, competitor := range competitors {

@@ -42,7 +42,8 @@ func (h peerHandler) GetStatus() *wire.Status {
 func (h peerHandler) GetLooseCertificate() *types.Certificate {
 	snapshot := h.node.snapshot.Load()
 	highest := snapshot.HighestCertificate
-	if highest == nil || highest.Data.Slot <= snapshot.GetHead().Header.JustifiedSlot || int64(highest.Data.Slot) > h.node.GetClockSlot()-looseCertificateAgeSlots {
+	if highest == nil || !highest.Data.Position.IsAfter(snapshot.GetHead().Header.JustifiedPosition) ||
+		int64(highest.Data.GetBlockSlot()) > h.node.GetClockSlot()-looseCertificateAgeSlots {
 		return nil
 	}
 	return highest
@@ -51,13 +52,21 @@ func (h peerHandler) GetLooseCertificate() *types.Certificate {
 func (h peerHandler) IsSyncing() bool                          { return h.node.snapshot.Load().State.IsCatchingUp() }
 func (h peerHandler) HasSyncedMarker() bool                    { return h.node.countsAsSynced() }
 func (h peerHandler) GetTimeMs() int64                         { return h.node.GetTimeMs() }
+func (h peerHandler) IsBacked() bool                           { return h.node.signers.isBacked() }
 func (h peerHandler) IsUnresponsive() bool                     { return h.node.Faults.IsUnresponsive() }
-func (h peerHandler) HandleStatus()                            { h.node.Syncer.Wake() }
+func (h peerHandler) HandleStatus()                            { h.node.handlePeerStatus() }
 func (h peerHandler) HandleNewEntries()                        { h.node.Links.Wake() }
 func (h peerHandler) ImportAssembled(block *types.SignedBlock) { h.node.imports.addBlock(block) }
 
+func (n *Node) handlePeerStatus() {
+	n.Syncer.Wake()
+	n.roundTrips.wakeUp()
+}
+
 // directHandler implements direct.Handler.
 type directHandler struct{ *Identity }
+
+func (h directHandler) GetSegmentLimit() int { return h.node.GetSegmentLimit() }
 
 // ServeDirect tells the three kinds of connection apart (DIRECT-1).
 func (h directHandler) ServeDirect(connection *direct.Connection) error {

@@ -36,7 +36,7 @@ func (q *importQueue) addBlock(block *types.SignedBlock) {
 		transferCount += other.Body.Transfers.Len()
 	}
 	if len(q.queued) == maxQueuedBlocks || transferCount > 2*max(q.node.snapshot.Load().GetBlockLimit(), maxQueuedBlocks*types.PartTransfers) {
-		q.node.Logger.Warn("the import queue is full", "slot", block.Header.Slot)
+		q.node.Logger.Warn("the import queue is full", "slot", block.Header.GetSlot())
 		return
 	}
 	q.queued = append(q.queued, block)
@@ -128,7 +128,7 @@ func (c *ChainService) importBlock(block *types.SignedBlock) error {
 		n.Metrics.importSeconds.Observe(time.Since(start).Seconds())
 	}
 	if !c.chain.IsProcessed(root) {
-		n.Logger.Info("a block is not imported", "block_root", fmt.Sprintf("%#x", root), "slot", block.Header.Slot, "error", err)
+		n.Logger.Info("a block is not imported", "block_root", fmt.Sprintf("%#x", root), "slot", block.Header.GetSlot(), "error", err)
 		return err
 	}
 	n.Host.StopPartRequests(root)

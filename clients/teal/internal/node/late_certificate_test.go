@@ -18,7 +18,7 @@ func TestCertificateThatArrivesAfterAnOutageIsDueAtOnce(t *testing.T) {
 		}
 		testchain.Check(t, f.Chain.AddPeerCertificate(&f.builder.Certify()[0]))
 		parent := f.Chain.chain.SelectParent(uint64(f.GetClockSlot()+1), f.GetTimeMs())
-		if slot := parent.Header.Slot; (slot == certifiedSlot) != isDueExpected {
+		if slot := parent.Header.GetSlot(); (slot == certifiedSlot) != isDueExpected {
 			t.Errorf("delay_slots=%d: the parent has slot=%d, expected is_due=%t", delaySlots, slot, isDueExpected)
 		}
 	}

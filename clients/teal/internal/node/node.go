@@ -1,12 +1,13 @@
 // Package node connects the I/O-free parts of the client to its stores, ports and clock.
 //
-// A Node has only immutable fields and an immutable Snapshot. Its mutable state belongs to services,
-// whose locks are taken in this order:
+// A Node publishes its status as an immutable Snapshot, and keeps the times that can end its readiness in
+// atomic variables. Its other mutable state belongs to services, whose locks
+// are taken in this order:
 //
 //  1. the permits of TransferService, and candidateService.verifyMutex;
 //  2. ChainService: the chain, the gossip pools, the transfer pool, forwarding and the sync state;
 //  3. links.Manager, then VoteService; readinessMutex;
-//  4. signerService, p2p.Host and forward.Forwarder;
+//  4. signerService, roundTripService, p2p.Host and forward.Forwarder;
 //  5. locks under which no other service is called: the import queue, the stores, the address book,
 //     the credentials and each connection's queue.
 //
@@ -79,13 +80,13 @@ func (s *Snapshot) CheckReady() error {
 // GetBlockLimit returns the head state's block limit.
 func (s *Snapshot) GetBlockLimit() int { return s.HeadCore.GetBlockLimit(s.Config) }
 
-// GetReportedFinality returns the finalized block's slot and the finalized horizon as the node may
+// GetReportedFinality returns the finalized block's position and the finalized horizon as the node may
 // report them.
-func (s *Snapshot) GetReportedFinality() (slot, horizon uint64) {
+func (s *Snapshot) GetReportedFinality() (finalized, horizon types.Position) {
 	if !s.IsPinned {
-		return 0, 0
+		return types.Position{}, types.Position{}
 	}
-	return s.GetFinalized().Header.Slot, s.FinalizedHorizon
+	return s.GetFinalized().Header.Position, s.FinalizedHorizon
 }
 
 // GetAnchor returns the anchor from which a peer starts a checkpoint sync (REQ-ANCHOR-1, SYNC-PIN-1).
@@ -113,6 +114,7 @@ type Node struct {
 
 	imports    *importQueue
 	signers    *signerService
+	roundTrips *roundTripService
 	proposals  *proposalService
 	forwarding *forwardingService
 	candidates *candidateService
@@ -132,13 +134,15 @@ type Node struct {
 	hasSyncedMarker atomic.Bool
 	// earlyStart is nil unless the process started before genesis, by a clock that has not proved wrong.
 	earlyStart atomic.Pointer[clockReading]
-	// readinessMutex makes a test of the monitor and the resulting expiry one step.
+	// readinessMutex makes an evaluation of SYNC-READY-3 and the resulting expiry one step, and guards behindSince.
 	readinessMutex sync.Mutex
+	// behindSince is zero unless the last evaluation gave is_behind.
+	behindSince    time.Time
+	lastEvaluation atomic.Pointer[evaluation]
 	monitor        syncer.Monitor
 	expiry         atomic.Pointer[expiry]
 
-	retentionJustification atomic.Pointer[justificationAtSlot]
-	damageLogLimiter       rate.Sometimes
+	damageLogLimiter rate.Sometimes
 }
 
 // Run serves until ctx ends.
@@ -199,6 +203,17 @@ func (n *Node) GetPeerClockMs(nowMs int64) int64 {
 // SurveyPeers measures the stakes of NET-STATUS-5 against snapshot and nowMs.
 func (n *Node) SurveyPeers(snapshot *Snapshot, nowMs int64) syncer.Survey {
 	return syncer.SurveyPeers(n.Network, snapshot.View, n.Host, n.GetHello().GetMember(), nowMs)
+}
+
+// GetSegmentLimit returns N of the head state.
+func (n *Node) GetSegmentLimit() int { return n.snapshot.Load().HeadSchedule.SegmentLimit }
+
+// GetRetentionSlot returns the retention limit of NODE-STORE-5, which is the backfill_slot of API-SYNC-1.
+func (n *Node) GetRetentionSlot(snapshot *Snapshot) uint64 {
+	if !snapshot.IsPinned {
+		return 0
+	}
+	return n.store.GetRetentionSlot()
 }
 
 // GetClockSlot returns clock_slot.

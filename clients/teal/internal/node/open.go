@@ -75,6 +75,7 @@ func newNode(parameters Parameters) *Node {
 	n.Transfers = &TransferService{n, make(chan struct{}, permitCount), make(chan struct{}, permitCount), lru.New[types.Root, []types.Root](partRootCacheBlocks), history.NewMissVerifier(), make(chan struct{}, 1)}
 	n.imports = &importQueue{node: n, finished: make(chan struct{})}
 	n.signers = &signerService{node: n, requestCounts: map[quotaKey]int{}, bannedUntil: map[types.EdKey]time.Time{}}
+	n.roundTrips = &roundTripService{node: n, wake: make(chan struct{}, 1)}
 	n.forwarding = &forwardingService{node: n, lastAcceptedSlot: -types.MaxSlot}
 	n.candidates = &candidateService{node: n, unverified: map[uint64]*unverifiedTransfers{}, counts: map[memberSlot]*forwardedCounts{}}
 	n.proposals, n.previews, n.Metrics = &proposalService{node: n}, &previewService{node: n}, newMetrics(n)
@@ -166,10 +167,10 @@ func (c *ChainService) loadSyncSettings() error {
 	n := c.node
 	hasSynced, syncedErr := loadSetting[bool](n, settingSynced)
 	established, pinErr := loadSetting[options.Pin](n, settingPin)
-	if err := cmp.Or(syncedErr, pinErr); err != nil {
+	if err := cmp.Or(syncedErr, pinErr, n.store.SetRetainEpochs(n.Options.RetainEpochs)); err != nil {
 		return err
 	}
-	c.machine = syncer.Machine{SlotDuration: n.Network.GetDuration(1), HasSynced: hasSynced, AssumesSynced: n.Options.AssumeSynced}
+	c.assumesSynced = n.Options.AssumeSynced
 	n.monitor.SlotDuration = n.Network.GetDuration(1)
 	c.isPinned = n.pin == nil || *n.pin == established && established.Root != (types.Root{})
 	c.publishSnapshot()
@@ -193,12 +194,12 @@ func (n *Node) openPorts(bootNodes []wire.PeerEntry) error {
 		return err
 	}
 	member := n.GetHello().GetMember()
-	n.Chain.machine.OwnMember, n.book, n.Votes = member, addressbook.New(n.Key, member, saved), newVoteService(n)
+	n.book, n.Votes = addressbook.New(n.Key, member, saved), newVoteService(n)
 	n.Ports, err = n.OpenPorts(n, bootNodes)
 	if err != nil {
 		return err
 	}
-	n.Syncer = syncer.New(n.Chain, n.Host, n.store, n.verifier, n.Logger)
+	n.Syncer = syncer.New(n.Chain, n.Host, syncer.SystemClock{}, n.store, n.verifier, n.Logger)
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
@@ -24,21 +23,31 @@ type orphan struct {
 	expirySlot int64
 }
 
-// orphanBuffer holds gossiped blocks whose parents are unknown, in ascending slot order.
+// orphanBuffer holds gossiped blocks whose parents are unknown, in ascending order of position.
 type orphanBuffer []orphan
 
-// addBlock keeps a block if its proposer, one of groups, has signed it and that member has no other here.
-func (b *orphanBuffer) addBlock(verifier *committee.Verifier, groups []types.Group, block *types.SignedBlock, clockSlot int64) {
+// addBlock keeps a block if its proposer, one of groups, has signed it and that member has fewer than memberLimit here.
+func (b *orphanBuffer) addBlock(verifier *committee.Verifier, groups []types.Group, memberLimit int, block *types.SignedBlock, clockSlot int64) {
 	if block.Header.Proposer >= uint64(len(groups)) {
 		return
 	}
 	member := groups[block.Header.Proposer].Member
-	if slices.ContainsFunc(*b, func(other orphan) bool { return other.member == member }) ||
-		!proof.HasValidSignature(verifier, groups, block) || state.CheckBodyRoot(block) != nil {
+	memberCount := 0
+	for _, other := range *b {
+		if other.block.Header == block.Header {
+			return
+		}
+		if other.member == member {
+			memberCount++
+		}
+	}
+	if memberCount >= memberLimit || !proof.HasValidSignature(verifier, groups, block) || state.CheckBodyRoot(block) != nil {
 		return
 	}
 	*b = append(*b, orphan{block, member, clockSlot + orphanLifetimeSlots})
-	slices.SortStableFunc(*b, func(first, second orphan) int { return cmp.Compare(first.block.Header.Slot, second.block.Header.Slot) })
+	slices.SortStableFunc(*b, func(first, second orphan) int {
+		return first.block.Header.Position.Compare(second.block.Header.Position)
+	})
 	for size, limit := b.measureBlocks(); len(*b) > maxOrphans || size > limit; size, limit = b.measureBlocks() {
 		*b = slices.Delete(*b, len(*b)-1, len(*b))
 	}

@@ -27,7 +27,7 @@ func TestInterruptedPassNeitherEndsSyncingNorWritesSyncedMarker(t *testing.T) {
 				pass := f.newPass()
 				for _, slot := range test.tickSlots {
 					f.clockSlot.Store(slot)
-					f.Chain.withLockAndPublish(f.Chain.tickMachine)
+					f.Chain.withLockAndPublish(f.Chain.tickReadiness)
 				}
 				f.clockSlot.Store(test.endSlot)
 				f.Chain.FinishPass(pass)
@@ -49,7 +49,7 @@ func TestPauseDuringSyncedMarkerWriteDoesNotPublishReadyState(t *testing.T) {
 		f := newFixture(t, 0)
 		pass := f.newPass()
 		f.Clock = func() int64 {
-			if f.Chain.machine.HasSynced {
+			if f.hasSyncedMarker.Load() {
 				return f.Network.GetSlotStartMs(5)
 			}
 			return f.Network.GetSlotStartMs(0)

@@ -40,9 +40,9 @@ func TestPauseStaysDetectableAfterTheTickThatFindsIt(t *testing.T) {
 	f.clockSlot.Store(6)
 	f.Chain.mutex.Lock()
 	defer f.Chain.mutex.Unlock()
-	f.Chain.tickMachine()
+	f.Chain.tickReadiness()
 	if f.Chain.isReady() || !syncer.IsClockStep(f.lastTickSlot.Load(), f.GetClockSlot()) {
-		t.Errorf("state=%s and last_tick_slot=%d, expected syncing and 0", f.Chain.machine.State, f.lastTickSlot.Load())
+		t.Errorf("state=%s and last_tick_slot=%d, expected syncing and 0", f.Chain.state, f.lastTickSlot.Load())
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
@@ -31,15 +32,15 @@ func TestDatabaseDamageThatAPeerFindsCausesNoExit(t *testing.T) {
 		statement string
 		kind      uint8
 	}{
-		"record":    {"UPDATE records SET record = zeroblob(9) WHERE source_slot = 2", wire.RequestRecordAt},
-		"block row": {"UPDATE blocks SET entry = zeroblob(9) WHERE slot = 2", wire.RequestAncestors},
+		"record":    {"UPDATE records SET record = zeroblob(9) WHERE source_order = 2 * 128", wire.RequestRecordAt},
+		"block row": {"UPDATE blocks SET entry = zeroblob(9) WHERE position = 2", wire.RequestAncestors},
 		"page":      {"", wire.RequestRecordAt},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1)
 			f.importBlocks(t, 2, true)
 			requests := map[uint8]any{
-				wire.RequestRecordAt: &wire.RecordAtRequest{Slot: 2}, wire.RequestAncestors: &wire.AncestorsRequest{Root: f.builder.Block.Header.ComputeRoot(), Count: 1},
+				wire.RequestRecordAt: &wire.RecordAtRequest{Position: types.NewPlainPosition(2)}, wire.RequestAncestors: &wire.AncestorsRequest{Root: f.builder.Block.Header.ComputeRoot(), Count: 1},
 			}
 			f.importBlocks(t, 2, true)
 			if test.kind == wire.RequestAncestors { // A start reads the rows of the last 128 blocks.
@@ -97,7 +98,7 @@ func TestDamagedStateCausesAnExitOnlyIfARestartHasAnother(t *testing.T) {
 		f.importBlocks(t, blockCount, true)
 		f.writeDeferredCheckpoint()
 		checkpoint := f.GetSnapshot().Checkpoint
-		testchain.Check(t, os.Truncate(filepath.Join(f.Options.DataDirectory, "states", fmt.Sprint("checkpoint-", checkpoint.Slot)), 0))
+		testchain.Check(t, os.Truncate(filepath.Join(f.Options.DataDirectory, "states", fmt.Sprint("checkpoint-", checkpoint.Position)), 0))
 		cause := f.serveDamaged(t, wire.RequestChunks, &wire.ChunksRequest{StateRoot: checkpoint.StateRoot, Indices: []uint64{0}})
 		if (cause != nil) != isExitExpected {
 			t.Errorf("block_count=%d: exit cause=%v, expected has_exited=%t", blockCount, cause, isExitExpected)

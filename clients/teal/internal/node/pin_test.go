@@ -32,7 +32,7 @@ func (p *recordingPorts) Request(ctx context.Context, key types.EdKey, kind uint
 }
 
 func (f *fixture) setPeerPort(port PeerPort) {
-	f.Host, f.Syncer = port, syncer.New(f.Chain, port, f.store, f.verifier, f.Logger)
+	f.Host, f.Syncer = port, syncer.New(f.Chain, port, syncer.SystemClock{}, f.store, f.verifier, f.Logger)
 }
 
 func (f *fixture) runSyncer(t *testing.T, slotCount int64) {
@@ -48,7 +48,7 @@ func TestPrunedPinIsReportedUntilAPeerHasIt(t *testing.T) {
 			pruned.importBlocks(t, 44, true)
 			archive.importBlocks(t, 44, true)
 			pinned, err := archive.GetSnapshot().GetCheckpoint(1)
-			testchain.Check(t, errors.Join(err, pruned.store.Prune(16)))
+			testchain.Check(t, errors.Join(err, pruned.store.Prune(types.NewPlainPosition(16))))
 			joiner.pin = &options.Pin{Root: pinned.ComputeRoot(), Epoch: 1}
 			joiner.Chain.withLockAndPublish(func() { joiner.Chain.isPinned = false })
 			if hasCheckpoint {

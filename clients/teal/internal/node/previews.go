@@ -98,7 +98,7 @@ func (p *previewService) extendDraft(draft *pool.Draft) {
 	if n.Chain.lastImportedSlot+1 < draft.Slot && len(pending)+len(n.Host.ListAssembling()) > 0 {
 		return // The arriving block would include what is previewed now.
 	}
-	if n.Syncer.IsDelivering() || tree.GetHead().Header.Slot+maxPreviewHeadAgeSlots < draft.Slot {
+	if n.Syncer.IsDelivering() || tree.GetHead().Header.GetSlot()+maxPreviewHeadAgeSlots < draft.Slot {
 		return // The head is about to change, or the two slots before this one had no block.
 	}
 	elapsedFraction := 1 - float64(n.getTimeUntil(int64(draft.Slot), 0))/float64(n.Network.GetDuration(1))
@@ -135,7 +135,7 @@ func (p *previewService) HandlePreviewPart(root types.Root, transfers types.Tran
 // isBehind reports whether speculative verification would take CPU time from catching up.
 func (p *previewService) isBehind() bool {
 	n := p.node
-	return n.Syncer.IsDelivering() || n.GetClockSlot()-int64(n.Chain.GetView().GetHead().Header.Slot) > maxPreviewHeadAgeSlots
+	return n.Syncer.IsDelivering() || n.GetClockSlot()-int64(n.Chain.GetView().GetHead().Header.GetSlot()) > maxPreviewHeadAgeSlots
 }
 
 // takeParts returns the next parts whose previews are still kept. If there is none, verification ends.

@@ -12,10 +12,9 @@ import (
 func (h peerHandler) ShouldProbe(signed *wire.SignedCredential, code types.Code) bool {
 	n, credential := h.node, &signed.Credential
 	snapshot := n.snapshot.Load()
-	isStalled := snapshot.IsReady() && int64(snapshot.GetHead().Header.JustifiedSlot) < n.GetClockSlot()-stallSlots
+	isStalled := snapshot.IsReady() && int64(snapshot.GetHead().Header.GetJustifiedSlot()) < n.GetClockSlot()-stallSlots
 	isNewMember := code == types.CodeUnknownMember && credential.Member >= uint64(len(snapshot.HeadCore.Members))
-	hasNewKey := code == types.CodeBadCredentialSignature &&
-		!slices.Contains(snapshot.HeadCore.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial})
+	hasNewKey := code == types.CodeBadCredentialSignature && !credential.IsRevoked(n.Network.GenesisRoot, snapshot.HeadCore.Revocations)
 	return (isStalled || snapshot.State.IsCatchingUp()) && (isNewMember || hasNewKey) && !slices.Contains(n.Options.DeniedMembers, credential.Member)
 }
 
@@ -27,7 +26,7 @@ func (h peerHandler) ProbePeer(ctx context.Context, status *wire.PeerStatus) boo
 		return false
 	}
 	service.withLockAndPublish(func() {
-		if service.isReady() && service.chain.GetFinalizedHorizon() < record.GetHorizon(&n.Network.Config) {
+		if service.isReady() && service.chain.GetFinalizedHorizon().IsBefore(record.GetHorizon(&n.Network.Config)) {
 			service.returnToSyncing("a probe has found a later record (NET-SESSION-5)")
 		}
 	})

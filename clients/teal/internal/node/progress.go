@@ -28,7 +28,7 @@ func (n *Node) logProgress(ctx context.Context) {
 func (n *Node) logSyncing(snapshot *Snapshot, progress syncer.Progress, isPinUnavailable bool) {
 	attributes := []any{
 		"phase", progress.Phase, "progress_percent", progress.Percent, "seconds_left", progress.SecondsLeft,
-		"head_slot", snapshot.GetHead().Header.Slot, "clock_slot", n.GetClockSlot(), "live_peers", n.Host.CountLivePeers(),
+		"head_slot", snapshot.GetHead().Header.GetSlot(), "clock_slot", n.GetClockSlot(), "live_peers", n.Host.CountLivePeers(),
 	}
 	if isPinUnavailable {
 		attributes = append(attributes, "waiting_for", "a peer that has not pruned the pinned block, or a newer pin in --wss-checkpoint (SYNC-PIN-2)")

@@ -10,13 +10,20 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
+// sumRequest describes a request for the votes on the build parent of slot. Each different one is sent.
+type sumRequest struct {
+	slot        uint64
+	data        types.VoteData
+	isCertified bool
+}
+
 // proposalService builds and confirms blocks for signers.
 type proposalService struct {
 	node *Node
 
-	// The ChainService's lock guards the last request for sums.
-	requestedData types.VoteData
-	requestedSlot uint64
+	// The ChainService's lock guards the next two fields.
+	lastAttendanceRequest types.VoteData
+	lastSumRequest        sumRequest
 
 	mutex sync.Mutex
 	// confirmations are waiting for their builders' parts.
@@ -44,11 +51,18 @@ func (p *proposalService) requestSums() {
 	}
 	slot := uint64(clockSlot + 1)
 	parent, groupID := p.findBuildParent(slot)
-	if parent == nil || parent.Header.Height == 0 || !n.signers.hasGroup(groupID) || p.requestedSlot == slot && p.requestedData == parent.GetVoteData() {
+	if parent == nil || parent.Header.Height == 0 || !n.signers.hasGroup(groupID) {
 		return
 	}
-	p.requestedSlot, p.requestedData = slot, parent.GetVoteData()
-	n.Votes.handleEvent(grid.SumsNeeded{Data: p.requestedData})
+	if request := (sumRequest{slot, parent.GetVoteData(), n.Chain.chain.HasCertificate(parent.GetVoteData())}); request != p.lastSumRequest {
+		p.lastSumRequest = request
+		n.Votes.handleEvent(grid.SumsNeeded{Data: request.data})
+	}
+	// Slow members have had the whole slot to vote on its first segment (GRID-PROPOSER-2).
+	if first := parent.FindFirstInSlot(); first != nil && *first != p.lastAttendanceRequest {
+		p.lastAttendanceRequest = *first
+		n.Votes.handleEvent(grid.SumsNeeded{Data: *first})
+	}
 }
 
 // listAwaitedBlocks returns the blocks that a block for slot would orphan, each with the sixths of the
@@ -60,7 +74,8 @@ func (p *proposalService) listAwaitedBlocks(slot uint64) map[types.Root]int64 {
 	pending, _ := n.imports.listPending()
 	n.Chain.ReadChain(func(tree *chain.Chain, _ *Snapshot) {
 		addHeader := func(header *types.BlockHeader, sixths int64) {
-			if root := header.ComputeRoot(); header.Slot < slot && header.Outranks(&tree.GetHead().Header) && !tree.IsProcessed(root) && tree.CountFailures(header.Slot) == 0 {
+			if root := header.ComputeRoot(); header.GetSlot() < slot && header.Outranks(&tree.GetHead().Header) &&
+				!tree.IsProcessed(root) && tree.CountFailures(header.Position) == 0 {
 				awaited[root] = sixths
 			}
 		}
@@ -71,7 +86,7 @@ func (p *proposalService) listAwaitedBlocks(slot uint64) map[types.Root]int64 {
 			addHeader(&block.Header, sixthsPerSlot)
 		}
 		for _, data := range tree.ListMissingCertified() {
-			if data.Slot < slot && data.Slot+2 >= slot {
+			if data.GetBlockSlot() < slot && data.GetBlockSlot()+2 >= slot {
 				awaited[data.BlockRoot] = sixthsPerSlot
 			}
 		}
@@ -92,6 +107,15 @@ func (p *proposalService) waitForParent(slot uint64) {
 	})
 }
 
+// recollectVotes returns the certificate of all the votes for data that have arrived, or none without a quorum.
+func (p *proposalService) recollectVotes(data types.VoteData) []types.Certificate {
+	certificate := p.node.Votes.handleEvent(grid.ProposalStarted{Data: data})
+	if certificate == nil {
+		return nil
+	}
+	return []types.Certificate{*certificate}
+}
+
 // buildBlock returns the unsigned block of groupID for slot, or nil (SERVE-4).
 func (p *proposalService) buildBlock(groupID, slot uint64) (block *types.SignedBlock) {
 	n, start := p.node, time.Now()
@@ -103,12 +127,12 @@ func (p *proposalService) buildBlock(groupID, slot uint64) (block *types.SignedB
 			return
 		}
 		candidates := n.Chain.validator.GetCandidates(slot)
-		certificate := n.Votes.handleEvent(grid.ProposalStarted{Data: parent.GetVoteData()})
-		if certificate != nil {
-			candidates.Certificates = append(candidates.Certificates, *certificate)
+		candidates.Certificates = p.recollectVotes(parent.GetVoteData())
+		if first := parent.FindFirstInSlot(); first != nil {
+			candidates.Attendance = p.recollectVotes(*first)
 		}
-		candidates.SelectTransfers = func(parentState *state.State) types.HashedTransfers {
-			return n.Chain.pool.SelectTransfers(n.previews.getDraft(slot), parentState, parent.Root)
+		candidates.SelectTransfers = func(parentState *state.State, limit int) types.HashedTransfers {
+			return n.Chain.pool.SelectTransfers(n.previews.getDraft(slot), parentState, parent.Root, limit)
 		}
 		var err error
 		block, err = n.Chain.chain.BuildBlock(parent, slot, candidates)

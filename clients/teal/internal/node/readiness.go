@@ -6,12 +6,24 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/readiness"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
 // readinessChecksPerSlot is how often readiness is tested while no request tests it.
 const readinessChecksPerSlot = 4
+
+// maxEvaluationsPerSlot bounds how often requests make the node survey its peers for one snapshot.
+const maxEvaluationsPerSlot = 32
+
+// evaluation is a result of SYNC-READY-3 that has no deadline before validUntil.
+type evaluation struct {
+	snapshot   *Snapshot
+	unixMs     int64
+	validUntil time.Time
+}
 
 // expiry ends the period of readiness that began at readySince. The ChainService follows as soon as it has its lock.
 type expiry struct {
@@ -19,19 +31,59 @@ type expiry struct {
 	cause      string
 }
 
-// GetSnapshot returns the latest snapshot, which is ready only if no case of SYNC-RETURN-1 applies now. It
+// GetSnapshot returns the latest snapshot, which is ready only if SYNC-READY-3 says so now. It
 // takes no lock that a write or an import can hold (SYNC-RETURN-2).
 func (n *Node) GetSnapshot() *Snapshot {
+	if snapshot := n.loadSnapshot(); n.isEvaluated(snapshot) && n.findDelayCause() == "" {
+		return snapshot
+	}
 	n.readinessMutex.Lock()
 	defer n.readinessMutex.Unlock()
 	snapshot := n.loadSnapshot()
-	cause := cmp.Or(n.findDelayCause(), n.monitor.FindReturnCause(n.observeChain(snapshot)))
+	cause := n.findReturnCause(snapshot)
 	if cause == "" || !snapshot.IsReady() {
 		return snapshot
 	}
 	n.expiry.Store(&expiry{snapshot.StateSince, cause})
 	go n.Chain.withLock(func() {})
 	return n.applyExpiry(snapshot)
+}
+
+func (n *Node) isEvaluated(snapshot *Snapshot) bool {
+	last := n.lastEvaluation.Load()
+	if last == nil || last.snapshot != snapshot || !time.Now().Before(last.validUntil) {
+		return false
+	}
+	elapsedMs := n.GetTimeMs() - last.unixMs
+	return elapsedMs >= 0 && elapsedMs < int64(n.Network.SlotDurationMs/maxEvaluationsPerSlot)
+}
+
+// findReturnCause returns why a ready node must return to syncing, or "". It runs in every state, so that the
+// deadlines and behindSince are current when the node becomes ready. It requires readinessMutex.
+func (n *Node) findReturnCause(snapshot *Snapshot) string {
+	now, view := time.Now(), n.describeNode(snapshot, nil)
+	hasMissedTarget, validUntil := n.monitor.ExpireTargets(&view.Head, view.FinalizedHorizon, now)
+	interruption := n.findDelayCause()
+	if hasMissedTarget {
+		interruption = cmp.Or(interruption, "the head is behind a finality proof or a certificate")
+	}
+	view.IsReady, view.IsInterrupted = true, interruption != ""
+	view.BehindMs = uint64(now.Sub(cmp.Or(n.behindSince, now)).Milliseconds())
+	decision := readiness.Decide(view)
+	n.behindSince = cmp.Or(n.behindSince, now)
+	if !decision.IsBehind {
+		n.behindSince = time.Time{}
+	}
+	if !decision.IsReady {
+		return cmp.Or(interruption, "the node is "+string(decision.Reason)+" (SYNC-READY-3)")
+	}
+	if limit := now.Add(n.Network.GetDuration(1) / maxEvaluationsPerSlot); validUntil.IsZero() || limit.Before(validUntil) {
+		validUntil = limit
+	}
+	if !decision.IsBehind {
+		n.lastEvaluation.Store(&evaluation{snapshot, view.NowMs, validUntil})
+	}
+	return ""
 }
 
 // CheckStillReady returns the error of API-READY-1 unless the node has been ready from the snapshot earlier until now.
@@ -73,15 +125,11 @@ func (n *Node) findDelayCause() string {
 	return ""
 }
 
-func (n *Node) observeChain(snapshot *Snapshot) syncer.Observation {
-	nowMs, head := n.GetTimeMs(), &snapshot.GetHead().Header
-	clockSlot, survey := n.Network.GetSlotAt(nowMs), n.SurveyPeers(snapshot, nowMs)
-	lacksStakeInStall := survey.ClockStake == 0 && int64(head.Slot) < clockSlot-stallSlots
-	return syncer.Observation{
-		ClockSlot: clockSlot, Head: head, IsProofWaiting: snapshot.IsProofWaiting, FinalizedHorizon: snapshot.FinalizedHorizon, Voters: snapshot.HeadSchedule.Committee,
-		IsIsolated:   (!survey.HasCurrentPeer || lacksStakeInStall) && n.Chain.ArePeersConfigured(),
-		IsThirdAhead: survey.IsThirdAhead, MissingCertificateSlot: n.monitor.GetMissingCertificateSlot(),
-	}
+// describeNode returns the input of readiness.Decide, without the fields that only one of its two rules reads.
+func (n *Node) describeNode(snapshot *Snapshot, passStatuses map[types.EdKey]wire.Status) *readiness.View {
+	view := &syncer.ViewPeers(&n.Network.Config, snapshot.View, n.Host, passStatuses, n.GetTimeMs()).View
+	view.Member, view.ArePeersConfigured = n.GetHello().GetMember(), n.Chain.ArePeersConfigured()
+	return view
 }
 
 func (n *Node) watchReadiness(ctx context.Context) {
@@ -100,19 +148,19 @@ func (n *Node) addTargets(certificate *types.Certificate, voters *committee.Comm
 	data, proofKind := &certificate.Data, syncer.TargetBlockProof
 	if !data.IsFinalize() {
 		proofKind = syncer.TargetEpochProof
-		n.monitor.AddTarget(syncer.Target{Kind: syncer.TargetCertificate, Slot: data.Slot, BlockRoot: data.BlockRoot})
+		n.monitor.AddTarget(syncer.Target{Kind: syncer.TargetCertificate, Position: data.Position, BlockRoot: data.BlockRoot}, time.Now())
 	}
 	if voters.ContainsProof(certificate) {
 		record := types.FinalizedRecord{Proof: types.FinalityProof{Data: *data}}
-		n.monitor.AddTarget(syncer.Target{Kind: proofKind, Slot: record.GetSource().Slot})
+		n.monitor.AddTarget(syncer.Target{Kind: proofKind, Position: record.GetSource().Position}, time.Now())
 	}
 }
 
 // updateTargets passes the monitor the proofs that came in blocks and records. Like the next method, it requires the ChainService's lock.
 func (c *ChainService) updateTargets() {
-	monitor, proofSlots := &c.node.monitor, c.chain.GetProofSlots()
-	monitor.AddTarget(syncer.Target{Kind: syncer.TargetEpochProof, Slot: proofSlots.EpochSource})
-	monitor.AddTarget(syncer.Target{Kind: syncer.TargetBlockProof, Slot: proofSlots.BlockHorizon})
+	monitor, proofPositions := &c.node.monitor, c.chain.GetProofPositions()
+	monitor.AddTarget(syncer.Target{Kind: syncer.TargetEpochProof, Position: proofPositions.EpochSource}, time.Now())
+	monitor.AddTarget(syncer.Target{Kind: syncer.TargetBlockProof, Position: proofPositions.BlockHorizon}, time.Now())
 	monitor.DropImportedTargets(func(root types.Root) bool { return c.chain.GetEntry(root) != nil })
 }
 
@@ -130,6 +178,6 @@ func (c *ChainService) followExpiry() bool {
 }
 
 func (c *ChainService) returnToSyncing(cause string) {
-	c.machine.State = syncer.StateSyncing
+	c.state = syncer.StateSyncing
 	c.node.Logger.Warn("returning to syncing (SYNC-RETURN-1)", "cause", cause)
 }

@@ -22,7 +22,7 @@ func TestReorgWhileSyncingIsReportedWithTheNextHead(t *testing.T) {
 		}
 		f.becomeReady()
 		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
-		f.Chain.withLockAndPublish(func() { f.Chain.machine.State = syncer.StateSyncing })
+		f.Chain.withLockAndPublish(func() { f.Chain.state = syncer.StateSyncing })
 		for range 2 {
 			testchain.Check(t, f.Chain.ImportFetched(branch.Extend(2, state.Candidates{}, nil)))
 		}
@@ -51,10 +51,10 @@ func (f *fixture) adoptCheckpoint(t *testing.T, source *fixture) (anchorSlot uin
 		_, err := tree.AdoptAnchor(&anchor.Record, block, state.NewFromChunks(&anchor.Manifest, chunks), true)
 		return err
 	}))
-	if slot := f.store.GetEarliestSlot(); slot != block.Header.Slot {
-		t.Fatalf("earliest_slot=%d, expected anchor_slot=%d", slot, block.Header.Slot)
+	if slot := f.store.GetEarliestSlot(); slot != block.Header.GetSlot() {
+		t.Fatalf("earliest_slot=%d, expected anchor_slot=%d", slot, block.Header.GetSlot())
 	}
-	return block.Header.Slot
+	return block.Header.GetSlot()
 }
 
 func TestCheckpointSyncClosesTheHeadAndReorgStreams(t *testing.T) {
@@ -62,7 +62,7 @@ func TestCheckpointSyncClosesTheHeadAndReorgStreams(t *testing.T) {
 	source.importBlocks(t, 12, true)
 	f.becomeReady()
 	testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil))) // source has another block in slot 1.
-	f.Chain.withLockAndPublish(func() { f.Chain.machine.State = syncer.StateSyncing })
+	f.Chain.withLockAndPublish(func() { f.Chain.state = syncer.StateSyncing })
 	subscriptions := map[string]<-chan string{}
 	for _, topic := range []string{"head", "chain_reorg", "block"} {
 		subscription, unsubscribe := f.Events.Subscribe([]string{topic})
@@ -72,7 +72,7 @@ func TestCheckpointSyncClosesTheHeadAndReorgStreams(t *testing.T) {
 	f.clockSlot.Store(12)
 	f.lastTickSlot.Store(12)
 	anchorSlot := f.adoptCheckpoint(t, source)
-	childRoot, err := source.GetSnapshot().GetRootAtSlot(anchorSlot + 1)
+	childRoot, err := source.GetSnapshot().GetRootAt(types.NewPlainPosition(anchorSlot + 1))
 	testchain.Check(t, err)
 	child, err := source.store.GetBlock(childRoot)
 	testchain.Check(t, err)
@@ -109,7 +109,7 @@ func TestLocatorListsTheOldestBlockOfAPrunedPeerAndTheAnchor(t *testing.T) {
 	view := f.Chain.GetView()
 	var slots []uint64
 	for _, root := range view.BuildLocator(3, view.Entries[5]) {
-		slots = append(slots, f.Chain.chain.GetEntry(root).Header.Slot)
+		slots = append(slots, f.Chain.chain.GetEntry(root).Header.GetSlot())
 	}
 	if expected := []uint64{15, 14, 13, 11, 7, 5, 3, 0}; !slices.Equal(slots, expected) {
 		t.Errorf("locator slots=%d, expected %d", slots, expected)

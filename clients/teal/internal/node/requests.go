@@ -55,6 +55,8 @@ func (h peerHandler) ServeRequest(kind uint8, payload []byte, send wire.Response
 		err = r.serveAnchor()
 	case kind == wire.RequestRoutes && len(payload) == 0:
 		err = r.serveRoutes()
+	case kind == wire.RequestTime && len(payload) == 0:
+		err = send.WriteBytes(ssz.Encode(&wire.Time{TimeMs: uint64(r.getChainTimeMs())}))
 	default:
 		err = types.Reject("REQ-LIMIT-1", types.CodeInvalidRequest, "kind=%d with a payload of %d bytes is no request", kind, len(payload))
 	}
@@ -82,7 +84,7 @@ func checkBlockCount(count uint64) error {
 func (r responder) openBlock(root types.Root) (store.BlockReader, error) {
 	block, err := r.Store.OpenBlock(root)
 	// The header is zero, and so counts as finalized, if the damage is in the database.
-	if errors.Is(err, durable.ErrDamaged) && !r.snapshot.Load().IsFinalized(block.Header.Slot) {
+	if errors.Is(err, durable.ErrDamaged) && !r.snapshot.Load().IsFinalized(block.Header.Position) {
 		r.Exit(err)
 	}
 	return block, err
@@ -132,7 +134,7 @@ func (r responder) serveBlocksAfter(request *wire.BlocksAfterRequest) error {
 	if err != nil || *base == r.GetHead().Header {
 		return err
 	}
-	headers, err := r.GetHeaders(base.Slot+1, types.MaxSlot, int(request.Count))
+	headers, err := r.GetHeaders(base.Position.GetSuccessor(), types.GetMaxPosition(), int(request.Count))
 	if err != nil {
 		return err
 	}
@@ -178,12 +180,12 @@ func (r responder) serveRecord() error {
 	return r.send.WriteBytes(ssz.Encode(r.Record))
 }
 
-// serveRecordAt sends the record of finality_proofs/{slot} (REQ-RECORD-2).
+// serveRecordAt sends the record of finality_proofs/{position} (REQ-RECORD-2).
 func (r responder) serveRecordAt(request *wire.RecordAtRequest) error {
 	if !r.IsPinned {
 		return chain.ErrNotFound
 	}
-	record, err := r.Store.GetRecord(request.Slot)
+	record, err := r.Store.GetRecord(request.Position)
 	if err != nil {
 		return err
 	}

@@ -1,97 +1,103 @@
 package node
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
-	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// clockPeerPorts has one live peer, whose clock is offsetSlots ahead of the node's.
-type clockPeerPorts struct {
-	idlePorts
-	node        *Node
-	offsetSlots int64
-}
-
-func (p clockPeerPorts) ListStatuses() []wire.PeerStatus {
-	status := wire.PeerStatus{IsLive: true, Member: 1, ReceivedAt: time.Now()}
-	status.ClockMs = uint64(p.node.Network.GetSlotStartMs(p.node.GetClockSlot() + p.offsetSlots))
-	return []wire.PeerStatus{status}
-}
-
-// connectClockPeer gives the node a clockPeerPorts until its next restart.
-func (f *fixture) connectClockPeer(offsetSlots int64) {
-	f.Host = clockPeerPorts{node: f.Node, offsetSlots: offsetSlots}
-}
-
-const slowClockLagSlots = 30
-
-// runSlowCatchUp finalizes 40 blocks while the node's clock is slowClockLagSlots behind, after a call of connectPeers.
-// It then corrects the clock, imports the remaining blocks and runs an epoch's maintenance without advancing the clock.
-func runSlowCatchUp(t *testing.T, connectPeers func(*fixture), isRestarted bool) *fixture {
-	f := newFixture(t, 40)
+// newRetainingFixture returns a node with --retain-epochs 2 on a chain with 8-slot epochs.
+func newRetainingFixture(t *testing.T, edits ...func(*types.Genesis)) *fixture {
+	f := newFixture(t, 1, edits...)
 	f.Options.RetainEpochs = 2
-	slotScheduler := newScheduler(f.Node)
-	catchUp := func() {
-		for int64(f.builder.Block.Header.Slot) < f.GetClockSlot() {
-			testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, nil)))
-		}
-		slotScheduler.runEpochMaintenance(f.GetSnapshot())
-	}
-	connectPeers(f)
-	catchUp()
-	f.lastTickSlot.Store(f.clockSlot.Add(slowClockLagSlots))
-	if isRestarted {
-		f.restartNode(t)
-		slotScheduler = newScheduler(f.Node)
-	}
-	f.connectClockPeer(0)
-	catchUp()
+	f.restartNode(t)
 	return f
 }
 
-// checkPrunedOnlyAfterRetention must follow runSlowCatchUp.
-func (f *fixture) checkPrunedOnlyAfterRetention(t *testing.T) {
-	if slot := f.store.GetEarliestSlot(); slot != 0 {
-		t.Errorf("earliest_slot=%d in the slot of the finalization, expected 0", slot)
-	}
-	f.importBlocks(t, 32, true)
-	if slot := f.store.GetEarliestSlot(); slot < 40 {
-		t.Errorf("earliest_slot=%d after twice the retention period, expected at least 40", slot)
+func (f *fixture) expectRetention(t *testing.T, description string, expectedSlot uint64) {
+	t.Helper()
+	newScheduler(f.Node).runEpochMaintenance(f.GetSnapshot())
+	if limit, earliest := f.GetRetentionSlot(f.GetSnapshot()), f.store.GetEarliestSlot(); limit != expectedSlot || earliest > limit || earliest+1 < limit {
+		t.Errorf("%s: retention limit=%d and earliest_slot=%d, expected %d and that or the slot before", description, limit, earliest, expectedSlot)
 	}
 }
 
-func TestSlowClockDuringACatchUpDoesNotShortenRetention(t *testing.T) {
-	for name, connectPeers := range map[string]func(*fixture){
-		"peer with a correct clock": func(f *fixture) { f.connectClockPeer(slowClockLagSlots) },
-		"peers disconnected":        func(*fixture) {},
-	} {
-		for _, isRestarted := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, isRestarted=%t", name, isRestarted), func(t *testing.T) {
-				runSlowCatchUp(t, connectPeers, isRestarted).checkPrunedOnlyAfterRetention(t)
+// No reading of the clock may matter: not a slow one during a catch-up, its correction at a restart, or a fast one.
+func TestRetentionFollowsFinalizedProgressWhateverTheClock(t *testing.T) {
+	for name, edit := range map[string]func(*types.Genesis){"version 2": testchain.UseVersion2, "version 3": testchain.UseVersion3} {
+		t.Run(name, func(t *testing.T) {
+			f := newRetainingFixture(t, edit)
+			f.importBlocks(t, 39, false)
+			f.importBlocks(t, 24, true) // Epochs 5 to 7 have proofs, the first of which finalizes the stall.
+			f.expectRetention(t, "three epochs count", 0)
+			for _, clockSlot := range []int64{3, 100_000} {
+				f.clockSlot.Store(clockSlot)
+				f.restartNode(t)
+				f.expectRetention(t, fmt.Sprintf("clock_slot=%d", clockSlot), 0)
+			}
+			f.importBlocks(t, 3, true)
+			f.expectRetention(t, "four epochs count", 32)
+			f.restartNode(t)
+			f.importBlocks(t, 16, true)
+			f.expectRetention(t, "six epochs count", 48)
+		})
+	}
+}
+
+// The node is down from before a stall until after it, and returns by checkpoint sync.
+func TestReturningNodeBackfillsAStallWithinItsRetention(t *testing.T) {
+	const stallStart = 41
+	for name, hasCertificate := range map[string]bool{"no certificate in the stall": false, "one certificate in the stall": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				server := newFixture(t, 1, testchain.UseVersion3)
+				server.importBlocks(t, stallStart-1, true)
+				server.importBlocks(t, 40, false)
+				if hasCertificate { // Without commit bits it proves no finality.
+					certificate := server.builder.CertifyWithoutCommit()
+					server.clockSlot.Add(1)
+					testchain.Check(t, server.Chain.ImportFetched(server.builder.Extend(1, state.Candidates{Certificates: certificate}, nil)))
+				}
+				server.importBlocks(t, 40, false)
+				server.importBlocks(t, 18, true)
+
+				returning := newRetainingFixture(t, testchain.UseVersion3)
+				returning.clockSlot.Store(server.clockSlot.Load())
+				returning.lastTickSlot.Store(server.clockSlot.Load())
+				returning.adoptCheckpoint(t, server)
+				returning.runSyncerUntil(t, server, func() bool { return returning.GetRetentionSlot(returning.GetSnapshot()) > 0 })
+				limit := returning.GetRetentionSlot(returning.GetSnapshot())
+				if earliest := returning.store.GetEarliestSlot(); limit >= stallStart || earliest > limit {
+					t.Errorf("backfill_slot=%d and earliest_slot=%d, expected both before the stall at slot=%d", limit, earliest, stallStart)
+				}
 			})
+		})
+	}
+}
+
+// runSyncerUntil lets the node fetch from server, for at most ten minutes of the bubble's time.
+func (f *fixture) runSyncerUntil(t *testing.T, server *fixture, isDone func() bool) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() {
+		syncer.New(f.Chain, servingPorts{server: server}, syncer.SystemClock{}, f.store, f.verifier, f.Logger).Run(ctx)
+	})
+	for range 600 {
+		time.Sleep(time.Second)
+		synctest.Wait()
+		if isDone() {
+			return
 		}
 	}
-}
-
-func TestClockCorrectionWhileRunningDoesNotShortenRetention(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := runSlowCatchUp(t, func(f *fixture) { f.connectClockPeer(0) }, false)
-		f.checkPrunedOnlyAfterRetention(t)
-	})
-}
-
-// This is an expected failure: it is skipped while bug 820 shows, and fails once that is fixed.
-func TestCorrectionOfAllClocksAtARestartDoesNotShortenRetention(t *testing.T) {
-	f := runSlowCatchUp(t, func(f *fixture) { f.connectClockPeer(0) }, true)
-	slot := f.store.GetEarliestSlot()
-	if slot == 0 {
-		t.Fatal("earliest_slot=0: bug 820 no longer shows, so make this an ordinary test")
-	}
-	t.Skipf("expected failure (bug 820): earliest_slot=%d in the slot of the finalization, expected 0", slot)
+	t.Fatalf("the syncer has not finished: state=%s, earliest_slot=%d", f.GetSnapshot().State, f.store.GetEarliestSlot())
 }

@@ -7,6 +7,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/p2p"
+	"puddlewick.example/puddlewick/clients/teal/internal/readiness"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
@@ -21,7 +22,7 @@ const (
 
 // buildDialDemand applies NET-PEERS-6: when a few members could mislead the node, it samples all. A ready
 // node calls it once a slot.
-func (c *ChainService) buildDialDemand(lacksStake bool) p2p.DialDemand {
+func (c *ChainService) buildDialDemand() p2p.DialDemand {
 	n := c.node
 	voters, nowMs := c.chain.GetHeadState().GetCommittee(), n.GetTimeMs()
 	clocks, survey := wire.SampleClocks(n.Host.ListStatuses(), nowMs), n.SurveyPeers(n.snapshot.Load(), nowMs)
@@ -29,10 +30,10 @@ func (c *ChainService) buildDialDemand(lacksStake bool) p2p.DialDemand {
 		return max(clockMs-nowMs, nowMs-clockMs) > sampleSlots*int64(n.Network.SlotDurationMs)
 	}
 	isSampleAhead := c.isReady() && survey.AheadStake > survey.SampledStake/2
-	needsClockStake := c.isReady() && int64(c.chain.GetHead().Header.Slot) < n.GetClockSlot()-oldHeadSlots && len(n.signers.listSessions()) > 0
-	needsSample := lacksStake || needsClockStake || isSampleAhead && c.wasSampleAhead || isFar(clocks.ComputePeerClockMs(voters.GetMemberStake, nowMs))
+	needsClockStake := c.isReady() && int64(c.chain.GetHead().Header.GetSlot()) < n.GetClockSlot()-oldHeadSlots && len(n.signers.listSessions()) > 0
+	needsSample := needsClockStake || isSampleAhead && c.wasSampleAhead || isFar(clocks.ComputePeerClockMs(voters.GetMemberStake, nowMs))
 	c.wasSampleAhead = isSampleAhead
-	demand := p2p.DialDemand{StakedMembers: voters.ListStakedMembers(), ReleasesSample: c.isReady() && !needsSample}
+	demand := p2p.DialDemand{StakedMembers: voters.ListStakedMembers(), ReleasesSample: c.isReady() && !needsSample && !n.roundTrips.isSignerWaiting()}
 	var sampledStake uint64
 	for member, clockMs := range clocks {
 		sampledStake += voters.GetMemberStake(member)
@@ -51,10 +52,24 @@ func (c *ChainService) buildDialDemand(lacksStake bool) p2p.DialDemand {
 	return demand
 }
 
+// buildBackingDemand seeks peers that can vouch, for a node that is syncing for a reason of stake (NET-PEERS-6).
+func (c *ChainService) buildBackingDemand(view *readiness.View) p2p.DialDemand {
+	voters := c.chain.GetHeadState().GetCommittee()
+	demand := p2p.DialDemand{StakedMembers: voters.ListStakedMembers()}
+	if time.Since(c.sampledAt) < c.node.Network.GetDuration(sampleSlots) {
+		return demand
+	}
+	c.sampledAt = time.Now()
+	demand.UnbackedMembers = slices.DeleteFunc(voters.ListStakedMembers(), func(member uint64) bool {
+		return slices.ContainsFunc(view.Peers, func(peer readiness.Peer) bool { return peer.Member == member && peer.IsLive && peer.IsBacked })
+	})
+	return demand
+}
+
 func (c *ChainService) lacksRecentProof() bool {
 	clockSlot := c.node.GetClockSlot()
 	version := c.GetView().HeadSchedule.Upgrade.GetVersion(uint64(max(clockSlot, 0)))
-	return int64(c.chain.GetHead().Header.JustifiedSlot) < clockSlot-stallSlots || !version.HasBlockFinality()
+	return int64(c.chain.GetHead().Header.GetJustifiedSlot()) < clockSlot-stallSlots || !version.HasBlockFinality()
 }
 
 // demandReachedStake extends demand so that the reached stake exceeds a third and stays so (NET-PEERS-7).

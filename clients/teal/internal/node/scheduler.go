@@ -33,19 +33,15 @@ const (
 // scheduler runs the work of each slot. Its fields belong to its goroutine.
 type scheduler struct {
 	*Node
-	warnings                     warningState
-	checkedCore                  types.StateCore // The registry against which credentials were last checked.
-	checkedState                 syncer.State
-	compactedRecord              *types.FinalizedRecord
-	savedBookVersion, prunedSlot uint64
-	// awaitedHorizon is the clock slot of the last pruning until the finalized horizon reaches it, and then 0.
-	awaitedHorizon uint64
-	// retentionClock is the time of the last call of discountClockStep, or of the start.
-	retentionClock clockReading
+	warnings         warningState
+	checkedCore      types.StateCore // The registry against which credentials were last checked.
+	checkedState     syncer.State
+	compactedRecord  *types.FinalizedRecord
+	savedBookVersion uint64
 }
 
 func newScheduler(n *Node) *scheduler {
-	return &scheduler{Node: n, checkedCore: n.snapshot.Load().HeadCore, retentionClock: clockReading{time.Now(), n.GetTimeMs()}}
+	return &scheduler{Node: n, checkedCore: n.snapshot.Load().HeadCore}
 }
 
 func (s *scheduler) run(ctx context.Context) {
@@ -76,7 +72,7 @@ func (s *scheduler) startSlot(slot int64) {
 	s.Votes.handleEvent(grid.TimerExpired{})
 	recovered, service := s.Links.StartSlot(), s.Chain
 	service.withLockAndPublish(func() {
-		service.tickMachine()
+		service.tickReadiness()
 		if service.divergence != nil {
 			_ = service.importBlock(service.divergence.Block) // A successful retry ends the divergence (FC-DIVERGE-3).
 		}
@@ -85,7 +81,7 @@ func (s *scheduler) startSlot(slot int64) {
 		s.signers.startSlot(slot)
 		service.validator.Expire(s.GetTimeMs())
 		service.orphans.expireBlocks(slot)
-		if service.machine.State.IsHalted() {
+		if service.state.IsHalted() {
 			s.ExitOnError(service.pool.LoadQueues(service.chain.GetHeadState()))
 			s.ExitOnError(service.pool.LoadPassed(service.chain.GetHeadState(), service.chain.GetFinalizedState()))
 		} else {
@@ -93,11 +89,11 @@ func (s *scheduler) startSlot(slot int64) {
 		}
 		s.forwarding.startSlot()
 		s.previews.expirePreviews()
-		demand := service.buildDialDemand(false)
+		demand := service.buildDialDemand()
 		if service.isReady() {
 			s.Gossip.republishOperations()
 			intervalSlots := int64(s.Network.SlotsPerEpoch)
-			if int64(service.chain.GetHead().Header.JustifiedSlot) < slot-stallSlots {
+			if int64(service.chain.GetHead().Header.GetJustifiedSlot()) < slot-stallSlots {
 				intervalSlots, demand.Recovered = min(intervalSlots, stallSlots), recovered
 			}
 			demand.NeedsNewPeer = (slot+int64(s.Key[0]))%intervalSlots == 0
@@ -128,9 +124,6 @@ func (s *scheduler) runHalfSlot() {
 	}
 	if (slot+int64(binary.LittleEndian.Uint32(s.Key[:])))%int64(s.Network.SlotsPerEpoch) == 0 {
 		s.runEpochMaintenance(snapshot)
-	} else if s.awaitedHorizon > 0 && snapshot.FinalizedHorizon >= s.awaitedHorizon {
-		s.ExitOnError(s.pruneHistory(snapshot, s.awaitedHorizon))
-		s.awaitedHorizon = 0
 	}
 	s.ExitOnError(s.store.FlushIndex())
 	s.ExitOnError(s.store.CompactVolume())
@@ -142,65 +135,24 @@ func (s *scheduler) runHalfSlot() {
 func (s *scheduler) runEpochMaintenance(snapshot *Snapshot) {
 	s.writeDeferredCheckpoint()
 	s.ExitOnError(s.store.SyncCheckpointStates())
-	if s.Options.RetainEpochs > 0 && snapshot.IsPinned {
-		clockSlot := uint64(max(s.GetClockSlot(), 0))
-		s.ExitOnError(s.discountClockStep())
-		s.ExitOnError(s.recordFinalityTime(snapshot, clockSlot))
-		s.ExitOnError(s.pruneHistory(snapshot, clockSlot))
-		s.awaitedHorizon = clockSlot
-	}
+	s.ExitOnError(s.pruneHistory(snapshot))
 }
 
-// discountClockStep adds a forward step of the system clock to the stored times of finalization, so that it does not
-// count as elapsed time. It ignores a step of up to one epoch, which is their precision (NODE-STORE-5).
-func (s *scheduler) discountClockStep() error {
-	previous, current := s.retentionClock, clockReading{time.Now(), s.GetTimeMs()}
-	s.retentionClock = current
-	stepMs := current.unixMs - previous.unixMs - current.monotonic.Sub(previous.monotonic).Milliseconds()
-	stepSlots := uint64(max(stepMs, 0)) / s.Network.SlotDurationMs
-	if stepSlots <= s.Network.SlotsPerEpoch {
+// pruneHistory deletes the blocks below the retention limit (NODE-STORE-5).
+func (s *scheduler) pruneHistory(snapshot *Snapshot) error {
+	limit := types.NewPlainPosition(s.GetRetentionSlot(snapshot))
+	if !limit.IsAfter(s.store.GetHistoryStart().Oldest) {
 		return nil
 	}
-	return s.store.DelayFinalityTimes(stepSlots)
-}
-
-// recordFinalityTime starts the retention period of the blocks that snapshot has finalized. A clock that is behind must
-// not backdate it, so a node that is not ready defers it until a peer with stake reports its clock.
-func (s *scheduler) recordFinalityTime(snapshot *Snapshot, clockSlot uint64) error {
-	hasPeerClock := s.GetPeerClockMs(0) > 0 // Without such a peer the result is the argument.
-	if !hasPeerClock && !snapshot.IsReady() {
+	// The last block up to the limit stays. It is that epoch's checkpoint, and the backfill would fetch it again.
+	kept, err := snapshot.FindLatestFinalized(limit)
+	if errors.Is(err, history.ErrUnavailable) { // A checkpoint sync has moved the start of the history meanwhile.
 		return nil
 	}
-	peerSlot := uint64(max(s.Network.GetSlotAt(s.GetPeerClockMs(s.GetTimeMs())), 0))
-	latestSlot := max(clockSlot, peerSlot, snapshot.GetHead().Header.Slot, snapshot.FinalizedHorizon)
-	return s.store.PutFinalityTime(snapshot.GetFinalized().Header.Slot, latestSlot)
-}
-
-// pruneHistory deletes the blocks below the retention limit that were finalized at least --retain-epochs ago (NODE-STORE-5).
-func (s *scheduler) pruneHistory(snapshot *Snapshot, clockSlot uint64) error {
-	retainEpochs := s.Options.RetainEpochs
-	confirmedSlot := min(clockSlot, snapshot.FinalizedHorizon) // A wrong clock cannot advance it.
-	if s.Network.GetEpoch(confirmedSlot) < retainEpochs {
-		return nil
-	}
-	retentionSlot, err := s.GetRetentionSlot(snapshot)
-	if err != nil {
+	if err != nil || kept.Header.Position == s.store.GetHistoryStart().Oldest {
 		return err
 	}
-	expiredSlot, err := s.store.ExpireFinalityTimes(confirmedSlot - retainEpochs*s.Network.SlotsPerEpoch)
-	cutoff := min(retentionSlot, expiredSlot+1)
-	if err != nil || cutoff <= s.prunedSlot {
-		return err
-	}
-	s.prunedSlot = cutoff
-	// If the cutoff is an empty slot, the block before it stays. Otherwise the backfill would fetch it again (API-SYNC-1).
-	oldest, err := snapshot.FindLatestFinalized(cutoff)
-	if err == nil {
-		cutoff = oldest.Header.Slot
-	} else if !errors.Is(err, history.ErrUnavailable) {
-		return err
-	}
-	return s.store.Prune(cutoff)
+	return s.store.Prune(kept.Header.Position)
 }
 
 func (s *scheduler) checkCredentials(snapshot *Snapshot, slot int64) {

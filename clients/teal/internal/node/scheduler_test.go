@@ -43,7 +43,7 @@ func TestChunkRequestWritesADeferredCheckpoint(t *testing.T) {
 	f := newFixture(t, 20)
 	f.importCertified(t, 20)
 	checkpoint := f.snapshot.Load().Checkpoint
-	if chunk, err := f.ReadCheckpointChunk(checkpoint.StateRoot, 0); err != nil || len(chunk) == 0 || checkpoint.Slot == 0 {
-		t.Errorf("checkpoint slot=%d: chunk size=%d, error=%v, expected a chunk of a state after genesis", checkpoint.Slot, len(chunk), err)
+	if chunk, err := f.ReadCheckpointChunk(checkpoint.StateRoot, 0); err != nil || len(chunk) == 0 || checkpoint.Position.IsZero() {
+		t.Errorf("checkpoint slot=%d: chunk size=%d, error=%v, expected a chunk of a state after genesis", checkpoint.Position, len(chunk), err)
 	}
 }

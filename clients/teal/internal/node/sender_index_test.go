@@ -32,7 +32,7 @@ func newDamagedIndexFixture(t *testing.T, earliestSlot uint64, status pool.Statu
 		importCertified(nil)
 		importCertified(nil)
 	}
-	testchain.Check(t, errors.Join(f.store.FlushIndex(), f.store.SyncCheckpointStates(), f.store.Prune(earliestSlot)))
+	testchain.Check(t, errors.Join(f.store.FlushIndex(), f.store.SyncCheckpointStates(), f.store.Prune(types.NewPlainPosition(earliestSlot))))
 	f.restartNode(t)
 	f.becomeReady()
 	answers, err := f.getStatuses(t, transfers)
@@ -78,8 +78,7 @@ func TestDamagedSenderIndexRowIsReported(t *testing.T) {
 
 func TestPrunedTransferIsUnavailableAndNotDamage(t *testing.T) {
 	f := newFixture(t, 1)
-	f.Options.RetainEpochs = 2
-	f.connectClockPeer(0)
+	testchain.Check(t, f.store.SetRetainEpochs(2))
 	transfers := types.Transfers(f.builder.SignTransfer(types.Transfer{ExpirySlot: types.MaxSlot})[:])
 	testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, transfers)))
 	f.importBlocks(t, 42, true)

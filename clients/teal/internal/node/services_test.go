@@ -81,7 +81,7 @@ func TestOrphanBufferTakesOnlySignedBlocksAndEachOnce(t *testing.T) {
 	}
 	testchain.Check(t, f.Chain.ImportFetched(parent))
 	if head := f.GetSnapshot().GetHead(); head.Header != child.Header {
-		t.Errorf("head slot=%d, expected the orphan's", head.Header.Slot)
+		t.Errorf("head slot=%d, expected the orphan's", head.Header.Position)
 	}
 }
 
@@ -98,10 +98,10 @@ func TestLateBlockOfAnEarlierSlotDoesNotReplaceTheKeptBlock(t *testing.T) {
 	session := new(signerSession)
 	signers := &signerService{sessions: []*signerSession{session}}
 	for _, slot := range []uint64{1, 3, 2} {
-		signers.keepBlock(session, &types.SignedBlock{Header: types.BlockHeader{Slot: slot}})
+		signers.keepBlock(session, &types.SignedBlock{Header: types.BlockHeader{Position: types.NewPlainPosition(slot)}})
 	}
-	if len(session.kept) != 1 || session.kept[0].Header.Slot != 3 {
-		t.Errorf("kept_count=%d, first slot=%d, expected only slot 3 (SERVE-6)", len(session.kept), session.kept[0].Header.Slot)
+	if len(session.kept) != 1 || session.kept[0].Header.GetSlot() != 3 {
+		t.Errorf("kept_count=%d, first slot=%d, expected only slot 3 (SERVE-6)", len(session.kept), session.kept[0].Header.Position)
 	}
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
@@ -35,6 +36,8 @@ type signerSession struct {
 
 	// wasReady, guarded by the ChainService's lock, tells whether its last NodeStatus was ready.
 	wasReady bool
+	// status is nil until the signer has sent one.
+	status atomic.Pointer[receivedSignerStatus]
 	// kept, guarded by signerService.mutex, has the blocks built or confirmed for its latest slot (SERVE-6).
 	kept []*types.SignedBlock
 }
@@ -107,6 +110,8 @@ func (s *signerSession) handleFrame(kind uint8, payload []byte) error {
 	switch kind {
 	case wire.KindVote:
 		return handleDecoded(payload, s.submitVote)
+	case wire.KindSignerStatus:
+		return handleDecoded(payload, s.receiveStatus)
 	case wire.KindRoute:
 		return handleDecoded(payload, s.submitRoute)
 	case wire.KindBuildRequest:
@@ -191,7 +196,7 @@ func (s *signerSession) startConfirmation(request *wire.ConfirmRequest) error {
 		s.SendFrame(wire.EncodeFrame(wire.KindConfirmResponse, &wire.ConfirmResponse{BlockRoot: header.ComputeRoot(), Verdict: verdict}))
 	}
 	s.tasks <- func() {
-		isAdmitted := header.Proposer == s.origin.GroupID && s.admitRequest(wire.KindConfirmRequest, header.Slot)
+		isAdmitted := header.Proposer == s.origin.GroupID && s.admitRequest(wire.KindConfirmRequest, header.GetSlot())
 		if !isAdmitted {
 			sendVerdict(wire.VerdictCannotTell)
 			return
@@ -206,7 +211,7 @@ func (s *signerSession) confirmProposal(request *wire.ConfirmRequest) (verdict u
 	if errors.Is(err, errCannotTell) {
 		return wire.VerdictCannotTell
 	} else if err != nil {
-		s.node.Logger.Warn("a signer's proposal fails here", "slot", request.Proposal.Manifest.Block.Header.Slot, "error", err)
+		s.node.Logger.Warn("a signer's proposal fails here", "slot", request.Proposal.Manifest.Block.Header.GetSlot(), "error", err)
 		return wire.VerdictMismatch
 	}
 	s.node.signers.keepBlock(s, block)
@@ -217,7 +222,7 @@ func (s *signerSession) submitHeader(signed *types.SignedBlockHeader) error {
 	if block := s.node.signers.signKeptBlock(*signed); block != nil {
 		s.tasks <- func() { s.publishBlock(block) }
 	} else {
-		s.node.Logger.Debug("a signed header matches no kept block (SERVE-6)", "slot", signed.Header.Slot)
+		s.node.Logger.Debug("a signed header matches no kept block (SERVE-6)", "slot", signed.Header.GetSlot())
 	}
 	return nil
 }
@@ -235,11 +240,11 @@ func (s *signerSession) submitProposal(proposal *wire.Proposal) error {
 // publishBlock delays a block for the next slot until it is no longer in the future (SERVE-6).
 func (s *signerSession) publishBlock(block *types.SignedBlock) {
 	n, clockSlot := s.node, s.node.GetClockSlot()
-	if !n.Network.IsFuture(block.Header.Slot, n.GetTimeMs()) {
+	if !n.Network.IsFuture(block.Header.GetSlot(), n.GetTimeMs()) {
 		s.runIfReady(func() { n.Gossip.publishBlock(block) })
 		return
 	}
-	isAdmitted := block.Header.Slot == uint64(clockSlot+1) && s.admitRequest(wire.KindPublishBlock, block.Header.Slot)
+	isAdmitted := block.Header.GetSlot() == uint64(clockSlot+1) && s.admitRequest(wire.KindPublishBlock, block.Header.GetSlot())
 	if isAdmitted {
 		time.AfterFunc(n.getTimeUntil(clockSlot+1, 0)-(types.ClockToleranceMs-1)*time.Millisecond, func() { s.publishBlock(block) })
 	}

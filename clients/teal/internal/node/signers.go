@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	maxRequestsPerSlot     = 4
+	maxRequestsPerSegment  = 4
 	maxOfferAgeSlots       = 4
 	proposalLookaheadSlots = 4
 	keptBlockLifetimeSlots = 8
@@ -31,14 +32,13 @@ type quotaKey struct {
 // about the chain. The methods that send require the ChainService's lock, which orders the frames.
 type signerService struct {
 	node *Node
+	// wasBacked is the result of isBacked at the last call of announceBacking.
+	wasBacked atomic.Bool
 
 	mutex         sync.Mutex // Guards the fields below.
 	sessions      []*signerSession
 	requestCounts map[quotaKey]int
 	bannedUntil   map[types.EdKey]time.Time
-	// roundTripQueue has the sessions that attached after the open round trip began (SERVE-12).
-	roundTripQueue  []*signerSession
-	isRoundTripOpen bool
 }
 
 func (s *signerService) listSessions() []*signerSession {
@@ -69,21 +69,23 @@ func (s *signerService) attachSession(session *signerSession) {
 	if s.node.Chain.isReady() {
 		s.offerHead(session)
 	}
-	s.queueRoundTrip(session)
+	s.announceBacking()
+	s.node.roundTrips.addSigner(session)
 }
 
 func (s *signerService) detachSession(session *signerSession) {
+	s.node.roundTrips.removeSigners(session)
+	defer s.announceBacking()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isDetached := func(other *signerSession) bool { return other == session }
-	s.sessions, s.roundTripQueue = slices.DeleteFunc(s.sessions, isDetached), slices.DeleteFunc(s.roundTripQueue, isDetached)
+	s.sessions = slices.DeleteFunc(s.sessions, func(other *signerSession) bool { return other == session })
 }
 
 func (s *signerService) takeQuota(key quotaKey) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.requestCounts[key]++
-	return s.requestCounts[key] <= maxRequestsPerSlot
+	return s.requestCounts[key] <= maxRequestsPerSegment*s.node.GetSegmentLimit()
 }
 
 func (s *signerService) banKey(key types.EdKey, duration time.Duration) {
@@ -101,11 +103,11 @@ func (s *signerService) isBanned(key types.EdKey) bool {
 func (s *signerService) keepBlock(session *signerSession, block *types.SignedBlock) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(session.kept) > 0 && session.kept[0].Header.Slot > block.Header.Slot {
+	if len(session.kept) > 0 && session.kept[0].Header.GetSlot() > block.Header.GetSlot() {
 		return // A later slot's build or confirmation finished first.
 	}
 	isReplaced := func(other *types.SignedBlock) bool {
-		return other.Header.Slot != block.Header.Slot || other.Header == block.Header
+		return other.Header.GetSlot() != block.Header.GetSlot() || other.Header == block.Header
 	}
 	session.kept = append(slices.DeleteFunc(session.kept, isReplaced), block)
 }
@@ -143,8 +145,9 @@ func (s *signerService) releaseBlocks(isObsolete func(*types.SignedBlock) bool) 
 func (s *signerService) startSlot(clockSlot int64) {
 	n := s.node
 	s.sendStatus(s.listSessions()...)
+	s.announceBacking()
 	s.releaseBlocks(func(block *types.SignedBlock) bool {
-		return int64(block.Header.Slot) < clockSlot-keptBlockLifetimeSlots || n.Chain.chain.GetEntry(block.Header.ComputeRoot()) != nil
+		return int64(block.Header.GetSlot()) < clockSlot-keptBlockLifetimeSlots || n.Chain.chain.GetEntry(block.Header.ComputeRoot()) != nil
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -200,7 +203,7 @@ func (s *signerService) sendDurable(frame []byte, sessions ...*signerSession) {
 
 func (s *signerService) sendCertified(sessions ...*signerSession) {
 	if highest := s.node.Chain.chain.GetHighestCertificate(); highest != nil {
-		s.sendDurable(wire.EncodeFrame(wire.KindCertified, &wire.Certified{Slot: highest.Data.Slot, BlockRoot: highest.Data.BlockRoot}), sessions...)
+		s.sendDurable(wire.EncodeFrame(wire.KindCertified, &wire.Certified{Position: highest.Data.Position, BlockRoot: highest.Data.BlockRoot}), sessions...)
 	}
 }
 
@@ -259,7 +262,7 @@ func (s *signerService) offerBlock(sessions []*signerSession, entry *chain.Entry
 		_, isVoter := voters.FindIndex(session.origin.GroupID)
 		return !isVoter
 	})
-	if len(sessions) == 0 || entry.Header.Height == 0 || n.Network.IsOlderThan(entry.Header.Slot, maxOfferAgeSlots, n.GetTimeMs()) || n.Chain.chain.GetEntry(entry.Root) == nil {
+	if len(sessions) == 0 || entry.Header.Height == 0 || n.Network.IsOlderThan(entry.Header.GetSlot(), maxOfferAgeSlots, n.GetTimeMs()) || n.Chain.chain.GetEntry(entry.Root) == nil {
 		return
 	}
 	s.sendDurable(n.Faults.EncodeOffer(wire.Offer{Header: entry.Header, Data: entry.GetVoteData(), RecentRoots: *recentRoots}), sessions...)

@@ -203,7 +203,7 @@ func (p *process) HandleStatus(peer int, data []byte) {
 			return
 		}
 		p.ports.updateStatus(peer, status)
-		p.node.Syncer.Wake()
+		p.node.handlePeerStatus()
 	})
 }
 
@@ -294,7 +294,7 @@ func (p *process) Observe() simulation.Observation {
 	finalized := snapshot.GetFinalized()
 	return simulation.Observation{
 		State: simulation.SyncState(snapshot.State), HeadRoot: snapshot.GetHead().Root, FinalizedRoot: finalized.Root,
-		FinalizedStateRoot: finalized.Header.StateRoot, FinalizedHorizon: snapshot.FinalizedHorizon, Topics: p.ports.topics,
+		FinalizedStateRoot: finalized.Header.StateRoot, FinalizedHorizon: snapshot.FinalizedHorizon.Encoded, Topics: p.ports.topics,
 	}
 }
 

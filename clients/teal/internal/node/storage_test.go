@@ -23,8 +23,8 @@ func (f *fixture) importBlocks(t *testing.T, count int, isCertified bool) {
 	slotScheduler := newScheduler(f.Node)
 	for range count {
 		block := f.builder.ExtendRandomly(random, 1, 1, isCertified)
-		f.clockSlot.Store(int64(block.Header.Slot))
-		f.lastTickSlot.Store(int64(block.Header.Slot))
+		f.clockSlot.Store(int64(block.Header.GetSlot()))
+		f.lastTickSlot.Store(int64(block.Header.GetSlot()))
 		testchain.Check(t, f.Chain.ImportFetched(block))
 		slotScheduler.runHalfSlot()
 	}
@@ -51,23 +51,6 @@ func TestQueuedTransferIsDurableBeforeItIsReported(t *testing.T) {
 		if information.Size() < heldlog.RecordSize {
 			t.Errorf("query=%s: the log has %d bytes, expected a record", query, information.Size())
 		}
-	}
-}
-
-func TestRetentionCountsFromFinalizationAcrossARestart(t *testing.T) {
-	f := newFixture(t, 1)
-	f.Options.RetainEpochs = 2
-	f.connectClockPeer(0)
-	f.importBlocks(t, 40, false)
-	f.importBlocks(t, 17, true) // The second of them finalizes the stall.
-	if slot := f.store.GetEarliestSlot(); slot != 0 {
-		t.Fatalf("earliest_slot=%d within 16 slots of the stall's end, expected 0", slot)
-	}
-	f.restartNode(t)
-	f.connectClockPeer(0)
-	f.importBlocks(t, 9+2, true) // The period ends by the finalized horizon, which is 2 slots behind the clock.
-	if slot := f.store.GetEarliestSlot(); slot < 32 {
-		t.Errorf("earliest_slot=%d an epoch after the retention period, expected at least 32", slot)
 	}
 }
 
@@ -105,21 +88,6 @@ func TestUnreadableFileEndsTheProcessAndAShortageDoesNot(t *testing.T) {
 	}
 }
 
-func TestClockThatIsAheadDoesNotShortenRetention(t *testing.T) {
-	f := newFixture(t, 1)
-	f.Options.RetainEpochs = 2
-	f.connectClockPeer(0)
-	f.importBlocks(t, 40, false)
-	f.importBlocks(t, 10, true)
-	for slot := range int64(8) {
-		f.clockSlot.Store(1000 + slot)
-		newScheduler(f.Node).runHalfSlot()
-	}
-	if slot := f.store.GetEarliestSlot(); slot != 0 {
-		t.Errorf("earliest_slot=%d, expected 0", slot)
-	}
-}
-
 func TestDamagedFinalizedBlockIsUnavailableToAPeer(t *testing.T) {
 	f := newFixture(t, 1)
 	f.importBlocks(t, 4, true)
@@ -130,20 +98,5 @@ func TestDamagedFinalizedBlockIsUnavailableToAPeer(t *testing.T) {
 	err := newPeerHandler(f.Node).ServeRequest(wire.RequestAncestors, request, nil)
 	if cause != nil || !errors.Is(err, wire.ErrUnavailable) {
 		t.Errorf("exit cause=%v and error=%v, expected none and %v", cause, err, wire.ErrUnavailable)
-	}
-}
-
-func TestClockThatIsBrieflyBehindDoesNotShortenRetention(t *testing.T) {
-	f := newFixture(t, 1)
-	f.Options.RetainEpochs = 2
-	f.connectClockPeer(0)
-	f.importBlocks(t, 39, false)
-	f.importBlocks(t, 6, true)
-	for slot := range int64(8) {
-		f.clockSlot.Store(slot)
-		newScheduler(f.Node).runHalfSlot()
-	}
-	if slot, err := f.store.ExpireFinalityTimes(39); slot != 0 || err != nil {
-		t.Errorf("slot=%d counts as finalized before the end of the stall (error=%v), expected 0", slot, err)
 	}
 }

@@ -7,20 +7,21 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
+	"puddlewick.example/puddlewick/clients/teal/internal/readiness"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-func (c *ChainService) isReady() bool { return c.machine.State == syncer.StateReady }
+func (c *ChainService) isReady() bool { return c.state == syncer.StateReady }
 
 // hasPausedWhileSyncing reports a pause or clock step in the current period of syncing. The next
 // snapshot then starts a new period, because earlier statuses no longer describe the peers' heads.
 func (c *ChainService) hasPausedWhileSyncing() bool {
-	return c.machine.State == syncer.StateSyncing && syncer.IsClockStep(c.node.lastTickSlot.Load(), c.node.GetClockSlot())
+	return c.state == syncer.StateSyncing && syncer.IsClockStep(c.node.lastTickSlot.Load(), c.node.GetClockSlot())
 }
 
-func (c *ChainService) tickMachine() {
+func (c *ChainService) tickReadiness() {
 	n, clockSlot := c.node, c.node.GetClockSlot()
 	n.GetSnapshot()
 	c.followExpiry()
@@ -49,6 +50,9 @@ func (c *ChainService) ArePeersConfigured() bool {
 	n := c.node
 	return n.Host.HasBootNodes() || n.book.CountEntries() > 0 && !n.signers.isQuorum(c.GetView().HeadSchedule.Committee)
 }
+
+// IsBacked implements syncer.Node.
+func (c *ChainService) IsBacked() bool { return c.node.signers.isBacked() }
 
 // GetTimeMs implements syncer.Node.
 func (c *ChainService) GetTimeMs() int64 { return c.node.GetTimeMs() }
@@ -96,35 +100,38 @@ func (c *ChainService) ImportFetched(block *types.SignedBlock) error {
 }
 
 // FinishPass implements syncer.Node.
-func (c *ChainService) FinishPass(pass syncer.Pass) (verdict syncer.Verdict) {
-	c.withLockAndPublish(func() { verdict = c.judgePass(pass) })
-	return verdict
+func (c *ChainService) FinishPass(pass syncer.Pass) (decision readiness.Decision) {
+	c.withLockAndPublish(func() { decision = c.judgePass(pass) })
+	return decision
 }
 
-func (c *ChainService) judgePass(pass syncer.Pass) syncer.Verdict {
-	n := c.node
+func (c *ChainService) judgePass(pass syncer.Pass) readiness.Decision {
+	n, snapshot := c.node, c.node.snapshot.Load()
+	if c.state != syncer.StateSyncing {
+		return readiness.Decision{IsReady: c.isReady()}
+	}
 	c.checkPin()
-	c.machine.HasSynced = n.countsAsSynced()
-	observation := n.observeChain(n.snapshot.Load())
+	view := n.describeNode(snapshot, pass.Statuses)
+	clockSlot := n.Network.GetSlotAt(view.NowMs)
 	// An interrupted pass ends nothing (SYNC-ROUND-4). If no tick has started the new period, publishChanges does.
-	if !c.isPinned || syncer.IsClockStep(n.lastTickSlot.Load(), observation.ClockSlot) || !pass.SyncingSince.Equal(n.snapshot.Load().StateSince) {
-		return syncer.VerdictSyncing
+	view.IsInterrupted = syncer.IsClockStep(n.lastTickSlot.Load(), clockSlot) || !pass.SyncingSince.Equal(snapshot.StateSince)
+	view.IsSettled, view.IsFetching, view.IsAssumedSynced = pass.IsSettled, pass.IsFetching, c.assumesSynced
+	view.IsBacked, view.IsPinEstablished, view.HasMarker = n.signers.isBacked(), c.isPinned, n.countsAsSynced()
+	view.MissingCertificate = n.monitor.GetMissingCertificatePosition()
+	decision := readiness.Decide(view)
+	n.Logger.Debug("sync pass ended", "is_ready", decision.IsReady, "reason", decision.Reason)
+	if decision.Reason.IsOfStake() {
+		n.Host.RequestDials(c.buildBackingDemand(view))
 	}
-	if time.Since(pass.EndedAt) > n.Network.GetDuration(1) { // The wait for the lock has outlasted the statuses.
-		pass.VouchingMembers = nil
+	if !decision.IsReady {
+		return decision
 	}
-	verdict := c.machine.HandlePass(pass, observation)
-	if verdict == syncer.VerdictLacksStake {
-		n.Host.RequestDials(c.buildDialDemand(true))
-	}
-	if verdict != syncer.VerdictReady {
-		return verdict
-	}
-	n.lastTickSlot.Store(observation.ClockSlot)
+	c.state, c.assumesSynced = syncer.StateReady, false
+	n.lastTickSlot.Store(clockSlot)
 	n.expiry.Store(nil)
-	c.markSynced(observation.ClockSlot)
+	c.markSynced(clockSlot)
 	c.followExpiry() // After a pause during the write, the ready state must not be published.
-	return verdict
+	return decision
 }
 
 // clockReading is one instant on the monotonic clock and on the system clock.
@@ -133,7 +140,7 @@ type clockReading struct {
 	unixMs    int64
 }
 
-// countsAsSynced reports whether the store has the synced marker, or a start before genesis stands in for it (SYNC-ROUND-2).
+// countsAsSynced reports whether the store has the synced marker, or a start before genesis stands in for it (SYNC-MARKER-1).
 func (n *Node) countsAsSynced() bool {
 	const maxClockGainSlots = 4
 	start := n.earlyStart.Load()
@@ -151,8 +158,7 @@ func (c *ChainService) markSynced(clockSlot int64) {
 }
 
 func (c *ChainService) writeSyncedMarker() error {
-	c.machine.HasSynced = true
-	if err := c.node.store.PutSetting(settingSynced, &c.machine.HasSynced); err != nil {
+	if err := c.node.store.PutSetting(settingSynced, new(true)); err != nil {
 		return err
 	}
 	err := c.node.store.Sync()
@@ -170,9 +176,7 @@ func (c *ChainService) GetBackfillFloor() (uint64, bool) {
 		return pinSlot, true
 	}
 	snapshot := n.snapshot.Load()
-	floor, err := n.GetRetentionSlot(snapshot)
-	n.ExitOnError(err)
-	return floor, snapshot.IsReady() && time.Since(snapshot.StateSince) >= n.Network.GetDuration(backfillDelaySlots)
+	return n.GetRetentionSlot(snapshot), snapshot.IsReady() && time.Since(snapshot.StateSince) >= n.Network.GetDuration(backfillDelaySlots)
 }
 
 // checkPin establishes the pin, or ends the process if the finalized chain contradicts it (SYNC-PIN-1).

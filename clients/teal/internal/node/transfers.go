@@ -75,7 +75,7 @@ func (s *inclusionSearch) start(service *ChainService) {
 
 // readBlocks fails if the sender index lacks a transfer whose block the store must have (NODE-STORE-3).
 func (s *inclusionSearch) readBlocks(ctx context.Context, verifier *history.MissVerifier) (err error) {
-	earliestSlot := s.snapshot.Store.GetEarliestSlot()
+	oldest := s.snapshot.Store.GetHistoryStart().Oldest
 	s.inclusions, err = s.snapshot.FindTransfers(s.senderNonces)
 	if err != nil {
 		return err
@@ -86,7 +86,7 @@ func (s *inclusionSearch) readBlocks(ctx context.Context, verifier *history.Miss
 			misses = append(misses, history.IndexMiss{SenderNonce: senderNonce, FinalizedNonce: s.finalizedNonces[index]})
 		}
 	}
-	return verifier.VerifyMisses(ctx, s.snapshot.Reader, max(earliestSlot, s.snapshot.Store.GetEarliestSlot()), misses)
+	return verifier.VerifyMisses(ctx, s.snapshot.Reader, types.GetLater(oldest, s.snapshot.Store.GetHistoryStart().Oldest), misses)
 }
 
 // checkUnfinalizedFound fails if the sender index lacks a transfer of the unchanged head's unfinalized chain (NODE-STORE-3).
@@ -116,7 +116,7 @@ func (s *inclusionSearch) finish(service *ChainService) (current *pool.Chain, er
 	if err != nil {
 		return nil, err
 	}
-	hasNewBlocks := latest.Store.GetEarliestSlot() <= s.snapshot.GetFinalized().Header.Slot // False after a checkpoint sync.
+	hasNewBlocks := !latest.Store.GetHistoryStart().Oldest.IsAfter(s.snapshot.GetFinalized().Header.Position) // False after a checkpoint sync.
 	for _, senderNonce := range senderNonces {
 		_, wasFinalized := isUnavailable[senderNonce]
 		if current.Inclusions[senderNonce] == nil && !wasFinalized && (hasNewBlocks || !pool.IsUsed(current.Finalized, senderNonce)) {

@@ -40,7 +40,7 @@ func newVoteService(n *Node) *VoteService {
 func describeChain(snapshot *Snapshot) grid.ChainChanged {
 	return grid.ChainChanged{
 		IsReady: snapshot.IsReady(), Head: snapshot.GetHead().GetVoteData(), HeadSchedule: snapshot.HeadSchedule,
-		FinalizedHorizon: snapshot.FinalizedHorizon, FindCommittee: snapshot.FindVoters,
+		FinalizedPosition: snapshot.GetFinalized().Header.Position, FinalizedHorizon: snapshot.FinalizedHorizon, FindCommittee: snapshot.FindVoters,
 	}
 }
 
@@ -105,7 +105,7 @@ func (v *VoteService) performAction(action grid.Action) {
 // hashExpectedVotes hashes the messages of a current block's votes to the curve while the signers sign
 // them, so that the first sum of each round does not wait for that.
 func (v *VoteService) hashExpectedVotes(entry *chain.Entry) {
-	if int64(entry.Header.Slot) < v.node.GetClockSlot() || !entry.Version.HasBlockFinality() {
+	if int64(entry.Header.GetSlot()) < v.node.GetClockSlot() || !entry.Version.HasBlockFinality() {
 		return
 	}
 	runtime.Gosched() // The offer is sent first.
@@ -156,7 +156,6 @@ func (v *VoteService) GetParticipation() (participation Participation) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	participation.AbsentGroups, participation.AbsentStake, participation.TotalStake = v.pool.ListAbsent()
-	participation.VotedSlot = v.pool.GetVotedSlot()
 	return participation
 }
 

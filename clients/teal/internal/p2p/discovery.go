@@ -21,7 +21,8 @@ const (
 	dialTimeout         = 10 * time.Second
 	bootWarningInterval = time.Minute
 	// maxPeersRetries is the number of peers requests, at doubling intervals, while entries are lacking.
-	maxPeersRetries = 5
+	maxPeersRetries     = 5
+	maxSamplesPerMember = 2
 )
 
 // DialDemand is what the node asks of the dialer beyond its target.
@@ -34,6 +35,8 @@ type DialDemand struct {
 	// such peer (NET-PEERS-6).
 	UnsampledMembers []uint64
 	ReleasesSample   bool
+	// UnbackedMembers each get one more such dial, which replaces the oldest of two such peers.
+	UnbackedMembers []uint64
 	// ReleasePeer, if not nil, is called before a surplus peer is disconnected, and returns false to keep it
 	// (NET-PEERS-7). It applies until the next demand.
 	ReleasePeer func(key types.EdKey) bool
@@ -110,6 +113,7 @@ func (h *Host) maintainPeers() {
 	round := h.newDialRound(entries)
 	round.dialBootNodes(shortfall > 0)
 	round.dialSamples(demand.UnsampledMembers)
+	round.rotateSamples(demand.UnbackedMembers)
 	if demand.Recovered != nil && round.isEligible(demand.Recovered.GetID(), false) {
 		h.startDial(*demand.Recovered, false)
 	}
@@ -186,6 +190,19 @@ func (r *dialRound) dialMember(member uint64, isSample bool) bool {
 func (r *dialRound) dialSamples(members []uint64) {
 	for _, member := range members {
 		r.dialMember(member, true)
+	}
+}
+
+// rotateSamples tries the nodes of each member in turn, since only those with a signer can vouch (NET-PEERS-6).
+func (r *dialRound) rotateSamples(members []uint64) {
+	for _, member := range members {
+		samples := slices.DeleteFunc(slices.Collect(maps.Values(r.peers)), func(current *peer) bool {
+			return !current.isSample || !current.isAccepted() || current.getMember() != member
+		})
+		hasDialed := r.dialMember(member, true)
+		if hasDialed && len(samples) >= maxSamplesPerMember {
+			r.closeWithGoodbye(slices.MinFunc(samples, compareAge), wire.NewGoodbye(wire.ReasonNotNeeded, "another node of this member is tried (NET-PEERS-6)"))
+		}
 	}
 }
 

@@ -66,6 +66,8 @@ type Handler interface {
 	IsSyncing() bool
 	// HasSyncedMarker reports whether the store has the synced marker (NET-STATUS-4).
 	HasSyncedMarker() bool
+	// IsBacked implements SYNC-BACKING-1.
+	IsBacked() bool
 	IsBlocked(key types.EdKey) bool
 	CheckCredential(credential *wire.SignedCredential, role uint8, subject [32]byte) error
 	// HandleStatus reports that a peer's status has arrived.

@@ -116,7 +116,7 @@ func TestPartsAreRelayedOverTwoHops(t *testing.T) {
 	const transferCount = 10*types.PartTransfers + 1
 	block := &types.SignedBlock{Body: types.BlockBody{Transfers: make(types.Transfers, transferCount*types.TransferSize), Results: make([]byte, transferCount)}}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(block.Body.Transfers)
-	block.Header.Slot = 1
+	block.Header.Position = types.NewPlainPosition(1)
 	assembled, manifest := make(chan *types.SignedBlock, 2), types.NewBlockManifest(block)
 	publisher := startHost(t, time.Hour, &testHandler{})
 	relay := startHost(t, time.Hour, &testHandler{assembled: assembled}, publisher)
@@ -135,3 +135,5 @@ func TestPartsAreRelayedOverTwoHops(t *testing.T) {
 		}
 	}
 }
+
+func (*testHandler) IsBacked() bool { return true }

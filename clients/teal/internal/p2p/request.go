@@ -28,6 +28,12 @@ const (
 	minWritesPerSecondAtRate = 8
 )
 
+// A signer waits for the answers to time, so a slow link must not make that request fail (REQ-TIME-2).
+const (
+	timeRequestTimeoutSlots = 32
+	minTimeRequestTimeout   = 30 * time.Second
+)
+
 // getWriteSize returns the unit in which responses are written and throttled.
 func getWriteSize(serveRate int) int {
 	return max(1, min(maxWriteBytes, serveRate/minWritesPerSecondAtRate))
@@ -64,11 +70,17 @@ func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request
 	h.mutex.Lock()
 	current := h.findPeer(key)
 	h.mutex.Unlock()
-	if current == nil || !acquire(current.requestSlots, current.closed) {
+	if current == nil {
 		return wire.ErrNotConnected
 	}
-	defer func() { <-current.requestSlots }()
-	timeout := wire.GetResponseTimeout(h.slotDuration)
+	timeout := max(timeRequestTimeoutSlots*h.slotDuration, minTimeRequestTimeout)
+	if kind != wire.RequestTime {
+		if !acquire(current.requestSlots, current.closed) {
+			return wire.ErrNotConnected
+		}
+		defer func() { <-current.requestSlots }()
+		timeout = wire.GetResponseTimeout(h.slotDuration)
+	}
 	openCtx, cancel := context.WithTimeout(network.WithNoDial(ctx, "request"), timeout)
 	defer cancel()
 	stream, err := h.host.NewStream(openCtx, current.id, requestProtocol)
@@ -159,6 +171,16 @@ func (h *Host) serveRequest(current *peer, stream network.Stream) error {
 	if h.Handler.IsUnresponsive() {
 		<-current.closed
 		return wire.ErrNotConnected
+	}
+	if kind == wire.RequestTime && len(payload) == 0 { // It waits for no queue and no rate limit (REQ-TIME-2).
+		_ = stream.SetWriteDeadline(time.Now().Add(slowReaderTimeout))
+		return h.Handler.ServeRequest(kind, payload, func(source io.Reader, size int) error {
+			answer, err := wire.ReadNewPayload(source, size)
+			if err == nil {
+				_, err = stream.Write(wire.NewFrame(wire.ResponseData, answer))
+			}
+			return err
+		})
 	}
 	// Each queue is first in, first out, and admits at most four requests to the next, so members and
 	// their peers take turns.

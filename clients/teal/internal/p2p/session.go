@@ -78,12 +78,16 @@ type peer struct {
 	primary        network.Conn
 	queuedPartSets []byte
 	isSendingParts bool
+	// wasToldUnbacked is true once any session has sent Backing with false.
+	wasToldUnbacked bool
 }
 
 // sessionWriter is the sending side of one connection's session.
 type sessionWriter struct {
 	wake        chan struct{}
 	isStatusDue bool
+	// sentBacking is the last Backing frame of this session, or nil. It belongs to the goroutine of writeSession.
+	sentBacking *wire.Backing
 }
 
 func (h *Host) setPeerState(current *peer, next peerState) {
@@ -165,6 +169,7 @@ func (h *Host) writeSession(current *peer, connection network.Conn, writer *sess
 			if !status.IsReady && h.Handler.HasSyncedMarker() {
 				frames = append(frames, wire.NewFrame(wire.KindSynced, nil)...)
 			}
+			frames = append(frames, h.encodeBacking(current, writer)...)
 			frames = append(frames, wire.EncodeFrame(wire.KindStatus, status)...)
 			if certificate := h.Handler.GetLooseCertificate(); certificate != nil {
 				frames = append(frames, wire.EncodeFrame(wire.KindHighestCertificate, certificate)...)
@@ -266,6 +271,12 @@ func (h *Host) handleFrame(current *peer, kind uint8, payload []byte, hasHello *
 		return err
 	case kind == wire.KindSynced && *hasHello:
 		current.status.IsEstablished = true
+	case kind == wire.KindBacking && *hasHello:
+		backing, err := types.Decode[wire.Backing](payload)
+		if err == nil {
+			current.status.IsUnbacked = !backing.IsBacked
+		}
+		return err
 	case kind == wire.KindHighestCertificate:
 		certificate, err := types.Decode[types.Certificate](payload)
 		if err == nil && current.isAccepted() {

@@ -43,3 +43,16 @@ func (h *Host) GetLastBroadcast() time.Time {
 	defer h.mutex.Unlock()
 	return h.lastBroadcast
 }
+
+// encodeBacking returns the frame that precedes a status, or nil if the peer knows its value (SYNC-BACKING-1).
+func (h *Host) encodeBacking(current *peer, writer *sessionWriter) []byte {
+	backing := wire.Backing{IsBacked: h.Handler.IsBacked()}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	current.wasToldUnbacked = current.wasToldUnbacked || !backing.IsBacked
+	if !current.wasToldUnbacked || writer.sentBacking != nil && *writer.sentBacking == backing {
+		return nil
+	}
+	writer.sentBacking = &backing
+	return wire.EncodeFrame(wire.KindBacking, &backing)
+}

@@ -8,17 +8,22 @@ const (
 	minBacklogPlanLength = 1024
 )
 
-// recentBlock describes one of the latest blocks that became the head.
+// recentBlock describes one of the latest slots of which a block became the head.
 type recentBlock struct {
+	slot   uint64
 	isFull bool
 	// includedCount is the number of queued transfers that it included.
 	includedCount int
 }
 
-// NoteHeadBlock must precede the UpdateHead for an imported block that has become the head.
-func (p *Pool) NoteHeadBlock(transferCount int) {
-	copy(p.recentBlocks[1:], p.recentBlocks[:])
-	p.recentBlocks[0] = recentBlock{isFull: transferCount >= p.blockLimit}
+// NoteHeadBlock must precede the UpdateHead for an imported block that has become the head. transferCount
+// includes the earlier segments of its slot.
+func (p *Pool) NoteHeadBlock(slot uint64, transferCount int) {
+	if slot != p.recentBlocks[0].slot {
+		copy(p.recentBlocks[1:], p.recentBlocks[:])
+		p.recentBlocks[0] = recentBlock{slot: slot}
+	}
+	p.recentBlocks[0].isFull = transferCount >= p.blockLimit
 }
 
 // getPlanLimit returns the most transfers to forward for one slot.

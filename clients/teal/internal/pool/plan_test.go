@@ -45,12 +45,12 @@ func TestBlockBeginsWithThePreviewedPartsThatAreStillValid(t *testing.T) {
 	transfers, draft := builder.SignSequence(rand.New(rand.NewPCG(1, 2)), make([]uint64, count)...), newDraft()
 	f.addCandidates(transfers)
 	previewed := f.ExtendDraft(draft, builder.State, types.Root{1}, count, 2)
-	selected := f.SelectTransfers(draft, builder.State, types.Root{1})
+	selected := f.SelectTransfers(draft, builder.State, types.Root{1}, builder.State.Core.GetBlockLimit(&builder.Verifier.Config))
 	if len(previewed.PartRoots) != 2 || !slices.Equal(selected.PartRoots, previewed.PartRoots) || !slices.Equal(selected.Transfers, transfers) {
 		t.Fatalf("previewed parts=%d and selected transfers=%d, expected 2 and all %d", len(previewed.PartRoots), selected.Transfers.Len(), count)
 	}
 	builder.Extend(1, state.Candidates{}, transfers[:types.TransferSize])
-	selected = f.SelectTransfers(draft, builder.State, types.Root{2})
+	selected = f.SelectTransfers(draft, builder.State, types.Root{2}, builder.State.Core.GetBlockLimit(&builder.Verifier.Config))
 	if len(selected.PartRoots) != 0 || !slices.Equal(selected.Transfers, transfers[types.TransferSize:]) || !slices.Equal(previewed.Transfers, transfers[:len(previewed.Transfers)]) {
 		t.Errorf("on another parent, parts=%d and transfers=%d, expected 0 and %d and unchanged previews", len(selected.PartRoots), selected.Transfers.Len(), count-1)
 	}

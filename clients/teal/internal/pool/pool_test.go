@@ -32,7 +32,7 @@ func (f *fixture) FindTransfers(senderNonces []types.SenderNonce) (map[types.Sen
 	return f.current.Inclusions, nil
 }
 
-func (f *fixture) GetRootAtSlot(uint64) (types.Root, error) { return types.Root{f.reorgCount}, nil }
+func (f *fixture) GetRootAt(types.Position) (types.Root, error) { return types.Root{f.reorgCount}, nil }
 
 func newFixture(t *testing.T, limit int) *fixture {
 	builder := testchain.New(t, 12, 1, 8)
@@ -312,7 +312,7 @@ func TestFullCandidatesDropTheLargestMemberBeforeVerification(t *testing.T) {
 func newDraft() *Draft { return &Draft{Slot: 1, IsCensored: func(uint64) bool { return false }} }
 
 func (f *fixture) selectBlock() types.Transfers {
-	return f.SelectTransfers(newDraft(), f.current.Head, types.Root{}).Transfers
+	return f.SelectTransfers(newDraft(), f.current.Head, types.Root{}, f.blockLimit).Transfers
 }
 
 func TestCopiesOfAnIncludedTransferAreHeldOnce(t *testing.T) {

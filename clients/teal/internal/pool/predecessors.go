@@ -21,7 +21,7 @@ const (
 // History is the head's chain as of a submission. history.Reader implements it.
 type History interface {
 	FindTransfers(senderNonces []types.SenderNonce) (map[types.SenderNonce]*history.Inclusion, error)
-	GetRootAtSlot(slot uint64) (types.Root, error)
+	GetRootAt(position types.Position) (types.Root, error)
 }
 
 // predecessorRange has the nonces of a sender's included transfers that must be held, and may not be (HOLD-5).
@@ -33,8 +33,9 @@ type predecessorRange struct {
 
 // heldPrefix says that on any chain with a block, a sender's unfinalized transfers below endNonce are held.
 type heldPrefix struct {
-	endNonce, blockSlot uint64
-	blockRoot           types.Root
+	endNonce      uint64
+	blockPosition types.Position
+	blockRoot     types.Root
 }
 
 // getChainTag identifies the transfer that a sender's next one must continue. It is never 0.
@@ -99,13 +100,13 @@ func (p *Pool) HoldPredecessors(batch *Batch, source History) error {
 	for _, sender := range slices.Sorted(maps.Keys(batch.predecessors)) {
 		needed := batch.predecessors[sender]
 		if prefix, found := p.heldPrefixes.Get(sender); found {
-			if root, err := source.GetRootAtSlot(prefix.blockSlot); err == nil && root == prefix.blockRoot {
+			if root, err := source.GetRootAt(prefix.blockPosition); err == nil && root == prefix.blockRoot {
 				needed.firstNonce = max(needed.firstNonce, prefix.endNonce)
 			}
 		}
 		for nonce := needed.firstNonce; nonce < needed.endNonce; nonce++ {
 			if len(senderNonces) == predecessorBatchTransfers {
-				if err := p.holdPositions(senderNonces, source); err != nil {
+				if err := p.holdIncludedTransfers(senderNonces, source); err != nil {
 					return err
 				}
 				senderNonces = senderNonces[:0]
@@ -113,10 +114,10 @@ func (p *Pool) HoldPredecessors(batch *Batch, source History) error {
 			senderNonces = append(senderNonces, types.SenderNonce{Sender: sender, Nonce: nonce})
 		}
 	}
-	return p.holdPositions(senderNonces, source)
+	return p.holdIncludedTransfers(senderNonces, source)
 }
 
-func (p *Pool) holdPositions(senderNonces []types.SenderNonce, source History) error {
+func (p *Pool) holdIncludedTransfers(senderNonces []types.SenderNonce, source History) error {
 	inclusions, err := source.FindTransfers(senderNonces)
 	if err != nil {
 		return err
@@ -141,7 +142,7 @@ func (p *Pool) holdPositions(senderNonces []types.SenderNonce, source History) e
 				return err
 			}
 		}
-		p.heldPrefixes.Add(senderNonce.Sender, heldPrefix{senderNonce.Nonce + 1, inclusion.BlockSlot, inclusion.BlockRoot})
+		p.heldPrefixes.Add(senderNonce.Sender, heldPrefix{senderNonce.Nonce + 1, inclusion.BlockPosition, inclusion.BlockRoot})
 	}
 	return nil
 }

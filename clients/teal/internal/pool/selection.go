@@ -146,17 +146,18 @@ func (p *Pool) ExtendDraft(draft *Draft, parent *state.State, parentRoot types.R
 	return types.HashedTransfers{Transfers: extended[oldCount*types.TransferSize:], Hashes: draft.Hashes[oldCount:], PartRoots: draft.PartRoots[oldCount/types.PartTransfers:]}
 }
 
-// SelectTransfers returns a block's transfers: the draft as far as it is valid, and then others by FORWARD-5.
-func (p *Pool) SelectTransfers(draft *Draft, parent *state.State, parentRoot types.Root) types.HashedTransfers {
+// SelectTransfers returns at most limit transfers for a block: the draft as far as it is valid, and then others by FORWARD-5.
+func (p *Pool) SelectTransfers(draft *Draft, parent *state.State, parentRoot types.Root, limit int) types.HashedTransfers {
 	p.rebaseDraft(draft, parent, parentRoot)
 	selected := draft.HashedTransfers
 	// The block takes over the spare capacity.
 	draft.Transfers, draft.Hashes, draft.PartRoots = slices.Clip(draft.Transfers), slices.Clip(draft.Hashes), slices.Clip(draft.PartRoots)
-	selected.Transfers = p.appendSelection(selected.Transfers, draft, parent, parent.Core.GetBlockLimit(&p.network.Config)-len(draft.Hashes), 1)
+	selected.Transfers = p.appendSelection(selected.Transfers, draft, parent, limit-len(draft.Hashes), 1)
 	return selected
 }
 
 func (p *Pool) appendSelection(output types.Transfers, draft *Draft, parent *state.State, limit, unit int) types.Transfers {
+	hasLedgers := parent.Core.GetUpgrade().GetVersion(draft.Slot).HasLedgers()
 	senders := slices.AppendSeq(slices.Collect(maps.Keys(p.queues)), maps.Keys(p.candidates))
 	return selectRoundRobin(output, limit, unit, draft.Slot, len(parent.Core.Members), senders, func(sender uint64) (uint64, source) {
 		account := parent.GetAccount(sender)
@@ -171,7 +172,9 @@ func (p *Pool) appendSelection(output types.Transfers, draft *Draft, parent *sta
 			}
 			competitors := list.findNonce(current.nonce)
 			for index := range competitors {
-				if next := &competitors[index]; list.key == current.key && next.transfer.GetPreviousHash() == current.previousHash {
+				// Before version 3 a candidate with a writer is invalid, and would end the block's list.
+				next := &competitors[index]
+				if next.transfer.GetParties(hasLedgers).Sender == sender && list.key == current.key && next.transfer.GetPreviousHash() == current.previousHash {
 					current.nonce, current.previousHash = current.nonce+1, next.hashPrefix
 					return &next.transfer
 				}

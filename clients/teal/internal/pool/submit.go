@@ -92,9 +92,11 @@ func newRejection(rule string, code types.Code, format string, arguments ...any)
 
 func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 	transfer, senderNonce := s.batch.transfers.Get(index), id.GetSenderNonce()
-	account := s.Head.GetAccount(senderNonce.Sender)
+	// A version 2 block could still include the transfer, and would read a writer as a part of the account.
+	parties := transfer.GetParties(bool(s.Finalized.Core.HasLedgers))
+	account := s.Head.GetAccount(parties.Sender)
 	if account == nil {
-		return newRejection("SUBMIT-2", types.CodeUnknownSender, "sender=%d, expected below %d", senderNonce.Sender, s.Head.GetAccountCount())
+		return newRejection("SUBMIT-2", types.CodeUnknownSender, "sender=%d, expected below %d", parties.Sender, s.Head.GetAccountCount())
 	}
 	if IsUsed(s.Finalized, senderNonce) {
 		if answer := s.answerFinalized(id); answer.Status != StatusSuperseded {
@@ -118,10 +120,10 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 		return newRejection("SUBMIT-5", types.CodeNonceConflict, "a different transfer of sender=%d has nonce=%d", senderNonce.Sender, senderNonce.Nonce)
 	case s.hasOverflow && isHeldUnder(s.held[id], account.GetKey()):
 		return Answer{Status: StatusPending}
-	case s.Head.GetAccount(transfer.GetRecipient()) == nil:
-		return newRejection("SUBMIT-6", types.CodeUnknownRecipient, "recipient=%d, expected below %d", transfer.GetRecipient(), s.Head.GetAccountCount())
-	case transfer.GetRecipient() >= s.Finalized.GetAccountCount():
-		return newRejection("SUBMIT-10", types.CodeRecipientNotFinalized, "recipient=%d exists only in unfinalized blocks", transfer.GetRecipient())
+	case s.Head.GetAccount(parties.Recipient) == nil:
+		return newRejection("SUBMIT-6", types.CodeUnknownRecipient, "recipient=%d, expected below %d", parties.Recipient, s.Head.GetAccountCount())
+	case parties.Recipient >= s.Finalized.GetAccountCount():
+		return newRejection("SUBMIT-10", types.CodeRecipientNotFinalized, "recipient=%d exists only in unfinalized blocks", parties.Recipient)
 	case s.hasOverflow:
 		return newRejection("SUBMIT-9", types.CodePoolFull, "a reorg or a restart returned more transfers than pool-transfers=%d", s.limit)
 	case senderNonce.Nonce > expectedNonce:

@@ -21,16 +21,16 @@ func (h *SetHistory) VerifyAnchor(anchor *types.CheckpointAnchor) error {
 
 // VerifyAnchorState is VerifyAnchor without the record.
 func VerifyAnchorState(config *types.Config, anchor *types.CheckpointAnchor) error {
-	epochStart := config.GetEpochStart(anchor.Record.GetSource().Slot)
+	epochStart := config.GetEpochStart(anchor.Record.GetSource().Position)
 	current := &anchor.Record.SourceHeader
 	for index := range anchor.Headers {
-		if current.Slot <= epochStart || anchor.Headers[index].ComputeRoot() != current.ParentRoot {
+		if !current.Position.IsAfter(epochStart) || anchor.Headers[index].ComputeRoot() != current.ParentRoot {
 			return types.Reject("CHECKPOINT-1", types.CodeWrongAnchorHeaders, "headers[%d] is not the parent of a header above slot=%d", index, epochStart)
 		}
 		current = &anchor.Headers[index]
 	}
-	if current.Slot > epochStart {
-		return types.Reject("CHECKPOINT-1", types.CodeWrongAnchorHeaders, "the last header has slot=%d, expected at most %d", current.Slot, epochStart)
+	if current.Position.IsAfter(epochStart) {
+		return types.Reject("CHECKPOINT-1", types.CodeWrongAnchorHeaders, "the last header has position=%d, expected at most %d", current.Position, epochStart)
 	}
 	return VerifyManifest(&anchor.Manifest, current.StateRoot)
 }
@@ -38,18 +38,13 @@ func VerifyAnchorState(config *types.Config, anchor *types.CheckpointAnchor) err
 // VerifyManifest checks that manifest describes the state with stateRoot (CHECKPOINT-2).
 func VerifyManifest(manifest *types.StateManifest, stateRoot types.Root) error {
 	fieldRoots := []types.Root{ssz.ComputeRoot(&manifest.Core)}
-	for _, list := range []struct {
-		count, limit uint64
-		roots        []types.Root
-	}{
-		{manifest.ValidatorCount, types.MaxValidators, manifest.ValidatorChunkRoots},
-		{manifest.AccountCount, types.MaxAccounts, manifest.AccountChunkRoots},
-	} {
-		if list.count > list.limit || uint64(len(list.roots)) != (list.count+types.ChunkElements-1)/types.ChunkElements {
-			return types.Reject("CHECKPOINT-2", types.CodeWrongManifest, "count=%d with %d chunk roots, expected at most %d and one root for each chunk", list.count, len(list.roots), list.limit)
+	for _, list := range manifest.GetLists() {
+		if list.Count > list.Limit || uint64(len(list.ChunkRoots)) != (list.Count+types.ChunkElements-1)/types.ChunkElements {
+			return types.Reject("CHECKPOINT-2", types.CodeWrongManifest, "count=%d with %d chunk roots, expected at most %d and one root for each chunk",
+				list.Count, len(list.ChunkRoots), list.Limit)
 		}
-		root := merkle.ComputeUpperRoot(slices.Clone(list.roots), chunkDepth, merkle.GetDepth(list.limit))
-		fieldRoots = append(fieldRoots, merkle.MixLength(root, int(list.count)))
+		root := merkle.ComputeUpperRoot(slices.Clone(list.ChunkRoots), chunkDepth, merkle.GetDepth(list.Limit))
+		fieldRoots = append(fieldRoots, merkle.MixLength(root, int(list.Count)))
 	}
 	if root := ssz.CombineFieldRoots(fieldRoots); root != stateRoot {
 		return types.Reject("CHECKPOINT-2", types.CodeWrongManifest, "the manifest gives state_root=%#x, expected %#x", root, stateRoot)
@@ -59,15 +54,12 @@ func VerifyManifest(manifest *types.StateManifest, stateRoot types.Root) error {
 
 // VerifyChunk compares chunk with its root in manifest, for an index below the verified manifest's chunk count (CHECKPOINT-3).
 func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
-	if start, end := manifest.GetChunkRange(index); len(chunk) != end-start {
-		return types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunk=%d has size=%d, expected %d", index, len(chunk), end-start)
+	expected := manifest.GetChunk(index)
+	if len(chunk) != expected.Size {
+		return types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunk=%d has size=%d, expected %d", index, len(chunk), expected.Size)
 	}
-	var records ssz.Records = types.Accounts(chunk)
-	if index < len(manifest.ValidatorChunkRoots) {
-		records = types.Validators(chunk)
-	}
-	if root, expected := merkle.ComputeRoot(records.ComputeRecordRoots(), chunkDepth), manifest.GetChunkRoot(index); root != expected {
-		return types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunk=%d has root=%#x, expected %#x", index, root, expected)
+	if root := merkle.ComputeRoot(expected.Hash.HashAll(chunk, expected.RecordSize), chunkDepth); root != expected.Root {
+		return types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunk=%d has root=%#x, expected %#x", index, root, expected.Root)
 	}
 	return nil
 }
@@ -76,8 +68,8 @@ func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
 func VerifyAnchorBlock(verifier *committee.Verifier, anchor *types.CheckpointAnchor, block *types.SignedBlock) error {
 	if block.Header != *anchor.GetAnchorHeader() || block.Body.GetRoot() != block.Header.BodyRoot ||
 		!HasValidSignature(verifier, anchor.Manifest.Core.Groups, block) {
-		return types.Reject("CHECKPOINT-4", types.CodeWrongAnchorBlock, "the block at slot=%d lacks the header, body or signature of the anchor at slot=%d",
-			block.Header.Slot, anchor.GetAnchorHeader().Slot)
+		return types.Reject("CHECKPOINT-4", types.CodeWrongAnchorBlock, "the block at position=%d lacks the header, body or signature of the anchor at position=%d",
+			block.Header.Position, anchor.GetAnchorHeader().Position)
 	}
 	return nil
 }

@@ -15,14 +15,14 @@ type SetHistory struct {
 	genesis  []types.SetEntry
 	latest   []types.SetEntry
 	handoffs []types.FinalizedRecord
-	// knownSets, if not nil, are the sets of the finalized block at knownSlot (PROOF-8).
-	knownSets *committee.Committee
-	knownSlot uint64
+	// knownSets, if not nil, are the sets of the finalized block at knownPosition (PROOF-8).
+	knownSets     *committee.Committee
+	knownPosition types.Position
 }
 
 // WithKnownPoint returns a copy that refuses records of the sets that a finalized block has retired.
-func (h SetHistory) WithKnownPoint(slot uint64, sets *committee.Committee) SetHistory {
-	h.knownSlot, h.knownSets = slot, sets
+func (h SetHistory) WithKnownPoint(position types.Position, sets *committee.Committee) SetHistory {
+	h.knownPosition, h.knownSets = position, sets
 	return h
 }
 
@@ -55,8 +55,9 @@ func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
 	if err != nil {
 		return err
 	}
-	if horizon := record.GetHorizon(&h.verifier.Config); h.knownSets != nil && horizon > h.knownSlot && (voters.IsRetiredBy(h.knownSets) || !h.passesKnownSets(record.SetNumber)) {
-		return types.Reject("PROOF-8", types.CodeRetiredSet, "set_number=%d signs horizon=%d, but its sets were replaced by finalized slot=%d", record.SetNumber, horizon, h.knownSlot)
+	if horizon := record.GetHorizon(&h.verifier.Config); h.knownSets != nil && horizon.IsAfter(h.knownPosition) && (voters.IsRetiredBy(h.knownSets) || !h.passesKnownSets(record.SetNumber)) {
+		return types.Reject("PROOF-8", types.CodeRetiredSet, "set_number=%d signs horizon=%d, but its sets were replaced by finalized position=%d",
+			record.SetNumber, horizon, h.knownPosition)
 	}
 	return nil
 }
@@ -86,7 +87,7 @@ func (h *SetHistory) verifyProof(record *types.FinalizedRecord) (*committee.Comm
 	case !voters.IsQuorum(commit.Bits):
 		return nil, types.Reject("PROOF-6", types.CodeNoQuorum, "signers=%d of %d groups, expected two thirds of the stake", commit.Bits.Count(), len(voters.Entries))
 	case commit.Signature == types.InfinitySignature || !h.verifier.VerifyAggregate(voters, types.Vote{Data: data, Commit: true}, commit):
-		return nil, types.Reject("PROOF-7", types.CodeBadCertificateSignature, "the commit aggregate for slot=%d does not verify", data.Slot)
+		return nil, types.Reject("PROOF-7", types.CodeBadCertificateSignature, "the commit aggregate for position=%d does not verify", data.Position)
 	}
 	return voters, nil
 }
@@ -123,7 +124,7 @@ func (h *SetHistory) CheckPin(record *types.FinalizedRecord, pinned *types.Block
 		next := applyDelta(active, delta)
 		for _, pending := range [][]types.SetEntry{nil, next} {
 			if known := committee.New(types.Sets{SetNumber: number, Active: active, Pending: pending}); known.Root == pinned.SetsRoot {
-				withPin := h.WithKnownPoint(pinned.Slot, known)
+				withPin := h.WithKnownPoint(pinned.Position, known)
 				return withPin.VerifyRecord(record)
 			}
 		}
@@ -135,7 +136,7 @@ func (h *SetHistory) CheckPin(record *types.FinalizedRecord, pinned *types.Block
 // VerifyRecordAt is VerifyRecord for a node, which also ignores a record from the future (FC-FINAL-5).
 func (h *SetHistory) VerifyRecordAt(record *types.FinalizedRecord, nowMs int64) error {
 	err := h.VerifyRecord(record)
-	if slot := record.GetSource().Slot; err == nil && h.verifier.IsFuture(slot, nowMs) {
+	if slot := record.GetSource().Position.GetSlot(); err == nil && h.verifier.IsFuture(slot, nowMs) {
 		return types.Reject("FC-FINAL-5", types.CodeFutureSlot, "source.slot=%d, expected at most clock_slot=%d", slot, h.verifier.GetSlotAt(nowMs))
 	}
 	return err

@@ -59,7 +59,10 @@ func (s *schema) decodeValue(data []byte, value reflect.Value) error {
 		copy(value.Bytes(), data)
 	case kindContainer:
 		s.decodeExtensions(data, value)
-		return s.decodeChildren(data, value)
+		if err := s.decodeChildren(data, value); err != nil || !s.hasShapeCheck {
+			return err
+		}
+		return value.Addr().Interface().(ShapeChecker).CheckShape()
 	}
 	return nil
 }

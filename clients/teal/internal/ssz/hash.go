@@ -73,6 +73,8 @@ func (s *schema) hashElements(value reflect.Value) merkle.Node {
 		return hashPacked(value.Bytes(), s.length)
 	case s.element.isBasic():
 		return hashPacked(s.appendValue(nil, value), s.length*s.element.size)
+	case s.isHashedByLength:
+		return CombineFieldRoots(s.hashChildren(value))
 	}
 	return merkle.ComputeRoot(s.hashChildren(value), merkle.GetDepth(uint64(s.length)))
 }

@@ -3,6 +3,7 @@
 // Unsigned integers and bool are basic types, arrays are vectors, structs are containers of their
 // exported fields, a slice field tagged `max:"N"` is a list (`max:"N,M"` a list of lists), a
 // Bitlist field tagged `max:"N"` is a bitlist, and a byte array tagged `bits:"N"` is a bitvector.
+// A list of containers that is also tagged `hash:"length"` is hashed as if its length were its limit.
 // A malformed type definition is a programming error and panics.
 package ssz
 
@@ -44,6 +45,9 @@ type Records interface {
 // true. A variable-size field must precede it, because the first offset tells a decoder the shape.
 type Extension bool
 
+// ShapeChecker is implemented by a container whose Extension must agree with that of a field. Decode calls it.
+type ShapeChecker interface{ CheckShape() error }
+
 // extension locates an Extension in its container.
 type extension struct {
 	index int // In the Go struct.
@@ -62,9 +66,12 @@ type schema struct {
 	size       int // The encoded size, or 0 for a variable-size type.
 	length     int // The length of a vector or the limit of a list, in elements or bits.
 	recordSize int
-	element    *schema
-	fields     []field
-	extensions []extension
+	// isHashedByLength makes a list's length its limit in hashing.
+	isHashedByLength bool
+	hasShapeCheck    bool
+	element          *schema
+	fields           []field
+	extensions       []extension
 	// firstOffsetPosition is the position of a variable-size container's first offset.
 	firstOffsetPosition int
 }
@@ -123,7 +130,7 @@ func buildSchema(goType reflect.Type, tag reflect.StructTag) *schema {
 		}
 		_, innerLimits, _ := strings.Cut(tag.Get("max"), ",")
 		innerTag := reflect.StructTag(fmt.Sprintf("max:%q", innerLimits))
-		return &schema{kind: kindList, length: limit, element: buildSchema(goType.Elem(), innerTag)}
+		return &schema{kind: kindList, length: limit, element: buildSchema(goType.Elem(), innerTag), isHashedByLength: tag.Get("hash") == "length"}
 	case reflect.Struct:
 		return buildContainerSchema(goType)
 	}
@@ -131,7 +138,7 @@ func buildSchema(goType reflect.Type, tag reflect.StructTag) *schema {
 }
 
 func buildContainerSchema(goType reflect.Type) *schema {
-	container := &schema{kind: kindContainer}
+	container := &schema{kind: kindContainer, hasShapeCheck: reflect.PointerTo(goType).Implements(reflect.TypeFor[ShapeChecker]())}
 	fixedSize, isFixed := 0, true
 	for index := range goType.NumField() {
 		member := goType.Field(index)

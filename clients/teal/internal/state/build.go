@@ -7,13 +7,15 @@ import (
 
 // Candidates are the items that a proposer offers for a block, each list in order of preference.
 type Candidates struct {
-	Certificates  []types.Certificate
+	Certificates []types.Certificate
+	// Attendance is included if it is valid and adds a signer to the selected certificate (GRID-PROPOSER-2).
+	Attendance    []types.Certificate
 	BlockEvidence []types.BlockEvidence
 	VoteEvidence  []types.VoteEvidence
 	Operations    []types.SignedOperation
-	// SelectTransfers returns at most the block limit of transfers that continue the accounts of parent
+	// SelectTransfers returns at most limit transfers that continue the accounts of parent
 	// and verify under its keys. It must not modify parent, and may be nil.
-	SelectTransfers func(parent *State) types.HashedTransfers
+	SelectTransfers func(parent *State, limit int) types.HashedTransfers
 }
 
 func selectValid[T any](candidates []T, limit int, apply func(*T) error) (selected []T) {
@@ -25,24 +27,29 @@ func selectValid[T any](candidates []T, limit int, apply func(*T) error) (select
 	return selected
 }
 
-// BuildBlock returns the unsigned block at slot with the valid candidates (FC-BUILD-2, FC-BUILD-3).
-// The state must be the post-state of parentRoot and is unchanged afterwards.
-func (s *State) BuildBlock(verifier *committee.Verifier, parentRoot types.Root, slot uint64, candidates *Candidates, computeRoot RootFunc) *types.SignedBlock {
-	block := &types.SignedBlock{Header: types.BlockHeader{
-		Slot: slot, Proposer: s.GetSchedule().GetProposer(verifier.GenesisRoot, slot).GroupID, ParentRoot: parentRoot,
-	}}
+// BuildBlock returns the unsigned child of parent at position with the valid candidates (FC-BUILD-2, FC-BUILD-3).
+// The state must be the post-state of parent and is unchanged afterwards. The block is valid if position may
+// follow parent and, unless it is initial, the candidates have the parent's certificate.
+func (s *State) BuildBlock(
+	verifier *committee.Verifier, parent *types.BlockHeader, position types.Position, candidates *Candidates, computeRoot RootFunc,
+) *types.SignedBlock {
+	block := &types.SignedBlock{Header: types.BlockHeader{Position: position, ParentRoot: parent.ComputeRoot()}}
+	block.Header.Proposer, _ = s.GetSchedule(&verifier.Config).GetChildProposer(verifier.GenesisRoot, parent, position)
 	var transfers types.HashedTransfers
 	if candidates.SelectTransfers != nil {
-		transfers = candidates.SelectTransfers(s)
+		transfers = candidates.SelectTransfers(s, s.Core.GetTransferRoom(&verifier.Config, position.GetSlot()))
 	}
 	t, body := s.beginTransition(verifier, &block.Header, Options{}), &block.Body
 	t.appliesPolicy = true
-
-	body.Certificates = selectValid(candidates.Certificates, 1, t.applyCertificate)
-	body.BlockEvidence = selectValid(candidates.BlockEvidence, types.MaxEvidence, t.applyBlockEvidence)
-	body.VoteEvidence = selectValid(candidates.VoteEvidence, types.MaxEvidence, t.applyVoteEvidence)
+	t.includeCertificates(body, candidates)
+	if t.isFirstInSlot {
+		body.BlockEvidence = selectValid(candidates.BlockEvidence, types.MaxEvidence, t.applyBlockEvidence)
+		body.VoteEvidence = selectValid(candidates.VoteEvidence, types.MaxEvidence, t.applyVoteEvidence)
+	}
 	t.includeTransfers(body, transfers)
-	body.Operations = selectValid(candidates.Operations, types.MaxOperations, t.applyOperation)
+	if t.isFirstInSlot {
+		body.Operations = selectValid(candidates.Operations, types.MaxOperations, t.applyOperation)
+	}
 	t.removeConvicted()
 	s.fillSummary(&block.Header)
 	block.Header.StateRoot, block.Header.BodyRoot = computeRoot(s), body.GetRoot()
@@ -50,15 +57,30 @@ func (s *State) BuildBlock(verifier *committee.Verifier, parentRoot types.Root, 
 	return block
 }
 
+func (t *transition) includeCertificates(body *types.BlockBody, candidates *Candidates) {
+	body.Certificates = selectValid(candidates.Certificates, 1, t.checkCertificate)
+	if len(body.Certificates) == 0 {
+		return
+	}
+	selected, voters := body.Certificates[0], t.GetCommittee()
+	for _, attendance := range candidates.Attendance {
+		if t.version.HasSegments() && t.isFirstInSlot && t.checkAttendance(&attendance, selected.Data.Position) == nil &&
+			len(voters.GetSigners(selected, attendance)) > len(voters.GetSigners(selected)) {
+			body.Certificates = append(body.Certificates, attendance)
+			break
+		}
+	}
+	t.justify(body.Certificates)
+}
+
 // includeTransfers applies transfers and records their results. An invalid one ends the list, so that
 // it cannot cost the block.
 func (t *transition) includeTransfers(body *types.BlockBody, selected types.HashedTransfers) {
 	selected.HashRemainder()
 	body.Results = make([]byte, 0, len(selected.Hashes))
-	limit := t.Core.GetBlockLimit(&t.verifier.Config)
 	for index, hash := range selected.Hashes {
 		transfer := selected.Transfers.Get(index)
-		if index == limit || t.checkSequence(transfer) != nil {
+		if index == t.transferRoom || t.checkSequence(transfer) != nil {
 			selected = types.HashedTransfers{Transfers: selected.Transfers[:index*types.TransferSize]}
 			break
 		}

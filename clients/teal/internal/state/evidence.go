@@ -16,7 +16,7 @@ type Conflict struct {
 // NewBlockConflict returns the conflict that two headers claim.
 func NewBlockConflict(verifier *committee.Verifier, evidence *types.BlockEvidence) Conflict {
 	first, second := &evidence.First.Header, &evidence.Second.Header
-	return Conflict{first.Proposer, first.Proposer == second.Proposer && first.Slot == second.Slot && *first != *second, verifier, [2]committee.Claim{
+	return Conflict{first.Proposer, first.Proposer == second.Proposer && first.Position == second.Position && *first != *second, verifier, [2]committee.Claim{
 		{SigningRoot: verifier.BlockDomain.ComputeSigningRoot(first), Signature: &evidence.First.Signature},
 		{SigningRoot: verifier.BlockDomain.ComputeSigningRoot(second), Signature: &evidence.Second.Signature},
 	}}
@@ -25,7 +25,7 @@ func NewBlockConflict(verifier *committee.Verifier, evidence *types.BlockEvidenc
 // NewVoteConflict returns the conflict that two votes claim.
 func NewVoteConflict(verifier *committee.Verifier, evidence *types.VoteEvidence) Conflict {
 	first, second := &evidence.First, &evidence.Second
-	return Conflict{first.GroupID, first.GroupID == second.GroupID && first.Vote.Data.Slot == second.Vote.Data.Slot && first.Vote != second.Vote, verifier, [2]committee.Claim{
+	return Conflict{first.GroupID, first.GroupID == second.GroupID && first.Vote.Data.Position == second.Vote.Data.Position && first.Vote != second.Vote, verifier, [2]committee.Claim{
 		{SigningRoot: verifier.VoteDomain.ComputeSigningRoot(&first.Vote), Signature: &first.Signature},
 		{SigningRoot: verifier.VoteDomain.ComputeSigningRoot(&second.Vote), Signature: &second.Signature},
 	}}
@@ -43,7 +43,7 @@ func (c Conflict) GetClaims(groups []types.Group) []committee.Claim {
 func (c Conflict) CheckOffender(groups []types.Group) error {
 	switch {
 	case !c.isConflicting:
-		return types.Reject("STF-EVIDENCE-1", types.CodeNotConflicting, "expected two different messages of group=%d for one slot", c.Offender)
+		return types.Reject("STF-EVIDENCE-1", types.CodeNotConflicting, "expected two different messages of group=%d for one position", c.Offender)
 	case c.Offender >= uint64(len(groups)):
 		return types.Reject("STF-EVIDENCE-2", types.CodeUnknownGroup, "group=%d, expected below %d", c.Offender, len(groups))
 	case groups[c.Offender].IsConvicted:

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"math/bits"
 	"strings"
 
@@ -44,6 +45,9 @@ func BuildGenesis(genesis *types.Genesis) (*State, *types.SignedBlock, error) {
 		}
 		s.Core.ScheduleUpgrade(&genesis.Config, types.Upgrade{Version: genesis.ProtocolVersion})
 	}
+	if genesis.HasLedgers {
+		s.adoptLedgers(genesis.SegmentIntervalMs)
+	}
 	block := &types.SignedBlock{}
 	s.fillSummary(&block.Header)
 	block.Header.StateRoot, block.Header.BodyRoot = s.ComputeRoot(), block.Body.GetRoot()
@@ -53,6 +57,9 @@ func BuildGenesis(genesis *types.Genesis) (*State, *types.SignedBlock, error) {
 // checkConfig names every violated constraint, so that one edit can correct the configuration.
 func checkConfig(genesis *types.Genesis) error {
 	violations := genesis.Config.ListViolations()
+	if intervalMs := genesis.SegmentIntervalMs; genesis.HasLedgers && (intervalMs == 0 || intervalMs > genesis.Config.SlotDurationMs) {
+		violations = append(violations, fmt.Sprintf("segment_interval_ms=%d, expected 1..%d", intervalMs, genesis.Config.SlotDurationMs))
+	}
 	if len(violations) == 0 {
 		return nil
 	}
@@ -102,8 +109,12 @@ func checkAccounts(genesis *types.Genesis) error {
 }
 
 func checkExtension(genesis *types.Genesis) error {
-	if version := genesis.ProtocolVersion; version < 2 || version > types.LatestVersion {
-		return types.Reject("GEN-VERSION-1", types.CodeUnsupportedVersion, "protocol_version=%d, expected 2..%d", version, types.LatestVersion)
+	expected := types.Version(2)
+	if genesis.HasLedgers {
+		expected = 3
+	}
+	if version := genesis.ProtocolVersion; version != expected {
+		return types.Reject("GEN-VERSION-1", types.CodeUnsupportedVersion, "protocol_version=%d, expected %d in this shape", version, expected)
 	}
 	for index, member := range genesis.Members {
 		if edverify.IsWeak(member.PublicKey) {

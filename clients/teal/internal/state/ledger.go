@@ -11,8 +11,8 @@ import (
 // applyTransfers executes the block's transfers and checks their results and signatures (step 4).
 func (t *transition) applyTransfers(body *types.BlockBody) error {
 	count := body.Transfers.Len()
-	if limit := t.Core.GetBlockLimit(&t.verifier.Config); count > limit {
-		return types.Reject("STF-TRANSFER-1", types.CodeTooManyTransfers, "transfers=%d, expected at most %d", count, limit)
+	if count > t.transferRoom {
+		return types.Reject("STF-TRANSFER-1", types.CodeTooManyTransfers, "transfers=%d, expected at most %d", count, t.transferRoom)
 	}
 	if len(body.Results) != count {
 		return types.Reject("STF-TRANSFER-2", types.CodeWrongResultCount, "results=%d, expected %d", len(body.Results), count)
@@ -22,7 +22,7 @@ func (t *transition) applyTransfers(body *types.BlockBody) error {
 		if err := t.checkSequence(transfer); err != nil {
 			return err
 		}
-		if result := t.computeResult(transfer); body.Results[index] != result {
+		if result := t.getExpectedResult(transfer, body.Results[index]); body.Results[index] != result {
 			return types.Reject("STF-TRANSFER-6", types.CodeWrongResult, "results[%d]=%d, expected %d", index, body.Results[index], result)
 		}
 		t.applyTransfer(transfer, [8]byte(hash[:]), body.Results[index])
@@ -33,10 +33,24 @@ func (t *transition) applyTransfers(body *types.BlockBody) error {
 	return nil
 }
 
+// getExpectedResult trusts the results of a replayed block, so that the overlays that follow finality build no index.
+func (t *transition) getExpectedResult(transfer *types.TransferRecord, claimed uint8) uint8 {
+	if t.options.SkipSignatures && t.options.ComputeRoot == nil {
+		return claimed
+	}
+	return t.computeResult(transfer)
+}
+
+// getParties reads a transfer of the state's own block, which has adopted the ledger shape if it has version 3.
+func (s *State) getParties(transfer *types.TransferRecord) types.Parties {
+	return transfer.GetParties(bool(s.Core.HasLedgers))
+}
+
 func (s *State) checkSequence(transfer *types.TransferRecord) error {
-	switch sender := s.readAccount(transfer.GetSender(), make([]byte, types.AccountSize)); {
+	senderIndex := s.getParties(transfer).Sender
+	switch sender := s.readAccount(senderIndex, make([]byte, types.AccountSize)); {
 	case sender == nil:
-		return types.Reject("STF-TRANSFER-3", types.CodeUnknownSender, "sender=%d, expected below %d", transfer.GetSender(), s.GetAccountCount())
+		return types.Reject("STF-TRANSFER-3", types.CodeUnknownSender, "sender=%d, expected below %d", senderIndex, s.GetAccountCount())
 	case transfer.GetNonce() != sender.GetNonce():
 		return types.Reject("STF-TRANSFER-4", types.CodeWrongNonce, "sender=%d: nonce=%d, expected %d", transfer.GetSender(), transfer.GetNonce(), sender.GetNonce())
 	case transfer.GetPreviousHash() != sender.GetPreviousHash():
@@ -49,26 +63,43 @@ func (s *State) checkSequence(transfer *types.TransferRecord) error {
 // computeResult returns the result that transfer would have, without changing the state (STF-LEDGER-1).
 func (s *State) computeResult(transfer *types.TransferRecord) uint8 {
 	var senderBuffer, recipientBuffer types.AccountRecord
-	switch sender, recipient := s.readAccount(transfer.GetSender(), senderBuffer[:]), s.readAccount(transfer.GetRecipient(), recipientBuffer[:]); {
-	case s.Core.Slot > transfer.GetExpirySlot():
+	parties := s.getParties(transfer)
+	sender, recipient := s.readAccount(parties.Sender, senderBuffer[:]), s.readAccount(parties.Recipient, recipientBuffer[:])
+	if result, isIgnored := s.checkReference(sender.GetMember(), transfer.GetReference(), &parties); isIgnored {
+		return result
+	}
+	switch {
+	case s.Core.Position.GetSlot() > transfer.GetExpirySlot():
 		return types.ResultExpired
 	case recipient == nil:
 		return types.ResultUnknownRecipient
 	case !s.Core.IsActiveMember(sender.GetMember()) || !s.Core.IsActiveMember(recipient.GetMember()):
 		return types.ResultInactiveMember
+	case bool(s.Core.HasLedgers) &&
+		(s.isBlocked(sender.GetMember(), parties.Sender, types.SuspendsDebits) || s.isBlocked(recipient.GetMember(), parties.Recipient, types.SuspendsCredits)):
+		return types.ResultBlocked
 	case transfer.GetAmount() > sender.GetBalance():
 		return types.ResultInsufficientFunds
 	}
 	return types.ResultSettled
 }
 
-// applyTransfer consumes the sender's nonce, and moves the amount if result is settled (STF-LEDGER-1).
+// applyTransfer consumes the sender's nonce, records a decided reference, and moves the amount if result is settled (STF-LEDGER-1).
 func (t *transition) applyTransfer(transfer *types.TransferRecord, hashPrefix [8]byte, result uint8) {
 	t.editLedgerFields(transfer.GetSender()).SetSequence(transfer.GetNonce()+1, hashPrefix)
+	parties := t.getParties(transfer)
 	if result == types.ResultSettled {
-		t.moveBalance(transfer.GetSender(), transfer.GetRecipient(), transfer.GetAmount())
+		t.moveBalance(parties.Sender, parties.Recipient, transfer.GetAmount())
 	}
 	t.transferCount++
+	if !t.Core.HasLedgers {
+		return
+	}
+	t.Core.SlotTransferCount++
+	if reference := transfer.GetReference(); reference != (types.Reference{}) && result != types.ResultDuplicate && result != types.ResultUnchecked {
+		var buffer types.AccountRecord
+		t.recordReference(t.readAccount(parties.Sender, buffer[:]).GetMember(), reference, parties.Writer)
+	}
 }
 
 func (s *State) moveBalance(from, to, amount uint64) {

@@ -15,7 +15,7 @@ func (t *transition) scheduleUpgrade(_ uint64, payload *types.ScheduleUpgrade) e
 	if payload.Version != t.version+1 {
 		return types.Reject("GOV-UPGRADE-1", types.CodeWrongVersion, "version=%d, expected %d", payload.Version, t.version+1)
 	}
-	first, last := config.GetEpoch(t.Core.Slot)+2, config.GetEpoch(types.MaxSlot-1)
+	first, last := config.GetEpoch(t.Core.Position.GetSlot())+2, config.GetEpoch(types.MaxSlot-1)
 	if payload.Epoch < first || payload.Epoch > last {
 		return types.Reject("GOV-UPGRADE-2", types.CodeWrongUpgradeEpoch, "epoch=%d, expected %d..%d", payload.Epoch, first, last)
 	}
@@ -62,5 +62,13 @@ func (t *transition) setBlockLimit(_ uint64, payload *types.SetBlockLimit) error
 		return types.Reject("GOV-LIMIT-1", types.CodeInvalidLimit, "block_limit=%d, expected 1..%d", payload.BlockLimit, types.MaxTransfers)
 	}
 	t.Core.BlockLimit = payload.BlockLimit
+	return nil
+}
+
+func (t *transition) setSegmentInterval(_ uint64, payload *types.SetSegmentInterval) error {
+	if intervalMs := payload.SegmentIntervalMs; intervalMs < 1 || intervalMs > t.verifier.SlotDurationMs {
+		return types.Reject("GOV-INTERVAL-1", types.CodeInvalidLimit, "segment_interval_ms=%d, expected 1..%d", intervalMs, t.verifier.SlotDurationMs)
+	}
+	t.Core.SegmentIntervalMs = payload.SegmentIntervalMs
 	return nil
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -52,13 +53,20 @@ var payloadDecoders = map[uint8]func([]byte) (effect, error){
 	types.KindScheduleUpgrade:     bindPayload((*transition).scheduleUpgrade),
 	types.KindSetAccountAllowance: bindPayload((*transition).setAccountAllowance),
 	types.KindSetBlockLimit:       bindPayload((*transition).setBlockLimit),
+	types.KindSetSegmentInterval:  bindPayload((*transition).setSegmentInterval),
+	types.KindSuspendMember:       bindPayload((*transition).suspendMember),
+	types.KindBlockAccounts:       bindPayload((*transition).blockAccounts),
 }
 
 // decodePayload returns the effect of a well-formed operation (GOV-1).
-func decodePayload(operation *types.Operation) (effect, error) {
+func decodePayload(operation *types.Operation, version types.Version) (effect, error) {
+	lastKind := types.KindSetBlockLimit
+	if version.HasLedgers() {
+		lastKind = types.KindBlockAccounts
+	}
 	decode, found := payloadDecoders[operation.Kind]
-	if !found {
-		return nil, types.Reject("GOV-1", types.CodeMalformedOperation, "kind=%d, expected 1..%d", operation.Kind, len(payloadDecoders))
+	if !found || operation.Kind > lastKind {
+		return nil, types.Reject("GOV-1", types.CodeMalformedOperation, "kind=%d, expected 1..%d", operation.Kind, lastKind)
 	}
 	apply, err := decode(operation.Payload)
 	if err != nil {
@@ -78,15 +86,15 @@ func GetOperationNonce(core *types.StateCore, operation *types.Operation) (uint6
 	return 0, types.Reject("GOV-2", types.CodeWrongAuthority, "kind=%d has member=%d, expected 0 for a consortium kind and an active member otherwise", operation.Kind, operation.Member)
 }
 
-// CheckPayload checks that an operation is well-formed (GOV-1).
+// CheckPayload checks that an operation is well-formed in the latest version (GOSSIP-OPERATION-1).
 func CheckPayload(operation *types.Operation) error {
-	_, err := decodePayload(operation)
+	_, err := decodePayload(operation, types.LatestVersion)
 	return err
 }
 
 // TryOperation checks whether the operation would be valid in a block for slot (GOSSIP-OPERATION-3). The state is unchanged.
 func (s *State) TryOperation(verifier *committee.Verifier, slot uint64, signed *types.SignedOperation) error {
-	t := s.beginTransition(verifier, &types.BlockHeader{Slot: slot}, Options{})
+	t := s.beginTrial(verifier, types.Root{}, slot)
 	t.isTrial, t.appliesPolicy = true, true
 	defer s.Revert(&t.undo, &types.BlockBody{})
 	// The next set change may be pooled while its predecessor is still pending.
@@ -100,7 +108,7 @@ func (s *State) TryOperation(verifier *committee.Verifier, slot uint64, signed *
 
 // checkOperation runs the checks common to all operations, except that of signatures (GOV-7 and GOV-2 to GOV-5).
 func (t *transition) checkOperation(signed *types.SignedOperation) error {
-	core, slot, operation := &t.Core, t.Core.Slot, &signed.Operation
+	core, slot, operation := &t.Core, t.Core.Position.GetSlot(), &signed.Operation
 	if (operation.Kind == types.KindSetAccountAllowance || operation.Kind == types.KindSetBlockLimit) && !t.version.HasGovernedLimits() {
 		return types.Reject("GOV-7", types.CodeWrongVersion, "kind=%d does not exist in version=%d", operation.Kind, t.version)
 	}
@@ -185,7 +193,7 @@ func countMatches[T any](items []T, matches func(T) bool) (count int) {
 // applyOperation authorizes and executes one operation (step 5). On error the state is unchanged.
 func (t *transition) applyOperation(signed *types.SignedOperation) error {
 	operation := &signed.Operation
-	apply, err := decodePayload(operation)
+	apply, err := decodePayload(operation, t.version)
 	if err != nil {
 		return err
 	}
@@ -200,10 +208,15 @@ func (t *transition) applyOperation(signed *types.SignedOperation) error {
 	if err := apply(t, operation.Member); err != nil {
 		return err
 	}
+	nextNonce := operation.Nonce + 1
+	if t.version.ChainsOperations() { // An orphaned successor of another operation then cannot follow this one.
+		root := ssz.ComputeRoot(operation)
+		nextNonce += uint64(binary.LittleEndian.Uint32(root[:]))
+	}
 	if operation.IsConsortium() {
-		t.Core.GovernanceNonce++
+		t.Core.GovernanceNonce = nextNonce
 	} else {
-		t.editRegistry().Members[operation.Member].Nonce++
+		t.editRegistry().Members[operation.Member].Nonce = nextNonce
 	}
 	return nil
 }
@@ -272,6 +285,10 @@ func (t *transition) admitMember(_ uint64, payload *types.AdmitMember) error {
 	core.Members = append(core.Members, types.Member{PublicKey: payload.PublicKey, Name: payload.Name, IsActive: true})
 	if core.IsExtended {
 		core.AccountAllowances = append(slices.Clip(core.AccountAllowances), types.DefaultAccountAllowance)
+	}
+	if core.HasLedgers {
+		core.Ledgers = append(core.Ledgers, types.Ledger{})
+		t.resizeWindows()
 	}
 	return nil
 }

@@ -9,39 +9,42 @@ import (
 // not be an overlay. A change of s invalidates what was read from the overlay, and the two must not
 // be used concurrently. s refers to the overlay until Release.
 func (s *State) NewOverlay() *State {
-	return &State{s.Core, s.validators.newOverlay(), s.accounts.newOverlay(), s.committee, s.registryRoots}
+	return s.deriveState((*table).newOverlay)
 }
 
 // NewOverlayWithTrees is NewOverlay for a copy that will compute roots. It also copies the upper
 // levels of the Merkle trees.
 func (s *State) NewOverlayWithTrees() *State {
 	overlay := s.NewOverlay()
-	overlay.validators.copyBaseTree()
-	overlay.accounts.copyBaseTree()
+	for _, records := range overlay.getTables() {
+		records.copyBaseTree()
+	}
 	return overlay
 }
 
 // CloneOverlay returns an overlay without trees that has the base and the contents of the overlay s.
 func (s *State) CloneOverlay() *State {
-	return &State{s.Core, s.validators.cloneOverlay(), s.accounts.cloneOverlay(), s.committee, s.registryRoots}
+	return s.deriveState((*table).cloneOverlay)
 }
 
 // Release detaches an overlay from its base. The overlay must not be used afterwards.
 func (s *State) Release() {
-	s.validators.detach()
-	s.accounts.detach()
+	for _, records := range s.getTables() {
+		records.detach()
+	}
 }
 
 // Compact frees the records of an overlay that equal those of its base.
 func (s *State) Compact() {
-	s.validators.compact()
-	s.accounts.compact()
+	for _, records := range s.getTables() {
+		records.compact()
+	}
 }
 
 // ResetTo makes an overlay without trees equal to its base again.
 func (s *State) ResetTo(base *State) {
-	s.Core, s.committee, s.registryRoots = base.Core, base.committee, base.registryRoots
-	for _, overlay := range []*table{s.validators, s.accounts} {
+	s.Core, s.registryCache, s.windowIndices = base.Core, base.registryCache, nil
+	for _, overlay := range s.getTables() {
 		overlay.count, overlay.tree = overlay.base.count, nil
 		overlay.overrides.deleteAll()
 		overlay.ledgerOverrides.deleteAll()
@@ -52,14 +55,15 @@ func (s *State) ResetTo(base *State) {
 // that differ and does not hash them.
 func (s *State) Swap(overlay *State) {
 	s.Core, overlay.Core = overlay.Core, s.Core
-	s.committee, overlay.committee = overlay.committee, s.committee
-	s.registryRoots, overlay.registryRoots = overlay.registryRoots, s.registryRoots
-	overlay.validators.swapWithBase()
-	overlay.accounts.swapWithBase()
+	s.registryCache, overlay.registryCache = overlay.registryCache, s.registryCache
+	s.windowIndices, overlay.windowIndices = overlay.windowIndices, s.windowIndices
+	for _, records := range overlay.getTables() {
+		records.swapWithBase()
+	}
 }
 
 func (t *table) newOverlay() *table {
-	overlay := &table{recordFormat: t.recordFormat, count: t.count, base: t}
+	overlay := &table{ListFormat: t.ListFormat, hasLedgerFields: t.hasLedgerFields, minBaseHeight: t.minBaseHeight, count: t.count, base: t}
 	t.overlays = append(t.overlays, overlay)
 	return overlay
 }
@@ -90,7 +94,7 @@ func (t *table) overrideRecord(index uint64) []byte {
 	case record != nil:
 		return record
 	case index >= t.base.count:
-		return t.overrides.add(index, t.count, make([]byte, t.recordSize))
+		return t.overrides.add(index, t.count, make([]byte, t.RecordSize))
 	}
 	return t.overrides.add(index, t.count, t.getRecord(index, nil))
 }

@@ -16,7 +16,7 @@ func (t *transition) changeSet(_ uint64, change *types.ChangeSet) error {
 		return types.Reject("GOV-SET-1", types.CodeWrongSetNumber, "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
 	}
 	if len(sets.Pending) > 0 {
-		return types.Reject("GOV-SET-2", types.CodeSetChangePending, "a set is pending since slot=%d", t.Core.PendingSlot)
+		return types.Reject("GOV-SET-2", types.CodeSetChangePending, "a set is pending since slot=%d", t.Core.PendingPosition.GetSlot())
 	}
 	newSet, isSubset := committee.RemoveEntries(sets.Active, change.Removed)
 	if !isSubset || len(change.Removed)+len(change.Added) == 0 {
@@ -116,7 +116,7 @@ func collectValidatorKeys(validators []types.NewValidator, getKey func(*types.Ne
 // unused and two thirds of core's members approved, so that no single member can cause pairings or evictions.
 func CachePossessionProofs(verifier *committee.Verifier, core *types.StateCore, signed *types.SignedOperation) {
 	operation := &signed.Operation
-	if operation.Kind != types.KindChangeSet || operation.Nonce < core.GovernanceNonce || operation.ExpirySlot < core.Slot {
+	if operation.Kind != types.KindChangeSet || operation.Nonce < core.GovernanceNonce || operation.ExpirySlot < core.Position.GetSlot() {
 		return
 	}
 	if !areApproversValid(core, signed.Approvals) || !hasMemberQuorum(core, signed.Approvals) || !verifyApprovalSignatures(verifier, core, signed) {

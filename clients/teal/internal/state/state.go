@@ -3,6 +3,7 @@
 package state
 
 import (
+	"maps"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
@@ -13,24 +14,47 @@ import (
 // State is the post-state of one block. It is not safe for concurrent use.
 type State struct {
 	// Core is read-only for other packages. A copy of it stays valid when the state changes.
-	Core       types.StateCore
-	validators *table
-	accounts   *table
+	Core types.StateCore
 
-	// committee and registryRoots are derived from Core on demand; nil means stale.
-	committee     *committee.Committee
-	registryRoots map[string]types.Root
+	validators, accounts, references *table
+	// windowIndices has, by member, the index of that window of references, or nil until a lookup needs it.
+	windowIndices []*windowIndex
+	ledgerRoots   ledgerRootCache
+	registryCache
+}
+
+// registryCache has what is derived on demand from the fields that editRegistry guards. Nil means stale.
+type registryCache struct {
+	committee       *committee.Committee
+	registryRoots   map[string]types.Root
+	blockedAccounts map[blockedAccount]bool
+}
+
+// getTables returns the large lists, indexed by types.StateList.
+func (s *State) getTables() [types.StateListCount]*table {
+	return [...]*table{s.validators, s.accounts, s.references}
+}
+
+// deriveState returns a state with the core of s, and with the tables that derive makes of those of s.
+func (s *State) deriveState(derive func(*table) *table) *State {
+	return &State{Core: s.Core, validators: derive(s.validators), accounts: derive(s.accounts), references: derive(s.references), registryCache: s.registryCache}
 }
 
 // New returns a state that takes ownership of the lists in encoded.
 func New(encoded *types.State) *State {
-	return &State{Core: encoded.Core, validators: newValidatorTable(encoded.Validators), accounts: newAccountTable(encoded.Accounts)}
+	return &State{
+		Core: encoded.Core, validators: newTable(types.ListValidators, encoded.Validators),
+		accounts: newTable(types.ListAccounts, encoded.Accounts), references: newTable(types.ListReferences, encoded.References),
+	}
 }
 
 // NewFromChunks returns the state of a manifest and takes ownership of its concatenated chunks.
 func NewFromChunks(manifest *types.StateManifest, data []byte) *State {
-	split := manifest.ValidatorCount * types.ValidatorSize
-	return New(&types.State{Core: manifest.Core, Validators: data[:split:split], Accounts: data[split:]})
+	var lists [types.StateListCount][]byte
+	for index, list := range manifest.GetLists() {
+		lists[index], data = slices.Clip(data[:list.GetDataSize()]), data[list.GetDataSize():]
+	}
+	return New(&types.State{Core: manifest.Core, Validators: lists[types.ListValidators], Accounts: lists[types.ListAccounts], References: lists[types.ListReferences]})
 }
 
 // Clone returns an independent copy.
@@ -42,25 +66,28 @@ func (s *State) Clone() *State {
 
 // Assign gives s the contents of source. The next root hashes only the records that differed.
 func (s *State) Assign(source *State) {
-	s.Core, s.committee, s.registryRoots = source.Core, source.committee, source.registryRoots
-	s.validators.assign(source.validators)
-	s.accounts.assign(source.accounts)
+	s.Core, s.registryCache, s.windowIndices = source.Core, source.registryCache, nil
+	for list, records := range s.getTables() {
+		records.assign(source.getTables()[list])
+	}
 }
 
 // GetView returns the state as an SSZ container, which is valid until the state changes. For an
 // overlay it copies all records.
 func (s *State) GetView() *types.State {
-	return &types.State{Core: s.Core, Validators: s.validators.readAll(), Accounts: s.accounts.readAll()}
+	return &types.State{
+		Core: s.Core, Validators: s.validators.readAll(), Accounts: s.accounts.readAll(), HasLedgers: s.Core.HasLedgers, References: s.references.readAll(),
+	}
 }
 
 // ReadChunk returns an existing chunk of CHECKPOINT-CHUNK-1, in place or in *buffer, which it may grow.
 func (s *State) ReadChunk(index int, buffer *[]byte) []byte {
-	records := s.validators
-	if index >= records.countChunks() {
-		records, index = s.accounts, index-records.countChunks()
+	tables, list := s.getTables(), 0
+	for ; index >= tables[list].countChunks(); list++ {
+		index -= tables[list].countChunks()
 	}
 	start := uint64(index) * types.ChunkElements
-	return records.readRecords(start, min(start+types.ChunkElements, records.count), buffer)
+	return tables[list].readRecords(start, min(start+types.ChunkElements, tables[list].count), buffer)
 }
 
 // GetAccountCount returns the number of accounts.
@@ -102,8 +129,8 @@ func (s *State) GetCommittee() *committee.Committee {
 }
 
 // GetSchedule returns the proposer schedule for the state's children.
-func (s *State) GetSchedule() *committee.Schedule {
-	return committee.NewSchedule(s.GetCommittee(), &s.Core)
+func (s *State) GetSchedule(config *types.Config) *committee.Schedule {
+	return committee.NewSchedule(config, s.GetCommittee(), &s.Core)
 }
 
 // ComputeRoot returns root(state), at a cost that follows the changes since the previous call.
@@ -118,8 +145,13 @@ func (s *State) ComputeRootWithCore(core *types.StateCore) types.Root {
 		roots := ssz.ComputeFieldRoots(&registry{s.Core.Members, s.Core.Groups, s.Core.Revocations}, nil)
 		s.registryRoots = map[string]types.Root{"Sets": s.GetCommittee().Root, "Members": roots[0], "Groups": roots[1], "Revocations": roots[2]}
 	}
-	coreRoot := ssz.CombineFieldRoots(ssz.ComputeFieldRoots(core, s.registryRoots))
-	return ssz.CombineFieldRoots([]types.Root{coreRoot, s.validators.computeRoot(), s.accounts.computeRoot()})
+	knownRoots := maps.Clone(s.registryRoots)
+	knownRoots["Ledgers"] = s.ledgerRoots.computeListRoot(core.Ledgers)
+	fieldRoots := []types.Root{ssz.CombineFieldRoots(ssz.ComputeFieldRoots(core, knownRoots)), s.validators.computeRoot(), s.accounts.computeRoot()}
+	if core.HasLedgers {
+		fieldRoots = append(fieldRoots, s.references.computeRoot())
+	}
+	return ssz.CombineFieldRoots(fieldRoots)
 }
 
 // registry lists the fields of the core that, like sets, most blocks leave unchanged.
@@ -134,12 +166,13 @@ func (s *State) ComputeChunkRoots() types.ChunkRoots {
 	return types.ChunkRoots{
 		ValidatorCount: s.validators.count, AccountCount: s.accounts.count,
 		Validators: s.validators.computeChunkRoots(), Accounts: s.accounts.computeChunkRoots(),
+		HasLedgers: s.Core.HasLedgers, References: s.references.computeChunkRoots(),
 	}
 }
 
 // fillSummary sets the header fields of STF-POST-1.
 func (s *State) fillSummary(header *types.BlockHeader) {
-	header.Height, header.JustifiedSlot = s.Core.Height, s.Core.Justified.Slot
+	header.Height, header.JustifiedPosition = s.Core.Height, s.Core.Justified.Position
 	header.SetsRoot, header.RecentRootsRoot = s.GetCommittee().Root, ssz.ComputeRoot(&s.Core.RecentRoots)
 }
 
@@ -160,10 +193,19 @@ func (s *State) appendGroup(member uint64, key types.BLSKey, validators []types.
 	return types.SetEntry{GroupID: groupID, Member: member, PublicKey: key, Stake: group.Stake}
 }
 
-// MeasureRecords returns the bytes of the two large lists.
-func (s *State) MeasureRecords() int {
-	return int(s.validators.count*types.ValidatorSize + s.accounts.count*types.AccountSize)
+// MeasureRecords returns the bytes of the large lists.
+func (s *State) MeasureRecords() (size int) {
+	for _, records := range s.getTables() {
+		size += int(records.count) * records.RecordSize
+	}
+	return size
 }
 
-// Measure returns the approximate bytes of the records and trees that s itself stores.
-func (s *State) Measure() int { return s.validators.measure() + s.accounts.measure() }
+// Measure returns the approximate bytes of the records, trees and indices that s itself stores.
+func (s *State) Measure() int {
+	size := windowIndexBytes * countMatches(s.windowIndices, func(index *windowIndex) bool { return index != nil })
+	for _, records := range s.getTables() {
+		size += records.measure()
+	}
+	return size
+}

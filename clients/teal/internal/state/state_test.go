@@ -37,10 +37,10 @@ func drawOperation(builder *testchain.Builder, random *rand.Rand, step int) type
 func checkState(t *testing.T, current *state.State, expected []byte) {
 	t.Helper()
 	if !bytes.Equal(ssz.Encode(current.GetView()), expected) {
-		t.Fatalf("the state at slot=%d has other bytes than expected", current.Core.Slot)
+		t.Fatalf("the state at slot=%d has other bytes than expected", current.Core.Position)
 	}
 	if incremental, direct := current.ComputeRoot(), ssz.ComputeRoot(current.GetView()); incremental != direct {
-		t.Fatalf("slot=%d: incremental root=%x, expected %x", current.Core.Slot, incremental, direct)
+		t.Fatalf("slot=%d: incremental root=%x, expected %x", current.Core.Position, incremental, direct)
 	}
 }
 

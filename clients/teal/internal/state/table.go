@@ -19,19 +19,14 @@ const (
 	overlayBaseHeight    = 3
 )
 
-// recordFormat describes the elements and the limit of an SSZ list.
-type recordFormat struct {
-	recordSize      int
-	depth           int
-	hash            types.RecordHasher
-	hasLedgerFields bool
-}
-
 // table is an SSZ list of fixed-size records, kept in encoded form. Either data has all records, or
 // the table is an overlay: it stores only what may differ from base.
 type table struct {
-	recordFormat
-	count uint64
+	types.ListFormat
+	hasLedgerFields bool
+	// minBaseHeight is the number of levels that the tree always omits.
+	minBaseHeight int
+	count         uint64
 	// tree is nil until a root is needed.
 	tree *merkle.Tree
 
@@ -44,16 +39,13 @@ type table struct {
 	overrides, ledgerOverrides recordMap
 }
 
-func newTable(format recordFormat, data []byte) *table {
-	return &table{recordFormat: format, count: uint64(len(data) / format.recordSize), data: data}
-}
-
-func newAccountTable(data []byte) *table {
-	return newTable(recordFormat{types.AccountSize, merkle.GetDepth(types.MaxAccounts), types.HashAccounts, true}, data)
-}
-
-func newValidatorTable(data []byte) *table {
-	return newTable(recordFormat{types.ValidatorSize, merkle.GetDepth(types.MaxValidators), types.HashValidators, false}, data)
+func newTable(list types.StateList, data []byte) *table {
+	format := list.GetFormat()
+	created := &table{ListFormat: format, hasLedgerFields: list == types.ListAccounts, count: uint64(len(data) / format.RecordSize), data: data}
+	if list == types.ListReferences { // A window is written in sequence, so neighbours change together.
+		created.minBaseHeight = overlayBaseHeight
+	}
+	return created
 }
 
 // getRecord returns a read-only record: in place, or assembled in buffer, which may be nil.
@@ -73,7 +65,7 @@ func (t *table) getRecord(index uint64, buffer []byte) []byte {
 }
 
 func (t *table) getStored(index uint64) []byte {
-	return t.data[index*uint64(t.recordSize):][:t.recordSize]
+	return t.data[index*uint64(t.RecordSize):][:t.RecordSize]
 }
 
 func getLedgerFields(account []byte) []byte {
@@ -112,7 +104,7 @@ func (t *table) markChanged(index uint64) {
 
 // readRecords returns the records in [start, end): in place, or for an overlay in *buffer.
 func (t *table) readRecords(start, end uint64, buffer *[]byte) []byte {
-	size := uint64(t.recordSize)
+	size := uint64(t.RecordSize)
 	if t.base == nil {
 		return t.data[start*size : end*size]
 	}
@@ -133,7 +125,7 @@ func (t *table) resize(count uint64) {
 			overlay.overrideRecord(index)
 		}
 	}
-	if size := int(count) * t.recordSize; t.base == nil {
+	if size := int(count) * t.RecordSize; t.base == nil {
 		t.data = slices.Grow(t.data, max(0, size-len(t.data)))[:size]
 	}
 	if t.tree != nil {
@@ -149,7 +141,7 @@ func (t *table) resize(count uint64) {
 // assign gives t the records of source. It edits only what differs, so the overlays of t stay small.
 func (t *table) assign(source *table) {
 	t.resize(source.count)
-	buffer := make([]byte, t.recordSize)
+	buffer := make([]byte, t.RecordSize)
 	for index := range source.count {
 		record := source.getRecord(index, buffer)
 		if t.hasLedgerFields && !bytes.Equal(getLedgerFields(t.getRecord(index, nil)), getLedgerFields(record)) {
@@ -163,17 +155,17 @@ func (t *table) assign(source *table) {
 
 func (t *table) computeRoot() types.Root {
 	if t.tree == nil {
-		baseHeight := 0
+		baseHeight := t.minBaseHeight
 		if t.count > largeTableRecords {
-			baseHeight = largeTableBaseHeight
+			baseHeight = max(baseHeight, largeTableBaseHeight)
 		}
-		t.tree = merkle.NewTree(t.depth, baseHeight)
+		t.tree = merkle.NewTree(merkle.GetDepth(t.Limit), baseHeight)
 		t.tree.Resize(int(t.count))
 	}
 	root := t.tree.Update(func(indices []uint32, leaves []merkle.Node) {
 		parallel.ForRanges(len(indices), minParallelRecords, len(indices), func(start, end int) {
-			buffer := make([]byte, t.recordSize)
-			t.hash(leaves[start:end], func(position int) []byte { return t.getRecord(uint64(indices[start+position]), buffer) })
+			buffer := make([]byte, t.RecordSize)
+			t.Hash(leaves[start:end], func(position int) []byte { return t.getRecord(uint64(indices[start+position]), buffer) })
 		})
 	})
 	return merkle.MixLength(root, int(t.count))

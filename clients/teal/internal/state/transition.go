@@ -26,36 +26,41 @@ type Options struct {
 // transition is one block in the course of being applied or built.
 type transition struct {
 	*State
-	verifier      *committee.Verifier
-	options       Options
-	undo          Undo
-	signers       []uint64
-	isTrial       bool // The signer condition of GOV-SET-7 is waived.
-	transferCount int
-	parentRoot    types.Root
-	version       types.Version
+	verifier                    *committee.Verifier
+	options                     Options
+	undo                        Undo
+	signers                     []uint64
+	isTrial                     bool // The signer condition of GOV-SET-7 is waived.
+	transferCount, transferRoom int
+	// recordedCounts has, by member, the number of its evictions in undo.
+	recordedCounts [types.MaxMembers]uint16
+	isFirstInSlot  bool
+	parentRoot     types.Root
+	version        types.Version
 	// appliesPolicy adds the restrictions of FC-POLICY-1, for what this node pools or proposes.
 	appliesPolicy bool
 }
 
 func (t *transition) refusesWeakKeys() bool { return t.appliesPolicy || t.version.RefusesWeakKeys() }
 
-// CheckHeader validates header against its parent and the schedule and returns the proposer's entry (STF-HEADER-1 to STF-HEADER-3).
-func CheckHeader(network *types.Network, parent *types.BlockHeader, schedule *committee.Schedule, header *types.BlockHeader) (*types.SetEntry, error) {
+// CheckHeader validates header against its parent and the schedule and returns the proposer's key (STF-HEADER-1 to STF-HEADER-3).
+func CheckHeader(network *types.Network, parent *types.BlockHeader, schedule *committee.Schedule, header *types.BlockHeader) (*types.BLSKey, error) {
 	if parentRoot := parent.ComputeRoot(); header.ParentRoot != parentRoot {
 		return nil, types.Reject("STF-HEADER-1", types.CodeWrongParent, "parent_root=%#x, expected %#x", header.ParentRoot, parentRoot)
 	}
-	if header.Slot <= parent.Slot || header.Slot >= types.MaxSlot {
-		return nil, types.Reject("STF-HEADER-2", types.CodeWrongSlot, "slot=%d, expected above %d and below 2^40", header.Slot, parent.Slot)
+	if !schedule.IsNextPosition(header.Position) {
+		return nil, types.Reject("STF-HEADER-2", types.CodeWrongSlot, "position=%d of version=%d cannot follow position=%d with segment_limit=%d",
+			header.Position, schedule.Upgrade.GetVersion(header.GetSlot()), parent.Position, schedule.SegmentLimit)
 	}
-	if version := schedule.Upgrade.GetVersion(header.Slot); version > types.LatestVersion {
-		return nil, types.Reject("STF-VERSION-2", types.CodeUnsupportedVersion, "slot=%d has version=%d, and this program implements up to %d", header.Slot, version, types.LatestVersion)
+	if version := schedule.Upgrade.GetVersion(header.GetSlot()); version > types.LatestVersion {
+		return nil, types.Reject("STF-VERSION-2", types.CodeUnsupportedVersion, "slot=%d has version=%d, and this program implements up to %d",
+			header.GetSlot(), version, types.LatestVersion)
 	}
-	proposer := schedule.GetProposer(network.GenesisRoot, header.Slot)
-	if header.Proposer != proposer.GroupID {
-		return nil, types.Reject("STF-HEADER-3", types.CodeWrongProposer, "proposer=%d, expected %d", header.Proposer, proposer.GroupID)
+	proposer, key := schedule.GetChildProposer(network.GenesisRoot, parent, header.Position)
+	if header.Proposer != proposer {
+		return nil, types.Reject("STF-HEADER-3", types.CodeWrongProposer, "proposer=%d, expected %d", header.Proposer, proposer)
 	}
-	return proposer, nil
+	return key, nil
 }
 
 // CheckBodyRoot checks that a block's header commits to its body (STF-HEADER-5).
@@ -68,14 +73,25 @@ func CheckBodyRoot(block *types.SignedBlock) error {
 
 // CheckSigned implements step 1 of the transition: a block that passes is correctly signed.
 func CheckSigned(verifier *committee.Verifier, parent *types.BlockHeader, schedule *committee.Schedule, block *types.SignedBlock) error {
-	proposer, err := CheckHeader(verifier.Network, parent, schedule, &block.Header)
+	key, err := CheckHeader(verifier.Network, parent, schedule, &block.Header)
 	if err != nil {
 		return err
 	}
-	if !verifier.VerifyHeader(&proposer.PublicKey, new(block.GetSignedHeader())) {
-		return types.Reject("STF-HEADER-4", types.CodeBadBlockSignature, "the signature does not verify under the key of proposer=%d", proposer.GroupID)
+	if !verifier.VerifyHeader(key, new(block.GetSignedHeader())) {
+		return types.Reject("STF-HEADER-4", types.CodeBadBlockSignature, "the signature does not verify under the key of proposer=%d", block.Header.Proposer)
 	}
-	return CheckBodyRoot(block)
+	return CheckBody(block)
+}
+
+// CheckBody checks a block whose position has passed CheckHeader against its body (STF-HEADER-5, STF-HEADER-6).
+func CheckBody(block *types.SignedBlock) error {
+	if err := CheckBodyRoot(block); err != nil {
+		return err
+	}
+	if count := len(block.Body.Certificates); count > 1 && !block.Header.Position.IsSegment() {
+		return types.Reject("STF-HEADER-6", types.CodeTooManyCertificates, "certificates=%d, expected at most 1 before version 3", count)
+	}
+	return nil
 }
 
 // ApplyBlock implements the transition after the checks of CheckSigned. On error the state is
@@ -99,23 +115,41 @@ func (s *State) ApplyBlock(verifier *committee.Verifier, block *types.SignedBloc
 	return &t.undo, nil
 }
 
-// beginTransition advances the state to the header's slot (STF-SLOT-1).
+// beginTransition advances the state to the header's position (STF-SLOT-1).
 func (s *State) beginTransition(verifier *committee.Verifier, header *types.BlockHeader, options Options) *transition {
-	t := &transition{State: s, verifier: verifier, options: options, parentRoot: header.ParentRoot, version: s.Core.GetUpgrade().GetVersion(header.Slot),
-		undo: Undo{Core: s.Core, ValidatorCount: s.validators.count, AccountCount: s.accounts.count}}
-	core := &s.Core
+	core, slot, parentSlot := &s.Core, header.GetSlot(), s.Core.Position.GetSlot()
+	t := &transition{
+		State: s, verifier: verifier, options: options, parentRoot: header.ParentRoot, version: core.GetUpgrade().GetVersion(slot),
+		isFirstInSlot: slot > parentSlot, transferRoom: core.GetTransferRoom(&verifier.Config, slot),
+		undo: Undo{Core: s.Core, ValidatorCount: s.validators.count, AccountCount: s.accounts.count},
+	}
+	core.Ledgers = slices.Clone(core.Ledgers)
+	if t.version.HasLedgers() && !bool(core.HasLedgers) {
+		s.adoptLedgers(verifier.SlotDurationMs)
+	}
 	if core.Height == 0 {
 		core.Justified.Root = header.ParentRoot
 	}
-	for slot := max(core.Slot, header.Slot-min(header.Slot, types.RecentRootCount)); slot < header.Slot; slot++ {
-		core.RecentRoots[slot%types.RecentRootCount] = header.ParentRoot
+	for passedSlot := max(parentSlot, slot-min(slot, types.RecentRootCount)); passedSlot < slot; passedSlot++ {
+		core.RecentRoots[passedSlot%types.RecentRootCount] = header.ParentRoot
 	}
-	core.Slot, core.Participation = header.Slot, slices.Clone(core.Participation)
+	core.Position, core.Participation = header.Position, slices.Clone(core.Participation)
 	core.Height++
+	if t.isFirstInSlot {
+		core.SlotSegmentCount, core.SlotTransferCount = 0, 0
+	}
+	if t.version.HasSegments() {
+		core.SlotSegmentCount++
+	}
 	return t
 }
 
-// editRegistry must precede every change to members, groups, revocations or sets.
+// beginTrial is beginTransition for the initial block of slot. The caller must revert it.
+func (s *State) beginTrial(verifier *committee.Verifier, parentRoot types.Root, slot uint64) *transition {
+	return s.beginTransition(verifier, &types.BlockHeader{Position: s.Core.GetUpgrade().GetInitialPosition(slot), ParentRoot: parentRoot}, Options{})
+}
+
+// editRegistry must precede every change to members, groups, revocations, blocked accounts or sets.
 func (t *transition) editRegistry() *types.StateCore {
 	core := &t.Core
 	if !t.undo.HasRegistry {
@@ -125,13 +159,13 @@ func (t *transition) editRegistry() *types.StateCore {
 	return core
 }
 
-func (t *transition) replaceSets(sets types.Sets, pendingSlot uint64) {
+func (t *transition) replaceSets(sets types.Sets, pendingPosition types.Position) {
 	core := t.editRegistry()
-	core.Sets, core.PendingSlot, t.committee = sets, pendingSlot, nil
+	core.Sets, core.PendingPosition, t.committee = sets, pendingPosition, nil
 }
 
 func (t *transition) setPending(pending []types.SetEntry) {
-	t.replaceSets(types.Sets{SetNumber: t.Core.Sets.SetNumber, Active: t.Core.Sets.Active, Pending: pending}, t.Core.Slot)
+	t.replaceSets(types.Sets{SetNumber: t.Core.Sets.SetNumber, Active: t.Core.Sets.Active, Pending: pending}, t.Core.Position)
 }
 
 func applyEach[T any](items []T, apply func(*T) error) error {
@@ -144,7 +178,7 @@ func applyEach[T any](items []T, apply func(*T) error) error {
 }
 
 func (t *transition) applyBody(body *types.BlockBody) error {
-	if err := applyEach(body.Certificates, t.applyCertificate); err != nil {
+	if err := t.applyCertificates(body); err != nil {
 		return err
 	}
 	if err := applyEach(body.BlockEvidence, t.applyBlockEvidence); err != nil {
@@ -181,8 +215,8 @@ func (s *State) checkCommitments(header *types.BlockHeader, computeRoot RootFunc
 	s.fillSummary(&expected)
 	if expected != *header {
 		return types.Reject("STF-POST-1", types.CodeWrongHeaderSummary, "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %#x, %#x), expected (%d, %d, %#x, %#x)",
-			header.Height, header.JustifiedSlot, header.SetsRoot, header.RecentRootsRoot,
-			expected.Height, expected.JustifiedSlot, expected.SetsRoot, expected.RecentRootsRoot)
+			header.Height, header.JustifiedPosition, header.SetsRoot, header.RecentRootsRoot,
+			expected.Height, expected.JustifiedPosition, expected.SetsRoot, expected.RecentRootsRoot)
 	}
 	if root := computeRoot(s); header.StateRoot != root {
 		return types.Reject("STF-POST-2", types.CodeWrongStateRoot, "state_root=%#x, expected %#x", header.StateRoot, root)

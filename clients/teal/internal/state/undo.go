@@ -1,8 +1,10 @@
 package state
 
 import (
+	"encoding/binary"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -16,20 +18,39 @@ type validatorChange struct {
 	Previous [types.ValidatorSize]byte
 }
 
-// Undo holds what a block overwrote and its body does not record. Transfers need no entries: each
-// names the nonce and previous_hash that it replaced, and its result says whether money moved.
+// Undo holds what a block overwrote and its body does not record. A transfer names the nonce and
+// previous_hash that it replaced, and its result says whether money moved, so only an evicted reference needs an entry.
 type Undo struct {
-	// Core is the parent's. Its sets, members, groups and revocations are empty unless HasRegistry.
+	// Core is the parent's. Its sets, members, groups, revocations and blocked accounts are empty unless HasRegistry.
 	Core           types.StateCore
 	HasRegistry    bool
 	ValidatorCount uint64
 	AccountCount   uint64
 	Validators     []validatorChange `max:"1048576"`
 	Accounts       []accountChange   `max:"4"`
+
+	HasEvictions ssz.Extension
+	// Evictions has 4 bytes of index and the previous entry for each changed element of the references.
+	Evictions []byte `max:"29360128"`
+}
+
+const evictionSize = 4 + types.ReferenceEntrySize
+
+func (u *Undo) appendEviction(index uint64, entry *types.ReferenceEntry) {
+	u.HasEvictions = true
+	u.Evictions = append(binary.LittleEndian.AppendUint32(u.Evictions, uint32(index)), entry[:]...)
 }
 
 func copyRegistry(target, source *types.StateCore) {
 	target.Sets, target.Members, target.Groups, target.Revocations = source.Sets, source.Members, source.Groups, source.Revocations
+	target.Ledgers = slices.Clone(target.Ledgers)
+	for member := range target.Ledgers {
+		var lists types.Ledger
+		if member < len(source.Ledgers) {
+			lists = source.Ledgers[member]
+		}
+		target.Ledgers[member].DebitBlocked, target.Ledgers[member].CreditBlocked = lists.DebitBlocked, lists.CreditBlocked
+	}
 }
 
 // Revert turns the post-state of a block into its parent's post-state.
@@ -47,8 +68,11 @@ func (s *State) revertPrefix(undo *Undo, body *types.BlockBody, transferCount in
 		transfer := body.Transfers.Get(index)
 		s.editLedgerFields(transfer.GetSender()).SetSequence(transfer.GetNonce(), transfer.GetPreviousHash())
 		if body.Results[index] == types.ResultSettled {
-			s.moveBalance(transfer.GetRecipient(), transfer.GetSender(), transfer.GetAmount())
+			s.moveBalance(s.getParties(transfer).Recipient, transfer.GetSender(), transfer.GetAmount())
 		}
+	}
+	for eviction := range slices.Chunk(undo.Evictions, evictionSize) {
+		s.setReferenceEntry(uint64(binary.LittleEndian.Uint32(eviction)), (*types.ReferenceEntry)(eviction[4:]))
 	}
 	for _, change := range undo.Validators {
 		copy(s.validators.editRecord(change.Index), change.Previous[:])
@@ -56,9 +80,10 @@ func (s *State) revertPrefix(undo *Undo, body *types.BlockBody, transferCount in
 	s.validators.resize(undo.ValidatorCount)
 	core := undo.Core
 	if undo.HasRegistry {
-		s.committee, s.registryRoots = nil, nil
+		s.registryCache = registryCache{}
 	} else {
 		copyRegistry(&core, &s.Core)
 	}
 	s.Core = core
+	s.resizeWindows()
 }

@@ -27,8 +27,8 @@ func (s *Store) insertBlock(root types.Root, block *types.SignedBlock, hasParent
 	if err != nil {
 		return err
 	}
-	if err := s.database.execute("INSERT OR REPLACE INTO blocks (root, slot, volume, has_parent, entry, effects) VALUES (?, ?, ?, ?, ?, ?)",
-		root[:], block.Header.Slot, location.Volume, hasParent, durable.Seal(&blockEntry{block.GetSignedHeader(), location, uint32(len(keys))}), effects); err != nil {
+	if err := s.database.execute("INSERT OR REPLACE INTO blocks (root, position, volume, has_parent, entry, effects) VALUES (?, ?, ?, ?, ?, ?)",
+		root[:], block.Header.Position.Encoded, location.Volume, hasParent, durable.Seal(&blockEntry{block.GetSignedHeader(), location, uint32(len(keys))}), effects); err != nil {
 		return err
 	}
 	s.index.addBlock(block, keys)
@@ -170,7 +170,7 @@ func (s *Store) GetUnfinalized() (blocks []chain.StoredBlock, err error) {
 		if err := cmp.Or(blockErr, effectsErr); err != nil && !durable.IsLost(err) {
 			return nil, err
 		} else if err == nil {
-			blocks = append(blocks, chain.StoredBlock{Header: *header, Justified: effects.Justified, Version: effects.Undo.Core.GetUpgrade().GetVersion(header.Slot)})
+			blocks = append(blocks, chain.StoredBlock{Header: *header, Justified: effects.Justified, Version: effects.Undo.Core.GetUpgrade().GetVersion(header.GetSlot())})
 		} else {
 			damaged = append(damaged, root)
 		}
@@ -203,13 +203,13 @@ func (s *Store) Finalize(roots []types.Root, finality *chain.Finality) error {
 		return err
 	}
 	record := &finality.Record[0]
-	if err := s.database.execute("INSERT OR IGNORE INTO records VALUES (?, ?, ?)", record.SourceHeader.Slot, finality.Horizon, durable.Seal(record)); err != nil {
+	if err := s.insertRecord(record); err != nil {
 		return err
 	}
 	if err := s.commitFinality(finality); err != nil {
 		return err
 	}
-	return errors.Join(s.trimCheckpoints(), s.deleteHeadsUpTo(record.SourceHeader.Slot))
+	return errors.Join(s.trimCheckpoints(), s.deleteHeadsUpTo(record.SourceHeader.Position))
 }
 
 func (s *Store) commitFinality(finality *chain.Finality) error {
@@ -225,7 +225,7 @@ func (s *Store) commitFinality(finality *chain.Finality) error {
 func (s *Store) noteFinality(finality *chain.Finality) error {
 	entry, err := s.getEntry(finality.Root)
 	if err == nil {
-		s.finalizedSlot, s.finalizedHorizon = entry.Signed.Header.Slot, finality.Horizon
+		s.finalizedPosition, s.finalizedHorizon = entry.Signed.Header.Position, finality.Horizon
 	}
 	return err
 }
@@ -233,7 +233,7 @@ func (s *Store) noteFinality(finality *chain.Finality) error {
 // Reset implements chain.Store.
 func (s *Store) Reset(block *types.SignedBlock, snapshot *chain.Snapshot, finality *chain.Finality) error {
 	s.mutex.Lock()
-	err := s.checkContinuation(block.Header.Slot, []*types.SignedBlock{block})
+	err := s.checkContinuation(block.Header.Position, []*types.SignedBlock{block})
 	s.mutex.Unlock()
 	if err != nil {
 		return err
@@ -255,7 +255,7 @@ func (s *Store) Reset(block *types.SignedBlock, snapshot *chain.Snapshot, finali
 	if err := s.insertFinalized(block); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.commitFinality(finality), s.updateEarliestSlot()); err != nil {
+	if err := cmp.Or(s.commitFinality(finality), s.updateHistoryStart()); err != nil {
 		return err
 	}
 	return s.deleteCheckpoints(func(index int, _ *snapshotFile) bool { return index > 0 })

@@ -1,14 +1,15 @@
 package store_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -87,7 +88,7 @@ func TestRandomBranchesKeepBothStatesAndCheckpointsExact(t *testing.T) {
 				if stored.ComputeRoot() != expected {
 					t.Fatalf("stored checkpoint state_root=%x, expected %x", stored.ComputeRoot(), expected)
 				}
-				if !reflect.DeepEqual(f.GetFinalizedChunkRoots(), f.GetFinalizedState().Clone().ComputeChunkRoots()) {
+				if !bytes.Equal(ssz.Encode(new(f.GetFinalizedChunkRoots())), ssz.Encode(new(f.GetFinalizedState().Clone().ComputeChunkRoots()))) {
 					t.Fatal("the finalized chunk roots differ from those of the finalized records")
 				}
 			}

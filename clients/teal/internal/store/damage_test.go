@@ -51,15 +51,15 @@ func queryHistory(reader history.Reader, blocks []*types.SignedBlock) (answers [
 	addAnswer(reader.Store.GetIdentity() != nil, nil)
 	for _, block := range blocks {
 		var slots []uint64
-		headers, err := reader.GetHeaders(block.Header.Slot, reader.GetFinalized().Header.Slot, 3)
+		headers, err := reader.GetHeaders(block.Header.Position, reader.GetFinalized().Header.Position, 3)
 		for _, signed := range headers {
-			slots = append(slots, signed.Header.Slot)
+			slots = append(slots, signed.Header.GetSlot())
 		}
 		addAnswer(slots, err)
 		_, err = reader.Store.GetHeader(block.Header.ComputeRoot())
 		addAnswer("header", err)
-		record, err := reader.Store.GetRecord(block.Header.Slot)
-		addAnswer(cmp.Or(record, new(types.FinalizedRecord)).SourceHeader.Slot, err)
+		record, err := reader.Store.GetRecord(block.Header.Position)
+		addAnswer(cmp.Or(record, new(types.FinalizedRecord)).SourceHeader.Position, err)
 	}
 	return answers
 }

@@ -12,7 +12,7 @@ import (
 func (s *Store) getDownloadDirectory() string { return filepath.Join(s.directory, "download") }
 
 func (s *Store) getDownloadPath(manifest *types.StateManifest, index int) string {
-	return filepath.Join(s.getDownloadDirectory(), fmt.Sprintf("%x", manifest.GetChunkRoot(index)))
+	return filepath.Join(s.getDownloadDirectory(), fmt.Sprintf("%x", manifest.GetChunk(index).Root))
 }
 
 // PutDownloadedChunk keeps a verified chunk of a checkpoint sync by its root (SYNC-JUMP-3).

@@ -22,8 +22,8 @@ func TestFailedRootsOutliveTheirBodies(t *testing.T) {
 	}
 	for index, block := range blocks {
 		err := f.Import(block, nowMs)
-		if size, limit := f.MeasureFailures(); f.CountFailures(1) != index+1 || size > limit {
-			t.Fatalf("error=%v: failure_count=%d of size=%d, expected %d within %d", err, f.CountFailures(1), size, index+1, limit)
+		if size, limit := f.MeasureFailures(); f.CountFailures(types.NewPlainPosition(1)) != index+1 || size > limit {
+			t.Fatalf("error=%v: failure_count=%d of size=%d, expected %d within %d", err, f.CountFailures(types.NewPlainPosition(1)), size, index+1, limit)
 		}
 	}
 	slotStartMs := builder.Verifier.GetSlotStartMs(1)

@@ -27,8 +27,9 @@ const (
 )
 
 type indexRow struct {
-	lastNonce, slot uint64
-	sender, count   uint32
+	lastNonce     uint64
+	position      types.Position
+	sender, count uint32
 }
 
 func compareRows(a, b indexRow) int {
@@ -51,7 +52,7 @@ func (b *indexBuffer) addBlock(block *types.SignedBlock, keys []uint64) {
 	var rows []indexRow
 	for _, key := range keys {
 		if len(rows) == 0 || rows[len(rows)-1].sender != uint32(key>>32) {
-			rows = append(rows, indexRow{slot: block.Header.Slot, sender: uint32(key >> 32)})
+			rows = append(rows, indexRow{position: block.Header.Position, sender: uint32(key >> 32)})
 		}
 		row := &rows[len(rows)-1]
 		row.lastNonce, row.count = transfers.Get(int(uint32(key))).GetNonce(), row.count+1
@@ -127,8 +128,8 @@ func (s *Store) insertIndexRows(rows []indexRow) error {
 		arguments = append(arguments[:0], buckets[0])
 		for index := range rowsPerStatement {
 			row := batch[min(index, len(batch)-1)] // A short batch repeats its last row.
-			arguments = append(arguments, int64(row.sender), int64(row.lastNonce), int64(row.slot), int64(row.lastNonce+1-uint64(row.count)))
-			lastSlot = max(lastSlot, row.slot)
+			arguments = append(arguments, int64(row.sender), int64(row.lastNonce), int64(row.position.Encoded), int64(row.lastNonce+1-uint64(row.count)))
+			lastSlot = max(lastSlot, row.position.GetSlot())
 		}
 		if err := s.database.execute(query, arguments...); err != nil {
 			return err
@@ -139,9 +140,9 @@ func (s *Store) insertIndexRows(rows []indexRow) error {
 }
 
 // SearchIndex looks for the senderNonces in unresolved, newest rows first. For each part of the index
-// it passes resolve the slots that may have used some of them; resolve deletes the sender nonces that
+// it passes resolve the positions of the blocks that may have used some of them; resolve deletes the sender nonces that
 // it finds from unresolved. Every nonce must be below 2^62.
-func (s *Store) SearchIndex(unresolved map[types.SenderNonce]bool, resolve func(slots map[uint64]bool) error) error {
+func (s *Store) SearchIndex(unresolved map[types.SenderNonce]bool, resolve func(positions map[types.Position]bool) error) error {
 	s.mutex.Lock()
 	buffered := s.index.blocks
 	buckets, err := queryColumn[int64](s.database, "SELECT bucket FROM buckets ORDER BY bucket DESC")
@@ -149,34 +150,34 @@ func (s *Store) SearchIndex(unresolved map[types.SenderNonce]bool, resolve func(
 	if err != nil {
 		return err
 	}
-	slots := map[uint64]bool{}
+	positions := map[types.Position]bool{}
 	for _, rows := range buffered {
 		for senderNonce := range unresolved {
 			index, _ := slices.BinarySearchFunc(rows, indexRow{lastNonce: senderNonce.Nonce, sender: uint32(senderNonce.Sender)}, compareRows)
 			if index < len(rows) && uint64(rows[index].sender) == senderNonce.Sender && rows[index].lastNonce-senderNonce.Nonce < uint64(rows[index].count) {
-				slots[rows[index].slot] = true
+				positions[rows[index].position] = true
 				break
 			}
 		}
 	}
 	for _, bucket := range buckets {
-		if err := resolve(slots); err != nil || len(unresolved) == 0 {
+		if err := resolve(positions); err != nil || len(unresolved) == 0 {
 			return err
 		}
-		clear(slots)
+		clear(positions)
 		for senderNonce := range unresolved {
-			if err := s.searchBucket(bucket, senderNonce, slots); err != nil {
+			if err := s.searchBucket(bucket, senderNonce, positions); err != nil {
 				return err
 			}
 		}
 	}
-	return resolve(slots)
+	return resolve(positions)
 }
 
-func (s *Store) searchBucket(bucket int64, senderNonce types.SenderNonce, slots map[uint64]bool) error {
+func (s *Store) searchBucket(bucket int64, senderNonce types.SenderNonce, positions map[types.Position]bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var slot uint64
-	return s.database.scanRows("SELECT slot FROM senders WHERE bucket = ?1 AND sender = ?2 AND last_nonce BETWEEN ?3 AND ?3 + ?4 AND first_nonce <= ?3",
-		[]any{bucket, senderNonce.Sender, senderNonce.Nonce, types.MaxTransfers}, func() error { slots[slot] = true; return nil }, &slot)
+	var position types.Position
+	return s.database.scanRows("SELECT position FROM senders WHERE bucket = ?1 AND sender = ?2 AND last_nonce BETWEEN ?3 AND ?3 + ?4 AND first_nonce <= ?3",
+		[]any{bucket, senderNonce.Sender, senderNonce.Nonce, types.MaxTransfers}, func() error { positions[position] = true; return nil }, &position.Encoded)
 }

@@ -21,7 +21,7 @@ const (
 // checkSmallTables compares the tables that do not grow with each block with their indices. Reads of the
 // other tables check their own results, so that a start takes no time for each block.
 func (s *Store) checkSmallTables() error {
-	for _, table := range []string{"settings", "handoffs", "buckets"} {
+	for _, table := range []string{"settings", "handoffs", "buckets", "counted_epochs"} {
 		results, err := queryColumn[string](s.database, fmt.Sprintf("PRAGMA integrity_check(%s)", table))
 		if err != nil {
 			return err
@@ -71,7 +71,7 @@ func (s *Store) checkEmpty() error {
 	if err != nil {
 		return err
 	}
-	hasLaterState := slices.ContainsFunc(slices.Concat(s.getCheckpoints(), s.getHeads()), func(file *snapshotFile) bool { return file.Header.Slot > 0 })
+	hasLaterState := slices.ContainsFunc(slices.Concat(s.getCheckpoints(), s.getHeads()), func(file *snapshotFile) bool { return file.Header.Height > 0 })
 	if len(ids) > 0 || hasLaterState {
 		return fmt.Errorf("%w: %s lacks the genesis, although the store has blocks or states", durable.ErrDamaged, databaseName)
 	}
@@ -87,17 +87,17 @@ func (s *Store) checkRootAbsent(root types.Root) error {
 	return err
 }
 
-// checkNoneSkipped confirms the claim of the index of finalized blocks that header is the first stored one from firstSlot on.
-func (s *Store) checkNoneSkipped(firstSlot uint64, header *types.BlockHeader) error {
-	if header.Slot == firstSlot {
+// checkNoneSkipped confirms the claim of the index of finalized blocks that header is the first stored one from first on.
+func (s *Store) checkNoneSkipped(first types.Position, header *types.BlockHeader) error {
+	if header.Position == first {
 		return nil
 	}
 	parent, err := s.getEntry(header.ParentRoot)
 	switch isMissing := errors.Is(err, chain.ErrNotFound); {
-	case isMissing && header.Slot <= s.GetEarliestSlot():
+	case isMissing && !header.Position.IsAfter(s.GetHistoryStart().Oldest):
 		return nil
-	case isMissing, err == nil && parent.Signed.Header.Slot >= firstSlot:
-		return fmt.Errorf("%w: the index of finalized blocks lacks the parent of slot=%d", durable.ErrDamaged, header.Slot)
+	case isMissing, err == nil && !parent.Signed.Header.Position.IsBefore(first):
+		return fmt.Errorf("%w: the index of finalized blocks lacks the parent of position=%d", durable.ErrDamaged, header.Position)
 	}
 	return err
 }

@@ -30,18 +30,18 @@ func TestIndexMissIsDamageExactlyIfItsBlockIsStored(t *testing.T) {
 				senderNonce := block.Body.Transfers.Get(index).GetSenderNonce()
 				miss := history.IndexMiss{SenderNonce: senderNonce, FinalizedNonce: f.GetFinalizedState().GetNonce(senderNonce.Sender)}
 				var expected error
-				if block.Header.Slot >= earliestSlot {
+				if block.Header.GetSlot() >= earliestSlot {
 					expected = durable.ErrDamaged
 				}
-				if err := verifier.VerifyMisses(t.Context(), f.getReader(), earliestSlot, []history.IndexMiss{miss}); !errors.Is(err, expected) {
-					t.Fatalf("earliest_slot=%d, slot=%d, miss=%+v: error=%v, expected %v", earliestSlot, block.Header.Slot, miss, err, expected)
+				if err := verifier.VerifyMisses(t.Context(), f.getReader(), types.NewPlainPosition(earliestSlot), []history.IndexMiss{miss}); !errors.Is(err, expected) {
+					t.Fatalf("earliest_slot=%d, slot=%d, miss=%+v: error=%v, expected %v", earliestSlot, block.Header.Position, miss, err, expected)
 				}
 			}
 		}
 	}
 	for _, index := range []int{3, 12} {
-		slot := blocks[index].Header.Slot
-		testchain.Check(t, errors.Join(f.store.SyncCheckpointStates(), f.store.Prune(slot)))
+		slot := blocks[index].Header.GetSlot()
+		testchain.Check(t, errors.Join(f.store.SyncCheckpointStates(), f.store.Prune(types.NewPlainPosition(slot))))
 		if actual := f.store.GetEarliestSlot(); actual != slot {
 			t.Fatalf("earliest_slot=%d, expected %d", actual, slot)
 		}
@@ -76,7 +76,7 @@ func TestCancelledScanStopsAndKeepsItsProgress(t *testing.T) {
 		transfers := builder.SignSequence(f.random, sendersBySlot[slot]...)
 		testchain.Check(t, f.Import(builder.Extend(1, state.Candidates{Certificates: builder.Certify()}, transfers), nowMs))
 	}
-	testchain.Check(t, errors.Join(f.store.SyncCheckpointStates(), f.store.Prune(earliestSlot)))
+	testchain.Check(t, errors.Join(f.store.SyncCheckpointStates(), f.store.Prune(types.NewPlainPosition(earliestSlot))))
 	for lastNonce, expected := range []error{nil, durable.ErrDamaged} {
 		var misses []history.IndexMiss
 		for _, senderNonce := range []types.SenderNonce{{Sender: 0}, {Sender: 1}, {Sender: 2, Nonce: uint64(lastNonce)}} {
@@ -84,7 +84,7 @@ func TestCancelledScanStopsAndKeepsItsProgress(t *testing.T) {
 		}
 		verifier, err, attemptCount := history.NewMissVerifier(), context.Canceled, 0
 		for ; errors.Is(err, context.Canceled) && attemptCount < maxAttempts; attemptCount++ {
-			err = verifier.VerifyMisses(&expiringContext{t.Context(), blocksPerAttempt}, f.getReader(), earliestSlot, misses)
+			err = verifier.VerifyMisses(&expiringContext{t.Context(), blocksPerAttempt}, f.getReader(), types.NewPlainPosition(earliestSlot), misses)
 		}
 		if !errors.Is(err, expected) || attemptCount == 1 {
 			t.Errorf("error=%v in attempt=%d, expected %v after several cancelled attempts", err, attemptCount, expected)

@@ -7,13 +7,15 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
 // formatVersion covers the database, the block files and the snapshots (NODE-STORE-1). Version 3 may
 // have states and undo logs of the extended shape; those of version 2 decode unchanged. Version 4 counts its
-// commits, and has two redundant indices and the times of finalization.
+// commits, and has two redundant indices and the times of finalization. Version 5 orders blocks and records by position,
+// counts epochs in the place of those times, and may have states and undo logs of the ledger shape.
 const formatVersion = 5
 
 // SettingAddressBook names the stored addressbook.Saved.
@@ -53,10 +55,26 @@ var version4Statements = []string{
 	`CREATE TABLE finality_times (clock_slot INTEGER PRIMARY KEY, entry BLOB NOT NULL)`,
 }
 
+// Encoded positions do not sort as integers, so every comparison uses their order (POSITION-3). That of a block is
+// a virtual column, which rewrites no row. The slots of older stores are plain positions.
 var version5Statements = []string{
 	`ALTER TABLE blocks RENAME COLUMN segment TO volume`,
 	`ALTER TABLE sparse_segments RENAME COLUMN segment TO volume`,
 	`ALTER TABLE sparse_segments RENAME TO sparse_volumes`,
+	`DROP INDEX finalized_blocks`,
+	`DROP INDEX gaps`,
+	`ALTER TABLE blocks RENAME COLUMN slot TO position`,
+	`ALTER TABLE blocks ADD COLUMN position_order INTEGER AS (iif(position < 1 << 39, 128 * position, position - (1 << 39))) VIRTUAL`,
+	`CREATE UNIQUE INDEX finalized_blocks ON blocks (position_order) WHERE effects IS NULL`,
+	`CREATE INDEX gaps ON blocks (position_order) WHERE has_parent = 0`,
+	`ALTER TABLE senders RENAME COLUMN slot TO position`,
+	`ALTER TABLE records RENAME TO plain_records`,
+	`CREATE TABLE records (source_order INTEGER, horizon_order INTEGER, record BLOB NOT NULL, PRIMARY KEY (source_order, horizon_order))`,
+	`INSERT INTO records SELECT 128 * source_slot, 128 * boundary, record FROM plain_records`,
+	`DROP TABLE plain_records`,
+	`CREATE INDEX redundant_record_slots ON records (source_order, horizon_order)`,
+	`DROP TABLE finality_times`,
+	`CREATE TABLE counted_epochs (epoch INTEGER PRIMARY KEY, entry BLOB NOT NULL)`,
 }
 
 // version2Peers is the address book of format version 2.
@@ -87,6 +105,7 @@ func (s *Store) migrateSchema() error {
 		{3, func() error { return s.executeAll(version3Statements) }},
 		{4, func() error { return s.executeAll(version4Statements) }},
 		{5, func() error { return s.executeAll(version5Statements) }},
+		{5, s.countStoredEpochs},
 	} {
 		if migration.version <= storedVersion {
 			continue
@@ -119,4 +138,27 @@ func (s *Store) migrateAddressBook() error {
 		saved.Unconfirmed = append(saved.Unconfirmed, wire.PeerEntry{PublicKey: record.PublicKey, Member: record.Member, PeerAddress: record.PeerAddress})
 	}
 	return s.putSetting(SettingAddressBook, &saved)
+}
+
+// countStoredEpochs fills counted_epochs from the records. It skips a damaged one, which only keeps more history.
+func (s *Store) countStoredEpochs() error {
+	identity, err := getSetting[Identity](s, "identity")
+	if errors.Is(err, chain.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var sealed []byte
+	entries := map[uint64]countedEpoch{}
+	err = s.database.scanRows("SELECT record FROM records ORDER BY source_order DESC", nil, func() error {
+		if record, err := durable.Unseal[types.FinalizedRecord](sealed); err == nil {
+			entry := newCountedEpoch(&identity.Config, record)
+			entries[entry.Epoch] = entry
+		}
+		return nil
+	}, &sealed)
+	for _, entry := range entries {
+		err = cmp.Or(err, s.putCountedEpoch(entry))
+	}
+	return err
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,7 +32,7 @@ var ErrDeferred = errors.New("the checkpoint's state is not written yet")
 type snapshotFile struct {
 	Header   types.BlockHeader
 	Manifest types.StateManifest
-	Chunks   []durable.Extent `max:"65792"`
+	Chunks   []durable.Extent `max:"66048"`
 
 	path string
 }
@@ -120,7 +119,7 @@ func (s *snapshots) addCheckpoint(file *snapshotFile) {
 	slices.SortFunc(s.checkpoints, compareNewestFirst)
 }
 
-func compareNewestFirst(a, b *snapshotFile) int { return cmp.Compare(b.Header.Slot, a.Header.Slot) }
+func compareNewestFirst(a, b *snapshotFile) int { return b.Header.Position.Compare(a.Header.Position) }
 
 func newSnapshotFile(snapshot *chain.Snapshot) *snapshotFile {
 	return &snapshotFile{Header: snapshot.Header, Manifest: *types.NewStateManifest(&snapshot.State.Core, &snapshot.ChunkRoots)}
@@ -140,9 +139,8 @@ func (s *snapshots) writeFile(name string, snapshot *chain.Snapshot) (*snapshotF
 func (f *snapshotFile) write(output io.Writer, source *state.State) error {
 	var buffer []byte
 	for index := range f.Manifest.GetChunkCount() {
-		start, _ := f.Manifest.GetChunkRange(index)
 		chunk := source.ReadChunk(index, &buffer)
-		f.Chunks = append(f.Chunks, durable.NewExtent(int64(start), chunk))
+		f.Chunks = append(f.Chunks, durable.NewExtent(int64(f.Manifest.GetChunk(index).Offset), chunk))
 		if _, err := output.Write(chunk); err != nil {
 			return err
 		}
@@ -154,7 +152,7 @@ func (f *snapshotFile) write(output io.Writer, source *state.State) error {
 
 // PutCheckpointState implements chain.Store. Finalize deletes the older states.
 func (s *snapshots) PutCheckpointState(snapshot *chain.Snapshot) error {
-	file, err := s.writeFile(fmt.Sprintf("checkpoint-%d", snapshot.Header.Slot), snapshot)
+	file, err := s.writeFile(fmt.Sprintf("checkpoint-%d", snapshot.Header.Position), snapshot)
 	if err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -206,11 +204,11 @@ func (s *Store) PutHeadState(snapshot *chain.Snapshot) error {
 	return err
 }
 
-// deleteHeadsUpTo deletes the unfinalized states that finalizedSlot has reached.
-func (s *snapshots) deleteHeadsUpTo(finalizedSlot uint64) (err error) {
+// deleteHeadsUpTo deletes the unfinalized states that finalized has reached.
+func (s *snapshots) deleteHeadsUpTo(finalized types.Position) (err error) {
 	var kept []*snapshotFile
 	for _, file := range s.getHeads() {
-		if file.Header.Slot > finalizedSlot {
+		if file.Header.Position.IsAfter(finalized) {
 			kept = append(kept, file)
 		} else {
 			err = errors.Join(err, os.Remove(file.path))
@@ -262,14 +260,16 @@ func (s *snapshots) syncCheckpoint(checkpoint *snapshotFile) error {
 // it makes durable. A restart cannot use the newer ones, so they do not count. It requires the store's mutex.
 func (s *Store) trimCheckpoints() error {
 	checkpoints, epochStart := s.getCheckpoints(), s.identity.Config.GetEpochStart(s.finalizedHorizon)
-	lastKeptIndex := 1 + sort.Search(len(checkpoints), func(index int) bool { return checkpoints[index].Header.Slot <= epochStart })
+	lastKeptIndex := 1 + sort.Search(len(checkpoints), func(index int) bool { return !checkpoints[index].Header.Position.IsAfter(epochStart) })
 	if len(checkpoints) <= lastKeptIndex+1 {
 		return nil
 	}
 	if err := s.syncCheckpoint(checkpoints[lastKeptIndex]); err != nil {
 		return err
 	}
-	return s.deleteCheckpoints(func(_ int, file *snapshotFile) bool { return file.Header.Slot < checkpoints[lastKeptIndex].Header.Slot })
+	return s.deleteCheckpoints(func(_ int, file *snapshotFile) bool {
+		return file.Header.Position.IsBefore(checkpoints[lastKeptIndex].Header.Position)
+	})
 }
 
 func (s *snapshots) deleteCheckpoints(isObsolete func(index int, file *snapshotFile) bool) (err error) {

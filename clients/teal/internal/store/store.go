@@ -44,19 +44,21 @@ type Store struct {
 // sharedStore is the state that all handles of a Store share.
 type sharedStore struct {
 	*snapshots
-	directory    string
-	lock         *flock.Flock
-	earliestSlot atomic.Uint64
+	directory     string
+	lock          *flock.Flock
+	historyStart  atomic.Pointer[HistoryStart]
+	retentionSlot atomic.Uint64
 
-	mutex       sync.Mutex // Guards the fields below.
-	database    *database
-	files       *blockfile.Files
-	identity    *Identity
-	index       indexBuffer
-	commits     *durable.Register[uint64]
-	commitCount uint64
-	// finalizedSlot and finalizedHorizon are those of the committed finality.
-	finalizedSlot, finalizedHorizon uint64
+	mutex        sync.Mutex // Guards the fields below.
+	database     *database
+	files        *blockfile.Files
+	identity     *Identity
+	index        indexBuffer
+	commits      *durable.Register[uint64]
+	commitCount  uint64
+	retainEpochs uint64
+	// finalizedPosition and finalizedHorizon are those of the committed finality.
+	finalizedPosition, finalizedHorizon types.Position
 }
 
 // Open locks a data directory, and creates it if need be.
@@ -125,8 +127,8 @@ func (s *Store) load() (err error) {
 	}
 	// A crash may have come between the state of a later checkpoint and the record that finalizes it.
 	epochStart := s.identity.Config.GetEpochStart(finality.Horizon)
-	return errors.Join(s.deleteCheckpoints(func(_ int, file *snapshotFile) bool { return file.Header.Slot > epochStart }),
-		s.updateEarliestSlot(), s.loadIndexBuffer())
+	return errors.Join(s.deleteCheckpoints(func(_ int, file *snapshotFile) bool { return file.Header.Position.IsAfter(epochStart) }),
+		s.updateHistoryStart(), s.loadIndexBuffer())
 }
 
 // WithIsolatedReads returns a handle on which a failed read of a block, header or record leaves the store usable.

@@ -79,7 +79,7 @@ func (f *fixture) getReader() history.Reader {
 func (f *fixture) checkHead(expected *types.SignedBlock) {
 	f.t.Helper()
 	if head := f.GetHead().Header; head != expected.Header || ssz.ComputeRoot(f.GetHeadState().GetView()) != head.StateRoot {
-		f.t.Fatalf("head slot=%d, expected the block at slot=%d with its state", head.Slot, expected.Header.Slot)
+		f.t.Fatalf("head slot=%d, expected the block at slot=%d with its state", head.Position, expected.Header.Position)
 	}
 	if root := ssz.ComputeRoot(f.GetFinalizedState().GetView()); root != f.GetFinalized().Header.StateRoot {
 		f.t.Fatalf("finalized state_root=%x, expected %x", root, f.GetFinalized().Header.StateRoot)
@@ -98,7 +98,7 @@ func (f *fixture) checkIndexed(blocks []*types.SignedBlock, isExpected bool) {
 		testchain.Check(f.t, err)
 		for index, senderNonce := range senderNonces {
 			if actual := found[senderNonce]; (actual != nil) != isExpected || isExpected && (actual.BlockRoot != block.Header.ComputeRoot() || actual.Index != index) {
-				f.t.Fatalf("slot=%d, index=%d: inclusion=%v, expected found=%t", block.Header.Slot, index, actual, isExpected)
+				f.t.Fatalf("slot=%d, index=%d: inclusion=%v, expected found=%t", block.Header.Position, index, actual, isExpected)
 			}
 		}
 	}
@@ -145,9 +145,9 @@ func TestFinalitySurvivesACrashThatLosesTheNewestSnapshot(t *testing.T) {
 		blocks := f.extend(builder, 30, true)
 		before := f.GetView()
 		testchain.Check(t, f.WriteDeferredCheckpoint())
-		testchain.Check(t, f.crash(func() { f.truncate(fmt.Sprint("states/checkpoint-", before.Checkpoint.Slot), 100) }))
+		testchain.Check(t, f.crash(func() { f.truncate(fmt.Sprint("states/checkpoint-", before.Checkpoint.Position), 100) }))
 		if after := f.GetView(); after.GetFinalized().Root != before.GetFinalized().Root || after.Checkpoint != before.Checkpoint {
-			t.Fatalf("finalized slot=%d, expected %d with the same checkpoint", after.GetFinalized().Header.Slot, before.GetFinalized().Header.Slot)
+			t.Fatalf("finalized slot=%d, expected %d with the same checkpoint", after.GetFinalized().Header.Position, before.GetFinalized().Header.Position)
 		}
 		anchor, err := f.getReader().GetAnchor()
 		sets := f.GetSetHistory()
@@ -260,11 +260,11 @@ func TestCheckpointSyncBackfillAndRetention(t *testing.T) {
 		t.Fatalf("earliest slot=%d after the backfill, expected 0", slot)
 	}
 
-	testchain.Check(t, errors.Join(server.store.Prune(blocks[10].Header.Slot), server.crash(func() {})))
+	testchain.Check(t, errors.Join(server.store.Prune(blocks[10].Header.Position), server.crash(func() {})))
 	server.checkIndexed(blocks[:10], false)
 	server.checkIndexed(blocks[10:server.GetHead().Header.Height], true)
-	if _, err := server.getReader().GetHeaders(1, types.MaxSlot, 64); !errors.Is(err, history.ErrUnavailable) || server.store.GetEarliestSlot() != blocks[10].Header.Slot {
-		t.Fatalf("headers error=%v and earliest slot=%d, expected %v and %d", err, server.store.GetEarliestSlot(), history.ErrUnavailable, blocks[10].Header.Slot)
+	if _, err := server.getReader().GetHeaders(types.NewPlainPosition(1), types.GetMaxPosition(), 64); !errors.Is(err, history.ErrUnavailable) || server.store.GetEarliestSlot() != blocks[10].Header.GetSlot() {
+		t.Fatalf("headers error=%v and earliest slot=%d, expected %v and %d", err, server.store.GetEarliestSlot(), history.ErrUnavailable, blocks[10].Header.Position)
 	}
 }
 
@@ -283,12 +283,12 @@ func TestCrashBeforeFinalityCommitsKeepsTheOldCheckpoint(t *testing.T) {
 	}
 	before := f.GetView()
 	f.Store = failingStore{f.store}
-	if err := f.Import(builder.ExtendRandomly(f.random, 1, 5, true), nowMs); !errors.Is(err, errCrash) || before.GetFinalized().Header.Slot != 12 {
-		t.Fatalf("error=%v with finalized slot=%d, expected the crash and 12", err, before.GetFinalized().Header.Slot)
+	if err := f.Import(builder.ExtendRandomly(f.random, 1, 5, true), nowMs); !errors.Is(err, errCrash) || before.GetFinalized().Header.GetSlot() != 12 {
+		t.Fatalf("error=%v with finalized slot=%d, expected the crash and 12", err, before.GetFinalized().Header.Position)
 	}
 	testchain.Check(t, f.crash(func() {}))
-	if after := f.GetView(); after.FinalizedEpoch != 1 || after.Checkpoint.Slot != 8 {
-		t.Fatalf("epoch=%d has its checkpoint at slot=%d, expected 1 and 8 (FC-FINAL-4)", after.FinalizedEpoch, after.Checkpoint.Slot)
+	if after := f.GetView(); after.FinalizedEpoch != 1 || after.Checkpoint.GetSlot() != 8 {
+		t.Fatalf("epoch=%d has its checkpoint at slot=%d, expected 1 and 8 (FC-FINAL-4)", after.FinalizedEpoch, after.Checkpoint.Position)
 	}
 }
 

@@ -15,17 +15,17 @@ const (
 	maxFailedDescendants = 64
 	// maxFetchRestarts bounds how often a peer may leave the chain that it was sending.
 	maxFetchRestarts = 4
-	// A block is surplus if the tree has this many others of its slot (SYNC-FETCH-6).
-	maxBlocksPerSlot = 2
+	// A block is surplus if the tree has this many others at its position (SYNC-FETCH-6).
+	maxBlocksPerPosition = 2
 )
 
 // chainFetch is the download of one chain.
 type chainFetch struct {
 	*fetch
-	startSlot, lastSlot uint64
-	maxReceivedSlot     uint64
-	locator             []types.Root
-	last                *types.BlockHeader
+	// The fetch ends with a block at or after end.
+	start, end, maxReceived types.Position
+	locator                 []types.Root
+	last                    *types.BlockHeader
 
 	responseSize, restartCount, descendantCount int
 	hasSurplus, isFinished                      bool
@@ -36,14 +36,15 @@ type chainFetch struct {
 
 // fetchBlocks fetches the peer's head (SYNC-FETCH-2), and then the block of its certificate (SYNC-FETCH-4).
 func (f *fetch) fetchBlocks() error {
-	lastSlot := inspect(f.Syncer, func(tree *chain.Chain) uint64 {
-		slot := min(f.status.Head.Slot, uint64(max(tree.Verifier.GetSlotAt(f.node.GetTimeMs()), 0))+1)
+	end := inspect(f.Syncer, func(tree *chain.Chain) types.Position {
+		head := types.GetEarlier(f.status.Head.Position, types.GetLastPosition(uint64(max(tree.Verifier.GetSlotAt(f.node.GetTimeMs()), 0))+1))
 		if waiting := tree.GetWaitingRecord(); waiting != nil {
-			return max(slot, waiting.GetSource().Slot)
+			return types.GetLater(head, waiting.GetSource().Position)
 		}
-		return slot
+		return head
 	})
-	err := f.fetchChain(wire.RequestBlocksAfter, lastSlot, func() bool { return f.getNeed(f.status).Blocks })
+	isTowardFuture := f.claimFutureFetch()
+	err := f.fetchChain(wire.RequestBlocksAfter, end, func() bool { return isTowardFuture || f.getNeed(f.status).Blocks })
 	if err != nil || !f.hasHigherCertificate(f.status) {
 		return err
 	}
@@ -52,24 +53,36 @@ func (f *fetch) fetchBlocks() error {
 		return err
 	}
 	lacksBlock := func(tree *chain.Chain) bool {
-		return !tree.IsProcessed(certificate.Data.BlockRoot) && certificate.Data.Slot > tree.GetFinalized().Header.Slot
+		return !tree.IsProcessed(certificate.Data.BlockRoot) && certificate.Data.Position.IsAfter(tree.GetFinalized().Header.Position)
 	}
-	if err := f.fetchChain(wire.RequestCertifiedBlocksAfter, certificate.Data.Slot, func() bool { return inspect(f.Syncer, lacksBlock) }); err != nil {
+	if err := f.fetchChain(wire.RequestCertifiedBlocksAfter, certificate.Data.Position, func() bool { return inspect(f.Syncer, lacksBlock) }); err != nil {
 		return err
 	}
 	return f.node.AddPeerCertificate(certificate)
 }
 
-func (f *fetch) fetchChain(kind uint8, lastSlot uint64, isNeeded func() bool) (err error) {
-	current := &chainFetch{fetch: f, startSlot: f.node.GetView().GetHead().Header.Slot, lastSlot: lastSlot}
+// claimFutureFetch reports, once a slot for each peer, whether its head is in the future and has ancestors that the
+// node may lack. A node whose clock is slow thus follows the chain as far as its clock allows (SYNC-FETCH-2).
+func (f *fetch) claimFutureFetch() bool {
+	fetchedAt, _ := f.futureFetchTimes.Get(f.status.Key)
+	isDue := f.getNeed(f.status).HasFutureHead && f.status.Head.ParentRoot != f.node.GetView().GetHead().Root &&
+		f.status.IsCurrent(&f.verifier.Config, f.node.GetTimeMs()) && f.measureSince(fetchedAt) >= f.slotDuration
+	if isDue {
+		f.futureFetchTimes.Add(f.status.Key, f.clock.Now())
+	}
+	return isDue
+}
+
+func (f *fetch) fetchChain(kind uint8, end types.Position, isNeeded func() bool) (err error) {
+	current := &chainFetch{fetch: f, start: f.node.GetView().GetHead().Header.Position, end: end}
 	for err == nil && !current.isFinished && isNeeded() {
 		current.locator, current.responseSize = f.buildLocator(), 0
 		if current.last != nil {
 			current.locator = slices.Compact(slices.Insert(current.locator, 0, current.last.ComputeRoot()))
 		}
-		previousMaxSlot := current.maxReceivedSlot
+		previousMax := current.maxReceived
 		err = current.requestBlocks(kind, isNeeded)
-		current.isFinished = current.isFinished || current.maxReceivedSlot == previousMaxSlot
+		current.isFinished = current.isFinished || current.maxReceived == previousMax
 	}
 	if err != nil && current.last != nil {
 		f.resumeRoots.Add(f.status.Key, current.last.ComputeRoot())
@@ -104,7 +117,7 @@ func (f *chainFetch) requestBlocks(kind uint8, isNeeded func() bool) error {
 	defer cancel()
 	f.fetches.Go(func() {
 		for ctx.Err() == nil {
-			sleep(ctx, f.getSlowTimeout(), nil)
+			f.sleep(ctx, f.getSlowTimeout(), nil)
 			if ctx.Err() == nil && f.isReady() && !isNeeded() && !f.hasFailedBlock.Load() {
 				cancel()
 			}
@@ -128,7 +141,7 @@ func (f *chainFetch) checkSequence(header *types.BlockHeader) error {
 	if !isChild {
 		f.restartCount++
 	}
-	f.last, f.maxReceivedSlot = header, max(f.maxReceivedSlot, header.Slot)
+	f.last, f.maxReceived = header, types.GetLater(f.maxReceived, header.Position)
 	return nil
 }
 
@@ -145,7 +158,7 @@ func (f *chainFetch) receiveBlock(payload []byte) error {
 	}
 	f.knownImportCount = f.importCount.Load()
 	// A peer whose announced head does not exist cannot prolong the fetch by relaying new blocks.
-	f.isFinished = f.isFinished || block.Header.Slot >= f.lastSlot || f.restartCount > maxFetchRestarts
+	f.isFinished = f.isFinished || !block.Header.Position.IsBefore(f.end) || f.restartCount > maxFetchRestarts
 	if f.isFinished {
 		return wire.ErrStopReading
 	}
@@ -161,7 +174,7 @@ func (f *chainFetch) importBlock(block *types.SignedBlock) error {
 		return nil
 	}
 	isSurplus := inspect(f.Syncer, func(tree *chain.Chain) bool {
-		return tree.GetEntry(root) == nil && len(tree.ListCompetitors(&block.Header))+tree.CountFailures(block.Header.Slot) >= maxBlocksPerSlot && !f.hasCertifiedTarget(tree)
+		return tree.GetEntry(root) == nil && len(tree.ListCompetitors(&block.Header))+tree.CountFailures(block.Header.Position) >= maxBlocksPerPosition && !f.hasCertifiedTarget(tree)
 	})
 	if isSurplus && f.reputation.hasSentSurplus(f.status) {
 		f.isFinished = true
@@ -178,14 +191,15 @@ func (f *chainFetch) importBlock(block *types.SignedBlock) error {
 			f.hasImported = true
 			f.deliveringCount.Add(1)
 		}
-		f.setProgress("blocks", block.Header.Slot-min(f.startSlot, block.Header.Slot), f.lastSlot-min(f.startSlot, f.lastSlot))
+		startSlot := f.start.GetSlot()
+		f.setProgress("blocks", max(block.Header.GetSlot(), startSlot)-startSlot, max(f.end.GetSlot(), startSlot)-startSlot)
 	case inspect(f.Syncer, hasFailed):
 		f.descendantCount++
 		f.noteFailedBlock()
 	case code == types.CodeUnsupportedVersion:
 		f.reputation.pausePeer(f.status)
 		return err
-	case code == types.CodeFinalizedSlot && f.node.GetView().GetFinalized().Header.Slot > f.startSlot:
+	case code == types.CodeFinalizedSlot && f.node.GetView().GetFinalized().Header.Position.IsAfter(f.start):
 	// Gossip and the grid have overtaken this fetch.
 	case code != types.CodeDuplicate:
 		return err
@@ -205,7 +219,7 @@ func (f *chainFetch) noteFailedBlock() {
 
 // hasCertifiedTarget reports whether a verified certificate or proof names the block that the peer announces.
 func (f *chainFetch) hasCertifiedTarget(tree *chain.Chain) bool {
-	if waiting := tree.GetWaitingRecord(); waiting != nil && f.status.FinalizedHorizon >= waiting.GetHorizon(&f.verifier.Config) {
+	if waiting := tree.GetWaitingRecord(); waiting != nil && !f.status.FinalizedHorizon.IsBefore(waiting.GetHorizon(&f.verifier.Config)) {
 		return true
 	}
 	return slices.ContainsFunc(tree.ListMissingCertified(), func(data types.VoteData) bool {

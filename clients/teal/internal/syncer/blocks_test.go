@@ -46,7 +46,7 @@ func TestNextFetchResumesAfterTheKnownBlocksOfAnAbortedOne(t *testing.T) {
 			testchain.Check(t, tree.Import(block, node.GetTimeMs()))
 			peers.blocks = append(peers.blocks, block)
 		}
-		syncer := New(node, peers, nil, builder.Verifier, slog.New(slog.DiscardHandler))
+		syncer := New(node, peers, SystemClock{}, nil, builder.Verifier, slog.New(slog.DiscardHandler))
 		for _, step := range []struct {
 			name          string
 			key           types.EdKey
@@ -58,14 +58,14 @@ func TestNextFetchResumesAfterTheKnownBlocksOfAnAbortedOne(t *testing.T) {
 			{"after a fetch without blocks", types.EdKey{1}, headBranch.Block},
 		} {
 			err := syncer.runFetch(t.Context(), &wire.PeerStatus{Key: step.key}, func(f *fetch) error {
-				if err := f.fetchChain(wire.RequestBlocksAfter, 27, func() bool { return true }); !errors.Is(err, wire.ErrTimeout) {
+				if err := f.fetchChain(wire.RequestBlocksAfter, types.NewPlainPosition(27), func() bool { return true }); !errors.Is(err, wire.ErrTimeout) {
 					t.Errorf("%s: error=%v, expected %v", step.name, err, wire.ErrTimeout)
 				}
 				return nil
 			})
 			testchain.Check(t, err)
 			if expected := step.expectedBlock.Header.ComputeRoot(); peers.locator[0] != expected {
-				t.Errorf("%s: locator[0]=%#x, expected %#x of slot=%d", step.name, peers.locator[0], expected, step.expectedBlock.Header.Slot)
+				t.Errorf("%s: locator[0]=%#x, expected %#x of slot=%d", step.name, peers.locator[0], expected, step.expectedBlock.Header.Position)
 			}
 		}
 	})

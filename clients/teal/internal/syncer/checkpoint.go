@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/proof"
@@ -19,10 +18,10 @@ func (s *Syncer) syncFromCheckpoint(ctx context.Context, isReplayImpossible bool
 	defer s.download.Store(nil)
 	anchors := hedgedFetch[types.CheckpointAnchor]{Syncer: s, fetchValue: (*fetch).fetchAnchor, listServers: func() []wire.PeerStatus {
 		horizon := s.node.GetView().FinalizedHorizon
-		return slices.DeleteFunc(s.listUsable(), func(status wire.PeerStatus) bool { return status.FinalizedHorizon <= horizon })
+		return slices.DeleteFunc(s.listUsable(), func(status wire.PeerStatus) bool { return !status.FinalizedHorizon.IsAfter(horizon) })
 	}}
 	for anchor := anchors.fetchNext(ctx); anchor != nil; anchor = anchors.fetchNext(ctx) {
-		isSupported := anchor.Manifest.Core.GetUpgrade().GetVersion(anchor.GetAnchorHeader().Slot) <= types.LatestVersion
+		isSupported := anchor.Manifest.Core.GetVersion() <= types.LatestVersion
 		if state, _ := s.node.GetSyncState(); state == StateUpgradeRequired && !isSupported {
 			continue
 		}
@@ -30,7 +29,7 @@ func (s *Syncer) syncFromCheckpoint(ctx context.Context, isReplayImpossible bool
 		if !inspect(s, func(tree *chain.Chain) bool { return tree.CanAdoptAnchor(anchor.GetAnchorHeader(), isReplayImpossible) }) {
 			continue
 		}
-		s.logger.Info("joining from a checkpoint", "slot", anchor.GetAnchorHeader().Slot, "chunks", anchor.Manifest.GetChunkCount())
+		s.logger.Info("joining from a checkpoint", "slot", anchor.GetAnchorHeader().GetSlot(), "chunks", anchor.Manifest.GetChunkCount())
 		block := s.fetchAnchorBlock(ctx, anchor)
 		if block == nil {
 			continue
@@ -47,12 +46,12 @@ func (s *Syncer) syncFromCheckpoint(ctx context.Context, isReplayImpossible bool
 // have moved the upgrade (FC-UPGRADE-1).
 func (s *Syncer) syncPastUpgrade(ctx context.Context, isReplayImpossible bool) {
 	const intervalSlots = 4
-	if state, _ := s.node.GetSyncState(); state != StateUpgradeRequired || time.Since(s.anchorAskedAt) < intervalSlots*s.slotDuration {
+	if state, _ := s.node.GetSyncState(); state != StateUpgradeRequired || s.measureSince(s.anchorAskedAt) < intervalSlots*s.slotDuration {
 		return
 	}
 	if inspect(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, isReplayImpossible) }) {
 		s.syncFromCheckpoint(ctx, isReplayImpossible)
-		s.anchorAskedAt = time.Now()
+		s.anchorAskedAt = s.clock.Now()
 	}
 }
 
@@ -90,8 +89,8 @@ func (f *fetch) fetchAnchor() (*types.CheckpointAnchor, error) {
 func (f *fetch) checkAnchorDescent(anchor *types.CheckpointAnchor) error {
 	view := f.node.GetView()
 	finalized := view.GetFinalized()
-	isDecided, err := chain.CheckAnchorDescent(anchor, finalized)
-	if !isDecided && f.status.EarliestSlot <= finalized.Header.Slot {
+	isDecided, err := view.CheckAnchorDescent(anchor)
+	if !isDecided && f.status.EarliestSlot <= finalized.Header.GetSlot() {
 		err = f.checkBlockAvailable(finalized.Root)
 	} else if !isDecided {
 		err = f.checkMembersHaveFinalized(f.ctx, view)
@@ -126,7 +125,8 @@ func (s *Syncer) checkMembersHaveFinalized(ctx context.Context, view *chain.View
 	statuses, finalized, voters := s.peers.ListStatuses(), view.GetFinalized(), view.HeadSchedule.Committee
 	responses, mayLackBlock, lacksBlock := make(chan response, len(statuses)), map[uint64]bool{}, map[uint64]bool{}
 	for _, status := range statuses {
-		if status.IsLive && status.EarliestSlot <= finalized.Header.Slot && status.FinalizedHorizon > view.FinalizedHorizon && !mayLackBlock[status.Member] {
+		if status.IsLive && status.EarliestSlot <= finalized.Header.GetSlot() && status.FinalizedHorizon.IsAfter(view.FinalizedHorizon) &&
+			!mayLackBlock[status.Member] {
 			mayLackBlock[status.Member] = true
 			current := &fetch{Syncer: s, ctx: ctx, status: &status}
 			s.fetches.Go(func() { responses <- response{status.Member, current.checkBlockAvailable(finalized.Root)} })
@@ -143,10 +143,10 @@ func (s *Syncer) checkMembersHaveFinalized(ctx context.Context, view *chain.View
 	return ctx.Err()
 }
 
-// partitionByHead separates the peers whose head has reached anchorSlot from those that are joining too.
-func partitionByHead(statuses []wire.PeerStatus, anchorSlot uint64) (complete, joining []wire.PeerStatus) {
+// partitionByHead separates the peers whose head has reached anchor from those that are joining too.
+func partitionByHead(statuses []wire.PeerStatus, anchor types.Position) (complete, joining []wire.PeerStatus) {
 	for _, status := range statuses {
-		if status.Head.Slot >= anchorSlot {
+		if !status.Head.Position.IsBefore(anchor) {
 			complete = append(complete, status)
 		} else {
 			joining = append(joining, status)
@@ -160,7 +160,7 @@ func (s *Syncer) fetchAnchorBlock(ctx context.Context, anchor *types.CheckpointA
 	blocks := hedgedFetch[types.SignedBlock]{
 		Syncer: s,
 		listServers: func() []wire.PeerStatus {
-			return slices.Concat(partitionByHead(s.listUsable(), anchor.GetAnchorHeader().Slot))
+			return slices.Concat(partitionByHead(s.listUsable(), anchor.GetAnchorHeader().Position))
 		},
 		fetchValue: func(f *fetch) (*types.SignedBlock, error) {
 			block, err := requestOne[types.SignedBlock](f, wire.RequestAncestors, request)

@@ -51,7 +51,7 @@ func (s *Syncer) fetchChunks(ctx context.Context, anchor *types.CheckpointAnchor
 		}
 	}
 	results, openCount := make(chan chunkResult), 0
-	selector := serverSelector{anchor.GetAnchorHeader().Slot, map[types.EdKey]int{}, map[types.EdKey]bool{}}
+	selector := serverSelector{anchor.GetAnchorHeader().Position, map[types.EdKey]int{}, map[types.EdKey]bool{}}
 	for {
 		for len(missing) > 0 && openCount < maxChunkRequests && ctx.Err() == nil {
 			server := selector.selectServer(slices.DeleteFunc(s.listUsable(), func(status wire.PeerStatus) bool { return !s.reputation.mayFetch(&status) }))
@@ -87,7 +87,7 @@ func (s *Syncer) fetchChunks(ctx context.Context, anchor *types.CheckpointAnchor
 
 // serverSelector spreads the requests of one download over the peers.
 type serverSelector struct {
-	anchorSlot uint64
+	anchor     types.Position
 	openCounts map[types.EdKey]int
 	hasFailed  map[types.EdKey]bool
 }
@@ -96,7 +96,7 @@ type serverSelector struct {
 // joining too have only some chunks, so they are asked only if no other is left.
 func (s *serverSelector) selectServer(statuses []wire.PeerStatus) *wire.PeerStatus {
 	statuses = slices.DeleteFunc(statuses, func(status wire.PeerStatus) bool { return s.hasFailed[status.Key] })
-	candidates, joining := partitionByHead(statuses, s.anchorSlot)
+	candidates, joining := partitionByHead(statuses, s.anchor)
 	if len(candidates) == 0 {
 		candidates = joining
 	}
@@ -138,7 +138,6 @@ func (s *Syncer) fetchChunkBatch(ctx context.Context, server *wire.PeerStatus, c
 }
 
 func (s *Syncer) storeChunk(current *download, index int, chunk []byte) {
-	start, _ := current.manifest.GetChunkRange(index)
-	copy(current.data[start:], chunk)
+	copy(current.data[current.manifest.GetChunk(index).Offset:], chunk)
 	s.setProgress("state", current.doneCount.Add(1), uint64(current.manifest.GetChunkCount()))
 }

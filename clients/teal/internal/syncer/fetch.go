@@ -65,7 +65,7 @@ func (s *Syncer) runFetchAndPoll(ctx context.Context, status *wire.PeerStatus, w
 		select {
 		case <-current.done:
 			return err
-		case <-time.After(remaining):
+		case <-s.clock.After(remaining):
 			poll(ctx)
 		}
 	}
@@ -111,11 +111,11 @@ func (f *fetch) measureSilence() time.Duration {
 	if since == nil {
 		return 0
 	}
-	return time.Since(*since)
+	return f.measureSince(*since)
 }
 
 func (f *fetch) sendRequest(ctx context.Context, kind uint8, request any, receive func(payload []byte) error) error {
-	f.waitingSince.Store(new(time.Now()))
+	f.waitingSince.Store(new(f.clock.Now()))
 	defer f.waitingSince.Store(nil)
 	return f.peers.Request(ctx, f.status.Key, kind, request, func(payload []byte) error {
 		waited := f.measureSilence()
@@ -125,7 +125,7 @@ func (f *fetch) sendRequest(ctx context.Context, kind uint8, request any, receiv
 		if !f.isFrameRedundant {
 			waited = 0
 		}
-		f.waitingSince.Store(new(time.Now().Add(-waited)))
+		f.waitingSince.Store(new(f.clock.Now().Add(-waited)))
 		return err
 	})
 }
@@ -250,11 +250,11 @@ func (f *fetch) requestAndAddRecord() (*types.FinalizedRecord, error) {
 // horizon, or else nil (NET-SESSION-5). A waiting proof does not prevent the request: only this peer may have its source.
 func (s *Syncer) FetchLaterRecord(ctx context.Context, status *wire.PeerStatus) *types.FinalizedRecord {
 	horizon := s.node.GetView().FinalizedHorizon
-	if status.FinalizedHorizon <= horizon {
+	if !status.FinalizedHorizon.IsAfter(horizon) {
 		return nil
 	}
 	record, err := (&fetch{Syncer: s, ctx: ctx, status: status}).requestAndAddRecord()
-	if err != nil || record.GetHorizon(&s.verifier.Config) <= horizon {
+	if err != nil || !record.GetHorizon(&s.verifier.Config).IsAfter(horizon) {
 		s.logger.Debug("a probe found no later record", "peer", fmt.Sprintf("%#x", status.Key), "error", err)
 		return nil
 	}

@@ -37,10 +37,10 @@ func TestSlowMembersAreAskedOneTimeoutApart(t *testing.T) {
 		builder := testchain.New(t, 4, 1, 8)
 		tree := newGenesisChain(t, builder)
 		peers := new(unresponsivePeers)
-		syncer := New(&readyNode{passRecorder{tree: tree}}, peers, nil, builder.Verifier, slog.New(slog.DiscardHandler))
+		syncer := New(&readyNode{passRecorder{tree: tree}}, peers, SystemClock{}, nil, builder.Verifier, slog.New(slog.DiscardHandler))
 		for member := range byte(3) {
 			status := wire.PeerStatus{Key: types.EdKey{member}, Member: uint64(member), IsLive: true, ReceivedAt: time.Now()}
-			status.Head = types.BlockHeader{Slot: 1, Height: 1}
+			status.Head = types.BlockHeader{Position: types.NewPlainPosition(1), Height: 1}
 			syncer.reputation.setSlow(&status, true)
 			syncer.reputation.setSlow(&status, false)
 			peers.statuses = append(peers.statuses, status)
@@ -75,7 +75,7 @@ type finalizingPeer struct {
 func (p *finalizingPeer) ListStatuses() []wire.PeerStatus {
 	status := wire.PeerStatus{Status: wire.Status{Head: p.block.Header}, IsLive: true, ReceivedAt: p.finalizedAt.Add(-time.Second)}
 	if time.Now().After(p.finalizedAt) {
-		status.FinalizedHorizon, status.ReceivedAt = 1, p.finalizedAt
+		status.FinalizedHorizon, status.ReceivedAt = types.NewPlainPosition(1), p.finalizedAt
 	}
 	return []wire.PeerStatus{status}
 }
@@ -94,7 +94,7 @@ func TestReadyNodeRequestsANewRecordDuringALongFetch(t *testing.T) {
 		builder := testchain.New(t, 4, 1, 8)
 		peer := &finalizingPeer{block: builder.Fork().Extend(1, state.Candidates{}, nil), finalizedAt: time.Now().Add(time.Second)}
 		node := &slowImporter{readyNode{passRecorder{tree: newGenesisChain(t, builder)}}}
-		New(node, peer, nil, builder.Verifier, slog.New(slog.DiscardHandler)).followPeers(t.Context())
+		New(node, peer, SystemClock{}, nil, builder.Verifier, slog.New(slog.DiscardHandler)).followPeers(t.Context())
 		if actual := peer.recordRequestCount.Load(); actual != 1 {
 			t.Errorf("record_request_count=%d, expected 1 (SYNC-FETCH-1)", actual)
 		}

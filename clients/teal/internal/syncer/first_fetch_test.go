@@ -19,7 +19,7 @@ type duplicateRejectingNode struct{ passRecorder }
 
 func (*duplicateRejectingNode) GetTimeMs() int64 { return 1 << 50 }
 func (*duplicateRejectingNode) ImportFetched(block *types.SignedBlock) error {
-	return types.Reject("SYNC-FETCH-2", types.CodeDuplicate, "the block of slot=%d is known", block.Header.Slot)
+	return types.Reject("SYNC-FETCH-2", types.CodeDuplicate, "the block of slot=%d is known", block.Header.Position)
 }
 
 // delayedPeers answers each request with the next of blocks after delay, and then times out.
@@ -31,10 +31,10 @@ type delayedPeers struct {
 
 func (p *delayedPeers) Request(ctx context.Context, _ types.EdKey, _ uint8, _ any, receive func([]byte) error) error {
 	if len(p.blocks) == 0 {
-		sleep(ctx, wire.GetResponseTimeout(time.Second), nil)
+		sleepUnlessDone(ctx, wire.GetResponseTimeout(time.Second))
 		return wire.ErrTimeout
 	}
-	sleep(ctx, p.delay, nil)
+	sleepUnlessDone(ctx, p.delay)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -51,9 +51,9 @@ func TestFirstFetchDelaysReadinessUntilTimeoutOncePerPeriod(t *testing.T) {
 			for range knownBlockCount {
 				peers.blocks <- builder.Extend(1, state.Candidates{}, nil)
 			}
-			peers.statuses = []wire.PeerStatus{{Status: wire.Status{Head: types.BlockHeader{Slot: 27, Height: 27}}, Member: 1, IsLive: true}}
+			peers.statuses = []wire.PeerStatus{{Status: wire.Status{Head: types.BlockHeader{Position: types.NewPlainPosition(27), Height: 27}}, Member: 1, IsLive: true}}
 			node := &duplicateRejectingNode{passRecorder{tree: tree}}
-			syncer := New(node, peers, nil, builder.Verifier, slog.New(slog.DiscardHandler))
+			syncer := New(node, peers, SystemClock{}, nil, builder.Verifier, slog.New(slog.DiscardHandler))
 			for index, isFirst := range []bool{true, false, true} {
 				if isFirst {
 					node.syncingSince = time.Now()
@@ -66,8 +66,8 @@ func TestFirstFetchDelaysReadinessUntilTimeoutOncePerPeriod(t *testing.T) {
 				syncer.runPassAndWait(ctx, node.syncingSince)
 				syncer.fetches.Wait()
 				cancel()
-				if actual := node.passes[index].HasOpenFirstFetch; actual != isFirst {
-					t.Errorf("%s: pass %d has HasOpenFirstFetch=%t, expected %t", name, index, actual, isFirst)
+				if actual := node.passes[index].IsFetching; actual != isFirst {
+					t.Errorf("%s: pass %d has IsFetching=%t, expected %t", name, index, actual, isFirst)
 				}
 				if actual := time.Since(start); isFirst && actual != expected {
 					t.Errorf("%s: fetch %d has duration=%s, expected %s", name, index, actual, expected)

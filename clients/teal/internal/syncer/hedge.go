@@ -43,7 +43,7 @@ func (h *hedgedFetch[T]) fetchNext(ctx context.Context) (value *T) {
 			latestServer = h.startRequest(ctx, results)
 			if latestServer != nil {
 				openCount++
-				slowTimeout = time.After(h.getSlowTimeout())
+				slowTimeout = h.clock.After(h.getSlowTimeout())
 			}
 		}
 		if openCount == 0 {

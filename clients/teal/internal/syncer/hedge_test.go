@@ -22,7 +22,7 @@ type scriptedPeers struct {
 }
 
 func (p *scriptedPeers) Request(ctx context.Context, key types.EdKey, _ uint8, _ any, receive func([]byte) error) error {
-	sleep(ctx, p.delays[key[0]], nil)
+	sleepUnlessDone(ctx, p.delays[key[0]])
 	if ctx.Err() == nil {
 		_ = receive(p.response)
 	}
@@ -44,7 +44,7 @@ func TestAnchorBlockComesFromTheFirstPeerToAnswerEvenIfSlow(t *testing.T) {
 				peers.statuses = append(peers.statuses, wire.PeerStatus{Key: types.EdKey{byte(member)}, Member: uint64(member), IsLive: true})
 			}
 			start := time.Now()
-			block := New(new(passRecorder), peers, nil, builder.Verifier, slog.New(slog.DiscardHandler)).fetchAnchorBlock(t.Context(), anchor)
+			block := New(new(passRecorder), peers, SystemClock{}, nil, builder.Verifier, slog.New(slog.DiscardHandler)).fetchAnchorBlock(t.Context(), anchor)
 			if block == nil || block.Header != expected.Header || time.Since(start) != expectedDuration {
 				t.Errorf("delays=%v: has_block=%t after %s, expected the anchor block after %s", delays, block != nil, time.Since(start), expectedDuration)
 			}

@@ -8,16 +8,13 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// The waits of SYNC-RETURN-1 (c) and (d).
-const (
-	catchUpTimeoutSlots = 4
-	aheadTimeoutSlots   = 2
-)
+// catchUpTimeoutSlots is the wait of SYNC-RETURN-1 (c).
+const catchUpTimeoutSlots = 4
 
-// TargetKind is a kind of verified evidence that the chain has reached a slot.
+// TargetKind is a kind of verified evidence that the chain has reached a position.
 type TargetKind int
 
-// The slot of a proof is its source's, and that of a certificate its block's.
+// The position of a proof is its source's, and that of a certificate its block's.
 const (
 	TargetEpochProof TargetKind = iota
 	TargetBlockProof
@@ -27,40 +24,38 @@ const (
 // Target is a point of the chain that a ready node must reach in time. Only a certificate has a BlockRoot.
 type Target struct {
 	Kind      TargetKind
-	Slot      uint64
+	Position  types.Position
 	BlockRoot types.Root
 	deadline  time.Time
 }
 
-func (t *Target) isReached(observation *Observation) bool {
-	reachedSlots := [...]uint64{TargetEpochProof: observation.Head.JustifiedSlot, TargetBlockProof: observation.FinalizedHorizon, TargetCertificate: observation.Head.Slot}
-	return reachedSlots[t.Kind] >= t.Slot
+func (t *Target) isReached(head *types.BlockHeader, finalizedHorizon types.Position) bool {
+	reached := [...]types.Position{TargetEpochProof: head.JustifiedPosition, TargetBlockProof: finalizedHorizon, TargetCertificate: head.Position}
+	return !reached[t.Kind].IsBefore(t.Position)
 }
 
-// Monitor decides SYNC-RETURN-1 (b) to (d) by the monotonic clock. It is safe for concurrent use, and
+// Monitor keeps the deadlines of SYNC-RETURN-1 (c). It reads no clock, is safe for concurrent use, and
 // never waits for the chain or the store (SYNC-RETURN-2).
 type Monitor struct {
 	SlotDuration time.Duration
 
-	mutex                      sync.Mutex
-	targets                    []Target
-	proofSlot, certificateSlot uint64 // The highest so far.
+	mutex                            sync.Mutex
+	targets                          []Target
+	highestProof, highestCertificate types.Position
 	// missingCertificate is the highest certificate until its block is in the tree, and then zero.
 	missingCertificate Target
-	// aheadSince is zero unless more than a third of the stake was ahead at the last observation.
-	aheadSince time.Time
 }
 
 // AddTarget starts the deadline of a target that is higher than any before.
-func (m *Monitor) AddTarget(target Target) {
+func (m *Monitor) AddTarget(target Target, now time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	highestSlot := &m.proofSlot
+	highest := &m.highestProof
 	if target.Kind == TargetCertificate {
-		highestSlot = &m.certificateSlot
+		highest = &m.highestCertificate
 	}
-	if target.Slot > *highestSlot {
-		*highestSlot, target.deadline = target.Slot, time.Now().Add(catchUpTimeoutSlots*m.SlotDuration)
+	if target.Position.IsAfter(*highest) {
+		*highest, target.deadline = target.Position, now.Add(catchUpTimeoutSlots*m.SlotDuration)
 		m.targets = append(m.targets, target)
 		if target.Kind == TargetCertificate {
 			m.missingCertificate = target
@@ -78,34 +73,23 @@ func (m *Monitor) DropImportedTargets(isInTree func(types.Root) bool) {
 	}
 }
 
-// GetMissingCertificateSlot returns the slot of the highest verified certificate if its block is not in the tree, or 0.
-func (m *Monitor) GetMissingCertificateSlot() uint64 {
+// GetMissingCertificatePosition returns the position of the highest verified certificate if its block is not in the tree, or 0.
+func (m *Monitor) GetMissingCertificatePosition() types.Position {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.missingCertificate.Slot
+	return m.missingCertificate.Position
 }
 
-// FindReturnCause returns why a ready node must return to syncing, or "". It reports a missed deadline once.
-// It must be called several times a slot in every state.
-func (m *Monitor) FindReturnCause(observation Observation) (cause string) {
+// ExpireTargets removes the targets that are due, and reports whether the chain has missed one. It also returns the
+// next deadline, or the zero time. It must be called several times a slot in every state.
+func (m *Monitor) ExpireTargets(head *types.BlockHeader, finalizedHorizon types.Position, now time.Time) (hasMissed bool, nextDeadline time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	now := time.Now()
 	isDue := func(target Target) bool { return !now.Before(target.deadline) }
-	hasMissedTarget := slices.ContainsFunc(m.targets, func(target Target) bool { return isDue(target) && !target.isReached(&observation) })
+	hasMissed = slices.ContainsFunc(m.targets, func(target Target) bool { return isDue(target) && !target.isReached(head, finalizedHorizon) })
 	m.targets = slices.DeleteFunc(m.targets, isDue)
-	if !observation.IsThirdAhead {
-		m.aheadSince = time.Time{}
-	} else if m.aheadSince.IsZero() {
-		m.aheadSince = now
+	if len(m.targets) > 0 {
+		nextDeadline = m.targets[0].deadline
 	}
-	switch {
-	case observation.IsIsolated:
-		return "no peer is current, or in a stall no member with stake"
-	case hasMissedTarget:
-		return "the head is behind a finality proof or a certificate"
-	case observation.IsThirdAhead && now.Sub(m.aheadSince) >= aheadTimeoutSlots*m.SlotDuration:
-		return "members with more than a third of the stake are ahead"
-	}
-	return ""
+	return hasMissed, nextDeadline
 }

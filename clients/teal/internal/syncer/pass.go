@@ -29,52 +29,81 @@ func (s *Syncer) getAttempt(key types.EdKey) *attempt {
 	return s.attempts[key]
 }
 
+// Pass is the outcome of one pass (SYNC-ROUND-1), with the fields of a readiness.View that follow from it.
+type Pass struct {
+	// SyncingSince is the start of the period of syncing in which the pass started.
+	SyncingSince          time.Time
+	IsSettled, IsFetching bool
+	// Statuses has the pass status of each peer that took part.
+	Statuses map[types.EdKey]wire.Status
+}
+
 // runPassAndWait runs one sync pass and waits until the next is due (SYNC-ROUND-1).
 func (s *Syncer) runPassAndWait(ctx context.Context, syncingSince time.Time) {
-	start, known := time.Now(), s.peers.ListStatuses()
+	start, known, wasBacked := s.clock.Now(), s.peers.ListStatuses(), s.node.IsBacked()
 	statuses := s.listUsable()
 	if s.firstStatusAt.Before(syncingSince) {
 		// Only a status of this period counts: after a pause, the older ones say nothing.
 		if !slices.ContainsFunc(statuses, func(status wire.PeerStatus) bool { return status.ReceivedAt.After(syncingSince) }) && s.node.ArePeersConfigured() {
 			s.setProgress("connecting", 0, 1)
-			sleep(ctx, s.slotDuration, s.wake)
+			s.sleep(ctx, s.slotDuration, s.wake)
 			return
 		}
 		s.firstStatusAt = start
 	}
 	startCount, startHorizon := s.importCount.Load(), s.node.GetView().FinalizedHorizon
 	s.runPass(ctx, statuses)
-	pass := s.describePass(statuses, syncingSince)
+	pass := Pass{SyncingSince: syncingSince, IsSettled: start.Sub(s.firstStatusAt) >= s.slotDuration, Statuses: s.selectPassStatuses(statuses, syncingSince)}
 	// importCount is read last, so that a fetch that imports a block and ends meanwhile is not missed.
-	pass.HasOpenFirstFetch = s.firstFetches.hasOpenFetch(syncingSince)
-	pass.HasImported, pass.Delay = s.deliveringCount.Load() > 0 || s.importCount.Load() > startCount, start.Sub(s.firstStatusAt)
-	verdict := s.node.FinishPass(pass)
-	if verdict == VerdictLacksStake {
+	pass.IsFetching = s.firstFetches.hasOpenFetch(syncingSince) || s.deliveringCount.Load() > 0 || s.importCount.Load() > startCount
+	hasNews := s.newNewsPredicate(known, pass.Statuses)
+	decision := s.node.FinishPass(pass)
+	if decision.Reason.IsOfStake() {
 		s.reputation.readmitSlowPeers()
 	}
-
-	isNew := func(status wire.PeerStatus) bool {
-		mayVouch := status.IsEstablished && status.ReceivedAt.After(pass.EndedAt) && status.IsFresh(&s.verifier.Config, s.node.GetTimeMs())
-		if mayVouch && pass.CompletedMembers[status.Member] && !pass.VouchingMembers[status.Member] {
-			return true
-		}
-		return !slices.ContainsFunc(known, func(old wire.PeerStatus) bool {
-			return old.Key == status.Key && old.IsLive == status.IsLive && old.FinalizedHorizon >= status.FinalizedHorizon &&
-				(old.Head == status.Head || !pass.CompletedMembers[status.Member] || !s.getNeed(&status).Blocks)
-		})
-	}
-	hasAdvanced := func() bool {
-		return s.importCount.Load() > startCount || s.node.GetView().FinalizedHorizon > startHorizon
-	}
-	deadline := s.firstStatusAt.Add(s.slotDuration) // The end of the wait of SYNC-ROUND-2.
+	deadline := s.firstStatusAt.Add(s.slotDuration) // From then on a pass is settled.
 	if !start.Before(deadline) {
 		deadline = start.Add(s.slotDuration)
 	}
-	for !hasAdvanced() && ctx.Err() == nil && time.Now().Before(deadline) {
-		if state, _ := s.node.GetSyncState(); state != StateSyncing || slices.ContainsFunc(s.listUsable(), isNew) {
+	for ctx.Err() == nil && s.clock.Now().Before(deadline) {
+		state, _ := s.node.GetSyncState()
+		hasAdvanced := s.importCount.Load() > startCount || s.node.GetView().FinalizedHorizon.IsAfter(startHorizon)
+		if state != StateSyncing || hasAdvanced || !wasBacked && s.node.IsBacked() || slices.ContainsFunc(s.listUsable(), hasNews) {
 			return
 		}
-		sleep(ctx, time.Until(deadline), s.wake)
+		s.sleep(ctx, deadline.Sub(s.clock.Now()), s.wake)
+	}
+}
+
+// selectPassStatuses leaves out the peers that were excluded during the pass, and statuses from before a pause (SYNC-ROUND-4).
+func (s *Syncer) selectPassStatuses(statuses []wire.PeerStatus, syncingSince time.Time) map[types.EdKey]wire.Status {
+	selected := map[types.EdKey]wire.Status{}
+	for _, status := range s.reputation.selectUsable(statuses) {
+		if status.ReceivedAt.After(syncingSince) {
+			selected[status.Key] = status.Status
+		}
+	}
+	return selected
+}
+
+// newNewsPredicate returns a test for a status that starts the next pass at once. known has the statuses
+// from the start of the pass that has just ended.
+func (s *Syncer) newNewsPredicate(known []wire.PeerStatus, passStatuses map[types.EdKey]wire.Status) func(wire.PeerStatus) bool {
+	config, endedAt := &s.verifier.Config, s.clock.Now()
+	view, hasCompleted, hasVouched := ViewPeers(config, s.node.GetView(), s.peers, passStatuses, s.node.GetTimeMs()), map[uint64]bool{}, map[uint64]bool{}
+	for _, peer := range view.Peers {
+		hasCompleted[peer.Member] = hasCompleted[peer.Member] || view.Completes(&peer)
+		hasVouched[peer.Member] = hasVouched[peer.Member] || view.Vouches(&peer)
+	}
+	return func(status wire.PeerStatus) bool {
+		mayVouch := status.IsEstablished && !status.IsUnbacked && status.ReceivedAt.After(endedAt) && status.IsFresh(config, s.node.GetTimeMs())
+		if mayVouch && hasCompleted[status.Member] && !hasVouched[status.Member] {
+			return true
+		}
+		return !slices.ContainsFunc(known, func(old wire.PeerStatus) bool {
+			return old.Key == status.Key && old.IsLive == status.IsLive && !old.FinalizedHorizon.IsBefore(status.FinalizedHorizon) &&
+				(old.Head == status.Head || !hasCompleted[status.Member] || !s.getNeed(&status).Blocks)
+		})
 	}
 }
 
@@ -111,79 +140,10 @@ func (s *Syncer) checkDelivery(status *wire.PeerStatus, needBefore Need) {
 		return
 	}
 	last := s.getAttempt(status.Key)
-	if time.Since(last.undeliveredAt) < exclusionSlots*s.slotDuration {
+	if s.measureSince(last.undeliveredAt) < exclusionSlots*s.slotDuration {
 		s.handleFailure(status, errNoDelivery)
 	}
-	last.statusAt, last.undeliveredAt = status.ReceivedAt, time.Now()
-}
-
-// describePass compares the peers with the chain after a pass over statuses.
-func (s *Syncer) describePass(statuses []wire.PeerStatus, syncingSince time.Time) Pass {
-	view, nowMs, network := inspect(s, (*chain.Chain).GetView), s.node.GetTimeMs(), s.verifier.Network
-	pass := Pass{
-		IsConfigured: s.node.ArePeersConfigured(), SyncingSince: syncingSince, EndedAt: time.Now(),
-		CompletedMembers: map[uint64]bool{}, VouchingMembers: map[uint64]bool{},
-	}
-	usable, hasUsableHead := s.listUsable(), map[uint64]bool{}
-	authenticated := listAuthenticated(s.peers)
-	pass.Claims = s.collectClaims(authenticated, view, nowMs)
-	for _, subset := range omitEachClient(authenticated, view.HeadSchedule.Committee) {
-		pass.Alternatives = append(pass.Alternatives, s.collectClaims(subset, view, nowMs))
-	}
-	for _, status := range authenticated {
-		need, member := GetNeed(network, view, &status.Status, nowMs), status.Member
-		if !status.IsLive {
-			continue
-		}
-		hasUsableHead[member] = hasUsableHead[member] || !need.IsHeadUnusable
-		hasKey := func(other wire.PeerStatus) bool { return other.Key == status.Key }
-		index := slices.IndexFunc(statuses, hasKey)
-		if index < 0 || !slices.ContainsFunc(usable, hasKey) {
-			continue
-		}
-		// A status from before a pause completes no pass (SYNC-ROUND-4).
-		initial := &statuses[index]
-		if !initial.ReceivedAt.After(syncingSince) || GetNeed(network, view, &initial.Status, nowMs) != (Need{}) {
-			continue
-		}
-		pass.CompletedMembers[member] = true
-		if status.IsEstablished && (initial.IsFresh(&network.Config, nowMs) || status.IsFresh(&network.Config, nowMs) && !need.CallsForFetch()) {
-			pass.VouchingMembers[member] = true
-		}
-	}
-	for member, isUsable := range hasUsableHead {
-		stake := view.HeadSchedule.GetMemberStake(member)
-		pass.SampledStake += stake
-		if !isUsable {
-			pass.UnusableStake += stake
-		}
-	}
-	return pass
-}
-
-// hadRecentHead reports whether blocks were being made when status was written, by its writer's clock.
-func (s *Syncer) hadRecentHead(status *wire.Status) bool {
-	const maxDistanceSlots = 4
-	slot := uint64(max(0, s.verifier.GetSlotAt(int64(min(status.ClockMs, 1<<62)))))
-	return max(slot, status.Head.Slot)-min(slot, status.Head.Slot) <= maxDistanceSlots
-}
-
-func (s *Syncer) collectClaims(statuses []wire.PeerStatus, view *chain.View, nowMs int64) Claims {
-	claims := Claims{AheadMembers: map[uint64]bool{}, ReadyHorizons: map[uint64]uint64{}}
-	isHeadConfirmed := slices.ContainsFunc(statuses, func(status wire.PeerStatus) bool {
-		return status.IsLive && status.IsReady && status.IsFresh(&s.verifier.Config, nowMs) && GetNeed(s.verifier.Network, view, &status.Status, nowMs) == Need{}
-	})
-	for _, status := range statuses {
-		// A ready peer's later statuses may be waiting behind the blocks that this node lacks (SYNC-ROUND-6).
-		mayBeAhead := !isHeadConfirmed && status.IsReady && !status.IsFresh(&s.verifier.Config, nowMs) && s.hadRecentHead(&status.Status)
-		if mayBeAhead || GetNeed(s.verifier.Network, view, &status.Status, nowMs).CallsForFetch() {
-			claims.AheadMembers[status.Member] = true
-		}
-		if status.IsLive && status.IsReady {
-			claims.ReadyHorizons[status.Member] = max(claims.ReadyHorizons[status.Member], status.FinalizedHorizon)
-		}
-	}
-	return claims
+	last.statusAt, last.undeliveredAt = status.ReceivedAt, s.clock.Now()
 }
 
 // followPeers fetches the blocks that peers report and gossip has not delivered (SYNC-FETCH-3). It acts once on each status, and returns how long the next
@@ -200,8 +160,8 @@ func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
 			continue
 		}
 		// The cap keeps the wait for an assembly (PART-SYNC-1) from delaying a later status.
-		grace := s.slotDuration / gossipGraceDivisor
-		if remaining := min(grace, max(grace-time.Since(status.ChangedAt), s.node.GetSyncDelay(status.Head.ComputeRoot()), s.getHedgeDelay(status))); remaining > 0 {
+		grace := min(s.slotDuration/gossipGraceDivisor, s.slotDuration/time.Duration(2*s.node.GetView().HeadSchedule.SegmentLimit))
+		if remaining := min(grace, max(grace-s.measureSince(status.ChangedAt), s.node.GetSyncDelay(status.Head.ComputeRoot()), s.getHedgeDelay(status))); remaining > 0 {
 			delay = min(cmp.Or(delay, remaining), remaining)
 			continue
 		}
@@ -213,8 +173,8 @@ func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
 		}
 	}
 	view := s.node.GetView()
-	if view.Record != nil && view.Record.SetNumber > uint64(len(view.Handoffs)) && len(statuses) > 0 && time.Since(s.handoffsAskedAt) > s.slotDuration {
-		s.handoffsAskedAt = time.Now()
+	if view.Record != nil && view.Record.SetNumber > uint64(len(view.Handoffs)) && len(statuses) > 0 && s.measureSince(s.handoffsAskedAt) > s.slotDuration {
+		s.handoffsAskedAt = s.clock.Now()
 		_ = s.runFetch(ctx, &statuses[0], func(f *fetch) error { return f.fetchMissingHandoffs(view.Record.SetNumber) })
 	}
 	return delay
@@ -224,7 +184,7 @@ func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
 // stay ready on a branch that the network has finalized past (SYNC-RETURN-1).
 func (s *Syncer) fetchNewRecords(ctx context.Context) {
 	for _, status := range s.listUsable() {
-		if last := s.getAttempt(status.Key); status.FinalizedHorizon > s.node.GetView().FinalizedHorizon && status.ReceivedAt.After(last.recordStatusAt) {
+		if last := s.getAttempt(status.Key); status.FinalizedHorizon.IsAfter(s.node.GetView().FinalizedHorizon) && status.ReceivedAt.After(last.recordStatusAt) {
 			last.recordStatusAt = status.ReceivedAt
 			_ = s.runFetch(ctx, &status, (*fetch).fetchRecord)
 		}
@@ -234,11 +194,12 @@ func (s *Syncer) fetchNewRecords(ctx context.Context) {
 // isAhead is a cheap test, without the chain's lock, that is true for every status that calls for a fetch.
 func (s *Syncer) isAhead(status *wire.PeerStatus) bool {
 	view := s.node.GetView()
-	return status.Head.Outranks(&view.GetHead().Header) || status.FinalizedHorizon > view.FinalizedHorizon ||
+	return status.Head.Outranks(&view.GetHead().Header) || status.FinalizedHorizon.IsAfter(view.FinalizedHorizon) ||
 		view.IsProofWaiting && status.FinalizedHorizon == view.FinalizedHorizon || s.hasHigherCertificate(status)
 }
 
 func (s *Syncer) hasHigherCertificate(status *wire.PeerStatus) bool {
 	certificate := status.Certificate
-	return certificate != nil && s.node.GetView().IsHigherCertificate(certificate.Data.Slot) && !s.verifier.IsFuture(certificate.Data.Slot, s.node.GetTimeMs())
+	return certificate != nil && !certificate.Data.IsFinalize() && s.node.GetView().IsHigherCertificate(certificate.Data.Position) &&
+		!s.verifier.IsFuture(certificate.Data.GetBlockSlot(), s.node.GetTimeMs())
 }

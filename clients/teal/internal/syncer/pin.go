@@ -18,8 +18,8 @@ func (s *Syncer) recordPinResponse(status *wire.PeerStatus, err error) {
 	case !isUnestablished:
 	case err == nil:
 		s.pinMissTimes.Add(status.Key, time.Time{})
-	case errors.Is(err, wire.ErrUnavailable) && status.FinalizedHorizon >= pinSlot && status.EarliestSlot > 1:
-		s.pinMissTimes.Add(status.Key, time.Now())
+	case errors.Is(err, wire.ErrUnavailable) && status.FinalizedHorizon.GetSlot() >= pinSlot && status.EarliestSlot > 1:
+		s.pinMissTimes.Add(status.Key, s.clock.Now())
 	}
 }
 
@@ -34,7 +34,7 @@ func (s *Syncer) lacksPin(status *wire.PeerStatus) bool {
 
 func (s *Syncer) isPinRetryDelayed(status *wire.PeerStatus) bool {
 	missedAt, _ := s.pinMissTimes.Get(status.Key)
-	return s.lacksPin(status) && time.Since(missedAt) < pinRetrySlots*s.slotDuration
+	return s.lacksPin(status) && s.measureSince(missedAt) < pinRetrySlots*s.slotDuration
 }
 
 // FindPinUnavailability reports whether no peer has the pinned block, and the lowest earliest_slot of the
@@ -48,7 +48,7 @@ func (s *Syncer) FindPinUnavailability() (earliestSlot uint64, isUnavailable boo
 	for _, status := range append(s.peers.ListStatuses(), s.peers.ListSilentStatuses()...) {
 		if s.lacksPin(&status) {
 			earliestSlots = append(earliestSlots, status.EarliestSlot)
-		} else if status.IsLive && status.FinalizedHorizon >= pinSlot {
+		} else if status.IsLive && status.FinalizedHorizon.GetSlot() >= pinSlot {
 			return 0, false
 		}
 	}

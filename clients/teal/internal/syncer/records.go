@@ -3,6 +3,7 @@ package syncer
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -23,9 +24,11 @@ const (
 // recordBackfill fetches the records that the finalized history lacks (SYNC-BACKFILL-2).
 type recordBackfill struct {
 	*Syncer
-	nextSlot   uint64
-	isFinished bool
-	startedAt  time.Time
+	// uncheckedEpochCount is the number of epochs, from 0, that countNextEpoch has not passed.
+	uncheckedEpochCount uint64
+	next                types.Position
+	isFinished          bool
+	startedAt           time.Time
 	// peersAtSkip has the peers of the moment when the pass first skipped an uncovered block while one of them lacked REQ-RECORD-2.
 	peersAtSkip []wire.PeerStatus
 	// unsupportedConnections has the ConnectedAt of each peer that lacks REQ-RECORD-2.
@@ -33,52 +36,85 @@ type recordBackfill struct {
 }
 
 func newRecordBackfill(s *Syncer) *recordBackfill {
-	return &recordBackfill{Syncer: s, unsupportedConnections: lru.New[types.EdKey, time.Time](maxTrackedPeers)}
+	return &recordBackfill{Syncer: s, uncheckedEpochCount: math.MaxUint64, unsupportedConnections: lru.New[types.EdKey, time.Time](maxTrackedPeers)}
 }
 
 // advanceCursor passes at least one block and returns true, or returns false if the backfill must wait or is finished.
 func (r *recordBackfill) advanceCursor(ctx context.Context) bool {
-	hasNewAnchor := r.hasNewAnchor.Swap(false)
-	if hasNewAnchor || r.isRepeatDue() {
-		r.nextSlot, r.isFinished, r.peersAtSkip = 0, false, nil
-	}
-	earliestSlot := r.store.GetEarliestSlot()
-	if floor, isAllowed := r.node.GetBackfillFloor(); r.isFinished || !isAllowed || earliestSlot > floor || !r.isReady() {
+	start := r.store.GetHistoryStart()
+	if floor, isAllowed := r.node.GetBackfillFloor(); r.isFinished || !isAllowed || start.EarliestSlot > floor || !r.isReady() {
 		return false
 	}
-	if r.nextSlot == 0 {
-		r.startedAt = time.Now()
+	if r.next.IsZero() {
+		r.startedAt = r.clock.Now()
 	}
-	headers, err := r.store.GetFinalizedHeaders(max(r.nextSlot, earliestSlot, 1), types.MaxSlot, 1)
+	first := types.GetLater(types.GetLater(r.next, start.Oldest), types.NewPlainPosition(1))
+	headers, err := r.store.GetFinalizedHeaders(first, types.GetMaxPosition(), 1)
 	r.node.ExitOnError(err)
 	if len(headers) == 0 {
 		r.isFinished = true
 		return false
 	}
-	slot := headers[0].Header.Slot
+	position := headers[0].Header.Position
 	// Where each block has a record, the first lookup passes many blocks at once.
-	sourceSlot := r.findSourceSlot(slot + coveredSlots/2)
-	if sourceSlot > slot+coveredSlots {
-		sourceSlot = r.findSourceSlot(slot)
+	source := r.findSource(types.NewPlainPosition(position.GetSlot() + coveredSlots/2))
+	if !isCovered(position, source) {
+		source = r.findSource(position)
 	}
-	if sourceSlot > slot+coveredSlots {
+	if !isCovered(position, source) {
 		statuses := r.peers.ListStatuses()
-		hasAnswer := r.fetchCoveringRecord(ctx, slot)
-		sourceSlot = r.findSourceSlot(slot)
-		if !hasAnswer || sourceSlot == types.MaxSlot {
+		hasAnswer := r.fetchRecordUntil(ctx, position, func() bool { return isCovered(position, r.findSource(position)) })
+		source = r.findSource(position)
+		if !hasAnswer || source == types.GetMaxPosition() {
 			return false
 		}
-		if sourceSlot > slot+coveredSlots && r.peersAtSkip == nil && slices.ContainsFunc(slices.Concat(statuses, r.peers.ListSilentStatuses()), r.isUnsupported) {
+		if !isCovered(position, source) && r.peersAtSkip == nil && slices.ContainsFunc(slices.Concat(statuses, r.peers.ListSilentStatuses()), r.isUnsupported) {
 			r.peersAtSkip = statuses
 		}
 	}
-	r.nextSlot = sourceSlot + 1
+	r.next = source.GetSuccessor()
 	return true
+}
+
+func isCovered(block, source types.Position) bool {
+	return source.GetSlot() <= block.GetSlot()+coveredSlots
+}
+
+func (r *recordBackfill) restartIfDue() {
+	hasNewAnchor := r.hasNewAnchor.Swap(false)
+	if hasNewAnchor || r.isRepeatDue() {
+		r.next, r.uncheckedEpochCount, r.isFinished, r.peersAtSkip = types.Position{}, math.MaxUint64, false, nil
+	}
+}
+
+// countNextEpoch goes down through the epochs that the store has whole, and requests a record for one that does not
+// count yet. Otherwise backfilled epochs would never count, and the retention limit would stay 0 (SYNC-BACKFILL-1).
+// It reports whether it passed an epoch.
+func (r *recordBackfill) countNextEpoch(ctx context.Context) bool {
+	floor, isAllowed := r.node.GetBackfillFloor()
+	if !isAllowed || !r.store.HasRetention() || !r.isReady() {
+		return false
+	}
+	r.uncheckedEpochCount = min(r.uncheckedEpochCount, r.node.GetView().FinalizedEpoch)
+	epoch := r.uncheckedEpochCount - 1
+	if r.uncheckedEpochCount == 0 || epoch*r.verifier.SlotsPerEpoch < max(floor, r.store.GetEarliestSlot()) {
+		return false
+	}
+	isCounted := func() bool {
+		isCounted, err := r.store.IsEpochCounted(epoch)
+		r.node.ExitOnError(err)
+		return isCounted
+	}
+	isPassed := isCounted() || r.fetchRecordUntil(ctx, types.NewPlainPosition(epoch*r.verifier.SlotsPerEpoch), isCounted)
+	if isPassed {
+		r.uncheckedEpochCount--
+	}
+	return isPassed
 }
 
 // isRepeatDue reports whether a peer has become live that may have a record which the finished pass lacked.
 func (r *recordBackfill) isRepeatDue() bool {
-	if !r.isFinished || r.peersAtSkip == nil || time.Since(r.startedAt) < minRepeatSlots*r.slotDuration {
+	if !r.isFinished || r.peersAtSkip == nil || r.measureSince(r.startedAt) < minRepeatSlots*r.slotDuration {
 		return false
 	}
 	return slices.ContainsFunc(r.peers.ListStatuses(), func(status wire.PeerStatus) bool {
@@ -93,29 +129,29 @@ func (r *recordBackfill) isUnsupported(status wire.PeerStatus) bool {
 	return found && connectedAt.Equal(status.ConnectedAt)
 }
 
-// findSourceSlot returns the first slot from slot on whose block is a stored record's source, or types.MaxSlot.
-func (r *recordBackfill) findSourceSlot(slot uint64) uint64 {
-	record, err := r.store.GetRecord(slot)
+// findSource returns the first position from first on whose block is a stored record's source, or types.GetMaxPosition.
+func (r *recordBackfill) findSource(first types.Position) types.Position {
+	record, err := r.store.GetRecord(first)
 	if errors.Is(err, chain.ErrNotFound) {
-		return types.MaxSlot
+		return types.GetMaxPosition()
 	}
 	r.node.ExitOnError(err)
-	return record.SourceHeader.Slot
+	return record.SourceHeader.Position
 }
 
-// fetchCoveringRecord asks peers until the block at slot is covered. It reports whether one of them sent a
+// fetchRecordUntil asks peers for the record at position until isDone. It reports whether one of them sent a
 // valid record or has none.
-func (r *recordBackfill) fetchCoveringRecord(ctx context.Context, slot uint64) (hasAnswer bool) {
+func (r *recordBackfill) fetchRecordUntil(ctx context.Context, position types.Position, isDone func() bool) (hasAnswer bool) {
 	servers := slices.DeleteFunc(r.listUsable(), func(status wire.PeerStatus) bool {
-		return !status.IsLive || status.EarliestSlot > slot || r.isUnsupported(status)
+		return !status.IsLive || status.EarliestSlot > position.GetSlot() || r.isUnsupported(status)
 	})
 	for _, status := range servers[:min(len(servers), maxRecordServers)] {
-		err := (&fetch{Syncer: r.Syncer, ctx: ctx, status: &status}).fetchRecordAt(slot)
+		err := (&fetch{Syncer: r.Syncer, ctx: ctx, status: &status}).fetchRecordAt(position)
 		r.handleFailure(&status, err)
 		if errors.Is(err, wire.ErrInvalidRequest) {
 			r.unsupportedConnections.Add(status.Key, status.ConnectedAt)
 		}
-		if r.findSourceSlot(slot) <= slot+coveredSlots {
+		if isDone() {
 			return true
 		}
 		hasAnswer = hasAnswer || err == nil || errors.Is(err, wire.ErrUnavailable)
@@ -123,9 +159,9 @@ func (r *recordBackfill) fetchCoveringRecord(ctx context.Context, slot uint64) (
 	return hasAnswer
 }
 
-// fetchRecordAt stores the peer's record for slot if it proves a block of the finalized history.
-func (f *fetch) fetchRecordAt(slot uint64) error {
-	record, err := requestOne[types.FinalizedRecord](f, wire.RequestRecordAt, &wire.RecordAtRequest{Slot: slot})
+// fetchRecordAt stores the peer's record for position if it proves a block of the finalized history.
+func (f *fetch) fetchRecordAt(position types.Position) error {
+	record, err := requestOne[types.FinalizedRecord](f, wire.RequestRecordAt, &wire.RecordAtRequest{Position: position})
 	if err != nil {
 		return err
 	}
@@ -134,10 +170,10 @@ func (f *fetch) fetchRecordAt(slot uint64) error {
 		return err
 	}
 	source, horizon := record.SourceHeader, record.GetHorizon(&f.verifier.Config)
-	headers, err := f.store.GetFinalizedHeaders(source.Slot, source.Slot, 1)
+	headers, err := f.store.GetFinalizedHeaders(source.Position, source.Position, 1)
 	f.node.ExitOnError(err)
-	if len(headers) > 0 && headers[0].Header == source && source.Slot >= slot && horizon <= f.node.GetView().FinalizedHorizon {
-		f.node.ExitOnError(f.store.PutRecord(record, horizon))
+	if len(headers) > 0 && headers[0].Header == source && !source.Position.IsBefore(position) && !horizon.IsAfter(f.node.GetView().FinalizedHorizon) {
+		f.node.ExitOnError(f.store.PutRecord(record))
 	}
 	return nil
 }

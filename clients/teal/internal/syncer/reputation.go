@@ -46,6 +46,7 @@ type exclusion struct {
 
 // reputation records which peers are worth fetching from. It is safe for concurrent use.
 type reputation struct {
+	clock        Clock
 	slotDuration time.Duration
 
 	mutex                   sync.Mutex
@@ -56,9 +57,9 @@ type reputation struct {
 	pausedUntil map[types.EdKey]time.Time
 }
 
-func newReputation(slotDuration time.Duration) *reputation {
+func newReputation(clock Clock, slotDuration time.Duration) *reputation {
 	return &reputation{
-		slotDuration: slotDuration, exclusions: map[types.EdKey]exclusion{}, isSlow: map[quotaOwner]bool{},
+		clock: clock, slotDuration: slotDuration, exclusions: map[types.EdKey]exclusion{}, isSlow: map[quotaOwner]bool{},
 		slowUntil: map[quotaOwner]time.Time{}, surplusUntil: map[quotaOwner]time.Time{}, pausedUntil: map[types.EdKey]time.Time{},
 	}
 }
@@ -66,7 +67,7 @@ func newReputation(slotDuration time.Duration) *reputation {
 func (r *reputation) excludePeer(status *wire.PeerStatus, hasSentInvalidData bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.exclusions[status.Key] = exclusion{getQuotaOwner(status), status.Client, time.Now().Add(exclusionSlots * r.slotDuration), hasSentInvalidData}
+	r.exclusions[status.Key] = exclusion{getQuotaOwner(status), status.Client, r.clock.Now().Add(exclusionSlots * r.slotDuration), hasSentInvalidData}
 }
 
 // readmitSlowPeers ends the exclusions that were not for invalid data.
@@ -80,7 +81,7 @@ func (r *reputation) readmitSlowPeers() {
 func (r *reputation) selectUsable(statuses []wire.PeerStatus) []wire.PeerStatus {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := time.Now()
+	now := r.clock.Now()
 	maps.DeleteFunc(r.exclusions, func(_ types.EdKey, current exclusion) bool { return now.After(current.until) })
 	for _, expiries := range []map[quotaOwner]time.Time{r.slowUntil, r.surplusUntil} {
 		maps.DeleteFunc(expiries, func(_ quotaOwner, until time.Time) bool { return now.After(until) })
@@ -104,39 +105,39 @@ func (r *reputation) setSlow(status *wire.PeerStatus, isSlow bool) {
 	defer r.mutex.Unlock()
 	delete(r.isSlow, getQuotaOwner(status))
 	if isSlow {
-		r.isSlow[getQuotaOwner(status)], r.slowUntil[getQuotaOwner(status)] = true, cmp.Or(r.slowUntil[getQuotaOwner(status)], time.Now().Add(exclusionSlots*r.slotDuration))
+		r.isSlow[getQuotaOwner(status)], r.slowUntil[getQuotaOwner(status)] = true, cmp.Or(r.slowUntil[getQuotaOwner(status)], r.clock.Now().Add(exclusionSlots*r.slotDuration))
 	}
 }
 
 func (r *reputation) wasSlow(status *wire.PeerStatus) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return time.Now().Before(r.slowUntil[getQuotaOwner(status)])
+	return r.clock.Now().Before(r.slowUntil[getQuotaOwner(status)])
 }
 
 // mayFetch is false while the peer's member has a slow fetch, or the peer is paused.
 func (r *reputation) mayFetch(status *wire.PeerStatus) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return !r.isSlow[getQuotaOwner(status)] && !time.Now().Before(r.pausedUntil[status.Key])
+	return !r.isSlow[getQuotaOwner(status)] && !r.clock.Now().Before(r.pausedUntil[status.Key])
 }
 
 func (r *reputation) pausePeer(status *wire.PeerStatus) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.pausedUntil[status.Key] = time.Now().Add(r.slotDuration)
+	r.pausedUntil[status.Key] = r.clock.Now().Add(r.slotDuration)
 }
 
 func (r *reputation) noteSurplus(status *wire.PeerStatus) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.surplusUntil[getQuotaOwner(status)] = time.Now().Add(exclusionSlots * r.slotDuration)
+	r.surplusUntil[getQuotaOwner(status)] = r.clock.Now().Add(exclusionSlots * r.slotDuration)
 }
 
 func (r *reputation) hasSentSurplus(status *wire.PeerStatus) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return time.Now().Before(r.surplusUntil[getQuotaOwner(status)])
+	return r.clock.Now().Before(r.surplusUntil[getQuotaOwner(status)])
 }
 
 // listUsable returns the statuses of the peers that are not excluded, best head first and slow members last.

@@ -13,6 +13,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
+	"puddlewick.example/puddlewick/clients/teal/internal/readiness"
 	"puddlewick.example/puddlewick/clients/teal/internal/store"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
@@ -54,7 +55,10 @@ type Node interface {
 	GetPendingPin() (root types.Root, isPending bool)
 	// GetUnestablishedPinSlot returns the first slot of the pin's epoch until the pin is established.
 	GetUnestablishedPinSlot() (slot uint64, isUnestablished bool)
-	FinishPass(pass Pass) Verdict
+	// IsBacked implements SYNC-BACKING-1.
+	IsBacked() bool
+	// FinishPass applies SYNC-READY-2, and makes the node ready if that says so.
+	FinishPass(pass Pass) readiness.Decision
 	// GetBackfillFloor returns the slot down to which history is needed, and false to pause.
 	GetBackfillFloor() (uint64, bool)
 	// ExitOnError ends the process if err is not nil.
@@ -71,6 +75,7 @@ type Progress struct {
 type Syncer struct {
 	node         Node
 	peers        Peers
+	clock        Clock
 	store        *store.Store
 	verifier     *committee.Verifier
 	logger       *slog.Logger
@@ -88,6 +93,8 @@ type Syncer struct {
 	resumeRoots *lru.Cache[types.EdKey, types.Root]
 	// pinMissTimes has when each peer last answered that it lacks the pin, or zero once it has delivered.
 	pinMissTimes *lru.Cache[types.EdKey, time.Time]
+	// futureFetchTimes has when each peer was last asked for the ancestors of a head in the future.
+	futureFetchTimes *lru.Cache[types.EdKey, time.Time]
 	// pinnedHeader is nil until a peer has supplied it. It makes the records of peers that lack the pin usable.
 	pinnedHeader atomic.Pointer[types.BlockHeader]
 	// deliveringCount counts the open fetches that have imported a block.
@@ -111,11 +118,12 @@ type Syncer struct {
 }
 
 // New returns a syncer that does nothing until Run.
-func New(node Node, peers Peers, chainStore *store.Store, verifier *committee.Verifier, logger *slog.Logger) *Syncer {
+func New(node Node, peers Peers, clock Clock, chainStore *store.Store, verifier *committee.Verifier, logger *slog.Logger) *Syncer {
 	return &Syncer{
-		node: node, peers: peers, store: chainStore, verifier: verifier, logger: logger, slotDuration: verifier.GetDuration(1),
-		wake: make(chan struct{}, 1), reputation: newReputation(verifier.GetDuration(1)), attempts: map[types.EdKey]*attempt{}, progress: Progress{Phase: "connecting"},
+		node: node, peers: peers, clock: clock, store: chainStore, verifier: verifier, logger: logger, slotDuration: verifier.GetDuration(1),
+		wake: make(chan struct{}, 1), reputation: newReputation(clock, verifier.GetDuration(1)), attempts: map[types.EdKey]*attempt{}, progress: Progress{Phase: "connecting"},
 		resumeRoots: lru.New[types.EdKey, types.Root](maxResumeRoots), pinMissTimes: lru.New[types.EdKey, time.Time](maxTrackedPeers),
+		futureFetchTimes:   lru.New[types.EdKey, time.Time](maxTrackedPeers),
 		conflictLogLimiter: rate.Sometimes{Interval: verifier.GetDuration(conflictLogIntervalSlots)},
 	}
 }
@@ -142,17 +150,17 @@ func (s *Syncer) setProgress(phase string, done, total uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if phase != s.progress.Phase || done == 0 {
-		s.phaseStart = time.Now()
+		s.phaseStart = s.clock.Now()
 	}
 	total = max(total, done, 1)
-	s.progress = Progress{phase, 100 * done / total, uint64(time.Since(s.phaseStart).Seconds() * float64(total-done) / float64(max(done, 1)))}
+	s.progress = Progress{phase, 100 * done / total, uint64(s.measureSince(s.phaseStart).Seconds() * float64(total-done) / float64(max(done, 1)))}
 }
 
-func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) {
+func (s *Syncer) sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) {
 	select {
 	case <-ctx.Done():
 	case <-wake:
-	case <-time.After(duration):
+	case <-s.clock.After(duration):
 	}
 }
 
@@ -162,15 +170,15 @@ func (s *Syncer) Run(ctx context.Context) {
 	group.Go(func() { s.runBackfill(ctx) })
 	for ctx.Err() == nil {
 		maps.DeleteFunc(s.attempts, func(_ types.EdKey, last *attempt) bool {
-			return time.Since(last.statusAt) > exclusionSlots*s.slotDuration
+			return s.measureSince(last.statusAt) > exclusionSlots*s.slotDuration
 		})
 		if state, since := s.node.GetSyncState(); state == StateSyncing {
 			s.runPassAndWait(ctx, since)
 		} else if delay := s.followPeers(ctx); delay > 0 {
 			// Statuses that arrive meanwhile are due later than the one that set the delay.
-			sleep(ctx, delay, nil)
+			s.sleep(ctx, delay, nil)
 		} else {
-			sleep(ctx, s.slotDuration, s.wake)
+			s.sleep(ctx, s.slotDuration, s.wake)
 		}
 	}
 	group.Wait()
@@ -186,7 +194,5 @@ func inspect[T any](s *Syncer, read func(*chain.Chain) T) (result T) {
 }
 
 func (s *Syncer) getNeed(status *wire.PeerStatus) Need {
-	return inspect(s, func(tree *chain.Chain) Need {
-		return GetNeed(s.verifier.Network, tree.GetView(), &status.Status, s.node.GetTimeMs())
-	})
+	return GetNeed(s.verifier.Network, s.node.GetView(), &status.Status, s.node.GetTimeMs())
 }

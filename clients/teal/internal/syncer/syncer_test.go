@@ -1,15 +1,15 @@
 package syncer
 
 import (
+	"context"
 	"log/slog"
-	"maps"
 	"slices"
-	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/readiness"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
@@ -40,13 +40,14 @@ type passRecorder struct {
 	passes       []Pass
 }
 
+func (*passRecorder) IsBacked() bool                                      { return true }
 func (*passRecorder) GetTimeMs() int64                                    { return 0 }
 func (r *passRecorder) GetView() *chain.View                              { return r.tree.GetView() }
 func (r *passRecorder) GetSyncState() (State, time.Time)                  { return StateSyncing, r.syncingSince }
 func (r *passRecorder) UpdateChain(update func(*chain.Chain) error) error { return update(r.tree) }
-func (r *passRecorder) FinishPass(pass Pass) Verdict {
+func (r *passRecorder) FinishPass(pass Pass) readiness.Decision {
 	r.passes = append(r.passes, pass)
-	return VerdictSyncing
+	return readiness.Decision{}
 }
 
 // SYNC-ROUND-4: an unverified peer's new status starts the pass, and only the live peer can complete it.
@@ -61,47 +62,30 @@ func TestOnlyStatusOfCurrentPeriodCompletesPass(t *testing.T) {
 				{Status: status, Key: types.EdKey{1}, IsLive: true, ReceivedAt: node.syncingSince.Add(receiveOffset)},
 				{Status: status, Key: types.EdKey{2}, ReceivedAt: time.Now()},
 			}}
-			New(node, peers, nil, builder.Verifier, slog.New(slog.DiscardHandler)).runPassAndWait(t.Context(), node.syncingSince)
-			if len(node.passes) != 1 || len(node.passes[0].CompletedMembers) != expectedCount {
-				t.Errorf("receive_offset=%s: passes=%+v, expected one with %d completed members", receiveOffset, node.passes, expectedCount)
+			New(node, peers, SystemClock{}, nil, builder.Verifier, slog.New(slog.DiscardHandler)).runPassAndWait(t.Context(), node.syncingSince)
+			if len(node.passes) != 1 || len(node.passes[0].Statuses) != 1+expectedCount {
+				t.Errorf("receive_offset=%s: passes=%+v, expected one with the statuses of %d live peers", receiveOffset, node.passes, expectedCount)
 			}
 		})
 	}
 }
 
-func TestOnlyAFreshStatusOfAnEstablishedPeerVouches(t *testing.T) {
+func TestOnlyAFreshStatusOfAnEstablishedBackedPeerVouches(t *testing.T) {
 	builder := testchain.New(t, 4, 1, 8)
 	tree := newGenesisChain(t, builder)
 	fresh, delayed := wire.Status{Head: tree.GetHead().Header, ClockMs: 2000}, wire.Status{Head: tree.GetHead().Header, ClockMs: 2001}
-	statuses := []wire.PeerStatus{{Status: fresh, IsEstablished: true}, {Status: fresh}, {Status: delayed, IsEstablished: true}}
+	statuses := []wire.PeerStatus{
+		{Status: fresh, IsEstablished: true}, {Status: fresh}, {Status: delayed, IsEstablished: true}, {Status: fresh, IsEstablished: true, IsUnbacked: true},
+	}
+	passStatuses := map[types.EdKey]wire.Status{}
 	for index := range statuses {
-		status := &statuses[index]
-		status.Key, status.Member, status.IsLive, status.ReceivedAt = types.EdKey{byte(index)}, uint64(index), true, time.Now()
+		statuses[index].Key, statuses[index].IsLive = types.EdKey{byte(index)}, true
+		passStatuses[statuses[index].Key] = statuses[index].Status
 	}
-	pass := New(&passRecorder{tree: tree}, fixedStatusPeers{statuses: statuses}, nil, builder.Verifier, slog.New(slog.DiscardHandler)).describePass(statuses, time.Time{})
-	if len(pass.CompletedMembers) != 3 || !maps.Equal(pass.VouchingMembers, map[uint64]bool{0: true}) {
-		t.Errorf("completed=%v and vouching=%v, expected all three and only member 0", pass.CompletedMembers, pass.VouchingMembers)
-	}
-}
-
-func TestOneClientAloneCannotClaimABetterChain(t *testing.T) {
-	builder := testchain.New(t, 4, 1, 8)
-	tree := newGenesisChain(t, builder)
-	for aheadClientCount := 1; aheadClientCount <= 2; aheadClientCount++ {
-		var peers fixedStatusPeers
-		for index := range 3 * testchain.MemberCount {
-			status := wire.PeerStatus{Key: types.EdKey{byte(index)}, Member: uint64(index / 3), Client: strconv.Itoa(index % 3), IsLive: true, IsEstablished: true, ReceivedAt: time.Now()}
-			status.Head = tree.GetHead().Header
-			if index%3 < aheadClientCount {
-				status.FinalizedHorizon = 50
-			}
-			peers.statuses = append(peers.statuses, status)
-		}
-		pass := New(&passRecorder{tree: tree}, peers, nil, builder.Verifier, slog.New(slog.DiscardHandler)).describePass(peers.statuses, time.Time{})
-		verdict := (&Machine{HasSynced: true}).HandlePass(pass, Observation{ClockSlot: 100, Head: &tree.GetHead().Header, Voters: builder.State.GetCommittee()})
-		isThirdAhead := SurveyPeers(builder.Verifier.Network, tree.GetView(), peers, 0, 0).IsThirdAhead
-		if isThirdAhead != (aheadClientCount == 2) || (verdict == VerdictReady) == isThirdAhead {
-			t.Errorf("ahead_client_count=%d: is_third_ahead=%t and verdict=%d, expected ready only for one client", aheadClientCount, isThirdAhead, verdict)
+	view := ViewPeers(&builder.Verifier.Config, tree.GetView(), fixedStatusPeers{statuses: statuses}, passStatuses, 0)
+	for index := range statuses {
+		if peer := &view.Peers[index]; !view.Completes(peer) || view.Vouches(peer) != (index == 0) {
+			t.Errorf("peer=%d: completes=%t and vouches=%t, expected all to complete and only peer 0 to vouch", index, view.Completes(peer), view.Vouches(peer))
 		}
 	}
 }
@@ -111,7 +95,7 @@ func TestExclusionsOfOneClientSpareTheMembersOtherClients(t *testing.T) {
 	for index, client := range []string{"a", "a", "b", "a", "c"} {
 		statuses = append(statuses, wire.PeerStatus{Key: types.EdKey{byte(index)}, Client: client, IsLive: true})
 	}
-	peers := newReputation(time.Hour)
+	peers := newReputation(SystemClock{}, time.Hour)
 	for index, expectedCount := range []int{4, 2, 0} {
 		peers.excludePeer(&statuses[index], true)
 		if count := len(peers.selectUsable(statuses)); count != expectedCount {
@@ -128,38 +112,18 @@ func TestClockStakeCountsTheShareOfAMembersCurrentNodes(t *testing.T) {
 	}
 }
 
-func TestLaggingPeersDoNotMakeEachOtherReady(t *testing.T) {
-	builder := testchain.New(t, 4, 1, 8)
-	tree := newGenesisChain(t, builder)
-	head := tree.GetHead().Header
-	for _, test := range []struct {
-		certificateSlot                       uint64
-		statusSlot                            int64
-		areDelayedPeersReady, isReadyExpected bool
-	}{{67, 4, false, true}, {68, 4, false, false}, {0, 4, true, false}, {0, 5, true, true}} {
-		var peers fixedStatusPeers
-		delayed := wire.Status{Head: head, ClockMs: uint64(builder.Verifier.GetSlotStartMs(test.statusSlot)), IsReady: test.areDelayedPeersReady}
-		for index, status := range []wire.Status{{Head: head}, delayed, delayed} {
-			peers.statuses = append(peers.statuses, wire.PeerStatus{Status: status, Key: types.EdKey{byte(index)}, Member: uint64(index + 1), IsLive: true, IsEstablished: true, ReceivedAt: time.Now()})
-		}
-		var monitor Monitor
-		monitor.AddTarget(Target{Kind: TargetCertificate, Slot: test.certificateSlot})
-		pass := New(&passRecorder{tree: tree}, peers, nil, builder.Verifier, slog.New(slog.DiscardHandler)).describePass(peers.statuses, time.Time{})
-		observation := Observation{ClockSlot: 100, Head: &head, Voters: builder.State.GetCommittee(), MissingCertificateSlot: monitor.GetMissingCertificateSlot()}
-		if verdict := (&Machine{HasSynced: true}).HandlePass(pass, observation); (verdict == VerdictReady) != test.isReadyExpected {
-			t.Errorf("%+v: verdict=%d", test, verdict)
-		}
-	}
-}
-
 func TestCurrentPeerWithAFutureHeadIsAhead(t *testing.T) {
 	builder := testchain.New(t, 4, 1, 8)
 	network, view := builder.Verifier.Network, newGenesisChain(t, builder).GetView()
 	for slot, expected := range map[int64]uint64{13: 1, 16: 0} {
-		status := wire.Status{ClockMs: uint64(network.GetSlotStartMs(slot)), Head: types.BlockHeader{Slot: uint64(slot), Height: 3}}
+		status := wire.Status{ClockMs: uint64(network.GetSlotStartMs(slot)), Head: types.BlockHeader{Position: types.NewPlainPosition(uint64(slot)), Height: 3}}
 		survey := SurveyPeers(network, view, fixedStatusPeers{statuses: []wire.PeerStatus{{Status: status, Member: 1, IsLive: true}}}, 0, network.GetSlotStartMs(10))
 		if survey.AheadStake != expected {
 			t.Errorf("peer slot=%d: ahead_stake=%d, expected %d", slot, survey.AheadStake, expected)
 		}
 	}
+}
+
+func sleepUnlessDone(ctx context.Context, duration time.Duration) {
+	(&Syncer{clock: SystemClock{}}).sleep(ctx, duration, nil)
 }

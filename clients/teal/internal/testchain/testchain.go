@@ -91,6 +91,12 @@ func New(t testing.TB, accountCount int, slotsPerCheckpoint, maxTransfers uint64
 // UseVersion2 is an edit for New.
 func UseVersion2(genesis *types.Genesis) { genesis.IsExtended, genesis.ProtocolVersion = true, 2 }
 
+// UseVersion3 is an edit for New. It allows 8 segments in a slot.
+func UseVersion3(genesis *types.Genesis) {
+	genesis.IsExtended, genesis.ProtocolVersion = true, 3
+	genesis.HasLedgers, genesis.SegmentIntervalMs = true, genesis.Config.SlotDurationMs/8
+}
+
 // BuildGenesis returns a new copy of the genesis state and block.
 func (b *Builder) BuildGenesis() (*state.State, *types.SignedBlock) {
 	genesisState, block, err := state.BuildGenesis(b.genesis)
@@ -113,12 +119,17 @@ func (b *Builder) signAsGroup(groupID uint64, domain types.Domain, pointer any) 
 // SignVote returns a group's vote for the latest block.
 func (b *Builder) SignVote(groupID uint64, commit bool) *types.SignedVote {
 	header := &b.Block.Header
-	vote := types.Vote{Data: types.VoteData{Slot: header.Slot, BlockRoot: header.ComputeRoot(), Source: b.State.Core.Justified, SetsRoot: header.SetsRoot}, Commit: commit}
+	vote := types.Vote{Data: types.VoteData{Position: header.Position, BlockRoot: header.ComputeRoot(), Source: b.State.Core.Justified, SetsRoot: header.SetsRoot}, Commit: commit}
 	return &types.SignedVote{Vote: vote, GroupID: groupID, Signature: types.BLSSignature(b.signAsGroup(groupID, b.Verifier.VoteDomain, &vote).Compress())}
 }
 
 // Certify returns the commit votes of the whole committee for the latest block.
-func (b *Builder) Certify() []types.Certificate {
+func (b *Builder) Certify() []types.Certificate { return b.sumVotes(true) }
+
+// CertifyWithoutCommit is Certify with votes that prove no finality.
+func (b *Builder) CertifyWithoutCommit() []types.Certificate { return b.sumVotes(false) }
+
+func (b *Builder) sumVotes(commit bool) []types.Certificate {
 	if b.Block.Header.Height == 0 {
 		return nil
 	}
@@ -126,11 +137,14 @@ func (b *Builder) Certify() []types.Certificate {
 	certificate := types.Certificate{Commit: voters.NewEmptyAggregate(), Plain: voters.NewEmptyAggregate()}
 	var signatures []bls.Signature
 	for index, entry := range voters.Entries {
-		vote := b.SignVote(entry.GroupID, true)
+		vote := b.SignVote(entry.GroupID, commit)
 		certificate.Data, signatures = vote.Vote.Data, append(signatures, *b.Verifier.GetSignature(&vote.Signature))
 		certificate.Commit.Bits.Set(index)
 	}
 	certificate.Commit.Signature = types.BLSSignature(bls.SumSignatures(signatures).Compress())
+	if !commit {
+		certificate.Commit, certificate.Plain = certificate.Plain, certificate.Commit
+	}
 	return []types.Certificate{certificate}
 }
 
@@ -192,10 +206,20 @@ func (b *Builder) SignHeader(block *types.SignedBlock) {
 
 // Extend appends a block gap slots after the latest one and returns a copy as a node would receive it.
 func (b *Builder) Extend(gap uint64, candidates state.Candidates, transfers types.Transfers) *types.SignedBlock {
-	candidates.SelectTransfers = func(*state.State) types.HashedTransfers {
+	return b.ExtendAt(b.State.Core.GetUpgrade().GetInitialPosition(b.Block.Header.GetSlot()+gap), candidates, transfers)
+}
+
+// ExtendSlot appends the next segment of the latest one's slot and view.
+func (b *Builder) ExtendSlot(transfers types.Transfers) *types.SignedBlock {
+	return b.ExtendAt(b.Block.Header.Position.GetSuccessor(), state.Candidates{Certificates: b.Certify()}, transfers)
+}
+
+// ExtendAt is Extend for any position.
+func (b *Builder) ExtendAt(position types.Position, candidates state.Candidates, transfers types.Transfers) *types.SignedBlock {
+	candidates.SelectTransfers = func(*state.State, int) types.HashedTransfers {
 		return types.HashedTransfers{Transfers: slices.Clone(transfers)}
 	}
-	block := b.State.BuildBlock(b.Verifier, b.Block.Header.ComputeRoot(), b.Block.Header.Slot+gap, &candidates, (*state.State).ComputeRoot)
+	block := b.State.BuildBlock(b.Verifier, &b.Block.Header, position, &candidates, (*state.State).ComputeRoot)
 	b.SignHeader(block)
 	_, err := b.State.ApplyBlock(b.Verifier, block, state.Options{SkipSignatures: true})
 	Check(b.t, err)
@@ -223,7 +247,7 @@ func (b *Builder) SignPointVote(groupID uint64, data types.VoteData) wire.PointV
 
 // SignRoute returns a route to nodes for the proposer of the slot after the latest block.
 func (b *Builder) SignRoute(nodes ...wire.RouteNode) *wire.SignedRoute {
-	slot := b.Block.Header.Slot + 1
-	route := wire.Route{GroupID: b.State.GetSchedule().GetProposer(b.Verifier.GenesisRoot, slot).GroupID, Slot: slot, Nodes: nodes}
+	slot := b.Block.Header.GetSlot() + 1
+	route := wire.Route{GroupID: b.State.GetSchedule(&b.Verifier.Config).GetProposer(b.Verifier.GenesisRoot, slot).GroupID, Slot: slot, Nodes: nodes}
 	return &wire.SignedRoute{Route: route, Signature: types.BLSSignature(b.signAsGroup(route.GroupID, b.Verifier.RouteDomain, &route).Compress())}
 }

@@ -10,26 +10,29 @@ import (
 
 // VoteData is what all votes for one block share (STF-VOTE-1).
 type VoteData struct {
-	Slot      uint64
+	Position  Position
 	BlockRoot Root
 	Source    Justified
 	SetsRoot  Root
 }
 
 // IsFinalize reports whether the data is that of a finalize vote (SIGN-FINALIZE-1).
-func (d VoteData) IsFinalize() bool { return d.Slot >= MaxSlot }
+func (d VoteData) IsFinalize() bool { return d.Position.Encoded >= MaxSlot }
+
+// GetBlockPosition returns the position of the block, without the offset of finalize data.
+func (d VoteData) GetBlockPosition() Position {
+	if d.IsFinalize() {
+		return Position{d.Position.Encoded - MaxSlot}
+	}
+	return d.Position
+}
 
 // GetBlockSlot returns the slot that is compared with the clock.
-func (d VoteData) GetBlockSlot() uint64 {
-	if d.IsFinalize() {
-		return d.Slot - MaxSlot
-	}
-	return d.Slot
-}
+func (d VoteData) GetBlockSlot() uint64 { return d.GetBlockPosition().GetSlot() }
 
 // ToFinalize returns the data of the finalize vote that follows a block vote.
 func (d VoteData) ToFinalize() VoteData {
-	return VoteData{MaxSlot + d.Slot, d.BlockRoot, Justified{d.Slot, d.BlockRoot}, d.SetsRoot}
+	return VoteData{Position{MaxSlot + d.Position.Encoded}, d.BlockRoot, Justified{d.Position, d.BlockRoot}, d.SetsRoot}
 }
 
 // Vote is the object that a group signs.
@@ -63,15 +66,27 @@ type Certificate struct {
 
 // BlockHeader commits to a block and summarizes its post-state.
 type BlockHeader struct {
-	Slot            uint64
-	Proposer        uint64
-	ParentRoot      Root
-	StateRoot       Root
-	BodyRoot        Root
-	Height          uint64
-	JustifiedSlot   uint64
-	SetsRoot        Root
-	RecentRootsRoot Root
+	Position          Position
+	Proposer          uint64
+	ParentRoot        Root
+	StateRoot         Root
+	BodyRoot          Root
+	Height            uint64
+	JustifiedPosition Position
+	SetsRoot          Root
+	RecentRootsRoot   Root
+}
+
+// GetSlot returns the block's slot.
+func (h *BlockHeader) GetSlot() uint64 { return h.Position.GetSlot() }
+
+// GetJustifiedSlot returns the slot of the latest certificate on the block's chain.
+func (h *BlockHeader) GetJustifiedSlot() uint64 { return h.JustifiedPosition.GetSlot() }
+
+// IsFirstInSlot reports whether a valid block's parent is of an earlier slot. A segment that is not initial has
+// its parent's certificate, so the header shows that (STF-SEGMENT-1).
+func (h *BlockHeader) IsFirstInSlot() bool {
+	return h.Position.IsInitial() || h.GetJustifiedSlot() < h.GetSlot()
 }
 
 // ComputeRoot returns the block's root.
@@ -82,7 +97,7 @@ func (h *BlockHeader) Outranks(other *BlockHeader) bool { return h.CompareRank(o
 
 // CompareRank orders blocks by ascending rank.
 func (h *BlockHeader) CompareRank(other *BlockHeader) int {
-	return cmp.Or(cmp.Compare(h.JustifiedSlot, other.JustifiedSlot), cmp.Compare(h.Height, other.Height), cmp.Compare(h.Slot, other.Slot))
+	return cmp.Or(h.JustifiedPosition.Compare(other.JustifiedPosition), cmp.Compare(h.Height, other.Height), h.Position.Compare(other.Position))
 }
 
 // SignedBlockHeader is a header with its proposer's signature.
@@ -91,13 +106,13 @@ type SignedBlockHeader struct {
 	Signature BLSSignature
 }
 
-// BlockEvidence shows two blocks by one group for one slot.
+// BlockEvidence shows two blocks by one group for one position.
 type BlockEvidence struct {
 	First  SignedBlockHeader
 	Second SignedBlockHeader
 }
 
-// VoteEvidence shows two votes by one group for one slot.
+// VoteEvidence shows two votes by one group for one position.
 type VoteEvidence struct {
 	First  SignedVote
 	Second SignedVote
@@ -105,7 +120,7 @@ type VoteEvidence struct {
 
 // BlockBody holds a block's contents.
 type BlockBody struct {
-	Certificates  []Certificate     `max:"1"`
+	Certificates  []Certificate     `max:"2" hash:"length"`
 	BlockEvidence []BlockEvidence   `max:"16"`
 	VoteEvidence  []VoteEvidence    `max:"16"`
 	Operations    []SignedOperation `max:"4"`

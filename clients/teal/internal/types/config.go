@@ -65,11 +65,18 @@ func (c *Config) IsOlderThan(slot uint64, ageSlots, nowMs int64) bool {
 // GetEpoch returns the number of the epoch that contains slot (CLOCK-3).
 func (c *Config) GetEpoch(slot uint64) uint64 { return slot / c.SlotsPerEpoch }
 
-// GetEpochStart returns the first slot of the epoch that contains slot.
-func (c *Config) GetEpochStart(slot uint64) uint64 { return slot - slot%c.SlotsPerEpoch }
+// GetEpochStart returns the plain position of the first slot of the epoch that contains position.
+func (c *Config) GetEpochStart(position Position) Position {
+	return NewPlainPosition(c.GetEpoch(position.GetSlot()) * c.SlotsPerEpoch)
+}
 
-// GetBoundary rounds slot down to a multiple of SlotsPerCheckpoint (CLOCK-3).
-func (c *Config) GetBoundary(slot uint64) uint64 { return slot - slot%c.SlotsPerCheckpoint }
+// GetBoundarySlot rounds slot down to a multiple of SlotsPerCheckpoint (CLOCK-3).
+func (c *Config) GetBoundarySlot(slot uint64) uint64 { return slot - slot%c.SlotsPerCheckpoint }
+
+// GetBoundary returns the plain position of the boundary of position's slot.
+func (c *Config) GetBoundary(position Position) Position {
+	return NewPlainPosition(c.GetBoundarySlot(position.GetSlot()))
+}
 
 // GetDuration returns the length of slotCount slots.
 func (c *Config) GetDuration(slotCount int64) time.Duration {

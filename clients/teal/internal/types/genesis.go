@@ -68,4 +68,7 @@ type Genesis struct {
 
 	IsExtended      ssz.Extension
 	ProtocolVersion Version
+
+	HasLedgers        ssz.Extension
+	SegmentIntervalMs uint64
 }

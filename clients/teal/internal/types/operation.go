@@ -14,6 +14,9 @@ const (
 	KindScheduleUpgrade
 	KindSetAccountAllowance
 	KindSetBlockLimit
+	KindSetSegmentInterval
+	KindSuspendMember
+	KindBlockAccounts
 )
 
 // Operation is a governance action; Payload is the encoding of the type that Kind names.
@@ -27,7 +30,7 @@ type Operation struct {
 
 // IsConsortium reports whether the operation uses the consortium's authority and nonce.
 func (o *Operation) IsConsortium() bool {
-	return o.Kind < KindOpenAccounts || o.Kind > KindRevokeCredential
+	return (o.Kind < KindOpenAccounts || o.Kind > KindRevokeCredential) && o.Kind != KindBlockAccounts
 }
 
 // Approval is one member's signature of an operation.
@@ -111,3 +114,18 @@ type SetAccountAllowance struct {
 
 // SetBlockLimit is the payload of KindSetBlockLimit.
 type SetBlockLimit struct{ BlockLimit uint64 }
+
+// SetSegmentInterval is the payload of KindSetSegmentInterval.
+type SetSegmentInterval struct{ SegmentIntervalMs uint64 }
+
+// SuspendMember is the payload of KindSuspendMember.
+type SuspendMember struct {
+	Member     uint64
+	Suspension uint8
+}
+
+// BlockAccounts is the payload of KindBlockAccounts.
+type BlockAccounts struct {
+	DebitBlocked  []uint64 `max:"256"`
+	CreditBlocked []uint64 `max:"256"`
+}

@@ -23,15 +23,15 @@ type FinalizedRecord struct {
 	Delta        SetDelta
 }
 
-// GetSource returns the finalized slot and root.
+// GetSource returns the finalized position and root.
 func (r *FinalizedRecord) GetSource() Justified { return r.Proof.Data.Source }
 
-// GetHorizon returns the slot up to which the record fixes the chain (PROOF-KIND-1).
-func (r *FinalizedRecord) GetHorizon(config *Config) uint64 {
+// GetHorizon returns the position up to which the record fixes the chain (PROOF-KIND-1).
+func (r *FinalizedRecord) GetHorizon(config *Config) Position {
 	if r.Proof.Data.IsFinalize() {
-		return r.GetSource().Slot
+		return r.GetSource().Position
 	}
-	return config.GetBoundary(r.GetSource().Slot)
+	return config.GetBoundary(r.GetSource().Position)
 }
 
 // Handoffs lists the records that finalize consecutive set changes.
@@ -39,54 +39,10 @@ type Handoffs struct {
 	Records []FinalizedRecord `max:"65536"`
 }
 
-// ChunkRoots is the part of a StateManifest that describes the two large lists.
-type ChunkRoots struct {
-	ValidatorCount uint64
-	AccountCount   uint64
-	Validators     []Root `max:"256"`
-	Accounts       []Root `max:"65536"`
-}
-
-// StateManifest commits to a state chunk by chunk.
-type StateManifest struct {
-	Core                StateCore
-	ValidatorCount      uint64
-	AccountCount        uint64
-	ValidatorChunkRoots []Root `max:"256"`
-	AccountChunkRoots   []Root `max:"65536"`
-}
-
-// NewStateManifest combines the two parts of a manifest.
-func NewStateManifest(core *StateCore, roots *ChunkRoots) *StateManifest {
-	return &StateManifest{*core, roots.ValidatorCount, roots.AccountCount, roots.Validators, roots.Accounts}
-}
-
-// GetChunkCount returns the number of chunks of both lists.
-func (m *StateManifest) GetChunkCount() int {
-	return len(m.ValidatorChunkRoots) + len(m.AccountChunkRoots)
-}
-
-// GetDataSize returns the size of all chunks together.
-func (m *StateManifest) GetDataSize() int {
-	return int(m.ValidatorCount*ValidatorSize + m.AccountCount*AccountSize)
-}
-
-// GetChunkRange returns the position of a chunk in the concatenation of all chunks
-// (CHECKPOINT-CHUNK-1). index must be below GetChunkCount.
-func (m *StateManifest) GetChunkRange(index int) (start, end int) {
-	validatorBytes := int(m.ValidatorCount * ValidatorSize)
-	if index < len(m.ValidatorChunkRoots) {
-		start = index * ChunkElements * ValidatorSize
-		return start, min(start+ChunkElements*ValidatorSize, validatorBytes)
-	}
-	start = validatorBytes + (index-len(m.ValidatorChunkRoots))*ChunkElements*AccountSize
-	return start, min(start+ChunkElements*AccountSize, m.GetDataSize())
-}
-
 // CheckpointAnchor links a finalized record to the manifest of its epoch's checkpoint state.
 type CheckpointAnchor struct {
 	Record   FinalizedRecord
-	Headers  []BlockHeader `max:"32"`
+	Headers  []BlockHeader `max:"1024"`
 	Manifest StateManifest
 }
 
@@ -104,13 +60,5 @@ type CheckpointBundle struct {
 	Handoffs Handoffs
 	Anchor   CheckpointAnchor
 	Block    SignedBlock
-	Chunks   [][]byte `max:"65792,294912"`
-}
-
-// GetChunkRoot returns the root of the chunk at an index below GetChunkCount.
-func (m *StateManifest) GetChunkRoot(index int) Root {
-	if accountIndex := index - len(m.ValidatorChunkRoots); accountIndex >= 0 {
-		return m.AccountChunkRoots[accountIndex]
-	}
-	return m.ValidatorChunkRoots[index]
+	Chunks   [][]byte `max:"66048,294912"`
 }

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
@@ -62,25 +63,25 @@ type Sets struct {
 	Pending   []SetEntry `max:"32768"`
 }
 
-// Justified is the slot of the latest certificate and the checkpoint at that slot.
+// Justified is the position of the latest certificate and the checkpoint at that position.
 type Justified struct {
-	Slot uint64
-	Root Root
+	Position Position
+	Root     Root
 }
 
 // RecentRoots holds the latest block root at each of the previous 64 slots.
 type RecentRoots [RecentRootCount]Root
 
-// StateCore is the state without its two large lists. Its slices are shared between copies, so a
+// StateCore is the state without its large lists. Its slices are shared between copies, so a
 // writer replaces them instead of modifying them.
 type StateCore struct {
 	ConfigRoot      Root
-	Slot            uint64
+	Position        Position
 	Height          uint64
 	Justified       Justified
 	RecentRoots     RecentRoots
 	Sets            Sets
-	PendingSlot     uint64
+	PendingPosition Position
 	TotalSupply     uint64
 	GovernanceNonce uint64
 	Members         []Member     `max:"256"`
@@ -94,6 +95,12 @@ type StateCore struct {
 	BlockLimit        uint64
 	Missed            []uint8  `max:"32768"`
 	AccountAllowances []uint64 `max:"256"`
+
+	HasLedgers        ssz.Extension
+	SegmentIntervalMs uint64
+	SlotSegmentCount  uint64
+	SlotTransferCount uint64
+	Ledgers           []Ledger `max:"256"`
 }
 
 // GetUpgrade returns the latest scheduled version, which is 1 in the base shape.
@@ -111,6 +118,27 @@ func (c *StateCore) GetBlockLimit(config *Config) int {
 	}
 	return int(c.BlockLimit)
 }
+
+// GetSegmentIntervalMs returns the interval that the consortium has set, which is one slot without the ledger shape.
+func (c *StateCore) GetSegmentIntervalMs(config *Config) uint64 {
+	return cmp.Or(c.SegmentIntervalMs, config.SlotDurationMs)
+}
+
+// GetSegmentLimit returns the most segments that the slot of a child may have (STF-INTERVAL-1).
+func (c *StateCore) GetSegmentLimit(config *Config) int {
+	return int(min(MaxSegments, config.SlotDurationMs/c.GetSegmentIntervalMs(config)))
+}
+
+// GetTransferRoom returns the most transfers that a child in slot may have (STF-TRANSFER-1).
+func (c *StateCore) GetTransferRoom(config *Config, slot uint64) int {
+	if slot != c.Position.GetSlot() {
+		return c.GetBlockLimit(config)
+	}
+	return c.GetBlockLimit(config) - int(c.SlotTransferCount)
+}
+
+// GetVersion returns the protocol version of the state's own block.
+func (c *StateCore) GetVersion() Version { return c.GetUpgrade().GetVersion(c.Position.GetSlot()) }
 
 // ScheduleUpgrade records upgrade, and first extends a core of the base shape (STF-EXTEND-1).
 func (c *StateCore) ScheduleUpgrade(config *Config, upgrade Upgrade) {
@@ -132,4 +160,10 @@ type State struct {
 	Core       StateCore
 	Validators Validators `max:"1048576"`
 	Accounts   Accounts   `max:"268435456"`
+
+	HasLedgers ssz.Extension
+	References References `max:"1048576"`
 }
+
+// CheckShape implements ssz.ShapeChecker.
+func (s *State) CheckShape() error { return checkLedgerShape(s.HasLedgers, &s.Core) }

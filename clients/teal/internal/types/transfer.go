@@ -2,6 +2,7 @@ package types
 
 import (
 	"encoding/binary"
+	"math"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/parallel"
 )
@@ -13,6 +14,9 @@ const (
 	ResultInsufficientFunds
 	ResultUnknownRecipient
 	ResultInactiveMember
+	ResultDuplicate
+	ResultUnchecked
+	ResultBlocked
 )
 
 // minParallelTransfers is the smallest number of transfers worth hashing on another core.
@@ -38,11 +42,23 @@ type SignedTransfer struct {
 // TransferRecord is an encoded SignedTransfer.
 type TransferRecord [TransferSize]byte
 
-// GetSender returns sender.
-func (t *TransferRecord) GetSender() uint64 { return littleEndian.Uint64(t[0:]) }
+// GetSender returns the sender's account. A valid block of any version has no other bits in the sender than a writer.
+func (t *TransferRecord) GetSender() uint64 { return uint64(littleEndian.Uint32(t[0:])) }
 
-// GetRecipient returns recipient.
-func (t *TransferRecord) GetRecipient() uint64 { return littleEndian.Uint64(t[8:]) }
+// Parties are the accounts of a transfer, and what version 3 packs beside them (SIGN-WORDS-1).
+type Parties struct{ Sender, Recipient, Writer, CheckedHeight uint64 }
+
+// GetParties reads the sender and the recipient as a block with or without ledgers does.
+func (t *TransferRecord) GetParties(hasLedgers bool) Parties {
+	sender, recipient := littleEndian.Uint64(t[0:]), littleEndian.Uint64(t[8:])
+	if !hasLedgers {
+		return Parties{Sender: sender, Recipient: recipient}
+	}
+	return Parties{sender & math.MaxUint32, recipient & math.MaxUint32, sender >> 32, recipient >> 32}
+}
+
+// GetReference returns reference.
+func (t *TransferRecord) GetReference() Reference { return Reference(t[48:64]) }
 
 // GetAmount returns amount.
 func (t *TransferRecord) GetAmount() uint64 { return littleEndian.Uint64(t[16:]) }

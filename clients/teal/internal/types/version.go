@@ -5,7 +5,7 @@ package types
 type Version uint64
 
 // LatestVersion is the highest version that this program implements.
-const LatestVersion Version = 2
+const LatestVersion Version = 3
 
 // HasBlockFinality reports whether signers lock on a block's own certificate (FC-CERT-2).
 func (v Version) HasBlockFinality() bool { return v >= 2 }
@@ -22,6 +22,15 @@ func (v Version) HasGovernedLimits() bool { return v >= 2 }
 // WeighsApprovals reports whether a consortium operation needs two thirds of the stake too (GOV-5).
 func (v Version) WeighsApprovals() bool { return v >= 2 }
 
+// HasSegments reports whether blocks have the positions of segments (POSITION-1).
+func (v Version) HasSegments() bool { return v >= 3 }
+
+// HasLedgers reports whether the state records references and blocks accounts, and transfers have writers (SIGN-WORDS-1).
+func (v Version) HasLedgers() bool { return v >= 3 }
+
+// ChainsOperations reports whether an authority's next nonce depends on its last operation.
+func (v Version) ChainsOperations() bool { return v >= 3 }
+
 // Upgrade is the latest version that a state has scheduled, and its first slot.
 type Upgrade struct {
 	Version Version
@@ -34,4 +43,12 @@ func (u Upgrade) GetVersion(slot uint64) Version {
 		return u.Version
 	}
 	return u.Version - 1
+}
+
+// GetInitialPosition returns the position of the block with which the scheduled proposer begins slot.
+func (u Upgrade) GetInitialPosition(slot uint64) Position {
+	if u.GetVersion(slot).HasSegments() {
+		return NewSegmentPosition(slot, 0, 1)
+	}
+	return NewPlainPosition(slot)
 }

@@ -13,7 +13,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-// ledger is a state with the last block that was applied to it.
+// replay is a state with the last block that was applied to it.
 type replay struct {
 	verifier *committee.Verifier
 	state    *state.State
@@ -37,7 +37,7 @@ func (l *replay) applyBlock(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := state.CheckSigned(l.verifier, &l.block.Header, l.state.GetSchedule(), block); err != nil {
+	if err := state.CheckSigned(l.verifier, &l.block.Header, l.state.GetSchedule(&l.verifier.Config), block); err != nil {
 		return err
 	}
 	if _, err := l.state.ApplyBlock(l.verifier, block, state.Options{ComputeRoot: (*state.State).ComputeRoot}); err != nil {
@@ -75,7 +75,7 @@ func runProposers(in *input) (object, error) {
 	if err != nil {
 		return nil, err
 	}
-	schedule, genesisRoot := current.state.GetSchedule(), current.verifier.GenesisRoot
+	schedule, genesisRoot := current.state.GetSchedule(&current.verifier.Config), current.verifier.GenesisRoot
 	proposers, possible := make([]jsontext.Uint, len(in.Slots)), make([][]jsontext.Uint, len(in.Slots))
 	for index, slot := range in.Slots {
 		proposers[index] = jsontext.Uint(schedule.GetProposer(genesisRoot, uint64(slot)).GroupID)

@@ -47,14 +47,15 @@ func runForkChoice(in *input) (object, error) {
 		}
 		runner.validator.Expire(runner.nowMs)
 		view := tree.GetView()
-		var highestSlot uint64
+		var highest types.Position
 		if view.HighestCertificate != nil {
-			highestSlot = view.HighestCertificate.Data.Slot
+			highest = view.HighestCertificate.Data.Position
 		}
 		outputs[index] = object{
 			"result": result, "head": jsontext.FormatRoot(view.GetHead().Root), "finalized_root": jsontext.FormatRoot(view.GetFinalized().Root),
-			"finalized_horizon": jsontext.Uint(view.FinalizedHorizon), "checkpoint_root": jsontext.FormatRoot(view.Checkpoint.ComputeRoot()),
-			"is_diverged": tree.GetDivergence() != nil, "is_upgrade_required": tree.IsUpgradeRequired(runner.nowMs), "highest_certificate_slot": jsontext.Uint(highestSlot),
+			"finalized_horizon": jsontext.Uint(view.FinalizedHorizon.Encoded), "checkpoint_root": jsontext.FormatRoot(view.Checkpoint.ComputeRoot()),
+			"is_diverged": tree.GetDivergence() != nil, "is_upgrade_required": tree.IsUpgradeRequired(runner.nowMs),
+			"highest_certificate_slot": jsontext.Uint(highest.Encoded),
 		}
 	}
 	return object{"steps": outputs}, nil
@@ -97,11 +98,11 @@ func (r *stepRunner) proposeBlock(slot uint64) (string, error) {
 	if err != nil || block == nil {
 		return "none", err
 	}
-	var certificateSlot uint64
-	for _, certificate := range block.Body.Certificates {
-		certificateSlot = certificate.Data.Slot
+	var certified types.Position
+	if len(block.Body.Certificates) > 0 {
+		certified = block.Body.Certificates[0].Data.Position
 	}
-	return fmt.Sprintf("%#x:%d", parent.Root, certificateSlot), nil
+	return fmt.Sprintf("%#x:%d", parent.Root, certified), nil
 }
 
 func (r *stepRunner) receiveGossip(topic string, data []byte) (string, error) {

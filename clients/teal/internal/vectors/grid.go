@@ -46,7 +46,7 @@ func runGrid(in *input) (object, error) {
 	if err != nil {
 		return nil, err
 	}
-	schedule := genesis.state.GetSchedule()
+	schedule := genesis.state.GetSchedule(&genesis.verifier.Config)
 	r := &gridRunner{committees: map[types.Root]*committee.Committee{schedule.Root: schedule.Committee}, nowMs: genesis.verifier.GetSlotStartMs(0)}
 	r.pool = grid.NewPool(grid.Parameters{
 		Verifier: genesis.verifier, Self: wire.PeerEntry{Member: uint64(in.Member)}, Random: rand.New(rand.NewPCG(0, 0)), GetVoteLimit: new(faults.Injector).GetVoteLimit,

@@ -35,6 +35,7 @@ var containers = func() map[string]reflect.Type {
 		wire.Certified{}, wire.PointVote{}, wire.PointAggregate{}, wire.PointCertificate{}, wire.MemberSum{}, wire.LinkState{},
 		wire.Attendance{},
 		types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
+		types.Ledger{}, types.SetSegmentInterval{}, types.SuspendMember{}, types.BlockAccounts{}, wire.Segments{}, wire.Backing{}, wire.SignerStatus{}, wire.Time{},
 	} {
 		byName[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)
 	}
@@ -65,7 +66,7 @@ func runClock(in *input) (object, error) {
 	nowMs, slot := int64(in.NowMs), uint64(in.Slot)
 	return object{
 		"clock_slot": strconv.FormatInt(config.GetSlotAt(nowMs), 10), "is_future": config.IsFuture(slot, nowMs),
-		"epoch": jsontext.Uint(config.GetEpoch(slot)), "boundary": jsontext.Uint(config.GetBoundary(slot)),
+		"epoch": jsontext.Uint(config.GetEpoch(slot)), "boundary": jsontext.Uint(config.GetBoundarySlot(slot)),
 		"slot_start_ms": jsontext.Uint(config.GetSlotStartMs(int64(slot))),
 	}, nil
 }

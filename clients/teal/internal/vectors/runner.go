@@ -45,6 +45,7 @@ func (b *inputBytes) UnmarshalJSON(data []byte) error {
 
 // input has the keys of all kinds.
 type input struct {
+	readinessInput
 	Type                                         string
 	Bytes, Config, Genesis, Transfer, Credential inputBytes
 	Subject, Handoffs, Record, Bundle            inputBytes
@@ -70,7 +71,7 @@ type input struct {
 var handlers = map[string]func(*input) (object, error){
 	"ssz": runSSZ, "clock": runClock, "ed25519": runEd25519, "bls": runBLS, "transfer": runTransfer, "genesis": runGenesis,
 	"proposers": runProposers, "transition": runTransition, "credential": runCredential, "record": runRecord,
-	"bundle": runBundle, "fork_choice": runForkChoice, "collector": runCollector, "grid": runGrid,
+	"bundle": runBundle, "fork_choice": runForkChoice, "collector": runCollector, "grid": runGrid, "readiness": runReadiness,
 }
 
 // RunCase returns the output for one line of input.

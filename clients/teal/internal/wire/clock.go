@@ -30,6 +30,11 @@ func computeMedian(samples []clockSample, ownClockMs int64) int64 {
 	return ownClockMs
 }
 
+// EstimateClockMs returns the peer's clock as of its latest status, advanced by the time since that arrived (NET-STATUS-2).
+func (p *PeerStatus) EstimateClockMs() int64 {
+	return int64(min(p.ClockMs, 1<<62)) + time.Since(p.ReceivedAt).Milliseconds()
+}
+
 // MemberClocks has the clock, in Unix milliseconds, of each member with a live peer.
 type MemberClocks map[uint64]int64
 
@@ -38,8 +43,7 @@ func SampleClocks(statuses []PeerStatus, ownClockMs int64) MemberClocks {
 	samples, clocks := map[uint64][]clockSample{}, MemberClocks{}
 	for index := range statuses {
 		if status := &statuses[index]; status.IsLive {
-			clockMs := int64(min(status.ClockMs, 1<<62)) + time.Since(status.ReceivedAt).Milliseconds()
-			samples[status.Member] = append(samples[status.Member], clockSample{clockMs, 1})
+			samples[status.Member] = append(samples[status.Member], clockSample{status.EstimateClockMs(), 1})
 		}
 	}
 	for member := range samples {

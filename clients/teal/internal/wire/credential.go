@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -33,6 +35,20 @@ type SignedCredential struct {
 // IsExpired reports whether nowMs, in whole seconds, is after ExpiryTime (CRED-2).
 func (c *Credential) IsExpired(nowMs int64) bool { return uint64(max(nowMs, 0)/1000) > c.ExpiryTime }
 
+// ComputeKeySerial returns the serial whose revocation covers every credential of this member for this subject (CRED-5).
+func (c *Credential) ComputeKeySerial(genesisRoot types.Root) uint64 {
+	subjectDigest := sha256.Sum256(c.Subject[:])
+	subjectBits := binary.BigEndian.Uint64(subjectDigest[:]) >> 27
+	checkDigest := sha256.Sum256(fmt.Appendf(nil, "%#x/%d/%d", genesisRoot, c.Member, subjectBits))
+	return subjectBits<<16 | uint64(binary.BigEndian.Uint16(checkDigest[:])^0x5a5a)
+}
+
+// IsRevoked reports whether revocations have the credential's own serial or its key serial (CRED-5).
+func (c *Credential) IsRevoked(genesisRoot types.Root, revocations []types.Revocation) bool {
+	return slices.Contains(revocations, types.Revocation{Member: c.Member, Serial: c.Serial}) ||
+		slices.Contains(revocations, types.Revocation{Member: c.Member, Serial: c.ComputeKeySerial(genesisRoot)})
+}
+
 // CheckCredential validates a signed credential for role and subject against the head state's core (CRED-1 to CRED-5).
 func CheckCredential(network *types.Network, core *types.StateCore, signed *SignedCredential, role uint8, subject [32]byte, nowMs int64) error {
 	credential := &signed.Credential
@@ -45,8 +61,8 @@ func CheckCredential(network *types.Network, core *types.StateCore, signed *Sign
 		return types.Reject("CRED-3", types.CodeUnknownMember, "member=%d does not exist or is not active", credential.Member)
 	case edverify.HasSmallOrder(&core.Members[credential.Member].PublicKey) || !edverify.Verify(&core.Members[credential.Member].PublicKey, message[:], &signed.Signature):
 		return types.Reject("CRED-4", types.CodeBadCredentialSignature, "the signature does not verify under the key of member=%d", credential.Member)
-	case slices.Contains(core.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}):
-		return types.Reject("CRED-5", types.CodeCredentialRevoked, "serial=%d of member=%d is revoked", credential.Serial, credential.Member)
+	case credential.IsRevoked(network.GenesisRoot, core.Revocations):
+		return types.Reject("CRED-5", types.CodeCredentialRevoked, "serial=%d of member=%d, or its key, is revoked", credential.Serial, credential.Member)
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func GetDirectLimit(kind uint8) int {
 // another kind of direct connection.
 func CheckUnknownKind(kind uint8) error {
 	isKnown := kind == KindHello || kind >= KindTransferBatch && kind <= KindAttendance ||
-		kind == KindProposalPartRequest || kind == KindProposalPart || kind >= KindAttach && kind <= KindPeersAnswered
+		kind == KindProposalPartRequest || kind == KindProposalPart || kind >= KindAttach && kind <= KindPeersAnswered || kind == KindSignerStatus
 	if isKnown {
 		return types.Reject("DIRECT-2", types.CodeMalformed, "frame kind=%d is not allowed on this connection", kind)
 	}

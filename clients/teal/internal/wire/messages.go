@@ -19,6 +19,7 @@ const (
 	KindBlockPart           = 5
 	KindHighestCertificate  = 6
 	KindSynced              = 7
+	KindBacking             = 8
 	KindTransferBatch       = 16
 	KindLinkState           = 17
 	KindPointVote           = 18
@@ -44,6 +45,7 @@ const (
 	KindCertified           = 44
 	KindNodeClock           = 45
 	KindPeersAnswered       = 46
+	KindSignerStatus        = 49
 )
 
 // Frame kinds of a request.
@@ -58,6 +60,7 @@ const (
 	RequestRoutes
 	RequestCertifiedBlocksAfter
 	RequestRecordAt
+	RequestTime
 )
 
 // Frame kinds of a response.
@@ -116,7 +119,7 @@ func (h *Hello) ToPeerEntry(key types.EdKey) PeerEntry {
 type Status struct {
 	ClockMs          uint64
 	Head             types.BlockHeader
-	FinalizedHorizon uint64
+	FinalizedHorizon types.Position
 	EarliestSlot     uint64
 	IsReady          bool
 }
@@ -188,8 +191,8 @@ type AncestorsRequest struct {
 	Count uint64
 }
 
-// RecordAtRequest asks for the first record whose source block is at or after Slot (REQ-RECORD-2).
-type RecordAtRequest struct{ Slot uint64 }
+// RecordAtRequest asks for the first record whose source block is at or after Position (REQ-RECORD-2).
+type RecordAtRequest struct{ Position types.Position }
 
 // HandoffsRequest asks for the handoffs from FirstSetNumber on (REQ-HANDOFFS-1).
 type HandoffsRequest struct{ FirstSetNumber uint64 }
@@ -248,4 +251,15 @@ type SignedPreview struct {
 // HasNode reports whether the route names the node with key.
 func (r Route) HasNode(key types.EdKey) bool {
 	return slices.ContainsFunc(r.Nodes, func(node RouteNode) bool { return node.PublicKey == key })
+}
+
+// Backing tells a peer whether an attached signer agrees with the sender's chain (SYNC-BACKING-1).
+type Backing struct{ IsBacked bool }
+
+// Time is a time before which no block of the server's tree lies (REQ-TIME-1).
+type Time struct{ TimeMs uint64 }
+
+// Segments is the response of the API's segments endpoint.
+type Segments struct {
+	Blocks []types.SignedBlock `max:"31"`
 }

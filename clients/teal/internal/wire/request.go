@@ -39,6 +39,8 @@ type PeerStatus struct {
 	IsLive bool
 	// IsEstablished is true once the peer has sent Synced or a ready status (NET-STATUS-4).
 	IsEstablished bool
+	// IsUnbacked is true while its last Backing frame says so (SYNC-BACKING-1).
+	IsUnbacked bool
 	// Member is not authenticated for an unverified peer.
 	Member uint64
 	// Client is the name in the peer's Hello, without the version.
@@ -72,12 +74,6 @@ const (
 func (p *PeerStatus) getAgeMs(nowMs int64) uint64 {
 	ownMs := uint64(max(nowMs, 0))
 	return max(p.ClockMs, ownMs) - min(p.ClockMs, ownMs)
-}
-
-// GetEvidenceAgeMs returns the time since the status arrived or, if that is longer, from its clock_ms to nowMs (API-SYNC-1).
-func (p *PeerStatus) GetEvidenceAgeMs(nowMs int64) uint64 {
-	ownMs, elapsed := uint64(max(nowMs, 0)), time.Since(p.ReceivedAt)+time.Millisecond-1 // Rounds up.
-	return max(uint64(elapsed.Milliseconds()), ownMs-min(p.ClockMs, ownMs))
 }
 
 // IsFresh reports whether the status was written within 2 slots of nowMs.

@@ -54,7 +54,7 @@ type SubmittedVote struct {
 
 // Certified reports the node's highest certificate, which is durable by then (SERVE-9).
 type Certified struct {
-	Slot      uint64
+	Position  types.Position
 	BlockRoot types.Root
 }
 
@@ -76,3 +76,6 @@ func NewProposal(block *types.SignedBlock) Proposal {
 	}
 	return proposal
 }
+
+// SignerStatus has a signer's lock and agreed head (SIGNER-STATUS-1).
+type SignerStatus struct{ LockPosition, HeadPosition types.Position }
