@@ -13,7 +13,7 @@ func ExpectFailure(t testing.TB, isBugShown bool, format string, arguments ...an
 	t.Helper()
 	observation := fmt.Sprintf(format, arguments...)
 	if !isBugShown {
-		t.Fatalf("unexpected pass: %s\nIf the bug is fixed, make this an ordinary test and update the README's known issues.", observation)
+		t.Fatalf("unexpected pass: %s\nIf the bug is fixed, make this an ordinary test and update docs/known-issues.md.", observation)
 	}
 	t.Skipf("expected failure: %s", observation)
 }
