@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,7 @@ func main() {
 
 // exitWithError ends the process with one line on standard error.
 func exitWithError(err error) {
+	time.AfterFunc(flushTimeout, func() { os.Exit(1) }) // The write blocks if nothing reads standard error.
 	fmt.Fprintln(os.Stderr, "teal:", strings.ReplaceAll(err.Error(), "\n", "; "))
 	os.Exit(1)
 }

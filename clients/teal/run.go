@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -26,7 +25,6 @@ func newRunCommand(client string) *cobra.Command {
 	command := &cobra.Command{Use: "teal", Short: "Run a Puddlewick node", Version: client, Args: cobra.NoArgs}
 	injector := new(faults.Injector)
 	parameters := node.Parameters{Options: new(options.Options), Client: client, Faults: injector, Clock: injector.GetTimeMs, OpenPorts: node.OpenSockets, Seed: rand.Uint64()}
-	parameters.Exit = func(err error) { exitWithError(node.AddRemedy(err, parameters.Options.DataDirectory)) }
 	parameters.Options.AddFlags(command.Flags())
 	parameters.Faults.AddFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -37,21 +35,19 @@ func newRunCommand(client string) *cobra.Command {
 		if err := parameters.Faults.Load(); err != nil {
 			return err
 		}
-		parameters.Logger = newLogger(parameters.Options)
+		ignoreStreamSignals()
+		logger, logStream := newLogger(parameters.Options)
+		defer logStream.Flush(flushTimeout)
+		parameters.Logger = logger
+		parameters.Exit = func(err error) {
+			logStream.Flush(flushTimeout)
+			exitWithError(node.AddRemedy(err, parameters.Options.DataDirectory))
+		}
 		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 		defer stop()
 		return node.AddRemedy(runNode(ctx, parameters), parameters.Options.DataDirectory)
 	}
 	return command
-}
-
-func newLogger(settings *options.Options) *slog.Logger {
-	var level slog.Level
-	_ = level.UnmarshalText([]byte(settings.DebugLevel)) // Options.Complete has checked it.
-	if settings.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 }
 
 func runNode(ctx context.Context, parameters node.Parameters) error {

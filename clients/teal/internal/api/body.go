@@ -35,6 +35,7 @@ func (c *call) readBody() ([]byte, error) {
 		case isTooLarge:
 			return nil, errBodyTooLarge
 		case errors.Is(err, io.EOF):
+			c.isReadingBody.Store(false)
 			return body, nil
 		case err != nil:
 			return nil, failMalformed("read the body: %v", err)

@@ -172,9 +172,14 @@ func (s *Server) trackConnection(connection net.Conn, connectionState http.ConnS
 // waited for (API-LIMIT-2).
 func (c *call) admitRequest() error {
 	err, timeout, hasBody := c.authenticate(), bodyTimeout, c.request.ContentLength != 0
-	if err == nil && c.request.URL.Path != healthPath {
-		connection := c.request.Context().Value(connectionKey{}).(net.Conn)
-		c.connections.Put(connection, getSocket(connection), true)
+	c.isReadingBody.Store(hasBody)
+	isProtected := c.request.URL.Path != healthPath
+	// An event stream has its own limit, unless it declares a body, for which it could wait after a refusal.
+	if err == nil && isProtected && (c.request.URL.Path != eventsPath || hasBody) {
+		err = c.running.addCall(c, c.ownerRequestLimit)
+	}
+	if err == nil && isProtected {
+		c.connections.Put(c.getConnection(), getSocket(c.getConnection()), true)
 	} else if err != nil || hasBody {
 		c.writer.Header().Set("Connection", "close")
 		timeout = discardedBodyTimeout

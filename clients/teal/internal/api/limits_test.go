@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -232,5 +233,27 @@ func TestSlowReadersExhaustOnlyTheBudgetsOfTheirSource(t *testing.T) {
 			}
 			expectFullBudget("192.0.2.3")
 		})
+	}
+}
+
+func TestStalledUploadsOfOneSourceEvictOnlyEachOther(t *testing.T) {
+	const stalledUpload = "POST /puddlewick/v1/transfers/status HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 5\r\n\r\n"
+	server := startServer(t)
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	other, err := dialer.DialContext(t.Context(), "tcp", server.listener.Addr().String())
+	if err != nil {
+		t.Skipf("this system has no second loopback address: %v", err)
+	}
+	defer other.Close()
+	_, err = io.WriteString(other, stalledUpload)
+	testchain.Check(t, err)
+	for range maxConnections + 50 {
+		sendText(t, server, stalledUpload)
+	}
+	expectStatus(t, server, stalledUpload+`["a"]`, http.StatusOK)
+	_, err = io.WriteString(other, `["a"]`)
+	testchain.Check(t, err)
+	if status, err := readStatus(other); status != http.StatusOK {
+		t.Errorf("the other source's upload has status=%d and error=%v, expected 200", status, err)
 	}
 }

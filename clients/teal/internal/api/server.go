@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -57,21 +58,25 @@ type call struct {
 	member   uint64
 	query    url.Values
 	releases []func()
+	// isReadingBody is true until a declared body has arrived whole.
+	isReadingBody atomic.Bool
 	// bodyBudgets is nil until the call's first reservation from them.
 	bodyBudgets *bodyBudgets
 }
 
 // Server serves one node's API.
 type Server struct {
-	node             *node.Node
-	mux              *http.ServeMux
-	server           *http.Server
-	listener         net.Listener
-	metrics          http.Handler
-	hasTLS           bool
-	connections      *connlimit.Set[net.Conn]
-	feedBlocks       *blockCache
-	totalBodyBudgets *bodyBudgets
+	node              *node.Node
+	mux               *http.ServeMux
+	server            *http.Server
+	listener          net.Listener
+	metrics           http.Handler
+	hasTLS            bool
+	connections       *connlimit.Set[net.Conn]
+	running           runningRequests
+	ownerRequestLimit int
+	feedBlocks        *blockCache
+	totalBodyBudgets  *bodyBudgets
 	// blockReads has one permit for each core, for reading whole blocks into memory.
 	responseBudget, smallResponseBudget, answerBudget *semaphore.Weighted
 	stateCopies, eventStreams, blockReads             *semaphore.Weighted
@@ -95,6 +100,7 @@ func Listen(served *node.Node) (*Server, error) {
 		smallResponseBudget: semaphore.NewWeighted(smallResponseBudgetBytes),
 		stateCopies:         semaphore.NewWeighted(maxStateCopies), eventStreams: semaphore.NewWeighted(int64(connlimit.ScaleLimit(maxEventStreams))),
 		ownerBodyBudgets: map[bodyOwner]*bodyBudgets{}, totalBodyBudgets: newBodyBudgets(totalBodyBudgetFactor),
+		running: runningRequests{byOwner: map[bodyOwner][]*call{}}, ownerRequestLimit: getOwnerRequestLimit(),
 		feedBlocks: newBlockCache(), blockReads: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 	}
 	s.server = &http.Server{
@@ -197,6 +203,7 @@ func (s *Server) addRoute(path string, handle func(*call) error) {
 		defer paced.extendDeadline() // For the server's final flush.
 		c := &call{Server: s, writer: paced, request: request, snapshot: s.node.GetSnapshot()}
 		defer c.releaseBudgets()
+		defer s.running.removeCall(c)
 		err := cmp.Or(c.admitRequest(), c.parseQuery())
 		if err == nil {
 			err = c.runHandler(handle)

@@ -36,6 +36,8 @@ func HashPair(left, right Node) Node {
 func HashLevel(nodes []Node) []Node {
 	if len(nodes) > 0 {
 		gohashtree.HashChunks(nodes, nodes)
+		// It leaves the upper halves dirty, and on Intel each SSE instruction of crypto/sha256 then waits for a state transition.
+		clearVectorState()
 	}
 	return nodes[:len(nodes)/2]
 }

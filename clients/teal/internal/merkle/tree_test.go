@@ -56,3 +56,14 @@ func checkRandomUpdates(t *testing.T, baseHeight int) {
 		}
 	}
 }
+
+// BenchmarkHashPairAfterLevel shows the cost of the vector state that HashLevel leaves to crypto/sha256.
+func BenchmarkHashPairAfterLevel(b *testing.B) {
+	nodes := make([]Node, 32)
+	for b.Loop() {
+		HashLevel(nodes)
+		for range 16 {
+			nodes[0] = HashPair(nodes[0], nodes[1])
+		}
+	}
+}
