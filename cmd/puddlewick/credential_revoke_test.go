@@ -61,7 +61,7 @@ func (f *operatorFixture) checkMemberNonce(ctx context.Context, operation types.
 		return err
 	}
 	if expected := head.Core.Members[operation.Member].Nonce; operation.Nonce != expected {
-		return fmt.Errorf("nonce=%d, expected %d", operation.Nonce, expected)
+		return fmt.Errorf("GOV-3: nonce=%d, expected %d", operation.Nonce, expected)
 	}
 	return nil
 }

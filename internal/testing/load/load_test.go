@@ -3,7 +3,6 @@ package load
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -14,6 +13,8 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/testing/traffic"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/sdktest"
@@ -119,7 +120,8 @@ func TestBanksOutlastFailures(t *testing.T) {
 		"operations": func(network *sdktest.Network) {
 			network.ApplyOperation(0, types.Issue{Account: 1, Amount: 9})
 			network.ApplyOperation(0, types.Redeem{Account: 1, Amount: 2})
-			network.ApplyOperation(1, types.OpenAccounts{PublicKeys: make([]types.EdKey, 2)})
+			publicKey := keys.GetPublicKey(network.GetAccountKey(1))
+			network.ApplyOperation(1, types.OpenAccounts{PublicKeys: []types.EdKey{publicKey, publicKey}})
 			network.ApplyOperation(0, types.RemoveMember{Member: 3})
 		},
 	} {
@@ -192,11 +194,12 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 			return bytes.Replace(body, []byte(`"status":"settled"`), []byte(`"status":"expired"`), 1)
 		},
 		"account=15 has balance": func(path string, body []byte) []byte {
-			if strings.HasSuffix(path, "/states/finalized") {
-				balance := body[len(body)-32:]
-				binary.LittleEndian.PutUint64(balance, binary.LittleEndian.Uint64(balance)+1)
+			var state types.State
+			if !strings.HasSuffix(path, "/states/finalized") || ssz.UnmarshalAny(body, &state) != nil {
+				return body
 			}
-			return body
+			state.Accounts[15].Balance++
+			return ssz.Marshal(&state)
 		},
 		"refused a valid transfer": func(path string, body []byte) []byte {
 			return bytes.Replace(body, []byte(`"status":"pending"`), []byte(`"error":"bad_signature"`), 1)
