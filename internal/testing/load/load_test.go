@@ -199,7 +199,11 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 				return body
 			}
 			state.Accounts[15].Balance++
-			return ssz.Marshal(&state)
+			altered, err := ssz.Marshal(&state)
+			if err != nil {
+				t.Error(err)
+			}
+			return altered
 		},
 		"refused a valid transfer": func(path string, body []byte) []byte {
 			return bytes.Replace(body, []byte(`"status":"pending"`), []byte(`"error":"bad_signature"`), 1)
