@@ -12,7 +12,7 @@ A gateway stored a payment while its node was down. The other gateway had paid t
 
 ## Fix
 
-The ledger decides each member's reference once, and the outbox signs with a writer and a checked height ([outbox-ledger.md](outbox-ledger.md)). `TestSimultaneousPaymentsFromTwoAccountsSettleOnce` was the expected failure, and is now a regression test. `TestHeldTransferIsIgnoredAfterTheWindowHasTurnedOver` has 5,000 payments in between, and fails if the outbox signs with writer 0 or with a fixed one. `TestTwoGatewaysPayAUETROnceFromTwoAccounts` and `TestHeldTransferAndRestoredOutboxPayNothingAfter5000Payments` in `tests/gateway` do the same on running nodes.
+The ledger decides each member's reference once, and the outbox signs with a writer and a checked height ([outbox-ledger.md](outbox-ledger.md)). `TestSimultaneousPaymentsFromTwoAccountsSettleOnce` was the expected failure, and is now a regression test. `TestHeldTransferIsIgnoredAfterTheWindowHasTurnedOver` has 5,000 payments in between, and fails if the outbox signs with writer 0 or with a fixed one. `TestTwoGatewaysPayAUETROnceFromTwoAccounts` and `TestHeldTransferAndRestoredOutboxPayNothingAfter5000Payments` in `tests/gateway` do the same on running nodes. In the reproduction script, each of five UETRs now gets one 200 and one 409.
 
 ## The first fix, for versions 1 and 2
 

@@ -30,4 +30,18 @@ Format 4 adds two kinds of frame. Positions have the encoding of the earlier slo
 
 ## Tests
 
-`TestRandomSchedulesDecideAUETROnce` gives each UETR to three accounts in three outboxes, with crashes, restores, reorgs, an upgrade and a turnover of the window. Each of 13 mutations of the stamps, removals, limits, claims and read marks fails a test in `ledger_test.go`. Two survived at first, and got tests: a payment that ignores another writer's claim, and a list of blocks that continues at the next slot.
+`TestRandomSchedulesDecideAUETROnce` gives each UETR to three accounts in three outboxes, with crashes, restores, reorgs, an upgrade and a turnover of the window; 200 seeds passed. Its first form failed 3 of 100 on an `unverified` result, which it had not allowed for the account whose key it rotates. It now checks directly that each payment follows its claim. Each of 13 mutations of the stamps, removals, limits, claims and read marks fails a test in `ledger_test.go`. Two survived at first, and got tests: a payment that ignores another writer's claim, and a list of blocks that continues at the next slot.
+
+## Cost
+
+Three nodes and the bank's program on four shared cores, with 6 s slots. These are single runs on a busy machine, and only indicative.
+
+| | 0.3.0 | Now, version 2 | Now, version 3 |
+|---|---|---|---|
+| Import of 300,000 rows | 43.8 s, 207 MiB | 43.4 s, 225 MiB | 43.5 s, 214 MiB |
+| 3,333 `Pay` calls a second for 30 s, p99 | 6.11 s | 6.13 s | 6.18, 6.19 s |
+| The same, from the node's finality, p99 | 69 ms | 95 ms | 165, 88 ms |
+
+A stamp moves both an entry and a pending transfer from 96 bytes into the allocator's next class, 112.
+
+Started directly after another process's import for the same member, the same calls had a p99 of **25.6 s**. That is the limit beside another writer: 2,048 transfers a round for 4 slots. With one block a slot it binds above 340 payments a second, so also for a gateway that restarts or takes over at such a rate. More rounds in a slot raise that rate in proportion.
