@@ -33,7 +33,7 @@ func (c *network) admitMember() {
 	c.Run("governance submit " + change + " --wait included " + newcomer.GetOnlineFlags())
 	failed := c.Members[cedar].Nodes[0]
 	failed.KillSigner()
-	newcomer.Configure(newcomer.GetOnlineFlags())
+	newcomer.ConfigureDuringPossibleStall(newcomer.GetOnlineFlags())
 	node.StartSigner()
 	c.waitForState("the new group is active and votes", func(core *types.StateCore) bool { return core.Sets.SetNumber == 1 && core.Participation[6] > 0 })
 	failed.StartSigner()

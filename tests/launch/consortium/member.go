@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"strings"
 
 	"puddlewick.example/puddlewick/internal/genesis"
@@ -62,8 +63,26 @@ func (c *Consortium) InitMember(nodeCount int) *Member {
 
 // Configure runs `member configure` with flags, and moves the signers' metrics to reserved ports.
 func (m *Member) Configure(flags string) {
+	m.consortium.Run(m.getConfigureLine(flags))
+	m.setSignerMetricsPorts()
+}
+
+// ConfigureDuringPossibleStall is Configure, and also accepts the exit status of a registry without a current proof.
+func (m *Member) ConfigureDuringPossibleStall(flags string) {
+	const exitNotCurrent = 6
+	output, err := m.consortium.Try(m.getConfigureLine(flags))
+	if exit, isExit := errors.AsType[*exec.ExitError](err); err != nil && (!isExit || exit.ExitCode() != exitNotCurrent) {
+		m.consortium.Fatalf("member configure: error=%v, expected exit status 0 or %d\n%s", err, exitNotCurrent, output)
+	}
+	m.setSignerMetricsPorts()
+}
+
+func (m *Member) getConfigureLine(flags string) string {
+	return "member configure --dir " + m.Name + " " + flags
+}
+
+func (m *Member) setSignerMetricsPorts() {
 	c := m.consortium
-	c.Run("member configure --dir " + m.Name + " " + flags)
 	for _, node := range m.Nodes {
 		path := node.Path + "/" + nodeconfig.SignerFileName
 		content, err := os.ReadFile(c.GetPath(path))
