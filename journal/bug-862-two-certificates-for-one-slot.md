@@ -8,4 +8,4 @@
 
 **Fix.** Finality applies first (FC-CERT-2, GRID-CERT-1). That order keeps a certificate on which signers may be locked; the other loses it.
 
-**Tests.** The vector `highest/finality_applies_first`, in versions 2 and 3. Of the programs of 4fd8e116, heron and coot fail the first and teal passes. `TestClientsAgreeAfterTwoCertificatesForOneSlot` runs the fuzzer's case.
+**Tests.** The vector `highest/finality_applies_first`, in versions 2 and 3. Of the programs of 4fd8e116, heron and coot fail the first and teal passes.

@@ -19,6 +19,8 @@ The second run leaves out 16 mutants: those of block building and topic parsing,
 
 Of the 3,348 cases of 4fd8e116, 28 now give another result, each by a rule of version 3: 20 encodings whose list limits grew, 4 ids of senders above 2^32, 2 blocks at slot 2^40 - 1, and 2 in which version 3 was the unsupported one.
 
+The fuzzer's first 77,000 cases with version 3 gave two findings, both older than it. One client overwrote its recent roots when asked for a proposal below its head's slot; the first three attempts at a vector passed on that client, because the fault needs a slot above 64. And all three clients disagreed with the executable spec, which lacked the exception of GOSSIP-OPERATION-2 for approvals that a key rotation has invalidated. Each now has a vector.
+
 **Size.** Over-limit lists would be up to 75 MB each. Inputs are therefore written as repeated segments, and large cases repeat one key, which nodes do not check at genesis. All 2,249 cases take 0.7 MB.
 
 **No caches.** Hashing of long lists and verification of many signatures are spread over the cores, because auditors replay 100,000-account states with this code. Neither keeps state between calls.

@@ -78,7 +78,7 @@ type Node struct {
 	// routes holds the accepted routes, whose sequence numbers ascend.
 	routes          map[slotAndGroup][]types.Route
 	previews        map[uint64][]types.Preview
-	operations      []types.Operation
+	operations      []types.SignedOperation
 	operationCounts map[slotAndAuthority]int
 	// accused is never pruned: once the finalized state has the conviction, GOSSIP-EVIDENCE-2 applies first.
 	accused map[uint64]bool

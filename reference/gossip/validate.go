@@ -166,35 +166,43 @@ func (n *Node) validateOperation(signed *types.SignedOperation) Verdict {
 	if _, err := consensus.DecodePayload(operation); err != nil {
 		return Verdict{Cause: cite("GOSSIP-OPERATION-1", err), IsRejected: true}
 	}
-	var sameAuthority []int
-	for index, pooled := range n.operations {
-		if ssz.HashTreeRoot(&pooled) == root {
+	checkNow := func(candidate types.SignedOperation) error {
+		return transition.CheckPooledOperation(n.Store.Chain, n.Store.GetHead().State, n.Store.GetClockSlot()+1, candidate)
+	}
+	hasSameRoot := func(pooled types.SignedOperation) bool { return ssz.HashTreeRoot(&pooled.Operation) == root }
+	if index := slices.IndexFunc(n.operations, hasSameRoot); index >= 0 {
+		// A key rotation can invalidate the pooled approvals, which must not keep out new ones.
+		if pooled := n.operations[index]; slices.Equal(pooled.Approvals, signed.Approvals) || checkNow(pooled) == nil {
 			return ignore("GOSSIP-OPERATION-2", rule.Duplicate, "operation=%s is pooled", root)
-		}
-		if getAuthority(pooled) == getAuthority(operation) {
-			sameAuthority = append(sameAuthority, index)
 		}
 	}
 	key := slotAndAuthority{n.Store.GetClockSlot(), getAuthority(operation)}
 	if n.operationCounts[key] >= maxOperationsPerSlot {
 		return ignore("GOSSIP-OPERATION-4", rule.RateLimited, "%d operations of this authority were accepted in slot=%d", maxOperationsPerSlot, key.slot)
 	}
-	if err := transition.CheckPooledOperation(n.Store.Chain, n.Store.GetHead().State, n.Store.GetClockSlot()+1, *signed); err != nil {
+	if err := checkNow(*signed); err != nil {
 		return Verdict{Cause: cite("GOSSIP-OPERATION-3", err)}
+	}
+	n.operations = slices.DeleteFunc(n.operations, hasSameRoot)
+	var sameAuthority []int
+	for index, pooled := range n.operations {
+		if getAuthority(pooled.Operation) == getAuthority(operation) {
+			sameAuthority = append(sameAuthority, index)
+		}
 	}
 	if len(sameAuthority) == maxOperationsPerAuthority {
 		n.operations = slices.Delete(n.operations, sameAuthority[0], sameAuthority[0]+1)
 	}
 	n.operationCounts[key]++
-	n.operations = append(n.operations, operation)
+	n.operations = append(n.operations, *signed)
 	return Verdict{}
 }
 
 // PruneOperations drops the pooled operations that have expired or whose nonce the head has passed.
 // Call it after changing the clock or the head through n.Store.
 func (n *Node) PruneOperations() {
-	n.operations = slices.DeleteFunc(n.operations, func(pooled types.Operation) bool {
-		return n.Store.GetClockSlot()+1 > pooled.ExpirySlot || transition.IsNonceUsed(&n.Store.GetHead().State.Core, pooled)
+	n.operations = slices.DeleteFunc(n.operations, func(pooled types.SignedOperation) bool {
+		return n.Store.GetClockSlot()+1 > pooled.Operation.ExpirySlot || transition.IsNonceUsed(&n.Store.GetHead().State.Core, pooled.Operation)
 	})
 }
 

@@ -206,6 +206,18 @@ func addOperationTopicCases(s *suite) {
 		s.importChain(n.Extend(n.Origin, 3, withOperations(revoke(1))))
 		s.publish("operation", revoke(1), "ignore:wrong_operation_nonce")
 	})
+	n.addScript("operation/new_approvals_after_a_key_rotation", 1, "GOSSIP-OPERATION-2", func(s script) {
+		rotated := n.applyOperation(n.Origin, 0, types.RotateMemberKey{Member: 1, PublicKey: n.Keys.NewEdKey()})
+		stale := n.BuildOperation(n.Origin.State, 1, types.RevokeCredential{})
+		renewed, forged := n.Approve(rotated.State, stale.Operation), n.ApproveAs(&types.State{}, stale.Operation, 1)
+		s.publish("operation", stale, "accept")
+		s.publish("operation", renewed, "ignore:duplicate")
+		s.importChain(rotated)
+		s.publish("operation", stale, "ignore:duplicate")
+		s.publish("operation", forged, "ignore:bad_approval_signature")
+		s.publish("operation", renewed, "accept")
+		s.publish("operation", stale, "ignore:duplicate")
+	})
 }
 
 func addEvidenceTopicCases(s *suite) {
