@@ -139,7 +139,7 @@ func (c *connection) printRegistry(table io.Writer, registry governance.Registry
 			fmt.Fprintf(table, "Member %d blocks debits of the accounts %v, and credits of %v.\n", member.Index, member.DebitBlocked, member.CreditBlocked)
 		}
 	}
-	fmt.Fprintf(table, "A slot's block has up to %d segments.\n", registry.SegmentLimit)
+	fmt.Fprintf(table, "The segment limit of a slot is %d.\n", registry.SegmentLimit)
 	fmt.Fprintf(table, "At slot %d: %d accounts hold %s. A block has up to %d transfers. Validator set %d; change pending: %t.\n",
 		registry.Slot, registry.AccountCount, c.formatMoney(registry.TotalSupply), registry.BlockLimit, registry.SetNumber, registry.IsChangePending)
 	fmt.Fprintf(table, "The next consortium operation has nonce %d and needs %d approvals.\n", registry.Nonce, registry.RequiredApprovals)

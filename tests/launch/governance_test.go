@@ -94,7 +94,7 @@ func (c *network) revokeTokens() {
 }
 
 func (c *network) changeParameters() {
-	c.expectOutput("governance status "+c.online, "has protocol version 2. No upgrade is scheduled.\n0 of the")
+	c.expectOutput("governance status "+c.online, "has protocol version 3. No upgrade is scheduled.\n0 of the")
 	c.ApplyOperation("limit", "set-block-limit --max-transfers-per-block 70", alder, birch, cedar)
 	c.expectOutput("governance status "+c.online, "A block has up to 70 transfers")
 	c.ApplyOperation("allowance", "set-account-allowance 0 --allowance 0", alder, birch, cedar)
