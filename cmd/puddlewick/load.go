@@ -55,6 +55,7 @@ func newLoadCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return f.runLoad(command) },
 	}
+	f.command = command
 	flags := command.Flags()
 	flags.StringVar(&f.devnetPath, "devnet", "", "`directory` of a development network or of a test deployment")
 	flags.Float64Var(&f.profile.Rate, "rate", 333, "transfers a second")
