@@ -58,11 +58,13 @@ func TestUpgradeKeepsDataAndFinality(t *testing.T) {
 	n.upgradeProtocol()
 	n.addNodeOfEachClient()
 	n.checkOldOutbox(payment)
-	finishRecording()
 	for index, client := range n.clients {
 		n.WaitUntil(fmt.Sprintf("node=%d has all history", index), func() bool { return n.getSyncStatus(index).EarliestSlot <= 1 })
-		n.checkHistory(index, saved)
 		n.Run("audit --network-dir net/network --node " + client.URL())
+	}
+	finishRecording() // It stops the signers, after which no audit is current.
+	for index := range n.clients {
+		n.checkHistory(index, saved)
 	}
 }
 

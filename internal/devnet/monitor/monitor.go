@@ -153,7 +153,7 @@ func (m *Monitor) measureRate(ctx context.Context, client *sdk.Client, config ty
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	headers, err := client.GetHeaders(ctx, types.NewPlainPosition(firstSlot), int(slotCount))
+	headers, err := client.GetHeaders(ctx, types.NewPlainPosition(firstSlot), int(slotCount)*types.MaxSegments)
 	if err != nil {
 		return 0, err
 	}

@@ -43,8 +43,12 @@ func (h *history) checkLinkFrame(frame Frame) error {
 			certificate, err := uncompressed.Compress()
 			return errors.Join(err, h.checkCertificate(certificate))
 		})
+	case kindPushedBlock:
+		return checkPayload(frame.Payload, h.checkPushedBlock)
+	case kindPing, kindPingAnswer:
+		return ssz.Unmarshal(frame.Payload, new(types.Ping))
 	default:
-		return fmt.Errorf("expected a kind in %d..%d", kindLinkState, kindAttendance)
+		return fmt.Errorf("expected a kind in %d..%d or %d..%d", kindLinkState, kindAttendance, kindPushedBlock, kindPingAnswer)
 	}
 }
 
@@ -54,6 +58,13 @@ func checkPayload[T any](payload []byte, checkValue func(T) error) error {
 		return err
 	}
 	return checkValue(value)
+}
+
+func (h *history) checkPushedBlock(block types.SignedBlock) error {
+	if root := block.Header.Root(); h.blocks[root] == nil {
+		return fmt.Errorf("block_root=%s, expected a signed block", root)
+	}
+	return nil
 }
 
 func (h *history) checkPointVote(uncompressed types.PointVote) error {

@@ -15,6 +15,8 @@ const (
 	kindCertificateRequest
 	kindSumRequest
 	kindAttendance
+
+	kindPushedBlock, kindPing, kindPingAnswer = 26, 27, 28
 )
 
 const linkBanSlots = 256
