@@ -25,6 +25,8 @@ const (
 	KindCertified       Kind = 44
 	KindNodeClock       Kind = 45
 	KindPeersAnswered   Kind = 46
+	KindSegmentRequest  Kind = 47
+	KindSegmentStatus   Kind = 48
 	KindSignerStatus    Kind = 49
 )
 
@@ -97,6 +99,12 @@ type NodeClock types.NodeClock
 // PeersAnswered reports that members with over a third of the stake have confirmed the node's clock since Attach (SERVE-12).
 type PeersAnswered struct{}
 
+// SegmentRequest asks for a segment that is not initial (SEGMENT-BUILD-1).
+type SegmentRequest types.SegmentRequest
+
+// SegmentStatus times a signer's segments (SEGMENT-STATUS-1).
+type SegmentStatus types.SegmentStatus
+
 // SignerStatus tells a node what the signer knows of the chain (SIGNER-STATUS-1).
 type SignerStatus types.SignerStatus
 
@@ -157,6 +165,12 @@ func (*PeersAnswered) FrameKind() Kind { return KindPeersAnswered }
 // FrameKind implements Message.
 func (*SignerStatus) FrameKind() Kind { return KindSignerStatus }
 
+// FrameKind implements Message.
+func (*SegmentRequest) FrameKind() Kind { return KindSegmentRequest }
+
+// FrameKind implements Message.
+func (*SegmentStatus) FrameKind() Kind { return KindSegmentStatus }
+
 // newMessage returns a zero message of the given kind, or nil for an unknown kind.
 func newMessage(kind Kind) Message {
 	switch kind {
@@ -196,6 +210,10 @@ func newMessage(kind Kind) Message {
 		return new(NodeClock)
 	case KindPeersAnswered:
 		return new(PeersAnswered)
+	case KindSegmentRequest:
+		return new(SegmentRequest)
+	case KindSegmentStatus:
+		return new(SegmentStatus)
 	case KindSignerStatus:
 		return new(SignerStatus)
 	default:

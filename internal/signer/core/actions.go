@@ -56,6 +56,18 @@ func (Stop) isAction()         {}
 
 func (c *Core) emit(action Action) { c.actions = append(c.actions, action) }
 
+// persistForSignature precedes a block or a block vote. A slot's later segments mostly leave the record as it is, and need no fsync.
+func (c *Core) persistForSignature() {
+	if c.protection.Record != c.storedRecord {
+		c.persistRecord(Persist{IsForSignature: true})
+	}
+}
+
+func (c *Core) persistRecord(action Persist) {
+	c.storedRecord, action.Record = c.protection.Record, c.protection.Record
+	c.emit(action)
+}
+
 func (c *Core) sendMessage(message direct.Message, recipients ...*connection) {
 	if len(recipients) > 0 {
 		c.emit(Send{Nodes: listNodeIndices(recipients), Message: message})

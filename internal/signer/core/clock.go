@@ -51,7 +51,7 @@ func (c *Core) isClockConfirmed() bool {
 
 // findFenceCertifiedPosition returns J of SIGNER-FENCE-1. It needs an agreed head.
 func (c *Core) findFenceCertifiedPosition(usable []*connection) types.Position {
-	return types.MaxPosition(c.agreedHead.JustifiedPosition, c.findReachedCertifiedPosition(usable))
+	return types.MaxPosition(c.agreedHead.JustifiedPosition, c.findReachedPosition(usable, (*connection).getCertifiedPosition))
 }
 
 func (conn *connection) handlePeersAnswered() {
@@ -94,7 +94,7 @@ func (c *Core) applyFence() {
 	}
 	c.protection.Merge(protection.ComputeFence(input))
 	c.isFenced, c.inheritedVoteSlot = true, c.protection.LastVoteSlot
-	c.emit(Persist{Record: c.protection.Record})
+	c.persistRecord(Persist{})
 	c.logger.Info("SIGNER-FENCE-1: fence set", "clock_slot", c.clockSlot, "last_block_slot", c.protection.LastBlockSlot,
 		"last_vote_slot", c.protection.LastVoteSlot, "lock_slot", c.protection.LockPosition.GetSlot())
 }

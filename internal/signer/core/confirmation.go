@@ -16,16 +16,22 @@ type publication struct {
 	header            direct.PublishHeader
 	root              types.Root
 	pendingConfirmers []*connection
+	builder           *connection
+	builtTimeMs       int64
 }
 
 func (c *Core) startConfirmation(p *proposal, block *types.Proposal, builder *connection) {
-	p.block, p.root = block, block.Manifest.Block.Root()
+	p.block, p.root, p.builtTimeMs = block, block.Manifest.Block.Root(), c.now.MonotonicMs
 	p.holders, p.pendingConfirmers, p.hasMismatch = []*connection{builder}, nil, false
 	if c.config.RequiredClients == 1 {
 		return
 	}
 	p.pendingConfirmers = filterConnections(c.connections, func(other *connection) bool { return other.list != builder.list && c.isUsable(other) })
-	p.deadlineMs = c.now.MonotonicMs + c.slotMs/6 + int64(block.Manifest.TransferCount/confirmedTransfersPerMs)
+	waitMs := c.slotMs / 6
+	if !p.isInitial() {
+		waitMs = c.schedule.scale(segmentConfirmationMs)
+	}
+	p.deadlineMs = c.now.MonotonicMs + waitMs + int64(block.Manifest.TransferCount/confirmedTransfersPerMs)
 	c.sendMessage(&direct.ConfirmRequest{Proposal: *block, Builder: builder.routeNode}, p.pendingConfirmers...)
 }
 
@@ -64,21 +70,27 @@ func (c *Core) advanceConfirmation(p *proposal) {
 	if len(c.listUsableConnections()) == 0 {
 		return // SIGNER-CLOCK-1: no node confirms the clock at the moment.
 	}
+	if c.isImportPending(p.plan.position) {
+		return
+	}
 	c.proposal = nil
 	header := &p.block.Manifest.Block.Header
 	isAllowed := c.protection.RecordBlock(protection.BlockID{Position: header.Position, Root: p.root}, header.ParentRoot)
 	if !isAllowed {
 		return
 	}
-	c.emit(Persist{Record: c.protection.Record, IsForSignature: true})
+	c.persistForSignature()
 	signed := c.signBlock(*p.block, p.holders)
 	c.activity.Blocks.recordSlot(p.slot)
-	c.logger.Info("signed block", "slot", p.slot, "root", p.root, "transfers", signed.Manifest.TransferCount,
+	c.logger.Info("signed block", "slot", p.slot, "view", header.Position.GetView(), "number", header.Position.GetNumber(), "root", p.root, "transfers", signed.Manifest.TransferCount,
 		"builder", c.describeNode(p.holders[0]), "is_confirmed", isConfirmed)
 	isDiverted := c.divertBlock(signed, p.holders)
 	if !isDiverted {
 		c.publishBlock(signed, p.holders)
-		c.publication = publication{header: direct.PublishHeader(signed.Manifest.Block.SignedHeader()), root: p.root, pendingConfirmers: p.pendingConfirmers}
+		c.publication = publication{
+			header: direct.PublishHeader(signed.Manifest.Block.SignedHeader()), root: p.root,
+			pendingConfirmers: p.pendingConfirmers, builder: p.holders[0], builtTimeMs: p.builtTimeMs,
+		}
 	}
 }
 

@@ -31,13 +31,16 @@ type connection struct {
 	// routeNode has the address in the node's Hello: the one that the signer dials may be private.
 	routeNode types.RouteNode
 
-	status         *direct.NodeStatus // the latest, or nil
-	statusTimeMs   int64
-	clock          *direct.NodeClock // the latest, or nil
-	clockTimeMs    int64
-	reports        []*report          // oldest first, at most maxReportCount
-	certified      []direct.Certified // oldest first, at most maxCertifiedCount
-	highestVersion uint64
+	status       *direct.NodeStatus // the latest, or nil
+	statusTimeMs int64
+	clock        *direct.NodeClock // the latest, or nil
+	clockTimeMs  int64
+	reports      []*report          // oldest first, at most maxReportCount
+	certified    []direct.Certified // oldest first, at most maxCertifiedCount
+	// segmentStatus is the latest, or zero.
+	segmentStatus       direct.SegmentStatus
+	segmentStatusTimeMs int64
+	highestVersion      uint64
 	// hasRoundTrip is set by PeersAnswered (SERVE-12), and answeredClockMs is the node's clock before that frame.
 	hasRoundTrip    bool
 	answeredClockMs uint64
@@ -145,6 +148,8 @@ func (c *Core) dispatchMessage(conn *connection, message direct.Message) error {
 		c.handleConfirmResponse(conn, message)
 	case *direct.ObservedVote:
 		return c.handleObservedVote(conn, (*types.PointVote)(message))
+	case *direct.SegmentStatus:
+		return c.handleSegmentStatus(conn, message)
 	case *direct.Certified:
 		return conn.addCertified(message)
 	default:
@@ -175,9 +180,13 @@ func (c *Core) handleStatus(conn *connection, status *direct.NodeStatus) error {
 	return nil
 }
 
-// getPeerSlot returns the node's peer_slot, advanced by the age of its status.
+// getPeerClockMs returns the node's peer_clock_ms, advanced by the age of its status.
+func (c *Core) getPeerClockMs(conn *connection) int64 {
+	return int64(conn.status.PeerClockMs) + c.now.MonotonicMs - conn.statusTimeMs
+}
+
 func (c *Core) getPeerSlot(conn *connection) int64 {
-	return c.config.Chain.SlotAt(int64(conn.status.PeerClockMs) + c.now.MonotonicMs - conn.statusTimeMs)
+	return c.config.Chain.SlotAt(c.getPeerClockMs(conn))
 }
 
 // findProblem returns why a node is not usable (SIGNER-NODES-1), or "" if it is.

@@ -1,4 +1,4 @@
-// Package core is the signer's decision logic (spec/signer.md). It performs no I/O, starts no
+// Package core is the signer's decision logic (spec/signer.md, spec/segments.md). It performs no I/O, starts no
 // goroutine and reads no clock, so that the program and a simulator drive the same code.
 //
 // The caller passes each event to a Handle method, and executes the returned actions in order.
@@ -47,6 +47,7 @@ type Core struct {
 	clockSlot  int64
 	actions    []Action
 	wakeTimeMs int64
+	schedule   schedule
 
 	lists []*failoverList
 	// connections is in ascending order of node index, with at most two for each list.
@@ -60,7 +61,11 @@ type Core struct {
 	startTimeMs int64
 
 	protection protection.State
-	isFenced   bool
+	// storedRecord is the latest that was persisted, or read at start-up.
+	storedRecord       protection.Record
+	lastVoteParentRoot types.Root
+	pacing             pacing
+	isFenced           bool
 	// inheritedVoteSlot is the highest slot in which an earlier process may have voted.
 	inheritedVoteSlot uint64
 	blockVotes        []*signedVote  // this process's votes of the last voteMemorySlots slots
@@ -89,12 +94,13 @@ func New(config Config, record protection.Record) *Core {
 		logger = slog.New(slog.DiscardHandler)
 	}
 	return &Core{
-		config:     config,
-		publicKey:  config.Key.PublicKey(),
-		logger:     logger,
-		slotMs:     int64(config.Chain.SlotDurationMs),
-		lists:      newFailoverLists(config.Nodes, int64(config.Chain.SlotDurationMs)),
-		protection: protection.NewState(record),
+		config:       config,
+		publicKey:    config.Key.PublicKey(),
+		logger:       logger,
+		slotMs:       int64(config.Chain.SlotDurationMs),
+		lists:        newFailoverLists(config.Nodes, int64(config.Chain.SlotDurationMs)),
+		protection:   protection.NewState(record),
+		storedRecord: record,
 
 		confirmedOffsetMs: distantPastMs,
 		lastVoteTimeMs:    distantPastMs,
@@ -157,6 +163,9 @@ func (c *Core) handleEvent(now Time, apply func()) []Action {
 	if c.isStopped {
 		return c.actions
 	}
+	usable := c.listUsableConnections()
+	c.updateSchedule(usable)
+	c.updatePacing(usable)
 	c.updateAgreement()
 	c.confirmClock()
 	c.applyFence()

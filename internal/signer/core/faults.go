@@ -69,7 +69,7 @@ func (c *Core) startEquivocation(first signedBlock) {
 	pending := &equivocation{first: first, builder: first.holders[0]}
 	c.faults.equivocation = pending
 	others := excludeConnection(c.listUsableConnections(), first.holders[0])
-	if len(others) == 0 {
+	if len(others) == 0 || !first.getHeader().Position.IsInitial() {
 		c.finishEquivocation(nil)
 		return
 	}
@@ -84,7 +84,7 @@ func (c *Core) handleFaultyBuildResponse(conn *connection, response *direct.Buil
 	}
 	var second *types.Proposal
 	for _, built := range response.Proposals {
-		if built.Manifest.Block.Header != *pending.first.getHeader() && c.checkManifest(&built.Manifest, response.Slot) == nil {
+		if built.Manifest.Block.Header != *pending.first.getHeader() && c.checkManifest(&built.Manifest, &proposal{slot: response.Slot}) == nil {
 			second = &built
 		}
 	}

@@ -5,11 +5,10 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/direct"
-	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// maxCertifiedCount reports are kept for each node. Only one for the current slot or the next can cause a lock.
+// maxCertifiedCount reports are kept for each node. Only one for the signer's latest vote can cause a lock.
 const maxCertifiedCount = 8
 
 func (conn *connection) addCertified(certified *direct.Certified) error {
@@ -33,36 +32,31 @@ func (conn *connection) getCertifiedPosition() types.Position {
 	return conn.certified[len(conn.certified)-1].Position
 }
 
-// findReachedCertifiedPosition returns the latest position that the required clients have each reached, so
-// that one client cannot raise the fence's lock above every real certificate.
-func (c *Core) findReachedCertifiedPosition(usable []*connection) (latest types.Position) {
+// findReachedPosition returns the latest position that the required clients have each reached, so that
+// one client cannot move it, such as the fence's lock above every real certificate.
+func (c *Core) findReachedPosition(usable []*connection, getPosition func(*connection) types.Position) (latest types.Position) {
 	for _, conn := range usable {
-		position := conn.getCertifiedPosition()
-		if c.hasRequiredClients(filterConnections(usable, func(other *connection) bool { return !other.getCertifiedPosition().IsBefore(position) })) {
+		position := getPosition(conn)
+		if c.hasRequiredClients(filterConnections(usable, func(other *connection) bool { return !getPosition(other).IsBefore(position) })) {
 			latest = types.MaxPosition(latest, position)
 		}
 	}
 	return latest
 }
 
-// lockEarly locks on the certificate of the latest vote (SIGNER-LOCK-1). After two thirds of the slot
-// the next proposer may lack that certificate, and the lock would refuse its block.
+// lockEarly locks on the certificate of the latest vote (SIGNER-LOCK-1).
 func (c *Core) lockEarly(usable []*connection) {
-	if len(c.blockVotes) == 0 {
+	voted := c.protection.LastVote
+	if c.now.MonotonicMs >= c.getLockDeadlineMs(voted.Position) {
 		return
 	}
-	data := &c.blockVotes[len(c.blockVotes)-1].Vote.Data
-	if 3*(c.now.UnixMs-c.config.Chain.SlotStartMs(data.Position.GetSlot())) >= 2*c.slotMs {
-		return
-	}
-	certified := direct.Certified{Position: data.Position, BlockRoot: data.BlockRoot}
-	witnesses := filterConnections(usable, func(conn *connection) bool { return slices.Contains(conn.certified, certified) })
+	witnesses := listCertifiers(usable, voted)
 	if !c.hasRequiredClients(witnesses) {
 		return
 	}
-	isLocked := c.protection.RecordEarlyLock(protection.BlockID{Position: certified.Position, Root: certified.BlockRoot})
+	isLocked := c.protection.RecordEarlyLock(voted)
 	if isLocked {
-		c.emit(Persist{Record: c.protection.Record, IsForSignature: true, IsEarlyLock: true})
+		c.persistRecord(Persist{IsForSignature: true, IsEarlyLock: true})
 		c.castFinalizeVote(usable, witnesses)
 	}
 }

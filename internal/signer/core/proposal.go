@@ -9,10 +9,12 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// proposal is the state of SIGNER-BLOCK-1 and SIGNER-BLOCK-2 for one slot. It is building while
+// proposal is the state of SIGNER-BLOCK-1 and SIGNER-BLOCK-2 for one block. It is building while
 // block is nil, and confirming otherwise.
 type proposal struct {
-	slot       uint64
+	slot uint64
+	// plan is zero for the slot's initial block.
+	plan       segmentPlan
 	deadlineMs int64
 	// asked are the connections that were asked to build; unanswered are those that still may answer.
 	asked, unanswered []*connection
@@ -21,35 +23,63 @@ type proposal struct {
 	// rejectedLists are the clients whose block was invalid or had a mismatch.
 	rejectedLists []*failoverList
 
-	block *types.Proposal
-	root  types.Root
+	block       *types.Proposal
+	root        types.Root
+	builtTimeMs int64
 	// holders have the block's body: the builder, then the nodes that confirmed it.
 	holders           []*connection
 	pendingConfirmers []*connection
 	hasMismatch       bool
 }
 
+func (p *proposal) isInitial() bool { return p.plan == segmentPlan{} }
+
+// getRequestID returns the slot field of the BuildResponse that answers p.
+func (p *proposal) getRequestID() uint64 {
+	if p.isInitial() {
+		return p.slot
+	}
+	return p.plan.position.Encode()
+}
+
 func (c *Core) getBuildTimeoutMs() int64 { return c.slotMs / 3 }
 
 func (c *Core) advanceProposal() {
-	if c.proposal != nil && (c.isExpired(c.proposal) || c.isProposalDue()) {
+	if c.proposal != nil && c.proposal.isInitial() && (c.isExpired(c.proposal) || c.isProposalDue()) {
 		c.logger.Warn("SIGNER-BLOCK-1: no block proposed", "slot", c.proposal.slot, "asked_nodes", len(c.proposal.asked),
 			"rejected_clients", len(c.proposal.rejectedLists))
 		c.proposal = nil
 	}
 	if c.isProposalDue() {
-		c.lastProposalSlot = uint64(c.clockSlot)
+		c.lastProposalSlot = uint64(c.schedule.slot)
 		if interval := c.getProposalInterval(); c.lastProposalSlot%interval == 0 {
 			c.proposal = &proposal{slot: c.lastProposalSlot}
 		} else {
 			c.logger.Warn("SIGNER-BLOCK-4: no block proposed, because recent blocks arrived after their slots", "slot", c.lastProposalSlot, "proposal_interval", interval)
 		}
 	}
+	if c.proposal == nil || !c.proposal.isInitial() {
+		c.followSegmentPlan()
+	}
 	if c.proposal != nil && c.proposal.block != nil {
 		c.advanceConfirmation(c.proposal)
 	}
-	if c.proposal != nil && c.proposal.block == nil {
+	switch {
+	case c.proposal == nil || c.proposal.block != nil:
+	case c.proposal.isInitial():
 		c.advanceBuild(c.proposal)
+	default:
+		c.requestSegment(c.proposal)
+	}
+}
+
+// followSegmentPlan discards the proposal of a segment that the signer may no longer sign, and starts the next.
+func (c *Core) followSegmentPlan() {
+	switch plan := c.planSegment(); {
+	case plan == segmentPlan{}:
+		c.proposal = nil
+	case c.proposal == nil || c.proposal.plan != plan:
+		c.proposal = &proposal{slot: plan.position.GetSlot(), plan: plan}
 	}
 }
 
@@ -63,11 +93,13 @@ func (c *Core) isExpired(p *proposal) bool {
 }
 
 func (c *Core) isProposalDue() bool {
-	if !c.isFenced || !c.isClockConfirmed() || c.clockSlot <= int64(c.protection.LastBlockSlot) || c.clockSlot == int64(c.lastProposalSlot) {
-		return false
-	}
+	slot := c.schedule.slot
+	return c.isFenced && c.isClockConfirmed() && slot > int64(c.protection.LastBlockSlot) && slot != int64(c.lastProposalSlot) && c.isProposalSlot(uint64(slot))
+}
+
+func (c *Core) isProposalSlot(slot uint64) bool {
 	return slices.ContainsFunc(c.connections, func(conn *connection) bool {
-		return c.isUsable(conn) && slices.Contains(conn.status.ProposalSlots, uint64(c.clockSlot))
+		return c.isUsable(conn) && slices.Contains(conn.status.ProposalSlots, slot)
 	})
 }
 
@@ -80,7 +112,7 @@ func (c *Core) advanceBuild(p *proposal) {
 		}
 	}
 	head := c.findProposalHead()
-	if c.clockSlot != int64(p.slot) || head == nil {
+	if c.schedule.slot != int64(p.slot) || head == nil {
 		return
 	}
 	builder := c.chooseBuilder(p, head)
@@ -102,7 +134,7 @@ func (c *Core) advanceBuild(p *proposal) {
 }
 
 // findProposalHead returns the header that a builder must have reported, or nil (SIGNER-BLOCK-1). With too
-// few clients for an agreement, one node's word suffices: a wrong block costs only this slot.
+// few clients for an agreement, one node's report suffices: a wrong block costs only this slot.
 func (c *Core) findProposalHead() *types.BlockHeader {
 	usable := c.listUsableConnections()
 	if len(usable) == 0 || c.hasRequiredClients(usable) {
@@ -131,7 +163,7 @@ func (c *Core) chooseBuilder(p *proposal, head *types.BlockHeader) *connection {
 func (c *Core) handleBuildResponse(conn *connection, response *direct.BuildResponse) {
 	c.handleFaultyBuildResponse(conn, response)
 	p := c.proposal
-	if p == nil || response.Slot != p.slot || !slices.Contains(p.unanswered, conn) || c.isExpired(p) {
+	if p == nil || response.Slot != p.getRequestID() || !slices.Contains(p.unanswered, conn) || c.isExpired(p) {
 		return
 	}
 	p.unanswered = excludeConnection(p.unanswered, conn)
@@ -143,7 +175,7 @@ func (c *Core) handleBuildResponse(conn *connection, response *direct.BuildRespo
 		return
 	}
 	block := &response.Proposals[0]
-	if err := c.checkManifest(&block.Manifest, p.slot); err != nil {
+	if err := c.checkManifest(&block.Manifest, p); err != nil {
 		c.logger.Warn("SIGNER-BLOCK-1: invalid block", "node", c.describeNode(conn), "error", err)
 		p.rejectedLists = append(p.rejectedLists, conn.list)
 		return
@@ -151,11 +183,16 @@ func (c *Core) handleBuildResponse(conn *connection, response *direct.BuildRespo
 	c.startConfirmation(p, block, conn)
 }
 
-func (c *Core) checkManifest(manifest *types.BlockManifest, slot uint64) error {
+func (c *Core) checkManifest(manifest *types.BlockManifest, p *proposal) error {
 	header := &manifest.Block.Header
 	position := header.Position
-	if position.Encode() >= types.MaxSlot || position.GetSlot() != slot || !position.IsInitial() || header.Proposer != c.config.GroupID {
-		return fmt.Errorf("position=%d proposer=%d, expected the initial block of slot=%d and %d", position, header.Proposer, slot, c.config.GroupID)
+	isRequested := position == p.plan.position && header.ParentRoot == p.plan.parent.Root
+	if p.isInitial() {
+		isRequested = position.Encode() < types.MaxSlot && position.GetSlot() == p.slot && position.IsInitial()
+	}
+	if !isRequested || header.Proposer != c.config.GroupID {
+		return fmt.Errorf("position=%d parent_root=%s proposer=%d, expected the block of request=%d and proposer=%d",
+			position, header.ParentRoot, header.Proposer, p.getRequestID(), c.config.GroupID)
 	}
 	if manifest.TransferCount > types.MaxTransfers {
 		return fmt.Errorf("transfer_count=%d, expected at most %d", manifest.TransferCount, types.MaxTransfers)

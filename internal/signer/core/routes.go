@@ -11,6 +11,8 @@ const (
 	maxRouteNodes = 3
 	// maxRouteLeadSlots is how far ahead forwarding nodes open their connections (FORWARD-2).
 	maxRouteLeadSlots = 2
+	// maxBackupLeadSlots replaces it with segments, where the next three slots' proposers are also backups (SEGMENT-ROUTE-1).
+	maxBackupLeadSlots = 4
 )
 
 // routeState is what has been published for one proposal slot.
@@ -34,7 +36,11 @@ func (c *Core) publishRoutes() {
 }
 
 func (c *Core) isRouteSlot(slot uint64) bool {
-	return slot < types.MaxSlot && c.clockSlot <= int64(slot) && int64(slot) <= max(c.clockSlot, 0)+maxRouteLeadSlots
+	leadSlots := int64(maxRouteLeadSlots)
+	if c.schedule.segmentLimit > 1 {
+		leadSlots = maxBackupLeadSlots
+	}
+	return slot < types.MaxSlot && c.clockSlot <= int64(slot) && int64(slot) <= max(c.clockSlot, 0)+leadSlots
 }
 
 func (c *Core) getRouteState(slot uint64) *routeState {

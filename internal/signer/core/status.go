@@ -27,6 +27,8 @@ type Status struct {
 	ClockSlot                int64
 	LockSlot, AgreedHeadSlot uint64
 	UsableClientCount        int
+	// BlockRoundMs and PacingDelayMs are R and G of SEGMENT-PACE-1.
+	BlockRoundMs, PacingDelayMs int64
 	// Problem says why the signer is not voting, and is empty if it is.
 	Problem string
 }
@@ -34,6 +36,7 @@ type Status struct {
 // GetStatus returns the state as of the last event.
 func (c *Core) GetStatus() Status {
 	status := Status{Activity: c.activity, ClockSlot: c.clockSlot, LockSlot: c.protection.LockPosition.GetSlot(), UsableClientCount: c.countClients(c.listUsableConnections())}
+	status.BlockRoundMs, status.PacingDelayMs = c.getBlockRoundMs(), c.getPacingDelayMs()
 	if c.agreedHead != nil {
 		status.AgreedHeadSlot = c.agreedHead.Position.GetSlot()
 	}

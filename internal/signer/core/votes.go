@@ -58,8 +58,8 @@ func (c *Core) isOfferPreferred(header, other *types.BlockHeader) bool {
 
 // mayVote implements SIGNER-VOTE-1 and SIGNER-CLOCK-1.
 func (c *Core) mayVote(header *types.BlockHeader) bool {
-	return header.Position.IsInitial() && protection.IsSlotSignable(header.Position.GetSlot(), c.clockSlot) &&
-		c.protection.CheckVote(header.Rank(), header.ParentRoot) == protection.Allowed
+	return protection.IsSlotSignable(header.Position.GetSlot(), c.clockSlot) &&
+		c.protection.CheckVote(header.Rank(), header.ParentRoot) == protection.Allowed && c.isVoteTimely(header)
 }
 
 // findNextOffer returns the preferred one of the agreed offers that the rules allow a vote for.
@@ -87,7 +87,8 @@ func (c *Core) signBlockVote(offer *direct.Offer, witnesses []*connection) {
 	if refusal != protection.Allowed {
 		panic(fmt.Sprintf("SIGNER-VOTE-1: refusal=%d for slot=%d, which findNextOffer allowed", refusal, offer.Header.Position.GetSlot()))
 	}
-	c.emit(Persist{Record: c.protection.Record, IsForSignature: true})
+	c.persistForSignature()
+	c.lastVoteParentRoot = offer.Header.ParentRoot
 	c.blockVotes = slices.DeleteFunc(c.blockVotes, func(signed *signedVote) bool { return c.isVoteForgotten(signed.Vote.Data.Position.GetSlot()) })
 	vote := types.Vote{Data: offer.Data, Commit: commit}
 	signed := c.signVote(vote, &offer.Header, witnesses)
@@ -132,7 +133,10 @@ func (c *Core) submitBlockVotes(usable []*connection) {
 			if reported.offer == nil || reported.isVoteSubmitted {
 				continue
 			}
-			for _, signed := range c.blockVotes {
+			first, _ := slices.BinarySearchFunc(c.blockVotes, reported.header.Position, func(signed *signedVote, position types.Position) int {
+				return signed.Vote.Data.Position.Compare(position)
+			})
+			for _, signed := range c.blockVotes[first:] {
 				if signed.Vote.Data == reported.offer.Data {
 					reported.isVoteSubmitted = true
 					c.submitVote(signed, conn)

@@ -1,0 +1,102 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+const (
+	blockRoundSampleCount    = 4
+	finalizeRoundSampleCount = 5
+	// pacingFactor times the finalize round's CPU time is about a segment's fixed cost, for which the machine then idles.
+	pacingFactor = 4
+	// maxUnfinalizedCount bounds the certificates that wait for a sample while nothing is finalized.
+	maxUnfinalizedCount = 64
+)
+
+// certification is an agreed Certified, with the monotonic time at which it became the highest.
+type certification struct {
+	protection.BlockID
+	timeMs int64
+}
+
+// pacing has the measurements of SEGMENT-PACE-1. The samples are oldest first.
+type pacing struct {
+	highest                         certification
+	unfinalized                     []certification
+	blockRoundsMs, finalizeRoundsMs []int64
+}
+
+func (c *Core) handleSegmentStatus(conn *connection, status *direct.SegmentStatus) error {
+	if status.SegmentLimit < 1 || status.SegmentLimit > types.MaxSegments {
+		return fmt.Errorf("SEGMENT-STATUS-1: segment_limit=%d, expected 1 to %d", status.SegmentLimit, types.MaxSegments)
+	}
+	conn.segmentStatus, conn.segmentStatusTimeMs = *status, c.now.MonotonicMs
+	return nil
+}
+
+func appendSample[T any](samples []T, sample T, maxCount int) []T {
+	return append(samples[max(len(samples)+1-maxCount, 0):], sample)
+}
+
+// updatePacing follows the highest agreed certificate. That is derived anew from the nodes' latest reports, so that a false one does not last.
+func (c *Core) updatePacing(usable []*connection) {
+	p := &c.pacing
+	finalized := c.findReachedPosition(usable, func(conn *connection) types.Position { return conn.segmentStatus.FinalizedPosition })
+	if highest := c.findHighestCertified(usable); highest != p.highest.BlockID {
+		isNew := highest.Position.IsAfter(p.highest.Position)
+		p.highest = certification{highest, c.now.MonotonicMs}
+		if isNew && highest == c.protection.LastVote {
+			p.blockRoundsMs = appendSample(p.blockRoundsMs, c.now.MonotonicMs-c.lastVoteTimeMs, blockRoundSampleCount)
+		}
+		if isNew && highest.Position.IsAfter(finalized) {
+			p.unfinalized = appendSample(p.unfinalized, p.highest, maxUnfinalizedCount)
+		}
+	}
+	p.unfinalized = slices.DeleteFunc(p.unfinalized, func(certified certification) bool {
+		isFinalized := !certified.Position.IsAfter(finalized)
+		if isFinalized {
+			p.finalizeRoundsMs = appendSample(p.finalizeRoundsMs, c.now.MonotonicMs-certified.timeMs, finalizeRoundSampleCount)
+		}
+		return isFinalized
+	})
+}
+
+func (c *Core) findHighestCertified(usable []*connection) (highest protection.BlockID) {
+	for _, conn := range usable {
+		for _, certified := range slices.Backward(conn.certified) {
+			block := protection.BlockID{Position: certified.Position, Root: certified.BlockRoot}
+			if block.Position.IsAfter(highest.Position) && c.hasRequiredClients(listCertifiers(usable, block)) {
+				highest = block
+			}
+		}
+	}
+	return highest
+}
+
+// listCertifiers returns those of connections that have lately reported the certificate of block.
+func listCertifiers(connections []*connection, block protection.BlockID) []*connection {
+	certified := direct.Certified{Position: block.Position, BlockRoot: block.Root}
+	return filterConnections(connections, func(conn *connection) bool { return slices.Contains(conn.certified, certified) })
+}
+
+// getBlockRoundMs returns R of SEGMENT-PACE-1.
+func (c *Core) getBlockRoundMs() int64 {
+	if len(c.pacing.blockRoundsMs) == 0 {
+		return c.schedule.scale(initialBlockRoundMs)
+	}
+	return slices.Max(c.pacing.blockRoundsMs)
+}
+
+// getPacingDelayMs returns G of SEGMENT-PACE-1: a multiple of the part of a finalize round that the links' delays do not explain.
+func (c *Core) getPacingDelayMs() int64 {
+	samples := slices.Sorted(slices.Values(c.pacing.finalizeRoundsMs))
+	if len(samples) == 0 {
+		return c.slotMs
+	}
+	return pacingFactor * max(0, samples[(len(samples)-1)/2]-2*c.schedule.roundTripMs)
+}

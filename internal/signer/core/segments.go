@@ -1,0 +1,133 @@
+package core
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// maxSegmentBuilderCount is the first builder and one of another client (SEGMENT-PROPOSE-1).
+const maxSegmentBuilderCount = 2
+
+// segmentPlan is a segment that is not initial, and that this signer may propose now. The zero value stands for none.
+type segmentPlan struct {
+	position types.Position
+	parent   protection.BlockID
+	// lastVote makes a later vote change the plan, which discards its proposal.
+	lastVote protection.BlockID
+}
+
+// planSegment returns the next segment of the signer's own block (SEGMENT-PROPOSE-1), or its view change (SEGMENT-VIEW-1).
+func (c *Core) planSegment() segmentPlan {
+	plan := segmentPlan{parent: c.pacing.highest.BlockID, lastVote: c.protection.LastVote}
+	if c.schedule.segmentLimit == 1 || c.schedule.slot < 1 || !c.isFenced || !c.isClockConfirmed() || plan.parent == (protection.BlockID{}) {
+		return segmentPlan{}
+	}
+	slot := uint64(c.schedule.slot)
+	isParentInSlot := plan.parent.Position.GetSlot() == slot
+	hasVotedForEarlierChild := c.protection.LastVoteSlot < slot && c.lastVoteParentRoot == plan.parent.Root
+	if plan.parent.Position.GetSlot() > slot || plan.lastVote != plan.parent && !hasVotedForEarlierChild {
+		return segmentPlan{}
+	}
+	if c.protection.LastBlockSlot >= slot {
+		if !isParentInSlot || c.protection.LastBlock != plan.parent || plan.parent.Position.GetNumber() >= c.schedule.segmentLimit {
+			return segmentPlan{}
+		}
+		plan.position = plan.parent.Position.GetSuccessor()
+		return plan
+	}
+	for view := getViewInSlot(plan.parent.Position, slot) + 1; view < types.ViewCount; view++ {
+		if c.isProposalSlot(slot + view) {
+			plan.position = types.NewSegmentPosition(slot, view, 1)
+			return plan
+		}
+	}
+	return segmentPlan{}
+}
+
+// getViewInSlot returns the view that a child of parent in slot continues.
+func getViewInSlot(parent types.Position, slot uint64) uint64 {
+	if parent.GetSlot() < slot {
+		return 0
+	}
+	return parent.GetView()
+}
+
+func isViewChange(position types.Position) bool {
+	return position.GetView() > 0 && position.GetNumber() == 1
+}
+
+// getViewTimeoutMs covers a proposer that is merely pacing itself, and gives each earlier backup its turn.
+func (c *Core) getViewTimeoutMs(position, parent types.Position) int64 {
+	step := int64(position.GetView()) - int64(getViewInSlot(parent, position.GetSlot()))
+	return 2*(c.getBlockRoundMs()+c.getPacingDelayMs()) + 3*c.schedule.intervalMs*step/2
+}
+
+// isSegmentDue reports whether the pacing delay and the interval allow the request of plan.
+func (c *Core) isSegmentDue(plan segmentPlan) bool {
+	if isViewChange(plan.position) {
+		return true // The node does the waiting, since only it knows whether a transfer is left out.
+	}
+	slotStartMs, intervalMs := c.getSlotStartMs(c.schedule.slot), c.schedule.intervalMs
+	nextIntervalMs := slotStartMs + (max(c.publication.builtTimeMs-slotStartMs, 0)/intervalMs+1)*intervalMs
+	return c.hasReached(max(c.pacing.highest.timeMs+c.getPacingDelayMs(), nextIntervalMs))
+}
+
+// requestSegment asks a node unless one is working on the request. It prefers the last builder, which is known to answer.
+func (c *Core) requestSegment(p *proposal) {
+	p.unanswered = filterConnections(p.unanswered, c.isUsable)
+	timeoutMs := c.getSlotEndMs(p.plan.position) - c.schedule.scale(voteMarginMs) - c.getBlockRoundMs() - c.getPacingDelayMs() - c.now.MonotonicMs
+	if len(p.unanswered) > 0 || len(p.asked) == maxSegmentBuilderCount || timeoutMs <= 0 || !c.isSegmentDue(p.plan) {
+		return
+	}
+	eligible := filterConnections(listCertifiers(c.listUsableConnections(), p.plan.parent), func(conn *connection) bool {
+		return !slices.ContainsFunc(p.asked, func(asked *connection) bool { return asked.list == conn.list })
+	})
+	if len(eligible) == 0 {
+		return
+	}
+	builder := eligible[max(slices.Index(eligible, c.publication.builder), 0)]
+	request := &direct.SegmentRequest{Position: p.plan.position, ParentRoot: p.plan.parent.Root, TimeoutMs: uint64(timeoutMs)}
+	if isViewChange(p.plan.position) {
+		request.WaitMs = uint64(c.getViewTimeoutMs(p.plan.position, p.plan.parent.Position))
+	}
+	p.asked, p.unanswered = append(p.asked, builder), append(p.unanswered, builder)
+	c.sendMessage(request, builder)
+}
+
+// isVoteTimely implements SEGMENT-VOTE-1, and step 2 of SEGMENT-VIEW-1, which keeps an early backup from displacing a working proposer.
+func (c *Core) isVoteTimely(header *types.BlockHeader) bool {
+	position := header.Position
+	if position.IsInitial() {
+		return true
+	}
+	if c.now.MonotonicMs >= c.getSlotEndMs(position)-c.schedule.scale(voteMarginMs) {
+		return false
+	}
+	if !isViewChange(position) {
+		return true
+	}
+	parent := c.pacing.highest
+	startMs := max(c.getSlotStartMs(int64(position.GetSlot())), c.lastVoteTimeMs, parent.timeMs)
+	return parent.Root == header.ParentRoot && c.hasReached(startMs+c.getViewTimeoutMs(position, parent.Position)) && !c.isImportPending(position)
+}
+
+// isImportPending reports whether a node is still receiving a block that the view change at position would orphan.
+func (c *Core) isImportPending(position types.Position) bool {
+	return isViewChange(position) && slices.ContainsFunc(c.listUsableConnections(), func(conn *connection) bool {
+		importing := conn.segmentStatus.ImportingPosition
+		return importing.IsAfter(c.protection.LastVote.Position) && importing.IsBefore(position) &&
+			!c.hasReached(conn.segmentStatusTimeMs+c.schedule.scale(importingLifetimeMs))
+	})
+}
+
+// getLockDeadlineMs returns the time after which the next proposer may lack the certificate of the
+// block at position, so that a lock on it would refuse the next block (SIGNER-LOCK-1, SEGMENT-VOTE-1).
+func (c *Core) getLockDeadlineMs(position types.Position) int64 {
+	if position.IsInitial() {
+		return c.getSlotEndMs(position) - c.slotMs/3
+	}
+	return c.getSlotEndMs(position) + c.schedule.scale(lockGraceMs)
+}

@@ -1,0 +1,250 @@
+package core
+
+import (
+	"slices"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/signer/signertest"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+const (
+	testSegmentLimit = 16
+	testIntervalMs   = testSlotMs / testSegmentLimit
+	// testRoundMs is the duration of each vote round, and testRoundTripMs explains all of it.
+	testRoundMs, testRoundTripMs = 50, 25
+	streamingSlot                = 19
+)
+
+// streamingHarness has three nodes of three clients that report a segment limit.
+type streamingHarness struct {
+	*harness
+	status          direct.SegmentStatus
+	finalizeRoundMs int64
+}
+
+// newStreamingHarness returns at the start of streamingSlot, with samples of both rounds. The signer's group proposes in proposalSlots.
+func newStreamingHarness(t *testing.T, finalizeRoundMs int64, proposalSlots ...uint64) *streamingHarness {
+	h := &streamingHarness{harness: newVotingHarness(t, 3, 3), finalizeRoundMs: finalizeRoundMs}
+	h.produceBlocks(2) // An upgrade is at a checkpoint boundary, here slot 16.
+	h.status = direct.SegmentStatus{SegmentLimit: testSegmentLimit, RoundTripMs: testRoundTripMs}
+	h.sendToAll(&h.status)
+	for slot := h.getSlot() + 1; slot < streamingSlot; slot++ {
+		h.advanceTo(slot, 0)
+		h.finalizeBlock(h.extendHead(types.NewSegmentPosition(slot, 0, 1)))
+	}
+	for _, node := range h.nodes {
+		node.proposalSlots = proposalSlots
+		node.build = func(slot uint64) *direct.BuildResponse {
+			return h.extendHead(types.NewSegmentPosition(slot, 0, 1)).NewBuildResponse()
+		}
+	}
+	h.advanceTo(streamingSlot, -1)
+	h.sendStatuses()
+	h.advanceTime(1)
+	return h
+}
+
+func (h *streamingHarness) advanceTo(slot uint64, offsetMs int64) {
+	h.advanceTime(h.config.Chain.SlotStartMs(slot) + offsetMs - h.timeMs)
+}
+
+func (h *streamingHarness) sendToAll(message direct.Message) {
+	for index := range h.nodes {
+		h.sendMessage(index, message)
+	}
+}
+
+func (h *streamingHarness) extendHead(position types.Position) *signertest.Block {
+	return h.head.ExtendAt(position, h.head.Header.Position, 0)
+}
+
+func (h *streamingHarness) extendHeadAt(view, number uint64) *signertest.Block {
+	return h.extendHead(types.NewSegmentPosition(streamingSlot, view, number))
+}
+
+// finalizeBlock imports block, and reports its certificate and its finality after one round each.
+func (h *streamingHarness) finalizeBlock(block *signertest.Block) {
+	h.head = block
+	h.importBlock(block, 0, 1, 2)
+	h.advanceTime(testRoundMs)
+	h.sendToAll(block.NewCertified())
+	h.advanceTime(h.finalizeRoundMs)
+	h.status.FinalizedPosition = block.Header.Position
+	h.sendToAll(&h.status)
+}
+
+func (h *streamingHarness) answerRequest(index int, block *signertest.Block) {
+	h.sendMessage(index, &direct.BuildResponse{Slot: block.Header.Position.Encode(), Proposals: block.NewBuildResponse().Proposals})
+}
+
+func (h *streamingHarness) requireLastRequest(index int, expected direct.SegmentRequest) {
+	h.t.Helper()
+	requests := listReceived[*direct.SegmentRequest](h.nodes[index])
+	if len(requests) == 0 {
+		h.t.Fatalf("node %d has no request, expected %+v", index, expected)
+	}
+	if actual := *requests[len(requests)-1]; actual != expected {
+		h.t.Fatalf("request=%+v, expected %+v", actual, expected)
+	}
+}
+
+func (h *streamingHarness) requireSigned(block *signertest.Block, expected bool) {
+	h.t.Helper()
+	isSigned := slices.ContainsFunc(h.logged, func(entry LogSignature) bool { return entry.Header != nil && entry.Header.Header == block.Header })
+	if isSigned != expected {
+		h.t.Fatalf("position=%v is_signed=%t, expected %t", block.Header.Position, isSigned, expected)
+	}
+}
+
+func (h *streamingHarness) requireVoted(block *signertest.Block, expected bool) {
+	h.t.Helper()
+	hasVoted := slices.ContainsFunc(h.listVotes(), func(signed *types.SignedVote) bool { return signed.Vote.Data.BlockRoot == block.Root })
+	if hasVoted != expected {
+		h.t.Fatalf("position=%v has_voted=%t, expected %t", block.Header.Position, hasVoted, expected)
+	}
+}
+
+func TestProposerRequestsOneSegmentInEachInterval(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs, streamingSlot)
+	h.requireSigned(h.extendHeadAt(0, 1), true)
+	h.finalizeBlock(h.extendHeadAt(0, 1))
+	for index := range int64(testSegmentLimit - 1) {
+		offsetMs := (index + 1) * testIntervalMs
+		h.advanceTo(streamingSlot, offsetMs-1)
+		requireCounts[*direct.SegmentRequest](h.harness, int(index), 0, 0)
+		h.advanceTime(1)
+		segment := h.extendHeadAt(0, uint64(index)+2)
+		timeoutMs := testSlotMs - offsetMs - testRoundMs - voteMarginMs
+		h.requireLastRequest(0, direct.SegmentRequest{Position: segment.Header.Position, ParentRoot: h.head.Root, TimeoutMs: uint64(timeoutMs)})
+		h.answerRequest(0, segment)
+		h.requireSigned(segment, true)
+		h.finalizeBlock(segment)
+		h.requireVoted(segment, true)
+	}
+	h.advanceTo(streamingSlot, testSlotMs-1)
+	requireCounts[*direct.SegmentRequest](h.harness, testSegmentLimit-1, 0, 0)
+}
+
+func TestSlowFinalizeRoundDelaysTheNextSegment(t *testing.T) {
+	const finalizeRoundMs = 300
+	h := newStreamingHarness(t, finalizeRoundMs, streamingSlot)
+	h.finalizeBlock(h.extendHeadAt(0, 1))
+	h.advanceTo(streamingSlot, testRoundMs+pacingFactor*(finalizeRoundMs-2*testRoundTripMs)-1)
+	requireCounts[*direct.SegmentRequest](h.harness, 0, 0, 0)
+	h.advanceTime(1)
+	requireCounts[*direct.SegmentRequest](h.harness, 1, 0, 0)
+}
+
+func TestNodeWithoutSegmentsLimitsTheSignerToInitialBlocks(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs, streamingSlot)
+	h.finalizeBlock(h.extendHeadAt(0, 1))
+	h.sendMessage(2, &direct.SegmentStatus{SegmentLimit: 1})
+	h.advanceTo(streamingSlot, testSlotMs-1)
+	requireCounts[*direct.SegmentRequest](h.harness, 0, 0, 0)
+}
+
+func TestSegmentIsRequestedFromOneOtherClient(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs, streamingSlot)
+	h.finalizeBlock(h.extendHeadAt(0, 1))
+	h.advanceTo(streamingSlot, testIntervalMs)
+	h.killNode(0)
+	requireCounts[*direct.SegmentRequest](h.harness, 1, 1, 0)
+	h.sendMessage(1, &direct.BuildResponse{Slot: h.extendHeadAt(0, 2).Header.Position.Encode()})
+	requireCounts[*direct.SegmentRequest](h.harness, 1, 1, 0)
+}
+
+func TestSegmentOnAnotherParentIsNotSigned(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs, streamingSlot)
+	sibling := h.head.ExtendAt(types.NewSegmentPosition(streamingSlot, 0, 1), h.head.Header.Position, 1)
+	h.finalizeBlock(h.extendHeadAt(0, 1))
+	h.advanceTo(streamingSlot, testIntervalMs)
+	segment := sibling.ExtendAt(types.NewSegmentPosition(streamingSlot, 0, 2), sibling.Header.Position, 0)
+	h.answerRequest(0, segment)
+	h.requireSigned(segment, false)
+	h.answerRequest(1, h.extendHeadAt(0, 2))
+	h.requireSigned(h.extendHeadAt(0, 2), true)
+}
+
+func TestLateSegmentGetsNoVote(t *testing.T) {
+	for offsetMs, expected := range map[int64]bool{testSlotMs - voteMarginMs - 1: true, testSlotMs - voteMarginMs: false} {
+		h := newStreamingHarness(t, testRoundMs)
+		h.finalizeBlock(h.extendHeadAt(0, 1))
+		h.advanceTo(streamingSlot, offsetMs)
+		h.importBlock(h.extendHeadAt(0, 2), 0, 1, 2)
+		h.requireVoted(h.extendHeadAt(0, 2), expected)
+	}
+}
+
+func TestLockOnASegmentEndsAfterTheGracePeriod(t *testing.T) {
+	for offsetMs, expected := range map[int64]bool{lockGraceMs - 1: true, lockGraceMs: false} {
+		h := newStreamingHarness(t, testRoundMs)
+		h.finalizeBlock(h.extendHeadAt(0, 1))
+		segment := h.extendHeadAt(0, 2)
+		h.importBlock(segment, 0, 1, 2)
+		h.advanceTo(streamingSlot+1, offsetMs)
+		h.sendToAll(segment.NewCertified())
+		if isLocked := h.core.protection.LockPosition == segment.Header.Position; isLocked != expected {
+			t.Errorf("offset_ms=%d is_locked=%t, expected %t", offsetMs, isLocked, expected)
+		}
+	}
+}
+
+func computeViewTimeoutMs(step int64) int64 { return 2*testRoundMs + 3*testIntervalMs*step/2 }
+
+func TestBackupContinuesASilentProposersBlock(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs, streamingSlot+2)
+	viewChange := h.extendHeadAt(2, 1)
+	h.requireLastRequest(0, direct.SegmentRequest{
+		Position: viewChange.Header.Position, ParentRoot: h.head.Root,
+		WaitMs: uint64(computeViewTimeoutMs(2)), TimeoutMs: testSlotMs - testRoundMs - voteMarginMs,
+	})
+	h.advanceTime(computeViewTimeoutMs(2))
+	h.answerRequest(0, viewChange)
+	h.requireSigned(viewChange, true)
+	h.finalizeBlock(viewChange)
+	h.requireVoted(viewChange, true)
+	h.advanceTime(testIntervalMs)
+	h.answerRequest(0, h.extendHeadAt(2, 2))
+	h.requireSigned(h.extendHeadAt(2, 2), true)
+}
+
+func TestBackupDiscardsItsViewChangeAfterAVote(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs, streamingSlot+1)
+	h.importBlock(h.extendHeadAt(0, 1), 0, 1, 2)
+	h.answerRequest(0, h.extendHeadAt(1, 1))
+	h.requireSigned(h.extendHeadAt(1, 1), false)
+}
+
+func TestVoterHoldsAnEarlyViewChange(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs)
+	h.finalizeBlock(h.extendHeadAt(0, 1))
+	viewChange := h.extendHeadAt(1, 1)
+	h.importBlock(viewChange, 0, 1, 2)
+	h.advanceTo(streamingSlot, testRoundMs+computeViewTimeoutMs(1)-1)
+	h.requireVoted(viewChange, false)
+	h.advanceTime(1)
+	h.requireVoted(viewChange, true)
+}
+
+func TestImportingBlockDelaysAViewChange(t *testing.T) {
+	backup, voter := newStreamingHarness(t, testRoundMs, streamingSlot+1), newStreamingHarness(t, testRoundMs)
+	viewChange := backup.extendHeadAt(1, 1)
+	for _, h := range []*streamingHarness{backup, voter} {
+		h.advanceTime(computeViewTimeoutMs(1))
+		h.status.ImportingPosition = h.extendHeadAt(0, 1).Header.Position
+		h.sendMessage(2, &h.status)
+	}
+	backup.answerRequest(0, viewChange)
+	voter.importBlock(viewChange, 0, 1, 2)
+	for _, step := range []struct {
+		durationMs int64
+		isExpired  bool
+	}{{importingLifetimeMs - 1, false}, {1, true}} {
+		backup.advanceTime(step.durationMs)
+		voter.advanceTime(step.durationMs)
+		backup.requireSigned(viewChange, step.isExpired)
+		voter.requireVoted(viewChange, step.isExpired)
+	}
+}
