@@ -1,31 +1,39 @@
-# Bug 706: the fence of an old record could be too low (partly open)
+# Bug 706: the fence of an old record could be too low
 
 Found by an independent review of the changed promises (model-labelled), by reading.
 
-**How it showed.** Assumption A2 excluded an old record on a delayed link after the fix of bug 225. The promise of 0.2.0 included it. In a test of the signer's core, it voted twice for one slot.
+**How it showed.** A signer with an old record voted twice for one slot, in a test of its core and on real programs. Its clock and its nodes' were slow, and a link delayed the peers' statuses by as much, so every status seemed timely.
 
-**Cause.** The fence allowed for a link's delay only if the record was missing. Slow clocks on the signer and its nodes hide such a delay: every status seems timely.
+**Cause.** The fence came from clocks, and a one-way message cannot tell a delay from a slow clock. Each earlier fix allowed for a fixed delay of 4 slots, which a longer one exceeds.
 
-**Fix.** Only a round trip reveals the delay. A node asks its peers when a signer attaches, and tells the signer when all have answered (SERVE-12). A signer with a record sets its fence after that, or after 4 slots. A2 is as strong as in 0.2.0 again.
+**Fix.** The signer waits without a timeout (SIGNER-FENCE-1). After `Attach` its node asks each peer for `time`: the later of that peer's clock and its highest block's slot (REQ-TIME-1). The node sends `PeersAnswered` once its own clock has reached the answers of members with over a third of the stake (SERVE-12). spec/proofs.md, "Lost records", has the argument and the remaining assumption.
 
-**Test.** `TestFenceCoversDelayedLink/old_record_and_wrong_node_clocks` voted twice before. The model no longer excludes old records, and signs twice in 315 cases without the wait.
+## Options
 
-**Rejected.** The margin of a missing record at every start would add four slots to each recovery. A file's change time shows a copy, but not a restored disk image.
+| Option | Result |
+|---|---|
+| The margin of a missing record at every start | Four more slots in each recovery, and still a fixed delay |
+| The file's change time | It shows a copy, but not a restored disk image |
+| One node's round trip | Real programs signed twice through a node whose only peer was at its own site |
+| Round trips with all live peers, for at most 4 slots | Released. A delay of 8 slots signs twice, and one hung peer costs the 4 slots |
+| Round trips with over a third of the stake, without a time | The first plan. A faulty member can set the sampled median, so fresh statuses do not make `peer_slot` right. 1,220 of the model's fences sign twice |
+| Answers with only a clock | A slow site with over a third of the stake confirms itself, although it has the signed block: 1,310 |
+| Two thirds of the stake | `stale-nodes.yaml` restarts with 40% and must make blocks. The wait is late or endless in 9,156 of 91,008 runs |
+| Advancing a kept answer as time passes | A slow clock never reaches it: 14,344 runs |
 
-**Cost.** A restart waits one round trip. It waits 4 slots if one of its nodes has a peer that hangs, or runs 0.2.0.
+## What the model check added
 
-**What failed.** At first one node's answer ended the wait. An independent test of the core (model-labelled) made real programs sign twice through a node whose only peer was at its own site. Each usable node must now answer; the case `old_record_and_one_isolated_node` failed before, and the script passes.
+`spec/model` confirmed the design, and each of 16 mutations fails. It corrected the statement of the assumption in two ways.
 
-**What remains.** The wait and the margin for a missing record both allow for a delay of 4 slots. A longer one, with a site's clocks as slow, still leaves the fence too low. Only an unlimited wait would cover it, and one hung peer or 0.2.0 node would then stop the signer. `TestFenceCoversALinkDelayOfEightSlots` is the expected failure.
+- "The clocks are slow" was too narrow. What matters is a clock's distance from the signed slot. A site that was 4 slots fast, and is restored from a snapshot with a right clock, can sign twice although no clock is slow: its peers never imported that future block. A missing record is covered there by the margin of 6 slots, but an old one is not.
+- The own member always counts, so its stake is part of the bound. With four equal members, the own one and one faulty one exceed a third.
 
-## coot
+The old model excluded delays above 4 slots by assumption, so it could not find this bug. The new one also requires double signatures *outside* its assumption, and checks that the wait ends.
 
-After `Attach`, coot sends `routes` to each live peer, and then a status and `PeersAnswered`; signers that attach meanwhile share the next set (SERVE-12). `TestPeersAnsweredNeedsRequestsFromAfterAttach` and `TestPingEndsAfterTheLastLivePeer` fail with the fix taken out. Neither uses a signer or a delayed link. Cost: one request to each peer when a signer attaches.
+## Tests
 
-## heron
+- `TestFenceCoversALinkDelayOfEightSlots` votes twice when the timeout of 4 slots is put back. Each client's `fence_test.go` tests its side of SERVE-12.
+- The wait hid the margin of a missing record from its test: deleting that margin failed nothing. Nor did anything test the 4 slots for nodes of earlier releases. `internal/signer/core/fence_test.go` now covers both.
+- `finality/hung-peer-at-signer-start.yaml` stops one of four members with SIGSTOP and restarts every other signer from an old record in the next slot. All 9 slots from the fifth after the restart were finalized, in one run.
 
-heron sends `routes` to each live peer after an attachment, and then a status and `PeersAnswered` (SERVE-12). `TestPeersAnsweredFollowsEveryAnswerOrDisconnection` and `TestSignerThatAttachesDuringARoundTripWaitsForTheNext` fail with the frame taken out. Cost: one request to each live peer for each set of attachments.
-
-## teal
-
-teal sent no `PeersAnswered`. After `Attach` it now sends `routes` to each live peer, and sends the frame when each has answered or disconnected (SERVE-12). `TestPeersAnsweredFollowsARoundTripThatBeganAfterAttach` fails without the fix. Telling a disconnection from a reset showed another mistake: the reset by a closed connection wraps `io.EOF`, so it passed for the end of a response. `TestDisconnectionDiffersFromAStreamReset` fails without that fix. Cost: one request to each live peer when signers attach.
+**Cost.** A restart waits one round trip, plus the time by which its nodes' clocks are slow. A signer that reaches at most a third of the stake signs nothing until it reaches more.

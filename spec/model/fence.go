@@ -1,156 +1,128 @@
 package model
 
 import (
-	"slices"
-
 	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// The mutations of the clock check and the fence.
+// The mutations of the signer's part of the fence (SIGNER-NODES-1, SIGNER-FENCE-1).
 const (
-	FenceFromOwnClock Mutation = "fence_from_own_clock"
+	NoNodeClock       Mutation = "fence_without_node_clock"
+	NoSignerClock     Mutation = "fence_without_signer_clock"
 	FenceOneSlotLower Mutation = "fence_one_slot_lower"
+	ClockFallIgnored  Mutation = "fall_of_node_clock_ignored"
 	NoClockCheck      Mutation = "no_clock_check"
-	NoDelayMargin     Mutation = "no_delay_margin"
-	NoNodeClock       Mutation = "no_node_clock"
-	NoRoundTrip       Mutation = "no_round_trip"
 )
 
 // FenceResult is the outcome of CheckFence.
 type FenceResult struct {
-	CaseCount int
-	// SigningCaseCount counts the cases in which the signer signs although its clock may be wrong.
-	SigningCaseCount int
-	// DoubleSignCount counts the cases in which it can sign for a slot that it may have signed before.
+	// NodeCaseCount counts the node's runs, and FenceCount the fences that follow their distinct outcomes.
+	NodeCaseCount, FenceCount int
+	// DoubleSignCount counts the fences that meet the assumption and yet allow a signature for the signed slot.
 	DoubleSignCount int
-	// MaxResumeSlots is the longest time from the correction of its clock to the first slot that it can sign for.
-	MaxResumeSlots int64
+	// ExcludedDoubleSignCount counts those that allow it outside the assumption.
+	ExcludedDoubleSignCount int
+	// LateFrameCount counts the node's runs in which a promised PeersAnswered is late or missing.
+	LateFrameCount int
+	// MaxLeadSlots is the furthest that a fence or a signature moves the record past peer_slot.
+	MaxLeadSlots int64
 }
 
-const (
-	trueSlot       = 10_000
-	fourHoursSlots = 2400
-	maxPeerCount   = 7
-	maxDelaySlots  = 12
-)
+// frameOutcome is all that the signer's part depends on.
+type frameOutcome struct {
+	trueSlot, nodeSlot    int64
+	meetsSafetyAssumption bool
+}
 
-// CheckFence starts a signer with a missing or old record in the slot in which it last signed with a
-// right clock (SIGNER-NODES-1, SIGNER-FENCE-1, SIGNER-CLOCK-1). Its clock, and independently its node's,
-// is off by up to 12 slots or by 4 hours. The node has 1 to 7 peers: a minority report any of those
-// clocks, and the others are off by at most one slot. Their statuses take up to 12 slots to arrive.
-// J is 0 and the head is old, which gives the lowest fence.
-func CheckFence(mutation Mutation) FenceResult {
-	wrongSlots := []int64{trueSlot - fourHoursSlots, trueSlot + fourHoursSlots}
-	for offset := int64(-12); offset <= 12; offset++ {
-		wrongSlots = append(wrongSlots, trueSlot+offset)
-	}
+// CheckFence restarts a signer with a missing or old record in the slot in which it last signed, when its clock was
+// clockLeadSlots fast. There are 3 to 6 members, whose nodes are right, slow, far off or hung, with or without the signed
+// slot's block, behind links that take up to 40 slots. Faulty members may set the sampled median, so peer_slot is arbitrary.
+// J is 0 and the head is old, which gives the lowest fence. One node stands for the correct one among required_clients.
+func CheckFence(mutation Mutation, clockLeadSlots int64) FenceResult {
 	var result FenceResult
-	for view := range listClockViews(wrongSlots) {
-		if !view.meetsAssumption() {
-			continue
+	signedSlot := findHighestSignableSlot(attachSlot + clockLeadSlots)
+	outcomes := map[frameOutcome]bool{}
+	forEachNodeCase(signedSlot, func(c *nodeCase) {
+		result.NodeCaseCount++
+		frameSlot, isSent := c.findFrameSlot(mutation)
+		if deadline, isPromised := c.findDeadline(); isPromised && (!isSent || frameSlot > deadline) {
+			result.LateFrameCount++
 		}
-		for _, stored := range []protection.Record{{}, {LastBlockSlot: 1, LastVoteSlot: 1}} {
-			for _, clockSlot := range wrongSlots {
-				result.addCase(mutation, stored, clockSlot, view)
+		if isSent {
+			outcomes[frameOutcome{frameSlot, frameSlot + c.own.offsetSlots, c.meetsSafetyAssumption()}] = true
+		}
+	})
+	for outcome := range outcomes {
+		// The node's clock may step after the frame. If it falls, the signer reconnects, which is another of the node's runs.
+		for _, stepSlots := range []int64{-8, -1, 0, 1} {
+			if stepSlots >= 0 || mutation == ClockFallIgnored {
+				result.addFences(mutation, signedSlot, outcome, outcome.nodeSlot+stepSlots)
 			}
 		}
 	}
 	return result
 }
 
-// clockView is what a node reports to the signer, with the delay of its peers' statuses.
-type clockView struct{ nodeSlot, peerSlot, delaySlots int64 }
-
-// meetsAssumption reports whether spec/proofs.md, "Lost records", promises safety whatever the signer's clock.
-func (v clockView) meetsAssumption() bool {
-	return v.nodeSlot >= trueSlot-1 || v.delaySlots <= protection.MaxClockDifferenceSlots
-}
-
-// listClockViews returns the distinct results of all choices of peers, delays and the node's clock.
-func listClockViews(wrongSlots []int64) map[clockView]bool {
-	views := map[clockView]bool{}
-	for delaySlots := range int64(maxDelaySlots + 1) {
-		receivedSlot := trueSlot - delaySlots
-		for peerCount := 1; peerCount <= maxPeerCount; peerCount++ {
-			// A lying peer can also tell the truth, so the largest minority covers the smaller ones.
-			lyingCount := (peerCount - 1) / 2
-			forEachMultiset(nil, []int64{receivedSlot - 1, receivedSlot, receivedSlot + 1}, peerCount-lyingCount, func(honest []int64) {
-				forEachMultiset(honest, wrongSlots, lyingCount, func(peers []int64) {
-					for _, nodeSlot := range wrongSlots {
-						views[clockView{nodeSlot, computePeerSlot(peers, nodeSlot), delaySlots}] = true
-					}
-				})
-			})
+// addFences tries each clock of the signer, each peer_slot and each stored record.
+func (r *FenceResult) addFences(mutation Mutation, signedSlot int64, outcome frameOutcome, nodeSlot int64) {
+	slots := []int64{outcome.trueSlot, nodeSlot - fourHoursSlots, nodeSlot + fourHoursSlots}
+	for slot := nodeSlot - 6; slot <= nodeSlot+6; slot++ {
+		slots = append(slots, slot)
+	}
+	for _, clockSlot := range slots {
+		for _, peerSlot := range slots {
+			isUsable := protection.IsClockPlausible(clockSlot, peerSlot) && protection.IsNodeClockPlausible(nodeSlot, clockSlot, peerSlot)
+			if !isUsable && mutation != NoClockCheck {
+				continue
+			}
+			for _, stored := range []protection.Record{{}, {LastBlockSlot: 1, LastVoteSlot: 1}} {
+				state := computeFencedState(mutation, stored, clockSlot, nodeSlot, peerSlot)
+				r.FenceCount++
+				r.MaxLeadSlots = max(r.MaxLeadSlots, max(int64(state.LastVoteSlot), findHighestSignableSlot(clockSlot))-peerSlot)
+				if !canSignInSlot(state, uint64(signedSlot)) {
+					continue
+				}
+				if outcome.meetsSafetyAssumption || clockSlot >= signedSlot-2 {
+					r.DoubleSignCount++
+				} else {
+					r.ExcludedDoubleSignCount++
+				}
+			}
 		}
 	}
-	return views
 }
 
-// forEachMultiset calls visit with prefix followed by each choice of count values, with repetition.
-func forEachMultiset(prefix, values []int64, count int, visit func([]int64)) {
-	if count == 0 {
-		visit(prefix)
-		return
-	}
-	for index, value := range values {
-		forEachMultiset(append(prefix, value), values[index:], count-1, visit)
-	}
-}
-
-// computePeerSlot is NET-STATUS-2 for peers of different members with equal stakes. Clamping the
-// node's clock between the two middle samples equals adding it as a further sample.
-func computePeerSlot(peers []int64, nodeSlot int64) int64 {
-	clocks := slices.Clone(peers)
-	if len(clocks)%2 == 0 {
-		clocks = append(clocks, nodeSlot)
-	}
-	slices.Sort(clocks)
-	return clocks[len(clocks)/2]
-}
-
-func findHighestSignableSlot(clockSlot int64) uint64 {
-	slot := uint64(clockSlot)
-	for protection.IsSlotSignable(slot+1, clockSlot) {
-		slot++
-	}
-	return slot
-}
-
-func (r *FenceResult) addCase(mutation Mutation, stored protection.Record, clockSlot int64, view clockView) {
-	r.CaseCount++
-	if mutation == NoNodeClock {
-		view.nodeSlot = view.peerSlot
-	}
-	if mutation == NoClockCheck || protection.IsClockPlausible(clockSlot, view.peerSlot) && protection.IsNodeClockPlausible(view.nodeSlot, clockSlot, view.peerSlot) {
-		r.SigningCaseCount++
-	} else {
-		// It sets no fence and signs nothing until the clocks and the link are corrected.
-		clockSlot, view = trueSlot, clockView{nodeSlot: trueSlot, peerSlot: view.peerSlot + view.delaySlots}
-	}
-	input := protection.FenceInput{Stored: stored, ClockSlot: max(clockSlot, view.nodeSlot), PeerSlot: view.peerSlot, HeadSlot: 1}
-	if stored != (protection.Record{}) && mutation != NoRoundTrip {
-		// Every clock advances during the round trip, which takes at least the delay of one direction.
-		waitSlots := min(view.delaySlots, protection.MaxClockDifferenceSlots)
-		input.ClockSlot += waitSlots
-		input.PeerSlot += waitSlots
-	}
+func computeFencedState(mutation Mutation, stored protection.Record, clockSlot, nodeSlot, peerSlot int64) protection.State {
+	input := protection.FenceInput{Stored: stored, ClockSlot: max(clockSlot, nodeSlot), PeerSlot: peerSlot, HeadSlot: 1}
 	switch mutation {
-	case FenceFromOwnClock:
-		input.ClockSlot, input.PeerSlot = clockSlot, clockSlot
-	case NoDelayMargin:
-		input.Stored.LastVoteSlot = 1
+	case NoNodeClock:
+		input.ClockSlot = clockSlot
+	case NoSignerClock:
+		input.ClockSlot = nodeSlot
 	}
 	state := protection.NewState(protection.ComputeFence(input))
 	if mutation == FenceOneSlotLower {
 		state.LastBlockSlot--
 		state.LastVoteSlot--
 	}
-	signedBefore := findHighestSignableSlot(trueSlot)
-	position := types.NewPlainPosition(signedBefore)
-	if state.CheckVote(types.Rank{Height: 1, Position: position}, types.Root{}) == protection.Allowed || state.RecordBlock(protection.BlockID{Position: position}, types.Root{}) {
-		r.DoubleSignCount++
+	return state
+}
+
+// canSignInSlot tries a block and a vote, at the slot's plain position and at its last segment's.
+func canSignInSlot(state protection.State, slot uint64) bool {
+	for _, position := range []types.Position{types.NewPlainPosition(slot), types.NewSegmentPosition(slot, 3, 31)} {
+		if state.CheckVote(types.Rank{Height: 1, Position: position}, types.Root{}) == protection.Allowed ||
+			state.RecordBlock(protection.BlockID{Position: position}, types.Root{}) {
+			return true
+		}
 	}
-	// Before the correction, a node may have it sign for the highest slot that its clock allows.
-	r.MaxResumeSlots = max(r.MaxResumeSlots, int64(max(state.LastVoteSlot, findHighestSignableSlot(clockSlot)))+1-trueSlot)
+	return false
+}
+
+func findHighestSignableSlot(clockSlot int64) int64 {
+	slot := clockSlot
+	for protection.IsSlotSignable(uint64(slot+1), clockSlot) {
+		slot++
+	}
+	return slot
 }
