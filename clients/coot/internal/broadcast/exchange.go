@@ -144,6 +144,22 @@ func (e *Exchange) ListIncomplete() (headers []*types.BlockHeader) {
 	return headers
 }
 
+// FindActivePosition returns the highest position of a block whose assembly has started or gained a part within maxAge, or zero.
+// hasIncomplete says whether any block lacks parts, however long it has been idle.
+func (e *Exchange) FindActivePosition(maxAge time.Duration) (position types.Position, hasIncomplete bool) {
+	defer e.lock()()
+	for _, current := range e.assemblies {
+		if current.isPreview() || current.isStopped {
+			continue
+		}
+		hasIncomplete = hasIncomplete || !current.IsComplete()
+		if e.clock.Elapsed() < current.progressAt+maxAge {
+			position = types.SelectLater(position, current.position)
+		}
+	}
+	return position, hasIncomplete
+}
+
 // StopRequests is called for a block that has failed or left the import queue. Its verified parts are still served.
 func (e *Exchange) StopRequests(root types.Root) {
 	defer e.lock()()

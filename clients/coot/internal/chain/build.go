@@ -68,6 +68,33 @@ func (c *Chain) PlanBlock(slot uint64) (*BuildPlan, error) {
 	return &BuildPlan{parent.GetUpgrade().GetInitialPosition(slot), entry, parent, makeOptional(selected)}, nil
 }
 
+// PlanSegment returns nil unless a group proposes at a position, which is not initial, on a parent whose state is in memory (SEGMENT-BUILD-1).
+// The plan has no certificate while the node lacks the parent's.
+func (c *Chain) PlanSegment(position types.Position, parentRoot types.Root, groupID uint64) *BuildPlan {
+	entry, parent := c.Tree.GetTreeEntry(parentRoot), c.States.findStateInMemory(parentRoot)
+	if entry == nil || parent == nil || position.IsInitial() {
+		return nil
+	}
+	if transition.CheckProposer(&entry.Header, parent.GetSchedule(c.Network), &types.BlockHeader{Position: position, Proposer: groupID}) != nil {
+		return nil
+	}
+	return &BuildPlan{position, entry, parent, makeOptional(c.FindCertificate(entry))}
+}
+
+// FindCertificate returns a verified certificate of a block, or nil.
+func (c *Chain) FindCertificate(entry *Entry) *types.Certificate {
+	certificates := c.ListCertificates()
+	if highest := c.GetView().Highest; highest != nil {
+		certificates = append(certificates, highest.Certificate)
+	}
+	for _, certificate := range certificates {
+		if data := &certificate.Data; data.BlockRoot == entry.Root && data.GetPosition() == entry.Header.Position && data.SetsRoot == entry.Header.SetsRoot {
+			return certificate
+		}
+	}
+	return nil
+}
+
 // BuildBlock returns an unsigned block with the valid items of candidates, and keeps its post-state for the import.
 func (c *Chain) BuildBlock(plan *BuildPlan, candidates *transition.Candidates) *types.Block {
 	candidates.Body.Certificates = plan.Certificates

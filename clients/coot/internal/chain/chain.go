@@ -16,6 +16,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/transition"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -248,6 +249,12 @@ func (c *Chain) GetBlockLimit() int { return c.Network.GetBlockLimit(&c.GetView(
 // GetSegmentLimit returns N by the head state.
 func (c *Chain) GetSegmentLimit() int {
 	return c.Network.GetSegmentLimit(&c.GetView().HeadState.StateCore)
+}
+
+// GetStreamDuration converts a timer by the head state's segment interval.
+func (c *Chain) GetStreamDuration(timer timing.StreamTimer) time.Duration {
+	fullMs := uint64(timing.StreamInterval.Milliseconds())
+	return time.Duration(timer) * time.Duration(min(c.Network.GetSegmentIntervalMs(&c.GetView().HeadState.StateCore), fullMs)) / time.Duration(fullMs)
 }
 
 // GetHeadSchedule returns the schedule of the head's children.

@@ -12,6 +12,13 @@ const (
 	KindPart          uint8 = 25
 )
 
+// The kinds of frames on a link, besides the grid's.
+const (
+	KindPushedBlock uint8 = iota + 26
+	KindPing
+	KindPingAnswer
+)
+
 // The kinds of frames on a signer's connection.
 const (
 	KindAttach uint8 = iota + 32
@@ -29,12 +36,13 @@ const (
 	KindCertified
 	KindNodeClock
 	KindPeersAnswered
-	KindSignerStatus uint8 = 49
+	KindSegmentRequest
+	KindSegmentStatus
+	KindSignerStatus
 )
 
 func isKnownKind(kind uint8) bool {
-	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= grid.KindAttendance ||
-		kind == KindPartRequest || kind == KindPart || kind >= KindAttach && kind <= KindPeersAnswered || kind == KindSignerStatus
+	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= KindPingAnswer || kind >= KindAttach && kind <= KindSignerStatus
 }
 
 // getFrameLimit returns the limit of a frame that the connection expects.
@@ -46,6 +54,8 @@ func getFrameLimit(kind uint8) int {
 		return 128 << 10
 	case KindPart:
 		return wire.PartFrameLimit
+	case KindPushedBlock:
+		return 2 << 20
 	case KindConfirmRequest, KindPublishBlock:
 		return 3 << 20
 	}

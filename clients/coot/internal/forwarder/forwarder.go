@@ -18,8 +18,13 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// Transfers are collected until flushTransferCount are waiting, or the slot is nearly over.
-const flushTransferCount = 1024
+const (
+	// Transfers are collected until flushTransferCount are waiting, or the slot is nearly over.
+	flushTransferCount = 1024
+	// Connections are opened for the routes up to leadSlots after the clock slot, or streamingLeadSlots (SEGMENT-FORWARD-1).
+	leadSlots          = 2
+	streamingLeadSlots = types.MaxView + 1
+)
 
 // Connection is a forwarding connection that is being dialled, is open or has failed. No method blocks.
 type Connection interface {
@@ -50,9 +55,9 @@ type Forwarder struct {
 	acceptedAt  atomic.Int64
 	outboxBytes atomic.Int64
 
-	// These belong to Step. outbox has the batches for window.Slot; every node of the route gets all of them.
+	// These belong to Step. outbox has the batches for window.Slot.
 	window                          pool.ForwardingWindow
-	outbox                          []wire.Frame
+	outbox                          outbox
 	nextFlushAt, nextRouteRequestAt time.Duration
 
 	mutex   sync.Mutex
@@ -69,9 +74,10 @@ type target struct {
 	openedAt time.Duration
 	// lastSlot is the latest slot for which the connection is needed.
 	lastSlot uint64
-	// sentCount frames of the outbox of sentSlot have been queued. Both belong to Step.
+	// sentCount frames of the outbox of sentSlot have been queued, in a backup's form if isBackup. These belong to Step.
 	sentSlot  uint64
 	sentCount int
+	isBackup  bool
 }
 
 // New returns a forwarder without connections.
@@ -87,7 +93,7 @@ func (f *Forwarder) NoteAcceptance() {
 
 // GetUsage reports the outbox.
 func (f *Forwarder) GetUsage() limits.Usage {
-	return limits.Usage{Name: "forwarding_outbox", Bytes: int(f.outboxBytes.Load()), LimitBytes: 2 * f.options.Chain.GetBlockLimit() * (types.SignedTransferBytes + 12)}
+	return limits.Usage{Name: "forwarding_outbox", Bytes: int(f.outboxBytes.Load()), LimitBytes: 4 * f.options.Chain.GetBlockLimit() * (types.SignedTransferBytes + 12)}
 }
 
 // Step sends what is due, and returns the time after which to call it again.
@@ -95,9 +101,13 @@ func (f *Forwarder) Step() time.Duration {
 	now, elapsed := f.options.Clock.Now(), f.options.Clock.Elapsed()
 	slot, hasQueue := f.config.GetNonNegativeSlot(now), f.options.Pool.CountQueued() > 0 || f.options.Chain.IsHalted() && f.options.Pool.HasLogEntries()
 	acceptedAt := time.Duration(f.acceptedAt.Load())
-	f.updateTargets(slot, hasQueue || acceptedAt > 0 && elapsed < acceptedAt+f.config.GetDuration(timing.RecentAcceptance))
+	isStreaming := f.options.Pool.IsStreaming()
+	if isStreaming && f.window.Slot != slot+1 {
+		hasQueue = hasQueue || len(f.options.Pool.ListContested()) > 0
+	}
+	f.updateTargets(slot, isStreaming, hasQueue || acceptedAt > 0 && elapsed < acceptedAt+f.config.GetDuration(timing.RecentAcceptance))
 	if f.window.Slot != slot+1 {
-		f.outbox = nil
+		f.outbox = outbox{}
 		f.outboxBytes.Store(0)
 	}
 	if !hasQueue {
@@ -107,7 +117,7 @@ func (f *Forwarder) Step() time.Duration {
 	offset := now.Sub(f.config.GetSlotStart(int64(slot)))
 	window := pool.ForwardingWindow{
 		Slot: slot + 1, IsLate: offset >= f.config.GetDuration(timing.ReserveOffset), IsHalted: f.options.Chain.IsHalted(),
-		IsResendDue: f.options.Chain.GetView().Head.Header.GetSlot() >= slot || offset >= f.config.GetDuration(timing.ResendOffset),
+		IsResendDue: isStreaming || f.options.Chain.GetView().Head.Header.GetSlot() >= slot || offset >= f.config.GetDuration(timing.ResendOffset),
 	}
 	wait := f.config.GetDuration(timing.ForwardingRedial)
 	for _, offsetSlots := range []timing.SlotTimer{timing.ResendOffset, timing.ForwardingLateOffset, timing.ReserveOffset, timing.Slot} {
@@ -115,73 +125,100 @@ func (f *Forwarder) Step() time.Duration {
 			wait = min(wait, remaining)
 		}
 	}
+	if isStreaming {
+		return min(wait, f.streamQueues(window))
+	}
 	receivers := f.listReceivers(window)
 	isUrgent := offset >= f.config.GetDuration(timing.ForwardingLateOffset)
 	switch {
 	case len(receivers) == 0:
 	case window != f.window || isUrgent && elapsed >= f.nextFlushAt || f.options.Pool.CountNewlyQueued() >= flushTransferCount:
-		f.fillOutbox(window)
+		f.fillOutbox(window, f.options.Pool.TakeUnsent(window), f.config.GetSegmentDuration(timing.ForwardingInterval))
 	case isUrgent:
 		wait = min(wait, f.nextFlushAt-elapsed)
 	}
 	for _, receiver := range receivers {
-		receiver.sendOutbox(window.Slot, f.outbox)
+		receiver.sendOutbox(window.Slot, &f.outbox, false)
 	}
 	return wait
 }
 
-func (f *Forwarder) fillOutbox(window pool.ForwardingWindow) {
+// fillOutbox delays the next flush by interval, if there are any transfers.
+func (f *Forwarder) fillOutbox(window pool.ForwardingWindow, transfers []types.SignedTransfer, interval time.Duration) {
 	f.window = window
-	for batch := range slices.Chunk(f.options.Pool.TakeUnsent(window), types.MaxBatchTransfers) {
-		payload := (&types.TransferBatch{Slot: window.Slot, Transfers: batch}).Encode()
-		f.outbox = append(f.outbox, wire.Frame{Kind: direct.KindTransferBatch, Payload: payload})
-		f.outboxBytes.Add(int64(len(payload)))
-		f.nextFlushAt = f.options.Clock.Elapsed() + f.config.GetSegmentDuration(timing.ForwardingInterval)
+	if len(transfers) > 0 {
+		f.outbox.addTransfers(window.Slot, transfers)
+		f.outboxBytes.Store(int64(f.outbox.byteCount))
+		f.nextFlushAt = f.options.Clock.Elapsed() + interval
 	}
 }
 
-func (t *target) sendOutbox(slot uint64, outbox []wire.Frame) {
-	if t.sentSlot != slot {
-		t.sentSlot, t.sentCount = slot, 0
+func (t *target) sendOutbox(slot uint64, batches *outbox, isBackup bool) {
+	// A backup that becomes a proposer lacks what its form of the batches left out.
+	if t.sentSlot != slot || t.isBackup && !isBackup && batches.isReduced {
+		t.sentCount = 0
 	}
-	for t.sentCount < len(outbox) && t.TrySend(outbox[t.sentCount]) {
+	t.sentSlot, t.isBackup = slot, isBackup
+	frames := batches.frames
+	if isBackup {
+		frames = batches.listBackupFrames()
+	}
+	for t.sentCount < len(frames) && (frames[t.sentCount].Payload == nil || t.TrySend(frames[t.sentCount])) {
 		t.sentCount++
 	}
 }
 
 // listReceivers returns the connections to the next proposer's nodes, and asks a peer for the route if there is none.
 // The node's own queues need no connection: its proposals read them directly.
-func (f *Forwarder) listReceivers(window pool.ForwardingWindow) (receivers []*target) {
+func (f *Forwarder) listReceivers(window pool.ForwardingWindow) []*target {
 	nodes := f.options.Validator.ListProposerNodes(window.Slot)
 	if window.IsHalted {
 		for _, signed := range f.options.Validator.ListRoutes(window.Slot, window.Slot) {
 			nodes = slices.Concat(nodes, signed.Route.Nodes)
 		}
 	}
-	now := f.options.Clock.Elapsed()
-	if len(nodes) == 0 && now >= f.nextRouteRequestAt {
+	if len(nodes) == 0 {
+		f.requestRoutes()
+	}
+	return f.appendTargets(nil, nodes, window.Slot)
+}
+
+func (f *Forwarder) requestRoutes() {
+	if now := f.options.Clock.Elapsed(); now >= f.nextRouteRequestAt {
 		f.nextRouteRequestAt = now + f.config.GetDuration(timing.RouteRequestInterval)
 		f.options.RequestRoutes()
 	}
+}
+
+// appendTargets appends the connections to the nodes of a slot's route that receivers lacks.
+func (f *Forwarder) appendTargets(receivers []*target, nodes []types.RouteNode, slot uint64) []*target {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, node := range nodes {
-		if node.PublicKey != f.options.OwnKey {
-			receivers = append(receivers, f.openTarget(node, window.Slot))
+		if node.PublicKey == f.options.OwnKey {
+			continue
+		}
+		if opened := f.openTarget(node, slot); !slices.Contains(receivers, opened) {
+			receivers = append(receivers, opened)
 		}
 	}
 	return receivers
 }
 
 // updateTargets dials ahead of time, and closes the connections that no current route names (FORWARD-2).
-func (f *Forwarder) updateTargets(slot uint64, isForwarding bool) {
-	routes := f.options.Validator.ListRoutes(slot+1, slot+2)
+func (f *Forwarder) updateTargets(slot uint64, isStreaming, isForwarding bool) {
+	firstSlot, lastSlot := slot+1, slot+leadSlots
+	if isStreaming {
+		firstSlot, lastSlot = slot, slot+streamingLeadSlots
+	}
+	routes := f.options.Validator.ListRoutes(firstSlot, lastSlot)
 	schedule := f.options.Chain.GetHeadSchedule()
 	isOwn := func(node types.RouteNode) bool { return node.PublicKey == f.options.OwnKey }
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, signed := range routes {
-		isProposer := signed.Route.GroupID == schedule.GetProposer(signed.Route.Slot).GroupID
+		route := &signed.Route
+		isProposer := route.GroupID == schedule.GetProposer(route.Slot).GroupID || isStreaming && route.GroupID == schedule.GetBackup(route.Slot)
 		for _, node := range signed.Route.Nodes {
 			if !isOwn(node) && (isForwarding && isProposer || slices.ContainsFunc(signed.Route.Nodes, isOwn)) {
 				f.openTarget(node, signed.Route.Slot)
@@ -189,7 +226,7 @@ func (f *Forwarder) updateTargets(slot uint64, isForwarding bool) {
 		}
 	}
 	for key, current := range f.targets {
-		if current.lastSlot < slot || current.lastSlot > slot+2 {
+		if current.lastSlot < slot || current.lastSlot > slot+streamingLeadSlots {
 			current.Close()
 			delete(f.targets, key)
 		}

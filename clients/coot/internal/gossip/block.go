@@ -31,13 +31,22 @@ func (v *Validator) ValidateOwnBlock(block *types.Block) (topic string, result R
 	return topic, v.acceptHeader(topic, &block.SignedBlock, func() types.Root { return block.ActualBodyRoot })
 }
 
+// ValidatePushedBlock validates frame 26 as on the topic block (SEGMENT-PUSH-1).
+func (v *Validator) ValidatePushedBlock(data []byte) Result {
+	signed, err := types.ViewBlock(data)
+	if err != nil {
+		return reject(err)
+	}
+	return v.validateBlock(topicPush, signed, func() *types.Block { return types.NewBlock(signed, data) })
+}
+
 // validateBlock calls hashBlock only after the cheap checks and the signature.
-func (v *Validator) validateBlock(signed *types.SignedBlock, hashBlock func() *types.Block) Result {
+func (v *Validator) validateBlock(topic string, signed *types.SignedBlock, hashBlock func() *types.Block) Result {
 	if len(signed.Body.Transfers) > types.PartTransfers {
 		return reject(types.Reject("GOSSIP-BLOCK-6", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", len(signed.Body.Transfers), types.PartTransfers))
 	}
 	getBlock := sync.OnceValue(hashBlock)
-	result := v.acceptHeader(TopicBlock, signed, func() types.Root { return getBlock().ActualBodyRoot })
+	result := v.acceptHeader(topic, signed, func() types.Root { return getBlock().ActualBodyRoot })
 	if result.Verdict == Accept {
 		importBlock, submitEvidence := v.host.QueueImport(getBlock()), result.Effect
 		result.Effect = func() {
@@ -165,7 +174,7 @@ func checkViewChange(header, head *types.BlockHeader) error {
 	return nil
 }
 
-// HasAcceptedBlock reports whether either topic has accepted a block.
+// HasAcceptedBlock reports whether either topic, or a push, has accepted a block.
 func (v *Validator) HasAcceptedBlock(root types.Root) bool {
 	return slices.ContainsFunc(v.headers.listItems(), func(accepted *acceptedHeader) bool { return accepted.root == root })
 }

@@ -55,3 +55,8 @@ func (v *Validator) validatePreview(signed *types.SignedPreview) Result {
 	v.host.HandlePreview(preview)
 	return Result{Verdict: Accept}
 }
+
+// HasPreview reports whether a preview of a slot has been accepted.
+func (v *Validator) HasPreview(slot uint64) bool {
+	return slices.ContainsFunc(v.previews.listItems(), func(accepted acceptedPreview) bool { return accepted.slot == slot })
+}

@@ -115,9 +115,14 @@ func (v *Validator) ListRoutes(firstSlot, lastSlot uint64) (routes []*types.Sign
 
 // ListProposerNodes returns the nodes in the route of a slot's proposer by the head state.
 func (v *Validator) ListProposerNodes(slot uint64) []types.RouteNode {
-	for _, signed := range v.ListRoutes(slot, slot) {
-		if signed.Route.GroupID == v.chain.GetHeadSchedule().GetProposer(slot).GroupID {
-			return signed.Route.Nodes
+	return v.ListGroupNodes(slot, v.chain.GetHeadSchedule().GetProposer(slot).GroupID)
+}
+
+// ListGroupNodes returns the nodes in a group's route for a slot.
+func (v *Validator) ListGroupNodes(slot, groupID uint64) []types.RouteNode {
+	for _, pooled := range v.routes.listItems() {
+		if pooled.Route.Slot == slot && pooled.Route.GroupID == groupID {
+			return pooled.Route.Nodes
 		}
 	}
 	return nil

@@ -22,6 +22,9 @@ const (
 	TopicVoteEvidence  = "vote_evidence"
 )
 
+// topicPush stands for frame 26 in the pool of headers, so that a pushed block is still accepted, and relayed, on the topic block.
+const topicPush = "push"
+
 // maxMessageAgeSlots is the age past which blocks are ignored and forgotten.
 const maxMessageAgeSlots = 32
 
@@ -118,7 +121,7 @@ func (v *Validator) Validate(topic string, data []byte) Result {
 		if err != nil {
 			return reject(err)
 		}
-		return v.validateBlock(signed, func() *types.Block { return types.NewBlock(signed, data) })
+		return v.validateBlock(topic, signed, func() *types.Block { return types.NewBlock(signed, data) })
 	case TopicManifest:
 		return validateDecoded(data, v.validateManifest)
 	case TopicPreview:
@@ -160,8 +163,8 @@ func (v *Validator) Expire() {
 func (v *Validator) GetUsage() []limits.Usage {
 	head := v.chain.GetView().HeadState
 	const slotCount = maxMessageAgeSlots + 6 // The clock tolerance is up to 5 slots.
-	// Each topic takes a header for each of a proposer's positions, and one more.
-	headerCount := 2 * (v.chain.GetSegmentLimit()*(types.MaxView+1) + 1)
+	// Each topic, and the push, takes a header for each of a proposer's positions, and one more.
+	headerCount := 3 * (v.chain.GetSegmentLimit()*(types.MaxView+1) + 1)
 	return []limits.Usage{
 		limits.CountUsage("gossip_blocks", len(v.headers.listItems()), slotCount*headerCount*min(len(head.Groups), committeesPerSlot*types.MaxProposerDraws), 336),
 		limits.CountUsage("routes", len(v.routes.listItems()), (maxRouteLeadSlots+1)*maxRouteGroupsPerSlot, 768),

@@ -31,7 +31,7 @@ const (
 type Handler interface {
 	IsReady() bool
 	HandleLinkState(origin grid.Origin, collectorPeriod uint64)
-	HandleLinkFrame(key types.EdKey, kind uint8, payload []byte)
+	HandleLinkFrame(origin grid.Origin, kind uint8, payload []byte)
 	HandleLinkClosed(origin grid.Origin)
 	// HandleCollectorPeriod is called with the period that this node announces.
 	HandleCollectorPeriod(period uint64)
@@ -166,7 +166,9 @@ func (m *Manager) Serve(accepted *direct.Conn, linkState []byte) error {
 	return m.runConnection(connection{Conn: accepted, openedAt: m.getTime()}, linkState)
 }
 
-func isLinkKind(kind uint8) bool { return kind >= grid.KindLinkState && kind <= grid.KindAttendance }
+func isLinkKind(kind uint8) bool {
+	return kind >= grid.KindLinkState && kind <= grid.KindAttendance || kind >= direct.KindPushedBlock && kind <= direct.KindPingAnswer
+}
 
 func (m *Manager) runConnection(current connection, linkState []byte) (err error) {
 	origin := grid.Origin{Key: current.Key, Member: current.GetMember()}
@@ -194,7 +196,7 @@ func (m *Manager) readFrame(current connection, origin grid.Origin) error {
 		return err
 	}
 	if kind != grid.KindLinkState {
-		m.handler.HandleLinkFrame(origin.Key, kind, payload)
+		m.handler.HandleLinkFrame(origin, kind, payload)
 		return nil
 	}
 	linkState, err := decodeLinkState(payload)
@@ -336,6 +338,21 @@ func (m *Manager) CloseAll(goodbye *types.Goodbye) {
 	for _, open := range m.listConnections() {
 		open.CloseWithGoodbye(goodbye)
 	}
+}
+
+// ListLinks returns the linked nodes, the selected ones first.
+func (m *Manager) ListLinks() []grid.Origin {
+	var selected, others []grid.Origin
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for key, current := range m.links {
+		if origin := (grid.Origin{Key: key, Member: current.entry.Member}); containsKey(m.members[origin.Member].selected, key) {
+			selected = append(selected, origin)
+		} else {
+			others = append(others, origin)
+		}
+	}
+	return append(selected, others...)
 }
 
 // CountLinks returns the number of linked nodes.

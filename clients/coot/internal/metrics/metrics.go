@@ -19,7 +19,8 @@ type Metrics struct {
 	Reorgs, ImportedBlocks, ImportedTransfers, FailedBlocks prometheus.Counter
 	ReceivedBlockBytes, ImportedBlockBytes, BannedPeers     prometheus.Counter
 	SentGridFrames, ReceivedGridFrames, GridVerifications   prometheus.Counter
-	ImportSeconds                                           prometheus.Histogram
+	ViewChanges, FullSlots                                  prometheus.Counter
+	ImportSeconds, SlotSegments, TransferFinalitySeconds    prometheus.Histogram
 
 	registry           *prometheus.Registry
 	gossipMessages     *prometheus.CounterVec
@@ -58,6 +59,15 @@ func New() *Metrics {
 		ReceivedBlockBytes: newCounter("puddlewick_received_block_bytes_total", "Block bytes from gossip and sync, duplicates included."),
 		ImportedBlockBytes: newCounter("puddlewick_imported_block_bytes_total", "Bytes of imported blocks."),
 		BannedPeers:        newCounter("puddlewick_banned_peers_total", "Peers banned under NET-SCORE-1."),
+		ViewChanges:        newCounter("puddlewick_view_changes_total", "Finalized view changes."),
+		FullSlots:          newCounter("puddlewick_full_slots_total", "Finalized slots that reached the block limit."),
+		SlotSegments: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "puddlewick_slot_segments", Help: "Segments of each closed slot that has a block.", Buckets: []float64{1, 2, 4, 8, 12, 16, 31},
+		}),
+		TransferFinalitySeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "puddlewick_transfer_finality_seconds", Help: "Time from an acknowledged transfer's first submission until it is finalized.",
+			Buckets: []float64{0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 7.5, 10, 20, 60, 300},
+		}),
 		ImportSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "puddlewick_block_import_seconds", Help: "Duration of the transition and its signature checks.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}),

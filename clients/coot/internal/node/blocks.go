@@ -24,7 +24,11 @@ func (n *core) SubmitBlock(block *types.Block) {
 	if topic == gossip.TopicManifest {
 		n.finishSubmission(topic, types.Encode(types.NewManifest(block)), result)
 	} else {
-		n.finishSubmission(topic, block.Encode(), result)
+		encoded := block.Encode()
+		if n.chain.GetSegmentLimit() > 1 && n.signers.FindBuiltBlock(block.Root) != nil && n.validator.HasAcceptedBlock(block.Root) {
+			n.pushBlock(encoded, pushedLinksPerMember)
+		}
+		n.finishSubmission(topic, encoded, result)
 	}
 	// Another of the signer's nodes may have gossiped the manifest first.
 	if result.Verdict == gossip.Accept || n.validator.HasAcceptedBlock(block.Root) {
@@ -48,13 +52,38 @@ func (n *core) HandleManifest(manifest *types.BlockManifest) {
 	if n.chain.IsKnown(types.ComputeRoot(&manifest.Block.Header)) {
 		return
 	}
+	defer n.noteImportingChange()
 	for _, block := range n.exchange.StartAssembly(manifest) {
 		n.HandleAssembledBlock(block)
 	}
 }
 
 // HandlePreview implements gossip.Host.
-func (n *core) HandlePreview(preview *types.Preview) { n.exchange.StartPreview(preview) }
+func (n *core) HandlePreview(preview *types.Preview) {
+	n.exchange.StartPreview(preview)
+	n.noteImportingChange()
+}
+
+func (n *core) noteImportingChange() {
+	if n.chain.GetSegmentLimit() > 1 {
+		n.signers.Signal.Notify()
+	}
+}
+
+// FindImportingPosition implements signerport.Node. A block that is gossiped whole has no manifest, and does not count.
+func (n *core) FindImportingPosition() (position types.Position, mayChange bool) {
+	position, mayChange = n.exchange.FindActivePosition(n.chain.GetStreamDuration(timing.AssemblyActivity))
+	position = types.SelectLater(position, n.imports.findLargePosition())
+	head := n.chain.GetView().Head.Header.Position
+	if position.IsAfter(head) {
+		return position, mayChange
+	}
+	slot := n.network.GetNonNegativeSlot(n.clock.Now())
+	if initial := types.NewSegmentPosition(slot, 0, 1); head.GetSlot() < slot && n.validator.HasPreview(slot) && len(n.chain.Tree.ListEntriesAt(initial)) == 0 {
+		return initial, mayChange
+	}
+	return types.Position{}, mayChange
+}
 
 func (n *core) verifyPreviews() time.Duration {
 	parts := n.exchange.TakePreviewParts(previewBatchParts)
@@ -81,7 +110,7 @@ func (n *core) QueueImport(block *types.Block) func() {
 	return func() {
 		defer finish()
 		defer n.exchange.StopRequests(block.Root)
-		if n.chain.Failures.FindFailure(block.Root) != nil {
+		if n.chain.IsKnown(block.Root) {
 			return
 		}
 		if err := n.chain.Import(block); err != nil {
@@ -94,7 +123,7 @@ func (n *core) QueueImport(block *types.Block) func() {
 func (n *core) waitUntil(condition func() bool, timeout time.Duration) {
 	deadline := n.clock.Elapsed() + timeout
 	for {
-		changed := n.imports.getChangeSignal()
+		changed := n.imports.ended.GetSignal()
 		if condition() || !n.clock.Wait(changed, deadline-n.clock.Elapsed()) {
 			return
 		}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/metrics"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/roundtrip"
 	"puddlewick.example/puddlewick/clients/coot/internal/serve"
 	"puddlewick.example/puddlewick/clients/coot/internal/signerport"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
@@ -46,10 +48,14 @@ type environment interface {
 	Publish(topic string, data []byte) error
 	SetSubscribed(isSubscribed bool) error
 	BroadcastStatus()
-	BroadcastStatusIfNoneSent()
+	SendStatusToNextPeer()
+	// CompleteStatuses is for the peers that have had no status in this slot, or none with the head.
+	CompleteStatuses(headRoot types.Root)
 	// CheckConnections is called when the sync state has changed.
 	CheckConnections()
 
+	// ListLinks has the selected links first.
+	ListLinks() []grid.Origin
 	SendLinkFrame(key types.EdKey, frame wire.Frame)
 	BanLink(origin grid.Origin, cause error)
 	ReportSilentLink(key types.EdKey)
@@ -85,21 +91,23 @@ type coreOptions struct {
 // core is the part of a node that has no disk, socket or goroutine of its own, so that a simulation can run it.
 type core struct {
 	coreOptions
-	chain     *chain.Chain
-	pool      *pool.Pool
-	validator *gossip.Validator
-	exchange  *broadcast.Exchange
-	votes     *voteService
-	proposer  *proposer
-	syncer    *syncer.Syncer
-	server    *serve.Server
-	signers   *signerport.Port
-	forwarder *forwarder.Forwarder
-	metrics   *metrics.Metrics
-	events    api.Events
-	imports   importTracker
+	chain      *chain.Chain
+	pool       *pool.Pool
+	validator  *gossip.Validator
+	exchange   *broadcast.Exchange
+	votes      *voteService
+	proposer   *proposer
+	syncer     *syncer.Syncer
+	server     *serve.Server
+	signers    *signerport.Port
+	forwarder  *forwarder.Forwarder
+	metrics    *metrics.Metrics
+	events     api.Events
+	imports    importTracker
+	roundTrips *roundtrip.Meter
+	pushes     pushLimiter
 
-	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal limits.Signal
+	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal, pingSignal limits.Signal
 
 	// Each of these belongs to one task.
 	lastSlot     int64
@@ -114,7 +122,7 @@ func newCore(options coreOptions) (n *core, err error) {
 	n = &core{
 		coreOptions: options, metrics: metrics.New(), lastSlot: math.MinInt64,
 		stateSignal: limits.NewSignal(), backfillSignal: limits.NewSignal(), maintenanceSignal: limits.NewSignal(),
-		slotSignal: limits.NewSignal(), forwardSignal: limits.NewSignal(),
+		slotSignal: limits.NewSignal(), forwardSignal: limits.NewSignal(), pingSignal: limits.NewSignal(),
 	}
 	chainOptions := options.chainOptions
 	chainOptions.Clock, chainOptions.Logger, chainOptions.Observer = n.clock, n.logger, n
@@ -128,6 +136,7 @@ func newCore(options coreOptions) (n *core, err error) {
 	n.pool = pool.New(n.chain, n.clock, n.heldLog, n.poolLimit)
 	n.validator = gossip.NewValidator(n.chain, n.clock, n)
 	n.exchange = broadcast.New(&n.network.Config, n.clock, rand.New(rand.NewPCG(random.Uint64(), random.Uint64())))
+	n.roundTrips = roundtrip.New(&n.network.Config, n.clock, n.member, rand.New(rand.NewChaCha8(sha256.Sum256(options.seed[:]))))
 	n.votes = newVoteService(n, rand.New(random))
 	n.proposer = &proposer{node: n, signal: limits.NewSignal()}
 	n.signers = signerport.New(n.chain, n.clock, n, n.member, n.logger)
@@ -139,6 +148,13 @@ func newCore(options coreOptions) (n *core, err error) {
 		Chain: n.chain, Clock: n.clock, Pool: n.pool, Validator: n.validator, OwnKey: n.getPublicKey(),
 		Dial: n.DialForwarding, RequestRoutes: func() { n.StartJob(n.requestRoutes) }, Signal: n.forwardSignal,
 	})
+	n.pool.HandleVerified = n.signers.BuildInputs.Notify
+	n.pool.HandleQueued = func() {
+		n.signers.BuildInputs.Notify()
+		if n.pool.IsStreaming() {
+			n.forwardSignal.Notify()
+		}
+	}
 	n.server = &serve.Server{Chain: n.chain, Clock: n.clock, OpenCheckpointSync: n.syncer.OpenCheckpointSync, ListRoutes: func() []*types.SignedRoute {
 		return n.validator.ListRoutes(n.network.GetNonNegativeSlot(n.clock.Now()), types.MaxSlot)
 	}}
@@ -178,6 +194,8 @@ func (n *core) listTasks() []task {
 		{n.exchange.Signal, n.exchange.Step},
 		{n.exchange.PreviewSignal, n.verifyPreviews},
 		{n.forwardSignal, n.forwarder.Step},
+		{n.pool.CandidateSignal, n.pool.VerifyStreamedCandidates},
+		{n.pingSignal, n.sendPings},
 		{n.signers.Signal, n.signers.Step},
 		{n.syncer.Signal, func() time.Duration { return n.syncer.Step(n.ctx) }},
 		{n.backfillSignal, func() time.Duration {
@@ -198,14 +216,14 @@ func (n *core) runTick() time.Duration {
 	n.syncer.Tick()
 	if slot != n.lastSlot {
 		n.lastSlot = slot
-		for _, signal := range []limits.Signal{n.signers.Signal, n.forwardSignal, n.proposer.signal, n.maintenanceSignal, n.slotSignal} {
+		for _, signal := range []limits.Signal{n.signers.Signal, n.forwardSignal, n.proposer.signal, n.maintenanceSignal, n.slotSignal, n.pingSignal} {
 			signal.Notify()
 		}
 		isReady := n.IsReady()
 		n.votes.applyEvent(func(votes *grid.Pool) { votes.HandleSlot(isReady) })
 	}
 	if offset >= 2*tickDuration {
-		n.BroadcastStatusIfNoneSent()
+		n.CompleteStatuses(n.chain.GetView().Head.Root)
 	}
 	if progress := n.syncer.GetProgress(); progress.Phase != "none" && n.clock.Elapsed() >= n.lastLogAt+progressLogInterval {
 		n.lastLogAt = n.clock.Elapsed()

@@ -24,14 +24,23 @@ import (
 // simulatedEnvironment implements environment on a simulation.Host.
 type simulatedEnvironment struct {
 	scheduler
-	core        *core
-	peers       []simulation.Peer
-	cancel      context.CancelFunc
-	statuses    map[int]*wire.PeerStatus // nil for a connected peer without a status.
-	established map[int]bool
-	statusSlot  int64
-	topics      []string
+	core         *core
+	peers        []simulation.Peer
+	cancel       context.CancelFunc
+	statuses     map[int]*wire.PeerStatus // nil for a connected peer without a status.
+	established  map[int]bool
+	sentStatuses map[int]sentStatus
+	statusCount  int
+	links        []grid.Origin
+	topics       []string
 }
+
+type sentStatus struct {
+	slot     int64
+	headRoot types.Root
+}
+
+func (e *simulatedEnvironment) ListLinks() []grid.Origin { return e.links }
 
 func (e *simulatedEnvironment) findPeer(key types.EdKey) int {
 	return slices.IndexFunc(e.peers, func(peer simulation.Peer) bool { return peer.PublicKey == key })
@@ -96,6 +105,7 @@ func (e *simulatedEnvironment) SetSubscribed(isSubscribed bool) error {
 
 func (e *simulatedEnvironment) sendStatus(peer int) {
 	status := e.core.GetStatus()
+	e.sentStatuses[peer] = sentStatus{e.core.getClockSlot(), types.ComputeRoot(&status.Head)}
 	if !status.IsReady && e.core.HasSyncedMarker() {
 		e.host.SendSynced(peer)
 	}
@@ -106,15 +116,23 @@ func (e *simulatedEnvironment) sendStatus(peer int) {
 }
 
 func (e *simulatedEnvironment) BroadcastStatus() {
-	e.statusSlot = e.core.getClockSlot()
 	for _, peer := range slices.Sorted(maps.Keys(e.statuses)) {
 		e.sendStatus(peer)
 	}
 }
 
-func (e *simulatedEnvironment) BroadcastStatusIfNoneSent() {
-	if e.statusSlot != e.core.getClockSlot() {
-		e.BroadcastStatus()
+func (e *simulatedEnvironment) SendStatusToNextPeer() {
+	if peers := slices.Sorted(maps.Keys(e.statuses)); len(peers) > 0 {
+		e.statusCount++
+		e.sendStatus(peers[e.statusCount%len(peers)])
+	}
+}
+
+func (e *simulatedEnvironment) CompleteStatuses(headRoot types.Root) {
+	for _, peer := range slices.Sorted(maps.Keys(e.statuses)) {
+		if e.sentStatuses[peer] != (sentStatus{e.core.getClockSlot(), headRoot}) {
+			e.sendStatus(peer)
+		}
 	}
 }
 

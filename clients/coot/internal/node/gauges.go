@@ -45,6 +45,7 @@ func (n *node) readSamples() ([]metrics.Sample, []limits.Usage) {
 	add("puddlewick_gossip_subscriptions", "Subscribed topics.", float64(n.peers.CountSubscriptions()))
 	add("puddlewick_pending_transfers", "Queued transfers.", float64(parts.pool.CountQueued()))
 	add("puddlewick_grid_links", "Nodes to which the grid has a link.", float64(n.links.CountLinks()))
+	add("puddlewick_round_trip_seconds", "Round trip to members with two thirds of the stake.", float64(parts.GetRoundTripMs())/1000)
 	add("puddlewick_voting_stake_ratio", "Share of the weaker set's stake that is not absent.", summary.GetVotingRatio())
 	add("puddlewick_credential_expiry_timestamp_seconds", "Expiry of the credential that the node presents.", float64(n.identity.GetCredential().Credential.ExpiryTime))
 	add("puddlewick_live_heap_bytes", "Heap that survived the last garbage collection.", float64(heaplimit.GetLiveBytes()))

@@ -30,8 +30,8 @@ func estimateQueuedBytes(blocks ...*types.Block) (byteCount int) {
 type importTracker struct {
 	mutex   sync.Mutex
 	running []*types.Block
-	// changed is closed and replaced when an import ends.
-	changed chan struct{}
+	// ended is notified when an import ends.
+	ended limits.Broadcast
 }
 
 func (t *importTracker) startImport(block *types.Block) (finish func()) {
@@ -43,10 +43,7 @@ func (t *importTracker) startImport(block *types.Block) (finish func()) {
 		defer t.mutex.Unlock()
 		index := slices.Index(t.running, block)
 		t.running = slices.Delete(t.running, index, index+1)
-		if t.changed != nil {
-			close(t.changed)
-			t.changed = nil
-		}
+		t.ended.Notify()
 	}
 }
 
@@ -56,6 +53,18 @@ func (t *importTracker) isRunning(root types.Root) bool {
 	return slices.ContainsFunc(t.running, func(block *types.Block) bool { return block.Root == root })
 }
 
+// findLargePosition returns the highest position of a block that has more than one part, or zero.
+func (t *importTracker) findLargePosition() (position types.Position) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, block := range t.running {
+		if len(block.Body.Transfers) > types.PartTransfers {
+			position = types.SelectLater(position, block.Header.Position)
+		}
+	}
+	return position
+}
+
 func (t *importTracker) listHeaders() (headers []*types.BlockHeader) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -63,16 +72,6 @@ func (t *importTracker) listHeaders() (headers []*types.BlockHeader) {
 		headers = append(headers, new(block.Header))
 	}
 	return headers
-}
-
-// getChangeSignal returns a channel that is closed when the next import ends.
-func (t *importTracker) getChangeSignal() <-chan struct{} {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.changed == nil {
-		t.changed = make(chan struct{})
-	}
-	return t.changed
 }
 
 func (t *importTracker) hasCapacityFor(block *types.Block) bool {

@@ -31,8 +31,16 @@ func (n *core) HandleUpdate(update *chain.Update) {
 		n.logger.Info("finalized an epoch", "epoch", epoch, "root", view.Checkpoint.Root, "head_slot", view.Head.Header.GetSlot())
 	}
 	n.events.HandleUpdate(n.chain, update, n.RefreshState() == syncer.Ready)
+	if view.Finalized.Root != old.Finalized.Root || view.Horizon != old.Horizon {
+		n.measureFinality(update)
+	}
 	if view.Head.Root != old.Head.Root {
-		n.BroadcastStatus()
+		n.proposer.headChangedAt.Store(int64(n.clock.Elapsed()))
+		if view.Head.Header.GetSlot() == old.Head.Header.GetSlot() && n.chain.GetSegmentLimit() > 1 {
+			n.SendStatusToNextPeer()
+		} else {
+			n.BroadcastStatus()
+		}
 		n.validator.Expire()
 		n.forwardSignal.Notify() // The pool follows the head at its next use, so an import never reads the held log.
 	}

@@ -31,9 +31,13 @@ func (n *node) SetSubscribed(isSubscribed bool) error { return n.peers.SetSubscr
 
 func (n *node) BroadcastStatus() { n.peers.BroadcastStatus() }
 
-func (n *node) BroadcastStatusIfNoneSent() { n.peers.BroadcastStatusIfNoneSent() }
+func (n *node) SendStatusToNextPeer() { n.peers.SendStatusToNextPeer() }
+
+func (n *node) CompleteStatuses(headRoot types.Root) { n.peers.CompleteStatuses(headRoot) }
 
 func (n *node) SendLinkFrame(key types.EdKey, frame wire.Frame) { n.links.Send(key, frame) }
+
+func (n *node) ListLinks() []grid.Origin { return n.links.ListLinks() }
 
 func (n *node) BanLink(origin grid.Origin, cause error) { n.links.Ban(origin, cause) }
 

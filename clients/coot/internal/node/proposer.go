@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
@@ -28,6 +29,8 @@ type proposer struct {
 	signal limits.Signal
 	// recollected belongs to prepareNextSlot.
 	recollected recollection
+	// headChangedAt is a monotonic time.
+	headChangedAt atomic.Int64
 
 	// mutex guards previews, and is taken before the pool's locks.
 	mutex    sync.Mutex
@@ -124,6 +127,9 @@ func (p *proposer) publishPreview(slot uint64, offset time.Duration) (nextOffset
 	if head.Position.GetSlot()+1 < slot && isBlockExpected {
 		return nextOffset
 	}
+	if n.pool.IsStreaming() && !p.isStreamPreviewDue(slot, offset) {
+		return nextOffset
+	}
 	preview, content := p.selectPreview(head, slot, offset, nextOffset)
 	if preview == nil {
 		return nextOffset
@@ -133,6 +139,15 @@ func (p *proposer) publishPreview(slot uint64, offset time.Duration) (nextOffset
 	n.exchange.ServePreview(preview, content)
 	n.Submit(gossip.TopicPreview, types.Encode(signed))
 	return nextOffset
+}
+
+// isStreamPreviewDue applies SEGMENT-PREVIEW-1: until then the current slot's segments take the transfers.
+func (p *proposer) isStreamPreviewDue(slot uint64, offset time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	n := p.node
+	isSilent := n.clock.Elapsed() >= time.Duration(p.headChangedAt.Load())+n.network.GetDuration(timing.StreamSilence)
+	return isSilent || offset >= n.network.GetDuration(timing.StreamPreviewOffset) || p.previews.slot == slot && p.previews.nextSequence > 0
 }
 
 // selectPreview returns nil if no preview is due, or if too few transfers are waiting.
@@ -168,14 +183,39 @@ func (p *proposer) selectPreview(head *state.State, slot uint64, offset, nextOff
 // BuildBlock implements signerport.Node.
 func (n *core) BuildBlock(slot, groupID uint64) *types.Block {
 	n.waitForBuildParent(slot)
-	start := n.clock.Elapsed()
+	n.waitForParentCertificate(slot)
 	plan, err := n.chain.PlanBlock(slot)
 	if err != nil || plan.ParentState.GetSchedule(n.network).GetProposer(slot).GroupID != groupID {
 		return nil
 	}
+	return n.BuildSegment(plan)
+}
+
+// IsBulk implements signerport.Node.
+func (n *core) IsBulk(root types.Root) bool { return n.pool.IsBulk(root) }
+
+// HasIncludable implements signerport.Node.
+func (n *core) HasIncludable(parent *state.State) bool {
+	return n.pool.HasIncludable(parent, n.faults.IsCensored)
+}
+
+// BuildSegment implements signerport.Node.
+func (n *core) BuildSegment(plan *chain.BuildPlan) *types.Block {
+	start, candidates := n.clock.Elapsed(), new(transition.Candidates)
+	if plan.Position.GetSlot() > plan.Parent.Header.GetSlot() {
+		n.collectFirstSegmentItems(plan, candidates)
+	}
+	candidates.Transfers = n.proposer.selectTransfersInTime(plan)
+	block := n.chain.BuildBlock(plan, candidates)
+	n.logger.Debug("built a block", "slot", plan.Position.GetSlot(), "position", plan.Position, "transfer_count", len(block.Body.Transfers), "duration", n.clock.Elapsed()-start)
+	return block
+}
+
+// collectFirstSegmentItems adds what only a slot's first segment has (FC-BUILD-3), and the certificate whose signers it counts.
+func (n *core) collectFirstSegmentItems(plan *chain.BuildPlan, candidates *transition.Candidates) {
 	// The cached certificate may have been crafted to leave out correct groups, so the node's own collection comes first.
 	parentData, firstData := plan.ParentState.GetVoteData(plan.Parent.Root), n.chain.Tree.GetVoteData(n.findEarlierFirstSegment(plan.Parent.Root))
-	candidates := &transition.Candidates{Body: n.validator.GetBlockCandidates(slot)}
+	candidates.Body = n.validator.GetBlockCandidates(plan.Position.GetSlot())
 	n.votes.applyEvent(func(votes *grid.Pool) {
 		collected := votes.CollectForBlock(&parentData)
 		if collected != nil {
@@ -185,10 +225,6 @@ func (n *core) BuildBlock(slot, groupID uint64) *types.Block {
 			candidates.Attendance = votes.CollectForBlock(firstData)
 		}
 	})
-	candidates.Transfers = n.proposer.selectTransfersInTime(plan)
-	block := n.chain.BuildBlock(plan, candidates)
-	n.logger.Debug("built a block", "slot", slot, "transfer_count", len(block.Body.Transfers), "duration", n.clock.Elapsed()-start)
-	return block
 }
 
 // selectTransfersInTime returns nil if the pool stays busy. On an overloaded node every block would otherwise be too late to be signed.
@@ -211,10 +247,11 @@ func (p *proposer) selectTransfers(plan *chain.BuildPlan) []types.HashedTransfer
 	n, selection := p.node, new(pool.Selection)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.previews.slot == plan.Position.GetSlot() {
+	if p.previews.slot == plan.Position.GetSlot() && plan.Position.IsInitial() {
 		selection, p.previews.nextOffset = &p.previews.selection, clock.Never
 	}
-	rest := n.pool.SelectForBlock(selection, plan.ParentState, plan.Position.GetSlot(), n.network.GetBlockLimit(&plan.ParentState.StateCore), n.faults.IsCensored)
+	limit := plan.ParentState.GetSchedule(n.network).GetTransferLimit(plan.Position)
+	rest := n.pool.SelectForBlock(selection, plan.ParentState, plan.Position.GetSlot(), limit, n.faults.IsCensored)
 	return append(slices.Clip(selection.Batches), rest)
 }
 
@@ -222,7 +259,7 @@ func (p *proposer) selectTransfers(plan *chain.BuildPlan) []types.HashedTransfer
 func (n *core) waitForBuildParent(slot uint64) {
 	awaited := n.listAwaitedBlocks(slot)
 	for n.ctx.Err() == nil {
-		changed, offsetSlots := n.imports.getChangeSignal(), timing.SlotTimer(0)
+		changed, offsetSlots := n.imports.ended.GetSignal(), timing.SlotTimer(0)
 		for root, limitSlots := range n.listAwaitedBlocks(slot) {
 			if awaited[root] > 0 {
 				offsetSlots = max(offsetSlots, limitSlots)
@@ -233,6 +270,22 @@ func (n *core) waitForBuildParent(slot uint64) {
 			return
 		}
 		n.clock.Wait(changed, timeout)
+	}
+}
+
+// waitForParentCertificate applies SEGMENT-PARENT-1. Signers may still lock on the previous slot's last segment.
+func (n *core) waitForParentCertificate(slot uint64) {
+	deadline := n.network.GetSlotStart(int64(slot)).Add(n.chain.GetStreamDuration(timing.ParentCertificateOffset))
+	for n.ctx.Err() == nil {
+		changed := n.signers.BuildInputs.GetSignal()
+		parent := n.chain.Tree.GetEntry(n.chain.GetBuildParent(slot))
+		if parent == nil || parent.Header.Position.IsInitial() || parent.Header.GetSlot()+1 != slot || n.chain.FindCertificate(parent) != nil {
+			return
+		}
+		timeout := deadline.Sub(n.clock.Now())
+		if timeout <= 0 || timeout > n.network.GetDuration(timing.MaxProposerWait) || !n.clock.Wait(changed, timeout) {
+			return
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
@@ -67,7 +68,7 @@ func newSimulatedNode(options simulation.Environment) (simulation.Node, error) {
 		chain.Initialize(disk.store, genesis.Config, &block.Header, genesisState)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	surroundings := &simulatedEnvironment{scheduler: scheduler{host: options.Host}, peers: options.Peers, cancel: cancel, statuses: map[int]*wire.PeerStatus{}, established: map[int]bool{}}
+	surroundings := &simulatedEnvironment{scheduler: scheduler{host: options.Host}, peers: options.Peers, cancel: cancel, statuses: map[int]*wire.PeerStatus{}, established: map[int]bool{}, sentStatuses: map[int]sentStatus{}}
 	var err error
 	surroundings.core, err = newCore(coreOptions{
 		environment: surroundings, ctx: ctx, clock: surroundings, logger: options.Logger, faults: injector,
@@ -128,14 +129,18 @@ func (n *simulatedNode) getOrigin(peer int) grid.Origin {
 }
 
 func (n *simulatedNode) HandleLinkOpened(peer int) {
+	n.links = append(n.links, n.getOrigin(peer))
 	n.core.HandleLinkState(n.getOrigin(peer), 1)
 	n.runDueJobs()
 }
 
-func (n *simulatedNode) HandleLinkClosed(peer int) { n.core.HandleLinkClosed(n.getOrigin(peer)) }
+func (n *simulatedNode) HandleLinkClosed(peer int) {
+	n.links = slices.DeleteFunc(n.links, func(link grid.Origin) bool { return link == n.getOrigin(peer) })
+	n.core.HandleLinkClosed(n.getOrigin(peer))
+}
 
 func (n *simulatedNode) HandleLinkFrame(peer int, frame simulation.Frame) {
-	n.core.HandleLinkFrame(n.peers[peer].PublicKey, frame.Kind, frame.Payload)
+	n.core.HandleLinkFrame(n.getOrigin(peer), frame.Kind, frame.Payload)
 	n.runDueJobs()
 }
 

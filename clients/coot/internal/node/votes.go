@@ -74,6 +74,7 @@ func (s *voteService) runAction(action grid.Action) {
 		n.StartJob(func() {
 			n.chain.HandleCertificate(action.Certificate, action.Committee)
 			if data := action.Certificate.Data; !data.IsFinalize() {
+				n.signers.BuildInputs.Notify()
 				n.proposer.signal.Notify()
 				runtime.Gosched() // The signers are told first.
 				n.chain.Processor.PrepareVote(data.GetFinalizeData())
@@ -120,18 +121,24 @@ func (s *voteService) getUsage() limits.Usage {
 // The methods below pass the events of links and signers to the pool.
 
 func (n *core) HandleLinkState(origin grid.Origin, collectorPeriod uint64) {
+	n.roundTrips.AddLink(origin.Key, origin.Member)
 	n.votes.applyEvent(func(votes *grid.Pool) { votes.HandleLinkState(origin, collectorPeriod) })
 }
 
-func (n *core) HandleLinkFrame(key types.EdKey, kind uint8, payload []byte) {
+func (n *core) HandleLinkFrame(origin grid.Origin, kind uint8, payload []byte) {
+	if kind > grid.KindAttendance {
+		n.handleSegmentFrame(origin, kind, payload)
+		return
+	}
 	if kind != grid.KindAttendance {
 		n.metrics.ReceivedGridFrames.Inc()
 	}
 	// A dropped frame needs nothing, and a violation becomes an action.
-	n.votes.applyEvent(func(votes *grid.Pool) { _ = votes.HandleFrame(key, kind, payload) })
+	n.votes.applyEvent(func(votes *grid.Pool) { _ = votes.HandleFrame(origin.Key, kind, payload) })
 }
 
 func (n *core) HandleLinkClosed(origin grid.Origin) {
+	n.roundTrips.RemoveLink(origin.Key, origin.Member)
 	n.votes.applyEvent(func(votes *grid.Pool) { votes.HandleOriginClosed(origin) })
 }
 

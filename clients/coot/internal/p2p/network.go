@@ -125,7 +125,6 @@ type Network struct {
 	peers             map[peer.ID]*remote
 	nextBootWarningAt map[types.EdKey]time.Duration
 	discovery         discoveryState
-	lastStatusSlot    int64
 	// servedUntil has, for each member, the monotonic time at which its nodes stop being departing peers.
 	servedUntil [types.MaxMembers]time.Duration
 	// servedPeriodStart identifies the period of readiness for which servedUntil is valid.

@@ -53,6 +53,7 @@ type remote struct {
 
 	status                        *types.Status
 	statusAt                      time.Duration
+	sentStatus                    sentStatus
 	isEstablished, isUnbacked     bool
 	statusCounter, partSetCounter slotCounter
 }

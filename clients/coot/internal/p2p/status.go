@@ -12,14 +12,48 @@ import (
 
 const maxTakenStatusesPerSlot = 64
 
-// BroadcastStatus sends the status to all peers, within the rate of NET-STATUS-1.
-func (n *Network) BroadcastStatus() { n.statusSignal.Notify() }
+// sentStatus describes the latest status that runStatusBroadcasts has caused for a peer.
+type sentStatus struct {
+	slot     int64
+	sentAt   time.Duration
+	headRoot types.Root
+	// isQueued says that another is due.
+	isQueued bool
+}
 
-// BroadcastStatusIfNoneSent is BroadcastStatus unless there was one in this slot.
-func (n *Network) BroadcastStatusIfNoneSent() {
+// BroadcastStatus sends the status to all peers, within the rate of NET-STATUS-1.
+func (n *Network) BroadcastStatus() { n.queueStatuses(func(*remote) bool { return true }) }
+
+// SendStatusToNextPeer sends the status to the peer that has gone longest without one (SEGMENT-STATUS-2).
+func (n *Network) SendStatusToNextPeer() {
 	defer n.lock()()
-	if n.lastStatusSlot != n.getClockSlot() {
+	var next *remote
+	for _, current := range n.peers {
+		if current.state.isServed() && !current.sentStatus.isQueued && (next == nil || current.sentStatus.sentAt < next.sentStatus.sentAt) {
+			next = current
+		}
+	}
+	if next != nil {
+		next.sentStatus.isQueued = true
 		n.statusSignal.Notify()
+	}
+}
+
+// CompleteStatuses sends the status to the peers that have had none in this slot, or none with the head.
+func (n *Network) CompleteStatuses(headRoot types.Root) {
+	slot := n.getClockSlot()
+	n.queueStatuses(func(current *remote) bool {
+		return current.sentStatus.slot != slot || current.sentStatus.headRoot != headRoot
+	})
+}
+
+func (n *Network) queueStatuses(isDue func(*remote) bool) {
+	defer n.lock()()
+	for _, current := range n.peers {
+		if isDue(current) {
+			current.sentStatus.isQueued = true
+			n.statusSignal.Notify()
+		}
 	}
 }
 
@@ -31,9 +65,12 @@ func (n *Network) runStatusBroadcasts() {
 		case <-n.statusSignal:
 		}
 		unlock := n.lock()
-		n.lastStatusSlot = n.getClockSlot()
+		sent := sentStatus{slot: n.getClockSlot(), sentAt: n.getElapsed(), headRoot: n.Identity.Chain.GetView().Head.Root}
 		for _, current := range n.peers {
-			current.wakeSessions()
+			if current.sentStatus.isQueued {
+				current.sentStatus = sent
+				current.wakeSessions()
+			}
 		}
 		unlock()
 		time.Sleep(n.config.GetSegmentDuration(timing.StatusInterval))

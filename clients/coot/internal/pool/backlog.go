@@ -2,6 +2,7 @@ package pool
 
 import (
 	"slices"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -21,20 +22,33 @@ type blockSummary struct {
 	// previousRoot is the last block of the slots before.
 	previousRoot  types.Root
 	transferCount int
+	// isBulk is about the block itself, and hasBulk about its slot up to it (SEGMENT-BULK-1).
+	isBulk, hasBulk, isFull bool
 }
 
 // backlogTracker describes the latest blocks.
 type backlogTracker struct {
 	// summaries has its own lock, because an import must not wait for the pool's.
 	summaries *lru.Cache[types.Root, blockSummary]
+	// viewChange is the latest imported view change that is not bulk, until another block becomes the head. It may be nil.
+	viewChange atomic.Pointer[types.Block]
 	// includedCounts has the number of held transfers that each of the latest slots with a block included, newest first.
 	includedCounts [backlogWindowSlots]int
 }
 
 // NoteImport is called with each imported block and its post-state.
 func (p *Pool) NoteImport(block *types.Block, post *state.State) {
-	transferCount := max(len(block.Body.Transfers), int(post.SlotTransferCount))
-	p.backlog.summaries.Add(block.Root, blockSummary{post.RecentRoots.GetAt(block.Header.GetSlot() - 1), transferCount})
+	summary := blockSummary{previousRoot: post.RecentRoots.GetAt(block.Header.GetSlot() - 1), transferCount: max(len(block.Body.Transfers), int(post.SlotTransferCount))}
+	summary.isFull = summary.transferCount >= p.chain.Network.GetBlockLimit(&post.StateCore)
+	summary.isBulk = summary.isFull || len(block.Body.Transfers) > bulkSegmentLength
+	parent, _ := p.backlog.summaries.Peek(block.Header.ParentRoot)
+	summary.hasBulk = summary.isBulk || post.SlotSegmentCount > 1 && parent.hasBulk
+	p.backlog.summaries.Add(block.Root, summary)
+	if block.Header.Position.IsViewChange() && !summary.isBulk {
+		p.backlog.viewChange.Store(block)
+	} else if block.Root == p.chain.GetView().Head.Root {
+		p.backlog.viewChange.Store(nil)
+	}
 }
 
 // noteInclusions divides includedCount evenly among the slots by which the head has advanced.

@@ -50,7 +50,11 @@ func (p *Pool) addCandidatePart(origin quotaKey, transfers []types.SignedTransfe
 	}
 	hashes := types.HashTransfers(transfers)
 	p.withLock(func() { p.admitCandidates(origin, transfers, hashes) })
-	p.verifyCandidates(minVerificationBatch)
+	if !p.IsStreaming() {
+		p.verifyCandidates(minVerificationBatch)
+	} else if !p.verifyCandidates(streamBatchLength) {
+		p.CandidateSignal.Notify()
+	}
 }
 
 // admitCandidates adds to unverified the transfers that are worth a verification.
@@ -78,7 +82,7 @@ func (p *Pool) admitCandidates(origin quotaKey, transfers []types.SignedTransfer
 }
 
 // verifyCandidates verifies and keeps the unverified candidates, if there are at least minCount.
-func (p *Pool) verifyCandidates(minCount int) {
+func (p *Pool) verifyCandidates(minCount int) (hasVerified bool) {
 	var batch []submission
 	p.withLock(func() {
 		if len(p.unverified) >= minCount {
@@ -86,8 +90,9 @@ func (p *Pool) verifyCandidates(minCount int) {
 		}
 	})
 	if len(batch) == 0 {
-		return
+		return false
 	}
+	defer p.HandleVerified()
 	p.verifyWithoutLock(batch)
 	sorted := make([]*submission, 0, len(batch))
 	for index := range batch {
@@ -118,6 +123,7 @@ func (p *Pool) verifyCandidates(minCount int) {
 	if p.unverified == nil {
 		p.unverified = batch[:0]
 	}
+	return true
 }
 
 // mergeCandidates merges one sender's verified transfers, which are in nonce order, into its list in one pass.

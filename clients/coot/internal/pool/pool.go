@@ -10,6 +10,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -106,6 +107,16 @@ const resubmittedLength = 8192
 
 // Pool is safe for concurrent use.
 type Pool struct {
+	// CandidateSignal is notified when VerifyStreamedCandidates must run.
+	CandidateSignal limits.Signal
+	// HandleQueued is called when transfers may have been queued, before they are durable. HandleVerified is called when candidates have been added.
+	// Neither may block, and they may be replaced only before the pool's first use.
+	HandleQueued, HandleVerified func()
+	// Arrivals has the times at which the unfinalized transfers were accepted.
+	Arrivals Arrivals
+	// nextVerificationAt belongs to VerifyStreamedCandidates.
+	nextVerificationAt time.Duration
+
 	chain *chain.Chain
 	clock clock.Clock
 	log   *markedLog
@@ -146,6 +157,7 @@ type Pool struct {
 // New loads the queues from the log. limit is --pool-transfers, or 0 for the default.
 func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *Pool {
 	p := &Pool{
+		CandidateSignal: limits.NewSignal(), HandleQueued: func() {}, HandleVerified: func() {},
 		chain: blockChain, clock: timeSource, log: &markedLog{Log: log, passedBy: map[uint32]*chain.Entry{}}, configuredLimit: limit,
 		batcher:       parallel.Batcher[verify.TransferCheck]{Verify: blockChain.Processor.FindRefusedTransfers},
 		verifiedParts: limits.NewCache[[sha256.Size]byte, struct{}](maxVerifiedParts),
@@ -238,7 +250,7 @@ func (p *Pool) GetUsage() []limits.Usage {
 	defer p.lockAndFollowHead()()
 	return []limits.Usage{
 		limits.CountUsage("transfer_queues", p.queues.totalCount, p.queues.maxItemCount, itemBytes),
-		limits.CountUsage("transfer_candidates", p.candidates.totalCount+len(p.unverified), p.getCandidateLimit()+minVerificationBatch, itemBytes),
+		limits.CountUsage("transfer_candidates", p.candidates.totalCount+len(p.unverified), p.getCandidateLimit()+streamBatchLength, itemBytes),
 		limits.CountUsage("verified_parts", p.verifiedParts.Len(), maxVerifiedParts, 160),
 		limits.CountUsage("resubmitted_transfers", p.resubmitted.Len(), resubmittedLength, 160),
 		limits.CountUsage("held_tails", len(p.heldTails), int(p.view.HeadState.Accounts.Len()), 48),

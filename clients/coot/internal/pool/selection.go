@@ -136,11 +136,13 @@ func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot ui
 	}
 	limit -= selection.Count
 	p.verifyCandidates(1)
+	isStreaming := p.IsStreaming()
 	defer p.lockAndFollowHead()()
 	senders := slices.AppendSeq(slices.Collect(maps.Keys(p.queues.lists)), maps.Keys(p.candidates.lists))
 	slices.Sort(senders)
 	senders = slices.Compact(senders)
 	chains, items := make(memberChains, len(parent.Members)), make([]*item, 0, max(0, p.queues.totalCount+p.candidates.totalCount-selection.Count))
+	bulkChains := make(memberChains, len(parent.Members))
 	for _, sender := range senders {
 		account := parent.Accounts.Get(sender)
 		if account == nil || isExcluded != nil && isExcluded(account.Member) {
@@ -154,9 +156,19 @@ func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot ui
 			}
 			items, next = append(items, successor), getSuccessorLink(&successor.Transfer, successor.hash)
 		}
-		chains.add(account.Member, items[start:])
+		end := len(items)
+		if isStreaming {
+			selectedCount := int(selection.getNextLink(sender, account).nonce - account.Nonce)
+			end = min(end, start+max(0, senderSegmentShare-selectedCount))
+		}
+		chains.add(account.Member, items[start:end])
+		bulkChains.add(account.Member, items[end:])
 	}
 	selected := chains.selectFairly(slot, limit)
+	// There is room only if every chain was taken whole, so the rest continues it.
+	if room := min(limit, p.getBulkLimit(parent, slot)-selection.Count) - len(selected); room > 0 {
+		selected = append(selected, bulkChains.selectFairly(slot, room)...)
+	}
 	batch := types.HashedTransfers{Transfers: make([]types.SignedTransfer, len(selected)), Hashes: make([]types.Root, len(selected))}
 	for index, current := range selected {
 		batch.Transfers[index], batch.Hashes[index] = current.SignedTransfer, current.hash

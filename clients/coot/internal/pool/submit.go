@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -22,18 +23,19 @@ type submission struct {
 
 // Submit checks and holds transfers in order (SUBMIT-2 to SUBMIT-9), and returns once what it acknowledges is durable (HOLD-1).
 func (p *Pool) Submit(transfers []types.SignedTransfer) (answers []Answer, err error) {
-	answers = make([]Answer, len(transfers))
+	answers, submittedAt := make([]Answer, len(transfers)), p.clock.Elapsed()
 	// The parts have equal lengths, because FindInvalid may delay a short one.
 	partCount := (len(transfers) + maxPartLength - 1) / maxPartLength
 	for part := 0; part < partCount && err == nil; part++ {
 		start, end := part*len(transfers)/partCount, (part+1)*len(transfers)/partCount
-		err = p.submitPart(transfers[start:end], answers[start:end])
+		err = p.submitPart(transfers[start:end], answers[start:end], submittedAt)
+		p.HandleQueued()
 	}
 	p.log.Sync()
 	return answers, err
 }
 
-func (p *Pool) submitPart(transfers []types.SignedTransfer, answers []Answer) (err error) {
+func (p *Pool) submitPart(transfers []types.SignedTransfer, answers []Answer, submittedAt time.Duration) (err error) {
 	submissions := make([]submission, len(transfers))
 	for index, hash := range types.HashTransfers(transfers) {
 		submissions[index].LogEntry = LogEntry{Signed: transfers[index], Hash: hash}
@@ -43,7 +45,7 @@ func (p *Pool) submitPart(transfers []types.SignedTransfer, answers []Answer) (e
 	p.withLock(func() {
 		checks, checked := p.listChecks(submissions)
 		markInvalid(checked, p.chain.Processor.FindRefusedTransfers(checks))
-		err = p.acceptBatch(submissions, answers)
+		err = p.acceptBatch(submissions, answers, submittedAt)
 	})
 	return err
 }
@@ -104,7 +106,7 @@ func (p *Pool) findInOverflow(submissions []submission) map[types.Root]bool {
 	return isOnDisk
 }
 
-func (p *Pool) acceptBatch(submissions []submission, answers []Answer) error {
+func (p *Pool) acceptBatch(submissions []submission, answers []Answer, submittedAt time.Duration) error {
 	lookups, ids := make([]lookup, len(submissions)), make([]types.TransferID, len(submissions))
 	for index := range submissions {
 		ids[index] = submissions[index].getID()
@@ -120,6 +122,9 @@ func (p *Pool) acceptBatch(submissions []submission, answers []Answer) error {
 	for index := range submissions {
 		current, isWritten := &submissions[index], false
 		answers[index], isWritten = p.accept(current, lookups[index], isOnDisk, held)
+		if isWritten && !lookups[index].isSame {
+			p.Arrivals.noteArrival(ids[index], submittedAt)
+		}
 		// An included transfer is behind the head, so it cannot link anything to the queue.
 		if isWritten && !lookups[index].isSame && p.irregular[current.Signed.Transfer.GetSender()].hasUnlinked {
 			relinked[current.Signed.Transfer.GetSender()] = true

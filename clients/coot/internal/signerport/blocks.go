@@ -26,11 +26,16 @@ type keptBlock struct {
 
 // buildBlock answers a BuildRequest (SERVE-4).
 func (s *Session) buildBlock(request *types.BuildRequest) {
-	response := &types.BuildResponse{Slot: request.Slot}
 	var block *types.Block
 	if s.admitRequest(direct.KindBuildRequest, request.Slot) {
 		block = s.port.node.BuildBlock(request.Slot, s.groupID)
 	}
+	s.sendProposal(request.Slot, block)
+}
+
+// sendProposal answers the request for a slot or a position. block may be nil.
+func (s *Session) sendProposal(requested uint64, block *types.Block) {
+	response := &types.BuildResponse{Slot: requested}
 	if block != nil {
 		s.port.keepBlock(keptBlock{block, s, true})
 		response.Proposals = []types.Proposal{newProposal(block)}

@@ -13,7 +13,8 @@ const maxRunningTasks = 16
 
 func isSignerKind(kind uint8) bool {
 	switch kind {
-	case direct.KindVote, direct.KindRoute, direct.KindBuildRequest, direct.KindConfirmRequest, direct.KindPublishHeader, direct.KindPublishBlock, direct.KindSignerStatus:
+	case direct.KindVote, direct.KindRoute, direct.KindBuildRequest, direct.KindConfirmRequest, direct.KindPublishHeader, direct.KindPublishBlock,
+		direct.KindSegmentRequest, direct.KindSignerStatus:
 		return true
 	}
 	return false
@@ -46,5 +47,6 @@ func (p *Port) Serve(connection *direct.Conn) error {
 			})
 		}
 	}
+	session.replaceRequest(nil)
 	return errors.Join(err, tasks.Wait())
 }

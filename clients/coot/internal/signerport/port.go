@@ -35,6 +35,14 @@ type Node interface {
 	HandleSignerDetached(origin grid.Origin)
 	// BuildBlock returns nil if the group has no proposal for slot.
 	BuildBlock(slot, groupID uint64) *types.Block
+	// IsBulk and HasIncludable are the pool's answers about a parent. BuildSegment gets a plan that has the parent's certificate.
+	IsBulk(root types.Root) bool
+	HasIncludable(parent *state.State) bool
+	BuildSegment(plan *chain.BuildPlan) *types.Block
+	// GetRoundTripMs is that of SEGMENT-PING-1.
+	GetRoundTripMs() uint64
+	// FindImportingPosition is that of SEGMENT-STATUS-1. mayChange says that it can rise without a notification of Signal.
+	FindImportingPosition() (position types.Position, mayChange bool)
 	// WaitForParent returns when the block is in the tree, or is not importing after the timeout.
 	WaitForParent(root types.Root, timeout time.Duration)
 	// CompleteDraft fills a draft from previews, and asks the builder for the rest.
@@ -57,6 +65,8 @@ type Connection interface {
 type Port struct {
 	// Signal is notified when Step must run.
 	Signal limits.Signal
+	// BuildInputs is notified of each new certificate and of new transfers, for which builds may be waiting.
+	BuildInputs limits.Broadcast
 
 	chain     *chain.Chain
 	clock     clock.Clock

@@ -37,10 +37,13 @@ type reported struct {
 	state                                syncer.State
 	clockSlot                            int64
 	headRoot, offeredRoot, certifiedRoot types.Root
+	segmentStatus                        types.SegmentStatus
+	segmentStatusAt                      time.Duration
 }
 
 // HandleUpdate is called for each change of the chain. It leaves the fsyncs to Step, so the chain never waits for them.
 func (p *Port) HandleUpdate(update *chain.Update) {
+	p.BuildInputs.Notify()
 	defer p.lock()()
 	if len(p.sessions) == 0 {
 		return
@@ -59,21 +62,22 @@ func (p *Port) Step() time.Duration {
 		p.wasBacked = isBacked
 		p.node.HandleBackingChange()
 	}
-	p.sendReports()
+	wait := p.sendReports()
 	if _, isWaiting := p.GetLongestWait(); !isWaiting {
-		return clock.Never
+		return wait
 	}
 	p.requestTimes()
-	return p.chain.Network.GetDuration(timing.FenceInterval)
+	return min(wait, p.chain.Network.GetDuration(timing.FenceInterval))
 }
 
-func (p *Port) sendReports() {
+// sendReports returns the time after which a SegmentStatus may be due.
+func (p *Port) sendReports() (wait time.Duration) {
 	unlock := p.lock()
 	sessions, offers := slices.Clone(p.sessions), p.offers
 	p.offers = nil
 	unlock()
 	if len(sessions) == 0 {
-		return
+		return clock.Never
 	}
 	// Whatever a signer learns from a ready node must be durable first. The state is read again
 	// after the fsyncs, because the process may have been paused during them.
@@ -86,14 +90,19 @@ func (p *Port) sendReports() {
 		}
 		syncState = p.node.RefreshState()
 	}
+	segmentStatus, wait := p.readSegmentStatus(view)
 	for _, current := range sessions {
 		if current.checkGroup() != nil {
 			continue
 		}
-		if frames := current.listReports(syncState, view, highest, offers); len(frames) > 0 {
+		if frames := current.listReports(syncState, view, highest, offers, segmentStatus); len(frames) > 0 {
 			current.connection.Send(p.node.DistortSignerFrames(frames)...)
 		}
+		if last := &current.reported; syncState == syncer.Ready && !last.segmentStatus.ImportingPosition.IsZero() {
+			wait = min(wait, last.segmentStatusAt+p.chain.GetStreamDuration(timing.ImportingStatusInterval)-p.clock.Elapsed())
+		}
 	}
+	return wait
 }
 
 func (s *Session) lacksCertified(highest *chain.HighestCertificate) bool {
@@ -101,7 +110,9 @@ func (s *Session) lacksCertified(highest *chain.HighestCertificate) bool {
 }
 
 // listReports returns the frames that are due, and notes them as sent. highest is nil or durable.
-func (s *Session) listReports(syncState syncer.State, view *chain.View, highest *chain.HighestCertificate, offers []pendingOffer) (frames []wire.Frame) {
+func (s *Session) listReports(
+	syncState syncer.State, view *chain.View, highest *chain.HighestCertificate, offers []pendingOffer, segmentStatus types.SegmentStatus,
+) (frames []wire.Frame) {
 	p, last := s.port, &s.reported
 	isReady, clockSlot := syncState == syncer.Ready, p.getClockSlot()
 	// The wait ends before the clocks are read, so that the status is from after the round trips.
@@ -110,12 +121,16 @@ func (s *Session) listReports(syncState syncer.State, view *chain.View, highest 
 	if isReady && last.state != syncer.Ready {
 		offers = []pendingOffer{newOffer(&view.Head.Header, view.Head.Root, view.HeadState)}
 	}
+	isNewSlotOrState := last.state != syncState || last.clockSlot != clockSlot
 	last.hasStatus, last.state, last.clockSlot, last.headRoot = true, syncState, clockSlot, view.Head.Root
 	if !isReady {
 		last.offeredRoot, last.certifiedRoot, offers = types.Root{}, types.Root{}, nil
 	} else if s.lacksCertified(highest) {
 		last.certifiedRoot = highest.Data.BlockRoot
 		frames = append(frames, wire.NewFrame(direct.KindCertified, &types.Certified{Position: highest.Data.GetPosition(), BlockRoot: highest.Data.BlockRoot}))
+	}
+	if isReady {
+		frames = append(frames, s.listSegmentStatus(segmentStatus, isNewSlotOrState)...)
 	}
 	if isStatusDue {
 		status := &types.NodeStatus{State: uint8(syncState), PeerClockMs: p.node.GetPeerClockMs(), Head: view.Head.Header}

@@ -29,6 +29,8 @@ type Session struct {
 	// wait is nil once the signer has been sent PeersAnswered. The port's mutex guards it.
 	wait   *fenceWait
 	status atomic.Pointer[receivedStatus]
+	// openRequest is the latest SegmentRequest, or nil once the session is ending.
+	openRequest atomic.Pointer[types.SegmentRequest]
 }
 
 // Attach starts the session of a signer with a key and a member's credential, given its Attach frame.
@@ -77,6 +79,7 @@ func (s *Session) checkGroup() error {
 // Detach ends a session after its tasks have returned.
 func (s *Session) Detach() {
 	p := s.port
+	s.replaceRequest(nil)
 	p.node.HandleSignerDetached(s.origin)
 	defer p.Signal.Notify()
 	defer p.lock()()
@@ -96,6 +99,8 @@ func (s *Session) HandleFrame(kind uint8, payload []byte) (task func(), err erro
 		return s.makeRouteTask(payload)
 	case direct.KindBuildRequest:
 		return makeTask(payload, s.buildBlock)
+	case direct.KindSegmentRequest:
+		return s.makeSegmentTask(payload)
 	case direct.KindConfirmRequest:
 		return makeTask(payload, s.confirmBlock)
 	case direct.KindPublishHeader:
@@ -147,14 +152,20 @@ func (s *Session) makeRouteTask(payload []byte) (func(), error) {
 	return func() { s.port.node.SubmitRoute(payload) }, nil
 }
 
-// admitRequest reports whether the node works on a request for slot. The quota is the group's, so that further connections gain nothing.
+// isServable reports whether the node works on the session's requests for slot.
+func (s *Session) isServable(slot uint64) bool {
+	p := s.port
+	distance := int64(min(slot, types.MaxSlot)) - p.getClockSlot()
+	return p.isReady() && distance >= -1 && distance <= 1 && s.groupID < uint64(len(p.chain.GetView().HeadState.Groups))
+}
+
+// admitRequest is isServable with a quota. That is the group's, so that further connections gain nothing.
 func (s *Session) admitRequest(kind uint8, slot uint64) bool {
-	p, key := s.port, requestKey{s.groupID, kind}
-	clockSlot := p.getClockSlot()
-	distance := int64(min(slot, types.MaxSlot)) - clockSlot
-	if !p.isReady() || distance < -1 || distance > 1 || s.groupID >= uint64(len(p.chain.GetView().HeadState.Groups)) {
+	if !s.isServable(slot) {
 		return false
 	}
+	p, key := s.port, requestKey{s.groupID, kind}
+	clockSlot := p.getClockSlot()
 	defer p.lock()()
 	if p.requestSlot != clockSlot {
 		p.requestSlot = clockSlot

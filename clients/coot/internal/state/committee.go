@@ -130,6 +130,11 @@ func (c *Committee) CanBeQuorum(stake uint64) bool {
 	return isTwoThirds(min(stake, total), total)
 }
 
+// IsTwoThirdsOfActive reports whether stake, which is at most the total, is two thirds of the active set's or more.
+func (c *Committee) IsTwoThirdsOfActive(stake uint64) bool {
+	return isTwoThirds(stake, c.GetTotalStake())
+}
+
 // GetTotalStake returns the stake of the active set.
 func (c *Committee) GetTotalStake() uint64 { return c.activeStakeSums[len(c.Active)-1] }
 

@@ -113,8 +113,11 @@ func (s *Schedule) GetChildProposer(parent *types.BlockHeader, position types.Po
 	case position.GetView() == 0:
 		return s.GetProposer(position.GetSlot()).GroupID
 	}
-	return s.drawProposer(position.GetSlot()+position.GetView(), 1).GroupID
+	return s.GetBackup(position.GetSlot() + position.GetView())
 }
+
+// GetBackup returns the last possible proposer of a slot, which takes over in the three slots before it.
+func (s *Schedule) GetBackup(slot uint64) (groupID uint64) { return s.drawProposer(slot, 1).GroupID }
 
 // IsPossibleProposer reports whether later blocks could make a group the proposer of a slot (SET-5).
 func (s *Schedule) IsPossibleProposer(slot, groupID uint64) bool {

@@ -2,12 +2,31 @@
 // Distances between slot numbers, such as the ages of messages, stay beside their rules.
 package timing
 
+import "time"
+
 // SegmentTimer times a step on the path of one block, so it runs up to N times in a slot. The specification still gives these
 // as fractions of a slot. They have their own type and conversion, Config.GetSegmentDuration, so that they can follow the segment interval together.
 type SegmentTimer float64
 
 // SlotTimer times the schedule or the upkeep of peers and data, and does not depend on the number of segments. Config.GetDuration converts it.
 type SlotTimer float64
+
+// StreamTimer is a duration of segments.md. Chain.GetStreamDuration shrinks it in proportion to a segment interval below StreamInterval.
+type StreamTimer time.Duration
+
+// Streaming.
+const (
+	// StreamInterval is the segment interval for which the next three are given.
+	StreamInterval = 375 * time.Millisecond
+	// ImportingStatusInterval separates two SegmentStatus frames with an importing position (SEGMENT-STATUS-1).
+	ImportingStatusInterval = StreamTimer(250 * time.Millisecond)
+	// AssemblyActivity is how long an assembly counts as importing after its start or its latest part.
+	AssemblyActivity = StreamTimer(500 * time.Millisecond)
+	// ParentCertificateOffset ends a builder's wait for the certificate of the previous slot's last segment (SEGMENT-PARENT-1).
+	ParentCertificateOffset = StreamTimer(500 * time.Millisecond)
+	// StreamBatchInterval separates two forwarded batches, and two verifications of them (SEGMENT-FORWARD-1).
+	StreamBatchInterval = 25 * time.Millisecond
+)
 
 // Slot is the period of whatever a rule does once in each slot.
 const Slot SlotTimer = 1
@@ -54,6 +73,9 @@ const (
 	PreviewInterval SlotTimer = 1.0 / 12
 	// PreviewBlockOffset ends the previews' wait for the slot's block.
 	PreviewBlockOffset SlotTimer = 0.5
+	// StreamPreviewOffset starts a streaming node's previews, as does StreamSilence without a new head (SEGMENT-PREVIEW-1).
+	StreamPreviewOffset SlotTimer = 11.0 / 12
+	StreamSilence       SlotTimer = 1.0 / 3
 	// BuildAssemblyOffset ends a builder's wait for a block of which it has only the manifest (FC-BUILD-4).
 	BuildAssemblyOffset SlotTimer = 1.0 / 6
 	// BuildImportOffset ends its wait for a block that is complete or certified.
@@ -95,6 +117,8 @@ const (
 	FenceInterval SlotTimer = 1.0 / 6
 	// SignerStatusLifetime is how long a SignerStatus backs the node (SYNC-BACKING-1).
 	SignerStatusLifetime SlotTimer = 2
+	// MaxSegmentRequest bounds the timeout of a SegmentRequest (SEGMENT-BUILD-1).
+	MaxSegmentRequest SlotTimer = 2
 	// TimeRequestTimeout is that of REQ-TIME-2.
 	TimeRequestTimeout SlotTimer = 32
 	// SignerDialInterval lets NET-PEERS-8 dial in each slot, however early its timer fires.

@@ -148,3 +148,19 @@ func (h *Hello) GetPeerEntry() PeerEntry {
 	credential := &h.Credential.Credential
 	return PeerEntry{credential.Subject, credential.Member, name, h.PeerAddress, h.DirectAddress}
 }
+
+// Ping is frames 27 and 28 of a link (SEGMENT-PING-1).
+type Ping struct{ Sequence uint64 }
+
+// SegmentRequest asks for a segment that is not initial (SEGMENT-BUILD-1).
+type SegmentRequest struct {
+	Position          Position
+	ParentRoot        Root
+	WaitMs, TimeoutMs uint64
+}
+
+// SegmentStatus is what a signer paces its segments by (SEGMENT-STATUS-1).
+type SegmentStatus struct {
+	SegmentLimit, RoundTripMs            uint64
+	FinalizedPosition, ImportingPosition Position
+}

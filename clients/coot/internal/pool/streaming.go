@@ -1,0 +1,107 @@
+package pool
+
+import (
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+const (
+	// A segment with more than bulkSegmentLength transfers is bulk (SEGMENT-BULK-1).
+	bulkSegmentLength = 65_536
+	// maxStreamingLagSlots is how far the justified slot of a streaming node's head may be behind the clock.
+	maxStreamingLagSlots = 4
+	// A sender's transfers past its first senderSegmentShare leave room for other senders (SEGMENT-SHARE-1).
+	senderSegmentShare = 256
+	// streamBatchLength waiting candidates are verified without a delay (SEGMENT-FORWARD-1).
+	streamBatchLength = 1024
+)
+
+// IsStreaming applies SEGMENT-BULK-1. It does not take the pool's lock.
+func (p *Pool) IsStreaming() bool {
+	view, network := p.chain.GetView(), p.chain.Network
+	if network.GetSegmentLimit(&view.HeadState.StateCore) == 1 || p.chain.IsHalted() ||
+		network.IsOlderThan(view.Head.Header.JustifiedPosition.GetSlot(), maxStreamingLagSlots, p.clock.Now()) {
+		return false
+	}
+	root, bulkCount := view.Head.Root, 0
+	for range backlogWindowSlots {
+		summary, _ := p.backlog.summaries.Peek(root)
+		if summary.hasBulk {
+			bulkCount++
+		}
+		root = summary.previousRoot
+	}
+	return bulkCount < backlogFullSlots
+}
+
+// IsBulk reports whether a recently imported block is bulk.
+func (p *Pool) IsBulk(root types.Root) bool {
+	summary, _ := p.backlog.summaries.Peek(root)
+	return summary.isBulk
+}
+
+// IsSlotFull reports whether the slot of a recently imported block has reached the block limit with it.
+func (p *Pool) IsSlotFull(root types.Root) bool {
+	summary, _ := p.backlog.summaries.Peek(root)
+	return summary.isFull
+}
+
+// getBulkLimit returns the length up to which a block of slot on parent takes more than senderSegmentShare from one sender.
+func (p *Pool) getBulkLimit(parent *state.State, slot uint64) int {
+	network := p.chain.Network
+	blockLimit := network.GetBlockLimit(&parent.StateCore)
+	reserved := blockLimit / 4
+	if p.clock.Now().Sub(network.GetSlotStart(int64(slot))) >= network.GetDuration(timing.ReserveOffset) {
+		reserved = blockLimit / 32
+	}
+	if parent.Position.GetSlot() == slot {
+		reserved += int(parent.SlotTransferCount)
+	}
+	return blockLimit - reserved
+}
+
+// HasIncludable reports whether SelectForBlock would find a transfer for a version 3 block on parent, without verifying any.
+func (p *Pool) HasIncludable(parent *state.State, isExcluded func(member uint64) bool) bool {
+	defer p.lockAndFollowHead()()
+	for _, lists := range []map[uint64]*senderList{p.queues.lists, p.candidates.lists} {
+		for sender, list := range lists {
+			account := parent.Accounts.Get(sender)
+			if account != nil && (isExcluded == nil || !isExcluded(account.Member)) && findSuccessor([2]*senderList{list}, account.PublicKey, getAccountLink(account)) != nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// VerifyStreamedCandidates verifies the waiting candidates of all senders together. Run it when CandidateSignal is notified.
+// It returns the time after which to call it again. Calls must not overlap.
+func (p *Pool) VerifyStreamedCandidates() time.Duration {
+	now := p.clock.Elapsed()
+	if now < p.nextVerificationAt {
+		return p.nextVerificationAt - now
+	}
+	if p.verifyCandidates(1) {
+		p.nextVerificationAt = now + timing.StreamBatchInterval
+	}
+	return clock.Never
+}
+
+// ListContested returns the held transfers in the head if that is a view change without a certificate. Another proposer may still build beside it.
+func (p *Pool) ListContested() (transfers []types.SignedTransfer) {
+	defer p.lockAndFollowHead()()
+	block := p.backlog.viewChange.Load()
+	if block == nil || block.Root != p.view.Head.Root || p.chain.FindCertificate(p.view.Head) != nil {
+		return nil
+	}
+	for _, signed := range block.Body.Transfers {
+		if signed.Transfer.Nonce < p.heldTails[signed.Transfer.GetSender()].nonce {
+			transfers = append(transfers, signed)
+		}
+	}
+	return transfers
+}
