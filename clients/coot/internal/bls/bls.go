@@ -21,7 +21,7 @@ type PublicKey struct{ point curve.G1Affine }
 // Signature is a point of G2. The zero value is the empty aggregate.
 type Signature struct{ point curve.G2Affine }
 
-// Message is a message hashed to G2. Hashing costs a quarter of a verification, so callers keep it.
+// Message is a message hashed to G2. Hashing costs a fifth of a verification, so callers keep it.
 type Message struct{ point curve.G2Affine }
 
 // ParsePublicKey decodes a compressed key and rejects points outside the subgroup and the point at infinity.
@@ -89,14 +89,6 @@ func HashMessage(message []byte) *Message { return hashToCurve(message, signatur
 
 // HashPossession returns the message that a key's proof of possession signs.
 func HashPossession(encodedKey [48]byte) *Message { return hashToCurve(encodedKey[:], possessionTag) }
-
-func hashToCurve(message []byte, tag string) *Message {
-	point, err := curve.HashToG2(message, []byte(tag))
-	if err != nil {
-		panic(err) // Only a tag longer than 255 bytes fails.
-	}
-	return &Message{point}
-}
 
 // Verify checks one signature. The key at infinity never verifies.
 func Verify(key *PublicKey, message *Message, signature *Signature) bool {

@@ -188,3 +188,24 @@ func BenchmarkFindInvalid(b *testing.B) {
 		}
 	}
 }
+
+// edvector splits the digits of a short sum, so these lengths lie on both sides of that threshold.
+func TestVectorVerdictAtEveryLength(t *testing.T) {
+	for _, itemCount := range []int{1, 2, 7, 8, 9, 31, 33, 64, 125, 200, 250, 300, 500} {
+		items := makeItems(itemCount)
+		expectVectorVerdict(t, items, true)
+		items[itemCount/2].Message[0] ^= 1
+		expectVectorVerdict(t, items, false)
+	}
+}
+
+func BenchmarkSegment(b *testing.B) {
+	for _, itemCount := range []int{6, 10, 16, 24, 48, 125, 250, 400} {
+		b.Run(fmt.Sprintf("items=%d", itemCount), func(b *testing.B) {
+			items, verifier := makeItems(itemCount), NewVerifier()
+			for b.Loop() {
+				verifier.FindInvalid(items)
+			}
+		})
+	}
+}

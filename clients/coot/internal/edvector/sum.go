@@ -16,7 +16,25 @@ const (
 	ShortDigitCount = 16
 	fullDigitCount  = 32
 	cofactorBits    = 3
+	// A sum with fewer than maxSplitAdditions bucket additions splits each digit into two of halfBits. That doubles those additions,
+	// but leaves an eighth of the ones that add the buckets up.
+	maxSplitAdditions = 1100
+	halfBits          = windowBits / 2
+	halfBias          = 1 << (halfBits - 1)
 )
+
+// digitTable maps a biased digit to the signed one of a pass.
+type digitTable [1 << windowBits]int8
+
+// A whole digit is 16 times its high half, which is in -8..8, plus its low half, which is in -8..7.
+var wholeDigits, highHalves, lowHalves = func() (whole, high, low digitTable) {
+	for biased := range whole {
+		digit := biased - DigitBias
+		highHalf := (digit + halfBias) >> halfBits
+		whole[biased], high[biased], low[biased] = int8(digit), int8(highHalf), int8(digit-highHalf<<halfBits)
+	}
+	return whole, high, low
+}()
 
 type term struct {
 	point        [32]byte
@@ -80,15 +98,24 @@ func (s *Sum) IsSmallOrder() bool {
 	}
 	// Horner's rule: lane i collects the windows i, i + 8, i + 16 and i + 24.
 	w.windowSum = identityVector
+	passes, maxMagnitude := []*digitTable{&wholeDigits}, DigitBias
+	if (len(s.full.terms)*fullDigitCount+len(s.short.terms)*ShortDigitCount)/laneCount < maxSplitAdditions {
+		passes, maxMagnitude = []*digitTable{&highHalves, &lowHalves}, halfBias
+	}
 	for firstDigit := fullDigitCount - laneCount; firstDigit >= 0; firstDigit -= laneCount {
-		w.clearBuckets()
-		w.fillBuckets(&s.full, firstDigit)
-		if firstDigit < ShortDigitCount {
-			w.fillBuckets(&s.short, firstDigit)
+		for index, digits := range passes {
+			if index > 0 {
+				w.doublePoint(&w.windowSum, halfBits)
+			}
+			w.clearBuckets(maxMagnitude)
+			w.fillBuckets(&s.full, firstDigit, digits)
+			if firstDigit < ShortDigitCount {
+				w.fillBuckets(&s.short, firstDigit, digits)
+			}
+			w.addBuckets(&w.windowSum, maxMagnitude)
 		}
-		w.addBuckets(&w.windowSum)
 		if firstDigit > 0 {
-			w.doublePoint(&w.windowSum, laneCount*windowBits)
+			w.doublePoint(&w.windowSum, laneCount*windowBits-(len(passes)-1)*halfBits)
 		}
 	}
 	total := w.combineLanes(&w.windowSum)
@@ -108,8 +135,8 @@ func (w *workspace) decompressList(list *termList) bool {
 	return true
 }
 
-func (w *workspace) clearBuckets() {
-	for magnitude := range w.buckets {
+func (w *workspace) clearBuckets(maxMagnitude int) {
+	for magnitude := range maxMagnitude + 1 {
 		for lane := range laneCount {
 			w.buckets[magnitude][lane] = identityRow
 		}
@@ -117,12 +144,12 @@ func (w *workspace) clearBuckets() {
 }
 
 // fillBuckets adds each point to one bucket in each of the eight windows from firstDigit on.
-func (w *workspace) fillBuckets(list *termList, firstDigit int) {
+func (w *workspace) fillBuckets(list *termList, firstDigit int, digits *digitTable) {
 	var rows [laneCount]*pointRow
 	for index := range list.terms {
 		var negationMask uint8
 		for lane, biased := range (*[laneCount]byte)(list.terms[index].biasedDigits[firstDigit:]) {
-			digit := int(biased) - DigitBias
+			digit := int(digits[biased])
 			sign := digit >> windowBits // -1 or 0; a branch would be mispredicted for half the digits.
 			rows[lane] = &w.buckets[(digit^sign)-sign][lane]
 			negationMask |= uint8(sign&1) << lane
@@ -142,9 +169,9 @@ func (w *workspace) getRows(magnitude int) (rows [laneCount]*pointRow) {
 }
 
 // addBuckets adds each bucket times its magnitude to sum.
-func (w *workspace) addBuckets(sum *pointVector) {
+func (w *workspace) addBuckets(sum *pointVector, maxMagnitude int) {
 	w.runningSum = identityVector
-	for magnitude := DigitBias; magnitude > 0; magnitude-- {
+	for magnitude := maxMagnitude; magnitude > 0; magnitude-- {
 		rows := w.getRows(magnitude)
 		gatherPoints(&w.gathered, &rows)
 		w.addPoint(&w.runningSum, &w.gathered)

@@ -91,6 +91,6 @@ func (n *node) logWarnings() {
 	}
 	isStalled := summary.PreventsQuorum() || int64(head.Justified.Position.GetSlot()) < slot-stallWarningSlots
 	if warnings.stall.update(isReady && isStalled, slot, epochSlots) {
-		n.logger.Warn("finality has stalled", append(attributes, "finalized_slot", view.Finalized.Header.Position)...)
+		n.logger.Warn("finality has stalled", append(attributes, "finalized_slot", view.Finalized.Header.GetSlot())...)
 	}
 }

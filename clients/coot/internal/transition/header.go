@@ -23,7 +23,7 @@ func (p *Processor) CheckSignedHeader(parent *types.BlockHeader, schedule *state
 	if err := CheckProposer(parent, schedule, &block.Header); err != nil {
 		return err
 	}
-	return p.checkHeaderSignature(schedule.GetGroupKey(block.Header.Proposer), block)
+	return p.checkHeaderSignature(schedule.GetGroupKey(block.Header.Proposer), block, schedule.Committee)
 }
 
 // CheckProposer checks a header's position, version and proposer against its parent and that block's schedule.
@@ -62,12 +62,12 @@ func (p *Processor) CheckDrawnSigner(parent *types.BlockHeader, committee *state
 	if !isInCommittee {
 		return nil // It has left the sets within this view, and only the parent's state has its key.
 	}
-	return p.checkHeaderSignature(committee.Entries[index].PublicKey, block)
+	return p.checkHeaderSignature(committee.Entries[index].PublicKey, block, nil)
 }
 
-func (p *Processor) checkHeaderSignature(key types.BLSKey, block *types.SignedBlock) error {
+func (p *Processor) checkHeaderSignature(key types.BLSKey, block *types.SignedBlock, committee *state.Committee) error {
 	header := &block.Header
-	if !p.VerifyGroupSignature(key, p.GetHeaderSigningRoot(header), block.Signature) {
+	if !p.VerifyHeader(key, block, committee) {
 		return types.Reject("STF-HEADER-4", types.CodeBadBlockSignature, "the signature at position=%d does not verify for group=%d", header.Position, header.Proposer)
 	}
 	return nil

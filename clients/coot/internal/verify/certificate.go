@@ -32,6 +32,10 @@ func (v *Verifier) NoteCertificate(certificate *types.Certificate) {
 	v.certificates.Add(sha256.Sum256(types.Encode(certificate)), struct{}{})
 }
 
+func (v *Verifier) isCertificateNoted(certificate *types.Certificate) bool {
+	return v.certificates.Contains(sha256.Sum256(types.Encode(certificate)))
+}
+
 // VerifyCertificate checks the bits, the quorum and the signatures (STF-CERT-4 to STF-CERT-6) for the committee that the certificate's sets_root names. Its error is a RuleError.
 func (v *Verifier) VerifyCertificate(committee *state.Committee, certificate *types.Certificate) error {
 	signers := GetSigners(committee, certificate.Commit.Bits, certificate.Plain.Bits)
@@ -42,7 +46,7 @@ func (v *Verifier) VerifyCertificate(committee *state.Committee, certificate *ty
 	if !committee.IsQuorum(signers) {
 		return types.Reject("STF-CERT-5", types.CodeNoQuorum, "%d signers of %d hold less than two thirds of the stake", signers.Count(), len(committee.Entries))
 	}
-	if v.certificates.Contains(sha256.Sum256(types.Encode(certificate))) {
+	if v.isCertificateNoted(certificate) {
 		return nil
 	}
 	for _, aggregate := range []*types.Aggregate{&certificate.Commit, &certificate.Plain} {

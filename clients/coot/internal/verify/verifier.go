@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/bls"
 	"puddlewick.example/puddlewick/clients/coot/internal/edbatch"
@@ -28,6 +29,7 @@ type Verifier struct {
 	committees   *lru.Cache[types.Root, *committeeKeys]
 	verified     *lru.Cache[signedMessage, struct{}]
 	certificates *lru.Cache[[32]byte, struct{}]
+	headerChecks singleflight.Group
 	// messageMutex makes concurrent users of one message share one hash to the curve.
 	messageMutex sync.Mutex
 	messages     *lru.Cache[types.Root, *bls.Message]
