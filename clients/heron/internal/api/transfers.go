@@ -185,7 +185,6 @@ func (s *Server) postTransfers(r *request) error {
 			return err
 		}
 		statuses := processValid(transfers, itemErrors, s.submitter.submit)
-		s.Core.Signals.Transfers.Notify()
 		return r.writeStatuses(statuses)
 	})
 }

@@ -254,3 +254,19 @@ func (e *Exchange) IsAssembling(isMatch func(*types.Block) bool) bool {
 	defer e.mutex.Unlock()
 	return slices.ContainsFunc(e.assemblies, func(a *assembly) bool { return !a.isPreview && isMatch(a.block) && !e.IsKnown(a.block.Root) })
 }
+
+// FindActiveAssembly returns the highest position above head of a manifest whose assembly has started or
+// gained a part within maxIdle, or 0. hasAssembly includes idle ones (SEGMENT-STATUS-1).
+func (e *Exchange) FindActiveAssembly(head types.Position, maxIdle time.Duration) (highest types.Position, hasAssembly bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, a := range e.assemblies {
+		if position := a.block.Header.Position; !a.isPreview && position.IsAfter(head) {
+			hasAssembly = true
+			if e.Clock.Monotonic()-a.progressAt <= maxIdle {
+				highest = position
+			}
+		}
+	}
+	return highest, hasAssembly
+}

@@ -34,10 +34,9 @@ func (p *Proposals) ChooseParent(slot uint64) (*store.Entry, *state.State) {
 	return parent, parentState
 }
 
-// Build returns the unsigned initial block of slot, whose import will not run the transition again.
-func (p *Proposals) Build(parent *store.Entry, parentState *state.State, slot uint64, proposal *transition.Proposal) *types.Block {
-
-	block, postState := p.Rules.Build(parent.Root, parentState, parentState.GetParameters().GetInitialPosition(slot), proposal)
+// Build returns an unsigned block, whose import will not run the transition again.
+func (p *Proposals) Build(parent *store.Entry, parentState *state.State, position types.Position, proposal *transition.Proposal) *types.Block {
+	block, postState := p.Rules.Build(parent.Root, parentState, position, proposal)
 	p.states.addPrepared(block.Root, postState)
 	return block
 }

@@ -62,3 +62,15 @@ func (q *ImportQueue) getUsage() bounded.Usage {
 	}
 	return usage
 }
+
+// FindHighestLargeBlock returns the highest position of a listed block that travels in parts, or 0.
+func (q *ImportQueue) FindHighestLargeBlock() (highest types.Position) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, block := range q.blocks {
+		if len(block.Body.Transfers) > types.PartTransfers {
+			highest = types.MaxPosition(highest, block.Header.Position)
+		}
+	}
+	return highest
+}

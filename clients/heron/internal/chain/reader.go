@@ -72,6 +72,7 @@ type Reader struct {
 	// nextServingErrorSlot limits the rate of LogServingFailure.
 	nextServingErrorSlot atomic.Uint64
 	retention            retentionCache
+	recentLoads          loadCache
 }
 
 // GetView returns the current view.

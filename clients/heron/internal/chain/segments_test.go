@@ -42,7 +42,7 @@ func TestOnlyTwoBlocksAtOnePositionAreEvidence(t *testing.T) {
 	segments := network.ExtendInSegments(network.Genesis, 1, 3)
 	second := network.Continue(segments[1], makePayment(network, 1, nil, 1))
 	for _, block := range append(segments, second) {
-		message, err := validator.ValidateBlock(block.Block)
+		message, err := validator.ValidateBlock(gossip.TopicBlock, block.Block)
 		fixture.Check(t, err)
 		fixture.Import(t, c, block)
 		if isExpected := block == second; (message.Evidence != nil) != isExpected || (importEvidence != nil) != isExpected {

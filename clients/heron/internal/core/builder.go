@@ -23,6 +23,9 @@ const (
 	minPreviewParts = 4
 )
 
+// unreservedTransfers of each sender in a segment may use the share that bulk transfers leave to others (SEGMENT-SHARE-1).
+const unreservedTransfers = 256
+
 // Builder prepares and builds the blocks of the attached signers.
 type Builder struct {
 	core *Core
@@ -67,11 +70,36 @@ func (b *Builder) Prepare() time.Duration {
 	if !b.isPreviewer() || b.core.Sync.IsCatchingUp() {
 		return 0
 	}
+	if wait := b.getPreviewDelay(); wait > 0 {
+		return wait
+	}
 	if now := b.core.Chain.Clock.Monotonic(); now >= b.nextPreviewAt {
 		b.nextPreviewAt = now + timing.PreviewInterval.Get(b.core.Config)
 		b.publishPreview()
 	}
 	return max(b.nextPreviewAt-b.core.Chain.Clock.Monotonic(), time.Millisecond)
+}
+
+// getPreviewDelay implements SEGMENT-PREVIEW-1: until then, the current slot's segments take the transfers.
+func (b *Builder) getPreviewDelay() time.Duration {
+	c := b.core
+	if b.previewCount > 0 || !c.Chain.IsStreaming() {
+		return 0
+	}
+	headAge := c.Chain.Clock.Monotonic() - time.Duration(c.headChangedAt.Load())
+	return min(c.getTimeUntilSlot(b.slot-1)+timing.StreamingPreviewStart.Get(c.Config), timing.HeadIdle.Get(c.Config)-headAge)
+}
+
+// newSelection returns the limits for up to limit transfers after prefix, in a block of slot with room for that many.
+func (b *Builder) newSelection(prefix *pool.Prefix, slot uint64, room, limit int) pool.Selection {
+	c := b.core
+	selection := pool.Selection{Prefix: prefix, Slot: slot, Limit: limit, IsExcluded: c.IsCensored}
+	if c.Chain.IsStreaming() {
+		isLate := -c.getTimeUntilSlot(slot) >= timing.LateForwarding.Get(c.Config)
+		selection.UnreservedCount = unreservedTransfers
+		selection.ReservedCount = max(0, limit-(room-prefix.CountTransfers()-c.getReservedCount(isLate)))
+	}
+	return selection
 }
 
 // requestSums collects the parent's votes again, so that slow groups do not count as absent (GRID-PROPOSER-1).
@@ -131,7 +159,7 @@ func (b *Builder) publishPreview() {
 	if limit < minPreviewParts*types.PartTransfers {
 		return
 	}
-	transfers, hashes := c.Pool.SelectTransfers(prefix, b.slot, limit-limit%types.PartTransfers, c.IsCensored)
+	transfers, hashes := c.Pool.SelectTransfers(b.newSelection(prefix, b.slot, c.Chain.GetBlockLimit(), limit-limit%types.PartTransfers))
 	count := len(transfers) - len(transfers)%types.PartTransfers
 	if count < minPreviewParts*types.PartTransfers {
 		return
@@ -174,8 +202,8 @@ func (b *Builder) getParentWait(slot uint64, isAwaited func(types.Root) bool) ti
 	return 0
 }
 
-// buildBlock implements FC-BUILD-1 to FC-BUILD-3. It returns nil unless groupID is the proposer.
-func (b *Builder) buildBlock(slot, groupID uint64) *types.Block {
+// buildInitialBlock implements FC-BUILD-1. It returns nil unless groupID is the proposer.
+func (b *Builder) buildInitialBlock(slot, groupID uint64) *types.Block {
 	c := b.core
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -183,21 +211,65 @@ func (b *Builder) buildBlock(slot, groupID uint64) *types.Block {
 	if parent == nil || parentState.GetSchedule().GetProposer(c.Chain.Rules.GenesisRoot, slot) != groupID {
 		return nil
 	}
+	position, proposal := parentState.GetParameters().GetInitialPosition(slot), b.newFirstProposal(parent, parentState, slot)
+	if c.Sync.IsCatchingUp() { // The block will be orphaned, so its transfers would be executed for nothing.
+		return c.Chain.Proposals.Build(parent, parentState, position, proposal)
+	}
+	prefix := pool.NewPrefix(parentState)
+	if b.slot == slot && b.prefix != nil && b.prefix.CountTransfers() <= parentState.GetParameters().GetBlockLimit(c.Config) {
+		prefix = b.prefix.Rebase(parentState)
+	}
+	return b.buildWithTransfers(parent, parentState, position, proposal, prefix)
+}
+
+// buildSegment implements step 4 of SEGMENT-BUILD-1. It returns nil if the parent or its certificate has gone.
+func (b *Builder) buildSegment(parent *store.Entry, parentState *state.State, position types.Position) *types.Block {
+	c := b.core
+	certificate := c.Chain.Proposals.FindCertificate(parent.Root)
+	if certificate == nil || c.Chain.FindInTree(parent.Root) == nil {
+		return nil
+	}
+	proposal := new(transition.Proposal)
+	if position.IsFirstInSlot(parent.Header.Position) {
+		proposal = b.newFirstProposal(parent, parentState, position.GetSlot())
+	}
+	proposal.Certificates = append(proposal.Certificates, certificate)
+	block := b.buildWithTransfers(parent, parentState, position, proposal, pool.NewPrefix(parentState))
+	if block.Body.GetCertificate() == nil {
+		return nil
+	}
+	return block
+}
+
+// newFirstProposal implements FC-BUILD-2 and FC-BUILD-3 for the first block of slot.
+func (b *Builder) newFirstProposal(parent *store.Entry, parentState *state.State, slot uint64) *transition.Proposal {
+	c := b.core
 	proposal := &transition.Proposal{Certificates: b.listCertificates(parent, parentState, slot), Operations: c.Gossip.Operations.List(slot)}
 	c.Gossip.Evidence.AddTo(proposal)
 	if data := b.findAttendanceData(parent); data != nil {
 		c.Votes.Access(func(pool *grid.Pool) { proposal.Attendance = pool.CollectAgain(data) })
 	}
-	prefix, limit := pool.NewPrefix(parentState), parentState.GetParameters().GetBlockLimit(c.Config)
-	if c.Sync.IsCatchingUp() { // The block will be orphaned, so its transfers would be executed for nothing.
-		return c.Chain.Proposals.Build(parent, parentState, slot, proposal)
-	}
-	if b.slot == slot && b.prefix != nil && b.prefix.CountTransfers() <= limit {
-		prefix = b.prefix.Rebase(parentState)
-	}
-	transfers, hashes := c.Pool.SelectTransfers(prefix, slot, limit-prefix.CountTransfers(), c.IsCensored)
+	return proposal
+}
+
+func (b *Builder) buildWithTransfers(
+	parent *store.Entry, parentState *state.State, position types.Position, proposal *transition.Proposal, prefix *pool.Prefix,
+) *types.Block {
+	c := b.core
+	room := parentState.GetSchedule().GetTransferRoom(c.Config, position)
+	transfers, hashes := c.Pool.SelectTransfers(b.newSelection(prefix, position.GetSlot(), room, room-prefix.CountTransfers()))
 	prefix.FillProposal(proposal, transfers, hashes)
-	return c.Chain.Proposals.Build(parent, parentState, slot, proposal)
+	return c.Chain.Proposals.Build(parent, parentState, position, proposal)
+}
+
+// getCertificateWait implements SEGMENT-PARENT-1: signers may still lock on the previous slot's last segment.
+func (b *Builder) getCertificateWait(slot uint64) time.Duration {
+	c := b.core
+	parent := c.Chain.Proposals.FindParent(slot)
+	if parent.Header.GetSlot()+1 != slot || parent.Header.Position.IsInitial() || c.Chain.Proposals.FindCertificate(parent.Root) != nil {
+		return 0
+	}
+	return c.getTimeUntilSlot(slot) + c.Chain.GetStreamDuration(timing.ParentCertificate)
 }
 
 // listCertificates returns the certificates for a block in order of preference: what the grid
@@ -217,7 +289,9 @@ func (b *Builder) newParentWait(slot uint64) func() time.Duration {
 		known[root] = true
 		return false
 	})
-	return func() time.Duration { return b.getParentWait(slot, func(root types.Root) bool { return known[root] }) }
+	return func() time.Duration {
+		return max(b.getParentWait(slot, func(root types.Root) bool { return known[root] }), b.getCertificateWait(slot))
+	}
 }
 
 // isPreviewUseful is false after two consecutive slots without a block. On an overloaded network,

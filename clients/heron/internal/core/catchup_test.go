@@ -35,7 +35,7 @@ func checkBuiltTransferCount(t *testing.T, n *testNode, expectedCount int) {
 	t.Helper()
 	slot := uint64(n.Chain.GetClockSlot()) + 1
 	groupID := n.Chain.GetView().HeadState.GetSchedule().GetProposer(n.network.Genesis.Root, slot)
-	block := n.Builder.buildBlock(slot, groupID)
+	block := n.Builder.buildInitialBlock(slot, groupID)
 	if len(block.Body.Transfers) != expectedCount {
 		t.Fatalf("the built block has %d transfers, expected %d", len(block.Body.Transfers), expectedCount)
 	}

@@ -5,6 +5,7 @@ package core
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
@@ -65,7 +66,10 @@ type Signals struct {
 	Results wake.Signal
 	// Routes follows an accepted route, Transfers a submission, and LivePeers a peer that has become live.
 	Routes, Transfers, LivePeers wake.Signal
-	// Signers follows an attachment, the end of a request of the Fence, and a signer's status that may back the node.
+	// Batches follows a forwarded batch that waits for Pool.VerifyDueBatches.
+	Batches wake.Signal
+	// Signers follows an attachment, the end of a request of the Fence, a signer's status that may back the node,
+	// and the start of an assembly.
 	Signers wake.Signal
 	// Jobs follows anything that may shorten a Job's wait.
 	Jobs wake.Signal
@@ -88,6 +92,8 @@ type Options struct {
 	Seed uint64
 	// IsCensored, if set, names the members whose transfers a proposal leaves out (faults.md).
 	IsCensored func(member uint64) bool
+	// OnAccepted, if set, follows each submission with its newly held transfers.
+	OnAccepted func([]types.TransferID)
 }
 
 // Core is safe for concurrent use.
@@ -107,7 +113,10 @@ type Core struct {
 	Previews *PreviewVerifier
 	Builder  *Builder
 
+	Links   *LinkSet
 	orphans orphanBuffer
+	// headChangedAt is the monotonic time of the latest new head.
+	headChangedAt atomic.Int64
 }
 
 // New takes over the hooks of options.Chain.
@@ -125,6 +134,8 @@ func New(options Options) *Core {
 	})
 	c.Fetcher, c.Fence = syncer.NewFetcher(c.Sync, c.Environment), newFence(c)
 	c.Votes, c.Signers, c.Builder = newVoteService(c), &SignerHub{core: c, quotas: map[uint64]*requestQuota{}}, &Builder{core: c}
+	c.Links = &LinkSet{core: c, members: map[uint64]*linkedMember{}}
+	c.Pool.Hooks = pool.Hooks{OnAccepted: c.handleAccepted, OnBatchWaiting: c.Signals.Batches.Notify, OnCandidates: c.Signals.Jobs.Notify}
 	c.Previews = &PreviewVerifier{core: c, verified: map[ssz.Hash]verifiedPart{}}
 	c.Chain.Hooks = chain.Hooks{
 		OnChange: c.handleChainChange, OnProof: c.Sync.RecordProof, OnDequeue: c.Signals.Jobs.Notify, OnFailure: c.Environment.OnFailedBlock,
@@ -134,6 +145,14 @@ func New(options Options) *Core {
 		c.Chain.Store.MarkSynced()
 	}
 	return c
+}
+
+func (c *Core) handleAccepted(ids []types.TransferID) {
+	if c.OnAccepted != nil {
+		c.OnAccepted(ids)
+	}
+	c.Signals.Transfers.Notify()
+	c.Signals.Jobs.Notify()
 }
 
 // handleChainChange runs under the chain's writer lock, so it only queues work.
@@ -147,6 +166,12 @@ func (c *Core) handleChainChange(previous, current *chain.View, imported *chain.
 	if imported != nil || current.Head.Root != previous.Head.Root {
 		c.Gossip.Operations.Prune()
 		c.Signals.Head.Notify()
+	}
+	if current.Head.Root != previous.Head.Root {
+		c.headChangedAt.Store(int64(c.Chain.Clock.Monotonic()))
+	}
+	if current.Highest != previous.Highest {
+		c.Signals.Jobs.Notify()
 	}
 	c.Environment.OnChainChange(previous, current, imported)
 	c.Signals.Chain.Notify()

@@ -42,6 +42,12 @@ type testNode struct {
 	// published holds the latest message of each topic, and partRequest the latest request to a builder.
 	published   map[string][]byte
 	partRequest *wire.PartSet
+	linkFrames  []linkFrame
+}
+
+type linkFrame struct {
+	key types.EdKey
+	wire.Frame
 }
 
 func newTestNode(t *testing.T, network *fixture.Network, options chain.Options, blocks []*fixture.Node, peers ...*testNode) *testNode {
@@ -93,12 +99,15 @@ func (n *testNode) GetPeerSources() (hasBootNode, hasBookEntry bool)          { 
 func (n *testNode) Publish(topic string, data []byte)                         { n.published[topic] = data }
 func (n *testNode) BanOrigin(origin grid.Origin, cause error)                 { n.Ban(origin.Key, cause) }
 func (n *testNode) RequestBuilderParts(_ wire.RouteNode, parts *wire.PartSet) { n.partRequest = parts }
-func (*testNode) SendOnLink(types.EdKey, wire.Frame)                          {}
-func (*testNode) SetVoteTimer(time.Duration)                                  {}
-func (*testNode) OnAssemblyStarted()                                          {}
-func (*testNode) OnVoteActions(*grid.Actions)                                 {}
-func (*testNode) OnChainChange(_, _ *chain.View, _ *chain.Import)             {}
-func (*testNode) OnFailedBlock()                                              {}
+func (n *testNode) SendOnLink(key types.EdKey, frame wire.Frame) {
+	n.linkFrames = append(n.linkFrames, linkFrame{key, frame})
+}
+
+func (*testNode) SetVoteTimer(time.Duration)                      {}
+func (*testNode) OnAssemblyStarted()                              {}
+func (*testNode) OnVoteActions(*grid.Actions)                     {}
+func (*testNode) OnChainChange(_, _ *chain.View, _ *chain.Import) {}
+func (*testNode) OnFailedBlock()                                  {}
 
 // runSlots receives the peers' statuses and runs all tasks, for slotCount slots.
 func (n *testNode) runSlots(slotCount int) {

@@ -1,7 +1,9 @@
 package core
 
 import (
+	"bytes"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
@@ -16,27 +18,129 @@ const (
 	lateReserveDivisor  = 32
 )
 
+// Limits of SEGMENT-FORWARD-1.
+const (
+	streamingLeadSlots = 4
+	backupCount        = 3
+	// MinUnpacedTransfers accepted transfers are sent at once (FORWARD-3).
+	MinUnpacedTransfers = 1024
+)
+
+// ForwardTarget is a node that gets transfers.
+type ForwardTarget struct {
+	wire.RouteNode
+	// IsBackup is set for a node that only a backup's route names.
+	IsBackup bool
+}
+
 // ForwardPlan says where the queued transfers go now.
 type ForwardPlan struct {
-	Slot uint64
-	// Transfers is what each of Targets gets for Slot, in order. Within a slot the list only grows.
-	Transfers []types.SignedTransfer
-	Targets   []wire.RouteNode
+	Slot        uint64
+	IsStreaming bool
+	// Targets is in the order of sending.
+	Targets []ForwardTarget
 	// Dialed lists the nodes to connect to, and Kept those to which a connection may stay open (FORWARD-2).
 	Dialed, Kept []wire.RouteNode
 	// LacksRoute is set if there is something to forward and no route for Slot (FORWARD-1).
 	LacksRoute bool
+	// Wait, unless 0, is the time until a paced batch is due.
+	Wait time.Duration
+
+	lists forwardLists
+	// batchAt and acceptedCount are the time and the pool's count of the latest batch.
+	batchAt       time.Duration
+	acceptedCount int64
+}
+
+// forwardLists holds what the targets get for one slot. Each list only grows.
+type forwardLists struct {
+	transfers, backupTransfers []types.SignedTransfer
+	// backupCounts counts each sender's part of the first filteredCount transfers.
+	backupCounts  map[uint64]int
+	filteredCount int
+}
+
+func (l *forwardLists) extendBackupTransfers() {
+	if l.backupCounts == nil {
+		l.backupCounts = map[uint64]int{}
+	}
+	for _, signed := range l.transfers[l.filteredCount:] {
+		if sender := signed.Transfer.GetSender(); l.backupCounts[sender] < pool.BulkThreshold {
+			l.backupCounts[sender]++
+			l.backupTransfers = append(l.backupTransfers, signed)
+		}
+	}
+	l.filteredCount = len(l.transfers)
+}
+
+// Delivery is what one target gets for a slot, in order.
+type Delivery struct {
+	Slot                  uint64
+	IsBackup, IsStreaming bool
+	Transfers             []types.SignedTransfer
+}
+
+// GetDelivery returns the delivery to one of the plan's targets.
+func (p *ForwardPlan) GetDelivery(target ForwardTarget) Delivery {
+	if target.IsBackup {
+		return Delivery{p.Slot, true, p.IsStreaming, p.lists.backupTransfers}
+	}
+	return Delivery{p.Slot, false, p.IsStreaming, p.lists.transfers}
+}
+
+// DeliveryCursor sends each transfer once on one connection for each slot. Its zero value has sent none.
+type DeliveryCursor struct {
+	slot      uint64
+	isBackup  bool
+	sentCount int
+}
+
+// TakeUnsent returns the part of delivery that the connection lacks, and counts it as sent.
+func (d *DeliveryCursor) TakeUnsent(c *Core, delivery Delivery) []types.SignedTransfer {
+	if delivery.Slot != d.slot || delivery.IsBackup != d.isBackup {
+		*d = DeliveryCursor{slot: delivery.Slot, isBackup: delivery.IsBackup}
+	}
+	if d.sentCount >= len(delivery.Transfers) {
+		return nil
+	}
+	unsent, isFirst := delivery.Transfers[d.sentCount:], d.sentCount == 0
+	d.sentCount = len(delivery.Transfers)
+	if isFirst && delivery.IsStreaming { // A connection that opens late would get what the slot's segments have included.
+		return c.Pool.DropIncluded(unsent)
+	}
+	return unsent
+}
+
+// getReservedCount returns the part of the block limit that bulk transfers leave to others.
+func (c *Core) getReservedCount(isLate bool) int {
+	if isLate {
+		return c.Chain.GetBlockLimit() / lateReserveDivisor
+	}
+	return c.Chain.GetBlockLimit() / earlyReserveDivisor
 }
 
 // PlanForwarding returns the plan that follows previous.
 func (c *Core) PlanForwarding(previous ForwardPlan) ForwardPlan {
-	plan := ForwardPlan{Slot: c.Chain.GetCurrentSlot() + 1}
+	plan := ForwardPlan{Slot: c.Chain.GetCurrentSlot() + 1, batchAt: previous.batchAt, acceptedCount: previous.acceptedCount}
 	if plan.Slot == previous.Slot {
-		plan.Transfers = previous.Transfers
+		plan.lists = previous.lists
 	}
-	isActive, isHeadFrozen := c.Sync.RefreshState() != syncer.Syncing && c.Pool.IsActive(), c.Chain.IsHeadFrozen()
-	proposerRoute, hasRoute := c.Gossip.Routes.FindProposerRoute(plan.Slot), false
-	for _, signed := range c.Gossip.Routes.List() {
+	isHeadFrozen := c.Chain.IsHeadFrozen()
+	plan.IsStreaming = !isHeadFrozen && c.Chain.IsStreaming()
+	c.planRoutes(&plan, isHeadFrozen)
+	if len(plan.Targets) > 0 {
+		c.planTransfers(&plan, isHeadFrozen)
+	}
+	return plan
+}
+
+// planRoutes implements FORWARD-2, and chooses the targets.
+func (c *Core) planRoutes(plan *ForwardPlan, isHeadFrozen bool) {
+	isActive, routes := c.Sync.RefreshState() != syncer.Syncing && c.Pool.IsActive(), c.Gossip.Routes.List()
+	schedule, genesisRoot := c.Chain.GetView().HeadState.GetSchedule(), c.Chain.Rules.GenesisRoot
+	hasRoute := false
+	var backups []wire.RouteNode
+	for _, signed := range routes {
 		route := &signed.Route
 		// A builder takes its own queues without a delivery.
 		others := slices.DeleteFunc(slices.Clone(route.Nodes), func(node wire.RouteNode) bool { return node.PublicKey == c.PublicKey })
@@ -44,24 +148,52 @@ func (c *Core) PlanForwarding(previous ForwardPlan) ForwardPlan {
 		if isNamed || isActive {
 			plan.Kept = append(plan.Kept, others...)
 		}
-		if isNamed || isActive && route.Slot >= plan.Slot && route.Slot <= plan.Slot+1 {
+		isProposer := isActive && (isHeadFrozen || route.GroupID == schedule.GetProposer(genesisRoot, route.Slot))
+		isBackup := isActive && plan.IsStreaming && route.GroupID == schedule.GetBackup(genesisRoot, route.Slot)
+		isStreamedTo := plan.IsStreaming && route.Slot < plan.Slot+streamingLeadSlots && (isProposer || isBackup)
+		if isNamed || isStreamedTo || isActive && route.Slot >= plan.Slot && route.Slot <= plan.Slot+1 {
 			plan.Dialed = append(plan.Dialed, others...)
 		}
-		if isActive && route.Slot == plan.Slot && (isHeadFrozen || proposerRoute != nil && route.GroupID == proposerRoute.GroupID) {
-			plan.Targets, hasRoute = append(plan.Targets, others...), true
+		hasRoute = hasRoute || isProposer && route.Slot == plan.Slot
+		if isProposer && (route.Slot == plan.Slot || plan.IsStreaming && route.Slot < plan.Slot) {
+			plan.addTargets(others, false)
+		} else if isBackup && route.Slot >= plan.Slot && route.Slot < plan.Slot+backupCount {
+			backups = append(backups, others...)
 		}
 	}
+	plan.addTargets(backups, true)
 	plan.LacksRoute = isActive && !hasRoute && c.Pool.GetQueuedCount() > 0
-	if len(plan.Targets) == 0 {
-		return plan
+}
+
+func (p *ForwardPlan) addTargets(nodes []wire.RouteNode, isBackup bool) {
+	for _, node := range nodes {
+		isListed := slices.ContainsFunc(p.Targets, func(target ForwardTarget) bool {
+			return target.PublicKey == node.PublicKey && bytes.Equal(target.DirectAddress, node.DirectAddress)
+		})
+		if !isListed {
+			p.Targets = append(p.Targets, ForwardTarget{node, isBackup})
+		}
 	}
-	request := pool.ForwardRequest{
-		Slot: plan.Slot, IsHeadFrozen: isHeadFrozen, ReservedCount: c.Chain.GetBlockLimit() / earlyReserveDivisor,
-		IsResendDue: isHeadFrozen || c.Chain.GetView().Head.Header.GetSlot()+1 >= plan.Slot || c.IsSlotPast(timing.BlockOverdue),
+}
+
+// planTransfers extends the lists by what is due (FORWARD-3, SEGMENT-FORWARD-1).
+func (c *Core) planTransfers(plan *ForwardPlan, isHeadFrozen bool) {
+	now, acceptedCount := c.Chain.Clock.Monotonic(), c.Pool.GetAcceptedCount()
+	wait := plan.batchAt + timing.BatchInterval - now
+	if plan.IsStreaming && plan.batchAt > 0 && wait > 0 && acceptedCount-plan.acceptedCount < MinUnpacedTransfers {
+		plan.Wait = wait
+		return
 	}
-	if c.IsSlotPast(timing.LateForwarding) {
-		request.ReservedCount = c.Chain.GetBlockLimit() / lateReserveDivisor
+	previousCount := len(plan.lists.transfers)
+	plan.lists.transfers = c.Pool.AppendUnsent(plan.lists.transfers, pool.ForwardRequest{
+		Slot: plan.Slot, IsHeadFrozen: isHeadFrozen, ReservedCount: c.getReservedCount(c.IsSlotPast(timing.LateForwarding)),
+		IsResendDue: isHeadFrozen || plan.IsStreaming || c.Chain.GetView().Head.Header.GetSlot()+1 >= plan.Slot || c.IsSlotPast(timing.BlockOverdue),
+	})
+	plan.acceptedCount = acceptedCount
+	if len(plan.lists.transfers) > previousCount {
+		plan.batchAt = now
 	}
-	plan.Transfers = c.Pool.AppendUnsent(plan.Transfers, request)
-	return plan
+	if plan.Targets[len(plan.Targets)-1].IsBackup {
+		plan.lists.extendBackupTransfers()
+	}
 }

@@ -22,7 +22,7 @@ func (c *Core) ValidateGossip(peer types.EdKey, topic string, data []byte) (goss
 			c.Parts.AddPreview(message.Preview)
 		}
 		c.finishAccepted(topic, &message)
-	case code == rule.CodeUnknownParent && topic == gossip.TopicBlock && !c.Chain.Failures.IsFailedOrDescendant(message.Block.Header.ParentRoot):
+	case code == rule.CodeUnknownParent && message.Manifest == nil && !c.Chain.Failures.IsFailedOrDescendant(message.Block.Header.ParentRoot):
 		c.bufferOrphan(peer, message.Block)
 		c.Signals.SyncTasks.Notify()
 	case code == rule.CodeWrongProposer && topic == gossip.TopicRoute && c.Chain.IsHeadFrozen():
@@ -44,6 +44,7 @@ func (c *Core) finishAccepted(topic string, message *gossip.Message) {
 	switch topic {
 	case gossip.TopicManifest, gossip.TopicPreview:
 		c.Environment.OnAssemblyStarted()
+		c.Signals.Signers.Notify()
 	case gossip.TopicRoute:
 		c.Signals.Routes.Notify()
 	}
@@ -70,11 +71,16 @@ func (c *Core) Submit(topic string, data []byte) error {
 }
 
 // submitBlock validates and publishes a signer's block (PART-PUBLISH-1). On success the caller calls ImportAccepted.
-func (c *Core) submitBlock(block *types.Block) error {
+func (c *Core) submitBlock(block *types.Block, isBuiltHere bool) error {
 	if len(block.Body.Transfers) > types.PartTransfers {
 		return c.submitManifest(block)
 	}
-	message, err := c.Gossip.ValidateBlock(block)
+	message, err := c.Gossip.ValidateBlock(gossip.TopicBlock, block)
+	// A node that confirmed the block may have gossiped it first. A duplicate's signature has not been checked.
+	isValid := err == nil || c.Gossip.Blocks.IsAccepted(block.Header.GetSlot(), block.Root) && c.isAuthentic(block)
+	if isValid && isBuiltHere && c.Chain.GetSegmentLimit() > 1 {
+		c.Links.pushBlock(block)
+	}
 	if err == nil {
 		c.Environment.Publish(gossip.TopicBlock, block.GetEncoding())
 		c.finishAccepted(gossip.TopicBlock, &message)

@@ -22,15 +22,24 @@ type Job struct {
 	// GetWait returns the time until the job is due, or at most 0 if it is. Signals.Jobs may change it.
 	GetWait func() time.Duration
 	Run     func()
+	// IsConcurrent takes the job out of that order, since it may wait for slots. At most one such job of a signer waits.
+	IsConcurrent bool
 }
 
 type requestQuota struct{ builds, confirmations bounded.SlotCounter }
 
+func getBuildCounter(quota *requestQuota) *bounded.SlotCounter { return &quota.builds }
+
+// isCurrentSlot reports whether slot is within one of clock_slot.
+func (c *Core) isCurrentSlot(slot uint64) bool {
+	clockSlot := c.Chain.GetClockSlot()
+	return slot < types.MaxSlot && max(int64(slot)-clockSlot, clockSlot-int64(slot)) <= 1
+}
+
 // admitRequest reports whether the signer may have a block of slot executed, and counts the request.
 func (s *Signer) admitRequest(slot uint64, getCounter func(*requestQuota) *bounded.SlotCounter) bool {
 	c, h, clockSlot := s.core, s.core.Signers, s.core.Chain.GetClockSlot()
-	isCurrent := slot < types.MaxSlot && max(int64(slot)-clockSlot, clockSlot-int64(slot)) <= 1
-	if !isCurrent || !c.IsReady() || s.groupID >= uint64(len(c.Chain.GetView().HeadState.Core.Groups)) {
+	if !c.isCurrentSlot(slot) || !c.IsReady() || s.groupID >= uint64(len(c.Chain.GetView().HeadState.Core.Groups)) {
 		return false
 	}
 	h.mutex.Lock()
@@ -43,23 +52,27 @@ func (s *Signer) admitRequest(slot uint64, getCounter func(*requestQuota) *bound
 
 // newBuildJob implements SERVE-4. It answers a refused request at once, and returns nil.
 func (s *Signer) newBuildJob(request *wire.BuildRequest) *Job {
-	response, builder := &wire.BuildResponse{Slot: request.Slot}, s.core.Builder
-	respond := func() { s.connection.Send(wire.NewFrame(wire.KindBuildResponse, response)) }
-	isAdmitted := s.admitRequest(request.Slot, func(quota *requestQuota) *bounded.SlotCounter { return &quota.builds })
+	builder := s.core.Builder
+	isAdmitted := s.admitRequest(request.Slot, getBuildCounter)
 	if !isAdmitted {
-		respond()
+		s.sendBuildResponse(request.Slot, nil)
 		return nil
 	}
 	return &Job{
 		GetWait: builder.newParentWait(request.Slot),
-		Run: func() {
-			if block := builder.buildBlock(request.Slot, s.groupID); block != nil && s.core.IsReady() {
-				s.keepBlock(block)
-				response.Proposals = []wire.Proposal{wire.NewProposal(block)}
-			}
-			respond()
-		},
+		Run:     func() { s.sendBuildResponse(request.Slot, builder.buildInitialBlock(request.Slot, s.groupID)) },
 	}
+}
+
+// sendBuildResponse keeps and sends block, which may be nil. requested is a slot, or a segment's encoded position.
+func (s *Signer) sendBuildResponse(requested uint64, block *types.Block) {
+	response := &wire.BuildResponse{Slot: requested}
+	if block != nil && s.core.IsReady() {
+		s.keepBlock(block)
+		s.builtRoot.Store(new(block.Root))
+		response.Proposals = []wire.Proposal{wire.NewProposal(block)}
+	}
+	s.connection.Send(wire.NewFrame(wire.KindBuildResponse, response))
 }
 
 // newConfirmJob implements SERVE-5. It answers a refused request at once, and returns nil.
@@ -162,7 +175,8 @@ func (s *Signer) newPublishJob(slot uint64, getBlock func() *types.Block) *Job {
 			if block == nil || !c.IsReady() {
 				return
 			}
-			err := c.submitBlock(block)
+			builtRoot := s.builtRoot.Load()
+			err := c.submitBlock(block, builtRoot != nil && *builtRoot == block.Root)
 			s.logDropped("block", err)
 			if err == nil {
 				c.ImportAccepted(block)

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
@@ -9,31 +11,61 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// StatusPacer decides when all peers get a status (NET-STATUS-1). Its zero value has sent none.
+// StatusPacer decides which peers get a status (NET-STATUS-1, SEGMENT-STATUS-2). Its zero value has sent none.
 type StatusPacer struct {
-	hasSent   bool
-	sentAt    time.Duration
-	sentSlot  int64
-	sentHead  types.Root
-	sentState syncer.State
-	wasBacked bool
+	// The latest status to all peers.
+	hasBroadcast      bool
+	broadcastAt       time.Duration
+	broadcastSlot     int64
+	broadcastHeadSlot uint64
+	sentState         syncer.State
+	wasBacked         bool
+
+	// sentHead is in the latest status to any peer. soleReceiver, if set, is the only peer that has had it.
+	sentHead      types.Root
+	soleReceiver  *types.EdKey
+	rotationCount int
+	// completedSlot is the latest slot whose status at two thirds is done.
+	completedSlot int64
 }
 
-// TakeDue reports whether a status is due, and counts it as sent. If one is only delayed, it returns the wait.
-func (p *StatusPacer) TakeDue(c *Core) (isDue bool, wait time.Duration) {
+// TakeDue returns those of listPeers that get a status now, and counts it as sent. If one is only delayed, it returns the wait.
+func (p *StatusPacer) TakeDue(c *Core, listPeers func() []types.EdKey) (peers []types.EdKey, wait time.Duration) {
 	nowMs, now := c.Chain.Clock.NowMs(), c.Chain.Clock.Monotonic()
-	slot, head, state := c.Config.SlotAt(nowMs), c.Chain.GetView().Head.Root, c.Sync.RefreshState()
-	isEarly := c.Config.GetSlotOffset(nowMs) < timing.IdleStatus.Get(c.Config)
-	isBacked := c.Signers.IsBacked()
-	if head == p.sentHead && state == p.sentState && (p.wasBacked || !isBacked) && (slot == p.sentSlot || isEarly) {
-		return false, 0
+	slot, head, state := c.Config.SlotAt(nowMs), c.Chain.GetView().Head, c.Sync.RefreshState()
+	isLate, isBacked := c.Config.GetSlotOffset(nowMs) >= timing.IdleStatus.Get(c.Config), c.Signers.IsBacked()
+	isNewHead := head.Root != p.sentHead
+	isSameSlot := p.hasBroadcast && head.Header.GetSlot() == p.broadcastHeadSlot && c.Chain.GetSegmentLimit() > 1
+	switch {
+	case isNewHead && !isSameSlot || state != p.sentState || isBacked && !p.wasBacked || isLate && slot != p.broadcastSlot:
+		wait = p.broadcastAt + timing.StatusInterval.Get(c.Config) - now
+		if p.hasBroadcast && wait > 0 {
+			return nil, wait
+		}
+		p.hasBroadcast, p.broadcastAt, p.broadcastSlot, p.broadcastHeadSlot = true, now, slot, head.Header.GetSlot()
+		p.sentState, p.wasBacked, p.soleReceiver = state, isBacked, nil
+		peers = listPeers()
+	case isLate && slot != p.completedSlot && (isNewHead || p.soleReceiver != nil):
+		peers = slices.DeleteFunc(listPeers(), func(key types.EdKey) bool { return !isNewHead && key == *p.soleReceiver })
+		p.soleReceiver = nil
+	case isNewHead:
+		peers = p.chooseOne(listPeers())
 	}
-	wait = p.sentAt + timing.StatusInterval.Get(c.Config) - now
-	if p.hasSent && wait > 0 {
-		return false, wait
+	p.sentHead = head.Root
+	if isLate {
+		p.completedSlot = slot
 	}
-	*p = StatusPacer{true, now, slot, head, state, isBacked}
-	return true, 0
+	return peers, 0
+}
+
+func (p *StatusPacer) chooseOne(peers []types.EdKey) []types.EdKey {
+	if len(peers) == 0 {
+		return nil
+	}
+	slices.SortFunc(peers, func(a, b types.EdKey) int { return bytes.Compare(a[:], b[:]) })
+	p.rotationCount++
+	p.soleReceiver = new(peers[p.rotationCount%len(peers)])
+	return []types.EdKey{*p.soleReceiver}
 }
 
 // BuildStatus returns the status for peers (NET-STATUS-1).

@@ -82,7 +82,7 @@ func TestBuilderAddsAnAttendanceCertificateForASlowGroup(t *testing.T) {
 		}
 	}
 	n.Votes.ApplyResults()
-	block := n.Builder.buildBlock(2, segments[1].State.GetSchedule().GetProposer(network.Rules.GenesisRoot, 2))
+	block := n.Builder.buildInitialBlock(2, segments[1].State.GetSchedule().GetProposer(network.Rules.GenesisRoot, 2))
 	postState, err := network.Rules.Apply(segments[1].Root, segments[1].State, block, transition.Options{IsUnsigned: true})
 	fixture.Check(t, err)
 	if certificates := block.Body.Certificates; len(certificates) != 2 || certificates[0].GetSigners().Has(0) || postState.Core.Missed[0] != 0 {

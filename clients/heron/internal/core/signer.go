@@ -38,11 +38,16 @@ type Signer struct {
 	isAttached bool
 	// report is nil until the signer sends a SignerStatus.
 	report atomic.Pointer[signerReport]
-	// reported and reportedCertificate belong to SignerHub.Update.
+	// The reported fields belong to SignerHub.Update.
 	reported            reportedStatus
 	reportedCertificate *chain.HighestCertificate
+	reportedSegments    sentSegmentStatus
 	// confirmation is the one that waits for parts, or nil.
 	confirmation atomic.Pointer[partialBlock]
+	// openSegmentJob is the SegmentRequest that has no answer yet, or nil.
+	openSegmentJob atomic.Pointer[segmentJob]
+	// builtRoot is the latest block that was built for this signer, or nil.
+	builtRoot atomic.Pointer[types.Root]
 
 	mutex sync.Mutex
 	// kept holds the blocks that were built or confirmed for the latest slot (SERVE-6).
@@ -62,6 +67,7 @@ func (h *SignerHub) Connect(key types.EdKey, member uint64, connection SignerCon
 func (s *Signer) Disconnect() {
 	s.core.Votes.Access(func(pool *grid.Pool) { pool.DetachSigner(s.Origin) })
 	s.core.Fence.removeSigner(s)
+	s.replaceSegmentJob(nil)
 	h := s.core.Signers
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -92,6 +98,8 @@ func (s *Signer) HandleFrame(kind byte, payload []byte) (job *Job, err error) {
 		err = ssz.DecodeThen(payload, s.recordStatus)
 	case wire.KindBuildRequest:
 		return decodeJob(payload, s.newBuildJob)
+	case wire.KindSegmentRequest:
+		return decodeJob(payload, s.newSegmentJob)
 	case wire.KindConfirmRequest:
 		return decodeJob(payload, s.newConfirmJob)
 	case wire.KindPublishHeader:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
@@ -11,6 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -20,6 +22,8 @@ const (
 	maxOfferAgeSlots  = 4
 	// maxQueuedOffers bounds the offers that wait for an fsync; past it the oldest is dropped.
 	maxQueuedOffers = 32
+	// importingPollsPerRefresh polls notice an assembly that stops or resumes, without a signal for each part.
+	importingPollsPerRefresh = 5
 )
 
 // SignerHub sends statuses, offers and certificates to the attached signers.
@@ -111,11 +115,12 @@ type signerUpdate struct {
 	syncStore      func()
 	getPeerClockMs func() int64
 	listSchedules  func() map[uint64][]*state.Schedule
+	segments       wire.SegmentStatus
 }
 
-// Update implements SERVE-1, SERVE-2 and SERVE-9. One goroutine calls it on each tick,
-// and after Signals.Signers and each change of the chain or of the sync state.
-func (h *SignerHub) Update() {
+// Update implements SERVE-1, SERVE-2, SERVE-9 and SEGMENT-STATUS-1. One goroutine calls it on each tick, after
+// Signals.Signers and each change of the chain or of the sync state, and after the wait that it returns, unless that is 0.
+func (h *SignerHub) Update() (wait time.Duration) {
 	c, signers := h.core, h.listSigners()
 	u := &signerUpdate{core: c, syncStore: sync.OnceFunc(c.Chain.Store.Sync), isPeersAnsweredDue: map[*Signer]bool{}}
 	for _, signer := range signers { // This precedes the reading of the clocks that the signer gets (SERVE-12).
@@ -131,6 +136,11 @@ func (h *SignerHub) Update() {
 	}
 	u.getPeerClockMs = sync.OnceValue(func() int64 { return c.Sync.SurveyClocks().PeerClockMs })
 	u.listSchedules = sync.OnceValue(u.findSchedules)
+	var isTimed bool
+	u.segments, isTimed = c.buildSegmentStatus(u.view)
+	if isTimed {
+		wait = c.Chain.GetStreamDuration(timing.ImportingRefresh) / importingPollsPerRefresh
+	}
 	for _, signer := range signers {
 		if err := signer.checkGroup(); err != nil {
 			signer.Disconnect()
@@ -139,6 +149,7 @@ func (h *SignerHub) Update() {
 			u.updateSigner(signer)
 		}
 	}
+	return wait
 }
 
 func (u *signerUpdate) updateSigner(signer *Signer) {
@@ -160,6 +171,13 @@ func (u *signerUpdate) updateSigner(signer *Signer) {
 			offerFrames = append(offerFrames, queued.frame)
 		}
 	}
+	now, segments := u.core.Chain.Clock.Monotonic(), signer.reportedSegments
+	refreshAge := u.core.Chain.GetStreamDuration(timing.ImportingRefresh) * (importingPollsPerRefresh - 1) / importingPollsPerRefresh
+	if isReady && segments.isDue(&u.segments, isNewlyReady || previous.clockSlot != u.status.clockSlot, now-segments.sentAt > refreshAge) {
+		segments = sentSegmentStatus{u.segments, now}
+		segments.RoundTripMs = u.core.Links.GetRoundTripMs()
+		frames = append(frames, wire.NewFrame(wire.KindSegmentStatus, &segments.SegmentStatus))
+	}
 	isPeersAnsweredDue := isReady && u.isPeersAnsweredDue[signer]
 	if previous != u.status || isPeersAnsweredDue {
 		frames = append(frames, wire.NewFrame(wire.KindNodeClock, new(u.core.Sync.SurveyStakes().NodeClock)))
@@ -170,7 +188,7 @@ func (u *signerUpdate) updateSigner(signer *Signer) {
 	}
 	// A pause during the fsync ends readiness. The state change then causes another update.
 	if len(frames)+len(offerFrames) > 0 && u.core.Sync.RefreshState() == u.status.state {
-		signer.reported, signer.reportedCertificate = u.status, u.view.Highest
+		signer.reported, signer.reportedCertificate, signer.reportedSegments = u.status, u.view.Highest, segments
 		if isPeersAnsweredDue {
 			u.core.Fence.removeSigner(signer)
 		}

@@ -51,9 +51,10 @@ type coroutine struct {
 
 type simulatedSigner struct {
 	*Signer
-	host         *simulation.Host
-	connectionID int
-	jobs         []*Job
+	host          *simulation.Host
+	connectionID  int
+	jobs          []*Job
+	concurrentJob *Job
 }
 
 func (s *simulatedSigner) Refuse(cause error) { s.host.Fail(cause) }
@@ -82,12 +83,11 @@ type simulatedNode struct {
 	lastSlot int64
 	view     *chain.View
 	plan     ForwardPlan
-	// sentCounts holds the number of plan.Transfers that each node has been sent.
-	sentCounts map[types.EdKey]int
+	cursors  map[types.EdKey]DeliveryCursor
 }
 
 func newSimulatedNode(environment simulation.Environment) (simulation.Node, error) {
-	n := &simulatedNode{Environment: environment, view: new(chain.View)}
+	n := &simulatedNode{Environment: environment, view: new(chain.View), cursors: map[types.EdKey]DeliveryCursor{}}
 	genesis, err := ssz.Decode[types.Genesis](environment.Genesis)
 	if err != nil {
 		return nil, err
@@ -158,6 +158,13 @@ func (n *simulatedNode) runLoops() {
 		}
 	}
 	n.Votes.ApplyResults()
+	n.Pool.VerifyDueBatches()
+	for _, signer := range n.signers {
+		if job := signer.concurrentJob; job != nil && job.GetWait() <= 0 {
+			signer.concurrentJob = nil
+			job.Run()
+		}
+	}
 	n.Builder.Prepare()
 	if view := n.Chain.GetView(); view != n.view {
 		n.FollowHead()
@@ -166,11 +173,21 @@ func (n *simulatedNode) runLoops() {
 		n.view = view
 	}
 	n.Signers.Update()
-	if isDue, _ := n.pacer.TakeDue(n.Core); isDue {
-		for _, peer := range n.peers {
-			n.sendStatus(peer)
-		}
+	duePeers, _ := n.pacer.TakeDue(n.Core, n.listPeerKeys)
+	for _, key := range duePeers {
+		n.sendStatus(n.findPeer(key))
 	}
+}
+
+func (n *simulatedNode) listPeerKeys() (keys []types.EdKey) {
+	for _, peer := range n.peers {
+		keys = append(keys, n.Peers[peer].PublicKey)
+	}
+	return keys
+}
+
+func (n *simulatedNode) getOrigin(peer int) grid.Origin {
+	return grid.Origin{Key: n.Peers[peer].PublicKey, Member: n.Peers[peer].Member}
 }
 
 func (n *simulatedNode) findPeer(key types.EdKey) int {
@@ -178,16 +195,13 @@ func (n *simulatedNode) findPeer(key types.EdKey) int {
 }
 
 func (n *simulatedNode) forwardTransfers() {
-	previousSlot := n.plan.Slot
 	n.plan = n.PlanForwarding(n.plan)
-	if n.plan.Slot != previousSlot {
-		n.sentCounts = map[types.EdKey]int{}
-	}
 	for _, node := range n.plan.Targets {
-		if unsent := n.plan.Transfers[n.sentCounts[node.PublicKey]:]; len(unsent) > 0 {
+		cursor := n.cursors[node.PublicKey]
+		if unsent := cursor.TakeUnsent(n.Core, n.plan.GetDelivery(node)); len(unsent) > 0 {
 			n.Host.SendTransferBatch(n.findPeer(node.PublicKey), ssz.Marshal(&wire.TransferBatch{Slot: n.plan.Slot, Transfers: unsent}))
-			n.sentCounts[node.PublicKey] = len(n.plan.Transfers)
 		}
+		n.cursors[node.PublicKey] = cursor
 	}
 }
 
@@ -234,6 +248,7 @@ func (n *simulatedNode) Tick() {
 		n.RunSlotDuties()
 	}
 	n.Votes.Update()
+	n.Links.SendPings()
 	n.runLoops()
 	n.forwardTransfers()
 }
@@ -306,7 +321,9 @@ func (n *simulatedNode) HandleSignerFrame(connection int, frame simulation.Frame
 	signer := n.signers[n.findSigner(connection)]
 	job, err := signer.HandleFrame(frame.Kind, frame.Payload)
 	n.failOn(err)
-	if job != nil {
+	if job != nil && job.IsConcurrent {
+		signer.concurrentJob = job
+	} else if job != nil {
 		signer.jobs = append(signer.jobs, job)
 	}
 	n.runLoops()
@@ -449,19 +466,15 @@ func (n *simulatedNode) HandleCertificate(peer int, encoding []byte) {
 	n.runLoops()
 }
 
-func (n *simulatedNode) HandleLinkOpened(peer int) {
-	n.Votes.Access(func(pool *grid.Pool) {
-		pool.OpenLink(grid.Origin{Key: n.Peers[peer].PublicKey, Member: n.Peers[peer].Member}, 1)
-	})
-}
+func (n *simulatedNode) HandleLinkOpened(peer int) { n.Links.Open(n.getOrigin(peer), 1) }
 
-func (n *simulatedNode) HandleLinkClosed(peer int) {
-	n.Votes.Access(func(pool *grid.Pool) { pool.CloseLink(n.Peers[peer].PublicKey) })
-}
+func (n *simulatedNode) HandleLinkClosed(peer int) { n.Links.Close(n.getOrigin(peer)) }
 
 func (n *simulatedNode) HandleLinkFrame(peer int, frame simulation.Frame) {
 	// A violation reaches BanOrigin.
-	n.Votes.Access(func(pool *grid.Pool) { _ = pool.HandleFrame(n.Peers[peer].PublicKey, wire.Frame(frame)) })
+	if pushed, _ := n.Links.HandleFrame(n.getOrigin(peer), wire.Frame(frame)); pushed != nil {
+		n.ImportAccepted(pushed)
+	}
 	n.runLoops()
 }
 

@@ -164,6 +164,7 @@ func (v *VoteService) ApplyResults() {
 
 	for _, result := range queued.results {
 		v.core.Chain.AddCertificate(result.Certificate, result.Committee)
+		v.core.Signals.Jobs.Notify()
 	}
 	for _, notice := range queued.imports {
 		v.Access(func(pool *grid.Pool) {

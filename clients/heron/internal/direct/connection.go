@@ -144,9 +144,11 @@ var frameLimits = func() map[byte]int {
 	limits := map[byte]int{
 		wire.KindLinkState: wire.PeerListFrameLimit, wire.KindTransferBatch: wire.BatchFrameLimit, wire.KindBuilderPart: wire.PartFrameLimit,
 		wire.KindBuildResponse: wire.ProposalFrameLimit, wire.KindConfirmRequest: wire.ProposalFrameLimit, wire.KindPublishBlock: wire.ProposalFrameLimit,
-		wire.KindBuilderPartRequest: wire.DefaultFrameLimit, wire.KindSignerStatus: wire.DefaultFrameLimit,
+		wire.KindBuilderPartRequest: wire.DefaultFrameLimit, wire.KindPush: wire.PushFrameLimit,
 	}
-	for _, kinds := range [][2]byte{{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindAttendance}, {wire.KindAttach, wire.KindPeersAnswered}} {
+	for _, kinds := range [][2]byte{
+		{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindAttendance}, {wire.KindPing, wire.KindPong}, {wire.KindAttach, wire.KindSignerStatus},
+	} {
 		for kind := kinds[0]; kind <= kinds[1]; kind++ {
 			limits[kind] = max(limits[kind], wire.DefaultFrameLimit)
 		}

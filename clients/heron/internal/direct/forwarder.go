@@ -16,11 +16,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-const (
-	maxRouteRequestsPerSlot = 2
-	// minEarlyBatchTransfers accepted transfers are sent at once. Fewer wait for the next tick (FORWARD-3).
-	minEarlyBatchTransfers = 1024
-)
+const maxRouteRequestsPerSlot = 2
 
 // Forwarder carries out the core's forwarding plans.
 type Forwarder struct {
@@ -33,7 +29,9 @@ type Forwarder struct {
 
 	// plannedCount is the pool's accepted count at the latest plan.
 	plannedCount atomic.Int64
-	isFlushDue   wake.Signal
+	// isPaced is set while the latest plan waits for its own timer.
+	isPaced    atomic.Bool
+	isFlushDue wake.Signal
 
 	mutex   sync.Mutex
 	targets map[targetAddress]*target
@@ -55,13 +53,14 @@ func (f *Forwarder) run(ctx context.Context) {
 	f.closeTargetsExcept(nil, math.MaxInt64)
 }
 
-// paceFlushes follows submissions. For most of a slot the ticks send them, in few batches.
+// paceFlushes follows submissions. Unless the node is streaming, the ticks send them for most of a slot, in few batches.
 func (f *Forwarder) paceFlushes() time.Duration {
 	c := f.server.Core
-	if c.IsSlotPast(timing.LateForwarding) {
+	switch isStreaming := c.Chain.IsStreaming(); {
+	case !isStreaming && c.IsSlotPast(timing.LateForwarding):
 		f.isFlushDue.Notify()
 		time.Sleep(timing.LateFlushInterval.Get(c.Config))
-	} else if c.Pool.GetAcceptedCount()-f.plannedCount.Load() >= minEarlyBatchTransfers {
+	case isStreaming && !f.isPaced.Load() || c.Pool.GetAcceptedCount()-f.plannedCount.Load() >= core.MinUnpacedTransfers:
 		f.isFlushDue.Notify()
 	}
 	return 0
@@ -70,13 +69,15 @@ func (f *Forwarder) paceFlushes() time.Duration {
 func (f *Forwarder) forward(ctx context.Context) time.Duration {
 	c := f.server.Core
 	f.plannedCount.Store(c.Pool.GetAcceptedCount())
+	f.isPaced.Store(false)
 	f.plan = c.PlanForwarding(f.plan)
+	f.isPaced.Store(f.plan.Wait > 0)
 	f.closeTargetsExcept(f.plan.Kept, c.Chain.GetClockSlot())
 	for _, node := range f.plan.Dialed {
 		f.getTarget(node)
 	}
 	for _, node := range f.plan.Targets {
-		f.getTarget(node).setTransfers(f.plan.Slot, f.plan.Transfers)
+		f.getTarget(node.RouteNode).setDelivery(f.plan.GetDelivery(node))
 	}
 	if f.plan.LacksRoute && c.IsSlotPast(timing.RouteRequestStart) && time.Now().After(f.nextRequestAt) {
 		f.nextRequestAt = time.Now().Add(timing.RouteRequestInterval.Get(c.Config))
@@ -85,7 +86,7 @@ func (f *Forwarder) forward(ctx context.Context) time.Duration {
 			go f.server.RequestRoutes(ctx)
 		}
 	}
-	return 0
+	return f.plan.Wait
 }
 
 // RequestBuilderParts implements core.Environment.

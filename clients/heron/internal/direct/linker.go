@@ -54,13 +54,16 @@ func (t *LinkTable) adjustLinks(ctx context.Context) {
 	routeEntries := t.selectRouteNodes(clockSlot, now)
 	linkedMemberCount, previouslySelectedAt := 0, t.selectedAt
 	t.selectedAt = map[grid.Origin]time.Time{}
+	isSelected := map[types.EdKey]bool{}
 	for member := range uint64(len(head.Core.Members)) {
 		isOwn, isStaked := member == c.Member, len(head.Committee.ListMemberIndices(member)) > 0
 		var entries []*wire.PeerEntry
 		if isOwn || isStaked {
 			entries = t.listDialableEntries(member)
 		}
-		t.adjustMember(ctx, entries, routeEntries[member], linkedKeys[member], previouslySelectedAt)
+		for _, entry := range t.adjustMember(ctx, entries, routeEntries[member], linkedKeys[member], previouslySelectedAt) {
+			isSelected[entry.PublicKey] = true
+		}
 		entries = slices.DeleteFunc(entries, func(entry *wire.PeerEntry) bool { return t.policy.hasRefused(entry, now) })
 		hasFailed := slices.ContainsFunc(entries, func(entry *wire.PeerEntry) bool { return t.policy.isBackingOff(entry, now) })
 		if isNewSlot && isStaked && len(linkedKeys[member]) == 0 && hasFailed {
@@ -70,6 +73,7 @@ func (t *LinkTable) adjustLinks(ctx context.Context) {
 			linkedMemberCount++
 		}
 	}
+	c.Links.SetSelected(isSelected)
 	t.announceIfChanged(linkedKeys[c.Member], linkedMemberCount, clockSlot)
 }
 
@@ -90,8 +94,10 @@ func (t *LinkTable) listDialableEntries(member uint64) (entries []*wire.PeerEntr
 
 // adjustMember dials a foreign member's first link at once, and further ones only when their
 // selection has lasted half a slot. While the address book fills, the selection keeps changing, and
-// each link that is then dropped costs both sides a handshake.
-func (t *LinkTable) adjustMember(ctx context.Context, entries, routeEntries []*wire.PeerEntry, linkedKeys []types.EdKey, previouslySelectedAt map[grid.Origin]time.Time) {
+// each link that is then dropped costs both sides a handshake. It returns the selected nodes.
+func (t *LinkTable) adjustMember(
+	ctx context.Context, entries, routeEntries []*wire.PeerEntry, linkedKeys []types.EdKey, previouslySelectedAt map[grid.Origin]time.Time,
+) []*wire.PeerEntry {
 	now := time.Now()
 	selected, areAllLinked := t.policy.selectNodes(entries, now), true
 	minSelectionAge := timing.LinkReselection.Get(t.server.Core.Config)
@@ -121,6 +127,7 @@ func (t *LinkTable) adjustMember(ctx context.Context, entries, routeEntries []*w
 			t.closeConnections(key, &wire.Goodbye{Reason: wire.ReasonNotNeeded}, func(c *connection) bool { return c.isOutbound })
 		}
 	}
+	return selected
 }
 
 // replaceSilentLink makes one selected node that withholds its sums back off, if its member has a node

@@ -75,7 +75,9 @@ func (t *LinkTable) Send(key types.EdKey, frame wire.Frame) {
 	}
 	c := writer.(*connection)
 	if frame, isSent := t.server.Faults.DistortLinkFrame(frame, c.member != t.server.Identity.Member); isSent {
-		t.server.Metrics.SentGridFrames.Inc()
+		if frame.Kind < wire.KindPush {
+			t.server.Metrics.SentGridFrames.Inc()
+		}
 		c.Send(frame)
 	}
 }
@@ -122,7 +124,7 @@ func (t *LinkTable) open(c *connection, header frameHeader) error {
 		c.Send(t.buildLinkState())
 	}
 	t.writers.Store(c.key, c)
-	t.server.Core.Votes.Access(func(pool *grid.Pool) { pool.OpenLink(c.getOrigin(), state.CollectorPeriod) })
+	t.server.Core.Links.Open(c.getOrigin(), state.CollectorPeriod)
 	t.changed.Notify()
 	return nil
 }
@@ -225,17 +227,35 @@ func (t *LinkTable) handleFrame(c *connection, frame wire.Frame) error {
 			}
 			return err
 		})
-	case frame.Kind < wire.KindVote || frame.Kind > wire.KindAttendance:
+	case frame.Kind >= wire.KindVote && frame.Kind <= wire.KindAttendance:
+		t.server.Metrics.ReceivedGridFrames.Inc()
+		t.server.Faults.InspectVote(t.server.Core, frame)
+	case frame.Kind == wire.KindPush:
+		t.server.Metrics.ReceivedBlockBytes.Add(float64(len(frame.Payload)))
+	case frame.Kind != wire.KindPing && frame.Kind != wire.KindPong:
 		return wire.NewWrongKindError(frame.Kind)
 	}
-	t.server.Metrics.ReceivedGridFrames.Inc()
-	t.server.Faults.InspectVote(t.server.Core, frame)
-	var err error
-	votes.Access(func(pool *grid.Pool) { err = pool.HandleFrame(c.key, frame) })
+	pushed, err := t.server.Core.Links.HandleFrame(c.getOrigin(), frame)
 	if err != nil {
-		t.server.Logger.Debug("dropped a frame of the grid", "kind", frame.Kind, "member", c.member, "error", err)
+		t.server.Logger.Debug("dropped a frame of a link", "kind", frame.Kind, "member", c.member, "error", err)
+	}
+	if pushed != nil {
+		t.startImport(pushed)
 	}
 	return nil
+}
+
+// startImport leaves the link's reader free for the block's votes.
+func (t *LinkTable) startImport(block *types.Block) {
+	c := t.server.Core
+	if c.Chain.Queue.IsFull() {
+		return
+	}
+	removeFromQueue := c.Chain.Queue.Add(block)
+	go func() {
+		defer removeFromQueue()
+		c.ImportAccepted(block)
+	}()
 }
 
 // removeConnection reports whether that ended the link. The caller holds t.mutex.
@@ -254,7 +274,7 @@ func (t *LinkTable) removeConnection(c *connection) (wasLast bool) {
 	}
 	delete(t.links, c.key)
 	t.writers.Delete(c.key)
-	t.server.Core.Votes.Access(func(pool *grid.Pool) { pool.CloseLink(c.key) })
+	t.server.Core.Links.Close(c.getOrigin())
 	t.changed.Notify()
 	return true
 }

@@ -43,16 +43,21 @@ func (s *Server) serveSigner(c *connection) error {
 	defer signer.Disconnect()
 	jobs := make(chan *core.Job, maxQueuedJobs)
 	defer close(jobs)
+	runJob := func(job *core.Job) {
+		wake.WaitUntilDue(&s.Core.Signals.Jobs, job.GetWait)
+		job.Run()
+	}
 	go func() {
 		for job := range jobs {
-			wake.WaitUntilDue(&s.Core.Signals.Jobs, job.GetWait)
-			job.Run()
+			runJob(job)
 		}
 	}()
 	return c.readFrames(func(frame wire.Frame) error {
 		s.Faults.InspectVote(s.Core, frame)
 		job, err := signer.HandleFrame(frame.Kind, frame.Payload)
-		if job != nil {
+		if job != nil && job.IsConcurrent {
+			go runJob(job)
+		} else if job != nil {
 			jobs <- job
 		}
 		return err

@@ -2,13 +2,14 @@ package direct
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/core"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/timing"
-	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -23,9 +24,8 @@ type target struct {
 	partRequest     atomic.Pointer[wire.PartSet]
 	neededUntilSlot atomic.Int64
 
-	mutex     sync.Mutex
-	slot      uint64
-	transfers []types.SignedTransfer
+	mutex    sync.Mutex
+	delivery core.Delivery
 }
 
 func startTarget(server *Server, address targetAddress) *target {
@@ -39,11 +39,11 @@ func startTarget(server *Server, address targetAddress) *target {
 	return t
 }
 
-// setTransfers replaces the list to send. Within a slot, the list only grows.
-func (t *target) setTransfers(slot uint64, transfers []types.SignedTransfer) {
+// setDelivery replaces the list to send.
+func (t *target) setDelivery(delivery core.Delivery) {
 	t.mutex.Lock()
-	isChanged := slot != t.slot || len(transfers) != len(t.transfers)
-	t.slot, t.transfers = slot, transfers
+	isChanged := delivery.Slot != t.delivery.Slot || len(delivery.Transfers) != len(t.delivery.Transfers)
+	t.delivery = delivery
 	t.mutex.Unlock()
 	if isChanged {
 		t.changed.Notify()
@@ -54,8 +54,8 @@ func (t *target) setTransfers(slot uint64, transfers []types.SignedTransfer) {
 func (t *target) releaseOldTransfers(clockSlot int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if int64(t.slot) <= clockSlot && len(t.transfers) > wire.MaxBatchTransfers {
-		t.transfers = nil
+	if int64(t.delivery.Slot) <= clockSlot && len(t.delivery.Transfers) > wire.MaxBatchTransfers {
+		t.delivery.Transfers = nil
 	}
 }
 
@@ -68,24 +68,22 @@ func (t *target) connectAndSend(ctx context.Context) error {
 	defer cancel(nil)
 	context.AfterFunc(ctx, c.close)
 	go func() { cancel(c.readFrames(t.receivePart)) }()
-	var sentSlot uint64
-	var sentCount int
+	var cursor core.DeliveryCursor
 	wake.RunOnSignals(ctx, func() time.Duration {
 		if request := t.partRequest.Swap(nil); request != nil {
 			c.Send(wire.NewFrame(wire.KindBuilderPartRequest, request))
 		}
 		t.mutex.Lock()
-		slot, transfers := t.slot, t.transfers
+		delivery := t.delivery
 		t.mutex.Unlock()
-		if slot != sentSlot {
-			sentSlot, sentCount = slot, 0
-		}
-		for sentCount < len(transfers) && int64(slot) >= t.server.Core.Chain.GetClockSlot() && ctx.Err() == nil {
-			batch := wire.TransferBatch{Slot: slot, Transfers: transfers[sentCount:min(sentCount+wire.MaxBatchTransfers, len(transfers))]}
+		for transfers := range slices.Chunk(cursor.TakeUnsent(t.server.Core, delivery), wire.MaxBatchTransfers) {
+			if int64(delivery.Slot) < t.server.Core.Chain.GetClockSlot() || ctx.Err() != nil {
+				break
+			}
+			batch := wire.TransferBatch{Slot: delivery.Slot, Transfers: transfers}
 			if err := c.write(func() error { return wire.WriteTransferBatch(c.stream, &batch) }); err != nil {
 				cancel(err)
 			}
-			sentCount += len(batch.Transfers)
 		}
 		return 0
 	}, &t.changed)

@@ -27,6 +27,13 @@ type BlockFilter struct {
 	accepted map[uint64][]acceptedHeader
 }
 
+// IsAccepted reports whether a block of slot with root was accepted on any topic.
+func (f *BlockFilter) IsAccepted(slot uint64, root types.Root) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.ContainsFunc(f.accepted[slot], func(header acceptedHeader) bool { return header.root == root })
+}
+
 // IsAcceptedAfter reports whether a block with root was accepted for a position after finalized.
 func (f *BlockFilter) IsAcceptedAfter(root types.Root, finalized types.Position) bool {
 	f.mutex.Lock()
@@ -148,5 +155,5 @@ func (f *BlockFilter) getUsage() bounded.Usage {
 	for _, headers := range f.accepted {
 		headerCount += len(headers)
 	}
-	return bounded.NewUsage("accepted_headers", headerCount, 2*(maxBlockAgeSlots+6)*f.chain.GetSegmentLimit(), headerBytes)
+	return bounded.NewUsage("accepted_headers", headerCount, 3*(maxBlockAgeSlots+6)*f.chain.GetSegmentLimit(), headerBytes)
 }

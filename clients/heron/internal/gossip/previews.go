@@ -56,3 +56,10 @@ func (f *PreviewFilter) add(signed *wire.SignedPreview) error {
 	f.accepted[preview.Slot] = accepted
 	return nil
 }
+
+// HasAccepted reports whether slot has an accepted preview.
+func (f *PreviewFilter) HasAccepted(slot uint64) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.accepted[slot].partCount > 0
+}

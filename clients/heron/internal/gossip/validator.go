@@ -21,6 +21,8 @@ const (
 	TopicOperation     = "operation"
 	TopicBlockEvidence = "block_evidence"
 	TopicVoteEvidence  = "vote_evidence"
+	// TopicPush is no topic of gossipsub. It has the rules of TopicBlock, and counts apart from it (SEGMENT-PUSH-1).
+	TopicPush = "push"
 )
 
 // ListTopics returns the topics to which every ready node subscribes.
@@ -67,12 +69,12 @@ func NewValidator(c *chain.Chain) *Validator {
 // block or assembles an accepted manifest.
 func (v *Validator) Validate(topic string, data []byte) (message Message, err error) {
 	switch topic {
-	case TopicBlock:
+	case TopicBlock, TopicPush:
 		block, err := types.DecodeBlock(data)
 		if err != nil {
 			return message, rule.Reject(err)
 		}
-		return v.ValidateBlock(block)
+		return v.ValidateBlock(topic, block)
 	case TopicManifest:
 		manifest, err := ssz.Decode[types.BlockManifest](data)
 		if err != nil {
@@ -103,11 +105,11 @@ func (v *Validator) Validate(topic string, data []byte) (message Message, err er
 }
 
 // ValidateBlock is Validate for a decoded block.
-func (v *Validator) ValidateBlock(block *types.Block) (Message, error) {
+func (v *Validator) ValidateBlock(topic string, block *types.Block) (Message, error) {
 	if count := len(block.Body.Transfers); count > types.PartTransfers {
 		return Message{}, rule.Reject(rule.NewError("GOSSIP-BLOCK-6", rule.CodeTooManyTransfers, "transfer count=%d, expected at most %d", count, types.PartTransfers))
 	}
-	return v.validateHeader(TopicBlock, Message{Block: block})
+	return v.validateHeader(topic, Message{Block: block})
 }
 
 // ValidateManifest is Validate for a decoded manifest (GOSSIP-MANIFEST-1, GOSSIP-MANIFEST-2).

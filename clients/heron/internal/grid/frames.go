@@ -15,26 +15,36 @@ const maxFramesPerSlot = 1024
 // HandleFrame takes one of the frames 18 to 23 from a link. The error says why the frame was
 // dropped; with rule.ErrReject, the link is among the bans.
 func (p *Pool) HandleFrame(key types.EdKey, frame wire.Frame) error {
+	if err := p.CountFrame(key); err != nil {
+		return err
+	}
+	l := p.linksByKey[key]
+	err := p.dispatchFrame(l, frame)
+	p.BanIfViolation(l.Origin, err)
+	return err
+}
+
+// CountFrame counts a frame of any kind toward the limit of GRID-BAN-1. Its errors are those of HandleFrame.
+func (p *Pool) CountFrame(key types.EdKey) error {
 	l := p.linksByKey[key]
 	if l == nil {
 		return errors.New("the link is closed")
 	}
 	frameCount := l.frames.Increment(p.getClockSlot())
-	var err error
 	if limit := maxFramesPerSlot * p.getSegmentLimit(); frameCount > limit && !p.isTrusted(l.Origin) {
-		err = newViolation("GRID-BAN-1", rule.CodeRateLimited, "more than %d frames in one slot", limit)
-	} else {
-		err = p.dispatchFrame(l, frame)
+		err := newViolation("GRID-BAN-1", rule.CodeRateLimited, "more than %d frames in one slot", limit)
+		p.ban(l.Origin, err)
+		return err
 	}
-	p.banIfViolation(l.Origin, err)
-	return err
+	return nil
 }
 
 func newViolation(ruleID string, code rule.Code, format string, arguments ...any) error {
 	return rule.Reject(rule.NewError(ruleID, code, format, arguments...))
 }
 
-func (p *Pool) banIfViolation(origin Origin, err error) {
+// BanIfViolation bans origin if err has rule.ErrReject.
+func (p *Pool) BanIfViolation(origin Origin, err error) {
 	if errors.Is(err, rule.ErrReject) {
 		p.ban(origin, err)
 	}

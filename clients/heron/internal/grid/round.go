@@ -224,7 +224,7 @@ func (p *Pool) activateRound(r *round) {
 	p.dropDeferred(r, func(deferredFrame) bool { return true })
 	for _, frame := range deferred {
 		if !p.isBanPending(frame.origin) {
-			p.banIfViolation(frame.origin, frame.apply(r))
+			p.BanIfViolation(frame.origin, frame.apply(r))
 		}
 	}
 	p.advanceRound(r)

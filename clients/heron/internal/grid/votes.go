@@ -71,7 +71,7 @@ func (p *Pool) SubmitVote(origin Origin, submitted *wire.SubmittedVote) error {
 	} else {
 		err = newViolation("SERVE-10", rule.CodeWrongMember, "the vote is by group=%d, expected the attached group", vote.GroupID)
 	}
-	p.banIfViolation(origin, err)
+	p.BanIfViolation(origin, err)
 	return err
 }
 

@@ -53,6 +53,9 @@ func (n *node) registerGauges() {
 	add("puddlewick_protocol_version", "The protocol version of the current slot.", func() float64 { return float64(c.Chain.GetCurrentVersion()) })
 	add("puddlewick_upgrade_version", "The latest scheduled protocol version.", func() float64 { return float64(max(c.Chain.GetView().HeadState.Core.UpgradeVersion, 1)) })
 	add("puddlewick_highest_version", "The highest protocol version of this program.", func() float64 { return float64(types.HighestVersion) })
+	add("puddlewick_round_trip_seconds", "The round trip to members with two thirds of the stake.", func() float64 {
+		return float64(c.Links.GetRoundTripMs()) / 1000
+	})
 	add("puddlewick_grid_links", "Links of the vote grid.", func() float64 { return float64(n.direct.Links.GetCount()) })
 	add("puddlewick_voting_stake_ratio", "The share of the stake that is not absent, in the active or the pending set, whichever is lower.", func() float64 { return c.Votes.GetParticipation().GetVotingRatio() })
 	add("puddlewick_credential_expiry_timestamp_seconds", "When the node's credential expires.", func() float64 { return float64(n.getCredentialExpiry()) })

@@ -25,7 +25,9 @@ func (n *node) startLoops(ctx context.Context) {
 	go wake.RunOnSignals(ctx, n.newClock())
 	go wake.RunOnSignals(ctx, n.followSyncState, &signals.State)
 	go wake.CallOnSignals(ctx, c.Votes.ApplyResults, &signals.Results)
-	go wake.CallOnSignals(ctx, c.Signers.Update, &signals.Tick, &signals.State, &signals.Chain, &signals.Signers)
+	go wake.RunOnSignals(ctx, c.Pool.VerifyDueBatches, &signals.Batches)
+	go wake.CallOnSignals(ctx, n.finality.Update, &signals.Chain)
+	go wake.RunOnSignals(ctx, c.Signers.Update, &signals.Tick, &signals.State, &signals.Chain, &signals.Signers)
 	go wake.CallOnSignals(ctx, func() { n.startTimeRequests(ctx) }, &signals.Tick, &signals.Signers, &signals.LivePeers)
 	go wake.CallOnSignals(ctx, c.FollowHead, &signals.Head)
 	go wake.CallOnSignals(ctx, c.Previews.VerifyCompleted, &signals.Previews)
@@ -87,6 +89,7 @@ func (n *node) sendTick(isNewSlot bool) {
 	}
 	n.core.Signals.Tick.Notify()
 	n.core.Votes.Update()
+	n.core.Links.SendPings()
 	n.ScheduleParts()
 }
 

@@ -45,6 +45,7 @@ type node struct {
 	faults   *faults.Injector
 	metrics  *metrics.Metrics
 
+	finality *metrics.FinalityRecorder
 	*p2p.Network
 	direct *direct.Server
 	api    *api.Server
@@ -136,9 +137,11 @@ func openNode(options Options, network *config.Network) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.finality = n.metrics.NewFinalityRecorder(c)
 	n.core = core.New(core.Options{
 		Chain: c, Environment: n, PublicKey: n.identity.PublicKey, Member: n.identity.Member, Sign: n.identity.Sign,
 		PoolTransfers: int(flags.PoolTransfers), IsSyncAssumed: flags.IsSyncAssumed, Seed: rand.Uint64(), IsCensored: n.faults.IsCensored,
+		OnAccepted: n.finality.RecordAccepted,
 	})
 	n.voteTimer = time.AfterFunc(math.MaxInt64, n.core.Votes.RunTimers)
 	n.voteTimer.Stop()

@@ -192,7 +192,7 @@ func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.
 		g.Metrics.CountGossip(topic, metrics.ResultIgnore)
 
 		return pubsub.ValidationIgnore
-	case topic == gossip.TopicBlock:
+	case topic == gossip.TopicBlock && g.Core.Chain.IsMissing(message.Block.Root) && !g.Core.Chain.Queue.Contains(message.Block.Root):
 		g.scheduleImport(message.Block)
 	}
 	g.Metrics.CountGossip(topic, metrics.ResultAccept)

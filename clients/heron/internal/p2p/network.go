@@ -135,14 +135,23 @@ func (n *Network) Run(ctx context.Context) {
 func (n *Network) runStatusBroadcast(ctx context.Context) {
 	var pacer core.StatusPacer
 	wake.RunOnSignals(ctx, func() time.Duration {
-		isDue, wait := pacer.TakeDue(n.Core)
-		if isDue {
-			for _, s := range n.listSessions() {
+		peers, wait := pacer.TakeDue(n.Core, n.listServedKeys)
+		for _, key := range peers {
+			if s := n.findSession(key); s != nil {
 				s.requestStatus()
 			}
 		}
 		return wait
 	}, &n.Core.Signals.Tick, &n.Core.Signals.Head, &n.Core.Signals.State, &n.Core.Signals.Signers)
+}
+
+func (n *Network) listServedKeys() (keys []types.EdKey) {
+	for _, s := range n.listSessions() {
+		if s.getInfo().trust.isServed() {
+			keys = append(keys, s.key)
+		}
+	}
+	return keys
 }
 
 // PeerInfo describes an authenticated peer.

@@ -9,9 +9,9 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// bulkThreshold transfers of one sender are served like any others. Further ones leave room for
+// BulkThreshold transfers of one sender are served like any others. Further ones leave room for
 // other senders, in the pool and in each slot's forwarding.
-const bulkThreshold = 1024
+const BulkThreshold = 1024
 
 // forwardProgress says which transfers of a queue were taken for Pool.forwardSlot: those at the
 // indices below resentEnd, and those in deferredEnd..sentEnd. The ones between were sent for the
@@ -68,6 +68,7 @@ func (p *Pool) AppendUnsent(sent []types.SignedTransfer, request ForwardRequest)
 		if p.isProgressLost {
 			p.restoreProgress(sent)
 		}
+		sent = p.appendContested(sent, request.Slot)
 		l := p.newLookup()
 		defer l.close()
 		limit := p.getForwardLimit(request)
@@ -78,7 +79,7 @@ func (p *Pool) AppendUnsent(sent []types.SignedTransfer, request ForwardRequest)
 				limit -= q.progress.countDeferred()
 			}
 		}
-		sent = l.appendShares(sent, request, limit, bulkThreshold)
+		sent = l.appendShares(sent, request, limit, BulkThreshold)
 		sent = l.appendShares(sent, request, limit-reservedCount, math.MaxInt)
 	})
 	return sent

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
@@ -46,8 +47,17 @@ func (p continuation) getNext(hash *types.Root) continuation {
 	return continuation{p.nonce + 1, [8]byte(hash[:])}
 }
 
+// Hooks are called without the pool's mutex, and must not block.
+type Hooks struct {
+	// OnAccepted gets the newly held transfers of a submission, before their fsync.
+	OnAccepted func([]types.TransferID)
+	// OnBatchWaiting follows the first batch that is left to VerifyDueBatches, and OnCandidates a verification.
+	OnBatchWaiting, OnCandidates func()
+}
+
 // Pool is safe for concurrent use. Its lock is taken inside chain.Read, never the reverse.
 type Pool struct {
+	Hooks Hooks
 	chain *chain.Chain
 	// capacity is --pool-transfers, or 0 for the default.
 	capacity int
@@ -57,6 +67,8 @@ type Pool struct {
 	receiving     sync.Mutex
 	received      []forwardedBatch
 	receivedCount int
+	// nextVerificationAt is the monotonic time from which a small batch is verified (SEGMENT-FORWARD-1).
+	nextVerificationAt time.Duration
 
 	// nextReleaseHeight follows the finalized height of the latest scan by ReleaseFinalized, which owns it.
 	nextReleaseHeight uint64
@@ -87,12 +99,15 @@ type Pool struct {
 	// unsent holds the queues that may have entries to forward.
 	unsent     map[uint64]*queue
 	candidates *candidateSet
+	// contested is nil unless the head is contested.
+	contested *contestedHead
 }
 
 // New returns the pool of the transfers in the chain's store.
 func New(c *chain.Chain, capacity int) *Pool {
 	p := &Pool{chain: c, capacity: capacity, queues: map[uint64]*queue{}, unsent: map[uint64]*queue{}}
 	p.candidates = newCandidateSet()
+	p.Hooks = Hooks{OnAccepted: func([]types.TransferID) {}, OnBatchWaiting: func() {}, OnCandidates: func() {}}
 	return p
 }
 
@@ -101,7 +116,7 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 	p.chain.Read(func(view *chain.View) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		isHeadFrozen := p.chain.IsHeadFrozen()
+		isHeadFrozen, isHeadNew := p.chain.IsHeadFrozen(), true
 		if p.view == nil || view.ReorgCount != p.view.ReorgCount || isHeadFrozen != p.isHeadFrozen ||
 			isHeadFrozen && (view.Head.Root != p.view.Head.Root || view.Finalized.Root != p.view.Finalized.Root) {
 			var previous *state.State
@@ -112,16 +127,20 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 			clear(p.inclusions[:])
 			p.reloadQueues(previous)
 			p.isProgressLost = true
-			p.candidates.dropIncluded(view.HeadState)
 		} else if view.Head.Root != p.view.Head.Root {
 			p.view = view
 			previousCount := p.queuedCount
 			p.advanceQueues()
 			p.recordInclusion(view, previousCount-p.queuedCount)
-			p.candidates.dropIncluded(view.HeadState)
+		} else {
+			isHeadNew = false
 		}
 		p.view, p.candidates.blockLimit = view, p.chain.GetBlockLimit()
 		p.candidates.nextSlot = p.chain.GetCurrentSlot() + 1
+		isContestChanged := p.followContestedHead(view)
+		if isHeadNew || isContestChanged {
+			p.candidates.dropIncluded(p.getIncludedState())
+		}
 		use(view)
 	})
 }

@@ -70,7 +70,7 @@ func (p *testPool) query(transfers ...types.SignedTransfer) []Status {
 
 func (p *testPool) checkSelected(expected []types.SignedTransfer) {
 	p.t.Helper()
-	selected, _ := p.SelectTransfers(NewPrefix(p.chain.GetView().HeadState), 0, p.chain.GetBlockLimit(), nil)
+	selected, _ := p.SelectTransfers(Selection{Prefix: NewPrefix(p.chain.GetView().HeadState), Limit: p.chain.GetBlockLimit()})
 	if !slices.Equal(selected, expected) {
 		p.t.Fatalf("selected %d transfers, expected %d others", len(selected), len(expected))
 	}
@@ -219,7 +219,7 @@ func TestCandidatesMayArriveInAnyOrderAndTwice(t *testing.T) {
 			batch.Transfers = append(batch.Transfers, transfers[index])
 		}
 		p.ReceiveBatch(0, batch)
-		p.SelectTransfers(NewPrefix(p.Genesis.State), 1, 0, nil)
+		p.SelectTransfers(Selection{Prefix: NewPrefix(p.Genesis.State), Slot: 1})
 	}
 	p.checkSelected(transfers)
 	if p.candidates.count != len(transfers) {

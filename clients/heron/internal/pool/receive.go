@@ -2,9 +2,11 @@ package pool
 
 import (
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -12,6 +14,9 @@ import (
 // minVerifiedBatch forwarded transfers are verified together. Nodes forward a few at a time, and
 // one signature alone costs five times as much. A proposal verifies the rest, in about 3 ms.
 const minVerifiedBatch = 256
+
+// minUnpacedBatch replaces it if a slot has several segments. Fewer transfers then wait at most timing.BatchInterval.
+const minUnpacedBatch = 1024
 
 // forwardedBatch is a batch that waits for verification.
 type forwardedBatch struct {
@@ -28,21 +33,45 @@ func (p *Pool) ReceiveBatch(member uint64, batch *wire.TransferBatch) {
 	defer p.receiving.Unlock()
 	p.received = append(p.received, forwardedBatch{quotaKey{member, batch.Slot}, batch.Transfers})
 	p.receivedCount += len(batch.Transfers)
-	if p.receivedCount >= minVerifiedBatch {
+	switch isPaced := p.chain.GetSegmentLimit() > 1; {
+	case p.receivedCount >= minUnpacedBatch || !isPaced && p.receivedCount >= minVerifiedBatch:
 		// A sender that was behind has sent what the running import is verifying and will include.
 		p.chain.WaitForImport()
 		p.verifyReceived()
+	case isPaced && p.chain.Clock.Monotonic() >= p.nextVerificationAt:
+		p.verifyReceived()
+	case isPaced && len(p.received) == 1:
+		p.Hooks.OnBatchWaiting()
 	}
+}
+
+// VerifyDueBatches follows Hooks.OnBatchWaiting. It returns the time until it is due again, or 0.
+func (p *Pool) VerifyDueBatches() time.Duration {
+	p.receiving.Lock()
+	defer p.receiving.Unlock()
+	if len(p.received) == 0 || p.chain.GetSegmentLimit() == 1 {
+		return 0
+	}
+	if wait := p.nextVerificationAt - p.chain.Clock.Monotonic(); wait > 0 {
+		return wait
+	}
+	p.verifyReceived()
+	return 0
 }
 
 // verifyReceived turns the waiting batches into candidates. The caller holds p.receiving.
 func (p *Pool) verifyReceived() {
+	if len(p.received) == 0 {
+		return
+	}
+	p.nextVerificationAt = p.chain.Clock.Monotonic() + timing.BatchInterval
+	defer p.Hooks.OnCandidates()
 	var verifiedState *state.State
 	var unverified []int
 	var fresh []types.SignedTransfer
 	arrivals := make([]arrival, 0, p.receivedCount)
-	p.runLocked(func(view *chain.View) {
-		verifiedState = view.HeadState
+	p.runLocked(func(*chain.View) {
+		verifiedState = p.getIncludedState()
 		for _, batch := range p.received {
 			usage := p.candidates.getUsage(batch.quotaKey)
 			for index := range batch.transfers {

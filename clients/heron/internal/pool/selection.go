@@ -1,8 +1,12 @@
 package pool
 
 import (
+	"iter"
+	"slices"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -49,47 +53,90 @@ func (p *Pool) visitSuccessors(prefix *Prefix, slot, sender uint64, limit int, v
 	return count
 }
 
-// listAvailableRuns counts, for each sender, the transfers that continue prefix.
-func (p *Pool) listAvailableRuns(prefix *Prefix, slot uint64, limit int, isExcluded func(member uint64) bool) (runs []senderRun) {
-	addRun := func(sender uint64) {
-		account := prefix.parent.GetAccount(sender)
-		if account == nil || isExcluded != nil && isExcluded(account.Member) {
+// listAvailableRuns yields, for each sender, the transfers that continue the selection's prefix.
+func (p *Pool) listAvailableRuns(selection *Selection) iter.Seq[senderRun] {
+	return func(yield func(senderRun) bool) {
+		yieldRun := func(sender uint64) (shouldContinue bool) {
+			account := selection.Prefix.parent.GetAccount(sender)
+			if account == nil || selection.IsExcluded != nil && selection.IsExcluded(account.Member) {
+				return true
+			}
+			count := p.visitSuccessors(selection.Prefix, selection.Slot, sender, selection.Limit, func(successor) {})
+			return count == 0 || yield(senderRun{account.Member, sender, count})
+		}
+		if p.isHeadFrozen {
 			return
 		}
-		if count := p.visitSuccessors(prefix, slot, sender, limit, func(successor) {}); count > 0 {
-			runs = append(runs, senderRun{account.Member, sender, count})
+		for sender := range p.queues {
+			if !yieldRun(sender) {
+				return
+			}
+		}
+		for sender := range p.candidates.lists {
+			if p.queues[sender] == nil && !yieldRun(sender) {
+				return
+			}
 		}
 	}
-	for sender := range p.queues {
-		addRun(sender)
-	}
-	for sender := range p.candidates.lists {
-		if p.queues[sender] == nil {
-			addRun(sender)
-		}
-	}
-	return runs
 }
 
-// SelectTransfers returns up to limit transfers that continue prefix, and their hashes (FORWARD-5).
-// It leaves out the accounts of the members for which isExcluded, if set, is true.
-func (p *Pool) SelectTransfers(prefix *Prefix, slot uint64, limit int, isExcluded func(member uint64) bool) (transfers []types.SignedTransfer, hashes []ssz.Hash) {
+// Selection describes the transfers that a block takes.
+type Selection struct {
+	// Prefix is what they continue.
+	Prefix *Prefix
+	Slot   uint64
+	Limit  int
+	// ReservedCount of Limit is available only to each sender's first UnreservedCount transfers (SEGMENT-SHARE-1).
+	ReservedCount, UnreservedCount int
+	// IsExcluded, if set, names the members whose accounts are left out.
+	IsExcluded func(member uint64) bool
+}
+
+// shareRoom sorts the runs, and lowers their counts to the selection's limits.
+func (s *Selection) shareRoom(runs []senderRun) {
+	memberCount := len(s.Prefix.parent.Core.Members)
+	if s.ReservedCount == 0 || sumCounts(runs) <= s.Limit-s.ReservedCount {
+		shareFairly(runs, s.Limit, s.Slot, memberCount)
+		return
+	}
+	excess := slices.Clone(runs)
+	for index := range runs {
+		runs[index].count = min(runs[index].count, s.UnreservedCount)
+		excess[index].count -= runs[index].count
+	}
+	shareFairly(runs, s.Limit, s.Slot, memberCount)
+	shareFairly(excess, max(0, s.Limit-s.ReservedCount-sumCounts(runs)), s.Slot, memberCount)
+	for index := range runs { // Both are now in the same order.
+		runs[index].count += excess[index].count
+	}
+}
+
+// HasIncludable reports whether a block of slot on parent could take a transfer.
+func (p *Pool) HasIncludable(parent *state.State, slot uint64, isExcluded func(member uint64) bool) (hasIncludable bool) {
+	p.runLocked(func(*chain.View) {
+		for range p.listAvailableRuns(&Selection{Prefix: NewPrefix(parent), Slot: slot, Limit: 1, IsExcluded: isExcluded}) {
+			hasIncludable = true
+			break
+		}
+	})
+	return hasIncludable
+}
+
+// SelectTransfers returns the selected transfers, and their hashes (FORWARD-5).
+func (p *Pool) SelectTransfers(selection Selection) (transfers []types.SignedTransfer, hashes []ssz.Hash) {
 	if p.receiving.TryLock() { // A proposal does not queue behind other nodes' batches.
 		p.verifyReceived()
 		p.receiving.Unlock()
 	}
 	p.runLocked(func(*chain.View) {
-		if p.isHeadFrozen {
-			return
-		}
-		runs := p.listAvailableRuns(prefix, slot, limit, isExcluded)
-		shareFairly(runs, limit, slot, len(prefix.parent.Core.Members))
+		runs := slices.Collect(p.listAvailableRuns(&selection))
+		selection.shareRoom(runs)
 		transfers = make([]types.SignedTransfer, 0, sumCounts(runs))
 		hashes = make([]ssz.Hash, 0, cap(transfers))
 		l := p.newLookup()
 		defer l.close()
 		for _, r := range runs {
-			p.visitSuccessors(prefix, slot, r.sender, r.count, func(found successor) {
+			p.visitSuccessors(selection.Prefix, selection.Slot, r.sender, r.count, func(found successor) {
 				hashes = append(hashes, *found.hash)
 				if found.candidate != nil {
 					transfers = append(transfers, found.candidate.SignedTransfer)

@@ -37,6 +37,7 @@ type submission struct {
 	// verifiedState holds the keys under which the verdicts were reached.
 	verifiedState *state.State
 	needsSync     bool
+	accepted      []types.TransferID
 }
 
 // Submit implements SUBMIT-2 to SUBMIT-10. Whatever it acknowledges is fsynced (HOLD-1).
@@ -66,6 +67,9 @@ func (p *Pool) SubmitIfReady(transfers []types.SignedTransfer, checkReady func()
 			}
 			s.flushHeld()
 		})
+	}
+	if len(s.accepted) > 0 {
+		p.Hooks.OnAccepted(s.accepted)
 	}
 	if s.needsSync {
 		p.chain.Store.HeldLog.Sync()
@@ -201,6 +205,7 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 		s.addToStaleCounts(q, -1)
 	}
 	s.acceptedCount.Add(1)
+	s.accepted = append(s.accepted, id)
 	s.hold(submitted, account.PublicKey)
 	s.appendSubmitted(q, submitted)
 	s.hasAccepted, s.lastAcceptedSlot = true, s.chain.GetClockSlot()
@@ -287,7 +292,7 @@ func (s *submission) isHeldAndValid(id types.TransferID, account *types.Account)
 func (s *submission) getLimits(q *queue) (totalLimit, memberLimit int) {
 	totalLimit = s.getCapacity()
 	memberLimit = totalLimit / 2
-	if len(q.hashes) >= bulkThreshold {
+	if len(q.hashes) >= BulkThreshold {
 		return totalLimit - totalLimit/8, memberLimit - memberLimit/8
 	}
 	return totalLimit, memberLimit

@@ -35,7 +35,7 @@ func TestStoreOfFormatVersion1OpensWithItsHeldTransfers(t *testing.T) {
 		if account := opened.GetView().FinalizedState.GetAccount(2); account.Balance != 100_000_000_007 {
 			t.Fatalf("finalized balance=%d, expected 100000000007", account.Balance)
 		}
-		transfers, _ := New(opened, 100).SelectTransfers(NewPrefix(opened.GetView().HeadState), 100, 100, nil)
+		transfers, _ := New(opened, 100).SelectTransfers(Selection{Prefix: NewPrefix(opened.GetView().HeadState), Slot: 100, Limit: 100})
 		var actual [][2]uint64
 		for _, signed := range transfers {
 			actual = append(actual, [2]uint64{signed.Transfer.GetSender(), signed.Transfer.Nonce})

@@ -120,7 +120,7 @@ func (s *Schedule) GetSegmentProposer(genesisRoot types.Root, position types.Pos
 	case position.GetView() == 0:
 		return s.GetProposer(genesisRoot, position.GetSlot())
 	}
-	return s.drawPresentGroup(genesisRoot, position.GetSlot()+position.GetView(), 1)
+	return s.GetBackup(genesisRoot, position.GetSlot()+position.GetView())
 }
 
 // drawGroups yields a slot's draws, from number 0.
@@ -139,6 +139,11 @@ func (s *Schedule) drawGroups(genesisRoot types.Root, slot uint64) iter.Seq2[int
 // GetProposer returns the proposer of a child that starts slot (SET-3).
 func (s *Schedule) GetProposer(genesisRoot types.Root, slot uint64) uint64 {
 	return s.drawPresentGroup(genesisRoot, slot, types.MaxMissed)
+}
+
+// GetBackup returns the last possible proposer of slot (SET-5), who may change the view in the slots before.
+func (s *Schedule) GetBackup(genesisRoot types.Root, slot uint64) uint64 {
+	return s.drawPresentGroup(genesisRoot, slot, 1)
 }
 
 // drawPresentGroup skips the groups that have missed missedLimit certificates. After a long stall it skips

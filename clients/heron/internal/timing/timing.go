@@ -35,6 +35,8 @@ const (
 	SumRequest SlotOffset = 5 * slot / 6
 	// LateForwarding releases most of the room that bulk transfers have left to others (FORWARD-3).
 	LateForwarding SlotOffset = 5 * slot / 6
+	// StreamingPreviewStart is when a streaming node starts its previews (SEGMENT-PREVIEW-1).
+	StreamingPreviewStart SlotOffset = 11 * slot / 12
 )
 
 // SlotTimer paces work that happens a number of times in each slot, however many segments that has.
@@ -62,6 +64,8 @@ const (
 	ImportPriority SlotTimer = slot / 6
 	// RouteRequestInterval separates the requests for a missing route (FORWARD-1).
 	RouteRequestInterval SlotTimer = slot / 3
+	// HeadIdle without a new head lets a streaming node start its previews early (SEGMENT-PREVIEW-1).
+	HeadIdle SlotTimer = slot / 3
 	// MaintenanceSpread separates the maintenance of nodes that share a disk.
 	MaintenanceSpread SlotTimer = slot / 3
 	// LinkDial is the timeout of a link's dial, and LinkReselection the wait before another node is tried (GRID-LINK-1).

@@ -1,0 +1,176 @@
+package core
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// pushedLinksPerMember links of each foreign member get a pushed segment (SEGMENT-PUSH-1).
+const pushedLinksPerMember = 2
+
+// LinkSet passes the links' frames to their handlers, and pings and pushes over the links.
+type LinkSet struct {
+	core *Core
+
+	// mutex guards the fields below, and those of each link. No other lock is taken under it.
+	mutex sync.Mutex
+	// members holds each member that has a link.
+	members map[uint64]*linkedMember
+	// selected holds the nodes that GRID-LINK-1 selects.
+	selected     map[types.EdKey]bool
+	pingSequence uint64
+}
+
+type linkedMember struct {
+	// links is ordered by age.
+	links []*link
+	pingState
+}
+
+type link struct {
+	key types.EdKey
+	// pingSequence is that of the unanswered ping, or 0.
+	pingSequence uint64
+	pingedAt     time.Duration
+	answers      bounded.SlotCounter
+}
+
+// Open adds a link, or changes the collector period of one that is open.
+func (s *LinkSet) Open(origin grid.Origin, collectorPeriod uint64) {
+	s.core.Votes.Access(func(pool *grid.Pool) { pool.OpenLink(origin, collectorPeriod) })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.members[origin.Member] == nil {
+		s.members[origin.Member] = new(linkedMember)
+	}
+	if member := s.members[origin.Member]; s.find(origin) == nil {
+		member.links = append(member.links, &link{key: origin.Key})
+	}
+}
+
+// Close removes a link.
+func (s *LinkSet) Close(origin grid.Origin) {
+	s.core.Votes.Access(func(pool *grid.Pool) { pool.CloseLink(origin.Key) })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if member := s.members[origin.Member]; member != nil {
+		member.links = slices.DeleteFunc(member.links, func(l *link) bool { return l.key == origin.Key })
+		if len(member.links) == 0 {
+			delete(s.members, origin.Member)
+		}
+	}
+}
+
+// SetSelected names the nodes that GRID-LINK-1 selects. It keeps the map.
+func (s *LinkSet) SetSelected(selected map[types.EdKey]bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.selected = selected
+}
+
+func (s *LinkSet) find(origin grid.Origin) *link {
+	if member := s.members[origin.Member]; member != nil {
+		if index := slices.IndexFunc(member.links, func(l *link) bool { return l.key == origin.Key }); index >= 0 {
+			return member.links[index]
+		}
+	}
+	return nil
+}
+
+// HandleFrame takes a frame of grid.md or segments.md. The caller imports the block, if there is one, with
+// ImportAccepted. The error says why the frame was dropped; with rule.ErrReject, the link has been banned.
+func (s *LinkSet) HandleFrame(origin grid.Origin, frame wire.Frame) (pushed *types.Block, err error) {
+	votes := s.core.Votes
+	if frame.Kind < wire.KindPush {
+		votes.Access(func(pool *grid.Pool) { err = pool.HandleFrame(origin.Key, frame) })
+		return nil, err
+	}
+	votes.Access(func(pool *grid.Pool) { err = pool.CountFrame(origin.Key) })
+	if err != nil {
+		return nil, err
+	}
+	switch frame.Kind {
+	case wire.KindPush:
+		pushed, err = s.handlePush(origin, frame)
+	case wire.KindPing:
+		err = wire.DecodeOrReject(frame.Payload, func(ping *wire.Ping) error { return s.answerPing(origin, ping) })
+	case wire.KindPong:
+		err = wire.DecodeOrReject(frame.Payload, func(pong *wire.Ping) error { return s.recordPong(origin, pong) })
+	}
+	if errors.Is(err, rule.ErrReject) {
+		votes.Access(func(pool *grid.Pool) { pool.BanIfViolation(origin, err) })
+	}
+	return pushed, err
+}
+
+// pushBlock implements step 1 of SEGMENT-PUSH-1. Foreign members come first, since they relay it.
+func (s *LinkSet) pushBlock(block *types.Block) {
+	var keys []types.EdKey
+	s.mutex.Lock()
+	for _, member := range slices.Sorted(maps.Keys(s.members)) {
+		if member != s.core.Member {
+			keys = append(keys, s.choosePushedLinks(s.members[member].links)...)
+		}
+	}
+	s.mutex.Unlock()
+	s.send(append(keys, s.listOwnLinks()...), wire.Frame{Kind: wire.KindPush, Payload: block.GetEncoding()})
+}
+
+func (s *LinkSet) choosePushedLinks(links []*link) (keys []types.EdKey) {
+	for _, isSelected := range []bool{true, false} {
+		for _, l := range links {
+			if s.selected[l.key] == isSelected && len(keys) < pushedLinksPerMember {
+				keys = append(keys, l.key)
+			}
+		}
+	}
+	return keys
+}
+
+func (s *LinkSet) listOwnLinks() (keys []types.EdKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if own := s.members[s.core.Member]; own != nil {
+		for _, l := range own.links {
+			keys = append(keys, l.key)
+		}
+	}
+	return keys
+}
+
+func (s *LinkSet) send(keys []types.EdKey, frame wire.Frame) {
+	for _, key := range keys {
+		s.core.Environment.SendOnLink(key, frame)
+	}
+}
+
+// handlePush implements steps 2 and 3 of SEGMENT-PUSH-1. Most copies end at their header.
+func (s *LinkSet) handlePush(origin grid.Origin, frame wire.Frame) (*types.Block, error) {
+	c := s.core
+	header, err := ssz.Decode[types.BlockHeader](frame.Payload[:min(len(frame.Payload), ssz.GetSize(new(types.BlockHeader)))])
+	if err != nil {
+		return nil, rule.Reject(err)
+	}
+	if c.Gossip.Blocks.IsAccepted(header.GetSlot(), header.Root()) {
+		return nil, nil
+	}
+	message, err := c.ValidateGossip(origin.Key, gossip.TopicPush, frame.Payload)
+	if err != nil {
+		return nil, err
+	}
+	if origin.Member != c.Member {
+		s.send(s.listOwnLinks(), frame)
+	}
+	return message.Block, nil
+}

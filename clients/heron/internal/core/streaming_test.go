@@ -1,0 +1,382 @@
+package core
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// streamTest is a ready node of member 0 whose head is the initial segment of slot 1. Its signer is that slot's proposer.
+type streamTest struct {
+	*testNode
+	t      *testing.T
+	first  *fixture.Node
+	signer *testSigner
+}
+
+func newStreamTest(t *testing.T, blockLimit uint64) *streamTest {
+	config := fixture.NewConfig()
+	config.SlotDurationMs, config.MaxTransfersPerBlock = 6000, blockLimit
+	network := fixture.NewNetworkOf(t, config, fixture.Shape{MemberCount: 12, GroupCount: 12, AccountCount: 12, Version: 3})
+	first := network.Extend(network.Genesis, 1, false)[0]
+	s := &streamTest{testNode: newTestNode(t, network, chain.Options{}, []*fixture.Node{first}), t: t, first: first}
+	s.runTasks()
+	s.signer = attachSigner(t, s.testNode, first.Header.Proposer, first.Header.Proposer)
+	return s
+}
+
+func (s *streamTest) advance(duration time.Duration) {
+	s.network.Clock.Advance(duration)
+	s.Sync.Tick()
+}
+
+func (s *streamTest) certify(block *fixture.Node) {
+	s.Chain.AddCertificate(s.network.MakePlainCertificate(block), block.State.Committee)
+}
+
+func (s *streamTest) submit(transfers ...types.SignedTransfer) {
+	for _, status := range s.Pool.Submit(transfers) {
+		fixture.Check(s.t, status.Err)
+	}
+}
+
+func (s *streamTest) requestSegment(parent *fixture.Node, waitMs, timeoutMs uint64) *Job {
+	request := &wire.SegmentRequest{Position: parent.Header.Position.GetSuccessor(), ParentRoot: parent.Root, WaitMs: waitMs, TimeoutMs: timeoutMs}
+	return s.signer.submit(wire.KindSegmentRequest, request)
+}
+
+func (s *streamTest) checkWait(job *Job, expected time.Duration) {
+	s.t.Helper()
+	if wait := job.GetWait(); wait != expected {
+		s.t.Fatalf("wait=%s, expected %s", wait, expected)
+	}
+}
+
+// takeFrame decodes and removes the signer's latest frame of kind, or returns nil.
+func takeFrame[T any](s *streamTest, kind byte) *T {
+	payload, isReceived := s.signer.received[kind]
+	if !isReceived {
+		return nil
+	}
+	delete(s.signer.received, kind)
+	message, err := ssz.Decode[T](payload)
+	fixture.Check(s.t, err)
+	return message
+}
+
+// takeProposal runs a due job, and returns the manifest of its answer, or nil if that is empty.
+func (s *streamTest) takeProposal(job *Job) *types.BlockManifest {
+	s.t.Helper()
+	if job != nil {
+		s.checkWait(job, 0)
+		job.Run()
+	}
+	response := takeFrame[wire.BuildResponse](s, wire.KindBuildResponse)
+	if response == nil {
+		s.t.Fatal("the request has no answer")
+	}
+	if len(response.Proposals) == 0 {
+		return nil
+	}
+	return &response.Proposals[0].Manifest
+}
+
+// takeLinkKeys returns the first key byte of each link that got a frame of kind, and forgets all frames.
+func (s *streamTest) takeLinkKeys(kind byte) (keys []byte) {
+	for _, frame := range s.linkFrames {
+		if frame.Kind == kind {
+			keys = append(keys, frame.key[0])
+		}
+	}
+	s.linkFrames = nil
+	return keys
+}
+
+// newOrigin returns node index of member. Its first key byte is 10 * member + index.
+func newOrigin(member, index byte) grid.Origin {
+	return grid.Origin{Key: types.EdKey{10*member + index}, Member: uint64(member)}
+}
+
+func checkEqual[T comparable](t *testing.T, name string, actual []T, expected ...T) {
+	t.Helper()
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("%s=%v, expected %v", name, actual, expected)
+	}
+}
+
+func TestSegmentWaitsForItsParentsCertificateAndATransfer(t *testing.T) {
+	s := newStreamTest(t, 16)
+	job := s.requestSegment(s.first, 200, 1000)
+	s.checkWait(job, time.Second)
+	s.advance(300 * time.Millisecond)
+	s.Pool.ReceiveBatch(1, &wire.TransferBatch{Slot: 2, Transfers: s.network.MakeTransfers(1, nil, 3, 5)})
+	s.checkWait(job, 700*time.Millisecond)
+	s.certify(s.first)
+	s.checkWait(job, 200*time.Millisecond)
+	s.advance(200 * time.Millisecond)
+	manifest := s.takeProposal(job)
+	if manifest == nil || manifest.TransferCount != 3 || manifest.Block.Body.GetCertificate().Data.BlockRoot != s.first.Root {
+		t.Fatalf("manifest=%+v, expected 3 transfers and the parent's certificate", manifest)
+	}
+}
+
+func TestSegmentRequestIsReplacedTimesOutOrIsRefused(t *testing.T) {
+	s := newStreamTest(t, 2)
+	s.certify(s.first)
+	replaced, job := s.requestSegment(s.first, 0, 500), s.requestSegment(s.first, 0, math.MaxUint64)
+	s.checkWait(replaced, 0)
+	replaced.Run()
+	if takeFrame[wire.BuildResponse](s, wire.KindBuildResponse) != nil {
+		t.Fatal("a replaced request got an answer")
+	}
+	s.checkWait(job, s.Config.Slots(2))
+	job = s.requestSegment(s.first, 0, 100)
+	s.advance(100 * time.Millisecond)
+	if s.takeProposal(job) != nil {
+		t.Fatal("a segment was built without a transfer")
+	}
+	full := s.network.Continue(s.first, s.network.MakeTransfers(1, nil, 2, 5)...)
+	fixture.Import(t, s.Chain, full)
+	next, foreignView := s.first.Header.Position.GetSuccessor(), uint64(1)
+	for s.first.State.GetSchedule().GetBackup(s.Chain.Rules.GenesisRoot, 1+foreignView) == s.first.Header.Proposer {
+		foreignView++
+	}
+	for name, request := range map[string]wire.SegmentRequest{
+		"unknown parent":   {Position: next},
+		"initial":          {Position: s.first.Header.Position, ParentRoot: s.network.Genesis.Root},
+		"skipped number":   {Position: next.GetSuccessor(), ParentRoot: s.first.Root},
+		"another proposer": {Position: types.NewSegmentPosition(1, foreignView, 1), ParentRoot: s.first.Root},
+		"bulk parent":      {Position: next.GetSuccessor(), ParentRoot: full.Root},
+	} {
+		request.TimeoutMs = 1000
+		if s.signer.submit(wire.KindSegmentRequest, &request) != nil || s.takeProposal(nil) != nil {
+			t.Fatalf("%s: the request was not refused at once", name)
+		}
+	}
+}
+
+func TestBulkSenderLeavesRoomInASlot(t *testing.T) {
+	s := newStreamTest(t, 1024)
+	s.certify(s.first)
+	s.submit(s.network.MakeTransfers(1, nil, 1024, 1)...)
+	s.submit(s.network.MakeTransfers(2, nil, 10, 1)...)
+	counts := []uint64{s.takeProposal(s.requestSegment(s.first, 0, 100)).TransferCount}
+	s.advance(5 * time.Second)
+	counts = append(counts, s.takeProposal(s.requestSegment(s.first, 0, 100)).TransferCount)
+	checkEqual(t, "transfer counts", counts, 768, 992)
+}
+
+func TestStreamingEndsWithTwoBulkSlotsOrAnOldJustification(t *testing.T) {
+	s := newStreamTest(t, 2)
+	transfers, head := s.network.MakeTransfers(1, nil, 4, 1), s.first
+	var states []bool
+	for slot := 2; slot <= 6; slot++ {
+		head = s.network.Extend(head, 1, true)[0]
+		fixture.Import(t, s.Chain, head)
+		for ; slot <= 3 && len(transfers) > 2*(3-slot); transfers = transfers[1:] {
+			head = s.network.Continue(head, transfers[0])
+			fixture.Import(t, s.Chain, head)
+		}
+		states = append(states, s.Chain.IsStreaming())
+	}
+	for _, slotCount := range []int{3, 1} {
+		s.network.Clock.Advance(s.Config.Slots(slotCount))
+		states = append(states, s.Chain.IsStreaming())
+	}
+	checkEqual(t, "is_streaming", states, true, false, false, false, true, true, false)
+}
+
+func TestInitialBlockWaitsForTheLastSegmentsCertificate(t *testing.T) {
+	s := newStreamTest(t, 16)
+	last := s.network.Continue(s.first)
+	fixture.Import(t, s.Chain, last)
+	s.advance(s.Config.Slots(1) + 100*time.Millisecond)
+	job := s.signer.submit(wire.KindBuildRequest, &wire.BuildRequest{Slot: 2})
+	s.checkWait(job, 400*time.Millisecond)
+	s.certify(last)
+	s.checkWait(job, 0)
+}
+
+func TestSegmentStatusFollowsFinalityAndAnAssembly(t *testing.T) {
+	s := newStreamTest(t, 2048)
+	update := func() *wire.SegmentStatus {
+		s.Signers.Update()
+		return takeFrame[wire.SegmentStatus](s, wire.KindSegmentStatus)
+	}
+	if status := update(); status == nil || *status != (wire.SegmentStatus{SegmentLimit: fixture.SegmentLimit}) || update() != nil {
+		t.Fatalf("status=%+v, expected one with only the limit", status)
+	}
+	checkEqual(t, "kinds", s.signer.kinds[:3], wire.KindSegmentStatus, wire.KindNodeClock, wire.KindNodeStatus)
+	s.Chain.AddCertificate(s.network.MakeBlockProof(s.first), s.first.State.Committee)
+	if status := update(); status == nil || status.FinalizedPosition != s.first.Header.Position {
+		t.Fatalf("status=%+v, expected the finalized position", status)
+	}
+	large := s.network.Continue(s.first, s.network.MakeTransfers(1, nil, 1025, 1)...)
+	_, err := s.ValidateGossip(types.EdKey{}, gossip.TopicManifest, ssz.Marshal(large.BuildManifest()))
+	fixture.Check(t, err)
+	for index, expected := range []types.Position{large.Header.Position, large.Header.Position, large.Header.Position, {}} {
+		if status := update(); status == nil || status.ImportingPosition != expected {
+			t.Fatalf("status=%+v after %d ms, expected importing_position=%d", status, 250*index, expected)
+		}
+		s.advance(250 * time.Millisecond)
+	}
+}
+
+func TestBuilderPushesAndReceiverRelaysOnce(t *testing.T) {
+	s := newStreamTest(t, 16)
+	for _, origin := range []grid.Origin{newOrigin(0, 1), newOrigin(1, 1), newOrigin(1, 2), newOrigin(1, 3), newOrigin(2, 1)} {
+		s.Links.Open(origin, 1)
+	}
+	s.Links.SetSelected(map[types.EdKey]bool{newOrigin(1, 3).Key: true})
+	s.certify(s.first)
+	s.submit(s.network.MakeTransfers(1, nil, 1, 5)...)
+	header := s.takeProposal(s.requestSegment(s.first, 0, 100)).Block.Header
+	signature := fixture.SignAsGroup(header.Proposer, s.Chain.Rules.Domains.Block.ComputeMessage(header.Root()))
+	s.signer.submit(wire.KindPublishHeader, &types.SignedBlockHeader{Header: header, Signature: signature}).Run()
+	checkEqual(t, "pushed links", s.takeLinkKeys(wire.KindPush), 13, 11, 21, 1)
+
+	view := s.Chain.GetView()
+	built, err := s.Chain.Store.ReadBlock(view.Head)
+	fixture.Check(t, err)
+	foreign := s.network.Continue(&fixture.Node{Block: built, State: view.HeadState})
+	own := s.network.Continue(foreign)
+	push := func(origin grid.Origin, encoding []byte) (isAccepted bool) {
+		block, _ := s.Links.HandleFrame(origin, wire.Frame{Kind: wire.KindPush, Payload: encoding})
+		if block != nil {
+			s.ImportAccepted(block)
+		}
+		return block != nil
+	}
+	results := []bool{push(newOrigin(1, 1), foreign.GetEncoding()), push(newOrigin(2, 1), foreign.GetEncoding())}
+	results = append(results, push(newOrigin(2, 1), own.WithSignature(signature).GetEncoding()), push(newOrigin(0, 1), own.GetEncoding()))
+	checkEqual(t, "is_accepted", results, true, false, false, true)
+	checkEqual(t, "relayed links", s.takeLinkKeys(wire.KindPush), 1)
+	checkEqual(t, "banned", s.banned, newOrigin(2, 1).Key)
+	_, err = s.ValidateGossip(types.EdKey{}, gossip.TopicBlock, own.GetEncoding())
+	fixture.Check(t, err) // A pushed block does not count on the topic.
+}
+
+func TestRoundTripCoversTwoThirdsOfTheStake(t *testing.T) {
+	s := newStreamTest(t, 16)
+	for member := byte(1); member < 12; member++ {
+		s.Links.Open(newOrigin(member, 0), 1)
+	}
+	s.advance(5 * time.Second)
+	var pingCounts []int
+	for slot := range 6 {
+		s.Links.SendPings()
+		pings := s.linkFrames
+		s.linkFrames, pingCounts = nil, append(pingCounts, len(pings))
+		for _, ping := range pings { // Member m answers after m ms in the first slot, and later in the others.
+			s.advance(time.Duration(1+slot) * time.Millisecond)
+			_, err := s.Links.HandleFrame(newOrigin(ping.key[0]/10, 0), wire.Frame{Kind: wire.KindPong, Payload: ping.Payload})
+			fixture.Check(t, err)
+		}
+		s.advance(s.Config.Slots(1))
+	}
+	checkEqual(t, "ping counts", pingCounts, 11, 11, 0, 0, 0, 11)
+	checkEqual(t, "round_trip_ms", []uint64{s.Links.GetRoundTripMs()}, 7)
+	for range 10 {
+		_, _ = s.Links.HandleFrame(newOrigin(1, 0), wire.NewFrame(wire.KindPing, &wire.Ping{Sequence: 1}))
+	}
+	checkEqual(t, "answer count", []int{len(s.takeLinkKeys(wire.KindPong))}, 8)
+}
+
+func TestLaterSegmentsStatusGoesToOnePeer(t *testing.T) {
+	s := newStreamTest(t, 16)
+	var pacer StatusPacer
+	var receivers [][]byte
+	takeDue := func() {
+		peers, _ := pacer.TakeDue(s.Core, func() []types.EdKey { return []types.EdKey{{0}, {1}, {2}} })
+		receivers = append(receivers, nil)
+		for _, key := range peers {
+			receivers[len(receivers)-1] = append(receivers[len(receivers)-1], key[0])
+		}
+	}
+	takeDue()
+	head := s.first
+	for range 2 {
+		head = s.network.Continue(head)
+		fixture.Import(t, s.Chain, head)
+		takeDue()
+	}
+	s.advance(4 * time.Second)
+	takeDue()
+	takeDue()
+	fixture.Import(t, s.Chain, s.network.Extend(head, 1, true)...)
+	takeDue()
+	checkEqual(t, "receivers", []string{fmt.Sprint(receivers)}, "[[0 1 2] [1] [2] [0 1] [] [0 1 2]]")
+}
+
+// addRoutes gives each of the slots 1 to 5 its proposer's route, to a node whose first key byte is the slot.
+func (s *streamTest) addRoutes() {
+	rules := s.Chain.Rules
+	for slot := uint64(1); slot <= 5; slot++ {
+		route := wire.Route{GroupID: s.first.State.GetSchedule().GetProposer(rules.GenesisRoot, slot), Slot: slot}
+		route.Nodes = []wire.RouteNode{{PublicKey: types.EdKey{byte(slot)}}}
+		signature := fixture.SignAsGroup(route.GroupID, rules.Domains.Route.ComputeMessage(ssz.Root(&route)))
+		fixture.Check(s.t, s.Gossip.Routes.Add(&wire.SignedRoute{Route: route, Signature: signature}))
+	}
+}
+
+func TestStreamingForwardsToTheCurrentProposerAndTheBackups(t *testing.T) {
+	s := newStreamTest(t, 4096)
+	s.addRoutes()
+	transfers := s.network.MakeTransfers(1, nil, 1102, 1)
+	var plan ForwardPlan
+	var cursors [6]DeliveryCursor
+	forward := func(expectedCounts ...int) {
+		t.Helper()
+		plan = s.PlanForwarding(plan)
+		var counts []int
+		for index, target := range plan.Targets {
+			checkEqual(t, "target", target.PublicKey[:1], byte(index+1))
+			counts = append(counts, len(cursors[index].TakeUnsent(s.Core, plan.GetDelivery(target))))
+		}
+		checkEqual(t, "transfer counts", counts, expectedCounts...)
+	}
+	s.submit(transfers[0])
+	forward(1, 1, 1, 1)
+	checkEqual(t, "dialed count", []int{len(plan.Dialed)}, 5)
+	s.submit(transfers[1])
+	forward(0, 0, 0, 0)
+	s.advance(plan.Wait)
+	forward(1, 1, 1, 1)
+	s.submit(transfers[2:]...)
+	forward(1100, 1100, 1022, 1022)
+	fixture.Import(t, s.Chain, s.network.Continue(s.first, transfers[:1000]...))
+	cursors[0] = DeliveryCursor{}
+	forward(102, 0, 0, 0)
+}
+
+func TestUncertifiedViewChangeTakesNoTransfersFromTheProposer(t *testing.T) {
+	s := newStreamTest(t, 16)
+	s.addRoutes()
+	s.certify(s.first)
+	own, forwarded := s.network.MakeTransfers(1, nil, 2, 5), s.network.MakeTransfers(2, nil, 1, 5)
+	s.submit(own...)
+	s.Pool.ReceiveBatch(1, &wire.TransferBatch{Slot: 2, Transfers: forwarded})
+	viewChange := s.network.ProposeAt(s.first, types.NewSegmentPosition(1, 1, 1), transition.Proposal{
+		Certificates: []*types.Certificate{s.network.MakePlainCertificate(s.first)}, Transfers: slices.Concat(own, forwarded),
+	})
+	fixture.Import(t, s.Chain, viewChange)
+	countUnsent := func() int {
+		plan := s.PlanForwarding(ForwardPlan{})
+		return len(new(DeliveryCursor).TakeUnsent(s.Core, plan.GetDelivery(plan.Targets[0])))
+	}
+	counts := []int{countUnsent(), int(s.takeProposal(s.requestSegment(s.first, 0, 100)).TransferCount)}
+	s.certify(viewChange)
+	s.advance(s.Config.Slots(1))
+	checkEqual(t, "transfer counts", append(counts, countUnsent(), s.Pool.CountAvailable()), 2, 3, 0, 0)
+}
