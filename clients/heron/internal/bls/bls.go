@@ -71,13 +71,55 @@ var negatedGenerator = *new(blst.P1).SubAssign(blst.P1Generator()).ToAffine()
 
 // Verify checks one signature.
 func (m Message) Verify(key *PublicKey, signature *Signature) bool {
-	if key == nil || signature == nil || *key == (PublicKey{}) || *signature == (Signature{}) || !signature.InG2() {
-		return false
-	}
-	product := blst.Fp12MillerLoopN([]Signature{*m.point, *signature}, []PublicKey{*key, negatedGenerator})
+	return arePointsUsable(key, signature) && isProductOne([]Signature{*m.point, *signature}, []PublicKey{*key, negatedGenerator})
+}
+
+func arePointsUsable(key *PublicKey, signature *Signature) bool {
+	return key != nil && signature != nil && *key != (PublicKey{}) && *signature != (Signature{}) && signature.InG2()
+}
+
+// isProductOne multiplies the pairings of points other than infinity.
+func isProductOne(g2Points []Signature, g1Points []PublicKey) bool {
+	product := blst.Fp12MillerLoopN(g2Points, g1Points)
 	product.FinalExp()
 	one := blst.Fp12One()
 	return product.Equals(&one)
+}
+
+// verifyJointly checks signatures of several messages with one final exponentiation, and is true only if
+// each is valid (CRYPTO-BATCH-1). All but the first get a random coefficient, so that no two errors cancel.
+func verifyJointly(messages []Message, keys []*PublicKey, signatures []*Signature) bool {
+	var signatureSum blst.P2
+	var g2Points []Signature
+	var g1Points []PublicKey
+	for index, key := range keys {
+		signature := signatures[index]
+		if !arePointsUsable(key, signature) {
+			return false
+		}
+		var keyPoint blst.P1
+		var signaturePoint blst.P2
+		keyPoint.FromAffine(key)
+		signaturePoint.FromAffine(signature)
+		if index > 0 {
+			coefficient := newCoefficient()
+			key = keyPoint.MultAssign(coefficient, 8*coefficientBytes).ToAffine()
+			signaturePoint.MultAssign(coefficient, 8*coefficientBytes)
+		}
+		signatureSum.AddAssign(&signaturePoint)
+		g2Points, g1Points = append(g2Points, *messages[index].point), append(g1Points, *key)
+	}
+	sum := signatureSum.ToAffine()
+	return *sum != (Signature{}) && isProductOne(append(g2Points, *sum), append(g1Points, negatedGenerator))
+}
+
+// newCoefficient returns a random little-endian scalar other than 0.
+func newCoefficient() []byte {
+	coefficient := make([]byte, coefficientBytes)
+	for slices.Max(coefficient) == 0 {
+		_, _ = rand.Read(coefficient) // Read never fails.
+	}
+	return coefficient
 }
 
 // VerifyPossessions checks in batches that each of at least one valid key has its proof of

@@ -26,11 +26,16 @@ type Verifier struct {
 	mutex       sync.Mutex
 	messages    *bounded.Map[[32]byte, Message]
 	validClaims *bounded.Map[Claim, struct{}]
+	// running holds the verifications of VerifyOnce that are in progress.
+	running map[Claim]func() bool
 }
 
 // NewVerifier returns a verifier with empty caches.
 func NewVerifier() *Verifier {
-	return &Verifier{messages: bounded.NewMap[[32]byte, Message](maxHashedMessages), validClaims: bounded.NewMap[Claim, struct{}](maxValidClaims)}
+	return &Verifier{
+		messages: bounded.NewMap[[32]byte, Message](maxHashedMessages), validClaims: bounded.NewMap[Claim, struct{}](maxValidClaims),
+		running: map[Claim]func() bool{},
+	}
 }
 
 func (v *Verifier) hashMessage(signingRoot [32]byte) Message {
@@ -63,19 +68,61 @@ func (v *Verifier) VerifySum(signingRoot [32]byte, keySum *PublicKey, signature 
 	return v.Verify(signingRoot, keySum, signature)
 }
 
-// VerifyOnce returns true for a claim that is known to be valid, and otherwise calls verify.
+// VerifyOnce returns true for a claim that is known to be valid, and otherwise calls verify. Concurrent
+// calls for one claim share the result, since a pushed block arrives on several links at once.
 func (v *Verifier) VerifyOnce(claim Claim, verify func() bool) bool {
 	v.mutex.Lock()
-	isKnown := v.validClaims.Has(claim)
-	v.mutex.Unlock()
-	if isKnown {
+	if v.validClaims.Has(claim) {
+		v.mutex.Unlock()
 		return true
 	}
-	if !verify() {
-		return false
+	if v.running[claim] == nil {
+		v.running[claim] = sync.OnceValue(func() bool {
+			isValid := verify()
+			v.mutex.Lock()
+			defer v.mutex.Unlock()
+			delete(v.running, claim)
+			if isValid {
+				v.validClaims.Put(claim, struct{}{})
+			}
+			return isValid
+		})
 	}
-	v.MarkValid(claim)
-	return true
+	getResult := v.running[claim]
+	v.mutex.Unlock()
+	return getResult()
+}
+
+// IsValid reports whether a claim is known to be valid.
+func (v *Verifier) IsValid(claim Claim) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.validClaims.Has(claim)
+}
+
+// Check is the input of one verification.
+type Check struct {
+	Claim       Claim
+	SigningRoot [32]byte
+	Key         *PublicKey
+	Signature   *Signature
+}
+
+// VerifyWithOthers verifies check. If others are valid too, it records their claims, for about half the cost of each alone.
+func (v *Verifier) VerifyWithOthers(check Check, others []Check) bool {
+	if len(others) > 0 {
+		messages, keys, signatures := []Message{v.hashMessage(check.SigningRoot)}, []*PublicKey{check.Key}, []*Signature{check.Signature}
+		for _, other := range others {
+			messages, keys, signatures = append(messages, v.hashMessage(other.SigningRoot)), append(keys, other.Key), append(signatures, other.Signature)
+		}
+		if verifyJointly(messages, keys, signatures) {
+			for _, other := range others {
+				v.MarkValid(other.Claim)
+			}
+			return true
+		}
+	}
+	return v.Verify(check.SigningRoot, check.Key, check.Signature)
 }
 
 // MarkValid records a claim that follows from verified ones.

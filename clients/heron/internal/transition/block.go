@@ -54,8 +54,9 @@ func (r *Rules) CheckHeader(schedule *state.Schedule, block *types.Block, option
 	if index, isInCommittee := schedule.Committee.FindGroup(header.Proposer); isInCommittee {
 		key = &schedule.Committee.Entries[index].PublicKey
 	}
+	message := r.Domains.Block.ComputeMessage(block.Root)
 	if !options.IsUnsigned && !options.IsReplay &&
-		!r.VerifyGroupSignature(schedule.Committee, header.Proposer, key, r.Domains.Block.ComputeMessage(block.Root), &block.Signature) {
+		!r.verifyWithCertificates(schedule.Committee, header.Proposer, key, message, &block.Signature, block.Body.Certificates) {
 		return rule.NewError("STF-HEADER-4", rule.CodeBadBlockSignature, "the signature of block %s does not verify for proposer=%d", block.Root, header.Proposer)
 	}
 	if bodyRoot := block.GetBodyRoot(); header.BodyRoot != bodyRoot {

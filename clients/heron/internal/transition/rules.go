@@ -47,13 +47,46 @@ func NewRules(config types.Config, genesisRoot types.Root) *Rules {
 // VerifyGroupSignature verifies a signature under a group's key. committee supplies the parsed
 // key if the group is in it.
 func (r *Rules) VerifyGroupSignature(committee *state.Committee, groupID uint64, key *types.BLSKey, message types.Root, signature *types.BLSSignature) bool {
-	return r.BLS.VerifyOnce(bls.NewClaim(claimSingle, key[:], message[:], signature[:]), func() bool {
+	return r.verifyWithCertificates(committee, groupID, key, message, signature, nil)
+}
 
+// verifyWithCertificates is VerifyGroupSignature, and verifies the aggregates of certificates in the same
+// multi-pairing. Their results only fill the cache of claims, from which VerifyCertificate takes them.
+func (r *Rules) verifyWithCertificates(
+	committee *state.Committee, groupID uint64, key *types.BLSKey, message types.Root, signature *types.BLSSignature, certificates []types.Certificate,
+) bool {
+	check := bls.Check{Claim: bls.NewClaim(claimSingle, key[:], message[:], signature[:]), SigningRoot: message}
+	return r.BLS.VerifyOnce(check.Claim, func() bool {
 		if index, isFound := committee.FindGroup(groupID); isFound && committee.Entries[index].PublicKey == *key {
-			return r.BLS.Verify(message, committee.GetKey(index), bls.ParseSignature(signature))
+			check.Key = committee.GetKey(index)
+		} else {
+			check.Key = bls.ParsePublicKey(key)
 		}
-		return r.BLS.Verify(message, bls.ParsePublicKey(key), bls.ParseSignature(signature))
+		check.Signature = bls.ParseSignature(signature)
+		var others []bls.Check
+		for index := range certificates {
+			others = r.appendUnverifiedAggregates(others, committee, &certificates[index])
+		}
+		return r.BLS.VerifyWithOthers(check, others)
 	})
+}
+
+func (r *Rules) appendUnverifiedAggregates(checks []bls.Check, committee *state.Committee, certificate *types.Certificate) []bls.Check {
+	// A claim names its keys only through the data's sets root.
+	if certificate.Data.SetsRoot != committee.Root || !HasWellFormedBits(committee, certificate) {
+		return checks
+	}
+	for _, aggregate := range []*types.Aggregate{&certificate.Commit, &certificate.Plain} {
+		if aggregate.Bits.Count() == 0 {
+			continue
+		}
+		message := r.ComputeVoteMessage(&certificate.Data, aggregate == &certificate.Commit)
+		if claim := NewAggregateClaim(message, aggregate); !r.BLS.IsValid(claim) {
+			signature := bls.ParseSignature(&aggregate.Signature)
+			checks = append(checks, bls.Check{Claim: claim, SigningRoot: message, Key: committee.SumKeys(aggregate.Bits), Signature: signature})
+		}
+	}
+	return checks
 }
 
 // VerifyRegistrySignature verifies a signature under the key that s registers for groupID, if any.
