@@ -362,9 +362,9 @@ func (n *simulatedNode) GetMemoryBytes() (byteCount uint64) {
 		case "store", "bls_messages", "bls_claims": // These caches fill up by design.
 			byteCount += uint64(max(usage.Bytes, usage.LimitBytes))
 		case "accepted_headers":
-			n.failOn(checkWindow(usage, listSlots(n.Gossip.Blocks, "accepted"), maxHeaderBytesPerSlot))
+			n.failOn(checkWindow(usage, listHeaderPositions(n.Gossip.Blocks), maxHeaderBytesPerPosition))
 		case "votes":
-			n.failOn(checkWindow(usage, listSlots(n.Votes.pool, "positions"), maxVoteBytesPerSlot))
+			n.failOn(checkWindow(usage, listRoundPositions(n.Votes.pool), maxVoteBytesPerPosition))
 		default:
 			byteCount += uint64(usage.Bytes)
 		}
@@ -375,34 +375,41 @@ func (n *simulatedNode) GetMemoryBytes() (byteCount uint64) {
 const (
 	// maxWindowSlots covers clock_slot - 32 to clock_slot + 1 (GOSSIP-BLOCK-1, GOSSIP-BLOCK-2,
 	// GRID-ROUND-1).
-	maxWindowSlots        = 34
-	maxHeaderBytesPerSlot = 1 << 10
-	// A slot has two rounds. Each has at most its own overhead, 4 votes and a claim for each of 8 nodes, at 641 bytes each.
-	maxVoteBytesPerSlot = 2 * (1 + 4 + 8) * 641
+	maxWindowSlots            = 34
+	maxHeaderBytesPerPosition = 1 << 10
+	// A position has two rounds. Each has at most its own overhead, 4 votes and a claim for each of 8 nodes, at 641 bytes each.
+	maxVoteBytesPerPosition = 2 * (1 + 4 + 8) * 641
 )
 
-// listSlots returns the keys of the map fieldName in the struct that owner points to. It uses
-// reflection because another package's export_test.go is not compiled into this package's tests.
-func listSlots(owner any, fieldName string) (slots []uint64) {
-	for _, key := range reflect.ValueOf(owner).Elem().FieldByName(fieldName).MapKeys() {
-		if key.Kind() == reflect.Struct { // A position.
-			key = key.Field(0)
+// listHeaderPositions and listRoundPositions use reflection because another package's export_test.go
+// is not compiled into this package's tests.
+func listHeaderPositions(filter *gossip.BlockFilter) (positions []types.Position) {
+	for _, headers := range reflect.ValueOf(filter).Elem().FieldByName("accepted").Seq2() {
+		for _, header := range headers.Seq2() {
+			positions = append(positions, types.DecodePosition(header.FieldByName("signed").FieldByName("Header").FieldByName("Position").Field(0).Uint()))
 		}
-		slots = append(slots, types.DecodePosition(key.Uint()%types.MaxSlot).GetSlot()) // A finalize round counts with its block's slot.
 	}
-	slices.Sort(slots)
-	return slices.Compact(slots)
+	return positions
 }
 
-// checkWindow checks the span of a window's retained slots, and its size for that slot count.
-func checkWindow(usage bounded.Usage, slots []uint64, maxBytesPerSlot int) error {
-	if len(slots) > 0 {
-		if first, last := slices.Min(slots), slices.Max(slots); last-first >= maxWindowSlots {
+func listRoundPositions(pool *grid.Pool) (positions []types.Position) {
+	for _, key := range reflect.ValueOf(pool).Elem().FieldByName("positions").MapKeys() {
+		positions = append(positions, types.DecodePosition(key.Field(0).Uint()%types.MaxSlot)) // A finalize round counts with its block.
+	}
+	return positions
+}
+
+// checkWindow checks the span of a window's retained slots, and its size for the number of distinct positions.
+func checkWindow(usage bounded.Usage, positions []types.Position, maxBytesPerPosition int) error {
+	slices.SortFunc(positions, types.Position.Compare)
+	positions = slices.Compact(positions)
+	if len(positions) > 0 {
+		if first, last := positions[0].GetSlot(), positions[len(positions)-1].GetSlot(); last-first >= maxWindowSlots {
 			return fmt.Errorf("NODE-MEMORY-1: %s has span=%d slots (%d to %d), expected at most %d", usage.Name, last-first+1, first, last, maxWindowSlots)
 		}
 	}
-	if maxBytes := len(slots) * maxBytesPerSlot; usage.Bytes > maxBytes {
-		return fmt.Errorf("NODE-MEMORY-1: %s has bytes=%d for slot_count=%d, expected at most %d", usage.Name, usage.Bytes, len(slots), maxBytes)
+	if maxBytes := len(positions) * maxBytesPerPosition; usage.Bytes > maxBytes {
+		return fmt.Errorf("NODE-MEMORY-1: %s has bytes=%d for position_count=%d, expected at most %d", usage.Name, usage.Bytes, len(positions), maxBytes)
 	}
 	return nil
 }
