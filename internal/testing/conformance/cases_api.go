@@ -38,7 +38,9 @@ func getAPICases() []testCase {
 }
 
 func checkNodeEndpoints(h *harness) {
-	h.startReadyNode(0)
+	h.startReadyNode(1)
+	h.extendBy(1)
+	h.waitUntilSynced()
 	h.expectStatus(h.node.get("/eth/v1/node/health"), http.StatusOK)
 	expectEqual(h, "version", must(h.node.GetVersion(h.ctx))(h), string(h.peer.Observe().Hellos[0].Client))
 	identity := must(h.node.GetIdentity(h.ctx))(h)
@@ -55,7 +57,7 @@ func checkNodeEndpoints(h *harness) {
 	config, root, err := h.node.GetConfig(h.ctx)
 	expectEqual(h, "config", []any{config, root, err}, []any{h.Config, h.GenesisRoot, nil})
 	status := must(h.node.GetSyncStatus(h.ctx))(h)
-	expectEqual(h, "syncing", []any{status.HeadSlot, status.IsSyncing, status.Phase, status.FinalizedSlot}, []any{uint64(3), false, "none", uint64(1)})
+	expectEqual(h, "syncing", []any{status.HeadSlot, status.IsSyncing, status.Phase, status.FinalizedSlot}, []any{uint64(4), false, "none", uint64(1)})
 	h.expectCheckpoints(0)
 	h.expectError(h.node.get("/puddlewick/v1/anchor"), http.StatusNotFound, sdk.ErrNotFound)
 }
@@ -92,7 +94,7 @@ func (h *harness) expectCheckpoints(firstEpoch uint64) {
 	var expected sdk.Checkpoint
 	for epoch := firstEpoch; epoch <= h.chain.GetFinalizedEpoch(); epoch++ {
 		header := h.chain.GetCheckpoint(epoch).Block.Header
-		expected = sdk.Checkpoint{Epoch: epoch, Slot: header.Position.Unreviewed(), BlockRoot: header.Root(), StateRoot: header.StateRoot}
+		expected = sdk.Checkpoint{Epoch: epoch, Slot: header.Position.GetSlot(), Position: header.Position, BlockRoot: header.Root(), StateRoot: header.StateRoot}
 		expectEqual(h, "FC-FINAL-4: checkpoint", must(h.node.GetCheckpoint(h.ctx, epoch))(h), expected)
 	}
 	expectEqual(h, "FC-FINAL-4: checkpoints/finalized", must(h.node.GetFinalizedCheckpoint(h.ctx))(h), expected)
@@ -108,7 +110,7 @@ func checkChainEndpoints(h *harness) {
 	}
 	head, finalized := h.chain.GetHead(), h.chain.GetFinalized()
 	for id, snapshot := range map[sdk.ID]consensus.Snapshot{sdk.Head: head, sdk.Finalized: finalized, sdk.Genesis: h.Origin} {
-		for _, alias := range []sdk.ID{id, sdk.AtSlot(snapshot.Block.Header.Position.Unreviewed()), sdk.AtRoot(snapshot.Block.Root())} {
+		for _, alias := range []sdk.ID{id, sdk.AtSlot(snapshot.Block.Header.Position.GetSlot()), sdk.AtRoot(snapshot.Block.Root())} {
 			h.expectBlock(alias, snapshot, id != sdk.Head)
 		}
 	}
@@ -119,7 +121,7 @@ func checkChainEndpoints(h *harness) {
 		h.expectState(sdk.AtRoot(snapshot.Block.Header.StateRoot), snapshot, snapshot != head)
 	}
 	root, _, err := h.node.GetStateRoot(h.ctx, sdk.Justified)
-	expectEqual(h, "states/justified/root", must(root, err)(h), h.chain.Blocks[len(h.chain.Blocks)-2].Block.Header.StateRoot)
+	expectEqual(h, "states/justified/root", must(root, err)(h), h.chain.Blocks[h.chain.FindBlock(head.State.Core.Justified.Root)].Block.Header.StateRoot)
 	h.expectError(h.node.get("/eth/v1/beacon/headers/16"), http.StatusNotFound, sdk.ErrNotFound)
 
 	h.expectCheckpoints(0)
@@ -133,7 +135,7 @@ func checkChainEndpoints(h *harness) {
 	expectEqual(h, "headers?from_slot=2", must(h.node.GetHeaders(h.ctx, types.NewPlainPosition(2), 64))(h), headers)
 	expectEqual(h, "headers?from_slot=2&count=3", must(h.node.GetHeaders(h.ctx, types.NewPlainPosition(2), 3))(h), headers[:3])
 	expectSameRoot(h, "finality_proofs/latest", must(h.node.GetLatestFinalityProof(h.ctx))(h), h.chain.Record)
-	expectEqual(h, "source slot of finality_proofs/16", must(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(16)))(h).SourceHeader.Position.Unreviewed(), 17)
+	expectEqual(h, "source slot of finality_proofs/16", must(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(16)))(h).SourceHeader.Position.GetSlot(), 17)
 	expectSameRoot(h, "handoffs", &types.Handoffs{Records: must(h.node.GetHandoffs(h.ctx, 0))(h)}, &h.chain.Handoffs)
 	h.waitUntilNoError("anchor", func() error { return h.checkAnchor(h.node.GetAnchor(h.ctx)) })
 	h.expectAccount(must(h.node.GetAccount(h.ctx, 1))(h), finalized, true)
@@ -172,8 +174,14 @@ func (h *harness) expectAccount(actual sdk.Account, snapshot consensus.Snapshot,
 	account := snapshot.State.Accounts[actual.Index]
 	expectEqual(h, "account", actual, sdk.Account{
 		Index: actual.Index, Member: account.Member, PublicKey: account.PublicKey, Balance: account.Balance,
-		Nonce: account.Nonce, PreviousHash: account.PreviousHash, Slot: snapshot.Block.Header.Position.Unreviewed(), Finalized: isFinalized,
+		Nonce: account.Nonce, PreviousHash: account.PreviousHash, Finalized: isFinalized,
+		Slot: snapshot.Block.Header.Position.GetSlot(), Position: snapshot.Block.Header.Position, Height: snapshot.Block.Header.Height,
 	})
+}
+
+func (h *harness) countChunks() uint64 {
+	_, chunks := proofs.SplitState(h.getState())
+	return uint64(len(chunks))
 }
 
 func checkErrors(h *harness) {
@@ -183,7 +191,7 @@ func checkErrors(h *harness) {
 	for _, path := range []string{
 		"/no/such/path", standard + "beacon/headers/" + unknownRoot, standard + "beacon/headers/1000000", standard + "beacon/states/" + unknownRoot + "/root",
 		standard + "beacon/states/genesis/finality_checkpoints", own + "blocks/" + unknownRoot, own + "states/" + unknownRoot, own + "accounts/16", own + "accounts/16/queue",
-		own + "accounts/18446744073709551615", own + "checkpoints/18446744073709551615", own + "finality_proofs/1000", own + "states/head/chunks/2",
+		own + "accounts/18446744073709551615", own + "checkpoints/18446744073709551615", own + "finality_proofs/1000", fmt.Sprint(own, "states/head/chunks/", h.countChunks()),
 	} {
 		h.expectError(h.node.get(path), http.StatusNotFound, sdk.ErrNotFound)
 	}
@@ -272,7 +280,7 @@ func (h *harness) waitForState(description string, state sdk.NodeState) {
 func (h *harness) expectHeadRefused(code sdk.Code) {
 	head := h.chain.GetHead().Block
 	for _, path := range []string{
-		"/eth/v1/beacon/headers/head", fmt.Sprintf("/eth/v1/beacon/headers/%d", head.Header.Position.Unreviewed()), "/eth/v1/beacon/headers/" + head.Root().String(),
+		"/eth/v1/beacon/headers/head", fmt.Sprintf("/eth/v1/beacon/headers/%d", head.Header.Position.GetSlot()), "/eth/v1/beacon/headers/" + head.Root().String(),
 		"/eth/v1/beacon/states/head/root", "/eth/v1/beacon/states/justified/root", "/eth/v1/beacon/states/head/finality_checkpoints",
 		"/puddlewick/v1/blocks/head", "/puddlewick/v1/states/head", "/puddlewick/v1/states/head/manifest", "/puddlewick/v1/accounts/1?state=head",
 		"/puddlewick/v1/accounts/1/queue", "/puddlewick/v1/participation", "/puddlewick/v1/blocks/head/manifest", "/puddlewick/v1/blocks/head/parts/0",
@@ -297,12 +305,12 @@ func checkSyncingAnswers(h *harness) {
 	h.expectHeadRefused(sdk.ErrSyncing)
 	finalized := h.chain.GetFinalized()
 	h.expectGenesisStateRoot()
-	h.expectProtocol(types.Version2, 0)
+	h.expectProtocol(types.LatestVersion, 0)
 	h.expectBlock(sdk.Finalized, finalized, true)
 	h.expectState(sdk.Finalized, finalized, true)
 	h.expectAccount(must(h.node.GetAccount(h.ctx, 1))(h), finalized, true)
 	h.expectStatuses("while syncing", append(transfers, h.buildTransfers(2, 1)...), "settled", "syncing")
-	expectEqual(h, "count of headers?from_slot=1 while syncing", len(must(h.node.GetHeaders(h.ctx, types.NewPlainPosition(1), 64))(h)), int(finalized.Block.Header.Position.Unreviewed()))
+	expectEqual(h, "count of headers?from_slot=1 while syncing", len(must(h.node.GetHeaders(h.ctx, types.NewPlainPosition(1), 64))(h)), int(finalized.Block.Header.Position.GetSlot()))
 	h.waitForMetric("puddlewick_gossip_subscriptions", 0)
 	h.connect(h.startServer(h.newPeerOptions()))
 	h.finalizeHead()

@@ -57,7 +57,7 @@ func checkBlockParts(h *harness) {
 		h.waitUntilSynced()
 		for _, snapshot := range []consensus.Snapshot{empty, large} {
 			manifest, parts := types.SplitBlock(snapshot.Block)
-			path := fmt.Sprintf("/puddlewick/v1/blocks/%d/", snapshot.Block.Header.Position.Unreviewed())
+			path := fmt.Sprintf("/puddlewick/v1/blocks/%d/", snapshot.Block.Header.Position.GetSlot())
 			h.expectBytes(path+"manifest", ssz.MarshalUnchecked(manifest), isFinalized)
 			for index, part := range parts {
 				h.expectBytes(fmt.Sprint(path, "parts/", index), ssz.MarshalUnchecked(&part), isFinalized)

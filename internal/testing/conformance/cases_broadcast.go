@@ -231,7 +231,7 @@ func checkPreview(h *harness) {
 	h.startReadyNodeOn(networkOptions{clockSlot: 4, slotDuration: longSlotDuration, maxTransfersPerBlock: maxPartsPerBlock * types.TransfersPerPart})
 	block, builderKey := h.buildSplitBlock(5), h.Keys.NewEdKey()
 	source, observer := h.connectPartPeer(block), h.connectPeer("route", "preview")
-	preview := types.Preview{Slot: block.manifest.Block.Header.Position.Unreviewed(), PartRoots: block.manifest.PartRoots[:4]}
+	preview := types.Preview{Slot: block.manifest.Block.Header.Position.GetSlot(), PartRoots: block.manifest.PartRoots[:4]}
 	h.expectRelayed(source.Peer, observer, "route", h.buildRoute(preview.Slot, builderKey, h.openRefusingPort()))
 	h.expectRelayed(source.Peer, observer, "preview", new(h.SignPreview(builderKey, preview)))
 

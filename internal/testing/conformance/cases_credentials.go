@@ -90,7 +90,7 @@ func checkDepartingPeer(h *harness) {
 	h.finalizeHead()
 	h.waitUntil("the departing peer learns that its removal is finalized", func() bool {
 		statuses := peer.Observe().Statuses
-		return statuses[len(statuses)-1].FinalizedHorizon.Unreviewed() == h.chain.GetFinalizedHorizon()
+		return statuses[len(statuses)-1].FinalizedHorizon == h.chain.GetFinalizedHorizon()
 	})
 	h.expectCorrectResponses(peer, testpeer.Frame{Kind: testpeer.RequestRecord})
 	h.waitForGoodbye("a removed member's peer", peer, types.ReasonBadCredential, string(rule.UnknownMember))

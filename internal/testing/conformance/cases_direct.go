@@ -17,7 +17,9 @@ func getDirectCases() []testCase {
 	return []testCase{
 		{"direct/refusals", "DIRECT-1 DIRECT-2 " + credentialRules, checkDirectRefusals},
 		{"direct/offers", "SERVE-1 SERVE-2 SERVE-3", checkOffers},
-		{"direct/peers_answered", "SERVE-12", checkPeersAnswered},
+		{"direct/peers_answered", "SERVE-12 REQ-TIME-2", checkPeersAnswered},
+		{"direct/peers_ahead", "SERVE-12", checkPeersAhead},
+		{"request/time", "REQ-TIME-1", checkTimeRequest},
 		{"direct/confirmation", "SERVE-5", checkConfirmation},
 		{"direct/confirmation_from_parts", "SERVE-5 SERVE-6 PART-CONFIRM-1", checkConfirmationFromParts},
 		{"direct/builder_serves_parts", "SERVE-4 PART-CONFIRM-1", checkBuilderServesParts},
@@ -127,9 +129,9 @@ func checkProposal(h *harness) {
 	signed.Signature = h.SignHeader(h.getState(), block.Header).Signature
 	_, err := transition.ApplyBlock(h.Chain, h.chain.GetHead(), &signed)
 	h.requireNoError(err, "the executable spec applies the built block")
-	expectEqual(h, "count of blocks built for another group", len(exchangeFrames[*direct.BuildResponse](h, other, &direct.BuildRequest{Slot: block.Header.Position.Unreviewed()}).Proposals), 0)
+	expectEqual(h, "count of blocks built for another group", len(exchangeFrames[*direct.BuildResponse](h, other, &direct.BuildRequest{Slot: block.Header.Position.GetSlot()}).Proposals), 0)
 
-	h.chain = h.chain.Extend(block.Header.Position.Unreviewed(), *ssz.Clone(&block.Body))
+	h.chain = h.chain.Extend(block.Header.Position.GetSlot(), *ssz.Clone(&block.Body))
 	h.sendFrame(signer, new(direct.PublishHeader(signed.SignedHeader())))
 	h.waitForMessage("SERVE-6: the node publishes the block of a signed header", observer, "block", &signed)
 	h.waitUntilSynced()
@@ -190,8 +192,11 @@ func checkConfirmation(h *harness) {
 	request.Proposal.Parts[1].Transfers[0].Transfer.Amount++
 	expectEqual(h, "verdict on a part with a wrong root", exchangeFrames[*direct.ConfirmResponse](h, signer, request).Verdict, direct.VerdictMismatch)
 	expectEqual(h, "verdict on a valid block", h.requestVerdict(signer, block), direct.VerdictConfirmed)
+	for range 4*h.getSegmentLimit() - 4 {
+		expectEqual(h, "verdict within the limit of 4 * N", h.requestVerdict(signer, block), direct.VerdictConfirmed)
+	}
 	verdict := h.requestVerdict(h.attachSigner(block.Header.Proposer), block)
-	h.expect(verdict == direct.VerdictCannotTell || h.getClockSlot() > 4, "a group's fifth request in a slot, on a new connection: verdict=%d, expected %d", verdict, direct.VerdictCannotTell)
+	h.expect(verdict == direct.VerdictCannotTell || h.getClockSlot() > 4, "a request past the group's limit, on a new connection: verdict=%d, expected %d", verdict, direct.VerdictCannotTell)
 }
 
 func checkConfirmationFromParts(h *harness) {

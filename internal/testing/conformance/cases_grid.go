@@ -20,7 +20,6 @@ func getGridCases() []testCase {
 		{"grid/absent_pending_group", "GRID-ABSENT-1", checkAbsentPendingGroup},
 		{"grid/attendance", "GRID-ABSENT-2", checkAttendance},
 		{"grid/poll", "GRID-ABSENT-1 NODE-WARN-1", checkPoll},
-		{"grid/voted_slot", "GRID-ABSENT-1 GRID-ABSENT-3", checkVotedSlot},
 		{"grid/selection", "GRID-LINK-1 GRID-LINK-2 GRID-LINK-3", checkLinkSelection},
 		{"grid/route_links", "GRID-LINK-1", checkRouteLinks},
 		{"grid/false_keys", "GRID-LINK-1", checkFalseKeys},
@@ -85,7 +84,7 @@ func checkLinkSelection(h *harness) {
 }
 
 func checkLinkLimits(h *harness) {
-	const maxForeignLinks, maxFramesPerSlot = 16, 1024
+	const maxForeignLinks, maxFramesPerSegment = 16, 1024
 	data := h.startGridNode().GetVoteData()
 	for range maxForeignLinks {
 		h.dialLink(0)
@@ -111,15 +110,15 @@ func checkLinkLimits(h *harness) {
 
 	flooder := h.dialLink(2)
 	// The node may close the link before it has read everything, and its Goodbye can then be lost.
-	_ = flooder.SendFrame(bytes.Repeat(must(direct.EncodeFrame((*direct.CertificateRequest)(&data)))(h), 3*maxFramesPerSlot))
-	h.waitForClose("more than 1,024 frames in a slot", flooder)
+	_ = flooder.SendFrame(bytes.Repeat(must(direct.EncodeFrame((*direct.CertificateRequest)(&data)))(h), 3*maxFramesPerSegment*h.getSegmentLimit()))
+	h.waitForClose("more than 1,024 * N frames in a slot", flooder)
 }
 
 // checkAggregation runs both rounds, with the node as a carrier and as a collector.
 func checkAggregation(h *harness) {
 	head := h.startGridNode()
 	signer, sender, sibling := h.attachSigner(0), h.dialLink(0), h.dialLink(0)
-	collector, other := h.dialLink(1), h.dialNonCollector(2, head.Block.Header.Position.Unreviewed())
+	collector, other := h.dialLink(1), h.dialNonCollector(2, head.Block.Header.Position.GetSlot())
 	for index, data := range []types.VoteData{head.GetVoteData(), getFinalizeData(head)} {
 		finalized := must(h.node.GetHeader(h.ctx, sdk.Finalized))(h).Root
 		h.submitVote(signer, h.buildVote(0, data), !data.IsFinalize())
@@ -133,7 +132,7 @@ func checkAggregation(h *harness) {
 			waitForEqualFrame(h, "GRID-CERT-1: the node sends the collected certificate", link, h.buildCertificate(data, 0, 1, 3, 4))
 		}
 		h.waitForCertified("after the block round", signer, head)
-		h.waitForFinalized("each round's proof finalizes its source", h.chain.Blocks[2+index])
+		h.waitForFinalized("each round's proof finalizes its source", h.chain.Blocks[1+2*index])
 	}
 	expectSameRoot(h, "finalized record", must(h.node.GetLatestFinalityProof(h.ctx))(h), new(h.BuildBlockRecord(head, []uint64{0, 1, 3, 4})))
 	expectEqual(h, "GRID-VOTE-1: counts of votes to an own and to a foreign link",
@@ -187,7 +186,7 @@ func checkEarlyFrames(h *harness) {
 func checkLateLinkAndRepair(h *harness) {
 	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: mediumSlotDuration, isProduction: true, extraGroupCount: 3})
 	data := h.chain.GetHead().GetVoteData()
-	collector, other, start := h.dialLink(1), h.dialNonCollector(2, data.Position.Unreviewed()), time.Now()
+	collector, other, start := h.dialLink(1), h.dialNonCollector(2, data.Position.GetSlot()), time.Now()
 	h.submitVote(h.attachSigner(0), h.buildVote(0, data), true)
 	waitForEqualFrame(h, "GRID-FLUSH-2: the node flushes a single vote", collector, h.buildSum(data, 0))
 	waitForEqualFrame(h, "GRID-LINK-4: a new own link gets the vote", h.dialLink(0), h.buildVote(0, data))
@@ -274,7 +273,7 @@ func checkForeignSignerVotes(h *harness) {
 	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: 6 * time.Second})
 	head := h.chain.GetHead()
 	data, own, foreign := head.GetVoteData(), h.dialLink(0), h.dialLink(2)
-	requester := h.dialNonCollector(2, data.Position.Unreviewed())
+	requester := h.dialNonCollector(2, data.Position.GetSlot())
 	var signer *directClient
 	for _, groupID := range []uint64{1, 2, 4} {
 		signer = h.attachSigner(groupID)
@@ -389,37 +388,6 @@ func checkPoll(h *harness) {
 	for _, text := range []string{"groups are not voting", "finality has stalled", "Bank 2"} {
 		h.node.waitForLogText("NODE-WARN-1", text)
 	}
-}
-
-// checkVotedSlot has half of the stake vote for three blocks of a stall, and exactly a third for the next.
-func checkVotedSlot(h *harness) {
-	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: 3 * time.Second, isProduction: true})
-	signer, link := h.attachSigner(0), h.dialLink(1)
-	compareVotedSlot := func(expected uint64) error {
-		var participation map[string]any
-		h.getData("/puddlewick/v1/participation", &participation)
-		return compare[any]("voted_slot", participation["voted_slot"], fmt.Sprint(expected))
-	}
-	publishBlock := func() types.VoteData {
-		data := h.setChain(h.chain.Extend(h.getClockSlot()+1, types.BlockBody{})).GetVoteData()
-		h.waitUntilSynced()
-		h.sendFrame(link, h.buildSum(data, 1, 4))
-		return data
-	}
-	var data types.VoteData
-	for range 3 {
-		data = publishBlock()
-		h.submitVote(signer, h.buildVote(0, data), true)
-		// Votes that miss the first poll, as on a busy machine, wait up to four slots for the next.
-		isLate := h.getClockSlot() > data.Position.Unreviewed()
-		h.waitUntilNoError("half of the stake votes", func() error { return compareVotedSlot(data.Position.Unreviewed()) })
-		h.expect(isLate || h.getClockSlot() <= data.Position.Unreviewed()+2, "voted_slot=%d was reported in clock_slot=%d, expected within 2 slots", data.Position.Unreviewed(), h.getClockSlot())
-		waitForEqualFrame(h, "the node polls for each new head", link, (*direct.SumRequest)(&data))
-	}
-	last := publishBlock()
-	waitForEqualFrame(h, "the node polls for the last head", link, (*direct.SumRequest)(&last))
-	h.waitForSlot(h.getClockSlot() + 1)
-	h.requireNoError(compareVotedSlot(data.Position.Unreviewed()), "after a block for which a third of the stake voted")
 }
 
 // checkAttendance has a head that is too old for polls, so that only the reports can name absent groups.

@@ -57,8 +57,8 @@ func checkPrunedPin(h *harness) {
 	}
 }
 
-func newRecordAtRequest(slot uint64) testpeer.Frame {
-	return testpeer.NewFrame(testpeer.RequestRecordAt, &types.RecordAtRequest{Position: types.UnreviewedPosition(slot)})
+func newRecordAtRequest(position types.Position) testpeer.Frame {
+	return testpeer.NewFrame(testpeer.RequestRecordAt, &types.RecordAtRequest{Position: position})
 }
 
 // checkBackfilledRecords joins through a peer that lacks record_at, adds one that forges its answers,
@@ -83,7 +83,7 @@ func checkBackfilledRecords(h *harness) {
 	h.requireNoError(forger.Connect(h.node.peerAddress), "dial the peer port")
 	h.waitUntil("SYNC-BACKFILL-2: the node waits for a peer that has record_at", func() bool { return countRequests(forger, testpeer.RequestRecordAt) > 0 })
 	h.waitSlots(3)
-	sourceSlot := must(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(1)))(h).SourceHeader.Position.Unreviewed()
+	sourceSlot := must(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(1)))(h).SourceHeader.Position.GetSlot()
 	h.expect(sourceSlot > 2*maxRecordDistanceSlots, "after forged records the first has source_slot=%d, expected that of the checkpoint sync", sourceSlot)
 	expectEqual(h, "count of record_at to a peer that answers invalid_request", countRequests(h.peer, testpeer.RequestRecordAt), 1)
 	h.expectNotPenalized("a peer that answers invalid_request", h.peer)
@@ -95,19 +95,19 @@ func checkBackfilledRecords(h *harness) {
 	h.expectJoined()
 	for slot := uint64(1); slot <= 2*maxRecordDistanceSlots; slot++ {
 		record := h.waitForCoveringRecord(slot)
-		expected := must(h.chain.BuildResponse(newRecordAtRequest(record.SourceHeader.Position.Unreviewed())))(h)
+		expected := must(h.chain.BuildResponse(newRecordAtRequest(record.SourceHeader.Position)))(h)
 		expectEqual(h, fmt.Sprint("finality_proofs/", slot), describeFrames([]testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, record)}), describeFrames(expected))
 		if slot%slotsPerEpoch == 1 {
-			h.requireNoError(h.checkResponse(h.peer, newRecordAtRequest(slot), expected), "REQ-RECORD-2")
+			h.requireNoError(h.checkResponse(h.peer, newRecordAtRequest(types.NewPlainPosition(slot)), expected), "REQ-RECORD-2")
 		}
 	}
-	h.expectCorrectResponses(h.peer, newRecordAtRequest(h.getHeadSlot()), newRecordAtRequest(1<<63))
+	h.expectCorrectResponses(h.peer, newRecordAtRequest(h.chain.GetHead().Block.Header.Position), newRecordAtRequest(types.DecodePosition(1<<63)))
 }
 
 func (h *harness) waitForCoveringRecord(slot uint64) (record *types.FinalizedRecord) {
 	h.waitUntilNoError("SYNC-BACKFILL-2", func() error {
 		record = must(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(slot)))(h)
-		if sourceSlot := record.SourceHeader.Position.Unreviewed(); sourceSlot < slot || sourceSlot > slot+maxRecordDistanceSlots {
+		if sourceSlot := record.SourceHeader.Position.GetSlot(); sourceSlot < slot || sourceSlot > slot+maxRecordDistanceSlots {
 			return fmt.Errorf("the record for slot=%d has source_slot=%d, expected at most %d slots later", slot, sourceSlot, maxRecordDistanceSlots)
 		}
 		return nil

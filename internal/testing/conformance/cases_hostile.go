@@ -120,7 +120,7 @@ func checkReplayedGossip(h *harness) {
 	})
 	waitForEqualFrame(h, "the node sends its signer's vote during a flood", link, vote)
 	for _, message := range observer.Observe().Messages {
-		h.expect(binary.LittleEndian.Uint64(message.Data) > oldBlock.Header.Position.Unreviewed(), "the node forwarded an old block")
+		h.expect(types.DecodePosition(binary.LittleEndian.Uint64(message.Data)).IsAfter(oldBlock.Header.Position), "the node forwarded an old block")
 	}
 	expectEqual(h, "copies of a replayed block that the node forwarded", countMessages(observer, "block", head.Block), 1)
 	h.expectNotPenalized("replayed and old messages", sender)
@@ -164,7 +164,7 @@ func checkMalformedFrames(h *harness) {
 	expectClosed(h, "random bytes on the peer port", 0, h.openSockets(h.node.peerAddress.Address, 50, generateNoise(0, 100_000))...)
 
 	// A peer announces a head from the far future, and serves a block there.
-	future := h.startPeer(h.chain.Extend(types.MaxSlot-1, types.BlockBody{}), h.newPeerOptions())
+	future := h.startPeer(h.chain.Extend(1<<30, types.BlockBody{}), h.newPeerOptions())
 	h.connect(future)
 	watch.expectKeepsFinalizing()
 	h.expectNotPenalized("a head in the future", future)
@@ -243,8 +243,8 @@ func checkHostileDirectFrames(h *harness) {
 	for _, message := range []direct.Message{
 		&direct.BuildRequest{Slot: math.MaxUint64}, &direct.SubmitVote{Vote: types.PointVote{GroupID: math.MaxUint64}}, &direct.PublishHeader{},
 		&direct.SubmitRoute{Route: types.Route{GroupID: math.MaxUint64, Slot: math.MaxUint64}},
-		new(direct.PublishBlock(types.NewProposal(&types.SignedBlock{Header: types.BlockHeader{Position: types.UnreviewedPosition(math.MaxUint64), Proposer: math.MaxUint64}}))),
-		&direct.ConfirmRequest{Proposal: types.NewProposal(&types.SignedBlock{Header: types.BlockHeader{Position: types.UnreviewedPosition(math.MaxUint64), ParentRoot: h.chain.GetHead().Block.Root()}})},
+		new(direct.PublishBlock(types.NewProposal(&types.SignedBlock{Header: types.BlockHeader{Position: types.DecodePosition(math.MaxUint64), Proposer: math.MaxUint64}}))),
+		&direct.ConfirmRequest{Proposal: types.NewProposal(&types.SignedBlock{Header: types.BlockHeader{Position: types.DecodePosition(math.MaxUint64), ParentRoot: h.chain.GetHead().Block.Root()}})},
 	} {
 		h.sendFrame(h.attachSigner(0), message)
 	}

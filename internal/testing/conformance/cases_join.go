@@ -84,7 +84,7 @@ func (h *harness) expectOnlyGenesisFinalized(description string, allowedErrors .
 		h.expect((err == nil && slot == 0) || isAllowed, "%s: %s has slot=%d error=%v, expected the genesis or allowed_errors=%v", description, name, slot, err, allowedErrors)
 	}
 	header, err := h.node.GetHeader(h.ctx, sdk.Finalized)
-	expectGenesis("the finalized block", header.Header.Position.Unreviewed(), err)
+	expectGenesis("the finalized block", header.Header.Position.GetSlot(), err)
 	checkpoint, err := h.node.GetFinalizedCheckpoint(h.ctx)
 	expectGenesis("the finalized checkpoint", checkpoint.Slot, err)
 	account, err := h.node.GetAccount(h.ctx, 1)
@@ -108,12 +108,12 @@ func withholdBlocks(firstSlot *atomic.Uint64) testpeer.Interceptor {
 	}
 }
 
-// getBlockSlot returns the first field of a block frame, and 0 for an error.
+// getBlockSlot returns the slot of a block frame's first field, and 0 for an error.
 func getBlockSlot(frame testpeer.Frame) uint64 {
 	if frame.Kind != testpeer.ResponseData {
 		return 0
 	}
-	return binary.LittleEndian.Uint64(frame.Payload)
+	return types.DecodePosition(binary.LittleEndian.Uint64(frame.Payload)).GetSlot()
 }
 
 func newSlotLimit(slot uint64) *atomic.Uint64 {
@@ -312,8 +312,8 @@ func checkWrongAnchorBlock(h *harness) {
 func checkConflictingAnchor(h *harness) {
 	h.createNetwork(networkOptions{clockSlot: 100})
 	h.extendBy(3)
-	branch := h.chain.ExtendCertified(7, types.BlockBody{})
-	h.extendBy(3)
+	branch := h.chain.ExtendCertified(8, types.BlockBody{})
+	h.extendBy(4)
 	server, finalized := h.startServer(h.newPeerOptions()), h.chain.GetFinalized()
 	for _, blockCount := range []int{30, 90} {
 		h.node = h.newNode(server)
@@ -444,7 +444,7 @@ func checkBundle(h *harness) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, fileFlags[1]) }))
 	defer server.Close()
 	const secret = "presigned-secret"
-	withhold := withholdBlocks(newSlotLimit(3*slotsPerEpoch + 1))
+	withhold := withholdBlocks(newSlotLimit(3 * slotsPerEpoch))
 	for _, flags := range [][]string{fileFlags, {"--checkpoint-bundle", server.URL + "/bundle.ssz?signature=" + secret}} {
 		h.isPlaying = true
 		h.joinThrough(func(ctx context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {

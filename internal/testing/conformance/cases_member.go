@@ -22,17 +22,17 @@ import (
 // In these cases one member, with any number of node keys, acts against the node.
 func getMemberCases() []testCase {
 	return []testCase{
-		{"member/silent_heads", "SYNC-FETCH-3 SYNC-ROUND-1 SYNC-ROUND-2 SYNC-ROUND-3", checkFalseHeads},
+		{"member/silent_heads", "SYNC-FETCH-3 SYNC-ROUND-1 SYNC-READY-2 SYNC-ROUND-3", checkFalseHeads},
 		{"member/slow_frames", "SYNC-FETCH-3", checkSlowFrames},
 		{"member/overwritten_address", "NET-PEERS-1", checkOverwrittenAddress},
 		{"member/siblings", "SYNC-FETCH-6", checkSiblings},
 		{"member/retired_set", "PROOF-8 FC-FINAL-5 SYNC-RETURN-1", checkRetiredSet},
 		{"member/retired_set_with_pin", "SYNC-PIN-1 PROOF-8", func(h *harness) { checkPinnedJoin(h, false) }},
 		{"member/own_handoffs_with_pin", "SYNC-PIN-1 PROOF-HANDOFF-2", func(h *harness) { checkPinnedJoin(h, true) }},
-		{"member/false_horizon", "SYNC-ROUND-2", checkFalseHorizon},
+		{"member/false_horizon", "SYNC-READY-2", checkFalseHorizon},
 		{"member/repeated_blocks", "SYNC-FETCH-2 SYNC-ROUND-1", checkRepeatedBlocks},
-		{"member/first_peer", "SYNC-ROUND-2", checkFirstPeer},
-		{"member/quarter_of_the_stake", "SYNC-ROUND-2 NET-PEERS-6", checkQuarterOfStake},
+		{"member/first_peer", "SYNC-READY-2", checkFirstPeer},
+		{"member/quarter_of_the_stake", "SYNC-READY-2 NET-PEERS-6", checkQuarterOfStake},
 		{"member/false_clocks", "NET-STATUS-2 NET-MEMBER-1", checkFalseClocks},
 		{"member/operation_flood", "GOSSIP-OPERATION-4", checkOperationFlood},
 		{"member/padding", "GOSSIP-5", checkPadding},
@@ -69,7 +69,7 @@ func checkFalseHeads(h *harness) {
 	h.node = h.newNode(h.peer)
 	h.node.start()
 	for index := range uint64(24) {
-		options, header := h.newMemberOptions(unstakedMember), types.BlockHeader{Position: types.NewPlainPosition(3), JustifiedPosition: types.UnreviewedPosition(1<<20 + index)}
+		options, header := h.newMemberOptions(unstakedMember), types.BlockHeader{Position: types.NewPlainPosition(3), JustifiedPosition: types.DecodePosition(1<<20 + index)}
 		if index < 4 {
 			header.Position = types.NewPlainPosition(1 << 30)
 		}

@@ -3,63 +3,101 @@ package conformance
 import (
 	"context"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/testing/testpeer"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// waitForPeersAnswered also expects a NodeStatus between the signer's first skippedCount frames and PeersAnswered.
-func (h *harness) waitForPeersAnswered(description string, signer *directClient, skippedCount int) {
+// waitForPeersAnswered also expects the NodeClock and the NodeStatus on which the signer computes its fence.
+func (h *harness) waitForPeersAnswered(description string, signer *directClient) {
 	waitForFrame(h, "PeersAnswered "+description, signer, func(*direct.PeersAnswered) bool { return true })
 	messages, _ := signer.observe()
-	findKind := func(kind direct.Kind) int {
-		return slices.IndexFunc(messages[skippedCount:], func(message direct.Message) bool { return message.FrameKind() == kind })
+	var kinds []direct.Kind
+	for _, message := range messages {
+		if kind := message.FrameKind(); kind == direct.KindNodeClock || kind == direct.KindNodeStatus || kind == direct.KindPeersAnswered {
+			kinds = append(kinds, kind)
+		}
 	}
-	statusIndex := findKind(direct.KindNodeStatus)
-	h.expect(0 <= statusIndex && statusIndex < findKind(direct.KindPeersAnswered), "PeersAnswered %s has no new NodeStatus before it", description)
+	index := slices.Index(kinds, direct.KindPeersAnswered)
+	expectEqual(h, "the frames before PeersAnswered "+description, kinds[max(index-2, 0):index], []direct.Kind{direct.KindNodeClock, direct.KindNodeStatus})
 }
 
-// checkPeersAnswered has one of two live peers hold each routes request, while a second signer attaches.
-func checkPeersAnswered(h *harness) {
-	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: longSlotDuration})
-	options, releases := h.newMemberOptions(1), make(chan struct{}, 1)
+func (h *harness) expectSignerWaits(description string, signer *directClient) {
+	h.waitSlots(2)
+	expectEqual(h, "count of PeersAnswered "+description, len(getMessages[*direct.PeersAnswered](signer)), 0)
+}
+
+// connectTimeServer connects a peer of member whose answers to time come from answer.
+func (h *harness) connectTimeServer(member uint64, answer func(context.Context) []testpeer.Frame) *testpeer.Peer {
+	options := h.newMemberOptions(member)
 	options.Intercept = func(ctx context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
-		if request.Kind != testpeer.RequestRoutes {
+		if request.Kind != testpeer.RequestTime {
 			return response
 		}
+		return answer(ctx)
+	}
+	return h.connect(h.startServer(options))
+}
+
+func newTimeResponse(moment time.Time) []testpeer.Frame {
+	return []testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, &types.Time{TimeMs: uint64(moment.UnixMilli())})}
+}
+
+// checkPeersAnswered has one member hang, and the other answer only a request that preceded the second signer's Attach.
+func checkPeersAnswered(h *harness) {
+	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: 2 * time.Second})
+	first := h.attachSigner(0)
+	h.expectSignerWaits("with only the own third of the stake", first)
+	h.connectTimeServer(2, func(ctx context.Context) []testpeer.Frame {
+		<-ctx.Done()
+		return nil
+	})
+	releases := make(chan struct{}, 1)
+	delayed := h.connectTimeServer(1, func(ctx context.Context) []testpeer.Frame {
+		requestTime := time.Now()
 		select {
 		case <-releases:
 		case <-ctx.Done():
-			<-h.ctx.Done() // A peer that disconnects sends no answer.
 		}
-		return testpeer.Unavailable()
-	}
-	delayed := h.connect(h.startServer(options))
-	h.waitSlots(1) // The node reads the status that makes the peer live.
-	expectWaiting := func(description string, signer *directClient, requestCount int) (frameCount int) {
-		h.waitUntilNoError(description, func() error {
-			return compare("count of routes requests", countRequests(delayed, testpeer.RequestRoutes), requestCount)
-		})
-		h.waitSlots(1)
-		expectEqual(h, description+": count of PeersAnswered before the last answer", len(getMessages[*direct.PeersAnswered](signer)), 0)
-		expectEqual(h, description+": count of routes requests", countRequests(delayed, testpeer.RequestRoutes), requestCount)
-		messages, _ := signer.observe()
-		return len(messages)
-	}
-	first := h.attachSigner(0)
-	h.waitUntil("the node sends routes to each live peer", func() bool {
-		return countRequests(h.peer, testpeer.RequestRoutes) > 0 && countRequests(delayed, testpeer.RequestRoutes) > 0
+		return newTimeResponse(requestTime)
 	})
+	h.waitUntil("the node sends time to a peer that becomes live", func() bool { return countRequests(delayed, testpeer.RequestTime) > 0 })
 	second := h.attachSigner(3)
-	frameCount := expectWaiting("the first signer", first, 1)
+	h.expectSignerWaits("before any answer", first)
+	expectEqual(h, "count of open time requests", countRequests(delayed, testpeer.RequestTime), 1)
 	releases <- struct{}{}
-	h.waitForPeersAnswered("after the answer unavailable", first, frameCount)
-	frameCount = expectWaiting("a signer that attached after the first requests", second, 2)
-	delayed.Close()
-	h.waitForPeersAnswered("after a disconnection", second, frameCount)
+	h.waitForPeersAnswered("beside a peer that hangs", first)
+	h.expectSignerWaits("after the answer to a request from before Attach", second)
+	releases <- struct{}{}
+	h.waitForPeersAnswered("after the answer to a later request", second)
+}
 
-	h.node.stop()
-	h.peer.Close()
-	h.node.start()
-	h.waitForPeersAnswered("from a syncing node without a peer", h.attachSigner(0), 0)
+// checkPeersAhead has the only foreign member answer with a time that the node's clock reaches later.
+func checkPeersAhead(h *harness) {
+	const lead = 4 * time.Second
+	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: 2 * time.Second})
+	var firstAnswer atomic.Pointer[time.Time]
+	h.connectTimeServer(1, func(context.Context) []testpeer.Frame {
+		answer := time.Now().Add(lead).Truncate(time.Millisecond)
+		firstAnswer.CompareAndSwap(nil, &answer)
+		return newTimeResponse(answer)
+	})
+	h.waitForPeersAnswered("once the clock has reached the lowest answer", h.attachSigner(0))
+	h.require(firstAnswer.Load() != nil, "the node sent PeersAnswered without a time request")
+	h.expect(!time.Now().Before(*firstAnswer.Load()), "the node sent PeersAnswered %s before its peer's time", time.Until(*firstAnswer.Load()))
+}
+
+func checkTimeRequest(h *harness) {
+	h.startReadyNode(0)
+	startMs := time.Now().UnixMilli()
+	response := must(h.peer.Request(h.newTimeoutContext(), testpeer.Frame{Kind: testpeer.RequestTime}))(h)
+	h.require(len(response) == 1 && response[0].Kind == testpeer.ResponseData, "response=%v, expected one Time", describeFrames(response))
+	var answer types.Time
+	h.requireNoError(ssz.Unmarshal(response[0].Payload, &answer), "decode Time")
+	endMs := time.Now().UnixMilli()
+	h.expect(startMs <= int64(answer.TimeMs) && int64(answer.TimeMs) <= endMs, "time_ms=%d, expected %d to %d", answer.TimeMs, startMs, endMs)
 }

@@ -82,7 +82,7 @@ func checkConfiguration(h *harness) {
 	offset, dataDirectory := len(h.node.readLog()), h.node.getPath("other-data")
 	// The failed starts may have taken more than two slots, after which a new store needs --assume-synced.
 	h.node.start("--log-format", "json", "--debug-level", "debug", "--datadir", dataDirectory, "--assume-synced")
-	h.waitUntilSynced() // No peer is configured (SYNC-ROUND-2).
+	h.waitUntilSynced() // No peer is configured (SYNC-READY-2).
 	h.node.stop()
 	expectEqual(h, "mode of the --datadir that overrides the file's", must(os.Stat(dataDirectory))(h).Mode().Perm(), 0o700)
 	for line := range bytes.Lines(h.node.readLog()[offset:]) {
@@ -120,9 +120,9 @@ func checkMetrics(h *harness) {
 	h.waitUntilSynced()
 	for name, expected := range map[string]uint64{
 		"libp2p_peers": 2, "beacon_head_slot": h.getHeadSlot(), "beacon_finalized_epoch": h.chain.GetFinalizedEpoch(),
-		"beacon_current_justified_epoch":   h.Config.Epoch(h.getState().Core.Justified.Position.Unreviewed()),
+		"beacon_current_justified_epoch":   h.Config.Epoch(h.getState().Core.Justified.Position.GetSlot()),
 		"beacon_current_active_validators": uint64(len(h.Genesis.Validators)), "beacon_reorgs_total": 0,
-		"puddlewick_finalized_slot": h.chain.GetFinalized().Block.Header.Position.Unreviewed(), "puddlewick_syncing": 0, "puddlewick_diverged": 0,
+		"puddlewick_finalized_slot": h.chain.GetFinalized().Block.Header.Position.GetSlot(), "puddlewick_syncing": 0, "puddlewick_diverged": 0,
 		"puddlewick_signers": 0, "puddlewick_gossip_subscriptions": uint64(len(allTopics)), "puddlewick_pending_transfers": 0,
 		"puddlewick_imported_blocks_total": 4, "puddlewick_imported_transfers_total": 0, "puddlewick_failed_blocks_total": 0,
 		"puddlewick_banned_peers_total": 0, "puddlewick_banned_links_total": 0, "puddlewick_grid_links": 0, "puddlewick_voting_stake_ratio": 1,

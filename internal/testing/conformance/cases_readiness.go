@@ -16,14 +16,16 @@ import (
 
 func getReadinessCases() []testCase {
 	return []testCase{
-		{"sync/third_of_stake", "SYNC-ROUND-2", checkThirdOfStake},
+		{"sync/third_of_stake", "SYNC-READY-2", checkThirdOfStake},
+		{"sync/own_backing", "SYNC-BACKING-1 SYNC-READY-1", checkOwnBacking},
+		{"sync/peer_backing", "SYNC-BACKING-1 SYNC-READY-1", checkPeerBacking},
 		{"sync/delayed_statuses", "SYNC-ROUND-1 NET-STATUS-5", checkDelayedStatuses},
 		{"sync/joining_peers", "SYNC-ROUND-1 NET-STATUS-4", checkJoiningPeers},
-		{"sync/lagging_peers", "SYNC-ROUND-6", checkLaggingPeers},
+		{"sync/lagging_peers", "SYNC-READY-1 SYNC-READY-2", checkLaggingPeers},
 		{"sync/no_current_peer", "SYNC-RETURN-1 NET-STATUS-5", checkNoCurrentPeer},
 		{"sync/members_ahead", "SYNC-RETURN-1 NET-STATUS-5", checkMembersAhead},
-		{"sync/one_client_ahead", "SYNC-ROUND-5 SYNC-RETURN-1 SYNC-ROUND-2", checkOneClientAhead},
-		{"sync/start_before_genesis", "SYNC-ROUND-2 NET-STATUS-4", checkStartBeforeGenesis},
+		{"sync/one_client_ahead", "SYNC-READY-1 SYNC-READY-2 SYNC-READY-3", checkOneClientAhead},
+		{"sync/start_before_genesis", "SYNC-READY-2 NET-STATUS-4", checkStartBeforeGenesis},
 		{"sync/reached_stake", "API-SYNC-1 NET-STATUS-5 SERVE-1", checkReachedStake},
 		{"sync/pruned_peer", "SYNC-FETCH-2", checkPrunedPeer},
 	}
@@ -38,13 +40,66 @@ func (h *harness) restartWithOldHead() {
 	h.node.start()
 }
 
-// connectVoucher connects a peer of member 1, with which more than a third of the stake vouches (SYNC-ROUND-2).
+// connectVoucher connects a peer of member 1, with which more than a third of the stake vouches (SYNC-READY-2).
 func (h *harness) connectVoucher() { h.connectMember(1) }
 
 func checkThirdOfStake(h *harness) {
 	h.restartWithOldHead()
 	h.expectStaysSyncing("a node for which a third of the stake vouches")
 	h.connectVoucher()
+	h.waitUntilSynced()
+}
+
+// checkOwnBacking needs the own member's stake, through a node whose signer is first missing and then locked on a later block.
+func checkOwnBacking(h *harness) {
+	h.controlsVouchers = true
+	h.startReadyNode(20)
+	h.node.stop()
+	h.peer.Mute()
+	h.node.start()
+	voucher := h.connectMember(1)
+	expectBacking := func(description string, expected bool) {
+		h.waitUntil("the node's last Backing "+description, func() bool {
+			backings := voucher.Observe().Backings
+			return len(backings) > 0 && backings[len(backings)-1].IsBacked == expected
+		})
+	}
+	h.expectStaysSyncing("a node without a signer")
+	expectBacking("without a signer", false)
+
+	head := h.chain.GetHead().Block.Header
+	signer := h.connectDirect(0, types.RoleSigner)
+	locked := &direct.SignerStatus{LockPosition: types.NewSegmentPosition(20, 0, 1), HeadPosition: head.Position}
+	voucher.Mute() // A signer backs its node until its first status, so nobody else may vouch then.
+	h.waitSlots(6)
+	h.sendFrame(signer, &direct.Attach{})
+	h.sendFrame(signer, locked)
+	h.waitSlots(1)
+	voucher.Unmute()
+	for range 4 {
+		h.sendFrame(signer, locked)
+		h.waitSlots(1)
+		expectEqual(h, "state of a node whose signer has a later lock", must(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeSyncing)
+	}
+	h.waitUntil("a node whose signer agrees becomes ready", func() bool {
+		h.sendFrame(signer, &direct.SignerStatus{LockPosition: head.JustifiedPosition, HeadPosition: head.Position})
+		return must(h.node.GetSyncStatus(h.ctx))(h).State == sdk.NodeReady
+	})
+	expectBacking("with a signer that agrees", true)
+}
+
+func checkPeerBacking(h *harness) {
+	h.restartWithOldHead()
+	voucher := h.startPeer(h.newEmptyChain(), h.newMemberOptions(1))
+	voucher.Mute()
+	h.connect(voucher)
+	setBacking := func(isBacked bool) {
+		h.requireNoError(voucher.WriteSession(testpeer.NewFrame(testpeer.KindBacking, &types.Backing{IsBacked: isBacked}).Encode()), "send Backing")
+		voucher.Unmute()
+	}
+	setBacking(false)
+	h.expectStaysSyncing("a node whose foreign peer is not backed")
+	setBacking(true)
 	h.waitUntilSynced()
 }
 
@@ -95,10 +150,11 @@ func checkLaggingPeers(h *harness) {
 	var hasCaughtUp atomic.Bool
 	options.EditStatus = func(status *types.Status) {
 		if !hasCaughtUp.Load() {
-			status.ClockMs = uint64(h.Config.SlotStartMs(status.Head.Position.Unreviewed()))
+			status.ClockMs = uint64(h.Config.SlotStartMs(status.Head.Position.GetSlot()))
 		}
 	}
 	h.connect(h.startPeer(h.chain, options))
+	h.attachSigner(0) // The own member vouches only through a backed node.
 	h.sendSynced(h.connectJoiningPeer(1))
 	h.expectStaysSyncing("a node whose only ready peer's statuses are delayed")
 	hasCaughtUp.Store(true)
@@ -113,6 +169,7 @@ func checkNoCurrentPeer(h *harness) {
 	h.peer.Mute()
 	h.waitForState("a node whose only live peer's statuses are 6 slots old", sdk.NodeSyncing)
 	h.expectHeadRefused(sdk.ErrSyncing)
+	h.attachSigner(0)
 	h.connectVoucher()
 	h.waitUntilSynced()
 }

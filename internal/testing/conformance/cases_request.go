@@ -109,7 +109,7 @@ func checkInvalidRequests(h *harness) {
 		{Kind: 0}, {Kind: 99}, {Kind: testpeer.RequestAncestors, Payload: []byte{1}}, {Kind: testpeer.RequestRecord, Payload: []byte{1}},
 		newBlocksAfterRequest(0, h.GenesisRoot), newBlocksAfterRequest(65, h.GenesisRoot), newBlocksAfterRequest(1, make([]types.Root, 65)...),
 		newAncestorsRequest(0, h.chain.GetHead().Block.Root()), newAncestorsRequest(1<<63, h.chain.GetHead().Block.Root()),
-		h.newChunksRequest(1, 2), h.newChunksRequest(1, 1<<63), h.newChunksRequest(1, make([]uint64, 17)...),
+		h.newChunksRequest(1, h.countChunks()), h.newChunksRequest(1, 1<<63), h.newChunksRequest(1, make([]uint64, 17)...),
 	} {
 		// A new peer each time, because an undecodable frame may be penalized.
 		err := h.checkResponse(h.connectPeer(), request, []testpeer.Frame{{Kind: testpeer.ResponseInvalidRequest}})

@@ -73,7 +73,7 @@ func checkStatuses(h *harness) {
 		statuses := peer.Observe().Statuses
 		last := statuses[len(statuses)-1]
 		h.expect(startMs <= last.ClockMs && last.ClockMs <= uint64(time.Now().UnixMilli()), "status has clock_ms=%d, expected the system clock", last.ClockMs)
-		return compare("head, finalized_horizon and is_ready", []any{last.Head, last.FinalizedHorizon.Unreviewed(), last.IsReady}, []any{h.chain.GetHead().Block.Header, h.chain.GetFinalizedHorizon(), true})
+		return compare("head, finalized_horizon and is_ready", []any{last.Head, last.FinalizedHorizon, last.IsReady}, []any{h.chain.GetHead().Block.Header, h.chain.GetFinalizedHorizon(), true})
 	})
 	count := len(peer.Observe().Statuses)
 	h.waitUntil("statuses continue without a new head", func() bool { return len(peer.Observe().Statuses) >= count+2 })
@@ -130,7 +130,7 @@ func checkUnauthenticatedPeers(h *harness) {
 	forged.Hello.Credential.Signature[0] ^= 1
 	// On a slow machine the node sees a stall, and would fetch a later record from this peer (NET-SESSION-5).
 	horizon := h.chain.GetFinalizedHorizon()
-	forged.EditStatus = func(status *types.Status) { status.FinalizedHorizon = types.UnreviewedPosition(horizon) }
+	forged.EditStatus = func(status *types.Status) { status.FinalizedHorizon = horizon }
 	unauthenticatedPeers := map[string]*testpeer.Peer{
 		"no Hello": h.startPeer(next, testpeer.Options{Key: h.newKey(), Topics: allTopics}), "a forged credential": h.startPeer(next, forged),
 		// Gossipsub keeps no score for a peer to which it has no stream, so a low score alone does not stop this one.
@@ -192,7 +192,7 @@ func checkUnverifiedPeer(h *harness) {
 	h.node.start()
 	h.waitUntilSynced()
 	for _, status := range h.peer.Observe().Statuses {
-		h.expect(status.Head.Position.Unreviewed() > 0, "an unverified peer got a status before its credential was valid")
+		h.expect(status.Head.Position.GetSlot() > 0, "an unverified peer got a status before its credential was valid")
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/gofrs/flock"
 
@@ -99,25 +98,27 @@ func checkLostFiles(h *harness) {
 	}
 }
 
-// checkRetentionAfterStall finalizes at once many more epochs than the node retains.
+// checkRetentionAfterStall finalizes at once many more epochs than the node retains. Only epochs with finality count.
 func checkRetentionAfterStall(h *harness) {
-	const retainedSlots = 2 * slotsPerEpoch
-	flags := []string{"--assume-synced", "--retain-epochs", "2"}
-	h.createNetwork(networkOptions{clockSlot: 62})
+	const stallEndEpoch, retainedEpochCount = 7, 2
+	flags := []string{"--assume-synced", "--retain-epochs", fmt.Sprint(retainedEpochCount)}
+	h.createNetwork(networkOptions{clockSlot: 120})
 	h.joinNetwork(flags...)
 	h.waitUntilSynced()
-	transfers := h.buildTransfers(1, 1)
-	h.extendWith(types.BlockBody{Transfers: transfers})
+	h.extendWith(types.BlockBody{Transfers: h.buildTransfers(1, 1)})
+	h.setChain(buildBlocks(h.chain, stallEndEpoch*slotsPerEpoch, (*testpeer.Chain).Extend))
 	h.waitUntilSynced()
-	// The node may count in whole slots.
-	deadline := time.Now().Add((retainedSlots - 1) * slotDuration)
-	h.extendBy(61)
-	h.isPlaying = true
+	h.extendBy((stallEndEpoch+retainedEpochCount+1)*slotsPerEpoch - 1 - int(h.getHeadSlot()))
+	for range 2 {
+		h.waitUntilSynced()
+		h.waitSlots(2)
+		h.expectStatus(h.node.get("/puddlewick/v1/blocks/1"), http.StatusOK)
+		h.node.stop()
+		h.node.start(flags...)
+	}
 	h.waitUntilSynced()
-	h.node.stop()
-	h.node.start(flags...)
+	h.extendBy(slotsPerEpoch)
 	h.waitUntil("the node deletes the block", func() bool { return h.node.get("/puddlewick/v1/blocks/1").status == http.StatusGone })
-	h.expect(time.Now().After(deadline), "the block was deleted %s before %d slots had passed since its finalization", time.Until(deadline), retainedSlots)
 	var status struct {
 		EarliestSlot uint64 `json:"earliest_slot,string"`
 		BackfillSlot uint64 `json:"backfill_slot,string"`
@@ -127,7 +128,7 @@ func checkRetentionAfterStall(h *harness) {
 }
 
 // checkBackfillOfStall has a node join by checkpoint sync just after a stall of three times its retention.
-// The retention limit then stays at the stall's start for four minutes.
+// Too few epochs have finality, so it has no retention limit yet.
 func checkBackfillOfStall(h *harness) {
 	const stallEpochSlot, headSlot = 2 * slotsPerEpoch, 101*slotsPerEpoch + 4
 	flags := []string{"--retain-epochs", "32"}
@@ -149,7 +150,7 @@ func checkBackfillOfStall(h *harness) {
 		return nil
 	})
 	h.require(countRequests(h.peer, testpeer.RequestAnchor) > 0, "SYNC-JUMP-1: the node requested no anchor")
-	expectEqual(h, "backfill_slot", status.BackfillSlot, stallEpochSlot)
+	expectEqual(h, "backfill_slot", status.BackfillSlot, 0)
 	h.expectStatuses("at the start of the stall", transfers, "settled")
 	h.node.kill()
 	h.node.start(flags...)
@@ -179,7 +180,7 @@ func checkDamageFoundByPeer(h *harness) {
 	}
 	root := h.chain.Blocks[5].Block.Root()
 	requests := []testpeer.Frame{
-		newAncestorsRequest(1, root), newBlocksAfterRequest(1, root), newRecordAtRequest(1), testpeer.NewFrame(testpeer.RequestHandoffs, &types.HandoffsRequest{}),
+		newAncestorsRequest(1, root), newBlocksAfterRequest(1, root), newRecordAtRequest(types.NewPlainPosition(1)), testpeer.NewFrame(testpeer.RequestHandoffs, &types.HandoffsRequest{}),
 	}
 	for _, request := range slices.Repeat(requests, 2) {
 		response, err := h.peer.Request(h.newTimeoutContext(), request)

@@ -17,12 +17,12 @@ import (
 
 func getSyncCases() []testCase {
 	return []testCase{
-		{"sync/slow_record", "SYNC-ROUND-1 SYNC-ROUND-2", checkSlowRecord},
+		{"sync/slow_record", "SYNC-ROUND-1 SYNC-READY-2", checkSlowRecord},
 		{"sync/pause", "SYNC-RETURN-1", checkPause},
-		{"sync/pause_while_syncing", "SYNC-ROUND-4 SYNC-ROUND-2", checkPauseWhileSyncing},
-		{"sync/stale_head", "SYNC-ROUND-1 SYNC-ROUND-2", checkStaleHead},
-		{"sync/behind", "SYNC-ROUND-2 SYNC-FETCH-2", checkBehind},
-		{"sync/stall", "SYNC-FETCH-2 SYNC-ROUND-2 FC-FINAL-1 NODE-STORE-4", checkJoinInStall},
+		{"sync/pause_while_syncing", "SYNC-ROUND-4 SYNC-READY-2", checkPauseWhileSyncing},
+		{"sync/stale_head", "SYNC-ROUND-1 SYNC-READY-2", checkStaleHead},
+		{"sync/behind", "SYNC-READY-2 SYNC-FETCH-2", checkBehind},
+		{"sync/stall", "SYNC-FETCH-2 SYNC-READY-2 FC-FINAL-1 NODE-STORE-4", checkJoinInStall},
 		{"sync/stall_ends_during_restart", "SYNC-JUMP-1 SYNC-BACKFILL-1 FC-FINAL-4", checkStallEndsDuringRestart},
 		{"sync/stall_disk", "NODE-STORE-4", checkDiskGrowth},
 		{"sync/deep_reorg", "FC-HEAD-1 NODE-STORE-4 HOLD-2", checkDeepReorg},
@@ -79,7 +79,7 @@ func checkPause(h *harness) {
 	h.expectJoined()
 }
 
-// checkPauseWhileSyncing stops a restarted node for six slots during the wait of SYNC-ROUND-2's exit (b).
+// checkPauseWhileSyncing stops a restarted node for six slots during the wait of SYNC-READY-2's is_settled.
 // Its socket then holds only statuses with the old head, and the new head is announced after the node resumes.
 // If SIGSTOP is late and the node is already ready, SYNC-RETURN-1 requires the same responses.
 func checkPauseWhileSyncing(h *harness) {
@@ -167,7 +167,7 @@ func checkStallEndsDuringRestart(h *harness) {
 	h.expectJoined()
 	h.waitUntilNoError("the node has every finalized block", func() error {
 		var errs []error
-		for slot := range h.chain.GetFinalized().Block.Header.Position.Unreviewed() {
+		for slot := range h.chain.GetFinalized().Block.Header.Position.GetSlot() {
 			_, err := h.node.GetHeader(h.ctx, sdk.AtSlot(slot))
 			errs = append(errs, err)
 		}
@@ -187,7 +187,7 @@ func checkJoinInStall(h *harness) {
 		h.node.start()
 	}
 	for _, status := range h.peer.Observe().Statuses {
-		h.expect(status.FinalizedHorizon.Unreviewed() <= h.chain.GetFinalizedHorizon(), "the node announced finalized_horizon=%d, expected at most %d", status.FinalizedHorizon.Unreviewed(), h.chain.GetFinalizedHorizon())
+		h.expect(!status.FinalizedHorizon.IsAfter(h.chain.GetFinalizedHorizon()), "the node announced finalized_horizon=%d, expected at most %d", status.FinalizedHorizon, h.chain.GetFinalizedHorizon())
 	}
 	h.expectJoined() // SIGKILL may lose unfinalized blocks, and a node that still lacks them would sync a checkpoint past them.
 	h.finalizeHead()
@@ -226,7 +226,7 @@ func checkDeepReorg(h *harness) {
 		chain := h.chain
 		for range length {
 			head := chain.GetHead()
-			chain = chain.Extend(head.Block.Header.Position.Unreviewed()+1, types.BlockBody{Transfers: h.ChainTransfers(head.State, builder.NewTransfer(sender, 3, 1))})
+			chain = chain.Extend(head.Block.Header.Position.GetSlot()+1, types.BlockBody{Transfers: h.ChainTransfers(head.State, builder.NewTransfer(sender, 3, 1))})
 		}
 		return chain
 	}
@@ -288,7 +288,7 @@ func checkRetention(h *harness) {
 		h.expectJoined()
 		h.expectHistoryUnavailable(transfers)
 		retained := h.chain.GetCheckpoint(h.chain.GetFinalizedEpoch() - 1)
-		h.expectBlock(sdk.AtSlot(retained.Block.Header.Position.Unreviewed()), retained, true)
+		h.expectBlock(sdk.AtSlot(retained.Block.Header.Position.GetSlot()), retained, true)
 		h.node.stop()
 		h.node.start("--retain-epochs", "2")
 	}

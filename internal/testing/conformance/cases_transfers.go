@@ -122,7 +122,7 @@ func checkRefusals(h *harness) {
 	// Account 1's nonce 0 is finalized, 1 is included, 2 is pending and 3 is next.
 	transfers := h.buildTransfers(1, 5)
 	h.extendWith(types.BlockBody{Transfers: transfers[:1]})
-	h.extendBy(1)
+	h.extendBy(2)
 	h.extendWith(types.BlockBody{Transfers: transfers[1:2]})
 	h.waitUntilSynced()
 	h.expectSubmission("of the next transfer", transfers[2:3], "pending")
@@ -195,13 +195,14 @@ func checkResubmission(h *harness) {
 	var items []sdk.FeedItem
 	for index, transfer := range transfers {
 		items = append(items, sdk.NewFeedItem(transfer.Transfer, block.Header, uint64(index), block.Body.Results[index]))
+		items[index].ChainID = sdk.NewChainID(h.GenesisRoot)
 		expectEqual(h, "final status", final[index], items[index].TransferStatus)
 		expectEqual(h, "block and finalized of an included transfer", []any{included[index].BlockRoot, included[index].Finalized}, []any{block.Root(), false})
 	}
 	h.waitForMetric("puddlewick_pending_transfers", 0)
 	expectEqual(h, "balance after resubmissions", must(h.node.GetAccount(h.ctx, 1))(h).Balance, initialBalance-5)
 
-	end := sdk.Cursor{Position: block.Header.Position.GetSuccessor()}
+	end := sdk.Cursor{Position: block.Header.Position.GetSuccessor(), ChainID: sdk.NewChainID(h.GenesisRoot)}
 	expectEqual(h, "the sender's feed", must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 10))(h), sdk.FeedPage{Items: items, NextCursor: end, IsComplete: true})
 	expectEqual(h, "the recipient's feed", must(h.node.GetFeedPage(h.ctx, 2, sdk.Cursor{}, 10))(h).Items, []sdk.FeedItem{items[0], items[2]})
 	page := must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 3))(h)

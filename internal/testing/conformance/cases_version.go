@@ -33,11 +33,15 @@ func getVersionCases() []testCase {
 func (h *harness) expectProtocol(version, upgradeEpoch uint64) {
 	core := &h.getState().Core
 	upgradeVersion := max(core.UpgradeVersion, types.Version1)
+	segmentIntervalMs := h.Config.SlotDurationMs
+	if core.Shape == types.LedgerShape {
+		segmentIntervalMs = core.SegmentIntervalMs
+	}
 	var actual map[string]string
 	h.getData("/puddlewick/v1/protocol", &actual)
 	expectEqual(h, "protocol", actual, map[string]string{
 		"version": fmt.Sprint(version), "highest_version": fmt.Sprint(types.LatestVersion), "block_limit": fmt.Sprint(core.GetBlockLimit(h.Config)),
-		"upgrade_version": fmt.Sprint(upgradeVersion), "upgrade_epoch": fmt.Sprint(upgradeEpoch),
+		"upgrade_version": fmt.Sprint(upgradeVersion), "upgrade_epoch": fmt.Sprint(upgradeEpoch), "segment_interval_ms": fmt.Sprint(segmentIntervalMs),
 	})
 	h.waitForMetric("puddlewick_protocol_version", float64(version))
 	h.waitForMetric("puddlewick_upgrade_version", float64(upgradeVersion))
@@ -88,7 +92,7 @@ func checkUpgradeRequired(h *harness) {
 
 	supported := h.chain
 	h.publish(h.peer, "block", h.extendAt(h.getClockSlot()).Block)
-	h.extendBy(2)
+	h.extendUntilFinalized()
 	h.chain = supported
 	for range 2 {
 		h.waitForState("the chain has blocks of the next version", "upgrade_required")
@@ -115,7 +119,7 @@ func (h *harness) expectProposalOn(target consensus.Snapshot) {
 	expectEqual[direct.Message](h, "SERVE-9: the first frame to a signer", messages[0], &direct.Certified{Position: target.Block.Header.Position, BlockRoot: target.Block.Root()})
 	block := h.requestProposal(signers)
 	expectEqual(h, "FC-BUILD-1: parent_root", block.Header.ParentRoot, target.Block.Root())
-	expectEqual(h, "FC-BUILD-2: justified_slot", block.Header.JustifiedPosition.Unreviewed(), target.Block.Header.Position.Unreviewed())
+	expectEqual(h, "FC-BUILD-2: justified_slot", block.Header.JustifiedPosition, target.Block.Header.Position)
 }
 
 // checkHighestCertificate certifies a block that only the node has, and moves the head to its sibling.
@@ -223,7 +227,7 @@ func checkBlockLimit(h *harness) {
 	for _, limit := range []uint64{3 * maxTransfersPerBlock, 2} {
 		h.extendWithOperation(0, types.SetBlockLimit{BlockLimit: limit})
 		h.waitUntilSynced()
-		h.expectProtocol(types.Version2, 0)
+		h.expectProtocol(types.LatestVersion, 0)
 		expectEqual(h, "transfer count of a full block", uint64(len(h.requestProposal(signers).Body.Results)), limit)
 	}
 }

@@ -116,7 +116,9 @@ func (h *harness) getClockSlot() uint64 {
 	return uint64(max(0, h.Config.SlotAt(time.Now().UnixMilli())))
 }
 
-func (h *harness) getHeadSlot() uint64 { return h.chain.GetHead().Block.Header.Position.Unreviewed() }
+func (h *harness) getHeadSlot() uint64 { return h.chain.GetHead().Block.Header.Position.GetSlot() }
+
+func (h *harness) getSegmentLimit() int { return int(h.getState().Core.GetSegmentLimit(h.Config)) }
 
 func (h *harness) getState() *types.State { return h.chain.GetHead().State }
 
@@ -133,7 +135,7 @@ func (h *harness) waitForNewSlot() uint64 {
 
 // setChain makes the servers announce chain, once the slot of its head has started.
 func (h *harness) setChain(chain *testpeer.Chain) consensus.Snapshot {
-	h.waitForSlot(chain.GetHead().Block.Header.Position.Unreviewed())
+	h.waitForSlot(chain.GetHead().Block.Header.Position.GetSlot())
 	h.chain = chain
 	for _, server := range h.servers {
 		server.SetChain(chain)
@@ -159,15 +161,25 @@ func (h *harness) extendBy(count int) {
 // buildBlocks returns chain followed by count empty blocks in consecutive slots.
 func buildBlocks(chain *testpeer.Chain, count int, extend func(*testpeer.Chain, uint64, types.BlockBody) *testpeer.Chain) *testpeer.Chain {
 	for range count {
-		chain = extend(chain, chain.GetHead().Block.Header.Position.Unreviewed()+1, types.BlockBody{})
+		chain = extend(chain, chain.GetHead().Block.Header.Position.GetSlot()+1, types.BlockBody{})
 	}
 	return chain
 }
 
 // finalizeHead finalizes the current head, and waits for the node.
 func (h *harness) finalizeHead() {
-	h.extendBy(2)
+	h.extendUntilFinalized()
 	h.waitUntilSynced()
+}
+
+// extendUntilFinalized adds the blocks that finalize the current head. An epoch proof of version 3 finalizes
+// only what precedes its source's slot, and so takes one block more.
+func (h *harness) extendUntilFinalized() {
+	if h.chain.GetHead().Block.Header.Position.IsSegment() {
+		h.extendBy(3)
+	} else {
+		h.extendBy(2)
+	}
 }
 
 // waitUntilSynced waits until the node is ready and has the chain's current head and finalized block, or later ones.
@@ -206,7 +218,7 @@ func (h *harness) ensureVoucher() {
 func (h *harness) checkHasReached(id sdk.ID, target consensus.Snapshot) error {
 	header, err := h.node.GetHeader(h.ctx, id)
 	if err == nil && h.chain.FindBlock(header.Root) < h.chain.FindBlock(target.Block.Root()) {
-		return fmt.Errorf("%s has slot=%d root=%s, expected slot=%d root=%s", id, header.Header.Position.Unreviewed(), header.Root, target.Block.Header.Position.Unreviewed(), target.Block.Root())
+		return fmt.Errorf("%s has slot=%d root=%s, expected slot=%d root=%s", id, header.Header.Position.GetSlot(), header.Root, target.Block.Header.Position.GetSlot(), target.Block.Root())
 	}
 	return err
 }

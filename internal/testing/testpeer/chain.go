@@ -55,7 +55,7 @@ func (c *Chain) FinalizeHead() *Chain {
 
 func (c *Chain) adoptRecord(record types.FinalizedRecord) *Chain {
 	next := new(*c)
-	if record.Proof.GetHorizon(c.builder.Config).Unreviewed() > c.GetFinalizedHorizon() {
+	if record.Proof.GetHorizon(c.builder.Config).IsAfter(c.GetFinalizedHorizon()) {
 		next.Record = &record
 		next.adoptedRecords = append(slices.Clip(c.adoptedRecords), &record)
 	}
@@ -68,7 +68,7 @@ func (c *Chain) adoptRecord(record types.FinalizedRecord) *Chain {
 // ExtendCertified is Extend with a certificate for the head in which every group commits, unless
 // the head is the genesis block or too old for one (STF-CERT-1).
 func (c *Chain) ExtendCertified(slot uint64, body types.BlockBody) *Chain {
-	if headSlot := c.GetHead().Block.Header.Position.Unreviewed(); headSlot > 0 && slot-headSlot <= types.MaxCertificateAge {
+	if headSlot := c.GetHead().Block.Header.Position.GetSlot(); headSlot > 0 && slot-headSlot <= types.MaxCertificateAge {
 		body.Certificates = []types.Certificate{c.builder.CertifyAll(c.GetHead())}
 	}
 	return c.Extend(slot, body)
@@ -96,21 +96,21 @@ func (c *Chain) GetFinalized() consensus.Snapshot {
 	return c.Blocks[c.FindBlock(c.Record.Proof.Data.Source.Root)]
 }
 
-// GetFinalizedHorizon returns the finalized boundary (FC-FINAL-1).
-func (c *Chain) GetFinalizedHorizon() uint64 {
+// GetFinalizedHorizon returns the finalized horizon (FC-FINAL-1).
+func (c *Chain) GetFinalizedHorizon() types.Position {
 	if c.Record == nil {
-		return 0
+		return types.Position{}
 	}
-	return c.builder.Config.Boundary(c.Record.Proof.Data.Source.Position.Unreviewed())
+	return c.Record.Proof.GetHorizon(c.builder.Config)
 }
 
 // GetFinalizedEpoch returns the finalized epoch (FC-FINAL-4).
-func (c *Chain) GetFinalizedEpoch() uint64 { return c.builder.Config.Epoch(c.GetFinalizedHorizon()) }
+func (c *Chain) GetFinalizedEpoch() uint64 { return c.builder.Config.Epoch(c.GetFinalizedHorizon().GetSlot()) }
 
 // GetCheckpoint returns the latest block at or before the first slot of epoch (FC-FINAL-4).
 func (c *Chain) GetCheckpoint(epoch uint64) consensus.Snapshot {
 	index := len(c.Blocks) - 1
-	for c.Blocks[index].Block.Header.Position.Unreviewed() > epoch*c.builder.Config.SlotsPerEpoch {
+	for c.Blocks[index].Block.Header.Position.IsAfter(types.NewPlainPosition(epoch * c.builder.Config.SlotsPerEpoch)) {
 		index--
 	}
 	return c.Blocks[index]

@@ -28,7 +28,7 @@ func TestBundleVerifiesAcrossSetChange(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if slot := anchor.Block.Header.Position.Unreviewed(); slot != 16 || len(chain.Handoffs.Records) != 1 {
+	if slot := anchor.Block.Header.Position.GetSlot(); slot != 16 || len(chain.Handoffs.Records) != 1 {
 		t.Errorf("anchor slot=%d and handoff count=%d, expected 16 and 1", slot, len(chain.Handoffs.Records))
 	}
 }
@@ -37,7 +37,7 @@ func TestBranchesDoNotChangeEachOther(t *testing.T) {
 	parent := buildChain()
 	first, second := parent.Extend(25, types.BlockBody{}), parent.Extend(26, types.BlockBody{})
 	for expectedSlot, chain := range map[uint64]*Chain{24: parent, 25: first, 26: second} {
-		if slot := chain.GetHead().Block.Header.Position.Unreviewed(); slot != expectedSlot {
+		if slot := chain.GetHead().Block.Header.Position.GetSlot(); slot != expectedSlot {
 			t.Errorf("head slot=%d, expected %d", slot, expectedSlot)
 		}
 	}

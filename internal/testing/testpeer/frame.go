@@ -19,6 +19,7 @@ const (
 	KindPart
 	KindCertificate
 	KindSynced
+	KindBacking
 )
 
 // The frame kinds of a request.
@@ -33,6 +34,7 @@ const (
 	RequestRoutes
 	RequestCertifiedBlocksAfter
 	RequestRecordAt
+	RequestTime
 )
 
 // The frame kinds of a response.

@@ -68,6 +68,8 @@ type Observations struct {
 	Goodbyes []types.Goodbye
 	// SyncedCount counts the frames of NET-STATUS-4.
 	SyncedCount int
+	// Backings are the frames of SYNC-BACKING-1.
+	Backings []types.Backing
 	// Certificates are the frames of NET-STATUS-3.
 	Certificates []types.Certificate
 	Requests     []Frame

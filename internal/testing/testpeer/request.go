@@ -115,8 +115,14 @@ func (c *Chain) BuildResponse(request Frame) ([]Frame, error) {
 		return serveDecoded(request, c.Loose.Chain.serveBlocksAfter)
 	case RequestRecordAt:
 		return serveDecoded(request, c.serveRecordAt)
+	case RequestTime:
+		headStartMs := c.builder.Config.SlotStartMs(c.GetHead().Block.Header.Position.GetSlot())
+		if len(c.Blocks) == 1 {
+			headStartMs = 0
+		}
+		return []Frame{NewFrame(ResponseData, &types.Time{TimeMs: uint64(max(time.Now().UnixMilli(), headStartMs))})}, nil
 	}
-	return nil, fmt.Errorf("kind=%d, expected 1 to %d", request.Kind, RequestRecordAt)
+	return nil, fmt.Errorf("kind=%d, expected 1 to %d", request.Kind, RequestTime)
 }
 
 func serveDecoded[T any](frame Frame, serve func(T) ([]Frame, error)) ([]Frame, error) {
@@ -163,7 +169,7 @@ func (c *Chain) serveHandoffs(request types.HandoffsRequest) ([]Frame, error) {
 
 func (c *Chain) serveRecordAt(request types.RecordAtRequest) ([]Frame, error) {
 	for _, record := range c.adoptedRecords {
-		if record.SourceHeader.Position.Unreviewed() >= request.Position.Unreviewed() {
+		if !record.SourceHeader.Position.IsBefore(request.Position) {
 			return []Frame{NewFrame(ResponseData, record)}, nil
 		}
 	}

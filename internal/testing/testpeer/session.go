@@ -83,6 +83,8 @@ func (p *Peer) readSession(stream network.Stream) {
 				err = appendDecoded(&o.Certificates, frame)
 			case KindSynced:
 				o.SyncedCount++
+			case KindBacking:
+				err = appendDecoded(&o.Backings, frame)
 			case KindHave:
 				err = appendDecoded(&o.Haves, frame)
 			case KindPartRequest:
@@ -126,7 +128,7 @@ func (p *Peer) SetChain(chain *Chain) {
 // GetStatus returns the status that the peer announces.
 func (p *Peer) GetStatus() *types.Status {
 	chain := p.chain.Load()
-	status := &types.Status{ClockMs: uint64(time.Now().Add(p.options.ClockOffset).UnixMilli()), Head: chain.GetHead().Block.Header, FinalizedHorizon: types.UnreviewedPosition(chain.GetFinalizedHorizon()), IsReady: true}
+	status := &types.Status{ClockMs: uint64(time.Now().Add(p.options.ClockOffset).UnixMilli()), Head: chain.GetHead().Block.Header, FinalizedHorizon: chain.GetFinalizedHorizon(), IsReady: true}
 	if p.options.EditStatus != nil {
 		p.options.EditStatus(status)
 	}
