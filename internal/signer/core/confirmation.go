@@ -17,11 +17,12 @@ type publication struct {
 	root              types.Root
 	pendingConfirmers []*connection
 	builder           *connection
-	builtTimeMs       int64
+	// intervalIndex counts the slot's segment intervals before the one that the block has used.
+	intervalIndex int64
 }
 
 func (c *Core) startConfirmation(p *proposal, block *types.Proposal, builder *connection) {
-	p.block, p.root, p.builtTimeMs = block, block.Manifest.Block.Root(), c.now.MonotonicMs
+	p.block, p.root, p.intervalIndex = block, block.Manifest.Block.Root(), c.getUsedIntervalIndex(p)
 	p.holders, p.pendingConfirmers, p.hasMismatch = []*connection{builder}, nil, false
 	if c.config.RequiredClients == 1 {
 		return
@@ -89,7 +90,7 @@ func (c *Core) advanceConfirmation(p *proposal) {
 		c.publishBlock(signed, p.holders)
 		c.publication = publication{
 			header: direct.PublishHeader(signed.Manifest.Block.SignedHeader()), root: p.root,
-			pendingConfirmers: p.pendingConfirmers, builder: p.holders[0], builtTimeMs: p.builtTimeMs,
+			pendingConfirmers: p.pendingConfirmers, builder: p.holders[0], intervalIndex: p.intervalIndex,
 		}
 	}
 }

@@ -167,7 +167,7 @@ func (h *harness) executeAction(action Action) {
 		}
 		h.disk = action.Record
 	case LogSignature:
-		if action.Vote != nil && (h.disk.LastVoteSlot < action.Vote.Vote.Data.GetBlockPosition().GetSlot() || h.disk.LockPosition.GetSlot() < action.Vote.Vote.Data.Source.Position.GetSlot()) ||
+		if action.Vote != nil && (h.disk.LastVoteSlot < action.Vote.Vote.Data.GetBlockPosition().GetSlot() || h.disk.LockPosition.IsBefore(action.Vote.Vote.Data.Source.Position)) ||
 			action.Header != nil && h.disk.LastBlockSlot < action.Header.Header.Position.GetSlot() {
 			h.t.Fatalf("SIGNER-LOG-1: %+v precedes its record; stored %+v", action, h.disk)
 		}

@@ -23,9 +23,9 @@ type proposal struct {
 	// rejectedLists are the clients whose block was invalid or had a mismatch.
 	rejectedLists []*failoverList
 
-	block       *types.Proposal
-	root        types.Root
-	builtTimeMs int64
+	block         *types.Proposal
+	root          types.Root
+	intervalIndex int64
 	// holders have the block's body: the builder, then the nodes that confirmed it.
 	holders           []*connection
 	pendingConfirmers []*connection

@@ -70,9 +70,18 @@ func (c *Core) isSegmentDue(plan segmentPlan) bool {
 	if isViewChange(plan.position) {
 		return true // The node does the waiting, since only it knows whether a transfer is left out.
 	}
-	slotStartMs, intervalMs := c.getSlotStartMs(c.schedule.slot), c.schedule.intervalMs
-	nextIntervalMs := slotStartMs + (max(c.publication.builtTimeMs-slotStartMs, 0)/intervalMs+1)*intervalMs
+	nextIntervalMs := c.getSlotStartMs(c.schedule.slot) + (c.publication.intervalIndex+1)*c.schedule.intervalMs
 	return c.hasReached(max(c.pacing.highest.timeMs+c.getPacingDelayMs(), nextIntervalMs))
+}
+
+// getUsedIntervalIndex returns the interval in which p's block has just arrived. The peers' clock can step back by
+// a millisecond after the request, which must not put two segments into one interval and leave the slot's end without any.
+func (c *Core) getUsedIntervalIndex(p *proposal) int64 {
+	index := max(c.now.MonotonicMs-c.getSlotStartMs(int64(p.slot)), 0) / c.schedule.intervalMs
+	if p.isInitial() || isViewChange(p.plan.position) {
+		return index
+	}
+	return max(index, c.publication.intervalIndex+1)
 }
 
 // requestSegment asks a node unless one is working on the request. It prefers the last builder, which is known to answer.

@@ -127,6 +127,22 @@ func TestProposerRequestsOneSegmentInEachInterval(t *testing.T) {
 	requireCounts[*direct.SegmentRequest](h.harness, testSegmentLimit-1, 0, 0)
 }
 
+func TestClockJitterPutsNoSecondSegmentIntoAnInterval(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs, streamingSlot)
+	h.finalizeBlock(h.extendHeadAt(0, 1))
+	h.advanceTo(streamingSlot, testIntervalMs)
+	for _, node := range h.nodes {
+		node.peerDelayMs = 2
+	}
+	h.sendStatuses()
+	h.answerRequest(0, h.extendHeadAt(0, 2))
+	h.finalizeBlock(h.extendHeadAt(0, 2))
+	h.advanceTo(streamingSlot, 2*testIntervalMs)
+	requireCounts[*direct.SegmentRequest](h.harness, 1, 0, 0)
+	h.advanceTime(2)
+	requireCounts[*direct.SegmentRequest](h.harness, 2, 0, 0)
+}
+
 func TestSlowFinalizeRoundDelaysTheNextSegment(t *testing.T) {
 	const finalizeRoundMs = 300
 	h := newStreamingHarness(t, finalizeRoundMs, streamingSlot)
