@@ -6,6 +6,6 @@ Found by an independent test of payment files (model-labelled). `1234.50`, cut t
 
 **Fix.** A cut is a second reading (bug 109). The row is refused if more text could change an amount, an account or a condition, and `--expected-total` excludes a longer amount. That includes `12,` under `amount,note`, the start of an unquoted `12,50`, which 4fd8e116 paid.
 
-**What the rule accepts.** A last amount with all its decimals is complete. `1.23` is also the start of `1.234,50`, and only `--expected-total` detects that cut. 4fd8e116 guessed the separator from the delimiter and from earlier rows. That caught the cut in some files, but made a row's verdict depend on the others, and is deleted. Refusing every such amount would refuse ordinary files from exporters that write no last line end.
+**What the rule accepts.** A last amount with all its decimals is complete, unless it may end inside a thousands group ([bug 921](bug-921-cut-inside-thousands-group.md)). Refusing every such amount would refuse ordinary files from exporters that write no last line end.
 
 **Tests.** `TestCutLastRow`, and `TestCutAtAnyBytePaysNoOtherTerms`, which cuts 300 seeded rows at every byte. Both fail on 4fd8e116.

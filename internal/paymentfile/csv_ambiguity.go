@@ -45,6 +45,8 @@ type ambiguityChecker struct {
 	conditions []extraColumn
 	// uncertainAmounts are those that no total has confirmed yet.
 	uncertainAmounts []uncertainAmount
+	// earlierSeparator is the decimal separator of the latest earlier amount that has a point or a comma.
+	earlierSeparator DecimalSeparator
 }
 
 func newAmbiguityChecker(rows *table, extraColumns []extraColumn, options Options) *ambiguityChecker {

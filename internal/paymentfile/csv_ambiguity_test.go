@@ -52,9 +52,24 @@ func TestCutLastRow(t *testing.T) {
 	checkRefusals(t, newOptions(t), map[string]string{
 		csvHeader + "U1,1,2,12": "may be cut", csvHeader + "U1,1,2,EUR\u200312": "may be cut", csvHeader + "U1,1,2,2.000.000": "may be cut",
 		noteHeader + "U1,1,2,12,": "may be cut", noteHeader + "U1,1,2,12,0": "may be cut", noteHeader + "U1,1,2,12.00,": "",
-		csvHeader + "U1,1,2,2.000.000\nU2,1,2,1.23": "", "uetr;sender;recipient;amount\nU1;1;2;12,50": "",
+		csvHeader + "U1,1,2,2.000.000\nU2,1,2,1.23": "", "uetr;sender;recipient;amount\nU1;1;2;12,50\n": "",
 	})
 	checkRefusals(t, withExpectedTotal(newOptions(t), "12"), map[string]string{csvHeader + "U1,1,2,12": "", accountLast: "may be cut", accountLast + "\n": ""})
+}
+
+// Bug 921: 1.23 is also the start of 1.234,50.
+func TestLastAmountMayEndInsideAThousandsGroup(t *testing.T) {
+	const header = "uetr;sender;recipient;amount\n"
+	const onlyRow = header + "U1;1;2;12,50"
+	checkRefusals(t, newOptions(t), map[string]string{
+		onlyRow: "may be cut", header + "U1;1;2;5\nU2;1;2;12,50": "may be cut", header + "U1;1;2;5.00\nU2;1;2;12,50": "may be cut",
+		header + "U1;1;2;5,00\nU2;1;2;12,50": "", header + "U1;1;2;1'200.00\nU2;1;2;12.50": "", header + "U1;1;2;12,50\nTotal;;;12,50": "",
+		header + "U1;1;2;0,50": "", header + "U1;1;2;1234,50": "", header + "U1;1;2;1.234,50": "", header + "U1;1;2;12,50 €": "", header + `U1;1;2;"12,50"`: "",
+	})
+	options := newOptions(t)
+	requireNoError(t, findRefusal(onlyRow, withExpectedTotal(options, "12.50")))
+	options.DecimalSeparator = DecimalComma
+	requireNoError(t, findRefusal(onlyRow, options))
 }
 
 func TestBoundSearchInWideRow(t *testing.T) {

@@ -181,7 +181,6 @@ func TestVerdictEqualsEnumerationOfReadings(t *testing.T) {
 
 func TestCutAtAnyBytePaysNoOtherTerms(t *testing.T) {
 	random, options := rand.New(rand.NewPCG(110, 1)), Options{Currency: euro, Now: blockTime}
-	completeAmountPattern := regexp.MustCompile(`[.,]\d\d$`)
 	paidCount := 0
 	for range 300 {
 		header, cells, delimiter, intended := generateFaultyRow(random)
@@ -193,8 +192,8 @@ func TestCutAtAnyBytePaysNoOtherTerms(t *testing.T) {
 			if isPaid {
 				paidCount++
 			}
-			// The rule takes an amount with all its decimals as complete. A row that is also split has two faults, and needs a total.
-			if isPaid && isWholeRowPaid && written != intended && !completeAmountPattern.MatchString(text) {
+			// A row that is also split has two faults, and needs a total.
+			if isPaid && isWholeRowPaid && written != intended {
 				t.Errorf("%q pays %v, expected a refusal or %v", text, written, intended)
 			}
 			written, _, isPaid = readOnlyRow(text, withExpectedTotal(options, FormatAmount(intended.amount, 2)))

@@ -51,6 +51,7 @@ func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
 		restriction, extraCellError := builder.checkExtraCells(extraColumns, rows.record, len(builder.file.Payments))
 		if cmp.Or(uetrError, senderError, recipientError, amountError) == nil {
 			restriction = cmp.Or(checker.checkRow(len(builder.file.Payments), rowTerms{sender, recipient, amount}), restriction)
+			checker.recordDecimalSeparator(amountText)
 		}
 		builder.addPayment(Payment{UETR: uetr, Sender: sender, Recipient: recipient, Amount: amount, Line: line, Restriction: restriction},
 			uetrError, senderError, recipientError, amountError, builder.checkCurrencyCell(currencyText), extraCellError)

@@ -1,0 +1,19 @@
+# Bug 921: a CSV file that was cut inside a thousands group paid a thousandth of the amount
+
+Found in a review of the fix of [bug 110](bug-110-cut-csv.md) (model-labelled). `1.234,50`, cut to `1.23`, paid 1.23. Release 0.3.0 refused that cut in most files, and two cases of `TestRefuseEveryCutOfLastRow` had been weakened to admit it.
+
+**Cause.** The rule took a last amount with all its decimals as complete. Below 1,000 its separator may also be a thousands separator.
+
+| Option | Verdict |
+|---|---|
+| Refuse every such amount | Refuses `12.50` in an ordinary file without a last line end |
+| Take the decimal separator from the delimiter alone | Pays `1,23` for `1,234.50` in a semicolon file, and has no answer for tabs |
+| **Refuse it unless the separator is known** | Chosen |
+
+**Fix.** The separator is known from `--decimal-separator`, from the previous amount that has one, or from a comma delimiter, with which `1.234,50` needs quotes. A total excludes the cut as before. This departs from "a row's verdict never depends on other rows" in one direction only: like a `Total` row, an earlier amount can exclude a reading, and never adds one.
+
+**Cost.** A file with another delimiter and no last line end is refused if its last amount is the first with a point or a comma, and is below 1,000.
+
+**What no rule can detect.** A comma-delimited `1.234.567` that is cut to `1.23` equals the ordinary file. The same holds for a file that changes its decimal separator in the row that is cut. Both need `--expected-total`, as a cut between two rows does.
+
+**Tests.** `TestLastAmountMayEndInsideAThousandsGroup`, and four cases of `TestRefuseEveryCutOfLastRow`, fail without the fix. `TestCutAtAnyBytePaysNoOtherTerms` has lost its exemption for amounts with all decimals.
