@@ -91,10 +91,10 @@ func TestCorrectBlockShareCountsOnlySlotsOfCorrectProposers(t *testing.T) {
 			},
 			Faults: []recording.Fault{{Nodes: []int{1, 4}}},
 		}},
-		proposers:    map[uint64]uint64{1: 0, 2: 1, 3: 2, 4: 3, 5: 1, 6: 0, 7: 0},
+		proposers:        map[uint64]uint64{1: 0, 2: 1, 3: 2, 4: 3, 5: 1, 6: 0, 7: 0},
 		heightOfPosition: map[types.Position]int{types.NewPlainPosition(1): 1, types.NewPlainPosition(5): 2, types.NewPlainPosition(7): 3},
-		finalized:    []finalizedBlock{{header: types.BlockHeader{Position: types.NewPlainPosition(7)}}},
-		lastState:    &types.State{Core: types.StateCore{Sets: types.Sets{Active: []types.SetEntry{{GroupID: 0, Stake: 1}}}, Missed: []uint8{0}}},
+		finalized:        []finalizedBlock{{header: types.BlockHeader{Position: types.NewPlainPosition(7)}}},
+		lastState:        &types.State{Core: types.StateCore{Sets: types.Sets{Active: []types.SetEntry{{GroupID: 0, Stake: 1}}}, Missed: []uint8{0}}},
 	}
 	for _, test := range []struct {
 		name             string

@@ -117,7 +117,7 @@ func (a *audit) checkGroup(node int, signatures []*recording.Signature) {
 	for _, signature := range signatures {
 		a.count(P3)
 		if signature.Header != nil {
-			if lastBlock != nil && lastBlock.GetSlot() == signature.GetSlot() && *lastBlock.Header != *signature.Header && signature.Header.ParentRoot != lastBlock.Header.Root() {
+			if lastBlock != nil && isConflictingBlock(*lastBlock.Header, *signature.Header) {
 				a.fail(P3, "group=%d signed two blocks for slot=%d: root=%s, and root=%s which does not continue it",
 					signature.GroupID, signature.GetSlot(), lastBlock.Header.Root(), signature.Header.Root())
 			}
@@ -138,6 +138,12 @@ func (a *audit) checkGroup(node int, signatures []*recording.Signature) {
 		boundary := signature.GetPosition().GetBoundary(a.config)
 		votes = append(votes, checkpointVote{signature, boundary, a.getAncestor(signature.Vote.Data.BlockRoot, boundary)})
 	}
+}
+
+// isConflictingBlock reports whether later is another block of earlier's slot than its next segment (SIGNER-BLOCK-3).
+func isConflictingBlock(earlier, later types.BlockHeader) bool {
+	isNextSegment := later.Position.IsAfter(earlier.Position) && later.ParentRoot == earlier.Root()
+	return earlier.Position.GetSlot() == later.Position.GetSlot() && earlier != later && !isNextSegment
 }
 
 func (a *audit) checkConsecutiveVotes(node int, earlier, later *recording.Signature) {
