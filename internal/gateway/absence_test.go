@@ -51,6 +51,7 @@ func TestCutOffGatewayDeniesNoPaymentAndPaysOnce(t *testing.T) {
 				for _, line := range []string{"GET " + paymentPath, "GET /v1/incoming/" + formatUETR(1), "POST /v1/matches"} {
 					f.checkResponse(line, formatMessage(), 503, "finality proof")
 				}
+				f.checkResponse("POST /v1/payment-files?dry_run=true", formatMessage(), 503, "finality proof")
 				f.checkResponse("GET /v1/incoming", "", 200, `"is_complete":false`, `"is_current":false`)
 				f.checkResponse("GET /v1/health", "", expectedHealth)
 
@@ -68,6 +69,36 @@ func TestCutOffGatewayDeniesNoPaymentAndPaysOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSettledIncomingPaymentIsReportedInAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := sdktest.NewNetwork(1, 1)
+		submitTransfer(t, network, 0, 1250)
+		network.AddBlock()
+		network.FinalizeHead()
+		network.SetStalled(true)
+		time.Sleep(time.Until(time.UnixMilli(network.Config.SlotStartMs(99))))
+		f := newFixture(t, network, 1, defaultLimits)
+		f.checkResponse("GET /v1/incoming/"+formatUETR(1), "", 200, "settled", `"is_complete":false`)
+		f.checkResponse("GET /v1/incoming", "", 200, "settled", `"is_complete":false`)
+		f.checkResponse("POST /v1/matches", formatMessage(), 200, `"match":"settled"`)
+		f.checkResponse("GET /v1/incoming/"+formatUETR(2), "", 503)
+	})
+}
+
+func TestQueryOfAPausedNodeEndsWithTheNodeTimeout(t *testing.T) {
+	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
+		f := newFixture(t, network, 1, defaultLimits)
+		f.checkResponse("GET "+paymentPath, "", 404)
+		network.Nodes[0].SetBehavior(sdktest.Behavior{IsPaused: true})
+		time.Sleep(3 * time.Second)
+		startTime := time.Now()
+		f.checkResponse("GET "+paymentPath, "", 503)
+		if duration := time.Since(startTime); duration > nodeTimeout {
+			t.Errorf("the query took %s, expected at most %s", duration, nodeTimeout)
+		}
+	})
 }
 
 func TestNewGatewaySubmitsInAStall(t *testing.T) {
