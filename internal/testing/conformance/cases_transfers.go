@@ -203,7 +203,9 @@ func checkResubmission(h *harness) {
 	expectEqual(h, "balance after resubmissions", must(h.node.GetAccount(h.ctx, 1))(h).Balance, initialBalance-5)
 
 	end := sdk.Cursor{Position: block.Header.Position.GetSuccessor(), ChainID: sdk.NewChainID(h.GenesisRoot)}
-	expectEqual(h, "the sender's feed", must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 10))(h), sdk.FeedPage{Items: items, NextCursor: end, IsComplete: true})
+	expectedPage := sdk.FeedPage{Items: items, NextCursor: end, IsComplete: true}
+	expectedPage.FinalizedPosition, expectedPage.FinalizedSlot = block.Header.Position, block.Header.Position.GetSlot()
+	expectEqual(h, "the sender's feed", must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 10))(h), expectedPage)
 	expectEqual(h, "the recipient's feed", must(h.node.GetFeedPage(h.ctx, 2, sdk.Cursor{}, 10))(h).Items, []sdk.FeedItem{items[0], items[2]})
 	page := must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 3))(h)
 	expectEqual(h, "a feed in two pages", append(page.Items, must(h.node.GetFeedPage(h.ctx, 1, page.NextCursor, 3))(h).Items...), items)

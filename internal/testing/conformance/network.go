@@ -44,6 +44,7 @@ type networkOptions struct {
 	slotDuration         time.Duration
 	maxTransfersPerBlock uint64
 	protocolVersion      uint64
+	segmentIntervalMs    uint64
 	isProduction         bool
 	// extraGroupCount adds groups of the same stake, and extraMemberCount members without stake.
 	extraGroupCount, extraMemberCount int
@@ -54,6 +55,7 @@ func (h *harness) createNetwork(options networkOptions) {
 	layout := builder.NewSmallLayout()
 	layout.Balances = slices.Repeat([]uint64{initialBalance}, signingAccountCount)
 	layout.ProtocolVersion = cmp.Or(options.protocolVersion, types.LatestVersion)
+	layout.SegmentIntervalMs = options.segmentIntervalMs
 	layout.Stakes = append(layout.Stakes, slices.Repeat(layout.Stakes[:1], options.extraGroupCount)...)
 	duration := cmp.Or(options.slotDuration, slotDuration)
 	layout.Config = types.Config{

@@ -39,8 +39,16 @@ func NewChain(b *builder.Builder) *Chain {
 
 // Extend returns c followed by a block with the given slot and valid body.
 func (c *Chain) Extend(slot uint64, body types.BlockBody) *Chain {
-	sets := c.GetHead().State.Core.Sets
-	next := c.Append(c.builder.Extend(c.GetHead(), slot, body))
+	return c.appendValid(c.builder.Extend(c.GetHead(), slot, body))
+}
+
+// ExtendAt returns c followed by a segment at position, with a certificate for the head in which every group commits.
+func (c *Chain) ExtendAt(position types.Position, body types.BlockBody) *Chain {
+	return c.appendValid(c.builder.ExtendAt(c.GetHead(), position, body))
+}
+
+func (c *Chain) appendValid(snapshot consensus.Snapshot) *Chain {
+	sets, body, next := c.GetHead().State.Core.Sets, &snapshot.Block.Body, c.Append(snapshot)
 	if len(body.Certificates) == 0 || !consensus.ContainsFinalityProof(sets, body.Certificates[0]) {
 		return next
 	}

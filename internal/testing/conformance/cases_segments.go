@@ -1,0 +1,201 @@
+package conformance
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/testing/testpeer"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/builder"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// kindPushedBlock is the link frame of SEGMENT-PUSH-1.
+const kindPushedBlock = 26
+
+// shortSegmentIntervalMs gives a slot of the default duration ten segments.
+const shortSegmentIntervalMs = 100
+
+func getSegmentCases() []testCase {
+	return []testCase{
+		{"segments/history", "API-ID-1 API-ID-2 API-FEED-1 STATUS-1 NODE-STORE-2", checkSegmentHistory},
+		{"segments/open_slot", "API-ID-2 PROOF-CLOSED-1 API-FEED-1", checkOpenSlot},
+		{"segments/join", "SYNC-JUMP-1 SYNC-BACKFILL-1 FC-FINAL-4", checkJoinWithSegments},
+		{"segments/request", "SEGMENT-BUILD-1 SEGMENT-STATUS-1", checkSegmentRequest},
+		{"segments/push", "SEGMENT-PUSH-1", checkPushedSegment},
+		{"segments/repeated_payment", "STATUS-1 API-FEED-1", checkRepeatedPayment},
+	}
+}
+
+// extendWithSegments adds three segments of slot's proposer and two of a backup, each with one transfer of account 1.
+func (h *harness) extendWithSegments(slot uint64) (segments []consensus.Snapshot) {
+	for _, index := range [][2]uint64{{0, 1}, {0, 2}, {0, 3}, {2, 1}, {2, 2}} {
+		body := types.BlockBody{Transfers: h.buildTransfers(1, 1)}
+		h.chain = h.chain.ExtendAt(types.NewSegmentPosition(slot, index[0], index[1]), body)
+		segments = append(segments, h.chain.GetHead())
+	}
+	h.setChain(h.chain)
+	return segments
+}
+
+func (h *harness) expectSlotSegments(segments []consensus.Snapshot, isClosed bool) {
+	slot, last := segments[0].Block.Header.Position.GetSlot(), segments[len(segments)-1]
+	var expected types.Segments
+	for _, segment := range segments {
+		expected.Blocks = append(expected.Blocks, *segment.Block)
+	}
+	path := fmt.Sprint("/puddlewick/v1/blocks/", slot)
+	h.expectBytes(path+"/segments", ssz.MarshalUnchecked(&expected), isClosed)
+	for _, suffix := range []string{"", "/manifest", "/parts/0"} {
+		h.expectError(h.node.get(path+suffix), http.StatusConflict, "multiple_segments")
+	}
+	header := must(h.node.GetHeader(h.ctx, sdk.AtSlot(slot)))(h)
+	expectEqual(h, "root and finalized of a slot's header", []any{header.Root, header.Finalized}, []any{last.Block.Root(), isClosed})
+}
+
+// expectFinalizedSegments reads the feed one item at a time. segments are all the blocks with transfers.
+func (h *harness) expectFinalizedSegments(segments []consensus.Snapshot) {
+	var expected, actual []sdk.FeedItem
+	for _, segment := range segments {
+		block := segment.Block
+		h.expectBlock(sdk.AtPosition(block.Header.Position), segment, true)
+		item := sdk.NewFeedItem(block.Body.Transfers[0].Transfer, block.Header, 0, block.Body.Results[0])
+		item.ChainID = sdk.NewChainID(h.GenesisRoot)
+		expected = append(expected, item)
+		expectEqual(h, "status of a segment's transfer", h.getStatuses(block.Body.Transfers)[0], item.TransferStatus)
+	}
+	for page := (sdk.FeedPage{}); !page.IsComplete && len(actual) <= len(expected); {
+		page = must(h.node.GetFeedPage(h.ctx, 1, page.NextCursor, 1))(h)
+		actual = append(actual, page.Items...)
+	}
+	expectEqual(h, "the feed", actual, expected)
+}
+
+func checkSegmentHistory(h *harness) {
+	h.startReadyNodeOn(networkOptions{clockSlot: 20, segmentIntervalMs: shortSegmentIntervalMs})
+	first, second := h.extendWithSegments(4), h.extendWithSegments(5)
+	h.finalizeHead()
+	for range 2 {
+		h.expectSlotSegments(first, true)
+		h.expectSlotSegments(second, true)
+		h.expectFinalizedSegments(slices.Concat(first, second))
+		h.expectError(h.node.get(fmt.Sprint("/puddlewick/v1/blocks/", types.NewSegmentPosition(4, 1, 1))), http.StatusNotFound, sdk.ErrNotFound)
+		h.expectCorrectResponses(h.connectPeer(), newBlocksAfterRequest(64, first[1].Block.Root()), newAncestorsRequest(7, second[3].Block.Root()))
+		h.restartAfterCrash()
+	}
+}
+
+// checkOpenSlot finalizes a slot's last segment by its own block proof, which does not exclude a further one.
+func checkOpenSlot(h *harness) {
+	h.startReadyNodeOn(networkOptions{clockSlot: 20, segmentIntervalMs: shortSegmentIntervalMs})
+	segments := h.extendWithSegments(4)
+	h.setChain(h.chain.FinalizeHead())
+	h.waitUntilSynced()
+	h.expectSlotSegments(segments, false)
+	h.expectFinalizedSegments(segments)
+	cursor := must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 100))(h).NextCursor
+
+	body := types.BlockBody{Transfers: h.buildTransfers(1, 1)}
+	h.setChain(h.chain.ExtendAt(types.NewSegmentPosition(4, 3, 1), body).FinalizeHead())
+	h.waitUntilSynced()
+	expectEqual(h, "count of items after the open slot's cursor", len(must(h.node.GetFeedPage(h.ctx, 1, cursor, 100))(h).Items), 1)
+}
+
+// checkJoinWithSegments has segments in the slots on both sides of each epoch's start.
+func checkJoinWithSegments(h *harness) {
+	const headSlot = 28
+	h.createNetwork(networkOptions{clockSlot: headSlot, segmentIntervalMs: shortSegmentIntervalMs})
+	var segments []consensus.Snapshot
+	for slot := uint64(1); slot < headSlot-2; slot++ {
+		segments = append(segments, h.extendWithSegments(slot)...)
+	}
+	h.extendUntilFinalized()
+	h.isPlaying = true
+	firstSlot := newSlotLimit(2 * slotsPerEpoch)
+	h.joinThrough(withholdBlocks(firstSlot))
+	h.expectJoined()
+	h.require(countRequests(h.peer, testpeer.RequestAnchor) > 0, "SYNC-JUMP-1: the node requested no anchor")
+	firstSlot.Store(0)
+	h.restartAfterCrash()
+	h.waitUntil("the node backfills every segment", func() bool { return must(h.node.GetSyncStatus(h.ctx))(h).EarliestSlot <= 1 })
+	h.expectFinalizedSegments(segments)
+	h.expectCheckpoints(0)
+}
+
+// startStreamingNode starts a node in slot 4, which lasts for the whole case, with that slot's initial segment as its head.
+func (h *harness) startStreamingNode() (initial consensus.Snapshot) {
+	h.startReadyNodeOn(networkOptions{clockSlot: 4, slotDuration: longSlotDuration})
+	initial = h.extendAt(4)
+	h.waitUntilSynced()
+	return initial
+}
+
+func checkSegmentRequest(h *harness) {
+	initial := h.startStreamingNode()
+	signer, position := h.attachSigner(initial.Block.Header.Proposer), initial.Block.Header.Position.GetSuccessor()
+	waitForFrame(h, "SegmentStatus has the limit", signer, func(s *direct.SegmentStatus) bool { return s.SegmentLimit == uint64(h.getSegmentLimit()) })
+	h.sendCertificate(h.dialLink(1), h.CertifyAll(initial))
+	h.waitForCertified("for the initial segment", signer, initial)
+
+	request := direct.SegmentRequest{Position: position, ParentRoot: initial.Block.Root(), TimeoutMs: uint64(longSlotDuration.Milliseconds())}
+	expectEmptyAnswer := func(description string, requester *directClient, edit func(*direct.SegmentRequest)) {
+		edited := request
+		edit(&edited)
+		response := exchangeFrames[*direct.BuildResponse](h, requester, &edited)
+		expectEqual(h, "slot and proposal count "+description, []uint64{response.Slot, uint64(len(response.Proposals))}, []uint64{edited.Position.Encode(), 0})
+	}
+	expectEmptyAnswer("after the timeout without a transfer", signer, func(r *direct.SegmentRequest) { r.TimeoutMs = 200 })
+	expectEmptyAnswer("on an unknown parent", signer, func(r *direct.SegmentRequest) { r.ParentRoot[0] ^= 1 })
+	expectEmptyAnswer("for a number that skips one", signer, func(r *direct.SegmentRequest) { r.Position = position.GetSuccessor() })
+	expectEmptyAnswer("for another group", h.attachSigner(initial.Block.Header.Proposer^1), func(*direct.SegmentRequest) {})
+
+	const wait = 500 * time.Millisecond
+	request.WaitMs = uint64(wait.Milliseconds())
+	h.sendFrame(signer, &request)
+	h.waitSlots(1)
+	transfers, submissionTime := h.buildTransfers(1, 2), time.Now()
+	h.expectSubmission("during the request", transfers, "pending", "pending")
+	proposal := waitForFrame(h, "the node builds once it has a transfer", signer, func(r *direct.BuildResponse) bool { return len(r.Proposals) > 0 }).Proposals[0]
+	h.expect(time.Since(submissionTime) >= wait, "the node built %s after the submission, expected at least wait_ms=%d", time.Since(submissionTime), request.WaitMs)
+	block := proposal.Manifest.JoinParts(proposal.Parts)
+	expectEqual(h, "position and transfers of the segment", []any{block.Header.Position, block.Body.Transfers}, []any{position, transfers})
+	block.Signature = h.SignHeader(initial.State, block.Header).Signature
+	_, err := transition.ApplyBlock(h.Chain, initial, block)
+	h.requireNoError(err, "the executable spec applies the built segment")
+}
+
+func checkPushedSegment(h *harness) {
+	initial := h.startStreamingNode()
+	push := func(link *directClient, block *types.SignedBlock) {
+		h.requireNoError(link.SendFrame(testpeer.NewFrame(kindPushedBlock, block).Encode()), "push a segment")
+	}
+	h.chain = h.chain.ExtendAt(initial.Block.Header.Position.GetSuccessor(), types.BlockBody{Transfers: h.buildTransfers(1, 1)})
+	forged, forger := *h.chain.GetHead().Block, h.dialLink(2)
+	forged.Signature = initial.Block.Signature
+	push(forger, &forged)
+	h.waitForDirectGoodbye("a pushed segment with another's signature", forger, types.ReasonProtocolViolation)
+	push(h.dialLink(1), h.chain.GetHead().Block)
+	h.waitUntilSynced() // No server announces this chain.
+}
+
+// checkRepeatedPayment has two accounts of one member pay one reference in two segments of a slot.
+func checkRepeatedPayment(h *harness) {
+	h.startReadyNode(10)
+	var transfers []types.SignedTransfer
+	for number, sender := range []uint64{1, 5} {
+		transfer := builder.NewTransfer(sender, 2, 7)
+		transfer.Reference, transfer.Writer, transfer.CheckedHeight = [16]byte{1}, uint32(sender), 3
+		transfers = append(transfers, h.ChainTransfers(h.getState(), transfer)...)
+		h.chain = h.chain.ExtendAt(types.NewSegmentPosition(4, 0, uint64(number)+1), types.BlockBody{Transfers: transfers[number:]})
+	}
+	h.finalizeHead()
+	h.expectStatuses("of a payment and its repetition", transfers, "settled", "ignored/duplicate")
+	expectEqual(h, "the recipient's balance", must(h.node.GetAccount(h.ctx, 2))(h).Balance, initialBalance+7)
+	expectEqual(h, "count of the recipient's feed items", len(must(h.node.GetFeedPage(h.ctx, 2, sdk.Cursor{}, 10))(h).Items), 1)
+}
