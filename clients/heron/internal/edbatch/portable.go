@@ -1,4 +1,4 @@
-//go:build !(goexperiment.simd && amd64 && !go1.28)
+//go:build !(goexperiment.simd && amd64 && !go1.27)
 
 package edbatch
 
@@ -10,7 +10,7 @@ import (
 // Building with GOEXPERIMENT=simd replaces this file with vector.go, which verifies about twice
 // as fast on processors with AVX-512 (journal/heron-ed25519.md). It is off in a plain
 // `go build` only because Go offers simd/archsimd as an experiment; turn it on for every release.
-// That API is unstable, so Go 1.28 and later use this file until vector.go has been checked there.
+// That API is unstable, so Go 1.27 and later use this file until vector.go has been checked there.
 
 func raise(values []field.Element) { raisePortable(values) }
 

@@ -1,124 +1,23 @@
-//go:build goexperiment.simd && amd64 && !go1.28
+//go:build goexperiment.simd && amd64 && !go1.27
 
 package edbatch
 
 import (
 	"simd/archsimd"
 	"slices"
-	"sync"
-	"unsafe"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 )
 
-//go:generate go run generate.go
+// minVectorTerms is where the vector method overtakes the library's Straus method.
+const minVectorTerms = 8
 
-const (
-	laneCount = 8
-	// minVectorTerms is where the vector method overtakes the library's Straus method.
-	minVectorTerms = 8
-)
+// bucket is one lane of a vectorPoint in three cache lines. Each double is the sum of two adjacent limbs.
+type bucket [3][laneCount]float64
 
-// vector is eight field elements in ten limbs of alternately 26 and 25 bits. multiply and square
-// return limbs of that size ("size 1"), and accept operands whose sizes multiply to at most 16.
-// A limb sum then stays below 16 * 125 * 2^52 < 2^63, and the last carry adds less than 2^18 to
-// limb 1. Their output must not be an operand.
-type vector [10]archsimd.Uint64x8
-
-// limbConstants has each value in all lanes. The arrays are for even and for odd limbs.
-type limbConstants struct {
-	nineteen            archsimd.Uint64x8
-	limbBits, limbMasks [2]archsimd.Uint64x8
-}
-
-// vectorConstants is built without a vector instruction, since that happens on every processor.
-var vectorConstants = func() *limbConstants {
-	rows := new([5][laneCount]uint64)
-	for index, value := range [...]uint64{19, 26, 25, 1<<26 - 1, 1<<25 - 1} {
-		rows[index] = [laneCount]uint64(slices.Repeat([]uint64{value}, laneCount))
-	}
-	return (*limbConstants)(unsafe.Pointer(rows))
-}()
-
-// words is the memory of a field.Element: five limbs of 51 bits, each two limbs of a vector. The
-// library keeps this layout private; TestVectorArithmetic fails if it changes.
-type words = [5]uint64
-
-var _ = [1]struct{}{}[unsafe.Sizeof(field.Element{})-unsafe.Sizeof(words{})]
-
-func asWords(element *field.Element) *words { return (*words)(unsafe.Pointer(element)) }
-
-// load sets the first len(elements) lanes, and the others to zero.
-func (v *vector) load(elements []field.Element) {
-	for index := range len(words{}) {
-		var lanes [laneCount]uint64
-		for lane := range min(len(elements), laneCount) {
-			lanes[lane] = asWords(&elements[lane])[index]
-		}
-		v.setWord(index, loadLanes(&lanes))
-	}
-}
-
-func (v *vector) store(elements []field.Element) {
-	for index := range len(words{}) {
-		var lanes [laneCount]uint64
-		storeLanes(v.getWord(index), &lanes)
-		for lane := range min(len(elements), laneCount) {
-			asWords(&elements[lane])[index] = lanes[lane]
-		}
-	}
-}
-
-func (v *vector) setWord(index int, word archsimd.Uint64x8) {
-	v[2*index], v[2*index+1] = word.And(archsimd.BroadcastUint64x8(1<<26-1)), word.ShiftAllRight(26)
-}
-
-func (v *vector) getWord(index int) archsimd.Uint64x8 {
-	return v[2*index].Add(v[2*index+1].ShiftAllLeft(26))
-}
-
-// powerRegisters holds the registers of powerChain and two temporaries, for two interleaved chains.
-type powerRegisters [5][2]vector
-
-// powerRegisterPool keeps the registers off the stack, where a vector would cross two cache lines.
-var powerRegisterPool = sync.Pool{New: func() any { return new(powerRegisters) }}
-
-// raise raises at most 16 values to the power (p-5)/8, in two interleaved chains.
-func raise(values []field.Element) {
-	if len(values) < 2 || !archsimd.X86.AVX512() {
-		raisePortable(values)
-		return
-	}
-	registers := powerRegisterPool.Get().(*powerRegisters)
-	defer powerRegisterPool.Put(registers)
-	defer archsimd.ClearAVXUpperBits()
-	low, high := values[:min(len(values), laneCount)], values[min(len(values), laneCount):]
-	registers[0][0].load(low)
-	registers[0][1].load(high)
-	for _, step := range powerChain {
-		input, output, spare := &registers[step.input], &registers[3], &registers[4]
-		for range step.squaringCount {
-			output[0].square(&input[0])
-			if len(high) > 0 {
-				output[1].square(&input[1])
-			}
-			input, output, spare = output, spare, output
-		}
-		for half := range output {
-			output[half].multiply(&input[half], &registers[step.factor][half])
-		}
-		registers[step.output] = *output
-	}
-	registers[1][0].store(low)
-	registers[1][1].store(high)
-}
-
-// bucket is a point padded to three cache lines.
-type bucket struct {
-	extendedPoint
-	_ [4]uint64
-}
+// identityBucket has y = z = 1.
+var identityBucket = bucket{{limbCount / 2: 1}, {limbCount - laneCount: 1}}
 
 // vectorPoint is eight extendedPoints.
 type vectorPoint struct{ x, y, z, t vector }
@@ -128,6 +27,9 @@ type vectorScratch struct {
 	a, b, c, d, e, f, g, h vector
 	twoD                   vector
 	bucket, running, sum   vectorPoint
+	// yMinusX, yPlusX and xy2d hold the points of eight terms, one in each lane.
+	yMinusX, yPlusX, xy2d vector
+	affineWords           [3]wordLanes
 }
 
 // multiplier is a shard's working memory for sumTerms.
@@ -139,9 +41,22 @@ type multiplier struct {
 	windowSums [128]extendedPoint
 }
 
-// addAffine adds q to every lane of p, or subtracts it where signs has all bits set.
-func (s *vectorScratch) addAffine(p *vectorPoint, q *affinePoint, signs *[laneCount]uint64) {
-	s.broadcastSigned(q, signs)
+// loadAffine converts the points of up to eight terms.
+func (s *vectorScratch) loadAffine(terms []term) {
+	for lane := range terms {
+		point := terms[lane].point
+		s.affineWords[0].set(lane, &point.yMinusX)
+		s.affineWords[1].set(lane, &point.yPlusX)
+		s.affineWords[2].set(lane, &point.xy2d)
+	}
+	s.yMinusX.loadWords(&s.affineWords[0])
+	s.yPlusX.loadWords(&s.affineWords[1])
+	s.xy2d.loadWords(&s.affineWords[2])
+}
+
+// addAffine adds to each lane of p the loaded point that selectors names. A selector from laneCount on subtracts it.
+func (s *vectorScratch) addAffine(p *vectorPoint, selectors *[laneCount]uint64) {
+	s.selectSigned(selectors)
 	addAndSubtract(&s.h, &s.d, &p.y, &p.x)
 	s.a.multiply(&s.d, &s.e)
 	s.b.multiply(&s.h, &s.f)
@@ -154,7 +69,7 @@ func (s *vectorScratch) add(p, q *vectorPoint) {
 	addAndSubtract(&s.h, &s.d, &p.y, &p.x)
 	addAndSubtract(&s.f, &s.e, &q.y, &q.x)
 	s.g.multiply(&p.t, &q.t)
-	s.a.multiply(&s.d, &s.e) // Sizes 3 and 3.
+	s.a.multiply(&s.d, &s.e)
 	s.b.multiply(&s.h, &s.f)
 	s.d.multiply(&p.z, &q.z)
 	s.c.multiply(&s.g, &s.twoD)
@@ -162,7 +77,7 @@ func (s *vectorScratch) add(p, q *vectorPoint) {
 	s.completeAddition(p)
 }
 
-// completeAddition is extendedPoint.completeAddition. The sizes are e 3, f 4, g 3 and h 2.
+// completeAddition is extendedPoint.completeAddition. The sizes are 2 for e and h, and 3 for f and g.
 func (s *vectorScratch) completeAddition(p *vectorPoint) {
 	addAndSubtract(&s.h, &s.e, &s.b, &s.a)
 	addAndSubtract(&s.g, &s.f, &s.d, &s.c)
@@ -193,9 +108,9 @@ func (s *multiplier) sumTerms(allTerms []term, shortCount int) *edwards25519.Poi
 	}
 	if s.scratch == nil {
 		s.scratch = new(vectorScratch)
+		s.scratch.twoD.load(slices.Repeat([]field.Element{*curveTwoD}, laneCount))
 	}
-	scratch, windowBits := s.scratch, chooseVectorWindowBits(shortCount, len(allTerms)-shortCount)
-	scratch.twoD.broadcast(asWords(curveTwoD))
+	windowBits := chooseVectorWindowBits(shortCount, len(allTerms)-shortCount)
 	bucketCount := laneCount * (1<<(windowBits-1) + 1)
 	s.buckets = slices.Grow(s.buckets[:0], bucketCount)[:bucketCount]
 	windowSums := s.windowSums[:laneCount*countGroups(253, windowBits)]
@@ -204,50 +119,62 @@ func (s *multiplier) sumTerms(allTerms []term, shortCount int) *edwards25519.Poi
 		if offset >= shortScalarBits {
 			terms = terms[shortCount:]
 		}
+		archsimd.ClearAVXUpperBits()
 		for i := range s.buckets {
-			s.buckets[i].setIdentity()
+			s.buckets[i] = identityBucket
 		}
-		var targets [laneCount]*bucket
-		var signs [laneCount]uint64
-		for i := range terms {
-			bits := terms[i].getBits(offset)
-			for lane := range targets {
-				digit := terms[i].takeDigit(bits, windowBits)
-				sign := digit >> 63 // A branch on the sign would be mispredicted half of the time.
-				targets[lane], signs[lane] = &s.buckets[(digit^sign-sign)*laneCount+lane], uint64(sign)
-				bits >>= windowBits
-			}
-			scratch.bucket.gather(&targets)
-			scratch.addAffine(&scratch.bucket, terms[i].point, &signs)
-			scratch.bucket.scatter(&targets)
+		for start := 0; start < len(terms); start += laneCount {
+			s.addToBuckets(terms[start:min(start+laneCount, len(terms))], offset, windowBits)
 		}
-		scratch.sumBuckets(windowSums[firstWindow:], s.buckets)
+		s.scratch.sumBuckets(windowSums[firstWindow:], s.buckets)
 	}
-	archsimd.ClearAVXUpperBits()
 	return combineWindows(windowSums, windowBits)
 }
 
-func getLanes(points []bucket) (lanes [laneCount]*bucket) {
-	for lane := range lanes {
-		lanes[lane] = &points[lane]
+// addToBuckets adds up to eight terms to the buckets of their eight digits from offset on.
+func (s *multiplier) addToBuckets(terms []term, offset, windowBits uint) {
+	var targets [laneCount]*bucket
+	var selectors [laneCount]uint64
+	scratch := s.scratch
+	scratch.loadAffine(terms)
+	for i := range terms {
+		bits := terms[i].getBits(offset)
+		for lane := range targets {
+			digit := terms[i].takeDigit(bits, windowBits)
+			sign := digit >> 63 // A branch on the sign would be mispredicted half of the time.
+			targets[lane], selectors[lane] = &s.buckets[(digit^sign-sign)*laneCount+lane], uint64(i+sign&laneCount)
+			bits >>= windowBits
+		}
+		scratch.bucket.gather(&targets)
+		scratch.addAffine(&scratch.bucket, &selectors)
+		scratch.bucket.scatter(&targets)
 	}
-	return lanes
 }
 
-// sumBuckets sets sums[lane] to the sum of digit*buckets[digit*laneCount+lane].
+func (p *vectorPoint) gatherAdjacent(buckets []bucket) {
+	var lanes [laneCount]*bucket
+	for lane := range lanes {
+		lanes[lane] = &buckets[lane]
+	}
+	p.gather(&lanes)
+}
+
+// sumBuckets sets sums[lane] to the sum of digit*buckets[digit*laneCount+lane], and leaves the vector registers clean.
 func (s *vectorScratch) sumBuckets(sums []extendedPoint, buckets []bucket) {
-	lanes := getLanes(buckets[len(buckets)-laneCount:])
-	s.running.gather(&lanes)
-	s.sum = s.running
+	s.running.gatherAdjacent(buckets[len(buckets)-laneCount:])
+	s.sum.gatherAdjacent(buckets[len(buckets)-laneCount:])
 	for start := len(buckets) - 2*laneCount; start > 0; start -= laneCount {
-		lanes = getLanes(buckets[start:])
-		s.bucket.gather(&lanes)
+		s.bucket.gatherAdjacent(buckets[start:])
 		s.add(&s.running, &s.bucket)
 		s.add(&s.sum, &s.running)
 	}
-	lanes = getLanes(buckets)
-	s.sum.scatter(&lanes)
-	for lane, sum := range lanes {
-		sums[lane] = sum.extendedPoint
+	var x, y, z, t [laneCount]field.Element
+	s.sum.x.store(x[:])
+	s.sum.y.store(y[:])
+	s.sum.z.store(z[:])
+	s.sum.t.store(t[:])
+	archsimd.ClearAVXUpperBits()
+	for lane := range laneCount {
+		sums[lane] = extendedPoint{x[lane], y[lane], z[lane], t[lane]}
 	}
 }

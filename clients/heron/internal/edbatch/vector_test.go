@@ -1,8 +1,9 @@
-//go:build goexperiment.simd && amd64 && !go1.28
+//go:build goexperiment.simd && amd64 && !go1.27
 
 package edbatch
 
 import (
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"simd/archsimd"
@@ -27,9 +28,16 @@ func TestVectorArithmetic(t *testing.T) {
 			}
 			decodeY(&inputs[i%2][i/2], &encoding)
 		}
+		for lane := 0; lane < laneCount; lane += 3 { // The library's words can have 52 bits.
+			for index := range asWords(&inputs[0][lane]) {
+				asWords(&inputs[0][lane])[index] += uint64(random.IntN(2)) << wordBits
+			}
+		}
 		var a, b, sum, difference, product, square vector
 		a.load(inputs[0][:])
 		b.load(inputs[1][:])
+		checkSize1(t, &a)
+		checkSize1(t, &b)
 		a.double(&a)
 		addAndSubtract(&sum, &difference, &a, &b)
 		product.multiply(&sum, &difference)
@@ -49,44 +57,78 @@ func TestVectorArithmetic(t *testing.T) {
 	}
 }
 
+// getLimit returns the largest magnitude of size 1, in the limb's own unit. The last carries leave a small excess.
+func getLimit(index int) int64 { return 1<<(limbOffsets[index+1]-limbOffsets[index]-1) + 1<<15 }
+
+// getLimb returns a limb in its own unit, of which it must be a multiple.
+func (v *vector) getLimb(t *testing.T, index, lane int) int64 {
+	var lanes [laneCount]float64
+	v[index].Store(&lanes)
+	limb := math.Ldexp(lanes[lane], -limbOffsets[index])
+	if limb != math.Trunc(limb) {
+		t.Fatalf("limb %d is %g of its unit, expected an integer", index, limb)
+	}
+	return int64(limb)
+}
+
+func checkSize1(t *testing.T, v *vector) {
+	for index := range v {
+		for lane := range laneCount {
+			if limb := v.getLimb(t, index, lane); max(limb, -limb) > getLimit(index) {
+				t.Fatalf("limb %d is %d, expected a magnitude of at most %d", index, limb, getLimit(index))
+			}
+		}
+	}
+}
+
 // toInteger returns the first lane modulo p.
-func (v *vector) toInteger(p *big.Int) *big.Int {
+func (v *vector) toInteger(t *testing.T, p *big.Int) *big.Int {
 	value := new(big.Int)
-	for index := len(v) - 1; index >= 0; index-- {
-		var lanes [laneCount]uint64
-		storeLanes(v[index], &lanes)
-		value.Lsh(value, uint(26-index%2)).Add(value, new(big.Int).SetUint64(lanes[0]))
+	for index := range v {
+		value.Add(value, new(big.Int).Lsh(big.NewInt(v.getLimb(t, index, 0)), uint(limbOffsets[index])))
 	}
 	return value.Mod(value, p)
 }
 
-// Each limb of the operands is 0 or slightly above size 4, in every combination.
-func TestProductsOfTheLargestLimbsNeitherOverflowNorExceedSize1(t *testing.T) {
+// This bounds each limb's sum of magnitudes, and so each partial sum, for operands of size 3 and any carry.
+func TestNoSumOfProductsIsRounded(t *testing.T) {
+	const maxCarry = 19 << 33
+	for k := range limbCount {
+		sum := int64(maxCarry)
+		for i := range limbCount {
+			j := (k - i + limbCount) % limbCount
+			product, shift := 9*getLimit(i)*getLimit(j), limbOffsets[i]+limbOffsets[j]-limbOffsets[k]
+			if i > k {
+				product, shift = 19*product, shift-255
+			}
+			sum += product << shift // A negative shift, which means a product below the limb's unit, panics.
+		}
+		if sum >= 1<<53 {
+			t.Errorf("limb %d can reach 2^%.2f of its unit, expected below 2^53", k, math.Log2(float64(sum)))
+		}
+	}
+}
+
+// Each limb of the operands has size 3, with every combination of signs.
+func TestProductsOfTheLargestLimbsAreExactAndHaveSize1(t *testing.T) {
 	if !archsimd.X86.AVX512() {
 		t.Skip("the processor lacks AVX-512")
 	}
-	getLimit := func(index int) uint64 { return 1<<(26-index%2) + 1<<18 }
 	p := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
-	for pattern := range uint64(1 << len(vector{})) {
+	for pattern := range int64(1 << limbCount) {
 		var a, largest, product, square vector
 		for index := range a {
-			largest[index] = archsimd.BroadcastUint64x8(4 * getLimit(index))
-			a[index] = archsimd.BroadcastUint64x8(4 * getLimit(index) * (pattern >> index & 1))
+			limb := math.Ldexp(float64(3*getLimit(index)-1), limbOffsets[index])
+			largest[index], a[index] = archsimd.BroadcastFloat64x8(limb), archsimd.BroadcastFloat64x8(limb*float64(1-2*(pattern>>index&1)))
 		}
 		product.multiply(&a, &largest)
 		square.square(&a)
 		for result, factor := range map[*vector]*vector{&product: &largest, &square: &a} {
-			expected := new(big.Int).Mul(a.toInteger(p), factor.toInteger(p))
-			if actual := result.toInteger(p); actual.Cmp(expected.Mod(expected, p)) != 0 {
-				t.Fatalf("pattern=%010b: product=%x, expected %x", pattern, actual, expected)
+			expected := new(big.Int).Mul(a.toInteger(t, p), factor.toInteger(t, p))
+			if actual := result.toInteger(t, p); actual.Cmp(expected.Mod(expected, p)) != 0 {
+				t.Fatalf("pattern=%012b: product=%x, expected %x", pattern, actual, expected)
 			}
-			for index := range result {
-				var lanes [laneCount]uint64
-				storeLanes(result[index], &lanes)
-				if lanes[0] > getLimit(index) {
-					t.Fatalf("pattern=%010b: limb %d is %d, expected at most %d", pattern, index, lanes[0], getLimit(index))
-				}
-			}
+			checkSize1(t, result)
 		}
 	}
 }
