@@ -270,7 +270,7 @@ func (r *endpointRun) timeSubscribers(ctx context.Context, subscriberCount int) 
 			return 0, err
 		}
 		delay := time.Since(r.network.getSlotStart(events[0].Slot))
-		header, err := r.client.GetHeader(ctx, sdk.AtSlot(events[0].Slot))
+		header, err := r.client.GetHeader(ctx, sdk.AtPosition(events[0].Position))
 		if err == nil && slices.ContainsFunc(events, func(event sdk.Event) bool { return event.Block != header.Root }) {
 			err = fmt.Errorf("a head event at slot=%d names another block, expected %s", events[0].Slot, header.Root)
 		}

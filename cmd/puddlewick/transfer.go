@@ -126,6 +126,8 @@ func checkNotRejected(status sdk.TransferStatus) error {
 		return exitError{exitRejected, err}
 	case status.Status == outbox.StatusUnverified:
 		return exitError{exitUnverified, err}
+	case status.Status == sdk.StatusIgnored:
+		return fmt.Errorf("the transfer is %s, which is no result of its payment; look that up by its UETR", describeStatus(status))
 	}
 	return err
 }

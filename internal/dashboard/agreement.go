@@ -26,23 +26,23 @@ func (o *observation) compareFinalizedBlocks() map[string]agreement {
 		if !node.hasFinalized() {
 			continue
 		}
-		root, expected := node.Finalized.Root, finalized.blocksBySlot[node.FinalizedSlot]
+		root, position := node.Finalized.Root, node.Finalized.Header.Position
 		hasOtherRoot := func(other nodeState) bool {
-			return other.hasFinalized() && other.FinalizedSlot == node.FinalizedSlot && other.Finalized.Root != root
+			return other.hasFinalized() && other.Finalized.Header.Position == position && other.Finalized.Root != root
 		}
 		switch {
-		case root == o.finalized.Finalized.Root || expected != nil && expected.root == root:
+		case root == o.finalized.Finalized.Root || finalized.roots[root]:
 			agreements[node.Name] = agreementMatch
 		case o.ancestry[root] != agreementUnknown:
 			agreements[node.Name] = o.ancestry[root]
-		case node.FinalizedSlot >= finalized.firstKnownSlot || slices.ContainsFunc(o.nodes, hasOtherRoot):
+		case !position.IsBefore(finalized.firstKnownPosition) || slices.ContainsFunc(o.nodes, hasOtherRoot):
 			agreements[node.Name] = agreementConflict
 		}
 	}
 	return agreements
 }
 
-// fetchAncestry asks an agreeing node for its block at each node's finalized slot that precedes the downloaded chain.
+// fetchAncestry asks an agreeing node for its block at each node's finalized position that precedes the downloaded chain.
 func (o *observation) fetchAncestry(ctx context.Context) map[types.Root]agreement {
 	if o.finalized == nil {
 		return nil
@@ -55,16 +55,17 @@ func (o *observation) fetchAncestry(ctx context.Context) map[types.Root]agreemen
 	source := slices.MinFunc(matchingNodes, compareHistory)
 	ancestry := map[types.Root]agreement{}
 	for _, node := range o.nodes {
-		root, slot := node.Finalized.Root, node.FinalizedSlot
+		root, position := node.Finalized.Root, node.Finalized.Header.Position
 		_, isFetched := ancestry[root]
-		if isFetched || !node.hasFinalized() || slot >= finalized.firstKnownSlot || slot < source.EarliestSlot || slot >= source.FinalizedSlot {
+		isAtSource := position.GetSlot() >= source.EarliestSlot && position.IsBefore(source.Finalized.Header.Position)
+		if isFetched || !node.hasFinalized() || !position.IsBefore(finalized.firstKnownPosition) || !isAtSource {
 			continue
 		}
-		header, err := source.Client.GetHeader(ctx, sdk.AtSlot(slot))
+		header, err := source.Client.GetHeader(ctx, sdk.AtPosition(position))
 		switch {
 		case err == nil && header.Root == root:
 			ancestry[root] = agreementMatch
-		case err == nil || errors.Is(err, sdk.ErrNotFound): // The slot has another block or none (API-ID-1).
+		case err == nil || errors.Is(err, sdk.ErrNotFound): // The position has another block or none (API-ID-1).
 			ancestry[root] = agreementConflict
 		default:
 			ancestry[root] = agreementUnknown

@@ -133,7 +133,7 @@ func (o *observation) selectTips(rotation int) {
 	o.head, o.finalized = nil, nil
 	for offset := range o.nodes {
 		node := &o.nodes[(rotation+offset)%len(o.nodes)]
-		if node.hasFinalized() && (o.finalized == nil || node.FinalizedSlot > o.finalized.FinalizedSlot) {
+		if node.hasFinalized() && (o.finalized == nil || node.Finalized.Header.Position.IsAfter(o.finalized.Finalized.Header.Position)) {
 			o.finalized = node
 		}
 	}

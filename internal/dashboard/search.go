@@ -67,11 +67,11 @@ func (s searcher) search(query string) []card {
 	case query == string(sdk.Head) || query == string(sdk.Finalized):
 		return []card{s.findBlock(sdk.ID(query))}
 	case isNumber && kind == "":
-		return []card{s.findAccount(number), s.findBlock(sdk.AtSlot(number))}
+		return []card{s.findAccount(number), s.findSlot(number)}
 	case isNumber && kind == "account":
 		return []card{s.findAccount(number)}
 	case isNumber:
-		return []card{s.findBlock(sdk.AtSlot(number))}
+		return []card{s.findSlot(number)}
 	}
 	return []card{{Title: "No result", Notice: "Search for “account 7”, “slot 1,024”, a UETR, a whole block root (64 hex digits) or a whole transfer id (96 hex digits)."}}
 }

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,7 +10,10 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-const transfersPerPage = 100
+const (
+	transfersPerPage = 100
+	noBlockNotice    = "The chain has no such block."
+)
 
 // transferPage is one page of a block's transfers. Number counts from 1.
 type transferPage struct {
@@ -56,16 +60,48 @@ func (s searcher) findBlockByRoot(root types.Root) card {
 }
 
 func (s searcher) findBlock(id sdk.ID) card {
-	return s.queryNodes("Block "+string(id), "The chain has no such block.", func(ctx context.Context, client *sdk.Client) (card, error) {
-		signed, isFinalized, err := client.GetBlock(ctx, id)
-		if err != nil {
-			return card{}, err
-		}
-		return card{
-			Title: fmt.Sprintf("Block at slot %d", signed.Header.Position.GetSlot()), Fields: s.describeBlock(signed, isFinalized),
-			Transfers: s.selectTransferPage(signed, isFinalized), canChange: !isFinalized,
-		}, nil
+	return s.queryNodes("Block "+string(id), noBlockNotice, func(ctx context.Context, client *sdk.Client) (card, error) {
+		return s.fetchBlockCard(ctx, client, id)
 	})
+}
+
+// findSlot shows the slot's block, or links to its segments if it has several.
+func (s searcher) findSlot(slot uint64) card {
+	return s.queryNodes(fmt.Sprint("Block ", slot), noBlockNotice, func(ctx context.Context, client *sdk.Client) (card, error) {
+		result, err := s.fetchBlockCard(ctx, client, sdk.AtSlot(slot))
+		if errors.Is(err, sdk.ErrMultipleSegments) {
+			return s.fetchSegmentsCard(ctx, client, slot)
+		}
+		return result, err
+	})
+}
+
+func (s searcher) fetchBlockCard(ctx context.Context, client *sdk.Client, id sdk.ID) (card, error) {
+	signed, isFinalized, err := client.GetBlock(ctx, id)
+	if err != nil {
+		return card{}, err
+	}
+	return card{
+		Title: fmt.Sprintf("Block at slot %d", signed.Header.Position.GetSlot()), Fields: s.describeBlock(signed, isFinalized),
+		Transfers: s.selectTransferPage(signed, isFinalized), canChange: !isFinalized,
+	}, nil
+}
+
+func (s searcher) fetchSegmentsCard(ctx context.Context, client *sdk.Client, slot uint64) (card, error) {
+	segments, isClosed, err := client.GetSegments(ctx, slot)
+	if err != nil {
+		return card{}, err
+	}
+	status := "not closed; segments may be added or reverted"
+	if isClosed {
+		status = "finalized"
+	}
+	fields := []field{{Name: "Status", Value: status}, {Name: "Time", Value: formatSlotTime(s.config, slot)}}
+	for index, segment := range segments {
+		content := fmt.Sprintf("%s, group %d", formatQuantity(len(segment.Body.Transfers), "transfer"), segment.Header.Proposer)
+		fields = append(fields, field{Name: fmt.Sprint("Segment ", index+1), Value: content, Query: segment.Root().String()})
+	}
+	return card{Title: fmt.Sprintf("Block at slot %d", slot), Fields: fields, canChange: !isClosed}, nil
 }
 
 func (s searcher) describeBlock(signed *types.SignedBlock, isFinalized bool) []field {
@@ -77,7 +113,7 @@ func (s searcher) describeBlock(signed *types.SignedBlock, isFinalized bool) []f
 	if s.core != nil && header.Proposer < uint64(len(s.core.Groups)) {
 		proposer += " of " + formatMember(s.core, s.core.Groups[header.Proposer].Member)
 	}
-	return []field{
+	fields := []field{
 		{Name: "Status", Value: status},
 		{Name: "Time", Value: formatSlotTime(s.config, header.Position.GetSlot())},
 		{Name: "Root", Value: signed.Root().String()},
@@ -88,6 +124,13 @@ func (s searcher) describeBlock(signed *types.SignedBlock, isFinalized bool) []f
 		newSlotField("Justified slot", header.JustifiedPosition.GetSlot()),
 		{Name: "Content", Value: fmt.Sprintf("transfers: %s, operations: %d, evidence: %d", formatCount(len(body.Transfers)), len(body.Operations), len(body.BlockEvidence)+len(body.VoteEvidence))},
 	}
+	if position := header.Position; position.IsSegment() {
+		fields = append(fields, field{
+			Name: "Segment", Value: fmt.Sprintf("number %d of view %d; show the whole slot", position.GetNumber(), position.GetView()),
+			Query: fmt.Sprint("slot ", position.GetSlot()),
+		})
+	}
+	return fields
 }
 
 // selectTransferPage returns nil for a block without transfers.

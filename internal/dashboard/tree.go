@@ -84,27 +84,40 @@ func (t blockTree) addBranch(ctx context.Context, client *sdk.Client, root types
 			}
 			t[root] = &block{BlockHeader: manifest.Block.Header, root: root, source: client, transferCount: int(min(manifest.TransferCount, types.MaxTransfers))}
 		}
-		if t[root].Position.GetSlot() <= firstSlot {
+		if !t[root].Position.IsAfter(types.NewInitialPosition(types.Version3, firstSlot)) {
 			return
 		}
 		root = t[root].ParentRoot
 	}
 }
 
-// branch is a block with its ancestors. It is complete for the slots from firstKnownSlot on.
+// slotBlock is a slot's block on one branch, which has one or more segments.
+type slotBlock struct {
+	first, last                 *block
+	segmentCount, transferCount int
+}
+
+// branch is a block with its ancestors. It has them all from firstKnownPosition on, and the slots from firstKnownSlot on.
 type branch struct {
-	// blocksBySlot has each slot's last segment, and roots has them all.
-	blocksBySlot   map[uint64]*block
-	roots          map[types.Root]bool
-	firstKnownSlot uint64
+	blocksBySlot       map[uint64]*slotBlock
+	roots              map[types.Root]bool
+	firstKnownPosition types.Position
+	firstKnownSlot     uint64
 }
 
 func (t blockTree) getBranch(tip sdk.Header) branch {
-	result := branch{blocksBySlot: map[uint64]*block{}, roots: map[types.Root]bool{}, firstKnownSlot: tip.Header.Position.GetSlot() + 1}
+	result := branch{
+		blocksBySlot: map[uint64]*slotBlock{}, roots: map[types.Root]bool{},
+		firstKnownPosition: tip.Header.Position.GetSuccessor(), firstKnownSlot: tip.Header.Position.GetSlot() + 1,
+	}
 	for known := t[tip.Root]; known != nil; known = t[known.ParentRoot] {
 		slot := known.Position.GetSlot()
-		result.roots[known.root], result.firstKnownSlot = true, slot
-		result.blocksBySlot[slot] = cmp.Or(result.blocksBySlot[slot], known)
+		result.roots[known.root], result.firstKnownPosition, result.firstKnownSlot = true, known.Position, slot
+		whole := cmp.Or(result.blocksBySlot[slot], &slotBlock{last: known})
+		whole.first = known
+		whole.segmentCount++
+		whole.transferCount += known.transferCount
+		result.blocksBySlot[slot] = whole
 	}
 	return result
 }

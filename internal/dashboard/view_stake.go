@@ -85,16 +85,15 @@ func buildStakeView(o *observation, canonical branch) (v stakeView) {
 	return v
 }
 
-// countProposals leaves out an empty slot whose proposer is unknown.
+// countProposals counts a slot without an initial segment as missed, unless its proposer is unknown.
 func countProposals(o *observation, canonical branch, rowsByGroup map[uint64][]*stakeRow) {
 	firstSlot, endSlot := o.getCompleteSlots(canonical)
 	var parent *block
 	for slot := firstSlot; slot < endSlot; slot++ {
 		known := canonical.blocksBySlot[slot]
 		switch {
-		case known != nil:
-			parent = known
-			for _, row := range rowsByGroup[known.Proposer] {
+		case known != nil && known.first.Position.IsInitial():
+			for _, row := range rowsByGroup[known.first.Proposer] {
 				row.AssignedCount++
 				row.ProposedCount++
 			}
@@ -102,6 +101,9 @@ func countProposals(o *observation, canonical branch, rowsByGroup map[uint64][]*
 			for _, row := range rowsByGroup[parent.nextProposers[slot-parent.Position.GetSlot()-1]] {
 				row.AssignedCount++
 			}
+		}
+		if known != nil {
+			parent = known.last
 		}
 	}
 }

@@ -72,12 +72,18 @@ func buildTimeline(o *observation, canonical, finalized branch) (t timeline) {
 			continue
 		}
 		cell := timelineCell{Class: "unfinalized", Root: known.root.String(), X: getX(known.Position.GetSlot()), Y: chainY}
-		switch {
+		content := formatQuantity(known.transferCount, "transfer")
+		switch whole := canonical.blocksBySlot[known.Position.GetSlot()]; {
+		case canonical.contains(known) && known != whole.last:
+			continue // One cell stands for all segments of the slot.
 		case canonical.contains(known):
+			if whole.segmentCount > 1 {
+				content = fmt.Sprintf("%s in %d segments", formatQuantity(whole.transferCount, "transfer"), whole.segmentCount)
+			}
 			if finalized.contains(known) {
 				cell.Class = "finalized"
 			}
-			cell.BarHeight = max(known.transferCount*maxBarHeight/max(t.MaxTransfers, 1), min(known.transferCount, 1))
+			cell.BarHeight = max(whole.transferCount*maxBarHeight/max(t.MaxTransfers, 1), min(whole.transferCount, 1))
 			cell.BarY = chainY - 6 - cell.BarHeight
 		case o.head == nil || known.Position.GetSlot() < canonical.firstKnownSlot:
 			continue // The head's chain is not known at this slot.
@@ -89,7 +95,7 @@ func buildTimeline(o *observation, canonical, finalized branch) (t timeline) {
 			}
 			t.ForkBlockCount++
 		}
-		cell.Title = fmt.Sprintf("Slot %d: %s, %s, %s, group %d", known.Position.GetSlot(), cell.Class, abbreviateRoot(known.root), formatQuantity(known.transferCount, "transfer"), known.Proposer)
+		cell.Title = fmt.Sprintf("Slot %d: %s, %s, %s, group %d", known.Position.GetSlot(), cell.Class, abbreviateRoot(known.root), content, known.Proposer)
 		t.Cells = append(t.Cells, cell)
 	}
 	t.LabelY = chainY + laneHeight*len(laneTips) + 32

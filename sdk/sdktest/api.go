@@ -43,6 +43,7 @@ func (n *Node) newRouter() *http.ServeMux {
 		"GET /eth/v1/beacon/genesis":                    n.serveGenesis,
 		"GET /eth/v1/beacon/headers/{id}":               n.withSnapshot(serveHeader),
 		"GET /puddlewick/v1/blocks/{id}":                n.withSnapshot(serveBlock),
+		"GET /puddlewick/v1/blocks/{id}/segments":       n.withSnapshot(n.serveSegments),
 		"GET /puddlewick/v1/blocks/{id}/manifest":       n.withSnapshot(serveBlockManifest),
 		"GET /puddlewick/v1/blocks/{id}/parts/{index}":  n.withSnapshot(servePart),
 		"GET /puddlewick/v1/accounts/{index}/queue":     n.serveQueue,
@@ -187,7 +188,8 @@ func (n *Node) withSnapshot(serve func(request *http.Request, snapshot consensus
 			return sdk.ErrHistoryUnavailable
 		}
 		if header := chain[index].Block.Header; header.Position.IsSegment() && id == fmt.Sprint(header.Position.GetSlot()) {
-			if chain[index].State.Core.SlotSegmentCount > 1 && strings.Contains(request.URL.Path, "/blocks/") {
+			isOneBlockRequested := strings.Contains(request.URL.Path, "/blocks/") && !strings.HasSuffix(request.URL.Path, "/segments")
+			if chain[index].State.Core.SlotSegmentCount > 1 && isOneBlockRequested {
 				return sdk.ErrMultipleSegments
 			}
 			isFinalized = header.Position.GetSlot() <= n.network.clock.getClosedSlot()
@@ -230,6 +232,16 @@ func serveHeader(_ *http.Request, snapshot consensus.Snapshot, isFinalized bool)
 
 func serveBlock(_ *http.Request, snapshot consensus.Snapshot, _ bool) any {
 	return ssz.MarshalUnchecked(snapshot.Block)
+}
+
+func (n *Node) serveSegments(_ *http.Request, last consensus.Snapshot, _ bool) any {
+	var segments types.Segments
+	for _, snapshot := range n.network.chain {
+		if snapshot.Block.Header.Position.GetSlot() == last.Block.Header.Position.GetSlot() {
+			segments.Blocks = append(segments.Blocks, *snapshot.Block)
+		}
+	}
+	return ssz.MarshalUnchecked(&segments)
 }
 
 func serveBlockManifest(_ *http.Request, snapshot consensus.Snapshot, _ bool) any {

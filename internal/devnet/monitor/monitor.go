@@ -30,12 +30,13 @@ type NodeStatus struct {
 	State string `json:"state"`
 	Error string `json:"error,omitempty"`
 	// Signer is running, stopped, none, or remote if it runs on another host.
-	Signer             string     `json:"signer"`
-	PeerCount          uint64     `json:"peer_count"`
-	HeadSlot           uint64     `json:"head_slot"`
-	HeadRoot           types.Root `json:"head_root,omitzero"`
-	FinalizedSlot      uint64     `json:"finalized_slot"`
-	FinalizedStateRoot types.Root `json:"finalized_state_root,omitzero"`
+	Signer             string         `json:"signer"`
+	PeerCount          uint64         `json:"peer_count"`
+	HeadSlot           uint64         `json:"head_slot"`
+	HeadRoot           types.Root     `json:"head_root,omitzero"`
+	FinalizedSlot      uint64         `json:"finalized_slot"`
+	FinalizedPosition  types.Position `json:"finalized_position"`
+	FinalizedStateRoot types.Root     `json:"finalized_state_root,omitzero"`
 }
 
 // Status is one poll of every node.
@@ -45,7 +46,7 @@ type Status struct {
 	HeadSlot      uint64 `json:"head_slot"`
 	FinalizedSlot uint64 `json:"finalized_slot"`
 	ReadyCount    int    `json:"ready_count"`
-	// DoRootsAgree is false if two nodes report different state roots for one finalized slot.
+	// DoRootsAgree is false if two nodes report different state roots for one finalized position.
 	DoRootsAgree bool `json:"roots_agree"`
 	// TransfersPerSecond counts the blocks of the last five slots. It is nil if no node served them.
 	TransfersPerSecond *float64     `json:"transfers_per_second"`
@@ -119,6 +120,7 @@ func pollNode(ctx context.Context, client *sdk.Client, node devnetdir.Node, isLo
 		return status
 	}
 	status.State, status.HeadSlot, status.FinalizedSlot = string(position.State), position.HeadSlot, position.FinalizedSlot
+	status.FinalizedPosition = position.FinalizedPosition
 	status.HeadRoot, status.FinalizedStateRoot = position.Head.Root, position.Finalized.Header.StateRoot
 	status.PeerCount, _ = client.GetPeerCount(ctx) // It only adds detail.
 	return status
@@ -126,7 +128,7 @@ func pollNode(ctx context.Context, client *sdk.Client, node devnetdir.Node, isLo
 
 func summarize(nodes []NodeStatus, clockSlot int64) Status {
 	status := Status{ClockSlot: clockSlot, DoRootsAgree: true, Nodes: nodes}
-	rootBySlot := map[uint64]types.Root{}
+	rootByPosition := map[types.Position]types.Root{}
 	for _, node := range nodes {
 		status.HeadSlot, status.FinalizedSlot = max(status.HeadSlot, node.HeadSlot), max(status.FinalizedSlot, node.FinalizedSlot)
 		if node.State == string(sdk.NodeReady) {
@@ -135,10 +137,10 @@ func summarize(nodes []NodeStatus, clockSlot int64) Status {
 		if node.FinalizedStateRoot == (types.Root{}) {
 			continue
 		}
-		if root, isKnown := rootBySlot[node.FinalizedSlot]; isKnown && root != node.FinalizedStateRoot {
+		if root, isKnown := rootByPosition[node.FinalizedPosition]; isKnown && root != node.FinalizedStateRoot {
 			status.DoRootsAgree = false
 		}
-		rootBySlot[node.FinalizedSlot] = node.FinalizedStateRoot
+		rootByPosition[node.FinalizedPosition] = node.FinalizedStateRoot
 	}
 	return status
 }

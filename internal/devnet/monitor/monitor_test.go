@@ -13,19 +13,19 @@ func newHealthyNodes(count int) []NodeStatus {
 	for index := range nodes {
 		nodes[index] = NodeStatus{
 			Index: index, Client: []string{"heron", "coot", "teal"}[index%3], State: "ready", Signer: "running",
-			HeadSlot: 40, FinalizedSlot: 32, FinalizedStateRoot: types.Root{1},
+			HeadSlot: 40, FinalizedSlot: 32, FinalizedPosition: types.NewPlainPosition(32), FinalizedStateRoot: types.Root{1},
 		}
 	}
 	return nodes
 }
 
-func TestRootsAreComparedAtTheSameSlot(t *testing.T) {
+func TestRootsAreComparedAtTheSamePosition(t *testing.T) {
 	nodes := newHealthyNodes(3)
-	nodes[1].FinalizedSlot, nodes[1].FinalizedStateRoot = 0, types.Root{2}
+	nodes[1].FinalizedPosition, nodes[1].FinalizedStateRoot = types.Position{}, types.Root{2}
 	if status := summarize(nodes, 40); !status.DoRootsAgree {
 		t.Errorf("summary=%q, expected a lagging node not to count as a disagreement", status.FormatSummary())
 	}
-	nodes[1].FinalizedSlot = 32
+	nodes[1].FinalizedPosition = nodes[0].FinalizedPosition
 	if summary := summarize(nodes, 40).FormatSummary(); !strings.Contains(summary, "ROOTS DIFFER") {
 		t.Errorf("summary=%q, expected the disagreement", summary)
 	}
@@ -60,5 +60,15 @@ func TestRateCountsOnlyTheLastSlots(t *testing.T) {
 		if err != nil || rate != testCase.expected {
 			t.Errorf("clock slot=%d: rate=%v and error=%v, expected %v", testCase.clockSlot, rate, err, testCase.expected)
 		}
+	}
+}
+
+// Bug 922.
+func TestRootsOfDifferentSegmentsAreNotCompared(t *testing.T) {
+	nodes := newHealthyNodes(2)
+	nodes[0].FinalizedPosition = types.NewSegmentPosition(32, 0, 1)
+	nodes[1].FinalizedPosition, nodes[1].FinalizedStateRoot = types.NewSegmentPosition(32, 0, 2), types.Root{2}
+	if status := summarize(nodes, 40); !status.DoRootsAgree {
+		t.Errorf("summary=%q, expected no disagreement", status.FormatSummary())
 	}
 }
