@@ -154,6 +154,11 @@ func (n *Network) SignVote(groupID uint64, block *Tip) *types.SignedVote {
 	return &types.SignedVote{Vote: vote, GroupID: groupID, Signature: n.signAsGroup(groupID, n.GetVoteSigningRoot(&vote)).Bytes()}
 }
 
+// SignRoute signs a route as its group.
+func (n *Network) SignRoute(route types.Route) *types.SignedRoute {
+	return &types.SignedRoute{Route: route, Signature: n.signAsGroup(route.GroupID, n.Domains.Route.GetSigningRoot(types.ComputeRoot(&route))).Bytes()}
+}
+
 // Import imports blocks and fails the test on an error.
 func (n *Network) Import(target *chain.Chain, blocks ...*Tip) {
 	n.t.Helper()

@@ -1,0 +1,191 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/direct"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+func (f *streamingFixture) expectElapsed(name string, start, expected time.Duration) {
+	f.t.Helper()
+	if elapsed := f.clock.Elapsed() - start; elapsed != expected {
+		f.t.Errorf("%s: elapsed=%s, expected %s", name, elapsed, expected)
+	}
+}
+
+func TestSegmentWaitsForItsCertificateAndATransfer(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	parent := f.importInitial(f.Genesis, 1)
+	signer, start := f.attachSigner(parent.Header.Proposer), f.clock.Elapsed()
+	f.submit(signTransfers(f.NewSender(0), 1))
+	if signer.request(newSegmentRequest(parent, 0, 200)) != nil {
+		t.Fatal("SEGMENT-BUILD-1: a segment was built without its parent's certificate")
+	}
+	f.expectElapsed("timeout", start, 200*time.Millisecond)
+
+	f.clock.duringWait = func() { f.deliver(f.Certify(parent)) }
+	if built := signer.request(newSegmentRequest(parent, 0, 200)); built == nil || built.TransferCount != 1 || len(built.Block.Body.Certificates) != 1 {
+		t.Fatalf("proposal=%+v, expected the transfer and the certificate", built)
+	}
+	f.expectElapsed("certificate", start, 200*time.Millisecond)
+	if signer.request(newSegmentRequest(parent, 300, 200)) != nil || signer.request(newSegmentRequest(parent, 300, 1000)) == nil {
+		t.Fatal("expected a segment only if wait_ms passes before timeout_ms")
+	}
+	f.expectElapsed("wait_ms", start, 700*time.Millisecond)
+}
+
+func TestForwardedTransferEndsTheWaitOfARequest(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	parent := f.importInitial(f.Genesis, 1)
+	f.deliver(f.Certify(parent))
+	signer, start := f.attachSigner(parent.Header.Proposer), f.clock.Elapsed()
+	transfers := signTransfers(f.NewSender(0), 2)
+	forward := func(batch ...types.SignedTransfer) {
+		f.core.pool.AddCandidates(1, &types.TransferBatch{Slot: 2, Transfers: batch})
+		f.core.pool.VerifyStreamedCandidates()
+	}
+	forward(transfers[1])
+	if signer.request(newSegmentRequest(parent, 0, 100)) != nil {
+		t.Fatal("a segment was built for a transfer behind a nonce gap")
+	}
+	f.clock.duringWait = func() { forward(transfers[0]) }
+	if built := signer.request(newSegmentRequest(parent, 0, 100)); built == nil || built.TransferCount != 2 {
+		t.Fatalf("proposal=%+v, expected 2 transfers", built)
+	}
+	f.expectElapsed("transfer", start, 100*time.Millisecond)
+}
+
+func TestUnservableSegmentRequestIsAnsweredAtOnce(t *testing.T) {
+	f := newStreamingFixture(t, 2)
+	transfers := signTransfers(f.NewSender(0), 3)
+	f.submit(transfers)
+	parent := f.importInitial(f.Genesis, 1, transfers[0])
+	full := f.ExtendSegment(parent, transfers[1])
+	f.Import(f.core.chain, full)
+	f.deliver(f.Certify(full))
+	proposer, next := parent.Header.Proposer, parent.Header.Position.GetSuccessor()
+	for name, current := range map[string]struct {
+		groupID uint64
+		request types.SegmentRequest
+	}{
+		"unknown parent":   {proposer, types.SegmentRequest{Position: next, ParentRoot: types.Root{1}}},
+		"initial position": {proposer, types.SegmentRequest{Position: types.NewSegmentPosition(2, 0, 1), ParentRoot: parent.Root}},
+		"skipped number":   {proposer, types.SegmentRequest{Position: next.GetSuccessor(), ParentRoot: parent.Root}},
+		"another group":    {proposer ^ 1, types.SegmentRequest{Position: next, ParentRoot: parent.Root}},
+		"bulk parent":      {proposer, types.SegmentRequest{Position: next.GetSuccessor(), ParentRoot: full.Root}},
+	} {
+		start := f.clock.Elapsed()
+		current.request.TimeoutMs = 100
+		if f.attachSigner(current.groupID).request(wire.NewFrame(direct.KindSegmentRequest, &current.request)) != nil {
+			t.Errorf("%s: expected an empty list", name)
+		}
+		f.expectElapsed(name, start, 0)
+	}
+}
+
+func TestReplacedSegmentRequestGetsNoAnswer(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	parent := f.importInitial(f.Genesis, 1)
+	signer, start := f.attachSigner(parent.Header.Proposer), f.clock.Elapsed()
+	var runSecond func()
+	f.clock.duringWait = func() { runSecond = signer.sendFrame(newSegmentRequest(parent, 0, 1<<63)) }
+	signer.sendFrame(newSegmentRequest(parent, 0, 100))()
+	runSecond()
+	if answers := takeMessages[types.BuildResponse](&signer.frameLog, direct.KindBuildResponse); len(answers) != 1 {
+		t.Errorf("answer_count=%d, expected 1", len(answers))
+	}
+	f.expectElapsed("longest timeout", start, 2*f.GetDuration(timing.Slot))
+}
+
+func TestOneSenderLeavesRoomInTheSlot(t *testing.T) {
+	const blockLimit = 1024
+	f := newStreamingFixture(t, blockLimit)
+	file := signTransfers(f.NewSender(0), blockLimit)
+	f.submit(file)
+	parent := f.importInitial(f.Genesis, 1, file[:100]...)
+	f.deliver(f.Certify(parent))
+	f.submit(signTransfers(f.NewSender(1), 10))
+	signer := f.attachSigner(parent.Header.Proposer)
+	for _, expected := range []uint64{blockLimit*3/4 - 100, blockLimit*31/32 - 100} {
+		if built := signer.request(newSegmentRequest(parent, 0, 100)); built.TransferCount != expected {
+			t.Errorf("SEGMENT-SHARE-1: transfer_count=%d, expected %d", built.TransferCount, expected)
+		}
+		f.clock.advance(f.GetDuration(timing.ReserveOffset) + time.Millisecond)
+	}
+}
+
+func TestStreamingEndsWithTwoBulkSlotsOrWithoutCertificates(t *testing.T) {
+	f := newStreamingFixture(t, 2)
+	tip, sender := f.Genesis, f.NewSender(0)
+	for index, current := range []struct {
+		transferCount int
+		isStreaming   bool
+	}{{2, true}, {1, true}, {2, false}, {0, false}, {0, true}} {
+		body := types.BlockBody{Transfers: signTransfers(sender, current.transferCount), Certificates: []types.Certificate{f.Certify(tip)}}
+		tip = f.Extend(tip, uint64(index+1), body)
+		f.Import(f.core.chain, tip)
+		if f.core.pool.IsStreaming() != current.isStreaming {
+			t.Errorf("SEGMENT-BULK-1: slot=%d, expected is_streaming=%t", index+1, current.isStreaming)
+		}
+	}
+	for slot, expected := range map[int64]bool{8: true, 9: false} {
+		f.clock.StepTo(f.GetSlotStart(slot))
+		if f.core.pool.IsStreaming() != expected {
+			t.Errorf("clock_slot=%d with justified_slot=4, expected is_streaming=%t", slot, expected)
+		}
+	}
+}
+
+func TestInitialSegmentWaitsForThePreviousSlotsLastCertificate(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	last := f.ExtendSegment(f.importInitial(f.Genesis, 1))
+	f.Import(f.core.chain, last)
+	f.clock.Set(f.GetSlotStart(2))
+	signer, start := f.attachSigner(last.State.GetSchedule(f.Network.Network).GetProposer(2).GroupID), f.clock.Elapsed()
+	request := wire.NewFrame(direct.KindBuildRequest, &types.BuildRequest{Slot: 2})
+	signer.request(request)
+	f.expectElapsed("SEGMENT-PARENT-1", start, f.core.chain.GetStreamDuration(timing.ParentCertificateOffset))
+
+	f.clock.StepTo(f.GetSlotStart(2))
+	f.clock.duringWait = func() { f.deliver(f.Certify(last)) }
+	if built := signer.request(request); built.Block.Header.JustifiedPosition != last.Header.Position {
+		t.Errorf("justified_position=%d, expected %d", built.Block.Header.JustifiedPosition, last.Header.Position)
+	}
+}
+
+func TestSegmentStatusFollowsFinalityAndAssemblies(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	signer := f.attachSigner(0)
+	expectStatuses := func(name string, expected ...types.SegmentStatus) {
+		t.Helper()
+		f.core.signers.Step()
+		actual := takeMessages[types.SegmentStatus](&signer.frameLog, direct.KindSegmentStatus)
+		if !slices.EqualFunc(actual, expected, func(left *types.SegmentStatus, right types.SegmentStatus) bool { return *left == right }) {
+			t.Errorf("SEGMENT-STATUS-1: %s: status_count=%d, expected %+v", name, len(actual), expected)
+		}
+	}
+	idle := types.SegmentStatus{SegmentLimit: 16}
+	expectStatuses("attach", idle)
+	parent := f.importInitial(f.Genesis, 1)
+	expectStatuses("import")
+	f.deliver(f.Finalize(parent))
+	idle.FinalizedPosition = parent.Header.Position
+	expectStatuses("finality", idle)
+
+	importing, child := idle, f.ExtendSegment(parent, f.NewSender(0).Sign(1, 1))
+	importing.ImportingPosition = child.Header.Position
+	f.core.HandleManifest(types.NewManifest(child.Block))
+	expectStatuses("manifest", importing)
+	interval := f.core.chain.GetStreamDuration(timing.ImportingStatusInterval) + time.Millisecond
+	f.clock.advance(interval)
+	expectStatuses("repeat", importing)
+	f.clock.advance(interval)
+	expectStatuses("idle assembly", idle)
+	f.clock.Set(f.GetSlotStart(2))
+	expectStatuses("slot", idle)
+}

@@ -1,0 +1,200 @@
+package node
+
+import (
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/direct"
+	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/metrics"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// takePushCounts returns the number of pushed blocks on each link.
+func (f *streamingFixture) takePushCounts() (counts []int) {
+	for _, link := range f.links {
+		counts = append(counts, len(takeMessages[types.SignedBlock](f.getLog(link.Key), direct.KindPushedBlock)))
+	}
+	return counts
+}
+
+func TestPushIsPassedOnOnceAndLeavesGossipItsCopy(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	f.openLinks(0, 0, 1, 1)
+	first := f.Extend(f.Genesis, 1, types.BlockBody{})
+	second := f.ExtendSegment(first)
+	for _, current := range []struct {
+		block     *testchain.Tip
+		linkIndex int
+		expected  []int
+	}{{first, 2, []int{1, 1, 0, 0}}, {first, 3, []int{0, 0, 0, 0}}, {second, 0, []int{0, 0, 0, 0}}} {
+		f.core.HandleLinkFrame(f.links[current.linkIndex], direct.KindPushedBlock, current.block.Encode())
+		if counts := f.takePushCounts(); !slices.Equal(counts, current.expected) || f.core.chain.GetView().Head.Root != current.block.Root {
+			t.Errorf("SEGMENT-PUSH-1: link=%d: counts=%v, expected %v and an import", current.linkIndex, counts, current.expected)
+		}
+	}
+	if result := f.core.ValidateGossip(types.EdKey{}, gossip.TopicBlock, second.Encode()); result.Verdict != gossip.Accept {
+		t.Errorf("verdict=%s for a pushed block, expected gossip to relay it", result.Verdict)
+	}
+	if f.broadcastCount != 1 || f.singleStatusCount != 1 {
+		t.Errorf("SEGMENT-STATUS-2: broadcast_count=%d single_count=%d, expected 1 and 1", f.broadcastCount, f.singleStatusCount)
+	}
+	forged := f.ExtendSegment(second).WithSignature(first.Signature)
+	f.core.HandleLinkFrame(f.links[2], direct.KindPushedBlock, forged.Encode())
+	f.core.HandleLinkFrame(f.links[3], direct.KindPushedBlock, []byte{1})
+	if !slices.Equal(f.banned, f.links[2:]) || slices.Max(f.takePushCounts()) > 0 {
+		t.Errorf("banned=%v, expected both senders of an invalid block and no relay", f.banned)
+	}
+}
+
+func TestOnlyTheBuilderPushes(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	f.openLinks(0, 0, 0, 1, 1, 1)
+	confirmed := f.Extend(f.Genesis, 1, types.BlockBody{})
+	f.core.SubmitBlock(confirmed.Block)
+	if counts := f.takePushCounts(); slices.Max(counts) > 0 {
+		t.Errorf("counts=%v for another node's block, expected none", counts)
+	}
+	transfers := signTransfers(f.NewSender(0), 1)
+	f.submit(transfers)
+	f.deliver(f.Certify(confirmed))
+	f.attachSigner(confirmed.Header.Proposer).request(newSegmentRequest(confirmed, 0, 100))
+	f.core.SubmitBlock(f.ExtendSegment(confirmed, transfers...).Block)
+	if counts, expected := f.takePushCounts(), []int{1, 1, 1, 1, 1, 0}; !slices.Equal(counts, expected) {
+		t.Errorf("counts=%v, expected %v", counts, expected)
+	}
+}
+
+func TestRoundTripIsTheLeastRecentSample(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	f.openLinks(1, 1, 2)
+	var linkIndices []int
+	roundTripsMs, expectedMs := []time.Duration{30, 50, 60, 70, 80}, []uint64{30, 30, 30, 30, 50}
+	for slot := int64(1); slot <= 14; slot++ {
+		f.clock.Set(f.GetSlotStart(slot + 1).Add(-100 * time.Millisecond))
+		f.core.sendPings()
+		// Member 2 answers at once, so that member 1 completes two thirds of the stake.
+		for _, ping := range takeMessages[types.Ping](f.getLog(f.links[2].Key), direct.KindPing) {
+			f.core.HandleLinkFrame(f.links[2], direct.KindPingAnswer, types.Encode(ping))
+		}
+		for index, link := range f.links[:2] {
+			for _, ping := range takeMessages[types.Ping](f.getLog(link.Key), direct.KindPing) {
+				f.core.HandleLinkFrame(link, direct.KindPingAnswer, types.Encode(&types.Ping{Sequence: ping.Sequence + 1}))
+				f.clock.advance(roundTripsMs[len(linkIndices)] * time.Millisecond)
+				f.core.HandleLinkFrame(link, direct.KindPingAnswer, types.Encode(ping))
+				if actual, expected := f.core.GetRoundTripMs(), expectedMs[len(linkIndices)]; actual != expected {
+					t.Errorf("SEGMENT-PING-1: slot=%d round_trip_ms=%d, expected %d", slot, actual, expected)
+				}
+				linkIndices = append(linkIndices, index)
+			}
+		}
+	}
+	if expected := []int{0, 1, 0, 1, 0}; !slices.Equal(linkIndices, expected) {
+		t.Errorf("pinged links=%v, expected %v", linkIndices, expected)
+	}
+	for range 20 {
+		f.core.HandleLinkFrame(f.links[0], direct.KindPing, types.Encode(&types.Ping{Sequence: 7}))
+	}
+	if answers := takeMessages[types.Ping](f.getLog(f.links[0].Key), direct.KindPingAnswer); len(answers) != 8 || answers[0].Sequence != 7 {
+		t.Errorf("answer_count=%d, expected 8 with the ping's sequence", len(answers))
+	}
+	f.core.HandleLinkClosed(f.links[0])
+	f.core.HandleLinkClosed(f.links[1])
+	if actual := f.core.GetRoundTripMs(); actual != 0 {
+		t.Errorf("round_trip_ms=%d without a link, expected 0", actual)
+	}
+}
+
+// addRoutes gives the proposer of each slot in 1..5 a route with one node of its own, and returns those nodes' connections by slot.
+func (f *streamingFixture) addRoutes() map[uint64]*frameLog {
+	logs := map[uint64]*frameLog{}
+	for slot := uint64(1); slot <= 5; slot++ {
+		node := types.RouteNode{PublicKey: types.EdKey{0: 'r', 1: byte(slot)}, DirectAddress: []byte("127.0.0.1:1")}
+		route := types.Route{Slot: slot, GroupID: f.core.chain.GetHeadSchedule().GetProposer(slot).GroupID, Nodes: []types.RouteNode{node}}
+		if result := f.core.validator.ValidateRoute(f.SignRoute(route)); result.Verdict != gossip.Accept {
+			f.t.Fatal(result.Cause)
+		}
+		logs[slot] = f.getLog(node.PublicKey)
+	}
+	return logs
+}
+
+// expectForwarded runs the forwarder, and compares the number of transfers that the route of each slot in 1..5 gets.
+func (f *streamingFixture) expectForwarded(name string, logs map[uint64]*frameLog, expected [5]int) {
+	f.t.Helper()
+	f.core.forwarder.Step()
+	var counts [5]int
+	for slot, log := range logs {
+		for _, batch := range takeMessages[types.TransferBatch](log, direct.KindTransferBatch) {
+			counts[slot-1] += len(batch.Transfers)
+		}
+	}
+	if counts != expected {
+		f.t.Errorf("SEGMENT-FORWARD-1: %s: counts=%v, expected %v", name, counts, expected)
+	}
+}
+
+func TestStreamingNodeForwardsAtOnceToProposersAndBackups(t *testing.T) {
+	f := newStreamingFixture(t, 4096)
+	logs, transfers := f.addRoutes(), signTransfers(f.NewSender(0), 1102)
+	f.submit(transfers[:1])
+	f.expectForwarded("first transfer", logs, [5]int{1, 1, 1, 1, 0})
+	f.submit(transfers[1:2])
+	f.expectForwarded("within 25 ms", logs, [5]int{})
+	f.clock.advance(timing.StreamBatchInterval)
+	f.expectForwarded("after 25 ms", logs, [5]int{1, 1, 1, 1, 0})
+	f.submit(transfers[2:])
+	f.expectForwarded("file", logs, [5]int{1100, 1100, 1022, 1022, 0})
+	f.importInitial(f.Genesis, 1, transfers[:1000]...)
+	f.clock.Set(f.GetSlotStart(2))
+	f.expectForwarded("next slot", logs, [5]int{0, 102, 102, 102, 102})
+}
+
+func TestTransfersOfAnUncertifiedViewChangeAreStillForwarded(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	logs, own := f.addRoutes(), signTransfers(f.NewSender(0), 2)
+	f.submit(own)
+	parent := f.importInitial(f.Genesis, 1)
+	body := types.BlockBody{Certificates: []types.Certificate{f.Certify(parent)}, Transfers: append(signTransfers(f.NewSender(1), 1), own...)}
+	viewChange := f.ExtendAt(parent, types.NewSegmentPosition(1, 1, 1), body)
+	f.Import(f.core.chain, viewChange)
+	f.clock.Set(f.GetSlotStart(2))
+	f.expectForwarded("uncertified", logs, [5]int{0, 2, 2, 2, 2})
+	f.deliver(f.Certify(viewChange))
+	f.clock.Set(f.GetSlotStart(3))
+	f.expectForwarded("certified", logs, [5]int{})
+}
+
+func TestFinalityMetricsCountSegmentsAndTransfers(t *testing.T) {
+	f := newStreamingFixture(t, 2)
+	transfers := signTransfers(f.NewSender(0), 2)
+	f.submit(transfers)
+	first := f.importInitial(f.Genesis, 1, transfers[0])
+	f.clock.advance(200 * time.Millisecond)
+	f.deliver(f.Finalize(first))
+	body := types.BlockBody{Certificates: []types.Certificate{f.Certify(first)}, Transfers: transfers[1:]}
+	viewChange := f.ExtendAt(first, types.NewSegmentPosition(1, 1, 1), body)
+	last := f.ExtendSegment(viewChange)
+	f.Import(f.core.chain, viewChange, last)
+	f.deliver(f.Finalize(f.importInitial(last, 2)))
+
+	scrape := httptest.NewRecorder()
+	f.core.metrics.NewHandler(func() ([]metrics.Sample, []limits.Usage) { return nil, nil }).ServeHTTP(scrape, httptest.NewRequest("GET", "/metrics", nil))
+	for _, expected := range []string{
+		"slot_segments_sum 3", "slot_segments_count 1", "view_changes_total 1", "full_slots_total 1",
+		`transfer_finality_seconds_bucket{le="0.1"} 0`, `transfer_finality_seconds_bucket{le="0.25"} 1`, "transfer_finality_seconds_count 2",
+	} {
+		if !strings.Contains(scrape.Body.String(), "puddlewick_"+expected+"\n") {
+			t.Errorf("the metrics lack %q", expected)
+		}
+	}
+	if !f.core.pool.Arrivals.IsEmpty() {
+		t.Error("the times of finalized transfers are still in memory")
+	}
+}
