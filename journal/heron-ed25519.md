@@ -34,6 +34,23 @@ The second row is the run-time fallback, and shows that it costs nothing. With v
 
 **Not tried.** Four lanes with AVX2, and SHA-512 in lanes.
 
+## Doubles instead of integers
+
+Segments made batches of about 125 the usual case. On a 2.1 GHz Xeon, Ed25519 was then a quarter of a node's CPU time, and the lane multiplication its largest part: Intel needs three operations for the 64-bit multiply that the design above chose on AMD.
+
+A field element is now twelve doubles of 21.25 bits that carry their own scale, multiplied by 144 fused multiply-adds. Limbs are signed, so a subtraction needs no bias. `TestNoSumOfProductsIsRounded` bounds every sum below 2^53. A bucket holds the sums of adjacent limbs, which keeps it at three cache lines and three transposes.
+
+| µs a signature, three alternating runs on a loaded machine | Integers | Doubles |
+|---|---|---|
+| 8 | 62, 66, 45 | 39, 37, 34 |
+| 64 | 25.5, 24.5, 18.7 | 12.5, 13.7, 15.8 |
+| 2,000 | 12.3, 11.6, 9.7 | 7.6, 5.6, 7.3 |
+| 20,000 | 11.1, 10.1, 10.8 | 7.3, 7.1, 7.2 |
+
+The timings are only indicative. AMD was not measured again, and may gain nothing. The vector build is now limited to Go 1.26, the only version on which the new operations were compiled.
+
+**Wrong guess.** A loop with twelve accumulators was no faster than the integers (about 150 ns a multiplication), because the compiler moved all loads to the top and spilled them. Two unrolled halves with one load a line take 70 to 80 ns; three thirds take about 83.
+
 ## Where batches are small
 
 A single signature costs five to six times its share of a large batch, and on a running network most batches were small.

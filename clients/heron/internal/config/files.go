@@ -64,13 +64,13 @@ func DecodeHex(text string, expectedBytes int) ([]byte, error) {
 	return data, nil
 }
 
-// readSecretFile reads the file of a flag, unless others than its owner can read or write it.
+// readSecretFile reads the file of a flag, unless others than its owner and one named user can read or write it.
 func readSecretFile(flagName, path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flagName, err)
 	}
-	if mode := info.Mode().Perm(); mode&0o066 != 0 {
+	if mode := info.Mode().Perm(); mode&0o026 != 0 || mode&0o040 != 0 && !isGrantedToOneUser(path) {
 		return nil, fmt.Errorf("%s %s has permissions %#o, expected that its group and others cannot read or write it (chmod 600)", flagName, path, mode)
 	}
 	content, err := os.ReadFile(path)

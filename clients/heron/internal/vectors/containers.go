@@ -28,6 +28,7 @@ var containers = []any{
 	wire.MemberSum{}, wire.LinkState{}, wire.Attendance{}, wire.SubmittedVote{}, wire.Certified{}, wire.Proposal{},
 	wire.NodeClock{}, wire.Preview{}, wire.SignedPreview{}, types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
 	types.Ledger{}, types.SetSegmentInterval{}, types.SuspendMember{}, types.BlockAccounts{}, wire.Segments{}, wire.Backing{}, wire.Time{}, wire.SignerStatus{},
+	wire.Ping{}, wire.SegmentRequest{}, wire.SegmentStatus{},
 }
 
 // newContainer returns a pointer to a zero value of the named container, or nil.

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package config
+
+func isGrantedToOneUser(string) bool { return false }
