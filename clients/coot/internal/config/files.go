@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -115,10 +116,28 @@ func readSecretFile(flagName, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); mode&0o066 != 0 {
+	if mode := info.Mode().Perm(); mode&0o026 != 0 || mode&0o040 != 0 && !isGrantedToOneUser(readAccessList(path)) {
 		return nil, fmt.Errorf("%s=%s has mode %#o, expected no read or write permission for its group or others (chmod 600)", flagName, path, mode)
 	}
 	return os.ReadFile(path)
+}
+
+// isGrantedToOneUser reports whether a POSIX ACL gives nothing to the owning group, and names one user and no group, as that of
+// systemd's LoadCredential= does. The group bits of such a file's mode are the ACL's mask.
+func isGrantedToOneUser(accessList []byte) bool {
+	const version, headerBytes, entryBytes = 2, 4, 8
+	const tagOwner, tagUser, tagOwningGroup, tagMask, tagOthers = 0x01, 0x02, 0x04, 0x10, 0x20
+	expectedTags := []uint16{tagOwner, tagUser, tagOwningGroup, tagMask, tagOthers}
+	if len(accessList) != headerBytes+len(expectedTags)*entryBytes || binary.LittleEndian.Uint32(accessList) != version {
+		return false
+	}
+	for index, tag := range expectedTags {
+		entry := accessList[headerBytes+index*entryBytes:]
+		if binary.LittleEndian.Uint16(entry) != tag || tag == tagOwningGroup && binary.LittleEndian.Uint16(entry[2:]) != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // ReadNodeKey refuses a file that its group or others can read or write.

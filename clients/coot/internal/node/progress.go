@@ -11,7 +11,7 @@ func logSyncProgress(logger *slog.Logger, blockChain *chain.Chain, progress sync
 	view := blockChain.GetView()
 	attributes := []any{
 		"phase", progress.Phase, "progress_percent", progress.Percent, "seconds_left", progress.SecondsLeft,
-		"head_slot", view.Head.Header.Position, "clock_slot", clockSlot,
+		"head_slot", view.Head.Header.GetSlot(), "clock_slot", clockSlot,
 	}
 	if isPinUnavailable {
 		attributes = append(attributes, "reason", "the peers have pruned the block of --wss-checkpoint; use a newer pin, or a boot node with that history",

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package config
+
+func readAccessList(string) []byte { return nil }
