@@ -32,21 +32,24 @@ func (t *tree) getFinalizedBlock(p proof) int {
 	return t.blocks[p.block].justified
 }
 
-func (t *tree) getProofSourceSlot(p proof) uint64 {
+func (t *tree) getProofSource(p proof) types.Position {
 	if p.kind == blockProof {
-		return t.blocks[p.block].getSlot()
+		return t.blocks[p.block].getPosition()
 	}
-	return t.blocks[p.block].getSourceSlot()
+	return t.blocks[p.block].getSource()
 }
 
-// getHorizon returns the slot up to which p fixes the chain.
-func (t *tree) getHorizon(p proof) uint64 {
-	sourceSlot := t.getProofSourceSlot(p)
-	data := types.VoteData{Source: types.Justified{Position: types.NewPlainPosition(sourceSlot)}}
-	if t.bounds.Mutation == HorizonNeverRounded || p.kind == blockProof && t.bounds.Mutation != HorizonAlwaysRounded {
-		data = types.FinalizeVote{Position: types.NewPlainPosition(sourceSlot)}.Encode().Data
+// getHorizon returns the position up to which p fixes the chain.
+func (t *tree) getHorizon(p proof) types.Position {
+	source := t.getProofSource(p)
+	if t.bounds.Mutation == HorizonAtSlotEnd && p.kind == blockProof {
+		return getSlotEnd(source)
 	}
-	return types.FinalityProof{Data: data}.GetHorizon(types.Config{SlotsPerCheckpoint: t.bounds.SlotsPerCheckpoint}).GetSlot()
+	data := types.VoteData{Source: types.Justified{Position: source}}
+	if t.bounds.Mutation == HorizonNeverRounded || p.kind == blockProof && t.bounds.Mutation != HorizonAlwaysRounded {
+		data = types.FinalizeVote{Position: source}.Encode().Data
+	}
+	return types.FinalityProof{Data: data}.GetHorizon(types.Config{SlotsPerCheckpoint: t.bounds.SlotsPerCheckpoint})
 }
 
 // claims holds what the safety claims forbid in a tree.
@@ -64,11 +67,11 @@ func newClaims(t *tree) *claims {
 	return &claims{tree: t, kindCount: 1}
 }
 
-// isCertificateForbidden is the inductive claim: from a proof's source slot on, every certified
+// isCertificateForbidden is the inductive claim: from a proof's source position on, every certified
 // block has the finalized block as its latest ancestor at the horizon.
 func (c *claims) isCertificateForbidden(p proof, certified int) bool {
 	t := c.tree
-	return t.bounds.Property == AllClaims && t.blocks[certified].getSlot() >= t.getProofSourceSlot(p) &&
+	return t.bounds.Property == AllClaims && !t.blocks[certified].getPosition().IsBefore(t.getProofSource(p)) &&
 		t.findAncestor(certified, t.getHorizon(p)) != t.getFinalizedBlock(p)
 }
 
@@ -78,7 +81,7 @@ func (c *claims) isProofForbidden(p, other proof) bool {
 	if t.bounds.Property == NoConflictingBlocks {
 		return !t.blocks[finalized].ancestors.contains(otherFinalized) && !t.blocks[otherFinalized].ancestors.contains(finalized)
 	}
-	return t.getHorizon(other) >= t.getHorizon(p) && t.findAncestor(otherFinalized, t.getHorizon(p)) != finalized
+	return !t.getHorizon(other).IsBefore(t.getHorizon(p)) && t.findAncestor(otherFinalized, t.getHorizon(p)) != finalized
 }
 
 // addNewestBlock must have been called for the tree without that block.

@@ -21,8 +21,23 @@ type livenessSearch struct {
 	// signers and histories are the current assignment, by group.
 	signers   []signerState
 	histories []history
-	recovery  *recovery
-	outcome   voteOutcome
+	// stateIndices has the index in states of each of signers.
+	stateIndices []int
+	// runningClasses and restartedClasses map each state to the first one that a recovery cannot tell from it.
+	runningClasses, restartedClasses []int
+	// finishedRuns has the recoveries of the current tree. Many histories leave the signers in the same states.
+	finishedRuns map[recoveryKey]bool
+	recovery     *recovery
+	outcome      voteOutcome
+}
+
+const maxLivenessGroups = 5
+
+// recoveryKey is all that a recovery depends on, besides the tree.
+type recoveryKey struct {
+	classes [maxLivenessGroups]int
+	view    nodeView
+	start   recoveryStart
 }
 
 func newLivenessSearch(t *tree, result *Result) *livenessSearch {
@@ -30,6 +45,7 @@ func newLivenessSearch(t *tree, result *Result) *livenessSearch {
 		signerRules: signerRules{tree: t}, quorum: newQuorumRule(t.bounds, ""), result: result,
 		states: make([]signerState, 1), stateCounts: [MaxBlocks + 1]int{1},
 		signers: make([]signerState, t.bounds.HonestCount), histories: make([]history, t.bounds.HonestCount), recovery: newRecovery(t),
+		stateIndices: make([]int, t.bounds.HonestCount), finishedRuns: map[recoveryKey]bool{},
 	}
 }
 
@@ -45,10 +61,34 @@ func (l *livenessSearch) evaluateTree() voteOutcome {
 		})
 	}
 	l.stateCounts[l.tree.blockCount] = len(l.states)
+	l.classifyStates()
+	clear(l.finishedRuns)
 	l.quorum.updateSets(l.tree)
 	l.outcome = voteOutcome{}
 	l.assignStates(0, 0)
 	return l.outcome
+}
+
+func (l *livenessSearch) classifyStates() {
+	l.runningClasses, l.restartedClasses = l.runningClasses[:0], l.restartedClasses[:0]
+	for _, state := range l.states {
+		l.runningClasses = append(l.runningClasses, slices.IndexFunc(l.states, func(other signerState) bool { return other.rule == state.rule && other.open == state.open }))
+		l.restartedClasses = append(l.restartedClasses, slices.IndexFunc(l.states, func(other signerState) bool { return other.rule.Record == state.rule.Record }))
+	}
+}
+
+func (l *livenessSearch) getRecoveryKey(view nodeView, start recoveryStart) recoveryKey {
+	key, classes := recoveryKey{view: view, start: start}, l.runningClasses
+	if start.isRestart {
+		classes = l.restartedClasses
+	}
+	for group, index := range l.stateIndices {
+		key.classes[group] = classes[index]
+	}
+	if len(l.tree.bounds.Sets) == 1 { // The groups are interchangeable.
+		slices.Sort(key.classes[:len(l.stateIndices)])
+	}
+	return key
 }
 
 func (l *livenessSearch) assignStates(group, previousIndex int) {
@@ -60,7 +100,7 @@ func (l *livenessSearch) assignStates(group, previousIndex int) {
 		previousIndex = 0
 	}
 	for index := previousIndex; index < len(l.states) && l.outcome.violation == ""; index++ {
-		l.signers[group], l.histories[group] = l.states[index], l.states[index].history
+		l.signers[group], l.histories[group], l.stateIndices[group] = l.states[index], l.states[index].history, index
 		l.assignStates(group+1, index)
 	}
 }
@@ -92,9 +132,9 @@ func (l *livenessSearch) evaluateAssignment() {
 // that they offered and every certificate that they reported, and may know any better one.
 func (l *livenessSearch) recoverFromEachView(retained, voted, locked blockMask, quorums history) {
 	t := l.tree
-	lockSlot := t.blocks[(locked & retained).findLastIndex()].getSlot()
+	lock := t.blocks[(locked & retained).findLastIndex()].getPosition()
 	for certified := range (quorums.votes&retained | genesisMask).listIndices {
-		if t.blocks[certified].getSlot() < lockSlot {
+		if t.blocks[certified].getPosition().IsBefore(lock) {
 			continue
 		}
 		for head := range retained.listIndices {
@@ -116,6 +156,11 @@ func (l *livenessSearch) recoverFromEachView(retained, voted, locked blockMask, 
 
 func (l *livenessSearch) recoverAtEachStart(view nodeView) {
 	for _, start := range []recoveryStart{{0, false}, {0, true}, {maxCertificateAge, false}, {maxCertificateAge, true}} {
+		key := l.getRecoveryKey(view, start)
+		if l.finishedRuns[key] {
+			continue
+		}
+		l.finishedRuns[key] = true
 		slotCount, hasRecovered := l.recovery.runSlots(l.signers, view, start)
 		l.result.RecoveryCount++
 		l.result.MaxRecoverySlots = max(l.result.MaxRecoverySlots, slotCount)

@@ -5,9 +5,10 @@ import (
 	"testing"
 )
 
+// After a restart the fence takes three slots, and the block of the fourth is final.
+const maxRecoverySlots = 4
+
 func TestNoReachableStateHalts(t *testing.T) {
-	// After a restart the fence takes three slots, and the block of the fourth is final.
-	const maxRecoverySlots = 4
 	for _, test := range []struct {
 		name       string
 		bounds     Bounds

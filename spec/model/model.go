@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // MaxBlocks bounds Bounds.BlockCount, so that a set of blocks fits a blockMask.
@@ -31,14 +33,19 @@ type Bounds struct {
 	HonestCount int
 	// Sets[0] is the genesis set. Any block may propose any other set while none is pending.
 	Sets []Set
-	// HasEquivocation allows several blocks in one slot.
+	// HasEquivocation allows several blocks at one position.
 	HasEquivocation bool
 	// HasRestarts allows a signer to restart before any vote.
 	HasRestarts bool
 	// HasFinalizeVotes selects protocol version 2, with the early lock and block proofs.
 	HasFinalizeVotes bool
-	Mutation         Mutation
-	Property         Property
+	// ViewCount, unless it is 0, selects protocol version 3 with that many views, and needs HasFinalizeVotes.
+	ViewCount uint64
+	// UpgradeSlot is the first slot of version 3, a multiple of SlotsPerCheckpoint. One block of each chain
+	// may postpone it to the next multiple, so that branches differ in a slot's version.
+	UpgradeSlot uint64
+	Mutation    Mutation
+	Property    Property
 }
 
 // hasSetsOfPreviousGroup reports whether group and the one before it are in the same sets.
@@ -58,6 +65,8 @@ const (
 	NoConflictingBlocks
 	// NoPermanentHalt is that a synchronous honest run finalizes a new block from every state.
 	NoPermanentHalt
+	// OneChainInASlot is that a group's votes of one slot lie on one chain, and so do its blocks.
+	OneChainInASlot
 )
 
 // Result is the outcome of Check.
@@ -69,7 +78,9 @@ type Result struct {
 	EpochProofTreeCount, BlockProofTreeCount uint64
 	// PromotionTreeCount counts the trees below the last level whose newest block has a promoted set.
 	PromotionTreeCount uint64
-	// RecoveryCount counts the runs of NoPermanentHalt, and MaxRecoverySlots is their longest time to a block proof.
+	// ViewChangeTreeCount counts those in which the newest block is in a view above 0 and can get a block proof.
+	ViewChangeTreeCount uint64
+	// RecoveryCount counts the distinct runs of NoPermanentHalt, and MaxRecoverySlots is their longest time to a block proof.
 	RecoveryCount, MaxRecoverySlots uint64
 	// Violation describes a counterexample, or is empty.
 	Violation string
@@ -81,8 +92,13 @@ func Check(bounds Bounds) (Result, error) {
 		return Result{}, fmt.Errorf("BlockCount=%d, SlotsPerCheckpoint=%d and %d sets, expected 1 to %d, at least 1 and at least 1",
 			bounds.BlockCount, bounds.SlotsPerCheckpoint, len(bounds.Sets), MaxBlocks)
 	}
-	if bounds.Property == NoPermanentHalt && (bounds.BlockCount > MaxLivenessBlocks || !bounds.HasFinalizeVotes) {
-		return Result{}, fmt.Errorf("BlockCount=%d and HasFinalizeVotes=%t, expected at most %d and true", bounds.BlockCount, bounds.HasFinalizeVotes, MaxLivenessBlocks)
+	if bounds.Property == NoPermanentHalt && (bounds.BlockCount > MaxLivenessBlocks || bounds.HonestCount > maxLivenessGroups || !bounds.HasFinalizeVotes) {
+		return Result{}, fmt.Errorf("BlockCount=%d, HonestCount=%d and HasFinalizeVotes=%t, expected at most %d, at most %d and true",
+			bounds.BlockCount, bounds.HonestCount, bounds.HasFinalizeVotes, MaxLivenessBlocks, maxLivenessGroups)
+	}
+	if bounds.ViewCount > types.ViewCount || bounds.ViewCount > 0 && !bounds.HasFinalizeVotes || bounds.UpgradeSlot%bounds.SlotsPerCheckpoint != 0 {
+		return Result{}, fmt.Errorf("ViewCount=%d, HasFinalizeVotes=%t and UpgradeSlot=%d, expected at most %d, true and a multiple of %d",
+			bounds.ViewCount, bounds.HasFinalizeVotes, bounds.UpgradeSlot, types.ViewCount, bounds.SlotsPerCheckpoint)
 	}
 	var (
 		shared  sharedProgress
@@ -102,6 +118,7 @@ func Check(bounds Bounds) (Result, error) {
 		total.RecoveryCount += s.result.RecoveryCount
 		total.MaxRecoverySlots = max(total.MaxRecoverySlots, s.result.MaxRecoverySlots)
 		total.PromotionTreeCount += s.result.PromotionTreeCount
+		total.ViewChangeTreeCount += s.result.ViewChangeTreeCount
 		if s.result.Violation != "" {
 			total.Violation = s.result.Violation
 		}
@@ -127,6 +144,7 @@ type search struct {
 	claims      *claims
 	votes       *voteSearch
 	liveness    *livenessSearch
+	chains      *chainSearch
 	result      Result
 }
 
@@ -136,6 +154,7 @@ func newSearch(bounds Bounds, shared *sharedProgress) *search {
 	s.claims = newClaims(&s.tree)
 	s.votes = newVoteSearch(&s.tree, s.claims)
 	s.liveness = newLivenessSearch(&s.tree, &s.result)
+	s.chains = newChainSearch(&s.tree)
 	return s
 }
 
@@ -176,6 +195,9 @@ func (s *search) evaluateTree(isLeaf bool) voteOutcome {
 	if s.bounds.Property == NoPermanentHalt {
 		return s.liveness.evaluateTree()
 	}
+	if s.bounds.Property == OneChainInASlot {
+		return s.chains.evaluateTree()
+	}
 	s.claims.addNewestBlock()
 	if isLeaf && !s.claims.canBeViolated() {
 		return voteOutcome{}
@@ -193,6 +215,9 @@ func (s *search) countTree(outcome voteOutcome, isLeaf bool) {
 	}
 	if outcome.hasEpochProof {
 		s.result.EpochProofTreeCount++
+	}
+	if outcome.hasViewChangeProof {
+		s.result.ViewChangeTreeCount++
 	}
 	if s.tree.blocks[s.tree.blockCount].sets.number > 0 {
 		s.result.PromotionTreeCount++

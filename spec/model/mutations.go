@@ -42,6 +42,27 @@ var blockProofQuorumMutations = map[Mutation]Mutation{
 	BlockProofOfPendingOnly: QuorumOfPendingOnly,
 }
 
+// The mutations of version 3. Most read a position as its slot.
+const (
+	NoChainRule                 Mutation = "no_chain_rule"
+	NoChainRuleForBlocks        Mutation = "no_chain_rule_for_blocks"
+	RestartResumesSlot          Mutation = "restart_resumes_slot"
+	RestartResumesSlotForBlocks Mutation = "restart_resumes_slot_for_blocks"
+	BreakAtRestartSlot          Mutation = "break_at_restart_slot"
+	LockComparedBySlot          Mutation = "lock_compared_by_slot"
+	LockComparedAsInteger       Mutation = "lock_compared_as_integer"
+	LockStoredOncePerSlot       Mutation = "lock_stored_once_per_slot"
+	BlockVoteLockNotStored      Mutation = "block_vote_lock_not_stored"
+	OpenMatchedBySlot           Mutation = "open_vote_matched_by_slot"
+	FinalizeVoteBySlot          Mutation = "finalize_vote_by_slot"
+	CertificateMatchedBySlot    Mutation = "certificate_matched_by_slot"
+	PromotionComparedBySlot     Mutation = "promotion_compared_by_slot"
+	CheckpointInBoundarySlot    Mutation = "checkpoint_in_boundary_slot"
+	HorizonAtSlotEnd            Mutation = "horizon_at_slot_end"
+	FenceLockAtSlotEnd          Mutation = "fence_lock_at_slot_end"
+	StrandedComparedBySlot      Mutation = "stranded_compared_by_slot"
+)
+
 // The mutations of the rules that release an early lock.
 const (
 	NoStrandedParent             Mutation = "stranded_certificate_does_not_choose_parent"

@@ -25,6 +25,7 @@ type recoveryStart struct {
 }
 
 // recovery is a synchronous run with honest proposers, in which the Byzantine groups are silent.
+// Its blocks are initial segments, which are all that a stalled network makes.
 type recovery struct {
 	signerRules
 	quorum    *quorumRule
@@ -67,34 +68,44 @@ func (r *recovery) restartAll(slot uint64) {
 	if t.bounds.Mutation == CertificateLostInRestart || t.bounds.Mutation == CertifiedBlockLostInRestart && !head.ancestors.contains(r.view.certified) {
 		r.view.certified = 0
 	}
-	fence := protection.ComputeFence(protection.FenceInput{ClockSlot: int64(slot), PeerSlot: int64(slot), CertifiedPosition: types.MaxPosition(head.view.Rank.JustifiedPosition, t.blocks[r.view.certified].view.Rank.Position)})
+	certified := types.MaxPosition(head.getSource(), t.blocks[r.view.certified].getPosition())
+	if t.bounds.Mutation == FenceLockAtSlotEnd && certified.IsSegment() {
+		certified = getSlotEnd(certified)
+	}
+	fence := protection.ComputeFence(protection.FenceInput{ClockSlot: int64(slot), PeerSlot: int64(slot), CertifiedPosition: certified})
 	for group := range r.signers {
 		r.signers[group] = r.restartSigner(r.signers[group])
 		r.signers[group].rule.Merge(fence)
 	}
 }
 
-// canInclude reports whether a block of this slot and parent may carry the highest certificate.
+// canInclude reports whether the initial block of this slot and parent may carry the highest certificate.
 func (r *recovery) canInclude(slot uint64, parent int) bool {
 	t, certified := r.tree, r.view.certified
 	isExempt := certified == parent && t.bounds.Mutation != NoParentExemption
-	return t.isCertificateValid(slot, parent, certified) && (isExempt || slot-t.blocks[certified].getSlot() <= maxCertificateAge)
+	position, _ := t.findChildPosition(parent, slot, 0)
+	return t.isCertificateValid(position, parent, certified) && (isExempt || slot-t.blocks[certified].getSlot() <= maxCertificateAge)
 }
 
 // proposeBlock follows FC-BUILD-1 and FC-BUILD-2, with a stranded certificate that is already due.
 func (r *recovery) proposeBlock(slot uint64) {
 	t, parent := r.tree, r.view.head
-	certifiedSlot := t.blocks[r.view.certified].getSlot()
-	isStranded := certifiedSlot > t.blocks[parent].getSourceSlot() && !r.canInclude(slot, parent)
-	if certifiedSlot == slot-1 || isStranded && t.bounds.Mutation != NoStrandedParent {
+	head, certified := &t.blocks[parent], &t.blocks[r.view.certified]
+	isStranded := certified.getPosition().IsAfter(head.getSource()) && !r.canInclude(slot, parent)
+	if t.bounds.Mutation == StrandedComparedBySlot && certified.getSlot() == head.getSource().GetSlot() {
+		isStranded = false
+	}
+	isContinuedByHead := head.getSlot() == slot-1 && head.ancestors.contains(r.view.certified)
+	if certified.getSlot() == slot-1 && !isContinuedByHead || isStranded && t.bounds.Mutation != NoStrandedParent {
 		parent = r.view.certified
 	}
 	included := none
 	if r.canInclude(slot, parent) {
 		included = r.view.certified
 	}
+	position, _ := t.findChildPosition(parent, slot, 0)
 	t.blockCount++
-	t.writeBlock(slot, parent, included, r.view.hasEpochProof && t.canPromote(parent, included))
+	t.writeBlock(position, parent, included, r.view.hasEpochProof && t.canPromote(parent, included))
 	if t.isOutranked(r.view.head, 1<<t.blockCount) {
 		r.view.head = t.blockCount
 	}

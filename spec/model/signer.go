@@ -1,8 +1,6 @@
 package model
 
 import (
-	"slices"
-
 	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -45,7 +43,7 @@ func (r *signerRules) loadState(state *signerState) {
 	r.real.VoteState, r.real.Open = state.rule, r.real.Open[:0]
 	for index := range state.open.listIndices {
 		b := &r.tree.blocks[index]
-		r.real.Open = append(r.real.Open, types.FinalizeVote{Position: types.NewPlainPosition(b.getSlot()), BlockRoot: b.view.Root})
+		r.real.Open = append(r.real.Open, types.FinalizeVote{Position: b.getPosition(), BlockRoot: b.view.Root})
 	}
 }
 
@@ -54,6 +52,11 @@ func (r *signerRules) storeState(state *signerState) {
 	state.rule, state.open = r.real.VoteState, 0
 	if !r.tree.bounds.HasFinalizeVotes {
 		return
+	}
+	for _, vote := range r.real.Open {
+		if r.mutation == FinalizeVoteBySlot && vote.Position.GetSlot() == r.real.LockPosition.GetSlot() {
+			state.finalizeVotes |= 1 << getBlockIndex(vote.BlockRoot)
+		}
 	}
 	locked, isDue := r.real.TakeLockedVote()
 	if isDue {
@@ -76,9 +79,15 @@ func (r *signerRules) castVote(state *signerState) bool {
 		r.mutation == DescendantPassesTest && rule.HasLastTarget && b.ancestors.contains(getBlockIndex(rule.LastTarget)) {
 		rule.LastTarget, rule.HasLastTarget = b.view.FindCheckpoint(rule.LastVote.Position, t.bounds.SlotsPerCheckpoint)
 	}
+	r.mutateSegmentRule(b)
+	previous := rule.VoteState
 	commit, refusal := rule.RecordVote(&b.view, t.bounds.SlotsPerCheckpoint)
 	if refusal != protection.Allowed {
 		return false
+	}
+	if r.mutation == BreakAtRestartSlot && previous.LastVote == (protection.BlockID{}) {
+		rule.BreakPosition = types.NewPlainPosition(previous.LastVoteSlot)
+		commit = !b.getSource().IsBefore(rule.BreakPosition)
 	}
 	previousOpen := state.open
 	r.storeState(state)
@@ -90,6 +99,18 @@ func (r *signerRules) castVote(state *signerState) bool {
 	return true
 }
 
+// mutateSegmentRule edits the loaded state so that a weakened condition lets the vote for b pass.
+func (r *signerRules) mutateSegmentRule(b *block) {
+	lock := r.real.LockPosition
+	switch {
+	case r.mutation == NoChainRule && r.real.LastVote.Position.IsSegment():
+		r.real.LastVote.Root = b.view.ParentRoot
+	case r.mutation == LockComparedBySlot && b.getSource().GetSlot() >= lock.GetSlot(),
+		r.mutation == LockComparedAsInteger && b.getSource().Encode() >= lock.Encode():
+		r.real.LockPosition = types.Position{}
+	}
+}
+
 func (r *signerRules) mutateAfterVote(state *signerState, previousOpen blockMask) {
 	newest := r.tree.blockCount
 	switch r.mutation {
@@ -99,6 +120,14 @@ func (r *signerRules) mutateAfterVote(state *signerState, previousOpen blockMask
 		state.rule.BreakPosition = types.Position{}
 	case OpenNotPruned:
 		state.open |= previousOpen
+		r.loadState(state)
+		r.storeState(state)
+	case OpenMatchedBySlot:
+		for index := range previousOpen.listIndices {
+			if r.tree.hasAncestorInSlot(newest, index) {
+				state.open |= 1 << index
+			}
+		}
 		r.loadState(state)
 		r.storeState(state)
 	case OpenInferredFromCommit:
@@ -142,8 +171,24 @@ func (r *signerRules) restartSigner(state signerState) signerState {
 		state.rule.LockPosition = r.tree.blocks[state.votes.findLastIndex()].view.Rank.JustifiedPosition
 	case OpenRebuiltAfterRestart:
 		state.open = state.votes
+	case RestartResumesSlot:
+		state.rule.LastVoteSlot = max(state.rule.LastVoteSlot, 1) - 1
+	case LockStoredOncePerSlot:
+		state.rule.LockPosition = r.findLockOfFirstVote(state)
+	case BlockVoteLockNotStored:
+		state.rule.LockPosition = types.MaxPosition(r.findLockOfFirstVote(state), r.tree.blocks[state.finalizeVotes.findLastIndex()].getPosition())
 	}
 	return state
+}
+
+// findLockOfFirstVote returns the lock that the first vote in the slot of the latest one stored.
+func (r *signerRules) findLockOfFirstVote(state signerState) types.Position {
+	for index := range state.votes.listIndices {
+		if b := &r.tree.blocks[index]; b.getSlot() == state.rule.LastVoteSlot {
+			return b.getSource()
+		}
+	}
+	return types.Position{}
 }
 
 // forEachSuccessor visits each state that follows from state by an optional restart, a vote for the
@@ -165,50 +210,4 @@ func (r *signerRules) forEachSuccessor(state signerState, visit func(signerState
 			}
 		}
 	}
-}
-
-// signerModel holds the states of one honest signer that matter for safety. Honest signers do not
-// interact, so one model serves all that follow the same rules.
-type signerModel struct {
-	signerRules
-	// states[:stateCounts[n]] are reachable in the tree of n blocks.
-	states      []signerState
-	stateCounts [MaxBlocks + 1]int
-	histories   []history // the maximal histories of the current tree
-}
-
-// extendStates adds the states that are reachable by a vote for the tree's newest block.
-func (m *signerModel) extendStates() {
-	oldCount := m.stateCounts[m.tree.blockCount-1]
-	m.states = m.states[:oldCount]
-	for index := range oldCount {
-		m.forEachSuccessor(m.states[index], func(state signerState) { m.addState(state, oldCount) })
-	}
-	m.stateCounts[m.tree.blockCount] = len(m.states)
-
-	m.histories = m.histories[:0]
-	for _, state := range slices.Backward(m.states) {
-		if !slices.ContainsFunc(m.histories, func(kept history) bool { return kept.includes(state.history) }) {
-			m.histories = append(slices.DeleteFunc(m.histories, state.includes), state.history)
-		}
-	}
-}
-
-func (m *signerModel) addState(state signerState, oldCount int) {
-	// Safety must not depend on the rank condition, so the model removes it.
-	state.rule.LastRank = types.Rank{}
-	for index := oldCount; index < len(m.states); index++ {
-		kept := &m.states[index]
-		if kept.open != state.open {
-			continue
-		}
-		if kept.includes(state.history) && kept.rule == state.rule {
-			return
-		}
-		if state.includes(kept.history) && kept.rule == state.rule {
-			*kept = state
-			return
-		}
-	}
-	m.states = append(m.states, state)
 }

@@ -7,7 +7,9 @@ type voteOutcome struct {
 	isFeasible    bool // they can produce every certificate that the tree's blocks carry
 	hasEpochProof bool // and also an epoch proof of a block after genesis
 	hasBlockProof bool
-	violation     string
+	// hasViewChangeProof is true if the newest block is in a view above 0 and can get a block proof.
+	hasViewChangeProof bool
+	violation          string
 }
 
 // voteSearch tries every assignment of a history to each honest signer.
@@ -36,7 +38,7 @@ func newVoteSearch(t *tree, claims *claims) *voteSearch {
 		}
 		isNewModel := group == 0 || mutation != v.groups[group-1].mutation
 		if isNewModel {
-			v.models = append(v.models, &signerModel{signerRules: signerRules{tree: t, mutation: mutation}, states: make([]signerState, 1), stateCounts: [MaxBlocks + 1]int{1}})
+			v.models = append(v.models, newSignerModel(t, mutation))
 		}
 		v.groups = append(v.groups, v.models[len(v.models)-1])
 		v.isInterchangeable = append(v.isInterchangeable, !isNewModel && bounds.hasSetsOfPreviousGroup(group))
@@ -87,6 +89,9 @@ func (v *voteSearch) evaluateAssignment() {
 	}
 	v.outcome.isFeasible = true
 	v.outcome.hasBlockProof = v.outcome.hasBlockProof || combined.finalizeVotes != 0
+	if newest := v.tree.blockCount; combined.finalizeVotes.contains(newest) && v.tree.blocks[newest].getPosition().GetView() > 0 {
+		v.outcome.hasViewChangeProof = true
+	}
 	for index := range combined.commits.listIndices {
 		v.outcome.hasEpochProof = v.outcome.hasEpochProof || v.tree.blocks[index].justified != 0
 	}
