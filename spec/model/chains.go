@@ -23,6 +23,9 @@ func (c *chainSearch) evaluateTree() voteOutcome {
 		if !c.isOneChainInEachSlot(h.votes) {
 			return voteOutcome{violation: fmt.Sprintf("votes %b are on two branches of one slot", h.votes)}
 		}
+		if !c.areCommitBitsTrue(h) {
+			return voteOutcome{violation: fmt.Sprintf("commits %b contradict the earlier votes %b", h.commits, h.votes)}
+		}
 	}
 	if signed := c.findConflictingBlocks(protection.State{}, 0); signed != 0 {
 		return voteOutcome{violation: fmt.Sprintf("blocks %b are on two branches of one slot", signed)}
@@ -35,6 +38,21 @@ func (c *chainSearch) isOneChainInEachSlot(signed blockMask) bool {
 		b := &c.tree.blocks[index]
 		for earlier := range (signed & (1<<index - 1)).listIndices {
 			if c.tree.blocks[earlier].getSlot() == b.getSlot() && !b.ancestors.contains(earlier) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// areCommitBitsTrue is H4 of spec/proofs.md.
+func (c *chainSearch) areCommitBitsTrue(h history) bool {
+	t := c.tree
+	for index := range h.commits.listIndices {
+		for earlier := range (h.votes & (1<<index - 1)).listIndices {
+			position := t.blocks[earlier].getPosition()
+			boundary := t.getBoundary(position)
+			if position.IsAfter(t.blocks[index].getSource()) && t.findAncestor(earlier, boundary) != t.findAncestor(index, boundary) {
 				return false
 			}
 		}

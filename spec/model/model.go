@@ -65,8 +65,8 @@ const (
 	NoConflictingBlocks
 	// NoPermanentHalt is that a synchronous honest run finalizes a new block from every state.
 	NoPermanentHalt
-	// OneChainInASlot is that a group's votes of one slot lie on one chain, and so do its blocks.
-	OneChainInASlot
+	// ConsistentSignatures is that a group's votes of one slot lie on one chain, as do its blocks, and that its commit bits are true.
+	ConsistentSignatures
 )
 
 // Result is the outcome of Check.
@@ -195,7 +195,7 @@ func (s *search) evaluateTree(isLeaf bool) voteOutcome {
 	if s.bounds.Property == NoPermanentHalt {
 		return s.liveness.evaluateTree()
 	}
-	if s.bounds.Property == OneChainInASlot {
+	if s.bounds.Property == ConsistentSignatures {
 		return s.chains.evaluateTree()
 	}
 	s.claims.addNewestBlock()

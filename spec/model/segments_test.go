@@ -46,10 +46,10 @@ func TestSafetyClaimHoldsWithSegments(t *testing.T) {
 	}
 }
 
-func TestSignaturesOfOneSlotLieOnOneChain(t *testing.T) {
+func TestOneGroupsSignaturesAreConsistent(t *testing.T) {
 	for _, upgradeSlot := range []uint64{0, 2} {
 		test := segmentCase{"equivocation", withSegments(withEquivocation, 2, upgradeSlot), 5}
-		test.run(t, OneChainInASlot, func(_ Bounds, result Result) bool { return result.TreeCount > 0 })
+		test.run(t, ConsistentSignatures, func(_ Bounds, result Result) bool { return result.TreeCount > 0 })
 	}
 }
 
@@ -75,20 +75,20 @@ func TestEachSegmentMutationFails(t *testing.T) {
 		maxBlockCount int
 	}{
 		{RestartResumesSlot, bounds, NoConflictingBlocks, 5},
-		{BreakAtRestartSlot, withSegments(withEquivocation, 1, 0), AllClaims, 6},
+		{BreakAtRestartSlot, bounds, ConsistentSignatures, 5},
 		{LockComparedBySlot, bounds, NoConflictingBlocks, 5},
 		{LockComparedAsInteger, withSegments(withEquivocation, 2, 2), NoConflictingBlocks, 5},
 		{LockStoredOncePerSlot, bounds, NoConflictingBlocks, 5},
-		{BlockVoteLockNotStored, bounds, NoConflictingBlocks, 6},
+		{BlockVoteLockNotStored, bounds, NoConflictingBlocks, 5},
 		{OpenMatchedBySlot, bounds, NoConflictingBlocks, 5},
 		{FinalizeVoteBySlot, bounds, NoConflictingBlocks, 5},
 		{CertificateMatchedBySlot, bounds, NoConflictingBlocks, 5},
 		{PromotionComparedBySlot, withSegments(twoSets, 1, 0), NoConflictingBlocks, 5},
 		{CheckpointInBoundarySlot, bounds, OrderedProofs, 5},
 		{HorizonAtSlotEnd, bounds, OrderedProofs, 5},
-		{NoChainRule, bounds, OneChainInASlot, 4},
-		{NoChainRuleForBlocks, bounds, OneChainInASlot, 4},
-		{RestartResumesSlotForBlocks, bounds, OneChainInASlot, 4},
+		{NoChainRule, bounds, ConsistentSignatures, 4},
+		{NoChainRuleForBlocks, bounds, ConsistentSignatures, 4},
+		{RestartResumesSlotForBlocks, bounds, ConsistentSignatures, 4},
 		{FenceLockAtSlotEnd, bounds, NoPermanentHalt, 3},
 		{StrandedComparedBySlot, bounds, NoPermanentHalt, 4},
 	} {

@@ -89,8 +89,11 @@ func (r *signerRules) castVote(state *signerState) bool {
 		rule.BreakPosition = types.NewPlainPosition(previous.LastVoteSlot)
 		commit = !b.getSource().IsBefore(rule.BreakPosition)
 	}
-	previousOpen := state.open
+	previousOpen, previousFinalizeVotes := state.open, state.finalizeVotes
 	r.storeState(state)
+	if r.mutation == BlockVoteLockNotStored && previous.LastVoteSlot == b.getSlot() {
+		state.finalizeVotes = previousFinalizeVotes // It crashes before the write that precedes the finalize vote.
+	}
 	state.votes |= 1 << t.blockCount
 	if commit || r.mutation == AlwaysCommit {
 		state.commits |= 1 << t.blockCount

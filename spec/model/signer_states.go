@@ -42,7 +42,8 @@ func (m *signerModel) addState(state signerState, oldCount int) {
 	state.rule.LastRank = types.Rank{}
 	for index := oldCount; index < len(m.states); index++ {
 		kept := &m.states[index]
-		if kept.open != state.open {
+		// Under that mutation an extra finalize vote raises the stored lock, so it does not only help the adversary.
+		if kept.open != state.open || m.mutation == BlockVoteLockNotStored && kept.finalizeVotes != state.finalizeVotes {
 			continue
 		}
 		if kept.includes(state.history) && kept.rule == state.rule {
