@@ -35,5 +35,6 @@ The old model excluded delays above 4 slots by assumption, so it could not find 
 - `TestFenceCoversALinkDelayOfEightSlots` votes twice when the timeout of 4 slots is put back. Each client's `fence_test.go` tests its side of SERVE-12.
 - The wait hid the margin of a missing record from its test: deleting that margin failed nothing. Nor did anything test the 4 slots for nodes of earlier releases. `internal/signer/core/fence_test.go` now covers both.
 - `finality/hung-peer-at-signer-start.yaml` stops one of four members with SIGSTOP and restarts every other signer from an old record in the next slot. All 9 slots from the fifth after the restart were finalized, in one run.
+- `finality/stale-nodes.yaml` still passes: the 40% made 10 blocks after their restart, and finality resumed within 2.8 slots.
 
 **Cost.** A restart waits one round trip, plus the time by which its nodes' clocks are slow. A signer that reaches at most a third of the stake signs nothing until it reaches more.
