@@ -288,9 +288,17 @@ type signerProcess struct {
 }
 
 func (f *fixture) startSigner(binary string, arguments ...string) *signerProcess {
+	return f.startSignerWithLog(nil, binary, arguments...)
+}
+
+// startSignerWithLog sends standard error to log, unless that is nil.
+func (f *fixture) startSignerWithLog(log *os.File, binary string, arguments ...string) *signerProcess {
 	p := &signerProcess{exited: make(chan struct{})}
 	p.Cmd = exec.CommandContext(f.t.Context(), binary, append(arguments, "--config-file", f.getPath("signer.yaml"))...)
 	p.Stdout, p.Stderr = &p.output, &p.output
+	if log != nil {
+		p.Stderr = log
+	}
 	check(p.Start())
 	go func() {
 		_ = p.Wait() // Tests read ProcessState.
@@ -299,7 +307,7 @@ func (f *fixture) startSigner(binary string, arguments ...string) *signerProcess
 	f.t.Cleanup(func() {
 		<-p.exited
 		if f.t.Failed() {
-			f.t.Logf("output of %v:\n%s", p.Args, &p.output)
+			f.t.Logf("output of %v, which ended with %s:\n%s", p.Args, p.ProcessState, &p.output)
 		}
 	})
 	return p

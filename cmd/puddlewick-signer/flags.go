@@ -2,8 +2,8 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
-	"os"
 
 	"github.com/spf13/pflag"
 
@@ -85,7 +85,7 @@ func parseCommandLine(arguments []string) (*commandLine, error) {
 	return line, nil
 }
 
-func (l *commandLine) newLogger() (*slog.Logger, error) {
+func (l *commandLine) newLogHandler(output io.Writer) (slog.Handler, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(l.logLevel)); err != nil {
 		return nil, fmt.Errorf("--debug-level=%q, expected debug, info, warn or error", l.logLevel)
@@ -93,9 +93,9 @@ func (l *commandLine) newLogger() (*slog.Logger, error) {
 	options := &slog.HandlerOptions{Level: level}
 	switch l.logFormat {
 	case "text":
-		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+		return slog.NewTextHandler(output, options), nil
 	case "json":
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+		return slog.NewJSONHandler(output, options), nil
 	default:
 		return nil, fmt.Errorf("--log-format=%q, expected text or json", l.logFormat)
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"os"
 	"os/signal"
 	"runtime"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"puddlewick.example/puddlewick/internal/servicelog"
 	"puddlewick.example/puddlewick/internal/signer"
 	"puddlewick.example/puddlewick/internal/signer/protection"
 )
@@ -26,6 +29,9 @@ const (
 	// maxProcessors is 1 because the signer's work is sequential. A second one only adds thread
 	// wake-ups and per-processor caches (journal/signer-cost.md).
 	maxProcessors = 1
+
+	// maxQueuedLogLines take about 1 MB.
+	maxQueuedLogLines = 1 << 12
 )
 
 // version is set by the build.
@@ -33,36 +39,52 @@ var version = "0.4.0"
 
 func main() {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessors))
-	err := runCommand(os.Args[1:])
-	if err == nil || errors.Is(err, pflag.ErrHelp) {
-		return
-	}
-	fmt.Fprintf(os.Stderr, "%s: %s\n", programName, strings.ReplaceAll(err.Error(), "\n", "; "))
-	if errors.Is(err, signer.ErrDuplicate) {
-		os.Exit(exitDuplicate)
-	}
-	os.Exit(exitFailure)
+	os.Exit(runCommand(os.Args[1:]))
 }
 
-func runCommand(arguments []string) error {
+// reportError returns the exit status.
+func reportError(output io.Writer, err error) int {
+	if err == nil || errors.Is(err, pflag.ErrHelp) {
+		return 0
+	}
+	fmt.Fprintf(output, "%s: %s\n", programName, strings.ReplaceAll(err.Error(), "\n", "; "))
+	if errors.Is(err, signer.ErrDuplicate) {
+		return exitDuplicate
+	}
+	return exitFailure
+}
+
+// runCommand returns the exit status.
+func runCommand(arguments []string) int {
 	line, err := parseCommandLine(arguments)
 	if err != nil {
-		return err
+		return reportError(os.Stderr, err)
 	}
 	if line.isVersionRequested {
 		fmt.Println(programName + "/" + version)
-		return nil
+		return 0
 	}
 	if len(line.operands) > 0 {
-		return runSlashingProtection(line)
+		return reportError(os.Stderr, runSlashingProtection(line))
 	}
-	logger, err := line.newLogger()
+	dropHandler, err := line.newLogHandler(os.Stderr)
+	if err != nil {
+		return reportError(os.Stderr, err)
+	}
+	servicelog.IgnoreStreamSignals()
+	log := servicelog.StartQueue(os.Stderr, maxQueuedLogLines, dropHandler)
+	defer log.FlushLines()
+	return reportError(log, runSigner(line, log)) // A blocked log must not delay the exit either.
+}
+
+func runSigner(line *commandLine, log io.Writer) error {
+	handler, err := line.newLogHandler(log)
 	if err != nil {
 		return err
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	return signer.Run(ctx, signer.Options{Config: line.config, Client: programName + "/" + version, Logger: logger, Faults: line.faults})
+	return signer.Run(ctx, signer.Options{Config: line.config, Client: programName + "/" + version, Logger: slog.New(handler), Faults: line.faults})
 }
 
 func runSlashingProtection(line *commandLine) (err error) {

@@ -16,8 +16,12 @@ import (
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/gateway"
 	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/internal/servicelog"
 	"puddlewick.example/puddlewick/sdk"
 )
+
+// maxQueuedLogLines take about 20 MB.
+const maxQueuedLogLines = 1 << 16
 
 // tokenProbeTimeout is well below Prometheus's default scrape timeout of 10 s.
 const tokenProbeTimeout = 2 * time.Second
@@ -69,8 +73,9 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	log := startLogQueue(command.ErrOrStderr(), maxQueuedLogLines)
-	defer log.flushLines()
+	servicelog.IgnoreStreamSignals()
+	log := servicelog.StartQueue(command.ErrOrStderr(), maxQueuedLogLines, slog.NewTextHandler(command.ErrOrStderr(), nil))
+	defer log.FlushLines()
 	options.Logger = slog.New(slog.NewTextHandler(log, nil))
 	getClient := func() *sdk.Client { return options.Nodes.GetCurrent() } // Nodes is set before the first scrape.
 	options.APITokenExpiry, err = watchTokenExpiry(command.Context(), c.getTokenPath(c.getPreferredMember(options.Members[0])), getClient)

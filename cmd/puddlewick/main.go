@@ -1,7 +1,7 @@
 // Command puddlewick is the command-line tool for banks, operators and the consortium.
 //
 // Each top-level command has its own file and one entry in newRootCommand. A command writes to
-// command.OutOrStdout, and command.Context is cancelled by SIGINT, SIGTERM and SIGHUP.
+// command.OutOrStdout, and command.Context is cancelled by SIGINT, SIGTERM and, except in the gateway, SIGHUP.
 package main
 
 import (

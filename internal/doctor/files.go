@@ -5,9 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -78,24 +76,8 @@ func (e fileExaminer) checkToken(path string) Finding {
 	return e.checkCredentials("token", path, tokens, credentialrules.Holder{Role: types.RoleAPIToken, Subject: tokens[0].Credential.Subject})
 }
 
-func checkSecretMode(paths ...string) error {
-	for _, path := range paths {
-		info, err := os.Stat(path)
-		if err != nil {
-			return err
-		}
-		if info.Mode().Perm()&0o077 != 0 {
-			return fmt.Errorf("%s has mode %04o, expected 0600", path, info.Mode().Perm())
-		}
-	}
-	return nil
-}
-
 func (e fileExaminer) checkIdentity(check string, role uint8, keyPath, credentialPath string) Finding {
 	key, err := genesis.ReadKeyFile(keyPath, e.network.Config)
-	if err == nil {
-		err = checkSecretMode(keyPath)
-	}
 	if err != nil {
 		return newFinding(check, Failure, "Restore the member's own key file, with mode 0600.", "%v", err)
 	}
@@ -169,7 +151,7 @@ func (e fileExaminer) checkExpiry(check, advice string, expiryTime time.Time) Fi
 func (e fileExaminer) checkCertificate(config nodeconfig.Node) Finding {
 	const advice = "Delete the certificate and its key, and run `puddlewick credential setup-api`."
 	pair, err := tls.LoadX509KeyPair(config.TLSCertificate, config.TLSKey)
-	if err := errors.Join(err, checkSecretMode(config.TLSKey)); err != nil {
+	if err := errors.Join(err, keys.CheckSecretMode(config.TLSKey)); err != nil {
 		return newFinding("certificate", Failure, advice, "%v", err)
 	}
 	return e.checkExpiry("certificate", advice, pair.Leaf.NotAfter)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -52,7 +51,7 @@ func (e fileExaminer) hasGroupLeft(groupID uint64) bool {
 func (e fileExaminer) checkGroup(signer *signerconfig.File) Finding {
 	const check = "key group"
 	key, err := keys.ReadKeystore(signer.Keystore, signer.PasswordFile)
-	if err := errors.Join(err, checkSecretMode(signer.PasswordFile)); err != nil {
+	if err != nil {
 		return newFinding(check, Failure, "Restore the keystore and its password file, with mode 0600.", "%v", err)
 	}
 	groupID := *signer.GroupID

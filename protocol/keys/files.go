@@ -52,10 +52,23 @@ func SyncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// ReadSecretFile reads a file of at most 64 KiB, and refuses one that its group or others can read or write.
+// CheckSecretMode refuses a file that a group or others can read or write. Its ACL may let one more user read it.
+func CheckSecretMode(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	excessMode := info.Mode().Perm() & 0o066
+	if excessMode == 0 || excessMode == 0o040 && hasSingleUserACL(path) { // With an ACL, the group's bits show its mask.
+		return nil
+	}
+	return fmt.Errorf("%s: mode=%04o, expected no read or write permission for group or others (chmod 600)", path, info.Mode().Perm())
+}
+
+// ReadSecretFile reads a file of at most 64 KiB that passes CheckSecretMode.
 func ReadSecretFile(path string) ([]byte, error) {
-	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o066 != 0 {
-		return nil, fmt.Errorf("%s: mode=%04o, expected no read or write permission for group or others (chmod 600)", path, info.Mode().Perm())
+	if err := CheckSecretMode(path); err != nil {
+		return nil, err
 	}
 	return readSmallFile(path)
 }

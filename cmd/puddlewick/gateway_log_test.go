@@ -2,31 +2,13 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"io"
+	"os/signal"
 	"strings"
+	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 )
-
-func TestLogQueueCountsDroppedLines(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		reader, writer := io.Pipe()
-		queue := startLogQueue(writer, 2)
-		for number := range 8 {
-			fmt.Fprintln(queue, number)
-			synctest.Wait()
-		}
-		go func() {
-			queue.flushLines()
-			writer.Close()
-		}()
-		if log, err := io.ReadAll(reader); err != nil || !strings.HasPrefix(string(log), "0\n") || !strings.HasSuffix(string(log), "count=5\n1\n2\n") {
-			t.Errorf("log=%q and error=%v, expected lines 0 to 2 and count=5", log, err)
-		}
-	})
-}
 
 func TestBlockedStandardErrorDoesNotBlockGateway(t *testing.T) {
 	f := newBankFixture(t)
@@ -46,6 +28,9 @@ func TestBlockedStandardErrorDoesNotBlockGateway(t *testing.T) {
 	}()
 	if _, err := reader.Read(make([]byte, 1)); err != nil { // The rest of the first line stays unread.
 		t.Fatalf("the gateway exited with error=%v, expected a log line", <-exitError)
+	}
+	if !signal.Ignored(syscall.SIGHUP) || !signal.Ignored(syscall.SIGPIPE) { // Bug 907
+		t.Error("SIGHUP or SIGPIPE would end the gateway, expected both to be ignored")
 	}
 	cancel()
 	select {
