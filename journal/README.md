@@ -5,10 +5,11 @@ One file for each key decision: the problem, the options with their numbers, wha
 | Subject | Entries |
 |---|---|
 | Protocol | [State, header and receipts](state-and-receipts.md), [votes, routes and the direct port](wire-design.md), [version 2](version-2-design.md), [broadcasting large blocks](block-broadcast.md), [spreading them between sites](block-spread.md), [previews](previews.md), [three vote paths](vote-path-comparison.md), [model check](model-check.md), [what reviews and independent writing found](spec-reviews.md) |
+| Version 3 | [Positions](positions-type.md), [the window of references](reference-window.md), [the outbox on it](outbox-ledger.md), [segments in the SDK](sdk-positions.md), [slow groups](slow-groups.md), [the header check](segment-header-check.md), [the model](model-of-segments.md), [SHA-256 after vector code](sha256-vector-state.md) |
 | Signer | [Group keys](group-keys.md), [record](signer-record.md), [failover](signer-failover.md), [cost](signer-cost.md), [review](signer-and-outbox-review.md) |
-| heron | [State](heron-state.md), [store](heron-store.md), [Ed25519](heron-ed25519.md), [network](heron-network.md), [memory](heron-memory.md), [runtime](heron-runtime.md), [CPU](heron-cpu.md), [vote grid](heron-vote-grid.md), [planted bugs](heron-planted-bugs.md) |
+| heron | [State](heron-state.md), [store](heron-store.md), [Ed25519](heron-ed25519.md), [network](heron-network.md), [memory](heron-memory.md), [runtime](heron-runtime.md), [CPU](heron-cpu.md), [vote grid](heron-vote-grid.md), [planted bugs](heron-planted-bugs.md), [dirty vector registers](heron-dirty-vector-registers.md), [ledger](heron-ledger.md), [segments](heron-segments.md), [streaming](heron-streaming.md), [syncer](heron-syncer.md) |
 | coot | [State and import](coot-state-and-import.md), [store and memory](coot-store.md), [network](coot-network.md), [version 2 and overload](coot-version-2.md), [CPU and memory](coot-cpu-and-memory.md), [planted bugs](coot-planted-bugs.md) |
-| teal | [State](teal-state.md), [storage](teal-storage.md), [signatures](teal-signatures.md), [network](teal-network.md), [votes and locks](teal-votes.md), [memory](teal-memory.md), [CPU](teal-cpu.md), [overload](teal-overload.md), [planted bugs](teal-planted-bugs.md) |
+| teal | [State](teal-state.md), [storage](teal-storage.md), [signatures](teal-signatures.md), [network](teal-network.md), [votes and locks](teal-votes.md), [memory](teal-memory.md), [CPU](teal-cpu.md), [overload](teal-overload.md), [planted bugs](teal-planted-bugs.md), [epoch writes](teal-epoch-writes.md) |
 | Banks and operators | [Outbox](outbox.md), [its file](outbox-store.md), [its delivery loop](outbox-delivery.md), [node failover](node-failover.md), [proved feed](proved-feed.md), [gateway](gateway.md), [payment files](payment-files.md), [dashboard](dashboard.md), [monitoring](monitoring.md), [credentials and drafts](credentials-and-drafts.md), [devnet processes](devnet-processes.md), [review of the tools](operator-review.md) |
 | Testing | [Vectors](reference-vectors.md), [oracles for version 2](version-2-oracles.md), [conformance](conformance.md), [differential fuzzing](differential-fuzzing.md), [simulation](simulation.md), [scenario runner](scenario-runner.md), [history checker](history-checker.md), [fault campaigns](fault-campaigns.md), [independent check](independent-check.md) |
 | Speed | [Version 2 at full size](version-2-measurements.md), [figures of 0.1.0](figures-0.1.0.md), [baseline](baseline.md), [the full network](full-network.md), [overload](overload.md), [epoch writes](epoch-writes.md), [capacity](capacity.md), [growth](growth.md), [audits](audit-speed.md), [CometBFT](peer-comparison.md), [load generator](load-generator.md) |
@@ -64,7 +65,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [204](bug-204-stall-results-pruned.md) | a stall's results were pruned as they became final |
 | [205](bug-205-pending-before-fsync.md) | a status said `pending` before the fsync |
 | [206](bug-206-index-bit-flip.md) | one flipped bit gave wrong answers or reset a store |
-| [207](bug-207-ready-on-congested-link.md) | a node on a congested link was ready far behind (a rare case is open) |
+| [207](bug-207-ready-on-congested-link.md) | a node was ready far behind |
 | [208](bug-208-ready-on-slow-disk.md) | a node on a slow disk stayed ready far behind |
 | [209](bug-209-stale-quarter.md) | a stale quarter of the stake made a node ready |
 | [210](bug-210-joiners-vouch.md) | joining nodes vouched for their members |
@@ -125,7 +126,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [337](bug-337-ordinary-csv.md) | four ordinary forms of CSV were refused |
 | [338](bug-338-dashboard-search.md) | the dashboard calls a pending payment unknown, and its results freeze |
 | [339](bug-339-dashboard-partition.md) | in a partition the dashboard shows an old balance and a false fork, and stays green |
-| [340](bug-340-weak-key-in-version-1.md) | a version 1 block may spend from an account with a small-order key (open) |
+| [340](bug-340-weak-key-in-version-1.md) | a version 1 block may spend from an account with a small-order key |
 | [341](bug-341-conversion-resets-tip.md) | the conversion stopped an account that had used a reference twice |
 | [342](bug-342-conversion-owner.md) | a query by root took the outbox from its user |
 | [343](bug-343-restart-loop.md) | a signer in a restart loop was mostly healthy |
@@ -303,7 +304,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [703](bug-703-runbook-revoked-token-in-use.md) | the runbook revoked the token that its commands use |
 | [704](bug-704-backup-omitted-unlisted-passwords.md) | the documented backup omitted the passwords in `unlisted-*` |
 | [705](bug-705-configure-dropped-added-node.md) | `member configure` dropped a node that was added concurrently |
-| [706](bug-706-fence-of-old-record.md) | the fence of an old record could be too low (partly open) |
+| [706](bug-706-fence-of-old-record.md) | the fence of an old record could be too low |
 | [707](bug-707-quarter-does-not-resume.md) | a quarter of the stake no longer resumes blocks after a full stop (open) |
 | [708](bug-708-refused-issue-took-effect.md) | an issue that seemed refused took effect beside its replacement |
 | [709](bug-709-old-copy-left-key-admitted.md) | revoking a 0.2.0 copy of a credential left its renewal valid |
@@ -348,7 +349,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [761](bug-761-markers-in-attributes.md) | markers in attributes, and approved cancellations, were paid |
 | [762](bug-762-incoming-read-skips-claim.md) | a gateway called its own payment `unverified` |
 | [763](bug-763-accepted-gap-reports-pending.md) | with an accepted gap, a settled payment was `pending` |
-| [764](bug-764-unchecked-member-in-outbox.md) | a mistyped `--member` counted after its correction (partly open) |
+| [764](bug-764-unchecked-member-in-outbox.md) | a mistyped `--member` counted after its correction |
 | [765](bug-765-new-account-beside-gap.md) | beside a history gap, the lookup of a new account's payment failed |
 | [766](bug-766-dry-run-of-certified-payment.md) | a dry run called the payment of a certified block new |
 | [780](bug-780-revocation-lost-nonce-silently.md) | in a stall, a revocation that lost its nonce waited silently |
@@ -357,7 +358,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [783](bug-783-moved-signer-left-backup.md) | the runbook for moving a key group lost track of its files |
 | [784](bug-784-orphaned-revocation-waited.md) | after a reorg, a revocation of two serials waited and revoked nothing |
 | [785](bug-785-rotation-and-repetition-lost-nonce.md) | in a stall, a rotation and a repeated revocation still lost their nonces silently |
-| [786](bug-786-orphaned-rotation-overrides-replacement.md) | an orphaned key rotation overrides its finalized replacement (open) |
+| [786](bug-786-orphaned-rotation-overrides-replacement.md) | an orphaned key rotation overrides its finalized replacement |
 | [787](bug-787-import-as-root.md) | `slashing-protection import` as root left a record that the signer could not open |
 | [788](bug-788-runbook-gates-and-gateway-scrape.md) | the manual had a gate that could not pass, and an incomplete scrape step |
 | [789](bug-789-doctor-passed-unchecked.md) | `doctor` passed two checks that it could not make |
@@ -365,23 +366,36 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [797](bug-797-teal-state-download-blocks-draft.md) | one slow state download from teal made a key rotation fail |
 | [798](bug-798-configure-skips-moved-signer.md) | `member configure` did not check a moved signer's file |
 | [799](bug-799-coot-index-rebuild-reads-dead-copy.md) | coot could not rebuild its index after replacing a damaged block |
+| [801](bug-801-heron-stalled-uploads.md) | stalled uploads used up the API (heron) |
 | [801](bug-801-stalled-uploads.md) | stalled uploads use up the API of heron and teal (open) |
 | [810](bug-810-coot-index-rebuild-omitted-truncated-segment.md) | coot's index rebuild took a truncated block file for pruned history |
-| [820](bug-820-teal-slow-clock-shortened-retention.md) | a clock that was behind during a catch-up shortened teal's retention (open) |
+| [820](bug-820-teal-slow-clock-shortened-retention.md) | a clock that was behind during a catch-up shortened teal's retention |
 | [830](bug-830-draft-fails-on-rate-limit.md) | a governance command failed at once on a 429 |
 | [831](bug-831-lost-disk-of-moved-signer.md) | the runbook for a lost disk did not restore a moved signer |
 | [832](bug-832-revoked-signer-floods-log.md) | a revoked signer flooded its log with `using node` |
-| [833](bug-833-governance-stays-on-partitioned-node.md) | governance commands stay on a partitioned node (open) |
+| [833](bug-833-governance-stays-on-partitioned-node.md) | governance commands stayed on a partitioned node |
 | [834](bug-834-superseded-successor-survived-revocation.md) | a superseded successor survived a revocation |
-| [835](bug-835-doctor-fails-after-group-replacement.md) | `doctor` fails after a group replacement (open) |
+| [835](bug-835-doctor-fails-after-group-replacement.md) | `doctor` failed after a group replacement |
 | [837](bug-837-first-batch-becomes-ready.md) | the runbook said that the first upgraded batch stays syncing |
 | [850](bug-850-certified-block-is-ignored.md) | feeds, statements and account queries ignore a certified block |
 | [851](bug-851-markers-in-subtrees-are-paid.md) | markers inside AppHdr and in the message's attributes are paid |
-| [852](bug-852-restarted-gateway-blocked.md) | in a stall, a restarted gateway sends nothing from a shared account (open) |
-| [853](bug-853-slow-matches.md) | `/v1/matches` is slow in a stall (open) |
-| [854](bug-854-paid-message-refused.md) | a time-limited message that 0.1.0 paid is refused as another payment (open) |
-| [860](bug-860-certificate-in-stall-ends-backfill.md) | one certificate in a stall ends a returning node's backfill (open) |
+| [852](bug-852-restarted-gateway-blocked.md) | in a stall, a restarted gateway sent nothing from a shared account |
+| [853](bug-853-slow-matches.md) | `/v1/matches` was slow for unpaid transactions |
+| [854](bug-854-paid-message-refused.md) | a time-limited message that 0.1.0 had paid was refused as another payment |
+| [860](bug-860-certificate-in-stall-ends-backfill.md) | one certificate in a stall ended a returning node's backfill |
 | [861](bug-861-backlog-unread-at-deadline.md) | the results of a very long stall are not all read in time (open) |
-| [862](bug-862-two-certificates-for-one-slot.md) | the clients differ after two certificates for one slot (open) |
+| [862](bug-862-two-certificates-for-one-slot.md) | the clients differ after two certificates for one slot |
 | [863](bug-863-download-at-aborted-node.md) | a failover from a silent node sometimes took twice as long |
-| [870](bug-870-set-change-confirms-a-stall.md) | a cut-off own node confirms a stall during a validator set change (open) |
+| [870](bug-870-set-change-confirms-a-stall.md) | a cut-off own node confirmed a stall during a validator set change |
+| [901](bug-901-faulty-votes-confirm-a-stall.md) | faulty votes confirmed a stall |
+| [902](bug-902-late-return-skips-a-stall.md) | a node that returned late lacked a stall's results |
+| [903](bug-903-foreign-cursor.md) | a cursor of another network hid incoming payments |
+| [904](bug-904-expiry-taken-for-tag.md) | a repeated payment got a false conflict for its expiry |
+| [905](bug-905-old-answers.md) | answers were old without saying so |
+| [906](bug-906-file-cut-between-rows.md) | a file that was cut between two rows was paid in part and reported as done |
+| [907 and 908](bug-907-908-heron-log-stream.md) | its log could stop the node (heron) |
+| [907 and 908](bug-907-908-signer-and-gateway-log-stream.md) | the log stream stopped the signer and the gateway |
+| [909](bug-909-systemd-credentials.md) | secrets from systemd's LoadCredential= were refused |
+| [912](bug-912-queue-limit-ignores-file-size.md) | `--max-queued-payments` ignored a file's size |
+| [921](bug-921-cut-inside-thousands-group.md) | a CSV file that was cut inside a thousands group paid a thousandth of the amount |
+| [922](bug-922-views-by-slot.md) | the dashboard and `devnet status` took a slot for one block |

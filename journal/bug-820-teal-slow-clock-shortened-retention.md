@@ -1,4 +1,4 @@
-# Bug 820: a clock that was behind during a catch-up shortened teal's retention (open)
+# Bug 820: a clock that was behind during a catch-up shortened teal's retention
 
 **Found by** checking teal for bugs 722 and 732 (model-labelled). Go tests reproduced it; it was not shown on a running network.
 
@@ -6,14 +6,8 @@
 
 **Cause.** Once an epoch, teal stores the time of its finalizations: the latest of its clock, its peers' clock, its head and its finalized horizon. With a correct peer connected, that was right, and this case passed before the fix. If the peers had disconnected by then, or were as slow, the correction counted as elapsed time.
 
-**Fix.**
-- A node that is not ready stores no time until a peer with stake is connected. That needs no new stored data, and so also covers a correction at a restart.
-- Before it prunes, the node compares the system clock with the monotonic one, and adds a forward step of more than an epoch to the stored times.
+**Two fixes that were not enough.** The first stored no time until a staked peer was connected. The second added a forward step of the system clock to the stored times. A node still pruned early if its clock and its peers' were behind and it was stopped at the correction: its store and clock were then the same as after real downtime. An independent test (model-labelled) showed that with only one member's clocks slow, behind a partition: teal pruned after 19 of 32 slots, in 4 of 4 runs.
 
-**Tests.** `TestSlowClockDuringACatchUpDoesNotShortenRetention` failed without the first change, and `TestClockCorrectionWhileRunningDoesNotShortenRetention` without the second. Both also check that the blocks are pruned later. Four older tests ran a syncing node without peers, and now give it one.
+**Fix.** The limit counts epochs that have a finalized record, and reads no clock (NODE-STORE-5).
 
-**Cost.** Pruning is later: by the time without peers for the last epoch's finalizations, and by up to a retention period after a wrong forward step or a suspension of the machine.
-
-**What remains.** The node's clock and the median of its peers' clocks are both behind, and the node is stopped at the correction or within an epoch after it. Its store and clock are then the same as after real downtime, for which NODE-STORE-5 forbids starting the wait again. `TestCorrectionOfAllClocksAtARestartDoesNotShortenRetention` is the expected failure.
-
-An independent test of the fix (model-labelled) showed the remainder with only one member's clocks slow, behind a partition: teal pruned after 19 of 32 slots, in 4 of 4 runs. It accepts any staked peer as a witness, including its own member's.
+**Test.** `TestRetentionFollowsFinalizedProgressWhateverTheClock`, and the conformance case `sync/retention_after_stall`.

@@ -149,7 +149,7 @@ func TestOnlyAChainWithoutSignaturesIsAssumedSynced(t *testing.T) {
 		must(t, network.StartAll(t.Context()))
 		must(t, network.StopAll())
 		if line := readExitCause(network.GetDirectory().GetLogPath(0, devnetdir.NodeProcess)); strings.Contains(line, "--assume-synced") != expected {
-			t.Errorf("SYNC-ROUND-2: log=%q, expected --assume-synced=%t", line, expected)
+			t.Errorf("SYNC-READY-2: log=%q, expected --assume-synced=%t", line, expected)
 		}
 		must(t, os.WriteFile(network.GetDirectory().GetSignatureLogPath(3), []byte("{}\n"), 0o644))
 	}

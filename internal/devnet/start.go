@@ -55,7 +55,7 @@ func (n *Network) StartAll(ctx context.Context, nodeFlags ...string) error {
 	if err := n.options.checkMachine(directory, directory.Network.Config, stoppedNodes); err != nil {
 		return err
 	}
-	// Nodes that first start after genesis wait for a recent block, which nobody would propose (SYNC-ROUND-2).
+	// Nodes that first start after genesis wait for a recent block, which nobody would propose (SYNC-READY-2).
 	if !directory.IsDeployment && time.Now().Unix() >= int64(directory.GenesisTime) && !hasAnySignature(directory) {
 		nodeFlags = append(nodeFlags, "--assume-synced")
 	}
