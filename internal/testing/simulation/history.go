@@ -64,15 +64,23 @@ func newHistory(origin consensus.Snapshot) history {
 
 func (h *history) describe(root types.Root) string {
 	if b := h.blocks[root]; b != nil {
-		return fmt.Sprintf("%s@%d", formatRoot(root), b.header.Position.GetSlot())
+		return fmt.Sprintf("%s@%s", formatRoot(root), formatPosition(b.header.Position))
 	}
 	return formatRoot(root)
+}
+
+// formatPosition gives the slot, followed by the view and the number of a segment that is not initial.
+func formatPosition(position types.Position) string {
+	if position.IsInitial() {
+		return fmt.Sprint(position.GetSlot())
+	}
+	return fmt.Sprintf("%d/%d/%d", position.GetSlot(), position.GetView(), position.GetNumber())
 }
 
 // recordBlock checks P3, and P2 by executing the block with the reference.
 func (w *world) recordBlock(signed *types.SignedBlockHeader) {
 	h, header, root := &w.history, signed.Header, signed.Header.Root()
-	w.trace("signer%d signs block %s@%d on %s", header.Proposer, formatRoot(root), header.Position.GetSlot(), h.describe(header.ParentRoot))
+	w.trace("signer%d signs block %s@%s on %s", header.Proposer, formatRoot(root), formatPosition(header.Position), h.describe(header.ParentRoot))
 	key := groupPosition{header.Proposer, header.Position}
 	if earlier, exists := h.signedBlocks[key]; exists && earlier != root {
 		w.fail("P3", "group=%d signed blocks %s and %s for position=%d", key.groupID, earlier, root, key.position)

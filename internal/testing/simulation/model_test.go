@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/direct"
@@ -25,6 +26,7 @@ type model struct {
 	disk        *MemoryDisk
 	defect      defect
 	store       *forkchoice.Store
+	random      *rand.Rand
 	// operations has the accepted set change, which is not stored.
 	operations []types.SignedOperation
 
@@ -46,7 +48,11 @@ type model struct {
 type modelSigner struct {
 	groupID           uint64
 	certifiedPosition types.Position
-	block             types.SignedBlock
+	// blocks has those that the node built or confirmed for the connection's latest slot.
+	blocks map[types.Root]types.SignedBlock
+	// buildSlot is that of the open BuildRequest, or 0.
+	buildSlot      uint64
+	segmentRequest *modelSegmentRequest
 }
 
 func getModelOptions(planted defect) Options {
@@ -60,6 +66,7 @@ func getModelOptions(planted defect) Options {
 			blocks: map[types.Root]consensus.Snapshot{chain.GenesisRoot: origin},
 			sets:   map[types.Root]types.Sets{origin.Block.Header.SetsRoot: origin.State.Core.Sets},
 			proofs: map[types.Position]types.FinalityProof{}, rounds: map[types.VoteData]*modelRound{}, signers: map[int]*modelSigner{},
+			random: rand.New(rand.NewPCG(environment.Seed, 0)),
 		}
 		return m, m.recoverDisk()
 	}}
@@ -121,6 +128,12 @@ func (m *model) announceChanges() {
 		m.disk.Sync("block/")
 	}
 	m.reportHighestCertificate()
+	m.answerBuildRequests()
+	if m.view.FinalizedRoot != previous.FinalizedRoot {
+		for _, connection := range slices.Sorted(maps.Keys(m.signers)) {
+			m.sendSegmentStatus(connection)
+		}
+	}
 	if m.view.HeadRoot != previous.HeadRoot {
 		m.broadcastStatus()
 	}
@@ -247,10 +260,13 @@ func (m *model) sendMessage(connection int, message direct.Message) {
 func (m *model) sendNodeStatus(connection int) {
 	status := &direct.NodeStatus{State: uint8(m.state), PeerClockMs: uint64(m.getPeerClockMs()), Head: m.getHead()}
 	for slot := max(m.getClockSlot(), 1); slot <= max(m.getClockSlot(), 0)+4 && m.state == Ready; slot++ {
-		if m.store.GetProposer(&m.store.GetBuildParent(uint64(slot)).State.Core, uint64(slot)) == m.signers[connection].groupID {
+		proposers := slices.Concat(m.store.GetPossibleProposers(&m.store.GetHead().State.Core, uint64(slot)),
+			m.store.GetPossibleProposers(&m.store.GetBuildParent(uint64(slot)).State.Core, uint64(slot)))
+		if slices.Contains(proposers, m.signers[connection].groupID) {
 			status.ProposalSlots = append(status.ProposalSlots, uint64(slot))
 		}
 	}
+	m.sendSegmentStatus(connection)
 	m.sendMessage(connection, m.getNodeClock())
 	m.sendMessage(connection, status)
 }
@@ -278,7 +294,7 @@ func (m *model) HandleSignerFrame(connection int, frame Frame) {
 		if m.defect == "serves signers only from the start" && m.getClockSlot() > 0 {
 			return
 		}
-		m.signers[connection] = &modelSigner{groupID: mustDecode[types.Attach](frame.Payload).GroupID}
+		m.signers[connection] = &modelSigner{groupID: mustDecode[types.Attach](frame.Payload).GroupID, blocks: map[types.Root]types.SignedBlock{}}
 		m.reportHighestCertificate()
 		m.sendNodeStatus(connection)
 		m.sendOffer(connection, m.store.GetHead())
@@ -286,23 +302,24 @@ func (m *model) HandleSignerFrame(connection int, frame Frame) {
 	case direct.KindSubmitVote:
 		m.submitVote(mustDecode[types.SubmittedVote](frame.Payload).Vote)
 	case direct.KindBuildRequest:
-		response := &direct.BuildResponse{Slot: mustDecode[types.BuildRequest](frame.Payload).Slot}
-		if proposal, exists := m.store.ChooseProposal(response.Slot); exists && m.state == Ready {
-			signer.block = m.buildBlock(proposal, response.Slot)
-			response.Proposals = []types.Proposal{types.NewProposal(&signer.block)}
-		}
-		m.sendMessage(connection, response)
+		signer.buildSlot = mustDecode[types.BuildRequest](frame.Payload).Slot
+	case direct.KindSegmentRequest:
+		m.openSegmentRequest(signer, mustDecode[types.SegmentRequest](frame.Payload))
 	case direct.KindConfirmRequest:
 		proposal := mustDecode[types.ConfirmRequest](frame.Payload).Proposal
-		signer.block = *proposal.Manifest.JoinParts(proposal.Parts)
-		response := &direct.ConfirmResponse{BlockRoot: signer.block.Root(), Verdict: direct.VerdictCannotTell}
-		if _, hasParent := m.blocks[signer.block.Header.ParentRoot]; hasParent && m.state == Ready {
+		proposed := proposal.Manifest.JoinParts(proposal.Parts)
+		signer.keepBlock(*proposed)
+		response := &direct.ConfirmResponse{BlockRoot: proposed.Root(), Verdict: direct.VerdictCannotTell}
+		if _, hasParent := m.blocks[proposed.Header.ParentRoot]; hasParent && m.state == Ready {
 			response.Verdict = direct.VerdictConfirmed
 		}
 		m.sendMessage(connection, response)
 	case direct.KindPublishHeader:
-		signer.block.Signature = mustDecode[types.SignedBlockHeader](frame.Payload).Signature
-		m.publishBlock(ssz.Clone(&signer.block))
+		signed := mustDecode[types.SignedBlockHeader](frame.Payload)
+		if kept, exists := signer.blocks[signed.Header.Root()]; exists {
+			kept.Signature = signed.Signature
+			m.publishBlock(ssz.Clone(&kept))
+		}
 	case direct.KindPublishBlock:
 		proposal := mustDecode[types.Proposal](frame.Payload)
 		m.publishBlock(proposal.Manifest.JoinParts(proposal.Parts))
@@ -315,26 +332,21 @@ func (m *model) publishBlock(signed *types.SignedBlock) {
 	}
 }
 
-func (m *model) buildBlock(proposal forkchoice.Proposal, slot uint64) types.SignedBlock {
-	built := types.SignedBlock{Header: types.BlockHeader{Position: proposal.Parent.State.Core.GetInitialPosition(slot)}, Body: types.BlockBody{Certificates: proposal.Certificates}}
+func (m *model) buildBlock(proposal forkchoice.Proposal, position types.Position) types.SignedBlock {
+	slot := position.GetSlot()
+	built := types.SignedBlock{Header: types.BlockHeader{Position: position}, Body: types.BlockBody{Certificates: proposal.Certificates}}
 	for _, signed := range m.operations {
 		// A set change needs the block's signers, and an upgrade two epochs of notice.
 		isValid := len(proposal.Certificates) > 0
 		if signed.Operation.Kind == types.KindScheduleUpgrade {
 			isValid = m.store.Config.Epoch(slot)+2 <= upgradeEpoch
 		}
-		if isValid && signed.Operation.Nonce == proposal.Parent.State.Core.GovernanceNonce {
+		isFirstOfSlot := proposal.Parent.Block.Header.Position.GetSlot() < slot
+		if isValid && isFirstOfSlot && signed.Operation.Nonce == proposal.Parent.State.Core.GovernanceNonce {
 			built.Body.Operations = []types.SignedOperation{signed}
 		}
 	}
-	nonces := map[uint64]uint64{}
-	for _, held := range m.transfers {
-		sender := held.Transfer.Sender
-		if held.Transfer.Nonce == proposal.Parent.State.Accounts[sender].Nonce+nonces[sender] && uint64(len(built.Body.Transfers)) < m.store.Config.MaxTransfersPerBlock {
-			built.Body.Transfers = append(built.Body.Transfers, held)
-			nonces[sender]++
-		}
-	}
+	built.Body.Transfers = m.selectTransfers(proposal.Parent, slot)
 	if _, err := transition.CompleteBlock(m.store.Chain, proposal.Parent, &built); err != nil {
 		m.host.Fail(err)
 	}
@@ -342,4 +354,16 @@ func (m *model) buildBlock(proposal forkchoice.Proposal, slot uint64) types.Sign
 		built.Header.StateRoot[0] ^= 1
 	}
 	return built
+}
+
+func (m *model) selectTransfers(parent consensus.Snapshot, slot uint64) (selected []types.SignedTransfer) {
+	nonces := map[uint64]uint64{}
+	for _, held := range m.transfers {
+		sender := held.Transfer.Sender
+		if held.Transfer.Nonce == parent.State.Accounts[sender].Nonce+nonces[sender] && uint64(len(selected)) < parent.State.Core.GetTransferRoom(m.store.Config, slot) {
+			selected = append(selected, held)
+			nonces[sender]++
+		}
+	}
+	return selected
 }

@@ -54,6 +54,7 @@ func (m *model) HandleLinkFrame(peer int, frame Frame) {
 type modelRound struct {
 	votes          map[uint64]types.SignedVote
 	hasCertificate bool
+	certificate    types.Certificate
 }
 
 func (m *model) getRound(data types.VoteData) *modelRound {
@@ -89,7 +90,8 @@ func (m *model) countVote(vote types.SignedVote) {
 
 func (m *model) cacheCertificate(sets types.Sets, certificate types.Certificate) {
 	if !m.store.IsFutureSlot(certificate.Data.GetBlockPosition().GetSlot()) {
-		m.getRound(certificate.Data).hasCertificate = true
+		round := m.getRound(certificate.Data)
+		round.hasCertificate, round.certificate = true, certificate
 		m.noteProof(sets, certificate)
 		m.store.CacheCertificate(sets, certificate)
 	}

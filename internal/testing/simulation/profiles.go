@@ -216,7 +216,7 @@ func (w *world) planLocks() {
 	w.addPowerLoss(interval{stopMs, stopMs + 100*slotMs})
 }
 
-// planUpgrade kills a node at the first slot of version 2, among other faults.
+// planUpgrade kills a node at the first slot of version 3, among other faults.
 func (w *world) planUpgrade() {
 	slot := int64(upgradeEpoch * w.chain.Config.SlotsPerEpoch)
 	w.addCrash(w.drawInterval(slot-w.random.Int64N(2), 1, 3), w.nodes[w.random.IntN(groupCount)])

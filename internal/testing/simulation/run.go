@@ -40,6 +40,8 @@ type Result struct {
 	// SlotCount is the length of the run, and RecoverySlots the time from the last fault to new finality.
 	SlotCount, RecoverySlots  int
 	BlockCount, TransferCount int
+	// LaterSegmentCount counts the finalized segments that are not initial, and ViewChangeCount the view changes among them.
+	LaterSegmentCount, ViewChangeCount int
 	// SetNumber and Version are those of the last finalized block.
 	SetNumber, Version uint64
 	// Digest covers the whole trace without the nodes' logs. A deterministic node gives the same one for a seed.
@@ -117,7 +119,20 @@ func Run(seed uint64, options Options) (Result, error) {
 	w.result.SlotCount, w.result.BlockCount, w.result.Digest = int(w.getSlot()), len(w.history.blocks)-1, w.digest.Sum64()
 	w.result.SetNumber = w.history.finalized.State.Core.Sets.SetNumber
 	w.result.Profile, w.result.Version = w.profile.name, w.history.finalized.getVersion()
+	w.countSegments()
 	return w.result, nil
+}
+
+func (w *world) countSegments() {
+	for b := w.history.finalized; b != nil; b = b.parent {
+		position := b.header.Position
+		if !position.IsInitial() {
+			w.result.LaterSegmentCount++
+		}
+		if position.GetView() > 0 && position.GetNumber() == 1 {
+			w.result.ViewChangeCount++
+		}
+	}
 }
 
 func (w *world) catchPanic(function func()) {

@@ -33,6 +33,14 @@ func TestSeedDeterminesRun(t *testing.T) {
 	}
 }
 
+func TestSignersStreamSegmentsAndChangeViewsAmongCrashes(t *testing.T) {
+	t.Parallel()
+	result, err := Run(3, getModelOptions(""))
+	if err != nil || result.Profile != "crashes" || result.ViewChangeCount == 0 || result.LaterSegmentCount <= result.ViewChangeCount {
+		t.Errorf("result=%+v error=%v, expected the profile crashes, view changes and other later segments", result, err)
+	}
+}
+
 func TestUpgradeProfileReachesVersion3(t *testing.T) {
 	t.Parallel()
 	if result, err := Run(9, getModelOptions("")); err != nil || result.Profile != "upgrade" || result.Version != types.Version3 {
