@@ -4,7 +4,7 @@
 
 **How it showed.** A pruning node that returned by checkpoint sync some time after a stall answered `history_unavailable` for a transfer of that stall, within its retention period. No block of the stall was certified.
 
-**Cause.** The backfill's limit was reckoned from the clock, with an exception for a stall that the node could recognize only while the stall was recent.
+**Cause.** The limit was reckoned from the clock, and tested for a stall one epoch above itself, so it passed a stall up to one epoch early.
 
 **Fix.** That of [bug 860](bug-860-certificate-in-stall-ends-backfill.md): the limit counts epochs with finality, so the exception is gone.
 
