@@ -113,7 +113,9 @@ func (c *Chain) GetFinalizedHorizon() types.Position {
 }
 
 // GetFinalizedEpoch returns the finalized epoch (FC-FINAL-4).
-func (c *Chain) GetFinalizedEpoch() uint64 { return c.builder.Config.Epoch(c.GetFinalizedHorizon().GetSlot()) }
+func (c *Chain) GetFinalizedEpoch() uint64 {
+	return c.builder.Config.Epoch(c.GetFinalizedHorizon().GetSlot())
+}
 
 // GetCheckpoint returns the latest block at or before the first slot of epoch (FC-FINAL-4).
 func (c *Chain) GetCheckpoint(epoch uint64) consensus.Snapshot {
