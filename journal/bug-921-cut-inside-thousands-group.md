@@ -10,10 +10,10 @@ Found in a review of the fix of [bug 110](bug-110-cut-csv.md) (model-labelled). 
 | Take the decimal separator from the delimiter alone | Pays `1,23` for `1,234.50` in a semicolon file, and has no answer for tabs |
 | **Refuse it unless the separator is known** | Chosen |
 
-**Fix.** The separator is known from `--decimal-separator`, from the previous amount that has one, or from a comma delimiter, with which `1.234,50` needs quotes. A total excludes the cut as before. This departs from "a row's verdict never depends on other rows" in one direction only: like a `Total` row, an earlier amount can exclude a reading, and never adds one.
+**Fix.** The separator is known from `--decimal-separator`, or else from an earlier amount or a comma delimiter, with which `1.234,50` needs quotes, if no earlier amount has the other separator. A total excludes the cut as before. This departs from "a row's verdict never depends on other rows" for this one cell: without the earlier amounts, either ordinary semicolon files are refused or cut ones are paid.
 
 **Cost.** A file with another delimiter and no last line end is refused if its last amount is the first with a point or a comma, and is below 1,000.
 
-**What no rule can detect.** A comma-delimited `1.234.567` that is cut to `1.23` equals the ordinary file. The same holds for a file that changes its decimal separator in the row that is cut. Both need `--expected-total`, as a cut between two rows does.
+**What no rule can detect.** A comma-delimited `1.234.567` that is cut to `1.23` equals the ordinary file. The same holds for a file that changes its decimal separator in the row that is cut. Both need `--expected-total`, as a cut between two rows does. The first has an expected-failure test.
 
 **Tests.** `TestLastAmountMayEndInsideAThousandsGroup`, and four cases of `TestRefuseEveryCutOfLastRow`, fail without the fix. `TestCutAtAnyBytePaysNoOtherTerms` has lost its exemption for amounts with all decimals.

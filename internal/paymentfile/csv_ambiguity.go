@@ -45,12 +45,12 @@ type ambiguityChecker struct {
 	conditions []extraColumn
 	// uncertainAmounts are those that no total has confirmed yet.
 	uncertainAmounts []uncertainAmount
-	// earlierSeparator is the decimal separator of the latest earlier amount that has a point or a comma.
-	earlierSeparator DecimalSeparator
+	// earlierSeparators are the decimal separators of the earlier amounts that have a point or a comma.
+	earlierSeparators map[DecimalSeparator]bool
 }
 
 func newAmbiguityChecker(rows *table, extraColumns []extraColumn, options Options) *ambiguityChecker {
-	c := &ambiguityChecker{readingSearch: newReadingSearch(rows, extraColumns, options)}
+	c := &ambiguityChecker{readingSearch: newReadingSearch(rows, extraColumns, options), earlierSeparators: map[DecimalSeparator]bool{}}
 	c.conditions = slices.DeleteFunc(slices.Clone(extraColumns), func(column extraColumn) bool { return column.kind == columnRowNumber })
 	for _, index := range rows.columnIndices[currencyColumn:] {
 		if index >= 0 {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"puddlewick.example/puddlewick/tests/knownbugs"
 )
 
 func withExpectedTotal(options Options, total string) Options {
@@ -52,7 +54,7 @@ func TestCutLastRow(t *testing.T) {
 	checkRefusals(t, newOptions(t), map[string]string{
 		csvHeader + "U1,1,2,12": "may be cut", csvHeader + "U1,1,2,EUR\u200312": "may be cut", csvHeader + "U1,1,2,2.000.000": "may be cut",
 		noteHeader + "U1,1,2,12,": "may be cut", noteHeader + "U1,1,2,12,0": "may be cut", noteHeader + "U1,1,2,12.00,": "",
-		csvHeader + "U1,1,2,2.000.000\nU2,1,2,1.23": "", "uetr;sender;recipient;amount\nU1;1;2;12,50\n": "",
+		csvHeader + "U1,1,2,5\nU2,1,2,1.23": "", "uetr;sender;recipient;amount\nU1;1;2;12,50\n": "",
 	})
 	checkRefusals(t, withExpectedTotal(newOptions(t), "12"), map[string]string{csvHeader + "U1,1,2,12": "", accountLast: "may be cut", accountLast + "\n": ""})
 }
@@ -64,12 +66,20 @@ func TestLastAmountMayEndInsideAThousandsGroup(t *testing.T) {
 	checkRefusals(t, newOptions(t), map[string]string{
 		onlyRow: "may be cut", header + "U1;1;2;5\nU2;1;2;12,50": "may be cut", header + "U1;1;2;5.00\nU2;1;2;12,50": "may be cut",
 		header + "U1;1;2;5,00\nU2;1;2;12,50": "", header + "U1;1;2;1'200.00\nU2;1;2;12.50": "", header + "U1;1;2;12,50\nTotal;;;12,50": "",
+		csvHeader + "U1,1,2,2.000.000\nU2,1,2,1.23": "may be cut", csvHeader + "U1,1,2,\"5,00\"\nU2,1,2,1.23": "may be cut",
+		header + "U1;1;2;2.000,00\nU2;1;2;5.00\n" + generateUETR(3) + ";1;2;1.23": "may be cut",
 		header + "U1;1;2;0,50": "", header + "U1;1;2;1234,50": "", header + "U1;1;2;1.234,50": "", header + "U1;1;2;12,50 €": "", header + `U1;1;2;"12,50"`: "",
 	})
 	options := newOptions(t)
 	requireNoError(t, findRefusal(onlyRow, withExpectedTotal(options, "12.50")))
 	options.DecimalSeparator = DecimalComma
 	requireNoError(t, findRefusal(onlyRow, options))
+}
+
+// The text equals that of an ordinary file, so no rule can refuse only the cut one (journal/bug-921-cut-inside-thousands-group.md).
+func TestRefuseCutOfTheOnlyGroupedAmountInACommaFile(t *testing.T) {
+	err := findRefusal(csvHeader+"U1,1,2,"+"1.234.567"[:4], newOptions(t))
+	knownbugs.ExpectFailure(t, err == nil, "error=%v, expected a refusal", err)
 }
 
 func TestBoundSearchInWideRow(t *testing.T) {

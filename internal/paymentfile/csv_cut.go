@@ -53,29 +53,29 @@ func (c *ambiguityChecker) canCutHideAmount() bool {
 }
 
 // canStartThousandsGroup reports whether an amount with all its decimals may be the start of a larger one, as 1.23 is of 1.234,50.
-// In a comma-delimited file the larger one would have quotes, so that its cut is an error.
+// In a comma-delimited file 1.234,50 would have quotes, so that its cut is an error.
 func (c *ambiguityChecker) canStartThousandsGroup(text string) bool {
 	index := strings.LastIndexAny(text, ".,")
 	separator, otherSeparator := DecimalPoint, DecimalComma
 	if text[index] == ',' {
 		separator, otherSeparator = otherSeparator, separator
 	}
-	isKnownDecimal := c.options.DecimalSeparator == separator || c.rows.reader.Comma == ',' || c.earlierSeparator == separator
+	isShownByFile := (c.rows.reader.Comma == ',' || c.earlierSeparators[separator]) && !c.earlierSeparators[otherSeparator]
 	_, err := parseSpreadsheetAmount(text[:index+1]+"000", c.options.Currency, otherSeparator)
-	return !isKnownDecimal && err == nil
+	return c.options.DecimalSeparator != separator && !isShownByFile && err == nil
 }
 
 // recordDecimalSeparator takes the valid amount of a row that has been checked.
 func (c *ambiguityChecker) recordDecimalSeparator(text string) {
-	index := strings.LastIndexAny(text, ".,")
-	if index < 0 || c.options.DecimalSeparator != DecimalUnspecified {
+	if !strings.ContainsAny(text, ".,") || c.options.DecimalSeparator != DecimalUnspecified {
 		return
 	}
 	// Without the option, a valid amount with a point or a comma is valid with only one decimal separator.
-	c.earlierSeparator = DecimalPoint
+	separator := DecimalPoint
 	if _, err := parseSpreadsheetAmount(text, c.options.Currency, DecimalPoint); err != nil {
-		c.earlierSeparator = DecimalComma
+		separator = DecimalComma
 	}
+	c.earlierSeparators[separator] = true
 }
 
 // hasAllDecimals takes a valid amount that ends with its number.
