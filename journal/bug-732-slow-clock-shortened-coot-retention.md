@@ -1,27 +1,15 @@
 # Bug 732: a clock that was briefly behind shortened coot's retention
 
-Found by a search for another client's bug in coot (model-labelled).
+Found by a search for another client's bug in coot (model-labelled). Fixed, together with 722, 820, 860 and 902.
 
-**How it showed.** A node first started with `--retain-epochs` while its clock was 60 slots behind. It pruned one slot after the clock's correction, with a retention of 24 slots. With the fix it took 29.
+**How it showed.** A node first started with `--retain-epochs` while its clock was 60 slots behind. It pruned one slot after the clock's correction, with a retention of 24 slots.
 
-**Cause.** The time of finalization was stored from the wrong clock, and the correction counted as elapsed time.
+**Cause.** coot stored the time at which each block became final, and pruned by the clock. A correction counted as elapsed time.
 
-**Fix.** At each change of the chain, coot compares the system clock with the monotonic one, and adds a forward step to the stored times.
+**Two fixes that were not enough.** The first added each forward step of the clock to the stored times, and missed a correction while the node was stopped. The second stored the later of the node's clock and its peers'. It left open the node without peers, and peers whose clocks were as slow as its own.
 
-**Test.** `TestClockThatWasBehindDoesNotShortenRetention` failed before the fix, for a first start and for a finalization. A trial of the second on running nodes failed in its set-up: the node did not finalize with the slow clock.
+**Fix.** Retention reads no clock (NODE-STORE-5). One row marks each epoch that has a finality proof, and the limit counts those rows back from the latest. The first start of a new release derives the rows from the stored records, and deletes the times.
 
-**Cost.** A wrong forward step delays pruning by about one retention period.
+**Tests.** `TestClockCorrectionDoesNotShortenRetention` fails if the limit is computed from the clock. `TestPruningResumesAfterTheClockWasAhead` and `TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall` cover a clock that was ahead and a stall. `TestStoresOfEveryReleaseOpenWhole` opens pruned stores with times. The tests of the two earlier fixes went with their mechanism.
 
-## A correction at a restart
-
-**How it showed.** A correction while the node is stopped looked like downtime, which counts toward the retention. A running node got a retention of 32 slots while its clock was 24 slots behind, and was restarted with the right time. It pruned after 16 slots; with the second fix, after 40.
-
-**Fix.** A time of finalization is the later of the node's clock and `peer_clock_ms`. A node that depends on peers stores none until it has had a live peer since its start. The next stored time then covers the earlier blocks.
-
-**Test.** The three cases of `TestSlowClockThatIsCorrectedAtARestartDoesNotShortenRetention` fail without the fix. `TestPruningNeedsNeitherPeersNorCorrectPeerClocks` checks that pruning goes on. Two trials on running nodes showed nothing: in one the node passed the gap by checkpoint sync, and in the other its finalized slot already gave the right time.
-
-**Cost.** Pruning is late by the time without a first peer, or while the peers' median clock is ahead.
-
-**Options that were not tried.** A stored boot time would not survive a reboot. Not counting downtime would start the wait again at each restart, which NODE-STORE-5 forbids. Requiring clocks from more than a third of the stake would stop pruning on a node with few peers. Moving stored times when the peers' clock rises would let one lying peer restart every block's wait.
-
-**What remains (open).** If the peers' median clock is as slow as the node's, or the node depends on no peer, nothing tells the correction from downtime. `TestClockCorrectionAtARestartDoesNotShortenRetention` is the expected failure, on a chain without peers.
+**Cost.** Nothing is pruned while finality stalls.

@@ -8,10 +8,9 @@ import (
 )
 
 const (
-	// After a batch of at least minBusyCallers, the next waits up to collectionDelay for efficientLength items.
+	// After a batch of at least minBusyCallers, the next waits up to Batcher.GetDelay for efficientLength items.
 	// Otherwise a single core, on which no caller arrives during a batch, would verify many short ones at several times the cost.
 	minBusyCallers  = 3
-	collectionDelay = 50 * time.Millisecond
 	efficientLength = 1024
 )
 
@@ -20,6 +19,8 @@ const (
 type Batcher[T any] struct {
 	// Verify returns the ascending indices of the invalid items.
 	Verify func([]T) []int
+	// GetDelay returns the longest wait for further callers.
+	GetDelay func() time.Duration
 
 	// runMutex is taken before mutex.
 	runMutex sync.Mutex
@@ -82,7 +83,7 @@ func (b *Batcher[T]) runBatch(batch *pendingBatch[T]) {
 	b.collecting = nil
 	b.mutex.Unlock()
 	if batch.callerCount >= minBusyCallers {
-		b.collectUntil = time.Now().Add(collectionDelay)
+		b.collectUntil = time.Now().Add(b.GetDelay())
 	}
 	batch.invalid = b.Verify(batch.items)
 	close(batch.done)

@@ -5,12 +5,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 )
 
 func TestBatcherGivesEachCallerItsOwnResult(t *testing.T) {
 	const callerCount = 5
 	batchCount := 0
-	batcher := &Batcher[int]{Verify: func(items []int) (invalid []int) {
+	batcher := &Batcher[int]{GetDelay: func() time.Duration { return 50 * time.Millisecond }, Verify: func(items []int) (invalid []int) {
 		batchCount++
 		for index, item := range items {
 			if item < 0 {

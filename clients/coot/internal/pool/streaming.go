@@ -38,6 +38,14 @@ func (p *Pool) IsStreaming() bool {
 	return bulkCount < backlogFullSlots
 }
 
+// getCollectionDelay returns how long overlapping submissions wait to share a batch. While the node streams, that adds to their latency.
+func (p *Pool) getCollectionDelay() time.Duration {
+	if p.IsStreaming() {
+		return 10 * time.Millisecond
+	}
+	return 50 * time.Millisecond
+}
+
 // IsBulk reports whether a recently imported block is bulk.
 func (p *Pool) IsBulk(root types.Root) bool {
 	summary, _ := p.backlog.summaries.Peek(root)
