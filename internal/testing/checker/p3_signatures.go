@@ -60,20 +60,25 @@ func (a *audit) checkSignatures() {
 			a.fail(Recording, "group=%d has signatures but is not in the manifest", groupID)
 			continue
 		}
-		signatures := slices.DeleteFunc(slices.Clone(byGroup[groupID]), func(signature *recording.Signature) bool {
-			signed := a.getSigningTime(node, signature)
-			isForgeryAgreed := a.isForForgedBlock(node, signature) && a.hasRequiredLyingClients(node, a.getReportInterval(node, signature))
-			return isForgeryAgreed || a.hasFault(node, recording.ProcessSigner, signed.fromMs-a.slotMs, signed.toMs, recording.Equivocate, recording.DuplicateSigner)
-		})
-		slices.SortStableFunc(signatures, func(x, y *recording.Signature) int { return x.GetPosition().Compare(y.GetPosition()) })
-		a.checkGroup(node, signatures)
-		a.checkFinalizeVotes(node, byGroup[groupID], signatures)
+		a.checkGroupLog(node, byGroup[groupID])
 	}
 	for groupID, group := range a.lastState.Core.Groups {
 		if node, ok := nodes[uint64(groupID)]; ok && group.IsConvicted && !a.hasFault(node, recording.ProcessSigner, 0, never, recording.Equivocate, recording.DuplicateSigner) {
 			a.fail(P3, "group=%d is convicted, but no fault made it equivocate", groupID)
 		}
 	}
+}
+
+// checkGroupLog tests the signatures of one group that no fault excuses. logged is in the order of signing.
+func (a *audit) checkGroupLog(node int, logged []*recording.Signature) {
+	signatures := slices.DeleteFunc(slices.Clone(logged), func(signature *recording.Signature) bool {
+		signed := a.getSigningTime(node, signature)
+		isForgeryAgreed := a.isForForgedBlock(node, signature) && a.hasRequiredLyingClients(node, a.getReportInterval(node, signature))
+		return isForgeryAgreed || a.hasFault(node, recording.ProcessSigner, signed.fromMs-a.slotMs, signed.toMs, recording.Equivocate, recording.DuplicateSigner)
+	})
+	slices.SortStableFunc(signatures, func(x, y *recording.Signature) int { return x.GetPosition().Compare(y.GetPosition()) })
+	a.checkGroup(node, signatures)
+	a.checkFinalizeVotes(node, logged, signatures)
 }
 
 // isForForgedBlock reports whether a vote names a block that nobody signed, while one of the signer's nodes was lying to it.
@@ -162,7 +167,7 @@ func (a *audit) checkConsecutiveVotes(node int, earlier, later *recording.Signat
 // isVoteForChild reports whether later is for the next segment after that of earlier. A group's votes in one slot lie on one chain.
 func (a *audit) isVoteForChild(earlier, later *recording.Signature) bool {
 	header, isSigned := a.signedHeaders[later.Vote.Data.BlockRoot]
-	return isSigned && later.GetPosition().IsAfter(earlier.GetPosition()) && header.ParentRoot == earlier.Vote.Data.BlockRoot
+	return isSigned && header.Position == later.GetPosition() && header.Position.IsAfter(earlier.GetPosition()) && header.ParentRoot == earlier.Vote.Data.BlockRoot
 }
 
 // checkCommit tests what a commit bit asserts (SIGNER-VOTE-2): each earlier vote at a slot after

@@ -23,8 +23,9 @@ func (a *audit) checkHeadsAreCurrent(node int, probes []recording.Event) {
 			continue
 		}
 		a.count(P4)
-		if claim, ok := a.getPrecedingClaim(node, probe.StartMs, probe.TimeMs); ok && probe.Slot < claim.slot {
-			a.fail(P4, "%s serves head_slot=%d, expected at least its own finalized_slot=%d", a.describe(node, probe.TimeMs), probe.Slot, claim.slot)
+		if claim, ok := a.getPrecedingClaim(node, probe.StartMs, probe.TimeMs); ok && a.isHeadBefore(probe, claim) {
+			a.fail(P4, "%s serves head_slot=%d root=%s, expected at least its own finalized_slot=%d root=%s",
+				a.describe(node, probe.TimeMs), probe.Slot, probe.Root, claim.slot, a.finalized[claim.height].root)
 			continue
 		}
 		fromMs := probe.StartMs - limitMs
@@ -35,6 +36,12 @@ func (a *audit) checkHeadsAreCurrent(node int, probes []recording.Event) {
 				a.describe(node, probe.TimeMs), probe.Slot, expectedSlot, limitMs)
 		}
 	}
+}
+
+// isHeadBefore reports whether a probe's head is in an earlier slot than a finalized block, or is an earlier segment of its slot.
+func (a *audit) isHeadBefore(probe recording.Event, claim nodeClaim) bool {
+	header, isSigned := a.signedHeaders[probe.Root]
+	return probe.Slot < claim.slot || isSigned && header.Position.IsBefore(a.finalized[claim.height].header.Position)
 }
 
 // isNextBlockServed reports whether, throughout fromMs..toMs, some running node had the first finalized block after

@@ -8,6 +8,7 @@ import (
 )
 
 // measureCorrectBlockShare is measureBlockShare over only the slots whose proposer is a correct group.
+// A backup's block does not count, since it would hide the loss of that group's own.
 func (a *audit) measureCorrectBlockShare(w window) float64 {
 	correctGroups, blockSlots := a.getCorrectGroups(), a.getBestChainSlots()
 	var blockCount, slotCount float64
