@@ -92,7 +92,7 @@ func (n *Network) update(change func(*devnetdir.Directory) error) error {
 
 func recordPIDs(directory *devnetdir.Directory) error {
 	for _, target := range listTargets(listLocalNodes(directory)...) {
-		pid, err := readLivePID(getPIDPath(directory, target))
+		pid, err := readLivePID(GetPIDPath(directory, target))
 		if err != nil {
 			return err
 		}
@@ -143,7 +143,7 @@ func (n *Network) GetTargets(indices ...int) ([]Target, error) {
 
 // GetPID returns the pid of a running or paused process, and 0 for any other.
 func (n *Network) GetPID(target Target) (int, error) {
-	return readLivePID(getPIDPath(n.GetDirectory(), target))
+	return readLivePID(GetPIDPath(n.GetDirectory(), target))
 }
 
 func listTargets(nodes ...devnetdir.Node) (targets []Target) {
@@ -175,6 +175,7 @@ func checkTarget(directory *devnetdir.Directory, target Target) error {
 	return nil
 }
 
-func getPIDPath(directory *devnetdir.Directory, target Target) string {
+// GetPIDPath returns the file that holds the pid of a process's latest instance.
+func GetPIDPath(directory *devnetdir.Directory, target Target) string {
 	return filepath.Join(directory.GetNodePath(target.Index), string(target.Process)+".pid")
 }

@@ -77,7 +77,7 @@ func TestReusedPIDIsNotSignalled(t *testing.T) {
 	must(t, unrelatedCommand.Start())
 	options, runOptions := newStubOptions(t, "alpha")
 	network, target := createNetwork(t, options, runOptions), Target{0, devnetdir.NodeProcess}
-	must(t, os.WriteFile(getPIDPath(network.GetDirectory(), target), []byte(strconv.Itoa(unrelatedCommand.Process.Pid)), 0o644))
+	must(t, os.WriteFile(GetPIDPath(network.GetDirectory(), target), []byte(strconv.Itoa(unrelatedCommand.Process.Pid)), 0o644))
 	must(t, network.Kill([]Target{target}))
 	must(t, input.Close())
 	must(t, unrelatedCommand.Wait())

@@ -118,7 +118,7 @@ func (n *Network) startProcess(directory *devnetdir.Directory, target Target, no
 	if err := checkTarget(directory, target); err != nil {
 		return err
 	}
-	pidPath := getPIDPath(directory, target)
+	pidPath := GetPIDPath(directory, target)
 	if pid, err := readLivePID(pidPath); pid != 0 || err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ func (n *Network) Signal(targets []Target, signal syscall.Signal) error {
 	for _, target := range targets {
 		err := checkTarget(directory, target)
 		if err == nil {
-			err = signalLivePID(getPIDPath(directory, target), signal)
+			err = signalLivePID(GetPIDPath(directory, target), signal)
 		}
 		errs = append(errs, err)
 	}

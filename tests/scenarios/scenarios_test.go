@@ -101,6 +101,16 @@ func TestTraceSettlesThroughOneClientsBug(t *testing.T) {
 	requireFailure(t, "expected an empty or new directory", "run", "testdata/stall.yaml", "--output", output)
 }
 
+func TestBackupsContinueTheSlotsOfFailedProposers(t *testing.T) {
+	output := t.TempDir()
+	requireSuccess(t, "run", "testdata/segments.yaml", "--output", output)
+	for client, figures := range readReport(t, output).Clients {
+		if figures["cpu_ms_per_segment"] <= 0 {
+			t.Errorf("clients.%s=%v, expected its CPU time for a segment", client, figures)
+		}
+	}
+}
+
 // startScenario returns a run that has reached its first slot, and the rest of its standard error.
 func startScenario(t *testing.T, path, output string) (*exec.Cmd, io.Reader) {
 	command := newScenarioCommand(t, "run", path, "--output", output)

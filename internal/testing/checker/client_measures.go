@@ -15,6 +15,7 @@ type clientMeasure func(a *audit, w window, client string) float64
 func getClientMeasures() map[string]clientMeasure {
 	return map[string]clientMeasure{
 		"cpu_ms_per_slot":    (*audit).measureCPU,
+		"cpu_ms_per_segment": (*audit).measureSegmentCPU,
 		"cpu_growth_ratio":   (*audit).measureCPUGrowth,
 		"peak_anonymous_mib": (*audit).measurePeakMemory,
 		"memory_ratio":       (*audit).measureMemoryRatio,

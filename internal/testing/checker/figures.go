@@ -152,6 +152,7 @@ func (a *audit) measureClient(client string) *ClientFigures {
 	}
 	figures := &ClientFigures{
 		CPUMsPerSlot: Number(a.measureCPU(a.newWindow(0, 0), client)), PeakRSSMiB: Number(getQuantile(rss, 1)), PeakAnonymousMiB: Number(getQuantile(anonymous, 1)),
+		CPUMsPerSegment:      Number(a.measureSegmentCPU(a.newWindow(0, 0), client)),
 		DiskBytesPerTransfer: Number(getQuantile(disk, 1) / float64(transferCount)), BlockCopies: Number(a.measureBlockCopies(a.newWindow(0, 0), client)),
 	}
 	baseSlot := float64(a.Manifest.BaseSlot)

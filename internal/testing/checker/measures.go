@@ -42,6 +42,8 @@ func getMeasures() map[string]func(*audit, window) float64 {
 		"fast_certificate_share":      (*audit).measureFastCertificateShare,
 		"fast_from_own_vote_share":    (*audit).measureOwnVoteCertificateShare,
 		"same_slot_finality_share":    (*audit).measureSameSlotFinality,
+		"segments_per_slot":           (*audit).measureSegmentsPerSlot,
+		"view_changes":                (*audit).countViewChanges,
 		"cpu_use_share":               (*audit).measureCPUUse,
 		"forged_votes":                (*audit).countForgedVotes,
 		"forged_responses":            func(a *audit, _ window) float64 { return float64(a.Manifest.ForgedResponseCount) },
@@ -130,6 +132,7 @@ func (a *audit) checkExpectations() {
 }
 
 // getBestChainSlots returns the slots of the best-ranked chain that a node had as its head and that extends the finalized chain.
+// A slot's value is false if only backups made its block.
 func (a *audit) getBestChainSlots() map[uint64]bool {
 	last := a.finalized[len(a.finalized)-1]
 	best := last.header
@@ -139,11 +142,14 @@ func (a *audit) getBestChainSlots() map[uint64]bool {
 		}
 	}
 	slots := map[uint64]bool{}
+	addPosition := func(position types.Position) {
+		slots[position.GetSlot()] = slots[position.GetSlot()] || position.IsInitial()
+	}
 	for header, ok := best, true; ok && header.Position.IsAfter(last.header.Position); header, ok = a.signedHeaders[header.ParentRoot] {
-		slots[header.Position.GetSlot()] = true
+		addPosition(header.Position)
 	}
 	for position := range a.heightOfPosition {
-		slots[position.GetSlot()] = true
+		addPosition(position)
 	}
 	return slots
 }

@@ -98,6 +98,7 @@ type Latency struct {
 // ClientFigures is the cost of one node of a client with its signer: the mean CPU time and the highest peaks.
 type ClientFigures struct {
 	CPUMsPerSlot         Number `json:"cpu_ms_per_slot"`
+	CPUMsPerSegment      Number `json:"cpu_ms_per_segment"`
 	PeakRSSMiB           Number `json:"peak_rss_mib"`
 	PeakAnonymousMiB     Number `json:"peak_anonymous_mib"`
 	DiskBytesPerTransfer Number `json:"disk_bytes_per_transfer"`

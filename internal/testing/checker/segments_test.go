@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"net/http"
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/testing/recording"
@@ -53,5 +54,48 @@ func TestFinalityMeasuresCountSlotsAndNotSegments(t *testing.T) {
 	w := window{fromSlot: 1, toSlot: 4, interval: interval{toMs: 5000}}
 	if share, count := a.measureSameSlotFinality(w), a.countFinalizedBlocks(w); share != 0.25 || count != 3 {
 		t.Errorf("same_slot_finality_share=%v and finalized_blocks=%v, expected 0.25 and 3", share, count)
+	}
+}
+
+// newSegmentAudit returns an audit whose finalized chain has a block at each of positions.
+func newSegmentAudit(positions ...types.Position) *audit {
+	history := &recording.History{Manifest: recording.Manifest{Nodes: []recording.Node{{GroupID: new(uint64)}}}}
+	a := &audit{History: history, result: newResult(history), finalized: []finalizedBlock{{}}, finalityTimes: []int64{0}, slotMs: 1000}
+	a.signedHeaders, a.heightOfPosition = map[types.Root]types.BlockHeader{}, map[types.Position]int{}
+	for _, position := range positions {
+		header := types.BlockHeader{Position: position}
+		a.signedHeaders[header.Root()], a.heightOfPosition[position] = header, len(a.finalized)
+		a.finalized, a.finalityTimes = append(a.finalized, finalizedBlock{header: header, root: header.Root()}), append(a.finalityTimes, 0)
+	}
+	return a
+}
+
+func TestSegmentMeasuresSeparateProposersFromBackups(t *testing.T) {
+	at := types.NewSegmentPosition
+	// Slot 1 has two backups after its proposer, slot 2 only a backup, and slot 4 no block.
+	a := newSegmentAudit(at(1, 0, 1), at(1, 1, 1), at(1, 1, 2), at(1, 3, 1), at(2, 1, 1), at(3, 0, 1))
+	a.proposers = map[uint64]uint64{1: 0, 2: 0, 3: 0, 4: 0}
+	for name, expected := range map[string]float64{"segments_per_slot": 2, "view_changes": 3, "block_share": 0.75, "correct_block_share": 0.5} {
+		if value := getMeasures()[name](a, window{fromSlot: 1, toSlot: 4}); value != expected {
+			t.Errorf("%s=%v, expected %v", name, value, expected)
+		}
+	}
+	a.Events = []recording.Event{{Kind: recording.KindUsage}, {Kind: recording.KindUsage, Slot: 4, CPUMs: 120}}
+	a.starts = make([][]int64, 1)
+	if cpuMs := a.measureSegmentCPU(window{fromSlot: 1, toSlot: 4}, ""); cpuMs != 20 {
+		t.Errorf("cpu_ms_per_segment=%v, expected 20", cpuMs)
+	}
+}
+
+func TestHeadMustNotPrecedeTheFinalizedSegmentOfItsSlot(t *testing.T) {
+	for headHeight, expectedViolationCount := range map[int]int{1: 1, 2: 0} {
+		a := newSegmentAudit(types.NewSegmentPosition(1, 0, 1), types.NewSegmentPosition(1, 0, 2))
+		a.nodeClaims = [][]nodeClaim{{{slot: 1, height: 2}}}
+		a.config.SlotDurationMs = 1000
+		probe := recording.Event{State: recording.StateReady, HeadStatus: http.StatusOK, StartMs: 1000, TimeMs: 1000, Slot: 1, Root: a.finalized[headHeight].root}
+		a.checkHeadsAreCurrent(0, []recording.Event{probe})
+		if check := a.result.GetCheck(P4); check.ViolationCount != expectedViolationCount {
+			t.Errorf("head height=%d: violations=%q, expected %d", headHeight, check.Violations, expectedViolationCount)
+		}
 	}
 }

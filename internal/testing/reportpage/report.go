@@ -66,13 +66,14 @@ func WriteSummary(output io.Writer, result *checker.Result) error {
 	fmt.Fprintf(table, "\ntransfers: %d submitted, %d settled, %d rejected, %d expired, %d unresolved\n", counts.Submitted, counts.Settled, counts.Rejected, counts.Expired, counts.Unresolved)
 	fmt.Fprintf(table, "seconds to inclusion: p50 %s, p99 %s, max %s\n", result.InclusionLatency.P50, result.InclusionLatency.P99, result.InclusionLatency.Max)
 	fmt.Fprintf(table, "seconds to finality: p50 %s, p99 %s, max %s\n", result.FinalityLatency.P50, result.FinalityLatency.P99, result.FinalityLatency.Max)
+	fmt.Fprintf(table, "segments: %s a slot, %s view changes\n", result.Measures["segments_per_slot"], result.Measures["view_changes"])
 	if len(result.JoinSeconds) > 0 {
 		fmt.Fprintf(table, "seconds to join: %s to %s for %d nodes\n", slices.Min(result.JoinSeconds), slices.Max(result.JoinSeconds), len(result.JoinSeconds))
 	}
 	for _, name := range slices.Sorted(maps.Keys(result.Clients)) {
 		figures := result.Clients[name]
-		fmt.Fprintf(table, "%s: cpu_ms_per_slot=%s peak_anonymous_mib=%s peak_rss_mib=%s block_copies=%s disk_bytes_per_transfer=%s\n",
-			name, figures.CPUMsPerSlot, figures.PeakAnonymousMiB, figures.PeakRSSMiB, figures.BlockCopies, figures.DiskBytesPerTransfer)
+		fmt.Fprintf(table, "%s: cpu_ms_per_slot=%s cpu_ms_per_segment=%s peak_anonymous_mib=%s peak_rss_mib=%s block_copies=%s disk_bytes_per_transfer=%s\n",
+			name, figures.CPUMsPerSlot, figures.CPUMsPerSegment, figures.PeakAnonymousMiB, figures.PeakRSSMiB, figures.BlockCopies, figures.DiskBytesPerTransfer)
 	}
 	for _, expectation := range result.Expectations {
 		fmt.Fprintf(table, "expected that %s: %s", expectation.Description, expectation.Value)

@@ -1,6 +1,10 @@
 package scenario
 
-import "puddlewick.example/puddlewick/internal/testing/recording"
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/internal/testing/recording"
+)
 
 // actionRule describes the keys of an action besides slot, and what it needs.
 type actionRule struct {
@@ -13,13 +17,15 @@ type actionRule struct {
 
 func getActionRules() map[recording.Action]actionRule {
 	nodes, timed, process := []string{"nodes"}, []string{"nodes", "duration_slots"}, []string{"process"}
+	// An action that takes duration_ms needs either that or duration_slots.
+	timing := []string{"after_ms", "duration_slots", "duration_ms"}
 	both, node, signer := recording.ProcessBoth, recording.ProcessNode, recording.ProcessSigner
 	return map[recording.Action]actionRule{
-		recording.Kill:                {timed, []string{"process", "after_ms"}, both, false},
-		recording.Pause:               {timed, process, both, false},
+		recording.Kill:                {nodes, slices.Concat(process, timing), both, false},
+		recording.Pause:               {nodes, slices.Concat(process, timing), both, false},
 		recording.Wipe:                {nodes, process, both, false},
 		recording.Rollback:            {[]string{"nodes", "snapshot_slot"}, process, both, false},
-		recording.Partition:           {timed, nil, both, true},
+		recording.Partition:           {nodes, timing, both, true},
 		recording.ClockSkew:           {[]string{"nodes", "duration_slots", "offset_ms"}, nil, both, true},
 		recording.Join:                {[]string{"count"}, []string{"boot_nodes"}, node, false},
 		recording.Equivocate:          {timed, nil, signer, true},
@@ -37,7 +43,7 @@ func getActionRules() map[recording.Action]actionRule {
 		recording.LieToBanks:          {timed, nil, node, false},
 		recording.CPUSpike:            {[]string{"duration_slots"}, []string{"count"}, both, false},
 		recording.CPULoad:             {[]string{"duration_slots", "share"}, nil, both, false},
-		recording.Delay:               {[]string{"duration_slots", "delay_ms"}, []string{"port"}, node, false},
+		recording.Delay:               {[]string{"delay_ms"}, slices.Concat([]string{"port"}, timing), node, false},
 		recording.DelayVotes:          {[]string{"nodes", "duration_slots", "delay_ms"}, nil, signer, true},
 		recording.RefuseInbound:       {timed, nil, node, false},
 		recording.DuplicateSigner:     {nil, nil, signer, false},

@@ -28,6 +28,9 @@ func GetOverrides(directory *devnetdir.Directory) Overrides {
 // Record puts the scenario's load on a running network and records it. It injects nothing: the scenario's
 // faults declare what others do. Check can judge the history once the signature logs have been copied into it.
 func Record(ctx context.Context, s *Scenario, directory *devnetdir.Directory, options Options) error {
+	if slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.SelectsProposer }) {
+		return errors.New("a declared fault has nodes=proposer, expected the nodes that you will act on")
+	}
 	loadOptions, err := load.NewOptions(directory)
 	if err != nil {
 		return err
@@ -68,9 +71,9 @@ func (d declaredFaults) addToManifest() {
 		if slices.Contains(recording.GetDataLossActions(), fault.Action) {
 			endSlot = d.scenario.SlotCount // The loss may happen at any time from its slot on.
 		}
-		d.manifest.Faults = append(d.manifest.Faults, fault.describe(d.getSlotStart(fault.Slot).UnixMilli()))
+		d.manifest.Faults = append(d.manifest.Faults, fault.describe(d.getSlotStart(fault.Slot).UnixMilli()+fault.AfterMs))
 		if !d.scenario.isPermanent(fault) {
-			d.manifest.Faults[len(d.manifest.Faults)-1].EndMs = d.getSlotStart(endSlot).UnixMilli()
+			d.manifest.Faults[len(d.manifest.Faults)-1].EndMs = d.getSlotStart(endSlot).UnixMilli() + fault.EndAfterMs
 		}
 	}
 }

@@ -163,7 +163,7 @@ func (j *injector) applyFaults(slot uint64, afterMs int64) error {
 		}
 		wasActive = slices.Clone(j.active)
 	}
-	hasEnded := func(fault activeFault) bool { return fault.Slot+fault.DurationSlots <= slot }
+	hasEnded := func(fault activeFault) bool { return fault.hasEnded(slot, afterMs) }
 	j.active = slices.DeleteFunc(j.active, hasEnded)
 	ended := slices.DeleteFunc(wasActive, func(fault activeFault) bool { return !hasEnded(fault) })
 	endMs := time.Now().UnixMilli()
@@ -190,6 +190,12 @@ func (j *injector) activate(fault Fault) {
 
 // begin activates a fault and carries out whatever reconcile does not derive from the active faults.
 func (j *injector) begin(fault Fault) (err error) {
+	if fault.SelectsProposer {
+		fault.Nodes, err = j.findProposerNodes(fault.Slot)
+		if err != nil {
+			return err
+		}
+	}
 	fmt.Fprintf(j.progress, "slot %d: %s\n", fault.Slot, fault)
 	switch fault.Action {
 	case recording.Join:

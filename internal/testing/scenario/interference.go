@@ -56,6 +56,9 @@ func (j *injector) reconcileRelays(delaysMs map[Port]int64) error {
 			DirectAddress: node.GetAddress(node.DirectPort), DirectDelayMs: delaysMs[PortBoth] + delaysMs[PortDirect],
 			IsRefusing: j.hasActiveFault(devnet.Target{Index: index, Process: devnetdir.NodeProcess}, recording.RefuseInbound),
 		}
+		if j.scenario.SiteRoundTripMs > 0 {
+			settings.SiteRoundTripMs, settings.SitePIDPaths = j.scenario.SiteRoundTripMs, listSitePIDPaths(directory, index, j.scenario.Network.NodeCount)
+		}
 		updates.Go(func() error { return j.relays[index].sendSettings(settings) })
 	}
 	return updates.Wait()

@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -28,9 +27,7 @@ func TestRelayDelaysEachChunkWithoutSerializingThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sender, source := net.Pipe()
 		destination, receiver := net.Pipe()
-		var delayMs atomic.Int64
-		delayMs.Store(7000)
-		go copyDelayed(t.Context(), destination, source, &delayMs)
+		go copyDelayed(t.Context(), destination, source, func() time.Duration { return 7 * time.Second })
 		start, received := time.Now(), make([]byte, 3)
 		for _, chunk := range []string{"a", "b", "c"} {
 			if _, err := io.WriteString(sender, chunk); err != nil {

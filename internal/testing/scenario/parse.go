@@ -84,14 +84,21 @@ func Parse(text []byte, overrides Overrides) (*Scenario, error) {
 
 func (p *parser) parseNetwork(node *yaml.Node, overrides Overrides) error {
 	n := &p.Network
-	_, err := decodeMapping(node, "network", map[string]any{
+	values, err := decodeMapping(node, "network", map[string]any{
 		"nodes": &n.NodeCount, "validators": &n.ValidatorCount, "members": &n.MemberCount, "accounts": &n.AccountCount,
 		"initial_balance": &n.InitialBalance, "slot_duration": &n.SlotDuration, "slots_per_epoch": &n.SlotsPerEpoch,
 		"slots_per_checkpoint": &n.SlotsPerCheckpoint, "max_transfers_per_block": &n.MaxTransfersPerBlock,
 		"clients": &n.Clients, "retain_epochs": &n.RetainEpochs, "protocol_version": &n.ProtocolVersion, "segment_interval": &n.SegmentInterval,
+		"site_round_trip_ms": &p.SiteRoundTripMs,
 	})
 	if err != nil {
 		return err
+	}
+	if p.SiteRoundTripMs < 0 || p.SiteRoundTripMs > maxDelayMs {
+		return newLineError(values["site_round_trip_ms"], "site_round_trip_ms=%d, expected 0 to %d", p.SiteRoundTripMs, maxDelayMs)
+	}
+	if p.SiteRoundTripMs > 0 {
+		n.AdvertisedHost = relayHost
 	}
 	p.fileNodeCount, p.fileMemberCount = max(n.NodeCount, 1), n.MemberCount
 	n.NodeCount, n.SlotDuration = cmp.Or(overrides.NodeCount, n.NodeCount), cmp.Or(overrides.SlotDuration, n.SlotDuration)

@@ -16,12 +16,15 @@ const (
 	defaultBusyProcessesPerNode = 4
 	maxBusyProcessesPerNode     = 16
 	maxDelayMs                  = 600_000
+	// maxDurationMs is one day.
+	maxDurationMs = 24 * 3600 * 1000
 )
 
 // parsedFault is a fault whose node selectors are still text.
 type parsedFault struct {
 	Fault
-	values mapping
+	durationMs int64
+	values     mapping
 }
 
 func (p *parser) parseFaults(node *yaml.Node) error {
@@ -43,7 +46,7 @@ func (p *parser) parseFaults(node *yaml.Node) error {
 	for _, fault := range faults {
 		selections := map[string][]int{}
 		for _, key := range []string{"nodes", "first"} {
-			if value := fault.values[key]; value != nil {
+			if value := fault.values[key]; value != nil && !fault.SelectsProposer {
 				selections[key], err = parseSelector(value.Value, p.Network, nodeCount)
 				if err != nil {
 					return newLineError(value, "%s has %w", key, err)
@@ -72,7 +75,7 @@ func (p *parser) parseFault(item *yaml.Node) (f parsedFault, err error) {
 	f.values, err = decodeMapping(item, "a fault", map[string]any{
 		"slot": &f.Slot, "action": &f.Action, "nodes": new(string), "first": new(string), "duration_slots": &f.DurationSlots, "process": &f.Process,
 		"snapshot_slot": &f.SnapshotSlot, "offset_ms": &f.OffsetMs, "count": &f.Count, "member": &f.Member, "boot_nodes": &f.BootNodeCount,
-		"epoch": &f.Epoch, "after_ms": &f.AfterMs, "delay_ms": &f.DelayMs, "port": &f.Port, "share": &f.Share,
+		"epoch": &f.Epoch, "after_ms": &f.AfterMs, "delay_ms": &f.DelayMs, "port": &f.Port, "share": &f.Share, "duration_ms": &f.durationMs,
 	})
 	if err != nil {
 		return f, err
@@ -94,12 +97,20 @@ func (p *parser) parseFault(item *yaml.Node) (f parsedFault, err error) {
 			return f, newLineError(pair[0], "action=%s does not take the key %s, expected only %s", f.Action, pair[0].Value, strings.Join(allowed, ", "))
 		}
 	}
+	if slices.Contains(allowed, "duration_ms") && (f.values["duration_ms"] == nil) == (f.values["duration_slots"] == nil) {
+		return f, newLineError(item, "action=%s has both or neither of duration_slots and duration_ms, expected one", f.Action)
+	}
+	f.SelectsProposer = f.values["nodes"] != nil && strings.EqualFold(strings.TrimSpace(f.values["nodes"].Value), "proposer")
 	f.Process = cmp.Or(f.Process, rule.process)
 	p.Network.UsesFaultBuilds = p.Network.UsesFaultBuilds || rule.usesFaultFile
 	if err := p.checkFaultValues(f, item, rule); err != nil {
 		return f, err
 	}
 	f.Member %= p.Network.MemberCount
+	if f.values["duration_ms"] != nil {
+		endMs, slotMs := f.AfterMs+f.durationMs, p.Network.SlotDuration.Milliseconds()
+		f.DurationSlots, f.EndAfterMs = uint64(endMs/slotMs), endMs%slotMs
+	}
 	switch f.Action {
 	case recording.Join:
 		f.Count = (f.Count*p.Network.NodeCount + p.fileNodeCount - 1) / p.fileNodeCount
@@ -125,6 +136,12 @@ func (p *parser) checkFaultValues(f parsedFault, item *yaml.Node, rule actionRul
 		return newLineError(values["process"], "process=%q, expected node, signer or both", f.Process)
 	case values["duration_slots"] != nil && f.DurationSlots > maxSlotCount:
 		return newLineError(values["duration_slots"], "duration_slots=%d, expected at most %d", f.DurationSlots, maxSlotCount)
+	case f.durationMs < 0 || f.durationMs > maxDurationMs:
+		return newLineError(values["duration_ms"], "duration_ms=%d, expected 0 to %d", f.durationMs, maxDurationMs)
+	case f.Slot == 0 && (f.AfterMs > 0 || f.SelectsProposer):
+		return newLineError(item, "slot=0 with after_ms or nodes=proposer, expected a later slot: a fault of slot 0 starts before the network")
+	case f.SelectsProposer && slices.Contains([]recording.Action{recording.Rollback, recording.Restart, recording.LieToBanks}, f.Action):
+		return newLineError(values["nodes"], "action=%s with nodes=proposer, expected nodes that are known before the run", f.Action)
 	case values["snapshot_slot"] != nil && f.SnapshotSlot >= f.Slot:
 		return newLineError(values["snapshot_slot"], "snapshot_slot=%d, expected a slot before slot=%d", f.SnapshotSlot, f.Slot)
 	case values["count"] != nil && (f.Count < 1 || f.Count > maxJoinCount):

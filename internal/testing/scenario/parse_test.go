@@ -32,17 +32,23 @@ func TestParseNamesLineAndCause(t *testing.T) {
 		"slots: 5\nexpect: {max_speed: 1}":      `line 2: expect has the unknown key "max_speed"`,
 		"slots: 5\nexpect: {to_slot: 6}":        "line 2: to_slot=6",
 
-		fileHeader + "- {slot: 1, action: melt}":                                            `line 4: action="melt"`,
-		fileHeader + "- {slot: 1, action: kill, nodes: 1}":                                  "line 4: action=kill lacks the key duration_slots",
-		fileHeader + "- {slot: 1, action: join, count: 1, nodes: 1}":                        "line 4: action=join does not take the key nodes",
-		fileHeader + "- {slot: 51, action: wipe, nodes: 1}":                                 "line 4: slot=51",
-		fileHeader + "- {slot: 0, action: wipe, nodes: 1}":                                  "line 4: slot=0",
-		fileHeader + "- slot: 1\n  action: wipe\n  nodes: 8-10":                             `line 6: nodes has term="8-10"`,
-		fileHeader + "- {slot: 1, action: wipe, nodes: 5-2}":                                `line 4: nodes has term="5-2"`,
-		fileHeader + "- {slot: 1, action: wipe, nodes: 1, process: disk}":                   `line 4: process="disk"`,
-		fileHeader + "- {slot: 4, action: rollback, nodes: 1, snapshot_slot: 4}":            "line 4: snapshot_slot=4",
-		fileHeader + "- {slot: 4, action: censor, nodes: 1, member: 40, duration_slots: 1}": "line 4: member=40",
-		fileHeader + "- {slot: 4, action: change_set}":                                      "line 4: action=change_set changes nothing",
+		fileHeader + "- {slot: 1, action: melt}":                                               `line 4: action="melt"`,
+		fileHeader + "- {slot: 1, action: kill, nodes: 1}":                                     "line 4: action=kill has both or neither of duration_slots and duration_ms",
+		fileHeader + "- {slot: 1, action: diverge, nodes: 1}":                                  "line 4: action=diverge lacks the key duration_slots",
+		fileHeader + "- {slot: 1, action: pause, nodes: 1, duration_ms: 1, duration_slots: 1}": "line 4: action=pause has both or neither",
+		fileHeader + "- {slot: 1, action: pause, nodes: 1, duration_ms: -1}":                   "line 4: duration_ms=-1",
+		fileHeader + "- {slot: 0, action: partition, nodes: proposer, duration_ms: 1}":         "line 4: slot=0 with after_ms or nodes=proposer",
+		fileHeader + "- {slot: 4, action: rollback, nodes: proposer, snapshot_slot: 1}":        "line 4: action=rollback with nodes=proposer",
+		"slots: 5\nnetwork: {site_round_trip_ms: -1}":                                          "line 2: site_round_trip_ms=-1",
+		fileHeader + "- {slot: 1, action: join, count: 1, nodes: 1}":                           "line 4: action=join does not take the key nodes",
+		fileHeader + "- {slot: 51, action: wipe, nodes: 1}":                                    "line 4: slot=51",
+		fileHeader + "- {slot: 0, action: wipe, nodes: 1}":                                     "line 4: slot=0",
+		fileHeader + "- slot: 1\n  action: wipe\n  nodes: 8-10":                                `line 6: nodes has term="8-10"`,
+		fileHeader + "- {slot: 1, action: wipe, nodes: 5-2}":                                   `line 4: nodes has term="5-2"`,
+		fileHeader + "- {slot: 1, action: wipe, nodes: 1, process: disk}":                      `line 4: process="disk"`,
+		fileHeader + "- {slot: 4, action: rollback, nodes: 1, snapshot_slot: 4}":               "line 4: snapshot_slot=4",
+		fileHeader + "- {slot: 4, action: censor, nodes: 1, member: 40, duration_slots: 1}":    "line 4: member=40",
+		fileHeader + "- {slot: 4, action: change_set}":                                         "line 4: action=change_set changes nothing",
 	} {
 		if _, err := Parse([]byte(text), Overrides{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("text=%q: err=%v, expected %q", text, err, expected)
@@ -74,6 +80,37 @@ func TestParseAppliesOverridesAndExpandsRestart(t *testing.T) {
 	}
 	if !reflect.DeepEqual(s.Faults, expected) || s.Network.SlotsPerCheckpoint != 1 || s.Network.UsesFaultBuilds {
 		t.Fatalf("faults=%#v network=%+v, expected faults=%#v on production builds", s.Faults, s.Network, expected)
+	}
+}
+
+func TestFaultsStartAndEndWithinASlot(t *testing.T) {
+	s, err := Parse([]byte(fileHeader+`
+- {slot: 2, action: pause, nodes: Proposer, after_ms: 5000, duration_ms: 1500}
+- {slot: 3, action: delay, delay_ms: 1, after_ms: 100, duration_ms: 200}
+- {slot: 3, action: partition, nodes: "1", after_ms: 700, duration_slots: 1}`), Overrides{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if timesMs, expected := s.listFaultTimes(3), []int64{0, 100, 300, 500, 700}; !slices.Equal(timesMs, expected) {
+		t.Errorf("times of slot 3=%v, expected %v", timesMs, expected)
+	}
+	if pause := s.Faults[0]; !pause.SelectsProposer || pause.hasEnded(2, 5999) || pause.hasEnded(3, 499) || !pause.hasEnded(3, 500) || !pause.hasEnded(4, 0) {
+		t.Errorf("fault=%#v, expected a pause of the proposer until 500 ms into slot 3", pause)
+	}
+	if partition := s.Faults[2]; partition.hasEnded(3, 5999) || !partition.hasEnded(4, 0) {
+		t.Errorf("fault=%#v, expected its end at the start of slot 4", partition)
+	}
+}
+
+func TestSitesDivideTheNodesByIndex(t *testing.T) {
+	for nodeCount, expected := range map[int][3]int{600: {210, 210, 180}, 120: {42, 42, 36}, 10: {4, 3, 3}, 3: {1, 1, 1}} {
+		var counts [3]int
+		for index := range nodeCount {
+			counts[getSite(index, nodeCount)]++
+		}
+		if counts != expected {
+			t.Errorf("node_count=%d: site sizes=%v, expected %v", nodeCount, counts, expected)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// relayHost is the loopback address that the nodes advertise in a scenario with delay or refuse_inbound.
+	// relayHost is the loopback address that the nodes advertise in a scenario with sites, delay or refuse_inbound.
 	relayHost = "127.0.0.2"
 	// One direction of a connection has at most maxRelayedChunks chunks in flight, like a TCP window.
 	relayChunkBytes  = 16 << 10
@@ -39,6 +40,9 @@ type relaySettings struct {
 	PeerDelayMs, DirectDelayMs int64
 	// IsRefusing makes the relay close new connections.
 	IsRefusing bool
+	// Half of SiteRoundTripMs is added in each direction, unless the dialling process has one of the pid files SitePIDPaths.
+	SiteRoundTripMs int64
+	SitePIDPaths    []string
 }
 
 // ServeRelay forwards other nodes' connections to one node, with a delay in each direction, until input ends.
@@ -58,6 +62,7 @@ func ServeRelay(ctx context.Context, input io.Reader, output io.Writer) error {
 type relay struct {
 	peerDelayMs, directDelayMs atomic.Int64
 	isRefusing                 atomic.Bool
+	site                       atomic.Pointer[site]
 	// stop ends the relay with an error. To continue would inject a fault that the scenario lacks.
 	stop context.CancelCauseFunc
 }
@@ -71,6 +76,9 @@ func (r *relay) applySettings(ctx context.Context, input *json.Decoder, output i
 		r.peerDelayMs.Store(settings.PeerDelayMs)
 		r.directDelayMs.Store(settings.DirectDelayMs)
 		r.isRefusing.Store(settings.IsRefusing)
+		if settings.SiteRoundTripMs > 0 {
+			r.site.Store(&site{time.Duration(settings.SiteRoundTripMs) * time.Millisecond / 2, settings.SitePIDPaths})
+		}
 		if !isListening {
 			if err := errors.Join(r.startListener(ctx, settings.PeerAddress, &r.peerDelayMs), r.startListener(ctx, settings.DirectAddress, &r.directDelayMs)); err != nil {
 				return err
@@ -113,6 +121,17 @@ func (r *relay) acceptConnections(ctx context.Context, listener net.Listener, ta
 
 func (r *relay) relayConnection(ctx context.Context, client net.Conn, targetAddress string, delayMs *atomic.Int64) {
 	defer client.Close()
+	// The dialling side sends first. By then it polls its socket, which getDelay relies on.
+	clientReader := bufio.NewReader(client)
+	if _, err := clientReader.Peek(1); err != nil {
+		return
+	}
+	siteDelay, err := r.site.Load().getDelay(client)
+	if err != nil {
+		r.stop(err)
+		return
+	}
+	getDelay := func() time.Duration { return siteDelay + time.Duration(delayMs.Load())*time.Millisecond }
 	server, err := new(net.Dialer).DialContext(ctx, "tcp", targetAddress)
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
 		r.stop(err)
@@ -123,10 +142,10 @@ func (r *relay) relayConnection(ctx context.Context, client net.Conn, targetAddr
 	defer server.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for destination, source := range map[net.Conn]net.Conn{client: server, server: client} {
+	for destination, source := range map[io.Writer]io.Reader{client: server, server: clientReader} {
 		go func() {
 			defer cancel()
-			copyDelayed(ctx, destination, source, delayMs)
+			copyDelayed(ctx, destination, source, getDelay)
 		}()
 	}
 	<-ctx.Done()
@@ -138,9 +157,9 @@ type relayedChunk struct {
 }
 
 // copyDelayed returns when it has delivered all that source sent, or when destination or ctx has ended.
-func copyDelayed(ctx context.Context, destination, source net.Conn, delayMs *atomic.Int64) {
+func copyDelayed(ctx context.Context, destination io.Writer, source io.Reader, getDelay func() time.Duration) {
 	chunks := make(chan relayedChunk, maxRelayedChunks)
-	go readChunks(ctx, source, delayMs, chunks)
+	go readChunks(ctx, source, getDelay, chunks)
 	for chunk := range chunks {
 		if err := sdk.Sleep(ctx, time.Until(chunk.dueTime)); err != nil {
 			return
@@ -151,7 +170,7 @@ func copyDelayed(ctx context.Context, destination, source net.Conn, delayMs *ato
 	}
 }
 
-func readChunks(ctx context.Context, source net.Conn, delayMs *atomic.Int64, chunks chan<- relayedChunk) {
+func readChunks(ctx context.Context, source io.Reader, getDelay func() time.Duration, chunks chan<- relayedChunk) {
 	defer close(chunks)
 	buffer := make([]byte, relayChunkBytes)
 	for {
@@ -160,7 +179,7 @@ func readChunks(ctx context.Context, source net.Conn, delayMs *atomic.Int64, chu
 			return
 		}
 		select {
-		case chunks <- relayedChunk{append([]byte{}, buffer[:byteCount]...), time.Now().Add(time.Duration(delayMs.Load()) * time.Millisecond)}:
+		case chunks <- relayedChunk{append([]byte{}, buffer[:byteCount]...), time.Now().Add(getDelay())}:
 		case <-ctx.Done():
 			return
 		}

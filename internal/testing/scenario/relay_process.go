@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"reflect"
 )
 
 // relayProcess runs ServeRelay for one node, so that the runner holds no socket of a connection
@@ -39,7 +40,7 @@ func startRelayProcess() (*relayProcess, error) {
 
 // sendSettings returns once settings apply. If the process has failed, stopProcess returns the cause.
 func (p *relayProcess) sendSettings(settings relaySettings) error {
-	if settings == p.settings {
+	if reflect.DeepEqual(settings, p.settings) {
 		return nil
 	}
 	p.settings = settings

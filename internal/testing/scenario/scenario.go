@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ type Scenario struct {
 	Text      []byte
 	Network   devnet.Options
 	SlotCount uint64
+	// SiteRoundTripMs is the round trip between nodes of different sites, or 0 for a network without sites.
+	SiteRoundTripMs int64
 	// TracePath and Load are the alternative sources of transfers. Both may be empty.
 	TracePath string
 	Load      *traffic.Profile
@@ -41,11 +44,13 @@ type Fault struct {
 	OffsetMs                          int64
 	Count, BootNodeCount              int
 	Member, Epoch                     uint64
-	// AfterMs is the time within Slot at which the fault starts.
-	AfterMs int64
-	Share   float64
-	DelayMs int64
-	Port    Port
+	// SelectsProposer is true if Nodes is determined only when the fault starts.
+	SelectsProposer bool
+	// AfterMs is the time within Slot at which the fault starts, and EndAfterMs that within Slot + DurationSlots at which it ends.
+	AfterMs, EndAfterMs int64
+	Share               float64
+	DelayMs             int64
+	Port                Port
 }
 
 // Overrides replace values of a scenario file. A zero field replaces nothing.
@@ -103,15 +108,24 @@ func (s *Scenario) listOmittedNodes() (nodes []int) {
 	return nodes
 }
 
-// listFaultTimes returns 0 and each later AfterMs of a slot's faults, ascending.
+// listFaultTimes returns 0 and each later time within slot at which a fault starts or ends, ascending.
 func (s *Scenario) listFaultTimes(slot uint64) []int64 {
 	timesMs := []int64{0}
 	for _, fault := range s.Faults {
 		if fault.Slot == slot {
 			timesMs = append(timesMs, fault.AfterMs)
 		}
+		if fault.Slot+fault.DurationSlots == slot {
+			timesMs = append(timesMs, fault.EndAfterMs)
+		}
 	}
+	slices.Sort(timesMs)
 	return slices.Compact(timesMs)
+}
+
+// hasEnded reports whether the fault is over at afterMs within slot.
+func (f Fault) hasEnded(slot uint64, afterMs int64) bool {
+	return cmp.Or(cmp.Compare(f.Slot+f.DurationSlots, slot), cmp.Compare(f.EndAfterMs, afterMs)) <= 0
 }
 
 // isPermanent reports whether a fault lasts so long that the run does not wait for its end.
@@ -132,6 +146,12 @@ func (f Fault) String() string {
 	}
 	if f.Count > 0 {
 		text += fmt.Sprintf(" count=%d", f.Count)
+	}
+	if f.SelectsProposer {
+		text += fmt.Sprintf(" proposer_node=%v", f.Nodes)
+	}
+	if f.AfterMs > 0 || f.EndAfterMs > 0 {
+		return text + fmt.Sprintf(" after_ms=%d end_slot=%d end_after_ms=%d", f.AfterMs, f.Slot+f.DurationSlots, f.EndAfterMs)
 	}
 	if f.DurationSlots > 0 {
 		text += fmt.Sprintf(" duration_slots=%d", f.DurationSlots)

@@ -1,0 +1,72 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// proposerQueryTimeout bounds how much one slow node postpones a fault.
+const proposerQueryTimeout = time.Second
+
+// findProposerNodes returns the nodes beside the signers of the group that is proposing in slot, which is the current one.
+func (j *injector) findProposerNodes(slot uint64) (nodes []int, err error) {
+	directory := j.network.GetDirectory()
+	groupID, err := j.findProposer(directory.Network.GetChain(), slot)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range directory.Nodes {
+		if node.GroupID != nil && *node.GroupID == groupID {
+			nodes = append(nodes, node.Index)
+		}
+	}
+	return nodes, nil
+}
+
+// findProposer asks the running nodes, starting with the one whose last probe had the latest head.
+func (j *injector) findProposer(chain consensus.Chain, slot uint64) (groupID uint64, err error) {
+	var probes []recording.Event
+	observers := j.getObservers()
+	for node, o := range observers {
+		state := j.getState(devnet.Target{Index: node, Process: devnetdir.NodeProcess})
+		if probe := o.lastProbe.Load(); probe != nil && state.isRunning && !state.isPaused {
+			probes = append(probes, recording.Event{Node: node, Slot: probe.Slot})
+		}
+	}
+	slices.SortStableFunc(probes, func(x, y recording.Event) int { return cmp.Compare(y.Slot, x.Slot) })
+	// In a long stall no node may serve its head.
+	for _, block := range []sdk.ID{sdk.Head, sdk.Finalized} {
+		for _, probe := range probes {
+			groupID, err = queryProposer(j.ctx, observers[probe.Node].client, chain, block, slot)
+			if err == nil {
+				return groupID, nil
+			}
+		}
+	}
+	return 0, errors.Join(fmt.Errorf("nodes=proposer: no node serves a state from which to derive the proposer of slot=%d", slot), err)
+}
+
+// queryProposer returns the signer of block if that is a segment of slot, perhaps a backup, and otherwise the scheduled group (SET-3).
+func queryProposer(ctx context.Context, client *sdk.Client, chain consensus.Chain, block sdk.ID, slot uint64) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, proposerQueryTimeout)
+	defer cancel()
+	header, err := client.GetHeader(ctx, block)
+	if err != nil || header.Header.Position.GetSlot() >= slot {
+		return header.Header.Proposer, err
+	}
+	manifest, err := client.GetManifest(ctx, block)
+	if err != nil {
+		return 0, err
+	}
+	return chain.GetProposer(&manifest.Core, slot), nil
+}
