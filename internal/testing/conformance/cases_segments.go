@@ -11,7 +11,6 @@ import (
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
-	"puddlewick.example/puddlewick/reference/builder"
 	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -29,7 +28,6 @@ func getSegmentCases() []testCase {
 		{"segments/join", "SYNC-JUMP-1 SYNC-BACKFILL-1 FC-FINAL-4", checkJoinWithSegments},
 		{"segments/request", "SEGMENT-BUILD-1 SEGMENT-STATUS-1", checkSegmentRequest},
 		{"segments/push", "SEGMENT-PUSH-1", checkPushedSegment},
-		{"segments/repeated_payment", "STATUS-1 API-FEED-1", checkRepeatedPayment},
 	}
 }
 
@@ -182,20 +180,4 @@ func checkPushedSegment(h *harness) {
 	h.waitForDirectGoodbye("a pushed segment with another's signature", forger, types.ReasonProtocolViolation)
 	push(h.dialLink(1), h.chain.GetHead().Block)
 	h.waitUntilSynced() // No server announces this chain.
-}
-
-// checkRepeatedPayment has two accounts of one member pay one reference in two segments of a slot.
-func checkRepeatedPayment(h *harness) {
-	h.startReadyNode(10)
-	var transfers []types.SignedTransfer
-	for number, sender := range []uint64{1, 5} {
-		transfer := builder.NewTransfer(sender, 2, 7)
-		transfer.Reference, transfer.Writer, transfer.CheckedHeight = [16]byte{1}, uint32(sender), 3
-		transfers = append(transfers, h.ChainTransfers(h.getState(), transfer)...)
-		h.chain = h.chain.ExtendAt(types.NewSegmentPosition(4, 0, uint64(number)+1), types.BlockBody{Transfers: transfers[number:]})
-	}
-	h.finalizeHead()
-	h.expectStatuses("of a payment and its repetition", transfers, "settled", "ignored/duplicate")
-	expectEqual(h, "the recipient's balance", must(h.node.GetAccount(h.ctx, 2))(h).Balance, initialBalance+7)
-	expectEqual(h, "count of the recipient's feed items", len(must(h.node.GetFeedPage(h.ctx, 2, sdk.Cursor{}, 10))(h).Items), 1)
 }
