@@ -72,8 +72,10 @@ func (l *livenessSearch) evaluateTree() voteOutcome {
 func (l *livenessSearch) classifyStates() {
 	l.runningClasses, l.restartedClasses = l.runningClasses[:0], l.restartedClasses[:0]
 	for _, state := range l.states {
-		l.runningClasses = append(l.runningClasses, slices.IndexFunc(l.states, func(other signerState) bool { return other.rule == state.rule && other.open == state.open }))
-		l.restartedClasses = append(l.restartedClasses, slices.IndexFunc(l.states, func(other signerState) bool { return other.rule.Record == state.rule.Record }))
+		hasSameMemory := func(other signerState) bool { return other.rule == state.rule && other.open == state.open }
+		hasSameRecord := func(other signerState) bool { return other.rule.Record == state.rule.Record }
+		l.runningClasses = append(l.runningClasses, slices.IndexFunc(l.states, hasSameMemory))
+		l.restartedClasses = append(l.restartedClasses, slices.IndexFunc(l.states, hasSameRecord))
 	}
 }
 

@@ -357,10 +357,10 @@ func (m *model) buildBlock(proposal forkchoice.Proposal, position types.Position
 }
 
 func (m *model) selectTransfers(parent consensus.Snapshot, slot uint64) (selected []types.SignedTransfer) {
-	nonces := map[uint64]uint64{}
+	nonces, maxCount := map[uint64]uint64{}, parent.State.Core.GetTransferRoom(m.store.Config, slot)
 	for _, held := range m.transfers {
 		sender := held.Transfer.Sender
-		if held.Transfer.Nonce == parent.State.Accounts[sender].Nonce+nonces[sender] && uint64(len(selected)) < parent.State.Core.GetTransferRoom(m.store.Config, slot) {
+		if held.Transfer.Nonce == parent.State.Accounts[sender].Nonce+nonces[sender] && uint64(len(selected)) < maxCount {
 			selected = append(selected, held)
 			nonces[sender]++
 		}
