@@ -227,3 +227,13 @@ func (e *Exchange) ListAssembling() (headers []types.BlockHeader) {
 	}
 	return headers
 }
+
+// FindGrowingPosition returns the highest position of a needed manifest whose assembly has started or gained a part after since.
+func (e *Exchange) FindGrowingPosition(since time.Time) (highest types.Position) {
+	for _, current := range e.assemblies {
+		if current.isNeeded && !current.isPreview && current.grownAt.After(since) {
+			highest = types.GetLater(highest, current.manifest.Block.Header.Position)
+		}
+	}
+	return highest
+}

@@ -30,6 +30,9 @@ type Entry struct {
 	Header    types.BlockHeader
 	Justified types.Justified
 	Version   types.Version
+	// IsSlotFull is true if its slot reaches the block limit with it, and IsBulk is that of SEGMENT-BULK-1.
+	// Both are false for a block that this process has not imported.
+	IsSlotFull, IsBulk bool
 
 	parent     *Entry
 	sequence   uint64 // The order of import.
@@ -265,6 +268,9 @@ func (c *Chain) Import(block *types.SignedBlock, nowMs int64) error {
 	return c.saveHeadState()
 }
 
+// maxStreamedTransfers is the most transfers of a segment that is not bulk.
+const maxStreamedTransfers = 65_536
+
 func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64) error {
 	// The signature comes before any replay, unless the parent's schedule was dropped.
 	schedule, err := c.LoadSchedule(parent)
@@ -288,6 +294,8 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 	postState := working.state
 	entry := c.addEntry(parent, &StoredBlock{block.Header, postState.Core.Justified, postState.Core.GetVersion()}, c.Verifier.GetSlotAt(nowMs))
 	c.schedules.Add(root, postState.GetSchedule(&c.Verifier.Config))
+	entry.IsSlotFull = postState.Core.GetTransferRoom(&c.Verifier.Config, block.Header.GetSlot()) <= 0
+	entry.IsBulk = entry.IsSlotFull || block.Body.Transfers.Len() > maxStreamedTransfers
 	working.entry = entry
 	c.committees.Add(voters.Root, voters)
 	c.committees.Add(entry.Header.SetsRoot, postState.GetCommittee())

@@ -40,6 +40,25 @@ func (c *Chain) findCertifiedParent(slot uint64) (parent *Entry) {
 // BuildBlock assembles the unsigned initial block of slot (FC-BUILD-2 and FC-BUILD-3). It adds the cached certificates to those of
 // candidates, which are preferred for their slots. The block is nil if this program lacks its version.
 func (c *Chain) BuildBlock(parent *Entry, slot uint64, candidates state.Candidates) (*types.SignedBlock, error) {
+	schedule, err := c.LoadSchedule(parent)
+	if err != nil || schedule.Upgrade.GetVersion(slot) > types.LatestVersion {
+		return nil, err
+	}
+	return c.BuildSegment(parent, schedule.Upgrade.GetInitialPosition(slot), candidates)
+}
+
+// ReadState calls read with the post-state of entry, which read must not change or keep.
+func (c *Chain) ReadState(entry *Entry, read func(*state.State)) error {
+	working, err := c.openCursor(entry)
+	if err != nil {
+		return err
+	}
+	read(working.state)
+	return c.restoreMain()
+}
+
+// BuildSegment returns the unsigned child of parent at position, which must pass STF-HEADER-2.
+func (c *Chain) BuildSegment(parent *Entry, position types.Position, candidates state.Candidates) (*types.SignedBlock, error) {
 	for _, cached := range c.certificates {
 		candidates.Certificates = append(candidates.Certificates, *cached.certificate)
 	}
@@ -51,11 +70,7 @@ func (c *Chain) BuildBlock(parent *Entry, slot uint64, candidates state.Candidat
 	if err != nil {
 		return nil, err
 	}
-	upgrade := working.state.Core.GetUpgrade()
-	if upgrade.GetVersion(slot) > types.LatestVersion {
-		return nil, c.restoreMain()
-	}
-	block := working.state.BuildBlock(c.Verifier, &parent.Header, upgrade.GetInitialPosition(slot), &candidates, c.ComputeRoot)
+	block := working.state.BuildBlock(c.Verifier, &parent.Header, position, &candidates, c.ComputeRoot)
 	c.verifiedBlocks.Add(block.Header.ComputeRoot(), struct{}{})
 	return block, c.restoreMain()
 }

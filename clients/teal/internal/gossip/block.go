@@ -46,6 +46,19 @@ func (v *Validator) IsManifestAccepted(header *types.BlockHeader) bool {
 	return slices.Contains(v.listAccepted(TopicManifest, header), *header)
 }
 
+// ValidatePushed validates a block as on TopicBlock, without counting it there (SEGMENT-PUSH-1).
+func (v *Validator) ValidatePushed(block *types.SignedBlock, nowMs int64) error {
+	const pushTopic = "push"
+	return v.validateSmallBlock(pushTopic, block, nowMs)
+}
+
+func (v *Validator) validateSmallBlock(topic string, block *types.SignedBlock, nowMs int64) error {
+	if count := block.Body.Transfers.Len(); count > types.PartTransfers {
+		return types.Reject("GOSSIP-BLOCK-6", types.CodeTooManyTransfers, "transfers=%d, expected at most %d on this topic", count, types.PartTransfers)
+	}
+	return v.validateBlock(topic, block, nowMs)
+}
+
 // validateManifest checks a block's manifest before any part is requested (GOSSIP-MANIFEST-1 and GOSSIP-MANIFEST-2).
 func (v *Validator) validateManifest(manifest *types.BlockManifest, nowMs int64) error {
 	if err := manifest.CheckForm(1); err != nil {

@@ -60,7 +60,16 @@ func (v *Validator) GetRoutes(firstSlot uint64) (routes []*wire.SignedRoute) {
 
 // GetProposerRoute returns the kept route of a slot's proposer by the head state. It has no node if none is kept.
 func (v *Validator) GetProposerRoute(slot uint64) wire.Route {
-	groupID := v.chain.GetHeadSchedule().GetProposer(v.verifier.GenesisRoot, slot).GroupID
+	return v.getRoute(v.chain.GetHeadSchedule().GetProposer(v.verifier.GenesisRoot, slot).GroupID, slot)
+}
+
+// GetBackupRoute is GetProposerRoute for the slot's last possible proposer (SEGMENT-FORWARD-1).
+func (v *Validator) GetBackupRoute(slot uint64) wire.Route {
+	proposers := v.chain.GetHeadSchedule().ListPossibleProposers(v.verifier.GenesisRoot, slot)
+	return v.getRoute(proposers[len(proposers)-1], slot)
+}
+
+func (v *Validator) getRoute(groupID, slot uint64) wire.Route {
 	if held := v.routes[groupSlot{groupID, slot}]; held != nil {
 		return held.latest.Route
 	}

@@ -108,10 +108,7 @@ func NewValidator(tree *chain.Chain) *Validator {
 func (v *Validator) Validate(message any, nowMs int64) error {
 	switch typed := message.(type) {
 	case *types.SignedBlock:
-		if count := typed.Body.Transfers.Len(); count > types.PartTransfers {
-			return types.Reject("GOSSIP-BLOCK-6", types.CodeTooManyTransfers, "transfers=%d, expected at most %d on this topic", count, types.PartTransfers)
-		}
-		return v.validateBlock(TopicBlock, typed, nowMs)
+		return v.validateSmallBlock(TopicBlock, typed, nowMs)
 	case *types.BlockManifest:
 		return v.validateManifest(typed, nowMs)
 	case *wire.SignedPreview:

@@ -23,7 +23,11 @@ type link struct {
 
 	inbound, outbound *direct.Connection
 	newest            atomic.Pointer[direct.Connection]
+	isSelected        atomic.Bool
 }
+
+// IsSelected reports whether GRID-LINK-1 selects the link's node.
+func (l *link) IsSelected() bool { return l.isSelected.Load() }
 
 // SendFrame implements grid.Endpoint.
 func (l *link) SendFrame(frame []byte) { l.newest.Load().SendFrame(frame) }
@@ -241,7 +245,7 @@ func (m *Manager) readFrame(current *link, connection *direct.Connection) error 
 	if err != nil {
 		return err
 	}
-	if kind < wire.KindLinkState || kind > wire.KindAttendance {
+	if !wire.IsLinkKind(kind) {
 		return wire.CheckUnknownKind(kind)
 	}
 	m.Handler.HandleLinkFrame(current.origin, kind, payload)

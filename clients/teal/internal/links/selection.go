@@ -121,6 +121,7 @@ func (m *Manager) applySelection(ctx context.Context, selected []*addressbook.En
 	}
 	for _, current := range existing {
 		isSelected := slices.ContainsFunc(selected, func(entry *addressbook.Entry) bool { return entry.PublicKey == current.origin.Entry.PublicKey })
+		current.isSelected.Store(isSelected)
 		if hasAllLinks && !isSelected && current.outbound != nil {
 			current.outbound.SendGoodbye(wire.NewGoodbye(wire.ReasonNotNeeded, "other nodes of this member are selected"))
 			m.detachConnection(current, current.outbound)

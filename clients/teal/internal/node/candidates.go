@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// Forwarded transfers are verified after this fraction of a slot, or once there are this many: a
+	// Forwarded transfers are verified after verificationDelay, or once there are this many: a
 	// signature costs a quarter as much in a large batch.
-	verifyDelayDivisor     = 6
 	maxUnverifiedTransfers = 2048
 	maxFailedSignatures    = 256
 )
@@ -43,6 +42,7 @@ type candidateService struct {
 	unverified map[uint64]*unverifiedTransfers
 	counts     map[memberSlot]*forwardedCounts
 	timer      *time.Timer
+	verifiedAt time.Time
 }
 
 // receiveBatch takes a TransferBatch from a node of member, and keeps no reference to payload.
@@ -78,8 +78,12 @@ func (c *candidateService) collectBatch(member uint64, batch *wire.TransferBatch
 		return false
 	}
 	counts.takenCount += fresh.Len()
+	delay, maxCount := n.getSlotDuration(verificationDelay), maxUnverifiedTransfers
+	if n.segments.isStreaming() { // SEGMENT-FORWARD-1
+		delay, maxCount = streamingBatchInterval-time.Since(c.verifiedAt), maxWaitingTransfers
+	}
 	if len(c.unverified) == 0 {
-		c.timer = time.AfterFunc(n.Network.GetDuration(1)/verifyDelayDivisor, c.verifyCollected)
+		c.timer = time.AfterFunc(delay, c.verifyCollected)
 	}
 	collected := cmp.Or(c.unverified[batch.Slot], &unverifiedTransfers{})
 	c.unverified[batch.Slot] = collected
@@ -87,7 +91,7 @@ func (c *candidateService) collectBatch(member uint64, batch *wire.TransferBatch
 	for range fresh.Len() {
 		collected.counts = append(collected.counts, counts)
 	}
-	return len(collected.counts) >= maxUnverifiedTransfers
+	return len(collected.counts) >= maxCount
 }
 
 // verifyCollected verifies the collected transfers without the ChainService's lock, and makes the valid ones candidates.
@@ -100,6 +104,7 @@ func (c *candidateService) verifyCollected() {
 		if len(c.unverified) > 0 {
 			unverified, c.unverified = c.unverified, map[uint64]*unverifiedTransfers{}
 			c.timer.Stop()
+			c.verifiedAt = time.Now()
 		}
 	})
 	for _, slot := range slices.Sorted(maps.Keys(unverified)) {
@@ -108,6 +113,7 @@ func (c *candidateService) verifyCollected() {
 		batch.Verify()
 		service.withLock(func() {
 			service.pool.AddCandidates(service.chain.GetHeadState(), batch, slot)
+			n.segments.notifyChange()
 			for index, counts := range unverified[slot].counts {
 				if batch.HasFailed(index) {
 					counts.failedCount++

@@ -42,6 +42,7 @@ func (c *ChainService) publishSnapshot() *Snapshot {
 // advance finality first.
 func (c *ChainService) publishChanges() {
 	n := c.node
+	n.segments.notifyChange()
 	c.updateHalt()
 	c.updateTargets()
 	old, chainEvents := n.snapshot.Load(), c.chain.TakeEvents()
@@ -57,6 +58,7 @@ func (c *ChainService) publishChanges() {
 	if !slices.EqualFunc(old.HeadCore.Members, current.HeadCore.Members, func(a, b types.Member) bool { return a.IsActive == b.IsActive }) {
 		n.Host.CheckPeers(true, n.GetTimeMs()) // By the scheduler's next check, sync may be far past a removal (CRED-6).
 	}
+	n.segmentStatus.sendChange()
 	n.signers.reportChanges(old, current, chainEvents)
 	if hasNewState {
 		c.handleNewState(current)
@@ -72,12 +74,17 @@ func (c *ChainService) publishChanges() {
 	}
 	c.reportFinality(old, current)
 	if hasNewHead {
+		n.segments.noteHead(current.GetHead())
 		c.pool.HasStallBacklog = c.chain.HasStallBacklog()
 		n.ExitOnError(c.pool.UpdateHead(c.chain.GetHeadState(), findAncestorHeight(old.GetHead(), chainEvents)))
 		c.validator.ExpireOperations(n.GetTimeMs())
 	}
 	if hasNewState || hasNewHead {
-		n.Host.BroadcastStatus()
+		if hasNewState || old.GetHead().Header.GetSlot() != current.GetHead().Header.GetSlot() || n.GetSegmentLimit() == 1 {
+			n.Host.BroadcastStatus()
+		} else {
+			n.Host.SendStatusInRotation()
+		}
 		n.forwarding.forwardTransfers(false)
 		n.previews.startPublishing()
 	}
@@ -124,7 +131,9 @@ func (c *ChainService) reportFinality(old, current *Snapshot) {
 	if current.IsPinned {
 		n.Events.PublishFinality(old.View, current.View)
 	}
+	n.Metrics.finality.observeBlocks(current.View)
 	if current.GetFinalized() != old.GetFinalized() {
+		n.Metrics.finality.observeTransfers(c.chain.GetFinalizedState())
 		n.Logger.Debug("block finalized", "slot", current.GetFinalized().Header.GetSlot())
 	}
 	if current.FinalizedEpoch > old.FinalizedEpoch {
@@ -174,6 +183,9 @@ const minHighThroughputTransfers = 16_384
 func (c *ChainService) handleImport(event chain.ImportEvent) {
 	n, slot := c.node, event.Entry.Header.GetSlot()
 	n.Metrics.countImport(event.Block)
+	n.Metrics.finality.noteImport(event.Entry)
+	n.segmentStatus.noteImport(slot)
+	n.forwarding.noteImport(event)
 	if n.Metrics.recentBlockBytes.Load() >= minHighThroughputTransfers*types.TransferSize {
 		edverify.EnableHighThroughput()
 	}

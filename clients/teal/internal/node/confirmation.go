@@ -13,10 +13,7 @@ import (
 )
 
 // Fractions of a slot for which a confirmation waits (SERVE-5).
-const (
-	confirmParentDivisor = 12
-	confirmPartDivisor   = 6
-)
+const ()
 
 var errCannotTell = errors.New("the node is not ready, or lacks the parent or a part")
 
@@ -116,7 +113,7 @@ func (p *proposalService) confirmProposal(request *wire.ConfirmRequest) (*types.
 // waitForSchedule returns the schedule after a block, or nil if the block does not arrive or is far from the head.
 func (p *proposalService) waitForSchedule(root types.Root) (schedule *committee.Schedule) {
 	n := p.node
-	deadline := time.Now().Add(n.Network.GetDuration(1) / confirmParentDivisor)
+	deadline := time.Now().Add(n.getSlotDuration(confirmParentTimeout))
 	n.imports.waitWhile(func() (remaining time.Duration) {
 		isPending := n.imports.isPending(root)
 		n.Chain.ReadChain(func(tree *chain.Chain, _ *Snapshot) {
@@ -154,7 +151,7 @@ func (p *proposalService) fetchParts(body *proposalBody, builder wire.RouteNode)
 	p.addConfirmation(waiting)
 	defer p.removeConfirmation(waiting)
 	n.Forwarder.RequestParts(builder, set)
-	timeout := n.Network.GetDuration(1) / confirmPartDivisor
+	timeout := n.getSlotDuration(confirmPartTimeout)
 	for timer := time.NewTimer(timeout); len(body.missing) > 0; {
 		select {
 		case <-timer.C:

@@ -31,6 +31,8 @@ func (idlePorts) Close() error                 { return nil }
 func (idlePorts) SetSubscribed(bool) error     { return nil }
 func (idlePorts) Publish(string, []byte) error { return nil }
 func (idlePorts) BroadcastStatus()             {}
+func (idlePorts) SendStatusInRotation()        {}
+func (idlePorts) SendMissingStatuses()         {}
 func (idlePorts) GetLastBroadcast() time.Time  { return time.Time{} }
 func (idlePorts) CountLivePeers() int          { return 0 }
 func (idlePorts) CheckPeers(bool, int64)       {}
@@ -44,6 +46,7 @@ func (idlePorts) StartAssembly(*types.BlockManifest, types.Transfers)       {}
 func (idlePorts) StopPartRequests(types.Root)                               {}
 func (idlePorts) GetSyncDelay(types.Root) time.Duration                     { return 0 }
 func (idlePorts) ListAssembling() []types.BlockHeader                       { return nil }
+func (idlePorts) FindGrowingPosition(time.Time) types.Position              { return types.Position{} }
 func (idlePorts) StartPreview(*wire.Preview, types.Transfers, []types.Root) {}
 func (idlePorts) ExpirePreviews(uint64, int64)                              {}
 func (idlePorts) FindPart(types.Root) (types.Transfers, []types.Root)       { return nil, nil }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -15,9 +16,11 @@ const (
 	activeForwarderSlots    = 32
 	maxRouteRequestsPerSlot = 2
 	maxRoutesPerResponse    = 32
-	// Transfers are sent once this many are waiting and, after the deadline, within this fraction of a slot.
+	// Transfers are sent once this many are waiting and, after the deadline, within lateForwardDelay.
 	maxWaitingTransfers = 1024
-	forwardDelayDivisor = 120
+	// A streaming node connects to the routes of this many coming slots, and sends to this many backups.
+	streamingLookaheadSlots = 4
+	backupCount             = 3
 )
 
 // forwardingService decides when the held transfers go to which proposer (FORWARD-1 to FORWARD-3). The
@@ -29,6 +32,10 @@ type forwardingService struct {
 	lastAcceptedSlot                int64
 	waitingCount, routeRequestCount int
 	isScheduled                     bool
+	streamedAt                      time.Time
+	// viewChange is the latest imported view change, and viewChangeTransfers are those of its transfers that were queued here.
+	viewChange          *chain.Entry
+	viewChangeTransfers types.Transfers
 }
 
 func (f *forwardingService) startSlot() {
@@ -41,9 +48,9 @@ func (f *forwardingService) getPhase() (uint64, pool.Phase) {
 	n, clockSlot := f.node, f.node.GetClockSlot()
 	slot := uint64(max(clockSlot, 0))
 	switch {
-	case n.getTimeUntil(clockSlot, deadlineSixths) <= 0:
+	case n.getTimeUntil(clockSlot, forwardDeadline) <= 0:
 		return slot, pool.PhaseAfterDeadline
-	case n.getTimeUntil(clockSlot, halfSlotSixths) <= 0 || n.Chain.lastImportedSlot >= slot:
+	case n.getTimeUntil(clockSlot, halfSlot) <= 0 || n.Chain.lastImportedSlot >= slot:
 		return slot, pool.PhaseAfterBlock
 	}
 	return slot, pool.PhaseAwaitingBlock
@@ -56,16 +63,30 @@ func (f *forwardingService) noteAccepted(count int) {
 	f.lastAcceptedSlot = n.GetClockSlot()
 	f.waitingCount += count
 	switch _, phase := f.getPhase(); {
-	case f.waitingCount >= maxWaitingTransfers || !wasActive:
+	case f.waitingCount >= maxWaitingTransfers || !wasActive || n.segments.isStreaming():
 		f.forwardTransfers(true)
-	case phase == pool.PhaseAfterDeadline && !f.isScheduled:
-		f.isScheduled = true
-		time.AfterFunc(n.Network.GetDuration(1)/forwardDelayDivisor, func() {
-			n.Chain.withLock(func() {
-				f.isScheduled = false
-				f.forwardTransfers(true)
-			})
+	case phase == pool.PhaseAfterDeadline:
+		f.scheduleForwarding(n.getSlotDuration(lateForwardDelay))
+	}
+}
+
+func (f *forwardingService) scheduleForwarding(delay time.Duration) {
+	if f.isScheduled {
+		return
+	}
+	f.isScheduled = true
+	time.AfterFunc(delay, func() {
+		f.node.Chain.withLock(func() {
+			f.isScheduled = false
+			f.forwardTransfers(true)
 		})
+	})
+}
+
+// noteImport must precede the pool's update for that block.
+func (f *forwardingService) noteImport(event chain.ImportEvent) {
+	if event.Entry.Header.Position.IsViewChange() {
+		f.viewChange, f.viewChangeTransfers = event.Entry, f.node.Chain.pool.ListQueued(event.Block.Body.Transfers)
 	}
 }
 
@@ -78,6 +99,11 @@ func (f *forwardingService) updateConnections(slot uint64, isSending bool) (targ
 	n, service := f.node, f.node.Chain
 	proposers := [...]uint64{service.validator.GetProposerRoute(slot + 1).GroupID, service.validator.GetProposerRoute(slot + 2).GroupID}
 	var required, kept []wire.RouteNode
+	if isSending && n.segments.isStreaming() {
+		for upcoming := slot; upcoming <= slot+streamingLookaheadSlots; upcoming++ {
+			required = f.appendNodes(required, service.validator.GetProposerRoute(upcoming), service.validator.GetBackupRoute(upcoming))
+		}
+	}
 	for _, signed := range service.validator.GetRoutes(slot) {
 		route := signed.Route
 		// A proposer reads its own queues.
@@ -103,6 +129,7 @@ func (f *forwardingService) forwardTransfers(isDue bool) {
 	queuedCount := service.pool.CountForwardable()
 	isSending := (queuedCount > 0 || f.isActive()) && service.state != syncer.StateSyncing
 	targets, hasRoute := f.updateConnections(slot, isSending)
+	queuedCount += f.listUncertified().Len()
 	if queuedCount == 0 && f.plan != nil && f.plan.Slot <= slot {
 		f.plan = nil
 	}
@@ -113,7 +140,11 @@ func (f *forwardingService) forwardTransfers(isDue bool) {
 		f.routeRequestCount++
 		go f.requestRoutes()
 	}
-	isPastHalf := n.getTimeUntil(n.GetClockSlot(), halfSlotSixths) <= 0
+	if n.segments.isStreaming() {
+		f.streamTransfers(slot, max(phase, pool.PhaseAfterBlock))
+		return
+	}
+	isPastHalf := n.getTimeUntil(n.GetClockSlot(), halfSlot) <= 0
 	if len(targets) > 0 && (isDue || isPastHalf || queuedCount >= maxWaitingTransfers) {
 		f.plan = service.pool.UpdatePlan(f.plan, slot+1, phase, len(service.chain.GetHeadState().Core.Members), service.state.IsHalted())
 		n.Forwarder.Send(targets, f.plan)
@@ -121,6 +152,58 @@ func (f *forwardingService) forwardTransfers(isDue bool) {
 	if isDue {
 		f.waitingCount = 0
 	}
+}
+
+// listUncertified returns the transfers that left the queues with the head, while that is a view change without a certificate.
+func (f *forwardingService) listUncertified() types.Transfers {
+	if tree := f.node.Chain.chain; f.viewChange == tree.GetHead() && !tree.HasCertificate(f.viewChange.GetVoteData()) {
+		return f.viewChangeTransfers
+	}
+	return nil
+}
+
+// streamTransfers implements SEGMENT-FORWARD-1.
+func (f *forwardingService) streamTransfers(slot uint64, phase pool.Phase) {
+	n, service := f.node, f.node.Chain
+	if delay := streamingBatchInterval - time.Since(f.streamedAt); delay > 0 && f.waitingCount < maxWaitingTransfers {
+		f.scheduleForwarding(delay)
+		return
+	}
+	previous, oldCount := f.plan, 0
+	f.plan = service.pool.StartPlan(f.plan, slot+1, false)
+	if f.plan == previous {
+		oldCount = len(f.plan.Batches)
+	} else {
+		f.plan.AddTransfers(f.listUncertified())
+	}
+	service.pool.UpdatePlan(f.plan, slot+1, phase, len(service.chain.GetHeadState().Core.Members), false)
+	service.pool.UpdateBackupPlan(f.plan)
+	f.waitingCount = 0
+	if len(f.plan.Batches) > oldCount {
+		f.streamedAt = time.Now()
+	}
+	proposers := f.appendNodes(nil, service.validator.GetProposerRoute(slot), service.validator.GetProposerRoute(slot+1))
+	targets := proposers
+	for view := uint64(1); view <= backupCount; view++ {
+		targets = f.appendNodes(targets, service.validator.GetBackupRoute(slot+view))
+	}
+	n.Forwarder.Send(proposers, f.plan)
+	n.Forwarder.Send(targets[len(proposers):], f.plan.Backup)
+}
+
+// appendNodes appends the other nodes of routes that nodes lacks.
+func (f *forwardingService) appendNodes(nodes []wire.RouteNode, routes ...wire.Route) []wire.RouteNode {
+	for index := range routes {
+		for _, added := range f.listOtherNodes(&routes[index]) {
+			isSame := func(node wire.RouteNode) bool {
+				return node.PublicKey == added.PublicKey && slices.Equal(node.DirectAddress, added.DirectAddress)
+			}
+			if !slices.ContainsFunc(nodes, isSame) {
+				nodes = append(nodes, added)
+			}
+		}
+	}
+	return nodes
 }
 
 // requestRoutes asks a peer for the routes that gossip has not delivered (FORWARD-1).

@@ -11,11 +11,8 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-// parentWaitDivisor gives the fraction of a slot for which validation may wait for a block's parent.
-const parentWaitDivisor = 3
-
 // GossipService validates and publishes gossip messages and applies their effects.
-// Its unexported methods other than waitForParent require the ChainService's lock.
+// Its unexported methods other than prepareValidation require the ChainService's lock.
 type GossipService struct {
 	node *Node
 	// submissionMutex lets the API's operations occupy one core and wait for the ChainService's lock one at a time.
@@ -27,7 +24,7 @@ func (g *GossipService) ValidateGossip(topic string, data []byte) error {
 	message, err := gossip.Decode(topic, data)
 	if err == nil {
 		g.node.cacheGossipProofs(message)
-		g.waitForParent(message)
+		g.prepareValidation(message)
 		err = errStopped
 		g.node.Chain.withLockAndPublish(func() { err = g.validateReceived(message) })
 	}
@@ -41,8 +38,8 @@ func (g *GossipService) ValidateGossip(topic string, data []byte) error {
 	return err
 }
 
-// waitForParent delays a block or a manifest whose parent is being assembled or imported.
-func (g *GossipService) waitForParent(message any) {
+// prepareValidation delays a block or a manifest whose parent is being assembled or imported.
+func (g *GossipService) prepareValidation(message any) {
 	if manifest, isManifest := message.(*types.BlockManifest); isManifest {
 		message = &manifest.Block
 	}
@@ -50,7 +47,7 @@ func (g *GossipService) waitForParent(message any) {
 	if !isBlock {
 		return
 	}
-	deadline := time.Now().Add(g.node.Network.GetDuration(1) / parentWaitDivisor)
+	deadline := time.Now().Add(g.node.getSlotDuration(parentImportTimeout))
 	g.node.imports.waitWhile(func() time.Duration {
 		return min(time.Until(deadline), g.node.Chain.GetSyncDelay(block.Header.ParentRoot))
 	})
@@ -61,18 +58,16 @@ func (g *GossipService) validateReceived(message any) error {
 	err := g.validateMessage(message)
 	switch typed := message.(type) {
 	case *types.SignedBlock:
-		if err == nil {
-			n.imports.addBlock(typed)
-		} else if types.GetCode(err) == types.CodeUnknownParent && service.chain.GetFailure(typed.Header.ParentRoot) == nil {
-			service.orphans.addBlock(n.verifier, service.chain.GetHeadState().Core.Groups, n.GetSegmentLimit(), typed, n.GetClockSlot())
-		}
+		g.queueValidated(typed, err)
 	case *types.BlockManifest:
 		if err == nil {
 			g.startAssembly(typed)
+			n.segmentStatus.sendChange()
 		}
 	case *wire.SignedPreview:
 		if err == nil {
 			n.Host.StartPreview(&typed.Preview, nil, nil)
+			g.notePreview(&typed.Preview)
 		}
 	case *wire.SignedRoute:
 		// A halted node's head no longer tells it the proposers.
@@ -81,6 +76,23 @@ func (g *GossipService) validateReceived(message any) error {
 		}
 	}
 	return err
+}
+
+// queueValidated imports a block whose validation gave err if that is nil, and keeps an orphan.
+func (g *GossipService) queueValidated(block *types.SignedBlock, err error) {
+	n, service := g.node, g.node.Chain
+	if err == nil {
+		n.segmentLinks.acceptedRoots.Add(block.Header.ComputeRoot(), struct{}{})
+		n.imports.addBlock(block)
+	} else if types.GetCode(err) == types.CodeUnknownParent && service.chain.GetFailure(block.Header.ParentRoot) == nil {
+		service.orphans.addBlock(n.verifier, service.chain.GetHeadState().Core.Groups, n.GetSegmentLimit(), block, n.GetClockSlot())
+	}
+}
+
+func (g *GossipService) notePreview(preview *wire.Preview) {
+	if preview.Slot > g.node.Chain.lastImportedSlot {
+		g.node.segmentStatus.notePreview(preview.Slot)
+	}
 }
 
 // startAssembly fetches the parts of a peer's manifest, unless the node has built or confirmed that block.
@@ -161,10 +173,7 @@ func (g *GossipService) republishOperations() {
 func (g *GossipService) publishBlock(block *types.SignedBlock) {
 	n := g.node
 	if block.Body.Transfers.Len() <= types.PartTransfers {
-		err := g.validateAndPublish(gossip.Publication{Topic: gossip.TopicBlock, Message: block})
-		if err == nil {
-			n.imports.addBlock(block)
-		}
+		g.publishSmallBlock(block)
 		return
 	}
 	// The manifest is a duplicate if another of the signer's nodes has published it first.
@@ -174,6 +183,19 @@ func (g *GossipService) publishBlock(block *types.SignedBlock) {
 		n.Host.StartAssembly(manifest, block.Body.Transfers)
 		n.imports.addBlock(block)
 	}
+}
+
+func (g *GossipService) publishSmallBlock(block *types.SignedBlock) {
+	n, root := g.node, block.Header.ComputeRoot()
+	err := g.validateMessage(block)
+	if err != nil {
+		n.Logger.Debug("a signer's block is not published", "slot", block.Header.GetSlot(), "error", err)
+		return
+	}
+	n.segmentLinks.acceptedRoots.Add(root, struct{}{})
+	n.segmentLinks.pushBuilt(block)
+	g.publishMessage(gossip.Publication{Topic: gossip.TopicBlock, Message: block})
+	n.imports.addBlock(block)
 }
 
 // SubmitOperation validates and publishes an operation from the API. A duplicate is no error.

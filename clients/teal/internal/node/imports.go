@@ -48,6 +48,7 @@ func (q *importQueue) addBlock(block *types.SignedBlock) {
 func (q *importQueue) importQueued(block *types.SignedBlock) {
 	runtime.Gosched() // On one core, the block or its last have is forwarded first (PART-HAVE-1).
 	for service := q.node.Chain; block != nil; block = q.finishImport(&q.queued, block) {
+		q.node.segmentStatus.sendChange()
 		q.node.cachePossessionProofs(block.Body.Operations...)
 		service.withLockAndPublish(func() {
 			if !service.chain.IsProcessed(block.Header.ComputeRoot()) {
@@ -63,6 +64,7 @@ func (q *importQueue) importNow(block *types.SignedBlock) (err error) {
 	q.mutex.Lock()
 	q.fetched = append(q.fetched, block)
 	q.mutex.Unlock()
+	q.node.segmentStatus.sendChange()
 	defer q.finishImport(&q.fetched, block)
 	block.Body.GetRoot() // Hashes the transfers without the lock.
 	q.node.cachePossessionProofs(block.Body.Operations...)
@@ -72,6 +74,7 @@ func (q *importQueue) importNow(block *types.SignedBlock) (err error) {
 
 // finishImport removes block from a list and returns the list's next block, or nil.
 func (q *importQueue) finishImport(list *[]*types.SignedBlock, block *types.SignedBlock) *types.SignedBlock {
+	defer q.node.segmentStatus.sendChange()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	*list = slices.DeleteFunc(*list, func(other *types.SignedBlock) bool { return other == block })

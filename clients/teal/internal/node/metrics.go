@@ -28,6 +28,7 @@ type Metrics struct {
 
 	sentGridFrames, receivedGridFrames, bannedLinks prometheus.Counter
 	blockRoundSeconds, finalizeRoundSeconds         prometheus.Observer
+	finality                                        *finalityMetrics
 	// recentBlockBytes is a moving average, so that one large block after missed slots claims no memory.
 	recentBlockBytes atomic.Int64
 }
@@ -42,6 +43,7 @@ func newMetrics(n *Node) *Metrics {
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "puddlewick_banned_peers_total", Help: "Peers banned by NET-SCORE-1."}, func() float64 { return float64(n.Host.CountBans()) })
 	metrics := &Metrics{
 		Registry:           registry,
+		finality:           newFinalityMetrics(factory),
 		reorgs:             newCounter("beacon_reorgs_total", "Head changes to a non-descendant."),
 		importedBlocks:     newCounter("puddlewick_imported_blocks_total", "Imported blocks."),
 		importedTransfers:  newCounter("puddlewick_imported_transfers_total", "Transfers in imported blocks."),
@@ -177,6 +179,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	for member, count := range participation.countByMember() {
 		addGauge("puddlewick_absent_groups", "Absent groups of a member.", float64(count), prometheus.Labels{"member": strconv.FormatUint(member, 10), "name": snapshot.getMemberName(member)})
 	}
+	addGauge("puddlewick_round_trip_seconds", "Round trip to two thirds of the stake.", float64(n.segmentLinks.getRoundTripMs())/1000, nil)
 	addGauge("puddlewick_signers", "Attached signers.", float64(len(n.signers.listSessions())), nil)
 	n.Chain.withLock(func() {
 		addGauge("puddlewick_pending_transfers", "Queued transfers.", float64(n.Chain.pool.CountQueued()), nil)

@@ -6,8 +6,8 @@
 //
 //  1. the permits of TransferService, and candidateService.verifyMutex;
 //  2. ChainService: the chain, the gossip pools, the transfer pool, forwarding and the sync state;
-//  3. links.Manager, then VoteService; readinessMutex;
-//  4. signerService, roundTripService, p2p.Host and forward.Forwarder;
+//  3. links.Manager, then VoteService; readinessMutex; segmentStatusService;
+//  4. signerService, roundTripService, segmentLinkService, p2p.Host and forward.Forwarder;
 //  5. locks under which no other service is called: the import queue, the stores, the address book,
 //     the credentials and each connection's queue.
 //
@@ -120,6 +120,10 @@ type Node struct {
 	candidates *candidateService
 	previews   *previewService
 
+	segments      *segmentService
+	segmentStatus *segmentStatusService
+	segmentLinks  *segmentLinkService
+
 	verifier *committee.Verifier
 	store    *store.Store
 	heldLog  *heldlog.Log
@@ -219,7 +223,8 @@ func (n *Node) GetRetentionSlot(snapshot *Snapshot) uint64 {
 // GetClockSlot returns clock_slot.
 func (n *Node) GetClockSlot() int64 { return n.Network.GetSlotAt(n.GetTimeMs()) }
 
-// getTimeUntil returns how long it is until a number of sixths of slot have passed.
-func (n *Node) getTimeUntil(slot, sixths int64) time.Duration {
-	return time.Duration(n.Network.GetSlotStartMs(slot)+sixths*int64(n.Network.SlotDurationMs)/sixthsPerSlot-n.GetTimeMs()) * time.Millisecond
+// isCurrentSlot reports whether slot is within one slot of clock_slot.
+func (n *Node) isCurrentSlot(slot uint64) bool {
+	clockSlot := n.GetClockSlot()
+	return slot < types.MaxSlot && max(int64(slot)-clockSlot, clockSlot-int64(slot)) <= 1
 }

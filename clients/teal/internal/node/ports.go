@@ -25,6 +25,8 @@ type PeerPort interface {
 	SetSubscribed(isSubscribed bool) error
 	Publish(topic string, data []byte) error
 	BroadcastStatus()
+	SendStatusInRotation()
+	SendMissingStatuses()
 	GetLastBroadcast() time.Time
 	CountLivePeers() int
 	CheckPeers(hasRegistryChanged bool, nowMs int64)
@@ -41,6 +43,7 @@ type PartExchange interface {
 	StopPartRequests(root types.Root)
 	GetSyncDelay(root types.Root) time.Duration
 	ListAssembling() []types.BlockHeader
+	FindGrowingPosition(since time.Time) types.Position
 	StartPreview(preview *wire.Preview, transfers types.Transfers, hashes []types.Root)
 	ExpirePreviews(importedSlot uint64, clockSlot int64)
 	FindPart(partRoot types.Root) (types.Transfers, []types.Root)

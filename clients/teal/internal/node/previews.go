@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	previewsPerSlot = 12
 	minPreviewParts = 4
 	// partsPerVerification keeps a batch large enough to be cheap, and short enough not to delay an import.
 	partsPerVerification = 8
@@ -35,12 +34,16 @@ type previewService struct {
 	isVerifying bool
 }
 
-// getDraft returns the previewed start of the block of slot, which may be empty. Like the next three
+// getDraft returns the previewed start of the block of slot, which may be empty. Like the next four
 // methods, it requires the ChainService's lock.
 func (p *previewService) getDraft(slot uint64) *pool.Draft {
 	if p.draft != nil && p.draft.Slot == slot {
 		return p.draft
 	}
+	return p.newDraft(slot)
+}
+
+func (p *previewService) newDraft(slot uint64) *pool.Draft {
 	return &pool.Draft{Slot: slot, IsCensored: p.node.Faults.IsCensored}
 }
 
@@ -75,7 +78,7 @@ func (p *previewService) startPublishing() {
 // publishPreviews extends draft at each twelfth of the slot, for as long as this node is the next builder.
 func (p *previewService) publishPreviews(draft *pool.Draft) {
 	n := p.node
-	interval := n.Network.GetDuration(1) / previewsPerSlot
+	interval := n.getSlotDuration(previewInterval)
 	for {
 		isCurrent := false
 		n.Chain.withLock(func() {
@@ -101,6 +104,11 @@ func (p *previewService) extendDraft(draft *pool.Draft) {
 	if n.Syncer.IsDelivering() || tree.GetHead().Header.GetSlot()+maxPreviewHeadAgeSlots < draft.Slot {
 		return // The head is about to change, or the two slots before this one had no block.
 	}
+	isEarly := n.getTimeUntil(int64(draft.Slot)-1, streamingPreview) > 0 && time.Since(n.segments.headChangedAt) < n.getSlotDuration(idleHeadPreviewDelay)
+	if isEarly && n.segments.isStreaming() {
+		return // A segment of the current slot would include what is previewed now (SEGMENT-PREVIEW-1).
+	}
+	draft.ReservedCount = n.segments.getReservedCount(draft.Slot)
 	elapsedFraction := 1 - float64(n.getTimeUntil(int64(draft.Slot), 0))/float64(n.Network.GetDuration(1))
 	added := n.Chain.pool.ExtendDraft(draft, tree.GetHeadState(), tree.GetHead().Root, int(min(elapsedFraction, 1)*float64(tree.GetBlockLimit())), minPreviewParts)
 	if len(added.PartRoots) == 0 {

@@ -46,7 +46,7 @@ func (p *proposalService) findBuildParent(slot uint64) (parent *chain.Entry, gro
 // It requires the ChainService's lock.
 func (p *proposalService) requestSums() {
 	n, clockSlot := p.node, p.node.GetClockSlot()
-	if clockSlot < 1 || n.getTimeUntil(clockSlot, deadlineSixths) > 0 {
+	if clockSlot < 1 || n.getTimeUntil(clockSlot, forwardDeadline) > 0 {
 		return
 	}
 	slot := uint64(clockSlot + 1)
@@ -65,29 +65,29 @@ func (p *proposalService) requestSums() {
 	}
 }
 
-// listAwaitedBlocks returns the blocks that a block for slot would orphan, each with the sixths of the
+// listAwaitedBlocks returns the blocks that a block for slot would orphan, each with the offset in the
 // slot until which a builder waits for it (FC-BUILD-4).
-func (p *proposalService) listAwaitedBlocks(slot uint64) map[types.Root]int64 {
-	n, awaited := p.node, map[types.Root]int64{}
+func (p *proposalService) listAwaitedBlocks(slot uint64) map[types.Root]slotTimer {
+	n, awaited := p.node, map[types.Root]slotTimer{}
 	// A block moves from its assembly through the queue into the tree, so they are read in that order.
 	assembling := n.Host.ListAssembling()
 	pending, _ := n.imports.listPending()
 	n.Chain.ReadChain(func(tree *chain.Chain, _ *Snapshot) {
-		addHeader := func(header *types.BlockHeader, sixths int64) {
+		addHeader := func(header *types.BlockHeader, deadline slotTimer) {
 			if root := header.ComputeRoot(); header.GetSlot() < slot && header.Outranks(&tree.GetHead().Header) &&
 				!tree.IsProcessed(root) && tree.CountFailures(header.Position) == 0 {
-				awaited[root] = sixths
+				awaited[root] = deadline
 			}
 		}
 		for index := range assembling {
-			addHeader(&assembling[index], 1)
+			addHeader(&assembling[index], assemblyDeadline)
 		}
 		for _, block := range pending {
-			addHeader(&block.Header, sixthsPerSlot)
+			addHeader(&block.Header, slotEnd)
 		}
 		for _, data := range tree.ListMissingCertified() {
 			if data.GetBlockSlot() < slot && data.GetBlockSlot()+2 >= slot {
-				awaited[data.BlockRoot] = sixthsPerSlot
+				awaited[data.BlockRoot] = slotEnd
 			}
 		}
 	})
@@ -98,9 +98,9 @@ func (p *proposalService) listAwaitedBlocks(slot uint64) map[types.Root]int64 {
 func (p *proposalService) waitForParent(slot uint64) {
 	known := p.listAwaitedBlocks(slot)
 	p.node.imports.waitWhile(func() (remaining time.Duration) {
-		for root, sixths := range p.listAwaitedBlocks(slot) {
+		for root, deadline := range p.listAwaitedBlocks(slot) {
 			if known[root] > 0 {
-				remaining = max(remaining, p.node.getTimeUntil(int64(slot), sixths))
+				remaining = max(remaining, p.node.getTimeUntil(int64(slot), deadline))
 			}
 		}
 		return remaining
@@ -116,26 +116,36 @@ func (p *proposalService) recollectVotes(data types.VoteData) []types.Certificat
 	return []types.Certificate{*certificate}
 }
 
+// collectCandidates returns what a child of parent in slot may include. It requires the ChainService's lock.
+func (p *proposalService) collectCandidates(parent *chain.Entry, slot uint64) (candidates state.Candidates) {
+	n, draft := p.node, p.node.previews.newDraft(slot)
+	if slot > parent.Header.GetSlot() { // FC-BUILD-3
+		candidates, draft = n.Chain.validator.GetCandidates(slot), n.previews.getDraft(slot)
+		candidates.Certificates = p.recollectVotes(parent.GetVoteData())
+		if first := parent.FindFirstInSlot(); first != nil {
+			candidates.Attendance = p.recollectVotes(*first)
+		}
+	}
+	draft.ReservedCount = n.segments.getReservedCount(slot)
+	candidates.SelectTransfers = func(parentState *state.State, limit int) types.HashedTransfers {
+		return n.Chain.pool.SelectTransfers(draft, parentState, parent.Root, limit)
+	}
+	return candidates
+}
+
 // buildBlock returns the unsigned block of groupID for slot, or nil (SERVE-4).
 func (p *proposalService) buildBlock(groupID, slot uint64) (block *types.SignedBlock) {
 	n, start := p.node, time.Now()
 	p.waitForParent(slot)
+	n.segments.waitForCertificate(slot)
 	n.candidates.verifyCollected()
 	n.Chain.withLock(func() {
 		parent, proposer := p.findBuildParent(slot)
 		if parent == nil || proposer != groupID {
 			return
 		}
-		candidates := n.Chain.validator.GetCandidates(slot)
-		candidates.Certificates = p.recollectVotes(parent.GetVoteData())
-		if first := parent.FindFirstInSlot(); first != nil {
-			candidates.Attendance = p.recollectVotes(*first)
-		}
-		candidates.SelectTransfers = func(parentState *state.State, limit int) types.HashedTransfers {
-			return n.Chain.pool.SelectTransfers(n.previews.getDraft(slot), parentState, parent.Root, limit)
-		}
 		var err error
-		block, err = n.Chain.chain.BuildBlock(parent, slot, candidates)
+		block, err = n.Chain.chain.BuildBlock(parent, slot, p.collectCandidates(parent, slot))
 		n.ExitOnError(err)
 	})
 	n.Logger.Debug("build finished", "slot", slot, "has_block", block != nil, "duration", time.Since(start))

@@ -14,14 +14,6 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// Points within a slot, in sixths.
-const (
-	halfSlotSixths   = 3
-	idleStatusSixths = 4
-	deadlineSixths   = 5
-	sixthsPerSlot    = 6
-)
-
 const (
 	// A ready node is stalled while head.justified_slot is older than this, and then dials at this interval (NET-PEERS-4).
 	stallSlots            = 4
@@ -46,9 +38,9 @@ func newScheduler(n *Node) *scheduler {
 
 func (s *scheduler) run(ctx context.Context) {
 	phases := []struct {
-		sixths int64
+		offset slotTimer
 		run    func()
-	}{{halfSlotSixths, s.runHalfSlot}, {idleStatusSixths, s.sendIdleStatus}, {deadlineSixths, s.runDeadline}, {sixthsPerSlot, func() {}}}
+	}{{halfSlot, s.runHalfSlot}, {idleStatusTime, s.sendIdleStatus}, {forwardDeadline, s.runDeadline}, {slotEnd, func() {}}}
 	for ctx.Err() == nil {
 		slot := s.GetClockSlot()
 		s.startSlot(slot)
@@ -57,10 +49,10 @@ func (s *scheduler) run(ctx context.Context) {
 			case <-ctx.Done():
 				return
 			// After a clock step, the bound keeps ticks at most one slot apart.
-			case <-time.After(min(s.getTimeUntil(slot, phase.sixths), s.Network.GetDuration(1)/2+time.Millisecond)):
+			case <-time.After(min(s.getTimeUntil(slot, phase.offset), s.getSlotDuration(halfSlot)+time.Millisecond)):
 			}
 			// A slot that overran still gets its maintenance, which an overloaded node needs most.
-			if s.GetClockSlot() != slot && phase.sixths != halfSlotSixths {
+			if s.GetClockSlot() != slot && phase.offset != halfSlot {
 				break
 			}
 			phase.run()
@@ -70,6 +62,7 @@ func (s *scheduler) run(ctx context.Context) {
 
 func (s *scheduler) startSlot(slot int64) {
 	s.Votes.handleEvent(grid.TimerExpired{})
+	s.segmentLinks.schedulePings(slot)
 	recovered, service := s.Links.StartSlot(), s.Chain
 	service.withLockAndPublish(func() {
 		service.tickReadiness()
@@ -78,7 +71,9 @@ func (s *scheduler) startSlot(slot int64) {
 		}
 	})
 	service.withLock(func() {
+		s.segmentStatus.sendToAll()
 		s.signers.startSlot(slot)
+		s.segments.notifyChange()
 		service.validator.Expire(s.GetTimeMs())
 		service.orphans.expireBlocks(slot)
 		if service.state.IsHalted() {
@@ -183,6 +178,8 @@ func (s *scheduler) compactHeldTransfers() {
 func (s *scheduler) sendIdleStatus() {
 	if time.Since(s.Host.GetLastBroadcast()) > -s.getTimeUntil(s.GetClockSlot(), 0) {
 		s.Host.BroadcastStatus()
+	} else if s.GetSegmentLimit() > 1 {
+		s.Host.SendMissingStatuses()
 	}
 }
 

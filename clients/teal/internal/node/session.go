@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type signerSession struct {
 
 	// wasReady, guarded by the ChainService's lock, tells whether its last NodeStatus was ready.
 	wasReady bool
+	// cancelRequest ends the open SegmentRequest. It belongs to the goroutine that reads the frames.
+	cancelRequest context.CancelFunc
 	// status is nil until the signer has sent one.
 	status atomic.Pointer[receivedSignerStatus]
 	// kept, guarded by signerService.mutex, has the blocks built or confirmed for its latest slot (SERVE-6).
@@ -55,7 +58,7 @@ func (n *Node) ServeSigner(connection SignerConnection) error {
 	if err != nil {
 		return err
 	}
-	session := &signerSession{SignerConnection: connection, node: n, tasks: make(chan func(), maxQueuedTasks)}
+	session := &signerSession{SignerConnection: connection, node: n, tasks: make(chan func(), maxQueuedTasks), cancelRequest: func() {}}
 	session.origin = &grid.Origin{Endpoint: session, Entry: entry, IsSigner: true, GroupID: attach.GroupID}
 	if goodbye := session.checkGroup(n.snapshot.Load()); goodbye != nil {
 		return goodbye
@@ -88,6 +91,7 @@ func (s *signerSession) serveFrames() error {
 	n.Votes.handleEvent(grid.OriginOpened{Origin: s.origin})
 	defer n.Votes.handleEvent(grid.OriginClosed{Origin: s.origin})
 	defer close(s.tasks)
+	defer func() { s.cancelRequest() }()
 	go func() {
 		n.Chain.withLock(func() { n.signers.attachSession(s) })
 		defer n.signers.detachSession(s)
@@ -116,6 +120,8 @@ func (s *signerSession) handleFrame(kind uint8, payload []byte) error {
 		return handleDecoded(payload, s.submitRoute)
 	case wire.KindBuildRequest:
 		return handleDecoded(payload, s.startBuild)
+	case wire.KindSegmentRequest:
+		return handleDecoded(payload, s.startSegment)
 	case wire.KindConfirmRequest:
 		return handleDecoded(payload, s.startConfirmation)
 	case wire.KindPublishHeader:
@@ -166,28 +172,46 @@ func (s *signerSession) submitRoute(route *wire.SignedRoute) error {
 
 // admitRequest reports whether a build or a confirmation for slot is served, and counts it if so.
 func (s *signerSession) admitRequest(kind uint8, slot uint64) bool {
-	clockSlot := s.node.GetClockSlot()
-	isCurrent := slot < types.MaxSlot && max(int64(slot)-clockSlot, clockSlot-int64(slot)) <= 1
-	return isCurrent && s.node.GetSnapshot().IsReady() && s.node.signers.takeQuota(quotaKey{s.origin.GroupID, kind, clockSlot})
+	n := s.node
+	return n.isCurrentSlot(slot) && n.GetSnapshot().IsReady() && n.signers.takeQuota(quotaKey{s.origin.GroupID, kind, n.GetClockSlot()})
 }
 
 func (s *signerSession) startBuild(request *wire.BuildRequest) error {
 	s.tasks <- func() {
-		response := &wire.BuildResponse{Slot: request.Slot}
 		isAdmitted := s.admitRequest(wire.KindBuildRequest, request.Slot)
 		if !isAdmitted {
-			s.SendFrame(wire.EncodeFrame(wire.KindBuildResponse, response))
+			s.sendBuilt(request.Slot, nil)
 			return
 		}
+		go func() { s.sendBuilt(request.Slot, s.node.proposals.buildBlock(s.origin.GroupID, request.Slot)) }()
+	}
+	return nil
+}
+
+// startSegment replaces the open SegmentRequest, which then gets no answer (SEGMENT-BUILD-1).
+func (s *signerSession) startSegment(request *wire.SegmentRequest) error {
+	s.cancelRequest()
+	ctx, cancel := context.WithCancel(context.Background())
+	s.cancelRequest = cancel
+	s.tasks <- func() {
 		go func() {
-			if block := s.node.proposals.buildBlock(s.origin.GroupID, request.Slot); block != nil {
-				s.node.signers.keepBlock(s, block)
-				response.Proposals = append(response.Proposals, wire.NewProposal(block))
+			if block, isAnswered := s.node.segments.serveRequest(ctx, s, request); isAnswered && ctx.Err() == nil {
+				s.sendBuilt(request.Position.Encoded, block)
 			}
-			s.SendFrame(wire.EncodeFrame(wire.KindBuildResponse, response))
 		}()
 	}
 	return nil
+}
+
+// sendBuilt answers a request for slot, or for that encoded position. block may be nil.
+func (s *signerSession) sendBuilt(slot uint64, block *types.SignedBlock) {
+	response := &wire.BuildResponse{Slot: slot}
+	if block != nil {
+		s.node.signers.keepBlock(s, block)
+		s.node.segmentLinks.builtRoots.Add(block.Header.ComputeRoot(), struct{}{})
+		response.Proposals = append(response.Proposals, wire.NewProposal(block))
+	}
+	s.SendFrame(wire.EncodeFrame(wire.KindBuildResponse, response))
 }
 
 func (s *signerSession) startConfirmation(request *wire.ConfirmRequest) error {

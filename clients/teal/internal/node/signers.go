@@ -215,6 +215,7 @@ func (s *signerService) sendStatus(sessions ...*signerSession) {
 	for _, session := range sessions {
 		if service.isReady() && !session.wasReady {
 			s.sendCertified(session) // The signer's fence needs it (SIGNER-FENCE-1).
+			n.segmentStatus.sendStatus(session)
 		}
 	}
 	// The state and the clock are read after the fsync of sendCertified (SYNC-RETURN-2).

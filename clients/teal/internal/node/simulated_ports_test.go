@@ -18,6 +18,11 @@ import (
 	"puddlewick.example/puddlewick/internal/testing/simulation"
 )
 
+type sentPlan struct {
+	plan       *pool.Plan
+	batchCount int
+}
+
 // simulatedPorts implements every port on the simulator's host.
 type simulatedPorts struct {
 	idlePorts // The simulator dials, and its blocks need no parts.
@@ -29,8 +34,7 @@ type simulatedPorts struct {
 	topics        []string
 	dueStatuses   []int
 	lastBroadcast time.Time
-	plan          *pool.Plan
-	sentCounts    map[int]int
+	sentPlans     map[int]sentPlan
 }
 
 func (s *simulatedPorts) findPeer(key types.EdKey) int {
@@ -84,6 +88,9 @@ func (s *simulatedPorts) BroadcastStatus() {
 	s.lastBroadcast = time.Now()
 	s.dueStatuses = append(s.dueStatuses, slices.Sorted(maps.Keys(s.peers))...)
 }
+
+// The simulator has few peers, so each gets every status.
+func (s *simulatedPorts) SendStatusInRotation() { s.BroadcastStatus() }
 
 // flushStatuses sends the latest status, as a session's writer does when it gets to run.
 func (s *simulatedPorts) flushStatuses() {
@@ -153,16 +160,19 @@ func (s *simulatedPorts) Request(ctx context.Context, key types.EdKey, kind uint
 }
 
 func (s *simulatedPorts) Send(nodes []wire.RouteNode, plan *pool.Plan) {
-	if plan != s.plan {
-		s.plan, s.sentCounts = plan, map[int]int{}
+	if s.sentPlans == nil {
+		s.sentPlans = map[int]sentPlan{}
 	}
 	for _, node := range nodes {
 		peer := s.findPeer(node.PublicKey)
-		for _, transfers := range plan.Batches[s.sentCounts[peer]:] {
+		if s.sentPlans[peer].plan != plan {
+			s.sentPlans[peer] = sentPlan{plan: plan}
+		}
+		for _, transfers := range plan.Batches[s.sentPlans[peer].batchCount:] {
 			batch := ssz.Encode(&wire.TransferBatch{Slot: plan.Slot, Transfers: transfers})
 			s.process.addOutput(func() { s.process.Host.SendTransferBatch(peer, batch) }, "batch", peer)
 		}
-		s.sentCounts[peer] = len(plan.Batches)
+		s.sentPlans[peer] = sentPlan{plan, len(plan.Batches)}
 	}
 }
 

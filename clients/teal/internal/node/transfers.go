@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
@@ -55,6 +56,7 @@ func acquirePermit(ctx context.Context, semaphore chan struct{}, itemCount int) 
 // inclusionSearch finds the head's chain's transfers for some ids. It reads blocks without the ChainService's
 // lock, and under it only what a new head has made uncertain.
 type inclusionSearch struct {
+	startedAt                           time.Time
 	ids                                 []types.TransferID
 	snapshot                            *Snapshot
 	senderNonces, finalizedSenderNonces []types.SenderNonce
@@ -168,7 +170,7 @@ func (t *TransferService) submitWithPermit(ctx context.Context, semaphore chan s
 // acceptTransfers is SubmitTransfers without the permit and the fsync, which concurrent submissions share.
 func (t *TransferService) acceptTransfers(ctx context.Context, transfers types.Transfers) (answers []pool.Answer, err error) {
 	service, batch := t.node.Chain, pool.NewBatch(t.node.Network, transfers)
-	search := &inclusionSearch{ids: batch.GetIDs()}
+	search := &inclusionSearch{startedAt: time.Now(), ids: batch.GetIDs()}
 	service.withLock(func() {
 		service.pool.ScheduleChecks(batch, service.chain.GetHeadState(), service.chain.GetFinalizedState())
 		search.start(service)
@@ -220,7 +222,9 @@ func (t *TransferService) enqueueBatch(search *inclusionSearch, batch *pool.Batc
 	countBefore := n.Chain.pool.CountQueued()
 	answers, err := n.Chain.pool.Submit(current, batch)
 	n.ExitOnError(err)
+	n.Metrics.finality.noteAnswers(answers, search.startedAt)
 	if count := n.Chain.pool.CountQueued() - countBefore; count > 0 {
+		n.segments.notifyChange()
 		n.forwarding.noteAccepted(count)
 	}
 	return answers, nil

@@ -136,15 +136,23 @@ func (v *VoteService) GetLinkState() *wire.LinkState {
 }
 
 // OpenLink implements links.Handler.
-func (v *VoteService) OpenLink(origin *grid.Origin) { v.handleEvent(grid.OriginOpened{Origin: origin}) }
+func (v *VoteService) OpenLink(origin *grid.Origin) {
+	v.node.segmentLinks.openLink(origin)
+	v.handleEvent(grid.OriginOpened{Origin: origin})
+}
 
 // CloseLink implements links.Handler.
 func (v *VoteService) CloseLink(origin *grid.Origin) {
+	v.node.segmentLinks.closeLink(origin)
 	v.handleEvent(grid.OriginClosed{Origin: origin})
 }
 
 // HandleLinkFrame implements links.Handler.
 func (v *VoteService) HandleLinkFrame(origin *grid.Origin, kind uint8, payload []byte) {
+	if kind >= wire.KindPushedSegment {
+		v.node.segmentLinks.handleFrame(origin, kind, payload)
+		return
+	}
 	if isRoundFrame(kind) {
 		v.node.Metrics.receivedGridFrames.Inc()
 	}

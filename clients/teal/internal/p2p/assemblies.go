@@ -78,6 +78,13 @@ func (h *Host) ListAssembling() []types.BlockHeader {
 	return h.exchange.ListAssembling()
 }
 
+// FindGrowingPosition returns the highest position of a manifest whose assembly has started or gained a part after since.
+func (h *Host) FindGrowingPosition(since time.Time) types.Position {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.exchange.FindGrowingPosition(since)
+}
+
 // StopPartRequests notes that the block with root is in the tree or has failed.
 func (h *Host) StopPartRequests(root types.Root) {
 	h.updateExchange(func() { h.exchange.StopRequests(root) })

@@ -60,6 +60,10 @@ type peer struct {
 	// partStream is the outbound part stream or nil. It belongs to the goroutine of sendParts.
 	partStream network.Stream
 
+	// sentHead is the head of the last status, and statusDueAt when the last one became due.
+	sentHead    types.BlockHeader
+	statusDueAt time.Time
+
 	// isSample marks an outbound peer of NET-PEERS-6.
 	isOutbound, isSample, isDismissed bool
 	state                             peerState
@@ -105,6 +109,7 @@ func (h *Host) setPeerState(current *peer, next peerState) {
 
 // wakeWriters makes every session send the goodbye, or else the status.
 func (p *peer) wakeWriters() {
+	p.statusDueAt = time.Now()
 	for _, writer := range p.writers {
 		writer.isStatusDue = true
 		signal(writer.wake)
@@ -166,6 +171,7 @@ func (h *Host) writeSession(current *peer, connection network.Conn, writer *sess
 		}
 		if isStatusDue {
 			status := h.Handler.GetStatus()
+			h.noteSentHead(current, &status.Head)
 			if !status.IsReady && h.Handler.HasSyncedMarker() {
 				frames = append(frames, wire.NewFrame(wire.KindSynced, nil)...)
 			}

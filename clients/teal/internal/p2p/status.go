@@ -4,8 +4,12 @@ import (
 	"fmt"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
+
+// maxRotatedStatuses leaves part of maxStatusesSent to the broadcasts.
+const maxRotatedStatuses = 12
 
 func (h *Host) handleStatus(current *peer, status *wire.Status) {
 	now := time.Now()
@@ -35,6 +39,40 @@ func (h *Host) BroadcastStatus() {
 			}
 		}
 	})
+}
+
+// SendStatusInRotation sends the status to the peer that has had none for longest (SEGMENT-STATUS-2), unless
+// that could exceed the limit of NET-STATUS-1.
+func (h *Host) SendStatusInRotation() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var next *peer
+	for _, current := range h.peers {
+		if current.isServed() && (next == nil || current.statusDueAt.Before(next.statusDueAt)) {
+			next = current
+		}
+	}
+	if next != nil && time.Since(next.statusDueAt) >= h.slotDuration/maxRotatedStatuses {
+		next.wakeWriters()
+	}
+}
+
+// SendMissingStatuses sends the status to each peer whose last one had another head (SEGMENT-STATUS-2).
+func (h *Host) SendMissingStatuses() {
+	head := h.Handler.GetStatus().Head
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, current := range h.peers {
+		if current.isServed() && current.sentHead != head {
+			current.wakeWriters()
+		}
+	}
+}
+
+func (h *Host) noteSentHead(current *peer, head *types.BlockHeader) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	current.sentHead = *head
 }
 
 // GetLastBroadcast returns when the status was last sent to all peers.

@@ -32,8 +32,13 @@ const (
 type Plan struct {
 	Slot    uint64
 	Batches []types.Transfers
+	// Backup is the plan for the nodes that are only backups, or nil before UpdateBackupPlan.
+	Backup *Plan
 
+	// copiedBatchCount is the number of batches that Backup reflects.
+	copiedBatchCount    int
 	phase               Phase
+	isUpdated           bool
 	generation          uint64
 	count, skippedCount int
 }
@@ -60,12 +65,9 @@ func (p *Pool) markUnplanned(sender uint64, held *queue) {
 // after a change of slot or a reorg. With isResuming, a new plan continues after the previous one, as a
 // diverged node's does. plan may be nil.
 func (p *Pool) UpdatePlan(plan *Plan, slot uint64, phase Phase, memberCount int, isResuming bool) *Plan {
-	isNew := plan == nil || plan.Slot != slot || plan.generation != p.generation
-	if isNew {
-		plan = p.startPlan(plan, slot, isResuming)
-	}
-	if isNew || plan.phase != phase {
-		plan.phase = phase
+	plan = p.StartPlan(plan, slot, isResuming)
+	if !plan.isUpdated || plan.phase != phase {
+		plan.phase, plan.isUpdated = phase, true
 		for sender, held := range p.queues {
 			p.markUnplanned(sender, held)
 		}
@@ -95,11 +97,51 @@ func (p *Pool) UpdatePlan(plan *Plan, slot uint64, phase Phase, memberCount int,
 		}
 	})
 	p.unplanned = p.unplanned[:0]
-	plan.Batches = slices.AppendSeq(plan.Batches, slices.Chunk(added, maxBatchTransfers*types.TransferSize))
+	plan.AddTransfers(added)
 	return plan
 }
 
-func (p *Pool) startPlan(previous *Plan, slot uint64, isResuming bool) *Plan {
+// AddTransfers appends batches with transfers, which it keeps.
+func (p *Plan) AddTransfers(transfers types.Transfers) {
+	p.Batches = slices.AppendSeq(p.Batches, slices.Chunk(transfers, maxBatchTransfers*types.TransferSize))
+}
+
+// UpdateBackupPlan extends plan.Backup with the new transfers of plan that are among their sender's first
+// bulkPlanTransfers (SEGMENT-FORWARD-1).
+func (p *Pool) UpdateBackupPlan(plan *Plan) {
+	if plan.Backup == nil {
+		plan.Backup = &Plan{Slot: plan.Slot}
+	}
+	for _, batch := range plan.Batches[plan.copiedBatchCount:] {
+		plan.Backup.AddTransfers(filterTransfers(batch, func(transfer *types.TransferRecord) bool {
+			held := p.queues[transfer.GetSender()]
+			return held == nil || transfer.GetNonce() < held.firstNonce+bulkPlanTransfers
+		}))
+	}
+	plan.copiedBatchCount = len(plan.Batches)
+}
+
+// ListQueued returns a copy of those of transfers whose sender and nonce are queued.
+func (p *Pool) ListQueued(transfers types.Transfers) types.Transfers {
+	return filterTransfers(transfers, func(transfer *types.TransferRecord) bool {
+		return p.queues[transfer.GetSender()].findHash(transfer.GetNonce()) != nil
+	})
+}
+
+func filterTransfers(transfers types.Transfers, isKept func(*types.TransferRecord) bool) (kept types.Transfers) {
+	for index := range transfers.Len() {
+		if transfer := transfers.Get(index); isKept(transfer) {
+			kept = append(kept, transfer[:]...)
+		}
+	}
+	return kept
+}
+
+// StartPlan returns previous if UpdatePlan would extend it, and otherwise the start of a new plan.
+func (p *Pool) StartPlan(previous *Plan, slot uint64, isResuming bool) *Plan {
+	if previous != nil && previous.Slot == slot && previous.generation == p.generation {
+		return previous
+	}
 	plan := &Plan{Slot: slot, generation: p.generation}
 	if isResuming {
 		plan.Batches, plan.count = slices.Collect(slices.Chunk(p.passed, maxBatchTransfers*types.TransferSize)), p.passed.Len()

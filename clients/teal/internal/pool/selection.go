@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
+
+const maxSharedTransfers = 256
 
 // source yields one sender's transfers in order, and then nil.
 type source func() *types.TransferRecord
@@ -84,6 +87,8 @@ type Draft struct {
 	types.HashedTransfers
 	// IsCensored is true for no member, except under fault injection.
 	IsCensored func(member uint64) bool
+	// ReservedCount is the part of the slot's room that a sender cannot use past its first maxSharedTransfers (SEGMENT-SHARE-1).
+	ReservedCount int
 
 	// ends has each drafted sender's sequence after the draft, on the post-state of parentRoot.
 	ends        map[uint64]sequence
@@ -156,30 +161,60 @@ func (p *Pool) SelectTransfers(draft *Draft, parent *state.State, parentRoot typ
 	return selected
 }
 
-func (p *Pool) appendSelection(output types.Transfers, draft *Draft, parent *state.State, limit, unit int) types.Transfers {
-	hasLedgers := parent.Core.GetUpgrade().GetVersion(draft.Slot).HasLedgers()
-	senders := slices.AppendSeq(slices.Collect(maps.Keys(p.queues)), maps.Keys(p.candidates))
-	return selectRoundRobin(output, limit, unit, draft.Slot, len(parent.Core.Members), senders, func(sender uint64) (uint64, source) {
-		account := parent.GetAccount(sender)
-		if account == nil || draft.IsCensored(account.GetMember()) {
-			return 0, nil
+// HasIncludable reports whether SelectTransfers would return a transfer, given room for one.
+func (p *Pool) HasIncludable(draft *Draft, parent *state.State) bool {
+	for _, senders := range []iter.Seq[uint64]{maps.Keys(p.queues), maps.Keys(p.candidates)} {
+		for sender := range senders {
+			if _, next := p.openSource(draft, parent, sender); next != nil && next() != nil {
+				return true
+			}
 		}
-		current, held, list := draft.getEnd(sender, account), p.queues[sender], p.candidates[sender]
-		return account.GetMember(), func() *types.TransferRecord {
-			if queued := held.findLoaded(current.nonce); queued != nil && held.key == current.key && queued.GetPreviousHash() == current.previousHash {
-				current.nonce, current.previousHash = current.nonce+1, held.findHash(current.nonce).prefix
-				return queued
+	}
+	return false
+}
+
+func (p *Pool) appendSelection(output types.Transfers, draft *Draft, parent *state.State, limit, unit int) types.Transfers {
+	senders := slices.AppendSeq(slices.Collect(maps.Keys(p.queues)), maps.Keys(p.candidates))
+	sharedRoom := parent.Core.GetTransferRoom(&p.network.Config, draft.Slot) - draft.ReservedCount - len(draft.Hashes)
+	return selectRoundRobin(output, limit, unit, draft.Slot, len(parent.Core.Members), senders, func(sender uint64) (uint64, source) {
+		member, next := p.openSource(draft, parent, sender)
+		if next == nil || draft.ReservedCount == 0 {
+			return member, next
+		}
+		firstNonce := parent.GetNonce(sender)
+		return member, func() *types.TransferRecord {
+			transfer := next()
+			if transfer == nil || sharedRoom <= 0 && transfer.GetNonce()-firstNonce >= maxSharedTransfers {
+				return nil
 			}
-			competitors := list.findNonce(current.nonce)
-			for index := range competitors {
-				// Before version 3 a candidate with a writer is invalid, and would end the block's list.
-				next := &competitors[index]
-				if next.transfer.GetParties(hasLedgers).Sender == sender && list.key == current.key && next.transfer.GetPreviousHash() == current.previousHash {
-					current.nonce, current.previousHash = current.nonce+1, next.hashPrefix
-					return &next.transfer
-				}
-			}
-			return nil
+			sharedRoom--
+			return transfer
 		}
 	})
+}
+
+// openSource returns the member of sender, and the source of its transfers that can follow draft on parent, or nil.
+func (p *Pool) openSource(draft *Draft, parent *state.State, sender uint64) (uint64, source) {
+	account := parent.GetAccount(sender)
+	if account == nil || draft.IsCensored(account.GetMember()) {
+		return 0, nil
+	}
+	hasLedgers := parent.Core.GetUpgrade().GetVersion(draft.Slot).HasLedgers()
+	current, held, list := draft.getEnd(sender, account), p.queues[sender], p.candidates[sender]
+	return account.GetMember(), func() *types.TransferRecord {
+		if queued := held.findLoaded(current.nonce); queued != nil && held.key == current.key && queued.GetPreviousHash() == current.previousHash {
+			current.nonce, current.previousHash = current.nonce+1, held.findHash(current.nonce).prefix
+			return queued
+		}
+		competitors := list.findNonce(current.nonce)
+		for index := range competitors {
+			// Before version 3 a candidate with a writer is invalid, and would end the block's list.
+			next := &competitors[index]
+			if next.transfer.GetParties(hasLedgers).Sender == sender && list.key == current.key && next.transfer.GetPreviousHash() == current.previousHash {
+				current.nonce, current.previousHash = current.nonce+1, next.hashPrefix
+				return &next.transfer
+			}
+		}
+		return nil
+	}
 }

@@ -36,6 +36,7 @@ var containers = func() map[string]reflect.Type {
 		wire.Attendance{},
 		types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
 		types.Ledger{}, types.SetSegmentInterval{}, types.SuspendMember{}, types.BlockAccounts{}, wire.Segments{}, wire.Backing{}, wire.SignerStatus{}, wire.Time{},
+		wire.Ping{}, wire.SegmentRequest{}, wire.SegmentStatus{},
 	} {
 		byName[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)
 	}

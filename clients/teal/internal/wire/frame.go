@@ -21,6 +21,7 @@ const (
 	EntriesFrameLimit  = 128 << 10
 	BatchFrameLimit    = 524_352
 	ProposalFrameLimit = 3 << 20
+	PushFrameLimit     = 2 << 20
 )
 
 const (
@@ -42,6 +43,8 @@ func GetDirectLimit(kind uint8) int {
 		return EntriesFrameLimit
 	case KindProposalPart:
 		return PartFrameLimit
+	case KindPushedSegment:
+		return PushFrameLimit
 	case KindConfirmRequest, KindPublishBlock:
 		return ProposalFrameLimit
 	}
@@ -51,8 +54,7 @@ func GetDirectLimit(kind uint8) int {
 // CheckUnknownKind returns nil for a kind that DIRECT-2 skips, and a rejection for one that belongs to
 // another kind of direct connection.
 func CheckUnknownKind(kind uint8) error {
-	isKnown := kind == KindHello || kind >= KindTransferBatch && kind <= KindAttendance ||
-		kind == KindProposalPartRequest || kind == KindProposalPart || kind >= KindAttach && kind <= KindPeersAnswered || kind == KindSignerStatus
+	isKnown := kind == KindHello || kind >= KindTransferBatch && kind <= KindPingAnswer || kind >= KindAttach && kind <= KindSignerStatus
 	if isKnown {
 		return types.Reject("DIRECT-2", types.CodeMalformed, "frame kind=%d is not allowed on this connection", kind)
 	}
@@ -134,4 +136,9 @@ func ReadPayload(reader io.Reader, buffer []byte) error {
 		return io.ErrUnexpectedEOF
 	}
 	return err
+}
+
+// IsLinkKind reports whether a link carries frames of kind.
+func IsLinkKind(kind uint8) bool {
+	return kind >= KindLinkState && kind <= KindAttendance || kind >= KindPushedSegment && kind <= KindPingAnswer
 }

@@ -30,6 +30,9 @@ const (
 	KindAttendance          = 23
 	KindProposalPartRequest = 24
 	KindProposalPart        = 25
+	KindPushedSegment       = 26
+	KindPing                = 27
+	KindPingAnswer          = 28
 	KindAttach              = 32
 	KindNodeStatus          = 33
 	KindOffer               = 34
@@ -45,6 +48,8 @@ const (
 	KindCertified           = 44
 	KindNodeClock           = 45
 	KindPeersAnswered       = 46
+	KindSegmentRequest      = 47
+	KindSegmentStatus       = 48
 	KindSignerStatus        = 49
 )
 
@@ -263,3 +268,6 @@ type Time struct{ TimeMs uint64 }
 type Segments struct {
 	Blocks []types.SignedBlock `max:"31"`
 }
+
+// Ping measures a link's round trip. Its answer has the same value (SEGMENT-PING-1).
+type Ping struct{ Sequence uint64 }

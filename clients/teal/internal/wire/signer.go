@@ -79,3 +79,16 @@ func NewProposal(block *types.SignedBlock) Proposal {
 
 // SignerStatus has a signer's lock and agreed head (SIGNER-STATUS-1).
 type SignerStatus struct{ LockPosition, HeadPosition types.Position }
+
+// SegmentRequest asks for an unsigned segment that is not initial (SEGMENT-BUILD-1).
+type SegmentRequest struct {
+	Position          types.Position
+	ParentRoot        types.Root
+	WaitMs, TimeoutMs uint64
+}
+
+// SegmentStatus has what paces a signer's segments and view changes (SEGMENT-STATUS-1).
+type SegmentStatus struct {
+	SegmentLimit, RoundTripMs            uint64
+	FinalizedPosition, ImportingPosition types.Position
+}

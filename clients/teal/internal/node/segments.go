@@ -1,0 +1,181 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	// SEGMENT-BULK-1 looks at this many slots, of which fewer than minBacklogSlots may have a bulk segment.
+	streamingWindowSlots = 4
+	minBacklogSlots      = 2
+	// The parts of the block limit that SEGMENT-SHARE-1 reserves before and after forwardDeadline.
+	earlyShareDivisor = 4
+	lateShareDivisor  = 32
+)
+
+// segmentService builds the segments that are not initial (SEGMENT-BUILD-1), and tells whether the node is streaming.
+// The ChainService's lock guards it, and its methods other than serveRequest, waitForCertificate and waitUntil require that lock.
+type segmentService struct {
+	node *Node
+
+	// bulkSlots has the latest slots in which a bulk segment was the head.
+	bulkSlots     []uint64
+	headChangedAt time.Time
+	// changed is closed at the next change of the chain or the pool. It is nil while nothing waits.
+	changed chan struct{}
+}
+
+// isStreaming implements SEGMENT-BULK-1.
+func (s *segmentService) isStreaming() bool {
+	n, head := s.node, &s.node.Chain.chain.GetHead().Header
+	bulkCount := 0
+	for _, slot := range s.bulkSlots {
+		if slot+streamingWindowSlots > head.GetSlot() {
+			bulkCount++
+		}
+	}
+	isRecent := int64(head.GetJustifiedSlot()) >= n.GetClockSlot()-streamingWindowSlots
+	return n.GetSegmentLimit() > 1 && bulkCount < minBacklogSlots && isRecent && !n.Chain.state.IsHalted()
+}
+
+func (s *segmentService) noteHead(head *chain.Entry) {
+	s.headChangedAt = time.Now()
+	if slot := head.Header.GetSlot(); head.IsBulk && !slices.Contains(s.bulkSlots, slot) {
+		s.bulkSlots = append(s.bulkSlots[max(0, len(s.bulkSlots)+1-streamingWindowSlots):], slot)
+	}
+}
+
+// getReservedCount returns the part of the block limit that a segment for slot leaves to small senders (SEGMENT-SHARE-1).
+func (s *segmentService) getReservedCount(slot uint64) int {
+	switch limit := s.node.Chain.chain.GetBlockLimit(); {
+	case !s.isStreaming():
+		return 0
+	case s.node.getTimeUntil(int64(slot), forwardDeadline) > 0:
+		return limit / earlyShareDivisor
+	default:
+		return limit / lateShareDivisor
+	}
+}
+
+func (s *segmentService) notifyChange() {
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
+}
+
+// waitUntil calls getRemaining with the ChainService's lock until the result is not positive: after each change of the chain or
+// the pool, and when that time has passed. It returns false if ctx ends first, or if the node is stopped.
+func (s *segmentService) waitUntil(ctx context.Context, getRemaining func() time.Duration) bool {
+	for ctx.Err() == nil {
+		var changed chan struct{}
+		var remaining time.Duration
+		s.node.Chain.withLock(func() {
+			if s.changed == nil {
+				s.changed = make(chan struct{})
+			}
+			if ctx.Err() == nil {
+				changed, remaining = s.changed, getRemaining()
+			}
+		})
+		if remaining <= 0 {
+			return changed != nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(remaining):
+		}
+	}
+	return false
+}
+
+// waitForCertificate delays the initial segment of slot while signers may still lock on its parent (SEGMENT-PARENT-1).
+func (s *segmentService) waitForCertificate(slot uint64) {
+	n := s.node
+	if n.GetSegmentLimit() == 1 {
+		return
+	}
+	s.waitUntil(context.Background(), func() time.Duration {
+		parent := n.Chain.chain.SelectParent(slot, n.GetTimeMs())
+		if parent == nil || parent.Header.GetSlot()+1 != slot || parent.Header.Position.IsInitial() || n.Chain.chain.HasCertificate(parent.GetVoteData()) {
+			return 0
+		}
+		return n.getTimeUntil(int64(slot), slotStart) + n.getSegmentDuration(parentCertificateTimeout)
+	})
+}
+
+// findParent returns the parent of the segment that groupID requests, or nil if the request is refused.
+func (s *segmentService) findParent(groupID uint64, request *wire.SegmentRequest) *chain.Entry {
+	n, tree, position := s.node, s.node.Chain.chain, request.Position
+	parent := tree.GetEntry(request.ParentRoot)
+	if !n.Chain.isReady() || parent == nil || !tree.IsNearHead(parent) || position.IsInitial() || !n.isCurrentSlot(position.GetSlot()) {
+		return nil
+	}
+	schedule, err := tree.LoadSchedule(parent)
+	n.ExitOnError(err)
+	if !schedule.IsNextPosition(position) || schedule.Upgrade.GetVersion(position.GetSlot()) > types.LatestVersion {
+		return nil
+	}
+	proposer, _ := schedule.GetChildProposer(n.Network.GenesisRoot, &parent.Header, position)
+	followsBulk := parent.IsBulk && parent.Header.GetSlot() == position.GetSlot() || schedule.GetTransferRoom(position.GetSlot()) <= 0
+	if proposer != groupID || followsBulk {
+		return nil
+	}
+	return parent
+}
+
+func (s *segmentService) hasIncludable(parent *chain.Entry, slot uint64) (hasIncludable bool) {
+	n := s.node
+	n.ExitOnError(n.Chain.chain.ReadState(parent, func(parentState *state.State) {
+		hasIncludable = n.Chain.pool.HasIncludable(n.previews.newDraft(slot), parentState)
+	}))
+	return hasIncludable
+}
+
+// serveRequest returns the requested segment or nil, and false if ctx has ended before that.
+func (s *segmentService) serveRequest(ctx context.Context, session *signerSession, request *wire.SegmentRequest) (block *types.SignedBlock, isAnswered bool) {
+	n, slot := s.node, request.Position.GetSlot()
+	maxMs := uint64(n.getSlotDuration(maxSegmentTimeout).Milliseconds())
+	deadline := time.Now().Add(time.Duration(min(request.TimeoutMs, maxMs)) * time.Millisecond)
+	delay := time.Duration(min(request.WaitMs, maxMs+1)) * time.Millisecond
+	var includableSince time.Time
+	isAnswered = s.waitUntil(ctx, func() time.Duration {
+		parent := s.findParent(session.origin.GroupID, request)
+		if parent == nil {
+			return 0
+		}
+		if !s.hasIncludable(parent, slot) {
+			includableSince = time.Time{}
+			return time.Until(deadline)
+		}
+		if includableSince.IsZero() {
+			includableSince = time.Now()
+		}
+		if remaining := delay - time.Since(includableSince); remaining > 0 {
+			return min(remaining, time.Until(deadline))
+		}
+		if !n.Chain.chain.HasCertificate(parent.GetVoteData()) {
+			return time.Until(deadline)
+		}
+		if session.admitRequest(wire.KindBuildRequest, slot) {
+			block = s.buildSegment(parent, request.Position)
+		}
+		return 0
+	})
+	return block, isAnswered
+}
+
+func (s *segmentService) buildSegment(parent *chain.Entry, position types.Position) *types.SignedBlock {
+	n := s.node
+	block, err := n.Chain.chain.BuildSegment(parent, position, n.proposals.collectCandidates(parent, position.GetSlot()))
+	n.ExitOnError(err)
+	return block
+}

@@ -1,0 +1,60 @@
+package node
+
+import "time"
+
+// A slotTimer is a fraction of a slot, in units of 1/slotUnits. It is a duration, or an offset from a slot's start.
+type slotTimer int64
+
+const slotUnits = 480
+
+// Offsets from a slot's start.
+const (
+	slotStart        slotTimer = 0
+	assemblyDeadline slotTimer = slotUnits / 6       // FC-BUILD-4
+	halfSlot         slotTimer = slotUnits / 2       // FORWARD-3, and maintenance
+	idleStatusTime   slotTimer = slotUnits * 2 / 3   // NET-STATUS-1
+	forwardDeadline  slotTimer = slotUnits * 5 / 6   // FORWARD-3, GRID-PROPOSER-1, SEGMENT-SHARE-1
+	streamingPreview slotTimer = slotUnits * 11 / 12 // SEGMENT-PREVIEW-1
+	slotEnd          slotTimer = slotUnits
+)
+
+// Durations that follow the slot's.
+const (
+	lateForwardDelay     slotTimer = slotUnits / 120 // FORWARD-3
+	previewInterval      slotTimer = slotUnits / 12  // PART-PREVIEW-1
+	verificationDelay    slotTimer = slotUnits / 6   // FORWARD-4
+	confirmParentTimeout slotTimer = slotUnits / 12  // SERVE-5
+	confirmPartTimeout   slotTimer = slotUnits / 6   // PART-CONFIRM-1
+	parentImportTimeout  slotTimer = slotUnits / 3   // How long validation waits for a block's parent.
+	idleHeadPreviewDelay slotTimer = slotUnits / 3   // SEGMENT-PREVIEW-1
+	maxSegmentTimeout    slotTimer = slotUnits * 2   // SEGMENT-BUILD-1
+)
+
+// A segmentTimer is a duration of segments.md for a segment interval of at least fullSegmentInterval. With a shorter
+// interval it shrinks in proportion.
+type segmentTimer time.Duration
+
+const (
+	fullSegmentInterval = 375 * time.Millisecond
+
+	importingStatusInterval  = segmentTimer(250 * time.Millisecond) // SEGMENT-STATUS-1
+	assemblyProgressTimeout  = segmentTimer(500 * time.Millisecond) // SEGMENT-STATUS-1
+	parentCertificateTimeout = segmentTimer(500 * time.Millisecond) // SEGMENT-PARENT-1
+)
+
+// streamingBatchInterval follows neither the slot nor the segment interval (SEGMENT-FORWARD-1).
+const streamingBatchInterval = 25 * time.Millisecond
+
+func (n *Node) getSlotDuration(timer slotTimer) time.Duration {
+	return n.Network.GetDuration(int64(timer)) / slotUnits
+}
+
+// getTimeUntil returns how long it is until offset has passed in slot.
+func (n *Node) getTimeUntil(slot int64, offset slotTimer) time.Duration {
+	return time.Duration(n.Network.GetSlotStartMs(slot)+int64(offset)*int64(n.Network.SlotDurationMs)/slotUnits-n.GetTimeMs()) * time.Millisecond
+}
+
+func (n *Node) getSegmentDuration(timer segmentTimer) time.Duration {
+	interval := time.Duration(n.snapshot.Load().HeadCore.GetSegmentIntervalMs(&n.Network.Config)) * time.Millisecond
+	return time.Duration(timer) * min(interval, fullSegmentInterval) / fullSegmentInterval
+}
