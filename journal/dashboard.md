@@ -19,7 +19,7 @@ The overview is rendered once for each poll, not for each viewer.
 
 - **Forks.** An event stream from every node would show each orphan, at the cost of 600 open streams. Instead, each distinct head of a poll is followed back to a known block. That downloads each block once, and misses a fork that begins and ends between two polls.
 - **Root agreement.** Comparing the nodes' finalized roots directly fails with a checkpoint in every slot, because nodes are polled at different slots. Each is looked up on the ancestors of the latest finalized block instead. The head's chain would be the wrong reference: a head that was polled early can be reorganized before another node is polled, which would be a false alarm.
-- **Latency.** Polls would round it up by as much as a slot, so one node's `finalized_block` events are timed. On 12 nodes with 1 s slots and 16-slot epochs it showed a median of 9.1 s, while the load generator measured 9.13 s for its transfers in that network.
+- **Latency** comes from the nodes' histograms ([bug 914](bug-914-dashboard-latency.md)). At first one node's `finalized_block` events were timed from the slot's start. With 16-slot epochs that gave a median of 9.1 s beside the load generator's 9.13 s, but it cannot see a transfer wait for a block.
 - **Participation** now comes from the nodes ([monitoring.md](monitoring.md)). At first it came from the chain. A certificate needs a quorum, so the chain has no votes at all during a stall, when they matter most. The proposer schedule is public, so the page also counts proposed and assigned slots. In the stall test the three stopped members showed 2/5, 0/6 and 0/4, and the others no miss. In version 2 the schedule depends on the parent's state, so the current state would blame an absent group's substitute. An empty slot now counts only if a poll read its parent's state.
 
 ## Cost

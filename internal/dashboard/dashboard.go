@@ -7,6 +7,8 @@ package dashboard
 import (
 	"context"
 	"html/template"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -60,7 +62,8 @@ type Dashboard struct {
 	tree            blockTree
 	core            *types.StateCore
 	survey          health.Survey
-	finality        finalityWatcher
+	transfers       transferMetrics
+	stallSlot       *uint64
 	delayHistory    []int64
 	pollCount       int
 	unresolvedNodes map[string]bool
@@ -78,6 +81,8 @@ type publication struct {
 	// allClients are the nodes that answered, in the same order. Any one of them may alone hold a pending transfer.
 	allClients []*sdk.Client
 	forkBlocks map[types.Root]block
+	// timelineRoots are the blocks that an abbreviated root can name.
+	timelineRoots []types.Root
 	// searchWarning is set if the network may have finalized more than these nodes.
 	searchWarning string
 	pollInterval  time.Duration
@@ -94,7 +99,6 @@ func New(network *sdk.Network, readInventory func() (Inventory, error), findPaym
 
 // Run polls until ctx ends. It passes a failed poll's error to onError, and carries on.
 func (d *Dashboard) Run(ctx context.Context, onError func(error)) {
-	defer d.finality.cancelSubscription()
 	config := d.network.Config
 	for {
 		if err := d.Poll(ctx, time.Now); err != nil && ctx.Err() == nil {
@@ -142,7 +146,7 @@ func (d *Dashboard) buildPublication(ctx context.Context, getTime func() time.Ti
 	// The time precedes the answers, so that waiting for an unreachable node does not look like a stall.
 	o := &observation{network: d.network, inventory: inventory, time: getTime(), tree: d.tree, unresolvedNodes: d.unresolvedNodes}
 	o.clockSlot = d.network.Config.SlotAt(o.time.UnixMilli())
-	o.nodes = d.pollNodes(ctx, inventory.Nodes)
+	o.nodes = d.pollNodes(ctx, inventory.Nodes, o.time)
 	o.selectTips(d.pollCount)
 	d.readChain(ctx, o)
 	o.selectTips(d.pollCount) // The new blocks show which heads extend the finalized block.
@@ -151,18 +155,19 @@ func (d *Dashboard) buildPublication(ctx context.Context, getTime func() time.Ti
 	o.ancestry = o.fetchAncestry(ctx)
 	o.updateUnresolvedNodes()
 	o.voting = o.fetchVoting(ctx, d.pollCount)
+	d.discardStaleVoting(o)
 	d.updateSurvey(ctx, o)
-	d.finality.updateSubscription(ctx, o)
+	d.transfers.readNodes(ctx, o)
 	if o.finalized != nil {
 		d.delayHistory = keepLast(append(d.delayHistory, o.getDelaySlots()), maxDelayHistory)
 	}
-	o.survey, o.delayHistory, o.latencies = d.survey, d.delayHistory, d.finality.getLatencies()
+	o.survey, o.delayHistory, o.transfers = d.survey, d.delayHistory, d.transfers.summarizeNodes(o.nodes)
 
 	overview, err := renderTemplate("overview", buildView(o))
 	return publication{
 		overview: template.HTML(overview), core: o.core, startTime: o.time, endTime: time.Now(), searchClients: o.selectSearchClients(),
 		allClients: listClients(o.rankSearchNodes()), forkBlocks: o.copyForkBlocks(), searchWarning: o.getSearchWarning(),
-		pollInterval: time.Duration(d.getPollIntervalMs()) * time.Millisecond,
+		pollInterval: time.Duration(d.getPollIntervalMs()) * time.Millisecond, timelineRoots: slices.Collect(maps.Keys(d.tree)),
 	}, err
 }
 

@@ -31,7 +31,7 @@ type fixture struct {
 }
 
 func newFixture(nodeCount int) fixture {
-	network := &networkdir.Network{Config: types.Config{SlotDurationMs: 6000, SlotsPerEpoch: 32, SlotsPerCheckpoint: 1}}
+	network := &networkdir.Network{Config: types.Config{SlotDurationMs: 6000, SlotsPerEpoch: 32, SlotsPerCheckpoint: 1, MaxTransfersPerBlock: 320}}
 	f := fixture{&observation{network: network, clockSlot: 100, tree: blockTree{}, core: &types.StateCore{}, delayHistory: []int64{1}}, map[uint64]sdk.Header{}}
 	f.inventory.HostsByGroupID = map[uint64]Host{}
 	f.voting = &health.Voting{TotalStake: uint64(nodeCount)}
@@ -197,15 +197,6 @@ func TestPageOf600NodesIsSmallAndEscapesText(t *testing.T) {
 	if err != nil || len(page) > 128<<10 || strings.Contains(string(page), "<script") || !strings.Contains(string(page), template.HTMLEscapeString(markup)) {
 		t.Errorf("error=%v and size=%d, expected at most 128 KiB with escaped markup", err, len(page))
 	}
-}
-
-func TestLatencyCoversEachNewlyFinalizedSlot(t *testing.T) {
-	var watcher finalityWatcher
-	config := types.Config{SlotDurationMs: 1000}
-	watcher.addSamples(config, 7, 10, time.UnixMilli(11_500))
-	expectEqual(t, "latencies", fmt.Sprint(watcher.getLatencies()), "[1.5s 2.5s 3.5s]")
-	watcher.addSamples(config, 10, 1<<30, time.UnixMilli(1000<<30))
-	expectEqual(t, "sample count", len(watcher.getLatencies()), maxLatencySamples)
 }
 
 func newSearchableDashboard() *Dashboard {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -101,7 +102,7 @@ func TestTimelineDoesNotDrawAFinalizedBlockAsAFork(t *testing.T) {
 	}
 	f.setPosition(0, f.addBlock(f.addBlock(f.headers[98], 100, 0), 101, 0), f.headers[98])
 	cells := f.buildView().Timeline.Cells
-	index := slices.IndexFunc(cells, func(cell timelineCell) bool { return cell.Root == f.headers[99].Root.String() })
+	index := slices.IndexFunc(cells, func(cell timelineCell) bool { return cell.Query == f.headers[99].Root.String() })
 	if index < 0 {
 		t.Fatal("the timeline lacks the block of slot 99")
 	}
@@ -138,7 +139,7 @@ func TestIsolatedNodesDoNotReportAStallOfTheNetwork(t *testing.T) {
 
 func TestLatencyIsMissingWithoutAReadyNode(t *testing.T) {
 	f := newFixture(1)
-	f.latencies = []time.Duration{time.Second}
+	f.transfers.latencies = histogram{1: 1, math.Inf(1): 1}
 	f.nodes[0].Position, f.nodes[0].err = sdk.Position{}, errors.New("refused")
 	expectEqual(t, "latency", getFigure(f.buildView(), "latency"), missingValue)
 }
@@ -213,7 +214,6 @@ func newForkedDashboard(t *testing.T) (main, fork *sdktest.Network, pollAndSearc
 	}
 	inventory := Inventory{Nodes: []Node{{Name: "main", Client: newPolledClient(t, main)}, {Name: "fork", Client: newPolledClient(t, fork)}}}
 	d := New(network, func() (Inventory, error) { return inventory, nil }, nil)
-	t.Cleanup(d.finality.cancelSubscription)
 	return main, fork, func(query string) string {
 		now := time.UnixMilli(main.Config.SlotStartMs(uint64(len(main.GetFinalizedChain()))))
 		expectEqual(t, "poll error", d.Poll(t.Context(), func() time.Time { return now }), nil)

@@ -20,6 +20,8 @@ const (
 	concurrentPolls  = 1024
 	maxSearchClients = 3
 	unknownClient    = "unknown"
+	// startTimeout is the time from a node's entry in a devnet's manifest until its process answers and has peers.
+	startTimeout = 10 * time.Second
 	// maxCertificateAgeSlots is the age of the certificate in the head, which is for its parent, after the longest normal gap.
 	maxCertificateAgeSlots = health.MaxEmptySlots + 2
 )
@@ -32,7 +34,9 @@ type nodeState struct {
 	publicKey types.EdKey
 	// hasNoPeer is known only for a syncing node.
 	hasNoPeer bool
-	err       error
+	// startDeadline is when a node that was added to the inventory must answer and have peers. It is zero once the node has.
+	startDeadline time.Time
+	err           error
 }
 
 func (n *nodeState) hasHead() bool      { return n.Head.Root != types.Root{} }
@@ -61,20 +65,24 @@ type observation struct {
 	voting       *health.Voting
 	survey       health.Survey
 	delayHistory []int64
-	latencies    []time.Duration
+	transfers    transferSummary
 	// ancestry compares the nodes' finalized blocks that precede the tree with the finalized chain.
 	ancestry map[types.Root]agreement
 	// unresolvedNodes names the nodes of an earlier conflict that have not agreed since.
 	unresolvedNodes map[string]bool
 }
 
-func (d *Dashboard) pollNodes(ctx context.Context, nodes []Node) []nodeState {
+func (d *Dashboard) pollNodes(ctx context.Context, nodes []Node, now time.Time) []nodeState {
 	states := make([]nodeState, len(nodes))
 	var group errgroup.Group
 	group.SetLimit(concurrentPolls)
 	for index, node := range nodes {
+		previous, isKnown := d.nodes[node.Name]
+		if !isKnown && d.nodes != nil {
+			previous.startDeadline = now.Add(startTimeout)
+		}
 		group.Go(func() error {
-			states[index] = pollNode(ctx, node, d.nodes[node.Name], d.network.GenesisRoot)
+			states[index] = pollNode(ctx, node, previous, d.network.GenesisRoot)
 			return nil
 		})
 	}
@@ -102,6 +110,9 @@ func pollNode(ctx context.Context, node Node, previous nodeState, genesisRoot ty
 	if state.State == sdk.NodeSyncing {
 		peerCount, err := node.Client.GetPeerCount(ctx)
 		state.hasNoPeer = err == nil && peerCount == 0
+	}
+	if state.err != nil || state.hasNoPeer || state.Phase == "connecting" {
+		state.startDeadline = previous.startDeadline
 	}
 	return state
 }

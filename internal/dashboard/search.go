@@ -18,6 +18,9 @@ import (
 // numberQueryPattern accepts digits in groups of three, as the page prints them.
 var numberQueryPattern = regexp.MustCompile(`^(account|slot|block)? ?(\d+|\d{1,3}(?:,\d{3})+)$`)
 
+// abbreviatedRootPattern accepts at least the digits of abbreviateRoot, so that two blocks of the timeline do not match.
+var abbreviatedRootPattern = regexp.MustCompile(`^0x[0-9a-f]{10,63}$`)
+
 // card is one search result.
 type card struct {
 	Title string
@@ -39,11 +42,12 @@ type searcher struct {
 	ctx    context.Context
 	config types.Config
 	// core names the members, and may be nil.
-	core        *types.StateCore
-	clients     []*sdk.Client
-	allClients  []*sdk.Client
-	forkBlocks  map[types.Root]block
-	findPayment PaymentFinder
+	core          *types.StateCore
+	clients       []*sdk.Client
+	allClients    []*sdk.Client
+	forkBlocks    map[types.Root]block
+	timelineRoots []types.Root
+	findPayment   PaymentFinder
 	// pageNumber selects among a block's transfers, from 1.
 	pageNumber int
 }
@@ -53,7 +57,7 @@ func (s searcher) search(query string) []card {
 	query = normalizeQuery(query)
 	kind, number, isNumber := parseNumberQuery(query)
 	uetr, sender, isUETR := parseUETRQuery(query)
-	hexText := []byte("0x" + strings.TrimPrefix(query, "0x"))
+	hexText := []byte("0x" + strings.TrimPrefix(strings.TrimPrefix(query, "block "), "0x"))
 	var root types.Root
 	var id types.TransferID
 	rootErr, idErr := root.UnmarshalText(hexText), id.UnmarshalText(hexText)
@@ -72,17 +76,19 @@ func (s searcher) search(query string) []card {
 		return []card{s.findAccount(number)}
 	case isNumber:
 		return []card{s.findSlot(number)}
+	case abbreviatedRootPattern.Match(hexText):
+		return []card{s.findBlockByPrefix(string(hexText))}
 	}
-	return []card{{Title: "No result", Notice: "Search for “account 7”, “slot 1,024”, a UETR, a whole block root (64 hex digits) or a whole transfer id (96 hex digits)."}}
+	return []card{{Title: "No result", Notice: "Search for “account 7”, “slot 1,024”, a UETR, a block root or a whole transfer id (96 hex digits)."}}
 }
 
 func normalizeQuery(query string) string {
 	return strings.ToLower(strings.Join(strings.Fields(query), " "))
 }
 
-// parseUETRQuery accepts "UETR" and "UETR sender INDEX".
+// parseUETRQuery accepts a UETR, optionally after the word "uetr" and before "sender INDEX".
 func parseUETRQuery(query string) (uetr sdk.UETR, sender *uint64, isUETR bool) {
-	uetrText, senderText, hasSender := strings.Cut(query, " sender ")
+	uetrText, senderText, hasSender := strings.Cut(strings.TrimLeft(strings.TrimPrefix(query, "uetr"), ": "), " sender ")
 	uetr, err := sdk.ParseUETR(uetrText)
 	if err != nil || !hasSender {
 		return uetr, nil, err == nil

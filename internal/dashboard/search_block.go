@@ -2,9 +2,9 @@ package dashboard
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -17,7 +17,7 @@ const (
 
 // transferPage is one page of a block's transfers. Number counts from 1.
 type transferPage struct {
-	BlockRoot     string
+	Query         string
 	Number, Count int
 	Rows          []transferRow
 }
@@ -65,14 +65,25 @@ func (s searcher) findBlock(id sdk.ID) card {
 	})
 }
 
-// findSlot shows the slot's block, or links to its segments if it has several.
+func (s searcher) findBlockByPrefix(prefix string) card {
+	index := slices.IndexFunc(s.timelineRoots, func(root types.Root) bool { return strings.HasPrefix(root.String(), prefix) })
+	if index < 0 {
+		return card{Title: "No result", Notice: "No recent block's root begins with these digits. Search for a whole block root (64 hex digits) or a whole transfer id (96)."}
+	}
+	return s.findBlockByRoot(s.timelineRoots[index])
+}
+
+// findSlot shows the slot's whole block. Even after a finalized segment it can grow, until the slot is closed.
 func (s searcher) findSlot(slot uint64) card {
 	return s.queryNodes(fmt.Sprint("Block ", slot), noBlockNotice, func(ctx context.Context, client *sdk.Client) (card, error) {
-		result, err := s.fetchBlockCard(ctx, client, sdk.AtSlot(slot))
-		if errors.Is(err, sdk.ErrMultipleSegments) {
+		header, err := client.GetHeader(ctx, sdk.AtSlot(slot))
+		if err != nil {
+			return card{}, err
+		}
+		if header.Header.Position.IsSegment() {
 			return s.fetchSegmentsCard(ctx, client, slot)
 		}
-		return result, err
+		return s.fetchBlockCard(ctx, client, sdk.AtSlot(slot))
 	})
 }
 
@@ -81,37 +92,58 @@ func (s searcher) fetchBlockCard(ctx context.Context, client *sdk.Client, id sdk
 	if err != nil {
 		return card{}, err
 	}
+	var finalized types.Position
+	if isFinalized {
+		finalized = signed.Header.Position
+	}
 	return card{
 		Title: fmt.Sprintf("Block at slot %d", signed.Header.Position.GetSlot()), Fields: s.describeBlock(signed, isFinalized),
-		Transfers: s.selectTransferPage(signed, isFinalized), canChange: !isFinalized,
+		Transfers: s.selectTransferPage(signed.Root().String(), []types.SignedBlock{*signed}, finalized), canChange: !isFinalized,
 	}, nil
 }
 
 func (s searcher) fetchSegmentsCard(ctx context.Context, client *sdk.Client, slot uint64) (card, error) {
+	// The status comes first: a later head's chain contains its finalized block, and an earlier one need not.
+	status, err := client.GetSyncStatus(ctx)
+	if err != nil {
+		return card{}, err
+	}
 	segments, isClosed, err := client.GetSegments(ctx, slot)
 	if err != nil {
 		return card{}, err
 	}
-	status := "not closed; segments may be added or reverted"
+	statusText, finalized := "not closed; segments may be added, and those that are not finalized may be reverted", status.FinalizedPosition
 	if isClosed {
-		status = "finalized"
+		statusText, finalized = "finalized", types.NewPlainPosition(slot+1)
 	}
-	fields := []field{{Name: "Status", Value: status}, {Name: "Time", Value: formatSlotTime(s.config, slot)}}
+	fields := []field{{Name: "Status", Value: statusText}, {Name: "Time", Value: formatSlotTime(s.config, slot)}}
 	for index, segment := range segments {
-		content := fmt.Sprintf("%s, group %d", formatQuantity(len(segment.Body.Transfers), "transfer"), segment.Header.Proposer)
+		content := fmt.Sprintf("%s, %s, %s", abbreviateRoot(segment.Root()), formatQuantity(len(segment.Body.Transfers), "transfer"), s.describeProposer(segment.Header))
+		if segment.Header.Position.IsAfter(finalized) {
+			content += ", not finalized"
+		}
 		fields = append(fields, field{Name: fmt.Sprint("Segment ", index+1), Value: content, Query: segment.Root().String()})
 	}
-	return card{Title: fmt.Sprintf("Block at slot %d", slot), Fields: fields, canChange: !isClosed}, nil
+	transfers := s.selectTransferPage(fmt.Sprint("slot ", slot), segments, finalized)
+	return card{Title: fmt.Sprintf("Block at slot %d", slot), Fields: fields, Transfers: transfers, canChange: !isClosed}, nil
+}
+
+func (s searcher) describeProposer(header types.BlockHeader) string {
+	proposer := fmt.Sprintf("group %d", header.Proposer)
+	if header.Position.GetView() > 0 {
+		proposer = "backup " + proposer
+	}
+	if s.core != nil && header.Proposer < uint64(len(s.core.Groups)) {
+		proposer += " of " + formatMember(s.core, s.core.Groups[header.Proposer].Member)
+	}
+	return proposer
 }
 
 func (s searcher) describeBlock(signed *types.SignedBlock, isFinalized bool) []field {
 	header, body := signed.Header, signed.Body
-	status, proposer := "not finalized; it may be reverted", fmt.Sprintf("group %d", header.Proposer)
+	status := "not finalized; it may be reverted"
 	if isFinalized {
 		status = "finalized"
-	}
-	if s.core != nil && header.Proposer < uint64(len(s.core.Groups)) {
-		proposer += " of " + formatMember(s.core, s.core.Groups[header.Proposer].Member)
 	}
 	fields := []field{
 		{Name: "Status", Value: status},
@@ -120,7 +152,7 @@ func (s searcher) describeBlock(signed *types.SignedBlock, isFinalized bool) []f
 		{Name: "Parent", Value: header.ParentRoot.String(), Query: header.ParentRoot.String()},
 		{Name: "State root", Value: header.StateRoot.String()},
 		{Name: "Height", Value: fmt.Sprint(header.Height)},
-		{Name: "Proposer", Value: proposer},
+		{Name: "Proposer", Value: s.describeProposer(header)},
 		newSlotField("Justified slot", header.JustifiedPosition.GetSlot()),
 		{Name: "Content", Value: fmt.Sprintf("transfers: %s, operations: %d, evidence: %d", formatCount(len(body.Transfers)), len(body.Operations), len(body.BlockEvidence)+len(body.VoteEvidence))},
 	}
@@ -133,26 +165,33 @@ func (s searcher) describeBlock(signed *types.SignedBlock, isFinalized bool) []f
 	return fields
 }
 
-// selectTransferPage returns nil for a block without transfers.
-func (s searcher) selectTransferPage(signed *types.SignedBlock, isFinalized bool) *transferPage {
-	body := signed.Body
-	transferCount := min(len(body.Transfers), len(body.Results))
+// selectTransferPage numbers the transfers across segments, of which those up to finalized are final. It returns nil if there is none.
+func (s searcher) selectTransferPage(query string, segments []types.SignedBlock, finalized types.Position) *transferPage {
+	countTransfers := func(body types.BlockBody) int { return min(len(body.Transfers), len(body.Results)) }
+	transferCount := 0
+	for _, segment := range segments {
+		transferCount += countTransfers(segment.Body)
+	}
 	if transferCount == 0 {
 		return nil
 	}
-	result := &transferPage{BlockRoot: signed.Root().String(), Count: (transferCount + transfersPerPage - 1) / transfersPerPage}
+	result := &transferPage{Query: query, Count: (transferCount + transfersPerPage - 1) / transfersPerPage}
 	result.Number = min(max(s.pageNumber, 1), result.Count)
-	for index := (result.Number - 1) * transfersPerPage; index < min(result.Number*transfersPerPage, transferCount); index++ {
-		transfer := body.Transfers[index].Transfer
-		row := transferRow{
-			ID: transfer.ID().String(), UETR: sdk.UETR(transfer.Reference).String(), Amount: formatMoney(s.config, transfer.Amount),
-			Result: "included, not final", Index: index, Sender: transfer.Sender, Recipient: transfer.Recipient,
+	pageStart, segmentStart := (result.Number-1)*transfersPerPage, 0
+	for _, segment := range segments {
+		for index := max(pageStart-segmentStart, 0); index < countTransfers(segment.Body) && len(result.Rows) < transfersPerPage; index++ {
+			transfer := segment.Body.Transfers[index].Transfer
+			row := transferRow{
+				ID: transfer.ID().String(), UETR: sdk.UETR(transfer.Reference).String(), Amount: formatMoney(s.config, transfer.Amount),
+				Result: "included, not final", Index: segmentStart + index, Sender: transfer.Sender, Recipient: transfer.Recipient,
+			}
+			if !segment.Header.Position.IsAfter(finalized) { // A result that may be reverted must not look like a settlement (P5).
+				status, reason := types.DescribeResult(segment.Body.Results[index])
+				row.Result = status + " " + reason
+			}
+			result.Rows = append(result.Rows, row)
 		}
-		if isFinalized { // A result that may be reverted must not look like a settlement (P5).
-			status, reason := types.DescribeResult(body.Results[index])
-			row.Result = status + " " + reason
-		}
-		result.Rows = append(result.Rows, row)
+		segmentStart += countTransfers(segment.Body)
 	}
 	return result
 }

@@ -86,7 +86,9 @@ func (s searcher) findUETR(uetr sdk.UETR, sender *uint64) card {
 	defer cancel()
 	payments, err := s.findPayment(ctx, uetr, sender)
 	if errors.Is(err, ErrUnknownUETR) {
-		return card{Title: title, Notice: "The dashboard's outbox or gateway knows no payment with this UETR. " + repeatWarning, canChange: true}
+		const notice = "The dashboard's outbox or gateway knows no payment with this UETR. It has only the payments of the members that it follows. " +
+			"For another member's, search for the transfer id, or click the UETR on its block's page. "
+		return card{Title: title, Notice: notice + repeatWarning, canChange: true}
 	}
 	if err != nil && ctx.Err() != nil {
 		return card{Title: title, Notice: fmt.Sprintf("The outbox or gateway has not answered yet (%.240s). The page keeps asking. %s", err, repeatWarning), canChange: true}

@@ -22,7 +22,7 @@ const (
 	overviewRefreshMs = 1000
 	searchRefreshMs   = 2000
 	// maxPollDuration covers a poll in which each of its steps times out.
-	maxPollDuration = 6 * requestTimeout
+	maxPollDuration = 7 * requestTimeout
 	// searchTimeout lets a search pass two nodes that hang.
 	searchTimeout = 3 * requestTimeout
 	// navigationTimeout bounds the search for which a user waits. The page's refresh repeats it with the full timeout.
@@ -121,7 +121,7 @@ func (d *Dashboard) buildPage(ctx context.Context, parameters url.Values, now ti
 	defer cancel()
 	s := searcher{
 		ctx: ctx, config: d.network.Config, core: latest.core, clients: latest.searchClients, allClients: latest.allClients,
-		forkBlocks: latest.forkBlocks, findPayment: d.findPayment, pageNumber: pageNumber,
+		forkBlocks: latest.forkBlocks, timelineRoots: latest.timelineRoots, findPayment: d.findPayment, pageNumber: pageNumber,
 	}
 	result.Cards = s.search(result.Query)
 	for index, found := range result.Cards {

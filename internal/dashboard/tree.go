@@ -93,8 +93,10 @@ func (t blockTree) addBranch(ctx context.Context, client *sdk.Client, root types
 
 // slotBlock is a slot's block on one branch, which has one or more segments.
 type slotBlock struct {
-	first, last                 *block
-	segmentCount, transferCount int
+	first, last   *block
+	transferCount int
+	// transferCounts has those of the segments, from the last to the first.
+	transferCounts []int
 }
 
 // branch is a block with its ancestors. It has them all from firstKnownPosition on, and the slots from firstKnownSlot on.
@@ -115,9 +117,13 @@ func (t blockTree) getBranch(tip sdk.Header) branch {
 		result.roots[known.root], result.firstKnownPosition, result.firstKnownSlot = true, known.Position, slot
 		whole := cmp.Or(result.blocksBySlot[slot], &slotBlock{last: known})
 		whole.first = known
-		whole.segmentCount++
 		whole.transferCount += known.transferCount
+		whole.transferCounts = append(whole.transferCounts, known.transferCount)
 		result.blocksBySlot[slot] = whole
+		if t[known.ParentRoot] == nil && !known.Position.IsInitial() { // Earlier segments of the slot may be missing.
+			delete(result.blocksBySlot, slot)
+			result.firstKnownSlot++
+		}
 	}
 	return result
 }

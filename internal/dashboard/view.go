@@ -34,6 +34,7 @@ type view struct {
 	Verdict         verdict
 	Figures         []figure
 	Timeline        timeline
+	blockUse        blockUse
 	nodesView
 	stakeView
 }
@@ -49,13 +50,13 @@ func buildView(o *observation) *view {
 	v := &view{
 		Time: formatTime(o.time), ClockSlot: o.clockSlot, Timeline: buildTimeline(o, canonical, finalized),
 		nodesView: buildNodesView(o), stakeView: buildStakeView(o, canonical),
-		ProtocolVersion: o.getProtocol().Version, Upgrade: buildUpgradeView(o),
+		ProtocolVersion: o.getProtocol().Version, Upgrade: buildUpgradeView(o), blockUse: measureBlockUse(o, canonical),
 	}
 	v.Verdict = evaluateNetwork(o, v)
-	v.Figures = append(buildFinalityFigures(o), buildThroughputFigure(o, canonical), buildLatencyFigure(o), buildVotingFigure(o), figure{
-		ID: "ready", Label: "Nodes ready", Value: formatCount(v.ReadyCount), Unit: "of " + formatCount(len(o.nodes)),
-		Detail: v.describeUnready(),
-	})
+	ready := figure{ID: "ready", Label: "Nodes ready", Value: formatCount(v.ReadyCount), Unit: "of " + formatCount(len(o.nodes)), Detail: v.describeUnready()}
+	v.Figures = slices.Concat(
+		[]figure{buildLatencyFigure(o), buildThroughputFigure(o, canonical), buildPendingFigure(o), buildFullBlocksFigure(o, v.blockUse)},
+		buildFinalityFigures(o), []figure{buildVotingFigure(o), ready})
 	return v
 }
 
@@ -121,6 +122,9 @@ func (o *observation) getCompleteSlots(canonical branch) (firstSlot, endSlot uin
 func buildThroughputFigure(o *observation, canonical branch) figure {
 	result := figure{ID: "throughput", Label: "Throughput", Value: missingValue}
 	firstSlot, endSlot := o.getCompleteSlots(canonical)
+	if last := canonical.blocksBySlot[endSlot-1]; last != nil && last.last.Position.IsSegment() && int64(endSlot-1) >= o.clockSlot {
+		endSlot-- // The current slot may still get segments.
+	}
 	if endSlot <= firstSlot {
 		return result
 	}
@@ -136,20 +140,5 @@ func buildThroughputFigure(o *observation, canonical branch) figure {
 		result.Value = formatCount(int(rate + 0.5))
 	}
 	result.Unit, result.Detail = "transfers/s", "included in the last "+formatQuantity(slotCount, "slot")
-	return result
-}
-
-func buildLatencyFigure(o *observation) figure {
-	result := figure{ID: "latency", Label: "Slot start to finality", Value: missingValue, Detail: "no finalization observed yet"}
-	if o.head == nil {
-		result.Detail = "no node is ready"
-		return result
-	}
-	if o.isStalled() {
-		result.Value, result.Level, result.Detail = "> "+o.formatSlots(o.getDelaySlots()-1), levelBad, "the oldest slot still waits"
-	} else if count := len(o.latencies); count > 0 {
-		result.Value, result.Unit = formatDuration(o.latencies[count/2]), "median"
-		result.Detail = fmt.Sprintf("maximum %s in %s", formatDuration(o.latencies[count-1]), formatQuantity(count, "slot"))
-	}
 	return result
 }

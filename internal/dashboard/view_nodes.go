@@ -142,6 +142,8 @@ func describeNode(o *observation, node *nodeState) nodeRow {
 		row.MemberName = formatMember(o.core, *node.Member)
 	}
 	switch {
+	case o.time.Before(node.startDeadline):
+		row.Condition, row.Detail = conditionSyncing, "starting"
 	case node.err != nil:
 		row.Condition, row.Detail = conditionUnreachable, describeNodeError(node.err)
 	case node.State == sdk.NodeUpgradeRequired:

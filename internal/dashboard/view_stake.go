@@ -11,6 +11,9 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
+// marginResolution is the last digit of a margin, in percentage points.
+const marginResolution = 0.1
+
 type stakeView struct {
 	StakeByClient, StakeByMember []*stakeRow
 	GroupCount                   int
@@ -24,6 +27,7 @@ type stakeRow struct {
 	absentStake       uint64
 	// hasVoting is false if absentStake is unknown.
 	hasVoting                    bool
+	isClient                     bool
 	ProposedCount, AssignedCount int
 }
 
@@ -33,6 +37,19 @@ func (r *stakeRow) GetPercent() float64 { return health.GetPercent(r.stake, r.to
 // GetMargin returns the percentage points from the share up to one third.
 func (r *stakeRow) GetMargin() float64 {
 	return 100 * (float64(r.totalStake) - 3*float64(r.stake)) / (3 * float64(r.totalStake))
+}
+
+// FormatMargin rounds GetMargin to a tenth, and gives zero no sign.
+func (r *stakeRow) FormatMargin() string {
+	if math.Abs(r.GetMargin()) < marginResolution/2 {
+		return "0.0"
+	}
+	return fmt.Sprintf("%+.1f", r.GetMargin())
+}
+
+// IsConcentrated is IsBlocking, except that three clients whose stakes differ only by a remainder are not.
+func (r *stakeRow) IsConcentrated() bool {
+	return r.IsBlocking() && (!r.isClient || r.GetMargin() <= -marginResolution/2)
 }
 
 // IsBlocking reports whether the rest of the set is not a quorum (SET-2).
@@ -59,7 +76,7 @@ func buildStakeView(o *observation, canonical branch) (v stakeView) {
 	getClientName := o.newClientLookup()
 	for _, entry := range sets.Active {
 		clientName := getClientName(entry)
-		clients[clientName] = cmp.Or(clients[clientName], &stakeRow{Name: clientName})
+		clients[clientName] = cmp.Or(clients[clientName], &stakeRow{Name: clientName, isClient: true})
 		members[entry.Member] = cmp.Or(members[entry.Member], &stakeRow{Name: formatMember(o.core, entry.Member)})
 		rowsByGroup[entry.GroupID] = []*stakeRow{total, clients[clientName], members[entry.Member]}
 		isAbsent := o.voting != nil && o.voting.IsGroupAbsent(entry.GroupID)

@@ -93,6 +93,8 @@ func evaluateNetwork(o *observation, v *view) verdict {
 		return verdict{levelWarning, "Groups are not voting", o.describeAbsence()}
 	case observed.EvaluateFinality() == health.Late:
 		return verdict{levelWarning, "Finality is late", o.describeAbsence() + age}
+	case v.blockUse.isBacklogged:
+		return verdict{levelWarning, "Blocks are full", "Transfers wait for later slots. If this lasts, the consortium can raise the block limit."}
 	case v.OutdatedCount > 0 || v.Upgrade != nil && v.Upgrade.LackingCount > 0:
 		return verdict{levelWarning, "Nodes need an upgrade", fmt.Sprintf("They lack protocol version %d; see the upgrade runbook.", o.getProtocol().GetRequiredVersion())}
 	case v.UnreachableCount > 0:

@@ -38,6 +38,20 @@ func (o *observation) fetchVoting(ctx context.Context, rotation int) *health.Vot
 	return &samples[len(samples)/2]
 }
 
+// discardStaleVoting drops a report of no quorum that finality has overtaken: after a stall, the nodes need a slot or two to
+// see every group's votes again. d.stallSlot is the finalized slot when they first reported no quorum.
+func (d *Dashboard) discardStaleVoting(o *observation) {
+	switch {
+	case o.voting == nil || o.finalized == nil:
+	case o.voting.HasQuorum():
+		d.stallSlot = nil
+	case d.stallSlot == nil:
+		d.stallSlot = new(o.finalized.FinalizedSlot)
+	case o.finalized.FinalizedSlot > *d.stallSlot && o.getDelaySlots() <= 1:
+		o.voting = nil
+	}
+}
+
 // updateSurvey keeps d.survey current while an upgrade is scheduled.
 func (d *Dashboard) updateSurvey(ctx context.Context, o *observation) {
 	if !o.getProtocol().IsUpgradeScheduled() {

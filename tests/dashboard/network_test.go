@@ -39,12 +39,15 @@ func TestDevnetWithOutbox(t *testing.T) {
 	s.Start("dashboard", "puddlewick dashboard --devnet net --listen 127.0.0.1:0")
 	b := openBrowser(s, waitForDashboardURL(s))
 
+	b.waitForText("#ready", "6 of 6") // The dashboard has read the metrics, so it counts the next transfer.
+
 	var status sdk.TransferStatus
 	s.RunJSON("transfer send --devnet net --from 0 --to 1 --amount 1234 --uetr "+paidUETR, &status)
 	b.page.MustElement("input").MustInput(status.ID.String())
 	b.waitForText("#verdict", "^Finalizing")
-	b.waitForText("#ready", "6 of 6")
-	b.waitForText("#latency", "median")
+	b.waitForText("#latency", "s median.* 1 transfer")
+	b.waitForText("#pending", "transfers0 ")
+	b.waitForText("#full", "blocks0 in")
 	b.waitForText("#participation", "100.0% of stake")
 	b.waitForText("#timeline", fmt.Sprintf(`Slot %d: finalized, \w+, 1 transfer,`, status.BlockSlot))
 	for _, client := range s.Clients {

@@ -89,11 +89,14 @@ func (p pageTest) showNextBlock() {
 }
 
 func (p pageTest) findTimelineLink(slot int) *rod.Element {
-	return p.page.MustElement(fmt.Sprintf(`#timeline a[href$="%s"]`, p.network.GetFinalizedChain()[slot].Block.Root()))
+	return p.page.MustElement(fmt.Sprintf(`#timeline a[id="block-%.12s"]`, p.network.GetFinalizedChain()[slot].Block.Root().String()))
 }
 
 func (p pageTest) checkRefreshKeepsInteraction() {
 	p.page.MustSetViewport(390, 800, 1, false)
+	p.expectValue(`[...document.querySelectorAll("section")].filter(section => section.scrollWidth > section.clientWidth).map(section => section.id)`, "")
+	// No section scrolls on a phone, so the test widens one.
+	p.page.MustEval(`() => { const sheet = new CSSStyleSheet(); sheet.insertRule("#members .stake { min-width: 600px }"); document.adoptedStyleSheets = [sheet] }`)
 	p.page.MustEval(`() => { getSelection().selectAllChildren(document.querySelector("#agreement code")); document.querySelector("#members").scrollLeft = 40 }`)
 	selectedRoot := p.page.MustElement("#agreement code").MustText()
 	p.showNextBlock()
@@ -115,7 +118,7 @@ func (p pageTest) checkRefreshKeepsInteraction() {
 	p.page.MustElement(".brand").MustClick()
 	p.findTimelineLink(50).MustClick()
 	p.waitForText(".result h2", "^Block at slot 50$")
-	p.expectValue(`location.search.startsWith("?q=0x") && document.querySelectorAll("header").length`, "1")
+	p.expectValue(`location.search.startsWith("?q=slot") && document.querySelectorAll("header").length`, "1")
 }
 
 func (p pageTest) checkSearch() {
