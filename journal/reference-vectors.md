@@ -15,7 +15,7 @@ A rejected block is always followed by a valid sibling. That costs one block a c
 
 The second run leaves out 16 mutants: those of block building and topic parsing, which no vector reaches, and of receipt verification. Twelve of the first survivors were among those, and the added cases killed 12 others. Coverage by rule id was complete before them, and they still closed real gaps: ties between aggregates (visible only during a set change), a discarded waiting proof (visible only through divergence), a duplicate of member 0's key, and an index exactly at a bound. Of the 18 survivors, 5 are at limits too large for a vector (2^20 validators, 2^28 accounts, 32,768 pending groups), 3 are in FC-DIVERGE-3, which the runner excludes, 2 are in block building, and 8 change nothing that a runner outputs. This classification is model-labelled.
 
-**Version 3.** The same kind of mutants, with two more (`IsAfter` reversed, and `GetSlot` replaced by the encoded integer), were run on the lines that version 3 changed. Of 269 that compile, 31 survived, although every rule id was covered and every written expectation had held on the first run. Five new cases and two changed ones killed 6. Three of those 6 used a position as a slot, in a rule that version 3 does not mention: an operation's expiry, the age of a cached certificate, and a preview's slot. Of the other 25, 16 are in code that the runner does not call (building blocks, bundles and links; `Replay`), 7 change no output, and 2 are in the choice of a round's expected groups and remain untested. This classification is model-labelled.
+**Version 3.** The same kind of mutants, with two more (`IsAfter` reversed, and `GetSlot` replaced by the encoded integer), were run on the lines that version 3 changed. Of 269 that compile, 31 survived, although every rule id was covered and every written expectation had held on the first run. Five new cases and two changed ones killed 6. Three of those 6 used a position as a slot, in a rule that version 3 does not mention: an operation's expiry, the age of a cached certificate, and a preview's slot. Of the other 25, 16 are in code that the runner does not call (building blocks, bundles and links; `Replay`), 7 change no output, and 2 were in the choice of a round's expected groups. Seven later cases kill 8 of 9 mutants of that choice; the ninth changes no output, since a finalize round's position is after every block's. This classification is model-labelled.
 
 Of the 3,348 cases of 4fd8e116, 28 now give another result, each by a rule of version 3: 20 encodings whose list limits grew, 4 ids of senders above 2^32, 2 blocks at slot 2^40 - 1, and 2 in which version 3 was the unsupported one.
 
