@@ -354,9 +354,7 @@ func (in Receipt) Run(failures *Failures) Object {
 	return Object{"id": receipt.Transfer.Transfer.ID(), "result": Uint(outcome.Result), "block_slot": Uint(outcome.Header.Position.GetSlot())}
 }
 
-// GetNodeContainerNames returns the types that the kind ssz may name. Nodes do not handle receipts, and need segments.md's frames only to stream.
+// GetNodeContainerNames returns the types that the kind ssz may name. Nodes do not handle receipts.
 func GetNodeContainerNames() []string {
-	return slices.DeleteFunc(types.GetContainerNames(), func(name string) bool {
-		return slices.Contains([]string{"Receipt", "AncestorLink", "Ping", "SegmentRequest", "SegmentStatus"}, name)
-	})
+	return slices.DeleteFunc(types.GetContainerNames(), func(name string) bool { return name == "Receipt" || name == "AncestorLink" })
 }
