@@ -3,6 +3,7 @@ package load_test
 import (
 	"context"
 	"crypto"
+	"errors"
 	"flag"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,7 @@ var (
 	devnetPath  = flag.String("devnet", "", "directory of a running development network for BenchmarkConcurrentPay")
 	payRate     = flag.Float64("pay-rate", 3333, "calls of Pay a second")
 	payDuration = flag.Duration("pay-duration", time.Minute, "how long to call Pay")
+	isTakeover  = flag.Bool("pay-takeover", false, "let another outbox of the member pay directly before the calls")
 )
 
 type seedKeys struct{ devnetdir.Seed }
@@ -30,49 +32,78 @@ func (k seedKeys) GetKey(account uint64, _ types.EdKey) (crypto.Signer, error) {
 	return k.DeriveAccountKey(account), nil
 }
 
-// payCall is written only by its own goroutine: a shared lock would delay the other callers of its block.
+// payCall has no lock, which would delay the other callers of its block. Each field has one writer.
 type payCall struct {
-	intendedAt, returnedAt time.Time
-	blockSlot              uint64
+	intendedAt, submittedAt, returnedAt time.Time
+	position                            types.Position
 }
 
-// BenchmarkConcurrentPay calls Pay open-loop on the outbox of member 0, each call on its own goroutine.
-// after_node_ms runs from the node's finalized_block event to the return of Pay.
+// finalityEvent is a node's finalized_block event. It also finalizes the blocks since the previous one.
+type finalityEvent struct {
+	position   types.Position
+	receivedAt time.Time
+}
+
+func requireNoError(b *testing.B, err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+// BenchmarkConcurrentPay calls Pay open-loop on the outbox of member 0, each call on its own goroutine. before_node_ms runs from
+// the intended time of a call to its first submission, and after_node_ms from the node's finalized_block event to its return.
 func BenchmarkConcurrentPay(b *testing.B) {
 	if *devnetPath == "" {
 		b.Skip("-devnet is not set")
 	}
-	requireNoError := func(err error) {
-		if err != nil {
-			b.Fatal(err)
-		}
-	}
 	directory, err := devnetdir.Open(*devnetPath)
-	requireNoError(err)
+	requireNoError(b, err)
 	options, err := load.NewOptions(directory)
-	requireNoError(err)
+	requireNoError(b, err)
 	var clients []*sdk.Client
 	for _, node := range options.BankNodes[0] {
 		clients = append(clients, node.API)
 	}
 	nodes, err := sdk.NewPoolFromClients(clients, sdk.Options{GenesisRoot: options.Chain.GenesisRoot, Verifier: options.Verifier})
-	requireNoError(err)
-	box, err := outbox.Open(filepath.Join(b.TempDir(), "outbox"), outbox.Options{Config: options.Chain.Config, Nodes: nodes, Keys: seedKeys{directory.Seed}})
-	requireNoError(err)
+	requireNoError(b, err)
+	var callByUETR sync.Map
+	recordSubmission := func(exchange outbox.Exchange) {
+		for _, uetr := range exchange.UETRs {
+			if call, isFirst := callByUETR.LoadAndDelete(uetr); isFirst {
+				call.(*payCall).submittedAt = exchange.RequestTime
+			}
+		}
+	}
+	openOutbox := func() *outbox.Outbox {
+		box, err := outbox.Open(filepath.Join(b.TempDir(), "outbox"), outbox.Options{
+			Config: options.Chain.Config, Nodes: nodes, Keys: seedKeys{directory.Seed}, Members: []uint64{0},
+			Testing: outbox.Testing{OnExchange: recordSubmission},
+		})
+		requireNoError(b, err)
+		requireNoError(b, box.CatchUp(b.Context()))
+		return box
+	}
+	box := openOutbox()
 	defer box.Close()
-	_, err = box.Pay(b.Context(), outbox.Payment{UETR: sdk.NewUETR(), Amount: 1}) // It reads the member's history.
-	requireNoError(err)
+	if *isTakeover {
+		previous := openOutbox()
+		_, err = previous.Pay(b.Context(), outbox.Payment{UETR: sdk.NewUETR(), Amount: 1})
+		requireNoError(b, errors.Join(err, previous.Close()))
+	}
 
 	var calls []*payCall
-	finalizedAt, lastSlot := map[uint64]time.Time{}, box.GetStatistics().FinalizedSlot
+	var events []finalityEvent
 	stop := nodes.Watch(func(event sdk.Event) {
-		for ; event.Topic == sdk.TopicFinalizedBlock && lastSlot < event.Slot; lastSlot++ {
-			finalizedAt[lastSlot+1] = time.Now()
+		if event.Topic == sdk.TopicFinalizedBlock && (len(events) == 0 || event.Position.IsAfter(events[len(events)-1].position)) {
+			events = append(events, finalityEvent{event.Position, time.Now()})
 		}
 	})
 	defer stop()
-	rows, err := traffic.Generate(traffic.Profile{Seed: 1, Rate: *payRate, Duration: *payDuration, AccountCount: directory.AccountCount, MemberCount: directory.MemberCount})
-	requireNoError(err)
+	rows, err := traffic.Generate(traffic.Profile{
+		Seed: 1, Rate: *payRate, Duration: *payDuration, AccountCount: directory.AccountCount, MemberCount: directory.MemberCount,
+	})
+	requireNoError(b, err)
 	for b.Loop() {
 		ctx, cancel := context.WithTimeout(b.Context(), *payDuration+5*time.Minute)
 		var callers sync.WaitGroup
@@ -83,8 +114,10 @@ func BenchmarkConcurrentPay(b *testing.B) {
 			time.Sleep(time.Until(call.intendedAt))
 			callers.Go(func() {
 				sender := row.Sender - row.Sender%directory.MemberCount
-				result, err := box.Pay(ctx, outbox.Payment{UETR: sdk.NewUETR(), Sender: sender, Recipient: row.Recipient, Amount: row.Amount})
-				call.returnedAt, call.blockSlot = time.Now(), result.BlockSlot
+				payment := outbox.Payment{UETR: sdk.NewUETR(), Sender: sender, Recipient: row.Recipient, Amount: row.Amount}
+				callByUETR.Store(payment.UETR, call)
+				result, err := box.Pay(ctx, payment)
+				call.returnedAt, call.position = time.Now(), result.BlockPosition
 				if err != nil || result.Status != sdk.StatusSettled {
 					b.Errorf("result=%+v and error=%v, expected settled", result, err)
 				}
@@ -94,16 +127,25 @@ func BenchmarkConcurrentPay(b *testing.B) {
 		cancel()
 	}
 	stop()
-	var latencies, delays []float64
+	b.ReportMetric(float64(box.GetStatistics().UncheckedCount), "unchecked")
+	requireNoError(b, box.Close())
+	reportLatencies(b, calls, events)
+}
+
+func reportLatencies(b *testing.B, calls []*payCall, events []finalityEvent) {
+	samplesByUnit := map[string][]time.Duration{}
+	addSample := func(unit string, duration time.Duration) { samplesByUnit[unit] = append(samplesByUnit[unit], duration) }
 	for _, call := range calls {
-		latencies = append(latencies, call.returnedAt.Sub(call.intendedAt).Seconds())
-		if eventTime, exists := finalizedAt[call.blockSlot]; exists {
-			delays = append(delays, 1000*call.returnedAt.Sub(eventTime).Seconds())
+		addSample("ms", call.returnedAt.Sub(call.intendedAt))
+		addSample("before_node_ms", call.submittedAt.Sub(call.intendedAt))
+		index, _ := slices.BinarySearchFunc(events, call.position, func(e finalityEvent, p types.Position) int { return e.position.Compare(p) })
+		if index < len(events) {
+			addSample("after_node_ms", call.returnedAt.Sub(events[index].receivedAt))
 		}
 	}
-	for unit, samples := range map[string][]float64{"s": latencies, "after_node_ms": delays} {
+	for unit, samples := range samplesByUnit {
 		slices.Sort(samples)
-		b.ReportMetric(samples[len(samples)/2], "p50_"+unit)
-		b.ReportMetric(samples[len(samples)*99/100], "p99_"+unit)
+		b.ReportMetric(1000*samples[len(samples)/2].Seconds(), "p50_"+unit)
+		b.ReportMetric(1000*samples[len(samples)*99/100].Seconds(), "p99_"+unit)
 	}
 }
