@@ -87,6 +87,12 @@ func (p *Pool) GetCurrent() *Client {
 	return node.client
 }
 
+// IsSelected reports whether the next Call starts with client, without a search for a node.
+func (p *Pool) IsSelected(client *Client) bool {
+	node, isSelected, _ := p.getSelection()
+	return isSelected && node.client == client
+}
+
 func (p *Pool) getSelection() (current *poolNode, isSelected bool, changed <-chan struct{}) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

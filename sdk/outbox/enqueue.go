@@ -45,6 +45,12 @@ func (o *Outbox) EnqueueLarge(ctx context.Context, batch []Payment) (isNew []boo
 	return a.isNew, nil
 }
 
+// Submit is Enqueue for a caller that keeps its payments until they are final. It starts to send them, after those queued before
+// them by the same senders, and needs no fsync unless one has a digest. So a power loss may remove them from the queue; repeating them is safe.
+func (o *Outbox) Submit(ctx context.Context, batch []Payment) error {
+	return (&admission{Outbox: o, batch: batch, isStored: true, isSubmitted: true}).admitPayments(ctx)
+}
+
 func (a *admission) collectResults(ctx context.Context) ([]Result, error) {
 	a.results = make([]Result, len(a.batch))
 	if err := a.admitPayments(ctx); err != nil {
@@ -53,12 +59,13 @@ func (a *admission) collectResults(ctx context.Context) ([]Result, error) {
 	return a.results, nil
 }
 
-// admission is the state of one call of Check, Enqueue or BindDigests.
+// admission is the state of one call of Check, Enqueue, Submit or BindDigests.
 type admission struct {
 	*Outbox
 	batch                 []Payment
 	isStored, isKnownOnly bool
 	isRetried             bool // isStored implies it.
+	isSubmitted           bool // It implies isStored.
 	requestTime           time.Time
 
 	// What the loop lacks before it can decide.

@@ -28,10 +28,23 @@ func (a *admission) storeBatch() error {
 		writer.PutRecord(*r)
 	}
 	writer.Flush()
-	if a.hasQueued || a.isKnownOnly || len(a.digests) > 0 { // A concurrent call may have written a payment or a digest without an fsync so far.
+	if a.isSubmitted {
+		a.releaseBatch()
+	}
+	// The chain has all of a final payment except its digest.
+	needsDurableQueue := a.hasQueued && (!a.isSubmitted || slices.ContainsFunc(a.batch, Payment.hasDigest))
+	if needsDurableQueue || a.isKnownOnly || len(a.digests) > 0 { // A concurrent call may have written a payment or a digest without an fsync so far.
 		a.synced = a.requestSync()
 	}
 	return nil
+}
+
+func (a *admission) releaseBatch() {
+	for _, payment := range a.batch {
+		if e := a.submitter.findQueued(payment.UETR, payment.Sender); e != nil {
+			a.submitter.releasePayment(e)
+		}
+	}
 }
 
 // yieldNewPayments puts a claim before each payment that needs one.

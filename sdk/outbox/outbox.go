@@ -198,14 +198,15 @@ func (o *Outbox) CheckCurrent(ctx context.Context, requestTime time.Time) error 
 	return o.submitter.checkHistory(ctx, o.options.Members, requestTime, false)
 }
 
-// Pay enqueues one payment and delivers it until it is finalized. After any error, call it again with the same UETR.
+// Pay submits one payment and delivers it until it is finalized. After any error, call it again with the same UETR.
 func (o *Outbox) Pay(ctx context.Context, payment Payment) (Result, error) {
 	batch := []Payment{payment}
-	if _, err := o.Enqueue(ctx, batch); err != nil {
+	if err := o.Submit(ctx, batch); err != nil {
 		return Result{}, err
 	}
 	results, err := o.Deliver(ctx, batch, StageFinalized, nil)
 	if err != nil {
+		o.syncQueue(ctx) // The payment stays queued, also after a power loss.
 		return Result{}, err
 	}
 	return results[0], nil

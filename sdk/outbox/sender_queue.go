@@ -72,7 +72,7 @@ type senderQueue struct {
 	// queryCount status queries were made since its last inclusion.
 	queryCount int
 
-	isScheduled, isBlocked, isGated, hasDeviceJob bool
+	isScheduled, isInFlight, isBlocked, isGated, hasDeviceJob bool
 	// What must precede its next submission: applying the head's blocks, reading the node's
 	// queue or the account's key, and finding out how many of many transfers the node has.
 	needsBranch, needsQueue, needsKey, needsProbe bool

@@ -23,9 +23,8 @@ type submitter struct {
 	earlyCancellations map[UETR]bool
 	queues             map[uint64]*senderQueue // By sender, for those with queued payments.
 	signers            map[uint64]*accountSigner
-	// scheduled queues may have transfers to submit, and take turns. blocked ones wait for the next head.
-	scheduled, blocked []*senderQueue
 
+	dispatch   dispatchState
 	gate       gateState
 	writer     writer
 	head       headState

@@ -15,13 +15,8 @@ import (
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
 
-const (
-	// batchInterval is the least time between two calls of Enqueue. Forty banks that each
-	// submitted as often as an outbox may would spend a small network's CPU on requests.
-	batchInterval = 50 * time.Millisecond
-	// maxEnqueueBatch keeps a backlog from holding up the outbox's loop.
-	maxEnqueueBatch = 16_384
-)
+// maxEnqueueBatch keeps a backlog from holding up the outbox's loop.
+const maxEnqueueBatch = 16_384
 
 type numberedRow struct {
 	traffic.Row
@@ -91,14 +86,12 @@ func (r *runState) openBank(member uint64, directory string) (b *bank, err error
 // enqueueRows is apart from the dispatcher, which must never block: the load is open-loop.
 func (b *bank) enqueueRows(ctx context.Context) {
 	for rows := range b.rows.takeBatches(ctx) {
-		nextAt := time.Now().Add(batchInterval)
 		for batch := range slices.Chunk(rows, maxEnqueueBatch) {
-			_, err := b.outbox.Enqueue(ctx, b.addEntries(batch))
+			err := b.outbox.Submit(ctx, b.addEntries(batch))
 			if err != nil && ctx.Err() == nil {
 				b.addProblem(fmt.Errorf("the outbox of member=%d refused rows from row=%d: %w", b.member, batch[0].number, err))
 			}
 		}
-		_ = sdk.Sleep(ctx, time.Until(nextAt)) // takeBatches tests ctx.
 	}
 }
 
