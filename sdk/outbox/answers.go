@@ -16,7 +16,7 @@ func (s *submitter) applySubmissionAnswers(items []batchItem, answers []sdk.Tran
 		switch {
 		case index < 0 || item.queue == refused: // A sender's later transfers only meet the gap that a refusal leaves.
 		case isAcknowledgement(answer, item.transfer):
-			if item.transfer.isAcknowledged {
+			if item.wasAcknowledged {
 				s.statistics.ResentCount++
 			}
 			acceptedCount++

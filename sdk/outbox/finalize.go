@@ -31,8 +31,9 @@ func (s *submitter) applyFinalizedView(view *blockView) error {
 		if s.queues[r.Sender] != nil {
 			s.session.idleSlotCount, hasResult = 0, true
 		}
-		if s.hasOtherWriter(view, offset) {
-			s.writer.members[s.getMember(r.Sender)].otherWriterSlot = view.id.Position.GetSlot()
+		if stamp, isOther := s.findOtherStamp(view, offset); isOther {
+			sharing := s.getSharing(s.getMember(r.Sender))
+			sharing.finalizedSlot, sharing.finalizedStamp = view.id.Position.GetSlot(), stamp
 		}
 		if !types.IsIgnored(r.Result) {
 			if err := errors.Join(s.compareClaim(&r, writer), s.checkOtherAccounts(&r, transfer.Writer != 0, writer)); err != nil {

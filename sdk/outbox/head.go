@@ -117,8 +117,8 @@ func (s *submitter) setBranch(branch []*blockView) {
 			continue
 		}
 		for sender, offsets := range view.offsetsBySender {
-			if s.hasOtherWriter(view, int(offsets[len(offsets)-1])) {
-				s.noteOtherWriter(s.getMember(sender))
+			if stamp, isOther := s.findOtherStamp(view, int(offsets[len(offsets)-1])); isOther {
+				s.noteOtherWriter(s.getMember(sender), stamp)
 			}
 			q := s.queues[sender]
 			hasInclusion = hasInclusion || q != nil

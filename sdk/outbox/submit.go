@@ -31,6 +31,8 @@ type batchItem struct {
 	uetr     UETR
 	signer   *accountSigner
 	isResent bool // It has been signed before.
+	// wasAcknowledged is as of the request: a segment can include the transfer before the answer is read.
+	wasAcknowledged bool
 }
 
 // batch is the work for one submission.
@@ -134,10 +136,7 @@ func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigne
 	}
 	q.needsProbe = false
 	count := min(len(q.pending)-start+len(q.waiting), s.session.batchLimit-len(b.items))
-	end := math.MaxInt
-	if s.isShared(s.getQueueMember(q)) {
-		end = len(q.pending) + maxSharedTurnTransfers
-	}
+	end := len(q.pending) + s.getTurnLength(q)
 	b.items, b.transfers = slices.Grow(b.items, count), slices.Grow(b.transfers, count)
 	for index := start; index < end && len(b.items) < s.session.batchLimit; index++ {
 		if index < len(q.pending) && !s.canSign(q.pending[index]) {
@@ -179,5 +178,5 @@ func (b *batch) addTransfer(q *senderQueue, index int, signer *accountSigner) {
 	if t.hasSignatureOf(signer) {
 		signed.Signature = t.deviceSignature.value
 	}
-	b.items, b.transfers = append(b.items, batchItem{q, t, t.entry.UETR, signer, t.isSigned}), append(b.transfers, signed)
+	b.items, b.transfers = append(b.items, batchItem{q, t, t.entry.UETR, signer, t.isSigned, t.isAcknowledged}), append(b.transfers, signed)
 }

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"math"
-	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -13,15 +12,6 @@ import (
 //  1. A payment leaves the queue with the record of any decision by its member, and gets a height only up to which every record is stored.
 //  2. The queue has one payment for each UETR, which keeps its account until it is decided.
 //  3. A senderQueue signs no transfer after one with its UETR, until that one is final and unchecked.
-const (
-	// Beside another writer, the member has at most maxSharedTransfers with a stamp and without a final result.
-	// With half of the ledger's window each, neither evicts an entry that the other has not read.
-	maxSharedTransfers = types.ReferenceWindow / 2
-	// sharingSlots is how long that lasts after the other writer's latest transfer was read.
-	sharingSlots = 4
-	// maxSharedTurnTransfers of one account are stamped at a time then, so that a large file leaves some to other accounts.
-	maxSharedTurnTransfers = 256
-)
 
 // writer is this process's identity in the ledger, and what it has read of each member.
 type writer struct {
@@ -40,11 +30,7 @@ type writerMember struct {
 	checkedHeight uint32
 	// hasHeight is false before the first read, and from a result unchecked to the end of that read.
 	hasHeight bool
-	// otherWriterSlot, unless 0, has a finalized transfer of another writer that the current read has found.
-	otherWriterSlot uint64
-	sharedUntil     time.Time
-	// remainingCount payments may get a stamp in the current round of submissions.
-	remainingCount int
+	sharing   windowSharing
 }
 
 func newWriter(isActive bool) writer {
@@ -82,44 +68,12 @@ func (s *submitter) assignStamp(q *senderQueue, e *entry) bool {
 		return true
 	}
 	member := &w.members[s.getQueueMember(q)]
-	if !member.hasHeight || member.remainingCount < e.countTransfers() {
+	if !member.hasHeight || !s.reserveStamps(&member.sharing, e.countTransfers(), member.checkedHeight) {
 		w.isAwaitingRead = true
 		return false
 	}
-	member.remainingCount -= e.countTransfers()
 	w.stamps.PutStamp(e.UETR, storage.Stamp{Writer: w.id, CheckedHeight: member.checkedHeight})
 	return true
-}
-
-func (s *submitter) isShared(member uint64) bool {
-	return s.writer.isActive && s.commandTime.Before(s.writer.members[member].sharedUntil)
-}
-
-// resetStampLimits precedes a round of submissions.
-func (s *submitter) resetStampLimits() {
-	isAnyShared := false
-	for member := range s.writer.members {
-		s.writer.members[member].remainingCount = math.MaxInt
-		if s.isShared(uint64(member)) {
-			s.writer.members[member].remainingCount, isAnyShared = maxSharedTransfers, true
-		}
-	}
-	if !isAnyShared {
-		return
-	}
-	for _, q := range s.queues {
-		s.writer.members[s.getQueueMember(q)].remainingCount -= q.stampedCount
-	}
-}
-
-func (s *submitter) noteOtherWriter(member uint64) {
-	s.writer.members[member].sharedUntil = s.commandTime.Add(sharingSlots * s.slotDuration)
-}
-
-// hasOtherWriter reports whether the transfer of view at offset competes with this process for its member's window.
-func (s *submitter) hasOtherWriter(view *blockView, offset int) bool {
-	transfer := &view.transfers[offset].Transfer
-	return view.id.Position.IsSegment() && transfer.Reference != [16]byte{} && transfer.Writer != s.writer.id
 }
 
 // handleUnchecked has e signed again, with the height of the current read. It keeps its order among the payments without a transfer.
@@ -143,10 +97,7 @@ func (s *submitter) advanceCheckedHeights(members []uint64, finalized types.Bloc
 			member.checkedHeight = max(member.checkedHeight, uint32(min(finalized.Height, math.MaxUint32-1)))
 			member.hasHeight = true
 		}
-		if member.otherWriterSlot != 0 && member.otherWriterSlot+sharingSlots > finalized.Position.GetSlot() { // Older ones are history.
-			s.noteOtherWriter(index)
-		}
-		member.otherWriterSlot = 0
+		s.noteFinalizedWriter(index, finalized.Position.GetSlot())
 	}
 	if w.isAwaitingRead {
 		w.isAwaitingRead = false
