@@ -19,6 +19,7 @@ import (
 // at intervals below the delay, so that one becomes ready while the signers' first block is in transit.
 func testFirstBlockInTransit(t *testing.T) {
 	const stakedCount, maxLagSlots = 3, 2
+	const observedDuration = 40 * time.Second // On such links a node need not become ready once the blocks have resumed.
 	const linkDelay, restartInterval, outageDuration = 1200 * time.Millisecond, 800 * time.Millisecond, 10 * time.Second
 	options := devnet.NewOptions()
 	options.AdvertisedHost = "127.0.0.2" // Where scenario.ServeRelay listens.
@@ -46,11 +47,12 @@ func testFirstBlockInTransit(t *testing.T) {
 	var lagSlots int64
 	// peerHeadSlots has, by node index, the staked nodes' highest head when that node was last seen syncing.
 	peerHeadSlots, hasBeenReady := map[int]uint64{}, map[int]bool{}
-	for startedCount, startTime := 0, time.Now(); len(hasBeenReady) < len(restarted) && lagSlots <= maxLagSlots; {
+	for startedCount, startTime := 0, time.Now(); time.Since(startTime) < observedDuration && lagSlots <= maxLagSlots; {
 		if startedCount < len(restarted) && time.Since(startTime) >= time.Duration(startedCount)*restartInterval {
 			d.Must(d.Network.Start(restarted[startedCount : startedCount+1]))
 			startedCount++
-			if startedCount == 1 { // No node can become ready before a signer backs its peers (SYNC-BACKING-1).
+			// No node becomes ready before a signer backs its peers (SYNC-BACKING-1), and the first has connected only by now.
+			if startedCount == len(restarted) {
 				d.Must(d.Network.Start(signers))
 			}
 		}
