@@ -14,7 +14,7 @@ import (
 
 // launchTwoGatewayBank gives gateway i node i of member 0.
 func launchTwoGatewayBank(t *testing.T) (*twoGatewayBank, *consortium.Consortium) {
-	c := consortium.Launch(t, consortium.Options{NodeCounts: []int{3, 1, 1, 1}})
+	c := consortium.Launch(t, consortium.Options{NodeCounts: []int{3, 1, 1, 1}, GenesisFlags: "--segment-interval 100ms"})
 	member := c.Members[0]
 	online, keysPath := member.GetOnlineFlags(), member.AccountKeysPath
 	publicKey := strings.TrimSpace(c.Run("keys generate " + keysPath + "/second.key"))
