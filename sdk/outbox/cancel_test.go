@@ -11,6 +11,7 @@ import (
 )
 
 func TestQueuedPaymentIsCancelledOnceAnotherAccountHasPaid(t *testing.T) {
+	t.Parallel()
 	batch := slices.Concat(repeatedPayments, unpaidPayments)
 	// Each case queues batch in an outbox that does not see the other account pay.
 	for name, prepare := range map[string]func(f *fixture, path string) *outbox.Outbox{
@@ -69,6 +70,7 @@ func TestQueuedPaymentIsCancelledOnceAnotherAccountHasPaid(t *testing.T) {
 
 // A transfer that a node holds cannot be withdrawn, and its true result must not become a conflict.
 func TestSecondPaymentOfAUETRIsReportedByBothOutboxes(t *testing.T) {
+	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		first, second := f.open(f.newPath(), 0), f.open(f.newPath(), 1)
 		f.acknowledge(first, outgoingPayments)

@@ -39,6 +39,7 @@ func (f *fixture) requireConflictResult(box *outbox.Outbox, batch []outbox.Payme
 }
 
 func TestNothingIsSentDuringACatchUp(t *testing.T) {
+	t.Parallel()
 	for name, isPaidDuringCatchUp := range map[string]bool{"paid_after_the_checkpoint": false, "paid_during_the_catch_up": true} {
 		t.Run(name, func(t *testing.T) {
 			runOnBothVersions(t, func(f *fixture) {
@@ -91,6 +92,7 @@ func TestNothingIsSentDuringACatchUp(t *testing.T) {
 
 // Format versions 1 and 2 stored another account's transfer without cancelling the queued payment.
 func TestStoredQueueIsComparedWithStoredRecords(t *testing.T) {
+	t.Parallel()
 	for name, sender := range map[string]uint64{"genesis_account": 0, "new_account": sdktest.AccountCount} {
 		t.Run(name, func(t *testing.T) {
 			runOnBothVersions(t, func(f *fixture) {
@@ -108,6 +110,7 @@ func TestStoredQueueIsComparedWithStoredRecords(t *testing.T) {
 }
 
 func TestOutboxWithAnAcceptedGapReadsOnlyNewBlocks(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		const retainedCount = 100
 		f.payAndAge()
@@ -132,6 +135,7 @@ func TestOutboxWithAnAcceptedGapReadsOnlyNewBlocks(t *testing.T) {
 }
 
 func TestFailedReadRenewsTheSendCheck(t *testing.T) {
+	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		f.sleepUntilSlot(1)
 		nodes, err := sdk.NewPoolFromClients([]*sdk.Client{f.Nodes[0].NewClient()}, sdk.Options{GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, f.Network).GetVerifier(), OwnNodeCount: 1})

@@ -15,6 +15,7 @@ func newExpiringBatch(digest byte) []outbox.Payment {
 }
 
 func TestConcurrentPaymentsWithOneTimeLimitAreCompared(t *testing.T) {
+	t.Parallel()
 	for paidDigest, expected := range []sdk.Status{outbox.StatusUnverified, sdk.StatusSettled, sdk.StatusRejected} {
 		runOnBothVersions(t, func(f *fixture) {
 			first, second, paid := f.open(f.newPath(), 0), f.open(f.newPath(), 0), newExpiringBatch(byte(paidDigest))
@@ -36,6 +37,7 @@ func TestConcurrentPaymentsWithOneTimeLimitAreCompared(t *testing.T) {
 }
 
 func TestFinalizedClaimReservesUnsentPayment(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.setEveryBehavior(sdktest.Behavior{PoolSize: 1})
 		firstPath := f.newPath()

@@ -12,6 +12,7 @@ import (
 
 // Release 0.3.0 wrote the file. Its snapshot has tags, claims, a cancelled payment, and the claim of a payment that is final.
 func TestFormat3OpensWholeAndPaysInVersion3(t *testing.T) {
+	t.Parallel()
 	runOnVersion(t, types.Version1, func(f *fixture) {
 		finalized, queued, cancelled := newPayments(0, 0, 6), newPayments(0, 100, 3), newPayments(4, 50, 1)
 		finalized[1].Digest[0], queued[1].Digest[0] = 1, 1

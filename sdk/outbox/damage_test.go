@@ -52,6 +52,7 @@ func (f *fixture) checkKnown(path string, paid []outbox.Payment) error {
 }
 
 func TestFlippedBitNeverMakesAPaymentNew(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 0, 12)
 		box := f.open(path, 0)
@@ -75,6 +76,7 @@ func TestFlippedBitNeverMakesAPaymentNew(t *testing.T) {
 
 // A backup agent reads the file from its start to its end, each piece at a later time.
 func TestCopyOfAFileInUseIsAnEarlierOutbox(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 0, 40)
 		box := f.open(path, 0)
@@ -102,6 +104,7 @@ func TestCopyOfAFileInUseIsAnEarlierOutbox(t *testing.T) {
 }
 
 func TestBackupKeepsTheQueueAndRefusesDamage(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 0, 6)
 		box := f.open(path, 0)
@@ -122,6 +125,7 @@ func TestBackupKeepsTheQueueAndRefusesDamage(t *testing.T) {
 }
 
 func TestReplacedFileStopsTheOutbox(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path := f.newPath()
 		box := f.open(path, 0)
@@ -155,6 +159,7 @@ func (f *fixture) setEveryBehavior(behavior sdktest.Behavior) {
 }
 
 func TestFormat1IsMigratedWhole(t *testing.T) {
+	t.Parallel()
 	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized, queued := f.restoreFormat1()
 		f.setEveryBehavior(sdktest.Behavior{IsDown: true}) // Everything must come from the file.
@@ -183,6 +188,7 @@ func (f *fixture) restoreFormat1WithoutRecord() (path string, finalized []outbox
 }
 
 func TestFormat1KeepsNonceThatPrunedNodesCannotRestore(t *testing.T) {
+	t.Parallel()
 	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, _ := f.restoreFormat1WithoutRecord()
 		f.advanceSlots(40)
@@ -197,6 +203,7 @@ func TestFormat1KeepsNonceThatPrunedNodesCannotRestore(t *testing.T) {
 }
 
 func TestFormat1WithoutARecordDoesNotPayItAgain(t *testing.T) {
+	t.Parallel()
 	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized := f.restoreFormat1WithoutRecord()
 		f.requireNoError(f.checkKnown(path, finalized))
@@ -205,6 +212,7 @@ func TestFormat1WithoutARecordDoesNotPayItAgain(t *testing.T) {
 }
 
 func TestDamagedFormat1IsRefusedAndKept(t *testing.T) {
+	t.Parallel()
 	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized, _ := f.restoreFormat1()
 		content, random := f.readFile(path), rand.New(rand.NewPCG(1, 0))
@@ -228,6 +236,7 @@ func TestDamagedFormat1IsRefusedAndKept(t *testing.T) {
 }
 
 func TestFormat1KeepsItsOwner(t *testing.T) {
+	t.Parallel()
 	if os.Geteuid() != 0 {
 		t.Skip("only root can give a file to another user")
 	}
@@ -244,6 +253,7 @@ func TestFormat1KeepsItsOwner(t *testing.T) {
 
 // Version 0.2.0 reset such a tip whatever the nodes kept.
 func TestNonceThatConversionResetIsRestoredWithAcceptedGap(t *testing.T) {
+	t.Parallel()
 	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized := f.restoreFormat1WithoutRecord()
 		f.requireNoError(f.open(path, 0).Close())
@@ -258,6 +268,7 @@ func TestNonceThatConversionResetIsRestoredWithAcceptedGap(t *testing.T) {
 }
 
 func TestDroppedPaymentsAreListedUntilTheyAreEnqueuedAgain(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 1, 3)
 		box := f.open(path, 0)

@@ -30,6 +30,7 @@ func (f *fixture) requireFinalStatus(box *outbox.Outbox, batch []outbox.Payment,
 }
 
 func TestDigestDistinguishesPaymentsWithOneUETR(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		firstPath, secondPath := f.newPath(), f.newPath()
 		requireConflict := func(path string) {
@@ -53,6 +54,7 @@ func TestDigestDistinguishesPaymentsWithOneUETR(t *testing.T) {
 
 // The expected value follows docs/bank/payment-files.md. Finalized transfers have such tags.
 func TestTagHasDocumentedValue(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		box, batch := f.open(f.newPath(), 0), newDigestBatch(1)
 		result := f.finalize(box, batch)[0]
@@ -72,6 +74,7 @@ func TestTagHasDocumentedValue(t *testing.T) {
 }
 
 func TestRotatedKeyLeavesDetailsUnverified(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		first := f.open(f.newPath(), 0)
 		f.finalize(first, newDigestBatch(1))
@@ -88,6 +91,7 @@ func TestRotatedKeyLeavesDetailsUnverified(t *testing.T) {
 }
 
 func TestQueuedPaymentIsComparedWithAnotherOutboxTransfer(t *testing.T) {
+	t.Parallel()
 	for paidDigest, expected := range []sdk.Status{outbox.StatusUnverified, sdk.StatusSettled, sdk.StatusRejected} {
 		runFixture(t, func(f *fixture) {
 			second := f.open(f.newPath(), 0)

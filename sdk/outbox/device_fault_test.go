@@ -52,6 +52,7 @@ func (d *slowDevice) Sign(random io.Reader, message []byte, options crypto.Signe
 }
 
 func TestPaymentIsCancelledWhileItsDeviceSigns(t *testing.T) {
+	t.Parallel()
 	runOnBothVersions(t, func(f *fixture) {
 		sender := repeatedPayments[0].Sender
 		f.installSlowDevice(&slowDevice{account: sender, latency: 100 * time.Millisecond})
@@ -66,6 +67,7 @@ func TestPaymentIsCancelledWhileItsDeviceSigns(t *testing.T) {
 }
 
 func TestSlowDeviceDoesNotDelayOtherAccounts(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.installSlowDevice(&slowDevice{latency: 100 * time.Millisecond})
 		box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true})
@@ -82,6 +84,7 @@ func TestSlowDeviceDoesNotDelayOtherAccounts(t *testing.T) {
 }
 
 func TestFailedSignatureKeepsTheOthers(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.installSlowDevice(&slowDevice{latency: 10 * time.Millisecond, failurePeriod: 50})
 		f.finalize(f.open(f.newPath(), 0), newPayments(0, 0, 300))
@@ -89,6 +92,7 @@ func TestFailedSignatureKeepsTheOthers(t *testing.T) {
 }
 
 func TestOneFailureInALongJobIsNoOutage(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.installSlowDevice(&slowDevice{latency: 100 * time.Millisecond, failurePeriod: 90})
 		box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true})
@@ -103,6 +107,7 @@ func TestOneFailureInALongJobIsNoOutage(t *testing.T) {
 }
 
 func TestOneFailureAfterASlowNodeIsNoOutage(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.installSlowDevice(&slowDevice{failurePeriod: 100, callCount: 99})
 		recoveryTime := time.Now().Add(6 * time.Second)
@@ -131,6 +136,7 @@ func (k hungKeySearch) GetKey(account uint64, publicKey types.EdKey) (crypto.Sig
 }
 
 func TestHungKeySearchDoesNotDelayOtherAccounts(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPaymentPerAccount(0)
 		stop := f.runHealthySlots()

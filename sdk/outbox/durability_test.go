@@ -25,6 +25,7 @@ func (f *fixture) requireStoredQueue(path string, expected []outbox.Payment) {
 }
 
 func TestCloseDuringFailedSnapshotKeepsTheQueue(t *testing.T) {
+	t.Parallel()
 	for _, freeBytes := range []int{10, 1000} { // The write fails in the snapshot's frame, or in its queue.
 		runFixture(t, func(f *fixture) {
 			var disk outbox.FaultyDisk
@@ -50,6 +51,7 @@ func TestCloseDuringFailedSnapshotKeepsTheQueue(t *testing.T) {
 }
 
 func TestPaymentsOfFailedFsyncAreWrittenAgain(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		var disk outbox.FaultyDisk
 		path, batch := f.newPath(), newPayments(0, 0, 10)
@@ -67,6 +69,7 @@ func TestPaymentsOfFailedFsyncAreWrittenAgain(t *testing.T) {
 }
 
 func TestFailedWriteQueuesNothing(t *testing.T) {
+	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		var disk outbox.FaultyDisk
 		path, batch := f.newPath(), newPayments(0, 0, 3700)
@@ -82,6 +85,7 @@ func TestFailedWriteQueuesNothing(t *testing.T) {
 }
 
 func TestTruncationAfterPowerLossIsDamage(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		var disk outbox.FaultyDisk
 		f.enqueuePayments(f.openWith(f.newPath(), disk.GetOptions()), newPayments(0, 0, 100))
@@ -95,6 +99,7 @@ func TestTruncationAfterPowerLossIsDamage(t *testing.T) {
 }
 
 func TestRepeatedBindDigestsWaitsForFsync(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		var disk outbox.FaultyDisk
 		box := f.openWith(f.newPath(), disk.GetOptions())
@@ -114,6 +119,7 @@ func TestRepeatedBindDigestsWaitsForFsync(t *testing.T) {
 }
 
 func TestOpenReportsNoEarlierResult(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, finalCount := f.newPath(), 0
 		for number := range 3 {

@@ -30,6 +30,7 @@ func replaceInResponses(pathPart, pattern, replacement string) sdktest.Behavior 
 
 // A bank repeats a rejected payment under a new UETR, so a false rejection pays twice.
 func TestFalseRejectionIsNotAResult(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.Nodes[0].SetBehavior(replaceInResponses("/members/", `"status":"settled"`, `"status":"rejected","reason":"insufficient_funds"`))
 		f.finalize(f.open(f.newPath(), 0), newPayments(0, 0, 3))
@@ -37,6 +38,7 @@ func TestFalseRejectionIsNotAResult(t *testing.T) {
 }
 
 func TestSettlementOfAWithheldTransferIsNotAResult(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.advanceSlots(3)
 		box, batch := f.open(f.newPath(), 0), newPayments(0, 1, 1)
@@ -55,6 +57,7 @@ func TestSettlementOfAWithheldTransferIsNotAResult(t *testing.T) {
 }
 
 func TestUnfinalizedAnswerIsNeverReportedAsAResult(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.Nodes[0].SetBehavior(replaceInResponses("/v1/transfers", `"status":"pending"`, `"status":"rejected"`))
 		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 1)
@@ -69,6 +72,7 @@ func TestUnfinalizedAnswerIsNeverReportedAsAResult(t *testing.T) {
 }
 
 func TestWrongMemberOfASenderIsCorrected(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.Nodes[0].SetBehavior(replaceInResponses("/accounts/", `"member":"0"`, `"member":"3"`))
 		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 2)
@@ -80,6 +84,7 @@ func TestWrongMemberOfASenderIsCorrected(t *testing.T) {
 
 // Only the history shows that another account of the member has paid the UETR.
 func TestHistoryThatANodeKeepsIsNotSkipped(t *testing.T) {
+	t.Parallel()
 	for name, behavior := range map[string]sdktest.Behavior{"down": {IsDown: true}, "pruned_less": {EarliestSlot: 3}} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(f *fixture) {
@@ -106,6 +111,7 @@ func TestHistoryThatANodeKeepsIsNotSkipped(t *testing.T) {
 }
 
 func TestNodeThatWithholdsProofsIsLeft(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.advanceSlots(3)
 		oldProof, _, err := f.Nodes[0].NewClient().GetBytes(f.t.Context(), "/puddlewick/v1/finality_proofs/latest")
@@ -121,6 +127,7 @@ func TestNodeThatWithholdsProofsIsLeft(t *testing.T) {
 }
 
 func TestAlteredBlockIsNotAResult(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.Nodes[0].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
 			if strings.Contains(path, "/blocks/") {
@@ -134,6 +141,7 @@ func TestAlteredBlockIsNotAResult(t *testing.T) {
 
 // A new outbox finds old blocks through the feed. The checkpoint's nonces show what that omits.
 func TestOmissionFromOldHistoryIsDetected(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newPayments(0, 0, 1)
 		f.finalize(f.open(f.newPath(), 0), batch)
@@ -148,6 +156,7 @@ func TestOmissionFromOldHistoryIsDetected(t *testing.T) {
 
 // A node that could choose the order of the queue could search the orders for a collision of previous_hash.
 func TestNodeCannotReorderTheQueue(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newPayments(0, 0, 3)
 		last := batch[2]
@@ -174,6 +183,7 @@ func (f *fixture) inventQueue(invented types.SignedTransfer) {
 
 // The node reports a rotation to a key of its own, and then a head block with a transfer under that key.
 func TestReportedKeyDoesNotAuthenticateTransfers(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		fork := sdktest.NewNetwork(1, 1)
 		fork.RotateAccountKey(0)

@@ -59,6 +59,7 @@ func (f *fixture) newPoolWithoutOwnNode() *sdk.Pool {
 }
 
 func TestBackfillingNodeIsAwaited(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot, IsBackfilling: true})
@@ -74,6 +75,7 @@ func TestBackfillingNodeIsAwaited(t *testing.T) {
 }
 
 func TestPrunedTransferBlocksNewPaymentsUntilItIsRead(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
 		current := f.open(f.newPath(), 0)
@@ -93,6 +95,7 @@ func TestPrunedTransferBlocksNewPaymentsUntilItIsRead(t *testing.T) {
 }
 
 func TestQueuedPaymentWaitsUntilAGapIsReadOrAccepted(t *testing.T) {
+	t.Parallel()
 	runOnBothVersions(t, func(f *fixture) {
 		path := f.newPath()
 		box := f.open(path, 0)
@@ -116,6 +119,7 @@ func TestQueuedPaymentWaitsUntilAGapIsReadOrAccepted(t *testing.T) {
 }
 
 func TestNodeAtTheGenesisDoesNotClearAGap(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
@@ -135,6 +139,7 @@ func TestNodeAtTheGenesisDoesNotClearAGap(t *testing.T) {
 }
 
 func TestFirstNodeIsNotOwnByDefault(t *testing.T) {
+	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		f.advanceSlots(3)
 		withholding := f.withholdLaterProofs()
@@ -168,6 +173,7 @@ func (f *fixture) withholdProofsAfter(source *sdktest.Node) sdktest.Behavior {
 
 // Version 1 has no trace of an account whose transfers it skipped.
 func TestFormat1WithSkippedHistoryIsRepaired(t *testing.T) {
+	t.Parallel()
 	runOnVersion(t, types.Version1, func(f *fixture) {
 		path, finalized, _ := f.restoreFormat1()
 		database, err := bbolt.Open(path, 0o600, nil)
@@ -188,6 +194,7 @@ func TestFormat1WithSkippedHistoryIsRepaired(t *testing.T) {
 // The program of format version 2 wrote the file for member 0, on nodes that had pruned the payments of
 // payAndAge, with unpaidPayments in its queue. A node at the genesis then made it lose its outgoing gap.
 func TestFormat2WithGapsIsRepaired(t *testing.T) {
+	t.Parallel()
 	runOnVersion(t, types.Version1, func(f *fixture) {
 		f.payAndAge()
 		path := f.copyFile("testdata/format-2-gaps.outbox", f.newPath())
@@ -205,6 +212,7 @@ func TestFormat2WithGapsIsRepaired(t *testing.T) {
 }
 
 func TestIncomingGapIsReadOnceANodeHasIt(t *testing.T) {
+	t.Parallel()
 	for expected, isBackfilling := range map[sdk.Code]bool{sdk.ErrInconclusive: true, sdk.ErrHistoryUnavailable: false} {
 		runFixture(t, func(f *fixture) {
 			f.finalize(f.open(f.newPath(), 0), incomingPayments)
@@ -230,6 +238,7 @@ func TestIncomingGapIsReadOnceANodeHasIt(t *testing.T) {
 }
 
 func TestFalseEarliestSlotSkipsNoIncomingPayment(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.advanceSlots(5)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{EarliestSlot: 1_000_000})
@@ -244,6 +253,7 @@ func TestFalseEarliestSlotSkipsNoIncomingPayment(t *testing.T) {
 }
 
 func TestTransferAfterAGapIsKnownAndEndsItsQueuedPayment(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
 		current, later := f.open(f.newPath(), 0), newPayments(0, 2, 2)
@@ -266,6 +276,7 @@ func TestTransferAfterAGapIsKnownAndEndsItsQueuedPayment(t *testing.T) {
 }
 
 func TestAcceptedGapSurvivesRestartWithUnreachableNode(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
@@ -290,6 +301,7 @@ func TestAcceptedGapSurvivesRestartWithUnreachableNode(t *testing.T) {
 }
 
 func TestQueuedPaymentOfAnAccountInTheGapIsNotPending(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
@@ -312,6 +324,7 @@ func TestQueuedPaymentOfAnAccountInTheGapIsNotPending(t *testing.T) {
 }
 
 func TestQueuedPaymentOfAnAccountOpenedAfterTheGapIsPending(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
 		f.ApplyOperation(0, types.OpenAccounts{PublicKeys: []types.EdKey{f.Genesis.Accounts[0].PublicKey}})

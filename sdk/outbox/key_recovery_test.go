@@ -26,6 +26,7 @@ func (k *removableKeys) GetKey(account uint64, publicKey types.EdKey) (crypto.Si
 }
 
 func TestKeyFailureEndsWhenANewPaymentFindsTheKey(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		keys, path, batch := &removableKeys{Keys: f.Network}, f.newPath(), newPayments(0, 1, 2)
 		f.keys = keys
@@ -45,6 +46,7 @@ func TestKeyFailureEndsWhenANewPaymentFindsTheKey(t *testing.T) {
 }
 
 func TestMissingKeyFailsCheckSigning(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		keys := &removableKeys{Keys: f.Network}
 		f.keys = keys
@@ -83,6 +85,7 @@ func (disabledKey) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
 }
 
 func TestRetiredKeyThatDoesNotSignIsReplaced(t *testing.T) {
+	t.Parallel()
 	for name, batch := range map[string][]outbox.Payment{"plain": newPayments(0, 1, 1), "details": newDigestBatch(1)} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(f *fixture) {
@@ -95,6 +98,7 @@ func TestRetiredKeyThatDoesNotSignIsReplaced(t *testing.T) {
 }
 
 func TestDisabledKeyFailsOnlyAComparisonThatNeedsIt(t *testing.T) {
+	t.Parallel()
 	for rotationCount, expected := range []error{errors.ErrUnsupported, nil} {
 		runFixture(t, func(f *fixture) {
 			keys := disabledKey{f.Network, f.GetAccountKey(0), f.Genesis.Accounts[0].PublicKey}

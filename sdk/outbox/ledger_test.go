@@ -88,6 +88,7 @@ func (f *fixture) requireReasons(sender uint64, expected ...string) {
 }
 
 func TestSimultaneousPaymentsFromTwoAccountsSettleOnce(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batches := [][]outbox.Payment{slices.Concat(outgoingPayments, newPayments(0, 8, 1)), slices.Concat(repeatedPayments, unpaidPayments)}
 		boxes := []*outbox.Outbox{f.open(f.newPath(), 0), f.open(f.newPath(), 0)}
@@ -106,6 +107,7 @@ func TestSimultaneousPaymentsFromTwoAccountsSettleOnce(t *testing.T) {
 }
 
 func TestHeldTransferIsIgnoredAfterTheWindowHasTurnedOver(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path := f.holdAtNode0(slices.Concat(repeatedPayments, unpaidPayments))
 		backupPath := f.copyFile(path, f.newPath())
@@ -124,6 +126,7 @@ func TestHeldTransferIsIgnoredAfterTheWindowHasTurnedOver(t *testing.T) {
 }
 
 func TestUncheckedPaymentsAreSignedAgainInOrder(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newPayments(0, 1, 3)
 		var statuses []sdk.Status
@@ -146,6 +149,7 @@ func TestUncheckedPaymentsAreSignedAgainInOrder(t *testing.T) {
 }
 
 func TestPaymentKeepsItsStampAndAProcessDrawsItsOwnWriter(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path := f.newPath()
 		first := f.open(path, 0)
@@ -165,6 +169,7 @@ func TestPaymentKeepsItsStampAndAProcessDrawsItsOwnWriter(t *testing.T) {
 }
 
 func TestOneWriterIsNotLimitedByTheWindowInAStall(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.SetStalled(true)
 		box, batch := f.openOnNode(f.newPath(), 0, outbox.Options{}), newSmallPayments(0, 0, 2*types.ReferenceWindow+10)
@@ -178,6 +183,7 @@ func TestOneWriterIsNotLimitedByTheWindowInAStall(t *testing.T) {
 }
 
 func TestFileBesideAnotherWriterIsLimitedAndNeverUnchecked(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		other, box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true}), f.openWith(f.newPath(), outbox.Options{Members: []uint64{0}})
 		stop := f.RunSlots(func(count int) {
@@ -208,6 +214,7 @@ func TestFileBesideAnotherWriterIsLimitedAndNeverUnchecked(t *testing.T) {
 
 // The node has room for one transfer, so the claim is final before its payment is included.
 func TestUncheckedClaimMovesWithItsPayment(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch, path := newExpiringBatch(1)[:1], f.newPath()
 		f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true, PoolSize: 1})
@@ -230,6 +237,7 @@ func TestUncheckedClaimMovesWithItsPayment(t *testing.T) {
 
 // The node has the claim of a process that has ended, and not its payment. That claim will be unchecked.
 func TestPaymentTakesTheStampOfAnotherWritersClaim(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newExpiringBatch(1)[:1]
 		f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true, PoolSize: 1})
@@ -249,6 +257,7 @@ func TestPaymentTakesTheStampOfAnotherWritersClaim(t *testing.T) {
 }
 
 func TestClaimLeavesTheQueueWithItsPayment(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newExpiringBatch(1)[:1]
 		box := f.open(f.newPath(), 0)
@@ -267,6 +276,7 @@ func TestClaimLeavesTheQueueWithItsPayment(t *testing.T) {
 
 // A transfer of 0 that expires ends a UETR for every account (PAY-END-1), also after it has left the window.
 func TestExpiredTransferOfNothingEndsAQueuedPayment(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		box := f.open(f.newPath(), 0)
 		f.enqueuePayments(box, repeatedPayments)
@@ -280,6 +290,7 @@ func TestExpiredTransferOfNothingEndsAQueuedPayment(t *testing.T) {
 }
 
 func TestDuplicateOfADecisionInAnAcceptedGapIsAConflict(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: 20})
@@ -294,6 +305,7 @@ func TestDuplicateOfADecisionInAnAcceptedGapIsAConflict(t *testing.T) {
 }
 
 func TestBlockedPaymentIsRejectedForGood(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.ApplyOperation(1, types.BlockAccounts{CreditBlocked: []uint64{1}})
 		box := f.open(f.newPath(), 0)
@@ -308,6 +320,7 @@ func TestBlockedPaymentIsRejectedForGood(t *testing.T) {
 }
 
 func TestPaymentsAreHeldAcrossTheUpgrade(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		afterUpgrade func(*fixture)
 		expected     []string
@@ -337,6 +350,7 @@ func TestPaymentsAreHeldAcrossTheUpgrade(t *testing.T) {
 
 // The window does not have the payments of version 2.
 func TestUETRThatSettledBeforeTheUpgradeIsNotSent(t *testing.T) {
+	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		path := f.holdAtNode0(repeatedPayments)
 		f.finalize(f.openOnNode(f.newPath(), 1, outbox.Options{}), outgoingPayments)
@@ -353,6 +367,7 @@ func TestUETRThatSettledBeforeTheUpgradeIsNotSent(t *testing.T) {
 
 // Each process reads one more segment of the slot.
 func TestReadMarksContinueInsideASlot(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		payer, path := f.open(f.newPath(), 0), f.newPath()
 		outgoing, incoming := newPayments(0, 1, 6), newPayments(1, 11, 6)
@@ -391,6 +406,7 @@ func TestReadMarksContinueInsideASlot(t *testing.T) {
 
 // A list of blocks has at most 256, and so ends inside a slot.
 func TestLongReadContinuesInsideASlot(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		const slotCount, segmentCount = 19, 15
 		payer, batch := f.open(f.newPath(), 0), newSmallPayments(0, 0, slotCount*segmentCount)
@@ -412,6 +428,7 @@ func TestLongReadContinuesInsideASlot(t *testing.T) {
 
 // The restarted process gets its key with a new payment, after it has seen the other outbox's transfer on the head.
 func TestRestartedOutboxContinuesASharedAccountInAStall(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.SetStalled(true)
 		path := f.newPath()
@@ -429,6 +446,7 @@ func TestRestartedOutboxContinuesASharedAccountInAStall(t *testing.T) {
 
 // The file has the payment queued without its time limit, as version 0.1.0 stored it.
 func TestPaidPaymentIsNotRefusedForItsQueuedEntry(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*outbox.Payment){
 		"time_limit": func(payment *outbox.Payment) { payment.ExpirySlot = 500 },
 		"amount":     func(payment *outbox.Payment) { payment.Amount++ },
@@ -450,6 +468,7 @@ func TestPaidPaymentIsNotRefusedForItsQueuedEntry(t *testing.T) {
 
 // An earlier release accepted such an expiry.
 func TestSettledPaymentWithAnExpiryInTheRangeOfTagsIsRepeatable(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		box, payment := f.open(f.newPath(), 0), outgoingPayments[0]
 		payment.ExpirySlot = 1 << 63

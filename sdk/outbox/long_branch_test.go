@@ -9,6 +9,7 @@ import (
 )
 
 func TestOverlongBranchIsDownloadedOnce(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.advanceSlots(3)
 		f.AddEmptyBlock()

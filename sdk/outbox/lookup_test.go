@@ -12,6 +12,7 @@ import (
 )
 
 func TestNodeThatIsBehindDoesNotShowThatAUETRIsUnknown(t *testing.T) {
+	t.Parallel()
 	for _, isSyncing := range []bool{true, false} {
 		runFixture(t, func(f *fixture) {
 			f.sleepUntilSlot(100)
@@ -31,6 +32,7 @@ func TestNodeThatIsBehindDoesNotShowThatAUETRIsUnknown(t *testing.T) {
 }
 
 func TestIncomingPaymentDoesNotHideAnOutgoingGap(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.payAndAge()
 		received := []outbox.Payment{{UETR: outgoingPayments[0].UETR, Sender: 2, Amount: 5}}
@@ -53,6 +55,7 @@ func (f *fixture) payFromNewAccount() (batch []outbox.Payment, lagging *sdktest.
 }
 
 func TestSyncingNodeDoesNotShowThatAnAccountIsUnknown(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch, lagging := f.payFromNewAccount()
 		path := f.newPath()
@@ -62,6 +65,7 @@ func TestSyncingNodeDoesNotShowThatAnAccountIsUnknown(t *testing.T) {
 }
 
 func TestOutageDoesNotShowThatAKeyIsMissing(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		keys := &keysWithout{Keys: f.Network}
 		keys.hidden.Store(f.Genesis.Accounts[0].PublicKey)
@@ -77,6 +81,7 @@ func TestOutageDoesNotShowThatAKeyIsMissing(t *testing.T) {
 }
 
 func TestPaymentOfAnUnknownSenderIsNotIncoming(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch, lagging := f.payFromNewAccount()
 		path := f.newPath()
@@ -86,6 +91,7 @@ func TestPaymentOfAnUnknownSenderIsNotIncoming(t *testing.T) {
 }
 
 func TestOtherMemberIsNeverAdopted(t *testing.T) {
+	t.Parallel()
 	foreign := newPayments(2, 6, 1) // Between two accounts of member 2.
 	for name, trigger := range map[string]func(*fixture, *outbox.Outbox){
 		"refused_request": func(f *fixture, box *outbox.Outbox) {
@@ -120,6 +126,7 @@ func TestOtherMemberIsNeverAdopted(t *testing.T) {
 
 // Other software may repeat a UETR after a rejection.
 func TestRejectedIncomingTransferDoesNotHideASettledOne(t *testing.T) {
+	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		transfer := types.Transfer{Sender: 1, Amount: 2 * sdktest.InitialBalance, ExpirySlot: 1000, Reference: outbox.UETR{1}}
 		submitTransfer := func() {

@@ -15,6 +15,7 @@ import (
 )
 
 func TestNodeThatReportsAFalseRotationIsLeft(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		keys, falseKey := &keysWithout{Keys: f.Network}, types.EdKey(f.GetAccountKey(1)[32:])
 		keys.hidden.Store(falseKey)
@@ -32,6 +33,7 @@ func TestNodeThatReportsAFalseRotationIsLeft(t *testing.T) {
 }
 
 func TestRetiredKeyAtAnotherNodeDoesNotHideAMissingKey(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		keys := &keysWithout{Keys: f.Network}
 		f.keys = keys
@@ -54,6 +56,7 @@ func TestRetiredKeyAtAnotherNodeDoesNotHideAMissingKey(t *testing.T) {
 
 // Node 0 keeps the transfers on a fork, and serves the correct finalized chain.
 func TestNodeWithAFalseHeadIsLeft(t *testing.T) {
+	t.Parallel()
 	for name, stage := range map[string]outbox.Stage{"no_head": outbox.StageAcknowledged, "forged_inclusion": outbox.StageIncluded} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(f *fixture) {

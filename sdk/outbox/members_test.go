@@ -10,6 +10,7 @@ import (
 )
 
 func TestMemberIsStoredOnlyAfterItsCheck(t *testing.T) {
+	t.Parallel()
 	for checkDuration, expected := range map[time.Duration]error{time.Hour: outbox.ErrUnknownUETR, 5 * time.Second: nil} {
 		runFixture(t, func(f *fixture) {
 			batch, path := newPayments(0, 1, 1), f.newPath()
@@ -47,6 +48,7 @@ func (f *fixture) isOutgoingInFile(path string, payment outbox.Payment) bool {
 }
 
 func TestCorrectedMemberHasNoOutgoingPayments(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		foreign, own, path := newPayments(0, 1, 1), newPayments(1, 2, 1), f.newPath()
 		f.finalize(f.open(f.newPath(), 0), append(foreign, own...))
@@ -67,6 +69,7 @@ func TestCorrectedMemberHasNoOutgoingPayments(t *testing.T) {
 
 // The incoming and the outgoing read race for each block, so the test has many payments.
 func TestIncomingReadLeavesQueuedPaymentToOutgoingRead(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		box := f.openWith(f.newPath(), outbox.Options{Members: []uint64{1}})
 		for _, payment := range newPayments(0, 1, 40) {

@@ -23,6 +23,7 @@ import (
 )
 
 func TestEachResultIsFinalAndRepeatable(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.advanceSlots(2)
 		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 4)
@@ -42,6 +43,7 @@ func TestEachResultIsFinalAndRepeatable(t *testing.T) {
 }
 
 func TestRefusedBatchStoresNothing(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		box, known := f.open(f.newPath(), 0), newPayments(0, 0, 2)
 		f.finalize(box, known[:1])
@@ -81,6 +83,7 @@ func TestRefusedBatchStoresNothing(t *testing.T) {
 }
 
 func TestEmptyOutboxLearnsConflictsFromTheChain(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		payment := outbox.Payment{UETR: outbox.UETR{1}, Sender: 0, Recipient: 1, Amount: 5}
 		f.finalize(f.open(f.newPath(), 0), []outbox.Payment{payment})
@@ -98,6 +101,7 @@ func TestEmptyOutboxLearnsConflictsFromTheChain(t *testing.T) {
 }
 
 func TestRestoreFromABackupAtEachStage(t *testing.T) {
+	t.Parallel()
 	for name, progress := range map[string]func(*fixture){
 		"pending":   func(*fixture) {},
 		"included":  func(f *fixture) { f.AddBlock() },
@@ -126,6 +130,7 @@ func TestRestoreFromABackupAtEachStage(t *testing.T) {
 }
 
 func TestTwoCopiesAndTwoUsersOfOneFile(t *testing.T) {
+	t.Parallel()
 	runOnBothVersions(t, func(f *fixture) {
 		stop := f.runHealthySlots()
 		paths := []string{f.newPath(), f.newPath()}
@@ -150,6 +155,7 @@ func TestTwoCopiesAndTwoUsersOfOneFile(t *testing.T) {
 }
 
 func TestCopyWithOtherTermsLoses(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		winner, loser, batch := f.open(f.newPath(), 0), f.open(f.newPath(), 1), newPayments(0, 0, 2)
 		altered := slices.Clone(batch)
@@ -181,6 +187,7 @@ func (k *keysWithout) GetKey(account uint64, publicKey types.EdKey) (crypto.Sign
 }
 
 func TestKeyRotation(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		keys := &keysWithout{Keys: f.Network}
 		f.keys = keys
@@ -209,6 +216,7 @@ func TestKeyRotation(t *testing.T) {
 }
 
 func TestNewSendersNeedNoQueries(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.RotateAccountKey(5)
 		f.advanceSlots(2)
@@ -230,6 +238,7 @@ func TestNewSendersNeedNoQueries(t *testing.T) {
 }
 
 func TestFailuresDuringDelivery(t *testing.T) {
+	t.Parallel()
 	setBehavior := func(behavior sdktest.Behavior) func(*fixture) {
 		return func(f *fixture) { f.Nodes[0].SetBehavior(behavior) }
 	}
@@ -270,6 +279,7 @@ func TestFailuresDuringDelivery(t *testing.T) {
 }
 
 func TestIncludedResultsFollowAReorg(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		defer f.RunSlots(func(count int) {
 			if count == 2 {
@@ -292,6 +302,7 @@ func TestIncludedResultsFollowAReorg(t *testing.T) {
 }
 
 func TestPrunedHistoryNeverPermitsPayingAgain(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 0, 3)
 		f.finalize(f.open(f.newPath(), 0), batch)
@@ -315,6 +326,7 @@ func TestPrunedHistoryNeverPermitsPayingAgain(t *testing.T) {
 }
 
 func TestNodeThatHidesAPaymentCannotMakeItRepeat(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newPayments(0, 0, 3)
 		f.finalize(f.open(f.newPath(), 0), batch)
@@ -329,6 +341,7 @@ func TestNodeThatHidesAPaymentCannotMakeItRepeat(t *testing.T) {
 }
 
 func TestOpenRefusesAnotherChainAndDamage(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, other, payment := f.newPath(), sdktest.NewNetwork(2, 1), outbox.Payment{UETR: outbox.UETR{1}, Amount: 0x1122334455}
 		_, err := f.open(path, 0).Enqueue(f.t.Context(), []outbox.Payment{payment})

@@ -14,6 +14,7 @@ import (
 
 // In an overloaded network no node gets transfers into blocks, and every failover only adds work.
 func TestBacklogIsNotSpreadOverTheNodes(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		var batch []outbox.Payment
 		for sender := range 16 {
@@ -37,6 +38,7 @@ func TestBacklogIsNotSpreadOverTheNodes(t *testing.T) {
 }
 
 func TestRoundTripDoesNotLimitABacklogToOneBatch(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		const roundTrip, senderPaymentCount = time.Second, 4096
 		slow := sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
@@ -57,6 +59,7 @@ func TestRoundTripDoesNotLimitABacklogToOneBatch(t *testing.T) {
 
 // A bank that is behind reads each block as finalized before it reads it as the head.
 func TestFinalizedBlocksOpenTheResendWindow(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		delayed := sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
 			if strings.Contains(request.URL.Path, "/blocks/") {
@@ -80,6 +83,7 @@ func TestFinalizedBlocksOpenTheResendWindow(t *testing.T) {
 }
 
 func TestReturnToThePreferredNodeWaitsForTheBacklog(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
 		nodes, batch := f.NewPool(0, f.Network), newPayments(0, 0, 3)
@@ -96,6 +100,7 @@ func TestReturnToThePreferredNodeWaitsForTheBacklog(t *testing.T) {
 }
 
 func TestFailoverResendsAPaymentThatAnotherOutboxHadSigned(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		failed, batch := f.open(f.newPath(), 0), newPayments(0, 0, 300)
 		f.acknowledge(failed, batch)

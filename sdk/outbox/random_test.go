@@ -25,6 +25,7 @@ var seedCount = flag.Uint64("seeds", 24, "number of random schedules")
 // request, restores of any backup, lost disks, reorgs and key rotations. Every final result
 // that any copy reported must be the chain's, and at the end every payment must be made.
 func TestRandomSchedulesNeverPayTwice(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -40,6 +41,7 @@ func TestRandomSchedulesNeverPayTwice(t *testing.T) {
 // TestRandomSchedulesSettleOneDigest gives each UETR to several payments that differ only in their business
 // details. Half have a time limit. Only one may be reported as settled, and that one never as a conflict.
 func TestRandomSchedulesSettleOneDigest(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -76,6 +78,7 @@ func TestRandomSchedulesSettleOneDigest(t *testing.T) {
 // TestRandomSchedulesDecideAUETROnce also gives each UETR to three accounts of a member, half of them with a claim,
 // and lets another writer turn over the ledger's window. Every second schedule starts with transfers that version 2 has left pending.
 func TestRandomSchedulesDecideAUETROnce(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedCount / 3 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -36,6 +36,7 @@ func (f *fixture) requireConflict(box *outbox.Outbox, batch []outbox.Payment) {
 }
 
 func TestRestoredFileDetectsOmittedFeedItem(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		idleSlotCount int
 		isPruned      bool
@@ -60,6 +61,7 @@ func TestRestoredFileDetectsOmittedFeedItem(t *testing.T) {
 
 // An old proof is valid, and omits every later block.
 func TestRestoredFileDetectsStaleFinalityProof(t *testing.T) {
+	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		f.advanceSlots(3)
 		withholding := f.withholdLaterProofs()
@@ -94,6 +96,7 @@ func (f *fixture) requireEnqueueTimeout(box *outbox.Outbox, batch []outbox.Payme
 }
 
 func TestOtherMembersCannotSimulateAStall(t *testing.T) {
+	t.Parallel()
 	for name, ownBehavior := range map[string]sdktest.Behavior{"own_node_down": {IsDown: true}, "own_node_syncing": {IsSyncing: true}} {
 		t.Run(name, func(t *testing.T) {
 			runOnVersion2(t, func(f *fixture) {
@@ -123,6 +126,7 @@ func TestOtherMembersCannotSimulateAStall(t *testing.T) {
 }
 
 func TestCurrentProofNeedsNoOwnNode(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.advanceSlots(5)
 		f.sleepUntilSlot(5)
@@ -132,6 +136,7 @@ func TestCurrentProofNeedsNoOwnNode(t *testing.T) {
 }
 
 func TestOtherMembersCannotWidenAGapInTheHistory(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		const stoppedSender = 2 * sdktest.MemberCount
 		f.finalize(f.open(f.newPath(), 0), newPayments(stoppedSender, 20, 1))

@@ -18,6 +18,7 @@ type listedKeys struct {
 func (k listedKeys) ListKeys() []crypto.Signer { return k.signers }
 
 func TestDetailsAreComparedUnderRotatedKeys(t *testing.T) {
+	t.Parallel()
 	for _, newBatch := range []func(byte) []outbox.Payment{newDigestBatch, newExpiringBatch} {
 		runFixture(t, func(f *fixture) {
 			first := f.open(f.newPath(), 0)
@@ -43,6 +44,7 @@ func TestDetailsAreComparedUnderRotatedKeys(t *testing.T) {
 }
 
 func TestTransferWithDeletedTagKeyMatchesOnce(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.finalize(f.open(f.newPath(), 0), newDigestBatch(1))
 		f.RotateAccountKey(0)
@@ -62,6 +64,7 @@ func TestTransferWithDeletedTagKeyMatchesOnce(t *testing.T) {
 }
 
 func TestConflictOfDetailsConcernsOnlyCallersWithDetails(t *testing.T) {
+	t.Parallel()
 	for _, losing := range [][]outbox.Payment{newDigestBatch(2), newExpiringBatch(2)} {
 		for paidDigest, expected := range []sdk.Status{outbox.StatusUnverified, sdk.StatusRejected} {
 			runFixture(t, func(f *fixture) {

@@ -46,6 +46,7 @@ func (f *fixture) payFromOtherAccount() {
 }
 
 func TestSendCheckExpiresInAnOutage(t *testing.T) {
+	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		box := f.openCurrentOutbox(f.Network)
 		f.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
@@ -67,6 +68,7 @@ func TestSendCheckExpiresInAnOutage(t *testing.T) {
 }
 
 func TestSendCheckExpiresBetweenSigningAndSubmission(t *testing.T) {
+	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		var isPaused atomic.Bool
 		box := f.openCurrentOutboxWith(f.Network, outbox.Testing{OnSigned: func(types.SignedTransfer, types.TransferID) {
@@ -85,6 +87,7 @@ func TestSendCheckExpiresBetweenSigningAndSubmission(t *testing.T) {
 }
 
 func TestInterruptedReadIsNotRecent(t *testing.T) {
+	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		var isPaused atomic.Bool
 		resumed := make(chan struct{})
@@ -111,6 +114,7 @@ func TestInterruptedReadIsNotRecent(t *testing.T) {
 }
 
 func TestOldSendCheckIsRenewedAfterAPartition(t *testing.T) {
+	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		box := f.openCurrentOutbox(f.Network)
 		partitioned := f.withholdProofsAfter(f.Nodes[1])
@@ -134,6 +138,7 @@ func TestOldSendCheckIsRenewedAfterAPartition(t *testing.T) {
 }
 
 func TestSendCheckPassesOnASlowLink(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{400 * time.Millisecond, 1500 * time.Millisecond, 2500 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
 			runOnBothVersions(t, func(f *fixture) {
@@ -155,6 +160,7 @@ func TestSendCheckPassesOnASlowLink(t *testing.T) {
 
 // No send check of version 2 covers the time between the start of a submission and its arrival.
 func TestDelayedSubmissionSettlesOnce(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		var isPaused atomic.Bool
 		resumed := make(chan struct{})
@@ -180,6 +186,7 @@ func TestDelayedSubmissionSettlesOnce(t *testing.T) {
 
 // Version 2 repeats an old send check only once.
 func TestPaymentQueuedAcrossTwoPartitionsSettlesOnce(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		box := f.openCurrentOutbox(f.Network)
 		captureProof := func() sdktest.Behavior {

@@ -75,6 +75,7 @@ func (f *fixture) payStream(box *outbox.Outbox, batch []outbox.Payment, interval
 }
 
 func TestConcurrentCallsShareRequestsAndLearnResultsAtOnce(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		log, stop := &requestLog{next: f.Network}, f.runFastSlots()
 		batch := slices.Concat(newPayments(0, 0, 100), newPayments(4, 100, 100))
@@ -89,6 +90,7 @@ func TestConcurrentCallsShareRequestsAndLearnResultsAtOnce(t *testing.T) {
 }
 
 func TestSecondOutboxProgressesBesideABusyOne(t *testing.T) {
+	t.Parallel()
 	for node, limit := range []time.Duration{1300 * time.Millisecond, 3300 * time.Millisecond} {
 		t.Run(fmt.Sprint("node=", node), func(t *testing.T) {
 			runFixture(t, func(f *fixture) {
@@ -113,6 +115,7 @@ func TestSecondOutboxProgressesBesideABusyOne(t *testing.T) {
 }
 
 func TestTakeoverLosesAtMostOneSlot(t *testing.T) {
+	t.Parallel()
 	for node := range 2 {
 		runFixture(t, func(f *fixture) {
 			f.Nodes[1].SetBehavior(sdktest.Behavior{LosesRaces: true})
@@ -133,6 +136,7 @@ func TestTakeoverLosesAtMostOneSlot(t *testing.T) {
 
 // The node reports a conflict, and a queue with a transfer that the account never signed.
 func TestInventedQueueIsNeverSignedOrContinued(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		invented := types.SignedTransfer{Transfer: types.Transfer{Recipient: 3, Amount: 777, ExpirySlot: 1000, Reference: [16]byte{9}}}
 		f.inventQueue(invented)
@@ -145,6 +149,7 @@ func TestInventedQueueIsNeverSignedOrContinued(t *testing.T) {
 }
 
 func TestUselessNodeIsLeftWithinTwoSeconds(t *testing.T) {
+	t.Parallel()
 	for name, behavior := range map[string]sdktest.Behavior{
 		"paused": {IsPaused: true}, "down": {IsDown: true}, "syncing": {IsSyncing: true}, "rate limited": {IsRateLimited: true},
 		"refusing": replaceInResponses("/v1/transfers", `"status":"pending"`, `"error":"unknown_sender"`),
@@ -171,6 +176,7 @@ func TestUselessNodeIsLeftWithinTwoSeconds(t *testing.T) {
 }
 
 func TestIdleOutboxNeedsNoHistory(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path := f.newPath()
 		first := f.open(path, 0)
@@ -192,6 +198,7 @@ func TestIdleOutboxNeedsNoHistory(t *testing.T) {
 }
 
 func TestDeliveryOutlastsAnOutageAndABackfill(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newPayments(0, 0, 3)
 		f.finalize(f.open(f.newPath(), 0), batch[:2])
@@ -209,6 +216,7 @@ func TestDeliveryOutlastsAnOutageAndABackfill(t *testing.T) {
 }
 
 func TestLongQueueIsNotSubmittedAgain(t *testing.T) {
+	t.Parallel()
 	runOnBothVersions(t, func(f *fixture) {
 		path, log := f.newPath(), &requestLog{next: f.Network}
 		f.acknowledge(f.open(path, 0), newPayments(0, 0, 300))
@@ -222,6 +230,7 @@ func TestLongQueueIsNotSubmittedAgain(t *testing.T) {
 }
 
 func TestLookupFindsBothDirectionsAndNeverPays(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		batch := newPayments(0, 1, 2) // To the accounts of members 1 and 2.
 		sender := f.open(f.newPath(), 0)
@@ -254,6 +263,7 @@ func TestLookupFindsBothDirectionsAndNeverPays(t *testing.T) {
 }
 
 func TestDeliverAllResumesTheQueue(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 0, 3)
 		_, err := f.open(path, 0).Enqueue(f.t.Context(), batch)
@@ -267,6 +277,7 @@ func TestDeliverAllResumesTheQueue(t *testing.T) {
 }
 
 func TestNewAccountIsUsableOnceItsOpeningIsFinalized(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		path := f.newPath()
 		f.ApplyOperation(2, types.OpenAccounts{PublicKeys: []types.EdKey{f.Genesis.Accounts[2].PublicKey}})
@@ -283,6 +294,7 @@ func TestNewAccountIsUsableOnceItsOpeningIsFinalized(t *testing.T) {
 }
 
 func TestCloseFailsWaitingCalls(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 3)
 		f.acknowledge(box, batch)

@@ -16,6 +16,7 @@ import (
 )
 
 func TestHungFsyncBlocksNeitherCallersNorClose(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		var disk outbox.FaultyDisk
 		options := disk.GetOptions()
@@ -42,6 +43,7 @@ func TestHungFsyncBlocksNeitherCallersNorClose(t *testing.T) {
 }
 
 func TestHungWriteDoesNotBlockEnqueue(t *testing.T) {
+	t.Parallel()
 	var duration time.Duration
 	runFixture(t, func(f *fixture) {
 		var disk outbox.FaultyDisk
@@ -71,6 +73,7 @@ func TestHungWriteDoesNotBlockEnqueue(t *testing.T) {
 
 // The transaction that finishes the delivery is the one whose write hangs. With a claim, it also reads a frame that it has appended.
 func TestHungWriteOfResultDoesNotBlockDeliver(t *testing.T) {
+	t.Parallel()
 	for _, digest := range []outbox.Digest{{}, {1}} {
 		runFixture(t, func(f *fixture) {
 			var disk outbox.FaultyDisk
@@ -127,6 +130,7 @@ func newPaymentPerAccount(firstAccount int) (batch []outbox.Payment) {
 }
 
 func TestHungDeviceDoesNotDelayOtherAccounts(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(f *fixture) {
 		f.keys = hungDevice{keys: f.keys, recoveryTime: time.Now().Add(time.Minute)}
 		box, hung, working := f.openWith(f.newPath(), outbox.Options{DeliverAll: true}), newPaymentPerAccount(2), newPaymentPerAccount(0)[:2]
@@ -148,6 +152,7 @@ func TestHungDeviceDoesNotDelayOtherAccounts(t *testing.T) {
 }
 
 func TestHungReadDoesNotBlockItsCaller(t *testing.T) {
+	t.Parallel()
 	for _, method := range []string{"Enqueue", "Deliver", "Lookup", "ListDropped"} {
 		t.Run(method, func(t *testing.T) {
 			runFixture(t, func(f *fixture) {
