@@ -64,7 +64,8 @@ func (c *call) checkCursor(start cursor, view *chain.View) error {
 		})
 	}
 	if err == nil && start.index > transferCount {
-		return newMalformedError("the cursor has index=%d, but this chain has %d transfers at position=%d, so it is of another chain", start.index, transferCount, start.position)
+		return newMalformedError("the cursor has index=%d, but this chain has %d transfers at position=%d, so it is of another chain",
+			start.index, transferCount, start.position)
 	}
 	return err
 }

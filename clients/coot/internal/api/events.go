@@ -116,7 +116,8 @@ func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isR
 		e.endHeadStreams()
 	} else if mayBeReorg {
 		e.publish("chain_reorg", object{
-			"slot": formatNumber(head.Header.GetSlot()), "position": head.Header.Position, "depth": formatNumber(old.Header.GetSlot() - fork.GetSlot()), "epoch": formatNumber(epoch),
+			"slot": formatNumber(head.Header.GetSlot()), "position": head.Header.Position, "depth": formatNumber(old.Header.GetSlot() - fork.GetSlot()),
+			"epoch":          formatNumber(epoch),
 			"old_head_block": old.Root, "new_head_block": head.Root, "old_head_state": old.Header.StateRoot, "new_head_state": head.Header.StateRoot,
 		})
 	}
@@ -128,12 +129,14 @@ func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isR
 			"previous_duty_dependent_root": blockChain.Network.GenesisRoot, "current_duty_dependent_root": blockChain.Network.GenesisRoot,
 		})
 	}
-	if finalizedEpoch, checkpoint := blockChain.Network.GetEpoch(update.New.Source.GetSlot()), update.New.Checkpoint; finalizedEpoch > blockChain.Network.GetEpoch(update.Old.Source.GetSlot()) {
+	finalizedEpoch, checkpoint := blockChain.Network.GetEpoch(update.New.Source.GetSlot()), update.New.Checkpoint
+	if finalizedEpoch > blockChain.Network.GetEpoch(update.Old.Source.GetSlot()) {
 		e.publish("finalized_checkpoint", object{"block": checkpoint.Root, "state": checkpoint.Header.StateRoot, "epoch": formatNumber(finalizedEpoch)})
 	}
 	if finalized := update.New.Finalized; finalized.Root != update.Old.Finalized.Root {
 		e.publish("finalized_block", object{
-			"slot": formatNumber(finalized.Header.GetSlot()), "position": finalized.Header.Position, "block": finalized.Root, "state": finalized.Header.StateRoot, "height": formatNumber(finalized.Header.Height),
+			"slot": formatNumber(finalized.Header.GetSlot()), "position": finalized.Header.Position, "block": finalized.Root, "state": finalized.Header.StateRoot,
+			"height": formatNumber(finalized.Header.Height),
 		})
 	}
 }

@@ -15,7 +15,8 @@ func (c *call) getHealth() error {
 	if err != nil {
 		return err
 	}
-	status := [...]int{syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable, syncer.UpgradeRequired: http.StatusServiceUnavailable}[c.Syncer.RefreshState()]
+	status := [...]int{syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable,
+		syncer.UpgradeRequired: http.StatusServiceUnavailable}[c.Syncer.RefreshState()]
 	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		c.writer.Header().Set("Retry-After", "1")
 	}
@@ -38,8 +39,9 @@ func (c *call) getSyncStatus() error {
 	}
 	finalized, source := c.Chain.GetReportedFinality(view)
 	return c.writeData(object{
-		"head_slot": formatNumber(view.Head.Header.GetSlot()), "sync_distance": formatNumber(uint64(max(0, c.Chain.Network.GetSlotAt(now)-int64(view.Head.Header.GetSlot())))),
-		"is_syncing": syncState != syncer.Ready, "is_optimistic": false, "el_offline": false, "state": syncState.String(),
+		"head_slot":     formatNumber(view.Head.Header.GetSlot()),
+		"sync_distance": formatNumber(uint64(max(0, c.Chain.Network.GetSlotAt(now)-int64(view.Head.Header.GetSlot())))),
+		"is_syncing":    syncState != syncer.Ready, "is_optimistic": false, "el_offline": false, "state": syncState.String(),
 		"phase": progress.Phase, "progress_percent": formatNumber(progress.Percent), "seconds_left": formatNumber(progress.SecondsLeft),
 		"clock_ms": formatNumber(uint64(now.UnixMilli())), "peer_clock_ms": formatNumber(c.GetPeerClockMs()),
 		"finalized_slot": formatNumber(finalized.GetSlot()), "finalized_epoch": formatNumber(c.Chain.Network.GetEpoch(source.GetSlot())),

@@ -42,7 +42,8 @@ func (f *segmentFixture) finalize(block *testchain.Tip) {
 func (f *segmentFixture) get(path string, expectedStatus int) *httptest.ResponseRecorder {
 	f.t.Helper()
 	recorder := httptest.NewRecorder()
-	f.server.NewHTTPServer().Handler.ServeHTTP(recorder, httptest.NewRequestWithContext(f.t.Context(), http.MethodGet, "http://localhost/puddlewick/v1/"+path, nil))
+	f.server.NewHTTPServer().Handler.ServeHTTP(recorder,
+		httptest.NewRequestWithContext(f.t.Context(), http.MethodGet, "http://localhost/puddlewick/v1/"+path, nil))
 	if recorder.Code != expectedStatus {
 		f.t.Fatalf("path=%s status=%d body=%.200s, expected %d", path, recorder.Code, recorder.Body, expectedStatus)
 	}

@@ -23,7 +23,8 @@ func hashToCurve(message []byte, tag string) *Message {
 	return hashed
 }
 
-// mapToIsogenousCurve is the simplified SWU map of RFC 9380, section 6.6.2. Its square root takes two powers in Fp, where the library's takes a long one in Fp2.
+// mapToIsogenousCurve is the simplified SWU map of RFC 9380, section 6.6.2. Its square root takes two powers in Fp,
+// where the library's takes a long one in Fp2.
 func mapToIsogenousCurve(u *curve.E2) (point curve.G2Affine) {
 	a, b := isogeny.G2SSWUIsogenyCurveCoefficients()
 	var ratio, denominator, one, ySquared curve.E2

@@ -112,7 +112,8 @@ func extractProof(certificate *types.Certificate, committee *state.Committee) *t
 // HandleCertificate takes a verified certificate or block proof that came outside a block (GRID-CERT-1). It does not wait for an import.
 func (c *Chain) HandleCertificate(certificate *types.Certificate, committee *state.Committee) {
 	data, view := &certificate.Data, c.GetView()
-	if point := view.getKnownPoint(); types.SelectLater(data.GetPosition(), data.Source.Position).IsAfter(point.Position) && point.IsRetired(committee.SetNumber, committee.Root) {
+	if point := view.getKnownPoint(); types.SelectLater(data.GetPosition(), data.Source.Position).IsAfter(point.Position) &&
+		point.IsRetired(committee.SetNumber, committee.Root) {
 		return
 	}
 	record := extractProof(certificate, committee)

@@ -57,7 +57,8 @@ func (c *Chain) applyEdit(apply func(*edit)) {
 
 // commit makes the index and the finality of view durable, and then publishes both. The caller holds writeMutex.
 func (c *Chain) commit(view *View) {
-	c.index.Put(finalityKey, types.Encode(&finalityMark{view.Finalized.Root, view.Earliest.Root, view.Source, makeOptional(view.Record), makeOptional(view.Waiting)}))
+	c.index.Put(finalityKey, types.Encode(&finalityMark{view.Finalized.Root, view.Earliest.Root, view.Source, makeOptional(view.Record),
+		makeOptional(view.Waiting)}))
 	c.Tree.preserveRows(c.index.rows)
 	c.index.commit()
 	c.uncommittedCount = 0

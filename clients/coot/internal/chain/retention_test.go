@@ -44,7 +44,8 @@ func TestClockCorrectionDoesNotShortenRetention(t *testing.T) {
 			for _, step := range []struct{ lastSlot, expectedSlot uint64 }{{112, 0}, {120, 40}, {128, 40}, {136, 96}} {
 				tip = importBlocksUpTo(network, opened, tip, step.lastSlot, true)
 				if view := opened.GetView(); opened.GetRetentionLimit(view) != step.expectedSlot || view.GetEarliestSlot() > step.expectedSlot {
-					t.Fatalf("NODE-STORE-5: limit=%d earliest_slot=%d at slot=%d, expected %d", opened.GetRetentionLimit(view), view.GetEarliestSlot(), step.lastSlot, step.expectedSlot)
+					t.Fatalf("NODE-STORE-5: limit=%d earliest_slot=%d at slot=%d, expected %d",
+						opened.GetRetentionLimit(view), view.GetEarliestSlot(), step.lastSlot, step.expectedSlot)
 				}
 			}
 			if earliestSlot := opened.GetView().GetEarliestSlot(); earliestSlot != 44 {

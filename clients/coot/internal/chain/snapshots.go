@@ -27,7 +27,8 @@ const (
 func (e *edit) findStalledCheckpoint() *Entry {
 	c := e.chain
 	start := c.Network.GetEpochStart(e.Head.Header.Position)
-	if c.Network.GetEpoch(start.GetSlot()) < c.Network.GetEpoch(e.Source.GetSlot())+2 || c.Network.IsOlderThan(start.GetSlot(), servedCheckpointCount*int64(c.Network.SlotsPerEpoch), c.clock.Now()) {
+	if c.Network.GetEpoch(start.GetSlot()) < c.Network.GetEpoch(e.Source.GetSlot())+2 ||
+		c.Network.IsOlderThan(start.GetSlot(), servedCheckpointCount*int64(c.Network.SlotsPerEpoch), c.clock.Now()) {
 		return nil
 	}
 	if checkpoint := c.index.findAtOrBefore(start); checkpoint.Header.Position.IsAfter(e.Finalized.Header.Position) {
@@ -50,7 +51,8 @@ func (e *edit) maintainSnapshots() {
 	isKept := map[SnapshotID]bool{}
 	for _, checkpoint := range c.index.findServedCheckpoints(e.View) {
 		isKept[checkpoint.getSnapshotID()] = true
-		if _, isStored := snapshots[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 && !checkpoint.Header.Position.IsBefore(old.Finalized.Header.Position) {
+		if _, isStored := snapshots[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 &&
+			!checkpoint.Header.Position.IsBefore(old.Finalized.Header.Position) {
 			if post := e.getState(checkpoint); post != nil {
 				save(checkpoint, post)
 			}

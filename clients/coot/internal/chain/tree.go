@@ -280,7 +280,8 @@ func (t *Tree) GetVoteData(root types.Root) *types.VoteData {
 		if entry.Header.Position.IsAfter(boundary) {
 			entry = t.index.findAtOrBefore(boundary)
 		}
-		return &types.VoteData{Round: header.Position.Encoded, BlockRoot: root, Source: types.Justified{Position: header.JustifiedPosition, Root: entry.Root}, SetsRoot: header.SetsRoot}
+		return &types.VoteData{Round: header.Position.Encoded, BlockRoot: root, Source: types.Justified{Position: header.JustifiedPosition, Root: entry.Root},
+			SetsRoot: header.SetsRoot}
 	})
 }
 

@@ -54,7 +54,8 @@ type Server struct {
 func NewServer(endpoint *Endpoint, book *addressbook.Book, handler Handler) *Server {
 	return &Server{
 		endpoint: endpoint, identity: endpoint.identity, book: book, handler: handler, byMember: map[uint64][]*Conn{},
-		gate: newBatchGate(endpoint.identity.Chain.Network.GetDuration(timing.BatchRead)), unauthenticated: limits.NewIdleSet[net.Conn](limits.FitToDescriptors(maxUnauthenticated)),
+		gate:            newBatchGate(endpoint.identity.Chain.Network.GetDuration(timing.BatchRead)),
+		unauthenticated: limits.NewIdleSet[net.Conn](limits.FitToDescriptors(maxUnauthenticated)),
 	}
 }
 

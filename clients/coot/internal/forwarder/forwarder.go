@@ -93,7 +93,8 @@ func (f *Forwarder) NoteAcceptance() {
 
 // GetUsage reports the outbox.
 func (f *Forwarder) GetUsage() limits.Usage {
-	return limits.Usage{Name: "forwarding_outbox", Bytes: int(f.outboxBytes.Load()), LimitBytes: 4 * f.options.Chain.GetBlockLimit() * (types.SignedTransferBytes + 12)}
+	return limits.Usage{Name: "forwarding_outbox", Bytes: int(f.outboxBytes.Load()),
+		LimitBytes: 4 * f.options.Chain.GetBlockLimit() * (types.SignedTransferBytes + 12)}
 }
 
 // Step sends what is due, and returns the time after which to call it again.

@@ -24,7 +24,8 @@ func (v *Validator) validatePreview(signed *types.SignedPreview) Result {
 	}
 	clockSlot := v.chain.Network.GetSlotAt(v.clock.Now())
 	if slot := int64(min(preview.Slot, types.MaxSlot)); slot != clockSlot && slot != clockSlot+1 || preview.Slot <= schedule.Position.GetSlot() {
-		return ignore(types.Reject("GOSSIP-PREVIEW-2", types.CodeWrongRouteSlot, "slot=%d, expected clock_slot=%d or the next, and above the head's %d", preview.Slot, clockSlot, schedule.Position))
+		return ignore(types.Reject("GOSSIP-PREVIEW-2", types.CodeWrongRouteSlot, "slot=%d, expected clock_slot=%d or the next, and above the head's %d",
+			preview.Slot, clockSlot, schedule.Position))
 	}
 	if !slices.ContainsFunc(v.ListProposerNodes(preview.Slot), func(node types.RouteNode) bool { return node.PublicKey == signed.PublicKey }) {
 		return ignore(types.Reject("GOSSIP-PREVIEW-3", types.CodeWrongProposer, "public_key=%s is not in the route of slot=%d", signed.PublicKey, preview.Slot))

@@ -90,14 +90,16 @@ func (p *Pool) admitMessage(received message) error {
 	data, origin := received.data, received.origin
 	hasPlainVote := received.vote != nil && !received.vote.Vote.Commit || received.votes != nil && received.votes.Plain.Bits.Count() > 0
 	if data.IsFinalize() && (*data != data.GetFinalizeData() || hasPlainVote) {
-		return p.reportViolation(origin, types.Reject("GRID-FRAME-1", types.CodeMalformed, "finalize data for slot=%d has another source or a vote without commit", data.GetSlot()))
+		return p.reportViolation(origin, types.Reject("GRID-FRAME-1", types.CodeMalformed, "finalize data for slot=%d has another source or a vote without commit",
+			data.GetSlot()))
 	}
 	if !p.isInWindow(data) {
 		return types.Reject("GRID-FRAME-2", types.CodeWrongSlot, "position=%d is too far from clock_slot=%d", data.GetPosition(), p.getClockSlot())
 	}
 	current := p.nameRound(&received)
 	if current == nil {
-		return types.Reject("GRID-FRAME-3", types.CodeTooManyRounds, "the origin or its member=%d has named too many vote data with slot=%d", origin.Member, data.Round)
+		return types.Reject("GRID-FRAME-3", types.CodeTooManyRounds, "the origin or its member=%d has named too many vote data with slot=%d",
+			origin.Member, data.Round)
 	}
 	received.receivedAt = p.getTime()
 	if err := p.checkMessage(current, &received); err != nil {

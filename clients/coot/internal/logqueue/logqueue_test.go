@@ -23,7 +23,8 @@ func TestBlockedStreamDropsLinesAndReportsThem(t *testing.T) {
 		stream.Close()
 	}()
 	output, err := io.ReadAll(reader)
-	if writtenCount := len(output) / lineBytes; err != nil || droppedCount == 0 || writtenCount+droppedCount != lineCount || !bytes.HasSuffix(output, []byte("\nlast\n")) {
+	if writtenCount := len(output) / lineBytes; err != nil || droppedCount == 0 || writtenCount+droppedCount != lineCount ||
+		!bytes.HasSuffix(output, []byte("\nlast\n")) {
 		t.Fatalf("written_count=%d dropped_count=%d error=%v, expected %d in all and then the last line", writtenCount, droppedCount, err, lineCount)
 	}
 }

@@ -21,7 +21,8 @@ func (n *core) HandleUpdate(update *chain.Update) {
 		n.metrics.ImportedTransfers.Add(float64(len(block.Body.Transfers)))
 		n.metrics.ImportedBlockBytes.Add(float64(block.CountBytes()))
 		n.metrics.ImportSeconds.Observe(update.ImportDuration.Seconds())
-		n.logger.Debug("imported a block", "slot", block.Header.GetSlot(), "root", block.Root, "transfer_count", len(block.Body.Transfers), "duration", update.ImportDuration)
+		n.logger.Debug("imported a block", "slot", block.Header.GetSlot(), "root", block.Root, "transfer_count", len(block.Body.Transfers),
+			"duration", update.ImportDuration)
 	}
 	if view.ReorgCount != old.ReorgCount && !update.IsCheckpointSync {
 		n.metrics.Reorgs.Inc()
@@ -80,8 +81,8 @@ func (n *core) HandleFailedBlock(failure *chain.Failure) {
 
 // HandleDivergence implements chain.Observer and the report of FC-DIVERGE-2.
 func (n *core) HandleDivergence(failure *chain.Failure) {
-	n.logger.Error("diverged: a block that fails on this node has a certificate", "root", failure.Root, "slot", failure.Header.GetSlot(), "position", failure.Header.Position.Encoded,
-		"code", types.GetCode(failure.Cause), "error", failure.Cause)
+	n.logger.Error("diverged: a block that fails on this node has a certificate", "root", failure.Root, "slot", failure.Header.GetSlot(),
+		"position", failure.Header.Position.Encoded, "code", types.GetCode(failure.Cause), "error", failure.Cause)
 	n.stateSignal.Notify()
 	n.StartJob(func() {
 		if err := n.SaveDivergence(failure); err != nil {

@@ -118,7 +118,8 @@ func (n *core) findEarlierFirstSegment(root types.Root) types.Root {
 func (p *proposer) publishPreview(slot uint64, offset time.Duration) (nextOffset time.Duration) {
 	n, head := p.node, p.node.chain.GetView().HeadState
 	nodes := n.validator.ListProposerNodes(slot)
-	if len(nodes) == 0 || nodes[0].PublicKey != n.getPublicKey() || head.Position.GetSlot() >= slot || !n.signers.HasGroup(head.GetSchedule(n.network).GetProposer(slot).GroupID) {
+	if len(nodes) == 0 || nodes[0].PublicKey != n.getPublicKey() || head.Position.GetSlot() >= slot ||
+		!n.signers.HasGroup(head.GetSchedule(n.network).GetProposer(slot).GroupID) {
 		return clock.Never
 	}
 	interval := n.network.GetDuration(timing.PreviewInterval)
@@ -207,7 +208,8 @@ func (n *core) BuildSegment(plan *chain.BuildPlan) *types.Block {
 	}
 	candidates.Transfers = n.proposer.selectTransfersInTime(plan)
 	block := n.chain.BuildBlock(plan, candidates)
-	n.logger.Debug("built a block", "slot", plan.Position.GetSlot(), "position", plan.Position, "transfer_count", len(block.Body.Transfers), "duration", n.clock.Elapsed()-start)
+	n.logger.Debug("built a block", "slot", plan.Position.GetSlot(), "position", plan.Position, "transfer_count", len(block.Body.Transfers),
+		"duration", n.clock.Elapsed()-start)
 	return block
 }
 

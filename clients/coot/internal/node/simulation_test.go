@@ -68,7 +68,8 @@ func newSimulatedNode(options simulation.Environment) (simulation.Node, error) {
 		chain.Initialize(disk.store, genesis.Config, &block.Header, genesisState)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	surroundings := &simulatedEnvironment{scheduler: scheduler{host: options.Host}, peers: options.Peers, cancel: cancel, statuses: map[int]*wire.PeerStatus{}, established: map[int]bool{}, sentStatuses: map[int]sentStatus{}}
+	surroundings := &simulatedEnvironment{scheduler: scheduler{host: options.Host}, peers: options.Peers, cancel: cancel, statuses: map[int]*wire.PeerStatus{},
+		established: map[int]bool{}, sentStatuses: map[int]sentStatus{}}
 	var err error
 	surroundings.core, err = newCore(coreOptions{
 		environment: surroundings, ctx: ctx, clock: surroundings, logger: options.Logger, faults: injector,

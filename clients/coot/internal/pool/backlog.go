@@ -38,7 +38,8 @@ type backlogTracker struct {
 
 // NoteImport is called with each imported block and its post-state.
 func (p *Pool) NoteImport(block *types.Block, post *state.State) {
-	summary := blockSummary{previousRoot: post.RecentRoots.GetAt(block.Header.GetSlot() - 1), transferCount: max(len(block.Body.Transfers), int(post.SlotTransferCount))}
+	summary := blockSummary{previousRoot: post.RecentRoots.GetAt(block.Header.GetSlot() - 1),
+		transferCount: max(len(block.Body.Transfers), int(post.SlotTransferCount))}
 	summary.isFull = summary.transferCount >= p.chain.Network.GetBlockLimit(&post.StateCore)
 	summary.isBulk = summary.isFull || len(block.Body.Transfers) > bulkSegmentLength
 	parent, _ := p.backlog.summaries.Peek(block.Header.ParentRoot)

@@ -101,7 +101,8 @@ func (p *Pool) verifyCandidates(minCount int) (hasVerified bool) {
 		}
 	}
 	slices.SortFunc(sorted, func(left, right *submission) int {
-		return cmp.Or(cmp.Compare(left.Signed.Transfer.GetSender(), right.Signed.Transfer.GetSender()), cmp.Compare(left.Signed.Transfer.Nonce, right.Signed.Transfer.Nonce))
+		return cmp.Or(cmp.Compare(left.Signed.Transfer.GetSender(), right.Signed.Transfer.GetSender()),
+			cmp.Compare(left.Signed.Transfer.Nonce, right.Signed.Transfer.Nonce))
 	})
 	defer p.lockAndFollowHead()()
 	for index := range batch {

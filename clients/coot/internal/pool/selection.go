@@ -118,7 +118,8 @@ func (s *Selection) rebase(parent *state.State) {
 		for index := range batch.Transfers {
 			transfer := &batch.Transfers[index].Transfer
 			account := parent.Accounts.Get(transfer.GetSender())
-			if account == nil || account.PublicKey != previous.parent.Accounts.Get(transfer.GetSender()).PublicKey || getLink(transfer) != s.getNextLink(transfer.GetSender(), account) {
+			if account == nil || account.PublicKey != previous.parent.Accounts.Get(transfer.GetSender()).PublicKey ||
+				getLink(transfer) != s.getNextLink(transfer.GetSender(), account) {
 				s.Append(batch.Slice(0, index))
 				return
 			}

@@ -78,7 +78,8 @@ func (p *Pool) HasIncludable(parent *state.State, isExcluded func(member uint64)
 	for _, lists := range []map[uint64]*senderList{p.queues.lists, p.candidates.lists} {
 		for sender, list := range lists {
 			account := parent.Accounts.Get(sender)
-			if account != nil && (isExcluded == nil || !isExcluded(account.Member)) && findSuccessor([2]*senderList{list}, account.PublicKey, getAccountLink(account)) != nil {
+			if account != nil && (isExcluded == nil || !isExcluded(account.Member)) &&
+				findSuccessor([2]*senderList{list}, account.PublicKey, getAccountLink(account)) != nil {
 				return true
 			}
 		}

@@ -63,7 +63,8 @@ func (p *Pool) listChecks(submissions []submission) (checks []verify.TransferChe
 		current := &submissions[index]
 		transfer := &current.Signed.Transfer
 		account := p.view.HeadState.Accounts.Get(transfer.GetSender())
-		if account == nil || current.checkedKey != nil && *current.checkedKey == account.PublicKey || isPassed(p.view.FinalizedState, transfer.GetSender(), transfer.Nonce) {
+		if account == nil || current.checkedKey != nil && *current.checkedKey == account.PublicKey ||
+			isPassed(p.view.FinalizedState, transfer.GetSender(), transfer.Nonce) {
 			continue
 		}
 		current.checkedKey, current.isValid = &account.PublicKey, true
@@ -183,7 +184,8 @@ func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root
 	case recipient >= accounts.Len():
 		return refuse(types.CodeUnknownRecipient, "SUBMIT-6: recipient=%d, expected below %d", recipient, accounts.Len())
 	case recipient >= p.view.FinalizedState.Accounts.Len():
-		return refuse(types.CodeRecipientNotFinalized, "SUBMIT-10: recipient=%d, expected below the finalized account count %d", recipient, p.view.FinalizedState.Accounts.Len())
+		return refuse(types.CodeRecipientNotFinalized, "SUBMIT-10: recipient=%d, expected below the finalized account count %d",
+			recipient, p.view.FinalizedState.Accounts.Len())
 	case id.Nonce > expected.nonce:
 		answer = newItemError(id, types.CodeNonceGap, "SUBMIT-7: nonce=%d, expected %d", id.Nonce, expected.nonce)
 		answer.ExpectedNonce = expected.nonce

@@ -28,8 +28,10 @@ func (p KnownPoint) IsOnHistory(history *SetHistory, setNumber uint64) bool {
 // history has verified the record; it is nil if the sets came from a state.
 func (p KnownPoint) CheckRecord(config *types.Config, record *types.FinalizedRecord, history *SetHistory) error {
 	data := &record.Proof.Data
-	if config.GetHorizon(data).IsAfter(p.Position) && (p.IsRetired(record.SetNumber, data.SetsRoot) || history != nil && !p.IsOnHistory(history, record.SetNumber)) {
-		return types.Reject("PROOF-8", types.CodeRetiredSet, "set_number=%d with sets_root=%s does not follow set_number=%d of the block at slot=%d", record.SetNumber, data.SetsRoot, p.SetNumber, p.Position)
+	if config.GetHorizon(data).IsAfter(p.Position) && (p.IsRetired(record.SetNumber, data.SetsRoot) ||
+		history != nil && !p.IsOnHistory(history, record.SetNumber)) {
+		return types.Reject("PROOF-8", types.CodeRetiredSet, "set_number=%d with sets_root=%s does not follow set_number=%d of the block at slot=%d",
+			record.SetNumber, data.SetsRoot, p.SetNumber, p.Position)
 	}
 	return nil
 }

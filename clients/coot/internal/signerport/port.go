@@ -172,6 +172,7 @@ func (p *Port) removeExpired() {
 	p.kept = slices.DeleteFunc(p.kept, func(kept keptBlock) bool {
 		// Without finality, imported blocks would otherwise stay for keptBlockSlots.
 		isImported := p.chain.Network.IsOlderThan(kept.Header.GetSlot(), 0, now) && p.chain.Tree.GetEntry(kept.Root) != nil
-		return isImported || p.chain.Network.IsOlderThan(kept.Header.GetSlot(), keptBlockSlots, now) || !kept.Header.Position.IsAfter(p.chain.GetView().Finalized.Header.Position)
+		return isImported || p.chain.Network.IsOlderThan(kept.Header.GetSlot(), keptBlockSlots, now) ||
+			!kept.Header.Position.IsAfter(p.chain.GetView().Finalized.Header.Position)
 	})
 }

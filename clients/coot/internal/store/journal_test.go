@@ -88,6 +88,7 @@ func TestVoteRoundsAreDurableWithoutATransactionOfTheDatabase(t *testing.T) {
 	}
 	f.restart()
 	if view := f.chain.GetView(); view.Finalized.Root != tip.Root || view.Highest == nil || view.Highest.Data.BlockRoot != tip.Root {
-		t.Errorf("NODE-STORE-2: finalized_position=%d highest=%v after a crash, expected both at %d", view.Finalized.Header.Position, view.Highest, tip.Header.Position)
+		t.Errorf("NODE-STORE-2: finalized_position=%d highest=%v after a crash, expected both at %d",
+			view.Finalized.Header.Position, view.Highest, tip.Header.Position)
 	}
 }

@@ -321,7 +321,8 @@ func TestFinalityEvictsOlderStates(t *testing.T) {
 	for _, block := range blocks {
 		source, err := f.chain.States.OpenState(f.chain.Tree.GetEntry(block.Root))
 		if expected := block.Header.GetSlot() >= finalizedSlot; err != nil || (source != nil) != expected {
-			t.Errorf("slot=%d finalized_slot=%d: has_state=%t error=%v, expected %t", block.Header.Position, f.chain.GetView().Finalized.Header.Position, source != nil, err, expected)
+			t.Errorf("slot=%d finalized_slot=%d: has_state=%t error=%v, expected %t",
+				block.Header.Position, f.chain.GetView().Finalized.Header.Position, source != nil, err, expected)
 		}
 	}
 }

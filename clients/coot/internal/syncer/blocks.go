@@ -81,7 +81,8 @@ func (f *fetch) fetchChains() {
 // fetchChain imports blocks while isNeeded holds and the peer makes progress.
 func (f *fetch) fetchChain(requestKind uint8, hasCertifiedTarget bool, isNeeded func() bool) error {
 	head := f.Chain.GetView().HeadState
-	isUnusable := f.Chain.Failures.FindFailure(f.peer.Head.ParentRoot) != nil || head.GetUpgrade().GetVersion(f.peer.Head.Position.GetSlot()) > types.HighestVersion
+	isUnusable := f.Chain.Failures.FindFailure(f.peer.Head.ParentRoot) != nil ||
+		head.GetUpgrade().GetVersion(f.peer.Head.Position.GetSlot()) > types.HighestVersion
 	if isUnusable && int64(f.Clock.Elapsed()) < f.cursors.nextUnusableFetchAt.Load() {
 		return nil
 	}
@@ -96,7 +97,8 @@ func (f *fetch) fetchChain(requestKind uint8, hasCertifiedTarget bool, isNeeded 
 	current.loadResumePoint()
 	defer current.saveResumePoint()
 	for current.canContinue && isNeeded() {
-		locator := slices.Concat(current.last, f.Chain.Failures.GetLatestFailedDescendants(), f.listSideTip(), f.Chain.Tree.GetLocator(f.peer.EarliestSlot, f.cursors.knownAnchor.Load()))
+		locator := slices.Concat(current.last, f.Chain.Failures.GetLatestFailedDescendants(), f.listSideTip(),
+			f.Chain.Tree.GetLocator(f.peer.EarliestSlot, f.cursors.knownAnchor.Load()))
 		current.parents, current.canContinue, current.frameCount = locator[:min(len(locator), maxLocatorLength)], false, 0
 		request := &types.BlocksAfterRequest{Count: wire.MaxRequestCount, Locator: current.parents}
 		if err := f.sendRequest(ctx, requestKind, request, current.handleBlock); err != nil {

@@ -173,7 +173,8 @@ func (f *fetch) fetchAnchor() (anchor *types.CheckpointAnchor, err error) {
 
 func (f *fetch) syncToAnchor(anchor *types.CheckpointAnchor) error {
 	current := &checkpointSync{anchor: anchor, chunks: f.Chunks}
-	if version := anchor.Manifest.Core.GetUpgrade().GetVersion(anchor.GetAnchorHeader().Position.GetSlot()); version > types.HighestVersion && f.RefreshState() == UpgradeRequired {
+	if version := anchor.Manifest.Core.GetUpgrade().GetVersion(anchor.GetAnchorHeader().Position.GetSlot()); version > types.HighestVersion &&
+		f.RefreshState() == UpgradeRequired {
 		return fmt.Errorf("the anchor has version=%d, expected at most %d", version, types.HighestVersion)
 	}
 	if !f.IsCatchingUp() || !f.anchors.running.CompareAndSwap(nil, current) {

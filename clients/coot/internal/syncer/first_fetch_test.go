@@ -54,7 +54,8 @@ func (f *slowFetchFixture) ListStatuses() []wire.PeerStatus {
 	now, clockMs := f.network.Clock.Elapsed(), uint64(f.network.Clock.Now().UnixMilli())
 	return []wire.PeerStatus{
 		{Key: types.EdKey{1}, Member: 1, ReceivedAt: now, Status: types.Status{ClockMs: clockMs, Head: f.head.Header}},
-		{Key: types.EdKey{2}, Member: 2, ReceivedAt: now, Status: types.Status{ClockMs: clockMs, Head: types.BlockHeader{Position: types.NewSlotPosition(19), JustifiedPosition: types.NewSlotPosition(18)}}},
+		{Key: types.EdKey{2}, Member: 2, ReceivedAt: now, Status: types.Status{ClockMs: clockMs,
+			Head: types.BlockHeader{Position: types.NewSlotPosition(19), JustifiedPosition: types.NewSlotPosition(18)}}},
 	}
 }
 

@@ -40,7 +40,8 @@ type hint struct {
 
 func (s *Syncer) needsRecord(peer *wire.PeerStatus) bool {
 	view := s.Chain.GetView()
-	return peer.FinalizedHorizon.IsAfter(view.Horizon) && (view.Waiting == nil || peer.FinalizedHorizon.IsAfter(s.Chain.Network.GetHorizon(&view.Waiting.Proof.Data)))
+	return peer.FinalizedHorizon.IsAfter(view.Horizon) &&
+		(view.Waiting == nil || peer.FinalizedHorizon.IsAfter(s.Chain.Network.GetHorizon(&view.Waiting.Proof.Data)))
 }
 
 // isFutureHead is false for the genesis block, even before its slot.
@@ -55,7 +56,8 @@ func (s *Syncer) isUnusableHead(head *types.BlockHeader) bool {
 
 func (s *Syncer) needsWaitingSource(peer *wire.PeerStatus) bool {
 	waiting := s.Chain.GetView().Waiting
-	return waiting != nil && !peer.FinalizedHorizon.IsBefore(s.Chain.Network.GetHorizon(&waiting.Proof.Data)) && s.Chain.Failures.FindFailure(waiting.Proof.Data.Source.Root) == nil
+	return waiting != nil && !peer.FinalizedHorizon.IsBefore(s.Chain.Network.GetHorizon(&waiting.Proof.Data)) &&
+		s.Chain.Failures.FindFailure(waiting.Proof.Data.Source.Root) == nil
 }
 
 // needsBlocks reports whether a peer has a better head or the waiting proof's source (SYNC-FETCH-2).
@@ -80,7 +82,8 @@ func (s *Syncer) needsParent(hinted hint) bool {
 }
 
 func (s *Syncer) needsCertifiedBlock(hinted hint) bool {
-	return hinted.certificate != nil && hinted.certificate.Data.GetPosition().IsAfter(s.Chain.GetView().GetCertifiedPosition()) && !s.Chain.IsKnown(hinted.certificate.Data.BlockRoot)
+	return hinted.certificate != nil && hinted.certificate.Data.GetPosition().IsAfter(s.Chain.GetView().GetCertifiedPosition()) &&
+		!s.Chain.IsKnown(hinted.certificate.Data.BlockRoot)
 }
 
 func (s *Syncer) editHint(peer types.EdKey, edit func(*hint)) {

@@ -107,7 +107,8 @@ func (s *Syncer) HandleStatus(status *types.Status) {
 	if awaited := s.awaited.Load(); awaited != nil && status.Head == awaited.Head && !status.FinalizedHorizon.IsAfter(awaited.FinalizedHorizon) {
 		return
 	}
-	if s.RefreshState() != Ready || view.Waiting != nil || status.FinalizedHorizon.IsAfter(view.Horizon) || types.CompareRank(&status.Head, &view.Head.Header) > 0 {
+	if s.RefreshState() != Ready || view.Waiting != nil || status.FinalizedHorizon.IsAfter(view.Horizon) ||
+		types.CompareRank(&status.Head, &view.Head.Header) > 0 {
 		s.Signal.Notify()
 	}
 }

@@ -194,7 +194,8 @@ func (s *Syncer) excludePeersWithEmptyFetches(finished *pass) {
 			continue
 		}
 		if emptyFetchAt[peer.Key] > 0 {
-			s.excludePeer(peer, false, fmt.Errorf("a second fetch got nothing toward head_position=%d and finalized_horizon=%d", peer.Head.Position, peer.FinalizedHorizon))
+			s.excludePeer(peer, false, fmt.Errorf("a second fetch got nothing toward head_position=%d and finalized_horizon=%d",
+				peer.Head.Position, peer.FinalizedHorizon))
 		}
 		emptyFetchAt[peer.Key] = now
 	}

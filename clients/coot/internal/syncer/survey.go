@@ -11,7 +11,8 @@ import (
 // describeStatus does not look the head up in the tree, which may wait for the disk. That changes no decision:
 // a block of the tree never outranks the node's head.
 func (m *monitor) describeStatus(status *wire.PeerStatus) readiness.Report {
-	report := readiness.Report{ClockMs: status.GetClockTime().UnixMilli(), Head: readiness.GetRank(&status.Head), Horizon: status.FinalizedHorizon, IsReady: status.IsReady}
+	report := readiness.Report{ClockMs: status.GetClockTime().UnixMilli(), Head: readiness.GetRank(&status.Head), Horizon: status.FinalizedHorizon,
+		IsReady: status.IsReady}
 	if m.Chain.Failures.HasFailedHeader(&status.Head) {
 		report.HeadState = readiness.HeadFailed
 	}

@@ -71,7 +71,8 @@ func TestNodeIsReadyBeforeGenesis(t *testing.T) {
 func TestRepeatedKnownBlockEndsTheFetch(t *testing.T) {
 	network := testchain.New(t, 1, 1)
 	known := network.ExtendCertified(network.Genesis)
-	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Position: types.NewSlotPosition(1), JustifiedPosition: types.NewSlotPosition(1 << 38)}}}, frame: known.Encode()}
+	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Position: types.NewSlotPosition(1),
+		JustifiedPosition: types.NewSlotPosition(1 << 38)}}}, frame: known.Encode()}
 	syncer := newSyncer(network, peer)
 	network.Import(syncer.Chain, known)
 	syncer.Step(t.Context())
@@ -83,7 +84,8 @@ func TestRepeatedKnownBlockEndsTheFetch(t *testing.T) {
 func TestKnownBlockIsProgressAndTheNextFetchResumesAfterIt(t *testing.T) {
 	network := testchain.New(t, 1, 1)
 	known := network.ExtendCertified(network.Genesis)
-	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Position: types.NewSlotPosition(1), JustifiedPosition: types.NewSlotPosition(1 << 38)}}}, frame: known.Encode()}
+	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Position: types.NewSlotPosition(1),
+		JustifiedPosition: types.NewSlotPosition(1 << 38)}}}, frame: known.Encode()}
 	syncer := newSyncer(network, peer)
 	network.Import(syncer.Chain, known, network.Extend(known, 2, types.BlockBody{}))
 	peer.beforeResponse = func() { network.Clock.Set(network.GetSlotStart(5)) }
@@ -104,7 +106,8 @@ func TestLocatorHasTheOldestBlockOfAPruningPeer(t *testing.T) {
 	const earliestSlot = 15
 	network := testchain.New(t, 1, 1)
 	network.Clock.Set(network.GetSlotStart(40))
-	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Position: types.NewSlotPosition(40), JustifiedPosition: types.NewSlotPosition(39)}, EarliestSlot: earliestSlot}}}
+	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Position: types.NewSlotPosition(40),
+		JustifiedPosition: types.NewSlotPosition(39)}, EarliestSlot: earliestSlot}}}
 	syncer, blocks := newSyncer(network, peer), []*testchain.Tip{network.Genesis}
 	for slot := range uint64(40) {
 		blocks = append(blocks, network.Extend(blocks[slot], slot+1, types.BlockBody{}))

@@ -71,7 +71,9 @@ func (e *execution) selectCertificates(candidates *Candidates) []types.Certifica
 	return nil
 }
 
-func (e *execution) selectValidTransfers(candidates []types.HashedTransfers, limit int) (transfers []*types.SignedTransfer, hashes []types.Root, results []byte) {
+func (e *execution) selectValidTransfers(
+	candidates []types.HashedTransfers, limit int,
+) (transfers []*types.SignedTransfer, hashes []types.Root, results []byte) {
 	candidateCount := 0
 	for _, batch := range candidates {
 		candidateCount += len(batch.Transfers)

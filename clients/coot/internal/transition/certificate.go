@@ -57,7 +57,8 @@ func (e *execution) verifyCertificate(certificate *types.Certificate) (types.Bit
 func (e *execution) verifyAttendance(attendance *types.Certificate, justified types.Position) (types.Bits, error) {
 	data := &attendance.Data
 	if data.IsFinalize() || data.GetSlot() != justified.GetSlot() || !data.GetPosition().IsBefore(justified) {
-		return nil, types.Reject("STF-CERT-9", types.CodeWrongCertificateSlot, "data.slot=%d, expected an earlier position in the slot of position=%d", data.Round, justified)
+		return nil, types.Reject("STF-CERT-9", types.CodeWrongCertificateSlot, "data.slot=%d, expected an earlier position in the slot of position=%d",
+			data.Round, justified)
 	}
 	if err := e.checkVotingSets(data); err != nil {
 		return nil, err
@@ -142,7 +143,8 @@ func (e *execution) countSigners() {
 	}
 }
 
-// SelectCertificate chooses the certificate that a slot's initial block carries (FC-BUILD-2) for verified certificates in the order in which they were first held.
+// SelectCertificate chooses the certificate that a slot's initial block carries (FC-BUILD-2) for verified certificates in the order in
+// which they were first held.
 func (p *Processor) SelectCertificate(parentRoot types.Root, parent *state.State, slot uint64, held []*types.Certificate) (best *types.Certificate) {
 	current := p.startExecution(parent.Edit(), parentRoot, parent.GetUpgrade().GetInitialPosition(slot), true)
 	for _, certificate := range held {

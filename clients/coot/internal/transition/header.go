@@ -32,7 +32,8 @@ func CheckProposer(parent *types.BlockHeader, schedule *state.Schedule, header *
 		return rejectPosition(parent, header)
 	}
 	if version := schedule.Upgrade.GetVersion(header.GetSlot()); version > types.HighestVersion {
-		return types.Reject("STF-VERSION-2", types.CodeUnsupportedVersion, "version=%d at slot=%d, expected at most %d", version, header.GetSlot(), types.HighestVersion)
+		return types.Reject("STF-VERSION-2", types.CodeUnsupportedVersion, "version=%d at slot=%d, expected at most %d",
+			version, header.GetSlot(), types.HighestVersion)
 	}
 	if expected := schedule.GetChildProposer(parent, header.Position); header.Proposer != expected {
 		return types.Reject("STF-HEADER-3", types.CodeWrongProposer, "proposer=%d at position=%d, expected %d", header.Proposer, header.Position, expected)
@@ -68,7 +69,8 @@ func (p *Processor) CheckDrawnSigner(parent *types.BlockHeader, committee *state
 func (p *Processor) checkHeaderSignature(key types.BLSKey, block *types.SignedBlock, committee *state.Committee) error {
 	header := &block.Header
 	if !p.VerifyHeader(key, block, committee) {
-		return types.Reject("STF-HEADER-4", types.CodeBadBlockSignature, "the signature at position=%d does not verify for group=%d", header.Position, header.Proposer)
+		return types.Reject("STF-HEADER-4", types.CodeBadBlockSignature, "the signature at position=%d does not verify for group=%d",
+			header.Position, header.Proposer)
 	}
 	return nil
 }

@@ -53,7 +53,8 @@ func (v *Verifier) VerifyCertificate(committee *state.Committee, certificate *ty
 		vote := &types.Vote{Data: certificate.Data, Commit: aggregate == &certificate.Commit}
 		signature, err := bls.ParseSignature(aggregate.Signature)
 		if err != nil || !v.VerifyAggregate(committee, vote, aggregate.Bits, &signature) {
-			return types.Reject("STF-CERT-6", types.CodeBadCertificateSignature, "the aggregate with commit=%t for slot=%d does not verify", vote.Commit, vote.Data.GetPosition())
+			return types.Reject("STF-CERT-6", types.CodeBadCertificateSignature, "the aggregate with commit=%t for slot=%d does not verify",
+				vote.Commit, vote.Data.GetPosition())
 		}
 	}
 	v.NoteCertificate(certificate)

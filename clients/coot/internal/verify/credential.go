@@ -48,7 +48,8 @@ func (h *CredentialHolder) Check(network *types.Network, head *state.State, now 
 	}
 	keySerial := ComputeKeySerial(network.GenesisRoot, credential.Member, credential.Subject)
 	if slices.Contains(head.Revocations, types.Revocation{Member: credential.Member, Serial: keySerial}) {
-		return types.Reject("CRED-5", types.CodeCredentialRevoked, "member=%d revoked serial=%d, which covers every credential of this key", credential.Member, keySerial)
+		return types.Reject("CRED-5", types.CodeCredentialRevoked, "member=%d revoked serial=%d, which covers every credential of this key",
+			credential.Member, keySerial)
 	}
 	h.verifiedVersion = head.GetCredentialsVersion()
 	return nil

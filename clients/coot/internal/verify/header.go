@@ -29,7 +29,8 @@ func (v *Verifier) VerifyHeader(key types.BLSKey, block *types.SignedBlock, comm
 
 // verifyTogether returns false if either is invalid, and also where separate checks are as cheap.
 func (v *Verifier) verifyTogether(header signedMessage, committee *state.Committee, certificate *types.Certificate) bool {
-	if certificate.Data.SetsRoot != committee.Root || GetSigners(committee, certificate.Commit.Bits, certificate.Plain.Bits) == nil || v.isCertificateNoted(certificate) {
+	if certificate.Data.SetsRoot != committee.Root || GetSigners(committee, certificate.Commit.Bits, certificate.Plain.Bits) == nil ||
+		v.isCertificateNoted(certificate) {
 		return false
 	}
 	var checks []bls.Check
