@@ -3,6 +3,7 @@
 package bls
 
 import (
+	"crypto/rand"
 	"errors"
 
 	blst "github.com/supranational/blst/bindings/go"
@@ -64,7 +65,46 @@ func Verify(key *PublicKey, message *Message, signature *Signature) bool {
 	if IsInfinity(key) || *signature == (Signature{}) {
 		return false
 	}
-	product := blst.Fp12MillerLoopN([]blst.P2Affine{message.point, *signature}, []blst.P1Affine{*key, negatedGenerator})
+	return isProductOne([]blst.P2Affine{message.point, *signature}, []blst.P1Affine{*key, negatedGenerator})
+}
+
+// Term is one signature of a batch.
+type Term struct {
+	Key       *PublicKey
+	Message   *Message
+	Signature *Signature
+}
+
+// VerifyBatch reports whether Verify is true for all of one or more terms, with one multi-pairing. Each term but
+// the first gets a secret random coefficient (CRYPTO-BATCH-1).
+func VerifyBatch(terms []Term) bool {
+	const coefficientBytes = 9 // 64 random bits, and a set bit above them so that it is not 0.
+	var messages []blst.P2Affine
+	var keys []blst.P1Affine
+	var sum blst.P2
+	for index, term := range terms {
+		if IsInfinity(term.Key) || *term.Signature == (Signature{}) {
+			return false
+		}
+		var key blst.P1
+		var signature blst.P2
+		key.FromAffine(term.Key)
+		signature.FromAffine(term.Signature)
+		if index > 0 {
+			coefficient := [coefficientBytes]byte{coefficientBytes - 1: 1}
+			_, _ = rand.Read(coefficient[:coefficientBytes-1]) // It never fails.
+			key.MultAssign(coefficient[:], 8*coefficientBytes-7)
+			signature.MultAssign(coefficient[:], 8*coefficientBytes-7)
+		}
+		sum.AddAssign(&signature)
+		messages, keys = append(messages, term.Message.point), append(keys, *key.ToAffine())
+	}
+	signature := sum.ToAffine()
+	return *signature != (Signature{}) && isProductOne(append(messages, *signature), append(keys, negatedGenerator))
+}
+
+func isProductOne(g2Points []blst.P2Affine, g1Points []blst.P1Affine) bool {
+	product := blst.Fp12MillerLoopN(g2Points, g1Points)
 	product.FinalExp()
 	one := blst.Fp12One()
 	return product.Equals(&one)

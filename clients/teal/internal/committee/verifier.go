@@ -114,6 +114,45 @@ func (v *Verifier) VerifyClaim(claim Claim) bool {
 	return isValid
 }
 
+// CacheClaims verifies those of claims that have no cached result with one multi-pairing. If that fails it caches
+// nothing, and VerifyClaim finds the invalid one.
+func (v *Verifier) CacheClaims(claims []Claim) {
+	var terms []bls.Term
+	var cacheKeys []signatureKey
+	for _, claim := range claims {
+		if claim.Key == nil || v.verified.Contains(signatureKey{*claim.Key, claim.SigningRoot, *claim.Signature}) {
+			continue
+		}
+		point := v.GetSignature(claim.Signature)
+		if point == nil {
+			return
+		}
+		terms = append(terms, bls.Term{Key: claim.Key, Message: v.GetMessage(claim.SigningRoot), Signature: point})
+		cacheKeys = append(cacheKeys, signatureKey{*claim.Key, claim.SigningRoot, *claim.Signature})
+	}
+	if len(terms) > 0 && bls.VerifyBatch(terms) {
+		for _, cacheKey := range cacheKeys {
+			v.verified.Add(cacheKey, true)
+		}
+	}
+}
+
+// CacheBlockClaims is CacheClaims for a header's signature by key, and for the block's certificates by voters.
+func (v *Verifier) CacheBlockClaims(key *types.BLSKey, voters *Committee, block *types.SignedBlock) {
+	claims := []Claim{{v.GetKey(key), v.BlockDomain.ComputeSigningRoot(&block.Header), &block.Signature}}
+	for index := range block.Body.Certificates {
+		certificate := &block.Body.Certificates[index]
+		if certificate.Data.SetsRoot != voters.Root || !AreBitsWellFormed(certificate.Commit.Bits, certificate.Plain.Bits, len(voters.Entries)) {
+			continue
+		}
+		for _, aggregate := range []*types.Aggregate{&certificate.Commit, &certificate.Plain} {
+			vote := types.Vote{Data: certificate.Data, Commit: aggregate == &certificate.Commit}
+			claims = append(claims, Claim{v.SumKeys(voters, aggregate.Bits), v.VoteDomain.ComputeSigningRoot(&vote), &aggregate.Signature})
+		}
+	}
+	v.CacheClaims(claims)
+}
+
 // VerifyObject checks a group's signature of *pointer (SIGN-1).
 func (v *Verifier) VerifyObject(key *types.BLSKey, domain types.Domain, pointer any, signature *types.BLSSignature) bool {
 	return v.VerifyClaim(Claim{v.GetKey(key), domain.ComputeSigningRoot(pointer), signature})

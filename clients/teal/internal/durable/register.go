@@ -60,14 +60,21 @@ func readRegisterEntry[T any](path string) (*registerEntry[T], error) {
 }
 
 // Write sets the value durably.
-func (r *Register[T]) Write(value T) error {
+func (r *Register[T]) encodeNext(value T) (index uint64, data []byte) {
 	sealed := Seal(&registerEntry[T]{r.sequence + 1, value})
-	data := append(binary.LittleEndian.AppendUint32(nil, uint32(len(sealed))), sealed...)
-	index, writeFile := (r.sequence+1)%2, ReplaceFile
+	return (r.sequence + 1) % 2, append(binary.LittleEndian.AppendUint32(nil, uint32(len(sealed))), sealed...)
+}
+
+// Write sets the value durably.
+func (r *Register[T]) Write(value T) (err error) {
+	index, data := r.encodeNext(value)
 	if r.isReplaced[index] {
-		writeFile = overwriteFile
+		// Unlike fsync, O_DSYNC does not commit the file system's journal for the modification time.
+		err = overwriteFile(r.getPath(index), data, syscall.O_DSYNC)
+	} else {
+		err = ReplaceFile(r.getPath(index), data)
 	}
-	if err := writeFile(r.getPath(index), data); err != nil {
+	if err != nil {
 		return err
 	}
 	r.isReplaced[index] = true
@@ -75,9 +82,18 @@ func (r *Register[T]) Write(value T) error {
 	return nil
 }
 
-// overwriteFile uses O_DSYNC, which unlike fsync does not commit the file system's journal for the modification time.
-func overwriteFile(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_DSYNC, 0)
+// WriteBuffered sets the value without waiting for the disk. A power loss may restore that of the last Write,
+// whose file it leaves alone.
+func (r *Register[T]) WriteBuffered(value T) error {
+	index, data := r.encodeNext(value)
+	if !r.isReplaced[index] {
+		return r.Write(value)
+	}
+	return overwriteFile(r.getPath(index), data, 0)
+}
+
+func overwriteFile(path string, data []byte, flags int) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0)
 	if err != nil {
 		return err
 	}

@@ -12,9 +12,6 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-// Fractions of a slot for which a confirmation waits (SERVE-5).
-const ()
-
 var errCannotTell = errors.New("the node is not ready, or lacks the parent or a part")
 
 // proposalBody collects the verified parts of a proposal.

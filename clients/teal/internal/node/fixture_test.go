@@ -75,7 +75,7 @@ type fixture struct {
 	clockSlot atomic.Int64
 }
 
-func newFixture(t *testing.T, clockSlot int64, edits ...func(*types.Genesis)) *fixture {
+func newFixture(t testing.TB, clockSlot int64, edits ...func(*types.Genesis)) *fixture {
 	f := &fixture{builder: testchain.New(t, 4, 1, 8, edits...)}
 	testchain.Check(t, f.openNode(t, f.builder.WriteOptions(t.TempDir()))) // In slot 0, which writes no synced marker.
 	f.clockSlot.Store(clockSlot)
@@ -84,7 +84,7 @@ func newFixture(t *testing.T, clockSlot int64, edits ...func(*types.Genesis)) *f
 	return f
 }
 
-func (f *fixture) openNode(t *testing.T, settings *options.Options) (err error) {
+func (f *fixture) openNode(t testing.TB, settings *options.Options) (err error) {
 	f.Node, err = Open(t.Context(), Parameters{
 		Options: settings, Faults: new(faults.Injector), Logger: slog.New(slog.DiscardHandler), Exit: func(err error) { panic(err) },
 		Clock: func() int64 { return f.builder.Verifier.GetSlotStartMs(f.clockSlot.Load()) },

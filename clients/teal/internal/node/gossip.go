@@ -12,11 +12,13 @@ import (
 )
 
 // GossipService validates and publishes gossip messages and applies their effects.
-// Its unexported methods other than prepareValidation require the ChainService's lock.
+// Its unexported methods other than prepareValidation and cacheSignatures require the ChainService's lock.
 type GossipService struct {
 	node *Node
 	// submissionMutex lets the API's operations occupy one core and wait for the ChainService's lock one at a time.
 	submissionMutex sync.Mutex
+	// signatureMutex keeps the copies of one block, which arrive together, from being verified in parallel.
+	signatureMutex sync.Mutex
 }
 
 // ValidateGossip implements p2p.Handler.
@@ -38,7 +40,7 @@ func (g *GossipService) ValidateGossip(topic string, data []byte) error {
 	return err
 }
 
-// prepareValidation delays a block or a manifest whose parent is being assembled or imported.
+// prepareValidation delays a block or a manifest whose parent is being assembled or imported, and then verifies its signatures.
 func (g *GossipService) prepareValidation(message any) {
 	if manifest, isManifest := message.(*types.BlockManifest); isManifest {
 		message = &manifest.Block
@@ -51,6 +53,24 @@ func (g *GossipService) prepareValidation(message any) {
 	g.node.imports.waitWhile(func() time.Duration {
 		return min(time.Until(deadline), g.node.Chain.GetSyncDelay(block.Header.ParentRoot))
 	})
+	g.cacheSignatures(block)
+}
+
+// cacheSignatures verifies the BLS signatures of a current child of the head with one multi-pairing and without the
+// ChainService's lock, so that the head's finalization does not wait for them. Validation and import find the results cached.
+func (g *GossipService) cacheSignatures(block *types.SignedBlock) {
+	g.signatureMutex.Lock()
+	defer g.signatureMutex.Unlock()
+	n, header := g.node, &block.Header
+	snapshot := n.snapshot.Load()
+	head := snapshot.GetHead()
+	isCurrent := n.isCurrentSlot(header.GetSlot()) && !n.Network.IsFuture(header.GetSlot(), n.GetTimeMs())
+	if header.ParentRoot != head.Root || !isCurrent || n.segmentLinks.acceptedRoots.Contains(header.ComputeRoot()) {
+		return
+	}
+	if key, err := state.CheckHeader(n.Network, &head.Header, snapshot.HeadSchedule, header); err == nil {
+		n.verifier.CacheBlockClaims(key, snapshot.HeadSchedule.Committee, block)
+	}
 }
 
 func (g *GossipService) validateReceived(message any) error {

@@ -27,6 +27,9 @@ func TestStoreOfFormat2OpensWhole(t *testing.T) { checkMigration(t, "testdata/st
 // This is the same store after the last program of format 3 has run on it.
 func TestStoreOfFormat3OpensWhole(t *testing.T) { checkMigration(t, "testdata/store-format-3.zip") }
 
+// This is the same store after version 0.3.0, of format 4, has run on it.
+func TestStoreOfFormat4OpensWhole(t *testing.T) { checkMigration(t, "testdata/store-format-4.zip") }
+
 func checkMigration(t *testing.T, archivePath string) {
 	archive, err := zip.OpenReader(archivePath)
 	testchain.Check(t, err)

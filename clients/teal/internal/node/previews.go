@@ -165,15 +165,19 @@ func (p *previewService) takeParts(previous types.HashedTransfers) types.HashedT
 }
 
 func (p *previewService) verifyParts() {
-	n, service := p.node, p.node.Chain
 	for parts := p.takeParts(types.HashedTransfers{}); len(parts.PartRoots) > 0; parts = p.takeParts(parts) {
-		batch := pool.NewHashedBatch(n.Network, parts.Transfers, parts.Hashes)
-		service.withLock(func() { service.pool.ScheduleChecks(batch, service.chain.GetHeadState(), service.chain.GetHeadState()) })
-		batch.Verify()
-		for index, root := range parts.PartRoots {
-			if keys := batch.ListValidKeys(index*types.PartTransfers, types.PartTransfers); keys != nil {
-				service.chain.GetSignatureCache().AddVerifiedPart(root, keys)
-			}
+		p.node.cachePartSignatures(parts)
+	}
+}
+
+// cachePartSignatures verifies the transfers of full parts without the ChainService's lock, so that an import need not.
+func (n *Node) cachePartSignatures(parts types.HashedTransfers) {
+	service, batch := n.Chain, pool.NewHashedBatch(n.Network, parts.Transfers, parts.Hashes)
+	service.withLock(func() { service.pool.ScheduleChecks(batch, service.chain.GetHeadState(), service.chain.GetHeadState()) })
+	batch.Verify()
+	for index, root := range parts.PartRoots {
+		if keys := batch.ListValidKeys(index*types.PartTransfers, types.PartTransfers); keys != nil {
+			service.chain.GetSignatureCache().AddVerifiedPart(root, keys)
 		}
 	}
 }

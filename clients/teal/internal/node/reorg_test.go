@@ -51,8 +51,12 @@ func (f *fixture) adoptCheckpoint(t *testing.T, source *fixture) (anchorSlot uin
 		_, err := tree.AdoptAnchor(&anchor.Record, block, state.NewFromChunks(&anchor.Manifest, chunks), true)
 		return err
 	}))
-	if slot := f.store.GetEarliestSlot(); slot != block.Header.GetSlot() {
-		t.Fatalf("earliest_slot=%d, expected anchor_slot=%d", slot, block.Header.GetSlot())
+	expectedSlot := block.Header.GetSlot()
+	if !block.Header.IsFirstInSlot() { // The store lacks that slot's earlier segments.
+		expectedSlot++
+	}
+	if slot := f.store.GetEarliestSlot(); slot != expectedSlot {
+		t.Fatalf("earliest_slot=%d, expected %d", slot, expectedSlot)
 	}
 	return block.Header.GetSlot()
 }

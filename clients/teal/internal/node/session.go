@@ -265,6 +265,7 @@ func (s *signerSession) submitProposal(proposal *wire.Proposal) error {
 func (s *signerSession) publishBlock(block *types.SignedBlock) {
 	n, clockSlot := s.node, s.node.GetClockSlot()
 	if !n.Network.IsFuture(block.Header.GetSlot(), n.GetTimeMs()) {
+		n.Gossip.cacheSignatures(block)
 		s.runIfReady(func() { n.Gossip.publishBlock(block) })
 		return
 	}

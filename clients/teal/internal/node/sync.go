@@ -120,7 +120,8 @@ func (c *ChainService) judgePass(pass syncer.Pass) readiness.Decision {
 	view.MissingCertificate = n.monitor.GetMissingCertificatePosition()
 	decision := readiness.Decide(view)
 	n.Logger.Debug("sync pass ended", "is_ready", decision.IsReady, "reason", decision.Reason)
-	if decision.Reason.IsOfStake() {
+	// Peers without stake may fill an isolated node's target, so that NET-PEERS-2 dials no other.
+	if decision.Reason.IsOfStake() || decision.Reason == readiness.ReasonIsolated {
 		n.Host.RequestDials(c.buildBackingDemand(view))
 	}
 	if !decision.IsReady {

@@ -32,13 +32,13 @@ func DecodeHex(text string) ([]byte, error) {
 	return data, nil
 }
 
-// readSecretFile reads the file of a flag, which only its owner may read or write.
+// readSecretFile reads the file of a flag, which only its owner may write, and only its owner or one named user may read.
 func readSecretFile(flagName, path string) ([]byte, error) {
 	information, err := os.Stat(path)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", flagName, err)
 	}
-	if mode := information.Mode().Perm(); mode&0o066 != 0 {
+	if mode := information.Mode().Perm(); mode&0o026 != 0 || mode&0o040 != 0 && !hasSingleUserACL(path) {
 		return nil, fmt.Errorf("%s=%s has mode=%#o, expected no read or write permission for group or others (chmod 600)", flagName, path, mode)
 	}
 	data, err := os.ReadFile(path)

@@ -20,7 +20,7 @@ const (
 	maxBootDials        = 8
 	dialTimeout         = 10 * time.Second
 	bootWarningInterval = time.Minute
-	// maxPeersRetries is the number of peers requests, at doubling intervals, while entries are lacking.
+	// maxPeersRetries is the number of peers requests after the first, at doubling intervals, while entries are lacking.
 	maxPeersRetries     = 5
 	maxSamplesPerMember = 2
 )
@@ -318,7 +318,7 @@ func (h *Host) requestPeersIfDue(lacksEntries bool) {
 	intervalSlots := int64(h.Network.SlotsPerEpoch)
 	if !lacksEntries {
 		h.discovery.peersRetryCount = 0
-	} else if h.discovery.peersRetryCount < maxPeersRetries {
+	} else if h.discovery.peersRetryCount <= maxPeersRetries {
 		intervalSlots = min(intervalSlots, 1<<max(h.discovery.peersRetryCount-1, 0))
 	}
 	// The margin keeps a run at a slot's start from missing the interval by its jitter.

@@ -79,6 +79,9 @@ const (
 	reasonDisputedVouchers Reason = "disputed_vouchers"
 )
 
+// ReasonIsolated is the reason of a node that has no current peer or, in a stall, no stake among itself and those peers.
+const ReasonIsolated Reason = "isolated"
+
 // IsOfStake reports whether peers of further members may remove the reason.
 func (r Reason) IsOfStake() bool {
 	return slices.Contains([]Reason{reasonUnusableHeads, reasonLowHorizon, reasonTooFewVouch, reasonDisputedVouchers}, r)
@@ -107,7 +110,7 @@ func (v *View) decideWhileReady(isBehind bool) (bool, Reason) {
 	case v.IsInterrupted:
 		return false, "interrupted"
 	case v.isIsolated():
-		return false, "isolated"
+		return false, ReasonIsolated
 	case isBehind && v.BehindMs >= maxBehindDuration*v.Config.SlotDurationMs:
 		return false, "behind"
 	}
@@ -128,7 +131,7 @@ func (v *View) findObjection(isBehind bool) Reason {
 	case v.ArePeersConfigured && !v.hasPeer(v.Completes):
 		return "no_peer"
 	case v.isIsolated():
-		return "isolated"
+		return ReasonIsolated
 	case isBehind:
 		return "behind"
 	case v.areHeadsUnusable():

@@ -51,7 +51,7 @@ func (s *Store) loadCommitCount() error {
 	return nil
 }
 
-func (s *Store) commitAndCount() error {
+func (s *Store) commitAndCount(writeCount func(uint64) error) error {
 	if err := s.files.Sync(); err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (s *Store) commitAndCount() error {
 	if err := s.database.commit(); err != nil {
 		return err
 	}
-	return s.commits.Write(s.commitCount)
+	return writeCount(s.commitCount)
 }
 
 // checkEmpty fails if a store without an identity has more than an interrupted first start leaves.

@@ -207,10 +207,20 @@ func (s *Store) Sync() error {
 	return s.commit()
 }
 
+// SyncUnfinalized is Sync with one durable write less, for blocks and certificates that a signer waits for. The data is
+// as durable, but damage to it that coincides with a power loss before the next Sync or finalization looks like a torn write.
+func (s *Store) SyncUnfinalized() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.commitWith(s.commits.WriteBuffered)
+}
+
 // commit makes the open transaction durable. After a failure no read succeeds, since it could see that transaction.
-func (s *Store) commit() error {
+func (s *Store) commit() error { return s.commitWith(s.commits.Write) }
+
+func (s *Store) commitWith(writeCount func(uint64) error) error {
 	if s.database.inTransaction && s.database.failure == nil {
-		s.database.failure = s.commitAndCount()
+		s.database.failure = s.commitAndCount(writeCount)
 	}
 	return s.database.failure
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // firstFetchTracker records each member's first fetch of blocks in a period of syncing, for which
-// exit (b) of SYNC-ROUND-2 waits. It is safe for concurrent use.
+// is_fetching of SYNC-READY-2 waits. It is safe for concurrent use.
 type firstFetchTracker struct {
 	mutex        sync.Mutex
 	syncingSince time.Time

@@ -116,20 +116,28 @@ func (b *Builder) signAsGroup(groupID uint64, domain types.Domain, pointer any) 
 	return new(bls.Signature).Sign(b.groups[groupID], root[:], []byte(bls.SignatureTag))
 }
 
+func (b *Builder) newVote(commit bool) types.Vote {
+	header := &b.Block.Header
+	data := types.VoteData{Position: header.Position, BlockRoot: header.ComputeRoot(), Source: b.State.Core.Justified, SetsRoot: header.SetsRoot}
+	return types.Vote{Data: data, Commit: commit}
+}
+
 // SignVote returns a group's vote for the latest block.
 func (b *Builder) SignVote(groupID uint64, commit bool) *types.SignedVote {
-	header := &b.Block.Header
-	vote := types.Vote{Data: types.VoteData{Position: header.Position, BlockRoot: header.ComputeRoot(), Source: b.State.Core.Justified, SetsRoot: header.SetsRoot}, Commit: commit}
+	vote := b.newVote(commit)
 	return &types.SignedVote{Vote: vote, GroupID: groupID, Signature: types.BLSSignature(b.signAsGroup(groupID, b.Verifier.VoteDomain, &vote).Compress())}
 }
 
 // Certify returns the commit votes of the whole committee for the latest block.
-func (b *Builder) Certify() []types.Certificate { return b.sumVotes(true) }
+func (b *Builder) Certify() []types.Certificate { return b.sumVotes(true, false) }
 
 // CertifyWithoutCommit is Certify with votes that prove no finality.
-func (b *Builder) CertifyWithoutCommit() []types.Certificate { return b.sumVotes(false) }
+func (b *Builder) CertifyWithoutCommit() []types.Certificate { return b.sumVotes(false, false) }
 
-func (b *Builder) sumVotes(commit bool) []types.Certificate {
+// ProveFinality returns the certificate of the latest block's finalize round.
+func (b *Builder) ProveFinality() *types.Certificate { return &b.sumVotes(true, true)[0] }
+
+func (b *Builder) sumVotes(commit, isFinalize bool) []types.Certificate {
 	if b.Block.Header.Height == 0 {
 		return nil
 	}
@@ -137,8 +145,11 @@ func (b *Builder) sumVotes(commit bool) []types.Certificate {
 	certificate := types.Certificate{Commit: voters.NewEmptyAggregate(), Plain: voters.NewEmptyAggregate()}
 	var signatures []bls.Signature
 	for index, entry := range voters.Entries {
-		vote := b.SignVote(entry.GroupID, commit)
-		certificate.Data, signatures = vote.Vote.Data, append(signatures, *b.Verifier.GetSignature(&vote.Signature))
+		vote := b.newVote(commit)
+		if isFinalize {
+			vote.Data = vote.Data.ToFinalize()
+		}
+		certificate.Data, signatures = vote.Data, append(signatures, *b.signAsGroup(entry.GroupID, b.Verifier.VoteDomain, &vote))
 		certificate.Commit.Bits.Set(index)
 	}
 	certificate.Commit.Signature = types.BLSSignature(bls.SumSignatures(signatures).Compress())

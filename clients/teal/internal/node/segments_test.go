@@ -1,0 +1,334 @@
+package node
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/grid"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// frameRecorder is a signer or a link that keeps the frames which it is sent.
+type frameRecorder struct {
+	*scriptedSigner
+	frames chan []byte
+}
+
+func newFrameRecorder(groupID uint64) *frameRecorder {
+	return &frameRecorder{newScriptedSigner(groupID, groupID), make(chan []byte, 256)}
+}
+
+func (r *frameRecorder) SendFrame(frame []byte) { r.frames <- frame }
+
+// takeMessages returns the messages of kind that have arrived, and drops the other frames.
+func takeMessages[T any](t *testing.T, recorder *frameRecorder, kind uint8) (messages []*T) {
+	synctest.Wait()
+	for len(recorder.frames) > 0 {
+		if frame := <-recorder.frames; frame[wire.FrameHeaderSize-1] == kind {
+			message, err := types.Decode[T](frame[wire.FrameHeaderSize:])
+			testchain.Check(t, err)
+			messages = append(messages, message)
+		}
+	}
+	return messages
+}
+
+func expectCount[T any](t *testing.T, description string, messages []T, expected int) []T {
+	t.Helper()
+	if len(messages) != expected {
+		t.Fatalf("%s: message_count=%d, expected %d", description, len(messages), expected)
+	}
+	return messages
+}
+
+// newStreamingFixture returns a ready node of version 3 whose head is the initial segment of the clock slot.
+func newStreamingFixture(t *testing.T, blockLimit uint64) *fixture {
+	f := newFixture(t, 1, testchain.UseVersion3, func(genesis *types.Genesis) { genesis.Config.MaxTransfersPerBlock = blockLimit })
+	f.becomeReady()
+	testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{}, nil)))
+	return f
+}
+
+func (f *fixture) attachProposer(t *testing.T) *frameRecorder {
+	signer := newFrameRecorder(f.builder.Block.Header.Proposer)
+	t.Cleanup(func() {
+		close(signer.inbound)
+		synctest.Wait()
+	})
+	go func() { _ = f.ServeSigner(signer) }()
+	return signer
+}
+
+func (f *fixture) requestSegment(signer *frameRecorder, position types.Position, waitMs uint64) {
+	request := &wire.SegmentRequest{Position: position, ParentRoot: f.builder.Block.Header.ComputeRoot(), WaitMs: waitMs, TimeoutMs: 500}
+	signer.inbound <- wire.EncodeFrame(wire.KindSegmentRequest, request)
+}
+
+func (f *fixture) submitTransfers(t *testing.T, senders ...uint64) {
+	_, err := f.Transfers.SubmitTransfers(t.Context(), f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), senders...))
+	testchain.Check(t, err)
+}
+
+func (f *fixture) openLink(member uint64, keyByte byte) (*grid.Origin, *frameRecorder) {
+	recorder := newFrameRecorder(member)
+	origin := &grid.Origin{Endpoint: recorder, Entry: wire.PeerEntry{Member: member, PublicKey: types.EdKey{keyByte}}, Period: 1, SentPeriod: 1}
+	f.Votes.OpenLink(origin)
+	return origin, recorder
+}
+
+// finalizeHead gives the node the certificates of both vote rounds for the builder's latest block.
+func (f *fixture) finalizeHead() {
+	f.Chain.addCertificate(&f.builder.Certify()[0])
+	f.Chain.addCertificate(f.builder.ProveFinality())
+}
+
+func TestSegmentWaitsForACertificateAndATransferUntilItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 100)
+		signer, next := f.attachProposer(t), f.builder.Block.Header.Position.GetSuccessor()
+		takeResponses := func(description string, expected int) []*wire.BuildResponse {
+			t.Helper()
+			return expectCount(t, description, takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), expected)
+		}
+		f.requestSegment(signer, next.GetSuccessor(), 0)
+		expectCount(t, "proposals that skip a number", takeResponses("a skipped number", 1)[0].Proposals, 0)
+		f.requestSegment(signer, next, 0)
+		time.Sleep(400 * time.Millisecond)
+		f.requestSegment(signer, next, 0)
+		time.Sleep(499 * time.Millisecond)
+		takeResponses("a replaced request", 0)
+		time.Sleep(time.Millisecond)
+		expectCount(t, "proposals after the timeout", takeResponses("the timeout", 1)[0].Proposals, 0)
+		f.requestSegment(signer, next, 100)
+		time.Sleep(200 * time.Millisecond)
+		f.submitTransfers(t, 1)
+		synctest.Wait()
+		time.Sleep(99 * time.Millisecond)
+		f.Chain.addCertificate(&f.builder.Certify()[0])
+		takeResponses("within wait_ms of the transfer", 0)
+		time.Sleep(time.Millisecond)
+		manifest := expectCount(t, "proposals", takeResponses("after wait_ms", 1)[0].Proposals, 1)[0].Manifest
+		if manifest.Block.Header.Position != next || len(manifest.Block.Body.Results) != 1 || len(manifest.Block.Body.Certificates) != 1 {
+			t.Errorf("the segment is %+v, expected position=%d with one transfer and one certificate", manifest.Block, next)
+		}
+	})
+}
+
+func TestOneSenderLeavesAQuarterOfTheSlotToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 800)
+		signer := f.attachProposer(t)
+		f.submitTransfers(t, slices.Repeat([]uint64{1}, 800)...)
+		f.requestSegment(signer, f.builder.Block.Header.Position.GetSuccessor(), 0)
+		expectCount(t, "without a certificate", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 0)
+		f.Chain.addCertificate(&f.builder.Certify()[0])
+		responses := expectCount(t, "responses", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 1)
+		expectCount(t, "transfers", responses[0].Proposals[0].Manifest.Block.Body.Results, 600)
+	})
+}
+
+func TestSegmentStatusReportsFinalityAndAnImportThatHoldsTheLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 2000)
+		signer := f.attachProposer(t)
+		expectStatus := func(finalized, importing types.Position) {
+			t.Helper()
+			actual := expectCount(t, "statuses", takeMessages[wire.SegmentStatus](t, signer, wire.KindSegmentStatus), 1)[0]
+			if expected := (wire.SegmentStatus{SegmentLimit: 8, FinalizedPosition: finalized, ImportingPosition: importing}); *actual != expected {
+				t.Fatalf("status=%+v, expected %+v", *actual, expected)
+			}
+		}
+		expectStatus(types.Position{}, types.Position{})
+		f.finalizeHead()
+		finalized := f.builder.Block.Header.Position
+		expectStatus(finalized, types.Position{})
+		large := f.builder.ExtendSlot(f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{1}, types.PartTransfers+1)...))
+		f.Chain.mutex.Lock()
+		f.imports.fetched = append(f.imports.fetched, large)
+		f.segmentStatus.sendChange()
+		expectStatus(finalized, large.Header.Position)
+		time.Sleep(f.getSegmentDuration(importingStatusInterval))
+		expectStatus(finalized, large.Header.Position)
+		f.Chain.mutex.Unlock()
+		f.imports.finishImport(&f.imports.fetched, large)
+		expectStatus(finalized, types.Position{})
+	})
+}
+
+func TestRoundTripCoversTwoThirdsOfTheStake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 100)
+		for index, expectedMs := range []uint64{0, 41, 41} {
+			member := uint64(index + 1)
+			origin, link := f.openLink(member, byte(member))
+			f.segmentLinks.sendPing(member)
+			ping := expectCount(t, "pings", takeMessages[wire.Ping](t, link, wire.KindPing), 1)[0]
+			f.Votes.HandleLinkFrame(origin, wire.KindPingAnswer, ssz.Encode(&wire.Ping{Sequence: ping.Sequence + 1}))
+			time.Sleep(time.Duration(member)*20*time.Millisecond + time.Microsecond)
+			f.Votes.HandleLinkFrame(origin, wire.KindPingAnswer, ssz.Encode(ping))
+			if actual := f.segmentLinks.getRoundTripMs(); actual != expectedMs {
+				t.Errorf("member_count=%d: round_trip_ms=%d, expected %d", member+1, actual, expectedMs)
+			}
+			for range 2 * maxPingAnswersPerSlot {
+				f.Votes.HandleLinkFrame(origin, wire.KindPing, ssz.Encode(ping))
+			}
+			expectCount(t, "answers", takeMessages[wire.Ping](t, link, wire.KindPingAnswer), maxPingAnswersPerSlot)
+		}
+	})
+}
+
+func TestPushedSegmentIsRelayedOnceAndStillAcceptedByGossip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 100)
+		ownOrigin, own := f.openLink(0, 1)
+		foreignOrigin, foreign := f.openLink(1, 2)
+		push := func(origin *grid.Origin, block *types.SignedBlock, expectedRelayCount int) {
+			t.Helper()
+			f.Votes.HandleLinkFrame(origin, wire.KindPushedSegment, ssz.Encode(block))
+			expectCount(t, "pushes to the own link", takeMessages[types.SignedBlock](t, own, wire.KindPushedSegment), expectedRelayCount)
+			expectCount(t, "pushes to the foreign link", takeMessages[types.SignedBlock](t, foreign, wire.KindPushedSegment), 0)
+		}
+		block := f.builder.ExtendSlot(nil)
+		push(foreignOrigin, block, 1)
+		push(foreignOrigin, block, 0)
+		testchain.Check(t, f.Gossip.ValidateGossip(gossip.TopicBlock, ssz.Encode(block)))
+		block = f.builder.ExtendSlot(nil)
+		push(ownOrigin, block, 0)
+		if head := f.GetSnapshot().GetHead().Header; head != block.Header {
+			t.Fatalf("head position=%d, expected the pushed %d", head.Position, block.Header.Position)
+		}
+		foreign.expectKinds(t)
+		forged := *f.builder.ExtendSlot(nil)
+		forged.Signature = block.Signature
+		push(foreignOrigin, &forged, 0)
+		foreign.expectKinds(t, wire.KindGoodbye)
+		push(foreignOrigin, f.builder.Block, 1)
+	})
+}
+
+func TestOnlyTwoSegmentsAtOnePositionAreEvidence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 100)
+		expectEvidence := func(block *types.SignedBlock, expectedCount int) {
+			t.Helper()
+			testchain.Check(t, f.Gossip.ValidateGossip(gossip.TopicBlock, ssz.Encode(block)))
+			synctest.Wait()
+			expectCount(t, "evidence", f.Chain.validator.GetCandidates(2).BlockEvidence, expectedCount)
+		}
+		for range 3 {
+			expectEvidence(f.builder.ExtendSlot(nil), 0)
+		}
+		other := f.builder.Fork()
+		expectEvidence(f.builder.ExtendSlot(nil), 0)
+		expectEvidence(other.ExtendSlot(other.SignSequence(rand.New(rand.NewPCG(1, 2)), 1)), 1)
+	})
+}
+
+func readHistogram(t *testing.T, registry *prometheus.Registry, name string) (count uint64, sum float64) {
+	families, err := registry.Gather()
+	testchain.Check(t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			return family.GetMetric()[0].GetHistogram().GetSampleCount(), family.GetMetric()[0].GetHistogram().GetSampleSum()
+		}
+	}
+	return 0, 0
+}
+
+func TestFinalityMetricsCountEachTransferAndClosedSlotOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 100)
+		for range 2 {
+			f.submitTransfers(t, 1, 1, 2)
+			time.Sleep(time.Second)
+		}
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.ExtendSlot(f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), 1, 1, 2))))
+		f.finalizeHead()
+		f.clockSlot.Store(2)
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, nil)))
+		f.finalizeHead()
+		if count, sum := readHistogram(t, f.Metrics.Registry, "puddlewick_transfer_finality_seconds"); count != 3 || sum != 6 {
+			t.Errorf("transfer_finality_seconds has count=%d and sum=%g, expected 3 and 6", count, sum)
+		}
+		if count, sum := readHistogram(t, f.Metrics.Registry, "puddlewick_slot_segments"); count != 1 || sum != 2 {
+			t.Errorf("slot_segments has count=%d and sum=%g, expected 1 and 2", count, sum)
+		}
+	})
+}
+
+// An epoch of 8 slots with 6 segments each has more headers than the 32 of an anchor before version 3.
+func TestCheckpointSyncCarriesLongAnchorsAndTheWindow(t *testing.T) {
+	source, f := newFixture(t, 1, testchain.UseVersion3), newFixture(t, 1, testchain.UseVersion3)
+	builder, referenced := source.builder, types.Transfer{Sender: 1, Amount: 1, ExpirySlot: types.MaxSlot, Reference: [16]byte{1}}
+	first := builder.SignTransfer(referenced)
+	var blocks []*types.SignedBlock
+	for transfers := types.Transfers(first[:]); builder.Block.Header.GetSlot() < 15; transfers = nil {
+		blocks = append(blocks, builder.Extend(1, state.Candidates{Certificates: builder.Certify()}, transfers))
+		for range 5 {
+			blocks = append(blocks, builder.ExtendSlot(nil))
+		}
+	}
+	hash := first.ComputeHash()
+	referenced.Nonce, referenced.PreviousHash = 1, [8]byte(hash[:])
+	for _, node := range []*fixture{source, f} {
+		node.clockSlot.Store(16)
+	}
+	for _, block := range blocks {
+		testchain.Check(t, source.Chain.ImportFetched(block))
+	}
+	source.finalizeHead()
+	newScheduler(source.Node).runEpochMaintenance(source.snapshot.Load())
+	anchor, err := source.GetSnapshot().GetAnchor()
+	testchain.Check(t, err)
+	if len(anchor.Headers) <= 32 {
+		t.Fatalf("the anchor has header_count=%d, expected over 32", len(anchor.Headers))
+	}
+	f.adoptCheckpoint(t, source)
+	f.restartNode(t)
+	duplicate := builder.Extend(1, state.Candidates{Certificates: builder.Certify()}, builder.SignTransfer(referenced)[:])
+	for _, block := range append(blocks, duplicate)[f.GetSnapshot().GetHead().Header.Height:] {
+		err = errors.Join(err, f.Chain.ImportFetched(block))
+	}
+	if err != nil || duplicate.Body.Results[0] != types.ResultDuplicate {
+		t.Errorf("error=%v and result=%d, expected the import of a duplicate", err, duplicate.Body.Results[0])
+	}
+}
+
+// BenchmarkEmptySegment measures a node's work for a segment without transfers, except the grid's own sums and its frames.
+func BenchmarkEmptySegment(b *testing.B) {
+	f := newFixture(b, 1, testchain.UseVersion3)
+	f.becomeReady()
+	for b.Loop() {
+		b.StopTimer()
+		var block *types.SignedBlock
+		if position := f.builder.Block.Header.Position; position.IsSegment() && position.GetNumber() < 8 {
+			block = f.builder.ExtendSlot(nil)
+		} else {
+			block = f.builder.Extend(1, state.Candidates{Certificates: f.builder.CertifyWithoutCommit()}, nil)
+		}
+		certificates := []*types.Certificate{&f.builder.CertifyWithoutCommit()[0], f.builder.ProveFinality()}
+		f.clockSlot.Store(int64(block.Header.GetSlot()))
+		f.lastTickSlot.Store(int64(block.Header.GetSlot()))
+		b.StartTimer()
+		f.Gossip.cacheSignatures(block)
+		testchain.Check(b, f.Chain.ImportFetched(block))
+		for _, certificate := range certificates {
+			testchain.Check(b, errors.Join(f.store.SyncUnfinalized(), f.verifier.VerifyCertificate(f.builder.State.GetCommittee(), certificate)))
+			f.Chain.addCertificate(certificate)
+		}
+	}
+	if finalized := f.GetSnapshot().GetFinalized().Header; finalized != f.builder.Block.Header {
+		b.Fatalf("finalized position=%d, expected %d", finalized.Position, f.builder.Block.Header.Position)
+	}
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package options
+
+func hasSingleUserACL(string) bool { return false }
