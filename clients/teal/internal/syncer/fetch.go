@@ -267,3 +267,16 @@ func (f *fetch) fetchAnnounced() error {
 	}
 	return f.fetchBlocks()
 }
+
+// fetchRecordAndBlocks sends both requests at once. Over a round trip of more than a slot, a record would otherwise
+// be obsolete before the blocks that it needs have arrived, and a new one would use the member's one slow fetch.
+func (f *fetch) fetchRecordAndBlocks() error {
+	recordErr := make(chan error, 1)
+	go func() { recordErr <- (&fetch{Syncer: f.Syncer, ctx: f.ctx, status: f.status}).fetchRecord() }()
+	blocksErr := f.fetchBlocks()
+	f.waitingSince.Store(new(f.clock.Now()))
+	if err := <-recordErr; err != nil && !errors.Is(err, wire.ErrUnavailable) {
+		return err
+	}
+	return blocksErr
+}

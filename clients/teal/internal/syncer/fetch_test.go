@@ -100,3 +100,34 @@ func TestReadyNodeRequestsANewRecordDuringALongFetch(t *testing.T) {
 		}
 	})
 }
+
+// distantPeer answers no request within a slow timeout, and counts those for blocks.
+type distantPeer struct {
+	fixedStatusPeers
+	blockRequestCount atomic.Int32
+}
+
+func (p *distantPeer) Request(ctx context.Context, _ types.EdKey, kind uint8, _ any, _ func([]byte) error) error {
+	if kind == wire.RequestBlocksAfter {
+		p.blockRequestCount.Add(1)
+	}
+	sleepUnlessDone(ctx, 2400*time.Millisecond)
+	return wire.ErrUnavailable
+}
+
+func TestSlowRecordRequestsDoNotStarveTheFetchOfBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		builder, position := testchain.New(t, 4, 1, 8), types.NewPlainPosition(5)
+		status := wire.Status{Head: types.BlockHeader{Position: position, Height: 5}, FinalizedHorizon: position}
+		peer := &distantPeer{fixedStatusPeers: fixedStatusPeers{statuses: []wire.PeerStatus{{Status: status, Member: 1, IsLive: true}}}}
+		node := &duplicateRejectingNode{passRecorder{tree: newGenesisChain(t, builder)}}
+		syncer := New(node, peer, SystemClock{}, nil, builder.Verifier, slog.New(slog.DiscardHandler))
+		for range 2 {
+			syncer.runPass(t.Context(), peer.statuses)
+			syncer.fetches.Wait()
+		}
+		if peer.blockRequestCount.Load() == 0 {
+			t.Error("two passes requested only records, expected a request for blocks")
+		}
+	})
+}

@@ -113,6 +113,10 @@ func (s *Syncer) runPass(ctx context.Context, statuses []wire.PeerStatus) {
 	for index := range statuses {
 		status, countBefore := &statuses[index], s.importCount.Load()
 		need := s.getNeed(status)
+		if need.Record && need.Blocks && s.reputation.wasSlow(status) && s.isNearHead(status) {
+			_ = s.runFetch(ctx, status, (*fetch).fetchRecordAndBlocks)
+			continue
+		}
 		err := s.runFetch(ctx, status, (*fetch).fetchRecord)
 		if !hasTriedCheckpointSync && inspect(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, false) }) {
 			hasTriedCheckpointSync = true
@@ -132,6 +136,12 @@ func (s *Syncer) runPass(ctx context.Context, statuses []wire.PeerStatus) {
 	if sawUnavailable && s.importCount.Load() == startCount && inspect(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, true) }) {
 		s.syncFromCheckpoint(ctx, true)
 	}
+}
+
+// isNearHead reports whether the peer's head is so few slots ahead that the pass needs no checkpoint sync.
+func (s *Syncer) isNearHead(status *wire.PeerStatus) bool {
+	const maxGapSlots = 16
+	return status.Head.GetSlot() <= s.node.GetView().GetHead().Header.GetSlot()+maxGapSlots
 }
 
 // checkDelivery excludes a peer whose announcement was met by nothing in two passes.
