@@ -30,4 +30,6 @@ The profile of 20 of 30 nodes on four cores, with 6 s slots and 333 transfers/s,
 
 A node made 3.8 grid verifications for each block, so none is redundant; fewer need a change of grid.md. The cache of hashed messages, the reuse of a built or confirmed block's state, and snapshots once a slot were already there. Three fsyncs of the index remain on the path: before the offer, before `Certified` and before finality is reported. The block's own runs beside the transition.
 
-**Found on the first network.** With 12 nodes, p50 was 0.28 s but p99 1.06 s. The signer sometimes proposed twice in one interval, so the slot's 16 segments ended up to 1.1 s early.
+**Found on the first network.** With 12 nodes, p50 was 0.28 s but p99 1.06 s. The signer sometimes proposed twice in one interval, so the slot's 16 segments ended up to 1.1 s early. With that fixed, and the faster Ed25519, one run gave p50 0.29 s and p99 0.48 s.
+
+Three nodes on four cores took 12,000 transfers/s in 16 segments a slot, with p50 0.37 s (one run). Its p99 of 4.2 s came from starting the load in slot 0, which has no block.
