@@ -52,6 +52,9 @@ func (v *Verifier) GetBlock(ctx context.Context, client *Client, root types.Root
 	})
 }
 
+// GetRecentTransferCount returns the larger number of transfers of the last two blocks that it has downloaded, as a measure of the network's load.
+func (v *Verifier) GetRecentTransferCount() int { return v.blocks.getLargestTransferCount() }
+
 // ReadBlocks yields GetBlock of each id in order, and downloads a few ahead. It ends after an error.
 func (v *Verifier) ReadBlocks(ctx context.Context, client *Client, ids []BlockID) iter.Seq2[Block, error] {
 	type download struct {

@@ -101,7 +101,7 @@ func (p *Pool) readFeedPages(ctx context.Context, member uint64, cursor Cursor, 
 // FollowFeed is ReadFeed without an end. It retries after failures of the nodes, and returns
 // when ctx ends, handle fails, or no node will ever serve the request.
 func (p *Pool) FollowFeed(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) error {
-	return p.repeatOnEvents(ctx, func() (bool, error) {
+	return p.repeatOnEvents(ctx, false, func() (bool, error) {
 		var finalError error
 		err := p.Retry(ctx, nil, func() (err error) {
 			cursor, err = p.readFeedPages(ctx, member, cursor, func(page FeedPage) error {

@@ -54,13 +54,16 @@ func (p *Pool) Retry(ctx context.Context, onError func(error), attempt func() er
 	}
 }
 
-// repeatOnEvents calls step now and after each event, until it is done or fails.
-func (p *Pool) repeatOnEvents(ctx context.Context, step func() (isDone bool, err error)) error {
+// repeatOnEvents calls step now and after each event, until it is done or fails. Without needsHead it skips the events of TopicHead.
+func (p *Pool) repeatOnEvents(ctx context.Context, needsHead bool, step func() (isDone bool, err error)) error {
 	if p.options.Verifier == nil {
 		return ErrNoVerifier
 	}
 	events := make(chan struct{}, 1)
-	stop := p.Watch(func(Event) {
+	stop := p.Watch(func(event Event) {
+		if event.Topic == TopicHead && !needsHead {
+			return
+		}
 		select {
 		case events <- struct{}{}:
 		default:
@@ -84,7 +87,7 @@ func (p *Pool) repeatOnEvents(ctx context.Context, step func() (isDone bool, err
 // false, included. It retries after failures of the nodes, but does not resubmit.
 // When ctx ends, it returns the last status with an error.
 func (p *Pool) WaitForTransfer(ctx context.Context, id types.TransferID, untilFinalized bool) (last TransferStatus, err error) {
-	err = p.repeatOnEvents(ctx, func() (bool, error) {
+	err = p.repeatOnEvents(ctx, true, func() (bool, error) {
 		var refusal error
 		err := p.Retry(ctx, nil, func() error {
 			status, err := p.GetTransferStatus(ctx, id)

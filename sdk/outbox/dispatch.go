@@ -16,9 +16,13 @@ const (
 	maxBulkBatches = 4
 	// minBulkTransfers unsent transfers of one sender go in a bulk batch: signing and verifying them would delay other accounts.
 	minBulkTransfers = 256
-	// submitPause follows a batch that was not full, for its senders. It groups their next payments, and
+	// A pause follows a batch that was not full, for its senders. It groups their next payments, and
 	// leaves another outbox with the same accounts the time to append its own.
-	submitPause = 5 * time.Millisecond
+	minSubmitPause = 5 * time.Millisecond
+	maxSubmitPause = 100 * time.Millisecond
+	// pausePerTransfer of a recent block is a fraction of that block's import time. So it adds little to the
+	// latency, and spares nodes near their capacity the cost of many small requests (journal/bank-latency.md).
+	pausePerTransfer = 2500 * time.Nanosecond
 )
 
 // dispatchState has the queues that may have transfers to submit, and counts the batches in flight.
@@ -32,6 +36,10 @@ type dispatchState struct {
 type batchOutcome struct {
 	*batch
 	err error
+}
+
+func (s *submitter) getSubmitPause() time.Duration {
+	return min(max(time.Duration(s.verifier.GetRecentTransferCount())*pausePerTransfer, minSubmitPause), maxSubmitPause)
 }
 
 // scheduleQueue has q visited by the next batch if it has something to send.
@@ -115,7 +123,7 @@ func (s *submitter) takeBatches() (batches []*batch) {
 	if len(d.scheduled)+len(d.bulk) == 0 {
 		return nil
 	}
-	s.resetStampLimits()
+	s.limiter.resetLimits(s.queues)
 	defer s.writer.stamps.Flush()
 	for {
 		maxCount := maxSmallBatches + maxBulkBatches

@@ -31,9 +31,8 @@ func (s *submitter) applyFinalizedView(view *blockView) error {
 		if s.queues[r.Sender] != nil {
 			s.session.idleSlotCount, hasResult = 0, true
 		}
-		if stamp, isOther := s.findOtherStamp(view, offset); isOther {
-			sharing := s.getSharing(s.getMember(r.Sender))
-			sharing.finalizedSlot, sharing.finalizedStamp = view.id.Position.GetSlot(), stamp
+		if stamp, isOther := s.writer.findOtherStamp(view, offset); isOther {
+			s.limiter.noteFinalizedStamp(s.getMember(r.Sender), view.id.Position.GetSlot(), stamp)
 		}
 		if !types.IsIgnored(r.Result) {
 			if err := errors.Join(s.compareClaim(&r, writer), s.checkOtherAccounts(&r, transfer.Writer != 0, writer)); err != nil {

@@ -117,8 +117,8 @@ func (s *submitter) setBranch(branch []*blockView) {
 			continue
 		}
 		for sender, offsets := range view.offsetsBySender {
-			if stamp, isOther := s.findOtherStamp(view, int(offsets[len(offsets)-1])); isOther {
-				s.noteOtherWriter(s.getMember(sender), stamp)
+			if stamp, isOther := s.writer.findOtherStamp(view, int(offsets[len(offsets)-1])); isOther {
+				s.limiter.noteOtherWriter(s.getMember(sender), stamp)
 			}
 			q := s.queues[sender]
 			hasInclusion = hasInclusion || q != nil

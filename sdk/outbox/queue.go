@@ -41,7 +41,7 @@ func (s *submitter) ApplyStamp(uetr UETR, stamp storage.Stamp) {
 	q := s.queues[e.Sender]
 	q.setStamp(e, stamp)
 	if stamp.Writer != s.writer.id {
-		s.noteOtherWriter(s.getQueueMember(q), stamp)
+		s.limiter.noteOtherWriter(s.getQueueMember(q), stamp)
 	}
 }
 

@@ -37,77 +37,78 @@ type windowSharing struct {
 	remainingCount int
 }
 
-func (s *submitter) getSharing(member uint64) *windowSharing {
-	return &s.writer.members[member].sharing
+// stampLimiter applies those limits. Only the loop may use it.
+type stampLimiter struct {
+	*environment
+	members [types.MaxMembers]windowSharing
 }
 
-func (s *submitter) isStamping(sharing *windowSharing) bool {
-	return s.commandTime.Sub(sharing.stampedAt) < sharingSlots*s.slotDuration
+func (l *stampLimiter) isStamping(sharing *windowSharing) bool {
+	return l.commandTime.Sub(sharing.stampedAt) < sharingSlots*l.slotDuration
 }
 
 // reserveStamps reports whether count transfers may get a stamp with checkedHeight, and counts them.
-func (s *submitter) reserveStamps(sharing *windowSharing, count int, checkedHeight uint32) bool {
+func (l *stampLimiter) reserveStamps(member uint64, count int, checkedHeight uint32) bool {
+	sharing := &l.members[member]
 	if sharing.isLimited && sharing.remainingCount < count {
 		return false
 	}
-	if !s.isStamping(sharing) {
+	if !l.isStamping(sharing) {
 		sharing.firstHeight = checkedHeight
 	}
-	sharing.remainingCount, sharing.stampedAt = sharing.remainingCount-count, s.commandTime
+	sharing.remainingCount, sharing.stampedAt = sharing.remainingCount-count, l.commandTime
 	return true
 }
 
-// resetStampLimits precedes the taking of batches. Beside a writer that may have stopped it limits only a backlog, such as a file.
+// resetLimits precedes the taking of batches. Beside a writer that may have stopped it limits only a backlog, such as a file.
 // If that writer continues, a steady load has at most one round's transfers unchecked, and those would have waited for the limit anyway.
-func (s *submitter) resetStampLimits() {
+func (l *stampLimiter) resetLimits(queues map[uint64]*senderQueue) {
 	hasOtherWriter := false
-	for index := range s.writer.members {
-		sharing := &s.writer.members[index].sharing
-		sharing.isLimited, sharing.remainingCount = s.commandTime.Before(sharing.concurrentUntil), maxSharedTransfers
-		hasOtherWriter = hasOtherWriter || sharing.isLimited || s.commandTime.Before(sharing.recentUntil)
+	for index := range l.members {
+		sharing := &l.members[index]
+		sharing.isLimited, sharing.remainingCount = l.commandTime.Before(sharing.concurrentUntil), maxSharedTransfers
+		hasOtherWriter = hasOtherWriter || sharing.isLimited || l.commandTime.Before(sharing.recentUntil)
 	}
 	if !hasOtherWriter {
 		return
 	}
 	var backlogs [types.MaxMembers]int
-	for _, q := range s.queues {
-		member := s.getQueueMember(q)
-		sharing := s.getSharing(member)
+	for _, q := range queues {
+		member := l.getMember(q.account.Index)
+		sharing := &l.members[member]
 		sharing.remainingCount -= q.stampedCount
 		backlogs[member] += q.queuedCount - q.stampedCount
-		sharing.isLimited = sharing.isLimited || backlogs[member] > maxSharedTransfers && s.commandTime.Before(sharing.recentUntil)
+		sharing.isLimited = sharing.isLimited || backlogs[member] > maxSharedTransfers && l.commandTime.Before(sharing.recentUntil)
 	}
 }
 
-// getTurnLength returns how many payments of q may get a transfer in one batch.
-func (s *submitter) getTurnLength(q *senderQueue) int {
-	if s.writer.isActive && s.getSharing(s.getQueueMember(q)).isLimited {
+// getTurnLength returns how many payments of one account of member may get a transfer in one batch.
+func (l *stampLimiter) getTurnLength(member uint64) int {
+	if l.members[member].isLimited {
 		return maxSharedTurnTransfers
 	}
 	return math.MaxInt32
 }
 
 // noteOtherWriter follows the sight of another writer's stamp. Writer 0 has no height that shows when it signed.
-func (s *submitter) noteOtherWriter(member uint64, stamp storage.Stamp) {
-	sharing := s.getSharing(member)
-	sharing.recentUntil = s.commandTime.Add(s.slotDuration + s.slotDuration/4) // It covers the next slot's first block.
-	if s.isStamping(sharing) && (stamp.CheckedHeight > sharing.firstHeight || stamp.Writer == 0) {
-		sharing.concurrentUntil = s.commandTime.Add(sharingSlots * s.slotDuration)
+func (l *stampLimiter) noteOtherWriter(member uint64, stamp storage.Stamp) {
+	sharing := &l.members[member]
+	sharing.recentUntil = l.commandTime.Add(l.slotDuration + l.slotDuration/4) // It covers the next slot's first block.
+	if l.isStamping(sharing) && (stamp.CheckedHeight > sharing.firstHeight || stamp.Writer == 0) {
+		sharing.concurrentUntil = l.commandTime.Add(sharingSlots * l.slotDuration)
 	}
 }
 
-// noteFinalizedWriter ends a read of member up to finalizedSlot. Older transfers than sharingSlots are history.
-func (s *submitter) noteFinalizedWriter(member, finalizedSlot uint64) {
-	sharing := s.getSharing(member)
+// noteFinalizedStamp follows another writer's transfer in a finalized block of slot, which may be history.
+func (l *stampLimiter) noteFinalizedStamp(member, slot uint64, stamp storage.Stamp) {
+	l.members[member].finalizedSlot, l.members[member].finalizedStamp = slot, stamp
+}
+
+// handleReadEnd ends a read of member up to finalizedSlot. Older transfers than sharingSlots are history.
+func (l *stampLimiter) handleReadEnd(member, finalizedSlot uint64) {
+	sharing := &l.members[member]
 	if sharing.finalizedSlot != 0 && sharing.finalizedSlot+sharingSlots > finalizedSlot {
-		s.noteOtherWriter(member, sharing.finalizedStamp)
+		l.noteOtherWriter(member, sharing.finalizedStamp)
 	}
 	sharing.finalizedSlot = 0
-}
-
-// findOtherStamp reports whether the transfer of view at offset competes with this process for its member's window.
-func (s *submitter) findOtherStamp(view *blockView, offset int) (_ storage.Stamp, isOther bool) {
-	transfer := &view.transfers[offset].Transfer
-	isOther = view.id.Position.IsSegment() && transfer.Reference != [16]byte{} && transfer.Writer != s.writer.id
-	return storage.Stamp{Writer: transfer.Writer, CheckedHeight: transfer.CheckedHeight}, isOther
 }

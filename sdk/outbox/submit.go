@@ -88,7 +88,7 @@ func (s *submitter) submitBatch(ctx context.Context, client *sdk.Client, b *batc
 		}
 	})
 	if err == nil && !b.isFull && len(b.queries) == 0 {
-		_ = sdk.Sleep(ctx, submitPause) // The next command tests ctx.
+		_ = sdk.Sleep(ctx, s.getSubmitPause()) // The next command tests ctx.
 	}
 	return errors.Join(err, updateError)
 }
@@ -136,7 +136,10 @@ func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigne
 	}
 	q.needsProbe = false
 	count := min(len(q.pending)-start+len(q.waiting), s.session.batchLimit-len(b.items))
-	end := len(q.pending) + s.getTurnLength(q)
+	end := math.MaxInt
+	if s.writer.isActive {
+		end = len(q.pending) + s.limiter.getTurnLength(s.getQueueMember(q))
+	}
 	b.items, b.transfers = slices.Grow(b.items, count), slices.Grow(b.transfers, count)
 	for index := start; index < end && len(b.items) < s.session.batchLimit; index++ {
 		if index < len(q.pending) && !s.canSign(q.pending[index]) {

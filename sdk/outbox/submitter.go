@@ -27,6 +27,7 @@ type submitter struct {
 	dispatch   dispatchState
 	gate       gateState
 	writer     writer
+	limiter    stampLimiter
 	head       headState
 	session    nodeSession
 	callers    callerWaker
@@ -39,6 +40,7 @@ func newSubmitter(env *environment, keys *keyring) *submitter {
 		submitSignal: newSignal(), repairSignal: newSignal(), contentionSignal: newSignal(), gateSignal: newSignal(),
 		entries: map[UETR]*entry{}, earlyCancellations: map[UETR]bool{}, queues: map[uint64]*senderQueue{}, signers: map[uint64]*accountSigner{},
 		writer:  newWriter(env.verifier.GetGenesisVersion() >= types.Version3),
+		limiter: stampLimiter{environment: env},
 		session: nodeSession{batchLimit: maxSubmitBatch, resendWindow: math.MaxInt32},
 		callers: callerWaker{goroutines: &env.goroutines},
 	}

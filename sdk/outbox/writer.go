@@ -30,7 +30,6 @@ type writerMember struct {
 	checkedHeight uint32
 	// hasHeight is false before the first read, and from a result unchecked to the end of that read.
 	hasHeight bool
-	sharing   windowSharing
 }
 
 func newWriter(isActive bool) writer {
@@ -68,7 +67,7 @@ func (s *submitter) assignStamp(q *senderQueue, e *entry) bool {
 		return true
 	}
 	member := &w.members[s.getQueueMember(q)]
-	if !member.hasHeight || !s.reserveStamps(&member.sharing, e.countTransfers(), member.checkedHeight) {
+	if !member.hasHeight || !s.limiter.reserveStamps(s.getQueueMember(q), e.countTransfers(), member.checkedHeight) {
 		w.isAwaitingRead = true
 		return false
 	}
@@ -97,10 +96,17 @@ func (s *submitter) advanceCheckedHeights(members []uint64, finalized types.Bloc
 			member.checkedHeight = max(member.checkedHeight, uint32(min(finalized.Height, math.MaxUint32-1)))
 			member.hasHeight = true
 		}
-		s.noteFinalizedWriter(index, finalized.Position.GetSlot())
+		s.limiter.handleReadEnd(index, finalized.Position.GetSlot())
 	}
 	if w.isAwaitingRead {
 		w.isAwaitingRead = false
 		s.unblockQueues()
 	}
+}
+
+// findOtherStamp reports whether the transfer of view at offset competes with this process for its member's window.
+func (w *writer) findOtherStamp(view *blockView, offset int) (_ storage.Stamp, isOther bool) {
+	transfer := &view.transfers[offset].Transfer
+	isOther = view.id.Position.IsSegment() && transfer.Reference != [16]byte{} && transfer.Writer != w.id
+	return storage.Stamp{Writer: transfer.Writer, CheckedHeight: transfer.CheckedHeight}, isOther
 }
