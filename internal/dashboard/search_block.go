@@ -68,7 +68,8 @@ func (s searcher) findBlock(id sdk.ID) card {
 func (s searcher) findBlockByPrefix(prefix string) card {
 	index := slices.IndexFunc(s.timelineRoots, func(root types.Root) bool { return strings.HasPrefix(root.String(), prefix) })
 	if index < 0 {
-		return card{Title: "No result", Notice: "No recent block's root begins with these digits. Search for a whole block root (64 hex digits) or a whole transfer id (96)."}
+		const notice = "No recent block's root begins with these digits. Search for a whole block root (64 hex digits) or a whole transfer id (96)."
+		return card{Title: "No result", Notice: notice}
 	}
 	return s.findBlockByRoot(s.timelineRoots[index])
 }
@@ -118,7 +119,8 @@ func (s searcher) fetchSegmentsCard(ctx context.Context, client *sdk.Client, slo
 	}
 	fields := []field{{Name: "Status", Value: statusText}, {Name: "Time", Value: formatSlotTime(s.config, slot)}}
 	for index, segment := range segments {
-		content := fmt.Sprintf("%s, %s, %s", abbreviateRoot(segment.Root()), formatQuantity(len(segment.Body.Transfers), "transfer"), s.describeProposer(segment.Header))
+		quantity := formatQuantity(len(segment.Body.Transfers), "transfer")
+		content := fmt.Sprintf("%s, %s, %s", abbreviateRoot(segment.Root()), quantity, s.describeProposer(segment.Header))
 		if segment.Header.Position.IsAfter(finalized) {
 			content += ", not finalized"
 		}

@@ -96,7 +96,11 @@ func (p pageTest) checkRefreshKeepsInteraction() {
 	p.page.MustSetViewport(390, 800, 1, false)
 	p.expectValue(`[...document.querySelectorAll("section")].filter(section => section.scrollWidth > section.clientWidth).map(section => section.id)`, "")
 	// No section scrolls on a phone, so the test widens one.
-	p.page.MustEval(`() => { const sheet = new CSSStyleSheet(); sheet.insertRule("#members .stake { min-width: 600px }"); document.adoptedStyleSheets = [sheet] }`)
+	p.page.MustEval(`() => {
+		const sheet = new CSSStyleSheet()
+		sheet.insertRule("#members .stake { min-width: 600px }")
+		document.adoptedStyleSheets = [sheet]
+	}`)
 	p.page.MustEval(`() => { getSelection().selectAllChildren(document.querySelector("#agreement code")); document.querySelector("#members").scrollLeft = 40 }`)
 	selectedRoot := p.page.MustElement("#agreement code").MustText()
 	p.showNextBlock()

@@ -167,7 +167,8 @@ func (a *audit) checkConsecutiveVotes(node int, earlier, later *recording.Signat
 // isVoteForChild reports whether later is for the next segment after that of earlier. A group's votes in one slot lie on one chain.
 func (a *audit) isVoteForChild(earlier, later *recording.Signature) bool {
 	header, isSigned := a.signedHeaders[later.Vote.Data.BlockRoot]
-	return isSigned && header.Position == later.GetPosition() && header.Position.IsAfter(earlier.GetPosition()) && header.ParentRoot == earlier.Vote.Data.BlockRoot
+	isChild := isSigned && header.Position.IsAfter(earlier.GetPosition()) && header.ParentRoot == earlier.Vote.Data.BlockRoot
+	return isChild && header.Position == later.GetPosition()
 }
 
 // checkCommit tests what a commit bit asserts (SIGNER-VOTE-2): each earlier vote at a slot after

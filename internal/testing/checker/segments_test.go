@@ -92,7 +92,8 @@ func TestHeadMustNotPrecedeTheFinalizedSegmentOfItsSlot(t *testing.T) {
 		a := newSegmentAudit(types.NewSegmentPosition(1, 0, 1), types.NewSegmentPosition(1, 0, 2))
 		a.nodeClaims = [][]nodeClaim{{{slot: 1, height: 2}}}
 		a.config.SlotDurationMs = 1000
-		probe := recording.Event{State: recording.StateReady, HeadStatus: http.StatusOK, StartMs: 1000, TimeMs: 1000, Slot: 1, Root: a.finalized[headHeight].root}
+		probe := recording.Event{State: recording.StateReady, HeadStatus: http.StatusOK, StartMs: 1000, TimeMs: 1000}
+		probe.Slot, probe.Root = 1, a.finalized[headHeight].root
 		a.checkHeadsAreCurrent(0, []recording.Event{probe})
 		if check := a.result.GetCheck(P4); check.ViolationCount != expectedViolationCount {
 			t.Errorf("head height=%d: violations=%q, expected %d", headHeight, check.Violations, expectedViolationCount)
