@@ -6,8 +6,6 @@ Found by an independent test of the core (model-labelled).
 
 **Cause.** Once an epoch, teal stored its clock slot as the time of finalization. When the clock was corrected, that time was long ago.
 
-**Fix.** It stores the latest of its clock, the peers' clock, the head's slot and the finalized horizon (NODE-STORE-5).
+**Fix.** At first it stored the latest of its clock, the peers' clock, the head's slot and the finalized horizon, which left [bug 820](bug-820-teal-slow-clock-shortened-retention.md). Pruning now follows finalized progress and reads no clock (NODE-STORE-5).
 
-**Test.** `TestClockThatIsBrieflyBehindDoesNotShortenRetention` failed without the fix. The finder's script was lost, and was not rerun.
-
-**Cost.** A peer clock that is ahead delays pruning.
+**Test.** `TestRetentionFollowsFinalizedProgressWhateverTheClock`. The finder's script was lost, and was not rerun.

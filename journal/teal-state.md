@@ -14,6 +14,8 @@ teal has one state that blocks change in place. A reorg must restore an earlier 
 
 A transfer names the nonce and the `previous_hash` that it replaced, and the block records its result, so the block is its own undo log when it is read backwards. Reverting hashes nothing. Only evidence and operations need entries, and the registry is stored only with a block that changes it. Undo logs are rows of SQLite, so a reorg of any depth needs the memory of one block.
 
+Version 3 added one exception: a recorded reference evicts the oldest of its window, which the block does not name. The undo log keeps each evicted entry. `TestReorgAndRestartRestoreEvictedReferences` reverts a whole window, also after a restart.
+
 ## The finalized state
 
 | Option | Why not |

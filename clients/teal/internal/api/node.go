@@ -143,7 +143,8 @@ func (c *call) getProtocol() error {
 	return c.writeData(object{
 		"version": jsontext.Uint(upgrade.GetVersion(uint64(max(c.node.GetClockSlot(), 0)))), "highest_version": jsontext.Uint(types.LatestVersion),
 		"upgrade_version": jsontext.Uint(upgrade.Version), "upgrade_epoch": jsontext.Uint(c.node.Network.GetEpoch(upgrade.Slot)),
-		"block_limit": jsontext.Uint(c.snapshot.GetBlockLimit()), "segment_interval_ms": jsontext.Uint(c.snapshot.HeadCore.GetSegmentIntervalMs(c.snapshot.Config)),
+		"block_limit":         jsontext.Uint(c.snapshot.GetBlockLimit()),
+		"segment_interval_ms": jsontext.Uint(c.snapshot.HeadCore.GetSegmentIntervalMs(c.snapshot.Config)),
 	})
 }
 

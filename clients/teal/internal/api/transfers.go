@@ -204,7 +204,8 @@ func parseTransfer(item json.RawMessage) (record types.TransferRecord, err error
 		} else if field.name == "amount" && text != "" && strings.Trim(text, "0123456789") == "" {
 			return record, types.Reject("SUBMIT-1", types.CodeAmountOverflow, "amount has %d digits, expected a value below 2^64", len(text))
 		} else {
-			return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "%s is missing or is not a decimal string below 2^%d", field.name, 8*len(target))
+			return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "%s is missing or is not a decimal string below 2^%d",
+				field.name, 8*len(target))
 		}
 	}
 	return record, nil

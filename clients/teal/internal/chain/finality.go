@@ -267,7 +267,8 @@ func (c *Chain) AdoptAnchor(record *types.FinalizedRecord, block *types.SignedBl
 	if !c.CanAdoptAnchor(&block.Header, isReplayImpossible) {
 		return false, nil
 	}
-	finality := Finality{Root: block.Header.ComputeRoot(), Horizon: c.Verifier.GetEpochStart(record.GetSource().Position), AnchorRecord: []types.FinalizedRecord{*record}}
+	finality := Finality{Root: block.Header.ComputeRoot(), Horizon: c.Verifier.GetEpochStart(record.GetSource().Position),
+		AnchorRecord: []types.FinalizedRecord{*record}}
 	if err := c.reset(block, anchorState, finality); err != nil {
 		return false, err
 	}

@@ -31,7 +31,8 @@ func (c *Chain) findCertifiedParent(slot uint64) (parent *Entry) {
 			parent, highest = entry, data.Position
 		}
 	}
-	if head := c.GetHead(); parent != nil && parent != head && head.Header.GetSlot()+1 == slot && head.Header.GetSlot() == parent.Header.GetSlot() && c.isOnHeadChain(parent) {
+	if head := c.GetHead(); parent != nil && parent != head && head.Header.GetSlot()+1 == slot && head.Header.GetSlot() == parent.Header.GetSlot() &&
+		c.isOnHeadChain(parent) {
 		return nil
 	}
 	return parent

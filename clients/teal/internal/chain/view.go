@@ -51,7 +51,8 @@ func (v *View) FindVoters(data *types.VoteData) *committee.Committee {
 			voters = known
 		}
 	}
-	if voters == nil || voters.IsRetiredBy(v.finalizedCommittee) && types.GetLater(data.GetBlockPosition(), data.Source.Position).IsAfter(v.GetFinalized().Header.Position) {
+	if voters == nil || voters.IsRetiredBy(v.finalizedCommittee) &&
+		types.GetLater(data.GetBlockPosition(), data.Source.Position).IsAfter(v.GetFinalized().Header.Position) {
 		return nil
 	}
 	return voters

@@ -188,7 +188,8 @@ func (i *Injector) EncodeOffer(offer wire.Offer) []byte {
 	}
 	offer.Header = i.FilterSignerHeader(offer.Header)
 	offer.Data.BlockRoot = offer.Header.ComputeRoot()
-	return append(wire.EncodeFrame(wire.KindOffer, &offer), wire.EncodeFrame(wire.KindCertified, &wire.Certified{Position: offer.Data.Position, BlockRoot: offer.Data.BlockRoot})...)
+	return append(wire.EncodeFrame(wire.KindOffer, &offer),
+		wire.EncodeFrame(wire.KindCertified, &wire.Certified{Position: offer.Data.Position, BlockRoot: offer.Data.BlockRoot})...)
 }
 
 // IsCensored implements censor_member.

@@ -76,7 +76,8 @@ func (v *Validator) validateBlock(topic string, block *types.SignedBlock, nowMs 
 	case !header.Position.IsAfter(v.chain.GetFinalized().Header.Position) || v.verifier.IsOlderThan(header.GetSlot(), maxAgeSlots, nowMs):
 		return Ignore("GOSSIP-BLOCK-2", types.CodeOldSlot, "position=%d is finalized or more than %d slots old", header.Position, maxAgeSlots)
 	case v.isSurplus(topic, header):
-		return Ignore("GOSSIP-BLOCK-3", types.CodeDuplicate, "this block or an equivocation of proposer=%d was accepted for slot=%d", header.Proposer, header.GetSlot())
+		return Ignore("GOSSIP-BLOCK-3", types.CodeDuplicate, "this block or an equivocation of proposer=%d was accepted for slot=%d",
+			header.Proposer, header.GetSlot())
 	case v.isStaleViewChange(header):
 		return Ignore("GOSSIP-BLOCK-7", types.CodeStaleViewChange, "the view change at position=%d ranks below the head", header.Position)
 	case parent == nil:

@@ -122,7 +122,8 @@ func (p *Pool) getRequestTime(current *round) time.Time {
 	if current.data.IsFinalize() {
 		reached = p.chain.FinalizedHorizon
 	}
-	if current.certificate != nil || current.requestsFrom.IsZero() || current.requestCount == len(requestTicks) || !reached.IsBefore(current.data.GetBlockPosition()) {
+	if current.certificate != nil || current.requestsFrom.IsZero() || current.requestCount == len(requestTicks) ||
+		!reached.IsBefore(current.data.GetBlockPosition()) {
 		return time.Time{}
 	}
 	return current.requestsFrom.Add(requestTicks[current.requestCount] * p.tick)

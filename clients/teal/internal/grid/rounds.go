@@ -199,7 +199,8 @@ func (e VoteSubmitted) applyTo(p *Pool) {
 func (p *Pool) receiveMessage(received message, data types.VoteData, hasPlain bool) error {
 	position := data.GetBlockPosition()
 	if data.IsFinalize() && (hasPlain || data.Source != types.Justified{Position: position, Root: data.BlockRoot}) {
-		return types.Reject("GRID-FRAME-1", types.CodeMalformed, "finalize data for position=%d has another source than its block, or a vote without commit", position)
+		return types.Reject("GRID-FRAME-1", types.CodeMalformed, "finalize data for position=%d has another source than its block, or a vote without commit",
+			position)
 	}
 	if p.isTooOld(data) || p.isTooEarly(data) {
 		p.actions = append(p.actions, Drop{types.CodeWrongSlot})

@@ -41,7 +41,8 @@ func TestCheckpointSyncOverTheEndOfAStallBackfillsTheStall(t *testing.T) {
 			f.setPeerPort(servingPorts{server: server})
 			f.runSyncer(t, 4)
 			if limit, earliest := f.store.GetRetentionSlot(), f.store.GetEarliestSlot(); limit != expectedSlot || earliest > limit {
-				t.Errorf("%d slots after the stall: backfill_slot=%d and earliest_slot=%d, expected %d and at most that", laterBlockCount, limit, earliest, expectedSlot)
+				t.Errorf("%d slots after the stall: backfill_slot=%d and earliest_slot=%d, expected %d and at most that",
+					laterBlockCount, limit, earliest, expectedSlot)
 			}
 		})
 	}
@@ -89,7 +90,8 @@ func TestRecordBackfillIsRepeatedAfterAPeerIsUpgraded(t *testing.T) {
 			f.runSyncer(t, test.runSlots)
 			record, err := f.store.GetRecord(types.NewPlainPosition(1))
 			testchain.Check(t, err)
-			if slot, count := record.SourceHeader.GetSlot(), ports.requestCount.Load(); (slot == 1) != test.isRepeatExpected || (count > 2) != test.isRepeatExpected {
+			if slot, count := record.SourceHeader.GetSlot(), ports.requestCount.Load(); (slot == 1) != test.isRepeatExpected ||
+				(count > 2) != test.isRepeatExpected {
 				t.Errorf("%+v: the first record has source_slot=%d after %d requests", test, slot, count)
 			}
 		})

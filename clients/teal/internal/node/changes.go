@@ -137,7 +137,8 @@ func (c *ChainService) reportFinality(old, current *Snapshot) {
 		n.Logger.Debug("block finalized", "slot", current.GetFinalized().Header.GetSlot())
 	}
 	if current.FinalizedEpoch > old.FinalizedEpoch {
-		n.Logger.Info("epoch finalized", "epoch", current.FinalizedEpoch, "slot", current.Checkpoint.GetSlot(), "state_root", fmt.Sprintf("%#x", current.Checkpoint.StateRoot))
+		n.Logger.Info("epoch finalized", "epoch", current.FinalizedEpoch, "slot", current.Checkpoint.GetSlot(),
+			"state_root", fmt.Sprintf("%#x", current.Checkpoint.StateRoot))
 	}
 }
 
@@ -149,7 +150,8 @@ func (c *ChainService) handleChainEvent(event chain.Event) {
 	case chain.HeadEvent:
 		if typed.IsReorg() {
 			n.Metrics.reorgs.Inc()
-			n.Logger.Info("reorg", "old_head_slot", typed.Old.Header.GetSlot(), "new_head_slot", typed.New.Header.GetSlot(), "ancestor_slot", typed.Ancestor.Header.GetSlot())
+			n.Logger.Info("reorg", "old_head_slot", typed.Old.Header.GetSlot(), "new_head_slot", typed.New.Header.GetSlot(),
+				"ancestor_slot", typed.Ancestor.Header.GetSlot())
 		}
 		if c.isReady() {
 			c.publishHead(typed)
@@ -198,7 +200,8 @@ func (c *ChainService) handleImport(event chain.ImportEvent) {
 		c.pool.NoteHeadBlock(slot, max(event.Block.Body.Transfers.Len(), int(c.chain.GetHeadState().Core.SlotTransferCount)))
 	}
 	if event.Signers != nil && event.Entry == c.chain.GetHead() {
-		n.Votes.handleEvent(grid.VotersObserved{BlockSlot: event.Block.Body.Certificates[0].Data.GetBlockSlot(), GroupIDs: event.Signers, Committee: event.ParentCommittee})
+		n.Votes.handleEvent(grid.VotersObserved{BlockSlot: event.Block.Body.Certificates[0].Data.GetBlockSlot(), GroupIDs: event.Signers,
+			Committee: event.ParentCommittee})
 	}
 	if c.isReady() {
 		n.Votes.handleEvent(grid.BlockImported{Data: event.Entry.GetVoteData()})

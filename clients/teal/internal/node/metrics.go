@@ -153,7 +153,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	addGauge("libp2p_peers", "Authenticated peers.", float64(len(n.Host.ListPeers())), nil)
 	addGauge("beacon_head_slot", "Slot of the head.", float64(snapshot.GetHead().Header.GetSlot()), nil)
 	addGauge("beacon_finalized_epoch", "Finalized epoch.", float64(n.Network.GetEpoch(horizon.GetSlot())), nil)
-	addGauge("beacon_current_justified_epoch", "Epoch of the head's justified slot.", float64(n.Network.GetEpoch(snapshot.HeadCore.Justified.Position.GetSlot())), nil)
+	addGauge("beacon_current_justified_epoch", "Epoch of the head's justified slot.",
+		float64(n.Network.GetEpoch(snapshot.HeadCore.Justified.Position.GetSlot())), nil)
 	addGauge("beacon_current_active_validators", "Validators of the head's active set.", float64(validatorCount), nil)
 	addGauge("puddlewick_clock_slot", "Slot of the system clock.", float64(n.Network.GetSlotAt(nowMs)), nil)
 	addGauge("puddlewick_finalized_slot", "Slot of the finalized block.", float64(finalized.GetSlot()), nil)

@@ -54,8 +54,10 @@ func checkMigration(t *testing.T, archivePath string) {
 		answers, err := f.Transfers.GetStatuses(t.Context(), ids)
 		testchain.Check(t, err)
 		head, finalized := f.GetSnapshot().GetHead(), f.GetSnapshot().GetFinalized()
-		if head.Header.GetSlot() != 14 || finalized.Header.GetSlot() != 12 || answers[0].Status != pool.StatusFinal || answers[1] != (pool.Answer{ID: ids[1], Status: pool.StatusPending}) {
-			t.Errorf("start=%d: head slot=%d, finalized slot=%d and answers=%+v, expected 14, 12, final and pending", start, head.Header.Position, finalized.Header.Position, answers)
+		if head.Header.GetSlot() != 14 || finalized.Header.GetSlot() != 12 || answers[0].Status != pool.StatusFinal ||
+			answers[1] != (pool.Answer{ID: ids[1], Status: pool.StatusPending}) {
+			t.Errorf("start=%d: head slot=%d, finalized slot=%d and answers=%+v, expected 14, 12, final and pending",
+				start, head.Header.Position, finalized.Header.Position, answers)
 		}
 		// Building on the finalized block reverts the head with its stored undo logs.
 		_, err = f.Chain.chain.BuildBlock(finalized, 15, state.Candidates{})

@@ -40,7 +40,8 @@ func TestDatabaseDamageThatAPeerFindsCausesNoExit(t *testing.T) {
 			f := newFixture(t, 1)
 			f.importBlocks(t, 2, true)
 			requests := map[uint8]any{
-				wire.RequestRecordAt: &wire.RecordAtRequest{Position: types.NewPlainPosition(2)}, wire.RequestAncestors: &wire.AncestorsRequest{Root: f.builder.Block.Header.ComputeRoot(), Count: 1},
+				wire.RequestRecordAt:  &wire.RecordAtRequest{Position: types.NewPlainPosition(2)},
+				wire.RequestAncestors: &wire.AncestorsRequest{Root: f.builder.Block.Header.ComputeRoot(), Count: 1},
 			}
 			f.importBlocks(t, 2, true)
 			if test.kind == wire.RequestAncestors { // A start reads the rows of the last 128 blocks.

@@ -110,7 +110,8 @@ func (p *previewService) extendDraft(draft *pool.Draft) {
 	}
 	draft.ReservedCount = n.segments.getReservedCount(draft.Slot)
 	elapsedFraction := 1 - float64(n.getTimeUntil(int64(draft.Slot), 0))/float64(n.Network.GetDuration(1))
-	added := n.Chain.pool.ExtendDraft(draft, tree.GetHeadState(), tree.GetHead().Root, int(min(elapsedFraction, 1)*float64(tree.GetBlockLimit())), minPreviewParts)
+	added := n.Chain.pool.ExtendDraft(draft, tree.GetHeadState(), tree.GetHead().Root, int(min(elapsedFraction, 1)*float64(tree.GetBlockLimit())),
+		minPreviewParts)
 	if len(added.PartRoots) == 0 {
 		return
 	}

@@ -199,7 +199,8 @@ func (r *roundTripService) releaseSigners(waiting []*waitingSigner) {
 		// The signer relies on the clock in the status, which may step at any time, so the test holds before and after it.
 		before := r.listAnswered(waiting)
 		r.node.signers.sendStatus(before...)
-		sessions := slices.DeleteFunc(r.listAnswered(waiting), func(session *signerSession) bool { return !session.wasReady || !slices.Contains(before, session) })
+		sessions := slices.DeleteFunc(r.listAnswered(waiting),
+			func(session *signerSession) bool { return !session.wasReady || !slices.Contains(before, session) })
 		for _, session := range sessions {
 			session.SendFrame(wire.NewFrame(wire.KindPeersAnswered, nil))
 		}
@@ -223,7 +224,8 @@ func (r *roundTripService) needsMoreMembers(live []wire.PeerStatus) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return snapshot.IsReady() && len(r.waiting) > 0 &&
-		(time.Since(r.waiting[0].attachedAt) >= r.node.Network.GetDuration(1) || !syncer.ExceedsThird(syncer.SumStake(voters, isSampled), voters.GetActiveStake()))
+		(time.Since(r.waiting[0].attachedAt) >= r.node.Network.GetDuration(1) ||
+			!syncer.ExceedsThird(syncer.SumStake(voters, isSampled), voters.GetActiveStake()))
 }
 
 func (r *roundTripService) dialMembers(live []wire.PeerStatus) {

@@ -263,7 +263,8 @@ func (s *signerService) offerBlock(sessions []*signerSession, entry *chain.Entry
 		_, isVoter := voters.FindIndex(session.origin.GroupID)
 		return !isVoter
 	})
-	if len(sessions) == 0 || entry.Header.Height == 0 || n.Network.IsOlderThan(entry.Header.GetSlot(), maxOfferAgeSlots, n.GetTimeMs()) || n.Chain.chain.GetEntry(entry.Root) == nil {
+	if len(sessions) == 0 || entry.Header.Height == 0 || n.Network.IsOlderThan(entry.Header.GetSlot(), maxOfferAgeSlots, n.GetTimeMs()) ||
+		n.Chain.chain.GetEntry(entry.Root) == nil {
 		return
 	}
 	s.sendDurable(n.Faults.EncodeOffer(wire.Offer{Header: entry.Header, Data: entry.GetVoteData(), RecentRoots: *recentRoots}), sessions...)

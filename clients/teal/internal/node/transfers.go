@@ -113,7 +113,8 @@ func (s *inclusionSearch) finish(service *ChainService) (current *pool.Chain, er
 	for _, senderNonce := range s.finalizedSenderNonces {
 		isUnavailable[senderNonce] = s.inclusions[senderNonce] == nil
 	}
-	senderNonces := slices.DeleteFunc(pool.ListUsedSenderNonces(current.Head, s.ids), func(senderNonce types.SenderNonce) bool { return isUnavailable[senderNonce] })
+	senderNonces := slices.DeleteFunc(pool.ListUsedSenderNonces(current.Head, s.ids),
+		func(senderNonce types.SenderNonce) bool { return isUnavailable[senderNonce] })
 	current.Inclusions, err = latest.UpdateTransfers(s.inclusions, slices.Clone(senderNonces))
 	if err != nil {
 		return nil, err

@@ -95,7 +95,8 @@ func (s *scheduler) logWarnings(snapshot *Snapshot, slot int64) {
 		s.warnings.absentMembers = members
 	}
 	isStalled := 3*participation.AbsentStake > participation.TotalStake || int64(snapshot.GetHead().Header.GetJustifiedSlot()) < slot-stalledFinalitySlots
-	logIfDue(&s.warnings.stall, snapshot.IsReady() && isStalled, epochSlots, "finality has stalled", append(attributes, "finalized_slot", snapshot.GetFinalized().Header.GetSlot())...)
+	logIfDue(&s.warnings.stall, snapshot.IsReady() &&
+		isStalled, epochSlots, "finality has stalled", append(attributes, "finalized_slot", snapshot.GetFinalized().Header.GetSlot())...)
 }
 
 // logUnavailablePin applies step 3 of SYNC-PIN-2. A new peer ends the condition until it has answered, which

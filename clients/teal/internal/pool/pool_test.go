@@ -51,7 +51,8 @@ func (f *fixture) setHead(builder *testchain.Builder, isDescendant bool, include
 	}
 	f.current.Head, f.current.Inclusions = builder.State.Clone(), map[types.SenderNonce]*history.Inclusion{}
 	for index, hash := range included.ComputeHashes() {
-		f.current.Inclusions[included.Get(index).GetSenderNonce()] = &history.Inclusion{Transfer: *included.Get(index), Hash: hash, BlockRoot: types.Root{f.reorgCount}}
+		f.current.Inclusions[included.Get(index).GetSenderNonce()] = &history.Inclusion{Transfer: *included.Get(index), Hash: hash,
+			BlockRoot: types.Root{f.reorgCount}}
 	}
 	var ancestorHeight uint64
 	if isDescendant {

@@ -64,7 +64,8 @@ func (s *submission) trackPredecessors(answer *Answer, wasChainHeld bool) {
 	}
 	senderNonce := answer.ID.GetSenderNonce()
 	needed := s.batch.predecessors[senderNonce.Sender]
-	needed.firstNonce, needed.endNonce = s.Finalized.GetNonce(senderNonce.Sender), max(needed.endNonce, min(senderNonce.Nonce, s.Head.GetNonce(senderNonce.Sender)))
+	needed.firstNonce, needed.endNonce = s.Finalized.GetNonce(senderNonce.Sender),
+		max(needed.endNonce, min(senderNonce.Nonce, s.Head.GetNonce(senderNonce.Sender)))
 	if answer.Status == StatusPending {
 		needed.chainTag = s.getChainTag(senderNonce.Sender)
 	}

@@ -100,7 +100,8 @@ func (p *Pool) extendQueues(head *state.State, records []heldlog.Record, unqueue
 	longest := make(map[predecessorKey]chainStart, len(indices))
 	for _, index := range slices.Backward(indices) {
 		transfer := batch.transfers.Get(index)
-		if length := 1 + longest[getSuccessorKey(transfer.GetSenderNonce(), batch.hashes[index])].length; length >= longest[getPredecessorKey(transfer)].length {
+		if length := 1 + longest[getSuccessorKey(transfer.GetSenderNonce(),
+			batch.hashes[index])].length; length >= longest[getPredecessorKey(transfer)].length {
 			longest[getPredecessorKey(transfer)] = chainStart{index, length}
 		}
 	}

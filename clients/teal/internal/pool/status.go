@@ -54,7 +54,8 @@ func (c *Chain) answerFinalized(id types.TransferID) Answer {
 	senderNonce := id.GetSenderNonce()
 	inclusion := c.Inclusions[senderNonce]
 	if inclusion == nil {
-		return Answer{ID: id, Err: types.Reject("STATUS-1", types.CodeHistoryUnavailable, "this node lacks the block that used nonce=%d of sender=%d", senderNonce.Nonce, senderNonce.Sender)}
+		return Answer{ID: id, Err: types.Reject("STATUS-1", types.CodeHistoryUnavailable, "this node lacks the block that used nonce=%d of sender=%d",
+			senderNonce.Nonce, senderNonce.Sender)}
 	}
 	if inclusion.Hash != id.GetHash() {
 		return Answer{ID: id, Status: StatusSuperseded}

@@ -56,7 +56,8 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	ids := batch.GetIDs()
 	var unqueued []types.TransferID
 	for index, id := range ids {
-		if senderNonce := id.GetSenderNonce(); !IsUsed(current.Finalized, senderNonce) && batch.checks[index].isChecked && (p.hasOverflow || p.detached[senderNonce.Sender].staleCount > 0 || current.Inclusions[senderNonce] != nil) {
+		if senderNonce := id.GetSenderNonce(); !IsUsed(current.Finalized, senderNonce) && batch.checks[index].isChecked &&
+			(p.hasOverflow || p.detached[senderNonce.Sender].staleCount > 0 || current.Inclusions[senderNonce] != nil) {
 			unqueued = append(unqueued, id)
 		}
 	}
@@ -102,7 +103,8 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 		if answer := s.answerFinalized(id); answer.Status != StatusSuperseded {
 			return answer
 		}
-		return newRejection("SUBMIT-3", types.CodeNonceReused, "a different finalized transfer of sender=%d has nonce=%d", senderNonce.Sender, senderNonce.Nonce)
+		return newRejection("SUBMIT-3", types.CodeNonceReused, "a different finalized transfer of sender=%d has nonce=%d",
+			senderNonce.Sender, senderNonce.Nonce)
 	}
 	inclusion, isVerified := s.Inclusions[senderNonce], s.batch.checks[index].isValid
 	if !isVerified && (inclusion == nil || inclusion.Transfer != *transfer) {
@@ -127,7 +129,8 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 	case s.hasOverflow:
 		return newRejection("SUBMIT-9", types.CodePoolFull, "a reorg or a restart returned more transfers than pool-transfers=%d", s.limit)
 	case senderNonce.Nonce > expectedNonce:
-		return Answer{Err: types.Reject("SUBMIT-7", types.CodeNonceGap, "nonce=%d, expected %d", senderNonce.Nonce, expectedNonce), ExpectedNonce: expectedNonce}
+		return Answer{Err: types.Reject("SUBMIT-7", types.CodeNonceGap, "nonce=%d, expected %d", senderNonce.Nonce, expectedNonce),
+			ExpectedNonce: expectedNonce}
 	case transfer.GetPreviousHash() != expectedHash:
 		return newRejection("SUBMIT-8", types.CodeWrongPreviousHash, "previous_hash=%#x, expected %#x", transfer.GetPreviousHash(), expectedHash)
 	}

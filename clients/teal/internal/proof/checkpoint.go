@@ -68,7 +68,8 @@ func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
 func VerifyAnchorBlock(verifier *committee.Verifier, anchor *types.CheckpointAnchor, block *types.SignedBlock) error {
 	if block.Header != *anchor.GetAnchorHeader() || block.Body.GetRoot() != block.Header.BodyRoot ||
 		!HasValidSignature(verifier, anchor.Manifest.Core.Groups, block) {
-		return types.Reject("CHECKPOINT-4", types.CodeWrongAnchorBlock, "the block at position=%d lacks the header, body or signature of the anchor at position=%d",
+		return types.Reject("CHECKPOINT-4", types.CodeWrongAnchorBlock,
+			"the block at position=%d lacks the header, body or signature of the anchor at position=%d",
 			block.Header.Position, anchor.GetAnchorHeader().Position)
 	}
 	return nil

@@ -55,7 +55,8 @@ func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
 	if err != nil {
 		return err
 	}
-	if horizon := record.GetHorizon(&h.verifier.Config); h.knownSets != nil && horizon.IsAfter(h.knownPosition) && (voters.IsRetiredBy(h.knownSets) || !h.passesKnownSets(record.SetNumber)) {
+	if horizon := record.GetHorizon(&h.verifier.Config); h.knownSets != nil && horizon.IsAfter(h.knownPosition) &&
+		(voters.IsRetiredBy(h.knownSets) || !h.passesKnownSets(record.SetNumber)) {
 		return types.Reject("PROOF-8", types.CodeRetiredSet, "set_number=%d signs horizon=%d, but its sets were replaced by finalized position=%d",
 			record.SetNumber, horizon, h.knownPosition)
 	}

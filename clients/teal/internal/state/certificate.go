@@ -24,12 +24,14 @@ func (t *transition) checkCertificateData(data *types.VoteData) error {
 	slot, certifiedSlot := core.Position.GetSlot(), data.Position.GetSlot()
 	if data.IsFinalize() || !data.Position.IsAfter(core.Justified.Position) || !data.Position.IsBefore(core.Position) ||
 		!isParent && (slot == certifiedSlot || slot-certifiedSlot > types.MaxCertificateAge) {
-		return types.Reject("STF-CERT-1", types.CodeWrongCertificateSlot, "data.position=%d, expected after justified position=%d and 1..%d slots before slot=%d",
+		return types.Reject("STF-CERT-1", types.CodeWrongCertificateSlot,
+			"data.position=%d, expected after justified position=%d and 1..%d slots before slot=%d",
 			data.Position, core.Justified.Position, types.MaxCertificateAge, slot)
 	}
 	roots := &core.RecentRoots
 	if !isParent && (roots[certifiedSlot%types.RecentRootCount] != data.BlockRoot || roots[(certifiedSlot-1)%types.RecentRootCount] == data.BlockRoot) {
-		return types.Reject("STF-CERT-2", types.CodeWrongCertificateBlock, "block_root=%#x is not this chain's last block of slot=%d", data.BlockRoot, certifiedSlot)
+		return types.Reject("STF-CERT-2", types.CodeWrongCertificateBlock, "block_root=%#x is not this chain's last block of slot=%d",
+			data.BlockRoot, certifiedSlot)
 	}
 	return t.checkCertificateSets(data)
 }
@@ -91,7 +93,8 @@ func (t *transition) applyCertificates(body *types.BlockBody) error {
 	}
 	if count := len(certificates) - 1 + len(body.BlockEvidence) + len(body.VoteEvidence) + len(body.Operations); count > 0 && !t.isFirstInSlot {
 		return types.Reject("STF-SEGMENT-2", types.CodeNotFirstSegment,
-			"position=%d has %d attendance certificates, items of evidence and operations, expected them only in a slot's first segment", t.Core.Position, count)
+			"position=%d has %d attendance certificates, items of evidence and operations, expected them only in a slot's first segment",
+			t.Core.Position, count)
 	}
 	if len(certificates) > 1 {
 		if err := t.checkAttendance(&certificates[1], certificates[0].Data.Position); err != nil {

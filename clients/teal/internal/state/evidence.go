@@ -25,7 +25,8 @@ func NewBlockConflict(verifier *committee.Verifier, evidence *types.BlockEvidenc
 // NewVoteConflict returns the conflict that two votes claim.
 func NewVoteConflict(verifier *committee.Verifier, evidence *types.VoteEvidence) Conflict {
 	first, second := &evidence.First, &evidence.Second
-	return Conflict{first.GroupID, first.GroupID == second.GroupID && first.Vote.Data.Position == second.Vote.Data.Position && first.Vote != second.Vote, verifier, [2]committee.Claim{
+	return Conflict{first.GroupID, first.GroupID == second.GroupID && first.Vote.Data.Position == second.Vote.Data.Position &&
+		first.Vote != second.Vote, verifier, [2]committee.Claim{
 		{SigningRoot: verifier.VoteDomain.ComputeSigningRoot(&first.Vote), Signature: &first.Signature},
 		{SigningRoot: verifier.VoteDomain.ComputeSigningRoot(&second.Vote), Signature: &second.Signature},
 	}}

@@ -37,7 +37,8 @@ func (s *State) getTables() [types.StateListCount]*table {
 
 // deriveState returns a state with the core of s, and with the tables that derive makes of those of s.
 func (s *State) deriveState(derive func(*table) *table) *State {
-	return &State{Core: s.Core, validators: derive(s.validators), accounts: derive(s.accounts), references: derive(s.references), registryCache: s.registryCache}
+	return &State{Core: s.Core, validators: derive(s.validators), accounts: derive(s.accounts), references: derive(s.references),
+		registryCache: s.registryCache}
 }
 
 // New returns a state that takes ownership of the lists in encoded.
@@ -54,7 +55,8 @@ func NewFromChunks(manifest *types.StateManifest, data []byte) *State {
 	for index, list := range manifest.GetLists() {
 		lists[index], data = slices.Clip(data[:list.GetDataSize()]), data[list.GetDataSize():]
 	}
-	return New(&types.State{Core: manifest.Core, Validators: lists[types.ListValidators], Accounts: lists[types.ListAccounts], References: lists[types.ListReferences]})
+	return New(&types.State{Core: manifest.Core, Validators: lists[types.ListValidators], Accounts: lists[types.ListAccounts],
+		References: lists[types.ListReferences]})
 }
 
 // Clone returns an independent copy.

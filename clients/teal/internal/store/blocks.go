@@ -28,7 +28,8 @@ func (s *Store) insertBlock(root types.Root, block *types.SignedBlock, hasParent
 		return err
 	}
 	if err := s.database.execute("INSERT OR REPLACE INTO blocks (root, position, volume, has_parent, entry, effects) VALUES (?, ?, ?, ?, ?, ?)",
-		root[:], block.Header.Position.Encoded, location.Volume, hasParent, durable.Seal(&blockEntry{block.GetSignedHeader(), location, uint32(len(keys))}), effects); err != nil {
+		root[:], block.Header.Position.Encoded, location.Volume, hasParent, durable.Seal(&blockEntry{block.GetSignedHeader(), location,
+			uint32(len(keys))}), effects); err != nil {
 		return err
 	}
 	s.index.addBlock(block, keys)
@@ -170,7 +171,8 @@ func (s *Store) GetUnfinalized() (blocks []chain.StoredBlock, err error) {
 		if err := cmp.Or(blockErr, effectsErr); err != nil && !durable.IsLost(err) {
 			return nil, err
 		} else if err == nil {
-			blocks = append(blocks, chain.StoredBlock{Header: *header, Justified: effects.Justified, Version: effects.Undo.Core.GetUpgrade().GetVersion(header.GetSlot())})
+			blocks = append(blocks, chain.StoredBlock{Header: *header, Justified: effects.Justified,
+				Version: effects.Undo.Core.GetUpgrade().GetVersion(header.GetSlot())})
 		} else {
 			damaged = append(damaged, root)
 		}

@@ -14,7 +14,8 @@ import (
 
 // compactActiveVolume fills the active block file with an orphan, closes it by importing the returned block, and compacts it.
 func (f *fixture) compactActiveVolume(builder *testchain.Builder) *types.SignedBlock {
-	orphan := &types.SignedBlock{Header: types.BlockHeader{Position: types.NewPlainPosition(99)}, Body: types.BlockBody{Transfers: make(types.Transfers, 40_000*types.TransferSize), Results: make([]byte, 40_000)}}
+	orphan := &types.SignedBlock{Header: types.BlockHeader{Position: types.NewPlainPosition(99)},
+		Body: types.BlockBody{Transfers: make(types.Transfers, 40_000*types.TransferSize), Results: make([]byte, 40_000)}}
 	testchain.Check(f.t, f.store.PutBlock(orphan.Header.ComputeRoot(), orphan, new(chain.Effects)))
 	block := f.extend(builder, 1, true)[0]
 	testchain.Check(f.t, f.store.DeleteBlocks([]types.Root{orphan.Header.ComputeRoot()}))

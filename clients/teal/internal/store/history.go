@@ -141,7 +141,8 @@ func (s *Store) GetFinalizedHeaders(first, last types.Position, count int) (head
 	for index, entry := range entries {
 		header := &entry.Signed.Header
 		if header.Position.IsBefore(first) || header.Position.IsAfter(s.finalizedPosition) {
-			return nil, fmt.Errorf("%w: the index of finalized blocks gave position=%d, expected %d..%d", durable.ErrDamaged, header.Position, first, s.finalizedPosition)
+			return nil, fmt.Errorf("%w: the index of finalized blocks gave position=%d, expected %d..%d",
+				durable.ErrDamaged, header.Position, first, s.finalizedPosition)
 		}
 		if index == 0 || header.Height != headers[index-1].Header.Height+1 {
 			if err := s.checkNoneSkipped(first, header); err != nil {

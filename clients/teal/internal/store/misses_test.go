@@ -33,7 +33,8 @@ func TestIndexMissIsDamageExactlyIfItsBlockIsStored(t *testing.T) {
 				if block.Header.GetSlot() >= earliestSlot {
 					expected = durable.ErrDamaged
 				}
-				if err := verifier.VerifyMisses(t.Context(), f.getReader(), types.NewPlainPosition(earliestSlot), []history.IndexMiss{miss}); !errors.Is(err, expected) {
+				if err := verifier.VerifyMisses(t.Context(), f.getReader(), types.NewPlainPosition(earliestSlot), []history.IndexMiss{miss}); !errors.Is(err,
+					expected) {
 					t.Fatalf("earliest_slot=%d, slot=%d, miss=%+v: error=%v, expected %v", earliestSlot, block.Header.Position, miss, err, expected)
 				}
 			}

@@ -97,7 +97,8 @@ func (f *fixture) checkIndexed(blocks []*types.SignedBlock, isExpected bool) {
 		found, err := f.getReader().FindTransfers(senderNonces)
 		testchain.Check(f.t, err)
 		for index, senderNonce := range senderNonces {
-			if actual := found[senderNonce]; (actual != nil) != isExpected || isExpected && (actual.BlockRoot != block.Header.ComputeRoot() || actual.Index != index) {
+			if actual := found[senderNonce]; (actual != nil) != isExpected || isExpected &&
+				(actual.BlockRoot != block.Header.ComputeRoot() || actual.Index != index) {
 				f.t.Fatalf("slot=%d, index=%d: inclusion=%v, expected found=%t", block.Header.Position, index, actual, isExpected)
 			}
 		}
@@ -263,8 +264,10 @@ func TestCheckpointSyncBackfillAndRetention(t *testing.T) {
 	testchain.Check(t, errors.Join(server.store.Prune(blocks[10].Header.Position), server.crash(func() {})))
 	server.checkIndexed(blocks[:10], false)
 	server.checkIndexed(blocks[10:server.GetHead().Header.Height], true)
-	if _, err := server.getReader().GetHeaders(types.NewPlainPosition(1), types.GetMaxPosition(), 64); !errors.Is(err, history.ErrUnavailable) || server.store.GetEarliestSlot() != blocks[10].Header.GetSlot() {
-		t.Fatalf("headers error=%v and earliest slot=%d, expected %v and %d", err, server.store.GetEarliestSlot(), history.ErrUnavailable, blocks[10].Header.Position)
+	if _, err := server.getReader().GetHeaders(types.NewPlainPosition(1), types.GetMaxPosition(), 64); !errors.Is(err, history.ErrUnavailable) ||
+		server.store.GetEarliestSlot() != blocks[10].Header.GetSlot() {
+		t.Fatalf("headers error=%v and earliest slot=%d, expected %v and %d",
+			err, server.store.GetEarliestSlot(), history.ErrUnavailable, blocks[10].Header.Position)
 	}
 }
 
@@ -344,7 +347,8 @@ func TestOneTransferOfALargeBlockIsFoundWithoutReadingIt(t *testing.T) {
 	for index := range block.Body.Transfers.Len() {
 		transfer := block.Body.Transfers.Get(index)
 		found, err := f.getReader().FindTransfers([]types.SenderNonce{transfer.GetSenderNonce()})
-		if actual := found[transfer.GetSenderNonce()]; err != nil || actual == nil || actual.Transfer != *transfer || actual.Index != index || actual.Result != block.Body.Results[index] {
+		if actual := found[transfer.GetSenderNonce()]; err != nil || actual == nil || actual.Transfer != *transfer || actual.Index != index ||
+			actual.Result != block.Body.Results[index] {
 			t.Fatalf("index=%d: inclusion=%v, error=%v", index, actual, err)
 		}
 	}

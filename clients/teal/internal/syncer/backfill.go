@@ -77,7 +77,8 @@ func (s *Syncer) fetchAncestors(ctx context.Context, key types.EdKey, child *typ
 			return err
 		}
 		if block.Header.ComputeRoot() != child.ParentRoot || block.Body.GetRoot() != block.Header.BodyRoot || !proof.HasValidSignature(s.verifier, groups, block) {
-			return types.Reject("SYNC-BACKFILL-1", types.CodeWrongAncestor, "the block at position=%d lacks the root %#x, its body or its signature", block.Header.Position, child.ParentRoot)
+			return types.Reject("SYNC-BACKFILL-1", types.CodeWrongAncestor, "the block at position=%d lacks the root %#x, its body or its signature",
+				block.Header.Position, child.ParentRoot)
 		}
 		batch, batchBytes, child = append(batch, block), batchBytes+len(payload), &block.Header
 		if batchBytes >= maxBackfillBatchBytes {

@@ -174,7 +174,8 @@ func (f *chainFetch) importBlock(block *types.SignedBlock) error {
 		return nil
 	}
 	isSurplus := inspect(f.Syncer, func(tree *chain.Chain) bool {
-		return tree.GetEntry(root) == nil && len(tree.ListCompetitors(&block.Header))+tree.CountFailures(block.Header.Position) >= maxBlocksPerPosition && !f.hasCertifiedTarget(tree)
+		return tree.GetEntry(root) == nil && len(tree.ListCompetitors(&block.Header))+tree.CountFailures(block.Header.Position) >= maxBlocksPerPosition &&
+			!f.hasCertifiedTarget(tree)
 	})
 	if isSurplus && f.reputation.hasSentSurplus(f.status) {
 		f.isFinished = true

@@ -69,7 +69,8 @@ func TestDownloadUsesPeersThatConnectLater(t *testing.T) {
 	defer chainStore.Close()
 	synctest.Test(t, func(t *testing.T) {
 		servers := &chunkServers{t: t, chunks: chunks, bootFailure: make(chan struct{}), statuses: []wire.PeerStatus{{Key: bootKey}}, requested: map[types.EdKey]int{}}
-		syncer := New(servers, servers, SystemClock{}, chainStore, committee.NewVerifier(types.NewNetwork(types.Config{}, types.Root{})), slog.New(slog.DiscardHandler))
+		syncer := New(servers, servers, SystemClock{}, chainStore, committee.NewVerifier(types.NewNetwork(types.Config{}, types.Root{})),
+			slog.New(slog.DiscardHandler))
 		result := make(chan []byte)
 		go func() { result <- syncer.fetchChunks(t.Context(), anchor) }()
 		synctest.Wait()

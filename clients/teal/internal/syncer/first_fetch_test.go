@@ -51,7 +51,8 @@ func TestFirstFetchDelaysReadinessUntilTimeoutOncePerPeriod(t *testing.T) {
 			for range knownBlockCount {
 				peers.blocks <- builder.Extend(1, state.Candidates{}, nil)
 			}
-			peers.statuses = []wire.PeerStatus{{Status: wire.Status{Head: types.BlockHeader{Position: types.NewPlainPosition(27), Height: 27}}, Member: 1, IsLive: true}}
+			peers.statuses = []wire.PeerStatus{{Status: wire.Status{Head: types.BlockHeader{Position: types.NewPlainPosition(27), Height: 27}}, Member: 1,
+				IsLive: true}}
 			node := &duplicateRejectingNode{passRecorder{tree: tree}}
 			syncer := New(node, peers, SystemClock{}, nil, builder.Verifier, slog.New(slog.DiscardHandler))
 			for index, isFirst := range []bool{true, false, true} {

@@ -171,7 +171,8 @@ func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
 		}
 		// The cap keeps the wait for an assembly (PART-SYNC-1) from delaying a later status.
 		grace := min(s.slotDuration/gossipGraceDivisor, s.slotDuration/time.Duration(2*s.node.GetView().HeadSchedule.SegmentLimit))
-		if remaining := min(grace, max(grace-s.measureSince(status.ChangedAt), s.node.GetSyncDelay(status.Head.ComputeRoot()), s.getHedgeDelay(status))); remaining > 0 {
+		if remaining := min(grace, max(grace-s.measureSince(status.ChangedAt), s.node.GetSyncDelay(status.Head.ComputeRoot()),
+			s.getHedgeDelay(status))); remaining > 0 {
 			delay = min(cmp.Or(delay, remaining), remaining)
 			continue
 		}
@@ -194,7 +195,8 @@ func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
 // stay ready on a branch that the network has finalized past (SYNC-RETURN-1).
 func (s *Syncer) fetchNewRecords(ctx context.Context) {
 	for _, status := range s.listUsable() {
-		if last := s.getAttempt(status.Key); status.FinalizedHorizon.IsAfter(s.node.GetView().FinalizedHorizon) && status.ReceivedAt.After(last.recordStatusAt) {
+		if last := s.getAttempt(status.Key); status.FinalizedHorizon.IsAfter(s.node.GetView().FinalizedHorizon) &&
+			status.ReceivedAt.After(last.recordStatusAt) {
 			last.recordStatusAt = status.ReceivedAt
 			_ = s.runFetch(ctx, &status, (*fetch).fetchRecord)
 		}

@@ -105,7 +105,8 @@ func (r *reputation) setSlow(status *wire.PeerStatus, isSlow bool) {
 	defer r.mutex.Unlock()
 	delete(r.isSlow, getQuotaOwner(status))
 	if isSlow {
-		r.isSlow[getQuotaOwner(status)], r.slowUntil[getQuotaOwner(status)] = true, cmp.Or(r.slowUntil[getQuotaOwner(status)], r.clock.Now().Add(exclusionSlots*r.slotDuration))
+		r.isSlow[getQuotaOwner(status)], r.slowUntil[getQuotaOwner(status)] = true,
+			cmp.Or(r.slowUntil[getQuotaOwner(status)], r.clock.Now().Add(exclusionSlots*r.slotDuration))
 	}
 }
 

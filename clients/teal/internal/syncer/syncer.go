@@ -121,7 +121,8 @@ type Syncer struct {
 func New(node Node, peers Peers, clock Clock, chainStore *store.Store, verifier *committee.Verifier, logger *slog.Logger) *Syncer {
 	return &Syncer{
 		node: node, peers: peers, clock: clock, store: chainStore, verifier: verifier, logger: logger, slotDuration: verifier.GetDuration(1),
-		wake: make(chan struct{}, 1), reputation: newReputation(clock, verifier.GetDuration(1)), attempts: map[types.EdKey]*attempt{}, progress: Progress{Phase: "connecting"},
+		wake: make(chan struct{}, 1), reputation: newReputation(clock, verifier.GetDuration(1)), attempts: map[types.EdKey]*attempt{},
+		progress:    Progress{Phase: "connecting"},
 		resumeRoots: lru.New[types.EdKey, types.Root](maxResumeRoots), pinMissTimes: lru.New[types.EdKey, time.Time](maxTrackedPeers),
 		futureFetchTimes:   lru.New[types.EdKey, time.Time](maxTrackedPeers),
 		conflictLogLimiter: rate.Sometimes{Interval: verifier.GetDuration(conflictLogIntervalSlots)},

@@ -35,7 +35,8 @@ var containers = func() map[string]reflect.Type {
 		wire.Certified{}, wire.PointVote{}, wire.PointAggregate{}, wire.PointCertificate{}, wire.MemberSum{}, wire.LinkState{},
 		wire.Attendance{},
 		types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
-		types.Ledger{}, types.SetSegmentInterval{}, types.SuspendMember{}, types.BlockAccounts{}, wire.Segments{}, wire.Backing{}, wire.SignerStatus{}, wire.Time{},
+		types.Ledger{}, types.SetSegmentInterval{}, types.SuspendMember{}, types.BlockAccounts{}, wire.Segments{}, wire.Backing{}, wire.SignerStatus{},
+		wire.Time{},
 		wire.Ping{}, wire.SegmentRequest{}, wire.SegmentStatus{},
 	} {
 		byName[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)
