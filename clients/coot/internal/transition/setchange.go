@@ -89,12 +89,15 @@ func (e *execution) sumGroupKeys(added []types.NewGroup, validators []types.NewV
 	parallel.Run(len(validators), func(index int) {
 		var err error
 		keys[index], err = bls.ParsePublicKey(validators[index].PublicKey)
-		if err != nil || !e.isTrusted && !verifyPossession(&keys[index], &validators[index]) {
+		if err != nil {
 			invalidCount.Add(1)
 		}
 	})
 	if invalidCount.Load() > 0 {
-		return nil, types.Reject("GOV-SET-6", types.CodeBadPossessionProof, "%d new validators have an invalid key or proof of possession", invalidCount.Load())
+		return nil, types.Reject("GOV-SET-6", types.CodeBadPossessionProof, "%d new validators have an invalid key", invalidCount.Load())
+	}
+	if !e.isTrusted && !e.processor.VerifyPossessions(keys, validators) {
+		return nil, types.Reject("GOV-SET-6", types.CodeBadPossessionProof, "one of %d new validators has an invalid proof of possession", len(validators))
 	}
 	for index, group := range added {
 		var sum bls.KeySum
@@ -109,9 +112,4 @@ func (e *execution) sumGroupKeys(added []types.NewGroup, validators []types.NewV
 		groupKeys = append(groupKeys, key.Bytes())
 	}
 	return groupKeys, nil
-}
-
-func verifyPossession(key *bls.PublicKey, validator *types.NewValidator) bool {
-	signature, err := bls.ParseSignature(validator.PossessionProof)
-	return err == nil && bls.Verify(key, bls.HashPossession(validator.PublicKey), &signature)
 }

@@ -29,6 +29,7 @@ type Verifier struct {
 	committees   *lru.Cache[types.Root, *committeeKeys]
 	verified     *lru.Cache[signedMessage, struct{}]
 	certificates *lru.Cache[[32]byte, struct{}]
+	possessions  *lru.Cache[[32]byte, struct{}]
 	headerChecks singleflight.Group
 	// messageMutex makes concurrent users of one message share one hash to the curve.
 	messageMutex sync.Mutex
@@ -49,6 +50,7 @@ func New(network *types.Network) *Verifier {
 		committees:   limits.NewCache[types.Root, *committeeKeys](committeeCacheLength),
 		verified:     limits.NewCache[signedMessage, struct{}](verifiedCacheLength),
 		certificates: limits.NewCache[[32]byte, struct{}](verifiedCacheLength),
+		possessions:  limits.NewCache[[32]byte, struct{}](verifiedCacheLength),
 		messages:     limits.NewCache[types.Root, *bls.Message](messageCacheLength),
 	}
 }
