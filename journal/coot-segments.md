@@ -44,6 +44,10 @@ With both builds in one network, eight nodes each and then swapped, a segment to
 
 Digits of 4 bits lose from about 250 signatures on. Two options were not tried. Keeping a message's pairing lines would save about 4% of the pairings' time (computed from the profile). A pairing on AVX-512 would put new curve arithmetic in place of a reviewed library.
 
+## A set change was verified many times
+
+In `set-change.yaml` on a mixed network, coot took 47 ms a segment and the other clients 33 and 34. It verified each proof of possession singly, and again at every check of the operation: about 8 s of CPU time a node for one new group. It now verifies them in batches of 32 and remembers the result (`TestPossessionsAreVerifiedInEveryBatchAndOnlyOnce`). A second run gave 38 ms, against 40 and 38.
+
 ## A failed measurement
 
 Three scenarios at once, at a load average near 100, missed their shares of same-slot finality. In three more the nodes started after genesis and never became ready. The first three and two of the others passed when they were repeated one at a time.
