@@ -22,6 +22,8 @@ const (
 // chainFetch is the download of one chain.
 type chainFetch struct {
 	*fetch
+	// startSlot is the clock slot of the first request.
+	startSlot int64
 	// The fetch ends with a block at or after end.
 	start, end, maxReceived types.Position
 	locator                 []types.Root
@@ -75,6 +77,7 @@ func (f *fetch) claimFutureFetch() bool {
 
 func (f *fetch) fetchChain(kind uint8, end types.Position, isNeeded func() bool) (err error) {
 	current := &chainFetch{fetch: f, start: f.node.GetView().GetHead().Header.Position, end: end}
+	current.startSlot = f.verifier.GetSlotAt(f.node.GetTimeMs())
 	for err == nil && !current.isFinished && isNeeded() {
 		current.locator, current.responseSize = f.buildLocator(), 0
 		if current.last != nil {
@@ -82,7 +85,7 @@ func (f *fetch) fetchChain(kind uint8, end types.Position, isNeeded func() bool)
 		}
 		previousMax := current.maxReceived
 		err = current.requestBlocks(kind, isNeeded)
-		current.isFinished = current.isFinished || current.maxReceived == previousMax
+		current.isFinished = current.isFinished || current.maxReceived == previousMax || !current.maxReceived.IsBefore(end)
 	}
 	if err != nil && current.last != nil {
 		f.resumeRoots.Add(f.status.Key, current.last.ComputeRoot())
@@ -157,8 +160,10 @@ func (f *chainFetch) receiveBlock(payload []byte) error {
 		return err
 	}
 	f.knownImportCount = f.importCount.Load()
-	// A peer whose announced head does not exist cannot prolong the fetch by relaying new blocks.
-	f.isFinished = f.isFinished || !block.Header.Position.IsBefore(f.end) || f.restartCount > maxFetchRestarts
+	// A peer whose announced head does not exist cannot prolong the fetch by relaying new blocks. But a syncing node
+	// needs the blocks that were made while its request was in transit, or it stays a round trip behind.
+	mayHaveNewer := !f.isReady() && int64(block.Header.GetSlot()) < f.startSlot+maxTransitSlots
+	f.isFinished = f.isFinished || !block.Header.Position.IsBefore(f.end) && !mayHaveNewer || f.restartCount > maxFetchRestarts
 	if f.isFinished {
 		return wire.ErrStopReading
 	}
@@ -227,3 +232,6 @@ func (f *chainFetch) hasCertifiedTarget(tree *chain.Chain) bool {
 		return data.BlockRoot == f.status.Head.ComputeRoot() || data.BlockRoot == f.status.Head.ParentRoot || f.status.Certificate != nil && data == f.status.Certificate.Data
 	})
 }
+
+// maxTransitSlots is how many slots past its start a fetch may read beyond the announced head.
+const maxTransitSlots = 2

@@ -131,3 +131,45 @@ func TestSlowRecordRequestsDoNotStarveTheFetchOfBlocks(t *testing.T) {
 		}
 	})
 }
+
+// advancingPeer answers with blocks, which go beyond the head of its status.
+type advancingPeer struct {
+	fixedStatusPeers
+	blocks []*types.SignedBlock
+}
+
+func (p *advancingPeer) Request(_ context.Context, _ types.EdKey, _ uint8, _ any, receive func([]byte) error) error {
+	for _, block := range p.blocks {
+		if err := receive(ssz.Encode(block)); err != nil {
+			break
+		}
+	}
+	return nil
+}
+
+type importingNode struct {
+	passRecorder
+	nowMs int64
+}
+
+func (n *importingNode) GetTimeMs() int64 { return n.nowMs }
+
+func (n *importingNode) ImportFetched(block *types.SignedBlock) error {
+	return n.tree.Import(block, 1<<50)
+}
+
+func TestSyncingNodeReadsPastAnOldStatusUpToTheTransitLimit(t *testing.T) {
+	const announcedSlot, clockSlot = 2, 5
+	builder, peer := testchain.New(t, 4, 1, 8), &advancingPeer{}
+	node := &importingNode{passRecorder{tree: newGenesisChain(t, builder.Fork())}, builder.Verifier.GetSlotStartMs(clockSlot)}
+	for range 12 {
+		peer.blocks = append(peer.blocks, builder.Extend(1, state.Candidates{}, nil))
+	}
+	peer.statuses = []wire.PeerStatus{{Status: wire.Status{Head: peer.blocks[announcedSlot-1].Header}, Member: 1, IsLive: true}}
+	syncer := New(node, peer, SystemClock{}, nil, builder.Verifier, slog.New(slog.DiscardHandler))
+	syncer.runPass(t.Context(), peer.statuses)
+	syncer.fetches.Wait()
+	if slot := node.tree.GetHead().Header.GetSlot(); slot != clockSlot+maxTransitSlots {
+		t.Errorf("head slot=%d, expected %d", slot, clockSlot+maxTransitSlots)
+	}
+}
