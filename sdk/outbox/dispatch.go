@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxSmallBatches are in flight, so that a payment seldom waits for the answer about another account's.
-	maxSmallBatches = 2
-	// maxBulkBatches are in flight beside those. A busy node takes most of a second to answer,
+	// maxSmallBatches are in flight. More make a node group the requests, which takes longer than waiting for one (journal/bank-latency.md).
+	maxSmallBatches = 1
+	// maxBulkBatches are in flight beside that. A busy node takes most of a second to answer,
 	// which would limit one batch at a time to about 5,000 transfers a second (journal/outbox-delivery.md).
 	maxBulkBatches = 4
 	// minBulkTransfers unsent transfers of one sender go in a bulk batch: signing and verifying them would delay other accounts.
@@ -19,8 +19,8 @@ const (
 	// A pause follows a batch that was not full, for its senders. It groups their next payments, and
 	// leaves another outbox with the same accounts the time to append its own.
 	minSubmitPause = 5 * time.Millisecond
-	maxSubmitPause = 100 * time.Millisecond
-	// pausePerTransfer of a recent block is a fraction of that block's import time. So it adds little to the
+	maxSubmitPause = 50 * time.Millisecond
+	// pausePerTransfer of a recent block is small beside that block's import time. So it adds little to the
 	// latency, and spares nodes near their capacity the cost of many small requests (journal/bank-latency.md).
 	pausePerTransfer = 2500 * time.Nanosecond
 )

@@ -46,20 +46,20 @@ func TestFileDoesNotDelayAnotherAccount(t *testing.T) {
 			}
 		}})
 		f.finalize(box, newPayments(0, 5000, 1))
-		start := time.Now()
 		// The first single payment is queued with the file, and the second during its request.
-		f.acknowledgeLast(box, slices.Concat(newSmallPayments(0, 0, 1000), newSmallPayments(4, 2000, 1)))
-		synctest.Wait()
-		f.acknowledgeLast(box, newSmallPayments(8, 3000, 1))
-		if delay := time.Since(start); delay > 0 || !isFileSent.Load() {
-			f.t.Errorf("delay=%s and isFileSent=%t, expected no delay beside the file's request", delay, isFileSent.Load())
+		f.requireLastIsSentAtOnce(box, slices.Concat(newSmallPayments(0, 0, 1000), newSmallPayments(4, 2000, 1)))
+		f.requireLastIsSentAtOnce(box, newSmallPayments(8, 3000, 1))
+		if !isFileSent.Load() {
+			f.t.Error("the file was not submitted, expected its request to be in flight")
 		}
 	})
 }
 
-func (f *fixture) acknowledgeLast(box *outbox.Outbox, batch []outbox.Payment) {
+// requireLastIsSentAtOnce first lets the pause after the previous small batch end.
+func (f *fixture) requireLastIsSentAtOnce(box *outbox.Outbox, batch []outbox.Payment) {
 	f.t.Helper()
-	ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
+	time.Sleep(10 * time.Millisecond)
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Microsecond)
 	defer cancel()
 	f.requireNoError(box.Submit(ctx, batch))
 	_, err := box.WaitFor(ctx, batch[len(batch)-1:], outbox.StageAcknowledged)
