@@ -1,0 +1,19 @@
+# What the checker and the scenarios found with segments
+
+## The checker
+
+A review compared each check with its form before segments, and planted 16 faults in one group's signatures within and after a slot. On a real recording, an equivocation whose fault was removed from the manifest gave 15 violations of P3. Three checks had become weaker without an error:
+
+| Check | Gap | Now |
+|---|---|---|
+| P3 | A vote could name a child's root with another position | The position must be the header's |
+| P4 | A head was compared with the node's finalized block by slot, so an earlier segment of that slot passed | By position |
+| `correct_block_share` | A backup's segment counted as the correct proposer's block | Only an initial segment counts |
+
+`same_slot_finality_share` is unchanged for a slot of one segment. With several, only the later ones get the 500 ms.
+
+## A paused proposer
+
+One run each, with 12 nodes and 40 ms on every link, on four shared cores. The p99 in the minute after a kill was 1.3 to 1.6 s. After a pause it was 1.6, 6.1 and 1.5 s.
+
+The first guess for 6.1 s was a bank that waited for its paused node. But the slow transfers came from all nodes but one, and began a slot after the pause had ended. That slot's draw was the paused group, so a substitute proposed, and its segments soon had only a tenth of the usual transfers. The explanation that fits: its first segment had the returned group's vote and reset `missed`, so SET-3 on the head's state named the returned group, and the nodes forwarded there. Within a slot the proposer has to come from the head's header (SET-7).
