@@ -63,6 +63,15 @@ func (v *Validator) GetProposerRoute(slot uint64) wire.Route {
 	return v.getRoute(v.chain.GetHeadSchedule().GetProposer(v.verifier.GenesisRoot, slot).GroupID, slot)
 }
 
+// GetStreamingRoute is GetProposerRoute, except that in the head's slot it follows the head's proposer (SET-7). That slot's
+// first segment changes the missed counts, so SET-3 on the head state may name a group that was skipped.
+func (v *Validator) GetStreamingRoute(slot uint64) wire.Route {
+	if head := &v.chain.GetHead().Header; head.GetSlot() == slot && head.Position.IsSegment() {
+		return v.getRoute(head.Proposer, slot+head.Position.GetView())
+	}
+	return v.GetProposerRoute(slot)
+}
+
 // GetBackupRoute is GetProposerRoute for the slot's last possible proposer (SEGMENT-FORWARD-1).
 func (v *Validator) GetBackupRoute(slot uint64) wire.Route {
 	proposers := v.chain.GetHeadSchedule().ListPossibleProposers(v.verifier.GenesisRoot, slot)

@@ -101,7 +101,7 @@ func (f *forwardingService) updateConnections(slot uint64, isSending bool) (targ
 	var required, kept []wire.RouteNode
 	if isSending && n.segments.isStreaming() {
 		for upcoming := slot; upcoming <= slot+streamingLookaheadSlots; upcoming++ {
-			required = f.appendNodes(required, service.validator.GetProposerRoute(upcoming), service.validator.GetBackupRoute(upcoming))
+			required = f.appendNodes(required, service.validator.GetStreamingRoute(upcoming), service.validator.GetBackupRoute(upcoming))
 		}
 	}
 	for _, signed := range service.validator.GetRoutes(slot) {
@@ -182,7 +182,7 @@ func (f *forwardingService) streamTransfers(slot uint64, phase pool.Phase) {
 	if len(f.plan.Batches) > oldCount {
 		f.streamedAt = time.Now()
 	}
-	proposers := f.appendNodes(nil, service.validator.GetProposerRoute(slot), service.validator.GetProposerRoute(slot+1))
+	proposers := f.appendNodes(nil, service.validator.GetStreamingRoute(slot), service.validator.GetProposerRoute(slot+1))
 	targets := proposers
 	for view := uint64(1); view <= backupCount; view++ {
 		targets = f.appendNodes(targets, service.validator.GetBackupRoute(slot+view))

@@ -235,6 +235,18 @@ func TestOnlyTwoSegmentsAtOnePositionAreEvidence(t *testing.T) {
 	})
 }
 
+func TestTransfersFollowTheProposerOfTheHead(t *testing.T) {
+	f := newStreamingFixture(t, 100)
+	drawn := f.builder.Block.Header.Proposer
+	for view := uint64(1); f.builder.Block.Header.Proposer == drawn; view++ {
+		block := f.builder.ExtendAt(types.NewSegmentPosition(1, view, 1), state.Candidates{Certificates: f.builder.Certify()}, nil)
+		testchain.Check(t, f.Chain.ImportFetched(block))
+	}
+	if actual, expected := f.Chain.validator.GetStreamingRoute(1).GroupID, f.builder.Block.Header.Proposer; actual != expected {
+		t.Errorf("the route has group_id=%d, expected the head's proposer=%d", actual, expected)
+	}
+}
+
 func readHistogram(t *testing.T, registry *prometheus.Registry, name string) (count uint64, sum float64) {
 	families, err := registry.Gather()
 	testchain.Check(t, err)
