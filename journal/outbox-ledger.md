@@ -44,4 +44,4 @@ Three nodes and the bank's program on four shared cores, with 6 s slots. These a
 
 A stamp moves both an entry and a pending transfer from 96 bytes into the allocator's next class, 112.
 
-Started directly after another process's import for the same member, the same calls had a p99 of **25.6 s**. That is the limit beside another writer: 2,048 transfers a round for 4 slots. With one block a slot it binds above 340 payments a second, so also for a gateway that restarts or takes over at such a rate. More rounds in a slot raise that rate in proportion.
+Started directly after another process's import for the same member, the same calls had a p99 of **25.6 s**. That is the limit beside another writer: 2,048 transfers a round for 4 slots. With one block a slot it binds above 340 payments a second, so also for a gateway that restarts or takes over at such a rate. More rounds in a slot raise that rate in proportion. [The limit was later narrowed](bank-latency.md#after-another-writer).
