@@ -23,7 +23,7 @@ The median meets the target at both rates, and the p99 at 100/s in two of three 
 
 **Two small batches in flight lost** (626583bd, removed by a71a7a83). They gave a p50 of 1.0 ms at 100/s, but 25 ms at 3,333/s: heron holds overlapping small requests for 30 ms to verify them together, and the wait keeps them overlapping.
 
-**A constant pause of 5 ms lost at capacity.** At 40,000/s on four mixed one-core nodes, for six slots, the p99 was 19.6 and 9.2 s, against 7.9, 8.3 and 10.1 s with the generator's batching. The pause now grows with the recent blocks, by 2.5 µs a transfer: that gave 8.3 and 7.6 s with two small batches, but 22.6, 7.8 and 19.9 s with one. The signers' CPU time varied threefold between those runs, so the machine may explain part of it. The load generator therefore batches again, in proportion to its total rate: 0.4 ms at 333/s, and the earlier 50 ms at 40,000/s. Whether 40 banks that submit at once can reach that rate is open.
+**A constant pause of 5 ms lost at capacity.** At 40,000/s on four mixed one-core nodes, for six slots, the p99 was 19.6 and 9.2 s, against 7.9, 8.3 and 10.1 s with the generator's batching. The pause now grows with the recent blocks, by 2.5 µs a transfer: that gave 8.3 and 7.6 s with two small batches, but 22.6, 7.8 and 19.9 s with one. Restoring the generator's 50 ms at that rate (a9d65656, removed again) gave 36 s, so small requests do not explain those. In the three worst runs the signers took 14 to 16 ms of CPU time a slot, and in all others 4 to 9, which suggests slower cores. No run of the earlier code met that condition, so **a loss of capacity is not ruled out**; that needs alternating runs on an idle machine.
 
 ## After finality
 

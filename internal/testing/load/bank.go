@@ -15,14 +15,8 @@ import (
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
 
-const (
-	// maxEnqueueBatch keeps a backlog from holding up the outbox's loop.
-	maxEnqueueBatch = 16_384
-	// The least time between two calls of Submit grows with the rate of all banks, up to maxBatchInterval at maxIntervalRate.
-	// Near a network's capacity, the banks' requests would otherwise take its CPU time (journal/bank-latency.md).
-	maxBatchInterval = 50 * time.Millisecond
-	maxIntervalRate  = 40_000
-)
+// maxEnqueueBatch keeps a backlog from holding up the outbox's loop.
+const maxEnqueueBatch = 16_384
 
 type numberedRow struct {
 	traffic.Row
@@ -92,20 +86,13 @@ func (r *runState) openBank(member uint64, directory string) (b *bank, err error
 // enqueueRows is apart from the dispatcher, which must never block: the load is open-loop.
 func (b *bank) enqueueRows(ctx context.Context) {
 	for rows := range b.rows.takeBatches(ctx) {
-		nextAt := time.Now().Add(b.computeBatchInterval())
 		for batch := range slices.Chunk(rows, maxEnqueueBatch) {
 			err := b.outbox.Submit(ctx, b.addEntries(batch))
 			if err != nil && ctx.Err() == nil {
 				b.addProblem(fmt.Errorf("the outbox of member=%d refused rows from row=%d: %w", b.member, batch[0].number, err))
 			}
 		}
-		_ = sdk.Sleep(ctx, time.Until(nextAt)) // takeBatches tests ctx.
 	}
-}
-
-func (r *runState) computeBatchInterval() time.Duration {
-	rate := float64(r.statistics.getProgress().Submitted) / max(time.Since(r.Start), maxBatchInterval).Seconds()
-	return time.Duration(min(rate/maxIntervalRate, 1) * float64(maxBatchInterval))
 }
 
 func (b *bank) addEntries(rows []numberedRow) []outbox.Payment {
