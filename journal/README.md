@@ -5,11 +5,11 @@ One file for each key decision: the problem, the options with their numbers, wha
 | Subject | Entries |
 |---|---|
 | Protocol | [State, header and receipts](state-and-receipts.md), [votes, routes and the direct port](wire-design.md), [version 2](version-2-design.md), [broadcasting large blocks](block-broadcast.md), [spreading them between sites](block-spread.md), [previews](previews.md), [three vote paths](vote-path-comparison.md), [model check](model-check.md), [what reviews and independent writing found](spec-reviews.md) |
-| Version 3 | [Positions](positions-type.md), [the window of references](reference-window.md), [the outbox on it](outbox-ledger.md), [segments in the SDK](sdk-positions.md), [slow groups](slow-groups.md), [the header check](segment-header-check.md), [the model](model-of-segments.md), [SHA-256 after vector code](sha256-vector-state.md), [scenario sites](scenario-sites.md), [segments](segments.md) |
+| Version 3 | [Positions](positions-type.md), [the window of references](reference-window.md), [the outbox on it](outbox-ledger.md), [segments in the SDK](sdk-positions.md), [slow groups](slow-groups.md), [the header check](segment-header-check.md), [the model](model-of-segments.md), [SHA-256 after vector code](sha256-vector-state.md), [scenario sites](scenario-sites.md), [segments](segments.md), [bank latency](bank-latency.md), [scenario segments](scenario-segments.md) |
 | Signer | [Group keys](group-keys.md), [record](signer-record.md), [failover](signer-failover.md), [cost](signer-cost.md), [review](signer-and-outbox-review.md) |
 | heron | [State](heron-state.md), [store](heron-store.md), [Ed25519](heron-ed25519.md), [network](heron-network.md), [memory](heron-memory.md), [runtime](heron-runtime.md), [CPU](heron-cpu.md), [vote grid](heron-vote-grid.md), [planted bugs](heron-planted-bugs.md), [dirty vector registers](heron-dirty-vector-registers.md), [ledger](heron-ledger.md), [segments](heron-segments.md), [streaming](heron-streaming.md), [syncer](heron-syncer.md) |
-| coot | [State and import](coot-state-and-import.md), [store and memory](coot-store.md), [network](coot-network.md), [version 2 and overload](coot-version-2.md), [CPU and memory](coot-cpu-and-memory.md), [planted bugs](coot-planted-bugs.md), [version 3](coot-version-3.md) |
-| teal | [State](teal-state.md), [storage](teal-storage.md), [signatures](teal-signatures.md), [network](teal-network.md), [votes and locks](teal-votes.md), [memory](teal-memory.md), [CPU](teal-cpu.md), [overload](teal-overload.md), [planted bugs](teal-planted-bugs.md), [epoch writes](teal-epoch-writes.md) |
+| coot | [State and import](coot-state-and-import.md), [store and memory](coot-store.md), [network](coot-network.md), [version 2 and overload](coot-version-2.md), [CPU and memory](coot-cpu-and-memory.md), [planted bugs](coot-planted-bugs.md), [version 3](coot-version-3.md), [segments](coot-segments.md) |
+| teal | [State](teal-state.md), [storage](teal-storage.md), [signatures](teal-signatures.md), [network](teal-network.md), [votes and locks](teal-votes.md), [memory](teal-memory.md), [CPU](teal-cpu.md), [overload](teal-overload.md), [planted bugs](teal-planted-bugs.md), [epoch writes](teal-epoch-writes.md), [segments](teal-segments.md) |
 | Banks and operators | [Outbox](outbox.md), [its file](outbox-store.md), [its delivery loop](outbox-delivery.md), [node failover](node-failover.md), [proved feed](proved-feed.md), [gateway](gateway.md), [payment files](payment-files.md), [dashboard](dashboard.md), [monitoring](monitoring.md), [credentials and drafts](credentials-and-drafts.md), [devnet processes](devnet-processes.md), [review of the tools](operator-review.md) |
 | Testing | [Vectors](reference-vectors.md), [oracles for version 2](version-2-oracles.md), [conformance](conformance.md), [differential fuzzing](differential-fuzzing.md), [simulation](simulation.md), [scenario runner](scenario-runner.md), [history checker](history-checker.md), [fault campaigns](fault-campaigns.md), [independent check](independent-check.md) |
 | Speed | [Version 2 at full size](version-2-measurements.md), [figures of 0.1.0](figures-0.1.0.md), [baseline](baseline.md), [the full network](full-network.md), [overload](overload.md), [epoch writes](epoch-writes.md), [capacity](capacity.md), [growth](growth.md), [audits](audit-speed.md), [CometBFT](peer-comparison.md), [load generator](load-generator.md) |
@@ -367,7 +367,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [798](bug-798-configure-skips-moved-signer.md) | `member configure` did not check a moved signer's file |
 | [799](bug-799-coot-index-rebuild-reads-dead-copy.md) | coot could not rebuild its index after replacing a damaged block |
 | [801](bug-801-heron-stalled-uploads.md) | stalled uploads used up the API (heron) |
-| [801](bug-801-stalled-uploads.md) | stalled uploads use up the API of heron and teal (open) |
+| [801](bug-801-stalled-uploads.md) | stalled uploads used up teal's API |
 | [810](bug-810-coot-index-rebuild-omitted-truncated-segment.md) | coot's index rebuild took a truncated block file for pruned history |
 | [820](bug-820-teal-slow-clock-shortened-retention.md) | a clock that was behind during a catch-up shortened teal's retention |
 | [830](bug-830-draft-fails-on-rate-limit.md) | a governance command failed at once on a 429 |
@@ -395,7 +395,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [906](bug-906-file-cut-between-rows.md) | a file that was cut between two rows was paid in part and reported as done |
 | [907 and 908](bug-907-908-heron-log-stream.md) | its log could stop the node (heron) |
 | [907 and 908](bug-907-908-signer-and-gateway-log-stream.md) | the log stream stopped the signer and the gateway |
+| [907 and 908](bug-907-908-teal-log-stream.md) | a closed or blocked log stream stopped teal |
 | [909](bug-909-systemd-credentials.md) | secrets from systemd's LoadCredential= were refused |
 | [912](bug-912-queue-limit-ignores-file-size.md) | `--max-queued-payments` ignored a file's size |
+| [914](bug-914-dashboard-latency.md) | the dashboard showed 0.1 s while payments took 20 s |
 | [921](bug-921-cut-inside-thousands-group.md) | a CSV file that was cut inside a thousands group paid a thousandth of the amount |
 | [922](bug-922-views-by-slot.md) | the dashboard and `devnet status` took a slot for one block |
+| [923](bug-923-heron-feed-readers.md) | unread feed pages take too much of heron's memory (open) |
+| [924](bug-924-forwarding-to-a-returned-group.md) | transfers go to a returned group instead of the slot's proposer (open) |

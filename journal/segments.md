@@ -18,3 +18,7 @@ Segments first ran end to end at `fd6918bc`, with heron and coot. Measure later 
 ## A wrong guess
 
 The next segment was first due at the multiple of the interval after the last proposal's arrival. That arrival is 2 to 3 ms after the request, and the peers' median clock moves by as much between statuses. About one segment in eight therefore fell into its predecessor's interval, the limit of 16 was reached early, and the slot's last 0.75 to 1.1 s had no segment: with 12 heron nodes the p50 was 0.28 s but the p99 1.06 s (a shared machine). The signer now also counts the interval for which it waited.
+
+## First measurement
+
+At `968070a8`, with all three clients on 120 nodes and 40 ms links, the p99 was 1.54 s against 6.68 s for 0.3.0 (medians of three alternating runs). A slot had 9.6 segments of 16, at 44 to 47 ms of CPU time each with their transfers, while the machine was about a third busy. Twelve nodes with the same links, on a busy machine, had 1.16 s. It has not been profiled; the pacing delay is the first suspect, since it multiplies the finalize round's unexplained time by four.
