@@ -16,8 +16,8 @@ import (
 
 func newCredentialCommand() *cobra.Command {
 	issue := newCommandGroup("issue", "Sign a credential with the member's key, offline",
-		newProcessCredentialCommand(types.RoleNode), newProcessCredentialCommand(types.RoleSigner), newTokenCommand())
-	return newCommandGroup("credential", "Issue, renew and revoke what admits nodes, signers and API users",
+		newProcessCredentialCommand(types.RoleNode), newProcessCredentialCommand(types.RoleSigner), newProcessCredentialCommand(types.RoleGateway), newTokenCommand())
+	return newCommandGroup("credential", "Issue, renew and revoke what admits nodes, signers, gateways and API users",
 		issue, newRenewCommand(), newRevokeCredentialCommand("revoke"), newCredentialShowCommand(), newSetupAPICommand())
 }
 

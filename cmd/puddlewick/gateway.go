@@ -15,6 +15,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/gateway"
+	"puddlewick.example/puddlewick/internal/gateway/policy"
 	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/internal/servicelog"
 	"puddlewick.example/puddlewick/sdk"
@@ -30,6 +31,8 @@ type gatewayServerFlags struct {
 	*connectionFlags
 	address, callerTokenPath    string
 	certificatePath, tlsKeyPath string
+	policyPath                  string
+	peers                       *peerFlags
 	mappingPath                 *string
 	settlementTimeZone          *time.Location
 	envelopeElements            []string
@@ -47,11 +50,12 @@ func newGatewayCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	flags := &gatewayServerFlags{
-		connectionFlags: addOutboxFlags(command), mappingPath: addMappingFlag(command),
+		connectionFlags: addOutboxFlags(command), mappingPath: addMappingFlag(command), peers: addPeerFlags(command),
 		maxRequests: uint64(gateway.DefaultLimits.RequestCount), maxQueued: gateway.DefaultMaxQueuedCount,
 	}
 	command.Flags().StringVar(&flags.address, "listen", "127.0.0.1:5080", "`HOST:PORT` to listen on; any but a loopback address needs TLS")
-	command.Flags().StringVar(&flags.callerTokenPath, "caller-token-file", "", "`file` with the tokens that callers present, one on each line")
+	command.Flags().StringVar(&flags.callerTokenPath, "caller-token-file", "", "`file` with the tokens that callers present, one on each line, optionally with its scopes")
+	command.Flags().StringVar(&flags.policyPath, "policy", "", "YAML `file` with blocked_senders, blocked_recipients and max_amount; reloaded each second")
 	command.Flags().StringVar(&flags.certificatePath, "tls-cert", "", "PEM `file` with the gateway's certificate")
 	command.Flags().StringVar(&flags.tlsKeyPath, "tls-key", "", "PEM `file` with that certificate's key")
 	addDecimalFlag(command, &flags.member, "member", "`index` of the member to serve (default with --devnet: all)")
@@ -102,6 +106,12 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 	outboxOptions.Members, outboxOptions.CheckMembers, outboxOptions.DeliverAll = options.Members, options.CheckMember, true
 	outboxOptions.MaxQueuedCount = int(f.maxQueued)
 	options.Nodes = outboxOptions.Nodes
+	peers, closePeers, err := f.peers.openEndpoint(c, options)
+	if err != nil {
+		return err
+	}
+	defer closePeers()
+	options.Peers = peers
 	options.Outbox, err = c.openOutboxFile(command.Context(), outboxOptions)
 	if err != nil {
 		return err
@@ -135,10 +145,13 @@ func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) 
 			options.Members = append(options.Members, member)
 		}
 	}
-	var tokenError, mappingError error
+	var tokenError, mappingError, policyError error
+	if f.policyPath != "" {
+		options.Policy, policyError = policy.Open(f.policyPath)
+	}
 	options.Tokens, tokenError = gateway.ReadCallerTokens(f.callerTokenPath, c.network.Config.IsDevelopment)
 	options.Mapping, mappingError = readMappingFile(*f.mappingPath)
-	return options, errors.Join(tokenError, mappingError, paymentfile.Options{Currency: options.Currency, Mapping: options.Mapping}.CheckMappingCurrency())
+	return options, errors.Join(tokenError, mappingError, policyError, paymentfile.Options{Currency: options.Currency, Mapping: options.Mapping}.CheckMappingCurrency())
 }
 
 // watchTokenExpiry returns a function that gives the expiry of the client's usable token, or nil if readTokenExpiry has no expiry.

@@ -306,6 +306,6 @@ components:
         code: {type: integer, description: The HTTP status.}
         error:
           type: string
-          enum: [malformed_request, invalid_payment, unauthorized, not_found, payment_not_found, method_not_allowed,
+          enum: [malformed_request, invalid_payment, unauthorized, forbidden, policy_violation, not_found, payment_not_found, method_not_allowed,
                  uetr_conflict, history_unavailable, request_too_large, rate_limited, internal_error, unavailable]
         message: {type: string}

@@ -88,7 +88,7 @@ func GetExpiryTime(credential types.Credential) time.Time {
 	return time.Unix(int64(min(credential.ExpiryTime, types.MaxSlot)), 0).UTC()
 }
 
-// GetRoleName returns node, signer or token.
+// GetRoleName returns node, signer, token or gateway.
 func GetRoleName(role uint8) string {
 	switch role {
 	case types.RoleNode:
@@ -97,6 +97,8 @@ func GetRoleName(role uint8) string {
 		return "signer"
 	case types.RoleAPIToken:
 		return "token"
+	case types.RoleGateway:
+		return "gateway"
 	}
 	return fmt.Sprintf("role %d", role)
 }

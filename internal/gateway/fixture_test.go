@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"log/slog"
@@ -94,7 +93,7 @@ func newFixtureWithNodes(t *testing.T, network *sdktest.Network, nodes *sdk.Pool
 	requireNoError(t, err)
 	return &fixture{New(Options{
 		Config: network.Config, Currency: paymentfile.Currency{Code: "EUR", Decimals: 2}, Outbox: box, Nodes: nodes, Members: members, Mapping: mapping,
-		Tokens: CallerTokens{sha256.Sum256([]byte(callerToken))}, Limits: limits.Limits, Logger: slog.New(slog.DiscardHandler),
+		Tokens: NewCallerTokens(callerToken), Limits: limits.Limits, Logger: slog.New(slog.DiscardHandler),
 	}), t, openAPI}
 }
 

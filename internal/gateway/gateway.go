@@ -14,6 +14,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/internal/gateway/peer"
+	"puddlewick.example/puddlewick/internal/gateway/policy"
 	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -39,6 +41,9 @@ type Options struct {
 	APITokenExpiry func() time.Time
 	// CheckMember returns an error while Members may name another bank. It must not block.
 	CheckMember func() error
+	// Peers reaches other members' gateways, and Policy limits new payments. Both are optional.
+	Peers  *peer.Endpoint
+	Policy *policy.File
 }
 
 // Gateway is an http.Handler.
@@ -56,6 +61,8 @@ type Gateway struct {
 // route is one operation of the OpenAPI file. handle returns an error only before it has written anything.
 type route struct {
 	method, path string
+	// scopes has those of which a token needs one.
+	scopes scopeSet
 	// parameters are the valid query parameters. Ignoring a misspelt dry_run would pay a file.
 	parameters []string
 	handle     func(http.ResponseWriter, *http.Request) error
@@ -63,14 +70,14 @@ type route struct {
 
 func (g *Gateway) listRoutes() []route {
 	return []route{
-		{http.MethodPut, "/v1/payments/{uetr}", []string{"wait"}, g.putPayment},
-		{http.MethodGet, "/v1/payments/{uetr}", []string{"wait", "sender"}, g.getPayment},
-		{http.MethodPost, "/v1/payment-files", fileParameters, g.postPaymentFile},
-		{http.MethodGet, "/v1/incoming", []string{"cursor", "limit", "wait", "format", "member"}, g.listCredits},
-		{http.MethodGet, "/v1/incoming/{uetr}", nil, g.getIncomingPayments},
-		{http.MethodPost, "/v1/matches", []string{"parties", "envelope_element"}, g.matchMessage},
-		{http.MethodGet, "/v1/health", nil, g.getHealth},
-		{http.MethodGet, metricsPath, nil, g.metrics.serveMetrics},
+		{http.MethodPut, "/v1/payments/{uetr}", scopePay, []string{"wait"}, g.putPayment},
+		{http.MethodGet, "/v1/payments/{uetr}", scopeRead, []string{"wait", "sender"}, g.getPayment},
+		{http.MethodPost, "/v1/payment-files", scopePay, fileParameters, g.postPaymentFile},
+		{http.MethodGet, "/v1/incoming", scopeRead, []string{"cursor", "limit", "wait", "format", "member"}, g.listCredits},
+		{http.MethodGet, "/v1/incoming/{uetr}", scopeRead, nil, g.getIncomingPayments},
+		{http.MethodPost, "/v1/matches", scopeReceive, []string{"parties", "envelope_element"}, g.matchMessage},
+		{http.MethodGet, "/v1/health", scopeRead, nil, g.getHealth},
+		{http.MethodGet, metricsPath, scopeRead, nil, g.metrics.serveMetrics},
 	}
 }
 
@@ -108,7 +115,8 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.ContentLength != 0 {
 		setReadTimeout(writer, transferTimeout) // net/http reads a body that the handler has refused.
 	}
-	if !g.Tokens.isAuthorized(request) {
+	scopes := g.Tokens.getScopes(request)
+	if scopes == 0 {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		writer.Header().Set("Connection", "close") // Only callers may keep a connection.
 		if request.ProtoMajor == 2 {
@@ -118,7 +126,7 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	writer.Header().Set("Cache-Control", "no-store")
-	g.router.ServeHTTP(writer, request)
+	g.router.ServeHTTP(writer, withScopes(request, scopes))
 }
 
 // requireCheckedMember guards every answer that depends on Members.
@@ -133,6 +141,10 @@ func (g *Gateway) requireCheckedMember() error {
 }
 
 func (g *Gateway) serveRoute(r route, writer http.ResponseWriter, request *http.Request) {
+	if err := requireScope(request, r.scopes); err != nil {
+		g.writeError(writer, err)
+		return
+	}
 	if r.path != metricsPath { // An overloaded gateway must still be observable.
 		isAdmitted := g.requestPermits.TryAcquire(1)
 		if !isAdmitted {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/internal/gateway/policy"
 	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
@@ -24,9 +25,12 @@ func classifyError(err error) *gatewayapi.Error {
 	_, isRefusedPayment := errors.AsType[outbox.PaymentErrors](err)
 	_, isRefusedFile := errors.AsType[paymentfile.ValidationErrors](err)
 	full, isQueueFull := errors.AsType[*outbox.QueueFullError](err)
+	_, isViolation := errors.AsType[*policy.Violation](err)
 	switch {
 	case isClassified:
 		return apiError
+	case isViolation:
+		return gatewayapi.NewError(gatewayapi.ErrPolicyViolation, "%v; this gateway has stored nothing, which is no rejection: another one may have the UETR", err)
 	case isQueueFull && full.NewCount > full.MaxQueuedCount:
 		return gatewayapi.NewError(gatewayapi.ErrTooLarge, "%v; split the file, or raise --max-queued-payments", err)
 	case isQueueFull:

@@ -84,6 +84,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	group.Go(func() error { return g.monitorNodes(ctx) })
+	group.Go(func() error { return g.followPolicy(ctx) })
 	group.Go(func() error { return server.Serve(listener) })
 	<-ctx.Done()
 	stopError := stopServer(server)

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
@@ -22,10 +21,15 @@ var (
 	markupPattern = regexp.MustCompile(`^(//|;|[[:punct:]]+$)`)
 )
 
-// CallerTokens are the SHA-256 hashes of the valid tokens. The time to compare hashes reveals nothing about a token.
-type CallerTokens [][sha256.Size]byte
+// CallerTokens has the scopes of each valid token by its SHA-256 hash. The time to compare hashes reveals nothing about a token.
+type CallerTokens map[[sha256.Size]byte]scopeSet
 
-// ReadCallerTokens reads one token from each line that does not start with #. Unless isDevelopment
+// NewCallerTokens returns one token with all scopes.
+func NewCallerTokens(token string) CallerTokens {
+	return CallerTokens{sha256.Sum256([]byte(token)): allScopes}
+}
+
+// ReadCallerTokens reads one token and its scopes from each line that does not start with #. Unless isDevelopment
 // is set, it refuses short tokens and a file that others can read.
 func ReadCallerTokens(path string, isDevelopment bool) (tokens CallerTokens, err error) {
 	readFile := keys.ReadSecretFile
@@ -36,8 +40,9 @@ func ReadCallerTokens(path string, isDevelopment bool) (tokens CallerTokens, err
 	if err != nil {
 		return nil, fmt.Errorf("read caller tokens: %w", err)
 	}
+	tokens = CallerTokens{}
 	for index, line := range strings.Split(string(content), "\n") {
-		token := gatewayapi.ParseTokenLine(line)
+		token, scopeWords := gatewayapi.ParseTokenLine(line)
 		if token == "" {
 			continue
 		}
@@ -47,7 +52,15 @@ func ReadCallerTokens(path string, isDevelopment bool) (tokens CallerTokens, err
 		if !tokenPattern.MatchString(token) || !isDevelopment && len(token) < minTokenLength {
 			return nil, fmt.Errorf("%s: line %d is not a caller token, expected at least %d ASCII characters without spaces, as from `openssl rand -hex 32`", path, index+1, minTokenLength)
 		}
-		tokens = append(tokens, sha256.Sum256([]byte(token)))
+		scopes, err := parseScopes(scopeWords)
+		if err != nil {
+			return nil, fmt.Errorf("%s: line %d: %w", path, index+1, err)
+		}
+		hash := sha256.Sum256([]byte(token))
+		if previous, exists := tokens[hash]; exists && previous != scopes {
+			return nil, fmt.Errorf("%s: line %d has scopes=%s, but an earlier line has the same token with scopes=%s", path, index+1, scopes, previous)
+		}
+		tokens[hash] = scopes
 	}
 	if len(tokens) == 0 {
 		return nil, fmt.Errorf("%s is empty or has only comments, expected a caller token", path)
@@ -55,7 +68,11 @@ func ReadCallerTokens(path string, isDevelopment bool) (tokens CallerTokens, err
 	return tokens, nil
 }
 
-func (t CallerTokens) isAuthorized(request *http.Request) bool {
+// getScopes returns none for a request without a valid token.
+func (t CallerTokens) getScopes(request *http.Request) scopeSet {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	return strings.EqualFold(scheme, "Bearer") && slices.Contains(t, sha256.Sum256([]byte(token)))
+	if !strings.EqualFold(scheme, "Bearer") {
+		return 0
+	}
+	return t[sha256.Sum256([]byte(token))]
 }

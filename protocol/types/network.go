@@ -5,9 +5,10 @@ const (
 	RoleNode uint8 = iota + 1
 	RoleSigner
 	RoleAPIToken
+	RoleGateway // Only gateways accept it.
 )
 
-// Credential admits a node, a signer or an API token to the network. ExpiryTime is in Unix seconds.
+// Credential admits a node, a signer, an API token or a gateway to the network. ExpiryTime is in Unix seconds.
 type Credential struct {
 	Member     uint64   `json:"member"`
 	Role       uint8    `json:"role"`

@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"context"
 	"crypto"
-	"crypto/sha256"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -82,7 +81,7 @@ func startLatencyTarget(b *testing.B, directory *devnetdir.Directory) *latencyTa
 	requireNoError(b, err)
 	server := gateway.New(gateway.Options{
 		Config: config, Outbox: target.outbox, Nodes: nodes, Members: members,
-		Tokens: gateway.CallerTokens{sha256.Sum256([]byte("token"))}, Limits: gateway.DefaultLimits, Logger: slog.Default(),
+		Tokens: gateway.NewCallerTokens("token"), Limits: gateway.DefaultLimits, Logger: slog.Default(),
 	})
 	var serving errgroup.Group
 	serving.Go(func() error { return server.Serve(b.Context(), listener) })

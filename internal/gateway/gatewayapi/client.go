@@ -56,19 +56,19 @@ func NewClient(gatewayURL string, options sdk.Options) (*Client, error) {
 	return &Client{strings.TrimRight(gatewayURL, "/"), findFirstToken(options.Token), transport}, nil
 }
 
-// ParseTokenLine returns the token on a line of a caller token file, or "" for a blank line or a comment.
-func ParseTokenLine(line string) string {
-	token := strings.TrimSpace(line)
-	if strings.HasPrefix(token, "#") {
-		return ""
+// ParseTokenLine returns the token on a line of a caller token file and the words after it, or "" for a blank line or a comment.
+func ParseTokenLine(line string) (token string, scopeWords []string) {
+	words := strings.Fields(line)
+	if len(words) == 0 || strings.HasPrefix(words[0], "#") {
+		return "", nil
 	}
-	return token
+	return words[0], words[1:]
 }
 
 // findFirstToken accepts the gateway's own file, which has two tokens during a rotation.
 func findFirstToken(content string) string {
 	for line := range strings.Lines(content) {
-		if token := ParseTokenLine(line); token != "" {
+		if token, _ := ParseTokenLine(line); token != "" {
 			return token
 		}
 	}

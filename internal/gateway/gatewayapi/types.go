@@ -121,6 +121,8 @@ const (
 	ErrMalformedRequest Code = "malformed_request"
 	ErrInvalidPayment   Code = "invalid_payment"
 	ErrUnauthorized     Code = "unauthorized"
+	ErrForbidden        Code = "forbidden"
+	ErrPolicyViolation  Code = "policy_violation"
 	ErrNotFound         Code = "not_found"
 	ErrPaymentNotFound  Code = "payment_not_found"
 	ErrMethodNotAllowed Code = "method_not_allowed"
@@ -136,6 +138,8 @@ var httpStatusByCode = map[Code]int{
 	ErrMalformedRequest: http.StatusBadRequest,
 	ErrInvalidPayment:   http.StatusBadRequest,
 	ErrUnauthorized:     http.StatusUnauthorized,
+	ErrForbidden:        http.StatusForbidden,
+	ErrPolicyViolation:  http.StatusForbidden,
 	ErrNotFound:         http.StatusNotFound,
 	ErrPaymentNotFound:  http.StatusNotFound,
 	ErrMethodNotAllowed: http.StatusMethodNotAllowed,

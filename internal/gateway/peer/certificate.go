@@ -1,0 +1,122 @@
+package peer
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/credential"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// maxCredentialCount bounds the signatures that one certificate makes its verifier check. A key rotation needs two.
+const maxCredentialCount = 4
+
+// credentialExtensionID is below the enterprise number that RFC 5612 reserves for examples, as the module's path is.
+var credentialExtensionID = asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, 32473, 1, 1}
+
+// credentialList is the value of the certificate's extension, in SSZ.
+type credentialList []types.SignedCredential
+
+func (credentialList) Limit() uint64 { return maxCredentialCount }
+
+// Identity is the transport key with which a gateway acts for a member.
+type Identity struct {
+	Member uint64
+	Key    crypto.Signer
+	// ReadCredentials returns the lines of the credential file. It is called once a second.
+	ReadCredentials func() ([]types.SignedCredential, error)
+}
+
+// certificate is immutable.
+type certificate struct {
+	tls.Certificate
+	extension  []byte
+	expiryTime time.Time // Of the credential that expires first.
+}
+
+// reloadCertificates keeps the previous certificate of an identity whose credentials are invalid.
+func (e *Endpoint) reloadCertificates() (err error) {
+	for _, identity := range e.options.Identities {
+		current := e.certificates[identity.Member]
+		next, buildError := identity.buildCertificate(current.Load())
+		if buildError == nil {
+			current.Store(next)
+		}
+		err = errors.Join(err, buildError)
+	}
+	return err
+}
+
+// GetCredentialExpiry returns when the first of the gateway's credentials expires.
+func (e *Endpoint) GetCredentialExpiry() time.Time {
+	var expiryTimes []time.Time
+	for _, current := range e.certificates {
+		expiryTimes = append(expiryTimes, current.Load().expiryTime)
+	}
+	return slices.MinFunc(expiryTimes, time.Time.Compare)
+}
+
+// buildCertificate returns previous, which may be nil, if the credentials have not changed.
+func (i Identity) buildCertificate(previous *certificate) (*certificate, error) {
+	credentials, err := i.ReadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	if len(credentials) == 0 || len(credentials) > maxCredentialCount {
+		return nil, fmt.Errorf("--peer-credential has %d lines, expected 1 to %d; delete those of retired member keys", len(credentials), maxCredentialCount)
+	}
+	publicKey := keys.GetPublicKey(i.Key)
+	for _, signed := range credentials {
+		if fields := signed.Credential; fields.Role != types.RoleGateway || fields.Member != i.Member || fields.Subject != publicKey {
+			return nil, fmt.Errorf("--peer-credential has a %s credential of member=%d for key=%s, expected a gateway credential of member=%d for key=%s of --peer-key",
+				credential.GetRoleName(fields.Role), fields.Member, types.EdKey(fields.Subject), i.Member, publicKey)
+		}
+	}
+	if previous != nil && bytes.Equal(previous.extension, ssz.MarshalUnchecked(credentialList(credentials))) {
+		return previous, nil
+	}
+	return signCertificate(i.Key, credentials)
+}
+
+// signCertificate gives the certificate no name and no validity period: only its key and its extension are read.
+func signCertificate(key crypto.Signer, credentials credentialList) (*certificate, error) {
+	result := &certificate{extension: ssz.MarshalUnchecked(credentials), expiryTime: credential.GetExpiryTime(credentials[0].Credential)}
+	for _, signed := range credentials {
+		if expiryTime := credential.GetExpiryTime(signed.Credential); expiryTime.Before(result.expiryTime) {
+			result.expiryTime = expiryTime
+		}
+	}
+	template := &x509.Certificate{ExtraExtensions: []pkix.Extension{{Id: credentialExtensionID, Value: result.extension}}}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("sign the certificate with --peer-key: %w", err)
+	}
+	result.Certificate = tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}
+	return result, nil
+}
+
+// parseCertificate returns the key that TLS has authenticated, and the unverified credentials that it presents.
+func parseCertificate(presented *x509.Certificate) (subject types.EdKey, credentials credentialList, err error) {
+	publicKey, isEd25519 := presented.PublicKey.(ed25519.PublicKey)
+	index := slices.IndexFunc(presented.Extensions, func(extension pkix.Extension) bool { return extension.Id.Equal(credentialExtensionID) })
+	if !isEd25519 || index < 0 {
+		return subject, nil, errors.New("the certificate is not a gateway's, expected an Ed25519 key and a credential extension")
+	}
+	err = ssz.Unmarshal(presented.Extensions[index].Value, &credentials)
+	if err != nil || len(credentials) == 0 {
+		return subject, nil, fmt.Errorf("the certificate's credential extension is malformed, expected 1 to %d credentials", maxCredentialCount)
+	}
+	return types.EdKey(publicKey), credentials, nil
+}
