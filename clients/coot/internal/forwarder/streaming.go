@@ -91,13 +91,19 @@ func (f *Forwarder) streamQueues(window pool.ForwardingWindow) (wait time.Durati
 
 // listStreamReceivers returns the connections to the proposers of slot and the next one, and after those to the backups of slot.
 func (f *Forwarder) listStreamReceivers(slot uint64) (receivers []*target, proposerCount int) {
-	schedule := f.options.Chain.GetHeadSchedule()
+	view := f.options.Chain.GetView()
+	head, schedule := &view.Head.Header, view.HeadState.GetSchedule(f.options.Chain.Network)
 	for proposed := max(slot, 1); proposed <= slot+1; proposed++ {
-		nodes := f.options.Validator.ListGroupNodes(proposed, schedule.GetProposer(proposed).GroupID)
+		routeSlot, groupID := proposed, schedule.GetProposer(proposed).GroupID
+		if head.GetSlot() == proposed {
+			// The head may have changed missed, and with it the draw. A backup has its route for a later slot (SET-7).
+			routeSlot, groupID = proposed+head.Position.GetView(), head.Proposer
+		}
+		nodes := f.options.Validator.ListGroupNodes(routeSlot, groupID)
 		if len(nodes) == 0 && proposed > slot {
 			f.requestRoutes()
 		}
-		receivers = f.appendTargets(receivers, nodes, proposed)
+		receivers = f.appendTargets(receivers, nodes, routeSlot)
 	}
 	proposerCount = len(receivers)
 	for routeSlot := slot + 1; routeSlot <= slot+types.MaxView; routeSlot++ {

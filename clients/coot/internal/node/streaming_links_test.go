@@ -156,6 +156,30 @@ func TestStreamingNodeForwardsAtOnceToProposersAndBackups(t *testing.T) {
 	f.expectForwarded("next slot", logs, [5]int{0, 102, 102, 102, 102})
 }
 
+func TestSubstituteOfAReturnedGroupStillGetsTransfers(t *testing.T) {
+	const absentGroupID = 3
+	f := newStreamingFixture(t, 16)
+	tip := f.importInitial(f.Genesis, 1)
+	for tip.State.Missed[absentGroupID] < types.MaxMissed || f.Genesis.State.GetSchedule(f.Network.Network).GetProposer(tip.Header.GetSlot()+1).GroupID != absentGroupID {
+		certificate := f.SignCertificate(tip.State.GetVoteData(tip.Root), 0, 1, 2)
+		tip = f.Extend(tip, tip.Header.GetSlot()+1, types.BlockBody{Certificates: []types.Certificate{certificate}})
+		f.Import(f.core.chain, tip)
+	}
+	// This segment's certificate has the absent group, so its post-state draws that group for the segment's own slot.
+	tip = f.ExtendCertified(tip)
+	node := types.RouteNode{PublicKey: types.EdKey{'r'}, DirectAddress: []byte("127.0.0.1:1")}
+	route := types.Route{Slot: tip.Header.GetSlot(), GroupID: tip.Header.Proposer, Nodes: []types.RouteNode{node}}
+	if result := f.core.validator.ValidateRoute(f.SignRoute(route)); result.Verdict != gossip.Accept {
+		t.Fatal(result.Cause)
+	}
+	f.Import(f.core.chain, tip)
+	if drawn := f.core.chain.GetHeadSchedule().GetProposer(route.Slot).GroupID; drawn == route.GroupID {
+		t.Fatalf("the head state draws group=%d, expected another than its proposer", drawn)
+	}
+	f.submit(signTransfers(f.NewSender(0), 1))
+	f.expectForwarded("substitute", map[uint64]*frameLog{1: f.getLog(node.PublicKey)}, [5]int{1})
+}
+
 func TestTransfersOfAnUncertifiedViewChangeAreStillForwarded(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	logs, own := f.addRoutes(), signTransfers(f.NewSender(0), 2)
