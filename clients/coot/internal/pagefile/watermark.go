@@ -41,22 +41,16 @@ func OpenWatermark(path string) (*Watermark, error) {
 func (w *Watermark) GetValue() uint64 { return w.value }
 
 // WriteValue returns once value is durable.
-func (w *Watermark) WriteValue(value uint64) error { return errors.Join(w.NoteValue(value), w.Sync()) }
-
-// NoteValue writes value without an fsync. It survives the process, but after a power loss the watermark may be lower.
-func (w *Watermark) NoteValue(value uint64) error {
+func (w *Watermark) WriteValue(value uint64) error {
 	writer := NewWriter(w.file, w.nextCopy*watermarkCopyPages)
 	_, writeErr := writer.Write(binary.LittleEndian.AppendUint64(nil, value))
 	_, finishErr := writer.Finish()
-	if err := errors.Join(writeErr, finishErr); err != nil {
+	if err := errors.Join(writeErr, finishErr, w.file.Sync()); err != nil {
 		return err
 	}
 	w.value, w.nextCopy = value, 1-w.nextCopy
 	return nil
 }
-
-// Sync makes the value durable. Unlike the other methods, it may run concurrently with any.
-func (w *Watermark) Sync() error { return w.file.Sync() }
 
 // Close closes the file.
 func (w *Watermark) Close() error { return w.file.Close() }

@@ -64,8 +64,8 @@ func (r journalReader) NewTableReader(fail func(error)) chain.Table {
 	return journalReader{r.base.newReader(fail), r.layers}
 }
 
-// journal is the table's write-ahead log. A commit costs one fsync of it, where a transaction of the database costs two and
-// rewrites a path of pages. A flush moves the rows of many commits into the database, off the path of votes.
+// journal is the table's write-ahead log. A commit costs one fsync of it and one of the watermark, where a transaction of the database
+// costs a third and rewrites a path of pages. A flush moves the rows of many commits into the database, off the path of votes.
 type journal struct {
 	journalReader
 	log *recordlog.Log
@@ -100,6 +100,9 @@ func openJournal(directory string, isRequired bool, fail func(error)) (*journal,
 	err = j.log.Scan(0, math.MaxUint64, j.restoreCommit)
 	if expected := j.watermark.GetValue(); err == nil && j.commitCount < expected {
 		err = fmt.Errorf("the table and the journal in %s have commit_count=%d, expected at least %d: %w", directory, j.commitCount, expected, pagefile.ErrDamaged)
+	}
+	if err == nil {
+		err = j.watermark.WriteValue(j.commitCount) // The recovered commits will be reported.
 	}
 	if err != nil {
 		return nil, errors.Join(err, j.closeJournal())
@@ -161,8 +164,8 @@ func (j *journal) commitRows(rows []chain.Row) {
 	_, appendErr := j.log.Append(types.Encode(record))
 	_, syncErr := j.log.Sync()
 	j.check(cmp.Or(appendErr, syncErr))
-	// The watermark must never be ahead of the log, but it need not be durable with it: that would take a second fsync.
-	j.check(j.watermark.NoteValue(record.Number))
+	// The watermark must never be ahead of the log, so the two fsyncs cannot overlap.
+	j.check(j.watermark.WriteValue(record.Number))
 	j.applyRecord(record)
 	if len(j.layers.Load().recent) >= flushRowCount {
 		j.flushSignal.Notify()
@@ -176,7 +179,6 @@ func (j *journal) flushRows() {
 	rows, commitCount, volumes := j.startFlush()
 	if len(volumes) > 0 {
 		j.base.writeRows(rows, commitCount)
-		j.check(j.watermark.Sync())
 	}
 	j.commitMutex.Lock()
 	j.layers.Store(&journalLayers{recent: j.layers.Load().recent})
