@@ -36,6 +36,7 @@ func (a *audit) getScenarioSlot(timeMs int64) float64 {
 // measureRun fills the figures of the result.
 func (a *audit) measureRun() {
 	a.measureLatencies()
+	a.measureTimelines()
 	for _, seconds := range a.getJoinSeconds(window{interval: interval{0, never}}) {
 		a.result.JoinSeconds = append(a.result.JoinSeconds, Number(seconds))
 	}

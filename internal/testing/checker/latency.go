@@ -23,6 +23,10 @@ func (a *audit) summarizeLatency(getSeconds func(*transfer) float64, isSelected 
 			seconds = append(seconds, getSeconds(submitted))
 		}
 	}
+	return summarizeSeconds(seconds)
+}
+
+func summarizeSeconds(seconds []float64) Latency {
 	return Latency{Number(getQuantile(seconds, 0.5)), Number(getQuantile(seconds, 0.99)), Number(getQuantile(seconds, 1))}
 }
 
@@ -83,16 +87,28 @@ func (a *audit) getMember(submitted *transfer) uint64 {
 	return math.MaxUint64
 }
 
-// measureInclusionDuringBulk returns the p99 of the other members' transfers that are due
-// between the submission of a bulk file and the inclusion of its last row.
-func (a *audit) measureInclusionDuringBulk(w window) float64 {
-	pending := window{interval: interval{never, 0}}
-	var member uint64
+// findBulkPeriod returns the time from the submission of a bulk file until the inclusion of its last row, and its member.
+func (a *audit) findBulkPeriod(w window) (pending window, member uint64) {
+	pending = window{interval: interval{never, 0}}
 	for index := range a.transfers {
 		if submitted := &a.transfers[index]; submitted.Phase == traffic.PhaseBulk && w.containsTransfer(submitted) {
 			pending.fromMs, pending.toMs, member = min(pending.fromMs, submitted.IntendedMs), max(pending.toMs, submitted.includedMs), a.getMember(submitted)
 		}
 	}
+	return pending, member
+}
+
+// measureFinalityDuringBulk returns the p99 of all other transfers, also those of the file's member, that are due while a bulk file is pending.
+func (a *audit) measureFinalityDuringBulk(w window) float64 {
+	pending, _ := a.findBulkPeriod(w)
+	return float64(a.summarizeLatency((*transfer).getFinalitySeconds, func(submitted *transfer) bool {
+		return pending.containsTransfer(submitted) && submitted.Phase != traffic.PhaseBulk
+	}).P99)
+}
+
+// measureInclusionDuringBulk returns the p99 of the other members' transfers that are due while a bulk file is pending.
+func (a *audit) measureInclusionDuringBulk(w window) float64 {
+	pending, member := a.findBulkPeriod(w)
 	return float64(a.summarizeLatency((*transfer).getInclusionSeconds, func(submitted *transfer) bool {
 		return pending.containsTransfer(submitted) && a.getMember(submitted) != member
 	}).P99)

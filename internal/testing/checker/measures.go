@@ -72,6 +72,10 @@ func getMeasures() map[string]func(*audit, window) float64 {
 		"finality_p99_seconds": func(a *audit, w window) float64 {
 			return float64(a.summarizeLatency((*transfer).getFinalitySeconds, w.containsTransfer).P99)
 		},
+		"finality_maximum_seconds": func(a *audit, w window) float64 {
+			return float64(a.summarizeLatency((*transfer).getFinalitySeconds, w.containsTransfer).Max)
+		},
+		"finality_during_bulk_p99_seconds": (*audit).measureFinalityDuringBulk,
 		"inclusion_p99_seconds": func(a *audit, w window) float64 {
 			return float64(a.summarizeLatency((*transfer).getInclusionSeconds, w.containsTransfer).P99)
 		},

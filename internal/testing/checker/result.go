@@ -46,6 +46,10 @@ type Result struct {
 	Phases      map[string]Latencies      `json:"phases,omitempty"`
 	JoinSeconds []Number                  `json:"join_seconds"`
 	Clients     map[string]*ClientFigures `json:"clients"`
+	// Stages summarizes Segments. That and SlowTransfers have their own files.
+	Stages        []StageLatency     `json:"stages"`
+	Segments      []SegmentTimeline  `json:"-"`
+	SlowTransfers []TransferTimeline `json:"-"`
 	// Measures has every measure over the whole run.
 	Measures     map[string]Number    `json:"measures"`
 	Stalls       []Stall              `json:"stalls"`

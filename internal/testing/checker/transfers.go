@@ -15,6 +15,8 @@ type transfer struct {
 	// firstNode is the first node that acknowledged it, and lastNode the latest, at heldMs. Both start as -1.
 	firstNode, lastNode int
 	heldMs              int64
+	// acknowledgedMs is when firstNode answered.
+	acknowledgedMs int64
 	// finalMs is when the bank had proved the result, or else when a node first gave it.
 	finalMs  int64
 	isProved bool
@@ -33,7 +35,7 @@ func (a *audit) readSubmissions() {
 			a.fail(Transfers, "two rows have the same id=%s, expected separate transfers", submission.ID)
 		}
 		a.transferIndex[submission.ID] = len(a.transfers)
-		a.transfers = append(a.transfers, transfer{Submission: submission, firstNode: -1, lastNode: -1, finalMs: never})
+		a.transfers = append(a.transfers, transfer{Submission: submission, firstNode: -1, lastNode: -1, acknowledgedMs: never, finalMs: never})
 	}
 	if len(a.transfers) != a.Manifest.RowCount {
 		a.fail(Recording, "submission_count=%d, expected row_count=%d", len(a.transfers), a.Manifest.RowCount)
@@ -128,7 +130,7 @@ func (a *audit) checkAnswer(submitted *transfer, answer recording.Answer) {
 		a.checkFinalAnswer(submitted, answer)
 	}
 	if submitted.firstNode < 0 {
-		submitted.firstNode = answer.Node
+		submitted.firstNode, submitted.acknowledgedMs = answer.Node, answer.TimeMs
 	}
 }
 

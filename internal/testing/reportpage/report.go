@@ -1,4 +1,4 @@
-// Package reportpage writes the checker's result as report.json, balances.csv, report.html, memory.svg and a text summary.
+// Package reportpage writes the checker's result as report.json, report.html, memory.svg, CSV files and a text summary.
 package reportpage
 
 import (
@@ -28,7 +28,10 @@ func WriteFiles(directory string, recorded *recording.History, result *checker.R
 	if err != nil {
 		return err
 	}
-	files := map[string][]byte{"report.json": append(encoded, '\n'), "report.html": page, "memory.svg": memoryImage}
+	files := map[string][]byte{
+		"report.json": append(encoded, '\n'), "report.html": page, "memory.svg": memoryImage,
+		"segments.csv": renderSegments(recorded, result), "slow-transfers.csv": renderSlowTransfers(recorded, result),
+	}
 	if recorded.FinalState != nil {
 		var balances bytes.Buffer
 		for index, account := range recorded.FinalState.Accounts {
@@ -67,6 +70,9 @@ func WriteSummary(output io.Writer, result *checker.Result) error {
 	fmt.Fprintf(table, "seconds to inclusion: p50 %s, p99 %s, max %s\n", result.InclusionLatency.P50, result.InclusionLatency.P99, result.InclusionLatency.Max)
 	fmt.Fprintf(table, "seconds to finality: p50 %s, p99 %s, max %s\n", result.FinalityLatency.P50, result.FinalityLatency.P99, result.FinalityLatency.Max)
 	fmt.Fprintf(table, "segments: %s a slot, %s view changes\n", result.Measures["segments_per_slot"], result.Measures["view_changes"])
+	for _, stage := range result.Stages {
+		fmt.Fprintf(table, "seconds from signed to %s: p50 %s, p99 %s, max %s\n", stage.Stage, stage.Seconds.P50, stage.Seconds.P99, stage.Seconds.Max)
+	}
 	if len(result.JoinSeconds) > 0 {
 		fmt.Fprintf(table, "seconds to join: %s to %s for %d nodes\n", slices.Min(result.JoinSeconds), slices.Max(result.JoinSeconds), len(result.JoinSeconds))
 	}
