@@ -92,6 +92,11 @@ func (k *SecretKey) PublicKey() PublicKey {
 // Sign signs message.
 func (k *SecretKey) Sign(message []byte) Signature { return k.sign(message, signatureTag) }
 
+// SignUncompressed is Sign followed by Decompress, without the square root of the second.
+func (k *SecretKey) SignUncompressed(message []byte) Point {
+	return Point(new(blst.P2Affine).Sign(&k.scalar, message, []byte(signatureTag)).Serialize())
+}
+
 // ProvePossession implements PopProve of the ciphersuite.
 func (k *SecretKey) ProvePossession() Signature {
 	publicKey := k.PublicKey()

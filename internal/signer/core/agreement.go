@@ -12,8 +12,8 @@ import (
 
 const (
 	reportLifetimeSlots = 8
-	// maxReportCount bounds one connection's reports to about 160 KiB. A correct node reports at
-	// most two blocks for each slot, except while it catches up.
+	// maxReportCount bounds one connection's reports to about 160 KiB. Of a correct node's, about
+	// one for each slot is kept, except while it catches up.
 	maxReportCount = 64
 )
 
@@ -113,16 +113,20 @@ func (c *Core) hasReportedAgreedHead(conn *connection) bool {
 	return c.agreedHead != nil && conn.findReport(c.agreedHead) != nil
 }
 
+// isReportExpired keeps what each event scans short: a slot's initial block stands for its finalized segments.
+// Every status renews the head's report, so a usable node's latest header does not expire by age.
+func (c *Core) isReportExpired(reported *report) bool {
+	position := reported.header.Position
+	isSuperseded := !position.IsInitial() && position.IsBefore(c.pacing.finalized) && position.IsBefore(c.protection.LastVote.Position)
+	return isSuperseded || c.now.MonotonicMs-reported.timeMs > reportLifetimeSlots*c.slotMs
+}
+
 // updateAgreement expires reports and finds the best-ranked agreed header (SIGNER-AGREE-1).
-func (c *Core) updateAgreement() {
+func (c *Core) updateAgreement(usable []*connection) {
 	for _, conn := range c.connections {
-		// Every status renews the head's report, so a usable node's latest header never expires.
-		conn.reports = slices.DeleteFunc(conn.reports, func(reported *report) bool {
-			return c.now.MonotonicMs-reported.timeMs > reportLifetimeSlots*c.slotMs
-		})
+		conn.reports = slices.DeleteFunc(conn.reports, c.isReportExpired)
 	}
 	c.agreedHead = nil
-	usable := c.listUsableConnections()
 	for _, conn := range usable {
 		for _, reported := range slices.Backward(conn.reports) {
 			header := &reported.header

@@ -166,7 +166,7 @@ func (c *Core) handleEvent(now Time, apply func()) []Action {
 	usable := c.listUsableConnections()
 	c.updateSchedule(usable)
 	c.updatePacing(usable)
-	c.updateAgreement()
+	c.updateAgreement(usable)
 	c.confirmClock()
 	c.applyFence()
 	c.castVotes()

@@ -26,7 +26,9 @@ type certification struct {
 
 // pacing has the measurements of SEGMENT-PACE-1. The samples are oldest first.
 type pacing struct {
-	highest                         certification
+	highest certification
+	// finalized is the latest position that the required clients report as finalized.
+	finalized                       types.Position
 	unfinalized                     []certification
 	blockRoundsMs, finalizeRoundsMs []int64
 }
@@ -46,19 +48,19 @@ func appendSample[T any](samples []T, sample T, maxCount int) []T {
 // updatePacing follows the highest agreed certificate. That is derived anew from the nodes' latest reports, so that a false one does not last.
 func (c *Core) updatePacing(usable []*connection) {
 	p := &c.pacing
-	finalized := c.findReachedPosition(usable, func(conn *connection) types.Position { return conn.segmentStatus.FinalizedPosition })
+	p.finalized = c.findReachedPosition(usable, func(conn *connection) types.Position { return conn.segmentStatus.FinalizedPosition })
 	if highest := c.findHighestCertified(usable); highest != p.highest.BlockID {
 		isNew := highest.Position.IsAfter(p.highest.Position)
 		p.highest = certification{highest, c.now.MonotonicMs}
 		if isNew && highest == c.protection.LastVote {
 			p.blockRoundsMs = appendSample(p.blockRoundsMs, c.now.MonotonicMs-c.lastVoteTimeMs, blockRoundSampleCount)
 		}
-		if isNew && highest.Position.IsAfter(finalized) {
+		if isNew && highest.Position.IsAfter(p.finalized) {
 			p.unfinalized = appendSample(p.unfinalized, p.highest, maxUnfinalizedCount)
 		}
 	}
 	p.unfinalized = slices.DeleteFunc(p.unfinalized, func(certified certification) bool {
-		isFinalized := !certified.Position.IsAfter(finalized)
+		isFinalized := !certified.Position.IsAfter(p.finalized)
 		if isFinalized {
 			p.finalizeRoundsMs = appendSample(p.finalizeRoundsMs, c.now.MonotonicMs-certified.timeMs, finalizeRoundSampleCount)
 		}

@@ -264,3 +264,21 @@ func TestImportingBlockDelaysAViewChange(t *testing.T) {
 		voter.requireVoted(viewChange, step.isExpired)
 	}
 }
+
+func TestReportsOfFinalizedSegmentsAreDropped(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs)
+	for number := uint64(1); number <= 8; number++ {
+		h.finalizeBlock(h.extendHeadAt(0, number))
+	}
+	for _, conn := range h.core.connections {
+		var numbers []uint64
+		for _, reported := range conn.reports {
+			if position := reported.header.Position; position.GetSlot() == streamingSlot {
+				numbers = append(numbers, position.GetNumber())
+			}
+		}
+		if expected := []uint64{1, 8}; !slices.Equal(numbers, expected) {
+			t.Errorf("node=%d numbers=%v, expected %v", conn.node, numbers, expected)
+		}
+	}
+}

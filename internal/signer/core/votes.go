@@ -6,6 +6,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/protocol/bls"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -101,12 +102,12 @@ func (c *Core) signBlockVote(offer *direct.Offer, witnesses []*connection) {
 
 // signVote takes the voted header for the log, or nil for a finalize vote.
 func (c *Core) signVote(vote types.Vote, header *types.BlockHeader, witnesses []*connection) *signedVote {
-	signed := &types.SignedVote{Vote: vote, GroupID: c.config.GroupID, Signature: c.computeVoteSignature(vote)}
-	uncompressed, err := signed.Decompress()
+	uncompressed := types.PointVote{Vote: vote, GroupID: c.config.GroupID, Signature: c.computeVoteSignature(vote)}
+	signed, err := uncompressed.Compress()
 	if err != nil {
-		panic(fmt.Sprintf("decompress a new signature: %v", err))
+		panic(fmt.Sprintf("compress a new signature: %v", err))
 	}
-	c.emit(LogSignature{Vote: signed, VotedHeader: header, Nodes: listNodeIndices(witnesses)})
+	c.emit(LogSignature{Vote: &signed, VotedHeader: header, Nodes: listNodeIndices(witnesses)})
 	c.logger.Debug("signed vote", "slot", vote.Data.GetBlockPosition().GetSlot(), "is_finalize", vote.Data.IsFinalize(), "source_slot", vote.Data.Source.Position.GetSlot(), "commit", vote.Commit)
 	return &signedVote{PointVote: uncompressed}
 }
@@ -114,13 +115,14 @@ func (c *Core) signVote(vote types.Vote, header *types.BlockHeader, witnesses []
 // voteSignature is a computed signature, which may not have been released.
 type voteSignature struct {
 	vote      types.Vote
-	signature types.BLSSignature
+	signature bls.Point
 }
 
 // computeVoteSignature caches its latest result, which PrecomputeFinalizeVote relies on.
-func (c *Core) computeVoteSignature(vote types.Vote) types.BLSSignature {
+func (c *Core) computeVoteSignature(vote types.Vote) bls.Point {
 	if c.cachedSignature == nil || c.cachedSignature.vote != vote {
-		c.cachedSignature = &voteSignature{vote, types.SignBLS(c.config.Key, vote, c.config.GenesisRoot)}
+		signingRoot := types.ComputeSigningRoot(vote, c.config.GenesisRoot)
+		c.cachedSignature = &voteSignature{vote, c.config.Key.SignUncompressed(signingRoot[:])}
 	}
 	return c.cachedSignature.signature
 }
