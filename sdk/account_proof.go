@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -35,7 +34,7 @@ func (v *Verifier) GetAccount(ctx context.Context, client *Client, index uint64)
 	if err != nil {
 		return Account{}, err
 	}
-	return replay.getAccount(v.freshness.getFreshness(replay.account.Position, requestTime))
+	return replay.getAccount(v.freshness.getFreshness(replay.Position, requestTime))
 }
 
 // GetAccountHistory is GetAccount, and also returns the changes from fromSlot on.
@@ -46,7 +45,7 @@ func (v *Verifier) GetAccountHistory(ctx context.Context, client *Client, index,
 	if err != nil {
 		return AccountHistory{}, err
 	}
-	account, err := replay.getAccount(v.freshness.getFreshness(replay.account.Position, requestTime))
+	account, err := replay.getAccount(v.freshness.getFreshness(replay.Position, requestTime))
 	return AccountHistory{account, replay.changes}, err
 }
 
@@ -60,7 +59,7 @@ func (v *Verifier) replayAccount(ctx context.Context, client *Client, index uint
 	if err != nil {
 		return nil, err
 	}
-	checkpoint := replay.account.Position
+	checkpoint := replay.Position
 	if finalized.Position.IsBefore(checkpoint) {
 		return nil, fmt.Errorf("%s: the latest finality proof is for position=%d, expected at least the checkpoint's %d",
 			client.URL(), finalized.Position, checkpoint)
@@ -72,7 +71,7 @@ func (v *Verifier) replayAccount(ctx context.Context, client *Client, index uint
 	return replay, v.visitFinalizedBlocks(ctx, client, finalized, from, finalized.Position, func(block Block) error {
 		changes, err := listBalanceChanges(block, index)
 		if err == nil && block.Position.IsAfter(checkpoint) {
-			err = replay.applyBlock(block, changes)
+			err = replay.ApplyBlock(block)
 		}
 		if historyStart != nil && !block.Position.IsBefore(*historyStart) {
 			replay.changes = append(replay.changes, changes...)
@@ -116,101 +115,38 @@ func (v *Verifier) GetCheckpointAccount(ctx context.Context, client *Client, ind
 	if err != nil {
 		return Account{}, err
 	}
-	return replay.getAccount(v.freshness.getFreshness(replay.account.Position, requestTime))
+	return replay.getAccount(v.freshness.getFreshness(replay.Position, requestTime))
 }
 
 func (v *Verifier) readCheckpoint(ctx context.Context, client *Client, index uint64) (*accountReplay, error) {
-	state, err := v.GetCheckpointState(ctx, client)
-	if err != nil {
-		return nil, err
-	}
-	replay := &accountReplay{account: Account{Index: index, Position: state.Position, Height: state.Height, Finalized: true}, accountCount: state.AccountCount}
-	err = state.VisitAccounts(ctx, client, index, min(index, types.MaxAccounts)+1, func(_ uint64, accounts []types.Account) { replay.setAccount(accounts[0]) })
-	return replay, err
+	set, err := v.ReadAccounts(ctx, client, []uint64{index})
+	return &accountReplay{AccountSet: set, index: index}, err
 }
 
-// accountReplay follows one account, which need not exist yet, through finalized blocks.
+// accountReplay is an AccountSet of one account, with its history.
 type accountReplay struct {
-	account      Account
-	accountCount uint64
-	changes      []BalanceChange
-}
-
-func (r *accountReplay) setAccount(value types.Account) {
-	a := &r.account
-	a.Member, a.PublicKey, a.Balance, a.Nonce, a.PreviousHash = value.Member, value.PublicKey, value.Balance, value.Nonce, value.PreviousHash
+	*AccountSet
+	index   uint64
+	changes []BalanceChange
 }
 
 // getAccount returns, with ErrNotFound, an account that has only the fields that say when.
 func (r *accountReplay) getAccount(freshness Freshness) (Account, error) {
-	account := r.account
-	account.Slot, account.Freshness = account.Position.GetSlot(), freshness
-	if account.Index >= r.accountCount {
-		return account, fmt.Errorf("%w: account=%d, expected an index below %d at %s", ErrNotFound, account.Index, r.accountCount, freshness.FormatFinality())
+	account := r.GetAccount(r.index)
+	account.Freshness = freshness
+	if !r.HasAccount(r.index) {
+		return account, fmt.Errorf("%w: account=%d, expected an index below %d at %s", ErrNotFound, r.index, r.AccountCount, freshness.FormatFinality())
 	}
 	return account, nil
 }
 
-// applyBlock applies STF-LEDGER-1 and the operations on accounts. changes are those of listBalanceChanges.
-func (r *accountReplay) applyBlock(block Block, changes []BalanceChange) error {
-	account := &r.account
-	account.Position, account.Height = block.Position, block.Height
-	for _, change := range changes {
-		account.Balance += change.Credit - change.Debit
-	}
-	for index := range block.Body.Transfers {
-		if transfer := &block.Body.Transfers[index].Transfer; transfer.Sender == account.Index {
-			account.Nonce, account.PreviousHash = transfer.Nonce+1, transfer.ID().NextPreviousHash()
-		}
-	}
-	for _, signed := range block.Body.Operations {
-		payload, err := consensus.DecodePayload(signed.Operation)
-		if err != nil {
-			return err
-		}
-		switch payload := payload.(type) {
-		case *types.OpenAccounts:
-			for _, publicKey := range payload.PublicKeys {
-				if r.accountCount == account.Index {
-					account.Member, account.PublicKey = signed.Operation.Member, publicKey
-				}
-				r.accountCount++
-			}
-		case *types.RotateAccountKey:
-			if payload.Account == account.Index {
-				account.PublicKey = payload.PublicKey
-			}
-		}
-	}
-	return nil
-}
-
-// listBalanceChanges returns those of a finalized block, which applies its transfers before its operations.
+// listBalanceChanges returns those of one account in a finalized block. They do not retain the block.
 func listBalanceChanges(block Block, account uint64) (changes []BalanceChange, err error) {
-	position, slot := block.Position, block.Position.GetSlot()
-	for index := range block.Body.Transfers {
-		if transfer := &block.Body.Transfers[index].Transfer; block.Body.Results[index] == types.ResultSettled && (transfer.Sender == account || transfer.Recipient == account) {
-			change := BalanceChange{BlockSlot: slot, BlockPosition: position, Transfer: new(*transfer)} // The copy does not retain the block.
-			if transfer.Recipient == account {
-				change.Credit = transfer.Amount
-			}
-			if transfer.Sender == account {
-				change.Debit = transfer.Amount
-			}
-			changes = append(changes, change)
+	err = VisitBalanceChanges(block, func(index uint64) bool { return index == account }, func(_ uint64, change BalanceChange) {
+		if change.Transfer != nil {
+			change.Transfer = new(*change.Transfer)
 		}
-	}
-	for _, signed := range block.Body.Operations {
-		payload, err := consensus.DecodePayload(signed.Operation)
-		if err != nil {
-			return nil, err
-		}
-		if issue, ok := payload.(*types.Issue); ok && issue.Account == account {
-			changes = append(changes, BalanceChange{BlockSlot: slot, BlockPosition: position, Credit: issue.Amount})
-		}
-		if redeem, ok := payload.(*types.Redeem); ok && redeem.Account == account {
-			changes = append(changes, BalanceChange{BlockSlot: slot, BlockPosition: position, Debit: redeem.Amount, IsRedemption: true})
-		}
-	}
-	return changes, nil
+		changes = append(changes, change)
+	})
+	return changes, err
 }

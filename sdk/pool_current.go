@@ -85,7 +85,7 @@ func (p *Pool) GetAccount(ctx context.Context, index uint64) (Account, error) {
 		if err != nil {
 			return nil, types.Position{}, err
 		}
-		return replay, replay.account.Position, nil
+		return replay, replay.Position, nil
 	})
 	if err != nil && !errors.Is(err, ErrNotCurrent) {
 		return Account{}, err
