@@ -34,8 +34,9 @@ type feedLocation struct {
 	result uint8
 }
 
-// feedItemBytes is the memory of an item while its page is written: transfer, location and hash.
-const feedItemBytes = types.SignedTransferBytes + 16 + 32
+// feedItemBytes is the memory of an item while its page is written: its transfer and location, in slices
+// that grow by a quarter, and its hash.
+const feedItemBytes = (types.SignedTransferBytes+16)*5/4 + 32
 
 // addBlock reads only the parts that have an item. It reports whether it reached the block's end.
 func (p *feedPage) addBlock(database *store.Store, entry *store.Entry, summary *blockSummary) (isAtEnd bool, err error) {
@@ -79,11 +80,16 @@ func (s *Server) getFeed(r *request) error {
 	if err != nil {
 		return err
 	}
-	page := &feedPage{member: member, limit: int(limit), next: start}
-	if err := s.fillFeedPage(page, view, entries); err != nil {
+	// The reservation comes first: pages that are built and then discarded would outrun the garbage collector.
+	var maxItemCount uint64
+	for _, entry := range entries {
+		maxItemCount += entry.TransferCount
+	}
+	if err := r.reserveResponseBytes(feedItemBytes * int(min(maxItemCount, limit))); err != nil {
 		return err
 	}
-	if err := r.reserveResponseBytes(feedItemBytes * cap(page.transfers)); err != nil {
+	page := &feedPage{member: member, limit: int(limit), next: start}
+	if err := s.fillFeedPage(page, view, entries); err != nil {
 		return err
 	}
 	fields := appendValue(appendValue(nil, "next_cursor", s.formatCursor(view, page.next)), "is_complete", page.next.position.IsAfter(finalized))

@@ -3,9 +3,11 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -87,5 +89,24 @@ func TestFeedContinuesInsideASlotAndRefusesForeignCursors(t *testing.T) {
 	}
 	for _, foreign := range []string{"0-0-0011223344556677", "1000-0", "2-1", fmt.Sprintf("%d-2", s.blocks[1].Header.Position)} {
 		s.get("members/1/transfers?cursor="+foreign, http.StatusBadRequest)
+	}
+}
+
+// API-LIMIT-2.
+func TestFeedRequestWithoutRoomReadsNoBlock(t *testing.T) {
+	network := fixture.NewNetworkOf(t, fixture.NewConfig(), fixture.Shape{MemberCount: 2, GroupCount: 4, AccountCount: 4, Version: 3})
+	blocks := network.Extend(network.Genesis, 1, true)
+	for transfers := range slices.Chunk(network.MakeTransfers(1, nil, 96, 1), 16) {
+		blocks = append(blocks, network.Extend(blocks[len(blocks)-1], 1, true, transfers...)...)
+	}
+	s := segmentsTest{newTestServerOf(t, network), blocks}
+	fixture.Import(t, s.Core.Chain, blocks...)
+	s.finalize(blocks[len(blocks)-1])
+	s.budgets.responses.usedBytes.Store(maxResponseBytes)
+	r := &request{Request: s.newRequest("GET", "/", "member", ""), budgets: &s.budgets}
+	r.SetPathValue("index", "1")
+	err := s.getFeed(r)
+	if _, isFull := errors.AsType[responseBudgetError](err); !isFull || s.Server.blocks.getUsage(0).Bytes > 0 {
+		t.Fatalf("error=%v with block summaries=%+v, expected no room and no summary", err, s.Server.blocks.getUsage(0))
 	}
 }

@@ -24,7 +24,6 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
-	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -111,7 +110,6 @@ func New(options Options) *Server {
 	s.submitter.process = func(transfers []types.SignedTransfer) []pool.Status {
 		return s.Core.Pool.SubmitIfReady(transfers, s.checkReady)
 	}
-	s.submitter.window = min(timing.SubmissionWindow.Get(s.Core.Config), maxGroupWindow)
 
 	routes := map[string]handler{
 		"GET /metrics": func(r *request) error {

@@ -14,7 +14,7 @@ func TestConcurrentSubmissionsAreMergedAndGetTheirOwnStatuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount, requestCount = 10, 20
 		calls := make(chan bool, clientCount*requestCount)
-		s := &submitter{window: maxGroupWindow, process: func(transfers []types.SignedTransfer) (statuses []pool.Status) {
+		s := &submitter{process: func(transfers []types.SignedTransfer) (statuses []pool.Status) {
 			calls <- true
 			time.Sleep(time.Millisecond) // The fsync, in virtual time.
 			for _, signed := range transfers {
@@ -40,30 +40,24 @@ func TestConcurrentSubmissionsAreMergedAndGetTheirOwnStatuses(t *testing.T) {
 	})
 }
 
-func TestSequentialSubmissionsWaitOnlyAfterARecentOverlap(t *testing.T) {
+func TestSubmissionWaitsOnlyForTheRunningGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &submitter{window: maxGroupWindow, process: func(transfers []types.SignedTransfer) []pool.Status {
-			time.Sleep(time.Millisecond)
+		const processDuration = 4 * time.Millisecond
+		s := &submitter{process: func(transfers []types.SignedTransfer) []pool.Status {
+			time.Sleep(processDuration)
 			return make([]pool.Status, len(transfers))
 		}}
-		transfers := make([]types.SignedTransfer, minBusyTransfers)
-		checkWait := func(condition string, expectedWait time.Duration) {
-			startedAt := time.Now()
-			s.submit(transfers)
-			if wait := time.Since(startedAt) - time.Millisecond; wait != expectedWait {
-				t.Errorf("%s: wait=%s, expected %s", condition, wait, expectedWait)
-			}
-		}
-		for range 3 {
-			checkWait("without an overlap", 0)
-		}
+		startedAt := time.Now()
 		var clients sync.WaitGroup
-		for range 2 {
-			clients.Go(func() { s.submit(make([]types.SignedTransfer, maxGroupedRequest)) })
+		for arrivalMs, expectedEndMs := range map[time.Duration]time.Duration{0: 4, 1: 8, 3: 8, 5: 12, 13: 17} {
+			clients.Go(func() {
+				time.Sleep(arrivalMs * time.Millisecond)
+				s.submit(make([]types.SignedTransfer, 16))
+				if end := time.Since(startedAt); end != expectedEndMs*time.Millisecond {
+					t.Errorf("arrival_ms=%d: end=%s, expected %d ms", arrivalMs, end, expectedEndMs)
+				}
+			})
 		}
 		clients.Wait()
-		checkWait("just after an overlap", s.window)
-		checkWait("one window after an overlap", s.window)
-		checkWait("two windows after an overlap", 0)
 	})
 }

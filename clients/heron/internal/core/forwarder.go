@@ -137,7 +137,8 @@ func (c *Core) PlanForwarding(previous ForwardPlan) ForwardPlan {
 // planRoutes implements FORWARD-2, and chooses the targets.
 func (c *Core) planRoutes(plan *ForwardPlan, isHeadFrozen bool) {
 	isActive, routes := c.Sync.RefreshState() != syncer.Syncing && c.Pool.IsActive(), c.Gossip.Routes.List()
-	schedule, genesisRoot := c.Chain.GetView().HeadState.GetSchedule(), c.Chain.Rules.GenesisRoot
+	view := c.Chain.GetView()
+	schedule, genesisRoot := view.HeadState.GetSchedule(), c.Chain.Rules.GenesisRoot
 	hasRoute := false
 	var backups []wire.RouteNode
 	for _, signed := range routes {
@@ -148,7 +149,8 @@ func (c *Core) planRoutes(plan *ForwardPlan, isHeadFrozen bool) {
 		if isNamed || isActive {
 			plan.Kept = append(plan.Kept, others...)
 		}
-		isProposer := isActive && (isHeadFrozen || route.GroupID == schedule.GetProposer(genesisRoot, route.Slot))
+		isProposer := isActive && (isHeadFrozen || route.GroupID == schedule.GetActingProposer(genesisRoot, route.Slot) ||
+			view.IsHeadContested() && route.GroupID == schedule.GetProposer(genesisRoot, route.Slot))
 		isBackup := isActive && plan.IsStreaming && route.GroupID == schedule.GetBackup(genesisRoot, route.Slot)
 		isStreamedTo := plan.IsStreaming && route.Slot < plan.Slot+streamingLeadSlots && (isProposer || isBackup)
 		if isNamed || isStreamedTo || isActive && route.Slot >= plan.Slot && route.Slot <= plan.Slot+1 {

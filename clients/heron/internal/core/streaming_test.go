@@ -380,3 +380,12 @@ func TestUncertifiedViewChangeTakesNoTransfersFromTheProposer(t *testing.T) {
 	s.advance(s.Config.Slots(1))
 	checkEqual(t, "transfer counts", append(counts, countUnsent(), s.Pool.CountAvailable()), 2, 3, 0, 0)
 }
+
+func TestHeadsProposerGetsTheTransfersOfItsSlotAfterMissedHasChanged(t *testing.T) {
+	s := newStreamTest(t, 16)
+	schedule, genesisRoot := *s.first.State.GetSchedule(), s.Chain.Rules.GenesisRoot
+	substitute := (s.first.Header.Proposer + 1) % 12
+	schedule.Proposer = substitute
+	checkEqual(t, "proposers", []uint64{schedule.GetActingProposer(genesisRoot, 1), schedule.GetActingProposer(genesisRoot, 2)},
+		substitute, schedule.GetProposer(genesisRoot, 2))
+}

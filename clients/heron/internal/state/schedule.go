@@ -141,6 +141,14 @@ func (s *Schedule) GetProposer(genesisRoot types.Root, slot uint64) uint64 {
 	return s.drawPresentGroup(genesisRoot, slot, types.MaxMissed)
 }
 
+// GetActingProposer is GetProposer, except in the block's own slot, where the block may have changed Missed (SEGMENT-FORWARD-1).
+func (s *Schedule) GetActingProposer(genesisRoot types.Root, slot uint64) uint64 {
+	if s.Position.IsSegment() && s.Position.GetSlot() == slot {
+		return s.Proposer
+	}
+	return s.GetProposer(genesisRoot, slot)
+}
+
 // GetBackup returns the last possible proposer of slot (SET-5), who may change the view in the slots before.
 func (s *Schedule) GetBackup(genesisRoot types.Root, slot uint64) uint64 {
 	return s.drawPresentGroup(genesisRoot, slot, 1)

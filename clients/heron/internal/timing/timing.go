@@ -48,8 +48,6 @@ const (
 	ReadinessCache SlotTimer = slot / 1000
 	// LateFlushInterval paces the batches at the end of a slot; FORWARD-3 requires at most a 120th.
 	LateFlushInterval SlotTimer = slot / 150
-	// SubmissionWindow is how long a busy node merges small submissions.
-	SubmissionWindow SlotTimer = slot / 100
 	// StatusInterval paces the statuses that follow head changes (NET-STATUS-1).
 	StatusInterval SlotTimer = slot / 16
 	// PreviewInterval is a step of PART-PREVIEW-1.
