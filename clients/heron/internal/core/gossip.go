@@ -70,19 +70,24 @@ func (c *Core) Submit(topic string, data []byte) error {
 	return err
 }
 
-// submitBlock validates and publishes a signer's block (PART-PUBLISH-1). On success the caller calls ImportAccepted.
-func (c *Core) submitBlock(block *types.Block, isBuiltHere bool) error {
+// submitBlock validates and publishes a signer's block (PART-PUBLISH-1, SEGMENT-PUSH-1).
+// On success the caller calls ImportAccepted.
+func (c *Core) submitBlock(block *types.Block, isPusher bool) error {
 	if len(block.Body.Transfers) > types.PartTransfers {
 		return c.submitManifest(block)
 	}
 	message, err := c.Gossip.ValidateBlock(gossip.TopicBlock, block)
 	// A node that confirmed the block may have gossiped it first. A duplicate's signature has not been checked.
 	isValid := err == nil || c.Gossip.Blocks.IsAccepted(block.Header.GetSlot(), block.Root) && c.isAuthentic(block)
-	if isValid && isBuiltHere && c.Chain.GetSegmentLimit() > 1 {
-		c.Links.pushBlock(block)
+	needsGossip := block.Header.Position.IsInitial()
+	if isValid && isPusher && c.Chain.GetSegmentLimit() > 1 {
+		hasReachedAll := c.Links.pushBlock(block)
+		needsGossip = needsGossip || !hasReachedAll
+	}
+	if err == nil && needsGossip {
+		c.Environment.Publish(gossip.TopicBlock, block.GetEncoding())
 	}
 	if err == nil {
-		c.Environment.Publish(gossip.TopicBlock, block.GetEncoding())
 		c.finishAccepted(gossip.TopicBlock, &message)
 	}
 	return err

@@ -140,8 +140,9 @@ func (s *Signer) confirmBlock(partial *partialBlock) (verdict uint8) {
 
 // newHeaderJob joins a signature with a kept body (SERVE-6).
 func (s *Signer) newHeaderJob(signed *types.SignedBlockHeader) *Job {
-	return s.newPublishJob(signed.Header.GetSlot(), func() *types.Block {
-		if kept := s.findKeptBlock(signed.Header.Root()); kept != nil {
+	root, builtRoot := signed.Header.Root(), s.builtRoot.Load()
+	return s.newPublishJob(signed.Header.GetSlot(), builtRoot != nil && *builtRoot == root, func() *types.Block {
+		if kept := s.findKeptBlock(root); kept != nil {
 			return kept.WithSignature(signed.Signature)
 		}
 		return nil
@@ -150,7 +151,7 @@ func (s *Signer) newHeaderJob(signed *types.SignedBlockHeader) *Job {
 
 // newProposalJob publishes a block that this node has neither built nor confirmed.
 func (s *Signer) newProposalJob(proposal *wire.Proposal) *Job {
-	return s.newPublishJob(proposal.Manifest.Block.Header.GetSlot(), func() *types.Block {
+	return s.newPublishJob(proposal.Manifest.Block.Header.GetSlot(), true, func() *types.Block {
 		signed := proposal.Manifest.Block
 		slices.SortFunc(proposal.Parts, func(a, b wire.BlockPart) int { return cmp.Compare(a.Index, b.Index) })
 		for _, part := range proposal.Parts {
@@ -161,7 +162,7 @@ func (s *Signer) newProposalJob(proposal *wire.Proposal) *Job {
 }
 
 // newPublishJob waits until the block is no longer in the future. getBlock may return nil.
-func (s *Signer) newPublishJob(slot uint64, getBlock func() *types.Block) *Job {
+func (s *Signer) newPublishJob(slot uint64, isPusher bool, getBlock func() *types.Block) *Job {
 	c := s.core
 	return &Job{
 		GetWait: func() time.Duration {
@@ -175,8 +176,7 @@ func (s *Signer) newPublishJob(slot uint64, getBlock func() *types.Block) *Job {
 			if block == nil || !c.IsReady() {
 				return
 			}
-			builtRoot := s.builtRoot.Load()
-			err := c.submitBlock(block, builtRoot != nil && *builtRoot == block.Root)
+			err := c.submitBlock(block, isPusher)
 			s.logDropped("block", err)
 			if err == nil {
 				c.ImportAccepted(block)

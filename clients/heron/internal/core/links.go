@@ -2,7 +2,6 @@ package core
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -92,7 +91,7 @@ func (s *LinkSet) find(origin grid.Origin) *link {
 // ImportAccepted. The error says why the frame was dropped; with rule.ErrReject, the link has been banned.
 func (s *LinkSet) HandleFrame(origin grid.Origin, frame wire.Frame) (pushed *types.Block, err error) {
 	votes := s.core.Votes
-	if frame.Kind < wire.KindPush {
+	if wire.IsGridKind(frame.Kind) {
 		votes.Access(func(pool *grid.Pool) { err = pool.HandleFrame(origin.Key, frame) })
 		return nil, err
 	}
@@ -115,16 +114,23 @@ func (s *LinkSet) HandleFrame(origin grid.Origin, frame wire.Frame) (pushed *typ
 }
 
 // pushBlock implements step 1 of SEGMENT-PUSH-1. Foreign members come first, since they relay it.
-func (s *LinkSet) pushBlock(block *types.Block) {
+// It reports whether each foreign member that has not been removed got a copy.
+func (s *LinkSet) pushBlock(block *types.Block) (hasReachedAll bool) {
 	var keys []types.EdKey
+	hasReachedAll = true
 	s.mutex.Lock()
-	for _, member := range slices.Sorted(maps.Keys(s.members)) {
-		if member != s.core.Member {
-			keys = append(keys, s.choosePushedLinks(s.members[member].links)...)
+	for id, registered := range s.core.Chain.GetView().HeadState.Core.Members {
+		switch member := s.members[uint64(id)]; {
+		case uint64(id) == s.core.Member:
+		case member != nil:
+			keys = append(keys, s.choosePushedLinks(member.links)...)
+		case registered.IsActive:
+			hasReachedAll = false
 		}
 	}
 	s.mutex.Unlock()
 	s.send(append(keys, s.listOwnLinks()...), wire.Frame{Kind: wire.KindPush, Payload: block.GetEncoding()})
+	return hasReachedAll
 }
 
 func (s *LinkSet) choosePushedLinks(links []*link) (keys []types.EdKey) {
@@ -166,6 +172,12 @@ func (s *LinkSet) handlePush(origin grid.Origin, frame wire.Frame) (*types.Block
 		return nil, nil
 	}
 	message, err := c.ValidateGossip(origin.Key, gossip.TopicPush, frame.Payload)
+	if rule.GetCode(err) == rule.CodeUnknownParent && origin.Member != c.Member {
+		c.orphans.markForRelay(message.Block.Root)
+	}
+	if rule.GetCode(err) == rule.CodeUnknownParent { // The parent's import may have ended during the verification.
+		c.Signals.Head.Notify()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -173,4 +185,13 @@ func (s *LinkSet) handlePush(origin grid.Origin, frame wire.Frame) (*types.Block
 		s.send(s.listOwnLinks(), frame)
 	}
 	return message.Block, nil
+}
+
+// relayOrphan does step 3 of SEGMENT-PUSH-1 for a pushed block that has overtaken its parent's import.
+func (s *LinkSet) relayOrphan(block *types.Block) {
+	message, err := s.core.Gossip.ValidateBlock(gossip.TopicPush, block)
+	if err == nil {
+		s.send(s.listOwnLinks(), wire.Frame{Kind: wire.KindPush, Payload: block.GetEncoding()})
+		s.core.finishAccepted(gossip.TopicPush, &message)
+	}
 }

@@ -20,6 +20,8 @@ type orphan struct {
 	// member is the proposer's. Each has at most one slot's segments in the buffer.
 	member    uint64
 	expiresAt time.Duration
+	// needsRelay is set if a foreign link has pushed the block.
+	needsRelay bool
 }
 
 // orphanBuffer keeps gossiped blocks with unknown parents, ordered by position (SYNC-HOLD-1).
@@ -71,7 +73,7 @@ func (c *Core) bufferOrphan(peer types.EdKey, block *types.Block) {
 	if memberCount >= c.Chain.GetSegmentLimit() {
 		return
 	}
-	b.blocks = append(b.blocks, orphan{block, member, c.Chain.Clock.Monotonic() + c.Config.Slots(orphanLifetimeSlots)})
+	b.blocks = append(b.blocks, orphan{Block: block, member: member, expiresAt: c.Chain.Clock.Monotonic() + c.Config.Slots(orphanLifetimeSlots)})
 	slices.SortStableFunc(b.blocks, func(a, b orphan) int { return a.Header.Position.Compare(b.Header.Position) })
 	for len(b.blocks) > maxOrphans || b.countBytes() > maxOrphanBytes {
 		b.blocks = slices.Delete(b.blocks, len(b.blocks)-1, len(b.blocks))
@@ -79,7 +81,7 @@ func (c *Core) bufferOrphan(peer types.EdKey, block *types.Block) {
 }
 
 // takeImportable drops expired blocks, and removes and returns one whose parent has arrived.
-func (c *Core) takeImportable() *types.Block {
+func (c *Core) takeImportable() *orphan {
 	b, now := &c.orphans, c.Chain.Clock.Monotonic()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -87,7 +89,7 @@ func (c *Core) takeImportable() *types.Block {
 	for index, buffered := range b.blocks {
 		if c.Chain.FindInTree(buffered.Header.ParentRoot) != nil || c.Chain.Failures.IsFailedOrDescendant(buffered.Header.ParentRoot) {
 			b.blocks = slices.Delete(b.blocks, index, index+1)
-			return buffered.Block
+			return &buffered
 		}
 	}
 	return nil
@@ -95,7 +97,18 @@ func (c *Core) takeImportable() *types.Block {
 
 // ImportOrphans imports the buffered blocks whose parents have arrived. The node calls it after each import.
 func (c *Core) ImportOrphans() {
-	for block := c.takeImportable(); block != nil; block = c.takeImportable() {
-		c.ImportAccepted(block)
+	for buffered := c.takeImportable(); buffered != nil; buffered = c.takeImportable() {
+		if buffered.needsRelay {
+			c.Links.relayOrphan(buffered.Block)
+		}
+		c.ImportAccepted(buffered.Block)
+	}
+}
+
+func (b *orphanBuffer) markForRelay(root types.Root) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if index := slices.IndexFunc(b.blocks, func(buffered orphan) bool { return buffered.Root == root }); index >= 0 {
+		b.blocks[index].needsRelay = true
 	}
 }

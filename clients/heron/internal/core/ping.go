@@ -20,6 +20,10 @@ const (
 	minRoundTripSamples   = 2
 	maxRoundTripSamples   = 4
 	pingPeriodSlots       = 4
+	// phaseStride is coprime to the ticks of a period, and puts consecutive members into different slots.
+	phaseStride = timing.TicksPerSlot + 1
+	// A sample above twice the round trip plus roundTripMargin is repeated at the next tick.
+	roundTripMargin = 10 * time.Millisecond
 )
 
 // pingState holds the measurements of one member.
@@ -27,38 +31,50 @@ type pingState struct {
 	// samples is ordered by age.
 	samples   []time.Duration
 	pingCount int
-	// pingedSlot is valid if pingCount is not 0.
-	pingedSlot int64
+	// pingedTick counts ticks from genesis, and is valid if pingCount is not 0.
+	pingedTick int64
+	// isRepeatDue is set after a sample that suggests a longer route.
+	isRepeatDue bool
 }
 
-func (p *pingState) isDue(clockSlot int64) bool {
-	if p.pingCount == 0 || clockSlot < p.pingedSlot {
-		return true
+// isDue takes the member's phase, in ticks. Its pings are at the ticks that equal it modulo their period.
+func (p *pingState) isDue(tick, phase int64) bool {
+	periodTicks := int64(timing.TicksPerSlot)
+	if len(p.samples) >= minRoundTripSamples {
+		periodTicks *= pingPeriodSlots
 	}
-	return clockSlot >= p.pingedSlot+pingPeriodSlots || clockSlot > p.pingedSlot && len(p.samples) < minRoundTripSamples
+	switch sincePhase := ((tick-phase)%periodTicks + periodTicks) % periodTicks; {
+	case p.pingCount == 0:
+		return sincePhase <= (tick%periodTicks+periodTicks)%periodTicks
+	case p.isRepeatDue:
+		return tick != p.pingedTick
+	default:
+		return tick < p.pingedTick || tick-sincePhase > p.pingedTick
+	}
 }
 
-// SendPings follows each tick. Each member has its own tick of the slot, which differs between nodes.
+// SendPings follows each tick. Each member has its own phase, which differs between nodes.
 func (s *LinkSet) SendPings() {
 	c := s.core
 	if c.Chain.GetSegmentLimit() == 1 {
 		return
 	}
 	nowMs, committee := c.Chain.Clock.NowMs(), c.Chain.GetView().HeadState.Committee
-	clockSlot, tick := c.Config.SlotAt(nowMs), uint64(c.Config.GetSlotOffset(nowMs)*timing.TicksPerSlot/c.Config.Slots(1))
+	tick := c.Config.SlotAt(nowMs)*timing.TicksPerSlot + int64(c.Config.GetSlotOffset(nowMs)*timing.TicksPerSlot/c.Config.Slots(1))
 	var keys []types.EdKey
 	s.mutex.Lock()
 	s.pingSequence++
 	ping := &wire.Ping{Sequence: s.pingSequence}
 	for _, id := range slices.Sorted(maps.Keys(s.members)) {
 		member := s.members[id]
-		if id == c.Member || tick < (id+c.Seed)%timing.TicksPerSlot || !member.isDue(clockSlot) || committee.GetMemberStake(id) == 0 {
+		phase := int64((id*phaseStride + c.Seed) % (pingPeriodSlots * timing.TicksPerSlot))
+		if id == c.Member || !member.isDue(tick, phase) || committee.GetMemberStake(id) == 0 {
 			continue
 		}
 		l := member.links[member.pingCount%len(member.links)]
 		l.pingSequence, l.pingedAt = ping.Sequence, c.Chain.Clock.Monotonic()
 		member.pingCount++
-		member.pingedSlot = clockSlot
+		member.pingedTick, member.isRepeatDue = tick, false
 		keys = append(keys, l.key)
 	}
 	s.mutex.Unlock()
@@ -86,7 +102,9 @@ func (s *LinkSet) recordPong(origin grid.Origin, pong *wire.Ping) error {
 	}
 	l.pingSequence = 0
 	member := s.members[origin.Member]
-	member.samples = append(member.samples[max(0, len(member.samples)+1-maxRoundTripSamples):], s.core.Chain.Clock.Monotonic()-l.pingedAt)
+	sample := s.core.Chain.Clock.Monotonic() - l.pingedAt
+	member.samples = append(member.samples[max(0, len(member.samples)+1-maxRoundTripSamples):], sample)
+	member.isRepeatDue = sample > 2*slices.Min(member.samples)+roundTripMargin
 	return nil
 }
 

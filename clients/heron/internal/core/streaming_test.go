@@ -272,21 +272,31 @@ func TestRoundTripCoversTwoThirdsOfTheStake(t *testing.T) {
 	for member := byte(1); member < 12; member++ {
 		s.Links.Open(newOrigin(member, 0), 1)
 	}
-	s.advance(5 * time.Second)
-	var pingCounts []int
-	for slot := range 6 {
-		s.Links.SendPings()
-		pings := s.linkFrames
-		s.linkFrames, pingCounts = nil, append(pingCounts, len(pings))
-		for _, ping := range pings { // Member m answers after m ms in the first slot, and later in the others.
-			s.advance(time.Duration(1+slot) * time.Millisecond)
-			_, err := s.Links.HandleFrame(newOrigin(ping.key[0]/10, 0), wire.Frame{Kind: wire.KindPong, Payload: ping.Payload})
-			fixture.Check(t, err)
+	const tickDuration = time.Second
+	// runSlot returns the number of pings. Member m answers after baseDelay + m ms.
+	runSlot := func(baseDelay time.Duration) (pingCount int) {
+		for range 6 {
+			startedAt := s.Chain.Clock.Monotonic()
+			s.Links.SendPings()
+			pings := s.linkFrames
+			s.linkFrames, pingCount = nil, pingCount+len(pings)
+			for _, ping := range pings {
+				s.advance(startedAt + baseDelay + time.Duration(ping.key[0]/10)*time.Millisecond - s.Chain.Clock.Monotonic())
+				_, err := s.Links.HandleFrame(newOrigin(ping.key[0]/10, 0), wire.Frame{Kind: wire.KindPong, Payload: ping.Payload})
+				fixture.Check(t, err)
+			}
+			s.advance(startedAt + tickDuration - s.Chain.Clock.Monotonic())
 		}
-		s.advance(s.Config.Slots(1))
+		return pingCount
 	}
-	checkEqual(t, "ping counts", pingCounts, 11, 11, 0, 0, 0, 11)
+	checkEqual(t, "first ping counts", []int{runSlot(0), runSlot(0)}, 11, 11)
+	pingCounts := []int{runSlot(0), runSlot(0), runSlot(0), runSlot(0)}
+	checkEqual(t, "later ping counts", slices.Sorted(slices.Values(pingCounts)), 2, 3, 3, 3)
 	checkEqual(t, "round_trip_ms", []uint64{s.Links.GetRoundTripMs()}, 7)
+	for range 5 {
+		runSlot(80 * time.Millisecond)
+	}
+	checkEqual(t, "round_trip_ms on a longer route", []uint64{s.Links.GetRoundTripMs()}, 87)
 	for range 10 {
 		_, _ = s.Links.HandleFrame(newOrigin(1, 0), wire.NewFrame(wire.KindPing, &wire.Ping{Sequence: 1}))
 	}
@@ -388,4 +398,29 @@ func TestHeadsProposerGetsTheTransfersOfItsSlotAfterMissedHasChanged(t *testing.
 	schedule.Proposer = substitute
 	checkEqual(t, "proposers", []uint64{schedule.GetActingProposer(genesisRoot, 1), schedule.GetActingProposer(genesisRoot, 2)},
 		substitute, schedule.GetProposer(genesisRoot, 2))
+}
+
+func TestPushThatOvertakesItsParentIsRelayedAfterIt(t *testing.T) {
+	s := newStreamTest(t, 16)
+	s.Links.Open(newOrigin(0, 1), 1)
+	s.Links.Open(newOrigin(1, 1), 1)
+	parent := s.network.Continue(s.first)
+	child := s.network.Continue(parent)
+	_, _ = s.Links.HandleFrame(newOrigin(1, 1), wire.Frame{Kind: wire.KindPush, Payload: child.GetEncoding()})
+	checkEqual(t, "links before the parent", s.takeLinkKeys(wire.KindPush))
+	fixture.Import(t, s.Chain, parent)
+	s.FollowHead()
+	checkEqual(t, "links after the parent", s.takeLinkKeys(wire.KindPush), 1)
+	checkEqual(t, "head", []types.Root{s.Chain.GetView().Head.Root}, child.Root)
+}
+
+func TestSegmentIsGossipedOnlyIfItsPushMissesAMember(t *testing.T) {
+	for linkedCount, expected := range map[byte]bool{10: true, 11: false} {
+		s := newStreamTest(t, 16)
+		for member := range linkedCount {
+			s.Links.Open(newOrigin(member+1, 0), 1)
+		}
+		fixture.Check(t, s.submitBlock(s.network.Continue(s.first).Block, true))
+		checkEqual(t, "is_gossiped", []bool{s.published[gossip.TopicBlock] != nil}, expected)
+	}
 }

@@ -147,7 +147,7 @@ var frameLimits = func() map[byte]int {
 		wire.KindBuilderPartRequest: wire.DefaultFrameLimit, wire.KindPush: wire.PushFrameLimit,
 	}
 	for _, kinds := range [][2]byte{
-		{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindAttendance}, {wire.KindPing, wire.KindPong}, {wire.KindAttach, wire.KindSignerStatus},
+		{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindAttendance}, {wire.KindPing, wire.KindSumRefusal}, {wire.KindAttach, wire.KindSignerStatus},
 	} {
 		for kind := kinds[0]; kind <= kinds[1]; kind++ {
 			limits[kind] = max(limits[kind], wire.DefaultFrameLimit)

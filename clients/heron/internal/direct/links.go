@@ -75,7 +75,7 @@ func (t *LinkTable) Send(key types.EdKey, frame wire.Frame) {
 	}
 	c := writer.(*connection)
 	if frame, isSent := t.server.Faults.DistortLinkFrame(frame, c.member != t.server.Identity.Member); isSent {
-		if frame.Kind < wire.KindPush {
+		if wire.IsGridKind(frame.Kind) {
 			t.server.Metrics.SentGridFrames.Inc()
 		}
 		c.Send(frame)
@@ -227,7 +227,7 @@ func (t *LinkTable) handleFrame(c *connection, frame wire.Frame) error {
 			}
 			return err
 		})
-	case frame.Kind >= wire.KindVote && frame.Kind <= wire.KindAttendance:
+	case wire.IsGridKind(frame.Kind):
 		t.server.Metrics.ReceivedGridFrames.Inc()
 		t.server.Faults.InspectVote(t.server.Core, frame)
 	case frame.Kind == wire.KindPush:

@@ -81,16 +81,17 @@ func (i *Injector) DistortSignerFrames(frames []wire.Frame) (distorted []wire.Fr
 
 // DistortLinkFrame implements aggregator. It returns false for a frame that is withheld.
 func (i *Injector) DistortLinkFrame(frame wire.Frame, isForeign bool) (wire.Frame, bool) {
+	isSum := frame.Kind == wire.KindSum || frame.Kind == wire.KindUnverifiedSum
 	switch mode := i.current.Load().Aggregator; {
-	case frame.Kind != wire.KindSum && frame.Kind != wire.KindCertificate:
-	case mode == aggregatorDishonest && frame.Kind == wire.KindSum:
+	case !isSum && frame.Kind != wire.KindCertificate:
+	case mode == aggregatorDishonest && isSum:
 		sum, _ := ssz.Decode[wire.MemberSum](frame.Payload)
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
 		return i.dishonestSums.Get(sum.Votes.Data)
 	case mode == aggregatorDishonest || mode == aggregatorSilent:
 		return frame, false
-	case mode == aggregatorForging && isForeign && frame.Kind == wire.KindSum:
+	case mode == aggregatorForging && isForeign && isSum:
 		return editFrame(frame, func(sum *wire.MemberSum) { doubleSignatures(&sum.Votes) }), true
 	case mode == aggregatorForging && isForeign:
 		return editFrame(frame, doubleSignatures), true

@@ -11,7 +11,11 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-func (p *Pool) addSum(r *round, l *link, sum *wire.MemberSum) error {
+func (p *Pool) addSum(r *round, l *link, sum *wire.MemberSum, isUnvouched bool) error {
+	if isUnvouched && p.getNow() < p.refusedUntil[l.Member] {
+		p.sendRefusal(l)
+		return nil
+	}
 	if err := checkBits(r, &sum.Votes); err != nil {
 		return err
 	}
@@ -25,9 +29,13 @@ func (p *Pool) addSum(r *round, l *link, sum *wire.MemberSum) error {
 		return newViolation("GRID-FRAME-5", rule.CodeWrongMember, "the sum has member=%d, expected the link's %d", sum.Member, l.Member)
 	}
 	claim, err := parseTerm(r, &sum.Votes)
-	if err != nil {
+	if err != nil && isUnvouched {
+		p.refuseMember(l.Member)
+		return nil
+	} else if err != nil {
 		return err
 	}
+	claim.isUnvouched = isUnvouched
 	r.replaceClaim(l.Origin, claim)
 	if isForeign {
 		p.recordSum(l, r.blockSlot)

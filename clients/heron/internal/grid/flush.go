@@ -16,14 +16,23 @@ const (
 	maxRelayedSums        = 4
 )
 
-// sumOwnVotes returns the verified sum of the counted own votes, or nil if there are none, and
-// makes it the own member's claim.
+// sumOwnVotes is addOwnVotes with a verified result.
 func (p *Pool) sumOwnVotes(r *round) *term {
-	for r.ownSum == nil && len(r.votes) > 0 {
-		if sum := p.addAndVerify(r, r.votes); sum != nil {
-			r.ownSum = sum
-			r.replaceClaim(p.Self, sum)
+	for {
+		sum := p.addOwnVotes(r)
+		if sum == nil || p.verifyTerm(r, sum) {
+			return sum
 		}
+		p.dropTerm(r, sum)
+		p.rejectInvalidTerms(r, r.votes)
+	}
+}
+
+// addOwnVotes returns the sum of the counted own votes, or nil if there are none, and makes it the own member's claim.
+func (p *Pool) addOwnVotes(r *round) *term {
+	if r.ownSum == nil && len(r.votes) > 0 {
+		r.ownSum = addTerms(r, r.votes)
+		r.replaceClaim(p.Self, r.ownSum)
 	}
 	return r.ownSum
 }
@@ -117,10 +126,12 @@ func (p *Pool) flushIfDue(r *round) {
 	hasNewVotes := len(r.votes) > 0 && (r.ownSum == nil || r.ownSum != r.flushed)
 	// Without its first flush, a slow member's links would seem silent (GRID-FLUSH-1).
 	isNeeded := !r.isComplete || r.flushCount == 0 && !r.data.IsFinalize()
-	if !isNeeded || !hasNewVotes || !p.checkOrSetDeadline(r, p.getFlushTime(r)) {
+	if !p.needsVerifiedFlush(r) && (!isNeeded || !hasNewVotes || !p.checkOrSetDeadline(r, p.getFlushTime(r))) {
 		return
 	}
-	sum := p.sumOwnVotes(r)
+	getSum := p.sumOwnVotes
+	sum := getSum(r)
+	r.isFlushUnverified = sum != nil && !sum.isVerified
 	if sum == nil {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 // maxFramesPerSlot times the segment limit is the limit for a foreign link (GRID-BAN-1).
 const maxFramesPerSlot = 1024
 
-// HandleFrame takes one of the frames 18 to 23 from a link. The error says why the frame was
+// HandleFrame takes a link's frame that satisfies wire.IsGridKind. The error says why the frame was
 // dropped; with rule.ErrReject, the link is among the bans.
 func (p *Pool) HandleFrame(key types.EdKey, frame wire.Frame) error {
 	if err := p.CountFrame(key); err != nil {
@@ -59,10 +59,17 @@ func (p *Pool) dispatchFrame(l *link, frame wire.Frame) error {
 		return wire.DecodeOrReject(frame.Payload, func(vote *wire.PointVote) error {
 			return receive(getVoteSubject(vote), func(r *round) error { return p.addVote(r, l.Origin, vote, false) })
 		})
-	case wire.KindSum:
+	case wire.KindSumRefusal:
+		return p.handleSumRefusal(l, frame.Payload)
+	case wire.KindSum, wire.KindUnverifiedSum:
 		return wire.DecodeOrReject(frame.Payload, func(sum *wire.MemberSum) error {
+			isUnvouched := frame.Kind == wire.KindUnverifiedSum
+			if position := sum.Votes.Data.GetBlockPosition(); isUnvouched && (p.isOwn(l.Origin) || position.IsInitial()) {
+				return rule.NewError("SEGMENT-SUM-2", rule.CodeWrongSlot,
+					"an unverified sum has position=%d and member=%d, expected a later segment and a foreign link", position, l.Member)
+			}
 			subject := frameSubject{data: &sum.Votes.Data, hasPlainVote: sum.Votes.Plain.Bits.Count() > 0, isRelayed: p.isOwn(l.Origin) && sum.Member != l.Member}
-			return receive(subject, func(r *round) error { return p.addSum(r, l, sum) })
+			return receive(subject, func(r *round) error { return p.addSum(r, l, sum, isUnvouched) })
 		})
 	case wire.KindCertificate:
 		return wire.DecodeOrReject(frame.Payload, func(votes *wire.PointCertificate) error {

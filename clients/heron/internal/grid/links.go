@@ -15,16 +15,16 @@ const (
 	// MaxLinksPerMember is the number of links that a node accepts from a foreign member (GRID-LINK-1).
 	MaxLinksPerMember  = 16
 	maxCollectorPeriod = 16
-	// nodesPerPeriodStep keeps at least 16 collectors in each slot (GRID-LINK-3).
-	nodesPerPeriodStep = 16
+	// nodesPerPeriodStep keeps at least 24 collectors in each slot (GRID-LINK-3).
+	nodesPerPeriodStep = 24
 	// silentSlotCount collector slots without a sum make a link silent (GRID-LINK-2).
 	silentSlotCount = 3
 )
 
 type link struct {
 	Origin
-	collectorPeriod uint64
-	frames          bounded.SlotCounter
+	collectorPeriod  uint64
+	frames, refusals bounded.SlotCounter
 	// lastSumSlot is the latest block slot of a sum from the link, or else the slot in which it opened.
 	lastSumSlot uint64
 	// sentGroupIDs and receivedGroupIDs are the latest Attendance in each direction, ascending.
@@ -89,7 +89,9 @@ func (p *Pool) OpenLink(origin Origin, collectorPeriod uint64) {
 			}
 		}
 		if r.flushed != nil && !p.isOwn(origin) && l.isCollector(r.blockSlot) {
-			p.send(l.Origin, r.flushed.toSumFrame(r))
+			if sum := p.sumOwnVotes(r); sum != nil {
+				p.send(l.Origin, sum.toSumFrame(r))
+			}
 		}
 	}
 }

@@ -110,6 +110,10 @@ type Pool struct {
 	// deferredBytes counts each member's frames that wait for their sets or their slot.
 	deferredBytes map[uint64]int
 
+	// cautiousUntil and refusedUntil, by member, are monotonic times (SEGMENT-SUM-1, SEGMENT-SUM-2).
+	cautiousUntil time.Duration
+	refusedUntil  map[uint64]time.Duration
+
 	absence    absenceTracker
 	attendance attendanceTracker
 }
@@ -119,7 +123,7 @@ func NewPool(options Options) *Pool {
 	return &Pool{
 		Options: options, collectorPeriod: 1, attendance: attendanceTracker{linkClosedAt: map[uint64]time.Duration{}},
 		linksByKey: map[types.EdKey]*link{}, positions: map[types.Position]*positionVotes{},
-		namedCounts: map[uint64]map[Origin]int{}, deferredBytes: map[uint64]int{},
+		namedCounts: map[uint64]map[Origin]int{}, deferredBytes: map[uint64]int{}, refusedUntil: map[uint64]time.Duration{},
 	}
 }
 

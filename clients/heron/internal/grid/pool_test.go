@@ -216,7 +216,7 @@ func FuzzHandleFrame(f *testing.F) {
 	empty := wire.PointAggregate{Bits: ssz.NewBitlist(testNodeCount), Signature: types.BLSPoint{0x40}}
 	full := wire.PointAggregate{Bits: ssz.Bitlist{0xff, 0xff, 0x07}, Signature: g.MakeVote(g.data, 0).Signature}
 	votes := wire.PointCertificate{Data: g.data, Commit: full, Plain: empty}
-	for kind, message := range map[byte]any{wire.KindVote: g.MakeVote(g.data, 0), wire.KindSum: &wire.MemberSum{Votes: votes}, wire.KindCertificate: &votes, wire.KindSumRequest: &g.data} {
+	for kind, message := range map[byte]any{wire.KindVote: g.MakeVote(g.data, 0), wire.KindSum: &wire.MemberSum{Votes: votes}, wire.KindUnverifiedSum: &wire.MemberSum{Votes: votes}, wire.KindCertificate: &votes, wire.KindSumRequest: &g.data} {
 		f.Add(true, kind, ssz.Marshal(message))
 		f.Add(false, kind, ssz.Marshal(message))
 	}

@@ -70,8 +70,9 @@ type round struct {
 	hasKeptVote bool
 	// submitted holds the votes that came from an attached signer.
 	submitted []submittedVote
-	// ownSum is the verified sum of votes, or nil if they have changed since. flushed is the latest one sent to collectors.
+	// ownSum is the sum of votes, or nil if they have changed since. flushed is the latest one sent to collectors.
 	ownSum, flushed           *term
+	isFlushUnverified         bool
 	flushCount                int
 	firstFlushAt, lastFlushAt time.Duration
 	hasRepaired               bool

@@ -25,6 +25,8 @@ type term struct {
 	weight, commitWeight uint64
 	// isVerified is set only for a term that was verified by itself: errors can cancel in a sum.
 	isVerified bool
+	// isUnvouched is set for a claim that came in frame 29.
+	isUnvouched bool
 
 	member uint64
 	// origins lists those who sent exactly this term, and are banned if it is invalid.
@@ -119,11 +121,16 @@ func (p *Pool) addAndVerify(r *round, terms []*term) *term {
 	if p.verifyTerm(r, sum) {
 		return sum
 	}
+	p.rejectInvalidTerms(r, terms)
+	return nil
+}
+
+// rejectInvalidTerms takes terms whose sum is known to be invalid.
+func (p *Pool) rejectInvalidTerms(r *round, terms []*term) {
 	unverified := slices.DeleteFunc(slices.Clone(terms), func(t *term) bool { return t.isVerified })
 	for _, invalid := range p.findInvalidTerms(r, unverified) {
 		p.rejectTerm(r, invalid)
 	}
-	return nil
 }
 
 // findInvalidTerms bisects terms whose sum is known to be invalid. A sum of valid terms is valid,
@@ -144,14 +151,24 @@ func (p *Pool) findInvalidTerms(r *round, terms []*term) []*term {
 
 func (p *Pool) rejectTerm(r *round, invalid *term) {
 	p.dropTerm(r, invalid)
-	for _, origin := range invalid.origins {
-		p.penalizeInvalid(r, origin, invalid.vote)
+	switch {
+	case invalid.isUnvouched:
+		p.refuseMember(invalid.member)
+	case invalid.vote == nil && slices.Contains(invalid.origins, p.Self):
+		p.sumOwnVotes(r) // This finds the invalid votes in the node's own claim.
+	default:
+		for _, origin := range invalid.origins {
+			p.penalizeInvalid(r, origin, invalid.vote)
+		}
 	}
 }
 
 // penalizeInvalid bans the origin of an invalid signature, except an own link for a vote: it has
 // forwarded that unverified (GRID-BAN-1). vote is nil for a sum.
 func (p *Pool) penalizeInvalid(r *round, origin Origin, vote *wire.PointVote) {
+	if vote != nil && p.isOwn(origin) {
+		p.becomeCautious()
+	}
 	if vote != nil && p.isOwn(origin) && !origin.IsSigner() {
 		p.actions.InvalidVotes = append(p.actions.InvalidVotes, vote)
 	} else {
@@ -167,7 +184,11 @@ func (t *term) toPointCertificate(r *round) *wire.PointCertificate {
 }
 
 func (t *term) toSumFrame(r *round) wire.Frame {
-	return wire.NewFrame(wire.KindSum, &wire.MemberSum{Member: t.member, Votes: *t.toPointCertificate(r)})
+	kind := wire.KindSum
+	if !t.isVerified {
+		kind = wire.KindUnverifiedSum
+	}
+	return wire.NewFrame(kind, &wire.MemberSum{Member: t.member, Votes: *t.toPointCertificate(r)})
 }
 
 func (t *term) toCertificate(r *round) *types.Certificate {

@@ -52,3 +52,8 @@ type LinkState struct {
 type Attendance struct {
 	GroupIDs []uint64 `limit:"4096"`
 }
+
+// IsGridKind reports whether a link's frame of kind is for the vote pool.
+func IsGridKind(kind byte) bool {
+	return kind >= KindVote && kind <= KindAttendance || kind == KindUnverifiedSum || kind == KindSumRefusal
+}

@@ -7,6 +7,8 @@ const (
 	KindPush           byte = 26
 	KindPing           byte = 27
 	KindPong           byte = 28
+	KindUnverifiedSum  byte = 29
+	KindSumRefusal     byte = 30
 	KindSegmentRequest byte = 47
 	KindSegmentStatus  byte = 48
 
