@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"puddlewick.example/puddlewick/protocol/proofs"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -52,10 +53,8 @@ func (c *Client) getAccount(ctx context.Context, index uint64, query string) (Ac
 	return *result.Data, err
 }
 
-// accountChunk is a chunk of CHECKPOINT-CHUNK-1, a tree of chunkDepth levels.
+// accountChunk is a chunk of CHECKPOINT-CHUNK-1.
 type accountChunk []types.Account
-
-const chunkDepth = 12
 
 func (accountChunk) Limit() uint64 { return types.ChunkElements }
 
@@ -71,7 +70,7 @@ func (c *Client) GetAccountChunk(ctx context.Context, state ID, manifest *types.
 	}
 	var accounts accountChunk
 	expectedCount, expectedRoot := min(manifest.AccountCount-chunkIndex*types.ChunkElements, types.ChunkElements), manifest.AccountChunkRoots[chunkIndex]
-	if ssz.Unmarshal(chunk, &accounts) != nil || uint64(len(accounts)) != expectedCount || ssz.Merkleize(ssz.GetLeaves(accounts), chunkDepth) != expectedRoot {
+	if ssz.Unmarshal(chunk, &accounts) != nil || uint64(len(accounts)) != expectedCount || proofs.ComputeChunkRoot(accounts) != expectedRoot {
 		return nil, fmt.Errorf("CHECKPOINT-3: %s sent a wrong chunk, expected %d accounts with root=%s", c.baseURL, expectedCount, expectedRoot)
 	}
 	return accounts, nil

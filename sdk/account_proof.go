@@ -99,12 +99,11 @@ func (v *Verifier) ListBalanceChanges(ctx context.Context, client *Client, index
 }
 
 // GetGenesisBalance returns zero for an account that was opened later.
-func (v *Verifier) GetGenesisBalance(ctx context.Context, index uint64) (uint64, error) {
-	genesis, err := v.getGenesis(ctx)
-	if err != nil || index >= uint64(len(genesis.Accounts)) {
-		return 0, err
-	}
-	return genesis.Accounts[index].Balance, nil
+func (v *Verifier) GetGenesisBalance(ctx context.Context, index uint64) (balance uint64, err error) {
+	err = v.getGenesisCheckpoint().VisitAccounts(ctx, nil, index, min(index, types.MaxAccounts)+1, func(_ uint64, accounts []types.Account) {
+		balance = accounts[0].Balance
+	})
+	return balance, err
 }
 
 // GetCheckpointAccount returns an account as of the node's latest finalized epoch

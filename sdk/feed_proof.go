@@ -53,7 +53,7 @@ func (v *Verifier) GetFeedPage(ctx context.Context, client *Client, member uint6
 }
 
 // appendItems adds the member's transfers of block from NextCursor on, and advances NextCursor.
-func (p *FeedPage) appendItems(block Block, owners []Owner, member uint64, limit int) (isFull bool) {
+func (p *FeedPage) appendItems(block Block, owners *Owners, member uint64, limit int) (isFull bool) {
 	var firstIndex uint64
 	chainID := p.NextCursor.ChainID
 	if block.Position == p.NextCursor.Position {
@@ -61,8 +61,8 @@ func (p *FeedPage) appendItems(block Block, owners []Owner, member uint64, limit
 	}
 	for index := firstIndex; index < uint64(len(block.Body.Transfers)); index++ {
 		transfer, result := &block.Body.Transfers[index].Transfer, block.Body.Results[index]
-		isOutgoing := owners[transfer.Sender].Member == member
-		isIncoming := types.IsInRecipientFeed(result) && owners[transfer.Recipient].Member == member
+		isOutgoing := owners.GetMember(transfer.Sender) == member
+		isIncoming := types.IsInRecipientFeed(result) && owners.GetMember(transfer.Recipient) == member
 		if !isOutgoing && !isIncoming {
 			continue
 		}
@@ -96,7 +96,7 @@ func (v *Verifier) checkMember(ctx context.Context, client *Client, member uint6
 // unknownMemberError reports that table lacks member.
 type unknownMemberError struct {
 	member uint64
-	table  *ownerTable
+	table  *Owners
 }
 
 func (e *unknownMemberError) Error() string {

@@ -15,76 +15,135 @@ type Owner struct {
 	PublicKey types.EdKey
 }
 
-// ownerTable has the accounts and the number of members at a finalized block. It is immutable.
-type ownerTable struct {
+// Owners has the owner of each account that exists at a finalized block. It is immutable.
+type Owners struct {
+	genesis *genesisState
+	// opened has the accounts after those of the genesis.
+	opened      []Owner
 	position    types.Position
-	owners      []Owner
 	memberCount int
-	// appliesRotations modifies owners, and so is set only in a table that is not shared.
-	appliesRotations bool
 }
 
-func appendOwners(owners []Owner, accounts []types.Account) []Owner {
-	for index := range accounts {
-		owners = append(owners, Owner{accounts[index].Member, accounts[index].PublicKey})
+// GetAccountCount returns the number of accounts. The other methods need an index below it.
+func (o *Owners) GetAccountCount() uint64 {
+	return uint64(len(o.genesis.accountMembers) + len(o.opened))
+}
+
+// GetPosition returns the position of the block.
+func (o *Owners) GetPosition() types.Position { return o.position }
+
+// GetMember returns the member of an account.
+func (o *Owners) GetMember(account uint64) uint64 {
+	if genesisCount := uint64(len(o.genesis.accountMembers)); account >= genesisCount {
+		return o.opened[account-genesisCount].Member
 	}
-	return owners
+	return uint64(o.genesis.accountMembers[account])
 }
 
-// GetOwners returns, by account index, the owners that the verifier knows without a request. The caller must not modify them.
-func (v *Verifier) GetOwners() []Owner { return v.owners.Load().owners }
+// ReadPublicKey returns a key that an account has had. It may read genesis.ssz, and returns zero if that fails: a node can name the key too.
+func (o *Owners) ReadPublicKey(account uint64) types.EdKey {
+	if genesisCount := uint64(len(o.genesis.accountMembers)); account >= genesisCount {
+		return o.opened[account-genesisCount].PublicKey
+	}
+	accounts, err := o.genesis.accounts.ReadAccounts(account, account+1)
+	if err != nil {
+		return types.EdKey{}
+	}
+	return accounts[0].PublicKey
+}
 
-// GetOwnersPosition returns the position of a finalized block whose accounts a later call of GetOwners has.
-func (v *Verifier) GetOwnersPosition() types.Position { return v.owners.Load().position }
+// GetOwners returns the owners that the verifier knows without a request.
+func (v *Verifier) GetOwners() *Owners { return v.owners.Load() }
 
 // RefreshOwners is GetOwners after learning, with proofs, every account of the node's finalized state.
-func (v *Verifier) RefreshOwners(ctx context.Context, client *Client) ([]Owner, error) {
-	table := *v.owners.Load()
-	table.owners = slices.Clip(table.owners)
-	if err := v.extendOwnerTable(ctx, client, &table); err != nil {
+func (v *Verifier) RefreshOwners(ctx context.Context, client *Client) (*Owners, error) {
+	state, err := v.GetCheckpointState(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	owners := new(*v.GetOwners())
+	owners.opened = slices.Clip(owners.opened)
+	if state.Position.IsAfter(owners.position) {
+		owners, err = v.readOwnersAt(ctx, client, state)
+	}
+	if err == nil {
+		err = v.applyLaterBlocks(ctx, client, owners, func(uint64, Owner) {})
+	}
+	if err != nil {
 		return nil, err
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if table.position.IsAfter(v.GetOwnersPosition()) {
-		v.owners.Store(&table)
+	if owners.position.IsAfter(v.GetOwners().position) {
+		v.owners.Store(owners)
 	}
 	return v.GetOwners(), nil
 }
 
-// ReadCurrentOwners is RefreshOwners with the keys of the node's finalized state, which may be old: check
-// finalized. It downloads every account.
-func (v *Verifier) ReadCurrentOwners(ctx context.Context, client *Client) (owners []Owner, finalized types.Position, err error) {
-	table := ownerTable{appliesRotations: true}
-	if err := v.extendOwnerTable(ctx, client, &table); err != nil {
-		return nil, finalized, err
-	}
-	return table.owners, table.position, nil
-}
-
-func (v *Verifier) extendOwnerTable(ctx context.Context, client *Client, table *ownerTable) error {
-	state, err := v.GetCheckpointState(ctx, client)
-	if err != nil {
-		return err
-	}
-	if state.Position.IsAfter(table.position) || len(table.owners) == 0 {
-		table.position, table.memberCount = state.Position, len(state.Core.Members)
-		err := state.VisitAccounts(ctx, client, uint64(len(table.owners)), state.AccountCount, func(_ uint64, accounts []types.Account) {
-			table.owners = appendOwners(table.owners, accounts)
-		})
+// VisitGenesisKeys passes each account of the genesis to visit, until that returns false. It makes no request.
+func (v *Verifier) VisitGenesisKeys(visit func(account uint64, owner Owner) bool) error {
+	accountCount := v.genesis.manifest.AccountCount
+	for fromIndex := uint64(0); fromIndex < accountCount; fromIndex += types.ChunkElements {
+		accounts, err := v.genesis.accounts.ReadAccounts(fromIndex, min(fromIndex+types.ChunkElements, accountCount))
 		if err != nil {
 			return err
 		}
+		for offset := range accounts {
+			if !visit(fromIndex+uint64(offset), Owner{accounts[offset].Member, accounts[offset].PublicKey}) {
+				return nil
+			}
+		}
 	}
+	return nil
+}
+
+// VisitLaterKeys passes to visit every key of the node's finalized state that VisitGenesisKeys lacks, among other keys that accounts
+// have had. That state may be old: check the position that it returns. It downloads the chunks that have changed since the genesis.
+func (v *Verifier) VisitLaterKeys(ctx context.Context, client *Client, visit func(account uint64, owner Owner)) (types.Position, error) {
+	state, err := v.GetCheckpointState(ctx, client)
+	if err != nil {
+		return types.Position{}, err
+	}
+	err = state.VisitChangedAccounts(ctx, client, func(firstIndex uint64, accounts []types.Account) {
+		for offset := range accounts {
+			visit(firstIndex+uint64(offset), Owner{accounts[offset].Member, accounts[offset].PublicKey})
+		}
+	})
+	if err != nil {
+		return types.Position{}, err
+	}
+	owners, err := v.readOwnersAt(ctx, client, state)
+	if err == nil {
+		err = v.applyLaterBlocks(ctx, client, owners, visit)
+	}
+	return owners.position, err
+}
+
+// readOwnersAt returns the owners of state, which the caller may extend. It downloads only accounts that the verifier lacks.
+func (v *Verifier) readOwnersAt(ctx context.Context, client *Client, state *CheckpointState) (*Owners, error) {
+	known := v.GetOwners()
+	openedCount := min(known.GetAccountCount(), state.AccountCount) - v.genesis.manifest.AccountCount
+	owners := &Owners{genesis: v.genesis, opened: slices.Clip(known.opened[:openedCount]), position: state.Position, memberCount: len(state.Core.Members)}
+	return owners, state.VisitAccounts(ctx, client, owners.GetAccountCount(), state.AccountCount, func(_ uint64, accounts []types.Account) {
+		for index := range accounts {
+			owners.opened = append(owners.opened, Owner{accounts[index].Member, accounts[index].PublicKey})
+		}
+	})
+}
+
+// applyLaterBlocks advances owners, which is not shared yet, to the node's finalized block. It passes each new key to visit.
+func (v *Verifier) applyLaterBlocks(ctx context.Context, client *Client, owners *Owners, visit func(account uint64, owner Owner)) error {
 	finalized, err := v.GetFinalizedHeader(ctx, client)
 	if err != nil {
 		return err
 	}
-	return v.visitFinalizedBlocks(ctx, client, finalized, table.position.GetSuccessor(), finalized.Position, table.applyBlock)
+	return v.visitFinalizedBlocks(ctx, client, finalized, owners.position.GetSuccessor(), finalized.Position, func(block Block) error {
+		return owners.applyBlock(block, visit)
+	})
 }
 
-func (t *ownerTable) applyBlock(block Block) error {
-	t.position = block.Position
+func (o *Owners) applyBlock(block Block, visit func(account uint64, owner Owner)) error {
+	o.position = block.Position
 	for _, signed := range block.Body.Operations {
 		payload, err := consensus.DecodePayload(signed.Operation)
 		if err != nil {
@@ -93,21 +152,21 @@ func (t *ownerTable) applyBlock(block Block) error {
 		switch payload := payload.(type) {
 		case *types.OpenAccounts:
 			for _, publicKey := range payload.PublicKeys {
-				t.owners = append(t.owners, Owner{signed.Operation.Member, publicKey})
+				owner := Owner{signed.Operation.Member, publicKey}
+				visit(o.GetAccountCount(), owner)
+				o.opened = append(o.opened, owner)
 			}
 		case *types.RotateAccountKey:
-			if t.appliesRotations {
-				t.owners[payload.Account].PublicKey = payload.PublicKey
-			}
+			visit(payload.Account, Owner{o.GetMember(payload.Account), payload.PublicKey})
 		case *types.AdmitMember:
-			t.memberCount++
+			o.memberCount++
 		}
 	}
 	return nil
 }
 
 // GetBlockOwners is GetOwners, and covers each sender of a finalized block and each recipient whose feed has the transfer.
-func (v *Verifier) GetBlockOwners(ctx context.Context, client *Client, block Block) ([]Owner, error) {
+func (v *Verifier) GetBlockOwners(ctx context.Context, client *Client, block Block) (*Owners, error) {
 	var accountCount uint64
 	for index := range block.Body.Transfers {
 		transfer := &block.Body.Transfers[index].Transfer
@@ -116,12 +175,12 @@ func (v *Verifier) GetBlockOwners(ctx context.Context, client *Client, block Blo
 			accountCount = max(accountCount, min(transfer.Recipient, types.MaxAccounts)+1)
 		}
 	}
-	if owners := v.GetOwners(); accountCount <= uint64(len(owners)) {
+	if owners := v.GetOwners(); accountCount <= owners.GetAccountCount() {
 		return owners, nil
 	}
 	owners, err := v.RefreshOwners(ctx, client)
-	if err == nil && accountCount > uint64(len(owners)) {
-		err = fmt.Errorf("%s proves %d accounts, expected at least the %d of the block at position=%d", client.URL(), len(owners), accountCount, block.Position)
+	if err == nil && accountCount > owners.GetAccountCount() {
+		err = fmt.Errorf("%s proves %d accounts, expected at least the %d of the block at position=%d", client.URL(), owners.GetAccountCount(), accountCount, block.Position)
 	}
 	return owners, err
 }

@@ -53,11 +53,7 @@ func (v *Verifier) verifyReceiptProofs(encoded []byte) (_ FeedItem, setNumber ui
 	if err := ssz.Unmarshal(encoded, &receipt); err != nil {
 		return FeedItem{}, 0, fmt.Errorf("%d bytes are not a receipt: %w", len(encoded), err)
 	}
-	genesis, err := v.getGenesis(context.Background())
-	if err != nil {
-		return FeedItem{}, 0, err
-	}
-	outcome, err := proofs.NewVerifier(v.chain, genesis.Core.Sets.Active).VerifyReceipt(&receipt)
+	outcome, err := proofs.NewVerifier(v.chain, v.genesis.manifest.Core.Sets.Active).VerifyReceipt(&receipt)
 	if err != nil {
 		return FeedItem{}, 0, err
 	}

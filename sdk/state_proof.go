@@ -18,18 +18,18 @@ type CheckpointState struct {
 
 	root     types.Root
 	manifest *types.StateManifest // Nil for the genesis.
-	genesis  *types.State
+	genesis  *genesisState
+}
+
+func (v *Verifier) getGenesisCheckpoint() *CheckpointState {
+	return &CheckpointState{AccountCount: v.genesis.manifest.AccountCount, Core: &v.genesis.manifest.Core, genesis: v.genesis}
 }
 
 // GetCheckpointState returns the node's latest checkpoint, or the genesis if it has none.
 func (v *Verifier) GetCheckpointState(ctx context.Context, client *Client) (*CheckpointState, error) {
 	anchor, err := client.GetAnchor(ctx)
 	if errors.Is(err, ErrNotFound) {
-		genesis, err := v.getGenesis(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return &CheckpointState{AccountCount: uint64(len(genesis.Accounts)), Core: &genesis.Core, genesis: genesis}, nil
+		return v.getGenesisCheckpoint(), nil
 	}
 	if err != nil {
 		return nil, err
@@ -47,7 +47,8 @@ func (v *Verifier) GetCheckpointState(ctx context.Context, client *Client) (*Che
 	}
 	manifest := &anchor.Manifest
 	return &CheckpointState{
-		Position: header.Position, Height: header.Height, AccountCount: manifest.AccountCount, Core: &manifest.Core, root: header.StateRoot, manifest: manifest,
+		Position: header.Position, Height: header.Height, AccountCount: manifest.AccountCount, Core: &manifest.Core,
+		root: header.StateRoot, manifest: manifest, genesis: v.genesis,
 	}, nil
 }
 
@@ -57,29 +58,51 @@ func (s *CheckpointState) VisitAccounts(ctx context.Context, client *Client, fro
 	if fromIndex >= endIndex {
 		return nil
 	}
+	var chunkIndices []uint64
+	for chunkIndex := fromIndex / types.ChunkElements; chunkIndex*types.ChunkElements < endIndex; chunkIndex++ {
+		chunkIndices = append(chunkIndices, chunkIndex)
+	}
+	return s.visitChunks(ctx, client, chunkIndices, func(chunkStart uint64, accounts []types.Account) {
+		firstIndex := max(fromIndex, chunkStart)
+		visit(firstIndex, accounts[firstIndex-chunkStart:min(endIndex-chunkStart, types.ChunkElements)])
+	})
+}
+
+// VisitChangedAccounts is VisitAccounts for every account, but may omit those that are as in the genesis.
+func (s *CheckpointState) VisitChangedAccounts(ctx context.Context, client *Client, visit func(firstIndex uint64, accounts []types.Account)) error {
 	if s.manifest == nil {
-		visit(fromIndex, s.genesis.Accounts[fromIndex:endIndex])
 		return nil
 	}
+	var chunkIndices []uint64
+	genesisRoots := s.genesis.manifest.AccountChunkRoots
+	for chunkIndex, root := range s.manifest.AccountChunkRoots {
+		if chunkIndex >= len(genesisRoots) || root != genesisRoots[chunkIndex] {
+			chunkIndices = append(chunkIndices, uint64(chunkIndex))
+		}
+	}
+	return s.visitChunks(ctx, client, chunkIndices, visit)
+}
+
+func (s *CheckpointState) visitChunks(ctx context.Context, client *Client, chunkIndices []uint64, visit func(firstIndex uint64, accounts []types.Account)) error {
 	type download struct {
 		firstIndex uint64
 		accounts   []types.Account
 		err        error
 	}
-	var chunkIndices []uint64
-	for chunkIndex := fromIndex / types.ChunkElements; chunkIndex*types.ChunkElements < endIndex; chunkIndex++ {
-		chunkIndices = append(chunkIndices, chunkIndex)
-	}
-	downloadChunk := func(chunkIndex uint64) download {
-		accounts, err := client.GetAccountChunk(ctx, AtRoot(s.root), s.manifest, chunkIndex)
-		return download{chunkIndex * types.ChunkElements, accounts, err}
+	downloadChunk := func(chunkIndex uint64) (chunk download) {
+		chunk.firstIndex = chunkIndex * types.ChunkElements
+		if s.manifest == nil {
+			chunk.accounts, chunk.err = s.genesis.accounts.ReadAccountChunk(chunkIndex)
+		} else {
+			chunk.accounts, chunk.err = client.GetAccountChunk(ctx, AtRoot(s.root), s.manifest, chunkIndex)
+		}
+		return chunk
 	}
 	for chunk := range parallel.Map(slices.Values(chunkIndices), downloadConcurrency, downloadChunk) {
 		if chunk.err != nil {
 			return chunk.err
 		}
-		firstIndex := max(fromIndex, chunk.firstIndex)
-		visit(firstIndex, chunk.accounts[firstIndex-chunk.firstIndex:min(endIndex-chunk.firstIndex, types.ChunkElements)])
+		visit(chunk.firstIndex, chunk.accounts)
 	}
 	return nil
 }

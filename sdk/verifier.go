@@ -2,13 +2,14 @@ package sdk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
-	"puddlewick.example/puddlewick/protocol/parallel"
+	"puddlewick.example/puddlewick/protocol/networkdir"
 	"puddlewick.example/puddlewick/protocol/proofs"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -19,16 +20,11 @@ const maxProvedSources = 8
 // Verifier checks a node's responses against finality proofs (spec/finality-proofs.md). It trusts only
 // the genesis and its Pin, remembers the latest validator set that it has seen, and is safe for concurrent use.
 type Verifier struct {
-	chain          consensus.Chain
-	genesisVersion uint64
-	blocks         blockCache
-	owners         atomic.Pointer[ownerTable]
-	freshness      freshnessChecker
-
-	// A goroutine sets the next two fields and proofs, and then closes genesisChecked.
-	genesis        *types.State
-	genesisError   error
-	genesisChecked chan struct{}
+	chain     consensus.Chain
+	genesis   *genesisState
+	blocks    blockCache
+	owners    atomic.Pointer[Owners]
+	freshness freshnessChecker
 
 	mutex    sync.Mutex // Guards the next fields, and is never held during a request.
 	proofs   *proofs.Verifier
@@ -45,58 +41,33 @@ type provedSource struct {
 	provedRange
 }
 
-// NewVerifier reads the genesis of network. It computes the genesis state in the background, and
-// its first proof fails with ErrWrongChain unless the state has the network's pinned root.
+// NewVerifier reads the genesis of network, and fails with ErrWrongChain unless that has the pinned root.
+// The first call for a large genesis hashes it, and leaves an index in network.CacheDirectory for later ones.
 func NewVerifier(network *Network) (*Verifier, error) {
-	genesis, err := network.ReadGenesis()
+	index, err := network.OpenGenesisIndex()
+	if errors.Is(err, networkdir.ErrWrongGenesis) {
+		err = fmt.Errorf("%w: %w", ErrWrongChain, err)
+	}
 	if err != nil {
 		return nil, err
 	}
-	owners := make([]Owner, len(genesis.Accounts))
-	parallel.VisitRanges(len(owners), func(start, end int) {
-		for offset, account := range genesis.Accounts[start:end] {
-			owners[start+offset] = Owner{account.Member, account.PublicKey}
-		}
-	})
-	table := &ownerTable{owners: owners, memberCount: len(genesis.Members)}
-	return newVerifier(network.GetChain(), genesis.GetProtocolVersion(), table, func() (*types.State, error) {
-		origin, err := network.VerifyGenesis(genesis)
-		return origin.State, err
-	}), nil
+	return newVerifier(network.GetChain(), &genesisState{&index.Manifest, index.AccountMembers, index}), nil
 }
 
 // NewVerifierFromGenesis trusts genesis as the genesis state of chain.
 func NewVerifierFromGenesis(chain consensus.Chain, genesis *types.State) *Verifier {
-	table := &ownerTable{owners: appendOwners(nil, genesis.Accounts), memberCount: len(genesis.Core.Members)}
-	return newVerifier(chain, genesis.Core.GetVersion(0), table, func() (*types.State, error) { return genesis, nil })
+	return newVerifier(chain, newGenesisState(genesis))
 }
 
-func newVerifier(chain consensus.Chain, genesisVersion uint64, owners *ownerTable, buildGenesis func() (*types.State, error)) *Verifier {
-	v := &Verifier{chain: chain, genesisVersion: genesisVersion, freshness: freshnessChecker{config: chain.Config}, genesisChecked: make(chan struct{})}
-	v.owners.Store(owners)
-	go func() {
-		defer close(v.genesisChecked)
-		genesis, err := buildGenesis()
-		if err != nil {
-			v.genesisError = fmt.Errorf("%w: %w", ErrWrongChain, err)
-			return
-		}
-		v.genesis, v.proofs = genesis, proofs.NewVerifier(chain, genesis.Core.Sets.Active)
-	}()
+func newVerifier(chain consensus.Chain, genesis *genesisState) *Verifier {
+	core := &genesis.manifest.Core
+	v := &Verifier{chain: chain, genesis: genesis, freshness: freshnessChecker{config: chain.Config}, proofs: proofs.NewVerifier(chain, core.Sets.Active)}
+	v.owners.Store(&Owners{genesis: genesis, memberCount: len(core.Members)})
 	return v
 }
 
 // GetGenesisVersion returns the protocol version with which the chain began.
-func (v *Verifier) GetGenesisVersion() uint64 { return v.genesisVersion }
-
-func (v *Verifier) getGenesis(ctx context.Context) (*types.State, error) {
-	select {
-	case <-v.genesisChecked:
-		return v.genesis, v.genesisError
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-}
+func (v *Verifier) GetGenesisVersion() uint64 { return v.genesis.manifest.Core.GetVersion(0) }
 
 // VerifyRecord verifies record, and returns the handoffs before its set.
 func (v *Verifier) VerifyRecord(ctx context.Context, client *Client, record *types.FinalizedRecord) (types.Handoffs, error) {
@@ -154,9 +125,6 @@ func (v *Verifier) acceptRecord(record *types.FinalizedRecord) error {
 // readHandoffs learns the sets up to setNumber. It verifies each response before it
 // asks for more, so a false set_number cannot exhaust memory.
 func (v *Verifier) readHandoffs(ctx context.Context, client *Client, setNumber uint64) error {
-	if _, err := v.getGenesis(ctx); err != nil {
-		return err
-	}
 	v.mutex.Lock()
 	verifier, handoffs := *v.proofs, slices.Clip(v.handoffs)
 	v.mutex.Unlock()

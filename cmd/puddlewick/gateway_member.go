@@ -17,7 +17,7 @@ const (
 	// memberCheckStartTimeout bounds how long the check of --member delays the gateway's start.
 	memberCheckStartTimeout = 5 * time.Second
 	memberCheckInterval     = time.Second
-	// The interval doubles up to memberRecheckInterval while no account has one of the keys. Each check downloads every account.
+	// The interval doubles up to memberRecheckInterval while no account has one of the keys. Each check downloads the changed accounts.
 	memberRecheckInterval = time.Minute
 )
 
@@ -82,33 +82,36 @@ type keyOwnerCheck struct {
 	nodes  *sdk.Pool
 	member uint64
 	// searchedPosition is that of the latest state that was read and has none of the keys.
-	searchedPosition types.Position
-	hasKnownKey      bool
-	lastError        atomic.Pointer[error]
+	searchedPosition                types.Position
+	hasSearchedGenesis, hasKnownKey bool
+	lastError                       atomic.Pointer[error]
 }
 
 // compareKeys returns nil if the member owns one of the keys, or the state has none of them and compareIdentity passes.
 func (c *keyOwnerCheck) compareKeys(ctx context.Context) error {
-	verifier := c.nodes.GetVerifier()
-	if isKnown, err := checkKeyOwner(c.files, verifier.GetOwners(), c.member); isKnown {
-		c.hasKnownKey = true
-		return err
-	}
-	owners, err := sdk.Call(ctx, c.nodes, func(client *sdk.Client) ([]sdk.Owner, error) {
-		header, err := verifier.GetFinalizedHeader(ctx, client)
-		if err != nil || !header.Position.IsAfter(c.searchedPosition) {
-			return nil, err
+	verifier, search := c.nodes.GetVerifier(), keySearch{files: c.files, member: c.member}
+	if !c.hasSearchedGenesis {
+		if err := verifier.VisitGenesisKeys(search.compareOwner); err != nil {
+			return err
 		}
-		owners, position, err := verifier.ReadCurrentOwners(ctx, client)
-		c.searchedPosition = types.MaxPosition(c.searchedPosition, position)
-		return owners, err
-	})
-	if err != nil {
-		return err
+		c.hasSearchedGenesis = true
 	}
-	if isKnown, err := checkKeyOwner(c.files, owners, c.member); isKnown {
+	if !search.hasKnownKey {
+		position, err := sdk.Call(ctx, c.nodes, func(client *sdk.Client) (types.Position, error) {
+			header, err := verifier.GetFinalizedHeader(ctx, client)
+			if err != nil || !header.Position.IsAfter(c.searchedPosition) {
+				return c.searchedPosition, err
+			}
+			return verifier.VisitLaterKeys(ctx, client, func(account uint64, owner sdk.Owner) { search.compareOwner(account, owner) })
+		})
+		if err != nil {
+			return err
+		}
+		c.searchedPosition = types.MaxPosition(c.searchedPosition, position)
+	}
+	if search.hasKnownKey {
 		c.hasKnownKey = true
-		return err
+		return search.err
 	}
 	return c.compareIdentity(ctx)
 }
@@ -130,16 +133,23 @@ func (c *keyOwnerCheck) compareIdentity(ctx context.Context) error {
 	return nil
 }
 
-// checkKeyOwner accepts keys of accounts that owners does not have yet. isKnown is false if it has none of them.
-func checkKeyOwner(files *sdk.KeyFiles, owners []sdk.Owner, member uint64) (isKnown bool, err error) {
-	for account, owner := range owners {
-		if !files.HasKey(owner.PublicKey) {
-			continue
-		}
-		if owner.Member == member {
-			return true, nil
-		}
-		err = wrongMemberError{fmt.Errorf("--member=%d, expected %d, which owns account=%d of --key", member, owner.Member, account)}
+// keySearch looks for an account with one of the keys of files. err is set while it has found only other members' accounts.
+type keySearch struct {
+	files       *sdk.KeyFiles
+	member      uint64
+	hasKnownKey bool
+	err         error
+}
+
+// compareOwner returns false once the member is known to own one of the keys.
+func (s *keySearch) compareOwner(account uint64, owner sdk.Owner) bool {
+	switch {
+	case s.hasKnownKey && s.err == nil || !s.files.HasKey(owner.PublicKey):
+	case owner.Member == s.member:
+		s.hasKnownKey, s.err = true, nil
+	default:
+		s.hasKnownKey = true
+		s.err = wrongMemberError{fmt.Errorf("--member=%d, expected %d, which owns account=%d of --key", s.member, owner.Member, account)}
 	}
-	return err != nil, err
+	return !s.hasKnownKey || s.err != nil
 }

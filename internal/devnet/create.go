@@ -121,6 +121,12 @@ func writeNetwork(ctx context.Context, directory *devnetdir.Directory, options O
 	if err != nil {
 		return err
 	}
+	directory.Network.CacheDirectory = directory.Path
+	index, err := directory.Network.OpenGenesisIndex() // The first bank command then finds it.
+	if err != nil {
+		return err
+	}
+	defer index.Close()
 	directory.GenesisTime, directory.GenesisRoot = genesis.Config.GenesisTime, directory.Network.GenesisRoot
 	err = parallel.Run(ctx, len(directory.Nodes), func(index int) error {
 		if err := writeNodeFiles(directory, index, nil); err != nil {

@@ -14,13 +14,21 @@ import (
 
 // BuildGenesis checks genesis and returns the chain that it defines, with the genesis block and state.
 func BuildGenesis(genesis *types.Genesis) (Chain, Snapshot, error) {
-	if err := checkGenesis(genesis); err != nil {
+	state, err := BuildGenesisState(genesis)
+	if err != nil {
 		return Chain{}, Snapshot{}, err
 	}
-	state := buildGenesisState(genesis)
 	block := &types.SignedBlock{} // GEN-BLOCK-1: nobody signs it, and its body is empty.
 	SetCommitments(block, state)
 	return Chain{Config: genesis.Config, GenesisRoot: block.Root()}, Snapshot{Block: block, State: state}, nil
+}
+
+// BuildGenesisState is BuildGenesis without the block, and so hashes no state.
+func BuildGenesisState(genesis *types.Genesis) (*types.State, error) {
+	if err := checkGenesis(genesis); err != nil {
+		return nil, err
+	}
+	return buildGenesisState(genesis), nil
 }
 
 // CheckConfig checks the ranges on which the slot arithmetic relies (GEN-CONFIG-1).

@@ -38,8 +38,11 @@ type Network struct {
 	Path        string
 	GenesisRoot types.Root
 	BootNodes   []NodeAddress
-	// Config is the start of genesis.ssz. Only BuildGenesis checks it against GenesisRoot.
+	// Config is the start of genesis.ssz. Only BuildGenesis and OpenGenesisIndex check it against GenesisRoot.
 	Config types.Config
+	// CacheDirectory keeps the result of OpenGenesisIndex, and is as trusted as GenesisRoot.
+	// By default it is "puddlewick" in os.UserCacheDir.
+	CacheDirectory string
 }
 
 // pinFile is network.yaml.
@@ -176,20 +179,21 @@ func (n *Network) BuildGenesis() (*types.Genesis, consensus.Snapshot, error) {
 	if err != nil {
 		return nil, consensus.Snapshot{}, err
 	}
-	snapshot, err := n.VerifyGenesis(genesis)
-	return genesis, snapshot, err
-}
-
-// VerifyGenesis is BuildGenesis for the result of ReadGenesis.
-func (n *Network) VerifyGenesis(genesis *types.Genesis) (consensus.Snapshot, error) {
 	chain, snapshot, err := consensus.BuildGenesis(genesis)
-	if err == nil && chain.GenesisRoot != n.GenesisRoot {
-		err = fmt.Errorf("NODE-GENESIS-1: genesis_root=%s, expected %s from %s", chain.GenesisRoot, n.GenesisRoot, PinFileName)
+	if err == nil {
+		err = n.checkRoot(chain.GenesisRoot)
 	}
 	if err != nil {
-		return consensus.Snapshot{}, fmt.Errorf("%s: %w", n.getGenesisPath(), err)
+		return nil, consensus.Snapshot{}, fmt.Errorf("%s: %w", n.getGenesisPath(), err)
 	}
-	return snapshot, nil
+	return genesis, snapshot, nil
+}
+
+func (n *Network) checkRoot(genesisRoot types.Root) error {
+	if genesisRoot != n.GenesisRoot {
+		return fmt.Errorf("%w: genesis_root=%s, expected %s from %s", ErrWrongGenesis, genesisRoot, n.GenesisRoot, PinFileName)
+	}
+	return nil
 }
 
 // NodeAddress is a node's key and one of its ports. Its text form is 0x<public key>@host:port.

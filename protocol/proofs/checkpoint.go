@@ -18,12 +18,15 @@ type chunk[Element any] []Element
 
 func (chunk[Element]) Limit() uint64 { return types.ChunkElements }
 
-func (c chunk[Element]) computeRoot() types.Root { return ssz.Merkleize(ssz.GetLeaves(c), chunkDepth) }
+// ComputeChunkRoot returns the root of a chunk of validators, accounts or reference entries (CHECKPOINT-CHUNK-1).
+func ComputeChunkRoot[Element any](elements []Element) types.Root {
+	return ssz.Merkleize(ssz.GetLeaves(chunk[Element](elements)), chunkDepth)
+}
 
 func appendChunks[Element any](chunks [][]byte, list []Element) ([][]byte, []types.Root) {
 	var roots []types.Root
 	for elements := range slices.Chunk(chunk[Element](list), types.ChunkElements) {
-		chunks, roots = append(chunks, ssz.MarshalUnchecked(elements)), append(roots, elements.computeRoot())
+		chunks, roots = append(chunks, ssz.MarshalUnchecked(elements)), append(roots, ComputeChunkRoot(elements))
 	}
 	return chunks, roots
 }
@@ -160,7 +163,7 @@ func joinChunks[Element any](chunks [][]byte, roots []types.Root, count uint64) 
 	for index, data := range chunks {
 		var elements chunk[Element]
 		expectedCount := min(int(count)-len(list), types.ChunkElements)
-		if ssz.Unmarshal(data, &elements) != nil || len(elements) != expectedCount || elements.computeRoot() != roots[index] {
+		if ssz.Unmarshal(data, &elements) != nil || len(elements) != expectedCount || ComputeChunkRoot(elements) != roots[index] {
 			return nil, rule.Errorf("CHECKPOINT-3", rule.WrongChunk, "chunk %d has %d bytes, expected %d elements with root=%s", index, len(data), expectedCount, roots[index])
 		}
 		list = append(list, elements...)

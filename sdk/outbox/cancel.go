@@ -53,13 +53,12 @@ func (s *submitter) compareStoredQueue() error {
 		}
 		for index := range records {
 			r := &records[index]
-			owner, _ := s.findOwner(e.Sender)
-			other, isKnown := s.findOwner(r.Sender)
+			otherMember, isKnown := s.findMember(r.Sender)
 			switch {
 			case e.isCancelled || e.stage == StageFinalized || r.Sender == e.Sender || r.Amount == 0 || types.IsIgnored(r.Result):
 			case !isKnown:
 				s.gate.uncompared = append(s.gate.uncompared, e)
-			case other.Member == owner.Member:
+			case otherMember == s.getMember(e.Sender):
 				s.store.PutMetadata(storage.Metadata{Cancelled: []UETR{e.UETR}})
 			}
 		}

@@ -119,10 +119,10 @@ func (a *admission) findTagKey(sender uint64) *tagKey {
 	if signer != nil && signer.tagKey != nil {
 		return signer.tagKey
 	}
-	owner, isKnown := a.findOwner(sender)
+	_, isKnown := a.findMember(sender)
 	a.needsOwners = a.needsOwners || !isKnown && !a.hasOwners
 	if isKnown && !isFetched {
-		a.missingKeys = setElement(a.missingKeys, sender, owner.PublicKey)
+		a.requestKey(sender)
 	}
 	return nil
 }

@@ -88,8 +88,7 @@ func (a *admission) decideKnownPayment(index int, known Result) error {
 	isFirstDigest := payment.hasDigest() && !known.hasDigest() && known.Finalized && known.Reason != ReasonConflict
 	isConfirmed := a.isKnownOnly
 	// A payment within the member is incoming too, and its stored digest also answers Enqueue.
-	owner, _ := a.findOwner(payment.Sender)
-	isOwn := slices.Contains(a.options.Members, owner.Member)
+	isOwn := slices.Contains(a.options.Members, a.getMember(payment.Sender))
 	isCompared := isFirstDigest && payment.hasSameTerms(known.Payment) && (!a.isKnownOnly || isOwn)
 	if a.isKnownOnly && isOwn {
 		match, err := a.findDecision(payment.deriveMatchUETR(), payment.hasSameTerms)
@@ -114,7 +113,7 @@ func (a *admission) decideKnownPayment(index int, known Result) error {
 		isConfirmed, isConflict = a.compareTag(payment, known)
 	}
 	if isConflict && !known.Finalized {
-		a.requireHistory(owner.Member) // Another outbox may have finalized this payment instead of the queued one.
+		a.requireHistory(a.getMember(payment.Sender)) // Another outbox may have finalized this payment instead of the queued one.
 	}
 	if isConflict {
 		a.refusals.addError(index, payment, describeConflict(payment, known.Payment))
@@ -149,8 +148,8 @@ func (a *admission) checkNewPayment(payment Payment, others []Result) error {
 	if highest := max(payment.Sender, payment.Recipient); highest >= types.MaxAccounts {
 		return fmt.Errorf("%w: account=%d, expected an index below %d", ErrUnknownAccount, highest, types.MaxAccounts)
 	}
-	accountCount := max(a.store.GetAccountCount(), uint64(len(a.verifier.GetOwners())))
-	owner, isKnown := a.findOwner(payment.Sender)
+	accountCount := max(a.store.GetAccountCount(), a.verifier.GetOwners().GetAccountCount())
+	member, isKnown := a.findMember(payment.Sender)
 	if !isKnown || payment.Recipient >= accountCount {
 		role, account := "recipient", payment.Recipient
 		if !isKnown {
@@ -162,27 +161,27 @@ func (a *admission) checkNewPayment(payment Payment, others []Result) error {
 	}
 	// A UETR is end-to-end: a bank may pass on, under the same UETR, a payment that it received.
 	for _, other := range others {
-		otherOwner, isKnown := a.findOwner(other.Sender)
+		otherMember, isKnown := a.findMember(other.Sender)
 		if !isKnown {
 			a.requestOwner(other.Sender)
 		}
 		if !other.Finalized {
-			a.requireHistory(otherOwner.Member) // As in decideKnownPayment.
+			a.requireHistory(otherMember) // As in decideKnownPayment.
 		}
-		if !isKnown || otherOwner.Member == owner.Member || a.store.FindAccount(other.Sender).IsSender || !other.Finalized {
+		if !isKnown || otherMember == member || a.store.FindAccount(other.Sender).IsSender || !other.Finalized {
 			return describeConflict(payment, other.Payment)
 		}
 	}
 	query := a.keys[payment.Sender]
 	// Only the configuration or a key makes a member the bank's own. A request can name any account.
-	isOwn := a.outgoing.followed[owner.Member] || query != nil && query.keyError == nil
+	isOwn := a.outgoing.followed[member] || query != nil && query.keyError == nil
 	// The gate checks a stored payment again before it is sent. Only a current proof shows that another is new.
-	isCurrent := a.isStored && a.submitter.gate.caughtUp[owner.Member] && !a.outgoing.hasBlockingGap(owner.Member)
+	isCurrent := a.isStored && a.submitter.gate.caughtUp[member] && !a.outgoing.hasBlockingGap(member)
 	if q := a.submitter.queues[payment.Sender]; q != nil && q.historyError != nil {
 		a.historyError, isCurrent = q.historyError, false // A node may have the gap by now.
 	}
-	if isOwn && !isCurrent && !a.checkedMembers[owner.Member] {
-		a.staleMembers = setElement(a.staleMembers, owner.Member, true)
+	if isOwn && !isCurrent && !a.checkedMembers[member] {
+		a.staleMembers = setElement(a.staleMembers, member, true)
 	}
 	if payment.hasDigest() {
 		a.findTagKey(payment.Sender)
@@ -191,9 +190,16 @@ func (a *admission) checkNewPayment(payment Payment, others []Result) error {
 		return query.keyError
 	}
 	if a.submitter.signers[payment.Sender] == nil {
-		a.missingKeys = setElement(a.missingKeys, payment.Sender, owner.PublicKey)
+		a.requestKey(payment.Sender)
 	}
 	return nil
+}
+
+// requestKey notes that the loop needs the signer of sender.
+func (a *admission) requestKey(sender uint64) {
+	if _, isRequested := a.missingKeys[sender]; !isRequested {
+		a.missingKeys = setElement(a.missingKeys, sender, a.findPublicKey(sender))
+	}
 }
 
 // requestOwner notes that the loop needs the owner of account, or a proof that it does not exist.

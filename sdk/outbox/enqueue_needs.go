@@ -71,8 +71,8 @@ func (a *admission) fetchOwners(ctx context.Context) error {
 	}
 	err := a.nodes.RetryInconclusive(ctx, func() error {
 		err := a.refreshOwners(ctx)
-		coverage := sdk.Coverage{RequestTime: a.requestTime, FinalizedPosition: a.verifier.GetOwnersPosition()}
-		if err != nil || a.highestAccount < uint64(len(a.verifier.GetOwners())) {
+		coverage := sdk.Coverage{RequestTime: a.requestTime, FinalizedPosition: a.verifier.GetOwners().GetPosition()}
+		if err != nil || a.highestAccount < a.verifier.GetOwners().GetAccountCount() {
 			return err
 		}
 		return a.nodes.CheckAbsence(ctx, coverage)

@@ -78,15 +78,14 @@ func (a *admission) storeSenders() {
 		if q := a.submitter.queues[sender]; q != nil && errors.Is(q.failure, sdk.ErrKeyNotFound) {
 			q.clearKeyFailure()
 		}
-		owner, _ := a.findOwner(sender)
 		account := a.store.FindAccount(sender)
 		stored := account
-		account.IsSender, account.Member, account.PublicKey = true, owner.Member, query.publicKey
+		account.IsSender, account.Member, account.PublicKey = true, a.getMember(sender), query.publicKey
 		if account != stored {
 			change.Accounts = append(change.Accounts, account)
 		}
 	}
-	change.AccountCount = uint64(len(a.verifier.GetOwners()))
+	change.AccountCount = a.verifier.GetOwners().GetAccountCount()
 	if len(change.Accounts) > 0 || change.AccountCount > a.store.GetAccountCount() {
 		a.store.PutMetadata(change)
 	}

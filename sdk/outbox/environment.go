@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"time"
@@ -20,29 +19,38 @@ type environment struct {
 	warnings     warningLog
 }
 
-// findOwner prefers the proved member, and the stored key, which follows rotations.
-func (e *environment) findOwner(index uint64) (owner sdk.Owner, isKnown bool) {
-	owners, account := e.verifier.GetOwners(), e.store.FindAccount(index)
-	if index >= uint64(len(owners)) {
-		return sdk.Owner{Member: account.Member % types.MaxMembers, PublicKey: account.PublicKey}, account.IsSender
+// findMember prefers the proved member to the stored one.
+func (e *environment) findMember(index uint64) (member uint64, isKnown bool) {
+	if owners := e.verifier.GetOwners(); index < owners.GetAccountCount() {
+		return owners.GetMember(index), true
 	}
-	return sdk.Owner{Member: owners[index].Member, PublicKey: cmp.Or(account.PublicKey, owners[index].PublicKey)}, true
+	account := e.store.FindAccount(index)
+	return account.Member % types.MaxMembers, account.IsSender
+}
+
+// findPublicKey prefers the stored key, which follows rotations. It returns zero for an unknown account.
+func (e *environment) findPublicKey(index uint64) types.EdKey {
+	storedKey, owners := e.store.FindAccount(index).PublicKey, e.verifier.GetOwners()
+	if storedKey != (types.EdKey{}) || index >= owners.GetAccountCount() {
+		return storedKey
+	}
+	return owners.ReadPublicKey(index)
 }
 
 // getMember returns the member of an account that has queued a payment, or whose transfer was read.
 func (e *environment) getMember(account uint64) uint64 {
-	owner, _ := e.findOwner(account)
-	return owner.Member
+	member, _ := e.findMember(account)
+	return member
 }
 
 // hasSameMember reports whether account is known to belong to the member of sender.
 func (e *environment) hasSameMember(account, sender uint64) bool {
-	owner, isKnown := e.findOwner(account)
-	return isKnown && owner.Member == e.getMember(sender)
+	member, isKnown := e.findMember(account)
+	return isKnown && member == e.getMember(sender)
 }
 
 func (e *environment) refreshOwners(ctx context.Context) error {
-	_, err := sdk.Call(ctx, e.nodes, func(client *sdk.Client) ([]sdk.Owner, error) { return e.verifier.RefreshOwners(ctx, client) })
+	_, err := sdk.Call(ctx, e.nodes, func(client *sdk.Client) (*sdk.Owners, error) { return e.verifier.RefreshOwners(ctx, client) })
 	return err
 }
 

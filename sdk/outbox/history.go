@@ -86,7 +86,7 @@ func (r *outgoingReader) readCheckpointNonces(ctx context.Context, client *sdk.C
 	for _, member := range members.listMembers() {
 		histories[member] = &missingHistory{member: member, last: state.Position, ranges: map[uint64]nonceRange{}}
 	}
-	err = state.VisitAccounts(ctx, client, 0, state.AccountCount, func(firstIndex uint64, accounts []types.Account) {
+	err = state.VisitChangedAccounts(ctx, client, func(firstIndex uint64, accounts []types.Account) {
 		for offset := range accounts {
 			if account := &accounts[offset]; account.Nonce > 0 && members[account.Member] {
 				histories[account.Member].ranges[firstIndex+uint64(offset)] = nonceRange{end: account.Nonce}
@@ -236,7 +236,7 @@ func (r *outgoingReader) readMatchingBlocks(
 // readAccountHistory reads the transfers of sender that a node reports to be finalized and the file lacks.
 func (r *outgoingReader) readAccountHistory(ctx context.Context, sender uint64) error {
 	finalized, err := sdk.Call(ctx, r.nodes, func(client *sdk.Client) (sdk.Account, error) { return client.GetAccount(ctx, sender) })
-	if err == nil && sender >= uint64(len(r.verifier.GetOwners())) {
+	if err == nil && sender >= r.verifier.GetOwners().GetAccountCount() {
 		err = r.refreshOwners(ctx) // In a file of format version 1 the member is unverified.
 	}
 	if err != nil {

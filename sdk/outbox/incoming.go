@@ -129,7 +129,7 @@ func (r *incomingReader) readBlocks(ctx context.Context, client *sdk.Client, fin
 			return unread.From, err
 		}
 		view := newBlockView(block, func(transfer *types.Transfer, result uint8) bool {
-			return types.IsInRecipientFeed(result) && members[owners[transfer.Recipient].Member] && !members[owners[transfer.Sender].Member]
+			return types.IsInRecipientFeed(result) && members[owners.GetMember(transfer.Recipient)] && !members[owners.GetMember(transfer.Sender)]
 		})
 		if err := r.update(ctx, func() { r.storeView(view, unread.From) }); err != nil {
 			return unread.From, err

@@ -124,7 +124,7 @@ func (s *search) refreshResults(ctx context.Context) error {
 }
 
 func (s *search) readResults() (err error) {
-	ownersPosition := s.verifier.GetOwnersPosition()
+	ownersPosition := s.verifier.GetOwners().GetPosition()
 	s.results, s.hasUnknownOwner, err = s.findResults(s.uetr)
 	s.results = slices.DeleteFunc(s.results, s.filter.isExcluded)
 	if !s.filter.IsIncoming {
@@ -138,7 +138,7 @@ func (s *search) readResults() (err error) {
 	s.isCurrent = s.hasMembers && s.submitter.gate.caughtUp == s.outgoing.followed
 	needsIncoming := !s.filter.IsOutgoing && len(s.options.Members) > 0
 	if s.filter.Sender != nil && needsIncoming {
-		if owner, isKnown := s.findOwner(*s.filter.Sender); isKnown && !s.outgoing.followed[owner.Member] {
+		if member, isKnown := s.findMember(*s.filter.Sender); isKnown && !s.outgoing.followed[member] {
 			members = nil
 		}
 	}
@@ -217,12 +217,12 @@ func (s *search) checkSenderHistory(ctx context.Context) error {
 // findResults leaves out a payment that it cannot show to be from or to one of the outbox's members.
 func (o *Outbox) findResults(uetr UETR) (_ []Result, hasUnknownOwner bool, _ error) {
 	isOwn := func(account uint64) bool {
-		owner, isKnown := o.findOwner(account)
+		member, isKnown := o.findMember(account)
 		hasUnknownOwner = hasUnknownOwner || !isKnown
 		if len(o.options.Members) > 0 {
-			return isKnown && slices.Contains(o.options.Members, owner.Member)
+			return isKnown && slices.Contains(o.options.Members, member)
 		}
-		return isKnown && (o.store.HasMember(owner.Member) || o.outgoing.followed[owner.Member])
+		return isKnown && (o.store.HasMember(member) || o.outgoing.followed[member])
 	}
 	var outgoing, others []Result
 	known, err := o.submitter.findKnown(uetr)
@@ -242,12 +242,12 @@ func (o *Outbox) findResults(uetr UETR) (_ []Result, hasUnknownOwner bool, _ err
 // hasAmbiguousMember reports whether the member of account may be in the file only through a mistyped Options.Members,
 // which alone sets NextIncoming: the file has other members too, and has never queued a payment of this one.
 func (o *Outbox) hasAmbiguousMember(account uint64) bool {
-	owner, _ := o.findOwner(account)
-	if len(o.options.Members) > 0 || o.store.CountMembers() < 2 || o.store.GetMember(owner.Member).NextIncoming == (types.Position{}) {
+	member := o.getMember(account)
+	if len(o.options.Members) > 0 || o.store.CountMembers() < 2 || o.store.GetMember(member).NextIncoming == (types.Position{}) {
 		return false
 	}
 	for other := range o.store.ListAccounts() {
-		if other.IsSender && other.Member == owner.Member {
+		if other.IsSender && other.Member == member {
 			return false
 		}
 	}

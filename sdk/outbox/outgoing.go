@@ -10,8 +10,12 @@ import (
 	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
-// minSkippedSlots of blocks cost about as much as the checkpoint's accounts, which tell whether any need reading.
-const minSkippedSlots = 16
+const (
+	// A checkpoint's accounts tell whether any unread block needs reading. They cost about as much as
+	// a slot's blocks at the standard load for each accountsPerSkippedSlot, and at least minSkippedSlots.
+	accountsPerSkippedSlot = 6250
+	minSkippedSlots        = 16
+)
 
 // readObserver is told what an outgoingReader reads. The loop calls its methods.
 type readObserver interface {
@@ -178,7 +182,7 @@ func (r *outgoingReader) readUnreadBlocks(ctx context.Context, client *sdk.Clien
 	}
 	finalizedSlot := finalized.Position.GetSlot()
 	checkpointSlot := finalizedSlot - finalizedSlot%r.options.Config.SlotsPerEpoch
-	if canSkip && checkpointSlot >= from.GetSlot()+minSkippedSlots {
+	if canSkip && checkpointSlot >= from.GetSlot()+max(minSkippedSlots, r.verifier.GetOwners().GetAccountCount()/accountsPerSkippedSlot) {
 		return true, nil
 	}
 	finalized, err = r.applyLatestBlocks(ctx, client, finalized, from, &members)
@@ -230,7 +234,7 @@ func (r *outgoingReader) applyFinalizedBlocks(
 
 // markRead records that the outgoing transfers of some members are read up to finalized. initial has their states before the read.
 func (r *outgoingReader) markRead(initial []storage.Member, finalized provedHeader) {
-	change := storage.Metadata{Pin: r.verifier.GetPin(), AccountCount: uint64(len(r.verifier.GetOwners()))}
+	change := storage.Metadata{Pin: r.verifier.GetPin(), AccountCount: r.verifier.GetOwners().GetAccountCount()}
 	var members []uint64
 	for _, previous := range initial {
 		state := r.store.GetMember(previous.Index)

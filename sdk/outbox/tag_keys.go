@@ -63,8 +63,7 @@ func (a *admission) compareTag(payment Payment, known Result) (isConfirmed, isCo
 	if isConfirmed || account.isFinal || isFetched && !isLikelyConflict && !account.hasFailure {
 		return isConfirmed, isLikelyConflict && a.isKnownOnly
 	}
-	owner, _ := a.findOwner(payment.Sender)
-	request := tagKeyRequest{storedKey: owner.PublicKey}
+	request := tagKeyRequest{storedKey: a.findPublicKey(payment.Sender)}
 	if isFetched {
 		request.undecided = new(known.TransferStatus)
 	}
@@ -103,8 +102,8 @@ func (o *Outbox) listPublicKeys(ctx context.Context, sender uint64, request tagK
 		return account.PublicKey, err
 	})
 	publicKeys := []types.EdKey{request.storedKey, head}
-	if owners := o.verifier.GetOwners(); sender < uint64(len(owners)) {
-		publicKeys = append(publicKeys, owners[sender].PublicKey)
+	if owners := o.verifier.GetOwners(); sender < owners.GetAccountCount() {
+		publicKeys = append(publicKeys, owners.ReadPublicKey(sender))
 	}
 	if err != nil || request.undecided == nil {
 		return publicKeys, err

@@ -54,12 +54,12 @@ func newBlockView(block sdk.Block, isSelected func(transfer *types.Transfer, res
 	return view
 }
 
-func newOutgoingView(block sdk.Block, owners []sdk.Owner, members *memberSet) *blockView {
+func newOutgoingView(block sdk.Block, owners *sdk.Owners, members *memberSet) *blockView {
 	isComplete := true
 	view := newBlockView(block, func(transfer *types.Transfer, _ uint8) bool {
-		isKnown := transfer.Sender < uint64(len(owners))
+		isKnown := transfer.Sender < owners.GetAccountCount()
 		isComplete = isComplete && isKnown
-		return isKnown && members[owners[transfer.Sender].Member]
+		return isKnown && members[owners.GetMember(transfer.Sender)]
 	})
 	view.members, view.isComplete, view.offsetsBySender = *members, isComplete, map[uint64][]int32{}
 	for offset := range view.transfers {
@@ -87,7 +87,7 @@ type viewCache struct {
 }
 
 // buildView is newOutgoingView, once for the readers of the head and of the finalized chain, which often need a block together.
-func (c *viewCache) buildView(block sdk.Block, owners []sdk.Owner, members *memberSet) *blockView {
+func (c *viewCache) buildView(block sdk.Block, owners *sdk.Owners, members *memberSet) *blockView {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if view := c.latest; view == nil || *view.id != block.BlockID || view.members != *members || !view.isComplete {

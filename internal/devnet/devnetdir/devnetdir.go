@@ -104,6 +104,7 @@ func Open(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
+	directory.Network.CacheDirectory = path
 	return directory, nil
 }
 

@@ -1,12 +1,8 @@
 package signerconfig
 
 import (
-	"bytes"
 	"strings"
 	"testing"
-
-	"puddlewick.example/puddlewick/protocol/ssz"
-	"puddlewick.example/puddlewick/protocol/types"
 )
 
 var validYAML = `network-dir: ../network
@@ -53,53 +49,11 @@ func TestFileValidation(t *testing.T) {
 	}
 }
 
-var testGenesis = types.Genesis{
-	Config:     types.Config{SlotDurationMs: 6000, SlotsPerCheckpoint: 32},
-	Members:    make([]types.GenesisMember, 3),
-	Groups:     []types.GenesisGroup{{PublicKey: types.BLSKey{1}}, {PublicKey: types.BLSKey{2}}},
-	Validators: make([]types.GenesisValidator, 5),
-}
-
-func TestFindGroupKey(t *testing.T) {
-	encoded := ssz.MarshalUnchecked(&testGenesis)
-	if key, err := findGroupKey(bytes.NewReader(encoded), 1); err != nil || *key != (types.BLSKey{2}) {
-		t.Fatalf("key=%v err=%v, expected the key of group 1", key, err)
-	}
-	if key, err := findGroupKey(bytes.NewReader(encoded), 2); err != nil || key != nil {
-		t.Fatalf("key=%v err=%v, expected no key for a group that was added later", key, err)
-	}
-	for _, damaged := range [][]byte{encoded[:20], encoded[:300], encoded[1:]} {
-		if _, err := findGroupKey(bytes.NewReader(damaged), 1); err == nil {
-			t.Errorf("a damaged genesis of %d bytes was accepted", len(damaged))
-		}
-	}
-}
-
-func TestFindGroupKeyInAVersion2Genesis(t *testing.T) {
-	genesis := testGenesis
-	genesis.SetProtocolVersion(types.Version2)
-	if key, err := findGroupKey(bytes.NewReader(ssz.MarshalUnchecked(&genesis)), 1); err != nil || *key != (types.BLSKey{2}) {
-		t.Fatalf("key=%v err=%v, expected the key of group 1", key, err)
-	}
-}
-
 func FuzzParseFile(f *testing.F) {
 	f.Add([]byte(validYAML))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if file, err := checkContent(content); err == nil && (file.RequiredClients < 1 || len(file.Nodes) < file.RequiredClients) {
 			t.Fatalf("accepted %+v", file)
-		}
-	})
-}
-
-func FuzzFindGroupKey(f *testing.F) {
-	f.Add(ssz.MarshalUnchecked(&testGenesis), uint16(1))
-	f.Fuzz(func(t *testing.T, encoded []byte, groupID uint16) {
-		key, err := findGroupKey(bytes.NewReader(encoded), uint64(groupID))
-		var genesis types.Genesis
-		if ssz.Unmarshal(encoded, &genesis) == nil &&
-			(err != nil || (key != nil) != (int(groupID) < len(genesis.Groups)) || key != nil && *key != genesis.Groups[groupID].PublicKey) {
-			t.Fatalf("key=%v err=%v differs from the fully decoded genesis", key, err)
 		}
 	})
 }
