@@ -60,17 +60,11 @@ func readRegisterEntry[T any](path string) (*registerEntry[T], error) {
 }
 
 // Write sets the value durably.
-func (r *Register[T]) encodeNext(value T) (index uint64, data []byte) {
-	sealed := Seal(&registerEntry[T]{r.sequence + 1, value})
-	return (r.sequence + 1) % 2, append(binary.LittleEndian.AppendUint32(nil, uint32(len(sealed))), sealed...)
-}
-
-// Write sets the value durably.
 func (r *Register[T]) Write(value T) (err error) {
-	index, data := r.encodeNext(value)
+	sealed, index := Seal(&registerEntry[T]{r.sequence + 1, value}), (r.sequence+1)%2
+	data := append(binary.LittleEndian.AppendUint32(nil, uint32(len(sealed))), sealed...)
 	if r.isReplaced[index] {
-		// Unlike fsync, O_DSYNC does not commit the file system's journal for the modification time.
-		err = overwriteFile(r.getPath(index), data, syscall.O_DSYNC)
+		err = overwriteFile(r.getPath(index), data)
 	} else {
 		err = ReplaceFile(r.getPath(index), data)
 	}
@@ -82,18 +76,9 @@ func (r *Register[T]) Write(value T) (err error) {
 	return nil
 }
 
-// WriteBuffered sets the value without waiting for the disk. A power loss may restore that of the last Write,
-// whose file it leaves alone.
-func (r *Register[T]) WriteBuffered(value T) error {
-	index, data := r.encodeNext(value)
-	if !r.isReplaced[index] {
-		return r.Write(value)
-	}
-	return overwriteFile(r.getPath(index), data, 0)
-}
-
-func overwriteFile(path string, data []byte, flags int) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0)
+// overwriteFile uses O_DSYNC, which unlike fsync does not commit the file system's journal for the modification time.
+func overwriteFile(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_DSYNC, 0)
 	if err != nil {
 		return err
 	}

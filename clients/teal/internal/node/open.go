@@ -120,6 +120,9 @@ func (c *ChainService) openChain(directory *options.NetworkDirectory) error {
 	if err != nil {
 		return fmt.Errorf("restore the chain: %w", err)
 	}
+	if count := n.store.CountDamagedBlocks(); count > 0 {
+		n.Logger.Error("damaged unfinalized blocks are discarded with their descendants, and sync fetches them again (NODE-STORE-3)", "block_count", count)
+	}
 	return nil
 }
 

@@ -336,7 +336,7 @@ func BenchmarkEmptySegment(b *testing.B) {
 		f.Gossip.cacheSignatures(block)
 		testchain.Check(b, f.Chain.ImportFetched(block))
 		for _, certificate := range certificates {
-			testchain.Check(b, errors.Join(f.store.SyncUnfinalized(), f.verifier.VerifyCertificate(f.builder.State.GetCommittee(), certificate)))
+			testchain.Check(b, errors.Join(f.store.Sync(), f.verifier.VerifyCertificate(f.builder.State.GetCommittee(), certificate)))
 			f.Chain.addCertificate(certificate)
 		}
 	}

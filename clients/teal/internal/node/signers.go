@@ -179,7 +179,7 @@ func (s *signerService) reportChanges(old, current *Snapshot, chainEvents []chai
 		return
 	}
 	// One fsync comes first, so that all the frames share a write.
-	s.node.ExitOnError(s.node.store.SyncUnfinalized())
+	s.node.ExitOnError(s.node.store.Sync())
 	if old.HighestCertificate != current.HighestCertificate {
 		s.sendCertified(sessions...)
 	}
@@ -195,7 +195,7 @@ func (s *signerService) reportChanges(old, current *Snapshot, chainEvents []chai
 
 // sendDurable sends a frame that permits a signer to sign, once the store would survive a power loss.
 func (s *signerService) sendDurable(frame []byte, sessions ...*signerSession) {
-	s.node.ExitOnError(s.node.store.SyncUnfinalized())
+	s.node.ExitOnError(s.node.store.Sync())
 	for _, session := range sessions {
 		session.SendFrame(frame)
 	}

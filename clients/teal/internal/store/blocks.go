@@ -177,8 +177,12 @@ func (s *Store) GetUnfinalized() (blocks []chain.StoredBlock, err error) {
 			damaged = append(damaged, root)
 		}
 	}
+	s.damagedBlockCount.Add(int64(len(damaged)))
 	return blocks, s.DeleteBlocks(damaged)
 }
+
+// CountDamagedBlocks returns the number of blocks that GetUnfinalized has deleted.
+func (s *Store) CountDamagedBlocks() int64 { return s.damagedBlockCount.Load() }
 
 // PutHandoff implements chain.Store.
 func (s *Store) PutHandoff(record *types.FinalizedRecord) error {

@@ -22,7 +22,7 @@ import (
 )
 
 func TestLostCommitsAreDamage(t *testing.T) {
-	for _, pattern := range []string{"chain.sqlite*", "chain.sqlite-wal", "c[ho]*"} { // The last includes the count of commits.
+	for _, pattern := range []string{"chain.sqlite*", "chain.sqlite-wal", "c[ho]*", "commits.*"} { // The last two include the count of commits.
 		builder := testchain.New(t, 50, 4, 100)
 		f := newFixture(t, builder)
 		testchain.Check(t, f.crash(func() {}))
@@ -36,6 +36,27 @@ func TestLostCommitsAreDamage(t *testing.T) {
 		if _, err := store.Open(directory); !errors.Is(err, durable.ErrDamaged) {
 			t.Errorf("without %s: error=%v, expected %v", pattern, err, durable.ErrDamaged)
 		}
+	}
+}
+
+func TestRestartCountsACommitThatACrashLeftUncounted(t *testing.T) {
+	builder := testchain.New(t, 50, 4, 100)
+	f, before := newFixture(t, builder), t.TempDir()
+	f.extend(builder, 1, false)
+	testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {}), os.CopyFS(before, os.DirFS(f.directory))))
+	restoreFiles := func(pattern string) func() {
+		return func() {
+			paths, _ := filepath.Glob(filepath.Join(before, pattern))
+			for _, path := range paths {
+				testchain.Check(t, os.Rename(path, filepath.Join(f.directory, filepath.Base(path))))
+			}
+		}
+	}
+	f.extend(builder, 1, false)
+	testchain.Check(t, errors.Join(f.store.Sync(), f.crash(restoreFiles("commits.*"))))
+	f.checkHead(builder.Block) // The node now offers this block without another commit.
+	if err := f.crash(restoreFiles("chain.sqlite*")); !errors.Is(err, durable.ErrDamaged) {
+		t.Errorf("error=%v, expected %v", err, durable.ErrDamaged)
 	}
 }
 

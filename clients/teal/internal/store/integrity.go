@@ -45,13 +45,17 @@ func (s *Store) loadCommitCount() error {
 	} else if !errors.Is(err, chain.ErrNotFound) {
 		return err
 	}
-	if expectedCount != nil && s.commitCount < *expectedCount {
+	switch {
+	case expectedCount == nil && s.commitCount > 1: // A crash in the first commit leaves no register.
+		return fmt.Errorf("%w: the files %s.0 and %[2]s.1 are missing, although commit_count=%d", durable.ErrDamaged, commitsName, s.commitCount)
+	case expectedCount != nil && s.commitCount < *expectedCount:
 		return fmt.Errorf("%w: %s has commit_count=%d, expected at least %d", durable.ErrDamaged, databaseName, s.commitCount, *expectedCount)
 	}
-	return nil
+	// A crash may have left the last commit uncounted, and the node is about to report its content.
+	return register.Write(s.commitCount)
 }
 
-func (s *Store) commitAndCount(writeCount func(uint64) error) error {
+func (s *Store) commitAndCount() error {
 	if err := s.files.Sync(); err != nil {
 		return err
 	}
@@ -62,7 +66,7 @@ func (s *Store) commitAndCount(writeCount func(uint64) error) error {
 	if err := s.database.commit(); err != nil {
 		return err
 	}
-	return writeCount(s.commitCount)
+	return s.commits.Write(s.commitCount)
 }
 
 // checkEmpty fails if a store without an identity has more than an interrupted first start leaves.

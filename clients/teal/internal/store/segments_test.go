@@ -116,7 +116,7 @@ func TestCommitForASignerSurvivesACrash(t *testing.T) {
 	f := newFixture(t, builder)
 	for range 4 {
 		f.extend(builder, 1, false)
-		testchain.Check(t, f.store.SyncUnfinalized())
+		testchain.Check(t, f.store.Sync())
 	}
 	testchain.Check(t, f.crash(func() {}))
 	f.checkHead(builder.Block)

@@ -49,6 +49,8 @@ type sharedStore struct {
 	historyStart  atomic.Pointer[HistoryStart]
 	retentionSlot atomic.Uint64
 
+	damagedBlockCount atomic.Int64
+
 	mutex        sync.Mutex // Guards the fields below.
 	database     *database
 	files        *blockfile.Files
@@ -207,20 +209,10 @@ func (s *Store) Sync() error {
 	return s.commit()
 }
 
-// SyncUnfinalized is Sync with one durable write less, for blocks and certificates that a signer waits for. The data is
-// as durable, but damage to it that coincides with a power loss before the next Sync or finalization looks like a torn write.
-func (s *Store) SyncUnfinalized() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.commitWith(s.commits.WriteBuffered)
-}
-
 // commit makes the open transaction durable. After a failure no read succeeds, since it could see that transaction.
-func (s *Store) commit() error { return s.commitWith(s.commits.Write) }
-
-func (s *Store) commitWith(writeCount func(uint64) error) error {
+func (s *Store) commit() error {
 	if s.database.inTransaction && s.database.failure == nil {
-		s.database.failure = s.commitAndCount(writeCount)
+		s.database.failure = s.commitAndCount()
 	}
 	return s.database.failure
 }

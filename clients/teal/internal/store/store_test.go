@@ -190,6 +190,9 @@ func TestRestoreDiscardsUnfinalizedBlocksThatAreDamagedOrWrong(t *testing.T) {
 	testchain.Check(t, f.store.Sync())
 	testchain.Check(t, f.crash(func() { f.truncate("blocks/*.log", 100) }))
 	f.checkHead(blocks[3])
+	if count := f.store.CountDamagedBlocks(); count != 1 {
+		t.Errorf("damaged block_count=%d, expected 1", count)
+	}
 
 	wrong := blocks[4]
 	wrong.Header.StateRoot[0]++
