@@ -130,7 +130,7 @@ func (i *Injector) GetVoteLimit() int {
 // FilterGridFrame implements aggregator for a frame to a node of targetMember. It returns nil to drop it.
 func (i *Injector) FilterGridFrame(frame []byte, ownMember, targetMember uint64) []byte {
 	mode, kind := i.getSettings().Aggregator, frame[wire.FrameHeaderSize-1]
-	if mode == "" || kind != wire.KindMemberSum && kind != wire.KindCertificate {
+	if mode == "" || kind != wire.KindMemberSum && kind != wire.KindUnverifiedSum && kind != wire.KindCertificate {
 		return frame
 	}
 	var sum wire.MemberSum

@@ -23,6 +23,8 @@ type claim struct {
 	weight, commitWeight uint64
 	arrivedAt            time.Time
 	isVerified           bool
+	// isSentUnverified is true for a sum of frame 29.
+	isSentUnverified bool
 	// A link's sum has an origin, and a single vote has vote. A sum that this node added has neither.
 	origin *Origin
 	vote   *vote
@@ -75,7 +77,7 @@ func (r *round) weighBits(bits ssz.Bitlist, member uint64) (weight uint64, isOfM
 	return weight, true
 }
 
-func (p *Pool) receiveSum(current *round, origin *Origin, sum *wire.MemberSum) error {
+func (p *Pool) receiveSum(current *round, origin *Origin, sum *wire.MemberSum, isSentVerified bool) error {
 	if err := current.checkBits(&sum.Votes); err != nil {
 		return err
 	}
@@ -91,7 +93,7 @@ func (p *Pool) receiveSum(current *round, origin *Origin, sum *wire.MemberSum) e
 	if current.isComplete() && current.data.IsFinalize() || current.countSums(sum.Member) >= maxClaimsPerMember {
 		return nil
 	}
-	added := &claim{MemberSum: *sum, weight: commitWeight + plainWeight, commitWeight: commitWeight, origin: origin}
+	added := &claim{MemberSum: *sum, weight: commitWeight + plainWeight, commitWeight: commitWeight, origin: origin, isSentUnverified: !isSentVerified}
 	current.replaceClaim(added, func(other *claim) bool { return other.origin == origin && other.Member == sum.Member })
 	p.relayRepairSum(current, added)
 	return nil

@@ -34,7 +34,7 @@ type Origin struct {
 
 	isClosed, isWithdrawn, hasValidVote bool
 	frameCount                          int  // In the current slot.
-	hasSentSum                          bool // In the current slot.
+	hasSentSum, hasRefusal              bool // In the current slot.
 	silentSlotCount                     int
 	sentGroupIDs, receivedGroupIDs      []uint64 // Of the latest Attendance frames.
 }
@@ -48,7 +48,7 @@ type OriginOpened struct{ Origin *Origin }
 // OriginClosed removes a link or a signer.
 type OriginClosed struct{ Origin *Origin }
 
-// FrameReceived is a link's frame of kind 17 to 23. The pool keeps no reference to Payload.
+// FrameReceived is a link's frame of kind 17 to 23, 29 or 30. The pool keeps no reference to Payload.
 type FrameReceived struct {
 	Origin  *Origin
 	Kind    uint8

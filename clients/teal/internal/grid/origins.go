@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	nodesPerPeriod = 16
+	nodesPerPeriod = 24
 	maxSilentSlots = 3
 	// maxListedKeys bounds the memory of which own nodes a LinkState has named.
 	maxListedKeys = 4 * wire.MaxPeerEntries
@@ -194,7 +194,7 @@ func (p *Pool) reportSilentLinks() {
 		} else if expectedSums && p.isForeign(link) {
 			link.silentSlotCount++
 		}
-		link.hasSentSum, link.frameCount = false, 0
+		link.hasSentSum, link.hasRefusal, link.frameCount = false, false, 0
 		if link.silentSlotCount == maxSilentSlots {
 			link.silentSlotCount = 0
 			p.actions = append(p.actions, ReplaceSilent{link})

@@ -51,6 +51,9 @@ type Pool struct {
 	participation participation
 	attendance    attendance
 
+	// refusalEndSlots has the slot from which each refused member's frames 29 are taken again.
+	refusalEndSlots map[uint64]int64
+
 	verificationCount uint64
 }
 
@@ -59,6 +62,7 @@ func NewPool(parameters Parameters) *Pool {
 	return &Pool{
 		Parameters: parameters, tick: parameters.Verifier.GetDuration(1) / ticksPerSlot, period: 1,
 		roundsByData: map[types.VoteData]*round{}, votes: map[groupPosition][]*vote{}, listedKeys: map[types.EdKey]bool{},
+		refusalEndSlots: map[uint64]int64{},
 	}
 }
 

@@ -125,9 +125,10 @@ func TestClosedForeignLinkLeavesNoRound(t *testing.T) {
 func FuzzFrame(f *testing.F) {
 	f.Add(uint8(3), ssz.Encode(&types.VoteData{Position: types.NewPlainPosition(1)}))
 	f.Add(uint8(1), ssz.Encode(&wire.MemberSum{Member: 3}))
-	f.Fuzz(func(t *testing.T, kindOffset uint8, payload []byte) {
+	kinds := []uint8{wire.KindPointVote, wire.KindMemberSum, wire.KindCertificate, wire.KindCertificateRequest, wire.KindSumRequest, wire.KindUnverifiedSum, wire.KindSumRefusal}
+	f.Fuzz(func(t *testing.T, kindIndex uint8, payload []byte) {
 		node := newFixture(t)
-		for _, action := range node.handleEvent(FrameReceived{node.foreign, wire.KindPointVote + kindOffset%5, payload}) {
+		for _, action := range node.handleEvent(FrameReceived{node.foreign, kinds[int(kindIndex)%len(kinds)], payload}) {
 			if _, isCertified := action.(Certified); isCertified {
 				t.Fatal("the frame gave a certificate")
 			}

@@ -128,7 +128,7 @@ func (p *Pool) openRound(data types.VoteData) *round {
 // touchRound makes Handle advance a round before it returns.
 func (p *Pool) touchRound(current *round) { current.deadline = p.now.Monotonic }
 
-// decodeFrame returns the body of a frame of kind 18 to 22, its vote data, and whether it has a vote
+// decodeFrame returns the body of a frame of kind 18 to 22 or 29, its vote data, and whether it has a vote
 // without commit.
 func decodeFrame(kind uint8, payload []byte) (body any, data types.VoteData, hasPlain bool, err error) {
 	switch kind {
@@ -138,6 +138,10 @@ func decodeFrame(kind uint8, payload []byte) (body any, data types.VoteData, has
 		return &decoded, decoded.Vote.Data, !decoded.Vote.Commit, err
 	case wire.KindMemberSum:
 		var decoded wire.MemberSum
+		err = ssz.Decode(payload, &decoded)
+		return &decoded, decoded.Votes.Data, decoded.Votes.Plain.Bits.Count() > 0, err
+	case wire.KindUnverifiedSum:
+		var decoded unverifiedSum
 		err = ssz.Decode(payload, &decoded)
 		return &decoded, decoded.Votes.Data, decoded.Votes.Plain.Bits.Count() > 0, err
 	case wire.KindCertificate:
@@ -177,11 +181,17 @@ func (p *Pool) receiveFrame(frame FrameReceived) error {
 	if frame.Kind == wire.KindAttendance {
 		return p.receiveAttendance(origin, frame.Payload)
 	}
+	if frame.Kind == wire.KindSumRefusal {
+		return nil
+	}
 	body, data, hasPlain, err := decodeFrame(frame.Kind, frame.Payload)
 	if err != nil {
 		return types.Reject("GRID-FRAME-1", types.CodeMalformed, "%v", err)
 	}
-	origin.hasSentSum = origin.hasSentSum || frame.Kind == wire.KindMemberSum
+	if frame.Kind == wire.KindUnverifiedSum && (p.isOwn(origin) || data.GetBlockPosition().IsInitial()) {
+		return nil
+	}
+	origin.hasSentSum = origin.hasSentSum || frame.Kind == wire.KindMemberSum || frame.Kind == wire.KindUnverifiedSum
 	return p.receiveMessage(message{origin, body}, data, hasPlain)
 }
 
@@ -285,7 +295,9 @@ func (p *Pool) dispatchMessage(current *round, received message) error {
 	case *wire.PointVote:
 		return p.receiveVote(current, received.origin, body, false)
 	case *wire.MemberSum:
-		return p.receiveSum(current, received.origin, body)
+		return p.receiveSum(current, received.origin, body, true)
+	case *unverifiedSum:
+		return p.receiveUnverifiedSum(current, received.origin, (*wire.MemberSum)(body))
 	case *wire.PointCertificate:
 		return p.receiveCertificate(current, received.origin, body)
 	case certificateRequest:

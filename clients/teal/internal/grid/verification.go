@@ -77,9 +77,12 @@ func (p *Pool) verifySum(current *round, terms []*claim) *claim {
 func (p *Pool) dropInvalid(current *round, invalid *claim) {
 	isInvalid := func(other *claim) bool { return other == invalid }
 	current.claims, current.ownVotes = slices.DeleteFunc(current.claims, isInvalid), slices.DeleteFunc(current.ownVotes, isInvalid)
-	if invalid.vote != nil {
+	switch {
+	case invalid.vote != nil:
 		p.dropInvalidVote(invalid.vote)
-	} else if invalid.origin != nil {
+	case invalid.isSentUnverified:
+		p.refuseMember(invalid.Member)
+	case invalid.origin != nil:
 		p.banOrigin(invalid.origin, types.Reject("GRID-VERIFY-1", types.CodeBadCertificateSignature, "the sum of member=%d for slot=%d does not verify", invalid.Member, current.data.GetBlockSlot()))
 	}
 }

@@ -21,6 +21,7 @@ const (
 	minRoundTripSamples = 2
 	maxRoundTripSamples = 4
 	pingIntervalSlots   = 4
+	roundTripMargin     = 10 * time.Millisecond
 	pushLinksPerMember  = 2
 	// maxQueuedPushes bounds a link's segments that wait for validation. Gossip delivers a dropped one.
 	maxQueuedPushes  = 4
@@ -113,7 +114,9 @@ func (s *segmentLinkService) handleFrame(origin *grid.Origin, kind uint8, payloa
 	case kind == wire.KindPing:
 		link.answerPing(ping, s.node.GetClockSlot())
 	default:
-		member.addSample(link, ping)
+		if isOutlier := member.addSample(link, ping); isOutlier {
+			time.AfterFunc(s.node.getSlotDuration(pingRepeatDelay), func() { s.sendPing(origin.Entry.Member) })
+		}
 	}
 }
 
@@ -132,11 +135,15 @@ func appendBounded[T any](list []T, value T) []T {
 	return append(list[max(0, len(list)+1-maxRoundTripSamples):], value)
 }
 
-func (m *linkedMember) addSample(link *segmentLink, answer *wire.Ping) {
-	if index := slices.IndexFunc(link.openPings, func(ping sentPing) bool { return ping.sequence == answer.Sequence }); index >= 0 {
-		m.samples = appendBounded(m.samples, time.Since(link.openPings[index].sentAt))
-		link.openPings = link.openPings[index+1:]
+// addSample reports whether the sample suggests that the route has become longer (SEGMENT-PING-1).
+func (m *linkedMember) addSample(link *segmentLink, answer *wire.Ping) (isOutlier bool) {
+	index := slices.IndexFunc(link.openPings, func(ping sentPing) bool { return ping.sequence == answer.Sequence })
+	if index < 0 {
+		return false
 	}
+	sample := time.Since(link.openPings[index].sentAt)
+	m.samples, link.openPings = appendBounded(m.samples, sample), link.openPings[index+1:]
+	return sample > 2*slices.Min(m.samples)+roundTripMargin
 }
 
 // schedulePings spreads the pings of a slot over its duration.

@@ -188,6 +188,27 @@ func TestRoundTripCoversTwoThirdsOfTheStake(t *testing.T) {
 	})
 }
 
+func TestLongerRouteShowsWithinASlotOfItsFirstSample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 100)
+		origin, link := f.openLink(1, 1)
+		answerPing := func(delay time.Duration) {
+			t.Helper()
+			ping := expectCount(t, "pings", takeMessages[wire.Ping](t, link, wire.KindPing), 1)[0]
+			time.Sleep(delay)
+			f.Votes.HandleLinkFrame(origin, wire.KindPingAnswer, ssz.Encode(ping))
+			time.Sleep(f.getSlotDuration(pingRepeatDelay))
+		}
+		f.segmentLinks.sendPing(1)
+		answerPing(time.Millisecond)
+		f.segmentLinks.sendPing(1)
+		for range maxRoundTripSamples {
+			answerPing(40 * time.Millisecond)
+		}
+		expectCount(t, "pings after the round trip has risen", takeMessages[wire.Ping](t, link, wire.KindPing), 0)
+	})
+}
+
 func TestPushedSegmentIsRelayedOnceAndStillAcceptedByGossip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newStreamingFixture(t, 100)

@@ -27,6 +27,7 @@ const (
 	confirmPartTimeout   slotTimer = slotUnits / 6   // PART-CONFIRM-1
 	parentImportTimeout  slotTimer = slotUnits / 3   // How long validation waits for a block's parent.
 	idleHeadPreviewDelay slotTimer = slotUnits / 3   // SEGMENT-PREVIEW-1
+	pingRepeatDelay      slotTimer = slotUnits / 4   // SEGMENT-PING-1
 	maxSegmentTimeout    slotTimer = slotUnits * 2   // SEGMENT-BUILD-1
 )
 

@@ -115,7 +115,9 @@ func (v *VoteService) hashExpectedVotes(entry *chain.Entry) {
 	}
 }
 
-func isRoundFrame(kind uint8) bool { return kind >= wire.KindPointVote && kind <= wire.KindSumRequest }
+func isRoundFrame(kind uint8) bool {
+	return kind >= wire.KindPointVote && kind <= wire.KindSumRequest || kind == wire.KindUnverifiedSum
+}
 
 func (v *VoteService) sendFrame(origin *grid.Origin, frame []byte) {
 	frame = v.node.Faults.FilterGridFrame(frame, v.pool.Self.Member, origin.Entry.Member)
@@ -149,7 +151,7 @@ func (v *VoteService) CloseLink(origin *grid.Origin) {
 
 // HandleLinkFrame implements links.Handler.
 func (v *VoteService) HandleLinkFrame(origin *grid.Origin, kind uint8, payload []byte) {
-	if kind >= wire.KindPushedSegment {
+	if kind >= wire.KindPushedSegment && kind <= wire.KindPingAnswer {
 		v.node.segmentLinks.handleFrame(origin, kind, payload)
 		return
 	}

@@ -33,6 +33,8 @@ const (
 	KindPushedSegment       = 26
 	KindPing                = 27
 	KindPingAnswer          = 28
+	KindUnverifiedSum       = 29
+	KindSumRefusal          = 30
 	KindAttach              = 32
 	KindNodeStatus          = 33
 	KindOffer               = 34

@@ -1,0 +1,62 @@
+package grid
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// getSegmentData returns vote data for a segment of the clock slot.
+func (f *fixture) getSegmentData(number uint64) types.VoteData {
+	data := f.data
+	data.Position = types.NewSegmentPosition(uint64(f.getClockSlot()), 0, number)
+	return data
+}
+
+// signForeignSum returns the sum of member 3 for data, with a signature of signedData.
+func (f *fixture) signForeignSum(data, signedData types.VoteData) *wire.MemberSum {
+	current := &round{data: data, voters: f.chain.HeadSchedule.Committee}
+	return &f.newVoteClaim(current, &vote{PointVote: f.builder.SignPointVote(3, signedData)}, 3).MemberSum
+}
+
+func (f *fixture) submitOwnVotes(data types.VoteData) (actions []Action) {
+	for groupID := range uint64(3) {
+		actions = append(actions, f.submitVote(groupID, data, true)...)
+	}
+	return actions
+}
+
+func (f *fixture) skipSlots(count time.Duration) {
+	f.clock = f.clock.Add(count * ticksPerSlot * f.tick)
+	f.handleEvent(SlotStarted{})
+}
+
+func containsAction[T Action](actions []Action) bool {
+	return slices.ContainsFunc(actions, func(action Action) bool { _, isType := action.(T); return isType })
+}
+
+func TestInvalidUnverifiedSumCausesARefusalAndNoBan(t *testing.T) {
+	f := newFixture(t)
+	sendSum := func(kind uint8, data, signedData types.VoteData, isCertificateExpected bool) []Action {
+		t.Helper()
+		f.submitOwnVotes(data)
+		actions := f.receive(f.foreign, kind, f.signForeignSum(data, signedData))
+		if containsAction[Certified](actions) != isCertificateExpected || containsAction[Ban](actions) {
+			t.Fatalf("actions=%v, expected no ban and is_certified=%t", actions, isCertificateExpected)
+		}
+		return actions
+	}
+	sendSum(wire.KindUnverifiedSum, f.getSegmentData(1), f.getSegmentData(1), false)
+	sendSum(wire.KindUnverifiedSum, f.getSegmentData(2), f.getSegmentData(2), true)
+	data := f.getSegmentData(3)
+	f.expectFrames(sendSum(wire.KindUnverifiedSum, data, f.data, false), f.foreign, wire.KindSumRefusal)
+	f.expectFrames(sendSum(wire.KindUnverifiedSum, data, data, false), f.foreign)
+	sendSum(wire.KindMemberSum, data, data, true)
+	f.skipSlots(refusalSlots - 1)
+	f.expectFrames(sendSum(wire.KindUnverifiedSum, f.getSegmentData(2), f.getSegmentData(2), false), f.foreign, wire.KindSumRefusal)
+	f.skipSlots(1)
+	sendSum(wire.KindUnverifiedSum, f.getSegmentData(2), f.getSegmentData(2), true)
+}
