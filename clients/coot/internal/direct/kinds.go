@@ -42,7 +42,7 @@ const (
 )
 
 func isKnownKind(kind uint8) bool {
-	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= KindPingAnswer || kind >= KindAttach && kind <= KindSignerStatus
+	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= grid.KindSumRefusal || kind >= KindAttach && kind <= KindSignerStatus
 }
 
 // getFrameLimit returns the limit of a frame that the connection expects.

@@ -16,6 +16,8 @@ const (
 	KindCertificateRequest
 	KindSumRequest
 	KindAttendance
+	KindUnverifiedSum uint8 = 29
+	KindSumRefusal    uint8 = 30
 )
 
 // Origin is a link or an attached signer.
@@ -33,7 +35,7 @@ func (o Origin) IsSigner() bool { return o.Connection != 0 }
 type Action interface{ isAction() }
 
 type (
-	// SendFrame asks for one frame on each of some links.
+	// SendFrame asks for one frame on each of some links. A nil Message is an empty payload.
 	SendFrame struct {
 		Links   []types.EdKey
 		Kind    uint8

@@ -25,6 +25,8 @@ type claim struct {
 	member, weight, commitWeight uint64
 }
 
+func (c claim) isOwnFlush() bool { return c.source == claimSource{} }
+
 func (r *round) findClaim(member uint64, source claimSource) int {
 	return slices.IndexFunc(r.claims, func(kept claim) bool { return kept.member == member && kept.source == source })
 }
@@ -50,11 +52,15 @@ func (r *round) addClaim(sum *term, member uint64, source claimSource) {
 
 func (p *Pool) addSum(current *round, received *message) {
 	origin := received.origin
+	if received.isUnvouched && !p.admitUnverifiedSum(origin) {
+		return
+	}
 	source := claimSource{link: origin.Key}
 	if current.findClaim(received.member, source) < 0 && !p.reserveBytes(current.slot, origin.Member, p.getEntryBytes()) {
 		return
 	}
 	sum := decodeTerm(received.votes, origin)
+	sum.isUnvouched = received.isUnvouched
 	current.addClaim(sum, received.member, source)
 	p.collectClaims(current)
 	if !p.isOwn(origin) && current.certificate == nil && !IsCollector(p.options.Key, p.collectorPeriod, current.data.GetSlot()) {

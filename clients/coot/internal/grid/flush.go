@@ -26,6 +26,8 @@ type flushState struct {
 	count           int
 	firstAt, lastAt time.Duration
 	hasRepaired     bool
+	// isUnverified says that sent went out as frame 29.
+	isUnverified bool
 }
 
 // sumOwnVotes returns the verified sum of the counted own votes, or nil if there is none.

@@ -29,8 +29,10 @@ type message struct {
 	data       *types.VoteData
 	vote       *types.PointVote
 	isCarrier  bool
-	member     uint64
-	votes      *types.PointCertificate
+	// isUnvouched marks a sum that came in frame 29.
+	isUnvouched bool
+	member      uint64
+	votes       *types.PointCertificate
 }
 
 func (m *message) decode(payload []byte) error {
@@ -53,7 +55,7 @@ func (m *message) decode(payload []byte) error {
 	return types.DecodeInto(m.data, payload)
 }
 
-// HandleFrame takes a frame of kind 18 to 23 from a link. An error says why it was dropped, and wraps wire.ErrInvalid if the link is banned for it.
+// HandleFrame takes a frame of kind 18 to 23, 29 or 30 from a link. An error says why it was dropped, and wraps wire.ErrInvalid if the link is banned for it.
 func (p *Pool) HandleFrame(key types.EdKey, kind uint8, payload []byte) error {
 	index, isOpen := p.searchLink(key)
 	if !isOpen {
@@ -61,17 +63,25 @@ func (p *Pool) HandleFrame(key types.EdKey, kind uint8, payload []byte) error {
 	}
 	sender := p.links[index]
 	sender.frameCount++
-	sender.hasSentSum = sender.hasSentSum || kind == KindSum
+	sender.hasSentSum = sender.hasSentSum || kind == KindSum || kind == KindUnverifiedSum
 	frameLimit := maxForeignFramesPerSegment * p.getSegmentLimit()
 	if sender.frameCount > frameLimit && !p.isOwn(sender.Origin) && !p.config.IsDevelopment {
 		return p.reportViolation(sender.Origin, fmt.Errorf("GRID-BAN-1: more than %d frames in one slot", frameLimit))
 	}
-	if kind == KindAttendance {
-		return p.handleAttendance(sender, payload)
-	}
 	received := message{origin: sender.Origin, kind: kind}
+	switch kind {
+	case KindAttendance:
+		return p.handleAttendance(sender, payload)
+	case KindSumRefusal:
+		return p.handleRefusal(sender, payload)
+	case KindUnverifiedSum:
+		received.kind, received.isUnvouched = KindSum, true
+	}
 	if err := received.decode(payload); err != nil {
 		return p.reportViolation(sender.Origin, err)
+	}
+	if position := received.data.GetPosition(); received.isUnvouched && (p.isOwn(sender.Origin) || position.IsInitial()) {
+		return fmt.Errorf("SEGMENT-SUM-2: an unverified sum of member=%d has position=%d, expected a foreign member and a later segment", sender.Member, position)
 	}
 	return p.admitMessage(received)
 }

@@ -20,10 +20,10 @@ const (
 type link struct {
 	Origin
 	collectorPeriod uint64
-	// frameCount and hasSentSum are for the current slot.
-	frameCount      int
-	hasSentSum      bool
-	silentSlotCount int
+	// frameCount, hasSentSum and wasRefused are for the current slot.
+	frameCount             int
+	hasSentSum, wasRefused bool
+	silentSlotCount        int
 	// These are the latest Attendance frames in each direction.
 	sentGroupIDs, receivedGroupIDs []uint64
 }
@@ -144,7 +144,7 @@ func (p *Pool) dropMessages(origin Origin) {
 	for current := range p.visitRounds {
 		delete(current.exchanges, origin.Key)
 		current.deferred = slices.DeleteFunc(current.deferred, func(deferred message) bool { return deferred.origin == origin })
-		current.claims = slices.DeleteFunc(current.claims, func(kept claim) bool { return kept.removeOrigin(origin) })
+		current.claims = slices.DeleteFunc(current.claims, func(kept claim) bool { return !kept.isOwnFlush() && kept.removeOrigin(origin) })
 		for _, kept := range slices.Clone(current.votes) {
 			if kept.removeOrigin(origin) {
 				current.removeVote(kept)
@@ -167,6 +167,6 @@ func (p *Pool) reportSilentLinks() {
 			current.silentSlotCount = 0
 			p.actions = append(p.actions, ReportSilentLink{current.Key})
 		}
-		current.frameCount, current.hasSentSum = 0, false
+		current.frameCount, current.hasSentSum, current.wasRefused = 0, false, false
 	}
 }

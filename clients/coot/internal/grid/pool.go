@@ -56,6 +56,7 @@ type Pool struct {
 	collectorPeriod uint64
 	participation   participation
 	attendance      attendance
+	trust           sumTrust
 	// lastFinalized is the finalized block's position at the start of the slot.
 	lastFinalized types.Position
 
@@ -103,7 +104,7 @@ func New(options Options) *Pool {
 	config := &options.Verifier.Config
 	return &Pool{
 		options: options, config: config, tick: config.GetSegmentDuration(timing.GridTick), collectorPeriod: 1, deadline: clock.Never,
-		attendance: attendance{linkClosedAt: map[uint64]time.Duration{}},
+		attendance: attendance{linkClosedAt: map[uint64]time.Duration{}}, trust: sumTrust{refusedUntil: map[uint64]time.Duration{}},
 	}
 }
 

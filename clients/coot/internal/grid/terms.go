@@ -22,7 +22,9 @@ type term struct {
 	isOffCurve bool
 	// isVerified says that the term has verified by itself. A valid sum says nothing about its terms, because errors can cancel.
 	isVerified bool
-	origins    []Origin
+	// isUnvouched says that its sender does not claim to have verified it (SEGMENT-SUM-1).
+	isUnvouched bool
+	origins     []Origin
 }
 
 func decodeTerm(votes *types.PointCertificate, origin Origin) *term {
@@ -111,18 +113,25 @@ func (p *Pool) verifySum(current *round, terms []*term) *term {
 	return nil
 }
 
-// dropInvalidTerm bans a term's origins, except own links that have relayed a signer's vote unverified (GRID-BAN-1).
+// dropInvalidTerm bans a term's origins, except those that were allowed to send it unverified (GRID-BAN-1, SEGMENT-SUM-2).
 func (p *Pool) dropInvalidTerm(current *round, invalid *term) {
 	cause := fmt.Errorf("GRID-VERIFY-1: a signature for slot=%d does not verify", current.data.GetSlot())
 	voteIndex := slices.IndexFunc(current.votes, func(kept *vote) bool { return &kept.term == invalid })
+	isOwnVote := voteIndex >= 0 && current.votes[voteIndex].isOwn
 	if voteIndex >= 0 {
 		current.removeVote(current.votes[voteIndex])
 	}
+	if isOwnVote || slices.ContainsFunc(current.claims, func(kept claim) bool { return kept.term == invalid && kept.isOwnFlush() }) {
+		p.becomeCautious()
+	}
 	current.claims = slices.DeleteFunc(current.claims, func(kept claim) bool { return kept.term == invalid })
 	for _, origin := range slices.Clone(invalid.origins) {
-		if voteIndex >= 0 && p.isOwn(origin) && !origin.IsSigner() {
+		switch {
+		case invalid.isUnvouched:
+			p.refuseMember(origin.Member)
+		case voteIndex >= 0 && p.isOwn(origin) && !origin.IsSigner():
 			p.actions = append(p.actions, ReportInvalidVote{origin.Key, cause})
-		} else {
+		default:
 			p.banOrigin(origin, cause)
 		}
 	}

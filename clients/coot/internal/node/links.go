@@ -37,13 +37,15 @@ func (n *core) handleSegmentFrame(origin grid.Origin, kind uint8, payload []byte
 	case err != nil:
 		n.BanLink(origin, err)
 	case kind == direct.KindPingAnswer:
-		n.roundTrips.HandleAnswer(origin.Member, roundtrip.Ping{Link: origin.Key, Ping: *ping})
+		if n.roundTrips.HandleAnswer(origin.Member, roundtrip.Ping{Link: origin.Key, Ping: *ping}) {
+			n.pingSignal.Notify()
+		}
 	case n.roundTrips.AdmitPing(origin.Key):
 		n.SendLinkFrame(origin.Key, wire.Frame{Kind: direct.KindPingAnswer, Payload: payload})
 	}
 }
 
-// sendPings returns the time until the slot's next step.
+// sendPings returns the time until the slot's next step or the next repeated ping.
 func (n *core) sendPings() time.Duration {
 	if n.chain.GetSegmentLimit() == 1 {
 		return clock.Never
@@ -55,10 +57,11 @@ func (n *core) sendPings() time.Duration {
 	if offset < 0 {
 		return -offset
 	}
-	for _, ping := range n.roundTrips.TakePings(n.chain.GetView().HeadState.Committee, slot, uint64(offset/stepDuration)) {
+	pings, repeatAt := n.roundTrips.TakePings(n.chain.GetView().HeadState.Committee, slot, uint64(offset/stepDuration))
+	for _, ping := range pings {
 		n.SendLinkFrame(ping.Link, wire.NewFrame(direct.KindPing, &ping.Ping))
 	}
-	return stepDuration - offset%stepDuration
+	return min(stepDuration-offset%stepDuration, repeatAt-n.clock.Elapsed())
 }
 
 // GetRoundTripMs implements signerport.Node.

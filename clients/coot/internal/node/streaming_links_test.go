@@ -111,6 +111,32 @@ func TestRoundTripIsTheLeastRecentSample(t *testing.T) {
 	}
 }
 
+func TestLongerRoundTripShowsWithinASlot(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	f.openLinks(1, 2)
+	// answerPings runs the pings' task, and returns the time until its next run.
+	answerPings := func(roundTrip time.Duration) time.Duration {
+		f.core.sendPings()
+		f.clock.advance(roundTrip)
+		for _, link := range f.links {
+			for _, ping := range takeMessages[types.Ping](f.getLog(link.Key), direct.KindPing) {
+				f.core.HandleLinkFrame(link, direct.KindPingAnswer, types.Encode(ping))
+			}
+		}
+		return f.core.sendPings()
+	}
+	for f.core.getClockSlot() < 20 {
+		f.clock.advance(answerPings(time.Millisecond))
+	}
+	// Each member has its first longer sample within four slots.
+	for f.core.getClockSlot() < 25 {
+		f.clock.advance(answerPings(80 * time.Millisecond))
+	}
+	if actual := f.core.GetRoundTripMs(); actual != 80 {
+		t.Errorf("SEGMENT-PING-1: round_trip_ms=%d after five slots, expected 80", actual)
+	}
+}
+
 // addRoutes gives the proposer of each slot in 1..5 a route with one node of its own, and returns those nodes' connections by slot.
 func (f *streamingFixture) addRoutes() map[uint64]*frameLog {
 	logs := map[uint64]*frameLog{}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
@@ -60,7 +61,10 @@ func (s *voteService) runAction(action grid.Action) {
 	n := s.node
 	switch action := action.(type) {
 	case grid.SendFrame:
-		frame := wire.NewFrame(action.Kind, action.Message)
+		frame := wire.Frame{Kind: action.Kind}
+		if action.Message != nil {
+			frame.Payload = types.Encode(action.Message)
+		}
 		for _, key := range action.Links {
 			n.SendLinkFrame(key, frame)
 		}
@@ -126,7 +130,7 @@ func (n *core) HandleLinkState(origin grid.Origin, collectorPeriod uint64) {
 }
 
 func (n *core) HandleLinkFrame(origin grid.Origin, kind uint8, payload []byte) {
-	if kind > grid.KindAttendance {
+	if kind >= direct.KindPushedBlock && kind <= direct.KindPingAnswer {
 		n.handleSegmentFrame(origin, kind, payload)
 		return
 	}

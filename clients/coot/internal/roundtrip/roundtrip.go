@@ -11,6 +11,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -20,6 +21,8 @@ const (
 	minSampleCount  = 2
 	pingPeriodSlots = 4
 	keptSampleCount = 4
+	// A sample above twice the round trip plus jitterAllowance is checked with another ping.
+	jitterAllowance = 10 * time.Millisecond
 	// StepsPerSlot pings are due at different times of a slot. More would wake an idle node more often.
 	StepsPerSlot = 6
 )
@@ -43,6 +46,8 @@ type memberState struct {
 	pingCount int
 	// lastSlot is that of the latest ping.
 	lastSlot int64
+	// repeatAt is the monotonic time of an additional ping, or clock.Never.
+	repeatAt time.Duration
 }
 
 // Meter is safe for concurrent use.
@@ -77,7 +82,7 @@ func (m *Meter) lock() (unlock func()) {
 func (m *Meter) AddLink(key types.EdKey, member uint64) {
 	defer m.lock()()
 	if m.members[member] == nil {
-		m.members[member] = &memberState{lastSlot: math.MinInt64}
+		m.members[member] = &memberState{lastSlot: math.MinInt64, repeatAt: clock.Never}
 	}
 	if current := m.members[member]; !slices.Contains(current.links, key) {
 		current.links = append(current.links, key)
@@ -107,16 +112,25 @@ func (m *Meter) AdmitPing(key types.EdKey) bool {
 }
 
 // HandleAnswer ignores an answer that matches no open ping. Sequences are random, so that a member cannot answer early.
-func (m *Meter) HandleAnswer(member uint64, answer Ping) {
+// It reports whether it has scheduled another ping.
+func (m *Meter) HandleAnswer(member uint64, answer Ping) (isRepeated bool) {
 	defer m.lock()()
 	current := m.members[member]
 	if current == nil {
-		return
+		return false
 	}
-	if index := slices.IndexFunc(current.open, func(sent openPing) bool { return sent.Ping == answer }); index >= 0 {
-		current.samples = appendLatest(current.samples, m.clock.Elapsed()-current.open[index].sentAt)
-		current.open = slices.Delete(current.open, index, index+1)
+	index := slices.IndexFunc(current.open, func(sent openPing) bool { return sent.Ping == answer })
+	if index < 0 {
+		return false
 	}
+	now := m.clock.Elapsed()
+	sample := now - current.open[index].sentAt
+	current.samples, current.open = appendLatest(current.samples, sample), slices.Delete(current.open, index, index+1)
+	isRepeated = sample > 2*slices.Min(current.samples)+jitterAllowance
+	if isRepeated {
+		current.repeatAt = min(current.repeatAt, now+m.config.GetDuration(timing.PingRepeat))
+	}
+	return isRepeated
 }
 
 func appendLatest[T any](list []T, added T) []T {
@@ -124,22 +138,25 @@ func appendLatest[T any](list []T, added T) []T {
 }
 
 // TakePings returns the pings that are due in a step of the clock slot, or were in an earlier one, and notes them as sent.
-func (m *Meter) TakePings(committee *state.Committee, slot int64, step uint64) (pings []Ping) {
+// It also returns the monotonic time of the next repeated ping.
+func (m *Meter) TakePings(committee *state.Committee, slot int64, step uint64) (pings []Ping, repeatAt time.Duration) {
 	defer m.lock()()
+	now, repeatAt := m.clock.Elapsed(), clock.Never
 	for _, member := range committee.ListStakedMembers() {
 		current, turn := m.members[member], member+m.phase
-		if current == nil || member == m.ownMember || current.lastSlot == slot || turn%StepsPerSlot > step {
+		if current == nil || member == m.ownMember {
 			continue
 		}
-		if len(current.samples) >= minSampleCount && (turn/StepsPerSlot+uint64(slot))%pingPeriodSlots != 0 {
-			continue
+		isSlotDue := len(current.samples) < minSampleCount || (turn/StepsPerSlot+uint64(slot))%pingPeriodSlots == 0
+		if isSlotDue && current.lastSlot != slot && turn%StepsPerSlot <= step || current.repeatAt <= now {
+			ping := Ping{current.links[current.pingCount%len(current.links)], types.Ping{Sequence: m.random.Uint64()}}
+			current.open, current.lastSlot, current.repeatAt = appendLatest(current.open, openPing{ping, now}), slot, clock.Never
+			current.pingCount++
+			pings = append(pings, ping)
 		}
-		ping := Ping{current.links[current.pingCount%len(current.links)], types.Ping{Sequence: m.random.Uint64()}}
-		current.open, current.lastSlot = appendLatest(current.open, openPing{ping, m.clock.Elapsed()}), slot
-		current.pingCount++
-		pings = append(pings, ping)
+		repeatAt = min(repeatAt, current.repeatAt)
 	}
-	return pings
+	return pings, repeatAt
 }
 
 // GetRoundTripMs returns the least time within which the round trips of members with two thirds of the stake lie, or 0 if there is none.

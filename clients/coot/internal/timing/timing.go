@@ -148,6 +148,11 @@ const (
 	StableSelection SlotTimer = 2
 	// ChurnWindow is the period in which a member's new links are counted.
 	ChurnWindow SlotTimer = 8
+	// SumRefusal and SumCaution follow an invalid unverified sum, on its receiver and on its sender (SEGMENT-SUM-2, SEGMENT-SUM-1).
+	SumRefusal SlotTimer = 32
+	SumCaution SlotTimer = 64
+	// PingRepeat follows an unusually long round trip (SEGMENT-PING-1).
+	PingRepeat SlotTimer = 0.25
 	// LinkBan is that of GRID-BAN-1.
 	LinkBan SlotTimer = 256
 )
