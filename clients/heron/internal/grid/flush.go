@@ -129,7 +129,10 @@ func (p *Pool) flushIfDue(r *round) {
 	if !p.needsVerifiedFlush(r) && (!isNeeded || !hasNewVotes || !p.checkOrSetDeadline(r, p.getFlushTime(r))) {
 		return
 	}
-	getSum := p.sumOwnVotes
+	getSum := p.addOwnVotes
+	if r.data.GetBlockPosition().IsInitial() || p.isCautious() {
+		getSum = p.sumOwnVotes
+	}
 	sum := getSum(r)
 	r.isFlushUnverified = sum != nil && !sum.isVerified
 	if sum == nil {
