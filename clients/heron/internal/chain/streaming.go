@@ -70,9 +70,14 @@ func (r *Reader) IsStreaming() bool {
 	return bulkCount <= maxBulkSlots
 }
 
+// GetSegmentInterval returns I by the head state (STF-INTERVAL-1).
+func (r *Reader) GetSegmentInterval() time.Duration {
+	return time.Duration(r.GetView().HeadState.GetParameters().GetSegmentIntervalMs(&r.Rules.Config)) * time.Millisecond
+}
+
 // GetStreamDuration returns a timer's duration for the head's segment interval.
 func (r *Reader) GetStreamDuration(timer timing.StreamTimer) time.Duration {
-	return timer.Get(time.Duration(r.GetView().HeadState.GetParameters().GetSegmentIntervalMs(&r.Rules.Config)) * time.Millisecond)
+	return timer.Get(r.GetSegmentInterval())
 }
 
 // IsHeadContested reports whether the head is a view change without a certificate. The slot's proposer may

@@ -135,7 +135,9 @@ func New(options Options) *Core {
 	c.Fetcher, c.Fence = syncer.NewFetcher(c.Sync, c.Environment), newFence(c)
 	c.Votes, c.Signers, c.Builder = newVoteService(c), &SignerHub{core: c, quotas: map[uint64]*requestQuota{}}, &Builder{core: c}
 	c.Links = &LinkSet{core: c, members: map[uint64]*linkedMember{}}
-	c.Pool.Hooks = pool.Hooks{OnAccepted: c.handleAccepted, OnBatchWaiting: c.Signals.Batches.Notify, OnCandidates: c.Signals.Jobs.Notify}
+	c.Pool.Hooks = pool.Hooks{
+		OnAccepted: c.handleAccepted, OnBatchWaiting: c.Signals.Batches.Notify, OnCandidates: c.Signals.Jobs.Notify, IsProposing: c.Signers.isProposing,
+	}
 	c.Previews = &PreviewVerifier{core: c, verified: map[ssz.Hash]verifiedPart{}}
 	c.Chain.Hooks = chain.Hooks{
 		OnChange: c.handleChainChange, OnProof: c.Sync.RecordProof, OnDequeue: c.Signals.Jobs.Notify, OnFailure: c.Environment.OnFailedBlock,

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -31,6 +32,8 @@ type ForwardTarget struct {
 	wire.RouteNode
 	// IsBackup is set for a node that only a backup's route names.
 	IsBackup bool
+	// isStandby is set for a streaming target that builds no segment within an interval, unless the proposer fails.
+	isStandby bool
 }
 
 // ForwardPlan says where the queued transfers go now.
@@ -45,32 +48,46 @@ type ForwardPlan struct {
 	LacksRoute bool
 	// Wait, unless 0, is the time until a paced batch is due.
 	Wait time.Duration
+	// IsPaced is set if a new transfer could not be sent before then either.
+	IsPaced bool
 
-	lists forwardLists
+	// routeInputs determines Targets, Dialed, Kept and hasRoute.
+	routeInputs routeInputs
+	hasRoute    bool
+	lists       forwardLists
 	// batchAt and acceptedCount are the time and the pool's count of the latest batch.
 	batchAt       time.Duration
 	acceptedCount int64
+	// standbyAt is the time of the latest batch to the standby targets.
+	standbyAt time.Duration
+}
+
+type routeInputs struct {
+	slot, routeCount                                                     uint64
+	head                                                                 types.Root
+	isActive, isStreaming, isHeadFrozen, isHeadContested, isLastInterval bool
 }
 
 // forwardLists holds what the targets get for one slot. Each list only grows.
 type forwardLists struct {
 	transfers, backupTransfers []types.SignedTransfer
-	// backupCounts counts each sender's part of the first filteredCount transfers.
-	backupCounts  map[uint64]int
-	filteredCount int
+	// The standby targets get the first standbyCount transfers. backupCounts counts each sender's part of those.
+	standbyCount int
+	backupCounts map[uint64]int
 }
 
-func (l *forwardLists) extendBackupTransfers() {
+// releaseToStandby gives the standby targets all transfers.
+func (l *forwardLists) releaseToStandby() {
 	if l.backupCounts == nil {
 		l.backupCounts = map[uint64]int{}
 	}
-	for _, signed := range l.transfers[l.filteredCount:] {
+	for _, signed := range l.transfers[l.standbyCount:] {
 		if sender := signed.Transfer.GetSender(); l.backupCounts[sender] < pool.BulkThreshold {
 			l.backupCounts[sender]++
 			l.backupTransfers = append(l.backupTransfers, signed)
 		}
 	}
-	l.filteredCount = len(l.transfers)
+	l.standbyCount = len(l.transfers)
 }
 
 // Delivery is what one target gets for a slot, in order.
@@ -84,6 +101,9 @@ type Delivery struct {
 func (p *ForwardPlan) GetDelivery(target ForwardTarget) Delivery {
 	if target.IsBackup {
 		return Delivery{p.Slot, true, p.IsStreaming, p.lists.backupTransfers}
+	}
+	if target.isStandby {
+		return Delivery{p.Slot, false, true, p.lists.transfers[:p.lists.standbyCount]}
 	}
 	return Delivery{p.Slot, false, p.IsStreaming, p.lists.transfers}
 }
@@ -121,69 +141,79 @@ func (c *Core) getReservedCount(isLate bool) int {
 
 // PlanForwarding returns the plan that follows previous.
 func (c *Core) PlanForwarding(previous ForwardPlan) ForwardPlan {
-	plan := ForwardPlan{Slot: c.Chain.GetCurrentSlot() + 1, batchAt: previous.batchAt, acceptedCount: previous.acceptedCount}
-	if plan.Slot == previous.Slot {
-		plan.lists = previous.lists
+	plan, view, isHeadFrozen := previous, c.Chain.GetView(), c.Chain.IsHeadFrozen()
+	plan.Slot, plan.IsStreaming = c.Chain.GetCurrentSlot()+1, !isHeadFrozen && c.Chain.IsStreaming()
+	plan.Wait, plan.IsPaced = 0, false
+	if plan.Slot != previous.Slot {
+		plan.lists = forwardLists{}
 	}
-	isHeadFrozen := c.Chain.IsHeadFrozen()
-	plan.IsStreaming = !isHeadFrozen && c.Chain.IsStreaming()
-	c.planRoutes(&plan, isHeadFrozen)
+	plan.routeInputs = routeInputs{
+		slot: plan.Slot, routeCount: c.Gossip.Routes.GetAcceptedCount(), head: view.Head.Root,
+		isActive: c.Sync.RefreshState() != syncer.Syncing && c.Pool.IsActive(), isStreaming: plan.IsStreaming, isHeadFrozen: isHeadFrozen,
+		isHeadContested: view.IsHeadContested(), isLastInterval: c.getTimeUntilSlot(plan.Slot) <= c.Chain.GetSegmentInterval(),
+	}
+	if plan.routeInputs != previous.routeInputs {
+		c.planRoutes(&plan, view.HeadState.GetSchedule())
+	}
+	plan.LacksRoute = plan.routeInputs.isActive && !plan.hasRoute && c.Pool.GetQueuedCount() > 0
 	if len(plan.Targets) > 0 {
 		c.planTransfers(&plan, isHeadFrozen)
+	}
+	if plan.IsStreaming {
+		c.planStandby(&plan)
 	}
 	return plan
 }
 
 // planRoutes implements FORWARD-2, and chooses the targets.
-func (c *Core) planRoutes(plan *ForwardPlan, isHeadFrozen bool) {
-	isActive, routes := c.Sync.RefreshState() != syncer.Syncing && c.Pool.IsActive(), c.Gossip.Routes.List()
-	view := c.Chain.GetView()
-	schedule, genesisRoot := view.HeadState.GetSchedule(), c.Chain.Rules.GenesisRoot
-	hasRoute := false
+func (c *Core) planRoutes(plan *ForwardPlan, schedule *state.Schedule) {
+	in, genesisRoot := &plan.routeInputs, c.Chain.Rules.GenesisRoot
+	plan.Targets, plan.Dialed, plan.Kept, plan.hasRoute = nil, nil, nil, false
 	var backups []wire.RouteNode
-	for _, signed := range routes {
+	for _, signed := range c.Gossip.Routes.List() {
 		route := &signed.Route
 		// A builder takes its own queues without a delivery.
 		others := slices.DeleteFunc(slices.Clone(route.Nodes), func(node wire.RouteNode) bool { return node.PublicKey == c.PublicKey })
 		isNamed := route.HasNode(c.PublicKey)
-		if isNamed || isActive {
+		if isNamed || in.isActive {
 			plan.Kept = append(plan.Kept, others...)
 		}
-		isProposer := isActive && (isHeadFrozen || route.GroupID == schedule.GetActingProposer(genesisRoot, route.Slot) ||
-			view.IsHeadContested() && route.GroupID == schedule.GetProposer(genesisRoot, route.Slot))
-		isBackup := isActive && plan.IsStreaming && route.GroupID == schedule.GetBackup(genesisRoot, route.Slot)
+		isProposer := in.isActive && (in.isHeadFrozen || route.GroupID == schedule.GetActingProposer(genesisRoot, route.Slot) ||
+			in.isHeadContested && route.GroupID == schedule.GetProposer(genesisRoot, route.Slot))
+		isBackup := in.isActive && plan.IsStreaming && route.GroupID == schedule.GetBackup(genesisRoot, route.Slot)
 		isStreamedTo := plan.IsStreaming && route.Slot < plan.Slot+streamingLeadSlots && (isProposer || isBackup)
-		if isNamed || isStreamedTo || isActive && route.Slot >= plan.Slot && route.Slot <= plan.Slot+1 {
+		if isNamed || isStreamedTo || in.isActive && route.Slot >= plan.Slot && route.Slot <= plan.Slot+1 {
 			plan.Dialed = append(plan.Dialed, others...)
 		}
-		hasRoute = hasRoute || isProposer && route.Slot == plan.Slot
+		plan.hasRoute = plan.hasRoute || isProposer && route.Slot == plan.Slot
 		if isProposer && (route.Slot == plan.Slot || plan.IsStreaming && route.Slot < plan.Slot) {
-			plan.addTargets(others, false)
+			plan.addTargets(others, ForwardTarget{isStandby: plan.IsStreaming && route.Slot == plan.Slot && !in.isLastInterval})
 		} else if isBackup && route.Slot >= plan.Slot && route.Slot < plan.Slot+backupCount {
 			backups = append(backups, others...)
 		}
 	}
-	plan.addTargets(backups, true)
-	plan.LacksRoute = isActive && !hasRoute && c.Pool.GetQueuedCount() > 0
+	plan.addTargets(backups, ForwardTarget{IsBackup: true, isStandby: true})
 }
 
-func (p *ForwardPlan) addTargets(nodes []wire.RouteNode, isBackup bool) {
+// addTargets gives role to those of nodes that have none yet.
+func (p *ForwardPlan) addTargets(nodes []wire.RouteNode, role ForwardTarget) {
 	for _, node := range nodes {
 		isListed := slices.ContainsFunc(p.Targets, func(target ForwardTarget) bool {
 			return target.PublicKey == node.PublicKey && bytes.Equal(target.DirectAddress, node.DirectAddress)
 		})
 		if !isListed {
-			p.Targets = append(p.Targets, ForwardTarget{node, isBackup})
+			role.RouteNode = node
+			p.Targets = append(p.Targets, role)
 		}
 	}
 }
 
-// planTransfers extends the lists by what is due (FORWARD-3, SEGMENT-FORWARD-1).
+// planTransfers extends the list by what is due (FORWARD-3, SEGMENT-FORWARD-1).
 func (c *Core) planTransfers(plan *ForwardPlan, isHeadFrozen bool) {
 	now, acceptedCount := c.Chain.Clock.Monotonic(), c.Pool.GetAcceptedCount()
 	wait := plan.batchAt + timing.BatchInterval - now
 	if plan.IsStreaming && plan.batchAt > 0 && wait > 0 && acceptedCount-plan.acceptedCount < MinUnpacedTransfers {
-		plan.Wait = wait
+		plan.Wait, plan.IsPaced = wait, true
 		return
 	}
 	previousCount := len(plan.lists.transfers)
@@ -195,7 +225,17 @@ func (c *Core) planTransfers(plan *ForwardPlan, isHeadFrozen bool) {
 	if len(plan.lists.transfers) > previousCount {
 		plan.batchAt = now
 	}
-	if plan.Targets[len(plan.Targets)-1].IsBackup {
-		plan.lists.extendBackupTransfers()
+}
+
+// planStandby gives the standby targets one batch in half an interval (SEGMENT-FORWARD-1).
+func (c *Core) planStandby(plan *ForwardPlan) {
+	now, waitingCount := c.Chain.Clock.Monotonic(), len(plan.lists.transfers)-plan.lists.standbyCount
+	switch wait := plan.standbyAt + c.Chain.GetSegmentInterval()/2 - now; {
+	case waitingCount == 0:
+	case plan.standbyAt == 0 || wait <= 0 || waitingCount >= MinUnpacedTransfers:
+		plan.standbyAt = now
+		plan.lists.releaseToStandby()
+	case plan.Wait == 0 || wait < plan.Wait:
+		plan.Wait = wait
 	}
 }

@@ -58,6 +58,11 @@ func (h *SignerHub) isAttached(groupID uint64) bool {
 	return slices.ContainsFunc(h.listSigners(), func(signer *Signer) bool { return signer.groupID == groupID })
 }
 
+func (h *SignerHub) isProposing() bool {
+	c := h.core.Chain
+	return h.isAttached(c.GetView().HeadState.GetSchedule().GetActingProposer(c.Rules.GenesisRoot, c.GetCurrentSlot()))
+}
+
 func (h *SignerHub) isQuorum() bool {
 	committee := h.core.Chain.GetView().HeadState.Committee
 	attached := ssz.NewBitlist(len(committee.Entries))

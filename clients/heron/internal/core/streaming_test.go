@@ -362,7 +362,9 @@ func TestStreamingForwardsToTheCurrentProposerAndTheBackups(t *testing.T) {
 	s.submit(transfers[1])
 	forward(0, 0, 0, 0)
 	s.advance(plan.Wait)
-	forward(1, 1, 1, 1)
+	forward(1, 0, 0, 0)
+	s.advance(plan.Wait)
+	forward(0, 1, 1, 1)
 	s.submit(transfers[2:]...)
 	forward(1100, 1100, 1022, 1022)
 	fixture.Import(t, s.Chain, s.network.Continue(s.first, transfers[:1000]...))
@@ -423,4 +425,16 @@ func TestSegmentIsGossipedOnlyIfItsPushMissesAMember(t *testing.T) {
 		fixture.Check(t, s.submitBlock(s.network.Continue(s.first).Block, true))
 		checkEqual(t, "is_gossiped", []bool{s.published[gossip.TopicBlock] != nil}, expected)
 	}
+}
+
+func TestOnlyTheProposerVerifiesForwardedTransfersAtOnce(t *testing.T) {
+	s := newStreamTest(t, 16)
+	s.Pool.ReceiveBatch(1, &wire.TransferBatch{Slot: 2, Transfers: s.network.MakeTransfers(1, nil, 1, 5)})
+	counts := []int{s.Pool.CountAvailable()}
+	s.advance(s.Config.Slots(1))
+	s.Pool.ReceiveBatch(1, &wire.TransferBatch{Slot: 3, Transfers: s.network.MakeTransfers(2, nil, 1, 5)})
+	counts = append(counts, s.Pool.CountAvailable())
+	s.advance(s.Pool.VerifyDueBatches())
+	s.Pool.VerifyDueBatches()
+	checkEqual(t, "candidate counts", append(counts, s.Pool.CountAvailable()), 1, 1, 2)
 }

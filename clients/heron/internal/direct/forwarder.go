@@ -71,7 +71,7 @@ func (f *Forwarder) forward(ctx context.Context) time.Duration {
 	f.plannedCount.Store(c.Pool.GetAcceptedCount())
 	f.isPaced.Store(false)
 	f.plan = c.PlanForwarding(f.plan)
-	f.isPaced.Store(f.plan.Wait > 0)
+	f.isPaced.Store(f.plan.IsPaced)
 	f.closeTargetsExcept(f.plan.Kept, c.Chain.GetClockSlot())
 	for _, node := range f.plan.Dialed {
 		f.getTarget(node)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
@@ -29,9 +30,10 @@ type acceptedRoute struct {
 
 // RouteTable keeps the latest route for each coming slot and group (FORWARD-1).
 type RouteTable struct {
-	chain  *chain.Chain
-	mutex  sync.Mutex
-	routes map[routeKey]*acceptedRoute
+	chain         *chain.Chain
+	mutex         sync.Mutex
+	routes        map[routeKey]*acceptedRoute
+	acceptedCount atomic.Uint64
 }
 
 // Add validates a proposer's signed route and stores it (GOSSIP-ROUTE-1 to GOSSIP-ROUTE-4).
@@ -78,8 +80,12 @@ func (t *RouteTable) add(signed *wire.SignedRoute, isProposerChecked bool) error
 	}
 	t.routes[key].signed = signed
 	t.routes[key].updateCount++
+	t.acceptedCount.Add(1)
 	return nil
 }
+
+// GetAcceptedCount returns the number of routes that were ever stored. Within a slot, List changes only with it.
+func (t *RouteTable) GetAcceptedCount() uint64 { return t.acceptedCount.Load() }
 
 // List returns the routes for clock_slot and later, ordered by slot and group.
 func (t *RouteTable) List() (routes []*wire.SignedRoute) {

@@ -25,7 +25,7 @@ func (n *node) startLoops(ctx context.Context) {
 	go wake.RunOnSignals(ctx, n.newClock())
 	go wake.RunOnSignals(ctx, n.followSyncState, &signals.State)
 	go wake.CallOnSignals(ctx, c.Votes.ApplyResults, &signals.Results)
-	go wake.RunOnSignals(ctx, c.Pool.VerifyDueBatches, &signals.Batches)
+	go wake.RunOnSignals(ctx, c.Pool.VerifyDueBatches, &signals.Batches, &signals.Slot)
 	go wake.CallOnSignals(ctx, n.finality.Update, &signals.Chain)
 	go wake.RunOnSignals(ctx, c.Signers.Update, &signals.Tick, &signals.State, &signals.Chain, &signals.Signers)
 	go wake.CallOnSignals(ctx, func() { n.startTimeRequests(ctx) }, &signals.Tick, &signals.Signers, &signals.LivePeers)

@@ -53,6 +53,8 @@ type Hooks struct {
 	OnAccepted func([]types.TransferID)
 	// OnBatchWaiting follows the first batch that is left to VerifyDueBatches, and OnCandidates a verification.
 	OnBatchWaiting, OnCandidates func()
+	// IsProposing reports whether an attached group is the proposer of the clock slot.
+	IsProposing func() bool
 }
 
 // Pool is safe for concurrent use. Its lock is taken inside chain.Read, never the reverse.
@@ -69,6 +71,8 @@ type Pool struct {
 	receivedCount int
 	// nextVerificationAt is the monotonic time from which a small batch is verified (SEGMENT-FORWARD-1).
 	nextVerificationAt time.Duration
+	// firstReceivedAt is the monotonic time of received[0].
+	firstReceivedAt time.Duration
 
 	// nextReleaseHeight follows the finalized height of the latest scan by ReleaseFinalized, which owns it.
 	nextReleaseHeight uint64
@@ -107,7 +111,7 @@ type Pool struct {
 func New(c *chain.Chain, capacity int) *Pool {
 	p := &Pool{chain: c, capacity: capacity, queues: map[uint64]*queue{}, unsent: map[uint64]*queue{}}
 	p.candidates = newCandidateSet()
-	p.Hooks = Hooks{OnAccepted: func([]types.TransferID) {}, OnBatchWaiting: func() {}, OnCandidates: func() {}}
+	p.Hooks = Hooks{OnAccepted: func([]types.TransferID) {}, OnBatchWaiting: func() {}, OnCandidates: func() {}, IsProposing: func() bool { return true }}
 	return p
 }
 

@@ -31,6 +31,9 @@ func (p *Pool) ReceiveBatch(member uint64, batch *wire.TransferBatch) {
 	}
 	p.receiving.Lock()
 	defer p.receiving.Unlock()
+	if len(p.received) == 0 {
+		p.firstReceivedAt = p.chain.Clock.Monotonic()
+	}
 	p.received = append(p.received, forwardedBatch{quotaKey{member, batch.Slot}, batch.Transfers})
 	p.receivedCount += len(batch.Transfers)
 	switch isPaced := p.chain.GetSegmentLimit() > 1; {
@@ -38,11 +41,21 @@ func (p *Pool) ReceiveBatch(member uint64, batch *wire.TransferBatch) {
 		// A sender that was behind has sent what the running import is verifying and will include.
 		p.chain.WaitForImport()
 		p.verifyReceived()
-	case isPaced && p.chain.Clock.Monotonic() >= p.nextVerificationAt:
+	case isPaced && p.getVerificationWait() <= 0:
 		p.verifyReceived()
 	case isPaced && len(p.received) == 1:
 		p.Hooks.OnBatchWaiting()
 	}
+}
+
+// getVerificationWait implements step 5 of SEGMENT-FORWARD-1. A node that is not proposing gets most transfers in a
+// segment first, whose import verifies them in one batch. The caller holds p.receiving.
+func (p *Pool) getVerificationWait() time.Duration {
+	dueAt := p.nextVerificationAt
+	if !p.Hooks.IsProposing() {
+		dueAt = p.firstReceivedAt + p.chain.GetSegmentInterval()/2
+	}
+	return dueAt - p.chain.Clock.Monotonic()
 }
 
 // VerifyDueBatches follows Hooks.OnBatchWaiting. It returns the time until it is due again, or 0.
@@ -52,7 +65,7 @@ func (p *Pool) VerifyDueBatches() time.Duration {
 	if len(p.received) == 0 || p.chain.GetSegmentLimit() == 1 {
 		return 0
 	}
-	if wait := p.nextVerificationAt - p.chain.Clock.Monotonic(); wait > 0 {
+	if wait := p.getVerificationWait(); wait > 0 {
 		return wait
 	}
 	p.verifyReceived()
