@@ -213,7 +213,9 @@ func checkRetiredSet(h *harness) {
 func checkPinnedJoin(h *harness, hasOwnHandoff bool) {
 	h.createHistory()
 	correct, pin := h.chain, h.chain.GetCheckpoint(2).Block.Root()
-	options, withhold := h.newMemberOptions(unstakedMember), withholdBlocks(newSlotLimit(3*slotsPerEpoch))
+	retired := h.buildRetiredChain(28, hasOwnHandoff)
+	checkpointSlot := retired.GetCheckpoint(retired.GetFinalizedEpoch()).Block.Header.Position.GetSlot()
+	options, withhold := h.newMemberOptions(unstakedMember), withholdBlocks(newSlotLimit(checkpointSlot))
 	options.Intercept = func(ctx context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
 		if request.Kind == testpeer.RequestAncestors && bytes.HasPrefix(request.Payload, pin[:]) {
 			response, _ = correct.BuildResponse(request) // The peer has recorded an invalid request already.
@@ -221,7 +223,7 @@ func checkPinnedJoin(h *harness, hasOwnHandoff bool) {
 		}
 		return withhold(ctx, request, response)
 	}
-	h.peer = h.startPeer(h.buildRetiredChain(28, hasOwnHandoff), options)
+	h.peer = h.startPeer(retired, options)
 	h.node = h.newNode(h.peer)
 	h.node.start(formatPin(pin, 2)...)
 	h.waitUntil("the node requests the pinned block", func() bool { return countRequests(h.peer, testpeer.RequestAncestors) > 0 })

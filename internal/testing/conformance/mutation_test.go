@@ -45,7 +45,7 @@ func insertStatement(path, nextStatement, statement string) sourceEdit {
 
 func getMutants() map[string]mutant {
 	const staysBehind = "the node follows the chain: not within"
-	const keepsForgedCheckpoint = staysBehind + ".*HeadSlot:28 .*EarliestSlot:24 "
+	const keepsForgedCheckpoint = staysBehind + ".*HeadSlot:28 .*EarliestSlot:23 "
 	noFetchIsSlow := insertStatement("syncer/fetch.go", "return max(s.getDuration(timing.SlowFetch)", "return time.Hour")
 	noMemberIsExcluded := insertStatement("syncer/reputation.go", "r.exclusions[peer.Key] = exclusion{", "peer = new(*peer); peer.Member = types.MaxMembers - 1")
 	return map[string]mutant{
