@@ -74,11 +74,11 @@ func (c PointCertificate) Compress() (Certificate, error) {
 // MaxCollectorPeriod is the longest period of a collector, in slots.
 const MaxCollectorPeriod = 16
 
-// ComputeCollectorPeriod returns the period that leaves at least about 16 collectors in a slot (GRID-LINK-3).
+// ComputeCollectorPeriod returns the period that leaves at least about 24 collectors in a slot (GRID-LINK-3).
 // ownNodeCount includes the node itself, and memberCount its own member.
 func ComputeCollectorPeriod(ownNodeCount, memberCount uint64) uint64 {
 	period := uint64(MaxCollectorPeriod)
-	for period > max(ownNodeCount*memberCount/16, 1) {
+	for period > max(ownNodeCount*memberCount/24, 1) {
 		period /= 2
 	}
 	return period

@@ -19,10 +19,11 @@ type publication struct {
 	builder           *connection
 	// intervalIndex counts the slot's segment intervals before the one that the block has used.
 	intervalIndex int64
+	arrivalMs     int64
 }
 
 func (c *Core) startConfirmation(p *proposal, block *types.Proposal, builder *connection) {
-	p.block, p.root, p.intervalIndex = block, block.Manifest.Block.Root(), c.getUsedIntervalIndex(p)
+	p.block, p.root, p.intervalIndex, p.arrivalMs = block, block.Manifest.Block.Root(), c.getUsedIntervalIndex(p), c.now.MonotonicMs
 	p.holders, p.pendingConfirmers, p.hasMismatch = []*connection{builder}, nil, false
 	if c.config.RequiredClients == 1 {
 		return
@@ -90,7 +91,7 @@ func (c *Core) advanceConfirmation(p *proposal) {
 		c.publishBlock(signed, p.holders)
 		c.publication = publication{
 			header: direct.PublishHeader(signed.Manifest.Block.SignedHeader()), root: p.root,
-			pendingConfirmers: p.pendingConfirmers, builder: p.holders[0], intervalIndex: p.intervalIndex,
+			pendingConfirmers: p.pendingConfirmers, builder: p.holders[0], intervalIndex: p.intervalIndex, arrivalMs: p.arrivalMs,
 		}
 	}
 }

@@ -26,6 +26,7 @@ type proposal struct {
 	block         *types.Proposal
 	root          types.Root
 	intervalIndex int64
+	arrivalMs     int64
 	// holders have the block's body: the builder, then the nodes that confirmed it.
 	holders           []*connection
 	pendingConfirmers []*connection

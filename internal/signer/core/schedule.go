@@ -14,6 +14,8 @@ const (
 	// The next builder waits twice that grace, so that it has every certificate on which a signer may have locked.
 	voteMarginMs = 100
 	lockGraceMs  = 250
+	// minRequestTimeoutMs is what a request that is made early, to meet its deadline, leaves the builder.
+	minRequestTimeoutMs = 25
 	// importingLifetimeMs is twice the period at which a node repeats importing_position.
 	importingLifetimeMs = 500
 )
@@ -22,9 +24,9 @@ const (
 type schedule struct {
 	segmentLimit            uint64
 	intervalMs, roundTripMs int64
-	// unixMs and slot time proposals, votes and locks. With one segment a slot they are the signer's own clock.
-	// Safety never reads them.
-	unixMs, slot int64
+	// genesisMs, the monotonic time of slot 0, and slot time proposals, votes and locks. With one segment a slot
+	// they follow the signer's own clock. Safety never reads them.
+	genesisMs, slot int64
 }
 
 func (s schedule) scale(durationMs int64) int64 {
@@ -34,28 +36,35 @@ func (s schedule) scale(durationMs int64) int64 {
 // updateSchedule follows the peers' clock within a sixth of a slot, because a slot's last segment and the next slot's
 // first are only moments apart, so that a clock error which a whole block would tolerate orphans one of them.
 func (c *Core) updateSchedule(usable []*connection) {
-	s := schedule{segmentLimit: 1, unixMs: c.now.UnixMs}
+	s, unixMs := schedule{segmentLimit: 1}, c.now.UnixMs
 	if len(usable) > 0 {
-		s.segmentLimit, s.roundTripMs = types.MaxSegments, c.slotMs
+		s.segmentLimit = types.MaxSegments
 	}
-	var peerClocksMs []int64
+	var peerClocksMs, roundTripsMs []int64
 	for _, conn := range usable {
 		s.segmentLimit = min(s.segmentLimit, max(conn.segmentStatus.SegmentLimit, 1))
-		s.roundTripMs = int64(min(uint64(s.roundTripMs), conn.segmentStatus.RoundTripMs))
+		roundTripsMs = append(roundTripsMs, int64(min(uint64(c.slotMs), conn.segmentStatus.RoundTripMs)))
 		peerClocksMs = append(peerClocksMs, c.getPeerClockMs(conn))
 	}
 	if s.segmentLimit > 1 {
-		slices.Sort(peerClocksMs)
-		s.unixMs = min(max(peerClocksMs[len(peerClocksMs)/2], s.unixMs-c.slotMs/6), s.unixMs+c.slotMs/6)
+		s.roundTripMs = findMedian(roundTripsMs)
+		unixMs = min(max(findMedian(peerClocksMs), unixMs-c.slotMs/6), unixMs+c.slotMs/6)
 	}
-	s.intervalMs, s.slot = c.slotMs/int64(s.segmentLimit), c.config.Chain.SlotAt(s.unixMs)
+	s.intervalMs, s.slot = c.slotMs/int64(s.segmentLimit), c.config.Chain.SlotAt(unixMs)
+	s.genesisMs = c.now.MonotonicMs + c.config.Chain.SlotStartMs(0) - unixMs
 	c.schedule = s
 	c.setTimer(c.getSlotStartMs(s.slot + 1))
 }
 
+// findMedian sorts values, and returns the higher of two middle ones.
+func findMedian(values []int64) int64 {
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
 // getSlotStartMs returns the monotonic time at which slot starts by the schedule's clock.
 func (c *Core) getSlotStartMs(slot int64) int64 {
-	return c.now.MonotonicMs + c.config.Chain.SlotStartMs(0) + slot*c.slotMs - c.schedule.unixMs
+	return c.schedule.genesisMs + slot*c.slotMs
 }
 
 // getSlotEndMs is getSlotStartMs of the slot after that of position.

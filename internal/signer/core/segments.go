@@ -65,13 +65,26 @@ func (c *Core) getViewTimeoutMs(position, parent types.Position) int64 {
 	return 2*(c.getBlockRoundMs()+c.getPacingDelayMs()) + 3*c.schedule.intervalMs*step/2
 }
 
-// isSegmentDue reports whether the pacing delay and the interval allow the request of plan.
+// getRequestDeadlineMs returns the last time at which a segment at position can be built and still get its votes.
+func (c *Core) getRequestDeadlineMs(position types.Position) int64 {
+	return c.getSlotEndMs(position) - c.schedule.scale(voteMarginMs) - c.getBlockRoundMs()
+}
+
+// isSegmentDue reports whether the pacing delay and the interval allow the request of plan. The slowest transfers
+// are those that arrive in the longest gap, so it divides the rest of the slot into equal ones (SEGMENT-PROPOSE-1).
 func (c *Core) isSegmentDue(plan segmentPlan) bool {
 	if isViewChange(plan.position) {
 		return true // The node does the waiting, since only it knows whether a transfer is left out.
 	}
 	nextIntervalMs := c.getSlotStartMs(c.schedule.slot) + (c.publication.intervalIndex+1)*c.schedule.intervalMs
-	return c.hasReached(max(c.pacing.highest.timeMs+c.getPacingDelayMs(), nextIntervalMs))
+	arrivalMs, slotEndMs := c.publication.arrivalMs, c.getSlotEndMs(plan.position)
+	cycleMs := max(c.pacing.highest.timeMs-arrivalMs+c.getPacingDelayMs(), 1)
+	gapCount := (slotEndMs - arrivalMs - cycleMs/4 + cycleMs - 1) / cycleMs
+	if gapCount < 2 || c.publication.intervalIndex+1 >= int64(c.schedule.segmentLimit) {
+		return false
+	}
+	dueMs := max(nextIntervalMs, arrivalMs+(slotEndMs-arrivalMs)/gapCount)
+	return c.hasReached(min(dueMs, c.getRequestDeadlineMs(plan.position)-c.schedule.scale(minRequestTimeoutMs)))
 }
 
 // getUsedIntervalIndex returns the interval in which p's block has just arrived. The peers' clock can step back by
@@ -87,7 +100,7 @@ func (c *Core) getUsedIntervalIndex(p *proposal) int64 {
 // requestSegment asks a node unless one is working on the request. It prefers the last builder, which is known to answer.
 func (c *Core) requestSegment(p *proposal) {
 	p.unanswered = filterConnections(p.unanswered, c.isUsable)
-	timeoutMs := c.getSlotEndMs(p.plan.position) - c.schedule.scale(voteMarginMs) - c.getBlockRoundMs() - c.getPacingDelayMs() - c.now.MonotonicMs
+	timeoutMs := c.getRequestDeadlineMs(p.plan.position) - c.now.MonotonicMs
 	if len(p.unanswered) > 0 || len(p.asked) == maxSegmentBuilderCount || timeoutMs <= 0 || !c.isSegmentDue(p.plan) {
 		return
 	}

@@ -143,14 +143,37 @@ func TestClockJitterPutsNoSecondSegmentIntoAnInterval(t *testing.T) {
 	requireCounts[*direct.SegmentRequest](h.harness, 2, 0, 0)
 }
 
-func TestSlowFinalizeRoundDelaysTheNextSegment(t *testing.T) {
-	const finalizeRoundMs = 300
-	h := newStreamingHarness(t, finalizeRoundMs, streamingSlot)
+func TestSlowFinalizeRoundSpreadsFewerSegmentsOverTheSlot(t *testing.T) {
+	// The cycles are 1,050, 1,650, 3,850 and 5,050 ms.
+	for finalizeRoundMs, segmentCount := range map[int64]int64{300: 6, 450: 4, 1000: 2, 1300: 1} {
+		h := newStreamingHarness(t, finalizeRoundMs, streamingSlot)
+		h.finalizeBlock(h.extendHeadAt(0, 1))
+		for index := int64(1); index < segmentCount; index++ {
+			h.advanceTo(streamingSlot, index*testSlotMs/segmentCount-1)
+			requireCounts[*direct.SegmentRequest](h.harness, int(index-1), 0, 0)
+			h.advanceTime(1)
+			segment := h.extendHeadAt(0, uint64(index)+1)
+			h.answerRequest(0, segment)
+			h.requireSigned(segment, true)
+			h.finalizeBlock(segment)
+		}
+		h.advanceTo(streamingSlot, testSlotMs-1)
+		requireCounts[*direct.SegmentRequest](h.harness, int(segmentCount-1), 0, 0)
+	}
+}
+
+func TestLastSegmentIsRequestedEarlyToMeetItsDeadline(t *testing.T) {
+	const blockRoundMs = 300
+	h := newStreamingHarness(t, testRoundMs, streamingSlot)
 	h.finalizeBlock(h.extendHeadAt(0, 1))
-	h.advanceTo(streamingSlot, testRoundMs+pacingFactor*(finalizeRoundMs-2*testRoundTripMs)-1)
-	requireCounts[*direct.SegmentRequest](h.harness, 0, 0, 0)
-	h.advanceTime(1)
-	requireCounts[*direct.SegmentRequest](h.harness, 1, 0, 0)
+	h.advanceTo(streamingSlot, testSlotMs-2*testIntervalMs)
+	h.head = h.extendHeadAt(0, 2)
+	h.answerRequest(0, h.head)
+	h.importBlock(h.head, 0, 1, 2)
+	h.advanceTime(blockRoundMs)
+	h.sendToAll(h.head.NewCertified())
+	h.advanceTo(streamingSlot, testSlotMs-blockRoundMs-voteMarginMs-minRequestTimeoutMs)
+	h.requireLastRequest(0, direct.SegmentRequest{Position: h.extendHeadAt(0, 3).Header.Position, ParentRoot: h.head.Root, TimeoutMs: minRequestTimeoutMs})
 }
 
 func TestNodeWithoutSegmentsLimitsTheSignerToInitialBlocks(t *testing.T) {

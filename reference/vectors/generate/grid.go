@@ -21,7 +21,7 @@ func addCollectorCases(s *suite) {
 		slots = append(slots, slot)
 	}
 	keys := builder.NewKeyring(1)
-	for _, counts := range [][2]vectors.Uint{{1, 1}, {3, 4}, {31, 1}, {4, 8}, {9, 7}, {8, 8}, {3, 40}, {1, 128}, {15, 17}, {16, 16}, {15, 40}, {256, 256}} {
+	for _, counts := range [][2]vectors.Uint{{1, 1}, {3, 4}, {47, 1}, {4, 12}, {19, 5}, {8, 12}, {3, 40}, {1, 192}, {1, 383}, {16, 24}, {15, 40}, {256, 256}} {
 		input := vectors.Collector{NodeKey: keys.NewEdKey(), NodeCount: counts[0], MemberCount: counts[1], Slots: slots}
 		s.addPassing(fmt.Sprintf("collector/%d_nodes_of_%d_members", counts[0], counts[1]), input, "GRID-LINK-3 GRID-COLLECTOR-1")
 	}
