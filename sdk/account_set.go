@@ -186,3 +186,9 @@ func (v *Verifier) VisitBlocks(ctx context.Context, client *Client, from, to typ
 	}
 	return finalized.Position, v.visitFinalizedBlocks(ctx, client, finalized, from, to, visit)
 }
+
+// VisitBlocksAfter is VisitBlocks for every block after position.
+func (v *Verifier) VisitBlocksAfter(ctx context.Context, client *Client, position types.Position, visit func(Block) error) error {
+	_, err := v.VisitBlocks(ctx, client, position.GetSuccessor(), GetSlotEnd(types.SegmentBase-1), visit)
+	return err
+}

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,6 +34,7 @@ type gatewayServerFlags struct {
 	address, callerTokenPath    string
 	certificatePath, tlsKeyPath string
 	policyPath                  string
+	balanceFloors               map[uint64]uint64
 	peers                       *peerFlags
 	mappingPath                 *string
 	settlementTimeZone          *time.Location
@@ -61,11 +64,28 @@ func newGatewayCommand() *cobra.Command {
 	addDecimalFlag(command, &flags.member, "member", "`index` of the member to serve (default with --devnet: all)")
 	addDecimalFlag(command, &flags.maxRequests, "max-requests", "`count` of requests in progress above which callers get 429")
 	addDecimalFlag(command, &flags.maxQueued, "max-queued-payments", "`count` of payments without a final result above which new ones get 429")
+	flags.balanceFloors = addBalanceFloorFlag(command)
 	addMessageFlags(command, &flags.settlementTimeZone, &flags.envelopeElements)
 	requireFlags(command, "caller-token-file")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.RunE = func(command *cobra.Command, _ []string) error { return flags.runGateway(command) }
 	return command
+}
+
+func addBalanceFloorFlag(command *cobra.Command) map[uint64]uint64 {
+	floors := map[uint64]uint64{}
+	const usage = "`ACCOUNT=MINOR_UNITS` below which an alert reports that account's balance; may be repeated"
+	command.Flags().Func("balance-floor", usage, func(text string) error {
+		accountText, amountText, _ := strings.Cut(text, "=")
+		account, accountError := strconv.ParseUint(accountText, 10, 64)
+		amount, amountError := strconv.ParseUint(amountText, 10, 64)
+		if _, isRepeated := floors[account]; isRepeated || accountError != nil || amountError != nil {
+			return errors.New("expected ACCOUNT=MINOR_UNITS in digits only, such as 7=5000000, once for each account")
+		}
+		floors[account] = amount
+		return nil
+	})
+	return floors
 }
 
 func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
@@ -105,6 +125,7 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 	}
 	outboxOptions.Members, outboxOptions.CheckMembers, outboxOptions.DeliverAll = options.Members, options.CheckMember, true
 	outboxOptions.MaxQueuedCount = int(f.maxQueued)
+	gateway.ApplyPolicy(options.Policy, &outboxOptions)
 	options.Nodes = outboxOptions.Nodes
 	peers, closePeers, err := f.peers.openEndpoint(c, options)
 	if err != nil {
@@ -130,7 +151,7 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) (gateway.Options, error) {
 	options := gateway.Options{
 		Config: c.network.Config, Currency: c.getCurrency(), SettlementTimeZone: f.settlementTimeZone, EnvelopeElements: f.envelopeElements,
-		Limits: gateway.Limits{RequestCount: int64(f.maxRequests)},
+		Limits: gateway.Limits{RequestCount: int64(f.maxRequests)}, BalanceFloors: f.balanceFloors,
 	}
 	if min(f.maxRequests, f.maxQueued) == 0 || max(f.maxRequests, f.maxQueued) > math.MaxInt32 {
 		return options, fmt.Errorf("--max-requests=%d and --max-queued-payments=%d, expected both in 1..%d", f.maxRequests, f.maxQueued, math.MaxInt32)

@@ -31,6 +31,7 @@ type batchFlags struct {
 	*connectionFlags
 	wait, outputPath, format *string
 	isJSON                   *bool
+	requiresFunds            bool
 	applyTimeout             func() (context.Context, context.CancelFunc)
 }
 
@@ -71,6 +72,7 @@ func newTransferImportCommand() *cobra.Command {
 	}
 	flags := addBatchFlags(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "check the file, the accounts, the keys and the UETRs, and send nothing")
+	command.Flags().BoolVar(&flags.requiresFunds, "require-funds", false, "refuse the file unless each sender's balance covers its new and its queued payments")
 	mappingPath := addMappingFlag(command)
 	separator := addDecimalSeparatorFlag(command)
 	parties := addChoiceFlag(command, "parties", "", "elements of a pacs message that identify the accounts", "agents", "accounts")
@@ -243,6 +245,15 @@ func (f *batchFlags) admitBatch(ctx context.Context, c *connection, box *outbox.
 	}
 	if *f.format == "pacs.002" {
 		if err := batch.CheckISOAmounts(c.getCurrency()); err != nil {
+			return summary, err
+		}
+	}
+	if f.requiresFunds {
+		_, err := batch.CheckWithRetry(ctx, box)
+		if err == nil {
+			err = batch.CheckFunds(ctx, box, c.getCurrency(), c.readBalances)
+		}
+		if err != nil {
 			return summary, err
 		}
 	}

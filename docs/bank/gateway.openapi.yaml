@@ -45,6 +45,7 @@ paths:
       summary: Pay every UETR of a file once. One invalid payment refuses the whole file.
       parameters:
         - {name: wait, in: query, description: The default is finalized., schema: {$ref: "#/components/schemas/Wait"}}
+        - {name: require_funds, in: query, description: Refuse the file unless each sender's balance covers its new and its queued payments., schema: {type: boolean}}
         - {name: dry_run, in: query, description: Check the file and pay nothing., schema: {type: boolean}}
         - $ref: "#/components/parameters/Parties"
         - $ref: "#/components/parameters/EnvelopeElement"
@@ -141,6 +142,62 @@ paths:
                 properties:
                   data: {type: array, items: {$ref: "#/components/schemas/Match"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{index}:
+    get:
+      operationId: getAccount
+      summary: The proved balance of an own account, its queued debits and its totals of the day.
+      parameters:
+        - {name: index, in: path, required: true, schema: {$ref: "#/components/schemas/Integer"}}
+        - $ref: "#/components/parameters/WaitForCurrentProof"
+      responses:
+        "200":
+          description: The account after the latest block that the gateway's node has finalized.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data: {$ref: "#/components/schemas/Account"}
+        "404": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/position:
+    get:
+      operationId: getPosition
+      summary: The sum of all own accounts, after one block.
+      parameters:
+        - $ref: "#/components/parameters/WaitForCurrentProof"
+        - {name: member, in: query, description: Needed only if the gateway serves a whole development network., schema: {$ref: "#/components/schemas/Integer"}}
+      responses:
+        "200":
+          description: The position. A transfer between own accounts is both a credit and a debit.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data: {$ref: "#/components/schemas/MemberPosition"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/receipts/{uetr}:
+    get:
+      operationId: getReceipt
+      summary: The receipt of an outgoing or incoming payment, for puddlewick receipt verify. It is 503 until the payment is final.
+      parameters:
+        - $ref: "#/components/parameters/UETR"
+        - {name: sender, in: query, description: Needed only if several accounts have used the UETR., schema: {$ref: "#/components/schemas/Integer"}}
+      responses:
+        "200":
+          description: The verified receipt. It may prove a rejection or an expiry.
+          headers:
+            Puddlewick-Transfer-Id: {required: true, schema: {type: string, pattern: "^0x[0-9a-f]{96}$"}}
+            Puddlewick-Transfer-Status: {required: true, schema: {type: string, enum: [settled, rejected, expired]}}
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        "404": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/health:
     get:
       operationId: getHealth
@@ -169,13 +226,14 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
-    callerToken: {type: http, scheme: bearer, description: A line of the gateway's --caller-token-file.}
+    callerToken: {type: http, scheme: bearer, description: A token of the gateway's --caller-token-file. Without the operation's scope the status is 403.}
   parameters:
     EnvelopeElement:
       name: envelope_element
       in: query
       description: NAME or NAME=VALUE of each further element or attribute of the envelope, in addition to the gateway's flag.
       schema: {type: array, items: {type: string}}
+    WaitForCurrentProof: {name: wait, in: query, description: "Wait for a proof that no later block was final when the request began, which takes up to a slot, or answer 503.", schema: {type: string, enum: [current]}}
     UETR: {name: uetr, in: path, required: true, schema: {$ref: "#/components/schemas/UETR"}}
     Parties: {name: parties, in: query, description: The elements that identify the accounts., schema: {type: string, enum: [agents, accounts]}}
   headers:
@@ -289,6 +347,44 @@ components:
         new: {$ref: "#/components/schemas/Integer"}
         late: {$ref: "#/components/schemas/Integer"}
         total: {$ref: "#/components/schemas/Integer"}
+    Position:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Freshness"}]
+      required: [balance, queued_debits, queued_payments, today, finalized_slot, finalized_position, finalized_time, is_current]
+      description: queued_debits sums this gateway's payments without a final result. One that has just settled may be counted there too.
+      properties:
+        balance: {$ref: "#/components/schemas/Integer"}
+        queued_debits: {$ref: "#/components/schemas/Integer"}
+        queued_payments: {$ref: "#/components/schemas/Integer"}
+        today:
+          type: object
+          nullable: true
+          description: The date of finalized_slot, in --settlement-time-zone or UTC. Null while the gateway has not read all blocks of that day.
+          required: [date, credits, debits, credit_count, debit_count]
+          properties:
+            date: {type: string, format: date}
+            credits: {$ref: "#/components/schemas/Integer"}
+            debits: {$ref: "#/components/schemas/Integer"}
+            credit_count: {$ref: "#/components/schemas/Integer"}
+            debit_count: {$ref: "#/components/schemas/Integer"}
+    Account:
+      allOf:
+        - $ref: "#/components/schemas/Position"
+        - type: object
+          required: [index, member, is_debit_blocked, is_credit_blocked]
+          properties:
+            index: {$ref: "#/components/schemas/Integer"}
+            member: {$ref: "#/components/schemas/Integer"}
+            is_debit_blocked: {type: boolean, description: The ledger rejects its payments as blocked.}
+            is_credit_blocked: {type: boolean, description: The ledger rejects payments to it as blocked.}
+    MemberPosition:
+      allOf:
+        - $ref: "#/components/schemas/Position"
+        - type: object
+          required: [member, accounts]
+          properties:
+            member: {$ref: "#/components/schemas/Integer"}
+            accounts: {$ref: "#/components/schemas/Integer"}
     Health:
       type: object
       required: [genesis_root, finalized_slot, finality_lag_slots, queued_payments]

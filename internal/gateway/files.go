@@ -19,13 +19,14 @@ import (
 )
 
 var fileParameters = []string{
-	"wait", "dry_run", "parties", "envelope_element", "decimal_separator", "expected_total", "expected_count", "settlement_time_zone",
+	"wait", "require_funds", "dry_run", "parties", "envelope_element", "decimal_separator", "expected_total", "expected_count", "settlement_time_zone",
 	"allow_future_dates", "allow_past_dates", "clearing_system", "ignore_column",
 }
 
 func (g *Gateway) postPaymentFile(writer http.ResponseWriter, request *http.Request) error {
 	p := newParameters(request)
 	options, stage, isDryRun := g.parseFileOptions(p), p.parseStage(outbox.StageFinalized), p.parseBoolean("dry_run")
+	requiresFunds := p.parseBoolean("require_funds")
 	if p.err != nil {
 		return p.err
 	}
@@ -43,12 +44,13 @@ func (g *Gateway) postPaymentFile(writer http.ResponseWriter, request *http.Requ
 	}
 	ctx, cancel := g.monitor.cancelOnOutage(request.Context())
 	defer cancel()
-	if isDryRun {
-		return g.checkBatch(ctx, writer, batch)
-	}
-	_, err = batch.Enqueue(ctx, g.Outbox)
+	counts, err := g.admitBatch(ctx, batch, isDryRun, requiresFunds)
 	if err != nil {
 		return err
+	}
+	if isDryRun {
+		writeData(writer, gatewayapi.FileSummary{PaymentCount: len(batch.Payments), NewCount: counts.NewCount, LateCount: counts.LateCount, Total: batch.File.Total})
+		return nil
 	}
 	results, err := g.Outbox.DeliverLarge(ctx, batch.Payments, stage, nil)
 	if err != nil {
@@ -59,13 +61,22 @@ func (g *Gateway) postPaymentFile(writer http.ResponseWriter, request *http.Requ
 	})
 }
 
-func (g *Gateway) checkBatch(ctx context.Context, writer http.ResponseWriter, batch *paymentbatch.Batch) error {
-	counts, err := batch.Check(ctx, g.Outbox)
-	if err != nil {
-		return err
+// admitBatch checks the funds of one file at a time and queues it before the next, so that two files cannot count on one balance.
+func (g *Gateway) admitBatch(ctx context.Context, batch *paymentbatch.Batch, isDryRun, requiresFunds bool) (counts paymentbatch.Counts, err error) {
+	if isDryRun || requiresFunds {
+		counts, err = batch.Check(ctx, g.Outbox)
 	}
-	writeData(writer, gatewayapi.FileSummary{PaymentCount: len(batch.Payments), NewCount: counts.NewCount, LateCount: counts.LateCount, Total: batch.File.Total})
-	return nil
+	if err == nil && requiresFunds {
+		if err := g.fundsPermit.Acquire(ctx, 1); err != nil {
+			return counts, context.Cause(ctx)
+		}
+		defer g.fundsPermit.Release(1)
+		err = batch.CheckFunds(ctx, g.Outbox, g.Currency, g.readBalances)
+	}
+	if err != nil || isDryRun {
+		return counts, err
+	}
+	return batch.Enqueue(ctx, g.Outbox)
 }
 
 func (g *Gateway) parseFileOptions(p *parameters) paymentfile.Options {

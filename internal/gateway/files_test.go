@@ -118,7 +118,7 @@ func TestReportEchoesIDsOfEachTransaction(t *testing.T) {
 func TestQueueLimitCountsTheRowsOfAFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := sdktest.NewNetwork(1, 1)
-		f := newFixture(t, network, 0, testLimits{DefaultLimits, 5})
+		f := newFixture(t, network, 0, testLimits{Limits: DefaultLimits, queuedCount: 5})
 		formatFile := func(first, count int) string {
 			file := "uetr,sender,recipient,amount\n"
 			for number := first; number < first+count; number++ {

@@ -17,6 +17,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
+	"puddlewick.example/puddlewick/internal/gateway/policy"
 	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
@@ -61,9 +62,10 @@ func runWithOptions(t *testing.T, options sdktest.Options, test func(*testing.T,
 type testLimits struct {
 	Limits
 	queuedCount int
+	policy      *policy.File
 }
 
-var defaultLimits = testLimits{DefaultLimits, DefaultMaxQueuedCount}
+var defaultLimits = testLimits{Limits: DefaultLimits, queuedCount: DefaultMaxQueuedCount}
 
 // fixture is a gateway with an empty outbox. It checks every response against the OpenAPI file.
 type fixture struct {
@@ -82,9 +84,9 @@ func newFixtureOnNode(t *testing.T, network *sdktest.Network, nodeIndex int, mem
 
 func newFixtureWithNodes(t *testing.T, network *sdktest.Network, nodes *sdk.Pool, member uint64, limits testLimits) *fixture {
 	members := []uint64{member}
-	box, err := outbox.Open(filepath.Join(t.TempDir(), "outbox.db"), outbox.Options{
-		Config: network.Config, Nodes: nodes, Keys: network, Members: members, DeliverAll: true, MaxQueuedCount: limits.queuedCount,
-	})
+	outboxOptions := outbox.Options{Config: network.Config, Nodes: nodes, Keys: network, Members: members, DeliverAll: true, MaxQueuedCount: limits.queuedCount}
+	ApplyPolicy(limits.policy, &outboxOptions)
+	box, err := outbox.Open(filepath.Join(t.TempDir(), "outbox.db"), outboxOptions)
 	requireNoError(t, err)
 	t.Cleanup(func() { box.Close() })
 	mapping, err := paymentfile.ReadMapping(strings.NewReader("identifier,account\nAAAADEFF,0\nBBBBDEFF,1\nCCCCDEFF,2\nAAAADEFF002,4\n"))
@@ -93,7 +95,7 @@ func newFixtureWithNodes(t *testing.T, network *sdktest.Network, nodes *sdk.Pool
 	requireNoError(t, err)
 	return &fixture{New(Options{
 		Config: network.Config, Currency: paymentfile.Currency{Code: "EUR", Decimals: 2}, Outbox: box, Nodes: nodes, Members: members, Mapping: mapping,
-		Tokens: NewCallerTokens(callerToken), Limits: limits.Limits, Logger: slog.New(slog.DiscardHandler),
+		Tokens: NewCallerTokens(callerToken), Limits: limits.Limits, Policy: limits.policy, Logger: slog.New(slog.DiscardHandler),
 	}), t, openAPI}
 }
 

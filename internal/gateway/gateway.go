@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"puddlewick.example/puddlewick/internal/gateway/balances"
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
 	"puddlewick.example/puddlewick/internal/gateway/peer"
 	"puddlewick.example/puddlewick/internal/gateway/policy"
@@ -44,6 +46,8 @@ type Options struct {
 	// Peers reaches other members' gateways, and Policy limits new payments. Both are optional.
 	Peers  *peer.Endpoint
 	Policy *policy.File
+	// BalanceFloors, by account and in minor units, are exported for an alert.
+	BalanceFloors map[uint64]uint64
 }
 
 // Gateway is an http.Handler.
@@ -51,11 +55,12 @@ type Gateway struct {
 	Options
 	router           *http.ServeMux
 	metrics          *metrics
+	balances         *balances.Tracker
 	monitor          outageMonitor
 	responses        responseQueue
 	errorLogThrottle rate.Sometimes
 
-	requestPermits, largeFilePermits, filePaymentPermits, feedPermits *semaphore.Weighted
+	requestPermits, largeFilePermits, filePaymentPermits, feedPermits, fundsPermit *semaphore.Weighted
 }
 
 // route is one operation of the OpenAPI file. handle returns an error only before it has written anything.
@@ -76,6 +81,9 @@ func (g *Gateway) listRoutes() []route {
 		{http.MethodGet, "/v1/incoming", scopeRead, []string{"cursor", "limit", "wait", "format", "member"}, g.listCredits},
 		{http.MethodGet, "/v1/incoming/{uetr}", scopeRead, nil, g.getIncomingPayments},
 		{http.MethodPost, "/v1/matches", scopeReceive, []string{"parties", "envelope_element"}, g.matchMessage},
+		{http.MethodGet, "/v1/accounts/{index}", scopeRead, []string{"wait"}, g.getAccount},
+		{http.MethodGet, "/v1/position", scopeRead, []string{"wait", "member"}, g.getPosition},
+		{http.MethodGet, "/v1/receipts/{uetr}", scopeRead, []string{"sender"}, g.getReceipt},
 		{http.MethodGet, "/v1/health", scopeRead, nil, g.getHealth},
 		{http.MethodGet, metricsPath, scopeRead, nil, g.metrics.serveMetrics},
 	}
@@ -90,7 +98,12 @@ func New(options Options) *Gateway {
 		largeFilePermits:   semaphore.NewWeighted(maxLargeFileCount),
 		filePaymentPermits: semaphore.NewWeighted(paymentfile.MaxRowCount),
 		feedPermits:        semaphore.NewWeighted(maxFeedReaderCount),
+		fundsPermit:        semaphore.NewWeighted(1),
+		balances: balances.NewTracker(balances.Options{
+			Config: options.Config, Nodes: options.Nodes, Members: options.Members, TimeZone: cmp.Or(options.SettlementTimeZone, time.UTC), Logger: options.Logger,
+		}),
 	}
+	g.metrics.registerer.MustRegister(balanceCollector{g.balances, options.BalanceFloors, g.requireCheckedMember})
 	g.monitor.setOutage(nil)
 	methodsByPath := map[string][]string{}
 	for _, r := range g.listRoutes() {

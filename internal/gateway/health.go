@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -129,7 +130,7 @@ func (g *Gateway) getHealth(writer http.ResponseWriter, request *http.Request) e
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), nodeTimeout)
 	defer cancel()
-	err := g.Outbox.CheckFile()
+	err := cmp.Or(g.Policy.GetError(), g.Outbox.CheckFile())
 	if err == nil {
 		err = g.probeNodes(ctx)
 	}

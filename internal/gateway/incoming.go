@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -42,12 +40,9 @@ func (g *Gateway) listCredits(writer http.ResponseWriter, request *http.Request)
 	cursor, limit := p.parseCursor(), int(p.parseInteger("limit", defaultPageSize, 1, sdk.MaxBatchSize))
 	isWaiting := parseChoice(p, "wait", gatewayapi.WaitFinalized) != ""
 	isXML := parseChoice(p, "format", "json", "camt.054") == "camt.054"
-	member := p.parseInteger("member", g.Members[0], 0, math.MaxUint64)
+	member := p.parseMember(g.Members)
 	if p.err != nil {
 		return p.err
-	}
-	if !slices.Contains(g.Members, member) || len(g.Members) > 1 && !p.query.Has("member") {
-		return gatewayapi.NewError(gatewayapi.ErrMalformedRequest, "member=%q, expected one of %v", p.query.Get("member"), g.Members)
 	}
 	if err := g.requireCheckedMember(); err != nil {
 		return err

@@ -16,6 +16,7 @@ const metricsPath = "/metrics"
 
 type metrics struct {
 	handler         http.Handler
+	registerer      prometheus.Registerer
 	activeRequests  prometheus.Gauge
 	requestDuration *prometheus.HistogramVec
 	errors          *prometheus.CounterVec
@@ -24,7 +25,8 @@ type metrics struct {
 func newMetrics(options Options) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	factory := promauto.With(prometheus.WrapRegistererWithPrefix("puddlewick_gateway_", registry))
+	registerer := prometheus.WrapRegistererWithPrefix("puddlewick_gateway_", registry)
+	factory := promauto.With(registerer)
 	getStatistics := options.Outbox.GetStatistics
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "queued_payments", Help: "Payments without a final result."},
 		func() float64 { return float64(getStatistics().QueuedCount) })
@@ -42,7 +44,20 @@ func newMetrics(options Options) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "api_token_expiry_timestamp_seconds", Help: "Expiry of the API token in use, or of a renewed one that the current node accepts."},
 			func() float64 { return float64(options.APITokenExpiry().Unix()) })
 	}
+	if options.Peers != nil {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "peer_credential_expiry_timestamp_seconds", Help: "Expiry of --peer-credential."},
+			func() float64 { return float64(options.Peers.GetCredentialExpiry().Unix()) })
+	}
+	if options.Policy != nil {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "policy_valid", Help: "0 while --policy is invalid, and new payments get 503."}, func() float64 {
+			if options.Policy.GetError() != nil {
+				return 0
+			}
+			return 1
+		})
+	}
 	return &metrics{
+		registerer:     registerer,
 		handler:        promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 		activeRequests: factory.NewGauge(prometheus.GaugeOpts{Name: "active_requests", Help: "Requests in progress."}),
 		errors:         factory.NewCounterVec(prometheus.CounterOpts{Name: "errors_total", Help: "Error responses."}, []string{"error"}),

@@ -65,9 +65,13 @@ func (g *Gateway) getPayment(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	if len(results) > 1 {
-		return gatewayapi.NewError(gatewayapi.ErrConflict, "uetr=%s was used by sender=%d and sender=%d; add the parameter sender", uetr, results[0].Sender, results[1].Sender)
+		return describeAmbiguousUETR(results)
 	}
 	return g.writePayment(writer, results[0], receivedAt)
+}
+
+func describeAmbiguousUETR(results []outbox.Result) error {
+	return gatewayapi.NewError(gatewayapi.ErrConflict, "uetr=%s was used by sender=%d and sender=%d; add the parameter sender", results[0].UETR, results[0].Sender, results[1].Sender)
 }
 
 // waitForUETR waits for the queued order in known[0]. If another transfer has replaced that order, it returns that transfer.

@@ -100,7 +100,7 @@ func TestFileReportsRejections(t *testing.T) {
 
 func TestOutageEndsWaitsAndKeepsPayment(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
-		f := newFixture(t, network, 0, testLimits{Limits{RequestCount: 1}, 1})
+		f := newFixture(t, network, 0, testLimits{Limits: Limits{RequestCount: 1}, queuedCount: 1})
 		var monitor errgroup.Group
 		monitor.Go(func() error { return f.monitorNodes(t.Context()) })
 		t.Cleanup(func() { requireNoError(t, monitor.Wait()) })

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -75,6 +76,15 @@ func (p *parameters) parseInteger(name string, defaultValue, minimum, maximum ui
 		p.recordError(fmt.Errorf("%s=%.40q, expected an integer in %d..%d", name, p.query.Get(name), minimum, maximum))
 	}
 	return value
+}
+
+// parseMember needs the parameter only if the gateway serves several members.
+func (p *parameters) parseMember(members []uint64) uint64 {
+	member := p.parseInteger("member", members[0], 0, math.MaxUint64)
+	if !slices.Contains(members, member) || len(members) > 1 && !p.query.Has("member") {
+		p.recordError(fmt.Errorf("member=%q, expected one of %v", p.query.Get("member"), members))
+	}
+	return member
 }
 
 // parseCursor refuses an empty cursor, which would silently repeat every credit.

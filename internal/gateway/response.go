@@ -29,6 +29,8 @@ func classifyError(err error) *gatewayapi.Error {
 	switch {
 	case isClassified:
 		return apiError
+	case errors.Is(err, policy.ErrInvalidFile):
+		return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v", err)
 	case isViolation:
 		return gatewayapi.NewError(gatewayapi.ErrPolicyViolation, "%v; this gateway has stored nothing, which is no rejection: another one may have the UETR", err)
 	case isQueueFull && full.NewCount > full.MaxQueuedCount:

@@ -19,6 +19,8 @@ var (
 	tokenPattern = regexp.MustCompile(`^[[:graph:]]+$`)
 	// markupPattern matches separator lines and the comments of other formats. As tokens, they could be guessed.
 	markupPattern = regexp.MustCompile(`^(//|;|[[:punct:]]+$)`)
+	// scopePattern matches scopes that no space separates from their token, which would have all scopes, or that stand alone.
+	scopePattern = regexp.MustCompile(`(?i)(^|[,;:=])(read|pay|receive),?$`)
 )
 
 // CallerTokens has the scopes of each valid token by its SHA-256 hash. The time to compare hashes reveals nothing about a token.
@@ -48,6 +50,9 @@ func ReadCallerTokens(path string, isDevelopment bool) (tokens CallerTokens, err
 		}
 		if markupPattern.MatchString(token) {
 			return nil, fmt.Errorf("%s: line %d looks like a comment or a separator, expected # at its start, or a token as from `openssl rand -hex 32`", path, index+1)
+		}
+		if scopePattern.MatchString(token) {
+			return nil, fmt.Errorf("%s: line %d has a scope in its first word, expected TOKEN, a space and then the scopes", path, index+1)
 		}
 		if !tokenPattern.MatchString(token) || !isDevelopment && len(token) < minTokenLength {
 			return nil, fmt.Errorf("%s: line %d is not a caller token, expected at least %d ASCII characters without spaces, as from `openssl rand -hex 32`", path, index+1, minTokenLength)

@@ -24,6 +24,7 @@ type Batch struct {
 	ids         paymentfile.PackedIDs
 	config      types.Config
 	clockSlot   int64
+	isNew       []bool // By the latest check.
 }
 
 // Counts describes the payments that neither the outbox nor the chain had before.
@@ -82,7 +83,11 @@ func (b *Batch) checkResults(results []outbox.Result, err error) (Counts, error)
 	if len(refusals) > 0 {
 		return Counts{}, refusals
 	}
-	return b.countNewPayments(func(index int) bool { return results[index].IsNew }), nil
+	b.isNew = make([]bool, len(results))
+	for index := range results {
+		b.isNew[index] = results[index].IsNew
+	}
+	return b.countNewPayments(), nil
 }
 
 // Enqueue stores all payments or none. Refusals are returned as paymentfile.ValidationErrors.
@@ -98,7 +103,8 @@ func (b *Batch) Enqueue(ctx context.Context, box *outbox.Outbox) (Counts, error)
 	if err != nil {
 		return Counts{}, b.addLineNumbers(err)
 	}
-	return b.countNewPayments(func(index int) bool { return isNew[index] }), nil
+	b.isNew = isNew
+	return b.countNewPayments(), nil
 }
 
 // CheckISOAmounts refuses a batch for which no pacs.002 could be written after paying it.
@@ -111,9 +117,9 @@ func (b *Batch) CheckISOAmounts(currency paymentfile.Currency) error {
 	return nil
 }
 
-func (b *Batch) countNewPayments(isNew func(index int) bool) (counts Counts) {
+func (b *Batch) countNewPayments() (counts Counts) {
 	for index, payment := range b.Payments {
-		if !isNew(index) {
+		if !b.isNew[index] {
 			continue
 		}
 		counts.NewCount++

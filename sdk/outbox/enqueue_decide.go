@@ -72,6 +72,9 @@ func (a *admission) decidePayment(index int) error {
 	default:
 		a.setResult(index, sdk.TransferStatus{Status: sdk.StatusPending}, true)
 		refusal = a.checkNewPayment(payment, known)
+		if refusal == nil && a.options.CheckNew != nil {
+			refusal = a.options.CheckNew(payment)
+		}
 		if refusal == nil && payment.needsClaim() {
 			return a.checkClaim(index)
 		}

@@ -54,6 +54,9 @@ type Options struct {
 	AllowHistoryGap bool
 	// MaxQueuedCount, unless 0, makes Enqueue and Check fail with a QueueFullError if the queue would have more payments.
 	MaxQueuedCount int
+	// CheckNew, unless nil, may refuse a payment that neither the outbox nor the chain has, with the cause of a
+	// PaymentError. It must return quickly, and must not call the outbox.
+	CheckNew func(Payment) error
 	// OnStatus, unless nil, is called when a queued payment is included in a block, and when it is
 	// finalized. Results that the file has at Open are not reported. After a crash, the latest may be reported again.
 	// It must return quickly, and must not call the outbox.

@@ -190,7 +190,7 @@ func (e *Endpoint) dialGateway(route Route, result *connection) error {
 		ReadIdleTimeout: pingInterval, PingTimeout: pingTimeout, WriteByteTimeout: transferTimeout,
 	}
 	result.client, err = transport.NewClientConn(socket) //nolint:staticcheck // As above.
-	if err == nil { // In TLS 1.3, the server refuses a credential after the client's handshake has ended.
+	if err == nil {                                      // In TLS 1.3, the server refuses a credential after the client's handshake has ended.
 		err = result.client.Ping(ctx)
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,13 +12,16 @@ import (
 // maxFileBytes allows about 80,000 accounts.
 const maxFileBytes = 1 << 20
 
+// ErrInvalidFile is no verdict on a payment.
+var ErrInvalidFile = errors.New("the policy is invalid, so no new payment is accepted")
+
 // File is the latest content of a policy file. A nil File allows every payment. Check is safe for concurrent use.
 type File struct {
 	path    string
 	current atomic.Pointer[revision]
 }
 
-// revision has either rules or err.
+// revision has, with err, the latest valid rules.
 type revision struct {
 	content []byte
 	rules   *rules
@@ -27,22 +31,27 @@ type revision struct {
 // Open fails unless the file at path is valid.
 func Open(path string) (*File, error) {
 	file := &File{path: path}
-	_, err := file.Reload()
-	return file, err
+	if _, err := file.Reload(); err != nil {
+		return nil, err
+	}
+	return file, nil
 }
 
 // Reload reads the file again. It returns what GetError then returns, and whether the content or that error is new.
 func (f *File) Reload() (hasChanged bool, err error) {
 	previous, next := f.current.Load(), &revision{}
 	next.content, err = readLimitedFile(f.path)
-	if err == nil && previous != nil && previous.rules != nil && bytes.Equal(next.content, previous.content) {
+	if err == nil && previous != nil && previous.err == nil && bytes.Equal(next.content, previous.content) {
 		return false, nil
 	}
 	if err == nil {
 		next.rules, err = parseRules(next.content)
 	}
 	if err != nil {
-		next.err = fmt.Errorf("--policy=%s is invalid, so no new payment is accepted: %w", f.path, err)
+		next.err = fmt.Errorf("%w: --policy=%s: %w", ErrInvalidFile, f.path, err)
+	}
+	if err != nil && previous != nil {
+		next.rules = previous.rules
 	}
 	f.current.Store(next)
 	return err == nil || previous == nil || fmt.Sprint(previous.err) != next.err.Error(), next.err
@@ -79,4 +88,9 @@ func (f *File) Check(sender, recipient, amount uint64) error {
 		return current.err
 	}
 	return current.rules.checkPayment(sender, recipient, amount)
+}
+
+// IsBlocked is Check for a payment that was accepted earlier. While the file is invalid, its latest valid content applies.
+func (f *File) IsBlocked(sender, recipient, amount uint64) bool {
+	return f != nil && f.current.Load().rules.checkPayment(sender, recipient, amount) != nil
 }

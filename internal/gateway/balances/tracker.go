@@ -1,0 +1,159 @@
+// Package balances keeps the proved balances of a member's accounts, and their totals of the day, in memory
+// (journal/gateway-balances.md).
+package balances
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/statement"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// followInterval is short enough that the verifier's cache still has the blocks that the outbox has read.
+const followInterval = time.Second
+
+var errNotLoaded = errors.New("the balances have not been read yet")
+
+// Options configures a Tracker.
+type Options struct {
+	Config  types.Config
+	Nodes   *sdk.Pool
+	Members []uint64
+	// TimeZone defines the day of the totals.
+	TimeZone *time.Location
+	Logger   *slog.Logger
+}
+
+// Tracker is safe for concurrent use.
+type Tracker struct {
+	options Options
+	// refreshes follows the chain. backfills reads the blocks from the start of the day to the checkpoint.
+	refreshes, backfills *sharedTask
+
+	mutex    sync.Mutex      // It guards the fields below, and is never held during I/O.
+	accounts *sdk.AccountSet // Only readBlocks replaces or changes it.
+	day      *day
+}
+
+// Account is an account of the members after a finalized block.
+type Account struct {
+	sdk.Account
+	IsDebitBlocked, IsCreditBlocked bool
+	Totals                          Totals
+}
+
+// Snapshot has accounts as of one finalized block.
+type Snapshot struct {
+	Position types.Position
+	Accounts []Account // In order of index.
+	// Date is that of Position's slot. It is empty while the accounts' Totals lack the first blocks of that day.
+	Date string
+}
+
+// NewTracker starts nothing.
+func NewTracker(options Options) *Tracker {
+	return &Tracker{options: options, refreshes: newSharedTask(), backfills: newSharedTask()}
+}
+
+// Run follows the finalized chain until ctx ends, and then returns nil.
+func (t *Tracker) Run(ctx context.Context) error {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	goroutines.Go(func() { t.backfills.serveRequests(ctx, func() error { return t.backfillDay(ctx) }) })
+	goroutines.Go(func() { t.refreshes.serveRequests(ctx, func() error { return t.callNode(ctx, t.readBlocks) }) })
+	for ; ctx.Err() == nil; _ = sdk.Sleep(ctx, followInterval) {
+		_ = t.Refresh(ctx) // A caller's own Refresh reports a failure, and the outbox logs it.
+	}
+	return nil
+}
+
+func (t *Tracker) callNode(ctx context.Context, call func(context.Context, *sdk.Client) error) error {
+	_, err := sdk.Call(ctx, t.options.Nodes, func(client *sdk.Client) (struct{}, error) { return struct{}{}, call(ctx, client) })
+	return err
+}
+
+// readBlocks starts again from a checkpoint if the node has pruned the next block.
+func (t *Tracker) readBlocks(ctx context.Context, client *sdk.Client) error {
+	verifier := t.options.Nodes.GetVerifier()
+	if t.accounts != nil {
+		err := verifier.VisitBlocksAfter(ctx, client, t.accounts.Position, t.applyBlock)
+		if !errors.Is(err, sdk.ErrHistoryUnavailable) {
+			return err
+		}
+	}
+	accounts, err := verifier.ReadMemberAccounts(ctx, client, t.options.Members)
+	if err != nil {
+		return err
+	}
+	if t.accounts != nil && !accounts.Position.IsAfter(t.accounts.Position) {
+		return fmt.Errorf("%s: %w: it lacks the blocks after position=%d, and has no later checkpoint", client.URL(), sdk.ErrHistoryUnavailable, t.accounts.Position)
+	}
+	t.mutex.Lock()
+	t.accounts, t.day = accounts, t.newDay(accounts.Position)
+	t.day.unreadEnd = accounts.Position
+	t.mutex.Unlock()
+	return verifier.VisitBlocksAfter(ctx, client, accounts.Position, t.applyBlock)
+}
+
+func (t *Tracker) applyBlock(block sdk.Block) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := t.accounts.ApplyBlock(block); err != nil {
+		return err
+	}
+	if t.formatDate(block.Position) != t.day.date {
+		t.day = t.newDay(block.Position)
+	}
+	return t.day.addBlock(block, t.accounts)
+}
+
+// Refresh returns when the tracker has every block that its node had finalized at the call. It needs Run.
+func (t *Tracker) Refresh(ctx context.Context) error {
+	if err := t.refreshes.waitForRun(ctx); err != nil {
+		return fmt.Errorf("read the balances: %w", err)
+	}
+	return nil
+}
+
+// GetSnapshot returns those of indices that the members own, or for nil all their accounts. It makes no request.
+func (t *Tracker) GetSnapshot(indices []uint64) (Snapshot, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.accounts == nil {
+		return Snapshot{}, errNotLoaded
+	}
+	snapshot := Snapshot{Position: t.accounts.Position}
+	if t.day.isComplete() {
+		snapshot.Date = t.day.date
+	}
+	if indices == nil {
+		indices = slices.Collect(t.accounts.ListIndices())
+	}
+	for _, index := range slices.Compact(slices.Sorted(slices.Values(indices))) {
+		if t.accounts.HasAccount(index) {
+			account := Account{Account: t.accounts.GetAccount(index), Totals: t.day.totals[index]}
+			account.IsDebitBlocked, account.IsCreditBlocked = t.accounts.GetBlocking(index)
+			snapshot.Accounts = append(snapshot.Accounts, account)
+		}
+	}
+	return snapshot, nil
+}
+
+func (t *Tracker) getSlotTime(position types.Position) time.Time {
+	return statement.GetSlotTime(t.options.Config, position.GetSlot()).In(t.options.TimeZone)
+}
+
+func (t *Tracker) formatDate(position types.Position) string {
+	return t.getSlotTime(position).Format(time.DateOnly)
+}
+
+// AddSaturating returns the largest value instead of overflowing, which a turnover can, unlike a sum of balances.
+func AddSaturating(first, second uint64) uint64 { return first + min(second, math.MaxUint64-first) }
