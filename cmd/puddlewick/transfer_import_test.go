@@ -99,3 +99,16 @@ func (f *bankFixture) runRejected(line string, expected ...string) string {
 	}
 	return output
 }
+
+func TestImportWithRequiredFundsPaysAllOrNothing(t *testing.T) {
+	f := newBankFixture(t)
+	const header, row = "uetr,sender,recipient,amount\n", "11111111-1111-4111-8111-11111111111%d,%d,1,%s\n"
+	covered := header + fmt.Sprintf(row, 1, 0, "6000.00") + fmt.Sprintf(row, 2, 4, "10000.00")
+	line := "transfer import --wait finalized --require-funds "
+	for _, flags := range []string{"", " --dry-run"} {
+		f.requireFailure(line+f.writeFile(covered+fmt.Sprintf(row, 3, 0, "4000.01"))+flags, "line 2: insufficient funds: the new payments of sender=0 total 10000.01 EUR")
+	}
+	f.runCommand(line+f.writeFile(covered), "2 new", "settled   2")
+	f.runCommand(line+f.writeFile(covered), "0 new", "settled   2")
+	f.requireFailure(line+f.writeFile(covered+fmt.Sprintf(row, 3, 0, "4000.01")), "total 4000.01 EUR, expected at most 4000.00 EUR")
+}
