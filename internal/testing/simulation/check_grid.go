@@ -33,7 +33,7 @@ func (h *history) checkLinkFrame(frame Frame) error {
 		return ssz.Unmarshal(frame.Payload, new(types.Attendance))
 	case kindVote:
 		return checkPayload(frame.Payload, h.checkPointVote)
-	case kindSum:
+	case kindSum, kindUnverifiedSum: // No simulated origin forges an own vote, so an unverified sum is valid too.
 		return checkPayload(frame.Payload, func(sum types.MemberSum) error {
 			votes, err := sum.Votes.Compress()
 			return errors.Join(err, h.checkSum(votes))
@@ -47,8 +47,13 @@ func (h *history) checkLinkFrame(frame Frame) error {
 		return checkPayload(frame.Payload, h.checkPushedBlock)
 	case kindPing, kindPingAnswer:
 		return ssz.Unmarshal(frame.Payload, new(types.Ping))
+	case kindSumRefusal:
+		if len(frame.Payload) > 0 {
+			return fmt.Errorf("payload length=%d, expected 0", len(frame.Payload))
+		}
+		return nil
 	default:
-		return fmt.Errorf("expected a kind in %d..%d or %d..%d", kindLinkState, kindAttendance, kindPushedBlock, kindPingAnswer)
+		return fmt.Errorf("expected a kind in %d..%d or %d..%d", kindLinkState, kindAttendance, kindPushedBlock, kindSumRefusal)
 	}
 }
 

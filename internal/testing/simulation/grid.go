@@ -17,6 +17,7 @@ const (
 	kindAttendance
 
 	kindPushedBlock, kindPing, kindPingAnswer = 26, 27, 28
+	kindUnverifiedSum, kindSumRefusal         = 29, 30
 )
 
 const linkBanSlots = 256
@@ -113,7 +114,7 @@ func (n *nodeProcess) sendLinkFrame(peer int, frame Frame) {
 	if isForeign && (n.owner.losesForeignFrames || n.owner.sendsOnlyCertificates && frame.Kind != kindCertificate) {
 		return
 	}
-	if isForeign && n.owner.forgesSums && (frame.Kind == kindSum || frame.Kind == kindCertificate) {
+	if isForeign && n.owner.forgesSums && (isSum(frame) || frame.Kind == kindCertificate) {
 		frame, l.remote.grid[n.index].hasForged = forgeFrame(frame), true
 	}
 	l.sendOrdered(l.remote.process, func() {
@@ -130,10 +131,10 @@ func forgeFrame(frame Frame) Frame {
 			*point = must(must(bls.AggregateSignatures([]bls.Signature{signature, signature})).Decompress())
 		}
 	}
-	if frame.Kind == kindSum {
+	if isSum(frame) {
 		sum := mustDecode[types.MemberSum](frame.Payload)
 		doubleSignatures(&sum.Votes)
-		return Frame{kindSum, ssz.MarshalUnchecked(sum)}
+		return Frame{frame.Kind, ssz.MarshalUnchecked(sum)}
 	}
 	certificate := mustDecode[types.PointCertificate](frame.Payload)
 	doubleSignatures(certificate)
@@ -152,3 +153,5 @@ func mustDecode[T any](data []byte) *T {
 	value := new(T)
 	return must(value, ssz.Unmarshal(data, value))
 }
+
+func isSum(frame Frame) bool { return frame.Kind == kindSum || frame.Kind == kindUnverifiedSum }
