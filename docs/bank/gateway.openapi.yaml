@@ -39,6 +39,14 @@ paths:
         "200": {$ref: "#/components/responses/Payment"}
         "404": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelPayment
+      summary: Void a payment that is unknown or not signed yet. It waits up to 9 s for the chain's decision, which may be settled.
+      parameters:
+        - {name: sender, in: query, required: true, description: The account that sends the void., schema: {$ref: "#/components/schemas/Integer"}}
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/payment-files:
     post:
       operationId: postPaymentFile
@@ -55,7 +63,7 @@ paths:
         - {name: settlement_time_zone, in: query, description: The IANA zone of the settlement dates. It replaces the gateway's flag., schema: {type: string}}
         - {name: allow_future_dates, in: query, schema: {type: boolean}}
         - {name: allow_past_dates, in: query, schema: {type: boolean}}
-        - {name: clearing_system, in: query, description: Codes in ClrSys or ClrChanl that the bank routes to this network., schema: {type: array, items: {type: string}}}
+        - $ref: "#/components/parameters/ClearingSystem"
         - {name: ignore_column, in: query, description: CSV columns that do not affect the payments., schema: {type: array, items: {type: string}}}
       requestBody: {$ref: "#/components/requestBodies/PaymentFile"}
       responses:
@@ -198,6 +206,104 @@ paths:
         "404": {$ref: "#/components/responses/Error"}
         "409": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/instant-payments:
+    post:
+      operationId: postInstantPayment
+      summary: Ask the beneficiary's bank, and pay if it accepts. Repeat the request until the status is not PDNG.
+      parameters:
+        - $ref: "#/components/parameters/EnvelopeElement"
+        - $ref: "#/components/parameters/ClearingSystem"
+      requestBody:
+        description: A pacs.008 in UTF-8 of at most 64 KiB, with one transaction, AccptncDtTm and no other time limit.
+        required: true
+        content:
+          application/xml:
+            schema: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/InstantOutcome"}
+        "409": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/incoming/{uetr}/returns/{number}:
+    put:
+      operationId: putReturn
+      summary: Return all or part of an incoming payment. Repeat the request until the status is not PDNG.
+      parameters:
+        - $ref: "#/components/parameters/UETR"
+        - {name: number, in: path, required: true, description: Counted from 1 for each payment. A rejected return uses up its number., schema: {type: integer, minimum: 1, maximum: 1000}}
+        - {name: sender, in: query, required: true, description: The account that sent the original., schema: {$ref: "#/components/schemas/Integer"}}
+        - $ref: "#/components/parameters/ClearingSystem"
+      requestBody:
+        description: A pacs.004 Document in UTF-8 of at most 64 KiB, with one transaction. Its time runs from CreDtTm.
+        required: true
+        content:
+          application/xml:
+            schema: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/InstantOutcome"}
+        "409": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/inbox:
+    get:
+      operationId: pollInbox
+      summary: Wait up to 25 s for other banks' requests. An item is offered each second until it is answered or times out.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: member, in: query, description: Only the items for this member. Useful only if the gateway serves a whole development network., schema: {$ref: "#/components/schemas/Integer"}}
+      responses:
+        "200":
+          description: The items, or none after 25 s. Poll every gateway, and again within 2 s.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data: {type: array, items: {$ref: "#/components/schemas/InboxItem"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/inbox/{id}:
+    put:
+      operationId: answerInboxItem
+      summary: Answer an item at the gateway that offered it. Store a payment or return before accepting it. The first answer counts.
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Root"}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/InboxDecision"}
+      responses:
+        "204": {description: The item has an answer. That does not show that the payer will pay.}
+        "404": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/instant-outcomes:
+    post:
+      operationId: getInstantOutcome
+      summary: The outcome of a stored payment or return of the inbox, at any gateway. Credit only on ACSC, once for each transfer id.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/InboxItem"}
+      responses:
+        "200": {$ref: "#/components/responses/InstantOutcome"}
+        "409": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/messages:
+    post:
+      operationId: postMessage
+      summary: Deliver a camt.056, camt.029, pacs.028 or pacs.002 to another member's inbox. It moves no money.
+      parameters:
+        - {name: member, in: query, required: true, description: The receiving member., schema: {$ref: "#/components/schemas/Integer"}}
+        - {name: from_member, in: query, description: Needed only if the gateway serves a whole development network., schema: {$ref: "#/components/schemas/Integer"}}
+      requestBody:
+        description: A Document in UTF-8 of at most 64 KiB.
+        required: true
+        content:
+          application/xml:
+            schema: {type: string}
+      responses:
+        "204": {description: The other bank has answered the item. Without that in 7 s the status is 503.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/health:
     get:
       operationId: getHealth
@@ -234,6 +340,7 @@ components:
       description: NAME or NAME=VALUE of each further element or attribute of the envelope, in addition to the gateway's flag.
       schema: {type: array, items: {type: string}}
     WaitForCurrentProof: {name: wait, in: query, description: "Wait for a proof that no later block was final when the request began, which takes up to a slot, or answer 503.", schema: {type: string, enum: [current]}}
+    ClearingSystem: {name: clearing_system, in: query, description: Codes in ClrSys or ClrChanl that the bank routes to this network., schema: {type: array, items: {type: string}}}
     UETR: {name: uetr, in: path, required: true, schema: {$ref: "#/components/schemas/UETR"}}
     Parties: {name: parties, in: query, description: The elements that identify the accounts., schema: {type: string, enum: [agents, accounts]}}
   headers:
@@ -260,6 +367,16 @@ components:
             required: [data]
             properties:
               data: {$ref: "#/components/schemas/Payment"}
+    InstantOutcome:
+      description: A pacs.002.001.10, within 9 s. The headers repeat its result. PDNG with status=unverified in AddtlInf is final.
+      headers:
+        Puddlewick-Status: {required: true, description: TxSts., schema: {type: string, enum: [ACSC, RJCT, PDNG]}}
+        Puddlewick-Is-Final: {required: true, schema: {type: boolean}}
+        Puddlewick-Reason: {description: The ISO 20022 reason code of RJCT., schema: {type: string}}
+        Puddlewick-Transfer-Id: {description: The settled transfer of ACSC., schema: {type: string, pattern: "^0x[0-9a-f]{96}$"}}
+      content:
+        application/xml:
+          schema: {type: string}
     Error:
       description: An error. 429 and 503 have Retry-After.
       content:
@@ -338,6 +455,31 @@ components:
         end_to_end_id: {type: string}
         transaction_id: {type: string}
         payment: {$ref: "#/components/schemas/Payment"}
+    InboxItem:
+      type: object
+      additionalProperties: false
+      required: [id, type, member, to_member, message]
+      description: pacs.008 and pacs.004 have uetr, sender, recipient, amount and expiry_slot. pacs.004 also has original_uetr and number.
+      properties:
+        id: {$ref: "#/components/schemas/Root"}
+        type: {type: string, enum: [pacs.008, pacs.004, camt.056, camt.029, pacs.028, pacs.002]}
+        member: {$ref: "#/components/schemas/Integer"}
+        to_member: {$ref: "#/components/schemas/Integer"}
+        uetr: {$ref: "#/components/schemas/UETR"}
+        sender: {$ref: "#/components/schemas/Integer"}
+        recipient: {$ref: "#/components/schemas/Integer"}
+        amount: {$ref: "#/components/schemas/Integer"}
+        expiry_slot: {$ref: "#/components/schemas/Integer"}
+        original_uetr: {$ref: "#/components/schemas/UETR"}
+        number: {$ref: "#/components/schemas/Integer"}
+        message: {type: string, description: "The XML, as the other member's bank wrote it. It is untrusted."}
+    InboxDecision:
+      type: object
+      additionalProperties: false
+      required: [decision]
+      properties:
+        decision: {type: string, enum: [accept, refuse]}
+        reason: {type: string, pattern: "^[A-Z0-9]{4}$", description: "Required with refuse: an ISO 20022 status reason, such as AC04."}
     FileSummary:
       type: object
       required: [payments, new, late, total]
@@ -403,5 +545,5 @@ components:
         error:
           type: string
           enum: [malformed_request, invalid_payment, unauthorized, forbidden, policy_violation, not_found, payment_not_found, method_not_allowed,
-                 uetr_conflict, history_unavailable, request_too_large, rate_limited, internal_error, unavailable]
+                 uetr_conflict, return_out_of_order, upgrade_required, history_unavailable, request_too_large, rate_limited, internal_error, unavailable]
         message: {type: string}
