@@ -138,11 +138,11 @@ func (g *Gateway) buildCreditPage(ctx context.Context, query creditQuery, feedPa
 }
 
 // selectCredits keeps the transfers that raised a balance of the member. A transfer to the
-// sending account itself raises none.
+// sending account itself raises none, nor does a claim.
 func (g *Gateway) selectCredits(feedPage sdk.FeedPage, limit int) gatewayapi.CreditPage {
 	page := gatewayapi.CreditPage{Data: []gatewayapi.Credit{}, NextCursor: feedPage.NextCursor, IsComplete: feedPage.IsComplete}
 	for _, item := range feedPage.Items {
-		if !item.IsIncoming || item.Status != sdk.StatusSettled || item.Sender == item.Recipient {
+		if !item.IsIncoming || item.Status != sdk.StatusSettled || item.Sender == item.Recipient || sdk.IsInstantClaim(item.Amount, item.ExpirySlot) {
 			continue
 		}
 		if len(page.Data) == limit {

@@ -91,7 +91,7 @@ func buildClosedStatement(
 	opening := paymentfile.Balance{Amount: balance, Slot: max(request.FromSlot, 1) - 1, Time: GetSlotTime(config, request.FromSlot)}
 	result := paymentfile.Statement{Account: request.Account, Opening: opening}
 	for _, change := range changes {
-		if transfer := change.Transfer; transfer != nil && transfer.Amount == 0 && transfer.Sender == transfer.Recipient {
+		if transfer := change.Transfer; transfer != nil && (transfer.Amount == 0 && transfer.Sender == transfer.Recipient || sdk.IsInstantClaim(transfer.Amount, transfer.ExpirySlot)) {
 			continue // An outbox's claim is not a booking.
 		}
 		if request.FromSlot <= change.BlockSlot && change.BlockSlot <= request.ToSlot {

@@ -7,6 +7,7 @@ import (
 	"github.com/google/uuid"
 
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
@@ -21,15 +22,22 @@ func (p Payment) hasTimeLimit() bool { return decodeExpiry(p.ExpirySlot) != 0 &&
 
 func (p Payment) needsClaim() bool { return p.hasDigest() && p.hasTimeLimit() }
 
-func (p Payment) isClaim() bool { return p.Amount == 0 && p.Sender == p.Recipient && p.hasTag() }
+func (p Payment) isClaim() bool {
+	return p.Amount == 0 && p.Sender == p.Recipient && p.hasTag() || sdk.IsInstantClaim(p.Amount, p.ExpirySlot)
+}
 
 // deriveClaimUETR covers all terms, so that a claim says nothing about a transfer with other ones.
-func (p Payment) deriveClaimUETR() UETR {
-	terms := []byte(claimDomain)
+func (p Payment) deriveClaimUETR() UETR { return p.deriveReference(claimDomain) }
+
+func (p Payment) deriveReference(domain string) UETR {
+	return UETR(uuid.NewHash(sha256.New(), uuid.UUID(p.UETR), p.appendTerms([]byte(domain)), 8))
+}
+
+func (p Payment) appendTerms(output []byte) []byte {
 	for _, term := range []uint64{p.Sender, p.Recipient, p.Amount, p.ExpirySlot} {
-		terms = binary.LittleEndian.AppendUint64(terms, term)
+		output = binary.LittleEndian.AppendUint64(output, term)
 	}
-	return UETR(uuid.NewHash(sha256.New(), uuid.UUID(p.UETR), terms, 8))
+	return output
 }
 
 func (p Payment) buildClaim(tag uint64) Payment {
@@ -38,10 +46,14 @@ func (p Payment) buildClaim(tag uint64) Payment {
 
 // findQueuedClaim returns nil unless e, which may be nil, has a claim that is not decided.
 func (s *submitter) findQueuedClaim(e *entry) *entry {
-	if e == nil || !e.needsClaim() {
-		return nil
+	switch {
+	case e == nil:
+	case e.isInstant:
+		return s.findQueued(e.deriveReference(instantClaimDomain), e.Sender)
+	case e.needsClaim():
+		return s.findQueued(e.deriveClaimUETR(), e.Sender)
 	}
-	return s.findQueued(e.deriveClaimUETR(), e.Sender)
+	return nil
 }
 
 // removeUnusedClaims removes those whose payments are final, which format versions 2 and 3 kept in the queue.

@@ -165,7 +165,7 @@ func (s *submitter) takeBatch(isBulk bool) *batch {
 		q := (*list)[0]
 		(*list)[0], *list = nil, (*list)[1:]
 		s.applyBranch(q)
-		if !isBulk && len(q.pending)-q.heldCount+len(q.waiting) >= minBulkTransfers {
+		if !isBulk && len(q.pending)-q.heldCount+q.countWaiting() >= minBulkTransfers {
 			s.dispatch.bulk = append(s.dispatch.bulk, q)
 			continue
 		}

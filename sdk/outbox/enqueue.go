@@ -67,6 +67,8 @@ type admission struct {
 	isRetried             bool // isStored implies it.
 	isSubmitted           bool // It implies isStored.
 	requestTime           time.Time
+	// instant, unless nil, makes the batch's only payment an instant payment or a void.
+	instant *instantOrder
 
 	// What the loop lacks before it can decide.
 	needsOwners    bool

@@ -59,8 +59,13 @@ func (a *admission) decidePayment(index int) error {
 	if err != nil {
 		return err
 	}
+	if a.instant != nil {
+		return a.decideInstantOrder(known)
+	}
 	var refusal error
-	knownIndex := slices.IndexFunc(known, func(other Result) bool { return other.Sender == payment.Sender })
+	knownIndex := slices.IndexFunc(known, func(other Result) bool {
+		return other.Sender == payment.Sender || a.isVoidFor(other.Payment, payment.Sender)
+	})
 	if a.isKnownOnly { // The sender may have settled the UETR again, with other terms.
 		knownIndex = max(knownIndex, slices.IndexFunc(known, func(other Result) bool { return other.hasSameTerms(payment) }))
 	}
@@ -142,7 +147,7 @@ func (a *admission) decideKnownPayment(index int, known Result) error {
 
 // checkNewPayment returns the cause of a refusal, and notes what it needs to know first. others have its UETR.
 func (a *admission) checkNewPayment(payment Payment, others []Result) error {
-	if payment.Amount == 0 && !a.options.Testing.AllowZeroAmounts {
+	if payment.Amount == 0 && a.instant == nil && !a.options.Testing.AllowZeroAmounts {
 		return ErrZeroAmount
 	}
 	if payment.hasTag() && !payment.hasDigest() {

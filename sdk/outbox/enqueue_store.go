@@ -11,6 +11,10 @@ import (
 
 func (a *admission) storeBatch() error {
 	a.storeSenders()
+	if a.instant != nil {
+		a.storeInstantOrder()
+		return nil
+	}
 	if newCount := a.countNewPayments(); newCount > 0 {
 		a.store.PutPayments(newCount, a.yieldNewPayments)
 	}

@@ -20,7 +20,8 @@ type entry struct {
 	isConflict   bool
 	hasPaidTerms bool // At StageFinalized, transfer has its accounts and amount.
 	isUnverified bool // At StageFinalized, the details of transfer are unknown.
-	isWaiting    bool // It is in senderQueue.waiting.
+	isWaiting    bool // It is in a waitingList.
+	isInstant    bool // It was queued behind an instant claim.
 	isCancelled  bool // A cancellation replaces it.
 	// hasConflictingClaim is set if the finalized claim for its terms has other details.
 	hasConflictingClaim bool
@@ -46,6 +47,9 @@ func (e *entry) getChainStatus() sdk.TransferStatus {
 
 // getCallerStatus is getStatus for a caller that waits with payment. The entry's business details may be another caller's.
 func (e *entry) getCallerStatus(payment Payment) sdk.TransferStatus {
+	if e.stage == StageFinalized && !e.isVoid() && !payment.hasSameTerms(e.Payment) { // The caller has waited for a void, which has lost.
+		return conflictStatus
+	}
 	if e.hasPaidTerms && !payment.hasDigest() {
 		return e.getChainStatus()
 	}
@@ -77,6 +81,9 @@ func (e *entry) setResult(r *storage.Record) {
 	}
 	e.transfer.block, e.transfer.indexInBlock = r.Block, uint32(r.Index)
 	decided := Payment(r.Payment)
+	if e.isVoid() {
+		e.Payment = decided
+	}
 	e.result = r.Result
 	e.isConflict = e.hasConflictingClaim || e.conflictsWith(decided)
 	e.isUnverified = e.isUnverifiedBy(decided)
@@ -94,7 +101,7 @@ func (e *entry) setConflict() {
 
 // countTransfers includes the claim.
 func (e *entry) countTransfers() int {
-	if e.needsClaim() {
+	if e.isInstant || e.needsClaim() {
 		return 2
 	}
 	return 1

@@ -19,6 +19,7 @@ type incomingReader struct {
 	isQueued func(uetr UETR, sender uint64) bool
 	trigger  signal
 	task     *sharedTask
+	progress broadcast
 }
 
 func newIncomingReader(env *environment, isQueued func(UETR, uint64) bool) *incomingReader {
@@ -32,6 +33,7 @@ func (r *incomingReader) readLatest(ctx context.Context) error {
 	if len(r.listCheckedMembers()) == 0 {
 		return nil
 	}
+	defer r.progress.notifyAll()
 	read := func(canSkip bool) error {
 		return r.callNode(ctx, func(client *sdk.Client) error {
 			unread := sdk.PositionRange{From: endOfChain, End: endOfChain}

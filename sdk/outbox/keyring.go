@@ -25,7 +25,9 @@ type keyring struct {
 	genesisRoot types.Root
 	// tagKeyCache maps a types.EdKey to its *tagKey.
 	tagKeyCache sync.Map
-	stalls      stallMonitor[types.EdKey]
+	// acceptanceKeys maps an account to the *tagKey of its acceptance codes.
+	acceptanceKeys sync.Map
+	stalls         stallMonitor[types.EdKey]
 	// A search for a key does not wait for the permits of devices that are signing.
 	deviceJobs, keyJobs deviceJobLimiter
 }

@@ -61,6 +61,9 @@ type Options struct {
 	// finalized. Results that the file has at Open are not reported. After a crash, the latest may be reported again.
 	// It must return quickly, and must not call the outbox.
 	OnStatus func(Result)
+	// IsBlocked, unless nil, is asked before a payment's first signature, from protocol version 3 on. If it returns
+	// true, a void replaces the payment, whose result is then expired. It must return quickly, and must not call the outbox.
+	IsBlocked func(Payment) bool
 	// Testing is for tools that test a network.
 	Testing Testing
 }

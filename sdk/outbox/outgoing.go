@@ -39,6 +39,7 @@ type outgoingReader struct {
 	trigger       signal
 	task, gapTask *sharedTask
 	views         viewCache
+	progress      broadcast
 
 	// Only the loop may use the next fields.
 	followed memberSet
@@ -127,6 +128,7 @@ func (r *outgoingReader) getCoverage(members []uint64, requestTime time.Time, is
 
 // readLatest brings the followed members' accounts up to the end of a node's finalized chain.
 func (r *outgoingReader) readLatest(ctx context.Context) (err error) {
+	defer r.progress.notifyAll()
 	defer func() {
 		if err != nil && ctx.Err() == nil {
 			_ = r.update(ctx, r.observer.handleReadFailure) // The caller gets the error of the read.

@@ -42,9 +42,9 @@ func (p Payment) hasSameTerms(other Payment) bool {
 	return p.Sender == other.Sender && p.Recipient == other.Recipient && p.Amount == other.Amount
 }
 
-// conflictsWith reports whether two payments with one UETR are different payments.
+// conflictsWith reports whether two payments with one UETR are different payments. A void is the result of any.
 func (p Payment) conflictsWith(other Payment) bool {
-	return !p.hasSameTerms(other) || p.hasOtherDetails(other)
+	return !other.isVoid() && (!p.hasSameTerms(other) || p.hasOtherDetails(other))
 }
 
 func (p Payment) buildTransfer(stamp storage.Stamp, nonce uint64, previousHash [8]byte) types.Transfer {

@@ -13,12 +13,16 @@ import (
 // This file implements storage.Queue. Its result depends only on the frames, so all processes of a file have one queue.
 
 func (s *submitter) ApplyPayment(payment storage.Payment) {
-	if s.entries[payment.UETR] != nil {
+	if e := s.entries[payment.UETR]; e != nil {
+		if Payment(payment).isVoid() && !e.isVoid() {
+			s.applyReplacement(e)
+		}
 		return
 	}
 	s.lastSequence++
 	e := &entry{Payment: Payment(payment), sequence: s.lastSequence, isCancelled: s.earlyCancellations[payment.UETR]}
 	delete(s.earlyCancellations, payment.UETR)
+	e.isInstant = e.Amount > 0 && e.hasTimeLimit() && s.findQueued(e.deriveReference(instantClaimDomain), e.Sender) != nil
 	s.entries[e.UETR] = e
 	q := s.queues[e.Sender]
 	if q == nil {

@@ -72,11 +72,11 @@ func (s *submitter) findKnown(uetr UETR) (known []Result, err error) {
 
 // findEntry returns nil if payment is neither queued nor final.
 func (s *submitter) findEntry(payment Payment) (*entry, error) {
-	if e := s.entries[payment.UETR]; e != nil && e.hasSameTerms(payment) {
+	if e := s.entries[payment.UETR]; e != nil && (e.hasSameTerms(payment) || s.isVoidFor(e.Payment, payment.Sender)) {
 		return e, nil
 	}
 	e := &entry{Payment: payment}
-	decision, err := s.findSenderDecision(payment.UETR, payment.Sender)
+	decision, err := s.findDecision(payment.UETR, func(other Payment) bool { return other.Sender == payment.Sender || s.isVoidFor(other, payment.Sender) })
 	if err != nil {
 		return nil, err
 	}

@@ -53,10 +53,8 @@ type senderQueue struct {
 	pending []*pendingTransfer
 	// foreign has the foreign transfers of pending, in order. Their signer repeats a UETR after the result unchecked.
 	foreign map[UETR][]*pendingTransfer
-	// waiting has the payments without a transfer. It may also have some that have since got one or are final. It has no claims.
-	waiting []*entry
-	// isWaitingUnsorted is set if waiting is not in the order of the sequence numbers.
-	isWaitingUnsorted bool
+	// The instant payments and voids without a transfer are in urgent, and get one before those in waiting.
+	urgent, waiting waitingList
 	// queuedCount includes the claims. stampedCount counts the transfers of the payments that have a stamp.
 	queuedCount, stampedCount int
 	// releasedSequence is that of the last payment that is to be sent, and sendableSequence that of the last that may be (gate.go).
@@ -119,32 +117,26 @@ func (q *senderQueue) findIndex(t *pendingTransfer) int {
 
 // addWaiting lets e, which has no transfer, get one. A claim gets its transfer with its payment.
 func (q *senderQueue) addWaiting(e *entry) {
-	if e.isWaiting || e.isClaim() {
-		return
+	switch {
+	case e.isWaiting || e.isClaim():
+	case e.isInstant || e.isVoid():
+		q.urgent.addEntry(e)
+	default:
+		q.waiting.addEntry(e)
 	}
-	if len(q.waiting) > 0 && q.waiting[len(q.waiting)-1].sequence > e.sequence {
-		q.isWaitingUnsorted = true
-	}
-	e.isWaiting, q.waiting = true, append(q.waiting, e)
 }
 
-// findFirstWaiting returns the earliest payment without a transfer, or nil.
+// findFirstWaiting returns the payment that gets the next transfer, or nil.
 func (q *senderQueue) findFirstWaiting() *entry {
-	if q.isWaitingUnsorted {
-		q.isWaitingUnsorted = false
-		slices.SortFunc(q.waiting, func(a, b *entry) int { return cmp.Compare(a.sequence, b.sequence) })
+	urgent := q.urgent.findFirst()
+	if urgent != nil && urgent.sequence <= q.sendableSequence {
+		return urgent
 	}
-	for len(q.waiting) > 0 {
-		first := q.waiting[0]
-		if first.transfer == nil && first.stage != StageFinalized {
-			return first
-		}
-		first.isWaiting = false
-		q.waiting[0] = nil
-		q.waiting = q.waiting[1:]
-	}
-	return nil
+	return cmp.Or(q.waiting.findFirst(), urgent)
 }
+
+// countWaiting may include payments that have since got a transfer or are final.
+func (q *senderQueue) countWaiting() int { return len(q.urgent.entries) + len(q.waiting.entries) }
 
 func (q *senderQueue) hasSendableWaiting() bool {
 	first := q.findFirstWaiting()

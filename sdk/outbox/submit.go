@@ -125,7 +125,7 @@ func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigne
 	start := max(q.heldCount, min(q.getIndex(q.resumeNonce), len(q.pending)))
 	q.resumeNonce = 0
 	// After a restart or a failover the node may have most of a long queue. Its answer to the last transfer tells.
-	if q.needsProbe && len(q.pending)-start+len(q.waiting) >= minProbedTransfers {
+	if q.needsProbe && len(q.pending)-start+q.countWaiting() >= minProbedTransfers {
 		unincluded := max(start, q.includedCount)
 		if offset := slices.IndexFunc(q.pending[unincluded:], (*pendingTransfer).isForeign); offset >= 0 {
 			q.truncate(unincluded + offset) // The outbox cannot probe with a transfer that it must not sign.
@@ -135,7 +135,7 @@ func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigne
 		start = max(start, len(q.pending)-1)
 	}
 	q.needsProbe = false
-	count := min(len(q.pending)-start+len(q.waiting), s.session.batchLimit-len(b.items))
+	count := min(len(q.pending)-start+q.countWaiting(), s.session.batchLimit-len(b.items))
 	end := math.MaxInt
 	if s.writer.isActive {
 		end = len(q.pending) + s.limiter.getTurnLength(s.getQueueMember(q))

@@ -75,6 +75,8 @@ func (s *submitter) deriveTransfers(q *senderQueue, count int, assignStamp func(
 		case q.attachToForeign(payment) || q.attachToForeign(next):
 		case payment.isCancelled: // It has the same id in every outbox, and serves whatever its result is.
 			q.appendTransfer(payment, storage.Stamp{})
+		case s.isBlocked(payment):
+			s.replaceByVoid(payment)
 		case assignStamp(q, payment):
 			q.appendTransfer(next, payment.stamp)
 		default:

@@ -29,6 +29,31 @@ func (s signal) wait(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
+// broadcast wakes any number of goroutines. It is safe for concurrent use.
+type broadcast struct {
+	mutex sync.Mutex
+	next  chan struct{}
+}
+
+// getNext returns a channel that the next call of notifyAll closes.
+func (b *broadcast) getNext() <-chan struct{} {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.next == nil {
+		b.next = make(chan struct{})
+	}
+	return b.next
+}
+
+func (b *broadcast) notifyAll() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.next != nil {
+		close(b.next)
+		b.next = nil
+	}
+}
+
 // sharedTask runs a function for one caller at a time. The callers that have waited share the next run.
 type sharedTask struct {
 	function   func(context.Context) error

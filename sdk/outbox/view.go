@@ -49,6 +49,9 @@ func newBlockView(block sdk.Block, isSelected func(transfer *types.Transfer, res
 	view.transfers, view.results = make([]types.SignedTransfer, len(view.indices)), make([]uint8, len(view.indices))
 	for offset, index := range view.indices {
 		view.transfers[offset], view.results[offset] = block.Body.Transfers[index], block.Body.Results[index]
+		if block.Position.GetSlot() <= voidExpirySlot && view.results[offset] == types.ResultSettled && isVoidTransfer(&view.transfers[offset].Transfer) {
+			view.results[offset] = types.ResultExpired // The ledger settles it in the first slot, but it has ended its UETR all the same.
+		}
 	}
 	view.hashes = types.HashTransfers(view.transfers)
 	return view

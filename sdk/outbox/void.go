@@ -1,0 +1,91 @@
+package outbox
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
+)
+
+// A void ends a UETR: it is a transfer of 0 to the sender's own account that has expired already. The ledger decides each
+// UETR of a member once, so either the void or a payment wins, whichever outboxes send them. It needs protocol version 3.
+const voidExpirySlot = 1
+
+func buildVoid(uetr UETR, sender uint64) Payment {
+	return Payment{UETR: uetr, Sender: sender, Recipient: sender, ExpirySlot: voidExpirySlot}
+}
+
+func (p Payment) isVoid() bool {
+	return p.ExpirySlot == voidExpirySlot && p.Amount == 0 && p.Sender == p.Recipient
+}
+
+// IsVoid reports whether r is that of a void, and so of every payment with its UETR.
+func (r Result) IsVoid() bool { return r.isVoid() }
+
+func isVoidTransfer(transfer *types.Transfer) bool {
+	payment, _ := decodeTransfer(transfer)
+	return payment.isVoid()
+}
+
+// isVoidFor reports whether other is a void of the member of sender.
+func (e *environment) isVoidFor(other Payment, sender uint64) bool {
+	return other.isVoid() && e.hasSameMember(sender, other.Sender)
+}
+
+// EnqueueVoid durably queues a void from sender, ahead of unsigned payments. It leaves a UETR that the member has queued or
+// decided as it is. Its errors are those of EnqueueInstant.
+func (o *Outbox) EnqueueVoid(ctx context.Context, uetr UETR, sender uint64) error {
+	return o.enqueueInstantOrder(ctx, buildVoid(uetr, sender), instantOrder{})
+}
+
+// Cancel is EnqueueVoid, but also replaces a queued payment that has no signature. Only WaitForDecision tells what has won.
+func (o *Outbox) Cancel(ctx context.Context, uetr UETR, sender uint64) error {
+	return o.enqueueInstantOrder(ctx, buildVoid(uetr, sender), instantOrder{isCancellation: true})
+}
+
+// WaitForDecision returns the payment or void with uetr of the member of sender, when it is final or else at deadline.
+// It returns ErrUnknownUETR at once if that is neither queued nor in the blocks that were read.
+func (o *Outbox) WaitForDecision(ctx context.Context, uetr UETR, sender uint64, deadline time.Time) (Result, error) {
+	result, err := waitForBlocks(ctx, o, &o.outgoing.progress, deadline, func() (*Result, bool, error) {
+		known, err := o.submitter.findKnown(uetr)
+		result := o.selectMemberResult(known, sender)
+		return result, result == nil || result.Finalized, err
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	if result == nil {
+		return Result{}, ErrUnknownUETR
+	}
+	return *result, nil
+}
+
+func (e *entry) canBeReplaced() bool {
+	return e.transfer == nil && e.stamp.Writer == 0 && !e.isCancelled && !e.isVoid()
+}
+
+func (s *submitter) isBlocked(e *entry) bool {
+	return s.options.IsBlocked != nil && s.writer.isActive && e.canBeReplaced() && s.options.IsBlocked(e.Payment)
+}
+
+// replaceByVoid writes one frame, so that a crash keeps either the payment or its void.
+func (s *submitter) replaceByVoid(e *entry) {
+	s.store.PutPayments(1, slices.Values([]storage.Payment{storage.Payment(buildVoid(e.UETR, e.Sender))}))
+}
+
+// applyReplacement turns e into a void, so that the payment's callers get its result.
+func (s *submitter) applyReplacement(e *entry) {
+	q := s.queues[e.Sender]
+	if claim := s.findQueuedClaim(e); claim != nil {
+		s.removeEntry(q, claim, nil)
+	}
+	if t := e.transfer; t != nil && !t.isForeign() { // Unlike the process that wrote the frame, this one has seen another outbox's transfer.
+		q.markForeign(t, t.getPayment())
+	}
+	q.setStamp(e, storage.Stamp{})
+	e.Payment, e.isInstant, e.isWaiting = buildVoid(e.UETR, e.Sender), false, false
+	q.addWaiting(e)
+	q.attachToForeign(e)
+}
