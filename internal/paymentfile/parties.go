@@ -15,6 +15,8 @@ const (
 	PartiesUnspecified Parties = ""         // Both; those in the mapping must agree.
 	PartiesAgents      Parties = "agents"   // The banks that settle with each other.
 	PartiesAccounts    Parties = "accounts" // The IBANs of DbtrAcct and CdtrAcct.
+	// PartiesNone leaves both accounts 0, for a caller that knows them. It is no value of the flag.
+	PartiesNone Parties = "none"
 )
 
 // partyRole names the elements that identify one side of a transfer.
@@ -35,6 +37,9 @@ func (p partyIdentifier) String() string { return fmt.Sprintf("%s=%.80q", p.elem
 
 // resolveParty returns the one account to which the role's identifiers map.
 func resolveParty(query *xmlQuery, role partyRole, transaction, header *xmlElement, options Options) (uint64, error) {
+	if options.Parties == PartiesNone {
+		return 0, nil
+	}
 	var identifiers []partyIdentifier
 	if options.Parties != PartiesAccounts {
 		identifiers = getAgentIdentifiers(query, role, transaction, header)

@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
@@ -85,6 +86,8 @@ type Options struct {
 	Now                time.Time // Its date is the valid settlement date. The default is the local time.
 	// zoneError is why the local time is unknown. It restricts each payment that has a date or a time.
 	zoneError error
+	// inspectTransaction, unless nil, gets each pacs transaction with its group header, and returns a further error of it.
+	inspectTransaction func(transaction, header *xmlElement, settlementDate string) error
 }
 
 func (o Options) validate() error {
@@ -104,13 +107,16 @@ func Read(input io.Reader, options Options) (*File, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	return readText(openText(input, MaxFileBytes), options)
+}
+
+func readText(text *bufio.Reader, options Options) (*File, error) {
 	if options.SettlementTimeZone != nil {
 		options.Now = cmp.Or(options.Now, time.Now()).In(options.SettlementTimeZone)
 	} else if options.Now.IsZero() {
 		zone, err := LoadLocalZone()
 		options.Now, options.zoneError = time.Now().In(cmp.Or(zone, time.UTC)), err
 	}
-	text := openText(input, MaxFileBytes)
 	prefix, err := text.Peek(text.Size())
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("read file: %w", err)

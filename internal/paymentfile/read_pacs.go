@@ -52,7 +52,7 @@ func readPacs(text *bufio.Reader, builder *fileBuilder) error {
 	case reader.header == nil:
 		return errors.New("the XML has no FIToFICstmrCdtTrf or FICdtTrf with a GrpHdr, expected pacs.008 or pacs.009")
 	default:
-		reader.checkTotals()
+		reader.checkTotals("TtlIntrBkSttlmAmt")
 	}
 	if len(reader.unknownEnvelope.names) > 0 && builder.file.EnvelopeError == nil {
 		builder.file.EnvelopeError = new(reader.unknownEnvelope) // The copy does not retain reader.
@@ -158,6 +158,9 @@ func (r *pacsReader) addTransaction(transaction *xmlElement) {
 	payment.Sender, senderError = resolveParty(query, senderRole, transaction, r.header, options)
 	payment.Recipient, recipientError = resolveParty(query, recipientRole, transaction, r.header, options)
 	fieldErrors := []error{query.err, instructionError, uetrError, senderError, recipientError, amountError, timingError}
+	if options.inspectTransaction != nil {
+		fieldErrors = append(fieldErrors, options.inspectTransaction(transaction, r.header, timing.date))
+	}
 	for index, err := range fieldErrors {
 		if err != nil {
 			fieldErrors[index] = fmt.Errorf("transaction %d: %w", r.transactionCount, err)
@@ -186,15 +189,15 @@ func (r *pacsReader) parseNumber(element *xmlElement) (uint64, error) {
 }
 
 // checkTotals checks the transaction count and the control sums.
-func (r *pacsReader) checkTotals() {
+func (r *pacsReader) checkTotals(totalName string) {
 	query, builder := &xmlQuery{}, r.builder
-	for _, name := range []string{"CtrlSum", "TtlIntrBkSttlmAmt"} {
+	for _, name := range []string{"CtrlSum", totalName} {
 		element := query.getElement(r.header, name)
 		if element == nil {
 			continue
 		}
 		declared, err := r.parseNumber(element)
-		if name == "TtlIntrBkSttlmAmt" {
+		if name == totalName {
 			declared, err = r.parseMoney(name, element)
 		}
 		if err == nil {

@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math/big"
@@ -39,8 +40,18 @@ type Result struct {
 	TransferID string
 	Status     Status
 	Reason     string    // Such as "insufficient_funds"; empty if there is none.
+	ISOReason  string    // Unless empty, it replaces the ISO 20022 code that Reason or Status gives a rejection.
 	BlockSlot  uint64    // Zero if no block includes the transfer.
 	Time       time.Time // The block's time; zero if there is no block.
+}
+
+// GetISOStatus returns ACSC, PDNG, or RJCT with its ExternalStatusReason1Code.
+func (r Result) GetISOStatus() (status, reason string) {
+	status = isoStatusCodes[r.Status]
+	if status == "RJCT" {
+		reason = cmp.Or(r.ISOReason, isoReasonCodes[cmp.Or(r.Reason, string(r.Status))], "NARR")
+	}
+	return status, reason
 }
 
 // SumPaid returns the count of the settled payments, and their total in major units. An outbox's queue can exceed uint64.

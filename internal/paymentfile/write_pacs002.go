@@ -14,6 +14,8 @@ import (
 // maxAdditionalInformationLength is the limit of one StsRsnInf/AddtlInf (Max105Text).
 const maxAdditionalInformationLength = 105
 
+const maxReasonCodeLength = 4
+
 const resultsMessageName = "pacs.002.001.10"
 
 // absentIdentifier is the ISO 20022 convention for a mandatory id without a value.
@@ -58,11 +60,10 @@ func writeTransactionStatus(w *xmlWriter, result Result) {
 	} else {
 		information = append(information, [2]string{"uetr", result.UETR.String()})
 	}
-	w.writeText("TxSts", isoStatusCodes[result.Status])
+	status, reason := result.GetISOStatus()
+	w.writeText("TxSts", status)
 	w.writeGroup("StsRsnInf", func() {
-		if isoStatusCodes[result.Status] == "RJCT" {
-			w.writeText("Rsn/Cd", cmp.Or(isoReasonCodes[cmp.Or(result.Reason, string(result.Status))], "NARR"))
-		}
+		w.writeLimitedText("Rsn/Cd", reason, maxReasonCodeLength)
 		if result.Status == StatusUnverified {
 			w.writeText("Rsn/Cd", "NARR")
 			information = append(information, [2]string{"note", UnverifiedExplanation}, [2]string{"action", "do not pay again; find the payment that used this UETR"})
