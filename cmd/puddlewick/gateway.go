@@ -17,6 +17,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/gateway"
+	"puddlewick.example/puddlewick/internal/gateway/instant"
 	"puddlewick.example/puddlewick/internal/gateway/policy"
 	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/internal/servicelog"
@@ -39,6 +40,7 @@ type gatewayServerFlags struct {
 	mappingPath                 *string
 	settlementTimeZone          *time.Location
 	envelopeElements            []string
+	instantTimeout              time.Duration
 	member                      uint64
 	maxRequests, maxQueued      uint64
 }
@@ -65,6 +67,7 @@ func newGatewayCommand() *cobra.Command {
 	addDecimalFlag(command, &flags.maxRequests, "max-requests", "`count` of requests in progress above which callers get 429")
 	addDecimalFlag(command, &flags.maxQueued, "max-queued-payments", "`count` of payments without a final result above which new ones get 429")
 	flags.balanceFloors = addBalanceFloorFlag(command)
+	command.Flags().DurationVar(&flags.instantTimeout, "instant-timeout", instant.MaxTimeout, "`duration` from an instant payment's start within which the beneficiary's bank must answer")
 	addMessageFlags(command, &flags.settlementTimeZone, &flags.envelopeElements)
 	requireFlags(command, "caller-token-file")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -151,7 +154,10 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) (gateway.Options, error) {
 	options := gateway.Options{
 		Config: c.network.Config, Currency: c.getCurrency(), SettlementTimeZone: f.settlementTimeZone, EnvelopeElements: f.envelopeElements,
-		Limits: gateway.Limits{RequestCount: int64(f.maxRequests)}, BalanceFloors: f.balanceFloors,
+		Limits: gateway.Limits{RequestCount: int64(f.maxRequests)}, BalanceFloors: f.balanceFloors, InstantTimeout: f.instantTimeout,
+	}
+	if f.instantTimeout <= 0 || f.instantTimeout > instant.MaxTimeout {
+		return options, fmt.Errorf("--instant-timeout=%s, expected a positive duration of at most %s", f.instantTimeout, instant.MaxTimeout)
 	}
 	if min(f.maxRequests, f.maxQueued) == 0 || max(f.maxRequests, f.maxQueued) > math.MaxInt32 {
 		return options, fmt.Errorf("--max-requests=%d and --max-queued-payments=%d, expected both in 1..%d", f.maxRequests, f.maxQueued, math.MaxInt32)

@@ -16,6 +16,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/gateway/balances"
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/internal/gateway/instant"
 	"puddlewick.example/puddlewick/internal/gateway/peer"
 	"puddlewick.example/puddlewick/internal/gateway/policy"
 	"puddlewick.example/puddlewick/internal/paymentfile"
@@ -48,12 +49,15 @@ type Options struct {
 	Policy *policy.File
 	// BalanceFloors, by account and in minor units, are exported for an alert.
 	BalanceFloors map[uint64]uint64
+	// InstantTimeout, unless zero, replaces instant.MaxTimeout.
+	InstantTimeout time.Duration
 }
 
 // Gateway is an http.Handler.
 type Gateway struct {
 	Options
 	router           *http.ServeMux
+	instant          *instant.Service
 	metrics          *metrics
 	balances         *balances.Tracker
 	monitor          outageMonitor
@@ -77,6 +81,7 @@ func (g *Gateway) listRoutes() []route {
 	return []route{
 		{http.MethodPut, "/v1/payments/{uetr}", scopePay, []string{"wait"}, g.putPayment},
 		{http.MethodGet, "/v1/payments/{uetr}", scopeRead, []string{"wait", "sender"}, g.getPayment},
+		{http.MethodDelete, "/v1/payments/{uetr}", scopePay, []string{"sender"}, g.deletePayment},
 		{http.MethodPost, "/v1/payment-files", scopePay, fileParameters, g.postPaymentFile},
 		{http.MethodGet, "/v1/incoming", scopeRead, []string{"cursor", "limit", "wait", "format", "member"}, g.listCredits},
 		{http.MethodGet, "/v1/incoming/{uetr}", scopeRead, nil, g.getIncomingPayments},
@@ -84,6 +89,12 @@ func (g *Gateway) listRoutes() []route {
 		{http.MethodGet, "/v1/accounts/{index}", scopeRead, []string{"wait"}, g.getAccount},
 		{http.MethodGet, "/v1/position", scopeRead, []string{"wait", "member"}, g.getPosition},
 		{http.MethodGet, "/v1/receipts/{uetr}", scopeRead, []string{"sender"}, g.getReceipt},
+		{http.MethodPost, "/v1/instant-payments", scopePay, []string{"envelope_element", "clearing_system"}, g.postInstantPayment},
+		{http.MethodPut, "/v1/incoming/{uetr}/returns/{number}", scopePay, []string{"sender", "clearing_system"}, g.putReturn},
+		{http.MethodGet, "/v1/inbox", scopeReceive, []string{"limit", "member"}, g.pollInbox},
+		{http.MethodPut, "/v1/inbox/{id}", scopeReceive, nil, g.putDecision},
+		{http.MethodPost, "/v1/instant-outcomes", scopeReceive, nil, g.postInstantOutcome},
+		{http.MethodPost, "/v1/messages", scopePay | scopeReceive, []string{"member", "from_member"}, g.postMessage},
 		{http.MethodGet, "/v1/health", scopeRead, nil, g.getHealth},
 		{http.MethodGet, metricsPath, scopeRead, nil, g.metrics.serveMetrics},
 	}
@@ -92,7 +103,7 @@ func (g *Gateway) listRoutes() []route {
 // New returns a gateway. It starts nothing.
 func New(options Options) *Gateway {
 	g := &Gateway{
-		Options: options, router: http.NewServeMux(), metrics: newMetrics(options),
+		Options: options, router: http.NewServeMux(), instant: newInstantService(options), metrics: newMetrics(options),
 		errorLogThrottle:   rate.Sometimes{Interval: time.Second},
 		requestPermits:     semaphore.NewWeighted(options.Limits.RequestCount),
 		largeFilePermits:   semaphore.NewWeighted(maxLargeFileCount),

@@ -3,9 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"slices"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
 	"puddlewick.example/puddlewick/internal/gateway/instant"
@@ -23,7 +21,7 @@ func (g *Gateway) pollInbox(writer http.ResponseWriter, request *http.Request) e
 	p, members := newParameters(request), g.Members
 	limit := p.parseInteger("limit", defaultInboxLimit, 1, maxInboxLimit)
 	if p.query.Has("member") {
-		members = []uint64{p.parseOwnMember("member", g.Members)}
+		members = []uint64{p.parseMember("member", g.Members)}
 	}
 	if p.err != nil {
 		return p.err
@@ -55,7 +53,7 @@ func (g *Gateway) putDecision(writer http.ResponseWriter, request *http.Request)
 
 func (g *Gateway) postMessage(writer http.ResponseWriter, request *http.Request) error {
 	p := newParameters(request)
-	from, to := p.parseOwnMember("from_member", g.Members), p.parseRequiredInteger("member", types.MaxMembers-1)
+	from, to := p.parseMember("from_member", g.Members), p.parseRequiredInteger("member", types.MaxMembers-1)
 	body, err := readBody(writer, request, paymentfile.MaxMessageBytes)
 	if err := errors.Join(p.err, err, g.requireCheckedMember()); err != nil {
 		return err
@@ -65,15 +63,6 @@ func (g *Gateway) postMessage(writer http.ResponseWriter, request *http.Request)
 	}
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
-}
-
-// parseOwnMember needs the parameter only if there are several members.
-func (p *parameters) parseOwnMember(name string, members []uint64) uint64 {
-	member := p.parseInteger(name, members[0], 0, types.MaxMembers-1)
-	if !slices.Contains(members, member) || len(members) > 1 && !p.query.Has(name) {
-		p.recordError(fmt.Errorf("%s=%.40q, expected one of %v", name, p.query.Get(name), members))
-	}
-	return member
 }
 
 // servePeers answers other members' gateways until ctx ends.

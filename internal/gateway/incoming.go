@@ -40,7 +40,7 @@ func (g *Gateway) listCredits(writer http.ResponseWriter, request *http.Request)
 	cursor, limit := p.parseCursor(), int(p.parseInteger("limit", defaultPageSize, 1, sdk.MaxBatchSize))
 	isWaiting := parseChoice(p, "wait", gatewayapi.WaitFinalized) != ""
 	isXML := parseChoice(p, "format", "json", "camt.054") == "camt.054"
-	member := p.parseMember(g.Members)
+	member := p.parseMember("member", g.Members)
 	if p.err != nil {
 		return p.err
 	}

@@ -76,7 +76,7 @@ func (g *Gateway) matchPayment(ctx context.Context, claimed paymentfile.Payment,
 	case actual.Status != sdk.StatusSettled || actual.Sender == actual.Recipient:
 		match.Outcome = gatewayapi.MatchRejected
 	default:
-		match.Outcome, err = g.bindDetails(ctx, actual.Payment, details)
+		match.Outcome, err = g.bindDetails(ctx, actual, details)
 	}
 	return match, err
 }
@@ -103,11 +103,17 @@ func (g *Gateway) findClaimedTransfer(ctx context.Context, claimed paymentfile.P
 }
 
 // bindDetails stores the first matching transaction's digest, so that one transfer cannot cover two customers.
-func (g *Gateway) bindDetails(ctx context.Context, payment outbox.Payment, details paymentfile.Details) (gatewayapi.MatchOutcome, error) {
-	payment.Digest = details.Digest
+// The claim of an instant payment has bound its transfer already.
+func (g *Gateway) bindDetails(ctx context.Context, settled outbox.Result, details paymentfile.Details) (gatewayapi.MatchOutcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	err := g.Outbox.BindDigests(ctx, []outbox.Payment{payment})
+	isClaimed, err := g.Outbox.IsClaimedByOther(ctx, settled, details.Digest)
+	if isClaimed || err != nil {
+		return gatewayapi.MatchDuplicate, err
+	}
+	payment := settled.Payment
+	payment.Digest = details.Digest
+	err = g.Outbox.BindDigests(ctx, []outbox.Payment{payment})
 	if errors.Is(err, outbox.ErrConflict) {
 		return gatewayapi.MatchDuplicate, nil
 	}

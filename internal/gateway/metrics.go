@@ -19,6 +19,7 @@ type metrics struct {
 	registerer      prometheus.Registerer
 	activeRequests  prometheus.Gauge
 	requestDuration *prometheus.HistogramVec
+	instantOutcomes *prometheus.CounterVec
 	errors          *prometheus.CounterVec
 }
 
@@ -61,6 +62,8 @@ func newMetrics(options Options) *metrics {
 		handler:        promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 		activeRequests: factory.NewGauge(prometheus.GaugeOpts{Name: "active_requests", Help: "Requests in progress."}),
 		errors:         factory.NewCounterVec(prometheus.CounterOpts{Name: "errors_total", Help: "Error responses."}, []string{"error"}),
+		instantOutcomes: factory.NewCounterVec(prometheus.CounterOpts{Name: "instant_outcomes_total", Help: "Reports on instant payments and returns, repeated ones included."},
+			[]string{"side", "status"}),
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "request_seconds", Help: "Duration of requests, with the wait that they asked for.",
 			Buckets: []float64{0.005, 0.02, 0.05, 0.2, 1, 3, 6, 7.5, 10, 15, 30, 120},

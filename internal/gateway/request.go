@@ -79,12 +79,19 @@ func (p *parameters) parseInteger(name string, defaultValue, minimum, maximum ui
 }
 
 // parseMember needs the parameter only if the gateway serves several members.
-func (p *parameters) parseMember(members []uint64) uint64 {
-	member := p.parseInteger("member", members[0], 0, math.MaxUint64)
-	if !slices.Contains(members, member) || len(members) > 1 && !p.query.Has("member") {
-		p.recordError(fmt.Errorf("member=%q, expected one of %v", p.query.Get("member"), members))
+func (p *parameters) parseMember(name string, members []uint64) uint64 {
+	member := p.parseInteger(name, members[0], 0, math.MaxUint64)
+	if !slices.Contains(members, member) || len(members) > 1 && !p.query.Has(name) {
+		p.recordError(fmt.Errorf("%s=%.40q, expected one of %v", name, p.query.Get(name), members))
 	}
 	return member
+}
+
+func (p *parameters) parseRequiredInteger(name string, maximum uint64) uint64 {
+	if !p.query.Has(name) {
+		p.recordError(fmt.Errorf("query parameter %s is missing", name))
+	}
+	return p.parseInteger(name, 0, 0, maximum)
 }
 
 // parseCursor refuses an empty cursor, which would silently repeat every credit.
@@ -95,15 +102,23 @@ func (p *parameters) parseCursor() (cursor sdk.Cursor) {
 	return cursor
 }
 
-func readOrder(writer http.ResponseWriter, request *http.Request) (gatewayapi.Order, error) {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxOrderBytes))
+func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return gatewayapi.Order{}, gatewayapi.NewError(gatewayapi.ErrTooLarge, "the body exceeds the limit of %d bytes", maxOrderBytes)
+		return nil, gatewayapi.NewError(gatewayapi.ErrTooLarge, "the body exceeds the limit of %d bytes", maxBytes)
 	}
-	var order gatewayapi.Order
-	if err == nil {
-		order, err = parseOrder(body)
+	if err != nil {
+		return nil, gatewayapi.NewError(gatewayapi.ErrMalformedRequest, "%v", err)
 	}
+	return body, nil
+}
+
+func readOrder(writer http.ResponseWriter, request *http.Request) (gatewayapi.Order, error) {
+	body, err := readBody(writer, request, maxOrderBytes)
+	if err != nil {
+		return gatewayapi.Order{}, err
+	}
+	order, err := parseOrder(body)
 	if err != nil {
 		return order, gatewayapi.NewError(gatewayapi.ErrMalformedRequest, "%v", err)
 	}

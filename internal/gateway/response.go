@@ -33,6 +33,8 @@ func classifyError(err error) *gatewayapi.Error {
 		return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v", err)
 	case isViolation:
 		return gatewayapi.NewError(gatewayapi.ErrPolicyViolation, "%v; this gateway has stored nothing, which is no rejection: another one may have the UETR", err)
+	case errors.Is(err, outbox.ErrUpgradeRequired):
+		return gatewayapi.NewError(gatewayapi.ErrUpgradeRequired, "%v", err)
 	case isQueueFull && full.NewCount > full.MaxQueuedCount:
 		return gatewayapi.NewError(gatewayapi.ErrTooLarge, "%v; split the file, or raise --max-queued-payments", err)
 	case isQueueFull:

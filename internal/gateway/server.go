@@ -86,6 +86,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return g.monitorNodes(ctx) })
 	group.Go(func() error { return g.followPolicy(ctx) })
 	group.Go(func() error { return g.balances.Run(ctx) })
+	group.Go(func() error { return g.servePeers(ctx) })
 	group.Go(func() error { return server.Serve(listener) })
 	<-ctx.Done()
 	stopError := stopServer(server)

@@ -38,7 +38,7 @@ func (g *Gateway) getAccount(writer http.ResponseWriter, request *http.Request) 
 
 func (g *Gateway) getPosition(writer http.ResponseWriter, request *http.Request) error {
 	p := newParameters(request)
-	member := p.parseMember(g.Members)
+	member := p.parseMember("member", g.Members)
 	if p.err != nil {
 		return p.err
 	}

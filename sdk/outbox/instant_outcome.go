@@ -123,10 +123,10 @@ type receipt struct {
 // WaitForBeneficiaryOutcome returns when the state of payment is not InstantPending, or at deadline. The recipient must belong to Options.Members.
 func (o *Outbox) WaitForBeneficiaryOutcome(ctx context.Context, payment InstantPayment, deadline time.Time) (InstantOutcome, error) {
 	progress, owners := &o.incoming.progress, o.verifier.GetOwners()
-	if max(payment.Terms.Sender, payment.Terms.Recipient) >= uint64(len(owners)) {
-		return InstantOutcome{}, fmt.Errorf("%w: sender=%d and recipient=%d, expected both below %d", ErrUnknownAccount, payment.Terms.Sender, payment.Terms.Recipient, len(owners))
+	if max(payment.Terms.Sender, payment.Terms.Recipient) >= owners.GetAccountCount() {
+		return InstantOutcome{}, fmt.Errorf("%w: sender=%d and recipient=%d, expected both below %d", ErrUnknownAccount, payment.Terms.Sender, payment.Terms.Recipient, owners.GetAccountCount())
 	}
-	if slices.Contains(o.options.Members, owners[payment.Terms.Sender].Member) {
+	if slices.Contains(o.options.Members, owners.GetMember(payment.Terms.Sender)) {
 		progress = &o.outgoing.progress
 	}
 	for isCodeCompared := false; ; isCodeCompared = true {

@@ -284,7 +284,11 @@ func TestExpiredTransferOfNothingEndsAQueuedPayment(t *testing.T) {
 		void := outbox.Payment{UETR: repeatedPayments[0].UETR, ExpirySlot: 1}
 		f.finalize(f.openWith(f.newPath(), outbox.Options{Testing: outbox.Testing{AllowZeroAmounts: true}}), []outbox.Payment{void})
 		f.turnOverWindow(1000)
-		f.requireConflictResult(box, repeatedPayments)
+		f.requireNoError(box.CatchUp(f.t.Context()))
+		results, err := box.Deliver(f.t.Context(), repeatedPayments, outbox.StageFinalized, nil)
+		if count := f.countDecisions(void.UETR); err != nil || count != 1 || results[0].Status != sdk.StatusExpired {
+			f.t.Fatalf("%d transfers, results=%+v and error=%v, expected 1 and expired", count, results, err)
+		}
 		f.requireReasons(sdktest.MemberCount)
 	})
 }

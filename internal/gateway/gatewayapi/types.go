@@ -127,6 +127,8 @@ const (
 	ErrPaymentNotFound  Code = "payment_not_found"
 	ErrMethodNotAllowed Code = "method_not_allowed"
 	ErrConflict         Code = "uetr_conflict"
+	ErrReturnOutOfOrder Code = "return_out_of_order"
+	ErrUpgradeRequired  Code = "upgrade_required"
 	ErrNoHistory        Code = "history_unavailable"
 	ErrTooLarge         Code = "request_too_large"
 	ErrRateLimited      Code = "rate_limited"
@@ -144,6 +146,8 @@ var httpStatusByCode = map[Code]int{
 	ErrPaymentNotFound:  http.StatusNotFound,
 	ErrMethodNotAllowed: http.StatusMethodNotAllowed,
 	ErrConflict:         http.StatusConflict,
+	ErrReturnOutOfOrder: http.StatusConflict,
+	ErrUpgradeRequired:  http.StatusServiceUnavailable,
 	ErrNoHistory:        http.StatusGone,
 	ErrTooLarge:         http.StatusRequestEntityTooLarge,
 	ErrRateLimited:      http.StatusTooManyRequests,

@@ -77,10 +77,8 @@ func (s *Service) findOriginal(ctx context.Context, id ReturnID) (account, amoun
 	if err != nil {
 		return 0, 0, err
 	}
-	owners := s.Nodes.GetVerifier().GetOwners()
 	for _, result := range known[0] {
-		isIncoming := result.Recipient < uint64(len(owners)) && slices.Contains(s.Members, owners[result.Recipient].Member)
-		if isIncoming && isSettled(result) && result.Sender == id.Sender && (amount == 0 || result.Recipient == account) {
+		if s.isAccountOf(result.Recipient, s.Members...) && isSettled(result) && result.Sender == id.Sender && (amount == 0 || result.Recipient == account) {
 			account, amount = result.Recipient, addAmounts(amount, result.Amount)
 		}
 	}
@@ -96,11 +94,10 @@ func (s *Service) sumEarlierReturns(ctx context.Context, id ReturnID, member uin
 		uetrs = append(uetrs, ReturnID{id.OriginalUETR, id.Sender, number}.deriveUETR())
 	}
 	known, err := s.Outbox.ListKnownPayments(ctx, uetrs...)
-	owners := s.Nodes.GetVerifier().GetOwners()
 	for index, results := range known {
 		// Another member can send any UETR. A conflict stands for a decision in a gap, whose amount is unknown.
 		results = slices.DeleteFunc(results, func(result outbox.Result) bool {
-			return !result.Finalized || result.Reason == outbox.ReasonConflict || result.Sender >= uint64(len(owners)) || owners[result.Sender].Member != member
+			return !result.Finalized || result.Reason == outbox.ReasonConflict || !s.isAccountOf(result.Sender, member)
 		})
 		if len(results) == 0 {
 			return 0, gatewayapi.NewError(gatewayapi.ErrReturnOutOfOrder, "return number=%d has no final result, which number=%d needs; repeat its request first", index+1, id.Number)
@@ -114,7 +111,9 @@ func (s *Service) sumEarlierReturns(ctx context.Context, id ReturnID, member uin
 	return total, err
 }
 
-func isSettled(result outbox.Result) bool { return result.Finalized && result.Status == sdk.StatusSettled }
+func isSettled(result outbox.Result) bool {
+	return result.Finalized && result.Status == sdk.StatusSettled
+}
 
 // addAmounts saturates.
 func addAmounts(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -54,6 +55,7 @@ type Options struct {
 	Members []uint64
 	Peers   Peers
 	Policy  *policy.File
+	Logger  *slog.Logger
 	// Timeout is at most MaxTimeout, which is the default.
 	Timeout time.Duration
 }
@@ -63,8 +65,8 @@ type Service struct {
 	Options
 	inbox *inbox
 	// refusals has why this gateway has voided a payment. The chain does not have that.
-	refusals     *lru.Cache[paymentKey, refusal]
-	ownerRefresh rate.Sometimes
+	refusals                     *lru.Cache[paymentKey, refusal]
+	ownerRefresh, keyLogThrottle rate.Sometimes
 
 	askMutex sync.Mutex
 	asks     map[paymentKey]*ask
@@ -80,27 +82,30 @@ type paymentKey struct {
 func New(options Options) *Service {
 	options.Timeout = cmp.Or(options.Timeout, MaxTimeout)
 	refusals, _ := lru.New[paymentKey, refusal](maxRefusalCount) // It fails only for a size below 1.
-	return &Service{Options: options, inbox: newInbox(), refusals: refusals, ownerRefresh: rate.Sometimes{Interval: time.Second}, asks: map[paymentKey]*ask{}}
+	return &Service{
+		Options: options, inbox: newInbox(), refusals: refusals, asks: map[paymentKey]*ask{},
+		ownerRefresh: rate.Sometimes{Interval: time.Second}, keyLogThrottle: rate.Sometimes{Interval: time.Second},
+	}
 }
 
 // findMember returns the proved owner of account. Any member can name an unknown account, so the nodes are asked once a second at most.
 func (s *Service) findMember(ctx context.Context, account uint64) (member uint64, err error) {
 	verifier := s.Nodes.GetVerifier()
-	if account >= uint64(len(verifier.GetOwners())) {
+	if account >= verifier.GetOwners().GetAccountCount() {
 		s.ownerRefresh.Do(func() {
 			ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 			defer cancel()
-			_, err = sdk.Call(ctx, s.Nodes, func(client *sdk.Client) ([]sdk.Owner, error) { return verifier.RefreshOwners(ctx, client) })
+			_, err = sdk.Call(ctx, s.Nodes, func(client *sdk.Client) (*sdk.Owners, error) { return verifier.RefreshOwners(ctx, client) })
 		})
 	}
 	owners := verifier.GetOwners()
-	if account < uint64(len(owners)) {
-		return owners[account].Member, nil
+	if account < owners.GetAccountCount() {
+		return owners.GetMember(account), nil
 	}
 	if err != nil {
 		return 0, fmt.Errorf("find the member of account=%d: %w", account, err)
 	}
-	return 0, newInvalidError("account=%d, expected an index below %d; a new account can be used once its opening is finalized", account, len(owners))
+	return 0, newInvalidError("account=%d, expected an index below %d; a new account can be used once its opening is finalized", account, owners.GetAccountCount())
 }
 
 // findOwnMember is findMember for an account that must be the bank's own.
@@ -110,6 +115,12 @@ func (s *Service) findOwnMember(ctx context.Context, role string, account uint64
 		return 0, newInvalidError("%s=%d belongs to member=%d, expected an account of member=%v", role, account, member, s.Members)
 	}
 	return member, err
+}
+
+// isAccountOf reports whether account is known to belong to one of members.
+func (s *Service) isAccountOf(account uint64, members ...uint64) bool {
+	owners := s.Nodes.GetVerifier().GetOwners()
+	return account < owners.GetAccountCount() && slices.Contains(members, owners.GetMember(account))
 }
 
 func newInvalidError(format string, values ...any) error {
