@@ -75,6 +75,8 @@ type Signals struct {
 	Jobs wake.Signal
 	// Previews follows the completion of a preview's assembly.
 	Previews wake.Signal
+	// Pushes follows a segment that was pushed and not gossiped.
+	Pushes wake.Signal
 }
 
 // Options configures New.
@@ -114,6 +116,7 @@ type Core struct {
 	Builder  *Builder
 
 	Links   *LinkSet
+	Pusher  *Pusher
 	orphans orphanBuffer
 	// headChangedAt is the monotonic time of the latest new head.
 	headChangedAt atomic.Int64
@@ -134,7 +137,8 @@ func New(options Options) *Core {
 	})
 	c.Fetcher, c.Fence = syncer.NewFetcher(c.Sync, c.Environment), newFence(c)
 	c.Votes, c.Signers, c.Builder = newVoteService(c), &SignerHub{core: c, quotas: map[uint64]*requestQuota{}}, &Builder{core: c}
-	c.Links = &LinkSet{core: c, members: map[uint64]*linkedMember{}}
+	c.Links = &LinkSet{core: c, members: map[uint64]*linkedMember{}, random: rand.New(rand.NewPCG(options.Seed, 2))}
+	c.Pusher = &Pusher{core: c}
 	c.Pool.Hooks = pool.Hooks{
 		OnAccepted: c.handleAccepted, OnBatchWaiting: c.Signals.Batches.Notify, OnCandidates: c.Signals.Jobs.Notify, IsProposing: c.Signers.isProposing,
 	}
@@ -159,6 +163,7 @@ func (c *Core) handleAccepted(ids []types.TransferID) {
 
 // handleChainChange runs under the chain's writer lock, so it only queues work.
 func (c *Core) handleChainChange(previous, current *chain.View, imported *chain.Import) {
+	c.Pusher.timeInitialRound(current, imported)
 	if imported != nil {
 		c.Sync.RecordImport(imported.Block.Root)
 		c.Gossip.Evidence.AddFromBlock(imported.Block)

@@ -81,8 +81,7 @@ func (c *Core) submitBlock(block *types.Block, isPusher bool) error {
 	isValid := err == nil || c.Gossip.Blocks.IsAccepted(block.Header.GetSlot(), block.Root) && c.isAuthentic(block)
 	needsGossip := block.Header.Position.IsInitial()
 	if isValid && isPusher && c.Chain.GetSegmentLimit() > 1 {
-		hasReachedAll := c.Links.pushBlock(block)
-		needsGossip = needsGossip || !hasReachedAll
+		needsGossip = c.Pusher.push(block)
 	}
 	if err == nil && needsGossip {
 		c.Environment.Publish(gossip.TopicBlock, block.GetEncoding())

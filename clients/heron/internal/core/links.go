@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ type LinkSet struct {
 	// selected holds the nodes that GRID-LINK-1 selects.
 	selected     map[types.EdKey]bool
 	pingSequence uint64
+	random       *rand.Rand
 }
 
 type linkedMember struct {
@@ -65,6 +67,9 @@ func (s *LinkSet) Close(origin grid.Origin) {
 	defer s.mutex.Unlock()
 	if member := s.members[origin.Member]; member != nil {
 		member.links = slices.DeleteFunc(member.links, func(l *link) bool { return l.key == origin.Key })
+		if member.pinged != nil && member.pinged.key == origin.Key {
+			member.pinged, member.samples = nil, nil
+		}
 		if len(member.links) == 0 {
 			delete(s.members, origin.Member)
 		}

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 	maxPingAnswersPerSlot = 8
 	minRoundTripSamples   = 2
 	maxRoundTripSamples   = 4
+	maxUnansweredPings    = 2
 	pingPeriodSlots       = 4
 	// phaseStride is coprime to the ticks of a period, and puts consecutive members into different slots.
 	phaseStride = timing.TicksPerSlot + 1
@@ -28,10 +30,13 @@ const (
 
 // pingState holds the measurements of one member.
 type pingState struct {
+	// pinged is the link of all samples, or nil. It has not answered its last unansweredCount pings.
+	pinged          *link
+	unansweredCount int
 	// samples is ordered by age.
 	samples   []time.Duration
-	pingCount int
-	// pingedTick counts ticks from genesis, and is valid if pingCount is not 0.
+	hasPinged bool
+	// pingedTick counts ticks from genesis, and is valid if hasPinged.
 	pingedTick int64
 	// isRepeatDue is set after a sample that suggests a longer route.
 	isRepeatDue bool
@@ -44,13 +49,22 @@ func (p *pingState) isDue(tick, phase int64) bool {
 		periodTicks *= pingPeriodSlots
 	}
 	switch sincePhase := ((tick-phase)%periodTicks + periodTicks) % periodTicks; {
-	case p.pingCount == 0:
+	case !p.hasPinged:
 		return sincePhase <= (tick%periodTicks+periodTicks)%periodTicks
 	case p.isRepeatDue:
 		return tick != p.pingedTick
 	default:
 		return tick < p.pingedTick || tick-sincePhase > p.pingedTick
 	}
+}
+
+// choosePingedLink keeps to one link: a member's nodes may be in several sites, and the nearest would hide the delay.
+func (m *linkedMember) choosePingedLink(random *rand.Rand) *link {
+	if m.pinged == nil || m.unansweredCount >= maxUnansweredPings {
+		others := slices.DeleteFunc(slices.Clone(m.links), func(l *link) bool { return l == m.pinged && len(m.links) > 1 })
+		m.pinged, m.unansweredCount, m.samples = others[random.IntN(len(others))], 0, nil
+	}
+	return m.pinged
 }
 
 // SendPings follows each tick. Each member has its own phase, which differs between nodes.
@@ -71,10 +85,10 @@ func (s *LinkSet) SendPings() {
 		if id == c.Member || !member.isDue(tick, phase) || committee.GetMemberStake(id) == 0 {
 			continue
 		}
-		l := member.links[member.pingCount%len(member.links)]
+		l := member.choosePingedLink(s.random)
+		member.unansweredCount++
 		l.pingSequence, l.pingedAt = ping.Sequence, c.Chain.Clock.Monotonic()
-		member.pingCount++
-		member.pingedTick, member.isRepeatDue = tick, false
+		member.hasPinged, member.pingedTick, member.isRepeatDue = true, tick, false
 		keys = append(keys, l.key)
 	}
 	s.mutex.Unlock()
@@ -97,11 +111,12 @@ func (s *LinkSet) recordPong(origin grid.Origin, pong *wire.Ping) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	l := s.find(origin)
-	if l == nil || l.pingSequence == 0 || pong.Sequence != l.pingSequence {
+	if l == nil || l != s.members[origin.Member].pinged || l.pingSequence == 0 || pong.Sequence != l.pingSequence {
 		return rule.NewError("SEGMENT-PING-1", rule.CodeDuplicate, "sequence=%d answers no open ping", pong.Sequence)
 	}
 	l.pingSequence = 0
 	member := s.members[origin.Member]
+	member.unansweredCount = 0
 	sample := s.core.Chain.Clock.Monotonic() - l.pingedAt
 	member.samples = append(member.samples[max(0, len(member.samples)+1-maxRoundTripSamples):], sample)
 	member.isRepeatDue = sample > 2*slices.Min(member.samples)+roundTripMargin

@@ -166,6 +166,7 @@ func (n *simulatedNode) runLoops() {
 		}
 	}
 	n.Builder.Prepare()
+	n.Pusher.GossipUncertified()
 	if view := n.Chain.GetView(); view != n.view {
 		n.FollowHead()
 		n.Chain.Archive.MaintainStorage()

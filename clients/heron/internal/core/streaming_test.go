@@ -438,3 +438,40 @@ func TestOnlyTheProposerVerifiesForwardedTransfersAtOnce(t *testing.T) {
 	s.Pool.VerifyDueBatches()
 	checkEqual(t, "candidate counts", append(counts, s.Pool.CountAvailable()), 1, 1, 2)
 }
+
+func TestPushedSegmentWithoutACertificateIsGossipedAndSoAreLaterOnes(t *testing.T) {
+	s := newStreamTest(t, 16)
+	for member := range byte(11) {
+		s.Links.Open(newOrigin(member+1, 0), 1)
+	}
+	parent := s.first
+	publish := func(isCertified bool) (isGossiped [2]bool) {
+		clear(s.published)
+		parent = s.network.Continue(parent)
+		fixture.Check(t, s.submitBlock(parent.Block, true))
+		fixture.Import(t, s.Chain, parent)
+		isGossiped[0] = s.published[gossip.TopicBlock] != nil
+		if isCertified {
+			s.certify(parent)
+		}
+		s.advance(s.Pusher.GossipUncertified())
+		s.Pusher.GossipUncertified()
+		isGossiped[1] = s.published[gossip.TopicBlock] != nil
+		return isGossiped
+	}
+	checkEqual(t, "gossiped at once and later", [][2]bool{publish(true), publish(false), publish(true)},
+		[2]bool{false, false}, [2]bool{false, true}, [2]bool{true, true})
+}
+
+func TestPingsKeepToOneLinkUntilItLeavesTwoUnanswered(t *testing.T) {
+	s := newStreamTest(t, 16)
+	s.Links.Open(newOrigin(1, 0), 1)
+	s.Links.Open(newOrigin(1, 1), 1)
+	s.advance(5 * time.Second)
+	for range 4 {
+		s.Links.SendPings()
+		s.advance(s.Config.Slots(1))
+	}
+	keys := s.takeLinkKeys(wire.KindPing)
+	checkEqual(t, "pinged links", keys, keys[0], keys[0], 21-keys[0], 21-keys[0])
+}

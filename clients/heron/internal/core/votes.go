@@ -56,6 +56,8 @@ func (g gridChain) FindCommittee(data *types.VoteData) *state.Committee {
 	return g.chain.States.FindVotingCommittee(data)
 }
 
+func (g gridChain) HasBlock(root types.Root) bool { return g.chain.FindInTree(root) != nil }
+
 func (g gridChain) GetHead() grid.Head {
 	view := g.chain.GetView()
 	return grid.Head{Root: view.Head.Root, State: view.HeadState, FinalizedHorizon: view.Horizon, Finalized: view.Finalized.Header.Position}

@@ -130,7 +130,7 @@ func (p *Pool) flushIfDue(r *round) {
 		return
 	}
 	getSum := p.addOwnVotes
-	if r.data.GetBlockPosition().IsInitial() || p.isCautious() {
+	if r.data.GetBlockPosition().IsInitial() || p.isCautious() || !p.Chain.HasBlock(r.data.BlockRoot) {
 		getSum = p.sumOwnVotes
 	}
 	sum := getSum(r)

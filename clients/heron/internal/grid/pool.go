@@ -17,11 +17,13 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// Chain is what a Pool reads of the chain. Neither method may wait for an import.
+// Chain is what a Pool reads of the chain. No method may wait for an import.
 type Chain interface {
 	// FindCommittee returns the sets of data, or nil if they are unknown or retired (FC-SETS-1).
 	FindCommittee(data *types.VoteData) *state.Committee
 	GetHead() Head
+	// HasBlock reports whether the block with root is in the tree.
+	HasBlock(root types.Root) bool
 }
 
 // Head describes the head and the finalized block.

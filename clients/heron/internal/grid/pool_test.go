@@ -50,6 +50,8 @@ func (g *testGrid) FindCommittee(data *types.VoteData) *state.Committee {
 
 func (g *testGrid) GetHead() Head { return g.head }
 
+func (g *testGrid) HasBlock(root types.Root) bool { return root == g.data.BlockRoot }
+
 func getLinkOrigin(index int) Origin {
 	return Origin{Key: types.EdKey{byte(index)}, Member: uint64(index % testMemberCount)}
 }

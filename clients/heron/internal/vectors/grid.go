@@ -40,6 +40,8 @@ func (n *gridNode) FindCommittee(data *types.VoteData) *state.Committee {
 
 func (n *gridNode) GetHead() grid.Head { return grid.Head{Root: n.block.Root, State: n.state} }
 
+func (n *gridNode) HasBlock(root types.Root) bool { return root == n.block.Root }
+
 func getLinkKey(index uint64) (key types.EdKey) {
 	binary.LittleEndian.PutUint64(key[:], index)
 	return key
