@@ -58,6 +58,10 @@ func (r *round) replaceClaim(added *claim, isReplaced func(*claim) bool) {
 	r.claims, r.hasNewClaim = append(slices.DeleteFunc(r.claims, isReplaced), added), true
 }
 
+func (r *round) replaceOwnClaim(added *claim) {
+	r.replaceClaim(added, func(other *claim) bool { return other.origin == nil && other.vote == nil })
+}
+
 func (r *round) checkBits(votes *wire.PointCertificate) error {
 	commit, plain := votes.Commit.Bits, votes.Plain.Bits
 	if size := len(r.voters.Entries); !committee.AreBitsWellFormed(commit, plain, size) || commit.Count()+plain.Count() == 0 {

@@ -80,6 +80,9 @@ func (p *Pool) hasExpectedVotes(current *round) bool {
 
 // getFlushTime returns when the round's next sums are due (GRID-FLUSH-2). It returns the zero time if there is nothing to flush.
 func (p *Pool) getFlushTime(current *round) time.Time {
+	if current.needsVerifiedFlush {
+		return p.now.Monotonic
+	}
 	if !current.hasUnflushedVotes || len(current.ownVotes) == 0 || current.isComplete() && (current.flushCount > 0 || current.data.IsFinalize()) {
 		return time.Time{}
 	}
@@ -116,15 +119,18 @@ func (p *Pool) sumOwnVotes(current *round) *claim {
 func (p *Pool) claimOwnVotes(current *round) *claim {
 	sum := p.sumOwnVotes(current)
 	if sum != nil {
-		current.replaceClaim(sum, func(other *claim) bool { return other.origin == nil && other.vote == nil })
+		current.replaceOwnClaim(sum)
 	}
 	return sum
 }
 
 func (p *Pool) flushRound(current *round) {
-	sum := p.claimOwnVotes(current)
-	current.hasUnflushedVotes = false
-	if sum == nil {
+	collectors := p.selectLinks(func(link *Origin) bool { return p.isForeign(link) && link.isCollector(current) })
+	if len(current.ownVotes) > 0 && !p.flushUnverified(current, collectors) {
+		p.sendSum(p.claimOwnVotes(current), collectors...)
+	}
+	current.hasUnflushedVotes, current.needsVerifiedFlush = false, false
+	if len(current.ownVotes) == 0 {
 		return
 	}
 	if current.flushCount == 0 {
@@ -132,7 +138,6 @@ func (p *Pool) flushRound(current *round) {
 	}
 	current.flushCount++
 	current.lastFlushAt = p.now.Monotonic
-	p.sendSum(sum, p.selectLinks(func(link *Origin) bool { return p.isForeign(link) && link.isCollector(current) })...)
 }
 
 // sendSum sends a verified claim, unless it is nil.

@@ -53,6 +53,8 @@ type Pool struct {
 
 	// refusalEndSlots has the slot from which each refused member's frames 29 are taken again.
 	refusalEndSlots map[uint64]int64
+	// cautionEndSlot is the slot from which this node sends frame 29 again.
+	cautionEndSlot int64
 
 	verificationCount uint64
 }

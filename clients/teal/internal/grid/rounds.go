@@ -45,9 +45,10 @@ type round struct {
 	ownSum   *claim
 	relays   []relay
 
-	flushCount                    int
-	hasUnflushedVotes, isRepaired bool
-	firstFlushAt, lastFlushAt     time.Time
+	flushCount                            int
+	hasUnflushedVotes, isRepaired         bool
+	hasSentUnverified, needsVerifiedFlush bool
+	firstFlushAt, lastFlushAt             time.Time
 
 	claims                []*claim // In the order of arrival.
 	hasNewClaim, isPolled bool
@@ -182,7 +183,11 @@ func (p *Pool) receiveFrame(frame FrameReceived) error {
 		return p.receiveAttendance(origin, frame.Payload)
 	}
 	if frame.Kind == wire.KindSumRefusal {
-		return nil
+		_, err := types.Decode[struct{}](frame.Payload)
+		if err == nil && p.isForeign(origin) {
+			p.becomeCautious()
+		}
+		return err
 	}
 	body, data, hasPlain, err := decodeFrame(frame.Kind, frame.Payload)
 	if err != nil {

@@ -60,3 +60,36 @@ func TestInvalidUnverifiedSumCausesARefusalAndNoBan(t *testing.T) {
 	f.skipSlots(1)
 	sendSum(wire.KindUnverifiedSum, f.getSegmentData(2), f.getSegmentData(2), true)
 }
+
+func TestSumsAreVerifiedOnlyForInitialSegmentsAndAfterARefusal(t *testing.T) {
+	f := newFixture(t)
+	f.expectFrames(f.submitOwnVotes(f.getSegmentData(1)), f.foreign, wire.KindMemberSum)
+	countBefore := f.CountVerifications()
+	f.expectFrames(f.submitOwnVotes(f.getSegmentData(2)), f.foreign, wire.KindUnverifiedSum)
+	if count := f.CountVerifications() - countBefore; count != 0 {
+		t.Errorf("verification_count=%d, expected 0", count)
+	}
+	f.expectFrames(f.receive(f.foreign, wire.KindSumRefusal, &struct{}{}), f.foreign, wire.KindMemberSum)
+	f.expectFrames(f.receive(f.foreign, wire.KindSumRefusal, &struct{}{}), f.foreign)
+	f.skipSlots(cautionSlots - 1)
+	f.expectFrames(f.submitOwnVotes(f.getSegmentData(2)), f.foreign, wire.KindMemberSum)
+	f.skipSlots(1)
+	f.expectFrames(f.submitOwnVotes(f.getSegmentData(2)), f.foreign, wire.KindUnverifiedSum)
+}
+
+func TestInvalidOwnVoteIsFoundWhenTheTotalFails(t *testing.T) {
+	f := newFixture(t)
+	data := f.getSegmentData(2)
+	forged := f.builder.SignPointVote(2, f.data)
+	forged.Vote.Data = data
+	f.submitVote(0, data, true)
+	f.submitVote(1, data, true)
+	f.expectFrames(f.receive(f.own, wire.KindPointVote, &forged), f.foreign, wire.KindUnverifiedSum)
+	actions := f.receive(f.foreign, wire.KindUnverifiedSum, f.signForeignSum(data, data))
+	if !containsAction[Certified](actions) || !containsAction[LogInvalidVote](actions) || containsAction[Ban](actions) {
+		t.Errorf("actions=%v, expected a certificate, a log entry and no ban", actions)
+	}
+	f.expectFrames(f.handleEvent(TimerExpired{}), f.foreign, wire.KindMemberSum)
+	f.submitVote(0, f.getSegmentData(3), true)
+	f.expectFrames(f.submitVote(1, f.getSegmentData(3), true), f.foreign, wire.KindMemberSum)
+}

@@ -52,18 +52,26 @@ func addAggregates(sum *claim, terms []*claim, getAggregate func(*claim) *wire.P
 	return true
 }
 
-// verifySum adds one or more disjoint terms and returns the sum if it verifies. Otherwise it bisects,
-// bans the origins of at least one term, and returns nil. A valid sum says nothing about its terms,
-// so none of them is marked as verified.
-func (p *Pool) verifySum(current *round, terms []*claim) *claim {
-	sum := &claim{MemberSum: current.newEmptySum(terms[0].Member), weight: sumWeights(terms), isVerified: true}
+// addClaims returns the unverified sum of one or more disjoint terms, or nil if one is not a point of the curve.
+func (r *round) addClaims(terms []*claim) *claim {
+	sum := &claim{MemberSum: r.newEmptySum(terms[0].Member), weight: sumWeights(terms)}
 	for _, term := range terms {
 		sum.commitWeight += term.commitWeight
 	}
-	hasPoints := addAggregates(sum, terms, func(c *claim) *wire.PointAggregate { return &c.Votes.Commit }) &&
-		addAggregates(sum, terms, func(c *claim) *wire.PointAggregate { return &c.Votes.Plain })
-	switch {
-	case hasPoints && p.verifyVotes(current, &sum.Votes):
+	if addAggregates(sum, terms, func(c *claim) *wire.PointAggregate { return &c.Votes.Commit }) &&
+		addAggregates(sum, terms, func(c *claim) *wire.PointAggregate { return &c.Votes.Plain }) {
+		return sum
+	}
+	return nil
+}
+
+// verifySum adds one or more disjoint terms and returns the sum if it verifies. Otherwise it bisects,
+// drops at least one term, and returns nil. A valid sum says nothing about its terms,
+// so none of them is marked as verified.
+func (p *Pool) verifySum(current *round, terms []*claim) *claim {
+	switch sum := current.addClaims(terms); {
+	case sum != nil && p.verifyVotes(current, &sum.Votes):
+		sum.isVerified = true
 		return sum
 	case len(terms) > 1:
 		p.verifySum(current, terms[:len(terms)/2])
@@ -84,5 +92,8 @@ func (p *Pool) dropInvalid(current *round, invalid *claim) {
 		p.refuseMember(invalid.Member)
 	case invalid.origin != nil:
 		p.banOrigin(invalid.origin, types.Reject("GRID-VERIFY-1", types.CodeBadCertificateSignature, "the sum of member=%d for slot=%d does not verify", invalid.Member, current.data.GetBlockSlot()))
+	default: // This node's own unverified sum.
+		p.becomeCautious()
+		p.claimOwnVotes(current)
 	}
 }

@@ -135,6 +135,9 @@ func (p *Pool) dropInvalidVote(invalid *vote) {
 	cause := types.Reject("GRID-VERIFY-1", types.CodeBadVoteSignature, "the vote of group_id=%d for slot=%d does not verify", invalid.GroupID, invalid.Vote.Data.GetBlockSlot())
 	origins := invalid.origins
 	invalid.origins = nil
+	if slices.ContainsFunc(origins, p.isOwn) {
+		p.becomeCautious()
+	}
 	p.dropWithdrawn()
 	for _, origin := range origins {
 		if p.isOwn(origin) && !origin.IsSigner {

@@ -6,11 +6,41 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-// refusalSlots is how long a member's unverified sums are refused after an invalid one (SEGMENT-SUM-2).
-const refusalSlots = 32
+const (
+	// cautionSlots is how long a node verifies its own sums after one may have been invalid (SEGMENT-SUM-1).
+	cautionSlots = 64
+	// refusalSlots is how long a member's unverified sums are refused after an invalid one (SEGMENT-SUM-2).
+	refusalSlots = 32
+)
 
 // unverifiedSum is the body of frame 29: a sum that its sender has not verified.
 type unverifiedSum wire.MemberSum
+
+// flushUnverified sends the sum of the counted votes as frame 29. It reports false if the sum must be verified.
+func (p *Pool) flushUnverified(current *round, targets []*Origin) bool {
+	if current.data.GetBlockPosition().IsInitial() || p.getClockSlot() < p.cautionEndSlot || current.ownSum != nil {
+		return false
+	}
+	sum := current.addClaims(current.ownVotes)
+	if sum == nil {
+		return false
+	}
+	current.replaceOwnClaim(sum)
+	current.hasSentUnverified = true
+	p.sendFrame(wire.KindUnverifiedSum, &sum.MemberSum, targets...)
+	return true
+}
+
+// becomeCautious makes the rounds in which collectors may have dropped this node's sum flush again.
+func (p *Pool) becomeCautious() {
+	p.cautionEndSlot = p.getClockSlot() + cautionSlots
+	for _, current := range p.rounds {
+		if current.hasSentUnverified && current.certificate == nil {
+			current.hasSentUnverified, current.needsVerifiedFlush = false, true
+			p.touchRound(current)
+		}
+	}
+}
 
 func (p *Pool) isRefused(member uint64) bool {
 	endSlot, found := p.refusalEndSlots[member]
