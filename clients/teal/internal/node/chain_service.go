@@ -99,6 +99,14 @@ func (c *ChainService) addCertificate(certificate *types.Certificate) {
 	c.withLockAndPublish(func() {
 		if voters := n.snapshot.Load().FindVoters(&certificate.Data); voters != nil {
 			n.ExitOnError(c.chain.AddCertificate(certificate, voters, n.GetTimeMs()))
+			c.noteMissedBlock(certificate.Data.BlockRoot, certificate.Data.GetBlockPosition())
 		}
 	})
+}
+
+// noteMissedBlock tells the syncer of a block at or before maxPosition that should have been pushed, unless it has arrived.
+func (c *ChainService) noteMissedBlock(root types.Root, maxPosition types.Position) {
+	if !maxPosition.IsInitial() && maxPosition.IsAfter(c.chain.GetHead().Header.Position) && c.isReady() && c.GetSyncDelay(root) == 0 {
+		c.node.Syncer.NoteMissedBlock(root, maxPosition)
+	}
 }

@@ -106,6 +106,9 @@ func (g *GossipService) queueValidated(block *types.SignedBlock, err error) {
 		n.imports.addBlock(block)
 	} else if types.GetCode(err) == types.CodeUnknownParent && service.chain.GetFailure(block.Header.ParentRoot) == nil {
 		service.orphans.addBlock(n.verifier, service.chain.GetHeadState().Core.Groups, n.GetSegmentLimit(), block, n.GetClockSlot())
+		if service.orphans.contains(&block.Header) {
+			service.noteMissedBlock(block.Header.ParentRoot, block.Header.Position)
+		}
 	}
 }
 
@@ -213,8 +216,9 @@ func (g *GossipService) publishSmallBlock(block *types.SignedBlock) {
 		return
 	}
 	n.segmentLinks.acceptedRoots.Add(root, struct{}{})
-	n.segmentLinks.pushBuilt(block)
-	g.publishMessage(gossip.Publication{Topic: gossip.TopicBlock, Message: block})
+	if needsGossip := n.segmentLinks.pushBuilt(block); needsGossip {
+		g.publishMessage(gossip.Publication{Topic: gossip.TopicBlock, Message: block})
+	}
 	n.imports.addBlock(block)
 }
 

@@ -53,6 +53,10 @@ func (b *orphanBuffer) addBlock(verifier *committee.Verifier, groups []types.Gro
 	}
 }
 
+func (b *orphanBuffer) contains(header *types.BlockHeader) bool {
+	return slices.ContainsFunc(*b, func(current orphan) bool { return current.block.Header == *header })
+}
+
 func (b *orphanBuffer) takeChildren(parentRoot types.Root) (children []*types.SignedBlock) {
 	for _, current := range *b {
 		if current.block.Header.ParentRoot == parentRoot {

@@ -58,7 +58,8 @@ type linkedMember struct {
 // segmentLinkService measures round trips and pushes segments on the vote grid's links.
 type segmentLinkService struct {
 	node *Node
-	// acceptedRoots has the blocks that passed validation by gossip or by a push, and builtRoots those that this node built.
+	// acceptedRoots has the blocks that passed validation by gossip or by a push, and builtRoots those that this node built or
+	// got in frame 43.
 	acceptedRoots, builtRoots *lru.Cache[types.Root, struct{}]
 
 	mutex    sync.Mutex // Guards the fields below, and every segmentLink.
@@ -204,13 +205,31 @@ func (s *segmentLinkService) getRoundTripMs() uint64 {
 	return 0
 }
 
-// pushBuilt pushes a validated segment if this node has built it.
-func (s *segmentLinkService) pushBuilt(block *types.SignedBlock) {
-	root := block.Header.ComputeRoot()
-	if s.node.GetSegmentLimit() > 1 && block.Header.Position.IsSegment() && s.builtRoots.Contains(root) {
-		s.builtRoots.Remove(root)
-		s.sendPush(wire.EncodeFrame(wire.KindPushedSegment, block), pushLinksPerMember)
+// pushBuilt pushes a signer's validated segment unless this node has only confirmed it. It reports whether the block
+// must also be gossiped (SEGMENT-PUSH-1).
+func (s *segmentLinkService) pushBuilt(block *types.SignedBlock) (needsGossip bool) {
+	root, position := block.Header.ComputeRoot(), block.Header.Position
+	if s.node.GetSegmentLimit() == 1 || !position.IsSegment() {
+		return true
 	}
+	if !s.builtRoots.Contains(root) {
+		return position.IsInitial()
+	}
+	s.builtRoots.Remove(root)
+	s.sendPush(wire.EncodeFrame(wire.KindPushedSegment, block), pushLinksPerMember)
+	return position.IsInitial() || !s.hasLinksToAllMembers()
+}
+
+func (s *segmentLinkService) hasLinksToAllMembers() bool {
+	members, ownMember := s.node.snapshot.Load().HeadCore.Members, s.node.GetHello().GetMember()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, member := range members {
+		if member.IsActive && uint64(index) != ownMember && s.members[uint64(index)] == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // sendPush sends frame to the own links, and to foreignCount links of each foreign member.

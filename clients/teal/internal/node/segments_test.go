@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -235,6 +236,79 @@ func TestPushedSegmentIsRelayedOnceAndStillAcceptedByGossip(t *testing.T) {
 		push(foreignOrigin, &forged, 0)
 		foreign.expectKinds(t, wire.KindGoodbye)
 		push(foreignOrigin, f.builder.Block, 1)
+	})
+}
+
+// gossipRecorder counts the messages that the node publishes.
+type gossipRecorder struct {
+	idlePorts
+	count *int
+}
+
+func (r gossipRecorder) Publish(string, []byte) error {
+	*r.count++
+	return nil
+}
+
+func TestSegmentIsGossipedOnlyIfAMemberHasNoLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, gossipCount := newStreamingFixture(t, 100), 0
+		f.Host = gossipRecorder{count: &gossipCount}
+		_, link := f.openLink(1, 1)
+		publish := func(isBuilt bool, expectedPushCount, expectedGossipCount int) {
+			t.Helper()
+			block := f.builder.ExtendSlot(nil)
+			gossipCount = 0
+			if isBuilt {
+				f.segmentLinks.builtRoots.Add(block.Header.ComputeRoot(), struct{}{})
+			}
+			f.Chain.withLockAndPublish(func() { f.Gossip.publishBlock(block) })
+			expectCount(t, "pushes", takeMessages[types.SignedBlock](t, link, wire.KindPushedSegment), expectedPushCount)
+			if gossipCount != expectedGossipCount || f.GetSnapshot().GetHead().Header != block.Header {
+				t.Fatalf("gossip_count=%d, expected %d and an import", gossipCount, expectedGossipCount)
+			}
+		}
+		publish(true, 1, 1)
+		publish(false, 0, 0)
+		f.openLink(2, 2)
+		f.openLink(3, 3)
+		publish(true, 1, 0)
+	})
+}
+
+// stalePeerPorts is servingPorts with a status from before the server's latest blocks.
+type stalePeerPorts struct {
+	servingPorts
+	statuses []wire.PeerStatus
+}
+
+func (p stalePeerPorts) ListStatuses() []wire.PeerStatus { return slices.Clone(p.statuses) }
+
+func TestMissedSegmentIsFetchedWithoutAStatus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, server := newStreamingFixture(t, 100), newStreamingFixture(t, 100)
+		f.setPeerPort(stalePeerPorts{servingPorts{server: server}, servingPorts{server: server}.ListStatuses()})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer synctest.Wait()
+		defer cancel()
+		go f.Syncer.Run(ctx)
+		origin, _ := f.openLink(1, 1)
+		for name, revealMiss := range map[string]func(){
+			"certificate": func() { f.Chain.addCertificate(&server.builder.Certify()[0]) },
+			"child": func() {
+				child := server.builder.ExtendSlot(nil)
+				f.Votes.HandleLinkFrame(origin, wire.KindPushedSegment, ssz.Encode(child))
+				testchain.Check(t, server.Chain.ImportFetched(child))
+			},
+		} {
+			testchain.Check(t, server.Chain.ImportFetched(server.builder.ExtendSlot(nil)))
+			revealMiss()
+			time.Sleep(f.getSegmentInterval() / 2)
+			synctest.Wait()
+			if actual, expected := f.GetSnapshot().GetHead().Header, server.builder.Block.Header; actual != expected {
+				t.Fatalf("after the %s: head position=%d, expected %d", name, actual.Position, expected.Position)
+			}
+		}
 	})
 }
 

@@ -257,6 +257,7 @@ func (s *signerSession) submitProposal(proposal *wire.Proposal) error {
 		s.node.Logger.Warn("a signer's signed proposal is unusable", "error", err)
 		return nil
 	}
+	s.node.segmentLinks.builtRoots.Add(block.Header.ComputeRoot(), struct{}{})
 	s.tasks <- func() { s.publishBlock(block) }
 	return nil
 }

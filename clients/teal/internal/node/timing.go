@@ -55,7 +55,11 @@ func (n *Node) getTimeUntil(slot int64, offset slotTimer) time.Duration {
 	return time.Duration(n.Network.GetSlotStartMs(slot)+int64(offset)*int64(n.Network.SlotDurationMs)/slotUnits-n.GetTimeMs()) * time.Millisecond
 }
 
+// getSegmentInterval returns I of the head state.
+func (n *Node) getSegmentInterval() time.Duration {
+	return time.Duration(n.snapshot.Load().HeadCore.GetSegmentIntervalMs(&n.Network.Config)) * time.Millisecond
+}
+
 func (n *Node) getSegmentDuration(timer segmentTimer) time.Duration {
-	interval := time.Duration(n.snapshot.Load().HeadCore.GetSegmentIntervalMs(&n.Network.Config)) * time.Millisecond
-	return time.Duration(timer) * min(interval, fullSegmentInterval) / fullSegmentInterval
+	return time.Duration(timer) * min(n.getSegmentInterval(), fullSegmentInterval) / fullSegmentInterval
 }

@@ -159,6 +159,7 @@ func (s *Syncer) checkDelivery(status *wire.PeerStatus, needBefore Need) {
 // followPeers fetches the blocks that peers report and gossip has not delivered (SYNC-FETCH-3). It acts once on each status, and returns how long the next
 // one must still wait for gossip, or 0.
 func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
+	delay = s.fetchMissedBlock(ctx)
 	statuses := s.listUsable()
 	for index := range statuses {
 		status := &statuses[index]
@@ -170,7 +171,7 @@ func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
 			continue
 		}
 		// The cap keeps the wait for an assembly (PART-SYNC-1) from delaying a later status.
-		grace := min(s.slotDuration/gossipGraceDivisor, s.slotDuration/time.Duration(2*s.node.GetView().HeadSchedule.SegmentLimit))
+		grace := s.getGrace()
 		if remaining := min(grace, max(grace-s.measureSince(status.ChangedAt), s.node.GetSyncDelay(status.Head.ComputeRoot()),
 			s.getHedgeDelay(status))); remaining > 0 {
 			delay = min(cmp.Or(delay, remaining), remaining)

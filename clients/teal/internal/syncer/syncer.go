@@ -82,6 +82,7 @@ type Syncer struct {
 	slotDuration time.Duration
 	wake         chan struct{}
 	download     atomic.Pointer[download]
+	missed       atomic.Pointer[missedBlock]
 
 	importCount      atomic.Int64
 	lastImportedRoot atomic.Pointer[types.Root]
