@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ import (
 const (
 	redialsPerSlot    = 6
 	maxQueuedRequests = 8
+	// maxJoinedTransfers bounds the copy with which small batches share a frame.
+	maxJoinedTransfers = 512
 )
 
 // delivery is a plan as far as it was known at one moment.
@@ -212,9 +215,25 @@ func (f *Forwarder) sendBatches(connection *direct.Connection, current *target, 
 			return nil
 		}
 		_ = connection.SetWriteDeadline(time.Now().Add(2 * f.slotDuration))
-		if err := wire.WriteBatch(connection, &wire.TransferBatch{Slot: latest.slot, Transfers: latest.batches[sent.batchCount]}); err != nil {
+		transfers, batchCount := joinBatches(latest.batches[sent.batchCount:])
+		if err := wire.WriteBatch(connection, &wire.TransferBatch{Slot: latest.slot, Transfers: transfers}); err != nil {
 			return err
 		}
-		sent.batchCount++
+		sent.batchCount += batchCount
 	}
+}
+
+// joinBatches returns the first of batches, joined with as many of the next as fit into maxJoinedTransfers, and their number.
+func joinBatches(batches []types.Transfers) (joined types.Transfers, batchCount int) {
+	batchCount = 1
+	for transferCount := batches[0].Len(); batchCount < len(batches); batchCount++ {
+		transferCount += batches[batchCount].Len()
+		if transferCount > maxJoinedTransfers {
+			break
+		}
+	}
+	if batchCount == 1 {
+		return batches[0], 1
+	}
+	return slices.Concat(batches[:batchCount]...), batchCount
 }

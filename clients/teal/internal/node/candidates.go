@@ -81,6 +81,9 @@ func (c *candidateService) collectBatch(member uint64, batch *wire.TransferBatch
 	delay, maxCount := n.getSlotDuration(verificationDelay), maxUnverifiedTransfers
 	if n.segments.isStreaming() { // SEGMENT-FORWARD-1
 		delay, maxCount = streamingBatchInterval-time.Since(c.verifiedAt), maxWaitingTransfers
+		if !n.signers.hasGroup(n.Chain.validator.GetStreamingRoute(uint64(max(clockSlot, 0))).GroupID) {
+			delay = n.getSegmentInterval() / 2 // By then a segment has had many of them, and the rest make a larger batch.
+		}
 	}
 	if len(c.unverified) == 0 {
 		c.timer = time.AfterFunc(delay, c.verifyCollected)

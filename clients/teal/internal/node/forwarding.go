@@ -31,11 +31,35 @@ type forwardingService struct {
 	plan                            *pool.Plan
 	lastAcceptedSlot                int64
 	waitingCount, routeRequestCount int
-	isScheduled                     bool
-	streamedAt                      time.Time
+	// timer calls forwardTransfers at dueAt, unless that is zero.
+	timer *time.Timer
+	dueAt time.Time
+	// streamedAt is the time of the last batch to the proposer, and backedUpAt that of the last one to the backups.
+	streamedAt, backedUpAt time.Time
+	// targets is nil after a new route.
+	targets *forwardingTargets
 	// viewChange is the latest imported view change, and viewChangeTransfers are those of its transfers that were queued here.
 	viewChange          *chain.Entry
 	viewChangeTransfers types.Transfers
+}
+
+// targetInputs has all that decides the forwarding targets, besides the routes.
+type targetInputs struct {
+	snapshot               *Snapshot
+	slot                   uint64
+	isSending, isStreaming bool
+}
+
+// forwardingTargets are the nodes that get the plan for the slot after that of inputs.
+type forwardingTargets struct {
+	inputs targetInputs
+	// next has the nodes of that slot's proposer (FORWARD-2), of which hasRoute tells whether its route is known.
+	next     []wire.RouteNode
+	hasRoute bool
+	// streamed has the nodes of the current proposer, and from nextIndex and backupIndex on the further ones of the next proposer
+	// and of the backups (SEGMENT-FORWARD-1).
+	streamed               []wire.RouteNode
+	nextIndex, backupIndex int
 }
 
 func (f *forwardingService) startSlot() {
@@ -71,13 +95,17 @@ func (f *forwardingService) noteAccepted(count int) {
 }
 
 func (f *forwardingService) scheduleForwarding(delay time.Duration) {
-	if f.isScheduled {
-		return
+	dueAt := time.Now().Add(delay)
+	if !f.dueAt.IsZero() {
+		if !dueAt.Before(f.dueAt) {
+			return
+		}
+		f.timer.Stop()
 	}
-	f.isScheduled = true
-	time.AfterFunc(delay, func() {
+	f.dueAt = dueAt
+	f.timer = time.AfterFunc(delay, func() {
 		f.node.Chain.withLock(func() {
-			f.isScheduled = false
+			f.dueAt = time.Time{}
 			f.forwardTransfers(true)
 		})
 	})
@@ -94,12 +122,18 @@ func (f *forwardingService) isActive() bool {
 	return f.node.GetClockSlot()-f.lastAcceptedSlot <= activeForwarderSlots
 }
 
-// updateConnections maintains the connections to upcoming proposers and returns the nodes that get the plan for slot + 1 (FORWARD-2).
-func (f *forwardingService) updateConnections(slot uint64, isSending bool) (targets []wire.RouteNode, hasRoute bool) {
+// updateTargets maintains the connections to upcoming proposers (FORWARD-2). It runs for each submission, so it reuses its result.
+func (f *forwardingService) updateTargets(slot uint64, isSending bool) *forwardingTargets {
 	n, service := f.node, f.node.Chain
+	inputs := targetInputs{n.snapshot.Load(), slot, isSending, n.segments.isStreaming()}
+	if f.targets != nil && f.targets.inputs == inputs {
+		return f.targets
+	}
+	targets := &forwardingTargets{inputs: inputs}
 	proposers := [...]uint64{service.validator.GetProposerRoute(slot + 1).GroupID, service.validator.GetProposerRoute(slot + 2).GroupID}
 	var required, kept []wire.RouteNode
-	if isSending && n.segments.isStreaming() {
+	if isSending && inputs.isStreaming {
+		f.addStreamedNodes(targets)
 		for upcoming := slot; upcoming <= slot+streamingLookaheadSlots; upcoming++ {
 			required = f.appendNodes(required, service.validator.GetStreamingRoute(upcoming), service.validator.GetBackupRoute(upcoming))
 		}
@@ -115,11 +149,23 @@ func (f *forwardingService) updateConnections(slot uint64, isSending bool) (targ
 			required = append(required, others...)
 		}
 		if route.Slot == slot+1 && isUpcoming {
-			targets, hasRoute = append(targets, others...), true
+			targets.next, targets.hasRoute = append(targets.next, others...), true
 		}
 	}
 	n.Forwarder.SetNodes(required, kept)
-	return targets, hasRoute
+	f.targets = targets
+	return targets
+}
+
+func (f *forwardingService) addStreamedNodes(targets *forwardingTargets) {
+	validator, slot := f.node.Chain.validator, targets.inputs.slot
+	targets.streamed = f.appendNodes(nil, validator.GetStreamingRoute(slot))
+	targets.nextIndex = len(targets.streamed)
+	targets.streamed = f.appendNodes(targets.streamed, validator.GetProposerRoute(slot+1))
+	targets.backupIndex = len(targets.streamed)
+	for view := uint64(1); view <= backupCount; view++ {
+		targets.streamed = f.appendNodes(targets.streamed, validator.GetBackupRoute(slot+view))
+	}
 }
 
 // forwardTransfers may be called at any time. Unless isDue, a few transfers wait for more.
@@ -128,7 +174,7 @@ func (f *forwardingService) forwardTransfers(isDue bool) {
 	slot, phase := f.getPhase()
 	queuedCount := service.pool.CountForwardable()
 	isSending := (queuedCount > 0 || f.isActive()) && service.state != syncer.StateSyncing
-	targets, hasRoute := f.updateConnections(slot, isSending)
+	targets := f.updateTargets(slot, isSending)
 	queuedCount += f.listUncertified().Len()
 	if queuedCount == 0 && f.plan != nil && f.plan.Slot <= slot {
 		f.plan = nil
@@ -136,18 +182,18 @@ func (f *forwardingService) forwardTransfers(isDue bool) {
 	if !isSending || queuedCount == 0 {
 		return
 	}
-	if !hasRoute && isDue && phase != pool.PhaseAwaitingBlock && f.routeRequestCount < maxRouteRequestsPerSlot {
+	if !targets.hasRoute && isDue && phase != pool.PhaseAwaitingBlock && f.routeRequestCount < maxRouteRequestsPerSlot {
 		f.routeRequestCount++
 		go f.requestRoutes()
 	}
-	if n.segments.isStreaming() {
-		f.streamTransfers(slot, max(phase, pool.PhaseAfterBlock))
+	if targets.inputs.isStreaming {
+		f.streamTransfers(targets, max(phase, pool.PhaseAfterBlock))
 		return
 	}
 	isPastHalf := n.getTimeUntil(n.GetClockSlot(), halfSlot) <= 0
-	if len(targets) > 0 && (isDue || isPastHalf || queuedCount >= maxWaitingTransfers) {
+	if len(targets.next) > 0 && (isDue || isPastHalf || queuedCount >= maxWaitingTransfers) {
 		f.plan = service.pool.UpdatePlan(f.plan, slot+1, phase, len(service.chain.GetHeadState().Core.Members), service.state.IsHalted())
-		n.Forwarder.Send(targets, f.plan)
+		n.Forwarder.Send(targets.next, f.plan)
 	}
 	if isDue {
 		f.waitingCount = 0
@@ -163,8 +209,8 @@ func (f *forwardingService) listUncertified() types.Transfers {
 }
 
 // streamTransfers implements SEGMENT-FORWARD-1.
-func (f *forwardingService) streamTransfers(slot uint64, phase pool.Phase) {
-	n, service := f.node, f.node.Chain
+func (f *forwardingService) streamTransfers(targets *forwardingTargets, phase pool.Phase) {
+	n, service, slot := f.node, f.node.Chain, targets.inputs.slot
 	if delay := streamingBatchInterval - time.Since(f.streamedAt); delay > 0 && f.waitingCount < maxWaitingTransfers {
 		f.scheduleForwarding(delay)
 		return
@@ -177,18 +223,28 @@ func (f *forwardingService) streamTransfers(slot uint64, phase pool.Phase) {
 		f.plan.AddTransfers(f.listUncertified())
 	}
 	service.pool.UpdatePlan(f.plan, slot+1, phase, len(service.chain.GetHeadState().Core.Members), false)
-	service.pool.UpdateBackupPlan(f.plan)
+	isLarge := f.waitingCount >= maxWaitingTransfers
 	f.waitingCount = 0
 	if len(f.plan.Batches) > oldCount {
 		f.streamedAt = time.Now()
 	}
-	proposers := f.appendNodes(nil, service.validator.GetStreamingRoute(slot), service.validator.GetProposerRoute(slot+1))
-	targets := proposers
-	for view := uint64(1); view <= backupCount; view++ {
-		targets = f.appendNodes(targets, service.validator.GetBackupRoute(slot+view))
+	// The others need the transfers only if the proposer fails, or at the slot's end.
+	delay := n.getSegmentInterval()/2 - time.Since(f.backedUpAt)
+	if delay > 0 && !isLarge && f.plan.HasUncopiedBatches() {
+		promptCount := targets.nextIndex
+		if n.getTimeUntil(int64(slot), slotEnd) <= n.getSegmentInterval() {
+			promptCount = targets.backupIndex
+		}
+		n.Forwarder.Send(targets.streamed[:promptCount], f.plan)
+		f.scheduleForwarding(delay)
+		return
 	}
-	n.Forwarder.Send(proposers, f.plan)
-	n.Forwarder.Send(targets[len(proposers):], f.plan.Backup)
+	if f.plan.HasUncopiedBatches() {
+		f.backedUpAt = time.Now()
+	}
+	service.pool.UpdateBackupPlan(f.plan)
+	n.Forwarder.Send(targets.streamed[:targets.backupIndex], f.plan)
+	n.Forwarder.Send(targets.streamed[targets.backupIndex:], f.plan.Backup)
 }
 
 // appendNodes appends the other nodes of routes that nodes lacks.
@@ -244,6 +300,7 @@ func (f *forwardingService) keepRoute(route *wire.SignedRoute) {
 func (f *forwardingService) applyRoute(route *wire.Route) {
 	n := f.node
 	n.Links.AddRouteNodes(n.Chain.chain.GetHeadState().Core.Groups[route.GroupID].Member, f.listOtherNodes(route))
+	f.targets = nil
 	f.forwardTransfers(false)
 }
 

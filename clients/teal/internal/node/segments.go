@@ -147,10 +147,17 @@ func (s *segmentService) serveRequest(ctx context.Context, session *signerSessio
 	deadline := time.Now().Add(time.Duration(min(request.TimeoutMs, maxMs)) * time.Millisecond)
 	delay := time.Duration(min(request.WaitMs, maxMs+1)) * time.Millisecond
 	var includableSince time.Time
+	if delay == 0 {
+		n.candidates.verifyCollected()
+	}
 	isAnswered = s.waitUntil(ctx, func() time.Duration {
 		parent := s.findParent(session.origin.GroupID, request)
 		if parent == nil {
 			return 0
+		}
+		// A backup's parent is often no longer the head, and each test would then revert and replay a block.
+		if remaining := delay - time.Since(includableSince); remaining > 0 {
+			return min(remaining, time.Until(deadline))
 		}
 		if !s.hasIncludable(parent, slot) {
 			includableSince = time.Time{}

@@ -106,6 +106,9 @@ func (p *Plan) AddTransfers(transfers types.Transfers) {
 	p.Batches = slices.AppendSeq(p.Batches, slices.Chunk(transfers, maxBatchTransfers*types.TransferSize))
 }
 
+// HasUncopiedBatches reports whether the plan has grown since UpdateBackupPlan.
+func (p *Plan) HasUncopiedBatches() bool { return p.copiedBatchCount < len(p.Batches) }
+
 // UpdateBackupPlan extends plan.Backup with the new transfers of plan that are among their sender's first
 // bulkPlanTransfers (SEGMENT-FORWARD-1).
 func (p *Pool) UpdateBackupPlan(plan *Plan) {
