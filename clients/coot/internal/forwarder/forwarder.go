@@ -56,9 +56,9 @@ type Forwarder struct {
 	outboxBytes atomic.Int64
 
 	// These belong to Step. outbox has the batches for window.Slot.
-	window                          pool.ForwardingWindow
-	outbox                          outbox
-	nextFlushAt, nextRouteRequestAt time.Duration
+	window                                          pool.ForwardingWindow
+	outbox                                          outbox
+	nextFlushAt, nextDeferredAt, nextRouteRequestAt time.Duration
 
 	mutex   sync.Mutex
 	targets map[targetKey]*target
@@ -127,7 +127,7 @@ func (f *Forwarder) Step() time.Duration {
 		}
 	}
 	if isStreaming {
-		return min(wait, f.streamQueues(window))
+		return min(wait, f.streamQueues(window, f.config.GetDuration(timing.Slot)-offset))
 	}
 	receivers := f.listReceivers(window)
 	isUrgent := offset >= f.config.GetDuration(timing.ForwardingLateOffset)
@@ -139,7 +139,7 @@ func (f *Forwarder) Step() time.Duration {
 		wait = min(wait, f.nextFlushAt-elapsed)
 	}
 	for _, receiver := range receivers {
-		receiver.sendOutbox(window.Slot, &f.outbox, false)
+		receiver.sendOutbox(window.Slot, &f.outbox, len(f.outbox.frames), false)
 	}
 	return wait
 }
@@ -154,7 +154,8 @@ func (f *Forwarder) fillOutbox(window pool.ForwardingWindow, transfers []types.S
 	}
 }
 
-func (t *target) sendOutbox(slot uint64, batches *outbox, isBackup bool) {
+// sendOutbox sends what the connection lacks of the first frameCount frames.
+func (t *target) sendOutbox(slot uint64, batches *outbox, frameCount int, isBackup bool) {
 	// A backup that becomes a proposer lacks what its form of the batches left out.
 	if t.sentSlot != slot || t.isBackup && !isBackup && batches.isReduced {
 		t.sentCount = 0
@@ -164,8 +165,12 @@ func (t *target) sendOutbox(slot uint64, batches *outbox, isBackup bool) {
 	if isBackup {
 		frames = batches.listBackupFrames()
 	}
-	for t.sentCount < len(frames) && (frames[t.sentCount].Payload == nil || t.TrySend(frames[t.sentCount])) {
-		t.sentCount++
+	for t.sentCount < frameCount {
+		frame, mergedCount := mergeFrames(frames[t.sentCount:frameCount])
+		if frame.Payload != nil && !t.TrySend(frame) {
+			return
+		}
+		t.sentCount += mergedCount
 	}
 }
 

@@ -19,6 +19,8 @@ const backupSenderLimit = 1024
 type outbox struct {
 	frames    []wire.Frame
 	byteCount int
+	// The first releasedCount frames are due on every connection. The others have deferredCount transfers.
+	releasedCount, deferredCount int
 
 	// backupFrames has each of frames without the transfers past backupSenderLimit, and no payload if none is left.
 	backupFrames []wire.Frame
@@ -32,6 +34,7 @@ func newBatchFrame(slot uint64, transfers []types.SignedTransfer) wire.Frame {
 }
 
 func (o *outbox) addTransfers(slot uint64, transfers []types.SignedTransfer) {
+	o.deferredCount += len(transfers)
 	for batch := range slices.Chunk(transfers, types.MaxBatchTransfers) {
 		frame := newBatchFrame(slot, batch)
 		o.frames, o.byteCount = append(o.frames, frame), o.byteCount+len(frame.Payload)
@@ -68,46 +71,69 @@ func (o *outbox) listBackupFrames() []wire.Frame {
 	return o.backupFrames
 }
 
-// streamQueues applies SEGMENT-FORWARD-1, and returns the time after which to call it again.
-func (f *Forwarder) streamQueues(window pool.ForwardingWindow) (wait time.Duration) {
-	receivers, proposerCount := f.listStreamReceivers(window.Slot - 1)
-	wait = f.nextFlushAt - f.options.Clock.Elapsed()
-	if len(receivers) > 0 && (wait <= 0 || f.options.Pool.CountNewlyQueued() >= flushTransferCount) {
+// mergeFrames returns the first frameCount batches of frames as one frame. Short ones are joined, so that a receiver that is served less often wakes once.
+func mergeFrames(frames []wire.Frame) (merged wire.Frame, frameCount int) {
+	const prefixBytes, maxBytes = 12, flushTransferCount * types.SignedTransferBytes
+	merged, frameCount = frames[0], 1
+	merged.Payload = slices.Clip(merged.Payload)
+	for _, next := range frames[1:] {
+		if merged.Payload == nil || next.Payload == nil || len(merged.Payload)+len(next.Payload) > maxBytes {
+			break
+		}
+		merged.Payload = append(merged.Payload, next.Payload[prefixBytes:]...)
+		frameCount++
+	}
+	return merged, frameCount
+}
+
+// streamQueues applies SEGMENT-FORWARD-1, and returns the time after which to call it again. remaining is the rest of the slot.
+func (f *Forwarder) streamQueues(window pool.ForwardingWindow, remaining time.Duration) (wait time.Duration) {
+	now, interval := f.options.Clock.Elapsed(), f.options.Chain.GetSegmentInterval()
+	receivers, promptCount, proposerCount := f.listStreamReceivers(window.Slot - 1)
+	wait = remaining - interval
+	if wait <= 0 {
+		promptCount, wait = proposerCount, clock.Never
+	}
+	if len(receivers) > 0 && (now >= f.nextFlushAt || f.options.Pool.CountNewlyQueued() >= flushTransferCount) {
 		var transfers []types.SignedTransfer
 		if window.Slot != f.window.Slot {
 			transfers = f.options.Pool.ListContested()
 		}
 		f.fillOutbox(window, append(transfers, f.options.Pool.TakeUnsent(window)...), timing.StreamBatchInterval)
-		wait = 0
+	} else if now < f.nextFlushAt {
+		wait = min(wait, f.nextFlushAt-now)
+	}
+	// The other receivers need a transfer only after a failure, or in the next slot.
+	if f.outbox.deferredCount > 0 && (now >= f.nextDeferredAt || f.outbox.deferredCount >= flushTransferCount) {
+		f.outbox.deferredCount, f.outbox.releasedCount, f.nextDeferredAt = 0, len(f.outbox.frames), now+interval/2
+	} else if f.outbox.deferredCount > 0 {
+		wait = min(wait, f.nextDeferredAt-now)
 	}
 	for index, receiver := range receivers {
-		receiver.sendOutbox(window.Slot, &f.outbox, index >= proposerCount)
-	}
-	if wait <= 0 {
-		return clock.Never
+		frameCount := f.outbox.releasedCount
+		if index < promptCount {
+			frameCount = len(f.outbox.frames)
+		}
+		receiver.sendOutbox(window.Slot, &f.outbox, frameCount, index >= proposerCount)
 	}
 	return wait
 }
 
-// listStreamReceivers returns the connections to the proposers of slot and the next one, and after those to the backups of slot.
-func (f *Forwarder) listStreamReceivers(slot uint64) (receivers []*target, proposerCount int) {
-	view := f.options.Chain.GetView()
-	head, schedule := &view.Head.Header, view.HeadState.GetSchedule(f.options.Chain.Network)
+// listStreamReceivers returns the connections to the proposer of slot, then up to proposerCount those to the next one, and then those to the backups of slot.
+func (f *Forwarder) listStreamReceivers(slot uint64) (receivers []*target, currentCount, proposerCount int) {
 	for proposed := max(slot, 1); proposed <= slot+1; proposed++ {
-		routeSlot, groupID := proposed, schedule.GetProposer(proposed).GroupID
-		if head.GetSlot() == proposed {
-			// The head may have changed missed, and with it the draw. A backup has its route for a later slot (SET-7).
-			routeSlot, groupID = proposed+head.Position.GetView(), head.Proposer
-		}
+		groupID, routeSlot := f.options.Chain.GetSlotProposer(proposed)
 		nodes := f.options.Validator.ListGroupNodes(routeSlot, groupID)
 		if len(nodes) == 0 && proposed > slot {
 			f.requestRoutes()
 		}
+		currentCount = len(receivers)
 		receivers = f.appendTargets(receivers, nodes, routeSlot)
 	}
 	proposerCount = len(receivers)
+	schedule := f.options.Chain.GetHeadSchedule()
 	for routeSlot := slot + 1; routeSlot <= slot+types.MaxView; routeSlot++ {
 		receivers = f.appendTargets(receivers, f.options.Validator.ListGroupNodes(routeSlot, schedule.GetBackup(routeSlot)), routeSlot)
 	}
-	return receivers, proposerCount
+	return receivers, currentCount, proposerCount
 }

@@ -22,13 +22,9 @@ type acceptedHeader struct {
 
 type headerPool = lockedList[*acceptedHeader]
 
-// ValidateOwnBlock validates a signer's block for the topic that its size selects (PART-PUBLISH-1). It neither imports nor assembles it.
-func (v *Validator) ValidateOwnBlock(block *types.Block) (topic string, result Result) {
-	topic = TopicBlock
-	if len(block.Body.Transfers) > types.PartTransfers {
-		topic = TopicManifest
-	}
-	return topic, v.acceptHeader(topic, &block.SignedBlock, func() types.Root { return block.ActualBodyRoot })
+// ValidateOwnBlock validates a signer's block for a topic. It neither imports nor assembles it.
+func (v *Validator) ValidateOwnBlock(topic string, block *types.Block) Result {
+	return v.acceptHeader(topic, &block.SignedBlock, func() types.Root { return block.ActualBodyRoot })
 }
 
 // ValidatePushedBlock validates frame 26 as on the topic block (SEGMENT-PUSH-1).
@@ -37,7 +33,7 @@ func (v *Validator) ValidatePushedBlock(data []byte) Result {
 	if err != nil {
 		return reject(err)
 	}
-	return v.validateBlock(topicPush, signed, func() *types.Block { return types.NewBlock(signed, data) })
+	return v.validateBlock(TopicPush, signed, func() *types.Block { return types.NewBlock(signed, data) })
 }
 
 // validateBlock calls hashBlock only after the cheap checks and the signature.

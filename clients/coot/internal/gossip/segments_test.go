@@ -15,7 +15,7 @@ func TestOneEquivocationIsAcceptedForEachProposerAndSlot(t *testing.T) {
 	validator := NewValidator(blockChain, network.Clock, idleHost{})
 	expectVerdict := func(block *testchain.Tip, expected Verdict, isEvidence bool) {
 		t.Helper()
-		if _, result := validator.ValidateOwnBlock(block.Block); result.Verdict != expected || (result.Effect != nil) != isEvidence {
+		if result := validator.ValidateOwnBlock(TopicBlock, block.Block); result.Verdict != expected || (result.Effect != nil) != isEvidence {
 			t.Fatalf("GOSSIP-BLOCK-3: position=%d gives %+v, expected %s with is_evidence=%t", block.Header.Position, result, expected, isEvidence)
 		}
 	}

@@ -22,8 +22,8 @@ const (
 	TopicVoteEvidence  = "vote_evidence"
 )
 
-// topicPush stands for frame 26 in the pool of headers, so that a pushed block is still accepted, and relayed, on the topic block.
-const topicPush = "push"
+// TopicPush stands for frame 26 in the pool of headers, so that a pushed block is still accepted, and relayed, on the topic block.
+const TopicPush = "push"
 
 // maxMessageAgeSlots is the age past which blocks are ignored and forgotten.
 const maxMessageAgeSlots = 32

@@ -15,23 +15,20 @@ const (
 	previewBatchParts = 4
 )
 
-// SubmitBlock validates a signer's block as gossip, publishes it whole or as a manifest (PART-PUBLISH-1), and imports it.
-func (n *core) SubmitBlock(block *types.Block) {
-	topic, result := n.validator.ValidateOwnBlock(block)
-	if result.Verdict == gossip.Accept && topic == gossip.TopicManifest {
-		n.exchange.ServeBlock(block)
-	}
-	if topic == gossip.TopicManifest {
-		n.finishSubmission(topic, types.Encode(types.NewManifest(block)), result)
-	} else {
-		encoded := block.Encode()
-		if n.chain.GetSegmentLimit() > 1 && n.signers.FindBuiltBlock(block.Root) != nil && n.validator.HasAcceptedBlock(block.Root) {
-			n.pushBlock(encoded, pushedLinksPerMember)
+// SubmitBlock validates a signer's block as gossip, pushes or publishes it (SEGMENT-PUSH-1, PART-PUBLISH-1), and imports it.
+func (n *core) SubmitBlock(block *types.Block, isSource bool) {
+	switch {
+	case len(block.Body.Transfers) > types.PartTransfers:
+		result := n.validator.ValidateOwnBlock(gossip.TopicManifest, block)
+		if result.Verdict == gossip.Accept {
+			n.exchange.ServeBlock(block)
 		}
-		n.finishSubmission(topic, encoded, result)
+		n.finishSubmission(gossip.TopicManifest, types.Encode(types.NewManifest(block)), result)
+	case n.chain.GetSegmentLimit() == 1 || !n.pushOwnBlock(block, isSource) || block.Header.Position.IsInitial():
+		n.finishSubmission(gossip.TopicBlock, block.Encode(), n.validator.ValidateOwnBlock(gossip.TopicBlock, block))
 	}
-	// Another of the signer's nodes may have gossiped the manifest first.
-	if result.Verdict == gossip.Accept || n.validator.HasAcceptedBlock(block.Root) {
+	// Another of the signer's nodes may have sent the block first.
+	if n.validator.HasAcceptedBlock(block.Root) {
 		n.QueueImport(block)()
 	}
 }

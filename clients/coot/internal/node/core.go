@@ -149,6 +149,10 @@ func newCore(options coreOptions) (n *core, err error) {
 		Dial: n.DialForwarding, RequestRoutes: func() { n.StartJob(n.requestRoutes) }, Signal: n.forwardSignal,
 	})
 	n.pool.HandleVerified = n.signers.BuildInputs.Notify
+	n.pool.IsProposing = func() bool {
+		groupID, _ := n.chain.GetSlotProposer(n.network.GetNonNegativeSlot(n.clock.Now()))
+		return n.signers.HasGroup(groupID)
+	}
 	n.pool.HandleQueued = func() {
 		n.signers.BuildInputs.Notify()
 		if n.pool.IsStreaming() {
@@ -216,7 +220,7 @@ func (n *core) runTick() time.Duration {
 	n.syncer.Tick()
 	if slot != n.lastSlot {
 		n.lastSlot = slot
-		for _, signal := range []limits.Signal{n.signers.Signal, n.forwardSignal, n.proposer.signal, n.maintenanceSignal, n.slotSignal, n.pingSignal} {
+		for _, signal := range []limits.Signal{n.signers.Signal, n.forwardSignal, n.proposer.signal, n.maintenanceSignal, n.slotSignal, n.pingSignal, n.pool.CandidateSignal} {
 			signal.Notify()
 		}
 		isReady := n.IsReady()

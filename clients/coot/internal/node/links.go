@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 
 const (
 	pushedLinksPerMember = 2
-	// maxRunningPushes of one member wait for their validation or import. Gossip brings what is dropped.
+	// maxRunningPushes of one member wait for their validation or import. Sync fetches what is dropped.
 	maxRunningPushes = 4
 )
 
@@ -69,9 +70,24 @@ func (n *core) GetRoundTripMs() uint64 {
 	return n.roundTrips.GetRoundTripMs(n.chain.GetView().HeadState.Committee)
 }
 
+// pushOwnBlock validates a signer's block, and pushes it if isSource. It reports false if some member needs gossip to get it.
+func (n *core) pushOwnBlock(block *types.Block, isSource bool) (isDelivered bool) {
+	defer n.startEffect(n.validator.ValidateOwnBlock(gossip.TopicPush, block).Effect)
+	if !isSource || !n.validator.HasAcceptedBlock(block.Root) {
+		return true
+	}
+	sentCounts := n.pushBlock(block.Encode(), pushedLinksPerMember)
+	for index, member := range n.chain.GetView().HeadState.Members {
+		if member.IsActive && uint64(index) != n.member && sentCounts[uint64(index)] == 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // pushBlock sends a block to the own member's links, and to foreignCount links of each other member (SEGMENT-PUSH-1).
-func (n *core) pushBlock(encoded []byte, foreignCount int) {
-	sentCounts := map[uint64]int{}
+func (n *core) pushBlock(encoded []byte, foreignCount int) (sentCounts map[uint64]int) {
+	sentCounts = map[uint64]int{}
 	links := n.ListLinks()
 	// Other members come first, because their copies have one more hop to go.
 	for _, isOwn := range []bool{false, true} {
@@ -82,6 +98,19 @@ func (n *core) pushBlock(encoded []byte, foreignCount int) {
 			}
 		}
 	}
+	return sentCounts
+}
+
+// fetchMissedPush waits for a block whose child was pushed. Otherwise each further segment of the slot would arrive before its parent.
+func (n *core) fetchMissedPush(origin grid.Origin, root types.Root) {
+	peers := slices.DeleteFunc(n.ListStatuses(), func(peer wire.PeerStatus) bool { return !peer.IsLive() || !peer.IsReady })
+	if len(peers) == 0 {
+		return
+	}
+	// The link's node may be no peer, and then any other has probably had the push.
+	index := max(0, slices.IndexFunc(peers, func(peer wire.PeerStatus) bool { return peer.Key == origin.Key }))
+	n.syncer.NoteMissingParent(peers[index].Key, root)
+	n.WaitForParent(root, n.network.GetSegmentDuration(timing.GossipDelay))
 }
 
 func (n *core) handlePush(origin grid.Origin, payload []byte) {
@@ -102,6 +131,10 @@ func (n *core) handlePush(origin grid.Origin, payload []byte) {
 		defer runningCount.Add(-1)
 		n.CountReceivedBlockBytes(len(payload))
 		result := n.validator.ValidatePushedBlock(payload)
+		if result.MissingParent != nil {
+			n.fetchMissedPush(origin, *result.MissingParent)
+			result = n.validator.ValidatePushedBlock(payload)
+		}
 		if result.Verdict == gossip.Reject {
 			n.BanLink(origin, result.Cause)
 		} else if result.Verdict == gossip.Accept && origin.Member != n.member {

@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/ed25519"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,9 +76,10 @@ type streamingFixture struct {
 	core  *core
 	clock *steppingClock
 	// sent has the frames of links and of forwarding connections, by the other node's key.
-	sent                              map[types.EdKey]*frameLog
-	links, banned                     []grid.Origin
-	broadcastCount, singleStatusCount int
+	sent                                              map[types.EdKey]*frameLog
+	links, banned                                     []grid.Origin
+	broadcastCount, singleStatusCount, publishedCount int
+	peers                                             []wire.PeerStatus
 }
 
 func newStreamingFixture(t *testing.T, blockLimit uint64) *streamingFixture {
@@ -113,11 +115,14 @@ func (*streamingFixture) HasBootNodes() bool { return false }
 
 func (*streamingFixture) HasAddressBook() bool { return false }
 
-func (*streamingFixture) ListStatuses() []wire.PeerStatus { return nil }
+func (f *streamingFixture) ListStatuses() []wire.PeerStatus { return slices.Clone(f.peers) }
 
 func (*streamingFixture) ListSilentStatuses() []wire.PeerStatus { return nil }
 
-func (*streamingFixture) Publish(string, []byte) error { return nil }
+func (f *streamingFixture) Publish(string, []byte) error {
+	f.publishedCount++
+	return nil
+}
 
 func (*streamingFixture) NoteRoute(uint64, *types.Route) {}
 

@@ -14,6 +14,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
 	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 // takePushCounts returns the number of pushed blocks on each link.
@@ -53,21 +54,48 @@ func TestPushIsPassedOnOnceAndLeavesGossipItsCopy(t *testing.T) {
 	}
 }
 
-func TestOnlyTheBuilderPushes(t *testing.T) {
+func TestOnlyTheBuilderPushesAndGossipReachesTheRest(t *testing.T) {
 	f := newStreamingFixture(t, 16)
-	f.openLinks(0, 0, 0, 1, 1, 1)
-	confirmed := f.Extend(f.Genesis, 1, types.BlockBody{})
-	f.core.SubmitBlock(confirmed.Block)
-	if counts := f.takePushCounts(); slices.Max(counts) > 0 {
-		t.Errorf("counts=%v for another node's block, expected none", counts)
+	f.openLinks(0, 0, 0, 1, 1, 1, 2)
+	expectSent := func(name string, block *testchain.Tip, expectedPushes []int, expectedPublished int) {
+		t.Helper()
+		if counts := f.takePushCounts(); !slices.Equal(counts, expectedPushes) || f.publishedCount != expectedPublished || !f.core.chain.IsKnown(block.Root) {
+			t.Errorf("SEGMENT-PUSH-1: %s: counts=%v published_count=%d, expected %v, %d and an import", name, counts, f.publishedCount, expectedPushes, expectedPublished)
+		}
+		f.publishedCount = 0
 	}
-	transfers := signTransfers(f.NewSender(0), 1)
-	f.submit(transfers)
-	f.deliver(f.Certify(confirmed))
-	f.attachSigner(confirmed.Header.Proposer).request(newSegmentRequest(confirmed, 0, 100))
-	f.core.SubmitBlock(f.ExtendSegment(confirmed, transfers...).Block)
-	if counts, expected := f.takePushCounts(), []int{1, 1, 1, 1, 1, 0}; !slices.Equal(counts, expected) {
-		t.Errorf("counts=%v, expected %v", counts, expected)
+	tip := f.Extend(f.Genesis, 1, types.BlockBody{})
+	signer, sender := f.attachSigner(tip.Header.Proposer), f.NewSender(0)
+	publishBuilt := func() {
+		transfers := signTransfers(sender, 1)
+		f.submit(transfers)
+		f.deliver(f.Certify(tip))
+		signer.request(newSegmentRequest(tip, 0, 100))
+		tip = f.ExtendSegment(tip, transfers...)
+		signer.sendFrame(wire.NewFrame(direct.KindPublishHeader, new(tip.GetSignedHeader())))()
+	}
+	f.core.SubmitBlock(tip.Block, false)
+	expectSent("confirmed initial segment", tip, make([]int, 7), 1)
+	publishBuilt()
+	expectSent("member without a link", tip, []int{1, 1, 1, 1, 1, 0, 1}, 1)
+	f.openLinks(3)
+	publishBuilt()
+	expectSent("all members", tip, []int{1, 1, 1, 1, 1, 0, 1, 1}, 0)
+	tip = f.ExtendSegment(tip)
+	f.core.SubmitBlock(tip.Block, false)
+	expectSent("confirmed later segment", tip, make([]int, 8), 0)
+}
+
+func TestPushWaitsForTheParentThatTheNodeMissed(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	f.openLinks(1)
+	missed := f.Extend(f.Genesis, 1, types.BlockBody{})
+	child := f.ExtendSegment(missed)
+	f.peers = []wire.PeerStatus{{Key: types.EdKey{'p'}, Member: 2, Status: types.Status{IsReady: true}}}
+	f.clock.duringWait = func() { _ = f.core.ImportBlock(missed.Block) }
+	f.core.HandleLinkFrame(f.links[0], direct.KindPushedBlock, child.Encode())
+	if head := f.core.chain.GetView().Head; head.Root != child.Root {
+		t.Errorf("head position=%d, expected the pushed %d", head.Header.Position, child.Header.Position)
 	}
 }
 
@@ -174,9 +202,18 @@ func TestStreamingNodeForwardsAtOnceToProposersAndBackups(t *testing.T) {
 	f.submit(transfers[1:2])
 	f.expectForwarded("within 25 ms", logs, [5]int{})
 	f.clock.advance(timing.StreamBatchInterval)
-	f.expectForwarded("after 25 ms", logs, [5]int{1, 1, 1, 1, 0})
-	f.submit(transfers[2:])
-	f.expectForwarded("file", logs, [5]int{1100, 1100, 1022, 1022, 0})
+	f.expectForwarded("after 25 ms", logs, [5]int{1, 0, 0, 0, 0})
+	f.submit(transfers[2:3])
+	f.clock.advance(f.core.chain.GetSegmentInterval()/2 - timing.StreamBatchInterval + time.Millisecond)
+	f.expectForwarded("after half an interval", logs, [5]int{1, 2, 2, 2, 0})
+	f.submit(transfers[3:1100])
+	f.expectForwarded("file", logs, [5]int{1097, 1097, 1021, 1021, 0})
+	f.clock.Set(f.GetSlotStart(2).Add(-f.core.chain.GetSegmentInterval()))
+	f.submit(transfers[1100:1101])
+	f.expectForwarded("last interval", logs, [5]int{1, 1, 0, 0, 0})
+	f.clock.advance(timing.StreamBatchInterval)
+	f.submit(transfers[1101:])
+	f.expectForwarded("25 ms into the last interval", logs, [5]int{1, 1, 0, 0, 0})
 	f.importInitial(f.Genesis, 1, transfers[:1000]...)
 	f.clock.Set(f.GetSlotStart(2))
 	f.expectForwarded("next slot", logs, [5]int{0, 102, 102, 102, 102})

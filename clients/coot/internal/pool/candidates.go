@@ -60,7 +60,7 @@ func (p *Pool) addCandidatePart(origin quotaKey, transfers []types.SignedTransfe
 // admitCandidates adds to unverified the transfers that are worth a verification.
 func (p *Pool) admitCandidates(origin quotaKey, transfers []types.SignedTransfer, hashes []types.Root) {
 	counts, used := p.candidates.memberCounts, p.quotas[origin]
-	highestCount := slices.Max(counts[:])
+	highestCount, now := slices.Max(counts[:]), p.clock.Elapsed()
 	p.unverified = slices.Grow(p.unverified, len(transfers))
 	for index := range transfers {
 		transfer := &transfers[index].Transfer
@@ -76,7 +76,7 @@ func (p *Pool) admitCandidates(origin quotaKey, transfers []types.SignedTransfer
 		}
 		counts[account.Member]++
 		used.admittedCount++
-		p.unverified = append(p.unverified, submission{LogEntry: LogEntry{Signed: transfers[index], Hash: hashes[index]}, origin: origin})
+		p.unverified = append(p.unverified, submission{LogEntry: LogEntry{Signed: transfers[index], Hash: hashes[index]}, origin: origin, receivedAt: now})
 	}
 	p.quotas[origin] = used
 }

@@ -112,6 +112,8 @@ type Pool struct {
 	// HandleQueued is called when transfers may have been queued, before they are durable. HandleVerified is called when candidates have been added.
 	// Neither may block, and they may be replaced only before the pool's first use.
 	HandleQueued, HandleVerified func()
+	// IsProposing reports whether an attached group is the proposer of the clock slot. The same rules apply to it.
+	IsProposing func() bool
 	// Arrivals has the times at which the unfinalized transfers were accepted.
 	Arrivals Arrivals
 	// nextVerificationAt belongs to VerifyStreamedCandidates.
@@ -157,7 +159,7 @@ type Pool struct {
 // New loads the queues from the log. limit is --pool-transfers, or 0 for the default.
 func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *Pool {
 	p := &Pool{
-		CandidateSignal: limits.NewSignal(), HandleQueued: func() {}, HandleVerified: func() {},
+		CandidateSignal: limits.NewSignal(), HandleQueued: func() {}, HandleVerified: func() {}, IsProposing: func() bool { return true },
 		chain: blockChain, clock: timeSource, log: &markedLog{Log: log, passedBy: map[uint32]*chain.Entry{}}, configuredLimit: limit,
 		batcher:       parallel.Batcher[verify.TransferCheck]{Verify: blockChain.Processor.FindRefusedTransfers},
 		verifiedParts: limits.NewCache[[sha256.Size]byte, struct{}](maxVerifiedParts),

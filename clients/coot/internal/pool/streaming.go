@@ -91,8 +91,20 @@ func (p *Pool) HasIncludable(parent *state.State, isExcluded func(member uint64)
 // It returns the time after which to call it again. Calls must not overlap.
 func (p *Pool) VerifyStreamedCandidates() time.Duration {
 	now := p.clock.Elapsed()
-	if now < p.nextVerificationAt {
-		return p.nextVerificationAt - now
+	dueAt := clock.Never
+	p.withLock(func() {
+		if len(p.unverified) > 0 {
+			dueAt = p.unverified[0].receivedAt
+		}
+	})
+	if dueAt == clock.Never {
+		return clock.Never
+	}
+	if !p.IsProposing() {
+		dueAt += p.chain.GetSegmentInterval() / 2 // A segment may bring them first, and its import has a longer batch.
+	}
+	if dueAt = max(dueAt, p.nextVerificationAt); now < dueAt {
+		return dueAt - now
 	}
 	if p.verifyCandidates(1) {
 		p.nextVerificationAt = now + timing.StreamBatchInterval

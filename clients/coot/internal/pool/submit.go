@@ -17,8 +17,9 @@ type submission struct {
 	// checkedKey is the key against which the signature was checked, or nil.
 	checkedKey *types.EdKey
 	isValid    bool
-	// origin is a candidate's.
-	origin quotaKey
+	// origin and receivedAt, a monotonic time, are a candidate's.
+	origin     quotaKey
+	receivedAt time.Duration
 }
 
 // Submit checks and holds transfers in order (SUBMIT-2 to SUBMIT-9), and returns once what it acknowledges is durable (HOLD-1).

@@ -94,7 +94,7 @@ func (p *Port) FindBuiltBlock(root types.Root) *types.Block {
 
 func (s *Session) publishKept(signed *types.SignedBlockHeader) {
 	if block := s.port.findKept(func(kept keptBlock) bool { return kept.Header == signed.Header }); block != nil {
-		s.publishBlock(block.WithSignature(signed.Signature))
+		s.publishBlock(block.WithSignature(signed.Signature), s.port.FindBuiltBlock(block.Root) != nil)
 	}
 }
 
@@ -104,16 +104,16 @@ func (s *Session) publishProposal(proposal *types.Proposal) {
 		s.port.logger.Warn("a signer's block is malformed or lacks parts", "slot", proposal.Manifest.Block.Header.GetSlot(), "error", err)
 		return
 	}
-	s.publishBlock(draft.GetBlock())
+	s.publishBlock(draft.GetBlock(), true)
 }
 
 // publishBlock delays the block of a signer whose clock is ahead, because peers would ignore it.
-func (s *Session) publishBlock(block *types.Block) {
+func (s *Session) publishBlock(block *types.Block, isSource bool) {
 	p := s.port
 	if nextSlot := p.getClockSlot() + 1; int64(block.Header.GetSlot()) == nextSlot {
 		p.clock.Wait(nil, p.chain.Network.GetSlotStart(nextSlot).Sub(p.clock.Now())-(types.ClockToleranceMs-1)*time.Millisecond)
 	}
 	if p.isReady() {
-		p.node.SubmitBlock(block)
+		p.node.SubmitBlock(block, isSource)
 	}
 }

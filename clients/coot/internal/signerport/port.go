@@ -48,9 +48,9 @@ type Node interface {
 	// CompleteDraft fills a draft from previews, and asks the builder for the rest.
 	CompleteDraft(draft *broadcast.Draft, builder types.RouteNode, slot uint64)
 	SubmitVote(origin grid.Origin, vote *types.SubmittedVote)
-	// SubmitRoute and SubmitBlock validate as gossip and publish.
+	// SubmitRoute and SubmitBlock validate as gossip and publish. isSource is false for a block that the node has only confirmed.
 	SubmitRoute(encoded []byte)
-	SubmitBlock(*types.Block)
+	SubmitBlock(block *types.Block, isSource bool)
 	// DistortSignerFrames returns its argument, except under fault injection.
 	DistortSignerFrames([]wire.Frame) []wire.Frame
 }
