@@ -18,7 +18,7 @@ func (p *Pool) injectFaults() {
 	for _, action := range actions {
 		frame, _ := action.(SendFrame)
 		switch {
-		case frame.Kind != KindSum && frame.Kind != KindCertificate:
+		case frame.Kind != KindSum && frame.Kind != KindUnverifiedSum && frame.Kind != KindCertificate:
 			p.actions = append(p.actions, action)
 		case fault == "forging":
 			p.sendForgedFrame(frame)

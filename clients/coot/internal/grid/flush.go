@@ -1,7 +1,6 @@
 package grid
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -21,7 +20,7 @@ const (
 
 // flushState is a round's sums of own votes.
 type flushState struct {
-	// verified is the latest sum, and sent the latest that was flushed. Either may be nil.
+	// verified is the latest verified sum, and sent the latest that was flushed. Either may be nil.
 	verified, sent  *term
 	count           int
 	firstAt, lastAt time.Duration
@@ -30,13 +29,28 @@ type flushState struct {
 	isUnverified bool
 }
 
+func (r *round) listOwnTerms() (terms []*term) {
+	for _, counted := range r.listOwnVotes() {
+		terms = append(terms, &counted.term)
+	}
+	return terms
+}
+
+// sumForFlush returns the sum of the counted own votes, or nil, and the kind of its frame.
+// Collectors verify the total, so a later segment's sum needs a check only to assign blame (SEGMENT-SUM-1).
+func (p *Pool) sumForFlush(current *round) (sum *term, kind uint8) {
+	if terms := current.listOwnTerms(); len(terms) > 0 && !current.data.GetPosition().IsInitial() && !p.isCautious() {
+		if sum := addTerms(terms); !sum.isOffCurve {
+			return sum, KindUnverifiedSum
+		}
+	}
+	return p.sumOwnVotes(current), KindSum
+}
+
 // sumOwnVotes returns the verified sum of the counted own votes, or nil if there is none.
 func (p *Pool) sumOwnVotes(current *round) *term {
 	for {
-		var terms []*term
-		for _, counted := range current.listOwnVotes() {
-			terms = append(terms, &counted.term)
-		}
+		terms := current.listOwnTerms()
 		if len(terms) == 0 {
 			return nil
 		}
@@ -53,13 +67,21 @@ func (p *Pool) sendSum(links []types.EdKey, current *round, member uint64, sum *
 	p.sendFrame(links, KindSum, &types.MemberSum{Member: member, Votes: *sum.encode(&current.data)})
 }
 
+// sendOwnSum sends the verified sum of the own votes, if any is valid.
+func (p *Pool) sendOwnSum(links []types.EdKey, current *round) {
+	if sum := p.sumOwnVotes(current); sum != nil {
+		p.sendSum(links, current, p.options.Member, sum)
+	}
+}
+
 // flushVotes sends the own sum to the foreign collectors if that is due (GRID-FLUSH-1), and returns the time of the next flush.
 func (p *Pool) flushVotes(current *round) (deadline time.Duration) {
 	now, flush := p.getTime(), &current.flush
 	if dueAt := p.computeFlushTime(current); dueAt > now {
 		return dueAt
 	}
-	sum := p.sumOwnVotes(current)
+	sum, kind := p.sumForFlush(current)
+	flush.sent, flush.isUnverified = sum, kind == KindUnverifiedSum
 	if sum == nil {
 		return clock.Never
 	}
@@ -68,12 +90,12 @@ func (p *Pool) flushVotes(current *round) (deadline time.Duration) {
 		current.requests = requestState{startedAt: now}
 	}
 	flush.count++
-	flush.sent, flush.lastAt = sum, now
+	flush.lastAt = now
 	collectors := p.selectLinks(func(receiver *link) bool { return !p.isOwn(receiver.Origin) && receiver.isCollector(current) })
-	p.sendSum(collectors, current, p.options.Member, sum)
+	p.sendFrame(collectors, kind, &types.MemberSum{Member: p.options.Member, Votes: *sum.encode(&current.data)})
 	current.addClaim(sum, p.options.Member, claimSource{})
 	p.collectClaims(current)
-	return clock.Never
+	return p.computeFlushTime(current) // The collection may have found this sum invalid.
 }
 
 // computeFlushTime applies GRID-FLUSH-2. The waits stretch with the votes' spread, so that a slow network causes no more flushes than a fast one.
@@ -83,6 +105,9 @@ func (p *Pool) computeFlushTime(current *round) time.Duration {
 		return clock.Never
 	}
 	votes, flush := current.listOwnVotes(), &current.flush
+	if flush.isUnverified && p.isCautious() {
+		return 0
+	}
 	isUnsent := func(counted *vote) bool {
 		return flush.sent == nil || !flush.sent.commit.bits.Contains(counted.commit.bits) || !flush.sent.plain.bits.Contains(counted.plain.bits)
 	}
@@ -178,7 +203,7 @@ func (p *Pool) repairRound(current *round) (deadline time.Duration) {
 		return dueAt
 	}
 	flush.hasRepaired = true
-	p.sendSum(p.selectLinks(func(receiver *link) bool { return !p.isOwn(receiver.Origin) }), current, p.options.Member, cmp.Or(p.sumOwnVotes(current), flush.sent))
+	p.sendOwnSum(p.selectLinks(func(receiver *link) bool { return !p.isOwn(receiver.Origin) }), current)
 	return clock.Never
 }
 

@@ -13,7 +13,7 @@ import (
 const (
 	maxCollectorPeriod = 16
 	// minCollectors is the expected number of collectors that a period above 1 leaves.
-	minCollectors  = 16
+	minCollectors  = 24
 	maxSilentSlots = 3
 )
 
@@ -77,7 +77,7 @@ func (p *Pool) HandleLinkState(origin Origin, collectorPeriod uint64) {
 			}
 		}
 		if current.flush.sent != nil && !p.isOwn(origin) && opened.isCollector(current) {
-			p.sendSum([]types.EdKey{origin.Key}, current, p.options.Member, current.flush.sent)
+			p.sendOwnSum([]types.EdKey{origin.Key}, current)
 		}
 	}
 }

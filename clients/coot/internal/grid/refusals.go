@@ -56,6 +56,8 @@ func (p *Pool) handleRefusal(sender *link, payload []byte) error {
 	return nil
 }
 
+func (p *Pool) isCautious() bool { return p.getTime() < p.trust.cautiousUntil }
+
 // becomeCautious schedules the verified flushes. It runs none, because its caller may be in the middle of a bisection.
 func (p *Pool) becomeCautious() {
 	p.trust.cautiousUntil = p.getTime() + p.config.GetDuration(timing.SumCaution)

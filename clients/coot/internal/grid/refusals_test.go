@@ -97,3 +97,46 @@ func TestInvalidUnverifiedSumRefusesItsMemberWithoutABan(t *testing.T) {
 	receiveSums(second, 1)
 	f.expectActions("after the refusal", KindCertificate)
 }
+
+func TestLaterSegmentsSumIsUnverifiedUnlessTheNodeIsCautious(t *testing.T) {
+	f := newSumFixture(t)
+	receiveVote := func(data types.VoteData, signerID uint64) {
+		vote := &types.PointVote{Vote: types.Vote{Data: data, Commit: true}, Signature: f.signVotes(data, 0, signerID).Commit.Signature}
+		if err := f.pool.HandleFrame(f.links[0].Key, KindVote, types.Encode(vote)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	verified, unverified := slices.Repeat([]uint8{KindSum}, 4), slices.Repeat([]uint8{KindUnverifiedSum}, 4)
+	initial, second := f.startSlot(1)
+	receiveVote(initial, 0)
+	f.expectActions("initial segment", verified...)
+	receiveVote(second, 0)
+	f.expectActions("later segment", unverified...)
+	if count := f.pool.CountVerifications(); count != 1 {
+		t.Errorf("verification_count=%d, expected only that of the initial segment", count)
+	}
+	if err := f.pool.HandleFrame(f.links[1].Key, KindSumRefusal, nil); err != nil {
+		t.Fatal(err)
+	}
+	f.expectActions("refusal", verified...)
+	_, second = f.startSlot(64)
+	receiveVote(second, 0)
+	f.expectActions("cautious", verified...)
+
+	_, second = f.startSlot(65)
+	receiveVote(second, 0)
+	f.expectActions("no longer cautious", unverified...)
+	f.pool.HandleOriginClosed(f.links[4])
+	f.receiveSum(KindUnverifiedSum, second, 1, 1)
+	f.receiveSum(KindUnverifiedSum, second, 2, 2)
+	f.expectActions("own claim after another link has closed", KindCertificate)
+
+	receiveVote(second.GetFinalizeData(), 1)
+	f.expectActions("invalid vote", unverified[:3]...)
+	f.receiveSum(KindUnverifiedSum, second.GetFinalizeData(), 1, 1)
+	f.receiveSum(KindUnverifiedSum, second.GetFinalizeData(), 2, 2)
+	f.expectActions("invalid own claim")
+	receiveVote(second.GetFinalizeData(), 0)
+	f.receiveSum(KindUnverifiedSum, second.GetFinalizeData(), 3, 3)
+	f.expectActions("quorum without the invalid vote", slices.Concat(verified[:3], []uint8{KindCertificate})...)
+}
