@@ -41,24 +41,24 @@ func TestInstantPaymentHasOneTransferAtEveryGateway(t *testing.T) {
 
 func TestRefusedInstantPaymentIsVoided(t *testing.T) {
 	for name, test := range map[string]struct {
-		decision, expected, expectedText string
-		delay                            time.Duration
-		replacements                     []string
+		decision, expected, expectedText, expectedOfItem string
+		delay                                            time.Duration
+		replacements                                     []string
 	}{
-		"closed_account":  {decision: `{"decision":"refuse","reason":"AC04"}`, expected: "RJCT AC04"},
-		"no_answer":       {expected: "RJCT AB05", expectedText: "has not answered"},
+		"closed_account":  {decision: `{"decision":"refuse","reason":"AC04"}`, expected: "RJCT AC04", expectedOfItem: "RJCT TM01"},
+		"no_answer":       {expected: "RJCT AB05", expectedText: "has not answered", expectedOfItem: "RJCT TM01"},
 		"no_gateway":      {decision: acceptance, expected: "RJCT AB05", expectedText: "lists no gateway", replacements: []string{"BBBB", "CCCC"}},
 		"late":            {decision: acceptance, expected: "RJCT TM01", delay: -7 * time.Second},
 		"future":          {decision: acceptance, expected: "RJCT DT01", delay: 2 * time.Second},
-		"ledger_rejected": {decision: acceptance, expected: "RJCT AM04", replacements: []string{"12.50", "9999999999999999.99"}},
+		"ledger_rejected": {decision: acceptance, expected: "RJCT AM04", expectedOfItem: "RJCT AM04", replacements: []string{"12.50", "9999999999999999.99"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithBanks(t, func(t *testing.T, b *instantBanks) {
 				reader, message := b.gateways[1][0].answerItems(test.decision), formatInstantMessage(test.delay, test.replacements...)
 				b.gateways[0][0].checkOutcome(postInstant, message, test.expected, test.expectedText)
 				b.gateways[0][1].checkResponse(postInstant, message, http.StatusOK, "<TxSts>RJCT")
-				if len(reader.listItems()) > 0 {
-					b.gateways[1][1].checkOutcome(postOutcome, reader.encodeLastItem(), map[bool]string{true: "RJCT AM04", false: "RJCT TM01"}[test.decision == acceptance])
+				if test.expectedOfItem != "" {
+					b.gateways[1][1].checkOutcome(postOutcome, reader.encodeLastItem(), test.expectedOfItem)
 				}
 				if name != "ledger_rejected" {
 					b.gateways[0][1].checkResponse("PUT /v1/payments/"+formatUETR(1), formatOrder(4, 1, 5), http.StatusOK, `"expired"`)

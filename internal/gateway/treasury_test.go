@@ -135,7 +135,11 @@ func TestBlockedAccountIsRejectedAndLeavesTheGatewayHealthy(t *testing.T) {
 
 func TestEachRouteNeedsItsScope(t *testing.T) {
 	// Every other GET needs read.
-	expectedByRoute := map[string]string{"PUT /v1/payments/{uetr}": "pay", "POST /v1/payment-files": "pay", "POST /v1/matches": "receive"}
+	expectedByRoute := map[string]string{
+		"PUT /v1/payments/{uetr}": "pay", "DELETE /v1/payments/{uetr}": "pay", "POST /v1/payment-files": "pay", "POST /v1/matches": "receive",
+		"POST /v1/instant-payments": "pay", "PUT /v1/incoming/{uetr}/returns/{number}": "pay", "POST /v1/messages": "pay or receive",
+		"GET /v1/inbox": "receive", "PUT /v1/inbox/{id}": "receive", "POST /v1/instant-outcomes": "receive",
+	}
 	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
 		f := newTreasuryFixture(t, network, 0)
 		for _, name := range scopeNames {
