@@ -170,7 +170,7 @@ func (v *Verifier) listAncestors(ctx context.Context, client *Client, from types
 		return ids, nil
 	}
 	// Only the parent's position distinguishes empty positions from omitted blocks.
-	parent, err := client.getAncestorHeader(ctx, first.ParentRoot)
+	parent, err := client.getAncestorHeader(ctx, first.ParentRoot, first.Position)
 	if err != nil {
 		return nil, err
 	}
@@ -179,16 +179,4 @@ func (v *Verifier) listAncestors(ctx context.Context, client *Client, from types
 			client.URL(), from, parent.Position)
 	}
 	return ids, nil
-}
-
-// getAncestorHeader returns the header with root, which a finalized block names. So a node without it lacks history.
-func (c *Client) getAncestorHeader(ctx context.Context, root types.Root) (types.BlockHeader, error) {
-	ancestor, err := c.GetHeader(ctx, AtRoot(root))
-	if errors.Is(err, ErrNotFound) {
-		return types.BlockHeader{}, fmt.Errorf("%s: %w: it lacks the finalized block with root=%s", c.URL(), ErrHistoryUnavailable, root)
-	}
-	if err == nil && ancestor.Header.Root() != root {
-		err = fmt.Errorf("%s: a header has root=%s, expected %s", c.URL(), ancestor.Header.Root(), root)
-	}
-	return ancestor.Header, err
 }

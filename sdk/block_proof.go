@@ -35,8 +35,17 @@ type Block struct {
 
 // GetBlock returns the block with root, which need not be finalized.
 func (v *Verifier) GetBlock(ctx context.Context, client *Client, root types.Root) (Block, error) {
+	return v.getVerifiedBlock(ctx, client, root, func() (*types.SignedBlock, error) { return client.GetBlockByRoot(ctx, root) })
+}
+
+// GetFinalizedBlock is GetBlock for a block that may be only in Options.Archive. It does not prove the finality.
+func (v *Verifier) GetFinalizedBlock(ctx context.Context, client *Client, id BlockID) (Block, error) {
+	return v.getVerifiedBlock(ctx, client, id.Root, func() (*types.SignedBlock, error) { return client.GetFinalizedBlock(ctx, id) })
+}
+
+func (v *Verifier) getVerifiedBlock(ctx context.Context, client *Client, root types.Root, download func() (*types.SignedBlock, error)) (Block, error) {
 	return v.blocks.getBlock(ctx, client, root, func() (Block, error) {
-		signed, err := client.GetBlockByRoot(ctx, root)
+		signed, err := download()
 		if err != nil {
 			return Block{}, err
 		}
@@ -55,7 +64,7 @@ func (v *Verifier) GetBlock(ctx context.Context, client *Client, root types.Root
 // GetRecentTransferCount returns the larger number of transfers of the last two blocks that it has downloaded, as a measure of the network's load.
 func (v *Verifier) GetRecentTransferCount() int { return v.blocks.getLargestTransferCount() }
 
-// ReadBlocks yields GetBlock of each id in order, and downloads a few ahead. It ends after an error.
+// ReadBlocks yields GetFinalizedBlock of each id in order, and downloads a few ahead. It ends after an error.
 func (v *Verifier) ReadBlocks(ctx context.Context, client *Client, ids []BlockID) iter.Seq2[Block, error] {
 	type download struct {
 		block Block
@@ -65,7 +74,7 @@ func (v *Verifier) ReadBlocks(ctx context.Context, client *Client, ids []BlockID
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		downloadBlock := func(id BlockID) download {
-			block, err := v.GetBlock(ctx, client, id.Root)
+			block, err := v.GetFinalizedBlock(ctx, client, id)
 			return download{block, err}
 		}
 		for result := range parallel.Map(slices.Values(ids), downloadConcurrency, downloadBlock) {

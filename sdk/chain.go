@@ -139,13 +139,16 @@ func (c *Client) GetHeader(ctx context.Context, block ID) (Header, error) {
 	return Header{SignedBlockHeader: signed, Root: data.Root, Canonical: data.Canonical, Finalized: result.Finalized}, err
 }
 
-// GetHeaders returns up to count headers of the head's chain from the position from on, oldest first.
+// GetHeaders returns up to count headers of the head's chain from the position from on, oldest first. A page of Options.Archive may be shorter.
 func (c *Client) GetHeaders(ctx context.Context, from types.Position, count int) ([]types.SignedBlockHeader, error) {
-	headers, _, err := getSSZ[types.Headers](ctx, c, fmt.Sprintf("/puddlewick/v1/headers?from_slot=%d&count=%d", from, count), maxProofBytes)
-	if err != nil {
-		return nil, err
+	readNode := func() ([]types.SignedBlockHeader, error) {
+		headers, _, err := getSSZ[types.Headers](ctx, c, fmt.Sprintf("/puddlewick/v1/headers?from_slot=%d&count=%d", from, count), maxProofBytes)
+		if err != nil {
+			return nil, err
+		}
+		return headers.Headers, nil
 	}
-	return headers.Headers, nil
+	return readHistory(c, from, readNode, func() ([]types.SignedBlockHeader, error) { return c.archive.GetHeaders(ctx, from, count) })
 }
 
 // GetBlock returns a complete block.
@@ -223,10 +226,21 @@ func (c *Client) GetChunk(ctx context.Context, state ID, index uint64) ([]byte, 
 	return chunk, err
 }
 
-// GetFinalityProof returns the first stored record whose source block is at or after position.
+// GetFinalityProof returns the first record of the node, or of Options.Archive, whose source block is at or after position.
 func (c *Client) GetFinalityProof(ctx context.Context, position types.Position) (*types.FinalizedRecord, error) {
-	record, _, err := getSSZ[types.FinalizedRecord](ctx, c, fmt.Sprintf("/puddlewick/v1/finality_proofs/%d", position), maxProofBytes)
-	return record, err
+	readNode := func() (*types.FinalizedRecord, error) {
+		record, _, err := getSSZ[types.FinalizedRecord](ctx, c, fmt.Sprintf("/puddlewick/v1/finality_proofs/%d", position), maxProofBytes)
+		if err != nil || c.archive == nil || record.SourceHeader.Position.GetSlot() <= position.GetSlot()+types.RecentRootCount {
+			return record, err
+		}
+		// For a pruned position a node may serve its earliest record, which every header in between would have to link.
+		archived, err := c.archive.GetFinalityProof(ctx, position)
+		if err == nil && archived.SourceHeader.Position.IsBefore(record.SourceHeader.Position) {
+			return archived, nil
+		}
+		return record, nil
+	}
+	return readHistory(c, position, readNode, func() (*types.FinalizedRecord, error) { return c.archive.GetFinalityProof(ctx, position) })
 }
 
 // GetLatestFinalityProof returns the current record, or ErrNotFound if only the genesis is finalized.

@@ -22,6 +22,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk/archive"
 )
 
 const (
@@ -60,6 +61,8 @@ type Options struct {
 	// OwnNodeCount nodes at the start of a Pool's list belong to the bank's own member. Only they are trusted
 	// when they report pruned history, which has no proof. The default is none.
 	OwnNodeCount int
+	// Archive, unless nil, serves the finalized history that a node lacks. It is trusted no more than the node.
+	Archive *archive.Archive
 	// OnFailover, unless nil, is called when a Pool changes its node.
 	OnFailover func(previous, next *Client, cause error)
 	// Transport replaces the default transport, which uses RootCAs and no proxy.
@@ -107,6 +110,9 @@ type Client struct {
 	timeout   time.Duration
 	http      *http.Client
 	isHedged  atomic.Bool // It belongs to a Pool: see downloadHedged.
+	archive   *archive.Archive
+	// prunedEndOrder follows the latest position that the node lacked and the archive had. Before it, the archive is asked first.
+	prunedEndOrder atomic.Uint64
 
 	mutex sync.Mutex
 	// session ends the requests in flight when endSession is called. It is nil until the next request.
@@ -141,6 +147,7 @@ func NewClient(nodeURL string, options Options) (*Client, error) {
 	client := &Client{
 		baseURL:   strings.TrimRight(nodeURL, "/"),
 		tokenPath: options.tokenPath,
+		archive:   options.Archive,
 		timeout:   cmp.Or(options.Timeout, DefaultTimeout),
 		http: &http.Client{
 			Transport:     transport,

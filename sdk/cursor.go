@@ -89,7 +89,7 @@ func (v *Verifier) checkCursor(ctx context.Context, client *Client, cursor Curso
 	case cursor.Compare(end) > 0:
 		return v.checkCursorAfterEnd(cursor, finalized)
 	case len(following) > 0 && following[0].Position == cursor.Position:
-		block, err := v.GetBlock(ctx, client, following[0].Root)
+		block, err := v.GetFinalizedBlock(ctx, client, following[0])
 		if err == nil && cursor.Index > uint64(len(block.Body.Transfers)) {
 			return v.newForeignCursorError(cursor, fmt.Sprintf("names a block that has only %d transfers", len(block.Body.Transfers)))
 		}
@@ -103,11 +103,11 @@ func (v *Verifier) checkCursor(ctx context.Context, client *Client, cursor Curso
 	case !cursor.Position.IsSegment() && !following[0].Position.IsSegment():
 		return nil // The predecessor is plain too.
 	}
-	block, err := v.GetBlock(ctx, client, following[0].Root)
+	block, err := v.GetFinalizedBlock(ctx, client, following[0])
 	if err != nil {
 		return err
 	}
-	predecessor, err := client.getAncestorHeader(ctx, block.ParentRoot)
+	predecessor, err := client.getAncestorHeader(ctx, block.ParentRoot, block.Position)
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func (c *Client) ReadBlocks(ctx context.Context, from, to types.Position) iter.S
 		for header, err := range c.ReadHeaders(ctx, from, to) {
 			var block *types.SignedBlock
 			if err == nil {
-				block, err = c.GetBlockByRoot(ctx, header.Root())
+				block, err = c.GetFinalizedBlock(ctx, newBlockID(header))
 			}
 			if !yield(block, err) || err != nil {
 				return

@@ -1,21 +1,27 @@
 package sdk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk/archive"
 )
 
-// History describes the blocks that the nodes of a pool keep.
+// History describes the blocks that the nodes of a pool and Options.Archive keep.
 type History struct {
-	// EarliestSlot is the lowest of the nodes that answered, or math.MaxUint64.
+	// EarliestSlot is the lowest of the nodes that answered, or math.MaxUint64. An archive that reaches that slot lowers it.
 	EarliestSlot uint64
-	IsAnySyncing bool
+	// EarliestNodeSlot is EarliestSlot without the archive.
+	EarliestNodeSlot uint64
+	IsAnySyncing     bool
 	// IsAnyBackfilling is set if a node will fetch earlier blocks, or does not say whether it will (API-SYNC-1).
 	IsAnyBackfilling bool
 	// HasOwnNode is set if a ready node of the bank's own member has answered. Other members' nodes could hide what they keep.
 	HasOwnNode bool
-	// Failure is the error of a node that did not answer, and so may keep more.
+	// Failure is the error of a node or an archive that did not answer, and so may keep more.
 	Failure error
 }
 
@@ -33,6 +39,12 @@ func (p *Pool) GetHistory(ctx context.Context) History {
 		history.IsAnyBackfilling = history.IsAnyBackfilling || result.status.EarliestSlot > result.status.BackfillSlot
 		return true
 	})
+	history.EarliestNodeSlot = history.EarliestSlot
+	if archives := p.nodes[0].client.archive; archives != nil && 1 < history.EarliestSlot && history.EarliestSlot < types.SegmentBase {
+		manifests, err := archives.GetManifests(ctx)
+		history.EarliestSlot = archive.ExtendHistory(manifests, types.NewPlainPosition(history.EarliestSlot)).GetSlot()
+		history.Failure = cmp.Or(history.Failure, err)
+	}
 	return history
 }
 
@@ -47,10 +59,10 @@ func (h History) describeGaps(gaps []PositionRange) error {
 	code, remediation := ErrInconclusive, h.describeGrowth()
 	switch {
 	case h.EarliestSlot <= max(fromSlot, 1):
-		remediation = "a node has them; repeat the request"
+		remediation = "a node or an archive has them; repeat the request"
 	case h.IsFinal():
 		code = ErrHistoryUnavailable
-		remediation = fmt.Sprintf("no node keeps blocks before slot=%d; add a node that keeps all history, or restore a backup of the outbox", h.EarliestSlot)
+		remediation = fmt.Sprintf("no node keeps blocks before slot=%d; add a node that keeps all history or an --archive, or restore a backup of the outbox", h.EarliestSlot)
 	}
 	return fmt.Errorf("%w: blocks in slots %d..%d are unread, and %s", code, fromSlot, toSlot, remediation)
 }
@@ -60,5 +72,5 @@ func (h History) describeGrowth() string {
 	if h.IsAnySyncing || h.IsAnyBackfilling {
 		return "a node is syncing or backfilling; wait for it, or upgrade it if node/syncing has no backfill_slot"
 	}
-	return fmt.Sprintf("only a node that does not answer may have them; start that node or remove its URL: %v", h.Failure)
+	return fmt.Sprintf("only a node or an archive that does not answer may have them; start that node or remove its URL: %v", h.Failure)
 }

@@ -81,7 +81,7 @@ func (v *Verifier) GetTransferStatus(ctx context.Context, client *Client, id typ
 	case status.Reason == ReasonSuperseded:
 		return TransferStatus{}, fmt.Errorf("%s: %w: it reports that another transfer took nonce=%d of account=%d", client.URL(), ErrSuperseded, id.Nonce(), id.Sender())
 	case status.Finalized:
-		_, proven, err := v.GetReceipt(ctx, client, id)
+		_, proven, err := v.GetReceiptAt(ctx, client, id, status)
 		if errors.Is(err, errMissingLink) {
 			return v.findInFinalizedBlock(ctx, client, id, status.BlockPosition)
 		}
@@ -95,7 +95,16 @@ func (v *Verifier) GetTransferStatus(ctx context.Context, client *Client, id typ
 // GetReceipt builds the receipt of a finalized transfer from the node's blocks, and
 // verifies it. It returns the encoded receipt and what it proves.
 func (v *Verifier) GetReceipt(ctx context.Context, client *Client, id types.TransferID) ([]byte, FeedItem, error) {
-	receipt, err := v.buildReceipt(ctx, client, id)
+	status, err := client.GetTransferStatus(ctx, id)
+	if err != nil {
+		return nil, FeedItem{}, err
+	}
+	return v.GetReceiptAt(ctx, client, id, status)
+}
+
+// GetReceiptAt is GetReceipt for the block and the index of status, such as an outbox has. It spares the search of Options.Archive.
+func (v *Verifier) GetReceiptAt(ctx context.Context, client *Client, id types.TransferID, status TransferStatus) ([]byte, FeedItem, error) {
+	receipt, err := v.buildReceipt(ctx, client, status)
 	if err != nil {
 		return nil, FeedItem{}, err
 	}
@@ -110,25 +119,15 @@ func (v *Verifier) GetReceipt(ctx context.Context, client *Client, id types.Tran
 	return encoded, proven, nil
 }
 
-func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.TransferID) (*types.Receipt, error) {
-	status, err := client.GetTransferStatus(ctx, id)
-	if err != nil {
-		return nil, err
-	}
+func (v *Verifier) buildReceipt(ctx context.Context, client *Client, status TransferStatus) (*types.Receipt, error) {
 	if !status.Finalized || status.Index == nil {
 		return nil, fmt.Errorf("%w: transfer has status=%s reason=%q, expected a finalized block to include it", ErrNoReceipt, status.Status, status.Reason)
 	}
-	manifest, err := client.GetBlockManifest(ctx, AtRoot(status.BlockRoot))
+	excerpt, err := client.getBlockExcerpt(ctx, BlockID{status.BlockPosition, status.BlockRoot}, *status.Index)
 	if err != nil {
 		return nil, err
 	}
-	if *status.Index >= min(manifest.TransferCount, types.MaxTransfers) {
-		return nil, fmt.Errorf("%s: index=%d, but the block has %d transfers", client.URL(), *status.Index, manifest.TransferCount)
-	}
-	part, err := client.GetBlockPart(ctx, AtRoot(status.BlockRoot), *status.Index/types.TransfersPerPart)
-	if err != nil {
-		return nil, err
-	}
+	manifest, part := excerpt.manifest, excerpt.part
 	record, links, err := client.linkToRecord(ctx, manifest.Block.Header)
 	if err != nil {
 		return nil, err

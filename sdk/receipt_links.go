@@ -50,7 +50,7 @@ func (c *Client) linkFromState(ctx context.Context, core *types.StateCore, targe
 	copy(link.Branch[:], ssz.BuildBranch(core.RecentRoots[:], link.Index, len(link.Branch)))
 	if lastRoot := core.RecentRoots[link.Index]; lastRoot != target.Root() {
 		var err error
-		link.Header, err = c.getAncestorHeader(ctx, lastRoot)
+		link.Header, err = c.getAncestorHeader(ctx, lastRoot, types.NewPlainPosition(target.Position.GetSlot()+1))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -73,11 +73,13 @@ func (c *Client) linkToNearestRecord(ctx context.Context, target types.BlockHead
 }
 
 func (c *Client) buildLinks(ctx context.Context, source, target types.BlockHeader) ([]types.AncestorLink, error) {
+	childPositions := map[types.Root]types.Position{source.ParentRoot: source.Position}
 	return proofs.BuildLinks(source, target, func(root types.Root) (types.BlockHeader, error) {
-		header, err := c.GetHeader(ctx, AtRoot(root))
-		if isMissingData(err) {
-			err = fmt.Errorf("%s: %w", c.URL(), errMissingLink)
+		header, err := c.getAncestorHeader(ctx, root, childPositions[root])
+		if errors.Is(err, ErrHistoryUnavailable) {
+			err = fmt.Errorf("%w: %w", errMissingLink, err)
 		}
-		return header.Header, err
+		childPositions[header.ParentRoot] = header.Position
+		return header, err
 	})
 }

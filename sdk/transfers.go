@@ -3,6 +3,7 @@ package sdk
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -96,6 +97,9 @@ func (c *Client) GetQueue(ctx context.Context, sender, fromNonce uint64) ([]type
 // GetTransferStatus returns the status of one transfer, or ErrTransferNotFound.
 func (c *Client) GetTransferStatus(ctx context.Context, id types.TransferID) (TransferStatus, error) {
 	status, err := getData[TransferStatus](ctx, c, "/puddlewick/v1/transfers/"+id.String())
+	if c.archive != nil && errors.Is(err, ErrHistoryUnavailable) {
+		return c.findArchivedStatus(ctx, id, err)
+	}
 	status.resolvePosition()
 	return status, err
 }

@@ -16,7 +16,8 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit",
 		Short: "Replay a node's finalized history with the reference implementation",
 		Long: "Verify a node's latest finality proof, and every signature, result and state root from the genesis on.\n" +
-			"The node is the first one that is ready and has the whole history. The exit status is 0 only if everything is right, and current.",
+			"The node is the first one that is ready and has the whole history. The exit status is 0 only if everything is right, and current.\n" +
+			"With --archive and no --node, it replays the archive up to its last finality proof, and contacts no node.",
 		Args: cobra.NoArgs,
 	}
 	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
@@ -25,7 +26,11 @@ func newAuditCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		summary, err := c.runAudit(command)
+		runAudit := c.runAudit
+		if len(c.archiveLocations) > 0 && len(c.nodeURLs) == 0 {
+			runAudit = c.runArchiveAudit
+		}
+		summary, err := runAudit(command)
 		if err != nil {
 			return err
 		}
@@ -50,8 +55,8 @@ func (c *connection) runAudit(command *cobra.Command) (audit.Summary, error) {
 		if err == nil && status.State != sdk.NodeReady { // Its history may be empty or old, and would pass.
 			err = fmt.Errorf("%s: %w: state=%s and finalized_slot=%d, expected a node that has caught up", client.URL(), sdk.ErrSyncing, status.State, status.FinalizedSlot)
 		}
-		if err == nil && status.EarliestSlot > 1 {
-			err = fmt.Errorf("%s: %w: earliest_slot=%d, expected a node that has every block since the genesis", client.URL(), sdk.ErrHistoryUnavailable, status.EarliestSlot)
+		if err == nil && status.EarliestSlot > 1 && len(c.archiveLocations) == 0 {
+			err = fmt.Errorf("%s: %w: earliest_slot=%d, expected a node that has every block since the genesis, or --archive", client.URL(), sdk.ErrHistoryUnavailable, status.EarliestSlot)
 		}
 		return client, err
 	})
@@ -63,12 +68,9 @@ func (c *connection) runAudit(command *cobra.Command) (audit.Summary, error) {
 		return audit.Summary{}, err
 	}
 	summary, freshness, err := sdk.CallCurrent(command.Context(), audited, func(client *sdk.Client) (audit.Summary, types.Position, error) {
-		bar := newProgressBar(command, 1, "replaying blocks")
-		summary, err := audit.Run(command.Context(), c.network, client, func(count, total uint64) {
-			bar.ChangeMax(int(total) + 1)
-			_ = bar.Set(int(count)) // A failure to draw does not stop the audit.
-		})
-		_ = bar.Finish()
+		onBlock, finish := showReplayProgress(command)
+		defer finish()
+		summary, err := audit.Run(command.Context(), c.network, client, onBlock)
 		return summary, summary.Position, err
 	})
 	if err := c.recordFreshness(freshness, err); err != nil {
@@ -77,7 +79,30 @@ func (c *connection) runAudit(command *cobra.Command) (audit.Summary, error) {
 	return summary, nil
 }
 
+func (c *connection) runArchiveAudit(command *cobra.Command) (audit.Summary, error) {
+	source, err := c.openArchive()
+	if err != nil {
+		return audit.Summary{}, err
+	}
+	onBlock, finish := showReplayProgress(command)
+	defer finish()
+	summary, err := audit.RunArchive(command.Context(), c.network, source, onBlock)
+	if err != nil {
+		return summary, errors.Join(fmt.Errorf("the audit of %s failed", source), err)
+	}
+	return summary, nil
+}
+
+// showReplayProgress ignores a failure to draw, which does not stop the audit.
+func showReplayProgress(command *cobra.Command) (onBlock func(count, total uint64), finish func()) {
+	bar := newProgressBar(command, 1, "replaying blocks")
+	return func(count, total uint64) {
+		bar.ChangeMax(int(total) + 1)
+		_ = bar.Set(int(count))
+	}, func() { _ = bar.Finish() }
+}
+
 func describeAudit(summary audit.Summary) string {
 	return fmt.Sprintf("the reference reproduced every root of %s up to the finalized slot %d: %d blocks, %d transfers, %d operations",
-		summary.Node, summary.Slot, summary.BlockCount, summary.TransferCount, summary.OperationCount)
+		summary.GetSource(), summary.Slot, summary.BlockCount, summary.TransferCount, summary.OperationCount)
 }

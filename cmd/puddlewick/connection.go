@@ -33,6 +33,7 @@ type connectionFlags struct {
 	command                 *cobra.Command
 	devnetPath, networkPath string
 	nodeURLs                []string
+	archiveLocations        []string
 	tokenPath, caPath       string
 	keyPaths                []string
 	outboxPath              string
@@ -49,11 +50,12 @@ func addNetworkFlags(command *cobra.Command) *connectionFlags {
 	return flags
 }
 
-// addConnectionFlags also defines --node, --own-nodes, --token-file and --ca-file.
+// addConnectionFlags also defines --node, --archive, --own-nodes, --token-file and --ca-file.
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	flags := addNetworkFlags(command)
 	flags.reportFreshness(command)
 	command.Flags().StringSliceVar(&flags.nodeURLs, "node", nil, "API `URL` of a node; repeat it for failover (default "+defaultNodeURL+")")
+	command.Flags().StringArrayVar(&flags.archiveLocations, "archive", nil, "`directory` or URL of an archive, for the history that the nodes have pruned; may be repeated")
 	command.Flags().StringVar(&flags.tokenPath, "token-file", "", "`file` with the member's API token")
 	command.Flags().StringVar(&flags.caPath, "ca-file", "", "PEM `file` that verifies the nodes' certificates (default: the system's roots)")
 	const ownNodesUsage = "`count` of nodes at the start of --node that your own member runs; only they can confirm pruning (default: none, or with --devnet all)"
@@ -115,6 +117,9 @@ func (c *connection) selectNodes(member uint64) ([]string, sdk.Options, error) {
 	options.GenesisRoot, options.OwnNodeCount = c.network.GenesisRoot, c.ownNodeCount
 	if c.devnet != nil { // One operator runs all of its nodes.
 		options.OwnNodeCount = cmp.Or(c.ownNodeCount, len(nodeURLs))
+	}
+	if err == nil {
+		options.Archive, err = c.openArchive()
 	}
 	return nodeURLs, options, err
 }

@@ -45,10 +45,11 @@ func newReceiptGetCommand() *cobra.Command {
 		if err := checkDistinctOutput(*outputPath, c.getOutboxPath()); err != nil {
 			return err
 		}
-		id, uetr, err := flags.resolveFinalizedID(command, c, arguments[0])
+		found, err := flags.resolveFinalizedTransfer(command, c, arguments[0])
 		if err != nil {
 			return err
 		}
+		id := found.ID
 		nodes, verifier, err := c.openAccountPool(id.Sender())
 		if err != nil {
 			return err
@@ -56,14 +57,18 @@ func newReceiptGetCommand() *cobra.Command {
 		var proven sdk.FeedItem
 		receipt, err := queryTransfer(command.Context(), nodes, id, func() ([]byte, error) {
 			return sdk.Call(command.Context(), nodes, func(client *sdk.Client) (receipt []byte, err error) {
-				receipt, proven, err = verifier.GetReceipt(command.Context(), client, id)
+				if found.Index != nil && found.BlockRoot != (types.Root{}) && len(c.archiveLocations) > 0 {
+					receipt, proven, err = verifier.GetReceiptAt(command.Context(), client, id, found.TransferStatus)
+				} else {
+					receipt, proven, err = verifier.GetReceipt(command.Context(), client, id)
+				}
 				return receipt, err
 			})
 		})
 		if err != nil {
 			return err
 		}
-		if err := checkProvenUETR(proven, uetr); err != nil {
+		if err := checkProvenUETR(proven, found.UETR); err != nil {
 			return err
 		}
 		err = writeOutput(command, *outputPath, func(output io.Writer) error {

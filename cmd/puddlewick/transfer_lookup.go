@@ -165,17 +165,18 @@ func (f *lookupFlags) findOutboxPayments(ctx context.Context, command *cobra.Com
 	return results, err
 }
 
-// resolveFinalizedID returns the id that text is, or that of the finalized payment whose UETR it is.
-func (f *lookupFlags) resolveFinalizedID(command *cobra.Command, c *connection, text string) (types.TransferID, sdk.UETR, error) {
+// resolveFinalizedTransfer returns a result with only the id that text is, or the finalized payment whose UETR it is.
+func (f *lookupFlags) resolveFinalizedTransfer(command *cobra.Command, c *connection, text string) (outbox.Result, error) {
 	id, uetr, err := parseIDOrUETR(text)
 	if err != nil || uetr == (sdk.UETR{}) {
-		return id, uetr, err
+		return outbox.Result{TransferStatus: sdk.TransferStatus{ID: id}}, err
 	}
 	result, err := f.findPayment(command.Context(), command, c, uetr, "")
 	if err == nil && !result.Finalized {
 		err = fmt.Errorf("%w: uetr=%s has status=%s, expected a finalized block to include it", sdk.ErrNoReceipt, uetr, result.Status)
 	}
-	return result.ID, uetr, explainAbsence(err)
+	result.UETR = uetr
+	return result, explainAbsence(err)
 }
 
 // checkProvenUETR accepts any transfer if expected is zero.

@@ -1,7 +1,8 @@
-// Package audit replays a node's finalized history with the reference implementation.
+// Package audit replays the finalized history of a node or an archive with the reference implementation.
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,8 @@ const downloadConcurrency = 8
 
 // Summary describes a history in which every signature, result and root is right. From version 3, BlockCount counts segments.
 type Summary struct {
-	Node           string         `json:"node"`
+	Node           string         `json:"node,omitempty"`
+	Archive        string         `json:"archive,omitempty"`
 	BlockCount     uint64         `json:"block_count"`
 	TransferCount  uint64         `json:"transfer_count"`
 	OperationCount uint64         `json:"operation_count"`
@@ -42,7 +44,21 @@ func Run(ctx context.Context, network *sdk.Network, client *sdk.Client, onBlock 
 	if err != nil {
 		return summary, err
 	}
-	last, err := transition.Replay(genesis, downloadBlocks(ctx, client, target.Position), func(snapshot consensus.Snapshot) error {
+	return replayHistory(ctx, genesis, client, target, summary, onBlock)
+}
+
+// history is a node or an archive.
+type history interface {
+	ReadHeaders(ctx context.Context, from, to types.Position) iter.Seq2[types.BlockHeader, error]
+	GetFinalizedBlock(ctx context.Context, id sdk.BlockID) (*types.SignedBlock, error)
+}
+
+// GetSource returns the URL of the node, or the location of the archive.
+func (s Summary) GetSource() string { return cmp.Or(s.Node, s.Archive) }
+
+// replayHistory completes summary with the blocks up to target, which is proved.
+func replayHistory(ctx context.Context, genesis *types.Genesis, source history, target types.BlockHeader, summary Summary, onBlock func(count, total uint64)) (Summary, error) {
+	last, err := transition.Replay(genesis, downloadBlocks(ctx, source, target.Position), func(snapshot consensus.Snapshot) error {
 		summary.BlockCount = snapshot.Block.Header.Height
 		summary.TransferCount += uint64(len(snapshot.Block.Body.Transfers))
 		summary.OperationCount += uint64(len(snapshot.Block.Body.Operations))
@@ -56,7 +72,7 @@ func Run(ctx context.Context, network *sdk.Network, client *sdk.Client, onBlock 
 	}
 	if last.Block.Header != target {
 		return summary, fmt.Errorf("the history of %s ends with block=%s at position=%d, expected the finalized block=%s at position=%d",
-			client.URL(), last.Block.Root(), last.Block.Header.Position, target.Root(), target.Position)
+			summary.GetSource(), last.Block.Root(), last.Block.Header.Position, target.Root(), target.Position)
 	}
 	summary.Slot, summary.Position = target.Position.GetSlot(), target.Position
 	summary.BlockRoot, summary.StateRoot, summary.TotalSupply = target.Root(), target.StateRoot, last.State.Core.TotalSupply
@@ -81,9 +97,9 @@ func fetchFinalizedHeader(ctx context.Context, client *sdk.Client, chain consens
 }
 
 // downloadBlocks yields the blocks after the genesis block in order, and requests several ahead.
-func downloadBlocks(ctx context.Context, client *sdk.Client, last types.Position) iter.Seq2[*types.SignedBlock, error] {
+func downloadBlocks(ctx context.Context, source history, last types.Position) iter.Seq2[*types.SignedBlock, error] {
 	type download struct {
-		root  types.Root
+		id    sdk.BlockID
 		block *types.SignedBlock
 		err   error
 	}
@@ -91,18 +107,18 @@ func downloadBlocks(ctx context.Context, client *sdk.Client, last types.Position
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		listRoots := func(yield func(download) bool) {
-			for header, err := range client.ReadHeaders(ctx, types.NewPlainPosition(1), last) {
-				if !yield(download{root: header.Root(), err: err}) {
+			for header, err := range source.ReadHeaders(ctx, types.NewPlainPosition(1), last) {
+				if !yield(download{id: sdk.BlockID{Position: header.Position, Root: header.Root()}, err: err}) {
 					return
 				}
 			}
 		}
 		fetchBlock := func(d download) download {
 			if d.err == nil {
-				d.block, d.err = client.GetBlockByRoot(ctx, d.root)
+				d.block, d.err = source.GetFinalizedBlock(ctx, d.id)
 			}
 			if errors.Is(d.err, sdk.ErrHistoryUnavailable) {
-				d.err = fmt.Errorf("an audit needs a node that has every block since the genesis: %w", d.err)
+				d.err = fmt.Errorf("an audit needs a node or an archive that has every block since the genesis: %w", d.err)
 			}
 			return d
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -173,9 +174,13 @@ func (r *outgoingReader) readHintedBlocks(ctx context.Context, client *sdk.Clien
 		}
 	})
 	for err == nil && len(missing.ranges) > 0 && !next.IsAfter(missing.last) {
+		unmatchedLimit := maxUnmatchedBlocks
 		next, err = r.findHintedBlock(ctx, client, missing, next)
+		if errors.Is(err, sdk.ErrHistoryUnavailable) && client.IsArchived(ctx, next) { // An archive has no feed.
+			unmatchedLimit, err = math.MaxInt, nil
+		}
 		if err == nil && !next.IsAfter(missing.last) {
-			next, err = r.readMatchingBlocks(ctx, client, missing, members, next)
+			next, err = r.readMatchingBlocks(ctx, client, missing, members, next, unmatchedLimit)
 		}
 	}
 	return err
@@ -199,9 +204,9 @@ func (r *outgoingReader) findHintedBlock(ctx context.Context, client *sdk.Client
 	return missing.last.GetSuccessor(), nil
 }
 
-// readMatchingBlocks applies blocks from next on while they have missing transfers, and returns the first unread position.
+// readMatchingBlocks applies blocks from next on until unmatchedLimit in a row have no missing transfer, and returns the first unread position.
 func (r *outgoingReader) readMatchingBlocks(
-	ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet, next types.Position,
+	ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet, next types.Position, unmatchedLimit int,
 ) (types.Position, error) {
 	finalized, err := r.verifier.GetFinalizedHeader(ctx, client)
 	if err != nil {
@@ -228,7 +233,7 @@ func (r *outgoingReader) readMatchingBlocks(
 			}
 			return err
 		})
-		return err == nil && unmatchedCount < maxUnmatchedBlocks && len(missing.ranges) > 0, err
+		return err == nil && unmatchedCount < unmatchedLimit && len(missing.ranges) > 0, err
 	})
 	return next, err
 }

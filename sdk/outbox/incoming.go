@@ -83,16 +83,16 @@ func (r *incomingReader) readGaps(ctx context.Context) error {
 }
 
 // readRange reads the part of unread that the node has finalized. With canSkip it starts where the node's
-// history does. That is unverified, so a gap is stored only together with a proved block after it.
+// history or its archive does. That is unverified, so a gap is stored only together with a proved block after it.
 func (r *incomingReader) readRange(ctx context.Context, client *sdk.Client, unread sdk.PositionRange, canSkip bool) error {
 	finalized, err := r.verifier.GetFinalizedHeader(ctx, client)
 	if err != nil {
 		return err
 	}
 	if canSkip {
-		status, err := client.GetSyncStatus(ctx)
+		next, err := client.FindHistoryStart(ctx, unread.From)
 		if err == nil {
-			unread.From, err = findFirstBlock(ctx, client, types.MaxPosition(unread.From, types.NewPlainPosition(status.EarliestSlot)))
+			unread.From, err = findFirstBlock(ctx, client, next)
 		}
 		if err != nil {
 			return err

@@ -144,7 +144,7 @@ func (r *outgoingReader) readRemainingHistory(
 	}
 	// The nonces do not show whether a missing transfer is in a pruned block, or was omitted from the feed.
 	for next := types.MaxPosition(missing.first, gap.From); err == nil && len(missing.ranges) > 0 && next.IsBefore(gap.End); {
-		next, err = r.readMatchingBlocks(ctx, client, missing, members, next)
+		next, err = r.readMatchingBlocks(ctx, client, missing, members, next, maxUnmatchedBlocks)
 	}
 	gap.End = types.MinPosition(gap.End, types.MaxPosition(missing.first, gap.From.GetSuccessor()))
 	return gap, err

@@ -109,7 +109,7 @@ func (o *Outbox) listPublicKeys(ctx context.Context, sender uint64, request tagK
 		return publicKeys, err
 	}
 	block, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (sdk.Block, error) {
-		return o.verifier.GetBlock(ctx, client, request.undecided.BlockRoot)
+		return o.verifier.GetFinalizedBlock(ctx, client, sdk.BlockID{Position: request.undecided.BlockPosition, Root: request.undecided.BlockRoot})
 	})
 	if errors.Is(err, sdk.ErrHistoryUnavailable) || errors.Is(err, sdk.ErrNotFound) { // The block is pruned.
 		return publicKeys, nil

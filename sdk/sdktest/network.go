@@ -22,6 +22,7 @@ import (
 	"puddlewick.example/puddlewick/reference/builder"
 	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/archive"
 )
 
 // The genesis of every Network. Account i belongs to member i mod MemberCount.
@@ -36,6 +37,8 @@ type Network struct {
 	consensus.Chain
 	Genesis *types.Genesis
 	Nodes   []*Node
+	// Archive is the sdk.Options.Archive of NewPool.
+	Archive *archive.Archive
 
 	mutex          sync.Mutex // Also guards the nodes.
 	builder        *builder.Builder

@@ -1,0 +1,250 @@
+// Package archiver writes and verifies the archives of spec/archive.md.
+package archiver
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+
+	"puddlewick.example/puddlewick/internal/durable"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk/archive"
+)
+
+const (
+	lockName = ".lock"
+	// pendingName is the directory of incomplete files.
+	pendingName = ".pending"
+	// An archive is for a web server to read. The umask applies.
+	fileMode, directoryMode = 0o644, 0o755
+	writeBufferBytes        = 1 << 20
+	// manifestInterval limits the rewriting of a large manifest during a long export. After a crash, adoptFiles lists the later files.
+	manifestInterval = 5 * time.Second
+)
+
+// directory is an archive that this process has locked. A file gets its name once it is durable, and is listed afterwards.
+type directory struct {
+	path     string
+	logger   *slog.Logger
+	lock     *flock.Flock
+	manifest archive.Manifest
+	// isChanged is set while the manifest differs from the one that was written at writeTime.
+	isChanged bool
+	writeTime time.Time
+	// scrubIndex is that of the next file whose checksums are verified.
+	scrubIndex int
+}
+
+func openDirectory(ctx context.Context, path string, genesisRoot types.Root, logger *slog.Logger) (*directory, error) {
+	d := &directory{path: path, logger: logger, lock: flock.New(filepath.Join(path, lockName)), manifest: archive.Manifest{GenesisRoot: genesisRoot}}
+	if err := createDirectories(path); err != nil {
+		return nil, err
+	}
+	isLocked, err := d.lock.TryLock()
+	if err != nil {
+		return nil, err
+	}
+	if !isLocked {
+		return nil, fmt.Errorf("another process is exporting to %s", path)
+	}
+	if err := d.recoverFiles(ctx); err != nil {
+		return nil, errors.Join(err, d.lock.Close())
+	}
+	d.scrubIndex = rand.N(max(len(d.manifest.Files), 1)) // Short runs then cover a large archive too.
+	return d, nil
+}
+
+// createDirectories is os.MkdirAll, and makes the directories durable.
+func createDirectories(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := createDirectories(parent); err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(path, directoryMode), keys.SyncDirectory(parent))
+}
+
+func (d *directory) recoverFiles(ctx context.Context) error {
+	manifestPath := filepath.Join(d.path, archive.ManifestName)
+	encoded, err := os.ReadFile(manifestPath)
+	var manifest *archive.Manifest
+	if err == nil {
+		manifest, err = archive.DecodeManifest(encoded, d.manifest.GenesisRoot)
+	}
+	switch {
+	case err == nil:
+		d.manifest = *manifest
+	case errors.Is(err, fs.ErrNotExist):
+		d.isChanged = true
+	case errors.Is(err, archive.ErrDamaged):
+		d.logger.Warn("rebuilding the manifest from the block files", "error", err)
+		d.isChanged = true
+		if err := durable.WriteFile(manifestPath+".damaged", encoded, fileMode); err != nil { // It may be another program's file.
+			return err
+		}
+	default:
+		return fmt.Errorf("%s: %w", manifestPath, err)
+	}
+	pendingPath := filepath.Join(d.path, pendingName)
+	if err := errors.Join(os.RemoveAll(pendingPath), os.Mkdir(pendingPath, directoryMode), createDirectories(filepath.Join(d.path, archive.BlockDirectoryName))); err != nil {
+		return err
+	}
+	if err := d.adoptFiles(ctx); err != nil {
+		return err
+	}
+	return d.writeManifest()
+}
+
+// adoptFiles compares the manifest with the names and the sizes of the block files.
+func (d *directory) adoptFiles(ctx context.Context) error {
+	unseen := map[archive.Range]archive.FileEntry{}
+	for _, entry := range d.manifest.Files {
+		unseen[entry.Range] = entry
+	}
+	err := fs.WalkDir(os.DirFS(d.path), archive.BlockDirectoryName, func(name string, file fs.DirEntry, err error) error {
+		fileRange, isBlockFile := archive.ParseFileName(name)
+		if err != nil || !isBlockFile || ctx.Err() != nil {
+			return errors.Join(err, context.Cause(ctx))
+		}
+		info, err := file.Info()
+		if err != nil {
+			return err
+		}
+		entry, isListed := unseen[fileRange]
+		if isListed && entry.Size == uint64(info.Size()) {
+			delete(unseen, fileRange)
+		}
+		if isListed {
+			return nil
+		}
+		entry, err = d.inspectFile(fileRange, false)
+		if errors.Is(err, archive.ErrWrongChain) {
+			return fmt.Errorf("%s: %w", filepath.Join(d.path, name), err)
+		}
+		d.putEntry(entry, err)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for fileRange := range unseen {
+		d.putEntry(d.inspectFile(fileRange, true))
+	}
+	return nil
+}
+
+// inspectFile reads the index of a file, and with isComplete its other bytes too. With an error, the entry has only the range.
+func (d *directory) inspectFile(fileRange archive.Range, isComplete bool) (archive.FileEntry, error) {
+	entry := archive.FileEntry{Range: fileRange}
+	content, err := os.Open(filepath.Join(d.path, fileRange.GetFileName()))
+	if err != nil {
+		return entry, err
+	}
+	defer content.Close()
+	info, err := content.Stat()
+	if err != nil {
+		return entry, err
+	}
+	entry.Size = uint64(info.Size())
+	file, err := archive.ReadFile(content, entry, d.manifest.GenesisRoot)
+	if err == nil && isComplete {
+		err = file.VerifyChecksums(content)
+	}
+	return entry, err
+}
+
+// putEntry lists a file, which is damaged if it has a failure.
+func (d *directory) putEntry(entry archive.FileEntry, failure error) {
+	entry.IsDamaged = failure != nil
+	if d.manifest.HasFile(entry) {
+		return
+	}
+	if !d.manifest.PutFile(entry) {
+		d.logger.Warn("ignoring a file that overlaps a listed one", "file", entry.Range.GetFileName())
+		return
+	}
+	d.isChanged = true
+	if failure != nil {
+		d.logger.Warn("a file is missing or damaged", "file", entry.Range.GetFileName(), "range", entry.Range, "error", failure)
+	}
+}
+
+// scrubFiles verifies the checksums of the next files, until it has read maxBytes or every file.
+func (d *directory) scrubFiles(ctx context.Context, maxBytes uint64) {
+	var readBytes uint64
+	for count := 0; count < len(d.manifest.Files) && readBytes < maxBytes && ctx.Err() == nil; count++ {
+		d.scrubIndex = (d.scrubIndex + 1) % len(d.manifest.Files)
+		entry := d.manifest.Files[d.scrubIndex]
+		d.putEntry(d.inspectFile(entry.Range, true))
+		readBytes += entry.Size
+	}
+}
+
+func (d *directory) createPendingFile(name string) (*renameio.PendingFile, error) {
+	path := filepath.Join(d.path, name)
+	if err := createDirectories(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	return renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Join(d.path, pendingName)), renameio.WithPermissions(fileMode))
+}
+
+// writeFile atomically creates or replaces the file with name.
+func (d *directory) writeFile(name string, write func(*bufio.Writer) error) error {
+	pending, err := d.createPendingFile(name)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = pending.Cleanup() }() // The next start removes a file that remains.
+	output := bufio.NewWriterSize(pending, writeBufferBytes)
+	if err := write(output); err != nil {
+		return err
+	}
+	if err := output.Flush(); err != nil {
+		return err
+	}
+	if err := pending.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return keys.SyncDirectory(filepath.Dir(filepath.Join(d.path, name)))
+}
+
+func (d *directory) writeManifest() error {
+	if !d.isChanged {
+		return nil
+	}
+	err := d.writeFile(archive.ManifestName, func(output *bufio.Writer) error {
+		_, err := output.Write(d.manifest.Encode())
+		return err
+	})
+	d.isChanged, d.writeTime = err != nil, time.Now()
+	return err
+}
+
+// addFile lists a file that writeFile has written, and the handoffs that its record needs.
+func (d *directory) addFile(entry archive.FileEntry, handoffs types.Handoffs) error {
+	d.putEntry(entry, nil)
+	d.putHandoffs(handoffs)
+	if time.Since(d.writeTime) < manifestInterval {
+		return nil
+	}
+	return d.writeManifest()
+}
+
+func (d *directory) putHandoffs(handoffs types.Handoffs) {
+	if len(handoffs.Records) > len(d.manifest.Handoffs.Records) {
+		d.manifest.Handoffs, d.isChanged = handoffs, true
+	}
+}

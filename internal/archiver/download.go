@@ -1,0 +1,142 @@
+package archiver
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"puddlewick.example/puddlewick/protocol/parallel"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/archive"
+)
+
+// blockConcurrency is the number of blocks that are read and verified at once.
+const blockConcurrency = 8
+
+// filePlan is the proved content of a file.
+type filePlan struct {
+	archive.Range
+	ids []sdk.BlockID
+	// record is nil if the node has none for the last block of a gap. The next file then proves that block.
+	record   *types.FinalizedRecord
+	handoffs types.Handoffs
+}
+
+// planFile has the parameters of exportFile.
+func (e *Exporter) planFile(ctx context.Context, client *sdk.Client, r archive.Range, target types.Position, isTail bool) (plan filePlan, err error) {
+	plan.record, err = client.GetFinalityProof(ctx, target)
+	if err != nil {
+		return plan, err
+	}
+	plan.handoffs, err = e.verifier.VerifyRecord(ctx, client, plan.record)
+	if err != nil {
+		return plan, err
+	}
+	finalized, err := e.verifier.GetFinalizedHeader(ctx, client)
+	if err != nil {
+		return plan, err
+	}
+	source := plan.record.SourceHeader
+	plan.Range = archive.Range{From: r.From, End: source.Position.GetSuccessor()}
+	if !isTail && !plan.End.IsBefore(r.End) {
+		plan.End = r.End
+	}
+	if source.Position.IsBefore(target) || plan.End.IsAfter(finalized.Position.GetSuccessor()) {
+		return plan, fmt.Errorf("%s proves position=%d and finalized position=%d, expected both at or after %d", client.URL(), source.Position, finalized.Position, target)
+	}
+	for from := plan.From; from.IsBefore(plan.End); {
+		ids, err := e.verifier.ListFinalizedBlocks(ctx, client, finalized, from)
+		if err != nil {
+			return plan, err
+		}
+		from = ids[len(ids)-1].Position.GetSuccessor()
+		plan.ids = append(plan.ids, slices.DeleteFunc(ids, func(id sdk.BlockID) bool { return !id.Position.IsBefore(plan.End) })...)
+	}
+	if !source.Position.IsBefore(plan.End) {
+		plan.record = nil
+	} else if len(plan.ids) == 0 || plan.ids[len(plan.ids)-1].Root != source.Root() { // A retired set has signed it.
+		return plan, fmt.Errorf("%s: %w with position=%d and root=%s", client.URL(), sdk.ErrConflictingBlock, source.Position, source.Root())
+	}
+	return plan, e.refreshGroups(ctx, client, plan.End)
+}
+
+// refreshGroups learns the key of each proposer before end.
+func (e *Exporter) refreshGroups(ctx context.Context, client *sdk.Client, end types.Position) error {
+	if !e.groupsPosition.GetSuccessor().IsBefore(end) {
+		return nil
+	}
+	state, err := e.verifier.GetFinalizedManifest(ctx, client)
+	if err == nil {
+		e.groups, e.groupsPosition = state.Core.Groups, state.Core.Position
+	}
+	return err
+}
+
+// writeBlockFile tells the failures of the node from those of the disk.
+func (e *Exporter) writeBlockFile(ctx context.Context, client *sdk.Client, plan filePlan) (nodeError, diskError error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	checker := blockChecker{genesisRoot: e.options.Chain.GenesisRoot, proposerKeys: map[uint64]types.BLSKey{}}
+	for groupID, group := range e.groups {
+		checker.proposerKeys[uint64(groupID)] = group.PublicKey
+	}
+	blocks := checker.readBlocks(len(plan.ids), func(index int) (*types.SignedBlock, error) { return client.GetFinalizedBlock(ctx, plan.ids[index]) })
+	var entry archive.FileEntry
+	err := e.directory.writeFile(plan.GetFileName(), func(output *bufio.Writer) (err error) {
+		writer := archive.NewFileWriter(output, e.options.Chain.GenesisRoot)
+		for block, err := range blocks {
+			if err != nil {
+				nodeError = fmt.Errorf("%s: %w", client.URL(), err)
+			} else {
+				err = writer.AddBlock(block)
+			}
+			if err != nil {
+				cancel()
+				return err
+			}
+		}
+		entry, err = writer.Finish(plan.Range, plan.record)
+		return err
+	})
+	switch {
+	case nodeError != nil:
+		return nodeError, nil
+	case err != nil:
+		return nil, err
+	}
+	if err := e.directory.addFile(entry, plan.handoffs); err != nil {
+		return nil, err
+	}
+	if !e.directory.isChanged {
+		e.publishStatus()
+	}
+	return nil, nil
+}
+
+// readBlocks yields the blocks that readBlock returns for the indices below count, in order, and verifies them concurrently.
+func (c blockChecker) readBlocks(count int, readBlock func(index int) (*types.SignedBlock, error)) iter.Seq2[*types.SignedBlock, error] {
+	type result struct {
+		block *types.SignedBlock
+		err   error
+	}
+	listIndices := func(yield func(int) bool) {
+		for index := 0; index < count && yield(index); index++ {
+		}
+	}
+	return func(yield func(*types.SignedBlock, error) bool) {
+		for next := range parallel.Map(listIndices, blockConcurrency, func(index int) result {
+			block, err := readBlock(index)
+			if err == nil {
+				err = c.checkBlock(block)
+			}
+			return result{block, err}
+		}) {
+			if !yield(next.block, next.err) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,258 @@
+package archiver_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/archiver"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk/archive"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+func TestLaterExportsChangeNoBlockFile(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.requireExport(f.path) // Only the genesis is finalized.
+	f.advanceSlots(6)
+	f.requireExport(f.path)
+	contents := map[string][]byte{}
+	for index := range f.readManifest().Files {
+		contents[f.getFileName(index)] = f.readFile(f.getFileName(index))
+	}
+	f.AddSegment() // The next file starts within a slot.
+	f.FinalizeHead()
+	f.requireExport(f.path)
+	f.SkipToSlot(40)
+	f.advanceSlots(3)
+	f.requireExport(f.path)
+	for name, content := range contents {
+		if !bytes.Equal(f.readFile(name), content) {
+			t.Errorf("file=%s has changed", name)
+		}
+	}
+}
+
+func TestExportResumesFromAnyManifest(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(4)
+	f.requireExport(f.path)
+	outdated := f.readFile(archive.ManifestName)
+	f.ReplaceGroup()
+	f.advanceSlots(12)
+	f.requireExport(f.path)
+	expected := f.readFile(archive.ManifestName)
+	if len(f.readManifest().Handoffs.Records) != 1 {
+		t.Fatal("the manifest has no handoff, expected 1")
+	}
+	f.pruneBefore(f.GetFinalizedPosition().GetSlot())
+	for name, damage := range map[string]func(){
+		"outdated":  func() { f.writeFile(archive.ManifestName, outdated) },
+		"missing":   func() { f.requireNoError(os.Remove(filepath.Join(f.path, archive.ManifestName))) },
+		"truncated": func() { f.writeFile(archive.ManifestName, expected[:len(expected)/2]) },
+	} {
+		damage()
+		f.writeFile(".pending/incomplete", []byte{1})
+		f.requireExport(f.path)
+		pending, err := os.ReadDir(filepath.Join(f.path, ".pending"))
+		if !bytes.Equal(f.readFile(archive.ManifestName), expected) || len(pending) > 0 || err != nil {
+			t.Errorf("manifest=%s: pending=%v and error=%v, expected none and the earlier manifest", name, pending, err)
+		}
+	}
+}
+
+func TestDamageIsReportedUntilASourceHasTheBlocks(t *testing.T) {
+	for name, damage := range map[string]func(f *fixture, name string){
+		"body":      func(f *fixture, name string) { f.flipBit(name, 100) },
+		"index":     func(f *fixture, name string) { f.flipBit(name, -100) },
+		"footer":    func(f *fixture, name string) { f.flipBit(name, -13) },
+		"truncated": func(f *fixture, name string) { f.writeFile(name, f.readFile(name)[:500]) },
+		"replaced":  func(f *fixture, name string) { f.writeFile(name, f.readFile(f.getFileName(0))) },
+		"missing":   func(f *fixture, name string) { f.requireNoError(os.Remove(filepath.Join(f.path, name))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, types.Version3)
+			otherPath := filepath.Join(t.TempDir(), "other")
+			f.advanceSlots(5)
+			f.requireExport(f.path) // The second file ends where the other archive has no record.
+			f.advanceSlots(9)
+			f.requireExport(f.path)
+			f.requireExport(otherPath)
+			f.pruneBefore(14)
+			expected := []string{f.getFileName(1)}
+			damage(f, expected[0])
+			if actual := f.verifyArchive(f.path).DamagedFiles; !slices.Equal(actual, expected) {
+				t.Errorf("Verify: damaged_files=%v, expected %v", actual, expected)
+			}
+			f.advanceSlots(2)
+			status, err := f.exportTo(f.path)
+			if err != nil || !slices.Equal(status.DamagedFiles, expected) || status.GetLastSlot() != f.GetFinalizedPosition().GetSlot() {
+				t.Errorf("status=%+v and error=%v, expected damaged_files=%v and the later blocks", status, err, expected)
+			}
+			f.requireExport(f.path, otherPath)
+		})
+	}
+}
+
+func TestExportContinuesAfterAGapAndFillsItLater(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(4)
+	f.requireExport(f.path)
+	f.advanceSlots(20)
+	f.pruneBefore(18)
+	status, err := f.exportTo(f.path)
+	if err != nil || len(status.Gaps) != 1 || status.Gaps[0].End.GetSlot() != 18 || status.GetLastSlot() != f.GetFinalizedPosition().GetSlot() {
+		t.Fatalf("status=%+v and error=%v, expected a gap before slot=18 and the later blocks", status, err)
+	}
+	if result := f.verifyArchive(f.path); !errors.Is(result.CheckComplete(), archiver.ErrIncomplete) || len(result.Failures) > 0 {
+		t.Errorf("verification=%+v, expected only the gap", result)
+	}
+	f.pruneBefore(11)
+	status, err = f.exportTo(f.path)
+	if err != nil || len(status.Gaps) != 1 || status.Gaps[0].End.GetSlot() != 11 {
+		t.Fatalf("status=%+v and error=%v, expected a gap before slot=11", status, err)
+	}
+	f.pruneBefore(0)
+	f.requireExport(f.path)
+}
+
+func TestExportRefusesAlteredBlocks(t *testing.T) {
+	const signatureOffset = 250
+	for name, offset := range map[string]int{"result": -1, "proposer signature": signatureOffset} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, types.Version3)
+			f.advanceSlots(3)
+			f.Nodes[0].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
+				if strings.Contains(path, "/blocks/") {
+					body[(len(body)+offset)%len(body)] ^= 1
+				}
+				return body
+			}})
+			if status, err := f.exportTo(f.path); err == nil || !strings.Contains(err.Error(), "ARCHIVE-VERIFY-1") || status.FileCount > 0 {
+				t.Errorf("status=%+v and error=%v, expected no file and ARCHIVE-VERIFY-1", status, err)
+			}
+		})
+	}
+}
+
+func TestExportRefusesALockedOrForeignArchive(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(2)
+	f.requireExport(f.path)
+	exporter, err := f.openExporter(f.path)
+	f.requireNoError(err)
+	if _, err := f.openExporter(f.path); err == nil || !strings.Contains(err.Error(), "another process") {
+		t.Errorf("error=%v, expected the lock's", err)
+	}
+	f.requireNoError(exporter.Close())
+	foreign := &fixture{Network: sdktest.NewNetwork(2, 1), t: t}
+	for range 2 {
+		if _, err := foreign.exportTo(f.path); !errors.Is(err, archive.ErrWrongChain) {
+			t.Errorf("error=%v, expected ErrWrongChain", err)
+		}
+		f.requireNoError(os.RemoveAll(filepath.Join(f.path, archive.ManifestName)))
+	}
+}
+
+func TestFollowOutlastsAnOutageAndPruning(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	synctest.Test(t, func(t *testing.T) {
+		f.t = t
+		exporter, err := f.openExporter(f.path)
+		f.requireNoError(err)
+		defer exporter.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		go exporter.Follow(ctx)
+		for round := range 5 {
+			f.advanceSlots(fileSlots)
+			f.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
+			time.Sleep(3 * time.Second)
+			f.pruneBefore(uint64(max(round-1, 0)) * fileSlots)
+			time.Sleep(3 * time.Second)
+		}
+		cancel()
+		synctest.Wait()
+	})
+	f.t = t
+	result := f.verifyArchive(f.path)
+	if slot := f.GetFinalizedPosition().GetSlot(); result.CheckComplete() != nil || result.GetLastSlot() != slot-slot%fileSlots {
+		t.Errorf("verification=%+v, expected every file before slot=%d", result, slot)
+	}
+}
+
+// rewriteFile gives a file valid checksums after alter has changed its content.
+func (f *fixture) rewriteFile(fileIndex int, alter func(blocks []*types.SignedBlock, record *types.FinalizedRecord) ([]*types.SignedBlock, *types.FinalizedRecord)) {
+	manifest := f.readManifest()
+	entry := &manifest.Files[fileIndex]
+	var output bytes.Buffer
+	f.requireNoError(f.openArchive(f.path).VisitFile(f.t.Context(), *entry, func(file *archive.File, content io.ReaderAt) (err error) {
+		blocks := make([]*types.SignedBlock, len(file.Blocks))
+		for index := range blocks {
+			blocks[index], err = file.ReadBlock(content, index)
+			f.requireNoError(err)
+		}
+		blocks, record := alter(blocks, &file.Records[0])
+		writer := archive.NewFileWriter(&output, f.GenesisRoot)
+		for _, block := range blocks {
+			f.requireNoError(writer.AddBlock(block))
+		}
+		*entry, err = writer.Finish(entry.Range, record)
+		return err
+	}))
+	f.writeFile(entry.Range.GetFileName(), output.Bytes())
+	f.writeFile(archive.ManifestName, manifest.Encode())
+}
+
+var forgeries = map[string]func([]*types.SignedBlock, *types.FinalizedRecord) ([]*types.SignedBlock, *types.FinalizedRecord){
+	"changed amount": func(blocks []*types.SignedBlock, record *types.FinalizedRecord) ([]*types.SignedBlock, *types.FinalizedRecord) {
+		blocks[1].Body.Transfers[0].Transfer.Amount++
+		return blocks, record
+	},
+	"omitted first block": func(blocks []*types.SignedBlock, record *types.FinalizedRecord) ([]*types.SignedBlock, *types.FinalizedRecord) {
+		return blocks[1:], record
+	},
+	"omitted inner block": func(blocks []*types.SignedBlock, record *types.FinalizedRecord) ([]*types.SignedBlock, *types.FinalizedRecord) {
+		return slices.Delete(blocks, 1, 2), record
+	},
+	"invalid record": func(blocks []*types.SignedBlock, record *types.FinalizedRecord) ([]*types.SignedBlock, *types.FinalizedRecord) {
+		record.Proof.Commit.Signature = blocks[0].Signature
+		return blocks, record
+	},
+}
+
+func TestVerifyFindsForgeriesWithValidChecksums(t *testing.T) {
+	for name, forge := range forgeries {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, types.Version3)
+			f.advanceSlots(12)
+			f.requireExport(f.path)
+			f.rewriteFile(1, forge)
+			if result := f.verifyArchive(f.path); !slices.Equal(result.DamagedFiles, []string{f.getFileName(1)}) || !strings.Contains(result.Failures[0], "ARCHIVE-VERIFY") {
+				t.Errorf("verification=%+v, expected a failure of the second file", result)
+			}
+		})
+	}
+}
+
+func TestVerifyNeedsARecordAfterTheLastBlock(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(8)
+	f.requireExport(f.path)
+	removeRecord := func(blocks []*types.SignedBlock, _ *types.FinalizedRecord) ([]*types.SignedBlock, *types.FinalizedRecord) {
+		return blocks, nil
+	}
+	f.rewriteFile(0, removeRecord)
+	f.requireNoError(f.verifyArchive(f.path).CheckComplete())
+	f.rewriteFile(1, removeRecord)
+	if result := f.verifyArchive(f.path); len(result.DamagedFiles) != 2 {
+		t.Errorf("verification=%+v, expected 2 unproved files", result)
+	}
+}

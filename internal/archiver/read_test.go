@@ -1,0 +1,172 @@
+package archiver_test
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/audit"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+func (f *fixture) serveArchive(supportsRanges bool) (url string) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !supportsRanges {
+			request.Header.Del("Range")
+		}
+		http.FileServer(http.Dir(filepath.Dir(f.path))).ServeHTTP(writer, request)
+	}))
+	f.t.Cleanup(server.Close)
+	return server.URL + "/" + filepath.Base(f.path)
+}
+
+// readFeed returns the transfers of member 0, which has sent all.
+func (f *fixture) readFeed(nodes *sdk.Pool) (transfers []types.Transfer, err error) {
+	for page := (sdk.FeedPage{}); !page.IsComplete; {
+		page, err = nodes.GetVerifier().GetFeedPage(f.t.Context(), nodes.GetCurrent(), 0, page.NextCursor, 7)
+		if err != nil {
+			return transfers, err
+		}
+		for _, item := range page.Items {
+			transfers = append(transfers, item.GetTransfer())
+		}
+	}
+	return transfers, nil
+}
+
+func (f *fixture) auditArchive(location string) (audit.Summary, error) {
+	network, err := f.WriteDirectory(f.t.TempDir())
+	f.requireNoError(err)
+	return audit.RunArchive(f.t.Context(), network, f.openArchive(location), nil)
+}
+
+func TestReadersSeeEveryVersionAndSetThroughAPrunedNode(t *testing.T) {
+	f := newFixture(t, types.Version1)
+	f.advanceSlots(3)
+	f.Upgrade(types.Version2)
+	f.ReplaceGroup()
+	f.advanceSlots(6)
+	f.Upgrade(types.Version3)
+	f.ApplyOperation(0, types.SetSegmentInterval{SegmentIntervalMs: 100})
+	f.advanceSlots(3)
+	for range 3 {
+		f.submitTransfer(8)
+		f.AddSegment()
+	}
+	f.advanceSlots(3)
+	f.requireExport(f.path)
+	f.pruneBefore(f.GetFinalizedPosition().GetSlot())
+	f.advanceSlots(2)
+	if _, err := f.readFeed(f.newPool()); !errors.Is(err, sdk.ErrHistoryUnavailable) {
+		t.Fatalf("error=%v without the archive, expected ErrHistoryUnavailable", err)
+	}
+	for _, location := range []string{f.path, f.serveArchive(true), f.serveArchive(false)} {
+		nodes := f.newPool(location)
+		if transfers, err := f.readFeed(nodes); err != nil || !slices.Equal(transfers, f.sent) {
+			t.Errorf("%s: the feed has %d transfers and error=%v, expected %d", location, len(transfers), err, len(f.sent))
+		}
+		for _, transfer := range f.sent {
+			_, proven, err := nodes.GetVerifier().GetReceipt(t.Context(), nodes.GetCurrent(), transfer.ID())
+			if err != nil || proven.GetTransfer() != transfer || proven.Status != sdk.StatusSettled {
+				t.Errorf("%s: receipt=%+v and error=%v, expected %+v to be settled", location, proven, err, transfer)
+			}
+		}
+		if history := nodes.GetHistory(t.Context()); history.EarliestSlot != 1 || !history.IsFinal() {
+			t.Errorf("%s: history=%+v, expected earliest_slot=1", location, history)
+		}
+	}
+	if summary, err := f.auditArchive(f.path); err != nil || summary.TransferCount != uint64(len(f.sent)-2) {
+		t.Errorf("audit=%+v and error=%v, expected %d transfers", summary, err, len(f.sent)-2)
+	}
+	other := f.sent[0]
+	other.Amount++
+	if _, err := f.newPool(f.path).GetTransferStatus(t.Context(), other.ID()); !errors.Is(err, sdk.ErrSuperseded) {
+		t.Errorf("error=%v for another transfer with an archived nonce, expected ErrSuperseded", err)
+	}
+}
+
+func TestReadersTrustNoForgedArchive(t *testing.T) {
+	for name, forge := range forgeries {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, types.Version3)
+			f.advanceSlots(12)
+			f.requireExport(f.path)
+			f.rewriteFile(1, forge)
+			f.pruneBefore(12)
+			transfers, feedError := f.readFeed(f.newPool(f.path))
+			summary, auditError := f.auditArchive(f.path)
+			if name == "invalid record" { // Neither needs that record.
+				if !slices.Equal(transfers, f.sent) || summary.TransferCount != uint64(len(f.sent)) {
+					t.Errorf("errors=%v and %v, expected every transfer", feedError, auditError)
+				}
+			} else if feedError == nil || auditError == nil {
+				t.Errorf("feed error=%v and audit error=%v, expected both", feedError, auditError)
+			}
+		})
+	}
+}
+
+func TestReaderNamesADamagedFileAndUsesACopy(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(12)
+	f.requireExport(f.path)
+	f.pruneBefore(12)
+	copyPath, name, url := f.copyArchive(), f.getFileName(1), f.serveArchive(true)
+	intact := f.readFile(name)
+	f.flipBit(name, 100)
+	nodes := f.newPool(url)
+	if _, err := f.readFeed(nodes); !errors.Is(err, sdk.ErrHistoryUnavailable) || !strings.Contains(err.Error(), name) {
+		t.Errorf("error=%v, expected ErrHistoryUnavailable with file=%s", err, name)
+	}
+	_, err := f.readFeed(f.newPool(url, copyPath))
+	f.requireNoError(err)
+	f.writeFile(name, intact)
+	_, err = f.readFeed(nodes) // It has cached no damaged page.
+	f.requireNoError(err)
+}
+
+func (f *fixture) openOutbox(options outbox.Options) *outbox.Outbox {
+	options.Config, options.Keys = f.Config, f.Network
+	box, err := outbox.Open(filepath.Join(f.t.TempDir(), "outbox.db"), options)
+	f.requireNoError(err)
+	f.t.Cleanup(func() { _ = box.Close() })
+	return box
+}
+
+func TestNewOutboxKnowsArchivedPayments(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(20)
+	f.requireExport(f.path)
+	f.pruneBefore(f.GetFinalizedPosition().GetSlot())
+	f.advanceSlots(2)
+	box := f.openOutbox(outbox.Options{Nodes: f.newPool(f.path), Members: []uint64{0}})
+	results, err := box.Check(t.Context(), []outbox.Payment{{UETR: newUETR(0), Sender: 0, Recipient: 1, Amount: 10}})
+	if err != nil || results[0].ID != f.sent[0].ID() || results[0].Status != sdk.StatusSettled {
+		t.Errorf("results=%+v and error=%v, expected the archived transfer", results, err)
+	}
+	_, err = box.Enqueue(t.Context(), []outbox.Payment{{UETR: newUETR(1000), Sender: 0, Recipient: 1, Amount: 10}})
+	f.requireNoError(err)
+	results, err = f.openOutbox(outbox.Options{Nodes: f.newPool(f.path), Members: []uint64{1}}).Lookup(t.Context(), newUETR(0))
+	if err != nil || !results[0].IsIncoming {
+		t.Errorf("results=%+v and error=%v, expected the archived incoming transfer", results, err)
+	}
+}
+
+func TestUnreadableArchiveDoesNotConfirmAGap(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(3)
+	f.requireExport(f.path)
+	f.Nodes[0].SetBehavior(sdktest.Behavior{EarliestSlot: 3})
+	f.requireNoError(os.RemoveAll(f.path))
+	if history := f.newPool(f.path).GetHistory(t.Context()); history.IsFinal() || history.EarliestSlot != 3 {
+		t.Errorf("history=%+v, expected earliest_slot=3 and a failure", history)
+	}
+}

@@ -1,0 +1,144 @@
+package archiver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk/archive"
+)
+
+// blockChecker verifies what a block's root does not cover.
+type blockChecker struct {
+	genesisRoot  types.Root
+	proposerKeys map[uint64]types.BLSKey // By group.
+}
+
+// checkBlock implements ARCHIVE-VERIFY-1.
+func (c blockChecker) checkBlock(block *types.SignedBlock) error {
+	header := block.Header
+	if bodyRoot := ssz.HashTreeRoot(&block.Body); bodyRoot != header.BodyRoot {
+		return fmt.Errorf("ARCHIVE-VERIFY-1: the block at position=%d has root(body)=%s, expected %s", header.Position, bodyRoot, header.BodyRoot)
+	}
+	if key, exists := c.proposerKeys[header.Proposer]; !exists || !types.VerifyBLS(key, header, c.genesisRoot, block.Signature) {
+		return fmt.Errorf("ARCHIVE-VERIFY-1: the block at position=%d is not signed by its proposer=%d", header.Position, header.Proposer)
+	}
+	return nil
+}
+
+// Verification is the result of Verify. Failures has the cause for each of DamagedFiles.
+type Verification struct {
+	Status
+	BlockCount    uint64   `json:"block_count"`
+	TransferCount uint64   `json:"transfer_count"`
+	Failures      []string `json:"failures"`
+}
+
+// chainChecker verifies the files of one archive in order.
+type chainChecker struct {
+	blockChecker
+	proofs *proofs.Verifier
+	result Verification
+	// parentRoot is that of the last block before end, or zero after a gap or a failure.
+	parentRoot types.Root
+	end        types.Position
+	// unproved are the files since the last record.
+	unproved []string
+}
+
+// Verify applies ARCHIVE-VERIFY-1 to ARCHIVE-VERIFY-3 to every file of source, which has one location. It continues after a
+// damaged file, and reports no gap before fromSlot. onFile gets the number of verified files and their total.
+func Verify(
+	ctx context.Context, source *archive.Archive, chain consensus.Chain, genesisSet []types.SetEntry, fromSlot uint64, onFile func(count, total int),
+) (Verification, error) {
+	manifests, err := source.GetManifests(ctx)
+	if err != nil {
+		return Verification{}, err
+	}
+	manifest := manifests[0]
+	c := chainChecker{
+		blockChecker: blockChecker{chain.GenesisRoot, map[uint64]types.BLSKey{}}, proofs: proofs.NewVerifier(chain, genesisSet),
+		result: Verification{Status: newStatus(manifest, types.NewPlainPosition(fromSlot)), Failures: []string{}}, parentRoot: chain.GenesisRoot, end: archive.FirstPosition,
+	}
+	c.result.DamagedFiles = []string{} // The manifest's marks may be outdated.
+	if err := c.proofs.AddHandoffs(manifest.Handoffs.Records...); err != nil {
+		return c.result, fmt.Errorf("archive %s, file %s: %w", source, archive.ManifestName, err)
+	}
+	c.addProposers(genesisSet)
+	for _, handoff := range manifest.Handoffs.Records {
+		c.addProposers(handoff.Delta.Added)
+	}
+	for index, entry := range manifest.Files {
+		if entry.Range.From.Compare(c.end) != 0 {
+			c.endSequence()
+		}
+		err := source.VisitFile(ctx, entry, func(file *archive.File, content io.ReaderAt) error { return c.checkFile(file, content) })
+		if ctx.Err() != nil {
+			return c.result, context.Cause(ctx)
+		}
+		if err != nil {
+			c.endSequence()
+			c.addFailure(entry.Range.GetFileName(), err)
+		}
+		c.end = entry.Range.End
+		onFile(index+1, len(manifest.Files))
+	}
+	c.endSequence()
+	return c.result, nil
+}
+
+func (c *chainChecker) addProposers(entries []types.SetEntry) {
+	for _, entry := range entries {
+		c.proposerKeys[entry.GroupID] = entry.PublicKey
+	}
+}
+
+func (c *chainChecker) addFailure(name string, cause error) {
+	c.result.DamagedFiles, c.result.Failures = append(c.result.DamagedFiles, name), append(c.result.Failures, cause.Error())
+}
+
+// endSequence follows the last of several files that are linked by their roots.
+func (c *chainChecker) endSequence() {
+	for _, name := range c.unproved {
+		c.addFailure(name, fmt.Errorf("file %s: ARCHIVE-VERIFY-3: it has no record, and no later file proves it", name))
+	}
+	c.unproved, c.parentRoot = nil, types.Root{}
+}
+
+func (c *chainChecker) checkFile(file *archive.File, content io.ReaderAt) error {
+	senders := archive.SenderTable{}
+	for block, err := range c.readBlocks(len(file.Blocks), func(index int) (*types.SignedBlock, error) { return file.ReadBlock(content, index) }) {
+		if err != nil {
+			return err
+		}
+		if c.parentRoot != (types.Root{}) && block.Header.ParentRoot != c.parentRoot {
+			return fmt.Errorf("ARCHIVE-VERIFY-2: the block at position=%d has parent_root=%s, expected %s", block.Header.Position, block.Header.ParentRoot, c.parentRoot)
+		}
+		c.parentRoot = block.Root()
+		senders.AddBlock(block)
+		c.result.BlockCount++
+		c.result.TransferCount += uint64(len(block.Body.Transfers))
+	}
+	stored, err := file.ReadSenderTable(content)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(stored, senders.Encode()) {
+		return errors.New("ARCHIVE-FILE-2: its sender table is not that of its blocks")
+	}
+	if len(file.Records) == 0 {
+		c.unproved = append(c.unproved, file.Range.GetFileName())
+		return nil
+	}
+	if _, err := c.proofs.VerifyRecord(&file.Records[0]); err != nil {
+		return fmt.Errorf("ARCHIVE-VERIFY-3: %w", err)
+	}
+	c.unproved = nil
+	return nil
+}

@@ -1,0 +1,169 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// Options configures an Archive.
+type Options struct {
+	GenesisRoot types.Root
+	// RootCAs verifies a server's certificate. Nil means the system's roots.
+	RootCAs *x509.CertPool
+}
+
+// Archive reads one or more archives of a chain, and takes each answer from the first that has it. It is safe for concurrent use.
+type Archive struct {
+	sources []*source
+}
+
+// Open returns the archives at locations, which are directories or HTTP(S) URLs. It reads no file.
+func Open(locations []string, options Options) (*Archive, error) {
+	if len(locations) == 0 {
+		return nil, errors.New("no archive, expected a directory or a URL")
+	}
+	var archive Archive
+	for _, location := range locations {
+		source, err := newSource(location, options)
+		if err != nil {
+			return nil, err
+		}
+		archive.sources = append(archive.sources, source)
+	}
+	return &archive, nil
+}
+
+// String returns the locations.
+func (a *Archive) String() string {
+	var locations []string
+	for _, source := range a.sources {
+		locations = append(locations, source.location)
+	}
+	return strings.Join(locations, ", ")
+}
+
+// querySources returns ErrNotArchived only if no source has failed in another way.
+func querySources[T any](ctx context.Context, a *Archive, query func(*source, *Manifest) (T, error)) (result T, failures error) {
+	for _, source := range a.sources {
+		result, err := querySource(ctx, source, query)
+		if err == nil {
+			return result, nil
+		}
+		if !errors.Is(err, ErrNotArchived) {
+			failures = errors.Join(failures, err)
+		}
+	}
+	return result, cmp.Or(failures, fmt.Errorf("%s: %w", a, ErrNotArchived))
+}
+
+// GetManifests returns the current manifests, which the caller must not modify. With an error, it returns the readable ones.
+func (a *Archive) GetManifests(ctx context.Context) (manifests []*Manifest, failures error) {
+	for _, source := range a.sources {
+		manifest, err := source.refreshManifest(ctx)
+		if err == nil {
+			manifests = append(manifests, manifest)
+		}
+		failures = errors.Join(failures, err)
+	}
+	return manifests, failures
+}
+
+// ExtendHistory returns the position from which there is no gap, for a reader that has every block from the position from on.
+func ExtendHistory(manifests []*Manifest, from types.Position) types.Position {
+	for isExtended := true; isExtended; {
+		isExtended = false
+		for _, manifest := range manifests {
+			index, _ := manifest.findFile(from)
+			for index = min(index, len(manifest.Files)-1); index >= 0 && !manifest.Files[index].Range.End.IsBefore(from); index-- {
+				if start := manifest.Files[index].Range.From; start.IsBefore(from) {
+					from, isExtended = start, true
+				}
+			}
+		}
+	}
+	return from
+}
+
+// VisitFile passes the index and the content of a file of the first location to visit.
+func (a *Archive) VisitFile(ctx context.Context, entry FileEntry, visit func(*File, io.ReaderAt) error) error {
+	return a.sources[0].visitFile(ctx, entry, visit)
+}
+
+// GetHeaders returns 1 to count consecutive headers, starting with the first at or after from.
+func (a *Archive) GetHeaders(ctx context.Context, from types.Position, count int) ([]types.SignedBlockHeader, error) {
+	return querySources(ctx, a, func(s *source, manifest *Manifest) (headers []types.SignedBlockHeader, err error) {
+		file, err := s.findFile(ctx, manifest, types.MaxPosition(from, FirstPosition), func(file *File) bool { return file.findBlock(from) < len(file.Blocks) })
+		if err != nil {
+			return nil, err
+		}
+		for index := file.findBlock(from); index < len(file.Blocks) && len(headers) < count; index++ {
+			headers = append(headers, file.Blocks[index].Signed)
+		}
+		return headers, nil
+	})
+}
+
+// GetAncestorHeader returns the header with root, which is that of the last block before the position end.
+func (a *Archive) GetAncestorHeader(ctx context.Context, root types.Root, end types.Position) (types.BlockHeader, error) {
+	return querySources(ctx, a, func(s *source, manifest *Manifest) (types.BlockHeader, error) {
+		fileIndex, _ := manifest.findFile(end)
+		for fileIndex = min(fileIndex, len(manifest.Files)-1); fileIndex >= 0; fileIndex-- {
+			if !manifest.Files[fileIndex].Range.From.IsBefore(end) {
+				continue
+			}
+			file, err := s.getFile(ctx, manifest.Files[fileIndex])
+			if err != nil {
+				return types.BlockHeader{}, err
+			}
+			if index := file.findBlock(end) - 1; index >= 0 {
+				if header := file.Blocks[index].Signed.Header; header.Root() == root {
+					return header, nil
+				}
+				break
+			}
+		}
+		return types.BlockHeader{}, ErrNotArchived
+	})
+}
+
+// GetBlock returns the block at position, whose header has root.
+func (a *Archive) GetBlock(ctx context.Context, position types.Position, root types.Root) (*types.SignedBlock, error) {
+	return querySources(ctx, a, func(s *source, manifest *Manifest) (block *types.SignedBlock, err error) {
+		fileIndex, isCovered := manifest.findFile(position)
+		if !isCovered {
+			return nil, ErrNotArchived
+		}
+		err = s.visitFile(ctx, manifest.Files[fileIndex], func(file *File, content io.ReaderAt) (err error) {
+			index := file.findBlock(position)
+			if index == len(file.Blocks) || file.Blocks[index].Signed.Header.Root() != root {
+				return fmt.Errorf("it has no block with position=%d and root=%s", position, root)
+			}
+			block, err = file.ReadBlock(content, index)
+			return err
+		})
+		return block, err
+	})
+}
+
+// GetFinalityProof returns the first stored record whose source block is at or after position, which a file must cover.
+func (a *Archive) GetFinalityProof(ctx context.Context, position types.Position) (*types.FinalizedRecord, error) {
+	return querySources(ctx, a, func(s *source, manifest *Manifest) (*types.FinalizedRecord, error) {
+		file, err := s.findFile(ctx, manifest, types.MaxPosition(position, FirstPosition), func(file *File) bool {
+			return len(file.Records) > 0 && !file.Records[0].SourceHeader.Position.IsBefore(position)
+		})
+		if err != nil {
+			return nil, err
+		}
+		return new(file.Records[0]), nil
+	})
+}
+
+// GetGenesisRoot returns Options.GenesisRoot.
+func (a *Archive) GetGenesisRoot() types.Root { return a.sources[0].genesisRoot }

@@ -1,0 +1,147 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk/archive"
+)
+
+// readHistory returns the answer of readNode about the finalized history at position or, if the node lacks that, of
+// readArchive. The caller verifies both alike. If both fail, the error has the node's code and the archive's text.
+func readHistory[T any](c *Client, position types.Position, readNode, readArchive func() (T, error)) (T, error) {
+	if c.archive == nil {
+		return readNode()
+	}
+	var archiveError error
+	if position.GetOrder() < c.prunedEndOrder.Load() {
+		result, err := readArchive()
+		if err == nil {
+			return result, nil
+		}
+		archiveError = err
+	}
+	result, err := readNode()
+	if !errors.Is(err, ErrHistoryUnavailable) && !errors.Is(err, ErrNotFound) {
+		return result, err
+	}
+	if archiveError == nil {
+		result, archiveError = readArchive()
+	}
+	if archiveError != nil {
+		return result, addArchiveError(err, archiveError)
+	}
+	c.prunedEndOrder.Store(max(c.prunedEndOrder.Load(), position.GetOrder()+1))
+	return result, nil
+}
+
+// addArchiveError leaves out the type of archiveError, which would make a pool count it as the node's failure.
+func addArchiveError(nodeError, archiveError error) error {
+	return fmt.Errorf("%w; %s", nodeError, removeControlCharacters(archiveError.Error()))
+}
+
+// GetFinalizedBlock is GetBlockByRoot for a block that may be only in Options.Archive.
+func (c *Client) GetFinalizedBlock(ctx context.Context, id BlockID) (*types.SignedBlock, error) {
+	return readHistory(c, id.Position,
+		func() (*types.SignedBlock, error) { return c.GetBlockByRoot(ctx, id.Root) },
+		func() (*types.SignedBlock, error) { return c.archive.GetBlock(ctx, id.Position, id.Root) })
+}
+
+// getAncestorHeader returns the header with root, which a finalized block names as the last one before the position end.
+// So a node without it lacks history.
+func (c *Client) getAncestorHeader(ctx context.Context, root types.Root, end types.Position) (types.BlockHeader, error) {
+	getHeader := func(id ID) (types.BlockHeader, error) {
+		ancestor, err := c.GetHeader(ctx, id)
+		if errors.Is(err, ErrNotFound) {
+			return types.BlockHeader{}, fmt.Errorf("%s: %w: it lacks the finalized block with root=%s", c.URL(), ErrHistoryUnavailable, root)
+		}
+		if err == nil && ancestor.Header.Root() != root {
+			err = fmt.Errorf("%s: a header has root=%s, expected %s", c.URL(), ancestor.Header.Root(), root)
+		}
+		return ancestor.Header, err
+	}
+	if c.archive != nil && root == c.archive.GetGenesisRoot() { // No archive has that block, and every node has.
+		return getHeader(Genesis)
+	}
+	return readHistory(c, types.DecodePosition(max(end.Encode(), 1)-1),
+		func() (types.BlockHeader, error) { return getHeader(AtRoot(root)) },
+		func() (types.BlockHeader, error) { return c.archive.GetAncestorHeader(ctx, root, end) })
+}
+
+// blockExcerpt is what a receipt needs of a block.
+type blockExcerpt struct {
+	manifest *types.BlockManifest
+	part     *types.BlockPart
+}
+
+// getBlockExcerpt returns the excerpt with the transfer at index.
+func (c *Client) getBlockExcerpt(ctx context.Context, id BlockID, index uint64) (blockExcerpt, error) {
+	checkIndex := func(manifest *types.BlockManifest) error {
+		if index >= min(manifest.TransferCount, types.MaxTransfers) {
+			return fmt.Errorf("%s: index=%d, but the block has %d transfers", c.URL(), index, manifest.TransferCount)
+		}
+		return nil
+	}
+	readNode := func() (excerpt blockExcerpt, err error) {
+		excerpt.manifest, err = c.GetBlockManifest(ctx, AtRoot(id.Root))
+		if err == nil {
+			err = checkIndex(excerpt.manifest)
+		}
+		if err == nil {
+			excerpt.part, err = c.GetBlockPart(ctx, AtRoot(id.Root), index/types.TransfersPerPart)
+		}
+		return excerpt, err
+	}
+	return readHistory(c, id.Position, readNode, func() (blockExcerpt, error) {
+		block, err := c.archive.GetBlock(ctx, id.Position, id.Root)
+		if err != nil {
+			return blockExcerpt{}, err
+		}
+		manifest, parts := types.SplitBlock(block)
+		if err := checkIndex(manifest); err != nil {
+			return blockExcerpt{}, err
+		}
+		return blockExcerpt{manifest, &parts[index/types.TransfersPerPart]}, nil
+	})
+}
+
+// findArchivedStatus applies STATUS-1 to an id whose block the node lacks, as nodeError says.
+func (c *Client) findArchivedStatus(ctx context.Context, id types.TransferID, nodeError error) (TransferStatus, error) {
+	included, err := c.archive.FindTransfer(ctx, id.Sender(), id.Nonce())
+	if err != nil {
+		return TransferStatus{}, addArchiveError(nodeError, err)
+	}
+	body, index := &included.Block.Body, included.Index
+	if body.Transfers[index].Transfer.ID() != id {
+		return TransferStatus{ID: id, Status: StatusRejected, Reason: ReasonSuperseded, Finalized: true}, nil
+	}
+	if index >= len(body.Results) {
+		return TransferStatus{}, addArchiveError(nodeError, archive.ErrDamaged)
+	}
+	return NewFeedItem(body.Transfers[index].Transfer, included.Block.Header, uint64(index), body.Results[index]).TransferStatus, nil
+}
+
+// FindHistoryStart returns the position from which to continue after the history at from was unavailable: the start of
+// Options.Archive if that is later, and else that of the node's history. It is not proved, and never before from.
+func (c *Client) FindHistoryStart(ctx context.Context, from types.Position) (types.Position, error) {
+	status, err := c.GetSyncStatus(ctx)
+	start := types.NewPlainPosition(status.EarliestSlot)
+	if err == nil && c.archive != nil {
+		manifests, _ := c.archive.GetManifests(ctx) // Pool.GetHistory reports an unreadable one.
+		if archived := archive.ExtendHistory(manifests, start); archived.IsAfter(from) {
+			start = archived
+		}
+	}
+	return types.MaxPosition(from, start), err
+}
+
+// IsArchived reports whether Options.Archive lists a block at or after position, without a gap before that block.
+func (c *Client) IsArchived(ctx context.Context, position types.Position) bool {
+	if c.archive == nil {
+		return false
+	}
+	_, err := c.archive.GetHeaders(ctx, position, 1)
+	return err == nil
+}

@@ -1,0 +1,78 @@
+package outbox_test
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/archiver"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/archive"
+	"puddlewick.example/puddlewick/sdk/outbox"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+// archiveAndPrune exports the history from fromSlot on for the later pools, and prunes it from the nodes.
+func (f *fixture) archiveAndPrune(fromSlot uint64) (path string) {
+	f.t.Helper()
+	path = f.t.TempDir()
+	exporter, err := archiver.Open(f.t.Context(), archiver.Options{
+		Chain: f.Chain, Nodes: f.NewPool(0, f.Network), Path: path, FromSlot: fromSlot, Logger: slog.New(slog.DiscardHandler),
+	})
+	f.requireNoError(err)
+	f.requireNoError(errors.Join(exporter.ExportUntil(f.t.Context(), f.GetFinalizedPosition()), exporter.Close()))
+	f.Archive, err = archive.Open([]string{path}, archive.Options{GenesisRoot: f.GenesisRoot})
+	f.requireNoError(err)
+	slot := f.GetFinalizedPosition().GetSlot()
+	f.setEveryBehavior(sdktest.Behavior{EarliestSlot: slot - slot%f.Config.SlotsPerEpoch - 1}) // A node keeps its checkpoint.
+	return path
+}
+
+func TestFormat1WithoutARecordIsConvertedWithAnArchive(t *testing.T) {
+	t.Parallel()
+	runOnVersion(t, types.Version1, func(f *fixture) {
+		path, finalized := f.restoreFormat1WithoutRecord()
+		f.advanceSlots(40)
+		f.archiveAndPrune(0)
+		f.requireNoError(f.checkKnown(path, finalized))
+		f.finalize(f.open(path, 0), newPayments(0, 200, 1))
+	})
+}
+
+func TestGapIsNotAcceptedWhileTheArchiveIsUnreadable(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(f *fixture) {
+		paid := newPayments(0, 0, 3)
+		f.finalize(f.open(f.newPath(), 0), paid)
+		f.advanceSlots(40)
+		archivePath := f.archiveAndPrune(0)
+		f.requireNoError(os.Rename(archivePath, archivePath+".moved"))
+		box := f.openWith(f.newPath(), outbox.Options{AllowHistoryGap: true})
+		if _, err := box.Check(f.t.Context(), newPayments(4, 0, 1)); !errors.Is(err, sdk.ErrInconclusive) {
+			f.t.Fatalf("error=%v, expected ErrInconclusive", err)
+		}
+		f.requireNoError(os.Rename(archivePath+".moved", archivePath))
+		results, err := box.CheckWithRetry(f.t.Context(), paid)
+		if err != nil || results[0].IsNew {
+			f.t.Fatalf("results=%+v and error=%v, expected the archived payments", results, err)
+		}
+	})
+}
+
+func TestIncomingPaymentsAreReadFromAnArchiveWithoutTheGenesis(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(f *fixture) {
+		f.advanceSlots(10)
+		paid := []outbox.Payment{{UETR: outbox.NewUETR(), Sender: 0, Recipient: 1, Amount: 5}}
+		f.finalize(f.open(f.newPath(), 0), paid)
+		f.advanceSlots(40)
+		f.archiveAndPrune(5)
+		box := f.openWith(f.newPath(), outbox.Options{Members: []uint64{1}})
+		f.advanceSlots(3)
+		if results, err := box.Lookup(f.t.Context(), paid[0].UETR); err != nil || !results[0].IsIncoming {
+			f.t.Fatalf("results=%+v and error=%v, expected the archived incoming payment", results, err)
+		}
+	})
+}
