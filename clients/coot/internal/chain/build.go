@@ -95,6 +95,29 @@ func (c *Chain) FindCertificate(entry *Entry) *types.Certificate {
 	return nil
 }
 
+// SlotProposer is a group that may be building a slot's block. A backup has its route for a later slot.
+type SlotProposer struct{ GroupID, RouteSlot uint64 }
+
+// ListSlotProposers returns a slot's proposer by the head, and by its parent too while the head is a view change of that slot without a certificate.
+func (c *Chain) ListSlotProposers(slot uint64) []SlotProposer {
+	view := c.GetView()
+	proposers := []SlotProposer{getSlotProposer(&view.Head.Header, view.HeadState.GetSchedule(c.Network), slot)}
+	if head := &view.Head.Header; head.GetSlot() == slot && head.Position.IsViewChange() && c.FindCertificate(view.Head) == nil {
+		if parent, schedule := c.Tree.GetEntry(head.ParentRoot), c.States.GetSchedule(head.ParentRoot); parent != nil && schedule != nil {
+			proposers = append(proposers, getSlotProposer(&parent.Header, schedule, slot))
+		}
+	}
+	return proposers
+}
+
+// getSlotProposer does not draw for a block's own slot, because that block may have changed missed, and with it the draw (SET-7).
+func getSlotProposer(block *types.BlockHeader, schedule *state.Schedule, slot uint64) SlotProposer {
+	if block.GetSlot() == slot {
+		return SlotProposer{block.Proposer, slot + block.Position.GetView()}
+	}
+	return SlotProposer{schedule.GetProposer(slot).GroupID, slot}
+}
+
 // BuildBlock returns an unsigned block with the valid items of candidates, and keeps its post-state for the import.
 func (c *Chain) BuildBlock(plan *BuildPlan, candidates *transition.Candidates) *types.Block {
 	candidates.Body.Certificates = plan.Certificates

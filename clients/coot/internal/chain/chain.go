@@ -262,16 +262,6 @@ func (c *Chain) GetHeadSchedule() *state.Schedule {
 	return c.GetView().HeadState.GetSchedule(c.Network)
 }
 
-// GetSlotProposer returns the group that is building a slot's block, and the slot of its route. A head of that slot
-// may have changed missed, and with it the draw; and a backup has its route for a later slot (SET-7).
-func (c *Chain) GetSlotProposer(slot uint64) (groupID, routeSlot uint64) {
-	view := c.GetView()
-	if head := &view.Head.Header; head.GetSlot() == slot {
-		return head.Proposer, slot + head.Position.GetView()
-	}
-	return view.HeadState.GetSchedule(c.Network).GetProposer(slot).GroupID, slot
-}
-
 // GetSegmentInterval returns I by the head state.
 func (c *Chain) GetSegmentInterval() time.Duration {
 	return time.Duration(c.Network.GetSegmentIntervalMs(&c.GetView().HeadState.StateCore)) * time.Millisecond

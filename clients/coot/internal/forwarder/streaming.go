@@ -122,13 +122,14 @@ func (f *Forwarder) streamQueues(window pool.ForwardingWindow, remaining time.Du
 // listStreamReceivers returns the connections to the proposer of slot, then up to proposerCount those to the next one, and then those to the backups of slot.
 func (f *Forwarder) listStreamReceivers(slot uint64) (receivers []*target, currentCount, proposerCount int) {
 	for proposed := max(slot, 1); proposed <= slot+1; proposed++ {
-		groupID, routeSlot := f.options.Chain.GetSlotProposer(proposed)
-		nodes := f.options.Validator.ListGroupNodes(routeSlot, groupID)
-		if len(nodes) == 0 && proposed > slot {
-			f.requestRoutes()
-		}
 		currentCount = len(receivers)
-		receivers = f.appendTargets(receivers, nodes, routeSlot)
+		for _, proposer := range f.options.Chain.ListSlotProposers(proposed) {
+			nodes := f.options.Validator.ListGroupNodes(proposer.RouteSlot, proposer.GroupID)
+			if len(nodes) == 0 && proposed > slot {
+				f.requestRoutes()
+			}
+			receivers = f.appendTargets(receivers, nodes, proposer.RouteSlot)
+		}
 	}
 	proposerCount = len(receivers)
 	schedule := f.options.Chain.GetHeadSchedule()

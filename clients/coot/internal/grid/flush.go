@@ -36,10 +36,17 @@ func (r *round) listOwnTerms() (terms []*term) {
 	return terms
 }
 
+// hasBlock reports whether a round of either kind is that of an imported block.
+func (p *Pool) hasBlock(current *round) bool {
+	return slices.ContainsFunc(p.listRounds(current.data.GetPosition().Encoded), func(blockRound *round) bool {
+		return blockRound.isImported && (blockRound == current || blockRound.data.GetFinalizeData() == current.data)
+	})
+}
+
 // sumForFlush returns the sum of the counted own votes, or nil, and the kind of its frame.
 // Collectors verify the total, so a later segment's sum needs a check only to assign blame (SEGMENT-SUM-1).
 func (p *Pool) sumForFlush(current *round) (sum *term, kind uint8) {
-	if terms := current.listOwnTerms(); len(terms) > 0 && !current.data.GetPosition().IsInitial() && !p.isCautious() {
+	if terms := current.listOwnTerms(); len(terms) > 0 && !current.data.GetPosition().IsInitial() && !p.isCautious() && p.hasBlock(current) {
 		if sum := addTerms(terms); !sum.isOffCurve {
 			return sum, KindUnverifiedSum
 		}

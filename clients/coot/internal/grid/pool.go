@@ -83,6 +83,8 @@ type round struct {
 	slot *slotRounds
 	// hasMessage is false for a round that only schedules requests, which does not exist in the sense of GRID-FRAME-3.
 	hasMessage bool
+	// isImported marks the block round of a block that the node has imported.
+	isImported bool
 	// committee is nil while the sets are unknown. Until they are known and the slot has come, messages wait in deferred.
 	committee *state.Committee
 	deferred  []message
@@ -239,7 +241,9 @@ func (p *Pool) getSegmentLimit() int {
 // HandleImport is called with the vote data of an imported block, whose sets deferred messages may have waited for.
 func (p *Pool) HandleImport(data *types.VoteData) {
 	if !p.config.IsOlderThan(data.GetSlot(), maxRequestAgeSlots, p.options.Clock.Now()) {
-		p.startRequests(p.openRound(data))
+		current := p.openRound(data)
+		current.isImported = true
+		p.startRequests(current)
 	}
 	p.HandleTimer()
 }

@@ -36,7 +36,10 @@ func (f *sumFixture) startSlot(slot uint64) (initial, second types.VoteData) {
 	first := f.Extend(f.Genesis, slot, types.BlockBody{})
 	next := f.ExtendSegment(first)
 	f.pool.HandleSlot(false)
-	return first.State.GetVoteData(first.Root), next.State.GetVoteData(next.Root)
+	initial, second = first.State.GetVoteData(first.Root), next.State.GetVoteData(next.Root)
+	f.pool.HandleImport(&initial)
+	f.pool.HandleImport(&second)
+	return initial, second
 }
 
 // signVotes returns the vote of member's group with the signature of signerID.
@@ -115,6 +118,10 @@ func TestLaterSegmentsSumIsUnverifiedUnlessTheNodeIsCautious(t *testing.T) {
 	if count := f.pool.CountVerifications(); count != 1 {
 		t.Errorf("verification_count=%d, expected only that of the initial segment", count)
 	}
+	unknown := second
+	unknown.Round++
+	receiveVote(unknown, 0)
+	f.expectActions("unknown block", verified...)
 	if err := f.pool.HandleFrame(f.links[1].Key, KindSumRefusal, nil); err != nil {
 		t.Fatal(err)
 	}

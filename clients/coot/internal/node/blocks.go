@@ -24,8 +24,8 @@ func (n *core) SubmitBlock(block *types.Block, isSource bool) {
 			n.exchange.ServeBlock(block)
 		}
 		n.finishSubmission(gossip.TopicManifest, types.Encode(types.NewManifest(block)), result)
-	case n.chain.GetSegmentLimit() == 1 || !n.pushOwnBlock(block, isSource) || block.Header.Position.IsInitial():
-		n.finishSubmission(gossip.TopicBlock, block.Encode(), n.validator.ValidateOwnBlock(gossip.TopicBlock, block))
+	case n.chain.GetSegmentLimit() == 1 || n.pushOwnBlock(block, isSource):
+		n.gossipOwnBlock(block)
 	}
 	// Another of the signer's nodes may have sent the block first.
 	if n.validator.HasAcceptedBlock(block.Root) {

@@ -105,7 +105,7 @@ type core struct {
 	events     api.Events
 	imports    importTracker
 	roundTrips *roundtrip.Meter
-	pushes     pushLimiter
+	pushes     pushState
 
 	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal, pingSignal limits.Signal
 
@@ -150,8 +150,8 @@ func newCore(options coreOptions) (n *core, err error) {
 	})
 	n.pool.HandleVerified = n.signers.BuildInputs.Notify
 	n.pool.IsProposing = func() bool {
-		groupID, _ := n.chain.GetSlotProposer(n.network.GetNonNegativeSlot(n.clock.Now()))
-		return n.signers.HasGroup(groupID)
+		proposers := n.chain.ListSlotProposers(n.network.GetNonNegativeSlot(n.clock.Now()))
+		return slices.ContainsFunc(proposers, func(proposer chain.SlotProposer) bool { return n.signers.HasGroup(proposer.GroupID) })
 	}
 	n.pool.HandleQueued = func() {
 		n.signers.BuildInputs.Notify()

@@ -12,6 +12,9 @@ func (n *core) HandleUpdate(update *chain.Update) {
 	n.signers.HandleUpdate(update)
 	old, view := update.Old, update.New
 	if block := update.Imported; block != nil {
+		if block.Header.Position.IsInitial() {
+			n.pushes.noteInitialImport(block.Root, n.clock.Elapsed())
+		}
 		n.pool.NoteImport(block, update.ImportedState)
 		n.validator.PoolIncludedEvidence(&block.Body)
 		n.exchange.HandleImport(block)

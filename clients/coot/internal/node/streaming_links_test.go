@@ -66,21 +66,29 @@ func TestOnlyTheBuilderPushesAndGossipReachesTheRest(t *testing.T) {
 	}
 	tip := f.Extend(f.Genesis, 1, types.BlockBody{})
 	signer, sender := f.attachSigner(tip.Header.Proposer), f.NewSender(0)
-	publishBuilt := func() {
+	publishBuilt := func(isCertified bool) {
 		transfers := signTransfers(sender, 1)
 		f.submit(transfers)
 		f.deliver(f.Certify(tip))
 		signer.request(newSegmentRequest(tip, 0, 100))
 		tip = f.ExtendSegment(tip, transfers...)
+		f.clock.duringWait = nil
+		if isCertified {
+			f.clock.duringWait = func() { f.deliver(f.Certify(tip)) }
+		}
 		signer.sendFrame(wire.NewFrame(direct.KindPublishHeader, new(tip.GetSignedHeader())))()
 	}
 	f.core.SubmitBlock(tip.Block, false)
 	expectSent("confirmed initial segment", tip, make([]int, 7), 1)
-	publishBuilt()
+	publishBuilt(true)
 	expectSent("member without a link", tip, []int{1, 1, 1, 1, 1, 0, 1}, 1)
 	f.openLinks(3)
-	publishBuilt()
+	publishBuilt(true)
 	expectSent("all members", tip, []int{1, 1, 1, 1, 1, 0, 1, 1}, 0)
+	publishBuilt(false)
+	expectSent("no certificate in time", tip, []int{1, 1, 1, 1, 1, 0, 1, 1}, 1)
+	publishBuilt(true)
+	expectSent("rest of that slot", tip, []int{1, 1, 1, 1, 1, 0, 1, 1}, 1)
 	tip = f.ExtendSegment(tip)
 	f.core.SubmitBlock(tip.Block, false)
 	expectSent("confirmed later segment", tip, make([]int, 8), 0)
@@ -123,8 +131,20 @@ func TestRoundTripIsTheLeastRecentSample(t *testing.T) {
 			}
 		}
 	}
-	if expected := []int{0, 1, 0, 1, 0}; !slices.Equal(linkIndices, expected) {
+	if expected := slices.Repeat(linkIndices[:1], 5); !slices.Equal(linkIndices, expected) {
 		t.Errorf("pinged links=%v, expected %v", linkIndices, expected)
+	}
+	silent, other := f.links[linkIndices[0]], f.links[1-linkIndices[0]]
+	for slot := int64(15); len(f.getLog(other.Key).frames) == 0 && slot < 30; slot++ {
+		f.clock.Set(f.GetSlotStart(slot + 1).Add(-100 * time.Millisecond))
+		f.core.sendPings()
+	}
+	if pings := takeMessages[types.Ping](f.getLog(silent.Key), direct.KindPing); len(pings) != 2 || f.core.GetRoundTripMs() != 0 {
+		t.Errorf("unanswered_count=%d round_trip_ms=%d, expected another link after 2 pings, without samples", len(pings), f.core.GetRoundTripMs())
+	}
+	for _, ping := range takeMessages[types.Ping](f.getLog(other.Key), direct.KindPing) {
+		f.clock.advance(time.Millisecond)
+		f.core.HandleLinkFrame(other, direct.KindPingAnswer, types.Encode(ping))
 	}
 	for range 20 {
 		f.core.HandleLinkFrame(f.links[0], direct.KindPing, types.Encode(&types.Ping{Sequence: 7}))
@@ -251,11 +271,13 @@ func TestTransfersOfAnUncertifiedViewChangeAreStillForwarded(t *testing.T) {
 	body := types.BlockBody{Certificates: []types.Certificate{f.Certify(parent)}, Transfers: append(signTransfers(f.NewSender(1), 1), own...)}
 	viewChange := f.ExtendAt(parent, types.NewSegmentPosition(1, 1, 1), body)
 	f.Import(f.core.chain, viewChange)
+	f.submit(signTransfers(f.NewSender(2), 1))
+	f.expectForwarded("both proposers", logs, [5]int{3, 3, 3, 3, 0})
 	f.clock.Set(f.GetSlotStart(2))
-	f.expectForwarded("uncertified", logs, [5]int{0, 2, 2, 2, 2})
+	f.expectForwarded("uncertified", logs, [5]int{0, 3, 3, 3, 3})
 	f.deliver(f.Certify(viewChange))
 	f.clock.Set(f.GetSlotStart(3))
-	f.expectForwarded("certified", logs, [5]int{})
+	f.expectForwarded("certified", logs, [5]int{0, 0, 1, 1, 1})
 }
 
 func TestFinalityMetricsCountSegmentsAndTransfers(t *testing.T) {

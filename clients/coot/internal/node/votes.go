@@ -78,6 +78,7 @@ func (s *voteService) runAction(action grid.Action) {
 		n.StartJob(func() {
 			n.chain.HandleCertificate(action.Certificate, action.Committee)
 			if data := action.Certificate.Data; !data.IsFinalize() {
+				n.pushes.noteCertificate(data.BlockRoot, n.clock.Elapsed())
 				n.signers.BuildInputs.Notify()
 				n.proposer.signal.Notify()
 				runtime.Gosched() // The signers are told first.

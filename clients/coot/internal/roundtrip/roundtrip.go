@@ -21,6 +21,8 @@ const (
 	minSampleCount  = 2
 	pingPeriodSlots = 4
 	keptSampleCount = 4
+	// A link that leaves maxOpenPings unanswered is replaced.
+	maxOpenPings = 2
 	// A sample above twice the round trip plus jitterAllowance is checked with another ping.
 	jitterAllowance = 10 * time.Millisecond
 	// StepsPerSlot pings are due at different times of a slot. More would wake an idle node more often.
@@ -39,11 +41,11 @@ type openPing struct {
 }
 
 type memberState struct {
+	// The first of links is the one that is pinged. A member's nodes may be in several sites, and the nearest would hide the delay.
 	links []types.EdKey
-	// samples and open have at most keptSampleCount elements, oldest first.
-	samples   []time.Duration
-	open      []openPing
-	pingCount int
+	// samples and open are that link's, oldest first.
+	samples []time.Duration
+	open    []openPing
 	// lastSlot is that of the latest ping.
 	lastSlot int64
 	// repeatAt is the monotonic time of an additional ping, or clock.Never.
@@ -89,10 +91,13 @@ func (m *Meter) AddLink(key types.EdKey, member uint64) {
 	}
 }
 
-// RemoveLink forgets a member's samples with its last link.
+// RemoveLink forgets a member's samples with their link.
 func (m *Meter) RemoveLink(key types.EdKey, member uint64) {
 	defer m.lock()()
 	if current := m.members[member]; current != nil {
+		if current.links[0] == key {
+			current.samples, current.open = nil, nil
+		}
 		current.links = slices.DeleteFunc(current.links, func(other types.EdKey) bool { return other == key })
 		if len(current.links) == 0 {
 			delete(m.members, member)
@@ -137,6 +142,18 @@ func appendLatest[T any](list []T, added T) []T {
 	return append(slices.Delete(list, 0, max(0, len(list)+1-keptSampleCount)), added)
 }
 
+// chooseLink draws a link if none has been pinged yet, and another if the pinged one is silent.
+func (m *Meter) chooseLink(current *memberState) {
+	index := 0
+	switch {
+	case len(current.open) >= maxOpenPings && len(current.links) > 1:
+		index, current.samples, current.open = 1+m.random.IntN(len(current.links)-1), nil, nil
+	case len(current.samples)+len(current.open) == 0:
+		index = m.random.IntN(len(current.links))
+	}
+	current.links[0], current.links[index] = current.links[index], current.links[0]
+}
+
 // TakePings returns the pings that are due in a step of the clock slot, or were in an earlier one, and notes them as sent.
 // It also returns the monotonic time of the next repeated ping.
 func (m *Meter) TakePings(committee *state.Committee, slot int64, step uint64) (pings []Ping, repeatAt time.Duration) {
@@ -149,9 +166,9 @@ func (m *Meter) TakePings(committee *state.Committee, slot int64, step uint64) (
 		}
 		isSlotDue := len(current.samples) < minSampleCount || (turn/StepsPerSlot+uint64(slot))%pingPeriodSlots == 0
 		if isSlotDue && current.lastSlot != slot && turn%StepsPerSlot <= step || current.repeatAt <= now {
-			ping := Ping{current.links[current.pingCount%len(current.links)], types.Ping{Sequence: m.random.Uint64()}}
+			m.chooseLink(current)
+			ping := Ping{current.links[0], types.Ping{Sequence: m.random.Uint64()}}
 			current.open, current.lastSlot, current.repeatAt = appendLatest(current.open, openPing{ping, now}), slot, clock.Never
-			current.pingCount++
 			pings = append(pings, ping)
 		}
 		repeatAt = min(repeatAt, current.repeatAt)

@@ -1,0 +1,148 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/direct"
+	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/grid"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const (
+	pushedLinksPerMember = 2
+	// maxRunningPushes of one member wait for their validation or import. Sync fetches what is dropped.
+	maxRunningPushes = 4
+)
+
+// pushState is what SEGMENT-PUSH-1 keeps between blocks. It is safe for concurrent use.
+type pushState struct {
+	// runningCounts has each member's pushed blocks that are being handled.
+	runningCounts [types.MaxMembers]atomic.Int32
+	// gossipedSlot is the latest in which a push of this node led to no certificate in time.
+	gossipedSlot atomic.Uint64
+
+	// mutex guards the fields below. initialRoot is the latest initial segment while it has no certificate, and otherwise zero.
+	mutex                       sync.Mutex
+	initialRoot                 types.Root
+	importedAt, certificateTime time.Duration
+}
+
+func (s *pushState) noteInitialImport(root types.Root, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.initialRoot, s.importedAt = root, now
+}
+
+func (s *pushState) noteCertificate(root types.Root, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if root == s.initialRoot {
+		s.initialRoot, s.certificateTime = types.Root{}, now-s.importedAt
+	}
+}
+
+func (s *pushState) getCertificateTime() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.certificateTime
+}
+
+// pushOwnBlock validates a signer's block, and pushes it if isSource. It reports whether the block must be gossiped too.
+func (n *core) pushOwnBlock(block *types.Block, isSource bool) (needsGossip bool) {
+	defer n.startEffect(n.validator.ValidateOwnBlock(gossip.TopicPush, block).Effect)
+	needsGossip = block.Header.Position.IsInitial()
+	if !isSource || !n.validator.HasAcceptedBlock(block.Root) {
+		return needsGossip
+	}
+	sentCounts := n.pushBlock(block.Encode(), pushedLinksPerMember)
+	for index, member := range n.chain.GetView().HeadState.Members {
+		needsGossip = needsGossip || member.IsActive && uint64(index) != n.member && sentCounts[uint64(index)] == 0
+	}
+	if needsGossip || n.pushes.gossipedSlot.Load() == block.Header.GetSlot() {
+		return true
+	}
+	n.StartJob(func() { n.gossipUnlessCertified(block) })
+	return false
+}
+
+// gossipUnlessCertified covers the pushes that went to dead links, which stay open for two slots.
+func (n *core) gossipUnlessCertified(block *types.Block) {
+	entry := &chain.Entry{Header: block.Header, Root: block.Root}
+	n.clock.Wait(n.ctx.Done(), max(n.chain.GetSegmentInterval(), n.pushes.getCertificateTime()*3/2))
+	if n.ctx.Err() == nil && n.chain.FindCertificate(entry) == nil {
+		n.pushes.gossipedSlot.Store(block.Header.GetSlot())
+		n.gossipOwnBlock(block)
+	}
+}
+
+func (n *core) gossipOwnBlock(block *types.Block) {
+	n.finishSubmission(gossip.TopicBlock, block.Encode(), n.validator.ValidateOwnBlock(gossip.TopicBlock, block))
+}
+
+// pushBlock sends a block to the own member's links, and to foreignCount links of each other member (SEGMENT-PUSH-1).
+func (n *core) pushBlock(encoded []byte, foreignCount int) (sentCounts map[uint64]int) {
+	sentCounts = map[uint64]int{}
+	links := n.ListLinks()
+	// Other members come first, because their copies have one more hop to go.
+	for _, isOwn := range []bool{false, true} {
+		for _, link := range links {
+			if isOwn == (link.Member == n.member) && (isOwn || sentCounts[link.Member] < foreignCount) {
+				sentCounts[link.Member]++
+				n.SendLinkFrame(link.Key, wire.Frame{Kind: direct.KindPushedBlock, Payload: encoded})
+			}
+		}
+	}
+	return sentCounts
+}
+
+// fetchMissedPush waits for a block whose child was pushed. Otherwise each further segment of the slot would arrive before its parent.
+func (n *core) fetchMissedPush(origin grid.Origin, root types.Root) {
+	peers := slices.DeleteFunc(n.ListStatuses(), func(peer wire.PeerStatus) bool { return !peer.IsLive() || !peer.IsReady })
+	if len(peers) == 0 {
+		return
+	}
+	// The link's node may be no peer, and then any other has probably had the push.
+	index := max(0, slices.IndexFunc(peers, func(peer wire.PeerStatus) bool { return peer.Key == origin.Key }))
+	n.syncer.NoteMissingParent(peers[index].Key, root)
+	n.WaitForParent(root, n.network.GetSegmentDuration(timing.GossipDelay))
+}
+
+func (n *core) handlePush(origin grid.Origin, payload []byte) {
+	header, err := wire.Decode[types.BlockHeader](payload[:min(len(payload), types.BlockHeaderBytes)])
+	if err != nil {
+		n.BanLink(origin, err)
+		return
+	}
+	if n.validator.HasAcceptedBlock(types.ComputeRoot(header)) {
+		return
+	}
+	runningCount := &n.pushes.runningCounts[origin.Member%types.MaxMembers]
+	if runningCount.Add(1) > maxRunningPushes {
+		runningCount.Add(-1)
+		return
+	}
+	n.StartJob(func() {
+		defer runningCount.Add(-1)
+		n.CountReceivedBlockBytes(len(payload))
+		result := n.validator.ValidatePushedBlock(payload)
+		if result.MissingParent != nil {
+			n.fetchMissedPush(origin, *result.MissingParent)
+			result = n.validator.ValidatePushedBlock(payload)
+		}
+		if result.Verdict == gossip.Reject {
+			n.BanLink(origin, result.Cause)
+		} else if result.Verdict == gossip.Accept && origin.Member != n.member {
+			n.pushBlock(payload, 0)
+		}
+		if result.Effect != nil {
+			result.Effect()
+		}
+	})
+}
