@@ -35,7 +35,7 @@ type gatewayServerFlags struct {
 	address, callerTokenPath    string
 	certificatePath, tlsKeyPath string
 	policyPath                  string
-	balanceFloors               map[uint64]uint64
+	balanceFloors               []string
 	peers                       *peerFlags
 	mappingPath                 *string
 	settlementTimeZone          *time.Location
@@ -47,7 +47,7 @@ type gatewayServerFlags struct {
 
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "gateway --caller-token-file FILE",
+		Use:   "gateway --config-file FILE | --caller-token-file FILE",
 		Short: "Serve the outbox and the member's incoming payments over HTTP",
 		Long: "Serve the outbox and the member's incoming payments over HTTP, for a bank's systems in any language.\n" +
 			"A UETR is paid once, also if it is sent to several gateways. Before protocol version 3, send it from one account.",
@@ -66,29 +66,14 @@ func newGatewayCommand() *cobra.Command {
 	addDecimalFlag(command, &flags.member, "member", "`index` of the member to serve (default with --devnet: all)")
 	addDecimalFlag(command, &flags.maxRequests, "max-requests", "`count` of requests in progress above which callers get 429")
 	addDecimalFlag(command, &flags.maxQueued, "max-queued-payments", "`count` of payments without a final result above which new ones get 429")
-	flags.balanceFloors = addBalanceFloorFlag(command)
 	command.Flags().DurationVar(&flags.instantTimeout, "instant-timeout", instant.MaxTimeout, "`duration` from an instant payment's start within which the beneficiary's bank must answer")
+	command.Flags().StringArrayVar(&flags.balanceFloors, "balance-floor", nil, "`ACCOUNT=MINOR_UNITS` below which an alert reports that account's balance; may be repeated")
+	addConfigFileFlag(command)
 	addMessageFlags(command, &flags.settlementTimeZone, &flags.envelopeElements)
 	requireFlags(command, "caller-token-file")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.RunE = func(command *cobra.Command, _ []string) error { return flags.runGateway(command) }
 	return command
-}
-
-func addBalanceFloorFlag(command *cobra.Command) map[uint64]uint64 {
-	floors := map[uint64]uint64{}
-	const usage = "`ACCOUNT=MINOR_UNITS` below which an alert reports that account's balance; may be repeated"
-	command.Flags().Func("balance-floor", usage, func(text string) error {
-		accountText, amountText, _ := strings.Cut(text, "=")
-		account, accountError := strconv.ParseUint(accountText, 10, 64)
-		amount, amountError := strconv.ParseUint(amountText, 10, 64)
-		if _, isRepeated := floors[account]; isRepeated || accountError != nil || amountError != nil {
-			return errors.New("expected ACCOUNT=MINOR_UNITS in digits only, such as 7=5000000, once for each account")
-		}
-		floors[account] = amount
-		return nil
-	})
-	return floors
 }
 
 func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
@@ -154,7 +139,7 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) (gateway.Options, error) {
 	options := gateway.Options{
 		Config: c.network.Config, Currency: c.getCurrency(), SettlementTimeZone: f.settlementTimeZone, EnvelopeElements: f.envelopeElements,
-		Limits: gateway.Limits{RequestCount: int64(f.maxRequests)}, BalanceFloors: f.balanceFloors, InstantTimeout: f.instantTimeout,
+		Limits: gateway.Limits{RequestCount: int64(f.maxRequests)}, InstantTimeout: f.instantTimeout,
 	}
 	if f.instantTimeout <= 0 || f.instantTimeout > instant.MaxTimeout {
 		return options, fmt.Errorf("--instant-timeout=%s, expected a positive duration of at most %s", f.instantTimeout, instant.MaxTimeout)
@@ -172,13 +157,14 @@ func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) 
 			options.Members = append(options.Members, member)
 		}
 	}
-	var tokenError, mappingError, policyError error
+	var tokenError, mappingError, policyError, floorError error
+	options.BalanceFloors, floorError = parseBalanceFloors(f.balanceFloors)
 	if f.policyPath != "" {
 		options.Policy, policyError = policy.Open(f.policyPath)
 	}
 	options.Tokens, tokenError = gateway.ReadCallerTokens(f.callerTokenPath, c.network.Config.IsDevelopment)
 	options.Mapping, mappingError = readMappingFile(*f.mappingPath)
-	return options, errors.Join(tokenError, mappingError, policyError, paymentfile.Options{Currency: options.Currency, Mapping: options.Mapping}.CheckMappingCurrency())
+	return options, errors.Join(tokenError, mappingError, policyError, floorError, paymentfile.Options{Currency: options.Currency, Mapping: options.Mapping}.CheckMappingCurrency())
 }
 
 // watchTokenExpiry returns a function that gives the expiry of the client's usable token, or nil if readTokenExpiry has no expiry.
@@ -209,4 +195,18 @@ func readTokenExpiry(path string) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("--token-file=%s, expected a file with an API token: %w", path, err)
 	}
 	return credential.GetExpiryTime(credentials[0].Credential), nil
+}
+
+func parseBalanceFloors(texts []string) (map[uint64]uint64, error) {
+	floors := map[uint64]uint64{}
+	for _, text := range texts {
+		accountText, amountText, _ := strings.Cut(text, "=")
+		account, accountError := strconv.ParseUint(accountText, 10, 64)
+		amount, amountError := strconv.ParseUint(amountText, 10, 64)
+		if _, isRepeated := floors[account]; isRepeated || accountError != nil || amountError != nil {
+			return nil, fmt.Errorf("--balance-floor=%.60q, expected ACCOUNT=MINOR_UNITS in digits only, such as 7=5000000, once for each account", text)
+		}
+		floors[account] = amount
+	}
+	return floors, nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -16,7 +17,7 @@ import (
 )
 
 func newMemberCommand() *cobra.Command {
-	return newCommandGroup("member", "Generate a member's keys and configure its nodes", newMemberInitCommand(), newMemberAddNodeCommand(), newMemberConfigureCommand())
+	return newCommandGroup("member", "Generate a member's keys and configure its nodes", newMemberInitCommand(), newMemberAddNodeCommand(), newMemberMoveNodeCommand(), newMemberConfigureCommand())
 }
 
 func addMemberDirectoryFlag(command *cobra.Command) *string {
@@ -50,6 +51,7 @@ func newMemberInitCommand() *cobra.Command {
 		Long: `Generate the member key, account keys, and for each node a node key, a signer key and a key group.
 HOST:PORT is where other members reach the node. It also uses PORT+1 (signers and forwarded
 transfers) and PORT+2 (the API, on loopback). A member with stake runs all three clients.
+With --member-key and --account-key it uses existing keys, such as those in a PKCS#11 device.
 Only contribution.json leaves this machine.`,
 		Example: `  puddlewick member init --dir alder --name "Alder Bank" --accounts 2 \
       heron@n1.alder.example:9000 coot@n2.alder.example:9000 teal@n3.alder.example:9000`,
@@ -59,8 +61,19 @@ Only contribution.json leaves this machine.`,
 	command.Flags().StringVar(&options.Name, "name", "", "the member's name, at most 32 bytes")
 	command.Flags().IntVar(&options.AccountCount, "accounts", 1, "accounts to have at genesis")
 	addDecimalFlag(command, &options.InitialBalance, "initial-balance", "each account's balance at genesis, in `minor-units`")
+	command.Flags().StringVar(&options.MemberKeyPath, "member-key", "", "`file` with an existing member key, or with its PKCS#11 URI (default: a new key)")
+	command.Flags().StringArrayVar(&options.AccountKeyPaths, "account-key", nil, "`file` with an existing key for a genesis account, or with its PKCS#11 URI; may be repeated")
+	command.MarkFlagsMutuallyExclusive("accounts", "account-key")
 	requireFlags(command, "name")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		keyPaths := slices.Clone(options.AccountKeyPaths)
+		if command.Flags().Changed("member-key") {
+			keyPaths = append(keyPaths, options.MemberKeyPath)
+		}
+		// An unset shell variable must not put a plain key on the disk.
+		if slices.ContainsFunc(keyPaths, func(path string) bool { return path == "" || strings.HasPrefix(path, "pkcs11:") }) {
+			return errors.New("--member-key or --account-key is empty or a URI, expected a key file with mode 0600, which may contain a PKCS#11 URI")
+		}
 		options.Nodes, err = parseNodes(arguments)
 		if err != nil {
 			return err
@@ -96,6 +109,37 @@ func newMemberAddNodeCommand() *cobra.Command {
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s now has %d nodes. `governance create change-set --add` registers their key groups, and `member configure` makes them runnable.\n",
 			directory.GetContributionPath(), len(directory.Contribution.Nodes))
+		return nil
+	}
+	return command
+}
+
+func newMemberMoveNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "move-node N HOST:PORT",
+		Short:   "Change the address of nodes/N in its node.yaml, in every signer.yaml and in the contribution file",
+		Example: "  puddlewick member move-node --dir alder 1 n4.alder.example:9000",
+		Args:    cobra.ExactArgs(2),
+	}
+	path := addMemberDirectoryFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		index, err := parseDecimalArgument("node", arguments[0])
+		if err != nil {
+			return err
+		}
+		directory, err := member.Open(*path)
+		if err != nil {
+			return err
+		}
+		writtenPaths, err := directory.MoveNode(index, arguments[1])
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Node %d is now %s@%s. Copy these files to their hosts, and restart their processes one at a time:\n",
+			index, directory.Contribution.Nodes[index].PublicKey, directory.Contribution.Nodes[index].PeerAddress)
+		for _, writtenPath := range writtenPaths {
+			fmt.Fprintln(command.OutOrStdout(), " ", writtenPath)
+		}
 		return nil
 	}
 	return command

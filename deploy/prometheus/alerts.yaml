@@ -1,4 +1,4 @@
-# Alert rules for one member's nodes (job="puddlewick") and signers (job="puddlewick-signer").
+# Alert rules for one member's nodes, signers, gateways and hosts, with the job names of prometheus.yaml.
 # The thresholds assume 6-second slots and 32-slot epochs.
 groups:
   - name: puddlewick-network
@@ -69,6 +69,81 @@ groups:
         annotations:
           summary: "The signer {{ $labels.instance }} stops voting if one more client fails"
 
+  - name: puddlewick-gateways
+    rules:
+      - alert: PuddlewickGatewayDown
+        expr: up{job="puddlewick-gateway"} == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} does not answer, or refuses the token of Prometheus"
+      - alert: PuddlewickGatewayBehind
+        expr: puddlewick_gateway_finality_lag_slots > 8
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} has read no finalized block for {{ $value }} slots"
+      - alert: PuddlewickPaymentsQueued
+        # A busy gateway's queue is never empty. This one has stayed longer than what a minute has finalized.
+        expr: |
+          min_over_time(puddlewick_gateway_queued_payments[1m]) > increase(puddlewick_gateway_finalized_payments_total[1m])
+          and puddlewick_gateway_queued_payments offset 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} has had at least {{ $value }} payments queued for a minute, and finalized fewer; see its /v1/health"
+      - alert: PuddlewickDuplicatePayment
+        # The counter starts at zero with each process, which may find a duplicate before its first scrape.
+        expr: max_over_time(puddlewick_gateway_duplicate_payments_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Two accounts have paid one UETR; the log of the gateway {{ $labels.instance }} names both transfers"
+      - alert: PuddlewickBalanceLow
+        expr: max by (account) (puddlewick_gateway_balance_minor_units < puddlewick_gateway_balance_floor_minor_units)
+        labels: {severity: warning}
+        annotations:
+          summary: "Account {{ $labels.account }} has {{ $value | printf \"%.0f\" }} minor units, which is below its floor"
+      - alert: PuddlewickBalanceUnknown
+        expr: puddlewick_gateway_balance_floor_minor_units unless puddlewick_gateway_balance_minor_units
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} has a floor but no balance for account {{ $labels.account }}; check that it is your account"
+      - alert: PuddlewickPolicyInvalid
+        expr: puddlewick_gateway_policy_valid == 0
+        for: 5s # A file is empty for a moment while an editor saves it.
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} refuses new payments, because its policy file is invalid; its log says why"
+      - alert: PuddlewickGatewayTokenExpiring
+        expr: puddlewick_gateway_api_token_expiry_timestamp_seconds < time() + 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The API token of the gateway {{ $labels.instance }} expires at {{ $value | humanizeTimestamp }}; renew it"
+
+  - name: puddlewick-hosts
+    rules:
+      # The thresholds are those of `puddlewick doctor`. A file system below 20 GiB, such as /boot, is taken to hold no store.
+      - record: mountpoint:puddlewick_disk_free:bytes
+        expr: |
+          node_filesystem_avail_bytes{job="puddlewick-host", fstype!~"tmpfs|ramfs"}
+          and node_filesystem_size_bytes >= 20 * 2^30 and node_filesystem_readonly == 0
+      - alert: PuddlewickDiskSpaceLow
+        expr: mountpoint:puddlewick_disk_free:bytes < 10 * 2^30
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.mountpoint }} of {{ $labels.instance }} has {{ $value | humanize1024 }}B free"
+      - alert: PuddlewickDiskFull
+        expr: mountpoint:puddlewick_disk_free:bytes < 2^30
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.mountpoint }} of {{ $labels.instance }} has under 1 GiB free; a failed write stops a node, a signer or a gateway"
+      - alert: PuddlewickDiskUnmonitored
+        expr: up{job="puddlewick-host"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node exporter {{ $labels.instance }} does not answer, so no alert covers its disks"
+
   - name: puddlewick
     rules:
       - alert: PuddlewickNodeDown
@@ -93,15 +168,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks the scheduled protocol version {{ $value }}; see the upgrade runbook"
       - alert: PuddlewickCredentialExpiring
-        expr: (puddlewick_credential_expiry_timestamp_seconds or puddlewick_signer_credential_expiry_timestamp_seconds) < time() + 30 * 86400
+        expr: |
+          (puddlewick_credential_expiry_timestamp_seconds or puddlewick_signer_credential_expiry_timestamp_seconds
+            or puddlewick_gateway_peer_credential_expiry_timestamp_seconds) < time() + 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The credential of {{ $labels.instance }} expires at {{ $value | humanizeTimestamp }}; run puddlewick credential renew"
-      - alert: PuddlewickGatewayTokenExpiring
-        expr: puddlewick_gateway_api_token_expiry_timestamp_seconds < time() + 30 * 86400
-        labels: {severity: warning}
-        annotations:
-          summary: "The API token of the gateway {{ $labels.instance }} expires at {{ $value | humanizeTimestamp }}; renew it"
       - alert: PuddlewickSyncing
         expr: puddlewick_syncing == 1
         for: 5m

@@ -259,3 +259,68 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Finality has stalled; see the stall runbook", absent_members: ""}
       - {eval_time: 3m, alertname: PuddlewickFinalityStalled, exp_alerts: []}
+  # "busy" always has a queue, but finalizes far more. "stuck" finalizes nothing. "new" has had its queue for a moment.
+  - input_series:
+      - {series: 'puddlewick_gateway_queued_payments{instance="busy"}', values: '300x8'}
+      - {series: 'puddlewick_gateway_finalized_payments_total{instance="busy"}', values: '0+4500x8'}
+      - {series: 'puddlewick_gateway_queued_payments{instance="stuck"}', values: '0 0 2x6'}
+      - {series: 'puddlewick_gateway_finalized_payments_total{instance="stuck"}', values: '7x8'}
+      - {series: 'puddlewick_gateway_queued_payments{instance="new"}', values: '_x6 5x2'}
+      - {series: 'puddlewick_gateway_finalized_payments_total{instance="new"}', values: '_x6 0x2'}
+    interval: 15s
+    alert_rule_test:
+      - {eval_time: 1m, alertname: PuddlewickPaymentsQueued, exp_alerts: []}
+      - eval_time: 2m
+        alertname: PuddlewickPaymentsQueued
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: stuck}
+            exp_annotations: {summary: "The gateway stuck has had at least 2 payments queued for a minute, and finalized fewer; see its /v1/health"}
+  # Both gateways see account 7 fall below its floor. Account 9 is another member's. "b" starts with a duplicate.
+  - input_series:
+      - {series: 'puddlewick_gateway_balance_minor_units{instance="a",account="7"}', values: '5000000 4999999x9'}
+      - {series: 'puddlewick_gateway_balance_minor_units{instance="b",account="7"}', values: '5000000 4999999x9'}
+      - {series: 'puddlewick_gateway_balance_floor_minor_units{instance="a",account="7"}', values: '5000000x10'}
+      - {series: 'puddlewick_gateway_balance_floor_minor_units{instance="b",account="7"}', values: '5000000x10'}
+      - {series: 'puddlewick_gateway_balance_floor_minor_units{instance="a",account="9"}', values: '1x10'}
+      - {series: 'puddlewick_gateway_duplicate_payments_total{instance="a"}', values: '0x10'}
+      - {series: 'puddlewick_gateway_duplicate_payments_total{instance="b"}', values: '1 1 0x8'}
+    interval: 1m
+    alert_rule_test:
+      - {eval_time: 0m, alertname: PuddlewickBalanceLow, exp_alerts: []}
+      - eval_time: 1m
+        alertname: PuddlewickBalanceLow
+        exp_alerts:
+          - exp_labels: {severity: warning, account: "7"}
+            exp_annotations: {summary: "Account 7 has 4999999 minor units, which is below its floor"}
+      - eval_time: 6m
+        alertname: PuddlewickBalanceUnknown
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, account: "9"}
+            exp_annotations: {summary: "The gateway a has a floor but no balance for account 9; check that it is your account"}
+      - eval_time: 6m
+        alertname: PuddlewickDuplicatePayment
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: b}
+            exp_annotations: {summary: "Two accounts have paid one UETR; the log of the gateway b names both transfers"}
+  # /var loses 6 GiB a minute. /boot is small, and holds no store.
+  - input_series:
+      - {series: 'node_filesystem_avail_bytes{job="puddlewick-host",instance="a",mountpoint="/var"}', values: '12884901888 6442450944 0'}
+      - {series: 'node_filesystem_size_bytes{job="puddlewick-host",instance="a",mountpoint="/var"}', values: '1e12x2'}
+      - {series: 'node_filesystem_readonly{job="puddlewick-host",instance="a",mountpoint="/var"}', values: '0x2'}
+      - {series: 'node_filesystem_avail_bytes{job="puddlewick-host",instance="a",mountpoint="/boot"}', values: '1e8x2'}
+      - {series: 'node_filesystem_size_bytes{job="puddlewick-host",instance="a",mountpoint="/boot"}', values: '1e9x2'}
+      - {series: 'node_filesystem_readonly{job="puddlewick-host",instance="a",mountpoint="/boot"}', values: '0x2'}
+    interval: 1m
+    alert_rule_test:
+      - {eval_time: 0m, alertname: PuddlewickDiskSpaceLow, exp_alerts: []}
+      - {eval_time: 1m, alertname: PuddlewickDiskFull, exp_alerts: []}
+      - eval_time: 1m
+        alertname: PuddlewickDiskSpaceLow
+        exp_alerts:
+          - exp_labels: {severity: warning, job: puddlewick-host, instance: a, mountpoint: /var}
+            exp_annotations: {summary: "/var of a has 6GiB free"}
+      - eval_time: 2m
+        alertname: PuddlewickDiskFull
+        exp_alerts:
+          - exp_labels: {severity: critical, job: puddlewick-host, instance: a, mountpoint: /var}
+            exp_annotations: {summary: "/var of a has under 1 GiB free; a failed write stops a node, a signer or a gateway"}

@@ -31,6 +31,8 @@ func newMetrics(options Options) *metrics {
 	getStatistics := options.Outbox.GetStatistics
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "queued_payments", Help: "Payments without a final result."},
 		func() float64 { return float64(getStatistics().QueuedCount) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "finalized_payments_total", Help: "Queued payments that have got a final result."},
+		func() float64 { return float64(getStatistics().DequeuedCount) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "finality_lag_slots", Help: "Slots from the last proved block to the clock."},
 		func() float64 { return float64(getFinalityLag(options.Config, getStatistics())) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "resent_transfers_total", Help: "Transfers that were submitted again."},

@@ -98,6 +98,7 @@ func TestRequiredFundsCountQueuedPaymentsAndOnlyNewRows(t *testing.T) {
 		f.checkResponse(post, formatFile(4, "1000.01"), 400, "balance of 3000.00 EUR less queued payments of 2000.00 EUR")
 		network.Nodes[0].SetBehavior(sdktest.Behavior{})
 		checkTransferCount(t, network, 0, 3)
+		f.checkResponse("GET /metrics", "", 200, "gateway_finalized_payments_total 3\n", "gateway_queued_payments 0\n")
 	})
 }
 

@@ -69,6 +69,9 @@ type Options struct {
 	AccountCount   int
 	InitialBalance uint64
 	Nodes          NodeOptions
+	// MemberKeyPath and AccountKeyPaths, if set, are key files to copy instead of generating keys. The latter replaces AccountCount.
+	MemberKeyPath   string
+	AccountKeyPaths []string
 }
 
 // Directory is an opened member directory.
@@ -91,7 +94,7 @@ func generateSeed() (seed [32]byte) {
 	return seed
 }
 
-// Create generates every key of a new member in path, which must not exist.
+// Create writes every key of a new member in path, which must not exist.
 func Create(path string, options Options) (directory *Directory, err error) {
 	directory = &Directory{Path: path, Contribution: &genesis.Contribution{Name: options.Name, Accounts: []genesis.Account{}, Nodes: []genesis.Node{}}}
 	if _, err := genesis.EncodeName(options.Name); err != nil {
@@ -103,22 +106,30 @@ func Create(path string, options Options) (directory *Directory, err error) {
 	if err := directory.checkNewNodes(options.Nodes); err != nil {
 		return nil, err
 	}
+	existingKeys, err := openExistingKeys(append([]string{options.MemberKeyPath}, options.AccountKeyPaths...))
+	if err != nil {
+		return nil, err
+	}
+	accountKeyPaths := options.AccountKeyPaths
+	if len(accountKeyPaths) == 0 {
+		accountKeyPaths = make([]string, options.AccountCount)
+	}
 	if err := durable.CreateDirectory(path); err != nil {
 		return nil, fmt.Errorf("create the member directory: %w", err)
 	}
 	if err := durable.CreateDirectory(filepath.Dir(directory.GetAccountKeyPath(0))); err != nil {
 		return nil, err
 	}
-	directory.Key, err = GenerateKeyFile(filepath.Join(path, KeyFileName))
+	directory.Key, err = existingKeys[options.MemberKeyPath].writeOrGenerate(filepath.Join(path, KeyFileName))
 	if err != nil {
 		return nil, err
 	}
-	for index := range options.AccountCount {
-		key, err := GenerateKeyFile(directory.GetAccountKeyPath(index))
+	for index, keyPath := range accountKeyPaths {
+		key, err := existingKeys[keyPath].writeOrGenerate(directory.GetAccountKeyPath(index))
 		if err != nil {
 			return nil, err
 		}
-		directory.Contribution.Accounts = append(directory.Contribution.Accounts, genesis.Account{PublicKey: ed25519.GetPublicKey(key), Balance: options.InitialBalance})
+		directory.Contribution.Accounts = append(directory.Contribution.Accounts, genesis.Account{PublicKey: keys.GetPublicKey(key), Balance: options.InitialBalance})
 	}
 	return directory, directory.generateNodes(options.Nodes)
 }
@@ -165,10 +176,8 @@ func (d *Directory) checkNewNodes(options NodeOptions) error {
 		return err
 	}
 	for _, spec := range options.Specs {
-		for _, earlier := range specs {
-			if earlier.Host == spec.Host && max(spec.PeerPort-earlier.PeerPort, earlier.PeerPort-spec.PeerPort) < nodeconfig.PortsPerNode {
-				return fmt.Errorf("host=%s has nodes at ports %d and %d, expected them %d apart, because each also uses the next two ports", spec.Host, earlier.PeerPort, spec.PeerPort, nodeconfig.PortsPerNode)
-			}
+		if err := checkPorts(specs, spec); err != nil {
+			return err
 		}
 		specs = append(specs, spec)
 	}
@@ -176,6 +185,15 @@ func (d *Directory) checkNewNodes(options NodeOptions) error {
 		return nil
 	}
 	return checkClientCount(specs)
+}
+
+func checkPorts(others []NodeSpec, spec NodeSpec) error {
+	for _, other := range others {
+		if other.Host == spec.Host && max(spec.PeerPort-other.PeerPort, other.PeerPort-spec.PeerPort) < nodeconfig.PortsPerNode {
+			return fmt.Errorf("host=%s has nodes at ports %d and %d, expected them %d apart, because each also uses the next two ports", spec.Host, other.PeerPort, spec.PeerPort, nodeconfig.PortsPerNode)
+		}
+	}
+	return nil
 }
 
 func checkClientCount(specs []NodeSpec) error {
@@ -231,10 +249,8 @@ func generateProcessKey(nodePath, keyFileName, credentialFileName string) (ed255
 
 // generateNode keeps only the sum of the validators' secret keys, which is all that a signer needs.
 func generateNode(nodePath string, spec NodeSpec, options NodeOptions) (genesis.Node, error) {
-	node := genesis.Node{
-		Client: spec.Client, Validators: []types.NewValidator{},
-		PeerAddress: net.JoinHostPort(spec.Host, strconv.Itoa(spec.PeerPort)), DirectAddress: net.JoinHostPort(spec.Host, strconv.Itoa(spec.PeerPort+1)),
-	}
+	node := genesis.Node{Client: spec.Client, Validators: []types.NewValidator{}}
+	node.PeerAddress, node.DirectAddress = spec.formatAddresses()
 	if err := durable.EnsureDirectory(nodePath); err != nil {
 		return node, err
 	}

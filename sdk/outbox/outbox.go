@@ -160,6 +160,7 @@ func (o *Outbox) initializeState() error {
 func (o *Outbox) publishChanges() {
 	statistics := o.submitter.statistics
 	statistics.QueuedCount, statistics.FinalizedSlot = o.submitter.CountPayments(), o.outgoing.finalized.Position.GetSlot()
+	statistics.DequeuedCount = o.submitter.lastSequence - uint64(statistics.QueuedCount)
 	o.publishedStatistics.Store(&statistics)
 	o.submitter.callers.flushWakeUps()
 }
@@ -237,6 +238,8 @@ func (o *Outbox) ListQueued() (queued []Payment, err error) {
 type Statistics struct {
 	// QueuedCount payments and claims have no final result.
 	QueuedCount int
+	// DequeuedCount payments and claims have left the queue.
+	DequeuedCount uint64
 	// FinalizedSlot is that of the latest finalized block that the outbox has read.
 	FinalizedSlot uint64
 	// ResentCount counts the transfers that a node acknowledged after an earlier acknowledgement.

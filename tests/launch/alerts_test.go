@@ -41,6 +41,8 @@ func startPrometheus(c *network) monitoredNetwork {
 	configuration := strings.NewReplacer(
 		`"n1.alder.example:9002", "n2.alder.example:9002"`, strings.Join(nodeTargets, ", "),
 		`"n1.alder.example:19000", "n2.alder.example:19000"`, strings.Join(signerTargets, ", "),
+		`"g1.alder.example:5080", "g2.alder.example:5080"`, "",
+		`"n1.alder.example:9100", "n2.alder.example:9100", "g1.alder.example:9100", "g2.alder.example:9100"`, "",
 	).Replace(c.ReadFile("alder/prometheus.yaml"))
 	if strings.Contains(configuration, ".example") {
 		c.Fatalf("configuration=%s, expected every target to be replaced", configuration)
