@@ -78,7 +78,7 @@ func (f *peerFlags) openEndpoint(c *connection, gatewayOptions gateway.Options) 
 		closeEndpoint()
 		return nil, nil, err
 	}
-	options.Logger.Info("accepting other gateways", "peer_address", options.Listener.Addr())
+	options.Logger.Info("accepting other gateways", "peer_listen", options.Listener.Addr())
 	return endpoint, closeEndpoint, nil
 }
 

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/gateway/policy"
@@ -11,10 +13,21 @@ import (
 
 const policyReloadInterval = time.Second
 
-// ApplyPolicy makes an outbox refuse the new payments that file forbids. file may be nil.
+// ApplyPolicy makes an outbox refuse the new payments that file forbids, and void those that it has not signed yet. file may be nil.
 func ApplyPolicy(file *policy.File, options *outbox.Options) {
+	if file == nil {
+		return
+	}
+	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.CheckNew = func(payment outbox.Payment) error {
 		return file.Check(payment.Sender, payment.Recipient, payment.Amount)
+	}
+	options.IsBlocked = func(payment outbox.Payment) bool {
+		violation := file.CheckQueued(payment.Sender, payment.Recipient, payment.Amount)
+		if violation != nil { // The chain keeps no reason for a void.
+			logger.Warn("the policy voids a queued payment", "uetr", payment.UETR, "error", violation)
+		}
+		return violation != nil
 	}
 }
 

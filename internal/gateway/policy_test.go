@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/gateway/policy"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
@@ -48,5 +50,29 @@ func TestPolicyRefusesOnlyNewPayments(t *testing.T) {
 		setPolicy("blocked_senders:")
 		f.checkResponse(postFile, formatMessage(), 200, "ACSC")
 		checkTransferCount(t, network, 0, 2)
+	})
+}
+
+func TestPolicyVoidsQueuedPaymentsThatAreNotSigned(t *testing.T) {
+	runOnNetwork(t, func(t *testing.T, network *sdktest.Network) {
+		f, setPolicy := newPolicyFixture(t, network)
+		f.payAmount(1, 0, 1, 5, "settled")
+		time.Sleep(3 * time.Second)
+		network.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
+		// Without a node the outbox stores these, and cannot sign them.
+		batch := []outbox.Payment{{Sender: 0, Recipient: 2, Amount: 5}, {Sender: 0, Recipient: 1, Amount: 7}}
+		for index := range batch {
+			batch[index].UETR, _ = sdk.ParseUETR(formatUETR(2 + index))
+		}
+		time.Sleep(3 * time.Second)
+		_, err := f.Outbox.Enqueue(t.Context(), batch)
+		requireNoError(t, err)
+		setPolicy("blocked_recipients: [2]")
+		network.Nodes[0].SetBehavior(sdktest.Behavior{})
+		f.payAmount(2, 0, 2, 5, `"status":"expired"`)
+		f.payAmount(3, 0, 1, 7, `"status":"settled"`)
+		f.checkResponse("GET /v1/health", "", 200, `"queued_payments":"0"`)
+		setPolicy("blocked_recipients: []")
+		f.payAmount(2, 0, 2, 5, `"status":"expired"`)
 	})
 }

@@ -90,7 +90,7 @@ func (f *File) Check(sender, recipient, amount uint64) error {
 	return current.rules.checkPayment(sender, recipient, amount)
 }
 
-// IsBlocked is Check for a payment that was accepted earlier. While the file is invalid, its latest valid content applies.
-func (f *File) IsBlocked(sender, recipient, amount uint64) bool {
-	return f != nil && f.current.Load().rules.checkPayment(sender, recipient, amount) != nil
+// CheckQueued is Check for a payment that was accepted earlier. While the file is invalid, its latest valid content applies. f must not be nil.
+func (f *File) CheckQueued(sender, recipient, amount uint64) error {
+	return f.current.Load().rules.checkPayment(sender, recipient, amount)
 }
