@@ -46,7 +46,9 @@ func parseCursor(text, chainSuffix string) (parsed cursor, err error) {
 
 // checkCursor refuses a cursor that this chain cannot have issued (API-FEED-1).
 func (c *call) checkCursor(start cursor, view *chain.View) error {
-	if slot := start.position.GetSlot(); slot > 1 && c.Chain.Network.IsFuture(slot-1, c.Identity.Clock.Now()) {
+	// The suffix proves the chain, whereas this node's clock may be slow.
+	isBound := strings.HasSuffix(c.query.Get("cursor"), c.getChainSuffix())
+	if slot := start.position.GetSlot(); !isBound && slot > 1 && c.Chain.Network.IsFuture(slot-1, c.Identity.Clock.Now()) {
 		return newMalformedError("the cursor has slot=%d, which is in the future, so it is of another chain", slot)
 	}
 	if start.index == 0 || start.position.IsAfter(view.Finalized.Header.Position) {

@@ -115,14 +115,20 @@ func (e *Exchange) ServeBlock(block *types.Block) {
 	e.startBlockAssembly(draft)
 }
 
-// HandleImport completes an imported block's assembly, if it has one, and stops requesting the previews that it makes obsolete.
+// HandleImport is CompleteAssembly that also stops requesting the previews that the block makes obsolete.
 func (e *Exchange) HandleImport(block *types.Block) {
+	defer e.CompleteAssembly(block)
 	defer e.lock()()
 	for _, current := range e.assemblies {
 		if current.isPreview() && !current.position.IsAfter(block.Header.Position) {
 			current.finishPreview(block)
 		}
 	}
+}
+
+// CompleteAssembly gives a block's assembly, if it has one, the parts that it lacks.
+func (e *Exchange) CompleteAssembly(block *types.Block) {
+	defer e.lock()()
 	if current := e.findAssembly(block.Root); current != nil {
 		if !current.IsComplete() {
 			current.adoptBlock(block)

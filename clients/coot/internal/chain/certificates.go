@@ -3,9 +3,11 @@ package chain
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -56,6 +58,8 @@ type cachedCertificate struct {
 	*types.Certificate
 	hasProof    bool
 	signerCount int
+	// receivedAt is the monotonic time of the first certificate for this vote data.
+	receivedAt time.Duration
 }
 
 func (c cachedCertificate) isBetterThan(other cachedCertificate) bool {
@@ -84,13 +88,14 @@ func (c *certificateCache) listCertificates() (certificates []*types.Certificate
 }
 
 func (c *certificateCache) addCertificate(certificate *types.Certificate, hasProof bool) {
-	added := cachedCertificate{certificate, hasProof, certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count()}
+	added := cachedCertificate{certificate, hasProof, certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count(), c.clock.Elapsed()}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := slices.IndexFunc(c.cached, func(cached cachedCertificate) bool { return cached.Data == certificate.Data })
 	if index < 0 {
 		c.cached = append(c.cached, added)
 	} else if added.isBetterThan(c.cached[index]) {
+		added.receivedAt = c.cached[index].receivedAt
 		c.cached[index] = added
 	}
 	c.removeExpired()
@@ -98,6 +103,18 @@ func (c *certificateCache) addCertificate(certificate *types.Certificate, hasPro
 
 // ListCertificates returns the cached certificates, whose blocks the node may lack.
 func (c *Chain) ListCertificates() []*types.Certificate { return c.certificates.listCertificates() }
+
+// GetCertificateAge returns the time since the node got a certificate for a position, or one slot if it has none.
+func (c *Chain) GetCertificateAge(position types.Position) time.Duration {
+	c.certificates.mutex.Lock()
+	defer c.certificates.mutex.Unlock()
+	for _, cached := range slices.Backward(c.certificates.cached) {
+		if cached.Data.GetPosition() == position {
+			return c.clock.Elapsed() - cached.receivedAt
+		}
+	}
+	return c.Network.GetDuration(timing.Slot)
+}
 
 // extractProof returns the finality proof in a certificate, as a record without its source header, or nil.
 func extractProof(certificate *types.Certificate, committee *state.Committee) *types.FinalizedRecord {

@@ -12,6 +12,9 @@ import (
 // committeesPerSlot bounds the schedules of one slot: each known set has its own.
 const committeesPerSlot = 18
 
+// MaxPushedTransfers limits a block in frame 26 (SEGMENT-PUSH-1).
+const MaxPushedTransfers = 4 * types.PartTransfers
+
 type acceptedHeader struct {
 	types.SignedBlockHeader
 	root  types.Root
@@ -38,8 +41,12 @@ func (v *Validator) ValidatePushedBlock(data []byte) Result {
 
 // validateBlock calls hashBlock only after the cheap checks and the signature.
 func (v *Validator) validateBlock(topic string, signed *types.SignedBlock, hashBlock func() *types.Block) Result {
-	if len(signed.Body.Transfers) > types.PartTransfers {
-		return reject(types.Reject("GOSSIP-BLOCK-6", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", len(signed.Body.Transfers), types.PartTransfers))
+	limit := types.PartTransfers
+	if topic == TopicPush {
+		limit = MaxPushedTransfers
+	}
+	if len(signed.Body.Transfers) > limit {
+		return reject(types.Reject("GOSSIP-BLOCK-6", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", len(signed.Body.Transfers), limit))
 	}
 	getBlock := sync.OnceValue(hashBlock)
 	result := v.acceptHeader(topic, signed, func() types.Root { return getBlock().ActualBodyRoot })
@@ -173,4 +180,9 @@ func checkViewChange(header, head *types.BlockHeader) error {
 // HasAcceptedBlock reports whether either topic, or a push, has accepted a block.
 func (v *Validator) HasAcceptedBlock(root types.Root) bool {
 	return slices.ContainsFunc(v.headers.listItems(), func(accepted *acceptedHeader) bool { return accepted.root == root })
+}
+
+// HasAcceptedBody is HasAcceptedBlock without the manifests.
+func (v *Validator) HasAcceptedBody(root types.Root) bool {
+	return slices.ContainsFunc(v.headers.listItems(), func(accepted *acceptedHeader) bool { return accepted.root == root && accepted.topic != TopicManifest })
 }

@@ -46,7 +46,12 @@ func (n *core) ImportBlock(block *types.Block) error {
 
 // HandleManifest implements gossip.Host.
 func (n *core) HandleManifest(manifest *types.BlockManifest) {
-	if n.chain.IsKnown(types.ComputeRoot(&manifest.Block.Header)) {
+	root := types.ComputeRoot(&manifest.Block.Header)
+	if pushed := n.pushes.largeBlock.Load(); pushed != nil && pushed.Root == root {
+		n.exchange.ServeBlock(pushed)
+		return
+	}
+	if n.chain.IsKnown(root) {
 		return
 	}
 	defer n.noteImportingChange()
@@ -102,6 +107,10 @@ func (n *core) HandleAssembledBlock(block *types.Block) { n.StartJob(n.QueueImpo
 func (n *core) QueueImport(block *types.Block) func() {
 	if !n.imports.hasCapacityFor(block) {
 		return func() { n.exchange.StopRequests(block.Root) }
+	}
+	if transferCount := len(block.Body.Transfers); transferCount > types.PartTransfers && transferCount <= gossip.MaxPushedTransfers {
+		n.pushes.largeBlock.Store(block)
+		n.exchange.CompleteAssembly(block)
 	}
 	finish := n.imports.startImport(block)
 	return func() {

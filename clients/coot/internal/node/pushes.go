@@ -27,6 +27,8 @@ type pushState struct {
 	runningCounts [types.MaxMembers]atomic.Int32
 	// gossipedSlot is the latest in which a push of this node led to no certificate in time.
 	gossipedSlot atomic.Uint64
+	// largeBlock is the latest block for the import queue whose manifest may still arrive, or nil.
+	largeBlock atomic.Pointer[types.Block]
 
 	// mutex guards the fields below. initialRoot is the latest initial segment while it has no certificate, and otherwise zero.
 	mutex                       sync.Mutex
@@ -120,7 +122,7 @@ func (n *core) handlePush(origin grid.Origin, payload []byte) {
 		n.BanLink(origin, err)
 		return
 	}
-	if n.validator.HasAcceptedBlock(types.ComputeRoot(header)) {
+	if root := types.ComputeRoot(header); n.validator.HasAcceptedBody(root) || n.validator.HasAcceptedBlock(root) && n.chain.IsKnown(root) {
 		return
 	}
 	runningCount := &n.pushes.runningCounts[origin.Member%types.MaxMembers]

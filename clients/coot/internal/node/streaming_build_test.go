@@ -119,6 +119,21 @@ func TestOneSenderLeavesRoomInTheSlot(t *testing.T) {
 	}
 }
 
+func TestFileAddsAnIntervalsShareToASegment(t *testing.T) {
+	const blockLimit, senderShare = 9600, 256
+	f := newStreamingFixture(t, blockLimit)
+	f.submit(signTransfers(f.NewSender(0), 3000))
+	parent := f.importInitial(f.Genesis, 1)
+	f.deliver(f.Certify(parent))
+	signer := f.attachSigner(parent.Header.Proposer)
+	for _, expected := range []uint64{senderShare + blockLimit/16, senderShare + blockLimit/4} {
+		if built := signer.request(newSegmentRequest(parent, 0, 100)); built.TransferCount != expected {
+			t.Errorf("SEGMENT-SHARE-1: transfer_count=%d, expected %d", built.TransferCount, expected)
+		}
+		f.clock.advance(f.GetDuration(timing.Slot) / 4)
+	}
+}
+
 func TestStreamingEndsWithTwoBulkSlotsOrWithoutCertificates(t *testing.T) {
 	f := newStreamingFixture(t, 2)
 	tip, sender := f.Genesis, f.NewSender(0)

@@ -94,6 +94,22 @@ func TestOnlyTheBuilderPushesAndGossipReachesTheRest(t *testing.T) {
 	expectSent("confirmed later segment", tip, make([]int, 8), 0)
 }
 
+func TestLargePushOvertakesItsManifest(t *testing.T) {
+	f := newStreamingFixture(t, 8192)
+	f.openLinks(0, 1)
+	transfers := signTransfers(f.NewSender(0), gossip.MaxPushedTransfers+1)
+	f.core.HandleLinkFrame(f.links[1], direct.KindPushedBlock, f.Extend(f.Genesis, 1, types.BlockBody{Transfers: transfers}).Encode())
+	if len(f.banned) != 1 {
+		t.Errorf("banned=%v, expected the sender of a push past the limit", f.banned)
+	}
+	block := f.Extend(f.Genesis, 1, types.BlockBody{Transfers: transfers[:gossip.MaxPushedTransfers]})
+	f.core.ValidateGossip(types.EdKey{}, gossip.TopicManifest, types.Encode(types.NewManifest(block.Block)))
+	f.core.HandleLinkFrame(f.links[1], direct.KindPushedBlock, block.Encode())
+	if counts := f.takePushCounts(); counts[0] != 1 || !f.core.chain.IsKnown(block.Root) || len(f.core.exchange.ListIncomplete()) > 0 {
+		t.Errorf("SEGMENT-PUSH-1: counts=%v, expected a relay, an import and no incomplete assembly", counts)
+	}
+}
+
 func TestPushWaitsForTheParentThatTheNodeMissed(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	f.openLinks(1)

@@ -21,6 +21,7 @@ const (
 type blockSummary struct {
 	// previousRoot is the last block of the slots before.
 	previousRoot  types.Root
+	slot          uint64
 	transferCount int
 	// isBulk is about the block itself, and hasBulk about its slot up to it (SEGMENT-BULK-1).
 	isBulk, hasBulk, isFull bool
@@ -38,7 +39,7 @@ type backlogTracker struct {
 
 // NoteImport is called with each imported block and its post-state.
 func (p *Pool) NoteImport(block *types.Block, post *state.State) {
-	summary := blockSummary{previousRoot: post.RecentRoots.GetAt(block.Header.GetSlot() - 1),
+	summary := blockSummary{slot: block.Header.GetSlot(), previousRoot: post.RecentRoots.GetAt(block.Header.GetSlot() - 1),
 		transferCount: max(len(block.Body.Transfers), int(post.SlotTransferCount))}
 	summary.isFull = summary.transferCount >= p.chain.Network.GetBlockLimit(&post.StateCore)
 	summary.isBulk = summary.isFull || len(block.Body.Transfers) > bulkSegmentLength

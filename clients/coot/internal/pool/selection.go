@@ -143,7 +143,7 @@ func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot ui
 	slices.Sort(senders)
 	senders = slices.Compact(senders)
 	chains, items := make(memberChains, len(parent.Members)), make([]*item, 0, max(0, p.queues.totalCount+p.candidates.totalCount-selection.Count))
-	bulkChains := make(memberChains, len(parent.Members))
+	bulkChains, excessCount := make(memberChains, len(parent.Members)), 0
 	for _, sender := range senders {
 		account := parent.Accounts.Get(sender)
 		if account == nil || isExcluded != nil && isExcluded(account.Member) {
@@ -161,13 +161,16 @@ func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot ui
 		if isStreaming {
 			selectedCount := int(selection.getNextLink(sender, account).nonce - account.Nonce)
 			end = min(end, start+max(0, senderSegmentShare-selectedCount))
+			excessCount += max(0, selectedCount-senderSegmentShare)
 		}
 		chains.add(account.Member, items[start:end])
 		bulkChains.add(account.Member, items[end:])
 	}
 	selected := chains.selectFairly(slot, limit)
 	// There is room only if every chain was taken whole, so the rest continues it.
-	if room := min(limit, p.getBulkLimit(parent, slot)-selection.Count) - len(selected); room > 0 {
+	room := min(limit, p.getBulkLimit(parent, slot)-selection.Count) - len(selected)
+	room = min(room, p.getExcessLimit(parent, selection.Count-excessCount+len(selected))-excessCount)
+	if room > 0 {
 		selected = append(selected, bulkChains.selectFairly(slot, room)...)
 	}
 	batch := types.HashedTransfers{Transfers: make([]types.SignedTransfer, len(selected)), Hashes: make([]types.Root, len(selected))}

@@ -30,7 +30,7 @@ func (p *Pool) IsStreaming() bool {
 	root, bulkCount := view.Head.Root, 0
 	for range backlogWindowSlots {
 		summary, _ := p.backlog.summaries.Peek(root)
-		if summary.hasBulk {
+		if summary.hasBulk && summary.slot+backlogWindowSlots > view.Head.Header.GetSlot() {
 			bulkCount++
 		}
 		root = summary.previousRoot
@@ -70,6 +70,13 @@ func (p *Pool) getBulkLimit(parent *state.State, slot uint64) int {
 		reserved += int(parent.SlotTransferCount)
 	}
 	return blockLimit - reserved
+}
+
+// getExcessLimit returns how many transfers past senderSegmentShare a segment on parent may have beside otherCount others.
+// A file would otherwise make segments so large that everyone's payments wait for them (SEGMENT-SHARE-1).
+func (p *Pool) getExcessLimit(parent *state.State, otherCount int) int {
+	network, period := p.chain.Network, max(p.chain.GetSegmentInterval(), p.chain.GetCertificateAge(parent.Position))
+	return max(network.GetBlockLimit(&parent.StateCore)*int(period.Milliseconds())/int(network.SlotDurationMs), 2*otherCount)
 }
 
 // HasIncludable reports whether SelectForBlock would find a transfer for a version 3 block on parent, without verifying any.
