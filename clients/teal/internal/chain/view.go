@@ -135,6 +135,12 @@ func (v *View) FindPosition(position types.Position) (int, bool) {
 	return index, found && v.Entries[index].Header.Position == position
 }
 
+// HasVotedBlock reports whether the block of data is one of Entries.
+func (v *View) HasVotedBlock(data *types.VoteData) bool {
+	index, found := v.FindPosition(data.GetBlockPosition())
+	return found && v.Entries[index].Root == data.BlockRoot
+}
+
 // BuildLocator lists the roots among which a peer finds a common ancestor, by descending position (SYNC-FETCH-2).
 // They include the oldest block that a peer with earliestSlot can have, and anchor unless that is nil.
 func (v *View) BuildLocator(earliestSlot uint64, anchor *Entry) (locator []types.Root) {

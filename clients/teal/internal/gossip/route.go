@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -63,13 +64,26 @@ func (v *Validator) GetProposerRoute(slot uint64) wire.Route {
 	return v.getRoute(v.chain.GetHeadSchedule().GetProposer(v.verifier.GenesisRoot, slot).GroupID, slot)
 }
 
-// GetStreamingRoute is GetProposerRoute, except that in the head's slot it follows the head's proposer (SET-7). That slot's
-// first segment changes the missed counts, so SET-3 on the head state may name a group that was skipped.
-func (v *Validator) GetStreamingRoute(slot uint64) wire.Route {
-	if head := &v.chain.GetHead().Header; head.GetSlot() == slot && head.Position.IsSegment() {
-		return v.getRoute(head.Proposer, slot+head.Position.GetView())
+// ListStreamingRoutes returns the route of the slot's proposer on the head and, if that is a view change without a
+// certificate, also on its parent (SEGMENT-FORWARD-1).
+func (v *Validator) ListStreamingRoutes(slot uint64) []wire.Route {
+	head := v.chain.GetHead()
+	routes := []wire.Route{v.getStreamingRoute(head, slot)}
+	parent := v.chain.GetEntry(head.Header.ParentRoot)
+	if head.Header.Position.IsViewChange() && head.Header.GetSlot() == slot && parent != nil && !v.chain.HasCertificate(head.GetVoteData()) {
+		routes = append(routes, v.getStreamingRoute(parent, slot))
 	}
-	return v.GetProposerRoute(slot)
+	return routes
+}
+
+// getStreamingRoute follows the proposer of entry in its own slot (SET-7). That slot's
+// first segment changes the missed counts, so SET-3 on its post-state may name a group that was skipped.
+func (v *Validator) getStreamingRoute(entry *chain.Entry, slot uint64) wire.Route {
+	if header := &entry.Header; header.GetSlot() == slot && header.Position.IsSegment() {
+		return v.getRoute(header.Proposer, slot+header.Position.GetView())
+	}
+	schedule := cmp.Or(v.chain.FindSchedule(entry), v.chain.GetHeadSchedule())
+	return v.getRoute(schedule.GetProposer(v.verifier.GenesisRoot, slot).GroupID, slot)
 }
 
 // GetBackupRoute is GetProposerRoute for the slot's last possible proposer (SEGMENT-FORWARD-1).

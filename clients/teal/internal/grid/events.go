@@ -68,6 +68,8 @@ type ChainChanged struct {
 	HeadSchedule *committee.Schedule
 	// FinalizedPosition is that of the finalized block.
 	FinalizedPosition, FinalizedHorizon types.Position
+	// HasBlock reports whether the block of data is in the tree. It must not block, and may be nil or miss a side branch.
+	HasBlock func(data *types.VoteData) bool
 	// FindCommittee returns nil if the sets of data are unknown or retired. It must not block.
 	FindCommittee func(data *types.VoteData) *committee.Committee
 }

@@ -33,7 +33,8 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, builder: builder, data: builder.SignVote(0, true).Vote.Data, clock: time.UnixMilli(builder.Verifier.GetSlotStartMs(1))}
 	f.Pool = NewPool(Parameters{Verifier: builder.Verifier, Random: rand.New(rand.NewPCG(1, 2)), GetVoteLimit: func() int { return types.MaxGroups }})
 	schedule := builder.State.GetSchedule(&builder.Verifier.Config)
-	f.handleEvent(ChainChanged{IsReady: true, Head: f.data, HeadSchedule: schedule, FindCommittee: func(*types.VoteData) *committee.Committee { return schedule.Committee }})
+	f.handleEvent(ChainChanged{IsReady: true, Head: f.data, HeadSchedule: schedule, HasBlock: func(data *types.VoteData) bool { return data.BlockRoot == f.data.BlockRoot },
+		FindCommittee: func(*types.VoteData) *committee.Committee { return schedule.Committee }})
 	f.own, f.foreign = &Origin{Period: 1}, &Origin{Entry: wire.PeerEntry{Member: 3}, Period: 1}
 	for _, origin := range []*Origin{f.own, f.foreign, {IsSigner: true}, {IsSigner: true, GroupID: 1}, {IsSigner: true, GroupID: 2}} {
 		f.handleEvent(OriginOpened{origin})

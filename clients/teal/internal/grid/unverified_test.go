@@ -64,6 +64,9 @@ func TestInvalidUnverifiedSumCausesARefusalAndNoBan(t *testing.T) {
 func TestSumsAreVerifiedOnlyForInitialSegmentsAndAfterARefusal(t *testing.T) {
 	f := newFixture(t)
 	f.expectFrames(f.submitOwnVotes(f.getSegmentData(1)), f.foreign, wire.KindMemberSum)
+	unknown := f.getSegmentData(3)
+	unknown.BlockRoot[0]++
+	f.expectFrames(f.submitOwnVotes(unknown), f.foreign, wire.KindMemberSum)
 	countBefore := f.CountVerifications()
 	f.expectFrames(f.submitOwnVotes(f.getSegmentData(2)), f.foreign, wire.KindUnverifiedSum)
 	if count := f.CountVerifications() - countBefore; count != 0 {

@@ -81,7 +81,8 @@ func (c *candidateService) collectBatch(member uint64, batch *wire.TransferBatch
 	delay, maxCount := n.getSlotDuration(verificationDelay), maxUnverifiedTransfers
 	if n.segments.isStreaming() { // SEGMENT-FORWARD-1
 		delay, maxCount = streamingBatchInterval-time.Since(c.verifiedAt), maxWaitingTransfers
-		if !n.signers.hasGroup(n.Chain.validator.GetStreamingRoute(uint64(max(clockSlot, 0))).GroupID) {
+		isAttached := func(route wire.Route) bool { return n.signers.hasGroup(route.GroupID) }
+		if len(c.unverified) == 0 && !slices.ContainsFunc(n.Chain.validator.ListStreamingRoutes(uint64(max(clockSlot, 0))), isAttached) {
 			delay = n.getSegmentInterval() / 2 // By then a segment has had many of them, and the rest make a larger batch.
 		}
 	}

@@ -188,6 +188,7 @@ func (c *ChainService) handleImport(event chain.ImportEvent) {
 	n.Metrics.finality.noteImport(event.Entry)
 	n.segmentStatus.noteImport(slot)
 	n.forwarding.noteImport(event)
+	n.segmentLinks.fallback.noteImport(event.Entry)
 	if n.Metrics.recentBlockBytes.Load() >= minHighThroughputTransfers*types.TransferSize {
 		edverify.EnableHighThroughput()
 	}

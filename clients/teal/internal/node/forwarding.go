@@ -135,7 +135,7 @@ func (f *forwardingService) updateTargets(slot uint64, isSending bool) *forwardi
 	if isSending && inputs.isStreaming {
 		f.addStreamedNodes(targets)
 		for upcoming := slot; upcoming <= slot+streamingLookaheadSlots; upcoming++ {
-			required = f.appendNodes(required, service.validator.GetStreamingRoute(upcoming), service.validator.GetBackupRoute(upcoming))
+			required = f.appendNodes(required, append(service.validator.ListStreamingRoutes(upcoming), service.validator.GetBackupRoute(upcoming))...)
 		}
 	}
 	for _, signed := range service.validator.GetRoutes(slot) {
@@ -159,7 +159,7 @@ func (f *forwardingService) updateTargets(slot uint64, isSending bool) *forwardi
 
 func (f *forwardingService) addStreamedNodes(targets *forwardingTargets) {
 	validator, slot := f.node.Chain.validator, targets.inputs.slot
-	targets.streamed = f.appendNodes(nil, validator.GetStreamingRoute(slot))
+	targets.streamed = f.appendNodes(nil, validator.ListStreamingRoutes(slot)...)
 	targets.nextIndex = len(targets.streamed)
 	targets.streamed = f.appendNodes(targets.streamed, validator.GetProposerRoute(slot+1))
 	targets.backupIndex = len(targets.streamed)

@@ -152,7 +152,10 @@ func (c *ChainService) importBlock(block *types.SignedBlock) error {
 	}
 	n.Host.StopPartRequests(root)
 	for _, child := range c.orphans.takeChildren(root) {
-		_ = c.importBlock(child)
+		if child.isPushed {
+			_ = n.segmentLinks.acceptPush(child.block, true) // The import decides by itself.
+		}
+		_ = c.importBlock(child.block)
 	}
 	return err
 }

@@ -21,6 +21,8 @@ type orphan struct {
 	block      *types.SignedBlock
 	member     uint64
 	expirySlot int64
+	// isPushed is true if a foreign link has pushed it, so that the own links get it once it is accepted (SEGMENT-PUSH-1).
+	isPushed bool
 }
 
 // orphanBuffer holds gossiped blocks whose parents are unknown, in ascending order of position.
@@ -44,7 +46,7 @@ func (b *orphanBuffer) addBlock(verifier *committee.Verifier, groups []types.Gro
 	if memberCount >= memberLimit || !proof.HasValidSignature(verifier, groups, block) || state.CheckBodyRoot(block) != nil {
 		return
 	}
-	*b = append(*b, orphan{block, member, clockSlot + orphanLifetimeSlots})
+	*b = append(*b, orphan{block: block, member: member, expirySlot: clockSlot + orphanLifetimeSlots})
 	slices.SortStableFunc(*b, func(first, second orphan) int {
 		return first.block.Header.Position.Compare(second.block.Header.Position)
 	})
@@ -57,10 +59,18 @@ func (b *orphanBuffer) contains(header *types.BlockHeader) bool {
 	return slices.ContainsFunc(*b, func(current orphan) bool { return current.block.Header == *header })
 }
 
-func (b *orphanBuffer) takeChildren(parentRoot types.Root) (children []*types.SignedBlock) {
+func (b *orphanBuffer) markPushed(header *types.BlockHeader) {
+	for index := range *b {
+		if current := &(*b)[index]; current.block.Header == *header {
+			current.isPushed = true
+		}
+	}
+}
+
+func (b *orphanBuffer) takeChildren(parentRoot types.Root) (children []orphan) {
 	for _, current := range *b {
 		if current.block.Header.ParentRoot == parentRoot {
-			children = append(children, current.block)
+			children = append(children, current)
 		}
 	}
 	*b = slices.DeleteFunc(*b, func(current orphan) bool { return current.block.Header.ParentRoot == parentRoot })

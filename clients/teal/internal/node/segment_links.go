@@ -3,14 +3,13 @@ package node
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
 	"puddlewick.example/puddlewick/clients/teal/internal/grid"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
-	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -21,6 +20,7 @@ const (
 	minRoundTripSamples = 2
 	maxRoundTripSamples = 4
 	pingIntervalSlots   = 4
+	maxOpenPings        = 2
 	roundTripMargin     = 10 * time.Millisecond
 	pushLinksPerMember  = 2
 	// maxQueuedPushes bounds a link's segments that wait for validation. Gossip delivers a dropped one.
@@ -36,7 +36,6 @@ type sentPing struct {
 // segmentLink is the state of one link for SEGMENT-PING-1 and SEGMENT-PUSH-1.
 type segmentLink struct {
 	origin      *grid.Origin
-	openPings   []sentPing
 	answerSlot  int64
 	answerCount int
 	// queuedPushes has the payloads of frame 26. The first is being validated.
@@ -50,9 +49,11 @@ func (l *segmentLink) isSelected() bool {
 
 // linkedMember is a member with at least one link.
 type linkedMember struct {
-	links     []*segmentLink
+	links []*segmentLink
+	// pinged is the link that samples are from, or nil. The member's nearest link would hide the delay to its other sites.
+	pinged    *segmentLink
+	openPings []sentPing
 	samples   []time.Duration
-	pingCount int
 }
 
 // segmentLinkService measures round trips and pushes segments on the vote grid's links.
@@ -61,15 +62,17 @@ type segmentLinkService struct {
 	// acceptedRoots has the blocks that passed validation by gossip or by a push, and builtRoots those that this node built or
 	// got in frame 43.
 	acceptedRoots, builtRoots *lru.Cache[types.Root, struct{}]
+	fallback                  gossipFallback
 
 	mutex    sync.Mutex // Guards the fields below, and every segmentLink.
 	members  map[uint64]*linkedMember
 	sequence uint64
+	random   *rand.Rand
 }
 
 func newSegmentLinkService(n *Node) *segmentLinkService {
 	return &segmentLinkService{
-		node: n, members: map[uint64]*linkedMember{},
+		node: n, members: map[uint64]*linkedMember{}, random: rand.New(rand.NewPCG(n.Seed, 1)),
 		acceptedRoots: lru.New[types.Root, struct{}](recentBlockRoots), builtRoots: lru.New[types.Root, struct{}](recentBlockRoots),
 	}
 }
@@ -87,6 +90,9 @@ func (s *segmentLinkService) closeLink(origin *grid.Origin) {
 	defer s.mutex.Unlock()
 	if member := s.members[origin.Entry.Member]; member != nil {
 		member.links = slices.DeleteFunc(member.links, func(link *segmentLink) bool { return link.origin == origin })
+		if member.pinged != nil && member.pinged.origin == origin {
+			member.pinged, member.samples = nil, nil
+		}
 	}
 	maps.DeleteFunc(s.members, func(_ uint64, member *linkedMember) bool { return len(member.links) == 0 })
 }
@@ -131,19 +137,14 @@ func (l *segmentLink) answerPing(ping *wire.Ping, clockSlot int64) {
 	}
 }
 
-// appendBounded appends value, and drops the oldest elements beyond maxRoundTripSamples.
-func appendBounded[T any](list []T, value T) []T {
-	return append(list[max(0, len(list)+1-maxRoundTripSamples):], value)
-}
-
 // addSample reports whether the sample suggests that the route has become longer (SEGMENT-PING-1).
 func (m *linkedMember) addSample(link *segmentLink, answer *wire.Ping) (isOutlier bool) {
-	index := slices.IndexFunc(link.openPings, func(ping sentPing) bool { return ping.sequence == answer.Sequence })
-	if index < 0 {
+	index := slices.IndexFunc(m.openPings, func(ping sentPing) bool { return ping.sequence == answer.Sequence })
+	if index < 0 || link != m.pinged {
 		return false
 	}
-	sample := time.Since(link.openPings[index].sentAt)
-	m.samples, link.openPings = appendBounded(m.samples, sample), link.openPings[index+1:]
+	sample := time.Since(m.openPings[index].sentAt)
+	m.samples, m.openPings = append(m.samples[max(0, len(m.samples)+1-maxRoundTripSamples):], sample), m.openPings[index+1:]
 	return sample > 2*slices.Min(m.samples)+roundTripMargin
 }
 
@@ -173,11 +174,12 @@ func (s *segmentLinkService) sendPing(memberIndex uint64) {
 	if member == nil || s.node.GetSegmentLimit() == 1 {
 		return
 	}
-	link := member.links[member.pingCount%len(member.links)]
-	member.pingCount++
+	if member.pinged == nil || len(member.openPings) == maxOpenPings {
+		member.pinged, member.openPings, member.samples = member.links[s.random.IntN(len(member.links))], nil, nil
+	}
 	s.sequence++
-	link.openPings = appendBounded(link.openPings, sentPing{s.sequence, time.Now()})
-	link.origin.Endpoint.SendFrame(wire.EncodeFrame(wire.KindPing, &wire.Ping{Sequence: s.sequence}))
+	member.openPings = append(member.openPings, sentPing{s.sequence, time.Now()})
+	member.pinged.origin.Endpoint.SendFrame(wire.EncodeFrame(wire.KindPing, &wire.Ping{Sequence: s.sequence}))
 }
 
 // getRoundTripMs returns round_trip_ms.
@@ -203,108 +205,4 @@ func (s *segmentLinkService) getRoundTripMs() uint64 {
 		}
 	}
 	return 0
-}
-
-// pushBuilt pushes a signer's validated segment unless this node has only confirmed it. It reports whether the block
-// must also be gossiped (SEGMENT-PUSH-1).
-func (s *segmentLinkService) pushBuilt(block *types.SignedBlock) (needsGossip bool) {
-	root, position := block.Header.ComputeRoot(), block.Header.Position
-	if s.node.GetSegmentLimit() == 1 || !position.IsSegment() {
-		return true
-	}
-	if !s.builtRoots.Contains(root) {
-		return position.IsInitial()
-	}
-	s.builtRoots.Remove(root)
-	s.sendPush(wire.EncodeFrame(wire.KindPushedSegment, block), pushLinksPerMember)
-	return position.IsInitial() || !s.hasLinksToAllMembers()
-}
-
-func (s *segmentLinkService) hasLinksToAllMembers() bool {
-	members, ownMember := s.node.snapshot.Load().HeadCore.Members, s.node.GetHello().GetMember()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for index, member := range members {
-		if member.IsActive && uint64(index) != ownMember && s.members[uint64(index)] == nil {
-			return false
-		}
-	}
-	return true
-}
-
-// sendPush sends frame to the own links, and to foreignCount links of each foreign member.
-func (s *segmentLinkService) sendPush(frame []byte, foreignCount int) {
-	ownMember := s.node.GetHello().GetMember()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, index := range slices.Sorted(maps.Keys(s.members)) {
-		links := s.members[index].links
-		if index != ownMember {
-			selected := slices.DeleteFunc(slices.Clone(links), func(link *segmentLink) bool { return !link.isSelected() })
-			others := slices.DeleteFunc(slices.Clone(links), func(link *segmentLink) bool { return slices.Contains(selected, link) })
-			links = append(selected, others...)[:min(len(links), foreignCount)]
-		}
-		for _, link := range links {
-			link.origin.Endpoint.SendFrame(frame)
-		}
-	}
-}
-
-// isAccepted reports whether the encoded block starts with the header of an accepted one.
-func (s *segmentLinkService) isAccepted(payload []byte) bool {
-	header, err := types.Decode[types.BlockHeader](payload[:min(len(payload), ssz.Measure(&types.BlockHeader{}))])
-	return err == nil && s.acceptedRoots.Contains(header.ComputeRoot())
-}
-
-// queuePush leaves the validation to another goroutine, so that the link's votes do not wait for the ChainService's lock.
-func (s *segmentLinkService) queuePush(link *segmentLink, payload []byte) {
-	s.node.Metrics.CountPart(len(payload))
-	if len(link.queuedPushes) == maxQueuedPushes || s.isAccepted(payload) {
-		return
-	}
-	link.queuedPushes = append(link.queuedPushes, payload)
-	if len(link.queuedPushes) > 1 {
-		return
-	}
-	go func() {
-		for isQueued := true; isQueued; payload, isQueued = s.finishPush(link) {
-			if err := s.receivePush(link.origin, payload); err != nil && !gossip.IsIgnored(err) {
-				s.banLink(link.origin, err)
-			}
-		}
-	}()
-}
-
-// finishPush removes the link's first payload and returns the next.
-func (s *segmentLinkService) finishPush(link *segmentLink) (next []byte, isQueued bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	link.queuedPushes = slices.Delete(link.queuedPushes, 0, 1)
-	if len(link.queuedPushes) == 0 {
-		return nil, false
-	}
-	return link.queuedPushes[0], true
-}
-
-func (s *segmentLinkService) receivePush(origin *grid.Origin, payload []byte) error {
-	n := s.node
-	message, err := gossip.Decode(gossip.TopicBlock, payload)
-	if err != nil {
-		return err
-	}
-	block := message.(*types.SignedBlock)
-	n.Gossip.prepareValidation(block)
-	n.Chain.withLockAndPublish(func() {
-		if !n.Chain.isReady() || s.isAccepted(payload) {
-			return
-		}
-		err = n.Chain.validator.ValidatePushed(block, n.GetTimeMs())
-		n.exitUnlessRejection(err)
-		if err == nil && origin.Entry.Member != n.GetHello().GetMember() && n.GetSegmentLimit() > 1 {
-			s.sendPush(wire.NewFrame(wire.KindPushedSegment, payload), 0)
-		}
-		n.Gossip.queueValidated(block, err)
-		n.Gossip.publishEvidence(n.Chain.validator.TakeDiscoveredEvidence()...)
-	})
-	return err
 }

@@ -236,6 +236,9 @@ func TestPushedSegmentIsRelayedOnceAndStillAcceptedByGossip(t *testing.T) {
 		push(foreignOrigin, &forged, 0)
 		foreign.expectKinds(t, wire.KindGoodbye)
 		push(foreignOrigin, f.builder.Block, 1)
+		parent := f.builder.ExtendSlot(nil)
+		push(foreignOrigin, f.builder.ExtendSlot(nil), 0)
+		push(ownOrigin, parent, 1) // Its child is accepted now.
 	})
 }
 
@@ -272,7 +275,18 @@ func TestSegmentIsGossipedOnlyIfAMemberHasNoLink(t *testing.T) {
 		publish(false, 0, 0)
 		f.openLink(2, 2)
 		f.openLink(3, 3)
-		publish(true, 1, 0)
+		for _, isCertified := range []bool{true, false} {
+			publish(true, 1, 0)
+			if isCertified {
+				f.Chain.addCertificate(&f.builder.Certify()[0])
+			}
+			time.Sleep(f.getSegmentInterval())
+			synctest.Wait()
+			if (gossipCount == 0) != isCertified {
+				t.Fatalf("is_certified=%t: gossip_count=%d after an interval", isCertified, gossipCount)
+			}
+		}
+		publish(true, 1, 1)
 	})
 }
 
@@ -337,9 +351,12 @@ func TestTransfersFollowTheProposerOfTheHead(t *testing.T) {
 		block := f.builder.ExtendAt(types.NewSegmentPosition(1, view, 1), state.Candidates{Certificates: f.builder.Certify()}, nil)
 		testchain.Check(t, f.Chain.ImportFetched(block))
 	}
-	if actual, expected := f.Chain.validator.GetStreamingRoute(1).GroupID, f.builder.Block.Header.Proposer; actual != expected {
-		t.Errorf("the route has group_id=%d, expected the head's proposer=%d", actual, expected)
+	routes := expectCount(t, "routes without a certificate", f.Chain.validator.ListStreamingRoutes(1), 2)
+	if expected := f.builder.Block.Header.Proposer; routes[0].GroupID != expected || routes[1].GroupID != drawn {
+		t.Errorf("routes=%v, expected those of the head's proposer=%d and of its parent's, %d", routes, expected, drawn)
 	}
+	f.Chain.addCertificate(&f.builder.Certify()[0])
+	expectCount(t, "routes with a certificate", f.Chain.validator.ListStreamingRoutes(1), 1)
 }
 
 func readHistogram(t *testing.T, registry *prometheus.Registry, name string) (count uint64, sum float64) {

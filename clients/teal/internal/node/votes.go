@@ -41,6 +41,7 @@ func describeChain(snapshot *Snapshot) grid.ChainChanged {
 	return grid.ChainChanged{
 		IsReady: snapshot.IsReady(), Head: snapshot.GetHead().GetVoteData(), HeadSchedule: snapshot.HeadSchedule,
 		FinalizedPosition: snapshot.GetFinalized().Header.Position, FinalizedHorizon: snapshot.FinalizedHorizon, FindCommittee: snapshot.FindVoters,
+		HasBlock: snapshot.HasVotedBlock,
 	}
 }
 

@@ -1,0 +1,170 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/grid"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+var errPushIgnored = gossip.Ignore("SEGMENT-PUSH-1", types.CodeDuplicate, "the block was accepted before, or the node is not ready")
+
+// gossipFallback decides when a pushed segment is gossiped after all (SEGMENT-PUSH-1). The ChainService's lock guards it.
+type gossipFallback struct {
+	initialRoot       types.Root
+	initialImportedAt time.Time
+	// certificateDelay is the time from the import of the latest certified initial segment to its certificate.
+	certificateDelay time.Duration
+	// gossipedSlot is the latest slot in which a pushed segment got no certificate in time.
+	gossipedSlot uint64
+}
+
+func (f *gossipFallback) noteImport(entry *chain.Entry) {
+	if entry.Header.Position.IsInitial() {
+		f.initialRoot, f.initialImportedAt = entry.Root, time.Now()
+	}
+}
+
+func (f *gossipFallback) noteCertificate(data *types.VoteData) {
+	if data.BlockRoot == f.initialRoot {
+		f.initialRoot, f.certificateDelay = types.Root{}, time.Since(f.initialImportedAt)
+	}
+}
+
+// scheduleGossip gossips block unless it gets a certificate in time: the links to a lost site stay open for two slots.
+func (s *segmentLinkService) scheduleGossip(block *types.SignedBlock) {
+	n := s.node
+	time.AfterFunc(max(n.getSegmentInterval(), s.fallback.certificateDelay*3/2), func() {
+		n.Chain.ReadChain(func(tree *chain.Chain, _ *Snapshot) {
+			if entry := tree.GetEntry(block.Header.ComputeRoot()); entry != nil && entry != tree.GetFinalized() && !tree.HasCertificate(entry.GetVoteData()) {
+				s.fallback.gossipedSlot = block.Header.GetSlot()
+				n.Gossip.publishMessage(gossip.Publication{Topic: gossip.TopicBlock, Message: block})
+			}
+		})
+	})
+}
+
+// pushBuilt pushes a signer's validated segment unless this node has only confirmed it. It reports whether the block
+// must also be gossiped (SEGMENT-PUSH-1).
+func (s *segmentLinkService) pushBuilt(block *types.SignedBlock) (needsGossip bool) {
+	root, position := block.Header.ComputeRoot(), block.Header.Position
+	if s.node.GetSegmentLimit() == 1 || !position.IsSegment() {
+		return true
+	}
+	if !s.builtRoots.Contains(root) {
+		return position.IsInitial()
+	}
+	s.builtRoots.Remove(root)
+	s.sendPush(wire.EncodeFrame(wire.KindPushedSegment, block), pushLinksPerMember)
+	if position.IsInitial() || position.GetSlot() == s.fallback.gossipedSlot || !s.hasLinksToAllMembers() {
+		return true
+	}
+	s.scheduleGossip(block)
+	return false
+}
+
+func (s *segmentLinkService) hasLinksToAllMembers() bool {
+	members, ownMember := s.node.snapshot.Load().HeadCore.Members, s.node.GetHello().GetMember()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, member := range members {
+		if member.IsActive && uint64(index) != ownMember && s.members[uint64(index)] == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// sendPush sends frame to the own links, and to foreignCount links of each foreign member.
+func (s *segmentLinkService) sendPush(frame []byte, foreignCount int) {
+	ownMember := s.node.GetHello().GetMember()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, index := range slices.Sorted(maps.Keys(s.members)) {
+		links := s.members[index].links
+		if index != ownMember {
+			selected := slices.DeleteFunc(slices.Clone(links), func(link *segmentLink) bool { return !link.isSelected() })
+			others := slices.DeleteFunc(slices.Clone(links), func(link *segmentLink) bool { return slices.Contains(selected, link) })
+			links = append(selected, others...)[:min(len(links), foreignCount)]
+		}
+		for _, link := range links {
+			link.origin.Endpoint.SendFrame(frame)
+		}
+	}
+}
+
+// isAccepted reports whether the encoded block starts with the header of an accepted one.
+func (s *segmentLinkService) isAccepted(payload []byte) bool {
+	header, err := types.Decode[types.BlockHeader](payload[:min(len(payload), ssz.Measure(&types.BlockHeader{}))])
+	return err == nil && s.acceptedRoots.Contains(header.ComputeRoot())
+}
+
+// queuePush leaves the validation to another goroutine, so that the link's votes do not wait for the ChainService's lock.
+func (s *segmentLinkService) queuePush(link *segmentLink, payload []byte) {
+	s.node.Metrics.CountPart(len(payload))
+	if len(link.queuedPushes) == maxQueuedPushes || s.isAccepted(payload) {
+		return
+	}
+	link.queuedPushes = append(link.queuedPushes, payload)
+	if len(link.queuedPushes) > 1 {
+		return
+	}
+	go func() {
+		for isQueued := true; isQueued; payload, isQueued = s.finishPush(link) {
+			if err := s.receivePush(link.origin, payload); err != nil && !gossip.IsIgnored(err) {
+				s.banLink(link.origin, err)
+			}
+		}
+	}()
+}
+
+// finishPush removes the link's first payload and returns the next.
+func (s *segmentLinkService) finishPush(link *segmentLink) (next []byte, isQueued bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	link.queuedPushes = slices.Delete(link.queuedPushes, 0, 1)
+	if len(link.queuedPushes) == 0 {
+		return nil, false
+	}
+	return link.queuedPushes[0], true
+}
+
+func (s *segmentLinkService) receivePush(origin *grid.Origin, payload []byte) error {
+	n := s.node
+	message, err := gossip.Decode(gossip.TopicBlock, payload)
+	if err != nil {
+		return err
+	}
+	block := message.(*types.SignedBlock)
+	n.Gossip.prepareValidation(block)
+	n.Chain.withLockAndPublish(func() {
+		err = s.acceptPush(block, origin.Entry.Member != n.GetHello().GetMember())
+		n.Gossip.queueValidated(block, err)
+		if err != nil && origin.Entry.Member != n.GetHello().GetMember() {
+			n.Chain.orphans.markPushed(&block.Header)
+		}
+	})
+	return err
+}
+
+// acceptPush validates a pushed block, and passes one from a foreign link on. It requires the ChainService's lock.
+func (s *segmentLinkService) acceptPush(block *types.SignedBlock, isForeign bool) error {
+	n, root := s.node, block.Header.ComputeRoot()
+	if !n.Chain.isReady() || s.acceptedRoots.Contains(root) {
+		return errPushIgnored
+	}
+	err := n.Chain.validator.ValidatePushed(block, n.GetTimeMs())
+	n.exitUnlessRejection(err)
+	if err == nil && isForeign && n.GetSegmentLimit() > 1 {
+		s.acceptedRoots.Add(root, struct{}{})
+		s.sendPush(wire.EncodeFrame(wire.KindPushedSegment, block), 0)
+	}
+	n.Gossip.publishEvidence(n.Chain.validator.TakeDiscoveredEvidence()...)
+	return err
+}
