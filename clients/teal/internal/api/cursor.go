@@ -34,7 +34,7 @@ func (c *call) parseCursor(text string) (cursor, error) {
 		return parsed, cmp.Or(positionErr, indexErr)
 	case hasSuffix && suffix != c.getCursorSuffix():
 		return parsed, failMalformed("cursor has suffix=%.40q, expected %q: it is of another chain", suffix, c.getCursorSuffix())
-	case slot > 1 && c.node.Network.IsFuture(slot-1, c.node.GetTimeMs()):
+	case !hasSuffix && slot > 1 && c.node.Network.IsFuture(slot-1, c.node.GetTimeMs()):
 		return parsed, failMalformed("cursor has slot=%d, expected at most one after clock_slot=%d: it is of another chain", slot, c.node.GetClockSlot())
 	}
 	return parsed, nil

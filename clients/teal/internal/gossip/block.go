@@ -9,6 +9,9 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
+// MaxPushedTransfers is the size of the largest segment that is pushed (SEGMENT-PUSH-1).
+const MaxPushedTransfers = 4096
+
 // acceptedHeader is the header of a message that was accepted on TopicBlock or TopicManifest.
 type acceptedHeader struct {
 	topic  string
@@ -49,12 +52,12 @@ func (v *Validator) IsManifestAccepted(header *types.BlockHeader) bool {
 // ValidatePushed validates a block as on TopicBlock, without counting it there (SEGMENT-PUSH-1).
 func (v *Validator) ValidatePushed(block *types.SignedBlock, nowMs int64) error {
 	const pushTopic = "push"
-	return v.validateSmallBlock(pushTopic, block, nowMs)
+	return v.validateWholeBlock(pushTopic, MaxPushedTransfers, block, nowMs)
 }
 
-func (v *Validator) validateSmallBlock(topic string, block *types.SignedBlock, nowMs int64) error {
-	if count := block.Body.Transfers.Len(); count > types.PartTransfers {
-		return types.Reject("GOSSIP-BLOCK-6", types.CodeTooManyTransfers, "transfers=%d, expected at most %d on this topic", count, types.PartTransfers)
+func (v *Validator) validateWholeBlock(topic string, maxCount int, block *types.SignedBlock, nowMs int64) error {
+	if count := block.Body.Transfers.Len(); count > maxCount {
+		return types.Reject("GOSSIP-BLOCK-6", types.CodeTooManyTransfers, "transfers=%d, expected at most %d on this topic", count, maxCount)
 	}
 	return v.validateBlock(topic, block, nowMs)
 }

@@ -108,7 +108,7 @@ func NewValidator(tree *chain.Chain) *Validator {
 func (v *Validator) Validate(message any, nowMs int64) error {
 	switch typed := message.(type) {
 	case *types.SignedBlock:
-		return v.validateSmallBlock(TopicBlock, typed, nowMs)
+		return v.validateWholeBlock(TopicBlock, types.PartTransfers, typed, nowMs)
 	case *types.BlockManifest:
 		return v.validateManifest(typed, nowMs)
 	case *wire.SignedPreview:

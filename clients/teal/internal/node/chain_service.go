@@ -100,6 +100,7 @@ func (c *ChainService) addCertificate(certificate *types.Certificate) {
 		if voters := n.snapshot.Load().FindVoters(&certificate.Data); voters != nil {
 			n.ExitOnError(c.chain.AddCertificate(certificate, voters, n.GetTimeMs()))
 			n.segmentLinks.fallback.noteCertificate(&certificate.Data)
+			n.segments.noteCertificate(&certificate.Data)
 			c.noteMissedBlock(certificate.Data.BlockRoot, certificate.Data.GetBlockPosition())
 		}
 	})

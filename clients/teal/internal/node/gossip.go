@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // GossipService validates and publishes gossip messages and applies their effects.
-// Its unexported methods other than prepareValidation and cacheSignatures require the ChainService's lock.
+// Its unexported methods other than prepareValidation, waitForParent and cacheSignatures require the ChainService's lock.
 type GossipService struct {
 	node *Node
 	// submissionMutex lets the API's operations occupy one core and wait for the ChainService's lock one at a time.
@@ -49,11 +50,15 @@ func (g *GossipService) prepareValidation(message any) {
 	if !isBlock {
 		return
 	}
+	g.waitForParent(&block.Header)
+	g.cacheSignatures(block)
+}
+
+func (g *GossipService) waitForParent(header *types.BlockHeader) {
 	deadline := time.Now().Add(g.node.getSlotDuration(parentImportTimeout))
 	g.node.imports.waitWhile(func() time.Duration {
-		return min(time.Until(deadline), g.node.Chain.GetSyncDelay(block.Header.ParentRoot))
+		return min(time.Until(deadline), g.node.Chain.GetSyncDelay(header.ParentRoot))
 	})
-	g.cacheSignatures(block)
 }
 
 // cacheSignatures verifies the BLS signatures of a current child of the head with one multi-pairing and without the
@@ -104,6 +109,9 @@ func (g *GossipService) queueValidated(block *types.SignedBlock, err error) {
 	if err == nil {
 		n.segmentLinks.acceptedRoots.Add(block.Header.ComputeRoot(), struct{}{})
 		n.imports.addBlock(block)
+		if service.validator.IsManifestAccepted(&block.Header) { // The push has overtaken its parts.
+			n.Host.StartAssembly(types.NewBlockManifest(block), block.Body.Transfers)
+		}
 	} else if types.GetCode(err) == types.CodeUnknownParent && service.chain.GetFailure(block.Header.ParentRoot) == nil {
 		service.orphans.addBlock(n.verifier, service.chain.GetHeadState().Core.Groups, n.GetSegmentLimit(), block, n.GetClockSlot())
 		if service.orphans.contains(&block.Header) {
@@ -118,19 +126,32 @@ func (g *GossipService) notePreview(preview *wire.Preview) {
 	}
 }
 
-// startAssembly fetches the parts of a peer's manifest, unless the node has built or confirmed that block.
+// startAssembly fetches the parts of a peer's manifest, unless the node has built or confirmed that block, or got it by a push.
 func (g *GossipService) startAssembly(manifest *types.BlockManifest) {
-	n := g.node
-	if n.Chain.chain.IsProcessed(manifest.Block.Header.ComputeRoot()) {
+	n, root := g.node, manifest.Block.Header.ComputeRoot()
+	if n.Chain.chain.IsProcessed(root) {
+		g.servePushed(manifest)
 		return
 	}
-	block := n.signers.signKeptBlock(manifest.Block.GetSignedHeader())
+	block := cmp.Or(n.imports.findQueued(root), n.signers.signKeptBlock(manifest.Block.GetSignedHeader()))
 	if block == nil {
 		n.Host.StartAssembly(manifest, nil)
 		return
 	}
 	n.Host.StartAssembly(manifest, block.Body.Transfers)
 	n.imports.addBlock(block)
+}
+
+// servePushed offers the parts of an imported segment to the peers that its push has missed.
+func (g *GossipService) servePushed(manifest *types.BlockManifest) {
+	n, root := g.node, manifest.Block.Header.ComputeRoot()
+	if n.Chain.chain.GetEntry(root) == nil || !n.segmentLinks.acceptedRoots.Contains(root) {
+		return
+	}
+	block, err := n.store.GetBlock(root)
+	n.ExitOnError(err)
+	n.Host.StartAssembly(manifest, block.Body.Transfers)
+	n.Host.StopPartRequests(root)
 }
 
 func (g *GossipService) validateMessage(message any) error {

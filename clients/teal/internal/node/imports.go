@@ -109,6 +109,18 @@ func (q *importQueue) listPending() ([]*types.SignedBlock, <-chan struct{}) {
 	return slices.Concat(q.queued, q.fetched), q.finished
 }
 
+// findQueued returns the accepted block with root, whose body root has been checked, or nil.
+func (q *importQueue) findQueued(root types.Root) *types.SignedBlock {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, block := range q.queued {
+		if block.Header.ComputeRoot() == root {
+			return block
+		}
+	}
+	return nil
+}
+
 func (q *importQueue) isPending(root types.Root) bool {
 	pending, _ := q.listPending()
 	return slices.ContainsFunc(pending, func(block *types.SignedBlock) bool { return block.Header.ComputeRoot() == root })

@@ -4,7 +4,8 @@
 // atomic variables. Its other mutable state belongs to services, whose locks
 // are taken in this order:
 //
-//  1. the permits of TransferService, candidateService.verifyMutex and GossipService.signatureMutex;
+//  1. the permits of TransferService, candidateService.verifyMutex, segmentLinkService.validationMutex and then
+//     GossipService.signatureMutex;
 //  2. ChainService: the chain, the gossip pools, the transfer pool, forwarding and the sync state;
 //  3. links.Manager, then VoteService; readinessMutex; segmentStatusService;
 //  4. signerService, roundTripService, segmentLinkService, p2p.Host and forward.Forwarder;

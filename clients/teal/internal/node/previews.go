@@ -108,7 +108,7 @@ func (p *previewService) extendDraft(draft *pool.Draft) {
 	if isEarly && n.segments.isStreaming() {
 		return // A segment of the current slot would include what is previewed now (SEGMENT-PREVIEW-1).
 	}
-	draft.ReservedCount = n.segments.getReservedCount(draft.Slot)
+	n.segments.limitExcess(draft, tree.GetHead())
 	elapsedFraction := 1 - float64(n.getTimeUntil(int64(draft.Slot), 0))/float64(n.Network.GetDuration(1))
 	added := n.Chain.pool.ExtendDraft(draft, tree.GetHeadState(), tree.GetHead().Root, int(min(elapsedFraction, 1)*float64(tree.GetBlockLimit())),
 		minPreviewParts)

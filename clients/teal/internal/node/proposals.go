@@ -126,7 +126,7 @@ func (p *proposalService) collectCandidates(parent *chain.Entry, slot uint64) (c
 			candidates.Attendance = p.recollectVotes(*first)
 		}
 	}
-	draft.ReservedCount = n.segments.getReservedCount(slot)
+	n.segments.limitExcess(draft, parent)
 	candidates.SelectTransfers = func(parentState *state.State, limit int) types.HashedTransfers {
 		return n.Chain.pool.SelectTransfers(draft, parentState, parent.Root, limit)
 	}

@@ -137,12 +137,18 @@ func (s *segmentLinkService) finishPush(link *segmentLink) (next []byte, isQueue
 
 func (s *segmentLinkService) receivePush(origin *grid.Origin, payload []byte) error {
 	n := s.node
-	message, err := gossip.Decode(gossip.TopicBlock, payload)
+	block, err := types.Decode[types.SignedBlock](payload)
 	if err != nil {
 		return err
 	}
-	block := message.(*types.SignedBlock)
-	n.Gossip.prepareValidation(block)
+	n.Gossip.waitForParent(&block.Header)
+	s.validationMutex.Lock()
+	defer s.validationMutex.Unlock()
+	if s.acceptedRoots.Contains(block.Header.ComputeRoot()) {
+		return nil
+	}
+	n.Gossip.cacheSignatures(block)
+	block.Body.GetRoot() // Hashes the transfers without the ChainService's lock.
 	n.Chain.withLockAndPublish(func() {
 		err = s.acceptPush(block, origin.Entry.Member != n.GetHello().GetMember())
 		n.Gossip.queueValidated(block, err)

@@ -62,7 +62,9 @@ type segmentLinkService struct {
 	// acceptedRoots has the blocks that passed validation by gossip or by a push, and builtRoots those that this node built or
 	// got in frame 43.
 	acceptedRoots, builtRoots *lru.Cache[types.Root, struct{}]
-	fallback                  gossipFallback
+	// validationMutex keeps the copies of one segment, which arrive together, from being hashed in parallel.
+	validationMutex sync.Mutex
+	fallback        gossipFallback
 
 	mutex    sync.Mutex // Guards the fields below, and every segmentLink.
 	members  map[uint64]*linkedMember

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
@@ -28,6 +29,9 @@ type segmentService struct {
 	// bulkSlots has the latest slots in which a bulk segment was the head.
 	bulkSlots     []uint64
 	headChangedAt time.Time
+	// certified is the data of the highest certificate from the grid or a peer, which arrived at certifiedAt.
+	certified   types.VoteData
+	certifiedAt time.Time
 	// changed is closed at the next change of the chain or the pool. It is nil while nothing waits.
 	changed chan struct{}
 }
@@ -52,15 +56,26 @@ func (s *segmentService) noteHead(head *chain.Entry) {
 	}
 }
 
-// getReservedCount returns the part of the block limit that a segment for slot leaves to small senders (SEGMENT-SHARE-1).
-func (s *segmentService) getReservedCount(slot uint64) int {
-	switch limit := s.node.Chain.chain.GetBlockLimit(); {
+func (s *segmentService) noteCertificate(data *types.VoteData) {
+	if !data.IsFinalize() && data.Position.IsAfter(s.certified.Position) {
+		s.certified, s.certifiedAt = *data, time.Now()
+	}
+}
+
+// limitExcess sets the bounds of SEGMENT-SHARE-1 for a child of parent.
+func (s *segmentService) limitExcess(draft *pool.Draft, parent *chain.Entry) {
+	n, limit := s.node, s.node.Chain.chain.GetBlockLimit()
+	switch {
 	case !s.isStreaming():
-		return 0
-	case s.node.getTimeUntil(int64(slot), forwardDeadline) > 0:
-		return limit / earlyShareDivisor
+		draft.ReservedCount = 0
+	case n.getTimeUntil(int64(draft.Slot), forwardDeadline) > 0:
+		draft.ReservedCount = limit / earlyShareDivisor
 	default:
-		return limit / lateShareDivisor
+		draft.ReservedCount = limit / lateShareDivisor
+	}
+	draft.MaxExcessCount = limit
+	if s.certified.BlockRoot == parent.Root {
+		draft.MaxExcessCount = limit * int(max(n.getSegmentInterval(), time.Since(s.certifiedAt)).Milliseconds()) / int(n.Network.SlotDurationMs)
 	}
 }
 

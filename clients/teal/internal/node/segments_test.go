@@ -126,17 +126,24 @@ func TestSegmentWaitsForACertificateAndATransferUntilItsTimeout(t *testing.T) {
 	})
 }
 
-func TestOneSenderLeavesAQuarterOfTheSlotToOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newStreamingFixture(t, 800)
-		signer := f.attachProposer(t)
-		f.submitTransfers(t, slices.Repeat([]uint64{1}, 800)...)
-		f.requestSegment(signer, f.builder.Block.Header.Position.GetSuccessor(), 0)
-		expectCount(t, "without a certificate", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 0)
-		f.Chain.addCertificate(&f.builder.Certify()[0])
-		responses := expectCount(t, "responses", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 1)
-		expectCount(t, "transfers", responses[0].Proposals[0].Manifest.Block.Body.Results, 600)
-	})
+func TestOneSendersExcessIsBoundedByTimeAndLeavesAQuarterOfTheSlot(t *testing.T) {
+	for _, test := range []struct {
+		blockLimit    uint64
+		waitMs        uint64
+		expectedCount int
+	}{{800, 0, 600}, {2400, 0, 3 * 256}, {8000, 0, 256 + 1000}, {8000, 150, 256 + 1200}} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newStreamingFixture(t, test.blockLimit)
+			signer := f.attachProposer(t)
+			f.submitTransfers(t, slices.Repeat([]uint64{1}, 1500)...)
+			f.requestSegment(signer, f.builder.Block.Header.Position.GetSuccessor(), test.waitMs)
+			expectCount(t, "without a certificate", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 0)
+			f.Chain.addCertificate(&f.builder.Certify()[0])
+			time.Sleep(time.Duration(test.waitMs) * time.Millisecond)
+			responses := expectCount(t, "responses", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 1)
+			expectCount(t, "transfers", responses[0].Proposals[0].Manifest.Block.Body.Results, test.expectedCount)
+		})
+	}
 }
 
 func TestSegmentStatusReportsFinalityAndAnImportThatHoldsTheLock(t *testing.T) {
@@ -212,7 +219,7 @@ func TestLongerRouteShowsWithinASlotOfItsFirstSample(t *testing.T) {
 
 func TestPushedSegmentIsRelayedOnceAndStillAcceptedByGossip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newStreamingFixture(t, 100)
+		f := newStreamingFixture(t, 2000)
 		ownOrigin, own := f.openLink(0, 1)
 		foreignOrigin, foreign := f.openLink(1, 2)
 		push := func(origin *grid.Origin, block *types.SignedBlock, expectedRelayCount int) {
@@ -231,6 +238,7 @@ func TestPushedSegmentIsRelayedOnceAndStillAcceptedByGossip(t *testing.T) {
 			t.Fatalf("head position=%d, expected the pushed %d", head.Position, block.Header.Position)
 		}
 		foreign.expectKinds(t)
+		push(foreignOrigin, f.builder.ExtendSlot(f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{1}, types.PartTransfers+1)...)), 1)
 		forged := *f.builder.ExtendSlot(nil)
 		forged.Signature = block.Signature
 		push(foreignOrigin, &forged, 0)

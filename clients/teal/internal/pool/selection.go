@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -89,6 +90,9 @@ type Draft struct {
 	IsCensored func(member uint64) bool
 	// ReservedCount is the part of the slot's room that a sender cannot use past its first maxSharedTransfers (SEGMENT-SHARE-1).
 	ReservedCount int
+	// MaxExcessCount bounds those excess transfers too, unless it is below twice the number of the others. Neither bound
+	// applies if ReservedCount is 0.
+	MaxExcessCount int
 
 	// ends has each drafted sender's sequence after the draft, on the post-state of parentRoot.
 	ends        map[uint64]sequence
@@ -173,10 +177,33 @@ func (p *Pool) HasIncludable(draft *Draft, parent *state.State) bool {
 	return false
 }
 
+// listSenders returns the senders of the queues and of the candidates, of which some may appear twice.
+func (p *Pool) listSenders() []uint64 {
+	return slices.AppendSeq(slices.Collect(maps.Keys(p.queues)), maps.Keys(p.candidates))
+}
+
+// countShared returns the number of drafted or includable transfers that are among their sender's first maxSharedTransfers.
+func (p *Pool) countShared(draft *Draft, parent *state.State) (total int) {
+	for _, sender := range slices.Compact(slices.Sorted(slices.Values(p.listSenders()))) {
+		if _, next := p.openSource(draft, parent, sender); next != nil {
+			count := int(draft.getEnd(sender, parent.GetAccount(sender)).nonce - parent.GetNonce(sender))
+			for count < maxSharedTransfers && next() != nil {
+				count++
+			}
+			total += min(count, maxSharedTransfers)
+		}
+	}
+	return total
+}
+
 func (p *Pool) appendSelection(output types.Transfers, draft *Draft, parent *state.State, limit, unit int) types.Transfers {
-	senders := slices.AppendSeq(slices.Collect(maps.Keys(p.queues)), maps.Keys(p.candidates))
 	sharedRoom := parent.Core.GetTransferRoom(&p.network.Config, draft.Slot) - draft.ReservedCount - len(draft.Hashes)
-	return selectRoundRobin(output, limit, unit, draft.Slot, len(parent.Core.Members), senders, func(sender uint64) (uint64, source) {
+	excessCount := 0
+	for sender, end := range draft.ends {
+		excessCount += max(0, int(end.nonce-parent.GetNonce(sender))-maxSharedTransfers)
+	}
+	countOthers := sync.OnceValue(func() int { return p.countShared(draft, parent) })
+	return selectRoundRobin(output, limit, unit, draft.Slot, len(parent.Core.Members), p.listSenders(), func(sender uint64) (uint64, source) {
 		member, next := p.openSource(draft, parent, sender)
 		if next == nil || draft.ReservedCount == 0 {
 			return member, next
@@ -184,8 +211,14 @@ func (p *Pool) appendSelection(output types.Transfers, draft *Draft, parent *sta
 		firstNonce := parent.GetNonce(sender)
 		return member, func() *types.TransferRecord {
 			transfer := next()
-			if transfer == nil || sharedRoom <= 0 && transfer.GetNonce()-firstNonce >= maxSharedTransfers {
+			if transfer == nil {
 				return nil
+			}
+			if transfer.GetNonce()-firstNonce >= maxSharedTransfers {
+				if sharedRoom <= 0 || excessCount >= draft.MaxExcessCount && excessCount >= 2*countOthers() {
+					return nil
+				}
+				excessCount++
 			}
 			sharedRoom--
 			return transfer
