@@ -26,7 +26,7 @@ type filePlan struct {
 }
 
 // planFile has the parameters of exportFile.
-func (e *Exporter) planFile(ctx context.Context, client *sdk.Client, r archive.Range, target types.Position, isTail bool) (plan filePlan, err error) {
+func (e *Exporter) planFile(ctx context.Context, client *sdk.Client, r archive.Range, target types.Position, coversRange bool) (plan filePlan, err error) {
 	plan.record, err = client.GetFinalityProof(ctx, target)
 	if err != nil {
 		return plan, err
@@ -41,7 +41,7 @@ func (e *Exporter) planFile(ctx context.Context, client *sdk.Client, r archive.R
 	}
 	source := plan.record.SourceHeader
 	plan.Range = archive.Range{From: r.From, End: source.Position.GetSuccessor()}
-	if !isTail && !plan.End.IsBefore(r.End) {
+	if coversRange || !plan.End.IsBefore(r.End) {
 		plan.End = r.End
 	}
 	if source.Position.IsBefore(target) || plan.End.IsAfter(finalized.Position.GetSuccessor()) {
@@ -55,10 +55,12 @@ func (e *Exporter) planFile(ctx context.Context, client *sdk.Client, r archive.R
 		from = ids[len(ids)-1].Position.GetSuccessor()
 		plan.ids = append(plan.ids, slices.DeleteFunc(ids, func(id sdk.BlockID) bool { return !id.Position.IsBefore(plan.End) })...)
 	}
-	if !source.Position.IsBefore(plan.End) {
+	// The source is missing from the list if it is after the range, or if a retired set has forged it.
+	if len(plan.ids) == 0 || plan.ids[len(plan.ids)-1].Root != source.Root() {
 		plan.record = nil
-	} else if len(plan.ids) == 0 || plan.ids[len(plan.ids)-1].Root != source.Root() { // A retired set has signed it.
-		return plan, fmt.Errorf("%s: %w with position=%d and root=%s", client.URL(), sdk.ErrConflictingBlock, source.Position, source.Root())
+		if plan.End != r.End {
+			return plan, fmt.Errorf("%s: %w with position=%d and root=%s", client.URL(), sdk.ErrConflictingBlock, source.Position, source.Root())
+		}
 	}
 	return plan, e.refreshGroups(ctx, client, plan.End)
 }

@@ -23,6 +23,9 @@ const (
 	followScrubBytes = 256 << 20
 )
 
+// endOfChain is after every block.
+var endOfChain = types.NewPlainPosition(types.SegmentBase - 1)
+
 // Options configures an Exporter.
 type Options struct {
 	Chain consensus.Chain
@@ -121,7 +124,7 @@ func (e *Exporter) getNextPosition() types.Position {
 func (e *Exporter) ExportUntil(ctx context.Context, last types.Position) error {
 	err := e.commitManifest()
 	if err == nil {
-		err = e.exportRange(ctx, archive.Range{From: e.getNextPosition(), End: last.GetSuccessor()}, true)
+		err = e.exportRange(ctx, archive.Range{From: e.getNextPosition(), End: endOfChain}, last)
 	}
 	if err == nil {
 		err = errors.Join(e.commitManifest(), e.repairFiles(ctx), e.restoreHandoffs(ctx))
@@ -139,7 +142,7 @@ func (e *Exporter) repairFiles(ctx context.Context) error {
 			e.directory.putEntry(restored, nil)
 			continue
 		}
-		_, err := e.exportFile(ctx, entry.Range, entry.Range.GetLast(), false)
+		_, err := e.exportFile(ctx, entry.Range, entry.Range.GetLast(), true)
 		if err != nil && !errors.Is(err, sdk.ErrHistoryUnavailable) {
 			return err
 		}
@@ -148,7 +151,7 @@ func (e *Exporter) repairFiles(ctx context.Context) error {
 		}
 	}
 	for _, gap := range e.directory.manifest.ListGaps(e.from) {
-		if err := e.exportRange(ctx, gap, false); err != nil {
+		if err := e.exportRange(ctx, gap, gap.End); err != nil && !errors.Is(err, sdk.ErrHistoryUnavailable) {
 			return err
 		}
 	}
@@ -171,16 +174,12 @@ func (e *Exporter) restoreHandoffs(ctx context.Context) error {
 	return err
 }
 
-// exportRange writes files for what the nodes have of r. If r isTail, its last file extends to the next finality proof.
-func (e *Exporter) exportRange(ctx context.Context, r archive.Range, isTail bool) error {
-	for !r.IsEmpty() {
-		target := types.MinPosition(e.getFileTarget(r.From), r.GetLast())
-		end, err := e.exportFile(ctx, r, target, isTail)
+// exportRange writes files for what the nodes have of r, until it has passed the position last.
+func (e *Exporter) exportRange(ctx context.Context, r archive.Range, last types.Position) error {
+	for !r.IsEmpty() && !r.From.IsAfter(last) {
+		end, err := e.exportFile(ctx, r, types.MinPosition(e.getFileTarget(r.From), last), false)
 		if errors.Is(err, sdk.ErrHistoryUnavailable) {
 			end, err = e.skipPrunedBlocks(ctx, r.From, err)
-			if !isTail && errors.Is(err, sdk.ErrHistoryUnavailable) {
-				return nil
-			}
 		}
 		if err != nil {
 			return err
@@ -244,11 +243,11 @@ func (e *Exporter) reportStatus() {
 }
 
 // exportFile writes the file of the blocks from r.From to the first finality proof at or after target, and returns its end.
-// Unless r isTail, the file ends with r at the latest.
-func (e *Exporter) exportFile(ctx context.Context, r archive.Range, target types.Position, isTail bool) (types.Position, error) {
+// The file ends with r at the latest, and with coversRange not earlier.
+func (e *Exporter) exportFile(ctx context.Context, r archive.Range, target types.Position, coversRange bool) (types.Position, error) {
 	var diskError error // It is no failure of the node.
 	end, err := sdk.Call(ctx, e.options.Nodes, func(client *sdk.Client) (types.Position, error) {
-		plan, err := e.planFile(ctx, client, r, target, isTail)
+		plan, err := e.planFile(ctx, client, r, target, coversRange)
 		if err != nil {
 			return types.Position{}, err
 		}

@@ -124,6 +124,22 @@ func TestExportContinuesAfterAGapAndFillsItLater(t *testing.T) {
 	f.requireExport(f.path)
 }
 
+func TestArchiveFromALaterSlotIsExtendedToTheGenesis(t *testing.T) {
+	f := newFixture(t, types.Version3)
+	f.advanceSlots(12)
+	f.fromSlot = 7
+	status, err := f.exportTo(f.path)
+	if err != nil || status.CheckComplete() != nil || f.readManifest().Files[0].Range.From.GetSlot() != 7 {
+		t.Fatalf("status=%+v and error=%v, expected a complete archive from slot=7", status, err)
+	}
+	f.fromSlot = 0
+	f.requireExport(f.path)
+	for index := range f.readManifest().Files {
+		f.flipBit(f.getFileName(index), 100)
+	}
+	f.requireExport(f.path)
+}
+
 func TestExportRefusesAlteredBlocks(t *testing.T) {
 	const signatureOffset = 250
 	for name, offset := range map[string]int{"result": -1, "proposer signature": signatureOffset} {
@@ -182,6 +198,11 @@ func TestFollowOutlastsAnOutageAndPruning(t *testing.T) {
 		synctest.Wait()
 	})
 	f.t = t
+	for line := range strings.Lines(f.log.String()) {
+		if !strings.Contains(line, "level=INFO") && !strings.Contains(line, "connection reset") {
+			t.Errorf("log=%q, expected no failure but the outage", line)
+		}
+	}
 	result := f.verifyArchive(f.path)
 	if slot := f.GetFinalizedPosition().GetSlot(); result.CheckComplete() != nil || result.GetLastSlot() != slot-slot%fileSlots {
 		t.Errorf("verification=%+v, expected every file before slot=%d", result, slot)

@@ -1,6 +1,7 @@
 package archiver_test
 
 import (
+	"bytes"
 	"log/slog"
 	"math"
 	"os"
@@ -17,8 +18,10 @@ import (
 // fixture is a network with one node, and the directory of its archive.
 type fixture struct {
 	*sdktest.Network
-	t    *testing.T
-	path string
+	t        *testing.T
+	path     string
+	log      bytes.Buffer
+	fromSlot uint64
 	// sent has every transfer, in the order of the chain.
 	sent []types.Transfer
 }
@@ -91,7 +94,7 @@ func (f *fixture) newPool(locations ...string) *sdk.Pool {
 func (f *fixture) openExporter(path string, otherLocations ...string) (*archiver.Exporter, error) {
 	return archiver.Open(f.t.Context(), archiver.Options{
 		Chain: f.Chain, Nodes: f.newPool(append([]string{path}, otherLocations...)...), Path: path,
-		FileSlots: fileSlots, ScrubBytes: archiver.DefaultScrubBytes, Logger: slog.New(slog.DiscardHandler),
+		FromSlot: f.fromSlot, FileSlots: fileSlots, ScrubBytes: archiver.DefaultScrubBytes, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 	})
 }
 
