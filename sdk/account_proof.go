@@ -83,14 +83,7 @@ func (v *Verifier) replayAccount(ctx context.Context, client *Client, index uint
 // ListBalanceChanges returns every change of an account's balance in the blocks at from..to, in the order of execution. For whole slots,
 // pass types.NewPlainPosition and GetSlotEnd. It downloads only the blocks of that range, and fails while another one can become final there.
 func (v *Verifier) ListBalanceChanges(ctx context.Context, client *Client, index uint64, from, to types.Position) (changes []BalanceChange, err error) {
-	finalized, err := v.GetFinalizedHeader(ctx, client)
-	if err != nil {
-		return nil, err
-	}
-	if closedSlot := v.GetClosedSlot(finalized.Position); to.IsAfter(finalized.Position) && to.GetSlot() > closedSlot {
-		return nil, fmt.Errorf("%w: slot=%d, expected at most the last closed slot=%d; %w", ErrInconclusive, to.GetSlot(), closedSlot, errLacksBlock)
-	}
-	err = v.visitFinalizedBlocks(ctx, client, finalized, from, to, func(block Block) error {
+	err = v.VisitClosedBlocks(ctx, client, from, to, func(block Block) error {
 		blockChanges, err := listBalanceChanges(block, index)
 		changes = append(changes, blockChanges...)
 		return err
@@ -98,9 +91,21 @@ func (v *Verifier) ListBalanceChanges(ctx context.Context, client *Client, index
 	return changes, err
 }
 
+// VisitClosedBlocks is VisitBlocks for the whole of from..to. It fails while another block can become final there.
+func (v *Verifier) VisitClosedBlocks(ctx context.Context, client *Client, from, to types.Position, visit func(Block) error) error {
+	finalized, err := v.GetFinalizedHeader(ctx, client)
+	if err != nil {
+		return err
+	}
+	if closedSlot := v.GetClosedSlot(finalized.Position); to.IsAfter(finalized.Position) && to.GetSlot() > closedSlot {
+		return fmt.Errorf("%w: slot=%d, expected at most the last closed slot=%d; %w", ErrInconclusive, to.GetSlot(), closedSlot, errLacksBlock)
+	}
+	return v.visitFinalizedBlocks(ctx, client, finalized, from, to, visit)
+}
+
 // GetGenesisBalance returns zero for an account that was opened later.
 func (v *Verifier) GetGenesisBalance(ctx context.Context, index uint64) (balance uint64, err error) {
-	err = v.getGenesisCheckpoint().VisitAccounts(ctx, nil, index, min(index, types.MaxAccounts)+1, func(_ uint64, accounts []types.Account) {
+	err = v.GetGenesisState().VisitAccounts(ctx, nil, index, min(index, types.MaxAccounts)+1, func(_ uint64, accounts []types.Account) {
 		balance = accounts[0].Balance
 	})
 	return balance, err

@@ -21,7 +21,8 @@ type CheckpointState struct {
 	genesis  *genesisState
 }
 
-func (v *Verifier) getGenesisCheckpoint() *CheckpointState {
+// GetGenesisState returns the genesis, whose accounts need no client.
+func (v *Verifier) GetGenesisState() *CheckpointState {
 	return &CheckpointState{AccountCount: v.genesis.manifest.AccountCount, Core: &v.genesis.manifest.Core, genesis: v.genesis}
 }
 
@@ -29,7 +30,7 @@ func (v *Verifier) getGenesisCheckpoint() *CheckpointState {
 func (v *Verifier) GetCheckpointState(ctx context.Context, client *Client) (*CheckpointState, error) {
 	anchor, err := client.GetAnchor(ctx)
 	if errors.Is(err, ErrNotFound) {
-		return v.getGenesisCheckpoint(), nil
+		return v.GetGenesisState(), nil
 	}
 	if err != nil {
 		return nil, err

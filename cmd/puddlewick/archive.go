@@ -164,12 +164,12 @@ func newArchiveVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		_, origin, err := c.network.BuildGenesis()
+		verifier, err := sdk.NewVerifier(c.network)
 		if err != nil {
 			return err
 		}
 		bar := newProgressBar(command, 1, "verifying files")
-		result, err := archiver.Verify(command.Context(), source, c.network.GetChain(), origin.State.Core.Sets.Active, min(fromSlot, types.SegmentBase-1), func(count, total int) {
+		result, err := archiver.Verify(command.Context(), source, c.network.GetChain(), verifier.GetGenesisState().Core.Sets.Active, min(fromSlot, types.SegmentBase-1), func(count, total int) {
 			bar.ChangeMax(total + 1)
 			_ = bar.Set(count) // A failure to draw does not stop the verification.
 		})

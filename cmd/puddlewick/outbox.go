@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,7 @@ func newOutboxBackupCommand() *cobra.Command {
 	flags := addNetworkFlags(command)
 	command.Flags().StringVar(&flags.outboxPath, "outbox", "", "outbox `file`")
 	outputPath := command.Flags().String("output", "", "`file` to write, or - for standard output")
+	isIncremental := command.Flags().Bool("incremental", false, "append to --output what it lacks, and verify only that; if it is no earlier copy of this outbox, write a whole one")
 	requireFlags(command, "output")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -42,6 +44,18 @@ func newOutboxBackupCommand() *cobra.Command {
 		}
 		if err := checkDistinctOutput(*outputPath, path); err != nil {
 			return err
+		}
+		if *isIncremental {
+			if isStandardOutput(command, *outputPath) {
+				return errors.New("--incremental needs a file as --output, expected the earlier backup")
+			}
+			err := outbox.ExtendBackup(path, *outputPath)
+			if !errors.Is(err, outbox.ErrNotPrefix) {
+				return err
+			}
+			if !errors.Is(err, fs.ErrNotExist) {
+				printWarning(command, "writing a whole copy: %v", err)
+			}
 		}
 		return writeOutput(command, *outputPath, func(output io.Writer) error { return outbox.Backup(path, output) })
 	}

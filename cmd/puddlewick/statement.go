@@ -22,18 +22,19 @@ import (
 
 func newStatementCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "statement --account INDEX",
-		Short: "Write an account's statement as CSV or camt.053",
+		Use:   "statement --account INDEX | --member INDEX",
+		Short: "Write the statement of an account, or of all of a member's, as CSV or camt.053",
 		Long: "Write an account's settled transfers, issuances and redemptions, with the opening and the closing balance.\n" +
 			"By default the period runs from the genesis to the last slot in which no further block can become final.\n" +
 			"The blocks of the period are downloaded and proved. Without --opening-balance, so are those\n" +
-			"between it and the nearest state: the genesis, the latest checkpoint or --checkpoint.",
+			"between it and the nearest state: the genesis, the latest checkpoint or --checkpoint.\n" +
+			"--member writes the statements of all its accounts to one file, and downloads those blocks once.",
 		Args: cobra.NoArgs,
 	}
 	var request statement.Request
-	var openingBalance uint64
+	var member, openingBalance uint64
 	addDecimalFlag(command, &request.Account, "account", "the account's `index`")
-	requireFlags(command, "account")
+	addDecimalFlag(command, &member, "member", "`index` of the member, for a statement of each of its accounts")
 	addDecimalFlag(command, &request.FromSlot, "from-slot", "first `slot` of the period")
 	addDecimalFlag(command, &request.ToSlot, "to-slot", "last `slot` of the period (default: the last closed one)")
 	date := command.Flags().String("date", "", "one day that has ended, as `YYYY-MM-DD`")
@@ -43,6 +44,9 @@ func newStatementCommand() *cobra.Command {
 	format := addChoiceFlag(command, "format", "csv", "format of the statement", "csv", "camt.053")
 	outputPath := command.Flags().String("output", "-", "`file` to write, or - for standard output")
 	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+	command.MarkFlagsOneRequired("account", "member")
+	command.MarkFlagsMutuallyExclusive("account", "member")
+	command.MarkFlagsMutuallyExclusive("member", "opening-balance")
 	command.MarkFlagsMutuallyExclusive("date", "from-slot")
 	command.MarkFlagsMutuallyExclusive("date", "to-slot")
 	command.MarkFlagsMutuallyExclusive("checkpoint", "opening-balance")
@@ -54,6 +58,9 @@ func newStatementCommand() *cobra.Command {
 			return err
 		}
 		request.IsOpenEnded = !command.Flags().Changed("to-slot")
+		if command.Flags().Changed("member") {
+			request.Member = &member
+		}
 		if command.Flags().Changed("opening-balance") {
 			request.OpeningBalance = &openingBalance
 		}
@@ -64,42 +71,62 @@ func newStatementCommand() *cobra.Command {
 			}
 		}
 		if *checkpointPath != "" {
-			request.Saved, err = readSavedBalance(*checkpointPath, c.network, request.Account)
+			request.Saved, err = readSavedState(*checkpointPath, c.network)
 			if err != nil {
 				return err
 			}
 		}
-		result, err := c.fetchStatement(command.Context(), request)
+		statements, err := c.fetchStatements(command.Context(), request)
 		if err != nil {
 			return err
 		}
 		return writeOutput(command, *outputPath, func(output io.Writer) error {
 			switch {
 			case *isJSON:
-				var object bytes.Buffer
-				if err := paymentfile.WriteStatementJSON(&object, c.getCurrency(), result); err != nil {
-					return err
-				}
-				return c.printAnswerJSON(output, json.RawMessage(object.Bytes()))
+				return c.printStatementsJSON(output, statements, request.Member != nil)
 			case *format == "csv":
-				return paymentfile.WriteStatementCSV(output, c.getCurrency(), result)
+				return paymentfile.WriteStatementCSV(output, c.getCurrency(), statements...)
 			}
-			return paymentfile.WriteStatementCamt053(output, c.getCurrency(), newMessageHeader(), result)
+			return paymentfile.WriteStatementCamt053(output, c.getCurrency(), newMessageHeader(), statements...)
 		})
 	}
 	return command
 }
 
-// fetchStatement needs a current proof only for an open end. A period of closed slots never changes.
-func (c *connection) fetchStatement(ctx context.Context, request statement.Request) (result paymentfile.Statement, err error) {
-	nodes, verifier, err := c.openAccountPool(request.Account)
+// printStatementsJSON writes an object for each statement, which with isCompact is one line.
+func (c *connection) printStatementsJSON(output io.Writer, statements []paymentfile.Statement, isCompact bool) error {
+	for _, next := range statements {
+		var object, answer bytes.Buffer
+		err := paymentfile.WriteStatementJSON(&object, c.getCurrency(), next)
+		if err == nil {
+			err = c.printAnswerJSON(&answer, json.RawMessage(object.Bytes()))
+		}
+		if err == nil && isCompact {
+			err = json.NewEncoder(output).Encode(json.RawMessage(answer.Bytes()))
+		} else if err == nil {
+			_, err = answer.WriteTo(output)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchStatements needs a current proof only for an open end. A period of closed slots never changes.
+func (c *connection) fetchStatements(ctx context.Context, request statement.Request) (result []paymentfile.Statement, err error) {
+	member := c.getPreferredMember(request.Account)
+	if request.Member != nil {
+		member = *request.Member
+	}
+	nodes, verifier, err := c.openVerifyingPool(member)
 	if err != nil {
 		return result, err
 	}
-	build := func(client *sdk.Client) (paymentfile.Statement, types.Position, error) {
+	build := func(client *sdk.Client) ([]paymentfile.Statement, types.Position, error) {
 		return statement.Build(ctx, c.network.Config, verifier, client, request)
 	}
-	buildNow := func(client *sdk.Client) (paymentfile.Statement, error) {
+	buildNow := func(client *sdk.Client) ([]paymentfile.Statement, error) {
 		result, _, err := build(client)
 		return result, err
 	}
@@ -113,7 +140,7 @@ func (c *connection) fetchStatement(ctx context.Context, request statement.Reque
 	}
 	result, freshness, err := sdk.CallCurrent(ctx, nodes, build)
 	switch {
-	case errors.Is(err, sdk.ErrNotFound): // It needs a current proof.
+	case errors.Is(err, sdk.ErrNotFound) && request.Member == nil: // It needs a current proof.
 		if _, accountError := nodes.GetAccount(ctx, request.Account); accountError != nil && !errors.Is(accountError, sdk.ErrNotCurrent) {
 			return result, accountError
 		}
@@ -130,17 +157,12 @@ func (c *connection) getClockSlot() uint64 {
 	return uint64(max(c.network.Config.SlotAt(time.Now().UnixMilli()), 0))
 }
 
-// readSavedBalance gives zero for an account that was opened after the checkpoint.
-func readSavedBalance(bundlePath string, network *sdk.Network, account uint64) (*statement.BlockBalance, error) {
+func readSavedState(bundlePath string, network *sdk.Network) (*statement.SavedState, error) {
 	state, summary, err := checkpoint.ReadFile(bundlePath, network)
 	if err != nil {
 		return nil, err
 	}
-	saved := &statement.BlockBalance{BlockID: sdk.BlockID{Position: summary.Position, Root: summary.BlockRoot}}
-	if account < uint64(len(state.Accounts)) {
-		saved.Amount = state.Accounts[account].Balance
-	}
-	return saved, nil
+	return &statement.SavedState{BlockID: sdk.BlockID{Position: summary.Position, Root: summary.BlockRoot}, Accounts: state.Accounts}, nil
 }
 
 // getDayPeriod returns the slots that start on a day.

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"cmp"
+	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk/sdktest"
@@ -49,4 +53,39 @@ func TestOldStatementCostsItsPeriod(t *testing.T) {
 	forger.advanceSlots(20)
 	forger.runCommand("checkpoint export --output " + bundlePath)
 	f.requireFailure("statement --account 0 --from-slot 20 --to-slot 21 --checkpoint "+bundlePath, "the finalized chain does not have the block")
+}
+
+func TestMemberStatementsAreThoseOfItsAccountsInOnePass(t *testing.T) {
+	f := newBankFixture(t)
+	f.runCommand("transfer send --from 0 --to 1 --amount 7 --wait finalized")
+	f.advanceSlots(30)
+	fromSlot := f.network.GetFinalizedPosition().GetSlot() + 1
+	f.runCommand("transfer send --from 0 --to 4 --amount 30 --wait finalized")
+	f.network.ApplyOperation(0, types.OpenAccounts{PublicKeys: []types.EdKey{keys.GetPublicKey(f.network.GetAccountKey(1))}})
+	f.network.ApplyOperation(0, types.Issue{Account: sdktest.AccountCount, Amount: 500})
+	f.advanceSlots(3)
+	period := fmt.Sprintf("--from-slot %d --to-slot %d", fromSlot, f.network.GetFinalizedPosition().GetSlot()-1)
+	var expected string
+	for account := 0; account <= sdktest.AccountCount; account += sdktest.MemberCount {
+		header, rows, _ := strings.Cut(f.runCommand(fmt.Sprintf("statement --account %d %s", account, period)), "\n")
+		expected = cmp.Or(expected, header+"\n") + rows
+	}
+	var requestedPaths sync.Map
+	f.network.Nodes[1].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
+		if _, isRepeated := requestedPaths.LoadOrStore(path, true); isRepeated && strings.Contains(path, "/blocks/") {
+			t.Errorf("path=%s was downloaded again", path)
+		}
+		return body
+	}})
+	actual := f.runCommand("statement --member 0 "+period, "opening_balance,0,,,,,,9999.93", "closing_balance,4,,,,,,10000.30", "closing_balance,16,,,,,,5.00")
+	if actual != expected {
+		t.Errorf("output=%s, expected %s", actual, expected)
+	}
+	f.network.Nodes[1].SetBehavior(sdktest.Behavior{})
+	for option, separator := range map[string]string{"--json": "\n", "--format camt.053": "<Stmt>"} {
+		if count := strings.Count(f.runCommand("statement --member 0 "+period+" "+option), separator); count != 5 {
+			t.Errorf("%s gives %d statements, expected 5", option, count)
+		}
+	}
+	f.requireFailure("statement --member 9 "+period, "member=9 has none")
 }

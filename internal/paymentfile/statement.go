@@ -50,6 +50,16 @@ type posting struct {
 	balance  uint64 // After the posting.
 }
 
+// reconcileStatements lets a writer fail before its first byte, without keeping the postings of every statement.
+func reconcileStatements(currency Currency, statements []Statement) error {
+	for _, statement := range statements {
+		if _, err := statement.computePostings(currency); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // computePostings reconciles the statement.
 func (s Statement) computePostings(currency Currency) ([]posting, error) {
 	if err := currency.Validate(); err != nil {

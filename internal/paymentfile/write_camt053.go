@@ -6,37 +6,42 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 )
 
 // maxEntryInformationLength is the limit of AddtlNtryInf (Max500Text).
 const maxEntryInformationLength = 500
 
-// WriteStatementCamt053 writes a camt.053.001.08 statement. Both balances need a Time.
-func WriteStatementCamt053(output io.Writer, currency Currency, header MessageHeader, statement Statement) error {
-	postings, err := statement.computePostings(currency)
-	if err != nil {
+// WriteStatementCamt053 writes a camt.053.001.08 document with one Stmt for each statement. Both balances need a Time.
+func WriteStatementCamt053(output io.Writer, currency Currency, header MessageHeader, statements ...Statement) error {
+	if err := reconcileStatements(currency, statements); err != nil {
 		return err
 	}
-	if statement.Opening.Time.IsZero() || statement.Closing.Time.IsZero() {
+	if slices.ContainsFunc(statements, func(s Statement) bool { return s.Opening.Time.IsZero() || s.Closing.Time.IsZero() }) {
 		return errors.New("statement period is incomplete, expected Opening.Time and Closing.Time")
 	}
 	return writeDocument(output, "camt.053.001.08", "BkToCstmrStmt", header, currency, func(w *xmlWriter) {
-		w.writeGroup("Stmt", func() {
-			w.writeText("Id", statement.computeID())
-			w.writeText("CreDtTm", formatTime(header.CreatedAt))
-			w.writeGroup("FrToDt", func() {
-				w.writeText("FrDtTm", formatTime(statement.Opening.Time))
-				w.writeText("ToDtTm", formatTime(statement.Closing.Time))
-			})
-			writeReportAccount(w, statement.Account)
-			writeBalance(w, "OPBD", statement.Opening.Amount, statement.Opening.Time)
-			writeBalance(w, "CLBD", statement.Closing.Amount, statement.Closing.Time)
-			for _, posting := range postings {
-				w.writeGroup("Ntry", func() { writePosting(w, posting) })
-			}
-		})
+		for _, statement := range statements {
+			w.writeGroup("Stmt", func() { writeStatement(w, header, statement) })
+		}
 	})
+}
+
+func writeStatement(w *xmlWriter, header MessageHeader, statement Statement) {
+	w.writeText("Id", statement.computeID())
+	w.writeText("CreDtTm", formatTime(header.CreatedAt))
+	w.writeGroup("FrToDt", func() {
+		w.writeText("FrDtTm", formatTime(statement.Opening.Time))
+		w.writeText("ToDtTm", formatTime(statement.Closing.Time))
+	})
+	writeReportAccount(w, statement.Account)
+	writeBalance(w, "OPBD", statement.Opening.Amount, statement.Opening.Time)
+	writeBalance(w, "CLBD", statement.Closing.Amount, statement.Closing.Time)
+	postings, _ := statement.computePostings(w.currency) // It is reconciled.
+	for _, posting := range postings {
+		w.writeGroup("Ntry", func() { writePosting(w, posting) })
+	}
 }
 
 // computeID is the same whenever a period is requested, so that a ledger can detect a statement

@@ -37,22 +37,29 @@ func WriteResultsCSV(output io.Writer, currency Currency, results iter.Seq[Resul
 	return writer.Error()
 }
 
-// WriteStatementCSV writes a header, the opening balance, the postings with a
+// WriteStatementCSV writes a header and, for each statement, the opening balance, the postings with a
 // running balance, and the closing balance.
-func WriteStatementCSV(output io.Writer, currency Currency, statement Statement) error {
-	postings, err := statement.computePostings(currency)
-	if err != nil {
+func WriteStatementCSV(output io.Writer, currency Currency, statements ...Statement) error {
+	if err := reconcileStatements(currency, statements); err != nil {
 		return err
 	}
+	writer := csv.NewWriter(output) // Its Error method returns the first error of Write.
+	_ = writer.Write([]string{"type", "account", "uetr", "sender", "recipient", "debit", "credit", "balance", "currency", "transfer_id", "block_slot", "time", versionColumn})
+	for _, statement := range statements {
+		writeStatementRows(writer, currency, statement)
+	}
+	writer.Flush()
+	return writer.Error()
+}
+
+func writeStatementRows(writer *csv.Writer, currency Currency, statement Statement) {
+	postings, _ := statement.computePostings(currency) // It is reconciled.
 	account := formatInteger(statement.Account)
 	formatBalanceRow := func(kind string, balance Balance) []string {
 		return []string{kind, account, "", "", "", "", "", FormatAmount(balance.Amount, currency.Decimals),
 			currency.Code, "", formatInteger(balance.Slot), formatTime(balance.Time), csvFormatVersion}
 	}
-	rows := [][]string{
-		{"type", "account", "uetr", "sender", "recipient", "debit", "credit", "balance", "currency", "transfer_id", "block_slot", "time", versionColumn},
-		formatBalanceRow("opening_balance", statement.Opening),
-	}
+	_ = writer.Write(formatBalanceRow("opening_balance", statement.Opening))
 	for _, posting := range postings {
 		var uetr, sender, recipient, credit string
 		if posting.UETR != (UETR{}) {
@@ -68,12 +75,12 @@ func WriteStatementCSV(output io.Writer, currency Currency, statement Statement)
 		if posting.isCredit {
 			debit, credit = "", debit
 		}
-		rows = append(rows, []string{
+		_ = writer.Write([]string{
 			string(posting.Kind), account, uetr, sender, recipient, debit, credit, FormatAmount(posting.balance, currency.Decimals),
 			currency.Code, escapeCell(posting.TransferID), formatInteger(posting.BlockSlot), formatTime(posting.Time), csvFormatVersion,
 		})
 	}
-	return csv.NewWriter(output).WriteAll(append(rows, formatBalanceRow("closing_balance", statement.Closing)))
+	_ = writer.Write(formatBalanceRow("closing_balance", statement.Closing))
 }
 
 // escapeCell prefixes an apostrophe wherever a spreadsheet could start a formula:

@@ -1,4 +1,4 @@
-// Package statement builds an account's statement from proved blocks.
+// Package statement builds accounts' statements from proved blocks.
 package statement
 
 import (
@@ -27,113 +27,200 @@ func GetSlotTime(config types.Config, slot uint64) time.Time {
 	return time.UnixMilli(config.SlotStartMs(slot)).UTC()
 }
 
-// Request names a statement.
+// Request names the statements of one period.
 type Request struct {
 	Account uint64
+	// Member, unless nil, selects each of its accounts instead of Account.
+	Member *uint64
 	Period
-	// OpeningBalance, unless nil, is trusted instead of being derived.
+	// OpeningBalance of Account, unless nil, is trusted instead of being derived.
 	OpeningBalance *uint64
-	// Saved, unless nil, is the account's balance in a verified checkpoint bundle.
-	Saved *BlockBalance
+	// Saved, unless nil, is the state of a verified checkpoint bundle.
+	Saved *SavedState
 }
 
-// BlockBalance is an account's balance in the post-state of a block.
-type BlockBalance struct {
+// SavedState has the accounts after a block.
+type SavedState struct {
 	sdk.BlockID
-	Amount uint64
+	Accounts []types.Account
 }
 
 // ErrOpenPeriod reports a period in which another block can still become final.
 var ErrOpenPeriod = errors.New("the period is not closed")
 
-// Build returns the statement of an account for a period of closed slots, and the position of the node's finalized block.
-// It reads the blocks of the period, and those between the period and the nearest proved balance.
+// ErrNoAccounts reports a member that does not exist, or has no account.
+var ErrNoAccounts = errors.New("no account")
+
+// Build returns the statements for a period of closed slots, by ascending account, and the position of the node's finalized block.
+// For all of them together it reads the blocks of the period once, and those between the period and the nearest proved state.
 func Build(
 	ctx context.Context, config types.Config, verifier *sdk.Verifier, client *sdk.Client, request Request,
-) (paymentfile.Statement, types.Position, error) {
-	latest, err := getCheckpointBalance(ctx, verifier, client, request.Account)
+) ([]paymentfile.Statement, types.Position, error) {
+	latest, err := verifier.GetCheckpointState(ctx, client)
 	if err != nil {
-		return paymentfile.Statement{}, types.Position{}, err
+		return nil, types.Position{}, err
 	}
 	finalized, err := verifier.GetFinalizedHeader(ctx, client)
 	if err != nil {
-		return paymentfile.Statement{}, types.Position{}, err
+		return nil, types.Position{}, err
 	}
 	closedSlot := verifier.GetClosedSlot(finalized.Position)
 	if request.IsOpenEnded {
 		request.ToSlot = closedSlot
 	}
+	b := builder{Request: request, config: config, verifier: verifier, client: client}
+	if err := b.listAccounts(ctx, latest, finalized.Position); err != nil {
+		return nil, types.Position{}, err
+	}
 	if request.FromSlot > request.ToSlot || request.ToSlot > closedSlot {
-		return paymentfile.Statement{}, types.Position{}, fmt.Errorf("%w: slots %d to %d, expected an ascending range that ends by %s, the last closed slot=%d",
+		return nil, types.Position{}, fmt.Errorf("%w: slots %d to %d, expected an ascending range that ends by %s, the last closed slot=%d",
 			ErrOpenPeriod, request.FromSlot, request.ToSlot, GetSlotTime(config, closedSlot).Format(time.RFC3339), closedSlot)
 	}
-	result, err := buildClosedStatement(ctx, config, verifier, client, request, latest)
-	return result, finalized.Position, err
+	statements, err := b.buildFromNearestState(ctx, latest)
+	return statements, finalized.Position, err
 }
 
-// getCheckpointBalance gives zero for an account that was opened since the node's latest checkpoint.
-func getCheckpointBalance(ctx context.Context, verifier *sdk.Verifier, client *sdk.Client, index uint64) (BlockBalance, error) {
-	account, err := verifier.GetCheckpointAccount(ctx, client, index)
-	if errors.Is(err, sdk.ErrNotFound) && account.Finalized {
-		_, err = verifier.GetAccount(ctx, client, index)
+// builder has a request whose period is closed.
+type builder struct {
+	Request
+	config   types.Config
+	verifier *sdk.Verifier
+	client   *sdk.Client
+	accounts []uint64 // Ascending.
+}
+
+// listAccounts omits no account of the member that exists at the position finalized.
+func (b *builder) listAccounts(ctx context.Context, latest *sdk.CheckpointState, finalized types.Position) error {
+	if b.Member == nil {
+		b.accounts = []uint64{b.Account}
+		if b.Account < latest.AccountCount {
+			return nil
+		}
+		_, err := b.verifier.GetAccount(ctx, b.client, b.Account)
+		return err
 	}
-	return BlockBalance{BlockID: sdk.BlockID{Position: account.Position}, Amount: account.Balance}, err
-}
-
-func buildClosedStatement(
-	ctx context.Context, config types.Config, verifier *sdk.Verifier, client *sdk.Client, request Request, latest BlockBalance,
-) (paymentfile.Statement, error) {
-	balance, changes, err := readPeriod(ctx, verifier, client, request, latest)
+	owners, err := b.verifier.RefreshOwners(ctx, b.client)
 	if err != nil {
-		return paymentfile.Statement{}, err
+		return err
 	}
-	// The opening balance is that after the previous slot, and holds when the period starts. The genesis block changes none.
-	opening := paymentfile.Balance{Amount: balance, Slot: max(request.FromSlot, 1) - 1, Time: GetSlotTime(config, request.FromSlot)}
-	result := paymentfile.Statement{Account: request.Account, Opening: opening}
-	for _, change := range changes {
-		if transfer := change.Transfer; transfer != nil && (transfer.Amount == 0 && transfer.Sender == transfer.Recipient || sdk.IsInstantClaim(transfer.Amount, transfer.ExpirySlot)) {
-			continue // An outbox's claim is not a booking.
-		}
-		if request.FromSlot <= change.BlockSlot && change.BlockSlot <= request.ToSlot {
-			balance += change.Credit - change.Debit
-			result.Entries = append(result.Entries, newEntry(config, request.Account, change))
+	if owners.GetPosition().IsBefore(finalized) {
+		return fmt.Errorf("%s proves the accounts at position=%d, expected at least %d", b.client.URL(), owners.GetPosition(), finalized)
+	}
+	for account := range owners.GetAccountCount() {
+		if owners.GetMember(account) == *b.Member {
+			b.accounts = append(b.accounts, account)
 		}
 	}
-	result.Closing = paymentfile.Balance{Amount: balance, Slot: request.ToSlot, Time: GetSlotTime(config, request.ToSlot)}
-	return result, nil
+	if len(b.accounts) == 0 {
+		return fmt.Errorf("%w: member=%d has none at the finalized slot=%d", ErrNoAccounts, *b.Member, finalized.GetSlot())
+	}
+	return nil
 }
 
-// readPeriod returns the opening balance, and the changes of at least the period.
-func readPeriod(ctx context.Context, verifier *sdk.Verifier, client *sdk.Client, request Request, latest BlockBalance) (uint64, []sdk.BalanceChange, error) {
-	period := positionRange{types.NewPlainPosition(request.FromSlot), sdk.GetSlotEnd(request.ToSlot)}
-	if request.OpeningBalance != nil {
-		changes, err := verifier.ListBalanceChanges(ctx, client, request.Account, period.from, period.to)
-		return *request.OpeningBalance, changes, errors.Join(err, checkOpeningBalance(*request.OpeningBalance, changes))
+// knownState has balances after the block at position. An account that it lacks was opened later.
+type knownState struct {
+	position types.Position
+	// visitAccounts is as that of sdk.CheckpointState.
+	visitAccounts func(fromIndex, endIndex uint64, visit func(firstIndex uint64, accounts []types.Account)) error
+}
+
+func (b *builder) listKnownStates(ctx context.Context, latest *sdk.CheckpointState) (states []knownState, err error) {
+	for _, state := range []*sdk.CheckpointState{latest, b.verifier.GetGenesisState()} {
+		states = append(states, knownState{state.Position, func(fromIndex, endIndex uint64, visit func(uint64, []types.Account)) error {
+			return state.VisitAccounts(ctx, b.client, fromIndex, endIndex, visit)
+		}})
 	}
-	genesisBalance, err := verifier.GetGenesisBalance(ctx, request.Account)
-	if err != nil {
-		return 0, nil, err
+	if b.Saved == nil {
+		return states, nil
 	}
-	balances := []BlockBalance{latest, {Amount: genesisBalance}}
-	if saved := request.Saved; saved != nil {
-		// A retired set could have signed the bundle.
-		if err := verifier.CheckAncestry(ctx, client, saved.BlockID); err != nil {
-			return 0, nil, fmt.Errorf("confirm the checkpoint: %w", err)
+	// A retired set could have signed the bundle.
+	if err := b.verifier.CheckAncestry(ctx, b.client, b.Saved.BlockID); err != nil {
+		return nil, fmt.Errorf("confirm the checkpoint: %w", err)
+	}
+	return append(states, knownState{b.Saved.Position, func(_, _ uint64, visit func(uint64, []types.Account)) error {
+		visit(0, b.Saved.Accounts)
+		return nil
+	}}), nil
+}
+
+func (b *builder) getPeriod() positionRange {
+	return positionRange{types.NewPlainPosition(b.FromSlot), sdk.GetSlotEnd(b.ToSlot)}
+}
+
+func (b *builder) buildFromNearestState(ctx context.Context, latest *sdk.CheckpointState) (statements []paymentfile.Statement, err error) {
+	period := b.getPeriod()
+	if b.OpeningBalance != nil {
+		statements, err = b.readStatements(ctx, []uint64{*b.OpeningBalance}, types.Position{}, period)
+		if err != nil {
+			return nil, err
 		}
-		balances = append(balances, *saved)
+		return statements, checkOpeningBalance(statements[0])
 	}
-	slices.SortStableFunc(balances, func(a, b BlockBalance) int {
-		return cmp.Compare(period.extendTo(a.Position).countSlots(), period.extendTo(b.Position).countSlots())
+	states, err := b.listKnownStates(ctx, latest)
+	slices.SortStableFunc(states, func(first, second knownState) int {
+		return cmp.Compare(period.extendTo(first.position).countSlots(), period.extendTo(second.position).countSlots())
 	})
-	for _, known := range balances {
-		var changes []sdk.BalanceChange
-		extended := period.extendTo(known.Position)
-		changes, err = verifier.ListBalanceChanges(ctx, client, request.Account, extended.from, extended.to)
+	for _, state := range states {
+		var balances []uint64
+		balances, err = b.readBalances(state)
+		if err == nil {
+			statements, err = b.readStatements(ctx, balances, state.position, period.extendTo(state.position))
+		}
 		if !errors.Is(err, sdk.ErrHistoryUnavailable) {
-			return deriveOpeningBalance(known, changes, request.FromSlot), changes, err
+			break
 		}
 	}
-	return 0, nil, err
+	return statements, err
+}
+
+// readBalances returns those of b.accounts.
+func (b *builder) readBalances(state knownState) ([]uint64, error) {
+	balances := make([]uint64, len(b.accounts))
+	return balances, state.visitAccounts(b.accounts[0], b.accounts[len(b.accounts)-1]+1, func(firstIndex uint64, accounts []types.Account) {
+		index, _ := slices.BinarySearch(b.accounts, firstIndex)
+		for ; index < len(b.accounts) && b.accounts[index]-firstIndex < uint64(len(accounts)); index++ {
+			balances[index] = accounts[b.accounts[index]-firstIndex].Balance
+		}
+	})
+}
+
+// readStatements derives the statements from the balances after the block at known. blocks connects that block with the period.
+// Intermediate sums may wrap around.
+func (b *builder) readStatements(ctx context.Context, balances []uint64, known types.Position, blocks positionRange) ([]paymentfile.Statement, error) {
+	statements, statementsByAccount := make([]paymentfile.Statement, len(b.accounts)), make(map[uint64]*paymentfile.Statement, len(b.accounts))
+	for index, account := range b.accounts {
+		// The opening balance is that after the previous slot, and holds when the period starts. The genesis block changes none.
+		statements[index] = paymentfile.Statement{
+			Account: account,
+			Opening: paymentfile.Balance{Amount: balances[index], Slot: max(b.FromSlot, 1) - 1, Time: GetSlotTime(b.config, b.FromSlot)},
+			Closing: paymentfile.Balance{Amount: balances[index], Slot: b.ToSlot, Time: GetSlotTime(b.config, b.ToSlot)},
+		}
+		statementsByAccount[account] = &statements[index]
+	}
+	isSelected := func(account uint64) bool { return statementsByAccount[account] != nil }
+	return statements, b.verifier.VisitClosedBlocks(ctx, b.client, blocks.from, blocks.to, func(block sdk.Block) error {
+		return sdk.VisitBalanceChanges(block, isSelected, func(account uint64, change sdk.BalanceChange) {
+			b.applyChange(statementsByAccount[account], known, change)
+		})
+	})
+}
+
+func (b *builder) applyChange(statement *paymentfile.Statement, known types.Position, change sdk.BalanceChange) {
+	amount := change.Credit - change.Debit
+	if !change.BlockPosition.IsAfter(known) { // Both balances started with it.
+		statement.Opening.Amount -= amount
+		statement.Closing.Amount -= amount
+	}
+	if change.BlockSlot <= b.ToSlot {
+		statement.Closing.Amount += amount
+	}
+	isClaim := change.Transfer != nil && change.Transfer.Amount == 0 && change.Transfer.Sender == change.Transfer.Recipient // It is not a booking.
+	switch {
+	case change.BlockSlot < b.FromSlot:
+		statement.Opening.Amount += amount
+	case change.BlockSlot <= b.ToSlot && !isClaim:
+		statement.Entries = append(statement.Entries, newEntry(b.config, statement.Account, change))
+	}
 }
 
 // positionRange is inclusive.
@@ -146,28 +233,21 @@ func (r positionRange) extendTo(position types.Position) positionRange {
 
 func (r positionRange) countSlots() uint64 { return r.to.GetSlot() - r.from.GetSlot() + 1 }
 
-// deriveOpeningBalance returns the balance before fromSlot. Intermediate sums may wrap around.
-func deriveOpeningBalance(known BlockBalance, changes []sdk.BalanceChange, fromSlot uint64) uint64 {
-	balance := known.Amount
-	for _, change := range changes {
-		if !change.BlockPosition.IsAfter(known.Position) {
-			balance -= change.Credit - change.Debit
-		}
-		if change.BlockSlot < fromSlot {
-			balance += change.Credit - change.Debit
-		}
-	}
-	return balance
-}
-
 // checkOpeningBalance refuses a balance from which the proved debits could not have been paid.
-func checkOpeningBalance(opening uint64, changes []sdk.BalanceChange) error {
-	balance := opening
-	for _, change := range changes {
-		if change.Debit > balance || balance-change.Debit > math.MaxUint64-change.Credit {
-			return fmt.Errorf("opening balance=%d minor units is impossible with the entry at slot=%d", opening, change.BlockSlot)
+func checkOpeningBalance(statement paymentfile.Statement) error {
+	balance := statement.Opening.Amount
+	for _, entry := range statement.Entries {
+		var debit, credit uint64
+		if entry.Kind != paymentfile.EntryIssuance && entry.Sender == statement.Account {
+			debit = entry.Amount
 		}
-		balance += change.Credit - change.Debit
+		if entry.Kind != paymentfile.EntryRedemption && entry.Recipient == statement.Account {
+			credit = entry.Amount
+		}
+		if debit > balance || balance-debit > math.MaxUint64-credit {
+			return fmt.Errorf("opening balance=%d minor units is impossible with the entry at slot=%d", statement.Opening.Amount, entry.BlockSlot)
+		}
+		balance += credit - debit
 	}
 	return nil
 }

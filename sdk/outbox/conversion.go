@@ -16,6 +16,13 @@ import (
 // while the outbox is in use, and does not delay it. The copy has every payment that was enqueued before the call.
 func Backup(path string, output io.Writer) error { return storage.Backup(path, output) }
 
+// ErrNotPrefix reports that ExtendBackup has changed nothing, and that the file needs a whole Backup.
+var ErrNotPrefix = storage.ErrNotPrefix
+
+// ExtendBackup is Backup for only what the earlier backup at backupPath lacks. It appends that.
+// After a crash that file has at least its previous content.
+func ExtendBackup(path, backupPath string) error { return storage.ExtendBackup(path, backupPath) }
+
 // openStore first converts a file of format version 1. Package storage reads the later ones as they are.
 func (e *environment) openStore(queue storage.Queue) (*storage.Store, error) {
 	store, err := storage.Open(e.path, e.nodes.GetGenesisRoot(), queue)
