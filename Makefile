@@ -12,7 +12,7 @@ ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 VERIFIER := $(abspath tests/interop/verifier)
 LINTER   := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build programs devnet test test-race test-alerts test-interop test-differential test-browser test-install test-upgrade test-known-bugs bench \
+.PHONY: build programs devnet example-banks test test-race test-alerts test-interop test-differential test-browser test-install test-upgrade test-known-bugs bench \
 	campaign-differential campaign-simulation campaign-generated lint install dist clean
 
 # Writes the programs and their fault-injection builds (NAME-faults) to bin/.
@@ -27,6 +27,11 @@ programs:
 # Runs a six-node network with one-second slots until Ctrl-C. Delete devnet/ to start a new chain.
 devnet: programs
 	bin/puddlewick devnet up --dir devnet --nodes 6 --slot-duration 1s --load 200
+
+# Runs two banks on a temporary devnet (docs/bank/example-banks.md). Needs Node.js 20.19 or later.
+example-banks: programs
+	cd tests/gateway/client && npm ci && npm run build
+	node tests/gateway/client/build/example/main.js bin/puddlewick
 
 test: build
 	go vet ./...

@@ -13,8 +13,18 @@ interface Answer<Data> {
   response: Response;
 }
 
+/** The final result of an instant payment or a return. */
+export type Outcome = { status: "ACSC"; transferId: string } | { status: "RJCT"; reason: string } | { status: "unverified" };
+
 const retryDelayMs = 100;
 const xmlRequest = { headers: { "Content-Type": "application/xml" }, bodySerializer: (body: string): string => body };
+
+/** Throws if repeating the request cannot help. answer is undefined after a connection error. */
+function checkRetryable(answer: Answer<unknown> | undefined): void {
+  if (answer !== undefined && answer.response.status < 500 && answer.response.status !== 429) {
+    throw new Error(`the gateway refused the request: ${JSON.stringify(answer.error)}`);
+  }
+}
 
 export class Gateways {
   /** The number of requests that were repeated at the next gateway. */
@@ -57,6 +67,63 @@ export class Gateways {
     }
   }
 
+  async getAccount(index: string): Promise<Schemas["Account"]> {
+    const body = await this.callWithFailover((client) => client.GET("/v1/accounts/{index}", { params: { path: { index } } }));
+    return body.data;
+  }
+
+  sendInstantPayment(message: string): Promise<Outcome> {
+    return this.waitForOutcome((client) => client.POST("/v1/instant-payments", { ...xmlRequest, body: message, parseAs: "text" }));
+  }
+
+  /** uetr and sender are the original payment's. number counts its returns from 1. */
+  sendReturn(uetr: string, sender: string, number: number, message: string): Promise<Outcome> {
+    const params = { path: { uetr, number }, query: { sender } };
+    return this.waitForOutcome((client) => client.PUT("/v1/incoming/{uetr}/returns/{number}", { ...xmlRequest, params, body: message, parseAs: "text" }));
+  }
+
+  getIncomingOutcome(item: Schemas["InboxItem"]): Promise<Outcome> {
+    return this.waitForOutcome((client) => client.POST("/v1/instant-outcomes", { body: item, parseAs: "text" }));
+  }
+
+  /** Polls every gateway until signal aborts, and answers each item where it was offered. decide may get an item several times. */
+  async serveInboxes(decide: (item: Schemas["InboxItem"]) => Schemas["InboxDecision"], signal: AbortSignal): Promise<void> {
+    const serveInbox = async (client: Client<paths>): Promise<void> => {
+      while (!signal.aborted) {
+        const answer = await client.GET("/v1/inbox", { signal }).catch((): undefined => undefined); // A connection error.
+        if (answer?.data === undefined) {
+          checkRetryable(answer);
+          await sleep(retryDelayMs);
+        }
+        for (const item of answer?.data?.data ?? []) {
+          // An item whose answer is lost is offered again.
+          client.PUT("/v1/inbox/{id}", { params: { path: { id: item.id } }, body: decide(item) }).catch((): undefined => undefined);
+        }
+      }
+    };
+    await Promise.all(this.clients.map(serveInbox));
+  }
+
+  /** Repeats a request while its pacs.002 is PDNG. The headers repeat that message's result. */
+  private async waitForOutcome(send: (client: Client<paths>) => Promise<Answer<string>>): Promise<Outcome> {
+    for (;;) {
+      const headers = await this.callWithFailover(async (client): Promise<Answer<Headers>> => {
+        const answer = await send(client);
+        return { ...answer, data: answer.response.ok ? answer.response.headers : undefined };
+      });
+      const [status, transferId] = [headers.get("Puddlewick-Status"), headers.get("Puddlewick-Transfer-Id")];
+      if (status === "ACSC" && transferId !== null) {
+        return { status, transferId };
+      }
+      if (status === "RJCT") {
+        return { status, reason: headers.get("Puddlewick-Reason") ?? "" };
+      }
+      if (headers.get("Puddlewick-Is-Final") === "true") {
+        return { status: "unverified" };
+      }
+    }
+  }
+
   /** Every request is idempotent, so one without an answer is repeated unchanged. */
   private async callWithFailover<Data>(send: (client: Client<paths>) => Promise<Answer<Data>>): Promise<Data> {
     for (;;) {
@@ -69,9 +136,7 @@ export class Gateways {
       if (answer?.data !== undefined) {
         return answer.data;
       }
-      if (answer !== undefined && answer.response.status < 500 && answer.response.status !== 429) {
-        throw new Error(`the gateway refused the request: ${JSON.stringify(answer.error)}`);
-      }
+      checkRetryable(answer);
       this.failoverCount++;
       this.currentIndex = (index + 1) % this.clients.length;
       await sleep(retryDelayMs);
