@@ -156,7 +156,7 @@ func (t *tree) loadFinality() (err error) {
 		t.anchorRecord = record
 	}
 	if certificate := t.Store.GetHighestCertificate(); certificate != nil {
-		next.Highest = &HighestCertificate{certificate, certificate.Data.Position.GetSlot()}
+		next.Highest = &HighestCertificate{Certificate: certificate, DueSlot: certificate.Data.Position.GetSlot()}
 	}
 	next.FinalizedState, err = t.states.loadState(next.Finalized)
 	if err != nil {

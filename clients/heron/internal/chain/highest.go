@@ -2,6 +2,7 @@ package chain
 
 import (
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -21,6 +22,8 @@ type HighestCertificate struct {
 	*types.Certificate
 	// DueSlot is the first slot whose proposal may abandon the head for the certificate's block.
 	DueSlot uint64
+	// RaisedAt is the monotonic time at which it became the highest, or 0 for one read at the start.
+	RaisedAt time.Duration
 }
 
 // GetLooseCertificate returns the highest certificate if the head's chain does not include it, or else nil.
@@ -51,7 +54,7 @@ func (t *tree) raiseHighestCertificate(certificate *types.Certificate) {
 	if delaySlots <= maxNetworkDelaySlots {
 		dueSlot += min(dueDelayFactor*delaySlots, maxDueSlots)
 	}
-	t.next.Highest = &HighestCertificate{certificate, dueSlot}
+	t.next.Highest = &HighestCertificate{certificate, dueSlot, t.Clock.Monotonic()}
 	t.Store.Write(func(batch *store.Batch) { batch.PutHighestCertificate(certificate) })
 }
 

@@ -35,17 +35,23 @@ func (q *ImportQueue) Add(block *types.Block) (remove func()) {
 	}
 }
 
-// ContainsFunc reports whether a listed block satisfies isMatch.
-func (q *ImportQueue) ContainsFunc(isMatch func(*types.Block) bool) bool {
+// FindFunc returns a listed block that satisfies isMatch, or nil.
+func (q *ImportQueue) FindFunc(isMatch func(*types.Block) bool) *types.Block {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return slices.ContainsFunc(q.blocks, isMatch)
+	if index := slices.IndexFunc(q.blocks, isMatch); index >= 0 {
+		return q.blocks[index]
+	}
+	return nil
+}
+
+// Find returns the listed block with root, or nil.
+func (q *ImportQueue) Find(root types.Root) *types.Block {
+	return q.FindFunc(func(block *types.Block) bool { return block.Root == root })
 }
 
 // Contains reports whether a block with root is listed.
-func (q *ImportQueue) Contains(root types.Root) bool {
-	return q.ContainsFunc(func(block *types.Block) bool { return block.Root == root })
-}
+func (q *ImportQueue) Contains(root types.Root) bool { return q.Find(root) != nil }
 
 // IsFull reports whether a further gossiped block has to be left to sync (NODE-MEMORY-1).
 func (q *ImportQueue) IsFull() bool {

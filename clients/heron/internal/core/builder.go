@@ -91,13 +91,18 @@ func (b *Builder) getPreviewDelay() time.Duration {
 }
 
 // newSelection returns the limits for up to limit transfers after prefix, in a block of slot with room for that many.
-func (b *Builder) newSelection(prefix *pool.Prefix, slot uint64, room, limit int) pool.Selection {
+func (b *Builder) newSelection(parentRoot types.Root, prefix *pool.Prefix, slot uint64, room, limit int) pool.Selection {
 	c := b.core
 	selection := pool.Selection{Prefix: prefix, Slot: slot, Limit: limit, IsExcluded: c.IsCensored}
 	if c.Chain.IsStreaming() {
 		isLate := -c.getTimeUntilSlot(slot) >= timing.LateForwarding.Get(c.Config)
 		selection.UnreservedCount = unreservedTransfers
 		selection.ReservedCount = max(0, limit-(room-prefix.CountTransfers()-c.getReservedCount(isLate)))
+		period := c.Config.Slots(1)
+		if highest := c.Chain.GetView().Highest; highest != nil && highest.Data.BlockRoot == parentRoot {
+			period = min(period, max(c.Chain.GetSegmentInterval(), c.Chain.Clock.Monotonic()-highest.RaisedAt))
+		}
+		selection.ExcessLimit = int(time.Duration(c.Chain.GetBlockLimit())*period/c.Config.Slots(1)) - prefix.CountTransfers()
 	}
 	return selection
 }
@@ -159,7 +164,7 @@ func (b *Builder) publishPreview() {
 	if limit < minPreviewParts*types.PartTransfers {
 		return
 	}
-	transfers, hashes := c.Pool.SelectTransfers(b.newSelection(prefix, b.slot, c.Chain.GetBlockLimit(), limit-limit%types.PartTransfers))
+	transfers, hashes := c.Pool.SelectTransfers(b.newSelection(view.Head.Root, prefix, b.slot, c.Chain.GetBlockLimit(), limit-limit%types.PartTransfers))
 	count := len(transfers) - len(transfers)%types.PartTransfers
 	if count < minPreviewParts*types.PartTransfers {
 		return
@@ -194,7 +199,7 @@ func (b *Builder) getParentWait(slot uint64, isAwaited func(types.Root) bool) ti
 			c.Chain.IsMissing(data.BlockRoot) && isAwaited(data.BlockRoot)
 	}
 	switch {
-	case c.Chain.Queue.ContainsFunc(isBetter) || slices.ContainsFunc(c.Chain.Certificates.List(), isMissing):
+	case c.Chain.Queue.FindFunc(isBetter) != nil || slices.ContainsFunc(c.Chain.Certificates.List(), isMissing):
 		return c.getTimeUntilSlot(slot + 1)
 	case c.Parts.IsAssembling(isBetter):
 		return c.getTimeUntilSlot(slot) + timing.BuildAssemblyWait.Get(c.Config)
@@ -257,7 +262,7 @@ func (b *Builder) buildWithTransfers(
 ) *types.Block {
 	c := b.core
 	room := parentState.GetSchedule().GetTransferRoom(c.Config, position)
-	transfers, hashes := c.Pool.SelectTransfers(b.newSelection(prefix, position.GetSlot(), room, room-prefix.CountTransfers()))
+	transfers, hashes := c.Pool.SelectTransfers(b.newSelection(parent.Root, prefix, position.GetSlot(), room, room-prefix.CountTransfers()))
 	prefix.FillProposal(proposal, transfers, hashes)
 	return c.Chain.Proposals.Build(parent, parentState, position, proposal)
 }

@@ -8,6 +8,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 // ValidateGossip validates a peer's message. If it accepts a block, the caller forwards it and
@@ -17,7 +18,7 @@ func (c *Core) ValidateGossip(peer types.EdKey, topic string, data []byte) (goss
 	switch code := rule.GetCode(err); {
 	case err == nil:
 		if message.Manifest != nil {
-			c.Parts.AddManifest(message.Manifest)
+			c.addManifest(message.Manifest, message.Block.Root)
 		} else if message.Preview != nil {
 			c.Parts.AddPreview(message.Preview)
 		}
@@ -29,6 +30,21 @@ func (c *Core) ValidateGossip(peer types.EdKey, topic string, data []byte) (goss
 		_ = ssz.DecodeThen(data, c.Gossip.Routes.AddWithoutProposerCheck) // The message is ignored either way.
 	}
 	return message, err
+}
+
+// addManifest starts an assembly, which is complete if the block was pushed (SEGMENT-PUSH-1).
+func (c *Core) addManifest(manifest *types.BlockManifest, root types.Root) {
+	block := c.Chain.Queue.Find(root)
+	if entry := c.Chain.FindInTree(root); block == nil && entry != nil && entry.TransferCount <= wire.MaxPushedTransfers {
+		if stored, err := c.Chain.Store.ReadBlock(entry); err == nil {
+			block = stored.WithPartRoots(manifest.PartRoots)
+		}
+	}
+	if block != nil && block.GetBodyRoot() == block.Header.BodyRoot { // A fetched block is queued before that check.
+		c.Parts.AddBlock(block)
+	} else {
+		c.Parts.AddManifest(manifest)
+	}
 }
 
 // AddFetchedRoute validates an answer to a routes request (FORWARD-1).
@@ -45,6 +61,11 @@ func (c *Core) finishAccepted(topic string, message *gossip.Message) {
 	case gossip.TopicManifest, gossip.TopicPreview:
 		c.Environment.OnAssemblyStarted()
 		c.Signals.Signers.Notify()
+	case gossip.TopicPush:
+		wasAssembling := c.Parts.CompleteAssembly(message.Block)
+		if wasAssembling {
+			c.Environment.OnAssemblyStarted()
+		}
 	case gossip.TopicRoute:
 		c.Signals.Routes.Notify()
 	}
@@ -73,20 +94,33 @@ func (c *Core) Submit(topic string, data []byte) error {
 // submitBlock validates and publishes a signer's block (PART-PUBLISH-1, SEGMENT-PUSH-1).
 // On success the caller calls ImportAccepted.
 func (c *Core) submitBlock(block *types.Block, isPusher bool) error {
+	if c.Chain.GetSegmentLimit() == 1 || len(block.Body.Transfers) > wire.MaxPushedTransfers {
+		return c.gossipBlock(block)
+	}
+	message, err := c.Gossip.ValidateBlock(gossip.TopicPush, block)
+	if err == nil {
+		c.finishAccepted(gossip.TopicPush, &message)
+	} else if !c.Gossip.Blocks.IsAccepted(block.Header.GetSlot(), block.Root) || !c.isAuthentic(block) {
+		return err // A duplicate's signature has not been checked.
+	}
+	needsGossip := block.Header.Position.IsInitial()
+	if isPusher {
+		needsGossip = c.Pusher.push(block)
+	}
+	if needsGossip {
+		_ = c.gossipBlock(block) // Another node of the signer may have gossiped it first.
+	}
+	return err
+}
+
+// gossipBlock implements PART-PUBLISH-1.
+func (c *Core) gossipBlock(block *types.Block) error {
 	if len(block.Body.Transfers) > types.PartTransfers {
 		return c.submitManifest(block)
 	}
 	message, err := c.Gossip.ValidateBlock(gossip.TopicBlock, block)
-	// A node that confirmed the block may have gossiped it first. A duplicate's signature has not been checked.
-	isValid := err == nil || c.Gossip.Blocks.IsAccepted(block.Header.GetSlot(), block.Root) && c.isAuthentic(block)
-	needsGossip := block.Header.Position.IsInitial()
-	if isValid && isPusher && c.Chain.GetSegmentLimit() > 1 {
-		needsGossip = c.Pusher.push(block)
-	}
-	if err == nil && needsGossip {
-		c.Environment.Publish(gossip.TopicBlock, block.GetEncoding())
-	}
 	if err == nil {
+		c.Environment.Publish(gossip.TopicBlock, block.GetEncoding())
 		c.finishAccepted(gossip.TopicBlock, &message)
 	}
 	return err

@@ -16,8 +16,8 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// pushedLinksPerMember links of each foreign member get a pushed segment (SEGMENT-PUSH-1).
-const pushedLinksPerMember = 2
+// maxTwicePushedTransfers is the size up to which two links of each foreign member get a segment (SEGMENT-PUSH-1).
+const maxTwicePushedTransfers = 2048
 
 // LinkSet passes the links' frames to their handlers, and pings and pushes over the links.
 type LinkSet struct {
@@ -121,27 +121,31 @@ func (s *LinkSet) HandleFrame(origin grid.Origin, frame wire.Frame) (pushed *typ
 // pushBlock implements step 1 of SEGMENT-PUSH-1. Foreign members come first, since they relay it.
 // It reports whether each foreign member that has not been removed got a copy.
 func (s *LinkSet) pushBlock(block *types.Block) (hasReachedAll bool) {
-	var keys []types.EdKey
+	var keys, secondKeys []types.EdKey
 	hasReachedAll = true
 	s.mutex.Lock()
 	for id, registered := range s.core.Chain.GetView().HeadState.Core.Members {
 		switch member := s.members[uint64(id)]; {
 		case uint64(id) == s.core.Member:
 		case member != nil:
-			keys = append(keys, s.choosePushedLinks(member.links)...)
+			ordered := s.orderPushedLinks(member.links)
+			keys, secondKeys = append(keys, ordered[0]), append(secondKeys, ordered[1:min(2, len(ordered))]...)
 		case registered.IsActive:
 			hasReachedAll = false
 		}
 	}
 	s.mutex.Unlock()
-	s.send(append(keys, s.listOwnLinks()...), wire.Frame{Kind: wire.KindPush, Payload: block.GetEncoding()})
+	if len(block.Body.Transfers) > maxTwicePushedTransfers {
+		secondKeys = nil
+	}
+	s.send(slices.Concat(keys, s.listOwnLinks(), secondKeys), wire.Frame{Kind: wire.KindPush, Payload: block.GetEncoding()})
 	return hasReachedAll
 }
 
-func (s *LinkSet) choosePushedLinks(links []*link) (keys []types.EdKey) {
+func (s *LinkSet) orderPushedLinks(links []*link) (keys []types.EdKey) {
 	for _, isSelected := range []bool{true, false} {
 		for _, l := range links {
-			if s.selected[l.key] == isSelected && len(keys) < pushedLinksPerMember {
+			if s.selected[l.key] == isSelected {
 				keys = append(keys, l.key)
 			}
 		}

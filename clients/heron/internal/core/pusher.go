@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
-	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -67,6 +66,6 @@ func (p *Pusher) GossipUncertified() time.Duration {
 	p.mutex.Lock()
 	p.gossipedSlot = block.Header.GetSlot()
 	p.mutex.Unlock()
-	c.Environment.Publish(gossip.TopicBlock, block.GetEncoding())
+	_ = c.gossipBlock(block) // It fails only for a block that is gossiped or obsolete.
 	return 0
 }

@@ -177,6 +177,39 @@ func TestBulkSenderLeavesRoomInASlot(t *testing.T) {
 	checkEqual(t, "transfer counts", counts, 768, 992)
 }
 
+func TestExcessOfAFileFollowsTheTimeSinceTheParentsCertificate(t *testing.T) {
+	s := newStreamTest(t, 4096)
+	s.certify(s.first)
+	s.submit(s.network.MakeTransfers(1, nil, 4096, 1)...)
+	counts := []uint64{s.takeProposal(s.requestSegment(s.first, 0, 100)).TransferCount}
+	s.advance(2 * s.Chain.GetSegmentInterval())
+	counts = append(counts, s.takeProposal(s.requestSegment(s.first, 0, 100)).TransferCount)
+	checkEqual(t, "transfer counts", counts, 256+1024, 256+2048)
+}
+
+func TestManifestAndPushOfALargeSegmentCompleteEachOther(t *testing.T) {
+	for _, isManifestFirst := range []bool{true, false} {
+		s := newStreamTest(t, 4096)
+		s.Links.Open(newOrigin(1, 1), 1)
+		segment := s.network.Continue(s.first, s.network.MakeTransfers(1, nil, 1025, 1)...)
+		steps := []func(){func() {
+			block, err := s.Links.HandleFrame(newOrigin(1, 1), wire.Frame{Kind: wire.KindPush, Payload: segment.GetEncoding()})
+			fixture.Check(t, err)
+			s.ImportAccepted(block)
+		}, func() {
+			_, err := s.ValidateGossip(types.EdKey{}, gossip.TopicManifest, ssz.Marshal(segment.BuildManifest()))
+			fixture.Check(t, err)
+		}}
+		if isManifestFirst {
+			slices.Reverse(steps)
+		}
+		for _, step := range steps {
+			step()
+		}
+		checkEqual(t, "served parts", s.Parts.CopyKnownParts(segment.BuildManifest().AllocateBlock()), 0, 1)
+	}
+}
+
 func TestStreamingEndsWithTwoBulkSlotsOrAnOldJustification(t *testing.T) {
 	s := newStreamTest(t, 2)
 	transfers, head := s.network.MakeTransfers(1, nil, 4, 1), s.first
@@ -244,7 +277,7 @@ func TestBuilderPushesAndReceiverRelaysOnce(t *testing.T) {
 	header := s.takeProposal(s.requestSegment(s.first, 0, 100)).Block.Header
 	signature := fixture.SignAsGroup(header.Proposer, s.Chain.Rules.Domains.Block.ComputeMessage(header.Root()))
 	s.signer.submit(wire.KindPublishHeader, &types.SignedBlockHeader{Header: header, Signature: signature}).Run()
-	checkEqual(t, "pushed links", s.takeLinkKeys(wire.KindPush), 13, 11, 21, 1)
+	checkEqual(t, "pushed links", s.takeLinkKeys(wire.KindPush), 13, 21, 1, 11)
 
 	view := s.Chain.GetView()
 	built, err := s.Chain.Store.ReadBlock(view.Head)

@@ -91,7 +91,12 @@ func (c *connection) enableQueue(getLimit func() int) error {
 // Send writes frames in one call. A failure closes the connection, which its reader then reports.
 func (c *connection) Send(frames ...wire.Frame) {
 	err := c.write(func() error {
-		_, err := c.stream.Write(wire.EncodeFrames(frames...))
+		var err error
+		if len(frames) == 1 && len(frames[0].Payload) > wire.DefaultFrameLimit { // Many links share a pushed payload.
+			err = wire.WriteFrame(c.stream, frames[0].Kind, frames[0].Payload)
+		} else {
+			_, err = c.stream.Write(wire.EncodeFrames(frames...))
+		}
 		c.queuedFrameCount += len(frames)
 		if !c.socket.HasBacklog() {
 			c.queuedFrameCount = 0

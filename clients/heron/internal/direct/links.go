@@ -21,6 +21,8 @@ import (
 const (
 	// maxQueuedLinkFrames is a slot's worth at the limit of GRID-BAN-1, about 600 KiB.
 	maxQueuedLinkFrames = 1024
+	// maxBacklogBeforePush bounds the pushes that wait for a link that is not reading. Its node fetches the others.
+	maxBacklogBeforePush = 256 << 10
 	// A link that has lasted stableLinkSlots resets its node's backoff (GRID-LINK-2).
 	stableLinkSlots = 4
 	// At most one silent link is replaced in silentReplacementSlots, since handshakes add to an overload (GRID-LINK-2).
@@ -74,6 +76,9 @@ func (t *LinkTable) Send(key types.EdKey, frame wire.Frame) {
 		return
 	}
 	c := writer.(*connection)
+	if frame.Kind == wire.KindPush && c.socket.CountWaitingBytes() > maxBacklogBeforePush {
+		return
+	}
 	if frame, isSent := t.server.Faults.DistortLinkFrame(frame, c.member != t.server.Identity.Member); isSent {
 		if wire.IsGridKind(frame.Kind) {
 			t.server.Metrics.SentGridFrames.Inc()

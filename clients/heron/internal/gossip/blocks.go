@@ -27,11 +27,11 @@ type BlockFilter struct {
 	accepted map[uint64][]acceptedHeader
 }
 
-// IsAccepted reports whether a block of slot with root was accepted on any topic.
+// IsAccepted reports whether a block of slot with root was accepted with its transfers.
 func (f *BlockFilter) IsAccepted(slot uint64, root types.Root) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return slices.ContainsFunc(f.accepted[slot], func(header acceptedHeader) bool { return header.root == root })
+	return slices.ContainsFunc(f.accepted[slot], func(header acceptedHeader) bool { return header.root == root && header.topic != TopicManifest })
 }
 
 // IsAcceptedAfter reports whether a block with root was accepted for a position after finalized.

@@ -106,8 +106,12 @@ func (v *Validator) Validate(topic string, data []byte) (message Message, err er
 
 // ValidateBlock is Validate for a decoded block.
 func (v *Validator) ValidateBlock(topic string, block *types.Block) (Message, error) {
-	if count := len(block.Body.Transfers); count > types.PartTransfers {
-		return Message{}, rule.Reject(rule.NewError("GOSSIP-BLOCK-6", rule.CodeTooManyTransfers, "transfer count=%d, expected at most %d", count, types.PartTransfers))
+	limit := types.PartTransfers
+	if topic == TopicPush {
+		limit = wire.MaxPushedTransfers
+	}
+	if count := len(block.Body.Transfers); count > limit {
+		return Message{}, rule.Reject(rule.NewError("GOSSIP-BLOCK-6", rule.CodeTooManyTransfers, "transfer count=%d, expected at most %d", count, limit))
 	}
 	return v.validateHeader(topic, Message{Block: block})
 }

@@ -63,6 +63,8 @@ type candidateSet struct {
 	getCapacity func() int
 	// nextSlot selects the senders that a full set keeps.
 	nextSlot uint64
+	// expiredSlot is the clock slot of the latest dropExpired.
+	expiredSlot int64
 }
 
 func newCandidateSet() *candidateSet {
@@ -150,6 +152,10 @@ func (s *candidateSet) dropIncluded(head *state.State) {
 }
 
 func (s *candidateSet) dropExpired(clockSlot int64) {
+	if clockSlot == s.expiredSlot {
+		return
+	}
+	s.expiredSlot = clockSlot
 	maps.DeleteFunc(s.usages, func(key quotaKey, _ *quotaUsage) bool { return int64(key.slot)+1 < clockSlot })
 	for sender, list := range s.lists {
 		s.setItems(sender, slices.DeleteFunc(list.items, func(item candidate) bool { return clockSlot > int64(item.slot)+1 }))

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -53,15 +54,15 @@ func (p *Pool) visitSuccessors(prefix *Prefix, slot, sender uint64, limit int, v
 	return count
 }
 
-// listAvailableRuns yields, for each sender, the transfers that continue the selection's prefix.
-func (p *Pool) listAvailableRuns(selection *Selection) iter.Seq[senderRun] {
+// listAvailableRuns yields, for each sender, up to senderLimit transfers that continue the selection's prefix.
+func (p *Pool) listAvailableRuns(selection *Selection, senderLimit int) iter.Seq[senderRun] {
 	return func(yield func(senderRun) bool) {
 		yieldRun := func(sender uint64) (shouldContinue bool) {
 			account := selection.Prefix.parent.GetAccount(sender)
 			if account == nil || selection.IsExcluded != nil && selection.IsExcluded(account.Member) {
 				return true
 			}
-			count := p.visitSuccessors(selection.Prefix, selection.Slot, sender, selection.Limit, func(successor) {})
+			count := p.visitSuccessors(selection.Prefix, selection.Slot, sender, senderLimit, func(successor) {})
 			return count == 0 || yield(senderRun{account.Member, sender, count})
 		}
 		if p.isHeadFrozen {
@@ -86,35 +87,40 @@ type Selection struct {
 	Prefix *Prefix
 	Slot   uint64
 	Limit  int
-	// ReservedCount of Limit is available only to each sender's first UnreservedCount transfers (SEGMENT-SHARE-1).
-	ReservedCount, UnreservedCount int
+	// Unless UnreservedCount is 0, a sender's transfers past that many are excess (SEGMENT-SHARE-1). They leave ReservedCount
+	// of Limit to the others, and number at most ExcessLimit or twice the others.
+	UnreservedCount, ReservedCount, ExcessLimit int
 	// IsExcluded, if set, names the members whose accounts are left out.
 	IsExcluded func(member uint64) bool
 }
 
-// shareRoom sorts the runs, and lowers their counts to the selection's limits.
-func (s *Selection) shareRoom(runs []senderRun) {
+// selectRuns returns the sorted runs within the selection's limits. It visits no more of a long queue than a block can take.
+func (p *Pool) selectRuns(s *Selection) []senderRun {
 	memberCount := len(s.Prefix.parent.Core.Members)
-	if s.ReservedCount == 0 || sumCounts(runs) <= s.Limit-s.ReservedCount {
-		shareFairly(runs, s.Limit, s.Slot, memberCount)
-		return
+	runs := slices.Collect(p.listAvailableRuns(s, min(cmp.Or(s.UnreservedCount, s.Limit), s.Limit)))
+	shareFairly(runs, s.Limit, s.Slot, memberCount)
+	excessLimit := min(s.Limit-s.ReservedCount-sumCounts(runs), max(s.ExcessLimit, 2*sumCounts(runs)))
+	if s.UnreservedCount == 0 || excessLimit <= 0 {
+		return runs
 	}
 	excess := slices.Clone(runs)
-	for index := range runs {
-		runs[index].count = min(runs[index].count, s.UnreservedCount)
-		excess[index].count -= runs[index].count
+	for index, r := range runs {
+		excess[index].count = 0
+		if r.count == s.UnreservedCount {
+			excess[index].count = p.visitSuccessors(s.Prefix, s.Slot, r.sender, r.count+excessLimit, func(successor) {}) - r.count
+		}
 	}
-	shareFairly(runs, s.Limit, s.Slot, memberCount)
-	shareFairly(excess, max(0, s.Limit-s.ReservedCount-sumCounts(runs)), s.Slot, memberCount)
+	shareFairly(excess, excessLimit, s.Slot, memberCount)
 	for index := range runs { // Both are now in the same order.
 		runs[index].count += excess[index].count
 	}
+	return runs
 }
 
 // HasIncludable reports whether a block of slot on parent could take a transfer.
 func (p *Pool) HasIncludable(parent *state.State, slot uint64, isExcluded func(member uint64) bool) (hasIncludable bool) {
 	p.runLocked(func(*chain.View) {
-		for range p.listAvailableRuns(&Selection{Prefix: NewPrefix(parent), Slot: slot, Limit: 1, IsExcluded: isExcluded}) {
+		for range p.listAvailableRuns(&Selection{Prefix: NewPrefix(parent), Slot: slot, IsExcluded: isExcluded}, 1) {
 			hasIncludable = true
 			break
 		}
@@ -129,8 +135,7 @@ func (p *Pool) SelectTransfers(selection Selection) (transfers []types.SignedTra
 		p.receiving.Unlock()
 	}
 	p.runLocked(func(*chain.View) {
-		runs := slices.Collect(p.listAvailableRuns(&selection))
-		selection.shareRoom(runs)
+		runs := p.selectRuns(&selection)
 		transfers = make([]types.SignedTransfer, 0, sumCounts(runs))
 		hashes = make([]ssz.Hash, 0, cap(transfers))
 		l := p.newLookup()

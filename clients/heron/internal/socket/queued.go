@@ -37,6 +37,13 @@ func (c *QueuedConn) HasBacklog() bool {
 	return c.isFlushing
 }
 
+// CountWaitingBytes returns the part of the backlog whose write has not begun.
+func (c *QueuedConn) CountWaitingBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.backlog)
+}
+
 func (c *QueuedConn) Write(data []byte) (writtenCount int, err error) {
 	if !c.isQueued.Load() {
 		return c.Conn.Write(data)

@@ -13,6 +13,8 @@ const (
 	KindSegmentStatus  byte = 48
 
 	PushFrameLimit = 2 << 20
+	// MaxPushedTransfers is the size of the largest pushed segment (SEGMENT-PUSH-1).
+	MaxPushedTransfers = 4096
 )
 
 // Ping measures a link's round trip. Its answer repeats it.
