@@ -210,3 +210,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} drops gossip because a queue is full"
+  - name: puddlewick-archive
+    rules:
+      - alert: PuddlewickArchiveDown
+        expr: up{job="puddlewick-archive"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive export {{ $labels.instance }} does not answer, and the nodes go on pruning"
+      - alert: PuddlewickArchiveLate
+        # A healthy export is up to one file behind. After a stall it has several to write.
+        expr: scalar(max(puddlewick_finalized_slot)) - puddlewick_archive_last_slot > 2 * puddlewick_archive_file_slots
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive export {{ $labels.instance }} is {{ $value }} slots behind; see its log"
+      - alert: PuddlewickArchiveNearPruning
+        # The export is behind by over half of what the nodes keep.
+        expr: |
+          (puddlewick_archive_last_slot - puddlewick_archive_earliest_node_slot < scalar(max(puddlewick_finalized_slot)) - puddlewick_archive_last_slot)
+          and puddlewick_archive_earliest_node_slot > 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The nodes will prune blocks that the archive {{ $labels.instance }} lacks in {{ $value }} slots; raise retain-epochs"
+      - alert: PuddlewickArchiveIncomplete
+        expr: puddlewick_archive_gaps + puddlewick_archive_damaged_files > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive {{ $labels.instance }} has {{ $value }} gaps or damaged files; give its export another member's --archive"

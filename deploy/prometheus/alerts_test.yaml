@@ -324,3 +324,41 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: puddlewick-host, instance: a, mountpoint: /var}
             exp_annotations: {summary: "/var of a has under 1 GiB free; a failed write stops a node, a signer or a gateway"}
+  # The nodes keep 200 slots. The export a is healthy, b hangs at slot 1000, c has a gap, and d is down.
+  - input_series:
+      - {series: 'puddlewick_finalized_slot{instance="n"}', values: '1010+10x12'}
+      - {series: 'puddlewick_archive_last_slot{instance="a"}', values: '980+10x12'}
+      - {series: 'puddlewick_archive_last_slot{instance="b"}', values: '1000x12'}
+      - {series: 'puddlewick_archive_earliest_node_slot{instance="a"}', values: '810+10x12'}
+      - {series: 'puddlewick_archive_earliest_node_slot{instance="b"}', values: '810+10x12'}
+      - {series: 'puddlewick_archive_file_slots{instance="a"}', values: '32x12'}
+      - {series: 'puddlewick_archive_file_slots{instance="b"}', values: '32x12'}
+      - {series: 'puddlewick_archive_gaps{instance="a"}', values: '0x12'}
+      - {series: 'puddlewick_archive_gaps{instance="c"}', values: '1x12'}
+      - {series: 'puddlewick_archive_damaged_files{instance="a"}', values: '0x12'}
+      - {series: 'puddlewick_archive_damaged_files{instance="c"}', values: '0x12'}
+      - {series: 'up{job="puddlewick-archive",instance="d"}', values: '0x12'}
+    interval: 1m
+    alert_rule_test:
+      - {eval_time: 5m, alertname: PuddlewickArchiveLate, exp_alerts: []}
+      - eval_time: 8m
+        alertname: PuddlewickArchiveLate
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "The archive export b is 90 slots behind; see its log"}
+      - {eval_time: 9m, alertname: PuddlewickArchiveNearPruning, exp_alerts: []}
+      - eval_time: 10m
+        alertname: PuddlewickArchiveNearPruning
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: b}
+            exp_annotations: {summary: "The nodes will prune blocks that the archive b lacks in 90 slots; raise retain-epochs"}
+      - eval_time: 6m
+        alertname: PuddlewickArchiveIncomplete
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: c}
+            exp_annotations: {summary: "The archive c has 1 gaps or damaged files; give its export another member's --archive"}
+      - eval_time: 3m
+        alertname: PuddlewickArchiveDown
+        exp_alerts:
+          - exp_labels: {severity: critical, job: puddlewick-archive, instance: d}
+            exp_annotations: {summary: "The archive export d does not answer, and the nodes go on pruning"}

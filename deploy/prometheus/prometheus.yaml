@@ -29,3 +29,8 @@ scrape_configs:
     params: {"collect[]": [filesystem]}
     static_configs:
       - targets: ["n1.alder.example:9100", "n2.alder.example:9100", "g1.alder.example:9100", "g2.alder.example:9100"]
+  # The export has no TLS, and asks the nodes at each scrape. Remove the job if you keep no archive.
+  - job_name: puddlewick-archive
+    scrape_interval: 30s
+    static_configs:
+      - targets: ["a1.alder.example:19100"]
