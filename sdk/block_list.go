@@ -170,7 +170,7 @@ func (v *Verifier) listAncestors(ctx context.Context, client *Client, from types
 		return ids, nil
 	}
 	// Only the parent's position distinguishes empty positions from omitted blocks.
-	parent, err := client.getAncestorHeader(ctx, first.ParentRoot, first.Position)
+	parent, err := client.GetParentHeader(ctx, first)
 	if err != nil {
 		return nil, err
 	}

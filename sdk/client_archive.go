@@ -49,6 +49,11 @@ func (c *Client) GetFinalizedBlock(ctx context.Context, id BlockID) (*types.Sign
 		func() (*types.SignedBlock, error) { return c.archive.GetBlock(ctx, id.Position, id.Root) })
 }
 
+// GetParentHeader returns the header of a finalized block's parent, which may be only in Options.Archive.
+func (c *Client) GetParentHeader(ctx context.Context, child types.BlockHeader) (types.BlockHeader, error) {
+	return c.getAncestorHeader(ctx, child.ParentRoot, child.Position)
+}
+
 // getAncestorHeader returns the header with root, which a finalized block names as the last one before the position end.
 // So a node without it lacks history.
 func (c *Client) getAncestorHeader(ctx context.Context, root types.Root, end types.Position) (types.BlockHeader, error) {

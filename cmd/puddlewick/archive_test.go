@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -71,4 +72,27 @@ func TestIncrementalBackupEqualsAWholeOne(t *testing.T) {
 	last := extendBackup(4, false)
 	writeFile(backupPath, last[:len(last)-1])
 	extendBackup(5, false)
+}
+
+func TestPrunedPinIsRenewedThroughAnArchive(t *testing.T) {
+	f, forger := newBankFixture(t), newForgerFixture(t)
+	f.NodeURLs = f.NodeURLs[1:]
+	bundlePath, archivePath := f.writeFile(""), t.TempDir()
+	exportPin := func(f *bankFixture) string {
+		return regexp.MustCompile(`--wss-checkpoint \S+`).FindString(f.runCommand("checkpoint export --output " + bundlePath))
+	}
+	f.advanceSlots(3)
+	f.network.ReplaceGroup()
+	f.advanceSlots(20)
+	forger.advanceSlots(24)
+	pin := exportPin(f)
+	f.runCommand("checkpoint export --output " + bundlePath + " " + pin)
+	f.network.ReplaceGroup()
+	f.advanceSlots(30)
+	f.runCommand("archive export --output " + archivePath)
+	f.network.Nodes[1].SetBehavior(sdktest.Behavior{EarliestSlot: 35})
+	f.requireFailure("checkpoint export --output "+bundlePath+" "+pin, "history_unavailable")
+	renewal := "checkpoint export --output " + bundlePath + " --archive " + archivePath + " "
+	f.runCommand(renewal+pin, "--wss-checkpoint")
+	f.requireFailure(renewal+exportPin(forger), "SYNC-PIN-1")
 }

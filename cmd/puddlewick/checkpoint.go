@@ -20,6 +20,12 @@ func newCheckpointExportCommand() *cobra.Command {
 	command := &cobra.Command{Use: "export", Short: "Download and verify the latest epoch checkpoint, for a node's --checkpoint-bundle", Args: cobra.NoArgs}
 	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
 	outputPath := command.Flags().String("output", "", "the bundle `file` to write")
+	var pin *checkpoint.Pin
+	command.Flags().Func("wss-checkpoint", "earlier pin, `ROOT:EPOCH`, whose chain the checkpoint must continue; --archive has what the nodes have pruned", func(text string) error {
+		parsed, err := checkpoint.ParsePin(text)
+		pin = &parsed
+		return err
+	})
 	requireFlags(command, "output")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		c, err := flags.openConnection()
@@ -45,6 +51,9 @@ func newCheckpointExportCommand() *cobra.Command {
 				}
 				if epoch := c.network.Config.Epoch(finalized.Position.GetSlot()); err == nil && summary.Epoch < epoch {
 					err = fmt.Errorf("%s serves the checkpoint of epoch=%d, expected at least its finalized epoch=%d", client.URL(), summary.Epoch, epoch)
+				}
+				if err == nil && pin != nil {
+					err = verifier.CheckPin(ctx, client, bundle, *pin)
 				}
 				return bundle, finalized.Position, err
 			})
