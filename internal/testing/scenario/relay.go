@@ -145,7 +145,7 @@ func (r *relay) relayConnection(ctx context.Context, client net.Conn, targetAddr
 	for destination, source := range map[io.Writer]io.Reader{client: server, server: clientReader} {
 		go func() {
 			defer cancel()
-			CopyDelayed(ctx, destination, source, getDelay)
+			copyDelayed(ctx, destination, source, getDelay)
 		}()
 	}
 	<-ctx.Done()
@@ -156,8 +156,8 @@ type relayedChunk struct {
 	dueTime time.Time
 }
 
-// CopyDelayed returns when it has delivered all that source sent, or when destination or ctx has ended.
-func CopyDelayed(ctx context.Context, destination io.Writer, source io.Reader, getDelay func() time.Duration) {
+// copyDelayed returns when it has delivered all that source sent, or when destination or ctx has ended.
+func copyDelayed(ctx context.Context, destination io.Writer, source io.Reader, getDelay func() time.Duration) {
 	chunks := make(chan relayedChunk, maxRelayedChunks)
 	go readChunks(ctx, source, getDelay, chunks)
 	for chunk := range chunks {
