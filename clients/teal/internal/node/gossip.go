@@ -213,11 +213,33 @@ func (g *GossipService) republishOperations() {
 	}
 }
 
-// publishBlock runs gossip validation and publication for a signer's block, and queues it if it is accepted (PART-PUBLISH-1).
+// publishBlock validates, pushes or gossips, and queues a signer's block (SERVE-6).
 func (g *GossipService) publishBlock(block *types.SignedBlock) {
 	n := g.node
+	isPushable := n.GetSegmentLimit() > 1 && block.Header.Position.IsSegment() && block.Body.Transfers.Len() <= gossip.MaxPushedTransfers
+	if !isPushable {
+		g.gossipBlock(block)
+		return
+	}
+	err := n.segmentLinks.acceptPush(block, false)
+	if err == nil {
+		g.queueValidated(block, nil)
+	} else {
+		n.Logger.Debug("a signer's block is not pushed", "slot", block.Header.GetSlot(), "error", err)
+	}
+	needsGossip := err == nil && n.segmentLinks.pushBuilt(block)
+	if needsGossip || block.Header.Position.IsInitial() {
+		g.gossipBlock(block)
+	}
+}
+
+// gossipBlock runs gossip validation and publication for a signer's block, and queues it if it is accepted (PART-PUBLISH-1).
+func (g *GossipService) gossipBlock(block *types.SignedBlock) {
+	n := g.node
 	if block.Body.Transfers.Len() <= types.PartTransfers {
-		g.publishSmallBlock(block)
+		if err := g.validateAndPublish(gossip.Publication{Topic: gossip.TopicBlock, Message: block}); err == nil {
+			g.queueValidated(block, nil)
+		}
 		return
 	}
 	// The manifest is a duplicate if another of the signer's nodes has published it first.
@@ -227,20 +249,6 @@ func (g *GossipService) publishBlock(block *types.SignedBlock) {
 		n.Host.StartAssembly(manifest, block.Body.Transfers)
 		n.imports.addBlock(block)
 	}
-}
-
-func (g *GossipService) publishSmallBlock(block *types.SignedBlock) {
-	n, root := g.node, block.Header.ComputeRoot()
-	err := g.validateMessage(block)
-	if err != nil {
-		n.Logger.Debug("a signer's block is not published", "slot", block.Header.GetSlot(), "error", err)
-		return
-	}
-	n.segmentLinks.acceptedRoots.Add(root, struct{}{})
-	if needsGossip := n.segmentLinks.pushBuilt(block); needsGossip {
-		g.publishMessage(gossip.Publication{Topic: gossip.TopicBlock, Message: block})
-	}
-	n.imports.addBlock(block)
 }
 
 // SubmitOperation validates and publishes an operation from the API. A duplicate is no error.

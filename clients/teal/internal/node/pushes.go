@@ -44,24 +44,23 @@ func (s *segmentLinkService) scheduleGossip(block *types.SignedBlock) {
 		n.Chain.ReadChain(func(tree *chain.Chain, _ *Snapshot) {
 			if entry := tree.GetEntry(block.Header.ComputeRoot()); entry != nil && entry != tree.GetFinalized() && !tree.HasCertificate(entry.GetVoteData()) {
 				s.fallback.gossipedSlot = block.Header.GetSlot()
-				n.Gossip.publishMessage(gossip.Publication{Topic: gossip.TopicBlock, Message: block})
+				n.Gossip.gossipBlock(block)
 			}
 		})
 	})
 }
 
-// pushBuilt pushes a signer's validated segment unless this node has only confirmed it. It reports whether the block
-// must also be gossiped (SEGMENT-PUSH-1).
+// pushBuilt pushes a signer's validated segment unless this node has only confirmed it. It reports whether one that is
+// not initial must also be gossiped (SEGMENT-PUSH-1).
 func (s *segmentLinkService) pushBuilt(block *types.SignedBlock) (needsGossip bool) {
-	root, position := block.Header.ComputeRoot(), block.Header.Position
-	if s.node.GetSegmentLimit() == 1 || !position.IsSegment() {
-		return true
+	position, copyCount := block.Header.Position, pushLinksPerMember
+	if !s.builtRoots.Contains(block.Header.ComputeRoot()) {
+		return false
 	}
-	if !s.builtRoots.Contains(root) {
-		return position.IsInitial()
+	if block.Body.Transfers.Len() > maxDoublyPushedTransfers {
+		copyCount = 1
 	}
-	s.builtRoots.Remove(root)
-	s.sendPush(wire.EncodeFrame(wire.KindPushedSegment, block), pushLinksPerMember)
+	s.sendPush(wire.EncodeFrame(wire.KindPushedSegment, block), copyCount)
 	if position.IsInitial() || position.GetSlot() == s.fallback.gossipedSlot || !s.hasLinksToAllMembers() {
 		return true
 	}
@@ -81,21 +80,25 @@ func (s *segmentLinkService) hasLinksToAllMembers() bool {
 	return true
 }
 
-// sendPush sends frame to the own links, and to foreignCount links of each foreign member.
+// sendPush sends frame to the own links, and to foreignCount links of each foreign member, every first copy before any second.
 func (s *segmentLinkService) sendPush(frame []byte, foreignCount int) {
 	ownMember := s.node.GetHello().GetMember()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	var first, further []*segmentLink
 	for _, index := range slices.Sorted(maps.Keys(s.members)) {
 		links := s.members[index].links
-		if index != ownMember {
+		if index == ownMember {
+			first = append(first, links...)
+		} else if foreignCount > 0 {
 			selected := slices.DeleteFunc(slices.Clone(links), func(link *segmentLink) bool { return !link.isSelected() })
 			others := slices.DeleteFunc(slices.Clone(links), func(link *segmentLink) bool { return slices.Contains(selected, link) })
 			links = append(selected, others...)[:min(len(links), foreignCount)]
+			first, further = append(first, links[0]), append(further, links[1:]...)
 		}
-		for _, link := range links {
-			link.origin.Endpoint.SendFrame(frame)
-		}
+	}
+	for _, link := range append(first, further...) {
+		link.origin.Endpoint.SendFrame(frame)
 	}
 }
 

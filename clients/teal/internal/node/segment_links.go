@@ -23,6 +23,8 @@ const (
 	maxOpenPings        = 2
 	roundTripMargin     = 10 * time.Millisecond
 	pushLinksPerMember  = 2
+	// A larger segment goes to one link of each member.
+	maxDoublyPushedTransfers = 2048
 	// maxQueuedPushes bounds a link's segments that wait for validation. Gossip delivers a dropped one.
 	maxQueuedPushes  = 4
 	recentBlockRoots = 256
