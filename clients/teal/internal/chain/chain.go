@@ -87,6 +87,8 @@ type Chain struct {
 
 	committees     *lru.Cache[types.Root, *committee.Committee]
 	verifiedBlocks *lru.Cache[types.Root, struct{}]
+	// checkedRoot is the block of the last call of NoteSignatureCheck.
+	checkedRoot    types.Root
 	signatureCache *state.SignatureCache
 	schedules      *lru.Cache[types.Root, *committee.Schedule] // By block root.
 	certificates   []cachedCertificate
@@ -324,10 +326,27 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 	return c.raiseHighestFromCache(root, nowMs)
 }
 
+// PlanSignatureCheck returns the check of a correctly signed block's transfers, for a caller that runs it concurrently with
+// other uses of the chain. It returns nil if the block is no child of the head, or needs no check.
+func (c *Chain) PlanSignatureCheck(block *types.SignedBlock) *state.SignatureCheck {
+	root := block.Header.ComputeRoot()
+	options := c.getOptions(root)
+	if block.Header.ParentRoot != c.GetHead().Root || options.SkipSignatures || c.IsProcessed(root) || state.CheckBodyRoot(block) != nil {
+		return nil
+	}
+	return c.main.state.PlanSignatureCheck(c.Verifier.Network, &block.Body, &options, true)
+}
+
+// NoteSignatureCheck spares the next import of the block with root its check, which has succeeded.
+func (c *Chain) NoteSignatureCheck(root types.Root, check *state.SignatureCheck) {
+	c.checkedRoot = root
+	check.CacheResult()
+}
+
 func (c *Chain) getOptions(root types.Root) state.Options {
 	return state.Options{
 		SkipSignatures: c.verifiedBlocks.Contains(root), ComputeRoot: c.ComputeRoot, IsTransferVerified: c.IsTransferVerified,
-		SignatureCache: c.signatureCache,
+		SignatureCache: c.signatureCache, SkipTransferSignatures: root == c.checkedRoot,
 		// While each block is final before the next, its transfers are not verified again.
 		SkipFingerprints: len(c.entries) == 1,
 	}

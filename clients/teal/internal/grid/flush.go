@@ -41,7 +41,7 @@ func (r *round) getLastVoteTime() time.Time { return r.ownVotes[len(r.ownVotes)-
 
 // findBlockRound returns the round with own votes that a finalize round follows, or nil.
 func (p *Pool) findBlockRound(finalize *round) *round {
-	for _, other := range p.rounds {
+	for _, other := range p.roundsBySlot[finalize.data.GetBlockSlot()] {
 		if len(other.ownVotes) > 0 && other.data.Position == finalize.data.GetBlockPosition() && other.data.ToFinalize() == finalize.data {
 			return other
 		}
@@ -57,10 +57,19 @@ func (p *Pool) listExpectedVotes(current *round) (expected []*claim) {
 		}
 		return nil
 	}
+	expected = listLatestVotes(p.roundsBySlot[current.data.GetBlockSlot()], current.data.Position)
+	if expected != nil {
+		return expected
+	}
+	return listLatestVotes(p.rounds, current.data.Position)
+}
+
+// listLatestVotes returns the own votes of the block rounds at the latest position before end that has any.
+func listLatestVotes(rounds []*round, end types.Position) (expected []*claim) {
 	var latest types.Position
-	for _, other := range p.rounds {
+	for _, other := range rounds {
 		switch position := other.data.Position; {
-		case other.data.IsFinalize() || !position.IsBefore(current.data.Position) || len(other.ownVotes) == 0:
+		case other.data.IsFinalize() || !position.IsBefore(end) || len(other.ownVotes) == 0:
 		case position.IsAfter(latest):
 			latest, expected = position, other.ownVotes
 		case position == latest:

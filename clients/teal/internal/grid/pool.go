@@ -5,6 +5,7 @@ package grid
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
@@ -44,7 +45,10 @@ type Pool struct {
 	// rounds is in the order of creation, so that equal events give equal actions.
 	rounds       []*round
 	roundsByData map[types.VoteData]*round
-	votes        map[groupPosition][]*vote
+	roundsBySlot map[uint64][]*round // By block slot.
+	// timedRounds has the rounds with a deadline, so that an event does not visit the others.
+	timedRounds []*round
+	votes       map[groupPosition][]*vote
 
 	period        uint64
 	listedKeys    map[types.EdKey]bool
@@ -63,7 +67,7 @@ type Pool struct {
 func NewPool(parameters Parameters) *Pool {
 	return &Pool{
 		Parameters: parameters, tick: parameters.Verifier.GetDuration(1) / ticksPerSlot, period: 1,
-		roundsByData: map[types.VoteData]*round{}, votes: map[groupPosition][]*vote{}, listedKeys: map[types.EdKey]bool{},
+		roundsByData: map[types.VoteData]*round{}, roundsBySlot: map[uint64][]*round{}, votes: map[groupPosition][]*vote{}, listedKeys: map[types.EdKey]bool{},
 		refusalEndSlots: map[uint64]int64{},
 	}
 }
@@ -73,11 +77,15 @@ func (p *Pool) Handle(event Event, now Instant) []Action {
 	p.now, p.actions = now, nil
 	event.applyTo(p)
 	p.runDueTasks()
-	for index := 0; index < len(p.rounds); index++ { // A certificate may append its finalize round.
-		if current := p.rounds[index]; p.isDue(current.deadline) {
+	for index := 0; index < len(p.timedRounds); index++ { // A certificate may append its finalize round.
+		if current := p.timedRounds[index]; p.isDue(current.deadline) {
 			p.advanceRound(current)
 		}
 	}
+	p.timedRounds = slices.DeleteFunc(p.timedRounds, func(current *round) bool {
+		current.isTimed = !current.deadline.IsZero()
+		return !current.isTimed
+	})
 	p.runDueTasks() // Those of the messages that a round has just taken up.
 	return p.actions
 }
@@ -87,7 +95,7 @@ func (p *Pool) GetDeadline() (deadline time.Time) {
 	for _, pending := range p.tasks {
 		deadline = getEarlier(deadline, pending.due)
 	}
-	for _, current := range p.rounds {
+	for _, current := range p.timedRounds {
 		deadline = getEarlier(deadline, current.deadline)
 	}
 	return deadline

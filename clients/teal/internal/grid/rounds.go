@@ -37,6 +37,7 @@ type round struct {
 	peers    map[*Origin]*roundPeer
 	// deadline is when advanceRound has work to do, or zero.
 	deadline time.Time
+	isTimed  bool // In Pool.timedRounds.
 	// dropTime is zero unless the round is of a segment that is not initial, and a later block is finalized.
 	dropTime time.Time
 
@@ -121,13 +122,19 @@ func (p *Pool) openRound(data types.VoteData) *round {
 		current = &round{data: data, peers: map[*Origin]*roundPeer{}}
 		p.roundsByData[data] = current
 		p.rounds = append(p.rounds, current)
+		p.roundsBySlot[data.GetBlockSlot()] = append(p.roundsBySlot[data.GetBlockSlot()], current)
 	}
 	p.touchRound(current)
 	return current
 }
 
 // touchRound makes Handle advance a round before it returns.
-func (p *Pool) touchRound(current *round) { current.deadline = p.now.Monotonic }
+func (p *Pool) touchRound(current *round) {
+	current.deadline = p.now.Monotonic
+	if !current.isTimed {
+		current.isTimed, p.timedRounds = true, append(p.timedRounds, current)
+	}
+}
 
 // decodeFrame returns the body of a frame of kind 18 to 22 or 29, its vote data, and whether it has a vote
 // without commit.
@@ -241,20 +248,21 @@ func (p *Pool) receiveMessage(received message, data types.VoteData, hasPlain bo
 
 // mayNameRound applies the quotas of GRID-FRAME-3.
 func (p *Pool) mayNameRound(origin *Origin, data types.VoteData) bool {
-	positionCount, slotCount := 0, 0
-	for _, other := range p.rounds {
-		if other.data.GetBlockSlot() != data.GetBlockSlot() || other.data == data || !other.readPeer(origin).hasNamedRound {
-			continue
+	rounds := p.roundsBySlot[data.GetBlockSlot()]
+	countNamed := func(isCounted func(*round) bool) (count int) {
+		for _, other := range rounds {
+			if isCounted(other) && other.data != data && other.readPeer(origin).hasNamedRound {
+				count++
+			}
 		}
-		slotCount++
-		if other.data.Position == data.Position {
-			positionCount++
-		}
+		return count
 	}
+	positionCount := countNamed(func(other *round) bool { return other.data.Position == data.Position })
 	if p.isTrusted(origin) {
 		return positionCount < maxTrustedRounds
 	}
-	return positionCount < maxForeignRounds && slotCount < maxForeignRoundsPerSegment*p.chain.HeadSchedule.SegmentLimit
+	slotLimit := maxForeignRoundsPerSegment * p.chain.HeadSchedule.SegmentLimit
+	return positionCount < maxForeignRounds && (len(rounds) < slotLimit || countNamed(func(*round) bool { return true }) < slotLimit)
 }
 
 // hasMessages reports whether an origin has contributed to a round, which may be nil.
@@ -266,7 +274,11 @@ func (r *round) hasMessages() bool {
 func (r *round) isEmpty() bool { return !r.hasMessages() && r.requestsFrom.IsZero() && !r.isPolled }
 
 func (p *Pool) dropRounds(isObsolete func(*round) bool) {
-	p.rounds = slices.DeleteFunc(p.rounds, isObsolete)
+	p.rounds, p.timedRounds = slices.DeleteFunc(p.rounds, isObsolete), slices.DeleteFunc(p.timedRounds, isObsolete)
+	clear(p.roundsBySlot)
+	for _, current := range p.rounds {
+		p.roundsBySlot[current.data.GetBlockSlot()] = append(p.roundsBySlot[current.data.GetBlockSlot()], current)
+	}
 	maps.DeleteFunc(p.roundsByData, func(_ types.VoteData, current *round) bool { return isObsolete(current) })
 }
 

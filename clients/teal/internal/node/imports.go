@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -50,29 +51,21 @@ func (q *importQueue) importQueued(block *types.SignedBlock) {
 	for service := q.node.Chain; block != nil; block = q.finishImport(&q.queued, block) {
 		q.node.segmentStatus.sendChange()
 		q.node.cachePossessionProofs(block.Body.Operations...)
-		q.cacheTransferSignatures(block)
+		root := block.Header.ComputeRoot()
+		// Transfer signatures are most of an import, and submissions, forwarding and the parent's finalization need the lock meanwhile.
+		var check *state.SignatureCheck
+		service.withLock(func() { check = service.chain.PlanSignatureCheck(block) })
+		isChecked := check.Run()
 		service.withLockAndPublish(func() {
-			if !service.chain.IsProcessed(block.Header.ComputeRoot()) {
+			if isChecked {
+				service.chain.NoteSignatureCheck(root, check)
+			}
+			if !service.chain.IsProcessed(root) {
 				_ = service.importBlock(block) // It logs a rejection.
 			}
 		})
-		q.node.Host.StopPartRequests(block.Header.ComputeRoot())
+		q.node.Host.StopPartRequests(root)
 	}
-}
-
-// cacheTransferSignatures takes most of a large segment's import out of the ChainService's lock while its parent, the head, waits
-// for its finality proof. An initial segment is left to its previews.
-func (q *importQueue) cacheTransferSignatures(block *types.SignedBlock) {
-	n, body := q.node, &block.Body
-	snapshot, partCount := n.snapshot.Load(), body.Transfers.Len()/types.PartTransfers
-	isParentWaiting := block.Header.ParentRoot == snapshot.GetHead().Root && snapshot.GetHead() != snapshot.GetFinalized()
-	if partCount == 0 || block.Header.Position.IsInitial() || !isParentWaiting || n.signers.findKeptBlock(block.Header.ComputeRoot()) != nil {
-		return
-	}
-	count := partCount * types.PartTransfers
-	n.cachePartSignatures(types.HashedTransfers{
-		Transfers: body.Transfers[:count*types.TransferSize], Hashes: body.GetTransferHashes()[:count], PartRoots: body.GetPartRoots()[:partCount],
-	})
 }
 
 // importNow imports a fetched block and returns its rejection, if any.

@@ -21,9 +21,7 @@ type sumRequest struct {
 type proposalService struct {
 	node *Node
 
-	// The ChainService's lock guards the next two fields.
-	lastAttendanceRequest types.VoteData
-	lastSumRequest        sumRequest
+	lastSumRequest sumRequest // Guarded by the ChainService's lock.
 
 	mutex sync.Mutex
 	// confirmations are waiting for their builders' parts.
@@ -54,14 +52,18 @@ func (p *proposalService) requestSums() {
 	if parent == nil || parent.Header.Height == 0 || !n.signers.hasGroup(groupID) {
 		return
 	}
-	if request := (sumRequest{slot, parent.GetVoteData(), n.Chain.chain.HasCertificate(parent.GetVoteData())}); request != p.lastSumRequest {
-		p.lastSumRequest = request
-		n.Votes.handleEvent(grid.SumsNeeded{Data: request.data})
+	request := sumRequest{slot, parent.GetVoteData(), n.Chain.chain.HasCertificate(parent.GetVoteData())}
+	first := parent.FindFirstInSlot()
+	if first != nil { // Slow members have had the whole slot to vote on its first segment (GRID-PROPOSER-2).
+		request = sumRequest{slot: slot, data: *first}
 	}
-	// Slow members have had the whole slot to vote on its first segment (GRID-PROPOSER-2).
-	if first := parent.FindFirstInSlot(); first != nil && *first != p.lastAttendanceRequest {
-		p.lastAttendanceRequest = *first
-		n.Votes.handleEvent(grid.SumsNeeded{Data: *first})
+	if request == p.lastSumRequest {
+		return
+	}
+	p.lastSumRequest = request
+	n.Votes.handleEvent(grid.SumsNeeded{Data: request.data})
+	if first != nil { // The verifier caches the result, so the build needs no pairing unless another sum arrives.
+		time.AfterFunc(n.getTimeUntil(clockSlot, attendanceTime), func() { p.recollectVotes(*first) })
 	}
 }
 
@@ -121,9 +123,10 @@ func (p *proposalService) collectCandidates(parent *chain.Entry, slot uint64) (c
 	n, draft := p.node, p.node.previews.newDraft(slot)
 	if slot > parent.Header.GetSlot() { // FC-BUILD-3
 		candidates, draft = n.Chain.validator.GetCandidates(slot), n.previews.getDraft(slot)
-		candidates.Certificates = p.recollectVotes(parent.GetVoteData())
 		if first := parent.FindFirstInSlot(); first != nil {
 			candidates.Attendance = p.recollectVotes(*first)
+		} else {
+			candidates.Certificates = p.recollectVotes(parent.GetVoteData())
 		}
 	}
 	n.segments.limitExcess(draft, parent)

@@ -464,3 +464,21 @@ func BenchmarkEmptySegment(b *testing.B) {
 		b.Fatalf("finalized position=%d, expected %d", finalized.Position, f.builder.Block.Header.Position)
 	}
 }
+
+func TestQueuedSegmentWithAnInvalidSignatureFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 100)
+		for _, isValid := range []bool{true, false} {
+			transfers := f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), 1, 2, 1)
+			if !isValid {
+				transfers.Get(2).GetSignature()[32]++
+			}
+			block := f.builder.ExtendSlot(transfers)
+			testchain.Check(t, f.Gossip.ValidateGossip(gossip.TopicBlock, ssz.Encode(block)))
+			synctest.Wait()
+			if snapshot := f.GetSnapshot(); (snapshot.GetHead().Header == block.Header) != isValid || snapshot.HasHeaderFailed(&block.Header) == isValid {
+				t.Errorf("is_valid=%t: head position=%d after the segment at %d", isValid, snapshot.GetHead().Header.Position, block.Header.Position)
+			}
+		}
+	})
+}

@@ -15,6 +15,7 @@ const (
 	idleStatusTime   slotTimer = slotUnits * 2 / 3   // NET-STATUS-1
 	forwardDeadline  slotTimer = slotUnits * 5 / 6   // FORWARD-3, GRID-PROPOSER-1, SEGMENT-SHARE-1
 	streamingPreview slotTimer = slotUnits * 11 / 12 // SEGMENT-PREVIEW-1
+	attendanceTime   slotTimer = slotUnits * 47 / 48 // GRID-PROPOSER-2
 	slotEnd          slotTimer = slotUnits
 )
 

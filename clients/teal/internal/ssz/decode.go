@@ -106,7 +106,7 @@ func (s *schema) decodeList(data []byte, value reflect.Value) error {
 
 func (s *schema) decodeChildren(data []byte, value reflect.Value) error {
 	type variablePart struct{ index, offset int }
-	var parts []variablePart
+	parts := make([]variablePart, 0, 8) // The constant capacity keeps it on the stack.
 	position := 0
 	for index := range s.countChildren(value) {
 		child, _ := s.getChild(value, index)

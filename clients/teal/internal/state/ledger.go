@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -27,7 +26,7 @@ func (t *transition) applyTransfers(body *types.BlockBody) error {
 		}
 		t.applyTransfer(transfer, [8]byte(hash[:]), body.Results[index])
 	}
-	if !t.options.SkipSignatures && !t.verifyTransfers(body) {
+	if !t.options.SkipSignatures && !t.options.SkipTransferSignatures && !t.verifyTransfers(body) {
 		return types.Reject("STF-TRANSFER-7", types.CodeBadTransferSignature, "a signature among transfers=%d does not verify under its sender's key", count)
 	}
 	return nil
@@ -117,64 +116,4 @@ func (s *State) AppendSenderKeys(keys []byte, transfers types.Transfers) []byte 
 		keys = append(keys, cmp.Or(s.readAccount(transfers.Get(index).GetSender(), buffer[:]), &unknown).GetKey()[:]...)
 	}
 	return keys
-}
-
-// unverifiedTransfer locates a transfer of a block whose signature no cache vouches for.
-type unverifiedTransfer struct {
-	sender, index uint32
-	fingerprint   fingerprint
-}
-
-// getFingerprintCache returns the cache of single transfers, or nil.
-func (t *transition) getFingerprintCache() *SignatureCache {
-	if t.options.SkipFingerprints {
-		return nil
-	}
-	return t.options.SignatureCache
-}
-
-// listUnverified also reports whether a sender has a key that this block's version refuses.
-func (t *transition) listUnverified(body *types.BlockBody) (unverified []unverifiedTransfer, hasWeakKey bool) {
-	cache, isVerified := t.getFingerprintCache(), t.options.IsTransferVerified
-	var keys []byte
-	for partIndex, partRoot := range body.GetPartRoots() {
-		part := body.Transfers.GetPart(partIndex)
-		keys = t.AppendSenderKeys(keys[:0], part)
-		if t.options.SignatureCache.hasPart(partRoot, keys) {
-			continue
-		}
-		unverified = slices.Grow(unverified, body.Transfers.Len()-partIndex*types.PartTransfers)
-		for index := range part.Len() {
-			transfer, key := part.Get(index), (*types.EdKey)(keys[index*len(types.EdKey{}):])
-			if t.refusesWeakKeys() && edverify.HasSmallOrder(key) {
-				return nil, true
-			}
-			if isVerified != nil && isVerified(transfer, key) {
-				continue
-			}
-			if value := cache.computeFingerprint(key, transfer); !cache.hasFingerprint(value) {
-				unverified = append(unverified, unverifiedTransfer{uint32(transfer.GetSender()), uint32(partIndex*types.PartTransfers + index), value})
-			}
-		}
-	}
-	return unverified, false
-}
-
-// verifyTransfers verifies the signatures of the block's transfers (STF-TRANSFER-7). Transfers change no key, so the state has the parent's.
-func (t *transition) verifyTransfers(body *types.BlockBody) bool {
-	unverified, hasWeakKey := t.listUnverified(body)
-	// A batch has one term for each key, so it is cheapest when a sender's transfers are adjacent.
-	slices.SortFunc(unverified, func(a, b unverifiedTransfer) int { return cmp.Compare(a.sender, b.sender) })
-	hashes := body.GetTransferHashes()
-	messages := t.verifier.TransferDomain.ComputeSigningRoots(len(unverified), func(index int) types.Root { return hashes[unverified[index].index] })
-	if hasWeakKey || !edverify.VerifyAll(len(unverified), func(index int) (*[32]byte, []byte, *[64]byte) {
-		current := &unverified[index]
-		return t.GetAccount(uint64(current.sender)).GetKey(), messages[index][:], body.Transfers.Get(int(current.index)).GetSignature()
-	}) {
-		return false
-	}
-	for index := range unverified {
-		t.getFingerprintCache().addFingerprint(unverified[index].fingerprint)
-	}
-	return true
 }

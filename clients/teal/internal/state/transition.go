@@ -11,6 +11,8 @@ import (
 type Options struct {
 	// SkipSignatures is for a block whose signatures this node verified on the same parent.
 	SkipSignatures bool
+	// SkipTransferSignatures is for a block whose SignatureCheck on the same parent has succeeded.
+	SkipTransferSignatures bool
 	// ComputeRoot is used by step 7. Nil omits that step, to replay a block that this node imported.
 	ComputeRoot RootFunc
 	// IsTransferVerified reports that a transfer's signature is known to verify under key.
