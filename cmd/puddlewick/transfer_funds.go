@@ -7,22 +7,26 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// readBalances implements paymentbatch.BalanceReader with a current proof. It reads the blocks since the checkpoint once for all accounts.
-func (c *connection) readBalances(ctx context.Context, accounts []uint64) (map[uint64]uint64, error) {
+// readBalances implements paymentbatch.BalanceReader. It reads the blocks since the checkpoint once for all accounts.
+func (c *connection) readBalances(ctx context.Context, accounts []uint64, minPosition types.Position) (map[uint64]uint64, error) {
 	nodes, verifier, err := c.openAccountPool(accounts[0])
 	if err != nil {
 		return nil, err
 	}
 	defer nodes.Close()
-	set, _, err := sdk.CallCurrent(ctx, nodes, func(client *sdk.Client) (*sdk.AccountSet, types.Position, error) {
-		set, err := verifier.ReadAccounts(ctx, client, accounts)
-		if err == nil {
-			err = verifier.VisitBlocksAfter(ctx, client, set.Position, set.ApplyBlock)
-		}
-		if err != nil {
-			return nil, types.Position{}, err
-		}
-		return set, set.Position, nil
+	var set *sdk.AccountSet
+	err = nodes.RetryInconclusive(ctx, func() (err error) {
+		set, err = sdk.Call(ctx, nodes, func(client *sdk.Client) (*sdk.AccountSet, error) {
+			set, err := verifier.ReadAccounts(ctx, client, accounts)
+			if err == nil {
+				err = verifier.VisitBlocksAfter(ctx, client, set.Position, set.ApplyBlock)
+			}
+			if err == nil {
+				err = set.CheckPosition(minPosition)
+			}
+			return set, err
+		})
+		return err
 	})
 	if err != nil {
 		return nil, err

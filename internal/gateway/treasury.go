@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"net/http"
 	"strconv"
@@ -11,6 +10,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/gateway/balances"
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
@@ -60,15 +60,16 @@ func (g *Gateway) readPosition(request *http.Request, indices []uint64, member *
 	}
 	ctx, cancel := g.withProofTimeout(request.Context())
 	defer cancel()
+	var currentPosition, queuePosition types.Position
 	if needsCurrentProof {
-		err = g.waitForCurrentBalances(ctx, receivedAt)
+		currentPosition, err = g.Nodes.WaitForCurrentProof(ctx, receivedAt)
 	}
 	var queued map[uint64]outbox.QueuedSum
 	if err == nil {
-		queued, err = g.Outbox.SumQueued(ctx)
+		queued, queuePosition, err = g.Outbox.SumQueued(ctx)
 	}
 	if err == nil {
-		err = g.balances.Refresh(ctx)
+		err = g.balances.Refresh(ctx, types.MaxPosition(currentPosition, queuePosition))
 	}
 	if err != nil {
 		return position, nil, err
@@ -96,27 +97,9 @@ func (g *Gateway) readPosition(request *http.Request, indices []uint64, member *
 	return position, accounts, err
 }
 
-// waitForCurrentBalances returns when the tracker has every block that was final at requestTime.
-func (g *Gateway) waitForCurrentBalances(ctx context.Context, requestTime time.Time) error {
-	required, err := g.Nodes.WaitForCurrentProof(ctx, requestTime)
-	if err != nil {
-		return err
-	}
-	return g.Nodes.RetryInconclusive(ctx, func() error {
-		if err := g.balances.Refresh(ctx); err != nil {
-			return err
-		}
-		snapshot, err := g.balances.GetSnapshot([]uint64{})
-		if err == nil && snapshot.Position.IsBefore(required) {
-			return fmt.Errorf("%w: the balances are as of position=%d, expected at least %d", sdk.ErrInconclusive, snapshot.Position, required)
-		}
-		return err
-	})
-}
-
 // readBalances implements paymentbatch.BalanceReader.
-func (g *Gateway) readBalances(ctx context.Context, indices []uint64) (map[uint64]uint64, error) {
-	if err := g.balances.Refresh(ctx); err != nil {
+func (g *Gateway) readBalances(ctx context.Context, indices []uint64, minPosition types.Position) (map[uint64]uint64, error) {
+	if err := g.balances.Refresh(ctx, minPosition); err != nil {
 		return nil, err
 	}
 	snapshot, err := g.balances.GetSnapshot(indices)

@@ -124,6 +124,7 @@ func TestBlockedAccountIsRejectedAndLeavesTheGatewayHealthy(t *testing.T) {
 		f := newTreasuryFixture(t, network, 0)
 		network.ApplyOperation(0, types.BlockAccounts{DebitBlocked: []uint64{0}})
 		f.payAmount(1, 0, 1, 5, `"reason":"blocked"`)
+		f.checkResponse(postFile, formatMessage(formatUETR(1), formatUETR(9)), 200, "<TxSts>RJCT", "<Cd>AC06", "reason=blocked")
 		f.payAmount(2, 4, 0, 5, "settled")
 		f.checkResponse("GET /v1/accounts/0", "", 200, `"is_debit_blocked":true,"is_credit_blocked":false`, `"queued_payments":"0"`)
 		f.checkResponse("GET /v1/health", "", 200)

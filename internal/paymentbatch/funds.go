@@ -7,17 +7,19 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
 
-// BalanceReader returns the proved balances of accounts, in minor units.
-type BalanceReader func(ctx context.Context, accounts []uint64) (map[uint64]uint64, error)
+// BalanceReader returns the proved balances of accounts, in minor units, as of minPosition or later.
+type BalanceReader func(ctx context.Context, accounts []uint64, minPosition types.Position) (map[uint64]uint64, error)
 
 // CheckFunds refuses the batch unless each sender's balance covers its queued payments and its new ones in the batch.
-// It counts no credit, because payments of different senders have no order. It must follow Check or CheckWithRetry, and reserves nothing.
+// It counts no credit, because payments of different senders have no order. It reserves nothing.
+// It must follow Check or CheckWithRetry, which has the outbox read the chain up to a current proof.
 func (b *Batch) CheckFunds(ctx context.Context, box *outbox.Outbox, currency paymentfile.Currency, readBalances BalanceReader) error {
 	// A payment that settles between the two reads is counted twice. In the other order it would be missed.
-	queued, err := box.SumQueued(ctx)
+	queued, position, err := box.SumQueued(ctx)
 	if err != nil {
 		return err
 	}
@@ -30,7 +32,7 @@ func (b *Batch) CheckFunds(ctx context.Context, box *outbox.Outbox, currency pay
 	if len(neededBySender) == 0 {
 		return nil
 	}
-	balances, err := readBalances(ctx, slices.Collect(maps.Keys(neededBySender)))
+	balances, err := readBalances(ctx, slices.Collect(maps.Keys(neededBySender)), position)
 	if err != nil {
 		return fmt.Errorf("read the senders' balances: %w", err)
 	}

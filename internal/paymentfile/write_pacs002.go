@@ -101,7 +101,7 @@ func writeAdditionalInformation(w *xmlWriter, name, value string) {
 }
 
 // isoReasonCodes maps rejection reasons, and the status expired, to ExternalStatusReason1Code.
-var isoReasonCodes = map[string]string{types.RejectionInsufficientFunds: "AM04", types.RejectionUnknownRecipient: "AC03", "uetr_conflict": "AM05", string(StatusExpired): "TM01"}
+var isoReasonCodes = map[string]string{types.RejectionInsufficientFunds: "AM04", types.RejectionUnknownRecipient: "AC03", types.RejectionBlocked: "AC06", "uetr_conflict": "AM05", string(StatusExpired): "TM01"}
 
 // writeReference writes a version 4 UUID to uetrPath. The schemas forbid any
 // other reference there, so it goes to fallbackPath as 32 hexadecimal digits.

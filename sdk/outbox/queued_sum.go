@@ -3,6 +3,8 @@ package outbox
 import (
 	"context"
 	"math"
+
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // QueuedSum describes one account's payments without a final result. Amount is in minor units, and stops at 2^64-1.
@@ -12,9 +14,12 @@ type QueuedSum struct {
 }
 
 // SumQueued returns a QueuedSum for each sender that has payments without a final result. It omits transfers of zero.
-func (o *Outbox) SumQueued(ctx context.Context) (map[uint64]QueuedSum, error) {
+// A payment that has left the queue is in a block up to finalized, so a balance from that position on accounts for it.
+func (o *Outbox) SumQueued(ctx context.Context) (_ map[uint64]QueuedSum, finalized types.Position, _ error) {
 	sums := map[uint64]QueuedSum{}
+	var position types.Position // The function may still run after an error.
 	err := o.update(ctx, func() {
+		position = o.outgoing.finalized.Position
 		for _, e := range o.submitter.entries {
 			if sum := sums[e.Sender]; e.Amount > 0 {
 				sums[e.Sender] = QueuedSum{sum.Count + 1, sum.Amount + min(e.Amount, math.MaxUint64-sum.Amount)}
@@ -22,7 +27,7 @@ func (o *Outbox) SumQueued(ctx context.Context) (map[uint64]QueuedSum, error) {
 		}
 	})
 	if err != nil {
-		return nil, err
+		return nil, finalized, err
 	}
-	return sums, nil
+	return sums, position, nil
 }

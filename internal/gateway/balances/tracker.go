@@ -70,7 +70,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 	goroutines.Go(func() { t.backfills.serveRequests(ctx, func() error { return t.backfillDay(ctx) }) })
 	goroutines.Go(func() { t.refreshes.serveRequests(ctx, func() error { return t.callNode(ctx, t.readBlocks) }) })
 	for ; ctx.Err() == nil; _ = sdk.Sleep(ctx, followInterval) {
-		_ = t.Refresh(ctx) // A caller's own Refresh reports a failure, and the outbox logs it.
+		_ = t.refreshes.waitForRun(ctx) // A caller's Refresh reports a failure, and the outbox logs it.
 	}
 	return nil
 }
@@ -115,9 +115,17 @@ func (t *Tracker) applyBlock(block sdk.Block) error {
 	return t.day.addBlock(block, t.accounts)
 }
 
-// Refresh returns when the tracker has every block that its node had finalized at the call. It needs Run.
-func (t *Tracker) Refresh(ctx context.Context) error {
-	if err := t.refreshes.waitForRun(ctx); err != nil {
+// Refresh returns when the tracker has every block that its node had finalized at the call, and that at minPosition. It needs Run.
+func (t *Tracker) Refresh(ctx context.Context, minPosition types.Position) error {
+	err := t.options.Nodes.RetryInconclusive(ctx, func() error {
+		if err := t.refreshes.waitForRun(ctx); err != nil {
+			return err
+		}
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		return t.accounts.CheckPosition(minPosition)
+	})
+	if err != nil {
 		return fmt.Errorf("read the balances: %w", err)
 	}
 	return nil
