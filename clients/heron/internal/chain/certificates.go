@@ -58,18 +58,25 @@ func (p *CertificatePool) Find(root types.Root) *types.Certificate {
 	return nil
 }
 
-// List returns the cached certificates, highest position first, then in the order cached.
-func (p *CertificatePool) List() (certificates []*types.Certificate) {
+// ListFunc returns the cached certificates whose data satisfies isMatch, highest position first, then in the order cached.
+func (p *CertificatePool) ListFunc(isMatch func(*types.VoteData) bool) (certificates []*types.Certificate) {
+	// isMatch may take other locks.
+	certificates = slices.DeleteFunc(p.listUnexpired(), func(certificate *types.Certificate) bool { return !isMatch(&certificate.Data) })
+	slices.SortStableFunc(certificates, func(a, b *types.Certificate) int { return b.Data.Position.Compare(a.Data.Position) })
+	return certificates
+}
+
+func (p *CertificatePool) listUnexpired() []*types.Certificate {
 	clockSlot := p.GetClockSlot()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for data, cached := range p.cached.All() {
-		if types.IsOlder(data.Position.GetSlot(), clockSlot, types.MaxCertificateAge) {
-			p.cached.Delete(data)
+	certificates := make([]*types.Certificate, 0, p.cached.Len())
+	for _, cached := range p.cached.All() {
+		if data := &cached.certificate.Data; types.IsOlder(data.Position.GetSlot(), clockSlot, types.MaxCertificateAge) {
+			p.cached.Delete(*data)
 		} else {
 			certificates = append(certificates, cached.certificate)
 		}
 	}
-	slices.SortStableFunc(certificates, func(a, b *types.Certificate) int { return b.Data.Position.Compare(a.Data.Position) })
 	return certificates
 }

@@ -130,7 +130,7 @@ func (c *Chain) RecordFailedDescendant(block *types.Block) {
 }
 
 func (c *Chain) testCachedForDivergence() {
-	for _, certificate := range c.Certificates.List() {
+	for _, certificate := range c.Certificates.ListFunc(func(*types.VoteData) bool { return true }) {
 		c.Failures.testForDivergence(&certificate.Data)
 	}
 	if waiting := c.GetView().Waiting; waiting != nil {

@@ -80,9 +80,7 @@ func (t *tree) testCertificatesOf(block *types.Block) {
 	if certificate := block.Body.GetCertificate(); certificate != nil {
 		t.raiseHighestCertificate(certificate)
 	}
-	for _, certificate := range t.certificates.List() {
-		if certificate.Data.BlockRoot == block.Root {
-			t.raiseHighestCertificate(certificate)
-		}
+	for _, certificate := range t.certificates.ListFunc(func(data *types.VoteData) bool { return data.BlockRoot == block.Root }) {
+		t.raiseHighestCertificate(certificate)
 	}
 }

@@ -67,10 +67,7 @@ func (p *Proposals) Confirm(block *types.Block) error {
 // FindParent returns the build parent for slot (FC-BUILD-1). It loads no state.
 func (p *Proposals) FindParent(slot uint64) *store.Entry {
 	view := p.GetView()
-	for _, certificate := range p.certificates.List() {
-		if certificate.Data.GetBlockSlot() != slot-1 {
-			continue
-		}
+	for _, certificate := range p.certificates.ListFunc(func(data *types.VoteData) bool { return data.GetBlockSlot() == slot-1 }) {
 		certified := p.findInTree(view, certificate.Data.BlockRoot)
 		if certified == nil {
 			continue
@@ -89,7 +86,7 @@ func (p *Proposals) FindParent(slot uint64) *store.Entry {
 
 // ChooseCertificate returns the certificate for a block at slot on parent, or nil (FC-BUILD-2).
 func (p *Proposals) ChooseCertificate(parent *store.Entry, parentState *state.State, slot uint64) (chosen *types.Certificate) {
-	certificates := p.certificates.List()
+	certificates := p.certificates.ListFunc(func(data *types.VoteData) bool { return data.Position.IsAfter(parent.Header.JustifiedPosition) })
 	if highest := p.GetView().Highest; highest != nil {
 		certificates = append(certificates, highest.Certificate)
 	}

@@ -38,13 +38,13 @@ type Builder struct {
 	prefix        *pool.Prefix
 	previewCount  uint64
 	nextPreviewAt time.Duration
-	// summed is the latest request for the parent's sums, and summedFirstRoot the first segment whose sums were requested.
-	summed          sumRequest
-	summedFirstRoot types.Root
+	// summed is the latest request for sums, and isCollected is set once their answers were verified ahead of the build.
+	summed      sumRequest
+	isCollected bool
 }
 
 type sumRequest struct {
-	parentRoot  types.Root
+	root        types.Root
 	isCertified bool
 }
 
@@ -107,7 +107,8 @@ func (b *Builder) newSelection(parentRoot types.Root, prefix *pool.Prefix, slot 
 	return selection
 }
 
-// requestSums collects the parent's votes again, so that slow groups do not count as absent (GRID-PROPOSER-1).
+// requestSums collects the votes for the first segment of the parent's slot again, so that slow groups do not count
+// as absent (GRID-PROPOSER-1, GRID-PROPOSER-2).
 func (b *Builder) requestSums() {
 	c := b.core
 	parent := c.Chain.Proposals.FindParent(b.slot)
@@ -115,19 +116,26 @@ func (b *Builder) requestSums() {
 	if parent.Header.Position.IsZero() || schedule == nil || !c.Signers.isAttached(schedule.GetProposer(c.Chain.Rules.GenesisRoot, b.slot)) {
 		return
 	}
-	if b.summed == (sumRequest{parent.Root, c.Chain.Certificates.Find(parent.Root) != nil}) {
+	data, request := b.findAttendanceData(parent), sumRequest{parent.Root, c.Chain.Certificates.Find(parent.Root) != nil}
+	if data != nil {
+		request = sumRequest{data.BlockRoot, true}
+	}
+	if request == b.summed {
+		if data != nil && !b.isCollected && c.IsSlotPast(timing.SumCollection) {
+			b.isCollected = true
+			c.Votes.Access(func(pool *grid.Pool) { pool.CollectAgain(data) })
+		}
 		return
 	}
-	parent, parentState := c.Chain.Proposals.ChooseParent(b.slot)
-	if parent == nil {
-		return
+	if data == nil {
+		parent, parentState := c.Chain.Proposals.ChooseParent(b.slot)
+		if parent == nil {
+			return
+		}
+		data = new(parentState.GetVoteData(parent.Root))
 	}
-	b.summed = sumRequest{parent.Root, c.Chain.Certificates.Find(parent.Root) != nil}
-	c.Votes.Access(func(pool *grid.Pool) { pool.RequestSums(new(parentState.GetVoteData(parent.Root))) })
-	if data := b.findAttendanceData(parent); data != nil && data.BlockRoot != b.summedFirstRoot {
-		b.summedFirstRoot = data.BlockRoot
-		c.Votes.Access(func(pool *grid.Pool) { pool.RequestSums(data) })
-	}
+	b.summed, b.isCollected = request, false
+	c.Votes.Access(func(pool *grid.Pool) { pool.RequestSums(data) })
 }
 
 // findAttendanceData returns the vote data of the first segment of parent's slot, or nil if that is parent. A slow
@@ -193,13 +201,12 @@ func (b *Builder) getParentWait(slot uint64, isAwaited func(types.Root) bool) ti
 		return block.Header.GetSlot() < slot && block.Header.Outranks(&view.Head.Header) &&
 			c.Chain.Failures.CountFailedAt(block.Header.Position) == 0 && isAwaited(block.Root)
 	}
-	isMissing := func(certificate *types.Certificate) bool {
-		data := &certificate.Data
+	isMissing := func(data *types.VoteData) bool {
 		return data.Position.GetSlot() < slot && data.Position.GetSlot()+2 >= slot && data.Position.IsAfter(view.Finalized.Header.Position) &&
 			c.Chain.IsMissing(data.BlockRoot) && isAwaited(data.BlockRoot)
 	}
 	switch {
-	case c.Chain.Queue.FindFunc(isBetter) != nil || slices.ContainsFunc(c.Chain.Certificates.List(), isMissing):
+	case c.Chain.Queue.FindFunc(isBetter) != nil || len(c.Chain.Certificates.ListFunc(isMissing)) > 0:
 		return c.getTimeUntilSlot(slot + 1)
 	case c.Parts.IsAssembling(isBetter):
 		return c.getTimeUntilSlot(slot) + timing.BuildAssemblyWait.Get(c.Config)
@@ -249,11 +256,19 @@ func (b *Builder) buildSegment(parent *store.Entry, parentState *state.State, po
 // newFirstProposal implements FC-BUILD-2 and FC-BUILD-3 for the first block of slot.
 func (b *Builder) newFirstProposal(parent *store.Entry, parentState *state.State, slot uint64) *transition.Proposal {
 	c := b.core
-	proposal := &transition.Proposal{Certificates: b.listCertificates(parent, parentState, slot), Operations: c.Gossip.Operations.List(slot)}
+	proposal := &transition.Proposal{Operations: c.Gossip.Operations.List(slot)}
 	c.Gossip.Evidence.AddTo(proposal)
-	if data := b.findAttendanceData(parent); data != nil {
+	// What the grid collects now comes before a cached certificate, which may have been crafted to leave out correct groups.
+	var collected *types.Certificate
+	data := b.findAttendanceData(parent)
+	if data != nil {
 		c.Votes.Access(func(pool *grid.Pool) { proposal.Attendance = pool.CollectAgain(data) })
 	}
+	if data == nil || c.Chain.Proposals.FindCertificate(parent.Root) == nil {
+		c.Votes.Access(func(pool *grid.Pool) { collected = pool.CollectAgain(new(parentState.GetVoteData(parent.Root))) })
+	}
+	proposal.Certificates = slices.DeleteFunc([]*types.Certificate{collected, c.Chain.Proposals.ChooseCertificate(parent, parentState, slot)},
+		func(certificate *types.Certificate) bool { return certificate == nil })
 	return proposal
 }
 
@@ -275,15 +290,6 @@ func (b *Builder) getCertificateWait(slot uint64) time.Duration {
 		return 0
 	}
 	return c.getTimeUntilSlot(slot) + c.Chain.GetStreamDuration(timing.ParentCertificate)
-}
-
-// listCertificates returns the certificates for a block in order of preference: what the grid
-// collects now comes before a cached one, which may have been crafted to leave out correct groups.
-func (b *Builder) listCertificates(parent *store.Entry, parentState *state.State, slot uint64) []*types.Certificate {
-	cached := b.core.Chain.Proposals.ChooseCertificate(parent, parentState, slot)
-	var collected *types.Certificate
-	b.core.Votes.Access(func(pool *grid.Pool) { collected = pool.CollectAgain(new(parentState.GetVoteData(parent.Root))) })
-	return slices.DeleteFunc([]*types.Certificate{collected, cached}, func(certificate *types.Certificate) bool { return certificate == nil })
 }
 
 // newParentWait returns Job.GetWait for a build. Blocks that become known later do not count, or a

@@ -81,8 +81,11 @@ func (p *Pool) combineClaims(r *round, needsCommitQuorum bool) *term {
 		if !r.committee.IsQuorum(signers) || needsCommitQuorum && !r.committee.IsQuorum(commitSigners) {
 			return nil
 		}
-		if sum := p.addAndVerify(r, taken); sum != nil {
-			return sum
+		if r.combined == nil || !slices.Equal(taken, r.combinedClaims) {
+			r.combined, r.combinedClaims = p.addAndVerify(r, taken), taken
+		}
+		if r.combined != nil {
+			return r.combined
 		}
 	}
 }

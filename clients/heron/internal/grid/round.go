@@ -80,7 +80,10 @@ type round struct {
 	relayedMembers []uint64
 
 	// claims is in the order of GRID-COLLECT-1.
-	claims           []*term
+	claims []*term
+	// combined, if set, is the verified sum of combinedClaims.
+	combined         *term
+	combinedClaims   []*term
 	hasRequestedSums bool
 	certificate      *term
 	isComplete       bool

@@ -130,10 +130,9 @@ func (s *server) isSurplus(block *types.Block) bool {
 	}
 	targets := []types.Root{block.Root, s.task.headRoot, s.task.status.Head.ParentRoot}
 
-	return !slices.ContainsFunc(c.Certificates.List(), func(certificate *types.Certificate) bool {
-		return certificate.Data.Position.IsAtOrAfter(position) && slices.Contains(targets, certificate.Data.BlockRoot) &&
-			c.IsMissing(certificate.Data.BlockRoot)
-	}) && !s.hasVerifiedLooseCertificate()
+	return len(c.Certificates.ListFunc(func(data *types.VoteData) bool {
+		return data.Position.IsAtOrAfter(position) && slices.Contains(targets, data.BlockRoot) && c.IsMissing(data.BlockRoot)
+	})) == 0 && !s.hasVerifiedLooseCertificate()
 }
 
 // hasVerifiedLooseCertificate also covers a certificate that is too old for the cache.

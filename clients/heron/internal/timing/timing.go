@@ -33,6 +33,8 @@ const (
 	IdleStatus SlotOffset = 2 * slot / 3
 	// SumRequest is when the next proposer's node collects late votes (GRID-PROPOSER-1).
 	SumRequest SlotOffset = 5 * slot / 6
+	// SumCollection is when their answers have arrived, so that verifying them need not delay the build.
+	SumCollection SlotOffset = 7 * slot / 8
 	// LateForwarding releases most of the room that bulk transfers have left to others (FORWARD-3).
 	LateForwarding SlotOffset = 5 * slot / 6
 	// StreamingPreviewStart is when a streaming node starts its previews (SEGMENT-PREVIEW-1).
