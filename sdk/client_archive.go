@@ -44,9 +44,13 @@ func addArchiveError(nodeError, archiveError error) error {
 
 // GetFinalizedBlock is GetBlockByRoot for a block that may be only in Options.Archive.
 func (c *Client) GetFinalizedBlock(ctx context.Context, id BlockID) (*types.SignedBlock, error) {
-	return readHistory(c, id.Position,
+	block, err := readHistory(c, id.Position,
 		func() (*types.SignedBlock, error) { return c.GetBlockByRoot(ctx, id.Root) },
 		func() (*types.SignedBlock, error) { return c.archive.GetBlock(ctx, id.Position, id.Root) })
+	if c.archive != nil && errors.Is(err, ErrNotFound) { // The archive has named a root that the node has forgotten with its block.
+		err = fmt.Errorf("%w: %s", ErrHistoryUnavailable, err.Error())
+	}
+	return block, err
 }
 
 // GetParentHeader returns the header of a finalized block's parent, which may be only in Options.Archive.

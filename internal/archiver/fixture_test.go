@@ -2,10 +2,13 @@ package archiver_test
 
 import (
 	"bytes"
+	"io"
 	"log/slog"
 	"math"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/archiver"
@@ -88,7 +91,15 @@ func (f *fixture) newPool(locations ...string) *sdk.Pool {
 	if len(locations) > 0 {
 		f.Archive = f.openArchive(locations...)
 	}
-	return f.NewPool(0, f.Network)
+	return f.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+		response, err := f.RoundTrip(request)
+		if err == nil && response.StatusCode == http.StatusGone && strings.Contains(request.URL.Path, "/0x") && !strings.Contains(request.URL.Path, "/transfers/") {
+			// A real node does not know the root of a pruned block.
+			err = response.Body.Close()
+			response.StatusCode, response.Body = http.StatusNotFound, io.NopCloser(strings.NewReader(`{"error":"not_found"}`))
+		}
+		return response, err
+	}))
 }
 
 func (f *fixture) openExporter(path string, otherLocations ...string) (*archiver.Exporter, error) {
