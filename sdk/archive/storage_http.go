@@ -25,6 +25,8 @@ const (
 	maxCachedPages = 64
 	// maxCachedDownloads whole files are kept in unlinked temporary files, for a server that ignores Range.
 	maxCachedDownloads = 4
+	// maxDownloadBytes keeps a server from filling the disk. An epoch at 10,000 transfers a second takes 260 MB.
+	maxDownloadBytes = 4 << 30
 	// progressTimeout bounds the wait for each pageBytes of a response.
 	progressTimeout = 30 * time.Second
 )
@@ -151,6 +153,9 @@ func (h *httpStorage) fetchPage(ctx context.Context, key pageKey) (io.ReaderAt, 
 		if !isWhole {
 			content.Grow(pageBytes + bytes.MinRead)
 			return &content, pageBytes, nil
+		}
+		if key.entry.Size > maxDownloadBytes {
+			return nil, 0, fmt.Errorf("size=%d, expected at most %d from a server that ignores Range", key.entry.Size, int64(maxDownloadBytes))
 		}
 		download, err = os.CreateTemp("", "puddlewick-archive")
 		if err != nil {
