@@ -17,20 +17,27 @@ const (
 
 // SubmitBlock validates a signer's block as gossip, pushes or publishes it (SEGMENT-PUSH-1, PART-PUBLISH-1), and imports it.
 func (n *core) SubmitBlock(block *types.Block, isSource bool) {
-	switch {
-	case len(block.Body.Transfers) > types.PartTransfers:
-		result := n.validator.ValidateOwnBlock(gossip.TopicManifest, block)
-		if result.Verdict == gossip.Accept {
-			n.exchange.ServeBlock(block)
-		}
-		n.finishSubmission(gossip.TopicManifest, types.Encode(types.NewManifest(block)), result)
-	case n.chain.GetSegmentLimit() == 1 || n.pushOwnBlock(block, isSource):
+	isPushed := n.chain.GetSegmentLimit() > 1 && len(block.Body.Transfers) <= gossip.MaxPushedTransfers
+	if !isPushed || n.pushOwnBlock(block, isSource) {
 		n.gossipOwnBlock(block)
 	}
 	// Another of the signer's nodes may have sent the block first.
 	if n.validator.HasAcceptedBlock(block.Root) {
 		n.QueueImport(block)()
 	}
+}
+
+// gossipOwnBlock publishes a block whole or as a manifest.
+func (n *core) gossipOwnBlock(block *types.Block) {
+	if len(block.Body.Transfers) <= types.PartTransfers {
+		n.finishSubmission(gossip.TopicBlock, block.Encode(), n.validator.ValidateOwnBlock(gossip.TopicBlock, block))
+		return
+	}
+	result := n.validator.ValidateOwnBlock(gossip.TopicManifest, block)
+	if result.Verdict == gossip.Accept {
+		n.exchange.ServeBlock(block)
+	}
+	n.finishSubmission(gossip.TopicManifest, types.Encode(types.NewManifest(block)), result)
 }
 
 // IsArriving implements syncer.Host.

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	pushedLinksPerMember = 2
+	// A block of up to maxDoublePushTransfers goes to two links of each member, and a larger one to one.
+	maxDoublePushTransfers = 2048
 	// maxRunningPushes of one member wait for their validation or import. Sync fetches what is dropped.
 	maxRunningPushes = 4
 )
@@ -63,7 +64,11 @@ func (n *core) pushOwnBlock(block *types.Block, isSource bool) (needsGossip bool
 	if !isSource || !n.validator.HasAcceptedBlock(block.Root) {
 		return needsGossip
 	}
-	sentCounts := n.pushBlock(block.Encode(), pushedLinksPerMember)
+	foreignCount := 2
+	if len(block.Body.Transfers) > maxDoublePushTransfers {
+		foreignCount = 1
+	}
+	sentCounts := n.pushBlock(block.Encode(), foreignCount)
 	for index, member := range n.chain.GetView().HeadState.Members {
 		needsGossip = needsGossip || member.IsActive && uint64(index) != n.member && sentCounts[uint64(index)] == 0
 	}
@@ -84,23 +89,24 @@ func (n *core) gossipUnlessCertified(block *types.Block) {
 	}
 }
 
-func (n *core) gossipOwnBlock(block *types.Block) {
-	n.finishSubmission(gossip.TopicBlock, block.Encode(), n.validator.ValidateOwnBlock(gossip.TopicBlock, block))
-}
-
-// pushBlock sends a block to the own member's links, and to foreignCount links of each other member (SEGMENT-PUSH-1).
+// pushBlock sends a block to the own member's links, and to foreignCount links of each other member. It returns each member's number of copies.
 func (n *core) pushBlock(encoded []byte, foreignCount int) (sentCounts map[uint64]int) {
 	sentCounts = map[uint64]int{}
-	links := n.ListLinks()
-	// Other members come first, because their copies have one more hop to go.
-	for _, isOwn := range []bool{false, true} {
-		for _, link := range links {
-			if isOwn == (link.Member == n.member) && (isOwn || sentCounts[link.Member] < foreignCount) {
-				sentCounts[link.Member]++
-				n.SendLinkFrame(link.Key, wire.Frame{Kind: direct.KindPushedBlock, Payload: encoded})
+	links, frame := n.ListLinks(), wire.Frame{Kind: direct.KindPushedBlock, Payload: encoded}
+	sendCopies := func(matches func(member uint64) bool) {
+		links = slices.DeleteFunc(links, func(link grid.Origin) bool {
+			if !matches(link.Member) {
+				return false
 			}
-		}
+			sentCounts[link.Member]++
+			n.SendLinkFrame(link.Key, frame)
+			return true
+		})
 	}
+	// Other members come first, because their copies have one more hop to go.
+	sendCopies(func(member uint64) bool { return member != n.member && sentCounts[member] < min(1, foreignCount) })
+	sendCopies(func(member uint64) bool { return member == n.member })
+	sendCopies(func(member uint64) bool { return sentCounts[member] < foreignCount })
 	return sentCounts
 }
 
