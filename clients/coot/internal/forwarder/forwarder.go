@@ -59,9 +59,19 @@ type Forwarder struct {
 	window                                          pool.ForwardingWindow
 	outbox                                          outbox
 	nextFlushAt, nextDeferredAt, nextRouteRequestAt time.Duration
+	// inputs and routes are those of the last update of targets, which is repeated from nextDialAt on.
+	inputs     targetInputs
+	routes     []*types.SignedRoute
+	nextDialAt time.Duration
 
 	mutex   sync.Mutex
 	targets map[targetKey]*target
+}
+
+type targetInputs struct {
+	slot                      uint64
+	headRoot                  types.Root
+	isStreaming, isForwarding bool
 }
 
 type targetKey struct {
@@ -88,7 +98,9 @@ func New(options Options) *Forwarder {
 // NoteAcceptance is called after transfers were accepted.
 func (f *Forwarder) NoteAcceptance() {
 	f.acceptedAt.Store(int64(f.options.Clock.Elapsed()))
-	f.options.Signal.Notify()
+	if !f.options.Pool.IsStreaming() { // A streaming pool has reported them before their fsync.
+		f.options.Signal.Notify()
+	}
 }
 
 // GetUsage reports the outbox.
@@ -218,6 +230,12 @@ func (f *Forwarder) updateTargets(slot uint64, isStreaming, isForwarding bool) {
 		firstSlot, lastSlot = slot, slot+streamingLeadSlots
 	}
 	routes := f.options.Validator.ListRoutes(firstSlot, lastSlot)
+	// Most steps are for a submission, and change no input.
+	inputs, now := targetInputs{slot, f.options.Chain.GetView().Head.Root, isStreaming, isForwarding}, f.options.Clock.Elapsed()
+	if inputs == f.inputs && slices.Equal(routes, f.routes) && now < f.nextDialAt {
+		return
+	}
+	f.inputs, f.routes, f.nextDialAt = inputs, routes, now+f.config.GetDuration(timing.ForwardingRedial)
 	schedule := f.options.Chain.GetHeadSchedule()
 	isOwn := func(node types.RouteNode) bool { return node.PublicKey == f.options.OwnKey }
 	f.mutex.Lock()

@@ -128,7 +128,7 @@ func (p *Pool) CollectForBlock(data *types.VoteData) *types.Certificate {
 	if current == nil || !p.isActive(current) {
 		return nil
 	}
-	if own := p.sumOwnVotes(current); own != nil {
+	if own, _ := p.sumForFlush(current); own != nil {
 		current.addClaim(own, p.options.Member, claimSource{})
 	}
 	sum := p.sumClaims(current, certified)

@@ -38,10 +38,11 @@ func (p *Pool) IsStreaming() bool {
 	return bulkCount < backlogFullSlots
 }
 
-// getCollectionDelay returns how long overlapping submissions wait to share a batch. While the node streams, that adds to their latency.
+// getCollectionDelay returns how long overlapping submissions wait to share a batch. While the node streams, that would add to their latency,
+// so only those that arrive during a batch share the next.
 func (p *Pool) getCollectionDelay() time.Duration {
 	if p.IsStreaming() {
-		return 10 * time.Millisecond
+		return 0
 	}
 	return 50 * time.Millisecond
 }

@@ -8,7 +8,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
 
-// applyTransfers checks and executes the block's transfers in order (STF-TRANSFER-1 to STF-TRANSFER-7).
+// applyTransfers checks and executes the block's transfers in order (STF-TRANSFER-1 to STF-TRANSFER-7), except what it leaves to verifyTransfers.
 func (e *execution) applyTransfers(block *types.Block) error {
 	body, hashes := &block.Body, block.TransferHashes
 	if limit := e.processor.GetBlockLimit(&e.StateCore) - int(e.SlotTransferCount); len(body.Transfers) > limit {
@@ -35,6 +35,16 @@ func (e *execution) applyTransfers(block *types.Block) error {
 	}
 	if index := slices.IndexFunc(checks, verify.TransferCheck.HasWeakKey); index >= 0 && e.refusesWeakKeys() {
 		return types.Reject("STF-TRANSFER-7", types.CodeBadTransferSignature, "the sender of transfer %d has a key of small order", index)
+	}
+	e.transferChecks = checks
+	return nil
+}
+
+// verifyTransfers ends STF-TRANSFER-7. It reads nothing that the rest of the transition writes.
+func (e *execution) verifyTransfers(block *types.Block) error {
+	checks := e.transferChecks
+	if len(checks) == 0 {
+		return nil
 	}
 	if e.processor.DropVerified != nil {
 		checks = e.processor.DropVerified(block, checks)

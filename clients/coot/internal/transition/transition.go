@@ -2,12 +2,17 @@
 package transition
 
 import (
+	"cmp"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
+
+// From minConcurrentChecks signatures on, the state is hashed during their verification, which is then worth waking a thread.
+const minConcurrentChecks = 256
 
 // Processor applies blocks of one network. It is safe for concurrent use.
 type Processor struct {
@@ -37,6 +42,8 @@ type execution struct {
 	appliesPolicy bool
 	// isTrusted skips the signature checks, for content that this node has verified before.
 	isTrusted bool
+	// transferChecks are the signatures that remain to be verified once all transfers have been executed.
+	transferChecks []verify.TransferCheck
 	// signers has the signers of both certificates, as entries of signerCommittee; it is nil without a certificate.
 	signers         types.Bits
 	signerCommittee *state.Committee
@@ -79,8 +86,17 @@ func (p *Processor) ReplayChain(parent *state.State, blockCount int, readBlock f
 func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted bool) (*state.State, error) {
 	current := p.startExecution(parent.Edit(), block.Header.ParentRoot, block.Header.Position, isTrusted)
 	err := current.applyBody(block)
-	post := current.Commit()
-	if err != nil {
+	var post *state.State
+	var signatureErr error
+	tasks := []func(){func() { signatureErr = current.verifyTransfers(block) }, func() { post = current.Commit() }}
+	if len(current.transferChecks) >= minConcurrentChecks {
+		parallel.Run(len(tasks), func(index int) { tasks[index]() })
+	} else {
+		tasks[0]()
+		tasks[1]()
+	}
+	// Any other error is from a later step.
+	if err := cmp.Or(signatureErr, err); err != nil {
 		return post, err
 	}
 	expected := block.Header
