@@ -248,22 +248,19 @@ func (f *batchFlags) admitBatch(ctx context.Context, c *connection, box *outbox.
 			return summary, err
 		}
 	}
-	if f.requiresFunds {
-		_, err := batch.CheckWithRetry(ctx, box)
-		if err == nil {
-			err = batch.CheckFunds(ctx, box, c.getCurrency(), c.readBalances)
-		}
-		if err != nil {
-			return summary, err
-		}
+	var counts paymentbatch.Counts
+	var err error
+	if isDryRun || f.requiresFunds {
+		counts, err = batch.Check(ctx, box)
 	}
-	admit := batch.Enqueue
-	if isDryRun {
-		admit = batch.Check
-	}
-	counts, err := admit(ctx, box)
-	if isDryRun && errors.Is(err, sdk.ErrInconclusive) && ctx.Err() == nil { // A node answers, but the proof may take epochs.
+	if errors.Is(err, sdk.ErrInconclusive) && ctx.Err() == nil { // A node answers, but the proof may take epochs.
 		counts, err = batch.CheckWithRetry(ctx, box)
+	}
+	if err == nil && f.requiresFunds {
+		err = batch.CheckFunds(ctx, box, c.getCurrency(), c.readBalances)
+	}
+	if err == nil && !isDryRun {
+		counts, err = batch.Enqueue(ctx, box)
 	}
 	summary.NewCount, summary.KnownCount, summary.LateCount = counts.NewCount, summary.PaymentCount-counts.NewCount, counts.LateCount
 	return summary, err
