@@ -156,12 +156,14 @@ func summarizeSamples(samples []*sample, measuredFrom time.Time) (result, error)
 			summary.RejectedCounts[cmp.Or(paid.Reason, paid.Status)]++
 		}
 		if !s.payment.StartedAt.Before(measuredFrom) {
-			payerSeconds, beneficiarySeconds = append(payerSeconds, payerLatency.Round(time.Millisecond).Seconds()), append(beneficiarySeconds, beneficiaryLatency.Round(time.Millisecond).Seconds())
+			payerSeconds, beneficiarySeconds = append(payerSeconds, roundSeconds(payerLatency)), append(beneficiarySeconds, roundSeconds(beneficiaryLatency))
 		}
 	}
 	summary.Payer, summary.Beneficiary = computeLatencies(payerSeconds), computeLatencies(beneficiarySeconds)
 	return summary, nil
 }
+
+func roundSeconds(latency time.Duration) float64 { return float64(latency.Milliseconds()) / 1000 }
 
 func computeLatencies(seconds []float64) latencies {
 	if len(seconds) == 0 {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +27,10 @@ import (
 
 // maxQueuedLogLines take about 20 MB.
 const maxQueuedLogLines = 1 << 16
+
+// heapBallastBytes are never written, so they take no memory themselves. They delay each collection, which scans the
+// stack of every waiting request, by that many bytes of garbage (journal/instant-payments.md).
+const heapBallastBytes = 64 << 20
 
 // tokenProbeTimeout is well below Prometheus's default scrape timeout of 10 s.
 const tokenProbeTimeout = 2 * time.Second
@@ -85,6 +90,7 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	servicelog.IgnoreStreamSignals()
 	log := servicelog.StartQueue(command.ErrOrStderr(), maxQueuedLogLines, slog.NewTextHandler(command.ErrOrStderr(), nil))
 	defer log.FlushLines()

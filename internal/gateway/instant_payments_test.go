@@ -109,7 +109,7 @@ func TestBeneficiaryRefusesAccountsOfOtherMembers(t *testing.T) {
 		for _, test := range []struct {
 			from, sender, recipient uint64
 			expected                string
-		}{{2, 0, 1, "AG01"}, {0, 0, 2, "AC03"}, {0, 4, 1, "FF01"}, {0, 0, 5, "FF01"}, {0, 999, 1, "expected an index below 16"}} {
+		}{{2, 0, 1, "AG01"}, {0, 0, 2, "AC03"}, {0, 4, 1, "FF01"}, {0, 0, 5, "FF01"}, {0, 999, 1, "knows no account=999"}} {
 			terms := *item.Terms
 			terms.Sender, terms.Recipient = test.sender, test.recipient
 			if answer := b.sendItem(test.from, gatewayapi.InboxItem{ID: item.ID, Type: item.Type, Terms: &terms}, item.Message); !strings.Contains(answer, test.expected) {
@@ -150,6 +150,7 @@ func TestCancellationAnswersWithTheChainsDecision(t *testing.T) {
 	runWithBanks(t, func(t *testing.T, b *instantBanks) {
 		first, second := b.gateways[0][0], b.gateways[0][1]
 		first.checkResponse("DELETE /v1/payments/"+formatUETR(1), "", http.StatusBadRequest, "sender is missing")
+		first.checkResponse("DELETE /v1/payments/"+formatUETR(1)+"?sender=999", "", http.StatusBadRequest, "expected an index below 16")
 		first.checkResponse("DELETE /v1/payments/"+formatUETR(1)+"?sender=1", "", http.StatusBadRequest, "belongs to member=1")
 		first.checkResponse("DELETE /v1/payments/"+formatUETR(1)+"?sender=0", "", http.StatusOK, `"expired"`)
 		first.checkOutcome(postInstant, formatInstantMessage(0), "RJCT DS02")

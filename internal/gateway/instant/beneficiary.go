@@ -68,18 +68,20 @@ func (s *Service) reportKeyError(err error) {
 }
 
 func (s *Service) checkAccounts(ctx context.Context, caller peer.Caller, terms *gatewayapi.Terms) (*refusal, error) {
-	senderMember, err := s.findMember(ctx, terms.Sender)
-	if err != nil {
-		return nil, err
+	highest := max(terms.Sender, terms.Recipient)
+	if !s.isKnownAccount(highest) {
+		// Any member can name an unknown account, so the nodes are asked once a second at most. After a failure the account stays unknown.
+		s.ownerRefresh.Do(func() { _ = s.refreshOwners(ctx) })
 	}
-	if senderMember != caller.Member {
-		return newRefusal(reasonForbidden, "sender=%d belongs to member=%d, expected the caller, member=%d", terms.Sender, senderMember, caller.Member), nil
+	switch {
+	case !s.isKnownAccount(highest):
+		return nil, gatewayapi.NewError(gatewayapi.ErrUnavailable, "this gateway knows no account=%d", highest)
+	case !s.isAccountOf(terms.Sender, caller.Member):
+		return newRefusal(reasonForbidden, "sender=%d, expected an account of the caller, member=%d", terms.Sender, caller.Member), nil
+	case !s.isAccountOf(terms.Recipient, caller.LocalMember) || terms.Recipient == terms.Sender:
+		return newRefusal(reasonWrongCreditor, "recipient=%d, expected an account of member=%d other than the sender", terms.Recipient, caller.LocalMember), nil
 	}
-	recipientMember, err := s.findMember(ctx, terms.Recipient)
-	if err == nil && (recipientMember != caller.LocalMember || terms.Recipient == terms.Sender) {
-		return newRefusal(reasonWrongCreditor, "recipient=%d of member=%d, expected another account than the sender's, of member=%d", terms.Recipient, recipientMember, caller.LocalMember), nil
-	}
-	return nil, err
+	return nil, nil
 }
 
 // GetOutcome returns the beneficiary's outcome of an item that any of the bank's gateways has offered.

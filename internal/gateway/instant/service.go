@@ -88,24 +88,36 @@ func New(options Options) *Service {
 	}
 }
 
-// findMember returns the proved owner of account. Any member can name an unknown account, so the nodes are asked once a second at most.
-func (s *Service) findMember(ctx context.Context, account uint64) (member uint64, err error) {
-	verifier := s.Nodes.GetVerifier()
-	if account >= verifier.GetOwners().GetAccountCount() {
-		s.ownerRefresh.Do(func() {
-			ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-			defer cancel()
-			_, err = sdk.Call(ctx, s.Nodes, func(client *sdk.Client) (*sdk.Owners, error) { return verifier.RefreshOwners(ctx, client) })
-		})
-	}
-	owners := verifier.GetOwners()
-	if account < owners.GetAccountCount() {
-		return owners.GetMember(account), nil
-	}
-	if err != nil {
+// findMember returns the proved owner of account. It refuses an unknown one only with a current proof, since another gateway may have used it.
+func (s *Service) findMember(ctx context.Context, account uint64) (uint64, error) {
+	verifier, requestTime := s.Nodes.GetVerifier(), time.Now()
+	err := s.Nodes.RetryInconclusive(ctx, func() error {
+		if s.isKnownAccount(account) {
+			return nil
+		}
+		if err := s.refreshOwners(ctx); err != nil || s.isKnownAccount(account) {
+			return err
+		}
+		return s.Nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: requestTime, FinalizedPosition: verifier.GetOwners().GetPosition()})
+	})
+	switch {
+	case err != nil:
 		return 0, fmt.Errorf("find the member of account=%d: %w", account, err)
+	case !s.isKnownAccount(account):
+		return 0, newInvalidError("account=%d, expected an index below %d; a new account can be used once its opening is finalized", account, verifier.GetOwners().GetAccountCount())
 	}
-	return 0, newInvalidError("account=%d, expected an index below %d; a new account can be used once its opening is finalized", account, owners.GetAccountCount())
+	return verifier.GetOwners().GetMember(account), nil
+}
+
+func (s *Service) isKnownAccount(account uint64) bool {
+	return account < s.Nodes.GetVerifier().GetOwners().GetAccountCount()
+}
+
+func (s *Service) refreshOwners(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	_, err := sdk.Call(ctx, s.Nodes, func(client *sdk.Client) (*sdk.Owners, error) { return s.Nodes.GetVerifier().RefreshOwners(ctx, client) })
+	return err
 }
 
 // findOwnMember is findMember for an account that must be the bank's own.
@@ -119,8 +131,7 @@ func (s *Service) findOwnMember(ctx context.Context, role string, account uint64
 
 // isAccountOf reports whether account is known to belong to one of members.
 func (s *Service) isAccountOf(account uint64, members ...uint64) bool {
-	owners := s.Nodes.GetVerifier().GetOwners()
-	return account < owners.GetAccountCount() && slices.Contains(members, owners.GetMember(account))
+	return s.isKnownAccount(account) && slices.Contains(members, s.Nodes.GetVerifier().GetOwners().GetMember(account))
 }
 
 func newInvalidError(format string, values ...any) error {
