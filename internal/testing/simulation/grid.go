@@ -115,7 +115,11 @@ func (n *nodeProcess) sendLinkFrame(peer int, frame Frame) {
 		return
 	}
 	if isForeign && n.owner.forgesSums && (isSum(frame) || frame.Kind == kindCertificate) {
-		frame, l.remote.grid[n.index].hasForged = forgeFrame(frame), true
+		frame = forgeFrame(frame)
+		// An invalid unverified sum justifies no ban (SEGMENT-SUM-2).
+		if frame.Kind != kindUnverifiedSum {
+			l.remote.grid[n.index].hasForged = true
+		}
 	}
 	l.sendOrdered(l.remote.process, func() {
 		w.trace("%s receives link frame kind=%d from %s", l.remote.name, frame.Kind, n.name)
