@@ -12,7 +12,7 @@ ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 VERIFIER := $(abspath tests/interop/verifier)
 LINTER   := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build programs devnet example-banks test test-race test-alerts test-interop test-differential test-browser test-install test-upgrade test-known-bugs bench \
+.PHONY: build programs devnet example-banks test test-race test-alerts test-interop test-differential test-browser test-install test-upgrade test-known-bugs bench bench-programs \
 	campaign-differential campaign-simulation campaign-generated lint install dist clean
 
 # Writes the programs and their fault-injection builds (NAME-faults) to bin/.
@@ -64,10 +64,12 @@ test-differential: programs
 	bin/puddlewick fuzz $(CLIENTS:%=--client bin/%) --duration 1m
 
 # Reproduces the one-machine figures of docs/benchmarks.md. Takes about 75 minutes.
-bench: programs
+bench: bench-programs
+	bin/bench $(BENCH_FLAGS)
+
+bench-programs: programs
 	$(GO_BUILD) -o bin/ ./bench
 	go build -C bench/cometbft -trimpath -o $(abspath bin)/bench-cometbft .
-	bin/bench $(BENCH_FLAGS)
 
 # Installs the programs in three ways and settles a transfer with each.
 test-install:

@@ -82,6 +82,7 @@ func newCommand() *cobra.Command {
 		Use: "bench", Short: "Measure four nodes with one core each, and check every result", Args: cobra.NoArgs, SilenceUsage: true,
 		RunE: func(command *cobra.Command, _ []string) error { return b.run(command.Context()) },
 	}
+	command.AddCommand(newLatencyCommand())
 	flags := command.Flags()
 	flags.StringSliceVar(&b.suiteNames, "suites", []string{"cost", "capacity", "saturation", "overload", "import", "endpoints", "growth", "history"}, "the suites to run, in order")
 	flags.StringSliceVar(&b.clients, "clients", []string{"heron", "coot", "teal", peerName}, "the clients to measure, or "+mixedClients+"; the first four suites accept "+peerName)
@@ -97,7 +98,7 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&b.slotDuration, "slot-duration", 6*time.Second, "the slot duration")
 	flags.IntVar(&b.repeatCount, "repeat", 1, "repetitions; the clients alternate")
 	flags.BoolVar(&b.isProfiling, "profile", false, "save a CPU profile of node 0 under each load, and one of this program")
-	flags.IntVar(&b.peerBatchSize, "cometbft-batch", 10, "transfers in one JSON-RPC request; 10 is CometBFT's default limit")
+	flags.IntVar(&b.peerBatchSize, "cometbft-batch", defaultPeerBatchSize, "transfers in one JSON-RPC request; 10 is CometBFT's default limit")
 	flags.UintSliceVar(&b.accountCounts, "accounts", []uint{100_000, 1_000_000}, "growth: the account counts, or 0 for none; 10000000 needs about 30 GiB of memory and a max-disk-mib of 10000")
 	flags.UintSliceVar(&b.validatorCounts, "validators", []uint{200_000}, "growth: the validator counts, or 0 for none, each with 100,000 accounts")
 	flags.UintSliceVar(&b.historyCounts, "history", []uint{100_000, 10_000_000}, "history: ascending numbers of transfers; 100000000 needs a max-disk-mib of about 25000")

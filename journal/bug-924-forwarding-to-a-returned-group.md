@@ -1,6 +1,6 @@
 # Bug 924: transfers go to a returned group instead of the slot's proposer (open)
 
-**Found by** `segments/proposer-paused.yaml` on 12 nodes, which had a p99 of 6.1 s against its limit of 3 s.
+**Found by** `failures/proposer-paused.yaml` on 12 nodes, which had a p99 of 6.1 s against its limit of 3 s.
 
 **How it showed.** A slot's draw was a group that was skipped as absent, so another proposed. The skipped group had just resumed voting. The substitute's segments then had about 12 transfers each instead of 125.
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -49,6 +50,11 @@ type ledger struct {
 	pendingCount, maxPendingCount int
 	// appHash chains the changed balances of every block.
 	appHash []byte
+	// commitTimes has three integers for each committed transfer: its sender, its nonce and the Unix microseconds of its
+	// block's Commit. uncommitted has the first two for the block in between.
+	recordsCommitTimes bool
+	commitTimes        []byte
+	uncommitted        [][2]uint64
 }
 
 func readLedger(path string) (*ledger, error) {
@@ -186,6 +192,9 @@ func (l *ledger) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeB
 				sender.verified = sender.verified[1:]
 				l.pendingCount--
 			}
+			if l.recordsCommitTimes {
+				l.uncommitted = append(l.uncommitted, [2]uint64{t.getSender(), t.getNonce()})
+			}
 			sender.nonce++
 			l.committedCount++
 			recipient := &l.accounts[t.getRecipient()]
@@ -203,13 +212,26 @@ func (l *ledger) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeB
 	return &abci.ResponseFinalizeBlock{TxResults: results, AppHash: l.appHash}, nil
 }
 
-// Query returns the number of committed transfers and, for the path "accounts", then every balance and nonce.
+// Commit records the time at which the block's transfers became final.
+func (l *ledger) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	nowMicroseconds := uint64(time.Now().UnixMicro())
+	for _, id := range l.uncommitted {
+		l.commitTimes = appendIntegers(l.commitTimes, id[0], id[1], nowMicroseconds)
+	}
+	l.uncommitted = l.uncommitted[:0]
+	return &abci.ResponseCommit{}, nil
+}
+
+// Query returns the number of committed transfers, and then every balance and nonce for the path "accounts", or commitTimes for "commit_times".
 func (l *ledger) Query(_ context.Context, request *abci.RequestQuery) (*abci.ResponseQuery, error) {
 	value := appendIntegers(nil, l.committedCount)
 	if request.Path == "accounts" {
 		for _, a := range l.accounts {
 			value = appendIntegers(value, a.balance, a.nonce)
 		}
+	}
+	if request.Path == "commit_times" {
+		value = append(value, l.commitTimes...)
 	}
 	return &abci.ResponseQuery{Value: value}, nil
 }

@@ -26,6 +26,9 @@ import (
 type options struct {
 	index, maxBatchSize                  int
 	home, ledgerPath, peerPorts, rpcPort string
+	dialHost                             string
+	dialCount                            int
+	isLowLatency                         bool
 	genesisTime                          int64
 	commitTimeout                        time.Duration
 }
@@ -40,6 +43,9 @@ func main() {
 	flag.Int64Var(&o.genesisTime, "genesis-time", 0, "Unix seconds")
 	flag.DurationVar(&o.commitTimeout, "commit-timeout", time.Second, "timeout_commit")
 	flag.IntVar(&o.maxBatchSize, "max-batch-size", 10, "requests in a JSON-RPC batch")
+	flag.StringVar(&o.dialHost, "dial-host", "127.0.0.1", "the address at which it dials the other validators' ports")
+	flag.IntVar(&o.dialCount, "dial-count", 0, "how many validators it dials, at offsets of 1, 4, 9 and so on; 0 dials all")
+	flag.BoolVar(&o.isLowLatency, "low-latency", false, "use the shortest timeouts, and record commit times")
 	flag.Parse()
 	if err := runValidator(o); err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -49,6 +55,22 @@ func main() {
 
 func deriveKey(role string, index int) ed25519.PrivKey {
 	return ed25519.GenPrivKeyFromSecret(fmt.Appendf(nil, "%s %d", role, index))
+}
+
+func (o options) isDialed(index, validatorCount int) bool {
+	isDialed := o.dialCount == 0
+	for step := 1; step <= o.dialCount; step++ {
+		isDialed = isDialed || index == (o.index+step*step)%validatorCount
+	}
+	return isDialed && index != o.index
+}
+
+// tuneForLatency starts each height at once, and shortens every wait of the gossip (journal/peer-comparison.md).
+func tuneForLatency(settings *config.Config) {
+	consensus := settings.Consensus
+	consensus.TimeoutCommit, consensus.SkipTimeoutCommit = 0, true
+	consensus.TimeoutPropose, consensus.TimeoutPrevote, consensus.TimeoutPrecommit = 500*time.Millisecond, 100*time.Millisecond, 100*time.Millisecond
+	consensus.PeerGossipSleepDuration, settings.P2P.FlushThrottleTimeout = 5*time.Millisecond, 2*time.Millisecond
 }
 
 func runValidator(o options) error {
@@ -64,8 +86,8 @@ func runValidator(o options) error {
 	var peers []string
 	for index, port := range ports {
 		genesis.Validators = append(genesis.Validators, types.GenesisValidator{PubKey: deriveKey("validator", index).PubKey(), Power: 1})
-		if index != o.index {
-			peers = append(peers, fmt.Sprintf("%s@127.0.0.1:%s", p2p.PubKeyToID(deriveKey("node", index).PubKey()), port))
+		if o.isDialed(index, len(ports)) {
+			peers = append(peers, fmt.Sprintf("%s@%s:%s", p2p.PubKeyToID(deriveKey("node", index).PubKey()), o.dialHost, port))
 		}
 	}
 
@@ -78,6 +100,10 @@ func runValidator(o options) error {
 	settings.Mempool.Size, settings.Mempool.CacheSize, settings.Mempool.Recheck = 3*mempoolSize, 4*mempoolSize, false
 	settings.RPC.MaxRequestBatchSize, settings.TxIndex.Indexer = o.maxBatchSize, "null"
 	settings.Consensus.TimeoutCommit = o.commitTimeout
+	if o.isLowLatency {
+		application.recordsCommitTimes = true
+		tuneForLatency(settings)
+	}
 
 	signer := privval.NewFilePV(deriveKey("validator", o.index), settings.PrivValidatorKeyFile(), settings.PrivValidatorStateFile())
 	validator, err := node.NewNode(settings, signer, &p2p.NodeKey{PrivKey: deriveKey("node", o.index)}, proxy.NewLocalClientCreator(application),

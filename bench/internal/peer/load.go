@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// batchInterval is that of package load: the least time between two requests of a bank without a backlog.
+	// batchInterval is the least time between two requests of a bank without a backlog, unless it is tuned for latency.
 	batchInterval = 50 * time.Millisecond
 	// refusalPause follows a full mempool.
 	refusalPause = 200 * time.Millisecond
@@ -74,7 +74,7 @@ func (l *Load) Run(ctx context.Context, start, end time.Time) (refusedCount uint
 	group, groupContext := errgroup.WithContext(ctx)
 	for member, queue := range l.queues {
 		group.Go(func() error {
-			return l.sendQueue(groupContext, l.network.nodes[member%len(l.network.nodes)], queue, start, end)
+			return l.sendQueue(groupContext, l.getBankNode(member), queue, start, end)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -83,16 +83,48 @@ func (l *Load) Run(ctx context.Context, start, end time.Time) (refusedCount uint
 	return l.refusedCount, l.network.checkAccounts(ctx, l.acknowledgedCount, l.expected)
 }
 
+func (l *Load) getBankNode(member int) *client { return l.network.nodes[member%len(l.network.nodes)] }
+
+// GetLatencies returns, for each row from minOffset on, the time from when it was due until its bank's validator committed it.
+// It needs Options.LowLatency, and follows Run.
+func (l *Load) GetLatencies(ctx context.Context, start time.Time, minOffset time.Duration) (latencies []time.Duration, err error) {
+	for member, queue := range l.queues {
+		node := l.getBankNode(member)
+		values, err := node.queryLedger(ctx, "commit_times")
+		if err != nil {
+			return nil, err
+		}
+		commitTimes := map[[2]uint64]time.Time{}
+		for commit := range slices.Chunk(values[1:], 3) {
+			commitTimes[[2]uint64(commit)] = time.UnixMicro(int64(commit[2]))
+		}
+		for _, row := range queue {
+			commitTime, isCommitted := commitTimes[[2]uint64{row.Transfer.Sender, row.Transfer.Nonce}]
+			if !isCommitted {
+				return nil, fmt.Errorf("%s has not committed id=%s, expected every row", node.url, row.Transfer.ID())
+			}
+			if row.offset >= minOffset {
+				latencies = append(latencies, commitTime.Sub(start)-row.offset)
+			}
+		}
+	}
+	return latencies, nil
+}
+
 // sendQueue keeps one request in flight, so that a sender's transfers arrive in order.
 func (l *Load) sendQueue(ctx context.Context, node *client, queue []timedTransfer, start, end time.Time) error {
 	var batch []types.SignedTransfer
-	for batchSize := l.network.options.BatchSize; time.Now().Before(end); {
+	for batchSize := l.network.options.BatchSize; time.Now().Before(end) && len(batch)+len(queue) > 0; {
 		for now := time.Since(start); len(batch) < batchSize && len(queue) > 0 && queue[0].offset <= now; queue = queue[1:] {
 			batch = append(batch, queue[0].SignedTransfer)
 		}
 		next := time.Now()
-		if len(batch) < batchSize {
+		switch {
+		case len(batch) == batchSize:
+		case l.network.options.LowLatency == nil:
 			next = next.Add(batchInterval)
+		case len(queue) > 0:
+			next = start.Add(queue[0].offset)
 		}
 		if len(batch) > 0 {
 			var err error

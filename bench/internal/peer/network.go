@@ -1,4 +1,4 @@
-// Package peer runs four validators of bench/cometbft and loads them over JSON-RPC, so that
+// Package peer runs validators of bench/cometbft and loads them over JSON-RPC, so that
 // this module does not depend on CometBFT.
 package peer
 
@@ -16,6 +16,7 @@ import (
 	"puddlewick.example/puddlewick/bench/internal/cores"
 	"puddlewick.example/puddlewick/bench/internal/workload"
 	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/internal/testing/scenario"
 	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/parallel"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -31,18 +32,30 @@ const (
 type Options struct {
 	ProgramPath, Directory string
 	// Accounts gives the seed, the number of accounts and their balance.
-	Accounts devnet.Options
-	// Cores[i] is validator i's core.
+	Accounts       devnet.Options
+	ValidatorCount int
+	// Cores[i] is validator i's core. It is nil for validators that share all cores.
 	Cores         []int
 	CommitTimeout time.Duration
 	// BatchSize is the number of transfers in one JSON-RPC request.
 	BatchSize int
+	// LowLatency is nil for a full mesh on loopback with CometBFT's default timeouts.
+	LowLatency *LowLatency
+}
+
+// LowLatency describes a network with delayed links, whose validators are tuned for latency and whose banks send each row when it is due.
+type LowLatency struct {
+	PeerCount int
+	LinkDelay time.Duration
+	// RelayProgramPath is that of the program puddlewick.
+	RelayProgramPath string
 }
 
 // Network is the running validators. Transfers are signed for the zero genesis root.
 type Network struct {
 	options   Options
 	processes []*exec.Cmd
+	relays    []*scenario.RelayProcess
 	nodes     []*client
 }
 
@@ -53,13 +66,16 @@ func (n *Network) Start(ctx context.Context, options Options) error {
 	if err := writeLedger(ctx, ledgerPath, options.Accounts); err != nil {
 		return err
 	}
-	placements, err := devnet.PlaceOnLoopback(len(options.Cores))
+	placements, err := devnet.PlaceOnLoopback(options.ValidatorCount)
 	if err != nil {
 		return err
 	}
 	var peerPorts []string
 	for _, placement := range placements {
 		peerPorts = append(peerPorts, fmt.Sprint(placement.FirstPort))
+		if err := n.startRelay(placement); err != nil {
+			return err
+		}
 	}
 	genesisTime := time.Now().Add(genesisDelay).Unix()
 	for index, placement := range placements {
@@ -80,7 +96,23 @@ func (n *Network) Start(ctx context.Context, options Options) error {
 	return nil
 }
 
+func (n *Network) startRelay(placement devnet.Placement) error {
+	tuning := n.options.LowLatency
+	if tuning == nil {
+		return nil
+	}
+	// A relay serves two ports, and nothing listens on the second.
+	relay, err := scenario.StartDelayRelay(tuning.RelayProgramPath, fmt.Sprint("127.0.0.1:", placement.FirstPort), fmt.Sprint("127.0.0.1:", placement.FirstPort+2), tuning.LinkDelay)
+	if err == nil {
+		n.relays = append(n.relays, relay)
+	}
+	return err
+}
+
 func (n *Network) startValidator(index int, arguments ...string) error {
+	if tuning := n.options.LowLatency; tuning != nil {
+		arguments = append(arguments, "--low-latency", "--dial-host", scenario.RelayHost, "--dial-count", fmt.Sprint(tuning.PeerCount/2))
+	}
 	logFile, err := os.Create(filepath.Join(n.options.Directory, fmt.Sprintf("node-%d.log", index)))
 	if err != nil {
 		return err
@@ -92,6 +124,9 @@ func (n *Network) startValidator(index int, arguments ...string) error {
 		return err
 	}
 	n.processes = append(n.processes, command)
+	if n.options.Cores == nil {
+		return nil
+	}
 	return cores.Pin(command.Process.Pid, n.options.Cores[index])
 }
 
@@ -108,6 +143,9 @@ func (n *Network) Stop() (err error) {
 	for _, command := range n.processes {
 		err = errors.Join(err, command.Process.Kill())
 		_ = command.Wait() // It reports the kill.
+	}
+	for _, relay := range n.relays {
+		err = errors.Join(err, relay.StopProcess())
 	}
 	for _, node := range n.nodes {
 		node.http.CloseIdleConnections()

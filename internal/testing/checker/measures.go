@@ -69,6 +69,9 @@ func getMeasures() map[string]func(*audit, window) float64 {
 			return float64(a.getVersion(a.finalized[a.getHeightAt(w.toSlot)].header.Position.GetSlot()))
 		},
 		"join_seconds": func(a *audit, w window) float64 { return getQuantile(a.getJoinSeconds(w), 1) },
+		"finality_p50_seconds": func(a *audit, w window) float64 {
+			return float64(a.summarizeLatency((*transfer).getFinalitySeconds, w.containsTransfer).P50)
+		},
 		"finality_p99_seconds": func(a *audit, w window) float64 {
 			return float64(a.summarizeLatency((*transfer).getFinalitySeconds, w.containsTransfer).P99)
 		},

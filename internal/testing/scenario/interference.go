@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"errors"
+	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -13,7 +14,7 @@ import (
 
 // interference holds the means of the faults that act on a process from outside.
 type interference struct {
-	relays  []*relayProcess     // by node
+	relays  []*RelayProcess     // by node
 	proxies map[int]*lyingProxy // by node
 	// feedReader is nil unless a node lies to banks. feedErr may be read once the recorder has stopped.
 	feedReader *feedReader
@@ -42,8 +43,12 @@ func (j *injector) reconcileRelays(delaysMs map[Port]int64) error {
 	if directory.AdvertisedHost == "" {
 		return nil
 	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
 	for len(j.relays) < len(directory.Nodes) {
-		process, err := startRelayProcess()
+		process, err := startRelayProcess(executable)
 		if err != nil {
 			return err
 		}
@@ -117,7 +122,7 @@ func (j *injector) stopInterference() error {
 
 func (j *injector) stopRelays() (err error) {
 	for _, process := range j.relays {
-		err = errors.Join(err, process.stopProcess())
+		err = errors.Join(err, process.StopProcess())
 	}
 	return err
 }

@@ -98,7 +98,7 @@ func (p *parser) parseNetwork(node *yaml.Node, overrides Overrides) error {
 		return newLineError(values["site_round_trip_ms"], "site_round_trip_ms=%d, expected 0 to %d", p.SiteRoundTripMs, maxDelayMs)
 	}
 	if p.SiteRoundTripMs > 0 {
-		n.AdvertisedHost = relayHost
+		n.AdvertisedHost = RelayHost
 	}
 	p.fileNodeCount, p.fileMemberCount = max(n.NodeCount, 1), n.MemberCount
 	n.NodeCount, n.SlotDuration = cmp.Or(overrides.NodeCount, n.NodeCount), cmp.Or(overrides.SlotDuration, n.SlotDuration)

@@ -117,9 +117,9 @@ func (p *parser) parseFault(item *yaml.Node) (f parsedFault, err error) {
 	case recording.CPUSpike:
 		f.Count = cmp.Or(f.Count, defaultBusyProcessesPerNode)
 	case recording.Delay:
-		f.Port, p.Network.AdvertisedHost = cmp.Or(f.Port, PortBoth), relayHost
+		f.Port, p.Network.AdvertisedHost = cmp.Or(f.Port, PortBoth), RelayHost
 	case recording.RefuseInbound:
-		p.Network.AdvertisedHost = relayHost
+		p.Network.AdvertisedHost = RelayHost
 	case recording.DuplicateSigner:
 		f.Count, f.DurationSlots = 1, maxSlotCount
 	}

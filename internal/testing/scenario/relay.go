@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// relayHost is the loopback address that the nodes advertise in a scenario with sites, delay or refuse_inbound.
-	relayHost = "127.0.0.2"
+	// RelayHost is the loopback address that the nodes advertise in a scenario with sites, delay or refuse_inbound.
+	RelayHost = "127.0.0.2"
 	// One direction of a connection has at most maxRelayedChunks chunks in flight, like a TCP window.
 	relayChunkBytes  = 16 << 10
 	maxRelayedChunks = 512
@@ -95,7 +95,7 @@ func (r *relay) startListener(ctx context.Context, targetAddress string, delayMs
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", net.JoinHostPort(relayHost, port))
+	listener, err := net.Listen("tcp", net.JoinHostPort(RelayHost, port))
 	if err != nil {
 		return err
 	}

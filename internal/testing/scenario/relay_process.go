@@ -9,11 +9,12 @@ import (
 	"os"
 	"os/exec"
 	"reflect"
+	"time"
 )
 
-// relayProcess runs ServeRelay for one node, so that the runner holds no socket of a connection
+// RelayProcess runs ServeRelay for one node, so that the runner holds no socket of a connection
 // between nodes. It ends if the runner dies.
-type relayProcess struct {
+type RelayProcess struct {
 	command     *exec.Cmd
 	input       io.WriteCloser
 	output      io.Reader
@@ -21,12 +22,22 @@ type relayProcess struct {
 	settings    relaySettings
 }
 
-func startRelayProcess() (*relayProcess, error) {
-	executable, err := os.Executable()
+// StartDelayRelay returns a relay that listens on RelayHost at the ports of two addresses, and delays their traffic in each direction.
+func StartDelayRelay(executable, peerAddress, directAddress string, delay time.Duration) (*RelayProcess, error) {
+	p, err := startRelayProcess(executable)
 	if err != nil {
 		return nil, err
 	}
-	p := &relayProcess{command: exec.Command(executable, "scenario", "relay")}
+	settings := relaySettings{PeerAddress: peerAddress, DirectAddress: directAddress, PeerDelayMs: delay.Milliseconds(), DirectDelayMs: delay.Milliseconds()}
+	if err := p.sendSettings(settings); err != nil {
+		return nil, errors.Join(err, p.StopProcess())
+	}
+	return p, nil
+}
+
+// startRelayProcess takes the path of the program puddlewick.
+func startRelayProcess(executable string) (p *RelayProcess, err error) {
+	p = &RelayProcess{command: exec.Command(executable, "scenario", "relay")}
 	// A relay mostly waits, and more threads would only spin on the nodes' cores.
 	p.command.Env, p.command.Stderr = append(os.Environ(), "GOMAXPROCS=1"), &p.errorOutput
 	if p.input, err = p.command.StdinPipe(); err != nil {
@@ -38,8 +49,8 @@ func startRelayProcess() (*relayProcess, error) {
 	return p, p.command.Start()
 }
 
-// sendSettings returns once settings apply. If the process has failed, stopProcess returns the cause.
-func (p *relayProcess) sendSettings(settings relaySettings) error {
+// sendSettings returns once settings apply. If the process has failed, StopProcess returns the cause.
+func (p *RelayProcess) sendSettings(settings relaySettings) error {
 	if reflect.DeepEqual(settings, p.settings) {
 		return nil
 	}
@@ -54,8 +65,8 @@ func (p *relayProcess) sendSettings(settings relaySettings) error {
 	return nil
 }
 
-// stopProcess returns an error if the relay failed at any time.
-func (p *relayProcess) stopProcess() error {
+// StopProcess returns an error if the relay failed at any time.
+func (p *RelayProcess) StopProcess() error {
 	if err := errors.Join(p.input.Close(), p.command.Wait()); err != nil {
 		return fmt.Errorf("the relay to address=%s failed: %w: %s", p.settings.PeerAddress, err, bytes.TrimSpace(p.errorOutput.Bytes()))
 	}

@@ -15,6 +15,17 @@ func parseSelector(text string, network devnet.Options, nodeCount int) ([]int, e
 	var nodes []int
 	for term := range strings.SplitSeq(text, ",") {
 		term = strings.ToLower(strings.ReplaceAll(term, " ", ""))
+		if excludedTerm, isExclusion := strings.CutPrefix(term, "not:"); isExclusion {
+			excluded, err := parseSelector(excludedTerm, network, nodeCount)
+			if err != nil {
+				return nil, err
+			}
+			nodes = slices.DeleteFunc(nodes, func(node int) bool { return slices.Contains(excluded, node) })
+			if len(nodes) == 0 {
+				return nil, fmt.Errorf("term=%q, which leaves no node, expected it after terms that select more", term)
+			}
+			continue
+		}
 		if memberRange, isMemberTerm := strings.CutPrefix(term, "members:"); isMemberTerm {
 			memberNodes, err := listMemberNodes(memberRange, network)
 			if err != nil {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestSiteDelaysOnlyConnectionsFromOtherProcesses(t *testing.T) {
-	listener, err := net.Listen("tcp", net.JoinHostPort(relayHost, "0"))
+	listener, err := net.Listen("tcp", net.JoinHostPort(RelayHost, "0"))
 	if err != nil {
 		t.Fatal(err)
 	}
