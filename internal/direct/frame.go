@@ -35,16 +35,18 @@ func EncodeFrame(message Message) ([]byte, error) {
 	return append(append(frame, byte(message.FrameKind())), payload...), nil
 }
 
-// encodePayload and decodePayload handle the empty payload, for which SSZ has no container.
+// hasEmptyPayload reports the kinds for which SSZ has no container.
+func hasEmptyPayload(kind Kind) bool { return kind == KindPeersAnswered || kind == KindSumRefusal }
+
 func encodePayload(message Message) ([]byte, error) {
-	if message.FrameKind() == KindPeersAnswered {
+	if hasEmptyPayload(message.FrameKind()) {
 		return nil, nil
 	}
 	return ssz.Marshal(message)
 }
 
 func decodePayload(payload []byte, message Message) error {
-	if message.FrameKind() != KindPeersAnswered {
+	if !hasEmptyPayload(message.FrameKind()) {
 		return ssz.UnmarshalAny(payload, message)
 	}
 	if len(payload) > 0 {
@@ -95,7 +97,7 @@ func ReadMessage(reader io.Reader) (Message, error) {
 
 func getFrameLimit(kind Kind) uint64 {
 	switch kind {
-	case KindTransferBatch, KindBuildResponse, KindConfirmRequest, KindPublishBlock, KindPart, KindLinkState:
+	case KindTransferBatch, KindBuildResponse, KindConfirmRequest, KindPublishBlock, KindPart, KindLinkState, KindPushedBlock:
 		return proposalFrameLimit
 	default:
 		return DefaultFrameLimit

@@ -2,7 +2,7 @@ package direct
 
 import "puddlewick.example/puddlewick/protocol/types"
 
-// The frames between two nodes, besides TransferBatch (spec/grid.md, spec/broadcast.md).
+// The frames between two nodes, besides TransferBatch (spec/grid.md, spec/broadcast.md, spec/segments.md).
 const (
 	KindLinkState          Kind = 17
 	KindLinkVote           Kind = 18
@@ -13,6 +13,11 @@ const (
 	KindAttendance         Kind = 23
 	KindPartRequest        Kind = 24
 	KindPart               Kind = 25
+	KindPushedBlock        Kind = 26
+	KindPing               Kind = 27
+	KindPong               Kind = 28
+	KindUnverifiedSum      Kind = 29
+	KindSumRefusal         Kind = 30
 )
 
 // LinkState opens a link.
@@ -42,6 +47,21 @@ type PartRequest types.PartSet
 // Part answers a PartRequest.
 type Part types.BlockPart
 
+// PushedBlock is a small segment that is sent without a request (SEGMENT-PUSH-1).
+type PushedBlock types.SignedBlock
+
+// Ping measures a round trip (SEGMENT-PING-1).
+type Ping struct{ Sequence uint64 }
+
+// Pong answers a Ping.
+type Pong Ping
+
+// UnverifiedSum is a MemberSum that its sender has not verified (SEGMENT-SUM-1).
+type UnverifiedSum types.MemberSum
+
+// SumRefusal asks for verified sums only (SEGMENT-SUM-2).
+type SumRefusal struct{}
+
 // FrameKind implements Message.
 func (*LinkState) FrameKind() Kind { return KindLinkState }
 
@@ -69,6 +89,21 @@ func (*PartRequest) FrameKind() Kind { return KindPartRequest }
 // FrameKind implements Message.
 func (*Part) FrameKind() Kind { return KindPart }
 
+// FrameKind implements Message.
+func (*PushedBlock) FrameKind() Kind { return KindPushedBlock }
+
+// FrameKind implements Message.
+func (*Ping) FrameKind() Kind { return KindPing }
+
+// FrameKind implements Message.
+func (*Pong) FrameKind() Kind { return KindPong }
+
+// FrameKind implements Message.
+func (*UnverifiedSum) FrameKind() Kind { return KindUnverifiedSum }
+
+// FrameKind implements Message.
+func (*SumRefusal) FrameKind() Kind { return KindSumRefusal }
+
 func newNodeMessage(kind Kind) Message {
 	switch kind {
 	case KindLinkState:
@@ -89,6 +124,16 @@ func newNodeMessage(kind Kind) Message {
 		return new(PartRequest)
 	case KindPart:
 		return new(Part)
+	case KindPushedBlock:
+		return new(PushedBlock)
+	case KindPing:
+		return new(Ping)
+	case KindPong:
+		return new(Pong)
+	case KindUnverifiedSum:
+		return new(UnverifiedSum)
+	case KindSumRefusal:
+		return new(SumRefusal)
 	default:
 		return nil
 	}

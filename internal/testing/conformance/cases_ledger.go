@@ -102,7 +102,8 @@ func checkCursorRefusals(h *harness) {
 		fmt.Sprint(position, "-1-", sdk.ChainID{1}):         http.StatusBadRequest,
 		fmt.Sprint(position, "-3-", chainID):                http.StatusBadRequest,
 		fmt.Sprint(position.GetSuccessor(), "-0"):           http.StatusOK,
-		fmt.Sprint(future, "-0-", chainID):                  http.StatusBadRequest,
+		fmt.Sprint(future, "-0"):                            http.StatusBadRequest,
+		fmt.Sprint(future, "-0-", chainID):                  http.StatusOK,
 		fmt.Sprint(types.NewSegmentPosition(3, 0, 2), "-1"): http.StatusBadRequest,
 	} {
 		h.expectStatus(h.node.get("/puddlewick/v1/members/1/transfers?cursor="+cursor), expected)

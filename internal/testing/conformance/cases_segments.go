@@ -15,11 +15,14 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// kindPushedBlock is the link frame of SEGMENT-PUSH-1.
-const kindPushedBlock = 26
-
 // shortSegmentIntervalMs gives a slot of the default duration ten segments.
 const shortSegmentIntervalMs = 100
+
+// streamingBlockLimit makes a segment's share of it, and not its other transfers, bound a file (SEGMENT-SHARE-1).
+const streamingBlockLimit = 12_800
+
+// streamingInterval divides a long slot into 16 segments, as the defaults do.
+const streamingInterval = longSlotDuration / 16
 
 func getSegmentCases() []testCase {
 	return []testCase{
@@ -28,6 +31,15 @@ func getSegmentCases() []testCase {
 		{"segments/join", "SYNC-JUMP-1 SYNC-BACKFILL-1 FC-FINAL-4", checkJoinWithSegments},
 		{"segments/request", "SEGMENT-BUILD-1 SEGMENT-STATUS-1", checkSegmentRequest},
 		{"segments/push", "SEGMENT-PUSH-1", checkPushedSegment},
+		{"segments/large_push", "SEGMENT-PUSH-1", checkLargePushedSegment},
+		{"segments/share", "SEGMENT-SHARE-1", checkFileShare},
+		{"segments/publish", "SEGMENT-PUSH-1", func(h *harness) { checkPublishedSegment(h, false) }},
+		{"segments/late_gossip", "SEGMENT-PUSH-1", func(h *harness) { checkPublishedSegment(h, true) }},
+		{"segments/ping", "SEGMENT-PING-1", checkPings},
+		{"segments/unverified_sums", "SEGMENT-SUM-2", checkUnverifiedSums},
+		{"segments/invalid_unverified_sum", "SEGMENT-SUM-2 GRID-BAN-1", checkInvalidUnverifiedSum},
+		{"segments/refused_sender", "SEGMENT-SUM-1", checkRefusedSender},
+		{"segments/invalid_own_vote", "SEGMENT-SUM-1 GRID-VERIFY-1", checkInvalidOwnVote},
 	}
 }
 
@@ -128,7 +140,9 @@ func checkJoinWithSegments(h *harness) {
 
 // startStreamingNode starts a node in slot 4, which lasts for the whole case, with that slot's initial segment as its head.
 func (h *harness) startStreamingNode() (initial consensus.Snapshot) {
-	h.startReadyNodeOn(networkOptions{clockSlot: 4, slotDuration: longSlotDuration})
+	h.startReadyNodeOn(networkOptions{
+		clockSlot: 4, slotDuration: longSlotDuration, maxTransfersPerBlock: streamingBlockLimit, segmentIntervalMs: uint64(streamingInterval.Milliseconds()),
+	})
 	initial = h.extendAt(4)
 	h.waitUntilSynced()
 	return initial
@@ -168,16 +182,30 @@ func checkSegmentRequest(h *harness) {
 	h.requireNoError(err, "the executable spec applies the built segment")
 }
 
-func checkPushedSegment(h *harness) {
+// requestNextSegment certifies parent, and returns the unsigned segment that the node builds on it.
+func (h *harness) requestNextSegment(signer, link *directClient, parent consensus.Snapshot) *types.SignedBlock {
+	h.sendCertificate(link, h.CertifyAll(parent))
+	h.waitForCertified("for the parent", signer, parent)
+	request := &direct.SegmentRequest{Position: parent.Block.Header.Position.GetSuccessor(), ParentRoot: parent.Block.Root(), TimeoutMs: uint64(longSlotDuration.Milliseconds())}
+	proposals := exchangeFrames[*direct.BuildResponse](h, signer, request).Proposals
+	h.require(len(proposals) == 1, "SEGMENT-BUILD-1: proposal count=%d, expected 1", len(proposals))
+	return proposals[0].Manifest.JoinParts(proposals[0].Parts)
+}
+
+// checkFileShare has a file wait beside two transfers of another account.
+func checkFileShare(h *harness) {
+	const unlimitedRowCount, fileRowCount, otherCount = 256, 3000, 2
 	initial := h.startStreamingNode()
-	push := func(link *directClient, block *types.SignedBlock) {
-		h.requireNoError(link.SendFrame(testpeer.NewFrame(kindPushedBlock, block).Encode()), "push a segment")
+	signer, link := h.attachSigner(initial.Block.Header.Proposer), h.dialLink(1)
+	transfers := slices.Concat(h.buildTransfers(1, fileRowCount), h.buildTransfers(5, otherCount))
+	h.expectSubmission("of the file", transfers, slices.Repeat([]string{"pending"}, len(transfers))...)
+	startTime, rowCounts := time.Now(), map[uint64]int{}
+	for _, signed := range h.requestNextSegment(signer, link, initial).Body.Transfers {
+		rowCounts[signed.Transfer.Sender]++
 	}
-	h.chain = h.chain.ExtendAt(initial.Block.Header.Position.GetSuccessor(), types.BlockBody{Transfers: h.buildTransfers(1, 1)})
-	forged, forger := *h.chain.GetHead().Block, h.dialLink(2)
-	forged.Signature = initial.Block.Signature
-	push(forger, &forged)
-	h.waitForDirectGoodbye("a pushed segment with another's signature", forger, types.ReasonProtocolViolation)
-	push(h.dialLink(1), h.chain.GetHead().Block)
-	h.waitUntilSynced() // No server announces this chain.
+	minExcessCount := streamingBlockLimit / h.getSegmentLimit()
+	maxExcessCount := max(minExcessCount, int(streamingBlockLimit*time.Since(startTime)/longSlotDuration)+1)
+	excessCount := rowCounts[1] - unlimitedRowCount
+	h.expect(minExcessCount <= excessCount && excessCount <= maxExcessCount, "excess transfer count=%d, expected %d to %d", excessCount, minExcessCount, maxExcessCount)
+	expectEqual(h, "count of the other account's transfers", rowCounts[5], otherCount)
 }
