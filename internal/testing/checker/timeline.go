@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/internal/testing/traffic"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -155,11 +156,12 @@ func (a *audit) findStageTimes() [][stageCount]float64 {
 	return times
 }
 
-// listSlowTransfers returns the slowest 1% of the transfers, slowest first.
-func (a *audit) listSlowTransfers() []*transfer {
-	transfers := make([]*transfer, len(a.transfers))
-	for index := range transfers {
-		transfers[index] = &a.transfers[index]
+// listSlowTransfers returns the slowest 1% of the transfers, slowest first. It leaves out a bulk file, whose rows would fill the list.
+func (a *audit) listSlowTransfers() (transfers []*transfer) {
+	for index := range a.transfers {
+		if a.transfers[index].Phase != traffic.PhaseBulk {
+			transfers = append(transfers, &a.transfers[index])
+		}
 	}
 	slices.SortStableFunc(transfers, func(x, y *transfer) int { return cmp.Compare(y.getFinalitySeconds(), x.getFinalitySeconds()) })
 	return transfers[:min((len(transfers)+99)/100, maxSlowTransferCount)]

@@ -10,10 +10,21 @@ import (
 	"testing"
 	"time"
 
+	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/testing/recording"
 )
 
 const fileHeader = "network: {nodes: 10}\nslots: 50\nfaults:\n"
+
+func TestSelectorExcludesNodes(t *testing.T) {
+	network := devnet.Options{NodeCount: 12, MemberCount: 3, Clients: []string{"heron", "coot"}}
+	if nodes, err := parseSelector("members:0, not:coot, 1", network, 12); err != nil || !slices.Equal(nodes, []int{0, 1, 6}) {
+		t.Errorf("nodes=%v and error=%v, expected 0, 1 and 6", nodes, err)
+	}
+	if nodes, err := parseSelector("not:coot", network, 12); err == nil {
+		t.Errorf("nodes=%v, expected an error for a selector that leaves no node", nodes)
+	}
+}
 
 func TestParseNamesLineAndCause(t *testing.T) {
 	for text, expected := range map[string]string{
