@@ -74,8 +74,16 @@ func runNode(ctx context.Context, parameters node.Parameters) error {
 	parameters.Logger.Info("node started", "version", parameters.Client, "public_key", fmt.Sprintf("%#x", running.Key),
 		"genesis_root", fmt.Sprintf("%#x", running.Network.GenesisRoot))
 	go func() { running.ExitOnError(server.Serve()) }()
-	if err := running.Run(ctx); err != nil {
+	runCtx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	var closeErr error // Run returns only after stop.
+	context.AfterFunc(ctx, func() {
+		closeErr = server.Close() // Banks move to their other nodes at once.
+		running.HandOver()
+		stop()
+	})
+	if err := running.Run(runCtx); err != nil {
 		return err
 	}
-	return errors.Join(server.Close(), running.Close())
+	return errors.Join(closeErr, running.Close())
 }

@@ -137,6 +137,7 @@ type Node struct {
 	// queue of short holds delays an import as much as one long hold.
 	lastLockedSlot  atomic.Int64
 	hasSyncedMarker atomic.Bool
+	isHandingOver   atomic.Bool
 	// earlyStart is nil unless the process started before genesis, by a clock that has not proved wrong.
 	earlyStart atomic.Pointer[clockReading]
 	// readinessMutex makes an evaluation of SYNC-READY-3 and the resulting expiry one step, and guards behindSince.

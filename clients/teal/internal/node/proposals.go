@@ -32,7 +32,7 @@ type proposalService struct {
 func (p *proposalService) findBuildParent(slot uint64) (parent *chain.Entry, groupID uint64) {
 	n := p.node
 	parent = n.Chain.chain.SelectParent(slot, n.GetTimeMs())
-	if parent == nil || !n.Chain.isReady() {
+	if parent == nil || !n.Chain.isReady() || n.isHandingOver.Load() {
 		return nil, 0
 	}
 	schedule, err := n.Chain.chain.LoadSchedule(parent)

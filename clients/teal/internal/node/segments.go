@@ -131,7 +131,7 @@ func (s *segmentService) waitForCertificate(slot uint64) {
 func (s *segmentService) findParent(groupID uint64, request *wire.SegmentRequest) *chain.Entry {
 	n, tree, position := s.node, s.node.Chain.chain, request.Position
 	parent := tree.GetEntry(request.ParentRoot)
-	if !n.Chain.isReady() || parent == nil || !tree.IsNearHead(parent) || position.IsInitial() || !n.isCurrentSlot(position.GetSlot()) {
+	if !n.Chain.isReady() || n.isHandingOver.Load() || parent == nil || !tree.IsNearHead(parent) || position.IsInitial() || !n.isCurrentSlot(position.GetSlot()) {
 		return nil
 	}
 	schedule, err := tree.LoadSchedule(parent)
