@@ -71,6 +71,9 @@ type Chain struct {
 	// finalizedState are overlays of the state of main.
 	main, side    *cursor
 	snapshotEntry *Entry
+	// lastAccountChunks has the roots of the account chunks after the block with lastImportedRoot.
+	lastImportedRoot  types.Root
+	lastAccountChunks []types.Root
 	// stallSlot is the slot of the latest head in a stall while the trees are shrunk, and otherwise 0.
 	stallSlot uint64
 	// shrunkBytes is the memory that shrinking them has freed.
@@ -115,7 +118,8 @@ func NewAtGenesis(parameters Parameters, genesisState *state.State, genesis *typ
 func (c *Chain) reset(block *types.SignedBlock, postState *state.State, finality Finality) error {
 	c.setFinalizedBlock(&block.Header, postState)
 	c.finality, c.checkpoint = finality, block.Header
-	return c.Store.Reset(block, &Snapshot{block.Header, c.main.state, c.finalizedChunkRoots}, &c.finality)
+	c.main.state.TakeChanges()
+	return c.Store.Reset(block, &Snapshot{Header: block.Header, State: c.main.state, ChunkRoots: c.finalizedChunkRoots}, &c.finality)
 }
 
 func (c *Chain) setFinalizedBlock(header *types.BlockHeader, postState *state.State) {
@@ -301,7 +305,7 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 	working.entry = entry
 	c.committees.Add(voters.Root, voters)
 	c.committees.Add(entry.Header.SetsRoot, postState.GetCommittee())
-	if err := c.Store.PutBlock(root, block, &Effects{*undo, entry.Justified, postState.ComputeChunkRoots()}); err != nil {
+	if err := c.Store.PutBlock(root, block, c.newEffects(entry, undo, postState)); err != nil {
 		return err
 	}
 	event := ImportEvent{Entry: entry, Block: block, RecentRoots: postState.Core.RecentRoots, Committee: postState.GetCommittee(), ParentCommittee: voters}
@@ -324,6 +328,16 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 		}
 	}
 	return c.raiseHighestFromCache(root, nowMs)
+}
+
+func (c *Chain) newEffects(entry *Entry, undo *state.Undo, postState *state.State) *Effects {
+	effects, roots := &Effects{Undo: *undo, Justified: entry.Justified}, postState.ComputeChunkRoots()
+	if c.lastImportedRoot != entry.Header.ParentRoot {
+		c.lastAccountChunks = nil
+	}
+	effects.setChunkRoots(roots, c.lastAccountChunks)
+	c.lastImportedRoot, c.lastAccountChunks = entry.Root, roots.Accounts
+	return effects
 }
 
 // PlanSignatureCheck returns the check of a correctly signed block's transfers, for a caller that runs it concurrently with
@@ -404,7 +418,7 @@ func (c *Chain) saveHeadState() error {
 		return nil
 	}
 	c.snapshotEntry = head
-	return c.Store.PutHeadState(&Snapshot{head.Header, c.main.state, c.main.state.ComputeChunkRoots()})
+	return c.Store.PutHeadState(&Snapshot{Header: head.Header, State: c.main.state, ChunkRoots: c.main.state.ComputeChunkRoots()})
 }
 
 // removeEntries deletes the entries for which isKept is false, which must include their descendants.

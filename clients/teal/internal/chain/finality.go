@@ -252,12 +252,13 @@ func (c *Chain) applyFinalized(path []*Entry) error {
 		if err := c.replayBlock(c.finalizedState, entry.Root, nil); err != nil {
 			return err
 		}
+		effects, err := c.Store.GetEffects(entry.Root)
+		if err != nil {
+			return err
+		}
+		c.finalizedChunkRoots = effects.getChunkRoots(c.finalizedChunkRoots.Accounts)
 	}
-	effects, err := c.Store.GetEffects(last.Root)
-	if err == nil {
-		c.finalizedChunkRoots = effects.ChunkRoots
-	}
-	return err
+	return nil
 }
 
 // AdoptAnchor restarts the chain from a verified anchor, its block and its state (SYNC-JUMP-3). It reports false and

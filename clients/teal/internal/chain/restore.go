@@ -99,8 +99,7 @@ func (c *Chain) restoreFinalized(archive Archive, start *types.BlockHeader) erro
 			return err
 		}
 		if !last.Position.IsAfter(epochStart) && (index+1 == len(headers) || headers[index+1].Position.IsAfter(epochStart)) {
-			c.checkpoint = *last
-			if err := c.Store.PutCheckpointState(&Snapshot{*last, current, current.ComputeChunkRoots()}); err != nil {
+			if err := c.Store.PutCheckpointState(c.advanceCheckpoint(last, current, current.ComputeChunkRoots())); err != nil {
 				return err
 			}
 		}

@@ -2,7 +2,9 @@ package chain
 
 import (
 	"errors"
+	"slices"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -16,6 +18,45 @@ type Effects struct {
 	Undo       state.Undo
 	Justified  types.Justified
 	ChunkRoots types.ChunkRoots
+
+	// With IsDifferential, ChunkRoots lacks the roots of the account chunks, which are the parent's apart from ChangedChunks.
+	IsDifferential ssz.Extension
+	ChangedChunks  []ChangedChunk `max:"65536"`
+}
+
+// ChangedChunk is the new root of one account chunk.
+type ChangedChunk struct {
+	Index uint32
+	Root  types.Root
+}
+
+// setChunkRoots stores only what differs from the parent's account chunks, which may be nil, if that is at most half of them.
+func (e *Effects) setChunkRoots(roots types.ChunkRoots, parentAccounts []types.Root) {
+	e.ChunkRoots = roots
+	if len(parentAccounts) != len(roots.Accounts) {
+		return
+	}
+	var changed []ChangedChunk
+	for index, root := range roots.Accounts {
+		if root != parentAccounts[index] {
+			changed = append(changed, ChangedChunk{uint32(index), root})
+		}
+	}
+	if len(changed) <= len(roots.Accounts)/2 {
+		e.IsDifferential, e.ChangedChunks, e.ChunkRoots.Accounts = true, changed, nil
+	}
+}
+
+// getChunkRoots is the inverse of setChunkRoots.
+func (e *Effects) getChunkRoots(parentAccounts []types.Root) types.ChunkRoots {
+	roots := e.ChunkRoots
+	if e.IsDifferential {
+		roots.Accounts = slices.Clone(parentAccounts)
+		for _, changed := range e.ChangedChunks {
+			roots.Accounts[changed.Index] = changed.Root
+		}
+	}
+	return roots
 }
 
 // Finality is the persistent part of FC-FINAL-1.
@@ -33,6 +74,12 @@ type Snapshot struct {
 	Header     types.BlockHeader
 	State      *state.State
 	ChunkRoots types.ChunkRoots
+	// Changes, unless nil, tells how State differs from the checkpoint state with PreviousStateRoot.
+	Changes           *state.Changes
+	PreviousStateRoot types.Root
+	// Access, unless nil, must surround each use of State. It calls use with exclusive access to the chain, or returns
+	// false if the snapshot has become obsolete.
+	Access func(use func()) bool
 }
 
 // Store is the storage behind a Chain. Any error from it is fatal for the node.

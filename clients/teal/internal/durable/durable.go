@@ -120,7 +120,12 @@ func (e Extent) Read(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	data := make([]byte, e.Size)
+	return e.ReadInto(nil, file)
+}
+
+// ReadInto is Read from an open file, into buffer if that has the capacity.
+func (e Extent) ReadInto(buffer []byte, file *os.File) ([]byte, error) {
+	data, path := slices.Grow(buffer[:0], int(e.Size))[:e.Size], file.Name()
 	if _, err := file.ReadAt(data, int64(e.Offset)); errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%w: %s ends before offset=%d", ErrDamaged, path, e.Offset+uint64(e.Size))
 	} else if err != nil {

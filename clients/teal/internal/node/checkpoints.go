@@ -8,7 +8,9 @@ import (
 )
 
 func (n *Node) writeDeferredCheckpoint() {
-	n.Chain.withLock(func() { n.ExitOnError(n.Chain.chain.WriteDeferredCheckpoint()) })
+	n.checkpointMutex.Lock()
+	defer n.checkpointMutex.Unlock()
+	n.ExitOnError(n.Chain.chain.WriteDeferredCheckpoint(n.Chain.withLock))
 }
 
 // ReadCheckpointChunk returns a chunk of a checkpoint's state, which it first writes if that was deferred.

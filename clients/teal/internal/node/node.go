@@ -148,6 +148,9 @@ type Node struct {
 	monitor        syncer.Monitor
 	expiry         atomic.Pointer[expiry]
 
+	// checkpointMutex admits one write of a deferred checkpoint at a time. It is taken before the ChainService's lock.
+	checkpointMutex sync.Mutex
+
 	damageLogLimiter rate.Sometimes
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/grid"
@@ -30,6 +31,8 @@ type scheduler struct {
 	checkedState     syncer.State
 	compactedRecord  *types.FinalizedRecord
 	savedBookVersion uint64
+	// maintenance runs the work of an epoch, which may take several slots.
+	maintenance sync.WaitGroup
 }
 
 func newScheduler(n *Node) *scheduler {
@@ -41,6 +44,7 @@ func (s *scheduler) run(ctx context.Context) {
 		offset slotTimer
 		run    func()
 	}{{halfSlot, s.runHalfSlot}, {idleStatusTime, s.sendIdleStatus}, {forwardDeadline, s.runDeadline}, {slotEnd, func() {}}}
+	defer s.maintenance.Wait()
 	for ctx.Err() == nil {
 		slot := s.GetClockSlot()
 		s.startSlot(slot)
@@ -118,7 +122,8 @@ func (s *scheduler) runHalfSlot() {
 		s.ExitOnError(s.saveAddressBook())
 	}
 	if (slot+int64(binary.LittleEndian.Uint32(s.Key[:])))%int64(s.Network.SlotsPerEpoch) == 0 {
-		s.runEpochMaintenance(snapshot)
+		s.maintenance.Wait()
+		s.maintenance.Go(func() { s.runEpochMaintenance(snapshot) })
 	}
 	s.ExitOnError(s.store.FlushIndex())
 	s.ExitOnError(s.store.CompactVolume())

@@ -1,7 +1,5 @@
 package state
 
-import "slices"
-
 // slabRecords keeps the records of a recordMap within the allocator's small size classes.
 const slabRecords = 256
 
@@ -68,9 +66,9 @@ func (m *recordMap) swapRecords(edit func(index uint64) []byte) {
 }
 
 func (m *recordMap) clone() recordMap {
-	clone := recordMap{positions: slices.Clone(m.positions), indices: slices.Clone(m.indices)}
-	for _, slab := range m.slabs {
-		clone.slabs = append(clone.slabs, slices.Clone(slab))
+	var clone recordMap
+	for position, index := range m.indices { // A copy of positions would cost as much for an empty map.
+		clone.add(uint64(index), uint64(len(m.positions)), m.getAt(position))
 	}
 	return clone
 }

@@ -84,12 +84,18 @@ func (s *State) GetView() *types.State {
 
 // ReadChunk returns an existing chunk of CHECKPOINT-CHUNK-1, in place or in *buffer, which it may grow.
 func (s *State) ReadChunk(index int, buffer *[]byte) []byte {
-	tables, list := s.getTables(), 0
+	list, start, end := s.locateChunk(index)
+	return s.getTables()[list].readRecords(start, end, buffer)
+}
+
+// locateChunk returns the list of an existing chunk, and the range of its records.
+func (s *State) locateChunk(index int) (list int, start, end uint64) {
+	tables := s.getTables()
 	for ; index >= tables[list].countChunks(); list++ {
 		index -= tables[list].countChunks()
 	}
-	start := uint64(index) * types.ChunkElements
-	return tables[list].readRecords(start, min(start+types.ChunkElements, tables[list].count), buffer)
+	start = uint64(index) * types.ChunkElements
+	return list, start, min(start+types.ChunkElements, tables[list].count)
 }
 
 // GetAccountCount returns the number of accounts.

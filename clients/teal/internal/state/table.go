@@ -32,6 +32,8 @@ type table struct {
 
 	data     []byte
 	overlays []*table // The tables whose base this is.
+	// changed has the records that may differ from the state of the last TakeChanges.
+	changed recordSet
 
 	base *table
 	// overrides has whole records. ledgerOverrides has only the ledger fields of accounts that are
@@ -97,6 +99,9 @@ func (t *table) editLedgerFields(index uint64) []byte {
 }
 
 func (t *table) markChanged(index uint64) {
+	if t.base == nil {
+		t.changed.add(index)
+	}
 	if t.tree != nil {
 		t.tree.Mark(uint32(index))
 	}

@@ -19,3 +19,6 @@ func (s *Store) ReadBlockWithHook(root types.Root, hook func()) error {
 		return err
 	})
 }
+
+// EnableDeltas makes the store write deltas of a state of any size.
+func (s *Store) EnableDeltas() { s.minDeltaStateBytes = 0 }

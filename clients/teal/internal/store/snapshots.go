@@ -1,10 +1,8 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -20,32 +18,26 @@ import (
 )
 
 const (
-	headPrefix      = "head-"
-	maxTrailerBytes = 64 << 20
+	headPrefix = "head-"
+	// A smaller state is always written whole, which is cheap, and lets either stored checkpoint replace a damaged other one.
+	defaultMinDeltaStateBytes = 32 << 20
+	// maxDeltaDepth bounds the files that a read of one chunk visits.
+	maxDeltaDepth = 64
 )
 
 // ErrDeferred marks a checkpoint state that is readable only after chain.Chain.WriteDeferredCheckpoint.
 var ErrDeferred = errors.New("the checkpoint's state is not written yet")
 
-// snapshotFile is the trailer of a state file. The file has the state's chunks, this value sealed,
-// and the sealed size as 4 bytes.
-type snapshotFile struct {
-	Header   types.BlockHeader
-	Manifest types.StateManifest
-	Chunks   []durable.Extent `max:"66048"`
-
-	path string
-}
-
 // snapshots is the directory of state files. The newest state of each kind is not fsynced when it is
 // written, because the chain's lock is held; the one before it is durable, and a
 // restart can replay from there.
 type snapshots struct {
-	directory   string
-	mutex       sync.Mutex
-	checkpoints []*snapshotFile // Newest first.
-	heads       []*snapshotFile // Unfinalized states, newest first.
-	deferred    *snapshotFile   // The newest checkpoint while it has no file, or nil.
+	directory          string
+	minDeltaStateBytes int
+	mutex              sync.Mutex
+	checkpoints        []*snapshotFile // Newest first.
+	heads              []*snapshotFile // Unfinalized states, newest first.
+	deferred           *snapshotFile   // The newest checkpoint while it has no file, or nil.
 }
 
 func openSnapshots(directory string) (*snapshots, error) {
@@ -53,65 +45,35 @@ func openSnapshots(directory string) (*snapshots, error) {
 		return nil, err
 	}
 	entries, err := os.ReadDir(directory)
-	s := &snapshots{directory: directory}
+	s := &snapshots{directory: directory, minDeltaStateBytes: defaultMinDeltaStateBytes}
+	var checkpoints []*snapshotFile
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
 		switch file, readErr := readCheckedTrailer(path); {
-		case durable.IsLost(readErr):
+		case durable.IsLost(readErr) || strings.HasPrefix(entry.Name(), partialPrefix):
 			err = errors.Join(err, os.Remove(path))
 		case readErr != nil:
 			return nil, readErr
 		case strings.HasPrefix(entry.Name(), headPrefix):
 			s.heads = append(s.heads, file)
 		default:
-			s.addCheckpoint(file)
+			checkpoints = append(checkpoints, file)
 		}
 	}
 	slices.SortFunc(s.heads, compareNewestFirst)
-	return s, err
-}
-
-// readCheckedTrailer is readTrailer for a file all of whose chunks are intact.
-func readCheckedTrailer(path string) (*snapshotFile, error) {
-	file, err := readTrailer(path)
-	for index := 0; err == nil && index < len(file.Chunks); index++ {
-		_, err = file.readChunk(index)
-	}
-	return file, err
-}
-
-func readTrailer(path string) (*snapshotFile, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	end, err := file.Seek(0, io.SeekEnd)
-	if err != nil {
-		return nil, err
-	}
-	readBackward := func(size int64) ([]byte, error) {
-		end -= size
-		if end < 0 || size > maxTrailerBytes {
-			return nil, fmt.Errorf("%w: %s has no trailer", durable.ErrDamaged, path)
+	slices.SortFunc(checkpoints, compareNewestFirst)
+	for _, file := range slices.Backward(checkpoints) {
+		if file.IsDelta {
+			file.previous = findState(s.checkpoints, file.PreviousStateRoot)
 		}
-		data := make([]byte, size)
-		_, err := file.ReadAt(data, end)
-		return data, err
+		if bool(file.IsDelta) && file.previous == nil {
+			err = errors.Join(err, os.Remove(file.path))
+		} else {
+			file.isSynced.Store(true) // Open has synced the directory's files.
+			s.addCheckpoint(file)
+		}
 	}
-	size, err := readBackward(4)
-	if err != nil {
-		return nil, err
-	}
-	sealed, err := readBackward(int64(binary.LittleEndian.Uint32(size)))
-	if err != nil {
-		return nil, err
-	}
-	trailer, err := durable.Unseal[snapshotFile](sealed)
-	if err == nil {
-		trailer.path = path
-	}
-	return trailer, err
+	return s, err
 }
 
 func (s *snapshots) addCheckpoint(file *snapshotFile) {
@@ -121,52 +83,45 @@ func (s *snapshots) addCheckpoint(file *snapshotFile) {
 
 func compareNewestFirst(a, b *snapshotFile) int { return b.Header.Position.Compare(a.Header.Position) }
 
-func newSnapshotFile(snapshot *chain.Snapshot) *snapshotFile {
-	return &snapshotFile{Header: snapshot.Header, Manifest: *types.NewStateManifest(&snapshot.State.Core, &snapshot.ChunkRoots)}
-}
-
-func (s *snapshots) writeFile(name string, snapshot *chain.Snapshot) (*snapshotFile, error) {
-	trailer := newSnapshotFile(snapshot)
-	trailer.path = filepath.Join(s.directory, name)
-	file, err := os.OpenFile(trailer.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return nil, err
+// findDeltaBase returns the checkpoint against which snapshot should be written, or nil to write it whole. The deltas
+// since a whole state stay smaller than it, so all writes together are at most twice the changes, plus 1/maxDeltaDepth of
+// the state for each epoch.
+func (s *snapshots) findDeltaBase(snapshot *chain.Snapshot, stateBytes int) *snapshotFile {
+	previous := findState(s.getCheckpoints(), snapshot.PreviousStateRoot)
+	if snapshot.Changes == nil || previous == nil || stateBytes < s.minDeltaStateBytes {
+		return nil
 	}
-	return trailer, errors.Join(trailer.write(file, snapshot.State), file.Close())
-}
-
-// write writes the chunks of source, records their extents in f, and then writes f.
-func (f *snapshotFile) write(output io.Writer, source *state.State) error {
-	var buffer []byte
-	for index := range f.Manifest.GetChunkCount() {
-		chunk := source.ReadChunk(index, &buffer)
-		f.Chunks = append(f.Chunks, durable.NewExtent(int64(f.Manifest.GetChunk(index).Offset), chunk))
-		if _, err := output.Write(chunk); err != nil {
-			return err
-		}
+	maxDepth, maxBytes := maxDeltaDepth, stateBytes
+	if snapshot.Access == nil { // The chain waits for this write, so a later one should be the whole one.
+		maxDepth, maxBytes = 2*maxDepth, 2*maxBytes
 	}
-	sealed := durable.Seal(f)
-	_, err := output.Write(binary.LittleEndian.AppendUint32(sealed, uint32(len(sealed))))
-	return err
+	files, deltaBytes := previous.listLayers(), snapshot.Changes.MeasureDelta()
+	for _, file := range files[1:] {
+		deltaBytes += file.measureChunks()
+	}
+	if len(files) > maxDepth || deltaBytes >= maxBytes {
+		return nil
+	}
+	return previous
 }
 
 // PutCheckpointState implements chain.Store. Finalize deletes the older states.
 func (s *snapshots) PutCheckpointState(snapshot *chain.Snapshot) error {
-	file, err := s.writeFile(fmt.Sprintf("checkpoint-%d", snapshot.Header.Position), snapshot)
-	if err == nil {
+	file := newSnapshotFile(snapshot, filepath.Join(s.directory, fmt.Sprintf("checkpoint-%d", snapshot.Header.Position)))
+	file.previous = s.findDeltaBase(snapshot, file.Manifest.GetDataSize())
+	return file.write(snapshot, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.addCheckpoint(file)
 		s.deferred = nil
-	}
-	return err
+	})
 }
 
 // DeferCheckpointState implements chain.Store.
 func (s *snapshots) DeferCheckpointState(snapshot *chain.Snapshot) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.deferred = newSnapshotFile(snapshot)
+	s.deferred = newSnapshotFile(snapshot, "")
 }
 
 // SyncCheckpointStates makes the newest written checkpoint state durable without delaying an import, and
@@ -197,11 +152,8 @@ func (s *Store) PutHeadState(snapshot *chain.Snapshot) error {
 		s.setHeads(kept)
 		return err
 	}
-	file, err := s.writeFile(fmt.Sprintf("%s%x", headPrefix, snapshot.Header.StateRoot), snapshot)
-	if err == nil {
-		s.setHeads(append([]*snapshotFile{file}, kept...))
-	}
-	return err
+	file := newSnapshotFile(snapshot, filepath.Join(s.snapshots.directory, fmt.Sprintf("%s%x", headPrefix, snapshot.Header.StateRoot)))
+	return file.write(snapshot, func() { s.setHeads(append([]*snapshotFile{file}, kept...)) })
 }
 
 // deleteHeadsUpTo deletes the unfinalized states that finalized has reached.
@@ -246,14 +198,21 @@ func (s *snapshots) listServedCheckpoints() (files []*snapshotFile) {
 	return append(files, s.checkpoints...)
 }
 
-// syncCheckpoint makes a checkpoint state durable. After a failed fsync a later one would succeed without
-// writing, so the file is then deleted if a restart can rebuild it from an older one.
+// syncCheckpoint makes a checkpoint state durable, with the files that it is a delta of. After a failed fsync a later one
+// would succeed without writing, so the file is then deleted if a restart can rebuild it from an older one.
 func (s *snapshots) syncCheckpoint(checkpoint *snapshotFile) error {
-	err := durable.SyncPaths(checkpoint.path, s.directory)
-	if err != nil {
-		return errors.Join(err, s.deleteCheckpoints(func(index int, file *snapshotFile) bool { return file == checkpoint && index+1 < len(s.checkpoints) }))
+	for _, layer := range checkpoint.listLayers() {
+		if layer.isSynced.Load() {
+			continue
+		}
+		if err := durable.SyncPaths(layer.path, s.directory); err != nil {
+			return errors.Join(err, s.deleteCheckpoints(func(index int, file *snapshotFile) bool {
+				return slices.Contains(file.listLayers(), layer) && index+1 < len(s.checkpoints)
+			}))
+		}
+		layer.isSynced.Store(true)
 	}
-	return err
+	return nil
 }
 
 // trimCheckpoints keeps the two newest checkpoint states that the committed finality covers, the older of which
@@ -272,14 +231,26 @@ func (s *Store) trimCheckpoints() error {
 	})
 }
 
+// deleteCheckpoints stops listing checkpoints, and deletes the files that the remaining ones do not need.
 func (s *snapshots) deleteCheckpoints(isObsolete func(index int, file *snapshotFile) bool) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	unusedPaths := map[string]bool{}
 	for index, file := range slices.Backward(s.checkpoints) {
 		if isObsolete(index, file) {
 			s.checkpoints = slices.Delete(s.checkpoints, index, index+1)
-			err = errors.Join(err, os.Remove(file.path))
+			for _, layer := range file.listLayers() {
+				unusedPaths[layer.path] = true
+			}
 		}
+	}
+	for _, file := range s.checkpoints {
+		for _, layer := range file.listLayers() {
+			delete(unusedPaths, layer.path)
+		}
+	}
+	for path := range unusedPaths {
+		err = errors.Join(err, os.Remove(path))
 	}
 	return err
 }
@@ -321,33 +292,20 @@ func (s *snapshots) LoadState(stateRoot types.Root) (*state.State, error) {
 	if file == nil {
 		return nil, chain.ErrNotFound
 	}
-	data := make([]byte, 0, file.Manifest.GetDataSize())
-	for index := range file.Manifest.GetChunkCount() {
-		chunk, err := file.readChunk(index)
-		if err != nil {
-			return nil, err
-		}
-		data = append(data, chunk...)
+	data, err := file.readChunks(0, file.Manifest.GetChunkCount())
+	if err != nil {
+		return nil, err
 	}
 	return state.NewFromChunks(&file.Manifest, data), nil
-}
-
-func (f *snapshotFile) readChunk(index int) ([]byte, error) {
-	if f.path == "" {
-		return nil, ErrDeferred
-	}
-	chunk, err := f.Chunks[index].Read(f.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, chain.ErrNotFound
-	}
-	return chunk, err
 }
 
 // HasIntactCheckpoint reports whether the file of any checkpoint state passes its checksums.
 func (s *snapshots) HasIntactCheckpoint() bool {
 	return slices.ContainsFunc(s.getCheckpoints(), func(file *snapshotFile) bool {
-		_, err := readCheckedTrailer(file.path)
-		return err == nil
+		return !slices.ContainsFunc(file.listLayers(), func(layer *snapshotFile) bool {
+			_, err := readCheckedTrailer(layer.path)
+			return err != nil
+		})
 	})
 }
 
@@ -362,7 +320,7 @@ func (s *snapshots) GetManifest(stateRoot types.Root) *types.StateManifest {
 // GetChunk returns a chunk of a stored checkpoint state. index must be within its manifest.
 func (s *snapshots) GetChunk(stateRoot types.Root, index int) ([]byte, error) {
 	if file := s.findCheckpoint(stateRoot); file != nil {
-		return file.readChunk(index)
+		return file.readChunks(index, index+1)
 	}
 	return nil, chain.ErrNotFound
 }

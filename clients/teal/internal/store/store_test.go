@@ -57,6 +57,9 @@ func (f *fixture) extend(builder *testchain.Builder, count int, isCertified bool
 	return blocks
 }
 
+// runAction stands in for a lock.
+func runAction(action func()) { action() }
+
 // crash drops what is not committed, lets damage change the files, and restores the chain.
 func (f *fixture) crash(damage func()) (err error) {
 	testchain.Check(f.t, f.store.Crash())
@@ -145,7 +148,7 @@ func TestFinalitySurvivesACrashThatLosesTheNewestSnapshot(t *testing.T) {
 		f := newFixture(t, builder)
 		blocks := f.extend(builder, 30, true)
 		before := f.GetView()
-		testchain.Check(t, f.WriteDeferredCheckpoint())
+		testchain.Check(t, f.WriteDeferredCheckpoint(runAction))
 		testchain.Check(t, f.crash(func() { f.truncate(fmt.Sprint("states/checkpoint-", before.Checkpoint.Position), 100) }))
 		if after := f.GetView(); after.GetFinalized().Root != before.GetFinalized().Root || after.Checkpoint != before.Checkpoint {
 			t.Fatalf("finalized slot=%d, expected %d with the same checkpoint", after.GetFinalized().Header.Position, before.GetFinalized().Header.Position)
@@ -172,7 +175,7 @@ func TestDeferredCheckpointStateSurvivesAReorgAndACrash(t *testing.T) {
 		if hasCrash {
 			testchain.Check(t, f.crash(func() {}))
 		} else {
-			testchain.Check(t, f.WriteDeferredCheckpoint())
+			testchain.Check(t, f.WriteDeferredCheckpoint(runAction))
 		}
 		testchain.Check(t, f.store.SyncCheckpointStates())
 		stored, err := f.store.LoadState(expectedRoot)
@@ -239,7 +242,7 @@ func TestCheckpointSyncBackfillAndRetention(t *testing.T) {
 	anchor, err := server.getReader().GetAnchor()
 	testchain.Check(t, err)
 	header := anchor.GetAnchorHeader()
-	testchain.Check(t, server.WriteDeferredCheckpoint())
+	testchain.Check(t, server.WriteDeferredCheckpoint(runAction))
 	anchorState, err := server.store.LoadState(header.StateRoot)
 	testchain.Check(t, err)
 	if isAdopted, err := joiner.AdoptAnchor(&anchor.Record, blocks[header.Height-1], anchorState, false); !isAdopted || err != nil {

@@ -112,17 +112,29 @@ type Chunk struct {
 	Root Root
 	// Offset locates it in the concatenation of all chunks.
 	Offset, Size int
+	List         StateList
+	IndexInList  int
 }
 
 // GetChunk returns the chunk at an index below GetChunkCount.
 func (m *StateManifest) GetChunk(index int) Chunk {
-	lists, listOffset := m.GetLists(), 0
+	lists, listOffset, listIndex := m.GetLists(), 0, StateList(0)
 	for index >= len(lists[0].ChunkRoots) {
 		index -= len(lists[0].ChunkRoots)
 		listOffset += lists[0].GetDataSize()
 		lists = lists[1:]
+		listIndex++
 	}
 	list := &lists[0]
 	fullSize := ChunkElements * list.RecordSize
-	return Chunk{list.ListFormat, list.ChunkRoots[index], listOffset + index*fullSize, min(fullSize, list.GetDataSize()-index*fullSize)}
+	return Chunk{list.ListFormat, list.ChunkRoots[index], listOffset + index*fullSize, min(fullSize, list.GetDataSize()-index*fullSize), listIndex, index}
+}
+
+// FindChunk returns the index among all chunks of the one at indexInList of list, and whether it exists.
+func (m *StateManifest) FindChunk(list StateList, indexInList int) (index int, found bool) {
+	counts := [StateListCount]int{len(m.ValidatorChunkRoots), len(m.AccountChunkRoots), len(m.ReferenceChunkRoots)}
+	for _, count := range counts[:list] {
+		index += count
+	}
+	return index + indexInList, indexInList < counts[list]
 }
