@@ -239,8 +239,8 @@ func (c *Chain) advanceFinalizedState(path []*Entry, horizon types.Position) err
 	return advanceTo(types.GetMaxPosition())
 }
 
-// applyFinalized moves the finalized state along a non-empty path. In a healthy slot the path ends at
-// the head, and the overlay only has to forget its differences.
+// applyFinalized moves the finalized state along a non-empty path of the head's chain. It starts from the head's state if that
+// is nearer, so the work follows the distance from the head, not the length of a stall.
 func (c *Chain) applyFinalized(path []*Entry) error {
 	last := path[len(path)-1]
 	if last == c.main.entry {
@@ -248,10 +248,20 @@ func (c *Chain) applyFinalized(path []*Entry) error {
 		c.finalizedChunkRoots = c.main.state.ComputeChunkRoots()
 		return nil
 	}
+	working := &cursor{c.finalizedState, path[0].parent}
+	if measureDistance(c.main.entry, last) <= len(path) {
+		c.finalizedState.ResetTo(c.main.state)
+		working.entry = c.main.entry
+	}
+	if err := c.moveCursor(working, last); err != nil {
+		return err
+	}
+	return c.advanceChunkRoots(path)
+}
+
+// advanceChunkRoots moves finalizedChunkRoots along path.
+func (c *Chain) advanceChunkRoots(path []*Entry) error {
 	for _, entry := range path {
-		if err := c.replayBlock(c.finalizedState, entry.Root, nil); err != nil {
-			return err
-		}
 		effects, err := c.Store.GetEffects(entry.Root)
 		if err != nil {
 			return err

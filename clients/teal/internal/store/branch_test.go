@@ -53,6 +53,23 @@ func TestAlternatingBranchesReplayNoBlocks(t *testing.T) {
 	}
 }
 
+func TestFinalizationAfterAStallReadsOnlyTheLatestBlocks(t *testing.T) {
+	const stallBlockCount = 200
+	builder := testchain.New(t, 50, 4, 100)
+	f := newFixture(t, builder)
+	f.extend(builder, stallBlockCount, false)
+	counting := &readCountingStore{Store: f.store}
+	f.Store = counting
+	for f.GetFinalized().Header.Height == 0 {
+		f.extend(builder, 1, true)
+	}
+	f.checkHead(builder.Block)
+	f.checkStoredCheckpoints()
+	if counting.readCount > stallBlockCount/4 {
+		t.Errorf("block reads=%d, expected at most %d", counting.readCount, stallBlockCount/4)
+	}
+}
+
 // BenchmarkAlternatingBranches imports blocks of 333 transfers on two branches of at least 32 blocks.
 func BenchmarkAlternatingBranches(b *testing.B) {
 	const warmUpCount = 64
