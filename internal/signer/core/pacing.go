@@ -14,6 +14,8 @@ const (
 	finalizeRoundSampleCount = 5
 	// pacingFactor times the finalize round's CPU time is about a segment's fixed cost, for which the machine then idles.
 	pacingFactor = 4
+	// idleRoundTripCount is pacingFactor times a round's two round trips, and two more in which hosts are idle anyway.
+	idleRoundTripCount = 10
 	// maxUnfinalizedCount bounds the certificates that wait for a sample while nothing is finalized.
 	maxUnfinalizedCount = 64
 )
@@ -94,11 +96,27 @@ func (c *Core) getBlockRoundMs() int64 {
 	return slices.Max(c.pacing.blockRoundsMs)
 }
 
-// getPacingDelayMs returns G of SEGMENT-PACE-1: a multiple of the part of a finalize round that the links' delays do not explain.
-func (c *Core) getPacingDelayMs() int64 {
+func (c *Core) getLatestBlockRoundMs() int64 {
+	if samples := c.pacing.blockRoundsMs; len(samples) > 0 {
+		return samples[len(samples)-1]
+	}
+	return c.schedule.scale(initialBlockRoundMs)
+}
+
+// getFinalizeRoundMs returns T of SEGMENT-PACE-1, or false before its first sample.
+func (c *Core) getFinalizeRoundMs() (int64, bool) {
 	samples := slices.Sorted(slices.Values(c.pacing.finalizeRoundsMs))
 	if len(samples) == 0 {
+		return 0, false
+	}
+	return samples[(len(samples)-1)/2], true
+}
+
+// getPacingDelayMs returns G of SEGMENT-PACE-1: a multiple of the part of a finalize round that the links' delays do not explain.
+func (c *Core) getPacingDelayMs() int64 {
+	roundMs, isMeasured := c.getFinalizeRoundMs()
+	if !isMeasured {
 		return c.slotMs
 	}
-	return pacingFactor * max(0, samples[(len(samples)-1)/2]-2*c.schedule.roundTripMs)
+	return max(0, pacingFactor*roundMs-idleRoundTripCount*c.schedule.roundTripMs)
 }

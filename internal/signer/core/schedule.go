@@ -14,8 +14,8 @@ const (
 	// The next builder waits twice that grace, so that it has every certificate on which a signer may have locked.
 	voteMarginMs = 100
 	lockGraceMs  = 250
-	// minRequestTimeoutMs is what a request that is made early, to meet its deadline, leaves the builder.
-	minRequestTimeoutMs = 25
+	// minBuildMs is what every request leaves the builder.
+	minBuildMs = 25
 	// importingLifetimeMs is twice the period at which a node repeats importing_position.
 	importingLifetimeMs = 500
 )

@@ -59,15 +59,23 @@ func isViewChange(position types.Position) bool {
 	return position.GetView() > 0 && position.GetNumber() == 1
 }
 
-// getViewTimeoutMs covers a proposer that is merely pacing itself, and gives each earlier backup its turn.
-func (c *Core) getViewTimeoutMs(position, parent types.Position) int64 {
+// computeViewTimes returns how long a voter holds the view change at position, which covers a proposer that is merely
+// pacing itself, and when its backup publishes it. Measurements differ between signers, so they only select one of
+// the backup's turns, which never coincide with another's (SEGMENT-VIEW-1).
+func (c *Core) computeViewTimes(position, parent types.Position) (timeoutMs, turnMs int64) {
 	step := int64(position.GetView()) - int64(getViewInSlot(parent, position.GetSlot()))
-	return 2*(c.getBlockRoundMs()+c.getPacingDelayMs()) + 3*c.schedule.intervalMs*step/2
+	turnLengthMs := 3 * c.schedule.intervalMs / 2
+	firstTurnMs, periodMs := (step+1)*turnLengthMs, (types.ViewCount-1)*turnLengthMs
+	timeoutMs = max(2*(c.getBlockRoundMs()+c.getPacingDelayMs())+c.schedule.intervalMs/2, firstTurnMs)
+	return timeoutMs, firstTurnMs + (timeoutMs-firstTurnMs+periodMs-1)/periodMs*periodMs
 }
 
-// getRequestDeadlineMs returns the last time at which a segment at position can be built and still get its votes.
+// getRequestDeadlineMs returns the last time at which a segment at position can be built and still get its votes
+// and locks. The votes precede the certificate by a round; the rest grows with the transfers, as the build does.
 func (c *Core) getRequestDeadlineMs(position types.Position) int64 {
-	return c.getSlotEndMs(position) - c.schedule.scale(voteMarginMs) - c.getBlockRoundMs()
+	roundMs := c.getLatestBlockRoundMs()
+	finalizeRoundMs, _ := c.getFinalizeRoundMs()
+	return c.getSlotEndMs(position) - max(roundMs, c.schedule.scale(voteMarginMs+minBuildMs)+3*max(roundMs-finalizeRoundMs, 0)/2)
 }
 
 // isSegmentDue reports whether the pacing delay and the interval allow the request of plan. The slowest transfers
@@ -84,7 +92,7 @@ func (c *Core) isSegmentDue(plan segmentPlan) bool {
 		return false
 	}
 	dueMs := max(nextIntervalMs, arrivalMs+(slotEndMs-arrivalMs)/gapCount)
-	return c.hasReached(min(dueMs, c.getRequestDeadlineMs(plan.position)-c.schedule.scale(minRequestTimeoutMs)))
+	return c.hasReached(min(dueMs, c.getRequestDeadlineMs(plan.position)-c.schedule.scale(minBuildMs)))
 }
 
 // getUsedIntervalIndex returns the interval in which p's block has just arrived. The peers' clock can step back by
@@ -113,7 +121,8 @@ func (c *Core) requestSegment(p *proposal) {
 	builder := eligible[max(slices.Index(eligible, c.publication.builder), 0)]
 	request := &direct.SegmentRequest{Position: p.plan.position, ParentRoot: p.plan.parent.Root, TimeoutMs: uint64(timeoutMs)}
 	if isViewChange(p.plan.position) {
-		request.WaitMs = uint64(c.getViewTimeoutMs(p.plan.position, p.plan.parent.Position))
+		_, turnMs := c.computeViewTimes(p.plan.position, p.plan.parent.Position)
+		request.WaitMs = uint64(turnMs)
 	}
 	p.asked, p.unanswered = append(p.asked, builder), append(p.unanswered, builder)
 	c.sendMessage(request, builder)
@@ -133,7 +142,8 @@ func (c *Core) isVoteTimely(header *types.BlockHeader) bool {
 	}
 	parent := c.pacing.highest
 	startMs := max(c.getSlotStartMs(int64(position.GetSlot())), c.lastVoteTimeMs, parent.timeMs)
-	return parent.Root == header.ParentRoot && c.hasReached(startMs+c.getViewTimeoutMs(position, parent.Position)) && !c.isImportPending(position)
+	timeoutMs, _ := c.computeViewTimes(position, parent.Position)
+	return parent.Root == header.ParentRoot && c.hasReached(startMs+timeoutMs) && !c.isImportPending(position)
 }
 
 // isImportPending reports whether a node is still receiving a block that the view change at position would orphan.

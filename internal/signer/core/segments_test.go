@@ -116,7 +116,7 @@ func TestProposerRequestsOneSegmentInEachInterval(t *testing.T) {
 		requireCounts[*direct.SegmentRequest](h.harness, int(index), 0, 0)
 		h.advanceTime(1)
 		segment := h.extendHeadAt(0, uint64(index)+2)
-		timeoutMs := testSlotMs - offsetMs - testRoundMs - voteMarginMs
+		timeoutMs := testSlotMs - offsetMs - voteMarginMs - minBuildMs
 		h.requireLastRequest(0, direct.SegmentRequest{Position: segment.Header.Position, ParentRoot: h.head.Root, TimeoutMs: uint64(timeoutMs)})
 		h.answerRequest(0, segment)
 		h.requireSigned(segment, true)
@@ -144,7 +144,7 @@ func TestClockJitterPutsNoSecondSegmentIntoAnInterval(t *testing.T) {
 }
 
 func TestSlowFinalizeRoundSpreadsFewerSegmentsOverTheSlot(t *testing.T) {
-	// The cycles are 1,050, 1,650, 3,850 and 5,050 ms.
+	// The cycles are 1,000, 1,600, 3,800 and 5,000 ms.
 	for finalizeRoundMs, segmentCount := range map[int64]int64{300: 6, 450: 4, 1000: 2, 1300: 1} {
 		h := newStreamingHarness(t, finalizeRoundMs, streamingSlot)
 		h.finalizeBlock(h.extendHeadAt(0, 1))
@@ -163,7 +163,7 @@ func TestSlowFinalizeRoundSpreadsFewerSegmentsOverTheSlot(t *testing.T) {
 }
 
 func TestLastSegmentIsRequestedEarlyToMeetItsDeadline(t *testing.T) {
-	const blockRoundMs = 300
+	const blockRoundMs, marginMs = 220, 380
 	h := newStreamingHarness(t, testRoundMs, streamingSlot)
 	h.finalizeBlock(h.extendHeadAt(0, 1))
 	h.advanceTo(streamingSlot, testSlotMs-2*testIntervalMs)
@@ -172,8 +172,8 @@ func TestLastSegmentIsRequestedEarlyToMeetItsDeadline(t *testing.T) {
 	h.importBlock(h.head, 0, 1, 2)
 	h.advanceTime(blockRoundMs)
 	h.sendToAll(h.head.NewCertified())
-	h.advanceTo(streamingSlot, testSlotMs-blockRoundMs-voteMarginMs-minRequestTimeoutMs)
-	h.requireLastRequest(0, direct.SegmentRequest{Position: h.extendHeadAt(0, 3).Header.Position, ParentRoot: h.head.Root, TimeoutMs: minRequestTimeoutMs})
+	h.advanceTo(streamingSlot, testSlotMs-marginMs-minBuildMs)
+	h.requireLastRequest(0, direct.SegmentRequest{Position: h.extendHeadAt(0, 3).Header.Position, ParentRoot: h.head.Root, TimeoutMs: minBuildMs})
 }
 
 func TestNodeWithoutSegmentsLimitsTheSignerToInitialBlocks(t *testing.T) {
@@ -230,14 +230,35 @@ func TestLockOnASegmentEndsAfterTheGracePeriod(t *testing.T) {
 	}
 }
 
-func computeViewTimeoutMs(step int64) int64 { return 2*testRoundMs + 3*testIntervalMs*step/2 }
+func computeViewTimeoutMs(step int64) int64 { return (step + 1) * (3 * testIntervalMs / 2) }
+
+// Two backups once published together, because their pacing delays differed by the distance between their steps.
+func TestBackupsTakeTurnsWhateverTheyMeasure(t *testing.T) {
+	stepsByWaitMs := map[uint64]uint64{}
+	for step := uint64(1); step < types.ViewCount; step++ {
+		for finalizeRoundMs := int64(testRoundMs); finalizeRoundMs <= 400; finalizeRoundMs += 35 {
+			h := newStreamingHarness(t, finalizeRoundMs, streamingSlot+step)
+			requests := listReceived[*direct.SegmentRequest](h.nodes[0])
+			waitMs := requests[len(requests)-1].WaitMs
+			if cycleMs := h.core.getBlockRoundMs() + h.core.getPacingDelayMs(); int64(waitMs) < 2*cycleMs {
+				t.Errorf("step=%d wait_ms=%d, expected at least twice cycle_ms=%d", step, waitMs, cycleMs)
+			}
+			for otherMs, otherStep := range stepsByWaitMs {
+				if otherStep != step && max(waitMs, otherMs)-min(waitMs, otherMs) < testIntervalMs {
+					t.Errorf("step=%d wait_ms=%d, expected an interval from step=%d wait_ms=%d", step, waitMs, otherStep, otherMs)
+				}
+			}
+			stepsByWaitMs[waitMs] = step
+		}
+	}
+}
 
 func TestBackupContinuesASilentProposersBlock(t *testing.T) {
 	h := newStreamingHarness(t, testRoundMs, streamingSlot+2)
 	viewChange := h.extendHeadAt(2, 1)
 	h.requireLastRequest(0, direct.SegmentRequest{
 		Position: viewChange.Header.Position, ParentRoot: h.head.Root,
-		WaitMs: uint64(computeViewTimeoutMs(2)), TimeoutMs: testSlotMs - testRoundMs - voteMarginMs,
+		WaitMs: uint64(computeViewTimeoutMs(2)), TimeoutMs: testSlotMs - voteMarginMs - minBuildMs,
 	})
 	h.advanceTime(computeViewTimeoutMs(2))
 	h.answerRequest(0, viewChange)
