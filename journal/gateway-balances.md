@@ -14,6 +14,8 @@ A bank's review found no way to read a balance over HTTP. `account show` replays
 
 `sdk.AccountSet` replaced the replay of one account, so the ledger's rules are applied in one place for the commands and the gateway.
 
+Reading every account at each start was a wrong default for a large network: with 10 million accounts it took 640 MB and 11 s of CPU time, and raised the gateway's memory from 40 to 179 MiB. Above a million accounts it now waits for the first request, unless a floor needs the metric.
+
 The day's totals need the blocks from midnight to the checkpoint, up to 3.7 GB at the standard load. They are read only once someone asks, and the totals are null until then. Partial totals with a flag were rejected: a caller that ignores the flag would book a wrong number.
 
 ## Order of the reads

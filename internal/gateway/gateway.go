@@ -112,6 +112,7 @@ func New(options Options) *Gateway {
 		fundsPermit:        semaphore.NewWeighted(1),
 		balances: balances.NewTracker(balances.Options{
 			Config: options.Config, Nodes: options.Nodes, Members: options.Members, TimeZone: cmp.Or(options.SettlementTimeZone, time.UTC), Logger: options.Logger,
+			IsEager: len(options.BalanceFloors) > 0,
 		}),
 	}
 	g.metrics.registerer.MustRegister(balanceCollector{g.balances, options.BalanceFloors, g.requireCheckedMember})

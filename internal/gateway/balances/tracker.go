@@ -17,8 +17,12 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// followInterval is short enough that the verifier's cache still has the blocks that the outbox has read.
-const followInterval = time.Second
+const (
+	// followInterval is short enough that the verifier's cache still has the blocks that the outbox has read.
+	followInterval = time.Second
+	// In a network with more accounts than maxEagerAccountCount, which take 64 MB, the first caller starts their download.
+	maxEagerAccountCount = 1_000_000
+)
 
 var errNotLoaded = errors.New("the balances have not been read yet")
 
@@ -30,6 +34,8 @@ type Options struct {
 	// TimeZone defines the day of the totals.
 	TimeZone *time.Location
 	Logger   *slog.Logger
+	// IsEager reads the accounts at the start, whatever their number.
+	IsEager bool
 }
 
 // Tracker is safe for concurrent use.
@@ -70,6 +76,12 @@ func (t *Tracker) Run(ctx context.Context) error {
 	goroutines.Go(func() { t.backfills.serveRequests(ctx, func() error { return t.backfillDay(ctx) }) })
 	goroutines.Go(func() { t.refreshes.serveRequests(ctx, func() error { return t.callNode(ctx, t.readBlocks) }) })
 	for ; ctx.Err() == nil; _ = sdk.Sleep(ctx, followInterval) {
+		t.mutex.Lock()
+		isLoaded := t.accounts != nil
+		t.mutex.Unlock()
+		if !isLoaded && !t.options.IsEager && t.options.Nodes.GetVerifier().GetOwners().GetAccountCount() > maxEagerAccountCount {
+			continue
+		}
 		_ = t.refreshes.waitForRun(ctx) // A caller's Refresh reports a failure, and the outbox logs it.
 	}
 	return nil

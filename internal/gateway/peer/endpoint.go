@@ -26,6 +26,8 @@ const (
 	// DefaultRate is the number of requests a second that one member may send.
 	DefaultRate = 200
 
+	// burstSeconds of requests may arrive at once. Random arrivals at DefaultRate deviate by about 110 within a minute.
+	burstSeconds = 2
 	// maxOpenRequestCount bounds one member's buffered bodies to 16 MiB.
 	maxOpenRequestCount = 256
 	// maxMemberConnectionCount allows several gateways of a member, and connections that are closing.

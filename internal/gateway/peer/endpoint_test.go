@@ -211,7 +211,9 @@ func TestCachedCredentialExpiresAndRegistryAges(t *testing.T) {
 func TestRateLimitAppliesToOneMember(t *testing.T) {
 	greedy, other, server := startGateway(t, 1, 0), startGateway(t, 1, 1), startGateway(t, 1, 2)
 	server.getQuota(Caller{0, 2}).limiter.SetLimit(0) // The test must not depend on its duration.
-	greedy.checkStatus(server, 2, "", http.StatusOK, "")
+	for range burstSeconds {
+		greedy.checkStatus(server, 2, "", http.StatusOK, "")
+	}
 	greedy.checkStatus(server, 2, "", http.StatusTooManyRequests, "member=0 exceeds 1 requests a second")
 	other.checkStatus(server, 2, "", http.StatusOK, "")
 }

@@ -53,7 +53,7 @@ func (e *Endpoint) getQuota(caller Caller) *quota {
 	existing, exists := e.quotas.Load(caller)
 	if !exists {
 		existing, _ = e.quotas.LoadOrStore(caller, &quota{
-			rate.NewLimiter(rate.Limit(e.options.Rate), e.options.Rate),
+			rate.NewLimiter(rate.Limit(e.options.Rate), burstSeconds*e.options.Rate),
 			semaphore.NewWeighted(maxOpenRequestCount), semaphore.NewWeighted(maxMemberConnectionCount),
 		})
 	}
