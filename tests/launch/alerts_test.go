@@ -41,7 +41,7 @@ func startPrometheus(c *network) monitoredNetwork {
 	configuration := strings.NewReplacer(
 		`"n1.alder.example:9002", "n2.alder.example:9002"`, strings.Join(nodeTargets, ", "),
 		`"n1.alder.example:19000", "n2.alder.example:19000"`, strings.Join(signerTargets, ", "),
-		`"g1.alder.example:5080", "g2.alder.example:5080"`, "",
+		`"g1.alder.example:5080", "g2.alder.example:5080"`, "", `"a1.alder.example:19100"`, "",
 		`"n1.alder.example:9100", "n2.alder.example:9100", "g1.alder.example:9100", "g2.alder.example:9100"`, "",
 	).Replace(c.ReadFile("alder/prometheus.yaml"))
 	if strings.Contains(configuration, ".example") {

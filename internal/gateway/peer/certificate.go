@@ -103,8 +103,9 @@ func signCertificate(key crypto.Signer, credentials credentialList) (*certificat
 	if err != nil {
 		return nil, fmt.Errorf("sign the certificate with --peer-key: %w", err)
 	}
-	result.Certificate = tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}
-	return result, nil
+	leaf, err := x509.ParseCertificate(encoded)
+	result.Certificate = tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf}
+	return result, err
 }
 
 // parseCertificate returns the key that TLS has authenticated, and the unverified credentials that it presents.

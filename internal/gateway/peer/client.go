@@ -195,6 +195,9 @@ func (e *Endpoint) dialGateway(route Route, result *connection) error {
 	}
 	if err != nil {
 		socket.Close()
+		if ownError := e.checkMember(own.Load().Leaf, route.From); ownError != nil { // A TLS alert names no cause.
+			return fmt.Errorf("this gateway's own --peer-credential is invalid: %w", ownError)
+		}
 		return fmt.Errorf("it has not accepted this gateway's credential or connection: %w", err)
 	}
 	return nil

@@ -149,6 +149,7 @@ func TestInvalidCredentialIsRefusedOnEitherSide(t *testing.T) {
 	} {
 		valid, invalid := startGateway(t, DefaultRate, 0), startGateway(t, DefaultRate, 1)
 		valid.setCore(test.core)
+		invalid.setCore(test.core)
 		subject := invalid.getSubject()
 		if test.hasOtherKey {
 			subject = valid.getSubject()
@@ -156,7 +157,8 @@ func TestInvalidCredentialIsRefusedOnEitherSide(t *testing.T) {
 		invalid.setCredentials(test.issuer.Issue(test.role, subject, 7))
 		_, outgoingError := valid.sendBody(invalid, 1, "customer")
 		_, incomingError := invalid.sendBody(valid, 0, "customer")
-		if !strings.Contains(fmt.Sprint(outgoingError), test.expectedRule) || incomingError == nil || valid.requestCount.Load()+invalid.requestCount.Load() != 0 {
+		if !strings.Contains(fmt.Sprint(outgoingError), test.expectedRule) || !strings.Contains(fmt.Sprint(incomingError), "own --peer-credential is invalid: check the gateway credential: "+test.expectedRule) ||
+			valid.requestCount.Load()+invalid.requestCount.Load() != 0 {
 			t.Errorf("errors=%v and %v, expected %s and no request", outgoingError, incomingError, test.expectedRule)
 		}
 	}
@@ -195,9 +197,7 @@ func TestCachedCredentialExpiresAndRegistryAges(t *testing.T) {
 	issuer.ExpiryTime = uint64(time.Now().Unix() - 1)
 	expired := issuer.Issue(types.RoleGateway, g.getSubject(), 0)
 	g.setCredentials(expired)
-	presented, err := x509.ParseCertificate(g.certificates[0].Load().Certificate.Certificate[0])
-	requireNoError(t, err)
-	current := g.registry.snapshot.Load()
+	presented, current := g.certificates[0].Load().Leaf, g.registry.snapshot.Load()
 	current.verified.Add(string(presented.Raw), expired.Credential)
 	if _, err := g.registry.authenticateMember(presented); !strings.Contains(fmt.Sprint(err), "CRED-2") {
 		t.Errorf("error=%v, expected CRED-2", err)
