@@ -104,12 +104,16 @@ func (c *Core) signBlock(proposed types.Proposal, witnesses []*connection) *type
 }
 
 // publishBlock sends the header to the holders. One that is no longer ready drops it (SERVE-1), so
-// without a usable holder the other nodes get the whole block, if the signer has it.
+// without a usable holder that would publish it the other nodes get the whole block, if the signer has it.
 func (c *Core) publishBlock(signed *types.Proposal, holders []*connection) {
-	c.sendMessage(new(direct.PublishHeader(signed.Manifest.Block.SignedHeader())), filterConnections(holders, isOpen)...)
-	if !slices.ContainsFunc(holders, c.isUsable) && hasAllParts(signed) {
+	publishers := holders
+	if signed.Manifest.Block.Header.Position.GetNumber() > 1 {
+		publishers = holders[:1] // SEGMENT-PUSH-1: only the builder sends it on.
+	}
+	if !slices.ContainsFunc(publishers, c.isUsable) && hasAllParts(signed) {
 		c.sendMessage((*direct.PublishBlock)(signed), c.listUsableConnections()...)
 	}
+	c.sendMessage(new(direct.PublishHeader(signed.Manifest.Block.SignedHeader())), filterConnections(holders, isOpen)...)
 }
 
 func hasAllParts(block *types.Proposal) bool {

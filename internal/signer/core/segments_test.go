@@ -194,6 +194,18 @@ func TestSegmentIsRequestedFromOneOtherClient(t *testing.T) {
 	requireCounts[*direct.SegmentRequest](h.harness, 1, 1, 0)
 }
 
+func TestConfirmersGetTheWholeSegmentIfItsBuilderIsGone(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs, streamingSlot)
+	h.finalizeBlock(h.extendHeadAt(0, 1))
+	h.advanceTo(streamingSlot, testIntervalMs)
+	h.nodes[1].confirm, h.nodes[2].confirm = neverConfirm, neverConfirm
+	segment := h.extendHeadAt(0, 2)
+	h.answerRequest(0, segment)
+	h.killNode(0)
+	h.sendMessage(1, &direct.ConfirmResponse{BlockRoot: segment.Root, Verdict: direct.VerdictConfirmed})
+	requireCounts[*direct.PublishBlock](h.harness, 0, 1, 1)
+}
+
 func TestSegmentOnAnotherParentIsNotSigned(t *testing.T) {
 	h := newStreamingHarness(t, testRoundMs, streamingSlot)
 	sibling := h.head.ExtendAt(types.NewSegmentPosition(streamingSlot, 0, 1), h.head.Header.Position, 1)
