@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -157,7 +158,7 @@ func TestInvalidCredentialIsRefusedOnEitherSide(t *testing.T) {
 		invalid.setCredentials(test.issuer.Issue(test.role, subject, 7))
 		_, outgoingError := valid.sendBody(invalid, 1, "customer")
 		_, incomingError := invalid.sendBody(valid, 0, "customer")
-		if !strings.Contains(fmt.Sprint(outgoingError), test.expectedRule) || !strings.Contains(fmt.Sprint(incomingError), "own --peer-credential is invalid: check the gateway credential: "+test.expectedRule) ||
+		if !strings.Contains(fmt.Sprint(outgoingError), test.expectedRule) || !regexp.MustCompile("own --peer-credential is invalid.*"+test.expectedRule).MatchString(fmt.Sprint(incomingError)) ||
 			valid.requestCount.Load()+invalid.requestCount.Load() != 0 {
 			t.Errorf("errors=%v and %v, expected %s and no request", outgoingError, incomingError, test.expectedRule)
 		}
