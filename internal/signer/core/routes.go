@@ -28,7 +28,7 @@ func (c *Core) publishRoutes() {
 	usable := c.listUsableConnections()
 	for _, conn := range usable {
 		for _, slot := range conn.status.ProposalSlots {
-			if c.isRouteSlot(slot) {
+			if c.isRouteSlot(slot) && c.isRouteDue(slot) {
 				c.publishRoute(c.getRouteState(slot), usable)
 			}
 		}
@@ -41,6 +41,11 @@ func (c *Core) isRouteSlot(slot uint64) bool {
 		leadSlots = maxBackupLeadSlots
 	}
 	return slot < types.MaxSlot && c.clockSlot <= int64(slot) && int64(slot) <= max(c.clockSlot, 0)+leadSlots
+}
+
+// isRouteDue keeps the gossip and the verification of the furthest route away from the slot's initial segment, which is its slowest.
+func (c *Core) isRouteDue(slot uint64) bool {
+	return c.clockSlot < 1 || int64(slot) < c.clockSlot+maxBackupLeadSlots || c.hasReached(c.getSlotStartMs(c.clockSlot)+c.slotMs/4)
 }
 
 func (c *Core) getRouteState(slot uint64) *routeState {

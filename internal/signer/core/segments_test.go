@@ -206,6 +206,14 @@ func TestConfirmersGetTheWholeSegmentIfItsBuilderIsGone(t *testing.T) {
 	requireCounts[*direct.PublishBlock](h.harness, 0, 1, 1)
 }
 
+func TestFurthestRouteFollowsTheInitialSegment(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs, streamingSlot+maxBackupLeadSlots)
+	h.advanceTo(streamingSlot, testSlotMs/4-1)
+	requireCounts[*direct.SubmitRoute](h.harness, 0, 0, 0)
+	h.advanceTime(1)
+	requireCounts[*direct.SubmitRoute](h.harness, 1, 1, 1)
+}
+
 func TestSegmentOnAnotherParentIsNotSigned(t *testing.T) {
 	h := newStreamingHarness(t, testRoundMs, streamingSlot)
 	sibling := h.head.ExtendAt(types.NewSegmentPosition(streamingSlot, 0, 1), h.head.Header.Position, 1)
