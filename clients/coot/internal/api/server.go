@@ -60,6 +60,8 @@ type Options struct {
 	// SubmitOperation validates an operation as gossip, keeps it and publishes it.
 	SubmitOperation func(encoded []byte, root types.Root) error
 
+	// IsStopping reports whether the node is about to exit, and so might not forward a transfer.
+	IsStopping func() bool
 	// IsRefusedAsRemoved is the condition of API-AUTH-3.
 	IsRefusedAsRemoved func() bool
 

@@ -153,6 +153,9 @@ func (c *call) holdTransfers(transfers []types.SignedTransfer) ([]pool.Answer, e
 	if err := c.requireReady(); err != nil {
 		return nil, err
 	}
+	if c.IsStopping() {
+		return nil, newError(http.StatusServiceUnavailable, types.CodeSyncing, "the node is stopping; submit to another")
+	}
 	c.readyPeriod = 0 // A held transfer is acknowledged even if readiness expires during its fsync.
 	defer c.NoteAcceptance()
 	return c.Pool.Submit(transfers)

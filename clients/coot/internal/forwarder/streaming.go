@@ -125,7 +125,7 @@ func (f *Forwarder) listStreamReceivers(slot uint64) (receivers []*target, curre
 		currentCount = len(receivers)
 		for _, proposer := range f.options.Chain.ListSlotProposers(proposed) {
 			nodes := f.options.Validator.ListGroupNodes(proposer.RouteSlot, proposer.GroupID)
-			if len(nodes) == 0 && proposed > slot {
+			if len(nodes) == 0 {
 				f.requestRoutes()
 			}
 			receivers = f.appendTargets(receivers, nodes, proposer.RouteSlot)

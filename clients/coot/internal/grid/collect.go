@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sort"
@@ -100,7 +101,11 @@ func (p *Pool) sumClaims(current *round, required completeness) *term {
 		if !current.committee.CanBeQuorum(weight) || !current.committee.IsQuorum(signers) || current.classifyCertificate(committed) < required {
 			return nil
 		}
+		if sum := current.collected; sum != nil && bytes.Equal(sum.getSigners(), signers) && bytes.Equal(sum.commit.bits, committed) {
+			return sum
+		}
 		if sum := p.verifySum(current, terms); sum != nil {
+			current.collected = sum
 			return sum
 		}
 	}

@@ -93,7 +93,9 @@ type round struct {
 	votes []*vote
 	flush flushState
 	// claims is in the order of GRID-COLLECT-1.
-	claims         []claim
+	claims []claim
+	// collected is the latest verified sum of claims, or nil.
+	collected      *term
 	relayedMembers []uint64
 	certificate    *types.PointCertificate
 	completeness   completeness

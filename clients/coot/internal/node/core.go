@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/api"
@@ -106,6 +107,8 @@ type core struct {
 	imports    importTracker
 	roundTrips *roundtrip.Meter
 	pushes     pushState
+	// isStopping is set by handOver.
+	isStopping atomic.Bool
 
 	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal, pingSignal limits.Signal
 

@@ -71,7 +71,11 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	n := &node{options: options, settings: options.Settings, ctx: ctx, logger: logger, linkSignal: limits.NewSignal()}
+	// Once the node has started, its context outlasts ctx by the handover.
+	nodeContext, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	detach := context.AfterFunc(ctx, stop)
+	n := &node{options: options, settings: options.Settings, ctx: nodeContext, logger: logger, linkSignal: limits.NewSignal()}
 	if err := n.openCore(networkFile); err != nil {
 		return err
 	}
@@ -96,8 +100,11 @@ func Run(ctx context.Context, options Options) error {
 		"head_slot", view.Head.Header.GetSlot(), "finalized_slot", view.Finalized.Header.GetSlot())
 	n.startLoops()
 	heaplimit.Start()
+	detach()
 	<-ctx.Done()
 	logger.Info("stopping")
+	n.core.handOver()
+	stop()
 	n.links.CloseAll(wire.NewGoodbye(types.GoodbyeShutdown, "shutdown"))
 	n.peers.Stop()
 	return nil
@@ -201,7 +208,7 @@ func (n *node) createPorts(networkFile *config.NetworkFile) error {
 		RequiresToken: settings.TLSCertificateFile != "", TokenMembers: settings.HTTPMembers, TransfersPerSecond: int(settings.HTTPRateLimit),
 		NoteAcceptance: parts.forwarder.NoteAcceptance, SubmitOperation: parts.submitOperation,
 		GetPeerClockMs: parts.GetPeerClockMs, ListAbsentGroups: parts.votes.listAbsentGroups,
-		IsRefusedAsRemoved: n.peers.IsRefusedAsRemoved,
+		IsRefusedAsRemoved: n.peers.IsRefusedAsRemoved, IsStopping: parts.isStopping.Load,
 	})
 	return nil
 }

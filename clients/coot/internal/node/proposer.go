@@ -39,9 +39,9 @@ type proposer struct {
 
 // recollection is what the node has last asked its links for.
 type recollection struct {
-	slot                  uint64
-	parentRoot, firstRoot types.Root
-	// hasCertificate says that the parent's certificate was cached by then.
+	slot uint64
+	root types.Root
+	// hasCertificate says that root is the build parent, and that its certificate was cached by then.
 	hasCertificate bool
 }
 
@@ -85,33 +85,36 @@ func (p *proposer) requestSums(slot uint64, offset time.Duration) (nextOffset ti
 	if dueOffset := n.network.GetDuration(timing.RecollectionOffset); offset < dueOffset {
 		return dueOffset
 	}
-	previous, firstRoot := p.recollected, n.findEarlierFirstSegment(parentRoot)
-	hasCertificate := slices.ContainsFunc(n.chain.ListCertificates(), func(cached *types.Certificate) bool { return cached.Data.BlockRoot == parentRoot })
-	p.recollected = recollection{slot, parentRoot, firstRoot, hasCertificate}
-	if p.recollected != previous {
-		p.requestBlockSums(parentRoot)
+	previous, root := p.recollected, n.findFirstSegment(parentRoot)
+	p.recollected = recollection{slot, root, root == parentRoot && slices.ContainsFunc(n.chain.ListCertificates(), func(cached *types.Certificate) bool {
+		return cached.Data.BlockRoot == root
+	})}
+	data := n.chain.Tree.GetVoteData(root)
+	if data == nil {
+		return clock.Never
 	}
-	if slot != previous.slot || firstRoot != previous.firstRoot {
-		p.requestBlockSums(firstRoot)
+	// The request is repeated only while the first segment is the parent.
+	if p.recollected != previous && (root == parentRoot || slot != previous.slot || root != previous.root) {
+		n.votes.applyEvent(func(votes *grid.Pool) { votes.RequestSums(data) })
+	}
+	if dueOffset := n.network.GetDuration(timing.AttendanceOffset); offset < dueOffset {
+		return dueOffset
+	}
+	if root != parentRoot {
+		n.votes.applyEvent(func(votes *grid.Pool) { votes.CollectForBlock(data) })
 	}
 	return clock.Never
 }
 
-func (p *proposer) requestBlockSums(root types.Root) {
-	if data := p.node.chain.Tree.GetVoteData(root); data != nil {
-		p.node.votes.applyEvent(func(votes *grid.Pool) { votes.RequestSums(data) })
-	}
-}
-
-// findEarlierFirstSegment returns the root of the first segment of a block's slot, or zero if that is the block itself.
+// findFirstSegment returns the root of the first segment of a block's slot, or root itself if that is unknown.
 // Slow groups have had time to vote for it, unlike for the slot's last segment (GRID-PROPOSER-2).
-func (n *core) findEarlierFirstSegment(root types.Root) types.Root {
+func (n *core) findFirstSegment(root types.Root) types.Root {
 	if entry := n.chain.Tree.GetEntry(root); entry != nil {
-		if first := n.chain.Tree.FindFirstSegment(entry); first != nil && first.Root != root {
+		if first := n.chain.Tree.FindFirstSegment(entry); first != nil {
 			return first.Root
 		}
 	}
-	return types.Root{}
+	return root
 }
 
 // publishPreview publishes the preview that is due, and returns the offset in the slot of the next.
@@ -215,18 +218,19 @@ func (n *core) BuildSegment(plan *chain.BuildPlan) *types.Block {
 
 // collectFirstSegmentItems adds what only a slot's first segment has (FC-BUILD-3), and the certificate whose signers it counts.
 func (n *core) collectFirstSegmentItems(plan *chain.BuildPlan, candidates *transition.Candidates) {
-	// The cached certificate may have been crafted to leave out correct groups, so the node's own collection comes first.
-	parentData, firstData := plan.ParentState.GetVoteData(plan.Parent.Root), n.chain.Tree.GetVoteData(n.findEarlierFirstSegment(plan.Parent.Root))
 	candidates.Body = n.validator.GetBlockCandidates(plan.Position.GetSlot())
-	n.votes.applyEvent(func(votes *grid.Pool) {
-		collected := votes.CollectForBlock(&parentData)
-		if collected != nil {
-			plan.Certificates = slices.Insert(plan.Certificates, 0, *collected)
-		}
-		if firstData != nil {
-			candidates.Attendance = votes.CollectForBlock(firstData)
-		}
-	})
+	data := n.chain.Tree.GetVoteData(n.findFirstSegment(plan.Parent.Root))
+	if data == nil {
+		return
+	}
+	var collected *types.Certificate
+	n.votes.applyEvent(func(votes *grid.Pool) { collected = votes.CollectForBlock(data) })
+	if data.BlockRoot != plan.Parent.Root {
+		candidates.Attendance = collected
+	} else if collected != nil {
+		// The cached certificate may have been crafted to leave out correct groups, so the node's own collection comes first.
+		plan.Certificates = slices.Insert(plan.Certificates, 0, *collected)
+	}
 }
 
 // selectTransfersInTime returns nil if the pool stays busy. On an overloaded node every block would otherwise be too late to be signed.

@@ -204,3 +204,47 @@ func TestSegmentStatusFollowsFinalityAndAssemblies(t *testing.T) {
 	f.clock.Set(f.GetSlotStart(2))
 	expectStatuses("slot", idle)
 }
+
+func TestStoppingNodeRefusesBuildsAndWaitsForItsLastBlock(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	parent := f.importInitial(f.Genesis, 1)
+	f.deliver(f.Certify(parent))
+	signer, start := f.attachSigner(parent.Header.Proposer), f.clock.Elapsed()
+	transfers := signTransfers(f.NewSender(0), 1)
+	f.submit(transfers)
+	signer.request(newSegmentRequest(parent, 0, 100))
+	f.core.handOver()
+	f.expectElapsed("unsigned block", start, f.GetDuration(timing.HandoverTimeout))
+	if built := signer.request(newSegmentRequest(parent, 0, 100)); built != nil {
+		t.Errorf("a stopping node has built position=%d, expected an empty answer", built.Block.Header.Position)
+	}
+	start = f.clock.Elapsed()
+	f.clock.duringWait = signer.sendFrame(wire.NewFrame(direct.KindPublishHeader, new(f.ExtendSegment(parent, transfers...).GetSignedHeader())))
+	f.core.handOver()
+	if elapsed := f.clock.Elapsed() - start; f.core.pool.CountQueued() > 0 || elapsed > timing.StreamInterval+handoverPollInterval {
+		t.Errorf("the handover ended after %s with queued_count=%d, expected its end with the publication", elapsed, f.core.pool.CountQueued())
+	}
+	f.submit(signTransfers(f.NewSender(1), 1))
+	start = f.clock.Elapsed()
+	f.core.handOver()
+	f.expectElapsed("queued transfer", start, timing.StreamInterval)
+}
+
+func TestBackupBuildsNothingBesideAnArrivingSegment(t *testing.T) {
+	f := newStreamingFixture(t, 4096)
+	parent := f.importInitial(f.Genesis, 1)
+	f.deliver(f.Certify(parent))
+	f.submit(signTransfers(f.NewSender(0), 1))
+	signer := f.attachSigner(f.core.chain.GetHeadSchedule().GetBackup(2))
+	request := wire.NewFrame(direct.KindSegmentRequest, &types.SegmentRequest{
+		Position: types.NewSegmentPosition(1, 1, 1), ParentRoot: parent.Root, WaitMs: 100, TimeoutMs: 1000,
+	})
+	finishImport := f.core.imports.startImport(f.ExtendSegment(parent, signTransfers(f.NewSender(1), types.PartTransfers+1)...).Block)
+	if signer.request(request) != nil {
+		t.Error("a view change was built during the import, expected none")
+	}
+	finishImport()
+	if signer.request(request) == nil {
+		t.Error("no view change was built after the import had ended without a block")
+	}
+}

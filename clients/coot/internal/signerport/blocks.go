@@ -26,11 +26,32 @@ type keptBlock struct {
 
 // buildBlock answers a BuildRequest (SERVE-4).
 func (s *Session) buildBlock(request *types.BuildRequest) {
+	defer s.port.startBuild()()
 	var block *types.Block
 	if s.admitRequest(direct.KindBuildRequest, request.Slot) {
 		block = s.port.node.BuildBlock(request.Slot, s.groupID)
 	}
 	s.sendProposal(request.Slot, block)
+}
+
+func (p *Port) startBuild() (finish func()) {
+	p.runningBuildCount.Add(1)
+	return func() { p.runningBuildCount.Add(-1) }
+}
+
+// StopBuilding gives every open and later request an empty answer, so that its signer asks another node at once.
+func (p *Port) StopBuilding() {
+	p.isStopping.Store(true)
+	p.BuildInputs.Notify()
+}
+
+// HasUnpublishedBuild reports whether a signer may yet need this node to publish a block. Nodes that only confirmed it would not push it.
+func (p *Port) HasUnpublishedBuild() bool {
+	if p.runningBuildCount.Load() > 0 {
+		return true
+	}
+	head := p.chain.GetView().Head.Header.Position
+	return p.findKept(func(kept keptBlock) bool { return kept.isBuilt && kept.Header.Position.IsAfter(head) }) != nil
 }
 
 // sendProposal answers the request for a slot or a position. block may be nil.

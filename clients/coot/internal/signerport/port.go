@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
@@ -75,6 +76,9 @@ type Port struct {
 	ownMember uint64
 	// wasBacked belongs to Step.
 	wasBacked bool
+	// isStopping ends all builds. runningBuildCount has those that have not been answered.
+	isStopping        atomic.Bool
+	runningBuildCount atomic.Int32
 
 	// mutex guards the fields below. Nothing is called under it.
 	mutex         sync.Mutex

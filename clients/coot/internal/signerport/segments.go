@@ -25,6 +25,7 @@ func (s *Session) makeSegmentTask(payload []byte) (func(), error) {
 	}
 	s.replaceRequest(request)
 	return func() {
+		defer s.port.startBuild()()
 		var block *types.Block
 		if plan := s.waitForSegment(request); plan != nil && s.admitRequest(direct.KindBuildRequest, plan.Position.GetSlot()) {
 			block = s.port.node.BuildSegment(plan)
@@ -40,6 +41,7 @@ func (s *Session) waitForSegment(request *types.SegmentRequest) *chain.BuildPlan
 	p, slot := s.port, request.Position.GetSlot()
 	maxMs := uint64(p.chain.Network.GetDuration(timing.MaxSegmentRequest).Milliseconds())
 	timeoutAt := p.clock.Elapsed() + time.Duration(min(request.TimeoutMs, maxMs))*time.Millisecond
+	waitTime := time.Duration(min(request.WaitMs, maxMs+1)) * time.Millisecond
 	// dueAt is clock.Never while no transfer is includable.
 	dueAt := clock.Never
 	for {
@@ -52,8 +54,16 @@ func (s *Session) waitForSegment(request *types.SegmentRequest) *chain.BuildPlan
 			return nil
 		}
 		now := p.clock.Elapsed()
-		if p.node.HasIncludable(plan.ParentState) {
-			dueAt = min(dueAt, now+time.Duration(min(request.WaitMs, maxMs+1))*time.Millisecond)
+		// The signer would discard a view change beside a large segment that is arriving, whose import the build would delay.
+		isSuperseded := false
+		if request.Position.IsViewChange() {
+			importing, _ := p.node.FindImportingPosition()
+			isSuperseded = importing.IsAfter(plan.Parent.Header.Position) && importing.IsBefore(request.Position)
+		}
+		if isSuperseded {
+			dueAt = now + max(waitTime, p.chain.GetStreamDuration(timing.ImportingStatusInterval))
+		} else if p.node.HasIncludable(plan.ParentState) {
+			dueAt = min(dueAt, now+waitTime)
 		} else {
 			dueAt = clock.Never
 		}

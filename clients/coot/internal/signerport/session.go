@@ -156,7 +156,7 @@ func (s *Session) makeRouteTask(payload []byte) (func(), error) {
 func (s *Session) isServable(slot uint64) bool {
 	p := s.port
 	distance := int64(min(slot, types.MaxSlot)) - p.getClockSlot()
-	return p.isReady() && distance >= -1 && distance <= 1 && s.groupID < uint64(len(p.chain.GetView().HeadState.Groups))
+	return p.isReady() && !p.isStopping.Load() && distance >= -1 && distance <= 1 && s.groupID < uint64(len(p.chain.GetView().HeadState.Groups))
 }
 
 // admitRequest is isServable with a quota. That is the group's, so that further connections gain nothing.

@@ -69,6 +69,8 @@ const (
 	TickInterval SlotTimer = 1.0 / 3
 	// RecollectionOffset is when the next proposer's nodes collect the votes again (GRID-PROPOSER-1).
 	RecollectionOffset SlotTimer = 5.0 / 6
+	// AttendanceOffset is when they verify the sum of the answers, so that the build need not (GRID-PROPOSER-2).
+	AttendanceOffset SlotTimer = 0.98
 	// PreviewInterval separates two previews (PART-PREVIEW-1).
 	PreviewInterval SlotTimer = 1.0 / 12
 	// PreviewBlockOffset ends the previews' wait for the slot's block.
@@ -117,6 +119,8 @@ const (
 	FenceInterval SlotTimer = 1.0 / 6
 	// SignerStatusLifetime is how long a SignerStatus backs the node (SYNC-BACKING-1).
 	SignerStatusLifetime SlotTimer = 2
+	// HandoverTimeout is how long a stopping node waits for the signature of a block that it has built.
+	HandoverTimeout SlotTimer = 1.0 / 4
 	// MaxSegmentRequest bounds the timeout of a SegmentRequest (SEGMENT-BUILD-1).
 	MaxSegmentRequest SlotTimer = 2
 	// TimeRequestTimeout is that of REQ-TIME-2.
