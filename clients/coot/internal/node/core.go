@@ -113,17 +113,17 @@ type core struct {
 	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal, pingSignal limits.Signal
 
 	// Each of these belongs to one task.
-	lastSlot     int64
-	lastLogAt    time.Duration
-	appliedState syncer.State
-	diskCycle    int64
+	lastSlot, upkeepSlot int64
+	lastLogAt            time.Duration
+	appliedState         syncer.State
+	diskCycle            int64
 }
 
 // newCore restores the chain and creates the parts around it.
 func newCore(options coreOptions) (n *core, err error) {
 	const chunkRequestCount = 8
 	n = &core{
-		coreOptions: options, metrics: metrics.New(), lastSlot: math.MinInt64,
+		coreOptions: options, metrics: metrics.New(), lastSlot: math.MinInt64, upkeepSlot: math.MinInt64,
 		stateSignal: limits.NewSignal(), backfillSignal: limits.NewSignal(), maintenanceSignal: limits.NewSignal(),
 		slotSignal: limits.NewSignal(), forwardSignal: limits.NewSignal(), pingSignal: limits.NewSignal(),
 	}
@@ -223,11 +223,17 @@ func (n *core) runTick() time.Duration {
 	n.syncer.Tick()
 	if slot != n.lastSlot {
 		n.lastSlot = slot
-		for _, signal := range []limits.Signal{n.signers.Signal, n.forwardSignal, n.proposer.signal, n.maintenanceSignal, n.slotSignal, n.pingSignal, n.pool.CandidateSignal} {
+		for _, signal := range []limits.Signal{n.signers.Signal, n.forwardSignal, n.proposer.signal, n.pingSignal, n.pool.CandidateSignal} {
 			signal.Notify()
 		}
 		isReady := n.IsReady()
 		n.votes.applyEvent(func(votes *grid.Pool) { votes.HandleSlot(isReady) })
+	}
+	// A streaming node has the most to do for a slot's initial segment, so its upkeep waits for the next tick.
+	if slot != n.upkeepSlot && (offset >= tickDuration || !n.IsReady() || !n.pool.IsStreaming()) {
+		n.upkeepSlot = slot
+		n.maintenanceSignal.Notify()
+		n.slotSignal.Notify()
 	}
 	if offset >= 2*tickDuration {
 		n.CompleteStatuses(n.chain.GetView().Head.Root)

@@ -60,7 +60,7 @@ func (s *pushState) getCertificateTime() time.Duration {
 // pushOwnBlock validates a signer's block, and pushes it if isSource. It reports whether the block must be gossiped too.
 func (n *core) pushOwnBlock(block *types.Block, isSource bool) (needsGossip bool) {
 	defer n.startEffect(n.validator.ValidateOwnBlock(gossip.TopicPush, block).Effect)
-	needsGossip = block.Header.Position.IsInitial()
+	needsGossip = block.Header.Position.IsInitial() || block.Header.Position.IsViewChange() // The first segment of a view may follow a failure.
 	if !isSource || !n.validator.HasAcceptedBlock(block.Root) {
 		return needsGossip
 	}
@@ -92,7 +92,7 @@ func (n *core) gossipUnlessCertified(block *types.Block) {
 // pushBlock sends a block to the own member's links, and to foreignCount links of each other member. It returns each member's number of copies.
 func (n *core) pushBlock(encoded []byte, foreignCount int) (sentCounts map[uint64]int) {
 	sentCounts = map[uint64]int{}
-	links, frame := n.ListLinks(), wire.Frame{Kind: direct.KindPushedBlock, Payload: encoded}
+	links, frame := slices.Clone(n.ListLinks()), wire.Frame{Kind: direct.KindPushedBlock, Payload: encoded}
 	sendCopies := func(matches func(member uint64) bool) {
 		links = slices.DeleteFunc(links, func(link grid.Origin) bool {
 			if !matches(link.Member) {

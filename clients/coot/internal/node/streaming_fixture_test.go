@@ -132,7 +132,7 @@ func (f *streamingFixture) BroadcastStatus() { f.broadcastCount++ }
 
 func (f *streamingFixture) SendStatusToNextPeer() { f.singleStatusCount++ }
 
-func (f *streamingFixture) ListLinks() []grid.Origin { return slices.Clone(f.links) }
+func (f *streamingFixture) ListLinks() []grid.Origin { return f.links }
 
 func (f *streamingFixture) SendLinkFrame(key types.EdKey, frame wire.Frame) {
 	f.getLog(key).Send(frame)

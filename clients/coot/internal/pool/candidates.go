@@ -82,7 +82,15 @@ func (p *Pool) admitCandidates(origin quotaKey, transfers []types.SignedTransfer
 }
 
 // verifyCandidates verifies and keeps the unverified candidates, if there are at least minCount.
+// With a minCount of 1 it also waits for a running batch, so that a build has everything that the node has received.
 func (p *Pool) verifyCandidates(minCount int) (hasVerified bool) {
+	waitingCount := 0
+	p.withLock(func() { waitingCount = len(p.unverified) })
+	if minCount > 1 && waitingCount < minCount {
+		return false
+	}
+	p.verificationMutex.Lock()
+	defer p.verificationMutex.Unlock()
 	var batch []submission
 	p.withLock(func() {
 		if len(p.unverified) >= minCount {

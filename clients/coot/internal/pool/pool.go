@@ -133,6 +133,8 @@ type Pool struct {
 	searchMutex sync.Mutex
 	// admissionMutex serializes the large parts of forwarded batches. It is taken before mutex.
 	admissionMutex sync.Mutex
+	// verificationMutex is held from taking a batch out of unverified until it is in candidates. It is taken after admissionMutex and before mutex.
+	verificationMutex sync.Mutex
 	// isScanningLog says that mutex is held for a read of the log.
 	isScanningLog atomic.Bool
 
