@@ -233,7 +233,7 @@ func (s *Server) adapt(handle handler) http.HandlerFunc {
 // checkReady implements API-READY-1. Call it before reading the view that the answer uses, and again
 // after any wait (SYNC-RETURN-2).
 func (s *Server) checkReady() error {
-	if state := s.Core.Sync.RefreshState(); state != syncer.Ready {
+	if state := s.Core.GetServingState(); state != syncer.Ready {
 		return newError(rule.Code(state.String()), "the node is %s and answers only for finalized data", state)
 	}
 	return nil

@@ -120,6 +120,7 @@ type Core struct {
 	orphans orphanBuffer
 	// headChangedAt is the monotonic time of the latest new head.
 	headChangedAt atomic.Int64
+	isHandingOver atomic.Bool
 }
 
 // New takes over the hooks of options.Chain.

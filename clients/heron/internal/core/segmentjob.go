@@ -53,7 +53,7 @@ func (s *Signer) replaceSegmentJob(job *segmentJob) {
 
 func (j *segmentJob) getWait() time.Duration {
 	c := j.signer.core
-	if j.signer.openSegmentJob.Load() != j {
+	if j.signer.openSegmentJob.Load() != j || c.isHandingOver.Load() {
 		return 0
 	}
 	now, hadIncludable := c.Chain.Clock.Monotonic(), j.hasIncludable

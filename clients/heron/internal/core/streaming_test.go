@@ -508,3 +508,22 @@ func TestPingsKeepToOneLinkUntilItLeavesTwoUnanswered(t *testing.T) {
 	keys := s.takeLinkKeys(wire.KindPing)
 	checkEqual(t, "pinged links", keys, keys[0], keys[0], 21-keys[0], 21-keys[0])
 }
+
+func TestStoppingNodeRefusesBuildsAndWaitsForItsSegmentsCertificate(t *testing.T) {
+	s := newStreamTest(t, 16)
+	s.certify(s.first)
+	s.submit(s.network.MakeTransfers(1, nil, 1, 5)...)
+	header := s.takeProposal(s.requestSegment(s.first, 0, 100)).Block.Header
+	waiting := s.requestSegment(s.first, 1000, 2000)
+	s.BeginHandover()
+	s.Signers.Update()
+	if status := takeFrame[wire.NodeStatus](s, wire.KindNodeStatus); status.State != 0 || s.takeProposal(waiting) != nil {
+		t.Fatalf("state=%d, expected 0 and an empty answer to the open request", status.State)
+	}
+	states := []bool{s.IsHandedOver()}
+	signature := fixture.SignAsGroup(header.Proposer, s.Chain.Rules.Domains.Block.ComputeMessage(header.Root()))
+	s.signer.submit(wire.KindPublishHeader, &types.SignedBlockHeader{Header: header, Signature: signature}).Run()
+	states = append(states, s.IsHandedOver())
+	s.certify(&fixture.Node{Block: s.Signers.FindBuiltBlock(header.Root()), State: s.Chain.GetView().HeadState})
+	checkEqual(t, "is_handed_over", append(states, s.IsHandedOver()), false, false, true)
+}

@@ -23,6 +23,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/identity"
 	"puddlewick.example/puddlewick/clients/heron/internal/metrics"
 	"puddlewick.example/puddlewick/clients/heron/internal/p2p"
+	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -80,8 +81,11 @@ func Run(ctx context.Context, options Options) error {
 	if err == nil && flags.CheckpointBundle != "" {
 		err = applyBundle(ctx, n.core, flags.CheckpointBundle)
 	}
+	// The ports and the loops outlast ctx by the handover.
+	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
 	if err == nil {
-		err = n.Listen(ctx)
+		err = n.Listen(runContext)
 	}
 	if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))) { // A signal has interrupted the start.
 		return nil
@@ -96,8 +100,13 @@ func Run(ctx context.Context, options Options) error {
 	view := n.core.Chain.GetView()
 	n.logger.Info("started", "client", options.Client, "public_key", fmt.Sprintf("%#x", n.identity.PublicKey), "peer_address", n.identity.PeerAddress,
 		"direct_address", n.identity.DirectAddress, "head_slot", view.Head.Header.GetSlot(), "finalized_slot", view.Finalized.Header.GetSlot())
-	n.startLoops(ctx)
-	n.Run(ctx)
+	context.AfterFunc(ctx, func() {
+		isHandedOver := wake.WaitUntil(&n.core.Signals.Chain, n.core.BeginHandover(), n.core.IsHandedOver)
+		n.logger.Info("stopping", "is_handed_over", isHandedOver)
+		stop()
+	})
+	n.startLoops(runContext)
+	n.Run(runContext)
 	n.core.Chain.Store.Sync()
 	n.logger.Info("stopped")
 	return nil
