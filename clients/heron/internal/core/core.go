@@ -4,6 +4,7 @@ package core
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -160,6 +161,7 @@ func (c *Core) handleAccepted(ids []types.TransferID) {
 	}
 	c.Signals.Transfers.Notify()
 	c.Signals.Jobs.Notify()
+	runtime.Gosched() // On one core, the caller's fsync would otherwise delay the forwarding.
 }
 
 // handleChainChange runs under the chain's writer lock, so it only queues work.

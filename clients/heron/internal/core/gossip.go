@@ -103,7 +103,7 @@ func (c *Core) submitBlock(block *types.Block, isPusher bool) error {
 	} else if !c.Gossip.Blocks.IsAccepted(block.Header.GetSlot(), block.Root) || !c.isAuthentic(block) {
 		return err // A duplicate's signature has not been checked.
 	}
-	needsGossip := block.Header.Position.IsInitial()
+	needsGossip := block.Header.Position.GetNumber() <= 1
 	if isPusher {
 		needsGossip = c.Pusher.push(block)
 	}

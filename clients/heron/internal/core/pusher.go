@@ -43,7 +43,7 @@ func (p *Pusher) push(block *types.Block) (needsGossip bool) {
 	hasReachedAll, interval := c.Links.pushBlock(block), c.Chain.GetSegmentInterval()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !hasReachedAll || block.Header.Position.IsInitial() || block.Header.GetSlot() == p.gossipedSlot {
+	if !hasReachedAll || block.Header.Position.GetNumber() <= 1 || block.Header.GetSlot() == p.gossipedSlot {
 		return true
 	}
 	p.ungossiped, p.gossipAt = block, c.Chain.Clock.Monotonic()+max(interval, p.initialRound*3/2)

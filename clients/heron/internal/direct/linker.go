@@ -19,13 +19,14 @@ const linkerDebounce = 20 * time.Millisecond
 
 func (t *LinkTable) run(ctx context.Context) {
 	signals := &t.server.Core.Signals
+	go wake.CallOnSignals(ctx, t.followRoutes, &signals.Routes)
 	var lastStepAt time.Time
 	wake.RunOnSignals(ctx, func() time.Duration {
 		time.Sleep(linkerDebounce - time.Since(lastStepAt))
 		lastStepAt = time.Now()
 		t.adjustLinks(ctx)
 		return 0
-	}, &signals.Slot, &signals.State, &signals.Routes, &t.server.Book.Changed, &t.changed)
+	}, &signals.Slot, &signals.State, &t.server.Book.Changed, &t.changed)
 }
 
 // adjustLinks dials the selected nodes and closes the links that are no longer needed.

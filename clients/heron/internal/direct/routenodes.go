@@ -46,10 +46,8 @@ func (t *LinkTable) recordRouteNodes(clockSlot int64) {
 // selectRouteNodes implements item 3 of GRID-LINK-1, by member. A proposer asks only its links for
 // sums, and cannot dial a node behind a NAT. It runs under t.mutex.
 func (t *LinkTable) selectRouteNodes(clockSlot int64, now time.Time) map[uint64][]*wire.PeerEntry {
-	for _, l := range t.links {
-		if l.member != t.server.Core.Member && l.hasInboundConnection() {
-			return nil
-		}
+	if t.isReachable() {
+		return nil
 	}
 	selected := map[uint64][]*wire.PeerEntry{}
 	for origin, node := range t.routeNodes.All() {
@@ -58,6 +56,26 @@ func (t *LinkTable) selectRouteNodes(clockSlot int64, now time.Time) map[uint64]
 		}
 	}
 	return selected
+}
+
+// followRoutes wakes the table's loop only if routes select links. They arrive with the slot's initial segment.
+func (t *LinkTable) followRoutes() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.recordRouteNodes(t.server.Core.Chain.GetClockSlot())
+	if !t.isReachable() {
+		t.changed.Notify()
+	}
+}
+
+// isReachable reports whether a foreign node has dialled a link. It runs under t.mutex.
+func (t *LinkTable) isReachable() bool {
+	for _, l := range t.links {
+		if l.member != t.server.Core.Member && l.hasInboundConnection() {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *link) hasInboundConnection() bool {

@@ -66,9 +66,10 @@ type Pool struct {
 
 	// receiving lets one forwarded batch be verified at a time, which bounds the memory when all
 	// nodes send at once, and verifies a transfer that two of them send only once.
-	receiving     sync.Mutex
-	received      []forwardedBatch
-	receivedCount int
+	receiving       sync.Mutex
+	received        []forwardedBatch
+	receivedCount   int
+	isVerifyingMany atomic.Bool
 	// nextVerificationAt is the monotonic time from which a small batch is verified (SEGMENT-FORWARD-1).
 	nextVerificationAt time.Duration
 	// firstReceivedAt is the monotonic time of received[0].

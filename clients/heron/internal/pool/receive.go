@@ -38,6 +38,8 @@ func (p *Pool) ReceiveBatch(member uint64, batch *wire.TransferBatch) {
 	p.receivedCount += len(batch.Transfers)
 	switch isPaced := p.chain.GetSegmentLimit() > 1; {
 	case p.receivedCount >= minUnpacedBatch || !isPaced && p.receivedCount >= minVerifiedBatch:
+		p.isVerifyingMany.Store(true)
+		defer p.isVerifyingMany.Store(false)
 		// A sender that was behind has sent what the running import is verifying and will include.
 		p.chain.WaitForImport()
 		p.verifyReceived()

@@ -9,7 +9,6 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
-	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 // successor is a transfer that continues an account: a candidate, or else the one at index in queue.
@@ -101,10 +100,6 @@ func (p *Pool) selectRuns(s *Selection) []senderRun {
 	runs := slices.Collect(p.listAvailableRuns(s, min(cmp.Or(s.UnreservedCount, s.Limit), s.Limit)))
 	shareFairly(runs, s.Limit, s.Slot, memberCount)
 	excessLimit := min(s.Limit-s.ReservedCount-sumCounts(runs), max(s.ExcessLimit, 2*sumCounts(runs)))
-	// A segment that is slightly too large for a push would take several more hops.
-	if pushedRoom := wire.MaxPushedTransfers - s.Prefix.CountTransfers() - sumCounts(runs); pushedRoom >= excessLimit/2 {
-		excessLimit = min(excessLimit, pushedRoom)
-	}
 	if s.UnreservedCount == 0 || excessLimit <= 0 {
 		return runs
 	}
@@ -135,7 +130,8 @@ func (p *Pool) HasIncludable(parent *state.State, slot uint64, isExcluded func(m
 
 // SelectTransfers returns the selected transfers, and their hashes (FORWARD-5).
 func (p *Pool) SelectTransfers(selection Selection) (transfers []types.SignedTransfer, hashes []ssz.Hash) {
-	if p.receiving.TryLock() { // A proposal does not queue behind other nodes' batches.
+	if !p.isVerifyingMany.Load() { // A proposal does not queue behind other nodes' large batches.
+		p.receiving.Lock()
 		p.verifyReceived()
 		p.receiving.Unlock()
 	}
