@@ -148,8 +148,24 @@ func (n *network) upgradeProtocol() {
 	for version := n.getFinalizedVersion() + 1; version <= types.LatestVersion; version++ {
 		n.moveToVersion(version)
 	}
+	n.checkOneSegmentInEachSlot()
 	n.Run("governance create set-segment-interval --interval 375ms --devnet net --submit")
-	n.waitForNewFinality(n.clients)
+	for index := range nodeCount {
+		n.WaitUntil(fmt.Sprintf("node=%d finalizes a slot's second segment", index), func() bool { return !n.getSyncStatus(index).FinalizedPosition.IsInitial() })
+	}
+}
+
+// checkOneSegmentInEachSlot requires that a loaded epoch of version 3 has no segments before the consortium votes for an interval.
+func (n *network) checkOneSegmentInEachSlot() {
+	firstSlot := n.getClockSlot()
+	n.WaitUntil("node=0 finalizes an epoch of slots", func() bool { return n.getSyncStatus(0).FinalizedSlot >= firstSlot+slotsPerEpoch })
+	header, err := n.clients[0].GetHeader(n.Ctx, sdk.Finalized)
+	for ; err == nil && header.Header.Position.GetSlot() >= firstSlot; header, err = n.clients[0].GetHeader(n.Ctx, sdk.AtRoot(header.Header.ParentRoot)) {
+		if position := header.Header.Position; !position.IsInitial() {
+			n.Fatalf("position=%s is finalized before the vote for an interval, expected only initial segments", position)
+		}
+	}
+	n.Must(err)
 }
 
 func (n *network) getFinalizedVersion() uint64 {

@@ -8,6 +8,7 @@ package load
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
@@ -126,7 +127,7 @@ func NewOptions(directory *devnetdir.Directory) (Options, error) {
 			return Options{}, err
 		}
 		var nodes []Node
-		for _, node := range directory.GetMemberNodes(member) {
+		for _, node := range orderBankNodes(&directory.Manifest, member) {
 			client, err := sdk.NewClient(node.APIURL, clientOptions)
 			if err != nil {
 				return Options{}, err
@@ -136,6 +137,21 @@ func NewOptions(directory *devnetdir.Directory) (Options, error) {
 		options.BankNodes = append(options.BankNodes, nodes)
 	}
 	return options, nil
+}
+
+// orderBankNodes returns a bank's nodes in failover order. The members' first nodes fill a deployment's first
+// few hosts, so there each bank starts at another of its member's nodes in that site.
+func orderBankNodes(manifest *devnetdir.Manifest, member uint64) []devnetdir.Node {
+	nodes := manifest.GetMemberNodes(member)
+	if !manifest.IsDeployment {
+		return nodes
+	}
+	localCount := 1
+	for localCount < len(nodes) && nodes[localCount].Member == member && nodes[localCount].Site == nodes[0].Site {
+		localCount++
+	}
+	first := int(member) % localCount
+	return slices.Concat(nodes[first:localCount], nodes[:first], nodes[localCount:])
 }
 
 func getSlotDuration(config types.Config) time.Duration {
