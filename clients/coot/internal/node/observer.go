@@ -40,7 +40,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 	}
 	if view.Head.Root != old.Head.Root {
 		n.proposer.headChangedAt.Store(int64(n.clock.Elapsed()))
-		if view.Head.Header.GetSlot() == old.Head.Header.GetSlot() && n.chain.GetSegmentLimit() > 1 {
+		if view.Head.Header.GetSlot() == old.Head.Header.GetSlot() && n.chain.GetSegmentLimit() > 1 || n.pool.IsStreaming() {
 			n.SendStatusToNextPeer()
 		} else {
 			n.BroadcastStatus()

@@ -43,8 +43,8 @@ func TestPushIsPassedOnOnceAndLeavesGossipItsCopy(t *testing.T) {
 	if result := f.core.ValidateGossip(types.EdKey{}, gossip.TopicBlock, second.Encode()); result.Verdict != gossip.Accept {
 		t.Errorf("verdict=%s for a pushed block, expected gossip to relay it", result.Verdict)
 	}
-	if f.broadcastCount != 1 || f.singleStatusCount != 1 {
-		t.Errorf("SEGMENT-STATUS-2: broadcast_count=%d single_count=%d, expected 1 and 1", f.broadcastCount, f.singleStatusCount)
+	if f.broadcastCount != 0 || f.singleStatusCount != 2 {
+		t.Errorf("SEGMENT-STATUS-2: broadcast_count=%d single_count=%d, expected 0 and 2", f.broadcastCount, f.singleStatusCount)
 	}
 	forged := f.ExtendSegment(second).WithSignature(first.Signature)
 	f.core.HandleLinkFrame(f.links[2], direct.KindPushedBlock, forged.Encode())
