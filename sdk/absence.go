@@ -105,13 +105,19 @@ func (p *Pool) GetProofTimeout() time.Duration {
 
 // RetryInconclusive repeats search while it returns ErrInconclusive, for GetProofTimeout.
 func (p *Pool) RetryInconclusive(ctx context.Context, search func() error) error {
+	return p.retryInconclusive(ctx, PollInterval, search)
+}
+
+// retryInconclusive doubles interval up to PollInterval.
+func (p *Pool) retryInconclusive(ctx context.Context, interval time.Duration, search func() error) error {
 	if p.options.Verifier == nil {
 		return ErrNoVerifier
 	}
 	deadline := time.Now().Add(p.GetProofTimeout())
 	err := search()
-	for errors.Is(err, ErrInconclusive) && time.Now().Before(deadline) && Sleep(ctx, PollInterval) == nil {
+	for errors.Is(err, ErrInconclusive) && time.Now().Before(deadline) && Sleep(ctx, interval) == nil {
 		previous := err
+		interval = min(2*interval, PollInterval)
 		err = search()
 		if err != nil && ctx.Err() != nil {
 			return previous // It names the remediation.

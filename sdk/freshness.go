@@ -18,8 +18,10 @@ type Freshness struct {
 	FinalizedPosition types.Position `json:"finalized_position"`
 	// FinalizedTime is the start of FinalizedSlot.
 	FinalizedTime time.Time `json:"finalized_time"`
-	// IsCurrent reports that no later block was finalized when the request began, by this machine's clock.
-	// Otherwise the answer may be outdated.
+	// CompleteUntil is the time up to which the answer is proved to have every block that became final.
+	CompleteUntil time.Time `json:"complete_until"`
+	// IsCurrent reports that no later block was finalized when the request began, by this machine's clock. Otherwise the answer may be outdated.
+	// For the time after CompleteUntil, which CallRecent leaves to be less than a slot, that needs one correct and timely node.
 	IsCurrent bool `json:"is_current"`
 }
 
@@ -65,6 +67,7 @@ type freshnessChecker struct {
 	clock SlotClock // Nil for the system clock.
 	// emptyRange is from the latest verified proof that closes more slots than its block's position implies.
 	emptyRange       provedRange
+	highestPosition  types.Position // Of any verified proof.
 	version1EndSlot  int64
 	hasVersion1Ended bool
 }
@@ -112,16 +115,28 @@ func (c *freshnessChecker) getSlotAt(instant time.Time) int64 {
 func (c *freshnessChecker) addProof(proved provedRange) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.highestPosition = types.MaxPosition(c.highestPosition, proved.source)
 	if proved.closedSlot > max(getImpliedClosedSlot(proved.source), c.emptyRange.closedSlot) {
 		c.emptyRange = proved
 	}
 }
 
+func (c *freshnessChecker) getHighestPosition() types.Position {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.highestPosition
+}
+
 func (c *freshnessChecker) getFreshness(position types.Position, requestTime time.Time) Freshness {
-	return Freshness{
-		FinalizedSlot: position.GetSlot(), FinalizedPosition: position, FinalizedTime: time.UnixMilli(c.config.SlotStartMs(position.GetSlot())).UTC(),
-		IsCurrent: c.checkCurrent(position, requestTime) == nil,
+	getSlotStart := func(slot uint64) time.Time { return time.UnixMilli(c.config.SlotStartMs(slot)).UTC() }
+	freshness := Freshness{
+		FinalizedSlot: position.GetSlot(), FinalizedPosition: position, FinalizedTime: getSlotStart(position.GetSlot()),
+		CompleteUntil: getSlotStart(c.getClosedSlot(position) + 1), IsCurrent: c.checkCurrent(position, requestTime) == nil,
 	}
+	if freshness.IsCurrent {
+		freshness.CompleteUntil = requestTime.UTC().Truncate(time.Millisecond)
+	}
+	return freshness
 }
 
 // checkCurrent is decideFreshness for a reader that has every block up to the finalized one at position.

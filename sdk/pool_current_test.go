@@ -41,6 +41,7 @@ func TestOldAnswersSaySo(t *testing.T) {
 		pool := network.NewPool(0, lagging)
 		position := lagging.GetFinalizedPosition()
 		expected := sdk.Freshness{FinalizedSlot: 2, FinalizedPosition: position, FinalizedTime: time.UnixMilli(network.Config.SlotStartMs(2)).UTC()}
+		expected.CompleteUntil = expected.FinalizedTime
 
 		account, err := pool.GetAccount(t.Context(), 1)
 		if !errors.Is(err, sdk.ErrNotCurrent) || account.Freshness != expected || account.Balance != sdktest.InitialBalance {
@@ -106,15 +107,100 @@ func TestSlowClockGivesNoCurrentAnswer(t *testing.T) {
 	})
 }
 
-func TestAnswerWaitsForTheProofThatClosesItsSlot(t *testing.T) {
+func TestStrictAnswersWaitForTheProofThatClosesTheirSlot(t *testing.T) {
+	for name, getAccount := range map[string]func(*testing.T, *sdktest.Network) (sdk.Account, error){
+		"GetCurrentAccount": func(t *testing.T, network *sdktest.Network) (sdk.Account, error) {
+			return newSystemClockPool(network).GetCurrentAccount(t.Context(), 1)
+		},
+		"RequiresClosedSlot": func(t *testing.T, network *sdktest.Network) (sdk.Account, error) {
+			pool, err := sdk.NewPool([]string{network.Nodes[0].URL()}, sdk.Options{Transport: network, Verifier: newVerifier(t, network), RequiresClosedSlot: true})
+			requireNoError(t, err)
+			return pool.GetAccount(t.Context(), 1)
+		},
+		"unknown account": func(t *testing.T, network *sdktest.Network) (sdk.Account, error) {
+			account, err := newSystemClockPool(network).GetAccount(t.Context(), sdktest.AccountCount)
+			if !errors.Is(err, sdk.ErrNotFound) {
+				t.Errorf("error=%v, expected ErrNotFound", err)
+			}
+			return account, nil
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := sdktest.New(sdktest.Options{GenesisTime: time.Now(), SlotDuration: 6 * time.Second})
+			defer network.FollowClock()()
+			time.Sleep(13 * time.Second)
+			startTime := time.Now()
+			account, err := getAccount(t, network)
+			if elapsed := time.Since(startTime); err != nil || account.FinalizedSlot != 3 || !account.CompleteUntil.Equal(startTime) || elapsed > 5*time.Second+sdk.PollInterval {
+				t.Errorf("%s: account=%+v and error=%v after %s, expected slot 3 as soon as it is final", name, account, err, elapsed)
+			}
+		})
+	}
+}
+
+// newOpenSlot returns two copies of a chain, a second into slot 2, whose initial segment is final. Node 0 of the pool serves lagging.
+func newOpenSlot() (network, lagging *sdktest.Network, pool *sdk.Pool) {
+	options := sdktest.Options{GenesisTime: time.Now(), SlotDuration: 6 * time.Second, NodeCount: 2}
+	network, lagging = sdktest.New(options), sdktest.New(options)
+	for _, chain := range []*sdktest.Network{network, lagging} {
+		chain.AddBlock()
+		chain.AddBlock()
+		chain.FinalizeHead()
+	}
+	time.Sleep(13 * time.Second)
+	pool = network.NewPool(0, routeRequests(network, lagging, func(request *http.Request) bool {
+		return strings.HasPrefix(request.URL.String(), network.Nodes[0].URL())
+	}))
+	pool.GetVerifier().SetClock(nil)
+	return network, lagging, pool
+}
+
+func TestRecentAnswerDoesNotWaitForTheNextSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := sdktest.New(sdktest.Options{GenesisTime: time.Now(), SlotDuration: 6 * time.Second})
-		defer network.FollowClock()()
-		time.Sleep(13 * time.Second)
+		_, _, pool := newOpenSlot()
 		startTime := time.Now()
-		account, err := newSystemClockPool(network).GetAccount(t.Context(), 1)
-		if elapsed := time.Since(startTime); err != nil || account.FinalizedSlot != 3 || elapsed > 5*time.Second+sdk.PollInterval {
-			t.Errorf("account=%+v and error=%v after %s, expected slot 3 as soon as it is final", account, err, elapsed)
+		account, accountError := pool.GetAccount(t.Context(), 1)
+		_, _, feedError := readWholeFeed(t, pool)
+		requireNoError(t, errors.Join(accountError, feedError))
+		if elapsed := time.Since(startTime); elapsed > 0 || !account.IsCurrent || !account.CompleteUntil.Equal(startTime.Add(-time.Second)) {
+			t.Errorf("account=%+v after %s, expected a current one at once, complete until the slot's start", account, elapsed)
+		}
+	})
+}
+
+func TestRecentAnswerReachesTheHeadOfAnyNode(t *testing.T) {
+	for name, readPayment := range map[string]func(*testing.T, *sdk.Pool) (bool, error){
+		"account": func(t *testing.T, pool *sdk.Pool) (bool, error) {
+			account, err := pool.GetAccount(t.Context(), 1)
+			return account.Balance == sdktest.InitialBalance+7, err
+		},
+		"feed": func(t *testing.T, pool *sdk.Pool) (bool, error) {
+			items, _, err := readWholeFeed(t, pool)
+			return len(items) == 1, err
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network, _, pool := newOpenSlot()
+			submitTransfers(t, network, network.Nodes[1].NewClient(), 7)
+			network.AddSegment()
+			time.AfterFunc(300*time.Millisecond, network.FinalizeHead)
+			if hasPayment, err := readPayment(t, pool); err != nil || !hasPayment {
+				t.Errorf("%s: error=%v and hasPayment=%t, expected the payment in the head of node 1", name, err, hasPayment)
+			}
+		})
+	}
+}
+
+func TestRecentAnswerIsNotOlderThanAVerifiedProof(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, _, pool := newOpenSlot()
+		network.AddSegment()
+		network.FinalizeHead()
+		_, err := pool.GetVerifier().GetFinalizedHeader(t.Context(), network.Nodes[1].NewClient())
+		requireNoError(t, err)
+		network.Nodes[1].SetBehavior(sdktest.Behavior{IsDown: true})
+		if account, err := pool.GetAccount(t.Context(), 1); !errors.Is(err, sdk.ErrNotCurrent) {
+			t.Errorf("account=%+v and error=%v, expected ErrNotCurrent", account, err)
 		}
 	})
 }

@@ -35,13 +35,15 @@ func (p *Pool) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, li
 
 // ReadFeed passes the pages of a member's feed to handle, from cursor to the end of the finalized chain, and returns the cursor after
 // the last page that handle accepted. Each page is proved to be complete, and a page that fails is read from the next node.
-// It ends with a page that IsCurrent for the time of the call or, after GetProofTimeout without a current proof, with ErrNotCurrent.
+// It ends with a page that IsCurrent for the time of the call, as in CallRecent, or, after GetProofTimeout without a current proof, with ErrNotCurrent.
 func (p *Pool) ReadFeed(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) (Cursor, error) {
 	requestTime := time.Now()
 	var freshness Freshness
+	isSufficient := func(types.Position) bool { return false }
 	readPages := func() (err error) {
 		cursor, err = p.readFeedPages(ctx, member, cursor, func(page FeedPage) error {
 			page.Freshness = p.GetFreshness(page.FinalizedPosition, requestTime)
+			page.IsCurrent = page.IsCurrent || isSufficient(page.FinalizedPosition)
 			freshness = page.Freshness
 			return handle(page)
 		})
@@ -50,10 +52,11 @@ func (p *Pool) ReadFeed(ctx context.Context, member uint64, cursor Cursor, handl
 	if err := readPages(); err != nil || freshness.IsCurrent {
 		return cursor, err
 	}
-	required, waitError := p.WaitForCurrentProof(ctx, requestTime)
+	required, waitError := p.waitForRecentProof(ctx, requestTime)
 	if waitError != nil && !errors.Is(waitError, ErrInconclusive) {
 		return cursor, waitError
 	}
+	isSufficient = func(position types.Position) bool { return waitError == nil && !position.IsBefore(required) }
 	if err := p.selectNodeAt(ctx, required); err != nil {
 		return cursor, err
 	}
@@ -69,7 +72,7 @@ func (p *Pool) ReadFeed(ctx context.Context, member uint64, cursor Cursor, handl
 
 // selectNodeAt moves the pool to a node that proves the block at position or a later one.
 func (p *Pool) selectNodeAt(ctx context.Context, position types.Position) error {
-	return p.RetryInconclusive(ctx, func() error {
+	return p.retryInconclusive(ctx, firstProofInterval, func() error {
 		_, err := Call(ctx, p, func(client *Client) (types.BlockHeader, error) {
 			header, err := p.options.Verifier.GetFinalizedHeader(ctx, client)
 			if err == nil && header.Position.IsBefore(position) {

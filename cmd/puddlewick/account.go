@@ -18,7 +18,7 @@ func newAccountCommand() *cobra.Command {
 func newAccountShowCommand() *cobra.Command {
 	command := &cobra.Command{Use: "show INDEX", Short: "Show an account's finalized balance, proved from the genesis", Args: cobra.ExactArgs(1)}
 	state := addChoiceFlag(command, "state", "finalized", "the state to read; the head is not proved and may be reverted", "finalized", "head")
-	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+	flags, isJSON := addQueryFlags(command), addJSONFlag(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		index, err := parseDecimalArgument("account", arguments[0])

@@ -39,6 +39,7 @@ type connectionFlags struct {
 	outboxPath              string
 	ownNodeCount            int // As in sdk.Options.
 	allowHistoryGap         bool
+	requiresClosedSlot      bool
 }
 
 // addNetworkFlags defines --devnet and --network-dir, for a command that works offline.
@@ -64,6 +65,13 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 		flags.ownNodeCount = cmp.Or(int(count), sdk.NoOwnNodes)
 		return err
 	})
+	return flags
+}
+
+// addQueryFlags also defines --wait-for-closed-slot, for a command that reads with sdk.CallRecent.
+func addQueryFlags(command *cobra.Command) *connectionFlags {
+	flags := addConnectionFlags(command)
+	command.Flags().BoolVar(&flags.requiresClosedSlot, "wait-for-closed-slot", false, "wait for the next slot, so that the answer is current even if every node withholds the latest blocks")
 	return flags
 }
 
@@ -114,7 +122,7 @@ func (c *connection) selectNodes(member uint64) ([]string, sdk.Options, error) {
 		nodeURLs = []string{defaultNodeURL}
 	}
 	options, err := sdk.ReadOptions(c.getTokenPath(member), caPath)
-	options.GenesisRoot, options.OwnNodeCount = c.network.GenesisRoot, c.ownNodeCount
+	options.GenesisRoot, options.OwnNodeCount, options.RequiresClosedSlot = c.network.GenesisRoot, c.ownNodeCount, c.requiresClosedSlot
 	if c.devnet != nil { // One operator runs all of its nodes.
 		options.OwnNodeCount = cmp.Or(c.ownNodeCount, len(nodeURLs))
 	}

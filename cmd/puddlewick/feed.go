@@ -82,7 +82,7 @@ func newFeedCommand() *cobra.Command {
 	cursorPath := command.Flags().String("cursor-file", "", "start at the cursor in this `file`, and update it after each page is written")
 	command.MarkFlagsMutuallyExclusive("cursor", "cursor-file", "from-slot")
 	isFollowing := command.Flags().Bool("follow", false, "keep listing new transfers until interrupted")
-	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+	flags, isJSON := addQueryFlags(command), addJSONFlag(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		c, err := flags.openConnection()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -46,7 +47,7 @@ func (r *freshnessRecord) describeFreshness() string {
 	case r.freshness == nil:
 		return ""
 	case r.freshness.IsCurrent:
-		return fmt.Sprintf("As of %s, which is current.\n", r.freshness.FormatFinality())
+		return fmt.Sprintf("As of %s, which is current. Proved complete until %s.\n", r.freshness.FormatFinality(), r.freshness.CompleteUntil.Format(time.RFC3339))
 	}
 	return fmt.Sprintf("OUTDATED: as of %s; later blocks may have changed this.\n", r.freshness.FormatFinality())
 }

@@ -155,7 +155,7 @@ func newReceiptPinCommand() *cobra.Command {
 		Long:  "Print the current validator set as a pin for receipt verify. Ask a node that you trust, or compare the pins of several.",
 		Args:  cobra.NoArgs,
 	}
-	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+	flags, isJSON := addQueryFlags(command), addJSONFlag(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		c, err := flags.openConnection()
@@ -167,7 +167,7 @@ func newReceiptPinCommand() *cobra.Command {
 			return err
 		}
 		// An old proof omits every later change of the set.
-		_, freshness, err := sdk.CallCurrent(command.Context(), nodes, func(client *sdk.Client) (types.BlockHeader, types.Position, error) {
+		_, freshness, err := sdk.CallRecent(command.Context(), nodes, func(client *sdk.Client) (types.BlockHeader, types.Position, error) {
 			header, err := verifier.GetFinalizedHeader(command.Context(), client)
 			return header, header.Position, err
 		})

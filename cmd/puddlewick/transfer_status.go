@@ -67,7 +67,7 @@ func queryTransfer[T any](ctx context.Context, nodes *sdk.Pool, id types.Transfe
 	if !errors.Is(err, sdk.ErrTransferNotFound) {
 		return result, err
 	}
-	sender, proofError := nodes.GetAccount(ctx, id.Sender())
+	sender, proofError := nodes.GetCurrentAccount(ctx, id.Sender())
 	if sender.IsCurrent && sender.Nonce <= id.Nonce() { // An account that does not exist has nonce 0.
 		return result, fmt.Errorf("%w\nno block up to %s has it", err, sender.FormatFinality())
 	}

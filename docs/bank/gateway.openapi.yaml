@@ -424,6 +424,7 @@ components:
         finalized_slot: {$ref: "#/components/schemas/Integer"}
         finalized_position: {$ref: "#/components/schemas/Integer"}
         finalized_time: {type: string, format: date-time, description: The start of finalized_slot.}
+        complete_until: {type: string, format: date-time, description: The answer is proved to have every block that became final before this time.}
         is_current: {type: boolean, description: "No later block was final when the request began, by the gateway's clock. Otherwise the answer may be old."}
     Credit:
       allOf:
