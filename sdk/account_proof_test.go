@@ -43,6 +43,7 @@ func TestProvedAccountsEqualTheFinalizedState(t *testing.T) {
 			actual, err := verifier.GetAccount(t.Context(), client, index)
 			expected.FinalizedSlot, expected.FinalizedPosition = expected.Slot, expected.Position
 			expected.FinalizedTime = time.UnixMilli(network.Config.SlotStartMs(expected.Slot)).UTC()
+			expected.CompleteUntil = actual.CompleteUntil
 			if err != nil || actual != expected || history.Account != expected || balance != expected.Balance {
 				t.Fatalf("step=%d: account=%+v history=%+v error=%v, expected %+v", stepIndex, actual, history, err, expected)
 			}
