@@ -102,14 +102,18 @@ func newTransferSendCommand() *cobra.Command {
 
 func sendPayment(ctx context.Context, box *outbox.Outbox, payment outbox.Payment, stage outbox.Stage) (outbox.Result, error) {
 	batch := []outbox.Payment{payment}
-	_, err := box.Enqueue(ctx, batch)
+	err := box.Submit(ctx, batch)
 	if errors.Is(err, outbox.ErrPossiblyQueued) {
 		return outbox.Result{}, fmt.Errorf("%w\nto follow the payment without paying twice, repeat the command with --uetr %s", err, payment.UETR)
 	}
 	if err != nil {
 		return outbox.Result{}, fmt.Errorf("%w\nthis run sent nothing, but an earlier one with uetr=%s may have paid; repeat a payment only with the same --uetr", err, payment.UETR)
 	}
-	results, err := box.Deliver(ctx, batch, stage, nil)
+	var results []outbox.Result
+	_, err = box.Enqueue(ctx, batch) // Its fsyncs overlap the submission.
+	if err == nil {
+		results, err = box.Deliver(ctx, batch, stage, nil)
+	}
 	if err != nil {
 		return outbox.Result{}, fmt.Errorf("%w\nthe payment is in the outbox and may still settle; to follow it without paying twice, repeat the command with --uetr %s", err, payment.UETR)
 	}

@@ -16,13 +16,12 @@ const (
 	maxBulkBatches = 4
 	// minBulkTransfers unsent transfers of one sender go in a bulk batch: signing and verifying them would delay other accounts.
 	minBulkTransfers = 256
-	// A pause follows a batch that was not full, for its senders. It groups their next payments, and
-	// leaves another outbox with the same accounts the time to append its own.
-	minSubmitPause = 5 * time.Millisecond
-	maxSubmitPause = 50 * time.Millisecond
-	// pausePerTransfer of a recent block is small beside that block's import time. So it adds little to the
+	// A batch that is not full counts as in flight for an interval from its start. That groups the next payments.
+	minSubmitInterval = 5 * time.Millisecond
+	maxSubmitInterval = 200 * time.Millisecond
+	// intervalPerTransfer of a recent block is small beside that block's import time. So it adds little to the
 	// latency, and spares nodes near their capacity the cost of many small requests (journal/bank-latency.md).
-	pausePerTransfer = 2500 * time.Nanosecond
+	intervalPerTransfer = 4 * time.Microsecond
 )
 
 // dispatchState has the queues that may have transfers to submit, and counts the batches in flight.
@@ -38,8 +37,8 @@ type batchOutcome struct {
 	err error
 }
 
-func (s *submitter) getSubmitPause() time.Duration {
-	return min(max(time.Duration(s.verifier.GetRecentTransferCount())*pausePerTransfer, minSubmitPause), maxSubmitPause)
+func (s *submitter) getSubmitInterval() time.Duration {
+	return min(max(time.Duration(s.verifier.GetRecentTransferCount())*intervalPerTransfer, minSubmitInterval), maxSubmitInterval)
 }
 
 // scheduleQueue has q visited by the next batch if it has something to send.

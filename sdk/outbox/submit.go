@@ -53,6 +53,7 @@ func (s *submitter) computeSubmitTimeout(transferCount int) time.Duration {
 }
 
 func (s *submitter) submitBatch(ctx context.Context, client *sdk.Client, b *batch) (err error) {
+	startTime := time.Now()
 	err = s.signBatch(ctx, b, func(error) {}) // Only keys in memory are left to sign.
 	requestContext, cancel := context.WithTimeout(ctx, s.computeSubmitTimeout(len(b.items)))
 	defer cancel()
@@ -88,7 +89,7 @@ func (s *submitter) submitBatch(ctx context.Context, client *sdk.Client, b *batc
 		}
 	})
 	if err == nil && !b.isFull && len(b.queries) == 0 {
-		_ = sdk.Sleep(ctx, s.getSubmitPause()) // The next command tests ctx.
+		_ = sdk.Sleep(ctx, s.getSubmitInterval()-time.Since(startTime)) // The next command tests ctx.
 	}
 	return errors.Join(err, updateError)
 }
