@@ -16,7 +16,7 @@ const (
 	maxBulkBatches = 4
 	// minBulkTransfers unsent transfers of one sender go in a bulk batch: signing and verifying them would delay other accounts.
 	minBulkTransfers = 256
-	// A batch that is not full counts as in flight for an interval from its start. That groups the next payments.
+	// A small batch counts as in flight for an interval from its start. That groups the next payments.
 	minSubmitInterval = 5 * time.Millisecond
 	maxSubmitInterval = 200 * time.Millisecond
 	// intervalPerTransfer of a recent block is small beside that block's import time. So it adds little to the

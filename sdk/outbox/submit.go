@@ -88,7 +88,7 @@ func (s *submitter) submitBatch(ctx context.Context, client *sdk.Client, b *batc
 			s.applyQuery(&b.queries[index])
 		}
 	})
-	if err == nil && !b.isFull && len(b.queries) == 0 {
+	if err == nil && !b.isBulk && !b.isFull && len(b.queries) == 0 {
 		_ = sdk.Sleep(ctx, s.getSubmitInterval()-time.Since(startTime)) // The next command tests ctx.
 	}
 	return errors.Join(err, updateError)

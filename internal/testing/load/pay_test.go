@@ -52,7 +52,7 @@ func requireNoError(b *testing.B, err error) {
 }
 
 // BenchmarkConcurrentPay calls Pay open-loop on the outbox of member 0, each call on its own goroutine. before_node_ms runs from
-// the intended time of a call to its first submission, and after_node_ms from the node's finalized_block event to its return.
+// the intended time of a call to its first submission, and after_node_ms from the node's finalized_block event to its return. added_ms is their sum.
 func BenchmarkConcurrentPay(b *testing.B) {
 	if *devnetPath == "" {
 		b.Skip("-devnet is not set")
@@ -141,6 +141,7 @@ func reportLatencies(b *testing.B, calls []*payCall, events []finalityEvent) {
 		index, _ := slices.BinarySearchFunc(events, call.position, func(e finalityEvent, p types.Position) int { return e.position.Compare(p) })
 		if index < len(events) {
 			addSample("after_node_ms", call.returnedAt.Sub(events[index].receivedAt))
+			addSample("added_ms", call.submittedAt.Sub(call.intendedAt)+call.returnedAt.Sub(events[index].receivedAt))
 		}
 	}
 	for unit, samples := range samplesByUnit {
