@@ -45,24 +45,6 @@ Any transfer of another writer limited the member to 2,048 transfers a round for
 
 With segments the limit did not bind at that rate. Not measured: a takeover with the predecessor's transfers still pending. With one block a slot, those can make the first slot's payments beyond 4,096 `unchecked`, which costs them one more slot.
 
-## A current answer still waits for the next slot
-
-`account show`, `feed` and the registry commands wait up to a slot (5.6 and 6.1 s in two consecutive calls). They need a proof that nothing finalized before the request is missing ([bug 905](bug-905-old-answers.md)). Such a proof is either made after the request, or promises that nothing can become final until later. Version 2's one block a slot was that promise. A segment makes none: its child may be certified 15 ms later, and no signed value tells when in its slot it was made.
-
-| Option | Why not |
-|---|---|
-| Believe an own node, or several nodes | A node that is cut off reports an old block honestly |
-| Wait for a segment after the one that the node had at the request | The node can replay two old segments in turn |
-| Take the time from a segment's number | Only the proposer paces, and an idle slot's second segment may come at its end. A number gives no upper bound on when its child becomes final |
-| Send an own transfer, and read at its block | Sound, since that block is later than the request. But a reader has no key, and a query would use a nonce and a block's room |
-
-Two protocol changes would allow it:
-
-1. **A read index,** as in Raft. The reader's node sends a random nonce to the members. Signers with two thirds of the stake sign it with their highest lock. Every finalized block is locked by an honest one of them, so a proof of the highest reported position is current. That takes one vote round and no clock, and concurrent reads can share it. A faulty signer could report a false lock, so each needs its certificate.
-2. **A lease.** A header carries its interval's index, and voters refuse it before that interval begins. A proof of index k is then current until interval k + 1, under load mostly at once or within 375 ms. An idle slot would need empty segments, which costs the idle network's CPU time, or a last segment that closes the slot.
-
-The first is preferable: it costs nothing while nobody reads.
-
 ## Tests
 
 `latency_test.go` runs without real time. Five mutations each fail one of its tests: no separate batch for a file, an fsync in `Pay`, none after its timeout, a limit on a steady load after a takeover, and none beside a concurrent writer.

@@ -17,7 +17,7 @@ Looking for the same mistake found four more: `audit` passed on a ready node's o
 | Fail without a current proof | No balance, credential or checkpoint in a stall. Kept only for submitting a governance operation |
 | Count a proof of the request's slot as current in version 3 | A node could withhold that slot's later segments |
 
-**Cost.** On version 3 a current answer waits for the next slot's first proof: up to a slot, and half of one on average, where version 2 mostly answered at once. Nothing in a segment shows that it is its slot's last. In a stall each query waits three slots first.
+**Cost.** On version 3 a current answer waits for the next slot's first proof: up to a slot, and half of one on average, where version 2 mostly answered at once. Nothing in a segment shows that it is its slot's last. Plain queries therefore [have a second level](recent-proofs.md). In a stall each query waits three slots first.
 
 **What remains.** With a slow clock, a node that lies can present an old proof as current. The answer's slot and time are still true, and no payment's safety rests on it. A correct node's proof is ahead of such a clock, which is reported. A head state, and the statuses `pending` and `included`, have no proof.
 

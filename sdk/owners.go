@@ -100,11 +100,24 @@ func (v *Verifier) VisitGenesisKeys(visit func(account uint64, owner Owner) bool
 // VisitLaterKeys passes to visit every key of the node's finalized state that VisitGenesisKeys lacks, among other keys that accounts
 // have had. That state may be old: check the position that it returns. It downloads the chunks that have changed since the genesis.
 func (v *Verifier) VisitLaterKeys(ctx context.Context, client *Client, visit func(account uint64, owner Owner)) (types.Position, error) {
+	return v.visitKeys(ctx, client, (*CheckpointState).VisitChangedAccounts, visit)
+}
+
+// VisitKeys is VisitLaterKeys for every account. The last call for an account has its key at the returned position.
+func (v *Verifier) VisitKeys(ctx context.Context, client *Client, visit func(account uint64, owner Owner)) (types.Position, error) {
+	return v.visitKeys(ctx, client, func(state *CheckpointState, ctx context.Context, client *Client, visitRun func(uint64, []types.Account)) error {
+		return state.VisitAccounts(ctx, client, 0, state.AccountCount, visitRun)
+	}, visit)
+}
+
+func (v *Verifier) visitKeys(
+	ctx context.Context, client *Client, visitAccounts func(*CheckpointState, context.Context, *Client, func(uint64, []types.Account)) error, visit func(uint64, Owner),
+) (types.Position, error) {
 	state, err := v.GetCheckpointState(ctx, client)
 	if err != nil {
 		return types.Position{}, err
 	}
-	err = state.VisitChangedAccounts(ctx, client, func(firstIndex uint64, accounts []types.Account) {
+	err = visitAccounts(state, ctx, client, func(firstIndex uint64, accounts []types.Account) {
 		for offset := range accounts {
 			visit(firstIndex+uint64(offset), Owner{accounts[offset].Member, accounts[offset].PublicKey})
 		}

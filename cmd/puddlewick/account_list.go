@@ -1,7 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -13,7 +16,7 @@ import (
 type listedAccount struct {
 	Index     uint64      `json:"index,string"`
 	PublicKey types.EdKey `json:"public_key"`
-	sdk.Freshness
+	*sdk.Freshness
 }
 
 func newAccountListCommand() *cobra.Command {
@@ -24,7 +27,7 @@ func newAccountListCommand() *cobra.Command {
 "account show" gives an account's balance.`,
 		Args: cobra.NoArgs,
 	}
-	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+	flags, isJSON := addQueryFlags(command), addJSONFlag(command)
 	var member uint64
 	addDecimalFlag(command, &member, "member", "the member's `index`")
 	requireFlags(command, "member")
@@ -33,21 +36,9 @@ func newAccountListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		state, err := c.fetchFinalizedState(command.Context())
+		accounts, err := c.fetchMemberAccounts(command.Context(), member)
 		if err != nil {
 			return err
-		}
-		if member >= uint64(len(state.Core.Members)) {
-			return c.describeUnknownMember(member, len(state.Core.Members))
-		}
-		if !state.Core.Members[member].IsActive { // Its accounts never change again, and its own nodes receive no later proof.
-			c.freshness.IsCurrent, c.notCurrentError = true, nil
-		}
-		accounts := []listedAccount{}
-		for index, account := range state.Accounts {
-			if account.Member == member {
-				accounts = append(accounts, listedAccount{uint64(index), account.PublicKey, *c.freshness})
-			}
 		}
 		if *isJSON {
 			return printJSON(command.OutOrStdout(), accounts)
@@ -61,6 +52,57 @@ func newAccountListCommand() *cobra.Command {
 		return table.Flush()
 	}
 	return command
+}
+
+// memberKeys has the key of each account of a member. The member exists if it is below len(members).
+type memberKeys struct {
+	members []types.Member
+	keys    map[uint64]types.EdKey
+}
+
+// fetchMemberAccounts holds only the member's part of the state, and records its freshness.
+func (c *connection) fetchMemberAccounts(ctx context.Context, member uint64) ([]listedAccount, error) {
+	nodes, verifier, err := c.openVerifyingPool(0)
+	if err != nil {
+		return nil, err
+	}
+	defer nodes.Close()
+	readKeys := func(client *sdk.Client) (memberKeys, types.Position, error) {
+		manifest, err := verifier.GetFinalizedManifest(ctx, client)
+		if err != nil {
+			return memberKeys{}, types.Position{}, err
+		}
+		result, position := memberKeys{manifest.Core.Members, map[uint64]types.EdKey{}}, manifest.Core.Position
+		if member < uint64(len(result.members)) {
+			position, err = verifier.VisitKeys(ctx, client, func(account uint64, owner sdk.Owner) {
+				if owner.Member == member {
+					result.keys[account] = owner.PublicKey
+				}
+			})
+		}
+		if err == nil && position.IsBefore(manifest.Core.Position) {
+			err = fmt.Errorf("%s proves accounts at position=%d, expected at least its state's %d", client.URL(), position, manifest.Core.Position)
+		}
+		return result, position, err
+	}
+	result, freshness, err := sdk.CallRecent(ctx, nodes, readKeys)
+	if err == nil && member >= uint64(len(result.members)) {
+		result, freshness, err = sdk.CallCurrent(ctx, nodes, readKeys)
+	}
+	if err := c.recordFreshness(freshness, err); err != nil {
+		return nil, err
+	}
+	if member >= uint64(len(result.members)) {
+		return nil, c.describeUnknownMember(member, len(result.members))
+	}
+	if !result.members[member].IsActive { // Its accounts never change again, and its own nodes receive no later proof.
+		c.freshness.IsCurrent, c.notCurrentError = true, nil
+	}
+	accounts := make([]listedAccount, 0, len(result.keys))
+	for _, index := range slices.Sorted(maps.Keys(result.keys)) {
+		accounts = append(accounts, listedAccount{index, result.keys[index], c.freshness})
+	}
+	return accounts, nil
 }
 
 // describeUnknownMember says that a member does not exist only after a current proof.
