@@ -16,7 +16,7 @@ const (
 	maxBulkBatches = 4
 	// minBulkTransfers unsent transfers of one sender go in a bulk batch: signing and verifying them would delay other accounts.
 	minBulkTransfers = 256
-	// A small batch counts as in flight for an interval from its start. That groups the next payments.
+	// A batch that is not full counts as in flight for an interval from its start. That groups the next payments.
 	minSubmitInterval = 5 * time.Millisecond
 	maxSubmitInterval = 200 * time.Millisecond
 	// intervalPerTransfer of a recent block is small beside that block's import time. So it adds little to the
@@ -37,7 +37,10 @@ type batchOutcome struct {
 	err error
 }
 
-func (s *submitter) getSubmitInterval() time.Duration {
+func (s *submitter) getSubmitInterval(b *batch) time.Duration {
+	if b.isBulk { // Its senders have enough transfers for a request already.
+		return minSubmitInterval
+	}
 	return min(max(time.Duration(s.verifier.GetRecentTransferCount())*intervalPerTransfer, minSubmitInterval), maxSubmitInterval)
 }
 

@@ -88,8 +88,8 @@ func (s *submitter) submitBatch(ctx context.Context, client *sdk.Client, b *batc
 			s.applyQuery(&b.queries[index])
 		}
 	})
-	if err == nil && !b.isBulk && !b.isFull && len(b.queries) == 0 {
-		_ = sdk.Sleep(ctx, s.getSubmitInterval()-time.Since(startTime)) // The next command tests ctx.
+	if err == nil && !b.isFull && len(b.queries) == 0 {
+		_ = sdk.Sleep(ctx, s.getSubmitInterval(b)-time.Since(startTime)) // The next command tests ctx.
 	}
 	return errors.Join(err, updateError)
 }
