@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -100,8 +101,8 @@ func (s *CheckpointState) visitChunks(ctx context.Context, client *Client, chunk
 		return chunk
 	}
 	for chunk := range parallel.Map(slices.Values(chunkIndices), downloadConcurrency, downloadChunk) {
-		if chunk.err != nil {
-			return chunk.err
+		if err := cmp.Or(chunk.err, context.Cause(ctx)); err != nil {
+			return err
 		}
 		visit(chunk.firstIndex, chunk.accounts)
 	}
