@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 
-	"puddlewick.example/puddlewick/protocol/parallel"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -63,28 +61,6 @@ func (v *Verifier) getVerifiedBlock(ctx context.Context, client *Client, root ty
 
 // GetRecentTransferCount returns the larger number of transfers of the last two blocks that it has downloaded, as a measure of the network's load.
 func (v *Verifier) GetRecentTransferCount() int { return v.blocks.getLargestTransferCount() }
-
-// ReadBlocks yields GetFinalizedBlock of each id in order, and downloads a few ahead. It ends after an error.
-func (v *Verifier) ReadBlocks(ctx context.Context, client *Client, ids []BlockID) iter.Seq2[Block, error] {
-	type download struct {
-		block Block
-		err   error
-	}
-	return func(yield func(Block, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		downloadBlock := func(id BlockID) download {
-			block, err := v.GetFinalizedBlock(ctx, client, id)
-			return download{block, err}
-		}
-		for result := range parallel.Map(slices.Values(ids), downloadConcurrency, downloadBlock) {
-			if !yield(result.block, result.err) || result.err != nil {
-				cancel()
-				return
-			}
-		}
-	}
-}
 
 // visitFinalizedBlocks passes every block in from..to to visit. finalized comes from GetFinalizedHeader.
 func (v *Verifier) visitFinalizedBlocks(

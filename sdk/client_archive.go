@@ -16,7 +16,7 @@ func readHistory[T any](c *Client, position types.Position, readNode, readArchiv
 		return readNode()
 	}
 	var archiveError error
-	if position.GetOrder() < c.prunedEndOrder.Load() {
+	if c.isPruned(position) {
 		result, err := readArchive()
 		if err == nil {
 			return result, nil
@@ -35,6 +35,11 @@ func readHistory[T any](c *Client, position types.Position, readNode, readArchiv
 	}
 	c.prunedEndOrder.Store(max(c.prunedEndOrder.Load(), position.GetOrder()+1))
 	return result, nil
+}
+
+// isPruned reports whether the archive has had to serve position, or a later one, in place of the node.
+func (c *Client) isPruned(position types.Position) bool {
+	return position.GetOrder() < c.prunedEndOrder.Load()
 }
 
 // addArchiveError leaves out the type of archiveError, which would make a pool count it as the node's failure.

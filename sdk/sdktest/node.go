@@ -57,6 +57,11 @@ type heldTransfer struct {
 	key types.EdKey // The one under which it was verified.
 }
 
+// hasID compares the nonce first, because every submission visits its sender's whole queue.
+func (h *heldTransfer) hasID(id *types.TransferID) bool {
+	return h.Transfer.Nonce == id.Nonce() && h.id == *id
+}
+
 func newNode(network *Network, index int) *Node {
 	node := &Node{network: network, index: index, held: map[uint64][]heldTransfer{}, subscribers: map[chan []byte]bool{}}
 	node.router = node.newRouter()
@@ -93,31 +98,40 @@ func (n *Node) dropFinalizedTransfers() {
 	}
 }
 
-// walkQueue returns the held transfers that continue the head state, and the account as it is after them.
-func (n *Node) walkQueue(sender uint64) (queue []heldTransfer, end types.Account) {
-	end = n.network.getHead().State.Accounts[sender]
-	for previousLength := -1; previousLength != len(queue); {
-		previousLength = len(queue)
-		for _, h := range n.held[sender] {
-			if h.Transfer.Nonce == end.Nonce && h.Transfer.PreviousHash == end.PreviousHash && h.key == end.PublicKey {
-				queue, end.Nonce, end.PreviousHash = append(queue, h), end.Nonce+1, h.id.NextPreviousHash()
+// walkQueue passes the held transfers that continue the head state to visit, and returns the account as it is after them.
+func (n *Node) walkQueue(sender uint64, visit func(*heldTransfer)) types.Account {
+	end, held := n.network.getHead().State.Accounts[sender], n.held[sender]
+	for hasAdvanced := true; hasAdvanced; {
+		hasAdvanced = false
+		for index := range held {
+			if h := &held[index]; h.Transfer.Nonce == end.Nonce && h.Transfer.PreviousHash == end.PreviousHash && h.key == end.PublicKey {
+				end.Nonce, end.PreviousHash, hasAdvanced = end.Nonce+1, h.id.NextPreviousHash(), true
+				visit(h)
 			}
 		}
 	}
-	return queue, end
+	return end
 }
 
 func (n *Node) getQueue(sender uint64) (transfers []types.SignedTransfer) {
-	queue, _ := n.walkQueue(sender)
-	for _, h := range queue {
-		transfers = append(transfers, h.SignedTransfer)
-	}
+	n.walkQueue(sender, func(h *heldTransfer) { transfers = append(transfers, h.SignedTransfer) })
 	return transfers
 }
 
 func refuseTransfer(id types.TransferID, code sdk.Code) sdk.TransferStatus {
 	isRetryable := slices.Contains([]sdk.Code{sdk.ErrPoolFull, sdk.ErrNonceGap, sdk.ErrHistoryUnavailable, sdk.ErrSyncing}, code)
 	return sdk.TransferStatus{ID: id, Code: code, Message: string(code), Retryable: isRetryable}
+}
+
+// findHeld returns the index of id among its sender's held transfers, or -1.
+func (n *Node) findHeld(id types.TransferID) int {
+	held := n.held[id.Sender()]
+	for index := len(held) - 1; index >= 0; index-- {
+		if held[index].hasID(&id) {
+			return index
+		}
+	}
+	return -1
 }
 
 // getStatus follows STATUS-1, except that it marks no held transfer as superseded.
@@ -136,14 +150,12 @@ func (n *Node) getStatus(id types.TransferID) sdk.TransferStatus {
 	if n.behavior.IsSyncing {
 		return refuseTransfer(id, sdk.ErrSyncing)
 	}
-	for _, h := range n.held[id.Sender()] {
-		if h.id == id {
-			status := sdk.TransferStatus{ID: id, Status: sdk.StatusPending}
-			if h.key != n.network.getHead().State.Accounts[id.Sender()].PublicKey {
-				status.Code = sdk.ErrStaleKey
-			}
-			return status
+	if index := n.findHeld(id); index >= 0 {
+		status := sdk.TransferStatus{ID: id, Status: sdk.StatusPending}
+		if n.held[id.Sender()][index].key != n.network.getHead().State.Accounts[id.Sender()].PublicKey {
+			status.Code = sdk.ErrStaleKey
 		}
+		return status
 	}
 	return refuseTransfer(id, sdk.ErrTransferNotFound)
 }
@@ -164,8 +176,8 @@ func (n *Node) submitTransfer(signed types.SignedTransfer) sdk.TransferStatus {
 	if status.Finalized || status.Code == sdk.ErrHistoryUnavailable {
 		return status
 	}
-	queue, end := n.walkQueue(transfer.Sender)
-	isKnown := status.Status == sdk.StatusIncluded || slices.ContainsFunc(queue, func(h heldTransfer) bool { return h.id == id })
+	queueLength, isKnown := 0, status.Status == sdk.StatusIncluded
+	end := n.walkQueue(transfer.Sender, func(h *heldTransfer) { queueLength, isKnown = queueLength+1, isKnown || h.hasID(&id) })
 	switch {
 	case !types.VerifyEd(end.PublicKey, transfer, n.network.GenesisRoot, signed.Signature):
 		return refuseTransfer(id, sdk.ErrBadSignature)
@@ -180,10 +192,12 @@ func (n *Node) submitTransfer(signed types.SignedTransfer) sdk.TransferStatus {
 		return status
 	case transfer.PreviousHash != end.PreviousHash:
 		return refuseTransfer(id, sdk.ErrWrongPreviousHash)
-	case n.behavior.PoolSize > 0 && len(queue) >= n.behavior.PoolSize:
+	case n.behavior.PoolSize > 0 && queueLength >= n.behavior.PoolSize:
 		return refuseTransfer(id, sdk.ErrPoolFull)
 	}
-	others := slices.DeleteFunc(n.held[transfer.Sender], func(h heldTransfer) bool { return h.id == id })
-	n.held[transfer.Sender] = append(others, heldTransfer{signed, id, end.PublicKey})
+	if index := n.findHeld(id); index >= 0 {
+		n.held[transfer.Sender] = slices.Delete(n.held[transfer.Sender], index, index+1)
+	}
+	n.held[transfer.Sender] = append(n.held[transfer.Sender], heldTransfer{signed, id, end.PublicKey})
 	return n.getStatus(id)
 }
