@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/internal/gateway/policy"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -184,4 +187,23 @@ func TestInstantPaymentNeedsVersion3(t *testing.T) {
 		f.checkResponse(postInstant, formatInstantMessage(0), http.StatusServiceUnavailable, "upgrade_required")
 		f.checkResponse("DELETE /v1/payments/"+formatUETR(1)+"?sender=0", "", http.StatusServiceUnavailable, "upgrade_required")
 	})
+}
+
+func TestPolicyOfEitherBankVoidsAnInstantPayment(t *testing.T) {
+	for member, test := range [][2]string{{"max_amount: 1249", "RJCT AM02"}, {"blocked_senders: [0]", "RJCT AC06"}} {
+		t.Run(test[1], func(t *testing.T) {
+			runWithBanks(t, func(t *testing.T, b *instantBanks) {
+				path := filepath.Join(t.TempDir(), "policy.yaml")
+				requireNoError(t, os.WriteFile(path, []byte(test[0]), 0o600))
+				var err error
+				b.gateways[member][0].instant.Policy, err = policy.Open(path)
+				requireNoError(t, err)
+				reader := b.gateways[1][0].answerItems(acceptance)
+				b.gateways[0][0].checkOutcome(postInstant, formatInstantMessage(0), test[1])
+				if items := reader.listItems(); len(items) > 0 {
+					t.Errorf("items=%+v, expected none", items)
+				}
+			})
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
+	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
 const instantExpirySlot = 40
@@ -155,5 +156,22 @@ func TestVoidNeedsVersion3(t *testing.T) {
 		if err := f.openMember(f.newPath(), 0).EnqueueVoid(f.t.Context(), outbox.NewUETR(), 0); !errors.Is(err, outbox.ErrUpgradeRequired) {
 			f.t.Fatalf("error=%v, expected ErrUpgradeRequired", err)
 		}
+	})
+}
+
+// The node has room for one transfer, so the claim is final before its payment is included.
+func TestUncheckedInstantClaimIsSentAgainFirst(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(f *fixture) {
+		f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true, PoolSize: 1})
+		payer, beneficiary, payment := f.openOnNode(f.newPath(), 0, outbox.Options{DeliverAll: true}), f.openMember(f.newPath(), 1), newInstantPayment(1, 1)
+		f.payAccepted(payer, beneficiary, payment)
+		time.Sleep(time.Second)
+		f.turnOverWindow(1000)
+		f.Nodes[0].SetBehavior(sdktest.Behavior{PoolSize: 1})
+		stop := f.runHealthySlots()
+		f.requireStates(payer, beneficiary, payment, outbox.InstantSettled, outbox.InstantSettled)
+		stop()
+		f.requireReasons(0, "unchecked", "unchecked", "settled", "settled")
 	})
 }
