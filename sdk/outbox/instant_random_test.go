@@ -45,7 +45,8 @@ func (s *instantSchedule) openPayer(index int) {
 func (s *instantSchedule) runStep() {
 	ctx, cancel := context.WithTimeout(s.t.Context(), 300*time.Millisecond)
 	defer cancel()
-	index, payment := s.random.IntN(2), newContent(s.random.IntN(randomUETRCount), s.random.IntN(4))
+	index, number := s.random.IntN(2), s.random.IntN(randomUETRCount)
+	payment := newContent(number, s.random.IntN(4))
 	// An enqueuing may fail or not. Only the outcomes count.
 	switch action := s.random.IntN(20); {
 	case action < 7:
@@ -72,11 +73,13 @@ func (s *instantSchedule) runStep() {
 		s.Advance()
 	}
 	time.Sleep(time.Duration(s.random.IntN(2)) * 20 * time.Millisecond)
-	s.checkPayerState(s.payers[index], payment, time.Now())
+	for variant := range 4 {
+		s.checkPayerState(s.payers[index], newContent(number, variant))
+	}
 }
 
-func (s *instantSchedule) checkPayerState(payer *outbox.Outbox, payment outbox.InstantPayment, deadline time.Time) outbox.InstantOutcome {
-	outcome, err := payer.WaitForPayerOutcome(s.t.Context(), payment, deadline)
+func (s *instantSchedule) checkPayerState(payer *outbox.Outbox, payment outbox.InstantPayment) outbox.InstantOutcome {
+	outcome, err := payer.WaitForPayerOutcome(s.t.Context(), payment, time.Now())
 	s.requireNoError(err)
 	if outcome.State == outbox.InstantSettled || outcome.State == outbox.InstantRejected {
 		if first, exists := s.finalStates[payment]; exists && first != outcome.State {
@@ -98,7 +101,7 @@ func (s *instantSchedule) checkUETR(number int) {
 		received, err := s.beneficiary.WaitForBeneficiaryOutcome(s.t.Context(), payment, time.Now().Add(time.Minute))
 		s.requireNoError(err)
 		for _, payer := range s.payers {
-			paid := s.checkPayerState(payer, payment, time.Now())
+			paid := s.checkPayerState(payer, payment)
 			if paid.State != received.State || (paid.State == outbox.InstantRejected) == isPaid || isPaid && paid.ID != received.ID {
 				s.t.Fatalf("payment=%+v with is_paid=%t: payer=%+v beneficiary=%+v", payment.Terms, isPaid, paid, received)
 			}

@@ -50,7 +50,7 @@ func (p Payment) FormatMessage() string {
 
 // FormatReturn returns a pacs.004 for amount of p, with a new id, that starts now.
 func (p Payment) FormatReturn(amount uint64) string {
-	return fmt.Sprintf(`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.09"><PmtRtr>
+	return fmt.Sprintf(`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.10"><PmtRtr>
 <GrpHdr><MsgId>%[1]s</MsgId><CreDtTm>%[2]s</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
 <TxInf><RtrId>%[1]s</RtrId><OrgnlUETR>%[3]s</OrgnlUETR><RtrdIntrBkSttlmAmt Ccy="EUR">%[4]s</RtrdIntrBkSttlmAmt>
 <RtrRsnInf><Rsn><Cd>MD06</Cd></Rsn></RtrRsnInf></TxInf></PmtRtr></Document>`,
