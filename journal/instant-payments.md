@@ -30,11 +30,20 @@ The outbox had claims already, for payments with both details and a time limit. 
 
 - An unknown account first gave 400 after one refresh of the owners. A lagging gateway could thus have told a bank that an accepted item was invalid. It now needs a current proof, and gives 503 without one.
 - A stored item is checked against its own id, not against the mapping. Otherwise an edit of the mapping would hide the outcome of a payment that has settled.
-- The inbox holds a message only while a request for it is open. Holding it until the expiry would let each member pin 200 × 14 s × 64 KiB, or 180 MB; the 256 open requests bound it at 16 MB.
+- The inbox holds a message only while a request for it is open. Holding it until the expiry would let each member pin 400 × 14 s × 64 KiB, or 370 MB; the 256 open requests bound it at 16 MB.
 
 ## Measurements
 
-All on nine cores that other networks were using too, with `bench/instant`, 6 s slots and one gateway for each of 11 members unless noted. Latencies with little idle time say more about the machine than about the gateway.
+`bench/instant` on 11 cores that ran nothing else: 12 nodes in three sites, 6 s slots, one gateway for each of 11 members, 80 ms of round trip between sites and between gateways, and 200 ms for a bank to decide. Each load ran for 30 s with three seeds, and every payment settled at both banks.
+
+| Load | Payer's p50 | Payer's p99 | Maximum | Idle cores, first run |
+|---|---|---|---|---|
+| 333/s among all | 0.64, 0.65, 0.65 s | 0.85, 0.85, 0.86 s | 0.94 s | 5.3 |
+| 2,000/s from one gateway to ten | 0.84, 0.79, 0.84 s | 1.15, 1.03, 1.19 s | 1.5 s | 2.1 |
+
+At 2,000/s the payer's gateway takes 0.91 to 0.95 ms of CPU time for each payment, or 1.9 cores.
+
+The earlier runs were on nine cores that other networks were using too. They show what a lack of CPU time does.
 
 | Load | Network | Idle cores | Payer's p50, p99 |
 |---|---|---|---|
@@ -50,7 +59,9 @@ The payer's profile is flat: parsing XML 22%, the collector 19%, and most of the
 | `GOGC=400`, one pair of runs at 1,200/s | 1,120 to 812 µs. Not adopted: it would also multiply a queue of a million payments |
 | A ballast of 64 MiB, three alternating pairs at 600/s | 945, 1,033 and 1,211 µs to 880, 882 and 871 µs. Adopted |
 
-2,000 payments a second to ten members is exactly the default `--peer-rate` for each. With Poisson arrivals the backlog then never drains, and old requests use up tokens. That load needs a higher rate or more members.
+The default `--peer-rate` was 200, which is exactly each member's share of 2,000 payments a second to ten. A queue with Poisson arrivals at its service rate never drains, so the default is now 400. That is argued: 200 was not measured on idle cores.
+
+A gateway has no early refusal in an overload. In the starved run, 69% of the rejections were `TM01`: the message was past its timeout when a gateway first examined it, so a limit on open requests would not have reached them. A limit small enough to matter would also reject a burst that the other bank can answer within 7 s.
 
 720 messages for `/v1/payment-files` with `RjctTm` 7 s ahead, 50 ms apart over six slots of 6 s, all settled on four nodes.
 

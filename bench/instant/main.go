@@ -46,7 +46,7 @@ func newCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&b.devnetPath, "devnet", "", "the directory of a running development network")
 	flags.StringVar(&b.programPath, "program", "bin/puddlewick", "the program that runs the gateways")
-	flags.StringArrayVar(&b.gatewayFlags, "gateway-flag", nil, "a further argument of every gateway, such as --peer-rate=400")
+	flags.StringArrayVar(&b.gatewayFlags, "gateway-flag", nil, "a further argument of every gateway, such as --peer-rate=800")
 	flags.Uint64Var(&b.memberCount, "members", 11, "the members that have a gateway")
 	flags.Uint64Var(&b.payerCount, "payers", 0, "how many of them pay, or 0 for all")
 	flags.Uint64Var(&b.seed, "seed", 1, "the seed of the traffic")

@@ -24,7 +24,7 @@ const (
 	// MaxBodyBytes bounds a request and a response.
 	MaxBodyBytes = 64 << 10
 	// DefaultRate is the number of requests a second that one member may send.
-	DefaultRate = 200
+	DefaultRate = 400
 
 	// burstSeconds of requests may arrive at once. Random arrivals at DefaultRate deviate by about 110 within a minute.
 	burstSeconds = 2
