@@ -139,7 +139,12 @@ func (v *Verifier) CacheClaims(claims []Claim) {
 
 // CacheBlockClaims is CacheClaims for a header's signature by key, and for the block's certificates by voters.
 func (v *Verifier) CacheBlockClaims(key *types.BLSKey, voters *Committee, block *types.SignedBlock) {
-	claims := []Claim{{v.GetKey(key), v.BlockDomain.ComputeSigningRoot(&block.Header), &block.Signature}}
+	header := Claim{v.GetKey(key), v.BlockDomain.ComputeSigningRoot(&block.Header), &block.Signature}
+	v.CacheClaims(append([]Claim{header}, v.ListCertificateClaims(voters, block)...))
+}
+
+// ListCertificateClaims returns the claims of the block's well-formed certificates by voters.
+func (v *Verifier) ListCertificateClaims(voters *Committee, block *types.SignedBlock) (claims []Claim) {
 	for index := range block.Body.Certificates {
 		certificate := &block.Body.Certificates[index]
 		if certificate.Data.SetsRoot != voters.Root || !AreBitsWellFormed(certificate.Commit.Bits, certificate.Plain.Bits, len(voters.Entries)) {
@@ -150,7 +155,7 @@ func (v *Verifier) CacheBlockClaims(key *types.BLSKey, voters *Committee, block 
 			claims = append(claims, Claim{v.SumKeys(voters, aggregate.Bits), v.VoteDomain.ComputeSigningRoot(&vote), &aggregate.Signature})
 		}
 	}
-	v.CacheClaims(claims)
+	return claims
 }
 
 // VerifyObject checks a group's signature of *pointer (SIGN-1).

@@ -81,8 +81,7 @@ func (c *candidateService) collectBatch(member uint64, batch *wire.TransferBatch
 	delay, maxCount := n.getSlotDuration(verificationDelay), maxUnverifiedTransfers
 	if n.segments.isStreaming() { // SEGMENT-FORWARD-1
 		delay, maxCount = streamingBatchInterval-time.Since(c.verifiedAt), maxWaitingTransfers
-		isAttached := func(route wire.Route) bool { return n.signers.hasGroup(route.GroupID) }
-		if len(c.unverified) == 0 && !slices.ContainsFunc(n.Chain.validator.ListStreamingRoutes(uint64(max(clockSlot, 0))), isAttached) {
+		if len(c.unverified) == 0 && !c.isAboutToBuild(uint64(max(clockSlot, 0))) {
 			delay = n.getSegmentInterval() / 2 // By then a segment has had many of them, and the rest make a larger batch.
 		}
 	}
@@ -96,6 +95,16 @@ func (c *candidateService) collectBatch(member uint64, batch *wire.TransferBatch
 		collected.counts = append(collected.counts, counts)
 	}
 	return len(collected.counts) >= maxCount
+}
+
+// isAboutToBuild reports whether an attached group proposes in slot or, in its last interval, in the next one.
+func (c *candidateService) isAboutToBuild(slot uint64) bool {
+	n := c.node
+	routes := n.Chain.validator.ListStreamingRoutes(slot)
+	if n.getTimeUntil(int64(slot), slotEnd) <= n.getSegmentInterval() {
+		routes = append(routes, n.Chain.validator.GetProposerRoute(slot+1))
+	}
+	return slices.ContainsFunc(routes, func(route wire.Route) bool { return n.signers.hasGroup(route.GroupID) })
 }
 
 // verifyCollected verifies the collected transfers without the ChainService's lock, and makes the valid ones candidates.

@@ -80,7 +80,8 @@ func (c *ChainService) publishChanges() {
 		c.validator.ExpireOperations(n.GetTimeMs())
 	}
 	if hasNewState || hasNewHead {
-		if hasNewState || old.GetHead().Header.GetSlot() != current.GetHead().Header.GetSlot() || n.GetSegmentLimit() == 1 {
+		isNewSlot := old.GetHead().Header.GetSlot() != current.GetHead().Header.GetSlot()
+		if hasNewState || n.GetSegmentLimit() == 1 || isNewSlot && !n.segments.isStreaming() { // SEGMENT-STATUS-2
 			n.Host.BroadcastStatus()
 		} else {
 			n.Host.SendStatusInRotation()

@@ -98,6 +98,7 @@ func (p *proposalService) confirmProposal(request *wire.ConfirmRequest) (*types.
 	n.candidates.verifyCollected()
 	block, err := body.manifest.BuildBlock(body.transfers, body.hashes), errCannotTell
 	n.cachePossessionProofs(block.Body.Operations...)
+	n.verifier.CacheClaims(n.verifier.ListCertificateClaims(schedule.Committee, block))
 	n.Chain.ReadChain(func(tree *chain.Chain, snapshot *Snapshot) {
 		if parent := tree.GetEntry(parentRoot); parent != nil && snapshot.IsReady() {
 			err = tree.ConfirmBlock(parent, block)

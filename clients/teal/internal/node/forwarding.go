@@ -45,9 +45,9 @@ type forwardingService struct {
 
 // targetInputs has all that decides the forwarding targets, besides the routes.
 type targetInputs struct {
-	snapshot               *Snapshot
-	slot                   uint64
-	isSending, isStreaming bool
+	snapshot                           *Snapshot
+	slot                               uint64
+	isSending, isStreaming, isPastHalf bool
 }
 
 // forwardingTargets are the nodes that get the plan for the slot after that of inputs.
@@ -125,7 +125,7 @@ func (f *forwardingService) isActive() bool {
 // updateTargets maintains the connections to upcoming proposers (FORWARD-2). It runs for each submission, so it reuses its result.
 func (f *forwardingService) updateTargets(slot uint64, isSending bool) *forwardingTargets {
 	n, service := f.node, f.node.Chain
-	inputs := targetInputs{n.snapshot.Load(), slot, isSending, n.segments.isStreaming()}
+	inputs := targetInputs{n.snapshot.Load(), slot, isSending, n.segments.isStreaming(), n.getTimeUntil(int64(slot), halfSlot) <= 0}
 	if f.targets != nil && f.targets.inputs == inputs {
 		return f.targets
 	}
@@ -134,7 +134,11 @@ func (f *forwardingService) updateTargets(slot uint64, isSending bool) *forwardi
 	var required, kept []wire.RouteNode
 	if isSending && inputs.isStreaming {
 		f.addStreamedNodes(targets)
-		for upcoming := slot; upcoming <= slot+streamingLookaheadSlots; upcoming++ {
+		lastSlot := slot + streamingLookaheadSlots
+		if !inputs.isPastHalf { // Nothing is sent there before the next slot, and the handshakes would delay the initial segment.
+			lastSlot--
+		}
+		for upcoming := slot; upcoming <= lastSlot; upcoming++ {
 			required = f.appendNodes(required, append(service.validator.ListStreamingRoutes(upcoming), service.validator.GetBackupRoute(upcoming))...)
 		}
 	}

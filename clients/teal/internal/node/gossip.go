@@ -228,7 +228,7 @@ func (g *GossipService) publishBlock(block *types.SignedBlock) {
 		n.Logger.Debug("a signer's block is not pushed", "slot", block.Header.GetSlot(), "error", err)
 	}
 	needsGossip := err == nil && n.segmentLinks.pushBuilt(block)
-	if needsGossip || block.Header.Position.IsInitial() {
+	if needsGossip || block.Header.Position.GetNumber() == 1 {
 		g.gossipBlock(block)
 	}
 }

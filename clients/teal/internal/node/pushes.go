@@ -50,8 +50,8 @@ func (s *segmentLinkService) scheduleGossip(block *types.SignedBlock) {
 	})
 }
 
-// pushBuilt pushes a signer's validated segment unless this node has only confirmed it. It reports whether one that is
-// not initial must also be gossiped (SEGMENT-PUSH-1).
+// pushBuilt pushes a signer's validated segment unless this node has only confirmed it. It reports whether one with a
+// number above 1 must also be gossiped (SEGMENT-PUSH-1).
 func (s *segmentLinkService) pushBuilt(block *types.SignedBlock) (needsGossip bool) {
 	position, copyCount := block.Header.Position, pushLinksPerMember
 	if !s.builtRoots.Contains(block.Header.ComputeRoot()) {
@@ -61,7 +61,7 @@ func (s *segmentLinkService) pushBuilt(block *types.SignedBlock) (needsGossip bo
 		copyCount = 1
 	}
 	s.sendPush(wire.EncodeFrame(wire.KindPushedSegment, block), copyCount)
-	if position.IsInitial() || position.GetSlot() == s.fallback.gossipedSlot || !s.hasLinksToAllMembers() {
+	if position.GetNumber() == 1 || position.GetSlot() == s.fallback.gossipedSlot || !s.hasLinksToAllMembers() {
 		return true
 	}
 	s.scheduleGossip(block)

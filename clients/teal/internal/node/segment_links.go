@@ -166,8 +166,8 @@ func (s *segmentLinkService) schedulePings(slot int64) {
 		return index == ownMember || member != nil && len(member.samples) >= minRoundTripSamples && (slot+int64(index))%pingIntervalSlots != 0
 	})
 	for order, member := range due {
-		// The half step avoids the slot's start, where the initial segment's work would lengthen the sample.
-		time.AfterFunc(n.Network.GetDuration(int64(2*order+1))/time.Duration(2*len(due)), func() { s.sendPing(member) })
+		delay := n.getSlotDuration(slotEnd-initialSegmentEnd) * time.Duration(2*order+1) / time.Duration(2*len(due))
+		time.AfterFunc(n.getSlotDuration(initialSegmentEnd)+delay, func() { s.sendPing(member) })
 	}
 }
 

@@ -62,7 +62,11 @@ func newStreamingFixture(t *testing.T, blockLimit uint64) *fixture {
 }
 
 func (f *fixture) attachProposer(t *testing.T) *frameRecorder {
-	signer := newFrameRecorder(f.builder.Block.Header.Proposer)
+	return f.attachGroup(t, f.builder.Block.Header.Proposer)
+}
+
+func (f *fixture) attachGroup(t *testing.T, groupID uint64) *frameRecorder {
+	signer := newFrameRecorder(groupID)
 	t.Cleanup(func() {
 		close(signer.inbound)
 		synctest.Wait()
@@ -480,5 +484,26 @@ func TestQueuedSegmentWithAnInvalidSignatureFails(t *testing.T) {
 				t.Errorf("is_valid=%t: head position=%d after the segment at %d", isValid, snapshot.GetHead().Header.Position, block.Header.Position)
 			}
 		}
+	})
+}
+
+func TestViewChangeWaitsForAnImportBetweenItAndItsParent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 2000)
+		f.Chain.addCertificate(&f.builder.Certify()[0])
+		f.submitTransfers(t, 1)
+		other, position := f.builder.Fork(), types.NewSegmentPosition(1, 1, 1)
+		large := other.ExtendSlot(other.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{2}, types.PartTransfers+1)...))
+		f.imports.fetched = append(f.imports.fetched, large)
+		backup := f.builder.Fork()
+		backup.ExtendAt(position, state.Candidates{Certificates: backup.Certify()}, nil)
+		signer := f.attachGroup(t, backup.Block.Header.Proposer)
+		f.requestSegment(signer, position, 0)
+		time.Sleep(100 * time.Millisecond)
+		expectCount(t, "responses during the import", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 0)
+		f.imports.finishImport(&f.imports.fetched, large)
+		time.Sleep(streamingBatchInterval)
+		responses := expectCount(t, "responses", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 1)
+		expectCount(t, "proposals", responses[0].Proposals, 1)
 	})
 }

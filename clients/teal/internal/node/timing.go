@@ -9,14 +9,15 @@ const slotUnits = 480
 
 // Offsets from a slot's start.
 const (
-	slotStart        slotTimer = 0
-	assemblyDeadline slotTimer = slotUnits / 6       // FC-BUILD-4
-	halfSlot         slotTimer = slotUnits / 2       // FORWARD-3, and maintenance
-	idleStatusTime   slotTimer = slotUnits * 2 / 3   // NET-STATUS-1
-	forwardDeadline  slotTimer = slotUnits * 5 / 6   // FORWARD-3, GRID-PROPOSER-1, SEGMENT-SHARE-1
-	streamingPreview slotTimer = slotUnits * 11 / 12 // SEGMENT-PREVIEW-1
-	attendanceTime   slotTimer = slotUnits * 47 / 48 // GRID-PROPOSER-2
-	slotEnd          slotTimer = slotUnits
+	slotStart         slotTimer = 0
+	initialSegmentEnd slotTimer = slotUnits / 15      // No ping is sent before it, since that segment's work would lengthen the sample.
+	assemblyDeadline  slotTimer = slotUnits / 6       // FC-BUILD-4
+	halfSlot          slotTimer = slotUnits / 2       // FORWARD-3, and maintenance
+	idleStatusTime    slotTimer = slotUnits * 2 / 3   // NET-STATUS-1
+	forwardDeadline   slotTimer = slotUnits * 5 / 6   // FORWARD-3, GRID-PROPOSER-1, SEGMENT-SHARE-1
+	streamingPreview  slotTimer = slotUnits * 11 / 12 // SEGMENT-PREVIEW-1
+	attendanceTime    slotTimer = slotUnits * 47 / 48 // GRID-PROPOSER-2
+	slotEnd           slotTimer = slotUnits
 )
 
 // Durations that follow the slot's.
