@@ -45,32 +45,32 @@ func (f issuerFlags) openIssuer(command *cobra.Command) (openedIssuer, error) {
 	if err != nil {
 		return openedIssuer{}, err
 	}
-	c, state, err := f.registry.openRegistry(command.Context())
+	c, core, err := f.registry.openRegistryCore(command.Context())
 	if err != nil {
 		return openedIssuer{}, err
 	}
 	if f.registry.usesNodes() { // In a stall, a revocation is in force long before it is finalized.
-		head, err := c.fetchHeadState(command.Context(), &state.Core)
+		head, err := c.fetchHeadCore(command.Context(), core)
 		if err != nil {
 			return openedIssuer{}, err
 		}
-		state.Core.Revocations = head.Core.Revocations
+		core.Revocations = head.Revocations
 	}
-	member, key, err := f.signer.readMemberKey(c, &state.Core)
+	member, key, err := f.signer.readMemberKey(c, core)
 	if err != nil {
 		return openedIssuer{}, err
 	}
-	owner, isRegistered := governance.FindMember(&state.Core, keys.GetPublicKey(key))
+	owner, isRegistered := governance.FindMember(core, keys.GetPublicKey(key))
 	switch {
 	case isRegistered && owner != member:
 		return openedIssuer{}, fmt.Errorf("member=%d, expected %d, which has this key", member, owner)
 	case !isRegistered:
-		printWarning(command, "member %d did not have this key at slot %d. What it signs works only while it is the member's key.", member, state.Core.Position.GetSlot())
+		printWarning(command, "member %d did not have this key at slot %d. What it signs works only while it is the member's key.", member, core.Position.GetSlot())
 	case f.registry.usesGenesis() && c.devnet == nil && c.network.Config.SlotAt(time.Now().UnixMilli()) > 0:
 		printWarning(command, "this is member %d's key in the genesis. If it was rotated since, what it signs does not work; --node checks that.", member)
 	}
 	issuer := credential.Issuer{Member: member, Key: key, GenesisRoot: c.network.GenesisRoot, ExpiryTime: uint64(expiryTime.Unix()), ExpiryJitterSeconds: f.lifetime.getJitterSeconds()}
-	return openedIssuer{issuer, c.network.Config, &state.Core}, nil
+	return openedIssuer{issuer, c.network.Config, core}, nil
 }
 
 // newIssueCommand completes a command that writes one credential to --output.

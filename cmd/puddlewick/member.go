@@ -190,24 +190,24 @@ func readConfigureOptions(command *cobra.Command, flags *registryFlags, lifetime
 	if err != nil {
 		return member.ConfigureOptions{}, err
 	}
-	c, finalized, err := flags.openRegistry(command.Context())
+	c, finalized, err := flags.openRegistryCore(command.Context())
 	if err != nil {
 		return member.ConfigureOptions{}, err
 	}
 	options := member.ConfigureOptions{
-		Network: c.network, Finalized: &finalized.Core, Head: &finalized.Core,
+		Network: c.network, Finalized: finalized, Head: finalized,
 		Now: time.Now(), ExpiryTime: uint64(expiryTime.Unix()), ExpiryJitterSeconds: lifetime.getJitterSeconds(),
 	}
 	options.MayLackRevocations = flags.usesGenesis() && c.network.Config.SlotAt(options.Now.UnixMilli()) > 0
 	if len(flags.nodeURLs) == 0 {
 		return options, nil
 	}
-	head, err := c.fetchHeadState(command.Context(), &finalized.Core)
+	head, err := c.fetchHeadCore(command.Context(), finalized)
 	if err != nil {
 		printWarning(command, "only finalized key groups are configured, because the head state is unavailable: %v", err)
 		return options, nil
 	}
-	options.Head = &head.Core
+	options.Head = head
 	return options, nil
 }
 

@@ -44,9 +44,45 @@ func (f *registryFlags) openRegistry(ctx context.Context) (c *connection, state 
 	case f.bundlePath != "":
 		state, _, err = checkpoint.ReadFile(f.bundlePath, c.network)
 	default:
-		state, err = c.fetchFinalizedState(ctx)
+		state, err = fetchCurrent(ctx, c, func(verifier *sdk.Verifier, client *sdk.Client) (*types.State, types.Position, error) {
+			state, err := verifier.GetFinalizedState(ctx, client)
+			if err != nil {
+				return nil, types.Position{}, err
+			}
+			return state, state.Core.Position, nil
+		})
 	}
 	return c, state, err
+}
+
+// openRegistryCore is openRegistry without the accounts, whose number then costs nothing except in a bundle.
+func (f *registryFlags) openRegistryCore(ctx context.Context) (*connection, *types.StateCore, error) {
+	if f.bundlePath != "" {
+		c, state, err := f.openRegistry(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		return c, &state.Core, nil
+	}
+	c, err := f.openConnection()
+	if err != nil {
+		return nil, nil, err
+	}
+	if f.usesNodes() {
+		core, err := fetchCurrent(ctx, c, func(verifier *sdk.Verifier, client *sdk.Client) (*types.StateCore, types.Position, error) {
+			manifest, err := verifier.GetFinalizedManifest(ctx, client)
+			if err != nil {
+				return nil, types.Position{}, err
+			}
+			return &manifest.Core, manifest.Core.Position, nil
+		})
+		return c, core, err
+	}
+	index, err := c.network.OpenGenesisIndex()
+	if err != nil {
+		return nil, nil, err
+	}
+	return c, &index.Manifest.Core, index.Close()
 }
 
 // openOperatorPool opens a pool for sdk.CallCurrent.
@@ -55,24 +91,24 @@ func (c *connection) openOperatorPool(member uint64) (*sdk.Pool, error) {
 	return pool, err
 }
 
-// fetchFinalizedState returns a proved state, and records its freshness.
-func (c *connection) fetchFinalizedState(ctx context.Context) (*types.State, error) {
-	return c.fetchState(ctx, func(pool *sdk.Pool) (*types.State, error) {
-		state, freshness, err := sdk.CallCurrent(ctx, pool, func(client *sdk.Client) (*types.State, types.Position, error) {
-			state, err := pool.GetVerifier().GetFinalizedState(ctx, client)
-			if err != nil {
-				return nil, types.Position{}, err
-			}
-			return state, state.Core.Position, nil
-		})
-		return state, c.recordFreshness(freshness, err)
+// fetchCurrent is sdk.CallCurrent at the nodes of c, and records the answer's freshness.
+func fetchCurrent[T any](ctx context.Context, c *connection, call func(*sdk.Verifier, *sdk.Client) (T, types.Position, error)) (T, error) {
+	return fetchFromPool(ctx, c, func(pool *sdk.Pool) (T, error) {
+		result, freshness, err := sdk.CallCurrent(ctx, pool, func(client *sdk.Client) (T, types.Position, error) { return call(pool.GetVerifier(), client) })
+		return result, c.recordFreshness(freshness, err)
 	})
 }
 
-// fetchHeadState returns an unproved head state that is not older than finalized.
-func (c *connection) fetchHeadState(ctx context.Context, finalized *types.StateCore) (*types.State, error) {
-	return c.fetchState(ctx, func(pool *sdk.Pool) (*types.State, error) {
-		return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.State, error) { return getHeadState(ctx, client, finalized) })
+// fetchHeadCore returns the core of an unproved head state that is not older than finalized.
+func (c *connection) fetchHeadCore(ctx context.Context, finalized *types.StateCore) (*types.StateCore, error) {
+	return fetchFromPool(ctx, c, func(pool *sdk.Pool) (*types.StateCore, error) {
+		return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.StateCore, error) {
+			head, err := client.GetManifest(ctx, sdk.Head)
+			if err != nil {
+				return nil, err
+			}
+			return &head.Core, checkHeadPosition(client, &head.Core, finalized)
+		})
 	})
 }
 
@@ -91,15 +127,15 @@ func checkHeadPosition(client *sdk.Client, head, finalized *types.StateCore) err
 	return nil
 }
 
-func (c *connection) fetchState(ctx context.Context, fetch func(*sdk.Pool) (*types.State, error)) (*types.State, error) {
+func fetchFromPool[T any](ctx context.Context, c *connection, fetch func(*sdk.Pool) (T, error)) (T, error) {
 	pool, err := c.openOperatorPool(0)
 	if err != nil {
-		return nil, err
+		return *new(T), err
 	}
 	defer pool.Close()
 	retryContext, cancel := context.WithTimeout(ctx, rateLimitRetryTimeout)
 	defer cancel()
-	return retryRateLimited(retryContext, func() (*types.State, error) { return fetch(pool) })
+	return retryRateLimited(retryContext, func() (T, error) { return fetch(pool) })
 }
 
 func addContributionFlag(command *cobra.Command) *[]string {
