@@ -26,7 +26,7 @@ const (
 	// DefaultRate is the number of requests a second that one member may send.
 	DefaultRate = 400
 
-	// burstSeconds of requests may arrive at once. Random arrivals at DefaultRate deviate by about 110 within a minute.
+	// burstSeconds of requests may arrive at once. Within a minute, random arrivals deviate from DefaultRate by about 150 requests.
 	burstSeconds = 2
 	// maxOpenRequestCount bounds one member's buffered bodies to 16 MiB.
 	maxOpenRequestCount = 256
