@@ -30,8 +30,7 @@ async function runPayments(alder: Bank, birch: Bank): Promise<void> {
 
 async function runBanks(network: Network, signal: AbortSignal): Promise<void> {
   console.log("Starting a devnet and two gateways.");
-  await network.startDevnet([alderBic, birchBic]);
-  signal.throwIfAborted();
+  await network.startDevnet([alderBic, birchBic], signal);
   const [alderGateways, birchGateways] = await Promise.all([network.startGateway(0), network.startGateway(1)]);
   const [alder, birch] = [new Bank("Alder", alderGateways, [ada]), new Bank("Birch", birchGateways, [ben, cy])];
   await Promise.race([runPayments(alder, birch), alder.serveRequests(signal), birch.serveRequests(signal)]);

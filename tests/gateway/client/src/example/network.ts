@@ -20,13 +20,14 @@ export class Network {
   constructor(private readonly programPath: string) {}
 
   /** Member i owns account i, which has the BIC bics[i] and 1,000,000.00. */
-  async startDevnet(bics: string[]): Promise<void> {
+  async startDevnet(bics: string[], signal: AbortSignal): Promise<void> {
     writeFileSync(this.mappingPath, ["identifier,account", ...bics.map((bic, account) => `${bic},${account}`), ""].join("\n"));
     const sizes = ["--nodes", "4", "--members", "4", "--accounts", "4", "--validators", "16", "--initial-balance", "100000000"];
     this.devnetStart = this.runCommand("devnet", "up", "--dir", this.devnetPath, "--detach", "--slot-duration", "1s", ...sizes);
     await this.devnetStart;
     // The first payment's 7 s must not begin before the chain does.
-    await this.runCommand("transfer", "send", "--devnet", this.devnetPath, "--from", "2", "--to", "3", "--amount", "1", "--wait", "finalized");
+    const transfer = ["transfer", "send", "--devnet", this.devnetPath, "--from", "2", "--to", "3", "--amount", "1", "--wait", "finalized"];
+    await promisify(execFile)(this.programPath, transfer, { signal });
   }
 
   /** Returns once the gateway listens. With --devnet, gateways issue their own credentials and find each other. */
