@@ -1,11 +1,27 @@
 package merkle
 
-import "slices"
+import (
+	"slices"
 
-// hashBatchPairs bounds the scratch buffer of an update to 64 KiB.
-const hashBatchPairs = 1024
+	"puddlewick.example/puddlewick/clients/teal/internal/parallel"
+)
 
-// LeafFunc writes the leaf at indices[i] to leaves[i].
+const (
+	// hashBatchPairs bounds the scratch buffer of an update to 64 KiB.
+	hashBatchPairs = 1024
+	// minParallelNodes is the share of a level's changed nodes that is worth another core and its buffer.
+	minParallelNodes = 1 << 16
+)
+
+// scratch is the working memory of one core.
+type scratch struct {
+	nodes       []Node
+	leafIndices []uint32
+}
+
+func newScratch() *scratch { return &scratch{nodes: make([]Node, 2*hashBatchPairs)} }
+
+// LeafFunc writes the leaf at indices[i] to leaves[i]. It may be called concurrently.
 type LeafFunc func(indices []uint32, leaves []Node)
 
 // Tree is an incremental Merkle tree over records that the caller owns. The caller marks changed
@@ -18,8 +34,7 @@ type Tree struct {
 	levels            [][]Node // By height; levels[depth] is empty or the root.
 	dirtyBits         []uint64
 	dirty             []uint32 // Indices into levels[baseHeight].
-	scratch           []Node
-	leafIndices       []uint32
+	scratch           *scratch
 	// isStale marks the nodes at staleHeight that are valid although their stored descendants are not.
 	isStale     []bool
 	staleHeight int
@@ -27,7 +42,7 @@ type Tree struct {
 
 // NewTree returns an empty tree with room for 2^depth leaves.
 func NewTree(depth, baseHeight int) *Tree {
-	return &Tree{depth: depth, baseHeight: baseHeight, levels: make([][]Node, depth+1), scratch: make([]Node, 2*hashBatchPairs)}
+	return &Tree{depth: depth, baseHeight: baseHeight, levels: make([][]Node, depth+1), scratch: newScratch()}
 }
 
 // Clone returns a copy of an updated tree. baseHeight must not be below that of t.
@@ -112,22 +127,19 @@ func (t *Tree) Update(computeLeaves LeafFunc) Node {
 		}
 	}
 	slices.Sort(indices)
-	for batch := range slices.Chunk(indices, hashBatchPairs>>t.baseHeight) {
-		t.updateBaseNodes(batch, computeLeaves)
-	}
+	t.forBatches(indices, hashBatchPairs>>t.baseHeight, func(batch []uint32, buffer *scratch) { t.updateBaseNodes(batch, buffer, computeLeaves) })
 	for height := t.baseHeight; height < t.depth; height++ {
 		for position := range indices {
 			indices[position] /= 2
 		}
 		indices = slices.Compact(indices)
-		for batch := range slices.Chunk(indices, hashBatchPairs) {
+		t.forBatches(indices, hashBatchPairs, func(batch []uint32, buffer *scratch) {
 			for position, parent := range batch {
-				t.scratch[2*position] = t.levels[height][2*parent]
-				t.scratch[2*position+1] = t.GetNode(height, int(2*parent+1))
+				buffer.nodes[2*position] = t.levels[height][2*parent]
+				buffer.nodes[2*position+1] = t.GetNode(height, int(2*parent+1))
 			}
-			HashLevel(t.scratch[:2*len(batch)])
-			t.storeScratch(height+1, batch)
-		}
+			t.storeNodes(height+1, batch, HashLevel(buffer.nodes[:2*len(batch)]))
+		})
 	}
 	t.dirty = t.dirty[:0]
 	if cap(t.dirty) > 1<<16 {
@@ -136,26 +148,39 @@ func (t *Tree) Update(computeLeaves LeafFunc) Node {
 	return t.GetNode(t.depth, 0)
 }
 
+// forBatches calls update for each batch of indices, on several cores if they are many, as when a whole state is hashed.
+func (t *Tree) forBatches(indices []uint32, batchSize int, update func(batch []uint32, buffer *scratch)) {
+	parallel.ForRanges(len(indices), minParallelNodes, len(indices), func(start, end int) {
+		buffer := t.scratch
+		if start > 0 {
+			buffer = newScratch()
+		}
+		for batch := range slices.Chunk(indices[start:end], batchSize) {
+			update(batch, buffer)
+		}
+	})
+}
+
 // updateBaseNodes computes nodes of the lowest stored level, at ascending indices, from their leaves.
-func (t *Tree) updateBaseNodes(indices []uint32, computeLeaves LeafFunc) {
-	t.leafIndices = t.leafIndices[:0]
+func (t *Tree) updateBaseNodes(indices []uint32, buffer *scratch, computeLeaves LeafFunc) {
+	buffer.leafIndices = buffer.leafIndices[:0]
 	for _, index := range indices {
 		for leafIndex := index << t.baseHeight; leafIndex < min((index+1)<<t.baseHeight, uint32(t.leafCount)); leafIndex++ {
-			t.leafIndices = append(t.leafIndices, leafIndex)
+			buffer.leafIndices = append(buffer.leafIndices, leafIndex)
 		}
 	}
-	nodes := t.scratch[:len(indices)<<t.baseHeight]
-	computeLeaves(t.leafIndices, nodes[:len(t.leafIndices)])
-	clear(nodes[len(t.leafIndices):])
+	nodes := buffer.nodes[:len(indices)<<t.baseHeight]
+	computeLeaves(buffer.leafIndices, nodes[:len(buffer.leafIndices)])
+	clear(nodes[len(buffer.leafIndices):])
 	for range t.baseHeight {
 		nodes = HashLevel(nodes)
 	}
-	t.storeScratch(t.baseHeight, indices)
+	t.storeNodes(t.baseHeight, indices, nodes)
 }
 
-func (t *Tree) storeScratch(height int, indices []uint32) {
+func (t *Tree) storeNodes(height int, indices []uint32, nodes []Node) {
 	for position, index := range indices {
-		t.levels[height][index] = t.scratch[position]
+		t.levels[height][index] = nodes[position]
 	}
 }
 

@@ -67,3 +67,21 @@ func BenchmarkHashPairAfterLevel(b *testing.B) {
 		}
 	}
 }
+
+func TestUpdateOnSeveralCoresMatchesTheOneShotRoot(t *testing.T) {
+	const depth = 24
+	records := make([]Node, 8*minParallelNodes+3)
+	for index := range records {
+		records[index] = PackUint(uint64(index))
+	}
+	tree := NewTree(depth, 1)
+	tree.Resize(len(records))
+	root := tree.Update(func(indices []uint32, leaves []Node) {
+		for position, index := range indices {
+			leaves[position] = records[index]
+		}
+	})
+	if expected := ComputeRoot(records, depth); root != expected {
+		t.Errorf("root=%x, expected %x", root, expected)
+	}
+}
