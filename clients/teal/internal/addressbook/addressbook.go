@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -73,7 +74,7 @@ func (b *Book) isUsable(entry *wire.PeerEntry) bool {
 // putEntry stores an entry and reports whether that changed the contents.
 func (b *Book) putEntry(entry wire.PeerEntry, isConfirmed bool, reporter uint64) bool {
 	b.sequence++
-	added := &Entry{entry, isConfirmed, reporter, b.sequence, sha256.Sum256(slices.Concat(b.ownKey[:], entry.PublicKey[:]))}
+	added := &Entry{entry, isConfirmed, reporter, b.sequence, merkle.HashBytes(slices.Concat(b.ownKey[:], entry.PublicKey[:]))}
 	reports, hasChanged := []*Entry{added}, true
 	for _, old := range b.entries[entry.GetID()] {
 		if !isConfirmed && old.reporter != reporter {

@@ -1,12 +1,12 @@
 package api
 
 import (
-	"crypto/sha256"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
@@ -40,7 +40,7 @@ func (c *call) authenticate() error {
 	if c.member != c.node.GetHello().GetMember() && !slices.Contains(c.node.Options.HTTPMembers, c.member) && !c.node.Network.IsDevelopment {
 		return newHTTPError(http.StatusUnauthorized, types.CodeUnauthorized, "the token is of member=%d, expected this node's own or one in --http-members (API-AUTH-1)", c.member)
 	}
-	return c.judgeToken(c.node.CheckCredential(credential, wire.RoleToken, sha256.Sum256(token[credentialBytes:])))
+	return c.judgeToken(c.node.CheckCredential(credential, wire.RoleToken, merkle.HashBytes(token[credentialBytes:])))
 }
 
 // diagnosticPaths are served while the node is not ready, to a token that passes on the head state.

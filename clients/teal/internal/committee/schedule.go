@@ -2,12 +2,12 @@ package committee
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"math/bits"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -73,9 +73,9 @@ func (s *Schedule) GetChildProposer(genesisRoot types.Root, parent *types.BlockH
 // iterateDraws yields the draws of SET-3 for a slot, in order.
 func (s *Schedule) iterateDraws(genesisRoot types.Root, slot uint64) iter.Seq[*types.SetEntry] {
 	return func(yield func(*types.SetEntry) bool) {
-		seed := sha256.Sum256(binary.LittleEndian.AppendUint64(genesisRoot[:], slot))
+		seed := merkle.HashBytes(binary.LittleEndian.AppendUint64(genesisRoot[:], slot))
 		for number := 0; number < types.MaxProposerDraws && yield(s.drawEntry(seed)); number++ {
-			seed = sha256.Sum256(seed[:])
+			seed = merkle.HashBytes(seed[:])
 		}
 	}
 }

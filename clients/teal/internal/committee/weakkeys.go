@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
+	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -13,6 +14,7 @@ const weakKeyCacheEntries = 512
 // HasWeakKey reports whether one of keys fails GOV-8. The result is cached, because 4,096 keys take
 // tens of milliseconds, for which no caller should hold a lock.
 func (v *Verifier) HasWeakKey(keys []types.EdKey) bool {
+	merkle.ClearVectorState() // See merkle.HashBytes.
 	hash := sha256.New()
 	for index := range keys {
 		hash.Write(keys[index][:])

@@ -1,10 +1,10 @@
 package grid
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -21,7 +21,7 @@ func IsCollector(key types.EdKey, period, blockSlot uint64) bool {
 	var input [len(key) + 8]byte
 	copy(input[:], key[:])
 	binary.LittleEndian.PutUint64(input[len(key):], blockSlot)
-	digest := sha256.Sum256(input[:])
+	digest := merkle.HashBytes(input[:])
 	return binary.LittleEndian.Uint64(digest[:])%period == 0
 }
 

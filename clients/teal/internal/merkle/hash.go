@@ -23,12 +23,19 @@ var zeroRoots = func() (roots [65]Node) {
 // GetDepth returns the depth of the smallest tree with at least leafCount leaves.
 func GetDepth(leafCount uint64) int { return bits.Len64(max(leafCount, 1) - 1) }
 
+// HashBytes returns SHA-256(data). Asynchronous preemption leaves the upper halves of the vector registers dirty, as the
+// vector hasher does, and on Intel each SSE instruction of crypto/sha256 then waits for a state transition.
+func HashBytes(data []byte) Node {
+	ClearVectorState()
+	return sha256.Sum256(data)
+}
+
 // HashPair returns SHA-256(left || right).
 func HashPair(left, right Node) Node {
 	var input [64]byte
 	copy(input[:], left[:])
 	copy(input[32:], right[:])
-	return sha256.Sum256(input[:])
+	return HashBytes(input[:])
 }
 
 // HashLevel hashes each adjacent pair of nodes in place and returns the parents, a prefix of
@@ -36,8 +43,7 @@ func HashPair(left, right Node) Node {
 func HashLevel(nodes []Node) []Node {
 	if len(nodes) > 0 {
 		gohashtree.HashChunks(nodes, nodes)
-		// It leaves the upper halves dirty, and on Intel each SSE instruction of crypto/sha256 then waits for a state transition.
-		clearVectorState()
+		ClearVectorState() // For the libraries that call crypto/sha256.
 	}
 	return nodes[:len(nodes)/2]
 }

@@ -2,8 +2,11 @@ package merkle
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func computeNaiveRoot(leaves []Node, depth int) Node {
@@ -84,4 +87,26 @@ func TestUpdateOnSeveralCoresMatchesTheOneShotRoot(t *testing.T) {
 	if expected := ComputeRoot(records, depth); root != expected {
 		t.Errorf("root=%x, expected %x", root, expected)
 	}
+}
+
+// BenchmarkHashPairAfterPreemption reports the time of a hash after the runtime has preempted the goroutine asynchronously.
+func BenchmarkHashPairAfterPreemption(b *testing.B) {
+	const hashCount = 100
+	var node Node
+	var total time.Duration
+	for b.Loop() {
+		var isCollected atomic.Bool
+		go func() {
+			runtime.GC()
+			isCollected.Store(true)
+		}()
+		for !isCollected.Load() { //nolint:revive // A loop without a call can only be preempted asynchronously.
+		}
+		start := time.Now()
+		for range hashCount {
+			node = HashPair(node, node)
+		}
+		total += time.Since(start)
+	}
+	b.ReportMetric(float64(total.Nanoseconds())/float64(b.N*hashCount), "ns/hash")
 }

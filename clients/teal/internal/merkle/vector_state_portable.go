@@ -4,9 +4,9 @@ package merkle
 
 import "bytes"
 
-// clearVectorState zeroes the upper halves of the vector registers. Without package archsimd no function does only
+// ClearVectorState zeroes the upper halves of the vector registers. Without package archsimd no function does only
 // that, but on amd64 a search of more than 32 bytes uses AVX2 and ends with that instruction.
-func clearVectorState() {
+func ClearVectorState() {
 	var searched [64]byte
 	_ = bytes.IndexByte(searched[:], 0)
 }

@@ -4,8 +4,8 @@ package merkle
 
 import "simd/archsimd"
 
-// clearVectorState zeroes the upper halves of the vector registers.
-func clearVectorState() {
+// ClearVectorState zeroes the upper halves of the vector registers.
+func ClearVectorState() {
 	if archsimd.X86.AVX() {
 		archsimd.ClearAVXUpperBits()
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -63,6 +64,7 @@ func (g gossipHost) SetStreamHandler(id protocol.ID, handle network.StreamHandle
 
 // computeMessageID returns the id by which gossip detects duplicates (GOSSIP-1).
 func computeMessageID(message *pubsubpb.Message) string {
+	merkle.ClearVectorState() // See merkle.HashBytes.
 	hash := sha256.New()
 	hash.Write([]byte(message.GetTopic()))
 	hash.Write([]byte{0})

@@ -2,10 +2,10 @@ package state
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
+	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -37,7 +37,7 @@ func NewSignatureCache() *SignatureCache {
 // AddVerifiedPart notes that every signature of a part verifies under keys, a result of
 // AppendSenderKeys without a key of small order (PART-PREVIEW-4).
 func (c *SignatureCache) AddVerifiedPart(partRoot types.Root, keys []byte) {
-	c.parts.Add(partRoot, sha256.Sum256(keys))
+	c.parts.Add(partRoot, merkle.HashBytes(keys))
 }
 
 // The next four methods accept a nil cache.
@@ -47,7 +47,7 @@ func (c *SignatureCache) hasPart(partRoot types.Root, keys []byte) bool {
 		return false
 	}
 	digest, found := c.parts.Peek(partRoot)
-	return found && digest == sha256.Sum256(keys)
+	return found && digest == merkle.HashBytes(keys)
 }
 
 func (c *SignatureCache) computeFingerprint(key *types.EdKey, transfer *types.TransferRecord) fingerprint {
@@ -55,7 +55,7 @@ func (c *SignatureCache) computeFingerprint(key *types.EdKey, transfer *types.Tr
 		return fingerprint{}
 	}
 	var input [len(c.salt) + len(key) + len(transfer)]byte
-	digest := sha256.Sum256(append(append(append(input[:0], c.salt[:]...), key[:]...), transfer[:]...))
+	digest := merkle.HashBytes(append(append(append(input[:0], c.salt[:]...), key[:]...), transfer[:]...))
 	return fingerprint(digest[:])
 }
 

@@ -1,8 +1,6 @@
 package types
 
 import (
-	"crypto/sha256"
-
 	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 )
@@ -27,7 +25,7 @@ type Network struct {
 // NewNetwork derives the signing domains of a chain.
 func NewNetwork(config Config, genesisRoot Root) *Network {
 	computeDomain := func(name string) Domain {
-		return sha256.Sum256(append([]byte("puddlewick/1/"+name), genesisRoot[:]...))
+		return merkle.HashBytes(append([]byte("puddlewick/1/"+name), genesisRoot[:]...))
 	}
 	return &Network{
 		Config: config, ConfigRoot: ssz.ComputeRoot(&config), GenesisRoot: genesisRoot,

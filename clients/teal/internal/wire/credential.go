@@ -1,12 +1,12 @@
 package wire
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
+	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -37,9 +37,9 @@ func (c *Credential) IsExpired(nowMs int64) bool { return uint64(max(nowMs, 0)/1
 
 // ComputeKeySerial returns the serial whose revocation covers every credential of this member for this subject (CRED-5).
 func (c *Credential) ComputeKeySerial(genesisRoot types.Root) uint64 {
-	subjectDigest := sha256.Sum256(c.Subject[:])
+	subjectDigest := merkle.HashBytes(c.Subject[:])
 	subjectBits := binary.BigEndian.Uint64(subjectDigest[:]) >> 27
-	checkDigest := sha256.Sum256(fmt.Appendf(nil, "%#x/%d/%d", genesisRoot, c.Member, subjectBits))
+	checkDigest := merkle.HashBytes(fmt.Appendf(nil, "%#x/%d/%d", genesisRoot, c.Member, subjectBits))
 	return subjectBits<<16 | uint64(binary.BigEndian.Uint16(checkDigest[:])^0x5a5a)
 }
 
