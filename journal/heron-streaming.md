@@ -33,3 +33,41 @@ A node made 3.8 grid verifications for each block, so none is redundant; fewer n
 **Found on the first network.** With 12 nodes, p50 was 0.28 s but p99 1.06 s. The signer sometimes proposed twice in one interval, so the slot's 16 segments ended up to 1.1 s early. With that fixed, and the faster Ed25519, one run gave p50 0.29 s and p99 0.48 s.
 
 Three nodes on four cores took 12,000 transfers/s in 16 segments a slot, with p50 0.37 s (one run). Its p99 of 4.2 s came from starting the load in slot 0, which has no block.
+
+## Fewer pairings and batches
+
+**Method.** One network of heron nodes on four cores with 333 transfers/s, in which a wrapper started alternate nodes with each build. The figures are the kernel's CPU clocks over three slots of 16 segments, so they include the transfers.
+
+| 24 nodes, ms a segment, one run | 8 nodes without a bank | 4 with one |
+|---|---|---|
+| No gossip of pushed segments | 22.0 to 26.1, median 22.6 | 38.7 to 44.8 |
+| Also unverified sums, and batches to standby routes twice an interval | 19.4 to 20.2, median 19.7 | 31.9 to 32.3 |
+
+The two changes were not timed apart. A node without a bank sends no batches, so its 2.9 ms are the two pairings and the verification that it defers as a standby. The plan of routes is now computed only when its inputs change.
+
+| The 19.2 ms of its profile | ms |
+|---|---|
+| BLS: 2.65 grid checks, the header with its certificate, three hashes, routes | 7.2 |
+| Ed25519 of 125 transfers | 2.6 |
+| Applying them, the state root, the block's root and the index | 1.9 |
+| About 110 frames, with TLS and sockets | 2.7 |
+| Scheduler, monitor thread and garbage collection | 1.9 |
+| Signers, certificates, fsyncs, peers and the rest | 2.9 |
+
+So about 14.5 ms are fixed, without the signer, against a target of 12 with it. The cores were shared hyperthreads, on which that BLS work takes a third longer than its microbenchmarks add up to. Outside the cryptography no function takes over 0.3 ms.
+
+**Submissions** were merged for up to 30 ms on a busy node, so a payment waited for later ones. They are now a group commit without a timer. At about 12,000 transfers/s on four nodes, both took 117 to 119 ms a segment (two nodes each, one run). The load generator limited that run, and 50,000/s was not measured.
+
+**Changes that were not timed alone:** the attendance certificate is verified before the slot, and the parent's is not collected again, which had taken 7 ms of one traced initial build; the sorted list of 256 certificates is filtered first (0.13 ms of each status); a submission yields to the forwarder before its fsyncs; a route no longer reselects all links.
+
+**What stays.** The specification requires each of the three fsyncs of the index, and together they take 0.3 ms of CPU time.
+
+**Wrong guesses.**
+
+- That building and confirming took the 45 ms from a segment's tick to its signature. In a trace the build took 0.5 to 2 ms, and the signature followed 3 ms later. The offset appears only with delayed links, whose one-way delay the peers' clock lags by.
+- That a pushed copy could be dropped once any topic had accepted its header. A manifest has no transfers (`TestManifestAndPushOfALargeSegmentCompleteEachOther`).
+- That a builder may stop a file at 4,096 transfers so that the segment is pushed. One of 4,164 took 500 ms to spread against 230, but FORWARD-5 requires the rest, and a conformance case refused the change.
+
+## Stopping
+
+After SIGTERM the node reports `syncing` to its signers and on its API, and refuses builds. For at most a second it goes on forwarding and publishing, until the head includes its queues and its last segment is certified. In one run of 12 nodes with 40 ms links, in which heron nodes were stopped in the middle of their group's slot, the slowest of 27,951 transfers took 0.68 s, with no view change. There is no run without the handover to compare with.

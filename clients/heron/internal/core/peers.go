@@ -35,9 +35,9 @@ func (p *StatusPacer) TakeDue(c *Core, listPeers func() []types.EdKey) (peers []
 	slot, head, state := c.Config.SlotAt(nowMs), c.Chain.GetView().Head, c.Sync.RefreshState()
 	isLate, isBacked := c.Config.GetSlotOffset(nowMs) >= timing.IdleStatus.Get(c.Config), c.Signers.IsBacked()
 	isNewHead := head.Root != p.sentHead
-	isSameSlot := p.hasBroadcast && head.Header.GetSlot() == p.broadcastHeadSlot && c.Chain.GetSegmentLimit() > 1
+	isForOnePeer := p.hasBroadcast && (head.Header.GetSlot() == p.broadcastHeadSlot && c.Chain.GetSegmentLimit() > 1 || c.Chain.IsStreaming())
 	switch {
-	case isNewHead && !isSameSlot || state != p.sentState || isBacked && !p.wasBacked || isLate && slot != p.broadcastSlot:
+	case isNewHead && !isForOnePeer || state != p.sentState || isBacked && !p.wasBacked || isLate && slot != p.broadcastSlot:
 		wait = p.broadcastAt + timing.StatusInterval.Get(c.Config) - now
 		if p.hasBroadcast && wait > 0 {
 			return nil, wait

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -64,8 +65,20 @@ func (j *segmentJob) getWait() time.Duration {
 	if !j.hasIncludable || j.buildAt > j.deadline || c.Chain.Proposals.FindCertificate(j.parent.Root) == nil {
 		return j.deadline - now
 	}
+	if now >= j.buildAt && j.isOvertaken() {
+		return min(j.deadline-now, c.Chain.GetStreamDuration(timing.ImportingRefresh)/importingPollsPerRefresh)
+	}
 	j.isBuildDue = now >= j.buildAt
 	return j.buildAt - now
+}
+
+// isOvertaken reports whether the job is a view change that the signer would discard for a segment that is on its way.
+func (j *segmentJob) isOvertaken() bool {
+	if !j.position.IsViewChange() {
+		return false
+	}
+	status, _ := j.signer.core.buildSegmentStatus(j.signer.core.Chain.GetView())
+	return status.ImportingPosition.IsAfter(j.parent.Header.Position) && status.ImportingPosition.IsBefore(j.position)
 }
 
 func (j *segmentJob) run() {

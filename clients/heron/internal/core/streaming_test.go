@@ -357,9 +357,13 @@ func TestLaterSegmentsStatusGoesToOnePeer(t *testing.T) {
 	s.advance(4 * time.Second)
 	takeDue()
 	takeDue()
+	head = s.network.Extend(head, 1, true)[0]
+	fixture.Import(t, s.Chain, head)
+	takeDue()
+	s.advance(2 * time.Second)
 	fixture.Import(t, s.Chain, s.network.Extend(head, 1, true)...)
 	takeDue()
-	checkEqual(t, "receivers", []string{fmt.Sprint(receivers)}, "[[0 1 2] [1] [2] [0 1] [] [0 1 2]]")
+	checkEqual(t, "receivers", []string{fmt.Sprint(receivers)}, "[[0 1 2] [1] [2] [0 1] [] [0 1 2] [0]]")
 }
 
 // addRoutes gives each of the slots 1 to 5 its proposer's route, to a node whose first key byte is the slot.
