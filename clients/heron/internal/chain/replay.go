@@ -140,7 +140,7 @@ func (s *StateCache) discardIfDamaged(entry *store.Entry, cause error, onUnreada
 		return
 	}
 	s.Logger.Warn("discarding a snapshot", "rule", "NODE-STORE-3", "error", cause)
-	s.Store.DeleteSnapshot(entry.GetSnapshotID())
+	s.Store.DeleteDamagedSnapshot(entry.GetSnapshotID())
 }
 
 func (r *Reader) hasSnapshotBefore(position types.Position) bool {

@@ -3,9 +3,9 @@ package core
 import (
 	"time"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )

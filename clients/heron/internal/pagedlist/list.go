@@ -287,3 +287,29 @@ func (c Chunk[T, Tail]) AppendEncoding(output []byte, length int) []byte {
 	}
 	return output
 }
+
+// ListChanges yields the records of a committed list's chunk that base lacks or has with another value, by their
+// index in the chunk. It reads only the pages whose roots differ.
+func ListChanges[T comparable, Tail any](chunk Chunk[T, Tail], length int, base *List[T, Tail], chunkIndex int) iter.Seq2[int, T] {
+	return func(yield func(int, T) bool) {
+		baseLength := min(ChunkLength, base.length-chunkIndex*ChunkLength)
+		for index := 0; index < length; index++ {
+			leaf := chunk.getLeaf(index)
+			if index < baseLength {
+				baseLeaf, digit := base.chunks[chunkIndex].getLeaf(index), getDigit(index, 1)
+				if leaf == baseLeaf {
+					index |= fanout*fanout - 1
+					continue
+				} else if leaf.roots[digit] == baseLeaf.roots[digit] {
+					index |= fanout - 1
+					continue
+				} else if readRecord[T](leaf, index) == readRecord[T](baseLeaf, index) {
+					continue
+				}
+			}
+			if !yield(index, readRecord[T](leaf, index)) {
+				return
+			}
+		}
+	}
+}

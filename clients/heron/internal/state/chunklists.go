@@ -18,6 +18,8 @@ type chunkList interface {
 	// decode returns the root of chunk index with data, and a function that keeps it. It shares what base has too.
 	decode(index int, data []byte, base *State) (root ssz.Hash, keep func())
 	appendEncoding(output []byte, index int) []byte
+	// appendPatch appends the elements of chunk index that differ from base's.
+	appendPatch(patch Patch, index int, base *State) Patch
 	// moveTo makes the complete list that of target, whose Core is set.
 	moveTo(target *State)
 }
@@ -56,6 +58,14 @@ func (r *recordChunks[T, Tail]) appendEncoding(output []byte, index int) []byte 
 	return r.chunks[index].AppendEncoding(output, min(pagedlist.ChunkLength, r.length-index*pagedlist.ChunkLength))
 }
 
+func (r *recordChunks[T, Tail]) appendPatch(patch Patch, index int, base *State) Patch {
+	length := min(pagedlist.ChunkLength, r.length-index*pagedlist.ChunkLength)
+	for elementIndex, record := range pagedlist.ListChanges(r.chunks[index], length, r.getList(base), index) {
+		patch = patch.add(elementIndex, ssz.AsBytes([]T{record}))
+	}
+	return patch
+}
+
 func (r *recordChunks[T, Tail]) moveTo(target *State) {
 	*r.getList(target) = pagedlist.FromChunks(r.depth, r.chunks, r.length)
 }
@@ -90,6 +100,16 @@ func (w windowChunks) decode(index int, data []byte, base *State) (root ssz.Hash
 
 func (w windowChunks) appendEncoding(output []byte, index int) []byte {
 	return w[index].AppendEncoding(output)
+}
+
+func (w windowChunks) appendPatch(patch Patch, index int, base *State) Patch {
+	baseWindow := base.getWindow(index)
+	for ringIndex := range types.WindowLength {
+		if entry := w[index].Get(ringIndex); *entry != *baseWindow.Get(ringIndex) {
+			patch = patch.add(ringIndex, entry[:])
+		}
+	}
+	return patch
 }
 
 func (w windowChunks) moveTo(target *State) {

@@ -35,9 +35,10 @@ type Chunks struct {
 }
 
 type chunkDescriptor struct {
-	list      chunkList
-	listIndex int
-	root      types.Root
+	list chunkList
+	// The chunk is number listIndex of Chunks.lists[listNumber].
+	listNumber, listIndex int
+	root                  types.Root
 	// offset is the total size of the preceding chunks.
 	offset, size int
 	isPresent    bool
@@ -65,12 +66,13 @@ func NewChunks(manifest *types.StateManifest, header *types.BlockHeader) (*Chunk
 	if root != header.StateRoot {
 		return nil, rule.NewError("CHECKPOINT-2", rule.CodeWrongManifest, "state root=%s, expected %s", root, header.StateRoot)
 	}
-	chunks := allocateChunks(manifest)
+	chunks := DescribeChunks(manifest)
 	chunks.proposer = header.Proposer
 	return chunks, nil
 }
 
-func allocateChunks(manifest *types.StateManifest) *Chunks {
+// DescribeChunks returns the empty chunk set of a manifest that is known to be valid.
+func DescribeChunks(manifest *types.StateManifest) *Chunks {
 	c := &Chunks{Manifest: manifest, base: new(State)}
 	c.addList(manifest.ValidatorChunkRoots, newRecordChunks(manifest.ValidatorCount, types.ValidatorsDepth,
 		func(s *State) *pagedlist.List[types.Validator, types.ValidatorTail] { return &s.Validators }))
@@ -91,7 +93,7 @@ func (c *Chunks) addList(roots []ssz.Hash, list chunkList) {
 	listBytes, chunkBytes := list.getEncodedBytes()
 	for index, root := range roots {
 		start := index * chunkBytes
-		c.descriptors = append(c.descriptors, chunkDescriptor{list: list, listIndex: index, root: root, offset: listOffset + start,
+		c.descriptors = append(c.descriptors, chunkDescriptor{list: list, listNumber: len(c.lists), listIndex: index, root: root, offset: listOffset + start,
 			size: min(chunkBytes, listBytes-start)})
 	}
 	c.lists = append(c.lists, list)
@@ -99,7 +101,7 @@ func (c *Chunks) addList(roots []ssz.Hash, list chunkList) {
 
 // GetChunks returns the complete chunk set of a committed state, sharing its pages.
 func (s *State) GetChunks() *Chunks {
-	chunks := allocateChunks(s.GetManifest())
+	chunks := DescribeChunks(s.GetManifest())
 	chunks.proposer = s.Proposer
 	chunks.Reuse(s)
 	return chunks
@@ -143,6 +145,15 @@ func (c *Chunks) GetChunkSize(index int) int { return c.descriptors[index].size 
 
 // GetChunkOffset returns the total size of the chunks before index < Count().
 func (c *Chunks) GetChunkOffset(index int) int { return c.descriptors[index].offset }
+
+// GetTotalSize returns the encoded size of all chunks.
+func (c *Chunks) GetTotalSize() (size int) {
+	for _, list := range c.lists {
+		listBytes, _ := list.getEncodedBytes()
+		size += listBytes
+	}
+	return size
+}
 
 // GetChunkRoot returns the manifest's root for chunk index < Count().
 func (c *Chunks) GetChunkRoot(index int) types.Root { return c.descriptors[index].root }

@@ -41,7 +41,7 @@ func WriteEncoding(writer io.Writer, source Source) error {
 	const offsetBytes = 4
 	manifest := source.GetManifest()
 	core := ssz.Marshal(&manifest.Core)
-	lists := allocateChunks(manifest).lists
+	lists := DescribeChunks(manifest).lists
 	offset := offsetBytes * (1 + len(lists))
 	data := binary.LittleEndian.AppendUint32(nil, uint32(offset))
 	offset += len(core)

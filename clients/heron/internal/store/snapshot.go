@@ -2,33 +2,19 @@ package store
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
-)
-
-// A snapshot file holds a state's chunks, a snapshotFooter, and the footer's length and checksum.
-type snapshotFooter struct {
-	Version   uint64
-	Manifest  types.StateManifest
-	Checksums []uint32 `limit:"66048"`
-}
-
-const (
-	snapshotVersion      = 1
-	snapshotTrailerBytes = 8
-	// maxUnsyncedSnapshotBytes bounds the data behind which the fsync of a block or a transfer can wait.
-	maxUnsyncedSnapshotBytes = 1 << 20
 )
 
 // SnapshotID names the block whose post-state a snapshot holds.
@@ -60,108 +46,98 @@ func (s *Store) ListSnapshots() (ids []SnapshotID) {
 	return ids
 }
 
+// minLayeredBytes is the size of a state from which snapshots share layers. Smaller ones are
+// cheap to write whole, and one can then replace another that is damaged (journal/heron-snapshots.md).
+const minLayeredBytes = 32 << 20
+
+// snapshotBase is a stored state that is still in memory, so that the next snapshot can hold only the changes.
+type snapshotBase struct {
+	id     SnapshotID
+	chunks *state.Chunks
+}
+
+func (s *Store) newSnapshotBase(id SnapshotID, chunks *state.Chunks) *snapshotBase {
+	if chunks.GetTotalSize() < s.minLayeredBytes {
+		return nil
+	}
+	return &snapshotBase{id, chunks}
+}
+
 // WriteSnapshot durably stores a state. Calls must not overlap.
 func (s *Store) WriteSnapshot(id SnapshotID, postState *state.State) {
 	temporaryPath, chunks := s.getPath(snapshotDirectory, "partial"), postState.GetChunks()
-	s.writeFile(temporaryPath, true, func(file vfs.File) error {
-		footer := snapshotFooter{Version: snapshotVersion, Manifest: *chunks.Manifest}
-		var buffer []byte
-		unsyncedBytes := 0
-		for index := range chunks.Count() {
-			buffer = chunks.AppendChunk(buffer[:0], index)
-			footer.Checksums = append(footer.Checksums, computeChecksum(buffer))
-			_, err := file.Write(buffer)
-			unsyncedBytes += len(buffer)
-			if err == nil && unsyncedBytes >= maxUnsyncedSnapshotBytes {
-				unsyncedBytes, err = 0, file.SyncData()
-			}
-			if err != nil {
-				return err
-			}
-		}
-		buffer = ssz.Marshal(&footer)
-		trailer := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(buffer))), computeChecksum(buffer))
-		_, err := file.Write(append(buffer, trailer...))
-		return err
-	})
+	s.check("delete a partial snapshot", s.FS.RemoveAll(temporaryPath))
+	isLayered := s.writeLayers(temporaryPath, chunks, s.snapshotBase.Load())
+	if !isLayered {
+		s.check("delete a partial snapshot", s.FS.RemoveAll(temporaryPath))
+		s.writeFullLayer(temporaryPath, chunks)
+	}
+	if slices.Contains(s.ListSnapshots(), id) { // A rename cannot replace a directory.
+		s.DeleteSnapshot(id)
+	}
 	s.check("rename a snapshot", s.FS.Rename(temporaryPath, s.getSnapshotPath(id)))
 	s.syncDirectory(s.getPath(snapshotDirectory))
+	s.snapshotBase.Store(s.newSnapshotBase(id, chunks))
+}
+
+// DeleteDamagedSnapshot is DeleteSnapshot, and makes the next snapshot share no layer with the others.
+func (s *Store) DeleteDamagedSnapshot(id SnapshotID) {
+	s.snapshotBase.Store(nil)
+	s.DeleteSnapshot(id)
 }
 
 // DeleteSnapshot removes a snapshot. Open ones stay readable.
 func (s *Store) DeleteSnapshot(id SnapshotID) {
-	s.check("delete a snapshot", s.FS.RemoveAll(s.getSnapshotPath(id)))
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	// The rename is atomic, so no reader and no restart finds only some of its layers.
+	deletedPath := s.getPath(snapshotDirectory, "deleted")
+	s.check("delete a snapshot", s.FS.RemoveAll(deletedPath))
+	if err := s.FS.Rename(s.getSnapshotPath(id), deletedPath); !errors.Is(err, fs.ErrNotExist) {
+		s.check("delete a snapshot", err)
+		s.syncDirectory(s.getPath(snapshotDirectory))
+		s.check("delete a snapshot", s.FS.RemoveAll(deletedPath))
+	}
 }
 
-// Snapshot is an open snapshot file. It implements state.Source.
+// Snapshot is an open snapshot. It implements state.Source.
 type Snapshot struct {
-	file      vfs.File
-	chunks    *state.Chunks
-	checksums []uint32
+	layers
+	chunks *state.Chunks
 }
 
 // OpenSnapshot opens the snapshot of entry's post-state and checks its manifest (NODE-STORE-3).
 func (s *Store) OpenSnapshot(entry *Entry) (*Snapshot, error) {
+	s.snapshotMutex.RLock()
+	defer s.snapshotMutex.RUnlock()
 	path := s.getSnapshotPath(entry.GetSnapshotID())
-	file, err := s.FS.Open(path)
+	opened, err := s.openLayers(path)
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{file: file}
-	if err := snapshot.readFooter(&entry.Header); err != nil {
-		return nil, errors.Join(fmt.Errorf("snapshot %s: %w", path, err), file.Close())
+	chunks, err := state.NewChunks(opened.manifest, &entry.Header)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("snapshot %s: %w", path, err), opened.Close())
 	}
-	return snapshot, nil
+	return &Snapshot{*opened, chunks}, nil
 }
-
-func (n *Snapshot) readFooter(header *types.BlockHeader) error {
-	info, err := n.file.Stat()
-	if err != nil {
-		return err
-	}
-	var trailer [snapshotTrailerBytes]byte
-	footerEnd := info.Size() - snapshotTrailerBytes
-	if footerEnd < 0 {
-		return fmt.Errorf("size=%d, expected at least %d", info.Size(), snapshotTrailerBytes)
-	}
-	if count, err := n.file.ReadAt(trailer[:], footerEnd); count < len(trailer) {
-		return errors.Join(io.ErrUnexpectedEOF, err)
-	}
-	length := int64(binary.LittleEndian.Uint32(trailer[:]))
-	if length > footerEnd {
-		return fmt.Errorf("footer length=%d, expected at most %d", length, footerEnd)
-	}
-	data, err := readRange(n.file, uint64(footerEnd-length), uint64(length), binary.LittleEndian.Uint32(trailer[4:]))
-	if err != nil {
-		return err
-	}
-	footer, err := ssz.Decode[snapshotFooter](data)
-	if err != nil {
-		return err
-	}
-	n.chunks, err = state.NewChunks(&footer.Manifest, header)
-	if err != nil {
-		return err
-	}
-	n.checksums = footer.Checksums
-	if footer.Version != snapshotVersion || len(n.checksums) != n.chunks.Count() {
-		return fmt.Errorf("version=%d with %d checksums, expected %d with %d", footer.Version, len(n.checksums), snapshotVersion, n.chunks.Count())
-	}
-	return nil
-}
-
-// Close implements state.Source.
-func (n *Snapshot) Close() error { return n.file.Close() }
 
 // GetManifest implements state.Source.
 func (n *Snapshot) GetManifest() *types.StateManifest { return n.chunks.Manifest }
 
 // ReadChunk implements state.Source.
-func (n *Snapshot) ReadChunk(index int) ([]byte, error) {
-	return readRange(n.file, uint64(n.chunks.GetChunkOffset(index)), uint64(n.chunks.GetChunkSize(index)), n.checksums[index])
+func (n *Snapshot) ReadChunk(index int) (data []byte, err error) {
+	patch, fullIndex, err := readPatches(n.deltas, uint32(index))
+	if err == nil && fullIndex != noChunk {
+		data, err = n.full.readChunk(int(fullIndex))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return n.chunks.ApplyPatch(index, data, patch)
 }
 
-// LoadState reads and hashes a whole snapshot. It shares the chunks that similar, if any, has too.
+// LoadState reads and hashes a whole snapshot, on all cores. It shares the chunks that similar, if any, has too.
 func (s *Store) LoadState(entry *Entry, similar *state.State) (*state.State, error) {
 	snapshot, err := s.OpenSnapshot(entry)
 	if err != nil {
@@ -171,16 +147,23 @@ func (s *Store) LoadState(entry *Entry, similar *state.State) (*state.State, err
 	if similar != nil {
 		snapshot.chunks.Reuse(similar)
 	}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, index := range snapshot.chunks.ListMissing() {
-		data, err := snapshot.ReadChunk(index)
-		if err == nil {
-			err = snapshot.chunks.Add(index, data)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("snapshot of block %s: %w", entry.Root, err)
-		}
+		workers.Go(func() error {
+			data, err := snapshot.ReadChunk(index)
+			if err != nil {
+				return err
+			}
+			return snapshot.chunks.Add(index, data)
+		})
 	}
-	return snapshot.chunks.BuildState(), nil
+	if err := workers.Wait(); err != nil {
+		return nil, fmt.Errorf("snapshot of block %s: %w", entry.Root, err)
+	}
+	loaded := snapshot.chunks.BuildState()
+	s.snapshotBase.CompareAndSwap(nil, s.newSnapshotBase(entry.GetSnapshotID(), loaded.GetChunks()))
+	return loaded, nil
 }
 
 // SaveChunk keeps a verified chunk of a download (SYNC-JUMP-3). It is verified again when it is

@@ -94,6 +94,10 @@ type Store struct {
 	damaged         damageList
 	manifestMarker  vfs.File
 	logs            closedLogs
+	// snapshotMutex keeps a snapshot from being deleted while its layers are opened or linked.
+	snapshotMutex   sync.RWMutex
+	snapshotBase    atomic.Pointer[snapshotBase]
+	minLayeredBytes int
 	// closers lists what Open has opened, in that order.
 	closers []io.Closer
 }
@@ -109,7 +113,7 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 
 // Open locks and opens the store, and creates it if it is missing (NODE-STORE-1).
 func Open(options Options) (*Store, error) {
-	s := &Store{Options: options, entries: entryCache{entries: map[types.Root]*Entry{}}}
+	s := &Store{Options: options, minLayeredBytes: minLayeredBytes, entries: entryCache{entries: map[types.Root]*Entry{}}}
 	for _, step := range []func() error{s.claimDirectory, s.openDatabase, s.migrateFormat, s.openSyncCounter} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, s.Close())
