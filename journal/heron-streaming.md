@@ -68,6 +68,10 @@ So about 14.5 ms are fixed, without the signer, against a target of 12 with it. 
 - That a pushed copy could be dropped once any topic had accepted its header. A manifest has no transfers (`TestManifestAndPushOfALargeSegmentCompleteEachOther`).
 - That a builder may stop a file at 4,096 transfers so that the segment is pushed. One of 4,164 took 500 ms to spread against 230, but FORWARD-5 requires the rest, and a conformance case refused the change.
 
+## Overload
+
+30 heron nodes on two cores, with 2 s slots and 333 transfers/s, got four busy processes each for eight slots. Finality lagged by up to eight slots, and was current four slots after the spike (one run). Nothing was changed for it.
+
 ## Stopping
 
 After SIGTERM the node reports `syncing` to its signers and on its API, and refuses builds. For at most a second it goes on forwarding and publishing, until the head includes its queues and its last segment is certified. In one run of 12 nodes with 40 ms links, in which heron nodes were stopped in the middle of their group's slot, the slowest of 27,951 transfers took 0.68 s, with no view change. There is no run without the handover to compare with.

@@ -5,7 +5,6 @@ package addressbook
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/digest"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -127,7 +127,7 @@ func (b *Book) add(added SavedEntry) {
 	if evicted := b.chooseEviction(&added); evicted != nil {
 		b.remove(evicted)
 	}
-	b.insert(&record{added, sha256.Sum256(slices.Concat(b.ownKey[:], entry.PublicKey[:])), b.sequence, failureSequence})
+	b.insert(&record{added, digest.Sum(slices.Concat(b.ownKey[:], entry.PublicKey[:])), b.sequence, failureSequence})
 	b.isDirty = true
 	b.Changed.Notify()
 }

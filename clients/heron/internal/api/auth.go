@@ -1,7 +1,6 @@
 package api
 
 import (
-	"crypto/sha256"
 	"net"
 	"slices"
 	"strings"
@@ -10,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/config"
+	"puddlewick.example/puddlewick/clients/heron/internal/digest"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
@@ -44,7 +44,7 @@ func (s *Server) authenticate(r *request) error {
 		if !isCached {
 			checker = &wire.CredentialChecker{Signed: *signed, Role: wire.RoleToken}
 		}
-		checker.Subject = sha256.Sum256(token[wire.SignedCredentialBytes:])
+		checker.Subject = digest.Sum(token[wire.SignedCredentialBytes:])
 		// A removed member can still fetch its closing statement from its own node.
 		member := signed.Credential.Member
 		checker.MayBeInactive = member == s.Identity.Member

@@ -26,8 +26,8 @@ const (
 	// maxEmptyBlockStates bounds the states that only blocks without transfers separate.
 	maxEmptyBlockStates = 32
 	// maxStates adds the head, the finalized block, the latest parent, the latest fetched block, an
-	// unsaved checkpoint, and the states of empty blocks, which share their pages and count as one.
-	maxStates = maxTipStates + maxPreparedStates + maxJustifiedStates + 6
+	// unsaved checkpoint, the one that the store keeps as a base, and the states of empty blocks, which share their pages and count as one.
+	maxStates = maxTipStates + maxPreparedStates + maxJustifiedStates + 7
 	// recordBytes is the memory of an account with its cached roots.
 	recordBytes = 104
 	// windowBytes is the memory of a member's references with their cached roots and their index.

@@ -1,12 +1,12 @@
 package grid
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/digest"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -48,8 +48,8 @@ func IsCollector(key types.EdKey, period, blockSlot uint64) bool {
 	var input [40]byte
 	copy(input[:], key[:])
 	binary.LittleEndian.PutUint64(input[32:], blockSlot)
-	digest := sha256.Sum256(input[:])
-	return binary.LittleEndian.Uint64(digest[:])%period == 0
+	hash := digest.Sum(input[:])
+	return binary.LittleEndian.Uint64(hash[:])%period == 0
 }
 
 func (l *link) isCollector(blockSlot uint64) bool {

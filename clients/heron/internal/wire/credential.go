@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"reflect"
@@ -9,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/digest"
 	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
@@ -87,10 +87,10 @@ func (c *Credential) CheckRevocation(genesisRoot types.Root, revocations []types
 
 // ComputeKeySerial implements get_key_serial.
 func ComputeKeySerial(genesisRoot types.Root, member uint64, subject [32]byte) uint64 {
-	digest := sha256.Sum256(subject[:])
-	keyBits := binary.BigEndian.Uint64(digest[:]) >> 27
-	digest = sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", genesisRoot, member, keyBits))
-	return keyBits<<16 | uint64(binary.BigEndian.Uint16(digest[:])^0x5a5a)
+	hash := digest.Sum(subject[:])
+	keyBits := binary.BigEndian.Uint64(hash[:]) >> 27
+	hash = digest.Sum(fmt.Appendf(nil, "%s/%d/%d", genesisRoot, member, keyBits))
+	return keyBits<<16 | uint64(binary.BigEndian.Uint16(hash[:])^0x5a5a)
 }
 
 var wordBoundary = regexp.MustCompile(`([a-z])([A-Z])`)
