@@ -19,3 +19,5 @@ Found by an independent test of the bank's stored data (model-labelled). On prun
 - The account's state. It has a nonce and the last hash, which are the same in both cases.
 
 A refusal that one option cures is better than a second payment by default.
+
+**With an archive** the conversion counts the history as complete, resets the tip and reads the account's transfers again, with no option (`TestFormat1WithoutARecordIsConvertedWithAnArchive`). The case stays open only where nobody has kept the blocks.

@@ -30,3 +30,5 @@ The conformance case `join/pruned_pin` failed on all three clients before, and p
 The finder's script still shows its bug, because it keeps the old pin and expects the node to join, although no peer can prove that pin. In an adapted copy, each client's log and `doctor` must name the cause, and the nodes then restart on the same stores with a new pin. All three joined within two seconds (one run).
 
 **Test of the open case.** `make test-known-bugs BUG=347` is an expected failure. An empty node of each client starts with a correct pin whose block every peer has pruned, and should be ready within 30 s.
+
+**With an archive,** `checkpoint export --wss-checkpoint OLD` links the latest checkpoint to the pruned pin by headers, and checks the pinned block's sets as SYNC-PIN-1 does. The new pin then needs no trusted node (`TestPrunedPinIsRenewedThroughAnArchive`). The node itself reads no archive, so the operator still has to replace the pin, and the expected failure remains.
