@@ -59,7 +59,7 @@ The first reader also cached a damaged page: a prefetch put it back after the pu
 Six nodes with 1 s slots and 8-slot epochs, of which one of each client kept two epochs.
 
 - Sixty runs of the export against those three, at 2,000 transfers a second, were each sent SIGKILL after 0 to 2 s. The archive then verified, and its audit passed.
-- `--follow` ran for 48 minutes and 5.3 million transfers, with one restart for the first fix. At the end of the load, the pruning nodes had 10 to 26 MB, and the others 761 to 776 MB.
+- `--follow` ran for 58 minutes and 5.3 million transfers, with one restart for the first fix. At the end of the load, the pruning nodes had 10 to 26 MB, and the others 761 to 776 MB.
 - With one flipped byte, one truncated file and two deleted ones, `verify` named those four through nginx. The export replaced them from a copy behind Python's `http.server`, which ignores `Range`.
 - With its writes failing, `PuddlewickArchiveNearPruning` fired in a real Prometheus when the nodes still had 17 exported slots. After the loss the export reported one gap, and filled it from another archive.
 - A second chain went through versions 1, 2 and 3 and a change of the set. Receipts by id and by UETR worked through each client. Statements, feeds, audits and a renewed pin worked through teal and heron. By coot's turn the stopped export had left a real gap, which those four reported; coot's statement and feed had passed on the first chain.
