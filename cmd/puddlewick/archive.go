@@ -101,7 +101,7 @@ func (f *archiveExportFlags) runExport(command *cobra.Command) error {
 	}
 	defer exporter.Close()
 	if f.isFollowing {
-		return followChain(ctx, exporter, f.metricsAddress)
+		return followWithMetrics(ctx, exporter, f.metricsAddress)
 	}
 	requestTime := time.Now()
 	last, err := options.Nodes.WaitForCurrentProof(ctx, requestTime)
@@ -123,7 +123,7 @@ func (f *archiveExportFlags) runExport(command *cobra.Command) error {
 	return errors.Join(err, status.CheckComplete())
 }
 
-func followChain(ctx context.Context, exporter *archiver.Exporter, metricsAddress string) error {
+func followWithMetrics(ctx context.Context, exporter *archiver.Exporter, metricsAddress string) error {
 	if metricsAddress != "" {
 		listener, err := net.Listen("tcp", metricsAddress)
 		if err != nil {
@@ -133,7 +133,7 @@ func followChain(ctx context.Context, exporter *archiver.Exporter, metricsAddres
 		go func() { _ = server.Serve(listener) }() // An alert reports a failure.
 		defer server.Close()
 	}
-	exporter.Follow(ctx)
+	exporter.FollowChain(ctx)
 	return nil
 }
 
@@ -169,7 +169,7 @@ func newArchiveVerifyCommand() *cobra.Command {
 			return err
 		}
 		bar := newProgressBar(command, 1, "verifying files")
-		result, err := archiver.Verify(command.Context(), source, c.network.GetChain(), verifier.GetGenesisState().Core.Sets.Active, min(fromSlot, types.SegmentBase-1), func(count, total int) {
+		result, err := archiver.VerifyFiles(command.Context(), source, c.network.GetChain(), verifier.GetGenesisState().Core.Sets.Active, min(fromSlot, types.SegmentBase-1), func(count, total int) {
 			bar.ChangeMax(total + 1)
 			_ = bar.Set(count) // A failure to draw does not stop the verification.
 		})

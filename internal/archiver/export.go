@@ -213,8 +213,8 @@ func (e *Exporter) skipPrunedBlocks(ctx context.Context, from types.Position, ca
 	return from, cause
 }
 
-// Follow writes each file once its blocks are final, and retries after failures until ctx ends.
-func (e *Exporter) Follow(ctx context.Context) {
+// FollowChain writes each file once its blocks are final, and retries after failures until ctx ends.
+func (e *Exporter) FollowChain(ctx context.Context) {
 	slotDuration := time.Duration(e.options.Chain.Config.SlotDurationMs) * time.Millisecond
 	for isPending := true; ctx.Err() == nil; {
 		finalized, err := sdk.Call(ctx, e.options.Nodes, func(client *sdk.Client) (types.BlockHeader, error) {

@@ -186,7 +186,7 @@ func TestFollowOutlastsAnOutageAndPruning(t *testing.T) {
 		f.requireNoError(err)
 		defer exporter.Close()
 		ctx, cancel := context.WithCancel(t.Context())
-		go exporter.Follow(ctx)
+		go exporter.FollowChain(ctx)
 		for round := range 5 {
 			f.advanceSlots(fileSlots)
 			f.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})

@@ -135,7 +135,7 @@ func (f *fixture) requireExport(path string, otherLocations ...string) {
 func (f *fixture) verifyArchive(location string) archiver.Verification {
 	f.t.Helper()
 	genesisSet := f.GetFinalizedChain()[0].State.Core.Sets.Active
-	result, err := archiver.Verify(f.t.Context(), f.openArchive(location), f.Chain, genesisSet, 0, func(int, int) {})
+	result, err := archiver.VerifyFiles(f.t.Context(), f.openArchive(location), f.Chain, genesisSet, 0, func(int, int) {})
 	f.requireNoError(err)
 	return result
 }

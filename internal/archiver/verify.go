@@ -32,7 +32,7 @@ func (c blockChecker) checkBlock(block *types.SignedBlock) error {
 	return nil
 }
 
-// Verification is the result of Verify. Failures has the cause for each of DamagedFiles.
+// Verification is the result of VerifyFiles. Failures has the cause for each of DamagedFiles.
 type Verification struct {
 	Status
 	BlockCount    uint64   `json:"block_count"`
@@ -52,9 +52,9 @@ type chainChecker struct {
 	unproved []string
 }
 
-// Verify applies ARCHIVE-VERIFY-1 to ARCHIVE-VERIFY-3 to every file of source, which has one location. It continues after a
+// VerifyFiles applies ARCHIVE-VERIFY-1 to ARCHIVE-VERIFY-3 to every file of source, which has one location. It continues after a
 // damaged file, and reports no gap before fromSlot. onFile gets the number of verified files and their total.
-func Verify(
+func VerifyFiles(
 	ctx context.Context, source *archive.Archive, chain consensus.Chain, genesisSet []types.SetEntry, fromSlot uint64, onFile func(count, total int),
 ) (Verification, error) {
 	manifests, err := source.GetManifests(ctx)
