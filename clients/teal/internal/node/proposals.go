@@ -119,7 +119,7 @@ func (p *proposalService) recollectVotes(data types.VoteData) []types.Certificat
 }
 
 // collectCandidates returns what a child of parent in slot may include. It requires the ChainService's lock.
-func (p *proposalService) collectCandidates(parent *chain.Entry, slot uint64) (candidates state.Candidates) {
+func (p *proposalService) collectCandidates(parent *chain.Entry, slot uint64, isViewChange bool) (candidates state.Candidates) {
 	n, draft := p.node, p.node.previews.newDraft(slot)
 	if slot > parent.Header.GetSlot() { // FC-BUILD-3
 		candidates, draft = n.Chain.validator.GetCandidates(slot), n.previews.getDraft(slot)
@@ -129,9 +129,13 @@ func (p *proposalService) collectCandidates(parent *chain.Entry, slot uint64) (c
 			candidates.Certificates = p.recollectVotes(parent.GetVoteData())
 		}
 	}
+	maxCount := types.MaxTransfers
+	if isViewChange { // Its build must fit into the backup's turn (SEGMENT-BUILD-1).
+		draft, maxCount = n.previews.newDraft(slot), types.PartTransfers
+	}
 	n.segments.limitExcess(draft, parent)
 	candidates.SelectTransfers = func(parentState *state.State, limit int) types.HashedTransfers {
-		return n.Chain.pool.SelectTransfers(draft, parentState, parent.Root, limit)
+		return n.Chain.pool.SelectTransfers(draft, parentState, parent.Root, min(limit, maxCount))
 	}
 	return candidates
 }
@@ -148,7 +152,7 @@ func (p *proposalService) buildBlock(groupID, slot uint64) (block *types.SignedB
 			return
 		}
 		var err error
-		block, err = n.Chain.chain.BuildBlock(parent, slot, p.collectCandidates(parent, slot))
+		block, err = n.Chain.chain.BuildBlock(parent, slot, p.collectCandidates(parent, slot, false))
 		n.ExitOnError(err)
 	})
 	n.Logger.Debug("build finished", "slot", slot, "has_block", block != nil, "duration", time.Since(start))

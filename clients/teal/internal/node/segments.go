@@ -200,7 +200,7 @@ func (s *segmentService) serveRequest(ctx context.Context, session *signerSessio
 
 func (s *segmentService) buildSegment(parent *chain.Entry, position types.Position) *types.SignedBlock {
 	n := s.node
-	block, err := n.Chain.chain.BuildSegment(parent, position, n.proposals.collectCandidates(parent, position.GetSlot()))
+	block, err := n.Chain.chain.BuildSegment(parent, position, n.proposals.collectCandidates(parent, position.GetSlot(), position.IsViewChange()))
 	n.ExitOnError(err)
 	return block
 }

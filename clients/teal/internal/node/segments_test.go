@@ -487,11 +487,11 @@ func TestQueuedSegmentWithAnInvalidSignatureFails(t *testing.T) {
 	})
 }
 
-func TestViewChangeWaitsForAnImportBetweenItAndItsParent(t *testing.T) {
+func TestViewChangeWaitsForAnImportAndHasAtMostOnePart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newStreamingFixture(t, 2000)
 		f.Chain.addCertificate(&f.builder.Certify()[0])
-		f.submitTransfers(t, 1)
+		f.submitTransfers(t, slices.Repeat([]uint64{0, 1, 3}, 400)...)
 		other, position := f.builder.Fork(), types.NewSegmentPosition(1, 1, 1)
 		large := other.ExtendSlot(other.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{2}, types.PartTransfers+1)...))
 		f.imports.fetched = append(f.imports.fetched, large)
@@ -504,6 +504,6 @@ func TestViewChangeWaitsForAnImportBetweenItAndItsParent(t *testing.T) {
 		f.imports.finishImport(&f.imports.fetched, large)
 		time.Sleep(streamingBatchInterval)
 		responses := expectCount(t, "responses", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 1)
-		expectCount(t, "proposals", responses[0].Proposals, 1)
+		expectCount(t, "transfers", expectCount(t, "proposals", responses[0].Proposals, 1)[0].Manifest.Block.Body.Results, types.PartTransfers)
 	})
 }
