@@ -1,0 +1,50 @@
+# A bank's commands with 10 million accounts
+
+**Problem.** Every command that verifies a proof decoded and hashed the whole genesis, and kept it: `receipt verify` took 13.6 s of CPU time and 1,947 MiB, against 0.2 s and 45 MiB with 100,000 accounts. An outbox 16 slots behind a checkpoint also downloaded every account, 641 MB. The target is twice the time at 100,000 accounts, and 200 MiB, with the same proofs.
+
+## The genesis
+
+A verifier needs three things of it: the validator set, a few accounts, and the member of **every** account. The last tells which transfers of a block are the bank's, and an outbox that missed one could pay its UETR again.
+
+| Option | Result |
+|---|---|
+| The genesis manifest in the network directory, and chunks on demand | The pinned root proves it, so anyone may supply it. But one slot at the standard load touches most of the 2,442 chunks, at 4 ms each |
+| A table of members in the network directory | The root does not prove it without every account. Members compare only `genesis_root`, so whoever hands them the directory could forge it |
+| Ask a node for the members | Unproved |
+| **An index that the bank's machine computes once, and caches by the root** | Chosen. One byte for each account and the manifest, 10 MB |
+
+Loading it checks a CRC and the manifest's root, and the configuration against the manifest. A damaged or missing index is computed again, chunk by chunk: 10.2 s of CPU time and 148 MiB, once. A balance is read from `genesis.ssz` and checked against its chunk's root. A key is read unchecked, because a wrong one only makes the outbox ask a node.
+
+## The other costs
+
+| Cost | Change |
+|---|---|
+| The skip to a checkpoint | Its threshold grows with the accounts, to 1,600 slots, and it downloads only the chunks that differ from the genesis |
+| The gateway's check of `--member` held all keys | It scans the file until the first match |
+| `account list` held the whole state | It streams the chunks |
+| Credentials and `member configure` downloaded the finalized and the head state for their registries | Two manifests |
+| A reader made one request for each segment | One for each slot that it needs most of. A feed of 16 slots at the standard load took 152, 158 and 182 ms of CPU time instead of 227, 233 and 226. `transfer send` after 20 idle seconds made 16 and 22 requests before its submission instead of 66 and 62 |
+
+The slot's request counts as the download of its first segment. Otherwise 40 outboxes that share a verifier would each download the slot.
+
+## Result
+
+Three nodes, 20,000 validators and 6 s slots, on shared cores, so CPU time in ms is given; three alternating runs.
+
+| | 100,000 accounts | 10 million | MiB |
+|---|---|---|---|
+| `transfer send` | 38, 46, 37 | 52, 51, 54 | 25; 35 |
+| `transfer status` | 30, 33, 32 | 44, 49, 42 | 23; 33 |
+| `receipt get` | 31, 39, 34 | 57, 59, 46 | 23; 33 |
+| `receipt verify` | 26, 28, 32 | 55, 42, 44 | 21; 32 |
+| `account show` | 46, 42, 44 | 58, 54, 54 | 24; 34 |
+| `feed` under the standard load, two runs | 219, 334 | 147, 234 | 39; 56 |
+| A new gateway until it is healthy, wall time on new chains, two runs | 134, 81 | 74, 100 | |
+
+The rest of the difference is reading the index. **These still miss the target:**
+
+- The first command on a machine.
+- `account list`, 13 s of CPU time and 142 MiB, and the gateway's first request for balances. A member's keys and balances have no smaller proof than all chunks.
+- An outbox that is over 1,600 slots behind, or new on such a chain, downloads every changed chunk. The member's window of references could prove that it has sent nothing, but that would be a second argument for paying once.
+- Each process downloads the accounts that were opened after the genesis, once a block names one. A cache of them would have to outlive a change of the pin.
+- `governance create` downloads the head state, and `governance show` and `sign` build a whole state.
