@@ -15,4 +15,4 @@ The first guess was to use the standard library instead, but it is as slow. `arc
 
 **Result.** `HashPair` and `HashPairs` call it first. In `BenchmarkHashWithDirtyVectorState`, three runs each, a call took 10.1 to 11.9 µs before and 251 to 310 ns after, the dirtying included.
 
-**Risk.** This relies on the standard library's implementation. If that changes, hashes stay right and the benchmark shows it. Other uses of SHA-256 in the SDK hash once for each payment or less, and are not covered.
+**Risk.** This relies on the standard library's implementation. If that changes, hashes stay right and the benchmark shows it. `HashBytes` does the same for the other hashes of each transfer or vote: its signing domain, its key in the outbox's index and its identity in a file. With `GOEXPERIMENT=simd` every asynchronous preemption dirties the registers again, so clearing after vector code would not be enough. The HMAC of a tag and the derived UETRs are not covered.

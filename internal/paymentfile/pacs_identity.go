@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/google/uuid"
+
+	"puddlewick.example/puddlewick/protocol/ssz"
 )
 
 // Outboxes store the results of this file's functions, so any change to their input makes a
@@ -18,7 +20,7 @@ var undigestedElements = []string{"UETR", "IntrBkSttlmAmt", "IntrBkSttlmDt", "St
 // computeDigest hashes a transaction's business details. Neither the XML's formatting nor the
 // message's own id affects it, so a transaction may be repeated in another message.
 func computeDigest(transaction *xmlElement, settlementDate string) [16]byte {
-	hash := sha256.Sum256(appendCanonicalForm(append(make([]byte, 0, 2048), settlementDate...), transaction))
+	hash := ssz.HashBytes(appendCanonicalForm(append(make([]byte, 0, 2048), settlementDate...), transaction))
 	return [16]byte(hash[:])
 }
 

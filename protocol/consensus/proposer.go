@@ -1,24 +1,24 @@
 package consensus
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"math/big"
 	"slices"
 
+	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // drawGroups yields the MAX_PROPOSER_DRAWS draws of slot, each weighted by stake (SET-3).
 func (c Chain) drawGroups(active []types.SetEntry, slot uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		seed := sha256.Sum256(binary.LittleEndian.AppendUint64(c.GenesisRoot[:], slot))
+		seed := ssz.HashBytes(binary.LittleEndian.AppendUint64(c.GenesisRoot[:], slot))
 		for range types.MaxProposerDraws {
 			if !yield(selectGroup(active, seed)) {
 				return
 			}
-			seed = sha256.Sum256(seed[:])
+			seed = ssz.HashBytes(seed[:])
 		}
 	}
 }

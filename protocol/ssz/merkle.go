@@ -33,8 +33,13 @@ func HashPair(left, right Root) Root {
 	var input [2 * chunkSize]byte
 	copy(input[:], left[:])
 	copy(input[chunkSize:], right[:])
+	return HashBytes(input[:])
+}
+
+// HashBytes is sha256.Sum256, which by itself can take 60 times as long (journal/sha256-vector-state.md). Use it for frequent hashes.
+func HashBytes(data []byte) Root {
 	clearUpperVectorHalves()
-	return sha256.Sum256(input[:])
+	return sha256.Sum256(data)
 }
 
 // HashPairs replaces the start of nodes with the HashPair of each complete pair, and returns those

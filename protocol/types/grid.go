@@ -1,7 +1,6 @@
 package types
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 
@@ -86,6 +85,6 @@ func ComputeCollectorPeriod(ownNodeCount, memberCount uint64) uint64 {
 
 // IsCollector reports whether a node that announced period collects the sums of blockSlot (GRID-COLLECTOR-1).
 func IsCollector(nodeKey EdKey, period, blockSlot uint64) bool {
-	digest := sha256.Sum256(binary.LittleEndian.AppendUint64(nodeKey[:], blockSlot))
+	digest := ssz.HashBytes(binary.LittleEndian.AppendUint64(nodeKey[:], blockSlot))
 	return binary.LittleEndian.Uint64(digest[:])%period == 0
 }

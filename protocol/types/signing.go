@@ -1,8 +1,6 @@
 package types
 
 import (
-	"crypto/sha256"
-
 	"puddlewick.example/puddlewick/protocol/bls"
 	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -34,7 +32,7 @@ func (Preview) SigningTag() string { return "puddlewick/1/preview" }
 
 // ComputeDomain returns sha256(tag ++ genesisRoot) (SIGN-1).
 func ComputeDomain(tag string, genesisRoot Root) Root {
-	return sha256.Sum256(append([]byte(tag), genesisRoot[:]...))
+	return ssz.HashBytes(append([]byte(tag), genesisRoot[:]...))
 }
 
 // ComputeSigningRoot returns the 32 bytes that a signature of object covers (SIGN-1).

@@ -2,12 +2,12 @@ package storage
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -63,7 +63,7 @@ func (x *recordIndex) hashUETR(uetr sdk.UETR) uint64 {
 	var input [32]byte
 	copy(input[:], x.log.salt[:])
 	copy(input[len(x.log.salt):], uetr[:])
-	hash := sha256.Sum256(input[:])
+	hash := ssz.HashBytes(input[:])
 	return binary.LittleEndian.Uint64(hash[:])
 }
 
