@@ -22,7 +22,7 @@ A transfer of 0 now counts as a decision for other accounts. It did not before, 
 
 ## Structure
 
-`Outbox` had 68 fields and 172 methods, and now has 6 and 35. The file format is `internal/storage`, and the conversion of format 1 and the repairs after 0.2.0 are `internal/legacy`. The loop, the keyring and the two readers are types that reach the queue only through callbacks, if at all. What is left in `submitter` is still large, with 110 methods in 19 files.
+`Outbox` had 68 fields and 172 methods, and now has 6 and 35. The file format is `internal/storage`, and the conversion of format 1 and the repairs after 0.2.0 are `internal/legacy`. The loop, the keyring and the two readers are types that reach the queue only through callbacks, if at all. What was left in `submitter`, 111 methods in 21 files, is now 14 types of at most 16 methods each. `components.go` lists them in an order in which each uses only earlier ones. The call graph had one cycle, between the gate and the scheduler, which became a callback. Embedding each layer in the next would have changed fewer lines, but would have hidden which one uses which.
 
 The review expected the package to shrink. It grew by about 1,100 lines: versions 1 and 2 keep the send check and cancellations, gaps, claims and tags stay, and only 120 lines could be deleted. Conversions stay automatic, because a separate command would cost every user a step and gain none anything.
 

@@ -43,37 +43,37 @@ func (p Payment) convertReference() UETR {
 
 // compareStoredQueue cancels the uncompared payments whose UETR has a record from another account of
 // the member, which format versions 1 and 2 stored without a cancellation. It leaves those that need an owner.
-func (s *submitter) compareStoredQueue() error {
-	entries := s.gate.uncompared
-	s.gate.uncompared = nil
+func (g *sendGate) compareStoredQueue() error {
+	entries := g.uncompared
+	g.uncompared = nil
 	for _, e := range entries {
-		records, err := s.store.FindRecords(e.UETR)
+		records, err := g.store.FindRecords(e.UETR)
 		if err != nil {
 			return err
 		}
 		for index := range records {
 			r := &records[index]
-			otherMember, isKnown := s.findMember(r.Sender)
+			otherMember, isKnown := g.findMember(r.Sender)
 			switch {
 			case e.isCancelled || e.stage == StageFinalized || r.Sender == e.Sender || r.Amount == 0 || types.IsIgnored(r.Result):
 			case !isKnown:
-				s.gate.uncompared = append(s.gate.uncompared, e)
-			case otherMember == s.getMember(e.Sender):
-				s.store.PutMetadata(storage.Metadata{Cancelled: []UETR{e.UETR}})
+				g.uncompared = append(g.uncompared, e)
+			case otherMember == g.getMember(e.Sender):
+				g.store.PutMetadata(storage.Metadata{Cancelled: []UETR{e.UETR}})
 			}
 		}
 	}
-	s.gate.uncompared = slices.Compact(s.gate.uncompared)
+	g.uncompared = slices.Compact(g.uncompared)
 	return nil
 }
 
 // resolveUncomparedPayments fetches the owners that compareStoredQueue lacks, and fails unless that leaves none.
-func (s *submitter) resolveUncomparedPayments(ctx context.Context) error {
+func (g *sendGate) resolveUncomparedPayments(ctx context.Context) error {
 	for hasRefreshed := false; ; hasRefreshed = true {
 		var remainingCount int
-		err := s.execute(ctx, func() error {
-			err := s.compareStoredQueue()
-			remainingCount = len(s.gate.uncompared)
+		err := g.execute(ctx, func() error {
+			err := g.compareStoredQueue()
+			remainingCount = len(g.uncompared)
 			return err
 		})
 		if err != nil || remainingCount == 0 {
@@ -82,7 +82,7 @@ func (s *submitter) resolveUncomparedPayments(ctx context.Context) error {
 		if hasRefreshed {
 			return fmt.Errorf("%w: %d queued UETRs were used by accounts that the node does not have yet; wait for a node that is current", sdk.ErrInconclusive, remainingCount)
 		}
-		if err := s.refreshOwners(ctx); err != nil {
+		if err := g.refreshOwners(ctx); err != nil {
 			return err
 		}
 	}

@@ -45,26 +45,26 @@ func (p Payment) buildClaim(tag uint64) Payment {
 }
 
 // findQueuedClaim returns nil unless e, which may be nil, has a claim that is not decided.
-func (s *submitter) findQueuedClaim(e *entry) *entry {
+func (p *paymentTable) findQueuedClaim(e *entry) *entry {
 	switch {
 	case e == nil:
 	case e.isInstant:
-		return s.findQueued(e.deriveReference(instantClaimDomain), e.Sender)
+		return p.findQueued(e.deriveReference(instantClaimDomain), e.Sender)
 	case e.needsClaim():
-		return s.findQueued(e.deriveClaimUETR(), e.Sender)
+		return p.findQueued(e.deriveClaimUETR(), e.Sender)
 	}
 	return nil
 }
 
 // removeUnusedClaims removes those whose payments are final, which format versions 2 and 3 kept in the queue.
-func (s *submitter) removeUnusedClaims() {
+func (p *paymentTable) removeUnusedClaims() {
 	isUsed := map[*entry]bool{}
-	for _, e := range s.entries {
-		isUsed[s.findQueuedClaim(e)] = true
+	for _, e := range p.entries {
+		isUsed[p.findQueuedClaim(e)] = true
 	}
-	for _, e := range s.entries {
+	for _, e := range p.entries {
 		if e.isClaim() && !isUsed[e] {
-			s.store.PutRemoval(e.UETR)
+			p.store.PutRemoval(e.UETR)
 		}
 	}
 }
@@ -97,22 +97,22 @@ func (a *admission) checkClaim(index int) error {
 }
 
 // compareClaim decides whether r, which is about to be stored, has the details of a queued payment with a time limit.
-func (s *submitter) compareClaim(r *storage.Record, writer *storage.RecordWriter) error {
+func (f *finalizer) compareClaim(r *storage.Record, writer *storage.RecordWriter) error {
 	decided := Payment(r.Payment)
 	if !decided.hasTimeLimit() {
 		return nil
 	}
-	queued := s.findQueued(r.UETR, r.Sender)
+	queued := f.payments.findQueued(r.UETR, r.Sender)
 	if queued == nil || !queued.hasDigest() {
 		return nil
 	}
 	writer.Flush() // The claim is usually the previous record.
-	claim, err := s.findClaim(decided)
+	claim, err := f.findClaim(decided)
 	if !isClaimOf(claim, r.ID) {
 		return err
 	}
 	isConfirmed := claim.Digest == queued.Digest
-	if signer := s.signers[r.Sender]; !isConfirmed && signer != nil && signer.tagKey != nil {
+	if signer := f.sequencer.signers[r.Sender]; !isConfirmed && signer != nil && signer.tagKey != nil {
 		tag := signer.tagKey.computeTag(queued.Payment)
 		isConfirmed, queued.hasConflictingClaim = tag == claim.ExpirySlot, areTagsInConflict(tag, claim.ExpirySlot)
 	}

@@ -39,9 +39,9 @@ func (p Progress) GetCount(stage Stage) int {
 
 // delivery is one call of Deliver or WaitFor. The loop owns it until done is closed.
 type delivery struct {
-	submitter *submitter
-	batch     []Payment
-	stage     Stage
+	tracker *deliveryTracker
+	batch   []Payment
+	stage   Stage
 	// entries has one element for each payment, or is nil if one is not enqueued.
 	entries []*entry
 	counts  [StageFinalized + 1]int
@@ -109,7 +109,7 @@ func (d *delivery) finish(err error) {
 			d.statuses[index] = e.getCallerStatus(d.batch[index])
 		}
 	}
-	d.submitter.callers.wakeCaller(d)
+	d.tracker.callers.wakeCaller(d)
 }
 
 func (d *delivery) checkForeignExpiries() error {
@@ -145,10 +145,21 @@ func (d *delivery) yieldResults(yield func(int, Result) bool) {
 	}
 }
 
+// deliveryTracker attaches the calls of Deliver and WaitFor to their payments. Only the loop may use it.
+type deliveryTracker struct {
+	*environment
+	payments  *paymentTable
+	outgoing  *outgoingReader
+	gate      *sendGate
+	scheduler *scheduler
+
+	callers callerWaker
+}
+
 // listDeliveries returns those that have not finished.
-func (s *submitter) listDeliveries() []*delivery {
+func (t *deliveryTracker) listDeliveries() []*delivery {
 	isListed := map[*delivery]bool{}
-	for _, e := range s.entries {
+	for _, e := range t.payments.entries {
 		for list := e.deliveries; list != nil; list = list.next {
 			if !list.delivery.isFinished {
 				isListed[list.delivery] = true
@@ -165,7 +176,7 @@ func (d *delivery) checkFailures() {
 		if e.stage >= d.stage {
 			continue
 		}
-		queueFailure := d.submitter.queues[e.Sender].failure
+		queueFailure := d.tracker.payments.queues[e.Sender].failure
 		if queueFailure == nil {
 			return
 		}
@@ -205,11 +216,11 @@ func (o *Outbox) WaitFor(ctx context.Context, batch []Payment, stage Stage) ([]R
 }
 
 func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage, isReleased bool, onProgress func(Progress)) (iter.Seq2[int, Result], error) {
-	d := &delivery{submitter: o.submitter, batch: batch, stage: stage, entries: make([]*entry, len(batch)), done: make(chan struct{})}
+	d := &delivery{tracker: o.deliveries, batch: batch, stage: stage, entries: make([]*entry, len(batch)), done: make(chan struct{})}
 	deferred, release := o.deferCancellation(ctx)
 	defer release()
 	detachBatch := func() { d.batch = slices.Clone(batch) }
-	if err := o.executeDetachable(deferred, func() error { return o.submitter.startDelivery(ctx, d, isReleased) }, detachBatch); err != nil {
+	if err := o.executeDetachable(deferred, func() error { return o.deliveries.startDelivery(ctx, d, isReleased) }, detachBatch); err != nil {
 		d.markAbandoned()
 		return nil, err
 	}
@@ -243,18 +254,18 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 	}
 }
 
-func (s *submitter) describeTimeout(ctx context.Context) error {
-	cause, recent := context.Cause(ctx), s.warnings.getRecentCause()
+func (t *deliveryTracker) describeTimeout(ctx context.Context) error {
+	cause, recent := context.Cause(ctx), t.warnings.getRecentCause()
 	if recent == nil || errors.Is(recent, cause) {
 		return cause
 	}
 	return fmt.Errorf("%w; last error: %w", cause, recent)
 }
 
-func (s *submitter) startDelivery(ctx context.Context, d *delivery, isReleased bool) (err error) {
+func (t *deliveryTracker) startDelivery(ctx context.Context, d *delivery, isReleased bool) (err error) {
 	for index := range d.batch {
 		payment := d.batch[index] // A caller that returns during a read replaces d.batch.
-		d.entries[index], err = s.findEntry(payment)
+		d.entries[index], err = t.payments.findEntry(payment)
 		if err != nil {
 			return err
 		}
@@ -264,8 +275,8 @@ func (s *submitter) startDelivery(ctx context.Context, d *delivery, isReleased b
 		}
 	}
 	d.unwatchContext = context.AfterFunc(ctx, func() {
-		cause := s.describeTimeout(ctx)
-		_ = s.update(s.ctx, func() { d.finish(cause) }) // If the outbox has stopped, so has the call.
+		cause := t.describeTimeout(ctx)
+		_ = t.update(t.ctx, func() { d.finish(cause) }) // If the outbox has stopped, so has the call.
 	})
 	onlyThis := &deliveryList{delivery: d} // Shared by the entries that have no other.
 	for _, e := range d.entries {
@@ -274,14 +285,14 @@ func (s *submitter) startDelivery(ctx context.Context, d *delivery, isReleased b
 			continue
 		}
 		e.deliveries = prependUnfinished(e.deliveries, onlyThis)
-		q := s.queues[e.Sender]
-		s.reader.followMember(s.getQueueMember(q))
+		q := t.payments.queues[e.Sender]
+		t.outgoing.followMember(t.getQueueMember(q))
 		if isReleased && q.failure != nil {
 			q.failure, q.isBlocked = nil, false
-			s.gateSignal.notify()
+			t.gate.trigger.notify()
 		}
 		if isReleased {
-			s.releasePayment(e)
+			t.scheduler.releasePayment(e)
 		}
 	}
 	if d.getProgress().GetCount(d.stage) == len(d.batch) {
@@ -291,8 +302,8 @@ func (s *submitter) startDelivery(ctx context.Context, d *delivery, isReleased b
 }
 
 // failDeliveries ends every waiting call with an error that a retry would repeat.
-func (s *submitter) failDeliveries(cause error) {
-	for _, d := range s.listDeliveries() {
+func (t *deliveryTracker) failDeliveries(cause error) {
+	for _, d := range t.listDeliveries() {
 		d.finish(cause)
 	}
 }
@@ -327,4 +338,15 @@ func (w *callerWaker) flushWakeUps() {
 			d.unwatchContext()
 		}
 	})
+}
+
+func (t *deliveryTracker) checkFailures() {
+	for _, q := range t.payments.queues {
+		if q.failure != nil {
+			for _, d := range t.listDeliveries() {
+				d.checkFailures()
+			}
+			return
+		}
+	}
 }

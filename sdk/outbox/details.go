@@ -111,7 +111,7 @@ func (o *Outbox) resolveUnverified(ctx context.Context, d *delivery) {
 
 // findTagKey returns nil if the bank lacks the sender's key, or if it has noted a need for it.
 func (a *admission) findTagKey(sender uint64) *tagKey {
-	signer := a.submitter.signers[sender]
+	signer := a.sequencer.signers[sender]
 	query, isFetched := a.keys[sender]
 	if isFetched {
 		signer = query.signer

@@ -40,13 +40,13 @@ func (s *submitter) startDeviceJob(q *senderQueue, signer *accountSigner, start 
 		return
 	}
 	q.hasDeviceJob = true
-	s.deriveTransfers(q, start+maxDeviceJobTransfers, s.assignStamp)
+	s.sequencer.deriveTransfers(q, start+maxDeviceJobTransfers, s.writer.assignStamp)
 	var b batch
-	for index := start; index < min(len(q.pending), start+maxDeviceJobTransfers) && s.canSign(q.pending[index]); index++ {
+	for index := start; index < min(len(q.pending), start+maxDeviceJobTransfers) && s.writer.canSign(q.pending[index]); index++ {
 		b.addTransfer(q, index, signer)
 	}
 	s.goroutines.Go(func() {
-		reportSignature, release := s.keys.deviceJobs.acquirePermit(s.ctx)
+		reportSignature, release := s.querier.keys.deviceJobs.acquirePermit(s.ctx)
 		startTime := time.Now()
 		var signatureTime atomic.Pointer[time.Time] // Of the latest success.
 		err := s.signBatch(s.ctx, &b, func(err error) {
@@ -70,9 +70,9 @@ func (s *submitter) startDeviceJob(q *senderQueue, signer *accountSigner, start 
 			switch {
 			case s.ctx.Err() != nil:
 			case err != nil:
-				s.handleSignError(q, startTime, err)
+				s.answers.handleSignError(q, startTime, err)
 			default:
-				s.scheduleQueue(q)
+				s.scheduler.scheduleQueue(q)
 			}
 		})
 	})
@@ -86,11 +86,11 @@ func (s *submitter) startKeyJob(q *senderQueue) {
 	q.hasDeviceJob = true
 	query, node, hadFailure := newAccountQuery(q), s.session.node, q.failure != nil
 	s.goroutines.Go(func() {
-		reportProgress, release := s.keys.keyJobs.acquirePermit(s.ctx)
+		reportProgress, release := s.querier.keys.keyJobs.acquirePermit(s.ctx)
 		err := s.callNode(s.ctx, func(client *sdk.Client) error {
 			ctx, cancel := context.WithTimeout(s.ctx, stallTimeout+s.computeSubmitTimeout(0))
 			defer cancel()
-			return s.runQuery(ctx, client, &query)
+			return s.querier.runQuery(ctx, client, &query)
 		})
 		reportProgress()
 		release()
@@ -100,14 +100,14 @@ func (s *submitter) startKeyJob(q *senderQueue) {
 			case s.ctx.Err() != nil:
 			case err != nil:
 				s.warnings.addRetry(err)
-				s.resetGate(q)
-				s.blockQueue(q)
+				s.gate.resetGate(q)
+				s.scheduler.blockQueue(q)
 			case query.keyError != nil && hadFailure && q.failure == nil:
-				s.scheduleQueue(q) // A caller has retried during the search, and may have supplied the key first.
+				s.scheduler.scheduleQueue(q) // A caller has retried during the search, and may have supplied the key first.
 			default:
 				// A refusal by the previous node is no reason to leave the current one.
 				query.isAnswered, query.needsKey = true, query.needsKey && s.session.node == node
-				s.applyQuery(&query)
+				s.answers.applyQuery(&query)
 			}
 		})
 	})

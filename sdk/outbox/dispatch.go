@@ -24,11 +24,21 @@ const (
 	intervalPerTransfer = 4 * time.Microsecond
 )
 
-// dispatchState has the queues that may have transfers to submit, and counts the batches in flight.
-type dispatchState struct {
-	// The queues of each list take turns. bulk ones were moved there from scheduled. blocked ones wait for the next head.
-	scheduled, bulk, blocked []*senderQueue
-	smallCount, bulkCount    int
+// submitter signs the transfers of scheduled queues and posts them in batches. Only the loop may call its methods without a context.
+type submitter struct {
+	*environment
+	payments  *paymentTable
+	querier   *accountQuerier
+	writer    *writer
+	gate      *sendGate
+	scheduler *scheduler
+	session   *nodeSession
+	sequencer *sequencer
+	head      *headReader
+	answers   *answerHandler
+
+	// smallCount and bulkCount batches are in flight.
+	smallCount, bulkCount int
 }
 
 // batchOutcome is a batch whose request has ended.
@@ -42,31 +52,6 @@ func (s *submitter) getSubmitInterval(b *batch) time.Duration {
 		return minSubmitInterval
 	}
 	return min(max(time.Duration(s.verifier.GetRecentTransferCount())*intervalPerTransfer, minSubmitInterval), maxSubmitInterval)
-}
-
-// scheduleQueue has q visited by the next batch if it has something to send.
-func (s *submitter) scheduleQueue(q *senderQueue) {
-	s.requestGate(q)
-	hasWork := q.hasSendableWaiting() || q.sendableSequence > 0 && q.heldCount < len(q.pending)
-	if hasWork && !q.isScheduled && !q.isBlocked && !q.isInFlight {
-		q.isScheduled, s.dispatch.scheduled = true, append(s.dispatch.scheduled, q)
-		s.submitSignal.notify()
-	}
-}
-
-// blockQueue postpones q until the next head, or for half a slot at most.
-func (s *submitter) blockQueue(q *senderQueue) {
-	if !q.isBlocked {
-		q.isBlocked, s.dispatch.blocked = true, append(s.dispatch.blocked, q)
-	}
-}
-
-func (s *submitter) unblockQueues() {
-	for _, q := range s.dispatch.blocked {
-		q.isBlocked = false
-		s.scheduleQueue(q)
-	}
-	s.dispatch.blocked = nil
 }
 
 // submitBatches returns when no queue is scheduled.
@@ -92,7 +77,7 @@ func (s *submitter) dispatchBatches(ctx context.Context, client *sdk.Client) (is
 		err := s.update(ctx, func() {
 			s.endBatch(ended)
 			if isOpen {
-				s.useNode(client)
+				s.session.useNode(client)
 				batches = s.takeBatches()
 			}
 		})
@@ -107,7 +92,7 @@ func (s *submitter) dispatchBatches(ctx context.Context, client *sdk.Client) (is
 			return isOpen, firstError
 		}
 		select {
-		case <-s.submitSignal:
+		case <-s.scheduler.trigger:
 			ended = nil
 		case outcome := <-outcomes:
 			ended, inFlightCount = outcome.batch, inFlightCount-1
@@ -121,11 +106,10 @@ func (s *submitter) dispatchBatches(ctx context.Context, client *sdk.Client) (is
 
 // takeBatches returns batches that share no sender with each other or with one in flight, so that a sender's transfers arrive in order.
 func (s *submitter) takeBatches() (batches []*batch) {
-	d := &s.dispatch
-	if len(d.scheduled)+len(d.bulk) == 0 {
+	if len(s.scheduler.scheduled)+len(s.scheduler.bulk) == 0 {
 		return nil
 	}
-	s.limiter.resetLimits(s.queues)
+	s.writer.limiter.resetLimits(s.payments.queues)
 	defer s.writer.stamps.Flush()
 	for {
 		maxCount := maxSmallBatches + maxBulkBatches
@@ -134,46 +118,46 @@ func (s *submitter) takeBatches() (batches []*batch) {
 		}
 		var b *batch
 		switch {
-		case d.smallCount+d.bulkCount >= maxCount:
+		case s.smallCount+s.bulkCount >= maxCount:
 			return batches
-		case len(d.scheduled) > 0 && d.smallCount < maxSmallBatches && (maxCount > 1 || len(d.bulk) == 0):
+		case len(s.scheduler.scheduled) > 0 && s.smallCount < maxSmallBatches && (maxCount > 1 || len(s.scheduler.bulk) == 0):
 			b = s.takeBatch(false)
-		case len(d.bulk) > 0 && d.bulkCount < maxBulkBatches:
+		case len(s.scheduler.bulk) > 0 && s.bulkCount < maxBulkBatches:
 			b = s.takeBatch(true)
 		default:
 			return batches
 		}
 		if len(b.queues) > 0 {
-			*d.getCounter(b)++
+			*s.getCounter(b)++
 			batches = append(batches, b)
 		}
 	}
 }
 
-func (d *dispatchState) getCounter(b *batch) *int {
+func (s *submitter) getCounter(b *batch) *int {
 	if b.isBulk || b.isFull {
-		return &d.bulkCount
+		return &s.bulkCount
 	}
-	return &d.smallCount
+	return &s.smallCount
 }
 
 // takeBatch visits the queues of one list in turn. Those that it takes from are scheduled again by endBatch.
 func (s *submitter) takeBatch(isBulk bool) *batch {
-	b, list := &batch{isBulk: isBulk}, &s.dispatch.scheduled
+	b, list := &batch{isBulk: isBulk}, &s.scheduler.scheduled
 	if isBulk {
-		list = &s.dispatch.bulk
+		list = &s.scheduler.bulk
 	}
 	for len(*list) > 0 && !b.isFull {
 		q := (*list)[0]
 		(*list)[0], *list = nil, (*list)[1:]
-		s.applyBranch(q)
+		s.head.applyBranch(q)
 		if !isBulk && len(q.pending)-q.heldCount+q.countWaiting() >= minBulkTransfers {
-			s.dispatch.bulk = append(s.dispatch.bulk, q)
+			s.scheduler.bulk = append(s.scheduler.bulk, q)
 			continue
 		}
-		s.expireGate(q)
+		s.gate.expireGate(q)
 		q.isScheduled = false
-		signer, previousCount := s.signers[q.account.Index], len(b.items)+len(b.queries)
+		signer, previousCount := s.sequencer.signers[q.account.Index], len(b.items)+len(b.queries)
 		switch {
 		case q.isBlocked || q.queuedCount == 0 || q.sendableSequence == 0:
 		case q.needsQueue:
@@ -188,7 +172,7 @@ func (s *submitter) takeBatch(isBulk bool) *batch {
 		}
 		b.isFull = len(b.items) >= s.session.batchLimit || len(b.queries) >= maxAccountQueries
 	}
-	b.sendDeadline = s.getSendDeadline()
+	b.sendDeadline = s.gate.getSendDeadline()
 	return b
 }
 
@@ -197,9 +181,9 @@ func (s *submitter) endBatch(b *batch) {
 	if b == nil {
 		return
 	}
-	*s.dispatch.getCounter(b)--
+	*s.getCounter(b)--
 	for _, q := range b.queues {
 		q.isInFlight = false
-		s.scheduleQueue(q)
+		s.scheduler.scheduleQueue(q)
 	}
 }

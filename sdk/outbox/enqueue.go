@@ -176,7 +176,7 @@ func (a *admission) decideBatch() error {
 			a.refusals.addError(index, payment, describeConflict(payment, first))
 		} else if a.isNew[firstIndex] {
 			a.checkExpiry(index, first)
-		} else if queued := a.submitter.entries[payment.UETR]; queued != nil {
+		} else if queued := a.payments.entries[payment.UETR]; queued != nil {
 			a.checkExpiry(index, queued.Payment)
 		}
 		if a.results != nil {
@@ -201,7 +201,7 @@ func (a *admission) countNewPayments() (count int) {
 
 // checkQueueLimit lets known payments through, so that a full queue hides no result.
 func (a *admission) checkQueueLimit() error {
-	full := QueueFullError{QueuedCount: a.submitter.CountPayments(), NewCount: a.countNewPayments(), MaxQueuedCount: a.options.MaxQueuedCount}
+	full := QueueFullError{QueuedCount: a.updater.CountPayments(), NewCount: a.countNewPayments(), MaxQueuedCount: a.options.MaxQueuedCount}
 	if full.MaxQueuedCount == 0 || full.NewCount == 0 || full.QueuedCount+full.NewCount <= full.MaxQueuedCount {
 		return nil
 	}
@@ -210,7 +210,7 @@ func (a *admission) checkQueueLimit() error {
 
 // requireHistory has the member's history read, unless this process has caught up with it.
 func (a *admission) requireHistory(member uint64) {
-	if !a.submitter.gate.caughtUp[member] && !a.checkedMembers[member] {
+	if !a.gate.caughtUp[member] && !a.checkedMembers[member] {
 		a.staleMembers = setElement(a.staleMembers, member, true)
 	}
 }

@@ -55,7 +55,7 @@ func (a *admission) decidePayment(index int) error {
 		a.refusals.addError(index, payment, ErrMissingUETR)
 		return nil
 	}
-	known, err := a.submitter.findKnown(payment.UETR)
+	known, err := a.payments.findKnown(payment.UETR)
 	if err != nil {
 		return err
 	}
@@ -184,8 +184,8 @@ func (a *admission) checkNewPayment(payment Payment, others []Result) error {
 	// Only the configuration or a key makes a member the bank's own. A request can name any account.
 	isOwn := a.outgoing.followed[member] || query != nil && query.keyError == nil
 	// The gate checks a stored payment again before it is sent. Only a current proof shows that another is new.
-	isCurrent := a.isStored && a.submitter.gate.caughtUp[member] && !a.outgoing.hasBlockingGap(member)
-	if q := a.submitter.queues[payment.Sender]; q != nil && q.historyError != nil {
+	isCurrent := a.isStored && a.gate.caughtUp[member] && !a.outgoing.hasBlockingGap(member)
+	if q := a.payments.queues[payment.Sender]; q != nil && q.historyError != nil {
 		a.historyError, isCurrent = q.historyError, false // A node may have the gap by now.
 	}
 	if isOwn && !isCurrent && !a.checkedMembers[member] {
@@ -197,7 +197,7 @@ func (a *admission) checkNewPayment(payment Payment, others []Result) error {
 	if query != nil {
 		return query.keyError
 	}
-	if a.submitter.signers[payment.Sender] == nil {
+	if a.sequencer.signers[payment.Sender] == nil {
 		a.requestKey(payment.Sender)
 	}
 	return nil

@@ -97,7 +97,7 @@ func (a *admission) checkMembers(ctx context.Context) error {
 	}
 	wasStale := false
 	err = a.nodes.RetryInconclusive(ctx, func() error {
-		err := a.submitter.checkHistory(ctx, members, a.requestTime, !a.isStored)
+		err := a.gate.checkHistory(ctx, members, a.requestTime, !a.isStored)
 		isStale := errors.Is(err, sdk.ErrStaleProof)
 		if isStale && wasStale { // Correct nodes finalize a block at slightly different times.
 			a.nodes.ReportFailure(a.nodes.GetCurrent(), err)
@@ -114,7 +114,7 @@ func (a *admission) checkMembers(ctx context.Context) error {
 		for _, member := range members {
 			a.checkedMembers = setElement(a.checkedMembers, member, true)
 			if a.gapError == nil {
-				a.submitter.gate.caughtUp[member] = true
+				a.gate.caughtUp[member] = true
 			}
 		}
 	})
@@ -128,7 +128,7 @@ func (a *admission) fetchKeys(ctx context.Context) error {
 		query := &accountQuery{sender: sender, publicKey: publicKey, needsKey: true}
 		a.keys = setElement(a.keys, sender, query)
 		group.Go(func() error {
-			query.signer, query.keyError = a.submitter.keys.findSigner(sender, publicKey)
+			query.signer, query.keyError = a.querier.keys.findSigner(sender, publicKey)
 			if query.keyError == nil {
 				return nil
 			}
@@ -172,5 +172,5 @@ func (a *admission) completeSigner(signer *accountSigner) (err error) {
 }
 
 func (a *admission) fetchHeadKey(ctx context.Context, query *accountQuery) error {
-	return a.callNode(ctx, func(client *sdk.Client) error { return a.submitter.runQuery(ctx, client, query) })
+	return a.callNode(ctx, func(client *sdk.Client) error { return a.querier.runQuery(ctx, client, query) })
 }

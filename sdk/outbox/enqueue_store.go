@@ -45,8 +45,8 @@ func (a *admission) storeBatch() error {
 
 func (a *admission) releaseBatch() {
 	for _, payment := range a.batch {
-		if e := a.submitter.findQueued(payment.UETR, payment.Sender); e != nil {
-			a.submitter.releasePayment(e)
+		if e := a.payments.findQueued(payment.UETR, payment.Sender); e != nil {
+			a.scheduler.releasePayment(e)
 		}
 	}
 }
@@ -78,8 +78,8 @@ func (a *admission) storeSenders() {
 		if query.keyError != nil {
 			continue
 		}
-		a.submitter.setSigner(sender, query.signer)
-		if q := a.submitter.queues[sender]; q != nil && errors.Is(q.failure, sdk.ErrKeyNotFound) {
+		a.sequencer.setSigner(sender, query.signer)
+		if q := a.payments.queues[sender]; q != nil && errors.Is(q.failure, sdk.ErrKeyNotFound) {
 			q.clearKeyFailure()
 		}
 		account := a.store.FindAccount(sender)

@@ -17,6 +17,7 @@ type environment struct {
 	verifier     *sdk.Verifier
 	slotDuration time.Duration
 	warnings     warningLog
+	statistics   Statistics // Only the loop may use it.
 }
 
 // findMember prefers the proved member to the stored one.
@@ -80,3 +81,5 @@ func getFirstUnread(next types.Position) types.Position {
 func getLastRead(next types.Position) types.Position {
 	return types.DecodePosition(getFirstUnread(next).Encode() - 1)
 }
+
+func (e *environment) getQueueMember(q *senderQueue) uint64 { return e.getMember(q.account.Index) }

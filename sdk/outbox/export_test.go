@@ -34,7 +34,7 @@ func (o *Outbox) EnqueueUnchecked(payment Payment) error {
 // FillBranchCache gives the head maxBranchLength unfinalized ancestors in the cache. Real blocks would take minutes to build.
 func (o *Outbox) FillBranchCache() error {
 	return o.update(o.ctx, func() {
-		view := *o.submitter.head.branch[len(o.submitter.head.branch)-1]
+		view := *o.head.branch[len(o.head.branch)-1]
 		var branch []*blockView
 		for index := range maxBranchLength + 1 {
 			view.parentRoot = types.Root{1, byte(index), byte(index >> 8)}

@@ -13,29 +13,28 @@ func (o *Outbox) followNodes() {
 	if o.update(o.ctx, func() {}) != nil {
 		return
 	}
-	s := o.submitter
-	s.head.subscribedNode.Store(o.nodes.GetCurrent())
+	o.head.subscribedNode.Store(o.nodes.GetCurrent())
 	stop := o.nodes.Watch(o.handleEvent)
 	defer stop()
 	o.incoming.trigger.notify()
 	for trigger, task := range map[signal]func(context.Context) error{
-		o.outgoing.trigger: o.outgoing.task.run,
-		o.incoming.trigger: o.incoming.task.run,
-		s.head.trigger:     s.head.task.run,
-		s.submitSignal:     s.submitBatches,
-		s.repairSignal:     s.readBehindAccounts,
-		s.contentionSignal: s.joinCompetitor,
-		s.gateSignal:       s.readForGatedQueues,
+		o.outgoing.trigger:         o.outgoing.task.run,
+		o.incoming.trigger:         o.incoming.task.run,
+		o.head.trigger:             o.head.task.run,
+		o.scheduler.trigger:        o.submitter.submitBatches,
+		o.answers.repairSignal:     o.answers.readBehindAccounts,
+		o.session.contentionSignal: o.session.joinCompetitor,
+		o.gate.trigger:             o.gate.readForGatedQueues,
 	} {
 		o.goroutines.Go(func() { o.repeatTask(trigger, task) })
 	}
 	o.goroutines.Go(func() { o.pollGaps(o.outgoing.gapTask.run) })
 	o.goroutines.Go(func() { o.pollGaps(o.incoming.readGaps) })
-	s.superviseQueues()
+	o.supervisor.superviseQueues()
 }
 
 func (o *Outbox) handleEvent(event sdk.Event) {
-	head := &o.submitter.head
+	head := o.head
 	if event.Topic == sdk.TopicNodeChange {
 		current := o.nodes.GetCurrent()
 		previous := head.subscribedNode.Swap(current)
@@ -46,7 +45,7 @@ func (o *Outbox) handleEvent(event sdk.Event) {
 	} else {
 		head.announcedHead.Store(&event.Block)
 		head.trigger.notify()
-		o.submitter.submitSignal.notify()
+		o.scheduler.trigger.notify()
 	}
 	if event.Topic != sdk.TopicHead {
 		o.outgoing.trigger.notify()
@@ -60,8 +59,8 @@ func (o *Outbox) repeatTask(trigger signal, task func(context.Context) error) {
 		err := o.nodes.Retry(o.ctx, o.warnings.addRetry, func() error { return task(o.ctx) })
 		if err != nil && o.ctx.Err() == nil {
 			o.warnings.addWarning("the nodes refuse this outbox", err)
-			_ = o.update(o.ctx, func() { o.submitter.failDeliveries(err) }) // If the outbox has stopped, so have the calls.
-			_ = sdk.Sleep(o.ctx, o.slotDuration)                            // The loop tests the context.
+			_ = o.update(o.ctx, func() { o.deliveries.failDeliveries(err) }) // If the outbox has stopped, so have the calls.
+			_ = sdk.Sleep(o.ctx, o.slotDuration)                             // The loop tests the context.
 			trigger.notify()
 		}
 	}

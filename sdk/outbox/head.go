@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -16,8 +15,16 @@ const (
 	maxBranchLength = 4096
 )
 
-// headState is what the submitter knows of the current node's unfinalized blocks. None of it is proved.
-type headState struct {
+// headReader applies the current node's unfinalized blocks to the queues. None of them is proved.
+type headReader struct {
+	*environment
+	payments  *paymentTable
+	outgoing  *outgoingReader
+	writer    *writer
+	scheduler *scheduler
+	session   *nodeSession
+	sequencer *sequencer
+
 	trigger signal
 	task    *sharedTask
 	// subscribedNode is that of the latest event subscription. hasReconnected is set if the one before had it too.
@@ -33,33 +40,33 @@ type headState struct {
 
 // readHead downloads the unfinalized blocks of the node's head. They show what is included, and
 // what another outbox has sent, and spare the download when they are finalized.
-func (s *submitter) readHead(ctx context.Context) error {
+func (h *headReader) readHead(ctx context.Context) error {
 	var members memberSet
 	var finalized sdk.BlockID
-	err := s.update(ctx, func() { members, finalized = s.reader.followed, s.reader.finalized })
+	err := h.update(ctx, func() { members, finalized = h.outgoing.followed, h.outgoing.finalized })
 	if err != nil || finalized.Root == (types.Root{}) {
 		return err // handleReadEnd calls for the head again.
 	}
-	_, err = sdk.Call(ctx, s.nodes, func(client *sdk.Client) (struct{}, error) {
-		branch, isFound, err := s.readBranch(ctx, client, finalized, &members)
+	_, err = sdk.Call(ctx, h.nodes, func(client *sdk.Client) (struct{}, error) {
+		branch, isFound, err := h.readBranch(ctx, client, finalized, &members)
 		if apiError, ok := errors.AsType[*sdk.Error](err); ok && apiError.Code != sdk.ErrRateLimited {
 			return struct{}{}, nil // The node is not ready, or has left that head. Another event will come.
 		}
 		if err != nil || !isFound {
 			return struct{}{}, err
 		}
-		s.reader.views.setViews(branch)
-		return struct{}{}, s.update(ctx, func() { s.setBranch(branch) })
+		h.outgoing.views.setViews(branch)
+		return struct{}{}, h.update(ctx, func() { h.setBranch(branch) })
 	})
 	return err
 }
 
 // readBranch returns the blocks after finalized, oldest first, if the head descends from it.
-func (s *submitter) readBranch(
+func (h *headReader) readBranch(
 	ctx context.Context, client *sdk.Client, finalized sdk.BlockID, members *memberSet,
 ) (branch []*blockView, isFound bool, err error) {
 	var root types.Root
-	if announced := s.head.announcedHead.Swap(nil); announced != nil {
+	if announced := h.announcedHead.Swap(nil); announced != nil {
 		root = *announced
 	}
 	if root == (types.Root{}) {
@@ -71,15 +78,15 @@ func (s *submitter) readBranch(
 	}
 	hasRefreshedOwners := false
 	for root != finalized.Root {
-		view := s.reader.views.findView(root, members)
+		view := h.outgoing.views.findView(root, members)
 		if view == nil {
-			block, err := s.verifier.GetBlock(ctx, client, root)
+			block, err := h.verifier.GetBlock(ctx, client, root)
 			if err != nil {
 				return nil, false, err
 			}
-			view = s.reader.views.buildView(block, s.verifier.GetOwners(), members)
+			view = h.outgoing.views.buildView(block, h.verifier.GetOwners(), members)
 			if !view.isComplete && !hasRefreshedOwners {
-				owners, err := s.verifier.RefreshOwners(ctx, client)
+				owners, err := h.verifier.RefreshOwners(ctx, client)
 				if err != nil {
 					return nil, false, err
 				}
@@ -90,7 +97,7 @@ func (s *submitter) readBranch(
 			return nil, false, nil
 		}
 		if len(branch) == maxBranchLength {
-			s.reader.views.setViews(append(branch, view)) // The next head then needs only its new blocks.
+			h.outgoing.views.setViews(append(branch, view)) // The next head then needs only its new blocks.
 			return nil, false, nil
 		}
 		branch, root = append(branch, view), view.parentRoot
@@ -99,54 +106,54 @@ func (s *submitter) readBranch(
 	return branch, true, nil
 }
 
-func (s *submitter) setBranch(branch []*blockView) {
+func (h *headReader) setBranch(branch []*blockView) {
 	previousViews, isOnBranch := map[types.Root]*blockView{}, map[types.Root]bool{}
 	for _, view := range branch {
 		isOnBranch[view.id.Root] = true
 	}
-	for _, view := range s.head.branch {
+	for _, view := range h.branch {
 		previousViews[view.id.Root] = view
 		if !isOnBranch[view.id.Root] {
-			s.revertView(view)
+			h.revertView(view)
 		}
 	}
-	s.head.branch = branch
-	hasInclusion, announcedFinalized := false, s.head.announcedFinalized.Load()
+	h.branch = branch
+	hasInclusion, announcedFinalized := false, h.announcedFinalized.Load()
 	for _, view := range branch {
 		if previousViews[view.id.Root] == view {
 			continue
 		}
 		for sender, offsets := range view.offsetsBySender {
-			if stamp, isOther := s.writer.findOtherStamp(view, int(offsets[len(offsets)-1])); isOther {
-				s.limiter.noteOtherWriter(s.getMember(sender), stamp)
+			if stamp, isOther := h.writer.findOtherStamp(view, int(offsets[len(offsets)-1])); isOther {
+				h.writer.limiter.noteOtherWriter(h.getMember(sender), stamp)
 			}
-			q := s.queues[sender]
+			q := h.payments.queues[sender]
 			hasInclusion = hasInclusion || q != nil
 			switch {
 			case q == nil:
 			case announcedFinalized != nil && view.id.Root == *announcedFinalized:
 				q.needsBranch = true // The block's results are about to need the loop, and supersede its inclusions.
 			default:
-				s.applyBranch(q)
-				s.applyHeadView(q, view)
+				h.applyBranch(q)
+				h.applyHeadView(q, view)
 			}
 		}
 	}
-	head := s.reader.finalized
+	head := h.outgoing.finalized
 	if len(branch) > 0 {
 		head = *branch[len(branch)-1].id
 	}
-	if previous := s.head.block; head != previous {
-		s.head.block = head
-		s.countIdleBlock(hasInclusion, head.Position.GetSlot() != previous.Position.GetSlot())
-		s.unblockQueues()
+	if previous := h.block; head != previous {
+		h.block = head
+		h.session.countIdleBlock(hasInclusion, head.Position.GetSlot() != previous.Position.GetSlot())
+		h.scheduler.unblockQueues()
 	}
 }
 
 // revertView follows a reorg. For a block that was finalized, no pending transfer is left to change.
-func (s *submitter) revertView(view *blockView) {
+func (h *headReader) revertView(view *blockView) {
 	for sender, offsets := range view.offsetsBySender {
-		q := s.queues[sender]
+		q := h.payments.queues[sender]
 		if q == nil {
 			continue
 		}
@@ -157,30 +164,30 @@ func (s *submitter) revertView(view *blockView) {
 		}
 		isHeld := true // A node forwards again the orphaned transfers that it holds (FORWARD-3).
 		for _, t := range q.pending[index:q.includedCount] {
-			t.block, isHeld = nil, isHeld && t.nodeNumber == s.session.nodeNumber
+			t.block, isHeld = nil, isHeld && t.nodeNumber == h.session.nodeNumber
 			t.entry.updateStage()
 		}
 		q.includedCount = index
 		if !isHeld {
-			s.rewindQueue(q, index)
+			h.scheduler.rewindQueue(q, index)
 		}
 	}
 }
 
 // applyBranch brings a new or rebuilt queue up to the head.
-func (s *submitter) applyBranch(q *senderQueue) {
+func (h *headReader) applyBranch(q *senderQueue) {
 	if q.needsBranch && q.queuedCount > 0 {
 		q.needsBranch = false
-		for _, view := range s.head.branch {
-			s.applyHeadView(q, view)
+		for _, view := range h.branch {
+			h.applyHeadView(q, view)
 		}
 	}
 }
 
-func (s *submitter) applyHeadView(q *senderQueue, view *blockView) {
+func (h *headReader) applyHeadView(q *senderQueue, view *blockView) {
 	includedCount := q.includedCount
 	for _, offset := range view.offsetsBySender[q.account.Index] {
-		index := s.adoptTransfer(q, &view.transfers[offset], view.hashes[offset])
+		index := h.sequencer.adoptTransfer(q, &view.transfers[offset], view.hashes[offset])
 		if index < 0 {
 			continue
 		}
@@ -191,17 +198,11 @@ func (s *submitter) applyHeadView(q *senderQueue, view *blockView) {
 		q.includedCount, q.heldCount = max(q.includedCount, index+1), max(q.heldCount, index+1)
 		t.entry.updateStage()
 		if isNew && t.entry != nil && t.entry.stage == StageIncluded {
-			s.reportStatus(t.entry)
+			h.payments.reportStatus(t.entry)
 		}
 	}
 	if q.includedCount > includedCount {
-		s.countInclusions(q, q.includedCount-includedCount)
+		h.session.countInclusions(q, q.includedCount-includedCount)
 	}
-	s.scheduleQueue(q)
-}
-
-// countInclusions follows the first sight of count transfers of q in a block, which may already be finalized.
-func (s *submitter) countInclusions(q *senderQueue, count int) {
-	q.heldAt, q.queryCount = time.Now(), 0
-	s.session.resendWindow += 2 * count
+	h.scheduler.scheduleQueue(q)
 }

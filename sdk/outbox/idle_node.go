@@ -11,14 +11,14 @@ import (
 const maxIdleSlots = 4
 
 // countIdleBlock leaves a node that acknowledges transfers and does not forward them, or keeps refusing them.
-func (s *submitter) countIdleBlock(hasInclusion, isNewSlot bool) {
-	if hasInclusion || s.options.Testing.DisableResubmission || !s.isAwaitingInclusion() {
-		s.session.idleSlotCount = 0
+func (s *nodeSession) countIdleBlock(hasInclusion, isNewSlot bool) {
+	if hasInclusion || s.options.Testing.DisableResubmission || !s.payments.isAwaitingInclusion() {
+		s.idleSlotCount = 0
 		return
 	}
 	if isNewSlot { // A slot's segments follow each other faster than a transfer is forwarded.
-		s.session.idleSlotCount++
-		s.leaveIfIdle(s.session.idleSlotCount)
+		s.idleSlotCount++
+		s.leaveIfIdle(s.idleSlotCount)
 	}
 }
 
@@ -32,13 +32,13 @@ type idleFinality struct {
 
 // countIdleFinalizedBlock is countIdleBlock for proved blocks, because a node can hide its head or forge one
 // that includes the transfers. Finality may lag, so only the clock shows that a block is later than the submission.
-func (s *submitter) countIdleFinalizedBlock(slot uint64, hasResult bool) {
-	idle, clockSlot := &s.session.idleFinality, s.options.Config.SlotAt(s.commandTime.UnixMilli())
+func (s *nodeSession) countIdleFinalizedBlock(slot uint64, hasResult bool) {
+	idle, clockSlot := &s.idleFinality, s.options.Config.SlotAt(s.commandTime.UnixMilli())
 	switch {
-	case hasResult || s.session.node == nil || s.options.Testing.DisableResubmission || !s.isAwaitingFinality():
+	case hasResult || s.node == nil || s.options.Testing.DisableResubmission || !s.payments.isAwaitingFinality():
 		*idle = idleFinality{}
-	case idle.node != s.session.node || int64(slot) > clockSlot+1: // A block from the future shows that the clock is wrong.
-		*idle = idleFinality{node: s.session.node, startSlot: clockSlot + 1}
+	case idle.node != s.node || int64(slot) > clockSlot+1: // A block from the future shows that the clock is wrong.
+		*idle = idleFinality{node: s.node, startSlot: clockSlot + 1}
 	case int64(slot) > idle.startSlot:
 		idle.startSlot = int64(slot)
 		idle.slotCount++
@@ -46,29 +46,11 @@ func (s *submitter) countIdleFinalizedBlock(slot uint64, hasResult bool) {
 	}
 }
 
-func (s *submitter) leaveIfIdle(slotCount int) {
-	limit := maxIdleSlots << min(max(s.session.unrecoveredCount-1, 0), maxBackoffShift)
+func (s *nodeSession) leaveIfIdle(slotCount int) {
+	limit := maxIdleSlots << min(max(s.unrecoveredCount-1, 0), maxBackoffShift)
 	if slotCount >= limit {
-		s.session.idleSlotCount, s.session.idleFinality = 0, idleFinality{}
-		s.nodes.ReportFailure(s.session.node, fmt.Errorf("%d slots included none of the transfers that were submitted to it", limit))
-		s.submitSignal.notify()
+		s.idleSlotCount, s.idleFinality = 0, idleFinality{}
+		s.nodes.ReportFailure(s.node, fmt.Errorf("%d slots included none of the transfers that were submitted to it", limit))
+		s.scheduler.trigger.notify()
 	}
-}
-
-func (s *submitter) isAwaitingFinality() bool {
-	for _, q := range s.queues {
-		if q.releasedSequence > 0 && q.failure == nil && len(q.pending) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *submitter) isAwaitingInclusion() bool {
-	for _, q := range s.queues {
-		if q.releasedSequence > 0 && q.failure == nil && len(q.pending) > q.includedCount {
-			return true
-		}
-	}
-	return false
 }

@@ -107,10 +107,10 @@ func (a *admission) decideInstantOrder(known []Result) error {
 	if own == nil {
 		a.setResult(0, sdk.TransferStatus{Status: sdk.StatusPending}, true)
 		refusal = a.checkNewPayment(payment, known)
-	} else if queued := a.submitter.entries[payment.UETR]; queued.canBeReplaced() {
+	} else if queued := a.payments.entries[payment.UETR]; queued.canBeReplaced() {
 		order.replaced = queued
 	}
-	if refusal == nil && !a.submitter.writer.isActive {
+	if refusal == nil && !a.writer.isActive {
 		refusal = ErrUpgradeRequired
 	}
 	if refusal == nil && order.claim != nil {
@@ -133,15 +133,15 @@ func (a *admission) storeInstantOrder() {
 	order := a.instant
 	switch {
 	case order.replaced != nil:
-		a.submitter.replaceByVoid(order.replaced)
+		a.payments.replaceByVoid(order.replaced)
 	case !a.isNew[0]:
 	case order.claim != nil && !order.isClaimDecided:
 		a.store.PutPayments(2, slices.Values([]storage.Payment{storage.Payment(*order.claim), storage.Payment(a.batch[0])}))
 	default:
 		a.store.PutPayments(1, slices.Values([]storage.Payment{storage.Payment(a.batch[0])}))
 	}
-	if e := a.submitter.entries[a.batch[0].UETR]; e != nil {
-		a.submitter.releasePayment(e)
+	if e := a.payments.entries[a.batch[0].UETR]; e != nil {
+		a.scheduler.releasePayment(e)
 		a.synced = a.requestSync()
 	}
 }

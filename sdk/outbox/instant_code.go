@@ -33,12 +33,12 @@ func (o *Outbox) CheckKey(ctx context.Context, account uint64) error {
 
 // getAcceptanceKey keeps an account's first key until Close. After a rotation, hasAcceptanceCode still finds it among the retired ones.
 func (o *Outbox) getAcceptanceKey(ctx context.Context, account uint64) (*tagKey, error) {
-	cache := &o.submitter.keys.acceptanceKeys
+	cache := &o.querier.keys.acceptanceKeys
 	if cached, exists := cache.Load(account); exists {
 		return cached.(*tagKey), nil
 	}
 	query := &accountQuery{sender: account, needsKey: true}
-	if err := o.callNode(ctx, func(client *sdk.Client) error { return o.submitter.runQuery(ctx, client, query) }); err != nil {
+	if err := o.callNode(ctx, func(client *sdk.Client) error { return o.querier.runQuery(ctx, client, query) }); err != nil {
 		return nil, err
 	}
 	if query.keyError != nil {
@@ -58,7 +58,7 @@ func (o *Outbox) getAcceptanceKey(ctx context.Context, account uint64) (*tagKey,
 
 // hasAcceptanceCode reports whether any of the bank's keys gives code for payment. A key's failure counts only if no other key does.
 func (o *Outbox) hasAcceptanceCode(ctx context.Context, payment InstantPayment, code uint32) (bool, error) {
-	recipient, keys := payment.Terms.Recipient, o.submitter.keys
+	recipient, keys := payment.Terms.Recipient, o.querier.keys
 	hasCode := func(key *tagKey) bool { return key.computeCode(payment) == code }
 	current, currentError := o.getAcceptanceKey(ctx, recipient)
 	if currentError == nil && hasCode(current) {

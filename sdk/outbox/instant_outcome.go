@@ -68,7 +68,7 @@ func waitForBlocks[T any](ctx context.Context, o *Outbox, progress *broadcast, d
 func (o *Outbox) WaitForPayerOutcome(ctx context.Context, payment InstantPayment, deadline time.Time) (InstantOutcome, error) {
 	var isActive bool
 	outcome, err := waitForBlocks(ctx, o, &o.outgoing.progress, deadline, func() (InstantOutcome, bool, error) {
-		isActive = o.submitter.writer.isActive
+		isActive = o.writer.isActive
 		outcome, err := o.readPayerOutcome(payment)
 		return outcome, outcome.State != InstantPending, err
 	})
@@ -79,7 +79,7 @@ func (o *Outbox) WaitForPayerOutcome(ctx context.Context, payment InstantPayment
 }
 
 func (o *Outbox) readPayerOutcome(payment InstantPayment) (InstantOutcome, error) {
-	known, err := o.submitter.findKnown(payment.Terms.UETR)
+	known, err := o.payments.findKnown(payment.Terms.UETR)
 	own := o.selectMemberResult(known, payment.Terms.Sender)
 	switch {
 	case err != nil || own == nil:
@@ -94,7 +94,7 @@ func (o *Outbox) readPayerOutcome(payment InstantPayment) (InstantOutcome, error
 		return InstantOutcome{InstantConflict, *own}, nil
 	}
 	expected, state := payment.buildClaim(0), InstantConflict
-	if queued := o.submitter.findQueued(expected.UETR, expected.Sender); queued != nil && !own.Finalized {
+	if queued := o.payments.findQueued(expected.UETR, expected.Sender); queued != nil && !own.Finalized {
 		if hasSameFingerprint(queued.ExpirySlot, expected.ExpirySlot) {
 			state = InstantPending
 		}
@@ -149,7 +149,7 @@ func (o *Outbox) WaitForBeneficiaryOutcome(ctx context.Context, payment InstantP
 
 func (o *Outbox) readReceipt(payment InstantPayment) (found receipt, err error) {
 	terms := payment.Terms
-	known, err := o.submitter.findKnown(terms.UETR)
+	known, err := o.payments.findKnown(terms.UETR)
 	if err != nil {
 		return found, err
 	}
@@ -225,7 +225,7 @@ func (o *Outbox) ListKnownPayments(ctx context.Context, uetrs ...UETR) ([][]Resu
 	known := make([][]Result, len(uetrs))
 	err := o.execute(ctx, func() (err error) {
 		for index := 0; err == nil && index < len(uetrs); index++ {
-			known[index], err = o.submitter.findKnown(uetrs[index])
+			known[index], err = o.payments.findKnown(uetrs[index])
 		}
 		return err
 	})

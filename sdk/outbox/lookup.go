@@ -24,7 +24,7 @@ func (o *Outbox) readChain(ctx context.Context, needsIncoming bool) error {
 		err = o.outgoing.readWithGaps(ctx)
 	}
 	if err == nil {
-		err = o.submitter.head.task.run(ctx)
+		err = o.head.task.run(ctx)
 	}
 	if err == nil && needsIncoming {
 		err = o.incoming.task.run(ctx)
@@ -135,7 +135,7 @@ func (s *search) readResults() (err error) {
 	}
 	members := s.outgoing.followed.listMembers()
 	s.hasMembers = len(members) > 0
-	s.isCurrent = s.hasMembers && s.submitter.gate.caughtUp == s.outgoing.followed
+	s.isCurrent = s.hasMembers && s.gate.caughtUp == s.outgoing.followed
 	needsIncoming := !s.filter.IsOutgoing && len(s.options.Members) > 0
 	if s.filter.Sender != nil && needsIncoming {
 		if member, isKnown := s.findMember(*s.filter.Sender); isKnown && !s.outgoing.followed[member] {
@@ -225,7 +225,7 @@ func (o *Outbox) findResults(uetr UETR) (_ []Result, hasUnknownOwner bool, _ err
 		return isKnown && (o.store.HasMember(member) || o.outgoing.followed[member])
 	}
 	var outgoing, others []Result
-	known, err := o.submitter.findKnown(uetr)
+	known, err := o.payments.findKnown(uetr)
 	for _, result := range known {
 		isSenderFollowed := isOwn(result.Sender)
 		result.IsOutgoing = o.store.FindAccount(result.Sender).IsSender || isSenderFollowed && !o.hasAmbiguousMember(result.Sender)

@@ -71,9 +71,7 @@ type Options struct {
 // Outbox is safe for concurrent use, and several processes may share its file.
 type Outbox struct {
 	*environment
-	submitter *submitter
-	outgoing  *outgoingReader
-	incoming  *incomingReader
+	components
 
 	closeOnce           func() error
 	publishedStatistics atomic.Pointer[Statistics]
@@ -92,7 +90,7 @@ func Open(path string, options Options) (*Outbox, error) {
 		return nil, err
 	}
 	o := newOutbox(path, options)
-	store, err := o.openStore(o.submitter)
+	store, err := o.openStore(o.updater)
 	if err != nil {
 		return nil, o.wrapFileError(err)
 	}
@@ -108,11 +106,8 @@ func newOutbox(path string, options Options) *Outbox {
 		slotDuration: time.Duration(options.Config.SlotDurationMs) * time.Millisecond,
 	}
 	env.warnings.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	s := newSubmitter(env, newKeyring(env.ctx, options.Keys, env.nodes.GetGenesisRoot()))
-	o := &Outbox{environment: env, submitter: s}
-	o.outgoing = newOutgoingReader(env, s, func() { o.goroutines.Go(o.followNodes) })
-	o.incoming = newIncomingReader(env, func(uetr UETR, sender uint64) bool { return s.findQueued(uetr, sender) != nil })
-	s.reader = o.outgoing
+	o := &Outbox{environment: env}
+	o.components = newComponents(env, func() { o.goroutines.Go(o.followNodes) })
 	o.closeOnce = sync.OnceValue(o.stop)
 	return o
 }
@@ -123,12 +118,12 @@ func (o *Outbox) start(store *storage.Store) error {
 		store.SetFile(o.options.Testing.wrapFile(store.GetFile()))
 	}
 	store.SetFile(monitoredFile{store.GetFile(), &o.fileStalls})
-	o.store, o.submitter.writer.stamps = store, store.NewStampWriter()
+	o.store, o.writer.stamps = store, store.NewStampWriter()
 	o.goroutines.Go(func() {
 		o.runCommands(o.publishChanges)
 		// Deliveries do not select on o.ctx: a block's callers would all contend for its channel's lock.
-		o.submitter.failDeliveries(context.Cause(o.ctx))
-		o.submitter.callers.flushWakeUps()
+		o.deliveries.failDeliveries(context.Cause(o.ctx))
+		o.deliveries.callers.flushWakeUps()
 	})
 	o.goroutines.Go(o.syncFile)
 	var synced <-chan struct{}
@@ -150,19 +145,18 @@ func (o *Outbox) initializeState() error {
 		o.outgoing.followOwnMembers() // Queued payments do not wait for the check.
 		o.goroutines.Go(o.outgoing.waitForMemberCheck)
 	}
-	s := o.submitter
-	s.removeUnusedClaims()
-	s.gate.uncompared = slices.Collect(maps.Values(s.entries))
-	return errors.Join(s.compareStoredQueue(), o.verifier.AddPin(o.store.GetPin()))
+	o.payments.removeUnusedClaims()
+	o.gate.uncompared = slices.Collect(maps.Values(o.payments.entries))
+	return errors.Join(o.gate.compareStoredQueue(), o.verifier.AddPin(o.store.GetPin()))
 }
 
 // publishChanges ends each transaction of the loop.
 func (o *Outbox) publishChanges() {
-	statistics := o.submitter.statistics
-	statistics.QueuedCount, statistics.FinalizedSlot = o.submitter.CountPayments(), o.outgoing.finalized.Position.GetSlot()
-	statistics.DequeuedCount = o.submitter.lastSequence - uint64(statistics.QueuedCount)
+	statistics := o.statistics
+	statistics.QueuedCount, statistics.FinalizedSlot = o.updater.CountPayments(), o.outgoing.finalized.Position.GetSlot()
+	statistics.DequeuedCount = o.payments.lastSequence - uint64(statistics.QueuedCount)
 	o.publishedStatistics.Store(&statistics)
-	o.submitter.callers.flushWakeUps()
+	o.deliveries.callers.flushWakeUps()
 }
 
 // Close stops the outbox, and fails the calls that wait with ErrClosed. Queued payments stay in the file.
@@ -189,7 +183,7 @@ func (o *Outbox) CheckFile() error { return o.checkFile() }
 func (o *Outbox) CheckSigning(ctx context.Context) error {
 	var failure error
 	err := o.update(ctx, func() {
-		for _, q := range o.submitter.queues {
+		for _, q := range o.payments.queues {
 			failure = cmp.Or(failure, q.keyOutage.failure)
 		}
 	})
@@ -202,7 +196,7 @@ func (o *Outbox) CheckCurrent(ctx context.Context, requestTime time.Time) error 
 	if err := o.CatchUp(ctx); err != nil || len(o.options.Members) == 0 {
 		return err
 	}
-	return o.submitter.checkHistory(ctx, o.options.Members, requestTime, false)
+	return o.gate.checkHistory(ctx, o.options.Members, requestTime, false)
 }
 
 // Pay submits one payment and delivers it until it is finalized. After any error, call it again with the same UETR.
@@ -225,7 +219,7 @@ func (o *Outbox) ListQueued() (queued []Payment, err error) {
 	ctx, cancel := context.WithTimeout(o.ctx, storage.LockTimeout)
 	defer cancel()
 	err = o.update(ctx, func() {
-		for _, e := range o.submitter.listEntries() {
+		for _, e := range o.payments.listEntries() {
 			if !e.isClaim() { // It is sent with its payment.
 				queued = append(queued, e.Payment)
 			}

@@ -52,8 +52,8 @@ type outgoingReader struct {
 	finalized sdk.BlockID
 }
 
-func newOutgoingReader(env *environment, observer readObserver, start func()) *outgoingReader {
-	r := &outgoingReader{environment: env, observer: observer, start: start, trigger: newSignal(), gapAttempts: map[uint64]gapAttempt{}}
+func newOutgoingReader(env *environment, start func()) *outgoingReader {
+	r := &outgoingReader{environment: env, start: start, trigger: newSignal(), gapAttempts: map[uint64]gapAttempt{}}
 	r.task, r.gapTask = newSharedTask(r.readLatest), newSharedTask(r.readGaps)
 	return r
 }

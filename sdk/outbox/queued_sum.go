@@ -20,7 +20,7 @@ func (o *Outbox) SumQueued(ctx context.Context) (_ map[uint64]QueuedSum, finaliz
 	var position types.Position // The function may still run after an error.
 	err := o.update(ctx, func() {
 		position = o.outgoing.finalized.Position
-		for _, e := range o.submitter.entries {
+		for _, e := range o.payments.entries {
 			if sum := sums[e.Sender]; e.Amount > 0 {
 				sums[e.Sender] = QueuedSum{sum.Count + 1, sum.Amount + min(e.Amount, math.MaxUint64-sum.Amount)}
 			}

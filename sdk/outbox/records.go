@@ -46,11 +46,11 @@ func (e *environment) findSenderDecision(uetr UETR, sender uint64) (*storage.Rec
 
 // findKnown returns the queued payment with uetr, and the decisions of any sender. A transfer that
 // the ledger has ignored as a duplicate stands for its member's decision if that is in a gap.
-func (s *submitter) findKnown(uetr UETR) (known []Result, err error) {
-	if e := s.entries[uetr]; e != nil {
+func (p *paymentTable) findKnown(uetr UETR) (known []Result, err error) {
+	if e := p.entries[uetr]; e != nil {
 		known = append(known, Result{Payment: e.Payment, TransferStatus: e.getStatus()})
 	}
-	records, err := s.store.FindRecords(uetr)
+	records, err := p.store.FindRecords(uetr)
 	var duplicates []Payment
 	for index := range records {
 		if records[index].Result == types.ResultDuplicate && !isDecision(&records[index]) {
@@ -58,12 +58,12 @@ func (s *submitter) findKnown(uetr UETR) (known []Result, err error) {
 		}
 	}
 	for _, r := range selectDecisions(records) {
-		if payment := Payment(r.Payment); s.findQueued(uetr, r.Sender) == nil && !payment.isCancellation() {
+		if payment := Payment(r.Payment); p.findQueued(uetr, r.Sender) == nil && !payment.isCancellation() {
 			known = append(known, Result{Payment: payment, TransferStatus: newFinalStatus(r.ID, *r.Block, r.Index, r.Result)})
 		}
 	}
 	for _, payment := range duplicates {
-		if !slices.ContainsFunc(known, func(other Result) bool { return s.hasSameMember(other.Sender, payment.Sender) }) {
+		if !slices.ContainsFunc(known, func(other Result) bool { return p.hasSameMember(other.Sender, payment.Sender) }) {
 			known = append(known, Result{Payment: payment, TransferStatus: conflictStatus})
 		}
 	}
@@ -71,12 +71,12 @@ func (s *submitter) findKnown(uetr UETR) (known []Result, err error) {
 }
 
 // findEntry returns nil if payment is neither queued nor final.
-func (s *submitter) findEntry(payment Payment) (*entry, error) {
-	if e := s.entries[payment.UETR]; e != nil && (e.hasSameTerms(payment) || s.isVoidFor(e.Payment, payment.Sender)) {
+func (p *paymentTable) findEntry(payment Payment) (*entry, error) {
+	if e := p.entries[payment.UETR]; e != nil && (e.hasSameTerms(payment) || p.isVoidFor(e.Payment, payment.Sender)) {
 		return e, nil
 	}
 	e := &entry{Payment: payment}
-	decision, err := s.findDecision(payment.UETR, func(other Payment) bool { return other.Sender == payment.Sender || s.isVoidFor(other, payment.Sender) })
+	decision, err := p.findDecision(payment.UETR, func(other Payment) bool { return other.Sender == payment.Sender || p.isVoidFor(other, payment.Sender) })
 	if err != nil {
 		return nil, err
 	}
@@ -84,8 +84,8 @@ func (s *submitter) findEntry(payment Payment) (*entry, error) {
 		e.setResult(decision)
 		return e, nil
 	}
-	known, err := s.findKnown(payment.UETR)
-	if !slices.ContainsFunc(known, func(other Result) bool { return other.Finalized && s.hasSameMember(other.Sender, payment.Sender) }) {
+	known, err := p.findKnown(payment.UETR)
+	if !slices.ContainsFunc(known, func(other Result) bool { return other.Finalized && p.hasSameMember(other.Sender, payment.Sender) }) {
 		return nil, err
 	}
 	e.setConflict() // It may have left the queue since it was enqueued.

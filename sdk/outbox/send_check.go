@@ -54,52 +54,52 @@ func (t *readTiming) recordReadEnd(proofTime time.Time) {
 }
 
 // handleSkipStart implements readObserver.
-func (s *submitter) handleSkipStart() {
-	s.gate.timing.readEndTime, s.gate.timing.passTime = time.Time{}, time.Time{}
+func (g *sendGate) handleSkipStart() {
+	g.timing.readEndTime, g.timing.passTime = time.Time{}, time.Time{}
 }
 
 // handleReadFailure implements readObserver. The first node to return may be behind.
-func (s *submitter) handleReadFailure() {
-	s.gate.timing.passTime = time.Time{}
-	for _, q := range s.gate.gated {
-		q.check.renewRequest(s.commandTime)
+func (g *sendGate) handleReadFailure() {
+	g.timing.passTime = time.Time{}
+	for _, q := range g.gated {
+		q.check.renewRequest(g.commandTime)
 		q.check.isRepeated = false
 	}
 }
 
-func (s *submitter) isWithinReadAge(instant time.Time) bool {
-	return s.commandTime.Sub(instant) <= maxReadAgeSlots*s.slotDuration
+func (g *sendGate) isWithinReadAge(instant time.Time) bool {
+	return g.commandTime.Sub(instant) <= maxReadAgeSlots*g.slotDuration
 }
 
-func (s *submitter) hasSendCheckExpired() bool {
-	return !s.writer.isActive && !s.isWithinReadAge(s.gate.timing.passTime)
+func (g *sendGate) hasSendCheckExpired() bool {
+	return !g.writer.isActive && !g.isWithinReadAge(g.timing.passTime)
 }
 
 // getSendDeadline returns the zero time if the transfers that are taken now may be submitted at any time.
-func (s *submitter) getSendDeadline() time.Time {
-	if s.writer.isActive {
+func (g *sendGate) getSendDeadline() time.Time {
+	if g.writer.isActive {
 		return time.Time{}
 	}
-	return s.gate.timing.passTime.Add(maxReadAgeSlots * s.slotDuration)
+	return g.timing.passTime.Add(maxReadAgeSlots * g.slotDuration)
 }
 
 // advanceSendCheck raises q.sendableSequence as far as the proofs allow.
-func (s *submitter) advanceSendCheck(q *senderQueue, member uint64) (hasAdvanced bool) {
-	check, lastRead := &q.check, getLastRead(s.store.GetMember(member).NextOutgoing)
+func (g *sendGate) advanceSendCheck(q *senderQueue, member uint64) (hasAdvanced bool) {
+	check, lastRead := &q.check, getLastRead(g.store.GetMember(member).NextOutgoing)
 	for q.sendableSequence < q.releasedSequence {
 		check.advanceRequest(q.sendableSequence, q.releasedSequence)
 		// After an outage requestTime is old, so a read that has passed it may still be far from the end of the chain.
-		if !s.isWithinReadAge(s.gate.timing.readEndTime) || !s.nodes.IsCurrent(lastRead, check.requestTime) {
+		if !g.isWithinReadAge(g.timing.readEndTime) || !g.nodes.IsCurrent(lastRead, check.requestTime) {
 			break
 		}
 		// A node that leaves a partition proves old slots first. There is one repetition only, because finality may lag by any time.
-		if !check.isRepeated && !s.isWithinReadAge(check.requestTime) {
-			check.renewRequest(s.commandTime)
+		if !check.isRepeated && !g.isWithinReadAge(check.requestTime) {
+			check.renewRequest(g.commandTime)
 			check.isRepeated = true
 			continue
 		}
 		q.sendableSequence, check.isRepeated = check.requestSequence, false
-		s.gate.timing.passTime, hasAdvanced = s.commandTime, true
+		g.timing.passTime, hasAdvanced = g.commandTime, true
 	}
 	return hasAdvanced
 }

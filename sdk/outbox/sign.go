@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto"
 	"errors"
-	"fmt"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/keys"
@@ -20,12 +19,6 @@ type accountSigner struct {
 	crypto.Signer
 	publicKey types.EdKey
 	tagKey    *tagKey // Nil unless it was found for a payment with a digest.
-}
-
-// isSignedByOwnKey does not use the account's stored key, which may be unverified.
-func (s *submitter) isSignedByOwnKey(signed *types.SignedTransfer) bool {
-	signer := s.signers[signed.Transfer.Sender]
-	return signer != nil && types.VerifyEd(signer.publicKey, signed.Transfer, s.nodes.GetGenesisRoot(), signed.Signature)
 }
 
 // signBatch signs the transfers that have no signature yet, and passes the error of each attempt to reportAttempt, concurrently.
@@ -71,17 +64,4 @@ func (q *senderQueue) clearKeyFailure() {
 	if _, isSigningError := errors.AsType[signingError](q.failure); isSigningError {
 		q.failure = nil
 	}
-}
-
-// handleSignError retries later: a device may fail for a while. Only a service's callers get the
-// error, since they can turn to another. A command would exit, and leave its payments unsent.
-func (s *submitter) handleSignError(q *senderQueue, attemptedAt time.Time, cause error) {
-	cause = fmt.Errorf("sign for account=%d: %w", q.account.Index, cause)
-	s.warnings.addWarning("retrying after a failure to sign", cause)
-	q.keyOutage.addFailure(attemptedAt, cause)
-	if s.options.DeliverAll && q.keyOutage.failure != nil {
-		q.failure = signingError{cause}
-	}
-	delete(s.signers, q.account.Index)
-	s.blockQueue(q)
 }

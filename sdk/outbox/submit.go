@@ -63,29 +63,29 @@ func (s *submitter) submitBatch(ctx context.Context, client *sdk.Client, b *batc
 	}
 	isExpired := errors.Is(err, errCheckExpired)
 	if err == nil || isExpired {
-		err = s.runQueries(requestContext, client, b.queries)
+		err = s.querier.runQueries(requestContext, client, b.queries)
 	}
 	updateError := s.update(ctx, func() {
 		if errors.Is(err, sdk.ErrRateLimited) {
 			s.statistics.BackpressureCount++
 		}
 		if isExpired {
-			s.discardBatch(b.items)
+			s.session.discardBatch(b.items)
 		} else {
-			s.applySubmissionAnswers(b.items, answers)
+			s.answers.applySubmissionAnswers(b.items, answers)
 		}
 		for _, item := range b.items {
 			item.transfer.isSigned, item.queue.keyOutage = true, keyOutage{}
 			item.queue.clearKeyFailure()
 			if err != nil && !errors.Is(err, sdk.ErrRateLimited) {
-				s.resetGate(item.queue)
+				s.gate.resetGate(item.queue)
 			}
 		}
 		for index := range b.queries {
 			if !b.queries[index].isAnswered && !errors.Is(err, sdk.ErrRateLimited) {
-				s.resetGate(b.queries[index].queue)
+				s.gate.resetGate(b.queries[index].queue)
 			}
-			s.applyQuery(&b.queries[index])
+			s.answers.applyQuery(&b.queries[index])
 		}
 	})
 	if err == nil && !b.isFull && len(b.queries) == 0 {
@@ -112,16 +112,6 @@ func (s *submitter) postBatch(ctx context.Context, client *sdk.Client, b *batch)
 	return answers, err
 }
 
-// discardBatch follows errCheckExpired. The next batch is smaller, in case signing this one took too long.
-func (s *submitter) discardBatch(items []batchItem) {
-	s.session.batchLimit = max(len(items)/4, minSubmitBatch)
-	for _, item := range items {
-		if item.transfer.isAcknowledged {
-			s.session.resendWindow++
-		}
-	}
-}
-
 func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigner) {
 	start := max(q.heldCount, min(q.getIndex(q.resumeNonce), len(q.pending)))
 	q.resumeNonce = 0
@@ -131,35 +121,35 @@ func (s *submitter) takeTransfers(b *batch, q *senderQueue, signer *accountSigne
 		if offset := slices.IndexFunc(q.pending[unincluded:], (*pendingTransfer).isForeign); offset >= 0 {
 			q.truncate(unincluded + offset) // The outbox cannot probe with a transfer that it must not sign.
 		}
-		s.deriveTransfers(q, math.MaxInt, s.hasStamp)
-		s.deriveTransfers(q, len(q.pending)+1, s.assignStamp)
+		s.sequencer.deriveTransfers(q, math.MaxInt, s.writer.hasStamp)
+		s.sequencer.deriveTransfers(q, len(q.pending)+1, s.writer.assignStamp)
 		start = max(start, len(q.pending)-1)
 	}
 	q.needsProbe = false
 	count := min(len(q.pending)-start+q.countWaiting(), s.session.batchLimit-len(b.items))
 	end := math.MaxInt
 	if s.writer.isActive {
-		end = len(q.pending) + s.limiter.getTurnLength(s.getQueueMember(q))
+		end = len(q.pending) + s.writer.limiter.getTurnLength(s.getQueueMember(q))
 	}
 	b.items, b.transfers = slices.Grow(b.items, count), slices.Grow(b.transfers, count)
 	for index := start; index < end && len(b.items) < s.session.batchLimit; index++ {
-		if index < len(q.pending) && !s.canSign(q.pending[index]) {
+		if index < len(q.pending) && !s.writer.canSign(q.pending[index]) {
 			if index < q.includedCount {
-				s.blockQueue(q) // The node lacks a block that another node had.
+				s.scheduler.blockQueue(q) // The node lacks a block that another node had.
 				return
 			}
 			q.truncate(index)
 		}
-		s.deriveTransfers(q, index+1, s.assignStamp)
+		s.sequencer.deriveTransfers(q, index+1, s.writer.assignStamp)
 		if index == len(q.pending) {
 			if index == start && q.hasSendableWaiting() {
-				s.blockQueue(q) // It waits for a stamp.
+				s.scheduler.blockQueue(q) // It waits for a stamp.
 			}
 			return
 		}
 		t := q.pending[index]
 		if t.isAcknowledged && s.session.resendWindow == 0 {
-			s.blockQueue(q)
+			s.scheduler.blockQueue(q)
 			return
 		}
 		if signer.isInDevice() && !t.hasSignatureOf(signer) {

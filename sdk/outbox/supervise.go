@@ -14,20 +14,32 @@ const overdueSlots = 2
 // maxOverdueQueries senders are asked about in one request.
 const maxOverdueQueries = 2048
 
+// supervisor finds the queues that no event will advance.
+type supervisor struct {
+	*environment
+	payments   *paymentTable
+	gate       *sendGate
+	scheduler  *scheduler
+	session    *nodeSession
+	head       *headReader
+	answers    *answerHandler
+	deliveries *deliveryTracker
+}
+
 // superviseQueues handles, twice a slot, what no event announces: a node that has lost its disk,
 // a rotated key, and blocked queues when no block comes.
-func (s *submitter) superviseQueues() {
+func (s *supervisor) superviseQueues() {
 	defer s.nodes.SetBacklog(false)
 	lastSequences := make([]uint64, 2*overdueSlots) // Of the latest iterations, oldest first.
 	for sdk.Sleep(s.ctx, s.slotDuration/2) == nil {
 		var overdue []batchItem
 		var node *sdk.Client
 		err := s.update(s.ctx, func() {
-			s.checkFailures()
-			s.checkRecovery()
-			s.nodes.SetBacklog(!s.isIncludedThrough(lastSequences[0]))
-			lastSequences = append(lastSequences[1:], s.lastSequence)
-			s.unblockQueues()
+			s.deliveries.checkFailures()
+			s.session.checkRecovery()
+			s.nodes.SetBacklog(!s.payments.isIncludedThrough(lastSequences[0]))
+			lastSequences = append(lastSequences[1:], s.payments.lastSequence)
+			s.scheduler.unblockQueues()
 			overdue, node = s.listOverdue(), s.session.node
 		})
 		if err == nil && len(overdue) > 0 {
@@ -39,21 +51,10 @@ func (s *submitter) superviseQueues() {
 	}
 }
 
-func (s *submitter) checkFailures() {
-	for _, q := range s.queues {
-		if q.failure != nil {
-			for _, d := range s.listDeliveries() {
-				d.checkFailures()
-			}
-			return
-		}
-	}
-}
-
 // listOverdue returns the oldest pending transfer of each sender that has waited too long. In a backlog, the interval doubles with each query.
-func (s *submitter) listOverdue() (overdue []batchItem) {
+func (s *supervisor) listOverdue() (overdue []batchItem) {
 	hasReconnected := s.head.hasReconnected.Swap(false)
-	for _, q := range s.queues {
+	for _, q := range s.payments.queues {
 		if hasReconnected { // The node may have restarted without its disk.
 			q.queryCount = 0
 		}
@@ -68,7 +69,7 @@ func (s *submitter) listOverdue() (overdue []batchItem) {
 	return overdue
 }
 
-func (s *submitter) queryStatuses(ctx context.Context, node *sdk.Client, items []batchItem) error {
+func (s *supervisor) queryStatuses(ctx context.Context, node *sdk.Client, items []batchItem) error {
 	ids := make([]types.TransferID, len(items))
 	for index, item := range items {
 		ids[index] = item.transfer.id
@@ -91,12 +92,12 @@ func (s *submitter) queryStatuses(ctx context.Context, node *sdk.Client, items [
 			switch {
 			case index < 0 || s.session.node != node:
 			case isAcknowledgement(answer, item.transfer):
-				s.applyAcknowledgement(q, index, answer)
+				s.answers.applyAcknowledgement(q, index, answer)
 			case answer.Code == sdk.ErrTransferNotFound:
-				s.resetGate(q)
-				s.rewindQueue(q, q.includedCount)
+				s.gate.resetGate(q)
+				s.scheduler.rewindQueue(q, q.includedCount)
 			default:
-				s.applyRefusal(q, index, answer)
+				s.answers.applyRefusal(q, index, answer)
 			}
 		}
 	})

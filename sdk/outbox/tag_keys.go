@@ -79,7 +79,7 @@ func (a *admission) fetchTagKeys(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		derived, err := a.submitter.keys.getAccountTagKeys(sender, publicKeys)
+		derived, err := a.querier.keys.getAccountTagKeys(sender, publicKeys)
 		if err != nil && request.undecided != nil {
 			return keyAccessError{fmt.Errorf("account=%d: %w", sender, err)}
 		}
@@ -87,7 +87,7 @@ func (a *admission) fetchTagKeys(ctx context.Context) error {
 	}
 	if len(search.requestedKeys) > 0 {
 		var err error
-		search.listedKeys, err = a.submitter.keys.getTagKeys(a.submitter.keys.listSigners())
+		search.listedKeys, err = a.querier.keys.getTagKeys(a.querier.keys.listSigners())
 		if err != nil { // It may be another account's device, which must not stop this one.
 			a.warnings.addWarning("a key cannot compare business details", err)
 		}
@@ -118,7 +118,7 @@ func (o *Outbox) listPublicKeys(ctx context.Context, sender uint64, request tagK
 		return publicKeys, err
 	}
 	signed := block.Body.Transfers[*request.undecided.Index]
-	for _, signer := range o.submitter.keys.listSigners() {
+	for _, signer := range o.querier.keys.listSigners() {
 		if publicKey := keys.GetPublicKey(signer); types.VerifyEd(publicKey, signed.Transfer, o.nodes.GetGenesisRoot(), signed.Signature) {
 			return append(publicKeys, publicKey), nil
 		}

@@ -49,7 +49,7 @@ func (o *Outbox) Cancel(ctx context.Context, uetr UETR, sender uint64) error {
 // It returns ErrUnknownUETR at once if that is neither queued nor in the blocks that were read.
 func (o *Outbox) WaitForDecision(ctx context.Context, uetr UETR, sender uint64, deadline time.Time) (Result, error) {
 	result, err := waitForBlocks(ctx, o, &o.outgoing.progress, deadline, func() (*Result, bool, error) {
-		known, err := o.submitter.findKnown(uetr)
+		known, err := o.payments.findKnown(uetr)
 		result := o.selectMemberResult(known, sender)
 		return result, result == nil || result.Finalized, err
 	})
@@ -66,20 +66,20 @@ func (e *entry) canBeReplaced() bool {
 	return e.transfer == nil && e.stamp.Writer == 0 && !e.isCancelled && !e.isVoid()
 }
 
-func (s *submitter) isBlocked(e *entry) bool {
-	return s.options.IsBlocked != nil && s.writer.isActive && e.canBeReplaced() && s.options.IsBlocked(e.Payment)
+func (w *writer) isBlocked(e *entry) bool {
+	return w.options.IsBlocked != nil && w.isActive && e.canBeReplaced() && w.options.IsBlocked(e.Payment)
 }
 
 // replaceByVoid writes one frame, so that a crash keeps either the payment or its void.
-func (s *submitter) replaceByVoid(e *entry) {
-	s.store.PutPayments(1, slices.Values([]storage.Payment{storage.Payment(buildVoid(e.UETR, e.Sender))}))
+func (p *paymentTable) replaceByVoid(e *entry) {
+	p.store.PutPayments(1, slices.Values([]storage.Payment{storage.Payment(buildVoid(e.UETR, e.Sender))}))
 }
 
 // applyReplacement turns e into a void, so that the payment's callers get its result.
-func (s *submitter) applyReplacement(e *entry) {
-	q := s.queues[e.Sender]
-	if claim := s.findQueuedClaim(e); claim != nil {
-		s.removeEntry(q, claim, nil)
+func (p *paymentTable) applyReplacement(e *entry) {
+	q := p.queues[e.Sender]
+	if claim := p.findQueuedClaim(e); claim != nil {
+		p.removeEntry(q, claim, nil)
 	}
 	if t := e.transfer; t != nil && !t.isForeign() { // Unlike the process that wrote the frame, this one has seen another outbox's transfer.
 		q.markForeign(t, t.getPayment())

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"puddlewick.example/puddlewick/protocol/types"
-	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
 
@@ -15,6 +14,11 @@ import (
 
 // writer is this process's identity in the ledger, and what it has read of each member.
 type writer struct {
+	*environment
+	payments *paymentTable
+	outgoing *outgoingReader
+
+	limiter stampLimiter
 	// id is never taken from the file, which may be a copy that another process uses.
 	id uint32
 	// isActive is set once a finalized block has protocol version 3 (PAY-WRITER-1).
@@ -32,10 +36,6 @@ type writerMember struct {
 	hasHeight bool
 }
 
-func newWriter(isActive bool) writer {
-	return writer{id: sdk.NewWriter(), isActive: isActive}
-}
-
 // setStamp keeps stampedCount. stamp is zero for a payment that needs a new one, or none.
 func (q *senderQueue) setStamp(e *entry, stamp storage.Stamp) {
 	if e.stamp.Writer != 0 {
@@ -48,26 +48,25 @@ func (q *senderQueue) setStamp(e *entry, stamp storage.Stamp) {
 }
 
 // hasStamp is assignStamp for a caller that needs only the payments that a node can have already.
-func (s *submitter) hasStamp(q *senderQueue, e *entry) bool {
-	return !s.writer.isActive || e.stamp.Writer != 0 && s.assignStamp(q, e)
+func (w *writer) hasStamp(q *senderQueue, e *entry) bool {
+	return !w.isActive || e.stamp.Writer != 0 && w.assignStamp(q, e)
 }
 
 // assignStamp reports whether e can be signed. It stores a stamp at the first signature, so that every later
 // process of the file derives the same transfer. A lost stamp only makes another transfer, with another writer.
-func (s *submitter) assignStamp(q *senderQueue, e *entry) bool {
-	w := &s.writer
+func (w *writer) assignStamp(q *senderQueue, e *entry) bool {
 	if !w.isActive {
 		return true
 	}
 	// With a newer stamp than its claim, the payment could settle although the claim is unchecked.
-	if claim := s.findQueuedClaim(e); claim != nil && claim.transfer != nil && claim.transfer.stamp.Writer != 0 && claim.transfer.stamp != e.stamp {
+	if claim := w.payments.findQueuedClaim(e); claim != nil && claim.transfer != nil && claim.transfer.stamp.Writer != 0 && claim.transfer.stamp != e.stamp {
 		w.stamps.PutStamp(e.UETR, claim.transfer.stamp)
 	}
 	if e.stamp.Writer != 0 {
 		return true
 	}
-	member := &w.members[s.getQueueMember(q)]
-	if !member.hasHeight || !s.limiter.reserveStamps(s.getQueueMember(q), e.countTransfers(), member.checkedHeight) {
+	member := &w.members[w.getQueueMember(q)]
+	if !member.hasHeight || !w.limiter.reserveStamps(w.getQueueMember(q), e.countTransfers(), member.checkedHeight) {
 		w.isAwaitingRead = true
 		return false
 	}
@@ -76,32 +75,30 @@ func (s *submitter) assignStamp(q *senderQueue, e *entry) bool {
 }
 
 // handleUnchecked has e signed again, with the height of the current read. It keeps its order among the payments without a transfer.
-func (s *submitter) handleUnchecked(q *senderQueue, e *entry) {
+func (w *writer) handleUnchecked(q *senderQueue, e *entry) {
 	q.setStamp(e, storage.Stamp{})
-	s.writer.members[s.getQueueMember(q)].hasHeight = false
-	s.reader.trigger.notify() // Another process may have read the block.
-	if s.store.IsLoaded() {
-		s.statistics.UncheckedCount++
+	w.members[w.getQueueMember(q)].hasHeight = false
+	w.outgoing.trigger.notify() // Another process may have read the block.
+	if w.store.IsLoaded() {
+		w.statistics.UncheckedCount++
 	}
 }
 
 // advanceCheckedHeights follows a read of members up to finalized. A gap before it closes the gate.
-func (s *submitter) advanceCheckedHeights(members []uint64, finalized types.BlockHeader) {
-	w := &s.writer
+// It reports whether a queue was blocked until this read.
+func (w *writer) advanceCheckedHeights(members []uint64, finalized types.BlockHeader) (wasAwaited bool) {
 	w.isActive = w.isActive || finalized.Position.IsSegment()
-	isVersion3 := finalized.Position.IsSegment() || s.verifier.GetGenesisVersion() >= types.Version3
+	isVersion3 := finalized.Position.IsSegment() || w.verifier.GetGenesisVersion() >= types.Version3
 	for _, index := range members {
 		member := &w.members[index]
 		if isVersion3 {
 			member.checkedHeight = max(member.checkedHeight, uint32(min(finalized.Height, math.MaxUint32-1)))
 			member.hasHeight = true
 		}
-		s.limiter.handleReadEnd(index, finalized.Position.GetSlot())
+		w.limiter.handleReadEnd(index, finalized.Position.GetSlot())
 	}
-	if w.isAwaitingRead {
-		w.isAwaitingRead = false
-		s.unblockQueues()
-	}
+	wasAwaited, w.isAwaitingRead = w.isAwaitingRead, false
+	return wasAwaited
 }
 
 // findOtherStamp reports whether the transfer of view at offset competes with this process for its member's window.
@@ -109,4 +106,12 @@ func (w *writer) findOtherStamp(view *blockView, offset int) (_ storage.Stamp, i
 	transfer := &view.transfers[offset].Transfer
 	isOther = view.id.Position.IsSegment() && transfer.Reference != [16]byte{} && transfer.Writer != w.id
 	return storage.Stamp{Writer: transfer.Writer, CheckedHeight: transfer.CheckedHeight}, isOther
+}
+
+// canSign is false for a transfer that only its own outbox can send, or that a cancellation or a transfer with a writer replaces.
+func (w *writer) canSign(t *pendingTransfer) bool {
+	if t.isForeign() || t.isCancellation != t.entry.isCancelled {
+		return false
+	}
+	return t.isCancellation || t.stamp.Writer != 0 || !w.isActive
 }
