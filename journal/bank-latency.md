@@ -19,11 +19,49 @@ All figures are indicative: three nodes on four cores and the bank on four other
 | After, 100/s | 2.9 to 3.4; 7, 6, 8 | 2.9 to 4.3; 10, 7, 4 |
 | After, 3,333/s | 6.7 to 7.0; 14, 27, 12 | 6.4 to 7.2; 20, 21, 15 |
 
-The median meets the target at both rates, and the p99 at 100/s in two of three runs. At 3,333/s the p99 misses it. A lone payment through the gateway is final in 15 to 24 ms if its segment interval is unused. `transfer send` takes 60 ms at best, most of it for the process and the genesis.
+At 3,333/s the p99 still missed the target; [the submission interval](#the-submission-interval) continues from here.
 
 **Two small batches in flight lost** (626583bd, removed by a71a7a83). They gave a p50 of 1.0 ms at 100/s, but 25 ms at 3,333/s: heron holds overlapping small requests for 30 ms to verify them together, and the wait keeps them overlapping.
 
-**A constant pause of 5 ms lost at capacity.** At 40,000/s on four mixed one-core nodes, for six slots, the p99 was 19.6 and 9.2 s, against 7.9, 8.3 and 10.1 s with the generator's batching. The pause now grows with the recent blocks, by 2.5 µs a transfer: that gave 8.3 and 7.6 s with two small batches, but 22.6, 7.8 and 19.9 s with one. Restoring the generator's 50 ms at that rate (a9d65656, removed again) gave 36 s, so small requests do not explain those. In the three worst runs the signers took 14 to 16 ms of CPU time a slot, and in all others 4 to 9, which suggests slower cores. No run of the earlier code met that condition, so **a loss of capacity is not ruled out**; that needs alternating runs on an idle machine.
+## The submission interval
+
+A pause of 5 ms followed each answer, so a payment waited for the previous request and then for the pause. Now a batch counts as in flight for 5 ms from its *start*. These figures are from an idle 32-core machine, with three nodes and 8 s of load, alternately.
+
+| In ms | Pause after the answer | Interval from the start |
+|---|---|---|
+| Before, 3,333/s: p50; p99 | 6.1 to 7.1; 18.0, 15.8, 15.7, 14.6 | 3.9 to 4.0; **9.2, 8.9, 9.8, 8.4** |
+| After, 3,333/s | 5.9 to 7.0; 15.6, 12.7, 16.0, 11.6 | 5.5 to 6.3; 13.0, 11.0, 14.2, 10.7 |
+| Before, 100/s | 1.6 to 1.7; 8.5, 8.1 | 1.3; 7.0, 6.8 |
+| After, 100/s | 2.3 to 2.5; 3.9, 7.7 | 2.6 to 2.8; 3.5, 5.0 |
+
+The two p99s add up to 19 to 24 ms at 3,333/s. The p99 of each payment's sum is probably lower, but was measured only on a machine whose disk and other cores were busy: 32 ms at 100/s, and 79, 50 and 75 ms at 3,333/s, most of it before the submission. So **the p99 target is not shown at that rate.** A payment waits for the answer to the previous request, which includes the node's fsync. More requests in flight would not avoid that at heron, which commits one group at a time.
+
+**At capacity.** The interval grows with the recent blocks, because a node near its limit pays for each small request. A constant 5 ms had a p99 of 19.6 and 9.2 s at 40,000/s on four mixed one-core nodes, against 7.9 to 10.1 s for e2d2c2ab. A pause of 2.5 µs a transfer, up to 50 ms, left a suspicion, so the bank's side of each commit was run alternately against the same nodes, for six slots.
+
+| Goodput in thousands a second; a node's CPU ms for 2,000 transfers | e2d2c2ab | Later |
+|---|---|---|
+| 2.5 µs up to 50 ms; an idle AMD machine, two networks at once with the nodes of either commit | 36.2, 38.0, 37.0, 39.1, 34.8, 34.8; mean 49.7 | 36.1, 35.9, 32.6, 38.3, 33.6, 32.2; mean 54.3 |
+| 4 µs up to 200 ms; own cores on a busy Intel machine | 25.0, 19.6, 30.3; 73, 97, 58 | 37.7, 34.3, 27.3; 42, 53, 68 |
+
+So the first form probably cost 5% of the goodput, within the spread, and the second shows no loss. The outboxes took 2.2 to 2.4 cores at e2d2c2ab and 2.4 to 2.6 with the first form. In a profile at 10,000/s their loop took 5.3 and 6.3 s for 240,000 transfers; admission in small batches is most of the difference. **No run of either commit sustained 40,000/s** on those machines: the busiest node's core was full in all but one. The wrong guess was that a slow run had to be the outbox's fault.
+
+A bulk batch keeps the 5 ms. With the longer interval, a file beside another writer sent its 256 transfers a turn too slowly to fill half a window, which `TestSteadyLoadIsLimitedOnlyBesideAConcurrentWriter` caught.
+
+## One payment, and a file
+
+`bin/bench --suites bank --clients mixed`, with 6 s slots, on a busy machine; two runs, the first before the interval changed. The node's own figure ends at its unproved event.
+
+| p50 and maximum of four or five, in ms | Node | SDK | Gateway | `transfer send` |
+|---|---|---|---|---|
+| An idle network | 52, 82 | 60, 62 | 40, 46 | 100, 164 |
+| | 31, 42 | 32, 43 | 29, 54 | 65, 75 |
+
+| p99 of other payments beside 72,000 rows, in s | The same bank | Another bank | The file |
+|---|---|---|---|
+| Through the same gateway | 0.85, 0.60 | 0.81, 0.60 | 10.4, 10.9 |
+| Through a second outbox | 0.52, 0.44 | 0.52, 0.44 | 15.5, 14.6 |
+
+`transfer send` now submits during its fsyncs, and [no longer hashes the genesis](bank-commands-at-scale.md). The gain of each was not measured alone.
 
 ## After finality
 
