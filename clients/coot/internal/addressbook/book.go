@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -118,7 +119,7 @@ func (b *Book) removeEntry(removed *Entry) {
 }
 
 func (b *Book) insertEntry(added *Entry) {
-	added.rank = sha256.Sum256(slices.Concat(b.ownKey[:], added.PublicKey[:]))
+	added.rank = merkle.HashBytes(slices.Concat(b.ownKey[:], added.PublicKey[:]))
 	entries := b.byMember[added.Member]
 	index := sort.Search(len(entries), func(index int) bool {
 		if entries[index].IsConfirmed != added.IsConfirmed {

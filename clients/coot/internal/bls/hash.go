@@ -4,10 +4,13 @@ import (
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	isogeny "github.com/consensys/gnark-crypto/ecc/bls12-381/hash_to_curve"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
 )
 
 // hashToCurve is RFC 9380's hash_to_curve for G2. It differs from the library's only in mapToIsogenousCurve, which need not take constant time.
 func hashToCurve(message []byte, tag string) *Message {
+	merkle.PrepareHashing()
 	elements, err := fp.Hash(message, []byte(tag), 4)
 	if err != nil {
 		panic(err) // Only a tag longer than 255 bytes fails.

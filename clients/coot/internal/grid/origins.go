@@ -2,11 +2,11 @@ package grid
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -47,7 +47,7 @@ func IsCollectorPeriod(period uint64) bool {
 // IsCollector reports whether a node collects sums for a block slot (GRID-COLLECTOR-1).
 func IsCollector(key types.EdKey, period, blockSlot uint64) bool {
 	var input [len(key) + 8]byte
-	digest := sha256.Sum256(binary.LittleEndian.AppendUint64(append(input[:0], key[:]...), blockSlot))
+	digest := merkle.HashBytes(binary.LittleEndian.AppendUint64(append(input[:0], key[:]...), blockSlot))
 	return binary.LittleEndian.Uint64(digest[:])%period == 0
 }
 

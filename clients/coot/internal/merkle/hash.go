@@ -23,12 +23,18 @@ var zeroRoots = func() (roots [41]Chunk) {
 // GetZeroRoot returns the root of 2^height zero chunks.
 func GetZeroRoot(height int) Chunk { return zeroRoots[height] }
 
+// HashBytes returns sha256(data).
+func HashBytes(data []byte) Chunk {
+	PrepareHashing()
+	return sha256.Sum256(data)
+}
+
 // HashPair returns sha256(left ++ right).
 func HashPair(left, right Chunk) Chunk {
 	var input [64]byte
 	copy(input[:], left[:])
 	copy(input[32:], right[:])
-	return sha256.Sum256(input[:])
+	return HashBytes(input[:])
 }
 
 // HashLevel hashes an even number of chunks pairwise, in place, and returns the first half of the slice.

@@ -16,6 +16,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
 	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -45,6 +46,7 @@ type router struct {
 
 // computeMessageID hashes the topic and the content, because messages have no author (GOSSIP-1).
 func computeMessageID(message *pb.Message) string {
+	merkle.PrepareHashing()
 	digest := sha256.New()
 	digest.Write(append([]byte(message.GetTopic()), 0))
 	digest.Write(message.GetData())

@@ -1,11 +1,11 @@
 package pool
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
@@ -165,7 +165,7 @@ func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root
 		return refuse(types.CodeSyncing, "%v", errHeadChanged)
 	}
 	if found.isSame {
-		digest := sha256.Sum256(current.Signed.AppendTo(make([]byte, 0, types.SignedTransferBytes)))
+		digest := merkle.HashBytes(current.Signed.AppendTo(make([]byte, 0, types.SignedTransferBytes)))
 		if p.resubmitted.Contains(digest) {
 			return found.getIncludedAnswer(id), false
 		}

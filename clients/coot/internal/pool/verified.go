@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
@@ -13,6 +14,7 @@ const maxVerifiedParts = 2 * types.MaxTransfers / types.PartTransfers
 
 // computePartDigest identifies a part's signatures together with the keys under which they are checked.
 func computePartDigest(partRoot types.Root, checks []verify.TransferCheck) (digest [sha256.Size]byte) {
+	merkle.PrepareHashing()
 	hasher := sha256.New()
 	hasher.Write(partRoot[:])
 	for _, check := range checks {

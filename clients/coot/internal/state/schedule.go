@@ -2,12 +2,12 @@ package state
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"math/bits"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -73,7 +73,7 @@ func (s *Schedule) GetGroupKey(groupID uint64) types.BLSKey { return s.groups[gr
 // DrawGroups iterates over the draws of a slot, each weighted by stake (SET-3).
 func (c *Committee) DrawGroups(genesisRoot types.Root, slot uint64) iter.Seq[*types.SetEntry] {
 	return func(yield func(*types.SetEntry) bool) {
-		seed := sha256.Sum256(binary.LittleEndian.AppendUint64(genesisRoot[:], slot))
+		seed := merkle.HashBytes(binary.LittleEndian.AppendUint64(genesisRoot[:], slot))
 		for range types.MaxProposerDraws {
 			var offset uint64
 			for word := range slices.Chunk(seed[:], 8) {
@@ -83,7 +83,7 @@ func (c *Committee) DrawGroups(genesisRoot types.Root, slot uint64) iter.Seq[*ty
 			if !yield(&c.Active[index]) {
 				return
 			}
-			seed = sha256.Sum256(seed[:])
+			seed = merkle.HashBytes(seed[:])
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	dynssz "github.com/pk910/dynamic-ssz"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
 )
 
 // codec holds only type descriptors: no limit depends on the configuration.
@@ -37,6 +39,7 @@ func Encode(value any) []byte {
 
 // ComputeRoot returns hash_tree_root. It panics in the same case as Encode.
 func ComputeRoot(value any) Root {
+	merkle.PrepareHashing()
 	root, err := codec.HashTreeRoot(value)
 	if err != nil {
 		panic(fmt.Errorf("hash %T: %w", value, err))

@@ -1,9 +1,8 @@
 package verify
 
 import (
-	"crypto/sha256"
-
 	"puddlewick.example/puddlewick/clients/coot/internal/bls"
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -29,11 +28,11 @@ func (v *Verifier) PrepareVote(data types.VoteData) {
 
 // NoteCertificate remembers a certificate of which both aggregates have passed VerifyAggregate, because a block often has the same one.
 func (v *Verifier) NoteCertificate(certificate *types.Certificate) {
-	v.certificates.Add(sha256.Sum256(types.Encode(certificate)), struct{}{})
+	v.certificates.Add(merkle.HashBytes(types.Encode(certificate)), struct{}{})
 }
 
 func (v *Verifier) isCertificateNoted(certificate *types.Certificate) bool {
-	return v.certificates.Contains(sha256.Sum256(types.Encode(certificate)))
+	return v.certificates.Contains(merkle.HashBytes(types.Encode(certificate)))
 }
 
 // VerifyCertificate checks the bits, the quorum and the signatures (STF-CERT-4 to STF-CERT-6) for the committee that the certificate's sets_root names. Its error is a RuleError.
