@@ -107,6 +107,8 @@ func (s *States) loadState(entry *Entry, snapshots map[SnapshotID]bool) (*state.
 	} else if err != nil {
 		s.logger.Warn("discarding a damaged snapshot", "slot", entry.Header.GetSlot(), "error", err)
 		s.tree.store.DeleteSnapshot(entry.getSnapshotID())
+	} else {
+		s.tree.store.NoteSnapshotState(entry.getSnapshotID(), loaded)
 	}
 	return loaded, nil
 }

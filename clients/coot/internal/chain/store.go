@@ -91,6 +91,8 @@ type Store interface {
 	// SaveSnapshot and DeleteSnapshot do no I/O. They take effect at once for readers, and become durable in any order.
 	SaveSnapshot(id SnapshotID, source state.Source)
 	DeleteSnapshot(id SnapshotID)
+	// NoteSnapshotState offers a state that was loaded from a snapshot, so that the next one need only store the difference.
+	NoteSnapshotState(id SnapshotID, post *state.State)
 	// SyncSnapshots makes them durable.
 	SyncSnapshots()
 	// ListSnapshots maps each snapshot to whether it is durable.

@@ -140,6 +140,8 @@ func (s *Store) ListSnapshots() map[chain.SnapshotID]bool {
 	return listed
 }
 
+func (*Store) NoteSnapshotState(chain.SnapshotID, *state.State) {}
+
 func (s *Store) OpenSnapshot(id chain.SnapshotID) (state.Source, error) {
 	defer s.lock()()
 	if source := s.snapshots[id]; source != nil {

@@ -25,3 +25,31 @@ func shareNode[T any](current, base *node[T]) *node[T] {
 	}
 	return new(shared)
 }
+
+// VisitChanges visits in ascending order every index at which the list differs from base, which must not be longer,
+// and the other indices of those pages. Its cost follows the number of changes.
+func (l *List[T]) VisitChanges(base *List[T], visit func(index uint64)) {
+	l.visitNodeChanges(l.top, base.top, l.schema.height, 0, visit)
+}
+
+func (l *List[T]) visitNodeChanges(current, base *node[T], height int, start uint64, visit func(index uint64)) {
+	// A missing node has only zero elements.
+	if current == nil {
+		current = newNode[T](height)
+	}
+	if base == nil {
+		base = newNode[T](height)
+	}
+	for child := range fanout {
+		childStart := start + uint64(child)<<(height-2)
+		switch {
+		case current.roots[child] == base.roots[child]:
+		case height > 4:
+			l.visitNodeChanges(current.nodes[child], base.nodes[child], height-2, childStart, visit)
+		default:
+			for index := childStart; index < min(childStart+fanout, l.length); index++ {
+				visit(index)
+			}
+		}
+	}
+}

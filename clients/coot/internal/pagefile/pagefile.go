@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -161,13 +162,32 @@ func ReadPath(path string, target []byte, offset int64) error {
 // TemporarySuffix marks a file that Create did not finish.
 const TemporarySuffix = ".partial"
 
+// maxDirtyBytes of a new file are written between two fsyncs. The fsyncs of a vote round would wait for a longer queue on the disk.
+const maxDirtyBytes = 4 << 20
+
+type syncingFile struct {
+	*os.File
+	dirtyBytes int
+}
+
+func (f *syncingFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.dirtyBytes >= maxDirtyBytes {
+		if err := f.Sync(); err != nil {
+			return 0, err
+		}
+		f.dirtyBytes = 0
+	}
+	f.dirtyBytes += len(data)
+	return f.File.WriteAt(data, offset)
+}
+
 // Create writes a page file that appears complete and durable, or not at all.
 func Create(path string, write func(io.Writer) error) error {
 	file, err := os.OpenFile(path+TemporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	writer := NewWriter(file, 0)
+	writer := NewWriter(&syncingFile{File: file}, 0)
 	err = write(writer)
 	_, finishErr := writer.Finish()
 	err = errors.Join(err, finishErr, file.Sync(), file.Close())
@@ -225,4 +245,11 @@ func ReadSized(path string) ([]byte, error) {
 	}
 	data := make([]byte, binary.LittleEndian.Uint32(size[:]))
 	return data, ReadPath(path, data, SizeBytes)
+}
+
+// SkipSized returns what follows the output of PrefixSize at the start of the file.
+func (r *Reader) SkipSized() (io.ReaderAt, error) {
+	var size [SizeBytes]byte
+	_, err := r.ReadAt(size[:], 0)
+	return io.NewSectionReader(r, SizeBytes+int64(binary.LittleEndian.Uint32(size[:])), math.MaxInt64/2), err
 }

@@ -17,7 +17,7 @@ type Source interface {
 
 // AppendChunk implements Source and never fails.
 func (s *State) AppendChunk(output []byte, index int) ([]byte, error) {
-	return s.appendElements(output, locateChunk([listCount]uint64{s.Validators.Len(), s.Accounts.Len(), s.References.Len()}, index)), nil
+	return s.appendElements(output, locateChunk(s.countElements(), index)), nil
 }
 
 func (s *State) appendElements(output []byte, chunk chunkRange) []byte {
@@ -70,9 +70,9 @@ func WriteSSZ(writer io.Writer, source Source) error {
 	offset := offsetBytes * (1 + int(encodedListCount))
 	prefix := littleEndian.AppendUint32(nil, uint32(offset))
 	offset += len(core)
-	for _, layout := range layouts[:encodedListCount] {
+	for list, layout := range layouts[:encodedListCount] {
 		prefix = littleEndian.AppendUint32(prefix, uint32(offset))
-		offset += int(layout.elementCount) * layout.elementBytes
+		offset += int(layout.elementCount) * elementBytesByList[list]
 	}
 	return WriteChunks(writer, append(prefix, core...), source)
 }

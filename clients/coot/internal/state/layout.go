@@ -20,6 +20,8 @@ const (
 	listCount
 )
 
+var elementBytesByList = [listCount]int{ValidatorBytes, AccountBytes, entryBytes}
+
 // countLists returns the number of lists that a state of a shape encodes.
 func countLists(shape types.Shape) listKind {
 	if shape < types.ShapeLedger {
@@ -32,7 +34,6 @@ func countLists(shape types.Shape) listKind {
 type listLayout struct {
 	name         string
 	height       int
-	elementBytes int
 	elementCount uint64
 	chunkRoots   [][32]byte
 }
@@ -43,9 +44,9 @@ func describeLists(manifest *types.StateManifest) [listCount]listLayout {
 		referenceCount = uint64(len(manifest.Core.Members)) * types.WindowEntries
 	}
 	return [listCount]listLayout{
-		{"validator", validatorsHeight, ValidatorBytes, manifest.ValidatorCount, manifest.ValidatorChunkRoots},
-		{"account", accountsHeight, AccountBytes, manifest.AccountCount, manifest.AccountChunkRoots},
-		{"reference", referencesHeight, entryBytes, referenceCount, manifest.ReferenceChunkRoots},
+		{"validator", validatorsHeight, manifest.ValidatorCount, manifest.ValidatorChunkRoots},
+		{"account", accountsHeight, manifest.AccountCount, manifest.AccountChunkRoots},
+		{"reference", referencesHeight, referenceCount, manifest.ReferenceChunkRoots},
 	}
 }
 
@@ -69,12 +70,15 @@ func locateChunk(elementCounts [listCount]uint64, index int) chunkRange {
 	return chunkRange{list, start, min(start+types.ChunkElements, elementCounts[list])}
 }
 
-func locateManifestChunk(manifest *types.StateManifest, index int) chunkRange {
-	var elementCounts [listCount]uint64
+func countManifestElements(manifest *types.StateManifest) (elementCounts [listCount]uint64) {
 	for list, layout := range describeLists(manifest) {
 		elementCounts[list] = layout.elementCount
 	}
-	return locateChunk(elementCounts, index)
+	return elementCounts
+}
+
+func locateManifestChunk(manifest *types.StateManifest, index int) chunkRange {
+	return locateChunk(countManifestElements(manifest), index)
 }
 
 // CountManifestChunks returns the number of chunks of a verified manifest.
@@ -88,10 +92,10 @@ func CountManifestChunks(manifest *types.StateManifest) (chunkCount int) {
 // GetChunkExtent returns a chunk's offset in the concatenation of all chunks, and its length.
 func GetChunkExtent(manifest *types.StateManifest, index int) (offset int64, length int) {
 	chunk, layouts := locateManifestChunk(manifest, index), describeLists(manifest)
-	for _, earlier := range layouts[:chunk.list] {
-		offset += int64(earlier.elementCount) * int64(earlier.elementBytes)
+	for list, earlier := range layouts[:chunk.list] {
+		offset += int64(earlier.elementCount) * int64(elementBytesByList[list])
 	}
-	elementBytes := layouts[chunk.list].elementBytes
+	elementBytes := elementBytesByList[chunk.list]
 	return offset + int64(chunk.start)*int64(elementBytes), int(chunk.end-chunk.start) * elementBytes
 }
 

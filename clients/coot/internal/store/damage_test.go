@@ -114,7 +114,7 @@ func TestDamagedSnapshotIsReportedWhenServed(t *testing.T) {
 	tip := getLast(f.extend(f.Genesis, f.newSenders(), 20, true, 1))
 	f.store.SyncSnapshots()
 	older := f.chain.Tree.GetServedCheckpoints()[0]
-	path := f.store.getPath(chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root})
+	path := snapshotFile{id: chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root}}.getPath(f.store.directory)
 	damageFile(t, path, flipByte(-10))
 	defer func() {
 		failure := recover()
@@ -146,7 +146,7 @@ func TestUnreadableFileIsFatalWhenServed(t *testing.T) {
 			blocks := f.extend(f.Genesis, f.newSenders(), 20, true, 1)
 			f.store.SyncSnapshots()
 			older := f.chain.Tree.GetServedCheckpoints()[0]
-			snapshotPath := f.store.getPath(chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root})
+			snapshotPath := snapshotFile{id: chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root}}.getPath(f.store.directory)
 			// A directory opens like a file, and each read of it fails.
 			for _, path := range []string{snapshotPath, filepath.Join(f.directory, "chain", "blocks", "00000001.log")} {
 				mustSucceed(t, errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))

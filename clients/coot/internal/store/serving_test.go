@@ -55,12 +55,12 @@ func TestPeerRequestThatFindsDamageCausesNoExit(t *testing.T) {
 		},
 		"unreadable chunk": func(t *testing.T, f *fixture, _, _ *testchain.Tip) wire.Frame {
 			older := f.chain.Tree.GetServedCheckpoints()[0]
-			makeUnreadable(t, f.store.getPath(chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root}))
+			makeUnreadable(t, snapshotFile{id: chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root}}.getPath(f.store.directory))
 			return wire.NewFrame(wire.RequestChunks, &types.ChunksRequest{StateRoot: older.Header.StateRoot, Indices: []uint64{0}})
 		},
 		"unreadable anchor": func(t *testing.T, f *fixture, _, _ *testchain.Tip) wire.Frame {
 			latest := f.chain.GetView().Checkpoint
-			makeUnreadable(t, f.store.getPath(chain.SnapshotID{Height: latest.Header.Height, BlockRoot: latest.Root}))
+			makeUnreadable(t, snapshotFile{id: chain.SnapshotID{Height: latest.Header.Height, BlockRoot: latest.Root}}.getPath(f.store.directory))
 			return wire.Frame{Kind: wire.RequestAnchor}
 		},
 	} {

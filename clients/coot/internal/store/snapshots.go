@@ -1,12 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -17,13 +16,24 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// A snapshot has the length of its manifest (4 bytes), the manifest and all chunks.
-const snapshotFormat = "%d-%x"
+const (
+	// A smaller state than minDeltaBytes is always written whole. That is cheap, and a base would double its memory.
+	minDeltaBytes = 32 << 20
+	// A lineage has at most maxDeltaCount deltas, of which reading a chunk opens each, and at most half the state's size in them.
+	maxDeltaCount = 64
+)
+
+// deltaBase is a durable snapshot with its state, which shares most of its memory with the head's.
+type deltaBase struct {
+	id    chain.SnapshotID
+	state *state.State
+}
 
 // snapshots records saves and deletions in memory until SyncSnapshots applies them to the state files.
 type snapshots struct {
-	directory string
-	check     func(error)
+	directory     string
+	check         func(error)
+	minDeltaBytes int
 	// saveSignal starts limitPendingMemory.
 	saveSignal limits.Signal
 	// syncMutex serializes SyncSnapshots, and is taken before snapshotMutex.
@@ -32,25 +42,28 @@ type snapshots struct {
 	snapshotMutex sync.Mutex
 	// sources has nil for a durable snapshot, and the state until then.
 	sources map[chain.SnapshotID]state.Source
-	// deleted has the snapshots that are not in sources but may have a file.
-	deleted []chain.SnapshotID
+	// files also has the snapshots that are deleted, until SyncSnapshots finds that no other needs them.
+	files snapshotFiles
+	// latest is what the next delta applies to. Without its state, the next snapshot is whole.
+	latest deltaBase
 }
 
 func openSnapshots(directory string, check func(error)) (*snapshots, error) {
-	s := &snapshots{directory: directory, check: check, saveSignal: limits.NewSignal(), sources: map[chain.SnapshotID]state.Source{}}
+	s := &snapshots{
+		directory: directory, check: check, minDeltaBytes: minDeltaBytes, saveSignal: limits.NewSignal(),
+		sources: map[chain.SnapshotID]state.Source{}, files: snapshotFiles{},
+	}
 	names, err := pagefile.OpenDirectory(directory)
 	for _, name := range names {
-		var height uint64
-		var root []byte
-		if _, err := fmt.Sscanf(name, snapshotFormat, &height, &root); err == nil && len(root) == len(types.Root{}) {
-			s.sources[chain.SnapshotID{Height: height, BlockRoot: types.Root(root)}] = nil
+		file, isValid := parseSnapshotName(name)
+		if _, isReplaced := s.files[file.id]; isValid && isReplaced {
+			// A crash has left a delta beside the whole state that replaced it, whose name sorts first.
+			err = errors.Join(err, os.Remove(file.getPath(directory)))
+		} else if isValid {
+			s.sources[file.id], s.files[file.id] = nil, file
 		}
 	}
 	return s, err
-}
-
-func (s *snapshots) getPath(id chain.SnapshotID) string {
-	return filepath.Join(s.directory, fmt.Sprintf(snapshotFormat, id.Height, id.BlockRoot[:]))
 }
 
 // listPendingSnapshots returns the snapshots that are not durable, newest first.
@@ -71,10 +84,7 @@ func (s *snapshots) editSources(edit func()) {
 }
 
 func (s *snapshots) SaveSnapshot(id chain.SnapshotID, source state.Source) {
-	s.editSources(func() {
-		s.sources[id] = source
-		s.deleted = slices.DeleteFunc(s.deleted, func(deleted chain.SnapshotID) bool { return deleted == id })
-	})
+	s.editSources(func() { s.sources[id] = source })
 	s.saveSignal.Notify()
 }
 
@@ -87,9 +97,13 @@ func (s *snapshots) limitPendingMemory() {
 	}
 }
 
+func (s *snapshots) isDeltaSized(post *state.State) bool {
+	return post.CountChunkBytes() >= s.minDeltaBytes
+}
+
 func (s *snapshots) packSnapshot(id chain.SnapshotID) {
 	post, isUnpacked := s.getPendingSource(id).(*state.State)
-	if !isUnpacked {
+	if !isUnpacked || s.isDeltaSized(post) {
 		return
 	}
 	packed := post.Pack()
@@ -106,26 +120,83 @@ func (s *snapshots) getPendingSource(id chain.SnapshotID) (source state.Source) 
 }
 
 func (s *snapshots) DeleteSnapshot(id chain.SnapshotID) {
+	s.editSources(func() { delete(s.sources, id) })
+}
+
+func (s *snapshots) NoteSnapshotState(id chain.SnapshotID, post *state.State) {
 	s.editSources(func() {
-		delete(s.sources, id)
-		s.deleted = append(s.deleted, id)
+		if _, hasFile := s.files[id]; hasFile && s.latest.state == nil && s.isDeltaSized(post) {
+			s.latest = deltaBase{id, post}
+		}
 	})
 }
 
-// SyncSnapshots deletes before it writes, which lowers the peak disk use.
+// takeUnneededFiles forgets the files that neither a snapshot nor the base needs, and returns them.
+func (s *snapshots) takeUnneededFiles() (unneeded []snapshotFile) {
+	s.editSources(func() {
+		needed := snapshotFiles{}
+		for id := range s.files {
+			if _, isListed := s.sources[id]; isListed || s.latest.state != nil && id == s.latest.id {
+				for _, file := range s.files.listLineage(id) {
+					needed[file.id] = file
+				}
+			}
+		}
+		for id, file := range s.files {
+			if _, isNeeded := needed[id]; !isNeeded {
+				unneeded = append(unneeded, file)
+			}
+		}
+		s.files = needed
+	})
+	return unneeded
+}
+
+func (s *snapshots) removeFile(file snapshotFile) {
+	if err := os.Remove(file.getPath(s.directory)); !errors.Is(err, os.ErrNotExist) {
+		s.check(err)
+	}
+}
+
+// SyncSnapshots deletes before it writes, which lowers the peak disk use. It writes the newest first.
 func (s *snapshots) SyncSnapshots() {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
-	var deleted []chain.SnapshotID
-	s.editSources(func() { deleted, s.deleted = s.deleted, nil })
-	for _, id := range deleted {
-		if err := os.Remove(s.getPath(id)); !errors.Is(err, os.ErrNotExist) {
-			s.check(err)
-		}
+	for _, file := range s.takeUnneededFiles() {
+		s.removeFile(file)
 	}
 	for _, id := range s.listPendingSnapshots() {
 		s.writeSnapshot(id)
 	}
+}
+
+// encodeDelta returns nil if a snapshot is to be written whole.
+func (s *snapshots) encodeDelta(id chain.SnapshotID, post *state.State) (delta []byte, parent chain.SnapshotID) {
+	var base deltaBase
+	var lineage []snapshotFile
+	var isReplacement bool
+	s.editSources(func() {
+		base, lineage = s.latest, s.files.listLineage(s.latest.id)
+		_, isReplacement = s.files[id] // The base may depend on that file.
+	})
+	if post == nil || base.state == nil || isReplacement || len(lineage) == 0 || len(lineage) > maxDeltaCount {
+		return nil, parent
+	}
+	remainingBytes := int64(post.CountChunkBytes() / 2)
+	for _, file := range lineage {
+		info, err := os.Stat(file.getPath(s.directory))
+		if err != nil {
+			return nil, parent
+		}
+		if file.isDelta {
+			remainingBytes -= info.Size()
+		}
+	}
+	delta = post.EncodeDelta(base.state)
+	if int64(len(delta)) > remainingBytes {
+		return nil, parent
+	}
+	return delta, base.id
 }
 
 // writeSnapshot makes a snapshot durable, unless it was deleted meanwhile.
@@ -134,13 +205,29 @@ func (s *snapshots) writeSnapshot(id chain.SnapshotID) {
 	if source == nil {
 		return
 	}
-	prefix := pagefile.PrefixSize(types.Encode(source.GetManifest()))
-	s.check(pagefile.Create(s.getPath(id), func(writer io.Writer) error { return state.WriteChunks(writer, prefix, source) }))
+	post, _ := source.(*state.State)
+	delta, parent := s.encodeDelta(id, post)
+	file, prefix := snapshotFile{id, parent, delta != nil}, pagefile.PrefixSize(types.Encode(source.GetManifest()))
+	s.check(pagefile.Create(file.getPath(s.directory), func(writer io.Writer) error {
+		if !file.isDelta {
+			return state.WriteChunks(writer, prefix, source)
+		}
+		_, err := io.Copy(writer, io.MultiReader(bytes.NewReader(prefix), bytes.NewReader(delta)))
+		return err
+	}))
+	var replaced snapshotFile
 	s.editSources(func() {
+		replaced, s.files[id] = s.files[id], file
 		if _, isListed := s.sources[id]; isListed {
 			s.sources[id] = nil
 		}
+		if post != nil && s.isDeltaSized(post) {
+			s.latest = deltaBase{id, post}
+		}
 	})
+	if replaced.isDelta {
+		s.removeFile(replaced)
+	}
 }
 
 func (s *snapshots) ListSnapshots() map[chain.SnapshotID]bool {
@@ -153,31 +240,42 @@ func (s *snapshots) ListSnapshots() map[chain.SnapshotID]bool {
 	return listed
 }
 
-func (s *snapshots) OpenSnapshot(id chain.SnapshotID) (state.Source, error) {
-	if source := s.getPendingSource(id); source != nil {
+func (s *snapshots) OpenSnapshot(id chain.SnapshotID) (source state.Source, err error) {
+	var lineage []snapshotFile
+	s.editSources(func() {
+		source, lineage = s.sources[id], s.files.listLineage(id)
+		if source == nil && s.latest.state != nil && s.latest.id == id {
+			source = s.latest.state
+		}
+	})
+	if source != nil {
 		return source, nil
 	}
-	file := &snapshotFile{path: s.getPath(id)}
-	encoded, err := pagefile.ReadSized(file.path)
+	source, err = openLineage(s.directory, lineage)
 	if err != nil {
-		return nil, err
+		return nil, s.noteReadError(id, err)
 	}
-	file.chunksOffset = int64(pagefile.SizeBytes + len(encoded))
-	file.manifest, err = types.Decode[types.StateManifest](encoded)
-	return file, err
+	return storedSnapshot{source, s, id}, nil
 }
 
-// snapshotFile is a state.Source that reads each chunk on demand.
-type snapshotFile struct {
-	path         string
-	manifest     *types.StateManifest
-	chunksOffset int64
+// noteReadError returns err. After a failure the next snapshot is whole, since the base may need the same file.
+func (s *snapshots) noteReadError(id chain.SnapshotID, err error) error {
+	s.editSources(func() {
+		if _, isListed := s.sources[id]; isListed && err != nil {
+			s.latest = deltaBase{}
+		}
+	})
+	return err
 }
 
-func (f *snapshotFile) GetManifest() *types.StateManifest { return f.manifest }
+// storedSnapshot is a state.Source that reports its read errors.
+type storedSnapshot struct {
+	state.Source
+	snapshots *snapshots
+	id        chain.SnapshotID
+}
 
-func (f *snapshotFile) AppendChunk(output []byte, index int) ([]byte, error) {
-	offset, length := state.GetChunkExtent(f.manifest, index)
-	output = slices.Grow(output, length)[:len(output)+length]
-	return output, pagefile.ReadPath(f.path, output[len(output)-length:], f.chunksOffset+offset)
+func (s storedSnapshot) AppendChunk(output []byte, index int) ([]byte, error) {
+	output, err := s.Source.AppendChunk(output, index)
+	return output, s.snapshots.noteReadError(s.id, err)
 }

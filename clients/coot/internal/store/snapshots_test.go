@@ -1,6 +1,7 @@
 package store
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -86,11 +87,76 @@ func TestBlockedSnapshotWriterBlocksNoImportAndKeepsTheDurableBase(t *testing.T)
 		mustSucceed(t, err)
 		mustSucceed(t, os.WriteFile(filepath.Join(crashed.directory, name), content, 0o600))
 	}
-	for _, id := range f.store.deleted {
-		mustSucceed(t, os.RemoveAll(strings.Replace(f.store.getPath(id), f.directory, crashed.directory, 1)))
+	for _, file := range f.store.takeUnneededFiles() {
+		mustSucceed(t, os.RemoveAll(file.getPath(filepath.Join(crashed.directory, "chain", "snapshots"))))
 	}
 	crashed.expectSnapshotFiles("16")
 	crashed.open()
 	defer crashed.close()
 	crashed.expectHead(tip)
+}
+
+// runEpochs imports epochs of 8 blocks, and writes each one's snapshot.
+func (f *fixture) runEpochs(tip *testchain.Tip, senders []testchain.Sender, epochCount int) *testchain.Tip {
+	for range epochCount {
+		tip = getLast(f.extend(tip, senders, 8, true, tip.Header.Height))
+		f.store.Maintain()
+	}
+	return tip
+}
+
+func (f *fixture) countWholeSnapshots() (wholeCount int) {
+	for _, file := range f.store.files {
+		if !file.isDelta {
+			wholeCount++
+		}
+	}
+	return wholeCount
+}
+
+func newDeltaFixture(t *testing.T, accountCount uint64) *fixture {
+	f := &fixture{Network: testchain.New(t, accountCount, 16), t: t, directory: t.TempDir(), writesDeltas: true}
+	f.open()
+	t.Cleanup(f.close)
+	return f
+}
+
+func TestEpochsWriteDeltasAcrossRestarts(t *testing.T) {
+	f := newDeltaFixture(t, 400) // Half of its state has room for four deltas.
+	senders := f.newSenders()
+	tip := f.runEpochs(getLast(f.extend(f.Genesis, senders, 4, true, 1)), senders, 2)
+	f.restart()
+	tip = f.runEpochs(tip, senders, 2)
+	f.expectSnapshotFiles("16", "24", "32", "8")
+	if wholeCount := f.countWholeSnapshots(); wholeCount != 1 {
+		t.Errorf("whole_count=%d, expected only the first snapshot", wholeCount)
+	}
+	for range 2 {
+		tip = f.runEpochs(tip, senders, 1)
+		f.expectServedCheckpoints()
+		f.restart()
+		f.expectHead(tip)
+		f.expectServedCheckpoints()
+	}
+	f.runEpochs(tip, senders, 1)
+	f.expectSnapshotFiles("48", "56")
+}
+
+func TestDamagedBaseIsReplacedByAWholeSnapshot(t *testing.T) {
+	f := newDeltaFixture(t, 400)
+	senders := f.newSenders()
+	tip := f.runEpochs(getLast(f.extend(f.Genesis, senders, 4, true, 1)), senders, 3)
+	older := f.chain.Tree.GetServedCheckpoints()[0]
+	lineage := f.store.files.listLineage(chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root})
+	damageFile(t, lineage[0].getPath(f.store.directory), flipByte(-2000))
+	defer func() {
+		if failure := recover(); failure == nil || len(lineage) != 2 || f.countWholeSnapshots() != 2 {
+			t.Fatalf("NODE-STORE-3: failure=%v files=%v, expected a fatal error after a new whole snapshot", failure, f.store.files)
+		}
+		f.restart()
+		f.expectHead(tip)
+	}()
+	if source, err := f.chain.States.OpenSnapshot(older); err == nil {
+		_ = state.WriteSSZ(io.Discard, source)
+	}
 }

@@ -42,6 +42,8 @@ type fixture struct {
 	store     *Store
 	chain     *chain.Chain
 	options   chain.Options
+	// writesDeltas treats a state of any size as large.
+	writesDeltas bool
 }
 
 func newFixture(t testing.TB, network *testchain.Network, options chain.Options) *fixture {
@@ -55,6 +57,9 @@ func (f *fixture) open() {
 	var err error
 	f.store, err = Open(f.directory, panicWith)
 	mustSucceed(f.t, err)
+	if f.writesDeltas {
+		f.store.minDeltaBytes = 0
+	}
 	f.chain = f.Open(f.store, f.options)
 }
 
