@@ -31,7 +31,7 @@ An empty block with both vote rounds cost seven fsyncs: one for the block, and t
 
 - Records in the block log would have saved a file, but their space would never be freed.
 - A property test found that a flush of only empty commits lost the commit count.
-- The watermark is written at each commit, but fsynced only with the database. So a power loss *and* damage to the last fsynced record could pass for a torn write. A second fsync for each commit would close that.
+- The watermark was first written at each commit, but fsynced only with the database. That broke NODE-STORE-3, and for more than the last record, as was first thought: after a power loss the watermark could be an epoch old, and damage to *any* later record then passed for a torn write and silently dropped all commits after it, reported finality included. Commits that a restart recovered were not covered either. The watermark is now fsynced after each commit and at start-up (`TestCommitIsProvenAfterAPowerLoss` failed on both counts). A block costs five fsyncs again instead of three, at 0.4 to 0.5 ms each on this disk; `fdatasync` was no faster. Two mirrored journals with concurrent fsyncs would save that latency, about 1 ms a segment, and were not built.
 
 ## The log stream and secrets (bugs 907 to 909)
 

@@ -1,6 +1,7 @@
 package merkle
 
 import (
+	"encoding/binary"
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
@@ -49,7 +50,13 @@ func newNode[T any](height int) *node[T] {
 	return &node[T]{roots: [fanout]Chunk{zero, zero, zero, zero}}
 }
 
-func getChildIndex(index uint64, height int) int { return int(index >> (height - 2) % fanout) }
+func getChildIndex(index uint64, height int) int { return int(index >> (uint(height-2) % 64) % fanout) }
+
+// isZero is inlined, unlike a comparison of arrays.
+func isZero(root *Chunk) bool {
+	order := binary.LittleEndian
+	return order.Uint64(root[:])|order.Uint64(root[8:])|order.Uint64(root[16:])|order.Uint64(root[24:]) == 0
+}
 
 // List is an immutable SSZ list. Versions share every subtree that did not change.
 type List[T any] struct {
@@ -103,6 +110,8 @@ type Editor[T any] struct {
 	List[T]
 	// copied[h/2] lists the copied subtrees of height h.
 	copied [][]childReference[T]
+	// tail is the last page if the latest change of the length was an Append since the last Commit, and otherwise nil.
+	tail *[fanout]T
 }
 
 type childReference[T any] struct {
@@ -113,19 +122,21 @@ type childReference[T any] struct {
 // Edit returns an editor. The list itself never changes.
 func (l *List[T]) Edit() *Editor[T] {
 	top := *l.top
-	return &Editor[T]{List[T]{l.schema, &top, l.length}, make([][]childReference[T], l.schema.height/2)}
+	return &Editor[T]{List[T]{l.schema, &top, l.length}, make([][]childReference[T], l.schema.height/2), nil}
 }
 
 // GetMutable returns the element at index, which must be below Len, for modification until Commit.
-func (e *Editor[T]) GetMutable(index uint64) *T {
+func (e *Editor[T]) GetMutable(index uint64) *T { return &e.getMutablePage(index)[index%fanout] }
+
+func (e *Editor[T]) getMutablePage(index uint64) *[fanout]T {
 	current := e.top
 	for height := e.schema.height; ; height -= 2 {
 		child := getChildIndex(index, height)
-		if current.roots[child] != (Chunk{}) {
+		if !isZero(&current.roots[child]) {
 			e.copyChild(current, child, height-2, index)
 		}
 		if height == 4 {
-			return &current.pages[child][index%fanout]
+			return current.pages[child]
 		}
 		current = current.nodes[child]
 	}
@@ -151,12 +162,15 @@ func (e *Editor[T]) copyChild(parent *node[T], child, childHeight int, index uin
 
 // Append adds an element. The caller enforces the list's limit.
 func (e *Editor[T]) Append(element T) {
+	if e.tail == nil || e.length%fanout == 0 {
+		e.tail = e.getMutablePage(e.length)
+	}
+	e.tail[e.length%fanout] = element
 	e.length++
-	*e.GetMutable(e.length - 1) = element
 }
 
 // AppendZeros adds zero elements, which take no memory until they change. The root of a zero element must be the zero chunk.
-func (e *Editor[T]) AppendZeros(count uint64) { e.length += count }
+func (e *Editor[T]) AppendZeros(count uint64) { e.length, e.tail = e.length+count, nil }
 
 // Commit hashes the modified subtrees level by level and returns the new version. The editor may be used further.
 func (e *Editor[T]) Commit(hash HashFunc[T]) List[T] {
@@ -167,7 +181,7 @@ func (e *Editor[T]) Commit(hash HashFunc[T]) List[T] {
 		e.copied[level] = references[:0]
 	}
 	committed, top := e.List, *e.top
-	e.top = &top
+	e.top, e.tail = &top, nil
 	return committed
 }
 

@@ -257,6 +257,9 @@ func (p *proposer) selectTransfers(plan *chain.BuildPlan) []types.HashedTransfer
 		selection, p.previews.nextOffset = &p.previews.selection, clock.Never
 	}
 	limit := plan.ParentState.GetSchedule(n.network).GetTransferLimit(plan.Position)
+	if plan.Position.IsViewChange() {
+		limit = min(limit, types.PartTransfers) // The build must end within its backup's turn (SEGMENT-BUILD-1).
+	}
 	rest := n.pool.SelectForBlock(selection, plan.ParentState, plan.Position.GetSlot(), limit, n.faults.IsCensored)
 	return append(slices.Clip(selection.Batches), rest)
 }

@@ -231,10 +231,10 @@ func TestStoppingNodeRefusesBuildsAndWaitsForItsLastBlock(t *testing.T) {
 }
 
 func TestBackupBuildsNothingBesideAnArrivingSegment(t *testing.T) {
-	f := newStreamingFixture(t, 4096)
+	f := newStreamingFixture(t, 16384)
 	parent := f.importInitial(f.Genesis, 1)
 	f.deliver(f.Certify(parent))
-	f.submit(signTransfers(f.NewSender(0), 1))
+	f.submit(signTransfers(f.NewSender(0), 2*types.PartTransfers))
 	signer := f.attachSigner(f.core.chain.GetHeadSchedule().GetBackup(2))
 	request := wire.NewFrame(direct.KindSegmentRequest, &types.SegmentRequest{
 		Position: types.NewSegmentPosition(1, 1, 1), ParentRoot: parent.Root, WaitMs: 100, TimeoutMs: 1000,
@@ -244,7 +244,7 @@ func TestBackupBuildsNothingBesideAnArrivingSegment(t *testing.T) {
 		t.Error("a view change was built during the import, expected none")
 	}
 	finishImport()
-	if signer.request(request) == nil {
-		t.Error("no view change was built after the import had ended without a block")
+	if built := signer.request(request); built == nil || built.TransferCount != types.PartTransfers {
+		t.Errorf("manifest=%v after the import has ended without a block, expected %d transfers", built, types.PartTransfers)
 	}
 }

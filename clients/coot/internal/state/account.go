@@ -61,7 +61,7 @@ type AccountEditor struct {
 	AccountList
 	editor *merkle.Editor[Ledger]
 	// isCopied has the slabs that no committed list shares. While it is nil, the slice of slabs is shared too.
-	isCopied map[uint64]bool
+	isCopied []bool
 }
 
 func (l *AccountList) edit() *AccountEditor {
@@ -88,15 +88,12 @@ func (e *AccountEditor) Append(owner Owner, ledger Ledger) {
 
 func (e *AccountEditor) writeOwner(index uint64, owner Owner) {
 	if e.isCopied == nil {
-		e.owners, e.isCopied = slices.Clone(e.owners), map[uint64]bool{}
+		e.owners, e.isCopied = slices.Clone(e.owners), make([]bool, len(e.owners))
 	}
-	if slab := index / slabLength; !e.isCopied[slab] {
-		e.isCopied[slab] = true
-		if slab == uint64(len(e.owners)) {
-			e.owners = append(e.owners, new(ownerSlab))
-		} else {
-			e.owners[slab] = new(*e.owners[slab])
-		}
+	if slab := index / slabLength; slab == uint64(len(e.owners)) {
+		e.owners, e.isCopied = append(e.owners, new(ownerSlab)), append(e.isCopied, true)
+	} else if !e.isCopied[slab] {
+		e.owners[slab], e.isCopied[slab] = new(*e.owners[slab]), true
 	}
 	*e.getOwner(index) = owner
 }
