@@ -82,7 +82,9 @@ func (c *Core) getRequestDeadlineMs(position types.Position) int64 {
 // are those that arrive in the longest gap, so it divides the rest of the slot into equal ones (SEGMENT-PROPOSE-1).
 func (c *Core) isSegmentDue(plan segmentPlan) bool {
 	if isViewChange(plan.position) {
-		return true // The node does the waiting, since only it knows whether a transfer is left out.
+		// The node does the waiting, since only it knows whether a transfer is left out. The wait cannot be shortened later.
+		_, isMeasured := c.getFinalizeRoundMs()
+		return isMeasured
 	}
 	nextIntervalMs := c.getSlotStartMs(c.schedule.slot) + (c.publication.intervalIndex+1)*c.schedule.intervalMs
 	arrivalMs, slotEndMs := c.publication.arrivalMs, c.getSlotEndMs(plan.position)

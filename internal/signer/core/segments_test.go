@@ -172,7 +172,9 @@ func TestLastSegmentIsRequestedEarlyToMeetItsDeadline(t *testing.T) {
 	h.importBlock(h.head, 0, 1, 2)
 	h.advanceTime(blockRoundMs)
 	h.sendToAll(h.head.NewCertified())
-	h.advanceTo(streamingSlot, testSlotMs-marginMs-minBuildMs)
+	h.advanceTo(streamingSlot, testSlotMs-marginMs-minBuildMs-1)
+	requireCounts[*direct.SegmentRequest](h.harness, 1, 0, 0)
+	h.advanceTime(1)
 	h.requireLastRequest(0, direct.SegmentRequest{Position: h.extendHeadAt(0, 3).Header.Position, ParentRoot: h.head.Root, TimeoutMs: minBuildMs})
 }
 
