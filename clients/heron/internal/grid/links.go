@@ -25,6 +25,8 @@ type link struct {
 	Origin
 	collectorPeriod  uint64
 	frames, refusals bounded.SlotCounter
+	// draw is the link's value of drawCollector for the block slot before drawEndSlot.
+	draw, drawEndSlot uint64
 	// lastSumSlot is the latest block slot of a sum from the link, or else the slot in which it opened.
 	lastSumSlot uint64
 	// sentGroupIDs and receivedGroupIDs are the latest Attendance in each direction, ascending.
@@ -45,15 +47,22 @@ func IsValidCollectorPeriod(period uint64) bool {
 
 // IsCollector reports whether the node with key, which has announced period, collects for blockSlot (GRID-COLLECTOR-1).
 func IsCollector(key types.EdKey, period, blockSlot uint64) bool {
+	return drawCollector(key, blockSlot)%period == 0
+}
+
+func drawCollector(key types.EdKey, blockSlot uint64) uint64 {
 	var input [40]byte
 	copy(input[:], key[:])
 	binary.LittleEndian.PutUint64(input[32:], blockSlot)
 	hash := digest.Sum(input[:])
-	return binary.LittleEndian.Uint64(hash[:])%period == 0
+	return binary.LittleEndian.Uint64(hash[:])
 }
 
 func (l *link) isCollector(blockSlot uint64) bool {
-	return IsCollector(l.Key, l.collectorPeriod, blockSlot)
+	if l.drawEndSlot != blockSlot+1 {
+		l.draw, l.drawEndSlot = drawCollector(l.Key, blockSlot), blockSlot+1
+	}
+	return l.draw%l.collectorPeriod == 0
 }
 
 func (p *Pool) isCollector(blockSlot uint64) bool {

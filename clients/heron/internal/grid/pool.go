@@ -7,6 +7,7 @@ package grid
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
@@ -105,6 +106,8 @@ type Pool struct {
 	reports []voteReport
 
 	rounds []*round
+	// timedRounds includes each round that has a deadline. Every frame asks for the earliest, and most rounds are finished.
+	timedRounds []*round
 	// positions is keyed by VoteData.Position, so a block's two rounds are in different entries.
 	positions map[types.Position]*positionVotes
 	// namedCounts counts the vote data that each foreign origin has named, by block slot (GRID-FRAME-3).
@@ -152,7 +155,8 @@ func (p *Pool) TakeActions() Actions {
 // GetDeadline returns the monotonic time at which RunTimers is due, and false if no timer runs.
 func (p *Pool) GetDeadline() (deadline time.Duration, isRunning bool) {
 	deadline = never
-	for _, r := range p.rounds {
+	p.timedRounds = slices.DeleteFunc(p.timedRounds, func(r *round) bool { return r.deadline == never })
+	for _, r := range p.timedRounds {
 		deadline = min(deadline, r.deadline)
 	}
 	if len(p.reports) > 0 {
@@ -186,10 +190,17 @@ func (p *Pool) advanceRound(r *round) {
 // checkOrSetDeadline reports whether deadline has passed, and otherwise makes sure that the round's timer expires by then.
 func (p *Pool) checkOrSetDeadline(r *round, deadline time.Duration) bool {
 	if deadline > p.getNow() {
-		r.deadline = min(r.deadline, deadline)
+		p.lowerDeadline(r, deadline)
 		return false
 	}
 	return true
+}
+
+func (p *Pool) lowerDeadline(r *round, deadline time.Duration) {
+	r.deadline = min(r.deadline, deadline)
+	if r.deadline != never && !slices.Contains(p.timedRounds, r) {
+		p.timedRounds = append(p.timedRounds, r)
+	}
 }
 
 // Update drops old rounds and starts those that were waiting for their sets or their slot. The

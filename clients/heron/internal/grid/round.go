@@ -273,6 +273,7 @@ func (p *Pool) dropExpiredRounds() {
 
 // dropRound removes every reference to r, except that in p.rounds.
 func (p *Pool) dropRound(r *round) {
+	r.deadline = never
 	p.dropDeferred(r, func(deferredFrame) bool { return true })
 	shared := p.positions[r.data.Position]
 	shared.rounds = slices.DeleteFunc(shared.rounds, func(other *round) bool { return other == r })

@@ -21,7 +21,7 @@ func (p *Pool) becomeCautious() {
 	p.cautiousUntil = p.getNow() + p.Rules.Config.Slots(cautiousSlots)
 	for _, r := range p.rounds {
 		if p.needsVerifiedFlush(r) {
-			r.deadline = p.getNow()
+			p.lowerDeadline(r, p.getNow())
 		}
 	}
 }
