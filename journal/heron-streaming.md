@@ -56,6 +56,8 @@ The two changes were not timed apart. A node without a bank sends no batches, so
 
 So about 14.5 ms are fixed, without the signer, against a target of 12 with it. The cores were shared hyperthreads, on which that BLS work takes a third longer than its microbenchmarks add up to. Outside the cryptography no function takes over 0.3 ms.
 
+**Timers of rounds.** Each frame scanned about 130 rounds for the earliest deadline, and each flush hashed every link's key. With a list of the rounds that have a timer, and one hash for each link and slot, the median fell from 17.3 to 16.7 ms (20 nodes in two members, nine for each build, one run). By a profile with callers, no pairing or hash is repeated: a check takes about 1.7 ms on these cores, and a hash 0.45.
+
 **Submissions** were merged for up to 30 ms on a busy node, so a payment waited for later ones. They are now a group commit without a timer. At about 12,000 transfers/s on four nodes, both took 117 to 119 ms a segment (two nodes each, one run). The load generator limited that run, and 50,000/s was not measured.
 
 **Changes that were not timed alone:** the attendance certificate is verified before the slot, and the parent's is not collected again, which had taken 7 ms of one traced initial build; the sorted list of 256 certificates is filtered first (0.13 ms of each status); a submission yields to the forwarder before its fsyncs; a route no longer reselects all links.

@@ -67,7 +67,10 @@ func (p *Proposals) Confirm(block *types.Block) error {
 // FindParent returns the build parent for slot (FC-BUILD-1). It loads no state.
 func (p *Proposals) FindParent(slot uint64) *store.Entry {
 	view := p.GetView()
-	for _, certificate := range p.certificates.ListFunc(func(data *types.VoteData) bool { return data.GetBlockSlot() == slot-1 }) {
+	isCandidate := func(data *types.VoteData) bool {
+		return data.GetBlockSlot() == slot-1 && data.Position.IsAtOrAfter(view.Finalized.Header.Position)
+	}
+	for _, certificate := range p.certificates.ListFunc(isCandidate) {
 		certified := p.findInTree(view, certificate.Data.BlockRoot)
 		if certified == nil {
 			continue

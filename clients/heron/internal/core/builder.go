@@ -26,6 +26,9 @@ const (
 // unreservedTransfers of each sender in a segment may use the share that bulk transfers leave to others (SEGMENT-SHARE-1).
 const unreservedTransfers = 256
 
+// maxViewChangeTransfers lets a backup finish its build within its turn (SEGMENT-BUILD-1).
+const maxViewChangeTransfers = 1024
+
 // Builder prepares and builds the blocks of the attached signers.
 type Builder struct {
 	core *Core
@@ -277,7 +280,11 @@ func (b *Builder) buildWithTransfers(
 ) *types.Block {
 	c := b.core
 	room := parentState.GetSchedule().GetTransferRoom(c.Config, position)
-	transfers, hashes := c.Pool.SelectTransfers(b.newSelection(parent.Root, prefix, position.GetSlot(), room, room-prefix.CountTransfers()))
+	limit := room - prefix.CountTransfers()
+	if position.IsViewChange() {
+		limit = min(limit, maxViewChangeTransfers)
+	}
+	transfers, hashes := c.Pool.SelectTransfers(b.newSelection(parent.Root, prefix, position.GetSlot(), room, limit))
 	prefix.FillProposal(proposal, transfers, hashes)
 	return c.Chain.Proposals.Build(parent, parentState, position, proposal)
 }

@@ -531,3 +531,11 @@ func TestStoppingNodeRefusesBuildsAndWaitsForItsSegmentsCertificate(t *testing.T
 	s.certify(&fixture.Node{Block: s.Signers.FindBuiltBlock(header.Root()), State: s.Chain.GetView().HeadState})
 	checkEqual(t, "is_handed_over", append(states, s.IsHandedOver()), false, false, true)
 }
+
+func TestViewChangeTakesAtMostOnePart(t *testing.T) {
+	s := newStreamTest(t, 8192)
+	s.certify(s.first)
+	s.submit(s.network.MakeTransfers(1, nil, 1100, 1)...)
+	block := s.Builder.buildSegment(s.Chain.GetView().Head, s.first.State, types.NewSegmentPosition(1, 1, 1))
+	checkEqual(t, "transfer count", []int{len(block.Body.Transfers)}, 1024)
+}
