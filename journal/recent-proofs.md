@@ -23,6 +23,8 @@
 | Otherwise lacks | Less than a slot; `complete_until` says from when | |
 | Used by | An account that exists, `account list`, a feed, a pin, `governance status` | Every "not found", statements, audits, checkpoints, and whatever precedes a signature |
 
+The first version gave the other nodes 100 ms after the first answer. That would have ignored a node at another site, whose TLS handshake takes longer, exactly when the own site is cut off. Each now has 1.1 s, which a silent node adds to a command.
+
 A head is unproved, but a false one only delays the answer until the slot closes. The wait for a head's proof polls after 10 ms and doubles that, since 200 ms would be most of the answer's time. `transfer status` concluded "not found" from an account's nonce, and so had to move to `GetCurrentAccount`.
 
 **What it gives up.** With every sampled node cut off or lying, `is_current` can be true for an answer that is up to a slot old. `--wait-for-closed-slot` restores the strict level.

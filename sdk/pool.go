@@ -192,12 +192,20 @@ func (p *Pool) GetHeadAccount(ctx context.Context, index uint64) (Account, error
 	return Call(ctx, p, func(c *Client) (Account, error) { return c.GetHeadAccount(ctx, index) })
 }
 
-// ListHeadKeys returns the keys that a sample of the nodes other than excluded reports for an account at
-// their heads. None is proved. A node that has failed lately has only hedgeDelay to answer.
+// ListHeadKeys returns the keys that a sample of the nodes other than excluded reports for an account at their heads. None is proved.
 func (p *Pool) ListHeadKeys(ctx context.Context, index uint64, excluded *Client) []types.EdKey {
+	return slices.Compact(querySample(ctx, p, excluded, func(ctx context.Context, client *Client) (types.EdKey, error) {
+		account, err := client.GetHeadAccount(ctx, index)
+		return account.PublicKey, err
+	}))
+}
+
+// querySample returns the nonzero answers of a sample of the nodes other than excluded, in order of preference.
+// A node has the probe timeout to answer, or only hedgeDelay if it has failed lately.
+func querySample[T comparable](ctx context.Context, p *Pool, excluded *Client, query func(context.Context, *Client) (T, error)) []T {
 	candidates, unfailedCount := p.listCandidates(nil)
 	sample, _ := splitSample(candidates)
-	publicKeys := make([]types.EdKey, len(sample))
+	answers := make([]T, len(sample))
 	var queries sync.WaitGroup
 	for sampleIndex, node := range sample {
 		if node.client == excluded {
@@ -210,19 +218,20 @@ func (p *Pool) ListHeadKeys(ctx context.Context, index uint64, excluded *Client)
 		queries.Go(func() {
 			queryContext, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			account, err := Account{}, p.checkChain(queryContext, node)
+			var answer T
+			err := p.checkChain(queryContext, node)
 			if err == nil {
-				account, err = node.client.GetHeadAccount(queryContext, index)
+				answer, err = query(queryContext, node.client)
 			}
 			if err == nil {
-				publicKeys[sampleIndex] = account.PublicKey
+				answers[sampleIndex] = answer
 			} else if !hasFailed && !isMissingData(err) && ctx.Err() == nil {
 				p.markFailed(node, err)
 			}
 		})
 	}
 	queries.Wait()
-	return slices.Compact(slices.DeleteFunc(publicKeys, func(key types.EdKey) bool { return key == types.EdKey{} }))
+	return slices.DeleteFunc(answers, func(answer T) bool { return answer == *new(T) })
 }
 
 // GetTransferStatus is Verifier.GetTransferStatus with failover.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,15 +86,15 @@ func (p *Pool) waitForRecentProof(ctx context.Context, requestTime time.Time) (t
 	if p.options.Verifier == nil || p.options.RequiresClosedSlot {
 		return p.WaitForCurrentProof(ctx, requestTime)
 	}
-	highestHead := sync.OnceValue(func() types.Position {
-		return p.samplePositions(ctx, func(ctx context.Context, client *Client) types.Position {
-			head, _ := client.GetHeader(ctx, Head) // A failure gives the genesis block's position.
-			return head.Header.Position
+	listHeads := sync.OnceValue(func() []types.Position {
+		return querySample(ctx, p, nil, func(ctx context.Context, client *Client) (types.Position, error) {
+			head, err := client.GetHeader(ctx, Head)
+			return head.Header.Position, err
 		})
 	})
 	return p.waitForProof(ctx, requestTime, func(position types.Position) bool {
 		return position.IsSegment() && int64(position.GetSlot()) == p.getSlotAt(requestTime) &&
-			!position.IsBefore(types.MaxPosition(highestHead(), p.options.Verifier.freshness.getHighestPosition()))
+			!slices.ContainsFunc(listHeads(), position.IsBefore) && !position.IsBefore(p.options.Verifier.freshness.getHighestPosition())
 	})
 }
 

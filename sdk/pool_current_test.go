@@ -138,8 +138,9 @@ func TestStrictAnswersWaitForTheProofThatClosesTheirSlot(t *testing.T) {
 	}
 }
 
-// newOpenSlot returns two copies of a chain, a second into slot 2, whose initial segment is final. Node 0 of the pool serves lagging.
-func newOpenSlot() (network, lagging *sdktest.Network, pool *sdk.Pool) {
+// newOpenSlot returns two copies of a chain, a second into slot 2, whose initial segment is final. Node 0 of the pool serves lagging,
+// and each request to node 1 takes delay.
+func newOpenSlot(delay time.Duration) (network, lagging *sdktest.Network, pool *sdk.Pool) {
 	options := sdktest.Options{GenesisTime: time.Now(), SlotDuration: 6 * time.Second, NodeCount: 2}
 	network, lagging = sdktest.New(options), sdktest.New(options)
 	for _, chain := range []*sdktest.Network{network, lagging} {
@@ -149,7 +150,11 @@ func newOpenSlot() (network, lagging *sdktest.Network, pool *sdk.Pool) {
 	}
 	time.Sleep(13 * time.Second)
 	pool = network.NewPool(0, routeRequests(network, lagging, func(request *http.Request) bool {
-		return strings.HasPrefix(request.URL.String(), network.Nodes[0].URL())
+		isLagging := strings.HasPrefix(request.URL.String(), network.Nodes[0].URL())
+		if !isLagging {
+			_ = sdk.Sleep(request.Context(), delay) // The request then fails by itself.
+		}
+		return isLagging
 	}))
 	pool.GetVerifier().SetClock(nil)
 	return network, lagging, pool
@@ -157,7 +162,7 @@ func newOpenSlot() (network, lagging *sdktest.Network, pool *sdk.Pool) {
 
 func TestRecentAnswerDoesNotWaitForTheNextSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, _, pool := newOpenSlot()
+		_, _, pool := newOpenSlot(0)
 		startTime := time.Now()
 		account, accountError := pool.GetAccount(t.Context(), 1)
 		_, _, feedError := readWholeFeed(t, pool)
@@ -180,10 +185,10 @@ func TestRecentAnswerReachesTheHeadOfAnyNode(t *testing.T) {
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			network, _, pool := newOpenSlot()
+			network, _, pool := newOpenSlot(300 * time.Millisecond)
 			submitTransfers(t, network, network.Nodes[1].NewClient(), 7)
 			network.AddSegment()
-			time.AfterFunc(300*time.Millisecond, network.FinalizeHead)
+			time.AfterFunc(time.Second, network.FinalizeHead)
 			if hasPayment, err := readPayment(t, pool); err != nil || !hasPayment {
 				t.Errorf("%s: error=%v and hasPayment=%t, expected the payment in the head of node 1", name, err, hasPayment)
 			}
@@ -193,7 +198,7 @@ func TestRecentAnswerReachesTheHeadOfAnyNode(t *testing.T) {
 
 func TestRecentAnswerIsNotOlderThanAVerifiedProof(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, _, pool := newOpenSlot()
+		network, _, pool := newOpenSlot(0)
 		network.AddSegment()
 		network.FinalizeHead()
 		_, err := pool.GetVerifier().GetFinalizedHeader(t.Context(), network.Nodes[1].NewClient())

@@ -45,29 +45,23 @@ func (p *Pool) SampleFinality(ctx context.Context) (result FinalitySample, err e
 	if p.options.Verifier == nil {
 		return result, ErrNoVerifier
 	}
-	result.HighestPosition = p.samplePositions(ctx, func(ctx context.Context, client *Client) types.Position {
-		header, _ := p.options.Verifier.GetFinalizedHeader(ctx, client) // A failure gives the genesis block's position.
-		return header.Position
-	})
-	return result, context.Cause(ctx)
-}
-
-// samplePositions returns the highest result of probe, within the timeouts of SampleFinality.
-func (p *Pool) samplePositions(ctx context.Context, probe func(context.Context, *Client) types.Position) (highest types.Position) {
-	ctx, cancel := context.WithTimeout(ctx, p.getProbeTimeout())
+	probeContext, cancel := context.WithTimeout(ctx, p.getProbeTimeout())
 	defer cancel()
 	candidates, _ := p.listCandidates(nil)
 	sample, _ := splitSample(candidates)
 	positions := make(chan types.Position, len(sample))
 	for _, node := range sample {
-		go func() { positions <- probe(ctx, node.client) }()
+		go func() {
+			header, _ := p.options.Verifier.GetFinalizedHeader(probeContext, node.client) // A failure gives the genesis block's position.
+			positions <- header.Position
+		}()
 	}
 	for range sample {
 		position := <-positions
-		highest = types.MaxPosition(highest, position)
+		result.HighestPosition = types.MaxPosition(result.HighestPosition, position)
 		if slot := position.GetSlot(); slot > 0 && int64(slot) >= p.getSlotAt(time.Now())-1 {
 			time.AfterFunc(preferenceDelay, cancel)
 		}
 	}
-	return highest
+	return result, context.Cause(ctx)
 }
