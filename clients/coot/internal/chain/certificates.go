@@ -7,7 +7,6 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
-	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -104,7 +103,7 @@ func (c *certificateCache) addCertificate(certificate *types.Certificate, hasPro
 // ListCertificates returns the cached certificates, whose blocks the node may lack.
 func (c *Chain) ListCertificates() []*types.Certificate { return c.certificates.listCertificates() }
 
-// GetCertificateAge returns the time since the node got a certificate for a position, or one slot if it has none.
+// GetCertificateAge returns the time since the node got a certificate for a position, or clock.Never if it has none.
 func (c *Chain) GetCertificateAge(position types.Position) time.Duration {
 	c.certificates.mutex.Lock()
 	defer c.certificates.mutex.Unlock()
@@ -113,7 +112,7 @@ func (c *Chain) GetCertificateAge(position types.Position) time.Duration {
 			return c.clock.Elapsed() - cached.receivedAt
 		}
 	}
-	return c.Network.GetDuration(timing.Slot)
+	return clock.Never
 }
 
 // extractProof returns the finality proof in a certificate, as a record without its source header, or nil.

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/bls"
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
+	"puddlewick.example/puddlewick/clients/coot/internal/grid"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
 	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
@@ -246,5 +249,30 @@ func TestBackupBuildsNothingBesideAnArrivingSegment(t *testing.T) {
 	finishImport()
 	if built := signer.request(request); built == nil || built.TransferCount != types.PartTransfers {
 		t.Errorf("manifest=%v after the import has ended without a block, expected %d transfers", built, types.PartTransfers)
+	}
+}
+
+func TestNodeThatIsBehindFinalizesEachSegmentAsItImportsIt(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	segments := []*testchain.Tip{f.Extend(f.Genesis, 1, types.BlockBody{})}
+	for index := range 3 {
+		segments = append(segments, f.ExtendSegment(segments[index]))
+	}
+	f.openLinks(1)
+	for _, segment := range segments {
+		proof := f.Finalize(segment)
+		signature, _ := bls.ParseSignature(proof.Commit.Signature)
+		f.core.HandleLinkFrame(f.links[0], grid.KindCertificate, types.Encode(&types.PointCertificate{
+			Data: proof.Data, Commit: types.PointAggregate{Bits: proof.Commit.Bits, Signature: signature.EncodePoint()},
+			Plain: types.PointAggregate{Bits: proof.Plain.Bits, Signature: new(bls.Signature).EncodePoint()},
+		}))
+	}
+	for _, segment := range segments {
+		f.defersJobs = true // The chain's observer starts the job, under the chain's lock.
+		f.Import(f.core.chain, segment)
+		f.runDeferredJobs()
+		if finalized := f.core.chain.GetView().Finalized; finalized.Root != segment.Root {
+			t.Errorf("finalized position=%d, expected the imported %d", finalized.Header.Position, segment.Header.Position)
+		}
 	}
 }

@@ -68,13 +68,15 @@ func takeMessages[T any](log *frameLog, kind uint8) (messages []*T) {
 	return messages
 }
 
-// streamingFixture is a ready core of member 0 on a version 3 chain, and its environment. Jobs run at once.
+// streamingFixture is a ready core of member 0 on a version 3 chain, and its environment. Jobs run at once, unless defersJobs is set.
 type streamingFixture struct {
 	environment
 	*testchain.Network
-	t     *testing.T
-	core  *core
-	clock *steppingClock
+	defersJobs   bool
+	deferredJobs []func()
+	t            *testing.T
+	core         *core
+	clock        *steppingClock
 	// sent has the frames of links and of forwarding connections, by the other node's key.
 	sent                                              map[types.EdKey]*frameLog
 	links, banned                                     []grid.Origin
@@ -126,7 +128,21 @@ func (f *streamingFixture) Publish(string, []byte) error {
 
 func (*streamingFixture) NoteRoute(uint64, *types.Route) {}
 
-func (*streamingFixture) StartJob(job func()) { job() }
+func (f *streamingFixture) StartJob(job func()) {
+	if f.defersJobs {
+		f.deferredJobs = append(f.deferredJobs, job)
+	} else {
+		job()
+	}
+}
+
+func (f *streamingFixture) runDeferredJobs() {
+	jobs := f.deferredJobs
+	f.defersJobs, f.deferredJobs = false, nil
+	for _, job := range jobs {
+		job()
+	}
+}
 
 func (f *streamingFixture) BroadcastStatus() { f.broadcastCount++ }
 

@@ -33,6 +33,8 @@ type backlogTracker struct {
 	summaries *lru.Cache[types.Root, blockSummary]
 	// viewChange is the latest imported view change that is not bulk, until another block becomes the head. It may be nil.
 	viewChange atomic.Pointer[types.Block]
+	// importedAt is the monotonic time of the latest import.
+	importedAt atomic.Int64
 	// includedCounts has the number of held transfers that each of the latest slots with a block included, newest first.
 	includedCounts [backlogWindowSlots]int
 }
@@ -46,6 +48,7 @@ func (p *Pool) NoteImport(block *types.Block, post *state.State) {
 	parent, _ := p.backlog.summaries.Peek(block.Header.ParentRoot)
 	summary.hasBulk = summary.isBulk || post.SlotSegmentCount > 1 && parent.hasBulk
 	p.backlog.summaries.Add(block.Root, summary)
+	p.backlog.importedAt.Store(int64(p.clock.Elapsed()))
 	if block.Header.Position.IsViewChange() && !summary.isBulk {
 		p.backlog.viewChange.Store(block)
 	} else if block.Root == p.chain.GetView().Head.Root {

@@ -76,7 +76,9 @@ func (p *Pool) getBulkLimit(parent *state.State, slot uint64) int {
 // getExcessLimit returns how many transfers past senderSegmentShare a segment on parent may have beside otherCount others.
 // A file would otherwise make segments so large that everyone's payments wait for them (SEGMENT-SHARE-1).
 func (p *Pool) getExcessLimit(parent *state.State, otherCount int) int {
-	network, period := p.chain.Network, max(p.chain.GetSegmentInterval(), p.chain.GetCertificateAge(parent.Position))
+	// The latest import is the parent's, or else a later one, which errs toward a small segment.
+	idleTime := min(p.clock.Elapsed()-time.Duration(p.backlog.importedAt.Load()), p.chain.GetCertificateAge(parent.Position))
+	network, period := p.chain.Network, max(p.chain.GetSegmentInterval(), idleTime)
 	return max(network.GetBlockLimit(&parent.StateCore)*int(period.Milliseconds())/int(network.SlotDurationMs), 2*otherCount)
 }
 
