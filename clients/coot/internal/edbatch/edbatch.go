@@ -55,7 +55,7 @@ func (v *Verifier) FindInvalid(items []Item) []int {
 	equationCount := max(divideRoundingUp(len(items), maxEquationLength), min(runtime.GOMAXPROCS(0), len(items)/minEquationLength))
 	var mutex sync.Mutex
 	var invalid []int
-	parallel.RunRanges(len(items), divideRoundingUp(len(items), equationCount), func(start, end int) {
+	parallel.RunRanges(len(items), divideRoundingUp(len(items), equationCount), 1, func(start, end int) {
 		scratch := v.equations.Get().(*equation)
 		found := scratch.findInvalid(&v.keys, items, order[start:end])
 		v.equations.Put(scratch)

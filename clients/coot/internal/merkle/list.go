@@ -11,7 +11,8 @@ const (
 	// fanout is the number of children of a node and of elements in a page: two binary levels.
 	fanout = 4
 	// hashBatchLength pages or nodes are hashed in one call, whose scratch memory fits the L2 cache.
-	hashBatchLength = 64
+	hashBatchLength   = 64
+	minWorkerSubtrees = 4096
 	// ScratchChunksPerElement is the scratch memory that a HashFunc gets for each element.
 	ScratchChunksPerElement = 4
 )
@@ -175,7 +176,7 @@ func (e *Editor[T]) AppendZeros(count uint64) { e.length, e.tail = e.length+coun
 // Commit hashes the modified subtrees level by level and returns the new version. The editor may be used further.
 func (e *Editor[T]) Commit(hash HashFunc[T]) List[T] {
 	for level, references := range e.copied {
-		parallel.RunRanges(len(references), hashBatchLength, func(start, end int) {
+		parallel.RunRanges(len(references), hashBatchLength, minWorkerSubtrees, func(start, end int) {
 			e.hashChildren(references[start:end], 2*level, hash)
 		})
 		e.copied[level] = references[:0]

@@ -12,7 +12,7 @@ import (
 )
 
 // From minConcurrentChecks signatures on, the state is hashed during their verification, which is then worth waking a thread.
-const minConcurrentChecks = 256
+const minConcurrentChecks = 512
 
 // Processor applies blocks of one network. It is safe for concurrent use.
 type Processor struct {

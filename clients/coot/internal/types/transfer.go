@@ -102,6 +102,7 @@ func (id *TransferID) UnmarshalText(text []byte) error {
 const (
 	transferBatchHeight = 8
 	transferBatchLength = 1 << transferBatchHeight
+	minWorkerTransfers  = 4096
 )
 
 type transferScratch [8 * transferBatchLength]merkle.Chunk
@@ -110,7 +111,7 @@ var transferScratchPool = sync.Pool{New: func() any { return new(transferScratch
 
 // runTransferBatches calls task for consecutive ranges, on all cores, each with scratch memory.
 func runTransferBatches(transferCount int, task func(start, end int, scratch []merkle.Chunk)) {
-	parallel.RunRanges(transferCount, transferBatchLength, func(start, end int) {
+	parallel.RunRanges(transferCount, transferBatchLength, minWorkerTransfers, func(start, end int) {
 		scratch := transferScratchPool.Get().(*transferScratch)
 		defer transferScratchPool.Put(scratch)
 		task(start, end, scratch[:])

@@ -25,7 +25,7 @@ func (v *Verifier) VerifyPossessions(keys []bls.PublicKey, validators []types.Ne
 		return true
 	}
 	var hasFailed atomic.Bool
-	parallel.RunRanges(len(validators), possessionBatchLength, func(start, end int) {
+	parallel.RunRanges(len(validators), possessionBatchLength, 1, func(start, end int) {
 		if !hasFailed.Load() && !verifyPossessionBatch(keys[start:end], validators[start:end]) {
 			hasFailed.Store(true)
 		}
