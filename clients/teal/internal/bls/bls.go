@@ -104,7 +104,12 @@ func VerifyBatch(terms []Term) bool {
 }
 
 func isProductOne(g2Points []blst.P2Affine, g1Points []blst.P1Affine) bool {
-	product := blst.Fp12MillerLoopN(g2Points, g1Points)
+	// Fp12MillerLoopN would give each pair a goroutine, and with it squarings of its own.
+	pairing := blst.PairingCtx(true, nil)
+	for index := range g2Points {
+		blst.PairingRawAggregate(pairing, &g2Points[index], &g1Points[index])
+	}
+	product := blst.PairingAsFp12(pairing)
 	product.FinalExp()
 	one := blst.Fp12One()
 	return product.Equals(&one)

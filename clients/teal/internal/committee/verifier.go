@@ -6,7 +6,6 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/bls"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
-	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -31,6 +30,7 @@ type Verifier struct {
 	messages     *lru.Cache[types.Root, *bls.Message]
 	parsed       *lru.Cache[types.BLSSignature, *bls.Signature]
 	verified     *lru.Cache[signatureKey, bool]
+	memberKeys   *lru.Cache[types.Root, []*memberKeys] // By the committee's root.
 	weakKeyLists *lru.Cache[types.Root, bool]
 
 	possessionMutex      sync.Mutex // Makes a lookup and an insertion in possessions atomic.
@@ -45,6 +45,7 @@ func NewVerifier(network *types.Network) *Verifier {
 		messages:     lru.New[types.Root, *bls.Message](messageCacheEntries),
 		parsed:       lru.New[types.BLSSignature, *bls.Signature](signatureCacheEntries),
 		verified:     lru.New[signatureKey, bool](signatureCacheEntries),
+		memberKeys:   lru.New[types.Root, []*memberKeys](memberKeyCacheEntries),
 		weakKeyLists: lru.New[types.Root, bool](weakKeyCacheEntries),
 		possessions:  lru.New[possessionKey, func() *bls.PublicKey](possessionCacheEntries),
 	}
@@ -171,22 +172,6 @@ func (v *Verifier) VerifyHeader(key *types.BLSKey, signed *types.SignedBlockHead
 // VerifyVote checks a vote's signature.
 func (v *Verifier) VerifyVote(key *types.BLSKey, signed *types.SignedVote) bool {
 	return v.VerifyObject(key, v.VoteDomain, &signed.Vote, &signed.Signature)
-}
-
-// SumKeys returns the sum of the keys of the set bits, or nil if there is none or one is invalid.
-func (v *Verifier) SumKeys(committee *Committee, bits ssz.Bitlist) *bls.PublicKey {
-	keys := make([]bls.PublicKey, 0, bits.Count())
-	for index := range bits.Indices() {
-		key := v.GetKey(&committee.Entries[index].PublicKey)
-		if key == nil {
-			return nil
-		}
-		keys = append(keys, *key)
-	}
-	if len(keys) == 0 {
-		return nil
-	}
-	return bls.SumPublicKeys(keys)
 }
 
 // VerifyAggregate checks the signature under the sum of the signers' keys, for a well-formed aggregate (SET-4).

@@ -107,6 +107,11 @@ func (e BlockImported) applyTo(p *Pool) {
 	if !p.Verifier.IsOlderThan(e.Data.GetBlockSlot(), maxImportAgeSlots, p.now.UnixMs) {
 		p.startRequests(e.Data)
 	}
+	// Only the latest proof waits for its block, so a node that lags would otherwise finalize nothing (SEGMENT-FINAL-1).
+	if finalize := p.roundsByData[e.Data.ToFinalize()]; finalize != nil && finalize.certificate != nil {
+		certificate, _ := compressCertificate(finalize.certificate)
+		p.actions = append(p.actions, Certified{Certificate: certificate})
+	}
 }
 
 func (p *Pool) startRequests(data types.VoteData) {

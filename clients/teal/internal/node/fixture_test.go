@@ -76,7 +76,11 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, clockSlot int64, edits ...func(*types.Genesis)) *fixture {
-	f := &fixture{builder: testchain.New(t, 4, 1, 8, edits...)}
+	return openFixture(t, clockSlot, testchain.New(t, 4, 1, 8, edits...))
+}
+
+func openFixture(t testing.TB, clockSlot int64, builder *testchain.Builder) *fixture {
+	f := &fixture{builder: builder}
 	testchain.Check(t, f.openNode(t, f.builder.WriteOptions(t.TempDir()))) // In slot 0, which writes no synced marker.
 	f.clockSlot.Store(clockSlot)
 	f.lastTickSlot.Store(clockSlot)

@@ -160,6 +160,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return err
 	}
 	go n.Direct.Serve()
+	go n.verifier.CacheKeys(n.snapshot.Load().HeadSchedule.Committee)
 	var group sync.WaitGroup
 	group.Go(func() { n.Syncer.Run(ctx) })
 	group.Go(func() { n.Links.Run(ctx) })

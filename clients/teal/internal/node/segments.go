@@ -73,10 +73,12 @@ func (s *segmentService) limitExcess(draft *pool.Draft, parent *chain.Entry) {
 	default:
 		draft.ReservedCount = limit / lateShareDivisor
 	}
-	draft.MaxExcessCount = limit
+	elapsed := time.Since(s.headChangedAt)
 	if s.certified.BlockRoot == parent.Root {
-		draft.MaxExcessCount = limit * int(max(n.getSegmentInterval(), time.Since(s.certifiedAt)).Milliseconds()) / int(n.Network.SlotDurationMs)
+		elapsed = min(elapsed, time.Since(s.certifiedAt))
 	}
+	elapsed = min(max(elapsed, n.getSegmentInterval()), n.Network.GetDuration(1))
+	draft.MaxExcessCount = limit * int(elapsed.Milliseconds()) / int(n.Network.SlotDurationMs)
 }
 
 func (s *segmentService) notifyChange() {

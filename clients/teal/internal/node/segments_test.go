@@ -441,34 +441,6 @@ func TestCheckpointSyncCarriesLongAnchorsAndTheWindow(t *testing.T) {
 	}
 }
 
-// BenchmarkEmptySegment measures a node's work for a segment without transfers, except the grid's own sums and its frames.
-func BenchmarkEmptySegment(b *testing.B) {
-	f := newFixture(b, 1, testchain.UseVersion3)
-	f.becomeReady()
-	for b.Loop() {
-		b.StopTimer()
-		var block *types.SignedBlock
-		if position := f.builder.Block.Header.Position; position.IsSegment() && position.GetNumber() < 8 {
-			block = f.builder.ExtendSlot(nil)
-		} else {
-			block = f.builder.Extend(1, state.Candidates{Certificates: f.builder.CertifyWithoutCommit()}, nil)
-		}
-		certificates := []*types.Certificate{&f.builder.CertifyWithoutCommit()[0], f.builder.ProveFinality()}
-		f.clockSlot.Store(int64(block.Header.GetSlot()))
-		f.lastTickSlot.Store(int64(block.Header.GetSlot()))
-		b.StartTimer()
-		f.Gossip.cacheSignatures(block)
-		testchain.Check(b, f.Chain.ImportFetched(block))
-		for _, certificate := range certificates {
-			testchain.Check(b, errors.Join(f.store.Sync(), f.verifier.VerifyCertificate(f.builder.State.GetCommittee(), certificate)))
-			f.Chain.addCertificate(certificate)
-		}
-	}
-	if finalized := f.GetSnapshot().GetFinalized().Header; finalized != f.builder.Block.Header {
-		b.Fatalf("finalized position=%d, expected %d", finalized.Position, f.builder.Block.Header.Position)
-	}
-}
-
 func TestQueuedSegmentWithAnInvalidSignatureFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newStreamingFixture(t, 100)
@@ -505,5 +477,36 @@ func TestViewChangeWaitsForAnImportAndHasAtMostOnePart(t *testing.T) {
 		time.Sleep(streamingBatchInterval)
 		responses := expectCount(t, "responses", takeMessages[wire.BuildResponse](t, signer, wire.KindBuildResponse), 1)
 		expectCount(t, "transfers", expectCount(t, "proposals", responses[0].Proposals, 1)[0].Manifest.Block.Body.Results, types.PartTransfers)
+	})
+}
+
+func TestLaggingNodeFinalizesEachSegmentAtItsImport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 100)
+		origin, _ := f.openLink(1, 1)
+		var blocks []*types.SignedBlock
+		for range 3 {
+			blocks = append(blocks, f.builder.ExtendSlot(nil))
+			f.Votes.HandleLinkFrame(origin, wire.KindCertificate, encodePointCertificate(f.builder.ProveFinality()))
+			synctest.Wait()
+		}
+		for _, block := range blocks {
+			testchain.Check(t, f.Chain.ImportFetched(block))
+			synctest.Wait()
+			if finalized := f.GetSnapshot().GetFinalized().Header; finalized != block.Header {
+				t.Fatalf("finalized position=%d, expected %d", finalized.Position, block.Header.Position)
+			}
+		}
+	})
+}
+
+func TestExcessIsBoundedOnAParentWithoutACertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 8000)
+		draft := f.previews.newDraft(2)
+		f.Chain.withLock(func() { f.segments.limitExcess(draft, f.Chain.chain.GetHead()) })
+		if draft.MaxExcessCount != 1000 {
+			t.Errorf("MaxExcessCount=%d, expected 1000", draft.MaxExcessCount)
+		}
 	})
 }

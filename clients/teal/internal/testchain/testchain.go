@@ -55,12 +55,36 @@ type Builder struct {
 	groups  []*blst.SecretKey
 }
 
+func deriveKey(name string) (types.EdKey, ed25519.PrivateKey) {
+	secret := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32s", name))
+	return types.EdKey(secret[ed25519.SeedSize:]), secret
+}
+
+func deriveGroupSecret(groupID int) *blst.SecretKey {
+	return blst.KeyGen(fmt.Appendf(nil, "group %32d", groupID))
+}
+
 // NewKey returns the key that name determines.
 func (b *Builder) NewKey(name string) types.EdKey {
-	secret := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32s", name))
-	key := types.EdKey(secret[ed25519.SeedSize:])
+	key, secret := deriveKey(name)
 	b.keys[key] = secret
 	return key
+}
+
+// UseGroups returns an edit for New that assigns groupCount equal groups to memberCount members in rotation.
+func UseGroups(groupCount, memberCount int) func(*types.Genesis) {
+	return func(genesis *types.Genesis) {
+		genesis.Members, genesis.Groups, genesis.Validators = nil, nil, nil
+		for member := range memberCount {
+			key, _ := deriveKey(fmt.Sprint("member ", member))
+			genesis.Members = append(genesis.Members, types.GenesisMember{PublicKey: key})
+		}
+		for groupID := range groupCount {
+			key := types.BLSKey(new(bls.PublicKey).From(deriveGroupSecret(groupID)).Compress())
+			genesis.Groups = append(genesis.Groups, types.GenesisGroup{Member: uint64(groupID % memberCount), PublicKey: key, ValidatorCount: 1})
+			genesis.Validators = append(genesis.Validators, types.GenesisValidator{PublicKey: key, Stake: 1})
+		}
+	}
 }
 
 // New returns a builder at the genesis of a network with 8-slot epochs, of version 1 unless edits change that.
@@ -68,24 +92,27 @@ func New(t testing.TB, accountCount int, slotsPerCheckpoint, maxTransfers uint64
 	b := &Builder{t: t, keys: map[types.EdKey]ed25519.PrivateKey{}, genesis: &types.Genesis{Config: types.Config{
 		GenesisTime: 1000, SlotDurationMs: 1000, SlotsPerEpoch: 8, SlotsPerCheckpoint: slotsPerCheckpoint, MaxTransfersPerBlock: maxTransfers, VoteSubnetCount: 2, IsDevelopment: true,
 	}}}
-	for member := range uint64(MemberCount) {
-		secret := blst.KeyGen(fmt.Appendf(nil, "group %32d", member))
-		key := types.BLSKey(new(bls.PublicKey).From(secret).Compress())
-		b.groups = append(b.groups, secret)
-		b.genesis.Members = append(b.genesis.Members, types.GenesisMember{PublicKey: b.NewKey(fmt.Sprint("member ", member))})
-		b.genesis.Groups = append(b.genesis.Groups, types.GenesisGroup{Member: member, PublicKey: key, ValidatorCount: 1})
-		b.genesis.Validators = append(b.genesis.Validators, types.GenesisValidator{PublicKey: key, Stake: 1})
-	}
-	for index := range uint64(accountCount) {
-		account := types.GenesisAccount{PublicKey: b.NewKey(fmt.Sprint(index)), Balance: InitialBalance, Member: index % MemberCount}
-		b.genesis.Accounts = append(b.genesis.Accounts, ssz.Encode(&account)...)
-	}
+	UseGroups(MemberCount, MemberCount)(b.genesis)
+	b.addAccounts(accountCount)
 	for _, edit := range edits {
 		edit(b.genesis)
+	}
+	for member := range b.genesis.Members {
+		b.NewKey(fmt.Sprint("member ", member))
+	}
+	for groupID := range b.genesis.Groups {
+		b.groups = append(b.groups, deriveGroupSecret(groupID))
 	}
 	b.State, b.Block = b.BuildGenesis()
 	b.Verifier = committee.NewVerifier(types.NewNetwork(b.genesis.Config, b.Block.Header.ComputeRoot()))
 	return b
+}
+
+func (b *Builder) addAccounts(count int) {
+	for index := range uint64(count) {
+		account := types.GenesisAccount{PublicKey: b.NewKey(fmt.Sprint(index)), Balance: InitialBalance, Member: index % MemberCount}
+		b.genesis.Accounts = append(b.genesis.Accounts, ssz.Encode(&account)...)
+	}
 }
 
 // UseVersion2 is an edit for New.
@@ -141,22 +168,30 @@ func (b *Builder) sumVotes(commit, isFinalize bool) []types.Certificate {
 	if b.Block.Header.Height == 0 {
 		return nil
 	}
-	voters := b.State.GetCommittee()
-	certificate := types.Certificate{Commit: voters.NewEmptyAggregate(), Plain: voters.NewEmptyAggregate()}
-	var signatures []bls.Signature
-	for index, entry := range voters.Entries {
-		vote := b.newVote(commit)
-		if isFinalize {
-			vote.Data = vote.Data.ToFinalize()
-		}
-		certificate.Data, signatures = vote.Data, append(signatures, *b.signAsGroup(entry.GroupID, b.Verifier.VoteDomain, &vote))
-		certificate.Commit.Bits.Set(index)
+	vote := b.newVote(commit)
+	if isFinalize {
+		vote.Data = vote.Data.ToFinalize()
 	}
-	certificate.Commit.Signature = types.BLSSignature(bls.SumSignatures(signatures).Compress())
-	if !commit {
+	return []types.Certificate{b.SumVotes(vote, func(*types.SetEntry) bool { return true })}
+}
+
+// SumVotes returns the certificate of vote by the committee's entries for which isSigner is true.
+func (b *Builder) SumVotes(vote types.Vote, isSigner func(*types.SetEntry) bool) types.Certificate {
+	voters := b.State.GetCommittee()
+	certificate := types.Certificate{Data: vote.Data, Commit: voters.NewEmptyAggregate(), Plain: voters.NewEmptyAggregate()}
+	secretSum := new(blst.SecretKey)
+	for index, entry := range voters.Entries {
+		if isSigner(&entry) {
+			secretSum.AddAssign(b.groups[entry.GroupID])
+			certificate.Commit.Bits.Set(index)
+		}
+	}
+	root := b.Verifier.VoteDomain.ComputeSigningRoot(&vote)
+	certificate.Commit.Signature = types.BLSSignature(new(bls.Signature).Sign(secretSum, root[:], []byte(bls.SignatureTag)).Compress())
+	if !vote.Commit {
 		certificate.Commit, certificate.Plain = certificate.Plain, certificate.Commit
 	}
-	return []types.Certificate{certificate}
+	return certificate
 }
 
 // SignTransfer signs with the sender's current key.
