@@ -101,10 +101,11 @@ func (b *Builder) newSelection(parentRoot types.Root, prefix *pool.Prefix, slot 
 		isLate := -c.getTimeUntilSlot(slot) >= timing.LateForwarding.Get(c.Config)
 		selection.UnreservedCount = unreservedTransfers
 		selection.ReservedCount = max(0, limit-(room-prefix.CountTransfers()-c.getReservedCount(isLate)))
-		period := c.Config.Slots(1)
+		since := time.Duration(c.headChangedAt.Load())
 		if highest := c.Chain.GetView().Highest; highest != nil && highest.Data.BlockRoot == parentRoot {
-			period = min(period, max(c.Chain.GetSegmentInterval(), c.Chain.Clock.Monotonic()-highest.RaisedAt))
+			since = max(since, highest.RaisedAt)
 		}
+		period := min(max(c.Chain.GetSegmentInterval(), c.Chain.Clock.Monotonic()-since), c.Config.Slots(1))
 		selection.ExcessLimit = int(time.Duration(c.Chain.GetBlockLimit())*period/c.Config.Slots(1)) - prefix.CountTransfers()
 	}
 	return selection

@@ -539,3 +539,21 @@ func TestViewChangeTakesAtMostOnePart(t *testing.T) {
 	block := s.Builder.buildSegment(s.Chain.GetView().Head, s.first.State, types.NewSegmentPosition(1, 1, 1))
 	checkEqual(t, "transfer count", []int{len(block.Body.Transfers)}, 1024)
 }
+
+func TestNodeThatIsBehindFinalizesEachSegmentAtItsImport(t *testing.T) {
+	s := newStreamTest(t, 16)
+	second := s.network.Continue(s.first)
+	third := s.network.Continue(second)
+	for groupID := range uint64(12) {
+		signer := attachSigner(t, s.testNode, groupID, groupID)
+		for _, segment := range []*fixture.Node{second, third} {
+			data := types.NewFinalizeData(segment.Header.Position, segment.Root, segment.Header.SetsRoot)
+			signer.submit(wire.KindSubmitVote, &wire.SubmittedVote{Vote: *s.network.MakeVote(data, groupID), IsCarrier: true})
+		}
+	}
+	s.Votes.ApplyResults()
+	fixture.Import(t, s.Chain, second)
+	s.Votes.ApplyResults()
+	s.Votes.ApplyResults()
+	checkEqual(t, "finalized", []types.Root{s.Chain.GetView().Finalized.Root}, second.Root)
+}

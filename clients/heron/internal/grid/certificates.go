@@ -96,6 +96,10 @@ func (p *Pool) HandleImport(data *types.VoteData) {
 	if !types.IsOlder(data.GetBlockSlot(), p.getClockSlot(), maxAgeSlots) && p.isInWindow(data.Position) {
 		p.expectCertificate(data)
 	}
+	// Only the highest proof waits for its block, so a node that is behind would otherwise finalize nothing (SEGMENT-FINAL-1).
+	if r := p.findRound(new(types.NewFinalizeData(data.Position, data.BlockRoot, data.SetsRoot))); r != nil && r.certificate != nil {
+		p.actions.Results = append(p.actions.Results, Result{Certificate: r.certificate.toCertificate(r), Committee: r.committee})
+	}
 }
 
 func (p *Pool) expectCertificate(data *types.VoteData) {
