@@ -72,6 +72,9 @@ func TestContainersMatchTheSpecification(t *testing.T) {
 	fieldPattern := regexp.MustCompile(`(\w+)(?:: (\w+(?:\[.*?\](?:, \d+\])?)?))?`)
 	chapters, _ := filepath.Glob("../../spec/*.md")
 	for _, path := range chapters {
+		if filepath.Base(path) == "archive.md" {
+			continue // No node or signer reads an archive, so its containers are not in this package.
+		}
 		text, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)
