@@ -180,13 +180,17 @@ func (c *Core) planRoutes(plan *ForwardPlan, schedule *state.Schedule) {
 		}
 		isProposer := in.isActive && (in.isHeadFrozen || route.GroupID == schedule.GetActingProposer(genesisRoot, route.Slot) ||
 			in.isHeadContested && route.GroupID == schedule.GetProposer(genesisRoot, route.Slot))
+		// A backup that has taken over has a route only for a later slot, and its segment may have made another group that slot's backup.
+		isActing := in.isActive && plan.IsStreaming && route.GroupID == schedule.GetActingProposer(genesisRoot, plan.Slot-1)
 		isBackup := in.isActive && plan.IsStreaming && route.GroupID == schedule.GetBackup(genesisRoot, route.Slot)
-		isStreamedTo := plan.IsStreaming && route.Slot < plan.Slot+streamingLeadSlots && (isProposer || isBackup)
+		isStreamedTo := plan.IsStreaming && route.Slot < plan.Slot+streamingLeadSlots && (isProposer || isActing || isBackup)
 		if isNamed || isStreamedTo || in.isActive && route.Slot >= plan.Slot && route.Slot <= plan.Slot+1 {
 			plan.Dialed = append(plan.Dialed, others...)
 		}
 		plan.hasRoute = plan.hasRoute || isProposer && route.Slot == plan.Slot
-		if isProposer && (route.Slot == plan.Slot || plan.IsStreaming && route.Slot < plan.Slot) {
+		if isActing {
+			plan.addTargets(others, ForwardTarget{})
+		} else if isProposer && (route.Slot == plan.Slot || plan.IsStreaming && route.Slot < plan.Slot) {
 			plan.addTargets(others, ForwardTarget{isStandby: plan.IsStreaming && route.Slot == plan.Slot && !in.isLastInterval})
 		} else if isBackup && route.Slot >= plan.Slot && route.Slot < plan.Slot+backupCount {
 			backups = append(backups, others...)
@@ -195,15 +199,17 @@ func (c *Core) planRoutes(plan *ForwardPlan, schedule *state.Schedule) {
 	plan.addTargets(backups, ForwardTarget{IsBackup: true, isStandby: true})
 }
 
-// addTargets gives role to those of nodes that have none yet.
+// addTargets gives role to those of nodes that have none yet, or only a standby's.
 func (p *ForwardPlan) addTargets(nodes []wire.RouteNode, role ForwardTarget) {
 	for _, node := range nodes {
-		isListed := slices.ContainsFunc(p.Targets, func(target ForwardTarget) bool {
+		index := slices.IndexFunc(p.Targets, func(target ForwardTarget) bool {
 			return target.PublicKey == node.PublicKey && bytes.Equal(target.DirectAddress, node.DirectAddress)
 		})
-		if !isListed {
-			role.RouteNode = node
+		role.RouteNode = node
+		if index < 0 {
 			p.Targets = append(p.Targets, role)
+		} else if !role.isStandby {
+			p.Targets[index] = role
 		}
 	}
 }

@@ -557,3 +557,25 @@ func TestNodeThatIsBehindFinalizesEachSegmentAtItsImport(t *testing.T) {
 	s.Votes.ApplyResults()
 	checkEqual(t, "finalized", []types.Root{s.Chain.GetView().Finalized.Root}, second.Root)
 }
+
+func TestBackupThatHasTakenOverGetsTransfersByItsRouteForALaterSlot(t *testing.T) {
+	s := newStreamTest(t, 16)
+	s.addRoutes()
+	viewChange := s.network.ProposeAt(s.first, types.NewSegmentPosition(1, 1, 1), transition.Proposal{
+		Certificates: []*types.Certificate{s.network.MakePlainCertificate(s.first)},
+	})
+	fixture.Import(t, s.Chain, viewChange)
+	s.certify(viewChange)
+	// The group is neither the proposer nor the backup of this route's slot, as after a change of missed.
+	route := wire.Route{GroupID: viewChange.Header.Proposer, Slot: 3, Nodes: []wire.RouteNode{{PublicKey: types.EdKey{9}}}}
+	signature := fixture.SignAsGroup(route.GroupID, s.Chain.Rules.Domains.Route.ComputeMessage(ssz.Root(&route)))
+	fixture.Check(t, s.Gossip.Routes.AddWithoutProposerCheck(&wire.SignedRoute{Route: route, Signature: signature}))
+	s.submit(s.network.MakeTransfers(1, nil, 1, 5)...)
+	var urgentKeys []byte
+	for _, target := range s.PlanForwarding(ForwardPlan{}).Targets {
+		if !target.isStandby {
+			urgentKeys = append(urgentKeys, target.PublicKey[0])
+		}
+	}
+	checkEqual(t, "targets that get each batch", urgentKeys, 2, 9)
+}
