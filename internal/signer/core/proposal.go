@@ -168,6 +168,7 @@ func (c *Core) handleBuildResponse(conn *connection, response *direct.BuildRespo
 		return
 	}
 	p.unanswered = excludeConnection(p.unanswered, conn)
+	c.logger.Debug("a builder has answered", "slot", p.slot, "builder", c.describeNode(conn), "block_count", len(response.Proposals))
 	if len(response.Proposals) == 0 || !c.isUsable(conn) || slices.Contains(p.rejectedLists, conn.list) {
 		return
 	}
