@@ -300,7 +300,5 @@ func (p *Pool) leaveIfSilent(ctx context.Context, node *poolNode) {
 	if next == nil || ctx.Err() != nil {
 		return
 	}
-	p.markFailed(node, errSilent)
-	p.switchNode(node, next, errSilent)
-	node.client.abortRequests(errSilent)
+	p.leaveNode(node, next, errSilent)
 }

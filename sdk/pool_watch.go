@@ -229,9 +229,7 @@ func (p *Pool) leaveIfBehind(ctx context.Context, own probe, latest *atomic.Poin
 		cause := fmt.Errorf("%w: state=%s, head_slot=%d and finalized_position=%d, while %s is ready with %d and %d",
 			errBehind, now.status.State, now.status.HeadSlot, now.status.FinalizedPosition,
 			ahead.node.client.URL(), ahead.status.HeadSlot, ahead.status.FinalizedPosition)
-		p.markFailed(own.node, cause)
-		p.switchNode(own.node, ahead.node, cause)
-		own.node.client.abortRequests(cause) // With a hung disk it answers probes, so the watchdog would not end them.
+		p.leaveNode(own.node, ahead.node, cause)
 	}
 }
 

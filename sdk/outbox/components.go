@@ -23,6 +23,7 @@ type components struct {
 	updater    *queueUpdater
 	finalizer  *finalizer
 	supervisor *supervisor
+	lag        *lagMonitor
 	submitter  *submitter
 	incoming   *incomingReader
 }
@@ -71,8 +72,10 @@ func newComponents(env *environment, followNodes func()) (c components) {
 	c.supervisor = &supervisor{
 		environment: env, payments: c.payments, gate: c.gate, scheduler: c.scheduler, session: c.session, head: c.head, answers: c.answers, deliveries: c.deliveries,
 	}
+	c.lag = &lagMonitor{environment: env, payments: c.payments, writer: c.writer, trigger: newSignal()}
 	c.submitter = &submitter{
-		environment: env, payments: c.payments, querier: c.querier, writer: c.writer, gate: c.gate, scheduler: c.scheduler, session: c.session, sequencer: c.sequencer, head: c.head, answers: c.answers,
+		environment: env, payments: c.payments, querier: c.querier, writer: c.writer, gate: c.gate, scheduler: c.scheduler, session: c.session, sequencer: c.sequencer, head: c.head,
+		answers: c.answers, lag: c.lag,
 	}
 	c.incoming = newIncomingReader(env, func(uetr UETR, sender uint64) bool { return c.payments.findQueued(uetr, sender) != nil })
 

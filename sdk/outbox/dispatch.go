@@ -36,6 +36,7 @@ type submitter struct {
 	sequencer *sequencer
 	head      *headReader
 	answers   *answerHandler
+	lag       *lagMonitor
 
 	// smallCount and bulkCount batches are in flight.
 	smallCount, bulkCount int

@@ -30,6 +30,7 @@ func (o *Outbox) followNodes() {
 	}
 	o.goroutines.Go(func() { o.pollGaps(o.outgoing.gapTask.run) })
 	o.goroutines.Go(func() { o.pollGaps(o.incoming.readGaps) })
+	o.goroutines.Go(o.lag.monitorResults)
 	o.supervisor.superviseQueues()
 }
 

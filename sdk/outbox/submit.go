@@ -54,6 +54,7 @@ func (s *submitter) computeSubmitTimeout(transferCount int) time.Duration {
 
 func (s *submitter) submitBatch(ctx context.Context, client *sdk.Client, b *batch) (err error) {
 	startTime := time.Now()
+	s.lag.trigger.notify()
 	err = s.signBatch(ctx, b, func(error) {}) // Only keys in memory are left to sign.
 	requestContext, cancel := context.WithTimeout(ctx, s.computeSubmitTimeout(len(b.items)))
 	defer cancel()

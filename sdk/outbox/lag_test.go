@@ -1,0 +1,114 @@
+package outbox_test
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+// maxLaggingWait is the result timeout, two thirds of it for the comparison, and a round of finality.
+const maxLaggingWait = 1500 * time.Millisecond
+
+// finalizeEvery adds and finalizes a block at each interval until the test ends.
+func (f *fixture) finalizeEvery(interval time.Duration) {
+	done := make(chan struct{})
+	f.t.Cleanup(func() { <-done })
+	go func() {
+		defer close(done)
+		for sdk.Sleep(f.t.Context(), interval) == nil {
+			f.AddBlock()
+			f.FinalizeHead()
+		}
+	}()
+}
+
+// timePayment returns the wait for one payment.
+func (f *fixture) timePayment(box *outbox.Outbox, number int) time.Duration {
+	f.t.Helper()
+	startTime, payment := time.Now(), newPayments(0, number, 1)[0]
+	result, err := box.Pay(f.t.Context(), payment)
+	if err != nil || result.Status != sdk.StatusSettled || f.countDecisions(payment.UETR) != 1 {
+		f.t.Fatalf("result=%+v and error=%v, expected one settled transfer", result, err)
+	}
+	return time.Since(startTime)
+}
+
+// delayRequests delays each request for which getDelay returns a positive duration.
+func (f *fixture) delayRequests(getDelay func(*http.Request) time.Duration) http.RoundTripper {
+	return interceptingTransport{f.Network, func(request *http.Request) {
+		if delay := getDelay(request); delay > 0 {
+			_ = sdk.Sleep(request.Context(), delay) // The request then fails by itself.
+		}
+	}}
+}
+
+func (f *fixture) isForFirstNode(request *http.Request) bool {
+	return strings.HasPrefix(request.URL.String(), f.Nodes[0].URL())
+}
+
+func TestOverdueResultComesFromAnotherNode(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"paused": time.Hour, "slow": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				var isFaulty atomic.Bool
+				box := f.openThrough(f.newPath(), 0, f.delayRequests(func(request *http.Request) time.Duration {
+					if isFaulty.Load() && f.isForFirstNode(request) {
+						return delay
+					}
+					return 0
+				}))
+				f.finalizeEvery(200 * time.Millisecond)
+				f.timePayment(box, 0)
+				isFaulty.Store(true)
+				if wait := f.timePayment(box, 1); wait > maxLaggingWait {
+					t.Errorf("wait=%s, expected at most %s", wait, maxLaggingWait)
+				}
+			})
+		})
+	}
+}
+
+func TestNodeThatAnswersButIsBehindIsLeft(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		behind := sdktest.New(sdktest.Options{Seed: 1, NodeCount: 3})
+		box := f.openThrough(f.newPath(), 0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+			if f.isForFirstNode(request) {
+				return behind.RoundTrip(request)
+			}
+			return f.RoundTrip(request)
+		}))
+		f.finalizeEvery(200 * time.Millisecond)
+		if wait := f.timePayment(box, 0); wait > maxLaggingWait {
+			t.Errorf("wait=%s, expected at most %s", wait, maxLaggingWait)
+		}
+	})
+}
+
+func TestEquallySlowNodesAreNotLeft(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"slow finality": 0, "slow answers too": 400 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				var otherSubmissionCount atomic.Int64
+				box := f.openThrough(f.newPath(), 0, f.delayRequests(func(request *http.Request) time.Duration {
+					if request.Method == http.MethodPost && !f.isForFirstNode(request) {
+						otherSubmissionCount.Add(1)
+					}
+					return delay
+				}))
+				f.finalizeEvery(3 * time.Second)
+				for number := range 6 {
+					f.timePayment(box, number)
+				}
+				if count := otherSubmissionCount.Load(); count > 0 {
+					t.Errorf("%d requests went to other nodes, expected none", count)
+				}
+			})
+		})
+	}
+}
