@@ -12,8 +12,8 @@ import (
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
-// maxLaggingWait is the result timeout, two thirds of it for the comparison, and a round of finality.
-const maxLaggingWait = 1500 * time.Millisecond
+// maxLaggingWait is the result timeout, a third of it for the comparison, and a round of finality.
+const maxLaggingWait = 1300 * time.Millisecond
 
 // finalizeEvery adds and finalizes a block at each interval until the test ends.
 func (f *fixture) finalizeEvery(interval time.Duration) {
@@ -94,16 +94,17 @@ func TestEquallySlowNodesAreNotLeft(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"slow finality": 0, "slow answers too": 400 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(f *fixture) {
-				var otherSubmissionCount atomic.Int64
+				var otherSubmissionCount, currentDelay atomic.Int64
 				box := f.openThrough(f.newPath(), 0, f.delayRequests(func(request *http.Request) time.Duration {
 					if request.Method == http.MethodPost && !f.isForFirstNode(request) {
 						otherSubmissionCount.Add(1)
 					}
-					return delay
+					return time.Duration(currentDelay.Load())
 				}))
 				f.finalizeEvery(3 * time.Second)
 				for number := range 6 {
 					f.timePayment(box, number)
+					currentDelay.Store(int64(delay)) // With it, the pool's first choice of a node would be a tie.
 				}
 				if count := otherSubmissionCount.Load(); count > 0 {
 					t.Errorf("%d requests went to other nodes, expected none", count)
