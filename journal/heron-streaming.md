@@ -58,6 +58,8 @@ So about 14.5 ms are fixed, without the signer, against a target of 12 with it. 
 
 **Timers of rounds.** Each frame scanned about 130 rounds for the earliest deadline, and each flush hashed every link's key. With a list of the rounds that have a timer, and one hash for each link and slot, the median fell from 17.3 to 16.7 ms (20 nodes in two members, nine for each build, one run). By a profile with callers, no pairing or hash is repeated: a check takes about 1.7 ms on these cores, and a hash 0.45.
 
+**Keys by member.** Certificates consist of members' sums, so a member's keys are added once. A quorum's key of 600 groups took 219, 232 and 242 µs before, and 52, 47 and 45 after (`BenchmarkQuorumKey`, alternating), three times a segment. The keys are parsed at the start instead of in the first round.
+
 **Submissions** were merged for up to 30 ms on a busy node, so a payment waited for later ones. They are now a group commit without a timer. At about 12,000 transfers/s on four nodes, both took 117 to 119 ms a segment (two nodes each, one run). The load generator limited that run, and 50,000/s was not measured.
 
 **Changes that were not timed alone:** the attendance certificate is verified before the slot, and the parent's is not collected again, which had taken 7 ms of one traced initial build; the sorted list of 256 certificates is filtered first (0.13 ms of each status); a submission yields to the forwarder before its fsyncs; a route no longer reselects all links.
@@ -69,6 +71,12 @@ So about 14.5 ms are fixed, without the signer, against a target of 12 with it. 
 - That building and confirming took the 45 ms from a segment's tick to its signature. In a trace the build took 0.5 to 2 ms, and the signature followed 3 ms later. The offset appears only with delayed links, whose one-way delay the peers' clock lags by.
 - That a pushed copy could be dropped once any topic had accepted its header. A manifest has no transfers (`TestManifestAndPushOfALargeSegmentCompleteEachOther`).
 - That a builder may stop a file at 4,096 transfers so that the segment is pushed. One of 4,164 took 500 ms to spread against 230, but FORWARD-5 requires the rest, and a conformance case refused the change.
+
+## Found on 600 nodes
+
+**A backup that had taken over got no transfers.** After the loss of a site, every heron bank's transfers were left out for a whole slot, in which a backup made 13 segments. The cause was found by reading. heron looked for the head's proposer only among the routes for the head's slot, but a backup's route is for a later one. It stayed a target only while the head state named it as that slot's backup, which its own first segment can change through `missed`. Any route of the head's proposer now gets each batch (`TestBackupThatHasTakenOverGetsTransfersByItsRouteForALaterSlot`).
+
+**A node that stayed a segment behind finalized nothing,** since only the highest proof waits for its block. Another client showed that, and `TestNodeThatIsBehindFinalizesEachSegmentAtItsImport` failed for heron too until it had SEGMENT-FINAL-1.
 
 ## Overload
 

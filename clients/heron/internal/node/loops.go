@@ -22,6 +22,7 @@ func (n *node) startLoops(ctx context.Context) {
 	// A changed fault may have moved the clock or blocked a connection, which the slot's duties notice.
 	go n.faults.Watch(ctx, func() { n.sendTick(true) })
 	go n.direct.Run(ctx)
+	go c.Chain.GetView().HeadState.Committee.ParseKeys()
 	go wake.RunOnSignals(ctx, n.newClock())
 	go wake.RunOnSignals(ctx, n.followSyncState, &signals.State)
 	go wake.CallOnSignals(ctx, c.Votes.ApplyResults, &signals.Results)

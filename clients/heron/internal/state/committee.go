@@ -30,6 +30,8 @@ type Committee struct {
 	// memberIndices lists the committee indices of each member's entries.
 	memberIndices [types.MaxMembers][]int
 	memberStakes  [types.MaxMembers]uint64
+	// memberKeys holds the sum of each member's keys.
+	memberKeys [types.MaxMembers]lazyKey
 }
 
 type lazyKey struct {
@@ -98,11 +100,22 @@ func (c *Committee) SumKeys(signers ssz.Bitlist) *bls.PublicKey {
 	return c.sumSelectedKeys(signers.Has)
 }
 
+// ParseKeys takes the parsing of all keys out of the first certificate's verification.
+func (c *Committee) ParseKeys() { c.getTotalKey() }
+
+// sumSelectedKeys takes one key for a member whose groups are all selected, since certificates consist of members' sums.
 func (c *Committee) sumSelectedKeys(isSelected func(index int) bool) *bls.PublicKey {
 	var keys []*bls.PublicKey
-	for index := range c.Entries {
-		if isSelected(index) {
-			keys = append(keys, c.GetKey(index))
+	for member, indices := range c.memberIndices[:] {
+		start := len(keys)
+		for _, index := range indices {
+			if isSelected(index) {
+				keys = append(keys, c.GetKey(index))
+			}
+		}
+		if sum := &c.memberKeys[member]; len(indices) > 1 && len(keys)-start == len(indices) {
+			sum.once.Do(func() { sum.key = bls.AddKeys(keys[start:]) })
+			keys = append(keys[:start], sum.key)
 		}
 	}
 	return bls.AddKeys(keys)
