@@ -402,4 +402,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [921](bug-921-cut-inside-thousands-group.md) | a CSV file that was cut inside a thousands group paid a thousandth of the amount |
 | [922](bug-922-views-by-slot.md) | the dashboard and `devnet status` took a slot for one block |
 | [923](bug-923-heron-feed-readers.md) | unread feed pages took too much of heron's memory |
-| [924](bug-924-forwarding-to-a-returned-group.md) | transfers go to a returned group instead of the slot's proposer (open) |
+| [924](bug-924-forwarding-to-a-returned-group.md) | transfers go to a returned group instead of the slot's proposer |
