@@ -12,7 +12,7 @@ ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 VERIFIER := $(abspath tests/interop/verifier)
 LINTER   := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build programs devnet example-banks test test-race test-alerts test-interop test-differential test-browser test-install test-upgrade test-known-bugs bench bench-programs \
+.PHONY: build programs devnet example-banks test test-race test-alerts test-interop test-differential test-browser test-install test-upgrade test-gateway-faults test-known-bugs bench bench-programs \
 	campaign-differential campaign-simulation campaign-generated lint install dist clean
 
 # Writes the programs and their fault-injection builds (NAME-faults) to bin/.
@@ -79,6 +79,10 @@ test-install:
 test-upgrade: programs
 	PUDDLEWICK_UPGRADE_FROM='$(FROM)' go test -tags upgrade -count=1 -timeout 30m ./tests/upgrade
 
+# Checks banks' records of instant payments against the chain, under faults (docs/promises.md). Needs Linux, and about eight minutes.
+test-gateway-faults:
+	go test -tags gatewayfaults -count=1 -timeout 45m -v ./tests/gateway/faults -seed $(or $(SEED),1)
+
 # Runs the slow expected failures of open bugs, and fails if one no longer shows.
 # BUG=NUMBER selects one bug, also one that needs an hour, 120 nodes or several runs.
 test-known-bugs:
@@ -102,7 +106,7 @@ campaign-generated: build
 lint: $(LINTER)
 	$(LINTER) run ./...
 	cd bench/cometbft && $(abspath $(LINTER)) run ./...
-	$(LINTER) run --build-tags faults,interop,browser,install,upgrade,alerts,knownbugs ./...
+	$(LINTER) run --build-tags faults,interop,browser,install,upgrade,alerts,knownbugs,gatewayfaults ./...
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -43,7 +43,7 @@ func (s *site) getDelay(accepted net.Conn) (time.Duration, error) {
 	if s == nil {
 		return 0, nil
 	}
-	isLocal, err := isDialledBy(accepted, s.pidPaths)
+	isLocal, err := IsDialledBy(accepted, s.pidPaths)
 	if err != nil {
 		return 0, fmt.Errorf("site_round_trip_ms: find the process that dialled from address=%s: %w", accepted.RemoteAddr(), err)
 	}

@@ -15,9 +15,9 @@ import (
 // maxEpollDescriptor bounds the search for a node's epoll instance, which the Go runtime creates at start-up.
 const maxEpollDescriptor = 32
 
-// isDialledBy reports whether the other end of a loopback connection belongs to a process with one of the pid files.
+// IsDialledBy reports whether the other end of a loopback connection belongs to a process with one of the pid files.
 // All nodes dial from one address, and TLS hides their keys, so only the kernel knows (journal/scenario-sites.md).
-func isDialledBy(accepted net.Conn, pidPaths []string) (bool, error) {
+func IsDialledBy(accepted net.Conn, pidPaths []string) (bool, error) {
 	inode, err := getSocketInode(accepted.RemoteAddr().(*net.TCPAddr), accepted.LocalAddr().(*net.TCPAddr))
 	if errors.Is(err, unix.ENOENT) {
 		return false, nil // The connection has been reset.

@@ -7,4 +7,4 @@ import (
 	"net"
 )
 
-func isDialledBy(net.Conn, []string) (bool, error) { return false, errors.New("this needs Linux") }
+func IsDialledBy(net.Conn, []string) (bool, error) { return false, errors.New("this needs Linux") }
