@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // checkPlantedErrors changes one fact of a correct record at a time, and requires the checker to name the rule.
@@ -34,6 +35,11 @@ func (n *network) checkPlantedErrors(correct *checker) {
 	deleteExchanges := func(r *record, isSelected func(exchange) bool) {
 		r.Exchanges = slices.DeleteFunc(r.Exchanges, isSelected)
 	}
+	answered := correct.clone() // Most requests have no answer, and only slow the checker down.
+	deleteExchanges(&answered, func(e exchange) bool { return e.HTTPStatus == 0 && e.Request != acceptance })
+	n.reportViolations(checkRecord(answered))
+	var checks sync.WaitGroup
+	defer checks.Wait()
 	for _, planted := range []struct {
 		rule   string
 		change func(*record)
@@ -59,11 +65,13 @@ func (n *network) checkPlantedErrors(correct *checker) {
 		{ruleCancellation, func(r *record) { replaceText(r, "DELETE", `"status":"settled"`, `"status":"expired"`) }},
 		{ruleBalance, func(r *record) { r.Balances[0]++ }},
 	} {
-		wrong := correct.clone()
+		wrong := answered.clone()
 		planted.change(&wrong)
-		if violations := checkRecord(wrong).violations; len(violations[planted.rule]) == 0 {
-			n.Errorf("a planted error violates rules=%q, expected %q", slices.Collect(maps.Keys(violations)), planted.rule)
-		}
+		checks.Go(func() {
+			if violations := checkRecord(wrong).violations; len(violations[planted.rule]) == 0 {
+				n.Errorf("a planted error violates rules=%q, expected %q", slices.Collect(maps.Keys(violations)), planted.rule)
+			}
+		})
 	}
 }
 
