@@ -403,3 +403,5 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [922](bug-922-views-by-slot.md) | the dashboard and `devnet status` took a slot for one block |
 | [923](bug-923-heron-feed-readers.md) | unread feed pages took too much of heron's memory |
 | [924](bug-924-forwarding-to-a-returned-group.md) | transfers go to a returned group instead of the slot's proposer |
+| [924](bug-924-forwarding-to-a-returned-group.md) | transfers go to a returned group instead of the slot's proposer (open) |
+| [945](bug-945-conflict-before-the-decision.md) | an instant payment got 409 `uetr_conflict`, and then settled |

@@ -99,13 +99,19 @@ func newFixtureWithNodes(t *testing.T, network *sdktest.Network, nodes *sdk.Pool
 	}), t, openAPI}
 }
 
-// checkResponse sends "METHOD target", and expects a status and each text in the body.
-func (f *fixture) checkResponse(line, body string, expectedStatus int, expectedTexts ...string) *httptest.ResponseRecorder {
-	f.t.Helper()
+// sendRequest sends "METHOD target".
+func (f *fixture) sendRequest(line, body string) (*http.Request, *httptest.ResponseRecorder) {
 	method, target, _ := strings.Cut(line, " ")
 	request, response := httptest.NewRequestWithContext(f.t.Context(), method, target, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+callerToken)
 	f.ServeHTTP(response, request)
+	return request, response
+}
+
+// checkResponse is sendRequest, and expects a status and each text in the body.
+func (f *fixture) checkResponse(line, body string, expectedStatus int, expectedTexts ...string) *httptest.ResponseRecorder {
+	f.t.Helper()
+	request, response := f.sendRequest(line, body)
 	isExpected := response.Code == expectedStatus
 	for _, text := range expectedTexts {
 		isExpected = isExpected && strings.Contains(response.Body.String(), text)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -95,13 +96,57 @@ func TestSecondContentOfAUETRGetsNoCode(t *testing.T) {
 		first, second := formatInstantMessage(0), formatInstantMessage(0, "Creditor", "Other")
 		go b.gateways[0][0].checkResponse(postInstant, first, http.StatusOK, "<TxSts>RJCT")
 		time.Sleep(time.Millisecond)
-		b.gateways[0][0].checkResponse(postInstant, second, http.StatusConflict)
+		go b.gateways[0][0].checkResponse(postInstant, second, http.StatusOK, "<TxSts>RJCT")
 		b.gateways[0][1].checkOutcome(postInstant, second, "RJCT AM05")
 		time.Sleep(10 * time.Second)
 		if item := reader.encodeLastItem(); strings.Contains(item, "Other") {
 			t.Errorf("item=%s, expected only the first content", item)
 		}
 	})
+}
+
+// Both contents are retried at the gateway that has the other one, before the UETR is decided.
+func TestContentThatSettlesNeverGetsAConflict(t *testing.T) {
+	for name, retryDelay := range map[string]time.Duration{"asking": 0, "queued": 200 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			runWithBanks(t, func(t *testing.T, b *instantBanks) {
+				messages := [2]string{formatInstantMessage(0), formatInstantMessage(0, "Creditor", "Other")}
+				readers := [2]*inboxReader{b.gateways[1][0].answerItems(""), b.gateways[1][1].answerItems("")}
+				var statuses [2][2]int // By message and gateway.
+				var requests sync.WaitGroup
+				postMessage := func(index, gatewayIndex int) {
+					requests.Go(func() {
+						_, response := b.gateways[0][gatewayIndex].sendRequest(postInstant, messages[index])
+						statuses[index][gatewayIndex] = response.Code
+					})
+					time.Sleep(time.Millisecond)
+				}
+				for index := range messages {
+					b.isDown[1][index].Store(false)
+					b.isDown[1][1-index].Store(true)
+					postMessage(index, index)
+					for len(readers[index].listItems()) == 0 {
+						time.Sleep(time.Millisecond)
+					}
+				}
+				b.isDown[1][1].Store(true)
+				requests.Go(func() {
+					time.Sleep(100 * time.Millisecond)
+					for index, reader := range readers {
+						b.gateways[1][index].checkResponse("PUT /v1/inbox/"+reader.listItems()[0].ID.String(), acceptance, http.StatusNoContent)
+					}
+				})
+				time.Sleep(retryDelay)
+				postMessage(0, 1)
+				postMessage(1, 0)
+				requests.Wait()
+				settled, conflicting := [2]int{http.StatusOK, http.StatusOK}, [2]int{http.StatusConflict, http.StatusConflict}
+				if statuses != [2][2]int{settled, conflicting} && statuses != [2][2]int{conflicting, settled} {
+					t.Errorf("statuses=%v, expected 200 for one message at both gateways, and 409 for the other", statuses)
+				}
+			})
+		})
+	}
 }
 
 func TestBeneficiaryRefusesAccountsOfOtherMembers(t *testing.T) {

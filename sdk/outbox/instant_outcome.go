@@ -23,7 +23,7 @@ const (
 	InstantUnknown
 	InstantSettled
 	InstantRejected
-	// InstantConflict is that of a UETR that belongs to other terms or details.
+	// InstantConflict is that of a UETR that the chain has decided for other terms or details.
 	InstantConflict
 	// InstantUnverified is the beneficiary's state for a settled transfer whose claim has a code that none of its keys gives.
 	InstantUnverified
@@ -86,29 +86,16 @@ func (o *Outbox) readPayerOutcome(payment InstantPayment) (InstantOutcome, error
 		return InstantOutcome{State: InstantUnknown}, err
 	case own.Reason == ReasonConflict: // The decision is in a gap, and may be settled.
 		return InstantOutcome{InstantConflict, *own}, nil
-	case own.Finalized && own.Status != sdk.StatusSettled:
-		return InstantOutcome{InstantRejected, *own}, nil
-	case own.isVoid():
+	case !own.Finalized: // Whatever is queued here, another outbox's payment can win.
 		return InstantOutcome{InstantPending, *own}, nil
-	case !own.hasSameInstantTerms(payment.Terms):
-		return InstantOutcome{InstantConflict, *own}, nil
-	}
-	expected, state := payment.buildClaim(0), InstantConflict
-	if queued := o.payments.findQueued(expected.UETR, expected.Sender); queued != nil && !own.Finalized {
-		if hasSameFingerprint(queued.ExpirySlot, expected.ExpirySlot) {
-			state = InstantPending
-		}
-		return InstantOutcome{state, *own}, nil
+	case own.Status != sdk.StatusSettled:
+		return InstantOutcome{InstantRejected, *own}, nil
 	}
 	claim, err := o.findInstantClaim(payment.Terms)
-	switch {
-	case claim == nil || !hasSameFingerprint(claim.ExpirySlot, expected.ExpirySlot):
-	case !own.Finalized:
-		state = InstantPending
-	case isClaimOf(claim, own.ID):
-		state = InstantSettled
+	if own.hasSameInstantTerms(payment.Terms) && isClaimOf(claim, own.ID) && hasSameFingerprint(claim.ExpirySlot, payment.buildClaim(0).ExpirySlot) {
+		return InstantOutcome{InstantSettled, *own}, err
 	}
-	return InstantOutcome{state, *own}, err
+	return InstantOutcome{InstantConflict, *own}, err
 }
 
 // receipt is what the finalized chain has for the beneficiary of an instant payment.

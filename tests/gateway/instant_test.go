@@ -94,7 +94,6 @@ func (n *instantNetwork) acceptTwoContents(t *testing.T) {
 		})
 	}
 	requireNoError(t, group.Wait())
-	n.RequireFinalizedSlot(n.Clients, n.GetClockSlot()+2) // Until the UETR is decided, a conflict can be that with a payment that will lose.
 	settledCount := 0
 	for _, payment := range []instantbank.Payment{first, second} {
 		outcome, err := n.checkOutcomes(payment)

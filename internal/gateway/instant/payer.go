@@ -58,12 +58,11 @@ func (s *Service) settleOrder(ctx context.Context, o *order, checkNew func() (*r
 		return Report{}, err
 	}
 	current := s.startAsk(ctx, o, refused)
-	if current.id != o.item.ID {
-		return s.buildReport(o, outbox.InstantOutcome{State: outbox.InstantConflict}, nil)
-	}
 	select {
 	case <-current.done:
-		err = current.err
+		if current.id == o.item.ID { // Another message's error says nothing about this one.
+			err = current.err
+		}
 	case <-time.After(time.Until(deadline)):
 	case <-ctx.Done():
 		err = context.Cause(ctx)

@@ -172,12 +172,8 @@ func (c *checker) checkOutcomes() {
 		for asker, byGateway := range o.outcomes {
 			for gatewayIndex, outcomes := range byGateway {
 				c.require(len(outcomes) > 0 || side(asker) == beneficiarySide && o.acceptedAt.IsZero(), ruleComplete, "uetr=%s has no outcome at side=%d gateway=%d", o.uetr, asker, gatewayIndex)
-				for index, result := range outcomes {
-					// Until a contested UETR is final, the payer's conflict may be that with a message that will lose.
-					isProvisional := isContested && result.Status == statusConflict && side(asker) == payerSide && index < len(outcomes)-1
-					if !isProvisional {
-						c.checkOutcome(o, side(asker), result, isContested)
-					}
+				for _, result := range outcomes {
+					c.checkOutcome(o, side(asker), result, isContested)
 				}
 			}
 		}
@@ -188,7 +184,9 @@ func (c *checker) checkOutcome(o *order, asker side, result outcome, isContested
 	expected, settled := o.getOutcome(), c.settledTransfers[paymentKey{o.sender, o.uetr}]
 	// The beneficiary of a message that has lost its UETR gets RJCT if the winner did not pay it in time.
 	hasLost := asker == beneficiarySide && result.Status == statusRejected && expected.Status == statusConflict
-	c.require(result.Status == expected.Status && result.TransferID == expected.TransferID || hasLost, ruleEqualOutcomes, "uetr=%s has outcome=%+v at side=%d, expected %+v", o.uetr, result, asker, expected)
+	// The payer gets a conflict once a competing claim is final. The UETR can be voided after that.
+	hasLostClaim := asker == payerSide && result.Status == statusConflict && expected.Status == statusRejected
+	c.require(result.Status == expected.Status && result.TransferID == expected.TransferID || hasLost || hasLostClaim, ruleEqualOutcomes, "uetr=%s has outcome=%+v at side=%d, expected %+v", o.uetr, result, asker, expected)
 	switch result.Status {
 	case statusSettled:
 		c.require(slices.Equal(settled, []transfer{{result.TransferID, o.uetr, uint64(o.sender), uint64(o.recipient), o.amount, true}}), ruleSettled, "outcome=%+v for amount=%d has transfers=%+v", result, o.amount, settled)

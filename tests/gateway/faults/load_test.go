@@ -105,6 +105,8 @@ func (n *network) runPayment(p payment, random *rand.Rand) {
 		rival.creditor += " rival"
 		rival.amount += random.Uint64N(2)
 		sendLater(gatewayIndex+1, payLine, rival.formatMessage())
+		sendLater(gatewayIndex, payLine, rival.formatMessage())
+		sendLater(gatewayIndex+1, payLine, p.formatMessage())
 	case 4:
 		if random.IntN(5) == 0 {
 			p.amount = memberCount * consortium.InitialBalance

@@ -1,0 +1,12 @@
+# Bug 945: an instant payment got 409 `uetr_conflict`, and then settled
+
+Found by an independent test of instant payments (model-labelled), whose checker needed an exception for conflicts that were not final.
+
+Two messages with one UETR are each in progress at one of a bank's gateways. A retry of either at the other gateway got 409 at once, because that gateway had other content, and one of them settled afterwards. The manual said to repeat the request once the UETR was final, but the response did not tell a provisional conflict from a final one. A bank that released its customer's money on 409 lost it.
+
+| Option | Result |
+|---|---|
+| A field in the 409 that says whether it is final | Each bank must read it, and ignoring it loses money |
+| Wait for the UETR's decision, as every other outcome does | Adopted. A conflict takes one round of finality longer, and is `PDNG` in a stall. The comparison with queued claims is deleted |
+
+**Tests.** `TestContentThatSettlesNeverGetsAConflict`. `make test-gateway-faults` now retries both messages at both gateways, and accepts no conflict for one that settles.
