@@ -11,3 +11,23 @@ On 600 nodes with one disk, fsyncs took seconds in the first slot of each epoch.
 - The first flush of the index comes after a random number of rows, which offsets all later ones.
 
 **The effect on 600 nodes was not measured.** On 10 nodes with 2,000 transfers a block, `write_bytes` grew by 41 to 43 MiB in 64 healthy slots. Blocks account for 17 and states for 15, so there is little amplification to remove.
+
+## Ten million accounts
+
+**Problem.** Each epoch wrote 642 MB under the chain's lock. Each block also stored the roots of all 2,442 account chunks, 78 kB for 16 kB of transfers, and a restart hashed the state on one core.
+
+**Options.**
+
+- Write only the chunks whose roots changed. Not built: an epoch of the standard load touches nearly all of them.
+- Keep each epoch's changed records in memory, and compose whole states from the files. Not built: collecting them holds the lock for as long as writing them, and a damaged file would spread.
+- Mark changed records in a bit set, and write those from the checkpoint's overlay, taking the lock for one chunk at a time (chosen). A chunk is read from the last whole state and at most 64 deltas. States below 32 MiB stay whole, so that either file still replaces the other.
+
+The first version missed accounts that the head had opened before the checkpoint was taken, because the overlay has no entry for a record that it lacks. `TestDeltasFollowReorgsNewAccountsAndRestarts` fails without that case.
+
+| Change | Before | After | Basis |
+|---|---|---|---|
+| Deltas | 642 MB an epoch | 1.0 to 1.1 MB | Three nodes, 333 transfers/s, four epochs of 24 s, whose blocks took 1.2 MB each |
+| A block stores only its changed chunk roots | 78 kB | 36 B for each changed chunk | Computed |
+| The whole tree is hashed on all cores | A restart in 7.4 to 7.9 s | 2.9 to 3.1 s | 4 cores, warm page cache, 3 alternating runs |
+
+**Not solved.** At 333 transfers/s a node writes about 800 bytes a transfer, six times its blocks, because each segment commits several pages of SQLite three times. The states of a stall's head are still whole.

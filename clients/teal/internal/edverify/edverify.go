@@ -11,7 +11,7 @@ import (
 
 const (
 	// minBatchSize is the smallest share of a batch that is worth another core.
-	minBatchSize = 256
+	minBatchSize = 512
 	// maxBatchSize bounds the working memory of one core to about 2 MiB.
 	maxBatchSize = 2048
 )

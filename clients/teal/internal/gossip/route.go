@@ -80,7 +80,11 @@ func (v *Validator) ListStreamingRoutes(slot uint64) []wire.Route {
 // first segment changes the missed counts, so SET-3 on its post-state may name a group that was skipped.
 func (v *Validator) getStreamingRoute(entry *chain.Entry, slot uint64) wire.Route {
 	if header := &entry.Header; header.GetSlot() == slot && header.Position.IsSegment() {
-		return v.getRoute(header.Proposer, slot+header.Position.GetView())
+		route := v.getRoute(header.Proposer, slot+header.Position.GetView())
+		for later := slot; len(route.Nodes) == 0 && later <= slot+routeLookaheadSlots; later++ { // Any kept route of the group serves.
+			route = v.getRoute(header.Proposer, later)
+		}
+		return route
 	}
 	schedule := cmp.Or(v.chain.FindSchedule(entry), v.chain.GetHeadSchedule())
 	return v.getRoute(schedule.GetProposer(v.verifier.GenesisRoot, slot).GroupID, slot)

@@ -10,7 +10,7 @@ const (
 	// hashBatchPairs bounds the scratch buffer of an update to 64 KiB.
 	hashBatchPairs = 1024
 	// minParallelNodes is the share of a level's changed nodes that is worth another core and its buffer.
-	minParallelNodes = 1 << 16
+	minParallelNodes = 4096
 )
 
 // scratch is the working memory of one core.

@@ -371,6 +371,18 @@ func TestTransfersFollowTheProposerOfTheHead(t *testing.T) {
 	expectCount(t, "routes with a certificate", f.Chain.validator.ListStreamingRoutes(1), 1)
 }
 
+func TestAnyKeptRouteOfTheHeadsProposerServes(t *testing.T) {
+	f := newStreamingFixture(t, 100)
+	other := f.builder.Fork()
+	route := other.SignRoute(wire.RouteNode{PublicKey: types.EdKey{1}})
+	for route.Route.GroupID != f.builder.Block.Header.Proposer {
+		other.Extend(1, state.Candidates{}, nil)
+		route = other.SignRoute(wire.RouteNode{PublicKey: types.EdKey{1}})
+	}
+	testchain.Check(t, f.Chain.validator.ValidateRoute(route, true, f.GetTimeMs()))
+	expectCount(t, "nodes of the route for a later slot", f.Chain.validator.ListStreamingRoutes(1)[0].Nodes, 1)
+}
+
 func readHistogram(t *testing.T, registry *prometheus.Registry, name string) (count uint64, sum float64) {
 	families, err := registry.Gather()
 	testchain.Check(t, err)

@@ -5,13 +5,11 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
-	"puddlewick.example/puddlewick/clients/teal/internal/parallel"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
 const (
-	chunkDepth         = 12
-	minParallelRecords = 512
+	chunkDepth = 12
 	// The tree of a table above largeTableRecords omits its lowest levels, which saves three quarters
 	// of its memory. An overlay's tree omits one more (journal/teal-state.md).
 	largeTableRecords    = 1 << 20
@@ -168,10 +166,8 @@ func (t *table) computeRoot() types.Root {
 		t.tree.Resize(int(t.count))
 	}
 	root := t.tree.Update(func(indices []uint32, leaves []merkle.Node) {
-		parallel.ForRanges(len(indices), minParallelRecords, len(indices), func(start, end int) {
-			buffer := make([]byte, t.RecordSize)
-			t.Hash(leaves[start:end], func(position int) []byte { return t.getRecord(uint64(indices[start+position]), buffer) })
-		})
+		buffer := make([]byte, t.RecordSize)
+		t.Hash(leaves, func(position int) []byte { return t.getRecord(uint64(indices[position]), buffer) })
 	})
 	return merkle.MixLength(root, int(t.count))
 }

@@ -25,7 +25,9 @@ func ViewPeers(config *types.Config, view *chain.View, peers Peers, passStatuses
 		Stakes: view.HeadSchedule.ListMemberStakes(),
 	}}
 	live := slices.DeleteFunc(peers.ListStatuses(), func(status wire.PeerStatus) bool { return !status.IsLive })
-	for _, status := range append(live, peers.ListSilentStatuses()...) {
+	statuses := append(live, peers.ListSilentStatuses()...)
+	described.Peers, described.keys = make([]readiness.Peer, 0, len(statuses)), make([]types.EdKey, 0, len(statuses))
+	for _, status := range statuses {
 		peer := readiness.Peer{
 			Member: status.Member, Client: status.Client, IsLive: status.IsLive, IsEstablished: status.IsEstablished, IsBacked: !status.IsUnbacked,
 			Latest: newReport(view, &status.Status),
