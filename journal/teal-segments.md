@@ -40,7 +40,7 @@ In the last run a node that serves no bank took about 20 ms a segment: 7.4 for B
 
 | Change | Its own gain | Basis |
 |---|---|---|
-| Backups and the next proposer verify forwarded transfers every half interval, not every 25 ms | 8.9% of the samples, then 5.3% | Two profiles. A batch of 8 costs nearly as much as one of 60 |
+| Backups and the next proposer verify forwarded transfers every half interval, not every 25 ms | 8.9% of the samples, then 5.3% | Two profiles |
 | A backup's open request tests includability only when its wait has ended | 1.9%, then 0.3% | Each change of the pool had reverted and replayed the head |
 | Forwarding targets are computed once for each head, and small batches share a frame | 2.6%, then 2.0% for the writers | With the slower forwarding to backups |
 | Rounds are indexed by slot and by deadline | 1.2% for the quota of rounds, then below 0.3% | Two profiles |
@@ -57,6 +57,6 @@ In the last run a node that serves no bank took about 20 ms a segment: 7.4 for B
 - Reusing a built or confirmed block's result. It saves 3 µs a transfer on two nodes, and the quorum waits for the others.
 - One writer goroutine for all links. Goroutine starts and wake-ups are about 3% of the samples, but a write that blocks must not stop the other links, which needs a buffer below TLS.
 
-**Overload.** 45 teal nodes with 2 s slots shared 4 cores with 270 busy processes for 20 slots. Finality stopped meanwhile, one node returned to syncing, and the network had caught up 6 slots after the end. Work did not grow with the lag, but nothing was shed either.
+**Overload.** 45 teal nodes with 2 s slots shared 4 cores with 270 busy processes for 20 slots. Finality stopped meanwhile, one node returned to syncing, and the network had caught up 6 slots after the end.
 
 **Capacity.** Two nodes on one core each, with the load generator on two more, were overloaded at 50,000 transfers/s before and after (p99 37 and 38 s, beside other jobs). A node took 21.5 to 22.1 µs a transfer before and 18.9 to 21.0 after, one run each. That shows no loss, but not that the rate is sustained.
