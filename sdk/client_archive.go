@@ -42,20 +42,27 @@ func (c *Client) isPruned(position types.Position) bool {
 	return position.GetOrder() < c.prunedEndOrder.Load()
 }
 
+// ErrArchiveUnreadable accompanies a node's error if Options.Archive may have the history, but failed. That history is not lost (ARCHIVE-READ-1).
+var ErrArchiveUnreadable = errors.New("an archive is unreadable")
+
 // addArchiveError leaves out the type of archiveError, which would make a pool count it as the node's failure.
 func addArchiveError(nodeError, archiveError error) error {
+	if !errors.Is(archiveError, archive.ErrNotArchived) {
+		nodeError = fmt.Errorf("%w; %w", nodeError, ErrArchiveUnreadable)
+	}
 	return fmt.Errorf("%w; %s", nodeError, removeControlCharacters(archiveError.Error()))
 }
 
 // GetFinalizedBlock is GetBlockByRoot for a block that may be only in Options.Archive.
 func (c *Client) GetFinalizedBlock(ctx context.Context, id BlockID) (*types.SignedBlock, error) {
-	block, err := readHistory(c, id.Position,
-		func() (*types.SignedBlock, error) { return c.GetBlockByRoot(ctx, id.Root) },
-		func() (*types.SignedBlock, error) { return c.archive.GetBlock(ctx, id.Position, id.Root) })
-	if c.archive != nil && errors.Is(err, ErrNotFound) { // The archive has named a root that the node has forgotten with its block.
-		err = fmt.Errorf("%w: %s", ErrHistoryUnavailable, err.Error())
+	readNode := func() (*types.SignedBlock, error) {
+		block, err := c.GetBlockByRoot(ctx, id.Root)
+		if c.archive != nil && errors.Is(err, ErrNotFound) { // The archive has named a root that the node has forgotten with its block.
+			err = fmt.Errorf("%w: %s", ErrHistoryUnavailable, err.Error())
+		}
+		return block, err
 	}
-	return block, err
+	return readHistory(c, id.Position, readNode, func() (*types.SignedBlock, error) { return c.archive.GetBlock(ctx, id.Position, id.Root) })
 }
 
 // GetParentHeader returns the header of a finalized block's parent, which may be only in Options.Archive.
@@ -151,11 +158,14 @@ func (c *Client) FindHistoryStart(ctx context.Context, from types.Position) (typ
 	return types.MaxPosition(from, start), err
 }
 
-// IsArchived reports whether Options.Archive lists a block at or after position, without a gap before that block.
-func (c *Client) IsArchived(ctx context.Context, position types.Position) bool {
+// CheckArchived returns nil if Options.Archive lists a block at or after position, without a gap before that block.
+// Otherwise it returns nodeError, which says that the node lacks that history.
+func (c *Client) CheckArchived(ctx context.Context, position types.Position, nodeError error) error {
 	if c.archive == nil {
-		return false
+		return nodeError
 	}
-	_, err := c.archive.GetHeaders(ctx, position, 1)
-	return err == nil
+	if _, err := c.archive.GetHeaders(ctx, position, 1); err != nil {
+		return addArchiveError(nodeError, err)
+	}
+	return nil
 }

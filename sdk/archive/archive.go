@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -89,6 +90,19 @@ func ExtendHistory(manifests []*Manifest, from types.Position) types.Position {
 		}
 	}
 	return from
+}
+
+// ListGapEnds returns the positions before end at which one of manifests continues after a gap, in ascending order.
+func ListGapEnds(manifests []*Manifest, end types.Position) (positions []types.Position) {
+	for _, manifest := range manifests {
+		for _, gap := range manifest.ListGaps(FirstPosition) {
+			if gap.End.IsBefore(end) {
+				positions = append(positions, gap.End)
+			}
+		}
+	}
+	slices.SortFunc(positions, types.Position.Compare)
+	return slices.Compact(positions)
 }
 
 // VisitFile passes the index and the content of a file of the first location to visit.

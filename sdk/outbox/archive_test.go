@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/archiver"
@@ -25,9 +26,65 @@ func (f *fixture) archiveAndPrune(fromSlot uint64) (path string) {
 	f.requireNoError(errors.Join(exporter.ExportUntil(f.t.Context(), f.GetFinalizedPosition()), exporter.Close()))
 	f.Archive, err = archive.Open([]string{path}, archive.Options{GenesisRoot: f.GenesisRoot})
 	f.requireNoError(err)
-	slot := f.GetFinalizedPosition().GetSlot()
-	f.setEveryBehavior(sdktest.Behavior{EarliestSlot: slot - slot%f.Config.SlotsPerEpoch - 1}) // A node keeps its checkpoint.
+	f.pruneBeforeCheckpoint()
 	return path
+}
+
+func (f *fixture) pruneBeforeCheckpoint() {
+	slot := f.GetFinalizedPosition().GetSlot()
+	f.setEveryBehavior(sdktest.Behavior{EarliestSlot: slot - slot%f.Config.SlotsPerEpoch - 1})
+}
+
+// archiveBeforeGap pays in a slot after 10, archives the history from fromSlot on, and then loses a later payment's block.
+func (f *fixture) archiveBeforeGap(fromSlot uint64) (path string, archived []outbox.Payment) {
+	f.t.Helper()
+	f.advanceSlots(10)
+	archived = newPayments(0, 0, 1)
+	box := f.open(f.newPath(), 0)
+	f.finalize(box, archived)
+	f.requireNoError(box.Close())
+	f.advanceSlots(20)
+	path = f.archiveAndPrune(fromSlot)
+	box = f.open(f.newPath(), 0)
+	f.finalize(box, newPayments(0, 1, 1))
+	f.requireNoError(box.Close())
+	f.advanceSlots(40)
+	f.pruneBeforeCheckpoint()
+	return path, archived
+}
+
+// requireArchivedUETR requires that another account cannot pay the UETR of paid.
+func (f *fixture) requireArchivedUETR(box *outbox.Outbox, paid outbox.Payment) {
+	f.t.Helper()
+	paid.Sender += sdktest.MemberCount
+	if results, err := box.CheckWithRetry(f.t.Context(), []outbox.Payment{paid}); !errors.Is(err, outbox.ErrConflict) {
+		f.t.Fatalf("results=%+v and error=%v, expected ErrConflict", results, err)
+	}
+}
+
+func TestGapIsNotAcceptedWhileABlockFileIsUnreadable(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(f *fixture) {
+		path, archived := f.archiveBeforeGap(0)
+		blocksPath := filepath.Join(path, archive.BlockDirectoryName)
+		f.requireNoError(os.Rename(blocksPath, blocksPath+".moved"))
+		box := f.openWith(f.newPath(), outbox.Options{AllowHistoryGap: true})
+		if _, err := box.Check(f.t.Context(), newPayments(4, 0, 1)); !errors.Is(err, sdk.ErrInconclusive) {
+			f.t.Fatalf("error=%v, expected ErrInconclusive", err)
+		}
+		f.requireNoError(os.Rename(blocksPath+".moved", blocksPath))
+		f.requireArchivedUETR(box, archived[0])
+	})
+}
+
+func TestArchivedBlocksBetweenTwoGapsAreReadBeforeTheGapIsAccepted(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(f *fixture) {
+		_, archived := f.archiveBeforeGap(5)
+		box := f.openWith(f.newPath(), outbox.Options{AllowHistoryGap: true})
+		f.requireArchivedUETR(box, archived[0])
+		f.finalize(box, newPayments(4, 100, 1))
+	})
 }
 
 func TestFormat1WithoutARecordIsConvertedWithAnArchive(t *testing.T) {

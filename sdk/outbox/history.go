@@ -176,8 +176,8 @@ func (r *outgoingReader) readHintedBlocks(ctx context.Context, client *sdk.Clien
 	for err == nil && len(missing.ranges) > 0 && !next.IsAfter(missing.last) {
 		unmatchedLimit := maxUnmatchedBlocks
 		next, err = r.findHintedBlock(ctx, client, missing, next)
-		if errors.Is(err, sdk.ErrHistoryUnavailable) && client.IsArchived(ctx, next) { // An archive has no feed.
-			unmatchedLimit, err = math.MaxInt, nil
+		if errors.Is(err, sdk.ErrHistoryUnavailable) { // An archive has no feed.
+			unmatchedLimit, err = math.MaxInt, client.CheckArchived(ctx, next, err)
 		}
 		if err == nil && !next.IsAfter(missing.last) {
 			next, err = r.readMatchingBlocks(ctx, client, missing, members, next, unmatchedLimit)

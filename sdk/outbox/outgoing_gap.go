@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,6 +98,12 @@ func (r *outgoingReader) readGap(ctx context.Context, state storage.Member, hist
 	missing.first = remaining.From
 	err = r.readMissingHistory(ctx, missing, members)
 	if errors.Is(err, sdk.ErrHistoryUnavailable) {
+		archiveError := r.readArchivedRanges(ctx, missing, members, history.ArchiveStarts)
+		if errors.Is(err, sdk.ErrArchiveUnreadable) {
+			archiveError = err
+		}
+		r.reportGapError(ctx, archiveError)
+		history.Failure = cmp.Or(history.Failure, archiveError) // The gap is then not confirmed, and is attempted again.
 		remaining, err = sdk.Call(ctx, r.nodes, func(client *sdk.Client) (sdk.PositionRange, error) {
 			return r.readRemainingHistory(ctx, client, missing, members, state.OutgoingGap, history)
 		})
@@ -129,6 +136,23 @@ func (r *outgoingReader) readGap(ctx context.Context, state storage.Member, hist
 		return err
 	}
 	return r.readGap(ctx, state, history, members)
+}
+
+// readArchivedRanges reads the archive from each of starts up to its next gap, which is no error.
+func (r *outgoingReader) readArchivedRanges(ctx context.Context, missing *missingHistory, members *memberSet, starts []types.Position) error {
+	for _, start := range starts {
+		err := r.callNode(ctx, func(client *sdk.Client) (err error) {
+			missing.first, err = findFirstBlock(ctx, client, start)
+			if err != nil {
+				return err
+			}
+			return r.readHintedBlocks(ctx, client, missing, members)
+		})
+		if err != nil && (!errors.Is(err, sdk.ErrHistoryUnavailable) || errors.Is(err, sdk.ErrArchiveUnreadable)) {
+			return err
+		}
+	}
+	return nil
 }
 
 // readRemainingHistory reads what the nodes still keep of gap, and returns the rest of it.
