@@ -69,9 +69,25 @@ func TestIncrementalBackupEqualsAWholeOne(t *testing.T) {
 	for amount := range 4 {
 		f.runCommand(fmt.Sprintf("transfer send --from 4 --to 1 --amount %d --wait finalized", 10+amount))
 	}
-	last := extendBackup(4, false)
-	writeFile(backupPath, last[:len(last)-1])
-	extendBackup(5, false)
+	requireRefusal := func(content []byte) {
+		t.Helper()
+		writeFile(backupPath, content)
+		f.requireFailure("outbox backup --incremental --output "+backupPath, "does not continue the backup")
+		if actual, err := os.ReadFile(backupPath); err != nil || !bytes.Equal(actual, content) {
+			t.Fatalf("size=%d and error=%v, expected the unchanged %d bytes", len(actual), err, len(content))
+		}
+	}
+	requireRefusal(second)
+	f.runCommand("outbox backup --output " + backupPath)
+	last := extendBackup(4, true)
+	requireRefusal(last[:len(last)-1])
+	writeFile(f.OutboxPath, first) // As with exchanged arguments.
+	requireRefusal(last)
+	if err := os.Remove(f.OutboxPath); err != nil {
+		t.Fatal(err)
+	}
+	f.runCommand("transfer send --from 0 --to 1 --amount 5")
+	requireRefusal(last)
 }
 
 func TestPrunedPinIsRenewedThroughAnArchive(t *testing.T) {

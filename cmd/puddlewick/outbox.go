@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,7 @@ func newOutboxBackupCommand() *cobra.Command {
 	flags := addNetworkFlags(command)
 	command.Flags().StringVar(&flags.outboxPath, "outbox", "", "outbox `file`")
 	outputPath := command.Flags().String("output", "", "`file` to write, or - for standard output")
-	isIncremental := command.Flags().Bool("incremental", false, "append to --output what it lacks, and verify only that; if it is no earlier copy of this outbox, write a whole one")
+	isIncremental := command.Flags().Bool("incremental", false, "append to --output what it lacks, and verify only that; it must be an earlier copy of this outbox, or not exist")
 	requireFlags(command, "output")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -49,17 +50,22 @@ func newOutboxBackupCommand() *cobra.Command {
 			if isStandardOutput(command, *outputPath) {
 				return errors.New("--incremental needs a file as --output, expected the earlier backup")
 			}
-			err := outbox.ExtendBackup(path, *outputPath)
-			if !errors.Is(err, outbox.ErrNotPrefix) {
-				return err
-			}
-			if !errors.Is(err, fs.ErrNotExist) {
-				printWarning(command, "writing a whole copy: %v", err)
+			if _, err := os.Stat(*outputPath); !errors.Is(err, fs.ErrNotExist) {
+				return extendBackup(path, *outputPath)
 			}
 		}
 		return writeOutput(command, *outputPath, func(output io.Writer) error { return outbox.Backup(path, output) })
 	}
 	return command
+}
+
+// extendBackup replaces no file, because one that the outbox does not continue may have the only copy of a payment.
+func extendBackup(outboxPath, backupPath string) error {
+	err := outbox.ExtendBackup(outboxPath, backupPath)
+	if errors.Is(err, outbox.ErrNotPrefix) {
+		return fmt.Errorf("%w; --output=%q is unchanged and may have payments that the outbox lacks, so move it away to start a new backup", err, backupPath)
+	}
+	return err
 }
 
 // checkDroppedPayments writes the payments of Outbox.ListDropped to list, and fails if there are any.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 )
 
@@ -32,9 +31,6 @@ func Backup(path string, output io.Writer) error {
 // but the last maxComparedBytes. After a crash that backup has at least its previous content. With ErrNotPrefix it is unchanged.
 func ExtendBackup(path, backupPath string) error {
 	file, err := os.OpenFile(backupPath, os.O_RDWR, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrNotPrefix, err)
-	}
 	if err != nil {
 		return err
 	}
