@@ -182,6 +182,8 @@ func (s *Server) serveParts(connection *Conn, payloadLength int, served map[type
 func (s *Server) receiveBatch(connection *Conn, payloadLength int) error {
 	var payload []byte
 	read := func() (err error) {
+		// The wait for a turn is this node's delay, not the sender's silence.
+		connection.SetReadTimeout(s.identity.Chain.Network.GetDuration(timing.DirectSilence))
 		payload, err = connection.readPayload(payloadLength)
 		return err
 	}

@@ -228,5 +228,6 @@ func (n *simulatedNode) GetMemoryBytes() (total uint64) {
 
 func (n *simulatedNode) Close() {
 	n.cancel()
+	n.core.signers.StopBuilding() // A stopped job's waits return at once, so an open SegmentRequest would loop.
 	n.stopJobs()
 }
