@@ -48,8 +48,8 @@ func newLatencyCommand() *cobra.Command {
 	flags.Uint64Var(&c.seed, "seed", 1, "the seed of the traffic")
 	flags.DurationVar(&c.linkDelay, "link-delay", 40*time.Millisecond, "the delay between nodes, in each direction")
 	flags.DurationVar(&c.duration, "duration", 30*time.Second, "the measured part of each load")
-	flags.DurationVar(&c.slotDuration, "slot-duration", 3*time.Second, "Puddlewick's slot duration")
-	flags.DurationVar(&c.segmentInterval, "segment-interval", 187*time.Millisecond, "Puddlewick's segment interval; a slot has at most 16 segments")
+	flags.DurationVar(&c.slotDuration, "slot-duration", 4*time.Second, "Puddlewick's slot duration")
+	flags.DurationVar(&c.segmentInterval, "segment-interval", 129*time.Millisecond, "Puddlewick's segment interval; a slot has at most 31 segments")
 	return command
 }
 
