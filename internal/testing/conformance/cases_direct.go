@@ -228,7 +228,10 @@ func checkConfirmationFromParts(h *harness) {
 func checkBuilderServesParts(h *harness) {
 	const partCount = types.MaxProposalParts + 1
 	signer := h.startProposingNode()
-	must(h.node.SubmitTransfers(h.ctx, h.buildTransfers(1, partCount*types.TransfersPerPart)))(h)
+	const senderCount = 8 // SEGMENT-SHARE-1 would spread one sender's transfers over several segments.
+	for sender := range uint64(senderCount) {
+		must(h.node.SubmitTransfers(h.ctx, h.buildTransfers(sender, partCount*types.TransfersPerPart/senderCount)))(h)
+	}
 	proposals := exchangeFrames[*direct.BuildResponse](h, signer, &direct.BuildRequest{Slot: 4}).Proposals
 	h.require(len(proposals) == 1, "proposal count=%d, expected 1", len(proposals))
 	manifest := &proposals[0].Manifest
