@@ -81,5 +81,7 @@ func (c *Core) publishRoute(state *routeState, usable []*connection) {
 // needsAnotherRoute allows few replacements, because every node of the network verifies each.
 func (c *Core) needsAnotherRoute(state *routeState, connections []*connection) bool {
 	hasGainedNodes := len(state.connections) < 2 && len(connections) > len(state.connections)
-	return c.clockSlot != state.signedClockSlot && (hasGainedNodes || !c.isUsable(state.connections[0]))
+	// A route from before the genesis may have been published before gossip had a mesh.
+	isFromBeforeGenesis := state.signedClockSlot < 0 && c.clockSlot >= 0
+	return c.clockSlot != state.signedClockSlot && (hasGainedNodes || isFromBeforeGenesis || !c.isUsable(state.connections[0]))
 }
