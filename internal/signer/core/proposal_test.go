@@ -316,6 +316,15 @@ func TestRouteOfOneNodeIsReplaced(t *testing.T) {
 	requireCounts[*direct.SubmitRoute](h, 2, 1, 0)
 }
 
+func TestRouteFromBeforeTheGenesisIsPublishedAgain(t *testing.T) {
+	h := newHarness(t, 3, 3, func(h *harness) { h.timeMs = h.config.Chain.SlotStartMs(0) - 3*testSlotMs })
+	h.scheduleProposal(1)
+	h.advanceTime(3*testSlotMs - 1)
+	requireCounts[*direct.SubmitRoute](h, 1, 1, 1)
+	h.advanceTime(testSlotMs)
+	requireCounts[*direct.SubmitRoute](h, 2, 2, 2)
+}
+
 func TestSignerWithOneUsableClientProposesButDoesNotVote(t *testing.T) {
 	h := newVotingHarness(t, 3, 3)
 	h.killNode(0)
