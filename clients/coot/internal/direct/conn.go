@@ -32,6 +32,8 @@ const (
 	// A connection is closed when more than this waits behind a full kernel buffer. The frames are for each segment of a slot.
 	maxQueuedFrames = 64
 	maxQueuedBytes  = 8 << 20
+	// signerWriteBufferBytes lets SERVE-8 notice a signer that does not read. The default buffer would first take 100,000 short answers.
+	signerWriteBufferBytes = 128 << 10
 	// ConnectionBytes estimates an idle connection's buffers and goroutine.
 	ConnectionBytes = 24 << 10
 )

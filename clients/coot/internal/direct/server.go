@@ -106,6 +106,9 @@ func (s *Server) serveConnection(raw net.Conn) error {
 	s.addConnection(connection)
 	defer s.removeConnection(connection)
 	if role == types.RoleSigner {
+		if err := connection.socket.SetWriteBuffer(signerWriteBufferBytes); err != nil {
+			return err
+		}
 		return s.handler.ServeSigner(connection)
 	}
 	s.book.AddHello(connection.Hello)

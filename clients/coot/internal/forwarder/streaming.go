@@ -127,6 +127,7 @@ func (f *Forwarder) listStreamReceivers(slot uint64) (receivers []*target, curre
 			nodes := f.options.Validator.ListGroupNodes(proposer.RouteSlot, proposer.GroupID)
 			if len(nodes) == 0 {
 				f.requestRoutes()
+				nodes = f.findAnyRoute(proposer.GroupID, slot)
 			}
 			receivers = f.appendTargets(receivers, nodes, proposer.RouteSlot)
 		}
@@ -137,4 +138,14 @@ func (f *Forwarder) listStreamReceivers(slot uint64) (receivers []*target, curre
 		receivers = f.appendTargets(receivers, f.options.Validator.ListGroupNodes(routeSlot, schedule.GetBackup(routeSlot)), routeSlot)
 	}
 	return receivers, currentCount, proposerCount
+}
+
+// findAnyRoute returns the nodes of a group's first kept route from firstSlot on.
+func (f *Forwarder) findAnyRoute(groupID, firstSlot uint64) []types.RouteNode {
+	for _, signed := range f.options.Validator.ListRoutes(firstSlot, types.MaxSlot) {
+		if signed.Route.GroupID == groupID {
+			return signed.Route.Nodes
+		}
+	}
+	return nil
 }

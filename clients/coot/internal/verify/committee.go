@@ -7,10 +7,16 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// committeeKeys has a committee's decompressed keys, nil for an invalid one, and the sum of the valid ones.
+// committeeKeys has a committee's decompressed keys, nil for an invalid one.
 type committeeKeys struct {
-	keys  []*bls.PublicKey
-	total bls.KeySum
+	keys    []*bls.PublicKey
+	members []memberKeys
+}
+
+// memberKeys has the indices of one member's entries, and the sum of their valid keys.
+type memberKeys struct {
+	indices []int
+	total   bls.PublicKey
 }
 
 // LoadKeys decompresses a committee's keys ahead of their first use.
@@ -22,30 +28,47 @@ func (v *Verifier) getCommitteeKeys(committee *state.Committee) *committeeKeys {
 	}
 	loaded := &committeeKeys{keys: make([]*bls.PublicKey, len(committee.Entries))}
 	parallel.Run(len(loaded.keys), func(index int) { loaded.keys[index] = v.getKey(committee.Entries[index].PublicKey) })
-	for _, key := range loaded.keys {
-		if key != nil {
-			loaded.total.Add(key)
+	for index, entry := range committee.Entries {
+		indices := committee.ListMemberEntries(entry.Member)
+		if indices[0] != index {
+			continue
 		}
+		var total bls.KeySum
+		for _, memberIndex := range indices {
+			if key := loaded.keys[memberIndex]; key != nil {
+				total.Add(key)
+			}
+		}
+		loaded.members = append(loaded.members, memberKeys{indices, total.GetKey()})
 	}
 	v.committees.Add(committee.Root, loaded)
 	return loaded
 }
 
-// sumKeys returns the sum of the signers' keys, or nil if one is invalid. For a majority it subtracts the others from the total.
+// sumKeys returns the sum of the signers' keys, or nil if one is invalid. Certificates consist of members' sums,
+// so for a majority of a member it takes that member's total and subtracts the others.
 func (c *committeeKeys) sumKeys(signers types.Bits) *bls.PublicKey {
 	var sum bls.KeySum
-	isMajority := 2*signers.Count() > len(c.keys)
-	if isMajority {
-		sum = c.total
-	}
-	for index, key := range c.keys {
-		switch isSigner := signers.Has(index); {
-		case isSigner && key == nil:
-			return nil
-		case isSigner && !isMajority:
-			sum.Add(key)
-		case !isSigner && isMajority && key != nil:
-			sum.Subtract(key)
+	for memberIndex := range c.members {
+		member, signerCount := &c.members[memberIndex], 0
+		for _, index := range member.indices {
+			if signers.Has(index) {
+				signerCount++
+			}
+		}
+		isMajority := 2*signerCount > len(member.indices)
+		if isMajority {
+			sum.Add(&member.total)
+		}
+		for _, index := range member.indices {
+			switch key, isSigner := c.keys[index], signers.Has(index); {
+			case isSigner && key == nil:
+				return nil
+			case isSigner && !isMajority:
+				sum.Add(key)
+			case !isSigner && isMajority && key != nil:
+				sum.Subtract(key)
+			}
 		}
 	}
 	return new(sum.GetKey())

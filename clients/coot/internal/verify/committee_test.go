@@ -11,11 +11,12 @@ import (
 
 // makeAggregate returns a committee of groupCount groups, and the aggregate of its first signerCount.
 func makeAggregate(verifier *Verifier, vote *types.Vote, groupCount, signerCount int) (*state.Committee, types.Bits, *bls.Signature) {
+	memberGroupCount := min(15, (groupCount+1)/2)
 	var entries []types.SetEntry
 	signers, signature, message := types.NewBits(groupCount), new(bls.Signature), verifier.getMessage(verifier.GetVoteSigningRoot(vote))
 	for index := range groupCount {
 		secret := bls.NewSecretKey([]byte{1, byte(index >> 8), byte(index)})
-		entries = append(entries, types.SetEntry{GroupID: uint64(index), PublicKey: secret.GetPublicKey().Bytes(), Stake: 1})
+		entries = append(entries, types.SetEntry{GroupID: uint64(index), Member: uint64(index / memberGroupCount), PublicKey: secret.GetPublicKey().Bytes(), Stake: 1})
 		if index < signerCount {
 			signers.Set(index)
 			signature.Add(secret.Sign(message))
