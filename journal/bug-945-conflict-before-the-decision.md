@@ -9,4 +9,6 @@ Two messages with one UETR are each in progress at one of a bank's gateways. A r
 | A field in the 409 that says whether it is final | Each bank must read it, and ignoring it loses money |
 | Wait for the UETR's decision, as every other outcome does | Adopted. A conflict takes one round of finality longer, and is `PDNG` in a stall. The comparison with queued claims is deleted |
 
-**Tests.** `TestContentThatSettlesNeverGetsAConflict`. `make test-gateway-faults` now retries both messages at both gateways, and accepts no conflict for one that settles.
+A UETR whose decision is in an accepted gap in the history also gave 409, although the payment may have settled there. It now stays `PDNG` until the gap is read.
+
+**Tests.** `TestContentThatSettlesNeverGetsAConflict` and `TestSettledInstantPaymentInAGapStaysPending`. `make test-gateway-faults` now retries both messages at both gateways, and accepts no conflict for one that settles.

@@ -84,8 +84,8 @@ func (o *Outbox) readPayerOutcome(payment InstantPayment) (InstantOutcome, error
 	switch {
 	case err != nil || own == nil:
 		return InstantOutcome{State: InstantUnknown}, err
-	case own.Reason == ReasonConflict: // The decision is in a gap, and may be settled.
-		return InstantOutcome{InstantConflict, *own}, nil
+	case own.Reason == ReasonConflict: // The decision is in a gap, and may be this payment's.
+		return InstantOutcome{State: InstantPending}, nil
 	case !own.Finalized: // Whatever is queued here, another outbox's payment can win.
 		return InstantOutcome{InstantPending, *own}, nil
 	case own.Status != sdk.StatusSettled:

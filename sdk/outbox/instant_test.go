@@ -175,3 +175,26 @@ func TestUncheckedInstantClaimIsSentAgainFirst(t *testing.T) {
 		f.requireReasons(0, "unchecked", "unchecked", "settled", "settled")
 	})
 }
+
+// A gateway that does not know a UETR voids it, for a late retry or a cancellation.
+func TestSettledInstantPaymentInAGapStaysPending(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(f *fixture) {
+		payer, beneficiary, payment := f.openMember(f.newPath(), 0), f.openMember(f.newPath(), 1), newInstantPayment(1, 1)
+		defer f.runHealthySlots()()
+		f.payAccepted(payer, beneficiary, payment)
+		f.requireStates(payer, beneficiary, payment, outbox.InstantSettled, outbox.InstantSettled)
+		time.Sleep(30 * time.Second) // Beyond the checkpoint after prunedSlot.
+		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: prunedSlot})
+		if err := f.openMember(f.newPath(), 0).EnqueueVoid(f.t.Context(), payment.Terms.UETR, 0); !errors.Is(err, sdk.ErrHistoryUnavailable) {
+			f.t.Errorf("error=%v, expected ErrHistoryUnavailable", err)
+		}
+		payer = f.openWith(f.newPath(), outbox.Options{Members: []uint64{0}, DeliverAll: true, AllowHistoryGap: true})
+		f.requireNoError(payer.EnqueueVoid(f.t.Context(), payment.Terms.UETR, sdktest.MemberCount)) // The ledger ignores it as a duplicate.
+		if outcome, err := payer.WaitForPayerOutcome(f.t.Context(), payment, time.Now().Add(10*time.Second)); err != nil || outcome.State != outbox.InstantPending {
+			f.t.Errorf("outcome=%+v and error=%v, expected InstantPending", outcome, err)
+		}
+		f.setEveryBehavior(sdktest.Behavior{})
+		f.requireStates(payer, beneficiary, payment, outbox.InstantSettled, outbox.InstantSettled)
+	})
+}
