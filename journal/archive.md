@@ -54,6 +54,17 @@ Both faults passed the tests with the mock network, and showed on a devnet.
 
 The first reader also cached a damaged page: a prefetch put it back after the purge. A query that meets damage is now repeated once.
 
+An independent test found two more.
+
+- **A gap was accepted too early.** With a real gap, `--allow-history-gap` also passed over a listed file that was unreadable, and over every archived block between two gaps. The outbox sent an archived UETR again, and only the ledger's window stopped it. Only the manifest's failure had counted; now each failed read does, and each archived range is read.
+- **`--incremental` replaced a file that it could not extend,** with a warning and exit status 0. With exchanged arguments that was the live outbox, and after the loss of an outbox it is the only backup. It now fails.
+
+## The audit's cost for each block
+
+`Replay` copied, compared and summed every account for each block. The transition now records the accounts that it edits. The executing stage changes one list in place, and sends those changes to the hasher, to the sum of the balances, and to a second list that stays at the last verified block. That list is what `ApplyBlock` needs to name the specification's first error. An undo log would need only one list, but would have to unwind the stages that run ahead.
+
+With a million accounts and 55 blocks, in three alternating runs on shared cores, the CPU time fell from 7.0 to 7.8 s to 4.2 to 4.7 s, and the peak memory from 1,014 to 1,173 MiB to 454 to 546 MiB. About 14 ms a block remain after the genesis. An audit without a block rose from 2.3 to 3.6 s, because the hasher's tree is now built before the first block. The validators and the windows of references are still copied, and the genesis is hashed three times.
+
 ## On a running network
 
 Six nodes with 1 s slots and 8-slot epochs, of which one of each client kept two epochs.

@@ -58,14 +58,21 @@ func (s Summary) GetSource() string { return cmp.Or(s.Node, s.Archive) }
 
 // replayHistory completes summary with the blocks up to target, which is proved.
 func replayHistory(ctx context.Context, genesis *types.Genesis, source history, target types.BlockHeader, summary Summary, onBlock func(count, total uint64)) (Summary, error) {
-	last, err := transition.Replay(genesis, downloadBlocks(ctx, source, target.Position), func(snapshot consensus.Snapshot) error {
+	var balanceSum uint64
+	last, err := transition.Replay(genesis, downloadBlocks(ctx, source, target.Position), func(snapshot consensus.Snapshot, changes []transition.AccountChange) error {
 		summary.BlockCount = snapshot.Block.Header.Height
 		summary.TransferCount += uint64(len(snapshot.Block.Body.Transfers))
 		summary.OperationCount += uint64(len(snapshot.Block.Body.Operations))
 		if onBlock != nil {
 			onBlock(summary.BlockCount, target.Height)
 		}
-		return checkSupply(snapshot.State)
+		if summary.BlockCount == 0 {
+			balanceSum = sumBalances(snapshot.State)
+		}
+		for _, change := range changes {
+			balanceSum += change.Current.Balance - change.Previous.Balance
+		}
+		return checkSupply(snapshot.State, balanceSum)
 	})
 	if err != nil {
 		return summary, err
@@ -131,11 +138,14 @@ func downloadBlocks(ctx context.Context, source history, last types.Position) it
 	}
 }
 
-func checkSupply(state *types.State) error {
-	var sum uint64
+func sumBalances(state *types.State) (sum uint64) {
 	for index := range state.Accounts {
 		sum += state.Accounts[index].Balance
 	}
+	return sum
+}
+
+func checkSupply(state *types.State, sum uint64) error {
 	if sum != state.Core.TotalSupply {
 		return fmt.Errorf("the balances at slot=%d add up to %d, expected total_supply=%d", state.Core.Position.GetSlot(), sum, state.Core.TotalSupply)
 	}

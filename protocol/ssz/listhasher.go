@@ -19,26 +19,36 @@ func (h *ListHasher[Element]) HashList(list []Element, depth int) Root {
 	if h.levels == nil || len(list) < len(h.elements) {
 		*h = ListHasher[Element]{levels: make([][]Root, depth+1)}
 	}
-	if len(list) == 0 {
+	indices, changed := h.listChanges(list)
+	return h.HashChanges(indices, changed, depth)
+}
+
+// HashChanges is HashList for the previous version with changed[i] at indices[i], and follows a call of HashList.
+// indices ascend, and extend that version without a gap. It overwrites them.
+func (h *ListHasher[Element]) HashChanges(indices []int, changed []Element, depth int) Root {
+	for position, index := range indices {
+		if index == len(h.elements) {
+			h.elements = append(h.elements, changed[position:]...)
+			break
+		}
+		h.elements[index] = changed[position]
+	}
+	if len(h.elements) == 0 {
 		return MixInLength(zeroRoots[depth], 0)
 	}
-	indices, changed := h.storeElements(list)
-	nodes := GetLeaves(changed)
+	nodes := GetLeaves(unlimitedList[Element](changed))
 	for height := range depth {
 		h.storeNodes(height, indices, nodes)
 		indices, nodes = h.hashParents(height, indices)
 	}
 	h.storeNodes(depth, indices, nodes)
-	return MixInLength(h.levels[depth][0], uint64(len(list)))
+	return MixInLength(h.levels[depth][0], uint64(len(h.elements)))
 }
 
-// storeElements copies list, and returns the new and changed elements with their ascending indices.
-func (h *ListHasher[Element]) storeElements(list []Element) (indices []int, changed unlimitedList[Element]) {
-	previousLength := len(h.elements)
-	h.elements = append(h.elements, list[previousLength:]...)
+// listChanges returns the new and changed elements of list with their ascending indices.
+func (h *ListHasher[Element]) listChanges(list []Element) (indices []int, changed []Element) {
 	for index := range list {
-		if index >= previousLength || h.elements[index] != list[index] {
-			h.elements[index] = list[index]
+		if index >= len(h.elements) || h.elements[index] != list[index] {
 			indices, changed = append(indices, index), append(changed, list[index])
 		}
 	}

@@ -173,9 +173,18 @@ type StateHasher struct {
 
 // HashState returns the root of state.
 func (h *StateHasher) HashState(state *State) Root {
+	return h.hashFields(state, func() Root { return h.accounts.HashList(state.Accounts, AccountListDepth) })
+}
+
+// HashChangedState is HashState, but ignores state.Accounts. It takes the previous call's with changes, as ssz.ListHasher.HashChanges does.
+func (h *StateHasher) HashChangedState(state *State, accountIndices []int, accounts []Account) Root {
+	return h.hashFields(state, func() Root { return h.accounts.HashChanges(accountIndices, accounts, AccountListDepth) })
+}
+
+func (h *StateHasher) hashFields(state *State, hashAccounts func() Root) Root {
 	var fieldRoots [4]Root // A state without references has a zero leaf in their place.
 	var workers sync.WaitGroup
-	workers.Go(func() { fieldRoots[2] = h.accounts.HashList(state.Accounts, AccountListDepth) })
+	workers.Go(func() { fieldRoots[2] = hashAccounts() })
 	if state.Core.Shape >= LedgerShape {
 		workers.Go(func() { fieldRoots[3] = h.references.HashList(state.References, ReferenceListDepth) })
 	}

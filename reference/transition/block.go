@@ -29,6 +29,8 @@ type blockTransition struct {
 	isPooledOperation bool
 	// isReplay is true in Replay, which applies STF-CERT-6 and STF-TRANSFER-7 on other goroutines.
 	isReplay bool
+	// previousAccounts has, in Replay, the parent's value of each account that editAccount has returned.
+	previousAccounts map[uint64]types.Account
 	// referenceIndex is nil unless Replay keeps one from block to block.
 	referenceIndex referenceIndex
 }

@@ -67,7 +67,7 @@ func describeInvalidSignature(index int) error {
 func (t *blockTransition) applyTransfer(transfer types.Transfer) (result uint8) {
 	state := t.state
 	senderIndex, recipientIndex := transfer.GetAccounts(t.core.Position)
-	sender := &state.Accounts[senderIndex]
+	sender := t.editAccount(senderIndex)
 	sender.Nonce++
 	sender.PreviousHash = transfer.ID().NextPreviousHash()
 	if t.version >= types.Version3 && transfer.Reference != [16]byte{} {
@@ -81,7 +81,7 @@ func (t *blockTransition) applyTransfer(transfer types.Transfer) (result uint8) 
 	if recipientIndex >= uint64(len(state.Accounts)) {
 		return types.ResultUnknownRecipient
 	}
-	recipient := &state.Accounts[recipientIndex]
+	recipient := t.editAccount(recipientIndex)
 	if !isActiveMember(t.core, sender.Member) || !isActiveMember(t.core, recipient.Member) {
 		return types.ResultInactiveMember
 	}

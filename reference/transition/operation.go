@@ -189,7 +189,7 @@ func (t *blockTransition) getAccount(ruleID string, index uint64) (*types.Accoun
 	if index >= uint64(len(t.state.Accounts)) {
 		return nil, rule.Errorf(ruleID, rule.UnknownAccount, "account=%d, expected below %d", index, len(t.state.Accounts))
 	}
-	return &t.state.Accounts[index], nil
+	return t.editAccount(index), nil
 }
 
 func (t *blockTransition) checkUnusedMemberKey(ruleID string, key types.EdKey) error {

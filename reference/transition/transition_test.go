@@ -69,7 +69,7 @@ func TestReplay(t *testing.T) {
 	tip := b.ExtendCertified(first, 3, types.BlockBody{Transfers: b.ChainTransfers(first.State, slices.Repeat([]types.Transfer{builder.NewTransfer(0, 1, 4)}, 300)...)})
 
 	var balances []uint64
-	_, err := transition.Replay(b.Genesis, yieldBlocks(b.GetAncestry(tip), nil), func(snapshot consensus.Snapshot) error {
+	_, err := transition.Replay(b.Genesis, yieldBlocks(b.GetAncestry(tip), nil), func(snapshot consensus.Snapshot, _ []transition.AccountChange) error {
 		balances = append(balances, snapshot.State.Accounts[1].Balance)
 		return nil
 	})
@@ -110,7 +110,7 @@ func BenchmarkReplay(bench *testing.B) {
 	var elapsed time.Duration
 	for bench.Loop() {
 		var start time.Time
-		_, err := transition.Replay(genesis, yieldBlocks(blocks, nil), func(snapshot consensus.Snapshot) error {
+		_, err := transition.Replay(genesis, yieldBlocks(blocks, nil), func(snapshot consensus.Snapshot, _ []transition.AccountChange) error {
 			if snapshot.Block.Header.Position.GetSlot() == 0 {
 				start = time.Now()
 			}
