@@ -79,7 +79,7 @@ test-install:
 test-upgrade: programs
 	PUDDLEWICK_UPGRADE_FROM='$(FROM)' go test -tags upgrade -count=1 -timeout 30m ./tests/upgrade
 
-# Checks banks' records of instant payments against the chain, under faults (docs/promises.md). Needs Linux, and about eight minutes.
+# Checks banks' records of instant payments against the chain, under faults (docs/promises.md). Needs Linux, and about twelve minutes.
 test-gateway-faults:
 	go test -tags gatewayfaults -count=1 -timeout 45m -v ./tests/gateway/faults -seed $(or $(SEED),1)
 
