@@ -122,3 +122,20 @@ On 600 nodes with one disk, imports took 4 to 12 s in each epoch's first slot: a
 | Median peak of anonymous memory, MiB | 48.5 | 52 |
 
 The new figures include packing the waiting state, which was not measured by itself. Of the 0.67 MB, the block is 0.27 and the snapshot 0.25. Not tried: snapshots without the unchanged keys and validators, which need a new format; pacing the write. Table rows are still pruned in the commit that finalizes the epoch.
+
+## Snapshots as deltas
+
+With 10 million accounts, each epoch packed and wrote 644 MB.
+
+| Option | Verdict (computed, for the standard load) |
+|---|---|
+| No snapshot in most epochs; replay the blocks | A restart would replay more than NODE-STORE-4 allows |
+| Write the changed chunks | Recipients are spread, so nearly every chunk changes |
+| One cumulative delta on a base | Its size grows in each epoch: about 67 MB an epoch on average, against 8.5 MB of blocks |
+| A chain of deltas of changed words, whole again after 64 | Chosen. The whole state adds 10 MB an epoch; reading a chunk opens up to 65 files |
+
+A delta comes from comparing two Merkle trees, so it costs what changed. The earlier state must stay in memory for that, which would double a small state, so states below 32 MiB are still written whole. A large file is fsynced every 4 MiB, so that votes do not wait behind it; that was not measured.
+
+Three nodes with 10 million accounts, 333 transfers/s and epochs of 4 slots, one run: the first snapshot had 644 MB, and each of the next four 0.52 to 0.53 MB, for 1.1 MB of blocks. All 39,634 transfers became final. The checker's replay was stopped after five minutes, so that run has no verdict and no p99.
+
+A restart from that store, on four cores of an overloaded machine, took 7.6 to 8.8 s. Appending without a walk of the tree for each account made it 5.9 to 6.2 s, against a target of 5. Hashing is over half of its CPU time.
