@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -257,30 +258,30 @@ func TestPushedSegmentIsRelayedOnceAndStillAcceptedByGossip(t *testing.T) {
 // gossipRecorder counts the messages that the node publishes.
 type gossipRecorder struct {
 	idlePorts
-	count *int
+	count *atomic.Int64
 }
 
 func (r gossipRecorder) Publish(string, []byte) error {
-	*r.count++
+	r.count.Add(1)
 	return nil
 }
 
 func TestSegmentIsGossipedOnlyIfAMemberHasNoLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, gossipCount := newStreamingFixture(t, 100), 0
-		f.Host = gossipRecorder{count: &gossipCount}
+		f, gossipCount := newStreamingFixture(t, 100), new(atomic.Int64)
+		f.Host = gossipRecorder{count: gossipCount}
 		_, link := f.openLink(1, 1)
 		publish := func(isBuilt bool, expectedPushCount, expectedGossipCount int) {
 			t.Helper()
 			block := f.builder.ExtendSlot(nil)
-			gossipCount = 0
+			gossipCount.Store(0)
 			if isBuilt {
 				f.segmentLinks.builtRoots.Add(block.Header.ComputeRoot(), struct{}{})
 			}
 			f.Chain.withLockAndPublish(func() { f.Gossip.publishBlock(block) })
 			expectCount(t, "pushes", takeMessages[types.SignedBlock](t, link, wire.KindPushedSegment), expectedPushCount)
-			if gossipCount != expectedGossipCount || f.GetSnapshot().GetHead().Header != block.Header {
-				t.Fatalf("gossip_count=%d, expected %d and an import", gossipCount, expectedGossipCount)
+			if int(gossipCount.Load()) != expectedGossipCount || f.GetSnapshot().GetHead().Header != block.Header {
+				t.Fatalf("gossip_count=%d, expected %d and an import", gossipCount.Load(), expectedGossipCount)
 			}
 		}
 		publish(true, 1, 1)
@@ -294,8 +295,8 @@ func TestSegmentIsGossipedOnlyIfAMemberHasNoLink(t *testing.T) {
 			}
 			time.Sleep(f.getSegmentInterval())
 			synctest.Wait()
-			if (gossipCount == 0) != isCertified {
-				t.Fatalf("is_certified=%t: gossip_count=%d after an interval", isCertified, gossipCount)
+			if (gossipCount.Load() == 0) != isCertified {
+				t.Fatalf("is_certified=%t: gossip_count=%d after an interval", isCertified, gossipCount.Load())
 			}
 		}
 		publish(true, 1, 1)
