@@ -32,3 +32,19 @@ That was not enough. With 60 nodes on a saturated machine, in a 200-slot stall a
 With the first of four nodes stopped, `transfer send --wait acknowledged` took 0.40 s on a busy machine, against 30.2 s before. On a simulated clock, two of three nodes that fail together in any of six ways cost at most 2 s.
 
 That test failed intermittently, and the fault was real. The pool waited 1.25 s for its node to catch up, and then moved to the node that had been ahead, which had stopped meanwhile. The two waits added up to 3 s. It now probes again before it moves.
+
+## With segments: when a result is overdue
+
+On 600 nodes, the whole tail of a burst (p99 3.2 s) came from banks whose first node was frozen for 4 s, or alive and 1 to 5 s behind. The comparison above starts only after a slot without finality, and never for a node that lags a few seconds and still makes progress.
+
+The outbox now times one transfer at a time, the newest: the oldest would not show a steady lag. After twice the median of the last five waits, and at least 0.8 s, the pool asks a sample for their statuses. It moves if its node does not report another's proved finality within a third of that time. That period grows with the recent blocks, the queue that would be resent, and the backoff. Each comparison that changes nothing counts as a wait, so in a stall they become rare.
+
+Sending and reading through two nodes at once was not built. The outbox's record of what a node holds is for one node, and a move does the same with no second copy of that state. So a node that is current but does not forward is still left only after four slots.
+
+| Wait in s | Without | With |
+|---|---|---|
+| A simulated clock: each answer takes 1 s; the node is behind | 4.2; 2.6 | At most 1.3 for each |
+| 12 nodes at 200/s; three pauses and two partitions of one node, 4 s each: p99 | 0.95, 0.94, 1.46 | 0.63, 3.03, 1.28 |
+| The same: maximum | 2.93, 2.89, 2.85 | 1.40, 3.50, 1.98 |
+
+The runs alternated on shared cores. In the worst one the chain itself was short of CPU time: a segment's p99 from its signature to finality was 1.26 s, against 0.27 to 0.60 s in the other four for which it was read. So the maximum fell in two of three runs, and the p99 is not shown to have. At 3,333/s on four nodes and the same cores, two runs had no failover. It was not measured on 600 nodes.
