@@ -84,4 +84,4 @@ So about 14.5 ms are fixed, without the signer, against a target of 12 with it. 
 
 ## Stopping
 
-After SIGTERM the node reports `syncing` to its signers and on its API, and refuses builds. For at most a second it goes on forwarding and publishing, until the head includes its queues and its last segment is certified. In one run of 12 nodes with 40 ms links, in which heron nodes were stopped in the middle of their group's slot, the slowest of 27,951 transfers took 0.68 s, with no view change. There is no run without the handover to compare with.
+After SIGTERM the node closes its API, reports `syncing` to its signers, and refuses builds. It first reported `syncing` on the API too, and the checker rightly found a syncing node with gossip subscriptions. For at most a second it goes on forwarding and publishing, until the head includes its queues and its last segment is certified. In one run of 12 nodes with 40 ms links, in which heron nodes were stopped in the middle of their group's slot, the slowest of 27,951 transfers took 0.68 s, with no view change. There is no run without the handover to compare with.

@@ -19,7 +19,7 @@ func (s *Server) getHealth(r *request) error {
 	}
 	status := [...]int{
 		syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable, syncer.UpgradeRequired: http.StatusServiceUnavailable,
-	}[s.Core.GetServingState()]
+	}[s.Core.Sync.RefreshState()]
 	if status == http.StatusServiceUnavailable {
 		r.writer.Header().Set("Retry-After", "1")
 	}
@@ -32,11 +32,11 @@ func (s *Server) getVersion(r *request) error {
 }
 
 func (s *Server) getSyncing(r *request) error {
-	state, view, nowMs := s.Core.GetServingState(), s.Core.Chain.GetView(), s.Core.Chain.Clock.NowMs()
+	state, view, nowMs := s.Core.Sync.RefreshState(), s.Core.Chain.GetView(), s.Core.Chain.Clock.NowMs()
 	finalized, finalizedEpoch := s.Core.GetReportedFinality(view)
 	peerClockMs, backfillSlot := s.Core.Sync.SurveyClocks().PeerClockMs, s.Core.Chain.Archive.GetBackfillSlot(view)
 	if state == syncer.Ready { // GetBackfillSlot can wait for the disk (SYNC-RETURN-2).
-		state = s.Core.GetServingState()
+		state = s.Core.Sync.RefreshState()
 	}
 	progress := syncer.Progress{Phase: "none", Percent: 100}
 	if state == syncer.Syncing {

@@ -3,7 +3,9 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -169,8 +171,8 @@ func New(options Options) *Server {
 	return s
 }
 
-// Start listens, and serves in the background until the process ends.
-func (s *Server) Start(onError func(error)) error {
+// Start listens, and serves in the background until ctx ends. Requests that are running then may finish.
+func (s *Server) Start(ctx context.Context, onError func(error)) error {
 	listener, err := net.Listen("tcp", s.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("--http-port: %w", err)
@@ -188,7 +190,12 @@ func (s *Server) Start(onError func(error)) error {
 		ConnState: s.connections.updateState,
 		ErrorLog:  slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
-	go func() { onError(fmt.Errorf("serve the API: %w", server.Serve(listener))) }()
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			onError(fmt.Errorf("serve the API: %w", err))
+		}
+	}()
+	context.AfterFunc(ctx, func() { _ = server.Shutdown(context.WithoutCancel(ctx)) }) // The process ends either way.
 	return nil
 }
 
@@ -233,7 +240,7 @@ func (s *Server) adapt(handle handler) http.HandlerFunc {
 // checkReady implements API-READY-1. Call it before reading the view that the answer uses, and again
 // after any wait (SYNC-RETURN-2).
 func (s *Server) checkReady() error {
-	if state := s.Core.GetServingState(); state != syncer.Ready {
+	if state := s.Core.Sync.RefreshState(); state != syncer.Ready {
 		return newError(rule.Code(state.String()), "the node is %s and answers only for finalized data", state)
 	}
 	return nil

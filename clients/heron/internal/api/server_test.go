@@ -246,7 +246,7 @@ func TestTLSKeyMustBePrivate(t *testing.T) {
 	fixture.Check(t, os.WriteFile(path, nil, 0o600))
 	for _, mode := range []os.FileMode{0o600, 0o640, 0o602} {
 		fixture.Check(t, os.Chmod(path, mode))
-		if err := s.Start(nil); strings.Contains(fmt.Sprint(err), "chmod 600") != (mode != 0o600) {
+		if err := s.Start(t.Context(), nil); strings.Contains(fmt.Sprint(err), "chmod 600") != (mode != 0o600) {
 			t.Errorf("mode=%#o: error=%v, expected one about the permissions unless they are 0600", mode, err)
 		}
 	}

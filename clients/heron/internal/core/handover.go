@@ -11,7 +11,7 @@ import (
 // maxHandover bounds the time from the signal to stop until the node leaves the network.
 const maxHandover = time.Second
 
-// BeginHandover makes signers and banks turn to other nodes. Until it leaves, the node still forwards its
+// BeginHandover makes signers turn to other nodes. Until it leaves, the node still forwards its
 // transfers, passes on votes and publishes what it has built. It returns the longest useful wait for IsHandedOver.
 func (c *Core) BeginHandover() (timeout time.Duration) {
 	c.isHandingOver.Store(true)
@@ -36,8 +36,8 @@ func (c *Core) isAwaitingCertificate(signer *Signer, root types.Root) bool {
 	return block != nil && block.Header.GetSlot() >= c.Chain.GetCurrentSlot() && c.Chain.Proposals.FindCertificate(root) == nil
 }
 
-// GetServingState returns the sync state that signers and the API get: a ready node that is handing over is syncing to them.
-func (c *Core) GetServingState() syncer.State {
+// getServingState returns the sync state that signers get: a ready node that is handing over is syncing to them.
+func (c *Core) getServingState() syncer.State {
 	state := c.Sync.RefreshState()
 	if state == syncer.Ready && c.isHandingOver.Load() {
 		return syncer.Syncing

@@ -40,7 +40,7 @@ func (c *Core) isCurrentSlot(slot uint64) bool {
 // admitRequest reports whether the signer may have a block of slot executed, and counts the request.
 func (s *Signer) admitRequest(slot uint64, getCounter func(*requestQuota) *bounded.SlotCounter) bool {
 	c, h, clockSlot := s.core, s.core.Signers, s.core.Chain.GetClockSlot()
-	if !c.isCurrentSlot(slot) || c.GetServingState() != syncer.Ready || s.groupID >= uint64(len(c.Chain.GetView().HeadState.Core.Groups)) {
+	if !c.isCurrentSlot(slot) || c.getServingState() != syncer.Ready || s.groupID >= uint64(len(c.Chain.GetView().HeadState.Core.Groups)) {
 		return false
 	}
 	h.mutex.Lock()

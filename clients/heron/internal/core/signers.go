@@ -134,7 +134,7 @@ func (h *SignerHub) Update() (wait time.Duration) {
 	h.mutex.Lock()
 	u.offers, h.offers = h.offers, nil
 	h.mutex.Unlock()
-	u.status = reportedStatus{isSent: true, clockSlot: c.Chain.GetClockSlot(), state: c.GetServingState()}
+	u.status = reportedStatus{isSent: true, clockSlot: c.Chain.GetClockSlot(), state: c.getServingState()}
 	u.view = c.Chain.GetView()
 	if u.status.state == syncer.Ready {
 		u.status.head = u.view.Head.Root
@@ -192,7 +192,7 @@ func (u *signerUpdate) updateSigner(signer *Signer) {
 		frames = append(frames, wire.Frame{Kind: wire.KindPeersAnswered})
 	}
 	// A pause during the fsync ends readiness. The state change then causes another update.
-	if len(frames)+len(offerFrames) > 0 && u.core.GetServingState() == u.status.state {
+	if len(frames)+len(offerFrames) > 0 && u.core.getServingState() == u.status.state {
 		signer.reported, signer.reportedCertificate, signer.reportedSegments = u.status, u.view.Highest, segments
 		if isPeersAnsweredDue {
 			u.core.Fence.removeSigner(signer)

@@ -81,7 +81,7 @@ func Run(ctx context.Context, options Options) error {
 	if err == nil && flags.CheckpointBundle != "" {
 		err = applyBundle(ctx, n.core, flags.CheckpointBundle)
 	}
-	// The ports and the loops outlast ctx by the handover.
+	// The peer port, the direct port and the loops outlast ctx by the handover.
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	if err == nil {
@@ -94,7 +94,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	n.registerGauges()
-	if err := n.api.Start(options.Fatal); err != nil {
+	if err := n.api.Start(ctx, options.Fatal); err != nil {
 		return err
 	}
 	view := n.core.Chain.GetView()
