@@ -18,3 +18,18 @@ One deployment at `6c95a997`, one short recording for each row. Every promise he
 A round takes 145 to 160 ms, because a member's own votes cross between sites before its sum and the certificate do. The slowest steady transfers just missed a slot's last segment, and the initial one was signed 50 ms later than the others.
 
 **The wrong guess** was that a lost site would break the push, since both of a member's pushed links are dead with a probability of 7.5%. The fallback to gossip was built for that, and segments flowed. **The 12 s came from two backups that signed within 13 and 34 ms of each other,** in two slots in a row, although their views should be 562 ms apart. The votes split 278 to 142 and 221 to 199, with 400 needed. Both slots fit one explanation: the timeout has twice the signer's own pacing delay, which is four times a noisy measurement, and the two signers' values differed by one step.
+
+## The second run
+
+At `86f989f1`, backups took turns, segments of up to 4,096 transfers were pushed, and each bank started at another of its member's nodes in the first site, since the first three hosts had been the busiest. These hosts were faster (22.7 ms a segment against 28), so the gains are not the code's alone. Every check of the history passed.
+
+| | p99, s | What the slowest 1% met |
+|---|---|---|
+| 64 slots from the genesis | 3.14; 0.77 from slot 3 | Slots 1 and 2 had no second segment from their proposers |
+| A 10x burst | 3.16 | Two banks' nodes, on saturated hosts, fell a second behind and then reported nothing as finalized for 3 to 5 s. Each newer proof displaced the one that waited |
+| Others during the file | 2.96 | One initial segment took 24,758 rows |
+| Three losses | 2.42, 2.70, 6.28 | In the third, heron nodes forwarded nothing to a backup that had taken over. Before that, the proposer and two backups were all lost, which costs 4.1 s |
+
+We blamed teal for the first slots, because it had built both. The next run had the same gap with heron, whose initial segment was empty. The first routes had been signed before gossip had a mesh, and were never published again.
+
+With an MTU of 1,500 (`c11ec2d5`, 32 slots), the p99 was 1.39 s, and 1.17 s from slot 3. Those hosts lacked AVX-512 and were two thirds busy, so the run does not isolate the MTU.
