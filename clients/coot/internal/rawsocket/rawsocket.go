@@ -61,7 +61,9 @@ func (c *Conn) SetAcknowledgementTimeout(timeout time.Duration) {
 }
 
 // SetWriteBuffer replaces the kernel's automatic size of the send buffer.
-func (c *Conn) SetWriteBuffer(byteCount int) error { return c.Conn.(*net.TCPConn).SetWriteBuffer(byteCount) }
+func (c *Conn) SetWriteBuffer(byteCount int) error {
+	return c.Conn.(*net.TCPConn).SetWriteBuffer(byteCount)
+}
 
 // CloseWrite lets net/http deliver an error response before it closes a connection with an unread body.
 func (c *Conn) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }
