@@ -233,21 +233,22 @@ func (o *operations) checkQuota() {
 	}
 }
 
-// rotateAccountKey returns the path of the retired key.
-func (o *operations) rotateAccountKey(memberIndex int) string {
+// prepareRotation leaves only the submission to submit, which must fit into a payment's timeout.
+func (o *operations) prepareRotation(memberIndex int) (submit func(), retiredPath string) {
 	member := o.Members[memberIndex]
 	paths, err := filepath.Glob(o.GetPath(member.AccountKeysPath + "/*.key"))
 	o.Must(err)
 	publicKey := strings.TrimSpace(o.Run("keys generate " + member.AccountKeysPath + "/next.key"))
-	o.Run(fmt.Sprintf("governance create rotate-account-key %d --public-key %s --member-key %s --submit %s", memberIndex, publicKey, member.KeyPath, member.GetOnlineFlags()))
-	return paths[0]
+	path := o.ApproveOperation("rotate-"+member.Name, fmt.Sprintf("rotate-account-key %d --public-key %s", memberIndex, publicKey), memberIndex)
+	return func() { o.Run("governance submit " + path + " " + member.GetOnlineFlags()) }, paths[0]
 }
 
 func (o *operations) checkKeyRotation() {
-	requireOutcome(o.T, "the payer rotates", o.payAfter(newPayment(payerMember, beneficiaryMember, 1), func() { o.rotateAccountKey(payerMember) }), statusSettled, "")
-	var retiredPath string
+	rotatePayerKey, _ := o.prepareRotation(payerMember)
+	rotateBeneficiaryKey, retiredPath := o.prepareRotation(beneficiaryMember)
+	requireOutcome(o.T, "the payer rotates", o.payAfter(newPayment(payerMember, beneficiaryMember, 1), rotatePayerKey), statusSettled, "")
 	p := newPayment(payerMember, beneficiaryMember, 1)
-	requireOutcome(o.T, "the beneficiary rotates", o.payAfter(p, func() { retiredPath = o.rotateAccountKey(beneficiaryMember) }), statusSettled, "")
+	requireOutcome(o.T, "the beneficiary rotates", o.payAfter(p, rotateBeneficiaryKey), statusSettled, "")
 	stored, restarted := o.beneficiary.findItem(p.uetr), []*process{&o.gateways[beneficiaryMember][1].process}
 	getOutcome := func() outcome { return o.beneficiary.repeatRequest(1, 0, outcomeLine, stored).parseOutcome() }
 	o.loseOutboxes(restarted)()
