@@ -239,7 +239,7 @@ func (o *operations) prepareRotation(memberIndex int) (submit func(), retiredPat
 	paths, err := filepath.Glob(o.GetPath(member.AccountKeysPath + "/*.key"))
 	o.Must(err)
 	publicKey := strings.TrimSpace(o.Run("keys generate " + member.AccountKeysPath + "/next.key"))
-	path := o.ApproveOperation("rotate-"+member.Name, fmt.Sprintf("rotate-account-key %d --public-key %s", memberIndex, publicKey), memberIndex)
+	path := o.ApproveOperation("rotate-"+member.Name, fmt.Sprintf("rotate-account-key %d --member %[1]d --public-key %s", memberIndex, publicKey), memberIndex)
 	return func() { o.Run("governance submit " + path + " " + member.GetOnlineFlags()) }, paths[0]
 }
 
