@@ -170,6 +170,8 @@ func (o *operations) checkQueuedPayments(lowerMaxAmount func()) {
 	for index := range paymentCount {
 		fmt.Fprintf(&file, "%s,0,1,%s\n", sdk.NewUETR(), formatAmount(uint64(1000+index%2)))
 	}
+	// A member's only writer signs a whole file at once. One of two signs 2,048 transfers for each round of finality.
+	requireOutcome(o.T, "at the other gateway", o.payer.waitForOutcome(1, payLine, newPayment(payerMember, beneficiaryMember, 1).formatMessage()), statusSettled, "")
 	endStall := o.pauseProcesses(o.listBlockingSigners())
 	var request sync.WaitGroup
 	request.Go(func() { o.payer.sendRequest(o.Ctx, 0, line, file.String()) })
