@@ -20,7 +20,7 @@ The first guess for 6.1 s was a bank that waited for its paused node. But the sl
 
 ## Earlier scenarios with segments
 
-One run each, on nine cores that other work saturated, so with 10 or 12 nodes (36 for `false-clocks`) and otherwise unchanged files. `stalls`, `crashes`, `lost-disks`, `damaged-disks`, `dishonest`, `faulty-members`, `false-clocks`, `long-delays` and `duplicate-signer` passed. `join` kept every promise but missed its times, with 19 to 40 s: a joiner replays each segment since the epoch's checkpoint, and got little CPU time.
+One run each, on nine cores that other work saturated, so with 10 or 12 nodes (36 for `false-clocks`) and otherwise unchanged files. `stalls`, `crashes`, `lost-disks`, `damaged-disks`, `dishonest`, `faulty-members`, `false-clocks`, `long-delays`, `hidden-certificate` and `duplicate-signer` passed. `late-votes` (0.73) and `false-certificates` (0.97) missed a `same_slot_finality_share` of 1, and `failed-proposals` had one omitting block at p99. Their promises held. In the slots concerned, imports on loopback took up to 0.6 to 3.6 s, so we suspect the lack of CPU time; they have not been run on idle cores. `join` kept every promise but missed its times, with 19 to 40 s: a joiner replays each segment since the epoch's checkpoint, and got little CPU time.
 
 `signer-crash-at-each-write` passed with 32 crashes and 13 view changes. In an earlier run, at a load average of 120, pacing left 2.7 segments a slot, so only 17 crashes happened and it failed its minimum; P3 held in both. With an interval of one slot, 0.3.0 and this version met the same expectations, with a p99 of 11.6 and 11.7 s around a killed member. An idle node and its signer took 41.8 ms a slot in both versions (12 nodes, three simultaneous pairs).
 

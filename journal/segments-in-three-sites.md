@@ -33,3 +33,16 @@ At `86f989f1`, backups took turns, segments of up to 4,096 transfers were pushed
 We blamed teal for the first slots, because it had built both. The next run had the same gap with heron, whose initial segment was empty. The first routes had been signed before gossip had a mesh, and were never published again.
 
 With an MTU of 1,500 (`c11ec2d5`, 32 slots), the p99 was 1.39 s, and 1.17 s from slot 3. Those hosts lacked AVX-512 and were two thirds busy, so the run does not isolate the MTU.
+
+## The third run
+
+At `38779437`, with those four causes removed, on hosts like the second run's. One recording each.
+
+| | Target, s | p99, s | Maximum, s |
+|---|---|---|---|
+| The chain's first 12 slots, each with 16 segments | 1 | 0.92 | 1.40 |
+| A 10x burst | 2 | 1.66 | 2.93 |
+| Others during the file, which took 14.7 s | 2 | **2.20, missed** | |
+| Two losses | 3 | 1.54, 1.45 | 2.68, 2.20 |
+
+In the first 12 slots 97.8% of the certificates were fast, against the file's 99%; over the second run's 64 slots, 99.8% were. Two losses are too few to meet a run of lost backups again. A loss during a burst was not measured.
