@@ -30,4 +30,4 @@ The first version missed accounts that the head had opened before the checkpoint
 | A block stores only its changed chunk roots | 78 kB | 36 B for each changed chunk | Computed |
 | The whole tree is hashed on all cores | A restart in 7.4 to 7.9 s | 2.9 to 3.1 s | 4 cores, warm page cache, 3 alternating runs |
 
-**Not solved.** The p99 was 1.41 s in one run beside CPU-bound tests, which says nothing about the target of 1.25 times that at 100,000 accounts. At 333 transfers/s a node writes about 800 bytes a transfer with 100,000 accounts, and 3,200 with 10 million, against 128 in its blocks. The likely cause is that each segment commits several pages of SQLite three times. The states of a stall's head are still whole.
+**Not solved.** Three nodes with 3 s slots and 333 transfers/s ran once each beside other work. The p99 was 1.41 s with 10 million accounts and 1.94 s with 100,000, so noise decides and the target of 1.25 times is not shown. A node wrote 3,200 and 4,100 bytes a transfer, with its log and held transfers, against 128 in its blocks. The likely cause is that each segment commits several pages of SQLite three times. The states of a stall's head are still whole.

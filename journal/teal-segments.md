@@ -61,4 +61,4 @@ In the last run a node that serves no bank took about 20 ms a segment: 7.4 for B
 
 **Capacity.** Two nodes on one core each, with the load generator on two more, were overloaded at 50,000 transfers/s before and after (p99 37 and 38 s, beside other jobs). A node took 21.5 to 22.1 µs a transfer before and 18.9 to 21.0 after, one run each. That shows no loss, but not that the rate is sustained.
 
-**A stall.** `stall-short.yaml` with 10 teal nodes on 4 shared cores **failed** two expectations, in one run on a busy machine: the memory ratio was 1.37 against 1.25, and finality resumed after 32 slots against 16. The minority's nodes spent those slots importing the other branch, with steady progress. Every promise held and every transfer settled.
+**A stall.** `stall-short.yaml` with 10 teal nodes on 4 shared cores **failed** two expectations, in one run on a busy machine: the memory ratio was 1.37 against 1.25, and finality resumed after 32 slots against 16. The minority's nodes spent those slots importing the other branch, with steady progress. Every promise held and every transfer settled. The build from before this pass failed the same two in the next run, with 1.31 and 35 slots.
