@@ -74,6 +74,10 @@ func (c *Core) computeViewTimes(position, parent types.Position) (timeoutMs, tur
 // and locks. The votes precede the certificate by a round; the rest grows with the transfers, as the build does.
 func (c *Core) getRequestDeadlineMs(position types.Position) int64 {
 	roundMs := c.getLatestBlockRoundMs()
+	if c.pacing.highest.Root == c.publication.root {
+		// A proposer's nodes push a segment before they import it, so the time from its own vote leaves out the spread.
+		roundMs = c.pacing.highest.timeMs - c.publication.arrivalMs
+	}
 	finalizeRoundMs, _ := c.getFinalizeRoundMs()
 	return c.getSlotEndMs(position) - max(roundMs, c.schedule.scale(voteMarginMs+minBuildMs)+3*max(roundMs-finalizeRoundMs, 0)/2)
 }

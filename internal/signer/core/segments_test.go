@@ -163,12 +163,13 @@ func TestSlowFinalizeRoundSpreadsFewerSegmentsOverTheSlot(t *testing.T) {
 }
 
 func TestLastSegmentIsRequestedEarlyToMeetItsDeadline(t *testing.T) {
-	const blockRoundMs, marginMs = 220, 380
+	const importMs, blockRoundMs, marginMs = 150, 70, 380
 	h := newStreamingHarness(t, testRoundMs, streamingSlot)
 	h.finalizeBlock(h.extendHeadAt(0, 1))
 	h.advanceTo(streamingSlot, testSlotMs-2*testIntervalMs)
 	h.head = h.extendHeadAt(0, 2)
 	h.answerRequest(0, h.head)
+	h.advanceTime(importMs)
 	h.importBlock(h.head, 0, 1, 2)
 	h.advanceTime(blockRoundMs)
 	h.sendToAll(h.head.NewCertified())
