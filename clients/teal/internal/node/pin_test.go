@@ -68,6 +68,7 @@ func TestPrunedPinIsReportedUntilAPeerHasIt(t *testing.T) {
 			slotScheduler.startSlot(44)
 			slotScheduler.runHalfSlot()
 			slotScheduler.runHalfSlot()
+			slotScheduler.maintenance.Wait()
 			if log := output.String(); strings.Count(log, "no peer has the pinned block") != 1 || !strings.Contains(log, "earliest_slot=16") || strings.Contains(log, "excluded") || !ports.demand.NeedsNewPeer {
 				t.Errorf("has_checkpoint=%t: needs_new_peer=%t and log=%q, expected a dial, one error and no exclusion", hasCheckpoint, ports.demand.NeedsNewPeer, log)
 			}

@@ -104,7 +104,8 @@ func (s *scheduler) startSlot(slot int64) {
 	})
 }
 
-// runHalfSlot does the work that must not delay a block or its votes.
+// runHalfSlot does the work that must not delay a block or its votes. The caller must wait for
+// s.maintenance before the store is closed.
 func (s *scheduler) runHalfSlot() {
 	s.Chain.withLockAndPublish(func() {
 		s.forwarding.forwardTransfers(true)

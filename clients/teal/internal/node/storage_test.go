@@ -21,6 +21,7 @@ import (
 func (f *fixture) importBlocks(t *testing.T, count int, isCertified bool) {
 	random := rand.New(rand.NewPCG(1, 2))
 	slotScheduler := newScheduler(f.Node)
+	defer slotScheduler.maintenance.Wait() // The caller may close the store next.
 	for range count {
 		block := f.builder.ExtendRandomly(random, 1, 1, isCertified)
 		f.clockSlot.Store(int64(block.Header.GetSlot()))
