@@ -23,6 +23,8 @@ A member's two receivers may both be in a lost site, whose links stay open for t
 
 A node still verifies two certificates and a header with its parent's certificate, and hashes three messages: 7 ms on that machine, with 1.5 for the signer's two signatures. About 110 frames take 2.7 ms. No other function takes over 0.3 ms.
 
+The target is missed. In small networks a node's fixed cost is 13 to 16 ms, and its signer's 3 to 4. On a machine with 120 or 600 nodes a further segment costs 27 to 40 ms; we suspect cold caches, and have not shown that.
+
 | Option | Gain (computed) | Why not |
 |---|---|---|
 | One vote a segment, which also finalizes its parent | 3.9 ms | It adds an interval to every transfer: 1.10 s against 0.83 in simulation |
