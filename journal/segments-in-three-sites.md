@@ -46,3 +46,22 @@ At `38779437`, with those four causes removed, on hosts like the second run's. O
 | Two losses | 3 | 1.54, 1.45 | 2.68, 2.20 |
 
 In the first 12 slots 97.8% of the certificates were fast, against the file's 99%; over the second run's 64 slots, 99.8% were. Two losses are too few to meet a run of lost backups again. A loss during a burst was not measured.
+
+## The fourth run
+
+**The question.** During the file, a slot's last segment missed its vote deadline, which gave other payments their p99 of 2.20 s. At `4852a894` the signer times its last request by the segment's whole spread. Does that meet the target of 2 s without costing the steady load?
+
+One deployment on AMD EPYC hosts with AVX-512 (22 to 23 ms a segment), recorded in this order:
+
+| | Target, s | p99, s | Maximum, s |
+|---|---|---|---|
+| 64 slots from the genesis, 15.98 segments a slot | 1 | 0.95 (p50 0.57) | 2.43 |
+| Others during the file, which took 15.8 and 15.2 s | 2 | 1.82, **2.05, missed** | |
+| A 10x burst, after each file | 2 | 1.33, 1.68 | |
+| Three losses, each during a 10x burst | 4, for the median | 10.73, **5.23, missed**, 2.59 | 11.93, 6.50, 4.22 |
+
+**The file's target was met in one recording of two.** No segment took more than a second to finalize in either. In the second, two slots' last segments were signed at 5.1 and 5.0 s, so the next initial ones followed 1.0 and 1.1 s later with 4,247 and 5,725 transfers, and those had nearly all of the slowest payments. The file took 0.6 to 1.1 s longer than in the third run. The old signer did not run on these hosts, so neither difference is shown to be the change's alone.
+
+The steady load met its target with 99.6% fast certificates, and only one slot had 15 segments. Two thirds of its slowest 1% came through two banks' nodes; we did not find the cause.
+
+Each loss lasted 73 s. In the first, a segment of 4,073 transfers, signed 4.5 s into the loss's second slot, got no certificate. The next slot had one segment, certified only after that slot's end, so nothing was finalized for 9.5 s. We did not find out why the votes were late. The bursts' first slots, before each loss, had a p99 of 1.81, 2.17 and 2.40 s. Every check of the four histories passed, and every transfer settled.
