@@ -35,7 +35,7 @@ At `968070a8` the p99 on 120 nodes with 40 ms links was 1.54 s, with 9.6 segment
 | [Fewer pairings and copies](segment-cost.md) | | 40 to 30 ms of CPU time a segment in the same run |
 | G is `4 T - 10 D`, not `4 T - 8 D` | 600 nodes in three sites had T = 160 to 200 ms with half of their CPU time idle, and lost up to 5 segments a slot | Not measured alone |
 | The last request's deadline follows the latest round, not the longest of four | One slow round moved a slot's last segment 100 ms forward | Not measured alone |
-| That round is timed from the segment's arrival, not from the proposer's own vote | A proposer's nodes push before they import, so its vote is late, and a file's last segment missed the vote deadline | Others' p99 during a file in three sites: 2.20 to 1.82 and 2.05 s |
+| That round is timed from the segment's arrival, not from the proposer's own vote | A proposer's nodes push before they import, so its vote is late, and a file's last segment missed the vote deadline | Others' p99 during a file in three sites: 2.20 to 1.82 and 2.05 s, on other hosts. No segment missed its deadline again |
 | Segments of up to 4,096 transfers are pushed, and a file adds at most 3,125 to each | The manifest's path took 450 to 680 ms against 140. A file made segments of 25,000 rows, behind which other payments took 6.7 s (60 nodes) | [Three sites](segments-in-three-sites.md) |
 
 **Wrong guesses.** We took the 1.54 s for the cost of a segment, and it was a stale ping. We blamed 45 ms between a segment's tick and its signature on the build, which takes 2: the peers' clock lags by the one-way delay, equally for all. The first version of the even spread read the schedule's clock of the previous event, so a request that had been open for seconds counted for an early interval; a unit test found that, and the schedule now stores the monotonic time of the genesis.
