@@ -59,14 +59,17 @@ func isViewChange(position types.Position) bool {
 	return position.GetView() > 0 && position.GetNumber() == 1
 }
 
-// computeViewTimes returns how long a voter holds the view change at position, which covers a proposer that is merely
-// pacing itself, and when its backup publishes it. Measurements differ between signers, so they only select one of
-// the backup's turns, which never coincide with another's (SEGMENT-VIEW-1).
-func (c *Core) computeViewTimes(position, parent types.Position) (timeoutMs, turnMs int64) {
-	step := int64(position.GetView()) - int64(getViewInSlot(parent, position.GetSlot()))
-	turnLengthMs := 3 * c.schedule.intervalMs / 2
-	firstTurnMs, periodMs := (step+1)*turnLengthMs, (types.ViewCount-1)*turnLengthMs
-	timeoutMs = max(2*(c.getBlockRoundMs()+c.getPacingDelayMs())+c.schedule.intervalMs/2, firstTurnMs)
+// computeViewTimes returns the monotonic time until which a voter holds the view change at position, which covers a
+// proposer that is merely pacing itself, and the time at which its backup publishes it. Measurements differ between
+// signers, so they only select one of the backup's turns, which never coincide with another's (SEGMENT-VIEW-1).
+func (c *Core) computeViewTimes(position types.Position) (timeoutMs, turnMs int64) {
+	parent, slotStartMs := c.pacing.highest, c.getSlotStartMs(int64(position.GetSlot()))
+	progressMs, turnLengthMs := max(c.lastVoteTimeMs, parent.timeMs), 3*c.schedule.intervalMs/2
+	step := int64(position.GetView()) - int64(getViewInSlot(parent.Position, position.GetSlot()))
+	// The initial segment is due at the slot's start, so silence before that start counts, for up to one turn.
+	firstTurnMs := max(progressMs, slotStartMs-turnLengthMs) + (step+1)*turnLengthMs
+	periodMs := (types.ViewCount - 1) * turnLengthMs
+	timeoutMs = max(max(progressMs, slotStartMs)+2*(c.getBlockRoundMs()+c.getPacingDelayMs())+c.schedule.intervalMs/2, firstTurnMs)
 	return timeoutMs, firstTurnMs + (timeoutMs-firstTurnMs+periodMs-1)/periodMs*periodMs
 }
 
@@ -127,8 +130,8 @@ func (c *Core) requestSegment(p *proposal) {
 	builder := eligible[max(slices.Index(eligible, c.publication.builder), 0)]
 	request := &direct.SegmentRequest{Position: p.plan.position, ParentRoot: p.plan.parent.Root, TimeoutMs: uint64(timeoutMs)}
 	if isViewChange(p.plan.position) {
-		_, turnMs := c.computeViewTimes(p.plan.position, p.plan.parent.Position)
-		request.WaitMs = uint64(turnMs)
+		_, turnMs := c.computeViewTimes(p.plan.position)
+		request.WaitMs = uint64(turnMs - max(c.getSlotStartMs(int64(p.slot)), c.lastVoteTimeMs, c.pacing.highest.timeMs))
 	}
 	p.asked, p.unanswered = append(p.asked, builder), append(p.unanswered, builder)
 	c.logger.Debug("requested a segment", "slot", p.slot, "view", p.plan.position.GetView(), "number", p.plan.position.GetNumber(), "builder", c.describeNode(builder),
@@ -148,10 +151,8 @@ func (c *Core) isVoteTimely(header *types.BlockHeader) bool {
 	if !isViewChange(position) {
 		return true
 	}
-	parent := c.pacing.highest
-	startMs := max(c.getSlotStartMs(int64(position.GetSlot())), c.lastVoteTimeMs, parent.timeMs)
-	timeoutMs, _ := c.computeViewTimes(position, parent.Position)
-	return parent.Root == header.ParentRoot && c.hasReached(startMs+timeoutMs) && !c.isImportPending(position)
+	timeoutMs, _ := c.computeViewTimes(position)
+	return c.pacing.highest.Root == header.ParentRoot && c.hasReached(timeoutMs) && !c.isImportPending(position)
 }
 
 // isImportPending reports whether a node is still receiving a block that the view change at position would orphan.

@@ -278,12 +278,13 @@ func TestBackupsTakeTurnsWhateverTheyMeasure(t *testing.T) {
 
 func TestBackupContinuesASilentProposersBlock(t *testing.T) {
 	h := newStreamingHarness(t, testRoundMs, streamingSlot+2)
-	viewChange := h.extendHeadAt(2, 1)
+	// The silence has begun before the slot, so the first turn is one turn earlier than within a slot.
+	viewChange, waitMs := h.extendHeadAt(2, 1), computeViewTimeoutMs(1)
 	h.requireLastRequest(0, direct.SegmentRequest{
 		Position: viewChange.Header.Position, ParentRoot: h.head.Root,
-		WaitMs: uint64(computeViewTimeoutMs(2)), TimeoutMs: testSlotMs - voteMarginMs - minBuildMs,
+		WaitMs: uint64(waitMs), TimeoutMs: testSlotMs - voteMarginMs - minBuildMs,
 	})
-	h.advanceTime(computeViewTimeoutMs(2))
+	h.advanceTime(waitMs)
 	h.answerRequest(0, viewChange)
 	h.requireSigned(viewChange, true)
 	h.finalizeBlock(viewChange)
