@@ -125,6 +125,9 @@ func (a *audit) checkExpectations() {
 		if measure, ok := getClientMeasures()[expectation.Measure]; ok {
 			outcome.Clients = measure.measureEach(a, w)
 		}
+		if slices.Contains([]string{"finality_p50_seconds", "finality_p99_seconds", "finality_maximum_seconds"}, expectation.Measure) {
+			outcome.FinalityLatency = new(a.summarizeLatency((*transfer).getFinalitySeconds, w.containsTransfer))
+		}
 		if expectation.Measure == "memory_ratio" {
 			outcome.LiveHeaps = map[string]LiveHeap{}
 			for _, client := range a.getClientNames() {

@@ -72,6 +72,8 @@ type ExpectationOutcome struct {
 	Description string `json:"description"`
 	Value       Number `json:"value"`
 	IsMet       bool   `json:"met"`
+	// FinalityLatency is that of the window's transfers, for a measure of latency.
+	FinalityLatency *Latency `json:"finality_latency_seconds,omitempty"`
 	// Clients has each client's value of a measure whose Value is the highest of them.
 	Clients map[string]Number `json:"clients,omitempty"`
 	// LiveHeaps is set for memory_ratio, by client.

@@ -83,6 +83,9 @@ func WriteSummary(output io.Writer, result *checker.Result) error {
 	}
 	for _, expectation := range result.Expectations {
 		fmt.Fprintf(table, "expected that %s: %s", expectation.Description, expectation.Value)
+		if latency := expectation.FinalityLatency; latency != nil {
+			fmt.Fprintf(table, " (p50 %s, p99 %s, max %s)", latency.P50, latency.P99, latency.Max)
+		}
 		for _, name := range slices.Sorted(maps.Keys(expectation.Clients)) {
 			fmt.Fprintf(table, ", %s %s", name, expectation.Clients[name])
 			if heap, exists := expectation.LiveHeaps[name]; exists {

@@ -17,7 +17,7 @@ type actionRule struct {
 
 func getActionRules() map[recording.Action]actionRule {
 	nodes, timed, process := []string{"nodes"}, []string{"nodes", "duration_slots"}, []string{"process"}
-	// An action that takes duration_ms needs either that or duration_slots.
+	// An action that takes duration_ms needs either that or duration_slots, except restart.
 	timing := []string{"after_ms", "duration_slots", "duration_ms"}
 	both, node, signer := recording.ProcessBoth, recording.ProcessNode, recording.ProcessSigner
 	return map[recording.Action]actionRule{
@@ -30,7 +30,7 @@ func getActionRules() map[recording.Action]actionRule {
 		recording.Join:                {[]string{"count"}, []string{"boot_nodes"}, node, false},
 		recording.Equivocate:          {timed, nil, signer, true},
 		recording.Diverge:             {timed, nil, node, true},
-		recording.Restart:             {[]string{"nodes", "duration_slots", "first"}, nil, both, false},
+		recording.Restart:             {nodes, slices.Concat([]string{"first"}, process, timing), both, false},
 		recording.SilentAggregator:    {timed, nil, node, true},
 		recording.DishonestAggregator: {timed, nil, node, true},
 		recording.WithholdBlocks:      {timed, nil, signer, true},

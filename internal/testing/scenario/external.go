@@ -29,7 +29,7 @@ func GetOverrides(directory *devnetdir.Directory) Overrides {
 // faults declare what others do. Check can judge the history once the signature logs have been copied into it.
 func Record(ctx context.Context, s *Scenario, directory *devnetdir.Directory, options Options) error {
 	if slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.SelectsProposer }) {
-		return errors.New("a declared fault has nodes=proposer, expected the nodes that you will act on")
+		return errors.New("a declared fault has nodes=proposer or a backup, expected the nodes that you will act on")
 	}
 	loadOptions, err := load.NewOptions(directory)
 	if err != nil {

@@ -16,7 +16,6 @@ import (
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/testing/recording"
-	"puddlewick.example/puddlewick/sdk"
 )
 
 // injector is the faultDriver of a network that the runner started. Faults may overlap, so it never
@@ -113,14 +112,18 @@ func (j *injector) runSlot(ctx context.Context, slot uint64) error {
 		return fmt.Errorf("take the snapshots of slot=%d: %w", slot, err)
 	}
 	for _, afterMs := range j.scenario.listFaultTimes(slot) {
-		if err := sdk.Sleep(ctx, time.Until(j.getSlotStart(slot))+time.Duration(afterMs)*time.Millisecond); err != nil {
+		if err := j.handleExitsUntil(ctx, j.getSlotStart(slot).Add(time.Duration(afterMs)*time.Millisecond)); err != nil {
 			return err
 		}
 		if err := j.applyFaults(slot, afterMs); err != nil {
 			return fmt.Errorf("apply the faults of slot=%d: %w", slot, err)
 		}
 	}
-	end := time.After(time.Until(j.getSlotStart(slot + 1)))
+	return j.handleExitsUntil(ctx, j.getSlotStart(slot+1))
+}
+
+func (j *injector) handleExitsUntil(ctx context.Context, deadline time.Time) error {
+	end := time.After(time.Until(deadline))
 	for {
 		select {
 		case <-ctx.Done():
@@ -191,7 +194,7 @@ func (j *injector) activate(fault Fault) {
 // begin activates a fault and carries out whatever reconcile does not derive from the active faults.
 func (j *injector) begin(fault Fault) (err error) {
 	if fault.SelectsProposer {
-		fault.Nodes, err = j.findProposerNodes(fault.Slot)
+		fault.Nodes, err = j.findProposerNodes(fault.Slot, fault.View)
 		if err != nil {
 			return err
 		}
@@ -208,6 +211,8 @@ func (j *injector) begin(fault Fault) (err error) {
 		j.startCPULoad(fault)
 	case recording.ScheduleUpgrade:
 		j.startUpgrade(fault)
+	case recording.Restart:
+		err = j.terminate(j.listFaultTargets(fault))
 	}
 	j.activate(fault)
 	if slices.Contains(recording.GetDataLossActions(), fault.Action) {

@@ -60,7 +60,7 @@ func (p *parser) parseFaults(node *yaml.Node) error {
 			return newLineError(fault.values["nodes"], "nodes=%q includes a node that joined, which has no signer", fault.values["nodes"].Value)
 		case fault.Action == recording.Join || fault.Action == recording.DuplicateSigner:
 			nodeCount += fault.Count
-		case fault.Action == recording.Restart:
+		case fault.values["first"] != nil:
 			// Everything is killed. The signers and the first nodes come back at once.
 			p.Faults = append(p.Faults, Fault{Action: recording.Kill, Slot: fault.Slot, Nodes: fault.Nodes, Process: recording.ProcessBoth})
 			fault.Action, fault.Process = recording.Kill, recording.ProcessNode
@@ -97,17 +97,23 @@ func (p *parser) parseFault(item *yaml.Node) (f parsedFault, err error) {
 			return f, newLineError(pair[0], "action=%s does not take the key %s, expected only %s", f.Action, pair[0].Value, strings.Join(allowed, ", "))
 		}
 	}
-	if slices.Contains(allowed, "duration_ms") && (f.values["duration_ms"] == nil) == (f.values["duration_slots"] == nil) {
+	hasMs, hasSlots := f.values["duration_ms"] != nil, f.values["duration_slots"] != nil
+	if hasMs && hasSlots || !hasMs && !hasSlots && slices.Contains(allowed, "duration_ms") && f.Action != recording.Restart {
 		return f, newLineError(item, "action=%s has both or neither of duration_slots and duration_ms, expected one", f.Action)
 	}
-	f.SelectsProposer = f.values["nodes"] != nil && strings.EqualFold(strings.TrimSpace(f.values["nodes"].Value), "proposer")
+	if value := f.values["nodes"]; value != nil {
+		f.SelectsProposer, f.View, err = parseProposerSelector(value.Value)
+		if err != nil {
+			return f, newLineError(value, "nodes has %w", err)
+		}
+	}
 	f.Process = cmp.Or(f.Process, rule.process)
 	p.Network.UsesFaultBuilds = p.Network.UsesFaultBuilds || rule.usesFaultFile
 	if err := p.checkFaultValues(f, item, rule); err != nil {
 		return f, err
 	}
 	f.Member %= p.Network.MemberCount
-	if f.values["duration_ms"] != nil {
+	if !hasSlots && slices.Contains(allowed, "duration_ms") {
 		endMs, slotMs := f.AfterMs+f.durationMs, p.Network.SlotDuration.Milliseconds()
 		f.DurationSlots, f.EndAfterMs = uint64(endMs/slotMs), endMs%slotMs
 	}
@@ -139,9 +145,13 @@ func (p *parser) checkFaultValues(f parsedFault, item *yaml.Node, rule actionRul
 	case f.durationMs < 0 || f.durationMs > maxDurationMs:
 		return newLineError(values["duration_ms"], "duration_ms=%d, expected 0 to %d", f.durationMs, maxDurationMs)
 	case f.Slot == 0 && (f.AfterMs > 0 || f.SelectsProposer):
-		return newLineError(item, "slot=0 with after_ms or nodes=proposer, expected a later slot: a fault of slot 0 starts before the network")
-	case f.SelectsProposer && slices.Contains([]recording.Action{recording.Rollback, recording.Restart, recording.LieToBanks}, f.Action):
-		return newLineError(values["nodes"], "action=%s with nodes=proposer, expected nodes that are known before the run", f.Action)
+		return newLineError(item, "slot=0 with after_ms, nodes=proposer or a backup, expected a later slot: a fault of slot 0 starts before the network")
+	case f.SelectsProposer && (f.Action == recording.Rollback || f.Action == recording.LieToBanks || values["first"] != nil):
+		return newLineError(values["nodes"], "action=%s with nodes=%s, expected nodes that are known before the run", f.Action, values["nodes"].Value)
+	case f.View > 0 && p.Network.ProtocolVersion < types.Version3:
+		return newLineError(values["nodes"], "nodes=%s with protocol_version=%d, expected version 3 or later", values["nodes"].Value, p.Network.ProtocolVersion)
+	case values["first"] != nil && (values["duration_slots"] == nil || values["after_ms"] != nil || values["process"] != nil):
+		return newLineError(item, "action=restart with first, expected duration_slots and neither after_ms nor process")
 	case values["snapshot_slot"] != nil && f.SnapshotSlot >= f.Slot:
 		return newLineError(values["snapshot_slot"], "snapshot_slot=%d, expected a slot before slot=%d", f.SnapshotSlot, f.Slot)
 	case values["count"] != nil && (f.Count < 1 || f.Count > maxJoinCount):

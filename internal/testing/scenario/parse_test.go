@@ -48,7 +48,7 @@ func TestParseNamesLineAndCause(t *testing.T) {
 		fileHeader + "- {slot: 1, action: diverge, nodes: 1}":                                  "line 4: action=diverge lacks the key duration_slots",
 		fileHeader + "- {slot: 1, action: pause, nodes: 1, duration_ms: 1, duration_slots: 1}": "line 4: action=pause has both or neither",
 		fileHeader + "- {slot: 1, action: pause, nodes: 1, duration_ms: -1}":                   "line 4: duration_ms=-1",
-		fileHeader + "- {slot: 0, action: partition, nodes: proposer, duration_ms: 1}":         "line 4: slot=0 with after_ms or nodes=proposer",
+		fileHeader + "- {slot: 0, action: partition, nodes: proposer, duration_ms: 1}":         "line 4: slot=0 with after_ms, nodes=proposer or a backup",
 		fileHeader + "- {slot: 4, action: rollback, nodes: proposer, snapshot_slot: 1}":        "line 4: action=rollback with nodes=proposer",
 		"slots: 5\nnetwork: {site_round_trip_ms: -1}":                                          "line 2: site_round_trip_ms=-1",
 		fileHeader + "- {slot: 1, action: join, count: 1, nodes: 1}":                           "line 4: action=join does not take the key nodes",
@@ -110,6 +110,28 @@ func TestFaultsStartAndEndWithinASlot(t *testing.T) {
 	}
 	if partition := s.Faults[2]; partition.hasEnded(3, 5999) || !partition.hasEnded(4, 0) {
 		t.Errorf("fault=%#v, expected its end at the start of slot 4", partition)
+	}
+}
+
+func TestRestartAndBackupSelectors(t *testing.T) {
+	s, err := Parse([]byte(fileHeader+`
+- {slot: 2, action: restart, nodes: proposer, process: signer, after_ms: 700}
+- {slot: 3, action: kill, nodes: "Backup: 2", duration_ms: 6100}`), Overrides{})
+	expected := []Fault{
+		{Action: recording.Restart, Slot: 2, Process: recording.ProcessSigner, SelectsProposer: true, AfterMs: 700, EndAfterMs: 700},
+		{Action: recording.Kill, Slot: 3, Process: recording.ProcessBoth, SelectsProposer: true, View: 2, DurationSlots: 1, EndAfterMs: 100},
+	}
+	if err != nil || !reflect.DeepEqual(s.Faults, expected) {
+		t.Fatalf("scenario=%+v err=%v, expected faults=%#v", s, err, expected)
+	}
+	for fault, message := range map[string]string{
+		`action: pause, nodes: "backup:4", duration_slots: 1`:                       "expected backup:1 to backup:3",
+		`action: restart, nodes: all, first: heron, duration_slots: 1, after_ms: 5`: "neither after_ms nor process",
+		`action: restart, nodes: all, duration_slots: 1, duration_ms: 5`:            "both or neither",
+	} {
+		if _, err := Parse([]byte(fileHeader+"- {slot: 2, "+fault+"}"), Overrides{}); err == nil || !strings.Contains(err.Error(), message) {
+			t.Errorf("fault=%s: err=%v, expected %q", fault, err, message)
+		}
 	}
 }
 

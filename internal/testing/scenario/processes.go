@@ -23,6 +23,8 @@ const (
 	fileConcurrency = 16
 	// duplicateSignerExitCode is that of SIGNER-DUPLICATE-1.
 	duplicateSignerExitCode = 3
+	// terminationTimeout is how long a process may take to exit after SIGTERM. Then it is killed, which fails the run.
+	terminationTimeout = 10 * time.Second
 )
 
 // processState is what the injector knows about one process.
@@ -30,6 +32,11 @@ type processState struct {
 	isRunning, isPaused, isDiskFull bool
 	// killedPIDs are the instances that the injector has killed and whose exit it has not seen yet.
 	killedPIDs []int
+	// terminatedPID is the instance that last got SIGTERM. terminationDeadline is zero unless it is still running.
+	terminatedPID       int
+	terminationDeadline time.Time
+	// outageIndex is the manifest's open record of the time from that instance's exit to the next start, or 0.
+	outageIndex int
 	// awaitedAction is set after an exit of its own. The process stays down until a fault with that action ends.
 	awaitedAction recording.Action
 	// isDamaged is true from the corruption of the store until it is replaced.
@@ -55,6 +62,9 @@ func (j *injector) getState(target devnet.Target) *processState {
 func (j *injector) recordStart(target devnet.Target) {
 	state := j.getState(target)
 	state.isRunning, state.hasStore = true, state.hasStore || !j.hasActiveFault(target, recording.Diverge)
+	if state.outageIndex != 0 {
+		j.manifest.Faults[state.outageIndex].EndMs, state.outageIndex = time.Now().UnixMilli(), 0
+	}
 	j.record(recording.Event{Kind: recording.KindStart, Node: target.Index, Process: recording.Process(target.Process)})
 }
 
@@ -62,7 +72,38 @@ func (j *injector) recordExit(target devnet.Target, state *os.ProcessState) {
 	j.exits <- exit{target, state, time.Now().UnixMilli()}
 }
 
-func (s *processState) markStopped() { s.isRunning, s.isPaused, s.isDiskFull = false, false, false }
+func (s *processState) markStopped() {
+	s.isRunning, s.isPaused, s.isDiskFull, s.terminationDeadline = false, false, false, time.Time{}
+}
+
+// terminate sends SIGTERM and does not wait. handleExit sees the exit, and reconcile enforces terminationTimeout.
+func (j *injector) terminate(targets []devnet.Target) error {
+	targets = j.filterTargets(targets, func(_ devnet.Target, state *processState) bool {
+		return state.isRunning && state.terminationDeadline.IsZero()
+	})
+	for _, target := range targets {
+		pid, err := j.network.GetPID(target)
+		if err != nil {
+			return err
+		}
+		state := j.getState(target)
+		state.terminatedPID, state.terminationDeadline = pid, time.Now().Add(terminationTimeout)
+	}
+	return j.network.Signal(targets, syscall.SIGTERM)
+}
+
+// handleTermination handles the exit with status 0 that terminate asked for. The checker sees the time until the next start as a kill.
+func (j *injector) handleTermination(exited exit) error {
+	state := j.getState(exited.target)
+	if state.terminationDeadline.IsZero() {
+		return nil // A fault has killed the process since, and perhaps restarted it.
+	}
+	state.markStopped()
+	state.outageIndex = len(j.manifest.Faults)
+	outage := Fault{Action: recording.Kill, Nodes: []int{exited.target.Index}, Process: recording.Process(exited.target.Process)}
+	j.manifest.Faults = append(j.manifest.Faults, outage.describe(exited.timeMs))
+	return j.reconcile()
+}
 
 func (j *injector) kill(targets []devnet.Target) error {
 	targets = j.filterTargets(targets, func(_ devnet.Target, state *processState) bool { return state.isRunning })
@@ -93,7 +134,7 @@ func (j *injector) reconcile() error {
 		return err
 	}
 	started := j.filterTargets(targets, func(target devnet.Target, state *processState) bool {
-		return !state.isRunning && state.awaitedAction == "" && !j.hasActiveFault(target, recording.Kill)
+		return !state.isRunning && state.awaitedAction == "" && !j.hasActiveFault(target, recording.Kill) && !j.hasActiveFault(target, recording.Restart)
 	})
 	for _, target := range started {
 		j.recordStart(target)
@@ -104,7 +145,11 @@ func (j *injector) reconcile() error {
 	}
 	for _, target := range targets {
 		state := j.getState(target)
-		if isPaused := state.isRunning && j.hasActiveFault(target, recording.Pause); isPaused != state.isPaused {
+		isTerminating := !state.terminationDeadline.IsZero()
+		if isTerminating && time.Now().After(state.terminationDeadline) {
+			errs = append(errs, j.network.Signal([]devnet.Target{target}, syscall.SIGKILL))
+		}
+		if isPaused := state.isRunning && !isTerminating && j.hasActiveFault(target, recording.Pause); isPaused != state.isPaused {
 			state.isPaused = isPaused
 			errs = append(errs, j.setPaused(target, isPaused))
 		}
@@ -200,6 +245,9 @@ func (j *injector) handleExit(exited exit) error {
 	state.killedPIDs = slices.DeleteFunc(state.killedPIDs, func(killed int) bool { return killed == pid })
 	if wasKilled && code == -1 {
 		return nil
+	}
+	if pid == state.terminatedPID && code == 0 {
+		return j.handleTermination(exited)
 	}
 	wasUnder := func(action recording.Action) bool {
 		return slices.ContainsFunc(j.manifest.Faults, func(fault recording.Fault) bool {

@@ -19,9 +19,10 @@ import (
 const proposerQueryTimeout = time.Second
 
 // findProposerNodes returns the nodes beside the signers of the group that is proposing in slot, which is the current one.
-func (j *injector) findProposerNodes(slot uint64) (nodes []int, err error) {
+// A view above 0 selects that view's backup instead.
+func (j *injector) findProposerNodes(slot, view uint64) (nodes []int, err error) {
 	directory := j.network.GetDirectory()
-	groupID, err := j.findProposer(directory.Network.GetChain(), slot)
+	groupID, err := j.findProposer(directory.Network.GetChain(), slot, view)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +35,7 @@ func (j *injector) findProposerNodes(slot uint64) (nodes []int, err error) {
 }
 
 // findProposer asks the running nodes, starting with the one whose last probe had the latest head.
-func (j *injector) findProposer(chain consensus.Chain, slot uint64) (groupID uint64, err error) {
+func (j *injector) findProposer(chain consensus.Chain, slot, view uint64) (groupID uint64, err error) {
 	var probes []recording.Event
 	observers := j.getObservers()
 	for node, o := range observers {
@@ -47,7 +48,7 @@ func (j *injector) findProposer(chain consensus.Chain, slot uint64) (groupID uin
 	// In a long stall no node may serve its head.
 	for _, block := range []sdk.ID{sdk.Head, sdk.Finalized} {
 		for _, probe := range probes {
-			groupID, err = queryProposer(j.ctx, observers[probe.Node].client, chain, block, slot)
+			groupID, err = queryProposer(j.ctx, observers[probe.Node].client, chain, block, slot, view)
 			if err == nil {
 				return groupID, nil
 			}
@@ -57,16 +58,17 @@ func (j *injector) findProposer(chain consensus.Chain, slot uint64) (groupID uin
 }
 
 // queryProposer returns the signer of block if that is a segment of slot, perhaps a backup, and otherwise the scheduled group (SET-3).
-func queryProposer(ctx context.Context, client *sdk.Client, chain consensus.Chain, block sdk.ID, slot uint64) (uint64, error) {
+// For a view above 0 it returns the group that may continue block in that view (SET-7).
+func queryProposer(ctx context.Context, client *sdk.Client, chain consensus.Chain, block sdk.ID, slot, view uint64) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, proposerQueryTimeout)
 	defer cancel()
 	header, err := client.GetHeader(ctx, block)
-	if err != nil || header.Header.Position.GetSlot() >= slot {
+	if err != nil || view == 0 && header.Header.Position.GetSlot() >= slot {
 		return header.Header.Proposer, err
 	}
 	manifest, err := client.GetManifest(ctx, block)
 	if err != nil {
 		return 0, err
 	}
-	return chain.GetProposer(&manifest.Core, slot), nil
+	return chain.GetViewProposer(&manifest.Core, slot, view), nil
 }

@@ -44,8 +44,9 @@ type Fault struct {
 	OffsetMs                          int64
 	Count, BootNodeCount              int
 	Member, Epoch                     uint64
-	// SelectsProposer is true if Nodes is determined only when the fault starts.
+	// SelectsProposer is true if Nodes is determined only when the fault starts. View is then 0, or the backup's view.
 	SelectsProposer bool
+	View            uint64
 	// AfterMs is the time within Slot at which the fault starts, and EndAfterMs that within Slot + DurationSlots at which it ends.
 	AfterMs, EndAfterMs int64
 	Share               float64
@@ -148,7 +149,7 @@ func (f Fault) String() string {
 		text += fmt.Sprintf(" count=%d", f.Count)
 	}
 	if f.SelectsProposer {
-		text += fmt.Sprintf(" proposer_node=%v", f.Nodes)
+		text += fmt.Sprintf(" view=%d proposer_node=%v", f.View, f.Nodes)
 	}
 	if f.AfterMs > 0 || f.EndAfterMs > 0 {
 		return text + fmt.Sprintf(" after_ms=%d end_slot=%d end_after_ms=%d", f.AfterMs, f.Slot+f.DurationSlots, f.EndAfterMs)

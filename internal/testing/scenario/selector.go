@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // parseSelector returns the ascending node indices that text names. An index may name a node that has
@@ -51,6 +52,20 @@ func parseSelector(text string, network devnet.Options, nodeCount int) ([]int, e
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes), nil
+}
+
+// parseProposerSelector reports whether text is "proposer", which has view 0, or "backup:VIEW".
+func parseProposerSelector(text string) (isProposer bool, view uint64, err error) {
+	term := strings.ToLower(strings.ReplaceAll(text, " ", ""))
+	number, isBackup := strings.CutPrefix(term, "backup:")
+	if !isBackup {
+		return term == "proposer", 0, nil
+	}
+	view, err = strconv.ParseUint(number, 10, 64)
+	if err != nil || view < 1 || view >= types.ViewCount {
+		return false, 0, fmt.Errorf("term=%q, expected backup:1 to backup:%d by itself", term, types.ViewCount-1)
+	}
+	return true, view, nil
 }
 
 // listMemberNodes returns the initial nodes of a range of members. A share is of the members that have a node.
