@@ -192,7 +192,7 @@ paths:
           schema:
             type: array
             minItems: 1
-            items: {type: string, pattern: '^((block|head|chain_reorg|finalized_checkpoint|finalized_block)(,|$))+$'}
+            items: {type: string, pattern: '^((block|head|head_v2|chain_reorg|finalized_checkpoint|finalized_block)(,|$))+$'}
       responses:
         "200":
           description: >
@@ -204,6 +204,7 @@ paths:
               x-events:
                 block: BlockEvent
                 head: HeadEvent
+                head_v2: HeadV2Event
                 chain_reorg: ChainReorgEvent
                 finalized_checkpoint: FinalizedCheckpointEvent
                 finalized_block: FinalizedBlockEvent
@@ -774,6 +775,7 @@ components:
             member: {$ref: '#/components/schemas/Uint64'}
             peer_address: {$ref: '#/components/schemas/Address'}
             direct_address: {$ref: '#/components/schemas/Address'}
+            duplicate_address: {$ref: '#/components/schemas/Address'}
     Peer:
       type: object
       additionalProperties: false
@@ -1208,6 +1210,26 @@ components:
         previous_duty_dependent_root: {$ref: '#/components/schemas/Bytes32'}
         current_duty_dependent_root: {$ref: '#/components/schemas/Bytes32'}
         execution_optimistic: {$ref: '#/components/schemas/AlwaysFalse'}
+    HeadV2Event:
+      type: object
+      additionalProperties: false
+      required: [version, data]
+      properties:
+        version: {type: string, enum: [phase0]}
+        data:
+          type: object
+          additionalProperties: false
+          required: [slot, position, block, state, payload_status, epoch_transition, current_epoch_dependent_root, next_epoch_dependent_root, execution_optimistic]
+          properties:
+            slot: {$ref: '#/components/schemas/Uint64'}
+            position: {$ref: '#/components/schemas/Uint64'}
+            block: {$ref: '#/components/schemas/Bytes32'}
+            state: {$ref: '#/components/schemas/Bytes32'}
+            payload_status: {type: string, enum: [full]}
+            epoch_transition: {type: boolean}
+            current_epoch_dependent_root: {$ref: '#/components/schemas/Bytes32'}
+            next_epoch_dependent_root: {$ref: '#/components/schemas/Bytes32'}
+            execution_optimistic: {$ref: '#/components/schemas/AlwaysFalse'}
     ChainReorgEvent:
       type: object
       additionalProperties: false
