@@ -11,4 +11,4 @@ expect:
   - {from_slot: 5, to_slot: 14, max_finality_p99_seconds: 3}
   - {from_slot: 15, to_slot: 24, max_finality_p99_seconds: 3}
   - {from_slot: 25, to_slot: 34, max_finality_p99_seconds: 3}
-  - {min_view_changes: 1, min_block_share: 0.99, max_banned_links: 0}
+  - {min_view_changes: 1, min_filled_slot_share: 0.99, max_banned_links: 0}

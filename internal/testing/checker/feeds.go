@@ -15,12 +15,17 @@ func (a *audit) extendFeeds(block *types.SignedBlock, accounts []types.Account) 
 				break
 			}
 			transfer, result := signed.Transfer, block.Body.Results[index]
-			if accounts[transfer.Sender].Member == feed.Member || types.IsInRecipientFeed(result) && accounts[transfer.Recipient].Member == feed.Member {
+			if accounts[transfer.Sender].Member == feed.Member || isInRecipientFeed(result) && accounts[transfer.Recipient].Member == feed.Member {
 				status, _ := types.DescribeResult(result)
 				feed.AddItem(transfer, status, position.GetSlot())
 			}
 		}
 	}
+}
+
+// isInRecipientFeed has the numbers of API-FEED-1, and not the SDK's predicate: the SDK read the feed that is being checked.
+func isInRecipientFeed(result uint8) bool {
+	return result == 0 || result == 2 || result == 4 || result == 7
 }
 
 func newExpectedFeeds(recorded []recording.Feed) (feeds []recording.Feed) {

@@ -27,6 +27,7 @@ func (w window) overlaps(fromMs, toMs int64) bool { return fromMs < w.toMs && w.
 func getMeasures() map[string]func(*audit, window) float64 {
 	measures := map[string]func(*audit, window) float64{
 		"block_share":                 (*audit).measureBlockShare,
+		"filled_slot_share":           (*audit).measureFilledSlotShare,
 		"correct_block_share":         (*audit).measureCorrectBlockShare,
 		"finality_delay_slots":        (*audit).measureFinalityDelay,
 		"finalized_blocks":            (*audit).countFinalizedBlocks,
@@ -164,14 +165,19 @@ func (a *audit) getBestChainSlots() map[uint64]bool {
 	return slots
 }
 
-func (a *audit) measureBlockShare(w window) float64 {
-	blockCount := 0
-	for slot := range a.getBestChainSlots() {
-		if w.containsSlot(slot) {
-			blockCount++
+// measureBlockShare counts no slot that only backups filled, since that would hide a silent proposer.
+func (a *audit) measureBlockShare(w window) float64 { return a.measureSlotShare(w, false) }
+
+func (a *audit) measureFilledSlotShare(w window) float64 { return a.measureSlotShare(w, true) }
+
+func (a *audit) measureSlotShare(w window, countsBackups bool) float64 {
+	slotCount := 0
+	for slot, hasInitialBlock := range a.getBestChainSlots() {
+		if w.containsSlot(slot) && (hasInitialBlock || countsBackups) {
+			slotCount++
 		}
 	}
-	return float64(blockCount) / float64(w.toSlot-w.fromSlot+1)
+	return float64(slotCount) / float64(w.toSlot-w.fromSlot+1)
 }
 
 // measureFinalityDelay returns the longest time without a newly finalized block, less the normal
@@ -215,21 +221,26 @@ func (a *audit) countFinalizedBlocks(w window) (count float64) {
 	return count
 }
 
+// countUnfinalizedBlocks counts the slots of the heads that nodes served as unfinalized.
 func (a *audit) countUnfinalizedBlocks(w window) float64 {
-	roots := map[types.Root]bool{}
+	slots := map[uint64]bool{}
 	for _, event := range a.Events {
 		if event.Kind == recording.KindProbe && !event.IsFinalized && w.containsSlot(event.Slot) && w.containsTime(event.TimeMs) {
-			roots[event.Root] = true
+			slots[event.Slot] = true
 		}
 	}
-	return float64(len(roots))
+	return float64(len(slots))
 }
 
+// countOrphanedBlocks counts only initial segments: a healthy network also drops the late last segment of a slot.
 func (a *audit) countOrphanedBlocks(w window) float64 {
 	roots := map[types.Root]bool{}
 	lastSlot := a.finalized[len(a.finalized)-1].header.Position.GetSlot()
 	for _, event := range a.Events {
-		if _, ok := a.heightOfRoot[event.Root]; !ok && event.Kind == recording.KindImport && w.containsSlot(event.Slot) && event.Slot <= lastSlot {
+		if event.Kind != recording.KindImport || !w.containsSlot(event.Slot) || event.Slot > lastSlot {
+			continue
+		}
+		if _, isFinalized := a.heightOfRoot[event.Root]; !isFinalized && a.signedHeaders[event.Root].Position.IsInitial() {
 			roots[event.Root] = true
 		}
 	}
@@ -259,13 +270,15 @@ func (a *audit) countForgedVotes(w window) (count float64) {
 	return count
 }
 
-func (a *audit) countFinalizeVotes(w window) (count float64) {
+// countFinalizeVotes counts one vote for each group and slot, however many segments the slot has.
+func (a *audit) countFinalizeVotes(w window) float64 {
+	voters := map[[2]uint64]bool{}
 	for index := range a.Signatures {
 		if signature := &a.Signatures[index]; w.containsSlot(signature.GetSlot()) && signature.IsFinalizeVote() {
-			count++
+			voters[[2]uint64{signature.GroupID, signature.GetSlot()}] = true
 		}
 	}
-	return count
+	return float64(len(voters))
 }
 
 // measureCPUUse returns the share of the cores' time in which the machine was busy.

@@ -176,18 +176,20 @@ func (a *audit) checkCaughtUp(node int, notReadyMs int64, answer recording.Event
 	}
 	a.count(P4)
 	a.markExercised(P4, true)
-	head := getMedianHead(heads)
+	head := a.getMedianHead(heads)
 	isExempt := a.hasSyncedMarker(node, notReadyMs) && a.lacksOnlyBlocksInTransit(answer, head.Root, referenceMs, getPeerProbes)
 	if answer.Slot+2 < head.Slot && a.signedHeaders[head.Root].Outranks(a.signedHeaders[answer.Root]) && !isExempt {
 		a.fail(P4, "%s became ready with head_slot=%d, expected within 2 slots of its peers' head_slot=%d (SYNC-READY-2)", a.describe(node, answer.TimeMs), answer.Slot, head.Slot)
 	}
-	if expected := getMedian(earlier, func(probe recording.Event) uint64 { return probe.FinalizedSlot }).FinalizedSlot; answer.FinalizedSlot < expected {
-		a.fail(P4, "%s became ready with finalized_slot=%d, expected at least its peers' %d (SYNC-FETCH-1)", a.describe(node, answer.TimeMs), answer.FinalizedSlot, expected)
+	expected := getMedian(earlier, func(probe recording.Event) uint64 { return probe.GetFinalizedPosition().GetOrder() })
+	if answer.GetFinalizedPosition().IsBefore(expected.GetFinalizedPosition()) {
+		a.fail(P4, "%s became ready with finalized_slot=%d at position=%d, expected at least its peers' %d at position=%d (SYNC-FETCH-1)",
+			a.describe(node, answer.TimeMs), answer.FinalizedSlot, answer.GetFinalizedPosition(), expected.FinalizedSlot, expected.GetFinalizedPosition())
 	}
 }
 
-func getMedianHead(probes []recording.Event) recording.Event {
-	return getMedian(probes, func(probe recording.Event) uint64 { return probe.Slot })
+func (a *audit) getMedianHead(probes []recording.Event) recording.Event {
+	return getMedian(probes, func(probe recording.Event) uint64 { return a.getHeadPosition(probe).GetOrder() })
 }
 
 // getClockLagMs returns the most by which a fault set a node's clock back in fromMs..toMs.
@@ -218,7 +220,7 @@ func (a *audit) lacksOnlyBlocksInTransit(answer recording.Event, headRoot types.
 	}
 	return slices.ContainsFunc(a.Manifest.Faults, func(fault recording.Fault) bool {
 		announced := getPeerProbes(timeMs - fault.PeerDelayMs - a.slotMs/4)
-		if len(announced) > 0 && a.signedHeaders[getMedianHead(announced).Root].Outranks(a.signedHeaders[answer.Root]) {
+		if len(announced) > 0 && a.signedHeaders[a.getMedianHead(announced).Root].Outranks(a.signedHeaders[answer.Root]) {
 			return false
 		}
 		sentMs := max(timeMs-min(fetchMessageCount*fault.PeerDelayMs, 2*a.slotMs), fault.StartMs)

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // A ready node's head may lack a finalized block for maxStaleSlots: the four of SYNC-RETURN-1 (c), and
@@ -23,36 +24,39 @@ func (a *audit) checkHeadsAreCurrent(node int, probes []recording.Event) {
 			continue
 		}
 		a.count(P4)
-		if claim, ok := a.getPrecedingClaim(node, probe.StartMs, probe.TimeMs); ok && a.isHeadBefore(probe, claim) {
+		head := a.getHeadPosition(probe)
+		if claim, ok := a.getPrecedingClaim(node, probe.StartMs, probe.TimeMs); ok && head.IsBefore(a.finalized[claim.height].header.Position) {
 			a.fail(P4, "%s serves head_slot=%d root=%s, expected at least its own finalized_slot=%d root=%s",
 				a.describe(node, probe.TimeMs), probe.Slot, probe.Root, claim.slot, a.finalized[claim.height].root)
 			continue
 		}
 		fromMs := probe.StartMs - limitMs
 		finalizedCount := sort.Search(len(a.finalityTimes), func(height int) bool { return a.finalityTimes[height] > fromMs })
-		expectedSlot := a.finalized[max(finalizedCount-1, 0)].header.Position.GetSlot()
-		if probe.Slot < expectedSlot && a.hasFollowedChain(node, fromMs, probe.TimeMs) && a.isNextBlockServed(probe.Slot, fromMs, probe.TimeMs) {
-			a.fail(P4, "%s stays ready with head_slot=%d, expected at least slot=%d, which the network finalized over %d ms earlier (SYNC-RETURN-1)",
-				a.describe(node, probe.TimeMs), probe.Slot, expectedSlot, limitMs)
+		expected := a.finalized[max(finalizedCount-1, 0)].header.Position
+		if head.IsBefore(expected) && a.hasFollowedChain(node, fromMs, probe.TimeMs) && a.isNextBlockServed(head, fromMs, probe.TimeMs) {
+			a.fail(P4, "%s stays ready with head_slot=%d at position=%d, expected at least slot=%d at position=%d, which the network finalized over %d ms earlier (SYNC-RETURN-1)",
+				a.describe(node, probe.TimeMs), probe.Slot, head, expected.GetSlot(), expected, limitMs)
 		}
 	}
 }
 
-// isHeadBefore reports whether a probe's head is in an earlier slot than a finalized block, or is an earlier segment of its slot.
-func (a *audit) isHeadBefore(probe recording.Event, claim nodeClaim) bool {
-	header, isSigned := a.signedHeaders[probe.Root]
-	return probe.Slot < claim.slot || isSigned && header.Position.IsBefore(a.finalized[claim.height].header.Position)
+// getHeadPosition returns the position of a probe's head. If no log has that header in that slot, it returns the slot's last position.
+func (a *audit) getHeadPosition(probe recording.Event) types.Position {
+	if header, isSigned := a.signedHeaders[probe.Root]; isSigned && header.Position.GetSlot() == probe.Slot {
+		return header.Position
+	}
+	return getLastPosition(probe.Slot)
 }
 
 // isNextBlockServed reports whether, throughout fromMs..toMs, some running node had the first finalized block after
-// headSlot, which must exist. While every node that has it is down, the others cannot distinguish that from a stall
-// (SYNC-READY-2). A node that is not ready counts by its finalized slot, because it still serves peers (SYNC-STATE-1).
-func (a *audit) isNextBlockServed(headSlot uint64, fromMs, toMs int64) bool {
-	nextHeight := a.getHeightAt(headSlot) + 1
+// head, which must exist. While every node that has it is down, the others cannot distinguish that from a stall
+// (SYNC-READY-2). A node that is not ready counts by its finalized block, because it still serves peers (SYNC-STATE-1).
+func (a *audit) isNextBlockServed(head types.Position, fromMs, toMs int64) bool {
+	next := a.finalized[a.getHeightUpTo(head)+1].header.Position
 	var servedTimes []int64
 	for _, probes := range a.probes {
 		for _, probe := range probes {
-			if max(probe.Slot, probe.FinalizedSlot) >= a.finalized[nextHeight].header.Position.GetSlot() {
+			if !types.MaxPosition(a.getHeadPosition(probe), probe.GetFinalizedPosition()).IsBefore(next) {
 				servedTimes = append(servedTimes, probe.TimeMs)
 			}
 		}

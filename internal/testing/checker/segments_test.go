@@ -2,6 +2,7 @@ package checker
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/testing/recording"
@@ -75,7 +76,7 @@ func TestSegmentMeasuresSeparateProposersFromBackups(t *testing.T) {
 	// Slot 1 has two backups after its proposer, slot 2 only a backup, and slot 4 no block.
 	a := newSegmentAudit(at(1, 0, 1), at(1, 1, 1), at(1, 1, 2), at(1, 3, 1), at(2, 1, 1), at(3, 0, 1))
 	a.proposers = map[uint64]uint64{1: 0, 2: 0, 3: 0, 4: 0}
-	for name, expected := range map[string]float64{"segments_per_slot": 2, "view_changes": 3, "block_share": 0.75, "correct_block_share": 0.5} {
+	for name, expected := range map[string]float64{"segments_per_slot": 2, "view_changes": 3, "filled_slot_share": 0.75, "block_share": 0.5, "correct_block_share": 0.5} {
 		if value := getMeasures()[name](a, window{fromSlot: 1, toSlot: 4}); value != expected {
 			t.Errorf("%s=%v, expected %v", name, value, expected)
 		}
@@ -98,5 +99,83 @@ func TestHeadMustNotPrecedeTheFinalizedSegmentOfItsSlot(t *testing.T) {
 		if check := a.result.GetCheck(P4); check.ViolationCount != expectedViolationCount {
 			t.Errorf("head height=%d: violations=%q, expected %d", headHeight, check.Violations, expectedViolationCount)
 		}
+	}
+}
+
+// newProbe returns the answer of a ready node whose head and finalized block have that height.
+func (a *audit) newProbe(height int, timeMs int64) recording.Event {
+	block := a.finalized[height]
+	slot := block.header.Position.GetSlot()
+	return recording.Event{
+		Kind: recording.KindProbe, State: recording.StateReady, HeadStatus: http.StatusOK, StartMs: timeMs, TimeMs: timeMs,
+		Slot: slot, Root: block.root, FinalizedSlot: slot, FinalizedSegment: block.header.Position,
+	}
+}
+
+func TestReadyNodeMustHaveEveryFinalizedSegmentOfItsSlot(t *testing.T) {
+	for rule, check := range map[string]func(*audit){
+		"SYNC-FETCH-1":  func(a *audit) { a.checkCaughtUp(0, 11_000, a.probes[0][11]) },
+		"SYNC-RETURN-1": func(a *audit) { a.checkHeadsAreCurrent(0, a.probes[0]) },
+	} {
+		for height, isViolation := range map[int]bool{1: true, 2: false} {
+			a := newSegmentAudit(types.NewSegmentPosition(1, 0, 1), types.NewSegmentPosition(1, 0, 2))
+			a.Manifest.Nodes, a.config.SlotDurationMs = make([]recording.Node, 2), 1000
+			a.probes, a.starts, a.nodeClaims = make([][]recording.Event, 2), make([][]int64, 2), make([][]nodeClaim, 2)
+			for timeMs := int64(0); timeMs < 12_000; timeMs += 1000 {
+				a.probes[0], a.probes[1] = append(a.probes[0], a.newProbe(height, timeMs)), append(a.probes[1], a.newProbe(2, timeMs))
+			}
+			check(a)
+			if violations := a.result.GetCheck(P4).Violations; strings.Contains(strings.Join(violations, ""), rule) != isViolation {
+				t.Errorf("height=%d: violations=%q, expected %s to be reported=%t", height, violations, rule, isViolation)
+			}
+		}
+	}
+}
+
+func TestBlockCountsDoNotGrowWithTheSegments(t *testing.T) {
+	at := types.NewSegmentPosition
+	a := newSegmentAudit(at(1, 0, 1), at(3, 0, 1))
+	a.heightOfRoot = map[types.Root]int{a.finalized[1].root: 1, a.finalized[2].root: 2}
+	// The chain lacks the last segment of slot 1, and the whole block of slot 2.
+	for _, position := range []types.Position{at(1, 0, 1), at(1, 0, 2), at(2, 0, 1), at(2, 0, 2), at(2, 1, 1)} {
+		header := types.BlockHeader{Position: position}
+		a.signedHeaders[header.Root()] = header
+		for _, kind := range []recording.Kind{recording.KindProbe, recording.KindImport} {
+			a.Events = append(a.Events, recording.Event{Kind: kind, Slot: position.GetSlot(), Root: header.Root()})
+		}
+		data := types.VoteData{Position: types.DecodePosition(types.MaxSlot + position.Encode()), BlockRoot: header.Root()}
+		a.Signatures = append(a.Signatures, recording.Signature{Vote: &types.Vote{Data: data, Commit: true}})
+	}
+	for name, expected := range map[string]float64{"unfinalized_blocks": 2, "orphaned_blocks": 1, "finalize_votes": 2} {
+		if value := getMeasures()[name](a, window{fromSlot: 1, toSlot: 3, interval: interval{toMs: 1}}); value != expected {
+			t.Errorf("%s=%v, expected %v", name, value, expected)
+		}
+	}
+}
+
+func TestRecipientFeedHasNoExpiredIgnoredOrMisdirectedTransfer(t *testing.T) {
+	accounts := []types.Account{{Member: 0}, {Member: 1}}
+	for result, expectedCount := range map[uint8]uint64{
+		types.ResultSettled: 1, types.ResultInsufficientFunds: 1, types.ResultInactiveMember: 1, types.ResultBlocked: 1,
+		types.ResultExpired: 0, types.ResultUnknownRecipient: 0, types.ResultDuplicate: 0, types.ResultUnchecked: 0,
+	} {
+		a := &audit{expectedFeeds: []recording.Feed{{Member: 1, EndPosition: 1}}}
+		block := &types.SignedBlock{}
+		block.Body.Transfers, block.Body.Results = []types.SignedTransfer{{Transfer: types.Transfer{Recipient: 1}}}, []uint8{result}
+		a.extendFeeds(block, accounts)
+		if itemCount := a.expectedFeeds[0].ItemCount; itemCount != expectedCount {
+			t.Errorf("result=%d: item_count=%d, expected %d", result, itemCount, expectedCount)
+		}
+	}
+}
+
+func TestResultThatOnlyANodeGaveIsUnresolved(t *testing.T) {
+	f := loadArchive(t, "testdata/upgrade.zip")
+	f.editAnswers(func(answers []recording.Answer) []recording.Answer {
+		findFirst(f, answers, func(answer recording.Answer) bool { return answer.IsProved }).IsProved = false
+		return answers
+	})
+	if result := f.check(); result.Transfers.Unresolved != 1 || result.FinalityLatency.Max.IsFinite() {
+		t.Errorf("transfers=%+v latency=%+v, expected one unresolved transfer with an infinite latency", result.Transfers, result.FinalityLatency)
 	}
 }

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	"puddlewick.example/puddlewick/internal/testing/recording"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -17,7 +19,7 @@ type transfer struct {
 	heldMs              int64
 	// acknowledgedMs is when firstNode answered.
 	acknowledgedMs int64
-	// finalMs is when the bank had proved the result, or else when a node first gave it.
+	// finalMs is when the bank had proved the result. In a recording of a release that marked no proofs, it is when a node first gave it.
 	finalMs  int64
 	isProved bool
 	// includedMs is set by findInclusionTimes.
@@ -88,9 +90,11 @@ func (a *audit) checkAnswers() {
 	counts := &a.result.Transfers
 	counts.Submitted = len(a.transfers)
 	a.markExercised(Transfers, counts.Submitted > 0)
+	recordsProofs := slices.ContainsFunc(a.transfers, func(submitted transfer) bool { return submitted.isProved })
 	for index := range a.transfers {
 		switch submitted := &a.transfers[index]; {
-		case submitted.finalMs == never:
+		case submitted.finalMs == never, recordsProofs && !submitted.isProved:
+			submitted.finalMs = never
 			counts.Unresolved++
 			a.fail(Transfers, "id=%s, due at time_ms=%d, has no final result: last acknowledged by node=%d, on the finalized chain=%t", submitted.ID, submitted.IntendedMs, submitted.lastNode, submitted.height > 0)
 		case types.IsIgnored(submitted.result): // Each row has its own reference, and each member one writer.

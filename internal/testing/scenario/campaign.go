@@ -45,7 +45,10 @@ func RunCampaign(ctx context.Context, options CampaignOptions) error {
 				return err
 			}
 			directory := filepath.Join(options.OutputDirectory, fmt.Sprintf("seed-%d", generator.Seed))
-			err = runGenerated(ctx, text, directory, options.Options)
+			result, err := runGenerated(ctx, text, directory, options.Options)
+			if err == nil {
+				err = CheckResult(result, directory)
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
@@ -55,7 +58,7 @@ func RunCampaign(ctx context.Context, options CampaignOptions) error {
 				failedSeeds = append(failedSeeds, generator.Seed)
 				fmt.Fprintf(options.Progress, "seed %d FAILED: %v\n%s\n", generator.Seed, err, text)
 			default:
-				fmt.Fprintf(options.Progress, "seed %d passed\n", generator.Seed)
+				fmt.Fprintf(options.Progress, "seed %d passed with %s segments a slot and %s view changes\n", generator.Seed, result.Measures["segments_per_slot"], result.Measures["view_changes"])
 			}
 			return nil
 		})
@@ -70,20 +73,16 @@ func RunCampaign(ctx context.Context, options CampaignOptions) error {
 	return nil
 }
 
-func runGenerated(ctx context.Context, text []byte, directory string, options Options) error {
+func runGenerated(ctx context.Context, text []byte, directory string, options Options) (*checker.Result, error) {
 	if err := errors.Join(ctx.Err(), os.WriteFile(directory+".yaml", text, 0o644)); err != nil {
-		return err
+		return nil, err
 	}
 	s, err := ReadFile(directory+".yaml", Overrides{})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	options.OutputDirectory, options.Progress = directory, io.Discard
-	result, err := Run(ctx, s, options)
-	if err != nil {
-		return err
-	}
-	return CheckResult(result, directory)
+	return Run(ctx, s, options)
 }
 
 // CheckResult returns nil if the result passed, and otherwise an error with the first violation of each failed check.

@@ -38,6 +38,9 @@ type GeneratorOptions struct {
 // generator draws faults within the promises' assumptions (docs/promises.md).
 type generator struct {
 	*rand.Rand
+	// inSlot draws what happens within slots. It is a second stream, so that a seed keeps its other faults.
+	inSlot                 *rand.Rand
+	slotMs                 int64
 	nodeCount, memberCount int
 	// Only faulty nodes equivocate, lose a signer record or a store, or have a wrong clock.
 	// They hold less than a third of the stake.
@@ -50,6 +53,7 @@ type generator struct {
 // Generate returns the text of a scenario file that depends only on options.
 func Generate(options GeneratorOptions) ([]byte, error) {
 	g := generator{Rand: rand.New(rand.NewPCG(options.Seed, 0)), memberCount: cmp.Or(options.MemberCount, generatedMemberCount), clientCount: len(options.Clients)}
+	g.inSlot, g.slotMs = rand.New(rand.NewPCG(options.Seed, 1)), max(options.SlotDuration.Milliseconds(), 1)
 	if options.MemberCount < 0 || options.MemberCount > types.MaxMembers {
 		return nil, fmt.Errorf("members=%d, expected 1 to %d", options.MemberCount, types.MaxMembers)
 	}
@@ -69,13 +73,14 @@ func Generate(options GeneratorOptions) ([]byte, error) {
 	}
 	clients := strings.Join(options.Clients, ",")
 	version := types.LatestVersion
+	intervalKey := fmt.Sprintf(", segment_interval: %dms", max(g.slotMs/(3+g.inSlot.Int64N(4)), 1))
 	if options.Seed%5 == 0 {
-		version--
+		version, intervalKey = version-1, ""
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "# puddlewick scenario generate --seed %d --nodes %d%s --slot-duration %s --clients %s\n", options.Seed, g.nodeCount, memberFlag, options.SlotDuration, clients)
-	fmt.Fprintf(&text, "network: {nodes: %d, clients: [%s], validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d, max_transfers_per_block: %d, protocol_version: %d}\n",
-		g.nodeCount, clients, 8*g.nodeCount, g.memberCount, options.SlotDuration, drawValue(g, 1, 1, 4, 8), generatedMaxTransfersPerBlock, version)
+	fmt.Fprintf(&text, "network: {nodes: %d, clients: [%s], validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d, max_transfers_per_block: %d, protocol_version: %d%s}\n",
+		g.nodeCount, clients, 8*g.nodeCount, g.memberCount, options.SlotDuration, drawValue(g, 1, 1, 4, 8), generatedMaxTransfersPerBlock, version, intervalKey)
 	fmt.Fprintf(&text, "slots: %d\nload: {rate: %d, seed: %d, unfunded_share: 0.02}\nfaults:\n", generatedSlotCount, drawValue(g, 20, 50, 100), options.Seed)
 	slots := make([]int, 3+g.IntN(5))
 	for index := range slots {
@@ -84,6 +89,9 @@ func Generate(options GeneratorOptions) ([]byte, error) {
 	slices.Sort(slots)
 	for _, slot := range slots {
 		action, keys := g.drawFault(slot)
+		if action != recording.Restart && slices.Contains(getActionRules()[action].optional, "after_ms") {
+			keys += fmt.Sprintf(", after_ms: %d", g.inSlot.Int64N(g.slotMs))
+		}
 		fmt.Fprintf(&text, "  - {slot: %d, action: %s, %s}\n", slot, action, keys)
 	}
 	// These draws are last, so that a seed keeps the faults above.
@@ -93,6 +101,8 @@ func Generate(options GeneratorOptions) ([]byte, error) {
 	}
 	if version < types.LatestVersion {
 		fmt.Fprintf(&text, "  - {slot: 1, action: schedule_upgrade, epoch: %d}\n", 2+g.IntN(5))
+	} else {
+		g.writeProposerFaults(&text)
 	}
 	_, err := Parse([]byte(text.String()), Overrides{})
 	return []byte(text.String()), err
@@ -112,6 +122,18 @@ func (g generator) listFaultyMemberNodes() (faulty []int) {
 }
 
 func (g generator) drawSlot() int { return firstFaultSlot + g.IntN(lastFaultSlot-firstFaultSlot+1) }
+
+// writeProposerFaults interrupts four slots' proposers for up to two slots, and half of the time also the first backup.
+func (g generator) writeProposerFaults(text *strings.Builder) {
+	g.Rand = g.inSlot
+	for range 4 {
+		slot := g.drawSlot()
+		for _, nodes := range []string{"proposer", "backup:1"}[:1+g.IntN(2)] {
+			action := drawValue(g, "kill", "kill, process: signer", "kill, process: node", "pause", "pause, process: signer", "partition", "restart", "crash_after_lock")
+			fmt.Fprintf(text, "  - {slot: %d, action: %s, nodes: %q, after_ms: %d, duration_ms: %d}\n", slot, action, nodes, g.Int64N(g.slotMs), 1+g.Int64N(2*g.slotMs))
+		}
+	}
+}
 
 // writeMemberFault writes nothing if every member has a third of the stake.
 func (g generator) writeMemberFault(text *strings.Builder, options GeneratorOptions) {

@@ -212,7 +212,7 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 		}
 	}
 	for action := range getActionRules() {
-		if !actions[action] && !slices.Contains([]recording.Action{recording.Restart, recording.ChangeSet, recording.CPUSpike, recording.CPULoad, recording.LieToSigners,
+		if !actions[action] && !slices.Contains([]recording.Action{recording.ChangeSet, recording.CPUSpike, recording.CPULoad, recording.LieToSigners,
 			recording.DelayVotes, recording.RefuseInbound, recording.DuplicateSigner}, action) {
 			t.Errorf("action=%s was never generated", action)
 		}
