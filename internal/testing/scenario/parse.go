@@ -129,6 +129,7 @@ func (p *parser) parseLoad(node *yaml.Node) error {
 	values, err := decodeMapping(node, "load", map[string]any{
 		"rate": &profile.Rate, "seed": &profile.Seed, "unfunded_share": &profile.UnfundedShare, "bursts": nil,
 		"bulk_rows": &profile.BulkRowCount, "bulk_slot": &bulkSlot,
+		"hot_sender_share": &profile.HotSenderShare, "hot_recipient_share": &profile.HotRecipientShare,
 	})
 	if err != nil {
 		return err

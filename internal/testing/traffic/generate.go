@@ -34,7 +34,9 @@ type Profile struct {
 	FirstAccount, AccountCount, MemberCount uint64
 	// UnfundedShare of the transfers have UnfundedAmount, and are rejected.
 	UnfundedShare float64
-	Bursts        []Burst
+	// HotSenderShare of the transfers are from the last account and, independently, HotRecipientShare are to the first.
+	HotSenderShare, HotRecipientShare float64
+	Bursts                            []Burst
 	// BulkRowCount transfers from the last account all have the offset BulkOffset.
 	BulkRowCount int
 	BulkOffset   time.Duration
@@ -59,6 +61,11 @@ func Generate(profile Profile) (Source, error) {
 	}
 	if profile.FirstAccount >= profile.AccountCount || profile.MemberCount == 0 {
 		return nil, fmt.Errorf("first account=%d and member count=%d, expected an account below %d and a member", profile.FirstAccount, profile.MemberCount, profile.AccountCount)
+	}
+	for _, share := range []float64{profile.HotSenderShare, profile.HotRecipientShare} {
+		if !(share >= 0 && share <= 1) {
+			return nil, fmt.Errorf("hot account's share=%g, expected 0 to 1", share)
+		}
 	}
 	for _, burst := range profile.Bursts {
 		if !(burst.Factor >= 1 && burst.Factor*profile.Rate <= maxRate) {
@@ -116,7 +123,13 @@ func (g *generator) getBurst(offset time.Duration) (factor float64, phase Phase)
 	return 1, PhaseSteady
 }
 
+// drawIsHot consumes no random number for a share of 0, so that a seed keeps its rows.
+func (g *generator) drawIsHot(share float64) bool { return share > 0 && g.random.Float64() < share }
+
 func (g *generator) drawSender() uint64 {
+	if g.drawIsHot(g.HotSenderShare) {
+		return g.AccountCount - 1
+	}
 	bankCount := len(g.senderRanks)
 	var bank int
 	switch {
@@ -133,6 +146,9 @@ func (g *generator) drawSender() uint64 {
 func (g *generator) drawRow(offset time.Duration, sender uint64, phase Phase) Row {
 	row := Row{Offset: offset, Sender: sender, Phase: phase}
 	row.Recipient = g.FirstAccount + g.random.Uint64N(g.AccountCount-g.FirstAccount)
+	if g.drawIsHot(g.HotRecipientShare) {
+		row.Recipient = g.FirstAccount
+	}
 	row.Amount = uint64(math.Pow(maxAmount, g.random.Float64()))
 	if g.random.Float64() < g.UnfundedShare {
 		row.Amount = UnfundedAmount
