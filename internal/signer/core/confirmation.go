@@ -77,6 +77,9 @@ func (c *Core) advanceConfirmation(p *proposal) {
 	}
 	c.proposal = nil
 	header := &p.block.Manifest.Block.Header
+	if !p.isInitial() && c.isPastVoteDeadline(header.Position) {
+		return // The next slot's builder would wait for its certificate.
+	}
 	isAllowed := c.protection.RecordBlock(protection.BlockID{Position: header.Position, Root: p.root}, header.ParentRoot)
 	if !isAllowed {
 		return

@@ -28,6 +28,8 @@ type connection struct {
 	handshakeBudget *budget
 	// startTimeMs is the monotonic time of the Dial and then of its completion.
 	startTimeMs int64
+	// messageTimeMs is the monotonic time of the latest frame, the Hello included.
+	messageTimeMs int64
 	// routeNode has the address in the node's Hello: the one that the signer dials may be private.
 	routeNode types.RouteNode
 
@@ -92,7 +94,7 @@ func (c *Core) establishConnection(conn *connection, hello *direct.Hello) {
 		c.closeConnection(conn)
 		return
 	}
-	conn.isEstablished, conn.startTimeMs = true, c.now.MonotonicMs
+	conn.isEstablished, conn.startTimeMs, conn.messageTimeMs = true, c.now.MonotonicMs, c.now.MonotonicMs
 	conn.routeNode = types.RouteNode{PublicKey: c.config.Nodes[conn.node].PublicKey, DirectAddress: hello.DirectAddress}
 	if hello.HighestVersion != types.LatestVersion {
 		c.warnAboutNode(conn, "the node and the signer implement different protocol versions; upgrade the older program", "node_version", hello.HighestVersion, "signer_version", types.LatestVersion)

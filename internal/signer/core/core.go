@@ -138,6 +138,7 @@ func (c *Core) HandleMessage(now Time, node int, message direct.Message) []Actio
 		if conn == nil || !conn.isEstablished {
 			return
 		}
+		conn.messageTimeMs = now.MonotonicMs
 		err := c.dispatchMessage(conn, message)
 		if err != nil {
 			c.warnAboutNode(conn, "closing the connection after an invalid message", "error", err)

@@ -17,6 +17,10 @@ const (
 	handshakeIntervalSlots = 8
 	// minTimeoutMs keeps very short slots from cancelling handshakes on a loaded machine.
 	minTimeoutMs = 1000
+	// responseRoundFactor times a segment's two rounds is far more than a handshake or a status takes.
+	responseRoundFactor = 4
+	// maxTimeoutDoublings take minTimeoutMs past the longest slot.
+	maxTimeoutDoublings = 6
 	// maxSilenceSlots without a status close a connection, which may be half-open.
 	maxSilenceSlots = 4
 	// maxCertificateAgeSlots without a certificate are normal, because proposers miss slots.
@@ -54,6 +58,8 @@ type failoverList struct {
 	firstDialTimeMs          int64 // when entry 0 was last dialled
 	lastDialTimeMs           int64
 	dialBudget, searchBudget budget
+	// timeoutCount counts the candidates without a status since the last one with a status.
+	timeoutCount int
 }
 
 // budget is a token bucket, stored as the monotonic time at which it is full again.
@@ -153,26 +159,40 @@ func (conn *connection) getLastActivityMs() int64 {
 	return conn.statusTimeMs
 }
 
-// isSearching reports whether the list has no connection, or one that has not been healthy for a slot.
+// getResponseTimeoutMs returns how long a working node may take to answer. It follows the measured
+// rounds, so that an overload, in which every node is late, causes no more handshakes.
+func (c *Core) getResponseTimeoutMs() int64 {
+	timeoutMs := c.slotMs
+	if finalizeRoundMs, isMeasured := c.getFinalizeRoundMs(); isMeasured {
+		timeoutMs = min(timeoutMs, responseRoundFactor*(c.getBlockRoundMs()+finalizeRoundMs))
+	}
+	return max(timeoutMs, minTimeoutMs)
+}
+
+// isSearching reports whether the list has no connection, one that has not been healthy for a slot, or
+// one that has sent nothing for the response timeout since a new head or its slot's status was due.
 func (c *Core) isSearching(l *failoverList) bool {
 	if l.current == nil {
 		return true
 	}
 	if c.getHealth(l.current) == healthy {
 		l.isUnhealthy = false
-		return false
+		return c.hasReached(l.current.messageTimeMs + c.slotMs + c.getResponseTimeoutMs())
 	}
 	if !l.isUnhealthy {
 		l.isUnhealthy, l.unhealthySinceMs = true, c.now.MonotonicMs
 	}
-	return c.hasReached(l.unhealthySinceMs + c.slotMs)
+	return c.hasReached(min(l.unhealthySinceMs+c.slotMs, max(l.unhealthySinceMs, l.current.messageTimeMs)+c.getResponseTimeoutMs()))
 }
 
 // evaluateCandidate promotes the candidate, closes it, or leaves it for a later event.
 func (c *Core) evaluateCandidate(l *failoverList) {
 	candidate := l.candidate
+	if candidate.status != nil {
+		l.timeoutCount = 0
+	}
 	if candidate.isEstablished && c.isCandidateBetter(l) {
-		if c.isInProposal(l.current) {
+		if c.isInProposal(l.current) || c.isReceivingTransfers(l.current) && !c.isSearching(l) {
 			return
 		}
 		// A node refuses a credential only after its Hello, so a refused signer gets here with each dial.
@@ -187,6 +207,9 @@ func (c *Core) evaluateCandidate(l *failoverList) {
 		return
 	}
 	if c.hasReached(c.getCandidateDeadlineMs(candidate)) && !c.isInProposal(candidate) && !c.isProbeKept(l) {
+		if candidate.status == nil {
+			l.timeoutCount++
+		}
 		c.closeConnection(candidate)
 	}
 }
@@ -204,10 +227,12 @@ func (c *Core) isProbeKept(l *failoverList) bool {
 	return !c.hasReached(min(probe.startTimeMs+handshakeIntervalSlots*c.slotMs, probe.statusTimeMs+maxStatusAgeSlots*c.slotMs))
 }
 
-// getCandidateDeadlineMs gives a candidate one timeout to connect, and then one slot to prove better.
+// getCandidateDeadlineMs gives a candidate the response timeout to connect, and then one slot to prove better.
+// The measurements may be outdated, so each sweep without an answer doubles that timeout, up to a slot.
 func (c *Core) getCandidateDeadlineMs(candidate *connection) int64 {
 	if candidate.status == nil {
-		return candidate.startTimeMs + max(c.slotMs, minTimeoutMs)
+		sweepCount := min(candidate.list.timeoutCount/len(candidate.list.nodes), maxTimeoutDoublings)
+		return candidate.startTimeMs + min(c.getResponseTimeoutMs()<<sweepCount, max(c.slotMs, minTimeoutMs))
 	}
 	return candidate.startTimeMs + c.slotMs
 }

@@ -31,6 +31,7 @@ type failer interface {
 
 // mockNode follows SERVE-1 to SERVE-5 unless a field says otherwise.
 type mockNode struct {
+	segmentStatus *direct.SegmentStatus
 	helloClient   string
 	helloMember   uint64
 	isDown        bool // dials fail
@@ -228,6 +229,9 @@ func (h *harness) deliverToNode(index int, message direct.Message) {
 	node.received = append(node.received, message)
 	switch message := message.(type) {
 	case *direct.Attach:
+		if node.segmentStatus != nil {
+			h.queueMessage(index, node.segmentStatus)
+		}
 		h.queueMessage(index, h.newStatus(node))
 		if node.state == direct.StateReady && int64(node.head.Header.Position.GetSlot()) >= h.config.Chain.SlotAt(h.timeMs)-4 {
 			h.queueMessage(index, node.head.NewOffer())

@@ -43,7 +43,10 @@ func (p *proposal) getRequestID() uint64 {
 	return p.plan.position.Encode()
 }
 
-func (c *Core) getBuildTimeoutMs() int64 { return c.slotMs / 3 }
+// getBuildTimeoutMs leaves a second builder time before the first backup's turn.
+func (c *Core) getBuildTimeoutMs() int64 {
+	return min(c.slotMs/3, c.schedule.intervalMs/2+c.getBlockRoundMs()+c.getPacingDelayMs())
+}
 
 func (c *Core) advanceProposal() {
 	if c.proposal != nil && c.proposal.isInitial() && (c.isExpired(c.proposal) || c.isProposalDue()) {
@@ -146,8 +149,8 @@ func (c *Core) findProposalHead() *types.BlockHeader {
 
 // chooseBuilder returns nil if no node is left. Another node of a client that was already asked comes last.
 func (c *Core) chooseBuilder(p *proposal, head *types.BlockHeader) *connection {
-	eligible := filterConnections(c.connections, func(conn *connection) bool {
-		return c.isUsable(conn) && conn.findReport(head) != nil && !slices.Contains(p.asked, conn) && !slices.Contains(p.rejectedLists, conn.list)
+	eligible := filterConnections(c.preferRoute(c.listUsableConnections(), p.slot), func(conn *connection) bool {
+		return conn.findReport(head) != nil && !slices.Contains(p.asked, conn) && !slices.Contains(p.rejectedLists, conn.list)
 	})
 	for _, conn := range eligible {
 		if !slices.ContainsFunc(p.asked, func(asked *connection) bool { return asked.list == conn.list }) {

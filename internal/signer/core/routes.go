@@ -13,12 +13,16 @@ const (
 	maxRouteLeadSlots = 2
 	// maxBackupLeadSlots replaces it with segments, where the next three slots' proposers are also backups (SEGMENT-ROUTE-1).
 	maxBackupLeadSlots = 4
+	// maxPromptRouteCount routes for one slot may follow each other within a slot. Nodes accept eight (GOSSIP-ROUTE-3).
+	maxPromptRouteCount = 4
 )
 
 // routeState is what has been published for one proposal slot.
 type routeState struct {
 	slot            uint64
 	signedClockSlot int64
+	signedTimeMs    int64
+	signedCount     int
 	connections     []*connection // those of the latest route
 }
 
@@ -69,7 +73,8 @@ func (c *Core) publishRoute(state *routeState, usable []*connection) {
 	if len(state.connections) > 0 && !c.needsAnotherRoute(state, connections) {
 		return
 	}
-	state.connections, state.signedClockSlot = connections, c.clockSlot
+	state.connections, state.signedClockSlot, state.signedTimeMs = connections, c.clockSlot, c.now.MonotonicMs
+	state.signedCount++
 	c.lastRouteSequence = max(c.lastRouteSequence+1, uint64(max(0, c.now.UnixMs)))
 	route := types.Route{GroupID: c.config.GroupID, Slot: state.slot, Sequence: c.lastRouteSequence}
 	for _, conn := range connections {
@@ -83,5 +88,25 @@ func (c *Core) needsAnotherRoute(state *routeState, connections []*connection) b
 	hasGainedNodes := len(state.connections) < 2 && len(connections) > len(state.connections)
 	// A route from before the genesis may have been published before gossip had a mesh.
 	isFromBeforeGenesis := state.signedClockSlot < 0 && c.clockSlot >= 0
-	return c.clockSlot != state.signedClockSlot && (hasGainedNodes || isFromBeforeGenesis || !c.isUsable(state.connections[0]))
+	if !hasGainedNodes && !isFromBeforeGenesis && c.isUsable(state.connections[0]) {
+		return false
+	}
+	return c.clockSlot != state.signedClockSlot || state.signedCount < maxPromptRouteCount && c.hasReached(state.signedTimeMs+c.schedule.intervalMs)
+}
+
+// isInRoute reports whether the latest route for slot names conn. A node that has restarted since has lost its candidates.
+func (c *Core) isInRoute(conn *connection, slot uint64) bool {
+	return slices.ContainsFunc(c.routes, func(route *routeState) bool { return route.slot == slot && slices.Contains(route.connections, conn) })
+}
+
+// isReceivingTransfers reports whether nodes are forwarding to conn for this slot's or the next slot's block.
+func (c *Core) isReceivingTransfers(conn *connection) bool {
+	slot := uint64(max(c.clockSlot, 0))
+	return c.schedule.segmentLimit > 1 && conn != nil && c.isUsable(conn) && (c.isInRoute(conn, slot) || c.isInRoute(conn, slot+1))
+}
+
+// preferRoute moves those of connections to the front that the route for slot names, since only they get others' transfers.
+func (c *Core) preferRoute(connections []*connection, slot uint64) []*connection {
+	isNamed := func(conn *connection) bool { return c.isInRoute(conn, slot) }
+	return append(filterConnections(connections, isNamed), slices.DeleteFunc(connections, isNamed)...)
 }

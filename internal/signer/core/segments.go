@@ -127,7 +127,11 @@ func (c *Core) requestSegment(p *proposal) {
 	if len(eligible) == 0 {
 		return
 	}
-	builder := eligible[max(slices.Index(eligible, c.publication.builder), 0)]
+	routeSlot := p.slot + p.plan.position.GetView()
+	builder := c.preferRoute(eligible, routeSlot)[0]
+	if last := c.publication.builder; slices.Contains(eligible, last) && c.isInRoute(last, routeSlot) {
+		builder = last
+	}
 	request := &direct.SegmentRequest{Position: p.plan.position, ParentRoot: p.plan.parent.Root, TimeoutMs: uint64(timeoutMs)}
 	if isViewChange(p.plan.position) {
 		_, turnMs := c.computeViewTimes(p.plan.position)
@@ -145,7 +149,7 @@ func (c *Core) isVoteTimely(header *types.BlockHeader) bool {
 	if position.IsInitial() {
 		return true
 	}
-	if c.now.MonotonicMs >= c.getSlotEndMs(position)-c.schedule.scale(voteMarginMs) {
+	if c.isPastVoteDeadline(position) {
 		return false
 	}
 	if !isViewChange(position) {
@@ -153,6 +157,10 @@ func (c *Core) isVoteTimely(header *types.BlockHeader) bool {
 	}
 	timeoutMs, _ := c.computeViewTimes(position)
 	return c.pacing.highest.Root == header.ParentRoot && c.hasReached(timeoutMs) && !c.isImportPending(position)
+}
+
+func (c *Core) isPastVoteDeadline(position types.Position) bool {
+	return c.now.MonotonicMs >= c.getSlotEndMs(position)-c.schedule.scale(voteMarginMs)
 }
 
 // isImportPending reports whether a node is still receiving a block that the view change at position would orphan.

@@ -26,7 +26,11 @@ type streamingHarness struct {
 
 // newStreamingHarness returns at the start of streamingSlot, with samples of both rounds. The signer's group proposes in proposalSlots.
 func newStreamingHarness(t *testing.T, finalizeRoundMs int64, proposalSlots ...uint64) *streamingHarness {
-	h := &streamingHarness{harness: newVotingHarness(t, 3, 3), finalizeRoundMs: finalizeRoundMs}
+	return startStreaming(newVotingHarness(t, 3, 3), finalizeRoundMs, proposalSlots...)
+}
+
+func startStreaming(voting *harness, finalizeRoundMs int64, proposalSlots ...uint64) *streamingHarness {
+	h := &streamingHarness{harness: voting, finalizeRoundMs: finalizeRoundMs}
 	h.produceBlocks(2) // An upgrade is at a checkpoint boundary, here slot 16.
 	h.status = direct.SegmentStatus{SegmentLimit: testSegmentLimit, RoundTripMs: testRoundTripMs}
 	h.sendToAll(&h.status)
@@ -35,7 +39,7 @@ func newStreamingHarness(t *testing.T, finalizeRoundMs int64, proposalSlots ...u
 		h.finalizeBlock(h.extendHead(types.NewSegmentPosition(slot, 0, 1)))
 	}
 	for _, node := range h.nodes {
-		node.proposalSlots = proposalSlots
+		node.proposalSlots, node.segmentStatus = proposalSlots, &h.status
 		node.build = func(slot uint64) *direct.BuildResponse {
 			return h.extendHead(types.NewSegmentPosition(slot, 0, 1)).NewBuildResponse()
 		}
@@ -67,7 +71,9 @@ func (h *streamingHarness) extendHeadAt(view, number uint64) *signertest.Block {
 // finalizeBlock imports block, and reports its certificate and its finality after one round each.
 func (h *streamingHarness) finalizeBlock(block *signertest.Block) {
 	h.head = block
-	h.importBlock(block, 0, 1, 2)
+	for index := range h.nodes {
+		h.importBlock(block, index)
+	}
 	h.advanceTime(testRoundMs)
 	h.sendToAll(block.NewCertified())
 	h.advanceTime(h.finalizeRoundMs)
