@@ -16,9 +16,9 @@ type History struct {
 	EarliestSlot uint64
 	// EarliestNodeSlot is EarliestSlot without the archive.
 	EarliestNodeSlot uint64
-	// ArchiveStarts are the positions before EarliestSlot at which an archive continues after a gap, in ascending order.
-	ArchiveStarts []types.Position
-	IsAnySyncing  bool
+	// ArchivedRanges are what the archives have before EarliestSlot, in ascending order. A gap follows each.
+	ArchivedRanges []archive.Range
+	IsAnySyncing   bool
 	// IsAnyBackfilling is set if a node will fetch earlier blocks, or does not say whether it will (API-SYNC-1).
 	IsAnyBackfilling bool
 	// HasOwnNode is set if a ready node of the bank's own member has answered. Other members' nodes could hide what they keep.
@@ -45,7 +45,7 @@ func (p *Pool) GetHistory(ctx context.Context) History {
 	if archives := p.nodes[0].client.archive; archives != nil && 1 < history.EarliestSlot && history.EarliestSlot < types.SegmentBase {
 		manifests, err := archives.GetManifests(ctx)
 		history.EarliestSlot = archive.ExtendHistory(manifests, types.NewPlainPosition(history.EarliestSlot)).GetSlot()
-		history.ArchiveStarts = archive.ListGapEnds(manifests, types.NewPlainPosition(history.EarliestSlot))
+		history.ArchivedRanges = archive.ListRanges(manifests, types.NewPlainPosition(history.EarliestSlot))
 		history.Failure = cmp.Or(history.Failure, err)
 	}
 	return history

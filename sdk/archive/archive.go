@@ -92,17 +92,24 @@ func ExtendHistory(manifests []*Manifest, from types.Position) types.Position {
 	return from
 }
 
-// ListGapEnds returns the positions before end at which one of manifests continues after a gap, in ascending order.
-func ListGapEnds(manifests []*Manifest, end types.Position) (positions []types.Position) {
+// ListRanges returns the continuous ranges that manifests cover together, as far as they start before end, in ascending order.
+func ListRanges(manifests []*Manifest, end types.Position) (ranges []Range) {
+	var files []Range
 	for _, manifest := range manifests {
-		for _, gap := range manifest.ListGaps(FirstPosition) {
-			if gap.End.IsBefore(end) {
-				positions = append(positions, gap.End)
-			}
+		for _, entry := range manifest.Files {
+			files = append(files, entry.Range)
 		}
 	}
-	slices.SortFunc(positions, types.Position.Compare)
-	return slices.Compact(positions)
+	slices.SortFunc(files, func(a, b Range) int { return a.From.Compare(b.From) })
+	for _, file := range files {
+		switch last := len(ranges) - 1; {
+		case last >= 0 && !ranges[last].End.IsBefore(file.From):
+			ranges[last].End = types.MaxPosition(ranges[last].End, file.End)
+		case file.From.IsBefore(end):
+			ranges = append(ranges, file)
+		}
+	}
+	return ranges
 }
 
 // VisitFile passes the index and the content of a file of the first location to visit.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/archiver"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -39,14 +40,14 @@ func (f *fixture) pruneBeforeCheckpoint() {
 func (f *fixture) archiveBeforeGap(fromSlot uint64) (path string, archived []outbox.Payment) {
 	f.t.Helper()
 	f.advanceSlots(10)
-	archived = newPayments(0, 0, 1)
+	archived = newPayments(0, 1, 1)
 	box := f.open(f.newPath(), 0)
 	f.finalize(box, archived)
 	f.requireNoError(box.Close())
 	f.advanceSlots(20)
 	path = f.archiveAndPrune(fromSlot)
 	box = f.open(f.newPath(), 0)
-	f.finalize(box, newPayments(0, 1, 1))
+	f.finalize(box, newPayments(0, 2, 1))
 	f.requireNoError(box.Close())
 	f.advanceSlots(40)
 	f.pruneBeforeCheckpoint()
@@ -132,4 +133,30 @@ func TestIncomingPaymentsAreReadFromAnArchiveWithoutTheGenesis(t *testing.T) {
 			f.t.Fatalf("results=%+v and error=%v, expected the archived incoming payment", results, err)
 		}
 	})
+}
+
+func TestIncomingPaymentsAreReadFromEveryArchivedRange(t *testing.T) {
+	t.Parallel()
+	for name, fromSlot := range map[string]uint64{"between two gaps": 5, "added after the gap was stored": 0} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				_, archived := f.archiveBeforeGap(fromSlot)
+				path, options, source := f.newPath(), outbox.Options{Members: []uint64{archived[0].Recipient % sdktest.MemberCount}}, f.Archive
+				if fromSlot == 0 {
+					f.Archive = nil
+					box := f.openWith(path, options)
+					f.advanceSlots(3)
+					time.Sleep(time.Second)
+					f.requireNoError(box.Close())
+					f.Archive = source
+				}
+				box := f.openWith(path, options)
+				f.advanceSlots(3)
+				time.Sleep(3 * time.Second)
+				if results, err := box.Lookup(f.t.Context(), archived[0].UETR); len(results) != 1 || !results[0].IsIncoming {
+					f.t.Fatalf("results=%+v and error=%v, expected the archived incoming payment", results, err)
+				}
+			})
+		})
+	}
 }

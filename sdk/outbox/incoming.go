@@ -55,7 +55,7 @@ func (r *incomingReader) readLatest(ctx context.Context) error {
 	return err
 }
 
-// readGaps reads as much of the gaps as any node has.
+// readGaps reads as much of the gaps as any node or archive has.
 func (r *incomingReader) readGaps(ctx context.Context) error {
 	var gaps []sdk.PositionRange
 	err := r.update(ctx, func() { gaps = r.restrictCoverage(sdk.Coverage{}).Gaps })
@@ -63,23 +63,46 @@ func (r *incomingReader) readGaps(ctx context.Context) error {
 		return err
 	}
 	slices.SortFunc(gaps, func(a, b sdk.PositionRange) int { return b.End.Compare(a.End) })
-	earliest := types.NewPlainPosition(r.nodes.GetHistory(ctx).EarliestSlot)
+	history := r.nodes.GetHistory(ctx)
+	earliest := types.NewPlainPosition(history.EarliestSlot)
 	for _, gap := range slices.Compact(gaps) {
-		if !gap.End.IsAfter(earliest) {
-			break
+		if gap.End.IsAfter(earliest) {
+			err = errors.Join(err, r.readRetainedBlocks(ctx, gap))
+			gap.End = earliest
 		}
-		err := r.callNode(ctx, func(client *sdk.Client) error {
-			err := r.readRange(ctx, client, gap, false)
-			if errors.Is(err, sdk.ErrHistoryUnavailable) {
-				err = r.readRange(ctx, client, gap, true)
-			}
-			return err
-		})
-		if err != nil {
-			return err
+		for _, archived := range history.ArchivedRanges {
+			err = errors.Join(err, r.readArchivedBlocks(ctx, sdk.PositionRange{From: types.MaxPosition(gap.From, archived.From), End: types.MinPosition(gap.End, archived.End)}))
 		}
 	}
-	return nil
+	return err
+}
+
+// readRetainedBlocks reads gap, or else its part from which the history is continuous.
+func (r *incomingReader) readRetainedBlocks(ctx context.Context, gap sdk.PositionRange) error {
+	return r.callNode(ctx, func(client *sdk.Client) error {
+		err := r.readRange(ctx, client, gap, false)
+		if errors.Is(err, sdk.ErrHistoryUnavailable) {
+			err = r.readRange(ctx, client, gap, true)
+		}
+		return err
+	})
+}
+
+// readArchivedBlocks reads unread, which an archive covers.
+func (r *incomingReader) readArchivedBlocks(ctx context.Context, unread sdk.PositionRange) error {
+	if unread.IsEmpty() {
+		return nil
+	}
+	return r.callNode(ctx, func(client *sdk.Client) error {
+		if err := r.readRange(ctx, client, unread, false); !errors.Is(err, sdk.ErrHistoryUnavailable) {
+			return err
+		}
+		first, err := findFirstBlock(ctx, client, unread.From)
+		if err != nil || !first.IsBefore(unread.End) {
+			return err
+		}
+		return r.readRange(ctx, client, sdk.PositionRange{From: first, End: unread.End}, false)
+	})
 }
 
 // readRange reads the part of unread that the node has finalized. With canSkip it starts where the node's

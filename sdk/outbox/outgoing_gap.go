@@ -10,6 +10,7 @@ import (
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/archive"
 	"puddlewick.example/puddlewick/sdk/outbox/internal/legacy"
 	"puddlewick.example/puddlewick/sdk/outbox/internal/storage"
 )
@@ -98,7 +99,7 @@ func (r *outgoingReader) readGap(ctx context.Context, state storage.Member, hist
 	missing.first = remaining.From
 	err = r.readMissingHistory(ctx, missing, members)
 	if errors.Is(err, sdk.ErrHistoryUnavailable) {
-		archiveError := r.readArchivedRanges(ctx, missing, members, history.ArchiveStarts)
+		archiveError := r.readArchivedRanges(ctx, missing, members, history.ArchivedRanges)
 		if errors.Is(err, sdk.ErrArchiveUnreadable) {
 			archiveError = err
 		}
@@ -138,11 +139,11 @@ func (r *outgoingReader) readGap(ctx context.Context, state storage.Member, hist
 	return r.readGap(ctx, state, history, members)
 }
 
-// readArchivedRanges reads the archive from each of starts up to its next gap, which is no error.
-func (r *outgoingReader) readArchivedRanges(ctx context.Context, missing *missingHistory, members *memberSet, starts []types.Position) error {
-	for _, start := range starts {
+// readArchivedRanges reads each of ranges up to its next gap, which is no error.
+func (r *outgoingReader) readArchivedRanges(ctx context.Context, missing *missingHistory, members *memberSet, ranges []archive.Range) error {
+	for _, archived := range ranges {
 		err := r.callNode(ctx, func(client *sdk.Client) (err error) {
-			missing.first, err = findFirstBlock(ctx, client, start)
+			missing.first, err = findFirstBlock(ctx, client, archived.From)
 			if err != nil {
 				return err
 			}
