@@ -112,6 +112,9 @@ func (f *archiveExportFlags) runExport(command *cobra.Command) error {
 	if err := c.recordFreshness(freshness, err); err != nil {
 		return err
 	}
+	if options.FromSlot > max(last.GetSlot(), 1) {
+		return fmt.Errorf("--from-slot=%d, expected at most the finalized slot=%d; --follow waits for a later one", options.FromSlot, last.GetSlot())
+	}
 	if err := exporter.ExportUntil(ctx, last); err != nil {
 		return err
 	}
@@ -177,7 +180,10 @@ func newArchiveVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return errors.Join(printVerification(command.OutOrStdout(), arguments[0], result, *isJSON), result.CheckComplete())
+		if fromSlot > max(result.GetLastSlot(), 1) {
+			err = fmt.Errorf("--from-slot=%d, expected at most the archive's last slot=%d", fromSlot, result.GetLastSlot())
+		}
+		return errors.Join(printVerification(command.OutOrStdout(), arguments[0], result, *isJSON), result.CheckComplete(), err)
 	}
 	return command
 }

@@ -39,6 +39,8 @@ func TestBankLosesNothingOnPrunedNodesWithAnArchive(t *testing.T) {
 	f.requireFailure("archive export --output "+path+"2", "1 gaps [slots 1..")
 	f.runCommand("archive export --output " + path + "2 --archive " + path)
 	f.runCommand("archive export --from-slot 20 --output " + path + "3")
+	f.requireFailure("archive export --from-slot 9000 --output "+path+"4", "--from-slot=9000, expected at most")
+	f.requireFailure("archive verify --from-slot 9000 "+path, "--from-slot=9000, expected at most")
 }
 
 func TestIncrementalBackupEqualsAWholeOne(t *testing.T) {
