@@ -185,8 +185,9 @@ func (s searcher) selectTransferPage(query string, segments []types.SignedBlock,
 			transfer := segment.Body.Transfers[index].Transfer
 			row := transferRow{
 				ID: transfer.ID().String(), UETR: sdk.UETR(transfer.Reference).String(), Amount: formatMoney(s.config, transfer.Amount),
-				Result: "included, not final", Index: segmentStart + index, Sender: transfer.Sender, Recipient: transfer.Recipient,
+				Result: "included, not final", Index: segmentStart + index,
 			}
+			row.Sender, row.Recipient = transfer.GetAccounts(segment.Header.Position)
 			if !segment.Header.Position.IsAfter(finalized) { // A result that may be reverted must not look like a settlement (P5).
 				status, reason := types.DescribeResult(segment.Body.Results[index])
 				row.Result = status + " " + reason

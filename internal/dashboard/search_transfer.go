@@ -71,7 +71,8 @@ func (s searcher) queryTransfer(id types.TransferID) card {
 			return card{}, fmt.Errorf("the part has transfer count=%d, expected more than %d", len(part.Transfers), indexInPart)
 		}
 		transfer := part.Transfers[indexInPart].Transfer
-		payment := outbox.Payment{UETR: transfer.Reference, Sender: transfer.Sender, Recipient: transfer.Recipient, Amount: transfer.Amount}
+		payment := outbox.Payment{UETR: transfer.Reference, Amount: transfer.Amount}
+		payment.Sender, payment.Recipient = transfer.GetAccounts(status.BlockPosition)
 		result.Fields = append(result.Fields, s.describePayment(payment)...)
 		return result, nil
 	})
