@@ -26,6 +26,8 @@ const (
 // ErrUpgradeRequired refuses an instant payment or a void: both rely on the ledger to decide a UETR once.
 var ErrUpgradeRequired = errors.New("no finalized block has protocol version 3, which instant payments and voids need")
 
+var errClaimedByOther = errors.New("the finalized claim for these terms has another fingerprint")
+
 // InstantPayment is a payment for which the recipient's bank is asked first.
 type InstantPayment struct {
 	// Terms has an ExpirySlot, and no Digest.
@@ -70,13 +72,18 @@ func (e *environment) findInstantClaim(terms Payment) (first *storage.Record, _ 
 }
 
 // EnqueueInstant durably queues payment behind its claim with the recipient's code, ahead of unsigned payments. It leaves a UETR that
-// the member has queued or decided as it is: WaitForPayerOutcome compares the two. Its errors are those of Enqueue, and ErrUpgradeRequired.
+// the member has queued or decided as it is: WaitForPayerOutcome compares the two. If the chain has only the claim of other
+// content, it queues a void instead, so that the UETR is decided. Its errors are those of Enqueue, and ErrUpgradeRequired.
 func (o *Outbox) EnqueueInstant(ctx context.Context, payment InstantPayment, code uint32) error {
 	claim := payment.buildClaim(code)
 	if payment.Terms.Amount == 0 || !payment.Terms.hasTimeLimit() || payment.Terms.hasDigest() || !claim.isClaim() {
 		return fmt.Errorf("instant payment=%+v, expected an amount and an expiry from NewInstantPayment", payment.Terms)
 	}
-	return o.enqueueInstantOrder(ctx, payment.Terms, instantOrder{claim: &claim})
+	err := o.enqueueInstantOrder(ctx, payment.Terms, instantOrder{claim: &claim})
+	if errors.Is(err, errClaimedByOther) {
+		return o.EnqueueVoid(ctx, payment.Terms.UETR, payment.Terms.Sender)
+	}
+	return err
 }
 
 // instantOrder is what an admission has for an instant payment or a void.
@@ -120,7 +127,7 @@ func (a *admission) decideInstantOrder(known []Result) error {
 		}
 		order.isClaimDecided = decided != nil
 		if decided != nil && !hasSameFingerprint(decided.ExpirySlot, order.claim.ExpirySlot) {
-			refusal = describeConflict(payment, payment)
+			refusal = errClaimedByOther
 		}
 	}
 	if refusal != nil {

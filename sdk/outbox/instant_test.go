@@ -198,3 +198,23 @@ func TestSettledInstantPaymentInAGapStaysPending(t *testing.T) {
 		f.requireStates(payer, beneficiary, payment, outbox.InstantSettled, outbox.InstantSettled)
 	})
 }
+
+func TestContentThatHasLostItsClaimGetsTheDecisionOfTheUETR(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		crashed, beneficiary := f.openMember(f.newPath(), 0), f.openMember(f.newPath(), 1)
+		claimed, otherContent := newInstantPayment(1, 1), newInstantPayment(1, 2)
+		f.Nodes[0].SetBehavior(sdktest.Behavior{PoolSize: 1})
+		f.payAccepted(crashed, beneficiary, claimed)
+		time.Sleep(100 * time.Millisecond)
+		f.requireNoError(crashed.Close())
+		f.advanceSlots(3)
+		if transfers := f.listTransfers(); len(transfers) != 1 {
+			f.t.Fatalf("transfers=%+v, expected only the claim", transfers)
+		}
+		defer f.runHealthySlots()()
+		payer := f.openMember(f.newPath(), 0)
+		f.payAccepted(payer, beneficiary, otherContent)
+		f.requireStates(payer, beneficiary, otherContent, outbox.InstantRejected, outbox.InstantRejected)
+		f.requireStates(payer, beneficiary, claimed, outbox.InstantRejected, outbox.InstantRejected)
+	})
+}

@@ -184,9 +184,7 @@ func (c *checker) checkOutcome(o *order, asker side, result outcome, isContested
 	expected, settled := o.getOutcome(), c.settledTransfers[paymentKey{o.sender, o.uetr}]
 	// The beneficiary of a message that has lost its UETR gets RJCT if the winner did not pay it in time.
 	hasLost := asker == beneficiarySide && result.Status == statusRejected && expected.Status == statusConflict
-	// The payer gets a conflict once a competing claim is final. The UETR can be voided after that.
-	hasLostClaim := asker == payerSide && result.Status == statusConflict && expected.Status == statusRejected
-	c.require(result.Status == expected.Status && result.TransferID == expected.TransferID || hasLost || hasLostClaim, ruleEqualOutcomes, "uetr=%s has outcome=%+v at side=%d, expected %+v", o.uetr, result, asker, expected)
+	c.require(result.Status == expected.Status && result.TransferID == expected.TransferID || hasLost, ruleEqualOutcomes, "uetr=%s has outcome=%+v at side=%d, expected %+v", o.uetr, result, asker, expected)
 	switch result.Status {
 	case statusSettled:
 		c.require(slices.Equal(settled, []transfer{{result.TransferID, o.uetr, uint64(o.sender), uint64(o.recipient), o.amount, true}}), ruleSettled, "outcome=%+v for amount=%d has transfers=%+v", result, o.amount, settled)
@@ -194,7 +192,7 @@ func (c *checker) checkOutcome(o *order, asker side, result outcome, isContested
 	case statusRejected:
 		c.require(len(settled) == 0 || hasLost, ruleRejected, "outcome=%+v at side=%d has transfers=%+v", result, asker, settled)
 	case statusConflict:
-		c.require(isContested, ruleEqualOutcomes, "uetr=%s has one message, but a conflict at side=%d", o.uetr, asker)
+		c.require(isContested && len(settled) > 0, ruleEqualOutcomes, "uetr=%s has a conflict at side=%d, but no other message has settled", o.uetr, asker)
 	}
 }
 
