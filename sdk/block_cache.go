@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -27,8 +28,10 @@ type blockCache struct {
 
 type blockDownload struct {
 	client *Client
-	done   chan struct{} // Closed when the download has ended.
-	err    error         // Nil also if its caller has cancelled it.
+	// hedgeTime ends the wait of callers that use another node.
+	hedgeTime time.Time
+	done      chan struct{} // Closed when the download has ended.
+	err       error         // Nil also if its caller has cancelled it.
 }
 
 // findBlock does not wait for a download.
@@ -46,19 +49,27 @@ func (c *blockCache) findBlockLocked(root types.Root) (block Block, exists bool)
 	return c.blocks[index], true
 }
 
-// getBlock waits for another caller's download of root. If there is none, or it fails at another node, it calls download.
+// getBlock waits for another caller's download of root. If there is none, or it fails or is slow at another node, it calls download.
 func (c *blockCache) getBlock(ctx context.Context, client *Client, root types.Root, download func() (Block, error)) (Block, error) {
 	session := client.getSession()
 	c.mutex.Lock()
 	for c.downloads[root] != nil {
 		other := c.downloads[root]
+		var hedge <-chan time.Time
+		if other.client != client {
+			if !time.Now().Before(other.hedgeTime) {
+				break
+			}
+			hedge = time.After(time.Until(other.hedgeTime))
+		}
 		c.mutex.Unlock()
 		select {
 		case <-other.done:
+		case <-hedge:
 		case <-ctx.Done():
 			return Block{}, context.Cause(ctx)
 		}
-		if other.err != nil && other.client == client {
+		if other.client == client && other.err != nil {
 			return Block{}, other.err
 		}
 		if session.Err() != nil { // The pool left client's node during the wait.
@@ -73,7 +84,8 @@ func (c *blockCache) getBlock(ctx context.Context, client *Client, root types.Ro
 	if c.downloads == nil {
 		c.downloads = map[types.Root]*blockDownload{}
 	}
-	own := &blockDownload{client: client, done: make(chan struct{})}
+	hedgeTime := time.Now().Add(hedgeDelay + time.Duration(c.getLargestTransferCountLocked())*importTimePerTransfer)
+	own := &blockDownload{client: client, hedgeTime: hedgeTime, done: make(chan struct{})}
 	c.downloads[root] = own
 	c.mutex.Unlock()
 
@@ -84,9 +96,11 @@ func (c *blockCache) getBlock(ctx context.Context, client *Client, root types.Ro
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.downloads, root)
+	if c.downloads[root] == own {
+		delete(c.downloads, root)
+	}
 	close(own.done)
-	if err == nil {
+	if _, exists := c.findBlockLocked(root); err == nil && !exists {
 		c.addBlockLocked(block)
 	}
 	return block, err
@@ -102,9 +116,13 @@ func (c *blockCache) addBlockLocked(block Block) {
 }
 
 // getLargestTransferCount covers the latest minCachedBlocks blocks.
-func (c *blockCache) getLargestTransferCount() (count int) {
+func (c *blockCache) getLargestTransferCount() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.getLargestTransferCountLocked()
+}
+
+func (c *blockCache) getLargestTransferCountLocked() (count int) {
 	for _, block := range c.blocks[max(len(c.blocks)-minCachedBlocks, 0):] {
 		count = max(count, len(block.Body.Transfers))
 	}

@@ -124,6 +124,13 @@ func (p *Pool) markFailed(node *poolNode, cause error) {
 	}
 }
 
+// deferNode moves a node that was slower than later candidates to the end of the list.
+func (p *Pool) deferNode(node *poolNode) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	node.failedAt = time.Now()
+}
+
 // switchNode selects next, unless a concurrent call has already replaced previous.
 func (p *Pool) switchNode(previous, next *poolNode, cause error) {
 	p.mutex.Lock()
@@ -156,7 +163,7 @@ func (p *Pool) Close() {
 
 // Call runs call on one node after another until it returns nil. Nodes that are not ready come
 // last: they answer for finalized data, but theirs may be old. The requests to a node that has
-// gone silent are aborted once another node answers. If all fail, Call returns the first error of each kind.
+// gone silent are aborted once another node answers. If all fail, or three answer 429, Call returns the first error of each kind.
 func Call[T any](ctx context.Context, p *Pool, call func(*Client) (T, error)) (result T, err error) {
 	search := nodeSearch{pool: p}
 	for {
@@ -204,7 +211,7 @@ func (p *Pool) ListHeadKeys(ctx context.Context, index uint64, excluded *Client)
 // A node has the probe timeout to answer, or only hedgeDelay if it has failed lately.
 func querySample[T comparable](ctx context.Context, p *Pool, excluded *Client, query func(context.Context, *Client) (T, error)) []T {
 	candidates, unfailedCount := p.listCandidates(nil)
-	sample, _ := splitSample(candidates)
+	sample, _ := splitSample(candidates, proofSampleSize)
 	answers := make([]T, len(sample))
 	var queries sync.WaitGroup
 	for sampleIndex, node := range sample {

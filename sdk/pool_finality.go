@@ -48,7 +48,7 @@ func (p *Pool) SampleFinality(ctx context.Context) (result FinalitySample, err e
 	probeContext, cancel := context.WithTimeout(ctx, p.getProbeTimeout())
 	defer cancel()
 	candidates, _ := p.listCandidates(nil)
-	sample, _ := splitSample(candidates)
+	sample, _ := splitSample(candidates, proofSampleSize)
 	positions := make(chan types.Position, len(sample))
 	for _, node := range sample {
 		go func() {

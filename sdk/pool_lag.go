@@ -3,6 +3,7 @@ package sdk
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -39,21 +40,22 @@ func (p *Pool) LeaveIfLagging(ctx context.Context, timeout time.Duration) (hasLe
 }
 
 // findRival returns the first healthy node of a sample that is ahead of own's latest event, or else the first that is level with it.
+// One that has failed lately counts only if it is ahead and no other is, because its status may be false.
 func (p *Pool) findRival(ctx context.Context, own *poolNode, timeout time.Duration) (rival probe) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	announced := types.DecodePosition(p.watcher.finalizedPosition.Load())
 	candidates, unfailedCount := p.listCandidates(map[*poolNode]bool{own: true})
-	sample, _ := splitSample(candidates[:unfailedCount])
+	sample, _ := splitSample(candidates, statusSampleSize)
 	p.visitProbes(ctx, sample, func(other probe) bool {
 		if !other.isHealthy() || other.status.FinalizedPosition.IsBefore(announced) {
 			return true
 		}
-		isAhead := other.status.FinalizedPosition.IsAfter(announced)
-		if isAhead || rival.node == nil {
+		isAhead, hasFailed := other.status.FinalizedPosition.IsAfter(announced), slices.Contains(candidates[unfailedCount:], other.node)
+		if isAhead || rival.node == nil && !hasFailed {
 			rival = other
 		}
-		return !isAhead
+		return !isAhead || hasFailed
 	})
 	return rival
 }

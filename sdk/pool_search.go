@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -10,8 +11,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// A silent node costs at most statusInterval + watchdogDelay + baseProbeTimeout, and finding
-// another at most hedgeDelay + preferenceDelay and its round trips: 1.9 s (journal/node-failover.md).
+// A silent node costs a request watchdogDelay + baseProbeTimeout, during which another is found (journal/node-failover.md).
 const (
 	// watchdogDelay into a call, its node is probed.
 	watchdogDelay    = 250 * time.Millisecond
@@ -22,8 +22,16 @@ const (
 	hedgeDelay = 200 * time.Millisecond
 	// preferenceDelay is how long a healthy candidate waits for those listed before it.
 	preferenceDelay = 100 * time.Millisecond
+	// searchLeadTime before a probe times out, the search for the next node starts.
+	searchLeadTime = 2*hedgeDelay + preferenceDelay
 	// failurePenalty is how long a node that has failed is tried after the others.
 	failurePenalty = 30 * time.Second
+	// A sample has the first candidates, and those at powers of two. A status costs a node
+	// so little that all nodes of a member are asked, of which all but two may be lost.
+	proofSampleSize  = 4
+	statusSampleSize = 16
+	// maxRateLimitedCount nodes may answer one call with 429. More would only spread an overload.
+	maxRateLimitedCount = 3
 	// A slowCount of n falls by one after backoffDecay * 2^n.
 	backoffDecay = 10 * time.Second
 	maxSlowCount = 5
@@ -93,6 +101,13 @@ func (p *Pool) GetBackoffFactor() int {
 	return 1 << max(p.slowCount-1, 0)
 }
 
+// ResetBackoff is for a caller whose results are timely again, which shows that the nodes are not overloaded.
+func (p *Pool) ResetBackoff() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.slowCount = 0
+}
+
 func (p *Pool) getProbeTimeout() time.Duration {
 	return (baseProbeTimeout + p.getImportTime()) * time.Duration(p.GetBackoffFactor())
 }
@@ -122,11 +137,11 @@ func (p *Pool) listCandidates(isExcluded map[*poolNode]bool) (candidates []*pool
 	return append(candidates, failed...), len(candidates)
 }
 
-// splitSample takes the first four candidates and those at powers of two. Neighbours in a
+// splitSample takes the first leadingCount candidates and those at powers of two. Neighbours in a
 // long list tend to share a host or a site, and so to fail together.
-func splitSample(candidates []*poolNode) (sample, rest []*poolNode) {
+func splitSample(candidates []*poolNode, leadingCount int) (sample, rest []*poolNode) {
 	for index, node := range candidates {
-		if index < 4 || bits.OnesCount(uint(index)) == 1 {
+		if index < leadingCount || bits.OnesCount(uint(index)) == 1 {
 			sample = append(sample, node)
 		} else {
 			rest = append(rest, node)
@@ -141,6 +156,8 @@ type nodeSearch struct {
 	isExcluded map[*poolNode]bool
 	failures   nodeFailures
 	hasAnswer  bool // Some node has answered, if only with an error.
+
+	rateLimitedCount int
 }
 
 func (s *nodeSearch) excludeNode(node *poolNode, cause error) {
@@ -148,6 +165,9 @@ func (s *nodeSearch) excludeNode(node *poolNode, cause error) {
 		s.isExcluded = map[*poolNode]bool{}
 	}
 	s.isExcluded[node] = true
+	if errors.Is(cause, ErrRateLimited) {
+		s.rateLimitedCount++
+	}
 	kind := classifyError(cause)
 	s.hasAnswer = s.hasAnswer || kind != transportErrorKind
 	if !slices.ContainsFunc(s.failures, func(failure error) bool { return classifyError(failure) == kind }) {
@@ -158,7 +178,7 @@ func (s *nodeSearch) excludeNode(node *poolNode, cause error) {
 // findNode returns the best node that answers and is not excluded, or nil.
 func (s *nodeSearch) findNode(ctx context.Context) *poolNode {
 	candidates, _ := s.pool.listCandidates(s.isExcluded)
-	if len(candidates) == 0 {
+	if len(candidates) == 0 || s.rateLimitedCount >= maxRateLimitedCount {
 		return nil
 	}
 	if len(s.pool.nodes) > 1 {
@@ -176,7 +196,7 @@ func (s *nodeSearch) raceProbes(ctx context.Context, candidates []*poolNode) *po
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	race := probeRace{nodeSearch: s, ctx: ctx, candidates: candidates, results: make(chan probe, len(candidates))}
-	sample, rest := splitSample(candidates)
+	sample, rest := splitSample(candidates, statusSampleSize)
 	hasHealthyNode := func() bool { return race.best.isHealthy() }
 
 	race.startProbes(sample[:1])
@@ -195,9 +215,13 @@ func (s *nodeSearch) raceProbes(ctx context.Context, candidates []*poolNode) *po
 	if !s.hasAnswer {
 		race.waitUntil(lastProbeTimeout, func() bool { return race.best.node != nil })
 	}
-	if race.best.node == nil && ctx.Err() == nil {
-		for _, node := range race.pending {
+	for _, node := range race.pending {
+		switch {
+		case ctx.Err() != nil:
+		case race.best.node == nil:
 			s.excludeNode(node, fmt.Errorf("%s: %w", node.client.URL(), errSilent))
+		case race.precedesBest(node): // Later samples then do not wait for it.
+			s.pool.deferNode(node)
 		}
 	}
 	return race.best.node
@@ -292,12 +316,13 @@ func (p *Pool) leaveIfSilent(ctx context.Context, node *poolNode) {
 			cancel()
 		}
 	}()
-	if Sleep(ctx, p.getProbeTimeout()) != nil {
+	deadline := time.Now().Add(p.getProbeTimeout())
+	if Sleep(ctx, time.Until(deadline)-searchLeadTime) != nil {
 		return
 	}
 	search := nodeSearch{pool: p, isExcluded: map[*poolNode]bool{node: true}, hasAnswer: true}
 	next := search.findNode(ctx)
-	if next == nil || ctx.Err() != nil {
+	if next == nil || Sleep(ctx, time.Until(deadline)) != nil || ctx.Err() != nil {
 		return
 	}
 	p.leaveNode(node, next, errSilent)

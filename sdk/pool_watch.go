@@ -68,8 +68,9 @@ func (p *Pool) Watch(notify func(Event)) (stop func()) {
 		ctx, cancel := context.WithCancel(context.Background())
 		var goroutines sync.WaitGroup
 		var status atomic.Pointer[probe]
-		goroutines.Go(func() { p.streamEvents(ctx) })
-		goroutines.Go(func() { p.pollStatus(ctx, &status) })
+		streamEnded := make(chan struct{})
+		goroutines.Go(func() { p.streamEvents(ctx, streamEnded) })
+		goroutines.Go(func() { p.pollStatus(ctx, &status, streamEnded) })
 		goroutines.Go(func() { p.compareNodes(ctx, &status) })
 		w.subscribers = map[*func(Event)]bool{}
 		w.stop = func() {
@@ -90,7 +91,7 @@ func (p *Pool) Watch(notify func(Event)) (stop func()) {
 	})
 }
 
-func (p *Pool) streamEvents(ctx context.Context) {
+func (p *Pool) streamEvents(ctx context.Context, streamEnded chan<- struct{}) {
 	for ctx.Err() == nil {
 		node, _, changed := p.getSelection()
 		nodeContext, cancel := context.WithCancel(ctx)
@@ -103,6 +104,10 @@ func (p *Pool) streamEvents(ctx context.Context) {
 		}()
 		for nodeContext.Err() == nil {
 			p.streamNodeEvents(nodeContext, node.client)
+			select {
+			case streamEnded <- struct{}{}:
+			default: // A status query is in flight.
+			}
 			_ = Sleep(nodeContext, statusInterval) // The loop tests nodeContext.
 		}
 	}
@@ -122,8 +127,15 @@ func (p *Pool) streamNodeEvents(ctx context.Context, client *Client) {
 	}
 }
 
-func (p *Pool) pollStatus(ctx context.Context, latest *atomic.Pointer[probe]) {
-	for Sleep(ctx, statusInterval) == nil {
+// pollStatus asks at once when the event stream ends, which is the first sign of a node that has stopped.
+func (p *Pool) pollStatus(ctx context.Context, latest *atomic.Pointer[probe], streamEnded <-chan struct{}) {
+	for {
+		select {
+		case <-time.After(statusInterval):
+		case <-streamEnded:
+		case <-ctx.Done():
+			return
+		}
 		var client *Client
 		status, err := Call(ctx, p, func(c *Client) (SyncStatus, error) {
 			client = c
@@ -152,6 +164,7 @@ func (p *Pool) pollStatus(ctx context.Context, latest *atomic.Pointer[probe]) {
 func (p *Pool) compareNodes(ctx context.Context, latest *atomic.Pointer[probe]) {
 	slotDuration := time.Duration(p.options.Verifier.chain.Config.SlotDurationMs) * time.Millisecond
 	var previous SyncStatus
+	var previousNode *poolNode
 	progressAt, comparedAt, returnProbedAt := time.Now(), time.Now(), time.Now()
 	returnInterval, returnedAt := returnSlots*slotDuration, time.Now()
 	for len(p.nodes) > 1 && Sleep(ctx, statusInterval) == nil {
@@ -178,6 +191,9 @@ func (p *Pool) compareNodes(ctx context.Context, latest *atomic.Pointer[probe]) 
 			p.leaveIfBehind(ctx, *own, latest)
 			comparedAt = time.Now()
 		}
+		if own.node != previousNode {
+			previousNode, returnProbedAt = own.node, time.Now()
+		}
 		// A return to a node that is down again fails at once, and so needs no backoff.
 		preferred := p.getPreferred()
 		wasDown := preferred.wasDown.Swap(false)
@@ -200,7 +216,7 @@ func (p *Pool) leaveIfBehind(ctx context.Context, own probe, latest *atomic.Poin
 	if own.isReady() && unfailedCount > 0 {
 		candidates = candidates[:unfailedCount]
 	}
-	sample, _ := splitSample(candidates)
+	sample, _ := splitSample(candidates, statusSampleSize)
 	var ahead probe
 	p.visitProbes(ctx, sample, func(other probe) bool {
 		if !other.isReady() || !isBehind(own, other) {

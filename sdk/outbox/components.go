@@ -72,7 +72,7 @@ func newComponents(env *environment, followNodes func()) (c components) {
 	c.supervisor = &supervisor{
 		environment: env, payments: c.payments, gate: c.gate, scheduler: c.scheduler, session: c.session, head: c.head, answers: c.answers, deliveries: c.deliveries,
 	}
-	c.lag = &lagMonitor{environment: env, payments: c.payments, writer: c.writer, trigger: newSignal()}
+	c.lag = &lagMonitor{environment: env, payments: c.payments, writer: c.writer, session: c.session, trigger: newSignal()}
 	c.submitter = &submitter{
 		environment: env, payments: c.payments, querier: c.querier, writer: c.writer, gate: c.gate, scheduler: c.scheduler, session: c.session, sequencer: c.sequencer, head: c.head,
 		answers: c.answers, lag: c.lag,

@@ -41,7 +41,7 @@ func (f *finalizer) applyFinalizedView(view *blockView) error {
 		r := view.getRecord(offset)
 		r.AdvancesNonce = isNext
 		if f.payments.queues[r.Sender] != nil {
-			f.session.idleSlotCount, hasResult = 0, true
+			f.session.idleSlotCount, f.session.omission, hasResult = 0, omission{}, true
 		}
 		if stamp, isOther := f.writer.findOtherStamp(view, offset); isOther {
 			f.writer.limiter.noteFinalizedStamp(f.getMember(r.Sender), view.id.Position.GetSlot(), stamp)

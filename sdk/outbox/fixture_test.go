@@ -36,8 +36,12 @@ func runOnBothVersions(t *testing.T, test func(*fixture)) {
 }
 
 func runOnVersion(t *testing.T, version uint64, test func(*fixture)) {
+	runOnNetwork(t, sdktest.Options{Seed: 1, NodeCount: 3, ProtocolVersion: version}, test)
+}
+
+func runOnNetwork(t *testing.T, options sdktest.Options, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		network := sdktest.New(sdktest.Options{Seed: 1, NodeCount: 3, ProtocolVersion: version})
+		network := sdktest.New(options)
 		test(&fixture{network, t, network})
 	})
 }

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"fmt"
+	"time"
 
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -13,12 +14,35 @@ const maxIdleSlots = 4
 // countIdleBlock leaves a node that acknowledges transfers and does not forward them, or keeps refusing them.
 func (s *nodeSession) countIdleBlock(hasInclusion, isNewSlot bool) {
 	if hasInclusion || s.options.Testing.DisableResubmission || !s.payments.isAwaitingInclusion() {
-		s.idleSlotCount = 0
+		s.idleSlotCount, s.omission = 0, omission{}
 		return
+	}
+	if o := &s.omission; !o.countedFrom.IsZero() && o.blockTime.IsZero() && s.commandTime.After(o.countedFrom) {
+		o.blockTime = s.commandTime
 	}
 	if isNewSlot { // A slot's segments follow each other faster than a transfer is forwarded.
 		s.idleSlotCount++
 		s.leaveIfIdle(s.idleSlotCount)
+	}
+}
+
+// omission times a period in which the node holds transfers and no block includes any.
+type omission struct {
+	// A block that arrives after countedFrom could have included them. blockTime is when the first did arrive.
+	countedFrom, blockTime time.Time
+}
+
+// leaveIfOmitted is countIdleBlock for segments. It leaves a node that has had half of timeout to forward the transfers
+// before a block, and the other half after it. Without blocks the network is at fault, and another node would not help.
+func (s *nodeSession) leaveIfOmitted(timeout time.Duration) {
+	o, halfTimeout := &s.omission, timeout/2*time.Duration(s.nodes.GetBackoffFactor())<<min(s.unrecoveredCount, maxBackoffShift)
+	switch {
+	case !s.payments.hasPendingTransfers():
+		*o = omission{}
+	case o.countedFrom.IsZero():
+		o.countedFrom = s.commandTime.Add(halfTimeout)
+	case !o.blockTime.IsZero() && s.commandTime.Sub(o.blockTime) >= halfTimeout:
+		s.leaveIdleNode(fmt.Errorf("the blocks of %s included none of the transfers that it has acknowledged", 2*halfTimeout))
 	}
 }
 
@@ -49,8 +73,12 @@ func (s *nodeSession) countIdleFinalizedBlock(slot uint64, hasResult bool) {
 func (s *nodeSession) leaveIfIdle(slotCount int) {
 	limit := maxIdleSlots << min(max(s.unrecoveredCount-1, 0), maxBackoffShift)
 	if slotCount >= limit {
-		s.idleSlotCount, s.idleFinality = 0, idleFinality{}
-		s.nodes.ReportFailure(s.node, fmt.Errorf("%d slots included none of the transfers that were submitted to it", limit))
-		s.scheduler.trigger.notify()
+		s.leaveIdleNode(fmt.Errorf("%d slots included none of the transfers that were submitted to it", limit))
 	}
+}
+
+func (s *nodeSession) leaveIdleNode(cause error) {
+	s.idleSlotCount, s.idleFinality, s.omission = 0, idleFinality{}, omission{}
+	s.nodes.ReportFailure(s.node, cause)
+	s.scheduler.trigger.notify()
 }

@@ -12,6 +12,8 @@ const (
 	waitSampleCount = 5
 	// minResultTimeout is above a healthy network's p99.
 	minResultTimeout = 800 * time.Millisecond
+	// maxTimelyWait for each of the last samples shows that the network is not overloaded.
+	maxTimelyWait = time.Second
 	// maxResultTimeoutSlots is reached in a stall or a backlog, which the pool's own comparisons cover.
 	maxResultTimeoutSlots = 2
 	resultPollInterval    = 100 * time.Millisecond
@@ -24,11 +26,14 @@ type lagMonitor struct {
 	*environment
 	payments *paymentTable
 	writer   *writer
+	session  *nodeSession
 
 	// trigger is notified for each batch.
 	trigger signal
-	// waits has the latest samples, oldest first. Only monitorResults uses it.
+	// waits has the latest samples, oldest first. Only monitorResults uses the next fields.
 	waits [waitSampleCount]time.Duration
+	// timelyCount consecutive results have taken at most maxTimelyWait.
+	timelyCount int
 }
 
 // monitorResults runs until the outbox stops. It does nothing while no transfer is pending.
@@ -46,15 +51,26 @@ func (m *lagMonitor) timeNewestTransfer() (isPending bool) {
 		return false
 	}
 	startTime, timeout := time.Now(), m.getResultTimeout()
-	isFinal, queuedCount := false, 0
+	isFinal, queueLag := false, time.Duration(0)
 	for !isFinal && time.Since(startTime) < timeout {
 		_ = sdk.Sleep(m.ctx, resultPollInterval) // The command tests the context.
-		if m.update(m.ctx, func() { isFinal, queuedCount = newest.stage == StageFinalized, len(m.payments.entries) }) != nil {
+		err := m.update(m.ctx, func() {
+			isFinal, queueLag = newest.stage == StageFinalized, time.Duration(len(m.payments.entries))*lagPerQueuedPayment
+			m.session.leaveIfOmitted(timeout + queueLag)
+		})
+		if err != nil {
 			return false
 		}
 	}
 	wait := time.Since(startTime)
-	if isFinal || !m.nodes.LeaveIfLagging(m.ctx, timeout/3+time.Duration(queuedCount)*lagPerQueuedPayment) {
+	m.timelyCount++
+	if !isFinal || wait > maxTimelyWait {
+		m.timelyCount = 0
+	}
+	if m.timelyCount >= waitSampleCount {
+		m.nodes.ResetBackoff()
+	}
+	if isFinal || !m.nodes.LeaveIfLagging(m.ctx, timeout/3+queueLag) {
 		m.waits = [waitSampleCount]time.Duration(append(m.waits[1:], wait))
 	}
 	return true

@@ -45,6 +45,7 @@ type nodeSession struct {
 	// idleSlotCount consecutive slots have included nothing of what waits.
 	idleSlotCount int
 	idleFinality  idleFinality
+	omission      omission
 	// contestedSender, unless nil, has lost a nonce to a transfer that node did not hold.
 	contestedSender *uint64
 }
@@ -55,6 +56,7 @@ func (s *nodeSession) useNode(client *sdk.Client) {
 		return
 	}
 	if s.node != nil {
+		s.checkRecovery()
 		s.unrecoveredCount++
 		for _, q := range s.payments.queues {
 			s.gate.resetGate(q)
@@ -65,7 +67,7 @@ func (s *nodeSession) useNode(client *sdk.Client) {
 	}
 	s.nodeNumber++
 	s.changeSequence = s.payments.lastSequence
-	s.node, s.idleSlotCount, s.batchLimit = client, 0, maxSubmitBatch
+	s.node, s.idleSlotCount, s.omission, s.batchLimit = client, 0, omission{}, maxSubmitBatch
 	oldestFirst := slices.SortedFunc(maps.Values(s.payments.queues), func(a, b *senderQueue) int { return cmp.Compare(a.getOldestSequence(), b.getOldestSequence()) })
 	for _, q := range oldestFirst {
 		q.needsProbe = true
