@@ -111,7 +111,7 @@ func TestAcknowledgedTransfersSurvivePowerLossAndReorgUntilFinal(t *testing.T) {
 	p.losePower()
 	p.ReleaseFinalized()
 	p.checkStatuses(append(p.query(own[2]), p.Submit([]types.SignedTransfer{own[0], p.MakeTransfers(1, nil, 1, 6)[0]})...), "finalized", "finalized", "nonce_reused")
-	p.chain.Store.HeldLog.Index()
+	p.chain.Store.HeldLog.Index(p.chain.Store.HeldLog.ListSenders(), func(uint64) uint64 { return 0 })
 	cursor := p.chain.Store.NewHeldCursor()
 	defer cursor.Close()
 	if held := cursor.Seek(types.TransferID{}); held != nil {

@@ -186,20 +186,35 @@ func (p *Pool) recountStale(q *queue, cursor *store.HeldCursor) {
 	}
 }
 
-// reloadQueues reads all queues from disk, at the start and after a reorg. previous, if not nil,
-// is the state that the old queues continue.
+// reloadQueues reads the queues from disk, at the start and after a reorg. previous, if not nil, is the state
+// that the old queues continue. The work is then proportional to the accounts that the reorg has changed.
 func (p *Pool) reloadQueues(previous *state.State) {
-	oldQueues := maps.Clone(p.queues)
-	for _, q := range oldQueues {
-		p.deleteQueue(q)
+	head := p.view.HeadState
+	isInBoth := func(sender uint64) bool {
+		return previous != nil && previous.HasAccount(sender) && head.HasAccount(sender)
+	}
+	isUnchanged := func(sender uint64) bool {
+		if !isInBoth(sender) {
+			return false
+		}
+		before, after := previous.Accounts.Get(int(sender)), head.Accounts.Get(int(sender))
+		before.Balance = after.Balance
+		return before == after
+	}
+	hadQueue := map[uint64]bool{}
+	for sender, q := range p.queues {
+		if isUnchanged(sender) {
+			q.progress, p.unsent[sender] = forwardProgress{}, q
+		} else {
+			hadQueue[sender] = true
+			p.deleteQueue(q)
+		}
 	}
 	// A sender that had no queue needs one only if its nonce has fallen. In a stall, most senders with held transfers need none.
-	head := p.view.HeadState
 	isUnaffected := func(sender uint64) bool {
-		return previous != nil && previous.HasAccount(sender) && head.HasAccount(sender) && oldQueues[sender] == nil &&
-			head.Accounts.GetTail(int(sender)).Nonce >= previous.Accounts.GetTail(int(sender)).Nonce
+		return isInBoth(sender) && !hadQueue[sender] && head.Accounts.GetTail(int(sender)).Nonce >= previous.Accounts.GetTail(int(sender)).Nonce
 	}
-	p.chain.Store.HeldLog.Index()
+	p.indexSenders(slices.DeleteFunc(p.chain.Store.HeldLog.ListSenders(), isUnchanged)...)
 	cursor := p.chain.Store.NewHeldCursor()
 	defer cursor.Close()
 	for held := cursor.Seek(types.TransferID{}); held != nil; {
@@ -218,7 +233,8 @@ func (p *Pool) reloadQueues(previous *state.State) {
 // advanceQueues follows a head that descends from the previous one.
 func (p *Pool) advanceQueues() {
 	var outdated, truncated []*queue
-	mayConflict := false
+	// A logged transfer of these senders may differ from the head's, or is about to be read.
+	var indexedSenders []uint64
 	for _, q := range p.queues {
 		account := p.view.HeadState.GetAccount(q.sender)
 		if account == nil {
@@ -236,20 +252,22 @@ func (p *Pool) advanceQueues() {
 			p.addToCounts(q, -includedCount)
 		default:
 			p.deleteQueue(q)
-			mayConflict = mayConflict || q.getEnd() != start
+			if q.hasOthers || q.getEnd() != start {
+				indexedSenders = append(indexedSenders, q.sender)
+			}
 			if q.hasOthers || includedCount >= 0 {
 				outdated = append(outdated, q)
 			}
 			continue
 		}
 		if q.isTruncated {
-			truncated = append(truncated, q)
+			truncated, indexedSenders = append(truncated, q), append(indexedSenders, q.sender)
 		}
 	}
-	if len(outdated)+len(truncated) == 0 && !mayConflict {
+	if len(indexedSenders) == 0 {
 		return
 	}
-	p.chain.Store.HeldLog.Index()
+	p.indexSenders(indexedSenders...)
 	cursor := p.chain.Store.NewHeldCursor()
 	defer cursor.Close()
 	for _, q := range outdated {

@@ -1,8 +1,6 @@
 package pool
 
 import (
-	"math"
-
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
@@ -17,10 +15,7 @@ func (p *Pool) ReleaseFinalized() {
 	// below sees every transfer that can be superseded.
 	var finalized *state.State
 	p.runLocked(func(view *chain.View) { finalized = view.FinalizedState })
-	p.chain.Store.HeldLog.Release(func(sender, nonce uint64) bool {
-		account := finalized.GetAccount(sender)
-		return account != nil && nonce < account.Nonce
-	}, &p.mutex)
+	p.chain.Store.HeldLog.Release(newNonceGetter(finalized), &p.mutex)
 	// Only a new finalized state releases or supersedes a transfer. In a stall, the scan would read the whole backlog in each slot.
 	if finalized.Core.Height+1 == p.nextReleaseHeight {
 		return
@@ -54,7 +49,7 @@ func (p *Pool) ReleaseFinalized() {
 		defer l.close()
 		for sender := range markedSenders {
 			if q := p.queues[sender]; q != nil && q.staleCount > 0 {
-				p.recountStale(q, l.getCursor(sender, 0, math.MaxUint64))
+				p.recountStale(q, l.getCursor(sender))
 			}
 		}
 	})
@@ -81,4 +76,18 @@ func releaseHeld(batch *store.Batch, held *store.Held, account *types.Account, s
 // isSuperseded also covers a transfer that ReleaseFinalized has not marked yet.
 func isSuperseded(held *store.Held, finalized *types.Account) bool {
 	return held.IsSuperseded || finalized != nil && held.Transfer.Nonce == finalized.Nonce && held.Transfer.PreviousHash != finalized.PreviousHash
+}
+
+func newNonceGetter(finalized *state.State) store.FinalizedNonces {
+	return func(sender uint64) uint64 {
+		if !finalized.HasAccount(sender) {
+			return 0
+		}
+		return finalized.Accounts.GetTail(int(sender)).Nonce
+	}
+}
+
+// indexSenders is HeldLog.Index. The caller holds p.mutex.
+func (p *Pool) indexSenders(senders ...uint64) (hasCopied bool) {
+	return p.chain.Store.HeldLog.Index(senders, newNonceGetter(p.view.FinalizedState))
 }

@@ -50,12 +50,16 @@ func (l *lookup) close() {
 	l.closeCursor()
 }
 
-// getCursor returns a cursor that sees every held transfer of sender in firstNonce..lastNonce.
-func (l *lookup) getCursor(sender, firstNonce, lastNonce uint64) *store.HeldCursor {
-	if l.chain.Store.HeldLog.HasUnindexed(sender, firstNonce, lastNonce) {
-		l.chain.Store.HeldLog.Index()
+// getCursor returns a cursor that sees every unfinalized held transfer of sender.
+func (l *lookup) getCursor(sender uint64) *store.HeldCursor {
+	hasCopied := l.indexSenders(sender)
+	if hasCopied {
 		l.closeCursor()
 	}
+	return l.openCursor()
+}
+
+func (l *lookup) openCursor() *store.HeldCursor {
 	if l.cursor == nil {
 		l.cursor = l.chain.Store.NewHeldCursor()
 	}
@@ -63,7 +67,10 @@ func (l *lookup) getCursor(sender, firstNonce, lastNonce uint64) *store.HeldCurs
 }
 
 func (l *lookup) findHeld(id types.TransferID) *store.Held {
-	if held := l.getCursor(id.Sender, id.Nonce, id.Nonce).SeekInSender(id); held != nil && held.GetID() == id {
+	if held := l.chain.Store.HeldLog.Find(id); held != nil {
+		return held
+	}
+	if held := l.openCursor().SeekInSender(id); held != nil && held.GetID() == id {
 		return held
 	}
 	return nil

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"math"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
@@ -210,7 +209,7 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 	s.appendSubmitted(q, submitted)
 	s.hasAccepted, s.lastAcceptedSlot = true, s.chain.GetClockSlot()
 	if q.hasOthers {
-		s.extendQueue(q, s.getCursor(q.sender, q.getEnd().nonce, math.MaxUint64))
+		s.extendQueue(q, s.getCursor(q.sender))
 	}
 	return Status{ID: id}
 }
@@ -240,7 +239,7 @@ func (s *submission) holdPredecessors(id types.TransferID) bool {
 func (s *submission) findFirstMissingNonce(id types.TransferID) (nonce uint64, isReadable bool) {
 	for nonce = id.Nonce; nonce > s.heldEnds[id.Sender] && !isNonceFinalized(s.view, id.Sender, nonce-1); nonce-- {
 		// A logged transfer that differs from the head's has been indexed by advanceQueues or reloadQueues.
-		if s.chain.Store.HeldLog.HasUnindexed(id.Sender, nonce-1, nonce-1) {
+		if s.chain.Store.HeldLog.HasUnindexed(id.Sender, nonce-1) {
 			break
 		}
 		inclusion := s.transfers.Find(id.Sender, nonce-1)

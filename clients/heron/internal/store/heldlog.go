@@ -20,9 +20,9 @@ import (
 const maxHeldFiles = 6
 
 // HeldLog is the append-only log of acknowledged transfers (HOLD-1). On a healthy network a transfer
-// is final within two slots, and its file is deleted without ever being read. Only the exceptions
-// need lookups by id: a restart, a reorg, a conflict or a stall. For those, Index copies the log to
-// Pebble, where a HeldCursor reads it (journal/heron-store.md).
+// is final within two slots, and its file is deleted without ever being read. Find reads single transfers.
+// A restart, a reorg, a conflict or a stall needs scans and marks, for which Index copies the affected
+// senders' transfers to Pebble, where a HeldCursor reads them (journal/heron-store.md).
 type HeldLog struct {
 	store  *Store
 	marker vfs.File
@@ -73,14 +73,16 @@ func (l *HeldLog) recoverFile(number uint64, synced logMarker) error {
 		file.writtenBytes = uint64(info.Size())
 		file.handle, err = l.store.FS.Open(path)
 	}
+	var validBytes uint64
 	if err == nil {
-		err = errors.Join(file.readUnindexed(l.putTransfers), file.handle.Close())
+		validBytes, err = file.readRecords(l.putTransfers)
+		err = errors.Join(err, file.handle.Close())
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if number < synced.FileNumber && !file.isSealed || number == synced.FileNumber && file.indexedBytes < synced.ByteCount {
-		return l.store.NewDamageError(fmt.Errorf("%s is missing or invalid at offset=%d, before its last fsync", path, file.indexedBytes))
+	if number < synced.FileNumber && !file.isSealed || number == synced.FileNumber && validBytes < synced.ByteCount {
+		return l.store.NewDamageError(fmt.Errorf("%s is missing or invalid at offset=%d, before its last fsync", path, validBytes))
 	}
 	return nil
 }
@@ -124,7 +126,7 @@ func (l *HeldLog) Append(transfers []LoggedTransfer) {
 	if l.getActiveFile() == nil {
 		handle, err := l.store.FS.OpenReadWrite(l.getFilePath(l.nextNumber), vfs.WriteCategoryUnspecified)
 		l.store.check("create a file of held transfers", err)
-		l.files = append(l.files, &heldFile{number: l.nextNumber, handle: handle, unindexed: map[uint64]nonceRange{}})
+		l.files = append(l.files, &heldFile{number: l.nextNumber, handle: handle, unindexed: map[uint64][]logLocation{}})
 		l.nextNumber++
 	}
 	l.store.check("append held transfers", l.getActiveFile().appendRecord(transfers))
@@ -162,44 +164,82 @@ func (l *HeldLog) syncFile(file *heldFile) {
 	l.store.writeDurableMarker(l.marker, &synced)
 }
 
-// HasUnindexed reports whether the log may have a transfer of sender in firstNonce..lastNonce that a new HeldCursor would not see.
-func (l *HeldLog) HasUnindexed(sender, firstNonce, lastNonce uint64) bool {
+// HasUnindexed reports whether the log has a transfer of sender with nonce that a new HeldCursor would not see.
+func (l *HeldLog) HasUnindexed(sender, nonce uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.ContainsFunc(l.files, func(file *heldFile) bool {
-		nonces, isPresent := file.unindexed[sender]
-		return isPresent && nonces.first <= lastNonce && firstNonce <= nonces.last
-	})
+	return slices.ContainsFunc(l.files, func(file *heldFile) bool { return len(file.listLocations(sender, nonce)) > 0 })
 }
 
-// Index makes every logged transfer visible to a new HeldCursor.
-func (l *HeldLog) Index() {
+// Find returns the latest unindexed transfer with id, or nil. It replaces one that a HeldCursor sees.
+func (l *HeldLog) Find(id types.TransferID) *Held {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, file := range slices.Backward(l.files) {
+		for _, logged := range slices.Backward(l.readTransfers(file, file.listLocations(id.Sender, id.Nonce))) {
+			if types.HashTransfers([]types.SignedTransfer{logged.SignedTransfer})[0] == id.Hash {
+				return &Held{SignedTransfer: logged.SignedTransfer, Hash: id.Hash, VerifiedKey: logged.VerifiedKey}
+			}
+		}
+	}
+	return nil
+}
+
+func (l *HeldLog) readTransfers(file *heldFile, locations []logLocation) []LoggedTransfer {
+	transfers, err := file.readLocations(locations)
+	if err != nil {
+		l.store.check("read held transfers from "+l.getFilePath(file.number), err)
+	}
+	return transfers
+}
+
+// ListSenders returns the senders of the unindexed transfers, in no order and possibly repeated.
+func (l *HeldLog) ListSenders() (senders []uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, file := range l.files {
-		l.indexFile(file)
+		senders = slices.AppendSeq(senders, maps.Keys(file.unindexed))
 	}
+	return senders
 }
 
-// indexFile runs under l.mutex.
-func (l *HeldLog) indexFile(file *heldFile) {
-	if len(file.unindexed) == 0 {
-		return
+// FinalizedNonces returns the number of a sender's nonces that are durably finalized.
+type FinalizedNonces func(sender uint64) uint64
+
+// Index makes the unfinalized transfers of senders visible to a new HeldCursor. It reports whether it has copied any.
+func (l *HeldLog) Index(senders []uint64, getFinalizedNonce FinalizedNonces) (hasCopied bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, file := range l.files {
+		copiedCount := l.indexFile(file, senders, getFinalizedNonce)
+		hasCopied = hasCopied || copiedCount > 0
 	}
-	err := file.readUnindexed(l.putTransfers)
-	if err == nil && file.indexedBytes != file.writtenBytes {
-		err = fmt.Errorf("NODE-STORE-3: %s is damaged at offset=%d", l.getFilePath(file.number), file.indexedBytes)
+	return hasCopied
+}
+
+// indexFile returns the number of copied transfers. It runs under l.mutex.
+func (l *HeldLog) indexFile(file *heldFile, senders []uint64, getFinalizedNonce FinalizedNonces) int {
+	const maxBatchTransfers = 1024
+	var selected []logLocation
+	for _, sender := range senders {
+		if locations := file.unindexed[sender]; locations != nil {
+			selected = append(selected, locations[searchLocations(locations, getFinalizedNonce(sender)):]...)
+			delete(file.unindexed, sender)
+		}
 	}
-	l.store.check("read held transfers", err)
-	file.unindexed = map[uint64]nonceRange{}
+	slices.SortFunc(selected, func(a, b logLocation) int { return cmp.Compare(a.offset, b.offset) })
+	for locations := range slices.Chunk(selected, maxBatchTransfers) {
+		l.putTransfers(l.readTransfers(file, locations))
+	}
+	return len(selected)
 }
 
 // Release seals the active file. It then deletes the oldest files while all their transfers
 // are finalized or there are too many; it indexes the latter first, while it holds cursorLock, so
-// that no transfer moves between a HasUnindexed and the use of a cursor. Calls must not overlap.
-func (l *HeldLog) Release(isFinalized func(sender, nonce uint64) bool, cursorLock sync.Locker) {
+// that no transfer moves between a Find and the use of a cursor. Calls must not overlap.
+func (l *HeldLog) Release(getFinalizedNonce FinalizedNonces, cursorLock sync.Locker) {
 	cursorLock.Lock()
-	released := l.selectReleased(isFinalized)
+	released := l.selectReleased(getFinalizedNonce)
 	cursorLock.Unlock()
 	l.Sync() // After this, no Sync touches the files of sealed files.
 	if len(released) == 0 {
@@ -216,18 +256,20 @@ func (l *HeldLog) Release(isFinalized func(sender, nonce uint64) bool, cursorLoc
 	l.deleteFiles(numbers, slices.Max(numbers)+1)
 }
 
-func (l *HeldLog) selectReleased(isFinalized func(sender, nonce uint64) bool) (released []*heldFile) {
+func (l *HeldLog) selectReleased(getFinalizedNonce FinalizedNonces) (released []*heldFile) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if active := l.getActiveFile(); active != nil {
 		l.store.check("seal a file of held transfers", active.appendRecord(nil))
 	}
 	for index, file := range l.files {
-		maps.DeleteFunc(file.unindexed, func(sender uint64, nonces nonceRange) bool { return isFinalized(sender, nonces.last) })
+		maps.DeleteFunc(file.unindexed, func(sender uint64, locations []logLocation) bool {
+			return locations[len(locations)-1].nonce < getFinalizedNonce(sender)
+		})
 		if len(file.unindexed) > 0 && len(l.files)-index <= maxHeldFiles {
 			break
 		}
-		l.indexFile(file)
+		l.indexFile(file, slices.Collect(maps.Keys(file.unindexed)), getFinalizedNonce)
 		released = append(released, file)
 	}
 	return released

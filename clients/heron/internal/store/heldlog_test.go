@@ -17,7 +17,7 @@ func appendNonce(s *Store, nonce uint64) {
 }
 
 func releaseBelow(s *Store, finalizedNonce uint64) {
-	s.HeldLog.Release(func(_, nonce uint64) bool { return nonce < finalizedNonce }, new(sync.Mutex))
+	s.HeldLog.Release(func(uint64) uint64 { return finalizedNonce }, new(sync.Mutex))
 }
 
 func listIndexedNonces(s *Store) (nonces []uint64) {
