@@ -22,7 +22,7 @@ const (
 	keepAliveInterval = 10 * time.Second
 )
 
-var eventTopics = []string{"block", "head", "chain_reorg", "finalized_checkpoint", "finalized_block"}
+var eventTopics = []string{"block", "head", "head_v2", "chain_reorg", "finalized_checkpoint", "finalized_block"}
 
 // eventHub turns changes of the chain into server-sent events.
 type eventHub struct {
@@ -107,19 +107,23 @@ func (h *eventHub) publishHead(head *store.Entry) {
 		}, "", head.Header.Position))
 	}
 	parent := h.Core.Chain.Store.GetEntry(head.Header.ParentRoot)
-	h.publish("head", addPosition(object{
-		"block": head.Root, "state": head.Header.StateRoot,
-		"epoch_transition":             parent != nil && config.Epoch(parent.Header.GetSlot()) != config.Epoch(head.Header.GetSlot()),
-		"previous_duty_dependent_root": genesisRoot, "current_duty_dependent_root": genesisRoot, "execution_optimistic": false,
-	}, "", head.Header.Position))
+	addCommonFields := func(fields object) object {
+		fields["block"], fields["state"], fields["execution_optimistic"] = head.Root, head.Header.StateRoot, false
+		fields["epoch_transition"] = parent != nil && config.Epoch(parent.Header.GetSlot()) != config.Epoch(head.Header.GetSlot())
+		return addPosition(fields, "", head.Header.Position)
+	}
+	h.publish("head", addCommonFields(object{"previous_duty_dependent_root": genesisRoot, "current_duty_dependent_root": genesisRoot}))
+	h.publish("head_v2", object{"version": "phase0", "data": addCommonFields(object{
+		"current_epoch_dependent_root": genesisRoot, "next_epoch_dependent_root": genesisRoot, "payload_status": "full",
+	})})
 }
 
-// closeHeadStreams ends the streams that have the topic head or chain_reorg.
+// closeHeadStreams ends the streams that have the topic head, head_v2 or chain_reorg.
 func (h *eventHub) closeHeadStreams() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for queue, topics := range h.subscribers {
-		if slices.Contains(topics, "head") || slices.Contains(topics, "chain_reorg") {
+		if slices.Contains(topics, "head") || slices.Contains(topics, "head_v2") || slices.Contains(topics, "chain_reorg") {
 			close(queue)
 			delete(h.subscribers, queue)
 		}

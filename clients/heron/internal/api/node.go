@@ -64,12 +64,16 @@ func (s *Server) getIdentity(r *request) error {
 	if err != nil {
 		return err
 	}
-	return r.writeData(object{
+	fields := object{
 		"peer_id": id, "enr": "", "p2p_addresses": []string{address.String() + "/p2p/" + id}, "discovery_addresses": []string{},
 		"metadata":   object{"seq_number": "0", "attnets": "0x0000000000000000"},
 		"public_key": types.FormatHex(s.Identity.PublicKey[:]), "member": formatNumber(s.Identity.Member),
 		"peer_address": s.Identity.PeerAddress, "direct_address": s.Identity.DirectAddress,
-	})
+	}
+	if duplicate := s.GetDuplicateAddress(); duplicate != "" {
+		fields["duplicate_address"] = duplicate
+	}
+	return r.writeData(fields)
 }
 
 // parseQueryFilter returns the repeated or comma-separated values of a parameter, or all allowed ones if it is absent.

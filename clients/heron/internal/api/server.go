@@ -55,6 +55,8 @@ type Options struct {
 	Logger         *slog.Logger
 	MetricsHandler http.Handler
 	ListPeers      func() []p2p.PeerInfo
+	// GetDuplicateAddress returns the address of another node with this node's key, or the empty string (NET-KEY-1).
+	GetDuplicateAddress func() string
 	// ListenAddress is host:port.
 	ListenAddress string
 	// CertificatePath and KeyPath switch on TLS and tokens.

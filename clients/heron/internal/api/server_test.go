@@ -195,8 +195,8 @@ func TestCheckpointSyncPastAnUnfinalizedHeadEndsHeadStreams(t *testing.T) {
 	fixture.Import(t, s.Core.Chain, blocks[18])
 	for topic, queue := range queues {
 		_, isOpen := s.events.subscribers[queue]
-		if isHeadTopic := topic == "head" || topic == "chain_reorg"; isOpen == isHeadTopic || isHeadTopic && len(queue) > 0 {
-			t.Errorf("topic=%s: is_open=%t with %d events, expected only head and chain_reorg to end, without an event", topic, isOpen, len(queue))
+		if isHeadTopic := topic == "head" || topic == "head_v2" || topic == "chain_reorg"; isOpen == isHeadTopic || isHeadTopic && len(queue) > 0 {
+			t.Errorf("topic=%s: is_open=%t with %d events, expected only head, head_v2 and chain_reorg to end, without an event", topic, isOpen, len(queue))
 		}
 	}
 }

@@ -70,6 +70,11 @@ func (r *Reader) IsStreaming() bool {
 	return bulkCount <= maxBulkSlots
 }
 
+// IsHeadBulk reports whether the head is a bulk segment (SEGMENT-BULK-1).
+func (v *View) IsHeadBulk(config *types.Config) bool {
+	return v.Head.TransferCount > maxStreamedTransfers || v.HeadState.Core.SlotTransferCount >= uint64(v.HeadState.GetParameters().GetBlockLimit(config))
+}
+
 // GetSegmentInterval returns I by the head state (STF-INTERVAL-1).
 func (r *Reader) GetSegmentInterval() time.Duration {
 	return time.Duration(r.GetView().HeadState.GetParameters().GetSegmentIntervalMs(&r.Rules.Config)) * time.Millisecond

@@ -31,6 +31,7 @@ type Config struct {
 	// BootNodes is nil unless the flag replaces those of network.yaml.
 	BootNodes                         []string
 	TargetPeers, MaxPeers             uint16
+	IsMaxPeersDefault                 bool
 	HTTPAddress                       string
 	HTTPPort                          uint16
 	HTTPCertPath, HTTPKeyPath         string
@@ -66,7 +67,7 @@ func Register(flags *pflag.FlagSet) *Config {
 	flags.StringVar(&c.AdvertiseAddress, "advertise-address", "", "host that peers dial (default: the listen address)")
 	flags.StringSliceVar(&c.BootNodes, "boot-nodes", nil, "0x<public key>@host:port of each boot node (default: those of network.yaml)")
 	flags.Uint16Var(&c.TargetPeers, "target-peers", 10, "outbound peers")
-	flags.Uint16Var(&c.MaxPeers, "max-peers", 48, "inbound peers")
+	flags.Uint16Var(&c.MaxPeers, "max-peers", 48, "inbound peers; without this option, the number of members if that is larger")
 	flags.StringVar(&c.HTTPAddress, "http-address", "127.0.0.1", "address of the API and /metrics")
 	flags.Uint16Var(&c.HTTPPort, "http-port", 5052, "port of the API and /metrics")
 	flags.StringVar(&c.HTTPCertPath, "http-tls-cert", "", "PEM certificate; switches on TLS and tokens")
@@ -102,6 +103,7 @@ func (c *Config) Complete(flags *pflag.FlagSet) error {
 			return fmt.Errorf("--config-file %s: %w", c.configPath, err)
 		}
 	}
+	c.IsMaxPeersDefault = !flags.Changed("max-peers")
 	if flags.Changed("boot-nodes") && c.BootNodes == nil {
 		c.BootNodes = []string{}
 	}

@@ -97,6 +97,8 @@ type Options struct {
 	IsCensored func(member uint64) bool
 	// OnAccepted, if set, follows each submission with its newly held transfers.
 	OnAccepted func([]types.TransferID)
+	// OnOmission, if set, follows each slot that SEGMENT-OMIT-1 counts.
+	OnOmission func(*pool.Omission)
 }
 
 // Core is safe for concurrent use.
@@ -211,7 +213,9 @@ func (c *Core) FollowHead() {
 	c.ImportOrphans()
 	c.Previews.dropObsolete()
 	c.Signers.dropObsoleteBlocks()
-	c.Pool.Update()
+	if omission := c.Pool.Update(); omission != nil && c.OnOmission != nil {
+		c.OnOmission(omission)
+	}
 }
 
 // RunSlotDuties does what is due once a slot: FC-DIVERGE-3, expiry, and republishing operations.

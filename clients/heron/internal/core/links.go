@@ -2,9 +2,11 @@ package core
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
@@ -22,6 +24,10 @@ const maxTwicePushedTransfers = 2048
 // LinkSet passes the links' frames to their handlers, and pings and pushes over the links.
 type LinkSet struct {
 	core *Core
+	// ownRelaySlot and foreignRelaySlot are the latest clock slots in which RelayClocks has sent a frame.
+	ownRelaySlot, foreignRelaySlot atomic.Int64
+	// isUnreachable is set while no foreign node has dialled a link.
+	isUnreachable atomic.Bool
 
 	// mutex guards the fields below, and those of each link. No other lock is taken under it.
 	mutex sync.Mutex
@@ -45,6 +51,7 @@ type link struct {
 	pingSequence uint64
 	pingedAt     time.Duration
 	answers      bounded.SlotCounter
+	clocks       *clockReport
 }
 
 // Open adds a link, or changes the collector period of one that is open.
@@ -83,6 +90,14 @@ func (s *LinkSet) SetSelected(selected map[types.EdKey]bool) {
 	s.selected = selected
 }
 
+// SetReachable says whether a foreign node has dialled one of the links.
+func (s *LinkSet) SetReachable(isReachable bool) { s.isUnreachable.Store(!isReachable) }
+
+// hasOnlyOutboundLinks reports whether the node has a foreign link, and has dialled all of those itself (SERVE-14).
+func (s *LinkSet) hasOnlyOutboundLinks() bool {
+	return s.isUnreachable.Load() && len(s.listLinks(func(member uint64) bool { return member != s.core.Member })) > 0
+}
+
 func (s *LinkSet) find(origin grid.Origin) *link {
 	if member := s.members[origin.Member]; member != nil {
 		if index := slices.IndexFunc(member.links, func(l *link) bool { return l.key == origin.Key }); index >= 0 {
@@ -111,6 +126,8 @@ func (s *LinkSet) HandleFrame(origin grid.Origin, frame wire.Frame) (pushed *typ
 		err = wire.DecodeOrReject(frame.Payload, func(ping *wire.Ping) error { return s.answerPing(origin, ping) })
 	case wire.KindPong:
 		err = wire.DecodeOrReject(frame.Payload, func(pong *wire.Ping) error { return s.recordPong(origin, pong) })
+	case wire.KindGroupClocks:
+		err = wire.DecodeOrReject(frame.Payload, func(clocks *wire.GroupClocks) error { return s.recordClocks(origin, clocks) })
 	}
 	if errors.Is(err, rule.ErrReject) {
 		votes.Access(func(pool *grid.Pool) { pool.BanIfViolation(origin, err) })
@@ -153,12 +170,18 @@ func (s *LinkSet) orderPushedLinks(links []*link) (keys []types.EdKey) {
 	return keys
 }
 
-func (s *LinkSet) listOwnLinks() (keys []types.EdKey) {
+func (s *LinkSet) listOwnLinks() []types.EdKey {
+	return s.listLinks(func(member uint64) bool { return member == s.core.Member })
+}
+
+func (s *LinkSet) listLinks(isSelected func(member uint64) bool) (keys []types.EdKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if own := s.members[s.core.Member]; own != nil {
-		for _, l := range own.links {
-			keys = append(keys, l.key)
+	for _, id := range slices.Sorted(maps.Keys(s.members)) {
+		for _, l := range s.members[id].links {
+			if isSelected(id) {
+				keys = append(keys, l.key)
+			}
 		}
 	}
 	return keys

@@ -38,10 +38,13 @@ type Signer struct {
 	isAttached bool
 	// report is nil until the signer sends a SignerStatus.
 	report atomic.Pointer[signerReport]
+	// clocks is nil until the signer sends a SignerClock.
+	clocks atomic.Pointer[clockReport]
 	// The reported fields belong to SignerHub.Update.
-	reported            reportedStatus
-	reportedCertificate *chain.HighestCertificate
-	reportedSegments    sentSegmentStatus
+	reported             reportedStatus
+	reportedCertificate  *chain.HighestCertificate
+	reportedSegments     sentSegmentStatus
+	isReportedUndialable bool
 	// confirmation is the one that waits for parts, or nil.
 	confirmation atomic.Pointer[partialBlock]
 	// openSegmentJob is the SegmentRequest that has no answer yet, or nil.
@@ -96,6 +99,8 @@ func (s *Signer) HandleFrame(kind byte, payload []byte) (job *Job, err error) {
 		err = ssz.DecodeThen(payload, func(signed *wire.SignedRoute) error { return s.submitRoute(&signed.Route, payload) })
 	case wire.KindSignerStatus:
 		err = ssz.DecodeThen(payload, s.recordStatus)
+	case wire.KindSignerClock:
+		err = ssz.DecodeThen(payload, s.recordClock)
 	case wire.KindBuildRequest:
 		return decodeJob(payload, s.newBuildJob)
 	case wire.KindSegmentRequest:

@@ -24,12 +24,17 @@ const (
 	maxQueuedOffers = 32
 	// importingPollsPerRefresh polls notice an assembly that stops or resumes, without a signal for each part.
 	importingPollsPerRefresh = 5
+	// dialWaitSlots is the time that foreign nodes have to dial a node that has become ready (SERVE-14).
+	dialWaitSlots = 2
 )
 
 // SignerHub sends statuses, offers and certificates to the attached signers.
 type SignerHub struct {
 	core            *Core
 	connectionCount atomic.Uint64
+	// readyAt is the monotonic time since which Update has found the node ready, if wasReady. Both belong to Update.
+	readyAt  time.Duration
+	wasReady bool
 
 	// mutex guards the fields below. No other lock is taken under it.
 	mutex   sync.Mutex
@@ -120,6 +125,8 @@ type signerUpdate struct {
 	syncStore      func()
 	getPeerClockMs func() int64
 	listSchedules  func() map[uint64][]*state.Schedule
+	surveyClocks   func() *wire.ClockSurvey
+	isUndialable   func() bool
 	segments       wire.SegmentStatus
 }
 
@@ -141,6 +148,16 @@ func (h *SignerHub) Update() (wait time.Duration) {
 	}
 	u.getPeerClockMs = sync.OnceValue(func() int64 { return c.Sync.SurveyClocks().PeerClockMs })
 	u.listSchedules = sync.OnceValue(u.findSchedules)
+	u.surveyClocks = sync.OnceValue(func() *wire.ClockSurvey {
+		return c.Links.surveyClocks(u.view.HeadState.Core.Sets.Active, u.status.clockSlot)
+	})
+	if !h.wasReady {
+		h.readyAt = c.Chain.Clock.Monotonic()
+	}
+	h.wasReady = u.status.state == syncer.Ready
+	u.isUndialable = sync.OnceValue(func() bool {
+		return h.wasReady && c.Chain.Clock.Monotonic()-h.readyAt >= c.Config.Slots(dialWaitSlots) && c.Links.hasOnlyOutboundLinks()
+	})
 	var isTimed bool
 	u.segments, isTimed = c.buildSegmentStatus(u.view)
 	if isTimed {
@@ -178,7 +195,15 @@ func (u *signerUpdate) updateSigner(signer *Signer) {
 	}
 	now, segments := u.core.Chain.Clock.Monotonic(), signer.reportedSegments
 	refreshAge := u.core.Chain.GetStreamDuration(timing.ImportingRefresh) * (importingPollsPerRefresh - 1) / importingPollsPerRefresh
-	if isReady && segments.isDue(&u.segments, isNewlyReady || previous.clockSlot != u.status.clockSlot, now-segments.sentAt > refreshAge) {
+	isNewSlot, isUndialable := previous.clockSlot != u.status.clockSlot, signer.isReportedUndialable
+	if isReady && (isNewlyReady || isNewSlot) && u.view.HeadState.HasLedgers() {
+		frames = append(frames, wire.NewFrame(wire.KindClockSurvey, u.surveyClocks()))
+	}
+	if previous.isSent && isNewSlot && u.isUndialable() != isUndialable {
+		isUndialable = !isUndialable
+		frames = append(frames, wire.NewFrame(wire.KindReachability, &wire.Reachability{IsDialable: !isUndialable}))
+	}
+	if isReady && segments.isDue(&u.segments, isNewlyReady || isNewSlot, now-segments.sentAt > refreshAge) {
 		segments = sentSegmentStatus{u.segments, now}
 		segments.RoundTripMs = u.core.Links.GetRoundTripMs()
 		frames = append(frames, wire.NewFrame(wire.KindSegmentStatus, &segments.SegmentStatus))
@@ -194,6 +219,7 @@ func (u *signerUpdate) updateSigner(signer *Signer) {
 	// A pause during the fsync ends readiness. The state change then causes another update.
 	if len(frames)+len(offerFrames) > 0 && u.core.getServingState() == u.status.state {
 		signer.reported, signer.reportedCertificate, signer.reportedSegments = u.status, u.view.Highest, segments
+		signer.isReportedUndialable = isUndialable
 		if isPeersAnsweredDue {
 			u.core.Fence.removeSigner(signer)
 		}

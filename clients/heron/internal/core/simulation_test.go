@@ -250,6 +250,7 @@ func (n *simulatedNode) Tick() {
 	}
 	n.Votes.Update()
 	n.Links.SendPings()
+	n.Links.RelayClocks()
 	n.runLoops()
 	n.forwardTransfers()
 }

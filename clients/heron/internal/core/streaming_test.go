@@ -26,9 +26,13 @@ type streamTest struct {
 }
 
 func newStreamTest(t *testing.T, blockLimit uint64) *streamTest {
+	return newStreamTestWithInterval(t, blockLimit, 0)
+}
+
+func newStreamTestWithInterval(t *testing.T, blockLimit, intervalMs uint64) *streamTest {
 	config := fixture.NewConfig()
 	config.SlotDurationMs, config.MaxTransfersPerBlock = 6000, blockLimit
-	network := fixture.NewNetworkOf(t, config, fixture.Shape{MemberCount: 12, GroupCount: 12, AccountCount: 12, Version: 3})
+	network := fixture.NewNetworkOf(t, config, fixture.Shape{MemberCount: 12, GroupCount: 12, AccountCount: 12, Version: 3, SegmentIntervalMs: intervalMs})
 	first := network.Extend(network.Genesis, 1, false)[0]
 	s := &streamTest{testNode: newTestNode(t, network, chain.Options{}, []*fixture.Node{first}), t: t, first: first}
 	s.runTasks()
@@ -250,7 +254,7 @@ func TestSegmentStatusFollowsFinalityAndAnAssembly(t *testing.T) {
 	if status := update(); status == nil || *status != (wire.SegmentStatus{SegmentLimit: fixture.SegmentLimit}) || update() != nil {
 		t.Fatalf("status=%+v, expected one with only the limit", status)
 	}
-	checkEqual(t, "kinds", s.signer.kinds[:3], wire.KindSegmentStatus, wire.KindNodeClock, wire.KindNodeStatus)
+	checkEqual(t, "kinds", s.signer.kinds[:4], wire.KindClockSurvey, wire.KindSegmentStatus, wire.KindNodeClock, wire.KindNodeStatus)
 	s.Chain.AddCertificate(s.network.MakeBlockProof(s.first), s.first.State.Committee)
 	if status := update(); status == nil || status.FinalizedPosition != s.first.Header.Position {
 		t.Fatalf("status=%+v, expected the finalized position", status)

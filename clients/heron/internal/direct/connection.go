@@ -152,7 +152,7 @@ var frameLimits = func() map[byte]int {
 		wire.KindBuilderPartRequest: wire.DefaultFrameLimit, wire.KindPush: wire.PushFrameLimit,
 	}
 	for _, kinds := range [][2]byte{
-		{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindAttendance}, {wire.KindPing, wire.KindSumRefusal}, {wire.KindAttach, wire.KindSignerStatus},
+		{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindAttendance}, {wire.KindPing, wire.KindGroupClocks}, {wire.KindAttach, wire.KindReachability},
 	} {
 		for kind := kinds[0]; kind <= kinds[1]; kind++ {
 			limits[kind] = max(limits[kind], wire.DefaultFrameLimit)

@@ -88,6 +88,9 @@ func (c *connection) handshake(expectedKey *types.EdKey) error {
 		c.Refuse(err)
 		return err
 	}
+	if err := c.server.Duplicates.checkHello(c); err != nil {
+		return err
+	}
 	return c.stream.SetDeadline(time.Time{})
 }
 

@@ -192,6 +192,7 @@ func (t *LinkTable) addConnection(c *connection) {
 		l.connections = slices.Delete(l.connections, index, index+1)
 	}
 	l.connections = append(l.connections, c)
+	t.server.Core.Links.SetReachable(t.isReachable())
 }
 
 // serve reads an open link's connection to its end.
@@ -237,7 +238,7 @@ func (t *LinkTable) handleFrame(c *connection, frame wire.Frame) error {
 		t.server.Faults.InspectVote(t.server.Core, frame)
 	case frame.Kind == wire.KindPush:
 		t.server.Metrics.ReceivedBlockBytes.Add(float64(len(frame.Payload)))
-	case frame.Kind != wire.KindPing && frame.Kind != wire.KindPong:
+	case frame.Kind != wire.KindPing && frame.Kind != wire.KindPong && frame.Kind != wire.KindGroupClocks:
 		return wire.NewWrongKindError(frame.Kind)
 	}
 	pushed, err := t.server.Core.Links.HandleFrame(c.getOrigin(), frame)
@@ -270,6 +271,7 @@ func (t *LinkTable) removeConnection(c *connection) (wasLast bool) {
 		return false
 	}
 	l.connections = slices.DeleteFunc(l.connections, func(other *connection) bool { return other == c })
+	t.server.Core.Links.SetReachable(t.isReachable())
 	if len(l.connections) > 0 {
 		t.writers.Store(c.key, l.connections[0])
 		return false

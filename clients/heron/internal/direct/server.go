@@ -53,8 +53,9 @@ type Options struct {
 // Server is the direct port. It is safe for concurrent use.
 type Server struct {
 	Options
-	Links     *LinkTable
-	Forwarder *Forwarder
+	Links      *LinkTable
+	Forwarder  *Forwarder
+	Duplicates *DuplicateDetector
 
 	tlsConfig *tls.Config
 	listener  net.Listener
@@ -77,6 +78,7 @@ func Listen(options Options) (_ *Server, err error) {
 		admitted: map[*connection]bool{}, bannedSigners: map[types.EdKey]time.Time{},
 	}
 	s.Links, s.Forwarder = newLinkTable(s), &Forwarder{server: s, targets: map[targetAddress]*target{}}
+	s.Duplicates = &DuplicateDetector{server: s}
 	for member := range s.memberPermits {
 		s.memberPermits[member] = make(permitPool, 1)
 	}
@@ -95,6 +97,7 @@ func Listen(options Options) (_ *Server, err error) {
 // Run serves and dials connections until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	go wake.RunOnSignals(ctx, s.checkConnections, &s.Core.Signals.Slot)
+	go wake.CallOnSignals(ctx, s.Duplicates.renewProof, &s.Core.Signals.Slot)
 	go s.Links.run(ctx)
 	go s.Forwarder.run(ctx)
 	context.AfterFunc(ctx, func() { _ = s.listener.Close() })

@@ -29,6 +29,8 @@ type Metrics struct {
 	ReceivedBlockBytes, ImportedBlockBytes, BannedPeers     prometheus.Counter
 	SentGridFrames, ReceivedGridFrames, BannedLinks         prometheus.Counter
 	ImportSeconds                                           prometheus.Histogram
+	// OmittingSlots has the labels member and name.
+	OmittingSlots *prometheus.CounterVec
 
 	registry                                *prometheus.Registry
 	gridVerifications                       prometheus.Counter
@@ -67,6 +69,9 @@ func New() *Metrics {
 		ImportSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "puddlewick_block_import_seconds", Help: "Time of the transition and its signature checks.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}),
+		OmittingSlots: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "puddlewick_omitting_slots_total", Help: "Slots whose proposer kept sending segments without a queued transfer.",
+		}, []string{"member", "name"}),
 		gossipMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_gossip_messages_total", Help: "Gossip messages."}, []string{"topic", "result"}),
 	}
 	for _, topic := range gossip.ListTopics() {

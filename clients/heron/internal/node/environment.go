@@ -1,10 +1,12 @@
 package node
 
 import (
+	"strconv"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -70,3 +72,14 @@ func (n *node) OnChainChange(previous, current *chain.View, imported *chain.Impo
 
 // OnFailedBlock implements core.Environment.
 func (n *node) OnFailedBlock() { n.metrics.FailedBlocks.Inc() }
+
+// reportOmission implements the warning and the metric of SEGMENT-OMIT-1.
+func (n *node) reportOmission(omission *pool.Omission) {
+	members := n.core.Chain.GetView().HeadState.Core.Members
+	if omission.Member >= uint64(len(members)) { // A reorg has removed the member.
+		return
+	}
+	name := members[omission.Member].FormatName()
+	n.metrics.OmittingSlots.WithLabelValues(strconv.FormatUint(omission.Member, 10), name).Inc()
+	n.logger.Warn("a proposer omits transfers", "rule", "SEGMENT-OMIT-1", "slot", omission.Slot, "member", omission.Member, "name", name, "sender", omission.Sender)
+}

@@ -92,6 +92,7 @@ func (n *node) sendTick(isNewSlot bool) {
 	n.core.Signals.Tick.Notify()
 	n.core.Votes.Update()
 	n.core.Links.SendPings()
+	n.core.Links.RelayClocks()
 	n.ScheduleParts()
 }
 

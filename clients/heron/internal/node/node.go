@@ -150,7 +150,7 @@ func openNode(options Options, network *config.Network) (*node, error) {
 	n.core = core.New(core.Options{
 		Chain: c, Environment: n, PublicKey: n.identity.PublicKey, Member: n.identity.Member, Sign: n.identity.Sign,
 		PoolTransfers: int(flags.PoolTransfers), IsSyncAssumed: flags.IsSyncAssumed, Seed: rand.Uint64(), IsCensored: n.faults.IsCensored,
-		OnAccepted: n.finality.RecordAccepted,
+		OnAccepted: n.finality.RecordAccepted, OnOmission: n.reportOmission,
 	})
 	n.voteTimer = time.AfterFunc(math.MaxInt64, n.core.Votes.RunTimers)
 	n.voteTimer.Stop()
@@ -162,6 +162,7 @@ func (n *node) createPorts(flags *config.Config, bootNodes []wire.PeerEntry) (er
 	n.Network, err = p2p.New(p2p.Options{
 		Core: n.core, Identity: n.identity, Book: book, Logger: n.logger, Faults: n.faults, Metrics: n.metrics,
 		ListenAddress: config.JoinAddress(flags.ListenAddress, flags.Port), TargetPeers: int(flags.TargetPeers), MaxPeers: int(flags.MaxPeers), ServeRate: flags.ServeRate,
+		IsMaxPeersDefault: flags.IsMaxPeersDefault, OnDuplicateHint: func(address string) { n.direct.Duplicates.Probe(address) },
 		BootNodes: slices.DeleteFunc(bootNodes, func(entry wire.PeerEntry) bool { return entry.PublicKey == n.identity.PublicKey }),
 	})
 	if err != nil {
@@ -169,7 +170,8 @@ func (n *node) createPorts(flags *config.Config, bootNodes []wire.PeerEntry) (er
 	}
 	n.api = api.New(api.Options{
 		Core: n.core, Identity: n.identity, Logger: n.logger, MetricsHandler: n.metrics.NewHandler(), ListPeers: n.ListPeers,
-		ListenAddress: config.JoinAddress(flags.HTTPAddress, flags.HTTPPort), CertificatePath: flags.HTTPCertPath, KeyPath: flags.HTTPKeyPath,
+		GetDuplicateAddress: func() string { return n.direct.Duplicates.GetAddress() },
+		ListenAddress:       config.JoinAddress(flags.HTTPAddress, flags.HTTPPort), CertificatePath: flags.HTTPCertPath, KeyPath: flags.HTTPKeyPath,
 		TokenMembers: flags.HTTPMembers, TransfersPerSecond: int(flags.HTTPRateLimit),
 	})
 	n.direct, err = direct.Listen(direct.Options{

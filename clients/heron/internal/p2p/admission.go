@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -28,8 +29,12 @@ func (n *Network) handleHello(s *session, hello *wire.Hello) {
 	s.entry = hello.ToEntry(s.key)
 	s.info.clientName = string(s.entry.Client)
 	s.info.member, s.info.client, s.info.highestVersion = s.entry.Member, string(hello.Client), hello.HighestVersion
+	entry, wasAuthenticated := s.entry, s.info.trust == trustAuthenticated
 	s.mutex.Unlock()
 	n.checkCredential(s)
+	if wasAuthenticated && s.getInfo().trust == trustAuthenticated { // A further connection may come from another process.
+		n.recordEntry(s, entry)
+	}
 }
 
 func (n *Network) refuse(s *session, cause error) {
@@ -91,9 +96,27 @@ func (n *Network) checkCredential(s *session) {
 // admit starts to serve a newly authenticated peer.
 func (n *Network) admit(s *session, entry wire.PeerEntry) {
 	n.dismissExcessPeer(entry.Member)
+	n.recordEntry(s, entry)
 	s.requestStatus()
-	n.Book.AddFromHello(entry)
 	n.peersChanged.Notify()
+}
+
+// recordEntry stores the entry of an authenticated Hello, and implements step 1 of NET-KEY-1.
+func (n *Network) recordEntry(s *session, entry wire.PeerEntry) {
+	replaced := n.Book.FindConfirmed(s.key)
+	n.Book.AddFromHello(entry)
+	if replaced != nil && !bytes.Equal(replaced.DirectAddress, entry.DirectAddress) {
+		s.replacedEntry.Store(replaced)
+		s.requestStatus()
+	}
+}
+
+// handleReplacedEntry implements step 2 of NET-KEY-1.
+func (n *Network) handleReplacedEntry(s *session, entry *wire.PeerEntry) error {
+	if peerTrust := s.getInfo().trust; entry.PublicKey == n.Identity.PublicKey && (peerTrust == trustAuthenticated || peerTrust == trustUnverified) {
+		n.OnDuplicateHint(string(entry.DirectAddress))
+	}
+	return nil
 }
 
 func (n *Network) dismissExcessPeer(newMember uint64) {
@@ -107,6 +130,16 @@ func (n *Network) dismissExcessPeer(newMember uint64) {
 	}
 }
 
+func (n *Network) getInboundLimit() int {
+	memberCount := 0
+	for _, member := range n.Core.Chain.GetView().HeadState.Core.Members {
+		if member.IsActive && n.IsMaxPeersDefault {
+			memberCount++
+		}
+	}
+	return max(n.MaxPeers, memberCount)
+}
+
 // chooseDismissal returns, past --max-peers, the newest inbound peer of the member that has the most (NET-PEERS-3).
 func (n *Network) chooseDismissal(newMember uint64) *session {
 	inbound, inboundCount, largestMember := map[uint64][]*session{}, 0, newMember
@@ -116,7 +149,7 @@ func (n *Network) chooseDismissal(newMember uint64) *session {
 			inboundCount++
 		}
 	}
-	if inboundCount <= n.MaxPeers {
+	if inboundCount <= n.getInboundLimit() {
 		return nil
 	}
 	for member, sessions := range inbound {

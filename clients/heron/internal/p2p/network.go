@@ -45,7 +45,11 @@ type Options struct {
 	// BootNodes does not include this node.
 	BootNodes             []wire.PeerEntry
 	TargetPeers, MaxPeers int
-	ServeRate             uint64
+	// IsMaxPeersDefault raises MaxPeers to the number of members (NET-PEERS-3).
+	IsMaxPeersDefault bool
+	ServeRate         uint64
+	// OnDuplicateHint gets a direct address at which a peer has seen this node's key (NET-KEY-1). It must not block.
+	OnDuplicateHint func(address string)
 }
 
 // Network is the peer port. It is safe for concurrent use.

@@ -51,6 +51,8 @@ func (n *Network) readSession(stream network.Stream) {
 				n.handleBacking(s, backing)
 				return nil
 			})
+		case kind == wire.KindReplacedEntry && hasHello:
+			err = ssz.DecodeThen(payload, func(entry *wire.PeerEntry) error { return n.handleReplacedEntry(s, entry) })
 		case kind == wire.KindLooseCertificate && hasHello:
 			err = ssz.DecodeThen(payload, func(certificate *types.Certificate) error {
 				n.handleCertificate(s, certificate)

@@ -81,6 +81,8 @@ type session struct {
 	isExtra atomic.Bool
 	// presented is the credential of this node's latest Hello, until the peer refuses it.
 	presented atomic.Pointer[wire.SignedCredential]
+	// replacedEntry, if set, is the confirmed entry whose direct address the peer's Hello has changed (NET-KEY-1).
+	replacedEntry atomic.Pointer[wire.PeerEntry]
 	// framesDue wakes writeSessionFrames, and partsDue wakes writeParts, which partWriter starts.
 	framesDue, partsDue chan struct{}
 	partWriter          sync.Once

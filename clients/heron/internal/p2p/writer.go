@@ -76,6 +76,7 @@ func (s *session) requestStatus() {
 // write, so a slow peer needs no queue.
 func (n *Network) writeSessionFrames(s *session) {
 	var frames []byte
+	var sentEntry *wire.PeerEntry
 	wasBacked := true // A peer assumes so (SYNC-BACKING-1).
 	for s.waitForWake(s.framesDue) {
 		frames = frames[:0]
@@ -94,6 +95,10 @@ func (n *Network) writeSessionFrames(s *session) {
 			frames = appendFrame(frames, wire.KindStatus, n.Faults.DistortStatus(status))
 			if certificate := n.Core.FindStatusCertificate(); certificate != nil {
 				frames = appendFrame(frames, wire.KindLooseCertificate, certificate)
+			}
+			// The Hello that replaced the entry may have overtaken the opening of its connection's writer.
+			if entry := s.replacedEntry.Load(); entry != nil && (entry != sentEntry || hasNewWriter) {
+				frames, sentEntry = appendFrame(frames, wire.KindReplacedEntry, entry), entry
 			}
 		}
 		if len(frames) > 0 {

@@ -106,6 +106,7 @@ type Pool struct {
 	candidates *candidateSet
 	// contested is nil unless the head is contested.
 	contested *contestedHead
+	omissions omissionDetector
 }
 
 // New returns the pool of the transfers in the chain's store.
@@ -142,6 +143,9 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 		}
 		p.view, p.candidates.blockLimit = view, p.chain.GetBlockLimit()
 		p.candidates.nextSlot = p.chain.GetCurrentSlot() + 1
+		if isHeadNew {
+			p.detectOmission()
+		}
 		isContestChanged := p.followContestedHead(view)
 		if isHeadNew || isContestChanged {
 			p.candidates.dropIncluded(p.getIncludedState())
@@ -150,9 +154,13 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 	})
 }
 
-// Update releases the memory of what the head includes and of expired candidates.
-func (p *Pool) Update() {
-	p.runLocked(func(*chain.View) { p.candidates.dropExpired(p.chain.GetClockSlot()) })
+// Update releases the memory of what the head includes and of expired candidates. It returns each omission once, or else nil.
+func (p *Pool) Update() (omission *Omission) {
+	p.runLocked(func(*chain.View) {
+		p.candidates.dropExpired(p.chain.GetClockSlot())
+		omission = p.omissions.takeOmission()
+	})
+	return omission
 }
 
 // GetQueuedCount returns the number of transfers in the queues.

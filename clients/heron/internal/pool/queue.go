@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
@@ -32,6 +33,8 @@ type queue struct {
 	hashes    []types.Root
 	transfers []types.SignedTransfer
 	progress  forwardProgress
+	// waitingSince is the monotonic time since which the first transfer has continued the head.
+	waitingSince time.Duration
 	// staleCount held transfers need a signature under the sender's new key (HOLD-4).
 	staleCount int
 	// hasOthers is set if the disk has transfers at or above start that are not in the queue.
@@ -73,6 +76,9 @@ func (p *Pool) addToCounts(q *queue, count int) {
 }
 
 func (p *Pool) appendHashes(q *queue, hashes ...types.Root) {
+	if len(q.hashes) == 0 {
+		q.waitingSince = p.chain.Clock.Monotonic()
+	}
 	q.hashes = append(q.hashes, hashes...)
 	p.addToCounts(q, len(hashes))
 	p.queues[q.sender], p.unsent[q.sender] = q, q
@@ -235,6 +241,7 @@ func (p *Pool) advanceQueues() {
 	var outdated, truncated []*queue
 	// A logged transfer of these senders may differ from the head's, or is about to be read.
 	var indexedSenders []uint64
+	now := p.chain.Clock.Monotonic()
 	for _, q := range p.queues {
 		account := p.view.HeadState.GetAccount(q.sender)
 		if account == nil {
@@ -247,7 +254,7 @@ func (p *Pool) advanceQueues() {
 		case isUnchanged:
 		case includedCount >= 0 && account.PublicKey == q.key && q.getContinuation(includedCount) == start:
 			q.hashes, q.transfers = dropFirst(q.hashes, includedCount), dropFirst(q.transfers, includedCount)
-			q.start = start
+			q.start, q.waitingSince = start, now
 			q.progress.shiftIndices(includedCount)
 			p.addToCounts(q, -includedCount)
 		default:

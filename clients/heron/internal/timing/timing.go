@@ -23,6 +23,9 @@ type SlotOffset int64
 const (
 	// RouteRequestStart is when a forwarder stops waiting for gossip to bring the next route (FORWARD-1).
 	RouteRequestStart SlotOffset = slot / 6
+	// OwnClockRelay and ForeignClockRelay are when a stalled node sends signers' clocks on its links (GRID-CLOCK-1).
+	OwnClockRelay     SlotOffset = slot / 3
+	ForeignClockRelay SlotOffset = 2 * slot / 3
 	// BlockOverdue is when the work for the next slot stops waiting for this slot's block (FORWARD-3, PART-PREVIEW-1).
 	BlockOverdue SlotOffset = slot / 2
 	// PollEnd ends a poll of absent groups (GRID-ABSENT-1).

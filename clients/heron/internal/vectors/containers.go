@@ -28,6 +28,7 @@ var containers = []any{
 	wire.MemberSum{}, wire.LinkState{}, wire.Attendance{}, wire.SubmittedVote{}, wire.Certified{}, wire.Proposal{},
 	wire.NodeClock{}, wire.Preview{}, wire.SignedPreview{}, types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
 	types.Ledger{}, types.SetSegmentInterval{}, types.SuspendMember{}, types.BlockAccounts{}, wire.Segments{}, wire.Backing{}, wire.Time{}, wire.SignerStatus{},
+	wire.GroupClock{}, wire.GroupClocks{}, wire.SignerClock{}, wire.ClockSurvey{}, wire.Reachability{},
 	wire.Ping{}, wire.SegmentRequest{}, wire.SegmentStatus{},
 }
 

@@ -14,6 +14,7 @@ const (
 	KindCertificateRequest
 	KindSumRequest
 	KindAttendance
+	KindGroupClocks byte = 31
 )
 
 // PointVote is a SignedVote with an uncompressed signature.
@@ -51,6 +52,17 @@ type LinkState struct {
 // Attendance lists attached groups for an own link, and detached groups for a foreign one (GRID-ABSENT-2).
 type Attendance struct {
 	GroupIDs []uint64 `limit:"4096"`
+}
+
+// MaxGroupClocks is the limit of GroupClocks.Clocks.
+const MaxGroupClocks = 2048
+
+// GroupClock is the clock slot of a group's signer.
+type GroupClock struct{ GroupID, Slot uint64 }
+
+// GroupClocks relays signers' clocks in a stall, by ascending group (GRID-CLOCK-1).
+type GroupClocks struct {
+	Clocks []GroupClock `limit:"2048"`
 }
 
 // IsGridKind reports whether a link's frame of kind is for the vote pool.

@@ -25,6 +25,8 @@ const (
 	// KindSynced has no payload (NET-STATUS-4).
 	KindSynced
 	KindBacking
+	// KindReplacedEntry has a PeerEntry with the receiver's key (NET-KEY-1).
+	KindReplacedEntry
 )
 
 // Frame kinds of a forwarding connection.

@@ -64,10 +64,22 @@ const (
 	KindPeersAnswered
 	// KindSignerStatus follows two reserved kinds.
 	KindSignerStatus byte = 49
+	KindSignerClock  byte = 50
+	KindClockSurvey  byte = 51
+	KindReachability byte = 52
 )
 
 // SignerStatus tells a node what its signer has seen (SIGNER-STATUS-1).
 type SignerStatus struct{ LockPosition, HeadPosition types.Position }
+
+// SignerClock has a signer's clock slot (SIGNER-STATUS-1).
+type SignerClock struct{ Slot uint64 }
+
+// ClockSurvey has the stakes of the groups whose clocks agree with the node's, and of those that are far behind (SERVE-13).
+type ClockSurvey struct{ CurrentStake, LateStake, TotalStake uint64 }
+
+// Reachability says whether foreign nodes can dial the node (SERVE-14).
+type Reachability struct{ IsDialable bool }
 
 // Verdicts of a ConfirmResponse.
 const (
