@@ -90,7 +90,7 @@ type fixture struct {
 var testGenesisRoot = types.Root{9}
 
 // newFixture has the nodes heron, coot, teal and a second heron.
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T, options ...func(*types.Config)) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, directory: t.TempDir(), head: signertest.NewGenesis(4), conns: map[*direct.Conn]int{},
 		votes: map[uint64]types.SignedVote{}, finalizeVotes: map[uint64]types.SignedVote{},
@@ -100,6 +100,9 @@ func newFixture(t *testing.T) *fixture {
 		key: must(keys.DeriveGroup(make([]byte, 32), 0, 2)).SigningKey,
 		config: signerconfig.File{NetworkDirectory: ".", DataDirectory: "data", GroupID: new(uint64), Keystore: "group.json", PasswordFile: "group.password",
 			SignerKey: "signer.key", Credential: "signer.credential", RequiredClients: 2, SignatureLog: "signatures.jsonl"}}
+	for _, option := range options {
+		option(&f.chain)
+	}
 	for index, client := range []string{"heron", "coot", "teal", "heron"} {
 		f.startNode(index, client)
 	}
@@ -133,7 +136,7 @@ func (f *fixture) runLocked(function func()) {
 
 func (f *fixture) startNode(index int, client string) {
 	key, publicKey := newEd25519Key(byte(index))
-	identity := must(direct.NewIdentity(key, direct.Hello{GenesisRoot: testGenesisRoot, Config: f.chain, Client: []byte(client + "/0.1.0")}))
+	identity := must(direct.NewIdentity(key, direct.Hello{GenesisRoot: testGenesisRoot, Config: f.chain, Client: []byte(client + "/0.1.0"), HighestVersion: types.LatestVersion}))
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	f.t.Cleanup(func() { listener.Close() })
 	f.config.Nodes = append(f.config.Nodes, signerconfig.Node{Client: client, Address: listener.Addr().String(), PublicKey: publicKey})
@@ -166,6 +169,7 @@ func (f *fixture) handleMessage(index int, conn *direct.Conn, message direct.Mes
 		}
 		f.conns[conn] = index
 		f.sendHead(conn)
+		_ = conn.Send(&direct.PeersAnswered{})
 	case *direct.BuildRequest:
 		f.buildCount++ // No two answers are equal, so signing twice would be an offence.
 		_ = conn.Send(signertest.NewGenesis(4).Extend(message.Slot, 0, f.buildCount).NewBuildResponse())

@@ -82,9 +82,17 @@ func runSigner(line *commandLine, log io.Writer) error {
 	if err != nil {
 		return err
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	return signer.Run(ctx, signer.Options{Config: line.config, Client: programName + "/" + version, Logger: slog.New(handler), Faults: line.faults})
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	signals, stopRequests := make(chan os.Signal, 2), make(chan struct{}, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() { // The first signal starts the handover, and the second ends it (SIGNER-STOP-1).
+		<-signals
+		stopRequests <- struct{}{}
+		<-signals
+		cancel()
+	}()
+	return signer.Run(ctx, signer.Options{Config: line.config, Client: programName + "/" + version, Logger: slog.New(handler), Faults: line.faults, StopRequests: stopRequests})
 }
 
 func runSlashingProtection(line *commandLine) (err error) {

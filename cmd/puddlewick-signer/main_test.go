@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -61,6 +62,23 @@ func TestSignerSignsAndStopsCleanly(t *testing.T) {
 			t.Errorf("record=%+v does not cover vote=%+v and block slot=%d", record, vote.Vote, header.Header.Position.GetSlot())
 		}
 	})
+}
+
+// SIGNER-STOP-1. The fixture gives the group every slot, so with long slots only the second signal ends the process in time.
+func TestSecondSignalEndsTheHandover(t *testing.T) {
+	f := newFixture(t, func(chain *types.Config) { chain.SlotDurationMs, chain.GenesisTime = 60_000, chain.GenesisTime-6000 })
+	log := must(os.Create(f.getPath("signer.log")))
+	defer log.Close()
+	p := f.startSignerWithLog(log, productionBinary)
+	isLogged := func(text string) bool { return bytes.Contains(must(os.ReadFile(log.Name())), []byte(text)) }
+	for _, text := range []string{"fence set", "a second signal stops at once"} {
+		f.waitUntil(text, func() bool { return isLogged(text) })
+		check(p.Process.Signal(syscall.SIGTERM))
+	}
+	f.requireExit(p, 0, "")
+	if isLogged("stopping, although") {
+		t.Fatal("the handover ended by itself, expected it to last until the second signal")
+	}
 }
 
 // The fixture fails the test on any double signature.

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
+
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 )
 
 const (
@@ -33,9 +36,11 @@ func (n *Network) Kill(targets []Target) error {
 }
 
 // Stop sends SIGTERM to the targets, also to paused ones, and kills those still running after 10 s.
+// A signer also gets SIGINT, so that it does not wait for its proposals (SIGNER-STOP-1).
 func (n *Network) Stop(targets []Target) error {
 	// Kill signals the same targets, so it reports whatever fails here.
 	_ = n.Signal(targets, syscall.SIGTERM)
+	_ = n.Signal(slices.DeleteFunc(slices.Clone(targets), func(target Target) bool { return target.Process != devnetdir.SignerProcess }), syscall.SIGINT)
 	_ = n.Signal(targets, syscall.SIGCONT)
 	_ = n.waitForExit(targets, terminateTimeout)
 	return n.Kill(targets)

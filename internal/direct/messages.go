@@ -28,6 +28,9 @@ const (
 	KindSegmentRequest  Kind = 47
 	KindSegmentStatus   Kind = 48
 	KindSignerStatus    Kind = 49
+	KindSignerClock     Kind = 50
+	KindClockSurvey     Kind = 51
+	KindReachability    Kind = 52
 )
 
 // Hello is the first frame in each direction.
@@ -108,6 +111,15 @@ type SegmentStatus types.SegmentStatus
 // SignerStatus tells a node what the signer knows of the chain (SIGNER-STATUS-1).
 type SignerStatus types.SignerStatus
 
+// SignerClock is the signer's clock slot, which nodes relay in a stall (GRID-CLOCK-1).
+type SignerClock struct{ Slot uint64 }
+
+// ClockSurvey has the stakes of the groups whose clocks agree with the node's, and are far behind it (SERVE-13).
+type ClockSurvey struct{ CurrentStake, LateStake, TotalStake uint64 }
+
+// Reachability reports whether other members can dial the node (SERVE-14).
+type Reachability struct{ IsDialable bool }
+
 // FrameKind implements Message.
 func (*Hello) FrameKind() Kind { return KindHello }
 
@@ -171,6 +183,15 @@ func (*SegmentRequest) FrameKind() Kind { return KindSegmentRequest }
 // FrameKind implements Message.
 func (*SegmentStatus) FrameKind() Kind { return KindSegmentStatus }
 
+// FrameKind implements Message.
+func (*SignerClock) FrameKind() Kind { return KindSignerClock }
+
+// FrameKind implements Message.
+func (*ClockSurvey) FrameKind() Kind { return KindClockSurvey }
+
+// FrameKind implements Message.
+func (*Reachability) FrameKind() Kind { return KindReachability }
+
 // newMessage returns a zero message of the given kind, or nil for an unknown kind.
 func newMessage(kind Kind) Message {
 	switch kind {
@@ -216,6 +237,12 @@ func newMessage(kind Kind) Message {
 		return new(SegmentStatus)
 	case KindSignerStatus:
 		return new(SignerStatus)
+	case KindSignerClock:
+		return new(SignerClock)
+	case KindClockSurvey:
+		return new(ClockSurvey)
+	case KindReachability:
+		return new(Reachability)
 	default:
 		return newNodeMessage(kind)
 	}

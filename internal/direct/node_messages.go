@@ -18,6 +18,7 @@ const (
 	KindPong               Kind = 28
 	KindUnverifiedSum      Kind = 29
 	KindSumRefusal         Kind = 30
+	KindGroupClocks        Kind = 31
 )
 
 // LinkState opens a link.
@@ -62,6 +63,14 @@ type UnverifiedSum types.MemberSum
 // SumRefusal asks for verified sums only (SEGMENT-SUM-2).
 type SumRefusal struct{}
 
+// GroupClock is the latest SignerClock of one group.
+type GroupClock struct{ GroupID, Slot uint64 }
+
+// GroupClocks relays signers' clocks in a stall (GRID-CLOCK-1).
+type GroupClocks struct {
+	Clocks []GroupClock `limit:"2048"`
+}
+
 // FrameKind implements Message.
 func (*LinkState) FrameKind() Kind { return KindLinkState }
 
@@ -104,6 +113,9 @@ func (*UnverifiedSum) FrameKind() Kind { return KindUnverifiedSum }
 // FrameKind implements Message.
 func (*SumRefusal) FrameKind() Kind { return KindSumRefusal }
 
+// FrameKind implements Message.
+func (*GroupClocks) FrameKind() Kind { return KindGroupClocks }
+
 func newNodeMessage(kind Kind) Message {
 	switch kind {
 	case KindLinkState:
@@ -134,6 +146,8 @@ func newNodeMessage(kind Kind) Message {
 		return new(UnverifiedSum)
 	case KindSumRefusal:
 		return new(SumRefusal)
+	case KindGroupClocks:
+		return new(GroupClocks)
 	default:
 		return nil
 	}

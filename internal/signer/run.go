@@ -27,6 +27,8 @@ type Options struct {
 	Client string
 	Logger *slog.Logger
 	Faults FaultOptions
+	// StopRequests starts the handover when it delivers a value (SIGNER-STOP-1). It may be nil.
+	StopRequests <-chan struct{}
 }
 
 // process executes a core's actions. One goroutine, that of Run, owns all its fields.
@@ -48,7 +50,7 @@ type process struct {
 	lastFailures map[int]string
 }
 
-// Run signs until ctx is cancelled, and then returns nil. Any failure to write is returned at once.
+// Run signs until ctx is cancelled or a handover has ended, and then returns nil. Any failure to write is returned at once.
 func Run(ctx context.Context, options Options) (err error) {
 	config := options.Config
 	p := &process{config: config, logger: options.Logger, startTime: time.Now(),
@@ -101,7 +103,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer p.goroutines.Wait()
 	defer cancel()
-	return p.runEventLoop(ctx)
+	return p.runEventLoop(ctx, options.StopRequests)
 }
 
 func (p *process) readTime() core.Time {
@@ -109,15 +111,17 @@ func (p *process) readTime() core.Time {
 	return core.Time{UnixMs: now.UnixMilli() + p.faults.getClockOffsetMs(), MonotonicMs: now.Sub(p.startTime).Milliseconds()}
 }
 
-func (p *process) runEventLoop(ctx context.Context) error {
+func (p *process) runEventLoop(ctx context.Context, stopRequests <-chan struct{}) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	p.faults.apply(p)
-	for {
+	for !p.core.IsHandoverComplete() {
 		var actions []core.Action
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-stopRequests:
+			actions = p.core.HandleStopRequest(p.readTime())
 		case <-timer.C:
 			actions = p.core.HandleTimer(p.readTime())
 		case event := <-p.events:
@@ -140,6 +144,7 @@ func (p *process) runEventLoop(ctx context.Context) error {
 		}
 		timer.Reset(time.Until(p.startTime.Add(time.Duration(p.core.GetWakeTimeMs()) * time.Millisecond)))
 	}
+	return nil
 }
 
 func (p *process) handleLinkEvent(event linkEvent) []core.Action {

@@ -46,6 +46,8 @@ type connection struct {
 	// hasRoundTrip is set by PeersAnswered (SERVE-12), and answeredClockMs is the node's clock before that frame.
 	hasRoundTrip    bool
 	answeredClockMs uint64
+	// isUndialable is set while the node reports that other members cannot dial it (SERVE-14).
+	isUndialable bool
 	// nextStatusSlot is the clock slot after that of the latest SignerStatus.
 	nextStatusSlot int64
 	// loggedProblem is the latest reason for being unusable that was logged.
@@ -66,9 +68,21 @@ func (c *Core) describeNode(conn *connection) string { return c.config.Nodes[con
 func (c *Core) openConnection(list *failoverList, entryIndex int) *connection {
 	conn := &connection{node: list.nodes[entryIndex], list: list, entryIndex: entryIndex, startTimeMs: c.now.MonotonicMs}
 	c.connections = append(c.connections, conn)
-	slices.SortFunc(c.connections, func(a, b *connection) int { return a.node - b.node })
+	c.sortConnections()
 	c.emit(Dial{Node: conn.node})
 	return conn
+}
+
+// sortConnections puts a node that cannot be dialled last: as a builder it would lack forwarded
+// transfers, and the votes of members that cannot be dialled either (SIGNER-NODES-3).
+func (c *Core) sortConnections() {
+	getSortKey := func(conn *connection) int {
+		if conn.isUndialable {
+			return len(c.config.Nodes) + conn.node
+		}
+		return conn.node
+	}
+	slices.SortFunc(c.connections, func(a, b *connection) int { return getSortKey(a) - getSortKey(b) })
 }
 
 // checkHello compares a node's Hello with its entry. The entry's pinned key is what the signer
@@ -138,6 +152,10 @@ func (c *Core) dispatchMessage(conn *connection, message direct.Message) error {
 	switch message := message.(type) {
 	case *direct.NodeClock:
 		return c.handleNodeClock(conn, message)
+	case *direct.ClockSurvey:
+	case *direct.Reachability:
+		conn.isUndialable = !message.IsDialable
+		c.sortConnections()
 	case *direct.PeersAnswered:
 		conn.handlePeersAnswered()
 	case *direct.NodeStatus:

@@ -50,7 +50,7 @@ type Core struct {
 	schedule   schedule
 
 	lists []*failoverList
-	// connections is in ascending order of node index, with at most two for each list.
+	// connections is in order of preference, with at most two for each list.
 	connections []*connection
 	agreedHead  *types.BlockHeader // the best-ranked agreed header, or nil
 
@@ -77,6 +77,8 @@ type Core struct {
 	proposal          *proposal // the proposal in progress, or nil
 	lastProposalSlot  uint64    // the slot of the latest proposal that was started
 	publication       publication
+
+	handover handover
 
 	lastWrite diskWrite
 	activity  Activity
@@ -179,6 +181,7 @@ func (c *Core) handleEvent(now Time, apply func()) []Action {
 	c.publishRoutes()
 	c.sendDueSignerStatuses()
 	c.warnAboutMissingVote()
+	c.advanceHandover()
 	return c.actions
 }
 

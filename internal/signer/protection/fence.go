@@ -5,7 +5,8 @@ import "puddlewick.example/puddlewick/protocol/types"
 const (
 	// MaxClockDifferenceSlots is the largest distance between peer_slot and clock_slot at which a node is usable.
 	MaxClockDifferenceSlots = 4
-	fenceMarginSlots        = 2
+	// FenceMarginSlots is how far the fence is above the clocks.
+	FenceMarginSlots = 2
 	// maxHeadAgeSlots bounds how far a wrong clock that a minority shares can move a record.
 	maxHeadAgeSlots = 16
 	// maxCertificateLeadSlots bounds how far a wrong report of a certificate can move a record.
@@ -66,9 +67,9 @@ func ComputeFence(input FenceInput) Record {
 	} else if input.HeadSlot > 0 {
 		presentSlot = max(presentSlot, min(int64(input.HeadSlot), latestSlot))
 	}
-	fenceSlot := uint64(max(0, presentSlot+fenceMarginSlots))
+	fenceSlot := uint64(max(0, presentSlot+FenceMarginSlots))
 	if certifiedSlot := input.CertifiedPosition.GetSlot(); certifiedSlot > 0 {
-		fenceSlot = max(fenceSlot, certifiedSlot+fenceMarginSlots)
+		fenceSlot = max(fenceSlot, certifiedSlot+FenceMarginSlots)
 	}
 	return Record{LastBlockSlot: fenceSlot, LastVoteSlot: fenceSlot, LockPosition: input.CertifiedPosition}
 }

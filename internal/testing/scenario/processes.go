@@ -25,6 +25,8 @@ const (
 	duplicateSignerExitCode = 3
 	// terminationTimeout is how long a process may take to exit after SIGTERM. Then it is killed, which fails the run.
 	terminationTimeout = 10 * time.Second
+	// maxSignerHandover is added to that for a signer (SIGNER-STOP-1).
+	maxSignerHandover = time.Minute
 )
 
 // processState is what the injector knows about one process.
@@ -88,6 +90,9 @@ func (j *injector) terminate(targets []devnet.Target) error {
 		}
 		state := j.getState(target)
 		state.terminatedPID, state.terminationDeadline = pid, time.Now().Add(terminationTimeout)
+		if target.Process == devnetdir.SignerProcess {
+			state.terminationDeadline = state.terminationDeadline.Add(maxSignerHandover)
+		}
 	}
 	return j.network.Signal(targets, syscall.SIGTERM)
 }
