@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -31,6 +32,8 @@ func (h *history) checkLinkFrame(frame Frame) error {
 		return ssz.Unmarshal(frame.Payload, new(types.VoteData))
 	case kindAttendance:
 		return ssz.Unmarshal(frame.Payload, new(types.Attendance))
+	case uint8(direct.KindGroupClocks):
+		return ssz.Unmarshal(frame.Payload, new(direct.GroupClocks))
 	case kindVote:
 		return checkPayload(frame.Payload, h.checkPointVote)
 	case kindSum, kindUnverifiedSum: // No simulated origin forges an own vote, so an unverified sum is valid too.
@@ -53,7 +56,7 @@ func (h *history) checkLinkFrame(frame Frame) error {
 		}
 		return nil
 	default:
-		return fmt.Errorf("expected a kind in %d..%d or %d..%d", kindLinkState, kindAttendance, kindPushedBlock, kindSumRefusal)
+		return fmt.Errorf("expected a kind in %d..%d or %d..%d", kindLinkState, kindAttendance, kindPushedBlock, direct.KindGroupClocks)
 	}
 }
 
