@@ -44,6 +44,9 @@ type audit struct {
 
 	transfers     []transfer
 	transferIndex map[types.TransferID]int
+	// replacedRows has the indices of the transfers of each row that has several, and forkedSenders their senders.
+	replacedRows  map[uint64][]int
+	forkedSenders map[uint64]bool
 	expectedFeeds []recording.Feed
 	stalls        []interval
 }

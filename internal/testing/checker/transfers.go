@@ -39,8 +39,8 @@ func (a *audit) readSubmissions() {
 		a.transferIndex[submission.ID] = len(a.transfers)
 		a.transfers = append(a.transfers, transfer{Submission: submission, firstNode: -1, lastNode: -1, acknowledgedMs: never, finalMs: never})
 	}
-	if len(a.transfers) != a.Manifest.RowCount {
-		a.fail(Recording, "submission_count=%d, expected row_count=%d", len(a.transfers), a.Manifest.RowCount)
+	if rowCount := len(a.transfers) - a.findReplacements(); rowCount != a.Manifest.RowCount {
+		a.fail(Recording, "submission_count=%d, expected row_count=%d", rowCount, a.Manifest.RowCount)
 	}
 }
 
@@ -87,6 +87,7 @@ func (a *audit) checkAnswers() {
 	for _, problem := range a.Manifest.BankProblems {
 		a.fail(Transfers, "the load generator reports: %s", problem)
 	}
+	a.removeReplacedTransfers()
 	counts := &a.result.Transfers
 	counts.Submitted = len(a.transfers)
 	a.markExercised(Transfers, counts.Submitted > 0)
@@ -113,6 +114,9 @@ func (a *audit) checkAnswers() {
 func (a *audit) checkAnswer(submitted *transfer, answer recording.Answer) {
 	// A lying node may answer anything. What its bank then accepts as proved must still be right.
 	if !answer.IsProved && a.hasFault(answer.Node, recording.ProcessNode, getRequestTime(answer), answer.TimeMs, recording.LieToBanks) {
+		return
+	}
+	if a.isExpectedConflict(submitted, answer) {
 		return
 	}
 	switch answer.Status {

@@ -30,7 +30,7 @@ type entry struct {
 	includedSlot uint64
 	phase        traffic.Phase
 
-	isSubmitted, isAcknowledged, isIncluded bool
+	isSigned, isSubmitted, isAcknowledged, isIncluded bool
 }
 
 // bank is one member. It pays through its own outbox, pool and event stream, as a real bank does.
@@ -46,6 +46,8 @@ type bank struct {
 	mutex         sync.Mutex       // Guards the fields below.
 	entries       map[uint64]entry // By row.
 	uncheckedRows []statusEvent
+	// forkedSenders have had a transfer of protocol version 2 replaced by one with a writer, so that two chains compete.
+	forkedSenders map[uint64]bool
 }
 
 // accountKeys implements sdk.Keys.
@@ -66,6 +68,7 @@ func (r *runState) newPool(nodes []Node, onFailover func(previous, next *sdk.Cli
 
 func (r *runState) openBank(member uint64, directory string) (b *bank, err error) {
 	b = &bank{runState: r, member: member, indexByNode: map[*sdk.Client]int{}, rows: newQueue[numberedRow](), statusEvents: newQueue[statusEvent](), entries: map[uint64]entry{}}
+	b.forkedSenders = map[uint64]bool{}
 	for _, node := range r.BankNodes[member] {
 		b.indexByNode[node.API] = node.Index
 	}

@@ -23,14 +23,30 @@ type statusEvent struct {
 }
 
 func (b *bank) handleSigned(signed types.SignedTransfer, id types.TransferID) {
-	if b.Hooks.OnSigned == nil {
-		return
-	}
 	row := getRow(signed.Transfer.Reference)
 	b.mutex.Lock()
-	e := b.entries[row]
+	e, exists := b.entries[row]
+	if e.isSigned && b.Verifier.GetGenesisVersion() < types.Version3 {
+		b.forkedSenders[id.Sender()] = true
+	}
+	if exists {
+		e.isSigned = true
+		b.entries[row] = e
+	}
 	b.mutex.Unlock()
-	b.Hooks.OnSigned(Signed{Row: row, Transfer: signed, ID: id, IntendedTime: b.Start.Add(e.offset), Phase: e.phase})
+	if b.Hooks.OnSigned != nil {
+		b.Hooks.OnSigned(Signed{Row: row, Transfer: signed, ID: id, IntendedTime: b.Start.Add(e.offset), Phase: e.phase})
+	}
+}
+
+// isExpectedConflict reports whether status says that the other chain of a forked sender is in the way.
+func (b *bank) isExpectedConflict(status sdk.TransferStatus) bool {
+	if status.Reason != sdk.ReasonSuperseded && !slices.Contains([]sdk.Code{sdk.ErrNonceReused, sdk.ErrNonceConflict, sdk.ErrWrongPreviousHash}, status.Code) {
+		return false
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.forkedSenders[status.ID.Sender()]
 }
 
 func (b *bank) reportAnswer(answer Answer) {
@@ -49,6 +65,7 @@ func (b *bank) handleExchange(exchange outbox.Exchange) {
 		id := exchange.IDs[index]
 		b.reportAnswer(Answer{RequestTime: exchange.RequestTime, Time: exchange.AnswerTime, Node: node, Row: getRow(exchange.UETRs[index]), Source: source, TransferStatus: status})
 		switch {
+		case status.ID == id && b.isExpectedConflict(status):
 		case status.ID != id || status.Reason == sdk.ReasonSuperseded:
 			b.addNodeProblem(node, fmt.Errorf("node=%d answered about id=%s with id=%s status=%q reason=%q error=%q", node, id, status.ID, status.Status, status.Reason, string(status.Code)))
 		case exchange.IsSubmission && status.Code != "" && !status.Retryable:

@@ -103,6 +103,8 @@ type Submission struct {
 	Amount     uint64           `json:"amount"`
 	IntendedMs int64            `json:"intended_ms"`
 	Phase      traffic.Phase    `json:"phase,omitzero"`
+	// Row is the trace's row, counted from 1, or 0 in a recording of an earlier release.
+	Row uint64 `json:"row,omitzero"`
 }
 
 // Answer is what a node told a bank about a transfer: a status (STATUS-1) or an error code.

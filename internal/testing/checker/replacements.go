@@ -1,0 +1,65 @@
+package checker
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// findReplacements returns the number of transfers that are not the first of their row. Once a chain has moved to
+// protocol version 3, an outbox replaces each earlier transfer that it must send again by one with a writer.
+func (a *audit) findReplacements() (replacementCount int) {
+	a.replacedRows, a.forkedSenders = map[uint64][]int{}, map[uint64]bool{}
+	firstIndices := make(map[uint64]int, len(a.transfers))
+	for index := range a.transfers {
+		submitted := &a.transfers[index]
+		firstIndex, isRepeated := firstIndices[submitted.Row]
+		if !isRepeated || submitted.Row == 0 {
+			firstIndices[submitted.Row] = index
+			continue
+		}
+		if a.Genesis.GetProtocolVersion() >= types.Version3 {
+			a.fail(Transfers, "row=%d was signed as id=%s and id=%s, expected one transfer on a network that began with version 3", submitted.Row, a.transfers[firstIndex].ID, submitted.ID)
+		}
+		if a.replacedRows[submitted.Row] == nil {
+			a.replacedRows[submitted.Row] = []int{firstIndex}
+		}
+		a.replacedRows[submitted.Row], a.forkedSenders[submitted.ID.Sender()] = append(a.replacedRows[submitted.Row], index), true
+		replacementCount++
+	}
+	return replacementCount
+}
+
+// isExpectedConflict reports whether answer says that another chain of a forked sender is in the way.
+// Only a transfer that the finalized chain lacks can be superseded.
+func (a *audit) isExpectedConflict(submitted *transfer, answer recording.Answer) bool {
+	isSuperseded := answer.Reason == sdk.ReasonSuperseded && submitted.height == 0 && !answer.IsProved
+	isRefused := slices.Contains([]sdk.Code{sdk.ErrNonceReused, sdk.ErrNonceConflict, sdk.ErrWrongPreviousHash}, sdk.Code(answer.Error))
+	return (isSuperseded || isRefused) && a.forkedSenders[submitted.ID.Sender()]
+}
+
+// removeReplacedTransfers keeps one transfer of each row, and tests that the ledger decided no other. It invalidates transferIndex.
+func (a *audit) removeReplacedTransfers() {
+	isRemoved := map[types.TransferID]bool{}
+	for row, indices := range a.replacedRows {
+		kept := &a.transfers[indices[0]]
+		for _, index := range indices[1:] {
+			other := &a.transfers[index]
+			if other.isDecided() {
+				if kept.isDecided() {
+					a.fail(Transfers, "row=%d was decided as id=%s and id=%s, expected one final result", row, kept.ID, other.ID)
+				}
+				kept, other = other, kept
+			}
+			isRemoved[other.ID] = true
+		}
+	}
+	if len(isRemoved) > 0 {
+		a.transfers = slices.DeleteFunc(a.transfers, func(submitted transfer) bool { return isRemoved[submitted.ID] })
+	}
+	a.transferIndex = nil
+}
+
+func (t *transfer) isDecided() bool { return t.height > 0 && !types.IsIgnored(t.result) }
