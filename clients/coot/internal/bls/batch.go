@@ -40,9 +40,38 @@ func VerifyBatch(checks []Check) bool {
 	return err == nil && isValid
 }
 
+// CombineChecks returns one check that passes exactly if each signature verifies for its message under key (CRYPTO-BATCH-1).
+// The messages share one Miller loop and one multiplication by the cofactor, which is linear.
+func CombineChecks(key *PublicKey, messages [][]byte, signatures []Signature) Check {
+	coefficients, mapped, points := make([]*big.Int, len(messages)), make([]curve.G2Jac, len(messages)), make([]curve.G2Jac, len(messages))
+	for index, message := range messages {
+		coefficients[index], mapped[index] = drawCoefficient(), *mapMessage(message, signatureTag)
+		points[index].FromAffine(&signatures[index].point)
+	}
+	combined := Check{key, clearCofactor(sumMultiples(mapped, coefficients)), new(Signature)}
+	combined.Signature.point.FromJacobian(sumMultiples(points, coefficients))
+	return combined
+}
+
+// sumMultiples shares the doublings among all points. Unlike the library's multiplication, it is also correct outside the subgroup.
+func sumMultiples(points []curve.G2Jac, coefficients []*big.Int) *curve.G2Jac {
+	sum := new(curve.G2Jac)
+	for bit := coefficientBits; bit >= 0; bit-- {
+		sum.DoubleAssign()
+		for index := range points {
+			if coefficients[index].Bit(bit) == 1 {
+				sum.AddAssign(&points[index])
+			}
+		}
+	}
+	return sum
+}
+
+const coefficientBits = 64
+
 // drawCoefficient returns one of 2^64 secret values, none of which is zero.
 func drawCoefficient() *big.Int {
-	var random [8]byte
+	var random [coefficientBits / 8]byte
 	_, _ = rand.Read(random[:]) // Documented never to fail.
 	coefficient := new(big.Int).SetBytes(random[:])
 	return coefficient.Add(coefficient, big.NewInt(1))

@@ -72,3 +72,17 @@ func BenchmarkChecks(b *testing.B) {
 		})
 	}
 }
+
+func TestCombinedCheckRefusesSwappedSignatures(t *testing.T) {
+	key, messages, signatures := makeCheck(3).Key, [][]byte{{1}, {2}, {3}}, make([]Signature, 3)
+	for index, message := range messages {
+		signatures[index].point.ScalarMultiplication(&HashMessage(message).point, big.NewInt(3))
+	}
+	if !VerifyBatch([]Check{makeCheck(5), CombineChecks(key, messages, signatures)}) {
+		t.Fatal("valid signatures are refused")
+	}
+	signatures[0], signatures[2] = signatures[2], signatures[0]
+	if VerifyBatch([]Check{CombineChecks(key, messages, signatures)}) {
+		t.Error("CRYPTO-BATCH-1: signatures pass whose plain sum is valid")
+	}
+}

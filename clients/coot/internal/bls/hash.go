@@ -9,7 +9,16 @@ import (
 )
 
 // hashToCurve is RFC 9380's hash_to_curve for G2. It differs from the library's only in mapToIsogenousCurve, which need not take constant time.
-func hashToCurve(message []byte, tag string) *Message {
+func hashToCurve(message []byte, tag string) *Message { return clearCofactor(mapMessage(message, tag)) }
+
+func clearCofactor(point *curve.G2Jac) *Message {
+	hashed := new(Message)
+	hashed.point.FromJacobian(point.ClearCofactor(point))
+	return hashed
+}
+
+// mapMessage is hash_to_curve without its last step, clearCofactor.
+func mapMessage(message []byte, tag string) *curve.G2Jac {
 	merkle.PrepareHashing()
 	elements, err := fp.Hash(message, []byte(tag), 4)
 	if err != nil {
@@ -21,9 +30,7 @@ func hashToCurve(message []byte, tag string) *Message {
 		isogeny.G2Isogeny(&point.X, &point.Y)
 		sum.AddMixed(&point)
 	}
-	hashed := new(Message)
-	hashed.point.FromJacobian(sum.ClearCofactor(&sum))
-	return hashed
+	return &sum
 }
 
 // mapToIsogenousCurve is the simplified SWU map of RFC 9380, section 6.6.2. Its square root takes two powers in Fp,

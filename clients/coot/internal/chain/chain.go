@@ -122,6 +122,7 @@ type Chain struct {
 	highestCertified atomic.Pointer[types.VoteData]
 	highestProof     atomic.Pointer[types.VoteData]
 	isPinEstablished atomic.Bool
+	anchoredRoots    atomic.Pointer[map[types.Root]bool]
 	damageLog        rate.Sometimes
 	// lastSweep belongs to the caller of PruneDeadBranches.
 	lastSweep branchSweep

@@ -199,3 +199,18 @@ func (c *Chain) ApplyAnchor(anchor *types.CheckpointAnchor, block *types.Block, 
 	})
 	return nil
 }
+
+// NoteAnchor remembers the blocks of a verified anchor's source_header and headers, in place of an earlier anchor's.
+func (c *Chain) NoteAnchor(anchor *types.CheckpointAnchor) {
+	roots := map[types.Root]bool{anchor.Record.Proof.Data.Source.Root: true, anchor.Record.SourceHeader.ParentRoot: true}
+	for index := range anchor.Headers {
+		roots[anchor.Headers[index].ParentRoot] = true
+	}
+	c.anchoredRoots.Store(&roots)
+}
+
+// IsAnchored reports whether the latest anchor proves a block final. Its import then skips the signatures in its body (SYNC-JUMP-2).
+func (c *Chain) IsAnchored(root types.Root) bool {
+	roots := c.anchoredRoots.Load()
+	return roots != nil && (*roots)[root]
+}

@@ -21,7 +21,11 @@ func (c *Chain) Import(block *types.Block) error {
 	evictUpTo(c.States.prepared, block.Header.Position)
 	if !isPrepared {
 		c.States.evictOldestIfFull()
-		post, err = c.Processor.ApplyBody(parent, block)
+		applyBody := c.Processor.ApplyBody
+		if c.IsAnchored(block.Root) {
+			applyBody = c.Processor.ApplyFinalBody
+		}
+		post, err = applyBody(parent, block)
 	}
 	duration := c.clock.Elapsed() - start
 

@@ -12,6 +12,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
@@ -21,6 +22,8 @@ const (
 	// A block is surplus if the tree has maxBlocksPerSlot others at its position (SYNC-FETCH-6).
 	maxBlocksPerSlot = 2
 	maxResumePoints  = 256
+	// maxDeferredBytes of an anchor's blocks may wait for the common check of their headers.
+	maxDeferredBytes = 1 << 20
 )
 
 // chainCursors lets a fetch continue where earlier ones have stopped. It is safe for concurrent use.
@@ -54,6 +57,9 @@ type chainFetch struct {
 	lastPosition types.Position
 	// seenImport is chainCursors.lastImported as of the start, or of this fetch's last import.
 	seenImport *types.Root
+	// deferred has received blocks of deferredBytes in all, which are not imported yet.
+	deferred      []*types.Block
+	deferredBytes int
 	// frameCount counts the current response's blocks.
 	frameCount, failedCount                         int
 	canContinue, refusesSurplus, hasCertifiedTarget bool
@@ -101,7 +107,11 @@ func (f *fetch) fetchChain(requestKind uint8, hasCertifiedTarget bool, isNeeded 
 			f.Chain.Tree.GetLocator(f.peer.EarliestSlot, f.cursors.knownAnchor.Load()))
 		current.parents, current.canContinue, current.frameCount = locator[:min(len(locator), maxLocatorLength)], false, 0
 		request := &types.BlocksAfterRequest{Count: wire.MaxRequestCount, Locator: current.parents}
-		if err := f.sendRequest(ctx, requestKind, request, current.handleBlock); err != nil {
+		err := f.sendRequest(ctx, requestKind, request, current.handleBlock)
+		if importErr := current.importDeferred(); errors.Is(importErr, wire.ErrInvalid) {
+			f.excludePeer(&f.peer, true, importErr)
+			return importErr
+		} else if err != nil || importErr != nil {
 			return err
 		}
 	}
@@ -140,16 +150,32 @@ func (f *chainFetch) handleBlock(payload []byte) error {
 		return wire.ErrStop
 	}
 	f.parents, f.last, f.lastPosition = []types.Root{block.Root}, []types.Root{block.Root}, block.Header.Position
-	isImported, err := f.importBlock(block)
-	f.isFrameRedundant = !isImported
-	if err != nil {
-		return err
+	f.deferred, f.deferredBytes = append(f.deferred, block), f.deferredBytes+len(payload)
+	if len(f.deferred) < verify.MaxPreparedHeaders && f.deferredBytes < maxDeferredBytes && f.Chain.IsAnchored(block.Root) && !f.Chain.IsKnown(block.Root) {
+		return nil
 	}
-	if !isImported && f.failedCount == 0 && (f.cursors.lastImported.Load() != f.seenImport || !f.isNeeded()) {
-		f.isSuperseded = true
-		return wire.ErrStop
+	return f.importDeferred()
+}
+
+// importDeferred imports the received blocks. Their headers are verified together, since an anchor's blocks need no other signature check (SYNC-JUMP-2).
+func (f *chainFetch) importDeferred() error {
+	blocks := f.deferred
+	f.deferred, f.deferredBytes = nil, 0
+	if len(blocks) > 1 {
+		f.Chain.Processor.PrepareHeaders(f.Chain.GetView().HeadState.Groups, blocks)
 	}
-	f.canContinue = true
+	for _, block := range blocks {
+		isImported, err := f.importBlock(block)
+		f.isFrameRedundant, f.canContinue = !isImported, false
+		if err != nil {
+			return err
+		}
+		if !isImported && f.failedCount == 0 && (f.cursors.lastImported.Load() != f.seenImport || !f.isNeeded()) {
+			f.isSuperseded = true
+			return wire.ErrStop
+		}
+		f.canContinue = true
+	}
 	return nil
 }
 

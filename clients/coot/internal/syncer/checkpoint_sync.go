@@ -82,6 +82,7 @@ func (f *fetch) syncCheckpointIfDue(mode checkpointSyncMode) {
 	if err != nil {
 		return
 	}
+	f.Chain.NoteAnchor(anchor)
 	header := anchor.GetAnchorHeader()
 	root := types.ComputeRoot(header)
 	if f.Chain.Tree.GetTreeEntry(root) != nil {

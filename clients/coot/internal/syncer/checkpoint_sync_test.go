@@ -76,3 +76,61 @@ func TestBundleWithoutThePinnedSetsIsIgnoredOnlyIfOlder(t *testing.T) {
 		}
 	}
 }
+
+// forgingPeer serves a chain, with another header signature in the block forgedRoot.
+type forgingPeer struct {
+	repeatingPeer
+	server     serve.Server
+	forgedRoot types.Root
+	signature  types.BLSSignature
+}
+
+func (p *forgingPeer) Request(_ context.Context, request *wire.Request) error {
+	err := p.server.Serve(request.Kind, request.Payload, func(payload wire.Payload) error {
+		frame, err := io.ReadAll(payload)
+		if block, _ := types.DecodeBlock(frame); request.Kind == wire.RequestBlocksAfter && block.Root == p.forgedRoot {
+			block.Signature = p.signature
+			frame = block.Encode()
+		}
+		return cmp.Or(err, request.HandleData(frame))
+	})
+	if errors.Is(err, wire.ErrStop) {
+		return nil
+	}
+	return err
+}
+
+func TestReplayAfterAnAnchorChecksEveryHeaderSignature(t *testing.T) {
+	network := testchain.New(t, 1, 1, testchain.UseVersion3)
+	server := network.Open(new(memstore.Store), chain.Options{})
+	tip := extendChain(network, server, network.Genesis, 8)[7]
+	var segments []*testchain.Tip
+	for range 5 {
+		tip = network.ExtendCertified(tip)
+		for range 8 {
+			segments, tip = append(segments, tip), network.ExtendSegment(tip)
+		}
+		segments = append(segments, tip)
+	}
+	network.Import(server, segments...)
+	server.HandleCertificate(new(network.Finalize(tip)), tip.State.Committee)
+	// Index 3 is in a full batch, and index 40 in one that the end of the response completes.
+	for _, validCount := range []int{3, 40, len(segments)} {
+		peer := &forgingPeer{server: serve.Server{Chain: server, OpenCheckpointSync: func(types.Root) state.Source { return nil }}}
+		if validCount < len(segments) {
+			peer.forgedRoot, peer.signature = segments[validCount].Root, segments[validCount+1].Signature
+		}
+		peer.status.Status = *server.GetStatus()
+		syncer := newSyncer(network, &peer.repeatingPeer)
+		syncer.Network, syncer.Chunks, syncer.ChunkRequestCount = peer, memstore.Chunks{}, 1
+		syncer.Step(t.Context())
+		syncer.Step(t.Context())
+		head, isExcluded := syncer.Chain.GetView().Head, syncer.reputation.isExcluded(peer.status.Key)
+		if expected := segments[validCount-1]; head.Root != expected.Root || isExcluded != (validCount < len(segments)) || !syncer.Chain.IsAnchored(head.Root) {
+			t.Errorf("SYNC-JUMP-2: valid_count=%d: head_position=%d is_excluded=%t, expected the anchored block at %d", validCount, head.Header.Position, isExcluded, expected.Header.Position)
+		}
+		if syncer.Chain.IsAnchored(network.ExtendSegment(tip).Root) {
+			t.Error("SYNC-JUMP-2: a block after the record's source counts as final")
+		}
+	}
+}

@@ -175,6 +175,7 @@ func (s *Syncer) ApplyBundle(bundle *proof.Bundle) error {
 	if err := s.Chain.HandleHandoffs(bundle.Handoffs.Records[:record.SetNumber]); err != nil {
 		return err
 	}
+	s.Chain.NoteAnchor(&bundle.Anchor)
 	return s.Chain.ApplyAnchor(&bundle.Anchor, bundle.AnchorBlock, bundle)
 }
 

@@ -53,12 +53,17 @@ type execution struct {
 
 // ApplyBody runs the transition from STF-SLOT-1 on. With an error, the state is the one at the point of failure.
 func (p *Processor) ApplyBody(parent *state.State, block *types.Block) (*state.State, error) {
-	return p.apply(parent, block, false)
+	return p.apply(parent, block, false, p.ComputeStateRoot)
+}
+
+// ApplyFinalBody is ApplyBody without signature checks, for a block that a verified finality proof covers (SYNC-JUMP-2).
+func (p *Processor) ApplyFinalBody(parent *state.State, block *types.Block) (*state.State, error) {
+	return p.apply(parent, block, true, p.ComputeStateRoot)
 }
 
 // Replay is ApplyBody without signature checks, for a block from this node's own store.
 func (p *Processor) Replay(parent *state.State, block *types.Block) (*state.State, error) {
-	return p.apply(parent, block, true)
+	return p.apply(parent, block, true, (*state.State).ComputeRoot)
 }
 
 // ReplayChain is Replay for one or more consecutive blocks, which readBlock provides. It copies and hashes each changed
@@ -83,7 +88,7 @@ func (p *Processor) ReplayChain(parent *state.State, blockCount int, readBlock f
 	return post, nil
 }
 
-func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted bool) (*state.State, error) {
+func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted bool, computeStateRoot func(*state.State) types.Root) (*state.State, error) {
 	current := p.startExecution(parent.Edit(), block.Header.ParentRoot, block.Header.Position, isTrusted)
 	err := current.applyBody(block)
 	var post *state.State
@@ -101,15 +106,11 @@ func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted boo
 	}
 	expected := block.Header
 	post.Summarize(&expected)
-	stateRoot := expected.StateRoot
 	expected.StateRoot = block.Header.StateRoot
 	if expected != block.Header {
 		return post, types.Reject("STF-POST-1", types.CodeWrongHeaderSummary, "header=%+v, expected %+v", block.Header, expected)
 	}
-	if !isTrusted {
-		stateRoot = p.ComputeStateRoot(post)
-	}
-	if stateRoot != block.Header.StateRoot {
+	if stateRoot := computeStateRoot(post); stateRoot != block.Header.StateRoot {
 		return post, types.Reject("STF-POST-2", types.CodeWrongStateRoot, "state_root=%s, expected %s", block.Header.StateRoot, stateRoot)
 	}
 	return post, nil

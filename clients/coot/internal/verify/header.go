@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/bls"
+	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -52,4 +53,45 @@ func (v *Verifier) verifyTogether(header signedMessage, committee *state.Committ
 		}
 	}
 	return addCheck(v.getKey(header.key), header.signingRoot, header.signature) && bls.VerifyBatch(checks)
+}
+
+// MaxPreparedHeaders fit in the cache of verified signatures, beside those that arrive during their imports.
+const MaxPreparedHeaders = verifiedCacheLength / 2
+
+// PrepareHeaders verifies the headers of up to MaxPreparedHeaders blocks in batches, under the keys that groups has for their proposers.
+// VerifyHeader then finds those of the valid batches cached, and checks any other by itself.
+func (v *Verifier) PrepareHeaders(groups []types.Group, blocks []*types.Block) {
+	const batchLength = MaxPreparedHeaders / 2
+	var headers []signedMessage
+	for _, block := range blocks {
+		if proposer := block.Header.Proposer; proposer < uint64(len(groups)) {
+			headers = append(headers, signedMessage{groups[proposer].PublicKey, v.Domains.Block.GetSigningRoot(block.Root), block.Signature})
+		}
+	}
+	parallel.RunRanges(len(headers), batchLength, batchLength, func(start, end int) {
+		if v.verifyByKey(headers[start:end]) {
+			for _, header := range headers[start:end] {
+				v.verified.Add(header, struct{}{})
+			}
+		}
+	})
+}
+
+// verifyByKey combines consecutive signatures under one key, as those of a slot's segments are.
+func (v *Verifier) verifyByKey(batch []signedMessage) bool {
+	var checks []bls.Check
+	var messages [][]byte
+	var signatures []bls.Signature
+	for index := range batch {
+		key := v.getKey(batch[index].key)
+		signature, err := bls.ParseSignature(batch[index].signature)
+		if key == nil || err != nil {
+			return false
+		}
+		messages, signatures = append(messages, batch[index].signingRoot[:]), append(signatures, signature)
+		if index+1 == len(batch) || batch[index+1].key != batch[index].key {
+			checks, messages, signatures = append(checks, bls.CombineChecks(key, messages, signatures)), nil, nil
+		}
+	}
+	return bls.VerifyBatch(checks)
 }
