@@ -52,7 +52,7 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.AdvertiseAddress, "advertise-address", "", "`host` at which others dial this node (default: the listen address)")
 	flags.StringSliceVar(&s.BootNodes, "boot-nodes", nil, "comma-separated 0x<public key>@host:port (default: those of network.yaml)")
 	flags.Uint16Var(&s.TargetPeers, "target-peers", 10, "number of outbound peers")
-	flags.Uint16Var(&s.MaxPeers, "max-peers", 48, "limit on inbound peers")
+	flags.Uint16Var(&s.MaxPeers, "max-peers", 48, "limit on inbound peers; without this flag, the number of members if that is larger")
 	flags.Var(&s.DeniedMembers, "deny-members", "comma-separated indices of members whose credentials the node refuses")
 	flags.StringVar(&s.HTTPAddress, "http-address", "127.0.0.1", "`address` of the API and /metrics; anything but loopback needs TLS")
 	flags.Uint16Var(&s.HTTPPort, "http-port", 5052, "port of the API and /metrics")
@@ -75,6 +75,9 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 		}
 	})
 }
+
+// HasMaxPeers reports whether the command line or the file has set max-peers.
+func (s *Settings) HasMaxPeers() bool { return s.flags.Changed("max-peers") }
 
 // IsURL reports whether a --checkpoint-bundle value is not a path.
 func IsURL(value string) bool {

@@ -21,6 +21,8 @@ type Metrics struct {
 	SentGridFrames, ReceivedGridFrames, GridVerifications   prometheus.Counter
 	ViewChanges, FullSlots                                  prometheus.Counter
 	ImportSeconds, SlotSegments, TransferFinalitySeconds    prometheus.Histogram
+	// OmittingSlots has the labels member and name.
+	OmittingSlots *prometheus.CounterVec
 
 	registry           *prometheus.Registry
 	gossipMessages     *prometheus.CounterVec
@@ -61,6 +63,9 @@ func New() *Metrics {
 		BannedPeers:        newCounter("puddlewick_banned_peers_total", "Peers banned under NET-SCORE-1."),
 		ViewChanges:        newCounter("puddlewick_view_changes_total", "Finalized view changes."),
 		FullSlots:          newCounter("puddlewick_full_slots_total", "Finalized slots that reached the block limit."),
+		OmittingSlots: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "puddlewick_omitting_slots_total", Help: "Slots in which a member's proposer left out a transfer of this node for four segment intervals.",
+		}, []string{"member", "name"}),
 		SlotSegments: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "puddlewick_slot_segments", Help: "Segments of each closed slot that has a block.", Buckets: []float64{1, 2, 4, 8, 12, 16, 31},
 		}),

@@ -107,6 +107,7 @@ type core struct {
 	imports    importTracker
 	roundTrips *roundtrip.Meter
 	pushes     pushState
+	omissions  omissionState
 	// isStopping is set by handOver.
 	isStopping atomic.Bool
 

@@ -190,7 +190,8 @@ func (n *node) createPorts(networkFile *config.NetworkFile) error {
 	n.peers, err = p2p.New(p2p.Options{
 		Identity: n.identity, Node: parts, Logger: n.logger, Book: book, DialSignal: dialSignal, Exchange: parts.exchange,
 		ListenAddress: config.JoinAddress(settings.ListenAddress, settings.Port), BootNodes: bootNodes, DataDirectory: settings.DataDirectory,
-		TargetPeers: int(settings.TargetPeers), MaxPeers: int(settings.MaxPeers), ServeBytesPerSecond: float64(settings.ServeRate),
+		TargetPeers: int(settings.TargetPeers), MaxPeers: int(settings.MaxPeers), IsMaxPeersFixed: settings.HasMaxPeers(),
+		ServeBytesPerSecond: float64(settings.ServeRate),
 	})
 	if err != nil {
 		return err

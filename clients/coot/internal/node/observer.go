@@ -16,6 +16,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 			n.pushes.noteInitialImport(block.Root, n.clock.Elapsed())
 		}
 		n.pool.NoteImport(block, update.ImportedState)
+		n.noteSegment(update)
 		n.validator.PoolIncludedEvidence(&block.Body)
 		n.exchange.HandleImport(block)
 		n.reportEquivocation(block.GetSignedHeader())

@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/ed25519"
 	"log/slog"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -82,6 +83,7 @@ type streamingFixture struct {
 	links, banned                                     []grid.Origin
 	broadcastCount, singleStatusCount, publishedCount int
 	peers                                             []wire.PeerStatus
+	metricsHandler                                    http.Handler
 }
 
 func newStreamingFixture(t *testing.T, blockLimit uint64) *streamingFixture {

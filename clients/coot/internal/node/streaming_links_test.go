@@ -309,17 +309,25 @@ func TestFinalityMetricsCountSegmentsAndTransfers(t *testing.T) {
 	f.Import(f.core.chain, viewChange, last)
 	f.deliver(f.Finalize(f.importInitial(last, 2)))
 
-	scrape := httptest.NewRecorder()
-	f.core.metrics.NewHandler(func() ([]metrics.Sample, []limits.Usage) { return nil, nil }).ServeHTTP(scrape, httptest.NewRequest("GET", "/metrics", nil))
+	scrape := f.scrapeMetrics()
 	for _, expected := range []string{
 		"slot_segments_sum 3", "slot_segments_count 1", "view_changes_total 1", "full_slots_total 1",
 		`transfer_finality_seconds_bucket{le="0.1"} 0`, `transfer_finality_seconds_bucket{le="0.25"} 1`, "transfer_finality_seconds_count 2",
 	} {
-		if !strings.Contains(scrape.Body.String(), "puddlewick_"+expected+"\n") {
+		if !strings.Contains(scrape, "puddlewick_"+expected+"\n") {
 			t.Errorf("the metrics lack %q", expected)
 		}
 	}
 	if !f.core.pool.Arrivals.IsEmpty() {
 		t.Error("the times of finalized transfers are still in memory")
 	}
+}
+
+func (f *streamingFixture) scrapeMetrics() string {
+	if f.metricsHandler == nil {
+		f.metricsHandler = f.core.metrics.NewHandler(func() ([]metrics.Sample, []limits.Usage) { return nil, nil })
+	}
+	scrape := httptest.NewRecorder()
+	f.metricsHandler.ServeHTTP(scrape, httptest.NewRequest("GET", "/metrics", nil))
+	return scrape.Body.String()
 }

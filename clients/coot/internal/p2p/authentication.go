@@ -135,6 +135,17 @@ func (n *Network) admit(current *remote) {
 	}
 }
 
+// getInboundLimit follows the member count by default, because readiness after an outage needs peers of most members (NET-PEERS-3).
+func (n *Network) getInboundLimit() int {
+	memberCount := 0
+	for _, member := range n.Identity.Chain.GetView().HeadState.Members {
+		if member.IsActive && !n.IsMaxPeersFixed {
+			memberCount++
+		}
+	}
+	return max(n.MaxPeers, memberCount)
+}
+
 // dismissExcessPeer applies --max-peers to the member that has the most inbound peers, so that no member can fill the node (NET-PEERS-3).
 func (n *Network) dismissExcessPeer(newcomerMember uint64) {
 	byMember, inboundCount := map[uint64][]*remote{}, 0
@@ -144,7 +155,8 @@ func (n *Network) dismissExcessPeer(newcomerMember uint64) {
 			inboundCount++
 		}
 	}
-	if inboundCount <= n.MaxPeers {
+	limit := n.getInboundLimit()
+	if inboundCount <= limit {
 		return
 	}
 	largest := byMember[newcomerMember]
@@ -157,7 +169,7 @@ func (n *Network) dismissExcessPeer(newcomerMember uint64) {
 	newest.isDismissed = true
 	time.AfterFunc(dismissalDelay, func() {
 		defer n.lock()()
-		n.closeWithGoodbye(newest, wire.NewGoodbye(types.GoodbyeTooManyPeers, fmt.Sprintf("max_peers=%d", n.MaxPeers)))
+		n.closeWithGoodbye(newest, wire.NewGoodbye(types.GoodbyeTooManyPeers, fmt.Sprintf("max_peers=%d", limit)))
 	})
 }
 

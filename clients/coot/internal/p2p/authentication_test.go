@@ -34,3 +34,16 @@ func TestRemovedMemberIsServedOnlyWithinOnePeriodOfReadiness(t *testing.T) {
 		})
 	}
 }
+
+func TestDefaultInboundLimitFollowsTheMembers(t *testing.T) {
+	blockChain := testchain.New(t, 1, 1).Open(new(memstore.Store), chain.Options{})
+	members := blockChain.GetView().HeadState.Members
+	members[1].IsActive = false
+	for expected, options := range map[int]Options{0: {IsMaxPeersFixed: true}, len(members) - 1: {}, 48: {MaxPeers: 48}} {
+		peers := &Network{Options: options}
+		peers.Identity = &wire.Identity{IdentityOptions: wire.IdentityOptions{Chain: blockChain}}
+		if actual := peers.getInboundLimit(); actual != expected {
+			t.Errorf("NET-PEERS-3: limit=%d, expected %d", actual, expected)
+		}
+	}
+}

@@ -98,7 +98,9 @@ type Options struct {
 	Exchange              *broadcast.Exchange
 	DataDirectory         string
 	TargetPeers, MaxPeers int
-	ServeBytesPerSecond   float64
+	// Without IsMaxPeersFixed, MaxPeers rises to the number of members (NET-PEERS-3).
+	IsMaxPeersFixed     bool
+	ServeBytesPerSecond float64
 }
 
 // Network is safe for concurrent use.
@@ -180,7 +182,9 @@ func New(options Options) (*Network, error) {
 	return n, err
 }
 
-func (n *Network) getMaxPeerCount() int { return 2*maxPendingPeers + n.MaxPeers + n.TargetPeers }
+func (n *Network) getMaxPeerCount() int {
+	return 2*maxPendingPeers + max(n.MaxPeers, types.MaxMembers) + n.TargetPeers
+}
 
 // newResourceManager returns fixed limits. libp2p's defaults scale with the host's memory and count IP addresses (NET-TRANSPORT-1).
 func newResourceManager(maxPeerCount int) (network.ResourceManager, error) {

@@ -40,6 +40,8 @@ type senderList struct {
 	member uint64
 	key    types.EdKey
 	items  []item
+	// waitingSince is the monotonic time at which a queue got its present first item.
+	waitingSince time.Duration
 }
 
 // findNonce returns the index of the first item with at least that nonce.
@@ -81,11 +83,13 @@ type senderLists struct {
 	lists        map[uint64]*senderList
 	totalCount   int
 	memberCounts [types.MaxMembers]int
+	// now is the waitingSince of a new list.
+	now time.Duration
 }
 
 func (s *senderLists) getList(sender uint64, account *state.Account) *senderList {
 	if s.lists[sender] == nil {
-		s.lists[sender] = &senderList{member: account.Member, key: account.PublicKey}
+		s.lists[sender] = &senderList{member: account.Member, key: account.PublicKey, waitingSince: s.now}
 	}
 	return s.lists[sender]
 }
@@ -180,7 +184,7 @@ func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *P
 
 // setView also follows the block limit, which the consortium can change.
 func (p *Pool) setView(view *chain.View) {
-	p.view = view
+	p.view, p.queues.now = view, p.clock.Elapsed()
 	p.queues.blockLength = p.chain.Network.GetBlockLimit(&view.HeadState.StateCore)
 	p.queues.maxItemCount = cmp.Or(p.configuredLimit, max(200_000, 4*p.queues.blockLength))
 }

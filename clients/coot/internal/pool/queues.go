@@ -142,6 +142,9 @@ func (p *Pool) followHead(previous *state.State) {
 		if len(remaining) > 0 && (account.PublicKey != queue.key || getLink(&remaining[0].Transfer) != getAccountLink(account)) {
 			changed[sender] = true
 		}
+		if len(remaining) < len(queue.items) {
+			queue.waitingSince = p.queues.now
+		}
 		p.queues.setItems(sender, queue, remaining)
 	}
 	// Memory is below one block's worth if an earlier reload has removed items, for example after a key rotation.

@@ -136,3 +136,14 @@ func (p *Pool) ListContested() (transfers []types.SignedTransfer) {
 	}
 	return transfers
 }
+
+// FindSenderWaitingSince returns a sender whose first queued transfer has continued the head since cutoff, a monotonic time (SEGMENT-OMIT-1).
+func (p *Pool) FindSenderWaitingSince(cutoff time.Duration) (sender uint64, isFound bool) {
+	defer p.lockAndFollowHead()()
+	for sender, queue := range p.queues.lists {
+		if queue.waitingSince <= cutoff {
+			return sender, true
+		}
+	}
+	return 0, false
+}
