@@ -130,17 +130,23 @@ func (l *List[T]) Edit() *Editor[T] {
 func (e *Editor[T]) GetMutable(index uint64) *T { return &e.getMutablePage(index)[index%fanout] }
 
 func (e *Editor[T]) getMutablePage(index uint64) *[fanout]T {
+	parent, child := e.getMutableNode(index, 4), getChildIndex(index, 4)
+	if !isZero(&parent.roots[child]) {
+		e.copyChild(parent, child, 2, index)
+	}
+	return parent.pages[child]
+}
+
+func (e *Editor[T]) getMutableNode(index uint64, height int) *node[T] {
 	current := e.top
-	for height := e.schema.height; ; height -= 2 {
-		child := getChildIndex(index, height)
+	for currentHeight := e.schema.height; currentHeight > height; currentHeight -= 2 {
+		child := getChildIndex(index, currentHeight)
 		if !isZero(&current.roots[child]) {
-			e.copyChild(current, child, height-2, index)
-		}
-		if height == 4 {
-			return current.pages[child]
+			e.copyChild(current, child, currentHeight-2, index)
 		}
 		current = current.nodes[child]
 	}
+	return current
 }
 
 func (e *Editor[T]) copyChild(parent *node[T], child, childHeight int, index uint64) {
@@ -168,6 +174,14 @@ func (e *Editor[T]) Append(element T) {
 	}
 	e.tail[e.length%fanout] = element
 	e.length++
+}
+
+// AppendSubtree adds the elements of a list without hashing them again. They must fit a subtree of the given even height, above 2,
+// and the editor's length must be a multiple of that subtree's.
+func (e *Editor[T]) AppendSubtree(subtree *List[T], height int) {
+	parent, child := e.getMutableNode(e.length, height+2), getChildIndex(e.length, height+2)
+	parent.nodes[child], parent.roots[child] = subtree.findNode(0, height), subtree.GetSubtreeRoot(0, height)
+	e.length, e.tail = e.length+subtree.length, nil
 }
 
 // AppendZeros adds zero elements, which take no memory until they change. The root of a zero element must be the zero chunk.

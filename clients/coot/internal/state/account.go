@@ -1,9 +1,11 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
+	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -84,6 +86,30 @@ func (e *AccountEditor) SetOwner(index uint64, owner Owner) {
 func (e *AccountEditor) Append(owner Owner, ledger Ledger) {
 	e.writeOwner(e.Len(), owner)
 	e.editor.Append(ledger)
+}
+
+// appendChunks adds chunkCount chunks of accounts after the whole chunks that the list has. All cores build them, each within its cache.
+// fillChunk appends the accounts of one chunk to an empty list. It may use buffer, and returns it for the next call.
+func (e *AccountEditor) appendChunks(chunkCount int, fillChunk func(chunk *AccountEditor, index int, buffer []byte) ([]byte, error)) error {
+	const chunksPerTask = 8
+	chunks, errs := make([]AccountList, chunkCount), make([]error, chunkCount)
+	parallel.RunRanges(chunkCount, chunksPerTask, chunksPerTask, func(start, end int) {
+		var buffer []byte
+		for index := start; index < end; index++ {
+			editor := new(newAccountList()).edit()
+			buffer, errs[index] = fillChunk(editor, index, buffer[:0])
+			chunks[index] = editor.commit()
+		}
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	e.owners, e.isCopied = slices.Clip(e.owners), nil
+	for _, chunk := range chunks {
+		e.editor.AppendSubtree(chunk.ledgers, chunkHeight)
+		e.owners = append(e.owners, chunk.owners...)
+	}
+	return nil
 }
 
 func (e *AccountEditor) writeOwner(index uint64, owner Owner) {

@@ -11,7 +11,7 @@ import (
 // Source provides a state as a manifest and chunks, from memory or from disk.
 type Source interface {
 	GetManifest() *types.StateManifest
-	// AppendChunk appends the bytes of a chunk whose index is below CountManifestChunks.
+	// AppendChunk appends the bytes of a chunk whose index is below CountManifestChunks. It is safe for concurrent use.
 	AppendChunk(output []byte, index int) ([]byte, error)
 }
 
@@ -135,8 +135,24 @@ func Load(source Source, stateRoot types.Root, base *State) (*State, error) {
 		initial.References = base.References
 	}
 	draft := initial.Edit()
-	err := VisitChunks(source, func(index int, chunk []byte) error {
-		switch located := locateManifestChunk(manifest, index); located.list {
+	hasBaseAccounts := draft.Accounts.Len() > 0
+	if !hasBaseAccounts {
+		if err := loadAccounts(draft.Accounts, source); err != nil {
+			return nil, err
+		}
+	}
+	var chunk []byte
+	for index := range CountManifestChunks(manifest) {
+		located := locateManifestChunk(manifest, index)
+		if located.list == accountList && !hasBaseAccounts {
+			continue
+		}
+		var err error
+		chunk, err = source.AppendChunk(chunk[:0], index)
+		if err != nil {
+			return nil, err
+		}
+		switch located.list {
 		case validatorList:
 			setValidators(draft.Validators, located.start, chunk)
 		case accountList:
@@ -144,10 +160,6 @@ func Load(source Source, stateRoot types.Root, base *State) (*State, error) {
 		default:
 			setWindow(draft.references, located.start, chunk)
 		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
 	}
 	loaded := draft.Commit()
 	loaded.indexWindows()
@@ -155,6 +167,18 @@ func Load(source Source, stateRoot types.Root, base *State) (*State, error) {
 		return nil, types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "the chunks give state_root=%s, expected %s", actual, stateRoot)
 	}
 	return loaded, nil
+}
+
+// loadAccounts fills an empty list.
+func loadAccounts(editor *AccountEditor, source Source) error {
+	counts := countManifestElements(source.GetManifest())
+	return editor.appendChunks(countChunks(counts[accountList]), func(chunk *AccountEditor, index int, buffer []byte) ([]byte, error) {
+		buffer, err := source.AppendChunk(buffer, getChunkIndex(counts, accountList, 0)+index)
+		if err == nil {
+			setAccounts(chunk, 0, buffer)
+		}
+		return buffer, err
+	})
 }
 
 // setAccounts, setValidators and setWindow leave equal elements shared.

@@ -19,8 +19,13 @@ func NewGenesis(genesis *types.Genesis) (*State, *types.Block, error) {
 		active = append(active, draft.AppendGroup(input.Member, input.PublicKey, genesis.Validators[first:first+input.ValidatorCount]))
 	}
 	draft.SetSets(types.Sets{Active: active}, types.Position{})
+	_ = draft.Accounts.appendChunks(countChunks(uint64(len(genesis.Accounts))), func(chunk *AccountEditor, index int, _ []byte) ([]byte, error) {
+		for _, account := range genesis.Accounts[index*types.ChunkElements : min(len(genesis.Accounts), (index+1)*types.ChunkElements)] {
+			chunk.Append(Owner{account.PublicKey, account.Member}, Ledger{Balance: account.Balance})
+		}
+		return nil, nil
+	})
 	for _, account := range genesis.Accounts {
-		draft.Accounts.Append(Owner{account.PublicKey, account.Member}, Ledger{Balance: account.Balance})
 		draft.TotalSupply += account.Balance
 	}
 	if genesis.Shape >= types.ShapeExtended {
