@@ -143,10 +143,14 @@ func listConfirmed(entries []*Entry) []*Entry {
 }
 
 // AddHello replaces whatever the book has for an authenticated node.
-func (b *Book) AddHello(hello *types.Hello) {
+// It returns the confirmed entry that this has replaced if that had another direct address (NET-KEY-1), and otherwise nil.
+func (b *Book) AddHello(hello *types.Hello) (replaced *types.PeerEntry) {
 	entry := hello.GetPeerEntry()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if existing := b.findEntry(entry.Member, entry.PublicKey); existing != nil && existing.IsConfirmed && !bytes.Equal(existing.DirectAddress, entry.DirectAddress) {
+		replaced = new(existing.PeerEntry)
+	}
 	for member := range uint64(types.MaxMembers) {
 		if member != entry.Member {
 			b.removeKey(member, entry.PublicKey)
@@ -155,6 +159,7 @@ func (b *Book) AddHello(hello *types.Hello) {
 	if b.isAcceptable(&entry) {
 		b.confirmEntry(entry)
 	}
+	return replaced
 }
 
 // AddConfirmed keeps those of entries that are of the member that has listed them.

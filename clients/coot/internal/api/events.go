@@ -23,7 +23,7 @@ const (
 	maxEventBytes = 704
 )
 
-var eventTopics = []string{"block", "head", "chain_reorg", "finalized_checkpoint", "finalized_block"}
+var eventTopics = []string{"block", "head", "head_v2", "chain_reorg", "finalized_checkpoint", "finalized_block"}
 
 type subscriber struct {
 	topics     []string
@@ -56,8 +56,14 @@ func (e *Events) getUsage() limits.Usage {
 }
 
 func (e *Events) publish(topic string, fields object) {
+	if !slices.ContainsFunc(e.subscribers, func(current *subscriber) bool { return slices.Contains(current.topics, topic) }) {
+		return
+	}
 	if topic != "finalized_block" {
 		fields["execution_optimistic"] = false
+	}
+	if topic == "head_v2" {
+		fields = object{"version": "phase0", "data": fields}
 	}
 	encoded, _ := json.Marshal(fields) // Every field encodes.
 	event := fmt.Appendf(nil, "event: %s\ndata: %s\n\n", topic, encoded)
@@ -73,12 +79,12 @@ func (e *Events) publish(topic string, fields object) {
 	}
 }
 
-// endHeadStreams ends the streams that have head or chain_reorg, after their queued events.
+// endHeadStreams ends the streams that have head, head_v2 or chain_reorg, after their queued events.
 // It is for a node that cannot tell whether, or where, its chain has left the previous head.
 func (e *Events) endHeadStreams() {
 	var remaining []*subscriber
 	for _, current := range e.subscribers {
-		if slices.Contains(current.topics, "head") || slices.Contains(current.topics, "chain_reorg") {
+		if slices.Contains(current.topics, "head") || slices.Contains(current.topics, "head_v2") || slices.Contains(current.topics, "chain_reorg") {
 			close(current.queue)
 		} else {
 			remaining = append(remaining, current)
@@ -123,11 +129,14 @@ func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isR
 	}
 	if isReady && head.Root != old.Root {
 		parent := blockChain.Tree.GetEntry(head.Header.ParentRoot)
-		e.publish("head", object{
-			"slot": formatNumber(head.Header.GetSlot()), "position": head.Header.Position, "block": head.Root, "state": head.Header.StateRoot,
-			"epoch_transition":             parent != nil && blockChain.Network.GetEpoch(parent.Header.GetSlot()) != epoch,
-			"previous_duty_dependent_root": blockChain.Network.GenesisRoot, "current_duty_dependent_root": blockChain.Network.GenesisRoot,
-		})
+		genesisRoot := blockChain.Network.GenesisRoot
+		publishHead := func(topic string, fields object) {
+			fields["slot"], fields["position"], fields["block"], fields["state"] = formatNumber(head.Header.GetSlot()), head.Header.Position, head.Root, head.Header.StateRoot
+			fields["epoch_transition"] = parent != nil && blockChain.Network.GetEpoch(parent.Header.GetSlot()) != epoch
+			e.publish(topic, fields)
+		}
+		publishHead("head", object{"previous_duty_dependent_root": genesisRoot, "current_duty_dependent_root": genesisRoot})
+		publishHead("head_v2", object{"current_epoch_dependent_root": genesisRoot, "next_epoch_dependent_root": genesisRoot, "payload_status": "full"})
 	}
 	finalizedEpoch, checkpoint := blockChain.Network.GetEpoch(update.New.Source.GetSlot()), update.New.Checkpoint
 	if finalizedEpoch > blockChain.Network.GetEpoch(update.Old.Source.GetSlot()) {

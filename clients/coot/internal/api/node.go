@@ -56,12 +56,16 @@ func (c *call) getIdentity() error {
 	if err != nil {
 		return err
 	}
-	return c.writeData(object{
+	fields := object{
 		"peer_id": c.Network.GetPeerID(), "enr": "", "p2p_addresses": []string{address.String() + "/p2p/" + c.Network.GetPeerID()},
 		"discovery_addresses": []string{}, "metadata": object{"seq_number": "0", "attnets": "0x0000000000000000"},
 		"public_key": c.Identity.GetPublicKey(), "member": formatNumber(c.Identity.GetCredential().Credential.Member),
 		"peer_address": c.Identity.PeerAddress, "direct_address": c.Identity.DirectAddress,
-	})
+	}
+	if address := c.GetDuplicateAddress(); address != "" {
+		fields["duplicate_address"] = address
+	}
+	return c.writeData(fields)
 }
 
 func (c *call) getPeers() error {

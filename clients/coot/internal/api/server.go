@@ -62,6 +62,8 @@ type Options struct {
 
 	// IsStopping reports whether the node is about to exit, and so might not forward a transfer.
 	IsStopping func() bool
+	// GetDuplicateAddress returns an empty string unless another process uses the node key (NET-KEY-1).
+	GetDuplicateAddress func() string
 	// IsRefusedAsRemoved is the condition of API-AUTH-3.
 	IsRefusedAsRemoved func() bool
 

@@ -42,6 +42,7 @@ const (
 type Endpoint struct {
 	identity  *wire.Identity
 	tlsConfig *tls.Config
+	duplicate duplicateState
 }
 
 // NewEndpoint creates the self-signed certificate.
@@ -51,7 +52,7 @@ func NewEndpoint(identity *wire.Identity) (*Endpoint, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the direct port's certificate: %w", err)
 	}
-	return &Endpoint{identity, &tls.Config{
+	return &Endpoint{identity: identity, tlsConfig: &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: identity.PrivateKey}},
 		MinVersion:   tls.VersionTLS13, NextProtos: []string{applicationProtocol}, SessionTicketsDisabled: true,
 		CurvePreferences: []tls.CurveID{tls.X25519}, DynamicRecordSizingDisabled: true,
@@ -126,6 +127,9 @@ func (e *Endpoint) handshake(raw net.Conn, dialled *types.RouteNode) (*Conn, err
 	}
 	if err == nil {
 		err = c.exchangeHello()
+	}
+	if err == nil {
+		err = e.checkDuplicate(c)
 	}
 	if err != nil {
 		c.Release()

@@ -17,6 +17,7 @@ const (
 	KindPushedBlock uint8 = iota + 26
 	KindPing
 	KindPingAnswer
+	KindGroupClocks uint8 = 31
 )
 
 // The kinds of frames on a signer's connection.
@@ -39,10 +40,13 @@ const (
 	KindSegmentRequest
 	KindSegmentStatus
 	KindSignerStatus
+	KindSignerClock
+	KindClockSurvey
+	KindReachability
 )
 
 func isKnownKind(kind uint8) bool {
-	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= grid.KindSumRefusal || kind >= KindAttach && kind <= KindSignerStatus
+	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= KindReachability
 }
 
 // getFrameLimit returns the limit of a frame that the connection expects.

@@ -167,7 +167,7 @@ func (m *Manager) Serve(accepted *direct.Conn, linkState []byte) error {
 }
 
 func isLinkKind(kind uint8) bool {
-	return kind >= grid.KindLinkState && kind <= grid.KindAttendance || kind >= direct.KindPushedBlock && kind <= grid.KindSumRefusal
+	return kind >= grid.KindLinkState && kind <= grid.KindAttendance || kind >= direct.KindPushedBlock && kind <= direct.KindGroupClocks
 }
 
 func (m *Manager) runConnection(current connection, linkState []byte) (err error) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/addressbook"
+	"puddlewick.example/puddlewick/clients/coot/internal/grid"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -73,4 +74,12 @@ func (m *Manager) selectRouteNodes(member uint64) (selected []*addressbook.Entry
 		selected = append(selected, node.Entry)
 	}
 	return selected
+}
+
+// HasOnlyDialledLinks reports whether the node has a foreign link, and none that a foreign node dialled (SERVE-14).
+func (m *Manager) HasOnlyDialledLinks() bool {
+	hasForeignLink := slices.ContainsFunc(m.ListLinks(), func(link grid.Origin) bool { return link.Member != m.identity.GetMember() })
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return hasForeignLink && !m.hasInboundForeignLink()
 }

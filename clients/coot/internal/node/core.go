@@ -19,6 +19,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/forwarder"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
+	"puddlewick.example/puddlewick/clients/coot/internal/groupclock"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/metrics"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
@@ -57,6 +58,7 @@ type environment interface {
 
 	// ListLinks has the selected links first.
 	ListLinks() []grid.Origin
+	HasOnlyDialledLinks() bool
 	SendLinkFrame(key types.EdKey, frame wire.Frame)
 	BanLink(origin grid.Origin, cause error)
 	ReportSilentLink(key types.EdKey)
@@ -92,32 +94,35 @@ type coreOptions struct {
 // core is the part of a node that has no disk, socket or goroutine of its own, so that a simulation can run it.
 type core struct {
 	coreOptions
-	chain      *chain.Chain
-	pool       *pool.Pool
-	validator  *gossip.Validator
-	exchange   *broadcast.Exchange
-	votes      *voteService
-	proposer   *proposer
-	syncer     *syncer.Syncer
-	server     *serve.Server
-	signers    *signerport.Port
-	forwarder  *forwarder.Forwarder
-	metrics    *metrics.Metrics
-	events     api.Events
-	imports    importTracker
-	roundTrips *roundtrip.Meter
-	pushes     pushState
-	omissions  omissionState
+	chain       *chain.Chain
+	pool        *pool.Pool
+	validator   *gossip.Validator
+	exchange    *broadcast.Exchange
+	votes       *voteService
+	proposer    *proposer
+	syncer      *syncer.Syncer
+	server      *serve.Server
+	signers     *signerport.Port
+	forwarder   *forwarder.Forwarder
+	metrics     *metrics.Metrics
+	events      api.Events
+	imports     importTracker
+	roundTrips  *roundtrip.Meter
+	pushes      pushState
+	groupClocks *groupclock.Table
+	omissions   omissionState
 	// isStopping is set by handOver.
 	isStopping atomic.Bool
+	// stateChangedAt is the monotonic time at which appliedState was set.
+	stateChangedAt atomic.Int64
 
 	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal, pingSignal limits.Signal
 
 	// Each of these belongs to one task.
-	lastSlot, upkeepSlot int64
-	lastLogAt            time.Duration
-	appliedState         syncer.State
-	diskCycle            int64
+	lastSlot, upkeepSlot, lastThird int64
+	lastLogAt                       time.Duration
+	appliedState                    syncer.State
+	diskCycle                       int64
 }
 
 // newCore restores the chain and creates the parts around it.
@@ -141,6 +146,7 @@ func newCore(options coreOptions) (n *core, err error) {
 	n.validator = gossip.NewValidator(n.chain, n.clock, n)
 	n.exchange = broadcast.New(&n.network.Config, n.clock, rand.New(rand.NewPCG(random.Uint64(), random.Uint64())))
 	n.roundTrips = roundtrip.New(&n.network.Config, n.clock, n.member, rand.New(rand.NewChaCha8(sha256.Sum256(options.seed[:]))))
+	n.groupClocks = groupclock.New(&n.network.Config, n.clock, n.member)
 	n.votes = newVoteService(n, rand.New(random))
 	n.proposer = &proposer{node: n, signal: limits.NewSignal()}
 	n.signers = signerport.New(n.chain, n.clock, n, n.member, n.logger)
@@ -236,6 +242,10 @@ func (n *core) runTick() time.Duration {
 		n.maintenanceSignal.Notify()
 		n.slotSignal.Notify()
 	}
+	if thirdIndex := int64(offset / tickDuration); 3*slot+thirdIndex != n.lastThird {
+		n.lastThird = 3*slot + thirdIndex
+		n.relayClocks(thirdIndex, now)
+	}
 	if offset >= 2*tickDuration {
 		n.CompleteStatuses(n.chain.GetView().Head.Root)
 	}
@@ -274,6 +284,7 @@ func (n *core) applyState() time.Duration {
 	n.CheckConnections()
 	if current != n.appliedState {
 		n.appliedState = current
+		n.stateChangedAt.Store(int64(n.clock.Elapsed()))
 		n.BroadcastStatus()
 		n.backfillSignal.Notify()
 	}

@@ -42,6 +42,8 @@ type sentStatus struct {
 
 func (e *simulatedEnvironment) ListLinks() []grid.Origin { return e.links }
 
+func (*simulatedEnvironment) HasOnlyDialledLinks() bool { return false }
+
 func (e *simulatedEnvironment) findPeer(key types.EdKey) int {
 	return slices.IndexFunc(e.peers, func(peer simulation.Peer) bool { return peer.PublicKey == key })
 }

@@ -57,3 +57,8 @@ func (n *core) sendPings() time.Duration {
 func (n *core) GetRoundTripMs() uint64 {
 	return n.roundTrips.GetRoundTripMs(n.chain.GetView().HeadState.Committee)
 }
+
+// IsDialable implements signerport.Node. Other nodes have two slots to dial one that has become ready.
+func (n *core) IsDialable() bool {
+	return !n.IsReady() || n.clock.Elapsed() < time.Duration(n.stateChangedAt.Load())+2*n.network.GetDuration(timing.Slot) || !n.HasOnlyDialledLinks()
+}

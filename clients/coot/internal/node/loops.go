@@ -40,6 +40,7 @@ func (n *node) maintainConnections() time.Duration {
 		n.logger.Warn("cannot read the credential file", "error", err)
 	}
 	n.CheckConnections()
+	n.dialer.Endpoint.RenewDuplicate(n.ctx)
 	n.logWarnings()
 	return clock.Never
 }

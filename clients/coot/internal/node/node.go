@@ -182,6 +182,10 @@ func (n *node) createPorts(networkFile *config.NetworkFile) error {
 	if err != nil {
 		return err
 	}
+	endpoint, err := direct.NewEndpoint(n.identity)
+	if err != nil {
+		return err
+	}
 	dialSignal := limits.NewSignal()
 	book := addressbook.New(parts.getPublicKey(), parts.member, dialSignal, n.linkSignal)
 	if err := book.Load(settings.DataDirectory); err != nil {
@@ -190,13 +194,10 @@ func (n *node) createPorts(networkFile *config.NetworkFile) error {
 	n.peers, err = p2p.New(p2p.Options{
 		Identity: n.identity, Node: parts, Logger: n.logger, Book: book, DialSignal: dialSignal, Exchange: parts.exchange,
 		ListenAddress: config.JoinAddress(settings.ListenAddress, settings.Port), BootNodes: bootNodes, DataDirectory: settings.DataDirectory,
-		TargetPeers: int(settings.TargetPeers), MaxPeers: int(settings.MaxPeers), IsMaxPeersFixed: settings.HasMaxPeers(),
+		ProbeDuplicate: func(entry *types.PeerEntry) { endpoint.ProbeDuplicate(n.ctx, entry) },
+		TargetPeers:    int(settings.TargetPeers), MaxPeers: int(settings.MaxPeers), IsMaxPeersFixed: settings.HasMaxPeers(),
 		ServeBytesPerSecond: float64(settings.ServeRate),
 	})
-	if err != nil {
-		return err
-	}
-	endpoint, err := direct.NewEndpoint(n.identity)
 	if err != nil {
 		return err
 	}
@@ -209,7 +210,7 @@ func (n *node) createPorts(networkFile *config.NetworkFile) error {
 		RequiresToken: settings.TLSCertificateFile != "", TokenMembers: settings.HTTPMembers, TransfersPerSecond: int(settings.HTTPRateLimit),
 		NoteAcceptance: parts.forwarder.NoteAcceptance, SubmitOperation: parts.submitOperation,
 		GetPeerClockMs: parts.GetPeerClockMs, ListAbsentGroups: parts.votes.listAbsentGroups,
-		IsRefusedAsRemoved: n.peers.IsRefusedAsRemoved, IsStopping: parts.isStopping.Load,
+		IsRefusedAsRemoved: n.peers.IsRefusedAsRemoved, IsStopping: parts.isStopping.Load, GetDuplicateAddress: endpoint.GetDuplicateAddress,
 	})
 	return nil
 }

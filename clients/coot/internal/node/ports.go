@@ -39,6 +39,8 @@ func (n *node) SendLinkFrame(key types.EdKey, frame wire.Frame) { n.links.Send(k
 
 func (n *node) ListLinks() []grid.Origin { return n.links.ListLinks() }
 
+func (n *node) HasOnlyDialledLinks() bool { return n.links.HasOnlyDialledLinks() }
+
 func (n *node) BanLink(origin grid.Origin, cause error) { n.links.Ban(origin, cause) }
 
 func (n *node) ReportSilentLink(key types.EdKey) { n.links.ReportSilence(key) }

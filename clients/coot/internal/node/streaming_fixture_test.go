@@ -83,6 +83,7 @@ type streamingFixture struct {
 	links, banned                                     []grid.Origin
 	broadcastCount, singleStatusCount, publishedCount int
 	peers                                             []wire.PeerStatus
+	hasOnlyDialledLinks                               bool
 	metricsHandler                                    http.Handler
 }
 
@@ -151,6 +152,8 @@ func (f *streamingFixture) BroadcastStatus() { f.broadcastCount++ }
 func (f *streamingFixture) SendStatusToNextPeer() { f.singleStatusCount++ }
 
 func (f *streamingFixture) ListLinks() []grid.Origin { return f.links }
+
+func (f *streamingFixture) HasOnlyDialledLinks() bool { return f.hasOnlyDialledLinks }
 
 func (f *streamingFixture) SendLinkFrame(key types.EdKey, frame wire.Frame) {
 	f.getLog(key).Send(frame)

@@ -135,6 +135,10 @@ func (n *core) HandleLinkFrame(origin grid.Origin, kind uint8, payload []byte) {
 		n.handleSegmentFrame(origin, kind, payload)
 		return
 	}
+	if kind == direct.KindGroupClocks {
+		n.handleGroupClocks(origin, payload)
+		return
+	}
 	if kind != grid.KindAttendance {
 		n.metrics.ReceivedGridFrames.Inc()
 	}

@@ -43,8 +43,22 @@ func (n *Network) handleHello(current *remote, payload []byte) error {
 	}
 	current.hello, current.holder = hello, verify.CredentialHolder{Signed: hello.Credential, Role: types.RoleNode, Subject: current.key}
 	current.client = wire.GetClientName(hello)
+	wasAuthenticated := current.state == sessionAuthenticated
 	n.checkCredential(current, own)
+	if wasAuthenticated && current.state == sessionAuthenticated {
+		n.confirmAddress(current) // Two processes with one key are two connections of one peer.
+	}
 	return nil
+}
+
+// confirmAddress enters a peer's latest Hello in the book, and tells the peer of another address that its key has had (NET-KEY-1).
+func (n *Network) confirmAddress(current *remote) {
+	if replaced := n.Book.AddHello(current.hello); replaced != nil {
+		current.replacedEntry = replaced
+		for _, signal := range current.sessions {
+			signal.Notify()
+		}
+	}
 }
 
 // checkCredential sets the state of a peer whose Hello is for this network.
@@ -125,7 +139,7 @@ func (n *Network) admit(current *remote) {
 	current.member = member
 	n.setSessionState(current, sessionAuthenticated)
 	n.Logger.Debug("peer authenticated", "peer", current.key, "client", string(current.hello.Client), "is_outbound", current.isOutbound)
-	n.Book.AddHello(current.hello)
+	n.confirmAddress(current)
 	n.cancelAuthenticationTimeouts(current)
 	current.redialTarget = cmp.Or(current.redialTarget, &dialTarget{PeerEntry: current.hello.GetPeerEntry()})
 	if current.isOutbound {

@@ -94,6 +94,8 @@ type Options struct {
 	Book          *addressbook.Book
 	// DialSignal is notified when there may be a peer to dial.
 	DialSignal limits.Signal
+	// ProbeDuplicate gets the entries of session frame 9 (NET-KEY-1). It must not block.
+	ProbeDuplicate func(*types.PeerEntry)
 	// Exchange's lock is taken after the network's.
 	Exchange              *broadcast.Exchange
 	DataDirectory         string

@@ -41,6 +41,8 @@ type remote struct {
 	redialTarget *dialTarget
 	// isDismissed marks an inbound peer past the limit (NET-PEERS-3), and isSample an outbound one past the target (NET-PEERS-6).
 	isDismissed, isSample bool
+	// replacedEntry is sent once in each session. It may be nil.
+	replacedEntry *types.PeerEntry
 	// presented is this node's credential in the latest Hello to the peer.
 	presented    types.SignedCredential
 	goodbye      *types.Goodbye

@@ -54,6 +54,7 @@ func (n *Network) writeSession(current *remote, connection network.Conn, signal 
 	signal.Notify()
 	// The peer may remember a frame of an earlier connection, so the first status always has one.
 	var announced *types.Backing
+	var sentEntry *types.PeerEntry
 	for err == nil {
 		select {
 		case <-signal:
@@ -62,7 +63,7 @@ func (n *Network) writeSession(current *remote, connection network.Conn, signal 
 			continue
 		}
 		unlock := n.lock()
-		state, goodbye := current.state, current.goodbye
+		state, goodbye, replacedEntry := current.state, current.goodbye, current.replacedEntry
 		unlock()
 		if state == sessionClosing || connection.IsClosed() {
 			if goodbye != nil {
@@ -72,6 +73,10 @@ func (n *Network) writeSession(current *remote, connection network.Conn, signal 
 		}
 		if state.isServed() {
 			var frames []wire.Frame
+			if replacedEntry != sentEntry {
+				sentEntry = replacedEntry
+				_ = wire.WriteFrame(stream, wire.KindReplacedEntry, types.Encode(replacedEntry)) // The status's write repeats an error.
+			}
 			backing := &types.Backing{IsBacked: n.Node.IsBacked()}
 			if announced == nil || *announced != *backing {
 				frames = append(frames, wire.NewFrame(wire.KindBacking, backing))
@@ -148,6 +153,8 @@ func (n *Network) readSession(stream network.Stream) {
 			err = n.handlePartSet(current, kind, payload)
 		case kind == wire.KindCertificate && n.isAuthenticated(current.id):
 			err = n.Node.HandleLooseCertificate(current.key, payload)
+		case kind == wire.KindReplacedEntry && hasHello:
+			err = n.handleReplacedEntry(current, payload)
 		case kind == wire.KindGoodbye:
 			err = n.handleGoodbye(current, payload)
 		}
@@ -162,6 +169,17 @@ func (n *Network) readSession(stream network.Stream) {
 			current.helloTimer.Reset(wire.HelloTimeout)
 		}
 	}
+}
+
+func (n *Network) handleReplacedEntry(current *remote, payload []byte) error {
+	entry, err := wire.Decode[types.PeerEntry](payload)
+	unlock := n.lock()
+	isAdmitted := current.state == sessionAuthenticated || current.state == sessionUnverified
+	unlock()
+	if err == nil && isAdmitted {
+		n.ProbeDuplicate(entry)
+	}
+	return err
 }
 
 func (n *Network) handleGoodbye(current *remote, payload []byte) error {

@@ -34,7 +34,8 @@ var containers = func() map[string]reflect.Type {
 		types.PointVote{}, types.PointAggregate{}, types.PointCertificate{}, types.MemberSum{}, types.LinkState{}, types.Attendance{},
 		types.Proposal{}, types.SubmittedVote{}, types.Certified{}, types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
 		types.SetSegmentInterval{}, types.SuspendMember{}, types.BlockAccounts{}, types.Segments{}, types.Backing{}, types.SignerStatus{}, types.Time{},
-		types.Ping{}, types.SegmentRequest{}, types.SegmentStatus{},
+		types.Ping{}, types.SegmentRequest{}, types.SegmentStatus{}, types.SignerClock{}, types.GroupClock{}, types.GroupClocks{},
+		types.ClockSurvey{}, types.Reachability{},
 	} {
 		named[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)
 	}

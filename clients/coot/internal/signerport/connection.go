@@ -14,7 +14,7 @@ const maxRunningTasks = 16
 func isSignerKind(kind uint8) bool {
 	switch kind {
 	case direct.KindVote, direct.KindRoute, direct.KindBuildRequest, direct.KindConfirmRequest, direct.KindPublishHeader, direct.KindPublishBlock,
-		direct.KindSegmentRequest, direct.KindSignerStatus:
+		direct.KindSegmentRequest, direct.KindSignerStatus, direct.KindSignerClock:
 		return true
 	}
 	return false

@@ -1,4 +1,4 @@
-// Package signerport implements what a node does for signers (SERVE-1 to SERVE-12).
+// Package signerport implements what a node does for signers (SERVE-1 to SERVE-14).
 package signerport
 
 import (
@@ -27,6 +27,10 @@ type Node interface {
 	RefreshState() syncer.State
 	GetPeerClockMs() uint64
 	GetNodeClock() *types.NodeClock
+	// HandleSignerClock and SurveyClocks are those of GRID-CLOCK-1, and IsDialable is that of SERVE-14.
+	HandleSignerClock(key types.EdKey, reported types.GroupClock)
+	SurveyClocks(committee *state.Committee) *types.ClockSurvey
+	IsDialable() bool
 	ListStatuses() []wire.PeerStatus
 	// RequestTime asks a peer for its time, without blocking. Unless the request fails, finish gets an answer.
 	RequestTime(peer types.EdKey, finish func(answer *types.Time))

@@ -33,7 +33,7 @@ func newOffer(header *types.BlockHeader, root types.Root, post *state.State) pen
 
 // reported is what a signer has been told. It belongs to Step.
 type reported struct {
-	hasStatus                            bool
+	hasStatus, isUndialable              bool
 	state                                syncer.State
 	clockSlot                            int64
 	headRoot, offeredRoot, certifiedRoot types.Root
@@ -129,6 +129,9 @@ func (s *Session) listReports(
 		last.certifiedRoot = highest.Data.BlockRoot
 		frames = append(frames, wire.NewFrame(direct.KindCertified, &types.Certified{Position: highest.Data.GetPosition(), BlockRoot: highest.Data.BlockRoot}))
 	}
+	if isNewSlotOrState {
+		frames = append(frames, s.listSlotReports(isReady, view.HeadState)...)
+	}
 	if isReady {
 		frames = append(frames, s.listSegmentStatus(segmentStatus, isNewSlotOrState)...)
 	}
@@ -149,6 +152,18 @@ func (s *Session) listReports(
 			last.offeredRoot = offer.Data.BlockRoot
 			frames = append(frames, wire.NewFrame(direct.KindOffer, offer.Offer))
 		}
+	}
+	return frames
+}
+
+// listSlotReports returns the frames that are due at the start of a slot or of readiness (SERVE-13, SERVE-14), and notes them as sent.
+func (s *Session) listSlotReports(isReady bool, head *state.State) (frames []wire.Frame) {
+	if isReady && head.Shape >= types.ShapeLedger {
+		frames = append(frames, wire.NewFrame(direct.KindClockSurvey, s.port.node.SurveyClocks(head.Committee)))
+	}
+	if isDialable := s.port.node.IsDialable(); isDialable == s.reported.isUndialable {
+		s.reported.isUndialable = !isDialable
+		frames = append(frames, wire.NewFrame(direct.KindReachability, &types.Reachability{IsDialable: isDialable}))
 	}
 	return frames
 }

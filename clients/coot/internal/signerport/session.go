@@ -95,6 +95,8 @@ func (s *Session) HandleFrame(kind uint8, payload []byte) (task func(), err erro
 		return nil, s.submitVote(payload)
 	case direct.KindSignerStatus:
 		return nil, s.handleStatus(payload)
+	case direct.KindSignerClock:
+		return nil, s.handleClock(payload)
 	case direct.KindRoute:
 		return s.makeRouteTask(payload)
 	case direct.KindBuildRequest:
@@ -115,6 +117,14 @@ func makeTask[T any](payload []byte, handle func(*T)) (func(), error) {
 		return nil, err
 	}
 	return func() { handle(message) }, nil
+}
+
+func (s *Session) handleClock(payload []byte) error {
+	reported, err := wire.Decode[types.SignerClock](payload)
+	if err == nil {
+		s.port.node.HandleSignerClock(s.origin.Key, types.GroupClock{GroupID: s.groupID, Slot: reported.Slot})
+	}
+	return err
 }
 
 func (s *Session) checkSigningGroup(groupID uint64) error {

@@ -24,6 +24,8 @@ type countingNode struct {
 
 func (*countingNode) RefreshState() syncer.State { return syncer.Ready }
 
+func (*countingNode) IsDialable() bool { return true }
+
 func (*countingNode) HandleSignerAttached(grid.Origin, uint64) {}
 
 func (*countingNode) DistortSignerFrames(frames []wire.Frame) []wire.Frame { return frames }

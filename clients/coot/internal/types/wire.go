@@ -102,6 +102,13 @@ type (
 		ProposalSlots []uint64 `ssz-max:"8"`
 	}
 	SignerStatus struct{ Lock, Head Position }
+	SignerClock  struct{ Slot uint64 }
+	GroupClock   struct{ GroupID, Slot uint64 }
+	GroupClocks  struct {
+		Clocks []GroupClock `ssz-max:"2048"`
+	}
+	ClockSurvey  struct{ CurrentStake, LateStake, TotalStake uint64 }
+	Reachability struct{ IsDialable bool }
 	Time         struct{ TimeMs uint64 }
 	Offer        struct {
 		Header      BlockHeader

@@ -33,6 +33,7 @@ const (
 	KindCertificate
 	KindSynced
 	KindBacking
+	KindReplacedEntry
 )
 
 // Prefix starts every protocol id, topic and ALPN name. It has the wire version.
