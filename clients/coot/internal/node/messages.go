@@ -32,7 +32,7 @@ func (n *core) IsConfigured() bool {
 }
 
 func (n *core) GetPeerClockMs() uint64 {
-	return wire.ComputePeerClockMs(n.ListStatuses(), n.chain.GetView().HeadState.Committee, n.clock)
+	return wire.ComputePeerClockMs(n.ListStatuses(), n.chain.GetView().HeadState.Committee, n.clock, n.network.SlotDurationMs)
 }
 
 func (n *core) GetNodeClock() *types.NodeClock { return &n.syncer.SurveyPeers().NodeClock }

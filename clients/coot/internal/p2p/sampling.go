@@ -36,7 +36,7 @@ func (n *Network) SampleMembers(needs SampleNeeds) {
 		isBacked[status.Member] = isBacked[status.Member] || !status.IsUnbacked
 	}
 	needsQuorum := !committee.CanBeQuorum(committee.SumMemberStakes(isSampled)) &&
-		(needs.NeedsQuorum || n.isDistantClock(wire.ComputePeerClockMs(statuses, committee, n.Identity.Clock)))
+		(needs.NeedsQuorum || n.isDistantClock(wire.ComputePeerClockMs(statuses, committee, n.Identity.Clock, n.config.SlotDurationMs)))
 	defer n.lock()()
 	discovery, now, members := &n.discovery, n.getElapsed(), committee.ListStakedMembers()
 	discovery.needs = needs

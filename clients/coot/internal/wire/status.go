@@ -58,7 +58,7 @@ func (p PeerStatus) EstimateClockMs(elapsed time.Duration) uint64 {
 // ClockSample is a clock in Unix milliseconds with its weight in a median.
 type ClockSample struct{ ClockMs, Weight uint64 }
 
-// computeMedian returns the weighted median that is nearest to ownMs.
+// computeMedian sorts samples, and returns the weighted median that is nearest to ownMs.
 func computeMedian(samples []ClockSample, ownMs uint64) uint64 {
 	slices.SortFunc(samples, func(left, right ClockSample) int { return cmp.Compare(left.ClockMs, right.ClockMs) })
 	var total, before uint64
@@ -93,7 +93,25 @@ func SampleMemberClocks(statuses []PeerStatus, committee *state.Committee, own c
 	return samples
 }
 
-// ComputePeerClockMs returns the median of the members' clocks by stake, so that a member gains nothing from many nodes.
-func ComputePeerClockMs(statuses []PeerStatus, committee *state.Committee, own clock.Clock) uint64 {
-	return computeMedian(slices.Collect(maps.Values(SampleMemberClocks(statuses, committee, own))), uint64(own.Now().UnixMilli()))
+// ComputePeerClockMs weights the members' clocks by stake, so that a member gains nothing from many nodes (NET-STATUS-2).
+func ComputePeerClockMs(statuses []PeerStatus, committee *state.Committee, own clock.Clock, slotDurationMs uint64) uint64 {
+	return combineClocks(slices.Collect(maps.Values(SampleMemberClocks(statuses, committee, own))), uint64(own.Now().UnixMilli()), slotDurationMs)
+}
+
+// combineClocks returns the median plus the mean of the middle half's differences from it.
+// If half of the clocks are off, the median alone would be either half's, by the chance of a node's peers.
+func combineClocks(samples []ClockSample, ownMs, slotDurationMs uint64) uint64 {
+	center, limitMs := int64(computeMedian(samples, ownMs)), int64(slotDurationMs/6)
+	var total, before, offsetMs float64
+	for _, sample := range samples {
+		total += float64(sample.Weight)
+	}
+	for _, sample := range samples {
+		after := before + float64(sample.Weight)
+		if middleWeight := min(after, 3*total/4) - max(before, total/4); middleWeight > 0 {
+			offsetMs += middleWeight / (total / 2) * float64(min(max(int64(sample.ClockMs)-center, -limitMs), limitMs))
+		}
+		before = after
+	}
+	return uint64(max(0, center+int64(math.Round(offsetMs))))
 }
