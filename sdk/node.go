@@ -52,6 +52,8 @@ type Identity struct {
 	Member        uint64      `json:"member,string"`
 	PeerAddress   string      `json:"peer_address"`
 	DirectAddress string      `json:"direct_address"`
+	// DuplicateAddress is the direct address of another running node with this node's key, or empty.
+	DuplicateAddress string `json:"duplicate_address,omitempty"`
 }
 
 // Peer is an authenticated peer of a node.

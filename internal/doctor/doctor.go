@@ -56,8 +56,10 @@ type observation struct {
 	status sdk.SyncStatus
 	// localClockMs is this machine's clock in the middle of the request for status.
 	localClockMs int64
-	node         health.NodeVersion
-	peers        health.Survey
+	// duplicateAddress is that of another node with this node's key, or empty (NET-KEY-1).
+	duplicateAddress string
+	node             health.NodeVersion
+	peers            health.Survey
 	// core is the head state, or the finalized state of a node that is not ready. With TLS such a
 	// node serves neither. Then core is nil, and only the length of peers is known.
 	core *types.StateCore
@@ -105,7 +107,7 @@ func describeAPIError(err error) Finding {
 
 func examineNode(observed observation, contributions []*genesis.Contribution) []Finding {
 	if observed.core == nil {
-		return []Finding{checkSync(observed), checkFinality(observed), checkClock(observed), checkPeers(observed)}
+		return []Finding{checkSync(observed), checkFinality(observed), checkClock(observed), checkPeers(observed), checkNodeKey(observed)}
 	}
 	member := observed.node.Member
 	if member < uint64(len(observed.core.Members)) && !observed.core.Members[member].IsActive {
@@ -116,7 +118,7 @@ func examineNode(observed observation, contributions []*genesis.Contribution) []
 	if observed.Head != nil {
 		findings = append(findings, checkVotes(observed))
 	}
-	findings = append(findings, checkProtocol(observed), checkClock(observed), checkPeers(observed))
+	findings = append(findings, checkProtocol(observed), checkClock(observed), checkPeers(observed), checkNodeKey(observed))
 	if len(observed.peers) > 0 {
 		findings = append(findings, checkConcentration(observed.peers))
 	}
@@ -158,6 +160,11 @@ func isNotReady(err error) bool {
 }
 
 func (o *observation) fetchPeersAndState(ctx context.Context, client *sdk.Client) error {
+	identity, err := client.GetIdentity(ctx)
+	if err != nil {
+		return err
+	}
+	o.duplicateAddress = identity.DuplicateAddress
 	survey, err := health.SurveyNode(ctx, client)
 	if err != nil {
 		return err

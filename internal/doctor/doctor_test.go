@@ -93,6 +93,7 @@ func TestNodeChecks(t *testing.T) {
 		{"membership:failure", "removed member 0", func(o *observation) { o.core.Members[0].IsActive, o.peers = false, nil }},
 		{"clock:failure", "-610 ms", func(o *observation) { o.status.PeerClockMs += 600 }},
 		{"clock:warning", "+599 ms", func(o *observation) { o.localClockMs -= 600 }},
+		{"node key:failure", `"192.0.2.7:9001" has the same key`, func(o *observation) { o.duplicateAddress = "192.0.2.7:9001" }},
 		{"peers:warning", "2 peers", func(o *observation) { o.peers = o.peers[:2] }},
 		{"clients:warning", `3 "heron"`, func(o *observation) { o.peers[1].Client, o.peers[2].Client = "heron/2", "heron/3" }},
 	} {

@@ -65,3 +65,11 @@ func checkPeers(observed observation) Finding {
 		return newFinding("peers", Passed, "", "%d peers", count)
 	}
 }
+
+func checkNodeKey(observed observation) Finding {
+	if observed.duplicateAddress != "" {
+		return newFinding("node key", Failure, "Stop one of the two, and give it a key and a credential of its own. If that node is not yours, revoke the credential.",
+			"the node at %q has the same key, so the two displace each other's connections", observed.duplicateAddress)
+	}
+	return newFinding("node key", Passed, "", "no other node is known to use it")
+}

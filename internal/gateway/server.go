@@ -73,13 +73,15 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    log.New(&connectionLog{logger: g.Logger, throttle: rate.Sometimes{Interval: time.Second}}, "", 0),
 		Protocols:   new(http.Protocols),
-		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: connectionWindowBytes},
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	//nolint:staticcheck // Any client can crash the HTTP/2 server in net/http of Go 1.26.8 (GO-2026-6617).
-	err := http2.ConfigureServer(server, nil)
+	err := http2.ConfigureServer(server, &http2.Server{
+		// http.HTTP2Config documents windows only below 4 MiB; this type allows them up to 2^31 - 1.
+		MaxConcurrentStreams: maxStreamCount, MaxUploadBufferPerStream: streamWindowBytes, MaxUploadBufferPerConnection: connectionWindowBytes,
+	})
 	if err != nil {
 		return err
 	}

@@ -239,7 +239,11 @@ func (h *harness) readEvents(stream *bufio.Scanner, last string) (events []strin
 			h.require(isKnown, "event=%q, expected a topic", topic)
 			h.requireNoError(h.schema.validateJSON(schemaName, []byte(value)), "event "+topic)
 			var event sdk.Event
-			h.requireNoError(json.Unmarshal([]byte(value), &event), "decode an event")
+			var target any = &event
+			if topic == "head_v2" {
+				target = &struct{ Data *sdk.Event }{&event}
+			}
+			h.requireNoError(json.Unmarshal([]byte(value), target), "decode an event")
 			if topic == "chain_reorg" {
 				events = append(events, fmt.Sprintf("chain_reorg %s %s %d", event.OldHeadBlock, event.NewHeadBlock, event.Depth))
 			} else {

@@ -20,6 +20,7 @@ const (
 	KindCertificate
 	KindSynced
 	KindBacking
+	KindReplacedEntry
 )
 
 // The frame kinds of a request.

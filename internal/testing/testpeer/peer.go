@@ -70,6 +70,8 @@ type Observations struct {
 	SyncedCount int
 	// Backings are the frames of SYNC-BACKING-1.
 	Backings []types.Backing
+	// ReplacedEntries are the frames of NET-KEY-1.
+	ReplacedEntries []types.PeerEntry
 	// Certificates are the frames of NET-STATUS-3.
 	Certificates []types.Certificate
 	Requests     []Frame

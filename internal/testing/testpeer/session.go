@@ -85,6 +85,8 @@ func (p *Peer) readSession(stream network.Stream) {
 				o.SyncedCount++
 			case KindBacking:
 				err = appendDecoded(&o.Backings, frame)
+			case KindReplacedEntry:
+				err = appendDecoded(&o.ReplacedEntries, frame)
 			case KindHave:
 				err = appendDecoded(&o.Haves, frame)
 			case KindPartRequest:
