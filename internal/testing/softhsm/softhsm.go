@@ -67,6 +67,28 @@ func (token *Token) Detach() (attach func()) {
 
 // ChangePIN also ends all sessions, of which this process must have one. It leaves the previous PIN in the pin-source file.
 func (token *Token) ChangePIN(newPIN string) {
+	token.runInSession(func(module *pkcs11.Ctx, session pkcs11.SessionHandle) error {
+		return module.SetPIN(session, pin, newPIN)
+	})
+}
+
+// ReplacePrivateKey stores the private key of ImportKey again with attribute. It ends all sessions as ChangePIN does.
+func (token *Token) ReplacePrivateKey(label string, key ed25519.PrivateKey, attribute *pkcs11.Attribute) {
+	token.runInSession(func(module *pkcs11.Ctx, session pkcs11.SessionHandle) error {
+		template := []*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_CLASS, pkcs11.CKO_PRIVATE_KEY), pkcs11.NewAttribute(pkcs11.CKA_LABEL, label)}
+		initError := module.FindObjectsInit(session, template)
+		objects, _, err := module.FindObjects(session, 1)
+		if err := errors.Join(initError, err, module.FindObjectsFinal(session)); err != nil {
+			return err
+		}
+		curveAndType, err := module.GetAttributeValue(session, objects[0], []*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_EC_PARAMS, nil), pkcs11.NewAttribute(pkcs11.CKA_KEY_TYPE, nil)})
+		template = append(template, pkcs11.NewAttribute(pkcs11.CKA_TOKEN, true), pkcs11.NewAttribute(pkcs11.CKA_VALUE, key.Seed()), attribute)
+		_, createError := module.CreateObject(session, append(template, curveAndType...))
+		return errors.Join(err, createError, module.DestroyObject(session, objects[0]))
+	})
+}
+
+func (token *Token) runInSession(operation func(*pkcs11.Ctx, pkcs11.SessionHandle) error) {
 	module := pkcs11.New(modulePath)
 	defer module.Destroy()
 	slots, err := module.GetSlotList(true)
@@ -74,7 +96,7 @@ func (token *Token) ChangePIN(newPIN string) {
 		token.t.Fatal(err)
 	}
 	session, err := module.OpenSession(slots[0], pkcs11.CKF_SERIAL_SESSION|pkcs11.CKF_RW_SESSION)
-	err = errors.Join(err, module.SetPIN(session, pin, newPIN), module.CloseAllSessions(slots[0]))
+	err = errors.Join(err, operation(module, session), module.CloseAllSessions(slots[0]))
 	if err != nil {
 		token.t.Fatal(err)
 	}

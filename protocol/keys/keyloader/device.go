@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/miekg/pkcs11"
@@ -27,8 +28,11 @@ type deviceKey struct {
 
 	mutex      sync.Mutex           // Guards the fields below. A session runs one operation at a time.
 	session    pkcs11.SessionHandle // Zero if there is none.
+	token      pkcs11.TokenInfo
 	privateKey pkcs11.ObjectHandle
-	generation uint64 // That of module when session was opened.
+	// needsPINForEachSignature is the CKA_ALWAYS_AUTHENTICATE of privateKey.
+	needsPINForEachSignature bool
+	generation               uint64 // That of module when session was opened.
 }
 
 func openDeviceKey(uri string) (crypto.Signer, error) {
@@ -68,6 +72,9 @@ func (k *deviceKey) Sign(_ io.Reader, message []byte, options crypto.SignerOpts)
 
 func (k *deviceKey) signInSession(message []byte) ([]byte, error) {
 	err := k.module.SignInit(k.session, []*pkcs11.Mechanism{pkcs11.NewMechanism(mechanismEdDSA, nil)}, k.privateKey)
+	if err == nil && k.needsPINForEachSignature {
+		err = k.module.authorizeSignature(k.session, k.token, &k.location)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -108,11 +115,17 @@ func (k *deviceKey) runInSession(operation func() ([]byte, error)) (result []byt
 
 func (k *deviceKey) openSession() (err error) {
 	k.generation = k.module.generation
-	k.session, err = k.module.openSession(&k.location)
+	k.session, k.token, err = k.module.openSession(&k.location)
 	if err == nil {
 		k.privateKey, err = k.findObject(pkcs11.CKO_PRIVATE_KEY, "private")
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	// A device before PKCS#11 2.20 lacks the attribute.
+	attributes, err := k.module.GetAttributeValue(k.session, k.privateKey, []*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_ALWAYS_AUTHENTICATE, nil)})
+	k.needsPINForEachSignature = err == nil && slices.Equal(attributes[0].Value, []byte{1})
+	return nil
 }
 
 func (k *deviceKey) closeSession() {

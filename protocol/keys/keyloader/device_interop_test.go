@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/miekg/pkcs11"
+
 	"puddlewick.example/puddlewick/internal/testing/softhsm"
 )
 
@@ -19,14 +21,19 @@ func TestDeviceKeySignsConcurrentlyAndAfterSessionLoss(t *testing.T) {
 	for invalidURI, expected := range map[string]string{
 		withoutPIN:                     "invalid PKCS#11 URI",
 		withoutPIN + "&pin-value=0000": "CKR_PIN_INCORRECT",
-		strings.Replace(uri, "token=", "token=x", 1):   "0 tokens match",
-		strings.Replace(uri, "object=", "object=x", 1): "0 private Ed25519 keys",
-		strings.Replace(uri, ".so", ".missing", 1):     "cannot be loaded",
+		strings.Replace(uri, "token=", "token=x", 1):        "0 tokens match",
+		strings.Replace(uri, "object=", "object=x", 1):      "0 private Ed25519 keys",
+		strings.Replace(uri, ";", ";model=other;", 1):       "0 tokens match",
+		strings.Replace(uri, ";", ";slot-id=7;", 1):         "0 tokens match",
+		strings.Replace(uri, ";", ";library-version=9;", 1): "0 tokens match",
+		strings.Replace(uri, ";", ";seriel=1;", 1):          `no path attribute "seriel"`,
+		strings.Replace(uri, ";", ";type=cert;", 1):         "expected private or public",
+		strings.Replace(uri, ".so", ".missing", 1):          "cannot be loaded",
 	} {
 		requireRefusal(t, writeSecret(t, invalidURI), expected)
 	}
 
-	signer, err := Open(writeSecret(t, uri))
+	signer, err := Open(writeSecret(t, strings.Replace(uri, ";", ";model=SoftHSM%20v2;manufacturer=SoftHSM%20project;type=private;", 1)))
 	requireNoError(t, err)
 	device := signer.(*deviceKey)
 	// The library reads SOFTHSM2_CONF only when it is initialized, which matters with -count.
@@ -101,4 +108,20 @@ func TestKeysSignAfterTheirTokenWasAbsent(t *testing.T) {
 		group.Go(func() { checkSignature(t, signers[amount%2], amount) })
 	}
 	group.Wait()
+}
+
+func TestKeyThatNeedsThePINForEachSignature(t *testing.T) {
+	token := softhsm.CreateToken(t)
+	uri := token.ImportKey("account", testKey)
+	imported, err := Open(writeSecret(t, uri))
+	requireNoError(t, err)
+	device := imported.(*deviceKey)
+	defer func() { requireNoError(t, device.module.Finalize()) }()
+	token.ReplacePrivateKey("account", testKey, pkcs11.NewAttribute(pkcs11.CKA_ALWAYS_AUTHENTICATE, true))
+	for amount := range uint64(2) {
+		checkSignature(t, device, amount)
+	}
+	if !device.needsPINForEachSignature {
+		t.Error("the key lacks CKA_ALWAYS_AUTHENTICATE")
+	}
 }

@@ -95,33 +95,40 @@ func (m *deviceModule) resetLibrary() {
 }
 
 // openSession returns a session that is logged in. The caller holds one of callPermits.
-func (m *deviceModule) openSession(location *deviceLocation) (pkcs11.SessionHandle, error) {
+func (m *deviceModule) openSession(location *deviceLocation) (pkcs11.SessionHandle, pkcs11.TokenInfo, error) {
 	m.loginMutex.Lock()
 	defer m.loginMutex.Unlock()
 	err := m.Initialize()
 	if err == nil {
 		m.isOwned = true
 	} else if !errors.Is(err, pkcs11.Error(pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED)) {
-		return 0, fmt.Errorf("initialize %s: %w", location.modulePath, err)
+		return 0, pkcs11.TokenInfo{}, fmt.Errorf("initialize %s: %w", location.modulePath, err)
 	}
-	slot, token, err := m.findSlot(location.tokenLabel, location.tokenSerial)
+	slot, token, err := m.findSlot(location)
 	if err != nil {
-		return 0, unreachableTokenError{err}
+		return 0, token, unreachableTokenError{err}
 	}
 	session, err := m.OpenSession(slot, pkcs11.CKF_SERIAL_SESSION)
 	if err != nil {
-		return 0, unreachableTokenError{fmt.Errorf("open a session: %w", err)}
+		return 0, token, unreachableTokenError{fmt.Errorf("open a session: %w", err)}
 	}
-	err = m.logIn(session, token, location)
+	err = m.logIn(session, pkcs11.CKU_USER, token, location)
 	if err != nil {
 		_ = m.CloseSession(session) // It fails if the device has closed the session already.
-		return 0, fmt.Errorf("log in to token=%q: %w", token.Label, err)
+		return 0, token, fmt.Errorf("log in to token=%q: %w", token.Label, err)
 	}
-	return session, nil
+	return session, token, nil
+}
+
+// authorizeSignature gives the PIN again after C_SignInit, as a key with CKA_ALWAYS_AUTHENTICATE requires. The caller holds one of callPermits.
+func (m *deviceModule) authorizeSignature(session pkcs11.SessionHandle, token pkcs11.TokenInfo, location *deviceLocation) error {
+	m.loginMutex.Lock()
+	defer m.loginMutex.Unlock()
+	return m.logIn(session, pkcs11.CKU_CONTEXT_SPECIFIC, token, location)
 }
 
 // logIn replaces a refused location.pin with the present content of its pin-source.
-func (m *deviceModule) logIn(session pkcs11.SessionHandle, token pkcs11.TokenInfo, location *deviceLocation) error {
+func (m *deviceModule) logIn(session pkcs11.SessionHandle, userType uint, token pkcs11.TokenInfo, location *deviceLocation) error {
 	attempt := tokenPIN{token.Label, token.SerialNumber, location.pin}
 	if refusal := m.refusals[attempt]; refusal != nil {
 		pin, err := readPIN(location.uri)
@@ -131,7 +138,7 @@ func (m *deviceModule) logIn(session pkcs11.SessionHandle, token pkcs11.TokenInf
 		}
 		location.pin = pin
 	}
-	err := m.Login(session, pkcs11.CKU_USER, attempt.pin)
+	err := m.Login(session, userType, attempt.pin)
 	code, _ := errors.AsType[pkcs11.Error](err)
 	switch {
 	case err == nil || code == pkcs11.CKR_USER_ALREADY_LOGGED_IN:
@@ -145,21 +152,23 @@ func (m *deviceModule) logIn(session pkcs11.SessionHandle, token pkcs11.TokenInf
 	return unreachableTokenError{err}
 }
 
-func (m *deviceModule) findSlot(label, serial string) (slot uint, token pkcs11.TokenInfo, err error) {
+func (m *deviceModule) findSlot(location *deviceLocation) (slot uint, token pkcs11.TokenInfo, err error) {
 	candidates, err := m.GetSlotList(true)
 	if err != nil {
 		return 0, token, fmt.Errorf("list the tokens: %w", err)
 	}
+	library, _ := m.GetInfo() // After a failure, only a URI without its attributes matches. So too for a slot.
 	matchCount := 0
 	for _, candidate := range candidates {
 		info, err := m.GetTokenInfo(candidate)
-		if err == nil && (label == "" || label == info.Label) && (serial == "" || serial == info.SerialNumber) {
+		slotInfo, _ := m.GetSlotInfo(candidate)
+		if err == nil && location.matchesToken(describeToken(library, candidate, slotInfo, info)) {
 			slot, token = candidate, info
 			matchCount++
 		}
 	}
 	if matchCount != 1 {
-		return 0, token, fmt.Errorf("%d tokens match token=%q serial=%q, expected 1", matchCount, label, serial)
+		return 0, token, fmt.Errorf("%d tokens match %q, expected 1", matchCount, location.tokenAttributes)
 	}
 	return slot, token, nil
 }
