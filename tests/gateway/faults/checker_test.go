@@ -163,24 +163,26 @@ func (o *order) getOutcome() (last outcome) {
 }
 
 func (c *checker) checkOutcomes() {
-	contentCounts := map[string]int{}
+	winners := map[string]*order{} // By name.
 	for _, o := range c.orders {
-		contentCounts[o.name]++
+		if o.getOutcome().Status == statusSettled {
+			winners[o.name] = o
+		}
 	}
 	for _, o := range c.orders {
-		isContested := contentCounts[o.name] > 1
+		hasOtherSettled := winners[o.name] != nil && winners[o.name] != o
 		for asker, byGateway := range o.outcomes {
 			for gatewayIndex, outcomes := range byGateway {
 				c.require(len(outcomes) > 0 || side(asker) == beneficiarySide && o.acceptedAt.IsZero(), ruleComplete, "uetr=%s has no outcome at side=%d gateway=%d", o.uetr, asker, gatewayIndex)
 				for _, result := range outcomes {
-					c.checkOutcome(o, side(asker), result, isContested)
+					c.checkOutcome(o, side(asker), result, hasOtherSettled)
 				}
 			}
 		}
 	}
 }
 
-func (c *checker) checkOutcome(o *order, asker side, result outcome, isContested bool) {
+func (c *checker) checkOutcome(o *order, asker side, result outcome, hasOtherSettled bool) {
 	expected, settled := o.getOutcome(), c.settledTransfers[paymentKey{o.sender, o.uetr}]
 	// The beneficiary of a message that has lost its UETR gets RJCT if the winner did not pay it in time.
 	hasLost := asker == beneficiarySide && result.Status == statusRejected && expected.Status == statusConflict
@@ -192,7 +194,7 @@ func (c *checker) checkOutcome(o *order, asker side, result outcome, isContested
 	case statusRejected:
 		c.require(len(settled) == 0 || hasLost, ruleRejected, "outcome=%+v at side=%d has transfers=%+v", result, asker, settled)
 	case statusConflict:
-		c.require(isContested && len(settled) > 0, ruleEqualOutcomes, "uetr=%s has a conflict at side=%d, but no other message has settled", o.uetr, asker)
+		c.require(hasOtherSettled, ruleEqualOutcomes, "uetr=%s has a conflict at side=%d, but no other message has settled", o.uetr, asker)
 	}
 }
 
