@@ -47,6 +47,25 @@ groups:
           summary: "Finality has stalled; see the stall runbook"
           absent_members: *absent_members
 
+  - name: puddlewick-proposers
+    rules:
+      # Each node counts only for the transfers that it holds.
+      - record: member:puddlewick_omitting_slots:increase1h
+        expr: max by (member, name) (round(increase(puddlewick_omitting_slots_total[1h])))
+      # Overload, or a node's own links, count against nearly every slot. Faulty members propose under a third of them.
+      - record: network:puddlewick_omitting_slots:ratio2m
+        expr: max(sum by (instance) (increase(puddlewick_omitting_slots_total[2m]))) / 20
+      - alert: PuddlewickTransfersOmitted
+        expr: |
+          member:puddlewick_omitting_slots:increase1h >= 5
+          unless (
+            member:puddlewick_omitting_slots:increase1h <= 4 * scalar(quantile(0.5, member:puddlewick_omitting_slots:increase1h))
+            and on () max_over_time(network:puddlewick_omitting_slots:ratio2m[1h]) > 0.75
+          )
+        labels: {severity: warning}
+        annotations:
+          summary: "The proposers of {{ $labels.name }} have left out waiting transfers in {{ $value }} slots of the last hour"
+
   - name: puddlewick-signers
     rules:
       - alert: PuddlewickSignerDown

@@ -362,3 +362,31 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: puddlewick-archive, instance: d}
             exp_annotations: {summary: "The archive export d does not answer, and the nodes go on pruning"}
+  # Two members omit in each of their slots, and one did so twice.
+  - input_series:
+      - {series: 'puddlewick_omitting_slots_total{instance="n",member="0",name="alder"}', values: '1+1x6'}
+      - {series: 'puddlewick_omitting_slots_total{instance="n",member="1",name="birch"}', values: '1+1x6'}
+      - {series: 'puddlewick_omitting_slots_total{instance="n",member="2",name="cedar"}', values: '1 2x5'}
+    interval: 1m
+    alert_rule_test:
+      - {eval_time: 3m, alertname: PuddlewickTransfersOmitted, exp_alerts: []}
+      - eval_time: 6m
+        alertname: PuddlewickTransfersOmitted
+        exp_alerts:
+          - exp_labels: {severity: warning, member: 0, name: alder}
+            exp_annotations: {summary: "The proposers of alder have left out waiting transfers in 7 slots of the last hour"}
+          - exp_labels: {severity: warning, member: 1, name: birch}
+            exp_annotations: {summary: "The proposers of birch have left out waiting transfers in 7 slots of the last hour"}
+  # An overload counts against every slot for two minutes. Only alder continues.
+  - input_series:
+      - {series: 'puddlewick_omitting_slots_total{instance="n",member="0",name="alder"}', values: '0+3x10'}
+      - {series: 'puddlewick_omitting_slots_total{instance="n",member="1",name="birch"}', values: '0 3 6x8'}
+      - {series: 'puddlewick_omitting_slots_total{instance="n",member="2",name="cedar"}', values: '0 4 7x8'}
+    interval: 1m
+    alert_rule_test:
+      - {eval_time: 4m, alertname: PuddlewickTransfersOmitted, exp_alerts: []}
+      - eval_time: 10m
+        alertname: PuddlewickTransfersOmitted
+        exp_alerts:
+          - exp_labels: {severity: warning, member: 0, name: alder}
+            exp_annotations: {summary: "The proposers of alder have left out waiting transfers in 30 slots of the last hour"}
