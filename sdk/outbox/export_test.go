@@ -41,6 +41,7 @@ func (o *Outbox) FillBranchCache() error {
 			branch = append(branch, new(view))
 			view.id = &sdk.BlockID{Position: view.id.Position, Root: view.parentRoot}
 		}
+		slices.Reverse(branch)
 		o.outgoing.views.setViews(branch)
 	})
 }

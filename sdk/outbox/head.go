@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxBranchLength is about seven hours without finality, which has one block a slot. Beyond it, payments stay pending until they are final.
-	maxBranchLength = 4096
+	// maxBranchLength is 27 hours without finality, which has one block a slot. Beyond it, payments stay pending until they are final.
+	maxBranchLength = 16_384
 )
 
 // headReader applies the current node's unfinalized blocks to the queues. None of them is proved.
@@ -76,53 +76,84 @@ func (h *headReader) readBranch(
 		}
 		root = head.Root
 	}
-	hasRefreshedOwners := false
-	for root != finalized.Root {
-		view := h.outgoing.views.findView(root, members)
-		if view == nil {
-			block, err := h.verifier.GetBlock(ctx, client, root)
-			if err != nil {
+	cached := h.outgoing.views.listViews(finalized.Position.GetSuccessor(), members)
+	var runs [][]*blockView // Newest first.
+	length, hasRefreshedOwners := 0, false
+	for root != finalized.Root && length <= maxBranchLength {
+		run := cutAfterBlock(cached, root)
+		if len(run) > 0 {
+			cached = nil
+		} else {
+			view, err := h.readView(ctx, client, root, members, &hasRefreshedOwners)
+			if err != nil || !view.id.Position.IsAfter(finalized.Position) {
 				return nil, false, err
 			}
-			view = h.outgoing.views.buildView(block, h.verifier.GetOwners(), members)
-			if !view.isComplete && !hasRefreshedOwners {
-				owners, err := h.verifier.RefreshOwners(ctx, client)
-				if err != nil {
-					return nil, false, err
-				}
-				view, hasRefreshedOwners = newOutgoingView(block, owners, members), true
-			}
+			run = []*blockView{view}
 		}
-		if !view.id.Position.IsAfter(finalized.Position) {
-			return nil, false, nil
-		}
-		if len(branch) == maxBranchLength {
-			h.outgoing.views.setViews(append(branch, view)) // The next head then needs only its new blocks.
-			return nil, false, nil
-		}
-		branch, root = append(branch, view), view.parentRoot
+		runs, length, root = append(runs, run), length+len(run), run[0].parentRoot
 	}
-	slices.Reverse(branch)
+	slices.Reverse(runs)
+	branch = slices.Concat(runs...)
+	if length > maxBranchLength {
+		h.outgoing.views.setViews(branch[length-maxBranchLength-1:]) // The next head then needs only its new blocks.
+		return nil, false, nil
+	}
 	return branch, true, nil
 }
 
-func (h *headReader) setBranch(branch []*blockView) {
-	previousViews, isOnBranch := map[types.Root]*blockView{}, map[types.Root]bool{}
-	for _, view := range branch {
-		isOnBranch[view.id.Root] = true
-	}
-	for _, view := range h.branch {
-		previousViews[view.id.Root] = view
-		if !isOnBranch[view.id.Root] {
-			h.revertView(view)
+// cutAfterBlock returns branch up to the block with root, or nil. That block is nearly always the last.
+func cutAfterBlock(branch []*blockView, root types.Root) []*blockView {
+	for index, view := range slices.Backward(branch) {
+		if view.id.Root == root {
+			return branch[:index+1]
 		}
+	}
+	return nil
+}
+
+func (h *headReader) readView(ctx context.Context, client *sdk.Client, root types.Root, members *memberSet, hasRefreshedOwners *bool) (*blockView, error) {
+	block, err := h.verifier.GetBlock(ctx, client, root)
+	if err != nil {
+		return nil, err
+	}
+	view := h.outgoing.views.buildView(block, h.verifier.GetOwners(), members)
+	if view.isComplete || *hasRefreshedOwners {
+		return view, nil
+	}
+	*hasRefreshedOwners = true
+	owners, err := h.verifier.RefreshOwners(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	return newOutgoingView(block, owners, members), nil
+}
+
+// compareBranches returns the views of previous whose blocks branch lacks, and the views of branch that previous lacks.
+// Both are in the order of their positions.
+func compareBranches(previous, branch []*blockView) (removed, added []*blockView) {
+	for len(previous) > 0 && len(branch) > 0 {
+		switch old, current := previous[0], branch[0]; {
+		case old == current:
+			previous, branch = previous[1:], branch[1:]
+		case *old.id == *current.id:
+			added, previous, branch = append(added, current), previous[1:], branch[1:]
+		case current.id.Position.IsBefore(old.id.Position):
+			added, branch = append(added, current), branch[1:]
+		default:
+			removed, previous = append(removed, old), previous[1:]
+		}
+	}
+	return append(removed, previous...), append(added, branch...)
+}
+
+func (h *headReader) setBranch(branch []*blockView) {
+	removed, added := compareBranches(h.branch, branch)
+	for _, view := range removed {
+		h.revertView(view)
 	}
 	h.branch = branch
 	hasInclusion, announcedFinalized := false, h.announcedFinalized.Load()
-	for _, view := range branch {
-		if previousViews[view.id.Root] == view {
-			continue
-		}
+	for _, view := range added {
 		for sender, offsets := range view.offsetsBySender {
 			if stamp, isOther := h.writer.findOtherStamp(view, int(offsets[len(offsets)-1])); isOther {
 				h.writer.limiter.noteOtherWriter(h.getMember(sender), stamp)

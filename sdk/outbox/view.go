@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -85,7 +86,7 @@ func (v *blockView) getRecord(offset int) storage.Record {
 // viewCache keeps the views of unfinalized blocks, so that their finality costs no download. It is safe for concurrent use.
 type viewCache struct {
 	mutex  sync.Mutex
-	views  map[types.Root]*blockView
+	branch []*blockView // Consecutive blocks, oldest first. It is replaced, and never changed.
 	latest *blockView // That of the last call of buildView.
 }
 
@@ -99,25 +100,22 @@ func (c *viewCache) buildView(block sdk.Block, owners *sdk.Owners, members *memb
 	return c.latest
 }
 
-// findView returns nil unless it has a view for exactly members.
-func (c *viewCache) findView(root types.Root, members *memberSet) *blockView {
+// listViews returns the consecutive views from the position from on, if they are for exactly members.
+func (c *viewCache) listViews(from types.Position, members *memberSet) []*blockView {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if view := c.views[root]; view != nil && view.members == *members {
-		return view
+	if len(c.branch) == 0 || c.branch[0].members != *members {
+		return nil
 	}
-	return nil
+	index, _ := slices.BinarySearchFunc(c.branch, from, func(view *blockView, position types.Position) int { return view.id.Position.Compare(position) })
+	return c.branch[index:]
 }
 
-// setViews replaces the content.
+// setViews replaces the content with views for one set of members.
 func (c *viewCache) setViews(branch []*blockView) {
-	views := make(map[types.Root]*blockView, len(branch))
-	for _, view := range branch {
-		views[view.id.Root] = view
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.views = views
+	c.branch = branch
 }
 
 // visitFinalizedViews passes the complete view of each finalized block to visit, until it returns false.
@@ -125,11 +123,11 @@ func (r *outgoingReader) visitFinalizedViews(
 	ctx context.Context, client *sdk.Client, ids []sdk.BlockID, members *memberSet, visit func(*blockView) (bool, error),
 ) error {
 	for ; len(ids) > 0; ids = ids[1:] {
-		view := r.views.findView(ids[0].Root, members)
-		if view == nil || !view.isComplete {
+		views := r.views.listViews(ids[0].Position, members)
+		if len(views) == 0 || *views[0].id != ids[0] || !views[0].isComplete {
 			break
 		}
-		isContinued, err := visit(view)
+		isContinued, err := visit(views[0])
 		if !isContinued || err != nil {
 			return err
 		}
