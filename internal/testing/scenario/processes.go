@@ -97,6 +97,14 @@ func (j *injector) terminate(targets []devnet.Target) error {
 	return j.network.Signal(targets, syscall.SIGTERM)
 }
 
+// wasTerminatedBeforeMain reports whether SIGTERM ended a process before it can have installed a handler.
+// That is judged by CPU time, because a fault may have paused the process as it started.
+func wasTerminatedBeforeMain(state *os.ProcessState) bool {
+	const maxInitializationTime = 100 * time.Millisecond
+	status, ok := state.Sys().(syscall.WaitStatus)
+	return ok && status.Signal() == syscall.SIGTERM && state.UserTime()+state.SystemTime() < maxInitializationTime
+}
+
 // handleTermination handles the exit with status 0 that terminate asked for. The checker sees the time until the next start as a kill.
 func (j *injector) handleTermination(exited exit) error {
 	state := j.getState(exited.target)
@@ -251,7 +259,7 @@ func (j *injector) handleExit(exited exit) error {
 	if wasKilled && code == -1 {
 		return nil
 	}
-	if pid == state.terminatedPID && code == 0 {
+	if pid == state.terminatedPID && (code == 0 || wasTerminatedBeforeMain(exited.state)) {
 		return j.handleTermination(exited)
 	}
 	wasUnder := func(action recording.Action) bool {
