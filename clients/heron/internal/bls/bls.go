@@ -97,13 +97,11 @@ func verifyJointly(messages []Message, keys []*PublicKey, signatures []*Signatur
 		if !arePointsUsable(key, signature) {
 			return false
 		}
-		var keyPoint blst.P1
 		var signaturePoint blst.P2
-		keyPoint.FromAffine(key)
 		signaturePoint.FromAffine(signature)
 		if index > 0 {
 			coefficient := newCoefficient()
-			key = keyPoint.MultAssign(coefficient, 8*coefficientBytes).ToAffine()
+			key = multiplyKey(key, coefficient)
 			signaturePoint.MultAssign(coefficient, 8*coefficientBytes)
 		}
 		signatureSum.AddAssign(&signaturePoint)

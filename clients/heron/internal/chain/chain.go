@@ -17,6 +17,7 @@ package chain
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
@@ -85,6 +86,8 @@ type Chain struct {
 	// writer guards tree.
 	writer sync.Mutex
 	tree   *tree
+	// anchorRoots holds the blocks that the latest checkpoint sync has proved final, or is nil.
+	anchorRoots atomic.Pointer[map[types.Root]bool]
 }
 
 // Initialize writes the genesis to an empty store.

@@ -50,9 +50,20 @@ func newUnknownParentError(block *types.Block) error {
 
 // Import implements FC-IMPORT-1 to FC-IMPORT-5 and what follows an import.
 func (c *Chain) Import(block *types.Block) error {
+	return c.ImportPrepared(PreparedBlock{Block: block})
+}
+
+// ImportPrepared is Import for a result of PrepareBatch.
+func (c *Chain) ImportPrepared(prepared PreparedBlock) error {
+	block := prepared.Block
 	removeFromQueue := c.Queue.Add(block)
 	defer removeFromQueue()
-	getEntry := sync.OnceValue(func() *store.Entry { return c.Store.AppendBlock(block) })
+	getEntry := sync.OnceValue(func() *store.Entry {
+		if prepared.entry != nil {
+			return prepared.entry
+		}
+		return c.Store.AppendBlock(block)
+	})
 	imported, parentState, err := c.executeBlock(block, getEntry)
 	if err != nil {
 		return err
@@ -137,7 +148,8 @@ func (c *Chain) runTransition(parentState *state.State, block *types.Block) (*st
 	if postState := c.States.takePrepared(block.Root); postState != nil {
 		return postState, nil
 	}
-	return c.Rules.Apply(block.Header.ParentRoot, parentState, block, transition.Options{ListUnverified: c.Hooks.ListUnverified})
+	options := transition.Options{IsFinal: c.isInAnchor(block.Root), ListUnverified: c.Hooks.ListUnverified}
+	return c.Rules.Apply(block.Header.ParentRoot, parentState, block, options)
 }
 
 // IsMissing reports whether a block is neither in the tree, nor failed, nor a failed descendant.

@@ -32,6 +32,8 @@ type testNode struct {
 	peers   []*testNode
 	// corruptedKind is the kind of request whose responses this node damages.
 	corruptedKind byte
+	// editFrame, if set, replaces each data frame of this node's responses.
+	editFrame func(data []byte) []byte
 	// requestError, if set, is the outcome of each request to this node.
 	requestError error
 	// onRequest, if set, runs before this node answers, and may replace the request.
@@ -50,7 +52,7 @@ type linkFrame struct {
 	wire.Frame
 }
 
-func newTestNode(t *testing.T, network *fixture.Network, options chain.Options, blocks []*fixture.Node, peers ...*testNode) *testNode {
+func newTestNode(t testing.TB, network *fixture.Network, options chain.Options, blocks []*fixture.Node, peers ...*testNode) *testNode {
 	n := &testNode{network: network, peers: peers, published: map[string][]byte{}}
 	n.Core = New(Options{
 		Chain: network.OpenChain(t, vfs.NewMem(), options), Environment: n, PublicKey: network.GetPublicKey("node", 0),
@@ -77,6 +79,9 @@ func (n *testNode) Request(_ context.Context, peer types.EdKey, request wire.Fra
 		}
 		if kind == server.corruptedKind {
 			data[len(data)/2]++
+		}
+		if server.editFrame != nil {
+			data = server.editFrame(data)
 		}
 		if n.onResponseFrame != nil {
 			defer n.onResponseFrame()
@@ -135,7 +140,7 @@ func (n *testNode) backfill() {
 	}
 }
 
-func (n *testNode) check(t *testing.T, expectedState syncer.State, expectedHead *fixture.Node) {
+func (n *testNode) check(t testing.TB, expectedState syncer.State, expectedHead *fixture.Node) {
 	t.Helper()
 	if actual, head := n.Sync.RefreshState(), n.Chain.GetView().Head; actual != expectedState || head.Root != expectedHead.Root {
 		t.Fatalf("state=%s with head slot=%d, expected %s with slot=%d", actual, head.Header.Position, expectedState, expectedHead.Header.Position)

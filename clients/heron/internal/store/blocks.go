@@ -36,9 +36,21 @@ func (s *Store) getBlockFilePath(slot uint64) string {
 // AppendBlock durably writes a block's bytes and returns an entry that is not stored yet. The
 // bytes are thus always durable before an entry that refers to them.
 func (s *Store) AppendBlock(block *types.Block) *Entry {
-	entry, err := s.appendToBlockFile(block)
-	s.check("open a block file", err)
-	return entry
+	return s.AppendBlocks([]*types.Block{block})[0]
+}
+
+// AppendBlocks is AppendBlock for each block. Consecutive blocks of one block file share an fsync.
+func (s *Store) AppendBlocks(blocks []*types.Block) (entries []*Entry) {
+	for len(blocks) > 0 {
+		count := 1
+		for count < len(blocks) && blocks[count].Header.GetSlot()/slotsPerBlockFile == blocks[0].Header.GetSlot()/slotsPerBlockFile {
+			count++
+		}
+		appended, err := s.appendToBlockFile(blocks[:count]...)
+		s.check("open a block file", err)
+		entries, blocks = append(entries, appended...), blocks[count:]
+	}
+	return entries
 }
 
 // ErrUnusableBlockFile is in the error chain of AppendCopy.
@@ -47,8 +59,10 @@ var ErrUnusableBlockFile = errors.New("the block's file cannot hold a readable c
 // AppendCopy is AppendBlock for the replacement of a damaged block. A peer's request can cause that, so
 // a block file that does not open or read is not fatal (NODE-STORE-3). A failed write still is.
 func (s *Store) AppendCopy(block *types.Block) (*Entry, error) {
-	entry, err := s.appendToBlockFile(block)
+	var entry *Entry
+	entries, err := s.appendToBlockFile(block)
 	if err == nil {
+		entry = entries[0]
 		_, err = s.ReadBlock(entry)
 	}
 	if err == nil || entry != nil && IsResourceError(err) {
@@ -60,31 +74,38 @@ func (s *Store) AppendCopy(block *types.Block) (*Entry, error) {
 	return nil, fmt.Errorf("%w: %w; repair the disk of %s, or copy that directory to another disk", ErrUnusableBlockFile, err, s.Directory)
 }
 
-// appendToBlockFile returns an error if the block file does not open.
-func (s *Store) appendToBlockFile(block *types.Block) (*Entry, error) {
-	encoding := block.GetEncoding()
-	entry := &Entry{
-		Root: block.Root, Header: block.Header, Signature: block.Signature, Length: uint64(len(encoding)),
-		TransferCount: uint64(len(block.Body.Transfers)), Checksum: computeChecksum(encoding),
+// appendToBlockFile takes blocks of one block file, or the genesis block alone. It returns an error if that file does not open.
+func (s *Store) appendToBlockFile(blocks ...*types.Block) (entries []*Entry, err error) {
+	var encodings [][]byte
+	for _, block := range blocks {
+		encoding := block.GetEncoding()
+		encodings, entries = append(encodings, encoding), append(entries, &Entry{
+			Root: block.Root, Header: block.Header, Signature: block.Signature, Length: uint64(len(encoding)),
+			TransferCount: uint64(len(block.Body.Transfers)), Checksum: computeChecksum(encoding),
+		})
 	}
-	if block.Header.GetSlot() == 0 {
-		return entry, nil
+	slot := blocks[0].Header.GetSlot()
+	if slot == 0 {
+		return entries, nil
 	}
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
-	file, err := s.FS.OpenReadWrite(s.getBlockFilePath(block.Header.GetSlot()), vfs.WriteCategoryUnspecified)
+	file, err := s.FS.OpenReadWrite(s.getBlockFilePath(slot), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	info, err := file.Stat()
 	s.check("stat a block file", err)
-	entry.Offset = uint64(info.Size())
-	if entry.Offset == 0 {
+	offset := uint64(info.Size())
+	if offset == 0 {
 		s.syncDirectory(s.getPath(blockDirectory))
 	}
-	_, err = file.WriteAt(encoding, int64(entry.Offset))
+	for index, entry := range entries {
+		_, writeErr := file.WriteAt(encodings[index], int64(offset))
+		entry.Offset, offset, err = offset, offset+entry.Length, errors.Join(err, writeErr)
+	}
 	s.check("append a block", errors.Join(err, file.SyncData(), file.Close()))
-	return entry, nil
+	return entries, nil
 }
 
 // ReadBlock reads and checks a block (NODE-STORE-3).

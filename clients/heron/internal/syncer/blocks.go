@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -26,18 +27,18 @@ func (s *server) fetchBlocks(kind byte, result *Result) bool {
 		request.Locator = slices.Insert(request.Locator, 0, result.lastRoot)
 	}
 	parents, previousPosition := request.Locator, result.lastPosition
+	batch := importBatch{server: s, result: result}
 	err := s.requestBlocks(kind, request, wire.MaxBlocksPerRequest, func(block *types.Block) error {
 		if !slices.Contains(parents, block.Header.ParentRoot) {
 			return newUnexpectedError("block %s has parent_root=%s, expected a locator root or the previous block", block.Root, block.Header.ParentRoot)
 		}
-		parents, result.lastRoot, result.lastPosition = []types.Root{block.Root}, block.Root, block.Header.Position
-		s.setProgress(PhaseBlocks, block.Header.GetSlot(), s.task.status.Head.GetSlot())
-		s.fetchNewlyAnnouncedRecord(result)
-		if err := s.importFetched(block, result); err != nil {
-			return err
-		}
-		return s.narrowForkSearch(block)
+		parents = []types.Root{block.Root}
+		return batch.add(block)
 	})
+	if batchErr := batch.flush(); batchErr != nil {
+		s.penalize(batchErr)
+		err = batchErr
+	}
 	result.isUnavailable = errors.Is(err, wire.ErrUnavailable) && kind == wire.RequestBlocksAfter
 	return s.denseLocator != nil || err == nil && result.lastPosition.IsAfter(previousPosition)
 }
@@ -72,7 +73,8 @@ func (s *server) fetchCertifiedChain(result *Result) {
 	_ = s.reject(addLooseCertificate(s.chain, certificate)) // reject has logged the cause.
 }
 
-func (s *server) importFetched(block *types.Block, result *Result) error {
+func (s *server) importFetched(prepared chain.PreparedBlock, result *Result) error {
+	block := prepared.Block
 	s.wasLastBlockKnown = false
 	if !s.chain.Failures.IsFailedOrDescendant(block.Root) {
 		isSurplus := s.isSurplus(block)
@@ -80,7 +82,7 @@ func (s *server) importFetched(block *types.Block, result *Result) error {
 			return errStop
 		}
 		result.hasSurplusBlock = result.hasSurplusBlock || isSurplus
-		err := s.chain.Import(block)
+		err := s.chain.ImportPrepared(prepared)
 		if err == nil {
 			result.hasImported = true
 			s.task.hasImported.Store(true)

@@ -121,6 +121,7 @@ func (s *server) syncToAnchor() error {
 	if err := proof.VerifyAnchorBlock(s.chain.Rules, block, header.Root(), anchorState); err != nil {
 		return s.reject(err)
 	}
+	s.chain.TrustAnchorChain(anchor)
 	return s.adoptCheckpoint(&anchor.Record, block, anchorState)
 }
 

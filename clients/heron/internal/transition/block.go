@@ -13,6 +13,8 @@ type Options struct {
 	// IsReplay skips STF-HEADER-4, STF-CERT-4 to STF-CERT-6 and STF-TRANSFER-7, for a stored
 	// block that has passed them before.
 	IsReplay bool
+	// IsFinal skips STF-CERT-4 to STF-CERT-6 and STF-TRANSFER-7, for an ancestor of a verified proof's source (SYNC-JUMP-2).
+	IsFinal bool
 	// ListUnverified returns the indices of the transfers that are not known to verify under
 	// their sender's key in parent. If it is nil, all are verified.
 	ListUnverified func(parent *state.State, block *types.Block) []int
@@ -138,8 +140,8 @@ func (e *execution) fillHeader(header *types.BlockHeader, isReplay bool) {
 }
 
 func (e *execution) processBody(block *types.Block, options Options) error {
-	body := &block.Body
-	if err := e.checkCertificates(body, options.IsReplay); err != nil {
+	body, isBodyTrusted := &block.Body, options.IsReplay || options.IsFinal
+	if err := e.checkCertificates(body, isBodyTrusted); err != nil {
 		return err
 	}
 	e.applyCertificates(body)
@@ -157,7 +159,7 @@ func (e *execution) processBody(block *types.Block, options Options) error {
 		return err
 	}
 	e.state.Accounts.Commit() // The changed pages are still in the processor's cache, which the signatures overwrite.
-	if !options.IsReplay {
+	if !isBodyTrusted {
 		if err := e.verifyTransfers(block, options); err != nil {
 			return err
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // checkCertificates makes the checks of the transition's step 2, in their order.
-func (e *execution) checkCertificates(body *types.BlockBody, isReplay bool) error {
+func (e *execution) checkCertificates(body *types.BlockBody, isTrusted bool) error {
 	certificate, position := body.GetCertificate(), e.state.Core.Position
 	if !position.IsInitial() && (certificate == nil || !e.isParentCertificate(&certificate.Data)) {
 		return rule.NewError("STF-SEGMENT-1", rule.CodeMissingParentCertificate,
@@ -22,7 +22,7 @@ func (e *execution) checkCertificates(body *types.BlockBody, isReplay bool) erro
 	if err := e.checkCertificateData(&certificate.Data); err != nil {
 		return err
 	}
-	if err := e.verifyCertificate(certificate, isReplay); err != nil {
+	if err := e.verifyCertificate(certificate, isTrusted); err != nil {
 		return err
 	}
 	if count := len(body.Certificates) - 1 + len(body.BlockEvidence) + len(body.VoteEvidence) + len(body.Operations); count > 0 && !e.isFirstInSlot {
@@ -32,11 +32,11 @@ func (e *execution) checkCertificates(body *types.BlockBody, isReplay bool) erro
 	if len(body.Certificates) == 1 {
 		return nil
 	}
-	return e.checkAttendance(&body.Certificates[1], certificate.Data.Position, isReplay)
+	return e.checkAttendance(&body.Certificates[1], certificate.Data.Position, isTrusted)
 }
 
 // checkAttendance implements STF-CERT-9 for a block whose certificate has the position certified.
-func (e *execution) checkAttendance(attendance *types.Certificate, certified types.Position, isReplay bool) error {
+func (e *execution) checkAttendance(attendance *types.Certificate, certified types.Position, isTrusted bool) error {
 	data := &attendance.Data
 	if data.IsFinalize() || data.Position.GetSlot() != certified.GetSlot() || data.Position.IsAtOrAfter(certified) {
 		return rule.NewError("STF-CERT-9", rule.CodeWrongCertificateSlot,
@@ -45,11 +45,11 @@ func (e *execution) checkAttendance(attendance *types.Certificate, certified typ
 	if err := e.checkCertificateSets(data); err != nil {
 		return err
 	}
-	return e.verifyCertificate(attendance, isReplay)
+	return e.verifyCertificate(attendance, isTrusted)
 }
 
-func (e *execution) verifyCertificate(certificate *types.Certificate, isReplay bool) error {
-	if isReplay {
+func (e *execution) verifyCertificate(certificate *types.Certificate, isTrusted bool) error {
+	if isTrusted {
 		return nil
 	}
 	return e.rules.VerifyCertificate(e.state.Committee, certificate)

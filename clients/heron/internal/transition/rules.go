@@ -55,7 +55,7 @@ func (r *Rules) VerifyGroupSignature(committee *state.Committee, groupID uint64,
 func (r *Rules) verifyWithCertificates(
 	committee *state.Committee, groupID uint64, key *types.BLSKey, message types.Root, signature *types.BLSSignature, certificates []types.Certificate,
 ) bool {
-	check := bls.Check{Claim: bls.NewClaim(claimSingle, key[:], message[:], signature[:]), SigningRoot: message}
+	check := newSingleCheck(key, message, signature)
 	return r.BLS.VerifyOnce(check.Claim, func() bool {
 		if index, isFound := committee.FindGroup(groupID); isFound && committee.Entries[index].PublicKey == *key {
 			check.Key = committee.GetKey(index)
@@ -69,6 +69,32 @@ func (r *Rules) verifyWithCertificates(
 		}
 		return r.BLS.VerifyWithOthers(check, others)
 	})
+}
+
+// newSingleCheck leaves the parsing of the key and the signature to the caller.
+func newSingleCheck(key *types.BLSKey, message types.Root, signature *types.BLSSignature) bls.Check {
+	return bls.Check{Claim: bls.NewClaim(claimSingle, key[:], message[:], signature[:]), SigningRoot: message}
+}
+
+// VerifyBlockBatch reports whether each block is signed by its proposer, a group of committee. That batch also
+// has the certificates of the blocks that are not final. The transitions then find all results in the cache of claims.
+func (r *Rules) VerifyBlockBatch(committee *state.Committee, blocks []*types.Block, isFinal func(types.Root) bool) bool {
+	var checks []bls.Check
+	for _, block := range blocks {
+		index, isInCommittee := committee.FindGroup(block.Header.Proposer)
+		if !isInCommittee {
+			return false
+		}
+		check := newSingleCheck(&committee.Entries[index].PublicKey, r.Domains.Block.ComputeMessage(block.Root), &block.Signature)
+		check.Key, check.Signature = committee.GetKey(index), bls.ParseSignature(&block.Signature)
+		checks = append(checks, check)
+		if !isFinal(block.Root) {
+			for index := range block.Body.Certificates {
+				checks = r.appendUnverifiedAggregates(checks, committee, &block.Body.Certificates[index])
+			}
+		}
+	}
+	return r.BLS.VerifyBatch(checks)
 }
 
 func (r *Rules) appendUnverifiedAggregates(checks []bls.Check, committee *state.Committee, certificate *types.Certificate) []bls.Check {
