@@ -111,6 +111,7 @@ func New(options Options) *Server {
 		connections: connections, blockReads: make(chan struct{}, maxBlockReads), bodyParsers: make(chan struct{}, maxBodyParsers),
 		tokens: bounded.NewMap[wire.SignedCredential, *wire.CredentialChecker](maxCachedTokens), limiters: map[uint64]*rate.Limiter{},
 	}
+	s.submitter.yield = s.Core.Chain.YieldToTransition
 	s.submitter.process = func(transfers []types.SignedTransfer) []pool.Status {
 		return s.Core.Pool.SubmitIfReady(transfers, s.checkReady)
 	}

@@ -9,16 +9,22 @@ import (
 )
 
 const (
-	// maxGroupedRequest is the size from which a request gains little from a group.
-	maxGroupedRequest = 256
+	// minLargeRequest is the size from which a request would noticeably delay single payments in its group.
+	minLargeRequest   = 256
 	maxGroupTransfers = 4096
 )
 
-// submitter is a group commit: the small submissions that arrive while one group is processed form the
+// submitter is a group commit: the submissions that arrive while one group is processed form the
 // next, and share one signature batch and one fsync. No timer runs, so a request waits only for earlier ones.
 type submitter struct {
+	// yield runs before a group closes.
+	yield   func()
 	process func([]types.SignedTransfer) []pool.Status
+	// Small and large requests have separate groups, so at most two groups compete with the node's other work.
+	small, large groupQueue
+}
 
+type groupQueue struct {
 	// mutex guards latest, and the transfers and isClosed of each group.
 	mutex  sync.Mutex
 	latest *submissionGroup
@@ -32,31 +38,36 @@ type submissionGroup struct {
 }
 
 // join returns the request's group and its offset there. If the request opens the group, previous is the one before it, or nil.
-func (s *submitter) join(transfers []types.SignedTransfer) (group, previous *submissionGroup, offset int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.latest == nil || s.latest.isClosed || len(s.latest.transfers) >= maxGroupTransfers {
-		previous, s.latest = s.latest, &submissionGroup{done: make(chan struct{})}
+func (q *groupQueue) join(transfers []types.SignedTransfer) (group, previous *submissionGroup, offset int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.latest == nil || q.latest.isClosed || len(q.latest.transfers) >= maxGroupTransfers {
+		previous, q.latest = q.latest, &submissionGroup{done: make(chan struct{})}
 	}
-	offset = len(s.latest.transfers)
-	s.latest.transfers = append(s.latest.transfers, transfers...)
-	return s.latest, previous, offset
+	offset = len(q.latest.transfers)
+	q.latest.transfers = append(q.latest.transfers, transfers...)
+	return q.latest, previous, offset
 }
 
 // submit is pool.Pool.Submit. The request that opens a group also processes it.
 func (s *submitter) submit(transfers []types.SignedTransfer) []pool.Status {
-	if len(transfers) == 0 || len(transfers) >= maxGroupedRequest {
-		return s.process(transfers)
+	if len(transfers) == 0 {
+		return nil
 	}
-	group, previous, offset := s.join(transfers)
+	queue := &s.small
+	if len(transfers) >= minLargeRequest {
+		queue = &s.large
+	}
+	group, previous, offset := queue.join(transfers)
 	if offset == 0 {
 		if previous != nil {
 			<-previous.done
 		}
+		s.yield()
 		runtime.Gosched() // On a saturated core, the requests that have already arrived join too.
-		s.mutex.Lock()
+		queue.mutex.Lock()
 		group.isClosed = true
-		s.mutex.Unlock()
+		queue.mutex.Unlock()
 		group.statuses = s.process(group.transfers)
 		close(group.done)
 	}

@@ -14,7 +14,7 @@ func TestConcurrentSubmissionsAreMergedAndGetTheirOwnStatuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount, requestCount = 10, 20
 		calls := make(chan bool, clientCount*requestCount)
-		s := &submitter{process: func(transfers []types.SignedTransfer) (statuses []pool.Status) {
+		s := &submitter{yield: func() {}, process: func(transfers []types.SignedTransfer) (statuses []pool.Status) {
 			calls <- true
 			time.Sleep(time.Millisecond) // The fsync, in virtual time.
 			for _, signed := range transfers {
@@ -43,7 +43,7 @@ func TestConcurrentSubmissionsAreMergedAndGetTheirOwnStatuses(t *testing.T) {
 func TestSubmissionWaitsOnlyForTheRunningGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const processDuration = 4 * time.Millisecond
-		s := &submitter{process: func(transfers []types.SignedTransfer) []pool.Status {
+		s := &submitter{yield: func() {}, process: func(transfers []types.SignedTransfer) []pool.Status {
 			time.Sleep(processDuration)
 			return make([]pool.Status, len(transfers))
 		}}

@@ -148,6 +148,8 @@ func (c *Chain) runTransition(parentState *state.State, block *types.Block) (*st
 	if postState := c.States.takePrepared(block.Root); postState != nil {
 		return postState, nil
 	}
+	exitGate := c.gate.enter(len(block.Body.Transfers))
+	defer exitGate()
 	options := transition.Options{IsFinal: c.isInAnchor(block.Root), ListUnverified: c.Hooks.ListUnverified}
 	return c.Rules.Apply(block.Header.ParentRoot, parentState, block, options)
 }

@@ -36,6 +36,8 @@ func (p *Proposals) ChooseParent(slot uint64) (*store.Entry, *state.State) {
 
 // Build returns an unsigned block, whose import will not run the transition again.
 func (p *Proposals) Build(parent *store.Entry, parentState *state.State, position types.Position, proposal *transition.Proposal) *types.Block {
+	exitGate := p.gate.enter(len(proposal.Transfers))
+	defer exitGate()
 	block, postState := p.Rules.Build(parent.Root, parentState, position, proposal)
 	p.states.addPrepared(block.Root, postState)
 	return block
@@ -57,6 +59,8 @@ func (p *Proposals) Confirm(block *types.Block) error {
 	if err != nil {
 		return newUnknownParentError(block)
 	}
+	exitGate := p.gate.enter(len(block.Body.Transfers))
+	defer exitGate()
 	postState, err := p.Rules.Apply(parent.Root, parentState, block, transition.Options{IsUnsigned: true, ListUnverified: p.Hooks.ListUnverified})
 	if err == nil {
 		p.states.addPrepared(block.Root, postState)

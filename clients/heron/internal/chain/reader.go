@@ -73,6 +73,7 @@ type Reader struct {
 	nextServingErrorSlot atomic.Uint64
 	retention            retentionCache
 	recentLoads          loadCache
+	gate                 transitionGate
 }
 
 // GetView returns the current view.

@@ -23,11 +23,13 @@ const (
 	maxCommittees = 16
 	// maxJustifiedStates covers what a block justifies and what the proof in it finalizes.
 	maxJustifiedStates = 2
+	// maxSegmentStates covers finality that lags the head by that many segments. Each proof would otherwise cost a replay.
+	maxSegmentStates = 4
 	// maxEmptyBlockStates bounds the states that only blocks without transfers separate.
 	maxEmptyBlockStates = 32
 	// maxStates adds the head, the finalized block, the latest parent, the latest fetched block, an
 	// unsaved checkpoint, the one that the store keeps as a base, and the states of empty blocks, which share their pages and count as one.
-	maxStates = maxTipStates + maxPreparedStates + maxJustifiedStates + 7
+	maxStates = maxTipStates + maxPreparedStates + maxJustifiedStates + maxSegmentStates + 7
 	// recordBytes is the memory of an account with its cached roots.
 	recordBytes = 104
 	// windowBytes is the memory of a member's references with their cached roots and their index.
@@ -55,6 +57,8 @@ type StateCache struct {
 	emptyBlocks *stateMap
 	// justified holds the likely sources of the next finality proofs.
 	justified *stateMap
+	// segments holds the latest parents in slots with several segments, until finality passes them. A stall adds none.
+	segments *stateMap
 	// unsaved is the latest epoch checkpoint, until its snapshot is written.
 	unsaved    *stateMap
 	committees *bounded.Map[types.Root, *state.Committee]
@@ -65,7 +69,7 @@ func newStateCache(reader *Reader) *StateCache {
 	newMap := bounded.NewMap[types.Root, *state.State]
 	s.tips, s.parent, s.unsaved = newMap(maxTipStates), newMap(1), newMap(1)
 	s.justified, s.prepared, s.fetched = newMap(maxJustifiedStates), newMap(maxPreparedStates), newMap(1)
-	s.emptyBlocks = newMap(maxEmptyBlockStates)
+	s.emptyBlocks, s.segments = newMap(maxEmptyBlockStates), newMap(maxSegmentStates)
 	s.committees = bounded.NewMap[types.Root, *state.Committee](maxCommittees)
 	return s
 }
@@ -87,6 +91,9 @@ func (s *StateCache) addImported(block *types.Block, parentState, postState *sta
 	defer s.mutex.Unlock()
 	if justifiedState != nil {
 		s.justified.Put(justifiedRoot, justifiedState)
+	}
+	if !block.Header.Position.IsInitial() || !parentState.Core.Position.IsInitial() {
+		s.segments.Put(parentRoot, parentState)
 	}
 	s.sameBranchCount++
 	if parentRoot != s.lastRoot {
@@ -149,7 +156,7 @@ func deleteStatesBefore(states *stateMap, position types.Position) {
 func (s *StateCache) get(root types.Root) *state.State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, states := range []*stateMap{s.tips, s.fetched, s.emptyBlocks, s.parent, s.justified, s.unsaved} {
+	for _, states := range []*stateMap{s.tips, s.fetched, s.emptyBlocks, s.parent, s.justified, s.segments, s.unsaved} {
 		if cached, isCached := states.Get(root); isCached {
 			return cached
 		}
@@ -176,7 +183,7 @@ func (s *StateCache) releaseSaved(ids []store.SnapshotID) {
 func (s *StateCache) releaseBefore(position types.Position) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, states := range []*stateMap{s.tips, s.fetched, s.emptyBlocks, s.parent, s.justified, s.prepared} {
+	for _, states := range []*stateMap{s.tips, s.fetched, s.emptyBlocks, s.parent, s.justified, s.segments, s.prepared} {
 		deleteStatesBefore(states, position)
 	}
 }
@@ -200,7 +207,7 @@ func (s *StateCache) getUsage(view *View) []bounded.Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	distinct := map[*state.State]bool{view.HeadState: true, view.FinalizedState: true}
-	for _, states := range []*stateMap{s.tips, s.fetched, s.parent, s.justified, s.prepared, s.unsaved} {
+	for _, states := range []*stateMap{s.tips, s.fetched, s.parent, s.justified, s.segments, s.prepared, s.unsaved} {
 		for _, cached := range states.All() {
 			distinct[cached] = true
 		}

@@ -58,6 +58,7 @@ func decodeY(y *field.Element, encoding *[32]byte) {
 func decompressAll(count int, getEncoding func(int) *[32]byte, accept func(index int, x, y *field.Element)) {
 	var x, y, u, v [decompressionWidth]field.Element
 	for start := 0; start < count; start += decompressionWidth {
+		yieldPeriodically(start)
 		width := min(decompressionWidth, count-start)
 		for i := range width {
 			decodeY(&y[i], getEncoding(start+i))

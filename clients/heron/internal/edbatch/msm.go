@@ -90,6 +90,7 @@ func sumTermsPortable(terms []term, shortCount int) *edwards25519.Point {
 		}
 		clear(isUsed)
 		for i := range activeTerms {
+			yieldPeriodically(i)
 			digit := activeTerms[i].takeDigit(activeTerms[i].getBits(offset), windowBits)
 			if digit == 0 {
 				continue

@@ -124,6 +124,7 @@ func (s *multiplier) sumTerms(allTerms []term, shortCount int) *edwards25519.Poi
 			s.buckets[i] = identityBucket
 		}
 		for start := 0; start < len(terms); start += laneCount {
+			yieldPeriodically(start)
 			s.addToBuckets(terms[start:min(start+laneCount, len(terms))], offset, windowBits)
 		}
 		s.scratch.sumBuckets(windowSums[firstWindow:], s.buckets)

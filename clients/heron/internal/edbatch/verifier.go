@@ -113,11 +113,23 @@ func (v *Verifier) FindInvalid(count int, getItem func(index int, item *Item)) [
 	return invalid
 }
 
+// CountWorkers returns the number of cores on which count signatures are verified.
+func CountWorkers(count int) int { return max(1, min(runtime.GOMAXPROCS(0), count/minShardSize)) }
+
+// yieldPeriodically is called with each index of a loop. With one thread, it lets other goroutines run about twice
+// a millisecond. The runtime does so every 10 ms, and a vote round has dozens of such waits in a row.
+func yieldPeriodically(index int) {
+	const period = 256
+	if index%period == 0 && index > 0 && runtime.GOMAXPROCS(0) == 1 {
+		runtime.Gosched()
+	}
+}
+
 func (v *Verifier) runShards(count, maxSize int, process func(s *shard, start, end int)) {
 	if count == 0 {
 		return
 	}
-	workerCount := max(1, min(runtime.GOMAXPROCS(0), count/minShardSize))
+	workerCount := CountWorkers(count)
 	shardCount := max(workerCount, (count+maxSize-1)/maxSize)
 	var nextShard atomic.Int64
 	work := func() {
@@ -187,6 +199,7 @@ func (s *shard) prepare(cache *keyCache, start, end int, getItem func(int, *Item
 	clear(s.keyIndices)
 	item := new(Item)
 	for index := start; index < end; index++ {
+		yieldPeriodically(index - start)
 		getItem(index, item)
 		signature := preparedSignature{itemIndex: int32(index), encodedR: [32]byte(item.Signature[:32])}
 		if _, err := signature.zs.SetCanonicalBytes(item.Signature[32:]); err != nil {

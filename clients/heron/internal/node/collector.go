@@ -13,7 +13,7 @@ import (
 // fit it, so the collector never runs continuously (journal/heron-memory.md).
 const (
 	minBudgetBytes = 72 << 20
-	// budgetBytesPerTransfer applies to the size of recent blocks; it exceeds the minimum from 50,000.
+	// budgetBytesPerTransfer applies to the transfers of recent slots; it exceeds the minimum from 50,000.
 	budgetBytesPerTransfer = 1536
 	minHeadroomPercent     = 10
 )
@@ -31,11 +31,20 @@ func runAfterEachCollection(step func() bool) {
 }
 
 // collectorTuner makes the memory limit follow the live heap and the size of recent blocks.
-type collectorTuner struct{ blockTransferCount atomic.Uint64 }
+type collectorTuner struct {
+	blockTransferCount atomic.Uint64
+	// slot is that of the latest import.
+	slot uint64
+}
 
-// recordBlock follows each import. The remembered size falls by a quarter with each smaller block.
-func (t *collectorTuner) recordBlock(transferCount int) {
-	t.blockTransferCount.Store(max(uint64(transferCount), t.blockTransferCount.Load()*3/4))
+// recordBlock takes the transfers of a slot's segments so far. The remembered count falls by a quarter with each
+// smaller slot. Calls must not overlap.
+func (t *collectorTuner) recordBlock(slot, transferCount uint64) {
+	remembered := t.blockTransferCount.Load()
+	if slot != t.slot {
+		t.slot, remembered = slot, remembered*3/4
+	}
+	t.blockTransferCount.Store(max(transferCount, remembered))
 }
 
 // startCollectorTuner leaves the collector alone if GOGC or GOMEMLIMIT is set.

@@ -42,7 +42,7 @@ func (n *node) OnVoteActions(actions *grid.Actions) { n.metrics.CountVoteActions
 func (n *node) OnChainChange(previous, current *chain.View, imported *chain.Import) {
 	if imported != nil {
 		block := imported.Block
-		n.collector.recordBlock(len(block.Body.Transfers))
+		n.collector.recordBlock(block.Header.GetSlot(), max(uint64(len(block.Body.Transfers)), imported.PostState.Core.SlotTransferCount))
 		n.metrics.ImportedBlocks.Inc()
 		n.metrics.ImportedTransfers.Add(float64(len(block.Body.Transfers)))
 		n.metrics.ImportedBlockBytes.Add(float64(ssz.GetSize(&block.SignedBlock)))
