@@ -40,6 +40,26 @@ func computeMedian(samples []clockSample, ownMs int64) int64 {
 	return ownMs
 }
 
+// computePeerClock adds to the median the mean of the middle half of the differences from it, each clamped to
+// maxDifferenceMs. If half of the clocks are off, the median alone would differ between nodes (NET-STATUS-2).
+func computePeerClock(samples []clockSample, ownMs, maxDifferenceMs int64) int64 {
+	centerMs := computeMedian(samples, ownMs) // It sorts the samples.
+	var total, passed, weightedSum float64
+	for _, sample := range samples {
+		total += float64(sample.weight)
+	}
+	if total == 0 {
+		return centerMs
+	}
+	for _, sample := range samples {
+		start := passed
+		passed += float64(sample.weight)
+		keptWeight := max(0, min(passed, total*3/4)-max(start, total/4))
+		weightedSum += keptWeight * float64(min(max(sample.clockMs-centerMs, -maxDifferenceMs), maxDifferenceMs))
+	}
+	return centerMs + int64(math.Round(weightedSum/(total/2)))
+}
+
 // ClockSurvey is what the live peers say about the time. Each member counts once, by its stake.
 type ClockSurvey struct {
 	PeerClockMs int64
@@ -73,7 +93,7 @@ func (m *Monitor) SurveyClocks() ClockSurvey {
 		samples = append(samples, clockSample{computeMedian(peerSamples, ownMs), view.Stakes[member]})
 		sampledStake += view.Stakes[member]
 	}
-	peerClockMs := computeMedian(samples, ownMs)
+	peerClockMs := computePeerClock(samples, ownMs, int64(m.config.SlotDurationMs)/6)
 	m.behindMajority.update(view.IsReady && 2*view.GetStake(view.IsAhead) > sampledStake, m.getNow())
 	isBehind := m.behindMajority.getDuration(m.getNow()) >= m.config.Slots(1)
 	needsClockStake := view.IsReady && types.IsOlder(view.Head.Position.GetSlot(), m.config.SlotAt(ownMs), maxUnsampledHeadAgeSlots) && m.HasSigner()

@@ -15,3 +15,20 @@ func TestMedianIsWeightedAndNearestToTheOwnClock(t *testing.T) {
 		t.Errorf("median=%d without stake, expected the own clock", actual)
 	}
 }
+
+func TestPeerClockIsTheMeanOfTheMiddleHalf(t *testing.T) {
+	for _, test := range []struct {
+		samples           []clockSample
+		ownMs, expectedMs int64
+	}{
+		{[]clockSample{{0, 1}, {0, 1}, {900, 1}, {900, 1}}, 0, 450},
+		{[]clockSample{{0, 1}, {0, 1}, {900, 1}, {900, 1}}, 900, 450},
+		{[]clockSample{{0, 1}, {0, 1}, {0, 1}, {900, 1}}, 900, 0},
+		{[]clockSample{{0, 5}, {60_000, 3}}, 0, 250},
+		{[]clockSample{{900, 0}}, 50, 50},
+	} {
+		if actualMs := computePeerClock(test.samples, test.ownMs, 1000); actualMs != test.expectedMs {
+			t.Errorf("samples=%v and own_ms=%d: peer_clock_ms=%d, expected %d", test.samples, test.ownMs, actualMs, test.expectedMs)
+		}
+	}
+}
