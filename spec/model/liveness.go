@@ -28,6 +28,7 @@ type livenessSearch struct {
 	// finishedRuns has the recoveries of the current tree. Many histories leave the signers in the same states.
 	finishedRuns map[recoveryKey]bool
 	recovery     *recovery
+	starts       []recoveryStart
 	outcome      voteOutcome
 }
 
@@ -41,7 +42,12 @@ type recoveryKey struct {
 }
 
 func newLivenessSearch(t *tree, result *Result) *livenessSearch {
+	starts := []recoveryStart{{}, {isRestart: true}, {emptySlots: maxCertificateAge}, {emptySlots: maxCertificateAge, isRestart: true}}
+	if t.bounds.Property == BoundedFailover {
+		starts = listFailoverStarts(t.bounds.HonestCount)
+	}
 	return &livenessSearch{
+		starts:      starts,
 		signerRules: signerRules{tree: t}, quorum: newQuorumRule(t.bounds, ""), result: result,
 		states: make([]signerState, 1), stateCounts: [MaxBlocks + 1]int{1},
 		signers: make([]signerState, t.bounds.HonestCount), histories: make([]history, t.bounds.HonestCount), recovery: newRecovery(t),
@@ -88,6 +94,9 @@ func (l *livenessSearch) getRecoveryKey(view nodeView, start recoveryStart) reco
 		key.classes[group] = classes[index]
 	}
 	if len(l.tree.bounds.Sets) == 1 { // The groups are interchangeable.
+		if start.fault == silentProposer {
+			key.start.backup = key.classes[start.backup]
+		}
 		slices.Sort(key.classes[:len(l.stateIndices)])
 	}
 	return key
@@ -157,7 +166,7 @@ func (l *livenessSearch) recoverFromEachView(retained, voted, locked blockMask, 
 }
 
 func (l *livenessSearch) recoverAtEachStart(view nodeView) {
-	for _, start := range []recoveryStart{{0, false}, {0, true}, {maxCertificateAge, false}, {maxCertificateAge, true}} {
+	for _, start := range l.starts {
 		key := l.getRecoveryKey(view, start)
 		if l.finishedRuns[key] {
 			continue
@@ -166,8 +175,9 @@ func (l *livenessSearch) recoverAtEachStart(view nodeView) {
 		slotCount, hasRecovered := l.recovery.runSlots(l.signers, view, start)
 		l.result.RecoveryCount++
 		l.result.MaxRecoverySlots = max(l.result.MaxRecoverySlots, slotCount)
-		if !hasRecovered {
-			l.outcome.violation = fmt.Sprintf("no new finality from view=%+v and start=%+v; honest {votes commits finalizeVotes} masks: %b", view, start, l.histories)
+		if !hasRecovered || l.tree.bounds.Property == BoundedFailover && slotCount > l.recovery.getFailoverSlotLimit(l.signers, view, start) {
+			l.outcome.violation = fmt.Sprintf("no new finality in time from view=%+v and start=%+v: slot_count=%d; honest {votes commits finalizeVotes} masks: %b",
+				view, start, slotCount, l.histories)
 		}
 	}
 }

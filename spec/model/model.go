@@ -65,9 +65,13 @@ const (
 	NoConflictingBlocks
 	// NoPermanentHalt is that a synchronous honest run finalizes a new block from every state.
 	NoPermanentHalt
+	// BoundedFailover is NoPermanentHalt with a slotFault, and with a limit of one or two slots. It needs version 3 from the genesis.
+	BoundedFailover
 	// ConsistentSignatures is that a group's votes of one slot lie on one chain, as do its blocks, and that its commit bits are true.
 	ConsistentSignatures
 )
+
+func (p Property) isLiveness() bool { return p == NoPermanentHalt || p == BoundedFailover }
 
 // Result is the outcome of Check.
 type Result struct {
@@ -92,7 +96,7 @@ func Check(bounds Bounds) (Result, error) {
 		return Result{}, fmt.Errorf("BlockCount=%d, SlotsPerCheckpoint=%d and %d sets, expected 1 to %d, at least 1 and at least 1",
 			bounds.BlockCount, bounds.SlotsPerCheckpoint, len(bounds.Sets), MaxBlocks)
 	}
-	if bounds.Property == NoPermanentHalt && (bounds.BlockCount > MaxLivenessBlocks || bounds.HonestCount > maxLivenessGroups || !bounds.HasFinalizeVotes) {
+	if bounds.Property.isLiveness() && (bounds.BlockCount > MaxLivenessBlocks || bounds.HonestCount > maxLivenessGroups || !bounds.HasFinalizeVotes) {
 		return Result{}, fmt.Errorf("BlockCount=%d, HonestCount=%d and HasFinalizeVotes=%t, expected at most %d, at most %d and true",
 			bounds.BlockCount, bounds.HonestCount, bounds.HasFinalizeVotes, MaxLivenessBlocks, maxLivenessGroups)
 	}
@@ -192,7 +196,7 @@ func (s *search) examineTree() {
 }
 
 func (s *search) evaluateTree(isLeaf bool) voteOutcome {
-	if s.bounds.Property == NoPermanentHalt {
+	if s.bounds.Property.isLiveness() {
 		return s.liveness.evaluateTree()
 	}
 	if s.bounds.Property == ConsistentSignatures {

@@ -63,6 +63,13 @@ const (
 	StrandedComparedBySlot      Mutation = "stranded_compared_by_slot"
 )
 
+// The mutations of the rules that keep a failure from costing a slot.
+const (
+	NoParentWait             Mutation = "builder_does_not_wait_for_certificate"
+	BackupNeedsVoteForParent Mutation = "backup_needs_vote_for_parent"
+	BackupRefusesAfterChild  Mutation = "backup_refuses_after_vote_for_child"
+)
+
 // The mutations of the rules that release an early lock.
 const (
 	NoStrandedParent             Mutation = "stranded_certificate_does_not_choose_parent"

@@ -22,10 +22,13 @@ type recoveryStart struct {
 	emptySlots uint64
 	// isRestart is true if every node and signer starts again from its disk.
 	isRestart bool
+	fault     slotFault
+	// backup is the group that continues after a silentProposer.
+	backup int
 }
 
 // recovery is a synchronous run with honest proposers, in which the Byzantine groups are silent.
-// Its blocks are initial segments, which are all that a stalled network makes.
+// After a slotFault in the first slot, its blocks are initial segments, which are all that a stalled network makes.
 type recovery struct {
 	signerRules
 	quorum    *quorumRule
@@ -50,7 +53,11 @@ func (r *recovery) runSlots(signers []signerState, view nodeView, start recovery
 		r.restartAll(firstSlot)
 	}
 	for slot := firstSlot; t.blockCount < MaxBlocks; slot++ {
-		r.proposeBlock(slot)
+		if slot > firstSlot {
+			r.proposeBlock(slot)
+		} else if !r.proposeInFaultySlot(slot, start) {
+			continue
+		}
 		quorums := r.runVoteRounds()
 		if slotCount == 0 && quorums.finalizeVotes.contains(t.blockCount) {
 			slotCount = slot + 1 - firstSlot
@@ -104,6 +111,11 @@ func (r *recovery) proposeBlock(slot uint64) {
 		included = r.view.certified
 	}
 	position, _ := t.findChildPosition(parent, slot, 0)
+	r.appendBlock(position, parent, included)
+}
+
+func (r *recovery) appendBlock(position types.Position, parent, included int) {
+	t := r.tree
 	t.blockCount++
 	t.writeBlock(position, parent, included, r.view.hasEpochProof && t.canPromote(parent, included))
 	if t.isOutranked(r.view.head, 1<<t.blockCount) {

@@ -28,11 +28,11 @@ func (c *Core) planSegment() segmentPlan {
 	slot := uint64(c.schedule.slot)
 	isParentInSlot := plan.parent.Position.GetSlot() == slot
 	hasVotedForEarlierChild := c.protection.LastVoteSlot < slot && c.lastVoteParentRoot == plan.parent.Root
-	if plan.parent.Position.GetSlot() > slot || plan.lastVote != plan.parent && !hasVotedForEarlierChild {
+	if plan.parent.Position.GetSlot() > slot || plan.lastVote.Position.IsAfter(plan.parent.Position) && !hasVotedForEarlierChild {
 		return segmentPlan{}
 	}
 	if c.protection.LastBlockSlot >= slot {
-		if !isParentInSlot || c.protection.LastBlock != plan.parent || plan.parent.Position.GetNumber() >= c.schedule.segmentLimit {
+		if !isParentInSlot || plan.lastVote != plan.parent || c.protection.LastBlock != plan.parent || plan.parent.Position.GetNumber() >= c.schedule.segmentLimit {
 			return segmentPlan{}
 		}
 		plan.position = plan.parent.Position.GetSuccessor()

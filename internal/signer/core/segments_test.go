@@ -30,6 +30,15 @@ func newStreamingHarness(t *testing.T, finalizeRoundMs int64, proposalSlots ...u
 }
 
 func startStreaming(voting *harness, finalizeRoundMs int64, proposalSlots ...uint64) *streamingHarness {
+	h := prepareStreaming(voting, finalizeRoundMs, proposalSlots...)
+	h.advanceTo(streamingSlot, -1)
+	h.sendStatuses()
+	h.advanceTime(1)
+	return h
+}
+
+// prepareStreaming returns in the slot before streamingSlot, whose initial segment is final.
+func prepareStreaming(voting *harness, finalizeRoundMs int64, proposalSlots ...uint64) *streamingHarness {
 	h := &streamingHarness{harness: voting, finalizeRoundMs: finalizeRoundMs}
 	h.produceBlocks(2) // An upgrade is at a checkpoint boundary, here slot 16.
 	h.status = direct.SegmentStatus{SegmentLimit: testSegmentLimit, RoundTripMs: testRoundTripMs}
@@ -44,9 +53,6 @@ func startStreaming(voting *harness, finalizeRoundMs int64, proposalSlots ...uin
 			return h.extendHead(types.NewSegmentPosition(slot, 0, 1)).NewBuildResponse()
 		}
 	}
-	h.advanceTo(streamingSlot, -1)
-	h.sendStatuses()
-	h.advanceTime(1)
 	return h
 }
 
