@@ -11,7 +11,7 @@ import (
 // A slot's results and accounts must not depend on where its segments end, with a failed transfer at each boundary.
 func TestEverySplitOfABlockGivesTheSameLedger(t *testing.T) {
 	layout := builder.NewSmallLayout()
-	layout.ProtocolVersion = types.Version3
+	layout.ProtocolVersion, layout.SegmentIntervalMs = types.Version3, layout.Config.SlotDurationMs/8
 	b, pay := builder.New(1, layout), builder.NewTransfer
 	withExpiry := func(slot uint64) types.Transfer {
 		transfer := pay(0, 1, 1)
