@@ -6,3 +6,71 @@
 2. Why did a segment of 4,073 transfers get no certificate when a site was lost in a burst?
 3. What does a lost site cost the banks whose first node is in it?
 4. Why do the slowest steady transfers come through two banks?
+
+**The method.** The network is that of [segments-in-three-sites.md](segments-in-three-sites.md). The programs were built with an overlay of `crypto/tls` (`go build -overlay`) that writes the time, peer, kind, length and position of every direct frame to shared memory. So all three clients and the signer are traced alike, and none was changed. Each host's clock was corrected by its offset from the recorder's, and its counters were read four times a second. The trace's own cost was not isolated.
+
+## The steady load at `1090b85f`
+
+34 slots from the genesis, 67,643 transfers, 15.8 segments a slot; every promise held and every result was right. **These hosts were contended:** other machines stole 12% of their CPU time, and 31 to 48% on three. The run before, on quiet hosts, had a p99 of 0.95 s.
+
+| From the intended submit time to the proved result, ms | Measured | Limit | Ratio |
+|---|---|---|---|
+| The typical transfer | 692 | 340 | 2.0 |
+| The slowest 1% | 1,412 (maximum 3,504) | 540 | 2.6 |
+
+The limit counts four one-way delays of 40 ms, since a quorum needs two sites: to the proposer (none for the 35% in the banks' site), the segment, the votes and the finalize votes. It adds 5 ms of cryptography and the wait for a segment, which is half of the 375 ms interval or all of it. That cryptography is 5% of a host's cores.
+
+| A transfer's phase, ms | Typical | 90% | 99% | Median of the slowest 1% |
+|---|---|---|---|---|
+| The bank signs and stores it, and waits for its previous request | 1 | 41 | 254 | 208 |
+| Its node acknowledges it (beside forwarding) | 13 | 81 | 343 | 317 |
+| From the request until the builder has it | 65 | 96 | 196 | 212 |
+| It waits for the segment, and the build (4, 16 and 69) | 186 | 337 | 424 | 274 |
+| A second client confirms, and the signer signs | 10 | 23 | 61 | 11 |
+| From the signature until the median node has finalized it | 405 | 467 | 517 | 402 |
+| The same until the bank has the proof | 402 | 521 | 867 | 959 |
+| Of that, after the bank's own node had finalized it | 0 | 19 | 101 | 3 |
+
+| A segment's phase, ms from its signature: the median segment (the slowest 1%) | 50% of the nodes | 90% | The last |
+|---|---|---|---|
+| Spread: the pushed copy has arrived | 67 (125) | 109 (167) | 209 (1,008) |
+| Imported, fsynced and offered | 111 (162) | 174 (255) | 859 (3,771) |
+| The signer has voted | 119 (169) | 161 (220) | 296 (896) |
+| The member's sum is sent | 211 (271) | 249 (322) | 401 (1,460) |
+| The certificate is fsynced and reported | 261 (325) | 299 (387) | 835 (3,415) |
+| The finalize vote | 268 (333) | 298 (376) | 418 (941) |
+| Its sum is sent | 353 (433) | 379 (455) | 462 (796) |
+| Finalized | 405 (517) | 453 (600) | 1,015 (4,257) |
+
+| The hosts' four cores | Share |
+|---|---|
+| Computing: nodes and signers in user mode | 25% |
+| Their system calls, for sockets and files | 8% |
+| Sending, outside them: the hosts' tunnels and their supervisor. A host sends 28 Mbit/s | 18% |
+| Stolen | 12% |
+| Idle with a write outstanding. The disk is busy 40% of the time, with 570 writes a second | 3% |
+| Idle: waiting for another site, or for the next segment | 33% |
+
+A host's 15 nodes get each segment together, so idle cores do not mean short queues. Some thread waited for a core 47% of the time and for the disk 19%, and threads were runnable 4.3 times as long as they ran. That is most of the 44 ms from a copy's arrival to the offer.
+
+**The typical transfer mostly waits for the network.** From the signature, the limit has three crossings between sites, and we make up to eight. A member's nodes are in all sites, so the push crosses twice, and each round three times: own votes, the sum and the certificate. The two waits for own votes take 92 and 85 ms.
+
+**The last were last because of slower machines.** Four of the 40 hosts had 53 to 67% of the last tenth of the nodes, in every phase that computes. Three were those with the most stolen time. The fourth needed 1.5 times the others' CPU time in its signers, whose work is the same everywhere. None received more traffic. The quorum does not wait for them, but a bank does: **82% of the slowest 1% came through five banks whose node was on one of them.** Those transfers' segments were as fast as any (402 against 405 ms). The bank paid for its node's lag three times: behind its previous request, in forwarding, and in finalizing. It stays with a node that is slow but answers. The two banks of the earlier run have the same pattern, with acknowledgements of 255 and 339 ms.
+
+## A site lost in a burst
+
+The site was lost for 45 s each time.
+
+| The minute from the loss | p99, s | Maximum, s |
+|---|---|---|
+| In a 10x burst, three times | 4.50, 5.80, 3.61 | 5.94, 8.16, 4.68 |
+| The same, with 8 banks' first nodes in the lost site | 3.83 | 6.47 |
+| The steady load, with those 8 banks | 2.53 | 4.25 |
+
+Those 8 banks were not among the slowest in the steady loss, whose worst transfers waited for a backup.
+
+**The segment without a certificate is the push's.** Above 2,048 transfers a member gets one copy. After the loss 8 to 13 of those links were dead, and the builder used the same ones 16 s later. So the push reached 280 to 335 of the 420 survivors, and a quorum needs 400. The fallback to gossip waits for 1.5 times the initial segment's round, which was over a second. The missed members' nodes imported 1.2 to 1.4 s after the signature, and the others voted after 0.4 to 0.6 s (medians). Twice that was a slot's last segment, which ended with 381 and 363 votes. The next initial segment then waited 500 ms for that certificate.
+
+**A burst is slow without a loss, too,** with cores 30% idle. A copy of 500 KB takes 250 to 400 ms from its first byte to its last between sites, and 51 ms on some links that have just carried one, which fits TCP's window growth. That happens twice in series, to the member and then to its other sites. The builder also takes 130 to 300 ms to write its 53 copies. One backup's first large segment missed the vote deadline with 397 votes, because the signer timed it by its predecessor of 1,024 transfers.
+
+**Wrong guesses.** We also suspected sums sent to dead collectors, and votes queued behind copies. Neither was needed to explain these segments: each lacked signed votes.
