@@ -74,3 +74,7 @@ Those 8 banks were not among the slowest in the steady loss, whose worst transfe
 **A burst is slow without a loss, too,** with cores 30% idle. A copy of 500 KB takes 250 to 400 ms from its first byte to its last between sites, and 51 ms on some links that have just carried one, which fits TCP's window growth. That happens twice in series, to the member and then to its other sites. The builder also takes 130 to 300 ms to write its 53 copies. One backup's first large segment missed the vote deadline with 397 votes, because the signer timed it by its predecessor of 1,024 transfers.
 
 **Wrong guesses.** We also suspected sums sent to dead collectors, and votes queued behind copies. Neither was needed to explain these segments: each lacked signed votes.
+
+## Which TCP window
+
+**The question,** for two hosts 80 ms apart, since this machine's kernel cannot delay packets: which window costs those round trips, and does a socket option or only a sysctl remove it?
