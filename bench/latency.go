@@ -25,6 +25,7 @@ type latencyComparison struct {
 	nodeCount, peerCount                               int
 	seed                                               uint64
 	linkDelay, duration, slotDuration, segmentInterval time.Duration
+	killsProposer                                      bool
 }
 
 // latencyFigures describes one system. CPUMsPerSecond is the mean of its nodes, each with its signer.
@@ -50,6 +51,7 @@ func newLatencyCommand() *cobra.Command {
 	flags.DurationVar(&c.duration, "duration", 30*time.Second, "the measured part of each load")
 	flags.DurationVar(&c.slotDuration, "slot-duration", 4*time.Second, "Puddlewick's slot duration")
 	flags.DurationVar(&c.segmentInterval, "segment-interval", 129*time.Millisecond, "Puddlewick's segment interval; a slot has at most 31 segments")
+	flags.BoolVar(&c.killsProposer, "kill-proposer", false, "kill a proposer of each system half a slot into the measured part")
 	return command
 }
 
@@ -63,9 +65,13 @@ func (c *latencyComparison) formatScenario() []byte {
 	text := fmt.Appendf(nil, `network: {nodes: %d, members: %d, slot_duration: %s, segment_interval: %s}
 slots: %d
 load: {rate: %d, seed: %d}
-faults: [{slot: 1, action: delay, delay_ms: %d, duration_slots: 100000}]
-expect:
+faults:
+  - {slot: 1, action: delay, delay_ms: %d, duration_slots: 100000}
 `, c.nodeCount, c.nodeCount/3, c.slotDuration, c.segmentInterval, warmUpSlotCount+c.countSlots(c.duration), standardRate, c.seed, c.linkDelay.Milliseconds())
+	if c.killsProposer {
+		text = fmt.Appendf(text, "  - {slot: %d, action: kill, nodes: proposer, after_ms: %d, duration_slots: %d}\n", warmUpSlotCount+1, c.slotDuration.Milliseconds()/2, c.countSlots(c.duration))
+	}
+	text = append(text, "expect:\n"...)
 	for _, measure := range []string{"finality_p50_seconds", "finality_p99_seconds", "finality_maximum_seconds", "cpu_ms_per_slot"} {
 		text = fmt.Appendf(text, "  - {from_slot: %d, min_%s: 0}\n", warmUpSlotCount+1, measure)
 	}

@@ -51,8 +51,19 @@ func (c *latencyComparison) measurePeerLatency(ctx context.Context, s *scenario.
 		_, err := signed.Run(groupContext, start, end.Add(peerDrainTimeout))
 		return err
 	})
+	pids := validators.GetPIDs()
+	if c.killsProposer {
+		// Proposers rotate with each block, so this one's turn comes within seconds. It serves no bank.
+		pids = pids[:len(pids)-1]
+		group.Go(func() error {
+			if err := sdk.Sleep(groupContext, time.Until(start.Add(warmUp+c.slotDuration/2))); err != nil {
+				return err
+			}
+			return validators.KillLastValidator()
+		})
+	}
 	group.Go(func() (err error) {
-		figures.CPUMsPerSecond, err = measureMeanCPU(groupContext, validators.GetPIDs(), start.Add(warmUp), end)
+		figures.CPUMsPerSecond, err = measureMeanCPU(groupContext, pids, start.Add(warmUp), end)
 		return err
 	})
 	if err := group.Wait(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/bench/internal/cores"
@@ -57,6 +58,8 @@ type Network struct {
 	processes []*exec.Cmd
 	relays    []*scenario.RelayProcess
 	nodes     []*client
+	// isLastKilled excludes the last validator from the checks.
+	isLastKilled atomic.Bool
 }
 
 // Start returns when every validator has committed a block. The caller calls Stop, also after an error.
@@ -138,6 +141,12 @@ func (n *Network) GetPIDs() (pids []int) {
 	return pids
 }
 
+// KillLastValidator ends it with SIGKILL. It must serve no bank, and be killed before the load ends.
+func (n *Network) KillLastValidator() error {
+	n.isLastKilled.Store(true)
+	return n.processes[len(n.processes)-1].Process.Kill()
+}
+
 // Stop kills the validators and deletes their stores.
 func (n *Network) Stop() (err error) {
 	for _, command := range n.processes {
@@ -176,9 +185,13 @@ func (n *Network) GetCommittedCount(ctx context.Context) (uint64, error) {
 	return values[0], nil
 }
 
-// checkAccounts waits until each validator has committed transferCount transfers, and compares all its accounts.
+// checkAccounts waits until each running validator has committed transferCount transfers, and compares all its accounts.
 func (n *Network) checkAccounts(ctx context.Context, transferCount uint64, expected workload.Ledger) error {
-	for _, node := range n.nodes {
+	nodes := n.nodes
+	if n.isLastKilled.Load() {
+		nodes = nodes[:len(nodes)-1]
+	}
+	for _, node := range nodes {
 		err := workload.WaitUntil(ctx, fmt.Sprintf("%s has committed %d transfers", node.url, transferCount), 2*time.Minute, func() bool {
 			values, err := node.queryLedger(ctx, "count")
 			return err == nil && values[0] >= transferCount
