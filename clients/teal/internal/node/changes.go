@@ -77,6 +77,7 @@ func (c *ChainService) publishChanges() {
 		n.segments.noteHead(current.GetHead())
 		c.pool.HasStallBacklog = c.chain.HasStallBacklog()
 		n.ExitOnError(c.pool.UpdateHead(c.chain.GetHeadState(), findAncestorHeight(old.GetHead(), chainEvents)))
+		n.omissions.checkHead(current)
 		c.validator.ExpireOperations(n.GetTimeMs())
 	}
 	if hasNewState || hasNewHead {
@@ -189,6 +190,7 @@ func (c *ChainService) handleImport(event chain.ImportEvent) {
 	n.Metrics.finality.noteImport(event.Entry)
 	n.segmentStatus.noteImport(slot)
 	n.forwarding.noteImport(event)
+	n.omissions.noteImport(event.Entry)
 	n.segmentLinks.fallback.noteImport(event.Entry)
 	if n.Metrics.recentBlockBytes.Load() >= minHighThroughputTransfers*types.TransferSize {
 		edverify.EnableHighThroughput()

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -47,5 +48,20 @@ func TestHandOverWaitsForQueuedTransfersAndForTheCertificateOfABuiltSegment(t *t
 		if duration := f.measureHandOver(); duration != 50*time.Millisecond {
 			t.Errorf("duration=%s, expected the 50 ms until the certificate", duration)
 		}
+	})
+}
+
+func TestHandOverReportsSyncingToSignersAndEndsTheOffers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStreamingFixture(t, 100)
+		signer := f.attachProposer(t)
+		expectCount(t, "offers before the handover", takeMessages[wire.Offer](t, signer, wire.KindOffer), 1)
+		f.HandOver()
+		status := expectCount(t, "statuses", takeMessages[wire.NodeStatus](t, signer, wire.KindNodeStatus), 1)[0]
+		if syncer.State(status.State) != syncer.StateSyncing || len(status.ProposalSlots) > 0 {
+			t.Errorf("state=%d and proposal_slots=%v, expected syncing and none", status.State, status.ProposalSlots)
+		}
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.ExtendSlot(nil)))
+		expectCount(t, "offers after the handover", takeMessages[wire.Offer](t, signer, wire.KindOffer), 0)
 	})
 }

@@ -24,7 +24,7 @@ type Metrics struct {
 
 	reorgs, importedBlocks, importedTransfers, failedBlocks, receivedBlockBytes, importedBlockBytes prometheus.Counter
 	importSeconds                                                                                   prometheus.Histogram
-	gossipMessages                                                                                  *prometheus.CounterVec
+	gossipMessages, omittingSlots                                                                   *prometheus.CounterVec
 
 	sentGridFrames, receivedGridFrames, bannedLinks prometheus.Counter
 	blockRoundSeconds, finalizeRoundSeconds         prometheus.Observer
@@ -54,6 +54,9 @@ func newMetrics(n *Node) *Metrics {
 			Name: "puddlewick_block_import_seconds", Help: "Duration of a block's import.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14)}),
 		gossipMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_gossip_messages_total", Help: "Received gossip messages."}, []string{"topic", "result"}),
 	}
+	metrics.omittingSlots = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "puddlewick_omitting_slots_total", Help: "Slots in which a member's proposer omitted queued transfers.",
+	}, []string{"member", "name"})
 	frames := factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_grid_frames_total", Help: "Votes, sums, certificates and requests on links."}, []string{"direction"})
 	metrics.sentGridFrames, metrics.receivedGridFrames = frames.WithLabelValues("sent"), frames.WithLabelValues("received")
 	metrics.bannedLinks = newCounter("puddlewick_banned_links_total", "Links and signers banned by GRID-BAN-1.")

@@ -124,6 +124,7 @@ type Node struct {
 	segments      *segmentService
 	segmentStatus *segmentStatusService
 	segmentLinks  *segmentLinkService
+	omissions     *omissionCounter
 
 	verifier *committee.Verifier
 	store    *store.Store

@@ -79,6 +79,7 @@ func newNode(parameters Parameters) *Node {
 	n.forwarding = &forwardingService{node: n, lastAcceptedSlot: -types.MaxSlot}
 	n.candidates = &candidateService{node: n, unverified: map[uint64]*unverifiedTransfers{}, counts: map[memberSlot]*forwardedCounts{}}
 	n.segments, n.segmentStatus, n.segmentLinks = &segmentService{node: n}, &segmentStatusService{node: n}, newSegmentLinkService(n)
+	n.omissions = &omissionCounter{node: n}
 	n.proposals, n.previews, n.Metrics = &proposalService{node: n}, &previewService{node: n}, newMetrics(n)
 	return n
 }

@@ -90,7 +90,7 @@ type PortOpener func(n *Node, bootNodes []wire.PeerEntry) (Ports, error)
 func OpenSockets(n *Node, bootNodes []wire.PeerEntry) (Ports, error) {
 	host, err := p2p.New(p2p.Parameters{
 		Network: n.Network, Key: n.privateKey, ListenAddress: joinAddress(n.Options.ListenAddress, n.Options.Port), BootNodes: bootNodes, Book: n.book,
-		TargetPeers: n.Options.TargetPeers, MaxPeers: n.Options.MaxPeers, ServeRate: n.Options.ServeRate, DeniedMembers: n.Options.DeniedMembers,
+		TargetPeers: n.Options.TargetPeers, GetMaxPeers: n.getMaxPeers, ServeRate: n.Options.ServeRate, DeniedMembers: n.Options.DeniedMembers,
 		Handler: newPeerHandler(n), Logger: n.Logger,
 	})
 	if err != nil {
@@ -99,4 +99,18 @@ func OpenSockets(n *Node, bootNodes []wire.PeerEntry) (Ports, error) {
 	port, err := direct.Listen(joinAddress(n.Options.ListenAddress, n.Options.DirectPort), n.privateKey, n.Network, directHandler{n.Identity}, n.Logger)
 	manager := links.New(links.Parameters{Config: &n.Network.Config, OwnMember: n.GetHello().GetMember(), Book: n.book, Port: port, Handler: n.Votes})
 	return Ports{host, port, manager, forward.New(port, n.Network.GetDuration(1), n.Logger, n.proposals.receivePart)}, err
+}
+
+// getMaxPeers implements NET-PEERS-3: readiness after an outage needs peers of most members.
+func (n *Node) getMaxPeers() int {
+	if n.Options.HasMaxPeers {
+		return n.Options.MaxPeers
+	}
+	activeCount := 0
+	for _, member := range n.snapshot.Load().HeadCore.Members {
+		if member.IsActive {
+			activeCount++
+		}
+	}
+	return max(n.Options.MaxPeers, activeCount)
 }

@@ -74,7 +74,7 @@ func (s *segmentStatusService) sendStatus(sessions ...*signerSession) {
 	defer s.mutex.Unlock()
 	n := s.node
 	snapshot, attached := n.snapshot.Load(), n.signers.listSessions()
-	if !snapshot.IsReady() || len(attached) == 0 || snapshot.HeadSchedule.SegmentLimit == 1 && s.sent.SegmentLimit <= 1 {
+	if !n.isReadyForSigners(snapshot) || len(attached) == 0 || snapshot.HeadSchedule.SegmentLimit == 1 && s.sent.SegmentLimit <= 1 {
 		return
 	}
 	status := wire.SegmentStatus{SegmentLimit: uint64(snapshot.HeadSchedule.SegmentLimit), ImportingPosition: s.findImportingPosition(snapshot)}

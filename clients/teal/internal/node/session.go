@@ -173,7 +173,7 @@ func (s *signerSession) submitRoute(route *wire.SignedRoute) error {
 // admitRequest reports whether a build or a confirmation for slot is served, and counts it if so.
 func (s *signerSession) admitRequest(kind uint8, slot uint64) bool {
 	n := s.node
-	return n.isCurrentSlot(slot) && n.GetSnapshot().IsReady() && n.signers.takeQuota(quotaKey{s.origin.GroupID, kind, n.GetClockSlot()})
+	return n.isCurrentSlot(slot) && n.isReadyForSigners(n.GetSnapshot()) && n.signers.takeQuota(quotaKey{s.origin.GroupID, kind, n.GetClockSlot()})
 }
 
 func (s *signerSession) startBuild(request *wire.BuildRequest) error {

@@ -11,6 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -66,7 +67,7 @@ func (s *signerService) attachSession(session *signerSession) {
 	s.sessions = append(s.sessions, session)
 	s.mutex.Unlock()
 	s.sendStatus(session)
-	if s.node.Chain.isReady() {
+	if session.wasReady {
 		s.offerHead(session)
 	}
 	s.announceBacking()
@@ -171,7 +172,7 @@ func (s *signerService) reportChanges(old, current *Snapshot, chainEvents []chai
 	if old.State != current.State {
 		s.sendStatus(sessions...)
 	}
-	if !current.IsReady() {
+	if !s.node.isReadyForSigners(current) {
 		return
 	}
 	if !old.IsReady() {
@@ -213,23 +214,24 @@ func (s *signerService) sendStatus(sessions ...*signerSession) {
 	}
 	n, service := s.node, s.node.Chain
 	for _, session := range sessions {
-		if service.isReady() && !session.wasReady {
+		if n.isReadyForSigners(n.snapshot.Load()) && !session.wasReady {
 			s.sendCertified(session) // The signer's fence needs it (SIGNER-FENCE-1).
 			n.segmentStatus.sendStatus(session)
 		}
 	}
 	// The state and the clock are read after the fsync of sendCertified (SYNC-RETURN-2).
 	proposalSlots, snapshot, nowMs := s.listProposalSlots(), n.GetSnapshot(), n.GetTimeMs()
-	if !snapshot.IsReady() {
+	state := n.getSignerState(snapshot)
+	if state != syncer.StateReady {
 		clear(proposalSlots)
 	}
 	survey := n.SurveyPeers(snapshot, nowMs)
 	clock := &wire.NodeClock{ClockMs: uint64(nowMs), ClockStake: survey.ClockStake, TotalStake: survey.TotalStake}
 	status := wire.NodeStatus{
-		State: uint8(snapshot.State), PeerClockMs: uint64(n.GetPeerClockMs(nowMs)), Head: n.Faults.FilterSignerHeader(service.chain.GetHead().Header),
+		State: uint8(state), PeerClockMs: uint64(n.GetPeerClockMs(nowMs)), Head: n.Faults.FilterSignerHeader(service.chain.GetHead().Header),
 	}
 	for _, session := range sessions {
-		session.wasReady = snapshot.IsReady()
+		session.wasReady = state == syncer.StateReady
 		status.ProposalSlots = slices.Compact(slices.Clone(proposalSlots[session.origin.GroupID]))
 		session.SendFrame(wire.EncodeFrame(wire.KindNodeClock, clock))
 		session.SendFrame(wire.EncodeFrame(wire.KindNodeStatus, &status))

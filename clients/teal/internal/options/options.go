@@ -28,6 +28,8 @@ type Options struct {
 	BootNodes                  []string
 	TargetPeers, MaxPeers      int
 	DeniedMembers, HTTPMembers MemberList
+	// HasMaxPeers is true if the flag or the configuration file sets MaxPeers, which is otherwise only the least limit.
+	HasMaxPeers bool
 
 	HTTPAddress, TLSCertificateFile, TLSKeyFile string
 	HTTPPort, ProfilePort                       uint16
@@ -52,7 +54,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.AdvertiseAddress, "advertise-address", "", "host that other nodes dial (default: the listen address)")
 	flags.StringSliceVar(&o.BootNodes, "boot-nodes", nil, "comma-separated 0x<public key>@host:port (default: those of network.yaml)")
 	flags.IntVar(&o.TargetPeers, "target-peers", 10, "number of outbound peers")
-	flags.IntVar(&o.MaxPeers, "max-peers", 48, "maximum number of inbound peers")
+	flags.IntVar(&o.MaxPeers, "max-peers", 48, "maximum number of inbound peers; the default rises to the number of members")
 	flags.Var(&o.DeniedMembers, "deny-members", "comma-separated indices of members whose credentials the node refuses")
 	flags.Var(&o.HTTPMembers, "http-members", "comma-separated indices of other members whose tokens the node accepts")
 	flags.StringVar(&o.HTTPAddress, "http-address", "127.0.0.1", "address of the API and /metrics")
@@ -86,6 +88,7 @@ func (o *Options) Complete(flags *pflag.FlagSet) error {
 	if flags.Changed("boot-nodes") && o.BootNodes == nil {
 		o.BootNodes = []string{}
 	}
+	o.HasMaxPeers = flags.Changed("max-peers")
 	for _, name := range []string{"network-dir", "datadir", "node-key", "credential"} {
 		if flags.Lookup(name).Value.String() == "" {
 			return fmt.Errorf("--%s is required", name)

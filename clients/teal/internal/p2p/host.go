@@ -107,16 +107,18 @@ type Handler interface {
 
 // Parameters configure a Host.
 type Parameters struct {
-	Network               *types.Network
-	Key                   ed25519.PrivateKey
-	ListenAddress         string
-	BootNodes             []wire.PeerEntry
-	Book                  *addressbook.Book
-	TargetPeers, MaxPeers int
-	ServeRate             int
-	DeniedMembers         []uint64
-	Handler               Handler
-	Logger                *slog.Logger
+	Network       *types.Network
+	Key           ed25519.PrivateKey
+	ListenAddress string
+	BootNodes     []wire.PeerEntry
+	Book          *addressbook.Book
+	TargetPeers   int
+	// GetMaxPeers returns the limit of inbound peers (NET-PEERS-3). It is called with the host's lock.
+	GetMaxPeers   func() int
+	ServeRate     int
+	DeniedMembers []uint64
+	Handler       Handler
+	Logger        *slog.Logger
 }
 
 // Host is a node's peer port. It is safe for concurrent use.

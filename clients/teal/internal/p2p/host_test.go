@@ -96,7 +96,7 @@ func startHost(t testing.TB, slotDuration time.Duration, handler *testHandler, n
 	host, err := New(Parameters{
 		Network: types.NewNetwork(handler.hello.Config, types.Root{}), Key: key, ListenAddress: "127.0.0.1:0", BootNodes: bootNodes,
 		Book:        addressbook.New(types.EdKey(key[ed25519.SeedSize:]), 0, addressbook.Saved{}),
-		TargetPeers: len(neighbours), MaxPeers: 48, ServeRate: 1 << 20, Handler: handler, Logger: slog.New(slog.DiscardHandler),
+		TargetPeers: len(neighbours), GetMaxPeers: func() int { return 48 }, ServeRate: 1 << 20, Handler: handler, Logger: slog.New(slog.DiscardHandler),
 	})
 	testchain.Check(t, err)
 	t.Cleanup(func() { _ = host.Close() })

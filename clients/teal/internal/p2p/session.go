@@ -344,7 +344,8 @@ func (h *Host) limitInbound(newcomerMember uint64) {
 			total++
 		}
 	}
-	if total <= h.MaxPeers {
+	maxPeers := h.GetMaxPeers()
+	if total <= maxPeers {
 		return
 	}
 	largest := byMember[newcomerMember]
@@ -358,7 +359,7 @@ func (h *Host) limitInbound(newcomerMember uint64) {
 	time.AfterFunc(dismissalDelay, func() {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		h.closeWithGoodbye(dismissed, wire.NewGoodbye(wire.ReasonTooManyPeers, fmt.Sprintf("inbound peers exceed max-peers=%d", h.MaxPeers)))
+		h.closeWithGoodbye(dismissed, wire.NewGoodbye(wire.ReasonTooManyPeers, fmt.Sprintf("inbound peers exceed max-peers=%d", maxPeers)))
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
@@ -31,8 +32,9 @@ type Pool struct {
 	// HasStallBacklog is set by the owner during a finality stall and its drain, when memory use peaks.
 	HasStallBacklog bool
 
-	network *types.Network
-	log     *heldlog.Log
+	network   *types.Network
+	log       *heldlog.Log
+	createdAt time.Time
 	// configuredLimit is --pool-transfers, or 0. limit and blockLimit follow the head.
 	configuredLimit, limit, blockLimit int
 
@@ -83,7 +85,10 @@ func getSequence(account *types.AccountRecord) sequence {
 // New returns a pool that queues at most limit transfers, or the default of node.md for 0.
 // Reload must precede its use.
 func New(network *types.Network, log *heldlog.Log, limit int) *Pool {
-	return &Pool{network: network, log: log, configuredLimit: limit, candidates: map[uint64]*candidateList{}, heldPrefixes: lru.New[uint64, heldPrefix](maxHeldPrefixes)}
+	return &Pool{
+		network: network, log: log, createdAt: time.Now(), configuredLimit: limit, candidates: map[uint64]*candidateList{},
+		heldPrefixes: lru.New[uint64, heldPrefix](maxHeldPrefixes),
+	}
 }
 
 func (p *Pool) updateLimits(head *state.State) {

@@ -3,6 +3,7 @@ package pool
 import (
 	"hash/maphash"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
 	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
@@ -46,6 +47,8 @@ type queue struct {
 	previousHash [8]byte // That of the first transfer.
 	hashes       []hashDigest
 	loaded       []types.TransferRecord
+	// waitingSince is the pool's age when the queue began, or when a head last included one of its transfers.
+	waitingSince time.Duration
 	planning
 }
 
@@ -109,6 +112,7 @@ func (p *Pool) enqueue(account *types.AccountRecord, transfer *types.TransferRec
 	held := p.queues[transfer.GetSender()]
 	if held == nil {
 		held = &queue{key: *account.GetKey(), member: account.GetMember(), firstNonce: account.GetNonce(), previousHash: account.GetPreviousHash()}
+		held.waitingSince = time.Since(p.createdAt)
 		p.queues[transfer.GetSender()] = held
 	}
 	isExempt := len(held.loaded) == 0 || isNew && (len(held.loaded) < shortQueueTransfers || p.memberLoadedCounts[held.member] < p.getWindow()/memberWindowDivisor)
@@ -129,13 +133,14 @@ func (p *Pool) load(held *queue, transfer *types.TransferRecord) {
 // dropIncluded removes what the head's nonces have passed. It also removes the queues that no longer
 // continue their accounts, and returns their senders.
 func (p *Pool) dropIncluded(head *state.State) (senders []uint64) {
+	age := time.Since(p.createdAt)
 	for sender, held := range p.queues {
 		current := getSequence(head.GetAccount(sender))
 		if passedCount := int(min(current.nonce-held.firstNonce, uint64(len(held.hashes)))); passedCount > 0 {
 			unloadedCount := min(passedCount, len(held.loaded))
 			p.addCounts(held, -passedCount, -unloadedCount)
 			p.recentBlocks[0].includedCount += passedCount
-			held.firstNonce, held.previousHash = current.nonce, held.hashes[passedCount-1].prefix
+			held.firstNonce, held.previousHash, held.waitingSince = current.nonce, held.hashes[passedCount-1].prefix, age
 			held.hashes, held.loaded = slices.Clone(held.hashes[passedCount:]), slices.Clone(held.loaded[unloadedCount:])
 		}
 		if len(held.hashes) == 0 {
@@ -146,6 +151,17 @@ func (p *Pool) dropIncluded(head *state.State) (senders []uint64) {
 		}
 	}
 	return senders
+}
+
+// FindWaitingSender returns a sender whose lowest queued transfer has been includable for at least duration (SEGMENT-OMIT-1).
+func (p *Pool) FindWaitingSender(duration time.Duration) (sender uint64, found bool) {
+	latestStart := time.Since(p.createdAt) - duration
+	for sender, held := range p.queues {
+		if held.waitingSince <= latestStart {
+			return sender, true
+		}
+	}
+	return 0, false
 }
 
 func (p *Pool) removeQueue(sender uint64) {
