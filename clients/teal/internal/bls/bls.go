@@ -5,6 +5,7 @@ package bls
 import (
 	"crypto/rand"
 	"errors"
+	"slices"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
@@ -75,32 +76,54 @@ type Term struct {
 	Signature *Signature
 }
 
-// VerifyBatch reports whether Verify is true for all of one or more terms, with one multi-pairing. Each term but
-// the first gets a secret random coefficient (CRYPTO-BATCH-1).
+// VerifyBatch reports whether Verify is true for all of one or more terms, with one multi-pairing that has a pair for each
+// different key. Each term but the first gets a secret random coefficient (CRYPTO-BATCH-1).
 func VerifyBatch(terms []Term) bool {
-	const coefficientBytes = 9 // 64 random bits, and a set bit above them so that it is not 0.
-	var messages []blst.P2Affine
-	var keys []blst.P1Affine
-	var sum blst.P2
-	for index, term := range terms {
+	termsByKey := map[PublicKey][]Term{}
+	for _, term := range terms {
 		if IsInfinity(term.Key) || *term.Signature == (Signature{}) {
 			return false
 		}
-		var key blst.P1
-		var signature blst.P2
-		key.FromAffine(term.Key)
-		signature.FromAffine(term.Signature)
-		if index > 0 {
-			coefficient := [coefficientBytes]byte{coefficientBytes - 1: 1}
-			_, _ = rand.Read(coefficient[:coefficientBytes-1]) // It never fails.
-			key.MultAssign(coefficient[:], 8*coefficientBytes-7)
-			signature.MultAssign(coefficient[:], 8*coefficientBytes-7)
-		}
-		sum.AddAssign(&signature)
-		messages, keys = append(messages, term.Message.point), append(keys, *key.ToAffine())
+		termsByKey[*term.Key] = append(termsByKey[*term.Key], term)
 	}
-	signature := sum.ToAffine()
-	return *signature != (Signature{}) && isProductOne(append(messages, *signature), append(keys, negatedGenerator))
+	var messages []blst.P2Affine
+	var keys []blst.P1Affine
+	var signatureSum blst.P2
+	isFirst := true
+	for affineKey, keyTerms := range termsByKey {
+		var key blst.P1
+		var messageSum blst.P2
+		key.FromAffine(&affineKey)
+		for _, term := range keyTerms {
+			var message, signature blst.P2
+			message.FromAffine(&term.Message.point)
+			signature.FromAffine(term.Signature)
+			if !isFirst {
+				coefficient := drawCoefficient()
+				signature.MultAssign(coefficient, coefficientBits)
+				if len(keyTerms) == 1 { // A multiplication in G1 costs half as much.
+					key.MultAssign(coefficient, coefficientBits)
+				} else {
+					message.MultAssign(coefficient, coefficientBits)
+				}
+			}
+			isFirst = false
+			messageSum.AddAssign(&message)
+			signatureSum.AddAssign(&signature)
+		}
+		messages, keys = append(messages, *messageSum.ToAffine()), append(keys, *key.ToAffine())
+	}
+	messages, keys = append(messages, *signatureSum.ToAffine()), append(keys, negatedGenerator)
+	return !slices.Contains(messages, blst.P2Affine{}) && isProductOne(messages, keys)
+}
+
+// coefficientBits has 64 random bits, and a set bit above them so that a coefficient is not 0.
+const coefficientBits = 65
+
+func drawCoefficient() []byte {
+	coefficient := []byte{coefficientBits / 8: 1}
+	_, _ = rand.Read(coefficient[:coefficientBits/8]) // It never fails.
+	return coefficient
 }
 
 func isProductOne(g2Points []blst.P2Affine, g1Points []blst.P1Affine) bool {

@@ -20,8 +20,8 @@ const (
 	scheduleEntries      = 64
 	verifiedBlockEntries = 16
 	branchLifetimeSlots  = 64
-	// snapshotIntervalBlocks bounds the replay of unfinalized blocks after a restart (NODE-STORE-4).
-	snapshotIntervalBlocks = 64
+	// snapshotIntervalSlots bounds the replay of unfinalized blocks after a restart, in slots that have one (NODE-STORE-4).
+	snapshotIntervalSlots = 64
 )
 
 // Entry is a block of the tree. Its exported fields are immutable.
@@ -37,6 +37,8 @@ type Entry struct {
 	parent     *Entry
 	sequence   uint64 // The order of import.
 	importSlot int64
+	// slotCount is the number of slots that have begun on its chain since the tree's first entry.
+	slotCount uint64
 	// firstInSlot is the vote data of the first segment of its slot, if that is an ancestor that this process has had in the tree.
 	firstInSlot *types.VoteData
 }
@@ -71,9 +73,9 @@ type Chain struct {
 	// finalizedState are overlays of the state of main.
 	main, side    *cursor
 	snapshotEntry *Entry
-	// lastAccountChunks has the roots of the account chunks after the block with lastImportedRoot.
-	lastImportedRoot  types.Root
-	lastAccountChunks []types.Root
+	// lastChunkRoots are those of the post-state of the block with lastImportedRoot.
+	lastImportedRoot types.Root
+	lastChunkRoots   types.ChunkRoots
 	// stallSlot is the slot of the latest head in a stall while the trees are shrunk, and otherwise 0.
 	stallSlot uint64
 	// shrunkBytes is the memory that shrinking them has freed.
@@ -90,6 +92,8 @@ type Chain struct {
 
 	committees     *lru.Cache[types.Root, *committee.Committee]
 	verifiedBlocks *lru.Cache[types.Root, struct{}]
+	// anchoredRoots has the blocks that the adopted anchor proves final, until its record is adopted.
+	anchoredRoots map[types.Root]bool
 	// checkedRoot is the block of the last call of NoteSignatureCheck.
 	checkedRoot    types.Root
 	signatureCache *state.SignatureCache
@@ -333,10 +337,10 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 func (c *Chain) newEffects(entry *Entry, undo *state.Undo, postState *state.State) *Effects {
 	effects, roots := &Effects{Undo: *undo, Justified: entry.Justified}, postState.ComputeChunkRoots()
 	if c.lastImportedRoot != entry.Header.ParentRoot {
-		c.lastAccountChunks = nil
+		c.lastChunkRoots.Accounts = nil
 	}
-	effects.setChunkRoots(roots, c.lastAccountChunks)
-	c.lastImportedRoot, c.lastAccountChunks = entry.Root, roots.Accounts
+	effects.setChunkRoots(roots, c.lastChunkRoots.Accounts)
+	c.lastImportedRoot, c.lastChunkRoots = entry.Root, roots
 	return effects
 }
 
@@ -357,9 +361,15 @@ func (c *Chain) NoteSignatureCheck(root types.Root, check *state.SignatureCheck)
 	check.CacheResult()
 }
 
+// NeedsBodySignatures is false for a block that this node has built or confirmed, and for one that its anchor proves
+// final (SYNC-JUMP-2, step 5).
+func (c *Chain) NeedsBodySignatures(root types.Root) bool {
+	return !c.verifiedBlocks.Contains(root) && !c.anchoredRoots[root]
+}
+
 func (c *Chain) getOptions(root types.Root) state.Options {
 	return state.Options{
-		SkipSignatures: c.verifiedBlocks.Contains(root), ComputeRoot: c.ComputeRoot, IsTransferVerified: c.IsTransferVerified,
+		SkipSignatures: !c.NeedsBodySignatures(root), ComputeRoot: c.ComputeRoot, IsTransferVerified: c.IsTransferVerified,
 		SignatureCache: c.signatureCache, SkipTransferSignatures: root == c.checkedRoot,
 		// While each block is final before the next, its transfers are not verified again.
 		SkipFingerprints: len(c.entries) == 1,
@@ -370,9 +380,11 @@ func (c *Chain) addEntry(parent *Entry, block *StoredBlock, clockSlot int64) *En
 	c.sequence++
 	entry := &Entry{
 		Root: block.Header.ComputeRoot(), Header: block.Header, Justified: block.Justified, Version: block.Version,
-		parent: parent, sequence: c.sequence, importSlot: clockSlot,
+		parent: parent, sequence: c.sequence, importSlot: clockSlot, slotCount: parent.slotCount,
 	}
-	if !block.Header.IsFirstInSlot() {
+	if block.Header.IsFirstInSlot() {
+		entry.slotCount++
+	} else {
 		entry.firstInSlot = parent.firstInSlot
 		if parent.Header.IsFirstInSlot() {
 			entry.firstInSlot = new(parent.GetVoteData())
@@ -414,7 +426,7 @@ func (c *Chain) saveHeadState() error {
 	if c.snapshotEntry != nil && c.isOnHeadChain(c.snapshotEntry) {
 		base = c.snapshotEntry
 	}
-	if head.Header.Height-base.Header.Height < snapshotIntervalBlocks {
+	if head.slotCount-base.slotCount < snapshotIntervalSlots {
 		return nil
 	}
 	c.snapshotEntry = head

@@ -173,6 +173,9 @@ func (c *Chain) adoptRecord(record *types.FinalizedRecord, source *Entry) error 
 }
 
 func (c *Chain) expireAfterFinality() {
+	if len(c.finality.AnchorRecord) == 0 {
+		c.anchoredRoots = nil
+	}
 	if c.waiting != nil && !c.getHorizon(&c.waiting.record).IsAfter(c.finality.Horizon) {
 		c.waiting = nil
 	}
@@ -245,7 +248,10 @@ func (c *Chain) applyFinalized(path []*Entry) error {
 	last := path[len(path)-1]
 	if last == c.main.entry {
 		c.finalizedState.ResetTo(c.main.state)
-		c.finalizedChunkRoots = c.main.state.ComputeChunkRoots()
+		c.finalizedChunkRoots = c.lastChunkRoots // The trees may be those of a built child, whose import reuses them.
+		if c.lastImportedRoot != last.Root {
+			c.finalizedChunkRoots = c.main.state.ComputeChunkRoots()
+		}
 		return nil
 	}
 	working := &cursor{c.finalizedState, path[0].parent}
@@ -273,8 +279,8 @@ func (c *Chain) advanceChunkRoots(path []*Entry) error {
 
 // AdoptAnchor restarts the chain from a verified anchor, its block and its state (SYNC-JUMP-3). It reports false and
 // changes nothing unless CanAdoptAnchor is true.
-func (c *Chain) AdoptAnchor(record *types.FinalizedRecord, block *types.SignedBlock, anchorState *state.State, isReplayImpossible bool) (bool, error) {
-	old := c.GetHead()
+func (c *Chain) AdoptAnchor(anchor *types.CheckpointAnchor, block *types.SignedBlock, anchorState *state.State, isReplayImpossible bool) (bool, error) {
+	old, record := c.GetHead(), &anchor.Record
 	if !c.CanAdoptAnchor(&block.Header, isReplayImpossible) {
 		return false, nil
 	}
@@ -282,6 +288,10 @@ func (c *Chain) AdoptAnchor(record *types.FinalizedRecord, block *types.SignedBl
 		AnchorRecord: []types.FinalizedRecord{*record}}
 	if err := c.reset(block, anchorState, finality); err != nil {
 		return false, err
+	}
+	c.anchoredRoots = map[types.Root]bool{record.GetSource().Root: true, record.SourceHeader.ParentRoot: true}
+	for index := range anchor.Headers {
+		c.anchoredRoots[anchor.Headers[index].ParentRoot] = true
 	}
 	c.events = append(c.events, HeadEvent{Old: old, New: c.GetHead()})
 	c.failures = newFailureSet()

@@ -95,10 +95,16 @@ func (c *Chain) restoreFinalized(archive Archive, start *types.BlockHeader) erro
 	c.checkpoint = *start
 	for index := range headers {
 		last = &headers[index]
-		if err := c.replayBlock(current, last.ComputeRoot(), (*state.State).ComputeRoot); err != nil {
+		isLast := index+1 == len(headers)
+		isCheckpoint := !last.Position.IsAfter(epochStart) && (isLast || headers[index+1].Position.IsAfter(epochStart))
+		var computeRoot state.RootFunc
+		if isLast || isCheckpoint { // The states in between are never used.
+			computeRoot = (*state.State).ComputeRoot
+		}
+		if err := c.replayBlock(current, last.ComputeRoot(), computeRoot); err != nil {
 			return err
 		}
-		if !last.Position.IsAfter(epochStart) && (index+1 == len(headers) || headers[index+1].Position.IsAfter(epochStart)) {
+		if isCheckpoint {
 			if err := c.Store.PutCheckpointState(c.advanceCheckpoint(last, current, current.ComputeChunkRoots())); err != nil {
 				return err
 			}

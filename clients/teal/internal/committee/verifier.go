@@ -140,8 +140,12 @@ func (v *Verifier) CacheClaims(claims []Claim) {
 
 // CacheBlockClaims is CacheClaims for a header's signature by key, and for the block's certificates by voters.
 func (v *Verifier) CacheBlockClaims(key *types.BLSKey, voters *Committee, block *types.SignedBlock) {
-	header := Claim{v.GetKey(key), v.BlockDomain.ComputeSigningRoot(&block.Header), &block.Signature}
-	v.CacheClaims(append([]Claim{header}, v.ListCertificateClaims(voters, block)...))
+	v.CacheClaims(append([]Claim{v.NewHeaderClaim(key, block)}, v.ListCertificateClaims(voters, block)...))
+}
+
+// NewHeaderClaim states that key has signed the block's header.
+func (v *Verifier) NewHeaderClaim(key *types.BLSKey, block *types.SignedBlock) Claim {
+	return Claim{v.GetKey(key), v.BlockDomain.ComputeSigningRoot(&block.Header), &block.Signature}
 }
 
 // ListCertificateClaims returns the claims of the block's well-formed certificates by voters.

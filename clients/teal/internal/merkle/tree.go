@@ -38,6 +38,8 @@ type Tree struct {
 	// isStale marks the nodes at staleHeight that are valid although their stored descendants are not.
 	isStale     []bool
 	staleHeight int
+	// version changes with the stored nodes.
+	version uint64
 }
 
 // NewTree returns an empty tree with room for 2^depth leaves.
@@ -59,6 +61,8 @@ func (t *Tree) Clone(baseHeight int) *Tree {
 // and hashes nothing. Both must have been updated, with equal leaf counts, before the exchange, and
 // its changes must be marked in t. Every clone that is passed must have the same base height.
 func (t *Tree) SwapUpperLevels(clone *Tree) {
+	t.version++
+	clone.version++
 	t.staleHeight = clone.baseHeight
 	t.isStale = append(t.isStale, make([]bool, max(0, len(t.levels[t.staleHeight])-len(t.isStale)))...)
 	for _, index := range t.dirty {
@@ -72,6 +76,7 @@ func (t *Tree) SwapUpperLevels(clone *Tree) {
 
 // RaiseBaseHeight frees the levels of an updated tree below height, which must not exceed a clone's base height.
 func (t *Tree) RaiseBaseHeight(height int) {
+	t.version++
 	t.baseHeight = max(t.baseHeight, height)
 	clear(t.levels[:t.baseHeight])
 }
@@ -85,6 +90,7 @@ func (t *Tree) Resize(leafCount int) {
 	if leafCount == oldCount {
 		return
 	}
+	t.version++
 	t.leafCount = leafCount
 	for height := t.baseHeight; height <= t.depth; height++ {
 		t.levels[height] = resizeSlice(t.levels[height], (leafCount+1<<height-1)>>height)
@@ -105,6 +111,7 @@ func resizeSlice(nodes []Node, length int) []Node {
 // Mark records that the leaf at index has changed.
 func (t *Tree) Mark(index uint32) {
 	if node := int(index >> t.staleHeight); node < len(t.isStale) && t.isStale[node] {
+		t.version++
 		t.isStale[node] = false
 		for sibling := node << t.staleHeight; sibling < min((node+1)<<t.staleHeight, t.leafCount); sibling++ {
 			t.Mark(uint32(sibling))
@@ -117,8 +124,38 @@ func (t *Tree) Mark(index uint32) {
 	}
 }
 
+// Version identifies the stored nodes of a tree at one time.
+type Version struct {
+	tree   *Tree
+	number uint64
+}
+
+// GetVersion returns the version of the stored nodes. t may be nil.
+func (t *Tree) GetVersion() Version {
+	if t == nil {
+		return Version{}
+	}
+	return Version{t, t.version}
+}
+
+// DiscardMarks takes the place of an Update if the tree still has version, which must have followed an Update for the
+// same records as the caller has now. t may be nil.
+func (t *Tree) DiscardMarks(version Version) {
+	if t == nil || t.GetVersion() != version {
+		return
+	}
+	for _, index := range t.dirty {
+		t.dirtyBits[index/64] = 0
+	}
+	t.dirty = t.dirty[:0]
+}
+
 // Update rehashes the marked leaves, which it obtains from computeLeaves, and returns the root.
 func (t *Tree) Update(computeLeaves LeafFunc) Node {
+	if len(t.dirty) == 0 {
+		return t.GetNode(t.depth, 0)
+	}
+	t.version++
 	indices := t.dirty[:0]
 	for _, index := range t.dirty {
 		t.dirtyBits[index/64] = 0

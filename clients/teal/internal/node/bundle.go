@@ -124,7 +124,7 @@ func (c *ChainService) adoptBundle(bundle *types.CheckpointBundle, pinned *types
 			err = tree.AddHandoffs(bundle.Handoffs.Records[:record.SetNumber]...)
 		}
 		if err == nil {
-			_, err = tree.AdoptAnchor(record, &bundle.Block, state.NewFromChunks(&bundle.Anchor.Manifest, chunks), false)
+			_, err = tree.AdoptAnchor(&bundle.Anchor, &bundle.Block, state.NewFromChunks(&bundle.Anchor.Manifest, chunks), false)
 		}
 		return err
 	})

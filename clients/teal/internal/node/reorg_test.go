@@ -48,7 +48,7 @@ func (f *fixture) adoptCheckpoint(t *testing.T, source *fixture) (anchorSlot uin
 		chunks = append(chunks, chunk...)
 	}
 	testchain.Check(t, f.Chain.UpdateChain(func(tree *chain.Chain) error {
-		_, err := tree.AdoptAnchor(&anchor.Record, block, state.NewFromChunks(&anchor.Manifest, chunks), true)
+		_, err := tree.AdoptAnchor(anchor, block, state.NewFromChunks(&anchor.Manifest, chunks), true)
 		return err
 	}))
 	expectedSlot := block.Header.GetSlot()

@@ -53,6 +53,7 @@ func (s *State) BuildBlock(
 	t.removeConvicted()
 	s.fillSummary(&block.Header)
 	block.Header.StateRoot, block.Header.BodyRoot = computeRoot(s), body.GetRoot()
+	s.noteHashed(&block.Header)
 	s.Revert(&t.undo, body)
 	return block
 }

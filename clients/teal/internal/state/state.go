@@ -20,6 +20,7 @@ type State struct {
 	// windowIndices has, by member, the index of that window of references, or nil until a lookup needs it.
 	windowIndices []*windowIndex
 	ledgerRoots   ledgerRootCache
+	hashed        hashedBlock
 	registryCache
 }
 

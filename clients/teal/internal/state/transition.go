@@ -9,7 +9,7 @@ import (
 
 // Options selects what ApplyBlock may skip.
 type Options struct {
-	// SkipSignatures is for a block whose signatures this node verified on the same parent.
+	// SkipSignatures is for a block whose signatures this node verified on the same parent, or that is final.
 	SkipSignatures bool
 	// SkipTransferSignatures is for a block whose SignatureCheck on the same parent has succeeded.
 	SkipTransferSignatures bool
@@ -102,6 +102,7 @@ func (s *State) ApplyBlock(verifier *committee.Verifier, block *types.SignedBloc
 	t := s.beginTransition(verifier, &block.Header, options)
 	err := t.applyBody(&block.Body)
 	if err == nil && options.ComputeRoot != nil {
+		s.reuseHashes(&block.Header)
 		err = s.checkCommitments(&block.Header, options.ComputeRoot)
 	}
 	if err != nil {
@@ -223,5 +224,6 @@ func (s *State) checkCommitments(header *types.BlockHeader, computeRoot RootFunc
 	if root := computeRoot(s); header.StateRoot != root {
 		return types.Reject("STF-POST-2", types.CodeWrongStateRoot, "state_root=%#x, expected %#x", header.StateRoot, root)
 	}
+	s.noteHashed(header)
 	return nil
 }

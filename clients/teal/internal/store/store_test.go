@@ -245,7 +245,7 @@ func TestCheckpointSyncBackfillAndRetention(t *testing.T) {
 	testchain.Check(t, server.WriteDeferredCheckpoint(runAction))
 	anchorState, err := server.store.LoadState(header.StateRoot)
 	testchain.Check(t, err)
-	if isAdopted, err := joiner.AdoptAnchor(&anchor.Record, blocks[header.Height-1], anchorState, false); !isAdopted || err != nil {
+	if isAdopted, err := joiner.AdoptAnchor(anchor, blocks[header.Height-1], anchorState, false); !isAdopted || err != nil {
 		t.Fatalf("isAdopted=%t, error=%v, expected a checkpoint sync", isAdopted, err)
 	}
 	testchain.Check(t, joiner.crash(func() {}))
@@ -308,7 +308,7 @@ func TestCrashDuringCheckpointSyncStillAdoptsItsRecord(t *testing.T) {
 	anchor, err := server.getReader().GetAnchor()
 	testchain.Check(t, err)
 	joiner.Store = failingStore{joiner.store}
-	if _, err := joiner.AdoptAnchor(&anchor.Record, blocks[anchor.GetAnchorHeader().Height-1], server.GetFinalizedState().Clone(), false); !errors.Is(err, errCrash) {
+	if _, err := joiner.AdoptAnchor(anchor, blocks[anchor.GetAnchorHeader().Height-1], server.GetFinalizedState().Clone(), false); !errors.Is(err, errCrash) {
 		t.Fatalf("error=%v, expected the crash", err)
 	}
 	testchain.Check(t, joiner.crash(func() {}))

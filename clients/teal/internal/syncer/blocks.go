@@ -34,6 +34,7 @@ type chainFetch struct {
 	hasFailedBlock                              atomic.Bool
 	// knownImportCount is Syncer.importCount as of the request or the previous block.
 	knownImportCount int64
+	batch            blockBatch
 }
 
 // fetchBlocks fetches the peer's head (SYNC-FETCH-2), and then the block of its certificate (SYNC-FETCH-4).
@@ -128,6 +129,9 @@ func (f *chainFetch) requestBlocks(kind uint8, isNeeded func() bool) error {
 	})
 	f.knownImportCount = f.importCount.Load()
 	err := f.sendBlocksRequest(ctx, kind, &wire.BlocksAfterRequest{Count: wire.MaxRequestBlocks, Locator: f.locator}, f.receiveBlock)
+	if batchErr := f.importBatch(); batchErr != nil {
+		return batchErr
+	}
 	if ctx.Err() != nil && !types.IsRejection(err) {
 		return f.ctx.Err()
 	}
@@ -156,14 +160,17 @@ func (f *chainFetch) receiveBlock(payload []byte) error {
 	if err := f.checkSequence(&block.Header); err != nil {
 		return err
 	}
-	if err := f.importBlock(block); err != nil {
-		return err
-	}
-	f.knownImportCount = f.importCount.Load()
 	// A peer whose announced head does not exist cannot prolong the fetch by relaying new blocks. But a syncing node
 	// needs the blocks that were made while its request was in transit, or it stays a round trip behind.
 	mayHaveNewer := !f.isReady() && int64(block.Header.GetSlot()) < f.startSlot+maxTransitSlots
-	f.isFinished = f.isFinished || !block.Header.Position.IsBefore(f.end) && !mayHaveNewer || f.restartCount > maxFetchRestarts
+	isLast := !block.Header.Position.IsBefore(f.end) && !mayHaveNewer || f.restartCount > maxFetchRestarts
+	isBatchDue := f.addToBatch(block)
+	if isLast || isBatchDue {
+		if err := f.importBatch(); err != nil {
+			return err
+		}
+	}
+	f.isFinished = f.isFinished || isLast
 	if f.isFinished {
 		return wire.ErrStopReading
 	}

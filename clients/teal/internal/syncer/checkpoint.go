@@ -57,7 +57,7 @@ func (s *Syncer) syncPastUpgrade(ctx context.Context, isReplayImpossible bool) {
 
 func (s *Syncer) adoptAnchor(anchor *types.CheckpointAnchor, block *types.SignedBlock, data []byte, isReplayImpossible bool) {
 	_ = s.node.UpdateChain(func(tree *chain.Chain) error {
-		isAdopted, err := tree.AdoptAnchor(&anchor.Record, block, state.NewFromChunks(&anchor.Manifest, data), isReplayImpossible)
+		isAdopted, err := tree.AdoptAnchor(anchor, block, state.NewFromChunks(&anchor.Manifest, data), isReplayImpossible)
 		if isAdopted {
 			s.importCount.Add(1)
 			s.hasNewAnchor.Store(true)
