@@ -99,12 +99,17 @@ func (b *Book) deleteEntry(entry *Entry) {
 	}
 }
 
-// AddFromHello confirms the entry of an authenticated node, whatever the book had for its key.
-func (b *Book) AddFromHello(entry wire.PeerEntry) {
+// AddFromHello confirms the entry of an authenticated node, whatever the book had for its key. It returns the
+// confirmed entry that it replaces if that has another direct address, and otherwise nil (NET-KEY-1).
+func (b *Book) AddFromHello(entry wire.PeerEntry) (replaced *wire.PeerEntry) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if old := b.entries[entry.GetID()]; len(old) > 0 && old[0].IsConfirmed && !bytes.Equal(old[0].DirectAddress, entry.DirectAddress) {
+		replaced = &old[0].PeerEntry
+	}
 	maps.DeleteFunc(b.entries, func(id wire.PeerID, _ []*Entry) bool { return id.Key == entry.PublicKey && id.Member != entry.Member })
 	b.confirmEntry(entry)
+	return replaced
 }
 
 // AddFromLink confirms those of a LinkState's entries that are of the link's member.

@@ -66,12 +66,16 @@ func (c *call) getIdentity() error {
 	if err != nil {
 		return err
 	}
-	return c.writeData(object{
+	identity := object{
 		"peer_id": c.node.Host.GetPeerID(), "enr": "", "p2p_addresses": []string{fmt.Sprintf("%s/p2p/%s", address, c.node.Host.GetPeerID())},
 		"discovery_addresses": []string{}, "metadata": object{"seq_number": "0", "attnets": "0x0000000000000000"},
 		"public_key": jsontext.FormatRoot(c.node.Key), "member": jsontext.Uint(hello.Credential.Credential.Member),
 		"peer_address": string(hello.PeerAddress), "direct_address": string(hello.DirectAddress),
-	})
+	}
+	if duplicateAddress := c.node.GetDuplicateAddress(); duplicateAddress != "" {
+		identity["duplicate_address"] = duplicateAddress
+	}
+	return c.writeData(identity)
 }
 
 // listQueryValues returns the values of a parameter that may be repeated or comma-separated.
@@ -165,7 +169,7 @@ func (c *call) streamEvents() error {
 	topics := c.listQueryValues("topics")
 	for _, topic := range topics {
 		if !events.IsTopic(topic) {
-			return failMalformed("topic=%q, expected block, head, chain_reorg, finalized_checkpoint or finalized_block", topic)
+			return failMalformed("topic=%q, expected block, head, head_v2, chain_reorg, finalized_checkpoint or finalized_block", topic)
 		}
 	}
 	isAdmitted := c.eventStreams.TryAcquire(1)

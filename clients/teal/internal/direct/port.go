@@ -3,6 +3,7 @@
 package direct
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -38,7 +39,10 @@ const (
 	maxForeignConnections = 1024
 )
 
-var errBlocked = errors.New("the key is blocked")
+var (
+	errBlocked   = errors.New("the key is blocked")
+	errDuplicate = errors.New("the other side has this node's key (NET-KEY-1)")
+)
 
 // Handler is the node behind a Port. Only ServeDirect may block.
 type Handler interface {
@@ -46,6 +50,8 @@ type Handler interface {
 	GetSegmentLimit() int
 	GetHello() *wire.Hello
 	IsBlocked(key types.EdKey) bool
+	// HandleDuplicate reports a node with this port's key and another direct address (NET-KEY-1).
+	HandleDuplicate(address []byte)
 	CheckCredential(credential *wire.SignedCredential, role uint8, subject [32]byte) error
 	// ServeDirect reads an authenticated inbound connection until it fails. The port then passes the
 	// error to CloseWithError.
@@ -54,6 +60,7 @@ type Handler interface {
 
 // Port accepts and dials direct connections. It is safe for concurrent use.
 type Port struct {
+	key           types.EdKey
 	network       *types.Network
 	handler       Handler
 	logger        *slog.Logger
@@ -78,7 +85,7 @@ func Listen(address string, key ed25519.PrivateKey, network *types.Network, hand
 		return nil, fmt.Errorf("listen on the direct port: %w", err)
 	}
 	return &Port{
-		network: network, handler: handler, logger: logger, listener: listener, versionWarner: wire.NewVersionWarner(&network.Config, logger),
+		key: types.EdKey(key[ed25519.SeedSize:]), network: network, handler: handler, logger: logger, listener: listener, versionWarner: wire.NewVersionWarner(&network.Config, logger),
 		handshakes: connlimit.New[*Connection](connlimit.ScaleLimit(maxHandshakes)), connections: map[*Connection]struct{}{},
 		tlsConfig: &tls.Config{
 			Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
@@ -198,6 +205,11 @@ func (p *Port) exchangeHello(connection *Connection) error {
 		return types.Reject("DIRECT-1", types.CodeMalformed, "the first frame has kind=%d and size=%d, expected a Hello", kind, len(payload))
 	}
 	goodbye := wire.CheckNetwork(p.network, connection.Hello)
+	if hello := connection.Hello; goodbye == nil && connection.Key == p.key && hello.Credential.Credential.Role == wire.RoleNode &&
+		!bytes.Equal(hello.DirectAddress, p.handler.GetHello().DirectAddress) {
+		p.handler.HandleDuplicate(hello.DirectAddress)
+		return errDuplicate
+	}
 	if goodbye == nil {
 		goodbye = p.checkCredential(connection)
 	}

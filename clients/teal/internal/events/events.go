@@ -4,6 +4,7 @@ package events
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -18,6 +19,7 @@ const maxBacklog = 1024
 const (
 	topicBlock               = "block"
 	topicHead                = "head"
+	topicHeadV2              = "head_v2"
 	topicReorg               = "chain_reorg"
 	topicFinalizedCheckpoint = "finalized_checkpoint"
 	topicFinalizedBlock      = "finalized_block"
@@ -25,7 +27,7 @@ const (
 
 // IsTopic reports whether an event has that name.
 func IsTopic(name string) bool {
-	return slices.Contains([]string{topicBlock, topicHead, topicReorg, topicFinalizedCheckpoint, topicFinalizedBlock}, name)
+	return slices.Contains([]string{topicBlock, topicHead, topicHeadV2, topicReorg, topicFinalizedCheckpoint, topicFinalizedBlock}, name)
 }
 
 type fields = map[string]any
@@ -77,12 +79,12 @@ func (b *Broker) publish(topic string, data fields) {
 	}
 }
 
-// CloseReorgStreams ends the subscriptions to head and chain_reorg, whose readers may have missed a reorg.
+// CloseReorgStreams ends the subscriptions to the heads and to chain_reorg, whose readers may have missed a reorg.
 func (b *Broker) CloseReorgStreams() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for channel, topics := range b.subscribers {
-		if slices.Contains(topics, topicReorg) || slices.Contains(topics, topicHead) {
+		if slices.Contains(topics, topicReorg) || slices.Contains(topics, topicHead) || slices.Contains(topics, topicHeadV2) {
 			close(channel)
 			delete(b.subscribers, channel)
 		}
@@ -110,12 +112,16 @@ func (b *Broker) PublishHead(event chain.HeadEvent) {
 		})
 	}
 	genesisRoot := jsontext.FormatRoot(b.network.GenesisRoot)
-	b.publish(topicHead, fields{
+	data := fields{
 		"slot": jsontext.Uint(head.Header.GetSlot()), "position": jsontext.Uint(head.Header.Position.Encoded),
 		"block": jsontext.FormatRoot(head.Root), "state": jsontext.FormatRoot(head.Header.StateRoot),
-		"epoch_transition": event.IsEpochTransition, "previous_duty_dependent_root": genesisRoot, "current_duty_dependent_root": genesisRoot,
-		"execution_optimistic": false,
-	})
+		"epoch_transition": event.IsEpochTransition, "execution_optimistic": false,
+	}
+	dataV2 := maps.Clone(data)
+	data["previous_duty_dependent_root"], data["current_duty_dependent_root"] = genesisRoot, genesisRoot
+	dataV2["current_epoch_dependent_root"], dataV2["next_epoch_dependent_root"], dataV2["payload_status"] = genesisRoot, genesisRoot, "full"
+	b.publish(topicHead, data)
+	b.publish(topicHeadV2, fields{"version": "phase0", "data": dataV2})
 }
 
 // PublishFinality sends the events for what view has finalized since old.

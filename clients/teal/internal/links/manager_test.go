@@ -30,6 +30,7 @@ type testNode struct {
 
 func (n *testNode) GetHello() *wire.Hello                                       { return &n.hello }
 func (*testNode) IsBlocked(types.EdKey) bool                                    { return false }
+func (*testNode) HandleDuplicate([]byte)                                        {}
 func (*testNode) CheckCredential(*wire.SignedCredential, uint8, [32]byte) error { return nil }
 func (*testNode) GetLinkState() *wire.LinkState                                 { return &wire.LinkState{CollectorPeriod: 1} }
 func (*testNode) HandleLinkFrame(*grid.Origin, uint8, []byte)                   {}

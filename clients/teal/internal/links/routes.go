@@ -29,6 +29,18 @@ func (m *Manager) AddRouteNodes(member uint64, nodes []wire.RouteNode) {
 	}
 }
 
+// HasOnlyOutboundForeignLinks reports whether the node has a foreign link, and none that a foreign node dialled (SERVE-14).
+func (m *Manager) HasOnlyOutboundForeignLinks() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, current := range m.remotes {
+		if current.member != m.OwnMember && current.hasLink() {
+			return !m.hasForeignInboundLink()
+		}
+	}
+	return false
+}
+
 func (m *Manager) hasForeignInboundLink() bool {
 	for _, current := range m.remotes {
 		if current.member != m.OwnMember && current.hasLink() && current.link.inbound != nil {

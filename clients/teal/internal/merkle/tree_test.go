@@ -110,3 +110,22 @@ func BenchmarkHashPairAfterPreemption(b *testing.B) {
 	}
 	b.ReportMetric(float64(total.Nanoseconds())/float64(b.N*hashCount), "ns/hash")
 }
+
+func TestDiscardedMarksAreNotHashedUnlessTheTreeHasChanged(t *testing.T) {
+	tree, hashedCount := NewTree(4, 0), 0
+	update := func() { tree.Update(func(indices []uint32, _ []Node) { hashedCount += len(indices) }) }
+	tree.Resize(8)
+	update()
+	version := tree.GetVersion()
+	for _, expectedCount := range []int{0, 1} {
+		hashedCount = 0
+		tree.Mark(3)
+		tree.DiscardMarks(version)
+		update()
+		if hashedCount != expectedCount {
+			t.Errorf("hashed_count=%d, expected %d", hashedCount, expectedCount)
+		}
+		tree.Mark(5)
+		update()
+	}
+}

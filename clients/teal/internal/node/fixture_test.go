@@ -64,6 +64,12 @@ func (idlePorts) SetNodes(_, _ []wire.RouteNode)             {}
 func (idlePorts) Send([]wire.RouteNode, *pool.Plan)          {}
 func (idlePorts) RequestParts(wire.RouteNode, *wire.PartSet) {}
 
+func (idlePorts) HasOnlyOutboundForeignLinks() bool { return false }
+
+func (idlePorts) Dial(context.Context, wire.RouteNode) (*direct.Connection, error) {
+	return nil, wire.ErrNotConnected
+}
+
 func (idlePorts) Request(context.Context, types.EdKey, uint8, any, func([]byte) error) error {
 	return wire.ErrUnavailable
 }

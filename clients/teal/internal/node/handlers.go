@@ -23,11 +23,12 @@ type peerHandler struct {
 	*GossipService
 	*previewService
 	*Metrics
+	*duplicateDetector
 	node *Node
 }
 
 func newPeerHandler(n *Node) peerHandler {
-	return peerHandler{n.Identity, n.Gossip, n.previews, n.Metrics, n}
+	return peerHandler{n.Identity, n.Gossip, n.previews, n.Metrics, n.duplicates, n}
 }
 
 func (h peerHandler) GetStatus() *wire.Status {
@@ -66,7 +67,8 @@ func (n *Node) handlePeerStatus() {
 // directHandler implements direct.Handler.
 type directHandler struct{ *Identity }
 
-func (h directHandler) GetSegmentLimit() int { return h.node.GetSegmentLimit() }
+func (h directHandler) GetSegmentLimit() int           { return h.node.GetSegmentLimit() }
+func (h directHandler) HandleDuplicate(address []byte) { h.node.duplicates.HandleDuplicate(address) }
 
 // ServeDirect tells the three kinds of connection apart (DIRECT-1).
 func (h directHandler) ServeDirect(connection *direct.Connection) error {

@@ -78,6 +78,11 @@ func (s *Snapshot) CheckReady() error {
 	return types.Reject("API-READY-1", codes[s.State], "the node's state is %s, expected ready", s.State)
 }
 
+// isStalled implements the stall of NET-PEERS-4.
+func (s *Snapshot) isStalled(clockSlot int64) bool {
+	return s.IsReady() && int64(s.GetHead().Header.GetJustifiedSlot()) < clockSlot-stallSlots
+}
+
 // GetBlockLimit returns the head state's block limit.
 func (s *Snapshot) GetBlockLimit() int { return s.HeadCore.GetBlockLimit(s.Config) }
 
@@ -124,6 +129,8 @@ type Node struct {
 	segments      *segmentService
 	segmentStatus *segmentStatusService
 	segmentLinks  *segmentLinkService
+	clocks        *clockService
+	duplicates    *duplicateDetector
 	omissions     *omissionCounter
 
 	verifier *committee.Verifier

@@ -18,6 +18,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/events"
 	"puddlewick.example/puddlewick/clients/teal/internal/faults"
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/grid"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
@@ -79,7 +80,8 @@ func newNode(parameters Parameters) *Node {
 	n.forwarding = &forwardingService{node: n, lastAcceptedSlot: -types.MaxSlot}
 	n.candidates = &candidateService{node: n, unverified: map[uint64]*unverifiedTransfers{}, counts: map[memberSlot]*forwardedCounts{}}
 	n.segments, n.segmentStatus, n.segmentLinks = &segmentService{node: n}, &segmentStatusService{node: n}, newSegmentLinkService(n)
-	n.omissions = &omissionCounter{node: n}
+	n.omissions, n.duplicates = &omissionCounter{node: n}, &duplicateDetector{node: n}
+	n.clocks = &clockService{node: n, reports: map[*grid.Origin]clockReport{}}
 	n.proposals, n.previews, n.Metrics = &proposalService{node: n}, &previewService{node: n}, newMetrics(n)
 	return n
 }

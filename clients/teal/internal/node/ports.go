@@ -54,6 +54,7 @@ type PartExchange interface {
 type DirectPort interface {
 	io.Closer
 	Serve()
+	Dial(ctx context.Context, node wire.RouteNode) (*direct.Connection, error)
 	CheckConnections(hasRegistryChanged bool, nowMs int64)
 }
 
@@ -64,6 +65,7 @@ type LinkManager interface {
 	SetMembers(stakedMembers []uint64)
 	AddRouteNodes(member uint64, nodes []wire.RouteNode)
 	StartSlot() *wire.PeerEntry
+	HasOnlyOutboundForeignLinks() bool
 	ServeLink(connection *direct.Connection, payload []byte) error
 }
 

@@ -43,7 +43,10 @@ func (s *scheduler) run(ctx context.Context) {
 	phases := []struct {
 		offset slotTimer
 		run    func()
-	}{{halfSlot, s.runHalfSlot}, {idleStatusTime, s.sendIdleStatus}, {forwardDeadline, s.runDeadline}, {slotEnd, func() {}}}
+	}{
+		{ownClocksTime, s.clocks.sendToOwnLinks}, {halfSlot, s.runHalfSlot}, {idleStatusTime, s.sendIdleStatus},
+		{foreignClocksTime, s.clocks.sendToForeignLinks}, {forwardDeadline, s.runDeadline}, {slotEnd, func() {}},
+	}
 	defer s.maintenance.Wait()
 	for ctx.Err() == nil {
 		slot := s.GetClockSlot()
@@ -56,7 +59,7 @@ func (s *scheduler) run(ctx context.Context) {
 			case <-time.After(min(s.getTimeUntil(slot, phase.offset), s.getSlotDuration(halfSlot)+time.Millisecond)):
 			}
 			// A slot that overran still gets its maintenance, which an overloaded node needs most.
-			if s.GetClockSlot() != slot && phase.offset != halfSlot {
+			if s.GetClockSlot() != slot && phase.offset > halfSlot {
 				break
 			}
 			phase.run()
@@ -67,6 +70,7 @@ func (s *scheduler) run(ctx context.Context) {
 func (s *scheduler) startSlot(slot int64) {
 	s.Votes.handleEvent(grid.TimerExpired{})
 	s.segmentLinks.schedulePings(slot)
+	s.duplicates.repeatProbe()
 	recovered, service := s.Links.StartSlot(), s.Chain
 	service.withLockAndPublish(func() {
 		service.tickReadiness()
@@ -92,7 +96,7 @@ func (s *scheduler) startSlot(slot int64) {
 		if service.isReady() {
 			s.Gossip.republishOperations()
 			intervalSlots := int64(s.Network.SlotsPerEpoch)
-			if int64(service.chain.GetHead().Header.GetJustifiedSlot()) < slot-stallSlots {
+			if s.snapshot.Load().isStalled(slot) {
 				intervalSlots, demand.Recovered = min(intervalSlots, stallSlots), recovered
 			}
 			demand.NeedsNewPeer = (slot+int64(s.Key[0]))%intervalSlots == 0

@@ -101,6 +101,20 @@ func (s *segmentLinkService) closeLink(origin *grid.Origin) {
 	maps.DeleteFunc(s.members, func(_ uint64, member *linkedMember) bool { return len(member.links) == 0 })
 }
 
+// sendToLinks sends frame on all own links, or on all foreign ones.
+func (s *segmentLinkService) sendToLinks(frame []byte, isOwn bool) {
+	ownMember := s.node.GetHello().GetMember()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, index := range slices.Sorted(maps.Keys(s.members)) {
+		for _, link := range s.members[index].links {
+			if (index == ownMember) == isOwn {
+				link.origin.Endpoint.SendFrame(frame)
+			}
+		}
+	}
+}
+
 func (s *segmentLinkService) banLink(origin *grid.Origin, cause error) {
 	s.node.Votes.performAction(grid.Ban{Origin: origin, Cause: cause})
 }

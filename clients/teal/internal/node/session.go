@@ -37,6 +37,8 @@ type signerSession struct {
 
 	// wasReady, guarded by the ChainService's lock, tells whether its last NodeStatus was ready.
 	wasReady bool
+	// wasToldUndialable, guarded by the same lock, reflects its last Reachability.
+	wasToldUndialable bool
 	// cancelRequest ends the open SegmentRequest. It belongs to the goroutine that reads the frames.
 	cancelRequest context.CancelFunc
 	// status is nil until the signer has sent one.
@@ -90,6 +92,7 @@ func (s *signerSession) serveFrames() error {
 	n := s.node
 	n.Votes.handleEvent(grid.OriginOpened{Origin: s.origin})
 	defer n.Votes.handleEvent(grid.OriginClosed{Origin: s.origin})
+	defer n.clocks.removeOrigin(s.origin)
 	defer close(s.tasks)
 	defer func() { s.cancelRequest() }()
 	go func() {
@@ -116,6 +119,8 @@ func (s *signerSession) handleFrame(kind uint8, payload []byte) error {
 		return handleDecoded(payload, s.submitVote)
 	case wire.KindSignerStatus:
 		return handleDecoded(payload, s.receiveStatus)
+	case wire.KindSignerClock:
+		return handleDecoded(payload, s.receiveClock)
 	case wire.KindRoute:
 		return handleDecoded(payload, s.submitRoute)
 	case wire.KindBuildRequest:
@@ -130,6 +135,11 @@ func (s *signerSession) handleFrame(kind uint8, payload []byte) error {
 		return handleDecoded(payload, s.submitProposal)
 	}
 	return wire.CheckUnknownKind(kind)
+}
+
+func (s *signerSession) receiveClock(clock *wire.SignerClock) error {
+	s.node.clocks.putReport(s.origin, wire.GroupClock{GroupID: s.origin.GroupID, Slot: clock.Slot})
+	return nil
 }
 
 func (s *signerSession) requireGroup(groupID uint64) error {

@@ -21,6 +21,8 @@ const (
 	maxOfferAgeSlots       = 4
 	proposalLookaheadSlots = 4
 	keptBlockLifetimeSlots = 8
+	// minDialableTestSlots gives foreign nodes the time to dial a node that has become ready.
+	minDialableTestSlots = 2
 )
 
 type quotaKey struct {
@@ -145,6 +147,10 @@ func (s *signerService) releaseBlocks(isObsolete func(*types.SignedBlock) bool) 
 
 func (s *signerService) startSlot(clockSlot int64) {
 	n := s.node
+	if n.isReadyForSigners(n.loadSnapshot()) {
+		n.clocks.sendSurvey(s.listSessions()...)
+	}
+	s.sendReachability()
 	s.sendStatus(s.listSessions()...)
 	s.announceBacking()
 	s.releaseBlocks(func(block *types.SignedBlock) bool {
@@ -154,6 +160,18 @@ func (s *signerService) startSlot(clockSlot int64) {
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.requestCounts, func(key quotaKey, _ int) bool { return key.clockSlot != clockSlot })
 	maps.DeleteFunc(s.bannedUntil, func(_ types.EdKey, until time.Time) bool { return time.Now().After(until) })
+}
+
+// sendReachability implements SERVE-14.
+func (s *signerService) sendReachability() {
+	n, snapshot := s.node, s.node.snapshot.Load()
+	isUndialable := snapshot.IsReady() && time.Since(snapshot.StateSince) >= n.Network.GetDuration(minDialableTestSlots) && n.Links.HasOnlyOutboundForeignLinks()
+	for _, session := range s.listSessions() {
+		if session.wasToldUndialable != isUndialable {
+			session.wasToldUndialable = isUndialable
+			session.SendFrame(wire.EncodeFrame(wire.KindReachability, &wire.Reachability{IsDialable: !isUndialable}))
+		}
+	}
 }
 
 // reportChanges sends what SERVE-9, SERVE-1 and SERVE-2 ask for, in that order.
@@ -217,6 +235,7 @@ func (s *signerService) sendStatus(sessions ...*signerSession) {
 		if n.isReadyForSigners(n.snapshot.Load()) && !session.wasReady {
 			s.sendCertified(session) // The signer's fence needs it (SIGNER-FENCE-1).
 			n.segmentStatus.sendStatus(session)
+			n.clocks.sendSurvey(session)
 		}
 	}
 	// The state and the clock are read after the fsync of sendCertified (SYNC-RETURN-2).

@@ -12,8 +12,10 @@ const (
 	slotStart         slotTimer = 0
 	initialSegmentEnd slotTimer = slotUnits / 15      // No ping is sent before it, since that segment's work would lengthen the sample.
 	assemblyDeadline  slotTimer = slotUnits / 6       // FC-BUILD-4
+	ownClocksTime     slotTimer = slotUnits / 3       // GRID-CLOCK-1
 	halfSlot          slotTimer = slotUnits / 2       // FORWARD-3, and maintenance
 	idleStatusTime    slotTimer = slotUnits * 2 / 3   // NET-STATUS-1
+	foreignClocksTime slotTimer = slotUnits * 2 / 3   // GRID-CLOCK-1
 	forwardDeadline   slotTimer = slotUnits * 5 / 6   // FORWARD-3, GRID-PROPOSER-1, SEGMENT-SHARE-1
 	streamingPreview  slotTimer = slotUnits * 11 / 12 // SEGMENT-PREVIEW-1
 	attendanceTime    slotTimer = slotUnits * 47 / 48 // GRID-PROPOSER-2

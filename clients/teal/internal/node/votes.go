@@ -147,6 +147,7 @@ func (v *VoteService) OpenLink(origin *grid.Origin) {
 // CloseLink implements links.Handler.
 func (v *VoteService) CloseLink(origin *grid.Origin) {
 	v.node.segmentLinks.closeLink(origin)
+	v.node.clocks.removeOrigin(origin)
 	v.handleEvent(grid.OriginClosed{Origin: origin})
 }
 
@@ -154,6 +155,10 @@ func (v *VoteService) CloseLink(origin *grid.Origin) {
 func (v *VoteService) HandleLinkFrame(origin *grid.Origin, kind uint8, payload []byte) {
 	if kind >= wire.KindPushedSegment && kind <= wire.KindPingAnswer {
 		v.node.segmentLinks.handleFrame(origin, kind, payload)
+		return
+	}
+	if kind == wire.KindGroupClocks {
+		v.node.clocks.receiveLinkFrame(origin, payload)
 		return
 	}
 	if isRoundFrame(kind) {

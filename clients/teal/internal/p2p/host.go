@@ -74,6 +74,8 @@ type Handler interface {
 	HandleStatus()
 	// HandleNewEntries reports that the address book may have grown.
 	HandleNewEntries()
+	// HandleReplacedEntry reports what a peer had for this node's key before its Hello (NET-KEY-1). It does not block.
+	HandleReplacedEntry(entry *wire.PeerEntry)
 	// GetPeerHello is GetHello with the credential for one peer.
 	GetPeerHello(key types.EdKey) *wire.Hello
 	// HandleCredentialRefused reports a peer's Goodbye with reason 3 in answer to sent. It returns whether

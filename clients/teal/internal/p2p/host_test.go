@@ -46,6 +46,7 @@ func (*testHandler) GetStatus() *wire.Status                    { return &wire.S
 func (*testHandler) HasSyncedMarker() bool                      { return true }
 func (h *testHandler) IsSyncing() bool                          { return h.probe != nil }
 func (*testHandler) IsBlocked(types.EdKey) bool                 { return false }
+func (*testHandler) HandleReplacedEntry(*wire.PeerEntry)        {}
 func (*testHandler) HandleStatus()                              {}
 func (*testHandler) CountPart(int)                              {}
 

@@ -90,6 +90,8 @@ type peer struct {
 type sessionWriter struct {
 	wake        chan struct{}
 	isStatusDue bool
+	// replacedEntry is due as frame 9, unless it is nil (NET-KEY-1).
+	replacedEntry *wire.PeerEntry
 	// sentBacking is the last Backing frame of this session, or nil. It belongs to the goroutine of writeSession.
 	sentBacking *wire.Backing
 }
@@ -161,6 +163,9 @@ func (h *Host) writeSession(current *peer, connection network.Conn, writer *sess
 		writer.isStatusDue = false
 		if connection == current.primary {
 			frames, current.queuedPartSets = current.queuedPartSets, nil
+		}
+		if writer.replacedEntry != nil {
+			frames, writer.replacedEntry = append(frames, wire.EncodeFrame(wire.KindReplacedEntry, writer.replacedEntry)...), nil
 		}
 		h.mutex.Unlock()
 		if goodbye != nil {
@@ -283,6 +288,12 @@ func (h *Host) handleFrame(current *peer, kind uint8, payload []byte, hasHello *
 			current.status.IsUnbacked = !backing.IsBacked
 		}
 		return err
+	case kind == wire.KindReplacedEntry:
+		entry, err := types.Decode[wire.PeerEntry](payload)
+		if err == nil && current.isAccepted() {
+			h.Handler.HandleReplacedEntry(entry)
+		}
+		return err
 	case kind == wire.KindHighestCertificate:
 		certificate, err := types.Decode[types.Certificate](payload)
 		if err == nil && current.isAccepted() {
@@ -372,7 +383,12 @@ func (h *Host) checkCredential(current *peer) {
 			h.setPeerState(current, peerAuthenticated)
 			current.wakeWriters()
 		}
-		h.Book.AddFromHello(current.hello.ToPeerEntry(current.key))
+		if replaced := h.Book.AddFromHello(current.hello.ToPeerEntry(current.key)); replaced != nil {
+			for _, writer := range current.writers { // Two nodes with one key are one peer here, and only one of them acts on it.
+				writer.replacedEntry = replaced
+				signal(writer.wake)
+			}
+		}
 		h.Handler.HandleNewEntries()
 	case code == types.CodeUnknownMember && h.Handler.IsDeparting(&current.hello.Credential, current.key):
 		h.setPeerState(current, peerDeparting)

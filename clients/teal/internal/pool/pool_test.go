@@ -3,6 +3,7 @@ package pool
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -270,6 +271,9 @@ func TestIncrementalUpdatesMatchAReload(t *testing.T) {
 		expected := New(f.network, f.log, f.limit)
 		testchain.Check(t, expected.Reload(f.current.Head))
 		f.checkQueued(expected.count)
+		for _, held := range slices.AppendSeq(slices.Collect(maps.Values(f.queues)), maps.Values(expected.queues)) {
+			held.waitingSince = 0 // A reload restarts it.
+		}
 		if !reflect.DeepEqual(f.queues, expected.queues) || f.memberLoadedCounts != expected.memberLoadedCounts {
 			t.Fatalf("included=%d: the queues differ from those of a reload", previousCount)
 		}

@@ -88,3 +88,33 @@ func TestRevertRestoresEveryEarlierState(t *testing.T) {
 		checkState(t, current, encodings[step])
 	}
 }
+
+func TestImportReusesTheHashesOfAConfirmedBlockOnlyWhileTheyAreCurrent(t *testing.T) {
+	random, builder := rand.New(rand.NewPCG(2, 2)), testchain.New(t, 20, 2, 100, testchain.UseVersion3)
+	current, _ := builder.BuildGenesis()
+	for step := range 18 {
+		var operations []types.SignedOperation
+		if step%2 == 1 {
+			operations = append(operations, drawOperation(builder, random, step))
+		}
+		competitor := builder.Fork().ExtendRandomly(random, 1, 10, true)
+		block := builder.Extend(1, state.Candidates{Certificates: builder.Certify(), Operations: operations}, builder.SignSequence(random, builder.DrawSenders(random, 30)...))
+		applyAndRevert := func(applied *types.SignedBlock, options state.Options) {
+			undo, err := current.ApplyBlock(builder.Verifier, applied, options)
+			testchain.Check(t, err)
+			current.Revert(undo, &applied.Body)
+		}
+		applyAndRevert(block, fullChecks)
+		switch step / 2 % 4 {
+		case 1:
+			current.ComputeRoot()
+		case 2:
+			applyAndRevert(competitor, fullChecks)
+		case 3:
+			applyAndRevert(competitor, state.Options{SkipSignatures: true})
+		}
+		_, err := current.ApplyBlock(builder.Verifier, block, fullChecks)
+		testchain.Check(t, err)
+		checkState(t, current, ssz.Encode(builder.State.GetView()))
+	}
+}

@@ -54,7 +54,7 @@ func GetDirectLimit(kind uint8) int {
 // CheckUnknownKind returns nil for a kind that DIRECT-2 skips, and a rejection for one that belongs to
 // another kind of direct connection.
 func CheckUnknownKind(kind uint8) error {
-	isKnown := kind == KindHello || kind >= KindTransferBatch && kind <= KindSumRefusal || kind >= KindAttach && kind <= KindSignerStatus
+	isKnown := kind == KindHello || kind >= KindTransferBatch && kind <= KindReachability
 	if isKnown {
 		return types.Reject("DIRECT-2", types.CodeMalformed, "frame kind=%d is not allowed on this connection", kind)
 	}
@@ -140,5 +140,5 @@ func ReadPayload(reader io.Reader, buffer []byte) error {
 
 // IsLinkKind reports whether a link carries frames of kind.
 func IsLinkKind(kind uint8) bool {
-	return kind >= KindLinkState && kind <= KindAttendance || kind >= KindPushedSegment && kind <= KindSumRefusal
+	return kind >= KindLinkState && kind <= KindAttendance || kind >= KindPushedSegment && kind <= KindGroupClocks
 }

@@ -59,3 +59,14 @@ func DecodeLinkState(payload []byte) (*LinkState, error) {
 	}
 	return decoded, err
 }
+
+// MaxGroupClocks is the limit of GroupClocks.
+const MaxGroupClocks = 2048
+
+// GroupClock is the clock slot that a group's signer has reported (GRID-CLOCK-1).
+type GroupClock struct{ GroupID, Slot uint64 }
+
+// GroupClocks is ascending by group.
+type GroupClocks struct {
+	Clocks []GroupClock `max:"2048"`
+}

@@ -20,6 +20,7 @@ const (
 	KindHighestCertificate  = 6
 	KindSynced              = 7
 	KindBacking             = 8
+	KindReplacedEntry       = 9
 	KindTransferBatch       = 16
 	KindLinkState           = 17
 	KindPointVote           = 18
@@ -35,6 +36,7 @@ const (
 	KindPingAnswer          = 28
 	KindUnverifiedSum       = 29
 	KindSumRefusal          = 30
+	KindGroupClocks         = 31
 	KindAttach              = 32
 	KindNodeStatus          = 33
 	KindOffer               = 34
@@ -53,6 +55,9 @@ const (
 	KindSegmentRequest      = 47
 	KindSegmentStatus       = 48
 	KindSignerStatus        = 49
+	KindSignerClock         = 50
+	KindClockSurvey         = 51
+	KindReachability        = 52
 )
 
 // Frame kinds of a request.

@@ -92,3 +92,12 @@ type SegmentStatus struct {
 	SegmentLimit, RoundTripMs            uint64
 	FinalizedPosition, ImportingPosition types.Position
 }
+
+// SignerClock has a signer's clock slot (GRID-CLOCK-1).
+type SignerClock struct{ Slot uint64 }
+
+// ClockSurvey has the stakes of the groups whose clocks agree with the node's, and of those that are behind it (SERVE-13).
+type ClockSurvey struct{ CurrentStake, LateStake, TotalStake uint64 }
+
+// Reachability tells a signer whether foreign nodes can dial this one (SERVE-14).
+type Reachability struct{ IsDialable bool }
