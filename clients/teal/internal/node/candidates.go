@@ -56,9 +56,24 @@ func (c *candidateService) receiveBatch(member uint64, payload []byte) error {
 	isFull := false
 	c.node.Chain.withLock(func() { isFull = c.collectBatch(member, batch) })
 	if isFull {
-		c.verifyCollected()
+		c.verifyAfterImports()
 	}
 	return nil
+}
+
+// verifyAfterImports is verifyCollected once the running imports have ended, unless the node is about to build. A segment
+// has many of the collected transfers, which would otherwise be verified twice and take the core from its import.
+func (c *candidateService) verifyAfterImports() {
+	n, isAboutToBuild := c.node, true
+	pending, _ := n.imports.listPending()
+	if len(pending) > 0 {
+		n.Chain.withLock(func() { isAboutToBuild = c.isAboutToBuild(uint64(max(n.GetClockSlot(), 0))) })
+	}
+	if !isAboutToBuild {
+		root := pending[len(pending)-1].Header.ComputeRoot()
+		n.imports.waitWhile(func() time.Duration { return n.Chain.GetSyncDelay(root) })
+	}
+	c.verifyCollected()
 }
 
 func (c *candidateService) collectBatch(member uint64, batch *wire.TransferBatch) (isFull bool) {
@@ -86,7 +101,7 @@ func (c *candidateService) collectBatch(member uint64, batch *wire.TransferBatch
 		}
 	}
 	if len(c.unverified) == 0 {
-		c.timer = time.AfterFunc(delay, c.verifyCollected)
+		c.timer = time.AfterFunc(delay, c.verifyAfterImports)
 	}
 	collected := cmp.Or(c.unverified[batch.Slot], &unverifiedTransfers{})
 	c.unverified[batch.Slot] = collected

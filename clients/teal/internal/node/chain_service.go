@@ -14,7 +14,7 @@ import (
 var errStopped = gossip.Ignore("GOSSIP-3", types.CodeSyncing, "the node is shutting down")
 
 // ChainService owns the chain and everything that must change together with it. Its unexported methods other
-// than withLock, withLockAndPublish and stop require its lock. It implements syncer.Node.
+// than withLock, withLockAndPublish, checkTransferSignatures and stop require its lock. It implements syncer.Node.
 type ChainService struct {
 	node *Node
 

@@ -99,7 +99,9 @@ func (p *proposalService) confirmProposal(request *wire.ConfirmRequest) (*types.
 	block, err := body.manifest.BuildBlock(body.transfers, body.hashes), errCannotTell
 	n.cachePossessionProofs(block.Body.Operations...)
 	n.verifier.CacheClaims(n.verifier.ListCertificateClaims(schedule.Committee, block))
+	noteCheck := n.Chain.checkTransferSignatures(block)
 	n.Chain.ReadChain(func(tree *chain.Chain, snapshot *Snapshot) {
+		noteCheck()
 		if parent := tree.GetEntry(parentRoot); parent != nil && snapshot.IsReady() {
 			err = tree.ConfirmBlock(parent, block)
 			n.exitUnlessRejection(err)

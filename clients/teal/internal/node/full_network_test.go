@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/bls"
@@ -74,6 +75,19 @@ func (f *fixture) recordSegment(random *rand.Rand) *recordedSegment {
 	}}
 }
 
+func readUsage(b *testing.B) (usage syscall.Rusage) {
+	testchain.Check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage
+}
+
+// reportUsage adds the CPU time and the bytes written to the disk since start.
+func reportUsage(b *testing.B, start syscall.Rusage) {
+	const outputBlockBytes = 512
+	end := readUsage(b)
+	b.ReportMetric(float64(end.Utime.Nano()+end.Stime.Nano()-start.Utime.Nano()-start.Stime.Nano())/1e6/float64(b.N), "cpu-ms/op")
+	b.ReportMetric(float64((end.Oublock-start.Oublock)*outputBlockBytes)/float64(b.N), "written-B/op")
+}
+
 // BenchmarkSegmentOfFullNetwork measures a node's work for a segment of 125 transfers among 600 groups of 40 members, without sockets.
 func BenchmarkSegmentOfFullNetwork(b *testing.B) {
 	f := openFixture(b, 1, testchain.New(b, 100_000, 32, 50_000, testchain.UseVersion3, testchain.UseGroups(fullGroupCount, fullMemberCount),
@@ -100,6 +114,7 @@ func BenchmarkSegmentOfFullNetwork(b *testing.B) {
 	}
 	b.ReportAllocs()
 	b.ResetTimer()
+	defer reportUsage(b, readUsage(b))
 	for _, segment := range segments {
 		f.clockSlot.Store(int64(segment.header.GetSlot()))
 		f.lastTickSlot.Store(int64(segment.header.GetSlot()))

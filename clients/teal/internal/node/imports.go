@@ -52,19 +52,28 @@ func (q *importQueue) importQueued(block *types.SignedBlock) {
 		q.node.segmentStatus.sendChange()
 		q.node.cachePossessionProofs(block.Body.Operations...)
 		root := block.Header.ComputeRoot()
-		// Transfer signatures are most of an import, and submissions, forwarding and the parent's finalization need the lock meanwhile.
-		var check *state.SignatureCheck
-		service.withLock(func() { check = service.chain.PlanSignatureCheck(block) })
-		isChecked := check.Run()
+		noteCheck := service.checkTransferSignatures(block)
 		service.withLockAndPublish(func() {
-			if isChecked {
-				service.chain.NoteSignatureCheck(root, check)
-			}
+			noteCheck()
 			if !service.chain.IsProcessed(root) {
 				_ = service.importBlock(block) // It logs a rejection.
 			}
 		})
 		q.node.Host.StopPartRequests(root)
+	}
+}
+
+// checkTransferSignatures verifies those of a child of the head without the lock: they are most of its transition, and
+// submissions, forwarding and the parent's finalization need the lock meanwhile. The caller must call noteCheck with the
+// lock, directly before that transition.
+func (c *ChainService) checkTransferSignatures(block *types.SignedBlock) (noteCheck func()) {
+	var check *state.SignatureCheck
+	c.withLock(func() { check = c.chain.PlanSignatureCheck(block) })
+	isValid := check.Run()
+	return func() {
+		if isValid {
+			c.chain.NoteSignatureCheck(block.Header.ComputeRoot(), check)
+		}
 	}
 }
 

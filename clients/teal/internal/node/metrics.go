@@ -29,7 +29,8 @@ type Metrics struct {
 	sentGridFrames, receivedGridFrames, bannedLinks prometheus.Counter
 	blockRoundSeconds, finalizeRoundSeconds         prometheus.Observer
 	finality                                        *finalityMetrics
-	// recentBlockBytes is a moving average, so that one large block after missed slots claims no memory.
+	// recentBlockBytes is a moving average over slots, each with all its segments, so that one large block after missed
+	// slots claims no memory.
 	recentBlockBytes atomic.Int64
 }
 
@@ -74,8 +75,12 @@ func newMetrics(n *Node) *Metrics {
 }
 
 func (m *Metrics) countImport(block *types.SignedBlock) {
-	const averagedBlockCount = 8
-	m.recentBlockBytes.Add((int64(len(block.Body.Transfers)) - m.recentBlockBytes.Load()) / averagedBlockCount)
+	const averagedSlotCount = 8
+	changeBytes := int64(len(block.Body.Transfers))
+	if block.Header.IsFirstInSlot() {
+		changeBytes -= m.recentBlockBytes.Load()
+	}
+	m.recentBlockBytes.Add(changeBytes / averagedSlotCount)
 	m.importedBlocks.Inc()
 	m.importedTransfers.Add(float64(block.Body.Transfers.Len()))
 	m.importedBlockBytes.Add(float64(ssz.Measure(block)))

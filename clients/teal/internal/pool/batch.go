@@ -71,6 +71,7 @@ func (b *Batch) scheduleCheck(index int, key *types.EdKey, isKnownValid bool) {
 // ScheduleChecks notes which signatures of batch must be verified, and under which keys. It skips
 // the transfers whose nonces are below those in floor.
 func (p *Pool) ScheduleChecks(batch *Batch, head, floor *state.State) {
+	batch.scheduled = slices.Grow(batch.scheduled, len(batch.checks))
 	for index := range batch.checks {
 		transfer := batch.transfers.Get(index)
 		if account := head.GetAccount(transfer.GetSender()); account != nil && !IsUsed(floor, transfer.GetSenderNonce()) {

@@ -104,24 +104,28 @@ func (p *Pool) AddCandidates(head *state.State, batch *Batch, slot uint64) {
 		first, second := batch.transfers.Get(a), batch.transfers.Get(b)
 		return cmp.Or(cmp.Compare(first.GetSender(), second.GetSender()), cmp.Compare(first.GetNonce(), second.GetNonce()))
 	})
+	var scratch candidateList
 	for len(indices) > 0 {
 		sender, count := batch.transfers.Get(indices[0]).GetSender(), 1
 		for count < len(indices) && batch.transfers.Get(indices[count]).GetSender() == sender {
 			count++
 		}
 		if account := head.GetAccount(sender); account != nil && batch.checks[indices[0]].key == *account.GetKey() {
-			p.addSenderCandidates(account, batch, indices[:count], slot)
+			p.addSenderCandidates(account, batch, indices[:count], slot, &scratch)
 		}
 		indices = indices[count:]
 	}
 	p.evictCandidates()
 }
 
-// addSenderCandidates merges one sender's transfers, in ascending nonce order, into its list.
-func (p *Pool) addSenderCandidates(account *types.AccountRecord, batch *Batch, indices []int, slot uint64) {
+// addSenderCandidates merges one sender's transfers, in ascending nonce order, into its list. added is scratch memory.
+func (p *Pool) addSenderCandidates(account *types.AccountRecord, batch *Batch, indices []int, slot uint64, added *candidateList) {
 	sender := batch.transfers.Get(indices[0]).GetSender()
-	list := cmp.Or(p.candidates[sender], &candidateList{key: *account.GetKey(), member: account.GetMember()})
-	added := new(candidateList)
+	list := p.candidates[sender]
+	if list == nil {
+		list = &candidateList{key: *account.GetKey(), member: account.GetMember()}
+	}
+	added.entries = added.entries[:0]
 	for _, index := range indices {
 		transfer := batch.transfers.Get(index)
 		competitors := added.findNonce(transfer.GetNonce())

@@ -139,7 +139,10 @@ func (p *Pool) UpdateHead(head *state.State, ancestorHeight uint64) error {
 	}
 	p.filterCandidates(func(sender uint64, list *candidateList) {
 		current := getSequence(head.GetAccount(sender))
-		list.entries = slices.DeleteFunc(list.entries, func(c candidate) bool { return list.key != current.key || c.transfer.GetNonce() < current.nonce })
+		list.entries = dropFront(list.entries, list.searchNonce(current.nonce))
+		if list.key != current.key {
+			list.entries = nil
+		}
 	})
 	if p.hasOverflow && !isDescendant || len(p.detached) >= maxDetachedSenders {
 		return p.Reload(head)

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -141,7 +142,7 @@ func (p *Pool) dropIncluded(head *state.State) (senders []uint64) {
 			p.addCounts(held, -passedCount, -unloadedCount)
 			p.recentBlocks[0].includedCount += passedCount
 			held.firstNonce, held.previousHash, held.waitingSince = current.nonce, held.hashes[passedCount-1].prefix, age
-			held.hashes, held.loaded = slices.Clone(held.hashes[passedCount:]), slices.Clone(held.loaded[unloadedCount:])
+			held.hashes, held.loaded = dropFront(held.hashes, passedCount), dropFront(held.loaded, unloadedCount)
 		}
 		if len(held.hashes) == 0 {
 			delete(p.queues, sender)
@@ -151,6 +152,16 @@ func (p *Pool) dropIncluded(head *state.State) (senders []uint64) {
 		}
 	}
 	return senders
+}
+
+// dropFront removes the first count elements. It copies the rest, to free their memory, only when the length falls below a
+// power of two: a copy for each segment would make a backlog's cost quadratic.
+func dropFront[T any](elements []T, count int) []T {
+	rest := elements[count:]
+	if bits.Len(uint(len(rest))) < bits.Len(uint(len(elements))) {
+		return slices.Clone(rest)
+	}
+	return rest
 }
 
 // FindWaitingSender returns a sender whose lowest queued transfer has been includable for at least duration (SEGMENT-OMIT-1).

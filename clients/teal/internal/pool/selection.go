@@ -33,16 +33,16 @@ type share struct {
 func selectRoundRobin(output types.Transfers, limit, unit int, slot uint64, memberCount int, senders []uint64, getSource func(sender uint64) (uint64, source)) types.Transfers {
 	slices.Sort(senders)
 	senders = slices.Compact(senders)
-	shares, members := make([]share, len(senders)), make([][]*share, memberCount)
+	shares, members := make([]share, len(senders)), make([]rotation, memberCount)
 	for index, sender := range senders {
 		if member, next := getSource(sender); next != nil {
 			position := (member + uint64(memberCount) - slot%uint64(memberCount)) % uint64(memberCount)
 			shares[index].priority = rand.NewPCG(slot, sender).Uint64()
-			shares[index].next, members[position] = next, append(members[position], &shares[index])
+			shares[index].next, members[position].shares = next, append(members[position].shares, &shares[index])
 		}
 	}
-	for _, memberShares := range members { // In a fixed order, a backlog would starve the last senders.
-		slices.SortFunc(memberShares, func(a, b *share) int { return cmp.Compare(a.priority, b.priority) })
+	for _, member := range members { // In a fixed order, a backlog would starve the last senders.
+		slices.SortFunc(member.shares, func(a, b *share) int { return cmp.Compare(a.priority, b.priority) })
 	}
 	taken := takeInRounds(members, limit)
 	taken = taken[:len(taken)-len(taken)%unit]
@@ -66,18 +66,39 @@ type takenTransfer struct {
 	share    *share
 }
 
-// takeInRounds cycles through the members, and within each through its senders.
-func takeInRounds(members [][]*share, limit int) (taken []takenTransfer) {
-	for len(taken) < limit && len(members) > 0 {
-		for index, shares := range members {
-			for isServed := false; !isServed && len(taken) < limit && len(shares) > 0; shares = shares[1:] {
-				if transfer := shares[0].next(); transfer != nil {
-					taken, shares, isServed = append(taken, takenTransfer{transfer, shares[0]}), append(shares, shares[0]), true
-				}
-			}
-			members[index] = shares
+// rotation cycles through one member's senders, and drops in place those that have no more.
+type rotation struct {
+	shares []*share
+	// In the current cycle, nextIndex shares have had their turn, and the first keptCount are those that yielded a transfer.
+	nextIndex, keptCount int
+}
+
+func (r *rotation) takeNext() (_ takenTransfer, found bool) {
+	for len(r.shares) > 0 {
+		if r.nextIndex == len(r.shares) {
+			*r = rotation{shares: r.shares[:r.keptCount]}
+			continue
 		}
-		members = slices.DeleteFunc(members, func(shares []*share) bool { return len(shares) == 0 })
+		current := r.shares[r.nextIndex]
+		r.nextIndex++
+		if transfer := current.next(); transfer != nil {
+			r.shares[r.keptCount] = current
+			r.keptCount++
+			return takenTransfer{transfer, current}, true
+		}
+	}
+	return takenTransfer{}, false
+}
+
+// takeInRounds cycles through the members, and within each through its senders.
+func takeInRounds(members []rotation, limit int) (taken []takenTransfer) {
+	for len(taken) < limit && len(members) > 0 {
+		for index := 0; index < len(members) && len(taken) < limit; index++ {
+			if next, found := members[index].takeNext(); found {
+				taken = append(taken, next)
+			}
+		}
+		members = slices.DeleteFunc(members, func(member rotation) bool { return len(member.shares) == 0 })
 	}
 	return taken
 }
