@@ -44,8 +44,9 @@ const (
 	partsProtocol   = "/puddlewick/2/parts"
 	// A stream's window must be a power of two:
 	// yamux loses credit each time that it grows one, and the stream stalls unless each step doubles it.
-	// The initial window takes the 8 outstanding parts of PART-REQUEST-1 in one round trip.
-	initialStreamWindowBytes = 1 << 20
+	// It returns credit only once half of a window is used, and the other half takes the 8 outstanding parts of
+	// PART-REQUEST-1 in one round trip.
+	initialStreamWindowBytes = 2 << 20
 	maxStreamWindowBytes     = 4 << 20
 	// The round trip only tunes window growth, and each measurement wakes both peers.
 	roundTripInterval = 10 * time.Minute
