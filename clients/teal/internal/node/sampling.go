@@ -31,7 +31,7 @@ func (c *ChainService) buildDialDemand() p2p.DialDemand {
 	}
 	isSampleAhead := c.isReady() && survey.AheadStake > survey.SampledStake/2
 	needsClockStake := c.isReady() && int64(c.chain.GetHead().Header.GetSlot()) < n.GetClockSlot()-oldHeadSlots && len(n.signers.listSessions()) > 0
-	needsSample := needsClockStake || isSampleAhead && c.wasSampleAhead || isFar(clocks.ComputePeerClockMs(voters.GetMemberStake, nowMs))
+	needsSample := needsClockStake || isSampleAhead && c.wasSampleAhead || isFar(clocks.ComputePeerClockMs(voters.GetMemberStake, nowMs, n.Network.SlotDurationMs))
 	c.wasSampleAhead = isSampleAhead
 	demand := p2p.DialDemand{StakedMembers: voters.ListStakedMembers(), ReleasesSample: c.isReady() && !needsSample && !n.roundTrips.isSignerWaiting()}
 	var sampledStake uint64

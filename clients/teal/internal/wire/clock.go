@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -52,11 +53,24 @@ func SampleClocks(statuses []PeerStatus, ownClockMs int64) MemberClocks {
 	return clocks
 }
 
-// ComputePeerClockMs returns the median of the members' clocks, weighted by their stakes.
-func (m MemberClocks) ComputePeerClockMs(getStake func(member uint64) uint64, ownClockMs int64) int64 {
+// ComputePeerClockMs returns the median of the members' clocks plus the mean of the middle half of their differences from
+// it, both weighted by stake. If half of the clocks are off, the median alone is either half's (NET-STATUS-2).
+func (m MemberClocks) ComputePeerClockMs(getStake func(member uint64) uint64, ownClockMs int64, slotDurationMs uint64) int64 {
+	const maxDifferenceDivisor = 6
 	var samples []clockSample
+	var totalWeight float64
 	for member, clockMs := range m {
 		samples = append(samples, clockSample{clockMs, getStake(member)})
+		totalWeight += float64(getStake(member))
 	}
-	return computeMedian(samples, ownClockMs)
+	centerMs, maxDifferenceMs := computeMedian(samples, ownClockMs), int64(slotDurationMs/maxDifferenceDivisor)
+	var cumulativeWeight, meanMs float64
+	for _, sample := range samples { // computeMedian has sorted them.
+		start := max(cumulativeWeight, totalWeight/4)
+		cumulativeWeight += float64(sample.weight)
+		if keptWeight := min(cumulativeWeight, totalWeight*3/4) - start; keptWeight > 0 {
+			meanMs += float64(min(max(sample.clockMs-centerMs, -maxDifferenceMs), maxDifferenceMs)) * keptWeight / (totalWeight / 2)
+		}
+	}
+	return centerMs + int64(math.Round(meanMs))
 }

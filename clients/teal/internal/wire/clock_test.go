@@ -21,3 +21,20 @@ func TestMedianWeighsStakeAndBreaksTiesTowardsTheOwnClock(t *testing.T) {
 		}
 	}
 }
+
+func TestPeerClockIsTheClampedMeanOfTheMiddleHalf(t *testing.T) {
+	for _, test := range []struct {
+		clocks               MemberClocks
+		ownClockMs, expected int64
+	}{
+		{MemberClocks{}, 7, 7},
+		{MemberClocks{0: 0, 1: 0, 2: 900, 3: 900}, 0, 450},
+		{MemberClocks{0: 0, 1: 0, 2: 900, 3: 900}, 900, 450},
+		{MemberClocks{0: 0, 1: 0, 2: 0, 3: 900}, 900, 0},
+		{MemberClocks{0: 0, 1: 0, 2: 1 << 62}, 0, 167},
+	} {
+		if actual := test.clocks.ComputePeerClockMs(func(uint64) uint64 { return 5 }, test.ownClockMs, 6000); actual != test.expected {
+			t.Errorf("clocks=%v, own_clock_ms=%d: peer_clock_ms=%d, expected %d", test.clocks, test.ownClockMs, actual, test.expected)
+		}
+	}
+}
