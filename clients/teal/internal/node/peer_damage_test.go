@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/store"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
@@ -66,7 +67,6 @@ func TestDatabaseDamageThatAPeerFindsCausesNoExit(t *testing.T) {
 
 // damageDatabase runs statement or, if that is empty, damages the root page of the table of records.
 func damageDatabase(t *testing.T, path, statement string) {
-	const pageBytes = 4096
 	database, err := sql.Open("sqlite3", path)
 	testchain.Check(t, err)
 	if statement != "" {
@@ -79,7 +79,7 @@ func damageDatabase(t *testing.T, path, statement string) {
 	testchain.Check(t, errors.Join(err, database.Close()))
 	data, err := os.ReadFile(path)
 	testchain.Check(t, err)
-	data[(pageNumber-1)*pageBytes] ^= 1
+	data[(pageNumber-1)*store.PageBytes] ^= 1
 	testchain.Check(t, os.WriteFile(path, data, 0o600))
 }
 

@@ -33,7 +33,7 @@ func (s *Store) insertBlock(root types.Root, block *types.SignedBlock, hasParent
 		return err
 	}
 	s.index.addBlock(block, keys)
-	return s.flushIndex(maxBufferedRows)
+	return s.flushIndex(maxBufferedRows, func(work func()) { work() })
 }
 
 // PutBlock implements chain.Store.

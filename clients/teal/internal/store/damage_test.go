@@ -86,7 +86,7 @@ func queryHistory(reader history.Reader, blocks []*types.SignedBlock) (answers [
 }
 
 func TestFlippedBitInAnIndexGivesNoWrongAnswer(t *testing.T) {
-	const pageBytes, cellCountOffset, flippedByteCount = 4096, 4, 24
+	const pageBytes, cellCountOffset, flippedByteCount = store.PageBytes, 4, 24
 	builder := testchain.New(t, 50, 1, 100)
 	f := newFixture(t, builder)
 	blocks := f.extend(builder, 7, true)[:4]

@@ -14,8 +14,14 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 )
 
-// CacheBytes is the size of SQLite's page cache.
-const CacheBytes = 2 << 20
+const (
+	// CacheBytes is the size of SQLite's page cache.
+	CacheBytes = 2 << 20
+	// PageBytes applies to a new database. A segment's three commits each write a page of every table and index that they
+	// change, so small pages save a third of all writes (journal/teal-epoch-writes.md).
+	PageBytes       = 1024
+	checkpointPages = 4096
+)
 
 // ErrDatabaseRead marks a failed query.
 var ErrDatabaseRead = errors.New("read from the database")
@@ -46,7 +52,8 @@ func openDatabase(path string) (*database, error) {
 	// be only in the page cache, where no later fsync finds it, so the checkpoint writes its pages again.
 	// The driver would set the journal mode before the locking mode. SQLite then maps a file for the log's index,
 	// which raises SIGBUS on a full disk.
-	_, err = connection.ExecContext(context.Background(), "PRAGMA fullfsync = ON; PRAGMA checkpoint_fullfsync = ON; PRAGMA journal_mode = WAL; PRAGMA wal_checkpoint(TRUNCATE)")
+	_, err = connection.ExecContext(context.Background(), fmt.Sprintf("PRAGMA page_size = %d; PRAGMA wal_autocheckpoint = %d; ", PageBytes, checkpointPages)+
+		"PRAGMA fullfsync = ON; PRAGMA checkpoint_fullfsync = ON; PRAGMA journal_mode = WAL; PRAGMA wal_checkpoint(TRUNCATE)")
 	if err != nil {
 		return nil, errors.Join(classifyError(err), connection.Close(), pool.Close())
 	}

@@ -22,3 +22,15 @@ func (s *Store) ReadBlockWithHook(root types.Root, hook func()) error {
 
 // EnableDeltas makes the store write deltas of a state of any size.
 func (s *Store) EnableDeltas() { s.minDeltaStateBytes = 0 }
+
+// FlushIndexWithHook flushes the buffer whatever its size, and calls hook whenever the flush has released the mutex.
+func (s *Store) FlushIndexWithHook(hook func()) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.flushIndex(0, func(work func()) {
+		s.mutex.Unlock()
+		defer s.mutex.Lock()
+		work()
+		hook()
+	})
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -23,6 +24,7 @@ const (
 	emptyBlockRows   = flushRows / 128
 	bucketRows       = 256 << 10
 	rowsPerStatement = 64
+	rowsPerLock      = 16 * rowsPerStatement
 	indexRowBytes    = 24
 )
 
@@ -40,8 +42,8 @@ func compareRows(a, b indexRow) int {
 }
 
 type indexBuffer struct {
-	blocks [][]indexRow // Each block's rows, ascending by sender.
-	weight int
+	blocks             [][]indexRow // Each block's rows, ascending by sender.
+	weight, flushCount int
 	// jitterRows advances the first flush, so that nodes with the same blocks flush in different slots.
 	jitterRows int
 }
@@ -81,12 +83,16 @@ func (s *Store) loadIndexBuffer() error {
 	return err
 }
 
-// FlushIndex inserts the buffered rows if there are enough. Calling it at a quiet time keeps that
-// work out of an import.
+// FlushIndex inserts the buffered rows if there are enough. It takes the mutex for a few at a time, since a whole flush
+// would delay a segment's import and its commits.
 func (s *Store) FlushIndex() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.flushIndex(flushRows - s.index.jitterRows)
+	return s.flushIndex(flushRows-s.index.jitterRows, func(work func()) {
+		s.mutex.Unlock()
+		defer s.mutex.Lock()
+		work()
+	})
 }
 
 // MeasureIndexBuffer returns the bytes of the buffered rows, and their limit.
@@ -96,27 +102,39 @@ func (s *Store) MeasureIndexBuffer() (size, limit int) {
 	return s.index.weight * indexRowBytes, maxBufferedRows * indexRowBytes
 }
 
-func (s *Store) flushIndex(minWeight int) error {
-	if s.index.weight < minWeight {
+// flushIndex requires the mutex, which withoutMutex may release while it calls work. The rows stay in the buffer until all
+// are inserted, and a row that is inserted twice is harmless.
+func (s *Store) flushIndex(minWeight int, withoutMutex func(work func())) error {
+	flushed := s.index
+	if flushed.weight < minWeight {
 		return nil
-	}
-	rows := slices.Concat(s.index.blocks...)
-	slices.SortFunc(rows, compareRows)
-	if err := s.insertIndexRows(rows); err != nil {
-		return err
 	}
 	lastIDs, err := queryColumn[uint64](s.database, "SELECT max(id) FROM blocks")
 	if err != nil {
 		return err
 	}
-	s.index = indexBuffer{}
+	var rows []indexRow
+	withoutMutex(func() {
+		rows = slices.Concat(flushed.blocks...)
+		slices.SortFunc(rows, compareRows)
+	})
+	for batch := range slices.Chunk(rows, rowsPerLock) {
+		if err := s.insertIndexRows(batch); err != nil {
+			return err
+		}
+		withoutMutex(runtime.Gosched)
+		if s.index.flushCount != flushed.flushCount {
+			break
+		}
+	}
+	if s.index.flushCount != flushed.flushCount { // An import has filled the buffer and flushed all of it.
+		return nil
+	}
+	s.index = indexBuffer{blocks: slices.Clone(s.index.blocks[len(flushed.blocks):]), weight: s.index.weight - flushed.weight, flushCount: flushed.flushCount + 1}
 	return s.putSetting("indexed_id", &lastIDs[0])
 }
 
 func (s *Store) insertIndexRows(rows []indexRow) error {
-	if len(rows) == 0 {
-		return nil
-	}
 	buckets, err := queryColumn[int64](s.database, "SELECT coalesce((SELECT bucket + (row_count >= ?) FROM buckets ORDER BY bucket DESC LIMIT 1), 0)", bucketRows)
 	if err != nil {
 		return err

@@ -119,6 +119,24 @@ func (f *fixture) truncate(pattern string, removedBytes int64) {
 	}
 }
 
+func TestBlocksThatArriveDuringAFlushOfTheIndexStayIndexed(t *testing.T) {
+	for _, isOvertaken := range []bool{false, true} {
+		builder := testchain.New(t, 50, 4, 100)
+		f := newFixture(t, builder)
+		blocks := f.extend(builder, 5, true)
+		testchain.Check(t, f.store.FlushIndexWithHook(func() {
+			if isOvertaken {
+				testchain.Check(t, f.store.FlushIndexWithHook(func() {}))
+			}
+			blocks = append(blocks, f.extend(builder, 2, true)...)
+			f.checkIndexed(blocks, true)
+		}))
+		f.checkIndexed(blocks, true)
+		testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {})))
+		f.checkIndexed(blocks, true)
+	}
+}
+
 func TestDeepReorgAndRestartInAStall(t *testing.T) {
 	builder := testchain.New(t, 50, 4, 100)
 	f := newFixture(t, builder)
