@@ -27,18 +27,20 @@ func Verify(key *[32]byte, message []byte, signature *[64]byte) bool {
 // for the same index. It must not block.
 type Source func(index int) (key *[32]byte, message []byte, signature *[64]byte)
 
-// VerifyAll reports whether all count entries are valid. It stops at the first invalid range.
+// VerifyAll reports whether all count entries are valid. It stops at the first invalid range. Each core keeps its batch
+// until the end, so a block's signatures go before those of the submissions and previews that call VerifyEach meanwhile.
 func VerifyAll(count int, source Source) bool {
 	var hasFailed atomic.Bool
-	parallel.ForRanges(count, minBatchSize, getMaxBatchSize(), func(start, end int) {
-		if hasFailed.Load() {
-			return
-		}
+	parallel.ForRanges(count, minBatchSize, count, func(start, end int) {
 		b := sharedBatches.acquire()
 		defer sharedBatches.release(b)
-		b.load(source, start, end)
-		if len(b.entries) < end-start || !b.computeResidue(b.entries).IsSmallOrder() {
-			hasFailed.Store(true)
+		for rangeCount := (end-start-1)/getMaxBatchSize() + 1; rangeCount > 0 && !hasFailed.Load(); rangeCount-- {
+			size := (end - start) / rangeCount
+			b.load(source, start, start+size)
+			if len(b.entries) < size || !b.computeResidue(b.entries).IsSmallOrder() {
+				hasFailed.Store(true)
+			}
+			start += size
 		}
 	})
 	return !hasFailed.Load()
