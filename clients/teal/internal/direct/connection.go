@@ -132,7 +132,11 @@ func (c *Connection) writeQueued() {
 		if len(frames) == 0 {
 			return
 		}
-		if _, err := c.Write(slices.Concat(frames...)); err != nil {
+		data := frames[0] // A pushed segment is shared by all links, and is not copied for each.
+		if len(frames) > 1 {
+			data = slices.Concat(frames...)
+		}
+		if _, err := c.Write(data); err != nil {
 			c.Abort()
 		} else if isClosing {
 			_ = c.CloseWrite()

@@ -216,8 +216,7 @@ func (g *GossipService) republishOperations() {
 // publishBlock validates, pushes or gossips, and queues a signer's block (SERVE-6).
 func (g *GossipService) publishBlock(block *types.SignedBlock) {
 	n := g.node
-	isPushable := n.GetSegmentLimit() > 1 && block.Header.Position.IsSegment() && block.Body.Transfers.Len() <= gossip.MaxPushedTransfers
-	if !isPushable {
+	if !n.isPushable(block) {
 		g.gossipBlock(block)
 		return
 	}

@@ -37,7 +37,7 @@ func (f *gossipFallback) noteCertificate(data *types.VoteData) {
 	}
 }
 
-// scheduleGossip gossips block unless it gets a certificate in time: the links to a lost site stay open for two slots.
+// scheduleGossip gossips block unless it gets a certificate in time: a member may have missed the push.
 func (s *segmentLinkService) scheduleGossip(block *types.SignedBlock) {
 	n := s.node
 	time.AfterFunc(max(n.getSegmentInterval(), s.fallback.certificateDelay*3/2), func() {
@@ -60,7 +60,7 @@ func (s *segmentLinkService) pushBuilt(block *types.SignedBlock) (needsGossip bo
 	if block.Body.Transfers.Len() > maxDoublyPushedTransfers {
 		copyCount = 1
 	}
-	s.sendPush(wire.EncodeFrame(wire.KindPushedSegment, block), copyCount)
+	s.sendPush(block, copyCount)
 	if position.GetNumber() == 1 || position.GetSlot() == s.fallback.gossipedSlot || !s.hasLinksToAllMembers() {
 		return true
 	}
@@ -80,26 +80,31 @@ func (s *segmentLinkService) hasLinksToAllMembers() bool {
 	return true
 }
 
-// sendPush sends frame to the own links, and to foreignCount links of each foreign member, every first copy before any second.
-func (s *segmentLinkService) sendPush(frame []byte, foreignCount int) {
-	ownMember := s.node.GetHello().GetMember()
+// sendPush sends block to the own links, and to foreignCount links of each foreign member, every first copy before any second.
+func (s *segmentLinkService) sendPush(block *types.SignedBlock, foreignCount int) {
+	ownMember, frame := s.node.GetHello().GetMember(), wire.EncodeFrame(wire.KindPushedSegment, block)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var first, further []*segmentLink
+	receivers := map[uint64][]*segmentLink{}
 	for _, index := range slices.Sorted(maps.Keys(s.members)) {
-		links := s.members[index].links
-		if index == ownMember {
-			first = append(first, links...)
+		if member := s.members[index]; index == ownMember {
+			first = append(first, member.links...)
 		} else if foreignCount > 0 {
-			selected := slices.DeleteFunc(slices.Clone(links), func(link *segmentLink) bool { return !link.isSelected() })
-			others := slices.DeleteFunc(slices.Clone(links), func(link *segmentLink) bool { return slices.Contains(selected, link) })
-			links = append(selected, others...)[:min(len(links), foreignCount)]
-			first, further = append(first, links[0]), append(further, links[1:]...)
+			receivers[index] = member.rankLinks()[:min(len(member.links), foreignCount)]
+			first, further = append(first, receivers[index][0]), append(further, receivers[index][1:]...)
 		}
 	}
 	for _, link := range append(first, further...) {
 		link.origin.Endpoint.SendFrame(frame)
 	}
+	if foreignCount > 0 {
+		s.notePush(block.Header.ComputeRoot(), frame, receivers)
+	}
+}
+
+func (n *Node) isPushable(block *types.SignedBlock) bool {
+	return n.GetSegmentLimit() > 1 && block.Header.Position.IsSegment() && block.Body.Transfers.Len() <= gossip.MaxPushedTransfers
 }
 
 // isAccepted reports whether the encoded block starts with the header of an accepted one.
@@ -172,7 +177,7 @@ func (s *segmentLinkService) acceptPush(block *types.SignedBlock, isForeign bool
 	n.exitUnlessRejection(err)
 	if err == nil && isForeign && n.GetSegmentLimit() > 1 {
 		s.acceptedRoots.Add(root, struct{}{})
-		s.sendPush(wire.EncodeFrame(wire.KindPushedSegment, block), 0)
+		s.sendPush(block, 0)
 	}
 	n.Gossip.publishEvidence(n.Chain.validator.TakeDiscoveredEvidence()...)
 	return err

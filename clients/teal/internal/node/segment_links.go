@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	maxPingAnswersPerSlot = 8
+	// A link gets basePingAnswers in a slot, and probeAnswersPerSegment for each possible segment.
+	basePingAnswers        = 8
+	probeAnswersPerSegment = 2
 	// A member is pinged in each slot until it has minRoundTripSamples, and then at pingIntervalSlots.
 	minRoundTripSamples = 2
 	maxRoundTripSamples = 4
@@ -40,6 +42,9 @@ type segmentLink struct {
 	origin      *grid.Origin
 	answerSlot  int64
 	answerCount int
+	// probeSequence is that of the latest probe that it has answered, or 0, and probeRoundTrip that answer's delay.
+	probeSequence  uint64
+	probeRoundTrip time.Duration
 	// queuedPushes has the payloads of frame 26. The first is being validated.
 	queuedPushes [][]byte
 }
@@ -70,6 +75,7 @@ type segmentLinkService struct {
 
 	mutex    sync.Mutex // Guards the fields below, and every segmentLink.
 	members  map[uint64]*linkedMember
+	probes   []*linkProbe // Oldest first.
 	sequence uint64
 	random   *rand.Rand
 }
@@ -137,20 +143,21 @@ func (s *segmentLinkService) handleFrame(origin *grid.Origin, kind uint8, payloa
 	case err != nil:
 		s.banLink(origin, err)
 	case kind == wire.KindPing:
-		link.answerPing(ping, s.node.GetClockSlot())
+		link.answerPing(ping, s.node.GetClockSlot(), basePingAnswers+probeAnswersPerSegment*s.node.GetSegmentLimit())
 	default:
+		s.noteProbeAnswer(link, ping)
 		if isOutlier := member.addSample(link, ping); isOutlier {
 			time.AfterFunc(s.node.getSlotDuration(pingRepeatDelay), func() { s.sendPing(origin.Entry.Member) })
 		}
 	}
 }
 
-func (l *segmentLink) answerPing(ping *wire.Ping, clockSlot int64) {
+func (l *segmentLink) answerPing(ping *wire.Ping, clockSlot int64, maxCount int) {
 	if l.answerSlot != clockSlot {
 		l.answerSlot, l.answerCount = clockSlot, 0
 	}
 	l.answerCount++
-	if l.answerCount <= maxPingAnswersPerSlot {
+	if l.answerCount <= maxCount {
 		l.origin.Endpoint.SendFrame(wire.EncodeFrame(wire.KindPingAnswer, ping))
 	}
 }

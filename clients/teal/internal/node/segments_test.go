@@ -193,10 +193,11 @@ func TestRoundTripCoversTwoThirdsOfTheStake(t *testing.T) {
 			if actual := f.segmentLinks.getRoundTripMs(); actual != expectedMs {
 				t.Errorf("member_count=%d: round_trip_ms=%d, expected %d", member+1, actual, expectedMs)
 			}
-			for range 2 * maxPingAnswersPerSlot {
+			maxAnswers := 8 + 2*f.GetSegmentLimit()
+			for range 2 * maxAnswers {
 				f.Votes.HandleLinkFrame(origin, wire.KindPing, ssz.Encode(ping))
 			}
-			expectCount(t, "answers", takeMessages[wire.Ping](t, link, wire.KindPingAnswer), maxPingAnswersPerSlot)
+			expectCount(t, "answers", takeMessages[wire.Ping](t, link, wire.KindPingAnswer), maxAnswers)
 		}
 	})
 }

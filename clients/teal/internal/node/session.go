@@ -219,6 +219,7 @@ func (s *signerSession) sendBuilt(slot uint64, block *types.SignedBlock) {
 	if block != nil {
 		s.node.signers.keepBlock(s, block)
 		s.node.segmentLinks.builtRoots.Add(block.Header.ComputeRoot(), struct{}{})
+		s.node.segmentLinks.probeLinks(block)
 		response.Proposals = append(response.Proposals, wire.NewProposal(block))
 	}
 	s.SendFrame(wire.EncodeFrame(wire.KindBuildResponse, response))
