@@ -76,7 +76,7 @@ type Signals struct {
 	Jobs wake.Signal
 	// Previews follows the completion of a preview's assembly.
 	Previews wake.Signal
-	// Pushes follows a segment that was pushed and not gossiped.
+	// Pushes follows a pushed segment, and a probe's answer that may make its repair due.
 	Pushes wake.Signal
 }
 

@@ -94,7 +94,7 @@ func (c *Core) Submit(topic string, data []byte) error {
 // submitBlock validates and publishes a signer's block (PART-PUBLISH-1, SEGMENT-PUSH-1).
 // On success the caller calls ImportAccepted.
 func (c *Core) submitBlock(block *types.Block, isPusher bool) error {
-	if c.Chain.GetSegmentLimit() == 1 || len(block.Body.Transfers) > wire.MaxPushedTransfers {
+	if !c.isPushed(block) {
 		return c.gossipBlock(block)
 	}
 	message, err := c.Gossip.ValidateBlock(gossip.TopicPush, block)
@@ -111,6 +111,10 @@ func (c *Core) submitBlock(block *types.Block, isPusher bool) error {
 		_ = c.gossipBlock(block) // Another node of the signer may have gossiped it first.
 	}
 	return err
+}
+
+func (c *Core) isPushed(block *types.Block) bool {
+	return c.Chain.GetSegmentLimit() > 1 && len(block.Body.Transfers) <= wire.MaxPushedTransfers
 }
 
 // gossipBlock implements PART-PUBLISH-1.

@@ -69,6 +69,7 @@ func (s *Signer) newBuildJob(request *wire.BuildRequest) *Job {
 func (s *Signer) sendBuildResponse(requested uint64, block *types.Block) {
 	response := &wire.BuildResponse{Slot: requested}
 	if block != nil && s.core.IsReady() {
+		s.core.Links.probeLinks(block)
 		s.keepBlock(block)
 		s.builtRoot.Store(new(block.Root))
 		response.Proposals = []wire.Proposal{wire.NewProposal(block)}

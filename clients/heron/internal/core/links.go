@@ -36,7 +36,9 @@ type LinkSet struct {
 	// selected holds the nodes that GRID-LINK-1 selects.
 	selected     map[types.EdKey]bool
 	pingSequence uint64
-	random       *rand.Rand
+	// probes is ordered by age.
+	probes []*probe
+	random *rand.Rand
 }
 
 type linkedMember struct {
@@ -52,6 +54,9 @@ type link struct {
 	pingedAt     time.Duration
 	answers      bounded.SlotCounter
 	clocks       *clockReport
+	// probeSequence is that of the latest probe that the link has answered, after probeRoundTrip, or 0.
+	probeSequence  uint64
+	probeRoundTrip time.Duration
 }
 
 // Open adds a link, or changes the collector period of one that is open.
@@ -115,17 +120,21 @@ func (s *LinkSet) HandleFrame(origin grid.Origin, frame wire.Frame) (pushed *typ
 		votes.Access(func(pool *grid.Pool) { err = pool.HandleFrame(origin.Key, frame) })
 		return nil, err
 	}
-	votes.Access(func(pool *grid.Pool) { err = pool.CountFrame(origin.Key) })
-	if err != nil {
-		return nil, err
-	}
+	// A ping is timed, so it does not wait for the grid's lock, under which pairings run.
 	switch frame.Kind {
-	case wire.KindPush:
-		pushed, err = s.handlePush(origin, frame)
 	case wire.KindPing:
 		err = wire.DecodeOrReject(frame.Payload, func(ping *wire.Ping) error { return s.answerPing(origin, ping) })
 	case wire.KindPong:
 		err = wire.DecodeOrReject(frame.Payload, func(pong *wire.Ping) error { return s.recordPong(origin, pong) })
+	}
+	var countErr error
+	votes.Access(func(pool *grid.Pool) { countErr = pool.CountFrame(origin.Key) })
+	if countErr != nil {
+		return nil, countErr
+	}
+	switch frame.Kind {
+	case wire.KindPush:
+		pushed, err = s.handlePush(origin, frame)
 	case wire.KindGroupClocks:
 		err = wire.DecodeOrReject(frame.Payload, func(clocks *wire.GroupClocks) error { return s.recordClocks(origin, clocks) })
 	}
@@ -138,36 +147,29 @@ func (s *LinkSet) HandleFrame(origin grid.Origin, frame wire.Frame) (pushed *typ
 // pushBlock implements step 1 of SEGMENT-PUSH-1. Foreign members come first, since they relay it.
 // It reports whether each foreign member that has not been removed got a copy.
 func (s *LinkSet) pushBlock(block *types.Block) (hasReachedAll bool) {
-	var keys, secondKeys []types.EdKey
+	push, recipients, copyCount := wire.Frame{Kind: wire.KindPush, Payload: block.GetEncoding()}, map[uint64][]*link{}, 2
+	if len(block.Body.Transfers) > maxTwicePushedTransfers {
+		copyCount = 1
+	}
+	var keysByRank [2][]types.EdKey
 	hasReachedAll = true
 	s.mutex.Lock()
 	for id, registered := range s.core.Chain.GetView().HeadState.Core.Members {
 		switch member := s.members[uint64(id)]; {
 		case uint64(id) == s.core.Member:
 		case member != nil:
-			ordered := s.orderPushedLinks(member.links)
-			keys, secondKeys = append(keys, ordered[0]), append(secondKeys, ordered[1:min(2, len(ordered))]...)
+			recipients[uint64(id)] = s.orderLinks(member.links)[:min(copyCount, len(member.links))]
+			for rank, l := range recipients[uint64(id)] {
+				keysByRank[rank] = append(keysByRank[rank], l.key)
+			}
 		case registered.IsActive:
 			hasReachedAll = false
 		}
 	}
+	s.trackPush(block.Root, push, recipients)
 	s.mutex.Unlock()
-	if len(block.Body.Transfers) > maxTwicePushedTransfers {
-		secondKeys = nil
-	}
-	s.send(slices.Concat(keys, s.listOwnLinks(), secondKeys), wire.Frame{Kind: wire.KindPush, Payload: block.GetEncoding()})
+	s.send(slices.Concat(keysByRank[0], s.listOwnLinks(), keysByRank[1]), push)
 	return hasReachedAll
-}
-
-func (s *LinkSet) orderPushedLinks(links []*link) (keys []types.EdKey) {
-	for _, isSelected := range []bool{true, false} {
-		for _, l := range links {
-			if s.selected[l.key] == isSelected {
-				keys = append(keys, l.key)
-			}
-		}
-	}
-	return keys
 }
 
 func (s *LinkSet) listOwnLinks() []types.EdKey {

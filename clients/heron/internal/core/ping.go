@@ -17,11 +17,12 @@ import (
 
 // Limits of SEGMENT-PING-1.
 const (
-	maxPingAnswersPerSlot = 8
-	minRoundTripSamples   = 2
-	maxRoundTripSamples   = 4
-	maxUnansweredPings    = 2
-	pingPeriodSlots       = 4
+	basePingAnswersPerSlot = 8
+	pingAnswersPerSegment  = 2
+	minRoundTripSamples    = 2
+	maxRoundTripSamples    = 4
+	maxUnansweredPings     = 2
+	pingPeriodSlots        = 4
 	// phaseStride is coprime to the ticks of a period, and puts consecutive members into different slots.
 	phaseStride = timing.TicksPerSlot + 1
 	// A sample above twice the round trip plus roundTripMargin is repeated at the next tick.
@@ -96,12 +97,13 @@ func (s *LinkSet) SendPings() {
 }
 
 func (s *LinkSet) answerPing(origin grid.Origin, ping *wire.Ping) error {
+	answerLimit := basePingAnswersPerSlot + pingAnswersPerSegment*s.core.Chain.GetSegmentLimit()
 	s.mutex.Lock()
 	l := s.find(origin)
-	isAdmitted := l != nil && l.answers.Increment(s.core.Chain.GetClockSlot()) <= maxPingAnswersPerSlot
+	isAdmitted := l != nil && l.answers.Increment(s.core.Chain.GetClockSlot()) <= answerLimit
 	s.mutex.Unlock()
 	if !isAdmitted {
-		return rule.NewError("SEGMENT-PING-1", rule.CodeRateLimited, "more than %d pings in one slot", maxPingAnswersPerSlot)
+		return rule.NewError("SEGMENT-PING-1", rule.CodeRateLimited, "more than %d pings in one slot", answerLimit)
 	}
 	s.core.Environment.SendOnLink(origin.Key, wire.NewFrame(wire.KindPong, ping))
 	return nil
@@ -111,6 +113,12 @@ func (s *LinkSet) recordPong(origin grid.Origin, pong *wire.Ping) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	l := s.find(origin)
+	if l != nil && origin.Member != s.core.Member {
+		isProbeAnswer := s.recordProbeAnswer(l, pong.Sequence)
+		if isProbeAnswer {
+			return nil
+		}
+	}
 	if l == nil || l != s.members[origin.Member].pinged || l.pingSequence == 0 || pong.Sequence != l.pingSequence {
 		return rule.NewError("SEGMENT-PING-1", rule.CodeDuplicate, "sequence=%d answers no open ping", pong.Sequence)
 	}

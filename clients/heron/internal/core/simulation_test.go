@@ -167,6 +167,7 @@ func (n *simulatedNode) runLoops() {
 	}
 	n.Builder.Prepare()
 	n.Pusher.GossipUncertified()
+	n.Links.RepairPushes()
 	if view := n.Chain.GetView(); view != n.view {
 		n.FollowHead()
 		n.Chain.Archive.MaintainStorage()

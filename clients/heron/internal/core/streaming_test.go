@@ -334,10 +334,10 @@ func TestRoundTripCoversTwoThirdsOfTheStake(t *testing.T) {
 		runSlot(80 * time.Millisecond)
 	}
 	checkEqual(t, "round_trip_ms on a longer route", []uint64{s.Links.GetRoundTripMs()}, 87)
-	for range 10 {
+	for range 20 {
 		_, _ = s.Links.HandleFrame(newOrigin(1, 0), wire.NewFrame(wire.KindPing, &wire.Ping{Sequence: 1}))
 	}
-	checkEqual(t, "answer count", []int{len(s.takeLinkKeys(wire.KindPong))}, 8)
+	checkEqual(t, "answer count", []int{len(s.takeLinkKeys(wire.KindPong))}, 8+2*fixture.SegmentLimit)
 }
 
 func TestLaterSegmentsStatusGoesToOnePeer(t *testing.T) {

@@ -32,6 +32,7 @@ func (n *node) startLoops(ctx context.Context) {
 	go wake.CallOnSignals(ctx, func() { n.startTimeRequests(ctx) }, &signals.Tick, &signals.Signers, &signals.LivePeers)
 	go wake.CallOnSignals(ctx, c.FollowHead, &signals.Head)
 	go wake.RunOnSignals(ctx, c.Pusher.GossipUncertified, &signals.Pushes)
+	go wake.RunOnSignals(ctx, c.Links.RepairPushes, &signals.Pushes)
 	go wake.CallOnSignals(ctx, c.Previews.VerifyCompleted, &signals.Previews)
 	go wake.RunOnSignals(ctx, c.Builder.Prepare, &signals.Tick, &signals.Chain, &signals.Routes)
 	go wake.RunOnSignals(ctx, n.newMaintenance(), &signals.Head)
