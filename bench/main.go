@@ -83,7 +83,7 @@ func newCommand() *cobra.Command {
 		Use: "bench", Short: "Measure four nodes with one core each, and check every result", Args: cobra.NoArgs, SilenceUsage: true,
 		RunE: func(command *cobra.Command, _ []string) error { return b.run(command.Context()) },
 	}
-	command.AddCommand(newLatencyCommand())
+	command.AddCommand(newLatencyCommand(), newSoakCommand())
 	flags := command.Flags()
 	flags.StringSliceVar(&b.suiteNames, "suites", []string{"cost", "capacity", "saturation", "overload", "import", "endpoints", "bank", "growth", "history"}, "the suites to run, in order")
 	flags.StringSliceVar(&b.clients, "clients", []string{"heron", "coot", "teal", peerName}, "the clients to measure, or "+mixedClients+"; the first four suites accept "+peerName)
@@ -142,17 +142,11 @@ func (b *benchmark) run(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	if b.isProfiling {
-		profile, err := os.Create(filepath.Join(b.outputDirectory, "generator.prof"))
-		if err != nil {
-			return err
-		}
-		defer profile.Close()
-		if err := pprof.StartCPUProfile(profile); err != nil {
-			return err
-		}
-		defer pprof.StopCPUProfile()
+	stopProfile, err := b.startProfile()
+	if err != nil {
+		return err
 	}
+	defer stopProfile()
 	b.results = json.NewEncoder(file)
 	fmt.Printf("Nodes: cores %v, one each, GOMAXPROCS=1. Signers and load generator: cores %v. Slots of %s, %d a checkpoint.\n", b.layout.Nodes, b.layout.Driver, b.slotDuration, b.slotsPerCheckpoint)
 
@@ -178,6 +172,21 @@ func (b *benchmark) run(ctx context.Context) error {
 		return fmt.Errorf("%d measurements failed", failureCount)
 	}
 	return nil
+}
+
+// startProfile profiles this program, with --profile.
+func (b *benchmark) startProfile() (stop func(), err error) {
+	if !b.isProfiling {
+		return func() {}, nil
+	}
+	profile, err := os.Create(filepath.Join(b.outputDirectory, "generator.prof"))
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		pprof.StopCPUProfile()
+		profile.Close()
+	}, pprof.StartCPUProfile(profile)
 }
 
 // record prints a checked result and appends it to results.jsonl.

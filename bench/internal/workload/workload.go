@@ -19,7 +19,12 @@ const (
 
 // Generate returns the standard uneven traffic at rate.
 func Generate(seed uint64, rate float64, duration time.Duration, accountCount uint64) (traffic.Source, error) {
-	return traffic.Generate(traffic.Profile{Seed: seed, Rate: rate, Duration: duration, AccountCount: accountCount, MemberCount: MemberCount, UnfundedShare: 0.001})
+	return traffic.Generate(NewProfile(seed, rate, duration, accountCount))
+}
+
+// NewProfile describes the load of Generate.
+func NewProfile(seed uint64, rate float64, duration time.Duration, accountCount uint64) traffic.Profile {
+	return traffic.Profile{Seed: seed, Rate: rate, Duration: duration, AccountCount: accountCount, MemberCount: MemberCount, UnfundedShare: 0.001}
 }
 
 // GetSlope returns the least-squares increase of values from one index to the next.

@@ -138,11 +138,13 @@ func (s *latencySamples) summarize() Latencies {
 
 // statistics accumulates the report. Its mutex guards every field, and is never held while another is taken.
 type statistics struct {
-	mutex         sync.Mutex
-	report        Report
-	progress      Progress
-	overall       latencySamples
-	phases        [traffic.PhaseCount]latencySamples
+	mutex    sync.Mutex
+	report   Report
+	progress Progress
+	overall  latencySamples
+	phases   [traffic.PhaseCount]latencySamples
+	// recent has the finality of the results since the last call of TakeRecentFinality.
+	recent        latencySamples
 	lastOffset    time.Duration
 	lastInclusion time.Duration
 	// resultBlocks has every block in which a bank has a result.
@@ -184,6 +186,8 @@ func (s *statistics) addResult(e entry, result *sdk.TransferStatus, finalizedAt 
 		s.report.Transfers.Rejected++
 	}
 	s.addInclusion(e)
+	s.recent.rowCount++
+	s.recent.finality.addLatency(finalizedAt - e.offset)
 	s.overall.finality.addLatency(finalizedAt - e.offset)
 	s.phases[e.phase].finality.addLatency(finalizedAt - e.offset)
 	s.lastInclusion = max(s.lastInclusion, e.includedAt)

@@ -54,6 +54,15 @@ type Prepared struct{ *runState }
 // GetProgress may be called at any time.
 func (p Prepared) GetProgress() Progress { return p.statistics.getProgress() }
 
+// TakeRecentFinality returns the latency of the results that have arrived since its last call.
+func (p Prepared) TakeRecentFinality() (finality Percentiles) {
+	p.statistics.update(func(s *statistics) { finality, s.recent = s.recent.summarize().Finality, latencySamples{} })
+	return finality
+}
+
+// GetOutboxDirectory returns the directory of the banks' files, which exists until Run returns.
+func (p Prepared) GetOutboxDirectory() string { return p.outboxDirectory }
+
 // Run is the second half of the function Run. Call it once.
 func (p Prepared) Run(ctx context.Context, source traffic.Source) (*Report, error) {
 	r := p.runState
