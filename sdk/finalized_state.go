@@ -25,18 +25,6 @@ func (v *Verifier) GetFinalizedManifest(ctx context.Context, client *Client) (*t
 	return manifest, nil
 }
 
-// GetFinalizedState is GetFinalizedManifest for the whole state.
-func (v *Verifier) GetFinalizedState(ctx context.Context, client *Client) (*types.State, error) {
-	state, _, err := client.GetState(ctx, Finalized)
-	if err == nil {
-		err = v.checkStateRoot(ctx, client, state.Core.Position, new(types.StateHasher).HashState(state))
-	}
-	if err != nil {
-		return nil, err
-	}
-	return state, nil
-}
-
 // checkStateRoot asks for the header after the state, because finality may advance between two requests.
 func (v *Verifier) checkStateRoot(ctx context.Context, client *Client, position types.Position, stateRoot types.Root) error {
 	signed, err := client.GetHeader(ctx, AtPosition(position))

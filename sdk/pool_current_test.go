@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -213,27 +214,20 @@ func TestRecentAnswerIsNotOlderThanAVerifiedProof(t *testing.T) {
 func TestFinalizedStateIsProved(t *testing.T) {
 	network, lagging := newLaggingNetworks(t)
 	client, verifier := network.Nodes[0].NewClient(), newVerifier(t, network)
-	state, err := verifier.GetFinalizedState(t.Context(), client)
-	requireNoError(t, err)
 	manifest, err := verifier.GetFinalizedManifest(t.Context(), client)
 	requireNoError(t, err)
 	// The node dates an old state, and one with a changed registry, at its latest proof.
-	old, _, err := lagging.Nodes[0].NewClient().GetState(t.Context(), sdk.Finalized)
+	old, err := lagging.Nodes[0].NewClient().GetManifest(t.Context(), sdk.Finalized)
 	requireNoError(t, err)
-	old.Core.Position, manifest.Core.Members[0].IsActive = state.Core.Position, false
-	network.Nodes[0].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
-		switch path {
-		case "/puddlewick/v1/states/finalized":
-			return ssz.MarshalUnchecked(old)
-		case "/puddlewick/v1/states/finalized/manifest":
-			return ssz.MarshalUnchecked(manifest)
-		}
-		return body
-	}})
-	_, stateError := verifier.GetFinalizedState(t.Context(), client)
-	_, manifestError := verifier.GetFinalizedManifest(t.Context(), client)
-	for _, err := range []error{stateError, manifestError} {
-		if err == nil || !strings.Contains(err.Error(), "has root=") {
+	old.Core.Position, manifest.Core.Members[0].IsActive = manifest.Core.Position, false
+	for _, forged := range []*types.StateManifest{old, manifest} {
+		network.Nodes[0].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
+			if path == "/puddlewick/v1/states/finalized/manifest" {
+				return ssz.MarshalUnchecked(forged)
+			}
+			return body
+		}})
+		if _, err := verifier.GetFinalizedManifest(t.Context(), client); err == nil || !strings.Contains(err.Error(), "has root=") {
 			t.Errorf("error=%v, expected one that names the state root", err)
 		}
 	}

@@ -78,15 +78,12 @@ func (f serialFlags) selectSerial(input draftInput) (uint64, error) {
 
 // checkTokenSerial fails if the revocation of serial may leave a key admitted, or revoke a token that is in use.
 func (f serialFlags) checkTokenSerial(input draftInput, serial uint64) error {
-	genesis, origin, err := input.network.BuildGenesis()
-	if err != nil {
-		return err
-	}
-	if genesis.GetProtocolVersion() < types.Version3 && !f.isToken {
+	verifier := input.pool.GetVerifier()
+	if verifier.GetGenesisVersion() < types.Version3 && !f.isToken {
 		return fmt.Errorf("serial=%d may be that of a node's or signer's credential from version 0.2.0 or earlier, and revoking it would leave that key's renewals valid; "+
 			"give the key's credential file, or add --token if the serial is a token's", serial)
 	}
-	if _, hasGenesisKey := governance.FindMember(&origin.State.Core, input.head.Core.Members[input.member].PublicKey); hasGenesisKey || f.shouldRevokeSuccessor {
+	if _, hasGenesisKey := governance.FindMember(verifier.GetGenesisState().Core, input.head.Core.Members[input.member].PublicKey); hasGenesisKey || f.shouldRevokeSuccessor {
 		return nil
 	}
 	return fmt.Errorf("the key of member %d is not in the genesis. If serial=%d is of a token from before a key rotation, that token is invalid already, and its successor has the same serial; to revoke the token that works now, give its file or add --revoke-successor", input.member, serial)

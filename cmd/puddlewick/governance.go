@@ -30,21 +30,25 @@ func newGovernanceCommand() *cobra.Command {
 // openedOperation is an operation file with the state that names its members and accounts.
 type openedOperation struct {
 	*connection
-	file  *governance.File
-	state *types.State
+	file *governance.File
+	registry
 }
 
 func (f *registryFlags) openOperation(ctx context.Context, path string) (openedOperation, error) {
-	c, state, err := f.openRegistry(ctx)
+	c, err := f.openConnection()
 	if err != nil {
 		return openedOperation{}, err
 	}
 	file, err := governance.ReadFile(path, c.network.GenesisRoot)
-	return openedOperation{c, file, state}, err
+	if err != nil {
+		return openedOperation{}, err
+	}
+	found, err := f.readRegistry(ctx, c, file.GetAccount())
+	return openedOperation{c, file, found}, err
 }
 
-func (c *connection) printOperation(output io.Writer, isJSON bool, file *governance.File, state *types.State) error {
-	description, err := file.Describe(c.network.Config, state)
+func (c *connection) printOperation(output io.Writer, isJSON bool, file *governance.File, state registry) error {
+	description, err := file.Describe(c.network.Config, state.core, state.owners)
 	if err != nil {
 		return err
 	}
@@ -58,7 +62,7 @@ func (c *connection) printOperation(output io.Writer, isJSON bool, file *governa
 	_, err = fmt.Fprintf(output, "%s\n  Operation:   %s\n  Network:     %s\n  Needs:       %s, at nonce %d\n  Expires:     %s\n  Approved by: %v\n",
 		strings.Join(description.Effects, "\n"), description.Root, file.GenesisRoot, description.Authority, description.Nonce, expiry, description.ApprovedBy)
 	if err == nil && len(description.UnverifiedMembers) > 0 {
-		_, err = fmt.Fprintf(output, "  Unverified:  %v, signed with keys that are not those members' at slot %d\n", description.UnverifiedMembers, state.Core.Position.GetSlot())
+		_, err = fmt.Fprintf(output, "  Unverified:  %v, signed with keys that are not those members' at slot %d\n", description.UnverifiedMembers, state.core.Position.GetSlot())
 	}
 	if missing := file.CheckPossession(c.network.Config); err == nil && missing != nil {
 		_, err = fmt.Fprintf(output, "  Missing:     %v\n", missing)
@@ -75,7 +79,7 @@ func newGovernanceShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return opened.printOperation(command.OutOrStdout(), *isJSON, opened.file, opened.state)
+		return opened.printOperation(command.OutOrStdout(), *isJSON, opened.file, opened.registry)
 	}
 	return command
 }
@@ -97,13 +101,13 @@ With --devnet and no member, it approves as every member of the devnet.
 			return err
 		}
 		file := opened.file
-		if err := opened.printOperation(command.OutOrStdout(), false, file, opened.state); err != nil {
+		if err := opened.printOperation(command.OutOrStdout(), false, file, opened.registry); err != nil {
 			return err
 		}
-		if err := errors.Join(file.CheckKeys(opened.network.Config), file.CheckAdmission(&opened.state.Core)); err != nil {
+		if err := errors.Join(file.CheckKeys(opened.network.Config), file.CheckAdmission(opened.core)); err != nil {
 			return err
 		}
-		if err := signer.approveOperation(opened.connection, &opened.state.Core, file); err != nil {
+		if err := signer.approveOperation(opened.connection, opened.core, file); err != nil {
 			return err
 		}
 		if !*isConfirmed && !confirmOnTerminal(command, "Sign this operation?") {
@@ -184,7 +188,7 @@ func newGovernanceMergeCommand() *cobra.Command {
 		if err := merged.Write(*outputPath); err != nil {
 			return err
 		}
-		return opened.printOperation(command.OutOrStdout(), false, merged, opened.state)
+		return opened.printOperation(command.OutOrStdout(), false, merged, opened.registry)
 	}
 	return command
 }

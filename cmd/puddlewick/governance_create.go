@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -84,12 +85,25 @@ func newOpenAccountsCommand() *cobra.Command {
 				return nil, fmt.Errorf("public key %d: %w", index+1, err)
 			}
 		}
-		err := governance.CheckUnusedKeys(input.head, input.member, payload.PublicKeys)
-		if err != nil && !*canReuseKeys {
-			return nil, fmt.Errorf("%w; to open another account with it, add --reuse-keys", err)
+		if *canReuseKeys {
+			return payload, nil
 		}
-		return payload, nil
+		return payload, checkUnusedKeys(input, payload.PublicKeys)
 	})
+}
+
+func checkUnusedKeys(input draftInput, publicKeys []types.EdKey) error {
+	const remedy = "to open another account with it, add --reuse-keys"
+	for index, publicKey := range publicKeys {
+		if slices.Contains(publicKeys[:index], publicKey) {
+			return fmt.Errorf("public_key=%s is given twice; %s", publicKey, remedy)
+		}
+	}
+	used, err := governance.FindUsedKey(input.ctx, input.pool, input.member, publicKeys, input.head.AccountCount)
+	if used != nil {
+		return fmt.Errorf("member %d already has an account with public_key=%s; `account list` shows its index once it is finalized; %s", input.member, *used, remedy)
+	}
+	return err
 }
 
 func newRotateAccountKeyCommand() *cobra.Command {

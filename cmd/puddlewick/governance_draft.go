@@ -14,14 +14,22 @@ import (
 
 // draftInput is what an operation is drafted from.
 type draftInput struct {
-	arguments []string
-	network   *sdk.Network
-	head      *types.State
-	finalized *types.StateManifest
+	ctx             context.Context
+	pool            *sdk.Pool
+	arguments       []string
+	network         *sdk.Network
+	head, finalized *types.StateManifest
 	// member is the active member whose operation it is, or 0 for one of the consortium.
 	member uint64
 	// predecessor is the operation of --after, or nil.
 	predecessor *governance.File
+}
+
+// fetchOwners returns the proved owners, with that of account if it is finalized.
+func (i draftInput) fetchOwners(account *uint64) (*sdk.Owners, error) {
+	return sdk.Call(i.ctx, i.pool, func(client *sdk.Client) (*sdk.Owners, error) {
+		return fetchOwners(i.ctx, i.pool.GetVerifier(), client, account)
+	})
 }
 
 type payloadBuilder func(draftInput) (types.Payload, error)
@@ -109,7 +117,10 @@ func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildP
 	}
 	// With --json the output is one object, which is the result if there is one.
 	if err == nil && (!*f.submission.isJSON || !f.shouldSubmit) {
-		err = c.printOperation(command.OutOrStdout(), *f.submission.isJSON, file, input.head)
+		var owners *sdk.Owners
+		if owners, err = input.fetchOwners(file.GetAccount()); err == nil {
+			err = c.printOperation(command.OutOrStdout(), *f.submission.isJSON, file, registry{&input.head.Core, owners})
+		}
 	}
 	if err != nil || !f.shouldSubmit {
 		return err
@@ -154,8 +165,8 @@ func (f *draftFlags) fetchInput(ctx context.Context, c *connection, pool *sdk.Po
 		if err != nil {
 			return draftInput{}, types.Position{}, err
 		}
-		head, err := getHeadState(ctx, client, &finalized.Core)
-		return draftInput{arguments: arguments, network: c.network, head: head, finalized: finalized}, finalized.Core.Position, err
+		head, err := getHeadManifest(ctx, client, &finalized.Core)
+		return draftInput{ctx: ctx, pool: pool, arguments: arguments, network: c.network, head: head, finalized: finalized}, finalized.Core.Position, err
 	}
 	var input draftInput
 	var err error
@@ -203,7 +214,11 @@ func (f *draftFlags) draftOperation(command *cobra.Command, c *connection, input
 		return nil, err
 	}
 	file.Operation.Nonce = min(nonce, nextNonce)
-	err = file.CheckDraft(c.network.GetChain(), input.head, input.finalized)
+	head, err := file.ReadHead(input.ctx, input.pool, input.head)
+	if err != nil {
+		return nil, err
+	}
+	err = file.CheckDraft(c.network.GetChain(), head, input.finalized)
 	if nonce <= nextNonce {
 		return file, err
 	}

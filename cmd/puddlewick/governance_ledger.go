@@ -62,7 +62,11 @@ func parseOwnAccounts(input draftInput) (accounts []uint64, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if account >= input.finalized.AccountCount || input.head.Accounts[account].Member != input.member {
+		owners, err := input.fetchOwners(&account)
+		if err != nil {
+			return nil, err
+		}
+		if account >= owners.GetAccountCount() || owners.GetMember(account) != input.member {
 			return nil, fmt.Errorf("account=%d, expected a finalized account of member %d", account, input.member)
 		}
 		accounts = append(accounts, account)

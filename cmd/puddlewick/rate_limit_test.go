@@ -9,11 +9,11 @@ import (
 	"testing"
 )
 
-// refuseStateDownloads makes the node answer the next refusalCount downloads of a whole state with 429.
+// refuseStateDownloads makes the node answer the next refusalCount downloads of a state manifest with 429.
 func (f *operatorFixture) refuseStateDownloads(refusalCount int64) {
 	var requestCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if path.Dir(request.URL.Path) == "/puddlewick/v1/states" && requestCount.Add(1) <= refusalCount {
+		if path.Base(request.URL.Path) == "manifest" && requestCount.Add(1) <= refusalCount {
 			http.Error(writer, `{"code":429,"error":"rate_limited"}`, http.StatusTooManyRequests)
 			return
 		}

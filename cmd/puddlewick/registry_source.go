@@ -8,6 +8,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/checkpoint"
 	"puddlewick.example/puddlewick/internal/genesis"
+	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -33,56 +34,55 @@ func (f *registryFlags) usesGenesis() bool { return len(f.nodeURLs) == 0 && f.bu
 
 func (f *registryFlags) usesNodes() bool { return len(f.nodeURLs) > 0 && f.bundlePath == "" }
 
-// openRegistry returns the proved state of --node, the verified state of --checkpoint-bundle, or else the genesis state.
-func (f *registryFlags) openRegistry(ctx context.Context) (c *connection, state *types.State, err error) {
-	c, err = f.openConnection()
-	switch {
-	case err != nil:
-	case f.usesGenesis():
-		_, genesis, err := c.network.BuildGenesis()
-		return c, genesis.State, err
-	case f.bundlePath != "":
-		state, _, err = checkpoint.ReadFile(f.bundlePath, c.network)
-	default:
-		state, err = fetchCurrent(ctx, c, func(verifier *sdk.Verifier, client *sdk.Client) (*types.State, types.Position, error) {
-			state, err := verifier.GetFinalizedState(ctx, client)
-			if err != nil {
-				return nil, types.Position{}, err
-			}
-			return state, state.Core.Position, nil
-		})
-	}
-	return c, state, err
+// registry is the part of a state that names members, groups and the owners of accounts.
+type registry struct {
+	core   *types.StateCore
+	owners governance.Owners
 }
 
-// openRegistryCore is openRegistry without the accounts, whose number then costs nothing except in a bundle.
-func (f *registryFlags) openRegistryCore(ctx context.Context) (*connection, *types.StateCore, error) {
-	if f.bundlePath != "" {
-		c, state, err := f.openRegistry(ctx)
+// readRegistry returns the proved state of --node, the verified state of --checkpoint-bundle, or else the genesis state.
+// The number of accounts costs nothing except in a bundle. The owners include that of account, which may be nil, if the state has it.
+func (f *registryFlags) readRegistry(ctx context.Context, c *connection, account *uint64) (registry, error) {
+	switch {
+	case f.bundlePath != "":
+		state, _, err := checkpoint.ReadFile(f.bundlePath, c.network)
 		if err != nil {
-			return nil, nil, err
+			return registry{}, err
 		}
-		return c, &state.Core, nil
+		return registry{&state.Core, governance.AccountList(state.Accounts)}, nil
+	case f.usesGenesis():
+		verifier, err := sdk.NewVerifier(c.network)
+		if err != nil {
+			return registry{}, err
+		}
+		return registry{verifier.GetGenesisState().Core, verifier.GetOwners()}, nil
 	}
+	return fetchCurrent(ctx, c, func(verifier *sdk.Verifier, client *sdk.Client) (registry, types.Position, error) {
+		manifest, err := verifier.GetFinalizedManifest(ctx, client)
+		if err != nil {
+			return registry{}, types.Position{}, err
+		}
+		owners, err := fetchOwners(ctx, verifier, client, account)
+		return registry{&manifest.Core, owners}, manifest.Core.Position, err
+	})
+}
+
+// fetchOwners makes no request unless account is after those that verifier knows.
+func fetchOwners(ctx context.Context, verifier *sdk.Verifier, client *sdk.Client, account *uint64) (*sdk.Owners, error) {
+	if owners := verifier.GetOwners(); account == nil || *account < owners.GetAccountCount() {
+		return owners, nil
+	}
+	return verifier.RefreshOwners(ctx, client)
+}
+
+// openRegistryCore is readRegistry without an account.
+func (f *registryFlags) openRegistryCore(ctx context.Context) (*connection, *types.StateCore, error) {
 	c, err := f.openConnection()
 	if err != nil {
 		return nil, nil, err
 	}
-	if f.usesNodes() {
-		core, err := fetchCurrent(ctx, c, func(verifier *sdk.Verifier, client *sdk.Client) (*types.StateCore, types.Position, error) {
-			manifest, err := verifier.GetFinalizedManifest(ctx, client)
-			if err != nil {
-				return nil, types.Position{}, err
-			}
-			return &manifest.Core, manifest.Core.Position, nil
-		})
-		return c, core, err
-	}
-	index, err := c.network.OpenGenesisIndex()
-	if err != nil {
-		return nil, nil, err
-	}
-	return c, &index.Manifest.Core, index.Close()
+	found, err := f.readRegistry(ctx, c, nil)
+	return c, found.core, err
 }
 
 // openOperatorPool opens a pool for sdk.CallCurrent.
@@ -103,17 +103,17 @@ func fetchCurrent[T any](ctx context.Context, c *connection, call func(*sdk.Veri
 func (c *connection) fetchHeadCore(ctx context.Context, finalized *types.StateCore) (*types.StateCore, error) {
 	return fetchFromPool(ctx, c, func(pool *sdk.Pool) (*types.StateCore, error) {
 		return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.StateCore, error) {
-			head, err := client.GetManifest(ctx, sdk.Head)
+			head, err := getHeadManifest(ctx, client, finalized)
 			if err != nil {
 				return nil, err
 			}
-			return &head.Core, checkHeadPosition(client, &head.Core, finalized)
+			return &head.Core, nil
 		})
 	})
 }
 
-func getHeadState(ctx context.Context, client *sdk.Client, finalized *types.StateCore) (*types.State, error) {
-	head, _, err := client.GetState(ctx, sdk.Head)
+func getHeadManifest(ctx context.Context, client *sdk.Client, finalized *types.StateCore) (*types.StateManifest, error) {
+	head, err := client.GetManifest(ctx, sdk.Head)
 	if err != nil {
 		return nil, err
 	}

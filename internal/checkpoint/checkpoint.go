@@ -35,14 +35,13 @@ type Verifier struct {
 	records *sdk.Verifier // Verifies handoffs while they are downloaded.
 }
 
-// NewVerifier computes the genesis of network and checks it against the pinned root.
+// NewVerifier checks the genesis of network against the pinned root.
 func NewVerifier(network *networkdir.Network) (*Verifier, error) {
-	_, genesis, err := network.BuildGenesis()
+	records, err := sdk.NewVerifier(network)
 	if err != nil {
 		return nil, err
 	}
-	chain := network.GetChain()
-	return &Verifier{network.Config, proofs.NewVerifier(chain, genesis.State.Core.Sets.Active), sdk.NewVerifierFromGenesis(chain, genesis.State)}, nil
+	return &Verifier{network.Config, proofs.NewVerifier(network.GetChain(), records.GetGenesisState().Core.Sets.Active), records}, nil
 }
 
 // ReadFile verifies the bundle at path from the genesis of network, and returns its state.

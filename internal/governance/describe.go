@@ -25,16 +25,31 @@ type Description struct {
 	UnverifiedMembers []uint64 `json:"unverified_members,omitempty"`
 }
 
+// Owners has the member of each account up to some state. *sdk.Owners implements it.
+type Owners interface {
+	GetAccountCount() uint64
+	GetMember(account uint64) uint64
+}
+
+// AccountList implements Owners.
+type AccountList []types.Account
+
+// GetAccountCount implements Owners.
+func (l AccountList) GetAccountCount() uint64 { return uint64(len(l)) }
+
+// GetMember implements Owners.
+func (l AccountList) GetMember(account uint64) uint64 { return l[account].Member }
+
 // Describe explains the signed bytes of the operation. It takes the members' names and the accounts'
-// owners from state and never from the file, whose author could forge them. Neither ever changes,
+// owners from a state and never from the file, whose author could forge them. Neither ever changes,
 // so the genesis state is sufficient for those that it has.
-func (f *File) Describe(config types.Config, state *types.State) (Description, error) {
+func (f *File) Describe(config types.Config, core *types.StateCore, owners Owners) (Description, error) {
 	operation := f.Operation
 	payload, err := consensus.DecodePayload(operation)
 	if err != nil {
 		return Description{}, err
 	}
-	formatter := formatter{config, state}
+	formatter := formatter{config, core, owners}
 	description := Description{
 		Root: f.GetRoot(), Authority: formatter.formatMember(operation.Member), Nonce: operation.Nonce,
 		ExpirySlot: operation.ExpirySlot, ExpiryTime: getSlotTime(config, min(operation.ExpirySlot, types.MaxSlot)+1), ApprovedBy: []uint64{},
@@ -42,7 +57,7 @@ func (f *File) Describe(config types.Config, state *types.State) (Description, e
 	if types.IsConsortiumKind(operation.Kind) {
 		description.Authority = "two thirds of the active members (from protocol version 2, also of the stake)"
 	}
-	approvals, unverifiedMembers := f.classifyApprovals(&state.Core)
+	approvals, unverifiedMembers := f.classifyApprovals(core)
 	description.UnverifiedMembers = unverifiedMembers
 	for _, approval := range approvals {
 		description.ApprovedBy = append(description.ApprovedBy, approval.Member)
@@ -74,7 +89,8 @@ func FormatEpoch(config types.Config, epoch uint64) string {
 
 type formatter struct {
 	config types.Config
-	state  *types.State
+	core   *types.StateCore
+	owners Owners
 }
 
 func (f formatter) formatMoney(amount uint64) string {
@@ -82,17 +98,17 @@ func (f formatter) formatMoney(amount uint64) string {
 }
 
 func (f formatter) formatMember(member uint64) string {
-	if member >= uint64(len(f.state.Core.Members)) {
-		return fmt.Sprintf("member %d (unknown at slot %d)", member, f.state.Core.Position.GetSlot())
+	if member >= uint64(len(f.core.Members)) {
+		return fmt.Sprintf("member %d (unknown at slot %d)", member, f.core.Position.GetSlot())
 	}
-	return fmt.Sprintf("member %d (%q)", member, GetMemberName(&f.state.Core, member))
+	return fmt.Sprintf("member %d (%q)", member, GetMemberName(f.core, member))
 }
 
 func (f formatter) formatAccount(account uint64) string {
-	if account >= uint64(len(f.state.Accounts)) {
-		return fmt.Sprintf("account %d (owner unknown at slot %d)", account, f.state.Core.Position.GetSlot())
+	if account >= f.owners.GetAccountCount() {
+		return fmt.Sprintf("account %d (owner unknown at slot %d)", account, f.core.Position.GetSlot())
 	}
-	return fmt.Sprintf("account %d of %s", account, f.formatMember(f.state.Accounts[account].Member))
+	return fmt.Sprintf("account %d of %s", account, f.formatMember(f.owners.GetMember(account)))
 }
 
 func (f formatter) describePayload(payload types.Payload, member uint64) (effects []string, err error) {
@@ -149,8 +165,8 @@ func (f formatter) describePayload(payload types.Payload, member uint64) (effect
 }
 
 func (f formatter) formatGroup(groupID uint64) string {
-	if groupID >= uint64(len(f.state.Core.Groups)) {
-		return fmt.Sprintf("key group %d (owner unknown at slot %d)", groupID, f.state.Core.Position.GetSlot())
+	if groupID >= uint64(len(f.core.Groups)) {
+		return fmt.Sprintf("key group %d (owner unknown at slot %d)", groupID, f.core.Position.GetSlot())
 	}
-	return fmt.Sprintf("key group %d of %s", groupID, f.formatMember(f.state.Core.Groups[groupID].Member))
+	return fmt.Sprintf("key group %d of %s", groupID, f.formatMember(f.core.Groups[groupID].Member))
 }

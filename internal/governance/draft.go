@@ -3,7 +3,6 @@ package governance
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/genesis"
@@ -50,22 +49,19 @@ func (f *File) CheckAdmission(core *types.StateCore) error {
 // CheckDraft fails if the block after head could not include the operation, whatever its approvals.
 // It also refuses an account or member that is not finalized, because a reorg can give its index to another,
 // and applies CheckAdmission.
-func (f *File) CheckDraft(chain consensus.Chain, head *types.State, finalized *types.StateManifest) error {
-	if err := transition.CheckDraftedOperation(chain, head, head.Core.Position.GetSlot()+1, f.Operation); err != nil {
+func (f *File) CheckDraft(chain consensus.Chain, head Head, finalized *types.StateManifest) error {
+	if err := head.checkOperation(chain, f.Operation); err != nil {
 		return fmt.Errorf("no block could include this operation: %w", err)
 	}
 	payload, err := consensus.DecodePayload(f.Operation)
 	if err != nil {
 		return err
 	}
-	accountCount, memberCount := finalized.AccountCount, uint64(len(finalized.Core.Members))
+	if account := findAccountField(payload); account != nil {
+		return checkFinalizedIndex("account", *account, finalized.AccountCount)
+	}
+	memberCount := uint64(len(finalized.Core.Members))
 	switch payload := payload.(type) {
-	case *types.Issue:
-		return checkFinalizedIndex("account", payload.Account, accountCount)
-	case *types.Redeem:
-		return checkFinalizedIndex("account", payload.Account, accountCount)
-	case *types.RotateAccountKey:
-		return checkFinalizedIndex("account", payload.Account, accountCount)
 	case *types.RemoveMember:
 		return checkFinalizedIndex("member", payload.Member, memberCount)
 	case *types.RotateMemberKey:
@@ -114,22 +110,6 @@ func (f *File) IsRotationAfterUnfinalizedNonce(finalized *types.StateCore) bool 
 func checkFinalizedIndex(name string, index, finalizedCount uint64) error {
 	if index >= finalizedCount {
 		return fmt.Errorf("%s=%d is not finalized yet, expected an index below %d", name, index, finalizedCount)
-	}
-	return nil
-}
-
-// CheckUnusedKeys fails if publicKeys repeats a key, or has the key of one of member's accounts in state.
-func CheckUnusedKeys(state *types.State, member uint64, publicKeys []types.EdKey) error {
-	isListed := map[types.EdKey]bool{}
-	for _, publicKey := range publicKeys {
-		if isListed[publicKey] {
-			return fmt.Errorf("public_key=%s is given twice", publicKey)
-		}
-		isListed[publicKey] = true
-	}
-	index := slices.IndexFunc(state.Accounts, func(account types.Account) bool { return account.Member == member && isListed[account.PublicKey] })
-	if index >= 0 {
-		return fmt.Errorf("member %d already has an account with public_key=%s; `account list` shows its index once it is finalized", member, state.Accounts[index].PublicKey)
 	}
 	return nil
 }

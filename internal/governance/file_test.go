@@ -93,7 +93,7 @@ func TestApprovalByAnotherKeyIsNotShownAsTheMembers(t *testing.T) {
 	for _, member := range []uint64{1, 9} {
 		must(t, file.Approve(member, devnetdir.DefaultSeed.DeriveMemberKey(3)))
 	}
-	description, err := file.Describe(chain.Config, chain.state)
+	description, err := file.Describe(chain.Config, &chain.state.Core, AccountList(chain.state.Accounts))
 	if err != nil || !slices.Equal(description.ApprovedBy, []uint64{2}) || !slices.Equal(description.UnverifiedMembers, []uint64{1, 9}) {
 		t.Errorf("description=%+v and error=%v, expected only member 2 to be verified", description, err)
 	}
@@ -131,7 +131,7 @@ func TestEveryKindIsDescribed(t *testing.T) {
 		`Allow member 1 ("B") to open 9 more`:                                              types.SetAccountAllowance{Member: 1, Allowance: 9},
 		"block to 70 transfers":                                                            types.SetBlockLimit{BlockLimit: 70},
 	} {
-		description, err := chain.draftFile(t, payload, 59).Describe(config, state)
+		description, err := chain.draftFile(t, payload, 59).Describe(config, &state.Core, AccountList(state.Accounts))
 		if err != nil || !strings.Contains(strings.Join(description.Effects, "|"), expected) || description.ExpiryTime.Unix() != 60 {
 			t.Errorf("description=%+v and error=%v, expected %q and an expiry at 60 s", description, err, expected)
 		}
@@ -159,7 +159,11 @@ func TestWeakKeyIsRefusedOnEveryNetwork(t *testing.T) {
 func TestImpossibleDraftIsRefused(t *testing.T) {
 	chain := newTestChain()
 	checkDraft := func(payload types.Payload) error {
-		return chain.draftFile(t, payload, 9).CheckDraft(chain.Chain, chain.state, &types.StateManifest{Core: chain.state.Core, AccountCount: sdktest.AccountCount - 1})
+		file, head := chain.draftFile(t, payload, 9), Head{StateManifest: &types.StateManifest{Core: chain.state.Core, AccountCount: sdktest.AccountCount}}
+		if index := file.GetAccount(); index != nil && *index < sdktest.AccountCount {
+			head.Account = &chain.state.Accounts[*index]
+		}
+		return file.CheckDraft(chain.Chain, head, &types.StateManifest{Core: chain.state.Core, AccountCount: sdktest.AccountCount - 1})
 	}
 	must(t, checkDraft(types.Redeem{Account: 1, Amount: sdktest.InitialBalance}))
 	for expected, payload := range map[string]types.Payload{
@@ -215,7 +219,7 @@ func FuzzParseFile(f *testing.F) {
 	f.Add(ssz.MarshalJSON(chain.draftFile(f, types.ChangeSet{Added: make([]types.NewGroup, 1)}, 9)))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if file, err := parseFile(content, chain.GenesisRoot); err == nil {
-			if description, err := file.Describe(chain.Config, chain.state); err == nil && description.Root != file.GetRoot() {
+			if description, err := file.Describe(chain.Config, &chain.state.Core, AccountList(chain.state.Accounts)); err == nil && description.Root != file.GetRoot() {
 				t.Errorf("described root=%s, expected %s", description.Root, file.GetRoot())
 			}
 		}
