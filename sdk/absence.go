@@ -100,7 +100,11 @@ func (p *Pool) getSlotAt(instant time.Time) int64 {
 
 // GetProofTimeout returns the time within which a healthy network gives a current proof. The pool must have a Verifier.
 func (p *Pool) GetProofTimeout() time.Duration {
-	return max(proofTimeoutSlots*time.Duration(p.options.Verifier.chain.Config.SlotDurationMs)*time.Millisecond, minProofTimeout)
+	return max(proofTimeoutSlots*p.getSlotDuration(), minProofTimeout)
+}
+
+func (p *Pool) getSlotDuration() time.Duration {
+	return time.Duration(p.options.Verifier.chain.Config.SlotDurationMs) * time.Millisecond
 }
 
 // RetryInconclusive repeats search while it returns ErrInconclusive, for GetProofTimeout.

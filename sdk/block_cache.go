@@ -18,6 +18,9 @@ const (
 	maxCachedTransfers = 100_000
 )
 
+// downloadHedgeDelay, and the time for a recent block's size, a caller waits for a download from another node.
+const downloadHedgeDelay = 50 * time.Millisecond
+
 // blockCache has the latest blocks whose bodies were verified. It is safe for concurrent use.
 type blockCache struct {
 	mutex         sync.Mutex
@@ -84,7 +87,7 @@ func (c *blockCache) getBlock(ctx context.Context, client *Client, root types.Ro
 	if c.downloads == nil {
 		c.downloads = map[types.Root]*blockDownload{}
 	}
-	hedgeTime := time.Now().Add(hedgeDelay + time.Duration(c.getLargestTransferCountLocked())*importTimePerTransfer)
+	hedgeTime := time.Now().Add(downloadHedgeDelay + time.Duration(c.getLargestTransferCountLocked())*importTimePerTransfer)
 	own := &blockDownload{client: client, hedgeTime: hedgeTime, done: make(chan struct{})}
 	c.downloads[root] = own
 	c.mutex.Unlock()

@@ -45,6 +45,8 @@ type poolNode struct {
 	failedAt       time.Time
 	// wasDown is set when a connection is refused or reset, and cleared by compareNodes.
 	wasDown atomic.Bool
+	// hasLostRace is set from when raceNodes leaves the node until that finds it fast again.
+	hasLostRace atomic.Bool
 }
 
 // NewPool returns a pool of the nodes at nodeURLs, in order of preference.

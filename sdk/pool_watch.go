@@ -37,7 +37,9 @@ const (
 type watcher struct {
 	mutex       sync.Mutex
 	subscribers map[*func(Event)]bool
-	stop        func() // Nil without subscribers.
+	stop        func()            // Nil without subscribers.
+	arrivals    []finalityArrival // The latest TopicFinalizedBlock events, oldest first.
+	earlyProof  atomic.Pointer[earlyProof]
 	// The encoded positions of the latest events.
 	headPosition, finalizedPosition atomic.Uint64
 }
@@ -48,7 +50,14 @@ func (w *watcher) publishEvent(event Event) {
 		w.headPosition.Store(event.Position.Encode())
 	case TopicFinalizedBlock:
 		w.finalizedPosition.Store(event.Position.Encode())
+		w.mutex.Lock()
+		w.arrivals = append(w.arrivals[max(len(w.arrivals)-maxFinalityArrivals+1, 0):], finalityArrival{event.Position, time.Now()})
+		w.mutex.Unlock()
 	}
+	w.notifySubscribers(event)
+}
+
+func (w *watcher) notifySubscribers(event Event) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for notify := range w.subscribers {
@@ -58,7 +67,8 @@ func (w *watcher) publishEvent(event Event) {
 
 // Watch passes the current node's TopicHead and TopicFinalizedBlock events, and TopicNodeChange, to
 // notify until stop is called. notify must not block. An event is an unproved hint, and may lack its Block.
-// Meanwhile the pool leaves a node that is silent, not ready or behind the others, and returns
+// A TopicFinalizedBlock may also come early from another node, for CallFastest.
+// Meanwhile the pool leaves a node that is silent, not ready, behind or clearly slower than another, and returns
 // to its first node when that has recovered. The pool must have a Verifier.
 func (p *Pool) Watch(notify func(Event)) (stop func()) {
 	w := &p.watcher
@@ -72,6 +82,7 @@ func (p *Pool) Watch(notify func(Event)) (stop func()) {
 		goroutines.Go(func() { p.streamEvents(ctx, streamEnded) })
 		goroutines.Go(func() { p.pollStatus(ctx, &status, streamEnded) })
 		goroutines.Go(func() { p.compareNodes(ctx, &status) })
+		goroutines.Go(func() { p.raceNodes(ctx) })
 		w.subscribers = map[*func(Event)]bool{}
 		w.stop = func() {
 			cancel()
@@ -162,7 +173,7 @@ func (p *Pool) pollStatus(ctx context.Context, latest *atomic.Pointer[probe], st
 // compareNodes asks other nodes when the current one has finalized nothing for a slot, because a node
 // that is cut off from its peers gives no error. It asks less often the longer no node makes progress.
 func (p *Pool) compareNodes(ctx context.Context, latest *atomic.Pointer[probe]) {
-	slotDuration := time.Duration(p.options.Verifier.chain.Config.SlotDurationMs) * time.Millisecond
+	slotDuration := p.getSlotDuration()
 	var previous SyncStatus
 	var previousNode *poolNode
 	progressAt, comparedAt, returnProbedAt := time.Now(), time.Now(), time.Now()
@@ -279,7 +290,7 @@ func (p *Pool) getPreferred() *poolNode {
 // returnToPreferred keeps the load from collecting on the nodes that never fail.
 func (p *Pool) returnToPreferred(ctx context.Context, own probe) (hasReturned bool) {
 	preferred := p.getPreferred()
-	if preferred == own.node {
+	if preferred == own.node || preferred.hasLostRace.Load() {
 		return false
 	}
 	p.visitProbes(ctx, []*poolNode{preferred}, func(other probe) bool {

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// maxSmallBatches are in flight. More make a node group the requests, which takes longer than waiting for one (journal/bank-latency.md).
-	maxSmallBatches = 1
+	// A small batch waits for the answer to the previous one, because a node groups overlapping requests, which takes
+	// longer (journal/bank-latency.md). After minOverlapDelay it does not, and up to maxSmallBatches are in flight.
+	maxSmallBatches = 4
+	minOverlapDelay = 50 * time.Millisecond
 	// maxBulkBatches are in flight beside that. A busy node takes most of a second to answer,
 	// which would limit one batch at a time to about 5,000 transfers a second (journal/outbox-delivery.md).
 	maxBulkBatches = 4
@@ -40,6 +42,8 @@ type submitter struct {
 
 	// smallCount and bulkCount batches are in flight.
 	smallCount, bulkCount int
+	// overlapTime is when a small batch may start beside those in flight.
+	overlapTime time.Time
 }
 
 // batchOutcome is a batch whose request has ended.
@@ -75,15 +79,19 @@ func (s *submitter) dispatchBatches(ctx context.Context, client *sdk.Client) (is
 	var ended *batch
 	for inFlightCount, isOpen := 0, true; ; {
 		var batches []*batch
+		var overlap <-chan time.Time
 		err := s.update(ctx, func() {
 			s.endBatch(ended)
 			if isOpen {
 				s.session.useNode(client)
 				batches = s.takeBatches()
+				if len(s.scheduler.scheduled) > 0 && s.overlapTime.After(s.commandTime) {
+					overlap = time.After(time.Until(s.overlapTime))
+				}
 			}
 		})
 		if err != nil {
-			firstError, batches = errors.Join(firstError, err), nil // The outbox has stopped.
+			firstError, batches, overlap = errors.Join(firstError, err), nil, nil // The outbox has stopped.
 		}
 		for _, b := range batches {
 			go func() { outcomes <- batchOutcome{b, s.submitBatch(ctx, client, b)} }()
@@ -94,6 +102,8 @@ func (s *submitter) dispatchBatches(ctx context.Context, client *sdk.Client) (is
 		}
 		select {
 		case <-s.scheduler.trigger:
+			ended = nil
+		case <-overlap:
 			ended = nil
 		case outcome := <-outcomes:
 			ended, inFlightCount = outcome.batch, inFlightCount-1
@@ -121,7 +131,7 @@ func (s *submitter) takeBatches() (batches []*batch) {
 		switch {
 		case s.smallCount+s.bulkCount >= maxCount:
 			return batches
-		case len(s.scheduler.scheduled) > 0 && s.smallCount < maxSmallBatches && (maxCount > 1 || len(s.scheduler.bulk) == 0):
+		case len(s.scheduler.scheduled) > 0 && s.canStartSmallBatch() && (maxCount > 1 || len(s.scheduler.bulk) == 0):
 			b = s.takeBatch(false)
 		case len(s.scheduler.bulk) > 0 && s.bulkCount < maxBulkBatches:
 			b = s.takeBatch(true)
@@ -131,8 +141,15 @@ func (s *submitter) takeBatches() (batches []*batch) {
 		if len(b.queues) > 0 {
 			*s.getCounter(b)++
 			batches = append(batches, b)
+			if !b.isBulk && !b.isFull {
+				s.overlapTime = s.commandTime.Add(max(minOverlapDelay, 2*s.getSubmitInterval(b)) * time.Duration(s.nodes.GetBackoffFactor()))
+			}
 		}
 	}
+}
+
+func (s *submitter) canStartSmallBatch() bool {
+	return s.smallCount == 0 || s.smallCount < maxSmallBatches && !s.commandTime.Before(s.overlapTime)
 }
 
 func (s *submitter) getCounter(b *batch) *int {

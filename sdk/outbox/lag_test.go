@@ -1,8 +1,10 @@
 package outbox_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -171,6 +173,20 @@ func TestTwoRemainingNodesOfFifteenAreFoundAtOnce(t *testing.T) {
 	}
 }
 
+func TestPausedNodeIsLeftBeforeAResultIsOverdue(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		box := f.open(f.newPath(), 0)
+		f.streamSegments()
+		for number := range 8 {
+			f.timePayment(box, number)
+		}
+		f.Nodes[0].SetBehavior(sdktest.Behavior{IsPaused: true})
+		if wait := f.timePayment(box, 8); wait > 800*time.Millisecond {
+			f.t.Errorf("wait=%s, expected a segment, 0.55 s and the rest of a segment", wait)
+		}
+	})
+}
+
 func TestRepeatedPausesAreLeftEquallyFast(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		nodes := f.NewPool(0, f.Network)
@@ -182,8 +198,8 @@ func TestRepeatedPausesAreLeftEquallyFast(t *testing.T) {
 			}
 			paused := f.Nodes[slices.IndexFunc(f.Nodes, func(node *sdktest.Node) bool { return node.URL() == nodes.GetCurrent().URL() })]
 			paused.SetBehavior(sdktest.Behavior{IsPaused: true})
-			if wait := f.timePayment(box, 10*round+9); wait > maxOmittedWait+200*time.Millisecond {
-				f.t.Errorf("round=%d: wait=%s, expected at most the watchdog's 1.35 s and a segment", round, wait)
+			if wait := f.timePayment(box, 10*round+9); wait > maxLaggingWait {
+				f.t.Errorf("round=%d: wait=%s, expected at most %s", round, wait, maxLaggingWait)
 			}
 			paused.SetBehavior(sdktest.Behavior{})
 		}
@@ -201,6 +217,93 @@ func TestRateLimitedSubmissionIsNotSpreadOverAllNodes(t *testing.T) {
 		_, err := box.Pay(ctx, newPayments(0, 0, 1)[0])
 		if count := log.countRequests("/v1/transfers"); !errors.Is(err, sdk.ErrRateLimited) || count > 3*13 {
 			f.t.Errorf("error=%v after %d submissions, expected rate_limited after three in each of 13 attempts", err, count)
+		}
+	})
+}
+
+// delayedBody delivers each read late, as a node does that imports slowly.
+type delayedBody struct {
+	io.ReadCloser
+	getDelay func() time.Duration
+}
+
+func (b delayedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if count > 0 && !bytes.Contains(buffer[:count], []byte("event: head")) { // Two delays a segment would accumulate.
+		time.Sleep(b.getDelay())
+	}
+	return count, err
+}
+
+// newSlowPool delays each response and each finality event of the first node.
+func (f *fixture) newSlowPool(delay *atomic.Int64) *sdk.Pool {
+	return f.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+		response, err := f.RoundTrip(request)
+		if err == nil && f.isForFirstNode(request) {
+			response.Body = delayedBody{response.Body, func() time.Duration { return time.Duration(delay.Load()) }}
+		}
+		return response, err
+	}))
+}
+
+func TestResultComesFromTheNodeThatProvesItFirst(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		var delay atomic.Int64
+		nodes := f.newSlowPool(&delay)
+		box := f.openWith(f.newPath(), outbox.Options{Nodes: nodes})
+		f.streamSegments()
+		for number := range 8 {
+			f.timePayment(box, number)
+		}
+		delay.Store(int64(60 * time.Millisecond))
+		for number := range 8 {
+			// Each starts directly after a segment, and so is in the next.
+			if wait := f.timePayment(box, 10+number); wait > 260*time.Millisecond || nodes.GetCurrent().URL() != f.Nodes[0].URL() {
+				f.t.Errorf("wait=%s at node=%s, expected one segment interval and the wait for a slow download, at the first node", wait, nodes.GetCurrent().URL())
+			}
+		}
+	})
+}
+
+func TestPaymentDoesNotWaitForTheSlowAcknowledgementOfAnotherAccount(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const answerDelay = 300 * time.Millisecond
+		box := f.openThrough(f.newPath(), 0, f.delayRequests(func(request *http.Request) time.Duration {
+			if request.Method == http.MethodPost {
+				return answerDelay
+			}
+			return 0
+		}))
+		f.acknowledge(box, slices.Concat(newPayments(0, 0, 1), newPayments(4, 1, 1)))
+		time.Sleep(time.Second)
+		f.requireNoError(box.Submit(f.t.Context(), newPayments(0, 2, 1)))
+		time.Sleep(10 * time.Millisecond)
+		startTime := time.Now()
+		f.acknowledge(box, newPayments(4, 3, 1))
+		if wait := time.Since(startTime); wait > answerDelay+50*time.Millisecond {
+			f.t.Errorf("wait=%s, expected at most 50 ms more than one answer's %s", wait, answerDelay)
+		}
+	})
+}
+
+func TestSteadilySlowerNodeIsLeftUntilItIsFastAgain(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		var delay atomic.Int64
+		nodes := f.newSlowPool(&delay)
+		f.openWith(f.newPath(), outbox.Options{Nodes: nodes, Members: []uint64{0}})
+		f.streamSegments()
+		for _, phase := range []struct {
+			delay           time.Duration
+			isFirstExpected bool
+		}{{100 * time.Millisecond, true}, {180 * time.Millisecond, false}, {0, true}} {
+			delay.Store(int64(phase.delay))
+			time.Sleep(12 * time.Second)
+			for range 8 { // Twice the interval at which a pool returns to its first node.
+				if isFirst := nodes.GetCurrent().URL() == f.Nodes[0].URL(); isFirst != phase.isFirstExpected {
+					f.t.Fatalf("delay=%s: uses_first_node=%t, expected %t", phase.delay, isFirst, phase.isFirstExpected)
+				}
+				time.Sleep(time.Second)
+			}
 		}
 	})
 }

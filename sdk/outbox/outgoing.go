@@ -134,7 +134,7 @@ func (r *outgoingReader) readLatest(ctx context.Context) (err error) {
 			_ = r.update(ctx, r.observer.handleReadFailure) // The caller gets the error of the read.
 		}
 	}()
-	isFarBehind, err := sdk.Call(ctx, r.nodes, func(client *sdk.Client) (bool, error) {
+	isFarBehind, err := sdk.CallFastest(ctx, r.nodes, func(ctx context.Context, client *sdk.Client) (bool, error) {
 		isFarBehind, err := r.readUnreadBlocks(ctx, client, true)
 		if errors.Is(err, sdk.ErrHistoryUnavailable) {
 			return true, nil // The member may have sent nothing in the blocks that the node lacks.

@@ -87,7 +87,7 @@ func (v *blockView) getRecord(offset int) storage.Record {
 type viewCache struct {
 	mutex  sync.Mutex
 	branch []*blockView // Consecutive blocks, oldest first. It is replaced, and never changed.
-	latest *blockView // That of the last call of buildView.
+	latest *blockView   // That of the last call of buildView.
 }
 
 // buildView is newOutgoingView, once for the readers of the head and of the finalized chain, which often need a block together.
