@@ -23,7 +23,10 @@ func (n *node) readSamples() ([]metrics.Sample, []limits.Usage) {
 	}
 	isState, summary := map[syncer.State]float64{syncState: 1}, parts.summarizeAbsence(head.Committee)
 
-	samples := []metrics.Sample{{Name: "puddlewick_banned_links_total", Help: "Links banned under GRID-BAN-1.", Value: float64(n.links.CountBans()), IsCounter: true}}
+	samples := []metrics.Sample{
+		{Name: "puddlewick_banned_links_total", Help: "Links banned under GRID-BAN-1.", Value: float64(n.links.CountBans()), IsCounter: true},
+		{Name: "coot_transfer_signature_checks_total", Help: "Checks of transfers' signatures.", Value: float64(parts.chain.Processor.TransferCheckCount.Load()), IsCounter: true},
+	}
 	add := func(name, help string, value float64) {
 		samples = append(samples, metrics.Sample{Name: name, Help: help, Value: value})
 	}

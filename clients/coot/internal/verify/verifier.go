@@ -4,6 +4,7 @@ package verify
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
@@ -24,6 +25,9 @@ const (
 // Verifier verifies signatures for one network. It is safe for concurrent use.
 type Verifier struct {
 	*types.Network
+	// TransferCheckCount is the number of transfers' signatures so far.
+	TransferCheckCount atomic.Uint64
+
 	transfers    *edbatch.Verifier
 	keys         *lru.Cache[types.BLSKey, *bls.PublicKey] // nil marks an invalid key.
 	committees   *lru.Cache[types.Root, *committeeKeys]
@@ -136,6 +140,7 @@ type TransferCheck struct {
 
 // FindInvalidTransfers returns the ascending indices of the checks that fail.
 func (v *Verifier) FindInvalidTransfers(checks []TransferCheck) []int {
+	v.TransferCheckCount.Add(uint64(len(checks)))
 	chunks := make([]merkle.Chunk, 2*len(checks))
 	for index, check := range checks {
 		chunks[2*index], chunks[2*index+1] = *check.Hash, v.Domains.Transfer
