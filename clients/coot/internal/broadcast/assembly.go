@@ -15,7 +15,7 @@ type assembly struct {
 	// granted has the parts that were queued for each node key (PART-SERVE-1).
 	granted   map[types.EdKey]types.Bits
 	isStopped bool
-	// unchecked has the parts of a preview that TakePreviewParts has not returned.
+	// unchecked has the parts of a preview or of an incomplete block that TakePreviewParts has not returned.
 	unchecked []int
 
 	acceptedAt, progressAt, servedAt time.Duration

@@ -214,7 +214,7 @@ func (e *Exchange) HandlePart(peer *Peer, part *types.EncodedPart) (completed []
 		return nil, nil
 	}
 	current.storePart(int(part.Index), part.Transfers, hashes)
-	if current.isPreview() {
+	if current.isPreview() || !current.IsComplete() {
 		current.unchecked = append(current.unchecked, int(part.Index))
 		e.PreviewSignal.Notify()
 	}
@@ -245,6 +245,7 @@ func (e *Exchange) noteProgress(current *assembly) (completed []*types.Block) {
 		e.Signal.Notify()
 	}
 	if current.IsComplete() && !current.isPreview() {
+		current.unchecked = nil // The import verifies the rest in longer batches.
 		return []*types.Block{current.GetBlock()}
 	}
 	return nil

@@ -6,7 +6,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// PreviewPart is a part whose signatures can be verified before its block exists.
+// PreviewPart is a part whose signatures can be verified before its block exists or is complete.
 type PreviewPart struct {
 	types.HashedTransfers
 	Root types.Root

@@ -55,6 +55,12 @@ func (c *Chain) Import(block *types.Block) error {
 	return nil
 }
 
+// WaitForRunningImport returns when the import or confirmation that is running has ended.
+func (c *Chain) WaitForRunningImport() {
+	c.importMutex.Lock()
+	defer c.importMutex.Unlock()
+}
+
 func rejectUnknownParent(block *types.Block) error {
 	return types.Reject("FC-IMPORT-4", types.CodeUnknownParent, "parent_root=%s is not in the tree", block.Header.ParentRoot)
 }

@@ -115,6 +115,8 @@ type core struct {
 	isStopping atomic.Bool
 	// stateChangedAt is the monotonic time at which appliedState was set.
 	stateChangedAt atomic.Int64
+	// notStreamingAt is the monotonic time of the latest tick at which the node was not ready or not streaming.
+	notStreamingAt atomic.Int64
 
 	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal, pingSignal limits.Signal
 
@@ -228,6 +230,9 @@ func (n *core) runTick() time.Duration {
 	slot := n.network.GetSlotAt(now)
 	offset := now.Sub(n.network.GetSlotStart(slot))
 	n.syncer.Tick()
+	if !n.IsReady() || !n.pool.IsStreaming() {
+		n.notStreamingAt.Store(int64(n.clock.Elapsed()))
+	}
 	if slot != n.lastSlot {
 		n.lastSlot = slot
 		for _, signal := range []limits.Signal{n.signers.Signal, n.forwardSignal, n.proposer.signal, n.pingSignal, n.pool.CandidateSignal} {
@@ -254,6 +259,14 @@ func (n *core) runTick() time.Duration {
 		logSyncProgress(n.logger, n.chain, progress, slot, n.syncer.IsPinUnavailable())
 	}
 	return min(maxTickInterval, now.Add(tickDuration-offset%tickDuration).Sub(n.clock.Now()))
+}
+
+// isSteadilyStreaming is false from the second slot without a certificate, and until a stall's or a join's backlog has passed.
+func (n *core) isSteadilyStreaming() bool {
+	const settlingSlots = 2
+	justifiedSlot := n.chain.GetView().Head.Header.JustifiedPosition.GetSlot()
+	return !n.network.IsOlderThan(justifiedSlot, 1, n.clock.Now()) && n.pool.IsStreaming() &&
+		n.clock.Elapsed() >= time.Duration(n.notStreamingAt.Load())+n.network.GetDuration(settlingSlots*timing.Slot)
 }
 
 // runMaintenance runs once in each slot.

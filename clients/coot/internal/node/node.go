@@ -60,6 +60,7 @@ type node struct {
 	direct     *direct.Server
 	dialer     *forwarder.Dialer
 	api        *api.Server
+	httpServer *http.Server
 	linkSignal limits.Signal
 	warnings   warningState
 }
@@ -99,11 +100,12 @@ func Run(ctx context.Context, options Options) error {
 	logger.Info("started", "version", options.Client, "public_key", n.identity.GetPublicKey(), "genesis_root", networkFile.GenesisRoot,
 		"head_slot", view.Head.Header.GetSlot(), "finalized_slot", view.Finalized.Header.GetSlot())
 	n.startLoops()
-	heaplimit.Start()
+	heaplimit.Start(n.core.isSteadilyStreaming)
 	detach()
 	<-ctx.Done()
 	logger.Info("stopping")
 	n.core.handOver()
+	_ = n.httpServer.Close() // Once the tasks have ended, the API would report a state that no longer matches the subscriptions.
 	stop()
 	n.links.CloseAll(wire.NewGoodbye(types.GoodbyeShutdown, "shutdown"))
 	n.peers.Stop()
@@ -244,7 +246,12 @@ func (n *node) startListeners() error {
 		n.logger.Warn("this is a development network: its keys are public")
 	}
 	go n.direct.Serve(directListener)
-	go func() { n.Exit(fmt.Errorf("serve the API: %w", n.api.NewHTTPServer().Serve(httpListener))) }()
+	n.httpServer = n.api.NewHTTPServer()
+	go func() {
+		if err := n.httpServer.Serve(httpListener); !errors.Is(err, http.ErrServerClosed) {
+			n.Exit(fmt.Errorf("serve the API: %w", err))
+		}
+	}()
 	return nil
 }
 

@@ -52,7 +52,7 @@ func (p *Pool) addCandidatePart(origin quotaKey, transfers []types.SignedTransfe
 	p.withLock(func() { p.admitCandidates(origin, transfers, hashes) })
 	if !p.IsStreaming() {
 		p.verifyCandidates(minVerificationBatch)
-	} else if !p.verifyCandidates(streamBatchLength) {
+	} else if !p.verifyAfterImport(streamBatchLength) {
 		p.CandidateSignal.Notify()
 	}
 }
@@ -81,12 +81,15 @@ func (p *Pool) admitCandidates(origin quotaKey, transfers []types.SignedTransfer
 	p.quotas[origin] = used
 }
 
+func (p *Pool) countUnverified() int {
+	defer p.lockAndFollowHead()()
+	return len(p.unverified)
+}
+
 // verifyCandidates verifies and keeps the unverified candidates, if there are at least minCount.
 // With a minCount of 1 it also waits for a running batch, so that a build has everything that the node has received.
 func (p *Pool) verifyCandidates(minCount int) (hasVerified bool) {
-	waitingCount := 0
-	p.withLock(func() { waitingCount = len(p.unverified) })
-	if minCount > 1 && waitingCount < minCount {
+	if minCount > 1 && p.countUnverified() < minCount {
 		return false
 	}
 	p.verificationMutex.Lock()

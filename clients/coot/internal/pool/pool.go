@@ -133,6 +133,8 @@ type Pool struct {
 	// verifiedParts has the digests of previewed parts, each with its senders' keys, whose signatures are all valid.
 	verifiedParts *lru.Cache[[sha256.Size]byte, struct{}]
 
+	// partsMutex is held while VerifyPreviewParts runs. It is taken before mutex.
+	partsMutex sync.Mutex
 	// searchMutex makes status queries take turns at reading the whole log.
 	searchMutex sync.Mutex
 	// admissionMutex serializes the large parts of forwarded batches. It is taken before mutex.

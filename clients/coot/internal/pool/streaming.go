@@ -116,10 +116,19 @@ func (p *Pool) VerifyStreamedCandidates() time.Duration {
 	if dueAt = max(dueAt, p.nextVerificationAt); now < dueAt {
 		return dueAt - now
 	}
-	if p.verifyCandidates(1) {
+	if p.verifyAfterImport(1) {
 		p.nextVerificationAt = now + timing.StreamBatchInterval
 	}
 	return clock.Never
+}
+
+// verifyAfterImport is verifyCandidates that first lets a running import end. That import is on the path of the votes,
+// and on a node that is behind with its candidates it has the same signatures.
+func (p *Pool) verifyAfterImport(minCount int) (hasVerified bool) {
+	if p.countUnverified() >= minCount {
+		p.chain.WaitForRunningImport()
+	}
+	return p.verifyCandidates(minCount)
 }
 
 // ListContested returns the held transfers in the head if that is a view change without a certificate. Another proposer may still build beside it.

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"crypto/sha256"
+	"sync"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
@@ -25,6 +26,8 @@ func computePartDigest(partRoot types.Root, checks []verify.TransferCheck) (dige
 
 // VerifyPreviewParts verifies the signatures of parts under the head's keys, so that the import of their block need not (PART-PREVIEW-4).
 func (p *Pool) VerifyPreviewParts(parts []broadcast.PreviewPart) {
+	p.partsMutex.Lock()
+	defer p.partsMutex.Unlock()
 	accounts := &p.chain.GetView().HeadState.Accounts
 	var digests [][sha256.Size]byte
 	remaining := make([]verify.TransferCheck, 0, len(parts)*types.PartTransfers)
@@ -51,6 +54,13 @@ func (p *Pool) VerifyPreviewParts(parts []broadcast.PreviewPart) {
 
 // DropVerified is transition.Processor.DropVerified: a signature that the pool has verified under the same key is not verified again.
 func (p *Pool) DropVerified(block *types.Block, checks []verify.TransferCheck) []verify.TransferCheck {
+	// A running batch probably has this block's signatures, so waiting for it is faster than verifying them beside it.
+	if len(block.PartRoots) > 1 && !p.isScanningLog.Load() {
+		waitForUnlock(&p.partsMutex)
+		if p.IsStreaming() {
+			waitForUnlock(&p.verificationMutex)
+		}
+	}
 	remaining := checks[:0]
 	for index, partRoot := range block.PartRoots {
 		start, end := types.GetPartRange(len(checks), index)
@@ -80,4 +90,9 @@ func (p *Pool) appendUnverified(remaining []verify.TransferCheck, transfers []ty
 func (p *Pool) hasVerified(signed *types.SignedTransfer, key *types.EdKey) bool {
 	sender := signed.Transfer.GetSender()
 	return p.candidates.lists[sender].hasVerified(signed, key) || p.queues.lists[sender].hasVerified(signed, key)
+}
+
+func waitForUnlock(mutex *sync.Mutex) {
+	mutex.Lock()
+	defer mutex.Unlock()
 }
