@@ -255,7 +255,7 @@ func (c *Conn) SetAcknowledgementTimeout(timeout time.Duration) {
 	c.socket.SetAcknowledgementTimeout(timeout)
 }
 
-// Send writes frames in one write and never blocks. A reader that falls behind is disconnected (SERVE-8); Read then reports the failure.
+// Send writes frames together and never blocks. A reader that falls behind is disconnected (SERVE-8); Read then reports the failure.
 func (c *Conn) Send(frames ...wire.Frame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -269,9 +269,24 @@ func (c *Conn) Send(frames ...wire.Frame) {
 	}
 	if c.queuedFrameCount > maxQueuedFrames*c.identity.Chain.GetSegmentLimit() || queuedBytes > maxQueuedBytes {
 		c.Close()
-	} else if _, err := c.secured.Write(wire.EncodeFrames(frames...)); err != nil {
+	} else if c.writeFrames(frames) != nil {
 		c.Close()
 	}
+}
+
+// writeFrames copies only the first TLS record of a large frame, because a block is sent on many links.
+func (c *Conn) writeFrames(frames []wire.Frame) error {
+	const firstPayloadBytes = 16_000
+	if len(frames) != 1 || len(frames[0].Payload) <= firstPayloadBytes {
+		_, err := c.secured.Write(wire.EncodeFrames(frames...))
+		return err
+	}
+	payload := frames[0].Payload
+	_, err := c.secured.Write(append(wire.AppendFramePrefix(nil, frames[0].Kind, len(payload)), payload[:firstPayloadBytes]...))
+	if err == nil {
+		_, err = c.secured.Write(payload[firstPayloadBytes:])
+	}
+	return err
 }
 
 // SendAndWait is Send that returns once the kernel has the frame or the connection has failed.

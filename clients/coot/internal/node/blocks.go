@@ -17,8 +17,7 @@ const (
 
 // SubmitBlock validates a signer's block as gossip, pushes or publishes it (SEGMENT-PUSH-1, PART-PUBLISH-1), and imports it.
 func (n *core) SubmitBlock(block *types.Block, isSource bool) {
-	isPushed := n.chain.GetSegmentLimit() > 1 && len(block.Body.Transfers) <= gossip.MaxPushedTransfers
-	if !isPushed || n.pushOwnBlock(block, isSource) {
+	if !n.isPushed(block) || n.pushOwnBlock(block, isSource) {
 		n.gossipOwnBlock(block)
 	}
 	// Another of the signer's nodes may have sent the block first.

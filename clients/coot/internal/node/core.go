@@ -108,6 +108,7 @@ type core struct {
 	events      api.Events
 	imports     importTracker
 	roundTrips  *roundtrip.Meter
+	prober      *roundtrip.Prober
 	pushes      pushState
 	groupClocks *groupclock.Table
 	omissions   omissionState
@@ -148,6 +149,7 @@ func newCore(options coreOptions) (n *core, err error) {
 	n.validator = gossip.NewValidator(n.chain, n.clock, n)
 	n.exchange = broadcast.New(&n.network.Config, n.clock, rand.New(rand.NewPCG(random.Uint64(), random.Uint64())))
 	n.roundTrips = roundtrip.New(&n.network.Config, n.clock, n.member, rand.New(rand.NewChaCha8(sha256.Sum256(options.seed[:]))))
+	n.prober = roundtrip.NewProber(n.clock, rand.New(rand.NewChaCha8(sha256.Sum256(append(options.seed[:], 1)))))
 	n.groupClocks = groupclock.New(&n.network.Config, n.clock, n.member)
 	n.votes = newVoteService(n, rand.New(random))
 	n.proposer = &proposer{node: n, signal: limits.NewSignal()}

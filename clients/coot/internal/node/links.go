@@ -26,10 +26,11 @@ func (n *core) handleSegmentFrame(origin grid.Origin, kind uint8, payload []byte
 	case err != nil:
 		n.BanLink(origin, err)
 	case kind == direct.KindPingAnswer:
+		n.startRepair(n.prober.HandleAnswer(origin, ping))
 		if n.roundTrips.HandleAnswer(origin.Member, roundtrip.Ping{Link: origin.Key, Ping: *ping}) {
 			n.pingSignal.Notify()
 		}
-	case n.roundTrips.AdmitPing(origin.Key):
+	case n.roundTrips.AdmitPing(origin.Key, n.chain.GetSegmentLimit()):
 		n.SendLinkFrame(origin.Key, wire.Frame{Kind: direct.KindPingAnswer, Payload: payload})
 	}
 }

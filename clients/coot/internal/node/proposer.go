@@ -211,6 +211,7 @@ func (n *core) BuildSegment(plan *chain.BuildPlan) *types.Block {
 	}
 	candidates.Transfers = n.proposer.selectTransfersInTime(plan)
 	block := n.chain.BuildBlock(plan, candidates)
+	n.probeLinks(block)
 	n.logger.Debug("built a block", "slot", plan.Position.GetSlot(), "position", plan.Position, "transfer_count", len(block.Body.Transfers),
 		"duration", n.clock.Elapsed()-start)
 	return block

@@ -10,6 +10,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
+	"puddlewick.example/puddlewick/clients/coot/internal/roundtrip"
 	"puddlewick.example/puddlewick/clients/coot/internal/timing"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
@@ -57,6 +58,44 @@ func (s *pushState) getCertificateTime() time.Duration {
 	return s.certificateTime
 }
 
+func (n *core) isPushed(block *types.Block) bool {
+	return n.chain.GetSegmentLimit() > 1 && len(block.Body.Transfers) <= gossip.MaxPushedTransfers
+}
+
+// probeLinks pings all foreign links for a block that the node has built. The near ones answer while it is confirmed (SEGMENT-PROBE-1).
+func (n *core) probeLinks(block *types.Block) {
+	if !n.isPushed(block) {
+		return
+	}
+	links := slices.DeleteFunc(slices.Clone(n.ListLinks()), func(link grid.Origin) bool { return link.Member == n.member })
+	frame := wire.NewFrame(direct.KindPing, n.prober.StartProbe(block.Root, links))
+	for _, link := range links {
+		n.SendLinkFrame(link.Key, frame)
+	}
+}
+
+// startRepair pushes a block again to the members whose receivers have not answered its probe in time. repair may be nil.
+func (n *core) startRepair(repair *roundtrip.Repair) {
+	if repair == nil {
+		return
+	}
+	n.StartJob(func() {
+		if wait := repair.DueAt - n.clock.Elapsed(); wait > 0 {
+			n.clock.Wait(n.ctx.Done(), wait)
+		}
+		for {
+			answered := n.prober.Answered.GetSignal()
+			receivers, isComplete := n.prober.TakeReceivers(repair)
+			for _, link := range receivers {
+				n.SendLinkFrame(link.Key, wire.Frame{Kind: direct.KindPushedBlock, Payload: repair.Encoded})
+			}
+			if wait := repair.EndsAt - n.clock.Elapsed(); isComplete || wait <= 0 || !n.clock.Wait(answered, wait) {
+				return
+			}
+		}
+	})
+}
+
 // pushOwnBlock validates a signer's block, and pushes it if isSource. It reports whether the block must be gossiped too.
 func (n *core) pushOwnBlock(block *types.Block, isSource bool) (needsGossip bool) {
 	defer n.startEffect(n.validator.ValidateOwnBlock(gossip.TopicPush, block).Effect)
@@ -68,7 +107,9 @@ func (n *core) pushOwnBlock(block *types.Block, isSource bool) (needsGossip bool
 	if len(block.Body.Transfers) > maxDoublePushTransfers {
 		foreignCount = 1
 	}
-	sentCounts := n.pushBlock(block.Encode(), foreignCount)
+	encoded := block.Encode()
+	receivers, sentCounts := n.pushBlock(encoded, foreignCount)
+	n.startRepair(n.prober.NotePush(block.Root, encoded, receivers))
 	for index, member := range n.chain.GetView().HeadState.Members {
 		needsGossip = needsGossip || member.IsActive && uint64(index) != n.member && sentCounts[uint64(index)] == 0
 	}
@@ -79,7 +120,7 @@ func (n *core) pushOwnBlock(block *types.Block, isSource bool) (needsGossip bool
 	return false
 }
 
-// gossipUnlessCertified covers the pushes that went to dead links, which stay open for two slots.
+// gossipUnlessCertified covers the pushes that a member has missed despite the probe.
 func (n *core) gossipUnlessCertified(block *types.Block) {
 	entry := &chain.Entry{Header: block.Header, Root: block.Root}
 	n.clock.Wait(n.ctx.Done(), max(n.chain.GetSegmentInterval(), n.pushes.getCertificateTime()*3/2))
@@ -89,16 +130,17 @@ func (n *core) gossipUnlessCertified(block *types.Block) {
 	}
 }
 
-// pushBlock sends a block to the own member's links, and to foreignCount links of each other member. It returns each member's number of copies.
-func (n *core) pushBlock(encoded []byte, foreignCount int) (sentCounts map[uint64]int) {
+// pushBlock sends a block to the own member's links, and to foreignCount links of each other member. It returns those, and each member's number of copies.
+func (n *core) pushBlock(encoded []byte, foreignCount int) (receivers []grid.Origin, sentCounts map[uint64]int) {
 	sentCounts = map[uint64]int{}
-	links, frame := slices.Clone(n.ListLinks()), wire.Frame{Kind: direct.KindPushedBlock, Payload: encoded}
+	links, frame := n.prober.SortLinks(n.ListLinks()), wire.Frame{Kind: direct.KindPushedBlock, Payload: encoded}
 	sendCopies := func(matches func(member uint64) bool) {
 		links = slices.DeleteFunc(links, func(link grid.Origin) bool {
 			if !matches(link.Member) {
 				return false
 			}
 			sentCounts[link.Member]++
+			receivers = append(receivers, link)
 			n.SendLinkFrame(link.Key, frame)
 			return true
 		})
@@ -107,7 +149,7 @@ func (n *core) pushBlock(encoded []byte, foreignCount int) (sentCounts map[uint6
 	sendCopies(func(member uint64) bool { return member != n.member && sentCounts[member] < min(1, foreignCount) })
 	sendCopies(func(member uint64) bool { return member == n.member })
 	sendCopies(func(member uint64) bool { return sentCounts[member] < foreignCount })
-	return sentCounts
+	return receivers, sentCounts
 }
 
 // fetchMissedPush waits for a block whose child was pushed. Otherwise each further segment of the slot would arrive before its parent.

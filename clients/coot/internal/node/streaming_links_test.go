@@ -162,11 +162,11 @@ func TestRoundTripIsTheLeastRecentSample(t *testing.T) {
 		f.clock.advance(time.Millisecond)
 		f.core.HandleLinkFrame(other, direct.KindPingAnswer, types.Encode(ping))
 	}
-	for range 20 {
+	for range 50 {
 		f.core.HandleLinkFrame(f.links[0], direct.KindPing, types.Encode(&types.Ping{Sequence: 7}))
 	}
-	if answers := takeMessages[types.Ping](f.getLog(f.links[0].Key), direct.KindPingAnswer); len(answers) != 8 || answers[0].Sequence != 7 {
-		t.Errorf("answer_count=%d, expected 8 with the ping's sequence", len(answers))
+	if answers := takeMessages[types.Ping](f.getLog(f.links[0].Key), direct.KindPingAnswer); len(answers) != 8+2*16 || answers[0].Sequence != 7 {
+		t.Errorf("answer_count=%d, expected 40 with the ping's sequence", len(answers))
 	}
 	f.core.HandleLinkClosed(f.links[0])
 	f.core.HandleLinkClosed(f.links[1])

@@ -148,6 +148,7 @@ func (n *core) HandleLinkFrame(origin grid.Origin, kind uint8, payload []byte) {
 
 func (n *core) HandleLinkClosed(origin grid.Origin) {
 	n.roundTrips.RemoveLink(origin.Key, origin.Member)
+	n.prober.RemoveLink(origin.Key)
 	n.votes.applyEvent(func(votes *grid.Pool) { votes.HandleOriginClosed(origin) })
 }
 

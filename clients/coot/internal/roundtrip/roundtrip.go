@@ -1,4 +1,4 @@
-// Package roundtrip measures the round trip to each member over the grid's links (SEGMENT-PING-1). It performs no I/O.
+// Package roundtrip measures the round trip to each member over the grid's links (SEGMENT-PING-1, SEGMENT-PROBE-1). It performs no I/O.
 package roundtrip
 
 import (
@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	maxAnswersPerSlot = 8
+	// A link gets baseAnswersPerSlot, and two for each segment.
+	baseAnswersPerSlot = 8
 	// A member is pinged in each slot until it has minSampleCount samples, and then every pingPeriodSlots.
 	minSampleCount  = 2
 	pingPeriodSlots = 4
@@ -106,14 +107,14 @@ func (m *Meter) RemoveLink(key types.EdKey, member uint64) {
 }
 
 // AdmitPing reports whether a link's ping gets an answer.
-func (m *Meter) AdmitPing(key types.EdKey) bool {
+func (m *Meter) AdmitPing(key types.EdKey, segmentLimit int) bool {
 	defer m.lock()()
 	if slot := m.config.GetSlotAt(m.clock.Now()); slot != m.answerSlot {
 		m.answerSlot = slot
 		clear(m.answerCounts)
 	}
 	m.answerCounts[key]++
-	return m.answerCounts[key] <= maxAnswersPerSlot
+	return m.answerCounts[key] <= baseAnswersPerSlot+2*segmentLimit
 }
 
 // HandleAnswer ignores an answer that matches no open ping. Sequences are random, so that a member cannot answer early.
