@@ -81,16 +81,21 @@ func (r *soakRun) runSoak(ctx context.Context) (err error) {
 	}
 	nodeCoreCount := len(r.coreList) / 4 * soakNodeCount
 	r.layout = cores.Layout{Nodes: r.coreList[:nodeCoreCount], Driver: r.coreList[nodeCoreCount:]}
-	if err := errors.Join(r.layout.PinDriver(os.Getpid()), os.MkdirAll(r.outputDirectory, 0o755)); err != nil {
+	if err := errors.Join(cores.Pin(os.Getpid(), r.coreList...), os.MkdirAll(r.outputDirectory, 0o755)); err != nil {
 		return err
 	}
 	options := r.newNetworkOptions(mixedClients, soakBlockLimit)
 	options.NodeCount, options.AccountCount, options.InitialBalance = soakNodeCount, r.accountCount, soakInitialBalance
 	return r.withNetwork(ctx, options, []string{"--retain-epochs", fmt.Sprint(r.retainEpochs)}, func(ctx context.Context, n *network) error {
 		r.network = n
-		if err := os.Unsetenv("GOMAXPROCS"); err != nil { // It is the nodes'.
+		err := errors.Join(os.Unsetenv("GOMAXPROCS"), r.layout.PinDriver(os.Getpid())) // The genesis has needed every core.
+		for _, pid := range n.signerPIDs {
+			err = errors.Join(err, cores.Pin(pid, r.layout.Driver...))
+		}
+		if err != nil {
 			return err
 		}
+		log.Print("the network has its first block")
 		if err := r.runWithExport(ctx); err != nil {
 			return err
 		}
