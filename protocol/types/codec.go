@@ -3,6 +3,7 @@ package types
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"puddlewick.example/puddlewick/protocol/parallel"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -150,7 +151,40 @@ func (a *Account) HashSSZ() Root {
 
 // AppendRootsSSZ implements ssz.Codec.
 func (*Account) AppendRootsSSZ(roots []Root, elements any) []Root {
-	return appendRoots(roots, elements.([]Account), (*Account).getLeaves)
+	accounts := elements.([]Account)
+	roots = slices.Grow(roots, len(accounts))
+	nodes := make([]Root, 4*min(len(accounts), hashBatchSize))
+	for batch := range slices.Chunk(accounts, hashBatchSize) {
+		for index := range batch {
+			leaves := batch[index].getLeaves()
+			copy(nodes[4*index:], leaves[:4])
+		}
+		leftHalves := ssz.HashPairs(ssz.HashPairs(nodes[:4*len(batch)]))
+		for index, left := range slices.Backward(leftHalves) { // They are at the start of nodes.
+			nodes[2*index], nodes[2*index+1] = left, getMemberSubtreeRoot(batch[index].Member)
+		}
+		roots = append(roots, ssz.HashPairs(nodes[:2*len(batch)])...)
+	}
+	return roots
+}
+
+// getMemberSubtreeRoots has the right half of an account's tree for each member, which spares three of its seven hashes.
+var getMemberSubtreeRoots = sync.OnceValue(func() (roots []Root) {
+	for member := range uint64(MaxMembers) {
+		roots = append(roots, computeMemberSubtreeRoot(member))
+	}
+	return roots
+})
+
+func computeMemberSubtreeRoot(member uint64) Root {
+	return ssz.Merkleize([]Root{ssz.PackUint(member)}, 2)
+}
+
+func getMemberSubtreeRoot(member uint64) Root {
+	if member >= MaxMembers {
+		return computeMemberSubtreeRoot(member)
+	}
+	return getMemberSubtreeRoots()[member]
 }
 
 // AppendSSZ implements ssz.Codec.

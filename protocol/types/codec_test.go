@@ -100,3 +100,15 @@ func TestListFunctionsAgreeWithThoseOfOneTransfer(t *testing.T) {
 		}
 	}
 }
+
+func TestAccountRootsOfAListEqualThoseOfItsAccounts(t *testing.T) {
+	accounts := make([]Account, hashBatchSize+MaxMembers+1)
+	for index := range uint64(len(accounts)) {
+		accounts[index] = Account{PublicKey: EdKey{1, byte(index)}, Balance: index + 1, Nonce: index + 2, PreviousHash: [8]byte{3}, Member: index}
+	}
+	for index, root := range new(Account).AppendRootsSSZ(nil, accounts) {
+		if expected := accounts[index].HashSSZ(); root != expected {
+			t.Fatalf("account=%d has root=%s, expected %s", index, root, expected)
+		}
+	}
+}
