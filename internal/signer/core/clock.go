@@ -15,7 +15,18 @@ func (c *Core) handleNodeClock(conn *connection, clock *direct.NodeClock) error 
 	if conn.hasRoundTrip && !c.isFenced && clock.ClockMs < conn.answeredClockMs {
 		return fmt.Errorf("SIGNER-FENCE-1: clock_ms=%d, expected at least %d, which the node's peers had confirmed", clock.ClockMs, conn.answeredClockMs)
 	}
+	if conn.survey != nil && conn.clock != nil && !protection.IsClockPlausible(c.getNodeSlot(conn), c.config.Chain.SlotAt(int64(clock.ClockMs))) {
+		conn.survey = &direct.ClockSurvey{} // It was measured against the clock before the step.
+	}
 	conn.clock, conn.clockTimeMs = clock, c.now.MonotonicMs
+	return nil
+}
+
+func (conn *connection) handleClockSurvey(survey *direct.ClockSurvey) error {
+	if survey.CurrentStake > survey.TotalStake || survey.LateStake > survey.TotalStake-survey.CurrentStake {
+		return fmt.Errorf("SERVE-13: current_stake=%d and late_stake=%d, expected at most total_stake=%d together", survey.CurrentStake, survey.LateStake, survey.TotalStake)
+	}
+	conn.survey = survey
 	return nil
 }
 
@@ -34,19 +45,39 @@ func hasClockQuorum(conn *connection) bool {
 // getClockOffsetMs changes only when the system clock steps.
 func (c *Core) getClockOffsetMs() int64 { return c.now.UnixMs - c.now.MonotonicMs }
 
-// confirmClock notes that a recent block, or three fifths of the stake, shows the clock not to be far ahead (SIGNER-CLOCK-2).
-func (c *Core) confirmClock() {
+// confirmsClock prefers the survey, which counts signers: one site can have nodes of most members.
+func confirmsClock(conn *connection) bool {
+	if conn.survey == nil {
+		return hasClockQuorum(conn)
+	}
+	return conn.survey.CurrentStake > conn.survey.TotalStake/2
+}
+
+// contradictsClock reports whether so many signers are far behind that no quorum can vote for the clock's slot.
+func contradictsClock(conn *connection) bool {
+	return conn.survey != nil && conn.survey.LateStake > conn.survey.TotalStake/3
+}
+
+// confirmClock notes what recent blocks and the other members' clocks show about this one (SIGNER-CLOCK-2, SIGNER-CLOCK-3).
+func (c *Core) confirmClock(usable []*connection) {
 	if c.agreedHead == nil {
 		return
 	}
-	if protection.IsHeadRecent(c.agreedHead.Position.GetSlot(), c.clockSlot) || c.hasRequiredClients(filterConnections(c.listUsableConnections(), hasClockQuorum)) {
+	isConfirmedByStake := c.hasRequiredClients(filterConnections(usable, confirmsClock))
+	switch {
+	case c.hasRequiredClients(filterConnections(usable, contradictsClock)):
+		c.isClockAhead = true
+	case isConfirmedByStake || c.clockSlot <= int64(c.agreedHead.JustifiedPosition.GetSlot())+maxCertificateAgeSlots:
+		c.isClockAhead = false
+	}
+	if isConfirmedByStake || protection.IsHeadRecent(c.agreedHead.Position.GetSlot(), c.clockSlot) {
 		c.confirmedOffsetMs = max(c.confirmedOffsetMs, c.getClockOffsetMs())
 	}
 }
 
 // isClockConfirmed reports whether the record may move to the clock's slot. Nothing lowers it again.
 func (c *Core) isClockConfirmed() bool {
-	return c.getClockOffsetMs() <= c.confirmedOffsetMs+protection.MaxClockDifferenceSlots*c.slotMs
+	return !c.isClockAhead && c.getClockOffsetMs() <= c.confirmedOffsetMs+protection.MaxClockDifferenceSlots*c.slotMs
 }
 
 // findFenceCertifiedPosition returns J of SIGNER-FENCE-1. It needs an agreed head.
@@ -74,23 +105,26 @@ func (c *Core) isRoundTripPending(usable []*connection) bool {
 
 // applyFence raises the record above all that an earlier process may have signed, in case the
 // stored one is old or missing (SIGNER-FENCE-1).
-func (c *Core) applyFence() {
-	if c.isFenced || c.agreedHead == nil || !c.isClockConfirmed() {
-		return
-	}
-	usable := c.listUsableConnections()
-	if c.isRoundTripPending(usable) {
+func (c *Core) applyFence(usable []*connection) {
+	if c.isFenced || c.agreedHead == nil || c.isRoundTripPending(usable) {
 		return
 	}
 	input := protection.FenceInput{
 		Stored: c.protection.Record, ClockSlot: c.clockSlot, PeerSlot: c.getPeerSlot(usable[0]), HeadSlot: c.agreedHead.Position.GetSlot(),
 		CertifiedPosition: c.findFenceCertifiedPosition(usable),
 	}
+	for _, conn := range usable {
+		input.ClockSlot, input.PeerSlot = max(input.ClockSlot, c.getNodeSlot(conn)), max(input.PeerSlot, c.getPeerSlot(conn))
+	}
+	if earliest := c.earliestFence; earliest != nil { // Those clocks were past all earlier signatures too, so the wait below costs no slot.
+		input.ClockSlot, input.PeerSlot = min(input.ClockSlot, earliest.ClockSlot), min(input.PeerSlot, earliest.PeerSlot)
+	}
 	if !protection.IsCertificatePlausible(input.CertifiedPosition.GetSlot(), c.clockSlot) {
 		return // Either the certificate or the clock is wrong. Signing nothing is safe in both cases.
 	}
-	for _, conn := range usable {
-		input.ClockSlot, input.PeerSlot = max(input.ClockSlot, c.getNodeSlot(conn)), max(input.PeerSlot, c.getPeerSlot(conn))
+	if !c.isClockConfirmed() {
+		c.earliestFence = &input
+		return
 	}
 	c.protection.Merge(protection.ComputeFence(input))
 	c.isFenced, c.inheritedVoteSlot = true, c.protection.LastVoteSlot

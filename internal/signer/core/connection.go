@@ -37,8 +37,10 @@ type connection struct {
 	statusTimeMs int64
 	clock        *direct.NodeClock // the latest, or nil
 	clockTimeMs  int64
-	reports      []*report          // oldest first, at most maxReportCount
-	certified    []direct.Certified // oldest first, at most maxCertifiedCount
+	// survey is nil if the node has sent none, as before version 3, and zero after a step of its clock.
+	survey    *direct.ClockSurvey
+	reports   []*report          // oldest first, at most maxReportCount
+	certified []direct.Certified // oldest first, at most maxCertifiedCount
 	// segmentStatus is the latest, or zero.
 	segmentStatus       direct.SegmentStatus
 	segmentStatusTimeMs int64
@@ -126,6 +128,7 @@ func (c *Core) sendSignerStatus(conn *connection) {
 	}
 	conn.nextStatusSlot = c.clockSlot + 1
 	c.sendMessage(status, conn)
+	c.sendMessage(&direct.SignerClock{Slot: uint64(max(c.clockSlot, 0))}, conn)
 }
 
 func (c *Core) sendDueSignerStatuses() {
@@ -153,6 +156,7 @@ func (c *Core) dispatchMessage(conn *connection, message direct.Message) error {
 	case *direct.NodeClock:
 		return c.handleNodeClock(conn, message)
 	case *direct.ClockSurvey:
+		return conn.handleClockSurvey(message)
 	case *direct.Reachability:
 		conn.isUndialable = !message.IsDialable
 		c.sortConnections()

@@ -56,6 +56,10 @@ type Core struct {
 
 	// confirmedOffsetMs is the highest getClockOffsetMs that was confirmed (SIGNER-CLOCK-2).
 	confirmedOffsetMs int64
+	// isClockAhead is set from when the clocks of over a third of the stake are far behind (SIGNER-CLOCK-3).
+	isClockAhead bool
+	// earliestFence is nil until the round trips of SIGNER-FENCE-1 are complete, and then has the lowest clocks since.
+	earliestFence *protection.FenceInput
 
 	// startTimeMs is the monotonic time of the first event.
 	startTimeMs int64
@@ -170,8 +174,8 @@ func (c *Core) handleEvent(now Time, apply func()) []Action {
 	c.updateSchedule(usable)
 	c.updatePacing(usable)
 	c.updateAgreement(usable)
-	c.confirmClock()
-	c.applyFence()
+	c.confirmClock(usable)
+	c.applyFence(usable)
 	c.castVotes()
 	c.advanceProposal()
 	c.advanceFaults()

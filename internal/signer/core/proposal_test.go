@@ -255,15 +255,15 @@ func TestReturnToEarlierNodeWaitsForProposal(t *testing.T) {
 
 func TestCrashAtEachActionOfProposalSignsAtMostOnce(t *testing.T) {
 	var signatureCounts []int
-	for actionCount := 1; actionCount <= 9; actionCount++ {
+	for actionCount := 1; actionCount <= 12; actionCount++ {
 		h := newVotingHarness(t, 3, 3)
 		h.scheduleProposal(14)
 		h.actionsUntilCrash = actionCount
 		h.advanceTime(2 * testSlotMs)
 		signatureCounts = append(signatureCounts, len(h.logged)-1)
 	}
-	// The actions are BuildRequest, three SignerStatus, ConfirmRequest, Persist, LogSignature and PublishHeader.
-	if expected := []int{0, 0, 0, 0, 0, 0, 0, 1, 1}; !slices.Equal(signatureCounts, expected) {
+	// The actions are BuildRequest, three SignerStatus and SignerClock, ConfirmRequest, Persist, LogSignature and PublishHeader.
+	if expected := []int{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1}; !slices.Equal(signatureCounts, expected) {
 		t.Fatalf("block signatures by crash point=%v, expected %v", signatureCounts, expected)
 	}
 }

@@ -57,9 +57,9 @@ func (c *Core) isOfferPreferred(header, other *types.BlockHeader) bool {
 	return header.Position.IsBefore(other.Position)
 }
 
-// mayVote implements SIGNER-VOTE-1 and SIGNER-CLOCK-1.
+// mayVote implements SIGNER-VOTE-1, SIGNER-CLOCK-1 and SIGNER-CLOCK-3.
 func (c *Core) mayVote(header *types.BlockHeader) bool {
-	return protection.IsSlotSignable(header.Position.GetSlot(), c.clockSlot) &&
+	return !c.isClockAhead && protection.IsSlotSignable(header.Position.GetSlot(), c.clockSlot) &&
 		c.protection.CheckVote(header.Rank(), header.ParentRoot) == protection.Allowed && c.isVoteTimely(header)
 }
 
