@@ -63,7 +63,7 @@ func Check(recorded *recording.History) (*Result, error) {
 	a.indexSignatures(origin.Block.Header)
 	a.checkRecording()
 	a.readSubmissions()
-	a.replayChain(origin)
+	a.replayChain()
 	a.checkDurability()
 	a.checkStateRoots()
 	a.checkSignatures()

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -9,15 +10,11 @@ import (
 
 	"puddlewick.example/puddlewick/internal/testing/recording"
 	"puddlewick.example/puddlewick/protocol/consensus"
-	"puddlewick.example/puddlewick/protocol/parallel"
 	"puddlewick.example/puddlewick/protocol/proofs"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
 )
-
-// prefetchedBlockCount blocks are decoded while the reference applies an earlier one.
-const prefetchedBlockCount = 4
 
 // finalizedBlock is a block that the reference has accepted.
 type finalizedBlock struct {
@@ -85,27 +82,26 @@ func (a *audit) findChain() (roots []types.Root) {
 	return roots
 }
 
-// storedBlock is a decoded block with the ids of its transfers, or the error of reading it.
-type storedBlock struct {
-	block *types.SignedBlock
-	ids   []types.TransferID
-	err   error
-}
+// errUnreadableBlock marks a defect of the recording, as opposed to an invalid block.
+var errUnreadableBlock = errors.New("unreadable block")
 
-func (a *audit) readStoredBlock(root types.Root) (stored storedBlock) {
-	stored.block, stored.err = a.ReadBlock(root)
-	if stored.err == nil {
-		stored.ids = make([]types.TransferID, len(stored.block.Body.Transfers))
-		for index := range stored.ids {
-			stored.ids[index] = stored.block.Body.Transfers[index].Transfer.ID()
+// readChain yields the blocks of roots.
+func (a *audit) readChain(roots []types.Root) iter.Seq2[*types.SignedBlock, error] {
+	return func(yield func(*types.SignedBlock, error) bool) {
+		for _, root := range roots {
+			block, err := a.ReadBlock(root)
+			if err != nil {
+				err = fmt.Errorf("%w: %w", errUnreadableBlock, err)
+			}
+			if !yield(block, err) {
+				return
+			}
 		}
 	}
-	return stored
 }
 
 // replayChain runs the reference over the finalized chain, verifying every signature and root.
-// The reference spreads a block's signatures and hashes over the cores.
-func (a *audit) replayChain(head consensus.Snapshot) {
+func (a *audit) replayChain() {
 	a.heightOfRoot, a.heightOfPosition, a.setsByRoot = map[types.Root]int{}, map[types.Position]int{}, map[types.Root]types.Sets{}
 	a.proposers = map[uint64]uint64{}
 	downloaded := map[types.Root]bool{}
@@ -114,36 +110,39 @@ func (a *audit) replayChain(head consensus.Snapshot) {
 			downloaded[event.StateRoot] = true
 		}
 	}
-	ledger := newLedger(a, head.State)
-	a.appendFinalized(head, ledger, downloaded)
-	for stored := range parallel.Map(slices.Values(a.findChain()), prefetchedBlockCount, a.readStoredBlock) {
-		block, err := stored.block, stored.err
-		if err != nil {
-			a.fail(Recording, "%v", err)
-			break
+	var ledger *ledger
+	_, err := transition.Replay(a.Genesis, a.readChain(a.findChain()), func(head consensus.Snapshot, _ []transition.AccountChange) error {
+		if ledger == nil {
+			ledger = newLedger(a, head.State)
+		} else {
+			a.recordBlock(&a.lastState.Core, head)
+			ledger.applyBlock(head.Block)
 		}
-		parent := head
-		head, err = transition.ApplyBlock(a.chain, parent, block)
-		if err != nil {
-			a.fail(Replay, "finalized block slot=%d root=%s: %v", block.Header.Position.GetSlot(), block.Root(), err)
-			a.fail(P2, "the reference rejects finalized block slot=%d, so no root from there on is confirmed", block.Header.Position.GetSlot())
-			break
-		}
-		a.count(Replay)
-		for slot := parent.Block.Header.Position.GetSlot() + 1; slot <= block.Header.Position.GetSlot(); slot++ {
-			a.proposers[slot] = a.chain.GetProposer(&parent.State.Core, slot)
-		}
-		a.checkLogged(parent.State.Core.Sets, block)
-		a.recordInclusions(block, stored.ids)
-		a.extendFeeds(block, head.State.Accounts)
-		ledger.applyBlock(block)
 		a.appendFinalized(head, ledger, downloaded)
+		return nil
+	})
+	if errors.Is(err, errUnreadableBlock) {
+		a.fail(Recording, "%v", err)
+	} else if err != nil {
+		a.fail(Replay, "finalized %v", err)
+		a.fail(P2, "the reference rejects a finalized block, so no root from there on is confirmed")
 	}
 	a.markExercised(Replay, len(a.finalized) > 1)
 	if a.FinalState != nil && !ledger.isCompared {
 		a.fail(Conservation, "the final state has slot=%d, which is not the slot of a finalized block", a.FinalState.Core.Position.GetSlot())
 	}
 	a.checkRecords()
+}
+
+// recordBlock passes the next finalized block to the checks that read it.
+func (a *audit) recordBlock(parent *types.StateCore, head consensus.Snapshot) {
+	a.count(Replay)
+	for slot := parent.Position.GetSlot() + 1; slot <= head.Block.Header.Position.GetSlot(); slot++ {
+		a.proposers[slot] = a.chain.GetProposer(parent, slot)
+	}
+	a.checkLogged(parent.Sets, head.Block)
+	a.recordInclusions(head.Block)
+	a.extendFeeds(head.Block, head.State.Accounts)
 }
 
 func (a *audit) appendFinalized(snapshot consensus.Snapshot, ledger *ledger, downloaded map[types.Root]bool) {

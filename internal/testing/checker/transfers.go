@@ -45,9 +45,9 @@ func (a *audit) readSubmissions() {
 }
 
 // recordInclusions matches the transfers of the next finalized block with the submissions.
-func (a *audit) recordInclusions(block *types.SignedBlock, ids []types.TransferID) {
+func (a *audit) recordInclusions(block *types.SignedBlock) {
 	for transferIndex, signed := range block.Body.Transfers {
-		id := ids[transferIndex]
+		id := signed.Transfer.ID()
 		index, ok := a.transferIndex[id]
 		if !ok {
 			if !a.Manifest.IsExternal {
