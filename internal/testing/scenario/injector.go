@@ -16,6 +16,7 @@ import (
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // injector is the faultDriver of a network that the runner started. Faults may overlap, so it never
@@ -30,6 +31,7 @@ type injector struct {
 	network           *devnet.Network
 	progress          io.Writer
 	snapshotDirectory string
+	genesisCore       types.StateCore
 
 	active    []activeFault
 	processes map[devnet.Target]*processState
@@ -194,10 +196,7 @@ func (j *injector) activate(fault Fault) {
 // begin activates a fault and carries out whatever reconcile does not derive from the active faults.
 func (j *injector) begin(fault Fault) (err error) {
 	if fault.SelectsProposer {
-		fault.Nodes, err = j.findProposerNodes(fault.Slot, fault.View)
-		if err != nil {
-			return err
-		}
+		fault.Nodes = j.findProposerNodes(fault.Slot, fault.View)
 	}
 	fmt.Fprintf(j.progress, "slot %d: %s\n", fault.Slot, fault)
 	switch fault.Action {

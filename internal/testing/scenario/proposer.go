@@ -3,7 +3,6 @@ package scenario
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,22 +19,19 @@ const proposerQueryTimeout = time.Second
 
 // findProposerNodes returns the nodes beside the signers of the group that is proposing in slot, which is the current one.
 // A view above 0 selects that view's backup instead.
-func (j *injector) findProposerNodes(slot, view uint64) (nodes []int, err error) {
+func (j *injector) findProposerNodes(slot, view uint64) (nodes []int) {
 	directory := j.network.GetDirectory()
-	groupID, err := j.findProposer(directory.Network.GetChain(), slot, view)
-	if err != nil {
-		return nil, err
-	}
+	groupID := j.findProposer(directory.Network.GetChain(), slot, view)
 	for _, node := range directory.Nodes {
 		if node.GroupID != nil && *node.GroupID == groupID {
 			nodes = append(nodes, node.Index)
 		}
 	}
-	return nodes, nil
+	return nodes
 }
 
 // findProposer asks the running nodes, starting with the one whose last probe had the latest head.
-func (j *injector) findProposer(chain consensus.Chain, slot, view uint64) (groupID uint64, err error) {
+func (j *injector) findProposer(chain consensus.Chain, slot, view uint64) uint64 {
 	var probes []recording.Event
 	observers := j.getObservers()
 	for node, o := range observers {
@@ -48,13 +44,13 @@ func (j *injector) findProposer(chain consensus.Chain, slot, view uint64) (group
 	// In a long stall no node may serve its head.
 	for _, block := range []sdk.ID{sdk.Head, sdk.Finalized} {
 		for _, probe := range probes {
-			groupID, err = queryProposer(j.ctx, observers[probe.Node].client, chain, block, slot, view)
-			if err == nil {
-				return groupID, nil
+			if groupID, err := queryProposer(j.ctx, observers[probe.Node].client, chain, block, slot, view); err == nil {
+				return groupID
 			}
 		}
 	}
-	return 0, errors.Join(fmt.Errorf("nodes=proposer: no node serves a state from which to derive the proposer of slot=%d", slot), err)
+	fmt.Fprintf(j.progress, "slot %d: no node serves a state, so the proposer is drawn from the genesis\n", slot)
+	return chain.GetViewProposer(&j.genesisCore, slot, view)
 }
 
 // queryProposer returns the signer of block if that is a segment of slot, perhaps a backup, and otherwise the scheduled group (SET-3).

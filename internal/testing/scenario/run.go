@@ -100,7 +100,7 @@ func runNetwork(ctx context.Context, injector *injector, source traffic.Source) 
 	if err != nil {
 		return err
 	}
-	loadOptions.Initial = &origin
+	loadOptions.Initial, injector.genesisCore = &origin, origin.State.Core
 	// The checker still judges what these nodes answer outside their faults.
 	loadOptions.IsNodeFaulty = func(node int) bool { return injector.proxies[node] != nil }
 	fmt.Fprintf(injector.progress, "every process has started; slot 1 starts in %s\n", time.Until(injector.getSlotStart(1)).Round(time.Second))
