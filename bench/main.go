@@ -32,7 +32,7 @@ type benchmark struct {
 	rate                           float64
 	slotCount, slotsPerCheckpoint  uint64
 	slotsPerEpoch, retainEpochs    uint64
-	slotDuration                   time.Duration
+	slotDuration, segmentInterval  time.Duration
 	repeatCount                    int
 	peerBatchSize                  int
 	accountCounts, validatorCounts []uint
@@ -97,6 +97,7 @@ func newCommand() *cobra.Command {
 	flags.Uint64Var(&b.slotsPerEpoch, "slots-per-epoch", 32, "shorter epochs let retain-epochs keep less, and cost more snapshots")
 	flags.Uint64Var(&b.retainEpochs, "retain-epochs", 0, "cost, capacity, saturation, overload: the epochs of history on each node, or 0 for all")
 	flags.DurationVar(&b.slotDuration, "slot-duration", 6*time.Second, "the slot duration")
+	flags.DurationVar(&b.segmentInterval, "segment-interval", 0, "the segment interval, or 0 for the default; the slot duration gives one block a slot")
 	flags.IntVar(&b.repeatCount, "repeat", 1, "repetitions; the clients alternate")
 	flags.BoolVar(&b.isProfiling, "profile", false, "save a CPU profile of node 0 under each load, and one of this program")
 	flags.IntVar(&b.peerBatchSize, "cometbft-batch", defaultPeerBatchSize, "transfers in one JSON-RPC request; 10 is CometBFT's default limit")
@@ -198,6 +199,7 @@ func (b *benchmark) record(client, label string, result fmt.Stringer) error {
 	}
 	return b.results.Encode(map[string]any{
 		"format_version": resultFormatVersion, "time": time.Now().UTC(), "suite": b.suiteName, "client": client, "label": label, "seed": b.seed,
-		"slots": b.slotCount, "slots_per_checkpoint": b.slotsPerCheckpoint, "slot_duration_ms": b.slotDuration.Milliseconds(), "cores": b.layout, "result": result,
+		"slots": b.slotCount, "slots_per_checkpoint": b.slotsPerCheckpoint, "slot_duration_ms": b.slotDuration.Milliseconds(), "segment_interval_ms": b.segmentInterval.Milliseconds(),
+		"cores": b.layout, "result": result,
 	})
 }

@@ -41,7 +41,7 @@ func (b *benchmark) newNetworkOptions(client string, maxTransfersPerBlock uint64
 	if client == mixedClients {
 		options.Clients = devnet.NewOptions().Clients
 	}
-	options.SlotDuration, options.SlotsPerEpoch = b.slotDuration, b.slotsPerEpoch
+	options.SlotDuration, options.SegmentInterval, options.SlotsPerEpoch = b.slotDuration, b.segmentInterval, b.slotsPerEpoch
 	options.SlotsPerCheckpoint = min(b.slotsPerCheckpoint, b.slotsPerEpoch)
 	return options
 }
