@@ -18,8 +18,9 @@ type publication struct {
 	pendingConfirmers []*connection
 	builder           *connection
 	// intervalIndex counts the slot's segment intervals before the one that the block has used.
-	intervalIndex int64
-	arrivalMs     int64
+	intervalIndex    int64
+	arrivalMs        int64
+	isFullViewChange bool
 }
 
 func (c *Core) startConfirmation(p *proposal, block *types.Proposal, builder *connection) {
@@ -95,6 +96,7 @@ func (c *Core) advanceConfirmation(p *proposal) {
 		c.publication = publication{
 			header: direct.PublishHeader(signed.Manifest.Block.SignedHeader()), root: p.root,
 			pendingConfirmers: p.pendingConfirmers, builder: p.holders[0], intervalIndex: p.intervalIndex, arrivalMs: p.arrivalMs,
+			isFullViewChange: isViewChange(header.Position) && p.block.Manifest.TransferCount >= maxViewChangeTransferCount,
 		}
 	}
 }

@@ -12,10 +12,10 @@ import (
 const (
 	blockRoundSampleCount    = 4
 	finalizeRoundSampleCount = 5
-	// pacingFactor times the finalize round's CPU time is about a segment's fixed cost, for which the machine then idles.
-	pacingFactor = 4
-	// idleRoundTripCount is pacingFactor times a round's two round trips, and two more in which hosts are idle anyway.
-	idleRoundTripCount = 10
+	// pacingFactor lets the finalize round end, and gives the nodes outside its quorum as long again.
+	pacingFactor = 2
+	// idleHalfRoundTripCount is a round's two round trips, and a half for the spread of the links' delays.
+	idleHalfRoundTripCount = 5
 	// maxUnfinalizedCount bounds the certificates that wait for a sample while nothing is finalized.
 	maxUnfinalizedCount = 64
 )
@@ -57,7 +57,8 @@ func (c *Core) updatePacing(usable []*connection) {
 		if isNew && highest == c.protection.LastVote {
 			p.blockRoundsMs = appendSample(p.blockRoundsMs, c.now.MonotonicMs-c.lastVoteTimeMs, blockRoundSampleCount)
 		}
-		if isNew && highest.Position.IsAfter(p.finalized) {
+		// After the lock deadline, the finalize round waits for the next block, so its time is no sample.
+		if isNew && highest.Position.IsAfter(p.finalized) && c.now.MonotonicMs < c.getLockDeadlineMs(highest.Position) {
 			p.unfinalized = appendSample(p.unfinalized, p.highest, maxUnfinalizedCount)
 		}
 	}
@@ -112,11 +113,28 @@ func (c *Core) getFinalizeRoundMs() (int64, bool) {
 	return samples[(len(samples)-1)/2], true
 }
 
-// getPacingDelayMs returns G of SEGMENT-PACE-1: a multiple of the part of a finalize round that the links' delays do not explain.
+// getBusyMs returns the part of a finalize round of roundMs that the links' delays do not explain.
+func (c *Core) getBusyMs(roundMs int64) int64 {
+	return max(0, roundMs-idleHalfRoundTripCount*c.schedule.roundTripMs/2)
+}
+
+// getPacingDelayMs returns G of SEGMENT-PACE-1. One short round ends a long delay, since a network that makes
+// few segments also takes few samples.
 func (c *Core) getPacingDelayMs() int64 {
 	roundMs, isMeasured := c.getFinalizeRoundMs()
 	if !isMeasured {
 		return c.slotMs
 	}
-	return max(0, pacingFactor*roundMs-idleRoundTripCount*c.schedule.roundTripMs)
+	samples := c.pacing.finalizeRoundsMs
+	return pacingFactor * c.getBusyMs(min(roundMs, samples[len(samples)-1]))
+}
+
+// getCycleBoundMs returns C of SEGMENT-PACE-1, which bounds the time from a certificate to the vote for a working
+// proposer's next segment. Its margin covers the difference between that proposer's samples and this signer's.
+func (c *Core) getCycleBoundMs() int64 {
+	delayMs := c.slotMs
+	if roundMs, isMeasured := c.getFinalizeRoundMs(); isMeasured {
+		delayMs = 2 * pacingFactor * c.getBusyMs(roundMs)
+	}
+	return 2 * (c.getBlockRoundMs() + delayMs)
 }

@@ -8,8 +8,12 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// maxSegmentBuilderCount is the first builder and one of another client (SEGMENT-PROPOSE-1).
-const maxSegmentBuilderCount = 2
+const (
+	// maxSegmentBuilderCount is the first builder and one of another client (SEGMENT-PROPOSE-1).
+	maxSegmentBuilderCount = 2
+	// maxViewChangeTransferCount is the limit of SEGMENT-BUILD-1.
+	maxViewChangeTransferCount = 1024
+)
 
 // segmentPlan is a segment that is not initial, and that this signer may propose now. The zero value stands for none.
 type segmentPlan struct {
@@ -69,7 +73,7 @@ func (c *Core) computeViewTimes(position types.Position) (timeoutMs, turnMs int6
 	// The initial segment is due at the slot's start, so silence before that start counts, for up to one turn.
 	firstTurnMs := max(progressMs, slotStartMs-turnLengthMs) + (step+1)*turnLengthMs
 	periodMs := (types.ViewCount - 1) * turnLengthMs
-	timeoutMs = max(max(progressMs, slotStartMs)+2*(c.getBlockRoundMs()+c.getPacingDelayMs())+c.schedule.intervalMs/2, firstTurnMs)
+	timeoutMs = max(max(progressMs, slotStartMs)+c.getCycleBoundMs()+c.schedule.intervalMs/2, firstTurnMs)
 	return timeoutMs, firstTurnMs + (timeoutMs-firstTurnMs+periodMs-1)/periodMs*periodMs
 }
 
@@ -92,6 +96,9 @@ func (c *Core) isSegmentDue(plan segmentPlan) bool {
 		// The node does the waiting, since only it knows whether a transfer is left out. The wait cannot be shortened later.
 		_, isMeasured := c.getFinalizeRoundMs()
 		return isMeasured
+	}
+	if c.publication.isFullViewChange {
+		return true // It has left out transfers that have already waited for the timeout.
 	}
 	nextIntervalMs := c.getSlotStartMs(c.schedule.slot) + (c.publication.intervalIndex+1)*c.schedule.intervalMs
 	arrivalMs, slotEndMs := c.publication.arrivalMs, c.getSlotEndMs(plan.position)
@@ -117,7 +124,8 @@ func (c *Core) getUsedIntervalIndex(p *proposal) int64 {
 // requestSegment asks a node unless one is working on the request. It prefers the last builder, which is known to answer.
 func (c *Core) requestSegment(p *proposal) {
 	p.unanswered = filterConnections(p.unanswered, c.isUsable)
-	timeoutMs := c.getRequestDeadlineMs(p.plan.position) - c.now.MonotonicMs
+	// Without a further segment the next initial one is as large as the last, so long rounds would stay long.
+	timeoutMs := max(c.getRequestDeadlineMs(p.plan.position), c.getSlotEndMs(p.plan.position)-c.slotMs/4) - c.now.MonotonicMs
 	if len(p.unanswered) > 0 || len(p.asked) == maxSegmentBuilderCount || timeoutMs <= 0 || !c.isSegmentDue(p.plan) {
 		return
 	}
@@ -175,8 +183,13 @@ func (c *Core) isImportPending(position types.Position) bool {
 // getLockDeadlineMs returns the time after which the next proposer may lack the certificate of the
 // block at position, so that a lock on it would refuse the next block (SIGNER-LOCK-1, SEGMENT-VOTE-1).
 func (c *Core) getLockDeadlineMs(position types.Position) int64 {
-	if position.IsInitial() {
-		return c.getSlotEndMs(position) - c.slotMs/3
+	slotEndMs, graceMs := c.getSlotEndMs(position), c.schedule.scale(lockGraceMs)
+	switch {
+	case !position.IsInitial():
+		return slotEndMs + graceMs
+	case c.schedule.segmentLimit > 1:
+		return slotEndMs - graceMs // The next builder does not wait for this certificate (SEGMENT-PARENT-1).
+	default:
+		return slotEndMs - c.slotMs/3
 	}
-	return c.getSlotEndMs(position) + c.schedule.scale(lockGraceMs)
 }

@@ -156,8 +156,8 @@ func TestClockJitterPutsNoSecondSegmentIntoAnInterval(t *testing.T) {
 }
 
 func TestSlowFinalizeRoundSpreadsFewerSegmentsOverTheSlot(t *testing.T) {
-	// The cycles are 1,000, 1,600, 3,800 and 5,000 ms.
-	for finalizeRoundMs, segmentCount := range map[int64]int64{300: 6, 450: 4, 1000: 2, 1300: 1} {
+	// The cycles are 1,006, 1,526, 3,126 and 4,926 ms.
+	for finalizeRoundMs, segmentCount := range map[int64]int64{540: 6, 800: 4, 1600: 2, 2500: 1} {
 		h := newStreamingHarness(t, finalizeRoundMs, streamingSlot)
 		h.finalizeBlock(h.extendHeadAt(0, 1))
 		for index := int64(1); index < segmentCount; index++ {
