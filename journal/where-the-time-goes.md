@@ -67,7 +67,7 @@ The site was lost for 45 s each time.
 | The same, with 8 banks' first nodes in the lost site | 3.83 | 6.47 |
 | The steady load, with those 8 banks | 2.53 | 4.25 |
 
-Those 8 banks were not among the slowest in the steady loss, whose worst transfers waited for a backup.
+The second loss came 2 s into the scenario's window, which has a p99 of 6.69 s. Every promise held and every result was right. Those 8 banks were not among the slowest in the steady loss, whose worst transfers waited for a backup.
 
 **The segment without a certificate is the push's.** Above 2,048 transfers a member gets one copy. After the loss 8 to 13 of those links were dead, and the builder used the same ones 16 s later. So the push reached 280 to 335 of the 420 survivors, and a quorum needs 400. The fallback to gossip waits for 1.5 times the initial segment's round, which was over a second. The missed members' nodes imported 1.2 to 1.4 s after the signature, and the others voted after 0.4 to 0.6 s (medians). Twice that was a slot's last segment, which ended with 381 and 363 votes. The next initial segment then waited 500 ms for that certificate.
 
@@ -78,3 +78,26 @@ Those 8 banks were not among the slowest in the steady loss, whose worst transfe
 ## Which TCP window
 
 **The question,** for two hosts 80 ms apart, since this machine's kernel cannot delay packets: which window costs those round trips, and does a socket option or only a sysctl remove it?
+
+Each connection carried 500 bytes every 190 ms, and six copies of 500 KB, 1 to 8 s apart. Linux 7.3, 0.1% loss, medians of five connections.
+
+| One way, ms; the limit is 44 | MTU 60,000: first copy | Later ones | MSS 1,448: first copy | Later ones |
+|---|---|---|---|---|
+| BBR, these hosts' default | 310 to 401 | 69 to 86 | 470 to 565 | 70 to 180 |
+| CUBIC | 349 | 50 to 60 | 603 | 67 to 231 |
+| CUBIC, `tcp_slow_start_after_idle=0` | 363 | 44 to 45 | 531 | 124 to 205 |
+| BBR, `SO_RCVBUF` after the handshake | 212 to 226 | 65 to 79 | 435 to 494 | 83 to 140 |
+| BBR, `SO_RCVLOWAT` raised and lowered again | 204 to 223 | 68 to 86 | 486 to 527 | 85 to 173 |
+| BBR, `SO_RCVBUF` of 2 MiB on the listener | 75 | 68 to 71 | 414 | 81 to 95 |
+| BBR, `tcp_rmem` starts at 2 MiB | 77 | 72 to 75 | 456 | 82 to 145 |
+| CUBIC, the same | 51 | 47 to 52 | 467 | 131 to 221 |
+
+**Only a link's first large copy is slow,** but each slot has a new builder, whose links have carried none. We had suspected the restart after idle time; small frames prevent that. With large packets the cause is the initial receive window of 64 KB. With ordinary ones it is mostly the congestion window, so there the only remedies are smaller copies and links that are used again. We did not try a larger `initcwnd`.
+
+We ship the sysctl. `SO_RCVBUF` gains the same here, but it turns off autotuning and is cut to `rmem_max`, which is 208 KB on older kernels, so there every copy would be slow.
+
+## 10,000 transfers a second
+
+On one machine (6 nodes, 8 contended cores, 80 ms between sites) the p99 was 2.25 s. The 40 banks kept up: a request left 19 ms after it was due. The account with a quarter of the load was no slower than the others. The time was the segments' cycle of about 650 ms, and a tenth of the transfers missed one.
+
+**The question:** on 120 nodes in three sites, with real TCP between them, which phase sets that cycle?
