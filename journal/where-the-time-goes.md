@@ -101,3 +101,11 @@ We ship the sysctl. `SO_RCVBUF` gains the same here, but it turns off autotuning
 On one machine (6 nodes, 8 contended cores, 80 ms between sites) the p99 was 2.25 s. The 40 banks kept up: a request left 19 ms after it was due. The account with a quarter of the load was no slower than the others. The time was the segments' cycle of about 650 ms, and a tenth of the transfers missed one.
 
 **The question:** on 120 nodes in three sites, with real TCP between them, which phase sets that cycle?
+
+At `4adde2a6`, with the sysctl, on 40 hosts of 8 cores without AVX-512, 1,199,878 transfers had a p50 of 1.11 s and a **p99 of 2.15 s, against 2.** Every result was right. The hosts were 75% idle, and the busy sender's p99 was 2.16 s.
+
+**The proposer waits for a confirmation that cannot come in time.** A member's other two nodes are in other sites, and fetch a large proposal's parts from the builder, so the answer takes four crossings and 211 ms. The signer waits 163 ms. Of 130 such segments it signed 129 unconfirmed, so a quarter of the cycle bought nothing. An initial segment does wait for the answer, which took 436 ms on a connection that had carried nothing large. It follows the slot's last segment by 1.3 to 1.8 s, and initial segments had four fifths of the transfers that took over 2 s. One proposer with a second node in its own site made 14 segments; the mean was 8.9.
+
+## With probes
+
+**The question:** do SEGMENT-PROBE-1, the sysctl and a bank's second node remove the causes above, on 600 nodes?
