@@ -21,6 +21,9 @@ type publication struct {
 	intervalIndex    int64
 	arrivalMs        int64
 	isFullViewChange bool
+	// isConfirmedInTime is true once a confirmation has arrived by confirmationDeadlineMs, even if the signer did not wait for it.
+	isConfirmedInTime      bool
+	confirmationDeadlineMs int64
 }
 
 func (c *Core) startConfirmation(p *proposal, block *types.Proposal, builder *connection) {
@@ -30,9 +33,10 @@ func (c *Core) startConfirmation(p *proposal, block *types.Proposal, builder *co
 		return
 	}
 	p.pendingConfirmers = filterConnections(c.connections, func(other *connection) bool { return other.list != builder.list && c.isUsable(other) })
-	waitMs := c.slotMs / 6
-	if !p.isInitial() {
-		waitMs = c.schedule.scale(segmentConfirmationMs)
+	waitMs := c.schedule.scale(segmentConfirmationMs)
+	// Confirmers in other sites take two more round trips to fetch parts, and a backup can replace a wrong segment.
+	if p.isInitial() && (hasAllParts(block) || c.schedule.segmentLimit == 1 || builder.hasBuiltMismatch) {
+		waitMs = c.slotMs / 6
 	}
 	p.deadlineMs = c.now.MonotonicMs + waitMs + int64(block.Manifest.TransferCount/confirmedTransfersPerMs)
 	c.sendMessage(&direct.ConfirmRequest{Proposal: *block, Builder: builder.routeNode}, p.pendingConfirmers...)
@@ -40,9 +44,15 @@ func (c *Core) startConfirmation(p *proposal, block *types.Proposal, builder *co
 
 func (c *Core) handleConfirmResponse(conn *connection, response *direct.ConfirmResponse) {
 	published := &c.publication
-	if response.BlockRoot == published.root && response.Verdict == direct.VerdictConfirmed && slices.Contains(published.pendingConfirmers, conn) {
+	if response.BlockRoot == published.root && slices.Contains(published.pendingConfirmers, conn) {
 		published.pendingConfirmers = excludeConnection(published.pendingConfirmers, conn)
-		c.sendMessage(new(published.header), conn)
+		if response.Verdict == direct.VerdictConfirmed {
+			published.isConfirmedInTime = published.isConfirmedInTime || c.now.MonotonicMs <= published.confirmationDeadlineMs
+			c.sendMessage(new(published.header), conn)
+		}
+		if response.Verdict == direct.VerdictMismatch {
+			c.recordMismatch(published.header.Header.Position.GetSlot(), published.builder, conn)
+		}
 	}
 	p := c.proposal
 	if p == nil || p.block == nil || response.BlockRoot != p.root || !slices.Contains(p.pendingConfirmers, conn) {
@@ -55,15 +65,25 @@ func (c *Core) handleConfirmResponse(conn *connection, response *direct.ConfirmR
 		p.holders = append(p.holders, conn)
 	case response.Verdict == direct.VerdictMismatch:
 		p.hasMismatch = true
-		c.logger.Warn("SIGNER-BLOCK-2: clients disagree on a block", "slot", p.slot, "builder", c.describeNode(p.holders[0]), "node", c.describeNode(conn))
+		c.recordMismatch(p.slot, p.holders[0], conn)
 	}
+}
+
+func (c *Core) recordMismatch(slot uint64, builder, confirmer *connection) {
+	builder.hasBuiltMismatch = true
+	c.logger.Warn("SIGNER-BLOCK-2: clients disagree on a block", "slot", slot, "builder", c.describeNode(builder), "node", c.describeNode(confirmer))
+}
+
+// isConfirmationExpected is false if the confirmation of the parent, by the same nodes, has missed its deadline.
+func (c *Core) isConfirmationExpected(p *proposal) bool {
+	return p.plan.position.GetNumber() < 2 || c.publication.isConfirmedInTime || p.holders[0].hasBuiltMismatch
 }
 
 // advanceConfirmation signs unless another client has found a mismatch (SIGNER-BLOCK-2). An
 // unconfirmed wrong block costs only its slot, as proposing nothing would.
 func (c *Core) advanceConfirmation(p *proposal) {
 	isConfirmed := len(p.holders) > 1
-	if !isConfirmed && slices.ContainsFunc(p.pendingConfirmers, isOpen) && !c.hasReached(p.deadlineMs) {
+	if !isConfirmed && slices.ContainsFunc(p.pendingConfirmers, isOpen) && c.isConfirmationExpected(p) && !c.hasReached(p.deadlineMs) {
 		return
 	}
 	if !isConfirmed && p.hasMismatch {
@@ -96,6 +116,7 @@ func (c *Core) advanceConfirmation(p *proposal) {
 		c.publication = publication{
 			header: direct.PublishHeader(signed.Manifest.Block.SignedHeader()), root: p.root,
 			pendingConfirmers: p.pendingConfirmers, builder: p.holders[0], intervalIndex: p.intervalIndex, arrivalMs: p.arrivalMs,
+			isConfirmedInTime: isConfirmed, confirmationDeadlineMs: p.deadlineMs,
 			isFullViewChange: isViewChange(header.Position) && p.block.Manifest.TransferCount >= maxViewChangeTransferCount,
 		}
 	}

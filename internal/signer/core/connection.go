@@ -50,6 +50,8 @@ type connection struct {
 	answeredClockMs uint64
 	// isUndialable is set while the node reports that other members cannot dial it (SERVE-14).
 	isUndialable bool
+	// hasBuiltMismatch is set when another client has disagreed with a block of this node.
+	hasBuiltMismatch bool
 	// nextStatusSlot is the clock slot after that of the latest SignerStatus.
 	nextStatusSlot int64
 	// loggedProblem is the latest reason for being unusable that was logged.

@@ -362,3 +362,29 @@ func TestReportsOfFinalizedSegmentsAreDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestSignerStopsWaitingForLateConfirmations(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs, streamingSlot)
+	h.finalizeBlock(h.extendHeadAt(0, 1))
+	for _, node := range h.nodes {
+		node.confirm = neverConfirm
+	}
+	for index, step := range []struct {
+		isAwaited bool
+		// verdict is the answer that follows the signature at once.
+		verdict uint8
+	}{
+		{true, direct.VerdictCannotTell}, {false, direct.VerdictConfirmed}, {true, direct.VerdictCannotTell}, {false, direct.VerdictMismatch}, {true, direct.VerdictCannotTell},
+	} {
+		h.advanceTo(streamingSlot, int64(index+1)*testIntervalMs)
+		segment := h.extendHeadAt(0, uint64(index)+2)
+		h.answerRequest(0, segment)
+		h.requireSigned(segment, !step.isAwaited)
+		if step.isAwaited {
+			h.advanceTime(segmentConfirmationMs)
+			h.requireSigned(segment, true)
+		}
+		h.sendMessage(1, answerWith(step.verdict)(segment.Root))
+		h.finalizeBlock(segment)
+	}
+}

@@ -62,7 +62,7 @@ func checkPushedSegment(h *harness) {
 }
 
 func checkLargePushedSegment(h *harness) {
-	const maxPushedTransferCount = 4096
+	const maxPushedTransferCount = 12_288
 	position := h.startStreamingNode().Block.Header.Position.GetSuccessor()
 	h.chain = h.chain.ExtendAt(position, types.BlockBody{Transfers: h.buildTransfers(1, maxPushedTransferCount)})
 	link := h.dialLink(1)
