@@ -30,9 +30,9 @@ type Entry struct {
 	Header    types.BlockHeader
 	Justified types.Justified
 	Version   types.Version
-	// IsSlotFull is true if its slot reaches the block limit with it, and IsBulk is that of SEGMENT-BULK-1.
+	// IsSlotFull is true if its slot reaches the block limit with it, and IsLarge is that of SEGMENT-BULK-1.
 	// Both are false for a block that this process has not imported.
-	IsSlotFull, IsBulk bool
+	IsSlotFull, IsLarge bool
 
 	parent     *Entry
 	sequence   uint64 // The order of import.
@@ -47,6 +47,9 @@ type Entry struct {
 func (e *Entry) GetVoteData() types.VoteData {
 	return types.VoteData{Position: e.Header.Position, BlockRoot: e.Root, Source: e.Justified, SetsRoot: e.Header.SetsRoot}
 }
+
+// IsBulk reports whether no segment of its slot follows the block (SEGMENT-BULK-1).
+func (e *Entry) IsBulk() bool { return e.IsSlotFull || e.IsLarge }
 
 // FindFirstInSlot returns the vote data of the ancestor that began the block's slot, or nil if there is none or it is unknown.
 func (e *Entry) FindFirstInSlot() *types.VoteData { return e.firstInSlot }
@@ -278,7 +281,7 @@ func (c *Chain) Import(block *types.SignedBlock, nowMs int64) error {
 	return c.saveHeadState()
 }
 
-// maxStreamedTransfers is the most transfers of a segment that is not bulk.
+// maxStreamedTransfers is the most transfers of a segment that is not large.
 const maxStreamedTransfers = 65_536
 
 func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64) error {
@@ -305,7 +308,7 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 	entry := c.addEntry(parent, &StoredBlock{block.Header, postState.Core.Justified, postState.Core.GetVersion()}, c.Verifier.GetSlotAt(nowMs))
 	c.schedules.Add(root, postState.GetSchedule(&c.Verifier.Config))
 	entry.IsSlotFull = postState.Core.GetTransferRoom(&c.Verifier.Config, block.Header.GetSlot()) <= 0
-	entry.IsBulk = entry.IsSlotFull || block.Body.Transfers.Len() > maxStreamedTransfers
+	entry.IsLarge = block.Body.Transfers.Len() > maxStreamedTransfers
 	working.entry = entry
 	c.committees.Add(voters.Root, voters)
 	c.committees.Add(entry.Header.SetsRoot, postState.GetCommittee())

@@ -32,7 +32,7 @@ func (o *omissionCounter) checkHead(snapshot *Snapshot) {
 	n, head := o.node, snapshot.GetHead()
 	position, slot, timeout := head.Header.Position, head.Header.GetSlot(), omissionIntervals*n.getSegmentInterval()
 	continuesView := position.GetNumber() > 1 && slot == o.viewStart.GetSlot() && position.GetView() == o.viewStart.GetView()
-	if !continuesView || head.IsBulk || int64(slot) != n.GetClockSlot() || slot == o.countedSlot || time.Since(o.viewStartedAt) < timeout {
+	if !continuesView || head.IsBulk() || int64(slot) != n.GetClockSlot() || slot == o.countedSlot || time.Since(o.viewStartedAt) < timeout {
 		return
 	}
 	if !snapshot.IsReady() || !n.segments.isStreaming() {

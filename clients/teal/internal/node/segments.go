@@ -38,20 +38,20 @@ type segmentService struct {
 
 // isStreaming implements SEGMENT-BULK-1.
 func (s *segmentService) isStreaming() bool {
-	n, head := s.node, &s.node.Chain.chain.GetHead().Header
+	n, head := s.node, s.node.Chain.chain.GetHead()
 	bulkCount := 0
 	for _, slot := range s.bulkSlots {
-		if slot+streamingWindowSlots > head.GetSlot() {
+		if slot+streamingWindowSlots > head.Header.GetSlot() {
 			bulkCount++
 		}
 	}
-	isRecent := int64(head.GetJustifiedSlot()) >= n.GetClockSlot()-streamingWindowSlots
-	return n.GetSegmentLimit() > 1 && bulkCount < minBacklogSlots && isRecent && !n.Chain.state.IsHalted()
+	isRecent := int64(head.Header.GetJustifiedSlot()) >= n.GetClockSlot()-streamingWindowSlots
+	return n.GetSegmentLimit() > 1 && bulkCount < minBacklogSlots && !head.IsLarge && isRecent && !n.Chain.state.IsHalted()
 }
 
 func (s *segmentService) noteHead(head *chain.Entry) {
 	s.headChangedAt = time.Now()
-	if slot := head.Header.GetSlot(); head.IsBulk && !slices.Contains(s.bulkSlots, slot) {
+	if slot := head.Header.GetSlot(); head.IsBulk() && !slices.Contains(s.bulkSlots, slot) {
 		s.bulkSlots = append(s.bulkSlots[max(0, len(s.bulkSlots)+1-streamingWindowSlots):], slot)
 	}
 }
@@ -142,7 +142,7 @@ func (s *segmentService) findParent(groupID uint64, request *wire.SegmentRequest
 		return nil
 	}
 	proposer, _ := schedule.GetChildProposer(n.Network.GenesisRoot, &parent.Header, position)
-	followsBulk := parent.IsBulk && parent.Header.GetSlot() == position.GetSlot() || schedule.GetTransferRoom(position.GetSlot()) <= 0
+	followsBulk := parent.IsBulk() && parent.Header.GetSlot() == position.GetSlot() || schedule.GetTransferRoom(position.GetSlot()) <= 0
 	if proposer != groupID || followsBulk {
 		return nil
 	}

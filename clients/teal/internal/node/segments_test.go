@@ -524,3 +524,19 @@ func TestExcessIsBoundedOnAParentWithoutACertificate(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeHeadEndsStreamingUntilTheNextSegment(t *testing.T) {
+	f := newStreamingFixture(t, 100_000)
+	checkStreaming := func(block *types.SignedBlock, expected bool) {
+		t.Helper()
+		testchain.Check(t, f.Chain.ImportFetched(block))
+		f.Chain.withLock(func() {
+			if isStreaming := f.segments.isStreaming(); isStreaming != expected {
+				t.Errorf("transfer_count=%d: is_streaming=%t, expected %t", block.Body.Transfers.Len(), isStreaming, expected)
+			}
+		})
+	}
+	checkStreaming(f.builder.ExtendSlot(f.builder.SignSequence(rand.New(rand.NewPCG(1, 2)), slices.Repeat([]uint64{1}, 65_537)...)), false)
+	f.clockSlot.Store(2)
+	checkStreaming(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, nil), true)
+}
