@@ -10,7 +10,7 @@ import (
 )
 
 // MaxPushedTransfers is the size of the largest segment that is pushed (SEGMENT-PUSH-1).
-const MaxPushedTransfers = 4096
+const MaxPushedTransfers = 12_288
 
 // acceptedHeader is the header of a message that was accepted on TopicBlock or TopicManifest.
 type acceptedHeader struct {
