@@ -159,6 +159,28 @@ func TestStreamingEndsWithTwoBulkSlotsOrWithoutCertificates(t *testing.T) {
 	}
 }
 
+func TestLargeHeadEndsStreamingUntilItsChild(t *testing.T) {
+	f := newStreamingFixture(t, 100_000)
+	initial := f.importInitial(f.Genesis, 1)
+	later := f.ExtendSegment(initial)
+	// The pool reads only the number of transfers, so they need no signatures.
+	expectStreaming := func(head *testchain.Tip, transferCount int, expected bool) {
+		t.Helper()
+		resized := *head.Block
+		resized.Body.Transfers = make([]types.SignedTransfer, transferCount)
+		f.core.pool.NoteImport(&resized, head.State)
+		if f.core.pool.IsStreaming() != expected || f.core.IsBulk(head.Root) == expected {
+			t.Errorf("SEGMENT-BULK-1: position=%d transfer_count=%d, expected is_streaming=%t", head.Header.Position, transferCount, expected)
+		}
+	}
+	expectStreaming(initial, 65_537, false)
+	expectStreaming(initial, 65_536, true)
+	f.Import(f.core.chain, later)
+	expectStreaming(later, 65_536, true)
+	expectStreaming(later, 65_537, false)
+	expectStreaming(f.importInitial(later, 2), 0, true)
+}
+
 func TestInitialSegmentWaitsForThePreviousSlotsLastCertificate(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	last := f.ExtendSegment(f.importInitial(f.Genesis, 1))

@@ -23,8 +23,8 @@ type blockSummary struct {
 	previousRoot  types.Root
 	slot          uint64
 	transferCount int
-	// isBulk is about the block itself, and hasBulk about its slot up to it (SEGMENT-BULK-1).
-	isBulk, hasBulk, isFull bool
+	// isLarge and isBulk are about the block itself, and hasBulk about its slot up to it (SEGMENT-BULK-1).
+	isLarge, isBulk, hasBulk, isFull bool
 }
 
 // backlogTracker describes the latest blocks.
@@ -44,7 +44,8 @@ func (p *Pool) NoteImport(block *types.Block, post *state.State) {
 	summary := blockSummary{slot: block.Header.GetSlot(), previousRoot: post.RecentRoots.GetAt(block.Header.GetSlot() - 1),
 		transferCount: max(len(block.Body.Transfers), int(post.SlotTransferCount))}
 	summary.isFull = summary.transferCount >= p.chain.Network.GetBlockLimit(&post.StateCore)
-	summary.isBulk = summary.isFull || len(block.Body.Transfers) > bulkSegmentLength
+	summary.isLarge = len(block.Body.Transfers) > largeSegmentLength
+	summary.isBulk = summary.isFull || summary.isLarge
 	parent, _ := p.backlog.summaries.Peek(block.Header.ParentRoot)
 	summary.hasBulk = summary.isBulk || post.SlotSegmentCount > 1 && parent.hasBulk
 	p.backlog.summaries.Add(block.Root, summary)

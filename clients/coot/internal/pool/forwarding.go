@@ -115,6 +115,12 @@ func (p *Pool) appendUnsent(transfers []types.SignedTransfer, totalLimit, sender
 				items = append(items, current)
 			}
 		}
+		// The next call starts past what has been sent, so that its cost does not grow with the backlog.
+		if len(items) > start {
+			pass.unsent[sender] = items[start].Transfer.Nonce
+		} else if index == len(queue.items) {
+			delete(pass.unsent, sender)
+		}
 		isTruncated = isTruncated || index < len(queue.items)
 		chains.add(queue.member, items[start:])
 	}

@@ -32,7 +32,7 @@ func TestBacklogKeepsNoEntryForASenderWithoutAQueue(t *testing.T) {
 	f.importBlock(f.Genesis, 1, included)
 	f.expectSubmission("pending", f.NewSender(2).Sign(0, 1))
 	f.pool.TakeUnsent(pool.ForwardingWindow{Slot: 2, IsResendDue: true})
-	if senderCount := f.pool.CountUnsentSenders(); senderCount != 2 {
-		t.Fatalf("NODE-MEMORY-1: sender_count=%d, expected the 2 with a queue", senderCount)
+	if senderCount := f.pool.CountUnsentSenders(); senderCount != 1 {
+		t.Fatalf("NODE-MEMORY-1: sender_count=%d, expected only the one with unsent transfers", senderCount)
 	}
 }

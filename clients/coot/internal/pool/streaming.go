@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A segment with more than bulkSegmentLength transfers is bulk (SEGMENT-BULK-1).
-	bulkSegmentLength = 65_536
+	// A segment with more than largeSegmentLength transfers is large (SEGMENT-BULK-1).
+	largeSegmentLength = 65_536
 	// maxStreamingLagSlots is how far the justified slot of a streaming node's head may be behind the clock.
 	maxStreamingLagSlots = 4
 	// A sender's transfers past its first senderSegmentShare leave room for other senders (SEGMENT-SHARE-1).
@@ -28,6 +28,9 @@ func (p *Pool) IsStreaming() bool {
 		return false
 	}
 	root, bulkCount := view.Head.Root, 0
+	if head, _ := p.backlog.summaries.Peek(root); head.isLarge {
+		return false
+	}
 	for range backlogWindowSlots {
 		summary, _ := p.backlog.summaries.Peek(root)
 		if summary.hasBulk && summary.slot+backlogWindowSlots > view.Head.Header.GetSlot() {
