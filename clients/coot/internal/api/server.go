@@ -60,6 +60,8 @@ type Options struct {
 	// SubmitOperation validates an operation as gossip, keeps it and publishes it.
 	SubmitOperation func(encoded []byte, root types.Root) error
 
+	// YieldToImports delays a submission briefly while a large block waits for its import.
+	YieldToImports func()
 	// IsStopping reports whether the node is about to exit, and so might not forward a transfer.
 	IsStopping func() bool
 	// GetDuplicateAddress returns an empty string unless another process uses the node key (NET-KEY-1).

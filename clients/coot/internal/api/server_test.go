@@ -46,7 +46,7 @@ func newTestServer(t *testing.T, network *testchain.Network) *Server {
 	}
 	return NewServer(Options{
 		Identity: identity, Chain: blockChain, Pool: pool.New(blockChain, network.Clock, new(memstore.HeldLog), 0), Logger: logger, NoteAcceptance: func() {},
-		IsRefusedAsRemoved: func() bool { return false }, IsStopping: func() bool { return false },
+		IsRefusedAsRemoved: func() bool { return false }, YieldToImports: func() {}, IsStopping: func() bool { return false },
 		Syncer: syncer.New(syncer.Options{Chain: blockChain, Clock: network.Clock, Network: peerlessNode{}, Host: peerlessNode{}, Logger: logger}),
 	})
 }

@@ -150,6 +150,7 @@ func (c *call) holdTransfers(transfers []types.SignedTransfer) ([]pool.Answer, e
 		return nil, newRateLimitedError("the request was cancelled while it waited for others")
 	}
 	defer c.limits.submissions.Release(int64(len(transfers)))
+	c.YieldToImports()
 	if err := c.requireReady(); err != nil {
 		return nil, err
 	}

@@ -142,6 +142,12 @@ func (n *core) waitUntil(condition func() bool, timeout time.Duration) {
 	}
 }
 
+// yieldToImports gives the import of a block with several parts the CPU time of a new submission (NET-PRIORITY-1).
+// That delays no transfer's finality, because the next segment needs this one's certificate.
+func (n *core) yieldToImports() {
+	n.waitUntil(func() bool { return n.imports.findLargePosition().IsZero() }, n.chain.GetStreamDuration(timing.SubmissionYield))
+}
+
 // WaitForImport implements gossip.Host.
 func (n *core) WaitForImport(root types.Root) {
 	n.waitUntil(func() bool { return !n.IsArriving(root) }, n.network.GetSegmentDuration(timing.ParentWait))

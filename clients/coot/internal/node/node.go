@@ -210,7 +210,7 @@ func (n *node) createPorts(networkFile *config.NetworkFile) error {
 		Identity: n.identity, Chain: parts.chain, Pool: parts.pool, Syncer: parts.syncer, Network: n.peers, Events: &parts.events,
 		Metrics: parts.metrics.NewHandler(n.readSamples), Logger: n.logger,
 		RequiresToken: settings.TLSCertificateFile != "", TokenMembers: settings.HTTPMembers, TransfersPerSecond: int(settings.HTTPRateLimit),
-		NoteAcceptance: parts.forwarder.NoteAcceptance, SubmitOperation: parts.submitOperation,
+		YieldToImports: parts.yieldToImports, NoteAcceptance: parts.forwarder.NoteAcceptance, SubmitOperation: parts.submitOperation,
 		GetPeerClockMs: parts.GetPeerClockMs, ListAbsentGroups: parts.votes.listAbsentGroups,
 		IsRefusedAsRemoved: n.peers.IsRefusedAsRemoved, IsStopping: parts.isStopping.Load, GetDuplicateAddress: endpoint.GetDuplicateAddress,
 	})

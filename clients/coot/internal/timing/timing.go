@@ -16,7 +16,7 @@ type StreamTimer time.Duration
 
 // Streaming.
 const (
-	// StreamInterval is the segment interval for which the next three are given.
+	// StreamInterval is the segment interval for which the next four are given.
 	StreamInterval = 375 * time.Millisecond
 	// ImportingStatusInterval separates two SegmentStatus frames with an importing position (SEGMENT-STATUS-1).
 	ImportingStatusInterval = StreamTimer(250 * time.Millisecond)
@@ -24,6 +24,8 @@ const (
 	AssemblyActivity = StreamTimer(500 * time.Millisecond)
 	// ParentCertificateOffset ends a builder's wait for the certificate of the previous slot's last segment (SEGMENT-PARENT-1).
 	ParentCertificateOffset = StreamTimer(500 * time.Millisecond)
+	// SubmissionYield is the longest wait of a submission for imports (NET-PRIORITY-1).
+	SubmissionYield = StreamTimer(250 * time.Millisecond)
 	// StreamBatchInterval separates two forwarded batches, and two verifications of them (SEGMENT-FORWARD-1).
 	StreamBatchInterval = 25 * time.Millisecond
 )
