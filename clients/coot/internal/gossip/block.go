@@ -13,7 +13,7 @@ import (
 const committeesPerSlot = 18
 
 // MaxPushedTransfers limits a block in frame 26 (SEGMENT-PUSH-1).
-const MaxPushedTransfers = 4 * types.PartTransfers
+const MaxPushedTransfers = 12 * types.PartTransfers
 
 type acceptedHeader struct {
 	types.SignedBlockHeader

@@ -95,7 +95,7 @@ func TestOnlyTheBuilderPushesAndGossipReachesTheRest(t *testing.T) {
 }
 
 func TestLargePushOvertakesItsManifest(t *testing.T) {
-	f := newStreamingFixture(t, 8192)
+	f := newStreamingFixture(t, 16_384)
 	f.openLinks(0, 1)
 	transfers := signTransfers(f.NewSender(0), gossip.MaxPushedTransfers+1)
 	f.core.HandleLinkFrame(f.links[1], direct.KindPushedBlock, f.Extend(f.Genesis, 1, types.BlockBody{Transfers: transfers}).Encode())
