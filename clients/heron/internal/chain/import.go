@@ -120,11 +120,7 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 		}
 	}
 	c.States.addImported(block, parentState, postState)
-	if boundary := c.Rules.Config.GetEpochBoundary(block.Header.Position); block.Header.Position == boundary {
-		c.States.keepUntilSaved(block.Root, postState)
-	} else if parent.Header.Position.IsBefore(boundary) {
-		c.States.keepUntilSaved(parent.Root, parentState)
-	}
+	c.States.keepCheckpoint(block, parentState, postState)
 	// A handoff is fsynced, which must not happen inside applyChange.
 	var record *types.FinalizedRecord
 	if certificate := block.Body.GetCertificate(); certificate != nil {

@@ -81,11 +81,15 @@ func (s *StateCache) replayState(target *store.Entry) (*state.State, error) {
 			return nil, fmt.Errorf("block %s was deleted during its replay", root)
 		}
 		block, err := s.Store.ReadBlock(entry)
+		parentState := current
 		if err == nil {
 			current, err = s.Rules.Apply(entry.Header.ParentRoot, current, block, transition.Options{IsReplay: true})
 		}
 		if err != nil {
 			return nil, &replayError{entry, err}
+		}
+		if s.GetView() == nil { // The start saves the checkpoints next, and would replay their epoch again.
+			s.keepCheckpoint(block, parentState, current)
 		}
 	}
 	return current, nil

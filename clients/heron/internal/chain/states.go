@@ -164,10 +164,15 @@ func (s *StateCache) get(root types.Root) *state.State {
 	return nil
 }
 
-func (s *StateCache) keepUntilSaved(root types.Root, checkpointState *state.State) {
+// keepCheckpoint keeps the state before or after block until it is saved, if that is an epoch's checkpoint.
+func (s *StateCache) keepCheckpoint(block *types.Block, parentState, postState *state.State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unsaved.Put(root, checkpointState)
+	if boundary := s.Rules.Config.GetEpochBoundary(block.Header.Position); block.Header.Position == boundary {
+		s.unsaved.Put(block.Root, postState)
+	} else if parentState.Core.Position.IsBefore(boundary) {
+		s.unsaved.Put(block.Header.ParentRoot, parentState)
+	}
 }
 
 // releaseSaved drops the checkpoint state if its snapshot is among ids.

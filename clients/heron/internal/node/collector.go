@@ -16,11 +16,13 @@ const (
 	// budgetBytesPerTransfer applies to the transfers of recent slots; it exceeds the minimum from 50,000.
 	budgetBytesPerTransfer = 1536
 	minHeadroomPercent     = 10
+	// startHeadroomPercent applies until the first import. A heap that grows with 10% marks its final size eleven times.
+	startHeadroomPercent = 50
 )
 
 // chooseMemoryLimit returns the limit for the runtime's memory, of which overheadBytes holds no object and is not free.
-func chooseMemoryLimit(blockTransferCount, liveBytes, overheadBytes uint64) uint64 {
-	return max(minBudgetBytes, budgetBytesPerTransfer*blockTransferCount, overheadBytes+liveBytes*(100+minHeadroomPercent)/100)
+func chooseMemoryLimit(blockTransferCount, liveBytes, overheadBytes, headroomPercent uint64) uint64 {
+	return max(minBudgetBytes, budgetBytesPerTransfer*blockTransferCount, overheadBytes+liveBytes*(100+headroomPercent)/100)
 }
 
 // runAfterEachCollection calls step now and after each garbage collection, until it returns false.
@@ -33,6 +35,7 @@ func runAfterEachCollection(step func() bool) {
 // collectorTuner makes the memory limit follow the live heap and the size of recent blocks.
 type collectorTuner struct {
 	blockTransferCount atomic.Uint64
+	headroomPercent    atomic.Uint64
 	// slot is that of the latest import.
 	slot uint64
 }
@@ -40,6 +43,7 @@ type collectorTuner struct {
 // recordBlock takes the transfers of a slot's segments so far. The remembered count falls by a quarter with each
 // smaller slot. Calls must not overlap.
 func (t *collectorTuner) recordBlock(slot, transferCount uint64) {
+	t.headroomPercent.Store(minHeadroomPercent)
 	remembered := t.blockTransferCount.Load()
 	if slot != t.slot {
 		t.slot, remembered = slot, remembered*3/4
@@ -50,6 +54,7 @@ func (t *collectorTuner) recordBlock(slot, transferCount uint64) {
 // startCollectorTuner leaves the collector alone if GOGC or GOMEMLIMIT is set.
 func startCollectorTuner() *collectorTuner {
 	tuner := new(collectorTuner)
+	tuner.headroomPercent.Store(startHeadroomPercent)
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return tuner
 	}
@@ -63,7 +68,7 @@ func startCollectorTuner() *collectorTuner {
 		for _, sample := range samples[2:] {
 			overheadBytes -= sample.Value.Uint64()
 		}
-		debug.SetMemoryLimit(int64(chooseMemoryLimit(tuner.blockTransferCount.Load(), samples[0].Value.Uint64(), overheadBytes)))
+		debug.SetMemoryLimit(int64(chooseMemoryLimit(tuner.blockTransferCount.Load(), samples[0].Value.Uint64(), overheadBytes, tuner.headroomPercent.Load())))
 		return true
 	})
 	return tuner

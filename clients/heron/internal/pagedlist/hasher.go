@@ -23,6 +23,11 @@ type rootCacheEntry struct {
 	recordRoots [fanout]ssz.Hash
 }
 
+// recordHasher is a pointer to a record type that has a faster ssz.HashEach. The pointer is nil.
+type recordHasher[T any] interface {
+	HashEach(roots []ssz.Hash, records []T)
+}
+
 // hashJob computes the root of 8 sibling roots.
 type hashJob struct {
 	input  *[fanout]ssz.Hash
@@ -84,7 +89,11 @@ func (h *chunkHasher[T, Tail]) collectPage(parent *node[Tail], digit, firstIndex
 
 func (h *chunkHasher[T, Tail]) hashPages() {
 	h.buffer = slices.Grow(h.buffer[:0], len(h.records))[:len(h.records)]
-	ssz.HashEach(h.buffer, h.records)
+	if specialized, isSpecialized := any((*T)(nil)).(recordHasher[T]); isSpecialized {
+		specialized.HashEach(h.buffer, h.records)
+	} else {
+		ssz.HashEach(h.buffer, h.records)
+	}
 	for i, output := range h.recordRoots {
 		*output = h.buffer[i]
 	}

@@ -178,8 +178,11 @@ func (f *layerFile) open(fileSystem vfs.FS, path string, footer any) error {
 	return ssz.Unmarshal(data, footer)
 }
 
-func (l *fullLayer) readChunk(index int) ([]byte, error) {
-	return readRange(l, uint64(l.chunks.GetChunkOffset(index)), uint64(l.chunks.GetChunkSize(index)), l.Checksums[index])
+// readChunk uses the memory of buffer if that suffices.
+func (l *fullLayer) readChunk(index int, buffer []byte) ([]byte, error) {
+	size := l.chunks.GetChunkSize(index)
+	data := slices.Grow(buffer[:0], size)[:size]
+	return data, readInto(data, l, uint64(l.chunks.GetChunkOffset(index)), l.Checksums[index])
 }
 
 // readPatches returns the concatenated patches for chunk index of the top delta, and the chunk's index below the deltas. Both indices may be noChunk.

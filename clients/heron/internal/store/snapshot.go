@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -126,10 +127,12 @@ func (s *Store) OpenSnapshot(entry *Entry) (*Snapshot, error) {
 func (n *Snapshot) GetManifest() *types.StateManifest { return n.chunks.Manifest }
 
 // ReadChunk implements state.Source.
-func (n *Snapshot) ReadChunk(index int) (data []byte, err error) {
+func (n *Snapshot) ReadChunk(index int) ([]byte, error) { return n.readChunk(index, nil) }
+
+func (n *Snapshot) readChunk(index int, buffer []byte) (data []byte, err error) {
 	patch, fullIndex, err := readPatches(n.deltas, uint32(index))
 	if err == nil && fullIndex != noChunk {
-		data, err = n.full.readChunk(int(fullIndex))
+		data, err = n.full.readChunk(int(fullIndex), buffer)
 	}
 	if err != nil {
 		return nil, err
@@ -147,11 +150,14 @@ func (s *Store) LoadState(entry *Entry, similar *state.State) (*state.State, err
 	if similar != nil {
 		snapshot.chunks.Reuse(similar)
 	}
+	buffers := sync.Pool{New: func() any { return new([state.MaxChunkBytes]byte) }}
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, index := range snapshot.chunks.ListMissing() {
 		workers.Go(func() error {
-			data, err := snapshot.ReadChunk(index)
+			buffer := buffers.Get().(*[state.MaxChunkBytes]byte)
+			defer buffers.Put(buffer)
+			data, err := snapshot.readChunk(index, buffer[:])
 			if err != nil {
 				return err
 			}
