@@ -180,3 +180,21 @@ func TestCertifiedAncestorIsNotStrandedForASlotBelowTheHead(t *testing.T) {
 		t.Fatalf("the build parent has position=%d, expected the head's %d", parent.Header.Position, head.Header.Position)
 	}
 }
+
+func TestFinalityThatLagsByFourSegmentsNeedsNoReplay(t *testing.T) {
+	network := newVersion3Network(t)
+	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
+	head := network.Extend(network.Genesis, 1, false)[0]
+	fixture.Import(t, c, head)
+	first, firstState := head, c.GetView().HeadState
+	for _, position := range []types.Position{
+		types.NewSegmentPosition(1, 0, 2), types.NewSegmentPosition(1, 0, 3), types.NewSegmentPosition(2, 0, 1), types.NewSegmentPosition(2, 0, 2),
+	} {
+		head = network.ProposeAt(head, position, transition.Proposal{Certificates: []*types.Certificate{network.MakePlainCertificate(head)}})
+		fixture.Import(t, c, head)
+	}
+	c.AddCertificate(network.MakeBlockProof(first), first.State.Committee)
+	if view := c.GetView(); view.Finalized.Root != first.Root || view.FinalizedState != firstState {
+		t.Fatalf("finalized position=%d, expected %d with the state of its import", view.Finalized.Header.Position, first.Header.Position)
+	}
+}

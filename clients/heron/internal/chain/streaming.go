@@ -58,7 +58,8 @@ func (r *Reader) listRecentLoads(head *store.Entry) (loads [bulkWindowSlots]slot
 // IsStreaming reports whether transfers travel as they arrive, or once a slot, which suits a backlog (SEGMENT-BULK-1).
 func (r *Reader) IsStreaming() bool {
 	view := r.GetView()
-	if r.GetSegmentLimit() == 1 || types.IsOlder(view.Head.Header.JustifiedPosition.GetSlot(), r.GetClockSlot(), maxUnjustifiedSlots) {
+	if r.GetSegmentLimit() == 1 || view.Head.TransferCount > maxStreamedTransfers ||
+		types.IsOlder(view.Head.Header.JustifiedPosition.GetSlot(), r.GetClockSlot(), maxUnjustifiedSlots) {
 		return false
 	}
 	bulkCount, blockLimit := 0, uint64(r.GetBlockLimit())

@@ -3,6 +3,7 @@ package pool
 import (
 	"math"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,5 +51,21 @@ func TestReorgVisitsOnlyTheSendersThatItAffects(t *testing.T) {
 	}
 	if minAllocationCount >= idleSenderCount {
 		t.Fatalf("a reorg made %d allocations, expected fewer than one for each of %d idle senders", minAllocationCount, idleSenderCount)
+	}
+}
+
+// A reorg under load must not copy the whole log to Pebble, nor must a lookup of a transfer that is not in memory.
+func TestOnlyAReorgsSendersAreIndexed(t *testing.T) {
+	p := newTestPool(t, 100)
+	orphaned, waiting := p.MakeTransfers(1, nil, 2, 5), p.MakeTransfers(2, nil, 40, 5)
+	p.Submit(slices.Concat(orphaned, waiting))
+	fixture.Import(t, p.chain, p.Extend(p.Genesis, 1, false, orphaned[0])...)
+	p.Update()
+	fixture.Import(t, p.chain, p.Extend(p.Genesis, 2, false)...)
+	if !slices.Equal(p.ListQueue(1, 0, 100), orphaned) || !slices.Equal(p.ListQueue(2, 0, 100), waiting) {
+		t.Fatal("the queues differ from the submitted transfers")
+	}
+	if senders := p.chain.Store.HeldLog.ListSenders(); !slices.Equal(senders, []uint64{2}) {
+		t.Fatalf("unindexed senders=%v, expected only 2", senders)
 	}
 }

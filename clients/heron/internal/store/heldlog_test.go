@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -97,4 +98,40 @@ func FuzzHeldLogDamage(f *testing.F) {
 			t.Fatalf("error=%v, expected NODE-STORE-3", err)
 		}
 	})
+}
+
+func TestFindReturnsTheLatestCopyAndRefusesADamagedOne(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	s, err := Open(Options{FS: fileSystem, Directory: "/node", Fatal: func(err error) { panic(err) }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	newTransfer := func(nonce, amount uint64, keyByte byte) LoggedTransfer {
+		return LoggedTransfer{types.SignedTransfer{Transfer: types.Transfer{SenderWord: 1, Nonce: nonce, Amount: amount}}, types.EdKey{keyByte}}
+	}
+	logged := []LoggedTransfer{newTransfer(5, 1, 1), newTransfer(7, 1, 2), newTransfer(5, 1, 3), newTransfer(5, 2, 4), newTransfer(4, 1, 5)}
+	s.HeldLog.Append(logged)
+	find := func(transfer LoggedTransfer) *Held {
+		hash := types.HashTransfers([]types.SignedTransfer{transfer.SignedTransfer})[0]
+		return s.HeldLog.Find(types.TransferID{Sender: 1, Nonce: transfer.SignedTransfer.Transfer.Nonce, Hash: hash})
+	}
+	for index, expectedKeyByte := range []byte{3, 2, 3, 4, 5} {
+		if held := find(logged[index]); held == nil || held.VerifiedKey[0] != expectedKeyByte {
+			t.Fatalf("transfer %d: held=%+v, expected the key that starts with %d", index, held, expectedKeyByte)
+		}
+	}
+	if held := find(newTransfer(7, 9, 0)); held != nil {
+		t.Fatalf("held=%+v for another hash, expected none", held)
+	}
+	// The hash does not cover the signature.
+	if _, err := s.HeldLog.files[0].handle.WriteAt([]byte{1}, recordHeaderBytes+loggedTransferBytes+types.SignedTransferBytes-1); err != nil {
+		t.Fatal(err)
+	}
+	defer func() {
+		if cause := recover(); !strings.Contains(fmt.Sprint(cause), "NODE-STORE-3") {
+			t.Fatalf("fatal error=%v, expected NODE-STORE-3", cause)
+		}
+	}()
+	find(logged[1])
 }
