@@ -4,10 +4,14 @@ package socket
 import (
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
+
+// minChunkBytes lets the small writes of a backlog share a system call.
+const minChunkBytes = 8 << 10
 
 // QueuedConn is a connection whose writes, after EnableQueue, never block. The caller's goroutine
 // writes what the kernel takes at once, which is nearly always everything; a goroutine exists only
@@ -17,9 +21,11 @@ type QueuedConn struct {
 	tcp      *net.TCPConn
 	isQueued atomic.Bool
 
-	mutex      sync.Mutex
-	backlog    []byte
-	isFlushing bool
+	mutex sync.Mutex
+	// backlog has backlogBytes in all. One growing slice would copy a pushed segment five times for each link.
+	backlog      [][]byte
+	backlogBytes int
+	isFlushing   bool
 }
 
 // NewQueuedConn returns a connection whose writes still block.
@@ -41,7 +47,7 @@ func (c *QueuedConn) HasBacklog() bool {
 func (c *QueuedConn) CountWaitingBytes() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.backlog)
+	return c.backlogBytes
 }
 
 func (c *QueuedConn) Write(data []byte) (writtenCount int, err error) {
@@ -58,20 +64,25 @@ func (c *QueuedConn) Write(data []byte) (writtenCount int, err error) {
 		c.isFlushing = true
 		go c.flush()
 	}
-	c.backlog = append(c.backlog, data[writtenCount:]...)
+	if last := len(c.backlog) - 1; last >= 0 && len(c.backlog[last]) < minChunkBytes {
+		c.backlog[last] = append(c.backlog[last], data[writtenCount:]...)
+	} else {
+		c.backlog = append(c.backlog, slices.Clone(data[writtenCount:]))
+	}
+	c.backlogBytes += len(data) - writtenCount
 	return len(data), nil
 }
 
 func (c *QueuedConn) flush() {
 	for {
 		c.mutex.Lock()
-		data := c.backlog
-		c.backlog, c.isFlushing = nil, len(data) > 0
+		chunks := c.backlog
+		c.backlog, c.backlogBytes, c.isFlushing = nil, 0, len(chunks) > 0
 		c.mutex.Unlock()
-		if len(data) == 0 {
+		if len(chunks) == 0 {
 			return
 		}
-		if _, err := c.Conn.Write(data); err != nil {
+		if _, err := (*net.Buffers)(&chunks).WriteTo(c.Conn); err != nil {
 			_ = c.Close() // The reader then ends the connection.
 		}
 	}

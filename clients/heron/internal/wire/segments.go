@@ -14,7 +14,7 @@ const (
 
 	PushFrameLimit = 2 << 20
 	// MaxPushedTransfers is the size of the largest pushed segment (SEGMENT-PUSH-1).
-	MaxPushedTransfers = 4096
+	MaxPushedTransfers = 12_288
 )
 
 // Ping measures a link's round trip. Its answer repeats it.
