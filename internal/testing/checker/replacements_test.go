@@ -13,7 +13,7 @@ func TestRowWithAReplacedTransferHasOneResult(t *testing.T) {
 		"": func(submissions []recording.Submission) []recording.Submission {
 			replaced := submissions[0]
 			replaced.ID = types.Transfer{Sender: replaced.ID.Sender()}.ID()
-			return append([]recording.Submission{replaced}, submissions...)
+			return append([]recording.Submission{submissions[0], replaced}, submissions...)
 		},
 		"expected one final result": func(submissions []recording.Submission) []recording.Submission {
 			submissions[1].Row = submissions[0].Row

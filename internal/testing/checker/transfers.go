@@ -33,7 +33,10 @@ func (a *audit) readSubmissions() {
 			a.fail(Recording, "%v", err)
 			break
 		}
-		if _, ok := a.transferIndex[submission.ID]; ok {
+		if index, ok := a.transferIndex[submission.ID]; ok {
+			if submission.Row != 0 && a.transfers[index].Submission == submission {
+				continue // An outbox has returned to a transfer that it had replaced.
+			}
 			a.fail(Transfers, "two rows have the same id=%s, expected separate transfers", submission.ID)
 		}
 		a.transferIndex[submission.ID] = len(a.transfers)
