@@ -37,7 +37,8 @@ func (r bankResult) String() string {
 	var parts []string
 	for _, series := range r {
 		sorted := slices.Sorted(slices.Values(series.Samples))
-		parts = append(parts, fmt.Sprintf("%s p50 %d, p99 %d ms", series.Name, sorted[len(sorted)/2].Milliseconds(), sorted[len(sorted)*99/100].Milliseconds()))
+		parts = append(parts, fmt.Sprintf("%s p50 %d, p99 %d, maximum %d ms", series.Name,
+			sorted[len(sorted)/2].Milliseconds(), sorted[len(sorted)*99/100].Milliseconds(), sorted[len(sorted)-1].Milliseconds()))
 	}
 	return strings.Join(parts, "; ")
 }

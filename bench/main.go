@@ -63,6 +63,7 @@ func getSuites() map[string]suite {
 		"import":     {(*benchmark).runImport, false},
 		"endpoints":  {(*benchmark).runEndpoints, false},
 		"bank":       {(*benchmark).runBank, false},
+		"failover":   {(*benchmark).runFailover, false},
 		"growth":     {(*benchmark).runGrowth, false},
 		"history":    {(*benchmark).runHistory, false},
 	}
@@ -85,7 +86,7 @@ func newCommand() *cobra.Command {
 	}
 	command.AddCommand(newLatencyCommand(), newSoakCommand())
 	flags := command.Flags()
-	flags.StringSliceVar(&b.suiteNames, "suites", []string{"cost", "capacity", "saturation", "overload", "import", "endpoints", "bank", "growth", "history"}, "the suites to run, in order")
+	flags.StringSliceVar(&b.suiteNames, "suites", []string{"cost", "capacity", "saturation", "overload", "import", "endpoints", "bank", "failover", "growth", "history"}, "the suites to run, in order")
 	flags.StringSliceVar(&b.clients, "clients", []string{"heron", "coot", "teal", peerName}, "the clients to measure, or "+mixedClients+"; the first four suites accept "+peerName)
 	flags.IntSliceVar(&b.coreList, "cores", []int{0, 1, 2, 3, 4, 5, 6, 7}, "one core for each of four nodes, then the cores of the signers and the load generator")
 	flags.StringVar(&b.binDirectory, "bin-dir", "", "the directory of the programs (default: beside this one, or PATH)")
