@@ -80,3 +80,8 @@ func DropQueue(path string, genesisRoot types.Root) error {
 	binary.LittleEndian.PutUint32(content[checksumOffset:], crc32.Checksum(content[:checksumOffset], crc32.MakeTable(crc32.Castagnoli)))
 	return os.WriteFile(path, content, 0o600)
 }
+
+// ReadAccountHistory is what follows a node's report that sender is ahead of the file.
+func (o *Outbox) ReadAccountHistory(sender uint64) error {
+	return o.outgoing.readAccountHistory(o.ctx, sender)
+}

@@ -250,11 +250,18 @@ func (r *outgoingReader) readAccountHistory(ctx context.Context, sender uint64) 
 	missing := &missingHistory{last: finalized.Position}
 	var stored storage.Account
 	var members memberSet
-	err = r.update(ctx, func() {
+	var isUnread bool
+	readState := func() {
 		missing.member = r.getMember(sender) // finalized.Member is not proved.
 		r.followMember(missing.member)
 		stored, members = r.store.FindAccount(sender), r.followed
-	})
+		isUnread = !r.store.GetMember(missing.member).NextOutgoing.IsAfter(finalized.Position)
+	}
+	err = r.update(ctx, readState)
+	// The feed's hints would skip the unread blocks of other senders, whose later transfers would then seem to have lost their nonces.
+	if err == nil && isUnread && finalized.Nonce > stored.FinalizedNonce {
+		err = errors.Join(r.task.run(ctx), r.update(ctx, readState))
+	}
 	if err != nil || finalized.Nonce <= stored.FinalizedNonce {
 		return err
 	}

@@ -2,12 +2,15 @@ package outbox_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -115,5 +118,34 @@ func TestFailoverResendsAPaymentThatAnotherOutboxHadSigned(t *testing.T) {
 		stop()
 		f.requireNoError(err)
 		f.requirePaidOnce(results)
+	})
+}
+
+// A bank that is behind learns from a resubmission that one account is ahead. The blocks with that account's transfers have others' too.
+func TestRepairOfOneAccountDoesNotChangeTheTransfersOfAnother(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(f *fixture) {
+		transport := sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+			if request.URL.Path == "/eth/v1/events" {
+				return nil, errors.New("no events, so that the outbox is behind until its next status query")
+			}
+			return f.RoundTrip(request)
+		})
+		var signedCount atomic.Int32
+		countSignature := func(types.SignedTransfer, types.TransferID) { signedCount.Add(1) }
+		box := f.openWith(f.newPath(), outbox.Options{Nodes: f.NewPool(0, transport), Testing: outbox.Testing{OnSigned: countSignature}})
+		for _, batch := range [][]outbox.Payment{newPayments(4, 0, 1), slices.Concat(newPayments(4, 1, 1), newPayments(0, 2, 1))} {
+			f.acknowledge(box, batch)
+			f.AddBlock()
+		}
+		last := newPayments(4, 3, 1)
+		f.acknowledge(box, last)
+		f.FinalizeHead()
+		f.requireNoError(box.ReadAccountHistory(0))
+		time.Sleep(100 * time.Millisecond)
+		f.finalize(box, last)
+		if count := signedCount.Load(); count != 4 {
+			f.t.Errorf("%d different transfers were signed, expected one for each of 4 payments", count)
+		}
 	})
 }
