@@ -30,6 +30,9 @@ const (
 
 	// maxStreamsPerConnection exceeds the 16 request streams of REQ-LIMIT-2 and the long-lived ones.
 	maxStreamsPerConnection = 48
+	// initialStreamWindowBytes holds the outstanding parts of PART-REQUEST-1. With the default of 256 KiB they take
+	// four round trips, until the window has grown (journal/heron-capacity.md).
+	initialStreamWindowBytes = 1280 << 10
 	// maxStreamWindowBytes fills 400 Mbit/s at a round trip of 80 ms.
 	maxStreamWindowBytes = 4 << 20
 	// roundTripInterval paces the pings that size a stream's window. Each wakes both nodes.
@@ -56,7 +59,7 @@ func newHost(nodeKey ed25519.PrivateKey, client string, gate gater) (host.Host, 
 	}
 	multiplexer := *yamux.DefaultTransport
 	multiplexer.MaxIncomingStreams, multiplexer.MaxStreamWindowSize = maxStreamsPerConnection, maxStreamWindowBytes
-	multiplexer.MeasureRTTInterval = roundTripInterval
+	multiplexer.InitialStreamWindowSize, multiplexer.MeasureRTTInterval = initialStreamWindowBytes, roundTripInterval
 	multiplexers := []upgrader.StreamMuxer{{ID: yamux.ID, Muxer: &multiplexer}}
 	security, err := newSecurity(key, id)
 	if err != nil {

@@ -35,7 +35,7 @@ const (
 	maxSessionStreams     = maxConnectionsPerPeer + 1
 	// A peer's gossipsub stream and its 4 requests may wait for its Hello.
 	maxWaitingStreamsPerPeer = 6
-	maxWaitingStreams        = 256
+	maxWaitingStreams        = 128
 )
 
 type trust uint8
@@ -120,7 +120,7 @@ func (n *Network) waitForAuthentication(s *session) bool {
 }
 
 // waitUntilServed holds a stream that has overtaken its peer's Hello. It reports false if the
-// peer is disconnected first, or if too many streams wait: each can buffer a window of 256 KiB.
+// peer is disconnected first, or if too many streams wait: each can buffer initialStreamWindowBytes.
 func (n *Network) waitUntilServed(s *session) bool {
 	if s.getInfo().trust.isServed() {
 		return true

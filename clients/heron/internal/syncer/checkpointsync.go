@@ -16,8 +16,8 @@ import (
 
 const (
 	maxReplaySlots = 64
-	// maxChunkPeers peers are asked in parallel, with maxChunkRequests requests in all. A stream starts
-	// with a window of 256 KiB, so the requests to one peer fill 100 Mbit/s at a round trip of 80 ms.
+	// maxChunkPeers peers are asked in parallel, with maxChunkRequests requests in all. The requests
+	// to one peer fill 100 Mbit/s at a round trip of 80 ms, even with one chunk in flight each.
 	maxChunkPeers           = 8
 	maxChunkRequests        = 16
 	maxChunkRequestsPerPeer = 4
