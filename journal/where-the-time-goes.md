@@ -109,3 +109,23 @@ At `4adde2a6`, with the sysctl, on 40 hosts of 8 cores without AVX-512, 1,199,87
 ## With probes
 
 **The question:** do SEGMENT-PROBE-1, the sysctl and a bank's second node remove the causes above, on 600 nodes?
+
+At `90a64a88`, on hosts as contended as the first run's (10% stolen, 54% on one), the steady p99 over 16 slots was 1.01 s, against 1.41. The slowest 1% now had their proof 463 ms after the signature, against 959, and often before their first node had finalized it. They still reach the builder late.
+
+**The push works.** Directly after a loss it reached 409 to 419 of the 420 survivors, and a burst's segments were certified in 450 to 630 ms, 9 or 10 in a slot. The probes' gain was not separated from the sysctl's.
+
+**The losses were slower all the same: 4.88, 8.05 and 6.60 s.** In the first run, no later slot of a burst had happened to have a lost proposer. Here each loss had one or two, as two thirds of such bursts will. The slowest:
+
+| From the last build before the lost proposer's slot | s |
+|---|---|
+| The rest of that slot | 1.46 |
+| The second backup misses its first turn, since large segments have lengthened R | 2.95 |
+| Its view change may carry only 1,024 transfers | 0.58 |
+| The backlog of about 16,000 is built and confirmed | 0.35 |
+| It spreads as a manifest, and is finalized | 2.76 |
+
+In the third loss, two view changes in a row included 2,048 transfers in 5.2 s. Those proposers had not voted since the loss, up to 14 s earlier.
+
+## 10,000 a second again
+
+**The question:** do SEGMENT-CONFIRM-1 and pushes of up to 12,288 transfers meet the target of 2 s?
