@@ -89,12 +89,14 @@ func listCertifiers(connections []*connection, block protection.BlockID) []*conn
 	return filterConnections(connections, func(conn *connection) bool { return slices.Contains(conn.certified, certified) })
 }
 
-// getBlockRoundMs returns R of SEGMENT-PACE-1.
+// getBlockRoundMs returns R of SEGMENT-PACE-1. It leaves out the longest sample, since one late certificate,
+// as at the loss of a site, would otherwise move every backup's turn past the slot's end.
 func (c *Core) getBlockRoundMs() int64 {
-	if len(c.pacing.blockRoundsMs) == 0 {
+	samples := slices.Sorted(slices.Values(c.pacing.blockRoundsMs))
+	if len(samples) == 0 {
 		return c.schedule.scale(initialBlockRoundMs)
 	}
-	return slices.Max(c.pacing.blockRoundsMs)
+	return samples[min(len(samples)-1, blockRoundSampleCount-2)]
 }
 
 func (c *Core) getLatestBlockRoundMs() int64 {

@@ -73,7 +73,11 @@ func (c *Core) computeViewTimes(position types.Position) (timeoutMs, turnMs int6
 	// The initial segment is due at the slot's start, so silence before that start counts, for up to one turn.
 	firstTurnMs := max(progressMs, slotStartMs-turnLengthMs) + (step+1)*turnLengthMs
 	periodMs := (types.ViewCount - 1) * turnLengthMs
-	timeoutMs = max(max(progressMs, slotStartMs)+c.getCycleBoundMs()+c.schedule.intervalMs/2, firstTurnMs)
+	cycleMs := c.getCycleBoundMs()
+	if parent.Position.GetSlot() < position.GetSlot() {
+		cycleMs /= 2 // The initial segment has no pacing delay.
+	}
+	timeoutMs = max(max(progressMs, slotStartMs)+cycleMs+c.schedule.intervalMs/2, firstTurnMs)
 	return timeoutMs, firstTurnMs + (timeoutMs-firstTurnMs+periodMs-1)/periodMs*periodMs
 }
 

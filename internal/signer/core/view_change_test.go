@@ -133,9 +133,6 @@ func TestLateCertificateAgainstAViewChange(t *testing.T) {
 				}
 				c.streamSegments(1)
 				deadlineMs := c.nowMs + delayMs + maxFailoverMs
-				if lateSigners == [2]int{1, 6} && delayMs > testIntervalMs { // Every backup has measured a round that long, and allows for two.
-					deadlineMs = c.getTimeMs(streamingSlot+1, testIntervalMs)
-				}
 				if parent := c.waitForFinalized(getPosition(1, 1), deadlineMs).Parent.Header.Position; parent != getPosition(0, 2) {
 					t.Fatalf("the next block's parent has position=%v, expected the certified %v", parent, getPosition(0, 2))
 				}

@@ -63,7 +63,7 @@ func checkPushedSegment(h *harness) {
 
 func checkLargePushedSegment(h *harness) {
 	const maxPushedTransferCount = 12_288
-	position := h.startStreamingNode().Block.Header.Position.GetSuccessor()
+	position := h.startStreamingNodeWithLimit(3 * maxPushedTransferCount).Block.Header.Position.GetSuccessor()
 	h.chain = h.chain.ExtendAt(position, types.BlockBody{Transfers: h.buildTransfers(1, maxPushedTransferCount)})
 	link := h.dialLink(1)
 	h.sendFrame(link, (*direct.PushedBlock)(h.chain.GetHead().Block))

@@ -140,8 +140,12 @@ func checkJoinWithSegments(h *harness) {
 
 // startStreamingNode starts a node in slot 4, which lasts for the whole case, with that slot's initial segment as its head.
 func (h *harness) startStreamingNode() (initial consensus.Snapshot) {
+	return h.startStreamingNodeWithLimit(streamingBlockLimit)
+}
+
+func (h *harness) startStreamingNodeWithLimit(blockLimit uint64) (initial consensus.Snapshot) {
 	h.startReadyNodeOn(networkOptions{
-		clockSlot: 4, slotDuration: longSlotDuration, maxTransfersPerBlock: streamingBlockLimit, segmentIntervalMs: uint64(streamingInterval.Milliseconds()),
+		clockSlot: 4, slotDuration: longSlotDuration, maxTransfersPerBlock: blockLimit, segmentIntervalMs: uint64(streamingInterval.Milliseconds()),
 	})
 	initial = h.extendAt(4)
 	h.waitUntilSynced()
