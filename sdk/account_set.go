@@ -38,13 +38,13 @@ func (v *Verifier) ReadAccounts(ctx context.Context, client *Client, indices []u
 	return set, err
 }
 
-// ReadMemberAccounts is ReadAccounts for every account of members. It downloads all accounts.
+// ReadMemberAccounts is ReadAccounts for every account of members. It downloads every chunk that has one.
 func (v *Verifier) ReadMemberAccounts(ctx context.Context, client *Client, members []uint64) (*AccountSet, error) {
 	state, set, err := v.startAccountSet(ctx, client, func(_, member uint64) bool { return slices.Contains(members, member) })
 	if err != nil {
 		return nil, err
 	}
-	return set, state.VisitAccounts(ctx, client, 0, state.AccountCount, set.addAccounts)
+	return set, state.VisitMemberAccounts(ctx, client, members, set.addAccounts)
 }
 
 func (v *Verifier) startAccountSet(ctx context.Context, client *Client, isSelected func(index, member uint64) bool) (*CheckpointState, *AccountSet, error) {

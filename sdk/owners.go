@@ -103,10 +103,10 @@ func (v *Verifier) VisitLaterKeys(ctx context.Context, client *Client, visit fun
 	return v.visitKeys(ctx, client, (*CheckpointState).VisitChangedAccounts, visit)
 }
 
-// VisitKeys is VisitLaterKeys for every account. The last call for an account has its key at the returned position.
-func (v *Verifier) VisitKeys(ctx context.Context, client *Client, visit func(account uint64, owner Owner)) (types.Position, error) {
+// VisitKeys is VisitLaterKeys for every account of member, and every one after the genesis. The last call for an account has its key at the returned position.
+func (v *Verifier) VisitKeys(ctx context.Context, client *Client, member uint64, visit func(account uint64, owner Owner)) (types.Position, error) {
 	return v.visitKeys(ctx, client, func(state *CheckpointState, ctx context.Context, client *Client, visitRun func(uint64, []types.Account)) error {
-		return state.VisitAccounts(ctx, client, 0, state.AccountCount, visitRun)
+		return state.VisitMemberAccounts(ctx, client, []uint64{member}, visitRun)
 	}, visit)
 }
 

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -83,6 +84,23 @@ func (s *CheckpointState) VisitChangedAccounts(ctx context.Context, client *Clie
 		}
 	}
 	return s.visitChunks(ctx, client, chunkIndices, visit)
+}
+
+// VisitMemberAccounts is VisitAccounts for every account, but omits the chunks that have only other members' accounts of the genesis.
+func (s *CheckpointState) VisitMemberAccounts(ctx context.Context, client *Client, members []uint64, visit func(firstIndex uint64, accounts []types.Account)) error {
+	return s.visitChunks(ctx, client, listMemberChunks(s.genesis.accountMembers, s.AccountCount, members), visit)
+}
+
+// listMemberChunks returns the chunks of accountCount accounts that may have one of members. knownMembers has the first accounts' members.
+func listMemberChunks(knownMembers []uint8, accountCount uint64, members []uint64) (chunkIndices []uint64) {
+	for start := uint64(0); start < accountCount; start += types.ChunkElements {
+		end := min(start+types.ChunkElements, accountCount)
+		hasMember := func(member uint64) bool { return bytes.IndexByte(knownMembers[start:end], uint8(member)) >= 0 }
+		if end > uint64(len(knownMembers)) || slices.ContainsFunc(members, hasMember) {
+			chunkIndices = append(chunkIndices, start/types.ChunkElements)
+		}
+	}
+	return chunkIndices
 }
 
 func (s *CheckpointState) visitChunks(ctx context.Context, client *Client, chunkIndices []uint64, visit func(firstIndex uint64, accounts []types.Account)) error {

@@ -74,7 +74,7 @@ func (c *connection) fetchMemberAccounts(ctx context.Context, member uint64) ([]
 		}
 		result, position := memberKeys{manifest.Core.Members, map[uint64]types.EdKey{}}, manifest.Core.Position
 		if member < uint64(len(result.members)) {
-			position, err = verifier.VisitKeys(ctx, client, func(account uint64, owner sdk.Owner) {
+			position, err = verifier.VisitKeys(ctx, client, member, func(account uint64, owner sdk.Owner) {
 				if owner.Member == member {
 					result.keys[account] = owner.PublicKey
 				}

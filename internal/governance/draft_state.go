@@ -91,10 +91,10 @@ func (h Head) checkOperation(chain consensus.Chain, operation types.Operation) e
 	return transition.CheckDraftedOperation(chain, state, h.Core.Position.GetSlot()+1, operation)
 }
 
-// FindUsedKey returns one of publicKeys that an account of member has, or nil. It streams every finalized account, and
+// FindUsedKey returns one of publicKeys that an account of member has, or nil. It streams the finalized accounts, and
 // then asks for those up to headAccountCount.
 func FindUsedKey(ctx context.Context, pool *sdk.Pool, member uint64, publicKeys []types.EdKey, headAccountCount uint64) (*types.EdKey, error) {
-	usedKeys, nextIndex := map[uint64]types.EdKey{}, uint64(0) // By account.
+	usedKeys, nextIndex := map[uint64]types.EdKey{}, pool.GetVerifier().GetGenesisState().AccountCount // By account.
 	visit := func(account uint64, owner sdk.Owner) {
 		nextIndex = max(nextIndex, account+1)
 		if owner.Member == member && slices.Contains(publicKeys, owner.PublicKey) {
@@ -104,7 +104,7 @@ func FindUsedKey(ctx context.Context, pool *sdk.Pool, member uint64, publicKeys 
 		}
 	}
 	_, err := sdk.Call(ctx, pool, func(client *sdk.Client) (types.Position, error) {
-		return pool.GetVerifier().VisitKeys(ctx, client, visit)
+		return pool.GetVerifier().VisitKeys(ctx, client, member, visit)
 	})
 	for err == nil && nextIndex < headAccountCount {
 		var account sdk.Account
