@@ -16,6 +16,8 @@ const (
 	pacingFactor = 2
 	// idleHalfRoundTripCount is a round's two round trips, and a half for the spread of the links' delays.
 	idleHalfRoundTripCount = 5
+	// blockRoundTimeoutFactor times R is how long a block round counts as in progress.
+	blockRoundTimeoutFactor = 3
 	// maxUnfinalizedCount bounds the certificates that wait for a sample while nothing is finalized.
 	maxUnfinalizedCount = 64
 )
@@ -139,4 +141,28 @@ func (c *Core) getCycleBoundMs() int64 {
 		delayMs = 2 * pacingFactor * c.getBusyMs(roundMs)
 	}
 	return 2 * (c.getBlockRoundMs() + delayMs)
+}
+
+// isEarlierBlockInProgress reports whether the initial segment of a slot before the schedule's is still being
+// imported or voted on. Its certificate may never come, so that wait ends after a multiple of R (SEGMENT-PACE-2).
+func (c *Core) isEarlierBlockInProgress() bool {
+	if c.schedule.segmentLimit == 1 {
+		return false
+	}
+	voted := c.protection.LastVote.Position
+	if voted.IsInitial() && voted.IsAfter(c.pacing.highest.Position) && !c.hasReached(c.lastVoteTimeMs+blockRoundTimeoutFactor*c.getBlockRoundMs()) {
+		return true
+	}
+	return c.isImporting(func(position types.Position) bool {
+		return position.IsInitial() && int64(position.GetSlot()) < c.schedule.slot
+	})
+}
+
+// isImporting reports whether a usable node is receiving a block after the latest vote whose position matches.
+func (c *Core) isImporting(isMatch func(types.Position) bool) bool {
+	return slices.ContainsFunc(c.listUsableConnections(), func(conn *connection) bool {
+		importing := conn.segmentStatus.ImportingPosition
+		return importing.IsAfter(c.protection.LastVote.Position) && isMatch(importing) &&
+			!c.hasReached(conn.segmentStatusTimeMs+c.schedule.scale(importingLifetimeMs))
+	})
 }

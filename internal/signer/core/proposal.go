@@ -55,12 +55,7 @@ func (c *Core) advanceProposal() {
 		c.proposal = nil
 	}
 	if c.isProposalDue() {
-		c.lastProposalSlot = uint64(c.schedule.slot)
-		if interval := c.getProposalInterval(); c.lastProposalSlot%interval == 0 {
-			c.proposal = &proposal{slot: c.lastProposalSlot}
-		} else {
-			c.logger.Warn("SIGNER-BLOCK-4: no block proposed, because recent blocks arrived after their slots", "slot", c.lastProposalSlot, "proposal_interval", interval)
-		}
+		c.startInitialProposal()
 	}
 	if c.proposal == nil || !c.proposal.isInitial() {
 		c.followSegmentPlan()
@@ -75,6 +70,23 @@ func (c *Core) advanceProposal() {
 	default:
 		c.requestSegment(c.proposal)
 	}
+}
+
+// startInitialProposal proposes in the schedule's slot, skips that slot, or leaves the decision to a later event.
+func (c *Core) startInitialProposal() {
+	slot, interval := uint64(c.schedule.slot), c.getProposalInterval()
+	switch {
+	case slot%interval != 0:
+		c.logger.Warn("SIGNER-BLOCK-4: no block proposed, because recent blocks arrived after their slots", "slot", slot, "proposal_interval", interval)
+	case !c.isEarlierBlockInProgress():
+		c.proposal = &proposal{slot: slot}
+	case c.hasReached(c.getSlotStartMs(c.schedule.slot) + c.slotMs/3):
+		// A later block might not reach the next proposer within this slot.
+		c.logger.Warn("SEGMENT-PACE-2: no block proposed, because an earlier one is still in progress", "slot", slot, "block_round_ms", c.getBlockRoundMs())
+	default:
+		return
+	}
+	c.lastProposalSlot = slot
 }
 
 // followSegmentPlan discards the proposal of a segment that the signer may no longer sign, and starts the next.

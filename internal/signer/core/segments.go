@@ -177,11 +177,7 @@ func (c *Core) isPastVoteDeadline(position types.Position) bool {
 
 // isImportPending reports whether a node is still receiving a block that the view change at position would orphan.
 func (c *Core) isImportPending(position types.Position) bool {
-	return isViewChange(position) && slices.ContainsFunc(c.listUsableConnections(), func(conn *connection) bool {
-		importing := conn.segmentStatus.ImportingPosition
-		return importing.IsAfter(c.protection.LastVote.Position) && importing.IsBefore(position) &&
-			!c.hasReached(conn.segmentStatusTimeMs+c.schedule.scale(importingLifetimeMs))
-	})
+	return isViewChange(position) && c.isImporting(func(importing types.Position) bool { return importing.IsBefore(position) })
 }
 
 // getLockDeadlineMs returns the time after which the next proposer may lack the certificate of the

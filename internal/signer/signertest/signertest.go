@@ -14,6 +14,7 @@ type Block struct {
 	Root   types.Root
 	Parent *Block
 
+	body               types.BlockBody
 	slotsPerCheckpoint uint64
 	recentRoots        [types.RecentRootCount]types.Root
 }
@@ -43,6 +44,15 @@ func (b *Block) ExtendAt(position, justified types.Position, variant byte) *Bloc
 	return child
 }
 
+// WithTransfers returns a sibling of b whose body has transferCount zero transfers.
+func (b *Block) WithTransfers(transferCount int) *Block {
+	sibling := *b
+	sibling.body = types.BlockBody{Transfers: make([]types.SignedTransfer, transferCount), Results: make([]uint8, transferCount)}
+	sibling.Header.BodyRoot = ssz.HashTreeRoot(&sibling.body)
+	sibling.Root = sibling.Header.Root()
+	return &sibling
+}
+
 // ExtendCertified returns a child that justifies b.
 func (b *Block) ExtendCertified(slot uint64, variant byte) *Block {
 	return b.Extend(slot, b.Header.Position.GetSlot(), variant)
@@ -64,7 +74,7 @@ func (b *Block) NewOffer() *direct.Offer {
 
 // NewBuildResponse returns the response of a node that has built b.
 func (b *Block) NewBuildResponse() *direct.BuildResponse {
-	return &direct.BuildResponse{Slot: b.Header.Position.GetSlot(), Proposals: []types.Proposal{types.NewProposal(&types.SignedBlock{Header: b.Header})}}
+	return &direct.BuildResponse{Slot: b.Header.Position.GetSlot(), Proposals: []types.Proposal{types.NewProposal(&types.SignedBlock{Header: b.Header, Body: b.body})}}
 }
 
 // NewCertified returns the report of a node that has b's certificate.
