@@ -8,10 +8,13 @@ import (
 )
 
 const (
-	// After a batch of at least minBusyCallers, the next waits up to Batcher.GetDelay for efficientLength items.
-	// Otherwise a single core, on which no caller arrives during a batch, would verify many short ones at several times the cost.
+	// After a batch of at least minBusyCallers, the next waits for efficientLength items. Otherwise a single core,
+	// on which no caller arrives during a batch, would verify many short ones at several times the cost.
 	minBusyCallers  = 3
 	efficientLength = 1024
+	// That wait is delayFactor times as long as the non-urgent part of the batch took, so it is short unless that uses a tenth of a core.
+	delayFactor = 10
+	maxDelay    = 40 * time.Millisecond
 )
 
 // Batcher verifies one batch at a time. The callers that arrive meanwhile form the next one,
@@ -19,8 +22,6 @@ const (
 type Batcher[T any] struct {
 	// Verify returns the ascending indices of the invalid items.
 	Verify func([]T) []int
-	// GetDelay returns the longest wait for further callers.
-	GetDelay func() time.Duration
 
 	// runMutex is taken before mutex.
 	runMutex sync.Mutex
@@ -31,15 +32,15 @@ type Batcher[T any] struct {
 }
 
 type pendingBatch[T any] struct {
-	items       []T
-	callerCount int
-	// full is closed at efficientLength items.
+	items                    []T
+	callerCount, urgentCount int
+	// full is closed at efficientLength items, or by an urgent caller.
 	full, done chan struct{}
 	invalid    []int
 }
 
-// FindInvalid is Verify.
-func (b *Batcher[T]) FindInvalid(items []T) (invalid []int) {
+// FindInvalid is Verify. If isUrgent, the batch waits for no further caller.
+func (b *Batcher[T]) FindInvalid(items []T, isUrgent bool) (invalid []int) {
 	if len(items) == 0 {
 		return nil
 	}
@@ -53,8 +54,11 @@ func (b *Batcher[T]) FindInvalid(items []T) (invalid []int) {
 		batch.items = append(batch.items, items...)
 	}
 	batch.callerCount++
-	if first < efficientLength && len(batch.items) >= efficientLength {
+	if first < efficientLength && batch.urgentCount == 0 && (isUrgent || len(batch.items) >= efficientLength) {
 		close(batch.full)
+	}
+	if isUrgent {
+		batch.urgentCount += len(items)
 	}
 	b.mutex.Unlock()
 	if first == 0 {
@@ -82,9 +86,11 @@ func (b *Batcher[T]) runBatch(batch *pendingBatch[T]) {
 	b.mutex.Lock()
 	b.collecting = nil
 	b.mutex.Unlock()
-	if batch.callerCount >= minBusyCallers {
-		b.collectUntil = time.Now().Add(b.GetDelay())
-	}
+	start := time.Now()
 	batch.invalid = b.Verify(batch.items)
+	if batch.callerCount >= minBusyCallers {
+		itemDuration := time.Since(start) / time.Duration(len(batch.items))
+		b.collectUntil = start.Add(min(maxDelay, delayFactor*itemDuration*time.Duration(len(batch.items)-batch.urgentCount)))
+	}
 	close(batch.done)
 }

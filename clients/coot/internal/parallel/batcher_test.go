@@ -11,7 +11,7 @@ import (
 func TestBatcherGivesEachCallerItsOwnResult(t *testing.T) {
 	const callerCount = 5
 	batchCount := 0
-	batcher := &Batcher[int]{GetDelay: func() time.Duration { return 50 * time.Millisecond }, Verify: func(items []int) (invalid []int) {
+	batcher := &Batcher[int]{Verify: func(items []int) (invalid []int) {
 		batchCount++
 		for index, item := range items {
 			if item < 0 {
@@ -26,7 +26,7 @@ func TestBatcherGivesEachCallerItsOwnResult(t *testing.T) {
 		callers.Go(func() {
 			items := make([]int, callerCount)
 			items[position] = -1
-			if invalid := batcher.FindInvalid(items); !slices.Equal(invalid, []int{position}) {
+			if invalid := batcher.FindInvalid(items, position%2 == 1); !slices.Equal(invalid, []int{position}) {
 				t.Errorf("invalid=%v, expected [%d]", invalid, position)
 			}
 		})
@@ -40,5 +40,12 @@ func TestBatcherGivesEachCallerItsOwnResult(t *testing.T) {
 	callers.Wait()
 	if batchCount != 1 {
 		t.Fatalf("batch_count=%d, expected 1", batchCount)
+	}
+}
+
+func TestUrgentCallerDoesNotWaitForOthers(t *testing.T) {
+	batcher := &Batcher[int]{Verify: func([]int) []int { return []int{0} }, collectUntil: time.Now().Add(time.Hour)}
+	if invalid := batcher.FindInvalid([]int{-1}, true); len(invalid) != 1 {
+		t.Fatalf("invalid=%v, expected [0]", invalid)
 	}
 }

@@ -104,7 +104,7 @@ func (p *Pool) verifyCandidates(minCount int) (hasVerified bool) {
 		return false
 	}
 	defer p.HandleVerified()
-	p.verifyWithoutLock(batch)
+	p.verifyWithoutLock(batch, true)
 	sorted := make([]*submission, 0, len(batch))
 	for index := range batch {
 		if batch[index].isValid {

@@ -178,7 +178,6 @@ func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *P
 		forwarding: forwardingPass{unsent: map[uint64]uint64{}},
 		backlog:    backlogTracker{summaries: limits.NewCache[types.Root, blockSummary](maxBlockSummaries)},
 	}
-	p.batcher.GetDelay = p.getCollectionDelay
 	p.setView(blockChain.GetView())
 	p.reload(nil)
 	return p

@@ -41,15 +41,6 @@ func (p *Pool) IsStreaming() bool {
 	return bulkCount < backlogFullSlots
 }
 
-// getCollectionDelay returns how long overlapping submissions wait to share a batch. While the node streams, that would add to their latency,
-// so only those that arrive during a batch share the next.
-func (p *Pool) getCollectionDelay() time.Duration {
-	if p.IsStreaming() {
-		return 0
-	}
-	return 50 * time.Millisecond
-}
-
 // IsBulk reports whether a recently imported block is bulk.
 func (p *Pool) IsBulk(root types.Root) bool {
 	summary, _ := p.backlog.summaries.Peek(root)

@@ -42,7 +42,7 @@ func (p *Pool) submitPart(transfers []types.SignedTransfer, answers []Answer, su
 		submissions[index].LogEntry = LogEntry{Signed: transfers[index], Hash: hash}
 	}
 	// Signatures are verified without the lock. If a key changes meanwhile, the second pass checks that sender's again.
-	p.verifyWithoutLock(submissions)
+	p.verifyWithoutLock(submissions, false)
 	p.withLock(func() {
 		checks, checked := p.listChecks(submissions)
 		markInvalid(checked, p.chain.Processor.FindRefusedTransfers(checks))
@@ -51,11 +51,11 @@ func (p *Pool) submitPart(transfers []types.SignedTransfer, answers []Answer, su
 	return err
 }
 
-func (p *Pool) verifyWithoutLock(submissions []submission) {
+func (p *Pool) verifyWithoutLock(submissions []submission, isUrgent bool) {
 	var checks []verify.TransferCheck
 	var checked []*submission
 	p.withLock(func() { checks, checked = p.listChecks(submissions) })
-	markInvalid(checked, p.batcher.FindInvalid(checks))
+	markInvalid(checked, p.batcher.FindInvalid(checks, isUrgent))
 }
 
 // listChecks returns the signatures that SUBMIT-4 needs and that have not been checked under the head's key.

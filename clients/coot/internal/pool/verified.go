@@ -44,7 +44,7 @@ func (p *Pool) VerifyPreviewParts(parts []broadcast.PreviewPart) {
 		digests = append(digests, computePartDigest(part.Root, checks))
 		remaining = p.appendUnverified(remaining, part.Transfers, checks)
 	}
-	if p.batcher.FindInvalid(remaining) != nil {
+	if p.batcher.FindInvalid(remaining, true) != nil {
 		return
 	}
 	for _, digest := range digests {
