@@ -43,12 +43,14 @@ const (
 	authenticationTimeout = 10 * time.Second
 	// streamWindowBytes bounds what one stream buffers. Half of it, which is always in flight, sustains 100 Mbit/s over an 80 ms round trip.
 	streamWindowBytes = 2 << 20
+	// initialWindowBytes has the 8 outstanding parts of PART-REQUEST-1. From yamux's 256 KiB, a new stream would need three round trips for them.
+	initialWindowBytes = 1280 << 10
 	// maxStreamsPerConnection leaves room for the 16 requests of REQ-LIMIT-2, the session, parts, gossip and libp2p's identify.
 	maxStreamsPerConnection = 64
 	maxConnectionsPerPeer   = 4
-	// Each stream reserves its window, at least 256 KiB, of these limits. It uses that memory only while it is not read.
-	maxPeerMemoryBytes   = 64 << 20
-	maxStreamMemoryBytes = 2 << 30
+	// Each stream reserves its window of these limits. It uses that memory only while it is not read.
+	maxPeerMemoryBytes   = 128 << 20
+	maxStreamMemoryBytes = 4 << 30
 	// peerBytes estimates an idle peer's buffers and goroutines.
 	peerBytes = 192 << 10
 )
@@ -164,7 +166,7 @@ func New(options Options) (*Network, error) {
 		return nil, err
 	}
 	muxer := *yamux.DefaultTransport
-	muxer.MaxStreamWindowSize, muxer.MaxIncomingStreams = streamWindowBytes, maxStreamsPerConnection
+	muxer.InitialStreamWindowSize, muxer.MaxStreamWindowSize, muxer.MaxIncomingStreams = initialWindowBytes, streamWindowBytes, maxStreamsPerConnection
 	muxer.MeasureRTTInterval = 10 * time.Minute // It only tunes the growth of windows, and each ping wakes both sides.
 	resources, err := newResourceManager(n.getMaxPeerCount())
 	if err != nil {

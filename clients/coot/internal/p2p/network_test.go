@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -159,6 +160,16 @@ func TestStreamsBeforeAuthenticationReserveNoSharedMemory(t *testing.T) {
 		}
 		return nil
 	})
+	for streamCount := 8; err == nil; streamCount++ {
+		if streamCount > maxEarlyStreams {
+			t.Fatalf("stream_count=%d, expected the connection to close", streamCount)
+		}
+		var stream network.Stream
+		stream, err = client.Network().NewStream(network.WithNoDial(t.Context(), "one connection"), server.ID())
+		if err == nil {
+			err = multistream.SelectProtoOrFail(partsProtocol, stream)
+		}
+	}
 }
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
@@ -213,4 +224,22 @@ func TestByteLimitDoesNotApplyToAPeerThatWasAuthenticated(t *testing.T) {
 			t.Errorf("peer=%s error=%v, expected is_refused=%t", string(id), err, isRefused)
 		}
 	}
+}
+
+func TestStreamReservesTheWindowThatItGrants(t *testing.T) {
+	resources, err := newResourceManager(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resources.Close()
+	_ = resources.ViewPeer("peer", func(scope network.PeerScope) error {
+		span, err := windowScope{scope}.BeginSpan()
+		if err == nil {
+			err = errors.Join(span.ReserveMemory(256<<10, network.ReservationPriorityAlways), span.ReserveMemory(7, network.ReservationPriorityAlways))
+		}
+		if reservedBytes := scope.Stat().Memory; err != nil || reservedBytes != initialWindowBytes+7 {
+			t.Errorf("reserved_bytes=%d error=%v, expected the initial window and its growth", reservedBytes, err)
+		}
+		return nil
+	})
 }
