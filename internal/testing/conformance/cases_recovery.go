@@ -17,6 +17,7 @@ func getRecoveryCases() []testCase {
 	return []testCase{
 		{"grid/group_clocks", "GRID-CLOCK-1 SERVE-13", checkGroupClocks},
 		{"grid/reachability", "SERVE-14", checkReachability},
+		{"segments/reordered_push", "SEGMENT-PUSH-1", checkReorderedPush},
 		{"session/duplicate_key", "NET-KEY-1", checkDuplicateKey},
 		{"api/head_v2", "API-JSON-1", checkHeadV2Event},
 	}
@@ -64,6 +65,16 @@ func checkReachability(h *harness) {
 	waitForLastFrame(h, "a node with only outbound links is not dialable", signer, &direct.Reachability{}, func() {})
 	h.dialLink(2)
 	waitForLastFrame(h, "an inbound foreign link makes it dialable", signer, &direct.Reachability{IsDialable: true}, func() {})
+}
+
+// checkReorderedPush has no peer that serves the two segments, so the node must keep the one that arrives early.
+func checkReorderedPush(h *harness) {
+	h.startStreamingNode()
+	link, parent := h.dialLink(1), (*direct.PushedBlock)(h.buildNextSegment().Block)
+	h.sendFrame(link, (*direct.PushedBlock)(h.buildNextSegment().Block))
+	h.waitForPong(link)
+	h.sendFrame(link, parent)
+	h.waitUntilSynced()
 }
 
 func checkDuplicateKey(h *harness) {
