@@ -26,12 +26,12 @@ var defaultReproductions = []reproduction{
 // optInReproductions need an hour or the whole machine, or show their bug only in some runs, so that one
 // unexpected pass does not prove a fix. They run sequentially, and only if PUDDLEWICK_BUG selects them.
 var optInReproductions = []reproduction{
-	{"309", "long_delay", newScenarioTest("scenarios/known-bugs/long-delay.yaml", "finality_delay_slots")},
+	{"309", "long_delay", newScenarioTest("scenarios/known-bugs/long-delay.yaml", "finality_p99_seconds")},
 	{"401", "ready_with_old_head", testFirstBlockInTransit},
 	{"403", "cpu_shortage", restrictToOneCore(newScenarioTest("scenarios/known-bugs/cpu-shortage.yaml", "resume_slots"))},
 	{"404", "stall_flat_memory", newScenarioTest("scenarios/stall-flat-memory.yaml", "memory_ratio")},
 	{"407", "faulty_members", newScenarioTest("scenarios/faulty-members.yaml", "same_slot_finality_share")},
-	{"412", "no_inbound_member", newScenarioTest("scenarios/finality/no-inbound-member.yaml", "correct_missed_certificates")},
+	{"985", "no_inbound_member", newScenarioTest("scenarios/finality/no-inbound-member.yaml", "same_slot_finality_share")},
 }
 
 func TestKnownBugs(t *testing.T) {

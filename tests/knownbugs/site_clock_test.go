@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/tests/testnet"
 )
@@ -20,7 +21,11 @@ import (
 // and all other processes start.
 func testSiteWithWrongClock(t *testing.T) {
 	const wrongClockDuration, recoveryTimeout = 20 * time.Second, 40 * time.Second
-	d := testnet.Start(t, 24, 4)
+	options := devnet.NewOptions()
+	options.ProtocolVersion = types.Version2 // finality/site-with-wrong-clock.yaml shows the fix in version 3.
+	d := testnet.Create(t, 24, 4, options)
+	d.Must(d.Network.StartAll(d.Ctx))
+	d.RequireFinalizedSlot(d.Clients, 1)
 	var site, others []devnet.Target
 	nodeCountByMember := map[uint64]int{}
 	for _, node := range d.Network.GetDirectory().Nodes {

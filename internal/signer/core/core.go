@@ -70,6 +70,8 @@ type Core struct {
 	lastVoteParentRoot types.Root
 	pacing             pacing
 	isFenced           bool
+	// isLockLate is true if the latest early lock followed its deadline.
+	isLockLate bool
 	// inheritedVoteSlot is the highest slot in which an earlier process may have voted.
 	inheritedVoteSlot uint64
 	blockVotes        []*signedVote  // this process's votes of the last voteMemorySlots slots

@@ -47,7 +47,9 @@ func (c *Core) findReachedPosition(usable []*connection, getPosition func(*conne
 // lockEarly locks on the certificate of the latest vote (SIGNER-LOCK-1).
 func (c *Core) lockEarly(usable []*connection) {
 	voted := c.protection.LastVote
-	if c.now.MonotonicMs >= c.getLockDeadlineMs(voted.Position) {
+	// While blocks are spaced out, the next builder gets even a late certificate (SIGNER-BLOCK-4).
+	isLate := c.now.MonotonicMs >= c.getLockDeadlineMs(voted.Position)
+	if isLate && c.getProposalInterval() == 1 {
 		return
 	}
 	witnesses := listCertifiers(usable, voted)
@@ -56,6 +58,7 @@ func (c *Core) lockEarly(usable []*connection) {
 	}
 	isLocked := c.protection.RecordEarlyLock(voted)
 	if isLocked {
+		c.isLockLate = isLate
 		c.persistRecord(Persist{IsForSignature: true, IsEarlyLock: true})
 		c.castFinalizeVote(usable, witnesses)
 	}

@@ -36,5 +36,6 @@ func (c *Core) countLateBlocks() (count int) {
 
 // areCertificatesTimely reports whether the latest certificate formed within its block's slot.
 func (c *Core) areCertificatesTimely() bool {
-	return c.protection.LockPosition.GetSlot() == c.protection.LastVoteSlot || c.agreedHead != nil && c.agreedHead.JustifiedPosition.GetSlot()+1 >= c.agreedHead.Position.GetSlot()
+	return c.protection.LockPosition.GetSlot() == c.protection.LastVoteSlot && !c.isLockLate ||
+		c.agreedHead != nil && c.agreedHead.JustifiedPosition.GetSlot()+1 >= c.agreedHead.Position.GetSlot()
 }

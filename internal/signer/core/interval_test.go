@@ -54,3 +54,22 @@ func TestProposalIntervalFollowsBlockDelay(t *testing.T) {
 		})
 	}
 }
+
+// Bug 309: without this lock, a block that is certified in 5 slots is final only after the next, 8 slots later.
+func TestLateCertificateIsLockedOnWhileBlocksAreSpacedOut(t *testing.T) {
+	for lateCount, isExpected := range map[int]bool{lateBlockCount - 1: false, lateBlockCount: true} {
+		h := newHarness(t, 1, 1, func(h *harness) { h.config.GroupID = 1 })
+		h.produceBlocks(3)
+		for range lateCount {
+			h.head = h.head.Extend(h.getSlot()+1, 12, 0)
+			h.advanceTime((1 + minLateSlots) * testSlotMs)
+			h.importBlock(h.head, 0)
+		}
+		h.advanceTime(2 * testSlotMs)
+		h.sendMessage(0, h.head.NewCertified())
+		isLocked, isSpaced := h.disk.LockPosition == h.head.Header.Position, h.core.getProposalInterval() == slowProposalInterval
+		if isLocked != isExpected || isSpaced != isExpected {
+			t.Errorf("late_count=%d is_locked=%t is_spaced=%t, expected %t for both", lateCount, isLocked, isSpaced, isExpected)
+		}
+	}
+}
