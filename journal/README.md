@@ -6,7 +6,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 |---|---|
 | Protocol | [State, header and receipts](state-and-receipts.md), [votes, routes and the direct port](wire-design.md), [version 2](version-2-design.md), [broadcasting large blocks](block-broadcast.md), [spreading them between sites](block-spread.md), [previews](previews.md), [three vote paths](vote-path-comparison.md), [model check](model-check.md), [what reviews and independent writing found](spec-reviews.md) |
 | Version 3 | [Positions](positions-type.md), [the window of references](reference-window.md), [the outbox on it](outbox-ledger.md), [segments in the SDK](sdk-positions.md), [slow groups](slow-groups.md), [the header check](segment-header-check.md), [the model](model-of-segments.md), [SHA-256 after vector code](sha256-vector-state.md), [scenario sites](scenario-sites.md), [segments](segments.md), [their cost](segment-cost.md), [in three sites](segments-in-three-sites.md), [where the time goes](where-the-time-goes.md), [recent proofs](recent-proofs.md), [bank latency](bank-latency.md), [scenario segments](scenario-segments.md) |
-| Signer | [Group keys](group-keys.md), [record](signer-record.md), [failover](signer-failover.md), [cost](signer-cost.md), [review](signer-and-outbox-review.md) |
+| Signer | [Group keys](group-keys.md), [record](signer-record.md), [failover](signer-failover.md), [cost](signer-cost.md), [clocks](signer-clocks.md), [stopping](signer-handover.md), [checking the view changes](view-change-model.md), [review](signer-and-outbox-review.md) |
 | heron | [State](heron-state.md), [store](heron-store.md), [Ed25519](heron-ed25519.md), [network](heron-network.md), [memory](heron-memory.md), [runtime](heron-runtime.md), [CPU](heron-cpu.md), [vote grid](heron-vote-grid.md), [planted bugs](heron-planted-bugs.md), [dirty vector registers](heron-dirty-vector-registers.md), [ledger](heron-ledger.md), [segments](heron-segments.md), [streaming](heron-streaming.md), [snapshots](heron-snapshots.md), [syncer](heron-syncer.md) |
 | coot | [State and import](coot-state-and-import.md), [store and memory](coot-store.md), [network](coot-network.md), [version 2 and overload](coot-version-2.md), [CPU and memory](coot-cpu-and-memory.md), [planted bugs](coot-planted-bugs.md), [version 3](coot-version-3.md), [segments](coot-segments.md) |
 | teal | [State](teal-state.md), [storage](teal-storage.md), [signatures](teal-signatures.md), [network](teal-network.md), [votes and locks](teal-votes.md), [memory](teal-memory.md), [CPU](teal-cpu.md), [overload](teal-overload.md), [planted bugs](teal-planted-bugs.md), [epoch writes](teal-epoch-writes.md), [segments](teal-segments.md) |
@@ -133,7 +133,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [344](bug-344-slow-disk.md) | on a slow disk a signer fell behind and blamed the clock |
 | [345](bug-345-read-only-export.md) | an export needed a writable `datadir` |
 | [346](bug-346-backfill-without-proofs.md) | a backfill fetched no finality proofs |
-| [347](bug-347-pruned-pin.md) | a node never joined if its peers had pruned its pin (partly open) |
+| [347](bug-347-pruned-pin.md) | a node never joined if its peers had pruned its pin (the rest is an assumption) |
 | [348](bug-348-history-before-a-gap.md) | `statement` fails for a period before a gap |
 | [401](bug-401-first-answer-exemptions.md) | the checker's exemptions from P4 were too wide |
 | [402](bug-402-forged-vote-exemption.md) | the checker exempted a vote for a forged block |
@@ -146,7 +146,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [409](bug-409-operator-documents.md) | the operator's documents contradicted the specification |
 | [410](bug-410-dropped-queued-blocks.md) | coot dropped queued blocks |
 | [411](bug-411-runner-lacked-descriptors.md) | `crash-between-votes.yaml` failed at its full size |
-| [412](bug-412-member-behind-a-nat.md) | a member that cannot be dialled misses certificates (partly open) |
+| [412](bug-412-member-behind-a-nat.md) | a member that cannot be dialled missed certificates |
 | [413](bug-413-recording-after-an-interrupted-one.md) | a recording of three site losses failed the checker |
 | [414](bug-414-split-signers-made-no-blocks.md) | an hour's stall had too few blocks |
 | [501](bug-501-certificate-from-the-future.md) | a wrong clock at start-up cut a node off |
@@ -176,7 +176,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [525](bug-525-comments-as-tokens.md) | comment lines in the caller token file are valid tokens |
 | [526](bug-526-offline-upgrade.md) | the offline upgrade of a 0.1.0 `signer.yaml` was refused |
 | [527](bug-527-previous-serial.md) | revoking the serial from before a renewal revoked the renewal |
-| [528](bug-528-lone-site-with-wrong-clock.md) | a lone site with a wrong clock silences its signers (open) |
+| [528](bug-528-lone-site-with-wrong-clock.md) | a lone site with a wrong clock silenced its signers |
 | [529](bug-529-deleted-credential.md) | a key whose 0.2.0 credential was revoked got a new one |
 | [530](bug-530-rotation-of-wrong-member.md) | the next key signed another member's rotation |
 | [531](bug-531-slow-link-downloads.md) | after a burst of large blocks, a gateway on a slow link stops reading |
@@ -184,7 +184,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [533](bug-533-false-reorg-event.md) | a checkpoint sync gave a false `chain_reorg` |
 | [534](bug-534-panic-at-failed-rename.md) | heron panicked when a rename failed at start-up |
 | [535](bug-535-wrong-clocks-block-restart.md) | a few ready nodes with a wrong clock kept all others syncing |
-| [536](bug-536-clock-stake-below-quorum.md) | one node with a wrong clock kept a returning quorum from signing (partly open) |
+| [536](bug-536-clock-stake-below-quorum.md) | one node with a wrong clock kept a returning quorum from signing |
 | [537](bug-537-removed-member-served-again.md) | a removed member got the current chain from a node that had synced |
 | [538](bug-538-slow-clock-stays-ready.md) | a node with a slow clock stayed ready far behind in a stall |
 | [539](bug-539-restart-across-genesis.md) | a network that was down at its genesis time did not start |
@@ -197,7 +197,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [546](bug-546-outbox-through-symbolic-link.md) | no outbox was created through a symbolic link |
 | [547](bug-547-conversion-with-foreign-group.md) | the owner could not convert a 0.1.0 outbox that had another group |
 | [548](bug-548-feed-joins-lines.md) | after a full disk, a transfer was on no valid line of the feed |
-| [549](bug-549-drifting-site.md) | a site whose clocks drift ahead silences its signers (open) |
+| [549](bug-549-drifting-site.md) | a site whose clocks drifted ahead silenced its signers |
 | [550](bug-550-sent-during-catch-up.md) | a queued payment was sent before the latest blocks were read |
 | [551](bug-551-gap-blocks-catch-up.md) | with an accepted gap, 16 unread slots stopped all payments |
 | [552](bug-552-queued-payment-crosses-gap.md) | a queued payment was sent across a gap that nobody had accepted |
@@ -305,7 +305,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [704](bug-704-backup-omitted-unlisted-passwords.md) | the documented backup omitted the passwords in `unlisted-*` |
 | [705](bug-705-configure-dropped-added-node.md) | `member configure` dropped a node that was added concurrently |
 | [706](bug-706-fence-of-old-record.md) | the fence of an old record could be too low |
-| [707](bug-707-quarter-does-not-resume.md) | a quarter of the stake no longer resumes blocks after a full stop (open) |
+| [707](bug-707-quarter-does-not-resume.md) | a quarter of the stake no longer resumes blocks after a full stop (now an assumption) |
 | [708](bug-708-refused-issue-took-effect.md) | an issue that seemed refused took effect beside its replacement |
 | [709](bug-709-old-copy-left-key-admitted.md) | revoking a 0.2.0 copy of a credential left its renewal valid |
 | [710](bug-710-stall-left-superseded-serial.md) | in a stall, only the first of a key's serials was revoked |
@@ -397,7 +397,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [907 and 908](bug-907-908-signer-and-gateway-log-stream.md) | the log stream stopped the signer and the gateway |
 | [907 and 908](bug-907-908-teal-log-stream.md) | a closed or blocked log stream stopped teal |
 | [909](bug-909-systemd-credentials.md) | secrets from systemd's LoadCredential= were refused |
+| [910](bug-910-duplicate-node-key.md) | two nodes with one key were not reported |
 | [912](bug-912-queue-limit-ignores-file-size.md) | `--max-queued-payments` ignored a file's size |
+| [913](bug-913-http-mismatches.md) | mismatches with HTTP/2 and the Beacon API |
 | [914](bug-914-dashboard-latency.md) | the dashboard showed 0.1 s while payments took 20 s |
 | [921](bug-921-cut-inside-thousands-group.md) | a CSV file that was cut inside a thousands group paid a thousandth of the amount |
 | [922](bug-922-views-by-slot.md) | the dashboard and `devnet status` took a slot for one block |
@@ -406,3 +408,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [940](bug-940-teal-uncounted-commits.md) | damage could hide the loss of a commit that teal had reported |
 | [941](bug-941-teal-slow-hash-after-preemption.md) | SHA-256 was 80 times slower in teal after a preemption |
 | [945](bug-945-conflict-before-the-decision.md) | an instant payment got 409 `uetr_conflict`, and then settled |
+| [985](bug-985-no-transfers-without-inbound.md) | a member that cannot be dialled gets no transfers to propose (open) |

@@ -14,4 +14,19 @@ Found by an independent test of consensus (model-labelled).
 
 **What failed.** Intervals of two and four slots gave longest gaps of 21 to 27 slots, and 12 to 16 orphans. Gossip can take two hops, 4.6 slots here, so forks continued, with a gap of 20 slots in the steady state.
 
-**What remains.** The script still fails its limit of 16 slots: the longest gaps were 20, 20 and 21 slots, with 6 orphans each. In the recorded run the long gap was the first: the signers need three late blocks to notice the delay, and then two rounds of votes of about seven slots each. Also, the p99 of transfers was 86 to 97 slots. By the specification, a forwarded batch that arrives after its slot is dropped (FORWARD-4). `make test-known-bugs BUG=309` is an expected failure for the first: it runs `scenarios/known-bugs/long-delay.yaml` and checks `finality_delay_slots`.
+## The first pause
+
+The longest gaps were still 20, 20 and 21 slots, against a limit of 16. A certificate came five slots after its block, long past the deadline for a lock. So each finalize vote waited for the next block, which the spacing had moved up to eight slots away.
+
+**Fix.** While blocks are spaced out, a signer locks on a late certificate too (SIGNER-LOCK-1). The deadline protects a next block that lacks the certificate, and here its builder has it. Such a lock must not count as timely, or it would end the spacing. `TestLateCertificateIsLockedOnWhileBlocksAreSpacedOut` tests both.
+
+`finality_delay_slots` with 1 s slots, all eight runs at once on 8 cores:
+
+| Network of 12 nodes | Before | After |
+|---|---|---|
+| Four members with three clients (`finality/long-delay.yaml`) | 20.0, 19.9 | 13.1, 15.3 |
+| Twelve members with heron | 10.0, 10.2; 20.4 in an earlier run | 9.3, 9.2 |
+
+**A misleading run.** Twelve members with three clients gave 7.8. On a development network signers may use foreign nodes, over connections that are not delayed, and they had all moved to the same two.
+
+**What remains.** The p99 of transfers was 43 to 62 slots. A node forwards to the next slot's proposer, and a batch that arrives after its slot is dropped (FORWARD-4). Nodes would have to forward to the proposer of the next multiple of 8, which was not tried. `make test-known-bugs BUG=309` is the expected failure.

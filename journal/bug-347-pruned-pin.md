@@ -1,4 +1,4 @@
-# Bug 347: a node never joined if its peers had pruned its pin (partly open)
+# Bug 347: a node never joined if its peers had pruned its pin (the rest is an assumption)
 
 Found by an independent test of the operator's procedures (model-labelled).
 
@@ -32,3 +32,15 @@ The finder's script still shows its bug, because it keeps the old pin and expect
 **Test of the open case.** `make test-known-bugs BUG=347` is an expected failure. An empty node of each client starts with a correct pin whose block every peer has pruned, and should be ready within 30 s.
 
 **With an archive,** `checkpoint export --wss-checkpoint OLD` links the latest checkpoint to the pruned pin by headers, and checks the pinned block's sets as SYNC-PIN-1 does. The new pin then needs no trusted node (`TestPrunedPinIsRenewedThroughAnArchive`). The node itself reads no archive, so the operator still has to replace the pin, and the expected failure remains.
+
+## Why the rest stays
+
+A pin promises that the node's chain contains that block. Only the headers from it to a current checkpoint prove that, and pruning deletes them.
+
+| Option | Cost |
+|---|---|
+| Join without the link | The node accepts a chain that retired keys have signed, which is what the pin is for (P1) |
+| Keep one header an epoch, and check only its validator set | It accepts a second chain of that same set, so a pin could no longer choose between two |
+| Every node keeps every header | 230,400 a day with segments, without bound. That is an archive, which already renews the pin |
+
+It is now assumption A9 in docs/promises.md.

@@ -1,4 +1,4 @@
-# Bug 412: a member that cannot be dialled misses certificates (partly open)
+# Bug 412: a member that cannot be dialled missed certificates
 
 **Found by** `finality/no-inbound-member.yaml`. A review of the journal (model-labelled) then noticed that the file had lost the expectation that it failed.
 
@@ -18,4 +18,6 @@
 
 The second run still **failed** another expectation: `same_slot_finality_share` was 0.96, against 1. In slots 4 and 7 the votes took up to 1.4 s of the 2 s slot. Other work was loading the disk and the cores, which is the likely cause but was not shown.
 
-**What remains.** We expected the fix to pass `no-inbound-member.yaml`. But that file also makes one node of another member unreachable, and the two certificates are in the two blocks of that node's group. Neither side can dial the other. A fix needs the builder's own nodes to pass foreign sums on, or a signer to prefer a builder that can be dialled; neither was tried. `make test-known-bugs BUG=412` shows it.
+**What remained.** We expected the fix to pass `no-inbound-member.yaml`. But that file also makes one node of another member unreachable, and the two certificates are in the two blocks of that node's group. Neither side can dial the other. A fix needs the builder's own nodes to pass foreign sums on, or a signer to prefer a builder that can be dialled.
+
+**Second fix.** A node tells its signers when nobody has dialled it (SERVE-14), and they then build through another (SIGNER-NODES-3). In one run before and one after, `no-inbound-member.yaml` had 1 and 0 certificates without the member. `TestNodeThatCannotBeDialledBuildsLast` and the conformance case `grid/reachability` test the two sides. The same runs showed [bug 985](bug-985-no-transfers-without-inbound.md).
