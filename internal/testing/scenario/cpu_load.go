@@ -25,15 +25,27 @@ type cpuLoad struct {
 	adjustUntil  time.Time
 }
 
-// readMachineCPUTime returns the time, over all cores, for which the machine has been busy.
+// readMachineCPUTime returns the time for which the cores in this process's affinity have been busy.
 func readMachineCPUTime() (time.Duration, error) {
 	fileSystem, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0, err
 	}
+	process, err := fileSystem.Self()
+	if err != nil {
+		return 0, err
+	}
+	status, err := process.NewStatus()
+	if err != nil {
+		return 0, err
+	}
 	stat, err := fileSystem.Stat()
-	used := stat.CPUTotal
-	return time.Duration((used.User + used.Nice + used.System + used.IRQ + used.SoftIRQ + used.Steal) * float64(time.Second)), err
+	var seconds float64
+	for _, core := range status.CpusAllowedList {
+		used := stat.CPU[int64(core)]
+		seconds += used.User + used.Nice + used.System + used.IRQ + used.SoftIRQ + used.Steal
+	}
+	return time.Duration(seconds * float64(time.Second)), err
 }
 
 // runLoad returns nil when ctx ends.
