@@ -18,6 +18,8 @@ const (
 	idleHalfRoundTripCount = 5
 	// blockRoundTimeoutFactor times R is how long a block round counts as in progress.
 	blockRoundTimeoutFactor = 3
+	// maxOfferAgeSlots is the age after which nodes do not offer a block (SERVE-2).
+	maxOfferAgeSlots = 4
 	// maxUnfinalizedCount bounds the certificates that wait for a sample while nothing is finalized.
 	maxUnfinalizedCount = 64
 )
@@ -153,8 +155,10 @@ func (c *Core) isEarlierBlockInProgress() bool {
 	if voted.IsInitial() && voted.IsAfter(c.pacing.highest.Position) && !c.hasReached(c.lastVoteTimeMs+blockRoundTimeoutFactor*c.getBlockRoundMs()) {
 		return true
 	}
-	return c.isImporting(func(position types.Position) bool {
-		return position.IsInitial() && int64(position.GetSlot()) < c.schedule.slot
+	// A faulty proposer can prolong an assembly part by part, which must not stop a network with spare CPU time.
+	return c.getCycleBoundMs() >= c.slotMs/2 && c.isImporting(func(position types.Position) bool {
+		ageSlots := c.schedule.slot - int64(position.GetSlot())
+		return position.IsInitial() && ageSlots > 0 && ageSlots <= maxOfferAgeSlots
 	})
 }
 

@@ -53,10 +53,12 @@ func TestOnlyAFullViewChangeIsFollowedAtOnce(t *testing.T) {
 // newLateBlockHarness returns at the start of the signer's proposal slot, just after its vote for the block of the slot before.
 func newLateBlockHarness(t *testing.T, blockRoundMs int64) (*streamingHarness, *signertest.Block) {
 	h := newStreamingHarness(t, testRoundMs)
-	h.head = h.extendHeadAt(0, 1)
-	h.importBlock(h.head, 0, 1, 2)
-	h.advanceTime(blockRoundMs)
-	h.sendToAll(h.head.NewCertified())
+	for number := range uint64(3) {
+		h.head = h.extendHeadAt(0, number+1)
+		h.importBlock(h.head, 0, 1, 2)
+		h.advanceTime(blockRoundMs)
+		h.sendToAll(h.head.NewCertified())
+	}
 	for _, node := range h.nodes {
 		node.proposalSlots = []uint64{streamingSlot + 2}
 	}
@@ -90,13 +92,19 @@ func TestMissingCertificateDelaysAFastNetworkByThreeRounds(t *testing.T) {
 	requireCounts[*direct.BuildRequest](h.harness, 1, 0, 0)
 }
 
-func TestInitialSegmentWaitsForAnEarlierImport(t *testing.T) {
-	h := newStreamingHarness(t, testRoundMs, streamingSlot+1)
-	h.advanceTo(streamingSlot+1, -1)
-	h.status.ImportingPosition = h.extendHeadAt(0, 1).Header.Position
-	h.sendMessage(2, &h.status)
-	h.advanceTime(importingLifetimeMs - 1)
-	requireCounts[*direct.BuildRequest](h.harness, 0, 0, 0)
-	h.advanceTime(1)
-	requireCounts[*direct.BuildRequest](h.harness, 1, 0, 0)
+func TestOnlyASlowNetworkWaitsForARecentImport(t *testing.T) {
+	for _, test := range []struct {
+		finalizeRoundMs int64
+		ageSlots        uint64
+		requestCount    int
+	}{{500, 1, 0}, {500, maxOfferAgeSlots, 0}, {500, maxOfferAgeSlots + 1, 1}, {testRoundMs, 1, 1}} {
+		h := newStreamingHarness(t, test.finalizeRoundMs, streamingSlot+test.ageSlots)
+		h.advanceTo(streamingSlot+test.ageSlots, -1)
+		h.status.ImportingPosition = h.extendHeadAt(0, 1).Header.Position
+		h.sendMessage(2, &h.status)
+		h.advanceTime(importingLifetimeMs - 1)
+		requireCounts[*direct.BuildRequest](h.harness, test.requestCount, 0, 0)
+		h.advanceTime(1)
+		requireCounts[*direct.BuildRequest](h.harness, 1, 0, 0)
+	}
 }
