@@ -11,6 +11,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
@@ -88,4 +89,27 @@ func TestMemberStatementsAreThoseOfItsAccountsInOnePass(t *testing.T) {
 		}
 	}
 	f.requireFailure("statement --member 9 "+period, "member=9 has none")
+}
+
+// Only a faulty proposer includes such a transfer. Version 3 would read its recipient as account 1.
+func TestVersion2RecipientAbove32BitsIsNotTheAccountOfItsLowBits(t *testing.T) {
+	t.Parallel()
+	network := sdktest.New(sdktest.Options{Seed: 1, NodeCount: 1, ProtocolVersion: types.Version2})
+	f := &bankFixture{network.ServeBank(t), t, network}
+	uetr := sdk.NewUETR()
+	transfer := types.Transfer{Recipient: 1, CheckedHeight: 1, Amount: 5, ExpirySlot: 99, Reference: uetr}
+	network.IncludeTransfers(types.SignedTransfer{Transfer: transfer, Signature: types.SignEd(network.GetAccountKey(0), transfer, network.GenesisRoot)})
+	f.advanceSlots(3)
+	f.runCommand("feed --member 0", "to account 4294967297", "unknown_recipient")
+	for _, line := range []string{"feed --member 1", "statement --account 1", "statement --account 0", "statement --member 1"} {
+		if output := f.runCommand(line); strings.Contains(output, uetr.String()) {
+			t.Errorf("%s: output=%q, expected no entry", line, output)
+		}
+	}
+	f.runRejected("transfer status "+transfer.ID().String(), "unknown_recipient")
+	receiptPath := f.writeFile("")
+	_, _ = f.tryCommand("receipt get %s --output %s", transfer.ID(), receiptPath) // The exit status tells the rejection.
+	if output, _ := f.tryCommand("receipt verify %s", receiptPath); !strings.Contains(output, "to account 4294967297") {
+		t.Errorf("receipt verify: output=%q, expected the whole recipient", output)
+	}
 }

@@ -8,6 +8,12 @@ func (n *Network) IncludeOperation(operation types.SignedOperation) {
 	n.extendChain(nil, operation)
 }
 
+// IncludeTransfers adds an unfinalized block with valid transfers that no node has to have admitted.
+func (n *Network) IncludeTransfers(transfers ...types.SignedTransfer) {
+	defer n.lock()()
+	n.extendChain(transfers)
+}
+
 // ApplyOperation adds a block without transfers, in which member or the consortium approves payload.
 func (n *Network) ApplyOperation(member uint64, payload types.Payload) {
 	defer n.lock()()
