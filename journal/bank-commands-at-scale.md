@@ -47,4 +47,15 @@ The rest of the difference is reading the index. **These still miss the target:*
 - `account list`, 13 s of CPU time and 142 MiB, and the gateway's first request for balances. A member's keys and balances have no smaller proof than all chunks.
 - An outbox that is over 1,600 slots behind, or new on such a chain, downloads every changed chunk. The member's window of references could prove that it has sent nothing, but that would be a second argument for paying once.
 - Each process downloads the accounts that were opened after the genesis, once a block names one. A cache of them would have to outlive a change of the pin.
-- `governance create` downloads the head state, and `governance show` and `sign` build a whole state.
+- `governance create open-accounts` reads the member's keys as `account list` does, unless `--reuse-keys` is given.
+
+## Governance, and a member's accounts
+
+| Cost | Change |
+|---|---|
+| `governance create` downloaded the head state, 640 MB, and the reference cloned it | The manifest and the one account that the operation changes, which the reference sees as account 0. A change of the set also gets the validators |
+| `governance show`, `sign` and `merge`, `credential revoke` and `checkpoint` built the genesis state | The index, which has every owner |
+| An account took seven hashes | Four: the right half of its tree depends only on its member. 4,096 accounts took 3.0 and 3.1 ms instead of 4.9 and 5.1 |
+| `account list` and the gateway's balances read every chunk | Only those that have an account of the member, by the index. A real genesis lists one member after another, so that is the member's share. A devnet interleaves them and gains nothing, so this was not timed |
+
+The first command cannot reach the target: the pinned root proves the owners only through 50 million hashes.

@@ -4,8 +4,8 @@
 
 **How it showed.** Finality resumed 3.7 slots after 6,000 stalled slots. At the runner's deadline, 94 s later, the outboxes had 8.8 of 12.4 million results, and their count was still rising. The `transfers` check and `backlog_seconds` failed; P1 to P5 held. Up to 8 of the 12 nodes were not ready meanwhile. Release 0.1.0 passed this scenario.
 
-**Cause.** Not established. The runner ends the load 128 slots after the last, which at 500 ms is far less than the scenario's 900 s for the backlog. The nodes and the outboxes share the cores.
+**Cause.** By reading, and not confirmed by a run. An outbox kept its own transfers of at most 4,096 unfinalized blocks. So each of the 40 downloaded and hashed the other 1,900 again, 19 GB in all, from nodes that share their cores. It also walked the whole branch at every head. The runner ends the load 128 slots after the last, which at 500 ms is far less than the scenario's 900 s for the backlog.
 
-**Fix.** None was tried. The deadline is unchanged, since no run has shown that every result arrives with a longer one.
+**Fix.** The limit is 16,384 blocks, and a new head costs only its new blocks and a comparison of pointers. The deadline is unchanged.
 
 **Test.** The scenario itself, which takes an hour. It has no expected failure.

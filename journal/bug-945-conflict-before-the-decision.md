@@ -12,3 +12,5 @@ Two messages with one UETR are each in progress at one of a bank's gateways. A r
 A UETR whose decision is in an accepted gap in the history also gave 409, although the payment may have settled there. It now stays `PDNG` until the gap is read.
 
 **Tests.** `TestContentThatSettlesNeverGetsAConflict` and `TestSettledInstantPaymentInAGapStaysPending`. `make test-gateway-faults` now retries both messages at both gateways, and accepts no conflict for one that settles.
+
+**A remaining exception.** A message whose claim had lost still got 409 before the UETR was decided. If that was then voided, the other gateway answered `RJCT`, and the checker accepted the pair. Neither permits a payment, but the gateways disagreed. Such a message now queues a void, and gets the UETR's decision. The checker accepts a conflict only if another message has settled (`TestContentThatHasLostItsClaimGetsTheDecisionOfTheUETR`).

@@ -39,7 +39,7 @@ On 600 nodes, the whole tail of a burst (p99 3.2 s) came from banks whose first 
 
 The outbox now times one transfer at a time, the newest: the oldest would not show a steady lag. After twice the median of the last five waits, and at least 0.8 s, the pool asks a sample for their statuses. It moves if its node does not report another's proved finality within a third of that time. That period grows with the recent blocks, the queue that would be resent, and the backoff. Each comparison that changes nothing counts as a wait, so in a stall they become rare.
 
-Sending and reading through two nodes at once was not built. The outbox's record of what a node holds is for one node, and a move does the same with no second copy of that state. So a node that is current but does not forward is still left only after four slots.
+Sending and reading through two nodes at once was not built. The outbox's record of what a node holds is for one node, and a move does the same with no second copy of that state.
 
 | Wait in s | Without | With |
 |---|---|---|
@@ -48,3 +48,32 @@ Sending and reading through two nodes at once was not built. The outbox's record
 | The same: maximum | 2.93, 2.89, 2.85 | 1.40, 3.50, 1.98 |
 
 The runs alternated on shared cores. In the worst one the chain itself was short of CPU time: a segment's p99 from its signature to finality was 1.26 s, against 0.27 to 0.60 s in the other four for which it was read. So the maximum fell in two of three runs, and the p99 is not shown to have. At 3,333/s on four nodes and the same cores, two runs had no failover. It was not measured on 600 nodes.
+
+## The remaining waits
+
+Each wait below was found by reading the path of one fault, and has a test on a simulated clock, with a segment every 200 ms.
+
+| Fault | What the bank waited for | Change | Wait in that test |
+|---|---|---|---|
+| 13 of 15 nodes are silent | A sample had the first four nodes and those at powers of two. The rest were probed after its timeout, and the search began only after the watchdog's | Statuses are asked of 16 at once, and the search runs during the watchdog's last 0.5 s | At most 1.3 s |
+| The node does not forward | Four slots | It is left if a block arrives half a result timeout after the submission, and nothing of the bank's is included for the other half | At most 1.4 s |
+| One pause after another | Each doubled the timeouts for 20 s or more | Five timely results end the backoff | At most 1.3 s each time |
+| The node is killed | The next status query, up to 0.25 s | The end of the event stream triggers it | Not measured alone |
+| Every node answers 429 | Nothing, but each attempt sent the batch to every node | Three nodes, then `Retry-After` | |
+
+A node that does not forward cannot be told from a slow network while no block arrives. Moving then too would have every bank resend in each stall, so on an idle network such a node costs the wait for the next slot's first block.
+
+The load generator's banks share one cache of blocks, and each waited for another's download from a paused node. That put one bank's fault into all banks' figures. A caller now waits 50 ms for a download from another node.
+
+## A node that is only slow
+
+In a trace of 600 nodes, 82% of the slowest 1% came through five banks whose node was on a slow host. No result was overdue, so nothing above applied. They paid three times: 208 ms behind their previous request, 212 ms to the builder, and 557 ms more for the proof.
+
+| Change | Reason for its limit |
+|---|---|
+| A submission overlaps an unanswered one after 50 ms, for other accounts | Earlier overlaps [made heron group the requests](bank-latency.md). One account's transfers would meet `nonce_gap` if they passed each other |
+| The pool follows a second node's finality, and a block is read from whichever proves it first | Only if that node answers in 40 ms: three requests to another site take longer than waiting |
+| It moves if that node's proofs lead by 150 ms in the median of seven, and does not return until the first is level | A proof is timed, because an event could be false. The time between moves doubles, since the bank's own load may be what slows a node |
+| It moves at once if its node lacks, after 0.55 s, a segment that the second has proved | That is evidence that the network is not at fault, so it needs no overdue result. A paused node then costs at most 0.8 s in the test |
+
+All of this stops in a backlog or a backoff. It costs one event stream, and one proof for each segment, whose signature is verified once for both nodes.
