@@ -17,12 +17,17 @@ const (
 	budgetBytesPerTransfer = 1536
 	minHeadroomPercent     = 10
 	// startHeadroomPercent applies until the first import. A heap that grows with 10% marks its final size eleven times.
-	startHeadroomPercent = 50
+	startHeadroomPercent = 30
+	// The live heap above largeHeapBytes is a large state, and gets largeHeadroomPercent more. Marking it takes
+	// seconds, and once the headroom is used up the imports have to do that work (journal/heron-snapshots.md).
+	largeHeapBytes       = 256 << 20
+	largeHeadroomPercent = 25
 )
 
 // chooseMemoryLimit returns the limit for the runtime's memory, of which overheadBytes holds no object and is not free.
 func chooseMemoryLimit(blockTransferCount, liveBytes, overheadBytes, headroomPercent uint64) uint64 {
-	return max(minBudgetBytes, budgetBytesPerTransfer*blockTransferCount, overheadBytes+liveBytes*(100+headroomPercent)/100)
+	headroomBytes := (liveBytes*headroomPercent + (max(liveBytes, largeHeapBytes)-largeHeapBytes)*largeHeadroomPercent) / 100
+	return max(minBudgetBytes, budgetBytesPerTransfer*blockTransferCount, overheadBytes+liveBytes+headroomBytes)
 }
 
 // runAfterEachCollection calls step now and after each garbage collection, until it returns false.
