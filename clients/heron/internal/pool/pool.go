@@ -96,9 +96,7 @@ type Pool struct {
 	forwardSlot uint64
 	// isProgressLost is set from a reload of the queues until the next AppendUnsent.
 	isProgressLost bool
-	// inclusions describes the latest slots with a head, from inclusionSlot backward.
-	inclusions    [4]inclusion
-	inclusionSlot uint64
+	backlog        backlogHistory
 	// heldBuffer is the memory of submission.held, which only the holder of mutex uses.
 	heldBuffer []store.LoggedTransfer
 	// unsent holds the queues that may have entries to forward.
@@ -122,6 +120,8 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 	p.chain.Read(func(view *chain.View) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
+		p.backlog.followClock(p.chain.GetCurrentSlot(), p.queuedCount)
+		previousCount := p.queuedCount
 		isHeadFrozen, isHeadNew := p.chain.IsHeadFrozen(), true
 		if p.view == nil || view.ReorgCount != p.view.ReorgCount || isHeadFrozen != p.isHeadFrozen ||
 			isHeadFrozen && (view.Head.Root != p.view.Head.Root || view.Finalized.Root != p.view.Finalized.Root) {
@@ -130,20 +130,18 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 				previous = p.view.HeadState
 			}
 			p.view, p.isHeadFrozen = view, isHeadFrozen
-			clear(p.inclusions[:])
 			p.reloadQueues(previous)
 			p.isProgressLost = true
 		} else if view.Head.Root != p.view.Head.Root {
 			p.view = view
-			previousCount := p.queuedCount
 			p.advanceQueues()
-			p.recordInclusion(view, previousCount-p.queuedCount)
 		} else {
 			isHeadNew = false
 		}
 		p.view, p.candidates.blockLimit = view, p.chain.GetBlockLimit()
 		p.candidates.nextSlot = p.chain.GetCurrentSlot() + 1
 		if isHeadNew {
+			p.backlog.recordHead(view, p.chain.GetBlockLimit(), previousCount-p.queuedCount)
 			p.detectOmission()
 		}
 		isContestChanged := p.followContestedHead(view)
