@@ -143,9 +143,10 @@ func (n *core) waitUntil(condition func() bool, timeout time.Duration) {
 }
 
 // yieldToImports gives the import of a block with several parts the CPU time of a new submission (NET-PRIORITY-1).
-// That delays no transfer's finality, because the next segment needs this one's certificate.
+// That delays no transfer's finality, because the next segment needs this one's certificate. Without streaming, imports take most of a slot,
+// and the wait would limit each bank's rate.
 func (n *core) yieldToImports() {
-	n.waitUntil(func() bool { return n.imports.findLargePosition().IsZero() }, n.chain.GetStreamDuration(timing.SubmissionYield))
+	n.waitUntil(func() bool { return n.imports.findLargePosition().IsZero() || !n.pool.IsStreaming() }, n.chain.GetStreamDuration(timing.SubmissionYield))
 }
 
 // WaitForImport implements gossip.Host.

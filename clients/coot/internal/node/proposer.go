@@ -209,7 +209,7 @@ func (n *core) BuildSegment(plan *chain.BuildPlan) *types.Block {
 	if plan.Position.GetSlot() > plan.Parent.Header.GetSlot() {
 		n.collectFirstSegmentItems(plan, candidates)
 	}
-	candidates.Transfers = n.proposer.selectTransfersInTime(plan)
+	candidates.Transfers = n.proposer.selectTransfers(plan)
 	block := n.chain.BuildBlock(plan, candidates)
 	n.probeLinks(block)
 	n.logger.Debug("built a block", "slot", plan.Position.GetSlot(), "position", plan.Position, "transfer_count", len(block.Body.Transfers),
@@ -234,24 +234,20 @@ func (n *core) collectFirstSegmentItems(plan *chain.BuildPlan, candidates *trans
 	}
 }
 
-// selectTransfersInTime returns nil if the pool stays busy. On an overloaded node every block would otherwise be too late to be signed.
-func (p *proposer) selectTransfersInTime(plan *chain.BuildPlan) []types.HashedTransfers {
-	var selected []types.HashedTransfers
-	n, done := p.node, make(chan struct{})
+// verifyCandidatesInTime reports whether the pool has caught up with the forwarded transfers. If not, the node is overloaded.
+func (n *core) verifyCandidatesInTime() bool {
+	done := make(chan struct{})
 	n.StartJob(func() {
-		selected = p.selectTransfers(plan)
+		n.pool.VerifyCandidates()
 		close(done)
 	})
-	if !n.clock.Wait(done, n.network.GetSegmentDuration(timing.SelectionTimeout)) {
-		n.logger.Warn("building a block without transfers, because their selection timed out", "slot", plan.Position.GetSlot())
-		return nil
-	}
-	return selected
+	return n.clock.Wait(done, n.network.GetSegmentDuration(timing.SelectionTimeout))
 }
 
 // selectTransfers returns the previewed transfers and those that fill the rest of the block (PART-PREVIEW-2).
 func (p *proposer) selectTransfers(plan *chain.BuildPlan) []types.HashedTransfers {
 	n, selection := p.node, new(pool.Selection)
+	isOverloaded := !n.verifyCandidatesInTime()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.previews.slot == plan.Position.GetSlot() && plan.Position.IsInitial() {
@@ -260,6 +256,11 @@ func (p *proposer) selectTransfers(plan *chain.BuildPlan) []types.HashedTransfer
 	limit := plan.ParentState.GetSchedule(n.network).GetTransferLimit(plan.Position)
 	if plan.Position.IsViewChange() {
 		limit = min(limit, types.PartTransfers) // The build must end within its backup's turn (SEGMENT-BUILD-1).
+	}
+	// A full block would be too late to be signed, and an empty one would displace those of other nodes (FORWARD-5).
+	if isOverloaded {
+		n.logger.Warn("building a small block, because the pool is busy", "slot", plan.Position.GetSlot())
+		limit = min(limit, selection.Count+pool.MinOverloadedLength)
 	}
 	rest := n.pool.SelectForBlock(selection, plan.ParentState, plan.Position.GetSlot(), limit, n.faults.IsCensored)
 	return append(slices.Clip(selection.Batches), rest)

@@ -181,6 +181,15 @@ func TestLargeHeadEndsStreamingUntilItsChild(t *testing.T) {
 	expectStreaming(f.importInitial(later, 2), 0, true)
 }
 
+func TestOverloadedBuilderTakesSomeTransfers(t *testing.T) {
+	f := newStreamingFixture(t, 1024)
+	f.submit(append(signTransfers(f.NewSender(0), 200), signTransfers(f.NewSender(1), 200)...))
+	f.defersJobs = true // The pool never finishes with its candidates.
+	if block := f.core.BuildBlock(1, f.Genesis.State.GetSchedule(f.Network.Network).GetProposer(1).GroupID); len(block.Body.Transfers) != 256 {
+		t.Errorf("FORWARD-5: transfer_count=%d, expected 256", len(block.Body.Transfers))
+	}
+}
+
 func TestInitialSegmentWaitsForThePreviousSlotsLastCertificate(t *testing.T) {
 	f := newStreamingFixture(t, 16)
 	last := f.ExtendSegment(f.importInitial(f.Genesis, 1))

@@ -17,6 +17,9 @@ const (
 	maxBlockSummaries  = 2 * backlogWindowSlots * types.MaxSegmentsPerSlot
 )
 
+// MinOverloadedLength transfers are forwarded for a slot, and taken for a block, however short of CPU time the network is (FORWARD-3, FORWARD-5).
+const MinOverloadedLength = 256
+
 // blockSummary describes a slot up to one of its blocks.
 type blockSummary struct {
 	// previousRoot is the last block of the slots before.
@@ -37,6 +40,9 @@ type backlogTracker struct {
 	importedAt atomic.Int64
 	// includedCounts has the number of held transfers that each of the latest slots with a block included, newest first.
 	includedCounts [backlogWindowSlots]int
+	// queuedCounts has the length of the queues at the start of clockSlot and of the slots before it.
+	queuedCounts [backlogWindowSlots]int
+	clockSlot    uint64
 }
 
 // NoteImport is called with each imported block and its post-state.
@@ -58,29 +64,49 @@ func (p *Pool) NoteImport(block *types.Block, post *state.State) {
 }
 
 // noteInclusions divides includedCount evenly among the slots by which the head has advanced.
+// It is negative if a reorg has returned transfers to the queues, and those then no longer count for the latest slots.
 func (b *backlogTracker) noteInclusions(oldHead, head *types.BlockHeader, includedCount int) {
-	slotCount := min(head.GetSlot()-oldHead.GetSlot(), head.Height-oldHead.Height)
+	for index := 0; index < backlogWindowSlots && includedCount < 0; index++ {
+		orphanedCount := min(-includedCount, b.includedCounts[index])
+		b.includedCounts[index], includedCount = b.includedCounts[index]-orphanedCount, includedCount+orphanedCount
+	}
+	includedCount = max(0, includedCount)
+	slotCount := max(0, min(int(head.GetSlot())-int(oldHead.GetSlot()), int(head.Height)-int(oldHead.Height)))
 	if slotCount == 0 {
 		b.includedCounts[0] += includedCount
 	}
 	for range min(slotCount, backlogWindowSlots) {
 		copy(b.includedCounts[1:], b.includedCounts[:])
-		b.includedCounts[0] = includedCount / int(slotCount)
+		b.includedCounts[0] = includedCount / slotCount
 	}
 }
 
-// getForwardingLimit returns the number of transfers to send for one slot. In a backlog, a proposer takes only a small share from each node.
-func (p *Pool) getForwardingLimit() int {
-	blockLimit, root, fullCount := p.queues.blockLength, p.view.Head.Root, 0
-	for range backlogWindowSlots {
+// noteQueueLength is called before each change of the queues, so the first call in a slot has their length at its start.
+func (b *backlogTracker) noteQueueLength(clockSlot uint64, queuedCount int) {
+	for range min(clockSlot-b.clockSlot, backlogWindowSlots) {
+		copy(b.queuedCounts[1:], b.queuedCounts[:])
+		b.queuedCounts[0] = queuedCount
+	}
+	b.clockSlot = clockSlot
+}
+
+// getBacklogLimit returns the number of held transfers to send for one slot (FORWARD-3). In a backlog, a proposer takes only a small share from each node.
+// isCongested says that blocks have room and yet leave the queues waiting. The limit then also applies to the node's own builds.
+func (p *Pool) getBacklogLimit() (limit int, isCongested bool) {
+	blockLimit, root, fullCount, includedCount := p.queues.blockLength, p.view.Head.Root, 0, 0
+	for _, count := range p.backlog.includedCounts {
 		summary, _ := p.backlog.summaries.Peek(root)
 		if summary.transferCount >= blockLimit {
 			fullCount++
 		}
-		root = summary.previousRoot
+		root, includedCount = summary.previousRoot, includedCount+count
 	}
-	if fullCount < backlogFullSlots {
-		return blockLimit
+	limit = 2 * slices.Max(p.backlog.includedCounts[:])
+	switch {
+	case fullCount >= backlogFullSlots:
+		return min(blockLimit, max(limit, blockLimit/16, bulkQueueLength)), false
+	case includedCount < p.backlog.queuedCounts[backlogWindowSlots-1]:
+		return min(blockLimit, max(limit, MinOverloadedLength)), true
 	}
-	return min(blockLimit, max(2*slices.Max(p.backlog.includedCounts[:]), blockLimit/16, bulkQueueLength))
+	return blockLimit, false
 }

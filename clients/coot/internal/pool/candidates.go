@@ -81,6 +81,9 @@ func (p *Pool) admitCandidates(origin quotaKey, transfers []types.SignedTransfer
 	p.quotas[origin] = used
 }
 
+// VerifyCandidates returns once every forwarded transfer that the node has received is verified.
+func (p *Pool) VerifyCandidates() { p.verifyCandidates(1) }
+
 func (p *Pool) countUnverified() int {
 	defer p.lockAndFollowHead()()
 	return len(p.unverified)

@@ -80,7 +80,7 @@ func (p *Pool) TakeUnsent(window ForwardingWindow) []types.SignedTransfer {
 	if window.IsHalted {
 		return p.takeLogPage()
 	}
-	limit := p.getForwardingLimit()
+	limit, _ := p.getBacklogLimit()
 	reserved := limit / 4
 	if window.IsLate {
 		reserved = limit / 32

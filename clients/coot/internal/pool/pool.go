@@ -179,6 +179,7 @@ func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *P
 		backlog:    backlogTracker{summaries: limits.NewCache[types.Root, blockSummary](maxBlockSummaries)},
 	}
 	p.setView(blockChain.GetView())
+	p.backlog.clockSlot = blockChain.Network.GetNonNegativeSlot(timeSource.Now())
 	p.reload(nil)
 	return p
 }
@@ -214,13 +215,16 @@ func (p *Pool) lockAndFollowHead() (unlock func()) {
 	}()
 	old, oldFinalized := p.view, p.view.FinalizedState
 	p.setView(p.chain.GetView())
-	if p.view.ReorgCount != old.ReorgCount {
-		p.log.forgetOrphanedMarks(p.chain)
-		p.reload(nil)
-		p.expireCandidates()
-	} else if p.view.Head.Root != old.Head.Root {
-		queuedCount, oldHead := p.queues.countAll(), &old.Head.Header // The old states are garbage during a reload.
-		p.followHead(old.HeadState)
+	queuedCount, isReorg := p.queues.countAll(), p.view.ReorgCount != old.ReorgCount
+	p.backlog.noteQueueLength(p.chain.Network.GetNonNegativeSlot(p.clock.Now()), queuedCount)
+	if isReorg || p.view.Head.Root != old.Head.Root {
+		oldHead := &old.Head.Header // The old states are garbage during a reload.
+		if isReorg {
+			p.log.forgetOrphanedMarks(p.chain)
+			p.reload(nil)
+		} else {
+			p.followHead(old.HeadState)
+		}
 		p.backlog.noteInclusions(oldHead, &p.view.Head.Header, queuedCount-p.queues.countAll())
 		p.expireCandidates()
 	}

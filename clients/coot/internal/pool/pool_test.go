@@ -80,6 +80,7 @@ func (f *fixture) expectStatuses(expected string, transfers ...types.SignedTrans
 
 func (f *fixture) expectSelection(expected ...types.SignedTransfer) {
 	f.t.Helper()
+	f.pool.VerifyCandidates()
 	if actual := f.pool.SelectForBlock(new(pool.Selection), f.chain.GetView().HeadState, 0, f.chain.GetBlockLimit(), nil).Transfers; !slices.Equal(actual, expected) {
 		f.t.Fatalf("FORWARD-5: selected %d transfers %v, expected %d", len(actual), actual, len(expected))
 	}
@@ -378,6 +379,32 @@ func TestBacklogLimitsForwardingToTwiceTheIncludedShare(t *testing.T) {
 			t.Fatalf("FORWARD-3: sent_count=%d after %d full blocks, expected %d", len(sent), index+1, expectedCount)
 		}
 	}
+}
+
+func TestQueuesThatBlocksLeaveWaitingAreOfferedInDoublingShares(t *testing.T) {
+	const blockLimit = 1500
+	f := &fixture{Network: testchain.New(t, 8, blockLimit), t: t, log: new(memstore.HeldLog)}
+	f.chain = f.Open(new(memstore.Store), chain.Options{})
+	f.restart()
+	own := signMany(f.NewSender(0), 1400)
+	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(own))), own...)
+	expectLimit := func(tip *testchain.Tip, expected int) {
+		t.Helper()
+		slot := tip.Header.GetSlot() + 1
+		sent := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: slot, IsResendDue: true, IsLate: true})
+		built := f.pool.SelectForBlock(new(pool.Selection), tip.State, slot, blockLimit, nil).Transfers
+		if len(sent) != expected || len(built) != expected {
+			t.Fatalf("FORWARD-3: slot=%d sent_count=%d built_count=%d, expected %d", slot, len(sent), len(built), expected)
+		}
+	}
+	tip := f.Genesis
+	for index, expected := range []int{1400, 1400, 1400, 256} {
+		tip = f.importBlock(tip, uint64(index+1))
+		expectLimit(tip, expected)
+	}
+	expectLimit(f.importBlock(tip, 5, own[:256]...), 512)
+	// The transfers of an orphaned block no longer count as included.
+	expectLimit(f.importBlock(f.importBlock(tip, 6), 7), 256)
 }
 
 func TestHaltedNodeForwardsTheQueuesOnDisk(t *testing.T) {

@@ -129,17 +129,20 @@ func (s *Selection) rebase(parent *state.State) {
 	}
 }
 
-// SelectForBlock returns the transfers that continue selection on parent, until both together have limit (FORWARD-5).
+// SelectForBlock returns the transfers that continue selection on parent, until both together have limit (FORWARD-5). Call VerifyCandidates first.
 // Every returned signature has verified under the parent state's key. isExcluded, if not nil, names members to leave out.
 func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot uint64, limit int, isExcluded func(member uint64) bool) types.HashedTransfers {
 	if selection.parent != parent {
 		selection.rebase(parent)
 	}
 	limit -= selection.Count
-	p.verifyCandidates(1)
 	isStreaming := p.IsStreaming()
 	defer p.lockAndFollowHead()()
-	senders := slices.AppendSeq(slices.Collect(maps.Keys(p.queues.lists)), maps.Keys(p.candidates.lists))
+	queues := p.queues.lists
+	if ownLimit, isCongested := p.getBacklogLimit(); isCongested && ownLimit < p.queues.totalCount {
+		queues = p.truncateQueues(slot, ownLimit)
+	}
+	senders := slices.AppendSeq(slices.Collect(maps.Keys(queues)), maps.Keys(p.candidates.lists))
 	slices.Sort(senders)
 	senders = slices.Compact(senders)
 	chains, items := make(memberChains, len(parent.Members)), make([]*item, 0, max(0, p.queues.totalCount+p.candidates.totalCount-selection.Count))
@@ -149,7 +152,7 @@ func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot ui
 		if account == nil || isExcluded != nil && isExcluded(account.Member) {
 			continue
 		}
-		lists, start := [2]*senderList{p.queues.lists[sender], p.candidates.lists[sender]}, len(items)
+		lists, start := [2]*senderList{queues[sender], p.candidates.lists[sender]}, len(items)
 		for next := selection.getNextLink(sender, account); len(items)-start < limit; {
 			successor := findSuccessor(lists, account.PublicKey, next)
 			if successor == nil {
@@ -178,6 +181,28 @@ func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot ui
 		batch.Transfers[index], batch.Hashes[index] = current.SignedTransfer, current.hash
 	}
 	return batch
+}
+
+// truncateQueues returns fair prefixes of the queues with limit transfers in all. They share the queues' memory.
+func (p *Pool) truncateQueues(slot uint64, limit int) map[uint64]*senderList {
+	chains, truncated := make(memberChains, len(p.view.HeadState.Members)), map[uint64]*senderList{}
+	for _, sender := range slices.Sorted(maps.Keys(p.queues.lists)) {
+		queue := p.queues.lists[sender]
+		chain := make([]*item, min(len(queue.items), limit))
+		for index := range chain {
+			chain[index] = &queue.items[index]
+		}
+		chains.add(queue.member, chain)
+	}
+	for _, selected := range chains.selectFairly(slot, limit) {
+		sender := selected.Transfer.GetSender()
+		queue := p.queues.lists[sender]
+		if truncated[sender] == nil {
+			truncated[sender] = &senderList{key: queue.key}
+		}
+		truncated[sender].items = queue.items[:len(truncated[sender].items)+1]
+	}
+	return truncated
 }
 
 func findSuccessor(lists [2]*senderList, key types.EdKey, next link) *item {
