@@ -39,7 +39,7 @@ type earlyProof struct {
 	position types.Position
 }
 
-// raceNodes follows the finality of a second node, for CallFastest, and moves to it if it is clearly faster. It keeps
+// raceNodes follows the finality of a second node, for ReadFromFasterNode, and moves to it if it is clearly faster. It keeps
 // a near node that is about as fast as the current one, and otherwise tries the next. It pauses in a backlog or a backoff.
 func (p *Pool) raceNodes(ctx context.Context) {
 	var nextMoveTime time.Time
@@ -148,19 +148,26 @@ func (w *watcher) findEarlyProof() *earlyProof {
 	return nil
 }
 
-// CallFastest is Call for reading the latest finalized blocks through a watched pool. If a near node has just proved a block
-// that the current one has not reported, call gets a short time there first. call must verify what it reads.
-func CallFastest[T any](ctx context.Context, p *Pool, call func(context.Context, *Client) (T, error)) (T, error) {
-	if early := p.watcher.findEarlyProof(); early != nil {
-		earlyContext, cancel := context.WithTimeout(ctx, hedgeDelay+2*p.getImportTime())
-		result, err := call(earlyContext, early.node.client)
-		cancel()
-		if err == nil {
-			return result, nil
-		}
-		p.watcher.earlyProof.CompareAndSwap(early, nil)
+// ReadFromFasterNode is for reading the latest finalized blocks through a watched pool. If a near node has just proved a block
+// that the current one has not reported, read gets a short time there. read must verify what it reads. Unless isRead, use Call.
+func (p *Pool) ReadFromFasterNode(ctx context.Context, read func(context.Context, *Client) error) (isRead bool) {
+	early := p.watcher.findEarlyProof()
+	if early == nil || !p.isCandidate(early.node) {
+		return false
 	}
-	return Call(ctx, p, func(client *Client) (T, error) { return call(ctx, client) })
+	readContext, cancel := context.WithTimeout(ctx, hedgeDelay+2*p.getImportTime())
+	defer cancel()
+	err := read(readContext, early.node.client)
+	if err != nil && ctx.Err() == nil {
+		p.deferNode(early.node) // Otherwise a faulty node could delay every result.
+	}
+	return err == nil
+}
+
+func (p *Pool) isCandidate(node *poolNode) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(node.failedAt) >= failurePenalty
 }
 
 // findArrivalTime returns when an event first covered position, or else the present time.

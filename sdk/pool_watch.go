@@ -67,7 +67,7 @@ func (w *watcher) notifySubscribers(event Event) {
 
 // Watch passes the current node's TopicHead and TopicFinalizedBlock events, and TopicNodeChange, to
 // notify until stop is called. notify must not block. An event is an unproved hint, and may lack its Block.
-// A TopicFinalizedBlock may also come early from another node, for CallFastest.
+// A TopicFinalizedBlock may also come early from another node, for ReadFromFasterNode.
 // Meanwhile the pool leaves a node that is silent, not ready, behind or clearly slower than another, and returns
 // to its first node when that has recovered. The pool must have a Verifier.
 func (p *Pool) Watch(notify func(Event)) (stop func()) {

@@ -265,6 +265,34 @@ func TestResultComesFromTheNodeThatProvesItFirst(t *testing.T) {
 	})
 }
 
+func TestNodeThatProvesFirstButServesNoBlockDelaysOneResult(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const eventDelay = 20 * time.Millisecond
+		var hungCount atomic.Int32
+		box := f.openThrough(f.newPath(), 0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+			if strings.HasPrefix(request.URL.String(), f.Nodes[1].URL()+"/puddlewick/v1/blocks/") {
+				hungCount.Add(1)
+				<-request.Context().Done()
+			}
+			response, err := f.RoundTrip(request)
+			if err == nil && f.isForFirstNode(request) && request.URL.Path == "/eth/v1/events" {
+				response.Body = delayedBody{response.Body, func() time.Duration { return eventDelay }}
+			}
+			if err == nil && f.isForFirstNode(request) && strings.Contains(request.URL.Path, "/blocks/") {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return response, err
+		}))
+		f.streamSegments()
+		for number := range 20 {
+			f.timePayment(box, number)
+		}
+		if count := hungCount.Load(); count != 1 {
+			f.t.Errorf("%d block requests went to the faulty node, expected 1", count)
+		}
+	})
+}
+
 func TestPaymentDoesNotWaitForTheSlowAcknowledgementOfAnotherAccount(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		const answerDelay = 300 * time.Millisecond

@@ -134,13 +134,20 @@ func (r *outgoingReader) readLatest(ctx context.Context) (err error) {
 			_ = r.update(ctx, r.observer.handleReadFailure) // The caller gets the error of the read.
 		}
 	}()
-	isFarBehind, err := sdk.CallFastest(ctx, r.nodes, func(ctx context.Context, client *sdk.Client) (bool, error) {
-		isFarBehind, err := r.readUnreadBlocks(ctx, client, true)
-		if errors.Is(err, sdk.ErrHistoryUnavailable) {
-			return true, nil // The member may have sent nothing in the blocks that the node lacks.
-		}
-		return isFarBehind, err
-	})
+	var isFarBehind bool
+	read := func(ctx context.Context, client *sdk.Client) (err error) {
+		isFarBehind, err = r.readUnreadBlocks(ctx, client, true)
+		return err
+	}
+	if !r.nodes.ReadFromFasterNode(ctx, read) {
+		err = r.callNode(ctx, func(client *sdk.Client) error {
+			if err := read(ctx, client); !errors.Is(err, sdk.ErrHistoryUnavailable) {
+				return err
+			}
+			isFarBehind = true // The member may have sent nothing in the blocks that the node lacks.
+			return nil
+		})
+	}
 	if err != nil || !isFarBehind {
 		return err
 	}
