@@ -55,27 +55,29 @@ func (c *call) encodeSSZ(pointer any) error {
 
 // writeItems answers with a data array of count items and then the members in suffix. It encodes them in
 // chunks, because a whole response would take several times the memory of its source.
-func writeItems[T any](c *call, count int, getItem func(index int) T, suffix string) error {
+func (c *call) writeItems(count int, appendItem func(output []byte, index int) []byte, suffix string) error {
 	c.writer.Header().Set("Content-Type", mediaJSON)
 	_, err := io.WriteString(c.writer, `{"data":[`)
-	var buffer bytes.Buffer
-	var items []T
-	for start := 0; start < count && err == nil; start += len(items) {
-		items = items[:0]
+	var chunk []byte
+	for start := 0; start < count && err == nil; start += responseChunkItems {
+		chunk = chunk[:0]
 		for index := start; index < min(count, start+responseChunkItems); index++ {
-			items = append(items, getItem(index))
+			if index > 0 {
+				chunk = append(chunk, ',')
+			}
+			chunk = appendItem(chunk, index)
 		}
-		buffer.Reset()
-		_ = json.NewEncoder(&buffer).Encode(items)
-		encoded := bytes.TrimSuffix(buffer.Bytes(), []byte("]\n"))
-		encoded[0] = ',' // In the place of the chunk's bracket.
-		if start == 0 {
-			encoded = encoded[1:]
-		}
-		_, err = c.writer.Write(encoded)
+		_, err = c.writer.Write(chunk)
 	}
 	_, _ = io.WriteString(c.writer, "]"+suffix+"}\n")
 	return nil
+}
+
+// appendJSON takes a value whose type cannot fail to encode.
+func appendJSON(output []byte, value any) []byte {
+	buffer := bytes.NewBuffer(output)
+	_ = json.NewEncoder(buffer).Encode(value)
+	return bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))
 }
 
 // acceptsSSZ lets the most specific matching range decide.

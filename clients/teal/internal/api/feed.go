@@ -98,7 +98,9 @@ func (c *call) getFeed() error {
 	}
 	suffix := fmt.Sprintf(`,"finalized":true,"execution_optimistic":false,"next_cursor":"%s","is_complete":%t,"finalized_slot":"%d","finalized_position":"%d"`,
 		c.formatCursor(page.next), page.next.position.IsAfter(finalized), finalized.GetSlot(), finalized)
-	return writeItems(c, len(page.inclusions), func(index int) feedItem { return newFeedItem(&page.inclusions[index]) }, suffix)
+	return c.writeItems(len(page.inclusions), func(output []byte, index int) []byte {
+		return appendJSON(output, new(newFeedItem(&page.inclusions[index])))
+	}, suffix)
 }
 
 // feedPage is a response before it is formatted, which more than doubles its size.

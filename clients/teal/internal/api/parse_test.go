@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/node"
+	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -97,5 +98,12 @@ func TestUnknownFieldsShareOneEntry(t *testing.T) {
 	var values fieldValues
 	if err := json.Unmarshal([]byte(`{"a":1,"nonce":"2","b":{},"c":3}`), &values); err != nil || len(values) != 2 {
 		t.Errorf("entries=%d and error=%v, expected 2", len(values), err)
+	}
+}
+
+func TestPendingAnswerHasTheEncodingOfEveryOther(t *testing.T) {
+	pending := &pool.Answer{ID: types.TransferID{1, 0xab}, Status: pool.StatusPending}
+	if actual, expected := string(appendAnswer(nil, pending)), string(appendJSON(nil, formatAnswer(pending))); actual != expected {
+		t.Errorf("answer=%s, expected %s", actual, expected)
 	}
 }

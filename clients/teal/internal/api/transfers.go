@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"math"
 	"mime"
@@ -87,13 +88,23 @@ func formatAnswer(source *pool.Answer) (formatted answer) {
 
 // writeAnswers interleaves the answers for the well-formed items with the other items' errors.
 func (c *call) writeAnswers(itemErrors []error, answers []pool.Answer) error {
-	return writeItems(c, len(itemErrors), func(index int) (formatted answer) {
+	return c.writeItems(len(itemErrors), func(output []byte, index int) []byte {
 		if itemErrors[index] != nil {
-			return formatItemError(itemErrors[index])
+			return appendJSON(output, new(formatItemError(itemErrors[index])))
 		}
-		formatted, answers = formatAnswer(&answers[0]), answers[1:]
-		return formatted
+		next := &answers[0]
+		answers = answers[1:]
+		return appendAnswer(output, next)
 	}, "")
+}
+
+// appendAnswer encodes the usual answer to a submission without reflection, which takes 3% of a loaded node's CPU time.
+func appendAnswer(output []byte, source *pool.Answer) []byte {
+	if source.Err != nil || source.Status != pool.StatusPending {
+		return appendJSON(output, new(formatAnswer(source)))
+	}
+	output = hex.AppendEncode(append(output, `{"id":"0x`...), source.ID[:])
+	return append(output, `","status":"pending","finalized":false}`...)
 }
 
 // withBody passes handle the request's body and its media type, which must be one of mediaTypes.

@@ -228,6 +228,13 @@ func (l *Log) Append(transfer *types.TransferRecord, verifiedKey *types.EdKey) {
 	l.buffer = append(append(l.buffer, transfer[:]...), verifiedKey[:]...)
 }
 
+// Reserve makes room for recordCount calls of Append.
+func (l *Log) Reserve(recordCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.buffer = slices.Grow(l.buffer, recordCount*RecordSize)
+}
+
 // Sync makes everything appended so far durable. Concurrent callers share one fsync.
 func (l *Log) Sync() error {
 	l.fileMutex.Lock()

@@ -68,6 +68,7 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	s := &submission{Pool: p, Chain: current, batch: batch, held: held, extended: map[uint64]uint64{}, memberStaleCounts: map[uint64]int{}}
 	batch.predecessors = map[uint64]predecessorRange{}
 	s.countStale()
+	p.log.Reserve(len(ids))
 	answers := make([]Answer, len(ids))
 	for index, id := range ids {
 		wasChainHeld := s.isChainHeld(id.GetSenderNonce().Sender)
