@@ -71,7 +71,12 @@ func (c *candidateService) verifyAfterImports() {
 	}
 	if !isAboutToBuild {
 		root := pending[len(pending)-1].Header.ComputeRoot()
-		n.imports.waitWhile(func() time.Duration { return n.Chain.GetSyncDelay(root) })
+		n.imports.waitWhile(func() time.Duration {
+			if n.imports.isPending(root) {
+				return n.Network.GetDuration(1)
+			}
+			return 0
+		})
 	}
 	c.verifyCollected()
 }

@@ -51,13 +51,15 @@ func (s *scheduler) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		slot := s.GetClockSlot()
 		s.startSlot(slot)
+		previousOffset := slotStart
 		for _, phase := range phases {
 			select {
 			case <-ctx.Done():
 				return
 			// After a clock step, the bound keeps ticks at most one slot apart.
-			case <-time.After(min(s.getTimeUntil(slot, phase.offset), s.getSlotDuration(halfSlot)+time.Millisecond)):
+			case <-time.After(min(s.getTimeUntil(slot, phase.offset), s.getSlotDuration(phase.offset-previousOffset)+time.Millisecond)):
 			}
+			previousOffset = phase.offset
 			// A slot that overran still gets its maintenance, which an overloaded node needs most.
 			if s.GetClockSlot() != slot && phase.offset > halfSlot {
 				break

@@ -165,6 +165,7 @@ func (f *chainFetch) receiveBlock(payload []byte) error {
 	mayHaveNewer := !f.isReady() && int64(block.Header.GetSlot()) < f.startSlot+maxTransitSlots
 	isLast := !block.Header.Position.IsBefore(f.end) && !mayHaveNewer || f.restartCount > maxFetchRestarts
 	isBatchDue := f.addToBatch(block)
+	f.isFrameRedundant = true // Until its import shows otherwise.
 	if isLast || isBatchDue {
 		if err := f.importBatch(); err != nil {
 			return err
