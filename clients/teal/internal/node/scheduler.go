@@ -92,6 +92,7 @@ func (s *scheduler) startSlot(slot int64) {
 		} else {
 			service.pool.DropPassed()
 		}
+		service.pool.NoteSlotStart(slot)
 		s.forwarding.startSlot()
 		s.previews.expirePreviews()
 		demand := service.buildDialDemand()

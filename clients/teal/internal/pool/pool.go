@@ -60,6 +60,7 @@ type Pool struct {
 	unplanned    []uint64
 	recentBlocks [recentBlockCount]recentBlock // Newest first.
 
+	slotStarts [recentBlockCount]slotStart // Newest first.
 	// passed is the selection of LoadPassed, and passedCursor the number of such records before the next one.
 	passed       types.Transfers
 	passedCursor int
