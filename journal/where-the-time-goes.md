@@ -129,3 +129,9 @@ In the third loss, two view changes in a row included 2,048 transfers in 5.2 s. 
 ## 10,000 a second again
 
 **The question:** do SEGMENT-CONFIRM-1 and pushes of up to 12,288 transfers meet the target of 2 s?
+
+At `683b9634` the p50 was 0.70 s, the **p99 1.46 s** and the maximum 2.05 s, with 14.7 segments a slot. Every result was right. The median confirmation took 24 ms instead of 164, and the median node imported 114 ms after the signature instead of 221. These hosts had AVX-512 and needed about half of the CPU time, so the gain is not the code's alone.
+
+## Losses in a burst again
+
+**The question:** with those pushes and a shorter timeout for backups, does a loss in a burst meet 4 s, and does a backup's large second segment collide with the next backup's turn?
