@@ -20,4 +20,4 @@ The second run still **failed** another expectation: `same_slot_finality_share` 
 
 **What remained.** We expected the fix to pass `no-inbound-member.yaml`. But that file also makes one node of another member unreachable, and the two certificates are in the two blocks of that node's group. Neither side can dial the other. A fix needs the builder's own nodes to pass foreign sums on, or a signer to prefer a builder that can be dialled.
 
-**Second fix.** A node tells its signers when nobody has dialled it (SERVE-14), and they then build through another (SIGNER-NODES-3). In one run before and one after, `no-inbound-member.yaml` had 1 and 0 certificates without the member. `TestNodeThatCannotBeDialledBuildsLast` and the conformance case `grid/reachability` test the two sides. The same runs showed [bug 985](bug-985-no-transfers-without-inbound.md).
+**Second fix.** A node tells its signers when nobody has dialled it (SERVE-14), and they then build through another (SIGNER-NODES-3). `no-inbound-member.yaml` had one certificate without the member in a run before, and none in two after. It passes on cores of its own. `TestNodeThatCannotBeDialledBuildsLast` and the conformance case `grid/reachability` test the two sides. The same runs showed [bug 985](bug-985-no-transfers-without-inbound.md).

@@ -35,6 +35,8 @@ Signers tell their nodes their slot. In a stall, nodes relay that in two hops an
 | `finality/site-with-wrong-clock.yaml` | The head was at slot 3,632, and nothing was final 190 slots after the correction | Finality resumed in 1.9 slots |
 | `finality/drifting-site.yaml`, 36 slots ahead | No slot from 12 to 28 after the correction was final in time | Final within 4 slots of the correction |
 
+With all three clients, on cores of their own, both pass, and `finality/stale-nodes.yaml` resumes in 2.0 slots. On a machine with a load average near 300 it took 8.6, and `drifting-site.yaml` missed its share of timely slots. In both, signing resumed on time, and the vote rounds then took seconds.
+
 ## What remains
 
 Clocks that drift while their site is also cut off look like right clocks in a partition, where blocks must continue (P5). Before version 3 nothing is relayed, because peers of earlier releases would be missing from the count.

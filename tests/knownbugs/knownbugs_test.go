@@ -31,7 +31,7 @@ var optInReproductions = []reproduction{
 	{"403", "cpu_shortage", restrictToOneCore(newScenarioTest("scenarios/known-bugs/cpu-shortage.yaml", "resume_slots"))},
 	{"404", "stall_flat_memory", newScenarioTest("scenarios/stall-flat-memory.yaml", "memory_ratio")},
 	{"407", "faulty_members", newScenarioTest("scenarios/faulty-members.yaml", "same_slot_finality_share")},
-	{"985", "no_inbound_member", newScenarioTest("scenarios/finality/no-inbound-member.yaml", "same_slot_finality_share")},
+	{"985", "no_inbound_proposer", newScenarioTest("scenarios/known-bugs/no-inbound-proposer.yaml", "finality_p99_seconds")},
 }
 
 func TestKnownBugs(t *testing.T) {
