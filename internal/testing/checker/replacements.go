@@ -40,6 +40,17 @@ func (a *audit) isExpectedConflict(submitted *transfer, answer recording.Answer)
 	return (isSuperseded || isRefused) && a.forkedSenders[submitted.ID.Sender()]
 }
 
+// isRefusedBeforeUpgrade reports whether answer is unknown_sender from a node that had not finalized
+// a version 3 block while another had. Such a node reads a writer as part of the sender (SIGN-WORDS-1).
+func (a *audit) isRefusedBeforeUpgrade(answer recording.Answer) bool {
+	if sdk.Code(answer.Error) != sdk.ErrUnknownSender || a.Genesis.GetProtocolVersion() >= types.Version3 {
+		return false
+	}
+	firstHeight := slices.IndexFunc(a.finalized, func(block finalizedBlock) bool { return block.header.Position.IsSegment() })
+	claim, hasClaim := a.getPrecedingClaim(answer.Node, getRequestTime(answer), answer.TimeMs)
+	return firstHeight >= 0 && a.finalityTimes[firstHeight] <= answer.TimeMs+maxQueryLagMs && (!hasClaim || claim.height < firstHeight)
+}
+
 // removeReplacedTransfers keeps one transfer of each row, and tests that the ledger decided no other. It invalidates transferIndex.
 func (a *audit) removeReplacedTransfers() {
 	isRemoved := map[types.TransferID]bool{}

@@ -31,3 +31,14 @@ func TestRowWithAReplacedTransferHasOneResult(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANodeThatLagsInAnUpgradeMayRefuseAWriter(t *testing.T) {
+	a := newSegmentAudit(types.NewPlainPosition(1), types.NewSegmentPosition(2, 0, 1))
+	a.Genesis, a.finalityTimes[2] = &types.Genesis{}, 2000
+	a.nodeClaims = [][]nodeClaim{{{timeMs: 1000, height: 1}, {timeMs: 3000, height: 2}}}
+	for timeMs, expected := range map[int64]bool{1500: false, 2500: true, 4000: false} {
+		if isExcused := a.isRefusedBeforeUpgrade(recording.Answer{Error: "unknown_sender", StartMs: timeMs, TimeMs: timeMs}); isExcused != expected {
+			t.Errorf("time_ms=%d: is_excused=%t, expected %t", timeMs, isExcused, expected)
+		}
+	}
+}

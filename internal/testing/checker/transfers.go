@@ -119,7 +119,7 @@ func (a *audit) checkAnswer(submitted *transfer, answer recording.Answer) {
 	if !answer.IsProved && a.hasFault(answer.Node, recording.ProcessNode, getRequestTime(answer), answer.TimeMs, recording.LieToBanks) {
 		return
 	}
-	if a.isExpectedConflict(submitted, answer) {
+	if a.isExpectedConflict(submitted, answer) || a.isRefusedBeforeUpgrade(answer) {
 		return
 	}
 	switch answer.Status {

@@ -48,6 +48,8 @@ type bank struct {
 	uncheckedRows []statusEvent
 	// forkedSenders have had a transfer of protocol version 2 replaced by one with a writer, so that two chains compete.
 	forkedSenders map[uint64]bool
+	// hasUpgraded is set by the first transfer with a writer on a chain that began before version 3. A node that lags refuses those.
+	hasUpgraded bool
 }
 
 // accountKeys implements sdk.Keys.

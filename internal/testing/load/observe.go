@@ -26,7 +26,10 @@ func (b *bank) handleSigned(signed types.SignedTransfer, id types.TransferID) {
 	row := getRow(signed.Transfer.Reference)
 	b.mutex.Lock()
 	e, exists := b.entries[row]
-	if e.isSigned && b.Verifier.GetGenesisVersion() < types.Version3 {
+	if signed.Transfer.Writer != 0 && b.Verifier.GetGenesisVersion() < types.Version3 {
+		b.hasUpgraded = true
+	}
+	if e.isSigned && b.hasUpgraded {
 		b.forkedSenders[id.Sender()] = true
 	}
 	if exists {
@@ -39,14 +42,15 @@ func (b *bank) handleSigned(signed types.SignedTransfer, id types.TransferID) {
 	}
 }
 
-// isExpectedConflict reports whether status says that the other chain of a forked sender is in the way.
-func (b *bank) isExpectedConflict(status sdk.TransferStatus) bool {
-	if status.Reason != sdk.ReasonSuperseded && !slices.Contains([]sdk.Code{sdk.ErrNonceReused, sdk.ErrNonceConflict, sdk.ErrWrongPreviousHash}, status.Code) {
+// isCausedByUpgrade reports whether status says that the other chain of a forked sender is in the way, or that the node cannot read a writer yet.
+func (b *bank) isCausedByUpgrade(status sdk.TransferStatus) bool {
+	isConflict := status.Reason == sdk.ReasonSuperseded || slices.Contains([]sdk.Code{sdk.ErrNonceReused, sdk.ErrNonceConflict, sdk.ErrWrongPreviousHash}, status.Code)
+	if !isConflict && status.Code != sdk.ErrUnknownSender {
 		return false
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.forkedSenders[status.ID.Sender()]
+	return b.hasUpgraded && (!isConflict || b.forkedSenders[status.ID.Sender()])
 }
 
 func (b *bank) reportAnswer(answer Answer) {
@@ -65,7 +69,7 @@ func (b *bank) handleExchange(exchange outbox.Exchange) {
 		id := exchange.IDs[index]
 		b.reportAnswer(Answer{RequestTime: exchange.RequestTime, Time: exchange.AnswerTime, Node: node, Row: getRow(exchange.UETRs[index]), Source: source, TransferStatus: status})
 		switch {
-		case status.ID == id && b.isExpectedConflict(status):
+		case status.ID == id && b.isCausedByUpgrade(status):
 		case status.ID != id || status.Reason == sdk.ReasonSuperseded:
 			b.addNodeProblem(node, fmt.Errorf("node=%d answered about id=%s with id=%s status=%q reason=%q error=%q", node, id, status.ID, status.Status, status.Reason, string(status.Code)))
 		case exchange.IsSubmission && status.Code != "" && !status.Retryable:

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"puddlewick.example/puddlewick/protocol/bls"
 	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/protocol/bls"
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
