@@ -15,6 +15,8 @@ const (
 	maxBackupLeadSlots = 4
 	// maxPromptRouteCount routes for one slot may follow each other within a slot. Nodes accept eight (GOSSIP-ROUTE-3).
 	maxPromptRouteCount = 4
+	// routeRepeatIntervalCount segment intervals let slow nodes import the block that caused a late route (SEGMENT-ROUTE-1).
+	routeRepeatIntervalCount = 3
 )
 
 // routeState is what has been published for one proposal slot.
@@ -49,7 +51,19 @@ func (c *Core) isRouteSlot(slot uint64) bool {
 
 // isRouteDue keeps the gossip and the verification of the furthest route away from the slot's initial segment, which is its slowest.
 func (c *Core) isRouteDue(slot uint64) bool {
-	return c.clockSlot < 1 || int64(slot) < c.clockSlot+maxBackupLeadSlots || c.hasReached(c.getSlotStartMs(c.clockSlot)+c.slotMs/4)
+	return c.clockSlot < 1 || int64(slot) < c.clockSlot+maxBackupLeadSlots || c.hasReached(c.getRouteDueMs(slot))
+}
+
+func (c *Core) getRouteDueMs(slot uint64) int64 {
+	return c.getSlotStartMs(int64(slot)-maxBackupLeadSlots) + c.slotMs/4
+}
+
+// isRouteRepeatDue reports whether the only route so far was late, and is old enough to be repeated. A new block has
+// then probably made the group a possible proposer, and nodes that lacked it have ignored the route (GOSSIP-ROUTE-2).
+func (c *Core) isRouteRepeatDue(state *routeState) bool {
+	isLate := state.signedClockSlot >= 1 && state.signedTimeMs > c.getRouteDueMs(state.slot)+c.schedule.intervalMs
+	return c.schedule.segmentLimit > 1 && state.signedCount == 1 && isLate &&
+		c.hasReached(state.signedTimeMs+routeRepeatIntervalCount*c.schedule.intervalMs)
 }
 
 func (c *Core) getRouteState(slot uint64) *routeState {
@@ -89,7 +103,7 @@ func (c *Core) needsAnotherRoute(state *routeState, connections []*connection) b
 	// A route from before the genesis may have been published before gossip had a mesh.
 	isFromBeforeGenesis := state.signedClockSlot < 0 && c.clockSlot >= 0
 	if !hasGainedNodes && !isFromBeforeGenesis && c.isUsable(state.connections[0]) {
-		return false
+		return c.isRouteRepeatDue(state)
 	}
 	return c.clockSlot != state.signedClockSlot || state.signedCount < maxPromptRouteCount && c.hasReached(state.signedTimeMs+c.schedule.intervalMs)
 }

@@ -227,6 +227,22 @@ func TestFurthestRouteFollowsTheInitialSegment(t *testing.T) {
 	requireCounts[*direct.SubmitRoute](h.harness, 0, 0, 0)
 	h.advanceTime(1)
 	requireCounts[*direct.SubmitRoute](h.harness, 1, 1, 1)
+	h.advanceTo(streamingSlot, testSlotMs-1)
+	requireCounts[*direct.SubmitRoute](h.harness, 1, 1, 1)
+}
+
+func TestLateRouteIsRepeatedOnce(t *testing.T) {
+	h := newStreamingHarness(t, testRoundMs)
+	for _, node := range h.nodes {
+		node.proposalSlots = []uint64{streamingSlot + 2}
+	}
+	h.sendStatuses()
+	h.advanceTime(routeRepeatIntervalCount*testIntervalMs - 1)
+	requireCounts[*direct.SubmitRoute](h.harness, 1, 1, 1)
+	h.advanceTime(1)
+	requireCounts[*direct.SubmitRoute](h.harness, 2, 2, 2)
+	h.advanceTo(streamingSlot+1, 0)
+	requireCounts[*direct.SubmitRoute](h.harness, 2, 2, 2)
 }
 
 func TestSegmentOnAnotherParentIsNotSigned(t *testing.T) {
