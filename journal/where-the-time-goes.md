@@ -138,7 +138,7 @@ At `683b9634` the p50 was 0.70 s, the **p99 1.46 s** and the maximum 2.05 s, wit
 
 At `e1ba8dd5` the p99 was 4.53, 3.54 and 8.33 s, on the most contended hosts so far (17% stolen, and over 35% on eight). Every promise held. No backups collided, a view change at a slot's start came after 0.7 to 0.9 s, and a backlog of 12,000 was certified in 1.8 s. The third loss had three lost proposers in a row.
 
-**Its slowest transfers met an ignored route.** A view change had recorded who was missing, which made another group a possible proposer. That group published its route 170 ms after the block was signed. A node that has not imported the block ignores such a route, gossip does not deliver it again, and a node asks only for the next slot's. Of the 40 banks' nodes, 35 forwarded to that backup within 0.2 s, two after 3 and 5 s, and two never. So those two banks missed a whole slot. Without them the p99 was 5.96 s. The signer now repeats a late route once.
+**Its slowest transfers met an ignored route.** A view change had recorded who was missing, which made another group a possible proposer. That group published its route 170 ms after the block was signed. A node that has not imported the block ignores such a route, gossip does not deliver it again, and a node asks only for the next slot's. Of 42 nodes with transfers, 38 forwarded to that backup within a second, two after 3 and 5 s, and two never. So those two banks missed a whole slot. Without them the p99 was 5.96 s. The signer now repeats a late route once.
 
 ## The final run
 
