@@ -61,6 +61,8 @@ Each wait below was found by reading the path of one fault, and has a test on a 
 | The node is killed | The next status query, up to 0.25 s | The end of the event stream triggers it | Not measured alone |
 | Every node answers 429 | Nothing, but each attempt sent the batch to every node | Three nodes, then `Retry-After` | |
 
+The first form of that rule also counted large blocks, one a slot. At 40,000 transfers a second it made 17 needless moves in a minute.
+
 A node that does not forward cannot be told from a slow network while no block arrives. Moving then too would have every bank resend in each stall, so on an idle network such a node costs the wait for the next slot's first block.
 
 The load generator's banks share one cache of blocks, and each waited for another's download from a paused node. That put one bank's fault into all banks' figures. A caller now waits 50 ms for a download from another node.

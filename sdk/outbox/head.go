@@ -176,7 +176,7 @@ func (h *headReader) setBranch(branch []*blockView) {
 	}
 	if previous := h.block; head != previous {
 		h.block = head
-		h.session.countIdleBlock(hasInclusion, head.Position.GetSlot() != previous.Position.GetSlot())
+		h.session.countIdleBlock(hasInclusion, previous.Position, head.Position)
 		h.scheduler.unblockQueues()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -11,13 +12,20 @@ import (
 // The first of them may have been built before the submission.
 const maxIdleSlots = 4
 
+// maxUnstreamedTransfers in a slot's only block show an idle network. With more it is not streaming, and a correct node
+// may forward a transfer a slot later (FORWARD-3), so no omission is timed.
+const maxUnstreamedTransfers = 256
+
 // countIdleBlock leaves a node that acknowledges transfers and does not forward them, or keeps refusing them.
-func (s *nodeSession) countIdleBlock(hasInclusion, isNewSlot bool) {
+func (s *nodeSession) countIdleBlock(hasInclusion bool, previous, head types.Position) {
+	isNewSlot, hadSegments := head.GetSlot() != previous.GetSlot(), !previous.IsInitial()
 	if hasInclusion || s.options.Testing.DisableResubmission || !s.payments.isAwaitingInclusion() {
 		s.idleSlotCount, s.omission = 0, omission{}
 		return
 	}
-	if o := &s.omission; !o.countedFrom.IsZero() && o.blockTime.IsZero() && s.commandTime.After(o.countedFrom) {
+	if o := &s.omission; isNewSlot && s.verifier.GetRecentTransferCount() > maxUnstreamedTransfers && !hadSegments {
+		*o = omission{}
+	} else if !o.countedFrom.IsZero() && o.blockTime.IsZero() && s.commandTime.After(o.countedFrom) {
 		o.blockTime = s.commandTime
 	}
 	if isNewSlot { // A slot's segments follow each other faster than a transfer is forwarded.

@@ -140,6 +140,26 @@ func TestNodeThatDoesNotForwardIsLeft(t *testing.T) {
 	})
 }
 
+func TestNodeIsNotLeftForOneLargeBlockOfASlot(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		nodes := f.NewPool(0, f.Network)
+		box, other := f.openWith(f.newPath(), outbox.Options{Nodes: nodes}), f.open(f.newPath(), 1)
+		f.advanceSlots(2)
+		f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true})
+		f.acknowledge(box, newPayments(0, 0, 1))
+		for round := range 2 {
+			f.acknowledge(other, newPayments(1, 1000*(round+1), 300))
+			time.Sleep(time.Second)
+			f.AddBlock()
+			f.FinalizeHead()
+		}
+		time.Sleep(time.Second)
+		if url := nodes.GetCurrent().URL(); url != f.Nodes[0].URL() {
+			f.t.Errorf("node=%s, expected the first one for four slots", url)
+		}
+	})
+}
+
 // streamSegments finalizes five segments in each slot until the test ends.
 func (f *fixture) streamSegments() {
 	segmentCount := 0
