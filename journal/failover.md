@@ -1,0 +1,39 @@
+# A failure costs seconds
+
+**The problem.** Backups already continued a silent proposer's block, but most of the fault rows had never run. We ran each on 60 nodes with 40 ms links, listed every slot with a slow transfer beside its segments' signatures and votes, and removed the wait that it showed. [where-the-time-goes.md](where-the-time-goes.md) has the same for 600 nodes in three sites. The 60-node runs shared a contended host, so they show causes; the manual has the figures.
+
+| The wait | How it showed | The change | Its own gain |
+|---|---|---|---|
+| The builder was outside its route | After nodes restarted, a signer returned to its first entry and built there. Nobody forwarded to that node, and a route was replaced at most once a slot: 9.3 s | Prefer the route's nodes, stay with them until the slot ends, and replace a route after one interval | Rolling kills of nodes: slowest 1.7 s |
+| Silent entries of a failover list | With 13 of 15 nodes paused, a signer took 5 s for each entry, and did not vote for 60 s | A response timeout of `4 * (R + T)`, at least 1 s, which doubles with each sweep | 1 s an entry, in the signer's tests |
+| A silent builder | The second was asked after 2 s, when a backup had taken over | Ask it after `I / 2 + R + G` | Computed: 0.3 s |
+| The timeout restarted with each slot | Computed: a proposer and two backups that are lost at 3.6 s leave a gap of 4.1 s | Up to one turn of earlier silence counts | Computed: 3.5 s |
+| Two clocks | With half of the clocks 0.9 s off, the peers' median was either half's. Early backups and late proposers split the votes 33 to 27 and 30 to 30 in two slots in a row: 15 s | The mean of the middle half (NET-STATUS-2) | See the manual |
+| Pushes to dead links | 8 to 13 of 40 members got no copy after a site was lost | Probes (SEGMENT-PROBE-1) | 280 to 335 of 420 nodes reached, then 409 to 419 |
+| A confirmation that could not arrive | At 10,000/s, 129 of 130 large segments waited 163 ms and were signed unconfirmed, and initial ones waited 436 ms | SEGMENT-CONFIRM-1 | Not isolated from the next row and faster hosts: 2.15 to 1.46 s |
+| Parts above 4,096 transfers | One such segment lengthened the cycle, so all later ones were as large | Push up to 12,288 | |
+| One late certificate | R was the longest of four rounds, so backups skipped their turns just after a loss | The second longest, and half of the bound at a slot's start | View changes at 0.7 to 0.9 s into a burst's slot, from 1.5 to 3.0 s |
+
+## Options that lost
+
+None of these was built.
+
+- **Shorter turns.** Signers may not vote for two branches of one slot (P3), so two backups that publish together cost the rest of the slot. With 30% of the stake lost, a split of 3.3% suffices. A view change needs about 250 ms to reach the next backup, whose timer differs by up to 100 ms. Turns of 375 ms would leave under 100 ms to gain at most 375.
+- **Not waiting for a proposer that recent certificates lack.** A certificate stops at a quorum, so a working but distant group is missing from all of them, and would lose each of its slots.
+- **A larger view change.** Its 1,024 transfers cost a burst one more round of 0.6 s. But a copy of 4,096 takes 310 to 600 ms on a link that has carried none, and a turn has 562.
+- **Pushing only after a probe's answer.** It is simpler, and adds 35 ms wherever no node of a member is near.
+- **The clamped mean of all peers' clocks.** It has half the sampling noise of the middle half's, but a faulty third could move two correct nodes 666 ms apart.
+- **More than three backups.** It changes the positions, and doubles the routes to which every node forwards.
+
+## What remains
+
+**A slot has four possible proposers.** With a third of the stake withholding, all four are faulty in 1.2% of the slots, so in about one minute of nine, and then transfers wait 8 to 9 s. Two runs of 13 slots at 30% each met that case. Lost groups stop being backups two slots after the loss, and proposers after five, but withholding ones vote and so stay.
+
+**A proposer that omits transfers keeps its slot.** With 7 of 20 members omitting one large bank's transfers for 20 slots, the p99 of all transfers was 7.0 s and the slowest took 19.1 s. Nodes logged 20 warnings about six of those members, and one each about two correct ones. So the alert compares members.
+
+A remedy would let a backup gossip up to 256 overdue transfers, once a slot. Two intervals later nodes would stop offering segments that omit them, and the usual view change would follow. That bounds the wait at about 2.5 s for each faulty member in the row. But a faulty backup could time its list so that the nodes disagree on one segment, which costs a correct proposer the rest of its slot, and there are three times as many backups as proposers. A consortium can remove a member that the alert names, so we did not build it.
+
+## Wrong guesses
+
+- That the faults' latency would be the backups' timeouts. The two worst results were a route's and the clocks'.
+- That a network's own rounds were slow in our first runs. The machine's one disk was saturated by other networks' fsyncs.
