@@ -112,13 +112,13 @@ type SegmentStatus types.SegmentStatus
 type SignerStatus types.SignerStatus
 
 // SignerClock is the signer's clock slot, which nodes relay in a stall (GRID-CLOCK-1).
-type SignerClock struct{ Slot uint64 }
+type SignerClock types.SignerClock
 
 // ClockSurvey has the stakes of the groups whose clocks agree with the node's, and are far behind it (SERVE-13).
-type ClockSurvey struct{ CurrentStake, LateStake, TotalStake uint64 }
+type ClockSurvey types.ClockSurvey
 
 // Reachability reports whether other members can dial the node (SERVE-14).
-type Reachability struct{ IsDialable bool }
+type Reachability types.Reachability
 
 // FrameKind implements Message.
 func (*Hello) FrameKind() Kind { return KindHello }

@@ -63,13 +63,8 @@ type UnverifiedSum types.MemberSum
 // SumRefusal asks for verified sums only (SEGMENT-SUM-2).
 type SumRefusal struct{}
 
-// GroupClock is the latest SignerClock of one group.
-type GroupClock struct{ GroupID, Slot uint64 }
-
 // GroupClocks relays signers' clocks in a stall (GRID-CLOCK-1).
-type GroupClocks struct {
-	Clocks []GroupClock `limit:"2048"`
-}
+type GroupClocks types.GroupClocks
 
 // FrameKind implements Message.
 func (*LinkState) FrameKind() Kind { return KindLinkState }

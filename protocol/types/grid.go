@@ -38,6 +38,17 @@ type Attendance struct {
 	GroupIDs []uint64 `json:"group_ids" limit:"4096"`
 }
 
+// GroupClock is the latest SignerClock of one group.
+type GroupClock struct {
+	GroupID uint64 `json:"group_id"`
+	Slot    uint64 `json:"slot"`
+}
+
+// GroupClocks relays signers' clocks in a stall (GRID-CLOCK-1).
+type GroupClocks struct {
+	Clocks []GroupClock `json:"clocks" limit:"2048"`
+}
+
 // LinkState opens a link of the grid, and lists the sender and the own nodes to which it has links.
 type LinkState struct {
 	CollectorPeriod uint64      `json:"collector_period"`

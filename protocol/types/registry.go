@@ -21,7 +21,7 @@ var containers = []any{
 	Proposal{}, SubmittedVote{}, Certified{}, PointVote{}, PointAggregate{}, PointCertificate{},
 	MemberSum{}, LinkState{}, Attendance{}, NodeClock{}, RecordAtRequest{},
 	Ledger{}, SetSegmentInterval{}, SuspendMember{}, BlockAccounts{}, Segments{}, Backing{}, SignerStatus{}, Time{},
-	Ping{}, SegmentRequest{}, SegmentStatus{},
+	Ping{}, SegmentRequest{}, SegmentStatus{}, SignerClock{}, ClockSurvey{}, Reachability{}, GroupClock{}, GroupClocks{},
 }
 
 // GetContainerNames returns the name of every container of the specification.

@@ -86,6 +86,23 @@ type SignerStatus struct {
 	HeadPosition Position `json:"head_slot"`
 }
 
+// SignerClock is a signer's clock slot (GRID-CLOCK-1).
+type SignerClock struct {
+	Slot uint64 `json:"slot"`
+}
+
+// ClockSurvey has the stakes of the current and the late groups (SERVE-13).
+type ClockSurvey struct {
+	CurrentStake uint64 `json:"current_stake"`
+	LateStake    uint64 `json:"late_stake"`
+	TotalStake   uint64 `json:"total_stake"`
+}
+
+// Reachability reports whether other members can dial a node (SERVE-14).
+type Reachability struct {
+	IsDialable bool `json:"is_dialable"`
+}
+
 // SegmentRequest asks a node for a segment that is not initial (SEGMENT-BUILD-1).
 type SegmentRequest struct {
 	Position   Position `json:"position"`

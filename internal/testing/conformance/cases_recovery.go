@@ -40,15 +40,15 @@ func checkGroupClocks(h *harness) {
 	const lateSlot = 7
 	h.startReadyNodeOn(networkOptions{clockSlot: 50, isProduction: true})
 	signer, own, foreign := h.attachSigner(0), h.dialLink(0), h.dialLink(1)
-	newClocks := func(clocks ...direct.GroupClock) *direct.GroupClocks { return &direct.GroupClocks{Clocks: clocks} }
-	signerClock, ownClock := direct.GroupClock{GroupID: 0, Slot: lateSlot}, direct.GroupClock{GroupID: 3, Slot: lateSlot + 1}
+	newClocks := func(clocks ...types.GroupClock) *direct.GroupClocks { return &direct.GroupClocks{Clocks: clocks} }
+	signerClock, ownClock := types.GroupClock{GroupID: 0, Slot: lateSlot}, types.GroupClock{GroupID: 3, Slot: lateSlot + 1}
 	sendClocks := func() {
 		h.waitForNewSlot()
 		h.sendFrame(signer, &direct.SignerClock{Slot: signerClock.Slot})
-		h.sendFrame(own, newClocks(direct.GroupClock{GroupID: 0, Slot: lateSlot - 1}, ownClock))
+		h.sendFrame(own, newClocks(types.GroupClock{GroupID: 0, Slot: lateSlot - 1}, ownClock))
 		// Group 2 is another member's, and group 4 is neither current nor late.
 		slot := h.getClockSlot()
-		h.sendFrame(foreign, newClocks(direct.GroupClock{GroupID: 1, Slot: slot}, direct.GroupClock{GroupID: 2, Slot: slot}, direct.GroupClock{GroupID: 4, Slot: slot + 20}))
+		h.sendFrame(foreign, newClocks(types.GroupClock{GroupID: 1, Slot: slot}, types.GroupClock{GroupID: 2, Slot: slot}, types.GroupClock{GroupID: 4, Slot: slot + 20}))
 	}
 	waitForLastFrame(h, "an own link gets the attached signers' clocks", own, newClocks(signerClock), sendClocks)
 	waitForLastFrame(h, "a foreign link gets the member's highest clocks", foreign, newClocks(signerClock, ownClock), sendClocks)

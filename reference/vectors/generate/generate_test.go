@@ -42,7 +42,8 @@ var rulesWithoutVectors = map[string]string{
 	"GRID-VOTE-1": "the runner has no signer", "GRID-PROPOSER-1": "the runner has no signer",
 	"GRID-CERT-2": "it only sends", "GRID-REPAIR-1": "it only sends", "GRID-ABSENT-1": "it serves only the log, the API and the metrics", "GRID-ABSENT-2": "it serves only the log, the API and the metrics",
 	"GRID-PROPOSER-2": "the runner has no signer", "PROOF-CLOSED-1": "it serves only readers of the API",
-	"CRED-6": "the runner has no connections", "GOSSIP-OPERATION-6": "it is optional, and about CPU time",
+	"GRID-CLOCK-1": "the runner has no signer",
+	"CRED-6":       "the runner has no connections", "GOSSIP-OPERATION-6": "it is optional, and about CPU time",
 }
 
 // checksWithoutFailingVectors gives the reason for each check that a vector can show only passing.
