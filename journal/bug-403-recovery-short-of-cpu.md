@@ -1,6 +1,6 @@
 # Bug 403: a network that is short of CPU time recovers slowly (open)
 
-**Found by** the runs in [overload.md](overload.md), and an independent test of syncing (model-labelled).
+**Found by** the runs in [overload-version-1.md](overload-version-1.md), and an independent test of syncing (model-labelled).
 
 **How it shows.** Finality resumes later than 16 slots after a partition. Beside other load, `stall-short.yaml` on ten coot nodes took up to 19.7 slots. When 20 nodes joined 40 on saturated cores, seven nodes were still syncing 135 slots later; with spare cores that scenario passed. In the hour's stall with default settings, on about half of 14 shared cores, 50 joiners needed up to 130 s against 60, and 15 of them, all teal, returned to syncing while they finalized the stall. No run gave a wrong answer.
 

@@ -11,7 +11,7 @@ A scenario tests the faults that its author thought of, on a machine of unknown 
 | Simulation | Thousands of seeds for each client; the last 2,000 each, at `4127aaf`, passed | One violation of P4, in teal's seed 71215: a node that was paused in the middle of a sync round became ready on answers from before the pause. The spec allowed it, and all three clients had it. SYNC-ROUND-4, a conformance case and a fix in each client followed |
 | Three hosts with power loss, slow disks, 5% packet loss and a one-way partition, without resubmission; a replaced machine | 99,465 transfers each, at `3c246fd` | Nothing in the last runs |
 | The hour's stall | 120 nodes | coot's peak memory was 1.28 times its healthy peak, against a limit of 1.25. A fix passed the short stall (1.15), and we took that for enough; the next full hour gave 1.35. The peak came after the stall, while full blocks drained the backlog, and not during it ([coot-store.md](coot-store.md)) |
-| 60 nodes with 1 s slots on too few cores | | An overload that sustains itself ([overload.md](overload.md)) |
+| 60 nodes with 1 s slots on too few cores | | An overload that sustains itself ([overload-version-1.md](overload-version-1.md)) |
 
 The lesson of the second row: three independent authors do not outvote a gap in the spec.
 

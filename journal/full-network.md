@@ -28,7 +28,7 @@ In the 4x burst, saturated proposers underfilled blocks (627 to 5,000 transfers 
 
 ## What failed
 - The first run of `full-network-failures.yaml` starved its own runner. Each of the 1,200 processes had its own session, and Linux shares CPU time among sessions, so submissions stopped for tens of seconds. Children now stay in the runner's session at a lower priority. We stopped that run at slot 162, after finality had resumed, because the disk was nearly full.
-- The second shared the machine with a 120-node stall and with compilers. It reached 100% CPU at slot 17 and was still there, without finality, when we stopped it at slot 59 ([overload.md](overload.md)).
+- The second shared the machine with a 120-node stall and with compilers. It reached 100% CPU at slot 17 and was still there, without finality, when we stopped it at slot 59 ([overload-version-1.md](overload-version-1.md)).
 
 ## Three sites
 Forty hosts, 80 ms round trips, 0.1% loss, `slots_per_checkpoint: 1`, one run each. The first two rows had 2-core hosts and the last 4-core ones, so the gain is not the code's alone.

@@ -38,7 +38,7 @@ Messages are copies of votes and aggregates for the released path, and all link 
 
 ## What they show
 
-- **Starved, the grid receives half as many messages.** The released path went from 104 in health to 138, and the grid from 56 to 70; no case gave the grid more than 72. The prototypes of [overload.md](overload.md) showed the released path's growth at 180 nodes: 20 to 26 accepted aggregates became 25 to 34, plus 30 to 43 ignored ones, and none of five runs recovered.
+- **Starved, the grid receives half as many messages.** The released path went from 104 in health to 138, and the grid from 56 to 70; no case gave the grid more than 72. The prototypes of [overload-version-1.md](overload-version-1.md) showed the released path's growth at 180 nodes: 20 to 26 accepted aggregates became 25 to 34, plus 30 to 43 ignored ones, and none of five runs recovered.
 - **A grid node makes 4 to 5 pairing checks a slot** in every case but one. In the first two slots of forging it made 13 a slot, and the correct nodes banned 201 links. Then it was back at 4.2.
 - **A round takes 20 to 50 ms** from a node's first own vote with dead, silent or dishonest members, about 100 ms while forgers are found, and 0.75 and 0.36 s when starved.
 

@@ -73,7 +73,7 @@ Six nodes with stake and six without, 1 s slots, 100,000 accounts, each trial wi
 | `parts-crashes.yaml` | 210,427 | 0 | 31.6 s |
 | `parts-dishonest.yaml` | 201,163 | 0 | 6.6 s |
 
-At its full size, `full-network.yaml` **failed** at `9c9068a`. P1 to P5 held and each of 247,071 transfers had one right result, but only 5 of slots 112 to 122 had a block on the final chain, where 90% must. The machine, which also ran a 170-node network, stayed overloaded from the partition's end at slot 70 until about slot 148. A node accepted 133 aggregates a slot instead of 20 to 34, ignored 156 and received 384 duplicates, and had 0.6 reorgs a slot. BLS took heron 99 and teal 120 ms a slot instead of 48, and garbage collection took coot 68 instead of 8 ([overload.md](overload.md)). The check must be repeated after that is fixed.
+At its full size, `full-network.yaml` **failed** at `9c9068a`. P1 to P5 held and each of 247,071 transfers had one right result, but only 5 of slots 112 to 122 had a block on the final chain, where 90% must. The machine, which also ran a 170-node network, stayed overloaded from the partition's end at slot 70 until about slot 148. A node accepted 133 aggregates a slot instead of 20 to 34, ignored 156 and received 384 duplicates, and had 0.6 reorgs a slot. BLS took heron 99 and teal 120 ms a slot instead of 48, and garbage collection took coot 68 instead of 8 ([overload-version-1.md](overload-version-1.md)). The check must be repeated after that is fixed.
 
 ## The rolling upgrade
 

@@ -1,6 +1,6 @@
 # Three vote paths on an idle machine
 
-**Question.** [overload.md](overload.md) recommended a small change to release 0.1.0's aggregation timers, "b+g+h". We replaced that path with the [grid](../spec/grid.md) instead, and [compared](heron-vote-grid.md) it only with the unchanged release, on a busy machine. Would the small change have sufficed?
+**Question.** [overload-version-1.md](overload-version-1.md) recommended a small change to release 0.1.0's aggregation timers, "b+g+h". We replaced that path with the [grid](../spec/grid.md) instead, and [compared](heron-vote-grid.md) it only with the unchanged release, on a busy machine. Would the small change have sufficed?
 
 **Result.** For overload, largely yes: b+g+h stops the growth of aggregates, and in one run recovered from a spike from which 0.1.0 did not. For time, no: it still takes 2.3 s when the first aggregators are faulty. The grid finishes two rounds within 0.24 s in every case but starvation, and in health takes about 30% less CPU time than b+g+h and half the messages.
 
