@@ -6,7 +6,9 @@
 
 **Cause.** What remains is the time to import the other branch and to finalize a long stall, which is speed. It was not tuned.
 
-**Test.** `make test-known-bugs BUG=403` runs `scenarios/known-bugs/cpu-shortage.yaml` on one core, and expects it to miss `resume_slots`. At its 1,000 transfers/s it has not shown the bug yet.
+**Test.** `make test-known-bugs BUG=403` runs `scenarios/known-bugs/cpu-shortage.yaml` on one core, and expects it to miss `resume_slots`. It shows the bug: 29 slots before [the forwarding limit](overload.md#congestion-collapse) and 24 with it, one run each on a core that lost a quarter of its time to the host. During the spike each node has about a thirtieth of that core, and no build ends within its slot.
+
+A copy of the hour's stall with 15 nodes, 9 joiners, 1 s slots and 190 stalled slots met its limits on joins (12 s), repeated syncs and resuming, on eight cores. Its backlog took 71 s, in that collapse.
 
 ## coot
 
