@@ -17,14 +17,12 @@ import (
 // These bound the memory of the metrics in a long stall, whose excess goes unmeasured.
 const (
 	maxMeasuredBlocks = 4096
-	maxMeasuredRuns   = 1 << 20
+	maxMeasuredRuns   = 1 << 17
 )
 
-// acknowledgedRun is a sender's nonces from firstNonce up to endNonce, which one request submitted first.
-type acknowledgedRun struct {
-	firstNonce, endNonce uint64
-	submittedAt          time.Time
-}
+// acknowledgedRun is count of a sender's nonces from firstNonce on, which one request submitted first. A stall keeps
+// one for almost each transfer, so it is small: the nonce and the time are modulo 2^32.
+type acknowledgedRun struct{ sender, firstNonce, count, submittedMs uint32 }
 
 type measuredBlock struct {
 	parentRoot types.Root
@@ -42,8 +40,8 @@ type finalityMetrics struct {
 	openSlot     uint64
 	segmentCount int
 	isSlotFull   bool
-	runs         map[uint64][]acknowledgedRun // By sender.
-	runCount     int
+	runs         []acknowledgedRun
+	createdAt    time.Time // The origin of submittedMs.
 }
 
 func newFinalityMetrics(factory promauto.Factory) *finalityMetrics {
@@ -57,7 +55,7 @@ func newFinalityMetrics(factory promauto.Factory) *finalityMetrics {
 		}),
 		viewChanges: factory.NewCounter(prometheus.CounterOpts{Name: "puddlewick_view_changes_total", Help: "Finalized view changes."}),
 		fullSlots:   factory.NewCounter(prometheus.CounterOpts{Name: "puddlewick_full_slots_total", Help: "Finalized slots that reached the block limit."}),
-		blocks:      lru.New[types.Root, measuredBlock](maxMeasuredBlocks), runs: map[uint64][]acknowledgedRun{},
+		blocks:      lru.New[types.Root, measuredBlock](maxMeasuredBlocks), createdAt: time.Now(),
 	}
 }
 
@@ -66,20 +64,17 @@ func (m *finalityMetrics) noteImport(entry *chain.Entry) {
 }
 
 func (m *finalityMetrics) noteAnswers(answers []pool.Answer, submittedAt time.Time) {
+	firstIndex, submittedMs := len(m.runs), uint32(submittedAt.Sub(m.createdAt).Milliseconds())
 	for index := range answers {
-		answer := &answers[index]
-		if answer.Err != nil || answer.Status != pool.StatusPending {
+		if !answers[index].IsFirstSubmission {
 			continue
 		}
-		senderNonce := answer.ID.GetSenderNonce()
-		runs, nonce := m.runs[senderNonce.Sender], senderNonce.Nonce
-		switch last := len(runs) - 1; {
-		case last >= 0 && nonce < runs[last].endNonce: // A resubmission.
-		case last >= 0 && nonce == runs[last].endNonce && runs[last].submittedAt.Equal(submittedAt):
-			runs[last].endNonce++
-		case m.runCount < maxMeasuredRuns:
-			m.runs[senderNonce.Sender] = append(runs, acknowledgedRun{nonce, nonce + 1, submittedAt})
-			m.runCount++
+		senderNonce := answers[index].ID.GetSenderNonce()
+		added := acknowledgedRun{uint32(senderNonce.Sender), uint32(senderNonce.Nonce), 1, submittedMs}
+		if last := len(m.runs) - 1; last >= firstIndex && m.runs[last].sender == added.sender && m.runs[last].firstNonce+m.runs[last].count == added.firstNonce {
+			m.runs[last].count++
+		} else if len(m.runs) < maxMeasuredRuns {
+			m.runs = append(m.runs, added)
 		}
 	}
 }
@@ -120,20 +115,18 @@ func (m *finalityMetrics) closeSlot() {
 
 // observeTransfers measures the acknowledged transfers whose nonces finalized has used.
 func (m *finalityMetrics) observeTransfers(finalized *state.State) {
-	now := time.Now()
-	for sender, runs := range m.runs {
-		usedEnd := finalized.GetNonce(sender)
-		for len(runs) > 0 && runs[0].firstNonce < usedEnd {
-			m.transferSeconds.Observe(now.Sub(runs[0].submittedAt).Seconds())
-			runs[0].firstNonce++
-			if runs[0].firstNonce == runs[0].endNonce {
-				runs = runs[1:]
-				m.runCount--
-			}
+	nowMs, kept := uint32(time.Since(m.createdAt).Milliseconds()), m.runs[:0]
+	for _, run := range m.runs {
+		usedCount := min(run.count, uint32(max(0, int32(uint32(finalized.GetNonce(uint64(run.sender)))-run.firstNonce))))
+		for range usedCount {
+			m.transferSeconds.Observe(float64(nowMs-run.submittedMs) / 1000)
 		}
-		m.runs[sender] = runs
-		if len(runs) == 0 {
-			delete(m.runs, sender)
+		if usedCount < run.count {
+			kept = append(kept, acknowledgedRun{run.sender, run.firstNonce + usedCount, run.count - usedCount, run.submittedMs})
 		}
+	}
+	m.runs = kept
+	if len(kept) < cap(kept)/4 {
+		m.runs = slices.Clone(kept)
 	}
 }

@@ -29,6 +29,8 @@ type Answer struct {
 	Inclusion *history.Inclusion
 	// ExpectedNonce accompanies the code nonce_gap.
 	ExpectedNonce uint64
+	// IsFirstSubmission is true if the submission has queued a transfer that the node did not hold.
+	IsFirstSubmission bool
 }
 
 // Chain is the chain as of one moment.

@@ -150,7 +150,7 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 		s.detached[senderNonce.Sender] = detached
 		s.extended[senderNonce.Sender] = senderNonce.Nonce + 1
 	}
-	return Answer{Status: StatusPending}
+	return Answer{Status: StatusPending, IsFirstSubmission: !isRenewal}
 }
 
 func isHeldUnder(records []heldlog.Record, key *types.EdKey) bool {
