@@ -31,3 +31,21 @@ The first version missed accounts that the head had opened before the checkpoint
 | The whole tree is hashed on all cores | A restart in 7.4 to 7.9 s | 2.9 to 3.1 s | 4 cores, warm page cache, 3 alternating runs |
 
 **Not solved.** Three nodes with 3 s slots and 333 transfers/s ran once each beside other work. The p99 was 1.41 s with 10 million accounts and 1.94 s with 100,000, so noise decides and the target of 1.25 times is not shown. A node wrote 3,200 and 4,100 bytes a transfer, with its log and held transfers, against 128 in its blocks. The likely cause is that each segment commits several pages of SQLite three times. The states of a stall's head are still whole.
+
+## Writes with segments
+
+`BenchmarkSegmentOfFullNetwork` counts the bytes written for a segment of 16 kB, without the sender index and states.
+
+| SQLite's page size | kB a segment |
+|---|---|
+| 4,096 | 149 |
+| 1,024 (chosen for new stores) | 95 |
+| 512 | 80; not chosen for its deeper trees, whose reads were not measured |
+
+CPU time was the same. On three nodes at 333 transfers/s, a node without a bank then wrote about 5 bytes for each byte of transfers, after subtracting its two state files. The bank's node wrote 27 more, for the fsyncs of its submissions.
+
+**The target of three is missed, and a redo log in front of SQLite would not meet it at this load.** A segment has three durable points: its offer, its certificate and its finality. Each writes at least one page of data and one of the commit count (NODE-STORE-3). With the block itself that is 45 kB, before any index.
+
+A flush of the sender index now releases the store after every 1,024 rows, since under load it took 60 to 140 ms of each slot, in which no segment could be stored. Its effect on latency was not measured.
+
+With 10 million accounts and epochs of four slots, the p99 over 18 slots was 0.464 s, and 0.46 to 0.47 s in each third. With 100,000 accounts it was 0.482 s over 14 slots. Each is one run of three nodes. The first was ended before the reference had checked its history, so its figure is from the recorded answers. A killed node was ready 4.4 s after it had opened its store.

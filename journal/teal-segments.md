@@ -15,8 +15,6 @@
 
 **The lock was not split.** The transition, fork choice, finalization and the pool all change one mutable state, and the finalized state is an overlay on it. A second lock would need a copy of that state. Verification, which is most of an import, moved out instead, and `SegmentStatus` has its own lock. The transition, the state root and an fsync remain under the chain's.
 
-**Not done.** A built or confirmed block is executed again at its import, without its signatures. Keeping the result would need a redo log beside the undo log.
-
 **A failure on slow links.** With a round trip of 2.4 slots, a syncing node stayed 3 to 7 slots behind. There were two causes, and fixing the first alone changed nothing visible:
 
 1. Each pass spent a member's one slow fetch on a record, and skipped the blocks. A member that was slow now gets both requests at once (`TestSlowRecordRequestsDoNotStarveTheFetchOfBlocks`).
@@ -54,7 +52,6 @@ In the last run a node that serves no bank took about 20 ms a segment: 7.4 for B
 
 **Not built.**
 
-- Reusing a built or confirmed block's result. It saves 3 µs a transfer on two nodes, and the quorum waits for the others.
 - One writer goroutine for all links. Goroutine starts and wake-ups are about 3% of the samples, but a write that blocks must not stop the other links, which needs a buffer below TLS.
 
 **Overload.** 45 teal nodes with 2 s slots shared 4 cores with 270 busy processes for 20 slots. Finality stopped meanwhile, one node returned to syncing, and the network had caught up 6 slots after the end.
@@ -62,3 +59,38 @@ In the last run a node that serves no bank took about 20 ms a segment: 7.4 for B
 **Capacity.** Two nodes on one core each, with the load generator on two more, were overloaded at 50,000 transfers/s before and after (p99 37 and 38 s, beside other jobs). A node took 21.5 to 22.1 µs a transfer before and 18.9 to 21.0 after, one run each. That shows no loss, but not that the rate is sustained.
 
 **A stall.** `stall-short.yaml` with 10 teal nodes on 4 shared cores **failed** two expectations, in one run on a busy machine: the memory ratio was 1.37 against 1.25, and finality resumed after 32 slots against 16. The minority's nodes spent those slots importing the other branch, with steady progress. Every promise held and every transfer settled. The build from before this pass failed the same two in the next run, with 1.31 and 35 slots.
+
+## The third pass
+
+All runs had 8 cores of a Xeon whose other cores were saturated, and each is a single run.
+
+**Limits that counted blocks.** Three mechanisms had silently changed their meaning with 16 blocks a slot.
+
+| Mechanism | Effect with segments | Now |
+|---|---|---|
+| The collector's headroom, and the cache of key hints, followed the average block | Marking and assists took 13% of the CPU time at 10,000 transfers/s | They follow the average slot |
+| An unfinalized state was written every 64 blocks | A join wrote the whole state up to eight times | Every 64 slots with a block |
+| Each new head copied the rest of every queue that it touched, and filtered all candidates | A backlog's cost grew with its length times the segments | A copy only when a length halves; a binary search |
+
+**A built or confirmed block.** I had thought that keeping its result needs a redo log. But a revert changes only the records, and the trees keep the post-state's nodes until the next root. The import therefore applies the block again and discards the trees' marks, if no node has changed meanwhile. That saves one state root on the builder and on the confirming node, and costs no memory. At 10,000/s, state roots took 7% of the nodes' CPU time. The writes, about 0.7 µs a transfer, remain. Its own effect on latency was not measured.
+
+**10,000 transfers/s.** 12 nodes, 40 ms on every link, a quarter of the transfers from one account and a quarter to one.
+
+| | Before | After |
+|---|---|---|
+| p99 from slot 3, s | 5.0 | 1.31 |
+| Segments a slot | 5.4 | 14.9 |
+| From signed to imported, median, ms | 507 | 190 |
+| CPU ms a slot | 1,382 | 1,380 |
+
+The network had two stable states. A segment above 4,096 transfers was not pushed, its parts took half a second, and the next was as large again. The higher push limit removes that, and is the likely cause of most of the gain. The same step has the changes above, a new pacing rule in the signer, and a stream window of 2 MiB: yamux returns credit only when half of a window is used, so 1 MiB did not take eight parts in one round trip. They were not measured apart. The first run had its stores on a busy disk, and the second in memory.
+
+**One core.** A block's signatures now keep the verifier's batch until they are done, and a node that is not about to build leaves forwarded transfers until its import has ended. At 28,000/s on four one-core nodes the network kept streaming, with a p99 of 4.0 s against 8.2 s for release 0.3.0. It took 22 µs a transfer against 18.5. Ed25519 costs the same in both, so my guess that the smaller batches were the difference was wrong. The rest is spread: a transfer is hashed as a candidate and again in its part (0.7 µs), the sender index has a row for each segment (0.5 µs), and the builder's work. Encoding `pending` answers without reflection then removed a call that took 3%.
+
+**A segment's fixed cost** is still 26 ms with its 125 transfers and the signer on this processor. About 42% is BLS, with 1.9 verifications a segment in the grid and one multi-pairing for the header and its certificate, which is what the spec requires. Nothing else is above 6%.
+
+**A rolling restart.** 12 nodes with 40 ms links were killed in turn, one in each slot. The p99 of those slots was 0.72 s, so no further condition for readiness was added.
+
+**The stall on four cores** is short of CPU time. In the 40 s after healing, the cores were full: a fifth went to the scenario's runner, a quarter to importing the other branch, and a tenth to predecessors of resubmitted transfers (HOLD-5). Each of six nodes needed 6 s for that branch, half for signatures and half for state roots, and got less than a third of a core. Finality resumed after 39 slots, and after 17 with a partition of 110 slots and no joiners.
+
+**Its memory is not solved.** The ratio was 1.48, and 1.40 in the shorter run. A heap profile at the heal has 12 MB in the two overlays, most of it the windows of references that version 3 added, and 4 MB in the side branch's trees and indices. The submission times of the finality metric took 40 B and a map entry for almost every transfer of a stall, and now take 16 B. Dropping the finalized overlay's references would save up to 5 MB, but a request for that state would then revert the whole stall under the lock, so that was not built.
