@@ -25,10 +25,11 @@ type ChainService struct {
 	pool      *pool.Pool
 	state     syncer.State
 	// assumesSynced is --assume-synced, until the node is first ready.
-	assumesSynced bool
-	isPinned      bool
-	divergence    *chain.Failure
-	orphans       orphanBuffer
+	assumesSynced  bool
+	isPinned       bool
+	divergence     *chain.Failure
+	upgradeWarning warning
+	orphans        orphanBuffer
 	// lastImportedSlot is the highest slot of a block imported on any branch.
 	lastImportedSlot uint64
 	// publishedHead is the block of the last head event, and publishedChain its chain from a finalized block on.

@@ -43,6 +43,7 @@ func (c *ChainService) publishSnapshot() *Snapshot {
 func (c *ChainService) publishChanges() {
 	n := c.node
 	n.segments.notifyChange()
+	c.logUpgradeWarning()
 	c.updateHalt()
 	c.updateTargets()
 	old, chainEvents := n.snapshot.Load(), c.chain.TakeEvents()

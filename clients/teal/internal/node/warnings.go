@@ -35,8 +35,8 @@ func (w *warning) updateCondition(isActive bool, slot, intervalSlots int64) bool
 }
 
 type warningState struct {
-	absence, stall, credential, upgrade, pin warning
-	absentMembers                            []uint64 // As last logged.
+	absence, stall, credential, pin warning
+	absentMembers                   []uint64 // As last logged.
 }
 
 // Participation describes the absent groups of the head's two sets, with the stakes of the weaker set (GRID-ABSENT-1).
@@ -64,9 +64,9 @@ func (s *Snapshot) getMemberName(member uint64) string {
 	return strings.ToValidUTF8(string(bytes.TrimRight(s.HeadCore.Members[member].Name[:], "\x00")), "?")
 }
 
-// logWarnings logs the conditions that need an operator's action (NODE-WARN-1, FC-UPGRADE-1).
+// logWarnings logs the conditions that need an operator's action (NODE-WARN-1).
 func (s *scheduler) logWarnings(snapshot *Snapshot, slot int64) {
-	epochSlots, upgrade := int64(s.Network.SlotsPerEpoch), snapshot.HeadSchedule.Upgrade
+	epochSlots := int64(s.Network.SlotsPerEpoch)
 	logIfDue := func(current *warning, isActive bool, intervalSlots int64, message string, attributes ...any) bool {
 		isDue := current.updateCondition(isActive, slot, intervalSlots)
 		if isDue {
@@ -74,8 +74,6 @@ func (s *scheduler) logWarnings(snapshot *Snapshot, slot int64) {
 		}
 		return isDue
 	}
-	logIfDue(&s.warnings.upgrade, upgrade.Version > types.LatestVersion, epochSlots, "this program lacks a scheduled protocol version: upgrade it (FC-UPGRADE-1)",
-		"version", uint64(upgrade.Version), "epoch", s.Network.GetEpoch(upgrade.Slot))
 	credential := &s.GetHello().Credential.Credential
 	logIfDue(&s.warnings.credential, snapshot.IsReady() && credential.IsExpired(s.GetTimeMs()+credentialWarningPeriod.Milliseconds()), epochSlots,
 		"the credential expires soon", "expiry_time", time.Unix(int64(credential.ExpiryTime), 0).UTC())
@@ -97,6 +95,15 @@ func (s *scheduler) logWarnings(snapshot *Snapshot, slot int64) {
 	isStalled := 3*participation.AbsentStake > participation.TotalStake || int64(snapshot.GetHead().Header.GetJustifiedSlot()) < slot-stalledFinalitySlots
 	logIfDue(&s.warnings.stall, snapshot.IsReady() &&
 		isStalled, epochSlots, "finality has stalled", append(attributes, "finalized_slot", snapshot.GetFinalized().Header.GetSlot())...)
+}
+
+// logUpgradeWarning follows each change of the chain, so that the warning precedes any report of that head (FC-UPGRADE-1).
+func (c *ChainService) logUpgradeWarning() {
+	n, upgrade := c.node, c.chain.GetHeadState().Core.GetUpgrade()
+	isDue := c.upgradeWarning.updateCondition(upgrade.Version > types.LatestVersion, n.GetClockSlot(), int64(n.Network.SlotsPerEpoch))
+	if isDue {
+		n.Logger.Warn("this program lacks a scheduled protocol version: upgrade it (FC-UPGRADE-1)", "version", uint64(upgrade.Version), "epoch", n.Network.GetEpoch(upgrade.Slot))
+	}
 }
 
 // logUnavailablePin applies step 3 of SYNC-PIN-2. A new peer ends the condition until it has answered, which
