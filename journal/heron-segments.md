@@ -20,6 +20,4 @@ A review had found six assumptions of one block a slot or of two versions. Each 
 
 **Cost of an empty segment.** `BenchmarkEmptySegment` imports one with both vote rounds, for 600 groups and a store on disk: 7.7, 9.2 and 8.1 ms. Most of it is four pairing checks. The machine was shared, so the timings are only indicative.
 
-Not built: the optional skipping of body signatures in SYNC-JUMP-2.5.
-
 **Found by the fuzzer,** and present in earlier releases: for a proposal in a slot below the head's, an unsigned subtraction overwrote all recent roots, so a certified ancestor looked stranded (FC-CERT-3). It needs a slot of 64 or more (`TestCertifiedAncestorIsNotStrandedForASlotBelowTheHead`).

@@ -21,6 +21,22 @@ A restart hashes its snapshot on all cores.
 | Time, s | 1.68 | 0.29 |
 | Loading, s | Not measured | 3.1 |
 
-Six nodes with a million accounts ran 15 epochs with two restarts and a join from layered snapshots, and every check passed. An epoch wrote 0.96 MB instead of 64. No network with 10 million accounts was run, so the p99 and the whole restart are not measured.
+Six nodes with a million accounts ran 15 epochs with two restarts and a join from layered snapshots, and every check passed. An epoch wrote 0.96 MB instead of 64.
 
 **Costs.** The last stored state keeps the pages that have changed since. Snapshots share their lower layers, so damage to one of those takes them all. The node then writes a full one at the next epoch, and a restart before that is fatal and needs a new sync. A state below 32 MiB is therefore still written whole.
+
+## A network with 10 million accounts
+
+Three nodes with `--retain-epochs 2` on a contended 2.1 GHz Xeon, with their data in memory. At 333 transfers/s an epoch's delta had 5.3 to 6.1 MB, for about 8.5 MB of blocks.
+
+**A restart** took 26 s of CPU time, and 13 s after these changes (one profile each, with four threads).
+
+| Change | Share of the profile, before and after |
+|---|---|
+| The collector has more headroom until the first import, and chunks are read into reused buffers. With 10%, a growing heap is marked eleven times | Collection: 27% and 8% |
+| The half of an account's tree that has only its member is cached, so an account takes five hashes instead of seven | Hashing: 8.7 s and about 5.7 s |
+| The replay keeps the checkpoint that it passes, which the start had replayed again to save it | 5% and 0 |
+
+The rest is mostly 50 million hashes. Storing the pages' roots in the snapshot would avoid them, for 6% more bytes and a weaker check of the file; that was not built.
+
+**The collector at 7,000 transfers/s.** With 10% of headroom, a node collected every 2 to 3 s. That took 11% of two cores, and up to 358 ms of a cycle fell on allocating goroutines such as the import. With 25% more for the heap above 256 MiB, two nodes of the same network collected every 5 to 12 s, for 2 to 3%. Their heaps' goal rose from 1.4 to 1.7 GB.

@@ -33,7 +33,7 @@ A healthy store with 16-slot epochs and 2,000 transfers a block then took 36 MB 
 
 Pebble wrote 680 to 910 bytes for each held transfer, because compactions rewrote rows that are deleted two slots later; a prototype log wrote 175 to 235. Held transfers now go to an append-only log of 160 bytes a transfer and 8 a record, with a segment for each slot. Those are the format's sizes: the bytes that reach the device were not measured again.
 
-A segment whose transfers are final is deleted unread. A restart, a reorg, a conflict or six slots without finality need lookups by id, so the log is then copied to Pebble. That keeps memory flat in a stall and keeps the released rows readable, but a stall pays for both writes. On a saturated core without finality, the maintenance that copies took 10% of the CPU time.
+A segment whose transfers are final is deleted unread. A restart, a reorg, a conflict or six slots without finality need lookups by id, so the log was then copied to Pebble; [a later change](heron-capacity.md) limits that to the affected senders. That keeps memory flat in a stall and keeps the released rows readable, but a stall pays for both writes. On a saturated core without finality, the maintenance that copies took 10% of the CPU time.
 
 ## Compaction in a stall
 
