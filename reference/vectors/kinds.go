@@ -356,7 +356,7 @@ func (in Receipt) Run(failures *Failures) Object {
 
 // GetNodeContainerNames returns the types that the kind ssz may name. Nodes do not handle receipts.
 func GetNodeContainerNames() []string {
-	// No node reads a receipt. The frames of GRID-CLOCK-1 and SERVE-14 are never hashed, and conformance cases test their encoding.
+	// The frames of GRID-CLOCK-1 and SERVE-14 are never hashed, and conformance cases test their encoding.
 	excluded := []string{"Receipt", "AncestorLink", "SignerClock", "ClockSurvey", "Reachability", "GroupClock", "GroupClocks"}
 	return slices.DeleteFunc(types.GetContainerNames(), func(name string) bool { return slices.Contains(excluded, name) })
 }
