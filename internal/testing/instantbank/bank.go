@@ -62,14 +62,17 @@ func (b Bank) Call(ctx context.Context, line, body string) (http.Header, []byte,
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode >= http.StatusBadRequest {
+	if err != nil { // A gateway that is killed after its headers has not answered.
+		return nil, nil, err
+	}
+	if response.StatusCode >= http.StatusBadRequest {
 		failure := &gatewayapi.Error{}
 		if err := json.Unmarshal(content, failure); err != nil {
 			return nil, nil, fmt.Errorf("status=%d: %w", response.StatusCode, err)
 		}
 		return nil, nil, failure
 	}
-	return response.Header, content, err
+	return response.Header, content, nil
 }
 
 // GetOutcome makes one request that a pacs.002 answers.
