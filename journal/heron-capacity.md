@@ -2,7 +2,7 @@
 
 **Problem.** With segments, four one-core nodes at 40,000 transfers/s had a p99 of 13 to 17 s, against 8 s in release 0.3.0.
 
-**Method.** `bin/bench --suites capacity --clients heron` for six or seven slots on eight cores of a 2.1 GHz Xeon. The host stole 7 to 20% of a node's core, and other processes took a further share, so a node had 70 to 86% of it. Each figure is one run.
+**Method.** `bin/bench --suites capacity --clients heron` for six or seven slots on eight cores of a 2.1 GHz Xeon. The host stole 7 to 24% of a node's core, and other processes took a further share, so a node had 70 to 86% of it. Each figure is one run.
 
 ## The cause
 
@@ -36,7 +36,7 @@ These were not timed alone. The shares are from a profile at 50,000/s before the
 
 - **Held transfers.** One lookup of a transfer that was not in memory copied the whole log to Pebble, as did each reorg and each view change. Lookups took 3% and Pebble's compactions 10%. The log now keeps each transfer's offset and checksum, so a lookup is one read. A reorg copies only the unfinalized transfers of the senders whose accounts it has changed, and the other queues stay in memory.
 - **Finality that lagged by two segments** replayed each of them, while queries waited. Four unfinalized segments' states are now kept.
-- **The collector's budget** followed the size of a block, which segments divide by 16. It now follows the slot. Collection fell from 6% to 1 or 2%.
+- **The collector's budget** followed the size of a block, which segments divide by 16. It now follows the slot. Collection took 3 and 6% of two profiles before, and 1 and 2% of two after, at other rates.
 
 ## 10,000 transfers/s over delayed links
 
@@ -66,7 +66,7 @@ A batch has one fsync and one multi-pairing, in which signatures under one key s
 
 ## Left as it is
 
-- **A segment's fixed cost.** At 333/s on 12 nodes, BLS was 32% of a node's time and Ed25519 18%. No other function had over 4%, and a node with its signer still takes 26 to 28 ms a segment with its transfers.
+- **A segment's fixed cost.** At 333/s on 12 nodes, BLS was 32% of a node's time and Ed25519 18%. System calls were 10%, and the rest is spread thinly. Nothing was changed for it: a node with its signer still takes 26 to 28 ms a segment with its transfers.
 - **Memory when a partition heals** was 1.45 times the healthy peak, on five starved nodes with a block limit of 50,000. States grew from 5 to 22 MB a node, since such a block rewrites most of 100,000 accounts, and copies of blocks took most of the rest.
 
-**Wrong guess.** That reorgs and view changes caused the high p99. The run that showed the growth had none.
+**Wrong guess.** That reorgs and view changes caused the high p99. The run that showed the growth had none; they came only with a deeper overload.
