@@ -62,6 +62,8 @@ A new node replays up to 512 segments after its anchor. `BenchmarkCatchUp` repla
 
 A batch has one fsync and one multi-pairing, in which signatures under one key share a Miller loop. Only segments below the source of a verified proof wait for a batch, so a node that follows the head never does. Half of the remaining BLS time is hashing to the curve.
 
+On a network of three nodes, a new one was ready 0.7 s after opening its store, 21 slots past its anchor (one run).
+
 **A restarted node** is ready before it has links. Killing each of 12 nodes in turn, with 40 ms links and 333 transfers/s, gave a p99 of 0.70 s and a maximum of 0.83 s, so readiness was left as it is.
 
 ## Left as it is

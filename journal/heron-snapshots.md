@@ -29,6 +29,14 @@ Six nodes with a million accounts ran 15 epochs with two restarts and a join fro
 
 Three nodes with `--retain-epochs 2` on a contended 2.1 GHz Xeon, with their data in memory. At 333 transfers/s an epoch's delta had 5.3 to 6.1 MB, for about 8.5 MB of blocks.
 
+| 44 slots at 333/s, side by side on four shared cores each, one run | 100,000 accounts | 10 million |
+|---|---|---|
+| p50 and p99, s | 0.28, 0.54 | 0.26, 0.47 |
+| CPU ms a slot | 575 | 686 |
+| Peak anonymous MiB | 73 | 1,858 |
+
+That covers one epoch boundary for each. Two restarts with 10 million accounts took 6.2 and 4.8 s from the kill until ready, against a target of 5.
+
 **A restart** took 26 s of CPU time, and 13 s after these changes (one profile each, with four threads).
 
 | Change | Share of the profile, before and after |
