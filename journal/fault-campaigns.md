@@ -74,3 +74,25 @@ One run of each unchanged file. Networks of 60 nodes or more had the machine to 
 | `da97d90`, which spreads the snapshot writes over the epoch | `crashes`, `crashes-without-resubmission`, `damaged-disks`, `lost-disks`, `parts-crashes`, `pruned-peers`, `stale-nodes`, `long-delays`, `set-change`, `hidden-certificate`, `parts-dishonest`, `stall-short`, `cpu-spike`, `four-nodes`, `no-inbound-member`, `no-inbound-connections`, `late-votes`, `full-stop`, `false-certificates`, `failed-proposals`, `scheduled-upgrade`, `duplicate-signer`, `slow-site`, `crash-between-delayed-votes`, `one-client-forges` |
 
 **`stall-short` was marginal on 8 cores.** Earlier runs had 1 to 4 `joiner_resyncs`. The run at `a800cbd` had none, but six initial nodes of the majority returned to syncing in slots 282 to 308, all by SYNC-RETURN-1 (c). In those slots the minority's 24 nodes replay the stall's blocks, and full blocks drain the backlog. One import of 7,890 transfers took 3.6 s of the rule's 4 s, and block requests timed out. The same rule applies to joiners, so CPU shortage is the likely cause of their resyncs too. At `da97d90`, on another machine of the same size, no joiner and no node of the majority returned to syncing. One run does not show that the cause is gone.
+
+## With segments
+
+The checker had been ported to segments by slot, which weakened it without failing any test.
+
+| Check | What passed | Now |
+|---|---|---|
+| P4, first answer and stale head | A node that lacked finalized segments of its head's slot | Positions are compared |
+| `block_share` | A silent proposer, if a backup filled its slot | It counts initial segments; `filled_slot_share` counts both |
+| `unfinalized_blocks`, `orphaned_blocks`, `finalize_votes` | A minimum that one slot's segments met alone | They count slots or initial segments |
+| Feeds | An error in the SDK's predicate, which the checker shared | It has the specification's numbers |
+| Final results | A transfer that the bank never proved, with a node's earlier answer as its latency | It is unresolved |
+
+The replay hashed the whole state for each segment. With 10 million accounts and 320 segments it had not ended after two minutes and 20 minutes of the runner's CPU time. The reference's incremental replay checks that history in 31 s.
+
+Generated scenarios started every fault at a slot's start. They now draw a time within the slot, a segment interval and faults of the proposer and its backup. That found one fault in a client: a stopping coot node reported `syncing` while it kept its subscriptions. The other failures that were not a shortage of CPU time were the harness's:
+
+- In an upgrade to version 3, an outbox replaces a pending transfer by one with a writer, and may return to the first. The checker took each for a separate payment. It now requires one decision for each row.
+- A node that has not finalized a version 3 block refuses a writer as `unknown_sender`. That is excused only while another node has and it has not.
+- The runner could not name a proposer while every node was down, and sent SIGTERM to a process that had been paused before its main function.
+
+A campaign on saturated cores passes but shows little, since pacing reduces it to one segment a slot. Each seed's line therefore has its segments and view changes.
