@@ -74,6 +74,8 @@ All runs had 8 cores of a Xeon whose other cores were saturated, and each is a s
 
 **A built or confirmed block.** I had thought that keeping its result needs a redo log. But a revert changes only the records, and the trees keep the post-state's nodes until the next root. The import therefore applies the block again and discards the trees' marks, if no node has changed meanwhile. That saves one state root on the builder and on the confirming node, and costs no memory. At 10,000/s, state roots took 7% of the nodes' CPU time. The writes, about 0.7 µs a transfer, remain. Its own effect on latency was not measured.
 
+**Joins.** A fetch had verified each header and certificate by itself, and every transfer. It now collects the blocks that arrive within 50 ms, up to 32, for one multi-pairing with a pair for each different key, and skips the body signatures that the anchor proves. A restart computes only the roots that it uses. My first version let a collected frame end the wait for a slow peer, which could then hide behind pairs of known blocks (`TestKnownBlocksInABatchDoNotHideASlowPeer`). Two new nodes that replayed about 300 segments were ready in 1.6 and 1.8 s, the second with 1.3 s of CPU time, of which a third was the import of blocks. A restart with that many segments took 0.6 s. The earlier build was not measured in that setting.
+
 **10,000 transfers/s.** 12 nodes, 40 ms on every link, a quarter of the transfers from one account and a quarter to one.
 
 | | Before | After |
