@@ -18,12 +18,12 @@ Nodes list proposals four slots ahead, so the signer needs nothing new from them
 
 ## Results
 
-24 nodes with 6 s slots, 40 ms on every link and 333 transfers/s, on 8 cores. Eighteen signers get SIGTERM, one in each slot, and start again when they have exited.
+24 nodes with 6 s slots, 40 ms on every link and 333 transfers/s, on 8 cores. Eighteen signers get SIGTERM, one in each slot, and start again when they have exited. The first pair ran one after the other, and the second at once.
 
 | | p99 | Slowest transfer | View changes |
 |---|---|---|---|
-| Exit at once | 1.01 s | 1.86 s | 2 |
-| Handover | 0.67 s | 0.77 s | 0 |
+| Exit at once | 1.01, 1.19 s | 1.86, 1.90 s | 2, 2 |
+| Handover | 0.67, 0.71 s | 0.77, 0.88 s | 0, 0 |
 
 Three further pairs with 12 nodes ran on a machine that was far short of CPU time. Their latencies (p99 8 to 108 s in both variants) show only that. They had 3, 0 and 1 view changes without the handover, and none with it.
 
