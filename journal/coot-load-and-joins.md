@@ -75,3 +75,9 @@ In one run at 50,000 a node spent 46% of 12 s waiting for its core, so the runs 
 ## Empty blocks in an overload
 
 A build that waited a third of a slot for the pool gave up and had no transfers. It was therefore the first to answer, and on a starved network nearly every block was such a one. The timeout now covers only the wait for unverified candidates, and the block then has 256 transfers. Skipping that wait whenever a block's worth is verified was tried first, and broke the members' fair shares in a test.
+
+## Memory in a stall is still above its target
+
+Ten nodes at 2,000 transfers/s with 1 s slots, a block limit of 50,000 and a partition of 125 slots, one run on an overloaded machine. The memory ratio was **1.41 in the stall and 1.70 with the heal,** against 1.25. The live heap rose from 23 MiB to 43 and 50.
+
+Heap profiles show no growth with the stall's length. In the stall the accounts' tree took 12 to 14 MB instead of 3: the finalized state and the recent ones share little once blocks are large. At the heal, a node of the orphaned side read one block's worth of queues, 13 MB, and copied 7 MB to forward them. Neither was changed.
