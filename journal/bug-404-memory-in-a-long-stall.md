@@ -14,7 +14,7 @@ In the second, teal's live heap grew steadily from 35 to 100 MiB. heron's stayed
 
 With cores of their own, at b4281fdc, `stall-one-hour.yaml` had 1.12 and `stall-flat-memory.yaml` 1.17, and 1.035 from slot 740. The bug stays open for an overloaded machine, where the scenario was not repeated after the last fixes below.
 
-With segments, [a shortened copy](bug-403-recovery-short-of-cpu.md) of the hour's stall had 1.12 (heron), 1.48 (coot) and 1.24 (teal) during the partition, and 1.36, 1.70 and 1.61 with its end, in one run. The highest peak was 105 MiB.
+With segments, [a shortened copy](bug-403-recovery-short-of-cpu.md) of the hour's stall had 1.12 (heron), 1.48 (coot) and 1.24 (teal) during the partition, and 1.36, 1.70 and 1.61 with its end, in one run. The highest peak was 105 MiB. In [a smaller copy](bug-861-backlog-unread-at-deadline.md) of `stall-flat-memory.yaml`, heron had 1.12, coot 1.23 and teal 1.41, and from the stall's 600th slot 1.02, 1.05 and 1.25. That run preceded the shrinking of teal's record of submission times.
 
 **Test.** `make test-known-bugs BUG=404`.
 

@@ -70,4 +70,6 @@ The high p99 has two parts.
 
 ## Admission
 
+Where block space is the limit, refusals work. `bin/bench --suites overload --clients mixed --rate 8000 --slots 8` offers 16,000/s to blocks that hold 10,000/s, with pools of one block. In one run, nodes refused 2,362 requests, goodput stayed at 10,000/s with the busiest core at 39%, and no bank left its node.
+
 No refusal was added. `pool_full` begins at four blocks, so a network that is short of CPU time rather than of block space accepts a backlog that takes it a minute or more. The forwarding limit keeps that backlog from adding work, but other payments wait with it.
