@@ -56,7 +56,7 @@ Wrong guesses:
 
 ## 40,000 and 50,000 transfers a second on one core
 
-Four nodes, one run each, on cores that other work could also use:
+Four nodes, on cores that other work could also use:
 
 | Offered | Build | Sustained | p99, s | CPU ms for 2,000 transfers | Busiest core |
 |---|---|---|---|---|---|
@@ -64,12 +64,12 @@ Four nodes, one run each, on cores that other work could also use:
 | 40,000 | The first three changes above | yes | 2.8 | 38.3 | 80% |
 | 46,000 | The same, and the rule for a large head | no | 11.4 | 32.2 | 72% |
 | 46,000 | Also the next two changes | no | 18.5 | 28.5 | 63% |
-| 40,000 | All changes | yes | 10.7 | 30.0 | 61% |
+| 40,000 | All changes; three runs | yes, in each | 10.7, 2.5, 3.2 | 30.0, 37.9, 36.9 | 61%, 78%, 78% |
 
-In one run at 50,000 a node spent 46% of 12 s waiting for its core, so the runs that were not sustained say little about the node. Only the run with 2.8 s streamed. Above 11,000/s each slot's single block is large, so a network that has left streaming does not return, and the generator, which was up to 6.8 s late in the last run, can cause that with one burst. **50,000/s was not shown, and neither of the next two changes has a measured gain.** Streaming costs about a fifth more for a transfer than one block a slot. In its profile Ed25519 is 45%, SHA-256 15% and the transition 7%.
+In one run at 50,000 a node spent 46% of 12 s waiting for its core, so the runs that were not sustained say little about the node. Only the runs with 2.5 to 3.2 s streamed. Above 11,000/s each slot's single block is large, so a network that has left streaming does not return, and the generator, which was up to 6.8 s late in the run with 10.7 s, can cause that with one burst. **50,000/s was not shown, and neither of the next two changes has a measured gain.** Streaming costs about a fifth more for a transfer than one block a slot. In its profile Ed25519 is 45%, SHA-256 15% and the transition 7%.
 
 - **Submissions were verified in short batches,** at about 15 µs a signature against 7 for forwarded ones (computed from the profile). They now wait ten times as long as their last batch took, so a lightly loaded node does not wait.
-- **Submissions yield to a large import.** At first they did so in every mode. In the last run above twice as many transfers were unacknowledged, so they now yield only on a streaming node, whose imports are short.
+- **Submissions yield to a large import.** At first they did so in every mode. In the second run at 46,000 twice as many transfers were unacknowledged, so they now yield only on a streaming node, whose imports are short.
 - Each forwarding step in a backlog scanned again what it had sent, and now continues where it stopped. This was not timed.
 
 ## Empty blocks in an overload
