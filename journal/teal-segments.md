@@ -74,7 +74,7 @@ All runs had 8 cores of a Xeon whose other cores were saturated, and each is a s
 
 **A built or confirmed block.** I had thought that keeping its result needs a redo log. But a revert changes only the records, and the trees keep the post-state's nodes until the next root. The import therefore applies the block again and discards the trees' marks, if no node has changed meanwhile. That saves one state root on the builder and on the confirming node, and costs no memory. At 10,000/s, state roots took 7% of the nodes' CPU time. The writes, about 0.7 µs a transfer, remain. Its own effect on latency was not measured.
 
-**Joins.** A fetch had verified each header and certificate by itself, and every transfer. It now collects the blocks that arrive within 50 ms, up to 32, for one multi-pairing with a pair for each different key, and skips the body signatures that the anchor proves. A restart computes only the roots that it uses. My first version let a collected frame end the wait for a slow peer, which could then hide behind pairs of known blocks (`TestKnownBlocksInABatchDoNotHideASlowPeer`). Two new nodes that replayed about 300 segments were ready in 1.6 and 1.8 s, the second with 1.3 s of CPU time, of which a third was the import of blocks. A restart with that many segments took 0.6 s. The earlier build was not measured in that setting.
+**Joins.** A fetch had verified each header and certificate by itself, and every transfer. It now collects the blocks that arrive within 50 ms, up to 32, for one multi-pairing with a pair for each different key, and skips the body signatures that the anchor proves. A restart computes only the roots that it uses. My first version let a collected frame end the wait for a slow peer, which could then hide behind pairs of known blocks (`TestKnownBlocksInABatchDoNotHideASlowPeer`). Two new nodes that replayed about 300 segments were ready in 1.6 and 1.8 s, the second with 1.3 s of CPU time, of which a third was the import of blocks. A restart with that many segments took 0.6 s. In a later pair of runs side by side, with 4 cores each and about 400 and 450 segments, the two joiners were ready 4.1 and 5.3 s after opening their stores before the change, and 1.2 and 2.3 s after it. That includes the snapshots' change above.
 
 **10,000 transfers/s.** 12 nodes, 40 ms on every link, a quarter of the transfers from one account and a quarter to one.
 
@@ -87,7 +87,7 @@ All runs had 8 cores of a Xeon whose other cores were saturated, and each is a s
 
 The network had two stable states. A segment above 4,096 transfers was not pushed, its parts took half a second, and the next was as large again. The higher push limit removes that, and is the likely cause of most of the gain. The same step has the changes above, a new pacing rule in the signer, and a stream window of 2 MiB: yamux returns credit only when half of a window is used, so 1 MiB did not take eight parts in one round trip. They were not measured apart. The first run had its stores on a busy disk, and the second in memory.
 
-**One core.** A block's signatures now keep the verifier's batch until they are done, and a node that is not about to build leaves forwarded transfers until its import has ended. At 28,000/s on four one-core nodes the network kept streaming, with a p99 of 4.0 s against 8.2 s for release 0.3.0. It took 22 µs a transfer against 18.5. Ed25519 costs the same in both, so my guess that the smaller batches were the difference was wrong. The rest is spread: a transfer is hashed as a candidate and again in its part (0.7 µs), the sender index has a row for each segment (0.5 µs), and the builder's work. Encoding `pending` answers without reflection then removed a call that took 3%.
+**One core.** A block's signatures now keep the verifier's batch until they are done, and a node that is not about to build leaves forwarded transfers until its import has ended. At 28,000/s on four one-core nodes the network kept streaming, with a p99 of 4.0 s against 8.2 s for release 0.3.0. It took 22 µs a transfer against 18.5. Ed25519 costs the same in both, so my guess that the smaller batches were the difference was wrong. The rest is spread: a transfer is hashed as a candidate and again in its part (0.7 µs), the sender index has a row for each segment (0.5 µs), and the builder's work. Encoding `pending` answers without reflection then removed a call that took 3%. **40,000 and 50,000/s were not sustained on this processor,** before or after: 33,000 to 37,000 a second became final. The release was not measured at those rates here, so the target of 50,000/s is not shown.
 
 **A segment's fixed cost** is still 26 ms with its 125 transfers and the signer on this processor. About 42% is BLS, with 1.9 verifications a segment in the grid and one multi-pairing for the header and its certificate, which is what the spec requires. Nothing else is above 6%.
 
