@@ -79,3 +79,16 @@ In a trace of 600 nodes, 82% of the slowest 1% came through five banks whose nod
 | It moves at once if its node lacks, after 0.55 s, a segment that the second has proved | That is evidence that the network is not at fault, so it needs no overdue result. A paused node then costs at most 0.8 s in the test |
 
 All of this stops in a backlog or a backoff. It costs one event stream, and one proof for each segment, whose signature is verified once for both nodes.
+
+## On real nodes
+
+`bin/bench --suites failover --clients mixed` ran once with the banks' programs of `48c12dc2`, between the two runs of [the current figures](../docs/benchmarks.md#one-bank). So the gain is clear only for a pause. The changes were not timed one by one.
+
+| p99 in s: SDK, gateway, `transfer send` | Before |
+|---|---|
+| Killed | 0.44, 0.45, 0.50 |
+| Paused | 1.83, 1.91, 1.85 |
+| Lagging | 1.22, 1.22, 1.01 |
+| Every node restarts | 0.43, 0.43, 0.44 |
+
+`failures/bank-node-faults.yaml` with only the first table's changes showed no gain: its slowest transfers took 1.6, 2.6, 2.2 and 2.6 s for the kill, the pause, the partition and the 13 paused nodes, against 1.3, 2.4, 1.1 and 2.5 s before, in one run each on a host whose p50 was 0.99 and 0.78 s. Its banks list all 60 nodes, so the earlier sample already had live ones. The paused node's slowest transfer was signed into a segment 1.9 s after it was due, which led to the rule of 0.55 s.
