@@ -143,3 +143,50 @@ At `e1ba8dd5` the p99 was 4.53, 3.54 and 8.33 s, on the most contended hosts so 
 ## The final run
 
 **The question:** with that repetition, what are the figures for the steady load, three losses with and without a burst, and the file?
+
+At `f7eb2058`, with 10% of the CPU time stolen (58% on one host). Every promise held and all 821,094 transfers settled. [docs/benchmarks.md](../docs/benchmarks.md) has the figures against their targets. The steady load's 33 slots, to compare with the first tables:
+
+| ms | Measured | Limit | Ratio |
+|---|---|---|---|
+| The typical transfer | 600 | 340 | 1.8 |
+| The slowest 1% | 1,245 (maximum 2,657) | 540 | 2.3 |
+
+| A transfer's phase, ms | Typical | 90% | 99% | Median of the slowest 1% |
+|---|---|---|---|---|
+| The bank, until its request | 1 | 11 | 45 | 1 |
+| The acknowledgement | 9 | 38 | 139 | 9 |
+| Forwarding | 39 | 67 | 117 | 10 |
+| The wait for the segment, and the build (5, 11 and 131) | 193 | 340 | 644 | 857 |
+| Confirmation and signature | 7 | 14 | 129 | 129 |
+| From the signature until the median node has finalized it | 345 | 377 | 418 | 1,038 |
+| The same until the bank has the proof | 353 | 397 | 507 | 1,052 |
+
+| A segment's phase, ms from its signature: the median segment (the slowest 1%) | 50% of the nodes | 90% | The last |
+|---|---|---|---|
+| Spread | 57 (87) | 97 (129) | 465 (10,573) |
+| Imported | 90 (118) | 134 (183) | 11,841 (23,478) |
+| Voted | 97 (129) | 131 (170) | 269 (4,240) |
+| The member's sum | 176 (223) | 214 (261) | 704 (7,403) |
+| The certificate | 220 (266) | 246 (301) | 9,313 (23,419) |
+| The finalize vote | 227 (273) | 250 (300) | 411 (4,814) |
+| Its sum | 301 (349) | 328 (380) | 475 (4,395) |
+| Finalized | 345 (404) | 367 (464) | 11,848 (23,829) |
+
+The hosts' time was 21% computing, 7% system calls, 16% tunnels, 10% stolen, 3% waiting for the disk and 41% idle. The most contended host had a sixth to a fifth of the last tenth of the nodes. The last nodes were about 12 s behind.
+
+**The slowest 1% no longer come through particular banks, but from one slow proposer.** In slot 21 the proposer's signer was on that host. It made 8 segments, and signed the last 141 ms before the slot's end, which got 28 votes. That slot and the next initial segment had 651 of the slowest 661 transfers, and the p99 without them is 839 ms. No backup replaces a proposer that is slow but not silent.
+
+**A loss in a burst took 1.90, 8.05 and 1.65 s.** The two fast ones lost none of the burst's proposers. In the slow one:
+
+1. The proposer was lost in the middle of a push. 73 survivors voted for that segment, so the backup's view change got 347 votes, and the last 3.7 s of the slot finalized nothing.
+2. The next slot's proposer was lost too. Its backlog was past the push limit, and was finalized 1.7 s after its signature.
+3. 965 transfers, all held by heron nodes, then missed that backup's whole slot, although those nodes' other transfers did not. We did not find out why. The other clients' banks had a p99 of 6.67 s.
+
+We did not measure whether the repeated route helped.
+
+## What stands in the way
+
+- **Crossings.** A segment is final 345 ms after its signature, against 125. Each round waits about 75 ms for the member's own votes from other sites.
+- **One slow proposer** in 33 slots decides the p99.
+- **A split vote** costs the rest of a slot, since after a site's loss a quorum needs 95% of the survivors.
+- **Cold links.** With ordinary packets, a link's first large copy takes half a second. Only one earlier run had that MTU.
