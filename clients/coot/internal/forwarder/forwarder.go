@@ -198,7 +198,7 @@ func (f *Forwarder) listReceivers(window pool.ForwardingWindow) []*target {
 	if len(nodes) == 0 {
 		f.requestRoutes()
 	}
-	return f.appendTargets(nil, nodes, window.Slot)
+	return f.appendTargets(nil, nodes, window.Slot, f.config.GetDuration(timing.ForwardingRedial))
 }
 
 func (f *Forwarder) requestRoutes() {
@@ -209,14 +209,14 @@ func (f *Forwarder) requestRoutes() {
 }
 
 // appendTargets appends the connections to the nodes of a slot's route that receivers lacks.
-func (f *Forwarder) appendTargets(receivers []*target, nodes []types.RouteNode, slot uint64) []*target {
+func (f *Forwarder) appendTargets(receivers []*target, nodes []types.RouteNode, slot uint64, redialInterval time.Duration) []*target {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, node := range nodes {
 		if node.PublicKey == f.options.OwnKey {
 			continue
 		}
-		if opened := f.openTarget(node, slot); !slices.Contains(receivers, opened) {
+		if opened := f.openTarget(node, slot, redialInterval); !slices.Contains(receivers, opened) {
 			receivers = append(receivers, opened)
 		}
 	}
@@ -235,7 +235,8 @@ func (f *Forwarder) updateTargets(slot uint64, isStreaming, isForwarding bool) {
 	if inputs == f.inputs && slices.Equal(routes, f.routes) && now < f.nextDialAt {
 		return
 	}
-	f.inputs, f.routes, f.nextDialAt = inputs, routes, now+f.config.GetDuration(timing.ForwardingRedial)
+	redialInterval := f.config.GetDuration(timing.ForwardingRedial)
+	f.inputs, f.routes, f.nextDialAt = inputs, routes, now+redialInterval
 	schedule := f.options.Chain.GetHeadSchedule()
 	isOwn := func(node types.RouteNode) bool { return node.PublicKey == f.options.OwnKey }
 	f.mutex.Lock()
@@ -245,7 +246,7 @@ func (f *Forwarder) updateTargets(slot uint64, isStreaming, isForwarding bool) {
 		isProposer := route.GroupID == schedule.GetProposer(route.Slot).GroupID || isStreaming && route.GroupID == schedule.GetBackup(route.Slot)
 		for _, node := range signed.Route.Nodes {
 			if !isOwn(node) && (isForwarding && isProposer || slices.ContainsFunc(signed.Route.Nodes, isOwn)) {
-				f.openTarget(node, signed.Route.Slot)
+				f.openTarget(node, signed.Route.Slot, redialInterval)
 			}
 		}
 	}
@@ -258,10 +259,11 @@ func (f *Forwarder) updateTargets(slot uint64, isStreaming, isForwarding bool) {
 }
 
 // openTarget returns the connection to a node, dialling if need be, and keeps it through a slot. The caller holds mutex.
-func (f *Forwarder) openTarget(node types.RouteNode, slot uint64) *target {
+// A failed connection is replaced once redialInterval has passed since its dial.
+func (f *Forwarder) openTarget(node types.RouteNode, slot uint64, redialInterval time.Duration) *target {
 	key, now := targetKey{node.PublicKey, string(node.DirectAddress)}, f.options.Clock.Elapsed()
 	current := f.targets[key]
-	if current == nil || current.IsClosed() && now >= current.openedAt+f.config.GetDuration(timing.ForwardingRedial) {
+	if current == nil || current.IsClosed() && now >= current.openedAt+redialInterval {
 		current = &target{Connection: f.options.Dial(node), openedAt: now}
 		f.targets[key] = current
 	}
@@ -273,7 +275,8 @@ func (f *Forwarder) openTarget(node types.RouteNode, slot uint64) *target {
 func (f *Forwarder) RequestParts(builder types.RouteNode, slot uint64, missing *types.PartSet) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.openTarget(builder, max(slot, f.config.GetNonNegativeSlot(f.options.Clock.Now()))).TrySend(wire.NewFrame(direct.KindPartRequest, missing))
+	lastSlot := max(slot, f.config.GetNonNegativeSlot(f.options.Clock.Now()))
+	f.openTarget(builder, lastSlot, f.config.GetDuration(timing.ForwardingRedial)).TrySend(wire.NewFrame(direct.KindPartRequest, missing))
 }
 
 // CloseConnections closes the connections to the keys that match.

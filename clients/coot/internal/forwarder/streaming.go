@@ -89,7 +89,8 @@ func mergeFrames(frames []wire.Frame) (merged wire.Frame, frameCount int) {
 // streamQueues applies SEGMENT-FORWARD-1, and returns the time after which to call it again. remaining is the rest of the slot.
 func (f *Forwarder) streamQueues(window pool.ForwardingWindow, remaining time.Duration) (wait time.Duration) {
 	now, interval := f.options.Clock.Elapsed(), f.options.Chain.GetSegmentInterval()
-	receivers, promptCount, proposerCount := f.listStreamReceivers(window.Slot - 1)
+	redialInterval := min(f.config.GetDuration(timing.ForwardingRedial), 2*interval)
+	receivers, promptCount, proposerCount := f.listStreamReceivers(window.Slot-1, redialInterval)
 	wait = remaining - interval
 	if wait <= 0 {
 		promptCount, wait = proposerCount, clock.Never
@@ -115,12 +116,15 @@ func (f *Forwarder) streamQueues(window pool.ForwardingWindow, remaining time.Du
 			frameCount = len(f.outbox.frames)
 		}
 		receiver.sendOutbox(window.Slot, &f.outbox, frameCount, index >= proposerCount)
+		if receiver.IsClosed() {
+			wait = min(wait, max(0, receiver.openedAt+redialInterval-now))
+		}
 	}
 	return wait
 }
 
 // listStreamReceivers returns the connections to the proposer of slot, then up to proposerCount those to the next one, and then those to the backups of slot.
-func (f *Forwarder) listStreamReceivers(slot uint64) (receivers []*target, currentCount, proposerCount int) {
+func (f *Forwarder) listStreamReceivers(slot uint64, redialInterval time.Duration) (receivers []*target, currentCount, proposerCount int) {
 	for proposed := max(slot, 1); proposed <= slot+1; proposed++ {
 		currentCount = len(receivers)
 		for _, proposer := range f.options.Chain.ListSlotProposers(proposed) {
@@ -129,13 +133,13 @@ func (f *Forwarder) listStreamReceivers(slot uint64) (receivers []*target, curre
 				f.requestRoutes()
 				nodes = f.findAnyRoute(proposer.GroupID, slot)
 			}
-			receivers = f.appendTargets(receivers, nodes, proposer.RouteSlot)
+			receivers = f.appendTargets(receivers, nodes, proposer.RouteSlot, redialInterval)
 		}
 	}
 	proposerCount = len(receivers)
 	schedule := f.options.Chain.GetHeadSchedule()
 	for routeSlot := slot + 1; routeSlot <= slot+types.MaxView; routeSlot++ {
-		receivers = f.appendTargets(receivers, f.options.Validator.ListGroupNodes(routeSlot, schedule.GetBackup(routeSlot)), routeSlot)
+		receivers = f.appendTargets(receivers, f.options.Validator.ListGroupNodes(routeSlot, schedule.GetBackup(routeSlot)), routeSlot, redialInterval)
 	}
 	return receivers, currentCount, proposerCount
 }

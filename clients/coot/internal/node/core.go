@@ -119,7 +119,7 @@ type core struct {
 	// notStreamingAt is the monotonic time of the latest tick at which the node was not ready or not streaming.
 	notStreamingAt atomic.Int64
 
-	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal, pingSignal limits.Signal
+	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal, pingSignal, announcementSignal limits.Signal
 
 	// Each of these belongs to one task.
 	lastSlot, upkeepSlot, lastThird int64
@@ -134,7 +134,7 @@ func newCore(options coreOptions) (n *core, err error) {
 	n = &core{
 		coreOptions: options, metrics: metrics.New(), lastSlot: math.MinInt64, upkeepSlot: math.MinInt64,
 		stateSignal: limits.NewSignal(), backfillSignal: limits.NewSignal(), maintenanceSignal: limits.NewSignal(),
-		slotSignal: limits.NewSignal(), forwardSignal: limits.NewSignal(), pingSignal: limits.NewSignal(),
+		slotSignal: limits.NewSignal(), forwardSignal: limits.NewSignal(), pingSignal: limits.NewSignal(), announcementSignal: limits.NewSignal(),
 	}
 	chainOptions := options.chainOptions
 	chainOptions.Clock, chainOptions.Logger, chainOptions.Observer = n.clock, n.logger, n
@@ -214,6 +214,7 @@ func (n *core) listTasks() []task {
 		{n.forwardSignal, n.forwarder.Step},
 		{n.pool.CandidateSignal, n.pool.VerifyStreamedCandidates},
 		{n.pingSignal, n.sendPings},
+		{n.announcementSignal, n.announceUncertifiedHead},
 		{n.signers.Signal, n.signers.Step},
 		{n.syncer.Signal, func() time.Duration { return n.syncer.Step(n.ctx) }},
 		{n.backfillSignal, func() time.Duration {

@@ -46,6 +46,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 		} else {
 			n.BroadcastStatus()
 		}
+		n.scheduleHeadAnnouncement(view.Head)
 		n.validator.Expire()
 		n.forwardSignal.Notify() // The pool follows the head at its next use, so an import never reads the held log.
 	}

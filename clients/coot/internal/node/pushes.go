@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
@@ -23,6 +24,12 @@ const (
 	maxRunningPushes = 4
 )
 
+// headAnnouncement is a status that is due at the monotonic time dueAt, unless head has a certificate by then.
+type headAnnouncement struct {
+	head  *chain.Entry
+	dueAt time.Duration
+}
+
 // pushState is what SEGMENT-PUSH-1 keeps between blocks. It is safe for concurrent use.
 type pushState struct {
 	// runningCounts has each member's pushed blocks that are being handled.
@@ -31,6 +38,8 @@ type pushState struct {
 	gossipedSlot atomic.Uint64
 	// largeBlock is the latest block for the import queue whose manifest may still arrive, or nil.
 	largeBlock atomic.Pointer[types.Block]
+	// announcement is that of the current head, or nil.
+	announcement atomic.Pointer[headAnnouncement]
 
 	// mutex guards the fields below. initialRoot is the latest initial segment while it has no certificate, and otherwise zero.
 	mutex                       sync.Mutex
@@ -56,6 +65,37 @@ func (s *pushState) getCertificateTime() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.certificateTime
+}
+
+// getCertificateTimeout returns max(I, 1.5 * t) of SEGMENT-PUSH-1 and SEGMENT-STATUS-2.
+func (n *core) getCertificateTimeout() time.Duration {
+	return max(n.chain.GetSegmentInterval(), n.pushes.getCertificateTime()*3/2)
+}
+
+// scheduleHeadAnnouncement starts the certificate timeout of a new head with a number above 1, and cancels that of the previous head.
+func (n *core) scheduleHeadAnnouncement(head *chain.Entry) {
+	if head.Header.Position.GetNumber() <= 1 {
+		n.pushes.announcement.Store(nil)
+		return
+	}
+	n.pushes.announcement.Store(&headAnnouncement{head: head, dueAt: n.clock.Elapsed() + n.getCertificateTimeout()})
+	n.announcementSignal.Notify()
+}
+
+// announceUncertifiedHead sends the status to the peers that have not had the head, if its certificate timeout has expired (SEGMENT-STATUS-2).
+// It returns the time after which to call it again.
+func (n *core) announceUncertifiedHead() time.Duration {
+	pending := n.pushes.announcement.Load()
+	if pending == nil {
+		return clock.Never
+	}
+	if wait := pending.dueAt - n.clock.Elapsed(); wait > 0 {
+		return wait
+	}
+	if n.pushes.announcement.CompareAndSwap(pending, nil) && n.chain.FindCertificate(pending.head) == nil {
+		n.CompleteStatuses(pending.head.Root)
+	}
+	return clock.Never
 }
 
 func (n *core) isPushed(block *types.Block) bool {
@@ -123,7 +163,7 @@ func (n *core) pushOwnBlock(block *types.Block, isSource bool) (needsGossip bool
 // gossipUnlessCertified covers the pushes that a member has missed despite the probe.
 func (n *core) gossipUnlessCertified(block *types.Block) {
 	entry := &chain.Entry{Header: block.Header, Root: block.Root}
-	n.clock.Wait(n.ctx.Done(), max(n.chain.GetSegmentInterval(), n.pushes.getCertificateTime()*3/2))
+	n.clock.Wait(n.ctx.Done(), n.getCertificateTimeout())
 	if n.ctx.Err() == nil && n.chain.FindCertificate(entry) == nil {
 		n.pushes.gossipedSlot.Store(block.Header.GetSlot())
 		n.gossipOwnBlock(block)

@@ -43,7 +43,10 @@ func (c *steppingClock) Wait(signal <-chan struct{}, timeout time.Duration) bool
 func (c *steppingClock) advance(duration time.Duration) { c.Set(c.Now().Add(duration)) }
 
 // frameLog is a signer's or a forwarding connection that keeps what it is sent.
-type frameLog struct{ frames []wire.Frame }
+type frameLog struct {
+	frames   []wire.Frame
+	isClosed bool
+}
 
 func (l *frameLog) Send(frames ...wire.Frame) { l.frames = append(l.frames, frames...) }
 
@@ -54,7 +57,7 @@ func (l *frameLog) TrySend(frame wire.Frame) bool {
 
 func (*frameLog) CloseWithGoodbye(*types.Goodbye) {}
 
-func (*frameLog) IsClosed() bool { return false }
+func (l *frameLog) IsClosed() bool { return l.isClosed }
 
 func (*frameLog) Close() {}
 
@@ -83,6 +86,7 @@ type streamingFixture struct {
 	links, banned                                     []grid.Origin
 	broadcastCount, singleStatusCount, publishedCount int
 	peers                                             []wire.PeerStatus
+	announcedRoots                                    []types.Root
 	hasOnlyDialledLinks                               bool
 	metricsHandler                                    http.Handler
 }
@@ -151,6 +155,10 @@ func (f *streamingFixture) BroadcastStatus() { f.broadcastCount++ }
 
 func (f *streamingFixture) SendStatusToNextPeer() { f.singleStatusCount++ }
 
+func (f *streamingFixture) CompleteStatuses(headRoot types.Root) {
+	f.announcedRoots = append(f.announcedRoots, headRoot)
+}
+
 func (f *streamingFixture) ListLinks() []grid.Origin { return f.links }
 
 func (f *streamingFixture) HasOnlyDialledLinks() bool { return f.hasOnlyDialledLinks }
@@ -162,6 +170,7 @@ func (f *streamingFixture) SendLinkFrame(key types.EdKey, frame wire.Frame) {
 func (f *streamingFixture) BanLink(origin grid.Origin, _ error) { f.banned = append(f.banned, origin) }
 
 func (f *streamingFixture) DialForwarding(node types.RouteNode) forwarder.Connection {
+	f.getLog(node.PublicKey).isClosed = false
 	return f.getLog(node.PublicKey)
 }
 

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+func TestUncertifiedHeadIsAnnouncedAfterTheCertificateTimeout(t *testing.T) {
+	for _, certificateIntervals := range []time.Duration{0, 2} {
+		f := newStreamingFixture(t, 16)
+		interval := f.core.chain.GetSegmentInterval()
+		timeout := max(interval, certificateIntervals*interval*3/2)
+		expectAnnounced := func(name string, delay time.Duration, expected ...types.Root) {
+			t.Helper()
+			f.clock.advance(delay)
+			f.core.announceUncertifiedHead()
+			if !slices.Equal(f.announcedRoots, expected) {
+				t.Errorf("SEGMENT-STATUS-2: %s: timeout=%s roots=%v, expected %v", name, timeout, f.announcedRoots, expected)
+			}
+			f.announcedRoots = nil
+		}
+		tip := f.importInitial(f.Genesis, 1)
+		expectAnnounced("initial segment", certificateIntervals*interval)
+		f.deliver(f.Certify(tip))
+		importSegment := func() {
+			tip = f.ExtendSegment(tip)
+			f.Import(f.core.chain, tip)
+		}
+		importSegment()
+		f.deliver(f.Certify(tip))
+		expectAnnounced("certified head", timeout)
+		importSegment()
+		expectAnnounced("before the timeout", timeout-time.Millisecond)
+		importSegment()
+		if wait := f.core.announceUncertifiedHead(); wait != timeout {
+			t.Errorf("wait=%s, expected %s", wait, timeout)
+		}
+		expectAnnounced("timeout of the previous head", time.Millisecond)
+		expectAnnounced("timeout of the head", timeout-time.Millisecond, tip.Root)
+		expectAnnounced("after the announcement", timeout)
+	}
+}
+
+func TestFailedForwardingConnectionIsRedialledWithinTwoIntervals(t *testing.T) {
+	f := newStreamingFixture(t, 16)
+	logs, limit := f.addRoutes(), 2*f.core.chain.GetSegmentInterval()
+	f.submit(signTransfers(f.NewSender(0), 1))
+	f.expectForwarded("first dial", logs, [5]int{1, 1, 1, 1, 0})
+	for _, log := range logs {
+		log.isClosed = true
+	}
+	const failureDelay = 100 * time.Millisecond
+	f.clock.advance(failureDelay)
+	for elapsed := failureDelay; logs[1].isClosed; {
+		wait := f.core.forwarder.Step()
+		if elapsed += wait; logs[1].isClosed && (wait <= 0 || elapsed > limit) {
+			t.Fatalf("SEGMENT-FORWARD-1: wait=%s elapsed=%s, expected a dial within %s", wait, elapsed, limit)
+		}
+		if logs[1].isClosed {
+			f.clock.advance(wait)
+		}
+	}
+	f.expectForwarded("second dial", logs, [5]int{1, 1, 1, 1, 0})
+}
