@@ -540,3 +540,51 @@ func TestLargeHeadEndsStreamingUntilTheNextSegment(t *testing.T) {
 	f.clockSlot.Store(2)
 	checkStreaming(f.builder.Extend(1, state.Candidates{Certificates: f.builder.Certify()}, nil), true)
 }
+
+// statusRecorder counts the calls of SendMissingStatuses.
+type statusRecorder struct {
+	idlePorts
+	count *atomic.Int64
+}
+
+func (r statusRecorder) SendMissingStatuses() { r.count.Add(1) }
+
+func TestHeadWithoutACertificateIsAnnouncedAfterAnInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, count := newStreamingFixture(t, 100), new(atomic.Int64)
+		f.Host = statusRecorder{count: count}
+		checkAfter := func(delay time.Duration, expected int64) {
+			t.Helper()
+			time.Sleep(delay)
+			synctest.Wait()
+			if count.Load() != expected {
+				t.Fatalf("announcement_count=%d, expected %d", count.Load(), expected)
+			}
+		}
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.ExtendSlot(nil)))
+		f.Chain.addCertificate(&f.builder.Certify()[0])
+		checkAfter(f.getSegmentInterval(), 0)
+		testchain.Check(t, f.Chain.ImportFetched(f.builder.ExtendSlot(nil)))
+		checkAfter(f.getSegmentInterval()-time.Millisecond, 0)
+		checkAfter(time.Millisecond, 1)
+	})
+}
+
+func TestAnnouncedSegmentOfTheHeadsSlotIsFetchedWithinHalfAnInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, server := newStreamingFixture(t, 100), newStreamingFixture(t, 100)
+		testchain.Check(t, server.Chain.ImportFetched(server.builder.ExtendSlot(nil)))
+		statuses := servingPorts{server: server}.ListStatuses()
+		statuses[0].ChangedAt, statuses[0].ReceivedAt = time.Now(), time.Now()
+		f.setPeerPort(stalePeerPorts{servingPorts{server: server}, statuses})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer synctest.Wait()
+		defer cancel()
+		go f.Syncer.Run(ctx)
+		time.Sleep(f.getSegmentInterval() / 2)
+		synctest.Wait()
+		if actual, expected := f.GetSnapshot().GetHead().Header, server.builder.Block.Header; actual != expected {
+			t.Errorf("head position=%d, expected %d", actual.Position, expected.Position)
+		}
+	})
+}
