@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	redialsPerSlot    = 6
-	maxQueuedRequests = 8
+	// A failed connection is dialled again after a sixth of a slot, or after two segment intervals if that is sooner (SEGMENT-FORWARD-1).
+	redialsPerSlot     = 6
+	maxRedialIntervals = 2
+	maxQueuedRequests  = 8
 	// maxJoinedTransfers bounds the copy with which small batches share a frame.
 	maxJoinedTransfers = 512
 )
@@ -60,18 +62,22 @@ func getTargetKey(node wire.RouteNode) targetKey {
 
 // Forwarder is safe for concurrent use, and none of its methods blocks.
 type Forwarder struct {
-	port         *direct.Port
-	slotDuration time.Duration
-	logger       *slog.Logger
-	receivePart  func(payload []byte) error
+	port               *direct.Port
+	slotDuration       time.Duration
+	getSegmentInterval func() time.Duration
+	logger             *slog.Logger
+	receivePart        func(payload []byte) error
 
 	mutex   sync.Mutex
 	targets map[targetKey]*target
 }
 
 // New returns a forwarder without connections. receivePart gets the payload of each requested part.
-func New(port *direct.Port, slotDuration time.Duration, logger *slog.Logger, receivePart func(payload []byte) error) *Forwarder {
-	return &Forwarder{port: port, slotDuration: slotDuration, logger: logger, receivePart: receivePart, targets: map[targetKey]*target{}}
+func New(port *direct.Port, slotDuration time.Duration, getSegmentInterval func() time.Duration, logger *slog.Logger, receivePart func(payload []byte) error) *Forwarder {
+	return &Forwarder{
+		port: port, slotDuration: slotDuration, getSegmentInterval: getSegmentInterval, logger: logger, receivePart: receivePart,
+		targets: map[targetKey]*target{},
+	}
 }
 
 func (f *Forwarder) openTarget(node wire.RouteNode) *target {
@@ -156,9 +162,13 @@ func (f *Forwarder) runTarget(ctx context.Context, node wire.RouteNode, current 
 		f.logger.Debug("forwarding connection ended", "address", string(node.DirectAddress), "error", err)
 		select {
 		case <-ctx.Done():
-		case <-time.After(f.slotDuration / redialsPerSlot):
+		case <-time.After(f.getRedialDelay()):
 		}
 	}
+}
+
+func (f *Forwarder) getRedialDelay() time.Duration {
+	return min(f.slotDuration/redialsPerSlot, maxRedialIntervals*f.getSegmentInterval())
 }
 
 func (f *Forwarder) readParts(connection *direct.Connection) error {
