@@ -78,7 +78,7 @@ func (v *View) IsHeadBulk(config *types.Config) bool {
 
 // GetSegmentInterval returns I by the head state (STF-INTERVAL-1).
 func (r *Reader) GetSegmentInterval() time.Duration {
-	return time.Duration(r.GetView().HeadState.GetParameters().GetSegmentIntervalMs(&r.Rules.Config)) * time.Millisecond
+	return r.Rules.Config.Slots(1) / time.Duration(r.GetSegmentLimit())
 }
 
 // GetStreamDuration returns a timer's duration for the head's segment interval.

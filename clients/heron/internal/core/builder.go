@@ -105,7 +105,8 @@ func (b *Builder) newSelection(parentRoot types.Root, prefix *pool.Prefix, slot 
 		if highest := c.Chain.GetView().Highest; highest != nil && highest.Data.BlockRoot == parentRoot {
 			since = max(since, highest.RaisedAt)
 		}
-		period := min(max(c.Chain.GetSegmentInterval(), c.Chain.Clock.Monotonic()-since), c.Config.Slots(1))
+		minPeriod := time.Duration(c.Chain.GetView().HeadState.GetParameters().GetSegmentIntervalMs(c.Config)) * time.Millisecond
+		period := min(max(minPeriod, c.Chain.Clock.Monotonic()-since), c.Config.Slots(1))
 		selection.ExcessLimit = int(time.Duration(c.Chain.GetBlockLimit())*period/c.Config.Slots(1)) - prefix.CountTransfers()
 	}
 	return selection

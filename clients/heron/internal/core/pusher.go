@@ -37,16 +37,25 @@ func (p *Pusher) timeInitialRound(view *chain.View, imported *chain.Import) {
 	}
 }
 
+// getCertificateTimeout returns max(I, 1.5 * t), after which a segment without a certificate may have
+// missed some nodes (SEGMENT-PUSH-1, SEGMENT-STATUS-2).
+func (p *Pusher) getCertificateTimeout() time.Duration {
+	interval := p.core.Chain.GetSegmentInterval()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return max(interval, p.initialRound*3/2)
+}
+
 // push sends block on the links, and reports whether it has to be gossiped now.
 func (p *Pusher) push(block *types.Block) (needsGossip bool) {
 	c := p.core
-	hasReachedAll, interval := c.Links.pushBlock(block), c.Chain.GetSegmentInterval()
+	hasReachedAll, timeout := c.Links.pushBlock(block), p.getCertificateTimeout()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !hasReachedAll || block.Header.Position.GetNumber() <= 1 || block.Header.GetSlot() == p.gossipedSlot {
 		return true
 	}
-	p.ungossiped, p.gossipAt = block, c.Chain.Clock.Monotonic()+max(interval, p.initialRound*3/2)
+	p.ungossiped, p.gossipAt = block, c.Chain.Clock.Monotonic()+timeout
 	c.Signals.Pushes.Notify()
 	return false
 }

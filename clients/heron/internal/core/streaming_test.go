@@ -12,6 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
 	"puddlewick.example/puddlewick/clients/heron/internal/grid"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -368,6 +369,56 @@ func TestLaterSegmentsStatusGoesToOnePeer(t *testing.T) {
 	fixture.Import(t, s.Chain, s.network.Extend(head, 1, true)...)
 	takeDue()
 	checkEqual(t, "receivers", []string{fmt.Sprint(receivers)}, "[[0 1 2] [1] [2] [0 1] [] [0 1 2] [0]]")
+}
+
+// SEGMENT-STATUS-2: the timeout is max(I, 1.5 * t), and only for an uncertified head with a number above 1.
+func TestUncertifiedSegmentsStatusGoesToRemainingPeersAfterTimeout(t *testing.T) {
+	for _, initialRound := range []time.Duration{0, 600 * time.Millisecond} {
+		s := newStreamTest(t, 16)
+		var pacer StatusPacer
+		checkDue := func(expectedWait time.Duration, expectedPeers ...types.EdKey) {
+			t.Helper()
+			peers, wait := pacer.TakeDue(s.Core, func() []types.EdKey { return []types.EdKey{{0}, {1}, {2}} })
+			checkEqual(t, "receivers", peers, expectedPeers...)
+			checkEqual(t, "wait", []time.Duration{wait}, expectedWait)
+		}
+		s.Pusher.initialRound = initialRound
+		timeout := max(s.Chain.GetSegmentInterval(), initialRound*3/2)
+		checkDue(0, types.EdKey{0}, types.EdKey{1}, types.EdKey{2})
+
+		certified := s.network.Continue(s.first)
+		fixture.Import(t, s.Chain, certified)
+		checkDue(timeout, types.EdKey{1})
+		s.certify(certified)
+		s.advance(timeout)
+		checkDue(0)
+
+		fixture.Import(t, s.Chain, s.network.Continue(certified))
+		checkDue(timeout, types.EdKey{2})
+		s.advance(timeout - time.Millisecond)
+		checkDue(time.Millisecond)
+		s.advance(time.Millisecond)
+		checkDue(0, types.EdKey{0}, types.EdKey{1})
+		checkDue(0)
+	}
+}
+
+// SYNC-FETCH-2, SYNC-FETCH-3: a node that has missed a push fetches the segment I / 2 after a peer's status.
+func TestAnnouncedSegmentIsFetchedAfterHalfAnInterval(t *testing.T) {
+	for _, intervalMs := range []uint64{0, 100} {
+		s := newStreamTestWithInterval(t, 16, intervalMs)
+		status := s.BuildStatus()
+		status.Head = s.network.Continue(s.first).Header
+		s.Sync.RecordStatus(syncer.Peer{Key: types.EdKey{1}, Member: 1}, status)
+		task, wait := s.Sync.NextTask()
+		if limit := s.Chain.GetSegmentInterval() / 2; task != nil || wait != limit {
+			t.Fatalf("task=%v and wait=%s, expected nil and %s", task, wait, limit)
+		}
+		s.advance(wait)
+		if task, _ = s.Sync.NextTask(); task == nil {
+			t.Fatalf("task=nil after wait=%s, expected a fetch", wait)
+		}
+	}
 }
 
 // addRoutes gives each of the slots 1 to 5 its proposer's route, to a node whose first key byte is the slot.
