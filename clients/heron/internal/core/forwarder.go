@@ -23,6 +23,7 @@ const (
 const (
 	streamingLeadSlots = 4
 	backupCount        = 3
+	maxRedialIntervals = 2
 	// MinUnpacedTransfers accepted transfers are sent at once (FORWARD-3).
 	MinUnpacedTransfers = 1024
 )
@@ -129,6 +130,15 @@ func (d *DeliveryCursor) TakeUnsent(c *Core, delivery Delivery) []types.SignedTr
 		return c.Pool.DropIncluded(unsent)
 	}
 	return unsent
+}
+
+// GetRedialDelay returns the time from the failure of a forwarding connection to its next dial (SEGMENT-FORWARD-1, step 1).
+func (c *Core) GetRedialDelay() time.Duration {
+	delay := timing.Redial.Get(c.Config)
+	if c.Chain.IsStreaming() {
+		return min(delay, maxRedialIntervals*c.Chain.GetSegmentInterval())
+	}
+	return delay
 }
 
 // getReservedCount returns the part of the block limit that bulk transfers leave to others.

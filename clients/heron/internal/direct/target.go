@@ -9,7 +9,6 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/core"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
-	"puddlewick.example/puddlewick/clients/heron/internal/timing"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -34,7 +33,7 @@ func startTarget(server *Server, address targetAddress) *target {
 	go wake.RunOnSignals(ctx, func() time.Duration {
 		err := t.connectAndSend(ctx)
 		server.Logger.Debug("a forwarding connection ended", "address", t.address, "error", err)
-		return timing.Redial.Get(server.Core.Config)
+		return server.Core.GetRedialDelay()
 	})
 	return t
 }

@@ -86,13 +86,18 @@ func (p *Pool) AppendUnsent(sent []types.SignedTransfer, request ForwardRequest)
 }
 
 // restoreProgress marks what was sent in this slot before the queues were reloaded (FORWARD-3, step 2).
+// Orphaned transfers stay unmarked (step 1): a receiver whose head included them has dropped its copies.
 func (p *Pool) restoreProgress(sent []types.SignedTransfer) {
 	p.isProgressLost = false
 	for sentIndex, hash := range types.HashTransfers(sent) {
 		transfer := &sent[sentIndex].Transfer
-		if q := p.queues[transfer.GetSender()]; q != nil && q.hasTransfer(types.TransferID{Nonce: transfer.Nonce, Hash: hash}) {
+		if q := p.queues[transfer.GetSender()]; q != nil && transfer.Nonce >= q.orphanedEndNonce &&
+			q.hasTransfer(types.TransferID{Nonce: transfer.Nonce, Hash: hash}) {
 			q.progress.markTaken(q.findIndex(transfer.Nonce))
 		}
+	}
+	for _, q := range p.queues {
+		q.orphanedEndNonce = 0
 	}
 }
 

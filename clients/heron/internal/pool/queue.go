@@ -33,6 +33,8 @@ type queue struct {
 	hashes    []types.Root
 	transfers []types.SignedTransfer
 	progress  forwardProgress
+	// orphanedEndNonce follows the transfers that a reorg has returned since the last restoreProgress.
+	orphanedEndNonce uint64
 	// waitingSince is the monotonic time since which the first transfer has continued the head.
 	waitingSince time.Duration
 	// staleCount held transfers need a signature under the sender's new key (HOLD-4).
@@ -207,18 +209,18 @@ func (p *Pool) reloadQueues(previous *state.State) {
 		before.Balance = after.Balance
 		return before == after
 	}
-	hadQueue := map[uint64]bool{}
+	deletedQueues := map[uint64]*queue{}
 	for sender, q := range p.queues {
 		if isUnchanged(sender) {
 			q.progress, p.unsent[sender] = forwardProgress{}, q
 		} else {
-			hadQueue[sender] = true
+			deletedQueues[sender] = q
 			p.deleteQueue(q)
 		}
 	}
 	// A sender that had no queue needs one only if its nonce has fallen. In a stall, most senders with held transfers need none.
 	isUnaffected := func(sender uint64) bool {
-		return isInBoth(sender) && !hadQueue[sender] && head.Accounts.GetTail(int(sender)).Nonce >= previous.Accounts.GetTail(int(sender)).Nonce
+		return isInBoth(sender) && deletedQueues[sender] == nil && head.Accounts.GetTail(int(sender)).Nonce >= previous.Accounts.GetTail(int(sender)).Nonce
 	}
 	p.indexSenders(slices.DeleteFunc(p.chain.Store.HeldLog.ListSenders(), isUnchanged)...)
 	cursor := p.chain.Store.NewHeldCursor()
@@ -227,6 +229,12 @@ func (p *Pool) reloadQueues(previous *state.State) {
 		sender := held.Transfer.GetSender()
 		if !isUnaffected(sender) {
 			p.loadQueue(sender, cursor)
+			if q := p.queues[sender]; q != nil && isInBoth(sender) {
+				q.orphanedEndNonce = previous.Accounts.GetTail(int(sender)).Nonce
+				if deleted := deletedQueues[sender]; deleted != nil {
+					q.orphanedEndNonce = max(q.orphanedEndNonce, deleted.orphanedEndNonce)
+				}
+			}
 		}
 		next := sender + 1
 		for next <= sender+maxSkippedSenders && isUnaffected(next) {

@@ -1,0 +1,55 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+func TestRedialDelayIsAtMostTwoIntervalsWhileStreaming(t *testing.T) {
+	s := newStreamTestWithInterval(t, 16, 200)
+	streamingDelay := s.GetRedialDelay()
+	s.advance(s.Config.Slots(8))
+	checkEqual(t, "redial delays", []time.Duration{streamingDelay, s.GetRedialDelay()}, 400*time.Millisecond, time.Second)
+}
+
+// A receiver drops what its head includes (FORWARD-4, step 4), so a copy from before the reorg does not count as sent.
+func TestOrphanedTransfersAreResentToTheNextSlotsBackup(t *testing.T) {
+	s := newStreamTest(t, 16)
+	s.addRoutes()
+	s.certify(s.first)
+	inViewChange, inSegment, unaffected := s.network.MakeTransfers(1, nil, 3, 5), s.network.MakeTransfers(2, nil, 1, 5), s.network.MakeTransfers(3, nil, 1, 5)
+	s.submit(slices.Concat(inViewChange, inSegment, unaffected)...)
+	importViewChange := func(slot uint64, transfers ...types.SignedTransfer) {
+		viewChange := s.network.ProposeAt(s.first, types.NewSegmentPosition(slot, 1, 1), transition.Proposal{
+			Certificates: []*types.Certificate{s.network.MakePlainCertificate(s.first)}, Transfers: transfers,
+		})
+		fixture.Import(t, s.Chain, viewChange)
+		checkEqual(t, "head", []types.Root{s.Chain.GetView().Head.Root}, viewChange.Root)
+	}
+	var plan ForwardPlan
+	var cursor DeliveryCursor
+	// takeUnsent returns the next batch for the node of slot 3's proposer, who is the first backup of slot 2.
+	takeUnsent := func() []types.SignedTransfer {
+		s.advance(s.Chain.GetSegmentInterval())
+		plan = s.PlanForwarding(plan)
+		index := slices.IndexFunc(plan.Targets, func(target ForwardTarget) bool { return target.PublicKey[0] == 3 })
+		return cursor.TakeUnsent(s.Core, plan.GetDelivery(plan.Targets[index]))
+	}
+	takeUnsent()
+	fixture.Import(t, s.Chain, s.network.Continue(s.first, inSegment...))
+	takeUnsent()
+	importViewChange(1, inViewChange[:2]...)
+	takeUnsent()
+	s.advance(s.Config.Slots(1))
+	checkEqual(t, "transfer count at the start of slot 2", []int{len(takeUnsent())}, 5)
+	importViewChange(2)
+	if resent := takeUnsent(); !slices.Equal(resent, inViewChange[:2]) {
+		t.Fatalf("resent %d transfers after the reorg, expected the 2 of the orphaned view change", len(resent))
+	}
+	checkEqual(t, "transfer count after the resend", []int{len(takeUnsent())}, 0)
+}
