@@ -410,5 +410,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 | [945](bug-945-conflict-before-the-decision.md) | an instant payment got 409 `uetr_conflict`, and then settled |
 | [981](bug-981-bulk-mode-does-not-end.md) | a high load does not return to streaming (open) |
 | [985](bug-985-no-transfers-without-inbound.md) | a member that cannot be dialled gets no transfers to propose (open) |
+| [989](bug-989-ready-with-older-finality.md) | a node became ready with an older finalized block than its peers' |
 | [995](bug-995-repair-skips-blocks.md) | an outbox that was behind signed finalized nonces again |
 | [996](bug-996-incoming-between-gaps.md) | incoming payments between two gaps of an archive were never read |

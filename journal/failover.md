@@ -8,11 +8,14 @@
 | Silent entries of a failover list | With 13 of 15 nodes paused, a signer took 5 s for each entry, and did not vote for 60 s | A response timeout of `4 * (R + T)`, at least 1 s, which doubles with each sweep | 1 s an entry, in the signer's tests |
 | A silent builder | The second was asked after 2 s, when a backup had taken over | Ask it after `I / 2 + R + G` | Computed: 0.3 s |
 | The timeout restarted with each slot | Computed: a proposer and two backups that are lost at 3.6 s leave a gap of 4.1 s | Up to one turn of earlier silence counts | Computed: 3.5 s |
-| Two clocks | With half of the clocks 0.9 s off, the peers' median was either half's. Early backups and late proposers split the votes 33 to 27 and 30 to 30 in two slots in a row: 15 s | The mean of the middle half (NET-STATUS-2) | See the manual |
+| Two clocks | With half of the clocks 0.9 s off, the peers' median was either half's. Early backups and late proposers split the votes 33 to 27 and 30 to 30 in two slots in a row: 15 s | The mean of the middle half (NET-STATUS-2) | On 120 nodes, p99 1.53, 7.04 and 1.71 s, then 0.78, 1.29 and 1.48 |
 | Pushes to dead links | 8 to 13 of 40 members got no copy after a site was lost | Probes (SEGMENT-PROBE-1) | 280 to 335 of 420 nodes reached, then 409 to 419 |
 | A confirmation that could not arrive | At 10,000/s, 129 of 130 large segments waited 163 ms and were signed unconfirmed, and initial ones waited 436 ms | SEGMENT-CONFIRM-1 | Not isolated from the next row and faster hosts: 2.15 to 1.46 s |
 | Parts above 4,096 transfers | One such segment lengthened the cycle, so all later ones were as large | Push up to 12,288 | |
 | One late certificate | R was the longest of four rounds, so backups skipped their turns just after a loss | The second longest, and half of the bound at a slot's start | View changes at 0.7 to 0.9 s into a burst's slot, from 1.5 to 3.0 s |
+| A push that was cut | A pushed segment is not gossiped, and only its builder fell back to gossip. With that one cut off, 14 of 34 nodes lacked the segment for over 1.1 s, a backup split the votes, and the slot was lost. On 600 nodes 73 survivors had it | Every holder announces a segment that gets no certificate (SEGMENT-STATUS-2) | With the next row, 29 flaps on 48 nodes: p99 4.95 and 3.43 s, then 2.20, 1.36 and 2.04; slowest 7.9, then 3.2 s |
+| A failed forwarding connection | It was dialled again after 1 to 2 s, and transfers missed 7 segments | After at most two intervals | |
+| Orphaned transfers | heron counted them as sent, so 965 missed a backup's whole slot on 600 nodes (inferred from a unit test) | They are sent again | Not measured |
 
 ## Options that lost
 
@@ -35,5 +38,6 @@ A remedy would let a backup gossip up to 256 overdue transfers, once a slot. Two
 
 ## Wrong guesses
 
-- That the faults' latency would be the backups' timeouts. The two worst results were a route's and the clocks'.
+- That the faults' latency would be the backups' timeouts. The worst results were a route's, the clocks' and a cut push's.
+- That the earlier turn at a slot's start had made flapping worse on 120 nodes (8.72, 3.48 and 2.59 s, against 2.50, 2.46 and 1.95 before). The slow slots that we then traced were cut pushes, which that change does not touch; we did not trace those six runs.
 - That a network's own rounds were slow in our first runs. The machine's one disk was saturated by other networks' fsyncs.

@@ -180,7 +180,7 @@ The hosts' time was 21% computing, 7% system calls, 16% tunnels, 10% stolen, 3% 
 
 1. The proposer was lost in the middle of a push. 73 survivors voted for that segment, so the backup's view change got 347 votes, and the last 3.7 s of the slot finalized nothing.
 2. The next slot's proposer was lost too. Its backlog was past the push limit, and was finalized 1.7 s after its signature.
-3. 965 transfers, all held by heron nodes, then missed that backup's whole slot, although those nodes' other transfers did not. We did not find out why. The other clients' banks had a p99 of 6.67 s.
+3. 965 transfers, all held by heron nodes, then missed that backup's whole slot, although those nodes' other transfers did not. [failover.md](failover.md) has the probable cause. The other clients' banks had a p99 of 6.67 s.
 
 We did not measure whether the repeated route helped.
 
