@@ -41,9 +41,11 @@ test: build
 	GOEXPERIMENT= go test ./clients/heron/internal/edbatch ./clients/coot/internal/edbatch ./clients/teal/internal/edverify
 	go test -C bench/cometbft ./...
 
-# Runs the concurrent packages under the race detector.
+# Runs the concurrent packages under the race detector. With several threads, the many simulated banks of the load's
+# tests crash the detector itself in about one run of five (https://go.dev/issue/78156).
 test-race:
-	go test -race -short -skip Simulation -timeout 30m ./clients/... ./sdk/... ./cmd/puddlewick-signer ./internal/direct ./internal/gateway/... ./internal/testing/load
+	go test -race -short -skip Simulation -timeout 30m ./clients/... ./sdk/... ./cmd/puddlewick-signer ./internal/direct ./internal/gateway/...
+	go test -race -short -cpu 1 -timeout 30m ./internal/testing/load
 
 # Needs prometheus and promtool on PATH.
 test-alerts:
