@@ -5,7 +5,9 @@ run:
   allow-parallel-runners: true
 linters:
   default: standard
-  enable: [bodyclose, errorlint, misspell, unconvert]
+  enable: [bodyclose, errorlint, lll, misspell, unconvert]
+  settings:
+    lll: {line-length: 160}
   exclusions:
     generated: lax
     presets: [std-error-handling]

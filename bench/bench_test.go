@@ -67,7 +67,8 @@ func TestCostsArePerNode(t *testing.T) {
 }
 
 func TestBadFlagsAreRefusedByName(t *testing.T) {
-	for _, arguments := range [][]string{{"suites", "capacty"}, {"slots", "3"}, {"rate", "0"}, {"cores", "0,1,2,3"}, {"cores", "0,1,2,3,3"}, {"repeat", "0"}, {"search-factor", "1"}} {
+	for _, arguments := range [][]string{{"suites", "capacty"}, {"slots", "3"}, {"rate", "0"},
+		{"cores", "0,1,2,3"}, {"cores", "0,1,2,3,3"}, {"repeat", "0"}, {"search-factor", "1"}} {
 		command := newCommand()
 		command.SilenceErrors = true
 		command.SetArgs(slices.Concat([]string{"--output", t.TempDir(), "--" + arguments[0]}, arguments[1:]))

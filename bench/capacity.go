@@ -72,7 +72,8 @@ type searchOptions struct {
 // searchSaturation probes rates from firstRate on, within minSearchRate to maxRate.
 func (o searchOptions) searchSaturation(firstRate, maxRate float64, isSustained func(rate float64) (bool, error)) (result saturationResult, err error) {
 	probeCount := 0
-	for rate, bisections := firstRate, 0; probeCount < o.maxProbeCount && rate >= minSearchRate && rate <= maxRate && bisections <= bisectionCount; rate = math.Round(rate) {
+	for rate, bisections := firstRate, 0; probeCount < o.maxProbeCount && rate >= minSearchRate &&
+		rate <= maxRate && bisections <= bisectionCount; rate = math.Round(rate) {
 		probeCount++
 		if verdict, err := isSustained(rate); err != nil {
 			return result, err

@@ -52,8 +52,10 @@ func (b *benchmark) runEndpoints(ctx context.Context, client string) error {
 	options := b.newNetworkOptions(client, 100_000)
 	options.SlotsPerCheckpoint = 2
 	return b.withNetwork(ctx, options, nil, func(ctx context.Context, n *network) error {
-		r := &endpointRun{benchmark: b, network: n, client: n.clients[0], random: rand.New(rand.NewPCG(b.seed, 1)), expected: workload.NewLedger(options.AccountCount, options.InitialBalance)}
-		for _, step := range []func(context.Context) error{r.signTransfers, r.timeSubmissions, r.waitForFinality, r.timeStatuses, r.timeAccounts, r.timeFeed, r.timeEvents, n.checkAgreement} {
+		r := &endpointRun{benchmark: b, network: n, client: n.clients[0], random: rand.New(rand.NewPCG(b.seed, 1)),
+			expected: workload.NewLedger(options.AccountCount, options.InitialBalance)}
+		for _, step := range []func(context.Context) error{r.signTransfers, r.timeSubmissions, r.waitForFinality,
+			r.timeStatuses, r.timeAccounts, r.timeFeed, r.timeEvents, n.checkAgreement} {
 			if err := step(ctx); err != nil {
 				return err
 			}

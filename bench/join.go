@@ -99,7 +99,8 @@ type importResult struct {
 }
 
 func (r importResult) String() string {
-	return fmt.Sprintf("%.1f µs a transfer by the node's import timer, %.1f µs of process CPU time (%d cold transfers in blocks of %d)", r.ImportMicroseconds, r.CPUMicroseconds, r.TransferCount, importBlockSize)
+	return fmt.Sprintf("%.1f µs a transfer by the node's import timer, %.1f µs of process CPU time (%d cold transfers in blocks of %d)",
+		r.ImportMicroseconds, r.CPUMicroseconds, r.TransferCount, importBlockSize)
 }
 
 func (b *benchmark) runImport(ctx context.Context, client string) error {
@@ -122,6 +123,7 @@ func (b *benchmark) runImport(ctx context.Context, client string) error {
 		if after.ImportedTransferCount != float64(count) {
 			return fmt.Errorf("the new node has puddlewick_imported_transfers_total=%.0f, expected %d", after.ImportedTransferCount, count)
 		}
-		return b.record(client, "", importResult{count, 1e6 * (after.ImportSeconds - before.ImportSeconds) / float64(count), 1e6 * (after.CPUSeconds - before.CPUSeconds) / float64(count)})
+		return b.record(client, "", importResult{count, 1e6 * (after.ImportSeconds - before.ImportSeconds) / float64(count),
+			1e6 * (after.CPUSeconds - before.CPUSeconds) / float64(count)})
 	})
 }

@@ -69,7 +69,8 @@ faults:
   - {slot: 1, action: delay, delay_ms: %d, duration_slots: 100000}
 `, c.nodeCount, c.nodeCount/3, c.slotDuration, c.segmentInterval, warmUpSlotCount+c.countSlots(c.duration), standardRate, c.seed, c.linkDelay.Milliseconds())
 	if c.killsProposer {
-		text = fmt.Appendf(text, "  - {slot: %d, action: kill, nodes: proposer, after_ms: %d, duration_slots: %d}\n", warmUpSlotCount+1, c.slotDuration.Milliseconds()/2, c.countSlots(c.duration))
+		text = fmt.Appendf(text, "  - {slot: %d, action: kill, nodes: proposer, after_ms: %d, duration_slots: %d}\n",
+			warmUpSlotCount+1, c.slotDuration.Milliseconds()/2, c.countSlots(c.duration))
 	}
 	text = append(text, "expect:\n"...)
 	for _, measure := range []string{"finality_p50_seconds", "finality_p99_seconds", "finality_maximum_seconds", "cpu_ms_per_slot"} {
@@ -80,7 +81,8 @@ faults:
 
 func (c *latencyComparison) runComparison(ctx context.Context) error {
 	if c.nodeCount < 6 || c.nodeCount%3 != 0 || c.peerCount < 2 || c.duration <= 0 || c.slotDuration <= 0 {
-		return fmt.Errorf("nodes=%d, cometbft-peers=%d, duration=%s and slot-duration=%s, expected a multiple of 3 from 6, at least 2, and positive durations", c.nodeCount, c.peerCount, c.duration, c.slotDuration)
+		return fmt.Errorf("nodes=%d, cometbft-peers=%d, duration=%s and slot-duration=%s, expected a multiple of 3 from 6, at least 2, and positive durations",
+			c.nodeCount, c.peerCount, c.duration, c.slotDuration)
 	}
 	parsed, err := scenario.Parse(c.formatScenario(), scenario.Overrides{})
 	if err != nil {

@@ -86,8 +86,10 @@ func newCommand() *cobra.Command {
 	}
 	command.AddCommand(newLatencyCommand(), newSoakCommand())
 	flags := command.Flags()
-	flags.StringSliceVar(&b.suiteNames, "suites", []string{"cost", "capacity", "saturation", "overload", "import", "endpoints", "bank", "failover", "growth", "history"}, "the suites to run, in order")
-	flags.StringSliceVar(&b.clients, "clients", []string{"heron", "coot", "teal", peerName}, "the clients to measure, or "+mixedClients+"; the first four suites accept "+peerName)
+	flags.StringSliceVar(&b.suiteNames, "suites",
+		[]string{"cost", "capacity", "saturation", "overload", "import", "endpoints", "bank", "failover", "growth", "history"}, "the suites to run, in order")
+	flags.StringSliceVar(&b.clients, "clients", []string{"heron", "coot", "teal", peerName},
+		"the clients to measure, or "+mixedClients+"; the first four suites accept "+peerName)
 	flags.IntSliceVar(&b.coreList, "cores", []int{0, 1, 2, 3, 4, 5, 6, 7}, "one core for each of four nodes, then the cores of the signers and the load generator")
 	flags.StringVar(&b.binDirectory, "bin-dir", "", "the directory of the programs (default: beside this one, or PATH)")
 	flags.StringVar(&b.outputDirectory, "output", "output/bench", "the directory of results.jsonl, profiles and the networks' stores")
@@ -102,10 +104,13 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&b.repeatCount, "repeat", 1, "repetitions; the clients alternate")
 	flags.BoolVar(&b.isProfiling, "profile", false, "save a CPU profile of node 0 under each load, and one of this program")
 	flags.IntVar(&b.peerBatchSize, "cometbft-batch", defaultPeerBatchSize, "transfers in one JSON-RPC request; 10 is CometBFT's default limit")
-	flags.UintSliceVar(&b.accountCounts, "accounts", []uint{100_000, 1_000_000}, "growth: the account counts, or 0 for none; 10000000 needs about 30 GiB of memory and a max-disk-mib of 10000")
+	flags.UintSliceVar(&b.accountCounts, "accounts", []uint{100_000, 1_000_000},
+		"growth: the account counts, or 0 for none; 10000000 needs about 30 GiB of memory and a max-disk-mib of 10000")
 	flags.UintSliceVar(&b.validatorCounts, "validators", []uint{200_000}, "growth: the validator counts, or 0 for none, each with 100,000 accounts")
-	flags.UintSliceVar(&b.historyCounts, "history", []uint{100_000, 10_000_000}, "history: ascending numbers of transfers; 100000000 needs a max-disk-mib of about 25000")
-	flags.DurationVar(&b.maxFillDuration, "max-fill-duration", time.Hour, "history: the chain stops growing after this time, or near max-disk-mib, and is measured as it is")
+	flags.UintSliceVar(&b.historyCounts, "history", []uint{100_000, 10_000_000},
+		"history: ascending numbers of transfers; 100000000 needs a max-disk-mib of about 25000")
+	flags.DurationVar(&b.maxFillDuration, "max-fill-duration", time.Hour,
+		"history: the chain stops growing after this time, or near max-disk-mib, and is measured as it is")
 	flags.Float64Var(&b.search.factor, "search-factor", 1.5, "saturation: the ratio of two probes' rates until the verdict changes")
 	flags.IntVar(&b.search.maxProbeCount, "max-probes", 10, "saturation: the highest number of probes")
 	flags.Int64Var(&b.maxDiskMiB, "max-disk-mib", 8192, "a network that uses more disk is stopped; five epochs at 16,667/s need about 16384")
@@ -123,7 +128,8 @@ func (b *benchmark) validate() (err error) {
 		return fmt.Errorf("slots=%d, expected at least %d", b.slotCount, warmUpSlots+2)
 	}
 	if !(b.rate > 0) || b.slotsPerCheckpoint == 0 || b.repeatCount < 1 || b.peerBatchSize < 1 {
-		return fmt.Errorf("rate=%g, slots-per-checkpoint=%d, repeat=%d and cometbft-batch=%d, expected positive values", b.rate, b.slotsPerCheckpoint, b.repeatCount, b.peerBatchSize)
+		return fmt.Errorf("rate=%g, slots-per-checkpoint=%d, repeat=%d and cometbft-batch=%d, expected positive values",
+			b.rate, b.slotsPerCheckpoint, b.repeatCount, b.peerBatchSize)
 	}
 	if !(b.search.factor > 1) {
 		return fmt.Errorf("search-factor=%g, expected more than 1", b.search.factor)
@@ -150,7 +156,8 @@ func (b *benchmark) run(ctx context.Context) error {
 	}
 	defer stopProfile()
 	b.results = json.NewEncoder(file)
-	fmt.Printf("Nodes: cores %v, one each, GOMAXPROCS=1. Signers and load generator: cores %v. Slots of %s, %d a checkpoint.\n", b.layout.Nodes, b.layout.Driver, b.slotDuration, b.slotsPerCheckpoint)
+	fmt.Printf("Nodes: cores %v, one each, GOMAXPROCS=1. Signers and load generator: cores %v. Slots of %s, %d a checkpoint.\n",
+		b.layout.Nodes, b.layout.Driver, b.slotDuration, b.slotsPerCheckpoint)
 
 	failureCount := 0
 	for range b.repeatCount {
@@ -200,7 +207,8 @@ func (b *benchmark) record(client, label string, result fmt.Stringer) error {
 	}
 	return b.results.Encode(map[string]any{
 		"format_version": resultFormatVersion, "time": time.Now().UTC(), "suite": b.suiteName, "client": client, "label": label, "seed": b.seed,
-		"slots": b.slotCount, "slots_per_checkpoint": b.slotsPerCheckpoint, "slot_duration_ms": b.slotDuration.Milliseconds(), "segment_interval_ms": b.segmentInterval.Milliseconds(),
-		"cores": b.layout, "result": result,
+		"slots": b.slotCount, "slots_per_checkpoint": b.slotsPerCheckpoint, "slot_duration_ms": b.slotDuration.Milliseconds(),
+		"segment_interval_ms": b.segmentInterval.Milliseconds(),
+		"cores":               b.layout, "result": result,
 	})
 }

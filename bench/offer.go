@@ -74,8 +74,10 @@ func (b *benchmark) offerLoad(ctx context.Context, n *network, rate float64, slo
 			if err := sdk.Sleep(groupContext, time.Until(prepared.Start.Add(warmUpSlots*n.slotDuration))); err != nil {
 				return err
 			}
-			name := fmt.Sprintf("%s-%s-rate-%.0f-accounts-%d-validators-%d.prof", b.suiteName, directory.Clients[0], rate, directory.AccountCount, directory.ValidatorCount)
-			return saveProfile(groupContext, n.profileURL, time.Duration(min(slotCount-warmUpSlots, maxProfileSlots))*n.slotDuration, filepath.Join(b.outputDirectory, name))
+			name := fmt.Sprintf("%s-%s-rate-%.0f-accounts-%d-validators-%d.prof",
+				b.suiteName, directory.Clients[0], rate, directory.AccountCount, directory.ValidatorCount)
+			return saveProfile(groupContext, n.profileURL, time.Duration(min(slotCount-warmUpSlots, maxProfileSlots))*n.slotDuration,
+				filepath.Join(b.outputDirectory, name))
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -24,7 +24,8 @@ const (
 // measurePeerRate is measureRate for CometBFT (journal/peer-comparison.md). At the standard load it
 // makes about one block a slot, which is cheaper. Above, it has its default timeout, which is faster.
 func (b *benchmark) measurePeerRate(ctx context.Context, rate float64) (result loadResult, err error) {
-	options := peer.Options{Accounts: devnet.NewOptions(), ValidatorCount: len(b.layout.Nodes), Cores: b.layout.Nodes, CommitTimeout: time.Second, BatchSize: b.peerBatchSize}
+	options := peer.Options{Accounts: devnet.NewOptions(), ValidatorCount: len(b.layout.Nodes),
+		Cores: b.layout.Nodes, CommitTimeout: time.Second, BatchSize: b.peerBatchSize}
 	if rate <= standardRate {
 		options.CommitTimeout = b.slotDuration
 	}

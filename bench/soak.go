@@ -55,7 +55,8 @@ func newSoakCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.IntSliceVar(&r.coreList, "cores", []int{0, 1, 2, 3, 4, 5, 6, 7}, "each node gets a quarter of them; the signers, the banks and the export share the rest")
+	flags.IntSliceVar(&r.coreList, "cores", []int{0, 1, 2, 3, 4, 5, 6, 7},
+		"each node gets a quarter of them; the signers, the banks and the export share the rest")
 	flags.StringVar(&r.binDirectory, "bin-dir", "", "the directory of the programs (default: beside this one, or PATH)")
 	flags.StringVar(&r.outputDirectory, "output", "output/bench", "the directory of the stores, the archive and the outboxes")
 	flags.Uint64Var(&r.seed, "seed", 1, "the seed of the traffic")
@@ -166,7 +167,8 @@ func (r *soakRun) offerSoakLoad(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(r.output, "%d transfers: finality %s; %d failovers; balances checked on %d nodes\n", report.Transfers.Submitted, report.Finality, report.FailoverCount, len(report.BalanceChecks))
+		fmt.Fprintf(r.output, "%d transfers: finality %s; %d failovers; balances checked on %d nodes\n",
+			report.Transfers.Submitted, report.Finality, report.FailoverCount, len(report.BalanceChecks))
 		return report.Err()
 	})
 	if err := group.Wait(); err != nil {
@@ -234,6 +236,7 @@ func (r *soakRun) auditArchive(ctx context.Context) error {
 	if err := audit.Run(); err != nil {
 		return fmt.Errorf("audit: %w", err)
 	}
-	fmt.Fprintf(r.output, "the audit took %.0f s, and %.0f s of CPU time\n", time.Since(startTime).Seconds(), (audit.ProcessState.UserTime() + audit.ProcessState.SystemTime()).Seconds())
+	fmt.Fprintf(r.output, "the audit took %.0f s, and %.0f s of CPU time\n",
+		time.Since(startTime).Seconds(), (audit.ProcessState.UserTime() + audit.ProcessState.SystemTime()).Seconds())
 	return nil
 }

@@ -55,7 +55,8 @@ func (r loadResult) String() string {
 		return text
 	}
 	return text + fmt.Sprintf(", at most %.1f s late; signer %.0f ms a slot; p99 inclusion %.1f s, finality %.1f s; %d failovers; head on all nodes after %.1f s (median), %d slots missed",
-		r.Report.MaxSigningDelay, r.SignerCPUMsPerSlot, r.Report.Inclusion.P99, r.Report.Finality.P99, r.Report.FailoverCount, r.getMedianDelay(), r.getMissedSlotCount())
+		r.Report.MaxSigningDelay, r.SignerCPUMsPerSlot, r.Report.Inclusion.P99, r.Report.Finality.P99,
+		r.Report.FailoverCount, r.getMedianDelay(), r.getMissedSlotCount())
 }
 
 func (r loadResult) describeCost() string {

@@ -22,7 +22,8 @@ func TestProvedAccountsEqualTheFinalizedState(t *testing.T) {
 		func() { network.ApplyOperation(0, types.Redeem{Account: 0, Amount: 30}) },
 		func() { network.RotateAccountKey(1) },
 		func() {
-			network.ApplyOperation(2, types.OpenAccounts{PublicKeys: []types.EdKey{types.EdKey(network.GetAccountKey(2)[32:]), types.EdKey(network.GetAccountKey(3)[32:])}})
+			network.ApplyOperation(2, types.OpenAccounts{PublicKeys: []types.EdKey{types.EdKey(network.GetAccountKey(2)[32:]),
+				types.EdKey(network.GetAccountKey(3)[32:])}})
 		},
 		network.ReplaceGroup,
 	}

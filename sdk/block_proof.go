@@ -97,7 +97,8 @@ func (v *Verifier) GetFinalizedHeader(ctx context.Context, client *Client) (type
 	}
 	isLatestSet, err := v.verifySource(ctx, client, record)
 	if err == nil && !isLatestSet {
-		err = fmt.Errorf("%s: %w: its latest finality proof has set_number=%d, expected at least %d", client.URL(), ErrRetiredSet, record.SetNumber, v.GetPin().SetNumber)
+		err = fmt.Errorf("%s: %w: its latest finality proof has set_number=%d, expected at least %d",
+			client.URL(), ErrRetiredSet, record.SetNumber, v.GetPin().SetNumber)
 	}
 	if err != nil {
 		return types.BlockHeader{}, err

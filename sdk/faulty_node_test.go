@@ -89,7 +89,8 @@ func TestFeedEqualsThatOfACorrectNode(t *testing.T) {
 	client := network.Nodes[0].NewClient()
 	network.ApplyOperation(3, types.OpenAccounts{PublicKeys: []types.EdKey{network.Genesis.Accounts[3].PublicKey}})
 	advanceSlots(network, 2)
-	for sender, transfer := range map[uint64]types.Transfer{2: {Recipient: sdktest.AccountCount, Amount: 4, ExpirySlot: 99}, 6: {Recipient: 3, Amount: 5, ExpirySlot: 1}} {
+	for sender, transfer := range map[uint64]types.Transfer{2: {Recipient: sdktest.AccountCount, Amount: 4, ExpirySlot: 99},
+		6: {Recipient: 3, Amount: 5, ExpirySlot: 1}} {
 		transfer.Sender = sender
 		_, err := client.SubmitTransfers(t.Context(), []types.SignedTransfer{sdk.SignTransfer(network.GetAccountKey(sender), transfer, network.GenesisRoot)})
 		requireNoError(t, err)

@@ -111,7 +111,8 @@ func (v *Verifier) VisitKeys(ctx context.Context, client *Client, member uint64,
 }
 
 func (v *Verifier) visitKeys(
-	ctx context.Context, client *Client, visitAccounts func(*CheckpointState, context.Context, *Client, func(uint64, []types.Account)) error, visit func(uint64, Owner),
+	ctx context.Context, client *Client, visitAccounts func(*CheckpointState, context.Context, *Client, func(uint64, []types.Account)) error,
+	visit func(uint64, Owner),
 ) (types.Position, error) {
 	state, err := v.GetCheckpointState(ctx, client)
 	if err != nil {
@@ -193,7 +194,8 @@ func (v *Verifier) GetBlockOwners(ctx context.Context, client *Client, block Blo
 	}
 	owners, err := v.RefreshOwners(ctx, client)
 	if err == nil && accountCount > owners.GetAccountCount() {
-		err = fmt.Errorf("%s proves %d accounts, expected at least the %d of the block at position=%d", client.URL(), owners.GetAccountCount(), accountCount, block.Position)
+		err = fmt.Errorf("%s proves %d accounts, expected at least the %d of the block at position=%d",
+			client.URL(), owners.GetAccountCount(), accountCount, block.Position)
 	}
 	return owners, err
 }

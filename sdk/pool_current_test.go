@@ -132,7 +132,8 @@ func TestStrictAnswersWaitForTheProofThatClosesTheirSlot(t *testing.T) {
 			time.Sleep(13 * time.Second)
 			startTime := time.Now()
 			account, err := getAccount(t, network)
-			if elapsed := time.Since(startTime); err != nil || account.FinalizedSlot != 3 || !account.CompleteUntil.Equal(startTime) || elapsed > 5*time.Second+sdk.PollInterval {
+			if elapsed := time.Since(startTime); err != nil || account.FinalizedSlot != 3 ||
+				!account.CompleteUntil.Equal(startTime) || elapsed > 5*time.Second+sdk.PollInterval {
 				t.Errorf("%s: account=%+v and error=%v after %s, expected slot 3 as soon as it is final", name, account, err, elapsed)
 			}
 		})

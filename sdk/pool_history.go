@@ -65,7 +65,8 @@ func (h History) describeGaps(gaps []PositionRange) error {
 		remediation = "a node or an archive has them; repeat the request"
 	case h.IsFinal():
 		code = ErrHistoryUnavailable
-		remediation = fmt.Sprintf("no node keeps blocks before slot=%d; add a node that keeps all history or an --archive, or restore a backup of the outbox", h.EarliestSlot)
+		remediation = fmt.Sprintf("no node keeps blocks before slot=%d; add a node that keeps all history or an --archive, or restore a backup of the outbox",
+			h.EarliestSlot)
 	}
 	return fmt.Errorf("%w: blocks in slots %d..%d are unread, and %s", code, fromSlot, toSlot, remediation)
 }

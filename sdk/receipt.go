@@ -79,7 +79,8 @@ func (v *Verifier) GetTransferStatus(ctx context.Context, client *Client, id typ
 	case err != nil:
 		return TransferStatus{}, err
 	case status.Reason == ReasonSuperseded:
-		return TransferStatus{}, fmt.Errorf("%s: %w: it reports that another transfer took nonce=%d of account=%d", client.URL(), ErrSuperseded, id.Nonce(), id.Sender())
+		return TransferStatus{}, fmt.Errorf("%s: %w: it reports that another transfer took nonce=%d of account=%d",
+			client.URL(), ErrSuperseded, id.Nonce(), id.Sender())
 	case status.Finalized:
 		_, proven, err := v.GetReceiptAt(ctx, client, id, status)
 		if errors.Is(err, errMissingLink) {
@@ -87,7 +88,8 @@ func (v *Verifier) GetTransferStatus(ctx context.Context, client *Client, id typ
 		}
 		return proven.TransferStatus, err
 	case status.Status != StatusPending && status.Status != StatusIncluded || status.Reason != "":
-		return TransferStatus{}, fmt.Errorf("STATUS-1: %s reports status=%q reason=%q without finality, expected pending or included", client.URL(), status.Status, status.Reason)
+		return TransferStatus{}, fmt.Errorf("STATUS-1: %s reports status=%q reason=%q without finality, expected pending or included",
+			client.URL(), status.Status, status.Reason)
 	}
 	return status, nil
 }
@@ -142,7 +144,8 @@ func (v *Verifier) buildReceipt(ctx context.Context, client *Client, status Tran
 		}
 	}
 	// With the block itself as the source, it builds only the branches in that block.
-	receipt, err := proofs.BuildReceiptFromPart(v.chain, handoffs, types.FinalizedRecord{SourceHeader: manifest.Block.Header}, manifest, part, int(*status.Index), nil)
+	receipt, err := proofs.BuildReceiptFromPart(v.chain, handoffs,
+		types.FinalizedRecord{SourceHeader: manifest.Block.Header}, manifest, part, int(*status.Index), nil)
 	if err != nil {
 		return nil, err
 	}

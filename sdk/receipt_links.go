@@ -10,7 +10,8 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-var errMissingLink = fmt.Errorf("%w: a receipt needs the roots of up to %d slots before the transfer's block; add a node that keeps them", ErrHistoryUnavailable, types.RecentRootCount)
+var errMissingLink = fmt.Errorf("%w: a receipt needs the roots of up to %d slots before the transfer's block; add a node that keeps them",
+	ErrHistoryUnavailable, types.RecentRootCount)
 
 // linkToRecord returns a record, and the links from its source to target. It verifies neither.
 // A link needs all recent_roots of a descendant, and the node may lack the headers before target.

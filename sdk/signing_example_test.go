@@ -38,7 +38,8 @@ func TestDocumentedSigningExampleMatchesSDK(t *testing.T) {
 	}
 	requireNoError(t, json.Unmarshal([]byte(findText("(?s)```json(.*?)```")), &request))
 	item := request[0]
-	transfer := types.Transfer{Sender: item.Sender, Recipient: item.Recipient, Amount: item.Amount, Nonce: item.Nonce, PreviousHash: item.PreviousHash, ExpirySlot: item.ExpirySlot}
+	transfer := types.Transfer{Sender: item.Sender, Recipient: item.Recipient, Amount: item.Amount,
+		Nonce: item.Nonce, PreviousHash: item.PreviousHash, ExpirySlot: item.ExpirySlot}
 	transfer.Writer, transfer.CheckedHeight = item.Writer, item.CheckedHeight
 	var seed, genesisRoot, senderLeaf, recipientLeaf, amountLeaf types.Root
 	requireNoError(t, ssz.ParseHexInto(transfer.Reference[:], item.Reference))

@@ -56,7 +56,8 @@ func (v *Verifier) GetCheckpointState(ctx context.Context, client *Client) (*Che
 }
 
 // VisitAccounts passes the accounts that exist from fromIndex to before endIndex to visit, in consecutive runs.
-func (s *CheckpointState) VisitAccounts(ctx context.Context, client *Client, fromIndex, endIndex uint64, visit func(firstIndex uint64, accounts []types.Account)) error {
+func (s *CheckpointState) VisitAccounts(ctx context.Context, client *Client, fromIndex,
+	endIndex uint64, visit func(firstIndex uint64, accounts []types.Account)) error {
 	endIndex = min(endIndex, s.AccountCount)
 	if fromIndex >= endIndex {
 		return nil
@@ -87,7 +88,8 @@ func (s *CheckpointState) VisitChangedAccounts(ctx context.Context, client *Clie
 }
 
 // VisitMemberAccounts is VisitAccounts for every account, but omits the chunks that have only other members' accounts of the genesis.
-func (s *CheckpointState) VisitMemberAccounts(ctx context.Context, client *Client, members []uint64, visit func(firstIndex uint64, accounts []types.Account)) error {
+func (s *CheckpointState) VisitMemberAccounts(ctx context.Context, client *Client,
+	members []uint64, visit func(firstIndex uint64, accounts []types.Account)) error {
 	return s.visitChunks(ctx, client, listMemberChunks(s.genesis.accountMembers, s.AccountCount, members), visit)
 }
 
@@ -103,7 +105,8 @@ func listMemberChunks(knownMembers []uint8, accountCount uint64, members []uint6
 	return chunkIndices
 }
 
-func (s *CheckpointState) visitChunks(ctx context.Context, client *Client, chunkIndices []uint64, visit func(firstIndex uint64, accounts []types.Account)) error {
+func (s *CheckpointState) visitChunks(ctx context.Context, client *Client, chunkIndices []uint64,
+	visit func(firstIndex uint64, accounts []types.Account)) error {
 	type download struct {
 		firstIndex uint64
 		accounts   []types.Account

@@ -8,7 +8,8 @@ import (
 )
 
 func encodeLedger() []byte {
-	return slices.Concat(appendIntegers(nil, ledgerFormatVersion, 100), make([]byte, 32), deriveKey("account", 0).PubKey().Bytes(), deriveKey("account", 1).PubKey().Bytes())
+	return slices.Concat(appendIntegers(nil, ledgerFormatVersion, 100), make([]byte, 32),
+		deriveKey("account", 0).PubKey().Bytes(), deriveKey("account", 1).PubKey().Bytes())
 }
 
 // signTransfer returns a transfer from account 0 to account 1, signed with the key of signerIndex.

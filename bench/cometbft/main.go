@@ -108,7 +108,8 @@ func runValidator(o options) error {
 	signer := privval.NewFilePV(deriveKey("validator", o.index), settings.PrivValidatorKeyFile(), settings.PrivValidatorStateFile())
 	validator, err := node.NewNode(settings, signer, &p2p.NodeKey{PrivKey: deriveKey("node", o.index)}, proxy.NewLocalClientCreator(application),
 		func() (*types.GenesisDoc, error) { return genesis, genesis.ValidateAndComplete() },
-		config.DefaultDBProvider, node.DefaultMetricsProvider(settings.Instrumentation), log.NewFilter(log.NewTMLogger(log.NewSyncWriter(os.Stderr)), log.AllowError()))
+		config.DefaultDBProvider, node.DefaultMetricsProvider(settings.Instrumentation),
+		log.NewFilter(log.NewTMLogger(log.NewSyncWriter(os.Stderr)), log.AllowError()))
 	if err != nil {
 		return err
 	}

@@ -52,13 +52,15 @@ func (b *benchmark) startGateways(ctx context.Context, workPath string) error {
 	for member := range b.memberCount {
 		process := exec.CommandContext(ctx, b.programPath, append([]string{
 			"gateway", "--devnet", b.devnetPath, "--member", fmt.Sprint(member), "--outbox", filepath.Join(workPath, fmt.Sprint(member, ".outbox")),
-			"--listen", getAddress(2 * member), "--peer-listen", getAddress(2*member + 1), "--peer-directory", workPath, "--caller-token-file", tokenPath, "--mapping", mappingPath,
+			"--listen", getAddress(2 * member), "--peer-listen", getAddress(2*member + 1), "--peer-directory",
+			workPath, "--caller-token-file", tokenPath, "--mapping", mappingPath,
 		}, b.gatewayFlags...)...)
 		process.Stderr = os.Stderr
 		if err := process.Start(); err != nil {
 			return err
 		}
-		b.gateways = append(b.gateways, &gateway{process, instantbank.Bank{GatewayURLs: []string{"http://" + getAddress(2*member)}, Token: token, Client: instantbank.NewClient()}})
+		b.gateways = append(b.gateways, &gateway{process,
+			instantbank.Bank{GatewayURLs: []string{"http://" + getAddress(2*member)}, Token: token, Client: instantbank.NewClient()}})
 	}
 	for member, g := range b.gateways {
 		err := workload.WaitUntil(ctx, fmt.Sprintf("the gateway of member=%d is healthy", member), 2*time.Minute, func() bool {

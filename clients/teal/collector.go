@@ -34,7 +34,8 @@ func (s heapSizes) computeTargetBytes() int {
 // of garbage instead of multiplying the peak (journal/teal-memory.md). The headroom is never below
 // what a collection scans, which bounds the collector's work for each allocated byte.
 func computeGCPercent(sizes heapSizes) int {
-	headroomBytes := max(sizes.computeTargetBytes()-sizes.live, minHeadroomBytes, headroomBlockCount*sizes.block, sizes.scannable, (sizes.live-sizes.state)/liveHeadroomDivisor)
+	headroomBytes := max(sizes.computeTargetBytes()-sizes.live, minHeadroomBytes, headroomBlockCount*sizes.block,
+		sizes.scannable, (sizes.live-sizes.state)/liveHeadroomDivisor)
 	return 100*headroomBytes/max(sizes.live, 1) + 1
 }
 

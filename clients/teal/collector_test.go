@@ -19,7 +19,8 @@ func TestCollectorHeadroomCoversItsScanWork(t *testing.T) {
 func TestMemoryLimitDoesNotLowerHeapGoal(t *testing.T) {
 	const mebibyte = 1 << 20
 	for liveMiB := 16; liveMiB < 2000; liveMiB++ {
-		sizes := heapSizes{live: liveMiB * mebibyte, scannable: liveMiB * mebibyte / 4, roots: mebibyte, overhead: 12 * mebibyte, state: 15 * mebibyte, block: mebibyte}
+		sizes := heapSizes{live: liveMiB * mebibyte, scannable: liveMiB * mebibyte / 4,
+			roots: mebibyte, overhead: 12 * mebibyte, state: 15 * mebibyte, block: mebibyte}
 		goalBytes := sizes.live + (sizes.live+sizes.roots)*computeGCPercent(sizes)/100
 		// The runtime subtracts its overhead from the limit, and then 3%.
 		if limitGoalBytes := (computeMemoryLimit(sizes) - sizes.overhead) * 97 / 100; limitGoalBytes < goalBytes || limitGoalBytes > goalBytes*102/100+4*mebibyte {

@@ -24,7 +24,8 @@ import (
 func newRunCommand(client string) *cobra.Command {
 	command := &cobra.Command{Use: "teal", Short: "Run a Puddlewick node", Version: client, Args: cobra.NoArgs}
 	injector := new(faults.Injector)
-	parameters := node.Parameters{Options: new(options.Options), Client: client, Faults: injector, Clock: injector.GetTimeMs, OpenPorts: node.OpenSockets, Seed: rand.Uint64()}
+	parameters := node.Parameters{Options: new(options.Options), Client: client, Faults: injector,
+		Clock: injector.GetTimeMs, OpenPorts: node.OpenSockets, Seed: rand.Uint64()}
 	parameters.Options.AddFlags(command.Flags())
 	parameters.Faults.AddFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -136,7 +136,8 @@ func (f *fixture) runLocked(function func()) {
 
 func (f *fixture) startNode(index int, client string) {
 	key, publicKey := newEd25519Key(byte(index))
-	identity := must(direct.NewIdentity(key, direct.Hello{GenesisRoot: testGenesisRoot, Config: f.chain, Client: []byte(client + "/0.1.0"), HighestVersion: types.LatestVersion}))
+	identity := must(direct.NewIdentity(key,
+		direct.Hello{GenesisRoot: testGenesisRoot, Config: f.chain, Client: []byte(client + "/0.1.0"), HighestVersion: types.LatestVersion}))
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	f.t.Cleanup(func() { listener.Close() })
 	f.config.Nodes = append(f.config.Nodes, signerconfig.Node{Client: client, Address: listener.Addr().String(), PublicKey: publicKey})

@@ -92,7 +92,8 @@ func runSigner(line *commandLine, log io.Writer) error {
 		<-signals
 		cancel()
 	}()
-	return signer.Run(ctx, signer.Options{Config: line.config, Client: programName + "/" + version, Logger: slog.New(handler), Faults: line.faults, StopRequests: stopRequests})
+	return signer.Run(ctx, signer.Options{Config: line.config, Client: programName + "/" + version,
+		Logger: slog.New(handler), Faults: line.faults, StopRequests: stopRequests})
 }
 
 func runSlashingProtection(line *commandLine) (err error) {
@@ -106,7 +107,8 @@ func runSlashingProtection(line *commandLine) (err error) {
 		return fmt.Errorf("arguments=%q, expected none or slashing-protection export|import FILE", operands)
 	}
 	if err == nil {
-		fmt.Printf("last_block_slot=%d last_vote_slot=%d lock_slot=%d lock_position=%d\n", record.LastBlockSlot, record.LastVoteSlot, record.LockPosition.GetSlot(), record.LockPosition)
+		fmt.Printf("last_block_slot=%d last_vote_slot=%d lock_slot=%d lock_position=%d\n",
+			record.LastBlockSlot, record.LastVoteSlot, record.LockPosition.GetSlot(), record.LockPosition)
 	}
 	return err
 }

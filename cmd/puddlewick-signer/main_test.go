@@ -55,10 +55,12 @@ func TestSignerSignsAndStopsCleanly(t *testing.T) {
 	record := f.readRecord("data")
 	f.runLocked(func() {
 		vote, header := f.votes[findLastSlot(f.votes)], f.headers[findLastSlot(f.headers)]
-		if !types.VerifyBLS(f.key.PublicKey(), vote.Vote, testGenesisRoot, vote.Signature) || !types.VerifyBLS(f.key.PublicKey(), header.Header, testGenesisRoot, header.Signature) {
+		if !types.VerifyBLS(f.key.PublicKey(), vote.Vote, testGenesisRoot, vote.Signature) ||
+			!types.VerifyBLS(f.key.PublicKey(), header.Header, testGenesisRoot, header.Signature) {
 			t.Error("a signature does not verify")
 		}
-		if record.LastVoteSlot < vote.Vote.Data.Position.GetSlot() || record.LockPosition.GetSlot() < vote.Vote.Data.Source.Position.GetSlot() || record.LastBlockSlot < header.Header.Position.GetSlot() {
+		if record.LastVoteSlot < vote.Vote.Data.Position.GetSlot() || record.LockPosition.GetSlot() < vote.Vote.Data.Source.Position.GetSlot() ||
+			record.LastBlockSlot < header.Header.Position.GetSlot() {
 			t.Errorf("record=%+v does not cover vote=%+v and block slot=%d", record, vote.Vote, header.Header.Position.GetSlot())
 		}
 	})
@@ -201,7 +203,8 @@ func TestSlashingProtectionMovesRecordAndNeverLowersIt(t *testing.T) {
 	f := newFixture(t)
 	runCommand := func(verb, name, dataDirectory string, expectedCode int, expectedText string) {
 		t.Helper()
-		f.requireExit(f.startSigner(productionBinary, "slashing-protection", verb, f.getPath(name), "--datadir", f.getPath(dataDirectory)), expectedCode, expectedText)
+		f.requireExit(f.startSigner(productionBinary, "slashing-protection", verb, f.getPath(name), "--datadir", f.getPath(dataDirectory)),
+			expectedCode, expectedText)
 	}
 	runCommand("export", "old.json", "data", exitFailure, "no record to export")
 	for _, name := range []string{"old.json", "new.json"} {

@@ -50,7 +50,8 @@ func newArchiveExportCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.checksAllFiles, "check-all", false, "first verify the checksums of every file, instead of up to 1 GiB of them")
 	command.Flags().StringVar(&flags.metricsAddress, "metrics-address", "", "`HOST:PORT` at which --follow serves Prometheus's metrics, without TLS")
 	addDecimalFlag(command, &flags.options.FromSlot, "from-slot", "first `slot` that the archive should have")
-	addDecimalFlag(command, &flags.options.FileSlots, "file-slots", "`count` of slots in one file, which must be well below what the nodes keep (default: an epoch)")
+	addDecimalFlag(command, &flags.options.FileSlots, "file-slots",
+		"`count` of slots in one file, which must be well below what the nodes keep (default: an epoch)")
 	requireFlags(command, "output")
 	command.MarkFlagsMutuallyExclusive("follow", "json")
 	command.RunE = func(command *cobra.Command, _ []string) error { return flags.runExport(command) }
@@ -172,10 +173,11 @@ func newArchiveVerifyCommand() *cobra.Command {
 			return err
 		}
 		bar := newProgressBar(command, 1, "verifying files")
-		result, err := archiver.VerifyFiles(command.Context(), source, c.network.GetChain(), verifier.GetGenesisState().Core.Sets.Active, min(fromSlot, types.SegmentBase-1), func(count, total int) {
-			bar.ChangeMax(total + 1)
-			_ = bar.Set(count) // A failure to draw does not stop the verification.
-		})
+		result, err := archiver.VerifyFiles(command.Context(), source, c.network.GetChain(),
+			verifier.GetGenesisState().Core.Sets.Active, min(fromSlot, types.SegmentBase-1), func(count, total int) {
+				bar.ChangeMax(total + 1)
+				_ = bar.Set(count) // A failure to draw does not stop the verification.
+			})
 		_ = bar.Finish()
 		if err != nil {
 			return err
@@ -192,7 +194,8 @@ func printVerification(output io.Writer, location string, result archiver.Verifi
 	if isJSON {
 		return printJSON(output, result)
 	}
-	lines := append(result.Failures, describeArchive(location, result.Status), fmt.Sprintf("%d blocks with %d transfers are verified", result.BlockCount, result.TransferCount))
+	lines := append(result.Failures, describeArchive(location, result.Status),
+		fmt.Sprintf("%d blocks with %d transfers are verified", result.BlockCount, result.TransferCount))
 	_, err := fmt.Fprintln(output, strings.Join(lines, "\n"))
 	return err
 }

@@ -21,7 +21,8 @@ func TestBankLosesNothingOnPrunedNodesWithAnArchive(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "archive")
 	f.runCommand("archive export --output "+path, "which is current")
 	f.runCommand("archive verify "+path, "with 1 transfers are verified")
-	if output, err := runOffline(fmt.Sprintf("audit --network-dir %s --archive %s", f.NetworkPath, path)); err != nil || !strings.Contains(output, " 1 transfers") {
+	if output, err := runOffline(fmt.Sprintf("audit --network-dir %s --archive %s", f.NetworkPath, path)); err != nil ||
+		!strings.Contains(output, " 1 transfers") {
 		t.Errorf("audit: output=%q and error=%v, expected 1 transfer", output, err)
 	}
 
@@ -30,7 +31,8 @@ func TestBankLosesNothingOnPrunedNodesWithAnArchive(t *testing.T) {
 	if err := os.Remove(f.OutboxPath); err != nil {
 		t.Fatal(err)
 	}
-	for _, line := range []string{payment, "statement --account 0", "feed --member 1", "receipt get 11111111-1111-4111-8111-111111111111 --output " + f.writeFile("")} {
+	for _, line := range []string{payment, "statement --account 0", "feed --member 1",
+		"receipt get 11111111-1111-4111-8111-111111111111 --output " + f.writeFile("")} {
 		f.requireFailure(line, "history_unavailable")
 		f.runCommand(line+" --archive "+path, "11111111-1111-4111-8111-111111111111")
 	}
@@ -58,7 +60,8 @@ func TestIncrementalBackupEqualsAWholeOne(t *testing.T) {
 		f.runCommand("outbox backup --incremental --output " + backupPath)
 		current, _ := os.Stat(backupPath)
 		content, err := os.ReadFile(backupPath)
-		if isExtended := os.SameFile(previous, current); err != nil || isExtended != isExtensionExpected || string(content) != f.runCommand("outbox backup --output -") {
+		if isExtended := os.SameFile(previous, current); err != nil || isExtended != isExtensionExpected ||
+			string(content) != f.runCommand("outbox backup --output -") {
 			t.Fatalf("amount=%d: is_extended=%t and error=%v, expected %t and the content of a whole backup", amount, isExtended, err, isExtensionExpected)
 		}
 		return content

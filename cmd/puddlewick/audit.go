@@ -53,10 +53,12 @@ func (c *connection) runAudit(command *cobra.Command) (audit.Summary, error) {
 	client, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (*sdk.Client, error) {
 		status, err := client.GetSyncStatus(command.Context())
 		if err == nil && status.State != sdk.NodeReady { // Its history may be empty or old, and would pass.
-			err = fmt.Errorf("%s: %w: state=%s and finalized_slot=%d, expected a node that has caught up", client.URL(), sdk.ErrSyncing, status.State, status.FinalizedSlot)
+			err = fmt.Errorf("%s: %w: state=%s and finalized_slot=%d, expected a node that has caught up",
+				client.URL(), sdk.ErrSyncing, status.State, status.FinalizedSlot)
 		}
 		if err == nil && status.EarliestSlot > 1 && len(c.archiveLocations) == 0 {
-			err = fmt.Errorf("%s: %w: earliest_slot=%d, expected a node that has every block since the genesis, or --archive", client.URL(), sdk.ErrHistoryUnavailable, status.EarliestSlot)
+			err = fmt.Errorf("%s: %w: earliest_slot=%d, expected a node that has every block since the genesis, or --archive",
+				client.URL(), sdk.ErrHistoryUnavailable, status.EarliestSlot)
 		}
 		return client, err
 	})

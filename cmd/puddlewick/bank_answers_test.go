@@ -85,7 +85,8 @@ func TestDayPeriodFollowsClockChangeAtMidnight(t *testing.T) {
 		for day := range 365 {
 			date := genesis.AddDate(0, 1, day).Format(time.DateOnly)
 			period, err := getDayPeriod(config, date, zone)
-			if err != nil || getDate(period.FromSlot-1) == date || getDate(period.FromSlot) != date || getDate(period.ToSlot) != date || getDate(period.ToSlot+1) == date {
+			if err != nil || getDate(period.FromSlot-1) == date || getDate(period.FromSlot) != date ||
+				getDate(period.ToSlot) != date || getDate(period.ToSlot+1) == date {
 				t.Errorf("%s in %s has period=%+v and error=%v, expected exactly that day's slots", date, zone, period, err)
 			}
 		}

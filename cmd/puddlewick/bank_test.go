@@ -62,7 +62,8 @@ func (f *bankFixture) tryCommand(format string, values ...any) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	for name, value := range map[string]string{"node": strings.Join(f.NodeURLs, ","), "key": f.KeyPath, "outbox": f.OutboxPath, "own-nodes": "2", "timeout": "1m"} {
+	for name, value := range map[string]string{"node": strings.Join(f.NodeURLs, ","),
+		"key": f.KeyPath, "outbox": f.OutboxPath, "own-nodes": "2", "timeout": "1m"} {
 		if command.Flags().Lookup(name) != nil && command.Name() != "verify" { // It is offline by default.
 			arguments = append(arguments, "--"+name, value)
 		}
@@ -181,7 +182,8 @@ func TestSendPrintsItsUETRFirstAndBackupIsPrivate(t *testing.T) {
 		cancel()
 		firstLine <- line
 	}()
-	root.SetArgs([]string{"transfer", "send", "--from=0", "--to=1", "--amount=1", "--json", "--network-dir", f.NetworkPath, "--node", f.NodeURLs[0], "--key", f.KeyPath, "--outbox", f.OutboxPath})
+	root.SetArgs([]string{"transfer", "send", "--from=0", "--to=1", "--amount=1", "--json", "--network-dir",
+		f.NetworkPath, "--node", f.NodeURLs[0], "--key", f.KeyPath, "--outbox", f.OutboxPath})
 	root.SetErr(writer)
 	err := root.ExecuteContext(ctx)
 	writer.Close()
@@ -238,13 +240,15 @@ func TestStatementFeedAndAudit(t *testing.T) {
 	f.network.ApplyOperation(0, types.Redeem{Account: 0, Amount: 500})
 	f.network.ReplaceGroup()
 	f.runCommand("transfer send --from 4 --to 0 --amount 3 --wait finalized")
-	if lines := f.runCommand("feed --member 0 --json --cursor-file "+cursorPath, `"amount":"3"`, fmt.Sprintf(`"cursor":"%d-1-`, types.NewSegmentPosition(6, 0, 1))); strings.Count(lines, "\n") != 1 {
+	if lines := f.runCommand("feed --member 0 --json --cursor-file "+cursorPath, `"amount":"3"`,
+		fmt.Sprintf(`"cursor":"%d-1-`, types.NewSegmentPosition(6, 0, 1))); strings.Count(lines, "\n") != 1 {
 		t.Errorf("feed=%q, expected only the new transfer", lines)
 	}
 	f.requireFailure("feed --member 1 --cursor-file "+cursorPath, "member=0")
 	stored, _ := os.ReadFile(cursorPath)
 	for _, replacement := range []string{`"cursor": null, "x": "`, `"x": "`, `"cursor": "x`} {
-		f.requireFailure("feed --member 0 --cursor-file "+f.writeFile(strings.Replace(string(stored), `"cursor": "`, replacement, 1)), "expected POSITION-INDEX-CHAIN")
+		f.requireFailure("feed --member 0 --cursor-file "+f.writeFile(strings.Replace(string(stored), `"cursor": "`, replacement, 1)),
+			"expected POSITION-INDEX-CHAIN")
 	}
 
 	f.network.Advance() // It closes the slot of the last payment.
@@ -286,7 +290,8 @@ func TestQueriesDoNotTrustTheNode(t *testing.T) {
 		}})
 	}
 	// The false amount and the false balance reconcile.
-	replaceText(`"status":"rejected"`, `"status":"settled"`, `"insufficient_funds"`, `""`, `"amount":"7"`, `"amount":"8"`, `"1000007"`, `"1000008"`, `"finalized":false`, `"finalized":true`)
+	replaceText(`"status":"rejected"`, `"status":"settled"`, `"insufficient_funds"`, `""`, `"amount":"7"`,
+		`"amount":"8"`, `"1000007"`, `"1000008"`, `"finalized":false`, `"finalized":true`)
 	f.runRejected("transfer status "+rejected.ID, "rejected insufficient_funds (finalized")
 	f.runRejected("transfer status --wait finalized "+rejected.ID, "rejected insufficient_funds (finalized")
 	f.runCommand("account show 1", "10000.07 EUR")

@@ -13,7 +13,8 @@ import (
 )
 
 func newCheckpointCommand() *cobra.Command {
-	return newCommandGroup("checkpoint", "Export and verify a finalized state from which a node can start", newCheckpointExportCommand(), newCheckpointVerifyCommand())
+	return newCommandGroup("checkpoint", "Export and verify a finalized state from which a node can start",
+		newCheckpointExportCommand(), newCheckpointVerifyCommand())
 }
 
 func newCheckpointExportCommand() *cobra.Command {
@@ -21,11 +22,12 @@ func newCheckpointExportCommand() *cobra.Command {
 	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
 	outputPath := command.Flags().String("output", "", "the bundle `file` to write")
 	var pin *checkpoint.Pin
-	command.Flags().Func("wss-checkpoint", "earlier pin, `ROOT:EPOCH`, whose chain the checkpoint must continue; --archive has what the nodes have pruned", func(text string) error {
-		parsed, err := checkpoint.ParsePin(text)
-		pin = &parsed
-		return err
-	})
+	command.Flags().Func("wss-checkpoint", "earlier pin, `ROOT:EPOCH`, whose chain the checkpoint must continue; --archive has what the nodes have pruned",
+		func(text string) error {
+			parsed, err := checkpoint.ParsePin(text)
+			pin = &parsed
+			return err
+		})
 	requireFlags(command, "output")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		c, err := flags.openConnection()

@@ -56,7 +56,8 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	flags := addNetworkFlags(command)
 	flags.reportFreshness(command)
 	command.Flags().StringSliceVar(&flags.nodeURLs, "node", nil, "API `URL` of a node; repeat it for failover (default "+defaultNodeURL+")")
-	command.Flags().StringArrayVar(&flags.archiveLocations, "archive", nil, "`directory` or URL of an archive, for the history that the nodes have pruned; may be repeated")
+	command.Flags().StringArrayVar(&flags.archiveLocations, "archive", nil,
+		"`directory` or URL of an archive, for the history that the nodes have pruned; may be repeated")
 	command.Flags().StringVar(&flags.tokenPath, "token-file", "", "`file` with the member's API token")
 	command.Flags().StringVar(&flags.caPath, "ca-file", "", "PEM `file` that verifies the nodes' certificates (default: the system's roots)")
 	const ownNodesUsage = "`count` of nodes at the start of --node that your own member runs; only they can confirm pruning (default: none, or with --devnet all)"
@@ -71,7 +72,8 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 // addQueryFlags also defines --wait-for-closed-slot, for a command that reads with sdk.CallRecent.
 func addQueryFlags(command *cobra.Command) *connectionFlags {
 	flags := addConnectionFlags(command)
-	command.Flags().BoolVar(&flags.requiresClosedSlot, "wait-for-closed-slot", false, "wait for the next slot, so that the answer is current even if every node withholds the latest blocks")
+	command.Flags().BoolVar(&flags.requiresClosedSlot, "wait-for-closed-slot", false,
+		"wait for the next slot, so that the answer is current even if every node withholds the latest blocks")
 	return flags
 }
 
@@ -80,7 +82,8 @@ func addOutboxFlags(command *cobra.Command) *connectionFlags {
 	flags := addConnectionFlags(command)
 	command.Flags().StringArrayVar(&flags.keyPaths, "key", nil, "`path` of an account key file, or of a directory of *.key files; may be repeated")
 	command.Flags().StringVar(&flags.outboxPath, "outbox", "", "outbox `file`; created if it does not exist")
-	command.Flags().BoolVar(&flags.allowHistoryGap, "allow-history-gap", false, "accept new payments although the nodes have pruned transfers of the member that the outbox lacks; their UETRs can then be paid again")
+	command.Flags().BoolVar(&flags.allowHistoryGap, "allow-history-gap", false,
+		"accept new payments although the nodes have pruned transfers of the member that the outbox lacks; their UETRs can then be paid again")
 	return flags
 }
 

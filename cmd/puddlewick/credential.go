@@ -69,7 +69,8 @@ func (f issuerFlags) openIssuer(command *cobra.Command) (openedIssuer, error) {
 	case f.registry.usesGenesis() && c.devnet == nil && c.network.Config.SlotAt(time.Now().UnixMilli()) > 0:
 		printWarning(command, "this is member %d's key in the genesis. If it was rotated since, what it signs does not work; --node checks that.", member)
 	}
-	issuer := credential.Issuer{Member: member, Key: key, GenesisRoot: c.network.GenesisRoot, ExpiryTime: uint64(expiryTime.Unix()), ExpiryJitterSeconds: f.lifetime.getJitterSeconds()}
+	issuer := credential.Issuer{Member: member, Key: key, GenesisRoot: c.network.GenesisRoot,
+		ExpiryTime: uint64(expiryTime.Unix()), ExpiryJitterSeconds: f.lifetime.getJitterSeconds()}
 	return openedIssuer{issuer, c.network.Config, core}, nil
 }
 
@@ -130,7 +131,8 @@ With the member's next key, --member INDEX and --prepare-rotation, it prepares a
 		Args:    cobra.MinimumNArgs(1),
 	}
 	flags, isJSON := addIssuerFlags(command), addJSONFlag(command)
-	isPreparingRotation := command.Flags().Bool("prepare-rotation", false, "confirm that --member-key is the next key, and that the member's key in the genesis or the bundle is still the current one")
+	isPreparingRotation := command.Flags().Bool("prepare-rotation", false,
+		"confirm that --member-key is the next key, and that the member's key in the genesis or the bundle is still the current one")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		paths, err := credential.FindFiles(arguments)
 		if err != nil {
@@ -159,7 +161,8 @@ With the member's next key, --member INDEX and --prepare-rotation, it prepares a
 }
 
 func newCredentialShowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show PATH...", Short: "Print the member, serial and expiry of credentials and tokens, without their secrets", Args: cobra.MinimumNArgs(1)}
+	command := &cobra.Command{Use: "show PATH...",
+		Short: "Print the member, serial and expiry of credentials and tokens, without their secrets", Args: cobra.MinimumNArgs(1)}
 	isJSON := addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		paths, err := credential.FindFiles(arguments)
@@ -191,7 +194,8 @@ func printCredentials(output io.Writer, isJSON bool, paths ...string) error {
 			role := credential.GetRoleName(fields.Role)
 			summaries = append(summaries, summary{path, role, fields.Member, fields.Subject, fields.Serial, fields.ExpiryTime})
 			if !isJSON {
-				fmt.Fprintf(output, "%s: %s credential of member %d, serial %d, valid until %s\n", path, role, fields.Member, fields.Serial, credential.GetExpiryTime(fields).Format(time.RFC3339))
+				fmt.Fprintf(output, "%s: %s credential of member %d, serial %d, valid until %s\n",
+					path, role, fields.Member, fields.Serial, credential.GetExpiryTime(fields).Format(time.RFC3339))
 			}
 		}
 	}

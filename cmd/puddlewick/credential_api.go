@@ -61,7 +61,8 @@ One token works on all of the member's nodes, so further ones need neither --tok
 			}
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Restart the node. The bank's software then connects with:\n  --node https://%s --own-nodes 1 --ca-file %s --token-file %s\n",
+		fmt.Fprintf(command.OutOrStdout(),
+			"Restart the node. The bank's software then connects with:\n  --node https://%s --own-nodes 1 --ca-file %s --token-file %s\n",
 			net.JoinHostPort(*host, strconv.Itoa(config.HTTPPort)), quoteForShell(certificatePath), quoteForShell(cmp.Or(*tokenPath, "FILE")))
 		return nil
 	}

@@ -29,9 +29,11 @@ Revoking a token also revokes its successor by the member's next key, which has 
 		Args: cobra.ExactArgs(1),
 	}
 	var flags serialFlags
-	command.Flags().BoolVar(&flags.shouldSkipChecksum, "skip-checksum", false, "accept a serial without a checksum, such as one that version 0.1.0 or a devnet issued")
+	command.Flags().BoolVar(&flags.shouldSkipChecksum, "skip-checksum", false,
+		"accept a serial without a checksum, such as one that version 0.1.0 or a devnet issued")
 	command.Flags().BoolVar(&flags.shouldRevokeKey, "revoke-key", false, "accept the serial of a node or signer key, which must then be replaced")
-	command.Flags().BoolVar(&flags.shouldRevokeSuccessor, "revoke-successor", false, "accept a token's serial although the member's key is not that of the genesis")
+	command.Flags().BoolVar(&flags.shouldRevokeSuccessor, "revoke-successor", false,
+		"accept a token's serial although the member's key is not that of the genesis")
 	command.Flags().BoolVar(&flags.isToken, "token", false, "confirm that the serial is a token's, on a network that began before protocol version 3")
 	// The serial is selected once, because the file can get another key's credential while the command waits.
 	var payload *types.RevokeCredential
@@ -83,7 +85,8 @@ func (f serialFlags) checkTokenSerial(input draftInput, serial uint64) error {
 		return fmt.Errorf("serial=%d may be that of a node's or signer's credential from version 0.2.0 or earlier, and revoking it would leave that key's renewals valid; "+
 			"give the key's credential file, or add --token if the serial is a token's", serial)
 	}
-	if _, hasGenesisKey := governance.FindMember(verifier.GetGenesisState().Core, input.head.Core.Members[input.member].PublicKey); hasGenesisKey || f.shouldRevokeSuccessor {
+	if _, hasGenesisKey := governance.FindMember(verifier.GetGenesisState().Core, input.head.Core.Members[input.member].PublicKey); hasGenesisKey ||
+		f.shouldRevokeSuccessor {
 		return nil
 	}
 	return fmt.Errorf("the key of member %d is not in the genesis. If serial=%d is of a token from before a key rotation, that token is invalid already, and its successor has the same serial; to revoke the token that works now, give its file or add --revoke-successor", input.member, serial)

@@ -69,7 +69,8 @@ so this is for tests; "member init" starts a real network.`,
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote %d nodes for %d hosts. Copy %s to each host, keeping the file modes, and before genesis at %s run there:\n  puddlewick deployment start DIR\n",
+		fmt.Fprintf(command.OutOrStdout(),
+			"Wrote %d nodes for %d hosts. Copy %s to each host, keeping the file modes, and before genesis at %s run there:\n  puddlewick deployment start DIR\n",
 			len(directory.Nodes), len(hosts), deployment.GetHostPath(directory, "HOST"), time.Unix(int64(directory.GenesisTime), 0).Format(time.RFC3339))
 		return nil
 	}

@@ -39,7 +39,8 @@ func newDemonstrationLoad(accountCount, memberCount uint64, rate float64) (*demo
 	if accountCount < userAccountCount+2 {
 		return nil, fmt.Errorf("--load with accounts=%d, expected at least %d", accountCount, userAccountCount+2)
 	}
-	source, err := traffic.Generate(traffic.Profile{Seed: uint64(time.Now().UnixNano()), Rate: rate, FirstAccount: userAccountCount, AccountCount: accountCount, MemberCount: memberCount})
+	source, err := traffic.Generate(traffic.Profile{Seed: uint64(time.Now().UnixNano()), Rate: rate,
+		FirstAccount: userAccountCount, AccountCount: accountCount, MemberCount: memberCount})
 	if err != nil {
 		return nil, fmt.Errorf("--load: %w", err)
 	}

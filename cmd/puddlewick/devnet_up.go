@@ -35,7 +35,8 @@ func newChainFlagSet(flags *chainFlags) *pflag.FlagSet {
 	set.StringSliceVar(&options.Clients, "clients", options.Clients, "the node programs; node i runs entry i mod their count")
 	set.StringVar((*string)(&options.Seed), "seed", string(options.Seed), "the text from which every key is derived")
 	set.BoolVar(&options.UsesFaultBuilds, "faults", options.UsesFaultBuilds, "run the -faults builds, each with its own fault file")
-	set.Var((*decimalValue)(&flags.retainEpochs), "retain-epochs", "epochs of history on all but the boot nodes; 0 keeps everything (default: 0 up to 100 nodes, else 8)")
+	set.Var((*decimalValue)(&flags.retainEpochs), "retain-epochs",
+		"epochs of history on all but the boot nodes; 0 keeps everything (default: 0 up to 100 nodes, else 8)")
 	set.DurationVar(&options.GenesisDelay, "genesis-delay", options.GenesisDelay, "the time from now to genesis")
 	return set
 }
@@ -43,7 +44,8 @@ func newChainFlagSet(flags *chainFlags) *pflag.FlagSet {
 // addProtocolFlags defines the parameters that a real network has too.
 func addProtocolFlags(set *pflag.FlagSet, options *devnet.Options) {
 	set.DurationVar(&options.SlotDuration, "slot-duration", options.SlotDuration, "the length of a slot")
-	set.DurationVar(&options.SegmentInterval, "segment-interval", 0, "the shortest time between a slot's segments (default: 375ms, or the slot if that is shorter)")
+	set.DurationVar(&options.SegmentInterval, "segment-interval", 0,
+		"the shortest time between a slot's segments (default: 375ms, or the slot if that is shorter)")
 	set.Var((*decimalValue)(&options.SlotsPerEpoch), "slots-per-epoch", "slots in an epoch")
 	set.Var((*decimalValue)(&options.SlotsPerCheckpoint), "slots-per-checkpoint", "slots between the checkpoints of epoch finality (default: an epoch)")
 	set.Var((*decimalValue)(&options.MaxTransfersPerBlock), "max-transfers-per-block", "the capacity of a block")

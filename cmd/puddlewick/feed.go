@@ -48,7 +48,8 @@ func (f *cursorFile) loadCursor(path string) error {
 	}
 	f.Cursor, f.Pin = stored.Cursor, stored.Pin
 	if err == nil && stored != *f {
-		err = fmt.Errorf("format_version=%d genesis_root=%s member=%d, expected %d, %s and %d", stored.FormatVersion, stored.GenesisRoot, stored.Member, f.FormatVersion, f.GenesisRoot, f.Member)
+		err = fmt.Errorf("format_version=%d genesis_root=%s member=%d, expected %d, %s and %d",
+			stored.FormatVersion, stored.GenesisRoot, stored.Member, f.FormatVersion, f.GenesisRoot, f.Member)
 	}
 	if err != nil {
 		return fmt.Errorf("--cursor-file %s: %w", path, err)

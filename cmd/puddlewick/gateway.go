@@ -64,15 +64,18 @@ func newGatewayCommand() *cobra.Command {
 		maxRequests: uint64(gateway.DefaultLimits.RequestCount), maxQueued: gateway.DefaultMaxQueuedCount,
 	}
 	command.Flags().StringVar(&flags.address, "listen", "127.0.0.1:5080", "`HOST:PORT` to listen on; any but a loopback address needs TLS")
-	command.Flags().StringVar(&flags.callerTokenPath, "caller-token-file", "", "`file` with the tokens that callers present, one on each line, optionally with its scopes")
+	command.Flags().StringVar(&flags.callerTokenPath, "caller-token-file", "",
+		"`file` with the tokens that callers present, one on each line, optionally with its scopes")
 	command.Flags().StringVar(&flags.policyPath, "policy", "", "YAML `file` with blocked_senders, blocked_recipients and max_amount; reloaded each second")
 	command.Flags().StringVar(&flags.certificatePath, "tls-cert", "", "PEM `file` with the gateway's certificate")
 	command.Flags().StringVar(&flags.tlsKeyPath, "tls-key", "", "PEM `file` with that certificate's key")
 	addDecimalFlag(command, &flags.member, "member", "`index` of the member to serve (default with --devnet: all)")
 	addDecimalFlag(command, &flags.maxRequests, "max-requests", "`count` of requests in progress above which callers get 429")
 	addDecimalFlag(command, &flags.maxQueued, "max-queued-payments", "`count` of payments without a final result above which new ones get 429")
-	command.Flags().DurationVar(&flags.instantTimeout, "instant-timeout", instant.MaxTimeout, "`duration` from an instant payment's start within which the beneficiary's bank must answer")
-	command.Flags().StringArrayVar(&flags.balanceFloors, "balance-floor", nil, "`ACCOUNT=MINOR_UNITS` below which an alert reports that account's balance; may be repeated")
+	command.Flags().DurationVar(&flags.instantTimeout, "instant-timeout", instant.MaxTimeout,
+		"`duration` from an instant payment's start within which the beneficiary's bank must answer")
+	command.Flags().StringArrayVar(&flags.balanceFloors, "balance-floor", nil,
+		"`ACCOUNT=MINOR_UNITS` below which an alert reports that account's balance; may be repeated")
 	addConfigFileFlag(command)
 	addMessageFlags(command, &flags.settlementTimeZone, &flags.envelopeElements)
 	requireFlags(command, "caller-token-file")
@@ -170,7 +173,8 @@ func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) 
 	}
 	options.Tokens, tokenError = gateway.ReadCallerTokens(f.callerTokenPath, c.network.Config.IsDevelopment)
 	options.Mapping, mappingError = readMappingFile(*f.mappingPath)
-	return options, errors.Join(tokenError, mappingError, policyError, floorError, paymentfile.Options{Currency: options.Currency, Mapping: options.Mapping}.CheckMappingCurrency())
+	return options, errors.Join(tokenError, mappingError, policyError, floorError,
+		paymentfile.Options{Currency: options.Currency, Mapping: options.Mapping}.CheckMappingCurrency())
 }
 
 // watchTokenExpiry returns a function that gives the expiry of the client's usable token, or nil if readTokenExpiry has no expiry.

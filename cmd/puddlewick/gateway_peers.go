@@ -34,7 +34,8 @@ func addPeerFlags(command *cobra.Command) *peerFlags {
 	command.Flags().StringVar(&flags.address, "peer-listen", "", "`HOST:PORT` for other members' gateways (default with --devnet: a free loopback port)")
 	command.Flags().StringVar(&flags.keyPath, "peer-key", "", "`file` with the gateway's transport key")
 	command.Flags().StringVar(&flags.credentialPath, "peer-credential", "", "`file` from \"credential issue gateway\" for that key")
-	command.Flags().StringVar(&flags.directoryPath, "peer-directory", "", "`directory` with each bank's CSV file of member,url (default: gateways in --network-dir or --devnet)")
+	command.Flags().StringVar(&flags.directoryPath, "peer-directory", "",
+		"`directory` with each bank's CSV file of member,url (default: gateways in --network-dir or --devnet)")
 	addDecimalFlag(command, &flags.rate, "peer-rate", "`count` of requests a second above which one member's gateways get 429")
 	return flags
 }

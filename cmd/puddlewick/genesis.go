@@ -121,7 +121,8 @@ func printGenesis(output io.Writer, isJSON bool, network *networkdir.Network, as
 			Config            ssz.JSON[types.Config] `json:"config"`
 			genesis.Summary
 			AgreeingClients []string `json:"agreeing_clients,omitempty"`
-		}{network.GenesisRoot, assembly.Genesis.GetProtocolVersion(), assembly.Genesis.SegmentIntervalMs, ssz.JSON[types.Config]{Value: config}, summary, agreeingClients})
+		}{network.GenesisRoot, assembly.Genesis.GetProtocolVersion(), assembly.Genesis.SegmentIntervalMs,
+			ssz.JSON[types.Config]{Value: config}, summary, agreeingClients})
 	}
 	c, table := connection{network: network}, tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "MEMBER\tNAME\tNODES\tCLIENTS\tSTAKE\tACCOUNTS\tBALANCE")
@@ -131,13 +132,15 @@ func printGenesis(output io.Writer, isJSON bool, network *networkdir.Network, as
 			accounts = fmt.Sprintf("%d-%d", member.FirstAccount, member.FirstAccount+member.AccountCount-1)
 		}
 		fmt.Fprintf(table, "%d\t%q\t%d\t%d\t%.1f%%\t%s\t%s\n",
-			member.Index, member.Name, member.NodeCount, len(member.Clients), 100*float64(member.Stake)/float64(summary.TotalStake), accounts, c.formatMoney(member.Balance))
+			member.Index, member.Name, member.NodeCount, len(member.Clients),
+			100*float64(member.Stake)/float64(summary.TotalStake), accounts, c.formatMoney(member.Balance))
 	}
 	for _, warning := range summary.ListWarnings() {
 		fmt.Fprintln(table, "Warning:", warning)
 	}
 	fmt.Fprintf(table, "Starts at %s with protocol version %d, slots of %d ms and up to %d transfers a block.\nGenesis root: %s\n",
-		time.Unix(int64(config.GenesisTime), 0).UTC().Format(time.RFC3339), assembly.Genesis.GetProtocolVersion(), config.SlotDurationMs, config.MaxTransfersPerBlock, network.GenesisRoot)
+		time.Unix(int64(config.GenesisTime), 0).UTC().Format(time.RFC3339), assembly.Genesis.GetProtocolVersion(),
+		config.SlotDurationMs, config.MaxTransfersPerBlock, network.GenesisRoot)
 	if intervalMs := assembly.Genesis.SegmentIntervalMs; intervalMs > 0 {
 		fmt.Fprintf(table, "Its segment interval is %d ms.\n", intervalMs)
 	}

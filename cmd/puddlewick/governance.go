@@ -62,7 +62,8 @@ func (c *connection) printOperation(output io.Writer, isJSON bool, file *governa
 	_, err = fmt.Fprintf(output, "%s\n  Operation:   %s\n  Network:     %s\n  Needs:       %s, at nonce %d\n  Expires:     %s\n  Approved by: %v\n",
 		strings.Join(description.Effects, "\n"), description.Root, file.GenesisRoot, description.Authority, description.Nonce, expiry, description.ApprovedBy)
 	if err == nil && len(description.UnverifiedMembers) > 0 {
-		_, err = fmt.Fprintf(output, "  Unverified:  %v, signed with keys that are not those members' at slot %d\n", description.UnverifiedMembers, state.core.Position.GetSlot())
+		_, err = fmt.Fprintf(output, "  Unverified:  %v, signed with keys that are not those members' at slot %d\n",
+			description.UnverifiedMembers, state.core.Position.GetSlot())
 	}
 	if missing := file.CheckPossession(c.network.Config); err == nil && missing != nil {
 		_, err = fmt.Fprintf(output, "  Missing:     %v\n", missing)

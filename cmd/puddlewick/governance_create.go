@@ -14,7 +14,9 @@ import (
 func newGovernanceCreateCommand() *cobra.Command {
 	return newCommandGroup("create", "Draft an operation",
 		newSupplyCommand("issue", "Create money in an account", func(account, amount uint64) types.Payload { return types.Issue{Account: account, Amount: amount} }),
-		newSupplyCommand("redeem", "Destroy money in an account", func(account, amount uint64) types.Payload { return types.Redeem{Account: account, Amount: amount} }),
+		newSupplyCommand("redeem", "Destroy money in an account", func(account, amount uint64) types.Payload {
+			return types.Redeem{Account: account, Amount: amount}
+		}),
 		newAdmitMemberCommand(), newRemoveMemberCommand(), newChangeSetCommand(), newRotateMemberKeyCommand(),
 		newOpenAccountsCommand(), newRotateAccountKeyCommand(), newRevokeCredentialCommand("revoke-credential"),
 		newScheduleUpgradeCommand(), newSetAccountAllowanceCommand(), newSetBlockLimitCommand(),
@@ -32,7 +34,8 @@ func newSupplyCommand(name, summary string, newPayload func(account, amount uint
 }
 
 func newAdmitMemberCommand() *cobra.Command {
-	command := &cobra.Command{Use: "admit-member CONTRIBUTION", Short: "Admit the member that wrote a contribution file, without stake or accounts", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "admit-member CONTRIBUTION",
+		Short: "Admit the member that wrote a contribution file, without stake or accounts", Args: cobra.ExactArgs(1)}
 	return newDraftCommand(command, consortiumAuthority, func(input draftInput) (types.Payload, error) {
 		contribution, err := genesis.ReadContribution(input.arguments[0])
 		if err != nil {
@@ -76,7 +79,8 @@ func newRotateMemberKeyCommand() *cobra.Command {
 }
 
 func newOpenAccountsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "open-accounts PUBLIC_KEY...", Short: "Open one account of a member for each key", Args: cobra.RangeArgs(1, types.MaxNewAccounts)}
+	command := &cobra.Command{Use: "open-accounts PUBLIC_KEY...", Short: "Open one account of a member for each key",
+		Args: cobra.RangeArgs(1, types.MaxNewAccounts)}
 	canReuseKeys := command.Flags().Bool("reuse-keys", false, "allow a key that another of the member's accounts has")
 	return newDraftCommand(command, memberAuthority, func(input draftInput) (types.Payload, error) {
 		payload := types.OpenAccounts{PublicKeys: make([]types.EdKey, len(input.arguments))}

@@ -106,7 +106,8 @@ func (c *connection) fetchProtocolStatus(ctx context.Context, core *types.StateC
 	survey := health.SurveyNetwork(ctx, clients)
 	config := c.network.Config
 	clockSlot := max(config.SlotAt(time.Now().UnixMilli()), 0)
-	status := protocolStatus{Protocol: health.GetProtocol(config, core, clockSlot), ClockEpoch: config.Epoch(uint64(clockSlot)), SurveyedNodeCount: len(survey), UnsurveyedMembers: []uint64{}}
+	status := protocolStatus{Protocol: health.GetProtocol(config, core, clockSlot), ClockEpoch: config.Epoch(uint64(clockSlot)),
+		SurveyedNodeCount: len(survey), UnsurveyedMembers: []uint64{}}
 	status.CheckedVersion = max(status.GetRequiredVersion(), types.LatestVersion)
 	status.LackingNodes = survey.SelectLacking(status.CheckedVersion)
 	stakeByMember, _ := governance.SumStakeByMember(core)
@@ -129,7 +130,8 @@ func (c *connection) printRegistry(table io.Writer, registry governance.Registry
 		if member.AccountAllowance != nil {
 			allowance = fmt.Sprint(*member.AccountAllowance)
 		}
-		fmt.Fprintf(table, "%d\t%q\t%t\t%.1f%%\t%s\t%s\n", member.Index, member.Name, member.IsActive, health.GetPercent(member.Stake, registry.TotalStake), allowance, groups)
+		fmt.Fprintf(table, "%d\t%q\t%t\t%.1f%%\t%s\t%s\n",
+			member.Index, member.Name, member.IsActive, health.GetPercent(member.Stake, registry.TotalStake), allowance, groups)
 	}
 	for _, member := range registry.Members {
 		if member.Suspension != "" {

@@ -18,7 +18,8 @@ func newKeysCommand() *cobra.Command {
 	return newCommandGroup("keys", "Generate and inspect member, account, node and signer keys",
 		newKeyFilesCommand("generate FILE...", "Write a new secret key to each file, and print the public keys",
 			func(path string) (crypto.Signer, error) { return member.GenerateKeyFile(path) }),
-		newKeyFilesCommand("encrypt FILE...", "Encrypt account or member key files with the password in the file $"+keyloader.PasswordFileVariable, keyloader.EncryptFile),
+		newKeyFilesCommand("encrypt FILE...", "Encrypt account or member key files with the password in the file $"+keyloader.PasswordFileVariable,
+			keyloader.EncryptFile),
 		newKeyFilesCommand("show FILE...", "Print the public key of each secret key file", keyloader.Open),
 	)
 }

@@ -185,7 +185,8 @@ func newLoadLog(output io.Writer, network *sdk.Network) load.Hooks {
 func formatLoadOutput(output loadOutput) string {
 	var text strings.Builder
 	counts := output.Transfers
-	fmt.Fprintf(&text, "transfers   %d submitted: %d settled, %d rejected, %d expired, %d unresolved\n", counts.Submitted, counts.Settled, counts.Rejected, counts.Expired, counts.Unresolved)
+	fmt.Fprintf(&text, "transfers   %d submitted: %d settled, %d rejected, %d expired, %d unresolved\n",
+		counts.Submitted, counts.Settled, counts.Rejected, counts.Expired, counts.Unresolved)
 	fmt.Fprintf(&text, "rate        %.0f/s offered, %.0f/s included\n", output.OfferedPerSecond, output.IncludedPerSecond)
 	fmt.Fprintf(&text, "inclusion   %s\nfinality    %s\n", output.Inclusion, output.Finality)
 	for phase := range traffic.PhaseCount {

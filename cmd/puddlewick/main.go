@@ -27,7 +27,8 @@ func newRootCommand() *cobra.Command {
 	addHelpGroup(root, "For banks:",
 		newTransferCommand(), newGatewayCommand(), newOutboxCommand(), newAccountCommand(), newStatementCommand(), newFeedCommand(), newReceiptCommand())
 	addHelpGroup(root, "For node operators:",
-		newMemberCommand(), newKeysCommand(), newCredentialCommand(), newCheckpointCommand(), newArchiveCommand(), newDoctorCommand(), newDashboardCommand(), newStateCommand())
+		newMemberCommand(), newKeysCommand(), newCredentialCommand(), newCheckpointCommand(),
+		newArchiveCommand(), newDoctorCommand(), newDashboardCommand(), newStateCommand())
 	addHelpGroup(root, "For the consortium:",
 		newGenesisCommand(), newGovernanceCommand(), newAuditCommand())
 	addHelpGroup(root, "For development and testing:",

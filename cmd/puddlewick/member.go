@@ -17,7 +17,8 @@ import (
 )
 
 func newMemberCommand() *cobra.Command {
-	return newCommandGroup("member", "Generate a member's keys and configure its nodes", newMemberInitCommand(), newMemberAddNodeCommand(), newMemberMoveNodeCommand(), newMemberConfigureCommand())
+	return newCommandGroup("member", "Generate a member's keys and configure its nodes", newMemberInitCommand(),
+		newMemberAddNodeCommand(), newMemberMoveNodeCommand(), newMemberConfigureCommand())
 }
 
 func addMemberDirectoryFlag(command *cobra.Command) *string {
@@ -62,7 +63,8 @@ Only contribution.json leaves this machine.`,
 	command.Flags().IntVar(&options.AccountCount, "accounts", 1, "accounts to have at genesis")
 	addDecimalFlag(command, &options.InitialBalance, "initial-balance", "each account's balance at genesis, in `minor-units`")
 	command.Flags().StringVar(&options.MemberKeyPath, "member-key", "", "`file` with an existing member key, or with its PKCS#11 URI (default: a new key)")
-	command.Flags().StringArrayVar(&options.AccountKeyPaths, "account-key", nil, "`file` with an existing key for a genesis account, or with its PKCS#11 URI; may be repeated")
+	command.Flags().StringArrayVar(&options.AccountKeyPaths, "account-key", nil,
+		"`file` with an existing key for a genesis account, or with its PKCS#11 URI; may be repeated")
 	command.MarkFlagsMutuallyExclusive("accounts", "account-key")
 	requireFlags(command, "name")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -82,14 +84,16 @@ Only contribution.json leaves this machine.`,
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Member key: %s\nSend %s to the consortium. Back up the rest of %s, and keep it secret.\n", directory.Contribution.PublicKey, directory.GetContributionPath(), *path)
+		fmt.Fprintf(command.OutOrStdout(), "Member key: %s\nSend %s to the consortium. Back up the rest of %s, and keep it secret.\n",
+			directory.Contribution.PublicKey, directory.GetContributionPath(), *path)
 		return nil
 	}
 	return command
 }
 
 func newMemberAddNodeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "add-node CLIENT@HOST:PORT...", Short: "Generate the keys of more nodes and update the contribution file", Args: cobra.MinimumNArgs(1)}
+	command := &cobra.Command{Use: "add-node CLIENT@HOST:PORT...",
+		Short: "Generate the keys of more nodes and update the contribution file", Args: cobra.MinimumNArgs(1)}
 	path, parseNodes := addMemberDirectoryFlag(command), addNewNodeFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options, err := parseNodes(arguments)
@@ -102,12 +106,14 @@ func newMemberAddNodeCommand() *cobra.Command {
 		}
 		err = directory.AddNodes(options)
 		for _, unlistedPath := range directory.UnlistedPaths {
-			printWarning(command, "keys that the contribution does not list were moved to %s. If an interrupted add-node left them, delete that directory.", unlistedPath)
+			printWarning(command, "keys that the contribution does not list were moved to %s. If an interrupted add-node left them, delete that directory.",
+				unlistedPath)
 		}
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "%s now has %d nodes. `governance create change-set --add` registers their key groups, and `member configure` makes them runnable.\n",
+		fmt.Fprintf(command.OutOrStdout(),
+			"%s now has %d nodes. `governance create change-set --add` registers their key groups, and `member configure` makes them runnable.\n",
 			directory.GetContributionPath(), len(directory.Contribution.Nodes))
 		return nil
 	}
@@ -225,7 +231,8 @@ func printMemberConfiguration(output io.Writer, configuration member.Configurati
 		case node.IsSignerKeyMissing:
 			fmt.Fprintf(output, "  # %s has no %s, so the signer of group %d cannot run from it.\n", node.Path, nodeconfig.SignerKeyFileName, *node.GroupID)
 		case node.GroupID != nil:
-			fmt.Fprintf(output, "  puddlewick-signer --config-file %s    # group %d\n", quoteForShell(filepath.Join(node.Path, nodeconfig.SignerFileName)), *node.GroupID)
+			fmt.Fprintf(output, "  puddlewick-signer --config-file %s    # group %d\n",
+				quoteForShell(filepath.Join(node.Path, nodeconfig.SignerFileName)), *node.GroupID)
 		}
 		for _, warning := range node.Warnings {
 			fmt.Fprintf(output, "  # Warning: %s.\n", warning)

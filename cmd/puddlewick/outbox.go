@@ -28,7 +28,8 @@ func newOutboxBackupCommand() *cobra.Command {
 	flags := addNetworkFlags(command)
 	command.Flags().StringVar(&flags.outboxPath, "outbox", "", "outbox `file`")
 	outputPath := command.Flags().String("output", "", "`file` to write, or - for standard output")
-	isIncremental := command.Flags().Bool("incremental", false, "append to --output what it lacks, and verify only that; it must be an earlier copy of this outbox, or not exist")
+	isIncremental := command.Flags().Bool("incremental", false,
+		"append to --output what it lacks, and verify only that; it must be an earlier copy of this outbox, or not exist")
 	requireFlags(command, "output")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -26,7 +26,8 @@ func (c *connection) printProvenTransfer(output io.Writer, item sdk.FeedItem, is
 	if isJSON {
 		return printJSON(output, c.newFeedItemOutput(item))
 	}
-	_, err := fmt.Fprintf(output, "valid receipt for %s\n%s\nthe slot started at %s\n", item.ID, c.describeFeedItem(item), statement.GetSlotTime(c.network.Config, item.BlockSlot).Format(time.RFC3339))
+	_, err := fmt.Fprintf(output, "valid receipt for %s\n%s\nthe slot started at %s\n",
+		item.ID, c.describeFeedItem(item), statement.GetSlotTime(c.network.Config, item.BlockSlot).Format(time.RFC3339))
 	return err
 }
 
@@ -143,7 +144,8 @@ func (c *connection) verifyReceipt(ctx context.Context, nodes *sdk.Pool, path st
 	case isInvalid:
 		return item, fmt.Errorf("invalid receipt %s: %w", path, err)
 	case err != nil:
-		return item, exitError{exitUnconfirmed, fmt.Errorf("unconfirmed receipt %s: %w\nto confirm it, repeat the command with --node and the URL of any node that keeps the history since its block", path, err)}
+		return item, exitError{exitUnconfirmed,
+			fmt.Errorf("unconfirmed receipt %s: %w\nto confirm it, repeat the command with --node and the URL of any node that keeps the history since its block", path, err)}
 	}
 	return item, nil
 }

@@ -116,7 +116,8 @@ func TestContributionOfAFormerKeyIsNotAdmitted(t *testing.T) {
 	f.expectFailure("governance create change-set --add DIR/elm/contribution.json --output DIR/change.json", "`member configure`")
 	f.expectFailure("governance create admit-member DIR/elm/contribution.json --output DIR/draft.json", "member 4 already has")
 
-	file, err := governance.NewFile(f.network.GenesisRoot, f.core, types.AdmitMember{PublicKey: former.Contribution.PublicKey, Name: [32]byte{'E', 'l', 'm'}}, 0, 1000)
+	file, err := governance.NewFile(f.network.GenesisRoot, f.core,
+		types.AdmitMember{PublicKey: former.Contribution.PublicKey, Name: [32]byte{'E', 'l', 'm'}}, 0, 1000)
 	f.requireNoError(err)
 	f.requireNoError(file.Write(filepath.Join(f.directory, "admit.json")))
 	f.expectFailure("governance sign DIR/admit.json --yes --member-key DIR/member.key", "member 4 already has")
@@ -130,7 +131,8 @@ func TestSerialOfAKeyIsRevokedOnlyOnRequest(t *testing.T) {
 	f := newOperatorFixture(t)
 	key, err := member.GenerateKeyFile(filepath.Join(f.directory, "node.key"))
 	f.requireNoError(err)
-	f.requireNoError(f.tryCommand("credential issue node --member-key DIR/member.key --output DIR/node.credential --public-key " + keys.GetPublicKey(key).String()))
+	f.requireNoError(f.tryCommand("credential issue node --member-key DIR/member.key --output DIR/node.credential --public-key " +
+		keys.GetPublicKey(key).String()))
 	credentials, err := keys.ReadCredentialFile(filepath.Join(f.directory, "node.credential"))
 	f.requireNoError(err)
 	line := fmt.Sprintf("credential revoke %d --member-key DIR/member.key --output DIR/revoke.json", credentials[0].Credential.Serial)
@@ -154,7 +156,8 @@ func TestNextKeySignsOnlyItsOwnMembersRotation(t *testing.T) {
 
 func TestDraftRefusesAMemberIndexThatIsNotFinalized(t *testing.T) {
 	f := newOperatorFixture(t)
-	nodes := member.NodeOptions{Specs: []member.NodeSpec{{Client: "heron", Host: "fir.example", PeerPort: 9000}}, ValidatorCount: 1, Stake: 1, AllowsFewerClients: true}
+	nodes := member.NodeOptions{Specs: []member.NodeSpec{{Client: "heron", Host: "fir.example", PeerPort: 9000}},
+		ValidatorCount: 1, Stake: 1, AllowsFewerClients: true}
 	fir, err := member.Create(filepath.Join(f.directory, "fir"), member.Options{Name: "Fir", Nodes: nodes})
 	f.requireNoError(err)
 	f.network.ApplyOperation(0, types.AdmitMember{PublicKey: fir.Contribution.PublicKey, Name: [32]byte{'F', 'i', 'r'}})

@@ -16,7 +16,8 @@ import (
 
 func newScenarioCommand() *cobra.Command {
 	return newCommandGroup("scenario", "Run a network under load and faults, and check the promises",
-		newScenarioRunCommand(), newScenarioCheckCommand(), newScenarioRecordCommand(), newScenarioGenerateCommand(), newScenarioCampaignCommand(), newScenarioRelayCommand())
+		newScenarioRunCommand(), newScenarioCheckCommand(), newScenarioRecordCommand(),
+		newScenarioGenerateCommand(), newScenarioCampaignCommand(), newScenarioRelayCommand())
 }
 
 func newScenarioRelayCommand() *cobra.Command {

@@ -178,7 +178,8 @@ func getDayPeriod(config types.Config, date, timeZone string) (statement.Period,
 	start, end := findDayStart(day, location), findDayStart(day.AddDate(0, 0, 1), location)
 	firstSlot, lastSlot := config.SlotAt(start.UnixMilli()-1)+1, config.SlotAt(end.UnixMilli()-1)
 	if lastSlot < 0 {
-		return statement.Period{}, fmt.Errorf("--date=%s, expected %s, the day of the genesis, or later", date, statement.GetSlotTime(config, 0).Format(time.DateOnly))
+		return statement.Period{}, fmt.Errorf("--date=%s, expected %s, the day of the genesis, or later",
+			date, statement.GetSlotTime(config, 0).Format(time.DateOnly))
 	}
 	return statement.Period{FromSlot: uint64(max(firstSlot, 0)), ToSlot: uint64(lastSlot)}, nil
 }

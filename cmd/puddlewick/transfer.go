@@ -107,7 +107,8 @@ func sendPayment(ctx context.Context, box *outbox.Outbox, payment outbox.Payment
 		return outbox.Result{}, fmt.Errorf("%w\nto follow the payment without paying twice, repeat the command with --uetr %s", err, payment.UETR)
 	}
 	if err != nil {
-		return outbox.Result{}, fmt.Errorf("%w\nthis run sent nothing, but an earlier one with uetr=%s may have paid; repeat a payment only with the same --uetr", err, payment.UETR)
+		return outbox.Result{}, fmt.Errorf("%w\nthis run sent nothing, but an earlier one with uetr=%s may have paid; repeat a payment only with the same --uetr",
+			err, payment.UETR)
 	}
 	var results []outbox.Result
 	_, err = box.Enqueue(ctx, batch) // Its fsyncs overlap the submission.
@@ -137,7 +138,8 @@ func checkNotRejected(status sdk.TransferStatus) error {
 }
 
 func (c *connection) printPayment(command *cobra.Command, payment outbox.Payment) error {
-	_, err := fmt.Fprintf(command.OutOrStdout(), "payment  %s from account %d to account %d\nuetr     %s\n", c.formatMoney(payment.Amount), payment.Sender, payment.Recipient, payment.UETR)
+	_, err := fmt.Fprintf(command.OutOrStdout(), "payment  %s from account %d to account %d\nuetr     %s\n",
+		c.formatMoney(payment.Amount), payment.Sender, payment.Recipient, payment.UETR)
 	return err
 }
 

@@ -52,7 +52,8 @@ func (c *connection) newFeedItemOutput(item sdk.FeedItem) feedItemOutput {
 }
 
 func (c *connection) describeFeedItem(item sdk.FeedItem) string {
-	return fmt.Sprintf("%s  %s from account %d to account %d  %s", sdk.UETR(item.Reference), c.formatMoney(item.Amount), item.Sender, item.Recipient, describeStatus(item.TransferStatus))
+	return fmt.Sprintf("%s  %s from account %d to account %d  %s",
+		sdk.UETR(item.Reference), c.formatMoney(item.Amount), item.Sender, item.Recipient, describeStatus(item.TransferStatus))
 }
 
 func newMessageHeader() paymentfile.MessageHeader {

@@ -80,7 +80,8 @@ func newTransferImportCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.AllowFutureDates, "allow-future-dates", false, "settle now even if the settlement date is after today")
 	command.Flags().BoolVar(&options.AllowPastDates, "allow-past-dates", false, "settle now even if the settlement date is before today")
 	command.Flags().StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "`name` of a CSV column that does not affect the payments; may be repeated")
-	command.Flags().StringArrayVar(&options.ClearingSystems, "clearing-system", nil, "`code` in ClrSys or ClrChanl that your bank routes to this network; may be repeated")
+	command.Flags().StringArrayVar(&options.ClearingSystems, "clearing-system", nil,
+		"`code` in ClrSys or ClrChanl that your bank routes to this network; may be repeated")
 	addMessageFlags(command, &options.SettlementTimeZone, &options.EnvelopeElements)
 	addExpectedTotalFlags(command, &options)
 	command.MarkFlagsMutuallyExclusive("dry-run", "output")

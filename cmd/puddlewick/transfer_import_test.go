@@ -40,7 +40,8 @@ func TestStatementOmitsClaims(t *testing.T) {
 func TestImportComparesDetailsAfterLossOfOutbox(t *testing.T) {
 	f := newBankFixture(t)
 	formatLine := func(number int, creditor string) string {
-		return "transfer import --mapping " + f.writeFile("identifier,account\nAAAADEFF,0\nBBBBDEFF,1\n") + " " + f.writeFile(fmt.Sprintf(pacsTemplate, number, creditor))
+		return "transfer import --mapping " + f.writeFile("identifier,account\nAAAADEFF,0\nBBBBDEFF,1\n") +
+			" " + f.writeFile(fmt.Sprintf(pacsTemplate, number, creditor))
 	}
 	f.runCommand(formatLine(1, "First"), "1 new", "settled   1")
 	f.runCommand("transfer send --from 0 --to 1 --amount 100 --uetr 11111111-1111-4111-8111-111111111112", "settled")
@@ -106,7 +107,8 @@ func TestImportWithRequiredFundsPaysAllOrNothing(t *testing.T) {
 	covered := header + fmt.Sprintf(row, 1, 0, "6000.00") + fmt.Sprintf(row, 2, 4, "10000.00")
 	line := "transfer import --wait finalized --require-funds "
 	for _, flags := range []string{"", " --dry-run"} {
-		f.requireFailure(line+f.writeFile(covered+fmt.Sprintf(row, 3, 0, "4000.01"))+flags, "line 2: insufficient funds: the new payments of sender=0 total 10000.01 EUR")
+		f.requireFailure(line+f.writeFile(covered+fmt.Sprintf(row, 3, 0, "4000.01"))+flags,
+			"line 2: insufficient funds: the new payments of sender=0 total 10000.01 EUR")
 	}
 	f.runCommand(line+f.writeFile(covered), "2 new", "settled   2")
 	f.runCommand(line+f.writeFile(covered), "0 new", "settled   2")

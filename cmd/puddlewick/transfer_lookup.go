@@ -76,7 +76,8 @@ func (f *lookupFlags) findPayment(ctx context.Context, command *cobra.Command, c
 	for _, result := range results {
 		descriptions = append(descriptions, fmt.Sprintf("--sender %d: %s to account %d", result.Sender, c.formatMoney(result.Amount), result.Recipient))
 	}
-	return outbox.Result{}, fmt.Errorf("uetr=%s does not identify one outgoing payment, although one may still be on its way; select a transfer:\n%s", uetr, strings.Join(descriptions, "\n"))
+	return outbox.Result{}, fmt.Errorf("uetr=%s does not identify one outgoing payment, although one may still be on its way; select a transfer:\n%s",
+		uetr, strings.Join(descriptions, "\n"))
 }
 
 func (f *lookupFlags) isFirstSelected(results []outbox.Result) bool {
@@ -95,7 +96,8 @@ func (f *lookupFlags) findPayments(ctx context.Context, command *cobra.Command, 
 	return f.findGatewayPayments(ctx, gateway, uetr, gatewayapi.Wait(wait))
 }
 
-func (f *lookupFlags) findGatewayPayments(ctx context.Context, gateway *gatewayapi.Client, uetr sdk.UETR, wait gatewayapi.Wait) (results []outbox.Result, err error) {
+func (f *lookupFlags) findGatewayPayments(ctx context.Context, gateway *gatewayapi.Client,
+	uetr sdk.UETR, wait gatewayapi.Wait) (results []outbox.Result, err error) {
 	payments := make([]gatewayapi.Payment, 1)
 	if f.sender == nil {
 		payments[0], err = gateway.GetPayment(ctx, uetr, wait)
@@ -121,7 +123,8 @@ func (f *lookupFlags) findGatewayPayments(ctx context.Context, gateway *gatewaya
 		}
 	}
 	if len(results) == 0 {
-		return nil, cmp.Or(inconclusiveError, fmt.Errorf("the gateway lists only other senders' transfers with uetr=%s; this does not show that the payment was not made", uetr))
+		return nil, cmp.Or(inconclusiveError,
+			fmt.Errorf("the gateway lists only other senders' transfers with uetr=%s; this does not show that the payment was not made", uetr))
 	}
 	return results, nil
 }

@@ -99,7 +99,8 @@ func (d *directory) recoverFiles(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", manifestPath, err)
 	}
 	pendingPath := filepath.Join(d.path, pendingName)
-	if err := errors.Join(os.RemoveAll(pendingPath), os.Mkdir(pendingPath, directoryMode), createDirectories(filepath.Join(d.path, archive.BlockDirectoryName))); err != nil {
+	if err := errors.Join(os.RemoveAll(pendingPath), os.Mkdir(pendingPath, directoryMode),
+		createDirectories(filepath.Join(d.path, archive.BlockDirectoryName))); err != nil {
 		return err
 	}
 	if err := d.adoptFiles(ctx); err != nil {

@@ -45,7 +45,8 @@ func (e *Exporter) planFile(ctx context.Context, client *sdk.Client, r archive.R
 		plan.End = r.End
 	}
 	if source.Position.IsBefore(target) || plan.End.IsAfter(finalized.Position.GetSuccessor()) {
-		return plan, fmt.Errorf("%s proves position=%d and finalized position=%d, expected both at or after %d", client.URL(), source.Position, finalized.Position, target)
+		return plan, fmt.Errorf("%s proves position=%d and finalized position=%d, expected both at or after %d",
+			client.URL(), source.Position, finalized.Position, target)
 	}
 	for from := plan.From; from.IsBefore(plan.End); {
 		ids, err := e.verifier.ListFinalizedBlocks(ctx, client, finalized, from)

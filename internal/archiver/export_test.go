@@ -210,7 +210,8 @@ func TestFollowOutlastsAnOutageAndPruning(t *testing.T) {
 }
 
 // rewriteFile gives a file valid checksums after alter has changed its content.
-func (f *fixture) rewriteFile(fileIndex int, alter func(blocks []*types.SignedBlock, record *types.FinalizedRecord) ([]*types.SignedBlock, *types.FinalizedRecord)) {
+func (f *fixture) rewriteFile(fileIndex int,
+	alter func(blocks []*types.SignedBlock, record *types.FinalizedRecord) ([]*types.SignedBlock, *types.FinalizedRecord)) {
 	manifest := f.readManifest()
 	entry := &manifest.Files[fileIndex]
 	var output bytes.Buffer
@@ -256,7 +257,8 @@ func TestVerifyFindsForgeriesWithValidChecksums(t *testing.T) {
 			f.advanceSlots(12)
 			f.requireExport(f.path)
 			f.rewriteFile(1, forge)
-			if result := f.verifyArchive(f.path); !slices.Equal(result.DamagedFiles, []string{f.getFileName(1)}) || !strings.Contains(result.Failures[0], "ARCHIVE-VERIFY") {
+			if result := f.verifyArchive(f.path); !slices.Equal(result.DamagedFiles, []string{f.getFileName(1)}) ||
+				!strings.Contains(result.Failures[0], "ARCHIVE-VERIFY") {
 				t.Errorf("verification=%+v, expected a failure of the second file", result)
 			}
 		})

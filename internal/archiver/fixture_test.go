@@ -50,7 +50,8 @@ func (f *fixture) submitTransfer(sender uint64) {
 	account, err := client.GetHeadAccount(f.t.Context(), sender)
 	f.requireNoError(err)
 	transfer := types.Transfer{
-		Sender: sender, Recipient: 1, Amount: 10, Nonce: account.Nonce, PreviousHash: account.PreviousHash, ExpirySlot: math.MaxUint64, Reference: newUETR(len(f.sent)),
+		Sender: sender, Recipient: 1, Amount: 10, Nonce: account.Nonce, PreviousHash: account.PreviousHash,
+		ExpirySlot: math.MaxUint64, Reference: newUETR(len(f.sent)),
 	}
 	if f.GetFinalizedPosition().IsSegment() {
 		transfer.Writer, transfer.CheckedHeight = 1, uint32(account.Height)
@@ -127,7 +128,8 @@ func (f *fixture) requireExport(path string, otherLocations ...string) {
 	f.requireNoError(err)
 	f.requireNoError(status.CheckComplete())
 	result := f.verifyArchive(path)
-	if blockCount := len(f.GetFinalizedChain()) - 1; result.CheckComplete() != nil || result.BlockCount != uint64(blockCount) || result.TransferCount != uint64(len(f.sent)) {
+	if blockCount := len(f.GetFinalizedChain()) - 1; result.CheckComplete() != nil ||
+		result.BlockCount != uint64(blockCount) || result.TransferCount != uint64(len(f.sent)) {
 		f.t.Fatalf("verification=%+v, expected %d blocks and %d transfers", result, blockCount, len(f.sent))
 	}
 }

@@ -64,7 +64,8 @@ func VerifyFiles(
 	manifest := manifests[0]
 	c := chainChecker{
 		blockChecker: blockChecker{chain.GenesisRoot, map[uint64]types.BLSKey{}}, proofs: proofs.NewVerifier(chain, genesisSet),
-		result: Verification{Status: newStatus(manifest, types.NewPlainPosition(fromSlot)), Failures: []string{}}, parentRoot: chain.GenesisRoot, end: archive.FirstPosition,
+		result:     Verification{Status: newStatus(manifest, types.NewPlainPosition(fromSlot)), Failures: []string{}},
+		parentRoot: chain.GenesisRoot, end: archive.FirstPosition,
 	}
 	c.result.DamagedFiles = []string{} // The manifest's marks may be outdated.
 	if err := c.proofs.AddHandoffs(manifest.Handoffs.Records...); err != nil {

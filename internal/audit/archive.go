@@ -25,7 +25,8 @@ func RunArchive(ctx context.Context, network *sdk.Network, source *archive.Archi
 		}
 	}
 	if earliest := archive.ExtendHistory(manifests, latest.GetEnd()); earliest.IsAfter(archive.FirstPosition) {
-		return summary, fmt.Errorf("%s: %w: it has a gap before slot=%d, expected every block since the genesis", source, sdk.ErrHistoryUnavailable, earliest.GetSlot())
+		return summary, fmt.Errorf("%s: %w: it has a gap before slot=%d, expected every block since the genesis",
+			source, sdk.ErrHistoryUnavailable, earliest.GetSlot())
 	}
 	genesis, origin, err := network.BuildGenesis()
 	if err != nil {

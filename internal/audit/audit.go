@@ -57,23 +57,25 @@ type history interface {
 func (s Summary) GetSource() string { return cmp.Or(s.Node, s.Archive) }
 
 // replayHistory completes summary with the blocks up to target, which is proved.
-func replayHistory(ctx context.Context, genesis *types.Genesis, source history, target types.BlockHeader, summary Summary, onBlock func(count, total uint64)) (Summary, error) {
+func replayHistory(ctx context.Context, genesis *types.Genesis, source history, target types.BlockHeader,
+	summary Summary, onBlock func(count, total uint64)) (Summary, error) {
 	var balanceSum uint64
-	last, err := transition.Replay(genesis, downloadBlocks(ctx, source, target.Position), func(snapshot consensus.Snapshot, changes []transition.AccountChange) error {
-		summary.BlockCount = snapshot.Block.Header.Height
-		summary.TransferCount += uint64(len(snapshot.Block.Body.Transfers))
-		summary.OperationCount += uint64(len(snapshot.Block.Body.Operations))
-		if onBlock != nil {
-			onBlock(summary.BlockCount, target.Height)
-		}
-		if summary.BlockCount == 0 {
-			balanceSum = sumBalances(snapshot.State)
-		}
-		for _, change := range changes {
-			balanceSum += change.Current.Balance - change.Previous.Balance
-		}
-		return checkSupply(snapshot.State, balanceSum)
-	})
+	last, err := transition.Replay(genesis, downloadBlocks(ctx, source, target.Position),
+		func(snapshot consensus.Snapshot, changes []transition.AccountChange) error {
+			summary.BlockCount = snapshot.Block.Header.Height
+			summary.TransferCount += uint64(len(snapshot.Block.Body.Transfers))
+			summary.OperationCount += uint64(len(snapshot.Block.Body.Operations))
+			if onBlock != nil {
+				onBlock(summary.BlockCount, target.Height)
+			}
+			if summary.BlockCount == 0 {
+				balanceSum = sumBalances(snapshot.State)
+			}
+			for _, change := range changes {
+				balanceSum += change.Current.Balance - change.Previous.Balance
+			}
+			return checkSupply(snapshot.State, balanceSum)
+		})
 	if err != nil {
 		return summary, err
 	}
@@ -97,7 +99,8 @@ func fetchFinalizedHeader(ctx context.Context, client *sdk.Client, chain consens
 		return types.BlockHeader{}, err
 	}
 	if !record.SourceHeader.Position.IsAfter(reported.Header.Position) && record.SourceHeader != reported.Header {
-		return types.BlockHeader{}, fmt.Errorf("%s proves block=%s, expected its finalized block=%s or a later one", client.URL(), record.SourceHeader.Root(), reported.Root)
+		return types.BlockHeader{}, fmt.Errorf("%s proves block=%s, expected its finalized block=%s or a later one",
+			client.URL(), record.SourceHeader.Root(), reported.Root)
 	}
 	_, err = sdk.NewVerifierFromGenesis(chain, origin.State).VerifyRecord(ctx, client, record)
 	return record.SourceHeader, err

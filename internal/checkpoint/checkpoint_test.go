@@ -27,7 +27,8 @@ func TestDownloadVerifiesAcrossASetChange(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if expected := network.GetFinalizedChain()[2*network.Config.SlotsPerEpoch-1].Block; summary.Epoch != 2 || summary.BlockRoot != expected.Root() || len(bundle.Handoffs.Records) != 1 {
+	if expected := network.GetFinalizedChain()[2*network.Config.SlotsPerEpoch-1].Block; summary.Epoch != 2 ||
+		summary.BlockRoot != expected.Root() || len(bundle.Handoffs.Records) != 1 {
 		t.Errorf("summary=%+v with %d handoffs, expected epoch 2 at %s and one handoff", summary, len(bundle.Handoffs.Records), expected.Root())
 	}
 

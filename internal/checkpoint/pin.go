@@ -76,5 +76,6 @@ func (v *Verifier) checkPinnedSets(bundle *types.CheckpointBundle, setsRoot type
 			return nil
 		}
 	}
-	return fmt.Errorf("PROOF-8: %w: the checkpoint's set_number=%d does not succeed the pinned block's sets_root=%s", sdk.ErrRetiredSet, record.SetNumber, setsRoot)
+	return fmt.Errorf("PROOF-8: %w: the checkpoint's set_number=%d does not succeed the pinned block's sets_root=%s",
+		sdk.ErrRetiredSet, record.SetNumber, setsRoot)
 }

@@ -66,7 +66,8 @@ func (f fixture) addBlock(parent sdk.Header, slot uint64, transferCount int) (he
 }
 
 func (f fixture) setPosition(index int, head, finalized sdk.Header) {
-	f.nodes[index].Position = sdk.Position{SyncStatus: sdk.SyncStatus{State: sdk.NodeReady, HeadSlot: head.Header.Position.GetSlot(), FinalizedSlot: finalized.Header.Position.GetSlot()}, Head: head, Finalized: finalized}
+	f.nodes[index].Position = sdk.Position{SyncStatus: sdk.SyncStatus{State: sdk.NodeReady, HeadSlot: head.Header.Position.GetSlot(),
+		FinalizedSlot: finalized.Header.Position.GetSlot()}, Head: head, Finalized: finalized}
 }
 
 func (f fixture) buildView() *view {

@@ -21,7 +21,8 @@ func FollowDevnet(path string, genesisRoot types.Root) func() (Inventory, error)
 			return inventory, err
 		}
 		if directory.GenesisRoot != genesisRoot {
-			return inventory, fmt.Errorf("%s has a new network with genesis_root=%s, expected %s; restart the dashboard", path, abbreviateRoot(directory.GenesisRoot), abbreviateRoot(genesisRoot))
+			return inventory, fmt.Errorf("%s has a new network with genesis_root=%s, expected %s; restart the dashboard",
+				path, abbreviateRoot(directory.GenesisRoot), abbreviateRoot(genesisRoot))
 		}
 		for _, node := range directory.Nodes {
 			if clientsByURL[node.APIURL] == nil {

@@ -156,7 +156,8 @@ func (s searcher) describeBlock(signed *types.SignedBlock, isFinalized bool) []f
 		{Name: "Height", Value: fmt.Sprint(header.Height)},
 		{Name: "Proposer", Value: s.describeProposer(header)},
 		newSlotField("Justified slot", header.JustifiedPosition.GetSlot()),
-		{Name: "Content", Value: fmt.Sprintf("transfers: %s, operations: %d, evidence: %d", formatCount(len(body.Transfers)), len(body.Operations), len(body.BlockEvidence)+len(body.VoteEvidence))},
+		{Name: "Content", Value: fmt.Sprintf("transfers: %s, operations: %d, evidence: %d",
+			formatCount(len(body.Transfers)), len(body.Operations), len(body.BlockEvidence)+len(body.VoteEvidence))},
 	}
 	if position := header.Position; position.IsSegment() {
 		fields = append(fields, field{

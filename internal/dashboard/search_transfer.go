@@ -92,7 +92,8 @@ func (s searcher) findUETR(uetr sdk.UETR, sender *uint64) card {
 		return card{Title: title, Notice: notice + repeatWarning, canChange: true}
 	}
 	if err != nil && ctx.Err() != nil {
-		return card{Title: title, Notice: fmt.Sprintf("The outbox or gateway has not answered yet (%.240s). The page keeps asking. %s", err, repeatWarning), canChange: true}
+		return card{Title: title, Notice: fmt.Sprintf("The outbox or gateway has not answered yet (%.240s). The page keeps asking. %s", err, repeatWarning),
+			canChange: true}
 	}
 	if err != nil {
 		return card{Title: title, Notice: fmt.Sprintf("The outbox or gateway cannot answer (%.240s). %s", err, repeatWarning), canChange: true}
@@ -120,7 +121,8 @@ func (s searcher) describeStatus(title string, status sdk.TransferStatus) card {
 		result.Fields = append(result.Fields, field{Name: "Id", Value: status.ID.String()}, field{Name: "Nonce", Value: fmt.Sprint(status.ID.Nonce())})
 	}
 	if status.Index != nil {
-		result.Fields = append(result.Fields, field{"Block", fmt.Sprintf("slot %d, %s", status.BlockSlot, formatSlotTime(s.config, status.BlockSlot)), status.BlockRoot.String()})
+		result.Fields = append(result.Fields,
+			field{"Block", fmt.Sprintf("slot %d, %s", status.BlockSlot, formatSlotTime(s.config, status.BlockSlot)), status.BlockRoot.String()})
 	}
 	return result
 }

@@ -137,7 +137,8 @@ func (v *nodesView) addNode(row nodeRow) {
 }
 
 func describeNode(o *observation, node *nodeState) nodeRow {
-	row := nodeRow{Name: node.Name, ClientName: node.ClientName, Condition: conditionReady, Detail: fmt.Sprintf("head at slot %d, finalized %d", node.HeadSlot, node.FinalizedSlot)}
+	row := nodeRow{Name: node.Name, ClientName: node.ClientName, Condition: conditionReady,
+		Detail: fmt.Sprintf("head at slot %d, finalized %d", node.HeadSlot, node.FinalizedSlot)}
 	if node.Member != nil {
 		row.MemberName = formatMember(o.core, *node.Member)
 	}

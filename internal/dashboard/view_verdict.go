@@ -36,7 +36,8 @@ func buildUpgradeView(o *observation) *upgradeView {
 		return nil
 	}
 	lacking := o.survey.SelectLacking(protocol.ScheduledVersion)
-	result := &upgradeView{Version: protocol.ScheduledVersion, Epoch: governance.FormatEpoch(o.network.Config, protocol.ScheduledEpoch), SurveyedCount: len(o.survey), LackingCount: len(lacking)}
+	result := &upgradeView{Version: protocol.ScheduledVersion, Epoch: governance.FormatEpoch(o.network.Config, protocol.ScheduledEpoch),
+		SurveyedCount: len(o.survey), LackingCount: len(lacking)}
 	for _, member := range lacking.ListMembers() {
 		nodes := slices.DeleteFunc(slices.Clone(lacking), func(node health.NodeVersion) bool { return node.Member != member })
 		result.Members = append(result.Members, upgradeRow{formatMember(o.core, member), nodes})
@@ -63,7 +64,8 @@ func (o *observation) getSearchWarning() string {
 
 // evaluateNetwork returns the most serious finding.
 func evaluateNetwork(o *observation, v *view) verdict {
-	const conflictTitle, conflictDetail = "Finalized roots conflict", "Nodes have finalized different chains. Stop booking payments, and follow the root mismatch runbook."
+	const conflictTitle, conflictDetail = "Finalized roots conflict",
+		"Nodes have finalized different chains. Stop booking payments, and follow the root mismatch runbook."
 	switch {
 	case v.ConflictCount > 0:
 		return verdict{levelBad, conflictTitle, conflictDetail}
@@ -79,14 +81,17 @@ func evaluateNetwork(o *observation, v *view) verdict {
 	case o.head == nil:
 		return verdict{levelBad, "No node is ready", "The network may be further than these nodes. The list below has each one's state."}
 	case o.isIsolated(o.head):
-		return verdict{levelBad, "Nodes are isolated", fmt.Sprintf("They reach only %.1f%% of the stake. %s Either they are cut off and the network finalizes without them, or the other members' nodes are down. Check their peers with `doctor`.",
-			health.GetPercent(o.head.ReachedStake, o.head.TotalStake), age)}
+		return verdict{levelBad, "Nodes are isolated",
+			fmt.Sprintf("They reach only %.1f%% of the stake. %s Either they are cut off and the network finalizes without them, or the other members' nodes are down. Check their peers with `doctor`.",
+				health.GetPercent(o.head.ReachedStake, o.head.TotalStake), age)}
 	case o.isStalled() && o.isQuorumAbsent():
-		return verdict{levelBad, "Finality has stalled", o.describeAbsence() + age + " If these nodes are cut off, the network may finalize without them: compare with another member's node, then see the stall runbook."}
+		return verdict{levelBad, "Finality has stalled", o.describeAbsence() + age +
+			" If these nodes are cut off, the network may finalize without them: compare with another member's node, then see the stall runbook."}
 	case o.isStalled():
 		return verdict{levelBad, "Finality has stalled", o.describeAbsence() + age + " Transfers wait until two thirds of the stake vote; see the stall runbook."}
 	case v.DivergedCount > 0:
-		return verdict{levelWarning, "Nodes have diverged", o.describeAbsence() + "Nodes reject a block that the network has certified; see the root mismatch runbook."}
+		return verdict{levelWarning, "Nodes have diverged",
+			o.describeAbsence() + "Nodes reject a block that the network has certified; see the root mismatch runbook."}
 	case observed.Voting.IsMarginLow():
 		return verdict{levelWarning, "Finality is at risk", o.describeAbsence() + "Finality stalls below two thirds, so postpone restarts."}
 	case len(observed.Voting.AbsentGroups) > 0:
@@ -96,13 +101,16 @@ func evaluateNetwork(o *observation, v *view) verdict {
 	case v.blockUse.isBacklogged:
 		return verdict{levelWarning, "Blocks are full", "Transfers wait for later slots. If this lasts, the consortium can raise the block limit."}
 	case v.OutdatedCount > 0 || v.Upgrade != nil && v.Upgrade.LackingCount > 0:
-		return verdict{levelWarning, "Nodes need an upgrade", fmt.Sprintf("They lack protocol version %d; see the upgrade runbook.", o.getProtocol().GetRequiredVersion())}
+		return verdict{levelWarning, "Nodes need an upgrade",
+			fmt.Sprintf("They lack protocol version %d; see the upgrade runbook.", o.getProtocol().GetRequiredVersion())}
 	case v.UnreachableCount > 0:
-		return verdict{levelWarning, "Nodes do not answer", fmt.Sprintf("%d of %d are unreachable. Finality continues, but their signers have less failover.", v.UnreachableCount, len(o.nodes))}
+		return verdict{levelWarning, "Nodes do not answer",
+			fmt.Sprintf("%d of %d are unreachable. Finality continues, but their signers have less failover.", v.UnreachableCount, len(o.nodes))}
 	case o.clockSlot < 0:
 		return verdict{levelGood, "Waiting for genesis", "The chain starts in " + o.formatSlots(-o.clockSlot) + "."}
 	case v.IsolatedCount+v.BehindCount > 0:
-		return verdict{levelWarning, "Nodes do not follow the chain", fmt.Sprintf("%d of %d are isolated or behind. Check their peers with `doctor`.", v.IsolatedCount+v.BehindCount, len(o.nodes))}
+		return verdict{levelWarning, "Nodes do not follow the chain",
+			fmt.Sprintf("%d of %d are isolated or behind. Check their peers with `doctor`.", v.IsolatedCount+v.BehindCount, len(o.nodes))}
 	case o.finalized.FinalizedSlot == 0:
 		return verdict{levelGood, "Starting", "The first finalized block is not due yet."}
 	}

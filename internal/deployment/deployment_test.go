@@ -43,14 +43,16 @@ func TestHostDirectoryIsSelfContained(t *testing.T) {
 		t.Errorf("API-AUTH-1: credential=%+v, expected member 1's signature of the secret's hash", signed.Credential)
 	}
 
-	for index, expected := range []struct{ url, listenAddress string }{{"https://a.example:9002", "0.0.0.0"}, {"https://a.example:9005", "0.0.0.0"}, {"https://[2001:db8::1]:9002", "::"}} {
+	for index, expected := range []struct{ url, listenAddress string }{{"https://a.example:9002", "0.0.0.0"},
+		{"https://a.example:9005", "0.0.0.0"}, {"https://[2001:db8::1]:9002", "::"}} {
 		node, movedPath := directory.Nodes[index], filepath.Join(t.TempDir(), "moved")
 		must(t, os.CopyFS(movedPath, os.DirFS(GetHostPath(directory, node.Host))))
 		moved, err := devnetdir.Open(movedPath)
 		must(t, err)
 		config, err := nodeconfig.ReadNode(moved.GetNodePath(index))
 		must(t, err)
-		if node.APIURL != expected.url || config.HTTPAddress != expected.listenAddress || config.AdvertiseAddress != node.Host || config.NetworkDirectory != moved.GetNetworkPath() {
+		if node.APIURL != expected.url || config.HTTPAddress != expected.listenAddress ||
+			config.AdvertiseAddress != node.Host || config.NetworkDirectory != moved.GetNetworkPath() {
 			t.Errorf("node=%+v with configuration=%+v, expected %+v and the moved network directory", node, config, expected)
 		}
 		pair, err := tls.LoadX509KeyPair(config.TLSCertificate, config.TLSKey)

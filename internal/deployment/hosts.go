@@ -71,7 +71,8 @@ func parseHosts(content []byte) (hosts []Host, err error) {
 func placeNodes(hosts []Host, basePort int) (placements []devnet.Placement, err error) {
 	for _, host := range hosts {
 		if basePort < 1 || basePort > 65535 || host.NodeCount > (65536-basePort)/nodeconfig.PortsPerNode {
-			return nil, fmt.Errorf("base-port=%d with nodes=%d on %s, expected %d ports for each node within 1..65535", basePort, host.NodeCount, host.Name, nodeconfig.PortsPerNode)
+			return nil, fmt.Errorf("base-port=%d with nodes=%d on %s, expected %d ports for each node within 1..65535",
+				basePort, host.NodeCount, host.Name, nodeconfig.PortsPerNode)
 		}
 		for position := range host.NodeCount {
 			placements = append(placements, devnet.Placement{Host: host.Name, Site: host.Site, FirstPort: basePort + position*nodeconfig.PortsPerNode})

@@ -49,7 +49,8 @@ func TestCreatedFilesMatchTheGenesis(t *testing.T) {
 		if group := genesis.Groups[*signer.GroupID]; group.PublicKey != signingKey.PublicKey() || group.ValidatorCount != expectedSize {
 			t.Errorf("group %d=%+v, expected the keystore's key and %d validators", index, group, expectedSize)
 		}
-		if signer.RequiredClients != 2 || signer.Nodes[0].PublicKey != directory.Nodes[index].PublicKey || strings.HasPrefix(signer.SignatureLog, signer.DataDirectory) {
+		if signer.RequiredClients != 2 || signer.Nodes[0].PublicKey != directory.Nodes[index].PublicKey ||
+			strings.HasPrefix(signer.SignatureLog, signer.DataDirectory) {
 			t.Errorf("signer %d=%+v, expected 2 required clients, its own node first and a log outside its data", index, signer)
 		}
 		group, err := directory.Seed.DeriveGroup(index, int(expectedSize))
@@ -82,7 +83,8 @@ func TestSignersListOwnNodesIfEveryStakedMemberHasAllClients(t *testing.T) {
 			must(t, err)
 			hasForeignNode := slices.ContainsFunc(signer.Nodes, func(listed signerconfig.Node) bool { return members[listed.PublicKey] != node.Member })
 			if len(signer.Nodes) != test.expectedCount || hasForeignNode != (test.expectedCount == test.nodeCount) || signer.RequiredClients != 2 {
-				t.Errorf("%+v: signer=%d has node_count=%d has_foreign_node=%t required_clients=%d", test, node.Index, len(signer.Nodes), hasForeignNode, signer.RequiredClients)
+				t.Errorf("%+v: signer=%d has node_count=%d has_foreign_node=%t required_clients=%d",
+					test, node.Index, len(signer.Nodes), hasForeignNode, signer.RequiredClients)
 			}
 		}
 	}

@@ -59,7 +59,8 @@ func writeNodeFiles(directory *devnetdir.Directory, index int, bootNodes []netwo
 	if err := errors.Join(os.RemoveAll(nodePath), os.MkdirAll(nodePath, 0o700)); err != nil {
 		return err
 	}
-	config := nodeconfig.NewNode(getConfigPath(directory, directory.GetNetworkPath()), getConfigPath(directory, directory.GetDataPath(index, devnetdir.NodeProcess)))
+	config := nodeconfig.NewNode(getConfigPath(directory, directory.GetNetworkPath()),
+		getConfigPath(directory, directory.GetDataPath(index, devnetdir.NodeProcess)))
 	config.PeerPort, config.DirectPort, config.HTTPPort = node.PeerPort, node.DirectPort, node.HTTPPort
 	config.BootNodes, config.RetainEpochs = bootNodes, node.RetainEpochs
 	config.AdvertiseAddress = directory.AdvertisedHost

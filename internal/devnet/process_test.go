@@ -118,7 +118,8 @@ func TestFaultFileReachesTheProcess(t *testing.T) {
 	faultPath := network.GetDirectory().GetFaultPath(0, target.Process)
 	content, err := os.ReadFile(faultPath)
 	must(t, err)
-	if line := readExitCause(network.GetDirectory().GetLogPath(0, target.Process)); !strings.Contains(line, "--fault-file "+faultPath) || string(content) != `{"clock_offset_ms":-5,"censor_member":0}` {
+	if line := readExitCause(network.GetDirectory().GetLogPath(0, target.Process)); !strings.Contains(line, "--fault-file "+faultPath) ||
+		string(content) != `{"clock_offset_ms":-5,"censor_member":0}` {
 		t.Errorf("log=%q and fault file=%s, expected the flag and both faults", line, content)
 	}
 }

@@ -166,7 +166,8 @@ func (n *Network) newCommand(directory *devnetdir.Directory, target Target, node
 	if target.Process == devnetdir.SignerProcess {
 		configName, flags = nodeconfig.SignerFileName, []string{"--signature-log", directory.GetSignatureLogPath(target.Index)}
 	}
-	arguments := []string{"--config-file", filepath.Join(directory.GetNodePath(target.Index), configName), "--datadir", directory.GetDataPath(target.Index, target.Process)}
+	arguments := []string{"--config-file", filepath.Join(directory.GetNodePath(target.Index), configName),
+		"--datadir", directory.GetDataPath(target.Index, target.Process)}
 	if directory.UsesFaultBuilds {
 		arguments = append(arguments, "--fault-file", directory.GetFaultPath(target.Index, target.Process))
 	}

@@ -85,7 +85,8 @@ func Examine(ctx context.Context, options Options) (findings []Finding) {
 	if options.TokenPath != "" {
 		finding := files.checkToken(options.TokenPath)
 		if isTokenRefused && finding.Severity != Failure {
-			finding = newFinding("token", Failure, tokenAdvice, "the node refuses %s: it may be revoked, signed by a former member key, or another member's", options.TokenPath)
+			finding = newFinding("token", Failure, tokenAdvice, "the node refuses %s: it may be revoked, signed by a former member key, or another member's",
+				options.TokenPath)
 		}
 		findings = append(findings, finding)
 	}

@@ -38,7 +38,8 @@ func listProblems(t *testing.T, findings ...Finding) (problems []string) {
 
 // newObservation returns a healthy node of member 0 in slot 100. Each of 12 members, named A to L, has one group.
 func newObservation() observation {
-	core := &types.StateCore{Position: types.NewPlainPosition(100), Justified: types.Justified{Position: types.NewPlainPosition(99)}, Shape: types.ExtendedShape, UpgradeVersion: types.Version2, Missed: make([]uint8, 12)}
+	core := &types.StateCore{Position: types.NewPlainPosition(100), Justified: types.Justified{Position: types.NewPlainPosition(99)},
+		Shape: types.ExtendedShape, UpgradeVersion: types.Version2, Missed: make([]uint8, 12)}
 	for index := range uint64(12) {
 		core.Members = append(core.Members, types.Member{Name: [32]byte{'A' + byte(index)}, IsActive: true})
 		core.Sets.Active = append(core.Sets.Active, types.SetEntry{GroupID: index, Member: index, Stake: 1})
@@ -47,8 +48,9 @@ func newObservation() observation {
 	return observation{
 		Observation: health.Observation{Chain: chain, ClockSlot: 100, FinalizedSlot: 99, Head: core, Voting: health.Voting{TotalStake: 12}},
 		status:      sdk.SyncStatus{State: sdk.NodeReady, HeadSlot: 100, ClockMs: 100_000, PeerClockMs: 100_010}, localClockMs: 100_001, core: core,
-		node:  health.NodeVersion{Client: "heron/1", HighestVersion: 3},
-		peers: health.Survey{{Member: 1, Client: "heron/1", HighestVersion: 3}, {Member: 1, Client: "coot/1", HighestVersion: 3}, {Member: 2, Client: "teal/1", HighestVersion: 2}},
+		node: health.NodeVersion{Client: "heron/1", HighestVersion: 3},
+		peers: health.Survey{{Member: 1, Client: "heron/1", HighestVersion: 3},
+			{Member: 1, Client: "coot/1", HighestVersion: 3}, {Member: 2, Client: "teal/1", HighestVersion: 2}},
 	}
 }
 
@@ -76,7 +78,8 @@ func TestNodeChecks(t *testing.T) {
 		{"finality:failure votes:warning", "100 slots ago", func(o *observation) { o.FinalizedSlot = 0 }},
 		{"finality:warning", `no block came from "`, func(o *observation) { o.FinalizedSlot, o.core.Position = 97, types.NewPlainPosition(97) }},
 		{"protocol:failure", "33 slots ago", func(o *observation) { o.FinalizedSlot, o.core.UpgradeSlot = 67, 320 }},
-		{"votes:warning", `83.3% of the stake votes, 16.7 points above two thirds; 2 of 12 groups are absent, of "C", "D"`, func(o *observation) { o.stopGroups(2, 3) }},
+		{"votes:warning", `83.3% of the stake votes, 16.7 points above two thirds; 2 of 12 groups are absent, of "C", "D"`,
+			func(o *observation) { o.stopGroups(2, 3) }},
 		{"votes:warning", "only 0.0 points above", func(o *observation) { o.stopGroups(1, 2, 3, 4) }},
 		{"votes:failure", "Your own groups [0]", func(o *observation) { o.stopGroups(0, 5) }},
 		{"finality:failure votes:failure", `less than two thirds; 5 of 12 groups are absent, of "B"`, func(o *observation) { o.stopGroups(1, 2, 3, 4, 5) }},
@@ -133,7 +136,8 @@ func TestSyncingNodeThatServesOnlyItsStatus(t *testing.T) {
 }
 
 func TestMemberClientsCombineContributionsAndPeers(t *testing.T) {
-	contributions := []*genesis.Contribution{{Name: "B", Nodes: []genesis.Node{{Client: "teal"}}}, {Name: "C", Nodes: []genesis.Node{{Client: "teal"}, {Client: "coot"}}}}
+	contributions := []*genesis.Contribution{{Name: "B", Nodes: []genesis.Node{{Client: "teal"}}},
+		{Name: "C", Nodes: []genesis.Node{{Client: "teal"}, {Client: "coot"}}}}
 	finding := checkMemberClients(newObservation(), contributions)
 	if expected := `8.3% of the stake has fewer than three clients: "C"`; finding.Severity != Warning || finding.Message != expected {
 		t.Errorf("finding=%+v, expected the warning %q", finding, expected)

@@ -131,7 +131,8 @@ func (e fileExaminer) checkExpiryWithoutState(check string, credentials []types.
 	}
 	finding := e.checkExpiry(check, renewalAdvice, slices.MinFunc(expiryTimes, time.Time.Compare))
 	if latest := e.checkExpiry(check, renewalAdvice, slices.MaxFunc(expiryTimes, time.Time.Compare)); latest.Severity != finding.Severity {
-		finding = newFinding(check, Warning, "Renew it, unless it is by a retired member key; --node checks that.", "one of its %d lines %s", len(credentials), finding.Message)
+		finding = newFinding(check, Warning, "Renew it, unless it is by a retired member key; --node checks that.", "one of its %d lines %s",
+			len(credentials), finding.Message)
 	}
 	finding.Message += "; without a node's state, nothing else was checked"
 	return finding

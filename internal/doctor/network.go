@@ -29,9 +29,11 @@ func checkFinality(observed observation) Finding {
 	case observed.Head == nil:
 		return newFinding("finality", Failure, syncAdvice, "%s", message)
 	case finality == health.Late:
-		return newFinding("finality", Warning, "Transfers take longer than a slot. If that lasts, check the votes, the clocks and the links between the sites.", "late: %s", message)
+		return newFinding("finality", Warning,
+			"Transfers take longer than a slot. If that lasts, check the votes, the clocks and the links between the sites.", "late: %s", message)
 	}
-	return newFinding("finality", Failure, "Follow the stall runbook. Transfers wait until two thirds of the stake vote.", "stalled: %s%s", message, describePendingSet(observed.core))
+	return newFinding("finality", Failure, "Follow the stall runbook. Transfers wait until two thirds of the stake vote.", "stalled: %s%s",
+		message, describePendingSet(observed.core))
 }
 
 // describePendingSet names the members whose new groups a certificate may need. It is empty if no set is pending.
@@ -59,7 +61,8 @@ func checkVotes(observed observation) Finding {
 	}
 	if len(voting.AbsentGroups) == 0 {
 		if observed.EvaluateFinality() == health.Stalled {
-			return newFinding("votes", Warning, "Without a recent block there is nothing to vote for. Check the signers' logs.", "no group is known to be absent, although finality has stalled")
+			return newFinding("votes", Warning, "Without a recent block there is nothing to vote for. Check the signers' logs.",
+				"no group is known to be absent, although finality has stalled")
 		}
 		return newFinding("votes", Passed, "", "none of the %d groups is absent", len(consensus.GetCommittee(observed.core.Sets)))
 	}
@@ -74,7 +77,8 @@ func checkVotes(observed observation) Finding {
 		advice += " Postpone restarts: over half of the margin is lost."
 	}
 	if slices.Contains(absentMembers, observed.node.Member) {
-		severity, advice = Failure, fmt.Sprintf("Your own groups %v are among them. Run `puddlewick doctor` in their signers' directories.", listOwnAbsentGroups(observed))
+		severity, advice = Failure, fmt.Sprintf("Your own groups %v are among them. Run `puddlewick doctor` in their signers' directories.",
+			listOwnAbsentGroups(observed))
 	}
 	return newFinding("votes", severity, advice, "%.1f%% of the stake votes, %s; %d of %d groups are absent, of %s",
 		voting.GetPercent(), margin, len(voting.AbsentGroups), len(consensus.GetCommittee(observed.core.Sets)), health.FormatMembers(observed.core, absentMembers...))
@@ -93,10 +97,12 @@ func checkProtocol(observed observation) Finding {
 	protocol := health.GetProtocol(observed.Chain.Config, observed.core, observed.ClockSlot)
 	message := fmt.Sprintf("version %d; no upgrade is scheduled", protocol.Version)
 	if protocol.IsUpgradeScheduled() {
-		message = fmt.Sprintf("version %d; version %d is scheduled for %s", protocol.Version, protocol.ScheduledVersion, governance.FormatEpoch(observed.Chain.Config, protocol.ScheduledEpoch))
+		message = fmt.Sprintf("version %d; version %d is scheduled for %s",
+			protocol.Version, protocol.ScheduledVersion, governance.FormatEpoch(observed.Chain.Config, protocol.ScheduledEpoch))
 	}
 	if observed.node.HighestVersion < protocol.GetRequiredVersion() {
-		return newFinding("protocol", Failure, "Install a newer client and signer, and restart them.", "%s; this node implements only version %d", message, observed.node.HighestVersion)
+		return newFinding("protocol", Failure, "Install a newer client and signer, and restart them.", "%s; this node implements only version %d",
+			message, observed.node.HighestVersion)
 	}
 	if protocol.Version == types.Version1 && !observed.Chain.Config.IsDevelopment {
 		return newFinding("protocol", Failure, "Have the consortium schedule an upgrade, and rotate any such key until then.",
@@ -128,7 +134,8 @@ func checkConcentration(peers health.Survey) Finding {
 		highestCount = max(highestCount, countByClient[name])
 	}
 	if 3*highestCount > 2*len(peers) {
-		return newFinding("clients", Warning, "Run all three clients in similar numbers, so that a bug in one stops nothing.", "one client runs over two thirds of the peers: %s", strings.Join(shares, ", "))
+		return newFinding("clients", Warning, "Run all three clients in similar numbers, so that a bug in one stops nothing.",
+			"one client runs over two thirds of the peers: %s", strings.Join(shares, ", "))
 	}
 	return newFinding("clients", Passed, "", "the peers run %s", strings.Join(shares, ", "))
 }
@@ -163,5 +170,6 @@ func checkMemberClients(observed observation, contributions []*genesis.Contribut
 		return newFinding(check, Warning, "A bug in one client can stop or mislead their signers. If they have added nodes, pass their current files as --contribution.",
 			"%.1f%% of the stake has fewer than three clients: %s", health.GetPercent(lackingStake, totalStake), health.FormatMembers(observed.core, lackingMembers...))
 	}
-	return newFinding(check, Passed, "", "%.1f%% of the stake is known to have three clients, and none to have fewer", health.GetPercent(sufficientStake, totalStake))
+	return newFinding(check, Passed, "", "%.1f%% of the stake is known to have three clients, and none to have fewer",
+		health.GetPercent(sufficientStake, totalStake))
 }

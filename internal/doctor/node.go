@@ -20,14 +20,19 @@ func checkSync(observed observation) Finding {
 		return newFinding("sync", Failure, "Run `puddlewick state diff` on the files that its log names, and install a fixed client or switch to another.",
 			"diverged: the node rejects a block that the network certified")
 	case status.State == sdk.NodeUpgradeRequired:
-		return newFinding("sync", Failure, "Install a newer client, and restart the node on the same store.", "upgrade required: the network has moved to a protocol version that this node lacks")
+		return newFinding("sync", Failure, "Install a newer client, and restart the node on the same store.",
+			"upgrade required: the network has moved to a protocol version that this node lacks")
 	case status.IsPinUnavailable:
-		return newFinding("sync", Failure, "Run `puddlewick checkpoint export` against a node that you trust, and restart with the --wss-checkpoint that it prints. Or add a boot node that has that history.",
+		return newFinding("sync", Failure,
+			"Run `puddlewick checkpoint export` against a node that you trust, and restart with the --wss-checkpoint that it prints. Or add a boot node that has that history.",
 			"syncing: no peer has the pinned block of --wss-checkpoint; they have pruned it")
 	case status.State != sdk.NodeReady:
-		return newFinding("sync", Failure, "It serves neither signers nor payments until it is ready. Wait. If the phase stays \"connecting\", fix the peers first.", "syncing: phase %s, %d%% done, about %d s left", status.Phase, status.ProgressPercent, status.SecondsLeft)
+		return newFinding("sync", Failure,
+			"It serves neither signers nor payments until it is ready. Wait. If the phase stays \"connecting\", fix the peers first.",
+			"syncing: phase %s, %d%% done, about %d s left", status.Phase, status.ProgressPercent, status.SecondsLeft)
 	case status.SyncDistance > health.MaxEmptySlots:
-		return newFinding("sync", Failure, "Compare with another member's node: either this node is cut off, or no signer is proposing.", "the head is at slot %d, %d slots behind the clock", status.HeadSlot, status.SyncDistance)
+		return newFinding("sync", Failure, "Compare with another member's node: either this node is cut off, or no signer is proposing.",
+			"the head is at slot %d, %d slots behind the clock", status.HeadSlot, status.SyncDistance)
 	case config.SlotAt(status.ClockMs) < 0:
 		return newFinding("sync", Passed, "", "ready, %d slots before genesis", -config.SlotAt(status.ClockMs))
 	}
@@ -68,7 +73,8 @@ func checkPeers(observed observation) Finding {
 
 func checkNodeKey(observed observation) Finding {
 	if observed.duplicateAddress != "" {
-		return newFinding("node key", Failure, "Stop one of the two, and give it a key and a credential of its own. If that node is not yours, revoke the credential.",
+		return newFinding("node key", Failure,
+			"Stop one of the two, and give it a key and a credential of its own. If that node is not yours, revoke the credential.",
 			"the node at %q has the same key, so the two displace each other's connections", observed.duplicateAddress)
 	}
 	return newFinding("node key", Passed, "", "no other node is known to use it")

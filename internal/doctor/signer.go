@@ -28,7 +28,8 @@ func (e fileExaminer) examineSigner(ctx context.Context, signer *signerconfig.Fi
 	if e.hasGroupLeft(*signer.GroupID) { // Its signer must stay stopped, so its credential and its process no longer matter.
 		return []Finding{e.checkGroup(signer)}
 	}
-	findings := []Finding{e.checkIdentity("signer credential", types.RoleSigner, signer.SignerKey, signer.Credential), e.checkGroup(signer), checkDisk(signer.DataDirectory)}
+	findings := []Finding{e.checkIdentity("signer credential", types.RoleSigner, signer.SignerKey, signer.Credential),
+		e.checkGroup(signer), checkDisk(signer.DataDirectory)}
 	if signer.MetricsPort != 0 {
 		failover, process := e.examineSignerProcess(ctx, signer)
 		return append(findings, failover, process)
@@ -36,7 +37,8 @@ func (e fileExaminer) examineSigner(ctx context.Context, signer *signerconfig.Fi
 	if e.network.Config.IsDevelopment {
 		return append(findings, checkFailover(signer))
 	}
-	return append(findings, markFailoverUnconfirmed(checkFailover(signer)), newFinding("signer", Warning, "Set metrics-port in signer.yaml, and restart the signer.", "it has no health endpoint and no metrics"))
+	return append(findings, markFailoverUnconfirmed(checkFailover(signer)),
+		newFinding("signer", Warning, "Set metrics-port in signer.yaml, and restart the signer.", "it has no health endpoint and no metrics"))
 }
 
 // hasGroupLeft reports whether a registered group is in neither validator set.
@@ -59,7 +61,8 @@ func (e fileExaminer) checkGroup(signer *signerconfig.File) Finding {
 		return newFinding(check, Passed, "", "the keystore opens; without a ready node, its key was not compared with group %d", groupID)
 	}
 	if groupID >= uint64(len(e.core.Groups)) || e.core.Groups[groupID].PublicKey != key.PublicKey() {
-		return newFinding(check, Failure, "Correct group-id; `puddlewick governance status` lists the member's groups.", "the keystore does not hold the key of group %d", groupID)
+		return newFinding(check, Failure, "Correct group-id; `puddlewick governance status` lists the member's groups.",
+			"the keystore does not hold the key of group %d", groupID)
 	}
 	switch {
 	case e.hasGroupLeft(groupID):
@@ -95,11 +98,13 @@ func (e fileExaminer) examineSignerProcess(ctx context.Context, signer *signerco
 	failover = checkFailover(signer)
 	reported, err := fetchSignerHealth(ctx, "http://"+nodeconfig.GetLocalAddress(signer.MetricsAddress, signer.MetricsPort)+"/health")
 	if err != nil {
-		return markFailoverUnconfirmed(failover), newFinding("signer", Failure, "Start the signer, or read its log. This check works only on the signer's host.", "%v", err)
+		return markFailoverUnconfirmed(failover),
+			newFinding("signer", Failure, "Start the signer, or read its log. This check works only on the signer's host.", "%v", err)
 	}
 	isIdentified := reported.GroupID != nil
 	if isIdentified && (*reported.GroupID != *signer.GroupID || reported.GenesisRoot != e.network.GenesisRoot) {
-		return markFailoverUnconfirmed(failover), newFinding("signer", Failure, "Give this signer a metrics-port of its own, and start it.", "metrics-port=%d belongs to the signer of group %d on genesis_root=%s, expected group %d on %s",
+		return markFailoverUnconfirmed(failover), newFinding("signer", Failure, "Give this signer a metrics-port of its own, and start it.",
+			"metrics-port=%d belongs to the signer of group %d on genesis_root=%s, expected group %d on %s",
 			signer.MetricsPort, *reported.GroupID, reported.GenesisRoot, *signer.GroupID, e.network.GenesisRoot)
 	}
 	if isIdentified && failover.Severity == Passed && reported.UsableClients <= reported.RequiredClients {
@@ -111,7 +116,8 @@ func (e fileExaminer) examineSignerProcess(ctx context.Context, signer *signerco
 	}
 	switch {
 	case reported.Status != "ok":
-		return failover, newFinding("signer", Failure, "After a start, wait for its first vote. Otherwise look the reason up in the signer's manual.", "it is not voting: %.300s", reported.Reason)
+		return failover, newFinding("signer", Failure, "After a start, wait for its first vote. Otherwise look the reason up in the signer's manual.",
+			"it is not voting: %.300s", reported.Reason)
 	case !isIdentified:
 		return failover, newFinding("signer", Warning, "Upgrade the signer.", "a signer answers, but names neither its group nor its usable clients")
 	}

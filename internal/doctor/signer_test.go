@@ -69,7 +69,8 @@ func TestFailoverDoesNotPassWithoutAHealthEndpoint(t *testing.T) {
 // Serial 77 stands for a credential of version 0.2.0.
 func TestRenewalOfARevokedCredentialFails(t *testing.T) {
 	directory := createDevnet(t)
-	keyPath, path := filepath.Join(directory.GetNodePath(0), nodeconfig.SignerKeyFileName), filepath.Join(directory.GetNodePath(0), nodeconfig.SignerCredentialFileName)
+	keyPath, path := filepath.Join(directory.GetNodePath(0), nodeconfig.SignerKeyFileName),
+		filepath.Join(directory.GetNodePath(0), nodeconfig.SignerCredentialFileName)
 	credentials, readErr := keys.ReadCredentialFile(path)
 	_, origin, err := directory.Network.BuildGenesis()
 	if err := errors.Join(readErr, err); err != nil {
@@ -91,7 +92,8 @@ func TestRenewalOfARevokedCredentialFails(t *testing.T) {
 
 func TestNextKeyDoesNotHideAnExpiringCredential(t *testing.T) {
 	directory := createDevnet(t)
-	keyPath, path := filepath.Join(directory.GetNodePath(0), nodeconfig.SignerKeyFileName), filepath.Join(directory.GetNodePath(0), nodeconfig.SignerCredentialFileName)
+	keyPath, path := filepath.Join(directory.GetNodePath(0), nodeconfig.SignerKeyFileName),
+		filepath.Join(directory.GetNodePath(0), nodeconfig.SignerCredentialFileName)
 	credentials, err := keys.ReadCredentialFile(path)
 	if err != nil {
 		t.Fatal(err)

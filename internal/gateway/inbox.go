@@ -90,7 +90,8 @@ func (g *Gateway) servePeerRequest(writer http.ResponseWriter, request *http.Req
 
 func (g *Gateway) answerPeer(writer http.ResponseWriter, request *http.Request) (any, error) {
 	if request.Method != http.MethodPost || request.URL.Path != instant.RequestPath {
-		return nil, gatewayapi.NewError(gatewayapi.ErrNotFound, "method=%.20q and path=%.100q, expected POST %s", request.Method, request.URL.Path, instant.RequestPath)
+		return nil, gatewayapi.NewError(gatewayapi.ErrNotFound, "method=%.20q and path=%.100q, expected POST %s",
+			request.Method, request.URL.Path, instant.RequestPath)
 	}
 	if g.CheckMember != nil {
 		if err := g.CheckMember(); err != nil {

@@ -43,7 +43,8 @@ func TestStreamHasEachCreditOnce(t *testing.T) {
 		receiver.checkResponse("GET /v1/payments/"+formatUETR(1), "", 404)
 
 		poll := "GET /v1/incoming?wait=finalized&cursor=" + page.NextCursor.String()
-		if cursor := receiver.checkResponse(poll+"&format=camt.054", "", 204).Header().Get("Puddlewick-Next-Cursor"); cursor == "" || cursor == page.NextCursor.String() {
+		if cursor := receiver.checkResponse(poll+"&format=camt.054", "", 204).Header().Get("Puddlewick-Next-Cursor"); cursor == "" ||
+			cursor == page.NextCursor.String() {
 			t.Errorf("cursor=%q after a poll over empty blocks, expected one after %s", cursor, page.NextCursor)
 		}
 		var group sync.WaitGroup

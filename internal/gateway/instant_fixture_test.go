@@ -135,7 +135,8 @@ func formatReturn(number int, amount string) (line, message string) {
 // sendItem returns the answer of member 1 to a request that no correct gateway would make.
 func (b *instantBanks) sendItem(from uint64, item gatewayapi.InboxItem, message string) string {
 	encoded, _ := json.Marshal(item)
-	response, err := b.Send(b.t.Context(), peer.Route{From: from, To: 1, URL: "0"}, http.MethodPost, instant.RequestPath+"?item="+url.QueryEscape(string(encoded)), []byte(message))
+	response, err := b.Send(b.t.Context(), peer.Route{From: from, To: 1, URL: "0"}, http.MethodPost,
+		instant.RequestPath+"?item="+url.QueryEscape(string(encoded)), []byte(message))
 	requireNoError(b.t, err)
 	return string(response.Body)
 }

@@ -69,7 +69,8 @@ func (g *Gateway) parseMessageOptions(p *parameters) instant.MessageOptions {
 }
 
 // serveOutcome answers with the pacs.002 of getReport. side labels the metric.
-func (g *Gateway) serveOutcome(writer http.ResponseWriter, request *http.Request, side string, maxBytes int64, getReport func(context.Context, []byte) (instant.Report, error)) error {
+func (g *Gateway) serveOutcome(writer http.ResponseWriter, request *http.Request, side string,
+	maxBytes int64, getReport func(context.Context, []byte) (instant.Report, error)) error {
 	body, err := readBody(writer, request, maxBytes)
 	if err := errors.Join(err, g.requireCheckedMember()); err != nil {
 		return err
@@ -81,7 +82,8 @@ func (g *Gateway) serveOutcome(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	var document bytes.Buffer
-	err = paymentfile.WriteResultsPacs002(&document, g.Currency, paymentfile.NewMessageHeader(), report.Original, slices.Values([]paymentfile.Result{report.Result}))
+	err = paymentfile.WriteResultsPacs002(&document, g.Currency, paymentfile.NewMessageHeader(),
+		report.Original, slices.Values([]paymentfile.Result{report.Result}))
 	if err != nil {
 		return gatewayapi.NewError(gatewayapi.ErrInternal, "%v", err)
 	}

@@ -23,7 +23,8 @@ func TestInstantPaymentHasOneTransferAtEveryGateway(t *testing.T) {
 		id := b.gateways[0][0].checkOutcome(postInstant, message, "ACSC")
 		item, beneficiary := reader.encodeLastItem(), b.gateways[1][0]
 		for _, other := range []string{
-			b.gateways[0][1].checkOutcome(postInstant, message, "ACSC"), beneficiary.checkOutcome(postOutcome, item, "ACSC"), b.gateways[1][1].checkOutcome(postOutcome, item, "ACSC"),
+			b.gateways[0][1].checkOutcome(postInstant, message, "ACSC"), beneficiary.checkOutcome(postOutcome, item, "ACSC"),
+			b.gateways[1][1].checkOutcome(postOutcome, item, "ACSC"),
 		} {
 			if other != id || id == "" {
 				t.Errorf("transfer id=%q, expected %q", other, id)
@@ -160,7 +161,8 @@ func TestBeneficiaryRefusesAccountsOfOtherMembers(t *testing.T) {
 		}{{2, 0, 1, "AG01"}, {0, 0, 2, "AC03"}, {0, 4, 1, "FF01"}, {0, 0, 5, "FF01"}, {0, 999, 1, "knows no account=999"}} {
 			terms := *item.Terms
 			terms.Sender, terms.Recipient = test.sender, test.recipient
-			if answer := b.sendItem(test.from, gatewayapi.InboxItem{ID: item.ID, Type: item.Type, Terms: &terms}, item.Message); !strings.Contains(answer, test.expected) {
+			if answer := b.sendItem(test.from, gatewayapi.InboxItem{ID: item.ID, Type: item.Type, Terms: &terms},
+				item.Message); !strings.Contains(answer, test.expected) {
 				t.Errorf("%+v: answer=%s", test, answer)
 			}
 		}

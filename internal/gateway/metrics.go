@@ -41,10 +41,12 @@ func newMetrics(options Options) *metrics {
 		func() float64 { return float64(getStatistics().UncheckedCount) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "node_backpressure_total", Help: "Submissions that a node deferred."},
 		func() float64 { return float64(getStatistics().BackpressureCount) })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "duplicate_payments_total", Help: "Settled transfers whose UETR another account of the member had settled."},
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "duplicate_payments_total",
+		Help: "Settled transfers whose UETR another account of the member had settled."},
 		func() float64 { return float64(getStatistics().DuplicateCount) })
 	if options.APITokenExpiry != nil {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "api_token_expiry_timestamp_seconds", Help: "Expiry of the API token in use, or of a renewed one that the current node accepts."},
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "api_token_expiry_timestamp_seconds",
+			Help: "Expiry of the API token in use, or of a renewed one that the current node accepts."},
 			func() float64 { return float64(options.APITokenExpiry().Unix()) })
 	}
 	if options.Peers != nil {
@@ -64,7 +66,8 @@ func newMetrics(options Options) *metrics {
 		handler:        promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 		activeRequests: factory.NewGauge(prometheus.GaugeOpts{Name: "active_requests", Help: "Requests in progress."}),
 		errors:         factory.NewCounterVec(prometheus.CounterOpts{Name: "errors_total", Help: "Error responses."}, []string{"error"}),
-		instantOutcomes: factory.NewCounterVec(prometheus.CounterOpts{Name: "instant_outcomes_total", Help: "Reports on instant payments and returns, repeated ones included."},
+		instantOutcomes: factory.NewCounterVec(prometheus.CounterOpts{Name: "instant_outcomes_total",
+			Help: "Reports on instant payments and returns, repeated ones included."},
 			[]string{"side", "status"}),
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "request_seconds", Help: "Duration of requests, with the wait that they asked for.",

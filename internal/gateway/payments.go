@@ -71,7 +71,8 @@ func (g *Gateway) getPayment(writer http.ResponseWriter, request *http.Request) 
 }
 
 func describeAmbiguousUETR(results []outbox.Result) error {
-	return gatewayapi.NewError(gatewayapi.ErrConflict, "uetr=%s was used by sender=%d and sender=%d; add the parameter sender", results[0].UETR, results[0].Sender, results[1].Sender)
+	return gatewayapi.NewError(gatewayapi.ErrConflict, "uetr=%s was used by sender=%d and sender=%d; add the parameter sender",
+		results[0].UETR, results[0].Sender, results[1].Sender)
 }
 
 // waitForUETR waits for the queued order in known[0]. If another transfer has replaced that order, it returns that transfer.
@@ -121,7 +122,8 @@ func (g *Gateway) writePayment(writer http.ResponseWriter, result outbox.Result,
 }
 
 func (g *Gateway) describePayment(result outbox.Result) gatewayapi.Payment {
-	payment := gatewayapi.Payment{TransferStatus: result.TransferStatus, UETR: uuid.UUID(result.UETR), Sender: result.Sender, Recipient: result.Recipient, Amount: result.Amount}
+	payment := gatewayapi.Payment{TransferStatus: result.TransferStatus, UETR: uuid.UUID(result.UETR),
+		Sender: result.Sender, Recipient: result.Recipient, Amount: result.Amount}
 	if result.BlockSlot != 0 {
 		payment.BlockSlot, payment.Time = new(result.BlockSlot), statement.GetSlotTime(g.Config, result.BlockSlot)
 	}

@@ -26,7 +26,8 @@ func submitThrough(t *testing.T, network *sdktest.Network, node *sdktest.Node, s
 	client := node.NewClient()
 	account, err := client.GetHeadAccount(t.Context(), sender)
 	requireNoError(t, err)
-	transfer := types.Transfer{Sender: sender, Recipient: 1, Amount: amount, Nonce: account.Nonce, PreviousHash: account.PreviousHash, ExpirySlot: 1000, Reference: uetr}
+	transfer := types.Transfer{Sender: sender, Recipient: 1, Amount: amount, Nonce: account.Nonce,
+		PreviousHash: account.PreviousHash, ExpirySlot: 1000, Reference: uetr}
 	_, err = client.SubmitTransfers(t.Context(), []types.SignedTransfer{sdk.SignTransfer(network.GetAccountKey(sender), transfer, network.GenesisRoot)})
 	requireNoError(t, err)
 }

@@ -55,7 +55,8 @@ func ReadCallerTokens(path string, isDevelopment bool) (tokens CallerTokens, err
 			return nil, fmt.Errorf("%s: line %d has a scope in its first word, expected TOKEN, a space and then the scopes", path, index+1)
 		}
 		if !tokenPattern.MatchString(token) || !isDevelopment && len(token) < minTokenLength {
-			return nil, fmt.Errorf("%s: line %d is not a caller token, expected at least %d ASCII characters without spaces, as from `openssl rand -hex 32`", path, index+1, minTokenLength)
+			return nil, fmt.Errorf("%s: line %d is not a caller token, expected at least %d ASCII characters without spaces, as from `openssl rand -hex 32`",
+				path, index+1, minTokenLength)
 		}
 		scopes, err := parseScopes(scopeWords)
 		if err != nil {

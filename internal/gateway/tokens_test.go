@@ -22,12 +22,15 @@ func readTokens(t *testing.T, content string) CallerTokens {
 
 func TestScopesFollowTheToken(t *testing.T) {
 	for content, expected := range map[string]scopeSet{
-		"secret": allScopes, "secret read": scopeRead, "secret\tRead, receive\r\n": scopeRead | scopeReceive, "secret pay,read\nsecret read pay": scopeRead | scopePay,
+		"secret": allScopes, "secret read": scopeRead, "secret\tRead, receive\r\n": scopeRead | scopeReceive,
+		"secret pay,read\nsecret read pay": scopeRead | scopePay,
 		// None of these may leave a token with all scopes.
-		"secret raed": 0, "secret ,": 0, "secret # read": 0, "secret read\nsecret": 0, "secret,read": 0, "secret:read,receive": 0, "secret\nread": 0, "read secret": 0,
+		"secret raed": 0, "secret ,": 0, "secret # read": 0, "secret read\nsecret": 0,
+		"secret,read": 0, "secret:read,receive": 0, "secret\nread": 0, "read secret": 0,
 	} {
 		tokens, err := tryReadTokens(t, content)
-		if actual := tokens[sha256.Sum256([]byte("secret"))]; actual != expected || (err == nil) != (expected != 0) || err != nil && strings.Contains(err.Error(), "secret") {
+		if actual := tokens[sha256.Sum256([]byte("secret"))]; actual != expected ||
+			(err == nil) != (expected != 0) || err != nil && strings.Contains(err.Error(), "secret") {
 			t.Errorf("content=%q: scopes=%s error=%v, expected %s", content, actual, err, expected)
 		}
 	}

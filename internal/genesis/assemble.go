@@ -50,7 +50,8 @@ func Assemble(parameters types.Genesis, contributions []*Contribution) (*Assembl
 	}
 	config.IsDevelopment = false
 	assembly := &Assembly{
-		Genesis:       &types.Genesis{Config: config, Shape: parameters.Shape, ProtocolVersion: parameters.ProtocolVersion, SegmentIntervalMs: parameters.SegmentIntervalMs},
+		Genesis: &types.Genesis{Config: config, Shape: parameters.Shape,
+			ProtocolVersion: parameters.ProtocolVersion, SegmentIntervalMs: parameters.SegmentIntervalMs},
 		Contributions: slices.Clone(contributions),
 	}
 	slices.SortFunc(assembly.Contributions, func(first, second *Contribution) int { return cmp.Compare(first.Name, second.Name) })

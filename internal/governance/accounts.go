@@ -17,7 +17,8 @@ type OpenedAccount struct {
 // listOpenedAccounts returns the accounts that operation opened in the block with blockRoot, which
 // descends from the state of earlier. It counts the accounts opened in between, because a node does
 // not serve that block's state, and a key does not identify an account.
-func listOpenedAccounts(ctx context.Context, pool *sdk.Pool, operation types.Operation, blockRoot types.Root, earlier *types.StateManifest) ([]OpenedAccount, error) {
+func listOpenedAccounts(ctx context.Context, pool *sdk.Pool, operation types.Operation,
+	blockRoot types.Root, earlier *types.StateManifest) ([]OpenedAccount, error) {
 	publicKeys := getOpenedKeys(operation)
 	if len(publicKeys) == 0 {
 		return nil, nil

@@ -44,7 +44,8 @@ func NewChangeSet(core *types.StateCore, removed []uint64, contributions []*gene
 		remainingStake += entry.Stake
 	}
 	if 2*addedStake > remainingStake {
-		return change, fmt.Errorf("GOV-SET-7: added stake=%d, expected at most half of the remaining stake of %d, which must hold two thirds of the new set", addedStake, remainingStake)
+		return change, fmt.Errorf("GOV-SET-7: added stake=%d, expected at most half of the remaining stake of %d, which must hold two thirds of the new set",
+			addedStake, remainingStake)
 	}
 	return change, nil
 }

@@ -193,7 +193,8 @@ func TestVersion2ApprovalsNeedTwoThirdsOfTheStake(t *testing.T) {
 }
 
 func TestNewChangeSetAddsOnlyGroupsThatCanBeIncluded(t *testing.T) {
-	core := &types.StateCore{Members: []types.Member{{}, {PublicKey: types.EdKey{1}, IsActive: true}}, Sets: types.Sets{SetNumber: 4, Active: []types.SetEntry{{Stake: 1}, {GroupID: 1, Stake: 63}}}}
+	core := &types.StateCore{Members: []types.Member{{}, {PublicKey: types.EdKey{1}, IsActive: true}},
+		Sets: types.Sets{SetNumber: 4, Active: []types.SetEntry{{Stake: 1}, {GroupID: 1, Stake: 63}}}}
 	contribution := &genesis.Contribution{PublicKey: types.EdKey{1}}
 	for index := range 2 {
 		group, err := devnetdir.DefaultSeed.DeriveGroup(index, 1)
@@ -202,7 +203,8 @@ func TestNewChangeSetAddsOnlyGroupsThatCanBeIncluded(t *testing.T) {
 	}
 	core.Groups = []types.Group{{PublicKey: contribution.Nodes[0].Validators[0].PublicKey}}
 	change, err := NewChangeSet(core, nil, []*genesis.Contribution{contribution})
-	if err != nil || change.SetNumber != 4 || len(change.Added) != 1 || change.Added[0].Member != 1 || change.Added[0].Validators[0] != contribution.Nodes[1].Validators[0] {
+	if err != nil || change.SetNumber != 4 || len(change.Added) != 1 || change.Added[0].Member != 1 ||
+		change.Added[0].Validators[0] != contribution.Nodes[1].Validators[0] {
 		t.Errorf("change=%+v and error=%v, expected only the unregistered group, for member 1", change, err)
 	}
 	_, err = NewChangeSet(core, []uint64{0}, []*genesis.Contribution{contribution})

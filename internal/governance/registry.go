@@ -53,7 +53,8 @@ func SummarizeRegistry(config types.Config, core *types.StateCore, accountCount 
 		BlockLimit: core.GetBlockLimit(config), SegmentIntervalMs: core.SegmentIntervalMs, SegmentLimit: core.GetSegmentLimit(config),
 	}
 	for index, member := range core.Members {
-		summary := MemberSummary{Index: uint64(index), Name: genesis.DecodeName(member.Name), PublicKey: member.PublicKey, IsActive: member.IsActive, Nonce: member.Nonce, ActiveGroups: []uint64{}}
+		summary := MemberSummary{Index: uint64(index), Name: genesis.DecodeName(member.Name), PublicKey: member.PublicKey,
+			IsActive: member.IsActive, Nonce: member.Nonce, ActiveGroups: []uint64{}}
 		for _, entry := range core.Sets.Active {
 			if entry.Member == summary.Index {
 				summary.Stake += entry.Stake

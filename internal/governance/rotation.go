@@ -23,7 +23,8 @@ func (f *File) GetRotation() *types.RotateMemberKey {
 // A development network is exempt, because its operations are approved and submitted in one step.
 func (f *File) CheckPossession(config types.Config) error {
 	rotation := f.GetRotation()
-	if rotation == nil || config.IsDevelopment || slices.ContainsFunc(f.Approvals, func(approval Approval) bool { return approval.PublicKey == rotation.PublicKey }) {
+	if rotation == nil || config.IsDevelopment ||
+		slices.ContainsFunc(f.Approvals, func(approval Approval) bool { return approval.PublicKey == rotation.PublicKey }) {
 		return nil
 	}
 	return fmt.Errorf("the new public_key=%s has not signed this operation, so it may be mistyped; member %d must run `governance sign FILE --member-key NEXT_KEY --member INDEX` before it can be submitted", rotation.PublicKey, rotation.Member)

@@ -91,7 +91,8 @@ func (s *operationSender) checkNonceGap() error {
 	if !isRevokingKind(operation.Kind) || s.refusal == nil || operation.Nonce <= s.headNonce {
 		return nil
 	}
-	return s.wrapUndecidedError(fmt.Errorf("%w, so nonce=%d is above next_nonce=%d, and %s", ErrNonceGap, operation.Nonce, s.headNonce, getRetryAdvice(operation.Kind)))
+	return s.wrapUndecidedError(fmt.Errorf("%w, so nonce=%d is above next_nonce=%d, and %s",
+		ErrNonceGap, operation.Nonce, s.headNonce, getRetryAdvice(operation.Kind)))
 }
 
 func (s *operationSender) describeSubmission() string {

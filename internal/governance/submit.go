@@ -180,7 +180,8 @@ func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip 
 	s.examined[tipHeader.Root] = outcome
 	// Only a slot's first block has operations, so that slot need not be closed.
 	if !outcome.isDecided && tipHeader.Header.Position.GetSlot() >= s.operation.ExpirySlot {
-		return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-4: the %s chain reached expiry_slot=%d without the operation", tip, s.operation.ExpirySlot)}, nil
+		return searchOutcome{isDecided: true,
+			failure: fmt.Errorf("GOV-4: the %s chain reached expiry_slot=%d without the operation", tip, s.operation.ExpirySlot)}, nil
 	}
 	return outcome, nil
 }
@@ -191,17 +192,20 @@ func (s *chainSearch) examineBlock(block *types.SignedBlock) searchOutcome {
 		root := ssz.HashTreeRoot(included)
 		if block.Header.Position.IsSegment() && skipsNonce(included, s.operation) {
 			return searchOutcome{isDecided: true, hasOtherPayload: true, failure: fmt.Errorf(
-				"GOV-3: another operation, %s, replaced the one that precedes nonce=%d in slot %d; create this one again", root, s.operation.Nonce, block.Header.Position.GetSlot())}
+				"GOV-3: another operation, %s, replaced the one that precedes nonce=%d in slot %d; create this one again",
+				root, s.operation.Nonce, block.Header.Position.GetSlot())}
 		}
 		if !hasSameNonce(included, s.operation) {
 			continue
 		}
 		if included.Kind != s.operation.Kind || !bytes.Equal(included.Payload, s.operation.Payload) {
-			return searchOutcome{isDecided: true, hasOtherPayload: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d; create this one again", root, included.Nonce, block.Header.Position.GetSlot())}
+			return searchOutcome{isDecided: true, hasOtherPayload: true,
+				failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d; create this one again", root, included.Nonce, block.Header.Position.GetSlot())}
 		}
 		// Another draft of a revocation has the same effect, and cannot apply twice.
 		if root != ssz.HashTreeRoot(s.operation) && included.Kind != types.KindRevokeCredential {
-			return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d and differs only in expiry_slot=%d, so this payload has taken effect; a new draft would apply it twice", root, included.Nonce, block.Header.Position.GetSlot(), included.ExpirySlot)}
+			return searchOutcome{isDecided: true,
+				failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d and differs only in expiry_slot=%d, so this payload has taken effect; a new draft would apply it twice", root, included.Nonce, block.Header.Position.GetSlot(), included.ExpirySlot)}
 		}
 		return searchOutcome{isDecided: true, result: Result{Root: root, BlockSlot: block.Header.Position.GetSlot(), BlockRoot: block.Root()}}
 	}

@@ -94,10 +94,12 @@ func TestSubmitReturnsTheIndicesOfOpenedAccounts(t *testing.T) {
 func TestIncludedIsNotFinalized(t *testing.T) {
 	chain := newTestChain()
 	file := chain.newIssueFile(t)
-	if result, err := chain.submitFile(t, file, sdk.Head, func(int) { chain.ApplyOperation(0, issuePayload) }); err != nil || result.Finalized || result.BlockSlot != 1 {
+	if result, err := chain.submitFile(t, file, sdk.Head, func(int) { chain.ApplyOperation(0, issuePayload) }); err != nil ||
+		result.Finalized || result.BlockSlot != 1 {
 		t.Errorf("result=%+v and error=%v, expected slot 1, not finalized", result, err)
 	}
-	if _, err := chain.submitFile(t, file, sdk.Finalized, func(int) { t.Error("submitted an included operation again") }); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := chain.submitFile(t, file, sdk.Finalized,
+		func(int) { t.Error("submitted an included operation again") }); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("error=%v, expected a timeout while the block is not finalized", err)
 	}
 }
@@ -126,7 +128,8 @@ func TestRefusedTokenEndsTheWait(t *testing.T) {
 			case request.Method == http.MethodPost:
 				return newAcknowledgement(file), nil
 			case strings.Contains(request.URL.Path, "/headers/"): // Only the wait requests headers.
-				return &http.Response{Request: request, StatusCode: http.StatusUnauthorized, Body: io.NopCloser(strings.NewReader(`{"code":401,"error":"unauthorized"}`))}, nil
+				return &http.Response{Request: request, StatusCode: http.StatusUnauthorized,
+					Body: io.NopCloser(strings.NewReader(`{"code":401,"error":"unauthorized"}`))}, nil
 			}
 			return chain.RoundTrip(request)
 		}))
@@ -159,7 +162,8 @@ func TestLostResponseIsNoRefusal(t *testing.T) {
 	for name, respond := range map[string]sdktest.TransportFunc{
 		"no_response": func(*http.Request) (*http.Response, error) { return nil, io.ErrUnexpectedEOF },
 		"submitted_elsewhere": func(request *http.Request) (*http.Response, error) {
-			return &http.Response{Request: request, StatusCode: http.StatusBadRequest, Body: io.NopCloser(strings.NewReader(`{"code":400,"error":"wrong_operation_nonce"}`))}, nil
+			return &http.Response{Request: request, StatusCode: http.StatusBadRequest,
+				Body: io.NopCloser(strings.NewReader(`{"code":400,"error":"wrong_operation_nonce"}`))}, nil
 		},
 	} {
 		chain := newTestChain()
@@ -237,7 +241,8 @@ func TestFailedRequestDoesNotHideARefusal(t *testing.T) {
 			}))
 			_, err := Submit(ctx, pool, chain.Config, file, sdk.Finalized)
 			text := fmt.Sprint(err)
-			if !strings.Contains(text, testCase.expectedText) || errors.Is(err, context.DeadlineExceeded) != testCase.isTimeout || strings.Contains(text, "can take effect") != testCase.mayTakeEffect {
+			if !strings.Contains(text, testCase.expectedText) || errors.Is(err, context.DeadlineExceeded) != testCase.isTimeout ||
+				strings.Contains(text, "can take effect") != testCase.mayTakeEffect {
 				t.Errorf("error=%v, expected %+v", err, testCase)
 			}
 		})
@@ -353,7 +358,8 @@ func TestEqualRevocationAtTheNonceIsASuccess(t *testing.T) {
 // A new draft of an issue could apply beside the first, so its submission keeps waiting.
 func TestNonceGapEndsOnlyTheWaitOfARevokingKind(t *testing.T) {
 	rotation := types.RotateAccountKey{Account: 2, PublicKey: newTestChain().state.Accounts[1].PublicKey}
-	for payload, expectedErr := range map[types.Payload]error{rotation: ErrNonceGap, types.RevokeCredential{Serial: 7}: ErrNonceGap, issuePayload: context.DeadlineExceeded} {
+	for payload, expectedErr := range map[types.Payload]error{rotation: ErrNonceGap,
+		types.RevokeCredential{Serial: 7}: ErrNonceGap, issuePayload: context.DeadlineExceeded} {
 		chain := newTestChain()
 		orphaned := newTestChain()
 		orphaned.state.Core.GovernanceNonce, orphaned.state.Core.Members[2].Nonce = 1, 1
@@ -368,7 +374,8 @@ func TestNonceGapEndsOnlyTheWaitOfARevokingKind(t *testing.T) {
 				case request.Method != http.MethodPost:
 					return chain.RoundTrip(request)
 				case isAcknowledged:
-					return &http.Response{Request: request, StatusCode: http.StatusBadRequest, Body: io.NopCloser(strings.NewReader(`{"code":400,"error":"wrong_operation_nonce"}`))}, nil
+					return &http.Response{Request: request, StatusCode: http.StatusBadRequest,
+						Body: io.NopCloser(strings.NewReader(`{"code":400,"error":"wrong_operation_nonce"}`))}, nil
 				}
 				isAcknowledged = true
 				return newAcknowledgement(file), nil
@@ -384,7 +391,8 @@ func TestNonceGapEndsOnlyTheWaitOfARevokingKind(t *testing.T) {
 
 func TestOnlyARotationAfterAnUnfinalizedNonceNeedsAWarning(t *testing.T) {
 	chain := newTestChain()
-	for payload, isRotation := range map[types.Payload]bool{types.RotateAccountKey{Account: 2}: true, types.RotateMemberKey{Member: 2}: true, types.RevokeCredential{Serial: 7}: false} {
+	for payload, isRotation := range map[types.Payload]bool{types.RotateAccountKey{Account: 2}: true,
+		types.RotateMemberKey{Member: 2}: true, types.RevokeCredential{Serial: 7}: false} {
 		file := chain.draftFile(t, payload, 1000)
 		for nonce, expected := range []bool{false, isRotation} {
 			file.Operation.Nonce = uint64(nonce)

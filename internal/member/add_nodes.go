@@ -52,7 +52,8 @@ func (d *Directory) updateContribution(update func() error) error {
 func (d *Directory) moveUnlistedNode(nodePath string) error {
 	for _, name := range []string{nodeconfig.NodeFileName, nodeconfig.NodeCredentialFileName, nodeconfig.SignerFileName, nodeconfig.SignerCredentialFileName} {
 		if isPresent(filepath.Join(nodePath, name)) {
-			return fmt.Errorf("%s has %s, but %s does not list that node; restore the current contribution, or move the directory away if the node is retired", nodePath, name, d.GetContributionPath())
+			return fmt.Errorf("%s has %s, but %s does not list that node; restore the current contribution, or move the directory away if the node is retired",
+				nodePath, name, d.GetContributionPath())
 		}
 	}
 	if !isPresent(filepath.Join(nodePath, nodeconfig.NodeKeyFileName)) { // generateNode writes that file first.

@@ -110,7 +110,8 @@ func (c *configurator) configureNode(result *ConfiguredNode, spec NodeSpec) erro
 	networkPath, keyPath := filepath.Join(result.Path, networkDirectoryName), filepath.Join(result.Path, nodeconfig.NodeKeyFileName)
 	earlier, err := networkdir.Open(networkPath)
 	if err == nil && earlier.GenesisRoot != c.Network.GenesisRoot {
-		return fmt.Errorf("it is configured for genesis_root=%s, expected %s; if that network never started, delete network/, *.credential and *.yaml there", earlier.GenesisRoot, c.Network.GenesisRoot)
+		return fmt.Errorf("it is configured for genesis_root=%s, expected %s; if that network never started, delete network/, *.credential and *.yaml there",
+			earlier.GenesisRoot, c.Network.GenesisRoot)
 	}
 	if !isPresent(keyPath) {
 		result.IsNodeKeyMissing = true

@@ -103,14 +103,16 @@ func (c *configurator) updateSignerFile(result *ConfiguredNode, path string, exp
 		return err
 	}
 	if isRewritten {
-		result.addWarning("%s now lists only this member's nodes, with required-clients=%d; %[1]s.old has its previous content", nodeconfig.SignerFileName, existing.RequiredClients)
+		result.addWarning("%s now lists only this member's nodes, with required-clients=%d; %[1]s.old has its previous content",
+			nodeconfig.SignerFileName, existing.RequiredClients)
 	}
 	if existing.GroupID != nil && *existing.GroupID != *expected.GroupID {
 		return fmt.Errorf("%s has group-id=%d, expected %d; correct it and restart the signer", path, *existing.GroupID, *expected.GroupID)
 	}
 	for _, node := range existing.Nodes {
 		if c.nodeKeys.retired[node.PublicKey] {
-			result.addWarning("%s lists %s with the replaced or revoked public-key=%s. Correct it and restart the signer", nodeconfig.SignerFileName, node, node.PublicKey)
+			result.addWarning("%s lists %s with the replaced or revoked public-key=%s. Correct it and restart the signer",
+				nodeconfig.SignerFileName, node, node.PublicKey)
 		}
 	}
 	clientCount, expectedCount := signerconfig.CountClients(existing.Nodes), signerconfig.CountClients(expected.Nodes)

@@ -190,7 +190,8 @@ func (d *Directory) checkNewNodes(options NodeOptions) error {
 func checkPorts(others []NodeSpec, spec NodeSpec) error {
 	for _, other := range others {
 		if other.Host == spec.Host && max(spec.PeerPort-other.PeerPort, other.PeerPort-spec.PeerPort) < nodeconfig.PortsPerNode {
-			return fmt.Errorf("host=%s has nodes at ports %d and %d, expected them %d apart, because each also uses the next two ports", spec.Host, other.PeerPort, spec.PeerPort, nodeconfig.PortsPerNode)
+			return fmt.Errorf("host=%s has nodes at ports %d and %d, expected them %d apart, because each also uses the next two ports",
+				spec.Host, other.PeerPort, spec.PeerPort, nodeconfig.PortsPerNode)
 		}
 	}
 	return nil
@@ -268,5 +269,6 @@ func generateNode(nodePath string, spec NodeSpec, options NodeOptions) (genesis.
 		return node, err
 	}
 	node.Validators = genesis.ProveValidators(group, options.Stake)
-	return node, keys.WriteKeystoreWithGeneratedPassword(filepath.Join(nodePath, nodeconfig.KeystoreFileName), filepath.Join(nodePath, nodeconfig.PasswordFileName), group.SigningKey, keys.Durable)
+	return node, keys.WriteKeystoreWithGeneratedPassword(filepath.Join(nodePath, nodeconfig.KeystoreFileName),
+		filepath.Join(nodePath, nodeconfig.PasswordFileName), group.SigningKey, keys.Durable)
 }

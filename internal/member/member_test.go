@@ -137,7 +137,8 @@ func TestRestrictSignerFileKeepsTheOperatorsEdits(t *testing.T) {
 	content, _ := os.ReadFile(path)
 	must(t, os.WriteFile(path, append(content, edit...), 0o644))
 	expected := nodeconfig.NewSigner("network", "data", 0, []signerconfig.Node{
-		{Client: "heron", Address: "other:1", PublicKey: types.EdKey{1}, Member: &member}, {Client: "heron", Address: "public:1", PublicKey: types.EdKey{2}, Member: &member},
+		{Client: "heron", Address: "other:1", PublicKey: types.EdKey{1}, Member: &member},
+		{Client: "heron", Address: "public:1", PublicKey: types.EdKey{2}, Member: &member},
 	})
 	for _, isRewriteExpected := range []bool{true, false} {
 		if isRewritten, err := new(configurator).restrictSignerFile(path, expected); err != nil || isRewritten != isRewriteExpected {
@@ -149,7 +150,8 @@ func TestRestrictSignerFileKeepsTheOperatorsEdits(t *testing.T) {
 	must(t, file.Validate())
 	must(t, file.CheckTrust(false))
 	content, _ = os.ReadFile(path)
-	if *file.Member != member || file.RequiredClients != 1 || len(file.Nodes) != 2 || file.Nodes[0].Address != "private:1" || !strings.Contains(string(content), edit) {
+	if *file.Member != member || file.RequiredClients != 1 || len(file.Nodes) != 2 ||
+		file.Nodes[0].Address != "private:1" || !strings.Contains(string(content), edit) {
 		t.Errorf("expected two own nodes, the edited address first, and the comment in:\n%s", content)
 	}
 }
@@ -235,7 +237,8 @@ func TestConfigureNeverListsAReplacedNodeKey(t *testing.T) {
 func TestConfigureRaisesRequiredClientsWhenItAddsAClient(t *testing.T) {
 	alder := createMember(t, "alder", "heron")
 	network, core := assembleNetwork(t, alder)
-	old := nodeconfig.NewSigner("network", "data", 0, []signerconfig.Node{{Client: "heron", Address: "alder.example:9001", PublicKey: alder.Contribution.Nodes[0].PublicKey}})
+	old := nodeconfig.NewSigner("network", "data", 0,
+		[]signerconfig.Node{{Client: "heron", Address: "alder.example:9001", PublicKey: alder.Contribution.Nodes[0].PublicKey}})
 	old.FormatVersion = 0
 	must(t, nodeconfig.WriteSigner(alder.GetNodePath(0), old))
 	must(t, alder.AddNodes(newNodeOptions("teal", "alder.example", 9003)))
@@ -250,7 +253,8 @@ func TestConfigureRaisesRequiredClientsWhenItAddsAClient(t *testing.T) {
 
 func TestStakeNeedsThreeClients(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "alder")
-	options := Options{Name: "alder", Nodes: NodeOptions{Specs: []NodeSpec{{"heron", "a.example", 9000}, {"coot", "b.example", 9000}, {"coot", "c.example", 9000}}, ValidatorCount: 1, Stake: 1}}
+	options := Options{Name: "alder", Nodes: NodeOptions{Specs: []NodeSpec{{"heron", "a.example", 9000},
+		{"coot", "b.example", 9000}, {"coot", "c.example", 9000}}, ValidatorCount: 1, Stake: 1}}
 	if _, err := Create(path, options); err == nil || isPresent(path) {
 		t.Fatalf("error=%v, expected a refusal of two clients that writes nothing", err)
 	}
@@ -324,7 +328,8 @@ func TestKeysArePrivateAndNeverReplaced(t *testing.T) {
 	if directory.AddNodes(newNodeOptions("coot", "alder.example", 9002)) == nil {
 		t.Error("AddNodes accepted overlapping ports, expected an error")
 	}
-	if reopened, err := Open(directory.Path); err != nil || keys.GetPublicKey(reopened.Key) != keys.GetPublicKey(directory.Key) || len(reopened.Contribution.Nodes) != 1 {
+	if reopened, err := Open(directory.Path); err != nil || keys.GetPublicKey(reopened.Key) != keys.GetPublicKey(directory.Key) ||
+		len(reopened.Contribution.Nodes) != 1 {
 		t.Errorf("error=%v, expected the original key and node", err)
 	}
 }

@@ -56,7 +56,8 @@ func (d *Directory) readNodeKeys(issuer credential.Issuer, options ConfigureOpti
 		if !isMissing && publicKey != node.PublicKey {
 			result.retired[node.PublicKey] = true
 		}
-		result.candidates = append(result.candidates, nodeconfig.Candidate{Member: issuer.Member, Node: signerconfig.Node{Client: node.Client, Address: node.DirectAddress, PublicKey: publicKey}})
+		result.candidates = append(result.candidates,
+			nodeconfig.Candidate{Member: issuer.Member, Node: signerconfig.Node{Client: node.Client, Address: node.DirectAddress, PublicKey: publicKey}})
 	}
 	return result, nil
 }

@@ -66,7 +66,8 @@ func TestEnableTLSKeepsTheOperatorsEdits(t *testing.T) {
 	}
 	content, _ := os.ReadFile(path)
 	config, err := ReadNode(nodePath)
-	if err != nil || !strings.HasPrefix(string(content), "# tuned\nserve-rate: 5\n") || config.GetLocalAPIURL() != "https://localhost:5052" || config.TLSKey != filepath.Join(nodePath, CertificateKeyFileName) {
+	if err != nil || !strings.HasPrefix(string(content), "# tuned\nserve-rate: 5\n") || config.GetLocalAPIURL() != "https://localhost:5052" ||
+		config.TLSKey != filepath.Join(nodePath, CertificateKeyFileName) {
 		t.Errorf("file=%q, configuration=%+v and error=%v, expected the edits and TLS", content, config, err)
 	}
 }
@@ -88,7 +89,8 @@ func TestEnableTLSDoesNotWidenAChosenAddress(t *testing.T) {
 }
 
 func TestCheckHost(t *testing.T) {
-	for host, isValid := range map[string]bool{"node0": true, "a.example": true, "192.0.2.1": true, "2001:db8::1": true, "": false, "0.0.0.0": false, "..": false, "a/b": false, "a:9000": false} {
+	for host, isValid := range map[string]bool{"node0": true, "a.example": true, "192.0.2.1": true,
+		"2001:db8::1": true, "": false, "0.0.0.0": false, "..": false, "a/b": false, "a:9000": false} {
 		if err := CheckHost(host); (err == nil) != isValid {
 			t.Errorf("host=%q: error=%v, expected valid=%t", host, err, isValid)
 		}

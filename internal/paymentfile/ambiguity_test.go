@@ -70,7 +70,8 @@ func TestRefuseEveryCutOfLastRow(t *testing.T) {
 		"uetr;sender;recipient;amount\nU2;1;2;5,00\nU1;1;2;1.234,50", "uetr\tsender\trecipient\tamount\nU1\t1\t2\t€12,345.00",
 		"uetr;sender;recipient;amount\nU1;1;2;1,234.50", "uetr|sender|recipient|amount\nU2|1|2|5.00\nU1|1|2|12,34,567.00",
 		"uetr,amount,sender,recipient\nU1,1.00,1,234", "uetr,amount,sender,recipient\nU1,1.00,1,BBBBFRPP123",
-		dateHeader + "U1,1,2,1.00,Rent,2026-3-15,x", "uetr,sender,recipient,amount,currency\nU1,1,2,1.00,USD", "uetr,sender,recipient,amount,status\nU1,1,2,1.00,hold",
+		dateHeader + "U1,1,2,1.00,Rent,2026-3-15,x", "uetr,sender,recipient,amount,currency\nU1,1,2,1.00,USD",
+		"uetr,sender,recipient,amount,status\nU1,1,2,1.00,hold",
 	} {
 		text, options := expandUETRs(text), newOptions(t)
 		options.Now = time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)

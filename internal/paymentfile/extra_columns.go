@@ -41,7 +41,8 @@ var columnPatterns = []struct {
 	{columnCurrency, compileLazyPattern(`ccy|currenc|^curr?$|w(ä|ae|a)hrung|devise|divisa|moneda|waluta`)},
 	{columnDate, compileLazyPattern(`^` + dateSubjectWords + `(date|dt|due|datum|fecha|valuta|termin)$`)},
 	{columnDescriptive, compileLazyPattern(`^` + subjectWords + descriptiveWords + `(number|no|nr|code|line)?$`)},
-	{columnDescriptive, compileLazyPattern(`^` + subjectWords + `((account|order|batch|contract|document|po)(number|no|nr)|(sort|swift|postal|post|zip|bank)code)$`)},
+	{columnDescriptive, compileLazyPattern(`^` + subjectWords +
+		`((account|order|batch|contract|document|po)(number|no|nr)|(sort|swift|postal|post|zip|bank)code)$`)},
 	{columnDescriptive, compileLazyPattern(`^((row|line|index)(number|no|nr)?|(created|updated)(at|on|by|date)?|(creation|invoice|mandate|birth)date|dateofbirth)$`)},
 }
 

@@ -85,7 +85,8 @@ func TestRestrictPaymentsForAnotherClearingSystem(t *testing.T) {
 	const channel = "<PmtTpInf><ClrChanl>BOOK</ClrChanl></PmtTpInf>"
 	for _, test := range []struct{ original, replacement, code string }{
 		{"</SttlmInf>", "<ClrSys><Cd>TGT</Cd></ClrSys></SttlmInf>", "TGT"}, {"</SttlmInf>", "<ClrSys><Prtry>ST2</Prtry></ClrSys></SttlmInf>", "ST2"},
-		{"</SttlmInf>", "<ClrSys><Cd>FDW</Cd><Prtry>ST2</Prtry></ClrSys></SttlmInf>", "ST2"}, {"<!--group-->", channel, "BOOK"}, {"<!--transaction-->", channel, "BOOK"},
+		{"</SttlmInf>", "<ClrSys><Cd>FDW</Cd><Prtry>ST2</Prtry></ClrSys></SttlmInf>", "ST2"},
+		{"<!--group-->", channel, "BOOK"}, {"<!--transaction-->", channel, "BOOK"},
 	} {
 		readRestriction := func(codes ...string) error {
 			options := newOptions(t)
@@ -103,7 +104,8 @@ func TestRestrictPaymentsForAnotherClearingSystem(t *testing.T) {
 func TestEarliestTimeLimitIsDeadline(t *testing.T) {
 	expectedMs := time.Date(2026, 3, 10, 15, 0, 0, 0, time.UTC).UnixMilli()
 	for _, test := range []struct{ name, limit, expiry string }{
-		{"RjctTm", "16:00:00+01:00", "17:00:00Z"}, {"TillTm", "15:00:00Z", "17:00:00Z"}, {"CLSTm", "10:00:00-05:00", "17:00:00Z"}, {"RjctTm", "17:00:00Z", "15:00:00.000Z"},
+		{"RjctTm", "16:00:00+01:00", "17:00:00Z"}, {"TillTm", "15:00:00Z", "17:00:00Z"},
+		{"CLSTm", "10:00:00-05:00", "17:00:00Z"}, {"RjctTm", "17:00:00Z", "15:00:00.000Z"},
 	} {
 		payment := readEdited(t, "<!--transaction-->", formatTimeLimit(test.name, test.limit), "<!--group-->", "<XpryDtTm>2026-03-10T"+test.expiry+"</XpryDtTm>")
 		if actualMs := payment.GetDetails().DeadlineMs; actualMs != expectedMs {
@@ -164,12 +166,16 @@ func TestCheckExtraColumns(t *testing.T) {
 	for _, test := range []struct{ name, value, expectedError, expectedRestriction string }{
 		{"Ccy", "eur", "", ""}, {"Ccy", "€", "", ""}, {"value_date", "2026-03-10", "", ""}, {"Valuta", "10.03.2026", "", ""},
 		{"Note", "USD", "", ""}, {"invoice date", "2020-01-01", "", ""}, {"sort code", "20-01-15", "", ""}, {"account holder", "A", "", ""}, {"status", "", "", ""},
-		{"Ccy", "JPY", `currency="JPY"`, ""}, {"Currency Code", "yen", `currency="YEN"`, ""}, {"waluta", "USD", `currency="USD"`, ""}, {"x", "$", "", "not supported"},
+		{"Ccy", "JPY", `currency="JPY"`, ""}, {"Currency Code", "yen", `currency="YEN"`, ""},
+		{"waluta", "USD", `currency="USD"`, ""}, {"x", "$", "", "not supported"},
 		{"value_date", "2026-03-11", "", "after today"}, {"ReqdExctnDt", "20260309", "", "before today"}, {"termin", "11.03.2026", "", "after today"},
 		{"ValueDate", "10/03/2026", "", "ambiguous"}, {"date", "2026-03-10 23:00", "", "without a time"},
-		{"Status", "cancelled", "", "not supported"}, {"on_hold", "yes", "", "not supported"}, {"D/C", "D", "", "not supported"}, {"reject time", "09:00", "", "not supported"},
-		{"Gesperrt", "ja", "", `--ignore-column "gesperrt"`}, {"do_not_pay", "1", "", "not supported"}, {"payment", "no", "", "not supported"}, {"no payment", "x", "", "not supported"},
-		{"invoice_disputed", "yes", "", "not supported"}, {"remit", "N", "", "not supported"}, {"stop note", "x", "", "not supported"}, {"stop_date", "2026-03-10", "", "not supported"},
+		{"Status", "cancelled", "", "not supported"}, {"on_hold", "yes", "", "not supported"},
+		{"D/C", "D", "", "not supported"}, {"reject time", "09:00", "", "not supported"},
+		{"Gesperrt", "ja", "", `--ignore-column "gesperrt"`}, {"do_not_pay", "1", "", "not supported"},
+		{"payment", "no", "", "not supported"}, {"no payment", "x", "", "not supported"},
+		{"invoice_disputed", "yes", "", "not supported"}, {"remit", "N", "", "not supported"},
+		{"stop note", "x", "", "not supported"}, {"stop_date", "2026-03-10", "", "not supported"},
 		{"invoice amount", "4", "", "not supported"}, {"valid", "0", "", "not supported"}, {"#", "HOLD", "", "not supported"}, {"#", "1", "", ""},
 		{"%", "1", "", "not supported"}, {"✗", "1", "", "not supported"}, {"+/-", "0", "", "not supported"},
 		{"BeneficiaryName", "A", "", ""}, {"Invoice No.", "7", "", ""}, {"cost_centre", "7", "", ""}, {"Address Line 2", "A", "", ""}, {"EndToEndId", "E", "", ""},

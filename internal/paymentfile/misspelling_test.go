@@ -29,8 +29,9 @@ func TestMisspeltElementNeverChangesPayment(t *testing.T) {
 		text       string
 		isAccepted bool
 	}{
-		"deadline":            {editPacs("<!--transaction-->", formatTimeLimit("RjctTm", "16:00:00Z")), true},
-		"derived UETR":        {strings.NewReplacer("<UETR>U1</UETR>", "", "<!--transaction-->", fmt.Sprintf(account, "DbtrAcct", "DE02120300000000202051")).Replace(envelopedPacs), true},
+		"deadline": {editPacs("<!--transaction-->", formatTimeLimit("RjctTm", "16:00:00Z")), true},
+		"derived UETR": {strings.NewReplacer("<UETR>U1</UETR>", "", "<!--transaction-->",
+			fmt.Sprintf(account, "DbtrAcct", "DE02120300000000202051")).Replace(envelopedPacs), true},
 		"clearing member":     {editPacs("<BICFI>BBBBFRPP</BICFI>", member), true},
 		"ambiguous recipient": {editPacs("<!--transaction-->", fmt.Sprintf(account, "CdtrAcct", "DE89370400440532013000")), false},
 		"copy":                {editPacs("<!--application-->", "<CpyDplct>COPY</CpyDplct>"), false},

@@ -62,7 +62,8 @@ func (o Options) checkClearingCodes(name string, element *xmlElement) (restricti
 	}
 	isRouted := slices.ContainsFunc(o.ClearingSystems, func(code string) bool { return strings.EqualFold(code, element.text) })
 	if element.text != "" && !isRouted {
-		return fmt.Errorf("%s=%.40[2]q may settle in another clearing system; if your bank routes it only to this network, pass --clearing-system %.40[2]q", name, element.text)
+		return fmt.Errorf("%s=%.40[2]q may settle in another clearing system; if your bank routes it only to this network, pass --clearing-system %.40[2]q",
+			name, element.text)
 	}
 	for _, child := range element.children {
 		restriction = cmp.Or(restriction, o.checkClearingCodes(name, child))

@@ -69,7 +69,8 @@ func readStartTime(parent *xmlElement, name string) (time.Time, error) {
 	text := query.getText(parent, name)
 	startedAt, hasZone, _ := parseISODateTime(text)
 	if !hasZone {
-		return startedAt, describeValue(name, text, errors.New("expected the time at which the payment started, with its UTC offset, such as 2026-03-10T09:00:00.250Z"))
+		return startedAt, describeValue(name, text,
+			errors.New("expected the time at which the payment started, with its UTC offset, such as 2026-03-10T09:00:00.250Z"))
 	}
 	return startedAt, query.err
 }

@@ -96,7 +96,8 @@ func TestInstantMessageRefusalsNameTheirCause(t *testing.T) {
 }
 
 func TestReadMessageTypeRefusesPayments(t *testing.T) {
-	for message, expected := range map[string]MessageType{recall: "camt.056", instantPayment: "", paymentReturn: "", strings.ReplaceAll(recall, "FIToFIPmtCxlReq", "PmtRtr"): ""} {
+	for message, expected := range map[string]MessageType{recall: "camt.056", instantPayment: "",
+		paymentReturn: "", strings.ReplaceAll(recall, "FIToFIPmtCxlReq", "PmtRtr"): ""} {
 		if actual, err := ReadMessageType(message); (err == nil) != (expected != "") || err == nil && actual != expected {
 			t.Errorf("message=%.90q: type=%q error=%v, expected %q", message, actual, err, expected)
 		}

@@ -133,7 +133,8 @@ func TestReadLargePacsInFragments(t *testing.T) {
 	// Each of these is longer than a fragment, so a guessed boundary falls inside it.
 	hidden := strings.Repeat(strings.TrimSpace(formatTransaction(generateUETR(count), "1", agents)), 200)
 	for name, insertion := range map[string]string{
-		"none": "", "comment": "<!--" + hidden + "-->", "CDATA": "<![CDATA[" + hidden + "]]>", "nested": "<SplmtryData>" + hidden + "</SplmtryData>", "sibling": "<SplmtryData/>",
+		"none": "", "comment": "<!--" + hidden + "-->", "CDATA": "<![CDATA[" + hidden + "]]>",
+		"nested": "<SplmtryData>" + hidden + "</SplmtryData>", "sibling": "<SplmtryData/>",
 	} {
 		t.Run(name, func(t *testing.T) {
 			var transactions strings.Builder

@@ -96,7 +96,8 @@ func ReadReturn(message string, options Options) (*InstantMessage, error) {
 		Amount: amount, Line: transaction.line,
 		Restriction: cmp.Or(options.checkRouting(query, header), options.checkRouting(query, transaction), checkInstantDate(date, result.StartedAt)),
 		details: &Details{
-			EndToEndID: query.getIdentifier(transaction, "OrgnlEndToEndId"), TransactionID: query.getIdentifier(transaction, "RtrId"), Digest: computeDigest(transaction, date),
+			EndToEndID:    query.getIdentifier(transaction, "OrgnlEndToEndId"),
+			TransactionID: query.getIdentifier(transaction, "RtrId"), Digest: computeDigest(transaction, date),
 		},
 	}
 	if err := cmp.Or(query.err, timeError, uetrError, dateError, amountError, CheckISOAmount(amount, options.Currency)); err != nil {

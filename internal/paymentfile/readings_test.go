@@ -106,7 +106,9 @@ func TestReadOnlyKnownEnvelopes(t *testing.T) {
 		wrapMessage("FedNowIncoming/FedNowIncomingMessage/FedNowPaymentReturn", ""):                                     expected,
 		wrapMessage("FedNowIncoming/FedNowIncomingMessage/FedNowCustomerCreditTransfer", "<AppHdr/>"):                   "",
 		wrapMessage("FedwireFundsOutgoing/FedwireFundsOutgoingMessage/FedwireFundsCustomerCreditTransfer", "<AppHdr/>"): "",
-		wrapMessage("SCTIcfBlkCredTrf", "<FileRef>1</FileRef>"):                                                         "", wrapMessage("BizMsgEnvlp/Doc", ""): "", wrapMessage("Envelope/Body", "<AppHdr/>"): "",
+		wrapMessage("SCTIcfBlkCredTrf", "<FileRef>1</FileRef>"):                                                         "",
+		wrapMessage("BizMsgEnvlp/Doc", ""):                                                                              "",
+		wrapMessage("Envelope/Body", "<AppHdr/>"):                                                                       "",
 	})
 }
 

@@ -31,7 +31,8 @@ const UnverifiedExplanation = "a transfer with this UETR, accounts and amount se
 // (ACSP), because its block may be reverted or may reject it. An unverified
 // payment is pending too, because RJCT would invite a second payment.
 var isoStatusCodes = map[Status]string{
-	StatusPending: "PDNG", StatusIncluded: "PDNG", StatusSettled: "ACSC", StatusRejected: "RJCT", StatusExpired: "RJCT", StatusUnverified: "PDNG", StatusUnknown: "PDNG",
+	StatusPending: "PDNG", StatusIncluded: "PDNG", StatusSettled: "ACSC", StatusRejected: "RJCT",
+	StatusExpired: "RJCT", StatusUnverified: "PDNG", StatusUnknown: "PDNG",
 }
 
 // Result is the outcome of one payment.

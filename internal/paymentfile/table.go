@@ -102,7 +102,8 @@ func (t *table) checkEnclosedRows(record []string, delimiter rune) error {
 			hasKey, hasNumber = hasKey || isKey, hasNumber || (hasKey || !isKey) && strings.ContainsAny(part, "0123456789")
 		}
 		if hasKey && hasNumber {
-			return fmt.Errorf("a quoted cell of %d lines contains another row; remove the stray quotes, or double them within a quoted cell", strings.Count(cell, "\n")+1)
+			return fmt.Errorf("a quoted cell of %d lines contains another row; remove the stray quotes, or double them within a quoted cell",
+				strings.Count(cell, "\n")+1)
 		}
 	}
 	return nil

@@ -44,7 +44,8 @@ func WriteStatementCSV(output io.Writer, currency Currency, statements ...Statem
 		return err
 	}
 	writer := csv.NewWriter(output) // Its Error method returns the first error of Write.
-	_ = writer.Write([]string{"type", "account", "uetr", "sender", "recipient", "debit", "credit", "balance", "currency", "transfer_id", "block_slot", "time", versionColumn})
+	_ = writer.Write([]string{"type", "account", "uetr", "sender", "recipient", "debit", "credit",
+		"balance", "currency", "transfer_id", "block_slot", "time", versionColumn})
 	for _, statement := range statements {
 		writeStatementRows(writer, currency, statement)
 	}

@@ -35,7 +35,8 @@ func WriteStatementJSON(output io.Writer, currency Currency, statement Statement
 	}
 	rows := make([]postingJSON, len(postings))
 	for index, p := range postings {
-		rows[index] = postingJSON{Type: p.Kind, IsCredit: p.isCredit, Amount: p.Amount, Balance: p.balance, TransferID: p.TransferID, BlockSlot: p.BlockSlot, Time: p.Time}
+		rows[index] = postingJSON{Type: p.Kind, IsCredit: p.isCredit, Amount: p.Amount,
+			Balance: p.balance, TransferID: p.TransferID, BlockSlot: p.BlockSlot, Time: p.Time}
 		if p.UETR != (UETR{}) {
 			rows[index].UETR = p.UETR.String()
 		}

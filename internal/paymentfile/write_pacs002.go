@@ -51,7 +51,8 @@ func WriteResultsPacs002(output io.Writer, currency Currency, header MessageHead
 
 func writeTransactionStatus(w *xmlWriter, result Result) {
 	details := result.GetDetails()
-	information := [][2]string{{"status", string(result.Status)}, {"reason", result.Reason}, {"id", result.TransferID}, {"ClrSysRef", details.ClearingSystemReference}}
+	information := [][2]string{{"status", string(result.Status)}, {"reason", result.Reason},
+		{"id", result.TransferID}, {"ClrSysRef", details.ClearingSystemReference}}
 	w.writeIdentifier("OrgnlInstrId", details.InstructionID)
 	w.writeIdentifier("OrgnlEndToEndId", details.EndToEndID)
 	w.writeIdentifier("OrgnlTxId", details.TransactionID)
@@ -101,7 +102,8 @@ func writeAdditionalInformation(w *xmlWriter, name, value string) {
 }
 
 // isoReasonCodes maps rejection reasons, and the status expired, to ExternalStatusReason1Code.
-var isoReasonCodes = map[string]string{types.RejectionInsufficientFunds: "AM04", types.RejectionUnknownRecipient: "AC03", types.RejectionBlocked: "AC06", "uetr_conflict": "AM05", string(StatusExpired): "TM01"}
+var isoReasonCodes = map[string]string{types.RejectionInsufficientFunds: "AM04", types.RejectionUnknownRecipient: "AC03",
+	types.RejectionBlocked: "AC06", "uetr_conflict": "AM05", string(StatusExpired): "TM01"}
 
 // writeReference writes a version 4 UUID to uetrPath. The schemas forbid any
 // other reference there, so it goes to fallbackPath as 32 hexadecimal digits.

@@ -171,7 +171,8 @@ func TestPacs002EchoesEveryIdentifier(t *testing.T) {
 		requireNoError(t, err)
 		var output bytes.Buffer
 		requireNoError(t, WriteResultsPacs002(&output, euro, messageHeader, file, slices.Values([]Result{{Payment: file.Payments[0], Status: StatusPending}})))
-		for _, expected := range []string{"<OrgnlMsgId>M1", "<OrgnlCreDtTm>2026-03-09T08:00:00Z", ">BizMsgIdr=B1", "<OrgnlInstrId>I1", "<OrgnlEndToEndId>E1", "<OrgnlTxId>X1", ">ClrSysRef=C1", expectedUETR} {
+		for _, expected := range []string{"<OrgnlMsgId>M1", "<OrgnlCreDtTm>2026-03-09T08:00:00Z", ">BizMsgIdr=B1",
+			"<OrgnlInstrId>I1", "<OrgnlEndToEndId>E1", "<OrgnlTxId>X1", ">ClrSysRef=C1", expectedUETR} {
 			if !strings.Contains(output.String(), expected+"<") {
 				t.Errorf("report lacks %s:\n%s", expected, &output)
 			}

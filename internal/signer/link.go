@@ -51,7 +51,8 @@ func newDialer(config *signerconfig.File, network *networkdir.Network, client st
 				config.Credential, signed.Credential.Member, *config.Member)
 		}
 	}
-	identity, err := direct.NewIdentity(key, direct.Hello{GenesisRoot: network.GenesisRoot, Config: network.Config, Client: []byte(client), HighestVersion: types.LatestVersion})
+	identity, err := direct.NewIdentity(key,
+		direct.Hello{GenesisRoot: network.GenesisRoot, Config: network.Config, Client: []byte(client), HighestVersion: types.LatestVersion})
 	return &dialer{identity: identity, credentialPath: config.Credential, member: credentials[0].Credential.Member}, err
 }
 

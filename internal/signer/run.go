@@ -96,7 +96,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		RequiredClients: config.RequiredClients, Nodes: config.Nodes, Logger: options.Logger,
 	}, record)
 	p.logger.Info("signer started", "group_id", *config.GroupID, "public_key", group.owner.GroupKey, "required_clients", config.RequiredClients,
-		"last_block_slot", record.LastBlockSlot, "last_vote_slot", record.LastVoteSlot, "lock_slot", record.LockPosition.GetSlot(), "lock_position", record.LockPosition)
+		"last_block_slot", record.LastBlockSlot, "last_vote_slot", record.LastVoteSlot, "lock_slot",
+		record.LockPosition.GetSlot(), "lock_position", record.LockPosition)
 	if group.network.Config.IsDevelopment {
 		p.logger.Warn("this is a development network: its keys are public")
 	}

@@ -198,7 +198,8 @@ func checkRegistry(state *types.State) error {
 		return fmt.Errorf("participation length=%d, expected %d", len(core.Participation), len(core.Groups))
 	}
 	if core.Shape >= types.ExtendedShape && (len(core.Missed) != len(core.Groups) || len(core.AccountAllowances) != len(core.Members)) {
-		return fmt.Errorf("missed and account_allowances have lengths=(%d, %d), expected (%d, %d)", len(core.Missed), len(core.AccountAllowances), len(core.Groups), len(core.Members))
+		return fmt.Errorf("missed and account_allowances have lengths=(%d, %d), expected (%d, %d)",
+			len(core.Missed), len(core.AccountAllowances), len(core.Groups), len(core.Members))
 	}
 	if core.Shape >= types.LedgerShape && (len(core.Ledgers) != len(core.Members) || len(state.References) != len(core.Members)*types.ReferenceWindow) {
 		return fmt.Errorf("ledgers and references have lengths=(%d, %d), expected one ledger and one window for each of %d members",

@@ -50,7 +50,8 @@ func CheckConfig(config types.Config) error {
 		}
 	}
 	if config.SlotsPerEpoch%config.SlotsPerCheckpoint != 0 {
-		return rule.Errorf("GEN-CONFIG-1", rule.InvalidConfig, "slots_per_checkpoint=%d, expected a divisor of slots_per_epoch=%d", config.SlotsPerCheckpoint, config.SlotsPerEpoch)
+		return rule.Errorf("GEN-CONFIG-1", rule.InvalidConfig, "slots_per_checkpoint=%d, expected a divisor of slots_per_epoch=%d",
+			config.SlotsPerCheckpoint, config.SlotsPerEpoch)
 	}
 	return nil
 }
@@ -220,7 +221,8 @@ func CheckGenesisKeys(genesis *types.Genesis, possessionProofs []types.BLSSignat
 	for index, group := range genesis.Groups {
 		sum, err := bls.SumPublicKeys(keys[:group.ValidatorCount])
 		if err != nil || sum != group.PublicKey || !bls.IsValidPublicKey(sum) {
-			return rule.Errorf("GEN-KEYS-1", rule.InvalidGroups, "groups[%d].public_key=%s, expected the valid sum of its validators' keys, %s", index, group.PublicKey, sum)
+			return rule.Errorf("GEN-KEYS-1", rule.InvalidGroups, "groups[%d].public_key=%s, expected the valid sum of its validators' keys, %s",
+				index, group.PublicKey, sum)
 		}
 		keys = keys[group.ValidatorCount:]
 	}

@@ -17,7 +17,8 @@ type Holder struct {
 func Verify(signed types.SignedCredential, holder Holder, nowMs uint64, core *types.StateCore, genesisRoot types.Root) error {
 	credential := signed.Credential
 	if credential.Role != holder.Role || credential.Subject != holder.Subject {
-		return rule.Errorf("CRED-1", rule.WrongSubject, "role=%d and subject=%#x, expected %d and %#x", credential.Role, credential.Subject, holder.Role, holder.Subject)
+		return rule.Errorf("CRED-1", rule.WrongSubject, "role=%d and subject=%#x, expected %d and %#x",
+			credential.Role, credential.Subject, holder.Role, holder.Subject)
 	}
 	if nowMs/1000 > credential.ExpiryTime {
 		return rule.Errorf("CRED-2", rule.CredentialExpired, "expiry_time=%d, expected at least %d", credential.ExpiryTime, nowMs/1000)

@@ -17,7 +17,8 @@ func CopyOwner(path string, target *os.File) error {
 	}
 	groupPermissions, otherPermissions := status.Mode>>3&0o7, status.Mode&0o7
 	if err := target.Chown(-1, int(status.Gid)); err != nil && groupPermissions != otherPermissions {
-		return fmt.Errorf("the new file must keep gid=%d, because it has mode=%#o; run this once as root, or give the file a group of its owner: %w", status.Gid, status.Mode&0o777, err)
+		return fmt.Errorf("the new file must keep gid=%d, because it has mode=%#o; run this once as root, or give the file a group of its owner: %w",
+			status.Gid, status.Mode&0o777, err)
 	}
 	return nil
 }

@@ -63,10 +63,12 @@ func TestIndexDescribesTheGenesisState(t *testing.T) {
 		expected, _ := proofs.SplitState(origin.State)
 		for _, index := range []*GenesisIndex{openIndex(t, network), openIndex(t, network)} { // The second is from the cache.
 			chunk, err := index.ReadAccountChunk(6)
-			if err != nil || !slices.Equal(chunk, origin.State.Accounts[6*types.ChunkElements:]) || !slices.Equal(index.Manifest.AccountChunkRoots, expected.AccountChunkRoots) {
+			if err != nil || !slices.Equal(chunk, origin.State.Accounts[6*types.ChunkElements:]) ||
+				!slices.Equal(index.Manifest.AccountChunkRoots, expected.AccountChunkRoots) {
 				t.Errorf("version=%d: last chunk=%v and error=%v, expected the accounts and chunk roots of the genesis state", version, chunk, err)
 			}
-			if !slices.EqualFunc(index.AccountMembers, origin.State.Accounts, func(member uint8, account types.Account) bool { return uint64(member) == account.Member }) {
+			if !slices.EqualFunc(index.AccountMembers, origin.State.Accounts,
+				func(member uint8, account types.Account) bool { return uint64(member) == account.Member }) {
 				t.Errorf("version=%d: the members differ from those of the genesis state", version)
 			}
 		}

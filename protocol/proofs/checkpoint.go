@@ -41,7 +41,8 @@ func SplitState(state *types.State) (manifest types.StateManifest, chunks [][]by
 }
 
 // BuildCheckpoint returns the bundle for record. getSnapshot returns an ancestor of the record's source by its root.
-func BuildCheckpoint(config types.Config, handoffs types.Handoffs, record types.FinalizedRecord, getSnapshot func(types.Root) (consensus.Snapshot, error)) (*types.CheckpointBundle, error) {
+func BuildCheckpoint(config types.Config, handoffs types.Handoffs, record types.FinalizedRecord,
+	getSnapshot func(types.Root) (consensus.Snapshot, error)) (*types.CheckpointBundle, error) {
 	bundle := &types.CheckpointBundle{Version: FormatVersion, Handoffs: handoffs, Anchor: types.CheckpointAnchor{Record: record}}
 	anchor, err := getSnapshot(record.SourceHeader.Root())
 	for err == nil && anchor.Block.Header.Position.IsAfter(getEpochStart(config, &record)) {
@@ -90,7 +91,8 @@ func CheckAnchor(config types.Config, anchor *types.CheckpointAnchor) (types.Blo
 	epochStart, header := getEpochStart(config, &anchor.Record), anchor.Record.SourceHeader
 	for index, parent := range anchor.Headers {
 		if !header.Position.IsAfter(epochStart) || parent.Root() != header.ParentRoot {
-			return header, rule.Errorf("CHECKPOINT-1", rule.WrongAnchorHeaders, "headers[%d] has root=%s, expected the parent of a block after slot=%d", index, parent.Root(), epochStart)
+			return header, rule.Errorf("CHECKPOINT-1", rule.WrongAnchorHeaders, "headers[%d] has root=%s, expected the parent of a block after slot=%d",
+				index, parent.Root(), epochStart)
 		}
 		header = parent
 	}
@@ -131,7 +133,8 @@ func countReferences(core *types.StateCore) uint64 {
 
 func computeListRoot(name string, chunkRoots []types.Root, count uint64, depth int) (types.Root, error) {
 	if count > 1<<depth || uint64(len(chunkRoots)) != (count+types.ChunkElements-1)/types.ChunkElements {
-		return types.Root{}, rule.Errorf("CHECKPOINT-2", rule.WrongManifest, "%s_count=%d with %d chunk roots, expected at most 2^%d and one root for each chunk", name, count, len(chunkRoots), depth)
+		return types.Root{}, rule.Errorf("CHECKPOINT-2", rule.WrongManifest, "%s_count=%d with %d chunk roots, expected at most 2^%d and one root for each chunk",
+			name, count, len(chunkRoots), depth)
 	}
 	return ssz.MixInLength(ssz.MerkleizeSubtrees(chunkRoots, chunkDepth, depth), count), nil
 }
@@ -164,7 +167,8 @@ func joinChunks[Element any](chunks [][]byte, roots []types.Root, count uint64) 
 		var elements chunk[Element]
 		expectedCount := min(int(count)-len(list), types.ChunkElements)
 		if ssz.Unmarshal(data, &elements) != nil || len(elements) != expectedCount || ComputeChunkRoot(elements) != roots[index] {
-			return nil, rule.Errorf("CHECKPOINT-3", rule.WrongChunk, "chunk %d has %d bytes, expected %d elements with root=%s", index, len(data), expectedCount, roots[index])
+			return nil, rule.Errorf("CHECKPOINT-3", rule.WrongChunk, "chunk %d has %d bytes, expected %d elements with root=%s",
+				index, len(data), expectedCount, roots[index])
 		}
 		list = append(list, elements...)
 	}
@@ -173,7 +177,8 @@ func joinChunks[Element any](chunks [][]byte, roots []types.Root, count uint64) 
 
 func (v *Verifier) checkAnchorBlock(header types.BlockHeader, groups []types.Group, block *types.SignedBlock) error {
 	if block.Header != header || ssz.HashTreeRoot(&block.Body) != header.BodyRoot {
-		return rule.Errorf("CHECKPOINT-4", rule.WrongAnchorBlock, "block has root=%s, expected %s and a body with body_root=%s", block.Root(), header.Root(), header.BodyRoot)
+		return rule.Errorf("CHECKPOINT-4", rule.WrongAnchorBlock, "block has root=%s, expected %s and a body with body_root=%s",
+			block.Root(), header.Root(), header.BodyRoot)
 	}
 	if header.Root() == v.chain.GenesisRoot {
 		return nil

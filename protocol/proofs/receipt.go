@@ -32,7 +32,8 @@ type Outcome struct {
 // VerifyReceipt returns the finalized outcome that receipt proves (RECEIPT-1 to RECEIPT-4).
 func (v *Verifier) VerifyReceipt(receipt *types.Receipt) (Outcome, error) {
 	if receipt.Version != FormatVersion || receipt.GenesisRoot != v.chain.GenesisRoot {
-		return Outcome{}, rule.Errorf("RECEIPT-1", rule.WrongChain, "version=%d and genesis_root=%s, expected %d and %s", receipt.Version, receipt.GenesisRoot, FormatVersion, v.chain.GenesisRoot)
+		return Outcome{}, rule.Errorf("RECEIPT-1", rule.WrongChain, "version=%d and genesis_root=%s, expected %d and %s",
+			receipt.Version, receipt.GenesisRoot, FormatVersion, v.chain.GenesisRoot)
 	}
 	if err := v.VerifyFromGenesis(receipt.Handoffs, &receipt.Record); err != nil {
 		return Outcome{}, err
@@ -46,11 +47,14 @@ func (v *Verifier) VerifyReceipt(receipt *types.Receipt) (Outcome, error) {
 		header = link.Header
 	}
 	index := receipt.TransferIndex
-	if index >= types.MaxTransfers || ssz.ComputeBranchRoot(ssz.HashTreeRoot(&receipt.Transfer), receipt.TransferBranch[:], transfersFieldIndex<<transfersDepth|index) != header.BodyRoot {
-		return Outcome{}, rule.Errorf("RECEIPT-3", rule.WrongTransferBranch, "transfer_branch does not prove the transfer at index=%d under body_root=%s", index, header.BodyRoot)
+	if index >= types.MaxTransfers || ssz.ComputeBranchRoot(ssz.HashTreeRoot(&receipt.Transfer),
+		receipt.TransferBranch[:], transfersFieldIndex<<transfersDepth|index) != header.BodyRoot {
+		return Outcome{}, rule.Errorf("RECEIPT-3", rule.WrongTransferBranch, "transfer_branch does not prove the transfer at index=%d under body_root=%s",
+			index, header.BodyRoot)
 	}
 	if ssz.ComputeBranchRoot(receipt.ResultsChunk, receipt.ResultsBranch[:], resultsFieldIndex<<resultsDepth|index/resultsPerChunk) != header.BodyRoot {
-		return Outcome{}, rule.Errorf("RECEIPT-4", rule.WrongResultBranch, "results_branch does not prove chunk=%d under body_root=%s", index/resultsPerChunk, header.BodyRoot)
+		return Outcome{}, rule.Errorf("RECEIPT-4", rule.WrongResultBranch, "results_branch does not prove chunk=%d under body_root=%s",
+			index/resultsPerChunk, header.BodyRoot)
 	}
 	return Outcome{Header: header, Result: receipt.ResultsChunk[index%resultsPerChunk]}, nil
 }
@@ -69,7 +73,8 @@ type HeaderLookup func(root types.Root) (types.BlockHeader, error)
 // an ancestor of the record's source. handoffs holds at least those before the
 // record's set. getHeader is called for the headers from the source back to
 // block, and for up to 64 slots before it; a header may be requested twice.
-func BuildReceipt(chain consensus.Chain, handoffs types.Handoffs, record types.FinalizedRecord, block *types.SignedBlock, transferIndex int, getHeader HeaderLookup) (*types.Receipt, error) {
+func BuildReceipt(chain consensus.Chain, handoffs types.Handoffs, record types.FinalizedRecord,
+	block *types.SignedBlock, transferIndex int, getHeader HeaderLookup) (*types.Receipt, error) {
 	manifest, parts := types.SplitBlock(block)
 	if transferIndex < 0 || transferIndex >= len(block.Body.Transfers) {
 		return nil, fmt.Errorf("transfer index=%d, expected below %d", transferIndex, len(block.Body.Transfers))
@@ -79,13 +84,15 @@ func BuildReceipt(chain consensus.Chain, handoffs types.Handoffs, record types.F
 
 // BuildReceiptFromPart is BuildReceipt given the block's manifest and the one part that has the transfer.
 // It does not verify them: a wrong one gives an invalid receipt.
-func BuildReceiptFromPart(chain consensus.Chain, handoffs types.Handoffs, record types.FinalizedRecord, manifest *types.BlockManifest, part *types.BlockPart, transferIndex int, getHeader HeaderLookup) (*types.Receipt, error) {
+func BuildReceiptFromPart(chain consensus.Chain, handoffs types.Handoffs, record types.FinalizedRecord, manifest *types.BlockManifest,
+	part *types.BlockPart, transferIndex int, getHeader HeaderLookup) (*types.Receipt, error) {
 	if record.SetNumber > uint64(len(handoffs.Records)) {
 		return nil, fmt.Errorf("handoff count=%d, expected at least set_number=%d", len(handoffs.Records), record.SetNumber)
 	}
 	block, partIndex, indexInPart := &manifest.Block, transferIndex/types.TransfersPerPart, transferIndex%types.TransfersPerPart
 	if transferIndex < 0 || indexInPart >= len(part.Transfers) || partIndex >= len(manifest.PartRoots) {
-		return nil, fmt.Errorf("transfer index=%d, but the block has %d parts and the part has %d transfers", transferIndex, len(manifest.PartRoots), len(part.Transfers))
+		return nil, fmt.Errorf("transfer index=%d, but the block has %d parts and the part has %d transfers",
+			transferIndex, len(manifest.PartRoots), len(part.Transfers))
 	}
 	resultProof, err := ssz.Prove(&block.Body, "results", transferIndex)
 	if err != nil {
@@ -93,7 +100,8 @@ func BuildReceiptFromPart(chain consensus.Chain, handoffs types.Handoffs, record
 	}
 	// The manifest's body has no transfers, so their root, the sibling of the results, comes from the transfer's branch.
 	transferBranch := buildTransferBranch(manifest, part, partIndex, indexInPart)
-	resultProof.Branch[resultsDepth] = ssz.ComputeBranchRoot(ssz.HashTreeRoot(&part.Transfers[indexInPart]), transferBranch[:transfersDepth], uint64(transferIndex))
+	resultProof.Branch[resultsDepth] = ssz.ComputeBranchRoot(ssz.HashTreeRoot(&part.Transfers[indexInPart]),
+		transferBranch[:transfersDepth], uint64(transferIndex))
 	links, err := BuildLinks(record.SourceHeader, block.Header, getHeader)
 	if err != nil {
 		return nil, err

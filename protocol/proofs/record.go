@@ -98,7 +98,8 @@ func applyDelta(active []types.SetEntry, delta types.SetDelta) ([]types.SetEntry
 	previousID := active[len(active)-1].GroupID
 	for index, entry := range delta.Added {
 		if entry.GroupID <= previousID || entry.Stake < 1 || entry.Stake > maxGroupStake {
-			return nil, rule.Errorf("PROOF-2", rule.InvalidDelta, "added[%d] has group_id=%d and stake=%d, expected above %d and 1 to 2^50", index, entry.GroupID, entry.Stake, previousID)
+			return nil, rule.Errorf("PROOF-2", rule.InvalidDelta, "added[%d] has group_id=%d and stake=%d, expected above %d and 1 to 2^50",
+				index, entry.GroupID, entry.Stake, previousID)
 		}
 		previousID = entry.GroupID
 	}
@@ -120,7 +121,8 @@ func (v *Verifier) AddHandoffs(records ...types.FinalizedRecord) error {
 	for _, record := range records {
 		setNumber := extended.GetHandoffCount()
 		if record.SetNumber != setNumber || !IsHandoff(&record) {
-			return rule.Errorf("PROOF-HANDOFF-1", rule.NotAHandoff, "record has set_number=%d, expected %d, a non-empty delta and a source with the proof's sets_root", record.SetNumber, setNumber)
+			return rule.Errorf("PROOF-HANDOFF-1", rule.NotAHandoff,
+				"record has set_number=%d, expected %d, a non-empty delta and a source with the proof's sets_root", record.SetNumber, setNumber)
 		}
 		sets, err := extended.verifyProof(&record)
 		if err != nil {

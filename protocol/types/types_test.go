@@ -63,7 +63,8 @@ func formatType(t *ssz.Type) string {
 }
 
 func TestContainersMatchTheSpecification(t *testing.T) {
-	definitions := map[string]string{"Root": "Bytes32", "BLSKey": "Bytes48", "BLSSignature": "Bytes96", "BLSPoint": "Bytes192", "EdKey": "Bytes32", "EdSignature": "Bytes64", "Address": "ByteList[128]"}
+	definitions := map[string]string{"Root": "Bytes32", "BLSKey": "Bytes48", "BLSSignature": "Bytes96",
+		"BLSPoint": "Bytes192", "EdKey": "Bytes32", "EdSignature": "Bytes64", "Address": "ByteList[128]"}
 	for name, value := range readConstants(t) {
 		definitions[name] = fmt.Sprint(value)
 	}

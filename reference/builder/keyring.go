@@ -165,7 +165,8 @@ func (k *Keyring) NewGenesis(layout Layout) *types.Genesis {
 	}
 	for index, stakes := range layout.Stakes {
 		key, validators := k.newValidators(stakes)
-		genesis.Groups = append(genesis.Groups, types.GenesisGroup{Member: uint64(index % max(layout.MemberCount-1, 1)), PublicKey: key, ValidatorCount: uint64(len(stakes))})
+		genesis.Groups = append(genesis.Groups,
+			types.GenesisGroup{Member: uint64(index % max(layout.MemberCount-1, 1)), PublicKey: key, ValidatorCount: uint64(len(stakes))})
 		genesis.Validators = append(genesis.Validators, validators...)
 	}
 	for index, balance := range layout.Balances {

@@ -121,7 +121,8 @@ func (n *Node) validateRoute(signed *types.SignedRoute) Verdict {
 	}
 	key := slotAndGroup{route.Slot, route.GroupID}
 	if accepted := n.routes[key]; len(accepted) >= maxRoutesPerSlot || len(accepted) > 0 && route.Sequence <= accepted[len(accepted)-1].Sequence {
-		return ignore("GOSSIP-ROUTE-3", rule.Duplicate, "sequence=%d after %d routes up to sequence=%d", route.Sequence, len(accepted), accepted[len(accepted)-1].Sequence)
+		return ignore("GOSSIP-ROUTE-3", rule.Duplicate, "sequence=%d after %d routes up to sequence=%d",
+			route.Sequence, len(accepted), accepted[len(accepted)-1].Sequence)
 	}
 	if len(route.Nodes) == 0 || !types.VerifyBLS(core.Groups[route.GroupID].PublicKey, route, n.Store.GenesisRoot, signed.Signature) {
 		verdict := reject("GOSSIP-ROUTE-4", rule.BadRoute, "node count=%d, expected at least 1 and a signature by group=%d", len(route.Nodes), route.GroupID)
@@ -135,7 +136,8 @@ func (n *Node) validateRoute(signed *types.SignedRoute) Verdict {
 func (n *Node) validatePreview(signed *types.SignedPreview) Verdict {
 	preview, clockSlot, core := signed.Preview, n.Store.GetClockSlot(), &n.Store.GetHead().State.Core
 	if preview.Sequence >= maxPreviewsPerSlot || len(preview.PartRoots) == 0 {
-		return reject("GOSSIP-PREVIEW-1", rule.Malformed, "sequence=%d with %d part roots, expected below %d and at least 1", preview.Sequence, len(preview.PartRoots), maxPreviewsPerSlot)
+		return reject("GOSSIP-PREVIEW-1", rule.Malformed, "sequence=%d with %d part roots, expected below %d and at least 1",
+			preview.Sequence, len(preview.PartRoots), maxPreviewsPerSlot)
 	}
 	if preview.Slot < clockSlot || preview.Slot > clockSlot+1 || preview.Slot <= core.Position.GetSlot() {
 		return ignore("GOSSIP-PREVIEW-2", rule.WrongRouteSlot, "slot=%d, expected %d or the next, above the head's slot=%d", preview.Slot, clockSlot,
@@ -152,7 +154,8 @@ func (n *Node) validatePreview(signed *types.SignedPreview) Verdict {
 		isRepeated = isRepeated || accepted.Sequence == preview.Sequence
 	}
 	if isRepeated || uint64(partCount)*types.TransfersPerPart > core.GetBlockLimit(n.Store.Config) {
-		return ignore("GOSSIP-PREVIEW-4", rule.Duplicate, "sequence=%d and %d parts in all, expected a new sequence within the block limit", preview.Sequence, partCount)
+		return ignore("GOSSIP-PREVIEW-4", rule.Duplicate, "sequence=%d and %d parts in all, expected a new sequence within the block limit",
+			preview.Sequence, partCount)
 	}
 	if !types.VerifyEd(signed.PublicKey, preview, n.Store.GenesisRoot, signed.Signature) {
 		return reject("GOSSIP-PREVIEW-5", rule.BadPreview, "the signature does not verify under public_key=%s", signed.PublicKey)

@@ -189,7 +189,8 @@ func (n *Node) checkSigners(f frame, sets types.Sets) error {
 			return rule.Errorf("GRID-FRAME-4", rule.WrongCertificateBits, "group=%d, expected a committee entry", f.vote.GroupID)
 		}
 		if !n.Config.IsDevelopment && (committee[index].Member != n.member || linkMember != n.member) {
-			return rule.Errorf("GRID-FRAME-5", rule.WrongMember, "a vote of member=%d from member=%d, expected %d for both", committee[index].Member, linkMember, n.member)
+			return rule.Errorf("GRID-FRAME-5", rule.WrongMember, "a vote of member=%d from member=%d, expected %d for both",
+				committee[index].Member, linkMember, n.member)
 		}
 	case KindSum, KindCertificate:
 		if err := checkBits(f, sets); err != nil {

@@ -67,7 +67,8 @@ func (s viewSampler) drawPeer(view readiness.View) readiness.Peer {
 }
 
 func (s viewSampler) drawReport(view readiness.View) readiness.Report {
-	report := readiness.Report{ClockMs: view.NowMs, Head: view.Head, FinalizedHorizon: view.FinalizedHorizon, IsReady: s.IntN(3) != 0, HeadState: readiness.HeadKnown}
+	report := readiness.Report{ClockMs: view.NowMs, Head: view.Head, FinalizedHorizon: view.FinalizedHorizon,
+		IsReady: s.IntN(3) != 0, HeadState: readiness.HeadKnown}
 	headSlot := view.Head.Position.GetSlot()
 	if s.isNoisy() {
 		report.ClockMs -= []int64{-2001, 2000, 2001, 5000, 5001, 16000}[s.IntN(6)]

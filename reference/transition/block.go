@@ -85,7 +85,8 @@ func CompleteBlock(chain consensus.Chain, parent consensus.Snapshot, block *type
 // CheckVersion fails if this program lacks the version of a block at slot on parent (STF-VERSION-2).
 func CheckVersion(parent *types.StateCore, slot uint64) error {
 	if version := parent.GetVersion(slot); version > types.LatestVersion {
-		return rule.Errorf("STF-VERSION-2", rule.UnsupportedVersion, "slot=%d has protocol version=%d, expected at most %d; install a newer program", slot, version, types.LatestVersion)
+		return rule.Errorf("STF-VERSION-2", rule.UnsupportedVersion, "slot=%d has protocol version=%d, expected at most %d; install a newer program",
+			slot, version, types.LatestVersion)
 	}
 	return nil
 }
@@ -163,7 +164,8 @@ func (t *blockTransition) checkCommitments(stateRoot types.Root) error {
 	expected := consensus.SummarizeState(header, t.state, stateRoot)
 	if header.Height != expected.Height || header.JustifiedPosition != expected.JustifiedPosition || header.SetsRoot != expected.SetsRoot ||
 		header.RecentRootsRoot != expected.RecentRootsRoot {
-		return rule.Errorf("STF-POST-1", rule.WrongHeaderSummary, "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %s, %s), expected (%d, %d, %s, %s)",
+		return rule.Errorf("STF-POST-1", rule.WrongHeaderSummary,
+			"(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %s, %s), expected (%d, %d, %s, %s)",
 			header.Height, header.JustifiedPosition, header.SetsRoot, header.RecentRootsRoot,
 			expected.Height, expected.JustifiedPosition, expected.SetsRoot, expected.RecentRootsRoot)
 	}

@@ -26,7 +26,8 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 	}
 	groupCount, validatorCount := len(t.core.Groups)+len(change.Added), len(t.state.Validators)+len(newValidators)
 	if groupCount > types.MaxGroups || validatorCount > types.MaxValidators {
-		return rule.Errorf("GOV-SET-4", rule.RegistryFull, "group count=%d and validator count=%d, expected at most %d and %d", groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
+		return rule.Errorf("GOV-SET-4", rule.RegistryFull, "group count=%d and validator count=%d, expected at most %d and %d",
+			groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
 	}
 
 	usedKeys := map[types.BLSKey]bool{}
@@ -61,7 +62,8 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 	}
 
 	if len(newSet) == 0 || !t.isPooledOperation && !t.signers.HoldTwoThirds(newSet) {
-		return rule.Errorf("GOV-SET-7", rule.NewSetNotLive, "the block has %d signers, expected them to hold two thirds of a non-empty new set (%d groups)", len(t.signers), len(newSet))
+		return rule.Errorf("GOV-SET-7", rule.NewSetNotLive, "the block has %d signers, expected them to hold two thirds of a non-empty new set (%d groups)",
+			len(t.signers), len(newSet))
 	}
 	sets.Pending = newSet
 	t.core.PendingPosition = t.core.Position

@@ -32,7 +32,8 @@ func (t *blockTransition) processTransfers() error {
 			return rule.Errorf("STF-TRANSFER-4", rule.WrongNonce, "transfers[%d].nonce=%d, expected %d", index, transfer.Nonce, sender.Nonce)
 		}
 		if transfer.PreviousHash != sender.PreviousHash {
-			return rule.Errorf("STF-TRANSFER-5", rule.WrongPreviousHash, "transfers[%d].previous_hash=%#x, expected %#x", index, transfer.PreviousHash, sender.PreviousHash)
+			return rule.Errorf("STF-TRANSFER-5", rule.WrongPreviousHash, "transfers[%d].previous_hash=%#x, expected %#x",
+				index, transfer.PreviousHash, sender.PreviousHash)
 		}
 		result := t.applyTransfer(transfer)
 		if t.isProposal {

@@ -39,7 +39,8 @@ type replayStep struct {
 // It accepts what ApplyBlock accepts, but copies and hashes only the accounts that changed, verifies the transfers of many
 // blocks in one batch, and runs execution, hashing and verification of successive blocks concurrently.
 // It iterates blocks on another goroutine.
-func Replay(genesis *types.Genesis, blocks iter.Seq2[*types.SignedBlock, error], visit func(consensus.Snapshot, []AccountChange) error) (consensus.Snapshot, error) {
+func Replay(genesis *types.Genesis, blocks iter.Seq2[*types.SignedBlock, error],
+	visit func(consensus.Snapshot, []AccountChange) error) (consensus.Snapshot, error) {
 	if visit == nil {
 		visit = func(consensus.Snapshot, []AccountChange) error { return nil }
 	}

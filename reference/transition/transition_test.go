@@ -66,7 +66,8 @@ func TestReplay(t *testing.T) {
 	b := builder.New(1, layout)
 	first := b.Extend(b.Origin, 1, types.BlockBody{})
 	// This many signatures are verified in parallel.
-	tip := b.ExtendCertified(first, 3, types.BlockBody{Transfers: b.ChainTransfers(first.State, slices.Repeat([]types.Transfer{builder.NewTransfer(0, 1, 4)}, 300)...)})
+	tip := b.ExtendCertified(first, 3, types.BlockBody{Transfers: b.ChainTransfers(first.State,
+		slices.Repeat([]types.Transfer{builder.NewTransfer(0, 1, 4)}, 300)...)})
 
 	var balances []uint64
 	_, err := transition.Replay(b.Genesis, yieldBlocks(b.GetAncestry(tip), nil), func(snapshot consensus.Snapshot, _ []transition.AccountChange) error {

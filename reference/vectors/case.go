@@ -31,7 +31,8 @@ func NewCase(name string, input Input) Case {
 
 // AssembleCase is NewCase for an input that has already been run.
 func AssembleCase(name string, input Input, expected any, failures Failures) Case {
-	return Case{Name: name, Kind: input.Kind(), Passes: []string{}, Fails: append([]string{}, failures...), Input: encodeJSON(input), Expected: encodeJSON(expected)}
+	return Case{Name: name, Kind: input.Kind(), Passes: []string{}, Fails: append([]string{}, failures...),
+		Input: encodeJSON(input), Expected: encodeJSON(expected)}
 }
 
 func encodeJSON(value any) json.RawMessage {

@@ -52,7 +52,8 @@ func (r *TransitionRun) ApplyBlock(block Bytes) string {
 		return code
 	}
 	r.Head = snapshot
-	r.results = append(r.results, Object{"block_root": snapshot.Block.Root(), "state_root": snapshot.Block.Header.StateRoot, "state_sha256": hashEncoding(snapshot.State)})
+	r.results = append(r.results, Object{"block_root": snapshot.Block.Root(),
+		"state_root": snapshot.Block.Header.StateRoot, "state_sha256": hashEncoding(snapshot.State)})
 	return code
 }
 

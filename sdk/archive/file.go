@@ -110,7 +110,8 @@ func ReadFile(content io.ReaderAt, entry FileEntry, genesisRoot types.Root) (*Fi
 	for index, block := range file.Blocks {
 		position := block.Signed.Header.Position
 		if position.IsBefore(from) || !position.IsBefore(file.Range.End) || block.BodyBytes > maxBodyBytes {
-			return nil, describeDamage("blocks[%d] has position=%d and body_bytes=%d, expected a position from %d to before %d", index, position, block.BodyBytes, from, file.Range.End)
+			return nil, describeDamage("blocks[%d] has position=%d and body_bytes=%d, expected a position from %d to before %d",
+				index, position, block.BodyBytes, from, file.Range.End)
 		}
 		from = position.GetSuccessor()
 		file.offsets = append(file.offsets, file.offsets[index]+int64(block.BodyBytes))

@@ -127,7 +127,8 @@ func DecodeManifest(encoded []byte, genesisRoot types.Root) (*Manifest, error) {
 	end := FirstPosition
 	for index, entry := range manifest.Files {
 		if !entry.Range.isValid() || entry.Range.From.IsBefore(end) || entry.Size > maxFileBytes {
-			return nil, describeDamage("files[%d] has from=%d, end=%d and size=%d, expected a range from position=%d on", index, entry.Range.From, entry.Range.End, entry.Size, end)
+			return nil, describeDamage("files[%d] has from=%d, end=%d and size=%d, expected a range from position=%d on",
+				index, entry.Range.From, entry.Range.End, entry.Size, end)
 		}
 		end = entry.Range.End
 	}

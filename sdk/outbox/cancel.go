@@ -80,7 +80,8 @@ func (g *sendGate) resolveUncomparedPayments(ctx context.Context) error {
 			return err
 		}
 		if hasRefreshed {
-			return fmt.Errorf("%w: %d queued UETRs were used by accounts that the node does not have yet; wait for a node that is current", sdk.ErrInconclusive, remainingCount)
+			return fmt.Errorf("%w: %d queued UETRs were used by accounts that the node does not have yet; wait for a node that is current",
+				sdk.ErrInconclusive, remainingCount)
 		}
 		if err := g.refreshOwners(ctx); err != nil {
 			return err

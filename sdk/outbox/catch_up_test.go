@@ -58,7 +58,8 @@ func TestNothingIsSentDuringACatchUp(t *testing.T) {
 					}
 					return slowLink.RoundTrip(request)
 				})
-				nodes, err := sdk.NewPool([]string{f.Nodes[0].URL()}, sdk.Options{Transport: link, GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, link).GetVerifier(), OwnNodeCount: 1})
+				nodes, err := sdk.NewPool([]string{f.Nodes[0].URL()},
+					sdk.Options{Transport: link, GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, link).GetVerifier(), OwnNodeCount: 1})
 				f.requireNoError(err)
 				box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Nodes: nodes})
 				f.finalize(box, unpaidPayments)
@@ -138,7 +139,8 @@ func TestFailedReadRenewsTheSendCheck(t *testing.T) {
 	t.Parallel()
 	runOnVersion2(t, func(f *fixture) {
 		f.sleepUntilSlot(1)
-		nodes, err := sdk.NewPoolFromClients([]*sdk.Client{f.Nodes[0].NewClient()}, sdk.Options{GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, f.Network).GetVerifier(), OwnNodeCount: 1})
+		nodes, err := sdk.NewPoolFromClients([]*sdk.Client{f.Nodes[0].NewClient()},
+			sdk.Options{GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, f.Network).GetVerifier(), OwnNodeCount: 1})
 		f.requireNoError(err)
 		nodes.GetVerifier().SetClock(nil)
 		box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Nodes: nodes})

@@ -67,14 +67,16 @@ func newComponents(env *environment, followNodes func()) (c components) {
 		earlyCancellations: map[UETR]bool{},
 	}
 	c.finalizer = &finalizer{
-		environment: env, payments: c.payments, outgoing: c.outgoing, writer: c.writer, gate: c.gate, scheduler: c.scheduler, session: c.session, sequencer: c.sequencer, head: c.head, deliveries: c.deliveries,
+		environment: env, payments: c.payments, outgoing: c.outgoing, writer: c.writer, gate: c.gate, scheduler: c.scheduler,
+		session: c.session, sequencer: c.sequencer, head: c.head, deliveries: c.deliveries,
 	}
 	c.supervisor = &supervisor{
 		environment: env, payments: c.payments, gate: c.gate, scheduler: c.scheduler, session: c.session, head: c.head, answers: c.answers, deliveries: c.deliveries,
 	}
 	c.lag = &lagMonitor{environment: env, payments: c.payments, writer: c.writer, session: c.session, trigger: newSignal()}
 	c.submitter = &submitter{
-		environment: env, payments: c.payments, querier: c.querier, writer: c.writer, gate: c.gate, scheduler: c.scheduler, session: c.session, sequencer: c.sequencer, head: c.head,
+		environment: env, payments: c.payments, querier: c.querier, writer: c.writer, gate: c.gate,
+		scheduler: c.scheduler, session: c.session, sequencer: c.sequencer, head: c.head,
 		answers: c.answers, lag: c.lag,
 	}
 	c.incoming = newIncomingReader(env, func(uetr UETR, sender uint64) bool { return c.payments.findQueued(uetr, sender) != nil })

@@ -111,12 +111,13 @@ func TestOneFailureAfterASlowNodeIsNoOutage(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.installSlowDevice(&slowDevice{failurePeriod: 100, callCount: 99})
 		recoveryTime := time.Now().Add(6 * time.Second)
-		box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Members: []uint64{0}, Nodes: f.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
-			if strings.Contains(request.URL.Path, "/finality_proofs/") {
-				_ = sdk.Sleep(request.Context(), time.Until(recoveryTime)) // RoundTrip tests the context.
-			}
-			return f.RoundTrip(request)
-		}))})
+		box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Members: []uint64{0},
+			Nodes: f.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+				if strings.Contains(request.URL.Path, "/finality_proofs/") {
+					_ = sdk.Sleep(request.Context(), time.Until(recoveryTime)) // RoundTrip tests the context.
+				}
+				return f.RoundTrip(request)
+			}))})
 		defer f.runHealthySlots()()
 		f.acknowledge(box, newDigestBatch(1))
 	})

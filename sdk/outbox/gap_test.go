@@ -53,7 +53,8 @@ func (f *fixture) requireGapRefusal(box *outbox.Outbox, batch []outbox.Payment) 
 }
 
 func (f *fixture) newPoolWithoutOwnNode() *sdk.Pool {
-	nodes, err := sdk.NewPoolFromClients([]*sdk.Client{f.Nodes[0].NewClient()}, sdk.Options{GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, f.Network).GetVerifier()})
+	nodes, err := sdk.NewPoolFromClients([]*sdk.Client{f.Nodes[0].NewClient()},
+		sdk.Options{GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, f.Network).GetVerifier()})
 	f.requireNoError(err)
 	return nodes
 }

@@ -71,7 +71,8 @@ func (r *incomingReader) readGaps(ctx context.Context) error {
 			gap.End = earliest
 		}
 		for _, archived := range history.ArchivedRanges {
-			err = errors.Join(err, r.readArchivedBlocks(ctx, sdk.PositionRange{From: types.MaxPosition(gap.From, archived.From), End: types.MinPosition(gap.End, archived.End)}))
+			err = errors.Join(err, r.readArchivedBlocks(ctx,
+				sdk.PositionRange{From: types.MaxPosition(gap.From, archived.From), End: types.MinPosition(gap.End, archived.End)}))
 		}
 	}
 	return err

@@ -111,7 +111,8 @@ type receipt struct {
 func (o *Outbox) WaitForBeneficiaryOutcome(ctx context.Context, payment InstantPayment, deadline time.Time) (InstantOutcome, error) {
 	progress, owners := &o.incoming.progress, o.verifier.GetOwners()
 	if max(payment.Terms.Sender, payment.Terms.Recipient) >= owners.GetAccountCount() {
-		return InstantOutcome{}, fmt.Errorf("%w: sender=%d and recipient=%d, expected both below %d", ErrUnknownAccount, payment.Terms.Sender, payment.Terms.Recipient, owners.GetAccountCount())
+		return InstantOutcome{}, fmt.Errorf("%w: sender=%d and recipient=%d, expected both below %d",
+			ErrUnknownAccount, payment.Terms.Sender, payment.Terms.Recipient, owners.GetAccountCount())
 	}
 	if slices.Contains(o.options.Members, owners.GetMember(payment.Terms.Sender)) {
 		progress = &o.outgoing.progress

@@ -75,7 +75,8 @@ func TestInstantPaymentOvertakesUnsignedPayments(t *testing.T) {
 		f.requireStates(stored, beneficiary, payment, outbox.InstantSettled, outbox.InstantSettled)
 		transfers := f.listTransfers()
 		claim, paid := transfers[0], transfers[1]
-		if !sdk.IsInstantClaim(claim.Amount, claim.ExpirySlot) || outbox.UETR(paid.Reference) != payment.Terms.UETR || claim.Writer != paid.Writer || claim.CheckedHeight != paid.CheckedHeight {
+		if !sdk.IsInstantClaim(claim.Amount, claim.ExpirySlot) || outbox.UETR(paid.Reference) != payment.Terms.UETR ||
+			claim.Writer != paid.Writer || claim.CheckedHeight != paid.CheckedHeight {
 			f.t.Fatalf("first transfers=%+v, expected the claim and its payment with one stamp", transfers[:2])
 		}
 	})

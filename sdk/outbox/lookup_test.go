@@ -100,7 +100,8 @@ func TestOtherMemberIsNeverAdopted(t *testing.T) {
 			}
 		},
 		"lying_node": func(f *fixture, box *outbox.Outbox) {
-			refuse, misattribute := replaceInResponses("/v1/transfers", `"status":"pending"`, `"error":"nonce_reused"`), replaceInResponses("/accounts/0", `"member":"0"`, `"member":"2"`)
+			refuse, misattribute := replaceInResponses("/v1/transfers", `"status":"pending"`, `"error":"nonce_reused"`),
+				replaceInResponses("/accounts/0", `"member":"0"`, `"member":"2"`)
 			f.setEveryBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
 				return misattribute.AlterResponse(path, refuse.AlterResponse(path, body))
 			}})

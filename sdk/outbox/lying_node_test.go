@@ -64,7 +64,8 @@ func TestNodeWithAFalseHeadIsLeft(t *testing.T) {
 				fork := sdktest.NewNetwork(1, 1)
 				box := f.openThrough(f.newPath(), 0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
 					path := request.URL.Path
-					isForked := strings.Contains(path, "/v1/transfers") || strings.HasSuffix(path, "/headers/head") || strings.Contains(path, "/blocks/") || strings.HasSuffix(path, "/events")
+					isForked := strings.Contains(path, "/v1/transfers") || strings.HasSuffix(path, "/headers/head") ||
+						strings.Contains(path, "/blocks/") || strings.HasSuffix(path, "/events")
 					if isForked && strings.HasPrefix(request.URL.String(), f.Nodes[0].URL()) {
 						response, err := fork.RoundTrip(request)
 						if err != nil || response.StatusCode != http.StatusNotFound {

@@ -79,7 +79,8 @@ type Outbox struct {
 
 // Open opens or creates the outbox file at path, and converts a file of an earlier format. The caller closes the outbox.
 func Open(path string, options Options) (*Outbox, error) {
-	if options.Nodes == nil || options.Nodes.GetGenesisRoot() == (types.Root{}) || options.Nodes.GetVerifier() == nil || options.Keys == nil || options.Config.SlotDurationMs == 0 {
+	if options.Nodes == nil || options.Nodes.GetGenesisRoot() == (types.Root{}) ||
+		options.Nodes.GetVerifier() == nil || options.Keys == nil || options.Config.SlotDurationMs == 0 {
 		return nil, errors.New("incomplete outbox options, expected Config, Keys, and Nodes with a GenesisRoot and a Verifier")
 	}
 	if len(options.Members) > 0 && slices.Max(options.Members) >= types.MaxMembers {

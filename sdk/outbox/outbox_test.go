@@ -346,7 +346,8 @@ func TestOpenRefusesAnotherChainAndDamage(t *testing.T) {
 		path, other, payment := f.newPath(), sdktest.NewNetwork(2, 1), outbox.Payment{UETR: outbox.UETR{1}, Amount: 0x1122334455}
 		_, err := f.open(path, 0).Enqueue(f.t.Context(), []outbox.Payment{payment})
 		f.requireNoError(err)
-		if _, err := outbox.Open(path, outbox.Options{Config: other.Config, Nodes: other.NewPool(0, other), Keys: other}); err == nil || !strings.Contains(err.Error(), "genesis_root") {
+		if _, err := outbox.Open(path, outbox.Options{Config: other.Config, Nodes: other.NewPool(0, other), Keys: other}); err == nil ||
+			!strings.Contains(err.Error(), "genesis_root") {
 			f.t.Errorf("error=%v, expected another genesis_root", err)
 		}
 		content, err := os.ReadFile(path)

@@ -20,7 +20,8 @@ func (f *fixture) openCurrentOutbox(transport http.RoundTripper) *outbox.Outbox 
 
 func (f *fixture) openCurrentOutboxWith(transport http.RoundTripper, hooks outbox.Testing) *outbox.Outbox {
 	f.sleepUntilSlot(1)
-	nodes, err := sdk.NewPool([]string{f.Nodes[0].URL()}, sdk.Options{Transport: transport, GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, transport).GetVerifier(), OwnNodeCount: 1})
+	nodes, err := sdk.NewPool([]string{f.Nodes[0].URL()},
+		sdk.Options{Transport: transport, GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, transport).GetVerifier(), OwnNodeCount: 1})
 	f.requireNoError(err)
 	nodes.GetVerifier().SetClock(nil)
 	box := f.openWith(f.newPath(), outbox.Options{DeliverAll: true, Nodes: nodes, Testing: hooks})

@@ -241,13 +241,15 @@ func TestLookupFindsBothDirectionsAndNeverPays(t *testing.T) {
 		ctx, cancel := context.WithTimeout(f.t.Context(), 5*time.Second)
 		defer cancel()
 		_, waitError := sender.WaitFor(ctx, batch[1:], outbox.StageAcknowledged)
-		if results, err := sender.Lookup(f.t.Context(), batch[1].UETR); waitError == nil || err != nil || results[0].Status != sdk.StatusPending || !results[0].IsOutgoing {
+		if results, err := sender.Lookup(f.t.Context(), batch[1].UETR); waitError == nil ||
+			err != nil || results[0].Status != sdk.StatusPending || !results[0].IsOutgoing {
 			f.t.Errorf("results=%+v and errors %v and %v, expected a payment that stays queued", results, waitError, err)
 		}
 
 		receiver := f.openWith(f.newPath(), outbox.Options{Members: []uint64{1}})
 		results, err := receiver.Lookup(f.t.Context(), batch[0].UETR)
-		if err != nil || len(results) != 1 || results[0].Payment != batch[0] || results[0].Status != sdk.StatusSettled || results[0].IsOutgoing || !results[0].IsIncoming {
+		if err != nil || len(results) != 1 || results[0].Payment != batch[0] ||
+			results[0].Status != sdk.StatusSettled || results[0].IsOutgoing || !results[0].IsIncoming {
 			f.t.Fatalf("results=%+v and error=%v, expected the settled incoming payment", results, err)
 		}
 		if _, err := receiver.Lookup(f.t.Context(), batch[1].UETR); !errors.Is(err, outbox.ErrUnknownUETR) {

@@ -68,7 +68,9 @@ func (s *nodeSession) useNode(client *sdk.Client) {
 	s.nodeNumber++
 	s.changeSequence = s.payments.lastSequence
 	s.node, s.idleSlotCount, s.omission, s.batchLimit = client, 0, omission{}, maxSubmitBatch
-	oldestFirst := slices.SortedFunc(maps.Values(s.payments.queues), func(a, b *senderQueue) int { return cmp.Compare(a.getOldestSequence(), b.getOldestSequence()) })
+	oldestFirst := slices.SortedFunc(maps.Values(s.payments.queues), func(a, b *senderQueue) int {
+		return cmp.Compare(a.getOldestSequence(), b.getOldestSequence())
+	})
 	for _, q := range oldestFirst {
 		q.needsProbe = true
 		s.scheduler.rewindQueue(q, q.includedCount)

@@ -127,7 +127,8 @@ func parseUint(text string) uint64 {
 }
 
 func (n *Node) serveGenesis(*http.Request) any {
-	return object{"data": object{"genesis_time": fmt.Sprint(n.network.Config.GenesisTime), "genesis_validators_root": n.network.GenesisRoot, "genesis_fork_version": "0x00000001"}}
+	return object{"data": object{"genesis_time": fmt.Sprint(n.network.Config.GenesisTime),
+		"genesis_validators_root": n.network.GenesisRoot, "genesis_fork_version": "0x00000001"}}
 }
 
 // serveIdentity says that every node belongs to member 0.
@@ -227,7 +228,8 @@ func serveHeader(_ *http.Request, snapshot consensus.Snapshot, isFinalized bool)
 	delete(message, "proposer")
 	setPosition(message, "", snapshot.Block.Header.Position)
 	setPosition(message, "justified_", snapshot.Block.Header.JustifiedPosition)
-	return wrapData(object{"root": snapshot.Block.Root(), "canonical": true, "header": object{"message": message, "signature": ssz.FormatHex(snapshot.Block.Signature[:])}}, isFinalized)
+	return wrapData(object{"root": snapshot.Block.Root(), "canonical": true,
+		"header": object{"message": message, "signature": ssz.FormatHex(snapshot.Block.Signature[:])}}, isFinalized)
 }
 
 func serveBlock(_ *http.Request, snapshot consensus.Snapshot, _ bool) any {

@@ -31,7 +31,8 @@ func (n *Network) NewPool(firstIndex int, transport http.RoundTripper) *sdk.Pool
 	}
 	verifier := sdk.NewVerifierFromGenesis(n.Chain, n.builder.Origin.State)
 	verifier.SetClock(n.GetSlotAt)
-	pool, err := sdk.NewPool(nodeURLs, sdk.Options{Transport: transport, GenesisRoot: n.GenesisRoot, Verifier: verifier, OwnNodeCount: len(n.Nodes), Archive: n.Archive})
+	pool, err := sdk.NewPool(nodeURLs, sdk.Options{Transport: transport, GenesisRoot: n.GenesisRoot,
+		Verifier: verifier, OwnNodeCount: len(n.Nodes), Archive: n.Archive})
 	if err != nil {
 		panic(err)
 	}

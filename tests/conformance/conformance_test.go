@@ -38,7 +38,8 @@ func runSuite(t *testing.T, program string) {
 		t.Run(result.Name, func(t *testing.T) {
 			t.Logf("%.1f s", result.ElapsedSeconds)
 			if len(result.Failures) > 0 {
-				t.Errorf("%s\nlogs: %s\nto repeat: puddlewick conformance --client %s --case %s", strings.Join(result.Failures, "\n"), result.LogDirectory, program, result.Name)
+				t.Errorf("%s\nlogs: %s\nto repeat: puddlewick conformance --client %s --case %s",
+					strings.Join(result.Failures, "\n"), result.LogDirectory, program, result.Name)
 			}
 		})
 	}

@@ -34,7 +34,8 @@ func waitForDashboardURL(s *shell.Shell) string {
 
 func TestDevnetWithOutbox(t *testing.T) {
 	s := shell.New(t)
-	s.Run("devnet up --dir net --detach --nodes 6 --members 6 --validators 60 --accounts 200 --slot-duration 500ms --slots-per-epoch 8 --clients " + strings.Join(s.Clients, ","))
+	s.Run("devnet up --dir net --detach --nodes 6 --members 6 --validators 60 --accounts 200 --slot-duration 500ms --slots-per-epoch 8 --clients " +
+		strings.Join(s.Clients, ","))
 	s.RunAtCleanup("devnet down --dir net")
 	s.Start("dashboard", "puddlewick dashboard --devnet net --listen 127.0.0.1:0")
 	b := openBrowser(s, waitForDashboardURL(s))
@@ -85,12 +86,14 @@ func TestRealNetworkWithTLSAndGateway(t *testing.T) {
 	c.Run("transfer send --from 0 --to 1 --amount 1234 --key alder/accounts --outbox outbox.db --uetr " + paidUETR + " " + online)
 	gatewayAddress := fmt.Sprint("127.0.0.1:", c.ReservePort())
 	c.Must(os.WriteFile(c.GetPath("caller.token"), []byte(strings.Repeat("0123456789abcdef", 4)), 0o600))
-	c.Start("gateway", fmt.Sprintf("puddlewick gateway --listen %s --caller-token-file caller.token --member 0 --key alder/accounts --outbox gateway.db %s", gatewayAddress, online))
+	c.Start("gateway", fmt.Sprintf("puddlewick gateway --listen %s --caller-token-file caller.token --member 0 --key alder/accounts --outbox gateway.db %s",
+		gatewayAddress, online))
 	c.WaitUntil("the gateway answers", func() bool {
 		_, err := c.Try(fmt.Sprintf("transfer status %s --gateway http://%s --caller-token-file caller.token %s", paidUETR, gatewayAddress, online))
 		return err == nil
 	})
-	dashboardLine := fmt.Sprintf("puddlewick dashboard --listen 127.0.0.1:%d --gateway http://%s --caller-token-file caller.token %s", c.ReservePort(), gatewayAddress, online)
+	dashboardLine := fmt.Sprintf("puddlewick dashboard --listen 127.0.0.1:%d --gateway http://%s --caller-token-file caller.token %s",
+		c.ReservePort(), gatewayAddress, online)
 	killDashboard := c.Start("dashboard", dashboardLine)
 	b := openBrowser(c.Shell, waitForDashboardURL(c.Shell))
 	b.waitForText("#ready", "3 of 3")

@@ -32,7 +32,8 @@ func TestResultUpdatesAfterItsSelectionEnds(t *testing.T) {
 // Only node 5 holds the transfer, and a search first asks nodes 0 to 2.
 func TestOpenResultFollowsAPendingTransferThroughAnOutage(t *testing.T) {
 	s := shell.New(t)
-	s.Run("devnet up --dir net --detach --nodes 6 --members 6 --validators 60 --accounts 200 --slot-duration 500ms --slots-per-epoch 8 --clients " + strings.Join(s.Clients, ","))
+	s.Run("devnet up --dir net --detach --nodes 6 --members 6 --validators 60 --accounts 200 --slot-duration 500ms --slots-per-epoch 8 --clients " +
+		strings.Join(s.Clients, ","))
 	s.RunAtCleanup("devnet down --dir net")
 	s.Start("dashboard", "puddlewick dashboard --devnet net --listen 127.0.0.1:0")
 	b := openBrowser(s, waitForDashboardURL(s))

@@ -133,7 +133,8 @@ func (d *businessDay) startGateway(name string, member *consortium.Member, node 
 
 // runClient runs the TypeScript program, which `make test-interop` builds.
 func (d *businessDay) runClient(action string, member *consortium.Member, report any, urls ...string) error {
-	command := exec.CommandContext(d.Ctx, "node", append([]string{"client/build/main.js", action, d.GetPath("jobs.json"), d.GetPath(member.Name + "/caller.token")}, urls...)...)
+	command := exec.CommandContext(d.Ctx, "node",
+		append([]string{"client/build/main.js", action, d.GetPath("jobs.json"), d.GetPath(member.Name + "/caller.token")}, urls...)...)
 	command.Env, command.Stderr = append(os.Environ(), "NODE_EXTRA_CA_CERTS="+d.GetPath(member.CAPath)), d.Output()
 	output, err := command.Output()
 	if err != nil {
@@ -211,7 +212,8 @@ func (d *businessDay) checkReceiver(url string) {
 			d.Fatalf("message %d: match=%+v, expected %s for uetr=%s", index, match, expected, job.UETR)
 		}
 	}
-	lookup := fmt.Sprintf("%s %s --sender 0 --gateway %s --caller-token-file %s/caller.token --gateway-ca-file %s", d.jobs[1].UETR, d.receiver.GetOnlineFlags(), url, d.receiver.Name, d.receiver.CAPath)
+	lookup := fmt.Sprintf("%s %s --sender 0 --gateway %s --caller-token-file %s/caller.token --gateway-ca-file %s",
+		d.jobs[1].UETR, d.receiver.GetOnlineFlags(), url, d.receiver.Name, d.receiver.CAPath)
 	d.Run("receipt get --output payment.receipt " + lookup)
 	for _, line := range []string{"transfer status " + lookup, "receipt verify payment.receipt --network-dir " + consortium.NetworkPath} {
 		if output := d.Run(line); !strings.Contains(output, "settled") || !strings.Contains(output, d.jobs[1].UETR) {

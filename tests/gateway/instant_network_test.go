@@ -164,7 +164,8 @@ func (n *instantNetwork) checkOutcomes(payment instantbank.Payment) (first insta
 		}
 		for _, other := range []instantbank.Outcome{paid, received} {
 			if err == nil && (other.Status != first.Status || other.TransferID != first.TransferID || other.Status == "ACSC" && item == nil) {
-				err = fmt.Errorf("uetr=%s: gateway %d gives the payer %+v and the beneficiary %+v for item=%v, expected %+v", payment.UETR, index, paid, received, item, first)
+				err = fmt.Errorf("uetr=%s: gateway %d gives the payer %+v and the beneficiary %+v for item=%v, expected %+v",
+					payment.UETR, index, paid, received, item, first)
 			}
 		}
 		if err != nil {
@@ -182,7 +183,8 @@ func (n *instantNetwork) answerWithFalseCode(t *testing.T) {
 	verifier, err := sdk.NewVerifier(directory.Network)
 	requireNoError(t, err)
 	endpoint, err := peer.NewEndpoint(peer.Options{
-		GenesisRoot: directory.GenesisRoot, Rate: peer.DefaultRate, Logger: slog.New(slog.DiscardHandler), Listener: listener, DirectoryPath: filepath.Join(n.Directory, "peers-0"),
+		GenesisRoot: directory.GenesisRoot, Rate: peer.DefaultRate, Logger: slog.New(slog.DiscardHandler),
+		Listener: listener, DirectoryPath: filepath.Join(n.Directory, "peers-0"),
 		Identities: []peer.Identity{peer.IssueIdentity(devnet.NewIssuer(directory, faultyBeneficiaryMember))},
 		FetchRegistry: func(ctx context.Context) (*types.StateCore, error) {
 			manifest, err := verifier.GetFinalizedManifest(ctx, n.Clients[0])
@@ -196,7 +198,8 @@ func (n *instantNetwork) answerWithFalseCode(t *testing.T) {
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
-		if err := endpoint.Serve(t.Context(), http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, `{"code":"7"}`) })); err != nil {
+		if err := endpoint.Serve(t.Context(),
+			http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, `{"code":"7"}`) })); err != nil {
 			t.Error(err)
 		}
 	})

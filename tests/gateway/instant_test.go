@@ -57,7 +57,8 @@ func (n *instantNetwork) racePaymentsWithVoids(t *testing.T) {
 				return err
 			}
 			outcome, err := n.checkOutcomes(payment)
-			if expected := map[string]string{"ACSC": `"settled"`, "RJCT": `"expired"`}[outcome.Status]; err == nil && (expected == "" || !strings.Contains(string(decision), expected)) {
+			if expected := map[string]string{"ACSC": `"settled"`, "RJCT": `"expired"`}[outcome.Status]; err == nil &&
+				(expected == "" || !strings.Contains(string(decision), expected)) {
 				return fmt.Errorf("outcome=%+v, but the cancellation has answered %s", outcome, decision)
 			}
 			return err
@@ -110,7 +111,8 @@ func (n *instantNetwork) acceptTwoContents(t *testing.T) {
 // payWithoutAcceptance has a payer that asks, loses the acceptance, and then pays nothing, or plain transfers.
 func (n *instantNetwork) payWithoutAcceptance(t *testing.T) {
 	payer, beneficiary := n.banks[faultyPayerMember], n.banks[beneficiaryMember]
-	unpaid, unclaimed, underpaid := newInstantPayment(faultyPayerMember, beneficiaryMember), newInstantPayment(faultyPayerMember, beneficiaryMember), newInstantPayment(faultyPayerMember, beneficiaryMember)
+	unpaid, unclaimed, underpaid := newInstantPayment(faultyPayerMember, beneficiaryMember),
+		newInstantPayment(faultyPayerMember, beneficiaryMember), newInstantPayment(faultyPayerMember, beneficiaryMember)
 	payments, killed := []instantbank.Payment{unpaid, unclaimed, underpaid}, make(chan struct{})
 	var requests sync.WaitGroup
 	for _, payment := range payments {
@@ -154,7 +156,8 @@ func (n *instantNetwork) raceReturns(t *testing.T) {
 	var outcomes [2]instantbank.Outcome
 	for index := range outcomes {
 		group.Go(func() (err error) {
-			outcomes[index], err = n.banks[beneficiaryMember].SelectGateway(index).WaitForOutcome(n.Ctx, formatReturnLine(payment, index+1), payment.FormatReturn(payment.Amount*60/100))
+			outcomes[index], err = n.banks[beneficiaryMember].SelectGateway(index).WaitForOutcome(n.Ctx,
+				formatReturnLine(payment, index+1), payment.FormatReturn(payment.Amount*60/100))
 			return err
 		})
 	}

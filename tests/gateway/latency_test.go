@@ -73,7 +73,8 @@ func startLatencyTarget(b *testing.B, directory *devnetdir.Directory) *latencyTa
 		keys[account] = directory.Seed.DeriveAccountKey(account)
 	}
 	config, members := directory.Network.Config, []uint64{0}
-	target.outbox, err = outbox.Open(filepath.Join(b.TempDir(), "outbox.db"), outbox.Options{Config: config, Nodes: nodes, Keys: keys, Members: members, DeliverAll: true})
+	target.outbox, err = outbox.Open(filepath.Join(b.TempDir(), "outbox.db"),
+		outbox.Options{Config: config, Nodes: nodes, Keys: keys, Members: members, DeliverAll: true})
 	requireNoError(b, err)
 	b.Cleanup(func() { target.outbox.Close() })
 
@@ -137,7 +138,8 @@ func BenchmarkAddedLatency(b *testing.B) {
 			}
 			time.Sleep(time.Until(intendedAt))
 			group.Go(func() error {
-				status, err := target.sendPayment(ctx, gatewayapi.Order{Sender: row.Sender * directory.MemberCount, Recipient: row.Recipient, Amount: row.Amount}, path == "direct")
+				status, err := target.sendPayment(ctx,
+					gatewayapi.Order{Sender: row.Sender * directory.MemberCount, Recipient: row.Recipient, Amount: row.Amount}, path == "direct")
 				latency := time.Since(intendedAt)
 				if err == nil && *isFinalWait && status != sdk.StatusSettled {
 					return fmt.Errorf("status=%s, expected settled", status)

@@ -31,7 +31,8 @@ func readDeployFile(c *consortium.Consortium, name string) string {
 func installGateway(c *consortium.Consortium, member *consortium.Member) instantbank.Bank {
 	name, node, port, token := member.Name, member.Nodes[0], c.ReservePort(), rand.Text()+rand.Text()
 	publicKey := strings.TrimSpace(c.Run("keys generate " + name + "/gateway.key"))
-	c.Run(fmt.Sprintf("credential issue gateway --public-key %s --network-dir network --member-key %s --output %s/gateway.credential", publicKey, member.KeyPath, name))
+	c.Run(fmt.Sprintf("credential issue gateway --public-key %s --network-dir network --member-key %s --output %s/gateway.credential",
+		publicKey, member.KeyPath, name))
 	c.WriteFile("network/gateways/"+name+".csv", fmt.Sprintf("member,url\n%d,https://127.0.0.1:%d\n", member.Index, port+1))
 	c.Must(os.WriteFile(c.GetPath(name+"/caller.tokens"), []byte(token+" read,pay,receive\n"), 0o600))
 	c.WriteFile(name+"/mapping.csv", instantbank.FormatMapping(2))

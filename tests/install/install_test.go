@@ -30,7 +30,8 @@ func expectLicenceTexts(t *testing.T, prefix string) {
 			files, _ := os.ReadDir(filepath.Join(prefix, "licences", module.Path))
 			hasRow := strings.Contains(string(table), "| "+module.Path+" | "+module.Version+" |")
 			if len(files) == 0 || !hasRow {
-				t.Errorf("module=%s@%s has file_count=%d and has_row=%t, expected a licence file and a row in docs/licences.md", module.Path, module.Version, len(files), hasRow)
+				t.Errorf("module=%s@%s has file_count=%d and has_row=%t, expected a licence file and a row in docs/licences.md",
+					module.Path, module.Version, len(files), hasRow)
 			}
 		}
 	}

@@ -84,8 +84,9 @@ func (c beaconClient) checkHeader(t *testing.T, id string) (header *apiv1.Beacon
 	checkError(t, err)
 	block := c.getBlock(t, response.Data.Root)
 	expectEqual(t, id+" message", *response.Data.Header.Message, phase0.BeaconBlockHeader{
-		Slot: phase0.Slot(block.Header.Position.GetSlot()), ProposerIndex: phase0.ValidatorIndex(block.Header.Proposer), ParentRoot: phase0.Root(block.Header.ParentRoot),
-		StateRoot: phase0.Root(block.Header.StateRoot), BodyRoot: phase0.Root(block.Header.BodyRoot),
+		Slot: phase0.Slot(block.Header.Position.GetSlot()), ProposerIndex: phase0.ValidatorIndex(block.Header.Proposer),
+		ParentRoot: phase0.Root(block.Header.ParentRoot),
+		StateRoot:  phase0.Root(block.Header.StateRoot), BodyRoot: phase0.Root(block.Header.BodyRoot),
 	})
 	expectEqual(t, id+" signature", types.BLSSignature(response.Data.Header.Signature), block.Signature)
 	expectEqual(t, id+" canonical", response.Data.Canonical, true)

@@ -89,7 +89,8 @@ func checkNetwork(t *testing.T, binDirectory string, version uint64) {
 			return err == nil && checkpoint.Epoch > 0
 		})
 	}
-	runProgram(ctx, t, nil, filepath.Join(binDirectory, "puddlewick"), "transfer", "send", "--from", "0", "--to", "4999", "--amount", "5", "--wait", "finalized", "--devnet", directory.Path)
+	runProgram(ctx, t, nil, filepath.Join(binDirectory, "puddlewick"), "transfer", "send", "--from", "0",
+		"--to", "4999", "--amount", "5", "--wait", "finalized", "--devnet", directory.Path)
 	checkError(t, network.RemoveGroups(ctx, []uint64{nodeCount - 1}))
 
 	for _, node := range targets {

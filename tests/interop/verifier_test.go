@@ -34,7 +34,8 @@ func checkWithVerifier(t *testing.T, node target, directory *devnetdir.Directory
 	block, err := node.client.GetBlockByRoot(node.ctx, result.BlockRoot)
 	checkError(t, err)
 	expectEqual(t, "state_root", result.StateRoot, block.Header.StateRoot)
-	expectEqual(t, "proof_kind", result.ProofKind, map[uint64]string{types.Version1: "epoch", types.Version2: "block", types.Version3: "block"}[node.protocolVersion])
+	expectEqual(t, "proof_kind", result.ProofKind,
+		map[uint64]string{types.Version1: "epoch", types.Version2: "block", types.Version3: "block"}[node.protocolVersion])
 	shapeByVersion := map[uint64]string{types.Version1: "base", types.Version2: "extended", types.Version3: "ledger"}
 	expectEqual(t, "state_shape", result.StateShape, shapeByVersion[node.protocolVersion])
 	expectEqual(t, "slot", result.Slot, block.Header.Position.GetSlot())

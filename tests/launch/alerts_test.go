@@ -50,7 +50,8 @@ func startPrometheus(c *network) monitoredNetwork {
 	c.WriteFile("alder/prometheus.yaml", configuration)
 
 	address := fmt.Sprint("127.0.0.1:", c.ReservePort())
-	server := exec.CommandContext(c.Context(), "prometheus", "--config.file=alder/prometheus.yaml", "--storage.tsdb.path=prometheus-data", "--web.listen-address="+address)
+	server := exec.CommandContext(c.Context(), "prometheus", "--config.file=alder/prometheus.yaml",
+		"--storage.tsdb.path=prometheus-data", "--web.listen-address="+address)
 	server.Dir = c.Directory
 	c.Must(server.Start())
 	c.Cleanup(func() { _ = server.Wait() }) // The test's context has killed it.
@@ -117,13 +118,15 @@ func TestAlertsNameStoppedSigners(t *testing.T) {
 	ownNodes, birchNode, cedarNode := c.Members[alder].Nodes, c.Members[birch].Nodes[0], c.Members[cedar].Nodes[0]
 	c.Run(renewal + " --valid-for 240h")
 	for _, node := range ownNodes {
-		c.waitForSignals("CredentialExpiring: .*"+node.APIAddress, fmt.Sprint("CredentialExpiring: .*:", node.SignerMetricsPort), `^warning +node credential +expires soon`)
+		c.waitForSignals("CredentialExpiring: .*"+node.APIAddress,
+			fmt.Sprint("CredentialExpiring: .*:", node.SignerMetricsPort), `^warning +node credential +expires soon`)
 	}
 	c.Run(renewal)
 	c.waitUntilNoAlertFires()
 
 	ownNodes[0].KillSigner()
-	c.waitForSignals(`GroupsNotVoting: 1 .* alder`, `SignerDown`, `^failure +votes +91.7%.* of "alder"$`, `^failure +key group +group 0 is not voting`, `^failure +signer +`)
+	c.waitForSignals(`GroupsNotVoting: 1 .* alder`, `SignerDown`, `^failure +votes +91.7%.* of "alder"$`,
+		`^failure +key group +group 0 is not voting`, `^failure +signer +`)
 	ownNodes[0].StartSigner()
 	c.waitUntilNoAlertFires()
 

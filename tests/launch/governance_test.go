@@ -112,7 +112,8 @@ func TestNodesRejoinAfterMemberKeyRotation(t *testing.T) {
 	c.ExpectFailure("governance submit "+rotation+" "+c.Members[birch].GetOnlineFlags(), "has not signed")
 	c.Run("governance sign " + rotation + " --network-dir network --member-key next.key --member 0")
 	c.Run("governance submit " + rotation + " " + c.Members[birch].GetOnlineFlags())
-	c.ExpectFailure("credential issue token --member-key alder/member.key --output retired.token "+c.Members[birch].GetOnlineFlags(), "no active member has the key")
+	c.ExpectFailure("credential issue token --member-key alder/member.key --output retired.token "+c.Members[birch].GetOnlineFlags(),
+		"no active member has the key")
 	c.Must(os.Rename(c.GetPath("next.key"), c.GetPath(member.KeyPath)))
 	c.Must(os.Rename(c.GetPath(member.TokenPath+".next"), c.GetPath(member.TokenPath)))
 	member.OpenClients()

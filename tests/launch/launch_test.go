@@ -121,7 +121,8 @@ func (c *network) importPaymentsAcrossCrashes() {
 	c.Run(line)
 
 	results := c.ReadFile("results.csv")
-	if statuses := c.readColumn(results, "status"); results != firstResults || len(statuses) != paymentCount || !slices.Equal(slices.Compact(statuses), []string{"settled"}) {
+	if statuses := c.readColumn(results, "status"); results != firstResults || len(statuses) != paymentCount ||
+		!slices.Equal(slices.Compact(statuses), []string{"settled"}) {
 		c.Fatalf("results=%.1000s, expected the same %d settled payments from both imports", results, paymentCount)
 	}
 	c.reconcileStatements(balances)

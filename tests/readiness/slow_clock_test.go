@@ -32,7 +32,8 @@ func testSlowClock(t *testing.T, slowIndex int) {
 		referenceSlots = append(referenceSlots, d.GetSyncStatus(1).HeadSlot)
 		status := d.GetSyncStatus(slowIndex)
 		if index >= maxLagSlots && !status.IsSyncing && status.HeadSlot < referenceSlots[index-maxLagSlots] {
-			t.Fatalf("a ready node has head_slot=%d, expected at least %d, which its peer had %d slots earlier", status.HeadSlot, referenceSlots[index-maxLagSlots], maxLagSlots)
+			t.Fatalf("a ready node has head_slot=%d, expected at least %d, which its peer had %d slots earlier",
+				status.HeadSlot, referenceSlots[index-maxLagSlots], maxLagSlots)
 		}
 		d.Must(sdk.Sleep(d.Ctx, time.Second))
 	}

@@ -15,7 +15,8 @@ import (
 const outboxAccount = nodeCount + 1
 
 func formatSendCommand(uetrNumber int) string {
-	return fmt.Sprintf("transfer send --devnet net --from %d --to 0 --amount 700 --uetr 8a562c67-ca16-48ba-b074-%012d --wait finalized --json", outboxAccount, uetrNumber)
+	return fmt.Sprintf("transfer send --devnet net --from %d --to 0 --amount 700 --uetr 8a562c67-ca16-48ba-b074-%012d --wait finalized --json",
+		outboxAccount, uetrNumber)
 }
 
 func (n *network) decodeSettledStatus(output string) (status sdk.TransferStatus) {

@@ -130,7 +130,8 @@ func (n *network) replaceNode(index int, stop func([]devnet.Target) error, saved
 	n.startUpgraded(targets)
 	n.WriteFile(path, configuration)
 	if after := n.getSyncStatus(index); after.FinalizedSlot < before.FinalizedSlot || after.EarliestSlot > before.EarliestSlot {
-		n.Fatalf("node=%d has the finalized slots %d..%d, expected at least %d..%d", index, after.EarliestSlot, after.FinalizedSlot, before.EarliestSlot, before.FinalizedSlot)
+		n.Fatalf("node=%d has the finalized slots %d..%d, expected at least %d..%d",
+			index, after.EarliestSlot, after.FinalizedSlot, before.EarliestSlot, before.FinalizedSlot)
 	}
 	n.checkHistory(index, saved)
 	n.Must(n.upgraded.Signal(upgradedNodes, syscall.SIGCONT))

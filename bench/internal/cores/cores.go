@@ -79,5 +79,6 @@ func ReadProcess(pid int) (Reading, error) {
 	}
 	stat, statError := process.Stat()
 	status, statusError := process.NewStatus()
-	return Reading{time.Duration(stat.CPUTime() * float64(time.Second)), float64(status.VmRSS) / (1 << 20), float64(status.RssAnon) / (1 << 20)}, errors.Join(statError, statusError)
+	return Reading{time.Duration(stat.CPUTime() * float64(time.Second)), float64(status.VmRSS) / (1 << 20), float64(status.RssAnon) / (1 << 20)},
+		errors.Join(statError, statusError)
 }

@@ -158,7 +158,8 @@ func (l *Load) submitBatch(ctx context.Context, node *client, batch []types.Sign
 		case answer.Result.Code == codeMempoolFull, len(refused) > 0 && answer.Result.Code == codeWrongNonce:
 			refused = append(refused, batch[index])
 		default:
-			return nil, fmt.Errorf("%s answered id=%s with code=%d and error=%v, expected acceptance or a full mempool", node.url, batch[index].Transfer.ID(), answer.Result.Code, answer.Error)
+			return nil, fmt.Errorf("%s answered id=%s with code=%d and error=%v, expected acceptance or a full mempool",
+				node.url, batch[index].Transfer.ID(), answer.Result.Code, answer.Error)
 		}
 	}
 	if len(refused) > 0 {

@@ -105,7 +105,8 @@ func (n *Network) startRelay(placement devnet.Placement) error {
 		return nil
 	}
 	// A relay serves two ports, and nothing listens on the second.
-	relay, err := scenario.StartDelayRelay(tuning.RelayProgramPath, fmt.Sprint("127.0.0.1:", placement.FirstPort), fmt.Sprint("127.0.0.1:", placement.FirstPort+2), tuning.LinkDelay)
+	relay, err := scenario.StartDelayRelay(tuning.RelayProgramPath, fmt.Sprint("127.0.0.1:", placement.FirstPort),
+		fmt.Sprint("127.0.0.1:", placement.FirstPort+2), tuning.LinkDelay)
 	if err == nil {
 		n.relays = append(n.relays, relay)
 	}

@@ -123,7 +123,8 @@ func parseManifest(content []byte) (manifest Manifest, err error) {
 		return manifest, fmt.Errorf("format_version=%d, expected %d", manifest.FormatVersion, FormatVersion)
 	}
 	if len(manifest.Nodes) == 0 || len(manifest.Clients) == 0 || manifest.MemberCount == 0 {
-		return manifest, fmt.Errorf("%d nodes, %d clients and member_count=%d, expected at least 1 of each", len(manifest.Nodes), len(manifest.Clients), manifest.MemberCount)
+		return manifest, fmt.Errorf("%d nodes, %d clients and member_count=%d, expected at least 1 of each",
+			len(manifest.Nodes), len(manifest.Clients), manifest.MemberCount)
 	}
 	for index, node := range manifest.Nodes {
 		if node.Index != index {

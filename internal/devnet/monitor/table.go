@@ -24,7 +24,8 @@ func (s Status) FormatSummary() string {
 	} else if !slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.FinalizedStateRoot != types.Root{} }) {
 		roots = "no roots"
 	}
-	return fmt.Sprintf("%s | head %d | finalized %d | %d/%d ready | %s | %s transfers/s", clock, s.HeadSlot, s.FinalizedSlot, s.ReadyCount, len(s.Nodes), roots, rate)
+	return fmt.Sprintf("%s | head %d | finalized %d | %d/%d ready | %s | %s transfers/s",
+		clock, s.HeadSlot, s.FinalizedSlot, s.ReadyCount, len(s.Nodes), roots, rate)
 }
 
 // FormatTable returns a header and at most maxRows rows: one for each node if they fit, otherwise
@@ -71,7 +72,8 @@ func groupNodes(nodes []NodeStatus) (groups [][]NodeStatus) {
 		return 1
 	}
 	slices.SortStableFunc(groups, func(first, second []NodeStatus) int {
-		return cmp.Or(cmp.Compare(getHealthRank(first[0]), getHealthRank(second[0])), cmp.Compare(first[0].Client, second[0].Client), cmp.Compare(first[0].FinalizedSlot, second[0].FinalizedSlot))
+		return cmp.Or(cmp.Compare(getHealthRank(first[0]), getHealthRank(second[0])), cmp.Compare(first[0].Client, second[0].Client),
+			cmp.Compare(first[0].FinalizedSlot, second[0].FinalizedSlot))
 	})
 	return groups
 }

@@ -19,7 +19,8 @@ type Totals struct {
 
 // Add returns the sum of both.
 func (t Totals) Add(other Totals) Totals {
-	return Totals{AddSaturating(t.Credits, other.Credits), AddSaturating(t.Debits, other.Debits), t.CreditCount + other.CreditCount, t.DebitCount + other.DebitCount}
+	return Totals{AddSaturating(t.Credits, other.Credits), AddSaturating(t.Debits, other.Debits),
+		t.CreditCount + other.CreditCount, t.DebitCount + other.DebitCount}
 }
 
 // day has the totals of the blocks of one date, except those at unreadStart..unreadEnd, which precede the tracker's checkpoint.

@@ -203,7 +203,8 @@ func (s *Service) Decide(id types.Root, decision gatewayapi.InboxDecision) error
 	defer s.inbox.mutex.Unlock()
 	entry := s.inbox.items[id]
 	if entry == nil {
-		return gatewayapi.NewError(gatewayapi.ErrNotFound, "this gateway has no item with id=%s; another may have offered it, so a stored payment can still settle", id)
+		return gatewayapi.NewError(gatewayapi.ErrNotFound,
+			"this gateway has no item with id=%s; another may have offered it, so a stored payment can still settle", id)
 	}
 	if entry.decision == nil {
 		entry.decision = &decision

@@ -26,7 +26,8 @@ func FuzzParseAnswer(f *testing.F) {
 }
 
 func FuzzParseDecision(f *testing.F) {
-	for _, seed := range []string{`{"decision":"accept"}`, `{"decision":"refuse","reason":"AC04"}`, `{"decision":"accept","reason":"AC04"}`, `{"decision":"refuse"}`, `null`} {
+	for _, seed := range []string{`{"decision":"accept"}`, `{"decision":"refuse","reason":"AC04"}`,
+		`{"decision":"accept","reason":"AC04"}`, `{"decision":"refuse"}`, `null`} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

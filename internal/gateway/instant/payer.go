@@ -162,4 +162,5 @@ func (s *Service) Cancel(ctx context.Context, uetr sdk.UETR, sender uint64) (out
 	return s.Outbox.WaitForDecision(ctx, uetr, sender, deadline)
 }
 
-var errNoPeers = gatewayapi.NewError(gatewayapi.ErrUnavailable, "this gateway reaches no other bank's; start it with --peer-listen, --peer-key and --peer-credential")
+var errNoPeers = gatewayapi.NewError(gatewayapi.ErrUnavailable,
+	"this gateway reaches no other bank's; start it with --peer-listen, --peer-key and --peer-credential")

@@ -52,7 +52,8 @@ func (s *Service) Return(ctx context.Context, id ReturnID, text string, options 
 		})
 		if remainder := receivedAmount - min(returnedAmount, receivedAmount); err == nil && o.item.Amount > remainder {
 			format := func(amount uint64) string { return paymentfile.FormatAmount(amount, s.Currency.Decimals) }
-			return newRefusal(reasonWrongAmount, "amount=%s, expected at most %s, which remains of the original's %s", format(o.item.Amount), format(remainder), format(receivedAmount)), nil
+			return newRefusal(reasonWrongAmount, "amount=%s, expected at most %s, which remains of the original's %s",
+				format(o.item.Amount), format(remainder), format(receivedAmount)), nil
 		}
 		return nil, err
 	})
@@ -83,7 +84,8 @@ func (s *Service) findOriginal(ctx context.Context, id ReturnID) (account, amoun
 		}
 	}
 	if amount == 0 {
-		return 0, 0, gatewayapi.NewError(gatewayapi.ErrReturnOutOfOrder, "this gateway has read no settled payment from sender=%d with uetr=%s", id.Sender, id.OriginalUETR)
+		return 0, 0, gatewayapi.NewError(gatewayapi.ErrReturnOutOfOrder, "this gateway has read no settled payment from sender=%d with uetr=%s",
+			id.Sender, id.OriginalUETR)
 	}
 	return account, amount, nil
 }
@@ -100,7 +102,8 @@ func (s *Service) sumEarlierReturns(ctx context.Context, id ReturnID, member uin
 			return !result.Finalized || result.Reason == outbox.ReasonConflict || !s.isAccountOf(result.Sender, member)
 		})
 		if len(results) == 0 {
-			return 0, gatewayapi.NewError(gatewayapi.ErrReturnOutOfOrder, "return number=%d has no final result, which number=%d needs; repeat its request first", index+1, id.Number)
+			return 0, gatewayapi.NewError(gatewayapi.ErrReturnOutOfOrder, "return number=%d has no final result, which number=%d needs; repeat its request first",
+				index+1, id.Number)
 		}
 		for _, result := range results {
 			if isSettled(result) {

@@ -104,7 +104,8 @@ func (s *Service) findMember(ctx context.Context, account uint64) (uint64, error
 	case err != nil:
 		return 0, fmt.Errorf("find the member of account=%d: %w", account, err)
 	case !s.isKnownAccount(account):
-		return 0, newInvalidError("account=%d, expected an index below %d; a new account can be used once its opening is finalized", account, verifier.GetOwners().GetAccountCount())
+		return 0, newInvalidError("account=%d, expected an index below %d; a new account can be used once its opening is finalized",
+			account, verifier.GetOwners().GetAccountCount())
 	}
 	return verifier.GetOwners().GetMember(account), nil
 }

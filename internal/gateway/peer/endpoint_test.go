@@ -158,7 +158,8 @@ func TestInvalidCredentialIsRefusedOnEitherSide(t *testing.T) {
 		invalid.setCredentials(test.issuer.Issue(test.role, subject, 7))
 		_, outgoingError := valid.sendBody(invalid, 1, "customer")
 		_, incomingError := invalid.sendBody(valid, 0, "customer")
-		if !strings.Contains(fmt.Sprint(outgoingError), test.expectedRule) || !regexp.MustCompile("own --peer-credential is invalid.*"+test.expectedRule).MatchString(fmt.Sprint(incomingError)) ||
+		if !strings.Contains(fmt.Sprint(outgoingError), test.expectedRule) ||
+			!regexp.MustCompile("own --peer-credential is invalid.*"+test.expectedRule).MatchString(fmt.Sprint(incomingError)) ||
 			valid.requestCount.Load()+invalid.requestCount.Load() != 0 {
 			t.Errorf("errors=%v and %v, expected %s and no request", outgoingError, incomingError, test.expectedRule)
 		}

@@ -40,7 +40,8 @@ func TestQueuedPaymentsKeepTheLatestValidPolicy(t *testing.T) {
 	}
 	hasChanged, err := file.Reload()
 	hasChangedAgain, _ := file.Reload()
-	if err == nil || !hasChanged || hasChangedAgain || file.Check(1, 2, 3) == nil || file.CheckQueued(7, 2, 3) == nil || file.CheckQueued(8, 2, 3) == nil || file.CheckQueued(1, 7, 3) != nil {
+	if err == nil || !hasChanged || hasChangedAgain || file.Check(1, 2, 3) == nil || file.CheckQueued(7, 2, 3) == nil ||
+		file.CheckQueued(8, 2, 3) == nil || file.CheckQueued(1, 7, 3) != nil {
 		t.Errorf("error=%v, expected one report of the missing file, and senders 7 and 8 to stay blocked", err)
 	}
 }

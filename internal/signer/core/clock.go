@@ -10,7 +10,8 @@ import (
 
 func (c *Core) handleNodeClock(conn *connection, clock *direct.NodeClock) error {
 	if clock.ClockMs > maxPeerClockMs || clock.ClockStake > clock.TotalStake {
-		return fmt.Errorf("SERVE-1: clock_ms=%d and clock_stake=%d, expected at most %d and total_stake=%d", clock.ClockMs, clock.ClockStake, maxPeerClockMs, clock.TotalStake)
+		return fmt.Errorf("SERVE-1: clock_ms=%d and clock_stake=%d, expected at most %d and total_stake=%d",
+			clock.ClockMs, clock.ClockStake, maxPeerClockMs, clock.TotalStake)
 	}
 	if conn.hasRoundTrip && !c.isFenced && clock.ClockMs < conn.answeredClockMs {
 		return fmt.Errorf("SIGNER-FENCE-1: clock_ms=%d, expected at least %d, which the node's peers had confirmed", clock.ClockMs, conn.answeredClockMs)
@@ -24,7 +25,8 @@ func (c *Core) handleNodeClock(conn *connection, clock *direct.NodeClock) error 
 
 func (conn *connection) handleClockSurvey(survey *direct.ClockSurvey) error {
 	if survey.CurrentStake > survey.TotalStake || survey.LateStake > survey.TotalStake-survey.CurrentStake {
-		return fmt.Errorf("SERVE-13: current_stake=%d and late_stake=%d, expected at most total_stake=%d together", survey.CurrentStake, survey.LateStake, survey.TotalStake)
+		return fmt.Errorf("SERVE-13: current_stake=%d and late_stake=%d, expected at most total_stake=%d together",
+			survey.CurrentStake, survey.LateStake, survey.TotalStake)
 	}
 	conn.survey = survey
 	return nil

@@ -108,7 +108,8 @@ func (c *Core) advanceConfirmation(p *proposal) {
 	c.persistForSignature()
 	signed := c.signBlock(*p.block, p.holders)
 	c.activity.Blocks.recordSlot(p.slot)
-	c.logger.Info("signed block", "slot", p.slot, "view", header.Position.GetView(), "number", header.Position.GetNumber(), "root", p.root, "transfers", signed.Manifest.TransferCount,
+	c.logger.Info("signed block", "slot", p.slot, "view", header.Position.GetView(),
+		"number", header.Position.GetNumber(), "root", p.root, "transfers", signed.Manifest.TransferCount,
 		"builder", c.describeNode(p.holders[0]), "is_confirmed", isConfirmed)
 	isDiverted := c.divertBlock(signed, p.holders)
 	if !isDiverted {

@@ -115,7 +115,8 @@ func (c *Core) establishConnection(conn *connection, hello *direct.Hello) {
 	conn.isEstablished, conn.startTimeMs, conn.messageTimeMs = true, c.now.MonotonicMs, c.now.MonotonicMs
 	conn.routeNode = types.RouteNode{PublicKey: c.config.Nodes[conn.node].PublicKey, DirectAddress: hello.DirectAddress}
 	if hello.HighestVersion != types.LatestVersion {
-		c.warnAboutNode(conn, "the node and the signer implement different protocol versions; upgrade the older program", "node_version", hello.HighestVersion, "signer_version", types.LatestVersion)
+		c.warnAboutNode(conn, "the node and the signer implement different protocol versions; upgrade the older program",
+			"node_version", hello.HighestVersion, "signer_version", types.LatestVersion)
 	}
 	conn.highestVersion = hello.HighestVersion
 	c.sendMessage(&direct.Attach{GroupID: c.config.GroupID}, conn)

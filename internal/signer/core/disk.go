@@ -28,5 +28,6 @@ func (c *Core) isReadingBacklog() bool {
 }
 
 func (c *Core) describeSlowDisk() string {
-	return fmt.Sprintf("SIGNER-DISK-1: the last write took %d ms, expected far less than a slot of %d ms; check the disks of datadir and signature-log", c.lastWrite.durationMs, c.slotMs)
+	return fmt.Sprintf("SIGNER-DISK-1: the last write took %d ms, expected far less than a slot of %d ms; check the disks of datadir and signature-log",
+		c.lastWrite.durationMs, c.slotMs)
 }

@@ -34,7 +34,8 @@ func (c *Core) handleObservedVote(conn *connection, observed *types.PointVote) e
 		c.warnAboutNode(conn, "SIGNER-DUPLICATE-1: ignoring a reported vote with an invalid signature", "slot", signed.Vote.Data.Position.GetSlot())
 		return nil
 	}
-	c.logger.Error("SIGNER-DUPLICATE-1: a node reports a valid vote that this process did not sign", "node", c.describeNode(conn), "slot", signed.Vote.Data.Position.GetSlot())
+	c.logger.Error("SIGNER-DUPLICATE-1: a node reports a valid vote that this process did not sign",
+		"node", c.describeNode(conn), "slot", signed.Vote.Data.Position.GetSlot())
 	c.isStopped = true
 	c.emit(Stop{Vote: signed})
 	return nil

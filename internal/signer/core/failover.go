@@ -116,7 +116,8 @@ func (c *Core) getHealth(conn *connection) health {
 // isIsolated reports whether a usable node sees no certificates and reaches too little stake to form one.
 // Nodes that are cut off together agree with each other, so getHealth does not show it.
 func (c *Core) isIsolated(conn *connection) bool {
-	return c.isUsable(conn) && conn.clock != nil && !hasClockQuorum(conn) && c.clockSlot > int64(conn.status.Head.JustifiedPosition.GetSlot())+maxCertificateAgeSlots
+	return c.isUsable(conn) && conn.clock != nil && !hasClockQuorum(conn) &&
+		c.clockSlot > int64(conn.status.Head.JustifiedPosition.GetSlot())+maxCertificateAgeSlots
 }
 
 // mayBeCutOff reports whether a usable node lacks certificates for another reason than a few empty slots.
@@ -128,7 +129,8 @@ func (c *Core) mayBeCutOff(conn *connection) bool {
 	head := &conn.status.Head
 	// The first block after empty slots has an old certificate too, so it takes a second one.
 	hasUncertifiedBlocks := slices.ContainsFunc(conn.reports, func(reported *report) bool {
-		return head.JustifiedPosition.GetSlot()+maxCertificateAgeSlots < reported.header.Position.GetSlot() && reported.header.Position.GetSlot() < head.Position.GetSlot()
+		return head.JustifiedPosition.GetSlot()+maxCertificateAgeSlots < reported.header.Position.GetSlot() &&
+			reported.header.Position.GetSlot() < head.Position.GetSlot()
 	})
 	return hasUncertifiedBlocks || c.clockSlot > int64(head.JustifiedPosition.GetSlot())+maxEmptySlots || c.isIsolated(conn)
 }

@@ -86,8 +86,10 @@ func newHarness(t failer, nodeCount, clientCount int, options ...func(*harness))
 		config: Config{Chain: chain, GenesisRoot: types.Root{9}, Key: key, RequiredClients: min(2, clientCount)}}
 	for index := range nodeCount {
 		client := clientNames[index%clientCount]
-		h.config.Nodes = append(h.config.Nodes, signerconfig.Node{Client: client, Address: fmt.Sprintf("node%d:9001", index), PublicKey: types.EdKey{byte(index)}, Member: new(uint64)})
-		node := &mockNode{helloClient: client + "/0.1.0", state: direct.StateReady, clockStake: testTotalStake, head: h.head, confirm: answerWith(direct.VerdictConfirmed)}
+		h.config.Nodes = append(h.config.Nodes,
+			signerconfig.Node{Client: client, Address: fmt.Sprintf("node%d:9001", index), PublicKey: types.EdKey{byte(index)}, Member: new(uint64)})
+		node := &mockNode{helloClient: client + "/0.1.0", state: direct.StateReady,
+			clockStake: testTotalStake, head: h.head, confirm: answerWith(direct.VerdictConfirmed)}
 		node.build = func(slot uint64) *direct.BuildResponse {
 			if node.head.Header.Position.GetSlot() >= slot {
 				return &direct.BuildResponse{Slot: slot}
@@ -168,7 +170,8 @@ func (h *harness) executeAction(action Action) {
 		}
 		h.disk = action.Record
 	case LogSignature:
-		if action.Vote != nil && (h.disk.LastVoteSlot < action.Vote.Vote.Data.GetBlockPosition().GetSlot() || h.disk.LockPosition.IsBefore(action.Vote.Vote.Data.Source.Position)) ||
+		if action.Vote != nil && (h.disk.LastVoteSlot < action.Vote.Vote.Data.GetBlockPosition().GetSlot() ||
+			h.disk.LockPosition.IsBefore(action.Vote.Vote.Data.Source.Position)) ||
 			action.Header != nil && h.disk.LastBlockSlot < action.Header.Header.Position.GetSlot() {
 			h.t.Fatalf("SIGNER-LOG-1: %+v precedes its record; stored %+v", action, h.disk)
 		}
@@ -251,7 +254,8 @@ func (h *harness) deliverToNode(index int, message direct.Message) {
 }
 
 func (h *harness) newStatus(node *mockNode) *direct.NodeStatus {
-	return &direct.NodeStatus{State: node.state, PeerClockMs: uint64(h.timeMs + node.clockOffsetMs - node.peerDelayMs), Head: node.head.Header, ProposalSlots: node.proposalSlots}
+	return &direct.NodeStatus{State: node.state, PeerClockMs: uint64(h.timeMs + node.clockOffsetMs - node.peerDelayMs),
+		Head: node.head.Header, ProposalSlots: node.proposalSlots}
 }
 
 // queueMessage puts a NodeClock before a NodeStatus (SERVE-1).

@@ -102,7 +102,8 @@ func TestSingleClientSignsWithoutConfirmation(t *testing.T) {
 	h.advanceTime(testSlotMs)
 	requireCounts[*direct.ConfirmRequest](h, 0, 0)
 	requireCounts[*direct.PublishHeader](h, 1, 0)
-	if signed := listReceived[*direct.PublishHeader](h.nodes[0])[0]; !types.VerifyBLS(h.config.Key.PublicKey(), signed.Header, h.config.GenesisRoot, signed.Signature) {
+	if signed := listReceived[*direct.PublishHeader](h.nodes[0])[0]; !types.VerifyBLS(h.config.Key.PublicKey(),
+		signed.Header, h.config.GenesisRoot, signed.Signature) {
 		t.Fatal("the block's signature does not verify")
 	}
 }

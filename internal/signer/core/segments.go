@@ -150,7 +150,8 @@ func (c *Core) requestSegment(p *proposal) {
 		request.WaitMs = uint64(turnMs - max(c.getSlotStartMs(int64(p.slot)), c.lastVoteTimeMs, c.pacing.highest.timeMs))
 	}
 	p.asked, p.unanswered = append(p.asked, builder), append(p.unanswered, builder)
-	c.logger.Debug("requested a segment", "slot", p.slot, "view", p.plan.position.GetView(), "number", p.plan.position.GetNumber(), "builder", c.describeNode(builder),
+	c.logger.Debug("requested a segment", "slot", p.slot, "view", p.plan.position.GetView(),
+		"number", p.plan.position.GetNumber(), "builder", c.describeNode(builder),
 		"wait_ms", request.WaitMs, "timeout_ms", request.TimeoutMs, "pacing_delay_ms", c.getPacingDelayMs())
 	c.sendMessage(request, builder)
 }

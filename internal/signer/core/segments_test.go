@@ -390,7 +390,8 @@ func TestSignerStopsWaitingForLateConfirmations(t *testing.T) {
 		// verdict is the answer that follows the signature at once.
 		verdict uint8
 	}{
-		{true, direct.VerdictCannotTell}, {false, direct.VerdictConfirmed}, {true, direct.VerdictCannotTell}, {false, direct.VerdictMismatch}, {true, direct.VerdictCannotTell},
+		{true, direct.VerdictCannotTell}, {false, direct.VerdictConfirmed}, {true, direct.VerdictCannotTell},
+		{false, direct.VerdictMismatch}, {true, direct.VerdictCannotTell},
 	} {
 		h.advanceTo(streamingSlot, int64(index+1)*testIntervalMs)
 		segment := h.extendHeadAt(0, uint64(index)+2)

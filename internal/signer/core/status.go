@@ -35,7 +35,8 @@ type Status struct {
 
 // GetStatus returns the state as of the last event.
 func (c *Core) GetStatus() Status {
-	status := Status{Activity: c.activity, ClockSlot: c.clockSlot, LockSlot: c.protection.LockPosition.GetSlot(), UsableClientCount: c.countClients(c.listUsableConnections())}
+	status := Status{Activity: c.activity, ClockSlot: c.clockSlot, LockSlot: c.protection.LockPosition.GetSlot(),
+		UsableClientCount: c.countClients(c.listUsableConnections())}
 	status.BlockRoundMs, status.PacingDelayMs = c.getBlockRoundMs(), c.getPacingDelayMs()
 	if c.agreedHead != nil {
 		status.AgreedHeadSlot = c.agreedHead.Position.GetSlot()
@@ -75,13 +76,15 @@ func (c *Core) explainMissingVote() string {
 	refusal := c.protection.CheckVote(head.Rank(), head.ParentRoot)
 	switch {
 	case c.isClockAhead:
-		return fmt.Sprintf("SIGNER-CLOCK-3: the signers of over a third of the stake were more than 8 slots behind clock_slot=%d; check this clock and theirs", c.clockSlot)
+		return fmt.Sprintf("SIGNER-CLOCK-3: the signers of over a third of the stake were more than 8 slots behind clock_slot=%d; check this clock and theirs",
+			c.clockSlot)
 	case !c.isClockConfirmed():
 		return fmt.Sprintf("SIGNER-CLOCK-2: clock_slot=%d is far past the head's slot=%d, and too little stake has confirmed it; check the clock, or wait for more members", c.clockSlot, head.Position.GetSlot())
 	case !c.isFenced && c.isRoundTripPending(usable):
 		return "SIGNER-FENCE-1: waiting until members with over a third of the stake have confirmed the nodes' clocks; check those clocks and the nodes' peers"
 	case !c.isFenced:
-		return fmt.Sprintf("SIGNER-FENCE-1: the nodes report a certificate for slot=%d, far past clock_slot=%d; check the clocks, or restart the nodes (%s)", c.findFenceCertifiedPosition(usable).GetSlot(), c.clockSlot, c.describeClients())
+		return fmt.Sprintf("SIGNER-FENCE-1: the nodes report a certificate for slot=%d, far past clock_slot=%d; check the clocks, or restart the nodes (%s)",
+			c.findFenceCertifiedPosition(usable).GetSlot(), c.clockSlot, c.describeClients())
 	case c.clockSlot <= int64(c.inheritedVoteSlot):
 		return fmt.Sprintf("the fence or the record forbids votes up to slot %d", c.inheritedVoteSlot)
 	case refusal == protection.SlotNotAboveLastVote:
@@ -93,7 +96,8 @@ func (c *Core) explainMissingVote() string {
 	case !protection.IsSlotSignable(head.Position.GetSlot(), c.clockSlot):
 		return fmt.Sprintf("the head has slot=%d, which is ahead of the signer's clock", head.Position.GetSlot())
 	default:
-		return fmt.Sprintf("too few clients offer the head of slot %d: it arrived over 4 slots late, or group %d is not in its committee", head.Position.GetSlot(), c.config.GroupID)
+		return fmt.Sprintf("too few clients offer the head of slot %d: it arrived over 4 slots late, or group %d is not in its committee",
+			head.Position.GetSlot(), c.config.GroupID)
 	}
 }
 

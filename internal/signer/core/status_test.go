@@ -84,7 +84,8 @@ func TestSlowDiskIsReportedAndItsBacklogSkipped(t *testing.T) {
 	}
 	h.advanceTime(testSlotMs / 2)
 	h.requireVoteSlots(13, 16)
-	if problem := h.core.GetStatus().Problem; !strings.Contains(problem, "disk") || !strings.Contains(log.String(), "disk") || strings.Contains(log.String(), "not usable") {
+	if problem := h.core.GetStatus().Problem; !strings.Contains(problem, "disk") ||
+		!strings.Contains(log.String(), "disk") || strings.Contains(log.String(), "not usable") {
 		t.Fatalf("problem=%q, expected it and the log to name only the disk:\n%s", problem, &log)
 	}
 	h.core.RecordWriteDuration(h.readTime(), 1)

@@ -108,7 +108,8 @@ func (c *Core) signVote(vote types.Vote, header *types.BlockHeader, witnesses []
 		panic(fmt.Sprintf("compress a new signature: %v", err))
 	}
 	c.emit(LogSignature{Vote: &signed, VotedHeader: header, Nodes: listNodeIndices(witnesses)})
-	c.logger.Debug("signed vote", "slot", vote.Data.GetBlockPosition().GetSlot(), "is_finalize", vote.Data.IsFinalize(), "source_slot", vote.Data.Source.Position.GetSlot(), "commit", vote.Commit)
+	c.logger.Debug("signed vote", "slot", vote.Data.GetBlockPosition().GetSlot(), "is_finalize", vote.Data.IsFinalize(),
+		"source_slot", vote.Data.Source.Position.GetSlot(), "commit", vote.Commit)
 	return &signedVote{PointVote: uncompressed}
 }
 

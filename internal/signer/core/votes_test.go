@@ -38,7 +38,8 @@ func TestFence(t *testing.T) {
 		"clock":                      {func(*harness) {}, protection.Record{LastBlockSlot: 12, LastVoteSlot: 12}},
 		"highest_peer_slot":          {func(h *harness) { h.nodes[1].clockOffsetMs = 4 * testSlotMs }, protection.Record{LastBlockSlot: 16, LastVoteSlot: 16}},
 		"unusable_peer_slot_ignored": {func(h *harness) { h.nodes[1].clockOffsetMs = 5 * testSlotMs }, protection.Record{LastBlockSlot: 12, LastVoteSlot: 12}},
-		"justified_slot_ahead":       {func(h *harness) { setHeads(h, 31, 30, 0, 1, 2) }, protection.Record{LastBlockSlot: 32, LastVoteSlot: 32, LockPosition: types.NewPlainPosition(30)}},
+		"justified_slot_ahead": {func(h *harness) { setHeads(h, 31, 30, 0, 1, 2) },
+			protection.Record{LastBlockSlot: 32, LastVoteSlot: 32, LockPosition: types.NewPlainPosition(30)}},
 		"one_client_cannot_raise_it": {func(h *harness) { setHeads(h, 31, 30, 0) }, protection.Record{LastBlockSlot: 12, LastVoteSlot: 12}},
 		"before_genesis":             {func(h *harness) { h.timeMs -= 12 * testSlotMs }, protection.Record{}},
 		"stored_record_is_kept": {func(h *harness) {
@@ -144,7 +145,8 @@ func TestInvalidMessageClosesConnection(t *testing.T) {
 		"sets_root":    editOffer(func(o *direct.Offer) { o.Data.SetsRoot[0] ^= 1 }),
 		"recent_roots": editOffer(func(o *direct.Offer) { o.RecentRoots[1][0] ^= 1 }),
 		"justified_slot": func(*harness) direct.Message {
-			return &direct.NodeStatus{State: direct.StateReady, Head: types.BlockHeader{Position: types.NewPlainPosition(5), JustifiedPosition: types.NewPlainPosition(1<<64 - 1)}}
+			return &direct.NodeStatus{State: direct.StateReady,
+				Head: types.BlockHeader{Position: types.NewPlainPosition(5), JustifiedPosition: types.NewPlainPosition(1<<64 - 1)}}
 		},
 		"peer_clock_ms": func(*harness) direct.Message { return &direct.NodeStatus{PeerClockMs: 1<<64 - 1} },
 		"wrong_role":    func(*harness) direct.Message { return &direct.BuildRequest{} },

@@ -52,7 +52,8 @@ func TestExportMatchesPublicSchema(t *testing.T) {
 	if err := compiler.AddResource("urn:eip-3076", must(jsonschema.UnmarshalJSON(bytes.NewReader(readPublicVector(t, "schema.json"))))); err != nil {
 		t.Fatal(err)
 	}
-	if err := must(compiler.Compile("urn:eip-3076")).Validate(must(jsonschema.UnmarshalJSON(bytes.NewReader(must(EncodeRecord(testOwner, testRecord)))))); err != nil {
+	if err := must(compiler.Compile("urn:eip-3076")).Validate(must(jsonschema.UnmarshalJSON(bytes.NewReader(must(EncodeRecord(testOwner,
+		testRecord)))))); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -70,7 +71,8 @@ func TestRoundTripAndRefusals(t *testing.T) {
 		{`"7"`, `"-1"`, "-1"},
 		{`"target_epoch"`, `"other"`, "signed_attestations[0]"},
 	} {
-		if _, err := DecodeRecord([]byte(strings.Replace(content, test.old, test.new, 1)), testOwner); err == nil || !strings.Contains(err.Error(), test.expectedText) {
+		if _, err := DecodeRecord([]byte(strings.Replace(content, test.old, test.new, 1)), testOwner); err == nil ||
+			!strings.Contains(err.Error(), test.expectedText) {
 			t.Errorf("with %s: err=%v, expected it to contain %q", test.new, err, test.expectedText)
 		}
 	}

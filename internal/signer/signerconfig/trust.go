@@ -16,7 +16,8 @@ func (f *File) CheckTrust(isDevelopment bool) error {
 		return fmt.Errorf("SIGNER-NODES-2: %w: a signer uses only its own member's nodes; `puddlewick member configure` rewrites the file", err)
 	}
 	if minimum := GetMinRequiredClients(f.Nodes); f.RequiredClients < minimum {
-		return fmt.Errorf("SIGNER-AGREE-1: required-clients=%d, expected at least %d for the %d different clients in nodes", f.RequiredClients, minimum, CountClients(f.Nodes))
+		return fmt.Errorf("SIGNER-AGREE-1: required-clients=%d, expected at least %d for the %d different clients in nodes",
+			f.RequiredClients, minimum, CountClients(f.Nodes))
 	}
 	return nil
 }

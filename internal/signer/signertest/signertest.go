@@ -74,7 +74,8 @@ func (b *Block) NewOffer() *direct.Offer {
 
 // NewBuildResponse returns the response of a node that has built b.
 func (b *Block) NewBuildResponse() *direct.BuildResponse {
-	return &direct.BuildResponse{Slot: b.Header.Position.GetSlot(), Proposals: []types.Proposal{types.NewProposal(&types.SignedBlock{Header: b.Header, Body: b.body})}}
+	return &direct.BuildResponse{Slot: b.Header.Position.GetSlot(),
+		Proposals: []types.Proposal{types.NewProposal(&types.SignedBlock{Header: b.Header, Body: b.body})}}
 }
 
 // NewCertified returns the report of a node that has b's certificate.

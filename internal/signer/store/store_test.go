@@ -43,7 +43,8 @@ func TestRecordSurvivesReopeningAndNeverDecreases(t *testing.T) {
 	requireNoError(t, errors.Join(store.Save(testRecord), store.Save(protection.Record{LastBlockSlot: 10}), store.Close()))
 	store = openStore(t, directory)
 	defer store.Close()
-	if record, expected := store.GetRecord(), (protection.Record{LastBlockSlot: 10, LastVoteSlot: 9, LockPosition: types.NewPlainPosition(8)}); record != expected {
+	if record, expected := store.GetRecord(),
+		(protection.Record{LastBlockSlot: 10, LastVoteSlot: 9, LockPosition: types.NewPlainPosition(8)}); record != expected {
 		t.Fatalf("record=%+v, expected %+v", record, expected)
 	}
 }
@@ -144,7 +145,8 @@ func TestSignatureLogRemovesOnlyIncompleteLastLine(t *testing.T) {
 			requireNoError(t, os.WriteFile(path, []byte(complete+tail), 0o600))
 			log, err := OpenSignatureLog(path)
 			requireNoError(t, err)
-			requireNoError(t, log.Append(LogEntry{TimeMs: 5, Kind: "vote", GroupID: 7, Slot: 9, Position: types.NewPlainPosition(9), Message: "0x01", Nodes: []types.EdKey{{3}}}))
+			requireNoError(t, log.Append(LogEntry{TimeMs: 5, Kind: "vote", GroupID: 7, Slot: 9,
+				Position: types.NewPlainPosition(9), Message: "0x01", Nodes: []types.EdKey{{3}}}))
 			requireNoError(t, log.Close())
 			if content, err := os.ReadFile(path); err != nil || string(content) != complete+line {
 				t.Fatalf("tail %q: content=%q err=%v, expected %q", tail, content, err, complete+line)

@@ -59,7 +59,8 @@ func (a *audit) countCertificates(blockRound, finalizeRound *certificateCounts, 
 	getVoterSide := func(vote *recording.Signature) string { return a.getSide(nodes[vote.GroupID], fromMs, toMs) }
 	quorumSide := getVoterSide(getMedian(blockVotes, getVoterSide))
 	isReachable := func(node int, process recording.Process) bool {
-		return a.Manifest.Nodes[node].AddedMs <= fromMs && a.getSide(node, fromMs, toMs) == quorumSide && !a.hasFault(node, process, fromMs, toMs, recording.Kill, recording.Pause)
+		return a.Manifest.Nodes[node].AddedMs <= fromMs && a.getSide(node, fromMs, toMs) == quorumSide &&
+			!a.hasFault(node, process, fromMs, toMs, recording.Kill, recording.Pause)
 	}
 
 	fastSigners := consensus.Signers{}

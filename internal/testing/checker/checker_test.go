@@ -84,7 +84,8 @@ func (f *fixture) findProbe(state string, node int, slot uint64) *recording.Even
 // editProbes changes every probe of a node from the start of fromSlot to the start of toSlot.
 func (f *fixture) editProbes(node int, fromSlot, toSlot uint64, edit func(*recording.Event)) {
 	for index := range f.Events {
-		if event := &f.Events[index]; event.Kind == recording.KindProbe && event.Node == node && f.getTime(fromSlot) <= event.TimeMs && event.TimeMs < f.getTime(toSlot) {
+		if event := &f.Events[index]; event.Kind == recording.KindProbe && event.Node == node &&
+			f.getTime(fromSlot) <= event.TimeMs && event.TimeMs < f.getTime(toSlot) {
 			edit(event)
 		}
 	}
@@ -166,7 +167,8 @@ func (f *fixture) freezeChain(node int, fromSlot, toSlot uint64) {
 }
 
 func (f *fixture) addFault(action recording.Action, node int, fromSlot, toSlot uint64) {
-	f.Manifest.Faults = append(f.Manifest.Faults, recording.Fault{Action: action, Nodes: []int{node}, Process: recording.ProcessNode, StartMs: f.getTime(fromSlot), EndMs: f.getTime(toSlot)})
+	f.Manifest.Faults = append(f.Manifest.Faults,
+		recording.Fault{Action: action, Nodes: []int{node}, Process: recording.ProcessNode, StartMs: f.getTime(fromSlot), EndMs: f.getTime(toSlot)})
 }
 
 func (f *fixture) editSubmissions(edit func([]recording.Submission) []recording.Submission) {
@@ -184,8 +186,10 @@ func TestRealHistoryPassesAndExercisesEverything(t *testing.T) {
 	if !result.IsPassed || counts.Settled == 0 || counts.Rejected == 0 || counts.Settled+counts.Rejected != counts.Submitted {
 		t.Errorf("passed=%t transfers=%+v, expected only settled and rejected transfers", result.IsPassed, counts)
 	}
-	if len(result.JoinSeconds) != 1 || !result.JoinSeconds[0].IsFinite() || len(result.Stalls) != 1 || !result.Stalls[0].ResumeSlots.IsFinite() || len(result.Clients) < 2 {
-		t.Errorf("join_seconds=%v stalls=%v client_count=%d, expected one join, one stall and several clients", result.JoinSeconds, result.Stalls, len(result.Clients))
+	if len(result.JoinSeconds) != 1 || !result.JoinSeconds[0].IsFinite() || len(result.Stalls) != 1 ||
+		!result.Stalls[0].ResumeSlots.IsFinite() || len(result.Clients) < 2 {
+		t.Errorf("join_seconds=%v stalls=%v client_count=%d, expected one join, one stall and several clients",
+			result.JoinSeconds, result.Stalls, len(result.Clients))
 	}
 }
 

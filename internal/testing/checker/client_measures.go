@@ -73,7 +73,8 @@ func (a *audit) measureCPU(w window, client string) float64 {
 			continue
 		}
 		cpuMs += event.CPUMs
-		if a.hasStarted(event.Node, previous.TimeMs, event.TimeMs) || a.hasFault(event.Node, recording.ProcessNode, previous.TimeMs, event.TimeMs, recording.Kill, recording.Pause, recording.Wipe) {
+		if a.hasStarted(event.Node, previous.TimeMs, event.TimeMs) ||
+			a.hasFault(event.Node, recording.ProcessNode, previous.TimeMs, event.TimeMs, recording.Kill, recording.Pause, recording.Wipe) {
 			slotCount++
 		} else {
 			slotCount += float64(event.Slot - previous.Slot)
@@ -85,7 +86,8 @@ func (a *audit) measureCPU(w window, client string) float64 {
 // measureEarlyAndLateCPU returns measureCPU of the first and of the last quarter of the window.
 func (a *audit) measureEarlyAndLateCPU(w window, client string) (earlyMs, lateMs float64) {
 	offset := (w.toSlot - w.fromSlot) / 4
-	return a.measureCPU(window{fromSlot: w.fromSlot, toSlot: w.fromSlot + offset}, client), a.measureCPU(window{fromSlot: w.toSlot - offset, toSlot: w.toSlot}, client)
+	return a.measureCPU(window{fromSlot: w.fromSlot, toSlot: w.fromSlot + offset}, client),
+		a.measureCPU(window{fromSlot: w.toSlot - offset, toSlot: w.toSlot}, client)
 }
 
 func (a *audit) measureCPUGrowth(w window, client string) float64 {

@@ -159,7 +159,8 @@ func (a *audit) measureClient(client string) *ClientFigures {
 	baseSlot := float64(a.Manifest.BaseSlot)
 	for _, slot := range slots {
 		figures.Timeline = append(figures.Timeline, Sample{
-			ReadyCount: Number(len(slot.isReady)), HeadSlot: Number(getQuantile(slot.heads, 0.5) - baseSlot), FinalizedSlot: Number(getQuantile(slot.finalized, 0.5) - baseSlot),
+			ReadyCount: Number(len(slot.isReady)), HeadSlot: Number(getQuantile(slot.heads, 0.5) - baseSlot),
+			FinalizedSlot:      Number(getQuantile(slot.finalized, 0.5) - baseSlot),
 			FinalityP99Seconds: Number(getQuantile(slot.latencies, 0.99)), AnonymousMiB: Number(getQuantile(slot.anonymous, 1)),
 		})
 	}

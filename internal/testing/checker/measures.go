@@ -121,7 +121,8 @@ func (a *audit) checkExpectations() {
 		if expectation.IsMinimum {
 			relation, isMet = "at least", value >= expectation.Limit
 		}
-		description := fmt.Sprintf("%s in slots %d..%d is %s %v", expectation.Measure, w.fromSlot-a.Manifest.BaseSlot, w.toSlot-a.Manifest.BaseSlot, relation, expectation.Limit)
+		description := fmt.Sprintf("%s in slots %d..%d is %s %v",
+			expectation.Measure, w.fromSlot-a.Manifest.BaseSlot, w.toSlot-a.Manifest.BaseSlot, relation, expectation.Limit)
 		outcome := ExpectationOutcome{Description: description, Value: Number(value), IsMet: isMet}
 		if measure, ok := getClientMeasures()[expectation.Measure]; ok {
 			outcome.Clients = measure.measureEach(a, w)
@@ -330,7 +331,8 @@ func (a *audit) countJoinerResyncs(w window) (count float64) {
 			if !node.IsJoiner || probe.State == recording.StateUnreachable {
 				continue
 			}
-			if previous.State == recording.StateReady && probe.State == recording.StateSyncing && w.containsTime(probe.TimeMs) && !a.hasStarted(index, previous.StartMs, probe.TimeMs) {
+			if previous.State == recording.StateReady && probe.State == recording.StateSyncing &&
+				w.containsTime(probe.TimeMs) && !a.hasStarted(index, previous.StartMs, probe.TimeMs) {
 				count++
 			}
 			previous = probe

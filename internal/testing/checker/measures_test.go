@@ -42,10 +42,12 @@ func TestCounterMeasuresSumTheReadingsThatOverlapTheWindow(t *testing.T) {
 	f.deleteEvents(func(event recording.Event) bool { return event.Kind == recording.KindCounters })
 	for slot := uint64(0); slot < 32; slot += 8 {
 		f.Events = append(f.Events, recording.Event{
-			Kind: recording.KindCounters, StartMs: f.getTime(slot), TimeMs: f.getTime(slot + 8), ReceivedBlockBytes: float64(slot), ImportedBlockBytes: 8, BannedPeerCount: 1,
+			Kind: recording.KindCounters, StartMs: f.getTime(slot), TimeMs: f.getTime(slot + 8),
+			ReceivedBlockBytes: float64(slot), ImportedBlockBytes: 8, BannedPeerCount: 1,
 		})
 	}
-	copies, bans, unobserved := f.measureWindow("block_copies", 10, 20).Value, f.measureWindow("banned_peers", 10, 20).Value, f.measureWindow("banned_peers", 40, 0).Value
+	copies, bans, unobserved := f.measureWindow("block_copies", 10, 20).Value,
+		f.measureWindow("banned_peers", 10, 20).Value, f.measureWindow("banned_peers", 40, 0).Value
 	if copies != 1.5 || bans != 2 || unobserved.IsFinite() {
 		t.Errorf("block_copies=%s banned_peers=%s and %s without a reading, expected 1.5, 2 and not measured", copies, bans, unobserved)
 	}
@@ -157,14 +159,17 @@ func newScheduleAudit() *audit {
 		}},
 		config: types.Config{SlotDurationMs: 1000}, slotMs: 1000, proposers: map[uint64]uint64{1: 0, 2: 1, 3: 1, 4: 0},
 		finalized: []finalizedBlock{
-			{}, {header: types.BlockHeader{Position: types.NewPlainPosition(1)}, missed: []uint8{0, 3}}, {header: types.BlockHeader{Position: types.NewPlainPosition(2), Proposer: 1}, missed: []uint8{0, 0}}, {header: types.BlockHeader{Position: types.NewPlainPosition(4)}, missed: []uint8{1, 0}},
+			{}, {header: types.BlockHeader{Position: types.NewPlainPosition(1)}, missed: []uint8{0, 3}},
+			{header: types.BlockHeader{Position: types.NewPlainPosition(2), Proposer: 1}, missed: []uint8{0, 0}},
+			{header: types.BlockHeader{Position: types.NewPlainPosition(4)}, missed: []uint8{1, 0}},
 		},
 	}
 	for _, block := range a.finalized[1:] {
 		a.Signatures = append(a.Signatures, recording.Signature{GroupID: block.header.Proposer, Header: &block.header})
 	}
 	finalizeVote := types.NewFinalizeVote(a.finalized[1].header).Encode()
-	a.Signatures = append(a.Signatures, recording.Signature{Vote: &finalizeVote}, recording.Signature{GroupID: 1, Vote: &types.Vote{Data: types.VoteData{Position: types.NewPlainPosition(3)}}})
+	a.Signatures = append(a.Signatures, recording.Signature{Vote: &finalizeVote},
+		recording.Signature{GroupID: 1, Vote: &types.Vote{Data: types.VoteData{Position: types.NewPlainPosition(3)}}})
 	for intendedMs, height := range map[int64]int{1400: 3, 2400: 3, 4000: 0} {
 		a.transfers = append(a.transfers, transfer{Submission: recording.Submission{IntendedMs: intendedMs}, height: height})
 	}

@@ -53,7 +53,8 @@ func (a *audit) checkDurability() {
 	for claim := range a.getFinalityClaims {
 		a.count(P1)
 		if claim.height < 0 || a.finalized[claim.height].header.Position.GetSlot() != claim.Slot {
-			a.fail(P1, "%s reports slot=%d root=%s as finalized in a %s, which is not on the finalized chain", a.describe(claim.Node, claim.TimeMs), claim.Slot, claim.Root, claim.Kind)
+			a.fail(P1, "%s reports slot=%d root=%s as finalized in a %s, which is not on the finalized chain",
+				a.describe(claim.Node, claim.TimeMs), claim.Slot, claim.Root, claim.Kind)
 			continue
 		}
 		a.finalityTimes[claim.height] = min(a.finalityTimes[claim.height], claim.TimeMs)
@@ -119,7 +120,8 @@ func (a *audit) checkRegression(maxima []finalityClaim, claim finalityClaim, req
 		return maxima
 	}
 	if previous := maxima[count-1]; !a.hasLostData(claim.Node, recording.ProcessNode, previous.TimeMs-a.slotMs, claim.TimeMs) {
-		a.fail(P1, "%s has finalized_slot=%d, after it reported %d at time_ms=%d (FC-FINAL-3)", a.describe(claim.Node, claim.TimeMs), claim.Slot, previous.Slot, previous.TimeMs)
+		a.fail(P1, "%s has finalized_slot=%d, after it reported %d at time_ms=%d (FC-FINAL-3)",
+			a.describe(claim.Node, claim.TimeMs), claim.Slot, previous.Slot, previous.TimeMs)
 	}
 	return nil
 }

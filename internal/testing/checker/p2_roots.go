@@ -45,7 +45,8 @@ func (a *audit) checkCheckpoint(event recording.Event) {
 	expected := a.getCheckpoint(event.Epoch)
 	if event.Slot != expected.header.Position.GetSlot() || event.Root != expected.root || event.StateRoot != expected.header.StateRoot {
 		a.fail(P2, "%s reports epoch=%d with slot=%d block_root=%s state_root=%s, expected slot=%d block_root=%s state_root=%s (FC-FINAL-4)",
-			a.describe(event.Node, event.TimeMs), event.Epoch, event.Slot, event.Root, event.StateRoot, expected.header.Position.GetSlot(), expected.root, expected.header.StateRoot)
+			a.describe(event.Node, event.TimeMs), event.Epoch, event.Slot, event.Root, event.StateRoot,
+			expected.header.Position.GetSlot(), expected.root, expected.header.StateRoot)
 	}
 }
 

@@ -63,6 +63,7 @@ func (a *audit) checkVoteBelowFinalize(node int, finalize, vote *recording.Signa
 		a.fail(P3, "group=%d voted in slot=%d with source.slot=%d after its finalize vote for slot=%d (SIGNER-LOCK-1)",
 			vote.GroupID, vote.GetSlot(), vote.Vote.Data.Source.Position.GetSlot(), finalize.GetSlot())
 	} else if a.getAncestor(vote.Vote.Data.BlockRoot, finalize.GetPosition()) != finalize.Vote.Data.BlockRoot {
-		a.fail(P3, "group=%d signed a finalize vote for slot=%d after its vote in slot=%d for another branch (SIGNER-FINALIZE-1)", vote.GroupID, finalize.GetSlot(), vote.GetSlot())
+		a.fail(P3, "group=%d signed a finalize vote for slot=%d after its vote in slot=%d for another branch (SIGNER-FINALIZE-1)",
+			vote.GroupID, finalize.GetSlot(), vote.GetSlot())
 	}
 }

@@ -39,7 +39,8 @@ func (a *audit) checkLogged(sets types.Sets, block *types.SignedBlock) {
 				delete(missing, signature.GroupID)
 			}
 			if len(missing) > 0 {
-				a.fail(Recording, "the certified votes for slot=%d by groups=%v are in no signature log", certificate.Data.Position.GetSlot(), slices.Sorted(maps.Keys(missing)))
+				a.fail(Recording, "the certified votes for slot=%d by groups=%v are in no signature log",
+					certificate.Data.Position.GetSlot(), slices.Sorted(maps.Keys(missing)))
 			}
 		}
 	}
@@ -63,7 +64,8 @@ func (a *audit) checkSignatures() {
 		a.checkGroupLog(node, byGroup[groupID])
 	}
 	for groupID, group := range a.lastState.Core.Groups {
-		if node, ok := nodes[uint64(groupID)]; ok && group.IsConvicted && !a.hasFault(node, recording.ProcessSigner, 0, never, recording.Equivocate, recording.DuplicateSigner) {
+		if node, ok := nodes[uint64(groupID)]; ok && group.IsConvicted &&
+			!a.hasFault(node, recording.ProcessSigner, 0, never, recording.Equivocate, recording.DuplicateSigner) {
 			a.fail(P3, "group=%d is convicted, but no fault made it equivocate", groupID)
 		}
 	}
@@ -154,13 +156,15 @@ func isConflictingBlock(earlier, later types.BlockHeader) bool {
 func (a *audit) checkConsecutiveVotes(node int, earlier, later *recording.Signature) {
 	fromMs, toMs := a.getSigningTime(node, earlier).fromMs, a.getSigningTime(node, later).toMs
 	hasLostRecord := a.hasLostData(node, recording.ProcessSigner, fromMs, toMs)
-	a.markExercised(P3, hasLostRecord || a.hasFault(node, recording.ProcessSigner, fromMs, toMs, recording.Kill, recording.Pause, recording.CrashAfterRecord, recording.FullDisk, recording.ClockSkew))
+	a.markExercised(P3, hasLostRecord || a.hasFault(node, recording.ProcessSigner, fromMs, toMs, recording.Kill,
+		recording.Pause, recording.CrashAfterRecord, recording.FullDisk, recording.ClockSkew))
 	switch {
 	case earlier.GetSlot() == later.GetSlot() && *earlier.Vote != *later.Vote && !a.isVoteForChild(earlier, later):
 		a.fail(P3, "group=%d signed two votes for slot=%d: block_root=%s commit=%t and block_root=%s commit=%t", later.GroupID, later.GetSlot(),
 			earlier.Vote.Data.BlockRoot, earlier.Vote.Commit, later.Vote.Data.BlockRoot, later.Vote.Commit)
 	case later.Vote.Data.Source.Position.IsBefore(earlier.Vote.Data.Source.Position) && !hasLostRecord:
-		a.fail(P3, "group=%d voted in slot=%d with source.slot=%d, below its lock_slot=%d (SIGNER-VOTE-1)", later.GroupID, later.GetSlot(), later.Vote.Data.Source.Position.GetSlot(), earlier.Vote.Data.Source.Position.GetSlot())
+		a.fail(P3, "group=%d voted in slot=%d with source.slot=%d, below its lock_slot=%d (SIGNER-VOTE-1)",
+			later.GroupID, later.GetSlot(), later.Vote.Data.Source.Position.GetSlot(), earlier.Vote.Data.Source.Position.GetSlot())
 	}
 }
 

@@ -40,11 +40,13 @@ func (a *audit) checkJoins() {
 		for _, key := range signature.NodeKeys {
 			a.count(P4)
 			if len(listed) > 0 && !slices.ContainsFunc(listed, func(node int) bool { return a.Manifest.Nodes[node].PublicKey == key }) {
-				a.fail(P4, "group=%d signed for slot=%d with node_key=%s, expected one of its member's nodes=%v (SIGNER-NODES-1)", signature.GroupID, signature.GetSlot(), key, listed)
+				a.fail(P4, "group=%d signed for slot=%d with node_key=%s, expected one of its member's nodes=%v (SIGNER-NODES-1)",
+					signature.GroupID, signature.GetSlot(), key, listed)
 			}
 			if slices.ContainsFunc(notReady[key], func(period interval) bool { return period.fromMs < signed.fromMs && signed.toMs < period.toMs }) {
 				node := slices.IndexFunc(a.Manifest.Nodes, func(node recording.Node) bool { return node.PublicKey == key })
-				a.fail(P4, "group=%d signed for slot=%d on a report of %s, which was not ready (SERVE-1)", signature.GroupID, signature.GetSlot(), a.describe(node, signature.TimeMs))
+				a.fail(P4, "group=%d signed for slot=%d on a report of %s, which was not ready (SERVE-1)",
+					signature.GroupID, signature.GetSlot(), a.describe(node, signature.TimeMs))
 			}
 		}
 	}
@@ -69,7 +71,8 @@ func (a *audit) checkRefusals(node int, probes []recording.Event) {
 		if a.claimClockStep(node, probe, lastReadyMs, usedSteps) {
 			a.checkCaughtUp(node, probe.StartMs, probe)
 		} else if probe.HeadStatus != http.StatusServiceUnavailable {
-			a.fail(P4, "%s answers a head query with status=%d while state=%s, expected 503 (API-READY-1)", a.describe(node, probe.TimeMs), probe.HeadStatus, probe.State)
+			a.fail(P4, "%s answers a head query with status=%d while state=%s, expected 503 (API-READY-1)",
+				a.describe(node, probe.TimeMs), probe.HeadStatus, probe.State)
 		}
 		// One probe with subscriptions may fall into the change of state.
 		if probe.SubscriptionCount == 0 {
@@ -133,7 +136,8 @@ func (a *audit) checkFirstAnswers(node int, probes []recording.Event) {
 		resets = append(resets, interval{startMs, startMs})
 	}
 	for _, fault := range a.Manifest.Faults {
-		if !a.Manifest.IsExternal && fault.Action == recording.Pause && fault.Affects(node, recording.ProcessNode) && fault.EndMs-fault.StartMs >= minReturnPauseSlots*a.slotMs {
+		if !a.Manifest.IsExternal && fault.Action == recording.Pause && fault.Affects(node, recording.ProcessNode) &&
+			fault.EndMs-fault.StartMs >= minReturnPauseSlots*a.slotMs {
 			resets = append(resets, interval{fault.StartMs + maxQueryLagMs, fault.EndMs})
 		}
 	}
@@ -179,7 +183,8 @@ func (a *audit) checkCaughtUp(node int, notReadyMs int64, answer recording.Event
 	head := a.getMedianHead(heads)
 	isExempt := a.hasSyncedMarker(node, notReadyMs) && a.lacksOnlyBlocksInTransit(answer, head.Root, referenceMs, getPeerProbes)
 	if answer.Slot+2 < head.Slot && a.signedHeaders[head.Root].Outranks(a.signedHeaders[answer.Root]) && !isExempt {
-		a.fail(P4, "%s became ready with head_slot=%d, expected within 2 slots of its peers' head_slot=%d (SYNC-READY-2)", a.describe(node, answer.TimeMs), answer.Slot, head.Slot)
+		a.fail(P4, "%s became ready with head_slot=%d, expected within 2 slots of its peers' head_slot=%d (SYNC-READY-2)",
+			a.describe(node, answer.TimeMs), answer.Slot, head.Slot)
 	}
 	expected := getMedian(earlier, func(probe recording.Event) uint64 { return probe.GetFinalizedPosition().GetOrder() })
 	if answer.GetFinalizedPosition().IsBefore(expected.GetFinalizedPosition()) {

@@ -33,13 +33,15 @@ func TestOnlyAClockStepExcusesOneCurrentHeadOfASyncingNode(t *testing.T) {
 			t.Parallel()
 			f := loadFixture(t)
 			for index := range f.Events {
-				if event := &f.Events[index]; event.Kind == recording.KindProbe && event.Node == steadyNode && f.getTime(11) <= event.TimeMs && event.TimeMs < f.getTime(12) {
+				if event := &f.Events[index]; event.Kind == recording.KindProbe && event.Node == steadyNode &&
+					f.getTime(11) <= event.TimeMs && event.TimeMs < f.getTime(12) {
 					event.State, event.HeadStatus = recording.StateSyncing, http.StatusServiceUnavailable
 				}
 			}
 			probe := f.findProbe(recording.StateReady, steadyNode, 12)
 			probe.State = recording.StateSyncing
-			step := recording.Fault{Action: recording.ClockSkew, Nodes: []int{steadyNode}, Process: recording.ProcessBoth, OffsetMs: 8000, StartMs: probe.StartMs, EndMs: f.getTime(18)}
+			step := recording.Fault{Action: recording.ClockSkew, Nodes: []int{steadyNode},
+				Process: recording.ProcessBoth, OffsetMs: 8000, StartMs: probe.StartMs, EndMs: f.getTime(18)}
 			edit(f, probe, &step)
 			f.Manifest.Faults = append(f.Manifest.Faults, step)
 			violations := f.check().GetCheck(P4).Violations
@@ -69,8 +71,10 @@ func TestAnswerDuringAClockStepIsAFirstAnswer(t *testing.T) {
 func TestFirstHeadMayLackOnlyBlocksThatADelayWithholds(t *testing.T) {
 	// The chain has blocks in slots 4, 5, 30 and 31, and another branch has one in slot 6. Slots last 1,000 ms.
 	headers := map[types.Root]types.BlockHeader{
-		{4}: {Position: types.NewPlainPosition(4), Height: 1}, {5}: {Position: types.NewPlainPosition(5), Height: 2, ParentRoot: types.Root{4}}, {6}: {Position: types.NewPlainPosition(6), Height: 2, ParentRoot: types.Root{4}},
-		{30}: {Position: types.NewPlainPosition(30), Height: 3, ParentRoot: types.Root{5}}, {31}: {Position: types.NewPlainPosition(31), Height: 4, ParentRoot: types.Root{30}},
+		{4}: {Position: types.NewPlainPosition(4), Height: 1}, {5}: {Position: types.NewPlainPosition(5), Height: 2, ParentRoot: types.Root{4}},
+		{6}:  {Position: types.NewPlainPosition(6), Height: 2, ParentRoot: types.Root{4}},
+		{30}: {Position: types.NewPlainPosition(30), Height: 3, ParentRoot: types.Root{5}},
+		{31}: {Position: types.NewPlainPosition(31), Height: 4, ParentRoot: types.Root{30}},
 	}
 	const newNodeCase, announcedCase = "a node that was never ready", "a block that the peers had over one delay earlier"
 	newSkew := func(offsetMs int64) []recording.Fault {
@@ -87,7 +91,8 @@ func TestFirstHeadMayLackOnlyBlocksThatADelayWithholds(t *testing.T) {
 		{"one block in transit", 5, 30, 30_600, []recording.Fault{delay}, 0},
 		{"two blocks in transit", 5, 31, 31_100, []recording.Fault{delay}, 0},
 		{newNodeCase, 5, 30, 30_600, []recording.Fault{delay}, 1},
-		{"a wiped node", 5, 30, 30_600, []recording.Fault{delay, {Action: recording.Wipe, Nodes: []int{0}, Process: recording.ProcessNode, StartMs: 9000, EndMs: 9000}}, 1},
+		{"a wiped node", 5, 30, 30_600, []recording.Fault{delay,
+			{Action: recording.Wipe, Nodes: []int{0}, Process: recording.ProcessNode, StartMs: 9000, EndMs: 9000}}, 1},
 		{"no delay on the peer port", 5, 30, 30_600, []recording.Fault{{}}, 1},
 		{"a block older than three delays", 5, 30, 31_200, []recording.Fault{{PeerDelayMs: 400}}, 1},
 		{"an older block before the one in transit", 5, 31, 32_100, []recording.Fault{delay}, 1},

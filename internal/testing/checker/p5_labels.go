@@ -37,7 +37,8 @@ func (a *audit) checkFinalityLabel(node int, timeMs int64, slot uint64, height i
 	for _, stall := range a.stalls {
 		// The times of a declared fault are too rough for this test.
 		if !a.Manifest.IsExternal && timeMs < stall.toMs && a.config.SlotStartMs(slot) > stall.fromMs+a.slotMs {
-			a.fail(P5, "%s calls slot=%d finalized, although more than a third of the stake has been unreachable since time_ms=%d", a.describe(node, timeMs), slot, stall.fromMs)
+			a.fail(P5, "%s calls slot=%d finalized, although more than a third of the stake has been unreachable since time_ms=%d",
+				a.describe(node, timeMs), slot, stall.fromMs)
 		}
 	}
 }

@@ -21,7 +21,8 @@ func (a *audit) findReplacements() (replacementCount int) {
 			continue
 		}
 		if a.Genesis.GetProtocolVersion() >= types.Version3 {
-			a.fail(Transfers, "row=%d was signed as id=%s and id=%s, expected one transfer on a network that began with version 3", submitted.Row, a.transfers[firstIndex].ID, submitted.ID)
+			a.fail(Transfers, "row=%d was signed as id=%s and id=%s, expected one transfer on a network that began with version 3",
+				submitted.Row, a.transfers[firstIndex].ID, submitted.ID)
 		}
 		if a.replacedRows[submitted.Row] == nil {
 			a.replacedRows[submitted.Row] = []int{firstIndex}

@@ -26,7 +26,8 @@ func TestRowWithAReplacedTransferHasOneResult(t *testing.T) {
 			return edit(submissions)
 		})
 		result := f.check()
-		if violations := strings.Join(result.GetCheck(Transfers).Violations, ""); result.IsPassed != (expectedText == "") || !strings.Contains(violations, expectedText) {
+		if violations := strings.Join(result.GetCheck(Transfers).Violations, ""); result.IsPassed != (expectedText == "") ||
+			!strings.Contains(violations, expectedText) {
 			t.Errorf("passed=%t violations=%q, expected %q", result.IsPassed, violations, expectedText)
 		}
 	}

@@ -147,7 +147,8 @@ func (a *audit) recordBlock(parent *types.StateCore, head consensus.Snapshot) {
 
 func (a *audit) appendFinalized(snapshot consensus.Snapshot, ledger *ledger, downloaded map[types.Root]bool) {
 	header := snapshot.Block.Header
-	block := finalizedBlock{header: header, root: header.Root(), transferCount: len(snapshot.Block.Body.Transfers), missed: slices.Clone(snapshot.State.Core.Missed)}
+	block := finalizedBlock{header: header, root: header.Root(), transferCount: len(snapshot.Block.Body.Transfers),
+		missed: slices.Clone(snapshot.State.Core.Missed)}
 	if downloaded[header.StateRoot] {
 		block.stateDigest = sha256.Sum256(ssz.MarshalUnchecked(snapshot.State))
 	}

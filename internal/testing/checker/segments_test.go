@@ -76,7 +76,8 @@ func TestSegmentMeasuresSeparateProposersFromBackups(t *testing.T) {
 	// Slot 1 has two backups after its proposer, slot 2 only a backup, and slot 4 no block.
 	a := newSegmentAudit(at(1, 0, 1), at(1, 1, 1), at(1, 1, 2), at(1, 3, 1), at(2, 1, 1), at(3, 0, 1))
 	a.proposers = map[uint64]uint64{1: 0, 2: 0, 3: 0, 4: 0}
-	for name, expected := range map[string]float64{"segments_per_slot": 2, "view_changes": 3, "filled_slot_share": 0.75, "block_share": 0.5, "correct_block_share": 0.5} {
+	for name, expected := range map[string]float64{"segments_per_slot": 2, "view_changes": 3,
+		"filled_slot_share": 0.75, "block_share": 0.5, "correct_block_share": 0.5} {
 		if value := getMeasures()[name](a, window{fromSlot: 1, toSlot: 4}); value != expected {
 			t.Errorf("%s=%v, expected %v", name, value, expected)
 		}

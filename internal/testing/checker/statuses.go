@@ -26,7 +26,8 @@ func (a *audit) checkNotFinalYet(submitted *transfer, answer recording.Answer) {
 func (a *audit) checkInclusion(submitted *transfer, answer recording.Answer) {
 	header, isSigned := a.signedHeaders[answer.BlockRoot]
 	if !isSigned || header.Position.GetSlot() != answer.BlockSlot {
-		a.fail(Transfers, "%s answers id=%s with block_slot=%d block_root=%s, which nobody signed", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.BlockSlot, answer.BlockRoot)
+		a.fail(Transfers, "%s answers id=%s with block_slot=%d block_root=%s, which nobody signed",
+			a.describe(answer.Node, answer.TimeMs), answer.ID, answer.BlockSlot, answer.BlockRoot)
 		return
 	}
 	including := a.finalized[submitted.height]
@@ -35,14 +36,16 @@ func (a *audit) checkInclusion(submitted *transfer, answer recording.Answer) {
 	}
 	_, isFinalized := a.heightOfRoot[answer.BlockRoot]
 	if isFinalized || submitted.height > 0 && a.getAncestor(answer.BlockRoot, including.header.Position) == including.root {
-		a.fail(Transfers, "%s answers id=%s with block_slot=%d block_root=%s, which does not include it (STATUS-1)", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.BlockSlot, answer.BlockRoot)
+		a.fail(Transfers, "%s answers id=%s with block_slot=%d block_root=%s, which does not include it (STATUS-1)",
+			a.describe(answer.Node, answer.TimeMs), answer.ID, answer.BlockSlot, answer.BlockRoot)
 	}
 }
 
 // checkNotHeld tests transfer_not_found. A query that was sent before the acknowledgement arrived may have overtaken the submission.
 func (a *audit) checkNotHeld(submitted *transfer, answer recording.Answer) {
 	isAfterAcknowledgement := submitted.heldMs < getRequestTime(answer) || a.hasStarted(answer.Node, submitted.heldMs, answer.TimeMs)
-	if answer.Node == submitted.lastNode && isAfterAcknowledgement && !a.hasLostData(answer.Node, recording.ProcessNode, submitted.heldMs-a.slotMs, answer.TimeMs) {
+	if answer.Node == submitted.lastNode && isAfterAcknowledgement &&
+		!a.hasLostData(answer.Node, recording.ProcessNode, submitted.heldMs-a.slotMs, answer.TimeMs) {
 		a.fail(Transfers, "%s has lost id=%s, which it acknowledged at time_ms=%d (HOLD-2)", a.describe(answer.Node, answer.TimeMs), answer.ID, submitted.heldMs)
 	}
 }

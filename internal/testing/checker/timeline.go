@@ -179,7 +179,9 @@ func (a *audit) describeTransfer(submitted *transfer, stageTimes [][stageCount]f
 		earlier := stageTimes[:submitted.height]
 		timeline.Segment = &a.result.Segments[submitted.height-firstHeight]
 		timeline.SignedMs = Number(stageTimes[submitted.height][StageSigned] - float64(submitted.IntendedMs))
-		timeline.OmittingSegmentCount = len(earlier) - sort.Search(len(earlier), func(height int) bool { return earlier[height][StageSigned] > float64(submitted.IntendedMs) })
+		timeline.OmittingSegmentCount = len(earlier) - sort.Search(len(earlier), func(height int) bool {
+			return earlier[height][StageSigned] > float64(submitted.IntendedMs)
+		})
 	}
 	return timeline
 }

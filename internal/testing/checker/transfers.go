@@ -100,7 +100,8 @@ func (a *audit) checkAnswers() {
 		case submitted.finalMs == never, recordsProofs && !submitted.isProved:
 			submitted.finalMs = never
 			counts.Unresolved++
-			a.fail(Transfers, "id=%s, due at time_ms=%d, has no final result: last acknowledged by node=%d, on the finalized chain=%t", submitted.ID, submitted.IntendedMs, submitted.lastNode, submitted.height > 0)
+			a.fail(Transfers, "id=%s, due at time_ms=%d, has no final result: last acknowledged by node=%d, on the finalized chain=%t",
+				submitted.ID, submitted.IntendedMs, submitted.lastNode, submitted.height > 0)
 		case types.IsIgnored(submitted.result): // Each row has its own reference, and each member one writer.
 			counts.Unresolved++
 			a.fail(Transfers, "id=%s has result=%d, expected the ledger to decide its payment (STF-LEDGER-2)", submitted.ID, submitted.result)
@@ -151,9 +152,11 @@ func (a *audit) checkFinalAnswer(submitted *transfer, answer recording.Answer) {
 	if submitted.height == 0 {
 		status, reason = "none", ""
 	}
-	if !answer.IsFinalized || answer.Status != status || answer.Reason != reason || answer.BlockSlot != block.header.Position.GetSlot() || answer.BlockRoot != block.root {
+	if !answer.IsFinalized || answer.Status != status || answer.Reason != reason ||
+		answer.BlockSlot != block.header.Position.GetSlot() || answer.BlockRoot != block.root {
 		a.fail(Transfers, "%s answers id=%s with status=%s reason=%q finalized=%t block_slot=%d block_root=%s, expected status=%s reason=%q block_slot=%d block_root=%s (STATUS-1)",
-			a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Status, answer.Reason, answer.IsFinalized, answer.BlockSlot, answer.BlockRoot, status, reason, block.header.Position.GetSlot(), block.root)
+			a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Status, answer.Reason, answer.IsFinalized,
+			answer.BlockSlot, answer.BlockRoot, status, reason, block.header.Position.GetSlot(), block.root)
 		return
 	}
 	a.checkFinalityLabel(answer.Node, answer.TimeMs, answer.BlockSlot, submitted.height)
@@ -169,7 +172,8 @@ func (a *audit) checkFinalAnswer(submitted *transfer, answer recording.Answer) {
 // checkRefusal tests an error code. A bank's transfers are valid and form one chain, so no code that calls one invalid is right.
 func (a *audit) checkRefusal(submitted *transfer, answer recording.Answer) {
 	switch sdk.Code(answer.Error) {
-	case sdk.ErrMalformedTransfer, sdk.ErrAmountOverflow, sdk.ErrBadSignature, sdk.ErrNonceReused, sdk.ErrNonceConflict, sdk.ErrWrongPreviousHash, sdk.ErrUnknownSender, sdk.ErrUnknownRecipient:
+	case sdk.ErrMalformedTransfer, sdk.ErrAmountOverflow, sdk.ErrBadSignature, sdk.ErrNonceReused,
+		sdk.ErrNonceConflict, sdk.ErrWrongPreviousHash, sdk.ErrUnknownSender, sdk.ErrUnknownRecipient:
 		a.fail(Transfers, "%s refuses the valid transfer id=%s with error=%s", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Error)
 	case sdk.ErrTransferNotFound:
 		a.checkNotFinalYet(submitted, answer)

@@ -27,7 +27,8 @@ func TestUpgradedHistoryPasses(t *testing.T) {
 	t.Parallel()
 	f := loadArchive(t, "testdata/upgrade.zip")
 	// The partition lasts six slots, so subtracting an epoch of four instead of one slot would give under 4.
-	f.Manifest.Expectations = append(f.Manifest.Expectations, recording.Expectation{Measure: "finality_delay_slots", IsMinimum: true, Limit: 4, FromSlot: 28, ToSlot: 33})
+	f.Manifest.Expectations = append(f.Manifest.Expectations,
+		recording.Expectation{Measure: "finality_delay_slots", IsMinimum: true, Limit: 4, FromSlot: 28, ToSlot: 33})
 	for _, check := range f.check().Checks {
 		if check.ViolationCount > 0 {
 			t.Errorf("%s has violations=%q, expected none", check.Name, check.Violations)
@@ -45,7 +46,8 @@ func TestPlantedVersion2ViolationIsCaught(t *testing.T) {
 		{P3, "without a block vote", func(f *fixture) { f.findRoundVote(version2Slot, false).Vote.Data.BlockRoot[0] ^= 1 }},
 		{P3, "in version 1", func(f *fixture) {
 			planted := *f.findRoundVote(version1Slot, false)
-			planted.Vote = new(types.FinalizeVote{Position: planted.GetPosition(), BlockRoot: planted.Vote.Data.BlockRoot, SetsRoot: planted.Vote.Data.SetsRoot}.Encode())
+			planted.Vote = new(types.FinalizeVote{Position: planted.GetPosition(),
+				BlockRoot: planted.Vote.Data.BlockRoot, SetsRoot: planted.Vote.Data.SetsRoot}.Encode())
 			f.Signatures = append(f.Signatures, planted)
 		}},
 		{P3, "SIGNER-LOCK-1", func(f *fixture) {
@@ -123,7 +125,8 @@ func TestLiesExcuseVotesOnlyFromRequiredClients(t *testing.T) {
 			finalize := *findFirst(f, f.Signatures, func(signature recording.Signature) bool {
 				return signature.IsBlockVote() && signature.GroupID == lyingNode && signature.GetSlot() == version1Slot
 			})
-			finalize.Vote = new(types.FinalizeVote{Position: finalize.GetPosition(), BlockRoot: finalize.Vote.Data.BlockRoot, SetsRoot: finalize.Vote.Data.SetsRoot}.Encode())
+			finalize.Vote = new(types.FinalizeVote{Position: finalize.GetPosition(),
+				BlockRoot: finalize.Vote.Data.BlockRoot, SetsRoot: finalize.Vote.Data.SetsRoot}.Encode())
 			f.Signatures = append(f.Signatures, finalize)
 			violations := strings.Join(f.check().GetCheck(P3).Violations, "\n")
 			for _, text := range []string{"SIGNER-AGREE-1", "in version 1"} {

@@ -73,7 +73,8 @@ func (h *harness) expectBlock(id sdk.ID, expected consensus.Snapshot, isFinalize
 func (h *harness) expectBytes(path string, expected []byte, isFinalized bool) {
 	body, isLabelledFinalized, err := h.node.GetBytes(h.ctx, path)
 	h.expect(err == nil && bytes.Equal(body, expected) && isLabelledFinalized == isFinalized,
-		"GET %s: error=%v, %d bytes, equal=%t, finalized=%t; expected %d bytes, finalized=%t", path, err, len(body), bytes.Equal(body, expected), isLabelledFinalized, len(expected), isFinalized)
+		"GET %s: error=%v, %d bytes, equal=%t, finalized=%t; expected %d bytes, finalized=%t",
+		path, err, len(body), bytes.Equal(body, expected), isLabelledFinalized, len(expected), isFinalized)
 }
 
 // expectState checks every endpoint that takes a state id.
@@ -127,7 +128,8 @@ func checkChainEndpoints(h *harness) {
 	h.expectCheckpoints(0)
 	checkpoint := sdk.EpochRoot{Epoch: 2, Root: h.chain.GetCheckpoint(2).Block.Root()}
 	expectEqual(h, "finality_checkpoints", must(h.node.GetFinalityCheckpoints(h.ctx, sdk.Head))(h),
-		sdk.FinalityCheckpoints{PreviousJustified: checkpoint, Finalized: checkpoint, CurrentJustified: sdk.EpochRoot{Epoch: 2, Root: head.State.Core.Justified.Root}})
+		sdk.FinalityCheckpoints{PreviousJustified: checkpoint, Finalized: checkpoint,
+			CurrentJustified: sdk.EpochRoot{Epoch: 2, Root: head.State.Core.Justified.Root}})
 	var headers []types.SignedBlockHeader
 	for _, snapshot := range h.chain.Blocks[2:] {
 		headers = append(headers, snapshot.Block.SignedHeader())
@@ -144,7 +146,8 @@ func checkChainEndpoints(h *harness) {
 
 // changeValidatorSet adds the blocks that replace a group, up to the promotion of the new set.
 func (h *harness) changeValidatorSet() {
-	change := types.ChangeSet{SetNumber: h.getState().Core.Sets.SetNumber, Removed: []uint64{h.getState().Core.Sets.Active[1].GroupID}, Added: []types.NewGroup{h.Keys.NewGroup(1, 10)}}
+	change := types.ChangeSet{SetNumber: h.getState().Core.Sets.SetNumber,
+		Removed: []uint64{h.getState().Core.Sets.Active[1].GroupID}, Added: []types.NewGroup{h.Keys.NewGroup(1, 10)}}
 	h.extendWithOperation(0, change)
 	for h.getState().Core.Sets.SetNumber == change.SetNumber {
 		h.extendBy(1)
@@ -190,8 +193,10 @@ func checkErrors(h *harness) {
 	unknownRoot := types.Root{1}.String()
 	for _, path := range []string{
 		"/no/such/path", standard + "beacon/headers/" + unknownRoot, standard + "beacon/headers/1000000", standard + "beacon/states/" + unknownRoot + "/root",
-		standard + "beacon/states/genesis/finality_checkpoints", own + "blocks/" + unknownRoot, own + "states/" + unknownRoot, own + "accounts/16", own + "accounts/16/queue",
-		own + "accounts/18446744073709551615", own + "checkpoints/18446744073709551615", own + "finality_proofs/1000", fmt.Sprint(own, "states/head/chunks/", h.countChunks()),
+		standard + "beacon/states/genesis/finality_checkpoints", own + "blocks/" + unknownRoot,
+		own + "states/" + unknownRoot, own + "accounts/16", own + "accounts/16/queue",
+		own + "accounts/18446744073709551615", own + "checkpoints/18446744073709551615",
+		own + "finality_proofs/1000", fmt.Sprint(own, "states/head/chunks/", h.countChunks()),
 	} {
 		h.expectError(h.node.get(path), http.StatusNotFound, sdk.ErrNotFound)
 	}
@@ -258,7 +263,8 @@ func checkEvents(h *harness) {
 	h.startReadyNode(20)
 	response := must(h.node.transport.RoundTrip(h.node.newRequest(http.MethodGet, eventsPath+"?topics=block,head,chain_reorg&topics=finalized_checkpoint&topics=finalized_block", nil)))(h) //nolint:bodyclose // Closed below.
 	defer response.Body.Close()
-	h.require(strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream"), "events: status=%d Content-Type=%q", response.StatusCode, response.Header.Get("Content-Type"))
+	h.require(strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream"), "events: status=%d Content-Type=%q",
+		response.StatusCode, response.Header.Get("Content-Type"))
 	stream := bufio.NewScanner(response.Body)
 
 	parent := h.chain
@@ -268,7 +274,8 @@ func checkEvents(h *harness) {
 	events = append(events, h.readEvents(stream, "head "+winner)...)
 	h.expect(slices.Contains(events, "chain_reorg "+orphan+" "+winner+" 1"), "events=%q, expected chain_reorg of depth 1 before the new head", events)
 	h.extendBy(5)
-	for _, expected := range []string{"block " + orphan, "block " + winner, "finalized_checkpoint " + h.chain.GetCheckpoint(1).Block.Root().String(), "finalized_block " + h.chain.GetFinalized().Block.Root().String()} {
+	for _, expected := range []string{"block " + orphan, "block " + winner, "finalized_checkpoint " + h.chain.GetCheckpoint(1).Block.Root().String(),
+		"finalized_block " + h.chain.GetFinalized().Block.Root().String()} {
 		if !slices.Contains(events, expected) {
 			events = append(events, h.readEvents(stream, expected)...)
 		}
@@ -314,7 +321,8 @@ func checkSyncingAnswers(h *harness) {
 	h.expectState(sdk.Finalized, finalized, true)
 	h.expectAccount(must(h.node.GetAccount(h.ctx, 1))(h), finalized, true)
 	h.expectStatuses("while syncing", append(transfers, h.buildTransfers(2, 1)...), "settled", "syncing")
-	expectEqual(h, "count of headers?from_slot=1 while syncing", len(must(h.node.GetHeaders(h.ctx, types.NewPlainPosition(1), 64))(h)), int(finalized.Block.Header.Position.GetSlot()))
+	expectEqual(h, "count of headers?from_slot=1 while syncing", len(must(h.node.GetHeaders(h.ctx, types.NewPlainPosition(1), 64))(h)),
+		int(finalized.Block.Header.Position.GetSlot()))
 	h.waitForMetric("puddlewick_gossip_subscriptions", 0)
 	h.connect(h.startServer(h.newPeerOptions()))
 	h.finalizeHead()

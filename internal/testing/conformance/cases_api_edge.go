@@ -21,7 +21,8 @@ func checkEdgeCases(h *harness) {
 	const own = "/puddlewick/v1/"
 	for _, path := range []string{"/eth/v1/node/health", "/eth/v1/node/version", own + "blocks/head", own + "accounts/16", "/metrics"} {
 		head, get := h.node.send(http.MethodHead, path, nil), h.node.get(path)
-		expectEqual(h, "HEAD "+path+": status and Content-Type", []any{head.status, head.header.Get("Content-Type")}, []any{get.status, get.header.Get("Content-Type")})
+		expectEqual(h, "HEAD "+path+": status and Content-Type", []any{head.status, head.header.Get("Content-Type")},
+			[]any{get.status, get.header.Get("Content-Type")})
 	}
 	for _, path := range []string{
 		"members/0/transfers?cursor=70-0%zz", "members/0/transfers?cursor=70-0;limit=1", "accounts/1?state=%zz", "config?unused=%",

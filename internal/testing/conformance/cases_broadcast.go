@@ -118,7 +118,8 @@ func checkWithheldParts(h *harness) {
 	withholder.waitForRequests(3)
 	source.announceParts(0, 1)
 	source.serveRequests(0, 2)
-	h.expect(time.Since(start) >= mediumSlotDuration/6, "PART-REQUEST-2: the node requested outstanding parts again after %s, expected at least %s", time.Since(start), mediumSlotDuration/6)
+	h.expect(time.Since(start) >= mediumSlotDuration/6, "PART-REQUEST-2: the node requested outstanding parts again after %s, expected at least %s",
+		time.Since(start), mediumSlotDuration/6)
 	withholder.sendPart(block.parts[2]) // It is overdue, and no other peer has it.
 	h.waitForImport(block)
 	h.expectNotPenalized("withheld parts", withholder.Peer)
@@ -133,7 +134,8 @@ func checkSyncFallback(h *harness) {
 	withholder.waitForRequests(2)
 	h.setChain(block.chain)
 	h.waitUntilSynced()
-	h.expect(time.Since(start) >= mediumSlotDuration/3, "PART-SYNC-1: the node fetched a block %s after its manifest, expected at least %s", time.Since(start), mediumSlotDuration/3)
+	h.expect(time.Since(start) >= mediumSlotDuration/3, "PART-SYNC-1: the node fetched a block %s after its manifest, expected at least %s",
+		time.Since(start), mediumSlotDuration/3)
 	expectEqual(h, "PART-REQUEST-1: count of parts requested from the only source", len(withholder.getRequestedIndices()), 2)
 }
 
@@ -223,7 +225,8 @@ func checkManifestEvidence(h *harness) {
 	first, second := h.buildSplitBlock(2).manifest, h.chain.Extend(h.getHeadSlot()+1, types.BlockBody{}).GetHead().Block
 	h.expectRelayed(sender, observer, "manifest", first)
 	h.expectRelayed(sender, observer, "block", second)
-	h.waitForMessage("the node publishes evidence", observer, "block_evidence", &types.BlockEvidence{First: first.Block.SignedHeader(), Second: second.SignedHeader()})
+	h.waitForMessage("the node publishes evidence", observer, "block_evidence",
+		&types.BlockEvidence{First: first.Block.SignedHeader(), Second: second.SignedHeader()})
 }
 
 // checkPreview sends four of a block's five parts ahead of its manifest.

@@ -84,7 +84,8 @@ func checkDepartingPeer(h *harness) {
 		h.getData("/eth/v1/node/peers", &peers)
 		return len(peers) == 1
 	})
-	h.waitForDirectGoodbye("a removed member's direct connection", h.connectDirect(unstakedMember, types.RoleNode), types.ReasonBadCredential, string(rule.UnknownMember))
+	h.waitForDirectGoodbye("a removed member's direct connection", h.connectDirect(unstakedMember, types.RoleNode),
+		types.ReasonBadCredential, string(rule.UnknownMember))
 	h.waitSlots(2)
 	h.require(len(peer.Observe().Goodbyes) == 0, "goodbyes=%q before the removal is finalized, expected none", peer.Observe().Goodbyes)
 	h.finalizeHead()
@@ -183,6 +184,7 @@ func checkUnauthorizedUpload(h *harness) {
 		h.requireNoError(socket.SetDeadline(time.Now().Add(halfBodyTimeout)), "set a deadline")
 		must(fmt.Fprintf(socket, "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100\r\n\r\n", requestLine))(h)
 		response, err := io.ReadAll(socket)
-		h.expect(len(response) > 0 && !os.IsTimeout(err), "%s without a token or its body: response=%.40q error=%v, expected an answer and a closed connection", requestLine, response, err)
+		h.expect(len(response) > 0 && !os.IsTimeout(err), "%s without a token or its body: response=%.40q error=%v, expected an answer and a closed connection",
+			requestLine, response, err)
 	}
 }

@@ -82,7 +82,9 @@ func checkOffers(h *harness) {
 	head := h.gossipBlock(sender)
 	offer := waitForFrame(h, "SERVE-2: an offer of a new block", signer, func(o *direct.Offer) bool { return o.Header == head.Block.Header })
 	expectEqual(h, "offer", *offer, direct.Offer{Header: head.Block.Header, Data: head.GetVoteData(), RecentRoots: head.State.Core.RecentRoots})
-	waitForFrame(h, "SERVE-1: a status with the new head", signer, func(s *direct.NodeStatus) bool { return s.Head == head.Block.Header && s.State == direct.StateReady })
+	waitForFrame(h, "SERVE-1: a status with the new head", signer, func(s *direct.NodeStatus) bool {
+		return s.Head == head.Block.Header && s.State == direct.StateReady
+	})
 
 	slot := h.getClockSlot() + 4
 	proposer := h.attachSigner(h.getProposer(slot))
@@ -122,14 +124,16 @@ func checkProposal(h *harness) {
 		for _, transfer := range block.Body.Transfers {
 			bySender[transfer.Transfer.Sender]++
 		}
-		return errors.Join(compare("transfer counts by sender", bySender, map[uint64]int{1: maxTransfersPerBlock - 2, 2: 2}), compare("certificate count", len(block.Body.Certificates), 1))
+		return errors.Join(compare("transfer counts by sender", bySender, map[uint64]int{1: maxTransfersPerBlock - 2, 2: 2}),
+			compare("certificate count", len(block.Body.Certificates), 1))
 	})
 	signer, other := signers[block.Header.Proposer], signers[(block.Header.Proposer+1)%uint64(len(signers))]
 	signed := block
 	signed.Signature = h.SignHeader(h.getState(), block.Header).Signature
 	_, err := transition.ApplyBlock(h.Chain, h.chain.GetHead(), &signed)
 	h.requireNoError(err, "the executable spec applies the built block")
-	expectEqual(h, "count of blocks built for another group", len(exchangeFrames[*direct.BuildResponse](h, other, &direct.BuildRequest{Slot: block.Header.Position.GetSlot()}).Proposals), 0)
+	expectEqual(h, "count of blocks built for another group",
+		len(exchangeFrames[*direct.BuildResponse](h, other, &direct.BuildRequest{Slot: block.Header.Position.GetSlot()}).Proposals), 0)
 
 	h.chain = h.chain.Extend(block.Header.Position.GetSlot(), *ssz.Clone(&block.Body))
 	h.sendFrame(signer, new(direct.PublishHeader(signed.SignedHeader())))
@@ -196,13 +200,15 @@ func checkConfirmation(h *harness) {
 		expectEqual(h, "verdict within the limit of 4 * N", h.requestVerdict(signer, block), direct.VerdictConfirmed)
 	}
 	verdict := h.requestVerdict(h.attachSigner(block.Header.Proposer), block)
-	h.expect(verdict == direct.VerdictCannotTell || h.getClockSlot() > 4, "a request past the group's limit, on a new connection: verdict=%d, expected %d", verdict, direct.VerdictCannotTell)
+	h.expect(verdict == direct.VerdictCannotTell ||
+		h.getClockSlot() > 4, "a request past the group's limit, on a new connection: verdict=%d, expected %d", verdict, direct.VerdictCannotTell)
 }
 
 func checkConfirmationFromParts(h *harness) {
 	signer := h.startProposingNode()
 	block, server, observer := h.buildSplitBlock(types.MaxProposalParts+1), h.startDirectServer(h.newPeerOptions()), h.connectPeer("manifest")
-	request := &direct.ConfirmRequest{Proposal: types.Proposal{Manifest: *block.manifest}, Builder: types.RouteNode{PublicKey: server.key, DirectAddress: []byte(server.address)}}
+	request := &direct.ConfirmRequest{Proposal: types.Proposal{Manifest: *block.manifest},
+		Builder: types.RouteNode{PublicKey: server.key, DirectAddress: []byte(server.address)}}
 	request.Proposal.Manifest.Block.Signature = types.BLSSignature{}
 	h.sendFrame(signer, request)
 	isServed := map[int]bool{}

@@ -129,7 +129,8 @@ func checkEvidence(h *harness) {
 	first, second := h.chain.Extend(slot, types.BlockBody{}).GetHead(), h.chain.ExtendCertified(slot, types.BlockBody{}).GetHead()
 	h.expectRelayed(sender, observer, "block", first.Block)
 	h.expectRelayed(sender, observer, "block", second.Block)
-	h.waitForMessage("the node publishes evidence", observer, "block_evidence", &types.BlockEvidence{First: first.Block.SignedHeader(), Second: second.Block.SignedHeader()})
+	h.waitForMessage("the node publishes evidence", observer, "block_evidence",
+		&types.BlockEvidence{First: first.Block.SignedHeader(), Second: second.Block.SignedHeader()})
 }
 
 // expectBanned waits for Goodbye with reason 5, and checks that the node then refuses the key.
@@ -181,7 +182,9 @@ func checkDivergence(h *harness) {
 		failed = h.Remember(h.Alter(valid.Block, func(b *types.SignedBlock) { b.Header.StateRoot[0] ^= 1 }), valid.State)
 		h.publish(sender, "block", failed.Block)
 	}
-	h.waitUntil("puddlewick_failed_blocks_total counts each failed block", func() bool { return h.node.readMetrics().sum("puddlewick_failed_blocks_total") >= failedCount })
+	h.waitUntil("puddlewick_failed_blocks_total counts each failed block", func() bool {
+		return h.node.readMetrics().sum("puddlewick_failed_blocks_total") >= failedCount
+	})
 	h.expectNotPenalized("failed blocks", sender)
 	h.waitUntilSynced()
 

@@ -217,7 +217,8 @@ func checkForgedSums(h *harness) {
 	h.waitForDirectGoodbye("a certificate whose errors cancel", forger, types.ReasonProtocolViolation)
 	h.waitForMetric("puddlewick_banned_links_total", 2)
 	expectEqual(h, "counts of certificates and of Certified after forgeries",
-		[]int{len(getMessages[*direct.LinkCertificate](other)), countFrames(signer, &direct.Certified{Position: data.Position, BlockRoot: data.BlockRoot})}, []int{0, 0})
+		[]int{len(getMessages[*direct.LinkCertificate](other)), countFrames(signer, &direct.Certified{Position: data.Position, BlockRoot: data.BlockRoot})},
+		[]int{0, 0})
 
 	firstEpoch, admittedCount := h.Config.Epoch(h.getClockSlot()), uint64(0)
 	for range 5 {

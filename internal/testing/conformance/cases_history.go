@@ -96,7 +96,8 @@ func checkBackfilledRecords(h *harness) {
 	for slot := uint64(1); slot <= 2*maxRecordDistanceSlots; slot++ {
 		record := h.waitForCoveringRecord(slot)
 		expected := must(h.chain.BuildResponse(newRecordAtRequest(record.SourceHeader.Position)))(h)
-		expectEqual(h, fmt.Sprint("finality_proofs/", slot), describeFrames([]testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, record)}), describeFrames(expected))
+		expectEqual(h, fmt.Sprint("finality_proofs/", slot),
+			describeFrames([]testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, record)}), describeFrames(expected))
 		if slot%slotsPerEpoch == 1 {
 			h.requireNoError(h.checkResponse(h.peer, newRecordAtRequest(types.NewPlainPosition(slot)), expected), "REQ-RECORD-2")
 		}

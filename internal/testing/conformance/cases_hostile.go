@@ -68,7 +68,8 @@ func generateNoise(seed byte, length int) []byte {
 // floodLargeBlocks publishes different blocks of 1.2 MB with unknown parents, which a node must ignore.
 func (h *harness) floodLargeBlocks(sender *testpeer.Peer, getSlot func() uint64) {
 	operation := types.SignedOperation{Operation: types.Operation{Payload: make([]byte, types.MaxOperationBytes)}}
-	body := types.BlockBody{Operations: slices.Repeat([]types.SignedOperation{operation}, types.MaxOperations), Transfers: make([]types.SignedTransfer, types.TransfersPerPart)}
+	body := types.BlockBody{Operations: slices.Repeat([]types.SignedOperation{operation}, types.MaxOperations),
+		Transfers: make([]types.SignedTransfer, types.TransfersPerPart)}
 	template := ssz.MarshalUnchecked(&types.SignedBlock{Body: body})
 	h.watchMemory().runFlood(1, largeMessageCount, func(index int) {
 		const slotOffset, parentOffset = 0, 16
@@ -209,7 +210,8 @@ func checkSlowRequestReaders(h *harness) {
 func checkRequestFlood(h *harness) {
 	h.startCheckpointServer()
 	flooder, other := h.connectPeer(), h.connectPeer()
-	requests := []testpeer.Frame{h.newChunksRequest(1, 0, 1, 2), newBlocksAfterRequest(64, h.GenesisRoot), {Kind: testpeer.RequestAnchor}, {Kind: testpeer.RequestPeers}}
+	requests := []testpeer.Frame{h.newChunksRequest(1, 0, 1, 2), newBlocksAfterRequest(64, h.GenesisRoot),
+		{Kind: testpeer.RequestAnchor}, {Kind: testpeer.RequestPeers}}
 	otherRequest := newAncestorsRequest(1, h.chain.GetHead().Block.Root())
 	expected := must(h.chain.BuildResponse(otherRequest))(h)
 	const count = 3000
@@ -243,8 +245,10 @@ func checkHostileDirectFrames(h *harness) {
 	for _, message := range []direct.Message{
 		&direct.BuildRequest{Slot: math.MaxUint64}, &direct.SubmitVote{Vote: types.PointVote{GroupID: math.MaxUint64}}, &direct.PublishHeader{},
 		&direct.SubmitRoute{Route: types.Route{GroupID: math.MaxUint64, Slot: math.MaxUint64}},
-		new(direct.PublishBlock(types.NewProposal(&types.SignedBlock{Header: types.BlockHeader{Position: types.DecodePosition(math.MaxUint64), Proposer: math.MaxUint64}}))),
-		&direct.ConfirmRequest{Proposal: types.NewProposal(&types.SignedBlock{Header: types.BlockHeader{Position: types.DecodePosition(math.MaxUint64), ParentRoot: h.chain.GetHead().Block.Root()}})},
+		new(direct.PublishBlock(types.NewProposal(&types.SignedBlock{Header: types.BlockHeader{Position: types.DecodePosition(math.MaxUint64),
+			Proposer: math.MaxUint64}}))),
+		&direct.ConfirmRequest{Proposal: types.NewProposal(&types.SignedBlock{Header: types.BlockHeader{Position: types.DecodePosition(math.MaxUint64),
+			ParentRoot: h.chain.GetHead().Block.Root()}})},
 	} {
 		h.sendFrame(h.attachSigner(0), message)
 	}
@@ -288,18 +292,22 @@ func checkHostileBodies(h *harness) {
 	bomb := bytes.Repeat(member.Bytes(), 512) // 4 GiB of white space in 4 MiB.
 	for _, path := range []string{transfersPath, transfersPath + "/status"} {
 		status := h.node.post(path, jsonType, bomb, "Content-Encoding", "gzip").status
-		h.expect(slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType}, status), "a gzip body on %s: status=%d, expected 400, 413 or 415", path, status)
+		h.expect(slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType}, status),
+			"a gzip body on %s: status=%d, expected 400, 413 or 415", path, status)
 		watch.takeSample()
 		h.expectError(h.node.post(path, jsonType, bytes.Repeat([]byte{'['}, maxBodyBytes)), http.StatusBadRequest, sdk.ErrMalformedRequest)
 		watch.takeSample()
-		h.expectError(h.node.post(path, jsonType, fmt.Appendf(nil, "[%s{}]", bytes.Repeat([]byte("{},"), maxBodyBytes/3-2))), http.StatusRequestEntityTooLarge, sdk.ErrBatchTooLarge)
+		h.expectError(h.node.post(path, jsonType, fmt.Appendf(nil, "[%s{}]", bytes.Repeat([]byte("{},"), maxBodyBytes/3-2))),
+			http.StatusRequestEntityTooLarge, sdk.ErrBatchTooLarge)
 		watch.takeSample()
 	}
 	h.expectError(h.node.post("/puddlewick/v1/operations", sszType, generateNoise(0, 100_000)), http.StatusBadRequest, sdk.ErrMalformedRequest)
 	h.expectEarlyStatus("a body that declares 1 TiB", slices.Concat(h.formatPost("Content-Length: 1099511627776"), spaces), http.StatusRequestEntityTooLarge)
-	h.expectEarlyStatus("a chunked body past 8 MiB", slices.Concat(h.formatPost("Transfer-Encoding: chunked"), []byte("40000000\r\n"), spaces), http.StatusRequestEntityTooLarge)
+	h.expectEarlyStatus("a chunked body past 8 MiB", slices.Concat(h.formatPost("Transfer-Encoding: chunked"), []byte("40000000\r\n"), spaces),
+		http.StatusRequestEntityTooLarge)
 	expectClosed(h, "random bytes on the HTTP port", 0, h.openSockets(h.node.httpAddress, 20, generateNoise(0, 100_000))...)
-	expectClosed(h, "an 8 MiB header", 0, h.openSockets(h.node.httpAddress, 4, slices.Concat([]byte("GET /metrics HTTP/1.1\r\nX: "), bytes.Repeat([]byte{'x'}, maxBodyBytes)))...)
+	expectClosed(h, "an 8 MiB header", 0,
+		h.openSockets(h.node.httpAddress, 4, slices.Concat([]byte("GET /metrics HTTP/1.1\r\nX: "), bytes.Repeat([]byte{'x'}, maxBodyBytes)))...)
 	watch.expectKeepsFinalizing()
 }
 
@@ -317,7 +325,8 @@ func checkSlowHeaders(h *harness) {
 func checkSlowBodies(h *harness) {
 	h.startReadyNode(0)
 	watch := h.watchMemory()
-	sockets := h.openSockets(h.node.httpAddress, 64, slices.Concat(h.formatPost(fmt.Sprint("Content-Length: ", maxBodyBytes)), bytes.Repeat([]byte{' '}, maxBodyBytes-1)))
+	sockets := h.openSockets(h.node.httpAddress, 64,
+		slices.Concat(h.formatPost(fmt.Sprint("Content-Length: ", maxBodyBytes)), bytes.Repeat([]byte{' '}, maxBodyBytes-1)))
 	watch.expectKeepsFinalizing()
 	for _, socket := range sockets {
 		h.requireNoError(socket.Close(), "close a socket")
@@ -352,7 +361,8 @@ func checkAPIFlood(h *harness) {
 	for index := range forged {
 		forged[index].Signature[0] ^= 1
 	}
-	batch, expected := slices.Concat(valid, forged), slices.Concat(slices.Repeat([]string{"pending"}, 50), slices.Repeat([]string{string(sdk.ErrBadSignature)}, 50))
+	batch, expected := slices.Concat(valid, forged),
+		slices.Concat(slices.Repeat([]string{"pending"}, 50), slices.Repeat([]string{string(sdk.ErrBadSignature)}, 50))
 	// This client skips the schema check, which would slow the flood down.
 	client := must(sdk.NewClient(h.node.URL(), sdk.Options{Timeout: h.options.Timeout}))(h)
 	defer client.Close()

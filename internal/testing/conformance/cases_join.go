@@ -78,10 +78,12 @@ func (h *harness) expectJoined() {
 // expectOnlyGenesisFinalized checks that a syncing node answers with the genesis block (SYNC-STATE-1) or one of allowedErrors.
 func (h *harness) expectOnlyGenesisFinalized(description string, allowedErrors ...error) {
 	status := must(h.node.GetSyncStatus(h.ctx))(h)
-	expectEqual(h, description+": state, finalized_slot and finalized_epoch", []any{status.State, status.FinalizedSlot, status.FinalizedEpoch}, []any{sdk.NodeSyncing, uint64(0), uint64(0)})
+	expectEqual(h, description+": state, finalized_slot and finalized_epoch",
+		[]any{status.State, status.FinalizedSlot, status.FinalizedEpoch}, []any{sdk.NodeSyncing, uint64(0), uint64(0)})
 	expectGenesis := func(name string, slot uint64, err error) {
 		isAllowed := slices.ContainsFunc(allowedErrors, func(allowed error) bool { return errors.Is(err, allowed) })
-		h.expect((err == nil && slot == 0) || isAllowed, "%s: %s has slot=%d error=%v, expected the genesis or allowed_errors=%v", description, name, slot, err, allowedErrors)
+		h.expect((err == nil && slot == 0) || isAllowed, "%s: %s has slot=%d error=%v, expected the genesis or allowed_errors=%v",
+			description, name, slot, err, allowedErrors)
 	}
 	header, err := h.node.GetHeader(h.ctx, sdk.Finalized)
 	expectGenesis("the finalized block", header.Header.Position.GetSlot(), err)
@@ -177,12 +179,14 @@ func checkCheckpointSync(h *harness) {
 	h.waitForSubscriptions(h.peer)
 	h.expectNotPenalized("a correct server", h.peer)
 	h.waitForAnchor()
-	h.expectCorrectResponses(h.peer, h.newChunksRequest(h.chain.GetFinalizedEpoch(), 0, 1, 2), testpeer.NewFrame(testpeer.RequestHandoffs, &types.HandoffsRequest{}))
+	h.expectCorrectResponses(h.peer, h.newChunksRequest(h.chain.GetFinalizedEpoch(), 0, 1, 2),
+		testpeer.NewFrame(testpeer.RequestHandoffs, &types.HandoffsRequest{}))
 }
 
 // expectHistoryUnavailable checks the answers of a node that lacks block 1, which has transfers.
 func (h *harness) expectHistoryUnavailable(transfers []types.SignedTransfer) {
-	for _, path := range []string{"/eth/v1/beacon/headers/1", "/puddlewick/v1/blocks/1", "/puddlewick/v1/members/1/transfers", transfersPath + "/" + transfers[0].Transfer.ID().String()} {
+	for _, path := range []string{"/eth/v1/beacon/headers/1", "/puddlewick/v1/blocks/1",
+		"/puddlewick/v1/members/1/transfers", transfersPath + "/" + transfers[0].Transfer.ID().String()} {
 		h.expectError(h.node.get(path), http.StatusGone, sdk.ErrHistoryUnavailable)
 	}
 	h.expectError(h.node.get("/puddlewick/v1/headers?from_slot=0"), http.StatusGone, sdk.ErrHistoryUnavailable)
@@ -288,7 +292,8 @@ func checkForeignCheckpoint(h *harness) {
 
 func checkWrongManifest(h *harness) {
 	h.createHistory()
-	h.expectRetryElsewhere(alterResponses(h, testpeer.RequestAnchor, func(a *types.CheckpointAnchor) { a.Manifest.Core.TotalSupply++ }), "wrong_manifest|CHECKPOINT-2")
+	h.expectRetryElsewhere(alterResponses(h, testpeer.RequestAnchor, func(a *types.CheckpointAnchor) { a.Manifest.Core.TotalSupply++ }),
+		"wrong_manifest|CHECKPOINT-2")
 }
 
 func checkWrongChunk(h *harness) {
@@ -304,7 +309,8 @@ func checkWrongChunk(h *harness) {
 
 func checkWrongAnchorBlock(h *harness) {
 	h.createHistory()
-	h.expectRetryElsewhere(alterResponses(h, testpeer.RequestAncestors, func(b *types.SignedBlock) { b.Body.Certificates = nil }), "wrong_anchor_block|CHECKPOINT-4|body_root")
+	h.expectRetryElsewhere(alterResponses(h, testpeer.RequestAncestors, func(b *types.SignedBlock) { b.Body.Certificates = nil }),
+		"wrong_anchor_block|CHECKPOINT-4|body_root")
 }
 
 // checkConflictingAnchor restarts a node beside a server whose finalized chain leaves the node's below its

@@ -69,7 +69,8 @@ func checkFalseHeads(h *harness) {
 	h.node = h.newNode(h.peer)
 	h.node.start()
 	for index := range uint64(24) {
-		options, header := h.newMemberOptions(unstakedMember), types.BlockHeader{Position: types.NewPlainPosition(3), JustifiedPosition: types.DecodePosition(1<<20 + index)}
+		options, header := h.newMemberOptions(unstakedMember),
+			types.BlockHeader{Position: types.NewPlainPosition(3), JustifiedPosition: types.DecodePosition(1<<20 + index)}
 		if index < 4 {
 			header.Position = types.NewPlainPosition(1 << 30)
 		}
@@ -257,7 +258,8 @@ func checkSiblings(h *harness) {
 			h.waitUntil("the node imports that block from another member", isHead)
 		}
 	}
-	h.waitForMessage("fetched headers are evidence", observer, "block_evidence", &types.BlockEvidence{First: siblings[0].SignedHeader(), Second: siblings[1].SignedHeader()})
+	h.waitForMessage("fetched headers are evidence", observer, "block_evidence",
+		&types.BlockEvidence{First: siblings[0].SignedHeader(), Second: siblings[1].SignedHeader()})
 }
 
 func checkOperationFlood(h *harness) {
@@ -320,7 +322,8 @@ func checkForeignSigners(h *harness) {
 		h.waitForDirectGoodbye(description, signer, types.ReasonBadCredential)
 		expectEqual(h, description+": count of offers", len(getMessages[*direct.Offer](signer)), 0)
 	}
-	for _, message := range []direct.Message{&direct.SubmitVote{Vote: types.PointVote(*h.buildVote(3, data))}, &direct.SubmitRoute{Route: types.Route{GroupID: 3}}} {
+	for _, message := range []direct.Message{&direct.SubmitVote{Vote: types.PointVote(*h.buildVote(3, data))},
+		&direct.SubmitRoute{Route: types.Route{GroupID: 3}}} {
 		signer := h.attachSigner(0)
 		h.sendFrame(signer, message)
 		h.waitForDirectGoodbye(fmt.Sprintf("a frame of kind=%d by another group", message.FrameKind()), signer, types.ReasonProtocolViolation)

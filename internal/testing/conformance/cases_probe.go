@@ -48,7 +48,8 @@ func (h *harness) waitForRefusal(description string, peer *testpeer.Peer) {
 	observed := peer.Observe()
 	otherRequestCount := len(observed.Requests) - countRequests(peer, testpeer.RequestRecord) - countRequests(peer, testpeer.RequestHandoffs)
 	expectEqual(h, description+": counts of other requests, statuses, Synced, certificates, messages and announcements",
-		[]int{otherRequestCount, len(observed.Statuses), observed.SyncedCount, len(observed.Certificates), len(observed.Messages), observed.AnnouncementCount}, make([]int, 6))
+		[]int{otherRequestCount, len(observed.Statuses), observed.SyncedCount, len(observed.Certificates), len(observed.Messages), observed.AnnouncementCount},
+		make([]int, 6))
 	status := must(h.node.GetSyncStatus(h.ctx))(h)
 	expectEqual(h, "state and head_slot after "+description, []any{status.State, status.HeadSlot}, []any{sdk.NodeReady, h.getHeadSlot()})
 }

@@ -48,7 +48,8 @@ func checkGroupClocks(h *harness) {
 		h.sendFrame(own, newClocks(types.GroupClock{GroupID: 0, Slot: lateSlot - 1}, ownClock))
 		// Group 2 is another member's, and group 4 is neither current nor late.
 		slot := h.getClockSlot()
-		h.sendFrame(foreign, newClocks(types.GroupClock{GroupID: 1, Slot: slot}, types.GroupClock{GroupID: 2, Slot: slot}, types.GroupClock{GroupID: 4, Slot: slot + 20}))
+		h.sendFrame(foreign, newClocks(types.GroupClock{GroupID: 1, Slot: slot},
+			types.GroupClock{GroupID: 2, Slot: slot}, types.GroupClock{GroupID: 4, Slot: slot + 20}))
 	}
 	waitForLastFrame(h, "an own link gets the attached signers' clocks", own, newClocks(signerClock), sendClocks)
 	waitForLastFrame(h, "a foreign link gets the member's highest clocks", foreign, newClocks(signerClock, ownClock), sendClocks)

@@ -95,7 +95,8 @@ func checkResponses(h *harness) {
 	h.expectCorrectResponses(h.peer, record, getHandoffs(0), getHandoffs(1), getHandoffs(2), getHandoffs(1<<63),
 		newBlocksAfterRequest(64, h.GenesisRoot), newBlocksAfterRequest(2, unknown, middle, h.GenesisRoot), newBlocksAfterRequest(64, middle),
 		newBlocksAfterRequest(64, head), newBlocksAfterRequest(64, unknown), newBlocksAfterRequest(64),
-		newAncestorsRequest(64, head), newAncestorsRequest(64, middle), newAncestorsRequest(1, middle), newAncestorsRequest(1, unknown), newAncestorsRequest(1, h.GenesisRoot),
+		newAncestorsRequest(64, head), newAncestorsRequest(64, middle), newAncestorsRequest(1, middle),
+		newAncestorsRequest(1, unknown), newAncestorsRequest(1, h.GenesisRoot),
 		h.newChunksRequest(8, 2, 0, 1), h.newChunksRequest(7, 1),
 		testpeer.NewFrame(testpeer.RequestChunks, &types.ChunksRequest{StateRoot: unknown, Indices: []uint64{0}}))
 }

@@ -51,7 +51,9 @@ func checkPushedSegment(h *harness) {
 	h.waitForDirectGoodbye("a pushed segment with another's signature", forger, types.ReasonProtocolViolation)
 	h.sendFrame(foreignSender, second)
 	h.waitUntilSynced()
-	waitForFrame(h, "the node passes a foreign link's segment to its own links", sibling, func(block *direct.PushedBlock) bool { return block.Header == second.Header })
+	waitForFrame(h, "the node passes a foreign link's segment to its own links", sibling, func(block *direct.PushedBlock) bool {
+		return block.Header == second.Header
+	})
 
 	h.sendFrame(foreignSender, second)
 	h.sendFrame(ownSender, (*direct.PushedBlock)(h.buildNextSegment().Block))
@@ -94,7 +96,8 @@ func checkPublishedSegment(h *harness, isEveryMemberLinked bool) {
 	}
 	h.waitForMessage("a segment without a certificate", observer, "block", block)
 	delay := time.Since(publicationTime)
-	h.expect(!isEveryMemberLinked || delay >= streamingInterval, "the node gossiped a pushed segment after %s, expected at least interval=%s", delay, streamingInterval)
+	h.expect(!isEveryMemberLinked || delay >= streamingInterval, "the node gossiped a pushed segment after %s, expected at least interval=%s",
+		delay, streamingInterval)
 }
 
 func checkPings(h *harness) {

@@ -178,7 +178,8 @@ func checkSegmentRequest(h *harness) {
 	transfers, submissionTime := h.buildTransfers(1, 2), time.Now()
 	h.expectSubmission("during the request", transfers, "pending", "pending")
 	proposal := waitForFrame(h, "the node builds once it has a transfer", signer, func(r *direct.BuildResponse) bool { return len(r.Proposals) > 0 }).Proposals[0]
-	h.expect(time.Since(submissionTime) >= wait, "the node built %s after the submission, expected at least wait_ms=%d", time.Since(submissionTime), request.WaitMs)
+	h.expect(time.Since(submissionTime) >= wait, "the node built %s after the submission, expected at least wait_ms=%d",
+		time.Since(submissionTime), request.WaitMs)
 	block := proposal.Manifest.JoinParts(proposal.Parts)
 	expectEqual(h, "position and transfers of the segment", []any{block.Header.Position, block.Body.Transfers}, []any{position, transfers})
 	block.Signature = h.SignHeader(initial.State, block.Header).Signature
@@ -190,7 +191,8 @@ func checkSegmentRequest(h *harness) {
 func (h *harness) requestNextSegment(signer, link *directClient, parent consensus.Snapshot) *types.SignedBlock {
 	h.sendCertificate(link, h.CertifyAll(parent))
 	h.waitForCertified("for the parent", signer, parent)
-	request := &direct.SegmentRequest{Position: parent.Block.Header.Position.GetSuccessor(), ParentRoot: parent.Block.Root(), TimeoutMs: uint64(longSlotDuration.Milliseconds())}
+	request := &direct.SegmentRequest{Position: parent.Block.Header.Position.GetSuccessor(),
+		ParentRoot: parent.Block.Root(), TimeoutMs: uint64(longSlotDuration.Milliseconds())}
 	proposals := exchangeFrames[*direct.BuildResponse](h, signer, request).Proposals
 	h.require(len(proposals) == 1, "SEGMENT-BUILD-1: proposal count=%d, expected 1", len(proposals))
 	return proposals[0].Manifest.JoinParts(proposals[0].Parts)
@@ -210,6 +212,7 @@ func checkFileShare(h *harness) {
 	minExcessCount := streamingBlockLimit / h.getSegmentLimit()
 	maxExcessCount := max(minExcessCount, int(streamingBlockLimit*time.Since(startTime)/longSlotDuration)+1)
 	excessCount := rowCounts[1] - unlimitedRowCount
-	h.expect(minExcessCount <= excessCount && excessCount <= maxExcessCount, "excess transfer count=%d, expected %d to %d", excessCount, minExcessCount, maxExcessCount)
+	h.expect(minExcessCount <= excessCount && excessCount <= maxExcessCount, "excess transfer count=%d, expected %d to %d",
+		excessCount, minExcessCount, maxExcessCount)
 	expectEqual(h, "count of the other account's transfers", rowCounts[5], otherCount)
 }

@@ -43,20 +43,23 @@ func (h *harness) waitForGoodbye(description string, peer *testpeer.Peer, reason
 
 func (h *harness) expectGoodbye(description string, goodbye types.Goodbye, reason uint8, texts ...string) {
 	isTextMissing := slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(string(goodbye.Message), text) })
-	h.expect(goodbye.Reason == reason && !isTextMissing, "%s: Goodbye has reason=%d message=%q, expected %d and %q", description, goodbye.Reason, goodbye.Message, reason, texts)
+	h.expect(goodbye.Reason == reason && !isTextMissing, "%s: Goodbye has reason=%d message=%q, expected %d and %q",
+		description, goodbye.Reason, goodbye.Message, reason, texts)
 }
 
 // expectNotPenalized checks that the node still serves peer.
 func (h *harness) expectNotPenalized(description string, peer *testpeer.Peer) {
 	response, err := peer.Request(h.newTimeoutContext(), testpeer.Frame{Kind: testpeer.RequestPeers})
 	goodbyes := peer.Observe().Goodbyes
-	h.expect(err == nil && len(response) == 1 && len(goodbyes) == 0, "NET-SCORE-1: %s: request error=%v goodbyes=%q, expected no penalty", description, err, goodbyes)
+	h.expect(err == nil && len(response) == 1 &&
+		len(goodbyes) == 0, "NET-SCORE-1: %s: request error=%v goodbyes=%q, expected no penalty", description, err, goodbyes)
 }
 
 func (h *harness) expectNothingReceived(description string, peer *testpeer.Peer) {
 	observed := peer.Observe()
 	expectEqual(h, "NET-SESSION-3: "+description+": counts of statuses, requests, messages, announcements, haves and parts",
-		[]int{len(observed.Statuses), len(observed.Requests), len(observed.Messages), observed.AnnouncementCount, len(observed.Haves), len(observed.Parts)}, make([]int, 6))
+		[]int{len(observed.Statuses), len(observed.Requests), len(observed.Messages), observed.AnnouncementCount, len(observed.Haves), len(observed.Parts)},
+		make([]int, 6))
 }
 
 func checkStatuses(h *harness) {
@@ -64,7 +67,8 @@ func checkStatuses(h *harness) {
 	startMs := uint64(time.Now().UnixMilli())
 	peer := h.connectPeer()
 	hello := peer.Observe().Hellos[0]
-	expectEqual(h, "Hello", []any{hello.GenesisRoot, hello.Config, string(hello.PeerAddress), string(hello.DirectAddress), types.EdKey(hello.Credential.Credential.Subject)},
+	expectEqual(h, "Hello", []any{hello.GenesisRoot, hello.Config, string(hello.PeerAddress),
+		string(hello.DirectAddress), types.EdKey(hello.Credential.Credential.Subject)},
 		[]any{h.GenesisRoot, h.Config, h.node.peerAddress.Address, h.node.directAddress, h.node.peerAddress.PublicKey})
 	expectEqual(h, "highest_version in Hello", hello.HighestVersion, types.LatestVersion)
 	h.requireNoError(peer.WriteSession(testpeer.Frame{Kind: 200, Payload: make([]byte, 1000)}.Encode()), "send an unknown frame")
@@ -73,7 +77,8 @@ func checkStatuses(h *harness) {
 		statuses := peer.Observe().Statuses
 		last := statuses[len(statuses)-1]
 		h.expect(startMs <= last.ClockMs && last.ClockMs <= uint64(time.Now().UnixMilli()), "status has clock_ms=%d, expected the system clock", last.ClockMs)
-		return compare("head, finalized_horizon and is_ready", []any{last.Head, last.FinalizedHorizon, last.IsReady}, []any{h.chain.GetHead().Block.Header, h.chain.GetFinalizedHorizon(), true})
+		return compare("head, finalized_horizon and is_ready", []any{last.Head, last.FinalizedHorizon, last.IsReady},
+			[]any{h.chain.GetHead().Block.Header, h.chain.GetFinalizedHorizon(), true})
 	})
 	count := len(peer.Observe().Statuses)
 	h.waitUntil("statuses continue without a new head", func() bool { return len(peer.Observe().Statuses) >= count+2 })
@@ -225,7 +230,8 @@ func checkDiscovery(h *harness) {
 	})
 	h.waitUntil("the node dials a peer that its boot node named", func() bool { return len(other.Observe().Statuses) > 0 })
 	entries := must(requestValue[types.PeerEntries](h, h.connectPeer(), testpeer.Frame{Kind: testpeer.RequestPeers}))(h).Entries
-	h.expect(slices.ContainsFunc(entries, func(r types.PeerEntry) bool { return compare("", r, entry) == nil }), "peers response=%v, expected it to have %v", entries, entry)
+	h.expect(slices.ContainsFunc(entries, func(r types.PeerEntry) bool { return compare("", r, entry) == nil }), "peers response=%v, expected it to have %v",
+		entries, entry)
 	h.node.stop()
 	isForgotten.Store(true)
 	helloCount := len(other.Observe().Hellos)

@@ -124,7 +124,8 @@ func checkRetentionAfterStall(h *harness) {
 		BackfillSlot uint64 `json:"backfill_slot,string"`
 	}
 	h.getData("/eth/v1/node/syncing", &status)
-	h.expect(1 < status.EarliestSlot && status.EarliestSlot <= status.BackfillSlot, "API-SYNC-1: status=%+v, expected 1 < earliest_slot <= backfill_slot after pruning", status)
+	h.expect(1 < status.EarliestSlot &&
+		status.EarliestSlot <= status.BackfillSlot, "API-SYNC-1: status=%+v, expected 1 < earliest_slot <= backfill_slot after pruning", status)
 }
 
 // checkBackfillOfStall has a node join by checkpoint sync just after a stall of three times its retention.
@@ -180,7 +181,8 @@ func checkDamageFoundByPeer(h *harness) {
 	}
 	root := h.chain.Blocks[5].Block.Root()
 	requests := []testpeer.Frame{
-		newAncestorsRequest(1, root), newBlocksAfterRequest(1, root), newRecordAtRequest(types.NewPlainPosition(1)), testpeer.NewFrame(testpeer.RequestHandoffs, &types.HandoffsRequest{}),
+		newAncestorsRequest(1, root), newBlocksAfterRequest(1, root), newRecordAtRequest(types.NewPlainPosition(1)),
+		testpeer.NewFrame(testpeer.RequestHandoffs, &types.HandoffsRequest{}),
 	}
 	for _, request := range slices.Repeat(requests, 2) {
 		response, err := h.peer.Request(h.newTimeoutContext(), request)

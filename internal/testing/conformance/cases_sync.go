@@ -187,7 +187,8 @@ func checkJoinInStall(h *harness) {
 		h.node.start()
 	}
 	for _, status := range h.peer.Observe().Statuses {
-		h.expect(!status.FinalizedHorizon.IsAfter(h.chain.GetFinalizedHorizon()), "the node announced finalized_horizon=%d, expected at most %d", status.FinalizedHorizon, h.chain.GetFinalizedHorizon())
+		h.expect(!status.FinalizedHorizon.IsAfter(h.chain.GetFinalizedHorizon()), "the node announced finalized_horizon=%d, expected at most %d",
+			status.FinalizedHorizon, h.chain.GetFinalizedHorizon())
 	}
 	h.expectJoined() // SIGKILL may lose unfinalized blocks, and a node that still lacks them would sync a checkpoint past them.
 	h.finalizeHead()

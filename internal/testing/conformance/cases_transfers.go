@@ -106,7 +106,8 @@ func checkMalformedTransfers(h *harness) {
 	for _, amount := range []any{5, "", "-5", "+5", "5.0", "5e0", " 5", "0x5", []any{"5"}} {
 		submit(replaceField("amount", amount), string(sdk.ErrMalformedTransfer))
 	}
-	for _, reference := range []string{"0x00", strings.Repeat("0", 32), "0X" + strings.Repeat("0", 32), "0x" + strings.Repeat("g", 32), "0x" + strings.Repeat("0", 34)} {
+	for _, reference := range []string{"0x00", strings.Repeat("0", 32), "0X" + strings.Repeat("0", 32),
+		"0x" + strings.Repeat("g", 32), "0x" + strings.Repeat("0", 34)} {
 		submit(replaceField("reference", reference), string(sdk.ErrMalformedTransfer))
 	}
 	submit(replaceField("nonce", "18446744073709551616"), string(sdk.ErrMalformedTransfer))

@@ -102,7 +102,8 @@ func checkUpgradeRequired(h *harness) {
 		h.waitForDirectGoodbye("a link", h.offerLink(h.newMemberOptions(1), 1), types.ReasonNotReady)
 		h.expectProtocol(nextVersion, upgradeEpoch)
 		h.expectBlock(sdk.AtSlot(1), h.chain.Blocks[1], true)
-		for name, expected := range map[string]float64{"puddlewick_upgrade_required": 1, "puddlewick_failed_blocks_total": 0, "beacon_head_slot": float64(h.getHeadSlot())} {
+		for name, expected := range map[string]float64{"puddlewick_upgrade_required": 1,
+			"puddlewick_failed_blocks_total": 0, "beacon_head_slot": float64(h.getHeadSlot())} {
 			h.waitForMetric(name, expected)
 		}
 		h.waitForMetric("libp2p_peers", 1)
@@ -116,7 +117,8 @@ func checkUpgradeRequired(h *harness) {
 func (h *harness) expectProposalOn(target consensus.Snapshot) {
 	signers := h.attachAllSigners()
 	messages, _ := signers[0].observe()
-	expectEqual[direct.Message](h, "SERVE-9: the first frame to a signer", messages[0], &direct.Certified{Position: target.Block.Header.Position, BlockRoot: target.Block.Root()})
+	expectEqual[direct.Message](h, "SERVE-9: the first frame to a signer", messages[0],
+		&direct.Certified{Position: target.Block.Header.Position, BlockRoot: target.Block.Root()})
 	block := h.requestProposal(signers)
 	expectEqual(h, "FC-BUILD-1: parent_root", block.Header.ParentRoot, target.Block.Root())
 	expectEqual(h, "FC-BUILD-2: justified_slot", block.Header.JustifiedPosition, target.Block.Header.Position)

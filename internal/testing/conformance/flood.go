@@ -34,7 +34,8 @@ func (h *harness) watchMemory() *memoryWatch {
 	w := &memoryWatch{h, baselineBytes, baselineBytes}
 	h.cleanups = append(h.cleanups, func() {
 		h.result.MemoryGrowthMiB = (w.peakBytes - w.baselineBytes) / (1 << 20)
-		h.expect(w.peakBytes-w.baselineBytes <= maxMemoryGrowthBytes, "NODE-MEMORY-1: resident memory grew from %.0f to %.0f MiB, expected by at most %d MiB", w.baselineBytes/(1<<20), w.peakBytes/(1<<20), maxMemoryGrowthBytes>>20)
+		h.expect(w.peakBytes-w.baselineBytes <= maxMemoryGrowthBytes, "NODE-MEMORY-1: resident memory grew from %.0f to %.0f MiB, expected by at most %d MiB",
+			w.baselineBytes/(1<<20), w.peakBytes/(1<<20), maxMemoryGrowthBytes>>20)
 	})
 	return w
 }
@@ -111,7 +112,8 @@ func expectClosed[T deadlineReader](h *harness, description string, allowedDelay
 		readers.Go(func() {
 			_ = connection.SetReadDeadline(time.Now().Add(allowedDelay + h.options.Timeout)) // It fails only if the connection has ended.
 			_, err := io.Copy(io.Discard, connection)
-			h.expect(!errors.Is(err, os.ErrDeadlineExceeded) && !os.IsTimeout(err), "%s: still open after %s, expected the node to close it", description, allowedDelay+h.options.Timeout)
+			h.expect(!errors.Is(err, os.ErrDeadlineExceeded) && !os.IsTimeout(err), "%s: still open after %s, expected the node to close it",
+				description, allowedDelay+h.options.Timeout)
 		})
 	}
 	readers.Wait()

@@ -82,7 +82,8 @@ func (t *validatingTransport) RoundTrip(request *http.Request) (*http.Response, 
 		return nil, err
 	}
 	err = t.h.schema.validateResponse(request, response, body)
-	t.h.expect(err == nil, "API-JSON-1: %s %.90s gave status=%d body=%.200q, against openapi.yaml: %v", request.Method, request.URL.RequestURI(), response.StatusCode, body, err)
+	t.h.expect(err == nil, "API-JSON-1: %s %.90s gave status=%d body=%.200q, against openapi.yaml: %v",
+		request.Method, request.URL.RequestURI(), response.StatusCode, body, err)
 	buffered := *response
 	buffered.Body = io.NopCloser(bytes.NewReader(body))
 	return &buffered, nil

@@ -15,7 +15,8 @@ import (
 func newLinkState(hello *types.Hello, period uint64) *direct.LinkState {
 	credential := hello.Credential.Credential
 	client, _, _ := bytes.Cut(hello.Client, []byte("/"))
-	entry := types.PeerEntry{PublicKey: credential.Subject, Member: credential.Member, Client: client, PeerAddress: hello.PeerAddress, DirectAddress: hello.DirectAddress}
+	entry := types.PeerEntry{PublicKey: credential.Subject, Member: credential.Member, Client: client,
+		PeerAddress: hello.PeerAddress, DirectAddress: hello.DirectAddress}
 	return &direct.LinkState{CollectorPeriod: period, Nodes: []types.PeerEntry{entry}}
 }
 

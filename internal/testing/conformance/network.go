@@ -60,8 +60,9 @@ func (h *harness) createNetwork(options networkOptions) {
 	duration := cmp.Or(options.slotDuration, slotDuration)
 	layout.Config = types.Config{
 		GenesisTime: uint64(time.Now().Unix() - options.clockSlot*int64(duration.Seconds())), SlotDurationMs: uint64(duration.Milliseconds()),
-		SlotsPerEpoch: slotsPerEpoch, SlotsPerCheckpoint: max(options.slotsPerCheckpoint, 1), MaxTransfersPerBlock: cmp.Or(options.maxTransfersPerBlock, maxTransfersPerBlock),
-		VoteSubnetCount: 2, Currency: [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2, IsDevelopment: !options.isProduction,
+		SlotsPerEpoch: slotsPerEpoch, SlotsPerCheckpoint: max(options.slotsPerCheckpoint, 1),
+		MaxTransfersPerBlock: cmp.Or(options.maxTransfersPerBlock, maxTransfersPerBlock),
+		VoteSubnetCount:      2, Currency: [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2, IsDevelopment: !options.isProduction,
 	}
 	keys := builder.NewKeyring(crc64.Checksum([]byte(h.name), crc64.MakeTable(crc64.ISO)))
 	genesis := keys.NewGenesis(layout)
@@ -220,7 +221,8 @@ func (h *harness) ensureVoucher() {
 func (h *harness) checkHasReached(id sdk.ID, target consensus.Snapshot) error {
 	header, err := h.node.GetHeader(h.ctx, id)
 	if err == nil && h.chain.FindBlock(header.Root) < h.chain.FindBlock(target.Block.Root()) {
-		return fmt.Errorf("%s has slot=%d root=%s, expected slot=%d root=%s", id, header.Header.Position.GetSlot(), header.Root, target.Block.Header.Position.GetSlot(), target.Block.Root())
+		return fmt.Errorf("%s has slot=%d root=%s, expected slot=%d root=%s",
+			id, header.Header.Position.GetSlot(), header.Root, target.Block.Header.Position.GetSlot(), target.Block.Root())
 	}
 	return err
 }
@@ -234,7 +236,8 @@ func newCredential(role uint8, key ed25519.PrivateKey) types.Credential {
 }
 
 func (h *harness) newHello(credential types.Credential) *types.Hello {
-	return &types.Hello{GenesisRoot: h.GenesisRoot, Config: h.Config, Credential: h.SignCredential(h.Origin.State, credential), Client: []byte("testpeer/1"), HighestVersion: types.LatestVersion}
+	return &types.Hello{GenesisRoot: h.GenesisRoot, Config: h.Config, Credential: h.SignCredential(h.Origin.State, credential),
+		Client: []byte("testpeer/1"), HighestVersion: types.LatestVersion}
 }
 
 // newPeerOptions returns the options of a correct peer with a new key.

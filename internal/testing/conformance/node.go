@@ -156,7 +156,8 @@ func (n *node) expectFatalError(description string, flags []string, patterns ...
 	n.launch(flags...)
 	expectEqual(n.h, description+": exit status", n.waitForExit(description+": the node exits"), 1)
 	for _, pattern := range patterns {
-		n.h.expect(regexp.MustCompile("(?i)"+pattern).Match(n.readLog()[offset:]), "%s: the log ends with %q, expected a match of %q", description, n.readLogTail(), pattern)
+		n.h.expect(regexp.MustCompile("(?i)"+pattern).Match(n.readLog()[offset:]), "%s: the log ends with %q, expected a match of %q",
+			description, n.readLogTail(), pattern)
 	}
 }
 

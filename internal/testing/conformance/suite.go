@@ -50,7 +50,8 @@ type testCase struct {
 // getCases lists the longest cases first, so that the workers finish together.
 func getCases() []testCase {
 	return slices.Concat(getHostileCases(), getMemberCases(), getVersionCases(), getGridCases(), getSegmentCases(), getLedgerCases(),
-		getJoinCases(), getSyncCases(), getReadinessCases(), getRecoveryCases(), getStoreCases(), getCredentialCases(), getBroadcastCases(), getSessionCases(), getRequestCases(), getGossipCases(),
+		getJoinCases(), getSyncCases(), getReadinessCases(), getRecoveryCases(), getStoreCases(), getCredentialCases(),
+		getBroadcastCases(), getSessionCases(), getRequestCases(), getGossipCases(),
 		getDirectCases(), getAPICases(), getTransferCases(), getProgramCases(), getVectorCases())
 }
 

@@ -44,7 +44,8 @@ func TestMain(m *testing.M) {
 }
 
 func newOptions(t *testing.T, caseCount uint64, faults ...string) Options {
-	options := Options{Seed: 1, CaseCount: caseCount, MaxDivergences: 1000, WorkerCount: 2, Timeout: time.Minute, OutputDirectory: filepath.Join(t.TempDir(), "divergences")}
+	options := Options{Seed: 1, CaseCount: caseCount, MaxDivergences: 1000, WorkerCount: 2,
+		Timeout: time.Minute, OutputDirectory: filepath.Join(t.TempDir(), "divergences")}
 	for _, fault := range faults {
 		path := filepath.Join(t.TempDir(), fault)
 		if err := os.Symlink(must(os.Executable()), path); err != nil {

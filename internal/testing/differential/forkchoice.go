@@ -42,7 +42,8 @@ func (g *generator) generateForkChoice() vectors.Case {
 	}
 	n.mayFinalize, n.gapRate, n.transferRate = h.mayFinalize, 2*n.gapRate, 2*n.transferRate
 	actions := []func(){h.addBlock, h.addBlock, h.addBlock, h.addBlock, h.addBlock, h.deliverEarlierBlock, h.advanceClock, h.propose}
-	for _, action := range []func(){h.addRecord, h.announceBranch, h.announceBranch, h.overfillOperationPool, h.addCertificate, h.addCertificate, h.addCertificate, h.addBlockProof, h.publishPreviews, h.publishRoutes, h.publishOperations, h.publishEvidence, h.publishAgain} {
+	for _, action := range []func(){h.addRecord, h.announceBranch, h.announceBranch, h.overfillOperationPool, h.addCertificate, h.addCertificate,
+		h.addCertificate, h.addBlockProof, h.publishPreviews, h.publishRoutes, h.publishOperations, h.publishEvidence, h.publishAgain} {
 		if g.OneIn(2) {
 			actions = append(actions, action)
 		}

@@ -38,7 +38,8 @@ func (h *history) publishManifest(block *types.SignedBlock) {
 func (h *history) publishPreviews() {
 	state, slot := h.store.GetHead().State, h.store.GetClockSlot()+sample.Choose[uint64](h.Random, 0, 1, 1, 1, 2)
 	key, otherKey := h.Keys.NewEdKey(), h.Keys.NewEdKey()
-	route := types.Route{GroupID: h.GetProposer(&state.Core, slot), Slot: slot, Sequence: h.Uint64N(5), Nodes: []types.RouteNode{{PublicKey: key, DirectAddress: []byte("127.0.0.1:1")}}}
+	route := types.Route{GroupID: h.GetProposer(&state.Core, slot), Slot: slot, Sequence: h.Uint64N(5),
+		Nodes: []types.RouteNode{{PublicKey: key, DirectAddress: []byte("127.0.0.1:1")}}}
 	h.publish("route", new(h.SignRoute(state, route)))
 	for range 1 + h.IntN(5) {
 		preview := types.Preview{Slot: slot, Sequence: sample.Choose(h.Random, h.Uint64N(4), h.Uint64N(17)), PartRoots: make([]types.Root, h.IntN(6))}

@@ -81,13 +81,15 @@ func (g *generator) newKeylessGenesis() *types.Genesis {
 		genesis.Members = append(genesis.Members, types.GenesisMember{PublicKey: g.NewEdSigner(sample.GetPrimeOrderShape()).PublicKey, Name: g.NewRoot()})
 	}
 	for _, stakes := range layout.Stakes {
-		genesis.Groups = append(genesis.Groups, types.GenesisGroup{Member: uint64(g.IntN(layout.MemberCount)), PublicKey: types.BLSKey{47: byte(g.Uint32())}, ValidatorCount: uint64(len(stakes))})
+		genesis.Groups = append(genesis.Groups,
+			types.GenesisGroup{Member: uint64(g.IntN(layout.MemberCount)), PublicKey: types.BLSKey{47: byte(g.Uint32())}, ValidatorCount: uint64(len(stakes))})
 		for _, stake := range stakes {
 			genesis.Validators = append(genesis.Validators, types.GenesisValidator{PublicKey: types.BLSKey{byte(g.Uint32())}, Stake: stake})
 		}
 	}
 	for _, balance := range layout.Balances {
-		genesis.Accounts = append(genesis.Accounts, types.GenesisAccount{PublicKey: types.EdKey(g.NewRoot()), Balance: balance, Member: uint64(g.IntN(layout.MemberCount))})
+		genesis.Accounts = append(genesis.Accounts,
+			types.GenesisAccount{PublicKey: types.EdKey(g.NewRoot()), Balance: balance, Member: uint64(g.IntN(layout.MemberCount))})
 	}
 	if g.OneIn(20) {
 		genesis.Accounts = append(genesis.Accounts, slices.Repeat([]types.GenesisAccount{{PublicKey: types.EdKey{3}}}, g.IntN(600))...)
@@ -113,7 +115,8 @@ func (g *generator) generateProposers() vectors.Case {
 
 func (g *generator) generateClock() vectors.Case {
 	config, slot := g.newConfig(), g.NewEdgeUint()%types.MaxSlot
-	nowMs := config.SlotStartMs(slot) + sample.Choose(g.Random, 0, -types.ClockToleranceMs, -int64(config.SlotDurationMs)*g.Int64N(20), g.Int64N(100_000)) + g.Int64N(3) - 1
+	nowMs := config.SlotStartMs(slot) +
+		sample.Choose(g.Random, 0, -types.ClockToleranceMs, -int64(config.SlotDurationMs)*g.Int64N(20), g.Int64N(100_000)) + g.Int64N(3) - 1
 	if g.OneIn(10) {
 		nowMs = int64(g.NewEdgeUint() % (1 << 62))
 	}

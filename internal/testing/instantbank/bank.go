@@ -81,7 +81,8 @@ func (b Bank) GetOutcome(ctx context.Context, line, body string) (Outcome, error
 	if errors.Is(err, gatewayapi.ErrConflict) {
 		return Outcome{Status: StatusConflict, IsFinal: true}, nil
 	}
-	return Outcome{header.Get(gatewayapi.HeaderStatus), header.Get(gatewayapi.HeaderReason), header.Get(gatewayapi.HeaderTransferID), header.Get(gatewayapi.HeaderIsFinal) == "true"}, err
+	return Outcome{header.Get(gatewayapi.HeaderStatus), header.Get(gatewayapi.HeaderReason),
+		header.Get(gatewayapi.HeaderTransferID), header.Get(gatewayapi.HeaderIsFinal) == "true"}, err
 }
 
 // WaitForOutcome repeats a request at each gateway in turn until its outcome is final, it is invalid, or ctx ends.

@@ -69,7 +69,8 @@ func (r *runState) newPool(nodes []Node, onFailover func(previous, next *sdk.Cli
 }
 
 func (r *runState) openBank(member uint64, directory string) (b *bank, err error) {
-	b = &bank{runState: r, member: member, indexByNode: map[*sdk.Client]int{}, rows: newQueue[numberedRow](), statusEvents: newQueue[statusEvent](), entries: map[uint64]entry{}}
+	b = &bank{runState: r, member: member, indexByNode: map[*sdk.Client]int{}, rows: newQueue[numberedRow](),
+		statusEvents: newQueue[statusEvent](), entries: map[uint64]entry{}}
 	b.forkedSenders = map[uint64]bool{}
 	for _, node := range r.BankNodes[member] {
 		b.indexByNode[node.API] = node.Index

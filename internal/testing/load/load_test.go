@@ -21,10 +21,12 @@ import (
 )
 
 // runLoad sends about 200 transfers in 10 slots of a simulated clock. Member m uses node m mod 3 first.
-func runLoad(t *testing.T, onSlot func(network *sdktest.Network, slot int), configure func(*sdktest.Network, *Options)) (report *Report, network *sdktest.Network) {
+func runLoad(t *testing.T, onSlot func(network *sdktest.Network, slot int),
+	configure func(*sdktest.Network, *Options)) (report *Report, network *sdktest.Network) {
 	synctest.Test(t, func(t *testing.T) {
 		network = sdktest.NewNetwork(1, 3)
-		options := Options{Chain: network.Chain, Verifier: network.NewPool(0, network).GetVerifier(), Directory: t.TempDir(), GetAccountKey: network.GetAccountKey, DrainSlots: 60}
+		options := Options{Chain: network.Chain, Verifier: network.NewPool(0, network).GetVerifier(),
+			Directory: t.TempDir(), GetAccountKey: network.GetAccountKey, DrainSlots: 60}
 		for member := range sdktest.MemberCount {
 			var nodes []Node
 			for offset := range network.Nodes {
@@ -36,7 +38,8 @@ func runLoad(t *testing.T, onSlot func(network *sdktest.Network, slot int), conf
 		if configure != nil {
 			configure(network, &options)
 		}
-		source, err := traffic.Generate(traffic.Profile{Seed: 1, Rate: 20, Duration: 10 * time.Second, AccountCount: sdktest.AccountCount, MemberCount: sdktest.MemberCount, UnfundedShare: 0.05})
+		source, err := traffic.Generate(traffic.Profile{Seed: 1, Rate: 20, Duration: 10 * time.Second,
+			AccountCount: sdktest.AccountCount, MemberCount: sdktest.MemberCount, UnfundedShare: 0.05})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -77,14 +80,16 @@ func TestHealthyNetwork(t *testing.T) {
 	})
 	requireComplete(t, report, network)
 	// A transfer waits for the next block, and is final one block later.
-	if inclusion, finality := report.Inclusion, report.Finality; math.Abs(float64(inclusion.P50)-0.5) > 0.15 || inclusion.Max > 1.06 || math.Abs(float64(finality.P99-inclusion.P99)-1) > 1e-6 {
+	if inclusion, finality := report.Inclusion, report.Finality; math.Abs(float64(inclusion.P50)-0.5) > 0.15 ||
+		inclusion.Max > 1.06 || math.Abs(float64(finality.P99-inclusion.P99)-1) > 1e-6 {
 		t.Errorf("inclusion=%v and finality=%v, expected a median of half a slot and one slot more", inclusion, finality)
 	}
 	if report.FailoverCount+report.ResentCount != 0 || report.CheckedStatusCount != report.Transfers.Submitted || len(report.BalanceChecks) != 3 {
 		t.Errorf("report=%+v, expected no retries and every check", report)
 	}
 	for row := range report.Transfers.Submitted {
-		if sources := slices.Sorted(slices.Values(sourcesByRow[row])); !slices.Equal(sources, []AnswerSource{SourceFinalizedEvent, SourceHeadEvent, SourceStatusQuery, SourceSubmission}) {
+		if sources := slices.Sorted(slices.Values(sourcesByRow[row])); !slices.Equal(sources,
+			[]AnswerSource{SourceFinalizedEvent, SourceHeadEvent, SourceStatusQuery, SourceSubmission}) {
 			t.Fatalf("row %d has answers=%v, expected one from each source", row, sources)
 		}
 	}
@@ -170,7 +175,8 @@ func TestWithoutResubmission(t *testing.T) {
 		}
 		network.Advance()
 	}, disable)
-	if report.Err() == nil || report.Transfers.Unresolved == 0 || !math.IsInf(float64(report.Finality.Max), 1) || !bytes.Contains(formatJSON(report), []byte(`"max":null`)) {
+	if report.Err() == nil || report.Transfers.Unresolved == 0 || !math.IsInf(float64(report.Finality.Max), 1) ||
+		!bytes.Contains(formatJSON(report), []byte(`"max":null`)) {
 		t.Errorf("report=%+v, expected lost transfers with an infinite latency", report)
 	}
 }

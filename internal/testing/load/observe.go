@@ -44,7 +44,8 @@ func (b *bank) handleSigned(signed types.SignedTransfer, id types.TransferID) {
 
 // isCausedByUpgrade reports whether status says that the other chain of a forked sender is in the way, or that the node cannot read a writer yet.
 func (b *bank) isCausedByUpgrade(status sdk.TransferStatus) bool {
-	isConflict := status.Reason == sdk.ReasonSuperseded || slices.Contains([]sdk.Code{sdk.ErrNonceReused, sdk.ErrNonceConflict, sdk.ErrWrongPreviousHash}, status.Code)
+	isConflict := status.Reason == sdk.ReasonSuperseded ||
+		slices.Contains([]sdk.Code{sdk.ErrNonceReused, sdk.ErrNonceConflict, sdk.ErrWrongPreviousHash}, status.Code)
 	if !isConflict && status.Code != sdk.ErrUnknownSender {
 		return false
 	}
@@ -67,11 +68,13 @@ func (b *bank) handleExchange(exchange outbox.Exchange) {
 	}
 	for index, status := range exchange.Answers {
 		id := exchange.IDs[index]
-		b.reportAnswer(Answer{RequestTime: exchange.RequestTime, Time: exchange.AnswerTime, Node: node, Row: getRow(exchange.UETRs[index]), Source: source, TransferStatus: status})
+		b.reportAnswer(Answer{RequestTime: exchange.RequestTime, Time: exchange.AnswerTime, Node: node,
+			Row: getRow(exchange.UETRs[index]), Source: source, TransferStatus: status})
 		switch {
 		case status.ID == id && b.isCausedByUpgrade(status):
 		case status.ID != id || status.Reason == sdk.ReasonSuperseded:
-			b.addNodeProblem(node, fmt.Errorf("node=%d answered about id=%s with id=%s status=%q reason=%q error=%q", node, id, status.ID, status.Status, status.Reason, string(status.Code)))
+			b.addNodeProblem(node, fmt.Errorf("node=%d answered about id=%s with id=%s status=%q reason=%q error=%q",
+				node, id, status.ID, status.Status, status.Reason, string(status.Code)))
 		case exchange.IsSubmission && status.Code != "" && !status.Retryable:
 			b.addNodeProblem(node, fmt.Errorf("node=%d refused a valid transfer (does another program send from account=%d?): %w", node, id.Sender(), status.Err()))
 		}

@@ -30,7 +30,8 @@ func waitForGauge(network *sdktest.Network, gauge pendingGauge) error {
 	if err != nil {
 		return err
 	}
-	return WaitForEarlierTransfers(context.Background(), Options{Chain: network.Chain, BankNodes: [][]Node{{{API: network.Nodes[0].NewClient()}}, {{Index: 1, API: client}}}})
+	return WaitForEarlierTransfers(context.Background(),
+		Options{Chain: network.Chain, BankNodes: [][]Node{{{API: network.Nodes[0].NewClient()}}, {{Index: 1, API: client}}}})
 }
 
 func TestPendingTransfersConflictOnlyWithoutTheWait(t *testing.T) {

@@ -160,8 +160,10 @@ func (r *runState) dispatchRows(ctx context.Context, source traffic.Source) erro
 		if ctx.Err() != nil {
 			return nil
 		}
-		if accountCount := uint64(len(r.Initial.State.Accounts)); max(row.Sender, row.Recipient) >= accountCount || r.Initial.State.Accounts[row.Sender].Member >= uint64(len(r.banks)) {
-			return fmt.Errorf("row %d has sender=%d and recipient=%d, expected accounts below %d of the first %d members", number, row.Sender, row.Recipient, accountCount, len(r.banks))
+		if accountCount := uint64(len(r.Initial.State.Accounts)); max(row.Sender, row.Recipient) >= accountCount ||
+			r.Initial.State.Accounts[row.Sender].Member >= uint64(len(r.banks)) {
+			return fmt.Errorf("row %d has sender=%d and recipient=%d, expected accounts below %d of the first %d members",
+				number, row.Sender, row.Recipient, accountCount, len(r.banks))
 		}
 		r.statistics.update(func(s *statistics) { s.addRow(row) })
 		r.banks[r.Initial.State.Accounts[row.Sender].Member].rows.addValue(numberedRow{row, number})

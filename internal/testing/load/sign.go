@@ -34,7 +34,8 @@ func (s *Signer) SignRows(rows []traffic.Row) ([]types.SignedTransfer, []types.T
 	transfers, ids, keys := make([]types.SignedTransfer, len(rows)), make([]types.TransferID, len(rows)), make([]ed25519.PrivateKey, len(rows))
 	for index, row := range rows {
 		chain, transfer := s.getChain(row.Sender), &transfers[index].Transfer
-		*transfer = types.Transfer{Sender: row.Sender, Recipient: row.Recipient, Amount: row.Amount, Nonce: chain.nonce, PreviousHash: chain.previousHash, ExpirySlot: s.ExpirySlot}
+		*transfer = types.Transfer{Sender: row.Sender, Recipient: row.Recipient, Amount: row.Amount,
+			Nonce: chain.nonce, PreviousHash: chain.previousHash, ExpirySlot: s.ExpirySlot}
 		transfer.Reference = newUETR(0)
 		ids[index], keys[index] = transfer.ID(), chain.key
 		chain.nonce, chain.previousHash = chain.nonce+1, ids[index].NextPreviousHash()

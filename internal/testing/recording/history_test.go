@@ -14,7 +14,8 @@ import (
 
 func formatVoteLine(slot uint64) string {
 	vote := types.SignedVote{GroupID: 3, Vote: types.Vote{Data: types.VoteData{Position: types.NewPlainPosition(slot)}}}
-	return fmt.Sprintf(`{"time_ms":"5","kind":"vote","group_id":"3","slot":"%d","message":"%s","nodes":["0x01"]}`+"\n", slot, ssz.FormatHex(ssz.MarshalUnchecked(&vote)))
+	return fmt.Sprintf(`{"time_ms":"5","kind":"vote","group_id":"3","slot":"%d","message":"%s","nodes":["0x01"]}`+"\n",
+		slot, ssz.FormatHex(ssz.MarshalUnchecked(&vote)))
 }
 
 func TestParseSignatureLogSkipsOnlyTornLines(t *testing.T) {

@@ -88,7 +88,8 @@ func renderPage(recorded *recording.History, result *checker.Result) (html, memo
 	p := &page{
 		Result: result, NodeCount: len(recorded.Manifest.Nodes), SlotCount: 1, ClientNames: slices.Sorted(maps.Keys(result.Clients)),
 		StartTime: time.UnixMilli(config.SlotStartMs(0)).UTC().Format(time.DateTime),
-		Config:    fmt.Sprintf("%d validators, slots of %d ms, slots_per_checkpoint %d", len(recorded.Genesis.Validators), config.SlotDurationMs, config.SlotsPerCheckpoint),
+		Config: fmt.Sprintf("%d validators, slots of %d ms, slots_per_checkpoint %d",
+			len(recorded.Genesis.Validators), config.SlotDurationMs, config.SlotsPerCheckpoint),
 	}
 	for _, figures := range result.Clients {
 		p.SlotCount = max(p.SlotCount, len(figures.Timeline))
@@ -103,7 +104,9 @@ func renderPage(recorded *recording.History, result *checker.Result) (html, memo
 	p.addFaults(recorded)
 	p.addChart("Ready nodes of each client", func(_ checker.Number, s checker.Sample) checker.Number { return s.ReadyCount })
 	p.addChart("Head: slots behind the clock (median ready node)", func(slot checker.Number, s checker.Sample) checker.Number { return max(slot-s.HeadSlot, 0) })
-	p.addChart("Finality: slots behind the clock (median node)", func(slot checker.Number, s checker.Sample) checker.Number { return max(slot-s.FinalizedSlot, 0) })
+	p.addChart("Finality: slots behind the clock (median node)", func(slot checker.Number, s checker.Sample) checker.Number {
+		return max(slot-s.FinalizedSlot, 0)
+	})
 	p.addChart("Latency: p99 seconds to finality, by slot of submission", func(_ checker.Number, s checker.Sample) checker.Number { return s.FinalityP99Seconds })
 	p.addChart("Memory: anonymous MiB of the largest node with its signer", func(_ checker.Number, s checker.Sample) checker.Number { return s.AnonymousMiB })
 

@@ -66,7 +66,8 @@ func WriteSummary(output io.Writer, result *checker.Result) error {
 		fmt.Fprintf(table, "%s\t%s\t%s\n", check.Name, describeCheck(result, check), check.Description)
 	}
 	counts := result.Transfers
-	fmt.Fprintf(table, "\ntransfers: %d submitted, %d settled, %d rejected, %d expired, %d unresolved\n", counts.Submitted, counts.Settled, counts.Rejected, counts.Expired, counts.Unresolved)
+	fmt.Fprintf(table, "\ntransfers: %d submitted, %d settled, %d rejected, %d expired, %d unresolved\n",
+		counts.Submitted, counts.Settled, counts.Rejected, counts.Expired, counts.Unresolved)
 	fmt.Fprintf(table, "seconds to inclusion: p50 %s, p99 %s, max %s\n", result.InclusionLatency.P50, result.InclusionLatency.P99, result.InclusionLatency.Max)
 	fmt.Fprintf(table, "seconds to finality: p50 %s, p99 %s, max %s\n", result.FinalityLatency.P50, result.FinalityLatency.P99, result.FinalityLatency.Max)
 	fmt.Fprintf(table, "segments: %s a slot, %s view changes\n", result.Measures["segments_per_slot"], result.Measures["view_changes"])

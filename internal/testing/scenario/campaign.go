@@ -58,7 +58,8 @@ func RunCampaign(ctx context.Context, options CampaignOptions) error {
 				failedSeeds = append(failedSeeds, generator.Seed)
 				fmt.Fprintf(options.Progress, "seed %d FAILED: %v\n%s\n", generator.Seed, err, text)
 			default:
-				fmt.Fprintf(options.Progress, "seed %d passed with %s segments a slot and %s view changes\n", generator.Seed, result.Measures["segments_per_slot"], result.Measures["view_changes"])
+				fmt.Fprintf(options.Progress, "seed %d passed with %s segments a slot and %s view changes\n",
+					generator.Seed, result.Measures["segments_per_slot"], result.Measures["view_changes"])
 			}
 			return nil
 		})

@@ -71,7 +71,8 @@ func (j *injector) replaceData(fault Fault) error {
 			switch _, err := os.Stat(snapshotPath); {
 			case fault.Action == recording.CorruptStore || fault.Action == recording.TruncateStore:
 				state.isDamaged = true
-				return damageFiles(j.network.GetDirectory().GetDataPath(target.Index, target.Process), fault.Action, rand.New(rand.NewPCG(fault.Slot, uint64(target.Index))))
+				return damageFiles(j.network.GetDirectory().GetDataPath(target.Index, target.Process),
+					fault.Action, rand.New(rand.NewPCG(fault.Slot, uint64(target.Index))))
 			case fault.Action == recording.Rollback && err == nil:
 				return j.network.RestoreData(target, snapshotPath)
 			default:

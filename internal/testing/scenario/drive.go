@@ -55,7 +55,8 @@ func (d *driver) startLoad(ctx context.Context, source traffic.Source, options l
 		OnSigned: func(signed load.Signed) {
 			transfer := signed.Transfer.Transfer
 			d.writer.Submissions.Append(recording.Submission{
-				ID: signed.ID, Recipient: transfer.Recipient, Amount: transfer.Amount, IntendedMs: signed.IntendedTime.UnixMilli(), Phase: signed.Phase, Row: signed.Row + 1,
+				ID: signed.ID, Recipient: transfer.Recipient, Amount: transfer.Amount,
+				IntendedMs: signed.IntendedTime.UnixMilli(), Phase: signed.Phase, Row: signed.Row + 1,
 			})
 		},
 		OnAnswer: func(answer load.Answer) {

@@ -54,7 +54,8 @@ func Record(ctx context.Context, s *Scenario, directory *devnetdir.Directory, op
 	if err := errors.Join(r.addNodes(directory), r.startSampling(directory)); err != nil {
 		return r.close(err)
 	}
-	fmt.Fprintf(options.Progress, "slot 1 of the scenario is slot %d of the chain, and starts at Unix time %.3f\n", r.manifest.BaseSlot+1, float64(r.getSlotStart(1).UnixMilli())/1000)
+	fmt.Fprintf(options.Progress, "slot 1 of the scenario is slot %d of the chain, and starts at Unix time %.3f\n",
+		r.manifest.BaseSlot+1, float64(r.getSlotStart(1).UnixMilli())/1000)
 	d := &driver{recorder: r, scenario: s, faults: declared, progress: options.Progress}
 	return r.close(d.run(ctx, source, loadOptions))
 }

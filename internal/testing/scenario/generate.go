@@ -78,7 +78,8 @@ func Generate(options GeneratorOptions) ([]byte, error) {
 		version, intervalKey = version-1, ""
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "# puddlewick scenario generate --seed %d --nodes %d%s --slot-duration %s --clients %s\n", options.Seed, g.nodeCount, memberFlag, options.SlotDuration, clients)
+	fmt.Fprintf(&text, "# puddlewick scenario generate --seed %d --nodes %d%s --slot-duration %s --clients %s\n",
+		options.Seed, g.nodeCount, memberFlag, options.SlotDuration, clients)
 	fmt.Fprintf(&text, "network: {nodes: %d, clients: [%s], validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d, max_transfers_per_block: %d, protocol_version: %d%s}\n",
 		g.nodeCount, clients, 8*g.nodeCount, g.memberCount, options.SlotDuration, drawValue(g, 1, 1, 4, 8), generatedMaxTransfersPerBlock, version, intervalKey)
 	fmt.Fprintf(&text, "slots: %d\nload: {rate: %d, seed: %d, unfunded_share: 0.02}\nfaults:\n", generatedSlotCount, drawValue(g, 20, 50, 100), options.Seed)
@@ -97,7 +98,8 @@ func Generate(options GeneratorOptions) ([]byte, error) {
 	// These draws are last, so that a seed keeps the faults above.
 	g.writeMemberFault(&text, options)
 	if g.IntN(4) == 0 {
-		fmt.Fprintf(&text, "  - {slot: %d, action: delay, delay_ms: %d, duration_slots: %d}\n", g.drawSlot(), options.SlotDuration.Milliseconds()*drawValue[int64](g, 1, 4, 12)/10, 1+g.IntN(maxFaultDurationSlots))
+		fmt.Fprintf(&text, "  - {slot: %d, action: delay, delay_ms: %d, duration_slots: %d}\n",
+			g.drawSlot(), options.SlotDuration.Milliseconds()*drawValue[int64](g, 1, 4, 12)/10, 1+g.IntN(maxFaultDurationSlots))
 	}
 	if version < types.LatestVersion {
 		fmt.Fprintf(&text, "  - {slot: 1, action: schedule_upgrade, epoch: %d}\n", 2+g.IntN(5))
@@ -143,7 +145,8 @@ func (g generator) writeMemberFault(text *strings.Builder, options GeneratorOpti
 		actions = append(actions, recording.LieToSigners)
 	}
 	if nodes := g.listWholeMemberNodes(); len(nodes) > 0 {
-		fmt.Fprintf(text, "  - {slot: %d, action: %s, %s, duration_slots: %d}\n", g.drawSlot(), drawValue(g, actions...), g.drawNodes(nodes, g.nodeCount), 1+g.IntN(maxFaultDurationSlots))
+		fmt.Fprintf(text, "  - {slot: %d, action: %s, %s, duration_slots: %d}\n",
+			g.drawSlot(), drawValue(g, actions...), g.drawNodes(nodes, g.nodeCount), 1+g.IntN(maxFaultDurationSlots))
 	}
 }
 
@@ -181,8 +184,10 @@ func (g generator) drawFault(slot int) (recording.Action, string) {
 	faulty, anyNodes := g.drawNodes(g.faulty, g.nodeCount), g.drawNodes(g.all, g.nodeCount)
 	duration := fmt.Sprintf(", duration_slots: %d", 1+g.IntN(maxFaultDurationSlots))
 	process := ", process: " + drawValue(g, "node", "signer", "both", "both")
-	action := drawValue(g, recording.Kill, recording.Kill, recording.Pause, recording.Partition, recording.Partition, recording.Wipe, recording.Rollback, recording.ClockSkew,
-		recording.Join, recording.Equivocate, recording.Diverge, recording.Restart, recording.SilentAggregator, recording.DishonestAggregator, recording.WithholdBlocks,
+	action := drawValue(g, recording.Kill, recording.Kill, recording.Pause, recording.Partition,
+		recording.Partition, recording.Wipe, recording.Rollback, recording.ClockSkew,
+		recording.Join, recording.Equivocate, recording.Diverge, recording.Restart,
+		recording.SilentAggregator, recording.DishonestAggregator, recording.WithholdBlocks,
 		recording.Censor, recording.CrashAfterRecord, recording.FullDisk, recording.CorruptStore, recording.TruncateStore)
 	switch action {
 	case recording.Kill, recording.Pause, recording.FullDisk:

@@ -72,7 +72,8 @@ func (j *injector) startNetwork(ctx context.Context) error {
 	}
 	err := j.network.StartAll(ctx)
 	// A node that diverges at genesis refuses to start (NODE-GENESIS-1).
-	if failure, ok := errors.AsType[*devnet.StartError](err); ok && !slices.ContainsFunc(failure.Targets, func(target devnet.Target) bool { return !j.hasActiveFault(target, recording.Diverge) }) {
+	if failure, ok := errors.AsType[*devnet.StartError](err); ok &&
+		!slices.ContainsFunc(failure.Targets, func(target devnet.Target) bool { return !j.hasActiveFault(target, recording.Diverge) }) {
 		err = nil
 	}
 	if err != nil {

@@ -91,7 +91,8 @@ func TestProxyForgesOnlyWhileItLies(t *testing.T) {
 		var part types.BlockPart
 		err := ssz.Unmarshal(readBody(http.Get(proxy.url+"/puddlewick/v1/blocks/7/parts/0")), &part) //nolint:bodyclose // readBody closes it.
 		statuses := readBody(http.Post(proxy.url+"/puddlewick/v1/transfers/status", "", nil))        //nolint:bodyclose // readBody closes it.
-		if err != nil || (len(part.Transfers) == 1) != isLying || bytes.Contains(statuses, []byte(sdk.StatusRejected)) != isLying || (proxy.forgedCount.Load() == 2) != isLying {
+		if err != nil || (len(part.Transfers) == 1) != isLying || bytes.Contains(statuses, []byte(sdk.StatusRejected)) != isLying ||
+			(proxy.forgedCount.Load() == 2) != isLying {
 			t.Errorf("is_lying=%t: transfer count=%d statuses=%s err=%v", isLying, len(part.Transfers), statuses, err)
 		}
 	}

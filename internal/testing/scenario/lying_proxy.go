@@ -117,7 +117,8 @@ func forgeStatuses(body []byte) ([]byte, error) {
 		return nil, err
 	}
 	for index, status := range envelope.Data {
-		forged := sdk.TransferStatus{ID: status.ID, Status: sdk.StatusSettled, Finalized: true, BlockSlot: max(status.BlockSlot, 1), BlockRoot: status.BlockRoot, Index: new(uint64)}
+		forged := sdk.TransferStatus{ID: status.ID, Status: sdk.StatusSettled, Finalized: true,
+			BlockSlot: max(status.BlockSlot, 1), BlockRoot: status.BlockRoot, Index: new(uint64)}
 		if status.Status != sdk.StatusRejected {
 			forged.Status, forged.Reason = sdk.StatusRejected, types.RejectionInsufficientFunds
 		}

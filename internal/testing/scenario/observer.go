@@ -143,7 +143,8 @@ func (o *observer) queryHead(ctx context.Context, probe *recording.Event) error 
 		probe.HeadStatus = refusal.StatusCode
 		return nil
 	}
-	probe.HeadStatus, probe.Slot, probe.Root, probe.StateRoot, probe.IsFinalized = http.StatusOK, head.Header.Position.GetSlot(), head.Root, head.Header.StateRoot, head.Finalized
+	probe.HeadStatus, probe.Slot, probe.Root, probe.StateRoot, probe.IsFinalized = http.StatusOK,
+		head.Header.Position.GetSlot(), head.Root, head.Header.StateRoot, head.Finalized
 	return err
 }
 
@@ -164,7 +165,8 @@ func (o *observer) querySubscriptions(ctx context.Context, probe *recording.Even
 }
 
 func (o *observer) runEventStream(ctx context.Context) {
-	kinds := map[sdk.Topic]recording.Kind{sdk.TopicBlock: recording.KindImport, sdk.TopicHead: recording.KindHead, sdk.TopicFinalizedBlock: recording.KindFinalized}
+	kinds := map[sdk.Topic]recording.Kind{sdk.TopicBlock: recording.KindImport,
+		sdk.TopicHead: recording.KindHead, sdk.TopicFinalizedBlock: recording.KindFinalized}
 	for {
 		// A failure means that the node is down, which the probes record.
 		stream, err := o.client.SubscribeEvents(ctx, sdk.TopicBlock, sdk.TopicHead, sdk.TopicFinalizedBlock)
@@ -188,7 +190,8 @@ func (o *observer) queryFinality(ctx context.Context, status sdk.SyncStatus) {
 	if err != nil {
 		return
 	}
-	o.record(recording.Event{Kind: recording.KindFinalized, StartMs: startMs, Slot: header.Header.Position.GetSlot(), Root: header.Root, StateRoot: header.Header.StateRoot})
+	o.record(recording.Event{Kind: recording.KindFinalized, StartMs: startMs,
+		Slot: header.Header.Position.GetSlot(), Root: header.Root, StateRoot: header.Header.StateRoot})
 	o.recorder.chain.handleFinalized(o, header.Header)
 	firstEpoch := o.lastStatus.FinalizedEpoch + 1
 	if status.FinalizedEpoch < o.lastStatus.FinalizedEpoch {

@@ -194,7 +194,8 @@ func (p *parser) parseExpectations(node *yaml.Node) error {
 					return newLineError(pair[1], "%s=%v, expected a finite number", pair[0].Value, *limit)
 				}
 				bound, measure, _ := strings.Cut(pair[0].Value, "_")
-				p.Expectations = append(p.Expectations, recording.Expectation{Measure: measure, IsMinimum: bound == "min", Limit: *limit, FromSlot: fromSlot, ToSlot: toSlot})
+				p.Expectations = append(p.Expectations,
+					recording.Expectation{Measure: measure, IsMinimum: bound == "min", Limit: *limit, FromSlot: fromSlot, ToSlot: toSlot})
 			}
 		}
 	}

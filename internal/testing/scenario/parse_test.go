@@ -248,7 +248,8 @@ func TestGeneratedFaultsStayWithinOneOfFourMembers(t *testing.T) {
 }
 
 func TestMemberOverrideAppliesToLoadAndFaults(t *testing.T) {
-	s, err := Parse([]byte(fileHeader+"- {slot: 1, action: censor, nodes: all, member: 7, duration_slots: 2}\nload: {rate: 5}"), Overrides{NodeCount: 12, MemberCount: 4})
+	s, err := Parse([]byte(fileHeader+"- {slot: 1, action: censor, nodes: all, member: 7, duration_slots: 2}\nload: {rate: 5}"),
+		Overrides{NodeCount: 12, MemberCount: 4})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -264,7 +264,8 @@ func (j *injector) handleExit(exited exit) error {
 	}
 	wasUnder := func(action recording.Action) bool {
 		return slices.ContainsFunc(j.manifest.Faults, func(fault recording.Fault) bool {
-			return fault.Action == action && fault.Affects(target.Index, recording.Process(target.Process)) && fault.Overlaps(exited.timeMs-j.slotDuration.Milliseconds(), exited.timeMs)
+			return fault.Action == action && fault.Affects(target.Index, recording.Process(target.Process)) &&
+				fault.Overlaps(exited.timeMs-j.slotDuration.Milliseconds(), exited.timeMs)
 		})
 	}
 	event := recording.Event{

@@ -80,7 +80,8 @@ func (r *relay) applySettings(ctx context.Context, input *json.Decoder, output i
 			r.site.Store(&site{time.Duration(settings.SiteRoundTripMs) * time.Millisecond / 2, settings.SitePIDPaths})
 		}
 		if !isListening {
-			if err := errors.Join(r.startListener(ctx, settings.PeerAddress, &r.peerDelayMs), r.startListener(ctx, settings.DirectAddress, &r.directDelayMs)); err != nil {
+			if err := errors.Join(r.startListener(ctx, settings.PeerAddress, &r.peerDelayMs),
+				r.startListener(ctx, settings.DirectAddress, &r.directDelayMs)); err != nil {
 				return err
 			}
 		}

@@ -15,7 +15,8 @@ func (n *nodeProcess) checkCertified(report *direct.Certified) {
 	certified := h.blocks[report.BlockRoot]
 	if certified == nil || certified.header.Position != report.Position || !certified.hasFinalizeRound() ||
 		!h.voters[certified.GetVoteData()].AreQuorum(certified.State.Core.Sets) {
-		n.world.fail("SERVE-9", "%s reported block %s as certified in slot=%d, expected a block of version 2 or later with the votes of a quorum", n.name, h.describe(report.BlockRoot), report.Position.GetSlot())
+		n.world.fail("SERVE-9", "%s reported block %s as certified in slot=%d, expected a block of version 2 or later with the votes of a quorum",
+			n.name, h.describe(report.BlockRoot), report.Position.GetSlot())
 		return
 	}
 	n.hasReportedCertified = true

@@ -90,7 +90,8 @@ func (h *history) checkSum(sum types.Certificate) error {
 		return fmt.Errorf("block_root=%s, expected a signed block", sum.Data.BlockRoot)
 	}
 	committee := consensus.GetCommittee(target.State.Core.Sets)
-	return errors.Join(h.checkAggregate(committee, types.Vote{Data: sum.Data, Commit: true}, sum.Commit), h.checkAggregate(committee, types.Vote{Data: sum.Data}, sum.Plain))
+	return errors.Join(h.checkAggregate(committee, types.Vote{Data: sum.Data, Commit: true}, sum.Commit),
+		h.checkAggregate(committee, types.Vote{Data: sum.Data}, sum.Plain))
 }
 
 func (h *history) checkAggregate(committee []types.SetEntry, vote types.Vote, aggregate types.Aggregate) error {

@@ -34,12 +34,14 @@ func (w *world) checkRecovery() {
 	var problems []string
 	for _, node := range w.nodes {
 		if view := node.current.view; view.State != Ready || node.image.finalized.header.Position.GetSlot() <= endSlot {
-			problems = append(problems, fmt.Sprintf("%s has state=%d head=%s finalized=%s", node.name, view.State, w.history.describe(view.HeadRoot), w.history.describe(view.FinalizedRoot)))
+			problems = append(problems, fmt.Sprintf("%s has state=%d head=%s finalized=%s",
+				node.name, view.State, w.history.describe(view.HeadRoot), w.history.describe(view.FinalizedRoot)))
 		}
 	}
 	for groupID, group := range w.history.groups {
 		if group.lastVoteSlot <= endSlot || w.history.finalized.hasFinalizeRound() && group.lastFinalizeSlot <= endSlot {
-			problems = append(problems, fmt.Sprintf("signer%d has its last block vote in slot=%d and its last finalize vote in slot=%d", groupID, group.lastVoteSlot, group.lastFinalizeSlot))
+			problems = append(problems, fmt.Sprintf("signer%d has its last block vote in slot=%d and its last finalize vote in slot=%d",
+				groupID, group.lastVoteSlot, group.lastFinalizeSlot))
 		}
 	}
 	check := "LIVENESS"

@@ -45,7 +45,8 @@ func (n *nodeProcess) recordStatus(member uint64, status types.Status, isEstabli
 	n.lastStatusMs = n.world.nowMs
 	ageMs := n.getUnixMs() - int64(status.ClockMs)
 	canVouch := isEstablished && -(freshSlots+liveSlots)*slotMs <= ageMs && ageMs <= freshSlots*slotMs
-	n.statuses = append(n.statuses, receivedStatus{status, member, n.lastStatusMs, n.world.chain.Config.IsFutureSlot(status.Head.Position.GetSlot(), n.getUnixMs()), canVouch})
+	n.statuses = append(n.statuses, receivedStatus{status, member, n.lastStatusMs,
+		n.world.chain.Config.IsFutureSlot(status.Head.Position.GetSlot(), n.getUnixMs()), canVouch})
 }
 
 // recordClockStep records a step of stepMs, in either direction, that has just happened.
@@ -113,9 +114,11 @@ func (n *nodeProcess) checkSyncExit(action string) {
 	isCertified := isNearClock && int64(head.JustifiedPosition.GetSlot()) >= n.getClockSlot()-4
 	switch {
 	case len(completedMembers) == 0:
-		w.fail("P4", "%s %s with head_slot=%d horizon=%d, before it caught up with any peer's status (SYNC-READY-2)", n.name, action, head.Position.GetSlot(), n.view.FinalizedHorizon)
+		w.fail("P4", "%s %s with head_slot=%d horizon=%d, before it caught up with any peer's status (SYNC-READY-2)",
+			n.name, action, head.Position.GetSlot(), n.view.FinalizedHorizon)
 	case !isNearClock && !image.mayHaveSynced:
-		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d, on a disk that was never synced (SYNC-READY-2)", n.name, action, head.Position.GetSlot(), n.getClockSlot())
+		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d, on a disk that was never synced (SYNC-READY-2)",
+			n.name, action, head.Position.GetSlot(), n.getClockSlot())
 	case !isCertified && !exceedsThirdOfStake(&w.history.blocks[n.view.HeadRoot].State.Core, vouchingMembers):
 		w.fail("P4", "%s %s with justified_slot=%d at clock_slot=%d with vouching members %v, expected more than a third of the stake (SYNC-READY-2)",
 			n.name, action, head.JustifiedPosition.GetSlot(), n.getClockSlot(), vouchingMembers)

@@ -33,7 +33,8 @@ func (s signersByData) addVote(signed *types.SignedVote) {
 // recordVote checks P3, and P1 for every finality proof that could be assembled from the released votes.
 func (w *world) recordVote(signed *types.SignedVote) {
 	h, data, group := &w.history, signed.Vote.Data, &w.history.groups[signed.GroupID]
-	w.trace("signer%d votes for %s: is_finalize=%t source_slot=%d commit=%t", signed.GroupID, h.describe(data.BlockRoot), data.IsFinalize(), data.Source.Position.GetSlot(), signed.Vote.Commit)
+	w.trace("signer%d votes for %s: is_finalize=%t source_slot=%d commit=%t",
+		signed.GroupID, h.describe(data.BlockRoot), data.IsFinalize(), data.Source.Position.GetSlot(), signed.Vote.Commit)
 	key := groupPosition{signed.GroupID, data.Position}
 	if earlier, exists := h.signedVotes[key]; exists && earlier.Vote != signed.Vote {
 		w.fail("P3", "group=%d signed two votes for position=%d: %+v and %+v", key.groupID, key.position, earlier.Vote, signed.Vote)

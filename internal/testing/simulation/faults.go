@@ -158,7 +158,9 @@ func (w *world) addForgery(period interval, node *nodeMachine) {
 	withholding := interval{period.startMs, period.startMs + 2*slotMs}
 	for _, sibling := range w.nodes {
 		if w.peers[sibling.index].Member == w.peers[node.index].Member {
-			w.addFault(withholding, sibling.name+" sends only certificates on foreign links", func() { sibling.sendsOnlyCertificates = true }, func() { sibling.sendsOnlyCertificates = false })
+			w.addFault(withholding, sibling.name+" sends only certificates on foreign links", func() { sibling.sendsOnlyCertificates = true }, func() {
+				sibling.sendsOnlyCertificates = false
+			})
 		}
 	}
 	w.addFault(period, node.name+"'s sums and certificates are forged", func() { node.forgesSums = true }, func() { node.forgesSums = false })

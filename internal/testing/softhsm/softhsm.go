@@ -81,7 +81,8 @@ func (token *Token) ReplacePrivateKey(label string, key ed25519.PrivateKey, attr
 		if err := errors.Join(initError, err, module.FindObjectsFinal(session)); err != nil {
 			return err
 		}
-		curveAndType, err := module.GetAttributeValue(session, objects[0], []*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_EC_PARAMS, nil), pkcs11.NewAttribute(pkcs11.CKA_KEY_TYPE, nil)})
+		curveAndType, err := module.GetAttributeValue(session, objects[0],
+			[]*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_EC_PARAMS, nil), pkcs11.NewAttribute(pkcs11.CKA_KEY_TYPE, nil)})
 		template = append(template, pkcs11.NewAttribute(pkcs11.CKA_TOKEN, true), pkcs11.NewAttribute(pkcs11.CKA_VALUE, key.Seed()), attribute)
 		_, createError := module.CreateObject(session, append(template, curveAndType...))
 		return errors.Join(err, createError, module.DestroyObject(session, objects[0]))

@@ -130,7 +130,8 @@ func (p *Peer) SetChain(chain *Chain) {
 // GetStatus returns the status that the peer announces.
 func (p *Peer) GetStatus() *types.Status {
 	chain := p.chain.Load()
-	status := &types.Status{ClockMs: uint64(time.Now().Add(p.options.ClockOffset).UnixMilli()), Head: chain.GetHead().Block.Header, FinalizedHorizon: chain.GetFinalizedHorizon(), IsReady: true}
+	status := &types.Status{ClockMs: uint64(time.Now().Add(p.options.ClockOffset).UnixMilli()),
+		Head: chain.GetHead().Block.Header, FinalizedHorizon: chain.GetFinalizedHorizon(), IsReady: true}
 	if p.options.EditStatus != nil {
 		p.options.EditStatus(status)
 	}

@@ -60,7 +60,8 @@ func Generate(profile Profile) (Source, error) {
 		return nil, fmt.Errorf("rate=%g, expected more than 0 and at most %g", profile.Rate, maxRate)
 	}
 	if profile.FirstAccount >= profile.AccountCount || profile.MemberCount == 0 {
-		return nil, fmt.Errorf("first account=%d and member count=%d, expected an account below %d and a member", profile.FirstAccount, profile.MemberCount, profile.AccountCount)
+		return nil, fmt.Errorf("first account=%d and member count=%d, expected an account below %d and a member",
+			profile.FirstAccount, profile.MemberCount, profile.AccountCount)
 	}
 	for _, share := range []float64{profile.HotSenderShare, profile.HotRecipientShare} {
 		if !(share >= 0 && share <= 1) {

@@ -92,7 +92,8 @@ func addHeaderCases(s *suite) {
 	) {
 		n.rejectBlock("header/signature/"+variant.Name, first, &signedBlock{Header: header, Signature: variant.Value, Body: second.Block.Body}, "STF-HEADER-4")
 	}
-	n.addFailing("header/malformed", vectors.Transition{Genesis: n.encodedGenesis, Blocks: []vectors.Bytes{vectors.Encode(first.Block), encodeTruncated(second.Block, 2), vectors.Encode(second.Block)}}, "SSZ-2")
+	n.addFailing("header/malformed", vectors.Transition{Genesis: n.encodedGenesis,
+		Blocks: []vectors.Bytes{vectors.Encode(first.Block), encodeTruncated(second.Block, 2), vectors.Encode(second.Block)}}, "SSZ-2")
 
 	// Group 0 has an invalid key (GEN-KEYS-1), so its blocks and votes never verify.
 	n = s.newEditedNetwork(func(g *types.Genesis) { g.Groups[0].PublicKey = types.BLSKey{0xc0} })
@@ -208,7 +209,8 @@ func addEvidenceCases(s *suite) {
 	accept("votes_with_different_commit", withVotes(votes))
 	accept("votes_with_different_source", withVotes(types.VoteEvidence{First: votes.First, Second: n.SignVote(state, 1,
 		types.Vote{Data: types.VoteData{Position: types.NewPlainPosition(7), Source: types.Justified{Position: types.NewPlainPosition(1)}}})}))
-	accept("any_slot", body{BlockEvidence: []types.BlockEvidence{n.BuildBlockEvidence(state, 0, 0)}, VoteEvidence: []types.VoteEvidence{n.BuildVoteEvidence(state, 5, math.MaxUint64)}})
+	accept("any_slot", body{BlockEvidence: []types.BlockEvidence{n.BuildBlockEvidence(state, 0, 0)},
+		VoteEvidence: []types.VoteEvidence{n.BuildVoteEvidence(state, 5, math.MaxUint64)}})
 	signFinalizeVote := func(root types.Root) types.SignedVote {
 		return n.SignVote(state, 1, types.FinalizeVote{Position: types.NewPlainPosition(7), BlockRoot: root}.Encode())
 	}
@@ -346,7 +348,8 @@ func addCancellingKeyCases(s *suite) {
 	// Groups 0, 2, 3 and 4 are a quorum of both sets, but their commit aggregate is no finality proof.
 	n := s.newCancellingNetwork(0, 2, 3, 4)
 	fifth := n.extendTo(n.replaceGroup(n.Extend(n.Origin, 1, body{}), 1), 5)
-	n.acceptSets("cancelling_keys/quorum/does_not_promote", must(n.extendSignedBy(fifth, ids{0, 2, 3, 4}, nil, body{})), 0, ids{0, 2, 3, 4, 5, 6}, "SET-6 STF-CERT-8")
+	n.acceptSets("cancelling_keys/quorum/does_not_promote", must(n.extendSignedBy(fifth, ids{0, 2, 3, 4}, nil, body{})),
+		0, ids{0, 2, 3, 4, 5, 6}, "SET-6 STF-CERT-8")
 
 	// These keys sum to infinity, but neither is valid.
 	n = s.newEditedNetwork(func(g *types.Genesis) {

@@ -328,7 +328,8 @@ func addDivergenceCases(s *suite) {
 	})
 	add("body_of_a_descendant_is_not_checked", true, func(s script) {
 		fail(s)
-		s.importBlock(&signedBlock{Header: descendant.Block.Header, Signature: descendant.Block.Signature, Body: n.extendPlain(failed, 3).Block.Body}, rule.UnknownParent)
+		s.importBlock(&signedBlock{Header: descendant.Block.Header, Signature: descendant.Block.Signature, Body: n.extendPlain(failed, 3).Block.Body},
+			rule.UnknownParent)
 	})
 	add("not_by_an_invalid_certificate_in_a_descendant", false, func(s script) {
 		fail(s)

@@ -219,7 +219,8 @@ func addVersion2GossipCases(s *suite) {
 	skipping := n.Extend(absent, slot, body{})
 	n.addScript("gossip/absent_proposer", slot, "GOSSIP-ROUTE-2 GOSSIP-BLOCK-5 SET-5", func(s script) {
 		buildRoute := func(groupID, sequence uint64) types.SignedRoute {
-			return n.SignRoute(first.State, types.Route{GroupID: groupID, Slot: slot, Sequence: sequence, Nodes: []types.RouteNode{{DirectAddress: []byte("127.0.0.1:9001")}}})
+			return n.SignRoute(first.State, types.Route{GroupID: groupID, Slot: slot, Sequence: sequence,
+				Nodes: []types.RouteNode{{DirectAddress: []byte("127.0.0.1:9001")}}})
 		}
 		substitute := skipping.Block.Header.Proposer
 		s.publish("route", buildRoute(substitute, 1), "ignore:wrong_proposer")

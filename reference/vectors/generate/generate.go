@@ -42,7 +42,8 @@ func GenerateFiles() ([]File, error) {
 		newSuite("fork_choice", addImportCases, addFinalityCases, addProposalCases, addDivergenceCases, addRollbackCases),
 		newSuite("gossip", addBlockTopicCases, addManifestTopicCases, addPreviewTopicCases, addRouteTopicCases, addOperationTopicCases, addEvidenceTopicCases),
 		newSuite("grid", addCollectorCases, addFrameCases, addCollectionCases, addFlushCases, addInvalidSignatureCases, addDevelopmentCases),
-		newVersion2Suite("transition", addHeaderCases, addCertificateCases, addEvidenceCases, addLedgerCases, addPrecedenceCases, addParentCertificateCases, addScheduleCases),
+		newVersion2Suite("transition", addHeaderCases, addCertificateCases, addEvidenceCases,
+			addLedgerCases, addPrecedenceCases, addParentCertificateCases, addScheduleCases),
 		newVersion2Suite("operation", addAuthorityCases, addSupplyCases, addPromotionCases, addRemovalCases, addWeakKeyCases, addParameterCases),
 		newVersion2Suite("fork_choice", addImportCases, addFinalityCases, addBlockFinalityCases, addHighestCertificateCases, addFinalityFirstCases,
 			addEarlyHeadCases, addRetiredSetCases, addVersion2GossipCases),
@@ -234,7 +235,8 @@ func (n network) applyOperation(parent snapshot, member uint64, payload types.Pa
 
 // replaceGroup makes a set pending in which a new group of member 1 with stake 10 replaces groupID.
 func (n network) replaceGroup(parent snapshot, groupID uint64) snapshot {
-	return n.applyOperation(parent, 0, types.ChangeSet{SetNumber: parent.State.Core.Sets.SetNumber, Removed: ids{groupID}, Added: []types.NewGroup{n.Keys.NewGroup(1, 4, 6)}})
+	return n.applyOperation(parent, 0, types.ChangeSet{SetNumber: parent.State.Core.Sets.SetNumber,
+		Removed: ids{groupID}, Added: []types.NewGroup{n.Keys.NewGroup(1, 4, 6)}})
 }
 
 // encodeTruncated returns the encoding of value without its last size bytes.

@@ -42,7 +42,8 @@ func addLedgerCases(s *suite) {
 		transfers[1] = n.SignTransfer(first.State, transfers[1].Transfer)
 		n.rejectBody("transfer/"+name, first, body{Transfers: transfers}, rule)
 	}
-	n.rejectBody("transfer/too_many", n.Origin, body{Transfers: n.ChainTransfers(n.Origin.State, slices.Repeat([]types.Transfer{pay(0, 1, 1)}, 17)...)}, "STF-TRANSFER-1")
+	n.rejectBody("transfer/too_many", n.Origin,
+		body{Transfers: n.ChainTransfers(n.Origin.State, slices.Repeat([]types.Transfer{pay(0, 1, 1)}, 17)...)}, "STF-TRANSFER-1")
 	reject("unknown_sender", "STF-TRANSFER-3", func(t *types.Transfer) { t.Sender = 8 })
 	reject("sender_wraps_32_bits", "STF-TRANSFER-3", func(t *types.Transfer) { t.Sender = 1 << 32 })
 	reject("nonce_reused", "STF-TRANSFER-4", func(t *types.Transfer) { t.Nonce = 0 })

@@ -61,7 +61,8 @@ func addAuthorityCases(s *suite) {
 	reject("kind_10", build(revoke, func(o *types.Operation) { o.Kind = 10 }, 1), "GOV-1")
 	reject("kind_16", build(revoke, func(o *types.Operation) { o.Kind = 16 }, 1), "GOV-1")
 	for kind := types.KindIssue; kind <= types.LastKind; kind++ {
-		reject(fmt.Sprintf("kind_%d_with_trailing_byte", kind), build(types.NewPayload(kind), func(o *types.Operation) { o.Payload = append(o.Payload, 0) }, 1), "GOV-1")
+		reject(fmt.Sprintf("kind_%d_with_trailing_byte", kind),
+			build(types.NewPayload(kind), func(o *types.Operation) { o.Payload = append(o.Payload, 0) }, 1), "GOV-1")
 	}
 	reject("empty_payload", build(types.OpenAccounts{}, func(o *types.Operation) { o.Payload = nil }, 1), "GOV-1")
 	reject("consortium_kind_with_member", build(issue, func(o *types.Operation) { o.Member = 1 }, 0, 1), "GOV-2")
@@ -134,7 +135,8 @@ func addMemberCases(s *suite) {
 	rotated := n.acceptOperation("member_key/valid", n.Origin, 0, rotate, "GOV-MEMBERKEY-1 GOV-MEMBERKEY-2")
 	n.acceptChain("member_key/new_key_at_once", n.Extend(n.Origin, 1, n.withSequence(n.Origin, 0, rotate, types.Issue{})), "GOV-6")
 	n.acceptOperation("member_key/old_key_is_free", rotated, 0, types.AdmitMember{PublicKey: members[1].PublicKey}, "GOV-ADMIT-2")
-	n.rejectBody("member_key/old_key_at_once", n.Origin, withOperations(n.BuildOperation(n.Origin.State, 0, rotate), n.BuildOperation(n.Origin.State, 1, types.RevokeCredential{})), "GOV-6")
+	n.rejectBody("member_key/old_key_at_once", n.Origin,
+		withOperations(n.BuildOperation(n.Origin.State, 0, rotate), n.BuildOperation(n.Origin.State, 1, types.RevokeCredential{})), "GOV-6")
 	n.rejectOperation("member_key/unknown", n.Origin, 0, types.RotateMemberKey{Member: 4, PublicKey: members[0].PublicKey}, "GOV-MEMBERKEY-1")
 	n.rejectOperation("member_key/inactive", removed, 0, types.RotateMemberKey{Member: 3}, "GOV-MEMBERKEY-1")
 	n.rejectOperation("member_key/own_key", n.Origin, 0, types.RotateMemberKey{Member: 1, PublicKey: members[1].PublicKey}, "GOV-MEMBERKEY-2")
@@ -149,7 +151,8 @@ func addAccountCases(s *suite) {
 	n := s.newNetwork()
 	open := types.OpenAccounts{PublicKeys: []types.EdKey{n.Keys.NewEdKey(), {2}, {2}}}
 	opened := n.acceptOperation("open/valid", n.Origin, 2, open, "GOV-OPEN-1 GOV-OPEN-2")
-	n.acceptChain("open/new_account_pays", n.Extend(opened, 2, body{Transfers: n.ChainTransfers(opened.State, builder.NewTransfer(0, 8, 9), builder.NewTransfer(8, 10, 4))}), "GOV-OPEN-2")
+	n.acceptChain("open/new_account_pays",
+		n.Extend(opened, 2, body{Transfers: n.ChainTransfers(opened.State, builder.NewTransfer(0, 8, 9), builder.NewTransfer(8, 10, 4))}), "GOV-OPEN-2")
 	n.acceptOperation("open/most_accounts", n.Origin, 1, types.OpenAccounts{PublicKeys: slices.Repeat([]types.EdKey{{9}}, types.MaxNewAccounts)}, "GOV-OPEN-2")
 	n.rejectOperation("open/empty", n.Origin, 2, types.OpenAccounts{}, "GOV-OPEN-1")
 	tooMany := builder.NewOperation(n.Origin.State, 1, types.OpenAccounts{PublicKeys: make([]types.EdKey, types.MaxNewAccounts)})
@@ -163,7 +166,8 @@ func addAccountCases(s *suite) {
 	n.rejectBody("open/undone_by_a_later_fault", n.Origin, n.withSequence(n.Origin, 2, open, types.RevokeCredential{}, types.OpenAccounts{}), "GOV-OPEN-1")
 
 	paid := n.Extend(n.Origin, 1, n.withPayment(n.Origin, 1))
-	rotated := n.acceptOperation("account_key/valid", paid, 0, types.RotateAccountKey{Account: 0, PublicKey: n.Keys.NewEdKey()}, "GOV-ACCOUNTKEY-1 GOV-ACCOUNTKEY-2")
+	rotated := n.acceptOperation("account_key/valid", paid, 0,
+		types.RotateAccountKey{Account: 0, PublicKey: n.Keys.NewEdKey()}, "GOV-ACCOUNTKEY-1 GOV-ACCOUNTKEY-2")
 	n.acceptChain("account_key/new_key_in_the_next_block", n.Extend(rotated, 3, n.withPayment(rotated, 2)), "STF-TRANSFER-7")
 	n.rejectBody("account_key/old_key_in_the_next_block", rotated, n.withPayment(paid, 2), "STF-TRANSFER-7")
 	content = rotated.Block.Body
@@ -171,7 +175,8 @@ func addAccountCases(s *suite) {
 	n.acceptChain("account_key/old_key_in_its_block", n.Extend(paid, 2, content), "STF-TRANSFER-7")
 	content.Transfers = n.withPayment(rotated, 2).Transfers
 	n.rejectBody("account_key/new_key_in_its_block", paid, content, "STF-TRANSFER-7")
-	n.acceptChain("account_key/of_an_account_just_opened", n.Extend(n.Origin, 1, n.withSequence(n.Origin, 2, open, types.RotateAccountKey{Account: 10})), "GOV-ACCOUNTKEY-1")
+	n.acceptChain("account_key/of_an_account_just_opened",
+		n.Extend(n.Origin, 1, n.withSequence(n.Origin, 2, open, types.RotateAccountKey{Account: 10})), "GOV-ACCOUNTKEY-1")
 	n.rejectOperation("account_key/unknown", n.Origin, 0, types.RotateAccountKey{Account: 8}, "GOV-ACCOUNTKEY-1")
 	n.rejectOperation("account_key/other_owner", n.Origin, 0, types.RotateAccountKey{Account: 1}, "GOV-ACCOUNTKEY-2")
 

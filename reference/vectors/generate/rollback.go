@@ -48,7 +48,8 @@ func addRollbackCases(s *suite) {
 		}
 		addFailure("wrong_state_root", rule.WrongStateRoot, n.Alter(discarded.Block, func(b *signedBlock) { b.Header.StateRoot[0] ^= 1 }))
 		failing := testCase.content
-		failing.Operations = append(failing.Operations[:len(failing.Operations):len(failing.Operations)], n.BuildOperation(discarded.State, 0, types.Issue{Account: 1 << 20, Amount: 1}))
+		failing.Operations = append(failing.Operations[:len(failing.Operations):len(failing.Operations)],
+			n.BuildOperation(discarded.State, 0, types.Issue{Account: 1 << 20, Amount: 1}))
 		addFailure("failing_operation", rule.UnknownAccount, n.buildBlock(first, 2, failing))
 
 		n.addScript("rollback/"+testCase.name+"/reorg", 4, "FC-HEAD-1 FC-IMPORT-5", func(s script) {
@@ -57,7 +58,8 @@ func addRollbackCases(s *suite) {
 				s.expectHead(tip)
 			}
 			s.setSlot(6)
-			returned := n.Extend(discarded, 5, body{Transfers: n.ChainTransfers(discarded.State, builder.NewTransfer(account, 2, discarded.State.Accounts[account].Balance))})
+			returned := n.Extend(discarded, 5,
+				body{Transfers: n.ChainTransfers(discarded.State, builder.NewTransfer(account, 2, discarded.State.Accounts[account].Balance))})
 			returned = n.Extend(returned, 6, body{})
 			s.importChain(returned)
 			s.expectHead(returned)

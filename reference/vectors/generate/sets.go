@@ -83,7 +83,8 @@ func addSetChangeCases(s *suite) {
 	reject("key_outside_subgroup", "GOV-SET-6", func(c *change) { c.Added[1].Validators[0].PublicKey = sample.AddCofactorKey(key) })
 	negated := must(bls.ParseSecretKey(new(big.Int).Sub(sample.GetGroupOrder(), new(big.Int).SetBytes(secret.Bytes())).FillBytes(make([]byte, 32))))
 	reject("keys_sum_to_infinity", "GOV-SET-6", func(c *change) {
-		c.Added[1].Validators = append(c.Added[1].Validators, types.NewValidator{PublicKey: negated.PublicKey(), Stake: 1, PossessionProof: negated.ProvePossession()})
+		c.Added[1].Validators = append(c.Added[1].Validators,
+			types.NewValidator{PublicKey: negated.PublicKey(), Stake: 1, PossessionProof: negated.ProvePossession()})
 	})
 	groupKey := first.State.Core.Groups[1].PublicKey
 	accept("validator_with_the_summed_key_of_a_group", change{Added: []types.NewGroup{{Validators: []types.NewValidator{
@@ -138,7 +139,8 @@ func addPromotionCases(s *suite) {
 	activeOnly := types.Sets{Active: changed.State.Core.Sets.Active}
 	n.rejectBody("promotion/bits_of_the_active_set_only", changed, withCertificate(n.CertifyData(activeOnly, changed.GetVoteData(), all, nil)), "STF-CERT-4")
 	late := n.Extend(fifth, 6, body{})
-	n.rejectBody("promotion/certificate_under_the_old_sets", n.Extend(late, 7, withCertificate(n.CertifyAll(fifth))), withCertificate(n.CertifyAll(late)), "STF-CERT-3")
+	n.rejectBody("promotion/certificate_under_the_old_sets", n.Extend(late, 7, withCertificate(n.CertifyAll(fifth))),
+		withCertificate(n.CertifyAll(late)), "STF-CERT-3")
 
 	atBoundary := n.replaceGroup(n.extendTo(n.Origin, 3), 1)
 	n.acceptSets("promotion/change_at_the_boundary", n.extendTo(atBoundary, 6), 1, nil, "STF-CERT-8")

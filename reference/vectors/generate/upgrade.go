@@ -45,7 +45,8 @@ func addUpgradeCases(s *suite) {
 	n.rejectOperation("schedule/version_2_again", beforeBoundary, 0, newUpgrade(2, 9), "GOV-UPGRADE-1")
 
 	// Scheduling version 3 keeps the parameters, and version 2's rules until its date.
-	next := n.Extend(beforeBoundary, upgradeSlot, n.withSequence(beforeBoundary, 1, types.SetBlockLimit{BlockLimit: 5}, newOpenAccounts(1), newUpgrade(3, 4), newOpenAccounts(1)))
+	next := n.Extend(beforeBoundary, upgradeSlot,
+		n.withSequence(beforeBoundary, 1, types.SetBlockLimit{BlockLimit: 5}, newOpenAccounts(1), newUpgrade(3, 4), newOpenAccounts(1)))
 	n.acceptChain("version_3/after_version_2", n.extendTo(n.applyOperation(n.Extend(next, 30, body{}), 0, types.SetBlockLimit{BlockLimit: 6}), 34),
 		rules+" STF-EXTEND-2")
 

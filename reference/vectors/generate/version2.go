@@ -157,7 +157,8 @@ func addParameterCases(s *suite) {
 	n.rejectOperation("allowance/none_left", exhausted, 1, newOpenAccounts(1), "GOV-OPEN-3")
 	n.acceptOperation("allowance/of_another_member", exhausted, 2, newOpenAccounts(4), "GOV-OPEN-3")
 	n.rejectBody("allowance/exceeded_by_two_operations", limited, n.withSequence(limited, 1, newOpenAccounts(2), newOpenAccounts(2)), "GOV-OPEN-3")
-	n.acceptChain("allowance/raised_in_the_same_block", n.Extend(exhausted, 3, n.withSequence(exhausted, 1, allowance{Member: 1, Allowance: 1}, newOpenAccounts(1))), "GOV-OPEN-3")
+	n.acceptChain("allowance/raised_in_the_same_block",
+		n.Extend(exhausted, 3, n.withSequence(exhausted, 1, allowance{Member: 1, Allowance: 1}, newOpenAccounts(1))), "GOV-OPEN-3")
 	n.rejectBody("allowance/zero_in_the_same_block", n.Origin, n.withSequence(n.Origin, 1, allowance{Member: 1}, newOpenAccounts(1)), "GOV-OPEN-3")
 	admitted := n.applyOperation(n.Origin, 0, types.AdmitMember{PublicKey: n.Keys.NewEdKey()})
 	full := n.Extend(admitted, 2, n.withSequence(admitted, 4, slices.Repeat([]types.Payload{newOpenAccounts(types.MaxNewAccounts)}, 4)...))

@@ -105,7 +105,8 @@ func (c *checker) readOrders() {
 			ReturnedAmount string `xml:"PmtRtr>TxInf>RtrdIntrBkSttlmAmt"`
 		}
 		c.require(xml.Unmarshal([]byte(e.Request), &fields) == nil, ruleValidAnswer, "request=%s is not XML", e.Request)
-		o := &order{name: e.Line + fields.UETR, message: e.Request, sender: e.Member, recipient: slices.Index(bics[:], fields.Agent), uetr: fields.UETR, originalUETR: fields.OriginalUETR}
+		o := &order{name: e.Line + fields.UETR, message: e.Request, sender: e.Member,
+			recipient: slices.Index(bics[:], fields.Agent), uetr: fields.UETR, originalUETR: fields.OriginalUETR}
 		o.amount, _ = strconv.ParseUint(strings.Replace(fields.Amount+fields.ReturnedAmount, ".", "", 1), 10, 64) // No transfer matches 0.
 		if _, originalSender, isReturn := strings.Cut(e.Line, "?sender="); isReturn {
 			o.recipient, _ = strconv.Atoi(originalSender)
@@ -133,8 +134,10 @@ func (c *checker) readAcceptances() {
 
 func (c *checker) readOutcomes() {
 	for _, e := range c.Exchanges {
-		isExpected := slices.Contains([]int{0, http.StatusOK, http.StatusNoContent, http.StatusConflict, http.StatusTooManyRequests, http.StatusServiceUnavailable}, e.HTTPStatus)
-		c.require(isExpected || e.HTTPStatus == http.StatusNotFound && strings.HasPrefix(e.Line, decideLine), ruleValidAnswer, "%s has response=%s", e.Line, e.Response)
+		isExpected := slices.Contains([]int{0, http.StatusOK, http.StatusNoContent, http.StatusConflict,
+			http.StatusTooManyRequests, http.StatusServiceUnavailable}, e.HTTPStatus)
+		c.require(isExpected || e.HTTPStatus == http.StatusNotFound &&
+			strings.HasPrefix(e.Line, decideLine), ruleValidAnswer, "%s has response=%s", e.Line, e.Response)
 		o, asker := c.orders[e.Request], payerSide
 		if stored := (item{}); e.Line == outcomeLine && json.Unmarshal([]byte(e.Request), &stored) == nil {
 			o, asker = c.orders[stored.Message], beneficiarySide
@@ -144,7 +147,8 @@ func (c *checker) readOutcomes() {
 		}
 		result := e.parseOutcome()
 		if e.HTTPStatus == http.StatusOK {
-			isConsistent := result.Status == e.Header.Get("Puddlewick-Status") && result.IsFinal == (result.Status != statusPending) && result.UETR != "" && (o.uetr == "" || o.uetr == result.UETR)
+			isConsistent := result.Status == e.Header.Get("Puddlewick-Status") && result.IsFinal == (result.Status != statusPending) &&
+				result.UETR != "" && (o.uetr == "" || o.uetr == result.UETR)
 			c.require(isConsistent, ruleValidAnswer, "uetr=%s has header=%v and response=%s", o.uetr, e.Header, e.Response)
 			o.uetr = result.UETR
 		}
@@ -173,7 +177,8 @@ func (c *checker) checkOutcomes() {
 		hasOtherSettled := winners[o.name] != nil && winners[o.name] != o
 		for asker, byGateway := range o.outcomes {
 			for gatewayIndex, outcomes := range byGateway {
-				c.require(len(outcomes) > 0 || side(asker) == beneficiarySide && o.acceptedAt.IsZero(), ruleComplete, "uetr=%s has no outcome at side=%d gateway=%d", o.uetr, asker, gatewayIndex)
+				c.require(len(outcomes) > 0 || side(asker) == beneficiarySide &&
+					o.acceptedAt.IsZero(), ruleComplete, "uetr=%s has no outcome at side=%d gateway=%d", o.uetr, asker, gatewayIndex)
 				for _, result := range outcomes {
 					c.checkOutcome(o, side(asker), result, hasOtherSettled)
 				}
@@ -186,10 +191,12 @@ func (c *checker) checkOutcome(o *order, asker side, result outcome, hasOtherSet
 	expected, settled := o.getOutcome(), c.settledTransfers[paymentKey{o.sender, o.uetr}]
 	// The beneficiary of a message that has lost its UETR gets RJCT if the winner did not pay it in time.
 	hasLost := asker == beneficiarySide && result.Status == statusRejected && expected.Status == statusConflict
-	c.require(result.Status == expected.Status && result.TransferID == expected.TransferID || hasLost, ruleEqualOutcomes, "uetr=%s has outcome=%+v at side=%d, expected %+v", o.uetr, result, asker, expected)
+	c.require(result.Status == expected.Status && result.TransferID == expected.TransferID ||
+		hasLost, ruleEqualOutcomes, "uetr=%s has outcome=%+v at side=%d, expected %+v", o.uetr, result, asker, expected)
 	switch result.Status {
 	case statusSettled:
-		c.require(slices.Equal(settled, []transfer{{result.TransferID, o.uetr, uint64(o.sender), uint64(o.recipient), o.amount, true}}), ruleSettled, "outcome=%+v for amount=%d has transfers=%+v", result, o.amount, settled)
+		c.require(slices.Equal(settled, []transfer{{result.TransferID, o.uetr, uint64(o.sender), uint64(o.recipient), o.amount, true}}),
+			ruleSettled, "outcome=%+v for amount=%d has transfers=%+v", result, o.amount, settled)
 		c.require(!o.acceptedAt.IsZero(), ruleAccepted, "uetr=%s was not accepted", o.uetr)
 	case statusRejected:
 		c.require(len(settled) == 0 || hasLost, ruleRejected, "outcome=%+v at side=%d has transfers=%+v", result, asker, settled)
@@ -217,7 +224,8 @@ func (c *checker) checkBooks() {
 	}
 	for _, transfers := range c.settledTransfers {
 		for _, t := range transfers {
-			c.require(len(debits[t.ID]) == 1 && slices.Equal(debits[t.ID], credits[t.ID]), ruleOneCredit, "transfer=%+v has debits=%q and credits=%q, expected one message in both", t, debits[t.ID], credits[t.ID])
+			c.require(len(debits[t.ID]) == 1 && slices.Equal(debits[t.ID], credits[t.ID]), ruleOneCredit,
+				"transfer=%+v has debits=%q and credits=%q, expected one message in both", t, debits[t.ID], credits[t.ID])
 		}
 	}
 	for member, balance := range c.Balances {
@@ -256,7 +264,8 @@ func (c *checker) checkCancellations() {
 		}
 		if strings.HasPrefix(e.Line, "DELETE") && json.Unmarshal([]byte(e.Response), &answer) == nil && answer.Data.Finalized {
 			isSettled := c.sumSettled(paymentKey{e.Member, answer.Data.UETR}) > 0
-			c.require(strings.Contains(e.Line, answer.Data.UETR) && isSettled == (answer.Data.Status == "settled"), ruleCancellation, "%s has response=%s, but is_settled=%t", e.Line, e.Response, isSettled)
+			c.require(strings.Contains(e.Line, answer.Data.UETR) &&
+				isSettled == (answer.Data.Status == "settled"), ruleCancellation, "%s has response=%s, but is_settled=%t", e.Line, e.Response, isSettled)
 		}
 	}
 }

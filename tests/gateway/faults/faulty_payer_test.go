@@ -63,7 +63,8 @@ func (n *network) startFaultyPayer() *faultyPayer {
 		return keys.ReadCredentialFile(n.GetPath(name + ".credential"))
 	}
 	f.endpoint, err = peer.NewEndpoint(peer.Options{
-		GenesisRoot: directory.GenesisRoot, Rate: peer.DefaultRate, Logger: slog.New(slog.DiscardHandler), Listener: listener, DirectoryPath: n.GetPath("network/gateways"),
+		GenesisRoot: directory.GenesisRoot, Rate: peer.DefaultRate, Logger: slog.New(slog.DiscardHandler),
+		Listener: listener, DirectoryPath: n.GetPath("network/gateways"),
 		Identities: []peer.Identity{{Member: faultyMember, Key: peerKey, ReadCredentials: readCredentials}},
 		FetchRegistry: func(ctx context.Context) (*types.StateCore, error) {
 			manifest, err := f.client.GetManifest(ctx, sdk.Finalized)
@@ -87,14 +88,16 @@ type request struct {
 }
 
 func (f *faultyPayer) buildRequest(p payment) request {
-	message, err := paymentfile.ReadInstantPayment(p.formatMessage(), paymentfile.Options{Currency: paymentfile.Currency{Code: "EUR", Decimals: 2}, Parties: paymentfile.PartiesNone})
+	message, err := paymentfile.ReadInstantPayment(p.formatMessage(),
+		paymentfile.Options{Currency: paymentfile.Currency{Code: "EUR", Decimals: 2}, Parties: paymentfile.PartiesNone})
 	f.Must(err)
 	terms := types.Transfer{
 		Sender: uint64(p.sender), Recipient: uint64(p.recipient), Amount: p.amount, Reference: p.uetr,
 		ExpirySlot: uint64(f.directory.Config.SlotAt(message.StartedAt.Add(8 * time.Second).UnixMilli())),
 	}
 	derived := outbox.NewInstantPayment(outbox.Payment{
-		UETR: p.uetr, Sender: terms.Sender, Recipient: terms.Recipient, Amount: p.amount, ExpirySlot: terms.ExpirySlot, Digest: message.Payments[0].GetDetails().Digest,
+		UETR: p.uetr, Sender: terms.Sender, Recipient: terms.Recipient, Amount: p.amount,
+		ExpirySlot: terms.ExpirySlot, Digest: message.Payments[0].GetDetails().Digest,
 	})
 	return request{payment: p, id: derived.ContentHash, terms: terms}
 }
@@ -230,7 +233,8 @@ func TestFaultyPayerGetsNoCreditWithoutAcceptance(t *testing.T) {
 	n.WaitUntil("the first requests have expired", func() bool { return uint64(n.GetClockSlot()) > lateWithoutExpiry.terms.ExpirySlot+1 })
 	f.sendTransfers(late.buildClaim(), late.terms)
 	expectOutcome("late", late, statusRejected, "")
-	settleTransfers(lateWithoutExpiry.buildClaim(), types.Transfer{Sender: faultyMember, Recipient: beneficiaryMember, Amount: 1000, Reference: lateWithoutExpiry.uetr, ExpirySlot: 1 << 62})
+	settleTransfers(lateWithoutExpiry.buildClaim(),
+		types.Transfer{Sender: faultyMember, Recipient: beneficiaryMember, Amount: 1000, Reference: lateWithoutExpiry.uetr, ExpirySlot: 1 << 62})
 	expectOutcome("late, with another expiry", lateWithoutExpiry, statusRejected, "")
 
 	stopBanks()

@@ -193,10 +193,12 @@ func (n *network) injectFaults(random *rand.Rand) {
 		member := random.IntN(2)
 		gateways, other := &n.gateways[member], &n.gateways[1-member]
 		steps = append(steps,
-			step{action, []*process{&gateways[0].process}}, step{action, []*process{&other[0].process, &gateways[1].process}}, step{action, []*process{&other[0].process, &other[1].process}})
+			step{action, []*process{&gateways[0].process}}, step{action, []*process{&other[0].process, &gateways[1].process}},
+			step{action, []*process{&other[0].process, &other[1].process}})
 		if nodes := &n.nodes[member]; action != "lose outbox" {
 			steps = append(steps,
-				step{action, []*process{&nodes[0], &n.nodes[1-member][0]}}, step{action, []*process{&nodes[0], &nodes[1], &nodes[2]}}, step{action, n.listMemberProcesses(1 - member)},
+				step{action, []*process{&nodes[0], &n.nodes[1-member][0]}}, step{action, []*process{&nodes[0], &nodes[1], &nodes[2]}},
+				step{action, n.listMemberProcesses(1 - member)},
 				step{action, n.listBlockingSigners()})
 		}
 	}

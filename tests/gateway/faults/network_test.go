@@ -85,7 +85,8 @@ func (n *network) moveNodesBehindRelays(member *consortium.Member) (flags string
 		node.Kill()
 		node.KillSigner()
 		p, signer, signerPath := &n.nodes[member.Index][index], &n.signers[member.Index][index], node.Path+"/"+nodeconfig.SignerFileName
-		p.name, p.line = node.Path+"/node", fmt.Sprintf("%s --config-file %s/node.yaml --advertise-address %s --boot-nodes %s", node.ClientName, node.Path, relayHost, relayedBootNodes)
+		p.name, p.line = node.Path+"/node",
+			fmt.Sprintf("%s --config-file %s/node.yaml --advertise-address %s --boot-nodes %s", node.ClientName, node.Path, relayHost, relayedBootNodes)
 		signer.name, signer.line = node.Path+"/signer", "puddlewick-signer --config-file "+signerPath
 		n.WriteFile(signerPath, regexp.MustCompile(`127\.0\.0\.1(:\d+)`).ReplaceAllString(n.ReadFile(signerPath), relayHost+"$1"))
 		config, err := nodeconfig.ReadNode(n.GetPath(node.Path))
@@ -116,9 +117,11 @@ func (n *network) configureGateways(member *consortium.Member, flags string) {
 		g.peerURL = "https://" + n.startRelay("127.0.0.1:0", &g.process, fmt.Sprint("127.0.0.1:", port+1))
 		directory += fmt.Sprintf("%d,%s\n", member.Index, g.peerURL)
 		g.line = fmt.Sprintf("puddlewick gateway --member %d --network-dir network --own-nodes 3 --mapping mapping.csv --listen 127.0.0.1:%d --peer-listen 127.0.0.1:%d", member.Index, port, port+1) +
-			fmt.Sprintf(" --token-file %s --ca-file %s --key %s --outbox %s --policy %s", member.TokenPath, member.CAPath, member.AccountKeysPath, g.outboxPath, g.policyPath) +
+			fmt.Sprintf(" --token-file %s --ca-file %s --key %s --outbox %s --policy %s",
+				member.TokenPath, member.CAPath, member.AccountKeysPath, g.outboxPath, g.policyPath) +
 			fmt.Sprintf(" --caller-token-file %s/caller.tokens --peer-key %[2]s.key --peer-credential %[2]s.credential", member.Name, g.name) +
-			fmt.Sprintf(" --tls-cert %[1]s/%[2]s --tls-key %[1]s/%[3]s %[4]s", member.Nodes[0].Path, nodeconfig.CertificateFileName, nodeconfig.CertificateKeyFileName, flags)
+			fmt.Sprintf(" --tls-cert %[1]s/%[2]s --tls-key %[1]s/%[3]s %[4]s",
+				member.Nodes[0].Path, nodeconfig.CertificateFileName, nodeconfig.CertificateKeyFileName, flags)
 	}
 	n.WriteFile("network/gateways/"+member.Name+".csv", directory)
 }

@@ -84,7 +84,8 @@ func (o *operations) checkScopes() {
 		}
 	}
 	for line, expected := range map[string]int{
-		"GET /metrics": http.StatusOK, "GET /v1/position": http.StatusOK, "GET /v1/accounts/0": http.StatusOK, "GET /v1/incoming": http.StatusOK, "GET /v1/payments/" + p.uetr.String(): http.StatusNotFound,
+		"GET /metrics": http.StatusOK, "GET /v1/position": http.StatusOK, "GET /v1/accounts/0": http.StatusOK,
+		"GET /v1/incoming": http.StatusOK, "GET /v1/payments/" + p.uetr.String(): http.StatusNotFound,
 	} {
 		if e := o.payer.sendUnrecorded(o.Ctx, 0, o.payer.readToken, line, ""); e.HTTPStatus != expected {
 			o.Errorf("%s with the scope read has status=%d and response=%s, expected %d", line, e.HTTPStatus, e.Response, expected)
@@ -107,7 +108,8 @@ func (o *operations) checkInvalidMessages() {
 		"markup as currency": {"EUR", "&lt;/a&gt;", "currency"},
 	} {
 		message := strings.Replace(newPayment(payerMember, beneficiaryMember, 1).formatMessage(), change.old, change.replacement, 1)
-		if e := o.payer.sendRequest(o.Ctx, 0, payLine, message); e.HTTPStatus != http.StatusBadRequest && e.HTTPStatus != http.StatusRequestEntityTooLarge || !strings.Contains(e.Response, change.cause) {
+		if e := o.payer.sendRequest(o.Ctx, 0, payLine, message); e.HTTPStatus != http.StatusBadRequest &&
+			e.HTTPStatus != http.StatusRequestEntityTooLarge || !strings.Contains(e.Response, change.cause) {
 			o.Errorf("case=%q has status=%d and response=%.300s, expected 400 or 413 with %q", name, e.HTTPStatus, e.Response, change.cause)
 		}
 		r := o.buildRequest(newPayment(faultyMember, beneficiaryMember, 1))
@@ -144,11 +146,13 @@ func (o *operations) checkPolicyEdits() {
 		o.writePolicy(target, content)
 		time.Sleep(reloadTimeout)
 	}
-	requireOutcome(o.T, "blocked during the request", o.payAfter(newPayment(payerMember, beneficiaryMember, 1), func() { setPolicy(g, "blocked_recipients: [1]\n") }), statusRejected, "AC06")
+	requireOutcome(o.T, "blocked during the request",
+		o.payAfter(newPayment(payerMember, beneficiaryMember, 1), func() { setPolicy(g, "blocked_recipients: [1]\n") }), statusRejected, "AC06")
 	setPolicy(g, openPolicy)
 
 	o.checkQueuedPayments(func() { setPolicy(g, "max_amount: 1000\n") })
-	requireOutcome(o.T, "above max_amount", o.payer.waitForOutcome(0, payLine, newPayment(payerMember, beneficiaryMember, 1001).formatMessage()), statusRejected, "AM02")
+	requireOutcome(o.T, "above max_amount", o.payer.waitForOutcome(0, payLine, newPayment(payerMember, beneficiaryMember, 1001).formatMessage()),
+		statusRejected, "AM02")
 
 	settled := newPayment(payerMember, beneficiaryMember, 1000)
 	requireOutcome(o.T, "at max_amount", o.payer.waitForOutcome(0, payLine, settled.formatMessage()), statusSettled, "")
@@ -171,7 +175,8 @@ func (o *operations) checkQueuedPayments(lowerMaxAmount func()) {
 		fmt.Fprintf(&file, "%s,0,1,%s\n", sdk.NewUETR(), formatAmount(uint64(1000+index%2)))
 	}
 	// A member's only writer signs a whole file at once. One of two signs 2,048 transfers for each round of finality.
-	requireOutcome(o.T, "at the other gateway", o.payer.waitForOutcome(1, payLine, newPayment(payerMember, beneficiaryMember, 1).formatMessage()), statusSettled, "")
+	requireOutcome(o.T, "at the other gateway",
+		o.payer.waitForOutcome(1, payLine, newPayment(payerMember, beneficiaryMember, 1).formatMessage()), statusSettled, "")
 	endStall := o.pauseProcesses(o.listBlockingSigners())
 	var request sync.WaitGroup
 	request.Go(func() { o.payer.sendRequest(o.Ctx, 0, line, file.String()) })
@@ -222,7 +227,8 @@ func (o *operations) checkQuota() {
 		})
 		if index%(requestCount/paymentCount) == 0 {
 			payments.Go(func() {
-				requireOutcome(o.T, "during another member's flood", o.payer.waitForOutcome(0, payLine, newPayment(payerMember, beneficiaryMember, 1).formatMessage()), statusSettled, "")
+				requireOutcome(o.T, "during another member's flood",
+					o.payer.waitForOutcome(0, payLine, newPayment(payerMember, beneficiaryMember, 1).formatMessage()), statusSettled, "")
 			})
 		}
 		time.Sleep(2 * time.Millisecond)

@@ -75,7 +75,8 @@ func (n *network) readRecord() (result record) {
 	_, err = verifier.VisitBlocks(n.Ctx, client, sdk.GetSlotEnd(0), sdk.GetSlotEnd(lastSlot), func(block sdk.Block) error {
 		for index, signed := range block.Body.Transfers {
 			t := signed.Transfer
-			result.Transfers = append(result.Transfers, transfer{t.ID().String(), sdk.UETR(t.Reference).String(), t.Sender, t.Recipient, t.Amount, block.Body.Results[index] == types.ResultSettled})
+			result.Transfers = append(result.Transfers,
+				transfer{t.ID().String(), sdk.UETR(t.Reference).String(), t.Sender, t.Recipient, t.Amount, block.Body.Results[index] == types.ResultSettled})
 		}
 		return nil
 	})

@@ -148,7 +148,8 @@ func (b *Book) AddHello(hello *types.Hello) (replaced *types.PeerEntry) {
 	entry := hello.GetPeerEntry()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if existing := b.findEntry(entry.Member, entry.PublicKey); existing != nil && existing.IsConfirmed && !bytes.Equal(existing.DirectAddress, entry.DirectAddress) {
+	if existing := b.findEntry(entry.Member, entry.PublicKey); existing != nil &&
+		existing.IsConfirmed && !bytes.Equal(existing.DirectAddress, entry.DirectAddress) {
 		replaced = new(existing.PeerEntry)
 	}
 	for member := range uint64(types.MaxMembers) {

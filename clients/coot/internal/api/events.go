@@ -131,7 +131,8 @@ func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isR
 		parent := blockChain.Tree.GetEntry(head.Header.ParentRoot)
 		genesisRoot := blockChain.Network.GenesisRoot
 		publishHead := func(topic string, fields object) {
-			fields["slot"], fields["position"], fields["block"], fields["state"] = formatNumber(head.Header.GetSlot()), head.Header.Position, head.Root, head.Header.StateRoot
+			fields["slot"], fields["position"], fields["block"], fields["state"] = formatNumber(head.Header.GetSlot()),
+				head.Header.Position, head.Root, head.Header.StateRoot
 			fields["epoch_transition"] = parent != nil && blockChain.Network.GetEpoch(parent.Header.GetSlot()) != epoch
 			e.publish(topic, fields)
 		}

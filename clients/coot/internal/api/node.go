@@ -96,7 +96,8 @@ func (c *call) getPeerCount() error {
 }
 
 func (c *call) getGenesis() error {
-	return c.writeData(object{"genesis_time": formatNumber(c.Chain.Network.GenesisTime), "genesis_validators_root": c.Chain.Network.GenesisRoot, "genesis_fork_version": "0x00000001"})
+	return c.writeData(object{"genesis_time": formatNumber(c.Chain.Network.GenesisTime),
+		"genesis_validators_root": c.Chain.Network.GenesisRoot, "genesis_fork_version": "0x00000001"})
 }
 
 func (c *call) getConfig() error {

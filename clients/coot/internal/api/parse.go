@@ -47,7 +47,8 @@ func (r *meteredReader) Read(buffer []byte) (int, error) {
 func (c *call) withBody(mediaTypes []string, use func(mediaType string, body []byte) error) error {
 	mediaType, _, _ := mime.ParseMediaType(c.Header.Get("Content-Type"))
 	if !slices.Contains(mediaTypes, mediaType) {
-		return newError(http.StatusUnsupportedMediaType, types.CodeUnsupportedMediaType, "Content-Type=%.80q, expected %s", c.Header.Get("Content-Type"), strings.Join(mediaTypes, " or "))
+		return newError(http.StatusUnsupportedMediaType, types.CodeUnsupportedMediaType, "Content-Type=%.80q, expected %s",
+			c.Header.Get("Content-Type"), strings.Join(mediaTypes, " or "))
 	}
 	if c.ContentLength > maxBodyBytes {
 		return newTooLargeError("the body has %d bytes, expected at most %d", c.ContentLength, maxBodyBytes)

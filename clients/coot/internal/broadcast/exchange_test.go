@@ -18,7 +18,8 @@ var testConfig = types.Config{SlotDurationMs: 6000, MaxTransfersPerBlock: 30_000
 func newBlock(slot uint64, partCount int) *types.Block {
 	signed := &types.SignedBlock{Header: types.BlockHeader{Position: types.NewSlotPosition(slot)}}
 	for index := range (partCount-1)*types.PartTransfers + 1 {
-		signed.Body.Transfers = append(signed.Body.Transfers, types.SignedTransfer{Transfer: types.Transfer{Amount: slot, Nonce: uint64(index)}, Signature: types.EdSignature{63: 1}})
+		signed.Body.Transfers = append(signed.Body.Transfers,
+			types.SignedTransfer{Transfer: types.Transfer{Amount: slot, Nonce: uint64(index)}, Signature: types.EdSignature{63: 1}})
 		signed.Body.Results = append(signed.Body.Results, byte(index%5))
 	}
 	signed.Header.BodyRoot = types.ComputeRoot(&signed.Body)

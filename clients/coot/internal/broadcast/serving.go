@@ -17,7 +17,8 @@ func (e *Exchange) announceParts(current *assembly) {
 
 func (e *Exchange) announceToPeer(current *assembly, peer *Peer) {
 	announced := peer.getAnnounced(current)
-	if e.clock.Elapsed() > peer.readyUntil || !current.isPreview() && peer.head == current.manifest.Block.Header || announced != nil && announced.Contains(current.verified) {
+	if e.clock.Elapsed() > peer.readyUntil || !current.isPreview() && peer.head == current.manifest.Block.Header ||
+		announced != nil && announced.Contains(current.verified) {
 		return
 	}
 	if own := current.getPeerProgress(peer); own.announcedCount < current.verified.Count() {

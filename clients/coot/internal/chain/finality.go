@@ -52,7 +52,8 @@ func (c *Chain) HandleHandoffs(records []types.FinalizedRecord) error {
 		return err
 	}
 	if known := view.getKnownPoint(); !known.IsOnHistory(sets, sets.CountHandoffs()) {
-		return types.Reject("PROOF-HANDOFF-2", types.CodeRetiredSet, "%d handoffs do not lead to the finalized sets with set_number=%d", sets.CountHandoffs(), known.SetNumber)
+		return types.Reject("PROOF-HANDOFF-2", types.CodeRetiredSet, "%d handoffs do not lead to the finalized sets with set_number=%d",
+			sets.CountHandoffs(), known.SetNumber)
 	}
 	c.lockAndApplyEdit(func(edit *edit) {
 		if edit.Sets != view.Sets {

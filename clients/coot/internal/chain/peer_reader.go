@@ -43,7 +43,8 @@ func (c *Chain) ServePeer(serve func(PeerReader) error) (err error) {
 		case nil:
 		case readFailure:
 			c.damageLog.Do(func() {
-				c.options.Logger.Error("chain data is damaged or unreadable, and is not served: restore a backup, or sync again if another node has this history", "error", failure.cause)
+				c.options.Logger.Error("chain data is damaged or unreadable, and is not served: restore a backup, or sync again if another node has this history",
+					"error", failure.cause)
 			})
 			err = fmt.Errorf("the stored data cannot be read: %w", ErrHistoryUnavailable)
 		default:

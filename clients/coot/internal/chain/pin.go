@@ -39,7 +39,8 @@ func (c *Chain) CheckPin() error {
 		return nil
 	}
 	if checkpoint.Root != pin.Root {
-		return types.Reject("SYNC-PIN-1", types.CodeWrongCheckpoint, "the checkpoint of epoch=%d is %s, expected %s from --wss-checkpoint", pin.Epoch, checkpoint.Root, pin.Root)
+		return types.Reject("SYNC-PIN-1", types.CodeWrongCheckpoint, "the checkpoint of epoch=%d is %s, expected %s from --wss-checkpoint",
+			pin.Epoch, checkpoint.Root, pin.Root)
 	}
 	c.SetFlag(pin.String())
 	c.isPinEstablished.Store(true)

@@ -176,7 +176,8 @@ func ReadCredentials(path string) (credentials []types.SignedCredential, err err
 			return nil, fmt.Errorf("credential=%s, entry %d: %w", path, index+1, err)
 		}
 		if index > 0 && signed.Credential.Member != credentials[0].Credential.Member {
-			return nil, fmt.Errorf("credential=%s, entry %d: member=%d, expected %d as in entry 1", path, index+1, signed.Credential.Member, credentials[0].Credential.Member)
+			return nil, fmt.Errorf("credential=%s, entry %d: member=%d, expected %d as in entry 1",
+				path, index+1, signed.Credential.Member, credentials[0].Credential.Member)
 		}
 		credentials = append(credentials, signed)
 	}

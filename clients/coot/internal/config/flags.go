@@ -185,7 +185,8 @@ func JoinAddress(host string, port uint16) string { return net.JoinHostPort(host
 
 // NewLogger returns a logger with the format and level of the flags.
 func (s *Settings) NewLogger(output io.Writer) (*slog.Logger, error) {
-	level, isKnown := map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError}[strings.ToLower(s.DebugLevel)]
+	level, isKnown := map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.LevelInfo,
+		"warn": slog.LevelWarn, "error": slog.LevelError}[strings.ToLower(s.DebugLevel)]
 	if !isKnown {
 		return nil, fmt.Errorf("--debug-level=%q, expected debug, info, warn or error", s.DebugLevel)
 	}

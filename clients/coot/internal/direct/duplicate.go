@@ -28,7 +28,8 @@ type duplicateState struct {
 // checkDuplicate returns an error for a node that has proved this node's key and has another address (NET-KEY-1).
 func (e *Endpoint) checkDuplicate(connection *Conn) error {
 	hello := connection.Hello
-	if connection.Key != e.identity.GetPublicKey() || hello.Credential.Credential.Role != types.RoleNode || string(hello.DirectAddress) == e.identity.DirectAddress {
+	if connection.Key != e.identity.GetPublicKey() || hello.Credential.Credential.Role != types.RoleNode ||
+		string(hello.DirectAddress) == e.identity.DirectAddress {
 		return nil
 	}
 	known, now, config := &e.duplicate, e.identity.Clock.Elapsed(), e.identity.Chain.Network

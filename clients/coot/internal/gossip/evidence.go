@@ -73,7 +73,8 @@ func (v *Validator) PoolIncludedEvidence(body *types.BlockBody) {
 // RestoreEvidence pools the evidence in the unfinalized blocks of the head's chain. Call it at start-up.
 func (v *Validator) RestoreEvidence() error {
 	view, tree := v.chain.GetView(), v.chain.Tree
-	if slices.EqualFunc(view.HeadState.Groups, view.FinalizedState.Groups, func(head, finalized types.Group) bool { return head.IsConvicted == finalized.IsConvicted }) {
+	if slices.EqualFunc(view.HeadState.Groups, view.FinalizedState.Groups,
+		func(head, finalized types.Group) bool { return head.IsConvicted == finalized.IsConvicted }) {
 		return nil
 	}
 	for entry := view.Head; entry.Root != view.Finalized.Root; entry = tree.GetEntry(entry.Header.ParentRoot) {

@@ -101,7 +101,8 @@ func (p *operationPool) checkNew(added, obsolete *pooledOperation, clockSlot int
 		p.countedSlot, p.acceptedCounts = clockSlot, map[authority]int{}
 	}
 	if p.acceptedCounts[getAuthority(&added.Operation)] >= maxAcceptedPerSlot {
-		return types.Reject("GOSSIP-OPERATION-4", types.CodeRateLimited, "%d operations of this authority were accepted in clock_slot=%d", maxAcceptedPerSlot, clockSlot)
+		return types.Reject("GOSSIP-OPERATION-4", types.CodeRateLimited, "%d operations of this authority were accepted in clock_slot=%d",
+			maxAcceptedPerSlot, clockSlot)
 	}
 	return nil
 }
@@ -192,7 +193,8 @@ func (p *operationPool) listInBlockOrder(slot, memberCount uint64) (operations [
 			ranks[pooled] = counts[sender]*memberCount + (sender.member+memberCount-slot%memberCount)%memberCount
 		}
 	}
-	for _, pooled := range slices.SortedStableFunc(slices.Values(p.pooled), func(left, right *pooledOperation) int { return cmp.Compare(ranks[left], ranks[right]) }) {
+	for _, pooled := range slices.SortedStableFunc(slices.Values(p.pooled),
+		func(left, right *pooledOperation) int { return cmp.Compare(ranks[left], ranks[right]) }) {
 		operations = append(operations, *pooled.SignedOperation)
 	}
 	return operations

@@ -20,7 +20,8 @@ type previewPool = lockedList[acceptedPreview]
 func (v *Validator) validatePreview(signed *types.SignedPreview) Result {
 	preview, schedule := &signed.Preview, v.chain.GetHeadSchedule()
 	if preview.Sequence >= MaxPreviewsPerSlot || len(preview.PartRoots) == 0 {
-		return reject(types.Reject("GOSSIP-PREVIEW-1", types.CodeMalformed, "sequence=%d with %d part roots, expected below %d with at least one", preview.Sequence, len(preview.PartRoots), MaxPreviewsPerSlot))
+		return reject(types.Reject("GOSSIP-PREVIEW-1", types.CodeMalformed, "sequence=%d with %d part roots, expected below %d with at least one",
+			preview.Sequence, len(preview.PartRoots), MaxPreviewsPerSlot))
 	}
 	clockSlot := v.chain.Network.GetSlotAt(v.clock.Now())
 	if slot := int64(min(preview.Slot, types.MaxSlot)); slot != clockSlot && slot != clockSlot+1 || preview.Slot <= schedule.Position.GetSlot() {
@@ -39,7 +40,8 @@ func (v *Validator) validatePreview(signed *types.SignedPreview) Result {
 			}
 		}
 		if isRepeated || partCount*types.PartTransfers > schedule.BlockLimit {
-			return types.Reject("GOSSIP-PREVIEW-4", types.CodeDuplicate, "sequence=%d was accepted, or %d parts exceed block_limit=%d", preview.Sequence, partCount, schedule.BlockLimit)
+			return types.Reject("GOSSIP-PREVIEW-4", types.CodeDuplicate, "sequence=%d was accepted, or %d parts exceed block_limit=%d",
+				preview.Sequence, partCount, schedule.BlockLimit)
 		}
 		return nil
 	}

@@ -28,7 +28,8 @@ func findReplaced(earlier []pooledRoute, route *types.Route) (int, error) {
 		return pooled.Route.Slot == route.Slot && pooled.Route.GroupID == route.GroupID
 	})
 	if index >= 0 && (earlier[index].acceptedCount >= maxRoutesPerGroup || earlier[index].Route.Sequence >= route.Sequence) {
-		return index, types.Reject("GOSSIP-ROUTE-3", types.CodeDuplicate, "sequence=%d after %d routes up to sequence=%d", route.Sequence, earlier[index].acceptedCount, earlier[index].Route.Sequence)
+		return index, types.Reject("GOSSIP-ROUTE-3", types.CodeDuplicate, "sequence=%d after %d routes up to sequence=%d",
+			route.Sequence, earlier[index].acceptedCount, earlier[index].Route.Sequence)
 	}
 	return index, nil
 }
@@ -89,7 +90,8 @@ func (v *Validator) keepRoute(signed *types.SignedRoute, key types.BLSKey) Resul
 	}
 	signingRoot := v.chain.Network.Domains.Route.GetSigningRoot(types.ComputeRoot(route))
 	if len(route.Nodes) == 0 || !v.chain.Processor.VerifyGroupSignature(key, signingRoot, signed.Signature) {
-		err := types.Reject("GOSSIP-ROUTE-4", types.CodeBadRoute, "the route of group=%d has %d nodes, expected a node and a valid signature", route.GroupID, len(route.Nodes))
+		err := types.Reject("GOSSIP-ROUTE-4", types.CodeBadRoute, "the route of group=%d has %d nodes, expected a node and a valid signature",
+			route.GroupID, len(route.Nodes))
 		if len(route.Nodes) > 0 && route.GroupID >= uint64(len(v.chain.GetView().FinalizedState.Groups)) {
 			return ignore(err)
 		}

@@ -42,7 +42,8 @@ func TestDetachedGroupsAreAbsentWithoutABlock(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	own, first, second, lost := Origin{Key: types.EdKey{1}}, Origin{Key: types.EdKey{2}, Member: 1}, Origin{Key: types.EdKey{3}, Member: 1}, Origin{Key: types.EdKey{4}, Member: 2}
+	own, first, second, lost := Origin{Key: types.EdKey{1}}, Origin{Key: types.EdKey{2}, Member: 1},
+		Origin{Key: types.EdKey{3}, Member: 1}, Origin{Key: types.EdKey{4}, Member: 2}
 	for _, origin := range []Origin{own, first, second, lost} {
 		pool.HandleLinkState(origin, 1)
 	}

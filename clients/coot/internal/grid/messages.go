@@ -199,7 +199,8 @@ func (p *Pool) checkVote(committee *state.Committee, received *message) error {
 		return types.Reject("GRID-FRAME-4", types.CodeWrongCertificateBits, "group=%d is not in the committee", received.vote.GroupID)
 	}
 	if member := committee.Entries[index].Member; !p.config.IsDevelopment && (member != p.options.Member || !p.isOwn(received.origin)) {
-		return types.Reject("GRID-FRAME-5", types.CodeWrongMember, "a vote of member=%d came from member=%d, expected both to be %d", member, received.origin.Member, p.options.Member)
+		return types.Reject("GRID-FRAME-5", types.CodeWrongMember, "a vote of member=%d came from member=%d, expected both to be %d",
+			member, received.origin.Member, p.options.Member)
 	}
 	return nil
 }

@@ -263,7 +263,8 @@ func (m *Manager) checkAdmission(current connection) *types.Goodbye {
 	pacing, windowStart := &m.members[member], m.getTime()-m.config.GetDuration(timing.ChurnWindow)
 	pacing.acceptedAt = slices.DeleteFunc(pacing.acceptedAt, func(acceptedAt time.Duration) bool { return acceptedAt <= windowStart })
 	if inboundCount >= maxInboundPerForeignMember || len(pacing.acceptedAt) >= maxAcceptedPerWindow {
-		return wire.NewGoodbye(types.GoodbyeTooManyPeers, fmt.Sprintf("member=%d has %d links and has opened %d recently", member, inboundCount, len(pacing.acceptedAt)))
+		return wire.NewGoodbye(types.GoodbyeTooManyPeers,
+			fmt.Sprintf("member=%d has %d links and has opened %d recently", member, inboundCount, len(pacing.acceptedAt)))
 	}
 	pacing.acceptedAt = append(pacing.acceptedAt, m.getTime())
 	return nil
@@ -372,5 +373,6 @@ func (m *Manager) CountBans() int {
 // GetUsage reports the connections.
 func (m *Manager) GetUsage() limits.Usage {
 	memberCount := len(m.identity.Chain.GetView().HeadState.Members)
-	return limits.CountUsage("grid_links", len(m.listConnections()), 2*maxOwnLinks+memberCount*(maxInboundPerForeignMember+2*foreignSelectionCount), direct.ConnectionBytes)
+	return limits.CountUsage("grid_links", len(m.listConnections()),
+		2*maxOwnLinks+memberCount*(maxInboundPerForeignMember+2*foreignSelectionCount), direct.ConnectionBytes)
 }

@@ -62,7 +62,8 @@ func (m *Manager) hasInboundForeignLink() bool {
 func (m *Manager) selectRouteNodes(member uint64) (selected []*addressbook.Entry) {
 	unlinkedCount := 0
 	for _, node := range m.members[member].routeNodes {
-		if m.config.IsOlderThan(node.slot, routeSelectionSlots, m.identity.Clock.Now()) || m.getTime() < max(m.getBackoff(node.Entry).until, m.bans[node.PublicKey].until) {
+		if m.config.IsOlderThan(node.slot, routeSelectionSlots, m.identity.Clock.Now()) ||
+			m.getTime() < max(m.getBackoff(node.Entry).until, m.bans[node.PublicKey].until) {
 			continue
 		}
 		if m.links[node.PublicKey] == nil {

@@ -76,7 +76,8 @@ func New() *Metrics {
 		ImportSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "puddlewick_block_import_seconds", Help: "Duration of the transition and its signature checks.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}),
-		gossipMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_gossip_messages_total", Help: "Gossip messages by outcome."}, []string{"topic", "result"}),
+		gossipMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_gossip_messages_total", Help: "Gossip messages by outcome."},
+			[]string{"topic", "result"}),
 	}
 	m.certificateSeconds.WithLabelValues("block")
 	m.certificateSeconds.WithLabelValues("finalize")

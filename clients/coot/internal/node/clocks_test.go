@@ -19,12 +19,15 @@ func TestClocksAreRelayedOnlyInAStallAndExpire(t *testing.T) {
 	relay := func(slot uint64) (toOwn, toForeign []*types.GroupClocks) {
 		f.clock.Set(f.GetSlotStart(int64(slot)))
 		signer.sendFrame(wire.NewFrame(direct.KindSignerClock, &types.SignerClock{Slot: slot}))
-		f.core.HandleLinkFrame(own, direct.KindGroupClocks, types.Encode(&types.GroupClocks{Clocks: []types.GroupClock{{GroupID: 0, Slot: 1}, {GroupID: 2, Slot: slot - 5}}}))
-		f.core.HandleLinkFrame(foreign, direct.KindGroupClocks, types.Encode(&types.GroupClocks{Clocks: []types.GroupClock{{GroupID: 1, Slot: 1}, {GroupID: 3, Slot: slot}}}))
+		f.core.HandleLinkFrame(own, direct.KindGroupClocks,
+			types.Encode(&types.GroupClocks{Clocks: []types.GroupClock{{GroupID: 0, Slot: 1}, {GroupID: 2, Slot: slot - 5}}}))
+		f.core.HandleLinkFrame(foreign, direct.KindGroupClocks,
+			types.Encode(&types.GroupClocks{Clocks: []types.GroupClock{{GroupID: 1, Slot: 1}, {GroupID: 3, Slot: slot}}}))
 		for third := range int64(3) {
 			f.core.relayClocks(third, f.clock.Now())
 		}
-		return takeMessages[types.GroupClocks](f.getLog(own.Key), direct.KindGroupClocks), takeMessages[types.GroupClocks](f.getLog(foreign.Key), direct.KindGroupClocks)
+		return takeMessages[types.GroupClocks](f.getLog(own.Key), direct.KindGroupClocks),
+			takeMessages[types.GroupClocks](f.getLog(foreign.Key), direct.KindGroupClocks)
 	}
 	if toOwn, toForeign := relay(wire.StallSlots); len(toOwn)+len(toForeign) > 0 {
 		t.Fatal("GRID-CLOCK-1: clocks were sent without a stall")
@@ -35,7 +38,8 @@ func TestClocksAreRelayedOnlyInAStallAndExpire(t *testing.T) {
 		t.Fatalf("GRID-CLOCK-1: own=%v foreign=%v, expected the first and both of %v", toOwn, toForeign, expected)
 	}
 	// Group 3 is not the foreign link's member's.
-	survey := types.ClockSurvey{CurrentStake: committee.Active[0].Stake + committee.Active[2].Stake, LateStake: committee.Active[1].Stake, TotalStake: committee.GetTotalStake()}
+	survey := types.ClockSurvey{CurrentStake: committee.Active[0].Stake + committee.Active[2].Stake,
+		LateStake: committee.Active[1].Stake, TotalStake: committee.GetTotalStake()}
 	if actual := f.core.SurveyClocks(committee); *actual != survey {
 		t.Errorf("SERVE-13: survey=%+v, expected %+v", actual, survey)
 	}

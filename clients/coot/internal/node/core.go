@@ -190,7 +190,8 @@ func (n *core) dropVerified(block *types.Block, checks []verify.TransferCheck) [
 func (n *core) getUsage() []limits.Usage {
 	return slices.Concat(
 		n.chain.GetUsage(), n.chain.Processor.GetUsage(), n.validator.GetUsage(), n.pool.GetUsage(),
-		[]limits.Usage{n.exchange.GetUsage(n.chain.GetBlockLimit()), n.imports.getUsage(n.chain.GetBlockLimit()), n.signers.GetUsage(), n.forwarder.GetUsage(), n.votes.getUsage()},
+		[]limits.Usage{n.exchange.GetUsage(n.chain.GetBlockLimit()), n.imports.getUsage(n.chain.GetBlockLimit()),
+			n.signers.GetUsage(), n.forwarder.GetUsage(), n.votes.getUsage()},
 	)
 }
 

@@ -25,7 +25,8 @@ func (n *node) readSamples() ([]metrics.Sample, []limits.Usage) {
 
 	samples := []metrics.Sample{
 		{Name: "puddlewick_banned_links_total", Help: "Links banned under GRID-BAN-1.", Value: float64(n.links.CountBans()), IsCounter: true},
-		{Name: "coot_transfer_signature_checks_total", Help: "Checks of transfers' signatures.", Value: float64(parts.chain.Processor.TransferCheckCount.Load()), IsCounter: true},
+		{Name: "coot_transfer_signature_checks_total", Help: "Checks of transfers' signatures.",
+			Value: float64(parts.chain.Processor.TransferCheckCount.Load()), IsCounter: true},
 	}
 	add := func(name, help string, value float64) {
 		samples = append(samples, metrics.Sample{Name: name, Help: help, Value: value})
@@ -50,7 +51,8 @@ func (n *node) readSamples() ([]metrics.Sample, []limits.Usage) {
 	add("puddlewick_grid_links", "Nodes to which the grid has a link.", float64(n.links.CountLinks()))
 	add("puddlewick_round_trip_seconds", "Round trip to members with two thirds of the stake.", float64(parts.GetRoundTripMs())/1000)
 	add("puddlewick_voting_stake_ratio", "Share of the weaker set's stake that is not absent.", summary.GetVotingRatio())
-	add("puddlewick_credential_expiry_timestamp_seconds", "Expiry of the credential that the node presents.", float64(n.identity.GetCredential().Credential.ExpiryTime))
+	add("puddlewick_credential_expiry_timestamp_seconds", "Expiry of the credential that the node presents.",
+		float64(n.identity.GetCredential().Credential.ExpiryTime))
 	add("puddlewick_live_heap_bytes", "Heap that survived the last garbage collection.", float64(heaplimit.GetLiveBytes()))
 	for member, groupCount := range summary.groupCounts {
 		samples = append(samples, metrics.Sample{

@@ -166,7 +166,8 @@ func (p *proposer) selectPreview(head *state.State, slot uint64, offset, nextOff
 	// Late transfers still get their share of the block.
 	limit := int(float64(n.network.GetBlockLimit(&head.StateCore)) * offset.Seconds() / n.network.GetDuration(timing.Slot).Seconds())
 	selectedCount := previews.selection.Count
-	if offset < previews.nextOffset || previews.nextSequence >= gossip.MaxPreviewsPerSlot || min(limit, n.pool.CountSelectable())-selectedCount < minTransferCount {
+	if offset < previews.nextOffset || previews.nextSequence >= gossip.MaxPreviewsPerSlot ||
+		min(limit, n.pool.CountSelectable())-selectedCount < minTransferCount {
 		return nil, types.HashedTransfers{}
 	}
 	previews.nextOffset = nextOffset

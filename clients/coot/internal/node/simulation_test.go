@@ -113,7 +113,8 @@ func (n *simulatedNode) HandleSynced(peer int) { n.established[peer] = true }
 func (n *simulatedNode) HandleStatus(peer int, encoded []byte) {
 	status := decodeOrPanic[types.Status](encoded)
 	n.established[peer] = n.established[peer] || status.IsReady
-	n.statuses[peer] = &wire.PeerStatus{Status: *status, Key: n.peers[peer].PublicKey, Member: n.peers[peer].Member, Client: n.peers[peer].Client, ReceivedAt: n.Elapsed(), IsEstablished: n.established[peer]}
+	n.statuses[peer] = &wire.PeerStatus{Status: *status, Key: n.peers[peer].PublicKey, Member: n.peers[peer].Member,
+		Client: n.peers[peer].Client, ReceivedAt: n.Elapsed(), IsEstablished: n.established[peer]}
 	n.core.HandleStatus(status)
 	n.runDueJobs()
 }

@@ -60,7 +60,8 @@ func TestOnlyTheBuilderPushesAndGossipReachesTheRest(t *testing.T) {
 	expectSent := func(name string, block *testchain.Tip, expectedPushes []int, expectedPublished int) {
 		t.Helper()
 		if counts := f.takePushCounts(); !slices.Equal(counts, expectedPushes) || f.publishedCount != expectedPublished || !f.core.chain.IsKnown(block.Root) {
-			t.Errorf("SEGMENT-PUSH-1: %s: counts=%v published_count=%d, expected %v, %d and an import", name, counts, f.publishedCount, expectedPushes, expectedPublished)
+			t.Errorf("SEGMENT-PUSH-1: %s: counts=%v published_count=%d, expected %v, %d and an import",
+				name, counts, f.publishedCount, expectedPushes, expectedPublished)
 		}
 		f.publishedCount = 0
 	}
@@ -259,7 +260,8 @@ func TestSubstituteOfAReturnedGroupStillGetsTransfers(t *testing.T) {
 	const absentGroupID = 3
 	f := newStreamingFixture(t, 16)
 	tip := f.importInitial(f.Genesis, 1)
-	for tip.State.Missed[absentGroupID] < types.MaxMissed || f.Genesis.State.GetSchedule(f.Network.Network).GetProposer(tip.Header.GetSlot()+1).GroupID != absentGroupID {
+	for tip.State.Missed[absentGroupID] < types.MaxMissed ||
+		f.Genesis.State.GetSchedule(f.Network.Network).GetProposer(tip.Header.GetSlot()+1).GroupID != absentGroupID {
 		certificate := f.SignCertificate(tip.State.GetVoteData(tip.Root), 0, 1, 2)
 		tip = f.Extend(tip, tip.Header.GetSlot()+1, types.BlockBody{Certificates: []types.Certificate{certificate}})
 		f.Import(f.core.chain, tip)

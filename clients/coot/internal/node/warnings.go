@@ -68,7 +68,8 @@ func (n *node) logWarnings() {
 	head, isReady := view.HeadState, n.core.IsReady()
 	slot, epochSlots := n.core.getClockSlot(), int64(network.SlotsPerEpoch)
 	if warnings.upgrade.update(head.UpgradeVersion > types.HighestVersion, slot, epochSlots) {
-		n.logger.Warn("an upgrade is scheduled to a protocol version that this program lacks", "version", head.UpgradeVersion, "epoch", network.GetEpoch(head.UpgradeSlot))
+		n.logger.Warn("an upgrade is scheduled to a protocol version that this program lacks",
+			"version", head.UpgradeVersion, "epoch", network.GetEpoch(head.UpgradeSlot))
 	}
 	expiryTime := time.Unix(int64(min(n.identity.GetCredential().Credential.ExpiryTime, 1<<40)), 0).UTC()
 	if warnings.expiry.update(isReady && expiryTime.Sub(n.core.clock.Now()) < expiryWarningTime, slot, epochSlots) {

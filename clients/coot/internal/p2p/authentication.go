@@ -74,7 +74,8 @@ func (n *Network) checkCredential(current *remote, own syncState) {
 		current.member = current.holder.Signed.Credential.Member
 		n.setSessionState(current, sessionDeparting)
 		n.cancelAuthenticationTimeouts(current)
-	case own.isSyncing && current.isOutbound && !n.Identity.IsDenied(current.hello.Credential.Credential.Member) && (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature):
+	case own.isSyncing && current.isOutbound && !n.Identity.IsDenied(current.hello.Credential.Credential.Member) &&
+		(code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature):
 		current.member = wire.GetUnverifiedMember(current.key)
 		if current.state == sessionPending {
 			go n.requestPeers(current.key, current.member)
@@ -122,13 +123,15 @@ func (n *Network) isDeparting(current *remote, own syncState) bool {
 	holder := current.holder
 	member := holder.Signed.Credential.Member
 	holder.AllowsInactive = true
-	return member < types.MaxMembers && n.getElapsed() < n.servedUntil[member] && !n.refusesMember(member, current.client) && n.Identity.CheckCredential(&holder) == nil
+	return member < types.MaxMembers && n.getElapsed() < n.servedUntil[member] &&
+		!n.refusesMember(member, current.client) && n.Identity.CheckCredential(&holder) == nil
 }
 
 func (n *Network) admit(current *remote) {
 	member := current.hello.Credential.Credential.Member
 	if n.refusesMember(member, current.client) {
-		n.closeWithGoodbye(current, wire.NewGoodbye(types.GoodbyeProtocolViolation, fmt.Sprintf("NET-SCORE-1: %d keys of member=%d are banned", maxBannedKeys, member)))
+		n.closeWithGoodbye(current, wire.NewGoodbye(types.GoodbyeProtocolViolation,
+			fmt.Sprintf("NET-SCORE-1: %d keys of member=%d are banned", maxBannedKeys, member)))
 		return
 	}
 	if current.expectedMember != nil && *current.expectedMember != member {

@@ -174,7 +174,8 @@ func New(options Options) (*Network, error) {
 	}
 	n.host, err = libp2p.New(
 		libp2p.Identity(key), libp2p.NoListenAddrs, libp2p.UserAgent(options.Identity.Client),
-		libp2p.Transport(tcp.NewTCPTransport, tcp.DisableReuseport()), libp2p.Security(libp2ptls.ID, newRawSocketTLS), libp2p.Muxer(yamux.ID, guardedMuxer{&muxer, n}),
+		libp2p.Transport(tcp.NewTCPTransport, tcp.DisableReuseport()), libp2p.Security(libp2ptls.ID, newRawSocketTLS),
+		libp2p.Muxer(yamux.ID, guardedMuxer{&muxer, n}),
 		libp2p.ResourceManager(resources), libp2p.ConnectionManager(connmgr.NullConnMgr{}), libp2p.ConnectionGater(gater{n}),
 		libp2p.DisableRelay(), libp2p.DisableMetrics(), libp2p.DisableIdentifyAddressDiscovery(), libp2p.Ping(false),
 	)

@@ -125,7 +125,8 @@ func (n *Network) readResponseFrame(reader io.Reader, request *wire.Request, can
 	return false, request.HandleData(frame)
 }
 
-// serveRequest answers one stream. Waiting requests are served in order, at most four of a peer and of a member at a time, so neither can starve the others (REQ-LIMIT-2).
+// serveRequest answers one stream. Waiting requests are served in order, at most four of a peer and of a member at a time, so
+// neither can starve the others (REQ-LIMIT-2).
 func (n *Network) serveRequest(stream network.Stream) {
 	err := errors.New("the connection is closed")
 	current := n.attach(stream.Conn())

@@ -76,7 +76,8 @@ func newRouter(n *Network) (r *router, err error) {
 		pubsub.WithPeerOutboundQueueSize(queueLength), pubsub.WithValidateQueueSize(queueLength), pubsub.WithValidateWorkers(1),
 		pubsub.WithSubscriptionFilter(pubsub.WrapLimitSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(fullNames...), maxPeerTopics)),
 		pubsub.WithPeerScore(
-			&pubsub.PeerScoreParams{AppSpecificScore: r.computeScore, AppSpecificWeight: 1, DecayInterval: 8 * max(slot, time.Second), DecayToZero: 0.01, SeenMsgTTL: slot},
+			&pubsub.PeerScoreParams{AppSpecificScore: r.computeScore, AppSpecificWeight: 1,
+				DecayInterval: 8 * max(slot, time.Second), DecayToZero: 0.01, SeenMsgTTL: slot},
 			&pubsub.PeerScoreThresholds{GossipThreshold: -1, PublishThreshold: -1, GraylistThreshold: -1},
 		),
 		pubsub.WithAppSpecificRpcInspector(r.inspectRPC), pubsub.WithRawTracer(tracer{r}),
@@ -101,7 +102,8 @@ func (r *router) getName(message *pb.Message) string {
 	return strings.TrimPrefix(message.GetTopic(), r.prefix)
 }
 
-// computeScore graylists a peer until it is authenticated (NET-SESSION-3). Gossipsub notes a graylisted peer's subscriptions, drops the rest and sends it nothing.
+// computeScore graylists a peer until it is authenticated (NET-SESSION-3). Gossipsub notes a graylisted peer's subscriptions, drops
+// the rest and sends it nothing.
 func (r *router) computeScore(id peer.ID) float64 {
 	if r.network.isAuthenticated(id) {
 		return 0
@@ -144,7 +146,8 @@ func (r *router) validate(_ context.Context, id peer.ID, message *pubsub.Message
 	if result.Verdict == gossip.Reject && reserved.sender != nil {
 		r.network.penalize(reserved.sender, minorPenalty, result.Cause)
 	}
-	return [...]pubsub.ValidationResult{gossip.Accept: pubsub.ValidationAccept, gossip.Ignore: pubsub.ValidationIgnore, gossip.Reject: pubsub.ValidationReject}[result.Verdict]
+	return [...]pubsub.ValidationResult{gossip.Accept: pubsub.ValidationAccept,
+		gossip.Ignore: pubsub.ValidationIgnore, gossip.Reject: pubsub.ValidationReject}[result.Verdict]
 }
 
 // SetSubscribed relays all topics or none (GOSSIP-3). A relay is a subscription without a queue: validation has all the effects.

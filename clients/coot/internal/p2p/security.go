@@ -45,7 +45,8 @@ func (t *rawSocketTLS) SecureOutbound(ctx context.Context, connection net.Conn, 
 }
 
 // runHandshake accepts any peer if expectedID is empty. After an error, libp2p's upgrader closes connection.
-func (t *rawSocketTLS) runHandshake(ctx context.Context, connection net.Conn, expectedID peer.ID, newSide func(net.Conn, *tls.Config) *tls.Conn) (sec.SecureConn, error) {
+func (t *rawSocketTLS) runHandshake(ctx context.Context, connection net.Conn, expectedID peer.ID,
+	newSide func(net.Conn, *tls.Config) *tls.Conn) (sec.SecureConn, error) {
 	wrapped, err := rawsocket.Wrap(connection)
 	if err != nil {
 		return nil, err

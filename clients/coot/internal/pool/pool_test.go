@@ -81,7 +81,8 @@ func (f *fixture) expectStatuses(expected string, transfers ...types.SignedTrans
 func (f *fixture) expectSelection(expected ...types.SignedTransfer) {
 	f.t.Helper()
 	f.pool.VerifyCandidates()
-	if actual := f.pool.SelectForBlock(new(pool.Selection), f.chain.GetView().HeadState, 0, f.chain.GetBlockLimit(), nil).Transfers; !slices.Equal(actual, expected) {
+	if actual := f.pool.SelectForBlock(new(pool.Selection), f.chain.GetView().HeadState, 0,
+		f.chain.GetBlockLimit(), nil).Transfers; !slices.Equal(actual, expected) {
 		f.t.Fatalf("FORWARD-5: selected %d transfers %v, expected %d", len(actual), actual, len(expected))
 	}
 }
@@ -311,7 +312,8 @@ func TestVerifiedCacheIncludesTheSignature(t *testing.T) {
 	signed := f.NewSender(0).Sign(1, 1)
 	f.expectSubmission("pending", signed)
 	signed.Signature[40] ^= 1
-	if err := f.chain.Import(f.Extend(f.Genesis, 1, types.BlockBody{Transfers: []types.SignedTransfer{signed}}).Block); types.GetCode(err) != types.CodeBadTransferSignature {
+	if err := f.chain.Import(f.Extend(f.Genesis, 1,
+		types.BlockBody{Transfers: []types.SignedTransfer{signed}}).Block); types.GetCode(err) != types.CodeBadTransferSignature {
 		t.Fatalf("error=%v, expected bad_transfer_signature", err)
 	}
 }

@@ -233,7 +233,8 @@ func (p *Pool) reserveRoom(id types.TransferID, account *state.Account) error {
 		totalCount += staleCount
 	}
 	if totalCount >= totalLimit || memberCount >= memberLimit {
-		return fmt.Errorf("SUBMIT-9: %d transfers are held, %d of them of member=%d; the limits for this sender are %d and %d", totalCount, memberCount, account.Member, totalLimit, memberLimit)
+		return fmt.Errorf("SUBMIT-9: %d transfers are held, %d of them of member=%d; the limits for this sender are %d and %d",
+			totalCount, memberCount, account.Member, totalLimit, memberLimit)
 	}
 	return nil
 }

@@ -48,5 +48,6 @@ func (h *SetHistory) CheckPinnedBlock(config *types.Config, pinned *types.BlockH
 		}
 		active = pending
 	}
-	return types.Reject("SYNC-PIN-1", types.CodeWrongCheckpoint, "the pinned block has sets_root=%s, which the handoffs up to set_number=%d do not contain", pinned.SetsRoot, record.SetNumber)
+	return types.Reject("SYNC-PIN-1", types.CodeWrongCheckpoint, "the pinned block has sets_root=%s, which the handoffs up to set_number=%d do not contain",
+		pinned.SetsRoot, record.SetNumber)
 }

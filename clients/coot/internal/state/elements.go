@@ -93,7 +93,8 @@ func appendAccount(output []byte, account *Account) []byte {
 }
 
 func decodeAccount(input []byte) (Owner, Ledger) {
-	return Owner{types.EdKey(input), littleEndian.Uint64(input[56:])}, Ledger{littleEndian.Uint64(input[32:]), littleEndian.Uint64(input[40:]), types.HashPrefix(input[48:])}
+	return Owner{types.EdKey(input), littleEndian.Uint64(input[56:])},
+		Ledger{littleEndian.Uint64(input[32:]), littleEndian.Uint64(input[40:]), types.HashPrefix(input[48:])}
 }
 
 func appendValidator(output []byte, validator *types.Validator) []byte {

@@ -15,7 +15,8 @@ func TestPackedStateHasTheSameEncoding(t *testing.T) {
 	draft := newState(new(types.StateCore)).Edit()
 	for index := range uint64(2*types.ChunkElements + 1) {
 		draft.Validators.Append(types.Validator{Stake: index})
-		draft.Accounts.Append(Owner{types.EdKey{byte(index)}, index % 7}, Ledger{drawNumber(), drawNumber(), types.HashPrefix(littleEndian.AppendUint64(nil, drawNumber()))})
+		draft.Accounts.Append(Owner{types.EdKey{byte(index)}, index % 7},
+			Ledger{drawNumber(), drawNumber(), types.HashPrefix(littleEndian.AppendUint64(nil, drawNumber()))})
 	}
 	post := draft.Commit()
 	var actual, expected bytes.Buffer

@@ -103,7 +103,8 @@ func TestPeerRequestThatFindsNoValidMetaPageIsFatal(t *testing.T) {
 
 func (f *fixture) requestBlock(block *testchain.Tip) (fatalError any, err error) {
 	defer func() { fatalError = recover() }()
-	return nil, (&serve.Server{Chain: f.chain}).Serve(wire.RequestAncestors, types.Encode(&types.AncestorsRequest{Root: block.Root, Count: 1}), func(wire.Payload) error { return nil })
+	return nil, (&serve.Server{Chain: f.chain}).Serve(wire.RequestAncestors,
+		types.Encode(&types.AncestorsRequest{Root: block.Root, Count: 1}), func(wire.Payload) error { return nil })
 }
 
 func TestDamagedUnfinalizedBlockThatAPeerRequestsIsReplacedAfterOneExit(t *testing.T) {

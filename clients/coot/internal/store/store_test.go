@@ -93,7 +93,8 @@ func (f *fixture) expectTransfers(blocks []*testchain.Tip) {
 			// Each transfer is followed by an unused nonce of its sender.
 			ids = append(ids, testchain.GetID(signed), types.TransferID{Sender: signed.Transfer.GetSender(), Nonce: 1 << 40})
 			expected = append(expected,
-				chain.Inclusion{TransferRecord: &chain.TransferRecord{Signed: signed, Result: block.Body.Results[index], Index: index, Location: entry.Location}, Block: entry},
+				chain.Inclusion{TransferRecord: &chain.TransferRecord{Signed: signed, Result: block.Body.Results[index], Index: index, Location: entry.Location},
+					Block: entry},
 				chain.Inclusion{TransferRecord: new(chain.TransferRecord)})
 		}
 	}
@@ -184,7 +185,8 @@ func TestRetentionPrunesOldHistory(t *testing.T) {
 	f.expectTransfers(blocks[23:])
 	_, checkpointErr := f.chain.Tree.GetCheckpoint(2)
 	_, listErr := f.chain.Tree.ListBlocks(types.NewSlotPosition(1), types.NewSlotPosition(30), 64)
-	if found, _ := f.chain.Tree.FindTransfers([]types.TransferID{{}}); found[0].Block != nil || !errors.Is(checkpointErr, chain.ErrHistoryUnavailable) || !errors.Is(listErr, chain.ErrHistoryUnavailable) {
+	if found, _ := f.chain.Tree.FindTransfers([]types.TransferID{{}}); found[0].Block != nil ||
+		!errors.Is(checkpointErr, chain.ErrHistoryUnavailable) || !errors.Is(listErr, chain.ErrHistoryUnavailable) {
 		t.Fatalf("NODE-STORE-5: transfer=%v, errors=%v and %v, expected unavailable history", found, checkpointErr, listErr)
 	}
 }
@@ -293,7 +295,8 @@ func TestUnsignedBlockCausesNoReplay(t *testing.T) {
 	f := &fixture{Network: network, t: t, chain: network.Open(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
 	blocks := f.extend(f.Genesis, f.newSenders(), 30, false, 1)
 	unsigned := f.Extend(blocks[20], 30, types.BlockBody{}).WithSignature(types.BLSSignature{})
-	if importErr, confirmErr := f.chain.Import(unsigned), f.chain.Confirm(unsigned); types.GetCode(importErr) != types.CodeBadBlockSignature || confirmErr == nil || readCount > 0 {
+	if importErr, confirmErr := f.chain.Import(unsigned), f.chain.Confirm(unsigned); types.GetCode(importErr) != types.CodeBadBlockSignature ||
+		confirmErr == nil || readCount > 0 {
 		t.Fatalf("errors=%v and %v after %d blocks were read, expected two refusals and no replay", importErr, confirmErr, readCount)
 	}
 }

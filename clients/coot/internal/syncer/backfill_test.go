@@ -34,7 +34,8 @@ func TestBackfilledBlockIsDurableWhenVisible(t *testing.T) {
 	if err := errors.Join(err, joiner.ApplyAnchor(anchor, blocks[7].Block, blocks[7].State)); err != nil {
 		t.Fatal(err)
 	}
-	syncer := New(Options{Chain: joiner, Clock: network.Clock, Network: &repeatingPeer{frame: blocks[6].Encode()}, Logger: slog.New(slog.DiscardHandler), Host: inlineHost{joiner}})
+	syncer := New(Options{Chain: joiner, Clock: network.Clock, Network: &repeatingPeer{frame: blocks[6].Encode()},
+		Logger: slog.New(slog.DiscardHandler), Host: inlineHost{joiner}})
 	syncer.state, syncer.backfill.startAt = Ready, 1
 	if _, err := syncer.Backfill(t.Context()); err != nil {
 		t.Fatal(err)

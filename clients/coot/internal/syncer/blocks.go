@@ -208,7 +208,8 @@ func (f *chainFetch) importBlock(block *types.Block) (isImported bool, err error
 		return true, nil
 	case (code == types.CodeDuplicate || code == types.CodeFinalizedSlot) && f.Chain.IsKnown(block.Root):
 		return false, nil
-	case code == types.CodeDuplicate || code == types.CodeFinalizedSlot || code == types.CodeFutureSlot || code == types.CodeUnknownParent || code == types.CodeUnsupportedVersion:
+	case code == types.CodeDuplicate || code == types.CodeFinalizedSlot || code == types.CodeFutureSlot ||
+		code == types.CodeUnknownParent || code == types.CodeUnsupportedVersion:
 		return false, wire.ErrStop
 	}
 	return false, wire.MarkInvalid(err)

@@ -127,7 +127,8 @@ func TestReplayAfterAnAnchorChecksEveryHeaderSignature(t *testing.T) {
 		syncer.Step(t.Context())
 		head, isExcluded := syncer.Chain.GetView().Head, syncer.reputation.isExcluded(peer.status.Key)
 		if expected := segments[validCount-1]; head.Root != expected.Root || isExcluded != (validCount < len(segments)) || !syncer.Chain.IsAnchored(head.Root) {
-			t.Errorf("SYNC-JUMP-2: valid_count=%d: head_position=%d is_excluded=%t, expected the anchored block at %d", validCount, head.Header.Position, isExcluded, expected.Header.Position)
+			t.Errorf("SYNC-JUMP-2: valid_count=%d: head_position=%d is_excluded=%t, expected the anchored block at %d",
+				validCount, head.Header.Position, isExcluded, expected.Header.Position)
 		}
 		if syncer.Chain.IsAnchored(network.ExtendSegment(tip).Root) {
 			t.Error("SYNC-JUMP-2: a block after the record's source counts as final")

@@ -41,7 +41,8 @@ func (s *Syncer) downloadCheckpoint(ctx context.Context, target *checkpointSync)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	chunkCount := state.CountManifestChunks(target.GetManifest())
-	d := &download{Syncer: s, target: target, chunkCount: chunkCount, finished: limits.NewSignal(), hasFailed: map[types.EdKey]bool{}, isStored: make([]atomic.Bool, chunkCount+1)}
+	d := &download{Syncer: s, target: target, chunkCount: chunkCount, finished: limits.NewSignal(),
+		hasFailed: map[types.EdKey]bool{}, isStored: make([]atomic.Bool, chunkCount+1)}
 	for index := range chunkCount {
 		_, err := target.AppendChunk(nil, index)
 		d.isStored[index].Store(err == nil)
@@ -146,18 +147,19 @@ func (d *download) startRequest(ctx context.Context, unassigned []uint64) bool {
 
 func (d *download) fetchBlock(request *itemRequest) {
 	anchor := d.target.anchor
-	_ = request.sendRequest(request.ctx, wire.RequestAncestors, &types.AncestorsRequest{Root: types.ComputeRoot(anchor.GetAnchorHeader()), Count: 1}, func(payload []byte) error {
-		block, err := types.DecodeBlock(payload)
-		if err == nil {
-			err = proof.VerifyAnchorBlock(d.Chain.Processor.Verifier, anchor, block)
-		}
-		if err != nil {
-			return wire.MarkInvalid(err)
-		}
-		d.block.Store(block)
-		d.isStored[d.chunkCount].Store(true)
-		return wire.ErrStop
-	})
+	_ = request.sendRequest(request.ctx, wire.RequestAncestors,
+		&types.AncestorsRequest{Root: types.ComputeRoot(anchor.GetAnchorHeader()), Count: 1}, func(payload []byte) error {
+			block, err := types.DecodeBlock(payload)
+			if err == nil {
+				err = proof.VerifyAnchorBlock(d.Chain.Processor.Verifier, anchor, block)
+			}
+			if err != nil {
+				return wire.MarkInvalid(err)
+			}
+			d.block.Store(block)
+			d.isStored[d.chunkCount].Store(true)
+			return wire.ErrStop
+		})
 }
 
 func (d *download) fetchChunks(request *itemRequest) {

@@ -30,7 +30,8 @@ func TestPrunedPinIsReportedAndExcludesNoPeer(t *testing.T) {
 		}
 		isLogged := strings.Count(log.String(), "no peer has the pinned block") == 1
 		if syncer.IsPinUnavailable() != isPruned || isLogged != isPruned || syncer.reputation.isExcluded(peer.status.Key) == isPruned {
-			t.Errorf("SYNC-PIN-2: is_pin_unavailable=%t with earliest_slot=%d, expected %t and either one error or an exclusion: %s", syncer.IsPinUnavailable(), earliestSlot, isPruned, &log)
+			t.Errorf("SYNC-PIN-2: is_pin_unavailable=%t with earliest_slot=%d, expected %t and either one error or an exclusion: %s",
+				syncer.IsPinUnavailable(), earliestSlot, isPruned, &log)
 		}
 	}
 }

@@ -112,7 +112,8 @@ func (s *Syncer) listRecordServers(slot uint64) []wire.PeerStatus {
 		return !slices.ContainsFunc(connected, func(peer wire.PeerStatus) bool { return getConnectionID(peer) == id })
 	})
 	return slices.DeleteFunc(s.listPeers(), func(peer wire.PeerStatus) bool {
-		return !peer.IsLive() || peer.EarliestSlot > slot || slices.Contains(search.answeredPeers, peer.Key) || slices.Contains(search.unsupportedPeers, getConnectionID(peer))
+		return !peer.IsLive() || peer.EarliestSlot > slot || slices.Contains(search.answeredPeers, peer.Key) ||
+			slices.Contains(search.unsupportedPeers, getConnectionID(peer))
 	})
 }
 

@@ -70,7 +70,8 @@ func New(t testing.TB, accountCount, maxTransfersPerBlock uint64, options ...fun
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Network{transition.NewProcessor(types.NewNetwork(genesis.Config, block.Root)), clock.NewManual(genesis.Config.GetSlotStart(0)), &Tip{block, genesisState}, t}
+	return &Network{transition.NewProcessor(types.NewNetwork(genesis.Config, block.Root)),
+		clock.NewManual(genesis.Config.GetSlotStart(0)), &Tip{block, genesisState}, t}
 }
 
 // Open opens a chain on a store, which it initializes if it is empty. The chain has its own signature caches.
@@ -214,7 +215,8 @@ func (n *Network) SignKeyRotation(account, keyNumber uint64) types.SignedOperati
 		Payload: types.Encode(&types.KeyRotation{Index: account, PublicKey: GetPublicKey(keyNumber)}),
 	}
 	signingRoot := n.Domains.Operation.GetSigningRoot(types.ComputeRoot(&operation))
-	return types.SignedOperation{Operation: operation, Approvals: []types.Approval{{Member: member, Signature: types.EdSignature(ed25519.Sign(GetKey(1<<32+member), signingRoot[:]))}}}
+	return types.SignedOperation{Operation: operation,
+		Approvals: []types.Approval{{Member: member, Signature: types.EdSignature(ed25519.Sign(GetKey(1<<32+member), signingRoot[:]))}}}
 }
 
 // SignCredential returns a credential that never expires, signed by the key with that number.

@@ -15,7 +15,8 @@ type Candidates struct {
 	Transfers []types.HashedTransfers
 }
 
-// Build returns an unsigned block and its post-state. It takes the valid candidates up to the limits, so that an invalid one never costs the block (FC-BUILD-3).
+// Build returns an unsigned block and its post-state. It takes the valid candidates up to the limits, so that an invalid one never
+// costs the block (FC-BUILD-3).
 func (p *Processor) Build(parent *types.BlockHeader, parentState *state.State, position types.Position, candidates *Candidates) (*types.Block, *state.State) {
 	parentRoot, schedule := types.ComputeRoot(parent), parentState.GetSchedule(p.Network)
 	current := p.startExecution(parentState.Edit(), parentRoot, position, false)

@@ -14,7 +14,8 @@ type Offence struct {
 }
 
 func rejectNotConflicting(firstGroup, firstSlot, secondGroup, secondSlot uint64) error {
-	return types.Reject("STF-EVIDENCE-1", types.CodeNotConflicting, "messages of group=%d at slot=%d and group=%d at slot=%d, expected two different ones of one group and slot",
+	return types.Reject("STF-EVIDENCE-1", types.CodeNotConflicting,
+		"messages of group=%d at slot=%d and group=%d at slot=%d, expected two different ones of one group and slot",
 		firstGroup, firstSlot, secondGroup, secondSlot)
 }
 

@@ -81,7 +81,8 @@ func CheckOperationForm(operation *types.Operation) error {
 	return err
 }
 
-// CheckOperation decides whether an operation is worth relaying (GOSSIP-OPERATION-3): it runs the checks on head as if in a block at slot, with every group as a signer.
+// CheckOperation decides whether an operation is worth relaying (GOSSIP-OPERATION-3): it runs the checks on head as if in a block at
+// slot, with every group as a signer.
 func (p *Processor) CheckOperation(head *state.State, slot uint64, signed *types.SignedOperation) error {
 	current := &execution{Draft: head.Edit(), processor: p, version: head.GetUpgrade().GetVersion(slot), appliesPolicy: true, isAnySetLive: true}
 	current.Position = types.NewSlotPosition(slot)
@@ -120,7 +121,8 @@ func (e *execution) applyOperation(signed *types.SignedOperation) error {
 		return types.Reject("GOV-7", types.CodeWrongVersion, "kind=%d in version=%d, expected version 2 or later", operation.Kind, e.version)
 	}
 	if isConsortium := operation.IsConsortiumKind(); isConsortium && operation.Member != 0 || !isConsortium && !e.IsActiveMember(operation.Member) {
-		return types.Reject("GOV-2", types.CodeWrongAuthority, "member=%d for kind=%d, expected 0 for a consortium kind and otherwise an active member", operation.Member, operation.Kind)
+		return types.Reject("GOV-2", types.CodeWrongAuthority, "member=%d for kind=%d, expected 0 for a consortium kind and otherwise an active member",
+			operation.Member, operation.Kind)
 	}
 	if expected := GetOperationNonce(&e.StateCore, operation); operation.Nonce != expected {
 		return types.Reject("GOV-3", types.CodeWrongOperationNonce, "nonce=%d, expected %d", operation.Nonce, expected)

@@ -20,7 +20,8 @@ func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 	}
 	newSet, isValid := state.RemoveEntries(e.Sets.Active, change.Removed)
 	if !isValid || len(change.Removed)+len(change.Added) == 0 {
-		return types.Reject("GOV-SET-3", types.CodeInvalidSetChange, "%d removed and %d added groups, expected at least one, and removed ascending and in the active set",
+		return types.Reject("GOV-SET-3", types.CodeInvalidSetChange,
+			"%d removed and %d added groups, expected at least one, and removed ascending and in the active set",
 			len(change.Removed), len(change.Added))
 	}
 	validators, err := e.checkAddedGroups(change.Added)
@@ -55,7 +56,8 @@ func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 func (e *execution) checkAddedGroups(added []types.NewGroup) (validators []types.NewValidator, err error) {
 	for index, group := range added {
 		if !e.IsActiveMember(group.Member) || len(group.Validators) == 0 {
-			return nil, types.Reject("GOV-SET-3", types.CodeInvalidSetChange, "added group %d has member=%d and %d validators, expected an active member and a validator",
+			return nil, types.Reject("GOV-SET-3", types.CodeInvalidSetChange,
+				"added group %d has member=%d and %d validators, expected an active member and a validator",
 				index, group.Member, len(group.Validators))
 		}
 		validators = append(validators, group.Validators...)

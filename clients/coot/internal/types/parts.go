@@ -112,7 +112,8 @@ func (b *Block) GetPart(index int) *EncodedPart {
 func (m *BlockManifest) CheckForm() error {
 	body := &m.Block.Body
 	if len(body.Transfers) > 0 || uint64(len(body.Results)) != m.TransferCount || len(m.PartRoots) != CountParts(len(body.Results)) {
-		return Reject("GOSSIP-MANIFEST-1", CodeMalformedManifest, "transfer_count=%d with %d results, %d part roots and %d listed transfers, expected a result for each transfer, a root for each part and an empty list",
+		return Reject("GOSSIP-MANIFEST-1", CodeMalformedManifest,
+			"transfer_count=%d with %d results, %d part roots and %d listed transfers, expected a result for each transfer, a root for each part and an empty list",
 			m.TransferCount, len(body.Results), len(m.PartRoots), len(body.Transfers))
 	}
 	return nil

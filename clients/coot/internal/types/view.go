@@ -102,7 +102,8 @@ func ViewBlock(encoded []byte) (*SignedBlock, error) {
 // sliceFinalTransfers checks a container whose only variable field is a final list of transfers, and returns that list's encoding.
 func sliceFinalTransfers(encoded []byte, fixedBytes, maxTransferCount int) ([]byte, error) {
 	if !isTransferList(len(encoded)-fixedBytes, maxTransferCount) || int(binary.LittleEndian.Uint32(encoded[fixedBytes-offsetBytes:])) != fixedBytes {
-		return nil, Reject("SSZ-2", CodeMalformed, "container has %d bytes, expected offset=%d and at most %d whole transfers", len(encoded), fixedBytes, maxTransferCount)
+		return nil, Reject("SSZ-2", CodeMalformed, "container has %d bytes, expected offset=%d and at most %d whole transfers",
+			len(encoded), fixedBytes, maxTransferCount)
 	}
 	return encoded[fixedBytes:], nil
 }

@@ -35,7 +35,8 @@ func (v *Verifier) isCertificateNoted(certificate *types.Certificate) bool {
 	return v.certificates.Contains(merkle.HashBytes(types.Encode(certificate)))
 }
 
-// VerifyCertificate checks the bits, the quorum and the signatures (STF-CERT-4 to STF-CERT-6) for the committee that the certificate's sets_root names. Its error is a RuleError.
+// VerifyCertificate checks the bits, the quorum and the signatures (STF-CERT-4 to STF-CERT-6) for the committee that the
+// certificate's sets_root names. Its error is a RuleError.
 func (v *Verifier) VerifyCertificate(committee *state.Committee, certificate *types.Certificate) error {
 	signers := GetSigners(committee, certificate.Commit.Bits, certificate.Plain.Bits)
 	if signers == nil {

@@ -16,7 +16,8 @@ func makeAggregate(verifier *Verifier, vote *types.Vote, groupCount, signerCount
 	signers, signature, message := types.NewBits(groupCount), new(bls.Signature), verifier.getMessage(verifier.GetVoteSigningRoot(vote))
 	for index := range groupCount {
 		secret := bls.NewSecretKey([]byte{1, byte(index >> 8), byte(index)})
-		entries = append(entries, types.SetEntry{GroupID: uint64(index), Member: uint64(index / memberGroupCount), PublicKey: secret.GetPublicKey().Bytes(), Stake: 1})
+		entries = append(entries, types.SetEntry{GroupID: uint64(index), Member: uint64(index / memberGroupCount),
+			PublicKey: secret.GetPublicKey().Bytes(), Stake: 1})
 		if index < signerCount {
 			signers.Set(index)
 			signature.Add(secret.Sign(message))

@@ -27,7 +27,8 @@ type CredentialHolder struct {
 func (h *CredentialHolder) Check(network *types.Network, head *state.State, now time.Time) error {
 	credential := &h.Signed.Credential
 	if credential.Role != h.Role || credential.Subject != h.Subject {
-		return types.Reject("CRED-1", types.CodeWrongSubject, "role=%d subject=%#x, expected role=%d subject=%#x", credential.Role, credential.Subject, h.Role, h.Subject)
+		return types.Reject("CRED-1", types.CodeWrongSubject, "role=%d subject=%#x, expected role=%d subject=%#x",
+			credential.Role, credential.Subject, h.Role, h.Subject)
 	}
 	if uint64(now.Unix()) > credential.ExpiryTime {
 		return types.Reject("CRED-2", types.CodeCredentialExpired, "expiry_time=%d, expected at least %d", credential.ExpiryTime, now.Unix())

@@ -42,7 +42,8 @@ type summaryCache struct {
 }
 
 func newSummaryCache() *summaryCache {
-	return &summaryCache{partRoots: bounded.NewMap[types.Root, []ssz.Hash](maxCachedPartRoots), summaries: bounded.NewMap[types.Root, *blockSummary](maxCachedManifests)}
+	return &summaryCache{partRoots: bounded.NewMap[types.Root, []ssz.Hash](maxCachedPartRoots),
+		summaries: bounded.NewMap[types.Root, *blockSummary](maxCachedManifests)}
 }
 
 func (c *summaryCache) addPartRoots(block *types.Block) {

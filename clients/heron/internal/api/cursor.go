@@ -52,7 +52,8 @@ func (s *Server) resolveCursor(view *chain.View, text string) (cursor, error) {
 		return parsed, err
 	case suffix != "" && suffix != s.getCursorSuffix():
 		return parsed, newError(rule.CodeMalformedRequest, "cursor=%.80q is of another chain, expected the suffix %s", text, s.getCursorSuffix())
-	case suffix == "" && slot > 0 && s.Core.Config.IsFuture(slot-1, s.Core.Chain.Clock.NowMs()) && parsed.position.IsAfter(view.Finalized.Header.Position.GetSuccessor()):
+	case suffix == "" && slot > 0 && s.Core.Config.IsFuture(slot-1, s.Core.Chain.Clock.NowMs()) &&
+		parsed.position.IsAfter(view.Finalized.Header.Position.GetSuccessor()):
 		return parsed, newError(rule.CodeMalformedRequest, "cursor=%s has slot=%d, which is in this chain's future", text, slot)
 	case index > 0 && parsed.position.IsAtOrBefore(view.Finalized.Header.Position):
 		entry := s.Core.Chain.FindBlockAtOrBefore(parsed.position)

@@ -20,7 +20,8 @@ import (
 )
 
 func newMemberRequest(t *testing.T, shared *budgets, member uint64, body io.Reader) *request {
-	r := &request{Request: httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", body), writer: httptest.NewRecorder(), member: &member, budgets: shared}
+	r := &request{Request: httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", body),
+		writer: httptest.NewRecorder(), member: &member, budgets: shared}
 	r.Header.Set("Content-Type", mediaSSZ)
 	return r
 }

@@ -18,7 +18,8 @@ func (s *Server) getHealth(r *request) error {
 		return err
 	}
 	status := [...]int{
-		syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable, syncer.UpgradeRequired: http.StatusServiceUnavailable,
+		syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable,
+		syncer.UpgradeRequired: http.StatusServiceUnavailable,
 	}[s.Core.Sync.RefreshState()]
 	if status == http.StatusServiceUnavailable {
 		r.writer.Header().Set("Retry-After", "1")

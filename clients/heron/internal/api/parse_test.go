@@ -47,7 +47,8 @@ func TestStreamedStatusesAreValidJSON(t *testing.T) {
 	if err := json.Unmarshal(recorder.Body.Bytes(), &response); err != nil || len(response.Data) != len(statuses) {
 		t.Fatalf("error=%v with %d items, expected %d", err, len(response.Data), len(statuses))
 	}
-	if final, gap := response.Data[1], response.Data[2]; final["reason"] != "insufficient_funds" || final["block_slot"] != "7" || gap["retryable"] != true || gap["status"] != nil {
+	if final, gap := response.Data[1], response.Data[2]; final["reason"] != "insufficient_funds" ||
+		final["block_slot"] != "7" || gap["retryable"] != true || gap["status"] != nil {
 		t.Fatalf("items are %v and %v", final, gap)
 	}
 }

@@ -49,7 +49,8 @@ func newTestServerOf(t *testing.T, network *fixture.Network) *testServer {
 	s := &testServer{t: t, network: network}
 	opened := s.network.OpenChain(t, vfs.NewMem(), chain.Options{})
 	c := core.New(core.Options{Chain: opened, Environment: s, IsSyncAssumed: true})
-	s.Server = New(Options{Core: c, Identity: &identity.Identity{Options: identity.Options{Chain: opened.Reader}}, CertificatePath: "unused", TransfersPerSecond: maxBatchItems})
+	s.Server = New(Options{Core: c, Identity: &identity.Identity{Options: identity.Options{Chain: opened.Reader}},
+		CertificatePath: "unused", TransfersPerSecond: maxBatchItems})
 	return s
 }
 
@@ -63,7 +64,8 @@ func (s *testServer) becomeReady() {
 func (s *testServer) newRequest(method, target, keyRole, body string) *http.Request {
 	secret := make([]byte, 32)
 	credential := wire.Credential{Role: wire.RoleToken, Subject: sha256.Sum256(secret), ExpiryTime: uint64(s.network.Clock.NowMs()/1000 + 60)}
-	signed := &wire.SignedCredential{Credential: credential, Signature: fixture.Sign(s.network.GetKey(keyRole, 0), s.network.Rules.Domains.Credential, &credential)}
+	signed := &wire.SignedCredential{Credential: credential,
+		Signature: fixture.Sign(s.network.GetKey(keyRole, 0), s.network.Rules.Domains.Credential, &credential)}
 	request := httptest.NewRequestWithContext(s.t.Context(), method, target, strings.NewReader(body))
 	request.Header.Set("Authorization", fmt.Sprintf("Bearer %x%x", ssz.Marshal(signed), secret))
 	request.Header.Set("Content-Type", mediaJSON)

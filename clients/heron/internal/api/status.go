@@ -27,7 +27,8 @@ var resultFields = [types.ResultCount]string{
 
 // retryableCodes lists the item errors after which the same submission or query may succeed.
 var retryableCodes = []rule.Code{
-	rule.CodePoolFull, rule.CodeNonceGap, rule.CodeRecipientNotFinalized, rule.CodeHistoryUnavailable, rule.CodeSyncing, rule.CodeDiverged, rule.CodeUpgradeRequired,
+	rule.CodePoolFull, rule.CodeNonceGap, rule.CodeRecipientNotFinalized, rule.CodeHistoryUnavailable,
+	rule.CodeSyncing, rule.CodeDiverged, rule.CodeUpgradeRequired,
 }
 
 func appendName(output []byte, name string) []byte {

@@ -27,7 +27,8 @@ func TestConcurrentSubmissionsAreMergedAndGetTheirOwnStatuses(t *testing.T) {
 			clients.Go(func() {
 				transfer := types.SignedTransfer{Transfer: types.Transfer{SenderWord: sender}}
 				for range requestCount {
-					if statuses := s.submit([]types.SignedTransfer{transfer, transfer}); len(statuses) != 2 || statuses[0].ID.Sender != sender || statuses[1].ID.Sender != sender {
+					if statuses := s.submit([]types.SignedTransfer{transfer, transfer}); len(statuses) != 2 ||
+						statuses[0].ID.Sender != sender || statuses[1].ID.Sender != sender {
 						t.Errorf("sender=%d got statuses %v", sender, statuses)
 					}
 				}

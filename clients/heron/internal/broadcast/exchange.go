@@ -153,7 +153,8 @@ func (e *Exchange) HandlePart(key types.EdKey, part *wire.BlockPart) error {
 	hashes, isValid := block.VerifyPart(int(part.Index), part.Transfers)
 	if !isValid {
 		e.RemovePeer(key)
-		return rule.NewError("PART-VERIFY-1", rule.CodeWrongPart, "part %d of block %s, with length=%d, does not have root=%s", part.Index, block.Root, len(part.Transfers), types.Root(root))
+		return rule.NewError("PART-VERIFY-1", rule.CodeWrongPart, "part %d of block %s, with length=%d, does not have root=%s",
+			part.Index, block.Root, len(part.Transfers), types.Root(root))
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

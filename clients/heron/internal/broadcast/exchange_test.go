@@ -49,7 +49,8 @@ func makeBlock(slot, variant uint64, partCount int) *types.Block {
 	signed := &types.SignedBlock{Header: types.BlockHeader{Position: types.NewPlainPosition(slot)},
 		Body: types.BlockBody{BlockEvidence: make([]types.BlockEvidence, 1)}}
 	for index := range uint64((partCount-1)*types.PartTransfers + 7) {
-		signed.Body.Transfers = append(signed.Body.Transfers, types.SignedTransfer{Transfer: types.Transfer{Nonce: index, Amount: variant}, Signature: types.EdSignature{1}})
+		signed.Body.Transfers = append(signed.Body.Transfers,
+			types.SignedTransfer{Transfer: types.Transfer{Nonce: index, Amount: variant}, Signature: types.EdSignature{1}})
 		signed.Body.Results = append(signed.Body.Results, uint8(index%5))
 	}
 	signed.Header.BodyRoot = ssz.Root(&signed.Body)

@@ -37,7 +37,8 @@ func BenchmarkImport(b *testing.B) {
 					transfer := next[sender]
 					transfer.SenderWord, transfer.RecipientWord, transfer.Amount, transfer.ExpirySlot = sender, random.Uint64N(accountCount), 1, types.MaxSlot
 					binary.LittleEndian.PutUint64(transfer.Reference[:], random.Uint64())
-					transfers[i] = types.SignedTransfer{Transfer: transfer, Signature: fixture.Sign(network.GetKey("account", sender), network.Rules.Domains.Transfer, &transfer)}
+					transfers[i] = types.SignedTransfer{Transfer: transfer,
+						Signature: fixture.Sign(network.GetKey("account", sender), network.Rules.Domains.Transfer, &transfer)}
 					hash := ssz.Root(&transfer)
 					next[sender] = types.Transfer{Nonce: transfer.Nonce + 1, PreviousHash: [8]byte(hash[:])}
 				}

@@ -67,7 +67,8 @@ func (t *tree) checkPin() {
 		return
 	}
 	if checkpoint.Root != t.Pin.Root {
-		t.Store.Fatal(fmt.Errorf("SYNC-PIN-1: the finalized checkpoint of epoch=%d is %s, expected %s from --wss-checkpoint", t.Pin.Epoch, checkpoint.Root, t.Pin.Root))
+		t.Store.Fatal(fmt.Errorf("SYNC-PIN-1: the finalized checkpoint of epoch=%d is %s, expected %s from --wss-checkpoint",
+			t.Pin.Epoch, checkpoint.Root, t.Pin.Root))
 	}
 	t.Store.Write(func(batch *store.Batch) { batch.PutPin(t.Pin) })
 	t.next.IsPinPending = false

@@ -26,7 +26,8 @@ func parse(t *testing.T, file string, arguments ...string) (*Config, error) {
 
 func TestFlagsOverrideTheFileAndPathsAreRelativeToIt(t *testing.T) {
 	c, err := parse(t, requiredKeys+"port: 1\ndirect-port: 2\nboot-nodes: []\ndebug-level: INFO\nassume-synced: Yes\n", "--port", "3")
-	if err != nil || c.Port != 3 || c.DirectPort != 2 || c.BootNodes == nil || c.DataDirectory != "/data" || c.NodeKeyPath != filepath.Join(filepath.Dir(c.configPath), "key") {
+	if err != nil || c.Port != 3 || c.DirectPort != 2 || c.BootNodes == nil || c.DataDirectory != "/data" ||
+		c.NodeKeyPath != filepath.Join(filepath.Dir(c.configPath), "key") {
 		t.Fatalf("config=%+v, error=%v", c, err)
 	}
 }
@@ -37,7 +38,8 @@ func TestBadSettingsNameTheirCause(t *testing.T) {
 		"pool-transfers: 1": "--pool-transfers=1", "deny-members: [010]": "leading zero",
 		"http-address: 192.0.2.1": "API-AUTH-1", "listen-address: 0.0.0.0": "--advertise-address", "wss-checkpoint: '0x00:1'": "--wss-checkpoint",
 		"---\nport: 1": "second YAML document", "deny-members: [1, x]": `member="x"`,
-		"max-peers: 010": "leading zero", "assume-synced: 1": "true, false", "debug-level: info+2": "--debug-level", "advertise-address: '[::]'": "unspecified", "advertise-address: localhost:9000": "without a port",
+		"max-peers: 010": "leading zero", "assume-synced: 1": "true, false", "debug-level: info+2": "--debug-level",
+		"advertise-address: '[::]'": "unspecified", "advertise-address: localhost:9000": "without a port",
 	} {
 		if _, err := parse(t, requiredKeys+line); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error=%v, expected one with %q", line, err, expected)

@@ -183,7 +183,8 @@ func (b *Builder) publishPreview() {
 		return
 	}
 	transfers, hashes = transfers[:count], hashes[:count]
-	signed := wire.SignedPreview{Preview: wire.Preview{Slot: b.slot, Sequence: b.previewCount, PartRoots: types.ComputePartRoots(transfers, hashes)}, PublicKey: c.PublicKey}
+	signed := wire.SignedPreview{Preview: wire.Preview{Slot: b.slot, Sequence: b.previewCount, PartRoots: types.ComputePartRoots(transfers, hashes)},
+		PublicKey: c.PublicKey}
 	parts := types.NewPartList(ssz.Root(&signed.Preview), b.slot, transfers, hashes, signed.Preview.PartRoots)
 	message := c.Chain.Rules.Domains.Preview.ComputeMessage(parts.Root)
 	signed.Signature = c.Sign(message[:])

@@ -128,7 +128,8 @@ type Core struct {
 
 // New takes over the hooks of options.Chain.
 func New(options Options) *Core {
-	c := &Core{Options: options, Config: &options.Chain.Rules.Config, Pool: pool.New(options.Chain, options.PoolTransfers), Gossip: gossip.NewValidator(options.Chain)}
+	c := &Core{Options: options, Config: &options.Chain.Rules.Config,
+		Pool: pool.New(options.Chain, options.PoolTransfers), Gossip: gossip.NewValidator(options.Chain)}
 	c.Parts = broadcast.NewExchange(broadcast.Options{
 		Config: c.Config, Clock: c.Chain.Clock, Random: rand.New(rand.NewPCG(options.Seed, 0)),
 		IsKnown: func(root types.Root) bool { return !c.Chain.IsMissing(root) }, IsQueued: c.Chain.Queue.Contains,
@@ -235,7 +236,8 @@ func (c *Core) RunSlotDuties() {
 // GetUsage reports every cache, pool and queue of the core (NODE-MEMORY-1).
 func (c *Core) GetUsage() []bounded.Usage {
 	return slices.Concat(c.Chain.GetUsage(), c.Chain.Store.GetUsage(), c.Chain.Rules.BLS.GetUsage(), c.Gossip.GetUsage(), c.Pool.GetUsage(), []bounded.Usage{
-		c.Votes.getUsage(), c.orphans.getUsage(), c.Parts.GetUsage(c.Chain.GetBlockLimit()), c.Signers.getUsage(), bounded.NewUsage("ed25519_keys", 1, 1, transition.KeyCacheBytes),
+		c.Votes.getUsage(), c.orphans.getUsage(), c.Parts.GetUsage(c.Chain.GetBlockLimit()),
+		c.Signers.getUsage(), bounded.NewUsage("ed25519_keys", 1, 1, transition.KeyCacheBytes),
 	})
 }
 

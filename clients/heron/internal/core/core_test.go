@@ -159,7 +159,8 @@ func TestJoinPastALyingServerThenBackfill(t *testing.T) {
 		joiner.runSlots(1)
 		joiner.check(t, syncer.Ready, blocks[20])
 		ids := []types.TransferID{fixture.GetID(&transfers[0])}
-		if status := joiner.Pool.GetStatuses(ids, nil)[0]; rule.GetCode(status.Err) != rule.CodeHistoryUnavailable || !slices.Equal(joiner.banned, []types.EdKey{{0}}) {
+		if status := joiner.Pool.GetStatuses(ids, nil)[0]; rule.GetCode(status.Err) != rule.CodeHistoryUnavailable ||
+			!slices.Equal(joiner.banned, []types.EdKey{{0}}) {
 			t.Fatalf("kind=%d: status error=%v with %d bans, expected history_unavailable and a ban of the liar", kind, status.Err, len(joiner.banned))
 		}
 		joiner.backfill()

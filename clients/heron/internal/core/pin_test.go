@@ -40,7 +40,8 @@ func TestPrunedPinIsReportedUntilAPeerHasIt(t *testing.T) {
 				n.backfill()
 			}
 			log := output.String()
-			if requestCount != 2 || strings.Count(log, "no peer has the pinned block") != 1 || !strings.Contains(log, "earliest_slot=16") || strings.Contains(log, "excluding") {
+			if requestCount != 2 || strings.Count(log, "no peer has the pinned block") != 1 ||
+				!strings.Contains(log, "earliest_slot=16") || strings.Contains(log, "excluding") {
 				t.Fatalf("request count=%d with log=%q, expected 2 with one error about the pin and no exclusion", requestCount, log)
 			}
 			blocks = network.Extend(blocks[20], 14, true)

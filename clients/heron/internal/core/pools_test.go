@@ -17,8 +17,10 @@ func TestOperationWithNewApprovalsReplacesItsInvalidCopy(t *testing.T) {
 	n := newTestNode(t, network, chain.Options{}, nil)
 	operation := types.Operation{Kind: types.KindRevokeCredential, Member: 1, ExpirySlot: 9, Payload: ssz.Marshal(&types.RevokeCredential{Serial: 1})}
 	fixture.Check(t, n.Gossip.Operations.Add(network.SignOperation(operation, "member", 1)))
-	rotation := types.Operation{Kind: types.KindRotateMemberKey, ExpirySlot: 9, Payload: ssz.Marshal(&types.RotateMemberKey{Member: 1, PublicKey: network.GetPublicKey("rotated", 1)})}
-	fixture.Import(t, n.Chain, network.Propose(network.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{network.SignOperation(rotation, "member", 0, 1)}}))
+	rotation := types.Operation{Kind: types.KindRotateMemberKey, ExpirySlot: 9,
+		Payload: ssz.Marshal(&types.RotateMemberKey{Member: 1, PublicKey: network.GetPublicKey("rotated", 1)})}
+	fixture.Import(t, n.Chain, network.Propose(network.Genesis, 1,
+		transition.Proposal{Operations: []*types.SignedOperation{network.SignOperation(rotation, "member", 0, 1)}}))
 	resigned := network.SignOperation(operation, "rotated", 1)
 	fixture.Check(t, n.Gossip.Operations.Add(resigned))
 	if pooled := n.Gossip.Operations.List(2); !slices.Equal(pooled, []*types.SignedOperation{resigned}) {

@@ -80,7 +80,8 @@ func (s *Signer) Disconnect() {
 // checkGroup passes a group that is not registered yet, so that a new one can connect beforehand.
 func (s *Signer) checkGroup() error {
 	if groups := s.core.Chain.GetView().HeadState.Core.Groups; s.groupID < uint64(len(groups)) && groups[s.groupID].Member != s.Origin.Member {
-		return rule.NewError("SERVE-10", rule.CodeWrongMember, "group=%d has member=%d, expected the credential's %d", s.groupID, groups[s.groupID].Member, s.Origin.Member)
+		return rule.NewError("SERVE-10", rule.CodeWrongMember, "group=%d has member=%d, expected the credential's %d",
+			s.groupID, groups[s.groupID].Member, s.Origin.Member)
 	}
 	return nil
 }

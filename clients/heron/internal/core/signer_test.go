@@ -83,12 +83,14 @@ func TestSignerCannotHaveArbitraryBlocksExecuted(t *testing.T) {
 	}
 	farBlock, _ := network.Rules.Build(network.Genesis.Root, network.Genesis.State, types.NewPlainPosition(9), new(transition.Proposal))
 	farSigner := attachSigner(t, n, farBlock.Header.Proposer%fixture.MemberCount, farBlock.Header.Proposer)
-	if response := call[wire.ConfirmResponse](farSigner, wire.KindConfirmRequest, &wire.ConfirmRequest{Proposal: wire.NewProposal(farBlock)}); response.Verdict != wire.VerdictCannotTell {
+	if response := call[wire.ConfirmResponse](farSigner, wire.KindConfirmRequest,
+		&wire.ConfirmRequest{Proposal: wire.NewProposal(farBlock)}); response.Verdict != wire.VerdictCannotTell {
 		t.Errorf("a block of a distant slot got verdict=%d, expected cannot tell", response.Verdict)
 	}
 	for index := range maxRequestsPerSlot + 1 {
 		reconnected := attachSigner(t, n, signer.Origin.Member, signer.groupID)
-		if response := call[wire.BuildResponse](reconnected, wire.KindBuildRequest, &wire.BuildRequest{Slot: 1}); (len(response.Proposals) == 1) != (index < maxRequestsPerSlot) {
+		if response := call[wire.BuildResponse](reconnected, wire.KindBuildRequest,
+			&wire.BuildRequest{Slot: 1}); (len(response.Proposals) == 1) != (index < maxRequestsPerSlot) {
 			t.Errorf("connection %d got %d proposals", index, len(response.Proposals))
 		}
 	}

@@ -31,7 +31,8 @@ import (
 )
 
 func TestSimulation(t *testing.T) {
-	simulation.Test(t, simulation.Options{NewNode: newSimulatedNode, NewDisk: func(string) (simulation.Disk, error) { return simulatedDisk{vfs.NewCrashableMem()}, nil }})
+	simulation.Test(t, simulation.Options{NewNode: newSimulatedNode,
+		NewDisk: func(string) (simulation.Disk, error) { return simulatedDisk{vfs.NewCrashableMem()}, nil }})
 }
 
 // simulatedDisk loses all unsynced data in half of the crashes, and random parts of it in the others.
@@ -103,11 +104,13 @@ func newSimulatedNode(environment simulation.Environment) (simulation.Node, erro
 		}
 		chain.Initialize(database, &genesis.Config, genesisState, block)
 	}
-	opened, err := chain.Open(chain.Options{Rules: transition.NewRules(genesis.Config, environment.GenesisRoot), Store: database, Clock: n, Logger: environment.Logger}, nil)
+	opened, err := chain.Open(chain.Options{Rules: transition.NewRules(genesis.Config, environment.GenesisRoot),
+		Store: database, Clock: n, Logger: environment.Logger}, nil)
 	if err != nil {
 		return nil, err
 	}
-	n.Core = New(Options{Chain: opened, Environment: n, PublicKey: n.Peers[n.Index].PublicKey, Member: n.Peers[n.Index].Member, PoolTransfers: 256, Seed: environment.Seed})
+	n.Core = New(Options{Chain: opened, Environment: n, PublicKey: n.Peers[n.Index].PublicKey,
+		Member: n.Peers[n.Index].Member, PoolTransfers: 256, Seed: environment.Seed})
 	for range n.Peers { // Each may hold a slow fetch.
 		n.addCoroutine(func() {
 			for task, _ := n.Sync.NextTask(); task != nil && !n.isClosed; task, _ = n.Sync.NextTask() {

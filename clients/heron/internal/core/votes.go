@@ -98,7 +98,8 @@ func (v *VoteService) Access(use func(*grid.Pool)) {
 		environment.BanOrigin(ban.Origin, ban.Cause)
 	}
 	for _, vote := range actions.InvalidVotes {
-		v.core.Chain.Logger.Warn("a node of this member has forwarded an invalid vote", "rule", "GRID-BAN-1", "group", vote.GroupID, "slot", vote.Vote.Data.GetBlockSlot())
+		v.core.Chain.Logger.Warn("a node of this member has forwarded an invalid vote", "rule",
+			"GRID-BAN-1", "group", vote.GroupID, "slot", vote.Vote.Data.GetBlockSlot())
 	}
 	environment.OnVoteActions(&actions)
 }

@@ -115,7 +115,8 @@ func (p *linkPolicy) isThrottled(member uint64, client string, now time.Time) bo
 			bannedClients = append(bannedClients, ban.client)
 		}
 	}
-	return member != p.ownMember && wire.ExtendsPenalty(bannedClients, throttlingBanCount, client) && now.Sub(p.lastLinkAt[member]) < p.config.Slots(int(p.config.SlotsPerEpoch))
+	return member != p.ownMember && wire.ExtendsPenalty(bannedClients, throttlingBanCount, client) &&
+		now.Sub(p.lastLinkAt[member]) < p.config.Slots(int(p.config.SlotsPerEpoch))
 }
 
 // dropExpired forgets the nodes that have not been tried for a long time.

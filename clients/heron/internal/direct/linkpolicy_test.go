@@ -32,7 +32,8 @@ func TestMemberWithTwoBannedKeysGetsOneLinkAnEpoch(t *testing.T) {
 		node := grid.Origin{Key: types.EdKey{byte(index)}, Member: 1}
 		policy.recordLink(node, now)
 		policy.ban(node, "faulty", now)
-		if policy.isThrottled(1, "faulty", now.Add(7*time.Second)) != isExpected || policy.isThrottled(1, "faulty", now.Add(8*time.Second)) || policy.isThrottled(2, "faulty", now) {
+		if policy.isThrottled(1, "faulty", now.Add(7*time.Second)) != isExpected ||
+			policy.isThrottled(1, "faulty", now.Add(8*time.Second)) || policy.isThrottled(2, "faulty", now) {
 			t.Fatalf("after %d bans, expected is_throttled=%t for that member and that epoch only", index+1, isExpected)
 		}
 	}

@@ -72,7 +72,8 @@ func (s *Server) isSignerBanned(key types.EdKey) bool {
 
 // BanOrigin closes the connections of a link or a signer, and refuses its key for a while (GRID-BAN-1).
 func (s *Server) BanOrigin(origin grid.Origin, cause error) {
-	s.Logger.Warn("banning an origin of votes", "rule", "GRID-BAN-1", "key", types.FormatHex(origin.Key[:]), "member", origin.Member, "is_signer", origin.IsSigner(), "error", cause)
+	s.Logger.Warn("banning an origin of votes", "rule", "GRID-BAN-1", "key", types.FormatHex(origin.Key[:]),
+		"member", origin.Member, "is_signer", origin.IsSigner(), "error", cause)
 	s.Metrics.BannedLinks.Inc()
 	goodbye := &wire.Goodbye{Reason: wire.ReasonViolation, Message: wire.TruncateText(cause.Error())}
 	if !origin.IsSigner() {

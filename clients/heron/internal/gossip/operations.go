@@ -140,7 +140,8 @@ func (p *OperationPool) checkNew(operation, replaced *pooledOperation) error {
 	case pooled != nil && pooled != replaced:
 		return rule.NewError("GOSSIP-OPERATION-2", rule.CodeDuplicate, "operation %s is pooled", operation.root)
 	case p.accepted[authority] >= maxAcceptedPerSlot:
-		return rule.NewError("GOSSIP-OPERATION-4", rule.CodeRateLimited, "%d operations of this authority were accepted in slot=%d", maxAcceptedPerSlot, p.acceptedSlot)
+		return rule.NewError("GOSSIP-OPERATION-4", rule.CodeRateLimited, "%d operations of this authority were accepted in slot=%d",
+			maxAcceptedPerSlot, p.acceptedSlot)
 	}
 	return nil
 }

@@ -32,11 +32,13 @@ type PreviewFilter struct {
 func (f *PreviewFilter) add(signed *wire.SignedPreview) error {
 	preview, clockSlot := &signed.Preview, f.chain.GetClockSlot()
 	if preview.Sequence >= MaxPreviewsPerSlot || len(preview.PartRoots) == 0 {
-		return rule.Reject(rule.NewError("GOSSIP-PREVIEW-1", rule.CodeMalformed, "sequence=%d with %d part roots, expected below %d with at least one", preview.Sequence, len(preview.PartRoots), MaxPreviewsPerSlot))
+		return rule.Reject(rule.NewError("GOSSIP-PREVIEW-1", rule.CodeMalformed, "sequence=%d with %d part roots, expected below %d with at least one",
+			preview.Sequence, len(preview.PartRoots), MaxPreviewsPerSlot))
 	}
 	isCurrent := preview.Slot < types.MaxSlot && (int64(preview.Slot) == clockSlot || int64(preview.Slot) == clockSlot+1)
 	if headSlot := f.chain.GetView().Head.Header.GetSlot(); !isCurrent || preview.Slot <= headSlot {
-		return rule.NewError("GOSSIP-PREVIEW-2", rule.CodeWrongRouteSlot, "slot=%d, expected clock_slot=%d or the next, above the head's %d", preview.Slot, clockSlot, headSlot)
+		return rule.NewError("GOSSIP-PREVIEW-2", rule.CodeWrongRouteSlot, "slot=%d, expected clock_slot=%d or the next, above the head's %d",
+			preview.Slot, clockSlot, headSlot)
 	}
 	if route := f.routes.FindProposerRoute(preview.Slot); route == nil || !route.HasNode(signed.PublicKey) {
 		return rule.NewError("GOSSIP-PREVIEW-3", rule.CodeWrongProposer, "public_key=%#x is not in the route of slot=%d", signed.PublicKey, preview.Slot)
@@ -47,7 +49,8 @@ func (f *PreviewFilter) add(signed *wire.SignedPreview) error {
 	accepted := f.accepted[preview.Slot]
 	accepted.partCount += len(preview.PartRoots)
 	if accepted.hasSequence[preview.Sequence] || accepted.partCount*types.PartTransfers > f.chain.GetBlockLimit() {
-		return rule.NewError("GOSSIP-PREVIEW-4", rule.CodeDuplicate, "slot=%d already has sequence=%d, or %d parts exceed the block limit", preview.Slot, preview.Sequence, accepted.partCount)
+		return rule.NewError("GOSSIP-PREVIEW-4", rule.CodeDuplicate, "slot=%d already has sequence=%d, or %d parts exceed the block limit",
+			preview.Slot, preview.Sequence, accepted.partCount)
 	}
 	if message := f.chain.Rules.Domains.Preview.ComputeMessage(ssz.Root(preview)); !edbatch.Verify(&signed.PublicKey, message[:], &signed.Signature) {
 		return rule.Reject(rule.NewError("GOSSIP-PREVIEW-5", rule.CodeBadPreview, "the signature does not verify for public_key=%#x", signed.PublicKey))

@@ -67,8 +67,10 @@ func (t *RouteTable) add(signed *wire.SignedRoute, isProposerChecked bool) error
 	if err := t.checkNew(route); err != nil {
 		return err
 	}
-	if len(route.Nodes) == 0 || !rules.VerifyRegistrySignature(view.HeadState, route.GroupID, rules.Domains.Route.ComputeMessage(ssz.Root(route)), &signed.Signature) {
-		err := rule.NewError("GOSSIP-ROUTE-4", rule.CodeBadRoute, "the route of group=%d has %d nodes, expected at least one and a valid signature", route.GroupID, len(route.Nodes))
+	if len(route.Nodes) == 0 || !rules.VerifyRegistrySignature(view.HeadState, route.GroupID,
+		rules.Domains.Route.ComputeMessage(ssz.Root(route)), &signed.Signature) {
+		err := rule.NewError("GOSSIP-ROUTE-4", rule.CodeBadRoute, "the route of group=%d has %d nodes, expected at least one and a valid signature",
+			route.GroupID, len(route.Nodes))
 		if route.GroupID >= uint64(len(view.FinalizedState.Core.Groups)) {
 			return err
 		}

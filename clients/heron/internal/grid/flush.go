@@ -169,7 +169,8 @@ func (p *Pool) repairIfDue(r *round) {
 
 // relayRepairSum passes a sum that was not meant for a collector to the own member's collectors.
 func (p *Pool) relayRepairSum(r *round, claim *term) {
-	if r.certificate != nil || len(r.votes) == 0 || r.hasRequestedSums || p.isCollector(r.blockSlot) || len(r.relayedMembers) == maxRelayedSums || slices.Contains(r.relayedMembers, claim.member) {
+	if r.certificate != nil || len(r.votes) == 0 || r.hasRequestedSums || p.isCollector(r.blockSlot) ||
+		len(r.relayedMembers) == maxRelayedSums || slices.Contains(r.relayedMembers, claim.member) {
 		return
 	}
 	collectors := p.listLinks(func(l *link) bool { return p.isOwn(l.Origin) && l.isCollector(r.blockSlot) })

@@ -108,7 +108,8 @@ func getVoteSubject(vote *wire.PointVote) frameSubject {
 func (p *Pool) receive(subject frameSubject, frame deferredFrame) error {
 	data := subject.data
 	if data.IsFinalize() && (subject.hasPlainVote || *data != types.NewFinalizeData(data.GetBlockPosition(), data.BlockRoot, data.SetsRoot)) {
-		return newViolation("GRID-FRAME-1", rule.CodeMalformed, "finalize data of slot=%d, expected its own block as the source and only commit votes", data.GetBlockSlot())
+		return newViolation("GRID-FRAME-1", rule.CodeMalformed, "finalize data of slot=%d, expected its own block as the source and only commit votes",
+			data.GetBlockSlot())
 	}
 	r, err := p.admitData(frame.origin, data, subject.isRelayed)
 	if err != nil {

@@ -183,7 +183,8 @@ func TestProposerCollectsTheVotesThatCameAfterTheCertificate(t *testing.T) {
 	g.runFor(time.Second)
 	g.nodes[0].RequestSums(&g.data)
 	g.runFor(time.Second)
-	if first, again := g.nodes[0].results[0].Certificate, g.nodes[0].CollectAgain(&g.data); first.Commit.Bits.Count() != 2*testNodeCount/3 || again.Commit.Bits.Count() != testNodeCount {
+	if first, again := g.nodes[0].results[0].Certificate, g.nodes[0].CollectAgain(&g.data); first.Commit.Bits.Count() != 2*testNodeCount/3 ||
+		again.Commit.Bits.Count() != testNodeCount {
 		t.Fatalf("signer counts=%d and %d, expected a bare quorum and then all", first.Commit.Bits.Count(), again.Commit.Bits.Count())
 	}
 }
@@ -218,7 +219,8 @@ func FuzzHandleFrame(f *testing.F) {
 	empty := wire.PointAggregate{Bits: ssz.NewBitlist(testNodeCount), Signature: types.BLSPoint{0x40}}
 	full := wire.PointAggregate{Bits: ssz.Bitlist{0xff, 0xff, 0x07}, Signature: g.MakeVote(g.data, 0).Signature}
 	votes := wire.PointCertificate{Data: g.data, Commit: full, Plain: empty}
-	for kind, message := range map[byte]any{wire.KindVote: g.MakeVote(g.data, 0), wire.KindSum: &wire.MemberSum{Votes: votes}, wire.KindUnverifiedSum: &wire.MemberSum{Votes: votes}, wire.KindCertificate: &votes, wire.KindSumRequest: &g.data} {
+	for kind, message := range map[byte]any{wire.KindVote: g.MakeVote(g.data, 0), wire.KindSum: &wire.MemberSum{Votes: votes},
+		wire.KindUnverifiedSum: &wire.MemberSum{Votes: votes}, wire.KindCertificate: &votes, wire.KindSumRequest: &g.data} {
 		f.Add(true, kind, ssz.Marshal(message))
 		f.Add(false, kind, ssz.Marshal(message))
 	}

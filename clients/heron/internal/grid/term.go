@@ -57,7 +57,8 @@ func newSignatureViolation(r *round) error {
 func checkBits(r *round, votes *wire.PointCertificate) error {
 	commit, plain := votes.Commit.Bits, votes.Plain.Bits
 	if !r.committee.IsWellFormed(commit) || !r.committee.IsWellFormed(plain) || commit.CountCommon(plain) > 0 || commit.Count()+plain.Count() == 0 {
-		return newViolation("GRID-FRAME-4", rule.CodeWrongCertificateBits, "aggregates have %d and %d bits, expected %d each, one set and none set in both", commit.Len(), plain.Len(), len(r.committee.Entries))
+		return newViolation("GRID-FRAME-4", rule.CodeWrongCertificateBits, "aggregates have %d and %d bits, expected %d each, one set and none set in both",
+			commit.Len(), plain.Len(), len(r.committee.Entries))
 	}
 	return nil
 }

@@ -83,7 +83,8 @@ func (p *Pool) addVote(r *round, origin Origin, vote *wire.PointVote, isCarrier 
 	member := r.committee.Entries[index].Member
 	isOwnVote := member == p.Self.Member && p.isOwn(origin)
 	if !isOwnVote && !p.Rules.Config.IsDevelopment {
-		return newViolation("GRID-FRAME-5", rule.CodeWrongMember, "a vote of member=%d came from member=%d, expected %d for both", member, origin.Member, p.Self.Member)
+		return newViolation("GRID-FRAME-5", rule.CodeWrongMember, "a vote of member=%d came from member=%d, expected %d for both",
+			member, origin.Member, p.Self.Member)
 	}
 	t := p.keepVote(r, origin, vote, index)
 	if t == nil {

@@ -46,7 +46,8 @@ func New() *Metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	gridFrames := factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_grid_frames_total", Help: "Votes, sums, certificates and requests on links."}, []string{"direction"})
+	gridFrames := factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_grid_frames_total", Help: "Votes, sums, certificates and requests on links."},
+		[]string{"direction"})
 	roundSeconds := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "puddlewick_certificate_seconds", Help: "Time from a round's first own vote to its first certificate.",
 		Buckets: []float64{0.05, 0.1, 0.15, 0.2, 0.25, 0.35, 0.5, 0.75, 1, 2, 4, 8},
@@ -72,7 +73,8 @@ func New() *Metrics {
 		OmittingSlots: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "puddlewick_omitting_slots_total", Help: "Slots whose proposer kept sending segments without a queued transfer.",
 		}, []string{"member", "name"}),
-		gossipMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_gossip_messages_total", Help: "Gossip messages."}, []string{"topic", "result"}),
+		gossipMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_gossip_messages_total", Help: "Gossip messages."},
+			[]string{"topic", "result"}),
 	}
 	for _, topic := range gossip.ListTopics() {
 		for _, result := range []string{ResultAccept, ResultIgnore, ResultReject, ResultDuplicate, ResultDropped} {

@@ -81,5 +81,6 @@ func (n *node) reportOmission(omission *pool.Omission) {
 	}
 	name := members[omission.Member].FormatName()
 	n.metrics.OmittingSlots.WithLabelValues(strconv.FormatUint(omission.Member, 10), name).Inc()
-	n.logger.Warn("a proposer omits transfers", "rule", "SEGMENT-OMIT-1", "slot", omission.Slot, "member", omission.Member, "name", name, "sender", omission.Sender)
+	n.logger.Warn("a proposer omits transfers", "rule", "SEGMENT-OMIT-1", "slot", omission.Slot,
+		"member", omission.Member, "name", name, "sender", omission.Sender)
 }

@@ -49,15 +49,21 @@ func (n *node) registerGauges() {
 	add("puddlewick_signers", "Attached signers.", func() float64 { return float64(c.Signers.GetCount()) })
 	add("puddlewick_gossip_subscriptions", "Subscribed topics.", func() float64 { return float64(n.GetSubscriptionCount()) })
 	add("puddlewick_pending_transfers", "Queued transfers.", func() float64 { return float64(c.Pool.GetQueuedCount()) })
-	add("puddlewick_upgrade_required", "1 while the chain has a protocol version that this program lacks.", func() float64 { return isState(syncer.UpgradeRequired) })
+	add("puddlewick_upgrade_required", "1 while the chain has a protocol version that this program lacks.", func() float64 {
+		return isState(syncer.UpgradeRequired)
+	})
 	add("puddlewick_protocol_version", "The protocol version of the current slot.", func() float64 { return float64(c.Chain.GetCurrentVersion()) })
-	add("puddlewick_upgrade_version", "The latest scheduled protocol version.", func() float64 { return float64(max(c.Chain.GetView().HeadState.Core.UpgradeVersion, 1)) })
+	add("puddlewick_upgrade_version", "The latest scheduled protocol version.", func() float64 {
+		return float64(max(c.Chain.GetView().HeadState.Core.UpgradeVersion, 1))
+	})
 	add("puddlewick_highest_version", "The highest protocol version of this program.", func() float64 { return float64(types.HighestVersion) })
 	add("puddlewick_round_trip_seconds", "The round trip to members with two thirds of the stake.", func() float64 {
 		return float64(c.Links.GetRoundTripMs()) / 1000
 	})
 	add("puddlewick_grid_links", "Links of the vote grid.", func() float64 { return float64(n.direct.Links.GetCount()) })
-	add("puddlewick_voting_stake_ratio", "The share of the stake that is not absent, in the active or the pending set, whichever is lower.", func() float64 { return c.Votes.GetParticipation().GetVotingRatio() })
+	add("puddlewick_voting_stake_ratio", "The share of the stake that is not absent, in the active or the pending set, whichever is lower.", func() float64 {
+		return c.Votes.GetParticipation().GetVotingRatio()
+	})
 	add("puddlewick_credential_expiry_timestamp_seconds", "When the node's credential expires.", func() float64 { return float64(n.getCredentialExpiry()) })
 	add("puddlewick_live_heap_bytes", "The heap that survived the last garbage collection.", func() float64 {
 		samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}

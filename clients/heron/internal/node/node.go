@@ -141,7 +141,8 @@ func openNode(options Options, network *config.Network) (*node, error) {
 		return nil, err
 	}
 	n.identity, err = identity.New(identity.Options{
-		Chain: c.Reader, PrivateKey: key, CredentialPath: flags.CredentialPath, Client: options.Client, AdvertiseHost: flags.AdvertiseAddress, DeniedMembers: flags.DeniedMembers,
+		Chain: c.Reader, PrivateKey: key, CredentialPath: flags.CredentialPath, Client: options.Client,
+		AdvertiseHost: flags.AdvertiseAddress, DeniedMembers: flags.DeniedMembers,
 	})
 	if err != nil {
 		return nil, err
@@ -161,7 +162,8 @@ func (n *node) createPorts(flags *config.Config, bootNodes []wire.PeerEntry) (er
 	book := addressbook.New(n.identity.PublicKey, n.identity.Member, n.core.Chain.Store.GetAddressBook())
 	n.Network, err = p2p.New(p2p.Options{
 		Core: n.core, Identity: n.identity, Book: book, Logger: n.logger, Faults: n.faults, Metrics: n.metrics,
-		ListenAddress: config.JoinAddress(flags.ListenAddress, flags.Port), TargetPeers: int(flags.TargetPeers), MaxPeers: int(flags.MaxPeers), ServeRate: flags.ServeRate,
+		ListenAddress: config.JoinAddress(flags.ListenAddress, flags.Port), TargetPeers: int(flags.TargetPeers),
+		MaxPeers: int(flags.MaxPeers), ServeRate: flags.ServeRate,
 		IsMaxPeersDefault: flags.IsMaxPeersDefault, OnDuplicateHint: func(address string) { n.direct.Duplicates.Probe(address) },
 		BootNodes: slices.DeleteFunc(bootNodes, func(entry wire.PeerEntry) bool { return entry.PublicKey == n.identity.PublicKey }),
 	})

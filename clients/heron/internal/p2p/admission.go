@@ -73,7 +73,8 @@ func (n *Network) checkCredential(s *session) {
 		go n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonNotNeeded})
 		return
 	}
-	isUnverified := isSyncing && (s.info.isOutbound || n.probes.isKept(s)) && !s.credential.IsDenied && !s.info.trust.isServed() && (code == rule.CodeUnknownMember || code == rule.CodeBadCredentialSignature)
+	isUnverified := isSyncing && (s.info.isOutbound || n.probes.isKept(s)) && !s.credential.IsDenied &&
+		!s.info.trust.isServed() && (code == rule.CodeUnknownMember || code == rule.CodeBadCredentialSignature)
 	if err == nil && !wasAuthenticated {
 		s.info.trust = trustAuthenticated
 		n.probes.releasePeer(s)

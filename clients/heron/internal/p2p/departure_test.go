@@ -28,7 +28,8 @@ func TestRemovedMemberDepartsOnlyWhileTheNodeStaysReady(t *testing.T) {
 				c.Sync.NextTask()
 			}
 			if actual := n.isDeparting(wire.CredentialChecker{Signed: signed, Role: wire.RoleNode}); actual != expected || c.IsReady() != isReady {
-				t.Errorf("is_ready_at_removal=%t, %s: is_departing=%t with is_ready=%t, expected %t with %t", isReadyAtRemoval, stage, actual, c.IsReady(), expected, isReady)
+				t.Errorf("is_ready_at_removal=%t, %s: is_departing=%t with is_ready=%t, expected %t with %t",
+					isReadyAtRemoval, stage, actual, c.IsReady(), expected, isReady)
 			}
 		}
 		operation := types.Operation{Kind: types.KindRemoveMember, ExpirySlot: 9, Payload: ssz.Marshal(&types.RemoveMember{Member: 2})}

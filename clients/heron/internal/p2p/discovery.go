@@ -138,7 +138,8 @@ func (d *discovery) runSlotDuties(c *peerCounts, isStalled bool, survey syncer.C
 	// The key spreads the nodes' periodic work over the slots.
 	phase, epochSlots := d.lastSlot+int64(d.Identity.PublicKey[1]), int64(d.Core.Config.SlotsPerEpoch)
 	d.shortSlotCount++
-	if len(c.live) >= d.TargetPeers && !slices.ContainsFunc(d.listStakedMembers(), func(member uint64) bool { return member != d.Identity.Member && len(d.Book.ListMember(member)) == 0 }) {
+	if len(c.live) >= d.TargetPeers && !slices.ContainsFunc(d.listStakedMembers(),
+		func(member uint64) bool { return member != d.Identity.Member && len(d.Book.ListMember(member)) == 0 }) {
 		d.shortSlotCount = 0
 	}
 	isRetryDue := d.shortSlotCount <= maxPeersRequestDelaySlots && bits.OnesCount(uint(d.shortSlotCount)) == 1

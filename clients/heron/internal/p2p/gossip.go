@@ -101,7 +101,8 @@ func newGossipRouter(ctx context.Context, n *Network) (*gossipRouter, error) {
 		pubsub.WithGossipSubParams(getGossipParameters(config.Slots(1))), pubsub.WithFloodPublish(false), pubsub.WithPeerExchange(false),
 		pubsub.WithSeenMessagesTTL(config.Slots(8)), pubsub.WithMaxMessageSize(maxGossipMessageBytes),
 		pubsub.WithPeerOutboundQueueSize(gossipQueueLength), pubsub.WithValidateQueueSize(gossipQueueLength), pubsub.WithValidateWorkers(1),
-		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(g.topicIDs...)), pubsub.WithDefaultValidator(g.validate, pubsub.WithValidatorConcurrency(8*gossipQueueLength)),
+		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(g.topicIDs...)),
+		pubsub.WithDefaultValidator(g.validate, pubsub.WithValidatorConcurrency(8*gossipQueueLength)),
 		pubsub.WithPeerFilter(func(id peer.ID, _ string) bool {
 			_, isGossipPeer := g.findGossipMember(id)
 			return isGossipPeer

@@ -74,7 +74,8 @@ func newHost(nodeKey ed25519.PrivateKey, client string, gate gater) (host.Host, 
 		return nil, err
 	}
 	bus := eventbus.NewBus()
-	connections, err := swarm.NewSwarm(id, peerstore, bus, swarm.WithConnectionGater(gate), swarm.WithDialRanker(swarm.NoDelayDialRanker), swarm.WithIPv6BlackHoleSuccessCounter(nil))
+	connections, err := swarm.NewSwarm(id, peerstore, bus, swarm.WithConnectionGater(gate),
+		swarm.WithDialRanker(swarm.NoDelayDialRanker), swarm.WithIPv6BlackHoleSuccessCounter(nil))
 	if err == nil {
 		err = connections.AddTransport(transport)
 	}

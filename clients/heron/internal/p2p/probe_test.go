@@ -92,7 +92,8 @@ func TestProbeKeepsOnlyAPeerWithLaterFinality(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 			if isKept := ctx.Err() == nil; isKept != testCase.isCertified || n.Core.IsReady() == isKept || len(n.ListPeers()) > 0 {
-				t.Fatalf("is_kept=%t with state=%s, expected is_kept=%t, %s only if kept, and no authenticated peer", isKept, n.Core.Sync.RefreshState(), testCase.isCertified, syncer.Syncing)
+				t.Fatalf("is_kept=%t with state=%s, expected is_kept=%t, %s only if kept, and no authenticated peer",
+					isKept, n.Core.Sync.RefreshState(), testCase.isCertified, syncer.Syncing)
 			}
 			if testCase.isCertified {
 				n.checkSessions()

@@ -119,7 +119,8 @@ func (n *Network) handleBacking(s *session, backing *wire.Backing) {
 
 // recordStatus passes a status to the sync machine. The caller holds s.mutex.
 func (n *Network) recordStatus(s *session, status *wire.Status) {
-	hasWork := n.Core.Sync.RecordStatus(syncer.Peer{Key: s.key, Member: s.info.member, Client: s.info.clientName, IsUnverified: s.info.trust == trustUnverified}, status)
+	hasWork := n.Core.Sync.RecordStatus(syncer.Peer{Key: s.key, Member: s.info.member,
+		Client: s.info.clientName, IsUnverified: s.info.trust == trustUnverified}, status)
 	if hasWork {
 		n.Core.Signals.SyncTasks.Notify()
 	}

@@ -45,7 +45,8 @@ func (s security) SecureOutbound(ctx context.Context, connection net.Conn, expec
 }
 
 // runHandshake accepts any peer if expectedPeer is empty. It closes connection if it fails.
-func (s security) runHandshake(ctx context.Context, connection net.Conn, expectedPeer peer.ID, newStream func(net.Conn, *tls.Config) *tls.Conn) (sec.SecureConn, error) {
+func (s security) runHandshake(ctx context.Context, connection net.Conn, expectedPeer peer.ID,
+	newStream func(net.Conn, *tls.Config) *tls.Conn) (sec.SecureConn, error) {
 	config, verifiedKeys := s.identity.ConfigForPeer(expectedPeer)
 	config.NextProtos = append([]string{yamux.ID}, config.NextProtos...)
 	secured := &securedConnection{Conn: newStream(socket.UseRawCalls(connection), config), localPeer: s.localPeer}

@@ -158,8 +158,10 @@ func (n *Network) getSession(connection network.Conn) *session {
 	s := n.sessions[key]
 	if s == nil {
 		s = &session{
-			key: key, startedAt: time.Now(), isAuthenticated: make(chan struct{}), hasHello: make(chan struct{}), framesDue: make(chan struct{}, 1), partsDue: make(chan struct{}, 1),
-			requests: make(chan struct{}, maxActivePerPeer), activeResponses: make(chan struct{}, maxActivePerPeer), queuedResponses: make(chan struct{}, maxQueuedPerPeer),
+			key: key, startedAt: time.Now(), isAuthenticated: make(chan struct{}), hasHello: make(chan struct{}),
+			framesDue: make(chan struct{}, 1), partsDue: make(chan struct{}, 1),
+			requests: make(chan struct{}, maxActivePerPeer), activeResponses: make(chan struct{}, maxActivePerPeer),
+			queuedResponses: make(chan struct{}, maxQueuedPerPeer),
 		}
 		s.ctx, s.cancel = context.WithCancel(context.Background())
 		s.helloTimer = time.AfterFunc(helloTimeout, func() { n.disconnect(s) })

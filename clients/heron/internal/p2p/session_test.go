@@ -37,7 +37,8 @@ func (c *datedConnection) Close() error {
 }
 
 func TestNewConnectionReplacesAnOldOneButNotASimultaneousOne(t *testing.T) {
-	old, simultaneous, latest := &datedConnection{openedAt: time.Unix(0, 0)}, &datedConnection{openedAt: time.Unix(59, 0)}, &datedConnection{openedAt: time.Unix(60, 0)}
+	old, simultaneous, latest := &datedConnection{openedAt: time.Unix(0, 0)},
+		&datedConnection{openedAt: time.Unix(59, 0)}, &datedConnection{openedAt: time.Unix(60, 0)}
 	closeReplacedConnections([]network.Conn{old, simultaneous, latest}, latest)
 	if !old.isClosed || simultaneous.isClosed || latest.isClosed {
 		t.Fatalf("is_closed=%t, %t and %t, expected only the old connection", old.isClosed, simultaneous.isClosed, latest.isClosed)

@@ -92,7 +92,8 @@ func TestSubmissionChecks(t *testing.T) {
 		p.resign(own[1], "account", func(transfer *types.Transfer) { transfer.RecipientWord = 8 }),
 		p.resign(own[1], "account", func(transfer *types.Transfer) { transfer.PreviousHash[0]++ }),
 		own[1], own[2], own[3], p.MakeTransfers(2, nil, 1, 5)[0],
-	}), "unknown_sender", "pending", "pending", "bad_signature", "nonce_conflict", "nonce_gap", "unknown_recipient", "wrong_previous_hash", "pending", "pending", "pool_full", "pending")
+	}), "unknown_sender", "pending", "pending", "bad_signature", "nonce_conflict", "nonce_gap",
+		"unknown_recipient", "wrong_previous_hash", "pending", "pending", "pool_full", "pending")
 }
 
 func TestAcknowledgedTransfersSurvivePowerLossAndReorgUntilFinal(t *testing.T) {
@@ -110,7 +111,8 @@ func TestAcknowledgedTransfersSurvivePowerLossAndReorgUntilFinal(t *testing.T) {
 	p.importBlocks(p.Extend(branch[1], 3, true, own...)...)
 	p.losePower()
 	p.ReleaseFinalized()
-	p.checkStatuses(append(p.query(own[2]), p.Submit([]types.SignedTransfer{own[0], p.MakeTransfers(1, nil, 1, 6)[0]})...), "finalized", "finalized", "nonce_reused")
+	p.checkStatuses(append(p.query(own[2]), p.Submit([]types.SignedTransfer{own[0], p.MakeTransfers(1, nil, 1, 6)[0]})...),
+		"finalized", "finalized", "nonce_reused")
 	p.chain.Store.HeldLog.Index(p.chain.Store.HeldLog.ListSenders(), func(uint64) uint64 { return 0 })
 	cursor := p.chain.Store.NewHeldCursor()
 	defer cursor.Close()
@@ -334,7 +336,8 @@ func TestQueriedTransferSurvivesPowerLoss(t *testing.T) {
 
 // proposeRotation returns a block of slot 1 that rotates the key of account 1.
 func (p *testPool) proposeRotation() *fixture.Node {
-	operation := types.Operation{Kind: types.KindRotateAccountKey, Member: 1, ExpirySlot: 9, Payload: ssz.Marshal(&types.RotateAccountKey{Account: 1, PublicKey: p.GetPublicKey("rotated", 1)})}
+	operation := types.Operation{Kind: types.KindRotateAccountKey, Member: 1, ExpirySlot: 9,
+		Payload: ssz.Marshal(&types.RotateAccountKey{Account: 1, PublicKey: p.GetPublicKey("rotated", 1)})}
 	approval := types.Approval{Member: 1, Signature: fixture.Sign(p.GetKey("member", 1), p.Rules.Domains.Operation, &operation)}
 	return p.Propose(p.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{{Operation: operation, Approvals: []types.Approval{approval}}}})
 }

@@ -96,7 +96,8 @@ func (l *lookup) isUnreadable(id types.TransferID, inclusion *store.Inclusion) b
 }
 
 func newUnavailableStatus(id types.TransferID) Status {
-	return Status{ID: id, Err: rule.NewError("STATUS-1", rule.CodeHistoryUnavailable, "this node lacks the block that used nonce=%d of sender=%d", id.Nonce, id.Sender)}
+	return Status{ID: id, Err: rule.NewError("STATUS-1", rule.CodeHistoryUnavailable, "this node lacks the block that used nonce=%d of sender=%d",
+		id.Nonce, id.Sender)}
 }
 
 // getFinalizedStatus implements the first three rows of STATUS-1 for a finalized nonce.
@@ -151,7 +152,8 @@ func (l *lookup) getStatus(id types.TransferID, notReady error) Status {
 	case held != nil:
 		status.IsStale = account != nil && l.isStale(held, &account.PublicKey)
 	case notReady == nil:
-		status.Err = rule.NewError("STATUS-1", rule.CodeTransferNotFound, "this node neither holds nor includes this transfer with nonce=%d of sender=%d", id.Nonce, id.Sender)
+		status.Err = rule.NewError("STATUS-1", rule.CodeTransferNotFound, "this node neither holds nor includes this transfer with nonce=%d of sender=%d",
+			id.Nonce, id.Sender)
 	}
 	return status
 }

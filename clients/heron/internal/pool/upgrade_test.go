@@ -29,7 +29,8 @@ func TestStoreOfFormatVersion1OpensWithItsHeldTransfers(t *testing.T) {
 		fixture.Check(t, err)
 		stored := database.GetNetwork()
 		opened, err := chain.Open(chain.Options{
-			Rules: transition.NewRules(stored.Config, stored.GenesisHeader.Root()), Store: database, Clock: new(types.ManualClock), Logger: slog.New(slog.DiscardHandler),
+			Rules: transition.NewRules(stored.Config, stored.GenesisHeader.Root()), Store: database,
+			Clock: new(types.ManualClock), Logger: slog.New(slog.DiscardHandler),
 		}, nil)
 		fixture.Check(t, err)
 		if account := opened.GetView().FinalizedState.GetAccount(2); account.Balance != 100_000_000_007 {

@@ -31,7 +31,8 @@ func VerifyAnchor(config *types.Config, anchor *types.CheckpointAnchor) (*types.
 func VerifyAnchorBlock(rules *transition.Rules, block *types.Block, expectedRoot types.Root, registry *state.State) error {
 	if block.Root != expectedRoot || block.GetBodyRoot() != block.Header.BodyRoot ||
 		block.Root != rules.GenesisRoot && !rules.VerifyBlockSignature(registry, block) {
-		return rule.NewError("CHECKPOINT-4", rule.CodeWrongAnchorBlock, "block has root=%s, expected %s with its body and a valid signature", block.Root, expectedRoot)
+		return rule.NewError("CHECKPOINT-4", rule.CodeWrongAnchorBlock, "block has root=%s, expected %s with its body and a valid signature",
+			block.Root, expectedRoot)
 	}
 	return nil
 }

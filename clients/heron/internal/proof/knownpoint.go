@@ -49,5 +49,6 @@ func (h *SetHistory) CheckAgainstPin(record *types.FinalizedRecord, pinned *type
 		}
 		active = next
 	}
-	return rule.NewError("SYNC-PIN-1", rule.CodeRetiredSet, "no sets up to set_number=%d have the sets_root=%s of --wss-checkpoint", record.SetNumber, pinned.SetsRoot)
+	return rule.NewError("SYNC-PIN-1", rule.CodeRetiredSet, "no sets up to set_number=%d have the sets_root=%s of --wss-checkpoint",
+		record.SetNumber, pinned.SetsRoot)
 }

@@ -64,7 +64,8 @@ func applyDelta(active []types.SetEntry, delta *types.SetDelta) ([]types.SetEntr
 	}
 	pending = append(pending, delta.Added...)
 	if !isValid || len(pending) == 0 || len(pending) > types.MaxGroups {
-		return nil, rule.NewError("PROOF-2", rule.CodeInvalidDelta, "removing %d and adding %d groups does not give a valid set from %d groups", len(delta.Removed), len(delta.Added), len(active))
+		return nil, rule.NewError("PROOF-2", rule.CodeInvalidDelta, "removing %d and adding %d groups does not give a valid set from %d groups",
+			len(delta.Removed), len(delta.Added), len(active))
 	}
 	return pending, nil
 }
@@ -110,7 +111,8 @@ func IsHandoff(record *types.FinalizedRecord) bool {
 // VerifyHandoff implements PROOF-HANDOFF-1 for handoff setNumber.
 func (h *SetHistory) VerifyHandoff(setNumber uint64, record *types.FinalizedRecord) error {
 	if record.SetNumber != setNumber || !IsHandoff(record) {
-		return rule.NewError("PROOF-HANDOFF-1", rule.CodeNotAHandoff, "set_number=%d, expected %d with a delta and a source under the same sets", record.SetNumber, setNumber)
+		return rule.NewError("PROOF-HANDOFF-1", rule.CodeNotAHandoff, "set_number=%d, expected %d with a delta and a source under the same sets",
+			record.SetNumber, setNumber)
 	}
 	return h.VerifyRecord(record)
 }

@@ -30,7 +30,8 @@ func CheckConfig(config *types.Config) error {
 		}
 	}
 	if config.SlotsPerEpoch%config.SlotsPerCheckpoint != 0 {
-		return rule.NewError("GEN-CONFIG-1", rule.CodeInvalidConfig, "slots_per_checkpoint=%d, expected a divisor of %d", config.SlotsPerCheckpoint, config.SlotsPerEpoch)
+		return rule.NewError("GEN-CONFIG-1", rule.CodeInvalidConfig, "slots_per_checkpoint=%d, expected a divisor of %d",
+			config.SlotsPerCheckpoint, config.SlotsPerEpoch)
 	}
 	return nil
 }
@@ -41,21 +42,25 @@ func checkGenesisRegistry(genesis *types.Genesis) error {
 		memberKeys[member.PublicKey] = true
 	}
 	if len(memberKeys) == 0 || len(memberKeys) != len(genesis.Members) {
-		return rule.NewError("GEN-MEMBER-1", rule.CodeInvalidMembers, "%d members have %d distinct keys, expected at least one member and no shared key", len(genesis.Members), len(memberKeys))
+		return rule.NewError("GEN-MEMBER-1", rule.CodeInvalidMembers, "%d members have %d distinct keys, expected at least one member and no shared key",
+			len(genesis.Members), len(memberKeys))
 	}
 	var validatorCount uint64
 	for index, group := range genesis.Groups {
 		if group.Member >= uint64(len(genesis.Members)) || group.ValidatorCount < 1 || group.ValidatorCount > types.MaxValidators {
-			return rule.NewError("GEN-GROUP-1", rule.CodeInvalidGroups, "group %d has member=%d and validator_count=%d, expected an existing member and 1..%d", index, group.Member, group.ValidatorCount, types.MaxValidators)
+			return rule.NewError("GEN-GROUP-1", rule.CodeInvalidGroups, "group %d has member=%d and validator_count=%d, expected an existing member and 1..%d",
+				index, group.Member, group.ValidatorCount, types.MaxValidators)
 		}
 		validatorCount += group.ValidatorCount
 	}
 	if len(genesis.Groups) == 0 || validatorCount != uint64(len(genesis.Validators)) {
-		return rule.NewError("GEN-GROUP-1", rule.CodeInvalidGroups, "%d groups have %d validators, expected at least one group and %d validators", len(genesis.Groups), validatorCount, len(genesis.Validators))
+		return rule.NewError("GEN-GROUP-1", rule.CodeInvalidGroups, "%d groups have %d validators, expected at least one group and %d validators",
+			len(genesis.Groups), validatorCount, len(genesis.Validators))
 	}
 	for index, validator := range genesis.Validators {
 		if !IsValidStake(validator.Stake) {
-			return rule.NewError("GEN-STAKE-1", rule.CodeInvalidStake, "validator %d has stake=%d, expected 1..%d", index, validator.Stake, uint64(types.MaxValidatorStake))
+			return rule.NewError("GEN-STAKE-1", rule.CodeInvalidStake, "validator %d has stake=%d, expected 1..%d",
+				index, validator.Stake, uint64(types.MaxValidatorStake))
 		}
 	}
 	return nil
@@ -73,7 +78,8 @@ func sumGenesisBalances(genesis *types.Genesis) (totalSupply uint64, err error) 
 	var carryCount uint64
 	for index, account := range genesis.Accounts {
 		if account.Member >= uint64(len(genesis.Members)) {
-			return 0, rule.NewError("GEN-ACCOUNT-1", rule.CodeInvalidAccounts, "account %d has member=%d, expected below %d", index, account.Member, len(genesis.Members))
+			return 0, rule.NewError("GEN-ACCOUNT-1", rule.CodeInvalidAccounts, "account %d has member=%d, expected below %d",
+				index, account.Member, len(genesis.Members))
 		}
 		var carry uint64
 		totalSupply, carry = bits.Add64(totalSupply, account.Balance, 0)

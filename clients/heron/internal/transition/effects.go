@@ -153,7 +153,8 @@ func (e *execution) revokeCredential(member uint64, payload *types.RevokeCredent
 		revokedCount++
 	}
 	if revokedCount >= types.MaxRevocationsPerMember {
-		return rule.NewError("GOV-REVOKE-2", rule.CodeRegistryFull, "member=%d has %d revocations, expected below %d", member, revokedCount, types.MaxRevocationsPerMember)
+		return rule.NewError("GOV-REVOKE-2", rule.CodeRegistryFull, "member=%d has %d revocations, expected below %d",
+			member, revokedCount, types.MaxRevocationsPerMember)
 	}
 	revocations := e.state.EditRevocations()
 	*revocations = append(*revocations, types.Revocation{Member: member, Serial: payload.Serial})

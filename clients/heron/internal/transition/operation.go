@@ -97,7 +97,8 @@ func (e *execution) processOperation(signed *types.SignedOperation) error {
 		return rule.NewError("GOV-7", rule.CodeWrongVersion, "kind=%d does not exist in version=%d", operation.Kind, e.version)
 	}
 	if operation.IsConsortium() && operation.Member != 0 || !operation.IsConsortium() && !e.state.IsActiveMember(operation.Member) {
-		return rule.NewError("GOV-2", rule.CodeWrongAuthority, "kind=%d has member=%d, expected 0 for the consortium or else an active member", operation.Kind, operation.Member)
+		return rule.NewError("GOV-2", rule.CodeWrongAuthority, "kind=%d has member=%d, expected 0 for the consortium or else an active member",
+			operation.Kind, operation.Member)
 	}
 	if expected := GetOperationNonce(e.state, operation); operation.Nonce != expected {
 		return rule.NewError("GOV-3", rule.CodeWrongOperationNonce, "nonce=%d, expected %d", operation.Nonce, expected)

@@ -25,7 +25,8 @@ func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 	}
 	newSet, isRemovalValid := state.RemoveEntries(sets.Active, change.Removed)
 	if !isRemovalValid || len(change.Removed)+len(change.Added) == 0 {
-		return rule.NewError("GOV-SET-3", rule.CodeInvalidSetChange, "%d groups removed and %d added, expected at least one, and ascending active groups in removed", len(change.Removed), len(change.Added))
+		return rule.NewError("GOV-SET-3", rule.CodeInvalidSetChange,
+			"%d groups removed and %d added, expected at least one, and ascending active groups in removed", len(change.Removed), len(change.Added))
 	}
 	if err := e.checkNewGroups(change.Added); err != nil {
 		return err
@@ -42,7 +43,8 @@ func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 		newSet = append(newSet, e.state.RegisterGroup(group.Member, groupKeys[index], validators))
 	}
 	if len(newSet) == 0 || !e.isPoolCheck && !e.haveSignersTwoThirds(newSet) {
-		return rule.NewError("GOV-SET-7", rule.CodeNewSetNotLive, "the new set has %d groups, expected this block's %d signers to hold two thirds of it", len(newSet), len(e.signerIDs))
+		return rule.NewError("GOV-SET-7", rule.CodeNewSetNotLive, "the new set has %d groups, expected this block's %d signers to hold two thirds of it",
+			len(newSet), len(e.signerIDs))
 	}
 	e.setPending(newSet)
 	return nil
@@ -54,7 +56,8 @@ func (e *execution) checkNewGroups(groups []types.NewGroup) error {
 	for index, group := range groups {
 		validatorCount += len(group.Validators)
 		if !e.state.IsActiveMember(group.Member) || len(group.Validators) == 0 || validatorCount > types.MaxNewValidators {
-			return rule.NewError("GOV-SET-3", rule.CodeInvalidSetChange, "added[%d] has member=%d and %d validators, expected an active member, a validator and at most %d in all",
+			return rule.NewError("GOV-SET-3", rule.CodeInvalidSetChange,
+				"added[%d] has member=%d and %d validators, expected an active member, a validator and at most %d in all",
 				index, group.Member, len(group.Validators), types.MaxNewValidators)
 		}
 		for _, validator := range group.Validators {
@@ -66,7 +69,8 @@ func (e *execution) checkNewGroups(groups []types.NewGroup) error {
 	}
 	totalGroups, totalValidators := len(e.state.Core.Groups)+len(groups), e.state.Validators.Len()+validatorCount
 	if totalGroups > types.MaxGroups || totalValidators > types.MaxValidators {
-		return rule.NewError("GOV-SET-4", rule.CodeRegistryFull, "%d groups and %d validators, expected at most %d and %d", totalGroups, totalValidators, types.MaxGroups, types.MaxValidators)
+		return rule.NewError("GOV-SET-4", rule.CodeRegistryFull, "%d groups and %d validators, expected at most %d and %d",
+			totalGroups, totalValidators, types.MaxGroups, types.MaxValidators)
 	}
 	for validator := range e.state.Validators.All() {
 		delete(newKeys, validator.PublicKey)
@@ -98,7 +102,8 @@ func (c *possessionCache) getGroupKeys(change *types.ChangeSet) ([]types.BLSKey,
 		c.groupKeys.Put(root, groupKeys)
 	}
 	if len(groupKeys) != len(change.Added) {
-		return nil, rule.NewError("GOV-SET-6", rule.CodeBadPossessionProof, "one of the %d added groups has an invalid key or proof, or keys that sum to infinity", len(change.Added))
+		return nil, rule.NewError("GOV-SET-6", rule.CodeBadPossessionProof,
+			"one of the %d added groups has an invalid key or proof, or keys that sum to infinity", len(change.Added))
 	}
 	return groupKeys, nil
 }

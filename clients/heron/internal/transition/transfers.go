@@ -131,7 +131,8 @@ func (e *execution) verifyTransfers(block *types.Block, options Options) error {
 		}
 	}
 	if !r.VerifyTransfers(parent, block, indices) {
-		return rule.NewError("STF-TRANSFER-7", rule.CodeBadTransferSignature, "a signature among the %d transfers of block %s does not verify", len(transfers), block.Root)
+		return rule.NewError("STF-TRANSFER-7", rule.CodeBadTransferSignature, "a signature among the %d transfers of block %s does not verify",
+			len(transfers), block.Root)
 	}
 	return nil
 }

@@ -52,7 +52,8 @@ func runGrid(in *input) (object, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &gridNode{history: h, clock: types.ManualClock{UnixMs: h.rules.Config.SlotStartMs(0)}, committees: map[types.Root]*state.Committee{h.state.Committee.Root: h.state.Committee}}
+	n := &gridNode{history: h, clock: types.ManualClock{UnixMs: h.rules.Config.SlotStartMs(0)},
+		committees: map[types.Root]*state.Committee{h.state.Committee.Root: h.state.Committee}}
 	n.pool = grid.NewPool(grid.Options{
 		Rules: h.rules, Clock: &n.clock, Chain: n, Self: grid.Origin{Key: getLinkKey(math.MaxUint64), Member: uint64(in.Member)}, Random: rand.New(rand.NewPCG(0, 0)),
 	})

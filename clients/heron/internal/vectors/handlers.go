@@ -47,7 +47,8 @@ func runClock(in *input) (object, error) {
 func runEd25519(in *input) (output object, err error) {
 	items, valid := make([]edbatch.Item, len(in.Items)), slices.Repeat([]bool{true}, len(in.Items))
 	for i, item := range in.Items {
-		items[i] = edbatch.Item{PublicKey: toFixed[[32]byte](item.PublicKey, &err), Message: toFixed[[32]byte](item.Message, &err), Signature: toFixed[[64]byte](item.Signature, &err)}
+		items[i] = edbatch.Item{PublicKey: toFixed[[32]byte](item.PublicKey, &err),
+			Message: toFixed[[32]byte](item.Message, &err), Signature: toFixed[[64]byte](item.Signature, &err)}
 	}
 	for _, index := range edbatch.NewVerifier(0).FindInvalid(len(items), func(index int, item *edbatch.Item) { *item = items[index] }) {
 		valid[index] = false

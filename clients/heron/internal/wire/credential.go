@@ -66,7 +66,8 @@ func (c *CredentialChecker) Check(domains *types.Domains, head *state.State, now
 		return rule.NewError("CRED-3", rule.CodeUnknownMember, "member=%d, expected an existing, active member", credential.Member)
 	}
 	if key := head.Core.Members[credential.Member].PublicKey; c.verifiedKey == nil || *c.verifiedKey != key {
-		if message := domains.Credential.ComputeMessage(ssz.Root(credential)); edbatch.IsSmallOrderKey(&key) || !edbatch.Verify(&key, message[:], &c.Signed.Signature) {
+		if message := domains.Credential.ComputeMessage(ssz.Root(credential)); edbatch.IsSmallOrderKey(&key) ||
+			!edbatch.Verify(&key, message[:], &c.Signed.Signature) {
 			return rule.NewError("CRED-4", rule.CodeBadCredentialSignature, "the signature does not verify for member=%d", credential.Member)
 		}
 		c.verifiedKey = &key

@@ -21,8 +21,10 @@ func TestOneMemberCannotDisplaceOrChangeAnothersEntries(t *testing.T) {
 	book.AddFromLink(2, slices.Concat(newEntries(1, 1, "wrong:1"), newEntries(2, 200, "wrong:1")))
 	book.AddUnconfirmed(2, newEntries(1, 3000, "wrong:1"))
 	candidates := book.ListLinkCandidates()
-	if address := string(candidates[1][0].DirectAddress); address != "correct:1" || len(candidates[1]) != 1+maxFromReporter || len(candidates[2]) != maxForeignConfirmed {
-		t.Errorf("address=%s with %d and %d entries, expected correct:1 with %d and %d", address, len(candidates[1]), len(candidates[2]), 1+maxFromReporter, maxForeignConfirmed)
+	if address := string(candidates[1][0].DirectAddress); address != "correct:1" ||
+		len(candidates[1]) != 1+maxFromReporter || len(candidates[2]) != maxForeignConfirmed {
+		t.Errorf("address=%s with %d and %d entries, expected correct:1 with %d and %d",
+			address, len(candidates[1]), len(candidates[2]), 1+maxFromReporter, maxForeignConfirmed)
 	}
 }
 

@@ -38,7 +38,8 @@ func (c *call) authenticate() error {
 	}
 	c.member = credential.Credential.Member
 	if c.member != c.node.GetHello().GetMember() && !slices.Contains(c.node.Options.HTTPMembers, c.member) && !c.node.Network.IsDevelopment {
-		return newHTTPError(http.StatusUnauthorized, types.CodeUnauthorized, "the token is of member=%d, expected this node's own or one in --http-members (API-AUTH-1)", c.member)
+		return newHTTPError(http.StatusUnauthorized, types.CodeUnauthorized,
+			"the token is of member=%d, expected this node's own or one in --http-members (API-AUTH-1)", c.member)
 	}
 	return c.judgeToken(c.node.CheckCredential(credential, wire.RoleToken, merkle.HashBytes(token[credentialBytes:])))
 }

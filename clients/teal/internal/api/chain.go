@@ -158,7 +158,8 @@ func (c *call) getHeader() error {
 		"recent_roots_root": jsontext.FormatRoot(header.RecentRootsRoot),
 	}
 	return c.writeJSON(withFinality(object{
-		"root": jsontext.FormatRoot(block.root), "canonical": block.isCanonical, "header": object{"message": message, "signature": jsontext.Bytes(block.Signature[:])},
+		"root": jsontext.FormatRoot(block.root), "canonical": block.isCanonical,
+		"header": object{"message": message, "signature": jsontext.Bytes(block.Signature[:])},
 	}, block.isFinalized))
 }
 
@@ -340,7 +341,8 @@ func (c *call) getHeaders() error {
 
 // writeFromState answers with the bytes that fromMemory takes from the head's or the finalized
 // state, or that fromDisk takes from a stored checkpoint state.
-func (c *call) writeFromState(fromMemory func(*state.State, types.ChunkRoots) ([]byte, error), fromDisk func(types.Root, *types.StateManifest) ([]byte, error)) error {
+func (c *call) writeFromState(fromMemory func(*state.State, types.ChunkRoots) ([]byte, error),
+	fromDisk func(types.Root, *types.StateManifest) ([]byte, error)) error {
 	var block *resolvedBlock
 	var data []byte
 	isInMemory := true

@@ -160,7 +160,8 @@ func TestOneSourceCannotHoldEveryStateCopy(t *testing.T) {
 	server := startServer(t)
 	// A call keeps its reservations until releaseBudgets, as that of a slow reader does.
 	startDownload := func(remoteAddress string) (*call, error) {
-		download := &call{Server: server, writer: pacedWriter{httptest.NewRecorder()}, request: &http.Request{RemoteAddr: remoteAddress}, snapshot: server.node.GetSnapshot()}
+		download := &call{Server: server, writer: pacedWriter{httptest.NewRecorder()},
+			request: &http.Request{RemoteAddr: remoteAddress}, snapshot: server.node.GetSnapshot()}
 		download.request.SetPathValue("id", "finalized")
 		return download, download.getState()
 	}

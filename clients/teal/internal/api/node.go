@@ -24,7 +24,8 @@ func (c *call) getHealth() error {
 	if err != nil {
 		return err
 	}
-	status := cmp.Or(map[syncer.State]int{syncer.StateSyncing: int(syncingStatus), syncer.StateReady: http.StatusOK}[c.snapshot.State], http.StatusServiceUnavailable)
+	status := cmp.Or(map[syncer.State]int{syncer.StateSyncing: int(syncingStatus), syncer.StateReady: http.StatusOK}[c.snapshot.State],
+		http.StatusServiceUnavailable)
 	if status == http.StatusServiceUnavailable {
 		c.writer.Header().Set("Retry-After", "1")
 	}

@@ -31,7 +31,8 @@ func TestBlockThatIsBeingPrunedIsFinalizedOrUnavailable(t *testing.T) {
 	defer readers.Wait()
 	defer cancel()
 	for name, handle := range map[string]func(*call) error{
-		"header": (*call).getHeader, "state root": (*call).getStateRoot, "block": (*call).getBlock, "manifest": (*call).getBlockManifest, "part": (*call).getBlockPart,
+		"header": (*call).getHeader, "state root": (*call).getStateRoot, "block": (*call).getBlock,
+		"manifest": (*call).getBlockManifest, "part": (*call).getBlockPart,
 	} {
 		readers.Go(func() {
 			for ctx.Err() == nil {

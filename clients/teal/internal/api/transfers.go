@@ -45,7 +45,8 @@ type answer struct {
 
 var (
 	retryableCodes = []types.Code{
-		types.CodePoolFull, types.CodeRecipientNotFinalized, types.CodeNonceGap, types.CodeHistoryUnavailable, types.CodeSyncing, types.CodeDiverged, types.CodeUpgradeRequired,
+		types.CodePoolFull, types.CodeRecipientNotFinalized, types.CodeNonceGap, types.CodeHistoryUnavailable,
+		types.CodeSyncing, types.CodeDiverged, types.CodeUpgradeRequired,
 	}
 	resultNames = [...]struct{ status, reason string }{
 		types.ResultSettled: {"settled", ""}, types.ResultExpired: {"expired", ""}, types.ResultInsufficientFunds: {"rejected", string(types.CodeInsufficientFunds)},
@@ -111,7 +112,8 @@ func appendAnswer(output []byte, source *pool.Answer) []byte {
 func (c *call) withBody(handle func(body []byte, mediaType string) error, mediaTypes ...string) error {
 	mediaType, _, _ := mime.ParseMediaType(c.request.Header.Get("Content-Type"))
 	if !slices.Contains(mediaTypes, mediaType) {
-		return newHTTPError(http.StatusUnsupportedMediaType, types.CodeUnsupportedMediaType, "Content-Type=%q, expected %s", c.request.Header.Get("Content-Type"), strings.Join(mediaTypes, " or "))
+		return newHTTPError(http.StatusUnsupportedMediaType, types.CodeUnsupportedMediaType, "Content-Type=%q, expected %s",
+			c.request.Header.Get("Content-Type"), strings.Join(mediaTypes, " or "))
 	}
 	body, err := c.readBody()
 	if err != nil {
@@ -246,7 +248,8 @@ func (c *call) takeRate(count int) error {
 	}
 	isAllowed := c.getMemberLimits().transfers.AllowN(time.Now(), count)
 	if !isAllowed {
-		return newHTTPError(http.StatusTooManyRequests, types.CodeRateLimited, "member=%d exceeds http-rate-limit=%d transfers a second", c.member, c.node.Options.HTTPRateLimit)
+		return newHTTPError(http.StatusTooManyRequests, types.CodeRateLimited, "member=%d exceeds http-rate-limit=%d transfers a second",
+			c.member, c.node.Options.HTTPRateLimit)
 	}
 	return nil
 }

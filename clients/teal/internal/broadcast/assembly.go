@@ -191,7 +191,8 @@ func (e *Exchange) GetSyncDelay(root types.Root, now time.Time) time.Duration {
 // PART-VERIFY-1 drops the part unchecked.
 func (e *Exchange) FindManifest(peer types.EdKey, part *wire.BlockPart) *types.BlockManifest {
 	current := e.findAssembly(part.BlockRoot)
-	if current == nil || part.Index >= uint64(current.countParts()) || current.verified.Get(int(part.Index)) || !current.openPeerExchange(peer).asked.Get(int(part.Index)) {
+	if current == nil || part.Index >= uint64(current.countParts()) || current.verified.Get(int(part.Index)) ||
+		!current.openPeerExchange(peer).asked.Get(int(part.Index)) {
 		return nil
 	}
 	return current.manifest

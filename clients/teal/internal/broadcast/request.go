@@ -83,7 +83,8 @@ func (e *Exchange) requestParts(current *assembly, now time.Time, actions *Actio
 	var sources []source
 	for peer := range e.announcements {
 		if announced := e.getAnnounced(peer, current); announced != nil && !isSubset(announced, current.verified) {
-			sources = append(sources, source{current.openPeerExchange(peer), peer, now.Before(e.slowUntil[e.members[peer]]), announced, ssz.NewBitlist(current.countParts())})
+			sources = append(sources, source{current.openPeerExchange(peer), peer,
+				now.Before(e.slowUntil[e.members[peer]]), announced, ssz.NewBitlist(current.countParts())})
 		}
 	}
 	covered := e.findCovered(current)

@@ -85,7 +85,8 @@ func Listen(address string, key ed25519.PrivateKey, network *types.Network, hand
 		return nil, fmt.Errorf("listen on the direct port: %w", err)
 	}
 	return &Port{
-		key: types.EdKey(key[ed25519.SeedSize:]), network: network, handler: handler, logger: logger, listener: listener, versionWarner: wire.NewVersionWarner(&network.Config, logger),
+		key: types.EdKey(key[ed25519.SeedSize:]), network: network, handler: handler, logger: logger,
+		listener: listener, versionWarner: wire.NewVersionWarner(&network.Config, logger),
 		handshakes: connlimit.New[*Connection](connlimit.ScaleLimit(maxHandshakes)), connections: map[*Connection]struct{}{},
 		tlsConfig: &tls.Config{
 			Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
@@ -164,7 +165,8 @@ func (p *Port) performHandshake(connection *Connection, expectedKey *types.EdKey
 	tlsState := connection.ConnectionState()
 	key, isEd25519 := tlsState.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	if !isEd25519 || tlsState.NegotiatedProtocol != applicationProtocol {
-		return fmt.Errorf("ALPN=%q with a key of type %T, expected %q and Ed25519 (DIRECT-1)", tlsState.NegotiatedProtocol, tlsState.PeerCertificates[0].PublicKey, applicationProtocol)
+		return fmt.Errorf("ALPN=%q with a key of type %T, expected %q and Ed25519 (DIRECT-1)",
+			tlsState.NegotiatedProtocol, tlsState.PeerCertificates[0].PublicKey, applicationProtocol)
 	}
 	connection.Key = types.EdKey(key)
 	if expectedKey != nil && connection.Key != *expectedKey {

@@ -53,7 +53,8 @@ func checkCanonicalForm(t *testing.T, source *element) {
 	for lane := range laneCount {
 		expected, encoding := convertLane(source, lane), canonical.encodeLane(lane)
 		slices.Reverse(encoding[:])
-		if new(big.Int).SetBytes(encoding[:]).Cmp(expected) != 0 || uint(canonical.getParity(lane)) != expected.Bit(0) || canonical.isZero(lane) != (expected.Sign() == 0) {
+		if new(big.Int).SetBytes(encoding[:]).Cmp(expected) != 0 || uint(canonical.getParity(lane)) != expected.Bit(0) ||
+			canonical.isZero(lane) != (expected.Sign() == 0) {
 			t.Fatalf("lane=%d: encoding=%x, parity=%d, isZero=%t, expected %x", lane, encoding, canonical.getParity(lane), canonical.isZero(lane), expected)
 		}
 	}

@@ -46,7 +46,8 @@ func TestMixedOrderPointsAreAcceptedAtEveryBatchSize(t *testing.T) {
 // Under a key of small order, R = s*B satisfies the equation for every s, so only the range check decides.
 func TestResponseMustBeBelowTheGroupOrder(t *testing.T) {
 	one := big.NewInt(1)
-	for _, bound := range []*big.Int{one, new(big.Int).Lsh(one, 252), groupOrder, new(big.Int).Lsh(one, 253), new(big.Int).Lsh(groupOrder, 3), new(big.Int).Lsh(one, 255)} {
+	for _, bound := range []*big.Int{one, new(big.Int).Lsh(one, 252), groupOrder, new(big.Int).Lsh(one, 253),
+		new(big.Int).Lsh(groupOrder, 3), new(big.Int).Lsh(one, 255)} {
 		for offset := int64(-1); offset <= 1; offset++ {
 			response := new(big.Int).Add(bound, big.NewInt(offset))
 			encoding := response.FillBytes(make([]byte, 32))

@@ -73,7 +73,8 @@ type Forwarder struct {
 }
 
 // New returns a forwarder without connections. receivePart gets the payload of each requested part.
-func New(port *direct.Port, slotDuration time.Duration, getSegmentInterval func() time.Duration, logger *slog.Logger, receivePart func(payload []byte) error) *Forwarder {
+func New(port *direct.Port, slotDuration time.Duration, getSegmentInterval func() time.Duration,
+	logger *slog.Logger, receivePart func(payload []byte) error) *Forwarder {
 	return &Forwarder{
 		port: port, slotDuration: slotDuration, getSegmentInterval: getSegmentInterval, logger: logger, receivePart: receivePart,
 		targets: map[targetKey]*target{},

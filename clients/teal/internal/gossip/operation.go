@@ -94,7 +94,8 @@ func (v *Validator) validateOperation(signed *types.SignedOperation, nowMs int64
 			}
 		}
 	}
-	v.operations = append(v.operations, &pooledOperation{signed: signed, root: root, publishedSlot: v.getNextSlot(nowMs), isOwn: replaced != nil && replaced.isOwn})
+	v.operations = append(v.operations,
+		&pooledOperation{signed: signed, root: root, publishedSlot: v.getNextSlot(nowMs), isOwn: replaced != nil && replaced.isOwn})
 	return nil
 }
 

@@ -24,7 +24,8 @@ func (v *Validator) validatePreview(signed *wire.SignedPreview, nowMs int64) err
 	isCurrent := preview.Slot < types.MaxSlot && (int64(preview.Slot) == clockSlot || int64(preview.Slot) == clockSlot+1)
 	switch message := v.verifier.PreviewDomain.ComputeSigningRoot(preview); {
 	case preview.Sequence >= MaxPreviews || len(preview.PartRoots) == 0:
-		return types.Reject("GOSSIP-PREVIEW-1", types.CodeMalformed, "sequence=%d with %d part roots, expected below %d with at least one", preview.Sequence, len(preview.PartRoots), MaxPreviews)
+		return types.Reject("GOSSIP-PREVIEW-1", types.CodeMalformed, "sequence=%d with %d part roots, expected below %d with at least one",
+			preview.Sequence, len(preview.PartRoots), MaxPreviews)
 	case !isCurrent || preview.Slot <= v.chain.GetHead().Header.GetSlot():
 		return Ignore("GOSSIP-PREVIEW-2", types.CodeWrongRouteSlot, "slot=%d, expected clock_slot=%d or the next, and above the head's", preview.Slot, clockSlot)
 	case !v.GetProposerRoute(preview.Slot).HasNode(signed.PublicKey):

@@ -24,7 +24,8 @@ type heldRoute struct {
 func (v *Validator) ValidateRoute(signed *wire.SignedRoute, checksProposer bool, nowMs int64) error {
 	route, head := &signed.Route, v.chain.GetHeadState()
 	if v.verifier.IsOlderThan(route.Slot, 0, nowMs) || route.Slot >= v.getNextSlot(nowMs)+routeLookaheadSlots {
-		return Ignore("GOSSIP-ROUTE-1", types.CodeWrongRouteSlot, "slot=%d, expected clock_slot=%d to %d slots later", route.Slot, v.verifier.GetSlotAt(nowMs), routeLookaheadSlots)
+		return Ignore("GOSSIP-ROUTE-1", types.CodeWrongRouteSlot, "slot=%d, expected clock_slot=%d to %d slots later",
+			route.Slot, v.verifier.GetSlotAt(nowMs), routeLookaheadSlots)
 	}
 	proposers := v.chain.GetHeadSchedule().ListPossibleProposers(v.verifier.GenesisRoot, route.Slot)
 	if checksProposer && !slices.Contains(proposers, route.GroupID) || route.GroupID >= uint64(len(head.Core.Groups)) {
@@ -33,7 +34,8 @@ func (v *Validator) ValidateRoute(signed *wire.SignedRoute, checksProposer bool,
 	key := groupSlot{route.GroupID, route.Slot}
 	held := cmp.Or(v.routes[key], &heldRoute{})
 	if held.acceptedCount >= maxRoutesPerSlot || held.latest != nil && held.latest.Route.Sequence >= route.Sequence {
-		return Ignore("GOSSIP-ROUTE-3", types.CodeDuplicate, "sequence=%d follows %d accepted routes with sequence up to %d", route.Sequence, held.acceptedCount, held.latest.Route.Sequence)
+		return Ignore("GOSSIP-ROUTE-3", types.CodeDuplicate, "sequence=%d follows %d accepted routes with sequence up to %d",
+			route.Sequence, held.acceptedCount, held.latest.Route.Sequence)
 	}
 	if len(route.Nodes) == 0 || !v.verifier.VerifyObject(&head.Core.Groups[route.GroupID].PublicKey, v.verifier.RouteDomain, route, &signed.Signature) {
 		err := types.Reject("GOSSIP-ROUTE-4", types.CodeBadRoute, "the route of group_id=%d has no node or its signature does not verify", route.GroupID)

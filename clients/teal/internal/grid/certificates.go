@@ -43,7 +43,8 @@ func (p *Pool) receiveCertificate(current *round, origin *Origin, votes *wire.Po
 	}
 	level, peer := current.getLevel(votes), current.getPeer(origin)
 	if level == levelNone {
-		return types.Reject("GRID-FRAME-4", types.CodeWrongCertificateBits, "the signers of the certificate for slot=%d are not a quorum", current.data.GetBlockSlot())
+		return types.Reject("GRID-FRAME-4", types.CodeWrongCertificateBits, "the signers of the certificate for slot=%d are not a quorum",
+			current.data.GetBlockSlot())
 	}
 	peer.receivedLevel = max(peer.receivedLevel, level)
 	if level <= current.level {

@@ -65,7 +65,8 @@ func (r *round) replaceOwnClaim(added *claim) {
 func (r *round) checkBits(votes *wire.PointCertificate) error {
 	commit, plain := votes.Commit.Bits, votes.Plain.Bits
 	if size := len(r.voters.Entries); !committee.AreBitsWellFormed(commit, plain, size) || commit.Count()+plain.Count() == 0 {
-		return types.Reject("GRID-FRAME-4", types.CodeWrongCertificateBits, "bit lengths=%d and %d, expected two disjoint lists of %d with a bit set", commit.Len(), plain.Len(), size)
+		return types.Reject("GRID-FRAME-4", types.CodeWrongCertificateBits, "bit lengths=%d and %d, expected two disjoint lists of %d with a bit set",
+			commit.Len(), plain.Len(), size)
 	}
 	return nil
 }
@@ -114,7 +115,8 @@ func (r *round) countSums(member uint64) (count int) {
 
 // relayRepairSum passes a sum that was sent to every link on to the own collectors (GRID-REPAIR-1).
 func (p *Pool) relayRepairSum(current *round, received *claim) {
-	if p.isOwn(received.origin) || current.certificate != nil || len(current.ownVotes) == 0 || IsCollector(p.Self.PublicKey, p.period, current.data.GetBlockSlot()) ||
+	if p.isOwn(received.origin) || current.certificate != nil || len(current.ownVotes) == 0 ||
+		IsCollector(p.Self.PublicKey, p.period, current.data.GetBlockSlot()) ||
 		len(current.repairedMembers) == maxRepairedSums || slices.Contains(current.repairedMembers, received.Member) {
 		return
 	}

@@ -33,7 +33,9 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, builder: builder, data: builder.SignVote(0, true).Vote.Data, clock: time.UnixMilli(builder.Verifier.GetSlotStartMs(1))}
 	f.Pool = NewPool(Parameters{Verifier: builder.Verifier, Random: rand.New(rand.NewPCG(1, 2)), GetVoteLimit: func() int { return types.MaxGroups }})
 	schedule := builder.State.GetSchedule(&builder.Verifier.Config)
-	f.handleEvent(ChainChanged{IsReady: true, Head: f.data, HeadSchedule: schedule, HasBlock: func(data *types.VoteData) bool { return data.BlockRoot == f.data.BlockRoot },
+	f.handleEvent(ChainChanged{IsReady: true, Head: f.data, HeadSchedule: schedule, HasBlock: func(data *types.VoteData) bool {
+		return data.BlockRoot == f.data.BlockRoot
+	},
 		FindCommittee: func(*types.VoteData) *committee.Committee { return schedule.Committee }})
 	f.own, f.foreign = &Origin{Period: 1}, &Origin{Entry: wire.PeerEntry{Member: 3}, Period: 1}
 	for _, origin := range []*Origin{f.own, f.foreign, {IsSigner: true}, {IsSigner: true, GroupID: 1}, {IsSigner: true, GroupID: 2}} {
@@ -126,7 +128,8 @@ func TestClosedForeignLinkLeavesNoRound(t *testing.T) {
 func FuzzFrame(f *testing.F) {
 	f.Add(uint8(3), ssz.Encode(&types.VoteData{Position: types.NewPlainPosition(1)}))
 	f.Add(uint8(1), ssz.Encode(&wire.MemberSum{Member: 3}))
-	kinds := []uint8{wire.KindPointVote, wire.KindMemberSum, wire.KindCertificate, wire.KindCertificateRequest, wire.KindSumRequest, wire.KindUnverifiedSum, wire.KindSumRefusal}
+	kinds := []uint8{wire.KindPointVote, wire.KindMemberSum, wire.KindCertificate, wire.KindCertificateRequest,
+		wire.KindSumRequest, wire.KindUnverifiedSum, wire.KindSumRefusal}
 	f.Fuzz(func(t *testing.T, kindIndex uint8, payload []byte) {
 		node := newFixture(t)
 		for _, action := range node.handleEvent(FrameReceived{node.foreign, kinds[int(kindIndex)%len(kinds)], payload}) {

@@ -18,7 +18,8 @@ type unverifiedSum wire.MemberSum
 
 // flushUnverified sends the sum of the counted votes as frame 29. It reports false if the sum must be verified.
 func (p *Pool) flushUnverified(current *round, targets []*Origin) bool {
-	if current.data.GetBlockPosition().IsInitial() || p.getClockSlot() < p.cautionEndSlot || current.ownSum != nil || p.chain.HasBlock == nil || !p.chain.HasBlock(&current.data) {
+	if current.data.GetBlockPosition().IsInitial() || p.getClockSlot() < p.cautionEndSlot ||
+		current.ownSum != nil || p.chain.HasBlock == nil || !p.chain.HasBlock(&current.data) {
 		return false
 	}
 	sum := current.addClaims(current.ownVotes)

@@ -91,7 +91,8 @@ func (p *Pool) dropInvalid(current *round, invalid *claim) {
 	case invalid.isSentUnverified:
 		p.refuseMember(invalid.Member)
 	case invalid.origin != nil:
-		p.banOrigin(invalid.origin, types.Reject("GRID-VERIFY-1", types.CodeBadCertificateSignature, "the sum of member=%d for slot=%d does not verify", invalid.Member, current.data.GetBlockSlot()))
+		p.banOrigin(invalid.origin, types.Reject("GRID-VERIFY-1", types.CodeBadCertificateSignature, "the sum of member=%d for slot=%d does not verify",
+			invalid.Member, current.data.GetBlockSlot()))
 	default: // This node's own unverified sum.
 		p.becomeCautious()
 		p.claimOwnVotes(current)

@@ -48,7 +48,8 @@ func (p *Pool) receiveVote(current *round, origin *Origin, received *wire.PointV
 	entry := &current.voters.Entries[index]
 	isOwn := entry.Member == p.Self.Member && p.isOwn(origin)
 	if !isOwn && !p.Verifier.IsDevelopment {
-		return types.Reject("GRID-FRAME-5", types.CodeWrongMember, "a vote of member=%d came from member=%d, expected %d for both", entry.Member, origin.Entry.Member, p.Self.Member)
+		return types.Reject("GRID-FRAME-5", types.CodeWrongMember, "a vote of member=%d came from member=%d, expected %d for both",
+			entry.Member, origin.Entry.Member, p.Self.Member)
 	}
 	kept := p.keepVote(origin, received, &entry.PublicKey)
 	if kept == nil {
@@ -132,7 +133,8 @@ func (p *Pool) verifyVote(candidate *vote) {
 
 // dropInvalidVote bans a vote's origins, except own links, which relay their signers' votes unverified.
 func (p *Pool) dropInvalidVote(invalid *vote) {
-	cause := types.Reject("GRID-VERIFY-1", types.CodeBadVoteSignature, "the vote of group_id=%d for slot=%d does not verify", invalid.GroupID, invalid.Vote.Data.GetBlockSlot())
+	cause := types.Reject("GRID-VERIFY-1", types.CodeBadVoteSignature, "the vote of group_id=%d for slot=%d does not verify",
+		invalid.GroupID, invalid.Vote.Data.GetBlockSlot())
 	origins := invalid.origins
 	invalid.origins = nil
 	if slices.ContainsFunc(origins, p.isOwn) {

@@ -71,7 +71,8 @@ func startNode(t *testing.T, member uint64, client string, stakedMembers ...uint
 	t.Cleanup(func() { _ = port.Close() })
 	n.hello.DirectAddress = []byte(port.GetAddress())
 	n.entry = n.hello.ToPeerEntry(types.EdKey(publicKey))
-	n.Manager = New(Parameters{Config: &n.hello.Config, OwnMember: member, Book: addressbook.New(n.entry.PublicKey, member, addressbook.Saved{}), Port: port, Handler: n})
+	n.Manager = New(Parameters{Config: &n.hello.Config, OwnMember: member,
+		Book: addressbook.New(n.entry.PublicKey, member, addressbook.Saved{}), Port: port, Handler: n})
 	n.SetMembers(stakedMembers)
 	go port.Serve()
 	go n.Run(t.Context())

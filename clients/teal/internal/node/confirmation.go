@@ -31,7 +31,8 @@ func newProposalBody(proposal *wire.Proposal, maxTransfers uint64) (*proposalBod
 	if manifest.TransferCount > maxTransfers {
 		return nil, types.Reject("STF-TRANSFER-1", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", manifest.TransferCount, maxTransfers)
 	}
-	body := &proposalBody{manifest, make(types.Transfers, manifest.TransferCount*types.TransferSize), make([]types.Root, manifest.TransferCount), map[uint64]bool{}}
+	body := &proposalBody{manifest, make(types.Transfers, manifest.TransferCount*types.TransferSize),
+		make([]types.Root, manifest.TransferCount), map[uint64]bool{}}
 	for index := range manifest.PartRoots {
 		body.missing[uint64(index)] = true
 	}

@@ -36,7 +36,8 @@ func (h peerHandler) GetStatus() *wire.Status {
 	snapshot := n.loadSnapshot()
 	_, horizon := snapshot.GetReportedFinality()
 	return n.Faults.FilterStatus(&wire.Status{
-		ClockMs: uint64(n.GetTimeMs()), Head: snapshot.GetHead().Header, FinalizedHorizon: horizon, EarliestSlot: n.store.GetEarliestSlot(), IsReady: snapshot.IsReady(),
+		ClockMs: uint64(n.GetTimeMs()), Head: snapshot.GetHead().Header, FinalizedHorizon: horizon,
+		EarliestSlot: n.store.GetEarliestSlot(), IsReady: snapshot.IsReady(),
 	})
 }
 
@@ -120,7 +121,8 @@ func (s *forwardingSession) readFrame(kind uint8, size int) error {
 func (s *forwardingSession) serveParts(set *wire.PartSet) error {
 	n := s.node
 	block := n.signers.findKeptBlock(set.BlockRoot)
-	if block == nil || set.Parts.Len() != len(block.Body.GetPartRoots()) || s.connection.Hello.GetMember() != n.GetHello().GetMember() && !n.Network.IsDevelopment {
+	if block == nil || set.Parts.Len() != len(block.Body.GetPartRoots()) ||
+		s.connection.Hello.GetMember() != n.GetHello().GetMember() && !n.Network.IsDevelopment {
 		return nil
 	}
 	s.sentParts = slices.DeleteFunc(s.sentParts, func(other wire.PartSet) bool { return n.signers.findKeptBlock(other.BlockRoot) == nil })

@@ -191,6 +191,7 @@ func (i *Identity) selectCredential() {
 	i.hello.Store(&wire.Hello{
 		GenesisRoot: n.Network.GenesisRoot, Config: n.Network.Config, Credential: i.credentials[(selected+i.refusalCount)%len(i.credentials)],
 		Client: []byte(n.Client[:min(len(n.Client), 64)]), HighestVersion: types.LatestVersion,
-		PeerAddress: []byte(joinAddress(n.Options.AdvertiseAddress, n.Options.Port)), DirectAddress: []byte(joinAddress(n.Options.AdvertiseAddress, n.Options.DirectPort)),
+		PeerAddress:   []byte(joinAddress(n.Options.AdvertiseAddress, n.Options.Port)),
+		DirectAddress: []byte(joinAddress(n.Options.AdvertiseAddress, n.Options.DirectPort)),
 	})
 }

@@ -24,8 +24,10 @@ func TestReadyNodePresentsItsNextCredentialToAPeerThatRefused(t *testing.T) {
 	testchain.Check(t, f.reloadCredentials())
 	for index, expected := range []wire.SignedCredential{next, current} {
 		hasUntried := f.HandleCredentialRefused(refusingKey, f.GetPeerHello(refusingKey))
-		if actual := f.GetPeerHello(refusingKey).Credential; actual != expected || hasUntried != (index == 0) || f.GetPeerHello(types.EdKey{2}).Credential != current {
-			t.Errorf("refusal=%d: serial=%d and has_untried=%t, expected serial=%d for that peer only", index, actual.Credential.Serial, hasUntried, expected.Credential.Serial)
+		if actual := f.GetPeerHello(refusingKey).Credential; actual != expected ||
+			hasUntried != (index == 0) || f.GetPeerHello(types.EdKey{2}).Credential != current {
+			t.Errorf("refusal=%d: serial=%d and has_untried=%t, expected serial=%d for that peer only",
+				index, actual.Credential.Serial, hasUntried, expected.Credential.Serial)
 		}
 	}
 }

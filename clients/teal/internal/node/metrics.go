@@ -41,7 +41,9 @@ func newMetrics(n *Node) *Metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "puddlewick_banned_peers_total", Help: "Peers banned by NET-SCORE-1."}, func() float64 { return float64(n.Host.CountBans()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "puddlewick_banned_peers_total", Help: "Peers banned by NET-SCORE-1."}, func() float64 {
+		return float64(n.Host.CountBans())
+	})
 	metrics := &Metrics{
 		Registry:           registry,
 		finality:           newFinalityMetrics(factory),
@@ -53,12 +55,14 @@ func newMetrics(n *Node) *Metrics {
 		importedBlockBytes: newCounter("puddlewick_imported_block_bytes_total", "Bytes of imported blocks."),
 		importSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "puddlewick_block_import_seconds", Help: "Duration of a block's import.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14)}),
-		gossipMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_gossip_messages_total", Help: "Received gossip messages."}, []string{"topic", "result"}),
+		gossipMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_gossip_messages_total", Help: "Received gossip messages."},
+			[]string{"topic", "result"}),
 	}
 	metrics.omittingSlots = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "puddlewick_omitting_slots_total", Help: "Slots in which a member's proposer omitted queued transfers.",
 	}, []string{"member", "name"})
-	frames := factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_grid_frames_total", Help: "Votes, sums, certificates and requests on links."}, []string{"direction"})
+	frames := factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_grid_frames_total", Help: "Votes, sums, certificates and requests on links."},
+		[]string{"direction"})
 	metrics.sentGridFrames, metrics.receivedGridFrames = frames.WithLabelValues("sent"), frames.WithLabelValues("received")
 	metrics.bannedLinks = newCounter("puddlewick_banned_links_total", "Links and signers banned by GRID-BAN-1.")
 	rounds := factory.NewHistogramVec(prometheus.HistogramOpts{
@@ -186,7 +190,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	participation := n.Votes.GetParticipation()
 	addGauge("puddlewick_voting_stake_ratio", "Share of the weaker set that is not absent.", participation.getVotingRatio(), nil)
 	for member, count := range participation.countByMember() {
-		addGauge("puddlewick_absent_groups", "Absent groups of a member.", float64(count), prometheus.Labels{"member": strconv.FormatUint(member, 10), "name": snapshot.getMemberName(member)})
+		addGauge("puddlewick_absent_groups", "Absent groups of a member.", float64(count),
+			prometheus.Labels{"member": strconv.FormatUint(member, 10), "name": snapshot.getMemberName(member)})
 	}
 	addGauge("puddlewick_round_trip_seconds", "Round trip to two thirds of the stake.", float64(n.segmentLinks.getRoundTripMs())/1000, nil)
 	addGauge("puddlewick_signers", "Attached signers.", float64(len(n.signers.listSessions())), nil)

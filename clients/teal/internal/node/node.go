@@ -74,7 +74,8 @@ func (s *Snapshot) CheckReady() error {
 	if s.IsReady() {
 		return nil
 	}
-	codes := [...]types.Code{syncer.StateSyncing: types.CodeSyncing, syncer.StateDiverged: types.CodeDiverged, syncer.StateUpgradeRequired: types.CodeUpgradeRequired}
+	codes := [...]types.Code{syncer.StateSyncing: types.CodeSyncing, syncer.StateDiverged: types.CodeDiverged,
+		syncer.StateUpgradeRequired: types.CodeUpgradeRequired}
 	return types.Reject("API-READY-1", codes[s.State], "the node's state is %s, expected ready", s.State)
 }
 

@@ -73,7 +73,8 @@ func Open(ctx context.Context, parameters Parameters) (*Node, error) {
 func newNode(parameters Parameters) *Node {
 	n, permitCount := &Node{Parameters: parameters}, (runtime.GOMAXPROCS(0)+coresPerPermit-1)/coresPerPermit
 	n.Identity, n.Chain, n.Gossip = &Identity{node: n, refusingMembers: map[uint64]bool{}}, &ChainService{node: n}, &GossipService{node: n}
-	n.Transfers = &TransferService{n, make(chan struct{}, permitCount), make(chan struct{}, permitCount), lru.New[types.Root, []types.Root](partRootCacheBlocks), history.NewMissVerifier(), make(chan struct{}, 1)}
+	n.Transfers = &TransferService{n, make(chan struct{}, permitCount), make(chan struct{}, permitCount),
+		lru.New[types.Root, []types.Root](partRootCacheBlocks), history.NewMissVerifier(), make(chan struct{}, 1)}
 	n.imports = &importQueue{node: n, finished: make(chan struct{})}
 	n.signers = &signerService{node: n, requestCounts: map[quotaKey]int{}, bannedUntil: map[types.EdKey]time.Time{}}
 	n.roundTrips = &roundTripService{node: n, wake: make(chan struct{}, 1)}

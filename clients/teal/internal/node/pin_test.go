@@ -69,7 +69,8 @@ func TestPrunedPinIsReportedUntilAPeerHasIt(t *testing.T) {
 			slotScheduler.runHalfSlot()
 			slotScheduler.runHalfSlot()
 			slotScheduler.maintenance.Wait()
-			if log := output.String(); strings.Count(log, "no peer has the pinned block") != 1 || !strings.Contains(log, "earliest_slot=16") || strings.Contains(log, "excluded") || !ports.demand.NeedsNewPeer {
+			if log := output.String(); strings.Count(log, "no peer has the pinned block") != 1 ||
+				!strings.Contains(log, "earliest_slot=16") || strings.Contains(log, "excluded") || !ports.demand.NeedsNewPeer {
 				t.Errorf("has_checkpoint=%t: needs_new_peer=%t and log=%q, expected a dial, one error and no exclusion", hasCheckpoint, ports.demand.NeedsNewPeer, log)
 			}
 			ctx, cancel := context.WithCancel(t.Context())

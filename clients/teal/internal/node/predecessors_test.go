@@ -112,7 +112,8 @@ func TestLongSearchDoesNotBlockOtherLargeSubmissions(t *testing.T) {
 	results := make(chan error, 3)
 	go func() { results <- f.Chain.pool.HoldPredecessors(new(pool.Batch), source) }()
 	<-source.started
-	for sender, submitTransfers := range []func(context.Context, types.Transfers) ([]pool.Answer, error){f.Transfers.SubmitWithLongSearch, f.Transfers.SubmitTransfers} {
+	for sender, submitTransfers := range []func(context.Context, types.Transfers) ([]pool.Answer,
+		error){f.Transfers.SubmitWithLongSearch, f.Transfers.SubmitTransfers} {
 		transfers := f.builder.SignSequence(random, slices.Repeat([]uint64{uint64(sender)}, minLargeRequestItems)...)
 		go func() {
 			_, err := submitTransfers(t.Context(), transfers)

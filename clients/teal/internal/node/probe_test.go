@@ -39,7 +39,8 @@ func TestReadyNodeProbesOnlyPossiblyNewerCredentialsInAStall(t *testing.T) {
 		{5, 9, types.CodeUnknownMember, false},
 	} {
 		f.clockSlot.Store(test.clockSlot)
-		if actual := newPeerHandler(f.Node).ShouldProbe(&wire.SignedCredential{Credential: wire.Credential{Member: test.member}}, test.code); actual != test.expected {
+		if actual := newPeerHandler(f.Node).ShouldProbe(&wire.SignedCredential{Credential: wire.Credential{Member: test.member}},
+			test.code); actual != test.expected {
 			t.Errorf("%+v: should_probe=%t", test, actual)
 		}
 	}

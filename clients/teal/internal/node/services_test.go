@@ -54,7 +54,8 @@ func TestVoteIsRelayedWhileTheLedgerIsLocked(t *testing.T) {
 	defer f.Chain.mutex.Unlock()
 	f.Votes.OpenLink(&grid.Origin{Endpoint: link, Period: 1, SentPeriod: 1})
 	signer.inbound <- wire.EncodeFrame(wire.KindRoute, new(wire.SignedRoute))
-	signer.inbound <- wire.EncodeFrame(wire.KindVote, &wire.SubmittedVote{Vote: f.builder.SignPointVote(0, f.builder.SignVote(0, true).Vote.Data), IsCarrier: true})
+	signer.inbound <- wire.EncodeFrame(wire.KindVote,
+		&wire.SubmittedVote{Vote: f.builder.SignPointVote(0, f.builder.SignVote(0, true).Vote.Data), IsCarrier: true})
 	close(signer.inbound)
 	go func() { _ = f.ServeSigner(signer) }()
 	testchain.WaitUntil(t, "the link gets the vote", func() bool { return len(link.kinds) > 0 && <-link.kinds == wire.KindPointVote })

@@ -91,7 +91,8 @@ func startProcess(t *testing.T, environment simulation.Environment) (*process, e
 	if err != nil {
 		return nil, err
 	}
-	p := &process{Environment: environment, signers: map[int]*simulatedSigner{}, links: map[int]*grid.Origin{}, calls: make(chan func()), returned: make(chan struct{})}
+	p := &process{Environment: environment, signers: map[int]*simulatedSigner{},
+		links: map[int]*grid.Origin{}, calls: make(chan func()), returned: make(chan struct{})}
 	go func() {
 		defer close(p.returned)
 		synctest.Test(t, func(*testing.T) { err = p.runBubble(settings) })
@@ -345,7 +346,8 @@ func (s *simulatedSigner) ReadFrame() (uint8, []byte, error) {
 
 func (p *process) HandleSignerConnected(connection int, identity simulation.Signer) {
 	p.call(func() {
-		signer := &simulatedSigner{process: p, connection: connection, entry: wire.PeerEntry{PublicKey: identity.PublicKey, Member: identity.Member}, frames: make(chan simulation.Frame, 1)}
+		signer := &simulatedSigner{process: p, connection: connection,
+			entry: wire.PeerEntry{PublicKey: identity.PublicKey, Member: identity.Member}, frames: make(chan simulation.Frame, 1)}
 		signer.ctx, signer.cancel = context.WithCancel(context.Background())
 		p.signers[connection] = signer
 		go func() {

@@ -192,7 +192,8 @@ func (c *ChainService) checkPin() {
 	}
 	n.ExitOnError(err)
 	if header.ComputeRoot() != n.pin.Root {
-		n.Exit(fmt.Errorf("the finalized checkpoint of epoch=%d is block_root=%#x, expected %#x from --wss-checkpoint (SYNC-PIN-1)", n.pin.Epoch, header.ComputeRoot(), n.pin.Root))
+		n.Exit(fmt.Errorf("the finalized checkpoint of epoch=%d is block_root=%#x, expected %#x from --wss-checkpoint (SYNC-PIN-1)",
+			n.pin.Epoch, header.ComputeRoot(), n.pin.Root))
 	}
 	c.isPinned = true
 	n.ExitOnError(n.store.PutSetting(settingPin, n.pin))

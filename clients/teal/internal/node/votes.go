@@ -83,7 +83,8 @@ func (v *VoteService) performAction(action grid.Action) {
 		v.sendFrame(typed.Origin, typed.Frame)
 	case grid.Ban:
 		n.Metrics.bannedLinks.Inc()
-		n.Logger.Warn("a link or signer is banned (GRID-BAN-1)", "key", fmt.Sprintf("%#x", typed.Origin.Entry.PublicKey), "member", typed.Origin.Entry.Member, "cause", typed.Cause)
+		n.Logger.Warn("a link or signer is banned (GRID-BAN-1)", "key", fmt.Sprintf("%#x", typed.Origin.Entry.PublicKey),
+			"member", typed.Origin.Entry.Member, "cause", typed.Cause)
 		go typed.Origin.Endpoint.Ban(typed.Cause)
 	case grid.LogInvalidVote:
 		n.Logger.Warn("an own node relayed an invalid vote", "key", fmt.Sprintf("%#x", typed.Origin.Entry.PublicKey), "cause", typed.Cause)

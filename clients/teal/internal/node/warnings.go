@@ -102,7 +102,8 @@ func (c *ChainService) logUpgradeWarning() {
 	n, upgrade := c.node, c.chain.GetHeadState().Core.GetUpgrade()
 	isDue := c.upgradeWarning.updateCondition(upgrade.Version > types.LatestVersion, n.GetClockSlot(), int64(n.Network.SlotsPerEpoch))
 	if isDue {
-		n.Logger.Warn("this program lacks a scheduled protocol version: upgrade it (FC-UPGRADE-1)", "version", uint64(upgrade.Version), "epoch", n.Network.GetEpoch(upgrade.Slot))
+		n.Logger.Warn("this program lacks a scheduled protocol version: upgrade it (FC-UPGRADE-1)",
+			"version", uint64(upgrade.Version), "epoch", n.Network.GetEpoch(upgrade.Slot))
 	}
 }
 

@@ -99,7 +99,8 @@ func ParseBootNodes(entries []string) ([]wire.PeerEntry, error) {
 	records := make([]wire.PeerEntry, len(entries))
 	for index, entry := range entries {
 		keyText, address, _ := strings.Cut(strings.TrimSpace(entry), "@")
-		if _, _, err := net.SplitHostPort(address); err != nil || len(address) > 128 || jsontext.ParseFixed(strings.ToLower(keyText), records[index].PublicKey[:]) != nil {
+		if _, _, err := net.SplitHostPort(address); err != nil || len(address) > 128 ||
+			jsontext.ParseFixed(strings.ToLower(keyText), records[index].PublicKey[:]) != nil {
 			return nil, fmt.Errorf("boot node %q, expected 0x<64 hex digits>@host:port", entry)
 		}
 		records[index].PeerAddress = []byte(address)

@@ -100,10 +100,12 @@ func (h *Host) startGossip() (err error) {
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(), pubsub.WithMessageIdFn(computeMessageID),
 		pubsub.WithMaxMessageSize(maxGossipMessageBytes), pubsub.WithMaxControlMessageSize(maxGossipControlBytes), pubsub.WithSeenMessagesTTL(8*h.slotDuration),
 		pubsub.WithFloodPublish(false), pubsub.WithPeerOutboundQueueSize(gossipQueueMessages), pubsub.WithValidateQueueSize(validationQueueMessages),
-		pubsub.WithValidateWorkers(1), pubsub.WithValidateThrottle(maxUnvalidatedMessages), pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(names...)),
+		pubsub.WithValidateWorkers(1), pubsub.WithValidateThrottle(maxUnvalidatedMessages),
+		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(names...)),
 		pubsub.WithAppSpecificRpcInspector(h.inspectRPC), pubsub.WithRawTracer(tracer{h}), pubsub.WithLogger(slog.New(slog.DiscardHandler)),
 		pubsub.WithPeerScore(
-			&pubsub.PeerScoreParams{SkipAtomicValidation: true, AppSpecificScore: getScore, AppSpecificWeight: 1, DecayInterval: time.Minute, DecayToZero: 0.01, SeenMsgTTL: time.Second},
+			&pubsub.PeerScoreParams{SkipAtomicValidation: true, AppSpecificScore: getScore, AppSpecificWeight: 1,
+				DecayInterval: time.Minute, DecayToZero: 0.01, SeenMsgTTL: time.Second},
 			&pubsub.PeerScoreThresholds{SkipAtomicValidation: true, GossipThreshold: -1, PublishThreshold: -2, GraylistThreshold: -3}),
 	)
 	return err

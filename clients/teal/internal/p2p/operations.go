@@ -30,7 +30,8 @@ func (h *Host) validateOperation(from libp2ppeer.ID, data []byte) error {
 	}
 	if !isAuthenticated || quota.failureCount == maxFailedOperationsPerSlot {
 		h.Handler.CountGossip(gossip.TopicOperation, "dropped", len(data))
-		return gossip.Ignore("GOSSIP-OPERATION-6", types.CodeRateLimited, "the peer has left, or %d operations from its member failed in this slot", maxFailedOperationsPerSlot)
+		return gossip.Ignore("GOSSIP-OPERATION-6", types.CodeRateLimited, "the peer has left, or %d operations from its member failed in this slot",
+			maxFailedOperationsPerSlot)
 	}
 	err := h.Handler.ValidateGossip(gossip.TopicOperation, data)
 	if code := types.GetCode(err); gossip.IsIgnored(err) && code != types.CodeDuplicate && code != types.CodeRateLimited {

@@ -124,7 +124,8 @@ func (h *Host) ListPeers() (summaries []PeerSummary) {
 	defer h.mutex.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(h.peers)) {
 		if current := h.peers[id]; current.state == peerAuthenticated {
-			summaries = append(summaries, PeerSummary{id.String(), current.address, string(current.hello.Client), current.getMember(), current.isOutbound, current.hello.HighestVersion})
+			summaries = append(summaries, PeerSummary{id.String(), current.address, string(current.hello.Client),
+				current.getMember(), current.isOutbound, current.hello.HighestVersion})
 		}
 	}
 	return summaries

@@ -65,7 +65,8 @@ func TestProbesAreBounded(t *testing.T) {
 			}
 		}, false},
 	} {
-		host := &Host{Parameters: Parameters{Handler: new(testHandler)}, slotDuration: time.Hour, peers: map[libp2ppeer.ID]*peer{}, probeTimes: lru.New[types.EdKey, time.Time](1)}
+		host := &Host{Parameters: Parameters{Handler: new(testHandler)}, slotDuration: time.Hour,
+			peers: map[libp2ppeer.ID]*peer{}, probeTimes: lru.New[types.EdKey, time.Time](1)}
 		test.prepare(host)
 		if actual := host.mayProbe(&peer{source: source, hello: new(wire.Hello)}, types.CodeUnknownMember); actual != test.isAllowed {
 			t.Errorf("%s: is_allowed=%t, expected %t", name, actual, test.isAllowed)

@@ -85,7 +85,8 @@ func (h *failingHandler) ValidateGossip(string, []byte) error {
 
 func TestFailedOperationsAreLimitedForEachMemberAndSlot(t *testing.T) {
 	handler := new(failingHandler)
-	host := &Host{Parameters: Parameters{Handler: handler, Network: types.NewNetwork(types.Config{SlotDurationMs: 1000}, types.Root{})}, peers: map[libp2ppeer.ID]*peer{}}
+	host := &Host{Parameters: Parameters{Handler: handler, Network: types.NewNetwork(types.Config{SlotDurationMs: 1000}, types.Root{})},
+		peers: map[libp2ppeer.ID]*peer{}}
 	for id, member := range map[libp2ppeer.ID]uint64{"a": 1, "b": 1, "c": 2} {
 		host.peers[id] = &peer{state: peerAuthenticated, hello: &wire.Hello{Credential: wire.SignedCredential{Credential: wire.Credential{Member: member}}}}
 	}

@@ -36,7 +36,8 @@ type securityTransport struct {
 
 func (h *Host) newSecurityTransport(_ protocol.ID, key crypto.PrivKey) (*securityTransport, error) {
 	identity, err := libp2ptls.NewIdentity(key, libp2ptls.WithCertTemplate(&x509.Certificate{
-		SerialNumber: big.NewInt(1), Subject: pkix.Name{SerialNumber: "1"}, NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
+		SerialNumber: big.NewInt(1), Subject: pkix.Name{SerialNumber: "1"}, NotBefore: time.Unix(0, 0),
+		NotAfter: time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
 	}))
 	return &securityTransport{identity, h}, err
 }
@@ -52,7 +53,8 @@ func (t *securityTransport) SecureOutbound(ctx context.Context, socket net.Conn,
 }
 
 // runHandshake accepts any peer if id is empty.
-func (t *securityTransport) runHandshake(ctx context.Context, socket net.Conn, id libp2ppeer.ID, newConnection func(net.Conn, *tls.Config) *tls.Conn) (sec.SecureConn, error) {
+func (t *securityTransport) runHandshake(ctx context.Context, socket net.Conn, id libp2ppeer.ID,
+	newConnection func(net.Conn, *tls.Config) *tls.Conn) (sec.SecureConn, error) {
 	config, verifiedKeys := t.identity.ConfigForPeer(id)
 	config.NextProtos = append([]string{yamux.ID}, config.NextProtos...)
 	secured := &securedConnection{Conn: newConnection(rawsocket.Wrap(socket), config), localID: toPeerID(t.host.ownKey)}

@@ -393,7 +393,8 @@ func (h *Host) checkCredential(current *peer) {
 	case code == types.CodeUnknownMember && h.Handler.IsDeparting(&current.hello.Credential, current.key):
 		h.setPeerState(current, peerDeparting)
 		current.wakeWriters()
-	case (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature) && (current.isOutbound || current.hasPassedProbe) && h.Handler.IsSyncing() &&
+	case (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature) &&
+		(current.isOutbound || current.hasPassedProbe) && h.Handler.IsSyncing() &&
 		!slices.Contains(h.DeniedMembers, current.getMember()):
 		h.setPeerState(current, peerUnverified)
 	case current.state == peerProbed: // A second connection's Hello.

@@ -129,7 +129,8 @@ func (p *Pool) addSenderCandidates(account *types.AccountRecord, batch *Batch, i
 	for _, index := range indices {
 		transfer := batch.transfers.Get(index)
 		competitors := added.findNonce(transfer.GetNonce())
-		if transfer.GetNonce() >= account.GetNonce() && !p.refreshDuplicate(transfer, slot) && len(competitors)+len(list.findNonce(transfer.GetNonce())) < maxCompetitors &&
+		if transfer.GetNonce() >= account.GetNonce() && !p.refreshDuplicate(transfer, slot) &&
+			len(competitors)+len(list.findNonce(transfer.GetNonce())) < maxCompetitors &&
 			!slices.ContainsFunc(competitors, func(other candidate) bool { return other.transfer.HasSameTransfer(transfer) }) {
 			added.entries = append(added.entries, candidate{*transfer, [8]byte(batch.hashes[index][:]), slot})
 		}

@@ -51,7 +51,8 @@ func TestBlockBeginsWithThePreviewedPartsThatAreStillValid(t *testing.T) {
 	}
 	builder.Extend(1, state.Candidates{}, transfers[:types.TransferSize])
 	selected = f.SelectTransfers(draft, builder.State, types.Root{2}, builder.State.Core.GetBlockLimit(&builder.Verifier.Config))
-	if len(selected.PartRoots) != 0 || !slices.Equal(selected.Transfers, transfers[types.TransferSize:]) || !slices.Equal(previewed.Transfers, transfers[:len(previewed.Transfers)]) {
+	if len(selected.PartRoots) != 0 || !slices.Equal(selected.Transfers, transfers[types.TransferSize:]) ||
+		!slices.Equal(previewed.Transfers, transfers[:len(previewed.Transfers)]) {
 		t.Errorf("on another parent, parts=%d and transfers=%d, expected 0 and %d and unchanged previews", len(selected.PartRoots), selected.Transfers.Len(), count-1)
 	}
 }

@@ -30,7 +30,8 @@ type share struct {
 // selectRoundRobin selects transfers in rounds, so that no member starves another (FORWARD-5). It takes at most limit transfers, rounds their number
 // down to a multiple of unit, and appends them to output in ascending order of senders, which is the
 // cheapest to verify and to execute. getSource returns the member and the source of a sender, or a nil source.
-func selectRoundRobin(output types.Transfers, limit, unit int, slot uint64, memberCount int, senders []uint64, getSource func(sender uint64) (uint64, source)) types.Transfers {
+func selectRoundRobin(output types.Transfers, limit, unit int, slot uint64, memberCount int,
+	senders []uint64, getSource func(sender uint64) (uint64, source)) types.Transfers {
 	slices.Sort(senders)
 	senders = slices.Compact(senders)
 	shares, members := make([]share, len(senders)), make([]rotation, memberCount)
@@ -173,7 +174,8 @@ func (p *Pool) ExtendDraft(draft *Draft, parent *state.State, parentRoot types.R
 	draft.Transfers = extended
 	draft.HashRemainder()
 	draft.advanceEnds(parent, oldCount, func(*types.TransferRecord, *types.EdKey) bool { return true })
-	return types.HashedTransfers{Transfers: extended[oldCount*types.TransferSize:], Hashes: draft.Hashes[oldCount:], PartRoots: draft.PartRoots[oldCount/types.PartTransfers:]}
+	return types.HashedTransfers{Transfers: extended[oldCount*types.TransferSize:],
+		Hashes: draft.Hashes[oldCount:], PartRoots: draft.PartRoots[oldCount/types.PartTransfers:]}
 }
 
 // SelectTransfers returns at most limit transfers for a block: the draft as far as it is valid, and then others by FORWARD-5.

@@ -81,7 +81,8 @@ type StatusQuery struct {
 // StartStatusQuery begins a query. notReady is nil while the node is ready, and otherwise the item
 // error of that row.
 func (p *Pool) StartStatusQuery(current *Chain, ids []types.TransferID, notReady error) *StatusQuery {
-	q := &StatusQuery{pool: p, answers: make([]Answer, len(ids)), notReady: notReady, isFinal: make([]bool, len(ids)), head: map[uint64]sequence{}, finalized: map[uint64]sequence{}}
+	q := &StatusQuery{pool: p, answers: make([]Answer, len(ids)), notReady: notReady,
+		isFinal: make([]bool, len(ids)), head: map[uint64]sequence{}, finalized: map[uint64]sequence{}}
 	for index, id := range ids {
 		answer, senderNonce := &q.answers[index], id.GetSenderNonce()
 		answer.ID, q.isFinal[index] = id, IsUsed(current.Finalized, senderNonce)

@@ -43,7 +43,8 @@ func (s *submission) checkCapacity(member, queueLength uint64) error {
 	}
 	count, memberCount := s.count+s.staleCount, s.memberCounts[member]+s.memberStaleCounts[member]
 	if count >= limit || memberCount >= memberLimit {
-		return types.Reject("SUBMIT-9", types.CodePoolFull, "the pool has %d transfers, %d of them of member=%d, expected fewer than %d and %d", count, memberCount, member, limit, memberLimit)
+		return types.Reject("SUBMIT-9", types.CodePoolFull, "the pool has %d transfers, %d of them of member=%d, expected fewer than %d and %d",
+			count, memberCount, member, limit, memberLimit)
 	}
 	return nil
 }

@@ -72,7 +72,8 @@ func checkMembers(genesis *types.Genesis) error {
 		keys[member.PublicKey] = true
 	}
 	if len(keys) == 0 || len(keys) != len(genesis.Members) {
-		return types.Reject("GEN-MEMBER-1", types.CodeInvalidMembers, "members=%d with %d distinct keys, expected at least one member and no shared key", len(genesis.Members), len(keys))
+		return types.Reject("GEN-MEMBER-1", types.CodeInvalidMembers, "members=%d with %d distinct keys, expected at least one member and no shared key",
+			len(genesis.Members), len(keys))
 	}
 	return nil
 }
@@ -87,7 +88,8 @@ func checkGroups(genesis *types.Genesis) error {
 		validatorCount += group.ValidatorCount
 	}
 	if validatorCount == 0 || validatorCount != uint64(len(genesis.Validators)) {
-		return types.Reject("GEN-GROUP-1", types.CodeInvalidGroups, "validator counts sum to %d, expected %d and at least one group", validatorCount, len(genesis.Validators))
+		return types.Reject("GEN-GROUP-1", types.CodeInvalidGroups, "validator counts sum to %d, expected %d and at least one group",
+			validatorCount, len(genesis.Validators))
 	}
 	for index, validator := range genesis.Validators {
 		if !isValidStake(validator.Stake) {

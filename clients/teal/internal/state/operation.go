@@ -83,7 +83,8 @@ func GetOperationNonce(core *types.StateCore, operation *types.Operation) (uint6
 	case !operation.IsConsortium() && core.IsActiveMember(operation.Member):
 		return core.Members[operation.Member].Nonce, nil
 	}
-	return 0, types.Reject("GOV-2", types.CodeWrongAuthority, "kind=%d has member=%d, expected 0 for a consortium kind and an active member otherwise", operation.Kind, operation.Member)
+	return 0, types.Reject("GOV-2", types.CodeWrongAuthority, "kind=%d has member=%d, expected 0 for a consortium kind and an active member otherwise",
+		operation.Kind, operation.Member)
 }
 
 // CheckPayload checks that an operation is well-formed in the latest version (GOSSIP-OPERATION-1).
@@ -123,7 +124,8 @@ func (t *transition) checkOperation(signed *types.SignedOperation) error {
 		return types.Reject("GOV-4", types.CodeOperationExpired, "expiry_slot=%d, expected at least %d", operation.ExpirySlot, slot)
 	}
 	if !t.hasRequiredApprovers(signed) {
-		return types.Reject("GOV-5", types.CodeWrongApprovals, "approvals=%d, expected ascending active members: two thirds of them (from version 2, and of the stake) for a consortium kind, otherwise only member=%d",
+		return types.Reject("GOV-5", types.CodeWrongApprovals,
+			"approvals=%d, expected ascending active members: two thirds of them (from version 2, and of the stake) for a consortium kind, otherwise only member=%d",
 			len(signed.Approvals), operation.Member)
 	}
 	return nil
@@ -324,7 +326,8 @@ func (t *transition) openAccounts(member uint64, payload *types.OpenAccounts) er
 	}
 	allowance := t.getAllowance(member)
 	if count > allowance {
-		return types.Reject("GOV-OPEN-3", types.CodeAllowanceExceeded, "public_keys has %d keys, expected at most the allowance=%d of member=%d", count, allowance, member)
+		return types.Reject("GOV-OPEN-3", types.CodeAllowanceExceeded, "public_keys has %d keys, expected at most the allowance=%d of member=%d",
+			count, allowance, member)
 	}
 	if first+count > types.MaxAccounts {
 		return types.Reject("GOV-OPEN-2", types.CodeRegistryFull, "accounts=%d, expected at most %d", first+count, types.MaxAccounts)
@@ -345,7 +348,8 @@ func (t *transition) rotateAccountKey(member uint64, payload *types.RotateAccoun
 		return err
 	}
 	if account.GetMember() != member {
-		return types.Reject("GOV-ACCOUNTKEY-2", types.CodeNotAccountOwner, "member=%d, expected the owner %d of account=%d", member, account.GetMember(), payload.Account)
+		return types.Reject("GOV-ACCOUNTKEY-2", types.CodeNotAccountOwner, "member=%d, expected the owner %d of account=%d",
+			member, account.GetMember(), payload.Account)
 	}
 	*t.editLoggedAccount(payload.Account).GetKey() = payload.PublicKey
 	return nil
@@ -357,7 +361,8 @@ func (t *transition) revokeCredential(member uint64, payload *types.RevokeCreden
 		return types.Reject("GOV-REVOKE-1", types.CodeAlreadyRevoked, "serial=%d of member=%d is already revoked", payload.Serial, member)
 	}
 	if count := countMatches(t.Core.Revocations, func(other types.Revocation) bool { return other.Member == member }); count >= types.MaxRevocationsPerMember {
-		return types.Reject("GOV-REVOKE-2", types.CodeRegistryFull, "member=%d has revocations=%d, expected fewer than %d", member, count, types.MaxRevocationsPerMember)
+		return types.Reject("GOV-REVOKE-2", types.CodeRegistryFull, "member=%d has revocations=%d, expected fewer than %d",
+			member, count, types.MaxRevocationsPerMember)
 	}
 	core := t.editRegistry()
 	core.Revocations = append(core.Revocations, revocation)

@@ -20,7 +20,8 @@ func (t *transition) changeSet(_ uint64, change *types.ChangeSet) error {
 	}
 	newSet, isSubset := committee.RemoveEntries(sets.Active, change.Removed)
 	if !isSubset || len(change.Removed)+len(change.Added) == 0 {
-		return types.Reject("GOV-SET-3", types.CodeInvalidSetChange, "removed=%v with added=%d groups, expected a non-empty change and ascending ids of active groups", change.Removed, len(change.Added))
+		return types.Reject("GOV-SET-3", types.CodeInvalidSetChange,
+			"removed=%v with added=%d groups, expected a non-empty change and ascending ids of active groups", change.Removed, len(change.Added))
 	}
 	if err := t.checkAddedGroups(change.Added); err != nil {
 		return err
@@ -39,7 +40,8 @@ func (t *transition) changeSet(_ uint64, change *types.ChangeSet) error {
 		newSet = append(newSet, entry)
 	}
 	if len(newSet) == 0 || !t.isTrial && !committee.HoldsTwoThirds(t.signers, newSet) {
-		return types.Reject("GOV-SET-7", types.CodeNewSetNotLive, "signers=%d groups, expected two thirds of the stake of a non-empty new set of %d groups", len(t.signers), len(newSet))
+		return types.Reject("GOV-SET-7", types.CodeNewSetNotLive, "signers=%d groups, expected two thirds of the stake of a non-empty new set of %d groups",
+			len(t.signers), len(newSet))
 	}
 	t.setPending(newSet)
 	for index, group := range change.Added {
@@ -63,13 +65,15 @@ func (t *transition) checkAddedGroups(added []types.NewGroup) error {
 			newKeys[validator.PublicKey] = true
 		}
 		if !isValid {
-			return types.Reject("GOV-SET-3", types.CodeInvalidSetChange, "added[%d] has member=%d and validators=%d, expected an active member, 1..%d validators in all and stakes in 1..2^40",
+			return types.Reject("GOV-SET-3", types.CodeInvalidSetChange,
+				"added[%d] has member=%d and validators=%d, expected an active member, 1..%d validators in all and stakes in 1..2^40",
 				index, group.Member, len(group.Validators), types.MaxNewValidators)
 		}
 	}
 	groupCount, validatorCount := len(t.Core.Groups)+len(added), t.validators.count+uint64(newCount)
 	if groupCount > types.MaxGroups || validatorCount > types.MaxValidators {
-		return types.Reject("GOV-SET-4", types.CodeRegistryFull, "groups=%d and validators=%d, expected at most %d and %d", groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
+		return types.Reject("GOV-SET-4", types.CodeRegistryFull, "groups=%d and validators=%d, expected at most %d and %d",
+			groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
 	}
 	for index := range t.validators.count {
 		delete(newKeys, types.BLSKey(t.validators.getRecord(index, nil)))

@@ -98,7 +98,8 @@ func TestImportReusesTheHashesOfAConfirmedBlockOnlyWhileTheyAreCurrent(t *testin
 			operations = append(operations, drawOperation(builder, random, step))
 		}
 		competitor := builder.Fork().ExtendRandomly(random, 1, 10, true)
-		block := builder.Extend(1, state.Candidates{Certificates: builder.Certify(), Operations: operations}, builder.SignSequence(random, builder.DrawSenders(random, 30)...))
+		block := builder.Extend(1, state.Candidates{Certificates: builder.Certify(), Operations: operations},
+			builder.SignSequence(random, builder.DrawSenders(random, 30)...))
 		applyAndRevert := func(applied *types.SignedBlock, options state.Options) {
 			undo, err := current.ApplyBlock(builder.Verifier, applied, options)
 			testchain.Check(t, err)

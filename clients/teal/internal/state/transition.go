@@ -217,7 +217,8 @@ func (s *State) checkCommitments(header *types.BlockHeader, computeRoot RootFunc
 	expected := *header
 	s.fillSummary(&expected)
 	if expected != *header {
-		return types.Reject("STF-POST-1", types.CodeWrongHeaderSummary, "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %#x, %#x), expected (%d, %d, %#x, %#x)",
+		return types.Reject("STF-POST-1", types.CodeWrongHeaderSummary,
+			"(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %#x, %#x), expected (%d, %d, %#x, %#x)",
 			header.Height, header.JustifiedPosition, header.SetsRoot, header.RecentRootsRoot,
 			expected.Height, expected.JustifiedPosition, expected.SetsRoot, expected.RecentRootsRoot)
 	}

@@ -33,7 +33,8 @@ func (f *fixture) checkStoredCheckpoints() {
 		stored, err := f.store.LoadState(header.StateRoot)
 		testchain.Check(f.t, err)
 		manifest := f.store.GetManifest(header.StateRoot)
-		if root, expected := stored.ComputeRoot(), types.NewStateManifest(&stored.Core, new(stored.ComputeChunkRoots())); root != header.StateRoot || ssz.ComputeRoot(manifest) != ssz.ComputeRoot(expected) {
+		if root, expected := stored.ComputeRoot(), types.NewStateManifest(&stored.Core, new(stored.ComputeChunkRoots())); root != header.StateRoot ||
+			ssz.ComputeRoot(manifest) != ssz.ComputeRoot(expected) {
 			f.t.Fatalf("position=%d: state_root=%x, expected %x and the same manifest", header.Position, root, header.StateRoot)
 		}
 		for index := range manifest.GetChunkCount() {

@@ -142,7 +142,8 @@ func (f *chainFetch) checkSequence(header *types.BlockHeader) error {
 	f.responseSize++
 	isChild := f.last != nil && header.ParentRoot == f.last.ComputeRoot()
 	if f.responseSize > wire.MaxRequestBlocks || !isChild && (f.responseSize > 1 || !slices.Contains(f.locator, header.ParentRoot)) {
-		return types.Reject("REQ-BLOCKS-1", types.CodeWrongParent, "block %d of the response has parent_root=%#x, expected the preceding block or a locator root, and at most %d blocks",
+		return types.Reject("REQ-BLOCKS-1", types.CodeWrongParent,
+			"block %d of the response has parent_root=%#x, expected the preceding block or a locator root, and at most %d blocks",
 			f.responseSize, header.ParentRoot, wire.MaxRequestBlocks)
 	}
 	if !isChild {
@@ -237,7 +238,8 @@ func (f *chainFetch) hasCertifiedTarget(tree *chain.Chain) bool {
 		return true
 	}
 	return slices.ContainsFunc(tree.ListMissingCertified(), func(data types.VoteData) bool {
-		return data.BlockRoot == f.status.Head.ComputeRoot() || data.BlockRoot == f.status.Head.ParentRoot || f.status.Certificate != nil && data == f.status.Certificate.Data
+		return data.BlockRoot == f.status.Head.ComputeRoot() || data.BlockRoot == f.status.Head.ParentRoot ||
+			f.status.Certificate != nil && data == f.status.Certificate.Data
 	})
 }
 

@@ -68,7 +68,8 @@ func TestDownloadUsesPeersThatConnectLater(t *testing.T) {
 	testchain.Check(t, err)
 	defer chainStore.Close()
 	synctest.Test(t, func(t *testing.T) {
-		servers := &chunkServers{t: t, chunks: chunks, bootFailure: make(chan struct{}), statuses: []wire.PeerStatus{{Key: bootKey}}, requested: map[types.EdKey]int{}}
+		servers := &chunkServers{t: t, chunks: chunks, bootFailure: make(chan struct{}),
+			statuses: []wire.PeerStatus{{Key: bootKey}}, requested: map[types.EdKey]int{}}
 		syncer := New(servers, servers, SystemClock{}, chainStore, committee.NewVerifier(types.NewNetwork(types.Config{}, types.Root{})),
 			slog.New(slog.DiscardHandler))
 		result := make(chan []byte)

@@ -25,7 +25,8 @@ func WriteNodeFiles(directory string, genesis []byte, genesisRoot types.Root, se
 		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), data, 0o600), os.Chmod(filepath.Join(directory, name), 0o600))
 	}
 	return &options.Options{
-		NetworkDirectory: directory, DataDirectory: filepath.Join(directory, "data"), NodeKeyFile: filepath.Join(directory, "key"), CredentialFile: filepath.Join(directory, "credential"),
+		NetworkDirectory: directory, DataDirectory: filepath.Join(directory, "data"),
+		NodeKeyFile: filepath.Join(directory, "key"), CredentialFile: filepath.Join(directory, "credential"),
 		ListenAddress: "127.0.0.1", AdvertiseAddress: "127.0.0.1", HTTPAddress: "127.0.0.1", ServeRate: 1 << 20, HTTPRateLimit: 1,
 	}, err
 }

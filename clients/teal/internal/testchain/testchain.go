@@ -90,7 +90,8 @@ func UseGroups(groupCount, memberCount int) func(*types.Genesis) {
 // New returns a builder at the genesis of a network with 8-slot epochs, of version 1 unless edits change that.
 func New(t testing.TB, accountCount int, slotsPerCheckpoint, maxTransfers uint64, edits ...func(*types.Genesis)) *Builder {
 	b := &Builder{t: t, keys: map[types.EdKey]ed25519.PrivateKey{}, genesis: &types.Genesis{Config: types.Config{
-		GenesisTime: 1000, SlotDurationMs: 1000, SlotsPerEpoch: 8, SlotsPerCheckpoint: slotsPerCheckpoint, MaxTransfersPerBlock: maxTransfers, VoteSubnetCount: 2, IsDevelopment: true,
+		GenesisTime: 1000, SlotDurationMs: 1000, SlotsPerEpoch: 8, SlotsPerCheckpoint: slotsPerCheckpoint,
+		MaxTransfersPerBlock: maxTransfers, VoteSubnetCount: 2, IsDevelopment: true,
 	}}}
 	UseGroups(MemberCount, MemberCount)(b.genesis)
 	b.addAccounts(accountCount)
@@ -239,7 +240,8 @@ func (b *Builder) SignOperation(kind uint8, member uint64, payload any) types.Si
 	root := b.Verifier.OperationDomain.ComputeSigningRoot(&signed.Operation)
 	for index, approver := range b.State.Core.Members {
 		if signed.Operation.IsConsortium() || uint64(index) == member {
-			signed.Approvals = append(signed.Approvals, types.Approval{Member: uint64(index), Signature: types.EdSignature(ed25519.Sign(b.keys[approver.PublicKey], root[:]))})
+			signed.Approvals = append(signed.Approvals,
+				types.Approval{Member: uint64(index), Signature: types.EdSignature(ed25519.Sign(b.keys[approver.PublicKey], root[:]))})
 		}
 	}
 	return signed

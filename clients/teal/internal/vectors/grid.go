@@ -49,9 +49,11 @@ func runGrid(in *input) (object, error) {
 	schedule := genesis.state.GetSchedule(&genesis.verifier.Config)
 	r := &gridRunner{committees: map[types.Root]*committee.Committee{schedule.Root: schedule.Committee}, nowMs: genesis.verifier.GetSlotStartMs(0)}
 	r.pool = grid.NewPool(grid.Parameters{
-		Verifier: genesis.verifier, Self: wire.PeerEntry{Member: uint64(in.Member)}, Random: rand.New(rand.NewPCG(0, 0)), GetVoteLimit: new(faults.Injector).GetVoteLimit,
+		Verifier: genesis.verifier, Self: wire.PeerEntry{Member: uint64(in.Member)},
+		Random: rand.New(rand.NewPCG(0, 0)), GetVoteLimit: new(faults.Injector).GetVoteLimit,
 	})
-	r.chain = grid.ChainChanged{IsReady: true, HeadSchedule: schedule, FindCommittee: func(data *types.VoteData) *committee.Committee { return r.committees[data.SetsRoot] }}
+	r.chain = grid.ChainChanged{IsReady: true, HeadSchedule: schedule,
+		FindCommittee: func(data *types.VoteData) *committee.Committee { return r.committees[data.SetsRoot] }}
 	r.handleEvent(r.chain)
 	for index, member := range in.LinkMembers {
 		r.links = append(r.links, &grid.Origin{Entry: wire.PeerEntry{PublicKey: merkle.PackUint(uint64(index + 1)), Member: uint64(member)}, Period: 1})

@@ -59,7 +59,8 @@ func CheckCredential(network *types.Network, core *types.StateCore, signed *Sign
 		return types.Reject("CRED-2", types.CodeCredentialExpired, "expiry_time=%d, expected at least %d", credential.ExpiryTime, nowMs/1000)
 	case !core.IsActiveMember(credential.Member):
 		return types.Reject("CRED-3", types.CodeUnknownMember, "member=%d does not exist or is not active", credential.Member)
-	case edverify.HasSmallOrder(&core.Members[credential.Member].PublicKey) || !edverify.Verify(&core.Members[credential.Member].PublicKey, message[:], &signed.Signature):
+	case edverify.HasSmallOrder(&core.Members[credential.Member].PublicKey) ||
+		!edverify.Verify(&core.Members[credential.Member].PublicKey, message[:], &signed.Signature):
 		return types.Reject("CRED-4", types.CodeBadCredentialSignature, "the signature does not verify under the key of member=%d", credential.Member)
 	case credential.IsRevoked(network.GenesisRoot, core.Revocations):
 		return types.Reject("CRED-5", types.CodeCredentialRevoked, "serial=%d of member=%d, or its key, is revoked", credential.Serial, credential.Member)

@@ -64,7 +64,8 @@ type clientTotals struct {
 func NewSampler(directory *devnetdir.Directory) (*Sampler, error) {
 	options, err := sdk.ReadOptions(directory.GetTokenPath(0), directory.GetAuthorityPath())
 	options.Timeout = metricsTimeout
-	return &Sampler{path: directory.Path, options: options, cpuByInstance: map[string]float64{}, clients: map[string]*clientTotals{}, apiClients: map[string]*sdk.Client{}}, err
+	return &Sampler{path: directory.Path, options: options, cpuByInstance: map[string]float64{},
+		clients: map[string]*clientTotals{}, apiClients: map[string]*sdk.Client{}}, err
 }
 
 // Sample reads every process once, and skips those that are down. It reads the manifest

@@ -275,7 +275,8 @@ func (m *conversion) copyAccounts() error {
 		if m.recordCounts[account.Index] != old.Nonce || m.nextNonces[account.Index] != old.Nonce {
 			canRead, err := m.canReadHistory()
 			if err != nil {
-				return fmt.Errorf("account=%d has %d records for nonce=%d, so a reference was used twice or a record is lost: %w", account.Index, m.recordCounts[account.Index], old.Nonce, err)
+				return fmt.Errorf("account=%d has %d records for nonce=%d, so a reference was used twice or a record is lost: %w",
+					account.Index, m.recordCounts[account.Index], old.Nonce, err)
 			}
 			if canRead {
 				account = storage.Account{Index: account.Index, IsSender: old.IsSender, Member: old.Member, PublicKey: old.PublicKey}
