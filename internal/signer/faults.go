@@ -89,21 +89,21 @@ func (f *faultInjector) stop()                      { f.ticker.Stop() }
 func (f *faultInjector) getClockOffsetMs() int64    { return int64(f.faults.ClockOffsetMs) }
 func (f *faultInjector) getTicks() <-chan time.Time { return f.ticker.C }
 
-func (f *faultInjector) apply(p *process) {
+func (f *faultInjector) applyFaults(p *process) {
 	p.core.SetFaults(f.faults.Faults)
 	for node, l := range p.links {
 		f.failIfBlocked(l, p.config.Nodes[node].PublicKey)
 	}
 }
 
-// reload reads the file again and reports whether it has changed.
-func (f *faultInjector) reload(p *process) bool {
+// reloadFile reads the file again and reports whether it has changed.
+func (f *faultInjector) reloadFile(p *process) bool {
 	isChanged, err := f.readFile()
 	if err != nil {
 		p.logger.Error("keeping the previous faults", "error", err)
 	}
 	if isChanged {
-		f.apply(p)
+		f.applyFaults(p)
 	}
 	return isChanged
 }

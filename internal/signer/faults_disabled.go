@@ -27,8 +27,8 @@ func newFaultInjector(FaultOptions, types.Config) (*faultInjector, error) {
 func (*faultInjector) stop()                            {}
 func (*faultInjector) getClockOffsetMs() int64          { return 0 }
 func (*faultInjector) getTicks() <-chan time.Time       { return nil }
-func (*faultInjector) apply(*process)                   {}
-func (*faultInjector) reload(*process) bool             { return false }
+func (*faultInjector) applyFaults(*process)             {}
+func (*faultInjector) reloadFile(*process) bool         { return false }
 func (*faultInjector) failIfBlocked(*link, types.EdKey) {}
 func (*faultInjector) crashAfterRecord(core.Persist)    {}
 

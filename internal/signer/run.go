@@ -115,7 +115,7 @@ func (p *process) readTime() core.Time {
 func (p *process) runEventLoop(ctx context.Context, stopRequests <-chan struct{}) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	p.faults.apply(p)
+	p.faults.applyFaults(p)
 	for !p.core.IsHandoverComplete() {
 		var actions []core.Action
 		select {
@@ -131,7 +131,7 @@ func (p *process) runEventLoop(ctx context.Context, stopRequests <-chan struct{}
 			actions = p.core.HandleTimer(p.readTime())
 			answer <- p.core.GetStatus()
 		case <-p.faults.getTicks():
-			isChanged := p.faults.reload(p)
+			isChanged := p.faults.reloadFile(p)
 			if isChanged {
 				actions = p.core.HandleTimer(p.readTime())
 			}

@@ -54,7 +54,7 @@ func (Persist) isAction()      {}
 func (LogSignature) isAction() {}
 func (Stop) isAction()         {}
 
-func (c *Core) emit(action Action) { c.actions = append(c.actions, action) }
+func (c *Core) emitAction(action Action) { c.actions = append(c.actions, action) }
 
 // persistForSignature precedes a block or a block vote. A slot's later segments mostly leave the record as it is, and need no fsync.
 func (c *Core) persistForSignature() {
@@ -65,12 +65,12 @@ func (c *Core) persistForSignature() {
 
 func (c *Core) persistRecord(action Persist) {
 	c.storedRecord, action.Record = c.protection.Record, c.protection.Record
-	c.emit(action)
+	c.emitAction(action)
 }
 
 func (c *Core) sendMessage(message direct.Message, recipients ...*connection) {
 	if len(recipients) > 0 {
-		c.emit(Send{Nodes: listNodeIndices(recipients), Message: message})
+		c.emitAction(Send{Nodes: listNodeIndices(recipients), Message: message})
 	}
 }
 

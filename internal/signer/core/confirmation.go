@@ -33,7 +33,7 @@ func (c *Core) startConfirmation(p *proposal, block *types.Proposal, builder *co
 		return
 	}
 	p.pendingConfirmers = filterConnections(c.connections, func(other *connection) bool { return other.list != builder.list && c.isUsable(other) })
-	waitMs := c.schedule.scale(segmentConfirmationMs)
+	waitMs := c.schedule.scaleDuration(segmentConfirmationMs)
 	// Confirmers in other sites take two more round trips to fetch parts, and a backup can replace a wrong segment.
 	if p.isInitial() && (hasAllParts(block) || c.schedule.segmentLimit == 1 || builder.hasBuiltMismatch) {
 		waitMs = c.slotMs / 6
@@ -98,7 +98,7 @@ func (c *Core) advanceConfirmation(p *proposal) {
 	}
 	c.proposal = nil
 	header := &p.block.Manifest.Block.Header
-	if !p.isInitial() && c.isPastVoteDeadline(header.Position) {
+	if !p.isInitial() && !c.canReachVoters(header.Position) {
 		return // The next slot's builder would wait for its certificate.
 	}
 	isAllowed := c.protection.RecordBlock(protection.BlockID{Position: header.Position, Root: p.root}, header.ParentRoot)
@@ -126,7 +126,7 @@ func (c *Core) advanceConfirmation(p *proposal) {
 func (c *Core) signBlock(proposed types.Proposal, witnesses []*connection) *types.Proposal {
 	block := &proposed.Manifest.Block
 	block.Signature = types.SignBLS(c.config.Key, block.Header, c.config.GenesisRoot)
-	c.emit(LogSignature{Header: new(block.SignedHeader()), Nodes: listNodeIndices(witnesses)})
+	c.emitAction(LogSignature{Header: new(block.SignedHeader()), Nodes: listNodeIndices(witnesses)})
 	return &proposed
 }
 

@@ -73,7 +73,7 @@ func (c *Core) openConnection(list *failoverList, entryIndex int) *connection {
 	conn := &connection{node: list.nodes[entryIndex], list: list, entryIndex: entryIndex, startTimeMs: c.now.MonotonicMs}
 	c.connections = append(c.connections, conn)
 	c.sortConnections()
-	c.emit(Dial{Node: conn.node})
+	c.emitAction(Dial{Node: conn.node})
 	return conn
 }
 
@@ -143,7 +143,7 @@ func (c *Core) sendDueSignerStatuses() {
 }
 
 func (c *Core) closeConnection(conn *connection) {
-	c.emit(Close{Node: conn.node})
+	c.emitAction(Close{Node: conn.node})
 	c.removeConnection(conn)
 }
 

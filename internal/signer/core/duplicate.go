@@ -37,6 +37,6 @@ func (c *Core) handleObservedVote(conn *connection, observed *types.PointVote) e
 	c.logger.Error("SIGNER-DUPLICATE-1: a node reports a valid vote that this process did not sign",
 		"node", c.describeNode(conn), "slot", signed.Vote.Data.Position.GetSlot())
 	c.isStopped = true
-	c.emit(Stop{Vote: signed})
+	c.emitAction(Stop{Vote: signed})
 	return nil
 }

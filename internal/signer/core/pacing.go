@@ -98,7 +98,7 @@ func listCertifiers(connections []*connection, block protection.BlockID) []*conn
 func (c *Core) getBlockRoundMs() int64 {
 	samples := slices.Sorted(slices.Values(c.pacing.blockRoundsMs))
 	if len(samples) == 0 {
-		return c.schedule.scale(initialBlockRoundMs)
+		return c.schedule.scaleDuration(initialBlockRoundMs)
 	}
 	return samples[min(len(samples)-1, blockRoundSampleCount-2)]
 }
@@ -107,7 +107,7 @@ func (c *Core) getLatestBlockRoundMs() int64 {
 	if samples := c.pacing.blockRoundsMs; len(samples) > 0 {
 		return samples[len(samples)-1]
 	}
-	return c.schedule.scale(initialBlockRoundMs)
+	return c.schedule.scaleDuration(initialBlockRoundMs)
 }
 
 // getFinalizeRoundMs returns T of SEGMENT-PACE-1, or false before its first sample.
@@ -167,6 +167,6 @@ func (c *Core) isImporting(isMatch func(types.Position) bool) bool {
 	return slices.ContainsFunc(c.listUsableConnections(), func(conn *connection) bool {
 		importing := conn.segmentStatus.ImportingPosition
 		return importing.IsAfter(c.protection.LastVote.Position) && isMatch(importing) &&
-			!c.hasReached(conn.segmentStatusTimeMs+c.schedule.scale(importingLifetimeMs))
+			!c.hasReached(conn.segmentStatusTimeMs+c.schedule.scaleDuration(importingLifetimeMs))
 	})
 }

@@ -29,7 +29,7 @@ type schedule struct {
 	genesisMs, slot int64
 }
 
-func (s schedule) scale(durationMs int64) int64 {
+func (s schedule) scaleDuration(durationMs int64) int64 {
 	return durationMs * min(s.intervalMs, types.DefaultSegmentIntervalMs) / types.DefaultSegmentIntervalMs
 }
 

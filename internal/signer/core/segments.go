@@ -90,7 +90,7 @@ func (c *Core) getRequestDeadlineMs(position types.Position) int64 {
 		roundMs = c.pacing.highest.timeMs - c.publication.arrivalMs
 	}
 	finalizeRoundMs, _ := c.getFinalizeRoundMs()
-	return c.getSlotEndMs(position) - max(roundMs, c.schedule.scale(voteMarginMs+minBuildMs)+3*max(roundMs-finalizeRoundMs, 0)/2)
+	return c.getSlotEndMs(position) - max(roundMs, c.schedule.scaleDuration(voteMarginMs+minBuildMs)+3*max(roundMs-finalizeRoundMs, 0)/2)
 }
 
 // isSegmentDue reports whether the pacing delay and the interval allow the request of plan. The slowest transfers
@@ -112,7 +112,7 @@ func (c *Core) isSegmentDue(plan segmentPlan) bool {
 		return false
 	}
 	dueMs := max(nextIntervalMs, arrivalMs+(slotEndMs-arrivalMs)/gapCount)
-	return c.hasReached(min(dueMs, c.getRequestDeadlineMs(plan.position)-c.schedule.scale(minBuildMs)))
+	return c.hasReached(min(dueMs, c.getRequestDeadlineMs(plan.position)-c.schedule.scaleDuration(minBuildMs)))
 }
 
 // getUsedIntervalIndex returns the interval in which p's block has just arrived. The peers' clock can step back by
@@ -130,7 +130,7 @@ func (c *Core) requestSegment(p *proposal) {
 	p.unanswered = filterConnections(p.unanswered, c.isUsable)
 	// Without a further segment the next initial one is as large as the last, so long rounds would stay long.
 	timeoutMs := max(c.getRequestDeadlineMs(p.plan.position), c.getSlotEndMs(p.plan.position)-c.slotMs/4) - c.now.MonotonicMs
-	if len(p.unanswered) > 0 || len(p.asked) == maxSegmentBuilderCount || timeoutMs <= 0 || !c.isSegmentDue(p.plan) {
+	if len(p.unanswered) > 0 || len(p.asked) == maxSegmentBuilderCount || timeoutMs <= 0 || !c.canReachVoters(p.plan.position) || !c.isSegmentDue(p.plan) {
 		return
 	}
 	eligible := filterConnections(listCertifiers(c.listUsableConnections(), p.plan.parent), func(conn *connection) bool {
@@ -162,7 +162,7 @@ func (c *Core) isVoteTimely(header *types.BlockHeader) bool {
 	if position.IsInitial() {
 		return true
 	}
-	if c.isPastVoteDeadline(position) {
+	if c.now.MonotonicMs >= c.getVoteDeadlineMs(position) {
 		return false
 	}
 	if !isViewChange(position) {
@@ -172,8 +172,14 @@ func (c *Core) isVoteTimely(header *types.BlockHeader) bool {
 	return c.pacing.highest.Root == header.ParentRoot && c.hasReached(timeoutMs) && !c.isImportPending(position)
 }
 
-func (c *Core) isPastVoteDeadline(position types.Position) bool {
-	return c.now.MonotonicMs >= c.getSlotEndMs(position)-c.schedule.scale(voteMarginMs)
+func (c *Core) getVoteDeadlineMs(position types.Position) int64 {
+	return c.getSlotEndMs(position) - c.schedule.scaleDuration(voteMarginMs)
+}
+
+// canReachVoters reports whether a segment that is signed now can be imported before its vote deadline. The spread
+// crosses the network once, and a block round at least twice (SEGMENT-PROPOSE-1).
+func (c *Core) canReachVoters(position types.Position) bool {
+	return c.now.MonotonicMs+c.getBlockRoundMs()/2 < c.getVoteDeadlineMs(position)
 }
 
 // isImportPending reports whether a node is still receiving a block that the view change at position would orphan.
@@ -184,7 +190,7 @@ func (c *Core) isImportPending(position types.Position) bool {
 // getLockDeadlineMs returns the time after which the next proposer may lack the certificate of the
 // block at position, so that a lock on it would refuse the next block (SIGNER-LOCK-1, SEGMENT-VOTE-1).
 func (c *Core) getLockDeadlineMs(position types.Position) int64 {
-	slotEndMs, graceMs := c.getSlotEndMs(position), c.schedule.scale(lockGraceMs)
+	slotEndMs, graceMs := c.getSlotEndMs(position), c.schedule.scaleDuration(lockGraceMs)
 	switch {
 	case !position.IsInitial():
 		return slotEndMs + graceMs

@@ -257,6 +257,17 @@ func TestSegmentOnAnotherParentIsNotSigned(t *testing.T) {
 	h.requireSigned(h.extendHeadAt(0, 2), true)
 }
 
+func TestSegmentThatCannotReachTheVotersIsNotSigned(t *testing.T) {
+	const deadlineMs = testSlotMs - voteMarginMs - testRoundMs/2
+	for offsetMs, expected := range map[int64]bool{deadlineMs - 1: true, deadlineMs: false} {
+		h := newStreamingHarness(t, testRoundMs, streamingSlot)
+		h.finalizeBlock(h.extendHeadAt(0, 1))
+		h.advanceTo(streamingSlot, offsetMs)
+		h.answerRequest(0, h.extendHeadAt(0, 2))
+		h.requireSigned(h.extendHeadAt(0, 2), expected)
+	}
+}
+
 func TestLateSegmentGetsNoVote(t *testing.T) {
 	for offsetMs, expected := range map[int64]bool{testSlotMs - voteMarginMs - 1: true, testSlotMs - voteMarginMs: false} {
 		h := newStreamingHarness(t, testRoundMs)

@@ -79,7 +79,8 @@ func (c *Core) explainMissingVote() string {
 		return fmt.Sprintf("SIGNER-CLOCK-3: the signers of over a third of the stake were more than 8 slots behind clock_slot=%d; check this clock and theirs",
 			c.clockSlot)
 	case !c.isClockConfirmed():
-		return fmt.Sprintf("SIGNER-CLOCK-2: clock_slot=%d is far past the head's slot=%d, and too little stake has confirmed it; check the clock, or wait for more members", c.clockSlot, head.Position.GetSlot())
+		return fmt.Sprintf("SIGNER-CLOCK-2: clock_slot=%d is far past the head's slot=%d, and too little stake has confirmed it; "+
+			"check the clock, or wait for more members", c.clockSlot, head.Position.GetSlot())
 	case !c.isFenced && c.isRoundTripPending(usable):
 		return "SIGNER-FENCE-1: waiting until members with over a third of the stake have confirmed the nodes' clocks; check those clocks and the nodes' peers"
 	case !c.isFenced:

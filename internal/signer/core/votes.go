@@ -107,7 +107,7 @@ func (c *Core) signVote(vote types.Vote, header *types.BlockHeader, witnesses []
 	if err != nil {
 		panic(fmt.Sprintf("compress a new signature: %v", err))
 	}
-	c.emit(LogSignature{Vote: &signed, VotedHeader: header, Nodes: listNodeIndices(witnesses)})
+	c.emitAction(LogSignature{Vote: &signed, VotedHeader: header, Nodes: listNodeIndices(witnesses)})
 	c.logger.Debug("signed vote", "slot", vote.Data.GetBlockPosition().GetSlot(), "is_finalize", vote.Data.IsFinalize(),
 		"source_slot", vote.Data.Source.Position.GetSlot(), "commit", vote.Commit)
 	return &signedVote{PointVote: uncompressed}

@@ -138,7 +138,8 @@ func TestFailedWriteIsPermanent(t *testing.T) {
 }
 
 func TestSignatureLogRemovesOnlyIncompleteLastLine(t *testing.T) {
-	const line = `{"time_ms":"5","kind":"vote","group_id":"7","slot":"9","position":"9","message":"0x01","nodes":["0x0300000000000000000000000000000000000000000000000000000000000000"]}` + "\n"
+	const line = `{"time_ms":"5","kind":"vote","group_id":"7","slot":"9","position":"9","message":"0x01",` +
+		`"nodes":["0x0300000000000000000000000000000000000000000000000000000000000000"]}` + "\n"
 	for _, tail := range []string{"", line[:1], line[:40], line[:len(line)-1], "\x00\x00" + line[2:30], line[:3] + "\x00\x00"} {
 		for _, complete := range []string{"", line} {
 			path := filepath.Join(t.TempDir(), "log")
