@@ -190,3 +190,7 @@ We did not measure whether the repeated route helped.
 - **One slow proposer** in 33 slots decides the p99.
 - **A split vote** costs the rest of a slot, since after a site's loss a quorum needs 95% of the survivors.
 - **Cold links.** With ordinary packets, a link's first large copy takes half a second. Only one earlier run had that MTU.
+
+## Cut pushes and orphaned transfers
+
+**The question:** with SEGMENT-STATUS-2 and the resending of orphaned transfers, which waits remain when a site is lost in a burst on 600 nodes?
