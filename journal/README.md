@@ -5,7 +5,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | Subject | Entries |
 |---|---|
 | Protocol | [State, header and receipts](state-and-receipts.md), [votes, routes and the direct port](wire-design.md), [version 2](version-2-design.md), [broadcasting large blocks](block-broadcast.md), [spreading them between sites](block-spread.md), [previews](previews.md), [three vote paths](vote-path-comparison.md), [model check](model-check.md), [what reviews and independent writing found](spec-reviews.md) |
-| Version 3 | [Positions](positions-type.md), [the window of references](reference-window.md), [the outbox on it](outbox-ledger.md), [segments in the SDK](sdk-positions.md), [slow groups](slow-groups.md), [the header check](segment-header-check.md), [the model](model-of-segments.md), [SHA-256 after vector code](sha256-vector-state.md), [scenario sites](scenario-sites.md), [segments](segments.md), [their cost](segment-cost.md), [in three sites](segments-in-three-sites.md), [where the time goes](where-the-time-goes.md), [failover](failover.md), [recent proofs](recent-proofs.md), [bank latency](bank-latency.md), [scenario segments](scenario-segments.md) |
+| Version 3 | [Positions](positions-type.md), [the window of references](reference-window.md), [the outbox on it](outbox-ledger.md), [segments in the SDK](sdk-positions.md), [slow groups](slow-groups.md), [the header check](segment-header-check.md), [the model](model-of-segments.md), [SHA-256 after vector code](sha256-vector-state.md), [scenario sites](scenario-sites.md), [segments](segments.md), [their cost](segment-cost.md), [in three sites](segments-in-three-sites.md), [where the time goes](where-the-time-goes.md), [without tracing](three-sites-without-tracing.md), [failover](failover.md), [recent proofs](recent-proofs.md), [bank latency](bank-latency.md), [scenario segments](scenario-segments.md) |
 | Signer | [Group keys](group-keys.md), [record](signer-record.md), [failover](signer-failover.md), [cost](signer-cost.md), [clocks](signer-clocks.md), [stopping](signer-handover.md), [checking the view changes](view-change-model.md), [review](signer-and-outbox-review.md) |
 | heron | [State](heron-state.md), [store](heron-store.md), [Ed25519](heron-ed25519.md), [network](heron-network.md), [memory](heron-memory.md), [runtime](heron-runtime.md), [CPU](heron-cpu.md), [vote grid](heron-vote-grid.md), [planted bugs](heron-planted-bugs.md), [dirty vector registers](heron-dirty-vector-registers.md), [ledger](heron-ledger.md), [segments](heron-segments.md), [streaming](heron-streaming.md), [snapshots](heron-snapshots.md), [syncer](heron-syncer.md), [capacity](heron-capacity.md) |
 | coot | [State and import](coot-state-and-import.md), [store and memory](coot-store.md), [network](coot-network.md), [version 2 and overload](coot-version-2.md), [CPU and memory](coot-cpu-and-memory.md), [planted bugs](coot-planted-bugs.md), [version 3](coot-version-3.md), [segments](coot-segments.md), [joins and high loads](coot-load-and-joins.md) |

@@ -140,7 +140,7 @@ At `e1ba8dd5` the p99 was 4.53, 3.54 and 8.33 s, on the most contended hosts so 
 
 **Its slowest transfers met an ignored route.** A view change had recorded who was missing, which made another group a possible proposer. That group published its route 170 ms after the block was signed. A node that has not imported the block ignores such a route, gossip does not deliver it again, and a node asks only for the next slot's. Of 42 nodes with transfers, 38 forwarded to that backup within a second, two after 3 and 5 s, and two never. So those two banks missed a whole slot. Without them the p99 was 5.96 s. The signer now repeats a late route once.
 
-## The final run
+## Every target in one deployment
 
 **The question:** with that repetition, what are the figures for the steady load, three losses with and without a burst, and the file?
 
@@ -184,13 +184,34 @@ The hosts' time was 21% computing, 7% system calls, 16% tunnels, 10% stolen, 3% 
 
 We did not measure whether the repeated route helped.
 
+## Cut pushes and orphaned transfers
+
+**The question:** with SEGMENT-STATUS-2 and the resending of orphaned transfers, which waits remain when a site is lost in a burst on 600 nodes?
+
+At `3dc5b86d`, with 6 to 11% of the CPU time stolen (36 to 52% on the worst host), 12 steady slots had a p99 of 0.95 s. **The minutes from the three losses had 2.92, 2.26 and 3.65 s,** and the slowest transfer took 4.4 s. Every promise held. The first and third losses each took two of the burst's proposers. No vote was split, and no bank missed a backup's slot. But no push was cut midway, so that fix was not exercised.
+
+| The slowest transfers: from the last build before a lost proposer's slot | s |
+|---|---|
+| The rest of that slot | 1.08 |
+| The first backup signs its view change, in its first turn | 0.73 |
+| That is certified, and the backlog is signed | 0.62 |
+| The backlog is finalized. The median node imports it after 0.7 s, and 90% after 1.2 s | 1.44 |
+
+**A burst's p99 is the gap at the slot's end,** with or without a loss. Where the cycle exceeded 500 ms, the last request came 4.7 to 5.1 s into the slot, and its certificate after the deadline of about 5.25 s. So the next build followed 0.9 to 1.3 s later. That initial segment had 3,000 to 4,000 transfers on a new builder's links, and took 0.7 to 1.0 s. Such slots had a p99 of 1.9 to 2.3 s; one with a cycle of 390 ms had 1.27. We built none of these remedies:
+
+| Option | Computed effect |
+|---|---|
+| Spread the segments so that the last is at the deadline | In a model fitted to these cycles, the median gap falls by 150 ms and its 90th percentile rises by 250: one late certificate then loses a longer cycle |
+| A deadline of `slot_end - 125 ms - (r - T)` | One more segment in five of eight slots, whose quorum would come at about the limit for votes. A miss costs 500 ms |
+| A last segment of only the 1,024 oldest transfers, until about 5.55 s | About 0.3 s. `SegmentRequest` would need a limit, in all three clients |
+
+We had expected the first to work, until we ran the model.
+
+**A site that returns is short of CPU time for 25 to 45 s,** since 15 nodes on four cores import the missed minute. Up to 109 nodes had not caught up after four slots and returned to syncing. Two proposers there stopped after their initial segment, which cost 2.1 s at most. On two hosts, one slow and one contended, most nodes stayed seconds behind for minutes after a burst.
+
 ## What stands in the way
 
 - **Crossings.** A segment is final 345 ms after its signature, against 125. Each round waits about 75 ms for the member's own votes from other sites.
 - **One slow proposer** in 33 slots decides the p99.
 - **A split vote** costs the rest of a slot, since after a site's loss a quorum needs 95% of the survivors.
 - **Cold links.** With ordinary packets, a link's first large copy takes half a second. Only one earlier run had that MTU.
-
-## Cut pushes and orphaned transfers
-
-**The question:** with SEGMENT-STATUS-2 and the resending of orphaned transfers, which waits remain when a site is lost in a burst on 600 nodes?
