@@ -1,6 +1,28 @@
 # Design journal
 
-One file for each key decision: the problem, the options with their numbers, what failed, and the wrong guesses. Figures here are those of their day; [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+Each entry records one design decision: the problem, the options with their numbers, what failed, and the wrong guesses. Its figures are those of its day; [the benchmarks](../docs/benchmarks.md) have the current ones. [Bugs](bugs.md) has a file for each bug that was found.
+
+## The key decisions
+
+Read these first, in this order.
+
+| Question | Decision | Entry |
+|---|---|---|
+| How can 20,000 validators vote on every block? | A signer signs once with the sum of its group's keys, so 600 messages carry all votes. | [Group keys](group-keys.md) |
+| How are those votes added up? | Members add their own, and rotating collectors add the members' sums. No particular node is needed. | [Three vote paths](vote-path-comparison.md) |
+| Must a payment wait for an epoch? | No. A second vote finalizes each block, and epoch finality stays underneath for slow networks. | [Version 2](version-2-design.md) |
+| Must it wait for a 6 s slot? | No. The slot's block is streamed in segments, because shorter slots overloaded the nodes. | [Segments](segments.md), [their cost](segment-cost.md), [where the time goes](where-the-time-goes.md) |
+| What does a failed proposer cost? | A second or two, since backups continue its block. | [Failover](failover.md) |
+| What happens when CPU time runs out? | Proposers make fewer segments, down to one a slot. | [Overload](overload.md) |
+| How do transfers reach a block? | They go directly to the next proposers, because gossip does not fit 600 nodes. Large blocks are pulled in parts. | [Wire design](wire-design.md), [large blocks](block-broadcast.md) |
+| What keeps a signer from signing twice? | Its record on disk and a fence at its start, each without the other. | [The record](signer-record.md), [clocks](signer-clocks.md), [model check](model-check.md) |
+| What keeps a payment from being made twice? | The ledger decides each UETR once. Proving its absence before sending raced, and failed in a stall. | [The window of references](reference-window.md), [the outbox on it](outbox-ledger.md) |
+| Why need a bank not trust its node? | It proves each result, and reads whole blocks so that none can be omitted. | [Receipts](state-and-receipts.md), [the feed](proved-feed.md), [recent proofs](recent-proofs.md) |
+| How do two banks agree on an instant payment? | The payer asks first, and the outcome depends only on the message and the finalized chain. | [Instant payments](instant-payments.md) |
+| Where do years of history go? | Into static files that verify against the genesis, so that nodes can prune. | [The archive](archive.md) |
+| How do we know that it works? | A checker that shares no code with a client tests recorded histories under faults. | [History checker](history-checker.md), [independent check](independent-check.md) |
+
+## All entries
 
 | Subject | Entries |
 |---|---|
@@ -13,7 +35,3 @@ One file for each key decision: the problem, the options with their numbers, wha
 | Banks and operators | [Outbox](outbox.md), [its file](outbox-store.md), [its delivery loop](outbox-delivery.md), [node failover](node-failover.md), [proved feed](proved-feed.md), [recent proofs](recent-proofs.md), [an hour's load](soak.md), [commands at scale](bank-commands-at-scale.md), [gateway](gateway.md), [instant payments](instant-payments.md), [its peers](gateway-peers.md), [its balances](gateway-balances.md), [its policy and configuration](gateway-policy.md), [payment files](payment-files.md), [dashboard](dashboard.md), [monitoring](monitoring.md), [credentials and drafts](credentials-and-drafts.md), [devnet processes](devnet-processes.md), [review of the tools](operator-review.md) |
 | Testing | [Vectors](reference-vectors.md), [oracles for version 2](version-2-oracles.md), [conformance](conformance.md), [differential fuzzing](differential-fuzzing.md), [simulation](simulation.md), [scenario runner](scenario-runner.md), [history checker](history-checker.md), [fault campaigns](fault-campaigns.md), [independent check](independent-check.md) |
 | Speed | [Version 2 at full size](version-2-measurements.md), [figures of 0.1.0](figures-0.1.0.md), [of 0.2.0 and 0.3.0](figures-0.2.0.md), [baseline](baseline.md), [the full network](full-network.md), [overload](overload.md), [the same in version 1](overload-version-1.md), [epoch writes](epoch-writes.md), [capacity](capacity.md), [growth](growth.md), [the archive](archive.md), [audits](audit-speed.md), [CometBFT](peer-comparison.md), [load generator](load-generator.md) |
-
-## Bugs
-
-[bugs.md](bugs.md) lists every bug that was found, with a file for each.

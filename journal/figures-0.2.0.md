@@ -88,7 +88,7 @@ Release 0.2.0 (`e735fb4`) and `b4281fdc` alternated three times on an idle machi
 | p99 to finality, s | 7.87, 7.86, 12.95 | 7.87, 8.01, 7.82 |
 | CPU ms a slot, median | 95 / 91 / 92 | 96 / 93 / 97 |
 
-The load generator turns off the outbox's check before each submission, which delays acknowledgements by up to a slot ([bug 105](bug-105-two-sending-accounts.md#cost)). Most other costs are waits and refusals during faults; [the changelog](../CHANGELOG.md) lists them.
+The load generator turns off the outbox's check before each submission, which delays acknowledgements by up to a slot ([bug 105](bug-105-two-sending-accounts.md)). Most other costs are waits and refusals during faults; [the changelog](../CHANGELOG.md) lists them.
 
 ## Long stalls in 0.3.0
 

@@ -41,7 +41,7 @@ func appendCanonicalForm(output []byte, element *xmlElement) []byte {
 	return append(output, 1)
 }
 
-// deriveUETR returns the UETR of a transaction that has none (docs/bank/payment-files.md). sender is
+// deriveUETR returns the UETR of a transaction that has none (docs/implementer/payment-encodings.md). sender is
 // the message's identifier, not the account, so that another mapping cannot make a new payment of it.
 func deriveUETR(sender, date, messageID string, details *Details) (UETR, error) {
 	if date == "" || messageID == "" || details.InstructionID+details.EndToEndID+details.TransactionID == "" {

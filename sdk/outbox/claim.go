@@ -12,7 +12,7 @@ import (
 )
 
 // A time limit leaves no room for a tag, so such a payment is queued behind its claim: a transfer of 0 to the sender's
-// own account that carries the tag (docs/bank/payment-files.md). Every outbox derives the same UETR for it, and
+// own account that carries the tag (docs/implementer/payment-encodings.md). Every outbox derives the same UETR for it, and
 // an account uses a UETR once. So the chain has one claim, which tells whose payment the later transfer is.
 // It is derived directly before its payment, with that one's stamp, so the payment is unchecked whenever the claim is.
 // Claims stay on the chain, so the derivation may not change.

@@ -16,7 +16,7 @@ import (
 )
 
 // A payment with a digest and without an expiry carries a tag in its transfer's expiry_slot, so that another
-// outbox can compare business details (docs/bank/payment-files.md). From the most significant bit, a tag has
+// outbox can compare business details (docs/implementer/payment-encodings.md). From the most significant bit, a tag has
 // the bits 10, which put it beyond any slot, 24 bits that identify the tagKey, and macBits of a MAC.
 // Tags stay on the chain, so neither this layout nor the derivation may change.
 const (

@@ -52,7 +52,7 @@ func TestDigestDistinguishesPaymentsWithOneUETR(t *testing.T) {
 	})
 }
 
-// The expected value follows docs/bank/payment-files.md. Finalized transfers have such tags.
+// The expected value follows docs/implementer/payment-encodings.md. Finalized transfers have such tags.
 func TestTagHasDocumentedValue(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(f *fixture) {

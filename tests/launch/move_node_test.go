@@ -8,7 +8,7 @@ import (
 	"puddlewick.example/puddlewick/tests/launch/consortium"
 )
 
-// The steps are those of "Moving a node" in docs/operator/runbooks.md.
+// The steps are those of "Moving a node" in docs/operator/maintenance.md.
 func TestMovedNodeServesEverySignerAgain(t *testing.T) {
 	c := consortium.Launch(t, consortium.Options{NodeCounts: []int{3, 1, 1, 1}})
 	member, port := c.Members[0], c.ReservePort()

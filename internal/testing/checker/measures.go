@@ -23,7 +23,7 @@ func (w window) containsSlot(slot uint64) bool    { return w.fromSlot <= slot &&
 func (w window) overlaps(fromMs, toMs int64) bool { return fromMs < w.toMs && w.fromMs <= toMs }
 
 // getMeasures returns the functions that an expectation can bound. One returns NaN
-// if the run has nothing for it to measure. docs/operator/scenarios.md defines each.
+// if the run has nothing for it to measure. docs/implementer/scenario-reference.md defines each.
 func getMeasures() map[string]func(*audit, window) float64 {
 	measures := map[string]func(*audit, window) float64{
 		"block_share":                 (*audit).measureBlockShare,

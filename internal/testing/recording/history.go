@@ -138,7 +138,7 @@ const (
 // Includes reports whether p selects the single process other.
 func (p Process) Includes(other Process) bool { return p == other || p == ProcessBoth }
 
-// Action is a kind of fault. docs/operator/scenarios.md describes each.
+// Action is a kind of fault. docs/implementer/scenario-reference.md describes each.
 type Action string
 
 // The values of Action.
