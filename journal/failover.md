@@ -15,6 +15,7 @@
 | One late certificate | R was the longest of four rounds, so backups skipped their turns just after a loss | The second longest, and half of the bound at a slot's start | View changes at 0.7 to 0.9 s into a burst's slot, from 1.5 to 3.0 s |
 | A push that was cut | A pushed segment is not gossiped, and only its builder fell back to gossip. With that one cut off, 14 of 34 nodes lacked the segment for over 1.1 s, a backup split the votes, and the slot was lost. On 600 nodes 73 survivors had it | Every holder announces a segment that gets no certificate (SEGMENT-STATUS-2) | With the next row, 29 flaps on 48 nodes: p99 4.95 and 3.43 s, then 2.20, 1.36 and 2.04; slowest 7.9, then 3.2 s |
 | A failed forwarding connection | It was dialled again after 1 to 2 s, and transfers missed 7 segments | After at most two intervals | |
+| A segment that was signed too late | A slow proposer signed 141 ms before its slot's end, and got 28 of 600 votes. The next builder waited 500 ms for that certificate | Sign only while over R / 2 of the time for votes remains | Not measured alone; computed 0.5 s for that slot's last transfers |
 | Orphaned transfers | heron counted them as sent, so 965 missed a backup's whole slot on 600 nodes (inferred from a unit test) | They are sent again | Not measured |
 
 ## Options that lost

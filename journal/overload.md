@@ -53,6 +53,8 @@ load: {rate: 500, bursts: [{slot: 15, duration_slots: 20, factor: 12}]}
 
 The overload ends, but slowly: goodput is about 1,700/s, where the import alone would allow about 5,000 (computed). The limit doubles until blocks take several slots again, and many builds are discarded or orphaned.
 
+**With the limit, that file collapses later, in another way.** At `34499746`, on eight cores that lost up to half of their time to the host, the head kept up until about slot 550. By slot 1,500 a full block of 10,000 transfers took over two of the file's 500 ms slots, so SIGNER-BLOCK-4 allowed one block in eight slots. That is at most 2,500 transfers a second of the 4,000 offered, so every later block was full and late too. We stopped the run at slot 1,971. The way out is a smaller block after late ones, which needs a limit in `BuildRequest`; it was not built. With 6 s slots a block would have to take 12 s.
+
 ## 40,000/s on four cores
 
 The high p99 has two parts.
