@@ -20,9 +20,10 @@ func (a *audit) findReplacements() (replacementCount int) {
 			firstIndices[submitted.Row] = index
 			continue
 		}
-		if a.Genesis.GetProtocolVersion() >= types.Version3 {
-			a.fail(Transfers, "row=%d was signed as id=%s and id=%s, expected one transfer on a network that began with version 3",
-				submitted.Row, a.transfers[firstIndex].ID, submitted.ID)
+		if first := &a.transfers[firstIndex]; first.ID.Sender() != submitted.ID.Sender() ||
+			first.Recipient != submitted.Recipient || first.Amount != submitted.Amount {
+			a.fail(Transfers, "row=%d was signed as %+v and as %+v, expected the same sender, recipient and amount",
+				submitted.Row, first.Submission, submitted.Submission)
 		}
 		if a.replacedRows[submitted.Row] == nil {
 			a.replacedRows[submitted.Row] = []int{firstIndex}
@@ -33,23 +34,48 @@ func (a *audit) findReplacements() (replacementCount int) {
 	return replacementCount
 }
 
+// findUpgradeHeight returns the height of the first finalized version 3 block. It returns -1 if there is none, or if the chain began with version 3.
+func (a *audit) findUpgradeHeight() int {
+	if a.Genesis.GetProtocolVersion() >= types.Version3 {
+		return -1
+	}
+	return slices.IndexFunc(a.finalized, func(block finalizedBlock) bool { return block.header.Position.IsSegment() })
+}
+
+// isAfterUpgrade reports whether some node had finalized the first version 3 block of an upgrade by timeMs.
+func (a *audit) isAfterUpgrade(timeMs int64) bool {
+	height := a.findUpgradeHeight()
+	return height >= 0 && a.finalityTimes[height] <= timeMs+maxQueryLagMs
+}
+
 // isExpectedConflict reports whether answer says that another chain of a forked sender is in the way.
 // Only a transfer that the finalized chain lacks can be superseded.
 func (a *audit) isExpectedConflict(submitted *transfer, answer recording.Answer) bool {
 	isSuperseded := answer.Reason == sdk.ReasonSuperseded && submitted.height == 0 && !answer.IsProved
 	isRefused := slices.Contains([]sdk.Code{sdk.ErrNonceReused, sdk.ErrNonceConflict, sdk.ErrWrongPreviousHash}, sdk.Code(answer.Error))
-	return (isSuperseded || isRefused) && a.forkedSenders[submitted.ID.Sender()]
+	return (isSuperseded || isRefused) && a.forkedSenders[submitted.ID.Sender()] && a.isAfterUpgrade(answer.TimeMs)
 }
 
 // isRefusedBeforeUpgrade reports whether answer is unknown_sender from a node that had not finalized
 // a version 3 block while another had. Such a node reads a writer as part of the sender (SIGN-WORDS-1).
 func (a *audit) isRefusedBeforeUpgrade(answer recording.Answer) bool {
-	if sdk.Code(answer.Error) != sdk.ErrUnknownSender || a.Genesis.GetProtocolVersion() >= types.Version3 {
+	if sdk.Code(answer.Error) != sdk.ErrUnknownSender || !a.isAfterUpgrade(answer.TimeMs) {
 		return false
 	}
-	firstHeight := slices.IndexFunc(a.finalized, func(block finalizedBlock) bool { return block.header.Position.IsSegment() })
 	claim, hasClaim := a.getPrecedingClaim(answer.Node, getRequestTime(answer), answer.TimeMs)
-	return firstHeight >= 0 && a.finalityTimes[firstHeight] <= answer.TimeMs+maxQueryLagMs && (!hasClaim || claim.height < firstHeight)
+	return !hasClaim || claim.height < a.findUpgradeHeight()
+}
+
+// checkRepeatedSubmissions tests that a row was signed again only in an upgrade, and with an earlier id only after a replacement.
+func (a *audit) checkRepeatedSubmissions() {
+	if len(a.replacedRows) > 0 && a.findUpgradeHeight() < 0 {
+		a.fail(Transfers, "replaced_row_count=%d, expected one transfer for each row without an upgrade to version 3", len(a.replacedRows))
+	}
+	for _, submission := range a.repeatedSubmissions {
+		if a.replacedRows[submission.Row] == nil {
+			a.fail(Transfers, "row=%d was signed twice as id=%s, expected that only after a replacement", submission.Row, submission.ID)
+		}
+	}
 }
 
 // removeReplacedTransfers keeps one transfer of each row, and tests that the ledger decided no other. It invalidates transferIndex.

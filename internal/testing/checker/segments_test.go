@@ -180,3 +180,20 @@ func TestResultThatOnlyANodeGaveIsUnresolved(t *testing.T) {
 		t.Errorf("transfers=%+v latency=%+v, expected one unresolved transfer with an infinite latency", result.Transfers, result.FinalityLatency)
 	}
 }
+
+func TestRecordingWithRowNumbersNeedsProvedResults(t *testing.T) {
+	f := loadArchive(t, "testdata/upgrade.zip")
+	editRecords(f, &f.Submissions, func(submissions []recording.Submission) []recording.Submission {
+		submissions[0].Row = 1
+		return submissions
+	})
+	f.editAnswers(func(answers []recording.Answer) []recording.Answer {
+		for index := range answers {
+			answers[index].IsProved = false
+		}
+		return answers
+	})
+	if counts := f.check().Transfers; counts.Unresolved != counts.Submitted {
+		t.Errorf("transfers=%+v, expected every transfer to be unresolved", counts)
+	}
+}

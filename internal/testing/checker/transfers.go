@@ -35,7 +35,8 @@ func (a *audit) readSubmissions() {
 		}
 		if index, ok := a.transferIndex[submission.ID]; ok {
 			if submission.Row != 0 && a.transfers[index].Submission == submission {
-				continue // An outbox has returned to a transfer that it had replaced.
+				a.repeatedSubmissions = append(a.repeatedSubmissions, submission)
+				continue
 			}
 			a.fail(Transfers, "two rows have the same id=%s, expected separate transfers", submission.ID)
 		}
@@ -90,11 +91,13 @@ func (a *audit) checkAnswers() {
 	for _, problem := range a.Manifest.BankProblems {
 		a.fail(Transfers, "the load generator reports: %s", problem)
 	}
+	a.checkRepeatedSubmissions()
 	a.removeReplacedTransfers()
 	counts := &a.result.Transfers
 	counts.Submitted = len(a.transfers)
 	a.markExercised(Transfers, counts.Submitted > 0)
-	recordsProofs := slices.ContainsFunc(a.transfers, func(submitted transfer) bool { return submitted.isProved })
+	// Every recording that numbers its rows also marks proofs.
+	recordsProofs := slices.ContainsFunc(a.transfers, func(submitted transfer) bool { return submitted.isProved || submitted.Row != 0 })
 	for index := range a.transfers {
 		switch submitted := &a.transfers[index]; {
 		case submitted.finalMs == never, recordsProofs && !submitted.isProved:
