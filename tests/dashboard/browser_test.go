@@ -69,7 +69,7 @@ func (b browser) expectValue(expression, expected string) {
 	}
 }
 
-func (b browser) search(query string) {
+func (b browser) submitSearch(query string) {
 	b.page.MustElement("header input").MustSelectAllText().MustInput(query).MustType(input.Enter)
 }
 

@@ -21,9 +21,9 @@ const (
 )
 
 func (b browser) checkUETRSearch() {
-	b.search(strings.ToUpper(paidUETR))
+	b.submitSearch(strings.ToUpper(paidUETR))
 	b.waitForText(".result", "(?s)Payment.*settled.*12.34 EUR")
-	b.search(unpaidUETR)
+	b.submitSearch(unpaidUETR)
 	b.waitForText(".result", "knows no payment with this UETR.*Do not pay again")
 }
 
@@ -65,7 +65,7 @@ func TestDevnetWithOutbox(t *testing.T) {
 	b.page.MustElementR(".result td a", "^1$").MustClick()
 	b.waitForText(".result", "(?s)Account 1.*1,000,000,012.34 EUR")
 	status.ID[len(status.ID)-1] ^= 1
-	b.search(status.ID.String())
+	b.submitSearch(status.ID.String())
 	b.waitForText(".result", "No finalized transfer has this id")
 	b.checkUETRSearch()
 	b.page.MustElement(".brand").MustClick()

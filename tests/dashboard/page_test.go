@@ -128,7 +128,7 @@ func (p pageTest) checkRefreshKeepsInteraction() {
 func (p pageTest) checkSearch() {
 	id := p.network.submitTransfers(320)
 	p.network.AddBlock()
-	p.search(id.String())
+	p.submitSearch(id.String())
 	p.waitForText(".result", "(?s)may still be reverted.*included")
 	p.waitForText("#page-time", "^as of .* UTC")
 	p.network.FinalizeHead()
@@ -143,14 +143,14 @@ func (p pageTest) checkSearch() {
 	p.saveScreenshot("block")
 
 	id[len(id)-1] ^= 1
-	p.search(id.String())
+	p.submitSearch(id.String())
 	p.waitForText(".result", "No finalized transfer has this id.*Do not pay again")
 	p.expectValue(`document.body.textContent.includes("rejected")`, "false")
-	p.search("account 1")
+	p.submitSearch("account 1")
 	p.waitForText(".result", `13,948.80 EUR.*Bank 1 \(1\)`)
-	p.search("1,024")
+	p.submitSearch("1,024")
 	p.waitForText(".result", "(?s)Account 1024.*No finalized account")
-	p.search("acount 1")
+	p.submitSearch("acount 1")
 	p.waitForText(".result", "Search for “account 7”")
 	p.page.MustElement(".brand").MustClick()
 }
@@ -166,6 +166,6 @@ func (p pageTest) checkUnreachableNodes() {
 	p.pollUntilText("#problems", `Bank 1 \(1\)coot unreachableconnection refused`)
 	p.saveScreenshot("unreachable")
 	stopNodes(0, 1)
-	p.search("account 1")
+	p.submitSearch("account 1")
 	p.waitForText(".result", "No node can answer at the moment")
 }

@@ -19,7 +19,7 @@ func TestResultUpdatesAfterItsSelectionEnds(t *testing.T) {
 	t.Cleanup(server.Close)
 	p := pageTest{openBrowser(s, server.URL), network}
 	p.pollUntilText("#ready", "600 of 600")
-	p.search(id.String())
+	p.submitSearch(id.String())
 	p.waitForText(".result", "may still be reverted")
 	p.page.MustWaitLoad().MustEval(`() => getSelection().selectAllChildren(document.querySelector(".result dd"))`)
 	network.FinalizeHead()
@@ -38,7 +38,7 @@ func TestOpenResultFollowsAPendingTransferThroughAnOutage(t *testing.T) {
 	s.Start("dashboard", "puddlewick dashboard --devnet net --listen 127.0.0.1:0")
 	b := openBrowser(s, waitForDashboardURL(s))
 	b.waitForText("#verdict", "^Finalizing")
-	b.search(paidUETR)
+	b.submitSearch(paidUETR)
 	b.waitForText(".result", "no payment has been sent through this outbox")
 	b.page.MustElement(".brand").MustClick()
 
@@ -46,10 +46,10 @@ func TestOpenResultFollowsAPendingTransferThroughAnOutage(t *testing.T) {
 	s.Run("devnet kill --process signer" + allNodes)
 	var status sdk.TransferStatus
 	s.RunJSON("transfer send --devnet net --from 5 --to 1 --amount 1234 --wait acknowledged --uetr "+paidUETR, &status)
-	b.search(status.ID.String())
+	b.submitSearch(status.ID.String())
 	b.waitForText(".result", "(?s)Transfer.*pending")
 	b.saveScreenshot("pending")
-	b.search(paidUETR)
+	b.submitSearch(paidUETR)
 	b.waitForText(".result", "(?s)Payment.*pending")
 	s.Run("devnet kill --process node" + allNodes)
 	b.waitForText(".result", "cannot answer|has not answered")

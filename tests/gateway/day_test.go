@@ -124,7 +124,8 @@ func (d *businessDay) writeBankFiles(t *testing.T) {
 // startGateway runs a gateway on the host of node, with that host's certificate.
 func (d *businessDay) startGateway(name string, member *consortium.Member, node *consortium.Node, keyPath string) (url string, kill func()) {
 	address, logName := fmt.Sprint("127.0.0.1:", d.ReservePort()), name+"-gateway"
-	kill = d.Start(logName, fmt.Sprintf("puddlewick gateway %s --member %d --key %s --outbox %s.outbox --mapping mapping.csv --listen %s --caller-token-file %s/caller.token --tls-cert %s --tls-key %s",
+	kill = d.Start(logName, fmt.Sprintf("puddlewick gateway %s --member %d --key %s --outbox %s.outbox --mapping mapping.csv --listen %s "+
+		"--caller-token-file %s/caller.token --tls-cert %s --tls-key %s",
 		member.GetOnlineFlags(node), member.Index, keyPath, name, address, member.Name,
 		filepath.Join(node.Path, nodeconfig.CertificateFileName), filepath.Join(node.Path, nodeconfig.CertificateKeyFileName)))
 	d.WaitUntil(logName+" listens", func() bool { return strings.Contains(d.ReadFile(logName+".log"), "address="+address) })

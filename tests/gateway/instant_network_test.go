@@ -93,7 +93,8 @@ func (n *instantNetwork) addGateway(member, index int) {
 	n.Must(err)
 	address, g := fmt.Sprint("127.0.0.1:", placements[0].FirstPort), &instantGateway{name: fmt.Sprintf("gateway-%d-%d", member, index)}
 	g.peerAddress = fmt.Sprint("127.0.0.1:", placements[1].FirstPort)
-	g.line = fmt.Sprintf("puddlewick gateway --devnet devnet --member %d --outbox %s.outbox --listen %s --peer-listen %s --peer-directory peers-%d --caller-token-file caller.token --mapping mapping.csv",
+	g.line = fmt.Sprintf("puddlewick gateway --devnet devnet --member %d --outbox %s.outbox --listen %s --peer-listen %s --peer-directory peers-%d "+
+		"--caller-token-file caller.token --mapping mapping.csv",
 		member, g.name, address, g.peerAddress, index)
 	n.gateways[member], n.banks[member].GatewayURLs = append(n.gateways[member], g), append(n.banks[member].GatewayURLs, "http://"+address)
 }

@@ -100,15 +100,15 @@ func (a *audit) hasStarted(node int, fromMs, toMs int64) bool {
 	return index < len(a.starts[node]) && a.starts[node][index] <= toMs
 }
 
-// describe names a node and a time in a violation.
-func (a *audit) describe(node int, timeMs int64) string {
+// describeNode names a node and a time in a violation.
+func (a *audit) describeNode(node int, timeMs int64) string {
 	return fmt.Sprintf("node=%d (%s) at clock_slot=%.2f (time_ms=%d)", node, a.Manifest.Nodes[node].Client, a.toSlots(timeMs-a.config.SlotStartMs(0)), timeMs)
 }
 
 func (a *audit) toSlots(durationMs int64) float64 { return float64(durationMs) / float64(a.slotMs) }
 
-// fail records a violation of the named check.
-func (a *audit) fail(name, format string, arguments ...any) {
+// addViolation records a violation of the named check.
+func (a *audit) addViolation(name, format string, arguments ...any) {
 	check := a.result.GetCheck(name)
 	check.ViolationCount++
 	if len(check.Violations) < maxListedViolations {
@@ -116,8 +116,8 @@ func (a *audit) fail(name, format string, arguments ...any) {
 	}
 }
 
-// count records that the named check examined one more observation.
-func (a *audit) count(name string) { a.result.GetCheck(name).ObservationCount++ }
+// countObservation records that the named check examined one more observation.
+func (a *audit) countObservation(name string) { a.result.GetCheck(name).ObservationCount++ }
 
 // markExercised records that the run put the named check to the test, if isExercised.
 func (a *audit) markExercised(name string, isExercised bool) {

@@ -121,7 +121,7 @@ func (a *audit) measureMemoryRatio(w window, client string) float64 {
 func (a *audit) measureBlockCopies(w window, client string) float64 {
 	var receivedBytes, importedBytes float64
 	for event := range a.getClientEvents(recording.KindCounters, client) {
-		if w.overlaps(event.StartMs, event.TimeMs) {
+		if w.overlapsPeriod(event.StartMs, event.TimeMs) {
 			receivedBytes, importedBytes = receivedBytes+event.ReceivedBlockBytes, importedBytes+event.ImportedBlockBytes
 		}
 	}

@@ -48,24 +48,24 @@ func (l *ledger) applyBlock(block *types.SignedBlock) {
 	}
 }
 
-// compare tests the state that a node served at the end against the ledger at the same block.
-func (l *ledger) compare(state *types.State) {
+// compareState tests the state that a node served at the end against the ledger at the same block.
+func (l *ledger) compareState(state *types.State) {
 	l.isCompared = true
 	if len(state.Accounts) != len(l.balances) {
-		l.audit.fail(Conservation, "the final state has account_count=%d, expected %d", len(state.Accounts), len(l.balances))
+		l.audit.addViolation(Conservation, "the final state has account_count=%d, expected %d", len(state.Accounts), len(l.balances))
 		return
 	}
 	var sum, overflow uint64
 	for index, account := range state.Accounts {
-		l.audit.count(Conservation)
+		l.audit.countObservation(Conservation)
 		var carry uint64
 		sum, carry = bits.Add64(sum, account.Balance, 0)
 		overflow |= carry
 		if account.Balance != l.balances[index] {
-			l.audit.fail(Conservation, "account=%d has balance=%d, expected %d from its settled transfers", index, account.Balance, l.balances[index])
+			l.audit.addViolation(Conservation, "account=%d has balance=%d, expected %d from its settled transfers", index, account.Balance, l.balances[index])
 		}
 	}
 	if sum != l.supply || state.Core.TotalSupply != l.supply || overflow != 0 {
-		l.audit.fail(Conservation, "the balances add up to %d and total_supply=%d, expected %d", sum, state.Core.TotalSupply, l.supply)
+		l.audit.addViolation(Conservation, "the balances add up to %d and total_supply=%d, expected %d", sum, state.Core.TotalSupply, l.supply)
 	}
 }

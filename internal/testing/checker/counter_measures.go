@@ -10,7 +10,7 @@ import (
 func (a *audit) sumCounters(w window, getValue func(*recording.Event) float64) float64 {
 	sum, isMeasured := 0.0, false
 	for index := range a.Events {
-		if event := &a.Events[index]; event.Kind == recording.KindCounters && w.overlaps(event.StartMs, event.TimeMs) {
+		if event := &a.Events[index]; event.Kind == recording.KindCounters && w.overlapsPeriod(event.StartMs, event.TimeMs) {
 			sum, isMeasured = sum+getValue(event), true
 		}
 	}

@@ -39,13 +39,13 @@ func newExpectedFeeds(recorded []recording.Feed) (feeds []recording.Feed) {
 func (a *audit) checkFeeds() {
 	lastSlot := a.finalized[len(a.finalized)-1].header.Position.GetSlot()
 	for index, feed := range a.Manifest.Feeds {
-		a.count(Transfers)
+		a.countObservation(Transfers)
 		if expected := a.expectedFeeds[index]; feed != expected {
-			a.fail(Transfers, "the feed of member=%d has item_count=%d digest=%s, expected %d and %s (API-FEED-1)",
+			a.addViolation(Transfers, "the feed of member=%d has item_count=%d digest=%s, expected %d and %s (API-FEED-1)",
 				feed.Member, feed.ItemCount, feed.Digest, expected.ItemCount, expected.Digest)
 		}
 		if endSlot := types.DecodePosition(feed.EndPosition).GetSlot(); endSlot+maxStaleSlots+a.config.SlotsPerCheckpoint < lastSlot {
-			a.fail(Transfers, "the feed of member=%d ends at slot=%d, expected it near the last finalized slot=%d", feed.Member, endSlot, lastSlot)
+			a.addViolation(Transfers, "the feed of member=%d ends at slot=%d, expected it near the last finalized slot=%d", feed.Member, endSlot, lastSlot)
 		}
 	}
 }

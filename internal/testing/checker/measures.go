@@ -18,9 +18,9 @@ type window struct {
 	interval
 }
 
-func (w window) containsTime(timeMs int64) bool   { return w.fromMs <= timeMs && timeMs < w.toMs }
-func (w window) containsSlot(slot uint64) bool    { return w.fromSlot <= slot && slot <= w.toSlot }
-func (w window) overlaps(fromMs, toMs int64) bool { return fromMs < w.toMs && w.fromMs <= toMs }
+func (w window) containsTime(timeMs int64) bool         { return w.fromMs <= timeMs && timeMs < w.toMs }
+func (w window) containsSlot(slot uint64) bool          { return w.fromSlot <= slot && slot <= w.toSlot }
+func (w window) overlapsPeriod(fromMs, toMs int64) bool { return fromMs < w.toMs && w.fromMs <= toMs }
 
 // getMeasures returns the functions that an expectation can bound. One returns NaN
 // if the run has nothing for it to measure. docs/implementer/scenario-reference.md defines each.
@@ -111,7 +111,7 @@ func (a *audit) checkExpectations() {
 		a.result.Measures[name] = Number(values[index])
 	}
 	for _, expectation := range a.Manifest.Expectations {
-		a.count(Expectations)
+		a.countObservation(Expectations)
 		a.markExercised(Expectations, true)
 		w, value := a.newWindow(expectation.FromSlot, expectation.ToSlot), math.NaN()
 		if measure, ok := measures[expectation.Measure]; ok {
@@ -138,7 +138,7 @@ func (a *audit) checkExpectations() {
 		}
 		a.result.Expectations = append(a.result.Expectations, outcome)
 		if !isMet {
-			a.fail(Expectations, "%s=%s, expected that %s", expectation.Measure, Number(value), description)
+			a.addViolation(Expectations, "%s=%s, expected that %s", expectation.Measure, Number(value), description)
 		}
 	}
 }

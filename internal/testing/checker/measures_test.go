@@ -13,7 +13,7 @@ import (
 
 func (f *fixture) measureWindow(measure string, fromSlot, toSlot uint64) ExpectationOutcome {
 	f.Manifest.Expectations = []recording.Expectation{{Measure: measure, FromSlot: fromSlot, ToSlot: toSlot}}
-	return f.check().Expectations[0]
+	return f.checkHistory().Expectations[0]
 }
 
 func TestCostMeasuresFollowEachClient(t *testing.T) {
@@ -131,7 +131,7 @@ func TestCorrectBlockShareMatchesRecordedProposers(t *testing.T) {
 			}
 		}
 		excludedCount := 0
-		for index, outcome := range f.check().Expectations {
+		for index, outcome := range f.checkHistory().Expectations {
 			header, expected := headers[index], Number(1)
 			if header.Proposer == *f.Manifest.Nodes[steadyNode].GroupID {
 				expected = Number(math.NaN())

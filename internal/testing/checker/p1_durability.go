@@ -51,10 +51,10 @@ func (a *audit) checkDurability() {
 	progress := finalityProgress{map[int][]finalityClaim{}, map[claimSource][]finalityClaim{}}
 	var drained types.Position
 	for claim := range a.getFinalityClaims {
-		a.count(P1)
+		a.countObservation(P1)
 		if claim.height < 0 || a.finalized[claim.height].header.Position.GetSlot() != claim.Slot {
-			a.fail(P1, "%s reports slot=%d root=%s as finalized in a %s, which is not on the finalized chain",
-				a.describe(claim.Node, claim.TimeMs), claim.Slot, claim.Root, claim.Kind)
+			a.addViolation(P1, "%s reports slot=%d root=%s as finalized in a %s, which is not on the finalized chain",
+				a.describeNode(claim.Node, claim.TimeMs), claim.Slot, claim.Root, claim.Kind)
 			continue
 		}
 		a.finalityTimes[claim.height] = min(a.finalityTimes[claim.height], claim.TimeMs)
@@ -66,8 +66,8 @@ func (a *audit) checkDurability() {
 	propagateToAncestors(a.finalityTimes)
 	for node, last := range a.getLastProbes() {
 		if last.State == recording.StateReady && last.GetFinalizedPosition().IsBefore(drained) {
-			a.fail(P1, "%s ends with finalized_slot=%d at position=%d, expected at least position=%d",
-				a.describe(node, last.TimeMs), last.FinalizedSlot, last.GetFinalizedPosition(), drained)
+			a.addViolation(P1, "%s ends with finalized_slot=%d at position=%d, expected at least position=%d",
+				a.describeNode(node, last.TimeMs), last.FinalizedSlot, last.GetFinalizedPosition(), drained)
 		}
 	}
 	for _, fault := range a.Manifest.Faults {
@@ -120,8 +120,8 @@ func (a *audit) checkRegression(maxima []finalityClaim, claim finalityClaim, req
 		return maxima
 	}
 	if previous := maxima[count-1]; !a.hasLostData(claim.Node, recording.ProcessNode, previous.TimeMs-a.slotMs, claim.TimeMs) {
-		a.fail(P1, "%s has finalized_slot=%d, after it reported %d at time_ms=%d (FC-FINAL-3)",
-			a.describe(claim.Node, claim.TimeMs), claim.Slot, previous.Slot, previous.TimeMs)
+		a.addViolation(P1, "%s has finalized_slot=%d, after it reported %d at time_ms=%d (FC-FINAL-3)",
+			a.describeNode(claim.Node, claim.TimeMs), claim.Slot, previous.Slot, previous.TimeMs)
 	}
 	return nil
 }

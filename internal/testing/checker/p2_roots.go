@@ -19,9 +19,10 @@ func (a *audit) checkStateRoots() {
 				clients[a.Manifest.Nodes[event.Node].Client] = true
 			}
 		case event.Kind == recording.KindStateDigest:
-			a.count(P2)
+			a.countObservation(P2)
 			if expected := a.getCheckpoint(event.Epoch).stateDigest; event.Digest != expected {
-				a.fail(P2, "%s served a state for epoch=%d with sha256=%s, expected %s", a.describe(event.Node, event.TimeMs), event.Epoch, event.Digest, expected)
+				a.addViolation(P2, "%s served a state for epoch=%d with sha256=%s, expected %s",
+					a.describeNode(event.Node, event.TimeMs), event.Epoch, event.Digest, expected)
 			}
 		case event.Root != types.Root{}:
 			a.checkReportedBlock(event)
@@ -29,7 +30,7 @@ func (a *audit) checkStateRoots() {
 	}
 	for node, last := range a.getLastProbes() {
 		if expected := a.config.Epoch(last.FinalizedSlot); last.State == recording.StateReady && lastEpochs[node] < expected {
-			a.fail(Recording, "the last checkpoint of node=%d has epoch=%d, expected %d", node, lastEpochs[node], expected)
+			a.addViolation(Recording, "the last checkpoint of node=%d has epoch=%d, expected %d", node, lastEpochs[node], expected)
 		}
 	}
 	a.markExercised(P2, len(clients) > 1)
@@ -41,11 +42,11 @@ func (a *audit) getCheckpoint(epoch uint64) finalizedBlock {
 }
 
 func (a *audit) checkCheckpoint(event recording.Event) {
-	a.count(P2)
+	a.countObservation(P2)
 	expected := a.getCheckpoint(event.Epoch)
 	if event.Slot != expected.header.Position.GetSlot() || event.Root != expected.root || event.StateRoot != expected.header.StateRoot {
-		a.fail(P2, "%s reports epoch=%d with slot=%d block_root=%s state_root=%s, expected slot=%d block_root=%s state_root=%s (FC-FINAL-4)",
-			a.describe(event.Node, event.TimeMs), event.Epoch, event.Slot, event.Root, event.StateRoot,
+		a.addViolation(P2, "%s reports epoch=%d with slot=%d block_root=%s state_root=%s, expected slot=%d block_root=%s state_root=%s (FC-FINAL-4)",
+			a.describeNode(event.Node, event.TimeMs), event.Epoch, event.Slot, event.Root, event.StateRoot,
 			expected.header.Position.GetSlot(), expected.root, expected.header.StateRoot)
 	}
 }
@@ -53,15 +54,15 @@ func (a *audit) checkCheckpoint(event recording.Event) {
 func (a *audit) checkReportedBlock(event recording.Event) {
 	header, ok := a.signedHeaders[event.Root]
 	if !ok {
-		a.fail(Recording, "%s reports block slot=%d root=%s, which is in no signature log", a.describe(event.Node, event.TimeMs), event.Slot, event.Root)
+		a.addViolation(Recording, "%s reports block slot=%d root=%s, which is in no signature log", a.describeNode(event.Node, event.TimeMs), event.Slot, event.Root)
 		return
 	}
 	if event.Kind == recording.KindImport {
 		return
 	}
-	a.count(P2)
+	a.countObservation(P2)
 	if event.Slot != header.Position.GetSlot() || event.StateRoot != header.StateRoot {
-		a.fail(P2, "%s reports block root=%s with slot=%d state_root=%s in a %s, expected slot=%d state_root=%s",
-			a.describe(event.Node, event.TimeMs), event.Root, event.Slot, event.StateRoot, event.Kind, header.Position.GetSlot(), header.StateRoot)
+		a.addViolation(P2, "%s reports block root=%s with slot=%d state_root=%s in a %s, expected slot=%d state_root=%s",
+			a.describeNode(event.Node, event.TimeMs), event.Root, event.Slot, event.StateRoot, event.Kind, header.Position.GetSlot(), header.StateRoot)
 	}
 }

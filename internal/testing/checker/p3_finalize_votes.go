@@ -43,11 +43,12 @@ func (a *audit) checkFinalizeTarget(node int, finalize *recording.Signature, vot
 	isFalseCertifiedAgreed := a.hasRequiredLyingClients(node, interval{0, a.getSigningTime(node, finalize).toMs})
 	switch {
 	case *finalize.Vote != types.NewFinalizeVote(a.signedHeaders[root]).Encode():
-		a.fail(P3, "group=%d signed %+v, expected the finalize vote of a signed block (STF-VOTE-1)", finalize.GroupID, *finalize.Vote)
+		a.addViolation(P3, "group=%d signed %+v, expected the finalize vote of a signed block (STF-VOTE-1)", finalize.GroupID, *finalize.Vote)
 	case !votedRoots[root]:
-		a.fail(P3, "group=%d signed a finalize vote for slot=%d root=%s without a block vote for it (SIGNER-FINALIZE-1)", finalize.GroupID, finalize.GetSlot(), root)
+		a.addViolation(P3, "group=%d signed a finalize vote for slot=%d root=%s without a block vote for it (SIGNER-FINALIZE-1)",
+			finalize.GroupID, finalize.GetSlot(), root)
 	case a.getVersion(latestSlot) < types.Version2 && !isFalseCertifiedAgreed:
-		a.fail(P3, "group=%d signed a finalize vote for slot=%d in version 1 (SIGNER-FINALIZE-1)", finalize.GroupID, finalize.GetSlot())
+		a.addViolation(P3, "group=%d signed a finalize vote for slot=%d in version 1 (SIGNER-FINALIZE-1)", finalize.GroupID, finalize.GetSlot())
 	default:
 		return true
 	}
@@ -60,10 +61,10 @@ func (a *audit) checkVoteBelowFinalize(node int, finalize, vote *recording.Signa
 		return
 	}
 	if isSignedLater {
-		a.fail(P3, "group=%d voted in slot=%d with source.slot=%d after its finalize vote for slot=%d (SIGNER-LOCK-1)",
+		a.addViolation(P3, "group=%d voted in slot=%d with source.slot=%d after its finalize vote for slot=%d (SIGNER-LOCK-1)",
 			vote.GroupID, vote.GetSlot(), vote.Vote.Data.Source.Position.GetSlot(), finalize.GetSlot())
 	} else if a.getAncestor(vote.Vote.Data.BlockRoot, finalize.GetPosition()) != finalize.Vote.Data.BlockRoot {
-		a.fail(P3, "group=%d signed a finalize vote for slot=%d after its vote in slot=%d for another branch (SIGNER-FINALIZE-1)",
+		a.addViolation(P3, "group=%d signed a finalize vote for slot=%d after its vote in slot=%d for another branch (SIGNER-FINALIZE-1)",
 			vote.GroupID, finalize.GetSlot(), vote.GetSlot())
 	}
 }

@@ -29,7 +29,8 @@ func (a *audit) indexSignatures(genesis types.BlockHeader) {
 // checkLogged tests that the signature logs have every signature in a finalized block.
 func (a *audit) checkLogged(sets types.Sets, block *types.SignedBlock) {
 	if _, ok := a.signedHeaders[block.Root()]; !ok {
-		a.fail(Recording, "the signature of finalized block slot=%d by group=%d is in no signature log", block.Header.Position.GetSlot(), block.Header.Proposer)
+		a.addViolation(Recording, "the signature of finalized block slot=%d by group=%d is in no signature log",
+			block.Header.Position.GetSlot(), block.Header.Proposer)
 	}
 	committee := consensus.GetCommittee(sets)
 	for _, certificate := range block.Body.Certificates {
@@ -39,7 +40,7 @@ func (a *audit) checkLogged(sets types.Sets, block *types.SignedBlock) {
 				delete(missing, signature.GroupID)
 			}
 			if len(missing) > 0 {
-				a.fail(Recording, "the certified votes for slot=%d by groups=%v are in no signature log",
+				a.addViolation(Recording, "the certified votes for slot=%d by groups=%v are in no signature log",
 					certificate.Data.Position.GetSlot(), slices.Sorted(maps.Keys(missing)))
 			}
 		}
@@ -58,7 +59,7 @@ func (a *audit) checkSignatures() {
 	for _, groupID := range slices.Sorted(maps.Keys(byGroup)) {
 		node, ok := nodes[groupID]
 		if !ok {
-			a.fail(Recording, "group=%d has signatures but is not in the manifest", groupID)
+			a.addViolation(Recording, "group=%d has signatures but is not in the manifest", groupID)
 			continue
 		}
 		a.checkGroupLog(node, byGroup[groupID])
@@ -66,7 +67,7 @@ func (a *audit) checkSignatures() {
 	for groupID, group := range a.lastState.Core.Groups {
 		if node, ok := nodes[uint64(groupID)]; ok && group.IsConvicted &&
 			!a.hasFault(node, recording.ProcessSigner, 0, never, recording.Equivocate, recording.DuplicateSigner) {
-			a.fail(P3, "group=%d is convicted, but no fault made it equivocate", groupID)
+			a.addViolation(P3, "group=%d is convicted, but no fault made it equivocate", groupID)
 		}
 	}
 }
@@ -122,17 +123,17 @@ func (a *audit) checkGroup(node int, signatures []*recording.Signature) {
 	var lastBlock *recording.Signature
 	var votes []checkpointVote
 	for _, signature := range signatures {
-		a.count(P3)
+		a.countObservation(P3)
 		if signature.Header != nil {
 			if lastBlock != nil && isConflictingBlock(*lastBlock.Header, *signature.Header) {
-				a.fail(P3, "group=%d signed two blocks for slot=%d: root=%s, and root=%s which does not continue it",
+				a.addViolation(P3, "group=%d signed two blocks for slot=%d: root=%s, and root=%s which does not continue it",
 					signature.GroupID, signature.GetSlot(), lastBlock.Header.Root(), signature.Header.Root())
 			}
 			lastBlock = signature
 			continue
 		}
 		if a.isForForgedBlock(node, signature) {
-			a.fail(P3, "group=%d voted in slot=%d for the forged block_root=%s, although fewer than required_clients=%d lied (SIGNER-AGREE-1)",
+			a.addViolation(P3, "group=%d voted in slot=%d for the forged block_root=%s, although fewer than required_clients=%d lied (SIGNER-AGREE-1)",
 				signature.GroupID, signature.GetSlot(), signature.Vote.Data.BlockRoot, a.getRequiredClientCount(node))
 		}
 		if signature.IsFinalizeVote() {
@@ -160,10 +161,10 @@ func (a *audit) checkConsecutiveVotes(node int, earlier, later *recording.Signat
 		recording.Pause, recording.CrashAfterRecord, recording.FullDisk, recording.ClockSkew))
 	switch {
 	case earlier.GetSlot() == later.GetSlot() && *earlier.Vote != *later.Vote && !a.isVoteForChild(earlier, later):
-		a.fail(P3, "group=%d signed two votes for slot=%d: block_root=%s commit=%t and block_root=%s commit=%t", later.GroupID, later.GetSlot(),
+		a.addViolation(P3, "group=%d signed two votes for slot=%d: block_root=%s commit=%t and block_root=%s commit=%t", later.GroupID, later.GetSlot(),
 			earlier.Vote.Data.BlockRoot, earlier.Vote.Commit, later.Vote.Data.BlockRoot, later.Vote.Commit)
 	case later.Vote.Data.Source.Position.IsBefore(earlier.Vote.Data.Source.Position) && !hasLostRecord:
-		a.fail(P3, "group=%d voted in slot=%d with source.slot=%d, below its lock_slot=%d (SIGNER-VOTE-1)",
+		a.addViolation(P3, "group=%d voted in slot=%d with source.slot=%d, below its lock_slot=%d (SIGNER-VOTE-1)",
 			later.GroupID, later.GetSlot(), later.Vote.Data.Source.Position.GetSlot(), earlier.Vote.Data.Source.Position.GetSlot())
 	}
 }
@@ -190,7 +191,7 @@ func (a *audit) checkCommit(earlierVotes []checkpointVote, signature *recording.
 			root, boundary = a.getAncestor(root, earlier.boundary), earlier.boundary
 		}
 		if root != earlier.checkpointRoot {
-			a.fail(P3, "group=%d committed in slot=%d with source.slot=%d, although its vote in slot=%d has another checkpoint (SIGNER-VOTE-2)",
+			a.addViolation(P3, "group=%d committed in slot=%d with source.slot=%d, although its vote in slot=%d has another checkpoint (SIGNER-VOTE-2)",
 				signature.GroupID, signature.GetSlot(), signature.Vote.Data.Source.Position.GetSlot(), earlier.GetSlot())
 			return
 		}
@@ -215,7 +216,7 @@ func (a *audit) verifyLoggedSignatures() {
 			if !a.verifySum(object, signatures) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				a.fail(Recording, "a logged signature of a %T for slot=%d does not verify", object, signatures[0].GetSlot())
+				a.addViolation(Recording, "a logged signature of a %T for slot=%d does not verify", object, signatures[0].GetSlot())
 			}
 			return nil
 		})

@@ -38,15 +38,15 @@ func (a *audit) checkJoins() {
 		signed := a.getSigningTime(nodes[signature.GroupID], signature)
 		listed := a.Manifest.Nodes[nodes[signature.GroupID]].SignerNodes
 		for _, key := range signature.NodeKeys {
-			a.count(P4)
+			a.countObservation(P4)
 			if len(listed) > 0 && !slices.ContainsFunc(listed, func(node int) bool { return a.Manifest.Nodes[node].PublicKey == key }) {
-				a.fail(P4, "group=%d signed for slot=%d with node_key=%s, expected one of its member's nodes=%v (SIGNER-NODES-1)",
+				a.addViolation(P4, "group=%d signed for slot=%d with node_key=%s, expected one of its member's nodes=%v (SIGNER-NODES-1)",
 					signature.GroupID, signature.GetSlot(), key, listed)
 			}
 			if slices.ContainsFunc(notReady[key], func(period interval) bool { return period.fromMs < signed.fromMs && signed.toMs < period.toMs }) {
 				node := slices.IndexFunc(a.Manifest.Nodes, func(node recording.Node) bool { return node.PublicKey == key })
-				a.fail(P4, "group=%d signed for slot=%d on a report of %s, which was not ready (SERVE-1)",
-					signature.GroupID, signature.GetSlot(), a.describe(node, signature.TimeMs))
+				a.addViolation(P4, "group=%d signed for slot=%d on a report of %s, which was not ready (SERVE-1)",
+					signature.GroupID, signature.GetSlot(), a.describeNode(node, signature.TimeMs))
 			}
 		}
 	}
@@ -67,12 +67,12 @@ func (a *audit) checkRefusals(node int, probes []recording.Event) {
 			subscribedCount = 0
 			continue
 		}
-		a.count(P4)
+		a.countObservation(P4)
 		if a.claimClockStep(node, probe, lastReadyMs, usedSteps) {
 			a.checkCaughtUp(node, probe.StartMs, probe)
 		} else if probe.HeadStatus != http.StatusServiceUnavailable {
-			a.fail(P4, "%s answers a head query with status=%d while state=%s, expected 503 (API-READY-1)",
-				a.describe(node, probe.TimeMs), probe.HeadStatus, probe.State)
+			a.addViolation(P4, "%s answers a head query with status=%d while state=%s, expected 503 (API-READY-1)",
+				a.describeNode(node, probe.TimeMs), probe.HeadStatus, probe.State)
 		}
 		// One probe with subscriptions may fall into the change of state.
 		if probe.SubscriptionCount == 0 {
@@ -81,7 +81,7 @@ func (a *audit) checkRefusals(node int, probes []recording.Event) {
 		}
 		subscribedCount++
 		if subscribedCount == 2 {
-			a.fail(P4, "%s has subscription_count=%d while syncing, expected 0 (SYNC-STATE-1)", a.describe(node, probe.TimeMs), probe.SubscriptionCount)
+			a.addViolation(P4, "%s has subscription_count=%d while syncing, expected 0 (SYNC-STATE-1)", a.describeNode(node, probe.TimeMs), probe.SubscriptionCount)
 		}
 	}
 }
@@ -178,18 +178,18 @@ func (a *audit) checkCaughtUp(node int, notReadyMs int64, answer recording.Event
 	if len(heads) == 0 || len(earlier) == 0 {
 		return
 	}
-	a.count(P4)
+	a.countObservation(P4)
 	a.markExercised(P4, true)
 	head := a.getMedianHead(heads)
 	isExempt := a.hasSyncedMarker(node, notReadyMs) && a.lacksOnlyBlocksInTransit(answer, head.Root, referenceMs, getPeerProbes)
 	if answer.Slot+2 < head.Slot && a.signedHeaders[head.Root].Outranks(a.signedHeaders[answer.Root]) && !isExempt {
-		a.fail(P4, "%s became ready with head_slot=%d, expected within 2 slots of its peers' head_slot=%d (SYNC-READY-2)",
-			a.describe(node, answer.TimeMs), answer.Slot, head.Slot)
+		a.addViolation(P4, "%s became ready with head_slot=%d, expected within 2 slots of its peers' head_slot=%d (SYNC-READY-2)",
+			a.describeNode(node, answer.TimeMs), answer.Slot, head.Slot)
 	}
 	expected := getMedian(earlier, func(probe recording.Event) uint64 { return probe.GetFinalizedPosition().GetOrder() })
 	if answer.GetFinalizedPosition().IsBefore(expected.GetFinalizedPosition()) {
-		a.fail(P4, "%s became ready with finalized_slot=%d at position=%d, expected at least its peers' %d at position=%d (SYNC-FETCH-1)",
-			a.describe(node, answer.TimeMs), answer.FinalizedSlot, answer.GetFinalizedPosition(), expected.FinalizedSlot, expected.GetFinalizedPosition())
+		a.addViolation(P4, "%s became ready with finalized_slot=%d at position=%d, expected at least its peers' %d at position=%d (SYNC-FETCH-1)",
+			a.describeNode(node, answer.TimeMs), answer.FinalizedSlot, answer.GetFinalizedPosition(), expected.FinalizedSlot, expected.GetFinalizedPosition())
 	}
 }
 

@@ -44,7 +44,7 @@ func TestOnlyAClockStepExcusesOneCurrentHeadOfASyncingNode(t *testing.T) {
 				Process: recording.ProcessBoth, OffsetMs: 8000, StartMs: probe.StartMs, EndMs: f.getTime(18)}
 			edit(f, probe, &step)
 			f.Manifest.Faults = append(f.Manifest.Faults, step)
-			violations := f.check().GetCheck(P4).Violations
+			violations := f.checkHistory().GetCheck(P4).Violations
 			isReported := slices.ContainsFunc(violations, func(violation string) bool { return strings.Contains(violation, "API-READY-1") })
 			if isReported == (name == excusedCase) {
 				t.Errorf("violations=%q, expected API-READY-1 to be reported=%t", violations, !isReported)

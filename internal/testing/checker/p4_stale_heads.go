@@ -23,19 +23,20 @@ func (a *audit) checkHeadsAreCurrent(node int, probes []recording.Event) {
 		if probe.State != recording.StateReady || probe.HeadStatus != http.StatusOK {
 			continue
 		}
-		a.count(P4)
+		a.countObservation(P4)
 		head := a.getHeadPosition(probe)
 		if claim, ok := a.getPrecedingClaim(node, probe.StartMs, probe.TimeMs); ok && head.IsBefore(a.finalized[claim.height].header.Position) {
-			a.fail(P4, "%s serves head_slot=%d root=%s, expected at least its own finalized_slot=%d root=%s",
-				a.describe(node, probe.TimeMs), probe.Slot, probe.Root, claim.slot, a.finalized[claim.height].root)
+			a.addViolation(P4, "%s serves head_slot=%d root=%s, expected at least its own finalized_slot=%d root=%s",
+				a.describeNode(node, probe.TimeMs), probe.Slot, probe.Root, claim.slot, a.finalized[claim.height].root)
 			continue
 		}
 		fromMs := probe.StartMs - limitMs
 		finalizedCount := sort.Search(len(a.finalityTimes), func(height int) bool { return a.finalityTimes[height] > fromMs })
 		expected := a.finalized[max(finalizedCount-1, 0)].header.Position
 		if head.IsBefore(expected) && a.hasFollowedChain(node, fromMs, probe.TimeMs) && a.isNextBlockServed(head, fromMs, probe.TimeMs) {
-			a.fail(P4, "%s stays ready with head_slot=%d at position=%d, expected at least slot=%d at position=%d, which the network finalized over %d ms earlier (SYNC-RETURN-1)",
-				a.describe(node, probe.TimeMs), probe.Slot, head, expected.GetSlot(), expected, limitMs)
+			a.addViolation(P4, "%s stays ready with head_slot=%d at position=%d, expected at least slot=%d at position=%d, "+
+				"which the network finalized over %d ms earlier (SYNC-RETURN-1)",
+				a.describeNode(node, probe.TimeMs), probe.Slot, head, expected.GetSlot(), expected, limitMs)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func TestStaleHeadIsAViolationOnlyWhileARunningNodeHasTheNextBlock(t *testing.T)
 				}
 			}
 			test.edit(f)
-			check := f.check().GetCheck(P4)
+			check := f.checkHistory().GetCheck(P4)
 			isReported := slices.ContainsFunc(check.Violations, func(violation string) bool {
 				return strings.HasPrefix(violation, fmt.Sprintf("node=%d ", steadyNode)) && strings.Contains(violation, "SYNC-RETURN-1")
 			})

@@ -29,16 +29,16 @@ func (a *audit) checkFinalityLabels() {
 
 // checkFinalityLabel tests that a node was entitled at timeMs to call a block finalized. height is -1 off the finalized chain.
 func (a *audit) checkFinalityLabel(node int, timeMs int64, slot uint64, height int) {
-	a.count(P5)
+	a.countObservation(P5)
 	if height > 0 && a.proofTimes[height] > timeMs {
-		a.fail(P5, "%s calls slot=%d finalized before two thirds of the stake had signed a proof for it", a.describe(node, timeMs), slot)
+		a.addViolation(P5, "%s calls slot=%d finalized before two thirds of the stake had signed a proof for it", a.describeNode(node, timeMs), slot)
 		return
 	}
 	for _, stall := range a.stalls {
 		// The times of a declared fault are too rough for this test.
 		if !a.Manifest.IsExternal && timeMs < stall.toMs && a.config.SlotStartMs(slot) > stall.fromMs+a.slotMs {
-			a.fail(P5, "%s calls slot=%d finalized, although more than a third of the stake has been unreachable since time_ms=%d",
-				a.describe(node, timeMs), slot, stall.fromMs)
+			a.addViolation(P5, "%s calls slot=%d finalized, although more than a third of the stake has been unreachable since time_ms=%d",
+				a.describeNode(node, timeMs), slot, stall.fromMs)
 		}
 	}
 }

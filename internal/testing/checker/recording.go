@@ -15,20 +15,20 @@ func (a *audit) checkRecording() {
 	a.markExercised(Recording, true)
 	a.result.GetCheck(Recording).ObservationCount = len(a.Events)
 	if !a.Manifest.IsComplete {
-		a.fail(Recording, "is_complete=false: the run was interrupted or failed")
+		a.addViolation(Recording, "is_complete=false: the run was interrupted or failed")
 	}
 	for _, defect := range a.Defects {
-		a.fail(Recording, "%s", defect)
+		a.addViolation(Recording, "%s", defect)
 	}
 	if len(a.Events) != a.Manifest.EventCount {
-		a.fail(Recording, "event_count=%d, expected %d", len(a.Events), a.Manifest.EventCount)
+		a.addViolation(Recording, "event_count=%d, expected %d", len(a.Events), a.Manifest.EventCount)
 	}
 	maxGapMs := 2*a.slotMs + maxProbeTimeoutMs
 	for index, node := range a.Manifest.Nodes {
 		previousMs := node.AddedMs
 		checkGap := func(timeMs int64) {
 			if timeMs-previousMs > maxGapMs {
-				a.fail(Recording, "%s was not probed for %d ms, expected at most %d", a.describe(index, previousMs), timeMs-previousMs, maxGapMs)
+				a.addViolation(Recording, "%s was not probed for %d ms, expected at most %d", a.describeNode(index, previousMs), timeMs-previousMs, maxGapMs)
 			}
 			previousMs = timeMs
 		}
@@ -37,7 +37,7 @@ func (a *audit) checkRecording() {
 		}
 		checkGap(a.Manifest.EndMs)
 		if len(a.probes[index]) == 0 {
-			a.fail(Recording, "node=%d has no probe", index)
+			a.addViolation(Recording, "node=%d has no probe", index)
 		}
 	}
 }
@@ -48,13 +48,14 @@ func (a *audit) checkProcesses() {
 	a.markExercised(Processes, len(a.Manifest.Faults) > 0)
 	for _, event := range a.Events {
 		if event.Kind == recording.KindExit && !event.IsExpected {
-			a.fail(Processes, "the %s process of %s exited with exit_code=%d: %s", event.Process, a.describe(event.Node, event.TimeMs), event.ExitCode, event.Message)
+			a.addViolation(Processes, "the %s process of %s exited with exit_code=%d: %s",
+				event.Process, a.describeNode(event.Node, event.TimeMs), event.ExitCode, event.Message)
 		}
 	}
 	for node, last := range a.getLastProbes() {
-		a.count(Processes)
+		a.countObservation(Processes)
 		if last.State != recording.StateReady {
-			a.fail(Processes, "%s ends with state=%s, expected ready", a.describe(node, last.TimeMs), last.State)
+			a.addViolation(Processes, "%s ends with state=%s, expected ready", a.describeNode(node, last.TimeMs), last.State)
 		}
 	}
 }

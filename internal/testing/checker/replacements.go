@@ -22,7 +22,7 @@ func (a *audit) findReplacements() (replacementCount int) {
 		}
 		if first := &a.transfers[firstIndex]; first.ID.Sender() != submitted.ID.Sender() ||
 			first.Recipient != submitted.Recipient || first.Amount != submitted.Amount {
-			a.fail(Transfers, "row=%d was signed as %+v and as %+v, expected the same sender, recipient and amount",
+			a.addViolation(Transfers, "row=%d was signed as %+v and as %+v, expected the same sender, recipient and amount",
 				submitted.Row, first.Submission, submitted.Submission)
 		}
 		if a.replacedRows[submitted.Row] == nil {
@@ -69,11 +69,11 @@ func (a *audit) isRefusedBeforeUpgrade(answer recording.Answer) bool {
 // checkRepeatedSubmissions tests that a row was signed again only in an upgrade, and with an earlier id only after a replacement.
 func (a *audit) checkRepeatedSubmissions() {
 	if len(a.replacedRows) > 0 && a.findUpgradeHeight() < 0 {
-		a.fail(Transfers, "replaced_row_count=%d, expected one transfer for each row without an upgrade to version 3", len(a.replacedRows))
+		a.addViolation(Transfers, "replaced_row_count=%d, expected one transfer for each row without an upgrade to version 3", len(a.replacedRows))
 	}
 	for _, submission := range a.repeatedSubmissions {
 		if a.replacedRows[submission.Row] == nil {
-			a.fail(Transfers, "row=%d was signed twice as id=%s, expected that only after a replacement", submission.Row, submission.ID)
+			a.addViolation(Transfers, "row=%d was signed twice as id=%s, expected that only after a replacement", submission.Row, submission.ID)
 		}
 	}
 }
@@ -87,7 +87,7 @@ func (a *audit) removeReplacedTransfers() {
 			other := &a.transfers[index]
 			if other.isDecided() {
 				if kept.isDecided() {
-					a.fail(Transfers, "row=%d was decided as id=%s and id=%s, expected one final result", row, kept.ID, other.ID)
+					a.addViolation(Transfers, "row=%d was decided as id=%s and id=%s, expected one final result", row, kept.ID, other.ID)
 				}
 				kept, other = other, kept
 			}

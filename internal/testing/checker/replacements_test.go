@@ -59,7 +59,7 @@ func TestReplacementFailsARunThatEndsInVersion2(t *testing.T) {
 		replaced.ID = types.Transfer{Sender: replaced.ID.Sender()}.ID()
 		return append(submissions, replaced)
 	})
-	if violations := f.check().GetCheck(Transfers).Violations; len(violations) != 1 || !strings.Contains(violations[0], "without an upgrade") {
+	if violations := f.checkHistory().GetCheck(Transfers).Violations; len(violations) != 1 || !strings.Contains(violations[0], "without an upgrade") {
 		t.Errorf("violations=%q, expected one for the replacement", violations)
 	}
 }

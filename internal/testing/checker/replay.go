@@ -73,7 +73,7 @@ func (a *audit) findChain() (roots []types.Root) {
 	for root != a.chain.GenesisRoot {
 		header, ok := a.Headers[root]
 		if !ok {
-			a.fail(Recording, "finalized block root=%s is missing", root)
+			a.addViolation(Recording, "finalized block root=%s is missing", root)
 			return nil
 		}
 		roots, root = append(roots, root), header.ParentRoot
@@ -122,21 +122,21 @@ func (a *audit) replayChain() {
 		return nil
 	})
 	if errors.Is(err, errUnreadableBlock) {
-		a.fail(Recording, "%v", err)
+		a.addViolation(Recording, "%v", err)
 	} else if err != nil {
-		a.fail(Replay, "finalized %v", err)
-		a.fail(P2, "the reference rejects a finalized block, so no root from there on is confirmed")
+		a.addViolation(Replay, "finalized %v", err)
+		a.addViolation(P2, "the reference rejects a finalized block, so no root from there on is confirmed")
 	}
 	a.markExercised(Replay, len(a.finalized) > 1)
 	if a.FinalState != nil && !ledger.isCompared {
-		a.fail(Conservation, "the final state has slot=%d, which is not the slot of a finalized block", a.FinalState.Core.Position.GetSlot())
+		a.addViolation(Conservation, "the final state has slot=%d, which is not the slot of a finalized block", a.FinalState.Core.Position.GetSlot())
 	}
 	a.checkRecords()
 }
 
 // recordBlock passes the next finalized block to the checks that read it.
 func (a *audit) recordBlock(parent *types.StateCore, head consensus.Snapshot) {
-	a.count(Replay)
+	a.countObservation(Replay)
 	for slot := parent.Position.GetSlot() + 1; slot <= head.Block.Header.Position.GetSlot(); slot++ {
 		a.proposers[slot] = a.chain.GetProposer(parent, slot)
 	}
@@ -157,9 +157,9 @@ func (a *audit) appendFinalized(snapshot consensus.Snapshot, ledger *ledger, dow
 	a.setsByRoot[header.SetsRoot] = snapshot.State.Core.Sets
 	a.lastState = snapshot.State
 	if a.FinalState != nil && a.FinalState.Core.Position == header.Position {
-		ledger.compare(a.FinalState)
+		ledger.compareState(a.FinalState)
 		if root := ssz.HashTreeRoot(a.FinalState); root != header.StateRoot {
-			a.fail(P2, "the final state has root=%s at slot=%d, expected %s", root, header.Position.GetSlot(), header.StateRoot)
+			a.addViolation(P2, "the final state has root=%s at slot=%d, expected %s", root, header.Position.GetSlot(), header.StateRoot)
 		}
 	}
 }
@@ -181,20 +181,20 @@ func (a *audit) checkRecords() {
 			continue
 		}
 		verified[string(event.Data)] = true
-		a.count(Replay)
+		a.countObservation(Replay)
 		var record types.FinalizedRecord
 		err := ssz.Unmarshal(event.Data, &record)
 		if err == nil {
 			err = a.verifyRecord(&record, activeSets)
 		}
 		if err != nil {
-			a.fail(Replay, "%s served an invalid finalized record: %v", a.describe(event.Node, event.TimeMs), err)
+			a.addViolation(Replay, "%s served an invalid finalized record: %v", a.describeNode(event.Node, event.TimeMs), err)
 			continue
 		}
 		proven = types.MaxPosition(proven, record.SourceHeader.Position)
 	}
 	if last := a.finalized[len(a.finalized)-1].header.Position; proven.IsBefore(last) {
-		a.fail(Recording, "the valid finalized records reach position=%d, expected the last finalized position=%d", proven, last)
+		a.addViolation(Recording, "the valid finalized records reach position=%d, expected the last finalized position=%d", proven, last)
 	}
 }
 

@@ -176,7 +176,7 @@ func TestResultThatOnlyANodeGaveIsUnresolved(t *testing.T) {
 		findFirst(f, answers, func(answer recording.Answer) bool { return answer.IsProved }).IsProved = false
 		return answers
 	})
-	if result := f.check(); result.Transfers.Unresolved != 1 || result.FinalityLatency.Max.IsFinite() {
+	if result := f.checkHistory(); result.Transfers.Unresolved != 1 || result.FinalityLatency.Max.IsFinite() {
 		t.Errorf("transfers=%+v latency=%+v, expected one unresolved transfer with an infinite latency", result.Transfers, result.FinalityLatency)
 	}
 }
@@ -193,7 +193,7 @@ func TestRecordingWithRowNumbersNeedsProvedResults(t *testing.T) {
 		}
 		return answers
 	})
-	if counts := f.check().Transfers; counts.Unresolved != counts.Submitted {
+	if counts := f.checkHistory().Transfers; counts.Unresolved != counts.Submitted {
 		t.Errorf("transfers=%+v, expected every transfer to be unresolved", counts)
 	}
 }

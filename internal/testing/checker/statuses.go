@@ -16,8 +16,8 @@ func getRequestTime(answer recording.Answer) int64 {
 func (a *audit) checkNotFinalYet(submitted *transfer, answer recording.Answer) {
 	claim, ok := a.getPrecedingClaim(answer.Node, getRequestTime(answer), answer.TimeMs)
 	if ok && submitted.height > 0 && claim.height >= submitted.height {
-		a.fail(Transfers, "%s answers id=%s with %s, expected the final result that it had at time_ms=%d (STATUS-1)",
-			a.describe(answer.Node, answer.TimeMs), answer.ID, cmp.Or(answer.Status, answer.Error), claim.timeMs)
+		a.addViolation(Transfers, "%s answers id=%s with %s, expected the final result that it had at time_ms=%d (STATUS-1)",
+			a.describeNode(answer.Node, answer.TimeMs), answer.ID, cmp.Or(answer.Status, answer.Error), claim.timeMs)
 	}
 }
 
@@ -26,8 +26,8 @@ func (a *audit) checkNotFinalYet(submitted *transfer, answer recording.Answer) {
 func (a *audit) checkInclusion(submitted *transfer, answer recording.Answer) {
 	header, isSigned := a.signedHeaders[answer.BlockRoot]
 	if !isSigned || header.Position.GetSlot() != answer.BlockSlot {
-		a.fail(Transfers, "%s answers id=%s with block_slot=%d block_root=%s, which nobody signed",
-			a.describe(answer.Node, answer.TimeMs), answer.ID, answer.BlockSlot, answer.BlockRoot)
+		a.addViolation(Transfers, "%s answers id=%s with block_slot=%d block_root=%s, which nobody signed",
+			a.describeNode(answer.Node, answer.TimeMs), answer.ID, answer.BlockSlot, answer.BlockRoot)
 		return
 	}
 	including := a.finalized[submitted.height]
@@ -36,8 +36,8 @@ func (a *audit) checkInclusion(submitted *transfer, answer recording.Answer) {
 	}
 	_, isFinalized := a.heightOfRoot[answer.BlockRoot]
 	if isFinalized || submitted.height > 0 && a.getAncestor(answer.BlockRoot, including.header.Position) == including.root {
-		a.fail(Transfers, "%s answers id=%s with block_slot=%d block_root=%s, which does not include it (STATUS-1)",
-			a.describe(answer.Node, answer.TimeMs), answer.ID, answer.BlockSlot, answer.BlockRoot)
+		a.addViolation(Transfers, "%s answers id=%s with block_slot=%d block_root=%s, which does not include it (STATUS-1)",
+			a.describeNode(answer.Node, answer.TimeMs), answer.ID, answer.BlockSlot, answer.BlockRoot)
 	}
 }
 
@@ -46,7 +46,8 @@ func (a *audit) checkNotHeld(submitted *transfer, answer recording.Answer) {
 	isAfterAcknowledgement := submitted.heldMs < getRequestTime(answer) || a.hasStarted(answer.Node, submitted.heldMs, answer.TimeMs)
 	if answer.Node == submitted.lastNode && isAfterAcknowledgement &&
 		!a.hasLostData(answer.Node, recording.ProcessNode, submitted.heldMs-a.slotMs, answer.TimeMs) {
-		a.fail(Transfers, "%s has lost id=%s, which it acknowledged at time_ms=%d (HOLD-2)", a.describe(answer.Node, answer.TimeMs), answer.ID, submitted.heldMs)
+		a.addViolation(Transfers, "%s has lost id=%s, which it acknowledged at time_ms=%d (HOLD-2)",
+			a.describeNode(answer.Node, answer.TimeMs), answer.ID, submitted.heldMs)
 	}
 }
 
@@ -63,7 +64,7 @@ func (a *audit) checkHistoryUnavailable(submitted *transfer, answer recording.An
 		return
 	}
 	if a.hasFollowedChain(answer.Node, a.config.SlotStartMs(blockSlot), answer.TimeMs) {
-		a.fail(Transfers, "%s answers id=%s with history_unavailable, expected block_slot=%d in its store with retain_epochs=%d (STATUS-1)",
-			a.describe(answer.Node, answer.TimeMs), answer.ID, blockSlot, retainEpochs)
+		a.addViolation(Transfers, "%s answers id=%s with history_unavailable, expected block_slot=%d in its store with retain_epochs=%d (STATUS-1)",
+			a.describeNode(answer.Node, answer.TimeMs), answer.ID, blockSlot, retainEpochs)
 	}
 }

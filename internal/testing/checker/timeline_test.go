@@ -10,7 +10,7 @@ import (
 
 func TestTimelinesAgreeWithTheRecording(t *testing.T) {
 	f := loadArchive(t, "testdata/upgrade.zip")
-	result := f.check()
+	result := f.checkHistory()
 	transferCount, certifiedCount := 0, 0
 	for _, segment := range result.Segments {
 		transferCount += segment.TransferCount

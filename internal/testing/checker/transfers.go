@@ -30,7 +30,7 @@ func (a *audit) readSubmissions() {
 	a.transferIndex = map[types.TransferID]int{}
 	for submission, err := range a.Submissions {
 		if err != nil {
-			a.fail(Recording, "%v", err)
+			a.addViolation(Recording, "%v", err)
 			break
 		}
 		if index, ok := a.transferIndex[submission.ID]; ok {
@@ -38,13 +38,13 @@ func (a *audit) readSubmissions() {
 				a.repeatedSubmissions = append(a.repeatedSubmissions, submission)
 				continue
 			}
-			a.fail(Transfers, "two rows have the same id=%s, expected separate transfers", submission.ID)
+			a.addViolation(Transfers, "two rows have the same id=%s, expected separate transfers", submission.ID)
 		}
 		a.transferIndex[submission.ID] = len(a.transfers)
 		a.transfers = append(a.transfers, transfer{Submission: submission, firstNode: -1, lastNode: -1, acknowledgedMs: never, finalMs: never})
 	}
 	if rowCount := len(a.transfers) - a.findReplacements(); rowCount != a.Manifest.RowCount {
-		a.fail(Recording, "submission_count=%d, expected row_count=%d", rowCount, a.Manifest.RowCount)
+		a.addViolation(Recording, "submission_count=%d, expected row_count=%d", rowCount, a.Manifest.RowCount)
 	}
 }
 
@@ -55,13 +55,13 @@ func (a *audit) recordInclusions(block *types.SignedBlock) {
 		index, ok := a.transferIndex[id]
 		if !ok {
 			if !a.Manifest.IsExternal {
-				a.fail(Transfers, "finalized block slot=%d includes id=%s, which no bank submitted", block.Header.Position.GetSlot(), id)
+				a.addViolation(Transfers, "finalized block slot=%d includes id=%s, which no bank submitted", block.Header.Position.GetSlot(), id)
 			}
 			continue
 		}
 		submitted := &a.transfers[index]
 		if submitted.height != 0 || submitted.Recipient != signed.Transfer.Recipient || submitted.Amount != signed.Transfer.Amount {
-			a.fail(Transfers, "finalized block slot=%d includes id=%s with recipient=%d amount=%d, expected one inclusion with recipient=%d amount=%d",
+			a.addViolation(Transfers, "finalized block slot=%d includes id=%s with recipient=%d amount=%d, expected one inclusion with recipient=%d amount=%d",
 				block.Header.Position.GetSlot(), id, signed.Transfer.Recipient, signed.Transfer.Amount, submitted.Recipient, submitted.Amount)
 		}
 		submitted.height, submitted.result = len(a.finalized), block.Body.Results[transferIndex]
@@ -73,23 +73,23 @@ func (a *audit) checkAnswers() {
 	answerCount := 0
 	for answer, err := range a.Answers {
 		if err != nil {
-			a.fail(Recording, "%v", err)
+			a.addViolation(Recording, "%v", err)
 			break
 		}
 		answerCount++
 		index, ok := a.transferIndex[answer.ID]
 		if !ok || answer.Node < 0 || answer.Node >= len(a.Manifest.Nodes) {
-			a.fail(Recording, "the answer of node=%d for id=%s has no submission or no such node", answer.Node, answer.ID)
+			a.addViolation(Recording, "the answer of node=%d for id=%s has no submission or no such node", answer.Node, answer.ID)
 			continue
 		}
-		a.count(Transfers)
+		a.countObservation(Transfers)
 		a.checkAnswer(&a.transfers[index], answer)
 	}
 	if answerCount != a.Manifest.AnswerCount {
-		a.fail(Recording, "answer_count=%d, expected %d", answerCount, a.Manifest.AnswerCount)
+		a.addViolation(Recording, "answer_count=%d, expected %d", answerCount, a.Manifest.AnswerCount)
 	}
 	for _, problem := range a.Manifest.BankProblems {
-		a.fail(Transfers, "the load generator reports: %s", problem)
+		a.addViolation(Transfers, "the load generator reports: %s", problem)
 	}
 	a.checkRepeatedSubmissions()
 	a.removeReplacedTransfers()
@@ -103,11 +103,11 @@ func (a *audit) checkAnswers() {
 		case submitted.finalMs == never, recordsProofs && !submitted.isProved:
 			submitted.finalMs = never
 			counts.Unresolved++
-			a.fail(Transfers, "id=%s, due at time_ms=%d, has no final result: last acknowledged by node=%d, on the finalized chain=%t",
+			a.addViolation(Transfers, "id=%s, due at time_ms=%d, has no final result: last acknowledged by node=%d, on the finalized chain=%t",
 				submitted.ID, submitted.IntendedMs, submitted.lastNode, submitted.height > 0)
 		case types.IsIgnored(submitted.result): // Each row has its own reference, and each member one writer.
 			counts.Unresolved++
-			a.fail(Transfers, "id=%s has result=%d, expected the ledger to decide its payment (STF-LEDGER-2)", submitted.ID, submitted.result)
+			a.addViolation(Transfers, "id=%s has result=%d, expected the ledger to decide its payment (STF-LEDGER-2)", submitted.ID, submitted.result)
 		case submitted.result == types.ResultSettled:
 			counts.Settled++
 		case submitted.result == types.ResultExpired:
@@ -132,7 +132,7 @@ func (a *audit) checkAnswer(submitted *transfer, answer recording.Answer) {
 		return
 	case "pending", "included":
 		if answer.IsFinalized {
-			a.fail(P5, "%s answers id=%s with status=%s and finalized=true (STATUS-1)", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Status)
+			a.addViolation(P5, "%s answers id=%s with status=%s and finalized=true (STATUS-1)", a.describeNode(answer.Node, answer.TimeMs), answer.ID, answer.Status)
 		}
 		a.checkNotFinalYet(submitted, answer)
 		if answer.Status == "included" {
@@ -157,8 +157,9 @@ func (a *audit) checkFinalAnswer(submitted *transfer, answer recording.Answer) {
 	}
 	if !answer.IsFinalized || answer.Status != status || answer.Reason != reason ||
 		answer.BlockSlot != block.header.Position.GetSlot() || answer.BlockRoot != block.root {
-		a.fail(Transfers, "%s answers id=%s with status=%s reason=%q finalized=%t block_slot=%d block_root=%s, expected status=%s reason=%q block_slot=%d block_root=%s (STATUS-1)",
-			a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Status, answer.Reason, answer.IsFinalized,
+		a.addViolation(Transfers, "%s answers id=%s with status=%s reason=%q finalized=%t block_slot=%d block_root=%s, "+
+			"expected status=%s reason=%q block_slot=%d block_root=%s (STATUS-1)",
+			a.describeNode(answer.Node, answer.TimeMs), answer.ID, answer.Status, answer.Reason, answer.IsFinalized,
 			answer.BlockSlot, answer.BlockRoot, status, reason, block.header.Position.GetSlot(), block.root)
 		return
 	}
@@ -177,7 +178,7 @@ func (a *audit) checkRefusal(submitted *transfer, answer recording.Answer) {
 	switch sdk.Code(answer.Error) {
 	case sdk.ErrMalformedTransfer, sdk.ErrAmountOverflow, sdk.ErrBadSignature, sdk.ErrNonceReused,
 		sdk.ErrNonceConflict, sdk.ErrWrongPreviousHash, sdk.ErrUnknownSender, sdk.ErrUnknownRecipient:
-		a.fail(Transfers, "%s refuses the valid transfer id=%s with error=%s", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Error)
+		a.addViolation(Transfers, "%s refuses the valid transfer id=%s with error=%s", a.describeNode(answer.Node, answer.TimeMs), answer.ID, answer.Error)
 	case sdk.ErrTransferNotFound:
 		a.checkNotFinalYet(submitted, answer)
 		a.checkNotHeld(submitted, answer)

@@ -29,7 +29,7 @@ func TestUpgradedHistoryPasses(t *testing.T) {
 	// The partition lasts six slots, so subtracting an epoch of four instead of one slot would give under 4.
 	f.Manifest.Expectations = append(f.Manifest.Expectations,
 		recording.Expectation{Measure: "finality_delay_slots", IsMinimum: true, Limit: 4, FromSlot: 28, ToSlot: 33})
-	for _, check := range f.check().Checks {
+	for _, check := range f.checkHistory().Checks {
 		if check.ViolationCount > 0 {
 			t.Errorf("%s has violations=%q, expected none", check.Name, check.Violations)
 		}
@@ -68,7 +68,7 @@ func TestPlantedVersion2ViolationIsCaught(t *testing.T) {
 				return event.Kind == recording.KindRecord && event.TimeMs > f.getTime(version2Slot)
 			})
 			var record types.FinalizedRecord
-			f.require(ssz.Unmarshal(event.Data, &record))
+			f.requireNoError(ssz.Unmarshal(event.Data, &record))
 			record.Proof.Data.Source.Position = types.NewPlainPosition(record.Proof.Data.Source.Position.GetSlot() + 1)
 			event.Data = ssz.MarshalUnchecked(&record)
 		}},
@@ -88,7 +88,7 @@ func TestPlantedVersion2ViolationIsCaught(t *testing.T) {
 			t.Parallel()
 			f := loadArchive(t, "testdata/upgrade.zip")
 			test.plant(f)
-			if violations := f.check().GetCheck(test.check).Violations; !strings.Contains(strings.Join(violations, "\n"), test.expectedText) {
+			if violations := f.checkHistory().GetCheck(test.check).Violations; !strings.Contains(strings.Join(violations, "\n"), test.expectedText) {
 				t.Errorf("%s has violations=%q, expected %q", test.check, violations, test.expectedText)
 			}
 		})
@@ -128,7 +128,7 @@ func TestLiesExcuseVotesOnlyFromRequiredClients(t *testing.T) {
 			finalize.Vote = new(types.FinalizeVote{Position: finalize.GetPosition(),
 				BlockRoot: finalize.Vote.Data.BlockRoot, SetsRoot: finalize.Vote.Data.SetsRoot}.Encode())
 			f.Signatures = append(f.Signatures, finalize)
-			violations := strings.Join(f.check().GetCheck(P3).Violations, "\n")
+			violations := strings.Join(f.checkHistory().GetCheck(P3).Violations, "\n")
 			for _, text := range []string{"SIGNER-AGREE-1", "in version 1"} {
 				if strings.Contains(violations, text) != test.isViolationExpected {
 					t.Errorf("violations=%q, expected one with %q: %t", violations, text, test.isViolationExpected)

@@ -3,19 +3,12 @@ package conformance
 import (
 	"bufio"
 	"bytes"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"fmt"
-	"math"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
-	"time"
 
-	"puddlewick.example/puddlewick/internal/credential"
-	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/proofs"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -41,25 +34,25 @@ func checkNodeEndpoints(h *harness) {
 	h.startReadyNode(1)
 	h.extendBy(1)
 	h.waitUntilSynced()
-	h.expectStatus(h.node.get("/eth/v1/node/health"), http.StatusOK)
-	expectEqual(h, "version", must(h.node.GetVersion(h.ctx))(h), string(h.peer.Observe().Hellos[0].Client))
-	identity := must(h.node.GetIdentity(h.ctx))(h)
+	h.expectStatus(h.node.sendGet("/eth/v1/node/health"), http.StatusOK)
+	expectEqual(h, "version", requireValue(h.node.GetVersion(h.ctx))(h), string(h.peer.Observe().Hellos[0].Client))
+	identity := requireValue(h.node.GetIdentity(h.ctx))(h)
 	expectEqual(h, "identity", []any{identity.PublicKey, identity.Member, identity.PeerAddress, identity.DirectAddress},
 		[]any{h.node.peerAddress.PublicKey, uint64(0), h.node.peerAddress.Address, h.node.directAddress})
 	inbound := h.connectPeer()
 	directions := map[string]string{}
-	for _, peer := range must(h.node.GetPeers(h.ctx))(h) {
+	for _, peer := range requireValue(h.node.GetPeers(h.ctx))(h) {
 		directions[peer.PeerID] = peer.Direction + " " + peer.Client
 	}
 	expectEqual(h, "peers", directions, map[string]string{h.peer.GetID(): "outbound testpeer/1", inbound.GetID(): "inbound testpeer/1"})
-	expectEqual(h, "peer_count", must(h.node.GetPeerCount(h.ctx))(h), 2)
-	expectEqual(h, "genesis", must(h.node.GetGenesis(h.ctx))(h), sdk.GenesisInfo{Time: h.Config.GenesisTime, Root: h.GenesisRoot})
+	expectEqual(h, "peer_count", requireValue(h.node.GetPeerCount(h.ctx))(h), 2)
+	expectEqual(h, "genesis", requireValue(h.node.GetGenesis(h.ctx))(h), sdk.GenesisInfo{Time: h.Config.GenesisTime, Root: h.GenesisRoot})
 	config, root, err := h.node.GetConfig(h.ctx)
 	expectEqual(h, "config", []any{config, root, err}, []any{h.Config, h.GenesisRoot, nil})
-	status := must(h.node.GetSyncStatus(h.ctx))(h)
+	status := requireValue(h.node.GetSyncStatus(h.ctx))(h)
 	expectEqual(h, "syncing", []any{status.HeadSlot, status.IsSyncing, status.Phase, status.FinalizedSlot}, []any{uint64(4), false, "none", uint64(1)})
 	h.expectCheckpoints(0)
-	h.expectError(h.node.get("/puddlewick/v1/anchor"), http.StatusNotFound, sdk.ErrNotFound)
+	h.expectError(h.node.sendGet("/puddlewick/v1/anchor"), http.StatusNotFound, sdk.ErrNotFound)
 }
 
 // expectBlock checks every endpoint that takes a block id.
@@ -72,7 +65,7 @@ func (h *harness) expectBlock(id sdk.ID, expected consensus.Snapshot, isFinalize
 
 func (h *harness) expectBytes(path string, expected []byte, isFinalized bool) {
 	body, isLabelledFinalized, err := h.node.GetBytes(h.ctx, path)
-	h.expect(err == nil && bytes.Equal(body, expected) && isLabelledFinalized == isFinalized,
+	h.expectTrue(err == nil && bytes.Equal(body, expected) && isLabelledFinalized == isFinalized,
 		"GET %s: error=%v, %d bytes, equal=%t, finalized=%t; expected %d bytes, finalized=%t",
 		path, err, len(body), bytes.Equal(body, expected), isLabelledFinalized, len(expected), isFinalized)
 }
@@ -96,10 +89,10 @@ func (h *harness) expectCheckpoints(firstEpoch uint64) {
 	for epoch := firstEpoch; epoch <= h.chain.GetFinalizedEpoch(); epoch++ {
 		header := h.chain.GetCheckpoint(epoch).Block.Header
 		expected = sdk.Checkpoint{Epoch: epoch, Slot: header.Position.GetSlot(), Position: header.Position, BlockRoot: header.Root(), StateRoot: header.StateRoot}
-		expectEqual(h, "FC-FINAL-4: checkpoint", must(h.node.GetCheckpoint(h.ctx, epoch))(h), expected)
+		expectEqual(h, "FC-FINAL-4: checkpoint", requireValue(h.node.GetCheckpoint(h.ctx, epoch))(h), expected)
 	}
-	expectEqual(h, "FC-FINAL-4: checkpoints/finalized", must(h.node.GetFinalizedCheckpoint(h.ctx))(h), expected)
-	h.expectError(h.node.get(fmt.Sprintf("/puddlewick/v1/checkpoints/%d", expected.Epoch+1)), http.StatusNotFound, sdk.ErrNotFound)
+	expectEqual(h, "FC-FINAL-4: checkpoints/finalized", requireValue(h.node.GetFinalizedCheckpoint(h.ctx))(h), expected)
+	h.expectError(h.node.sendGet(fmt.Sprintf("/puddlewick/v1/checkpoints/%d", expected.Epoch+1)), http.StatusNotFound, sdk.ErrNotFound)
 }
 
 func checkChainEndpoints(h *harness) {
@@ -122,26 +115,27 @@ func checkChainEndpoints(h *harness) {
 		h.expectState(sdk.AtRoot(snapshot.Block.Header.StateRoot), snapshot, snapshot != head)
 	}
 	root, _, err := h.node.GetStateRoot(h.ctx, sdk.Justified)
-	expectEqual(h, "states/justified/root", must(root, err)(h), h.chain.Blocks[h.chain.FindBlock(head.State.Core.Justified.Root)].Block.Header.StateRoot)
-	h.expectError(h.node.get("/eth/v1/beacon/headers/16"), http.StatusNotFound, sdk.ErrNotFound)
+	expectEqual(h, "states/justified/root", requireValue(root, err)(h), h.chain.Blocks[h.chain.FindBlock(head.State.Core.Justified.Root)].Block.Header.StateRoot)
+	h.expectError(h.node.sendGet("/eth/v1/beacon/headers/16"), http.StatusNotFound, sdk.ErrNotFound)
 
 	h.expectCheckpoints(0)
 	checkpoint := sdk.EpochRoot{Epoch: 2, Root: h.chain.GetCheckpoint(2).Block.Root()}
-	expectEqual(h, "finality_checkpoints", must(h.node.GetFinalityCheckpoints(h.ctx, sdk.Head))(h),
+	expectEqual(h, "finality_checkpoints", requireValue(h.node.GetFinalityCheckpoints(h.ctx, sdk.Head))(h),
 		sdk.FinalityCheckpoints{PreviousJustified: checkpoint, Finalized: checkpoint,
 			CurrentJustified: sdk.EpochRoot{Epoch: 2, Root: head.State.Core.Justified.Root}})
 	var headers []types.SignedBlockHeader
 	for _, snapshot := range h.chain.Blocks[2:] {
 		headers = append(headers, snapshot.Block.SignedHeader())
 	}
-	expectEqual(h, "headers?from_slot=2", must(h.node.GetHeaders(h.ctx, types.NewPlainPosition(2), 64))(h), headers)
-	expectEqual(h, "headers?from_slot=2&count=3", must(h.node.GetHeaders(h.ctx, types.NewPlainPosition(2), 3))(h), headers[:3])
-	expectSameRoot(h, "finality_proofs/latest", must(h.node.GetLatestFinalityProof(h.ctx))(h), h.chain.Record)
-	expectEqual(h, "source slot of finality_proofs/16", must(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(16)))(h).SourceHeader.Position.GetSlot(), 17)
-	expectSameRoot(h, "handoffs", &types.Handoffs{Records: must(h.node.GetHandoffs(h.ctx, 0))(h)}, &h.chain.Handoffs)
+	expectEqual(h, "headers?from_slot=2", requireValue(h.node.GetHeaders(h.ctx, types.NewPlainPosition(2), 64))(h), headers)
+	expectEqual(h, "headers?from_slot=2&count=3", requireValue(h.node.GetHeaders(h.ctx, types.NewPlainPosition(2), 3))(h), headers[:3])
+	expectSameRoot(h, "finality_proofs/latest", requireValue(h.node.GetLatestFinalityProof(h.ctx))(h), h.chain.Record)
+	expectEqual(h, "source slot of finality_proofs/16",
+		requireValue(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(16)))(h).SourceHeader.Position.GetSlot(), 17)
+	expectSameRoot(h, "handoffs", &types.Handoffs{Records: requireValue(h.node.GetHandoffs(h.ctx, 0))(h)}, &h.chain.Handoffs)
 	h.waitUntilNoError("anchor", func() error { return h.checkAnchor(h.node.GetAnchor(h.ctx)) })
-	h.expectAccount(must(h.node.GetAccount(h.ctx, 1))(h), finalized, true)
-	h.expectAccount(must(h.node.GetHeadAccount(h.ctx, 1))(h), head, false)
+	h.expectAccount(requireValue(h.node.GetAccount(h.ctx, 1))(h), finalized, true)
+	h.expectAccount(requireValue(h.node.GetHeadAccount(h.ctx, 1))(h), head, false)
 }
 
 // changeValidatorSet adds the blocks that replace a group, up to the promotion of the new set.
@@ -170,7 +164,7 @@ func (h *harness) checkAnchor(anchor *types.CheckpointAnchor, err error) error {
 	if err != nil {
 		return err
 	}
-	return compare("anchor block", header.Root(), h.chain.GetCheckpoint(h.chain.GetFinalizedEpoch()).Block.Root())
+	return compareValues("anchor block", header.Root(), h.chain.GetCheckpoint(h.chain.GetFinalizedEpoch()).Block.Root())
 }
 
 func (h *harness) expectAccount(actual sdk.Account, snapshot consensus.Snapshot, isFinalized bool) {
@@ -198,50 +192,51 @@ func checkErrors(h *harness) {
 		own + "accounts/18446744073709551615", own + "checkpoints/18446744073709551615",
 		own + "finality_proofs/1000", fmt.Sprint(own, "states/head/chunks/", h.countChunks()),
 	} {
-		h.expectError(h.node.get(path), http.StatusNotFound, sdk.ErrNotFound)
+		h.expectError(h.node.sendGet(path), http.StatusNotFound, sdk.ErrNotFound)
 	}
 	for _, path := range []string{
 		standard + "beacon/headers/tail", standard + "beacon/headers/0x12", standard + "beacon/headers/-1", standard + "events?topics=nothing",
 		own + "accounts/x", own + "accounts/18446744073709551616", own + "accounts/1?state=other", own + "checkpoints/x", own + "transfers/0x12",
 		own + "headers?from_slot=0&count=0", own + "headers?from_slot=0&count=1025", own + "members/0/transfers?cursor=x", own + "members/0/transfers?limit=10001",
 	} {
-		h.expectError(h.node.get(path), http.StatusBadRequest, sdk.ErrMalformedRequest)
+		h.expectError(h.node.sendGet(path), http.StatusBadRequest, sdk.ErrMalformedRequest)
 	}
-	h.expectError(h.node.get(transfersPath+"/"+types.Transfer{}.ID().String()), http.StatusNotFound, sdk.ErrTransferNotFound)
-	h.expectError(h.node.send(http.MethodDelete, standard+"node/version", nil), http.StatusMethodNotAllowed, "method_not_allowed")
-	h.expectError(h.node.get(own+"blocks/head", "Accept", "text/html"), http.StatusNotAcceptable, "not_acceptable")
-	h.expectStatus(h.node.get(own+"blocks/head", "Accept", "text/html, */*;q=0.1"), http.StatusOK)
-	h.expectError(h.node.get(standard+"node/version", "Host", "bank.example"), http.StatusUnauthorized, sdk.ErrUnauthorized)
-	h.expectStatus(h.node.get(standard+"node/version", "Host", "localhost"), http.StatusOK)
+	h.expectError(h.node.sendGet(transfersPath+"/"+types.Transfer{}.ID().String()), http.StatusNotFound, sdk.ErrTransferNotFound)
+	h.expectError(h.node.sendRequest(http.MethodDelete, standard+"node/version", nil), http.StatusMethodNotAllowed, "method_not_allowed")
+	h.expectError(h.node.sendGet(own+"blocks/head", "Accept", "text/html"), http.StatusNotAcceptable, "not_acceptable")
+	h.expectStatus(h.node.sendGet(own+"blocks/head", "Accept", "text/html, */*;q=0.1"), http.StatusOK)
+	h.expectError(h.node.sendGet(standard+"node/version", "Host", "bank.example"), http.StatusUnauthorized, sdk.ErrUnauthorized)
+	h.expectStatus(h.node.sendGet(standard+"node/version", "Host", "localhost"), http.StatusOK)
 
 	transfer := h.buildTransfers(1, 1)[0]
 	encoded := ssz.MarshalUnchecked(&transfer)
-	h.expectError(h.node.post(transfersPath, "text/plain", encoded), http.StatusUnsupportedMediaType, "unsupported_media_type")
-	item := string(must(json.Marshal(flattenTransfer(transfer)))(h))
+	h.expectError(h.node.sendPost(transfersPath, "text/plain", encoded), http.StatusUnsupportedMediaType, "unsupported_media_type")
+	item := string(requireValue(json.Marshal(flattenTransfer(transfer)))(h))
 	for _, body := range []string{"", "[]", "null", item, "[" + item, "[" + item + "] trailing"} {
-		h.expectError(h.node.post(transfersPath, jsonType, []byte(body)), http.StatusBadRequest, sdk.ErrMalformedRequest)
+		h.expectError(h.node.sendPost(transfersPath, jsonType, []byte(body)), http.StatusBadRequest, sdk.ErrMalformedRequest)
 	}
 	for _, body := range [][]byte{nil, encoded[1:], append(slices.Clone(encoded), 0)} {
-		h.expectError(h.node.post(transfersPath, sszType, body), http.StatusBadRequest, sdk.ErrMalformedRequest)
+		h.expectError(h.node.sendPost(transfersPath, sszType, body), http.StatusBadRequest, sdk.ErrMalformedRequest)
 	}
-	h.expectError(h.node.post(own+"operations", sszType, []byte{1, 2, 3}), http.StatusBadRequest, sdk.ErrMalformedRequest)
-	h.expectError(h.node.post(transfersPath, sszType, bytes.Repeat(encoded, sdk.MaxBatchSize+1)), http.StatusRequestEntityTooLarge, sdk.ErrBatchTooLarge)
-	ids := must(json.Marshal(slices.Repeat([]types.TransferID{transfer.Transfer.ID()}, sdk.MaxBatchSize+1)))(h)
-	h.expectError(h.node.post(transfersPath+"/status", jsonType, ids), http.StatusRequestEntityTooLarge, sdk.ErrBatchTooLarge)
+	h.expectError(h.node.sendPost(own+"operations", sszType, []byte{1, 2, 3}), http.StatusBadRequest, sdk.ErrMalformedRequest)
+	h.expectError(h.node.sendPost(transfersPath, sszType, bytes.Repeat(encoded, sdk.MaxBatchSize+1)), http.StatusRequestEntityTooLarge, sdk.ErrBatchTooLarge)
+	ids := requireValue(json.Marshal(slices.Repeat([]types.TransferID{transfer.Transfer.ID()}, sdk.MaxBatchSize+1)))(h)
+	h.expectError(h.node.sendPost(transfersPath+"/status", jsonType, ids), http.StatusRequestEntityTooLarge, sdk.ErrBatchTooLarge)
 	h.expectStatuses("after refused requests", []types.SignedTransfer{transfer}, string(sdk.ErrTransferNotFound))
 }
 
 // readEvents returns "topic block-root" for each event on stream up to last, and checks their schemas.
 func (h *harness) readEvents(stream *bufio.Scanner, last string) (events []string) {
-	schemaNames := h.schema.document.Paths.Find(eventsPath).Get.Responses.Status(http.StatusOK).Value.Content["text/event-stream"].Extensions["x-events"].(map[string]any)
+	responseSchema := h.schema.document.Paths.Find(eventsPath).Get.Responses.Status(http.StatusOK).Value
+	schemaNames := responseSchema.Content["text/event-stream"].Extensions["x-events"].(map[string]any)
 	for topic := ""; !slices.Contains(events, last); {
-		h.require(stream.Scan(), "the event stream ended after %q, expected %q: %v", events, last, stream.Err())
+		h.requireTrue(stream.Scan(), "the event stream ended after %q, expected %q: %v", events, last, stream.Err())
 		switch field, value, _ := strings.Cut(stream.Text(), ":"); field {
 		case "event":
 			topic = strings.TrimSpace(value)
 		case "data":
 			schemaName, isKnown := schemaNames[topic].(string)
-			h.require(isKnown, "event=%q, expected a topic", topic)
+			h.requireTrue(isKnown, "event=%q, expected a topic", topic)
 			h.requireNoError(h.schema.validateJSON(schemaName, []byte(value)), "event "+topic)
 			var event sdk.Event
 			var target any = &event
@@ -261,9 +256,10 @@ func (h *harness) readEvents(stream *bufio.Scanner, last string) (events []strin
 
 func checkEvents(h *harness) {
 	h.startReadyNode(20)
-	response := must(h.node.transport.RoundTrip(h.node.newRequest(http.MethodGet, eventsPath+"?topics=block,head,chain_reorg&topics=finalized_checkpoint&topics=finalized_block", nil)))(h) //nolint:bodyclose // Closed below.
+	request := h.node.newRequest(http.MethodGet, eventsPath+"?topics=block,head,chain_reorg&topics=finalized_checkpoint&topics=finalized_block", nil)
+	response := requireValue(h.node.transport.RoundTrip(request))(h) //nolint:bodyclose // Closed below.
 	defer response.Body.Close()
-	h.require(strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream"), "events: status=%d Content-Type=%q",
+	h.requireTrue(strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream"), "events: status=%d Content-Type=%q",
 		response.StatusCode, response.Header.Get("Content-Type"))
 	stream := bufio.NewScanner(response.Body)
 
@@ -272,7 +268,7 @@ func checkEvents(h *harness) {
 	events := h.readEvents(stream, "head "+orphan)
 	winner := h.setChain(parent.Extend(5, types.BlockBody{})).Block.Root().String()
 	events = append(events, h.readEvents(stream, "head "+winner)...)
-	h.expect(slices.Contains(events, "chain_reorg "+orphan+" "+winner+" 1"), "events=%q, expected chain_reorg of depth 1 before the new head", events)
+	h.expectTrue(slices.Contains(events, "chain_reorg "+orphan+" "+winner+" 1"), "events=%q, expected chain_reorg of depth 1 before the new head", events)
 	h.extendBy(5)
 	for _, expected := range []string{"block " + orphan, "block " + winner, "finalized_checkpoint " + h.chain.GetCheckpoint(1).Block.Root().String(),
 		"finalized_block " + h.chain.GetFinalized().Block.Root().String()} {
@@ -284,7 +280,7 @@ func checkEvents(h *harness) {
 }
 
 func (h *harness) waitForState(description string, state sdk.NodeState) {
-	h.waitUntilNoError(description, func() error { return compare("state", must(h.node.GetSyncStatus(h.ctx))(h).State, state) })
+	h.waitUntilNoError(description, func() error { return compareValues("state", requireValue(h.node.GetSyncStatus(h.ctx))(h).State, state) })
 }
 
 // expectHeadRefused checks API-READY-1 on a node whose finalized block is below the chain's head.
@@ -297,11 +293,11 @@ func (h *harness) expectHeadRefused(code sdk.Code) {
 		"/puddlewick/v1/accounts/1/queue", "/puddlewick/v1/participation", "/puddlewick/v1/blocks/head/manifest", "/puddlewick/v1/blocks/head/parts/0",
 		transfersPath + "/" + types.Transfer{Nonce: 1000}.ID().String(),
 	} {
-		h.expectError(h.node.get(path), http.StatusServiceUnavailable, code)
+		h.expectError(h.node.sendGet(path), http.StatusServiceUnavailable, code)
 	}
-	h.expectError(h.node.post(transfersPath, sszType, ssz.MarshalUnchecked(&h.buildTransfers(3, 1)[0])), http.StatusServiceUnavailable, code)
+	h.expectError(h.node.sendPost(transfersPath, sszType, ssz.MarshalUnchecked(&h.buildTransfers(3, 1)[0])), http.StatusServiceUnavailable, code)
 	operation := h.BuildOperation(h.getState(), 0, types.Issue{Account: 1, Amount: 1})
-	h.expectError(h.node.post("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(&operation)), http.StatusServiceUnavailable, code)
+	h.expectError(h.node.sendPost("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(&operation)), http.StatusServiceUnavailable, code)
 }
 
 func checkSyncingAnswers(h *harness) {
@@ -311,94 +307,19 @@ func checkSyncingAnswers(h *harness) {
 	h.finalizeHead()
 	h.peer.Mute()
 	h.waitForState("SYNC-RETURN-1: a node without a live peer returns to syncing", sdk.NodeSyncing)
-	h.expectStatus(h.node.get("/eth/v1/node/health"), http.StatusPartialContent)
-	expectEqual(h, "is_syncing", must(h.node.GetSyncStatus(h.ctx))(h).IsSyncing, true)
+	h.expectStatus(h.node.sendGet("/eth/v1/node/health"), http.StatusPartialContent)
+	expectEqual(h, "is_syncing", requireValue(h.node.GetSyncStatus(h.ctx))(h).IsSyncing, true)
 	h.expectHeadRefused(sdk.ErrSyncing)
 	finalized := h.chain.GetFinalized()
 	h.expectGenesisStateRoot()
 	h.expectProtocol(types.LatestVersion, 0)
 	h.expectBlock(sdk.Finalized, finalized, true)
 	h.expectState(sdk.Finalized, finalized, true)
-	h.expectAccount(must(h.node.GetAccount(h.ctx, 1))(h), finalized, true)
+	h.expectAccount(requireValue(h.node.GetAccount(h.ctx, 1))(h), finalized, true)
 	h.expectStatuses("while syncing", append(transfers, h.buildTransfers(2, 1)...), "settled", "syncing")
-	expectEqual(h, "count of headers?from_slot=1 while syncing", len(must(h.node.GetHeaders(h.ctx, types.NewPlainPosition(1), 64))(h)),
+	expectEqual(h, "count of headers?from_slot=1 while syncing", len(requireValue(h.node.GetHeaders(h.ctx, types.NewPlainPosition(1), 64))(h)),
 		int(finalized.Block.Header.Position.GetSlot()))
 	h.waitForMetric("puddlewick_gossip_subscriptions", 0)
-	h.connect(h.startServer(h.newPeerOptions()))
+	h.connectExistingPeer(h.startServer(h.newPeerOptions()))
 	h.finalizeHead()
-}
-
-func (h *harness) newIssuer(member uint64) credential.Issuer {
-	return credential.Issuer{Member: member, Key: h.Keys.GetEdKey(h.Genesis.Members[member].PublicKey), GenesisRoot: h.GenesisRoot, ExpiryTime: math.MaxUint32}
-}
-
-// startTLSNode starts a ready node with TLS that also serves members 1 and 2, and gives its client a token of member 0.
-func (h *harness) startTLSNode(flags ...string) {
-	h.createNetwork(networkOptions{clockSlot: 10, isProduction: true})
-	h.peer = h.startServer(h.newPeerOptions())
-	h.node = h.newNode(h.peer)
-	certificatePath, keyPath := h.node.getPath(nodeconfig.CertificateFileName), h.node.getPath(nodeconfig.CertificateKeyFileName)
-	h.requireNoError(credential.EnsureCertificate(certificatePath, keyPath, "127.0.0.1", time.Now().Add(24*time.Hour)), "create a certificate")
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(must(os.ReadFile(certificatePath))(h))
-	h.node.transport.base.TLSClientConfig = &tls.Config{RootCAs: roots}
-	h.node.setClient("https", h.newIssuer(0).IssueToken(1))
-	h.node.startWithTLS(flags...)
-	h.waitUntilSynced()
-}
-
-func (n *node) startWithTLS(flags ...string) {
-	n.start(append(flags, "--assume-synced", "--http-members", "1,2",
-		"--http-tls-cert", n.getPath(nodeconfig.CertificateFileName), "--http-tls-key", n.getPath(nodeconfig.CertificateKeyFileName))...)
-}
-
-func checkTokens(h *harness) {
-	h.startTLSNode()
-	const path = "/puddlewick/v1/accounts/1"
-	getWithToken := func(token string) answer { return h.node.get(path, "Authorization", "Bearer "+token) }
-	h.expectStatus(h.node.get("/eth/v1/node/health"), http.StatusOK)
-	for _, protected := range []string{path, "/metrics", "/eth/v1/node/syncing", eventsPath + "?topics=head"} {
-		h.expectError(h.node.get(protected), http.StatusUnauthorized, sdk.ErrUnauthorized)
-	}
-	transfers := h.buildTransfers(1, 1)
-	h.expectError(h.node.post(transfersPath, sszType, ssz.MarshalUnchecked(&transfers[0])), http.StatusUnauthorized, sdk.ErrUnauthorized)
-	h.expectStatuses("after a submission without a token", transfers, string(sdk.ErrTransferNotFound))
-
-	token := h.newIssuer(1).IssueToken(7)
-	h.expectStatus(getWithToken(token), http.StatusOK)
-	h.expectStatus(getWithToken("0x"+strings.ToUpper(token)), http.StatusOK)
-	expired, forged, unknown := h.newIssuer(1), h.newIssuer(1), h.newIssuer(1)
-	expired.ExpiryTime, forged.Key, unknown.Member = h.Config.GenesisTime, h.newKey(), 4
-	const credentialDigits = 242
-	var signed types.SignedCredential
-	h.requireNoError(ssz.Unmarshal(must(ssz.ParseHex("0x"+token[:credentialDigits]))(h), &signed), "decode the token")
-	wrongRole := h.newIssuer(1).Issue(types.RoleNode, signed.Credential.Subject, 8)
-	for name, invalid := range map[string]string{
-		"truncated": token[2:], "wrong secret": token[:credentialDigits] + strings.Repeat("0", 64),
-		"wrong role":       fmt.Sprintf("%x%s", ssz.MarshalUnchecked(&wrongRole), token[credentialDigits:]),
-		"another member's": h.newIssuer(unstakedMember).IssueToken(12),
-		"expired":          expired.IssueToken(9), "forged": forged.IssueToken(10), "unknown member": unknown.IssueToken(11),
-	} {
-		refusal := getWithToken(invalid)
-		refusal.request = "token: " + name
-		h.expectError(refusal, http.StatusUnauthorized, sdk.ErrUnauthorized)
-	}
-	h.extendWithOperation(1, types.RevokeCredential{Serial: 7})
-	h.waitUntil("CRED-5: a revoked token is refused", func() bool { return getWithToken(token).status == http.StatusUnauthorized })
-	h.expect(!bytes.Contains(h.node.readLog(), []byte(token[credentialDigits:])), "the log has a token's secret")
-}
-
-func checkRateLimit(h *harness) {
-	h.startTLSNode("--http-rate-limit", "1")
-	submit := func(member uint64, transfers ...types.SignedTransfer) answer {
-		return h.node.post(transfersPath, sszType, encodeTransfers(transfers), "Authorization", "Bearer "+h.newIssuer(member).IssueToken(2))
-	}
-	// The burst is one full batch, and at 1 transfer a second it takes hours to refill.
-	fullBatch := slices.Repeat([]types.SignedTransfer{{Transfer: types.Transfer{Sender: 1000}}}, sdk.MaxBatchSize)
-	h.expectStatus(submit(1, fullBatch...), http.StatusOK)
-	transfers := h.buildTransfers(1, 1)
-	h.expectError(submit(1, append(transfers, fullBatch[1:]...)...), http.StatusTooManyRequests, sdk.ErrRateLimited)
-	h.expectStatuses("after a 429", transfers, string(sdk.ErrTransferNotFound))
-	h.expectStatus(submit(2, transfers...), http.StatusOK)
-	h.expectStatuses("after another member's submission", transfers, "pending")
 }

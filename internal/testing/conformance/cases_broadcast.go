@@ -37,7 +37,7 @@ func checkPull(h *harness) {
 	h.startBroadcastNode(longSlotDuration)
 	block := h.buildSplitBlock(maxPartsPerBlock)
 	source, observer := h.connectPartPeer(block), h.connectPartPeer(block, "block", "manifest")
-	expectedBytes := h.node.readMetrics().sum(receivedBytesMetric) + float64(len(ssz.MarshalUnchecked(block.manifest)))
+	expectedBytes := h.node.readMetrics().sumValues(receivedBytesMetric) + float64(len(ssz.MarshalUnchecked(block.manifest)))
 	source.announceParts(block.indices...)
 	h.expectNotPenalized("a have before its manifest", source.Peer)
 	h.expectRelayed(source.Peer, observer.Peer, "manifest", block.manifest)
@@ -113,12 +113,12 @@ func checkWithheldParts(h *harness) {
 	block := h.buildSplitBlock(3)
 	withholder, source := h.wrapPartPeer(block, h.connectMember(unstakedMember)), h.connectPartPeer(block)
 	start := time.Now()
-	h.publish(withholder.Peer, "manifest", block.manifest)
+	h.publishValue(withholder.Peer, "manifest", block.manifest)
 	withholder.announceParts(block.indices...)
 	withholder.waitForRequests(3)
 	source.announceParts(0, 1)
 	source.serveRequests(0, 2)
-	h.expect(time.Since(start) >= mediumSlotDuration/6, "PART-REQUEST-2: the node requested outstanding parts again after %s, expected at least %s",
+	h.expectTrue(time.Since(start) >= mediumSlotDuration/6, "PART-REQUEST-2: the node requested outstanding parts again after %s, expected at least %s",
 		time.Since(start), mediumSlotDuration/6)
 	withholder.sendPart(block.parts[2]) // It is overdue, and no other peer has it.
 	h.waitForImport(block)
@@ -129,12 +129,12 @@ func checkSyncFallback(h *harness) {
 	h.startBroadcastNode(mediumSlotDuration)
 	block := h.buildSplitBlock(2)
 	withholder, start := h.connectPartPeer(block), time.Now()
-	h.publish(withholder.Peer, "manifest", block.manifest)
+	h.publishValue(withholder.Peer, "manifest", block.manifest)
 	withholder.announceParts(block.indices...)
 	withholder.waitForRequests(2)
 	h.setChain(block.chain)
 	h.waitUntilSynced()
-	h.expect(time.Since(start) >= mediumSlotDuration/3, "PART-SYNC-1: the node fetched a block %s after its manifest, expected at least %s",
+	h.expectTrue(time.Since(start) >= mediumSlotDuration/3, "PART-SYNC-1: the node fetched a block %s after its manifest, expected at least %s",
 		time.Since(start), mediumSlotDuration/3)
 	expectEqual(h, "PART-REQUEST-1: count of parts requested from the only source", len(withholder.getRequestedIndices()), 2)
 }
@@ -143,7 +143,7 @@ func checkWrongParts(h *harness) {
 	h.startBroadcastNode(longSlotDuration)
 	block := h.buildSplitBlock(3)
 	source, observer := h.connectPartPeer(block), h.connectPartPeer(block)
-	h.publish(source.Peer, "manifest", block.manifest)
+	h.publishValue(source.Peer, "manifest", block.manifest)
 	altered, shortened := *ssz.Clone(&block.parts[2]), block.parts[2]
 	altered.Transfers[1].Signature[0] ^= 1
 	shortened.Transfers = shortened.Transfers[:1]
@@ -157,7 +157,7 @@ func checkWrongParts(h *harness) {
 		faulty := h.connectPartPeer(block)
 		faulty.announceParts(2)
 		faulty.waitForRequests(1)
-		must(faulty.stream.Write(data))(h)
+		requireValue(faulty.stream.Write(data))(h)
 		h.expectBanned(description, faulty.Peer)
 	}
 
@@ -207,13 +207,13 @@ func encodePartSets(firstIndex, count int) []byte {
 func checkPartFlood(h *harness) {
 	h.startBroadcastNode(slotDuration)
 	partSender, setSender := h.connectPeer(), h.connectPeer()
-	stream := must(partSender.OpenParts())(h)
+	stream := requireValue(partSender.OpenParts())(h)
 	frame := encodePart(types.BlockPart{Transfers: make([]types.SignedTransfer, types.TransfersPerPart)})
 	h.watchMemory().runFlood(1, 3000, func(index int) {
 		const rootOffset, setsPerPart = 5, 20
 		binary.LittleEndian.PutUint64(frame[rootOffset:], uint64(index))
 		_, err := stream.Write(frame)
-		h.expect(err == nil, "send a part that must be dropped: %v", err)
+		h.expectTrue(err == nil, "send a part that must be dropped: %v", err)
 		_ = setSender.WriteSession(encodePartSets(index*setsPerPart, setsPerPart)) // A ban closes the stream.
 	})
 	h.expectNotPenalized("parts of unknown blocks", partSender)
@@ -250,7 +250,7 @@ func checkPreview(h *harness) {
 	neighbour.waitForParts(2)
 
 	source.block = block
-	h.publish(source.Peer, "manifest", block.manifest)
+	h.publishValue(source.Peer, "manifest", block.manifest)
 	source.announceParts(block.indices...)
 	source.serveRequests(0, 1)
 	h.waitForImport(block)

@@ -113,7 +113,7 @@ func checkSocketsOfOneSource(h *harness) {
 func (h *harness) checkOtherSourceSurvives(address string) error {
 	const excessCount = 100
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
-	oldest := must(dialer.DialContext(h.newTimeoutContext(), "tcp4", address))(h)
+	oldest := requireValue(dialer.DialContext(h.newTimeoutContext(), "tcp4", address))(h)
 	defer oldest.Close()
 	sockets := h.openSockets(address, maxUnauthenticatedSockets+excessCount, nil)
 	expectClosed(h, "the oldest sockets of the source that has the most", 0, sockets[:excessCount/2]...)
@@ -122,7 +122,7 @@ func (h *harness) checkOtherSourceSurvives(address string) error {
 	for _, socket := range sockets {
 		_ = socket.Close()
 	}
-	return compare("the other source's socket is open", os.IsTimeout(err), true)
+	return compareValues("the other source's socket is open", os.IsTimeout(err), true)
 }
 
 // checkRequestsOfOneSource leaves more small uploads unfinished than the node keeps connections.
@@ -134,8 +134,8 @@ func checkRequestsOfOneSource(h *harness) {
 	h.waitSlots(2)
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 	transport := &validatingTransport{h: h, base: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true, DisableCompression: true}}
-	client := must(sdk.NewClient("http://"+h.node.httpAddress, sdk.Options{Transport: transport, Timeout: h.options.Timeout}))(h)
+	client := requireValue(sdk.NewClient("http://"+h.node.httpAddress, sdk.Options{Transport: transport, Timeout: h.options.Timeout}))(h)
 	_, err := client.SubmitTransfers(h.ctx, h.buildTransfers(1, 1))
 	h.requireNoError(err, "a submission from another source")
-	h.expect(time.Since(start) < bodyTimeout, "the submission ended after %s, expected it before the stalled uploads time out", time.Since(start))
+	h.expectTrue(time.Since(start) < bodyTimeout, "the submission ended after %s, expected it before the stalled uploads time out", time.Since(start))
 }

@@ -33,7 +33,7 @@ func getCredentialCases() []testCase {
 func (h *harness) appendNodeCredential(state *types.State) types.SignedCredential {
 	path := h.node.getPath(nodeconfig.NodeCredentialFileName)
 	signed := h.SignCredential(state, types.Credential{Role: types.RoleNode, Subject: h.node.peerAddress.PublicKey, ExpiryTime: math.MaxUint32})
-	h.requireNoError(os.WriteFile(path, fmt.Appendf(must(os.ReadFile(path))(h), "%x\n", ssz.MarshalUnchecked(&signed)), 0o600), "add a credential")
+	h.requireNoError(os.WriteFile(path, fmt.Appendf(requireValue(os.ReadFile(path))(h), "%x\n", ssz.MarshalUnchecked(&signed)), 0o600), "add a credential")
 	return signed
 }
 
@@ -62,7 +62,7 @@ func checkMissedKeyRotation(h *harness) {
 	h.peer = h.startServer(h.newPeerOptions())
 	h.node = h.newNode(h.peer)
 	next := h.appendNodeCredential(rotated.GetHead().State)
-	h.node.start("--assume-synced")
+	h.node.startProcess("--assume-synced")
 	h.waitUntilSynced()
 
 	foreign := h.startPeer(rotated, h.newMemberOptions(1))
@@ -87,7 +87,7 @@ func checkDepartingPeer(h *harness) {
 	h.waitForDirectGoodbye("a removed member's direct connection", h.connectDirect(unstakedMember, types.RoleNode),
 		types.ReasonBadCredential, string(rule.UnknownMember))
 	h.waitSlots(2)
-	h.require(len(peer.Observe().Goodbyes) == 0, "goodbyes=%q before the removal is finalized, expected none", peer.Observe().Goodbyes)
+	h.requireTrue(len(peer.Observe().Goodbyes) == 0, "goodbyes=%q before the removal is finalized, expected none", peer.Observe().Goodbyes)
 	h.finalizeHead()
 	h.waitUntil("the departing peer learns that its removal is finalized", func() bool {
 		statuses := peer.Observe().Statuses
@@ -101,7 +101,7 @@ func checkDepartingPeer(h *harness) {
 func checkTokensWhileSyncing(h *harness) {
 	const path = "/puddlewick/v1/accounts/1"
 	h.startTLSNode()
-	h.node.stop()
+	h.node.stopProcess()
 	h.peer.Mute()
 	rotatedKey, rotatedIssuer := h.Keys.NewEdKey(), h.newIssuer(2)
 	rotatedIssuer.Key = h.Keys.GetEdKey(rotatedKey)
@@ -111,27 +111,27 @@ func checkTokensWhileSyncing(h *harness) {
 		h.newIssuer(1).IssueToken(7): http.StatusUnauthorized, h.newIssuer(2).IssueToken(8): http.StatusUnauthorized, rotatedIssuer.IssueToken(9): http.StatusOK,
 	}
 	h.node.startWithTLS()
-	expectEqual(h, "state without a live peer", must(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeSyncing)
-	h.expectError(h.node.get(path), http.StatusUnauthorized, sdk.ErrUnauthorized)
+	expectEqual(h, "state without a live peer", requireValue(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeSyncing)
+	h.expectError(h.node.sendGet(path), http.StatusUnauthorized, sdk.ErrUnauthorized)
 	for token := range statusesWhenReady {
-		h.expectError(h.node.get(path, "Authorization", "Bearer "+token), http.StatusServiceUnavailable, sdk.ErrSyncing)
+		h.expectError(h.node.sendGet(path, "Authorization", "Bearer "+token), http.StatusServiceUnavailable, sdk.ErrSyncing)
 	}
 	h.waitForMetric("puddlewick_syncing", 1)
 	h.peer.Unmute()
 	h.waitForState("the node catches up", sdk.NodeReady)
 	for token, status := range statusesWhenReady {
-		h.expectStatus(h.node.get(path, "Authorization", "Bearer "+token), status)
+		h.expectStatus(h.node.sendGet(path, "Authorization", "Bearer "+token), status)
 	}
 }
 
 // checkMissedRemoval restarts a node that the other members refuse, as they do after its member's removal.
 func checkMissedRemoval(h *harness) {
 	h.startTLSNode()
-	h.node.stop()
+	h.node.stopProcess()
 	h.peer.Mute()
 	h.node.startWithTLS()
 	getAccount := func() answer {
-		return h.node.get("/puddlewick/v1/accounts/0", "Authorization", "Bearer "+h.newIssuer(0).IssueToken(7))
+		return h.node.sendGet("/puddlewick/v1/accounts/0", "Authorization", "Bearer "+h.newIssuer(0).IssueToken(7))
 	}
 	goodbye := testpeer.NewFrame(testpeer.KindGoodbye, &types.Goodbye{Reason: types.ReasonBadCredential, Message: []byte(string(rule.UnknownMember))})
 	refuseNode := func(members ...uint64) {
@@ -148,13 +148,13 @@ func checkMissedRemoval(h *harness) {
 	h.expectError(getAccount(), http.StatusServiceUnavailable, sdk.ErrSyncing)
 	h.waitUntilNoError("two thirds of the stake have refused the node", func() error {
 		refuseNode(1, 2)
-		return compare("status of a finalized account", getAccount().status, http.StatusOK)
+		return compareValues("status of a finalized account", getAccount().status, http.StatusOK)
 	})
 	options := h.newMemberOptions(1)
 	options.ClockOffset = -time.Hour // The peer is live but not current, so the node stays syncing.
-	h.connect(h.startPeer(h.chain, options))
+	h.connectExistingPeer(h.startPeer(h.chain, options))
 	h.waitUntilNoError("the node has a live peer of another member", func() error {
-		return compare("status of a finalized account", getAccount().status, http.StatusServiceUnavailable)
+		return compareValues("status of a finalized account", getAccount().status, http.StatusServiceUnavailable)
 	})
 }
 
@@ -162,14 +162,14 @@ func checkRevokedEventStream(h *harness) {
 	h.startTLSNode()
 	openStream := func(serial uint64) io.Reader {
 		request := h.node.newRequest(http.MethodGet, eventsPath+"?topics=head", nil, "Authorization", "Bearer "+h.newIssuer(1).IssueToken(serial))
-		response := must(h.node.transport.RoundTrip(request))(h) //nolint:bodyclose // The end of the case cancels the request.
+		response := requireValue(h.node.transport.RoundTrip(request))(h) //nolint:bodyclose // The end of the case cancels the request.
 		expectEqual(h, "status of the event stream", response.StatusCode, http.StatusOK)
 		return response.Body
 	}
 	start, revoked, valid := time.Now(), openStream(7), openStream(8)
 	h.extendWithOperation(1, types.RevokeCredential{Serial: 7})
 	_, err := io.Copy(io.Discard, revoked)
-	h.require(time.Since(start) < h.options.Timeout, "a revoked token's stream is still open after %s: %v", h.options.Timeout, err)
+	h.requireTrue(time.Since(start) < h.options.Timeout, "a revoked token's stream is still open after %s: %v", h.options.Timeout, err)
 	h.extendBy(1)
 	h.readEvents(bufio.NewScanner(valid), "head "+h.chain.GetHead().Block.Root().String())
 }
@@ -182,9 +182,9 @@ func checkUnauthorizedUpload(h *harness) {
 	for _, requestLine := range []string{"POST " + transfersPath, "GET /eth/v1/node/health"} {
 		socket := tls.Client(h.openSockets(h.node.httpAddress, 1, nil)[0], config)
 		h.requireNoError(socket.SetDeadline(time.Now().Add(halfBodyTimeout)), "set a deadline")
-		must(fmt.Fprintf(socket, "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100\r\n\r\n", requestLine))(h)
+		requireValue(fmt.Fprintf(socket, "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100\r\n\r\n", requestLine))(h)
 		response, err := io.ReadAll(socket)
-		h.expect(len(response) > 0 && !os.IsTimeout(err), "%s without a token or its body: response=%.40q error=%v, expected an answer and a closed connection",
+		h.expectTrue(len(response) > 0 && !os.IsTimeout(err), "%s without a token or its body: response=%.40q error=%v, expected an answer and a closed connection",
 			requestLine, response, err)
 	}
 }

@@ -32,7 +32,7 @@ func checkRouteLinks(h *harness) {
 		h.waitUntil("the node opens a link to a foreign node in a route", func() bool {
 			for slot := max(lastSlot, h.getClockSlot()) + 1; slot <= h.getClockSlot()+4; slot++ {
 				if h.getState().Core.Groups[h.getProposer(slot)].Member == 1 {
-					h.publish(publisher, "route", h.buildRoute(slot, server.key, server.address))
+					h.publishValue(publisher, "route", h.buildRoute(slot, server.key, server.address))
 					lastSlot = slot
 				}
 			}
@@ -75,7 +75,7 @@ func (h *harness) startNodeWithReports(reports ...peersReport) {
 		}
 		bootNodes = append(bootNodes, h.startServer(options).Address.String())
 	}
-	h.node.start("--boot-nodes", strings.Join(bootNodes, ","))
+	h.node.startProcess("--boot-nodes", strings.Join(bootNodes, ","))
 	h.waitUntil("NET-PEERS-2: the node sends peers to each boot node", func() bool { return sentCount.Load() == int64(len(bootNodes)) })
 	h.waitUntilSynced()
 }

@@ -33,13 +33,13 @@ func checkDirectRefusals(h *harness) {
 	for _, refusal := range h.buildRefusedHellos(types.RoleSigner) {
 		client, err := h.dialDirect(refusal.key, refusal.hello)
 		if refusal.reason == types.ReasonWrongNetwork { // The dialler finds the difference in the node's Hello itself.
-			h.expect(err != nil, "a direct connection between two networks was established")
+			h.expectTrue(err != nil, "a direct connection between two networks was established")
 			continue
 		}
 		h.requireNoError(err, "DIRECT-1: dial with "+refusal.texts[0])
 		go client.receiveAll()
 		h.waitForDirectGoodbye(refusal.texts[0], client, refusal.reason, refusal.texts...)
-		messages, _ := client.observe()
+		messages, _ := client.getMessages()
 		expectEqual(h, refusal.texts[0]+": count of frames before Goodbye", len(messages), 0)
 	}
 	for role, message := range map[uint8]direct.Message{types.RoleNode: &direct.Attach{}, types.RoleSigner: &direct.TransferBatch{}} {
@@ -103,7 +103,7 @@ func checkProposal(h *harness) {
 	signers := h.attachAllSigners()
 	// Member 1's backlog is more than a block. Member 2's two transfers arrive among invalid ones.
 	backlog, forwarded := h.buildTransfers(1, 2*maxTransfersPerBlock), h.buildTransfers(2, 2)
-	must(h.node.SubmitTransfers(h.ctx, backlog))(h)
+	requireValue(h.node.SubmitTransfers(h.ctx, backlog))(h)
 	forged := h.buildTransfers(3, 1)[0]
 	forged.Signature[0] ^= 1
 	batch := append([]types.SignedTransfer{forged, {Transfer: types.Transfer{Sender: 1000}}, h.buildTransfers(4, 2)[1]}, forwarded...)
@@ -124,8 +124,8 @@ func checkProposal(h *harness) {
 		for _, transfer := range block.Body.Transfers {
 			bySender[transfer.Transfer.Sender]++
 		}
-		return errors.Join(compare("transfer counts by sender", bySender, map[uint64]int{1: maxTransfersPerBlock - 2, 2: 2}),
-			compare("certificate count", len(block.Body.Certificates), 1))
+		return errors.Join(compareValues("transfer counts by sender", bySender, map[uint64]int{1: maxTransfersPerBlock - 2, 2: 2}),
+			compareValues("certificate count", len(block.Body.Certificates), 1))
 	})
 	signer, other := signers[block.Header.Proposer], signers[(block.Header.Proposer+1)%uint64(len(signers))]
 	signed := block
@@ -154,7 +154,7 @@ func checkForwarding(h *harness) {
 	// waitForForwarding announces routes until the node has sent exactly expected for two different slots.
 	waitForForwarding := func(description string, expected []types.SignedTransfer) {
 		h.waitUntilNoError(description, func() error {
-			h.publish(h.peer, "route", h.buildRoute(h.getClockSlot()+2, server.key, server.address))
+			h.publishValue(h.peer, "route", h.buildRoute(h.getClockSlot()+2, server.key, server.address))
 			bySlot, matchCount := map[uint64][]types.SignedTransfer{}, 0
 			for _, client := range server.getClients() {
 				expectEqual(h, "key of a forwarding connection", client.RemoteKey, h.node.peerAddress.PublicKey)
@@ -167,11 +167,11 @@ func checkForwarding(h *harness) {
 					matchCount++
 				}
 			}
-			return compare(fmt.Sprintf("of %d slots with a batch, the count with the expected transfers", len(bySlot)), min(matchCount, 2), 2)
+			return compareValues(fmt.Sprintf("of %d slots with a batch, the count with the expected transfers", len(bySlot)), min(matchCount, 2), 2)
 		})
 	}
 	transfers := h.buildTransfers(1, maxTransfersPerBlock+6)
-	must(h.node.SubmitTransfers(h.ctx, transfers))(h)
+	requireValue(h.node.SubmitTransfers(h.ctx, transfers))(h)
 	waitForForwarding("the node sends one block's worth, again in each slot", transfers[:maxTransfersPerBlock])
 	h.extendWith(types.BlockBody{Transfers: transfers[:maxTransfersPerBlock]})
 	waitForForwarding("the node sends only what its head lacks", transfers[maxTransfersPerBlock:])
@@ -200,7 +200,7 @@ func checkConfirmation(h *harness) {
 		expectEqual(h, "verdict within the limit of 4 * N", h.requestVerdict(signer, block), direct.VerdictConfirmed)
 	}
 	verdict := h.requestVerdict(h.attachSigner(block.Header.Proposer), block)
-	h.expect(verdict == direct.VerdictCannotTell ||
+	h.expectTrue(verdict == direct.VerdictCannotTell ||
 		h.getClockSlot() > 4, "a request past the group's limit, on a new connection: verdict=%d, expected %d", verdict, direct.VerdictCannotTell)
 }
 
@@ -236,10 +236,10 @@ func checkBuilderServesParts(h *harness) {
 	signer := h.startProposingNode()
 	const senderCount = 8 // SEGMENT-SHARE-1 would spread one sender's transfers over several segments.
 	for sender := range uint64(senderCount) {
-		must(h.node.SubmitTransfers(h.ctx, h.buildTransfers(sender, partCount*types.TransfersPerPart/senderCount)))(h)
+		requireValue(h.node.SubmitTransfers(h.ctx, h.buildTransfers(sender, partCount*types.TransfersPerPart/senderCount)))(h)
 	}
 	proposals := exchangeFrames[*direct.BuildResponse](h, signer, &direct.BuildRequest{Slot: 4}).Proposals
-	h.require(len(proposals) == 1, "proposal count=%d, expected 1", len(proposals))
+	h.requireTrue(len(proposals) == 1, "proposal count=%d, expected 1", len(proposals))
 	manifest := &proposals[0].Manifest
 	expectEqual(h, "counts of part roots and of parts in a large proposal", []int{len(manifest.PartRoots), len(proposals[0].Parts)}, []int{partCount, 0})
 	confirmer := h.connectDirect(0, types.RoleNode)

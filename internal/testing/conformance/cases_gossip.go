@@ -31,14 +31,14 @@ func getGossipCases() []testCase {
 	}
 }
 
-func (h *harness) publish(sender *testpeer.Peer, topic string, value any) {
+func (h *harness) publishValue(sender *testpeer.Peer, topic string, value any) {
 	h.requireNoError(sender.Publish(topic, ssz.MarshalUnchecked(value)), "publish on "+topic)
 }
 
 // gossipBlock adds a block of the current slot that only gossip delivers.
 func (h *harness) gossipBlock(sender *testpeer.Peer) consensus.Snapshot {
 	h.chain = h.chain.ExtendCertified(h.waitForNewSlot(), types.BlockBody{})
-	h.publish(sender, "block", h.chain.GetHead().Block)
+	h.publishValue(sender, "block", h.chain.GetHead().Block)
 	return h.chain.GetHead()
 }
 
@@ -57,7 +57,7 @@ func (h *harness) waitForMessage(description string, observer *testpeer.Peer, to
 }
 
 func (h *harness) expectRelayed(sender, observer *testpeer.Peer, topic string, value any) {
-	h.publish(sender, topic, value)
+	h.publishValue(sender, topic, value)
 	h.waitForMessage("the node forwards a valid message", observer, topic, value)
 }
 
@@ -78,7 +78,7 @@ func (h *harness) waitForSubscriptions(peer *testpeer.Peer) {
 	h.waitUntilNoError("GOSSIP-3", func() error {
 		subscriptions := peer.Observe().Subscriptions
 		maps.DeleteFunc(subscriptions, func(_ string, isSubscribed bool) bool { return !isSubscribed })
-		return compare("subscriptions", slices.Sorted(maps.Keys(subscriptions)), slices.Sorted(slices.Values(allTopics)))
+		return compareValues("subscriptions", slices.Sorted(maps.Keys(subscriptions)), slices.Sorted(slices.Values(allTopics)))
 	})
 }
 
@@ -99,9 +99,9 @@ func checkRelay(h *harness) {
 	route := h.buildRoute(h.getClockSlot()+8, h.node.peerAddress.PublicKey, h.node.directAddress)
 	h.expectRelayed(sender, observer, "route", route)
 	err := h.checkResponse(observer, testpeer.Frame{Kind: testpeer.RequestRoutes}, []testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, route)})
-	h.expect(err == nil, "REQ-ROUTES-1: %v", err)
+	h.expectTrue(err == nil, "REQ-ROUTES-1: %v", err)
 	operation := h.BuildOperation(head.State, 1, types.RevokeCredential{Serial: 1})
-	must(h.node.SubmitOperation(h.ctx, operation))(h)
+	requireValue(h.node.SubmitOperation(h.ctx, operation))(h)
 	h.waitForMessage("the node publishes an operation from the API", observer, "operation", &operation)
 }
 
@@ -180,10 +180,10 @@ func checkDivergence(h *harness) {
 	for slot := uint64(4); slot < 4+failedCount; slot++ {
 		valid := h.chain.Extend(slot, types.BlockBody{}).GetHead()
 		failed = h.Remember(h.Alter(valid.Block, func(b *types.SignedBlock) { b.Header.StateRoot[0] ^= 1 }), valid.State)
-		h.publish(sender, "block", failed.Block)
+		h.publishValue(sender, "block", failed.Block)
 	}
 	h.waitUntil("puddlewick_failed_blocks_total counts each failed block", func() bool {
-		return h.node.readMetrics().sum("puddlewick_failed_blocks_total") >= failedCount
+		return h.node.readMetrics().sumValues("puddlewick_failed_blocks_total") >= failedCount
 	})
 	h.expectNotPenalized("failed blocks", sender)
 	h.waitUntilSynced()
@@ -193,7 +193,7 @@ func checkDivergence(h *harness) {
 	h.sendCertificate(link, h.Certify(failed, nil, []uint64{0, 2, 3, 5}))
 	h.waitForState("a certificate for a failed block", sdk.NodeDiverged)
 	h.waitForDirectGoodbye("a diverged node leaves the grid", link, types.ReasonNotReady)
-	h.expectStatus(h.node.get("/eth/v1/node/health"), http.StatusServiceUnavailable)
+	h.expectStatus(h.node.sendGet("/eth/v1/node/health"), http.StatusServiceUnavailable)
 	h.expectHeadRefused(sdk.ErrDiverged)
 	h.waitForMetric("puddlewick_diverged", 1)
 	h.expectCorrectResponses(sender, newBlocksAfterRequest(64, h.GenesisRoot))

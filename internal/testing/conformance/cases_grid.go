@@ -2,7 +2,6 @@ package conformance
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
@@ -49,7 +48,7 @@ func checkLinkSelection(h *harness) {
 			options := h.newMemberOptions(member)
 			options.Hello.Client = []byte(client)
 			servers[member] = append(servers[member], h.startDirectServer(options))
-			h.connect(h.startServer(options))
+			h.connectExistingPeer(h.startServer(options))
 		}
 	}
 	getLinks := func(selected ...*directServer) (links []*directClient) {
@@ -61,7 +60,7 @@ func checkLinkSelection(h *harness) {
 	waitForSelection := func(description string) {
 		h.waitUntilNoError(description, func() error {
 			counts := []int{len(getLinks(servers[0]...)), len(getLinks(servers[1][:3]...)), len(getLinks(servers[1][3])), len(getLinks(servers[unstakedMember]...))}
-			return compare("links to own nodes, to a staked member's two clients and to a member without stake", counts, []int{4, 1, 1, 0})
+			return compareValues("links to own nodes, to a staked member's two clients and to a member without stake", counts, []int{4, 1, 1, 0})
 		})
 	}
 	waitForSelection("the node dials the selected nodes")
@@ -106,11 +105,11 @@ func checkLinkLimits(h *harness) {
 		}
 		link.Close()
 	}
-	h.expect(admittedCount <= maxNewLinks, "the node admitted %d new links of one member within 8 slots, expected at most %d", admittedCount, maxNewLinks)
+	h.expectTrue(admittedCount <= maxNewLinks, "the node admitted %d new links of one member within 8 slots, expected at most %d", admittedCount, maxNewLinks)
 
 	flooder := h.dialLink(2)
 	// The node may close the link before it has read everything, and its Goodbye can then be lost.
-	_ = flooder.SendFrame(bytes.Repeat(must(direct.EncodeFrame((*direct.CertificateRequest)(&data)))(h), 3*maxFramesPerSegment*h.getSegmentLimit()))
+	_ = flooder.SendFrame(bytes.Repeat(requireValue(direct.EncodeFrame((*direct.CertificateRequest)(&data)))(h), 3*maxFramesPerSegment*h.getSegmentLimit()))
 	h.waitForClose("more than 1,024 * N frames in a slot", flooder)
 }
 
@@ -120,12 +119,12 @@ func checkAggregation(h *harness) {
 	signer, sender, sibling := h.attachSigner(0), h.dialLink(0), h.dialLink(0)
 	collector, other := h.dialLink(1), h.dialNonCollector(2, head.Block.Header.Position.GetSlot())
 	for index, data := range []types.VoteData{head.GetVoteData(), getFinalizeData(head)} {
-		finalized := must(h.node.GetHeader(h.ctx, sdk.Finalized))(h).Root
+		finalized := requireValue(h.node.GetHeader(h.ctx, sdk.Finalized))(h).Root
 		h.submitVote(signer, h.buildVote(0, data), !data.IsFinalize())
 		waitForEqualFrame(h, "GRID-VOTE-1: the node sends its signer's vote to own links", sibling, h.buildVote(0, data))
 		h.sendFrame(sender, h.buildVote(3, data))
 		waitForEqualFrame(h, "GRID-FLUSH-1: the node sends its member's sum to a collector", collector, h.buildSum(data, 0, 3))
-		expectEqual(h, "finalized block with a third of the votes", must(h.node.GetHeader(h.ctx, sdk.Finalized))(h).Root, finalized)
+		expectEqual(h, "finalized block with a third of the votes", requireValue(h.node.GetHeader(h.ctx, sdk.Finalized))(h).Root, finalized)
 
 		h.sendFrame(collector, h.buildSum(data, 1, 4))
 		for _, link := range []*directClient{sender, sibling, collector, other} {
@@ -134,13 +133,13 @@ func checkAggregation(h *harness) {
 		h.waitForCertified("after the block round", signer, head)
 		h.waitForFinalized("each round's proof finalizes its source", h.chain.Blocks[1+2*index])
 	}
-	expectSameRoot(h, "finalized record", must(h.node.GetLatestFinalityProof(h.ctx))(h), new(h.BuildBlockRecord(head, []uint64{0, 1, 3, 4})))
+	expectSameRoot(h, "finalized record", requireValue(h.node.GetLatestFinalityProof(h.ctx))(h), new(h.BuildBlockRecord(head, []uint64{0, 1, 3, 4})))
 	expectEqual(h, "GRID-VOTE-1: counts of votes to an own and to a foreign link",
 		[]int{len(getMessages[*direct.LinkVote](sibling)), len(getMessages[*direct.LinkVote](collector))}, []int{2, 0})
 	expectEqual(h, "GRID-FLUSH-1: count of sums to an own link and to one that is no collector",
 		len(getMessages[*direct.MemberSum](sibling))+len(getMessages[*direct.MemberSum](other)), 0)
 	h.waitForMetric("puddlewick_grid_frames_total", 4, "received")
-	h.expect(h.node.readMetrics()["puddlewick_certificate_seconds"] != nil, "metric puddlewick_certificate_seconds is missing")
+	h.expectTrue(h.node.readMetrics()["puddlewick_certificate_seconds"] != nil, "metric puddlewick_certificate_seconds is missing")
 }
 
 func checkCertificates(h *harness) {
@@ -179,7 +178,7 @@ func checkEarlyFrames(h *harness) {
 	h.setChain(h.chain)
 	h.waitForFinalized("sums that preceded their block, sets and slot", head)
 	h.waitForCertified("for a certificate that preceded its block", signer, head)
-	expectEqual(h, "PROOF-HANDOFF-2: count of handoffs", len(must(h.node.GetHandoffs(h.ctx, 0))(h)), 1)
+	expectEqual(h, "PROOF-HANDOFF-2: count of handoffs", len(requireValue(h.node.GetHandoffs(h.ctx, 0))(h)), 1)
 }
 
 // checkLateLinkAndRepair has one of the member's three groups vote.
@@ -193,7 +192,7 @@ func checkLateLinkAndRepair(h *harness) {
 	waitForEqualFrame(h, "GRID-LINK-4: a new collector gets the sum", h.dialLink(2), h.buildSum(data, 0))
 	waitForEqualFrame(h, "GRID-REPAIR-1: every foreign link gets the sum", other, h.buildSum(data, 0))
 	const twentyTicks = mediumSlotDuration / 6
-	h.expect(time.Since(start) >= twentyTicks, "GRID-REPAIR-1: the node repaired %s after the vote, expected at least %s", time.Since(start), twentyTicks)
+	h.expectTrue(time.Since(start) >= twentyTicks, "GRID-REPAIR-1: the node repaired %s after the vote, expected at least %s", time.Since(start), twentyTicks)
 	h.waitSlots(2)
 	expectEqual(h, "GRID-REPAIR-1: copies of the sum", countFrames(other, h.buildSum(data, 0)), 1)
 }
@@ -207,7 +206,7 @@ func checkForgedSums(h *harness) {
 	h.sendFrame(forger, forged)
 	h.sendFrame(other, h.buildSum(data, 2, 5))
 	h.waitForDirectGoodbye("a forged sum", forger, types.ReasonProtocolViolation)
-	h.expect(!h.waitForLinkAnswer(h.offerLink(options, 1)), "the node accepted a link from a banned key")
+	h.expectTrue(!h.waitForLinkAnswer(h.offerLink(options, 1)), "the node accepted a link from a banned key")
 
 	// The sum of this certificate's two signatures is right.
 	swapped := h.Certify(head, []uint64{0, 1, 2, 3}, []uint64{4})
@@ -227,7 +226,7 @@ func checkForgedSums(h *harness) {
 		}
 	}
 	epochCount := h.Config.Epoch(h.getClockSlot()) - firstEpoch + 1
-	h.expect(admittedCount <= epochCount, "the node admitted %d new links of a member with two banned keys, expected at most %d", admittedCount, epochCount)
+	h.expectTrue(admittedCount <= epochCount, "the node admitted %d new links of a member with two banned keys, expected at most %d", admittedCount, epochCount)
 	h.sendFrame(correct, h.buildSum(data, 1, 4))
 	h.waitForCertified("through the member's other link", signer, head)
 }
@@ -245,8 +244,8 @@ func checkForgedSignerVote(h *harness) {
 	h.submitVote(h.attachSigner(0), h.buildVote(0, data), true)
 	waitForEqualFrame(h, "the group's valid vote counts", collector, h.buildSum(data, 0, 3))
 	for _, sum := range getMessages[*direct.MemberSum](collector) {
-		err := transition.CheckCertificateSignatures(h.Chain, h.getState().Core.Sets, must(sum.Votes.Compress())(h))
-		h.expect(err == nil, "the node sent an invalid sum: %v", err)
+		err := transition.CheckCertificateSignatures(h.Chain, h.getState().Core.Sets, requireValue(sum.Votes.Compress())(h))
+		h.expectTrue(err == nil, "the node sent an invalid sum: %v", err)
 	}
 	waitForEqualFrame(h, "the node forwards the valid vote", sibling, h.buildVote(0, data))
 	expectEqual(h, "GRID-VOTE-1: forwarded copies of a signer's invalid first vote", countFrames(sibling, forged), 0)
@@ -305,7 +304,7 @@ func checkProposerCollects(h *harness) {
 	h.sendFrame(foreign, request)
 	waitForEqualFrame(h, "GRID-SUM-1: a complete round answers with its late votes", foreign, h.buildSum(data, 0, 3))
 	certificates := h.requestProposal(signers).Body.Certificates
-	h.require(len(certificates) == 1, "certificate count=%d, expected 1", len(certificates))
+	h.requireTrue(len(certificates) == 1, "certificate count=%d, expected 1", len(certificates))
 	expectEqual(h, "the block's certificate", certificates[0], h.Certify(h.chain.GetHead(), []uint64{0, 1, 3, 4}, nil))
 }
 
@@ -325,89 +324,4 @@ func (h *harness) requestProposal(signers []*directClient) *types.SignedBlock {
 		return len(proposals) > 0
 	})
 	return &proposals[0].Manifest.Block
-}
-
-func (h *harness) waitForAbsentGroups(description string, expected ...string) {
-	h.waitUntilNoError(description, func() error {
-		var participation struct {
-			AbsentGroups []struct {
-				GroupID string `json:"group_id"`
-			} `json:"absent_groups"`
-		}
-		h.getData("/puddlewick/v1/participation", &participation)
-		var actual []string
-		for _, group := range participation.AbsentGroups {
-			actual = append(actual, group.GroupID)
-		}
-		return compare("absent_groups", actual, expected)
-	})
-}
-
-// publishTwoCertificates gossips two blocks, each with a certificate of these groups for its parent.
-func (h *harness) publishTwoCertificates(commitIDs, plainIDs []uint64) {
-	for range 2 {
-		certificate := h.Certify(h.chain.GetHead(), commitIDs, plainIDs)
-		h.chain = h.chain.Extend(h.getHeadSlot()+1, types.BlockBody{Certificates: []types.Certificate{certificate}})
-		h.publish(h.peer, "block", h.chain.GetHead().Block)
-		h.waitUntilSynced()
-	}
-}
-
-func checkAbsentGroups(h *harness) {
-	h.startReadyNodeOn(networkOptions{clockSlot: 5, slotDuration: longSlotDuration, isProduction: true})
-	h.waitForAbsentGroups("all groups vote")
-	h.publishTwoCertificates([]uint64{0, 1, 3, 4}, nil)
-	h.waitForAbsentGroups("two certificates lack member 2", "2", "5")
-	h.waitForMetric("puddlewick_absent_groups", 2, "2", "Bank 2")
-}
-
-// checkAbsentPendingGroup adds a group that never votes. No vote commits, so its set stays pending.
-func checkAbsentPendingGroup(h *harness) {
-	const activeStake, addedStake = 60, 20
-	h.createNetwork(networkOptions{clockSlot: 5, slotDuration: longSlotDuration, isProduction: true})
-	h.extendBy(2)
-	h.extendWithOperation(0, types.ChangeSet{Added: []types.NewGroup{h.Keys.NewGroup(unstakedMember, addedStake)}})
-	h.joinNetwork("--assume-synced")
-	h.waitUntilSynced()
-	h.publishTwoCertificates(nil, []uint64{0, 1, 2, 3, 4, 5})
-	h.waitForAbsentGroups("two certificates lack the new group", "6")
-	participation := must(h.node.GetParticipation(h.ctx))(h)
-	expectEqual(h, "absent_stake and total_stake", []uint64{participation.AbsentStake, participation.TotalStake}, []uint64{addedStake, activeStake + addedStake})
-	h.waitForMetric("puddlewick_absent_groups", 1, "3", "Bank 3")
-	h.waitForMetric("puddlewick_voting_stake_ratio", float64(activeStake)/(activeStake+addedStake))
-}
-
-// checkPoll has no certificate for the head. Only group 0 votes, and a link that answers the polls for member 1.
-func checkPoll(h *harness) {
-	h.startReadyNodeOn(networkOptions{clockSlot: 3, slotDuration: 2 * time.Second, isProduction: true})
-	data, link := h.chain.GetHead().GetVoteData(), h.dialLink(1)
-	h.submitVote(h.attachSigner(0), h.buildVote(0, data), true)
-	waitForEqualFrame(h, "the node polls each staked member", link, (*direct.SumRequest)(&data))
-	h.sendFrame(link, h.buildSum(data, 1, 4))
-	h.waitForAbsentGroups("the result of the polls", "2", "3", "5")
-	h.waitForMetric("puddlewick_voting_stake_ratio", 0.5)
-	for _, text := range []string{"groups are not voting", "finality has stalled", "Bank 2"} {
-		h.node.waitForLogText("NODE-WARN-1", text)
-	}
-}
-
-// checkAttendance has a head that is too old for polls, so that only the reports can name absent groups.
-func checkAttendance(h *harness) {
-	h.startReadyNodeOn(networkOptions{clockSlot: 50, isProduction: true})
-	signer, own, first, second := h.attachSigner(0), h.dialLink(0), h.dialLink(1), h.dialLink(1)
-	waitForList := func(description string, link *directClient, expected ...uint64) {
-		h.waitUntilNoError(description, func() error {
-			reports := append([]*direct.Attendance{{}}, getMessages[*direct.Attendance](link)...)
-			return compare("the latest group_ids", fmt.Sprint(reports[len(reports)-1].GroupIDs), fmt.Sprint(expected))
-		})
-	}
-	waitForList("an own link gets the attached groups", own, 0)
-	waitForList("a foreign link gets the detached groups", first, 3)
-	h.sendFrame(own, &direct.Attendance{GroupIDs: []uint64{3}})
-	waitForList("a group is attached to an own link", first)
-	signer.Close()
-	waitForList("a signer has left", first, 0)
-	h.sendFrame(first, &direct.Attendance{GroupIDs: []uint64{1, 4}})
-	h.sendFrame(second, &direct.Attendance{GroupIDs: []uint64{4}})
-	h.waitForAbsentGroups("the groups that all of their member's links list", "0", "4")
 }

@@ -19,7 +19,7 @@ func (h *harness) waitForPinStatus(description string, isUnavailable bool) {
 	h.waitUntilNoError("SYNC-PIN-2: "+description, func() error {
 		var status map[string]any
 		h.getData("/eth/v1/node/syncing", &status)
-		return compare[any]("is_pin_unavailable", status["is_pin_unavailable"], isUnavailable)
+		return compareValues[any]("is_pin_unavailable", status["is_pin_unavailable"], isUnavailable)
 	})
 }
 
@@ -41,19 +41,19 @@ func checkPrunedPin(h *harness) {
 		h.isPlaying = true
 		h.peer = h.startServer(options)
 		h.node = h.newNode(h.peer)
-		h.node.start(formatPin(pin, 1)...)
+		h.node.startProcess(formatPin(pin, 1)...)
 		description := fmt.Sprintf("a pruned peer with has_pinned_header=%t", hasPinnedHeader)
 		h.waitForPinStatus(description, true)
 		h.node.waitForLogText(description, "no peer has the pinned block")
 		line := regexp.MustCompile(".*no peer has the pinned block.*").Find(h.node.readLog())
-		h.expect(regexp.MustCompile(pin.String()).Match(line), "%s: log line=%q, expected it to name pin=%s", description, line, pin)
+		h.expectTrue(regexp.MustCompile(pin.String()).Match(line), "%s: log line=%q, expected it to name pin=%s", description, line, pin)
 		h.expectOnlyGenesisFinalized(description, sdk.ErrSyncing)
 		h.expectNotPenalized(description, h.peer)
 
-		h.connect(h.startServer(h.newPeerOptions()))
+		h.connectExistingPeer(h.startServer(h.newPeerOptions()))
 		h.expectJoined()
 		h.waitForPinStatus("with a peer that has all history", false)
-		h.node.stop()
+		h.node.stopProcess()
 	}
 }
 
@@ -83,19 +83,19 @@ func checkBackfilledRecords(h *harness) {
 	h.requireNoError(forger.Connect(h.node.peerAddress), "dial the peer port")
 	h.waitUntil("SYNC-BACKFILL-2: the node waits for a peer that has record_at", func() bool { return countRequests(forger, testpeer.RequestRecordAt) > 0 })
 	h.waitSlots(3)
-	sourceSlot := must(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(1)))(h).SourceHeader.Position.GetSlot()
-	h.expect(sourceSlot > 2*maxRecordDistanceSlots, "after forged records the first has source_slot=%d, expected that of the checkpoint sync", sourceSlot)
+	sourceSlot := requireValue(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(1)))(h).SourceHeader.Position.GetSlot()
+	h.expectTrue(sourceSlot > 2*maxRecordDistanceSlots, "after forged records the first has source_slot=%d, expected that of the checkpoint sync", sourceSlot)
 	expectEqual(h, "count of record_at to a peer that answers invalid_request", countRequests(h.peer, testpeer.RequestRecordAt), 1)
 	h.expectNotPenalized("a peer that answers invalid_request", h.peer)
 
 	forger.Close()
-	h.node.stop()
+	h.node.stopProcess()
 	isUpgraded.Store(true)
-	h.node.start()
+	h.node.startProcess()
 	h.expectJoined()
 	for slot := uint64(1); slot <= 2*maxRecordDistanceSlots; slot++ {
 		record := h.waitForCoveringRecord(slot)
-		expected := must(h.chain.BuildResponse(newRecordAtRequest(record.SourceHeader.Position)))(h)
+		expected := requireValue(h.chain.BuildResponse(newRecordAtRequest(record.SourceHeader.Position)))(h)
 		expectEqual(h, fmt.Sprint("finality_proofs/", slot),
 			describeFrames([]testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, record)}), describeFrames(expected))
 		if slot%slotsPerEpoch == 1 {
@@ -107,7 +107,7 @@ func checkBackfilledRecords(h *harness) {
 
 func (h *harness) waitForCoveringRecord(slot uint64) (record *types.FinalizedRecord) {
 	h.waitUntilNoError("SYNC-BACKFILL-2", func() error {
-		record = must(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(slot)))(h)
+		record = requireValue(h.node.GetFinalityProof(h.ctx, types.NewPlainPosition(slot)))(h)
 		if sourceSlot := record.SourceHeader.Position.GetSlot(); sourceSlot < slot || sourceSlot > slot+maxRecordDistanceSlots {
 			return fmt.Errorf("the record for slot=%d has source_slot=%d, expected at most %d slots later", slot, sourceSlot, maxRecordDistanceSlots)
 		}
@@ -134,10 +134,10 @@ func checkRepeatedRecordBackfill(h *harness) {
 	h.waitUntil("the node sends record_at", func() bool { return countRequests(h.peer, testpeer.RequestRecordAt) > 0 })
 	options := h.newMemberOptions(1)
 	options.Intercept = refuseRecords(testpeer.ResponseUnavailable)
-	empty := h.connect(h.startServer(options))
+	empty := h.connectExistingPeer(h.startServer(options))
 	h.waitUntil("the node asks the peer without records", func() bool { return countRequests(empty, testpeer.RequestRecordAt) > 0 })
 	h.waitSlots(4) // The node passes the rest of its history.
-	h.connect(h.startServer(h.newMemberOptions(2)))
+	h.connectExistingPeer(h.startServer(h.newMemberOptions(2)))
 	for slot := uint64(1); slot <= 2*maxRecordDistanceSlots; slot++ {
 		h.waitForCoveringRecord(slot)
 	}

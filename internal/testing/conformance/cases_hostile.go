@@ -76,7 +76,7 @@ func (h *harness) floodLargeBlocks(sender *testpeer.Peer, getSlot func() uint64)
 		binary.LittleEndian.PutUint64(template[slotOffset:], getSlot())
 		binary.LittleEndian.PutUint64(template[parentOffset:], uint64(index))
 		err := sender.Publish("block", template)
-		h.expect(err == nil, "publish a block that must be ignored: %v", err)
+		h.expectTrue(err == nil, "publish a block that must be ignored: %v", err)
 	})
 	h.expectNotPenalized("ignored blocks", sender)
 }
@@ -95,11 +95,11 @@ func checkOrphanBlocks(h *harness) {
 	options := h.newPeerOptions()
 	options.Intercept = func(ctx context.Context, _ testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
 		defer openCount.Add(-1)
-		h.expect(openCount.Add(1) <= 4, "REQ-LIMIT-2: the node has more than 4 requests open to one peer")
+		h.expectTrue(openCount.Add(1) <= 4, "REQ-LIMIT-2: the node has more than 4 requests open to one peer")
 		_ = sdk.Sleep(ctx, slotDuration/10)
 		return response
 	}
-	h.floodLargeBlocks(h.connect(h.startPeer(h.newEmptyChain(), options)), h.getClockSlot)
+	h.floodLargeBlocks(h.connectExistingPeer(h.startPeer(h.newEmptyChain(), options)), h.getClockSlot)
 }
 
 // checkReplayedGossip floods with copies and with old blocks, while a signer's vote must get through.
@@ -117,11 +117,11 @@ func checkReplayedGossip(h *harness) {
 		if index == count/2 {
 			err = errors.Join(err, signer.Send(&direct.SubmitVote{Vote: types.PointVote(*vote), IsCarrier: true}))
 		}
-		h.expect(err == nil, "send during the flood: %v", err)
+		h.expectTrue(err == nil, "send during the flood: %v", err)
 	})
 	waitForEqualFrame(h, "the node sends its signer's vote during a flood", link, vote)
 	for _, message := range observer.Observe().Messages {
-		h.expect(types.DecodePosition(binary.LittleEndian.Uint64(message.Data)).IsAfter(oldBlock.Header.Position), "the node forwarded an old block")
+		h.expectTrue(types.DecodePosition(binary.LittleEndian.Uint64(message.Data)).IsAfter(oldBlock.Header.Position), "the node forwarded an old block")
 	}
 	expectEqual(h, "copies of a replayed block that the node forwarded", countMessages(observer, "block", head.Block), 1)
 	h.expectNotPenalized("replayed and old messages", sender)
@@ -160,13 +160,13 @@ func checkMalformedFrames(h *harness) {
 		h.requireNoError(peer.WriteSession(data), "send "+description)
 		h.expectBanned(description, peer)
 	}
-	stream := must(h.connectPeer().OpenRequest(testpeer.EncodePrefix(testpeer.RequestChunks, math.MaxUint32)))(h)
+	stream := requireValue(h.connectPeer().OpenRequest(testpeer.EncodePrefix(testpeer.RequestChunks, math.MaxUint32)))(h)
 	expectClosed(h, "a request that declares 4 GiB", 0, stream)
 	expectClosed(h, "random bytes on the peer port", 0, h.openSockets(h.node.peerAddress.Address, 50, generateNoise(0, 100_000))...)
 
 	// A peer announces a head from the far future, and serves a block there.
 	future := h.startPeer(h.chain.Extend(1<<30, types.BlockBody{}), h.newPeerOptions())
-	h.connect(future)
+	h.connectExistingPeer(future)
 	watch.expectKeepsFinalizing()
 	h.expectNotPenalized("a head in the future", future)
 }
@@ -183,7 +183,7 @@ func checkStatusFlood(h *harness) {
 		h.waitOneInterval()
 	}
 	h.waitUntil("the node bans a peer that floods it with statuses", isBanned)
-	h.expect(time.Since(start) >= 8*slotDuration, "the node ended the session after %s, expected at most 10 penalty points in each slot", time.Since(start))
+	h.expectTrue(time.Since(start) >= 8*slotDuration, "the node ended the session after %s, expected at most 10 penalty points in each slot", time.Since(start))
 	h.waitForGoodbye("a flood of statuses", peer, types.ReasonProtocolViolation)
 	watch.expectKeepsFinalizing()
 }
@@ -199,7 +199,7 @@ func checkSlowRequestReaders(h *harness) {
 	h.startCheckpointServer()
 	watch, slow := h.watchMemory(), h.connectMember(unstakedMember)
 	for range 4 {
-		h.requireNoError(must(slow.OpenRequest(h.newLargeRequest().Encode()))(h).CloseWrite(), "end a request")
+		h.requireNoError(requireValue(slow.OpenRequest(h.newLargeRequest().Encode()))(h).CloseWrite(), "end a request")
 	}
 	watch.expectKeepsFinalizing()
 	for _, member := range []uint64{1, unstakedMember} {
@@ -213,12 +213,12 @@ func checkRequestFlood(h *harness) {
 	requests := []testpeer.Frame{h.newChunksRequest(1, 0, 1, 2), newBlocksAfterRequest(64, h.GenesisRoot),
 		{Kind: testpeer.RequestAnchor}, {Kind: testpeer.RequestPeers}}
 	otherRequest := newAncestorsRequest(1, h.chain.GetHead().Block.Root())
-	expected := must(h.chain.BuildResponse(otherRequest))(h)
+	expected := requireValue(h.chain.BuildResponse(otherRequest))(h)
 	const count = 3000
 	h.watchMemory().runFlood(100, count, func(index int) {
 		if index == count/2 {
 			err := h.checkResponse(other, otherRequest, expected)
-			h.expect(err == nil, "another peer during the flood: %v", err)
+			h.expectTrue(err == nil, "another peer during the flood: %v", err)
 		}
 		_, _ = flooder.Request(h.ctx, requests[index%len(requests)]) // The node resets streams past 16.
 	})
@@ -262,15 +262,15 @@ func checkHostileDirectFrames(h *harness) {
 func checkDirectFlood(h *harness) {
 	h.startReadyNode(0)
 	forwarder, key := h.connectDirect(0, types.RoleNode), h.newKey()
-	slowSigner := must(h.dialDirect(key, h.newHello(newCredential(types.RoleSigner, key))))(h)
+	slowSigner := requireValue(h.dialDirect(key, h.newHello(newCredential(types.RoleSigner, key))))(h)
 	h.sendFrame(slowSigner, &direct.Attach{})
-	requests := bytes.Repeat(must(direct.EncodeFrame(&direct.BuildRequest{}))(h), 5000)
-	batch := must(direct.EncodeFrame(&direct.TransferBatch{Transfers: slices.Repeat(h.buildTransfers(1, 50), maxBatchTransfers/50)}))(h)
+	requests := bytes.Repeat(requireValue(direct.EncodeFrame(&direct.BuildRequest{}))(h), 5000)
+	batch := requireValue(direct.EncodeFrame(&direct.TransferBatch{Transfers: slices.Repeat(h.buildTransfers(1, 50), maxBatchTransfers/50)}))(h)
 	h.watchMemory().runFlood(1, 2*largeMessageCount, func(index int) {
 		const slotOffset = 5
 		binary.LittleEndian.PutUint64(batch[slotOffset:], []uint64{h.getClockSlot() + 1, math.MaxUint64}[index%2])
 		err := forwarder.SendFrame(batch)
-		h.expect(err == nil, "FORWARD-4: send a batch that the node must drop: %v", err)
+		h.expectTrue(err == nil, "FORWARD-4: send a batch that the node must drop: %v", err)
 		_ = slowSigner.SendFrame(requests) // The node closes this connection.
 	})
 	h.waitForMetric("puddlewick_signers", 0)
@@ -287,21 +287,21 @@ func checkHostileBodies(h *harness) {
 	watch, spaces := h.watchMemory(), bytes.Repeat([]byte{' '}, maxBodyBytes+1024)
 	var member bytes.Buffer
 	writer := gzip.NewWriter(&member)
-	must(writer.Write(spaces))(h)
+	requireValue(writer.Write(spaces))(h)
 	h.requireNoError(writer.Close(), "compress")
 	bomb := bytes.Repeat(member.Bytes(), 512) // 4 GiB of white space in 4 MiB.
 	for _, path := range []string{transfersPath, transfersPath + "/status"} {
-		status := h.node.post(path, jsonType, bomb, "Content-Encoding", "gzip").status
-		h.expect(slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType}, status),
+		status := h.node.sendPost(path, jsonType, bomb, "Content-Encoding", "gzip").status
+		h.expectTrue(slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType}, status),
 			"a gzip body on %s: status=%d, expected 400, 413 or 415", path, status)
 		watch.takeSample()
-		h.expectError(h.node.post(path, jsonType, bytes.Repeat([]byte{'['}, maxBodyBytes)), http.StatusBadRequest, sdk.ErrMalformedRequest)
+		h.expectError(h.node.sendPost(path, jsonType, bytes.Repeat([]byte{'['}, maxBodyBytes)), http.StatusBadRequest, sdk.ErrMalformedRequest)
 		watch.takeSample()
-		h.expectError(h.node.post(path, jsonType, fmt.Appendf(nil, "[%s{}]", bytes.Repeat([]byte("{},"), maxBodyBytes/3-2))),
+		h.expectError(h.node.sendPost(path, jsonType, fmt.Appendf(nil, "[%s{}]", bytes.Repeat([]byte("{},"), maxBodyBytes/3-2))),
 			http.StatusRequestEntityTooLarge, sdk.ErrBatchTooLarge)
 		watch.takeSample()
 	}
-	h.expectError(h.node.post("/puddlewick/v1/operations", sszType, generateNoise(0, 100_000)), http.StatusBadRequest, sdk.ErrMalformedRequest)
+	h.expectError(h.node.sendPost("/puddlewick/v1/operations", sszType, generateNoise(0, 100_000)), http.StatusBadRequest, sdk.ErrMalformedRequest)
 	h.expectEarlyStatus("a body that declares 1 TiB", slices.Concat(h.formatPost("Content-Length: 1099511627776"), spaces), http.StatusRequestEntityTooLarge)
 	h.expectEarlyStatus("a chunked body past 8 MiB", slices.Concat(h.formatPost("Transfer-Encoding: chunked"), []byte("40000000\r\n"), spaces),
 		http.StatusRequestEntityTooLarge)
@@ -364,7 +364,7 @@ func checkAPIFlood(h *harness) {
 	batch, expected := slices.Concat(valid, forged),
 		slices.Concat(slices.Repeat([]string{"pending"}, 50), slices.Repeat([]string{string(sdk.ErrBadSignature)}, 50))
 	// This client skips the schema check, which would slow the flood down.
-	client := must(sdk.NewClient(h.node.URL(), sdk.Options{Timeout: h.options.Timeout}))(h)
+	client := requireValue(sdk.NewClient(h.node.URL(), sdk.Options{Timeout: h.options.Timeout}))(h)
 	defer client.Close()
 	h.watchMemory().runFlood(32, 2000, func(index int) {
 		_, err := client.GetAccount(h.ctx, uint64(index%signingAccountCount))
@@ -372,10 +372,10 @@ func checkAPIFlood(h *harness) {
 			var statuses []sdk.TransferStatus
 			statuses, err = client.SubmitTransfers(h.ctx, batch)
 			if err == nil {
-				err = compare("statuses", describeStatuses(statuses), expected)
+				err = compareValues("statuses", describeStatuses(statuses), expected)
 			}
 		}
-		h.expect(err == nil || errors.Is(err, sdk.ErrRateLimited), "during a flood: %v", err)
+		h.expectTrue(err == nil || errors.Is(err, sdk.ErrRateLimited), "during a flood: %v", err)
 	})
 	h.waitForMetric("puddlewick_pending_transfers", float64(len(valid)))
 }

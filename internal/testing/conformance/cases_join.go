@@ -77,12 +77,12 @@ func (h *harness) expectJoined() {
 
 // expectOnlyGenesisFinalized checks that a syncing node answers with the genesis block (SYNC-STATE-1) or one of allowedErrors.
 func (h *harness) expectOnlyGenesisFinalized(description string, allowedErrors ...error) {
-	status := must(h.node.GetSyncStatus(h.ctx))(h)
+	status := requireValue(h.node.GetSyncStatus(h.ctx))(h)
 	expectEqual(h, description+": state, finalized_slot and finalized_epoch",
 		[]any{status.State, status.FinalizedSlot, status.FinalizedEpoch}, []any{sdk.NodeSyncing, uint64(0), uint64(0)})
 	expectGenesis := func(name string, slot uint64, err error) {
 		isAllowed := slices.ContainsFunc(allowedErrors, func(allowed error) bool { return errors.Is(err, allowed) })
-		h.expect((err == nil && slot == 0) || isAllowed, "%s: %s has slot=%d error=%v, expected the genesis or allowed_errors=%v",
+		h.expectTrue((err == nil && slot == 0) || isAllowed, "%s: %s has slot=%d error=%v, expected the genesis or allowed_errors=%v",
 			description, name, slot, err, allowedErrors)
 	}
 	header, err := h.node.GetHeader(h.ctx, sdk.Finalized)
@@ -103,7 +103,7 @@ func withholdBlocks(firstSlot *atomic.Uint64) testpeer.Interceptor {
 		case -1:
 			return response
 		case 0:
-			return testpeer.Unavailable()
+			return testpeer.NewUnavailableResponse()
 		default:
 			return response[:index]
 		}
@@ -122,30 +122,6 @@ func newSlotLimit(slot uint64) *atomic.Uint64 {
 	limit := new(atomic.Uint64)
 	limit.Store(slot)
 	return limit
-}
-
-// replaceResponses returns a server that offers only the checkpoint, and passes its data frames for one kind of request through replace.
-func replaceResponses(kind uint8, replace func(ctx context.Context, payload []byte) []byte) testpeer.Interceptor {
-	withhold := withholdBlocks(newSlotLimit(slotsPerEpoch))
-	return func(ctx context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
-		response = withhold(ctx, request, response)
-		for index, frame := range response {
-			if request.Kind == kind && frame.Kind == testpeer.ResponseData {
-				response[index].Payload = replace(ctx, frame.Payload)
-			}
-		}
-		return response
-	}
-}
-
-// alterResponses is replaceResponses that edits the decoded value.
-func alterResponses[T any](h *harness, kind uint8, edit func(*T)) testpeer.Interceptor {
-	return replaceResponses(kind, func(_ context.Context, payload []byte) []byte {
-		var value T
-		h.expect(ssz.Unmarshal(payload, &value) == nil, "the test peer's response to kind=%d does not decode", kind)
-		edit(&value)
-		return ssz.MarshalUnchecked(&value)
-	})
 }
 
 func countRequests(peer *testpeer.Peer, kind uint8) (count int) {
@@ -173,7 +149,7 @@ func checkCheckpointSync(h *harness) {
 	h.waitForMetric("puddlewick_syncing", 1)
 	observed := h.peer.Observe()
 	expectEqual(h, "SYNC-STATE-1: topics that a syncing node subscribed to", observed.Subscriptions, map[string]bool{})
-	h.expect(!slices.ContainsFunc(observed.Statuses, func(s types.Status) bool { return s.IsReady }), "a syncing node announced is_ready")
+	h.expectTrue(!slices.ContainsFunc(observed.Statuses, func(s types.Status) bool { return s.IsReady }), "a syncing node announced is_ready")
 	release()
 	h.expectJoined()
 	h.waitForSubscriptions(h.peer)
@@ -187,28 +163,28 @@ func checkCheckpointSync(h *harness) {
 func (h *harness) expectHistoryUnavailable(transfers []types.SignedTransfer) {
 	for _, path := range []string{"/eth/v1/beacon/headers/1", "/puddlewick/v1/blocks/1",
 		"/puddlewick/v1/members/1/transfers", transfersPath + "/" + transfers[0].Transfer.ID().String()} {
-		h.expectError(h.node.get(path), http.StatusGone, sdk.ErrHistoryUnavailable)
+		h.expectError(h.node.sendGet(path), http.StatusGone, sdk.ErrHistoryUnavailable)
 	}
-	h.expectError(h.node.get("/puddlewick/v1/headers?from_slot=0"), http.StatusGone, sdk.ErrHistoryUnavailable)
-	h.expectStatus(h.node.get("/puddlewick/v1/headers?from_slot=0&count=1"), http.StatusOK)
+	h.expectError(h.node.sendGet("/puddlewick/v1/headers?from_slot=0"), http.StatusGone, sdk.ErrHistoryUnavailable)
+	h.expectStatus(h.node.sendGet("/puddlewick/v1/headers?from_slot=0&count=1"), http.StatusOK)
 	h.expectGenesisStateRoot()
 	h.expectStatuses("without the history", transfers, string(sdk.ErrHistoryUnavailable))
 	h.expectSubmission("without the history", transfers, string(sdk.ErrHistoryUnavailable))
 	for _, request := range []testpeer.Frame{newBlocksAfterRequest(1, h.GenesisRoot), newAncestorsRequest(1, h.chain.Blocks[1].Block.Root())} {
-		err := h.checkResponse(h.peer, request, testpeer.Unavailable())
-		h.expect(err == nil, "without the history: %v", err)
+		err := h.checkResponse(h.peer, request, testpeer.NewUnavailableResponse())
+		h.expectTrue(err == nil, "without the history: %v", err)
 	}
-	earliestSlot := must(h.node.GetSyncStatus(h.ctx))(h).EarliestSlot
-	h.expect(earliestSlot > 1, "earliest_slot=%d without block 1, expected above 1", earliestSlot)
+	earliestSlot := requireValue(h.node.GetSyncStatus(h.ctx))(h).EarliestSlot
+	h.expectTrue(earliestSlot > 1, "earliest_slot=%d without block 1, expected above 1", earliestSlot)
 }
 
 func (h *harness) expectBackfilled(transfers []types.SignedTransfer) {
 	h.waitUntilNoError("SYNC-BACKFILL-1", func() error {
-		return compare("status", describeStatuses(h.getStatuses(transfers)), []string{"settled"})
+		return compareValues("status", describeStatuses(h.getStatuses(transfers)), []string{"settled"})
 	})
 	h.expectBlock(sdk.AtSlot(1), h.chain.Blocks[1], true)
 	h.expectCheckpoints(0)
-	expectEqual(h, "count of feed items", len(must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 10))(h).Items), 1)
+	expectEqual(h, "count of feed items", len(requireValue(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 10))(h).Items), 1)
 	h.expectCorrectResponses(h.connectPeer(), newBlocksAfterRequest(20, h.GenesisRoot))
 }
 
@@ -217,136 +193,15 @@ func checkBackfill(h *harness) {
 	h.joinThrough(withholdBlocks(firstSlot))
 	h.expectJoined()
 	h.expectHistoryUnavailable(transfers)
-	h.expectError(h.node.get("/puddlewick/v1/checkpoints/1"), http.StatusGone, sdk.ErrHistoryUnavailable)
-	h.node.kill() // The gap must survive a restart.
+	h.expectError(h.node.sendGet("/puddlewick/v1/checkpoints/1"), http.StatusGone, sdk.ErrHistoryUnavailable)
+	h.node.killProcess() // The gap must survive a restart.
 	firstSlot.Store(0)
-	h.node.start()
+	h.node.startProcess()
 	h.waitUntilSynced()
 	h.expectBackfilled(transfers)
 }
 
-// checkForgedBackfill has a server change an old block's result, under the block's own header.
-func checkForgedBackfill(h *harness) {
-	transfers := h.createHistory()
-	forged := ssz.Clone(h.chain.Blocks[1].Block)
-	forged.Body.Results[0] = types.ResultInsufficientFunds
-	h.joinThrough(func(_ context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
-		if last := len(response) - 1; request.Kind == testpeer.RequestAncestors && getBlockSlot(response[last]) == 1 {
-			response[last] = testpeer.NewFrame(testpeer.ResponseData, forged)
-		}
-		return response
-	})
-	h.waitForGoodbye("a backfilled block with another body", h.peer, types.ReasonProtocolViolation)
-	h.expectStatuses("after a forged block", transfers, string(sdk.ErrHistoryUnavailable))
-	h.connect(h.startServer(h.newPeerOptions()))
-	h.expectJoined()
-	h.expectBackfilled(transfers)
-}
-
-// expectRetryElsewhere joins through a server that sends invalid data, and then through a correct one.
-func (h *harness) expectRetryElsewhere(intercept testpeer.Interceptor, causePattern string) {
-	h.joinThrough(intercept)
-	h.waitForGoodbye("NET-SCORE-1: invalid data", h.peer, types.ReasonProtocolViolation)
-	h.finishJoinElsewhere(causePattern)
-}
-
-func (h *harness) finishJoinElsewhere(causePattern string) {
-	h.node.waitForLogLine("SYNC-ROUND-3", h.peer, causePattern)
-	h.expectOnlyGenesisFinalized("after a bad server")
-	h.connect(h.startServer(h.newPeerOptions()))
-	h.expectJoined()
-}
-
 const badProofPattern = "bad_certificate_signature|PROOF-7"
-
-func checkForgedProof(h *harness) {
-	h.createHistory()
-	signature := h.chain.Handoffs.Records[0].Proof.Commit.Signature // It is valid for another vote.
-	forgeRecord := alterResponses(h, testpeer.RequestRecord, func(r *types.FinalizedRecord) { r.Proof.Commit.Signature = signature })
-	forgeAnchor := alterResponses(h, testpeer.RequestAnchor, func(a *types.CheckpointAnchor) { a.Record.Proof.Commit.Signature = signature })
-	h.expectRetryElsewhere(func(ctx context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
-		return forgeRecord(ctx, request, forgeAnchor(ctx, request, response))
-	}, badProofPattern)
-}
-
-func checkForgedHandoff(h *harness) {
-	h.createHistory()
-	key := h.Keys.NewBLSKey()
-	h.expectRetryElsewhere(alterResponses(h, testpeer.RequestHandoffs, func(handoffs *types.Handoffs) {
-		for index := range handoffs.Records {
-			handoffs.Records[index].Delta.Added[0].PublicKey = key
-		}
-	}), "wrong_sets_root|PROOF-3")
-}
-
-// buildForeignBundle returns a valid checkpoint of another chain that has the same validators.
-func (h *harness) buildForeignBundle() *types.CheckpointBundle {
-	return buildBlocks(testpeer.NewChain(h.buildForeignChain()), int(h.getHeadSlot()), (*testpeer.Chain).ExtendCertified).BuildBundle()
-}
-
-func checkForeignCheckpoint(h *harness) {
-	h.createHistory()
-	foreign := h.buildForeignBundle().Anchor
-	h.expectRetryElsewhere(alterResponses(h, testpeer.RequestAnchor, func(a *types.CheckpointAnchor) { *a = foreign }), badProofPattern)
-}
-
-func checkWrongManifest(h *harness) {
-	h.createHistory()
-	h.expectRetryElsewhere(alterResponses(h, testpeer.RequestAnchor, func(a *types.CheckpointAnchor) { a.Manifest.Core.TotalSupply++ }),
-		"wrong_manifest|CHECKPOINT-2")
-}
-
-func checkWrongChunk(h *harness) {
-	h.createHistory()
-	h.expectRetryElsewhere(replaceResponses(testpeer.RequestChunks, func(_ context.Context, payload []byte) []byte {
-		const accountBytes, balanceOffset = 64, 32
-		if len(payload) == types.ChunkElements*accountBytes {
-			payload[balanceOffset]++
-		}
-		return payload
-	}), "wrong_chunk|CHECKPOINT-3")
-}
-
-func checkWrongAnchorBlock(h *harness) {
-	h.createHistory()
-	h.expectRetryElsewhere(alterResponses(h, testpeer.RequestAncestors, func(b *types.SignedBlock) { b.Body.Certificates = nil }),
-		"wrong_anchor_block|CHECKPOINT-4|body_root")
-}
-
-// checkConflictingAnchor restarts a node beside a server whose finalized chain leaves the node's below its
-// finalized block. The server's anchor is first within recent_roots of that block, and then beyond them.
-func checkConflictingAnchor(h *harness) {
-	h.createNetwork(networkOptions{clockSlot: 100})
-	h.extendBy(3)
-	branch := h.chain.ExtendCertified(8, types.BlockBody{})
-	h.extendBy(4)
-	server, finalized := h.startServer(h.newPeerOptions()), h.chain.GetFinalized()
-	for _, blockCount := range []int{30, 90} {
-		h.node = h.newNode(server)
-		h.node.start("--assume-synced")
-		h.waitUntilSynced()
-		h.node.stop()
-		h.node.start()
-		conflicting := buildBlocks(branch, blockCount, (*testpeer.Chain).ExtendCertified)
-		peer := h.connect(h.startPeer(conflicting, h.newMemberOptions(1)))
-		description := fmt.Sprintf("a conflicting anchor of epoch=%d", conflicting.GetFinalizedEpoch())
-		h.node.waitForLogLine(description, peer, "conflicts with the finalized block")
-		h.waitSlots(4)
-		expectEqual(h, description+": finalized root", must(h.node.GetHeader(h.ctx, sdk.Finalized))(h).Root, finalized.Block.Root())
-		h.expectState(sdk.Finalized, finalized, true)
-		h.node.stop()
-	}
-}
-
-func checkStallingServer(h *harness) {
-	h.createHistory()
-	h.joinThrough(replaceResponses(testpeer.RequestChunks, func(ctx context.Context, _ []byte) []byte {
-		<-ctx.Done()
-		return nil
-	}))
-	h.finishJoinElsewhere("time.?out|timed out|deadline|REQ-LIMIT-3")
-	h.expectNotPenalized("a timeout", h.peer)
-}
 
 // checkInterruptedJoin serves two of three chunks, and kills the node.
 func checkInterruptedJoin(h *harness) {
@@ -364,10 +219,10 @@ func checkInterruptedJoin(h *harness) {
 		for position, index := range chunks.Indices {
 			switch {
 			case isRestarted:
-				h.expect(!served[index], "after a restart the node requested chunk %d again, expected it to reuse the verified one", index)
+				h.expectTrue(!served[index], "after a restart the node requested chunk %d again, expected it to reuse the verified one", index)
 			case len(served) == 2 && !served[index]:
 				refusalCount++
-				return append(response[:position], testpeer.Unavailable()...)
+				return append(response[:position], testpeer.NewUnavailableResponse()...)
 			default:
 				served[index] = true
 			}
@@ -380,12 +235,12 @@ func checkInterruptedJoin(h *harness) {
 		return refusalCount >= 3
 	})
 	h.expectOnlyGenesisFinalized("with a chunk missing")
-	h.node.kill()
+	h.node.killProcess()
 	h.waitSlots(1) // The killed process's last request is served by then.
 	mutex.Lock()
 	isRestarted = true
 	mutex.Unlock()
-	h.node.start()
+	h.node.startProcess()
 	h.expectJoined()
 }
 
@@ -425,11 +280,11 @@ func checkWrongPin(h *harness) {
 		h.node = h.newNode(h.peer)
 		h.node.expectFatalError(fmt.Sprintf("a wrong pin of epoch %d", epoch), formatPin(wrongRoot, epoch), wrongRoot.String())
 	}
-	h.expect(!slices.ContainsFunc(h.peer.Observe().Statuses, func(s types.Status) bool { return s.IsReady }), "a node with a wrong pin announced is_ready")
+	h.expectTrue(!slices.ContainsFunc(h.peer.Observe().Statuses, func(s types.Status) bool { return s.IsReady }), "a node with a wrong pin announced is_ready")
 	h.node = h.newNode(h.peer)
-	h.node.start()
+	h.node.startProcess()
 	h.expectJoined()
-	h.node.stop()
+	h.node.stopProcess()
 	h.node.expectFatalError("a pin that conflicts with the store", formatPin(wrongRoot, 3), wrongRoot.String())
 }
 
@@ -455,22 +310,22 @@ func checkBundle(h *harness) {
 		h.isPlaying = true
 		h.joinThrough(func(ctx context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
 			if request.Kind == testpeer.RequestAnchor || request.Kind == testpeer.RequestChunks {
-				return testpeer.Unavailable()
+				return testpeer.NewUnavailableResponse()
 			}
 			return withhold(ctx, request, response)
 		}, flags...)
 		h.expectJoined()
-		h.node.stop()
-		h.node.start(flags...) // The bundle is now behind the head, and changes nothing.
+		h.node.stopProcess()
+		h.node.startProcess(flags...) // The bundle is now behind the head, and changes nothing.
 		h.expectJoined()
-		h.node.stop()
+		h.node.stopProcess()
 	}
 	unreadable := []string{"--checkpoint-bundle", "http://user:" + secret + "@" + h.openRefusingPort() + "/bundle.ssz?signature=" + secret}
-	h.node.start(unreadable...)
+	h.node.startProcess(unreadable...)
 	h.expectJoined()
 	empty := h.newNode()
 	empty.expectFatalError("an unreadable bundle with an empty store", unreadable, "bundle")
-	h.expect(!bytes.Contains(slices.Concat(h.node.readLog(), empty.readLog()), []byte(secret)), "the log has the secret of a bundle URL")
+	h.expectTrue(!bytes.Contains(slices.Concat(h.node.readLog(), empty.readLog()), []byte(secret)), "the log has the secret of a bundle URL")
 }
 
 // checkEmptyEpoch joins a chain with epoch checkpoints on which epoch 2 and the first slot of epoch 3 are empty.
@@ -503,13 +358,13 @@ func checkJoinerServesChunks(h *harness) {
 			return nil
 		}
 		if len(response) > 1 {
-			return append(response[:1], testpeer.Unavailable()...)
+			return append(response[:1], testpeer.NewUnavailableResponse()...)
 		}
 		return response
 	})
 	h.waitUntil("the node requests chunks", func() bool { return servedIndex.Load() != nil })
 	request := h.newChunksRequest(h.chain.GetFinalizedEpoch(), *servedIndex.Load())
-	expected := must(h.chain.BuildResponse(request))(h)
+	expected := requireValue(h.chain.BuildResponse(request))(h)
 	h.waitUntilNoError("a joining node serves its verified chunk", func() error { return h.checkResponse(h.peer, request, expected) })
 	h.expectOnlyGenesisFinalized("with chunks missing")
 }
@@ -524,19 +379,19 @@ func checkCheckpointSyncKeepsHeldTransfers(h *harness) {
 	options.EditStatus = func(status *types.Status) { status.EarliestSlot = firstSlot.Load() }
 	h.peer = h.startServer(options)
 	h.node = h.newNode(h.peer)
-	h.node.start("--assume-synced")
+	h.node.startProcess("--assume-synced")
 	h.waitUntilSynced()
 	transfers := h.buildTransfers(1, 3)
 	h.expectSubmission("before the checkpoint sync", transfers, "pending", "pending", "pending")
-	h.node.kill()
+	h.node.killProcess()
 	h.extendWith(types.BlockBody{Transfers: transfers[:1]})
 	h.extendBy(89)
 	firstSlot.Store(2 * slotsPerEpoch)
-	h.node.start()
+	h.node.startProcess()
 	h.expectJoined()
 	h.expectStatuses("after the checkpoint sync", transfers[1:], "pending", "pending")
 	firstSlot.Store(0)
 	h.waitUntilNoError("the skipped block is backfilled", func() error {
-		return compare("statuses", describeStatuses(h.getStatuses(transfers)), []string{"settled", "pending", "pending"})
+		return compareValues("statuses", describeStatuses(h.getStatuses(transfers)), []string{"settled", "pending", "pending"})
 	})
 }

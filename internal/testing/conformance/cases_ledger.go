@@ -31,8 +31,8 @@ func (h *harness) buildPayment(sender uint64) []types.SignedTransfer {
 
 func (h *harness) expectPaidOnce(payment, repetition []types.SignedTransfer) {
 	h.expectStatuses("of a payment and its repetition", append(payment, repetition...), "settled", "ignored/duplicate")
-	expectEqual(h, "the recipient's balance", must(h.node.GetAccount(h.ctx, paymentRecipient))(h).Balance, initialBalance+paymentAmount)
-	expectEqual(h, "count of the recipient's feed items", len(must(h.node.GetFeedPage(h.ctx, paymentRecipient, sdk.Cursor{}, 10))(h).Items), 1)
+	expectEqual(h, "the recipient's balance", requireValue(h.node.GetAccount(h.ctx, paymentRecipient))(h).Balance, initialBalance+paymentAmount)
+	expectEqual(h, "count of the recipient's feed items", len(requireValue(h.node.GetFeedPage(h.ctx, paymentRecipient, sdk.Cursor{}, 10))(h).Items), 1)
 }
 
 func checkRepetitionInOneSlot(h *harness) {
@@ -67,11 +67,11 @@ func checkRepetitionAfterCheckpointSync(h *harness) {
 	h.extendBy(headSlot - 1)
 	h.joinThrough(withholdBlocks(newSlotLimit(slotsPerEpoch)), "--assume-synced")
 	h.expectJoined()
-	h.require(countRequests(h.peer, testpeer.RequestChunks) > 0, "SYNC-JUMP-1: the node requested no chunk")
+	h.requireTrue(countRequests(h.peer, testpeer.RequestChunks) > 0, "SYNC-JUMP-1: the node requested no chunk")
 	h.extendWith(types.BlockBody{Transfers: repetition})
 	h.finalizeHead()
 	h.expectStatuses("of the repetition", repetition, "ignored/duplicate")
-	expectEqual(h, "the recipient's balance", must(h.node.GetAccount(h.ctx, paymentRecipient))(h).Balance, initialBalance+paymentAmount)
+	expectEqual(h, "the recipient's balance", requireValue(h.node.GetAccount(h.ctx, paymentRecipient))(h).Balance, initialBalance+paymentAmount)
 }
 
 func checkHeldTransferAcrossUpgrade(h *harness) {
@@ -106,6 +106,6 @@ func checkCursorRefusals(h *harness) {
 		fmt.Sprint(future, "-0-", chainID):                  http.StatusOK,
 		fmt.Sprint(types.NewSegmentPosition(3, 0, 2), "-1"): http.StatusBadRequest,
 	} {
-		h.expectStatus(h.node.get("/puddlewick/v1/members/1/transfers?cursor="+cursor), expected)
+		h.expectStatus(h.node.sendGet("/puddlewick/v1/members/1/transfers?cursor="+cursor), expected)
 	}
 }

@@ -50,11 +50,11 @@ func checkFalseClocks(h *harness) {
 	for _, member := range slices.Repeat([]uint64{1, unstakedMember}, 4) {
 		options := h.newMemberOptions(member)
 		options.ClockOffset = time.Hour
-		h.connect(h.startServer(options))
+		h.connectExistingPeer(h.startServer(options))
 	}
 	h.waitSlots(1)
 	reportedMs := getMessages[*direct.NodeStatus](h.attachSigner(0))[0].PeerClockMs
-	for name, clockMs := range map[string]int64{"NodeStatus": int64(reportedMs), "the API": must(h.node.GetSyncStatus(h.ctx))(h).PeerClockMs} {
+	for name, clockMs := range map[string]int64{"NodeStatus": int64(reportedMs), "the API": requireValue(h.node.GetSyncStatus(h.ctx))(h).PeerClockMs} {
 		expectEqual(h, "peer clock offset in "+name, time.Until(time.UnixMilli(clockMs)).Round(10*time.Minute), 0)
 	}
 }
@@ -67,7 +67,7 @@ func checkFalseHeads(h *harness) {
 	h.peer = h.startServer(h.newMemberOptions(1))
 	h.peer.Mute()
 	h.node = h.newNode(h.peer)
-	h.node.start()
+	h.node.startProcess()
 	for index := range uint64(24) {
 		options, header := h.newMemberOptions(unstakedMember),
 			types.BlockHeader{Position: types.NewPlainPosition(3), JustifiedPosition: types.DecodePosition(1<<20 + index)}
@@ -78,7 +78,7 @@ func checkFalseHeads(h *harness) {
 			<-ctx.Done()
 			return nil
 		}
-		h.connect(h.startPeer(h.newEmptyChain().Append(consensus.Snapshot{Block: &types.SignedBlock{Header: header}}), options))
+		h.connectExistingPeer(h.startPeer(h.newEmptyChain().Append(consensus.Snapshot{Block: &types.SignedBlock{Header: header}}), options))
 	}
 	h.peer.Unmute()
 	h.isPlaying = true
@@ -91,20 +91,20 @@ func checkSlowFrames(h *harness) {
 	h.startReadyNode(blockCount)
 	chain, options := buildBlocks(h.chain, blockCount, (*testpeer.Chain).Extend), h.newMemberOptions(unstakedMember)
 	options.FrameDelay = 4 * time.Second
-	slow, start := h.connect(h.startPeer(chain, options)), time.Now()
+	slow, start := h.connectExistingPeer(h.startPeer(chain, options)), time.Now()
 	h.waitUntil("the node requests blocks", func() bool {
 		return countRequests(slow, testpeer.RequestBlocksAfter)+countRequests(slow, testpeer.RequestAncestors) > 0
 	})
 	h.setChain(chain)
 	h.waitUntilSynced()
 	limit := blockCount * options.FrameDelay / 2
-	h.expect(time.Since(start) < limit, "the node synced after %s, expected less than %s", time.Since(start), limit)
+	h.expectTrue(time.Since(start) < limit, "the node synced after %s, expected less than %s", time.Since(start), limit)
 }
 
 // checkOverwrittenAddress has a link list another member's node key among its own member's nodes.
 func checkOverwrittenAddress(h *harness) {
 	h.startReadyNode(0)
-	correct, options := h.connect(h.startServer(h.newMemberOptions(1))), h.newMemberOptions(unstakedMember)
+	correct, options := h.connectExistingPeer(h.startServer(h.newMemberOptions(1))), h.newMemberOptions(unstakedMember)
 	link := h.openLink(options, 1)
 	state := newLinkState(options.Hello, 1)
 	state.Nodes = append(state.Nodes, state.Nodes[0])
@@ -112,9 +112,9 @@ func checkOverwrittenAddress(h *harness) {
 	h.waitSlots(1)
 	h.sendFrame(link, state)
 	h.waitSlots(1)
-	h.node.stop()
+	h.node.stopProcess()
 	helloCount := len(correct.Observe().Hellos)
-	h.node.start()
+	h.node.startProcess()
 	h.waitUntil("after a restart the node dials the key's own address", func() bool { return len(correct.Observe().Hellos) > helloCount })
 }
 
@@ -123,14 +123,14 @@ func checkFirstPeer(h *harness) {
 	h.createHistory()
 	h.peer = h.startPeer(h.newEmptyChain(), h.newMemberOptions(unstakedMember))
 	h.node = h.newNode(h.peer)
-	h.node.start()
+	h.node.startProcess()
 	for range 5 {
 		h.peer.SetChain(h.newEmptyChain().Extend(h.getClockSlot(), types.BlockBody{}))
 		h.waitSlots(1)
 		h.expectOnlyGenesisFinalized("with a recent block that no certificate vouches for")
 	}
-	h.expect(!slices.ContainsFunc(h.peer.Observe().Statuses, func(s types.Status) bool { return s.IsReady }), "the node announced is_ready")
-	h.connect(h.startServer(h.newMemberOptions(1)))
+	h.expectTrue(!slices.ContainsFunc(h.peer.Observe().Statuses, func(s types.Status) bool { return s.IsReady }), "the node announced is_ready")
+	h.connectExistingPeer(h.startServer(h.newMemberOptions(1)))
 	h.expectJoined()
 }
 
@@ -155,12 +155,12 @@ func checkQuarterOfStake(h *harness) {
 	}
 	h.peer = h.startServer(options)
 	h.node = h.newNode(h.peer)
-	h.node.start("--assume-synced")
+	h.node.startProcess("--assume-synced")
 	formerPeer := h.connectMember(0)
 	h.waitUntilSynced()
-	h.node.stop()
+	h.node.stopProcess()
 	formerPeer.Close()
-	h.node.start("--target-peers", "1")
+	h.node.startProcess("--target-peers", "1")
 	h.expectStaysSyncing("a synced store whose peers have no stake")
 	isStakedKnown.Store(true)
 	h.waitUntilSynced()
@@ -200,9 +200,9 @@ func checkRetiredSet(h *harness) {
 
 	// After a restart the node is syncing, and the forger's checkpoint is more than 64 slots ahead.
 	h.peer.Mute()
-	h.node.stop()
-	h.node.start()
-	h.connect(h.startPeer(h.buildRetiredChain(100, false), h.newMemberOptions(unstakedMember)))
+	h.node.stopProcess()
+	h.node.startProcess()
+	h.connectExistingPeer(h.startPeer(h.buildRetiredChain(100, false), h.newMemberOptions(unstakedMember)))
 	h.waitSlots(4)
 	h.expectState(sdk.Finalized, h.chain.GetFinalized(), true)
 	h.peer.Unmute()
@@ -226,13 +226,13 @@ func checkPinnedJoin(h *harness, hasOwnHandoff bool) {
 	}
 	h.peer = h.startPeer(retired, options)
 	h.node = h.newNode(h.peer)
-	h.node.start(formatPin(pin, 2)...)
+	h.node.startProcess(formatPin(pin, 2)...)
 	h.waitUntil("the node requests the pinned block", func() bool { return countRequests(h.peer, testpeer.RequestAncestors) > 0 })
 	h.expectStaysSyncing("with a checkpoint that the pin excludes")
 	h.expectOnlyGenesisFinalized("with a checkpoint that the pin excludes", sdk.ErrSyncing)
-	h.connect(h.startServer(h.newMemberOptions(1)))
+	h.connectExistingPeer(h.startServer(h.newMemberOptions(1)))
 	h.expectJoined()
-	expectSameRoot(h, "stored handoffs", &types.Handoffs{Records: must(h.node.GetHandoffs(h.ctx, 0))(h)}, &h.chain.Handoffs)
+	expectSameRoot(h, "stored handoffs", &types.Handoffs{Records: requireValue(h.node.GetHandoffs(h.ctx, 0))(h)}, &h.chain.Handoffs)
 }
 
 // checkSiblings has a peer announce six blocks of slot 10 in turn, each on a longer chain than the last.
@@ -244,7 +244,7 @@ func checkSiblings(h *harness) {
 	for index := range 6 {
 		chain := buildBlocks(h.chain, index, (*testpeer.Chain).Extend).Extend(slot, types.BlockBody{})
 		siblings = append(siblings, chain.GetHead().Block)
-		isHead := func() bool { return must(h.node.GetHeader(h.ctx, sdk.Head))(h).Root == siblings[index].Root() }
+		isHead := func() bool { return requireValue(h.node.GetHeader(h.ctx, sdk.Head))(h).Root == siblings[index].Root() }
 		peer.SetChain(chain)
 		if index < 3 {
 			h.waitUntil(fmt.Sprintf("the node imports block %d of one slot", index+1), isHead)
@@ -252,7 +252,7 @@ func checkSiblings(h *harness) {
 			continue
 		}
 		h.waitSlots(2)
-		h.expect(!isHead(), "the node imported block %d of one slot from one member, expected at most 3", index+1)
+		h.expectTrue(!isHead(), "the node imported block %d of one slot from one member, expected at most 3", index+1)
 		if index == 5 {
 			h.setChain(chain)
 			h.waitUntil("the node imports that block from another member", isHead)
@@ -272,15 +272,15 @@ func checkOperationFlood(h *harness) {
 		h.expectRelayed(flooder, observer, "operation", build(unstakedMember, serial))
 	}
 	for serial := range uint64(50) {
-		h.publish(flooder, "operation", build(unstakedMember, 2+serial))
+		h.publishValue(flooder, "operation", build(unstakedMember, 2+serial))
 	}
-	refusal := h.node.post("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(build(unstakedMember, 100)))
+	refusal := h.node.sendPost("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(build(unstakedMember, 100)))
 	if h.getClockSlot() == 3 {
 		h.expectError(refusal, http.StatusTooManyRequests, sdk.ErrRateLimited)
 	}
 	h.waitSlots(1)
 	count, limit := len(observer.Observe().Messages), 2*int(h.getClockSlot()-2)
-	h.expect(count <= limit, "the node forwarded %d operations of one member, expected at most %d", count, limit)
+	h.expectTrue(count <= limit, "the node forwarded %d operations of one member, expected at most %d", count, limit)
 	h.expectRelayed(flooder, observer, "operation", build(1, 0))
 }
 
@@ -306,11 +306,11 @@ func checkDirectSlots(h *harness) {
 			clients = append(clients, h.connectDirect(member, types.RoleNode))
 		}
 		h.waitUntilNoError("the limit for one member", func() error {
-			return compare("open connections", countOpen(clients[len(clients)-memberLimit-4:]), memberLimit)
+			return compareValues("open connections", countOpen(clients[len(clients)-memberLimit-4:]), memberLimit)
 		})
 	}
 	correct := h.connectDirect(1, types.RoleNode)
-	h.waitUntilNoError("another member's connection replaces one", func() error { return compare("open connections", countOpen(clients), foreignLimit-1) })
+	h.waitUntilNoError("another member's connection replaces one", func() error { return compareValues("open connections", countOpen(clients), foreignLimit-1) })
 	expectEqual(h, "open connections of a signer, a link and a forwarder", countOpen([]*directClient{h.attachSigner(0), h.dialLink(1), correct}), 3)
 }
 
@@ -353,7 +353,7 @@ func checkStalledUploads(h *harness) {
 	}
 	h.waitSlots(2)
 	h.expectSubmission("of another member", transfers, slices.Repeat([]string{"pending"}, len(transfers))...)
-	h.expect(time.Since(start) < bodyTimeout, "the submission ended after %s, expected it before the stalled uploads time out", time.Since(start))
+	h.expectTrue(time.Since(start) < bodyTimeout, "the submission ended after %s, expected it before the stalled uploads time out", time.Since(start))
 }
 
 func checkDeniedMember(h *harness) {
@@ -370,16 +370,16 @@ func checkDeniedMember(h *harness) {
 func checkFalseHorizon(h *harness) {
 	h.controlsVouchers = true
 	h.startReadyNodeOn(networkOptions{clockSlot: 23, extraGroupCount: 2})
-	h.node.stop()
+	h.node.stopProcess()
 	h.peer.Mute()
-	h.node.start()
+	h.node.startProcess()
 	faulty := h.newMemberOptions(2)
 	faulty.EditStatus = func(status *types.Status) { status.FinalizedHorizon = types.NewPlainPosition(20) }
-	h.connect(h.startPeer(h.chain, faulty))
+	h.connectExistingPeer(h.startPeer(h.chain, faulty))
 	for member := range uint64(2) {
 		options := h.newMemberOptions(member)
 		options.EditStatus = func(status *types.Status) { status.IsReady = false }
-		h.sendSynced(h.connect(h.startPeer(h.chain, options)))
+		h.sendSynced(h.connectExistingPeer(h.startPeer(h.chain, options)))
 	}
 	h.waitUntilSynced()
 }
@@ -388,9 +388,9 @@ func checkFalseHorizon(h *harness) {
 func checkRepeatedBlocks(h *harness) {
 	h.controlsVouchers = true
 	h.startReadyNodeOn(networkOptions{clockSlot: 23})
-	h.node.stop()
+	h.node.stopProcess()
 	h.peer.Mute()
-	h.node.start()
+	h.node.startProcess()
 	options, known := h.newMemberOptions(unstakedMember), h.chain.GetHead().Block
 	options.Intercept = func(_ context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
 		if request.Kind != testpeer.RequestBlocksAfter {
@@ -401,7 +401,7 @@ func checkRepeatedBlocks(h *harness) {
 	options.EditStatus = func(status *types.Status) {
 		status.Head = types.BlockHeader{Position: types.NewPlainPosition(22), JustifiedPosition: types.NewPlainPosition(21)}
 	}
-	peer := h.connect(h.startPeer(h.chain, options))
+	peer := h.connectExistingPeer(h.startPeer(h.chain, options))
 	h.waitUntil("the node requests blocks", func() bool { return countRequests(peer, testpeer.RequestBlocksAfter) > 0 })
 	h.peer.Unmute()
 	h.connectMember(1)

@@ -15,7 +15,7 @@ import (
 // waitForPeersAnswered also expects the NodeClock and the NodeStatus on which the signer computes its fence.
 func (h *harness) waitForPeersAnswered(description string, signer *directClient) {
 	waitForFrame(h, "PeersAnswered "+description, signer, func(*direct.PeersAnswered) bool { return true })
-	messages, _ := signer.observe()
+	messages, _ := signer.getMessages()
 	var kinds []direct.Kind
 	for _, message := range messages {
 		if kind := message.FrameKind(); kind == direct.KindNodeClock || kind == direct.KindNodeStatus || kind == direct.KindPeersAnswered {
@@ -40,7 +40,7 @@ func (h *harness) connectTimeServer(member uint64, answer func(context.Context) 
 		}
 		return answer(ctx)
 	}
-	return h.connect(h.startServer(options))
+	return h.connectExistingPeer(h.startServer(options))
 }
 
 func newTimeResponse(moment time.Time) []testpeer.Frame {
@@ -87,17 +87,17 @@ func checkPeersAhead(h *harness) {
 		return newTimeResponse(answer)
 	})
 	h.waitForPeersAnswered("once the clock has reached the lowest answer", h.attachSigner(0))
-	h.require(firstAnswer.Load() != nil, "the node sent PeersAnswered without a time request")
-	h.expect(!time.Now().Before(*firstAnswer.Load()), "the node sent PeersAnswered %s before its peer's time", time.Until(*firstAnswer.Load()))
+	h.requireTrue(firstAnswer.Load() != nil, "the node sent PeersAnswered without a time request")
+	h.expectTrue(!time.Now().Before(*firstAnswer.Load()), "the node sent PeersAnswered %s before its peer's time", time.Until(*firstAnswer.Load()))
 }
 
 func checkTimeRequest(h *harness) {
 	h.startReadyNode(0)
 	startMs := time.Now().UnixMilli()
-	response := must(h.peer.Request(h.newTimeoutContext(), testpeer.Frame{Kind: testpeer.RequestTime}))(h)
-	h.require(len(response) == 1 && response[0].Kind == testpeer.ResponseData, "response=%v, expected one Time", describeFrames(response))
+	response := requireValue(h.peer.Request(h.newTimeoutContext(), testpeer.Frame{Kind: testpeer.RequestTime}))(h)
+	h.requireTrue(len(response) == 1 && response[0].Kind == testpeer.ResponseData, "response=%v, expected one Time", describeFrames(response))
 	var answer types.Time
 	h.requireNoError(ssz.Unmarshal(response[0].Payload, &answer), "decode Time")
 	endMs := time.Now().UnixMilli()
-	h.expect(startMs <= int64(answer.TimeMs) && int64(answer.TimeMs) <= endMs, "time_ms=%d, expected %d to %d", answer.TimeMs, startMs, endMs)
+	h.expectTrue(startMs <= int64(answer.TimeMs) && int64(answer.TimeMs) <= endMs, "time_ms=%d, expected %d to %d", answer.TimeMs, startMs, endMs)
 }

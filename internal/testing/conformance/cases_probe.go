@@ -50,7 +50,7 @@ func (h *harness) waitForRefusal(description string, peer *testpeer.Peer) {
 	expectEqual(h, description+": counts of other requests, statuses, Synced, certificates, messages and announcements",
 		[]int{otherRequestCount, len(observed.Statuses), observed.SyncedCount, len(observed.Certificates), len(observed.Messages), observed.AnnouncementCount},
 		make([]int, 6))
-	status := must(h.node.GetSyncStatus(h.ctx))(h)
+	status := requireValue(h.node.GetSyncStatus(h.ctx))(h)
 	expectEqual(h, "state and head_slot after "+description, []any{status.State, status.HeadSlot}, []any{sdk.NodeReady, h.getHeadSlot()})
 }
 
@@ -87,5 +87,5 @@ func checkFailedProbes(h *harness) {
 	expectEqual(h, "response frame count for a probed peer", len(response), 0)
 	h.waitForRefusal("a peer that withholds its record", stalling)
 	elapsed := time.Since(startTime)
-	h.expect(elapsed <= maxProbeDuration, "the probe has duration=%s, expected at most %s", elapsed, maxProbeDuration)
+	h.expectTrue(elapsed <= maxProbeDuration, "the probe has duration=%s, expected at most %s", elapsed, maxProbeDuration)
 }

@@ -29,8 +29,8 @@ func getProgramCases() []testCase {
 
 // replaceInFile edits a file, and returns the function that restores it.
 func (h *harness) replaceInFile(path, oldText, newText string) (restore func()) {
-	content := must(os.ReadFile(path))(h)
-	h.require(bytes.Contains(content, []byte(oldText)), "%s lacks %q", path, oldText)
+	content := requireValue(os.ReadFile(path))(h)
+	h.requireTrue(bytes.Contains(content, []byte(oldText)), "%s lacks %q", path, oldText)
 	h.requireNoError(os.WriteFile(path, bytes.Replace(content, []byte(oldText), []byte(newText), 1), 0o600), "edit a file")
 	return func() { h.requireNoError(os.WriteFile(path, content, 0o600), "restore a file") }
 }
@@ -44,9 +44,9 @@ func checkGenesisCommand(h *harness) {
 		return strings.TrimSpace(string(data)), command.ProcessState.ExitCode()
 	}
 	version, _ := run("--version")
-	h.expect(regexp.MustCompile(`^[^/\s]+/\S+$`).MatchString(version), "--version printed %q, expected name/version", version)
+	h.expectTrue(regexp.MustCompile(`^[^/\s]+/\S+$`).MatchString(version), "--version printed %q, expected name/version", version)
 	root, exitStatus := run("genesis", "--network-dir", h.getNetworkDirectory())
-	h.expect(root == h.GenesisRoot.String() && exitStatus == 0, "genesis printed %q with exit status %d, expected %s and 0", root, exitStatus, h.GenesisRoot)
+	h.expectTrue(root == h.GenesisRoot.String() && exitStatus == 0, "genesis printed %q with exit status %d, expected %s and 0", root, exitStatus, h.GenesisRoot)
 
 	pinPath, foreignRoot := filepath.Join(h.getNetworkDirectory(), networkdir.PinFileName), h.buildForeignChain().GenesisRoot.String()
 	restore := h.replaceInFile(pinPath, h.GenesisRoot.String(), foreignRoot)
@@ -72,23 +72,23 @@ func checkConfiguration(h *harness) {
 	h.node.expectFatalError("--retain-epochs 1", []string{"--retain-epochs", "1"}, "retain")
 
 	// The case holds the port, so a node without this check cannot open an unprotected API either.
-	listener := must(net.Listen("tcp4", h.node.httpAddress))(h)
+	listener := requireValue(net.Listen("tcp4", h.node.httpAddress))(h)
 	defer listener.Close()
 	h.node.expectFatalError("a non-loopback API without TLS", []string{"--http-address", "0.0.0.0"}, "tls")
 	h.requireNoError(listener.Close(), "close the listener")
 
-	seed := strings.TrimPrefix(strings.TrimSpace(string(must(os.ReadFile(keyPath))(h))), "0x")
+	seed := strings.TrimPrefix(strings.TrimSpace(string(requireValue(os.ReadFile(keyPath))(h))), "0x")
 	h.requireNoError(os.WriteFile(keyPath, []byte("  0x"+strings.ToUpper(seed)+"\r\n"), 0o600), "rewrite the key")
 	offset, dataDirectory := len(h.node.readLog()), h.node.getPath("other-data")
 	// The failed starts may have taken more than two slots, after which a new store needs --assume-synced.
-	h.node.start("--log-format", "json", "--debug-level", "debug", "--datadir", dataDirectory, "--assume-synced")
+	h.node.startProcess("--log-format", "json", "--debug-level", "debug", "--datadir", dataDirectory, "--assume-synced")
 	h.waitUntilSynced() // No peer is configured (SYNC-READY-2).
-	h.node.stop()
-	expectEqual(h, "mode of the --datadir that overrides the file's", must(os.Stat(dataDirectory))(h).Mode().Perm(), 0o700)
+	h.node.stopProcess()
+	expectEqual(h, "mode of the --datadir that overrides the file's", requireValue(os.Stat(dataDirectory))(h).Mode().Perm(), 0o700)
 	for line := range bytes.Lines(h.node.readLog()[offset:]) {
-		h.expect(json.Valid(line), "log line=%q, expected JSON", line)
+		h.expectTrue(json.Valid(line), "log line=%q, expected JSON", line)
 	}
-	h.expect(!bytes.Contains(bytes.ToLower(h.node.readLog()), []byte(seed)), "the log has the node key's seed")
+	h.expectTrue(!bytes.Contains(bytes.ToLower(h.node.readLog()), []byte(seed)), "the log has the node key's seed")
 }
 
 func checkStore(h *harness) {
@@ -97,17 +97,17 @@ func checkStore(h *harness) {
 	h.waitUntilSynced()
 	h.newNode().expectFatalError("a second process on one --datadir", []string{"--datadir", h.node.getDataDirectory()})
 
-	h.node.kill()
+	h.node.killProcess()
 	finalized := h.chain.GetFinalized()
 	h.peer.SetChain(h.newEmptyChain())
-	h.node.start()
-	expectEqual(h, "finalized block after SIGKILL", must(h.node.GetHeader(h.ctx, sdk.Finalized))(h).Root, finalized.Block.Root())
+	h.node.startProcess()
+	expectEqual(h, "finalized block after SIGKILL", requireValue(h.node.GetHeader(h.ctx, sdk.Finalized))(h).Root, finalized.Block.Root())
 	state, _, err := h.node.GetState(h.ctx, sdk.Finalized)
-	expectSameRoot(h, "finalized state after SIGKILL", must(state, err)(h), finalized.State)
+	expectSameRoot(h, "finalized state after SIGKILL", requireValue(state, err)(h), finalized.State)
 	h.finalizeHead()
-	h.node.stop()
+	h.node.stopProcess()
 
-	foreign := must(networkdir.Create(filepath.Join(h.directory, "foreign"), h.buildForeignChain().Genesis, nil))(h)
+	foreign := requireValue(networkdir.Create(filepath.Join(h.directory, "foreign"), h.buildForeignChain().Genesis, nil))(h)
 	h.node.expectFatalError("another network's store", []string{"--network-dir", foreign.Path}, "genesis")
 	client, _, _ := strings.Cut(string(h.peer.Observe().Hellos[0].Client), "/")
 	h.replaceInFile(filepath.Join(h.node.getDataDirectory(), "client"), client+"\n", "another-client\n")
@@ -135,7 +135,7 @@ func checkMetrics(h *harness) {
 		puddlewick_peer_clock_offset_seconds puddlewick_block_import_seconds puddlewick_gossip_messages_total
 		puddlewick_received_block_bytes_total puddlewick_imported_block_bytes_total puddlewick_memory_bytes puddlewick_memory_limit_bytes
 		puddlewick_grid_verifications_total puddlewick_live_heap_bytes`) {
-		h.expect(reading[name] != nil, "metric %s is missing", name)
+		h.expectTrue(reading[name] != nil, "metric %s is missing", name)
 	}
 	h.expectWithinDeclaredLimits(reading)
 }
@@ -143,16 +143,17 @@ func checkMetrics(h *harness) {
 func (h *harness) waitForMetric(name string, expected float64, labelValues ...string) {
 	h.waitUntilNoError("NODE-METRICS-1", func() error {
 		reading := h.node.readMetrics()
-		h.require(reading[name] != nil || len(labelValues) > 0, "NODE-METRICS-1: metric %s is missing", name)
-		return compare(name+strings.Join(append([]string{""}, labelValues...), " "), reading.sum(name, labelValues...), expected)
+		h.requireTrue(reading[name] != nil || len(labelValues) > 0, "NODE-METRICS-1: metric %s is missing", name)
+		return compareValues(name+strings.Join(append([]string{""}, labelValues...), " "), reading.sumValues(name, labelValues...), expected)
 	})
 }
 
 func (h *harness) expectWithinDeclaredLimits(reading metrics) {
 	for _, metric := range reading["puddlewick_memory_bytes"].GetMetric() {
 		for _, label := range metric.Label {
-			size, limit := metric.GetGauge().GetValue(), reading.sum("puddlewick_memory_limit_bytes", label.GetValue())
-			h.expect(label.GetName() != "name" || size <= limit, "NODE-MEMORY-1: %s has %.0f bytes, expected at most its limit of %.0f", label.GetValue(), size, limit)
+			size, limit := metric.GetGauge().GetValue(), reading.sumValues("puddlewick_memory_limit_bytes", label.GetValue())
+			h.expectTrue(label.GetName() != "name" || size <= limit, "NODE-MEMORY-1: %s has %.0f bytes, expected at most its limit of %.0f",
+				label.GetValue(), size, limit)
 		}
 	}
 }
@@ -162,7 +163,7 @@ func checkConfigurationSpellings(h *harness) {
 	appendLines := func(lines string) {
 		h.node = h.newNode()
 		path := h.node.getPath(nodeconfig.NodeFileName)
-		h.requireNoError(os.WriteFile(path, append(must(os.ReadFile(path))(h), lines+"\n"...), 0o600), "edit the configuration")
+		h.requireNoError(os.WriteFile(path, append(requireValue(os.ReadFile(path))(h), lines+"\n"...), 0o600), "edit the configuration")
 	}
 	for lines, pattern := range map[string]string{
 		"max-peers: 010": "max-peers", "max-peers: 0x10": "max-peers", "max-peers: 1_0": "max-peers", "max-peers: 1e1": "max-peers",
@@ -175,15 +176,15 @@ func checkConfigurationSpellings(h *harness) {
 	// Without a recent block, only assume-synced makes a new store ready.
 	for _, value := range []string{"yes", "ON", "tRuE"} {
 		appendLines("debug-level: INFO\nlog-format: Json\ndeny-members: [2, 3]\nassume-synced: " + value + "\n---")
-		h.node.start()
+		h.node.startProcess()
 		h.waitUntilSynced()
-		h.node.stop()
+		h.node.stopProcess()
 	}
 	for _, value := range []string{"no", "Off"} {
 		appendLines("assume-synced: " + value)
-		h.node.start()
+		h.node.startProcess()
 		h.waitSlots(2)
-		expectEqual(h, "state with assume-synced: "+value, must(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeSyncing)
-		h.node.stop()
+		expectEqual(h, "state with assume-synced: "+value, requireValue(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeSyncing)
+		h.node.stopProcess()
 	}
 }

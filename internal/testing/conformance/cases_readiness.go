@@ -36,8 +36,8 @@ func getReadinessCases() []testCase {
 func (h *harness) restartWithOldHead() {
 	h.controlsVouchers = true
 	h.startReadyNode(20)
-	h.node.stop()
-	h.node.start()
+	h.node.stopProcess()
+	h.node.startProcess()
 }
 
 // connectVoucher connects a peer of member 1, with which more than a third of the stake vouches (SYNC-READY-2).
@@ -54,9 +54,9 @@ func checkThirdOfStake(h *harness) {
 func checkOwnBacking(h *harness) {
 	h.controlsVouchers = true
 	h.startReadyNode(20)
-	h.node.stop()
+	h.node.stopProcess()
 	h.peer.Mute()
-	h.node.start()
+	h.node.startProcess()
 	voucher := h.connectMember(1)
 	expectBacking := func(description string, expected bool) {
 		h.waitUntil("the node's last Backing "+description, func() bool {
@@ -79,11 +79,11 @@ func checkOwnBacking(h *harness) {
 	for range 4 {
 		h.sendFrame(signer, locked)
 		h.waitSlots(1)
-		expectEqual(h, "state of a node whose signer has a later lock", must(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeSyncing)
+		expectEqual(h, "state of a node whose signer has a later lock", requireValue(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeSyncing)
 	}
 	h.waitUntil("a node whose signer agrees becomes ready", func() bool {
 		h.sendFrame(signer, &direct.SignerStatus{LockPosition: head.JustifiedPosition, HeadPosition: head.Position})
-		return must(h.node.GetSyncStatus(h.ctx))(h).State == sdk.NodeReady
+		return requireValue(h.node.GetSyncStatus(h.ctx))(h).State == sdk.NodeReady
 	})
 	expectBacking("with a signer that agrees", true)
 }
@@ -92,7 +92,7 @@ func checkPeerBacking(h *harness) {
 	h.restartWithOldHead()
 	voucher := h.startPeer(h.newEmptyChain(), h.newMemberOptions(1))
 	voucher.Mute()
-	h.connect(voucher)
+	h.connectExistingPeer(voucher)
 	setBacking := func(isBacked bool) {
 		h.requireNoError(voucher.WriteSession(testpeer.NewFrame(testpeer.KindBacking, &types.Backing{IsBacked: isBacked}).Encode()), "send Backing")
 		voucher.Unmute()
@@ -107,7 +107,7 @@ func checkDelayedStatuses(h *harness) {
 	h.restartWithOldHead()
 	options := h.newMemberOptions(1)
 	options.ClockOffset = -3 * slotDuration
-	h.connect(h.startServer(options))
+	h.connectExistingPeer(h.startServer(options))
 	h.expectStaysSyncing("a node whose foreign peer's statuses are 3 slots old")
 	h.connectVoucher()
 	h.waitUntilSynced()
@@ -116,7 +116,7 @@ func checkDelayedStatuses(h *harness) {
 func (h *harness) connectJoiningPeer(member uint64) *testpeer.Peer {
 	options := h.newMemberOptions(member)
 	options.EditStatus = func(status *types.Status) { status.IsReady = false }
-	return h.connect(h.startPeer(h.newEmptyChain(), options))
+	return h.connectExistingPeer(h.startPeer(h.newEmptyChain(), options))
 }
 
 func (h *harness) sendSynced(peer *testpeer.Peer) {
@@ -126,14 +126,14 @@ func (h *harness) sendSynced(peer *testpeer.Peer) {
 func checkJoiningPeers(h *harness) {
 	h.restartWithOldHead()
 	joiner := h.connectJoiningPeer(1)
-	h.expect(joiner.Observe().SyncedCount > 0, "NET-STATUS-4: no Synced before the first status of a node that was ready before")
+	h.expectTrue(joiner.Observe().SyncedCount > 0, "NET-STATUS-4: no Synced before the first status of a node that was ready before")
 	h.expectStaysSyncing("a node whose foreign peer is joining")
 	h.sendSynced(joiner)
 	h.waitUntilSynced()
 
-	h.node.stop()
+	h.node.stopProcess()
 	h.node = h.newNode(h.peer)
-	h.node.start()
+	h.node.startProcess()
 	expectEqual(h, "NET-STATUS-4: count of Synced frames from a new node", h.connectPeer().Observe().SyncedCount, 0)
 }
 
@@ -142,9 +142,9 @@ func checkJoiningPeers(h *harness) {
 func checkLaggingPeers(h *harness) {
 	h.controlsVouchers = true
 	h.startReadyNode(20)
-	h.node.stop()
+	h.node.stopProcess()
 	h.peer.Mute()
-	h.node.start()
+	h.node.startProcess()
 	options := h.newMemberOptions(2)
 	options.ClockOffset = -10 * slotDuration
 	var hasCaughtUp atomic.Bool
@@ -153,7 +153,7 @@ func checkLaggingPeers(h *harness) {
 			status.ClockMs = uint64(h.Config.SlotStartMs(status.Head.Position.GetSlot()))
 		}
 	}
-	h.connect(h.startPeer(h.chain, options))
+	h.connectExistingPeer(h.startPeer(h.chain, options))
 	h.attachSigner(0) // The own member vouches only through a backed node.
 	h.sendSynced(h.connectJoiningPeer(1))
 	h.expectStaysSyncing("a node whose only ready peer's statuses are delayed")
@@ -165,7 +165,7 @@ func checkNoCurrentPeer(h *harness) {
 	h.startReadyNode(0)
 	options := h.newMemberOptions(1)
 	options.ClockOffset = -6 * slotDuration
-	h.connect(h.startServer(options))
+	h.connectExistingPeer(h.startServer(options))
 	h.peer.Mute()
 	h.waitForState("a node whose only live peer's statuses are 6 slots old", sdk.NodeSyncing)
 	h.expectHeadRefused(sdk.ErrSyncing)
@@ -181,11 +181,11 @@ func checkMembersAhead(h *harness) {
 	connectAhead := func(member uint64) {
 		options := h.newMemberOptions(member)
 		options.Intercept = withholdBlocks(firstSlot)
-		h.connect(h.startPeer(ahead, options))
+		h.connectExistingPeer(h.startPeer(ahead, options))
 	}
 	connectAhead(1)
 	h.waitSlots(4)
-	expectEqual(h, "state while a third of the stake is ahead", must(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeReady)
+	expectEqual(h, "state while a third of the stake is ahead", requireValue(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeReady)
 	connectAhead(2)
 	h.waitForState("two thirds of the stake are ahead", sdk.NodeSyncing)
 	h.expectStaysSyncing("a node that cannot fetch their head")
@@ -203,16 +203,16 @@ func checkOneClientAhead(h *harness) {
 			options := h.newMemberOptions(member)
 			options.Hello.Client = []byte("faulty/1")
 			options.Intercept = func(context.Context, testpeer.Frame, []testpeer.Frame) []testpeer.Frame {
-				return testpeer.Unavailable()
+				return testpeer.NewUnavailableResponse()
 			}
-			h.connect(h.startPeer(ahead, options))
+			h.connectExistingPeer(h.startPeer(ahead, options))
 		}
 	}
 	connectFaultyClient()
 	h.waitSlots(4)
-	expectEqual(h, "state while one client is ahead", must(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeReady)
-	h.node.stop()
-	h.node.start()
+	expectEqual(h, "state while one client is ahead", requireValue(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeReady)
+	h.node.stopProcess()
+	h.node.startProcess()
 	connectFaultyClient()
 	h.waitUntilSynced()
 }
@@ -221,9 +221,9 @@ func checkOneClientAhead(h *harness) {
 func checkStartBeforeGenesis(h *harness) {
 	h.createNetwork(networkOptions{clockSlot: -15})
 	h.joinNetwork()
-	h.node.stop()
+	h.node.stopProcess()
 	h.waitForSlot(5)
-	h.node.start()
+	h.node.startProcess()
 	h.connectVoucher()
 	h.expectStaysSyncing("a store that was opened only before genesis")
 }
@@ -242,7 +242,8 @@ func checkReachedStake(h *harness) {
 				TotalStake   uint64 `json:"total_stake,string"`
 			}
 			h.getData("/eth/v1/node/syncing", &status)
-			return compare("reached_stake and total_stake", []uint64{status.ReachedStake, status.TotalStake}, []uint64{reachedCount * memberStake, 3 * memberStake})
+			return compareValues("reached_stake and total_stake", []uint64{status.ReachedStake, status.TotalStake},
+				[]uint64{reachedCount * memberStake, 3 * memberStake})
 		})
 	}
 	expectMemberCounts("with only the own member", 1, 1)
@@ -254,7 +255,7 @@ func checkReachedStake(h *harness) {
 	for _, member := range []uint64{0, 0, 2} {
 		options := h.newMemberOptions(member)
 		options.ClockOffset = -time.Hour
-		h.connect(h.startServer(options))
+		h.connectExistingPeer(h.startServer(options))
 	}
 	expectMemberCounts("when half of each member's nodes have another clock", 1, 1)
 }
@@ -276,11 +277,11 @@ func checkPrunedPeer(h *harness) {
 		var decoded types.BlocksAfterRequest
 		if request.Kind == testpeer.RequestBlocksAfter && ssz.Unmarshal(request.Payload, &decoded) == nil &&
 			!slices.ContainsFunc(decoded.Locator, func(root types.Root) bool { return majority.FindBlock(root) >= earliestSlot }) {
-			return testpeer.Unavailable()
+			return testpeer.NewUnavailableResponse()
 		}
 		return withholdPruned(ctx, request, response)
 	}
 	h.chain = majority
-	h.connect(h.startPeer(majority, options))
+	h.connectExistingPeer(h.startPeer(majority, options))
 	h.waitUntilSynced()
 }

@@ -31,7 +31,7 @@ func waitForLastFrame[T direct.Message](h *harness, description string, c *direc
 		if len(messages) == 0 {
 			return fmt.Errorf("no frame of kind=%d, expected %+v", expected.FrameKind(), expected)
 		}
-		return compare("the latest frame", fmt.Sprintf("%+v", messages[len(messages)-1]), fmt.Sprintf("%+v", expected))
+		return compareValues("the latest frame", fmt.Sprintf("%+v", messages[len(messages)-1]), fmt.Sprintf("%+v", expected))
 	})
 }
 
@@ -62,7 +62,7 @@ func checkReachability(h *harness) {
 	h.isPlaying = true
 	signer, options := h.attachSigner(0), h.newMemberOptions(1)
 	h.startDirectServer(options)
-	h.connect(h.startServer(options))
+	h.connectExistingPeer(h.startServer(options))
 	waitForLastFrame(h, "a node with only outbound links is not dialable", signer, &direct.Reachability{}, func() {})
 	h.dialLink(2)
 	waitForLastFrame(h, "an inbound foreign link makes it dialable", signer, &direct.Reachability{IsDialable: true}, func() {})
@@ -83,16 +83,16 @@ func checkDuplicateKey(h *harness) {
 	h.startReadyNode(20)
 	waitForDuplicate := func(description, expected string) {
 		h.waitUntilNoError(description, func() error {
-			return compare("duplicate_address", must(h.node.GetIdentity(h.ctx))(h).DuplicateAddress, expected)
+			return compareValues("duplicate_address", requireValue(h.node.GetIdentity(h.ctx))(h).DuplicateAddress, expected)
 		})
 	}
 
 	options := h.newMemberOptions(1)
 	previous := h.startDirectServer(options)
-	h.connect(h.startServer(options)).Close()
+	h.connectExistingPeer(h.startServer(options)).Close()
 	options.Hello = h.newMemberHello(1, types.RoleNode, options.Key)
 	h.startDirectServer(options)
-	moved := h.connect(h.startServer(options))
+	moved := h.connectExistingPeer(h.startServer(options))
 	h.waitUntil("a peer with a new address gets its replaced entry", func() bool {
 		entries := moved.Observe().ReplacedEntries
 		return len(entries) > 0 && string(entries[0].DirectAddress) == previous.address
@@ -104,10 +104,10 @@ func checkDuplicateKey(h *harness) {
 	}
 	reportAddress(previous.address) // That server has another key.
 	h.waitSlots(2)
-	h.expect(!bytes.Contains(h.node.readLog(), []byte(warning)), "the log has %q on a peer's word alone", warning)
+	h.expectTrue(!bytes.Contains(h.node.readLog(), []byte(warning)), "the log has %q on a peer's word alone", warning)
 	waitForDuplicate("a false report", "")
 
-	key := must(keys.ReadEd25519File(h.node.getPath(nodeconfig.NodeKeyFileName)))(h)
+	key := requireValue(keys.ReadEd25519File(h.node.getPath(nodeconfig.NodeKeyFileName)))(h)
 	duplicate := h.startDirectServer(testpeer.Options{Key: key, Hello: h.newMemberHello(h.nodeMember, types.RoleNode, key)})
 	reportAddress(duplicate.address)
 	waitForDuplicate("the node dials its duplicate", duplicate.address)
@@ -116,13 +116,14 @@ func checkDuplicateKey(h *harness) {
 	hello := h.newMemberHello(h.nodeMember, types.RoleNode, key)
 	hello.DirectAddress = []byte(h.openRefusingPort())
 	hello.PeerAddress = hello.DirectAddress
-	must(h.dialDirect(key, hello))(h)
+	requireValue(h.dialDirect(key, hello))(h)
 	waitForDuplicate("a duplicate dials the node", string(hello.DirectAddress))
 }
 
 func checkHeadV2Event(h *harness) {
 	h.startReadyNode(20)
-	response := must(h.node.transport.RoundTrip(h.node.newRequest(http.MethodGet, eventsPath+"?topics=head_v2", nil)))(h) //nolint:bodyclose // Closed below.
+	request := h.node.newRequest(http.MethodGet, eventsPath+"?topics=head_v2", nil)
+	response := requireValue(h.node.transport.RoundTrip(request))(h) //nolint:bodyclose // Closed below.
 	defer response.Body.Close()
 	h.readEvents(bufio.NewScanner(response.Body), "head_v2 "+h.extendAt(4).Block.Root().String())
 }

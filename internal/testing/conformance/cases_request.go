@@ -58,14 +58,14 @@ func (h *harness) checkResponse(peer *testpeer.Peer, request testpeer.Frame, exp
 	if err != nil {
 		return fmt.Errorf("request of kind=%d: %w", request.Kind, err)
 	}
-	return compare(fmt.Sprintf("response to kind=%d payload=%.48x", request.Kind, request.Payload), describeFrames(response), describeFrames(expected))
+	return compareValues(fmt.Sprintf("response to kind=%d payload=%.48x", request.Kind, request.Payload), describeFrames(response), describeFrames(expected))
 }
 
 // expectCorrectResponses compares the node's responses with those of a correct server of h.chain.
 func (h *harness) expectCorrectResponses(peer *testpeer.Peer, requests ...testpeer.Frame) {
 	for _, request := range requests {
-		err := h.checkResponse(peer, request, must(h.chain.BuildResponse(request))(h))
-		h.expect(err == nil, "%v", err)
+		err := h.checkResponse(peer, request, requireValue(h.chain.BuildResponse(request))(h))
+		h.expectTrue(err == nil, "%v", err)
 	}
 }
 
@@ -114,7 +114,7 @@ func checkInvalidRequests(h *harness) {
 	} {
 		// A new peer each time, because an undecodable frame may be penalized.
 		err := h.checkResponse(h.connectPeer(), request, []testpeer.Frame{{Kind: testpeer.ResponseInvalidRequest}})
-		h.expect(err == nil, "%v", err)
+		h.expectTrue(err == nil, "%v", err)
 	}
 }
 
@@ -131,7 +131,7 @@ func (h *harness) startCheckpointServer(flags ...string) {
 func checkThrottling(h *harness) {
 	h.startCheckpointServer("--max-peers", "64", "--serve-rate", "4000000")
 	request := h.newChunksRequest(1, 0, 1, 2)
-	expected := must(h.chain.BuildResponse(request))(h)
+	expected := requireValue(h.chain.BuildResponse(request))(h)
 	peers := make([]*testpeer.Peer, 50)
 	for index := range peers {
 		peers[index] = h.connectPeer()
@@ -140,7 +140,7 @@ func checkThrottling(h *harness) {
 	for _, peer := range peers {
 		downloads.Go(func() {
 			err := h.checkResponse(peer, request, expected)
-			h.expect(err == nil, "%v", err)
+			h.expectTrue(err == nil, "%v", err)
 			h.expectNotPenalized("a throttled peer", peer)
 		})
 	}

@@ -38,7 +38,7 @@ func (h *harness) waitForPong(link *directClient) {
 func (h *harness) expectNoCertificate(description string, observer *directClient, data types.VoteData) {
 	h.waitSlots(1)
 	hasData := func(certificate *direct.LinkCertificate) bool { return certificate.Data == data }
-	h.expect(!slices.ContainsFunc(getMessages[*direct.LinkCertificate](observer), hasData), "the node collected a certificate %s", description)
+	h.expectTrue(!slices.ContainsFunc(getMessages[*direct.LinkCertificate](observer), hasData), "the node collected a certificate %s", description)
 }
 
 func checkPushedSegment(h *harness) {
@@ -96,7 +96,7 @@ func checkPublishedSegment(h *harness, isEveryMemberLinked bool) {
 	}
 	h.waitForMessage("a segment without a certificate", observer, "block", block)
 	delay := time.Since(publicationTime)
-	h.expect(!isEveryMemberLinked || delay >= streamingInterval, "the node gossiped a pushed segment after %s, expected at least interval=%s",
+	h.expectTrue(!isEveryMemberLinked || delay >= streamingInterval, "the node gossiped a pushed segment after %s, expected at least interval=%s",
 		delay, streamingInterval)
 }
 
@@ -144,7 +144,7 @@ func checkInvalidUnverifiedSum(h *harness) {
 	h.waitForPong(sendersSibling)
 	h.expectNoCertificate("from an invalid sum, or from a refused member's unverified one", sibling, data)
 	refusalCount := len(getMessages[*direct.SumRefusal](sendersSibling))
-	h.expect(refusalCount <= 2, "refusal count=%d on one link in one slot, expected the first and at most one answer", refusalCount)
+	h.expectTrue(refusalCount <= 2, "refusal count=%d on one link in one slot, expected the first and at most one answer", refusalCount)
 	expectEqual(h, "count of refusals to another member", len(getMessages[*direct.SumRefusal](other)), 0)
 	h.sendFrame(sender, h.buildSum(data, 1, 4))
 	waitForEqualFrame(h, "the sender is not banned, and its verified sum counts", sibling, h.buildCertificate(data, 1, 2, 4, 5))
@@ -194,7 +194,7 @@ func checkInvalidOwnVote(h *harness) {
 	h.sendFrame(other, h.buildSum(data, 2))
 	waitForEqualFrame(h, "the valid vote counts", relay, h.buildCertificate(data, 0, 1, 2, 4))
 	for _, sum := range getMessages[*direct.MemberSum](collector) {
-		err := transition.CheckCertificateSignatures(h.Chain, h.getState().Core.Sets, must(sum.Votes.Compress())(h))
-		h.expect(err == nil, "the node sent an invalid sum in frame 19: %v", err)
+		err := transition.CheckCertificateSignatures(h.Chain, h.getState().Core.Sets, requireValue(sum.Votes.Compress())(h))
+		h.expectTrue(err == nil, "the node sent an invalid sum in frame 19: %v", err)
 	}
 }

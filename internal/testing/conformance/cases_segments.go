@@ -63,9 +63,9 @@ func (h *harness) expectSlotSegments(segments []consensus.Snapshot, isClosed boo
 	path := fmt.Sprint("/puddlewick/v1/blocks/", slot)
 	h.expectBytes(path+"/segments", ssz.MarshalUnchecked(&expected), isClosed)
 	for _, suffix := range []string{"", "/manifest", "/parts/0"} {
-		h.expectError(h.node.get(path+suffix), http.StatusConflict, "multiple_segments")
+		h.expectError(h.node.sendGet(path+suffix), http.StatusConflict, "multiple_segments")
 	}
-	header := must(h.node.GetHeader(h.ctx, sdk.AtSlot(slot)))(h)
+	header := requireValue(h.node.GetHeader(h.ctx, sdk.AtSlot(slot)))(h)
 	expectEqual(h, "root and finalized of a slot's header", []any{header.Root, header.Finalized}, []any{last.Block.Root(), isClosed})
 }
 
@@ -81,7 +81,7 @@ func (h *harness) expectFinalizedSegments(segments []consensus.Snapshot) {
 		expectEqual(h, "status of a segment's transfer", h.getStatuses(block.Body.Transfers)[0], item.TransferStatus)
 	}
 	for page := (sdk.FeedPage{}); !page.IsComplete && len(actual) <= len(expected); {
-		page = must(h.node.GetFeedPage(h.ctx, 1, page.NextCursor, 1))(h)
+		page = requireValue(h.node.GetFeedPage(h.ctx, 1, page.NextCursor, 1))(h)
 		actual = append(actual, page.Items...)
 	}
 	expectEqual(h, "the feed", actual, expected)
@@ -95,7 +95,7 @@ func checkSegmentHistory(h *harness) {
 		h.expectSlotSegments(first, true)
 		h.expectSlotSegments(second, true)
 		h.expectFinalizedSegments(slices.Concat(first, second))
-		h.expectError(h.node.get(fmt.Sprint("/puddlewick/v1/blocks/", types.NewSegmentPosition(4, 1, 1))), http.StatusNotFound, sdk.ErrNotFound)
+		h.expectError(h.node.sendGet(fmt.Sprint("/puddlewick/v1/blocks/", types.NewSegmentPosition(4, 1, 1))), http.StatusNotFound, sdk.ErrNotFound)
 		h.expectCorrectResponses(h.connectPeer(), newBlocksAfterRequest(64, first[1].Block.Root()), newAncestorsRequest(7, second[3].Block.Root()))
 		h.restartAfterCrash()
 	}
@@ -109,12 +109,12 @@ func checkOpenSlot(h *harness) {
 	h.waitUntilSynced()
 	h.expectSlotSegments(segments, false)
 	h.expectFinalizedSegments(segments)
-	cursor := must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 100))(h).NextCursor
+	cursor := requireValue(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 100))(h).NextCursor
 
 	body := types.BlockBody{Transfers: h.buildTransfers(1, 1)}
 	h.setChain(h.chain.ExtendAt(types.NewSegmentPosition(4, 3, 1), body).FinalizeHead())
 	h.waitUntilSynced()
-	expectEqual(h, "count of items after the open slot's cursor", len(must(h.node.GetFeedPage(h.ctx, 1, cursor, 100))(h).Items), 1)
+	expectEqual(h, "count of items after the open slot's cursor", len(requireValue(h.node.GetFeedPage(h.ctx, 1, cursor, 100))(h).Items), 1)
 }
 
 // checkJoinWithSegments has segments in the slots on both sides of each epoch's start.
@@ -130,10 +130,10 @@ func checkJoinWithSegments(h *harness) {
 	firstSlot := newSlotLimit(2 * slotsPerEpoch)
 	h.joinThrough(withholdBlocks(firstSlot))
 	h.expectJoined()
-	h.require(countRequests(h.peer, testpeer.RequestAnchor) > 0, "SYNC-JUMP-1: the node requested no anchor")
+	h.requireTrue(countRequests(h.peer, testpeer.RequestAnchor) > 0, "SYNC-JUMP-1: the node requested no anchor")
 	firstSlot.Store(0)
 	h.restartAfterCrash()
-	h.waitUntil("the node backfills every segment", func() bool { return must(h.node.GetSyncStatus(h.ctx))(h).EarliestSlot <= 1 })
+	h.waitUntil("the node backfills every segment", func() bool { return requireValue(h.node.GetSyncStatus(h.ctx))(h).EarliestSlot <= 1 })
 	h.expectFinalizedSegments(segments)
 	h.expectCheckpoints(0)
 }
@@ -178,7 +178,7 @@ func checkSegmentRequest(h *harness) {
 	transfers, submissionTime := h.buildTransfers(1, 2), time.Now()
 	h.expectSubmission("during the request", transfers, "pending", "pending")
 	proposal := waitForFrame(h, "the node builds once it has a transfer", signer, func(r *direct.BuildResponse) bool { return len(r.Proposals) > 0 }).Proposals[0]
-	h.expect(time.Since(submissionTime) >= wait, "the node built %s after the submission, expected at least wait_ms=%d",
+	h.expectTrue(time.Since(submissionTime) >= wait, "the node built %s after the submission, expected at least wait_ms=%d",
 		time.Since(submissionTime), request.WaitMs)
 	block := proposal.Manifest.JoinParts(proposal.Parts)
 	expectEqual(h, "position and transfers of the segment", []any{block.Header.Position, block.Body.Transfers}, []any{position, transfers})
@@ -194,7 +194,7 @@ func (h *harness) requestNextSegment(signer, link *directClient, parent consensu
 	request := &direct.SegmentRequest{Position: parent.Block.Header.Position.GetSuccessor(),
 		ParentRoot: parent.Block.Root(), TimeoutMs: uint64(longSlotDuration.Milliseconds())}
 	proposals := exchangeFrames[*direct.BuildResponse](h, signer, request).Proposals
-	h.require(len(proposals) == 1, "SEGMENT-BUILD-1: proposal count=%d, expected 1", len(proposals))
+	h.requireTrue(len(proposals) == 1, "SEGMENT-BUILD-1: proposal count=%d, expected 1", len(proposals))
 	return proposals[0].Manifest.JoinParts(proposals[0].Parts)
 }
 
@@ -212,7 +212,7 @@ func checkFileShare(h *harness) {
 	minExcessCount := streamingBlockLimit / h.getSegmentLimit()
 	maxExcessCount := max(minExcessCount, int(streamingBlockLimit*time.Since(startTime)/longSlotDuration)+1)
 	excessCount := rowCounts[1] - unlimitedRowCount
-	h.expect(minExcessCount <= excessCount && excessCount <= maxExcessCount, "excess transfer count=%d, expected %d to %d",
+	h.expectTrue(minExcessCount <= excessCount && excessCount <= maxExcessCount, "excess transfer count=%d, expected %d to %d",
 		excessCount, minExcessCount, maxExcessCount)
 	expectEqual(h, "count of the other account's transfers", rowCounts[5], otherCount)
 }

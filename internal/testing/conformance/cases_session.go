@@ -43,7 +43,7 @@ func (h *harness) waitForGoodbye(description string, peer *testpeer.Peer, reason
 
 func (h *harness) expectGoodbye(description string, goodbye types.Goodbye, reason uint8, texts ...string) {
 	isTextMissing := slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(string(goodbye.Message), text) })
-	h.expect(goodbye.Reason == reason && !isTextMissing, "%s: Goodbye has reason=%d message=%q, expected %d and %q",
+	h.expectTrue(goodbye.Reason == reason && !isTextMissing, "%s: Goodbye has reason=%d message=%q, expected %d and %q",
 		description, goodbye.Reason, goodbye.Message, reason, texts)
 }
 
@@ -51,7 +51,7 @@ func (h *harness) expectGoodbye(description string, goodbye types.Goodbye, reaso
 func (h *harness) expectNotPenalized(description string, peer *testpeer.Peer) {
 	response, err := peer.Request(h.newTimeoutContext(), testpeer.Frame{Kind: testpeer.RequestPeers})
 	goodbyes := peer.Observe().Goodbyes
-	h.expect(err == nil && len(response) == 1 &&
+	h.expectTrue(err == nil && len(response) == 1 &&
 		len(goodbyes) == 0, "NET-SCORE-1: %s: request error=%v goodbyes=%q, expected no penalty", description, err, goodbyes)
 }
 
@@ -76,8 +76,8 @@ func checkStatuses(h *harness) {
 	h.waitUntilNoError("a status announces the new head", func() error {
 		statuses := peer.Observe().Statuses
 		last := statuses[len(statuses)-1]
-		h.expect(startMs <= last.ClockMs && last.ClockMs <= uint64(time.Now().UnixMilli()), "status has clock_ms=%d, expected the system clock", last.ClockMs)
-		return compare("head, finalized_horizon and is_ready", []any{last.Head, last.FinalizedHorizon, last.IsReady},
+		h.expectTrue(startMs <= last.ClockMs && last.ClockMs <= uint64(time.Now().UnixMilli()), "status has clock_ms=%d, expected the system clock", last.ClockMs)
+		return compareValues("head, finalized_horizon and is_ready", []any{last.Head, last.FinalizedHorizon, last.IsReady},
 			[]any{h.chain.GetHead().Block.Header, h.chain.GetFinalizedHorizon(), true})
 	})
 	count := len(peer.Observe().Statuses)
@@ -153,7 +153,7 @@ func checkUnauthenticatedPeers(h *harness) {
 		}(h.newTimeoutContext())
 	}
 	h.waitSlots(1)
-	expectEqual(h, "head after a block from peers without a credential", must(h.node.GetHeader(h.ctx, sdk.Head))(h).Root, h.chain.GetHead().Block.Root())
+	expectEqual(h, "head after a block from peers without a credential", requireValue(h.node.GetHeader(h.ctx, sdk.Head))(h).Root, h.chain.GetHead().Block.Root())
 	// The same bytes from an authenticated peer must not be taken for a duplicate.
 	h.expectRelayed(sender, observer, "block", next.GetHead().Block)
 	for name, unauthenticated := range unauthenticatedPeers {
@@ -168,7 +168,7 @@ func checkUnauthenticatedPeers(h *harness) {
 func checkRevocation(h *harness) {
 	h.startReadyNode(5)
 	options := h.newPeerOptions()
-	revoked, signer := h.connect(h.startPeer(h.chain, options)), h.attachSigner(0)
+	revoked, signer := h.connectExistingPeer(h.startPeer(h.chain, options)), h.attachSigner(0)
 	for _, hello := range []*types.Hello{options.Hello, signer.hello} {
 		h.extendWithOperation(0, types.RevokeCredential{Serial: hello.Credential.Credential.Serial})
 	}
@@ -194,10 +194,10 @@ func checkUnverifiedPeer(h *harness) {
 	options.Hello.Credential = h.SignCredential(h.getState(), credential)
 	h.peer = h.startServer(options)
 	h.node = h.newNode(h.peer)
-	h.node.start()
+	h.node.startProcess()
 	h.waitUntilSynced()
 	for _, status := range h.peer.Observe().Statuses {
-		h.expect(status.Head.Position.GetSlot() > 0, "an unverified peer got a status before its credential was valid")
+		h.expectTrue(status.Head.Position.GetSlot() > 0, "an unverified peer got a status before its credential was valid")
 	}
 }
 
@@ -210,9 +210,9 @@ func checkPeerClock(h *harness) {
 		status := h.peer.GetStatus()
 		status.ClockMs += uint64(offset.Milliseconds())
 		h.requireNoError(h.peer.WriteSession(testpeer.NewFrame(testpeer.KindStatus, status).Encode()), "send a status")
-		actual := must(h.node.GetSyncStatus(h.ctx))(h)
-		h.require(actual.ClockMs <= time.Now().UnixMilli(), "clock_ms=%d, expected the system clock whatever peers report", actual.ClockMs)
-		return compare("peer clock offset", (time.Duration(actual.PeerClockMs-actual.ClockMs) * time.Millisecond).Round(time.Minute), offset)
+		actual := requireValue(h.node.GetSyncStatus(h.ctx))(h)
+		h.requireTrue(actual.ClockMs <= time.Now().UnixMilli(), "clock_ms=%d, expected the system clock whatever peers report", actual.ClockMs)
+		return compareValues("peer clock offset", (time.Duration(actual.PeerClockMs-actual.ClockMs) * time.Millisecond).Round(time.Minute), offset)
 	})
 }
 
@@ -229,13 +229,14 @@ func checkDiscovery(h *harness) {
 		return response
 	})
 	h.waitUntil("the node dials a peer that its boot node named", func() bool { return len(other.Observe().Statuses) > 0 })
-	entries := must(requestValue[types.PeerEntries](h, h.connectPeer(), testpeer.Frame{Kind: testpeer.RequestPeers}))(h).Entries
-	h.expect(slices.ContainsFunc(entries, func(r types.PeerEntry) bool { return compare("", r, entry) == nil }), "peers response=%v, expected it to have %v",
+	entries := requireValue(requestValue[types.PeerEntries](h, h.connectPeer(), testpeer.Frame{Kind: testpeer.RequestPeers}))(h).Entries
+	h.expectTrue(slices.ContainsFunc(entries, func(r types.PeerEntry) bool { return compareValues("", r, entry) == nil }),
+		"peers response=%v, expected it to have %v",
 		entries, entry)
-	h.node.stop()
+	h.node.stopProcess()
 	isForgotten.Store(true)
 	helloCount := len(other.Observe().Hellos)
-	h.node.start()
+	h.node.startProcess()
 	h.waitUntil("after a restart the node dials a peer from its saved address book", func() bool { return len(other.Observe().Hellos) > helloCount })
 }
 
@@ -271,7 +272,7 @@ func checkWireVersion(h *harness) {
 	h.createNetwork(networkOptions{})
 	old := h.startPeer(h.chain, testpeer.Options{Key: h.newKey(), HasOtherWireVersion: true})
 	h.node = h.newNode(old)
-	h.node.start()
+	h.node.startProcess()
 	h.node.waitForLogText("NET-VERSION-1", "wire version 2")
 }
 
@@ -283,7 +284,7 @@ func checkCredentialRotation(h *harness) {
 	h.peer.Mute()
 	h.node = h.newNode(h.peer)
 	current := h.appendNodeCredential(h.getState())
-	h.node.start()
+	h.node.startProcess()
 	h.refuseOtherCredentials(h.peer, current)
 	h.peer.Unmute()
 	h.isPlaying = true

@@ -34,7 +34,7 @@ func (n *node) readDataFiles() map[string]string {
 	files, directory := map[string]string{}, os.DirFS(n.getDataDirectory())
 	n.h.requireNoError(fs.WalkDir(directory, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && path != "lock" {
-			files[path] = string(must(fs.ReadFile(directory, path))(n.h))
+			files[path] = string(requireValue(fs.ReadFile(directory, path))(n.h))
 		}
 		return err
 	}), "read the data directory")
@@ -51,7 +51,7 @@ func checkStoreLock(h *harness) {
 	h.node.expectFatalError("a locked directory", nil, "lock")
 	expectEqual(h, "file count in the locked directory", len(h.node.readDataFiles()), 0)
 	h.requireNoError(lock.Unlock(), "release the lock")
-	h.node.start()
+	h.node.startProcess()
 }
 
 func checkUnclaimedDirectory(h *harness) {
@@ -71,7 +71,7 @@ func checkLostFiles(h *harness) {
 	transfers := h.buildTransfers(1, 200)
 	pending := slices.Repeat([]string{"pending"}, len(transfers))
 	h.expectSubmission("before the damage", transfers, pending...)
-	h.node.stop()
+	h.node.stopProcess()
 	directory, backup := h.node.getDataDirectory(), h.node.getPath("backup")
 	files := h.node.readDataFiles()
 	h.requireNoError(os.Rename(directory, backup), "move the store")
@@ -83,7 +83,7 @@ func checkLostFiles(h *harness) {
 			h.requireNoError(os.RemoveAll(directory), "delete the damaged store")
 			h.requireNoError(os.CopyFS(directory, os.DirFS(backup)), "copy the store")
 			h.requireNoError(applyDamage(filepath.Join(directory, name)), "damage the store")
-			h.node.launch("--assume-synced")
+			h.node.launchProcess("--assume-synced")
 			h.waitUntil("the node exits or becomes ready with "+name+" "+damage, func() bool {
 				status, err := h.node.GetSyncStatus(h.ctx)
 				return h.node.hasExited() || err == nil && !status.IsSyncing
@@ -93,7 +93,7 @@ func checkLostFiles(h *harness) {
 				continue
 			}
 			h.expectStatuses("with "+name+" "+damage, transfers, pending...)
-			h.node.kill()
+			h.node.killProcess()
 		}
 	}
 }
@@ -112,19 +112,19 @@ func checkRetentionAfterStall(h *harness) {
 	for range 2 {
 		h.waitUntilSynced()
 		h.waitSlots(2)
-		h.expectStatus(h.node.get("/puddlewick/v1/blocks/1"), http.StatusOK)
-		h.node.stop()
-		h.node.start(flags...)
+		h.expectStatus(h.node.sendGet("/puddlewick/v1/blocks/1"), http.StatusOK)
+		h.node.stopProcess()
+		h.node.startProcess(flags...)
 	}
 	h.waitUntilSynced()
 	h.extendBy(slotsPerEpoch)
-	h.waitUntil("the node deletes the block", func() bool { return h.node.get("/puddlewick/v1/blocks/1").status == http.StatusGone })
+	h.waitUntil("the node deletes the block", func() bool { return h.node.sendGet("/puddlewick/v1/blocks/1").status == http.StatusGone })
 	var status struct {
 		EarliestSlot uint64 `json:"earliest_slot,string"`
 		BackfillSlot uint64 `json:"backfill_slot,string"`
 	}
 	h.getData("/eth/v1/node/syncing", &status)
-	h.expect(1 < status.EarliestSlot &&
+	h.expectTrue(1 < status.EarliestSlot &&
 		status.EarliestSlot <= status.BackfillSlot, "API-SYNC-1: status=%+v, expected 1 < earliest_slot <= backfill_slot after pruning", status)
 }
 
@@ -145,16 +145,16 @@ func checkBackfillOfStall(h *harness) {
 	h.joinNetwork(flags...)
 	var status sdk.SyncStatus
 	h.waitUntilNoError("the node ends its backfill", func() error {
-		if status = must(h.node.GetSyncStatus(h.ctx))(h); status.State != sdk.NodeReady || status.EarliestSlot > status.BackfillSlot {
+		if status = requireValue(h.node.GetSyncStatus(h.ctx))(h); status.State != sdk.NodeReady || status.EarliestSlot > status.BackfillSlot {
 			return fmt.Errorf("status=%+v, expected ready with earliest_slot <= backfill_slot", status)
 		}
 		return nil
 	})
-	h.require(countRequests(h.peer, testpeer.RequestAnchor) > 0, "SYNC-JUMP-1: the node requested no anchor")
+	h.requireTrue(countRequests(h.peer, testpeer.RequestAnchor) > 0, "SYNC-JUMP-1: the node requested no anchor")
 	expectEqual(h, "backfill_slot", status.BackfillSlot, 0)
 	h.expectStatuses("at the start of the stall", transfers, "settled")
-	h.node.kill()
-	h.node.start(flags...)
+	h.node.killProcess()
+	h.node.startProcess(flags...)
 	h.waitUntilSynced()
 	h.expectStatuses("at the start of the stall, after a restart", transfers, "settled")
 }
@@ -164,18 +164,18 @@ func checkBackfillOfStall(h *harness) {
 func checkDamageFoundByPeer(h *harness) {
 	const headSlot, headerBytes = 60, 8 << 10
 	h.startReadyNodeOn(networkOptions{clockSlot: headSlot, slotDuration: mediumSlotDuration})
-	h.node.stop() // A ready node may fsync each block.
+	h.node.stopProcess() // A ready node may fsync each block.
 	h.extendWith(types.BlockBody{Transfers: h.buildTransfers(1, 10)})
 	h.changeValidatorSet()
 	h.extendBy(headSlot - int(h.getHeadSlot()))
-	h.node.start()
+	h.node.startProcess()
 	h.waitUntilSynced()
-	h.node.stop()
-	h.node.start()
+	h.node.stopProcess()
+	h.node.startProcess()
 	h.waitUntilSynced()
 	h.waitSlots(2) // The work that follows a start ends.
 	for name, content := range h.node.readDataFiles() {
-		file := must(os.OpenFile(filepath.Join(h.node.getDataDirectory(), name), os.O_WRONLY, 0))(h)
+		file := requireValue(os.OpenFile(filepath.Join(h.node.getDataDirectory(), name), os.O_WRONLY, 0))(h)
 		_, err := file.WriteAt(bytes.Repeat([]byte{0xa5}, max(len(content)-headerBytes, 0)), headerBytes)
 		h.requireNoError(errors.Join(err, file.Close()), "damage the store")
 	}
@@ -186,10 +186,10 @@ func checkDamageFoundByPeer(h *harness) {
 	}
 	for _, request := range slices.Repeat(requests, 2) {
 		response, err := h.peer.Request(h.newTimeoutContext(), request)
-		h.require(err == nil, "request of kind=%d: %v", request.Kind, err)
-		actual, correct := describeFrames(response), describeFrames(must(h.chain.BuildResponse(request))(h))
-		h.expect(slices.Equal(actual, correct) || slices.Equal(actual, describeFrames(testpeer.Unavailable())),
+		h.requireTrue(err == nil, "request of kind=%d: %v", request.Kind, err)
+		actual, correct := describeFrames(response), describeFrames(requireValue(h.chain.BuildResponse(request))(h))
+		h.expectTrue(slices.Equal(actual, correct) || slices.Equal(actual, describeFrames(testpeer.NewUnavailableResponse())),
 			"request of kind=%d: response=%q, expected %q or unavailable", request.Kind, actual, correct)
 	}
-	h.node.kill() // Its own next read or write may end it.
+	h.node.killProcess() // Its own next read or write may end it.
 }

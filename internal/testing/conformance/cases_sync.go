@@ -35,7 +35,7 @@ func getSyncCases() []testCase {
 func (h *harness) expectStaysSyncing(description string) {
 	for range 4 {
 		h.waitSlots(1)
-		expectEqual(h, description+": state", must(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeSyncing)
+		expectEqual(h, description+": state", requireValue(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeSyncing)
 	}
 }
 
@@ -56,7 +56,7 @@ func checkSlowRecord(h *harness) {
 		return response
 	})
 	h.waitUntil("the node requests the record", func() bool { return countRequests(h.peer, testpeer.RequestRecord) > 0 })
-	h.connect(blockServer)
+	h.connectExistingPeer(blockServer)
 	h.expectStaysSyncing("with a lower horizon than its staked peer")
 	close(released)
 	h.isPlaying = true
@@ -85,9 +85,9 @@ func checkPause(h *harness) {
 func checkPauseWhileSyncing(h *harness) {
 	h.nodeMember = 1 // With its peer's member, two thirds of the stake then vouch.
 	h.startReadyNode(20)
-	h.node.stop()
+	h.node.stopProcess()
 	statusCount := len(h.peer.Observe().Statuses)
-	h.node.start()
+	h.node.startProcess()
 	h.waitUntil("NET-STATUS-1: the restarted node sends a status", func() bool { return len(h.peer.Observe().Statuses) > statusCount })
 	h.requireNoError(sdk.Sleep(h.ctx, slotDuration/4), "wait for the node's first pass")
 	h.node.sendSignal(syscall.SIGSTOP)
@@ -107,7 +107,7 @@ func checkPauseWhileSyncing(h *harness) {
 // expectSyncingUntil polls the node's state and head, and ignores responses that arrive after deadline.
 func (h *harness) expectSyncingUntil(description string, deadline time.Time) {
 	for {
-		head, state := h.node.get("/eth/v1/beacon/headers/head"), must(h.node.GetSyncStatus(h.ctx))(h).State
+		head, state := h.node.sendGet("/eth/v1/beacon/headers/head"), requireValue(h.node.GetSyncStatus(h.ctx))(h).State
 		if time.Now().After(deadline) {
 			return
 		}
@@ -125,8 +125,8 @@ func checkStaleHead(h *harness) {
 	h.waitForMetric("beacon_head_slot", 3)
 	h.expectStaysSyncing("a new node whose peers have an old head")
 	for _, flags := range [][]string{{"--assume-synced"}, nil} {
-		h.node.stop()
-		h.node.start(flags...)
+		h.node.stopProcess()
+		h.node.startProcess(flags...)
 		h.waitUntilSynced()
 	}
 }
@@ -138,10 +138,10 @@ func checkBehind(h *harness) {
 	firstSlot := newSlotLimit(0)
 	h.joinThrough(withholdBlocks(firstSlot), "--assume-synced")
 	h.waitUntilSynced()
-	h.node.stop()
+	h.node.stopProcess()
 	firstSlot.Store(math.MaxUint64)
 	h.setChain(buildBlocks(h.chain, 20, (*testpeer.Chain).Extend))
-	h.node.start()
+	h.node.startProcess()
 	h.expectStaysSyncing("a node that cannot fetch its peer's better head")
 	firstSlot.Store(0)
 	h.waitUntilSynced()
@@ -161,9 +161,9 @@ func (h *harness) joinInStall() {
 func checkStallEndsDuringRestart(h *harness) {
 	h.joinInStall()
 	h.expectJoined()
-	h.node.kill()
+	h.node.killProcess()
 	h.extendBy(2)
-	h.node.start()
+	h.node.startProcess()
 	h.expectJoined()
 	h.waitUntilNoError("the node has every finalized block", func() error {
 		var errs []error
@@ -183,11 +183,11 @@ func checkJoinInStall(h *harness) {
 		h.expectJoined()
 		h.expectBlock(sdk.Finalized, h.chain.GetFinalized(), true)
 		h.expectBlock(sdk.AtSlot(19), h.chain.Blocks[19], false)
-		h.node.kill()
-		h.node.start()
+		h.node.killProcess()
+		h.node.startProcess()
 	}
 	for _, status := range h.peer.Observe().Statuses {
-		h.expect(!status.FinalizedHorizon.IsAfter(h.chain.GetFinalizedHorizon()), "the node announced finalized_horizon=%d, expected at most %d",
+		h.expectTrue(!status.FinalizedHorizon.IsAfter(h.chain.GetFinalizedHorizon()), "the node announced finalized_horizon=%d, expected at most %d",
 			status.FinalizedHorizon, h.chain.GetFinalizedHorizon())
 	}
 	h.expectJoined() // SIGKILL may lose unfinalized blocks, and a node that still lacks them would sync a checkpoint past them.
@@ -203,9 +203,9 @@ func checkDiskGrowth(h *harness) {
 	measureAfterRestart := func() (size int64) { // A restart lets the store truncate its log.
 		for range 2 {
 			h.waitUntilSynced()
-			h.node.stop()
+			h.node.stopProcess()
 			size = h.node.measureDataBytes()
-			h.node.start()
+			h.node.startProcess()
 		}
 		return size
 	}
@@ -216,7 +216,7 @@ func checkDiskGrowth(h *harness) {
 	}
 	h.setChain(chain)
 	growth, limit := measureAfterRestart()-before, int64(epochCount*len(ssz.MarshalUnchecked(h.getState()))/2)
-	h.expect(growth < limit, "the store grew by %d bytes in %d unfinalized epochs, expected below %d", growth, epochCount, limit)
+	h.expectTrue(growth < limit, "the store grew by %d bytes in %d unfinalized epochs, expected below %d", growth, epochCount, limit)
 }
 
 // checkDeepReorg replaces 200 blocks, more than any replay or cache has to cover, and then goes back.
@@ -254,9 +254,9 @@ func checkConflictingBranch(h *harness) {
 		certificate := h.Certify(branch.GetHead(), nil, builder.GetGroupIDs(h.getState().Core.Sets))
 		branch = branch.Extend(slot, types.BlockBody{Certificates: []types.Certificate{certificate}})
 	}
-	peer := h.connect(h.startPeer(branch, h.newPeerOptions()))
+	peer := h.connectExistingPeer(h.startPeer(branch, h.newPeerOptions()))
 	for _, snapshot := range branch.Blocks[4:] {
-		h.publish(peer, "block", snapshot.Block)
+		h.publishValue(peer, "block", snapshot.Block)
 	}
 	h.waitSlots(3)
 	h.expectBlock(sdk.Head, h.chain.GetHead(), false)
@@ -272,7 +272,7 @@ func checkRecordFetch(h *harness) {
 	chain.Record = new(h.BuildRecord(chain.GetHead(), []uint64{0, 1, 2, 3}))
 	h.setChain(&chain)
 	h.waitUntilSynced()
-	expectSameRoot(h, "finalized record", must(h.node.GetLatestFinalityProof(h.ctx))(h), chain.Record)
+	expectSameRoot(h, "finalized record", requireValue(h.node.GetLatestFinalityProof(h.ctx))(h), chain.Record)
 }
 
 func checkRetention(h *harness) {
@@ -284,13 +284,13 @@ func checkRetention(h *harness) {
 	h.extendBy(61)
 	h.isPlaying = true
 	h.waitUntilSynced()
-	h.waitUntil("the node deletes old blocks", func() bool { return h.node.get("/puddlewick/v1/blocks/1").status == http.StatusGone })
+	h.waitUntil("the node deletes old blocks", func() bool { return h.node.sendGet("/puddlewick/v1/blocks/1").status == http.StatusGone })
 	for range 2 {
 		h.expectJoined()
 		h.expectHistoryUnavailable(transfers)
 		retained := h.chain.GetCheckpoint(h.chain.GetFinalizedEpoch() - 1)
 		h.expectBlock(sdk.AtSlot(retained.Block.Header.Position.GetSlot()), retained, true)
-		h.node.stop()
-		h.node.start("--retain-epochs", "2")
+		h.node.stopProcess()
+		h.node.startProcess("--retain-epochs", "2")
 	}
 }

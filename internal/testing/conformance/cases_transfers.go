@@ -63,7 +63,7 @@ func describeStatuses(statuses []sdk.TransferStatus) (descriptions []string) {
 }
 
 func (h *harness) expectSubmission(description string, transfers []types.SignedTransfer, expected ...string) []sdk.TransferStatus {
-	statuses := must(h.node.SubmitTransfers(h.ctx, transfers))(h)
+	statuses := requireValue(h.node.SubmitTransfers(h.ctx, transfers))(h)
 	expectEqual(h, "submission "+description, describeStatuses(statuses), expected)
 	return statuses
 }
@@ -73,7 +73,7 @@ func (h *harness) getStatuses(transfers []types.SignedTransfer) []sdk.TransferSt
 	for _, transfer := range transfers {
 		ids = append(ids, transfer.Transfer.ID())
 	}
-	return must(h.node.GetTransferStatuses(h.ctx, ids))(h)
+	return requireValue(h.node.GetTransferStatuses(h.ctx, ids))(h)
 }
 
 func (h *harness) expectStatuses(description string, transfers []types.SignedTransfer, expected ...string) []sdk.TransferStatus {
@@ -87,10 +87,10 @@ func checkMalformedTransfers(h *harness) {
 	transfers := h.buildTransfers(1, 1)
 	valid := flattenTransfer(transfers[0])
 	submit := func(item map[string]any, expected string) {
-		answer := h.node.post(transfersPath, jsonType, must(json.Marshal([]any{item}))(h))
+		answer := h.node.sendPost(transfersPath, jsonType, requireValue(json.Marshal([]any{item}))(h))
 		var response struct{ Data []sdk.TransferStatus }
 		h.requireNoError(json.Unmarshal(answer.body, &response), "decode the answer")
-		h.expect(slices.Equal(describeStatuses(response.Data), []string{expected}), "item=%v: answer=%s, expected %s", item, answer.body, expected)
+		h.expectTrue(slices.Equal(describeStatuses(response.Data), []string{expected}), "item=%v: answer=%s, expected %s", item, answer.body, expected)
 	}
 	replaceField := func(field string, value any) map[string]any {
 		item := maps.Clone(valid)
@@ -153,7 +153,7 @@ func checkRefusals(h *harness) {
 		h.expectStatuses("after "+refusal.code, append(batch, transfers[:4]...), refusal.status, "settled", "included", "pending", string(sdk.ErrTransferNotFound))
 	}
 	h.waitForMetric("puddlewick_pending_transfers", 1)
-	h.expectAccount(must(h.node.GetHeadAccount(h.ctx, 1))(h), h.chain.GetHead(), false)
+	h.expectAccount(requireValue(h.node.GetHeadAccount(h.ctx, 1))(h), h.chain.GetHead(), false)
 	h.expectSubmission("of a mixed batch", []types.SignedTransfer{unsigned, next, next, h.alterTransfer(next, raiseAmount), transfers[4]},
 		string(sdk.ErrBadSignature), "pending", "pending", string(sdk.ErrNonceConflict), "pending")
 }
@@ -179,7 +179,7 @@ func checkResubmission(h *harness) {
 		h.expectSubmission(stage, transfers, expected...)
 		submitted := h.expectSubmission(stage+", again", transfers, expected...)
 		expectEqual(h, "statuses "+stage, h.getStatuses(transfers), submitted)
-		expectEqual(h, "GET of a status "+stage, must(h.node.GetTransferStatus(h.ctx, transfers[2].Transfer.ID()))(h), submitted[2])
+		expectEqual(h, "GET of a status "+stage, requireValue(h.node.GetTransferStatus(h.ctx, transfers[2].Transfer.ID()))(h), submitted[2])
 		return submitted
 	}
 	expectTwice("before inclusion", slices.Repeat([]string{"pending"}, 4)...)
@@ -190,7 +190,7 @@ func checkResubmission(h *harness) {
 	block := h.extendWith(types.BlockBody{Transfers: transfers}).Block
 	h.waitUntilSynced()
 	included := expectTwice("after inclusion", slices.Repeat([]string{"included"}, 4)...)
-	expectEqual(h, "unfinalized transfers in the feed", len(must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 10))(h).Items), 0)
+	expectEqual(h, "unfinalized transfers in the feed", len(requireValue(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 10))(h).Items), 0)
 	h.finalizeHead()
 	final := expectTwice("after finality", "settled", "expired", "rejected/insufficient_funds", "settled")
 	var items []sdk.FeedItem
@@ -201,15 +201,15 @@ func checkResubmission(h *harness) {
 		expectEqual(h, "block and finalized of an included transfer", []any{included[index].BlockRoot, included[index].Finalized}, []any{block.Root(), false})
 	}
 	h.waitForMetric("puddlewick_pending_transfers", 0)
-	expectEqual(h, "balance after resubmissions", must(h.node.GetAccount(h.ctx, 1))(h).Balance, initialBalance-5)
+	expectEqual(h, "balance after resubmissions", requireValue(h.node.GetAccount(h.ctx, 1))(h).Balance, initialBalance-5)
 
 	end := sdk.Cursor{Position: block.Header.Position.GetSuccessor(), ChainID: sdk.NewChainID(h.GenesisRoot)}
 	expectedPage := sdk.FeedPage{Items: items, NextCursor: end, IsComplete: true}
 	expectedPage.FinalizedPosition, expectedPage.FinalizedSlot = block.Header.Position, block.Header.Position.GetSlot()
-	expectEqual(h, "the sender's feed", must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 10))(h), expectedPage)
-	expectEqual(h, "the recipient's feed", must(h.node.GetFeedPage(h.ctx, 2, sdk.Cursor{}, 10))(h).Items, []sdk.FeedItem{items[0], items[2]})
-	page := must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 3))(h)
-	expectEqual(h, "a feed in two pages", append(page.Items, must(h.node.GetFeedPage(h.ctx, 1, page.NextCursor, 3))(h).Items...), items)
+	expectEqual(h, "the sender's feed", requireValue(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 10))(h), expectedPage)
+	expectEqual(h, "the recipient's feed", requireValue(h.node.GetFeedPage(h.ctx, 2, sdk.Cursor{}, 10))(h).Items, []sdk.FeedItem{items[0], items[2]})
+	page := requireValue(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 3))(h)
+	expectEqual(h, "a feed in two pages", append(page.Items, requireValue(h.node.GetFeedPage(h.ctx, 1, page.NextCursor, 3))(h).Items...), items)
 }
 
 func checkDurability(h *harness) {
@@ -217,8 +217,8 @@ func checkDurability(h *harness) {
 	transfers := h.buildTransfers(1, 3)
 	h.expectSubmission("before SIGKILL", transfers, "pending", "pending", "pending")
 	restart := func() {
-		h.node.kill()
-		h.node.start()
+		h.node.killProcess()
+		h.node.startProcess()
 		h.waitUntilSynced()
 	}
 	restart()
@@ -245,10 +245,10 @@ func checkSuperseded(h *harness) {
 	h.finalizeHead()
 	const superseded = "rejected/superseded"
 	h.waitUntilNoError("HOLD-3", func() error {
-		return compare("statuses", describeStatuses(h.getStatuses(append(competing, held...))), []string{"settled", superseded, superseded, superseded})
+		return compareValues("statuses", describeStatuses(h.getStatuses(append(competing, held...))), []string{"settled", superseded, superseded, superseded})
 	})
-	h.node.stop()
-	h.node.start()
+	h.node.stopProcess()
+	h.node.startProcess()
 	h.waitUntilSynced()
 	h.expectStatuses("after a restart", held, superseded, superseded, superseded)
 	h.expectSubmission("that continues the competing transfer", h.buildTransfers(1, 1), "pending")
@@ -260,7 +260,7 @@ func checkStaleKey(h *harness) {
 	h.expectSubmission("under the old key", old, "pending")
 	rotation := h.BuildOperation(h.getState(), 1, types.RotateAccountKey{Account: 1, PublicKey: h.Keys.NewEdKey()})
 	for range 2 {
-		expectEqual(h, "root of a submitted operation", must(h.node.SubmitOperation(h.ctx, rotation))(h), ssz.HashTreeRoot(&rotation.Operation))
+		expectEqual(h, "root of a submitted operation", requireValue(h.node.SubmitOperation(h.ctx, rotation))(h), ssz.HashTreeRoot(&rotation.Operation))
 	}
 	h.extendWith(types.BlockBody{Operations: []types.SignedOperation{rotation}})
 	h.waitUntilSynced()
@@ -269,7 +269,7 @@ func checkStaleKey(h *harness) {
 	h.expectSubmission("under the new key", h.buildTransfers(1, 1), "pending")
 	h.expectStatuses("after signing again", old, "pending")
 	foreign := h.BuildOperation(h.getState(), 2, types.RotateAccountKey{Account: 1, PublicKey: h.Keys.NewEdKey()})
-	h.expectError(h.node.post("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(&foreign)), http.StatusBadRequest, sdk.Code(rule.NotAccountOwner))
+	h.expectError(h.node.sendPost("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(&foreign)), http.StatusBadRequest, sdk.Code(rule.NotAccountOwner))
 }
 
 func encodeTransfers(transfers []types.SignedTransfer) (body []byte) {
@@ -294,7 +294,7 @@ func checkStaleLimit(h *harness) {
 func checkBulkSender(h *harness) {
 	const memberLimit, bulkLimit = 2048, 2048 * 7 / 8
 	h.startReadyNode(0, "--pool-transfers", fmt.Sprint(2*memberLimit))
-	statuses := describeStatuses(must(h.node.SubmitTransfers(h.ctx, h.buildTransfers(1, bulkLimit+1)))(h))
+	statuses := describeStatuses(requireValue(h.node.SubmitTransfers(h.ctx, h.buildTransfers(1, bulkLimit+1)))(h))
 	expectEqual(h, "last statuses of a bulk file", statuses[bulkLimit-1:], []string{"pending", string(sdk.ErrPoolFull)})
 	h.expectSubmission("of the same member's other account", h.buildTransfers(5, 1), "pending")
 }
@@ -323,8 +323,8 @@ func checkSupersededStale(h *harness) {
 	h.waitForStatuses("HOLD-3", old, slices.Repeat([]string{superseded}, 4)...)
 	others := h.buildTransfers(5, 4)
 	h.expectSubmission("beside superseded transfers", others[:2], "pending", "pending")
-	h.node.stop()
-	h.node.start("--pool-transfers", "8", "--assume-synced")
+	h.node.stopProcess()
+	h.node.startProcess("--pool-transfers", "8", "--assume-synced")
 	h.waitUntilSynced()
 	h.expectSubmission("beside superseded transfers, after a restart", others[2:], "pending", "pending")
 }
@@ -343,5 +343,5 @@ func checkSupersededPredecessor(h *harness) {
 }
 
 func (h *harness) waitForStatuses(description string, transfers []types.SignedTransfer, expected ...string) {
-	h.waitUntilNoError(description, func() error { return compare("statuses", describeStatuses(h.getStatuses(transfers)), expected) })
+	h.waitUntilNoError(description, func() error { return compareValues("statuses", describeStatuses(h.getStatuses(transfers)), expected) })
 }

@@ -22,17 +22,17 @@ func getVectorCases() (cases []testCase) {
 }
 
 func runVectorFile(h *harness, filePath string) {
-	file := must(spec.Vectors.Open(filePath))(h)
+	file := requireValue(spec.Vectors.Open(filePath))(h)
 	defer file.Close()
-	cases := must(vectors.DecodeFile(file))(h)
-	h.require(len(cases) > 0, "%s has no case", filePath)
+	cases := requireValue(vectors.DecodeFile(file))(h)
+	h.requireTrue(len(cases) > 0, "%s has no case", filePath)
 	runner := vectors.NewRunner(h.options.Program, h.options.Timeout)
 	defer runner.Close()
-	for index, answer := range must(runner.Run(h.ctx, cases))(h) {
+	for index, answer := range requireValue(runner.Run(h.ctx, cases))(h) {
 		vector := cases[index]
 		rules := slices.Compact(slices.Sorted(slices.Values(slices.Concat(vector.Passes, vector.Fails))))
 		mismatch := vector.FindMismatch(answer)
-		h.expect(mismatch == nil, "%s %v: %v", vector.Name, rules, mismatch)
+		h.expectTrue(mismatch == nil, "%s %v: %v", vector.Name, rules, mismatch)
 		h.result.countRules(rules, mismatch == nil)
 	}
 }

@@ -49,8 +49,8 @@ func (h *harness) expectProtocol(version, upgradeEpoch uint64) {
 }
 
 func (h *harness) restartAfterCrash() {
-	h.node.kill()
-	h.node.start()
+	h.node.killProcess()
+	h.node.startProcess()
 	h.waitUntilSynced()
 }
 
@@ -74,7 +74,7 @@ func checkUpgrade(h *harness) {
 	h.extendBy(11)
 	h.expectJoined()
 	h.waitForCertified("in version 2", h.attachSigner(0), h.chain.Blocks[26])
-	h.node.stop()
+	h.node.stopProcess()
 
 	h.joinNetwork("--assume-synced")
 	h.expectJoined()
@@ -87,16 +87,17 @@ func checkUpgradeRequired(h *harness) {
 	h.extendWithOperation(0, types.ScheduleUpgrade{Version: nextVersion, Epoch: upgradeEpoch})
 	h.extendBy(2)
 	h.waitForState("the clock reaches the upgrade", "upgrade_required")
-	h.expect(h.getClockSlot() >= upgradeEpoch*slotsPerEpoch, "the node required an upgrade in slot=%d, expected %d", h.getClockSlot(), upgradeEpoch*slotsPerEpoch)
-	h.expect(regexp.MustCompile(`(?i)warn.*version`).Match(h.node.readLog()), "the log has no warning about the scheduled version")
+	h.expectTrue(h.getClockSlot() >= upgradeEpoch*slotsPerEpoch, "the node required an upgrade in slot=%d, expected %d",
+		h.getClockSlot(), upgradeEpoch*slotsPerEpoch)
+	h.expectTrue(regexp.MustCompile(`(?i)warn.*version`).Match(h.node.readLog()), "the log has no warning about the scheduled version")
 
 	supported := h.chain
-	h.publish(h.peer, "block", h.extendAt(h.getClockSlot()).Block)
+	h.publishValue(h.peer, "block", h.extendAt(h.getClockSlot()).Block)
 	h.extendUntilFinalized()
 	h.chain = supported
 	for range 2 {
 		h.waitForState("the chain has blocks of the next version", "upgrade_required")
-		h.expectStatus(h.node.get("/eth/v1/node/health"), http.StatusServiceUnavailable)
+		h.expectStatus(h.node.sendGet("/eth/v1/node/health"), http.StatusServiceUnavailable)
 		h.expectHeadRefused("upgrade_required")
 		h.expectSignerRefused(direct.StateUpgradeRequired)
 		h.waitForDirectGoodbye("a link", h.offerLink(h.newMemberOptions(1), 1), types.ReasonNotReady)
@@ -108,15 +109,15 @@ func checkUpgradeRequired(h *harness) {
 		}
 		h.waitForMetric("libp2p_peers", 1)
 		h.expectNotPenalized("a peer with blocks of the next version", h.peer)
-		h.node.kill()
-		h.node.start()
+		h.node.killProcess()
+		h.node.startProcess()
 	}
 }
 
 // expectProposalOn checks that the node reports the certificate of target to each signer before it is ready, and builds on it.
 func (h *harness) expectProposalOn(target consensus.Snapshot) {
 	signers := h.attachAllSigners()
-	messages, _ := signers[0].observe()
+	messages, _ := signers[0].getMessages()
 	expectEqual[direct.Message](h, "SERVE-9: the first frame to a signer", messages[0],
 		&direct.Certified{Position: target.Block.Header.Position, BlockRoot: target.Block.Root()})
 	block := h.requestProposal(signers)
@@ -130,12 +131,12 @@ func checkHighestCertificate(h *harness) {
 	certified := h.chain.ExtendCertified(4, types.BlockBody{})
 	target, signer := certified.GetHead(), h.attachSigner(0)
 	certificate := h.Certify(target, nil, []uint64{0, 1, 2, 3})
-	h.publish(h.peer, "block", target.Block)
+	h.publishValue(h.peer, "block", target.Block)
 	h.sendCertificate(h.dialLink(1), certificate)
 	h.waitForCertified("for a new highest certificate", signer, target)
-	h.node.kill()
+	h.node.killProcess()
 	h.extendAt(5)
-	h.node.start()
+	h.node.startProcess()
 	h.waitUntilSynced()
 	h.restartAfterCrash()
 
@@ -145,7 +146,7 @@ func checkHighestCertificate(h *harness) {
 	h.waitUntil("NET-STATUS-3: a loose certificate follows the status", func() bool { return len(peer.Observe().Certificates) > 0 })
 	expectSameRoot(h, "the announced certificate", &peer.Observe().Certificates[0], &certificate)
 	request := newBlocksAfterRequest(64, h.chain.GetHead().Block.Root(), h.GenesisRoot)
-	expected := must(certified.BuildResponse(request))(h)
+	expected := requireValue(certified.BuildResponse(request))(h)
 	request.Kind = testpeer.RequestCertifiedBlocksAfter
 	h.requireNoError(h.checkResponse(peer, request, expected), "REQ-BLOCKS-3")
 }
@@ -165,9 +166,9 @@ func checkBuilderWaits(h *harness) {
 	proposer := signers[h.getProposer(slot)]
 	h.sendFrame(proposer, &direct.BuildRequest{Slot: slot})
 	h.requireNoError(sdk.Sleep(h.ctx, slotDuration/3), "delay the block")
-	h.publish(h.peer, "block", target.Block)
+	h.publishValue(h.peer, "block", target.Block)
 	proposals := waitForFrame(h, "SERVE-5: every request gets an answer", proposer, func(*direct.BuildResponse) bool { return true }).Proposals
-	h.require(len(proposals) == 1, "proposal count=%d, expected 1", len(proposals))
+	h.requireTrue(len(proposals) == 1, "proposal count=%d, expected 1", len(proposals))
 	expectEqual(h, "parent_root", proposals[0].Manifest.Block.Header.ParentRoot, target.Block.Root())
 }
 
@@ -219,12 +220,12 @@ func checkLaggingNode(h *harness) {
 	firstSlot.Store(192)
 	h.setChain(buildBlocks(h.chain, 199, (*testpeer.Chain).ExtendCertified).FinalizeHead().ExtendCertified(203, types.BlockBody{}))
 	h.expectJoined()
-	expectSameRoot(h, "finalized record", must(h.node.GetLatestFinalityProof(h.ctx))(h), h.chain.Record)
+	expectSameRoot(h, "finalized record", requireValue(h.node.GetLatestFinalityProof(h.ctx))(h), h.chain.Record)
 }
 
 func checkBlockLimit(h *harness) {
 	h.startReadyNode(5)
-	must(h.node.SubmitTransfers(h.ctx, h.buildTransfers(1, 4*maxTransfersPerBlock)))(h)
+	requireValue(h.node.SubmitTransfers(h.ctx, h.buildTransfers(1, 4*maxTransfersPerBlock)))(h)
 	signers := h.attachAllSigners()
 	for _, limit := range []uint64{3 * maxTransfersPerBlock, 2} {
 		h.extendWithOperation(0, types.SetBlockLimit{BlockLimit: limit})
@@ -238,7 +239,7 @@ func checkBlockLimit(h *harness) {
 func checkWeakKeyPolicy(h *harness) {
 	h.startReadyNodeOn(networkOptions{clockSlot: 4, protocolVersion: types.Version1})
 	weakening := h.BuildOperation(h.getState(), 1, types.RotateAccountKey{Account: 1})
-	h.expectError(h.node.post("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(&weakening)), http.StatusBadRequest, sdk.Code(rule.WeakKey))
+	h.expectError(h.node.sendPost("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(&weakening)), http.StatusBadRequest, sdk.Code(rule.WeakKey))
 	h.extendWith(types.BlockBody{Operations: []types.SignedOperation{weakening}})
 	h.waitUntilSynced()
 	forged, signers := h.buildTransfers(1, 2), h.attachAllSigners()
@@ -248,7 +249,7 @@ func checkWeakKeyPolicy(h *harness) {
 		h.sendFrame(h.connectDirect(1, types.RoleNode), &direct.TransferBatch{Slot: slot, Transfers: append(forged, h.buildTransfers(2, 1)...)})
 		h.waitForSlot(slot)
 		count := len(h.requestProposal(signers).Body.Results)
-		h.require(count <= 1, "the block has %d transfers, expected only the one under a strong key", count)
+		h.requireTrue(count <= 1, "the block has %d transfers, expected only the one under a strong key", count)
 		return count == 1
 	})
 	h.extendWith(types.BlockBody{Transfers: forged})

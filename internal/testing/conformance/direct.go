@@ -47,7 +47,7 @@ func (c *directClient) receiveAll() {
 	}
 }
 
-func (c *directClient) observe() (messages []direct.Message, closeCause error) {
+func (c *directClient) getMessages() (messages []direct.Message, closeCause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.messages, c.closeCause
@@ -55,7 +55,7 @@ func (c *directClient) observe() (messages []direct.Message, closeCause error) {
 
 // getMessages returns the received messages of type T.
 func getMessages[T direct.Message](c *directClient) (matches []T) {
-	messages, _ := c.observe()
+	messages, _ := c.getMessages()
 	for _, message := range messages {
 		if match, isMatch := message.(T); isMatch {
 			matches = append(matches, match)
@@ -67,9 +67,9 @@ func getMessages[T direct.Message](c *directClient) (matches []T) {
 // waitForFrame returns the first received message of type T for which isMatch is true.
 func waitForFrame[T direct.Message](h *harness, description string, c *directClient, isMatch func(T) bool) T {
 	h.waitUntil(description, func() bool {
-		_, closeCause := c.observe()
+		_, closeCause := c.getMessages()
 		isFound := slices.ContainsFunc(getMessages[T](c), isMatch)
-		h.require(isFound || closeCause == nil, "%s: the connection ended: %v", description, closeCause)
+		h.requireTrue(isFound || closeCause == nil, "%s: the connection ended: %v", description, closeCause)
 		return isFound
 	})
 	messages := getMessages[T](c)
@@ -78,14 +78,14 @@ func waitForFrame[T direct.Message](h *harness, description string, c *directCli
 
 func (h *harness) waitForClose(description string, c *directClient) (closeCause error) {
 	h.waitUntil(description+": the node closes the direct connection", func() bool {
-		_, closeCause = c.observe()
+		_, closeCause = c.getMessages()
 		return closeCause != nil
 	})
 	return closeCause
 }
 
 func (h *harness) newIdentity(key ed25519.PrivateKey, hello *types.Hello) *direct.Identity {
-	return must(direct.NewIdentity(key, direct.Hello(*hello)))(h)
+	return requireValue(direct.NewIdentity(key, direct.Hello(*hello)))(h)
 }
 
 // dialDirect exchanges Hello with the node's direct port, and reads nothing more.
@@ -100,7 +100,7 @@ func (h *harness) dialDirect(key ed25519.PrivateKey, hello *types.Hello) (*direc
 // connectDirect returns a recording connection with a valid credential of role.
 func (h *harness) connectDirect(member uint64, role uint8) *directClient {
 	key := h.newKey()
-	client := must(h.dialDirect(key, h.newMemberHello(member, role, key)))(h)
+	client := requireValue(h.dialDirect(key, h.newMemberHello(member, role, key)))(h)
 	go client.receiveAll()
 	return client
 }
@@ -127,7 +127,7 @@ func exchangeFrames[T interface {
 }
 
 func (c *directClient) isClosed() bool {
-	_, closeCause := c.observe()
+	_, closeCause := c.getMessages()
 	return closeCause != nil
 }
 
@@ -139,7 +139,7 @@ func countOpen(clients []*directClient) int {
 func (h *harness) waitForDirectGoodbye(description string, c *directClient, reason uint8, texts ...string) {
 	cause := h.waitForClose(description, c)
 	goodbye, isGoodbye := errors.AsType[*direct.GoodbyeError](cause)
-	h.require(isGoodbye, "%s: the connection ended with %v, expected Goodbye", description, cause)
+	h.requireTrue(isGoodbye, "%s: the connection ended with %v, expected Goodbye", description, cause)
 	h.expectGoodbye(description, types.Goodbye(goodbye.Goodbye), reason, texts...)
 }
 
@@ -154,7 +154,7 @@ func waitForEqualFrame[T direct.Message](h *harness, description string, c *dire
 
 // openPort listens on loopback until the case ends, and returns the address.
 func (h *harness) openPort(serve func(net.Conn)) string {
-	listener := must(net.Listen("tcp4", "127.0.0.1:0"))(h)
+	listener := requireValue(net.Listen("tcp4", "127.0.0.1:0"))(h)
 	context.AfterFunc(h.ctx, func() { _ = listener.Close() })
 	go func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {

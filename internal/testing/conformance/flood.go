@@ -29,12 +29,12 @@ type memoryWatch struct {
 
 // watchMemory checks the peak of the samples when the case ends.
 func (h *harness) watchMemory() *memoryWatch {
-	baselineBytes := h.node.readMetrics().sum(residentMemoryMetric)
-	h.require(baselineBytes > 0, "NODE-METRICS-1: metric %s is missing", residentMemoryMetric)
+	baselineBytes := h.node.readMetrics().sumValues(residentMemoryMetric)
+	h.requireTrue(baselineBytes > 0, "NODE-METRICS-1: metric %s is missing", residentMemoryMetric)
 	w := &memoryWatch{h, baselineBytes, baselineBytes}
 	h.cleanups = append(h.cleanups, func() {
 		h.result.MemoryGrowthMiB = (w.peakBytes - w.baselineBytes) / (1 << 20)
-		h.expect(w.peakBytes-w.baselineBytes <= maxMemoryGrowthBytes, "NODE-MEMORY-1: resident memory grew from %.0f to %.0f MiB, expected by at most %d MiB",
+		h.expectTrue(w.peakBytes-w.baselineBytes <= maxMemoryGrowthBytes, "NODE-MEMORY-1: resident memory grew from %.0f to %.0f MiB, expected by at most %d MiB",
 			w.baselineBytes/(1<<20), w.peakBytes/(1<<20), maxMemoryGrowthBytes>>20)
 	})
 	return w
@@ -43,7 +43,7 @@ func (h *harness) watchMemory() *memoryWatch {
 func (w *memoryWatch) takeSample() {
 	reading := w.h.node.readMetrics()
 	w.h.expectWithinDeclaredLimits(reading)
-	w.peakBytes = max(w.peakBytes, reading.sum(residentMemoryMetric))
+	w.peakBytes = max(w.peakBytes, reading.sumValues(residentMemoryMetric))
 }
 
 // expectKeepsFinalizing plays the chain and samples the memory, until the node has finalized a block that is built after this call.
@@ -91,7 +91,7 @@ func (w *memoryWatch) runFlood(workerCount, count int, send func(index int)) {
 // openSockets opens count TCP connections to one of the node's ports, and writes data to each in the background.
 func (h *harness) openSockets(address string, count int, data []byte) (sockets []net.Conn) {
 	for range count {
-		socket := must(new(net.Dialer).DialContext(h.newTimeoutContext(), "tcp4", address))(h)
+		socket := requireValue(new(net.Dialer).DialContext(h.newTimeoutContext(), "tcp4", address))(h)
 		context.AfterFunc(h.ctx, func() { _ = socket.Close() })
 		sockets = append(sockets, socket)
 		go func() { _, _ = socket.Write(data) }() // The node may close the socket first.
@@ -112,7 +112,7 @@ func expectClosed[T deadlineReader](h *harness, description string, allowedDelay
 		readers.Go(func() {
 			_ = connection.SetReadDeadline(time.Now().Add(allowedDelay + h.options.Timeout)) // It fails only if the connection has ended.
 			_, err := io.Copy(io.Discard, connection)
-			h.expect(!errors.Is(err, os.ErrDeadlineExceeded) && !os.IsTimeout(err), "%s: still open after %s, expected the node to close it",
+			h.expectTrue(!errors.Is(err, os.ErrDeadlineExceeded) && !os.IsTimeout(err), "%s: still open after %s, expected the node to close it",
 				description, allowedDelay+h.options.Timeout)
 		})
 	}

@@ -22,7 +22,7 @@ const (
 	maxFailureCount = 20
 )
 
-// harness is the state of one running case. Only expect and addFailure may be called from other goroutines.
+// harness is the state of one running case. Only expectTrue and addFailure may be called from other goroutines.
 type harness struct {
 	ctx       context.Context
 	options   Options
@@ -92,7 +92,7 @@ func (h *harness) saveLogs() {
 	if err == nil {
 		err = os.CopyFS(h.result.LogDirectory, os.DirFS(filepath.Join(h.directory, "logs")))
 	}
-	h.expect(err == nil, "save the logs: %v", err)
+	h.expectTrue(err == nil, "save the logs: %v", err)
 }
 
 func (h *harness) addFailure(format string, arguments ...any) {
@@ -104,15 +104,15 @@ func (h *harness) addFailure(format string, arguments ...any) {
 	}
 }
 
-// expect fails the case unless isMet, and continues.
-func (h *harness) expect(isMet bool, format string, arguments ...any) {
+// expectTrue fails the case unless isMet, and continues.
+func (h *harness) expectTrue(isMet bool, format string, arguments ...any) {
 	if !isMet {
 		h.addFailure(format, arguments...)
 	}
 }
 
-// require is expect that ends the case.
-func (h *harness) require(isMet bool, format string, arguments ...any) {
+// requireTrue is expectTrue that ends the case.
+func (h *harness) requireTrue(isMet bool, format string, arguments ...any) {
 	if !isMet {
 		h.addFailure(format, arguments...)
 		panic(abort{})
@@ -120,18 +120,18 @@ func (h *harness) require(isMet bool, format string, arguments ...any) {
 }
 
 func (h *harness) requireNoError(err error, operation string) {
-	h.require(err == nil, "%s: %v", operation, err)
+	h.requireTrue(err == nil, "%s: %v", operation, err)
 }
 
-// must returns value, or ends the case with err.
-func must[T any](value T, err error) func(*harness) T {
+// requireValue returns value, or ends the case with err.
+func requireValue[T any](value T, err error) func(*harness) T {
 	return func(h *harness) T {
-		h.require(err == nil, "unexpected error in place of a %T: %v", value, err)
+		h.requireTrue(err == nil, "unexpected error in place of a %T: %v", value, err)
 		return value
 	}
 }
 
-func compare[T any](name string, actual, expected T) error {
+func compareValues[T any](name string, actual, expected T) error {
 	if reflect.DeepEqual(actual, expected) {
 		return nil
 	}
@@ -139,8 +139,8 @@ func compare[T any](name string, actual, expected T) error {
 }
 
 func expectEqual[T any](h *harness, name string, actual, expected T) {
-	err := compare(name, actual, expected)
-	h.expect(err == nil, "%v", err)
+	err := compareValues(name, actual, expected)
+	h.expectTrue(err == nil, "%v", err)
 }
 
 // expectSameRoot compares two SSZ values.
@@ -152,14 +152,14 @@ func expectSameRoot[T any](h *harness, name string, actual, expected *T) {
 func (h *harness) waitUntilNoError(description string, check func() error) {
 	deadline := time.Now().Add(h.options.Timeout)
 	for err := check(); err != nil; err = check() {
-		h.require(time.Now().Before(deadline), "%s: not within %s: %v", description, h.options.Timeout, err)
-		h.require(h.node == nil || !h.node.hasCrashed(), "%s: the node exited", description)
+		h.requireTrue(time.Now().Before(deadline), "%s: not within %s: %v", description, h.options.Timeout, err)
+		h.requireTrue(h.node == nil || !h.node.hasCrashed(), "%s: the node exited", description)
 		h.waitOneInterval()
 	}
 }
 
 func (h *harness) waitUntil(description string, isMet func() bool) {
-	h.waitUntilNoError(description, func() error { return compare("condition", isMet(), true) })
+	h.waitUntilNoError(description, func() error { return compareValues("condition", isMet(), true) })
 }
 
 // waitSlots lets count slots of the default duration pass, for a rule that is about time or about something that must not happen.

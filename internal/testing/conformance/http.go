@@ -82,7 +82,7 @@ func (t *validatingTransport) RoundTrip(request *http.Request) (*http.Response, 
 		return nil, err
 	}
 	err = t.h.schema.validateResponse(request, response, body)
-	t.h.expect(err == nil, "API-JSON-1: %s %.90s gave status=%d body=%.200q, against openapi.yaml: %v",
+	t.h.expectTrue(err == nil, "API-JSON-1: %s %.90s gave status=%d body=%.200q, against openapi.yaml: %v",
 		request.Method, request.URL.RequestURI(), response.StatusCode, body, err)
 	buffered := *response
 	buffered.Body = io.NopCloser(bytes.NewReader(body))
@@ -99,7 +99,7 @@ type answer struct {
 
 // newRequest takes headers as pairs of a name and a value.
 func (n *node) newRequest(method, path string, body []byte, headers ...string) *http.Request {
-	request := must(http.NewRequestWithContext(n.h.newTimeoutContext(), method, n.URL()+path, bytes.NewReader(body)))(n.h)
+	request := requireValue(http.NewRequestWithContext(n.h.newTimeoutContext(), method, n.URL()+path, bytes.NewReader(body)))(n.h)
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
 	}
@@ -109,39 +109,39 @@ func (n *node) newRequest(method, path string, body []byte, headers ...string) *
 	return request
 }
 
-func (n *node) send(method, path string, body []byte, headers ...string) answer {
+func (n *node) sendRequest(method, path string, body []byte, headers ...string) answer {
 	description := fmt.Sprintf("%s %.90s with headers=%.30q body=%.40q", method, path, headers, body)
 	response, err := n.transport.RoundTrip(n.newRequest(method, path, body, headers...))
 	n.h.requireNoError(err, description)
 	defer response.Body.Close()
-	return answer{description, response.StatusCode, response.Header, must(io.ReadAll(response.Body))(n.h)}
+	return answer{description, response.StatusCode, response.Header, requireValue(io.ReadAll(response.Body))(n.h)}
 }
 
-func (n *node) get(path string, headers ...string) answer {
-	return n.send(http.MethodGet, path, nil, headers...)
+func (n *node) sendGet(path string, headers ...string) answer {
+	return n.sendRequest(http.MethodGet, path, nil, headers...)
 }
 
-func (n *node) post(path, contentType string, body []byte, headers ...string) answer {
-	return n.send(http.MethodPost, path, body, append(headers, "Content-Type", contentType)...)
+func (n *node) sendPost(path, contentType string, body []byte, headers ...string) answer {
+	return n.sendRequest(http.MethodPost, path, body, append(headers, "Content-Type", contentType)...)
 }
 
 func (h *harness) expectStatus(a answer, status int) {
-	h.expect(a.status == status, "%s: status=%d body=%.200q, expected %d", a.request, a.status, a.body, status)
+	h.expectTrue(a.status == status, "%s: status=%d body=%.200q, expected %d", a.request, a.status, a.body, status)
 }
 
 func (h *harness) expectError(a answer, status int, code sdk.Code) {
 	var actual sdk.Error
 	err := json.Unmarshal(a.body, &actual)
-	h.expect(err == nil && a.status == status && actual.StatusCode == status && actual.Code == code,
+	h.expectTrue(err == nil && a.status == status && actual.StatusCode == status && actual.Code == code,
 		"%s: status=%d body=%.200q, expected %d %s", a.request, a.status, a.body, status, code)
 	if a.status == http.StatusTooManyRequests || a.status == http.StatusServiceUnavailable {
-		h.expect(a.header.Get("Retry-After") != "", "API-ERROR-1: %s: status=%d without Retry-After", a.request, a.status)
+		h.expectTrue(a.header.Get("Retry-After") != "", "API-ERROR-1: %s: status=%d without Retry-After", a.request, a.status)
 	}
 }
 
 // getData decodes the data of a successful JSON response into target.
 func (h *harness) getData(path string, target any) {
-	a := h.node.get(path)
-	h.require(a.status == http.StatusOK, "%s: status=%d body=%.200q, expected 200", a.request, a.status, a.body)
+	a := h.node.sendGet(path)
+	h.requireTrue(a.status == http.StatusOK, "%s: status=%d body=%.200q, expected 200", a.request, a.status, a.body)
 	h.requireNoError(json.Unmarshal(a.body, &struct{ Data any }{target}), "decode "+path)
 }

@@ -67,12 +67,12 @@ func getFinalizeData(target consensus.Snapshot) types.VoteData {
 }
 
 func (h *harness) buildVote(groupID uint64, data types.VoteData) *direct.LinkVote {
-	return new(direct.LinkVote(must(h.signVote(groupID, data).Decompress())(h)))
+	return new(direct.LinkVote(requireValue(h.signVote(groupID, data).Decompress())(h)))
 }
 
 // buildCertificate returns the commit votes of groupIDs under the head's sets.
 func (h *harness) buildCertificate(data types.VoteData, groupIDs ...uint64) *direct.LinkCertificate {
-	return new(direct.LinkCertificate(must(h.CertifyData(h.getState().Core.Sets, data, groupIDs, nil).Decompress())(h)))
+	return new(direct.LinkCertificate(requireValue(h.CertifyData(h.getState().Core.Sets, data, groupIDs, nil).Decompress())(h)))
 }
 
 // buildSum is buildCertificate for groups of one member.
@@ -81,7 +81,7 @@ func (h *harness) buildSum(data types.VoteData, groupIDs ...uint64) *direct.Memb
 }
 
 func (h *harness) sendCertificate(link *directClient, certificate types.Certificate) {
-	h.sendFrame(link, new(direct.LinkCertificate(must(certificate.Decompress())(h))))
+	h.sendFrame(link, new(direct.LinkCertificate(requireValue(certificate.Decompress())(h))))
 }
 
 func (h *harness) submitVote(signer *directClient, vote *direct.LinkVote, isCarrier bool) {

@@ -74,7 +74,7 @@ func (h *harness) createNetwork(options networkOptions) {
 	}
 	h.Builder = builder.NewForGenesis(keys, genesis)
 	h.chain = testpeer.NewChain(h.Builder)
-	must(networkdir.Create(h.getNetworkDirectory(), h.Genesis, nil))(h)
+	requireValue(networkdir.Create(h.getNetworkDirectory(), h.Genesis, nil))(h)
 }
 
 // buildForeignChain returns the builder of a chain whose genesis differs only in one balance.
@@ -109,7 +109,7 @@ func (h *harness) joinThrough(intercept testpeer.Interceptor, flags ...string) {
 	options.Intercept = intercept
 	h.peer = h.startServer(options)
 	h.node = h.newNode(h.peer)
-	h.node.start(flags...)
+	h.node.startProcess(flags...)
 }
 
 func (h *harness) getClockSlot() uint64 {
@@ -259,7 +259,7 @@ func (h *harness) newMemberHello(member uint64, role uint8, key ed25519.PrivateK
 
 // startPeer starts a peer that keeps announcing chain.
 func (h *harness) startPeer(chain *testpeer.Chain, options testpeer.Options) *testpeer.Peer {
-	peer := must(testpeer.Start(h.ctx, chain, options))(h)
+	peer := requireValue(testpeer.Start(h.ctx, chain, options))(h)
 	h.cleanups = append(h.cleanups, func() {
 		for _, violation := range peer.Observe().Violations {
 			h.addFailure("%v", violation)
@@ -275,8 +275,8 @@ func (h *harness) startServer(options testpeer.Options) *testpeer.Peer {
 	return peer
 }
 
-// connect dials the node, and waits until it has authenticated peer and put it in its topics' meshes.
-func (h *harness) connect(peer *testpeer.Peer, topics ...string) *testpeer.Peer {
+// connectExistingPeer dials the node, and waits until it has authenticated peer and put it in its topics' meshes.
+func (h *harness) connectExistingPeer(peer *testpeer.Peer, topics ...string) *testpeer.Peer {
 	h.requireNoError(peer.Connect(h.node.peerAddress), "NET-TRANSPORT-1: dial the peer port")
 	h.waitUntil("NET-STATUS-1: the node sends a status to a peer with a valid credential", func() bool {
 		return len(peer.Observe().Statuses) > 0 && peer.WriteGossip(nil) == nil
@@ -294,7 +294,7 @@ func (h *harness) connectPeer(topics ...string) *testpeer.Peer {
 
 // connectMember is connectPeer for any member.
 func (h *harness) connectMember(member uint64, topics ...string) *testpeer.Peer {
-	return h.connect(h.startPeer(h.newEmptyChain(), h.newMemberOptions(member, topics...)), topics...)
+	return h.connectExistingPeer(h.startPeer(h.newEmptyChain(), h.newMemberOptions(member, topics...)), topics...)
 }
 
 func (h *harness) newEmptyChain() *testpeer.Chain { return testpeer.NewChain(h.Builder) }

@@ -51,7 +51,7 @@ type node struct {
 // newNode writes the files of a node, with free loopback ports.
 func (h *harness) newNode(bootNodes ...*testpeer.Peer) *node {
 	key := h.newKey()
-	placement := must(devnet.PlaceOnLoopback(1))(h)[0]
+	placement := requireValue(devnet.PlaceOnLoopback(1))(h)[0]
 	getAddress := func(offset int) string {
 		return net.JoinHostPort(placement.Host, strconv.Itoa(placement.FirstPort+offset))
 	}
@@ -75,8 +75,8 @@ func (h *harness) newNode(bootNodes ...*testpeer.Peer) *node {
 	h.requireNoError(keys.WriteCredentialFile(n.getPath(nodeconfig.NodeCredentialFileName), credential, keys.Unsynced), "write the credential")
 	n.setClient("http", "")
 	h.cleanups = append(h.cleanups, func() {
-		h.expect(!n.hasCrashed(), "the node exited by itself; the end of its log: %s", n.readLogTail())
-		n.kill()
+		h.expectTrue(!n.hasCrashed(), "the node exited by itself; the end of its log: %s", n.readLogTail())
+		n.killProcess()
 		n.transport.base.CloseIdleConnections()
 	})
 	return n
@@ -87,12 +87,12 @@ func (n *node) getPath(name string) string { return filepath.Join(n.directory, n
 func (n *node) getDataDirectory() string { return n.getPath("data") }
 
 func (n *node) setClient(scheme, token string) {
-	n.Client = must(sdk.NewClient(scheme+"://"+n.httpAddress, sdk.Options{Token: token, Transport: n.transport, Timeout: n.h.options.Timeout}))(n.h)
+	n.Client = requireValue(sdk.NewClient(scheme+"://"+n.httpAddress, sdk.Options{Token: token, Transport: n.transport, Timeout: n.h.options.Timeout}))(n.h)
 }
 
-// launch starts the process and does not wait for it.
-func (n *node) launch(flags ...string) {
-	log := must(os.OpenFile(n.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))(n.h)
+// launchProcess starts the process and does not wait for it.
+func (n *node) launchProcess(flags ...string) {
+	log := requireValue(os.OpenFile(n.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))(n.h)
 	defer log.Close()
 	command := exec.CommandContext(n.h.ctx, n.h.options.Program, append([]string{"--config-file", n.getPath(nodeconfig.NodeFileName)}, flags...)...)
 	command.Stderr = log
@@ -105,9 +105,9 @@ func (n *node) launch(flags ...string) {
 	}()
 }
 
-// start starts the process and waits until its API answers.
-func (n *node) start(flags ...string) {
-	n.launch(flags...)
+// startProcess starts the process and waits until its API answers.
+func (n *node) startProcess(flags ...string) {
+	n.launchProcess(flags...)
 	n.isExitExpected = false
 	n.h.waitUntilNoError("the API answers", func() error {
 		_, err := n.GetHealth(n.h.ctx)
@@ -136,13 +136,13 @@ func (n *node) sendSignal(signal syscall.Signal) {
 	n.h.requireNoError(n.command.Process.Signal(signal), "send "+signal.String())
 }
 
-func (n *node) stop() {
+func (n *node) stopProcess() {
 	n.isExitExpected = true
 	n.sendSignal(syscall.SIGTERM)
 	expectEqual(n.h, "exit status after SIGTERM", n.waitForExit("the node exits after SIGTERM"), 0)
 }
 
-func (n *node) kill() {
+func (n *node) killProcess() {
 	n.isExitExpected = true
 	if n.command != nil {
 		_ = n.command.Process.Kill() // It fails only if the process has exited.
@@ -153,10 +153,10 @@ func (n *node) kill() {
 // expectFatalError starts the node, and expects exit status 1 and a log that matches each pattern.
 func (n *node) expectFatalError(description string, flags []string, patterns ...string) {
 	offset := len(n.readLog())
-	n.launch(flags...)
+	n.launchProcess(flags...)
 	expectEqual(n.h, description+": exit status", n.waitForExit(description+": the node exits"), 1)
 	for _, pattern := range patterns {
-		n.h.expect(regexp.MustCompile("(?i)"+pattern).Match(n.readLog()[offset:]), "%s: the log ends with %q, expected a match of %q",
+		n.h.expectTrue(regexp.MustCompile("(?i)"+pattern).Match(n.readLog()[offset:]), "%s: the log ends with %q, expected a match of %q",
 			description, n.readLogTail(), pattern)
 	}
 }
@@ -206,11 +206,11 @@ type metrics map[string]*dto.MetricFamily
 
 func (n *node) readMetrics() metrics {
 	parser := expfmt.NewTextParser(model.UTF8Validation)
-	return must(parser.TextToMetricFamilies(bytes.NewReader(must(n.GetMetrics(n.h.ctx))(n.h))))(n.h)
+	return requireValue(parser.TextToMetricFamilies(bytes.NewReader(requireValue(n.GetMetrics(n.h.ctx))(n.h))))(n.h)
 }
 
-// sum adds the gauges or counters with that name that have every one of labelValues.
-func (m metrics) sum(name string, labelValues ...string) (sum float64) {
+// sumValues adds the gauges or counters with that name that have every one of labelValues.
+func (m metrics) sumValues(name string, labelValues ...string) (sum float64) {
 	for _, metric := range m[name].GetMetric() {
 		matchCount := 0
 		for _, label := range metric.Label {

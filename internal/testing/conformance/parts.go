@@ -82,7 +82,7 @@ func (h *harness) connectPartPeer(b splitBlock, topics ...string) partPeer {
 }
 
 func (h *harness) wrapPartPeer(b splitBlock, peer *testpeer.Peer) partPeer {
-	return partPeer{peer, h, b, must(peer.OpenParts())(h)}
+	return partPeer{peer, h, b, requireValue(peer.OpenParts())(h)}
 }
 
 func (p partPeer) sendPartSet(kind uint8, set *types.PartSet) {
@@ -101,7 +101,7 @@ func encodePart(part types.BlockPart) []byte {
 	return testpeer.NewFrame(testpeer.KindPart, &part).Encode()
 }
 
-func (p partPeer) sendPart(part types.BlockPart) { must(p.stream.Write(encodePart(part)))(p.h) }
+func (p partPeer) sendPart(part types.BlockPart) { requireValue(p.stream.Write(encodePart(part)))(p.h) }
 
 func (p partPeer) getRequestedIndices() []int {
 	return p.block.listIndices(p.Observe().PartRequests...)
@@ -123,7 +123,7 @@ func (p partPeer) serveRequests(start, end int) {
 func (p partPeer) waitForHave(indices ...int) {
 	p.h.waitUntilNoError("PART-HAVE-1: the node announces its verified parts", func() error {
 		haves := p.Observe().Haves
-		return compare("indices in the latest have", p.block.listIndices(haves[max(0, len(haves)-1):]...), indices)
+		return compareValues("indices in the latest have", p.block.listIndices(haves[max(0, len(haves)-1):]...), indices)
 	})
 }
 
@@ -132,7 +132,7 @@ func (p partPeer) waitForParts(indices ...int) {
 	p.h.waitUntil("PART-SERVE-1: the node serves the requested parts", func() bool { return len(p.Observe().Parts) >= len(indices) })
 	var actual []int
 	for _, part := range p.Observe().Parts {
-		p.h.require(slices.Contains(indices, int(part.Index)), "PART-SERVE-1: the node sent part index=%d, expected one of %v", part.Index, indices)
+		p.h.requireTrue(slices.Contains(indices, int(part.Index)), "PART-SERVE-1: the node sent part index=%d, expected one of %v", part.Index, indices)
 		expectSameRoot(p.h, "PART-ROOT-1: served part", &part, &p.block.parts[part.Index])
 		actual = append(actual, int(part.Index))
 	}

@@ -84,7 +84,8 @@ func Run(ctx context.Context, options Options) (Report, error) {
 		return Report{}, err
 	}
 	if len(options.Clients) == 0 || options.WorkerCount < 1 || options.MaxDivergences < 1 || options.Timeout <= 0 || options.Duration < 0 {
-		return Report{}, fmt.Errorf("client count=%d, workers=%d, max divergences=%d, timeout=%s, duration=%s; expected the first four to be positive and the duration not negative",
+		return Report{}, fmt.Errorf("client count=%d, workers=%d, max divergences=%d, timeout=%s, duration=%s; "+
+			"expected the first four to be positive and the duration not negative",
 			len(options.Clients), options.WorkerCount, options.MaxDivergences, options.Timeout, options.Duration)
 	}
 	if options.CaseCount == 0 && options.Duration == 0 {
@@ -190,7 +191,7 @@ func (c *campaign) checkAnswer(clientIndex int, tested vectors.Case, answer vect
 
 // shortenCase cuts a sequence of blocks or steps after lastIndex, and returns the rule that rejects its last input, if any.
 func shortenCase(original vectors.Case, lastIndex int) (shortened vectors.Case, rule string) {
-	switch input := must(original.DecodeInput()).(type) {
+	switch input := requireValue(original.DecodeInput()).(type) {
 	case *vectors.Transition:
 		if lastIndex >= 0 {
 			run := vectors.StartTransition(input.Genesis)

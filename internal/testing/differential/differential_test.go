@@ -48,7 +48,7 @@ func newOptions(t *testing.T, caseCount uint64, faults ...string) Options {
 		Timeout: time.Minute, OutputDirectory: filepath.Join(t.TempDir(), "divergences")}
 	for _, fault := range faults {
 		path := filepath.Join(t.TempDir(), fault)
-		if err := os.Symlink(must(os.Executable()), path); err != nil {
+		if err := os.Symlink(requireValue(os.Executable()), path); err != nil {
 			t.Fatal(err)
 		}
 		options.Clients = append(options.Clients, path)
@@ -88,13 +88,13 @@ func TestWrongCodeIsSavedAsAVector(t *testing.T) {
 		if divergence.Client != options.Clients[1] || divergence.Rule != "STF-TRANSFER-6" || divergence.Actual != `"wrong_state_root"` {
 			t.Errorf("divergence=%+v, expected the planted one", divergence)
 		}
-		saved := must(vectors.DecodeFile(bytes.NewReader(must(os.ReadFile(divergence.File)))))
-		if blocks := must(saved[0].DecodeInput()).(*vectors.Transition).Blocks; len(blocks) != divergence.Index+1 {
+		saved := requireValue(vectors.DecodeFile(bytes.NewReader(requireValue(os.ReadFile(divergence.File)))))
+		if blocks := requireValue(saved[0].DecodeInput()).(*vectors.Transition).Blocks; len(blocks) != divergence.Index+1 {
 			t.Errorf("saved block count=%d, expected %d", len(blocks), divergence.Index+1)
 		}
 		for index, client := range options.Clients {
 			runner := vectors.NewRunner(client, time.Minute)
-			if isExpected := saved[0].FindMismatch(must(runner.Run(t.Context(), saved))[0]) == nil; isExpected != (index == 0) {
+			if isExpected := saved[0].FindMismatch(requireValue(runner.Run(t.Context(), saved))[0]) == nil; isExpected != (index == 0) {
 				t.Errorf("client=%s passes the saved vector=%t", client, isExpected)
 			}
 			runner.Close()
@@ -160,7 +160,7 @@ func TestGeneratorReachesRareSituations(t *testing.T) {
 		"upgrades_to_version_3", "later_segments", "view_changes", "promotions_inside_a_slot", "attendance_certificates",
 		"duplicate_references", "unchecked_references", "blocked_transfers",
 	}
-	kinds := must(selectKinds([]string{"transition", "fork_choice", "grid", "ed25519"}))
+	kinds := requireValue(selectKinds([]string{"transition", "fork_choice", "grid", "ed25519"}))
 	for index := uint64(0); index < 800 && len(missing) > 0; index++ {
 		_, events := generateCase(kinds, 1, index)
 		missing = slices.DeleteFunc(missing, func(event string) bool { return events[event] > 0 })

@@ -41,7 +41,7 @@ func (g *generator) generateForkChoice() vectors.Case {
 		forkRate: sample.Choose(g.Random, 2, 4, 10), failureRate: sample.Choose(g.Random, 6, 20, 1000), holdRate: sample.Choose(g.Random, 4, 10, 100),
 	}
 	n.mayFinalize, n.gapRate, n.transferRate = h.mayFinalize, 2*n.gapRate, 2*n.transferRate
-	actions := []func(){h.addBlock, h.addBlock, h.addBlock, h.addBlock, h.addBlock, h.deliverEarlierBlock, h.advanceClock, h.propose}
+	actions := []func(){h.addBlock, h.addBlock, h.addBlock, h.addBlock, h.addBlock, h.deliverEarlierBlock, h.advanceClock, h.proposeBlock}
 	for _, action := range []func(){h.addRecord, h.announceBranch, h.announceBranch, h.overfillOperationPool, h.addCertificate, h.addCertificate,
 		h.addCertificate, h.addBlockProof, h.publishPreviews, h.publishRoutes, h.publishOperations, h.publishEvidence, h.publishAgain} {
 		if g.OneIn(2) {
@@ -88,7 +88,7 @@ func (h *history) applyStep(step vectors.Step) {
 
 // getCheckpoint returns the latest ancestor of root at or before position.
 func (h *history) getCheckpoint(root types.Root, position types.Position) types.Root {
-	for header := must(h.GetHeader(root)); header.Position.IsAfter(position); header = must(h.GetHeader(root)) {
+	for header := requireValue(h.GetHeader(root)); header.Position.IsAfter(position); header = requireValue(h.GetHeader(root)) {
 		root = header.ParentRoot
 	}
 	return root
@@ -264,7 +264,7 @@ func (h *history) addBlockProof() {
 	}
 }
 
-func (h *history) propose() {
+func (h *history) proposeBlock() {
 	slot := sample.Choose(h.Random, h.store.GetClockSlot(), h.store.GetHead().Block.Header.Position.GetSlot(),
 		h.chooseBlock().Block.Header.Position.GetSlot()) + sample.Choose(h.Random, 0, 1, 1, h.chooseGap(), 32, 33)
 	h.applyStep(vectors.Step{Propose: new(vectors.Uint(slot))})

@@ -108,7 +108,7 @@ func (g *generator) encodeNearly(pointer any, oneValidIn int) vectors.Bytes {
 	return vectors.Encode(pointer)
 }
 
-func must[T any](value T, err error) T {
+func requireValue[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
 	}

@@ -9,8 +9,8 @@ import (
 	"puddlewick.example/puddlewick/reference/vectors"
 )
 
-// publish sends *pointer, or now and then a mutant of it.
-func (h *history) publish(topic string, pointer any) {
+// publishValue sends *pointer, or now and then a mutant of it.
+func (h *history) publishValue(topic string, pointer any) {
 	h.published = append(h.published, vectors.Step{Topic: topic, Data: new(h.encodeMostlyValid(pointer))})
 	h.applyStep(h.published[len(h.published)-1])
 }
@@ -40,10 +40,10 @@ func (h *history) publishPreviews() {
 	key, otherKey := h.Keys.NewEdKey(), h.Keys.NewEdKey()
 	route := types.Route{GroupID: h.GetProposer(&state.Core, slot), Slot: slot, Sequence: h.Uint64N(5),
 		Nodes: []types.RouteNode{{PublicKey: key, DirectAddress: []byte("127.0.0.1:1")}}}
-	h.publish("route", new(h.SignRoute(state, route)))
+	h.publishValue("route", new(h.SignRoute(state, route)))
 	for range 1 + h.IntN(5) {
 		preview := types.Preview{Slot: slot, Sequence: sample.Choose(h.Random, h.Uint64N(4), h.Uint64N(17)), PartRoots: make([]types.Root, h.IntN(6))}
-		h.publish("preview", new(h.SignPreview(sample.Choose(h.Random, key, key, key, otherKey), preview)))
+		h.publishValue("preview", new(h.SignPreview(sample.Choose(h.Random, key, key, key, otherKey), preview)))
 	}
 }
 
@@ -54,18 +54,18 @@ func (h *history) publishRoutes() {
 	for range sample.Choose(h.Random, 1, 2, 3, 12) {
 		route.Sequence += sample.Choose[uint64](h.Random, 0, 1, 1, 1, 1<<62)
 		route.Nodes = slices.Repeat([]types.RouteNode{{DirectAddress: []byte("127.0.0.1:1")}}, sample.Choose(h.Random, 0, 1, 1, 2, 2, 3, 3))
-		h.publish("route", new(h.SignRoute(state, route)))
+		h.publishValue("route", new(h.SignRoute(state, route)))
 	}
 }
 
 func (h *history) publishOperations() {
 	state := sample.Choose(h.Random, h.store.GetHead(), h.store.GetHead(), h.chooseBlock()).State
 	for range sample.Choose(h.Random, 1, 2, 10) {
-		h.publish("operation", new(h.newOperation(state, h.store.GetClockSlot()+1, h.OneIn(6))))
+		h.publishValue("operation", new(h.newOperation(state, h.store.GetClockSlot()+1, h.OneIn(6))))
 		if len(state.Core.Sets.Pending) > 0 && h.OneIn(2) {
 			change := h.newSetChange(state)
 			change.SetNumber++
-			h.publish("operation", new(h.BuildOperation(state, 0, change)))
+			h.publishValue("operation", new(h.BuildOperation(state, 0, change)))
 		}
 		if h.OneIn(3) {
 			h.applyStep(h.published[max(0, len(h.published)-1-h.IntN(8))])
@@ -84,7 +84,7 @@ func (h *history) overfillOperationPool() {
 			payload = types.AdmitMember{PublicKey: h.Keys.NewEdKey()}
 		}
 		signed = h.BuildOperation(head.State, 0, payload)
-		h.publish("operation", ssz.Clone(&signed))
+		h.publishValue("operation", ssz.Clone(&signed))
 		h.setClock(h.Config.SlotStartMs(h.store.GetClockSlot() + h.Uint64N(2)))
 	}
 	slot := max(head.Block.Header.Position.GetSlot()+1, h.store.GetClockSlot())
@@ -102,9 +102,9 @@ func (h *history) publishEvidence() {
 	var body types.BlockBody
 	h.addEvidence(&body, h.chooseBlock().State)
 	for _, evidence := range body.BlockEvidence {
-		h.publish("block_evidence", &evidence)
+		h.publishValue("block_evidence", &evidence)
 	}
 	for _, evidence := range body.VoteEvidence {
-		h.publish("vote_evidence", &evidence)
+		h.publishValue("vote_evidence", &evidence)
 	}
 }

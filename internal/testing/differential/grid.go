@@ -105,7 +105,7 @@ func (r *gridRound) sendFrame(member uint64, kind grid.FrameKind, message any, s
 	link := 2*linksOfEachKind*int(member) + r.IntN(linksOfEachKind)
 	if signature != nil && r.OneIn(5) {
 		link += linksOfEachKind
-		*signature = must(r.Keys.GetBLSKey(r.Keys.NewBLSKey()).Sign(nil).Decompress())
+		*signature = requireValue(r.Keys.GetBLSKey(r.Keys.NewBLSKey()).Sign(nil).Decompress())
 		if r.OneIn(6) {
 			link = (link + 2*linksOfEachKind) % (2 * linksOfEachKind * r.memberCount)
 		}
@@ -130,7 +130,7 @@ func (r *gridRound) addVotes(groupIDs []uint64) types.PointCertificate {
 			plainIDs = append(plainIDs, groupID)
 		}
 	}
-	return must(r.CertifyData(r.sets, r.data, commitIDs, plainIDs).Decompress())
+	return requireValue(r.CertifyData(r.sets, r.data, commitIDs, plainIDs).Decompress())
 }
 
 // chooseCommit returns the group's commit bit, and now and then signs twice.
@@ -154,7 +154,7 @@ func (r *gridRound) sendSum() {
 func (r *gridRound) sendVote() {
 	entries := slices.DeleteFunc(slices.Clone(r.sets.Active), func(entry types.SetEntry) bool { return entry.Member != 0 && !r.Config.IsDevelopment })
 	entry := sample.Choose(r.Random, entries...)
-	vote := must(r.SignVote(r.Origin.State, entry.GroupID, types.Vote{Data: r.data, Commit: r.chooseCommit(entry.GroupID)}).Decompress())
+	vote := requireValue(r.SignVote(r.Origin.State, entry.GroupID, types.Vote{Data: r.data, Commit: r.chooseCommit(entry.GroupID)}).Decompress())
 	r.sendFrame(sample.Choose(r.Random, entry.Member, 0), grid.KindVote, &vote, &vote.Signature)
 }
 

@@ -99,7 +99,7 @@ func (n *network) chooseGap() uint64 {
 }
 
 func (n *network) getParent(child snapshot) snapshot {
-	return must(n.GetSnapshot(child.Block.Header.ParentRoot))
+	return requireValue(n.GetSnapshot(child.Block.Header.ParentRoot))
 }
 
 // chooseSigners returns all groups of sets, a quorum that needs its last group, or that quorum without it.

@@ -25,7 +25,7 @@ func (n *network) buildHistory() (tip snapshot, handoffs types.Handoffs) {
 		}
 		if sets := tip.State.Core.Sets; child.State.Core.Sets.SetNumber > sets.SetNumber {
 			proof := child.Block.Body.Certificates[0].GetFinalityProof()
-			handoffs.Records = append(handoffs.Records, proofs.BuildRecord(proof, must(n.GetHeader(proof.Data.Source.Root)), sets))
+			handoffs.Records = append(handoffs.Records, proofs.BuildRecord(proof, requireValue(n.GetHeader(proof.Data.Source.Root)), sets))
 		}
 		tip = child
 	}
@@ -59,7 +59,7 @@ func (g *generator) generateBundle() vectors.Case {
 	n := g.newNetwork()
 	tip, handoffs := n.buildHistory()
 	record := sample.Choose(g.Random, n.BuildRecord, n.BuildBlockRecord)(tip, builder.GetGroupIDs(tip.State.Core.Sets))
-	bundle := ssz.Clone(must(proofs.BuildCheckpoint(n.Config, handoffs, record, n.GetSnapshot)))
+	bundle := ssz.Clone(requireValue(proofs.BuildCheckpoint(n.Config, handoffs, record, n.GetSnapshot)))
 	if g.OneIn(3) {
 		g.MutateValue(sample.Choose[any](g.Random, &bundle.Anchor, &bundle.Anchor.Manifest, &bundle.Anchor.Manifest.AccountCount, &bundle.Block.Signature))
 		return g.newCase(vectors.Bundle{Genesis: n.encodeGenesis(), Bundle: vectors.Encode(bundle)})

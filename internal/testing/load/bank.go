@@ -113,7 +113,7 @@ func (b *bank) addEntries(rows []numberedRow) []outbox.Payment {
 }
 
 func (b *bank) handleFailover(previous, next *sdk.Client, cause error) {
-	b.statistics.update(func(s *statistics) { s.report.FailoverCount++ })
+	b.statistics.applyChange(func(s *statistics) { s.report.FailoverCount++ })
 	if b.Hooks.OnFailover != nil {
 		b.Hooks.OnFailover(Failover{Time: time.Now(), Member: b.member, FromNode: b.indexByNode[previous], ToNode: b.indexByNode[next], Cause: cause})
 	}

@@ -101,7 +101,7 @@ func (b *bank) countSubmission(exchange outbox.Exchange) {
 		b.entries[row] = e
 	}
 	b.mutex.Unlock()
-	b.statistics.update(func(s *statistics) {
+	b.statistics.applyChange(func(s *statistics) {
 		s.progress.Acknowledged += acknowledgedCount
 		s.report.MaxSigningDelay = max(s.report.MaxSigningDelay, Seconds(signingDelay.Seconds()))
 	})
@@ -123,7 +123,7 @@ func (b *bank) recordStatuses(ctx context.Context) {
 				b.reportAnswer(Answer{Time: event.at, Node: event.node, Row: event.row, Source: source, TransferStatus: event.TransferStatus})
 			}
 			b.mutex.Lock()
-			b.statistics.update(func(s *statistics) {
+			b.statistics.applyChange(func(s *statistics) {
 				for index := range batch {
 					b.countStatus(s, &batch[index])
 				}

@@ -41,7 +41,8 @@ func WaitForEarlierTransfers(ctx context.Context, options Options) error {
 			return nil
 		}
 		if pendingNode >= 0 && unchangedSlotCount == pendingTimeoutSlots {
-			return fmt.Errorf("node=%d has had %d pending transfers for %d slots, expected none, because their nonces could conflict with this run's; start again when blocks include them",
+			return fmt.Errorf("node=%d has had %d pending transfers for %d slots, expected none, because their nonces could conflict with this run's; "+
+				"start again when blocks include them",
 				pendingNode, lastCounts[pendingNode], pendingTimeoutSlots)
 		}
 		unchangedSlotCount++

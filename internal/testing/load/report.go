@@ -132,7 +132,7 @@ type latencySamples struct {
 	inclusion, finality histogram
 }
 
-func (s *latencySamples) summarize() Latencies {
+func (s *latencySamples) summarizeSamples() Latencies {
 	return Latencies{s.inclusion.getPercentiles(s.rowCount), s.finality.getPercentiles(s.rowCount)}
 }
 
@@ -151,14 +151,14 @@ type statistics struct {
 	resultBlocks map[sdk.BlockID]bool
 }
 
-func (s *statistics) update(change func(*statistics)) {
+func (s *statistics) applyChange(change func(*statistics)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	change(s)
 }
 
 func (s *statistics) getProgress() (progress Progress) {
-	s.update(func(s *statistics) { progress = s.progress })
+	s.applyChange(func(s *statistics) { progress = s.progress })
 	return progress
 }
 
@@ -197,12 +197,12 @@ func (s *statistics) buildReport() *Report {
 	report := s.report
 	report.Transfers.Submitted = s.progress.Submitted
 	report.Transfers.Unresolved = s.progress.Submitted - s.progress.Finalized
-	report.Latencies = s.overall.summarize()
+	report.Latencies = s.overall.summarizeSamples()
 	if s.phases[traffic.PhaseSteady].rowCount != s.overall.rowCount {
 		report.Phases = map[string]Latencies{}
 		for phase := range traffic.PhaseCount {
 			if samples := &s.phases[phase]; samples.rowCount > 0 {
-				report.Phases[phase.String()] = samples.summarize()
+				report.Phases[phase.String()] = samples.summarizeSamples()
 			}
 		}
 	}

@@ -56,7 +56,7 @@ func (p Prepared) GetProgress() Progress { return p.statistics.getProgress() }
 
 // TakeRecentFinality returns the latency of the results that have arrived since its last call.
 func (p Prepared) TakeRecentFinality() (finality Percentiles) {
-	p.statistics.update(func(s *statistics) { finality, s.recent = s.recent.summarize().Finality, latencySamples{} })
+	p.statistics.applyChange(func(s *statistics) { finality, s.recent = s.recent.summarizeSamples().Finality, latencySamples{} })
 	return finality
 }
 
@@ -165,7 +165,7 @@ func (r *runState) dispatchRows(ctx context.Context, source traffic.Source) erro
 			return fmt.Errorf("row %d has sender=%d and recipient=%d, expected accounts below %d of the first %d members",
 				number, row.Sender, row.Recipient, accountCount, len(r.banks))
 		}
-		r.statistics.update(func(s *statistics) { s.addRow(row) })
+		r.statistics.applyChange(func(s *statistics) { s.addRow(row) })
 		r.banks[r.Initial.State.Accounts[row.Sender].Member].rows.addValue(numberedRow{row, number})
 		number++
 	}
@@ -202,7 +202,7 @@ func (r *runState) addNodeProblem(node int, problem error) {
 }
 
 func (r *runState) addProblem(problem error) {
-	r.statistics.update(func(s *statistics) {
+	r.statistics.applyChange(func(s *statistics) {
 		if len(s.report.Problems) < maxProblemCount {
 			s.report.Problems = append(s.report.Problems, problem.Error())
 		} else {
@@ -217,7 +217,7 @@ func (b *bank) finishRun() {
 	if err := errors.Join(counters.Failure, b.outbox.Close()); err != nil {
 		b.addProblem(err)
 	}
-	b.statistics.update(func(s *statistics) {
+	b.statistics.applyChange(func(s *statistics) {
 		s.report.ResentCount += counters.ResentCount
 		s.report.BackpressureCount += counters.BackpressureCount
 		for _, e := range b.entries {

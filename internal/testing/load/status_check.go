@@ -61,7 +61,7 @@ func (b *bank) compareStatuses(ctx context.Context, client *sdk.Client, checks [
 			b.addNodeProblem(node, fmt.Errorf("STATUS-1: node=%d gave %s, expected %s", node, formatJSON(actual), formatJSON(check.TransferStatus)))
 		}
 	}
-	b.statistics.update(func(s *statistics) { s.report.CheckedStatusCount += checkedCount })
+	b.statistics.applyChange(func(s *statistics) { s.report.CheckedStatusCount += checkedCount })
 	return postponed, nil
 }
 

@@ -54,7 +54,7 @@ func (s *Stream[T]) Append(record T) {
 	}
 }
 
-func (s *Stream[T]) close() (count int, err error) {
+func (s *Stream[T]) closeFile() (count int, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.batches <- s.batch

@@ -16,7 +16,7 @@ func TestStreamKeepsOrderAcrossBatchesAndReportsTruncation(t *testing.T) {
 	for amount := range uint64(recordCount) {
 		stream.Append(Submission{Amount: amount})
 	}
-	count, closeErr := stream.close()
+	count, closeErr := stream.closeFile()
 	if closeErr != nil || count != recordCount {
 		t.Fatalf("count=%d err=%v, expected %d", count, closeErr, recordCount)
 	}
@@ -52,7 +52,7 @@ func TestStreamReturnsWriteErrorAtClose(t *testing.T) {
 		t.Fatal(err)
 	}
 	stream.Append(func() {})
-	_, closeErr := stream.close()
+	_, closeErr := stream.closeFile()
 	if closeErr == nil {
 		t.Fatal("closeErr=nil, expected the encoding error")
 	}

@@ -74,9 +74,9 @@ func (w *Writer) CopySignatureLog(node int, path string) error {
 // Close flushes the streams and writes manifest with their record counts.
 func (w *Writer) Close(manifest Manifest) error {
 	var eventsErr, answersErr error
-	manifest.EventCount, eventsErr = w.Events.close()
-	manifest.AnswerCount, answersErr = w.Answers.close()
-	_, submissionsErr := w.Submissions.close()
+	manifest.EventCount, eventsErr = w.Events.closeFile()
+	manifest.AnswerCount, answersErr = w.Answers.closeFile()
+	_, submissionsErr := w.Submissions.closeFile()
 	err := errors.Join(eventsErr, answersErr, submissionsErr)
 	manifest.IsComplete = manifest.IsComplete && err == nil
 	return errors.Join(err, w.writeManifest(manifest))

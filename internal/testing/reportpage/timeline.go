@@ -48,7 +48,8 @@ func renderSegments(recorded *recording.History, result *checker.Result) []byte 
 }
 
 func renderSlowTransfers(recorded *recording.History, result *checker.Result) []byte {
-	table := bytes.NewBufferString("due_slot,due_offset_ms,acknowledged_ms,signed_ms,proved_ms,omitting_segment_count,member,node,client,slot,view,number,proposer_node,proposer_client,id\n")
+	table := bytes.NewBufferString("due_slot,due_offset_ms,acknowledged_ms,signed_ms,proved_ms,omitting_segment_count," +
+		"member,node,client,slot,view,number,proposer_node,proposer_client,id\n")
 	for _, transfer := range result.SlowTransfers {
 		fmt.Fprintf(table, "%d,%d,%s,%s,%s,%d,%d,%s,%s,%s\n", transfer.Slot, transfer.OffsetInSlotMs,
 			formatMilliseconds(transfer.AcknowledgedMs), formatMilliseconds(transfer.SignedMs), formatMilliseconds(transfer.ProvedMs),

@@ -21,7 +21,7 @@ type chainCollector struct {
 	latest   types.BlockHeader
 	reporter *observer
 
-	// These belong to whoever calls collect. A complete block's ancestors are stored too.
+	// These belong to whoever calls collectBlocks. A complete block's ancestors are stored too.
 	parents    map[types.Root]types.Root
 	isComplete map[types.Root]bool
 }
@@ -43,19 +43,19 @@ func (c *chainCollector) handleFinalized(reporter *observer, header types.BlockH
 	}
 }
 
-func (c *chainCollector) run(ctx context.Context) {
+func (c *chainCollector) runCollection(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.wakeup:
-			_ = c.collect(ctx) // The next call continues, and the error of the last one fails the run.
+			_ = c.collectBlocks(ctx) // The next call continues, and the error of the last one fails the run.
 		}
 	}
 }
 
-// collect stores the latest finalized block, its ancestors and a record that finalizes it.
-func (c *chainCollector) collect(ctx context.Context) error {
+// collectBlocks stores the latest finalized block, its ancestors and a record that finalizes it.
+func (c *chainCollector) collectBlocks(ctx context.Context) error {
 	c.mutex.Lock()
 	latest, source := c.latest, c.reporter
 	c.mutex.Unlock()
@@ -103,6 +103,6 @@ func (o *observer) queryRecord(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if record, _, err := o.client.GetBytes(ctx, "/puddlewick/v1/finality_proofs/latest"); err == nil {
-		o.record(recording.Event{Kind: recording.KindRecord, Data: record})
+		o.recordEvent(recording.Event{Kind: recording.KindRecord, Data: record})
 	}
 }

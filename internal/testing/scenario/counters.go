@@ -97,6 +97,6 @@ func (o *observer) queryCounters(ctx context.Context) {
 	}
 	event := metricFamilies(families).describeIncrease(o.counters)
 	event.StartMs = o.countersMs
-	o.record(event)
+	o.recordEvent(event)
 	o.counters, o.countersMs = families, sentMs
 }

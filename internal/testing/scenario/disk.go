@@ -35,7 +35,7 @@ func (j *injector) takeSnapshots(slot uint64) error {
 	copiers.SetLimit(fileConcurrency)
 	for _, target := range j.listTargets(nil, recording.ProcessBoth) {
 		if !slices.ContainsFunc(j.scenario.Faults, func(fault Fault) bool {
-			return fault.Action == recording.Rollback && fault.SnapshotSlot == slot && fault.affects(target)
+			return fault.Action == recording.Rollback && fault.SnapshotSlot == slot && fault.affectsTarget(target)
 		}) {
 			continue
 		}
@@ -55,10 +55,10 @@ func (j *injector) takeSnapshots(slot uint64) error {
 	return copiers.Wait()
 }
 
-// replaceData kills the processes of a wipe, a rollback or a store damage, and changes their data. reconcile restarts them.
+// replaceData kills the processes of a wipe, a rollback or a store damage, and changes their data. reconcileProcesses restarts them.
 func (j *injector) replaceData(fault Fault) error {
 	targets := j.listFaultTargets(fault)
-	if err := j.kill(targets); err != nil {
+	if err := j.killTargets(targets); err != nil {
 		return err
 	}
 	var writers errgroup.Group

@@ -86,8 +86,8 @@ func (d *driver) startLoad(ctx context.Context, source traffic.Source, options l
 	return outcomes
 }
 
-// run returns once the slots, the load and the faults have ended, the nodes have caught up, and their last state is recorded.
-func (d *driver) run(ctx context.Context, source traffic.Source, options load.Options) error {
+// runScenario returns once the slots, the load and the faults have ended, the nodes have caught up, and their last state is recorded.
+func (d *driver) runScenario(ctx context.Context, source traffic.Source, options load.Options) error {
 	d.transfers.Store(&load.Progress{})
 	loadContext, cancelLoad := context.WithCancel(ctx)
 	defer cancelLoad()
@@ -112,7 +112,7 @@ func (d *driver) run(ctx context.Context, source traffic.Source, options load.Op
 			return err
 		}
 		if slot == firstSlot {
-			finalizedSlot = d.summarize().finalizedSlot
+			finalizedSlot = d.summarizeNetwork().finalizedSlot
 		}
 		if d.haveNodesReached(finalizedSlot) {
 			break
@@ -127,7 +127,7 @@ func (d *driver) runSlot(ctx context.Context, slot uint64) error {
 	}
 	if slot > 0 && time.Since(d.lastProgress) >= minProgressInterval-d.slotDuration/2 {
 		d.lastProgress = time.Now()
-		summary, transfers := d.summarize(), d.transfers.Load()
+		summary, transfers := d.summarizeNetwork(), d.transfers.Load()
 		fmt.Fprintf(d.progress, "slot %d of %d: %d of %d nodes ready, head %d, finalized %d; %d transfers submitted, %d final\n",
 			slot, d.scenario.SlotCount, summary.readyCount, summary.nodeCount, summary.headSlot, summary.finalizedSlot, transfers.Submitted, transfers.Finalized)
 	}

@@ -52,12 +52,12 @@ func Record(ctx context.Context, s *Scenario, directory *devnetdir.Directory, op
 	declared := declaredFaults{r, s}
 	declared.addToManifest()
 	if err := errors.Join(r.addNodes(directory), r.startSampling(directory)); err != nil {
-		return r.close(err)
+		return r.closeHistory(err)
 	}
 	fmt.Fprintf(options.Progress, "slot 1 of the scenario is slot %d of the chain, and starts at Unix time %.3f\n",
 		r.manifest.BaseSlot+1, float64(r.getSlotStart(1).UnixMilli())/1000)
 	d := &driver{recorder: r, scenario: s, faults: declared, progress: options.Progress}
-	return r.close(d.run(ctx, source, loadOptions))
+	return r.closeHistory(d.runScenario(ctx, source, loadOptions))
 }
 
 // declaredFaults is the faultDriver of a network whose faults others inject.
@@ -72,7 +72,7 @@ func (d declaredFaults) addToManifest() {
 		if slices.Contains(recording.GetDataLossActions(), fault.Action) {
 			endSlot = d.scenario.SlotCount // The loss may happen at any time from its slot on.
 		}
-		d.manifest.Faults = append(d.manifest.Faults, fault.describe(d.getSlotStart(fault.Slot).UnixMilli()+fault.AfterMs))
+		d.manifest.Faults = append(d.manifest.Faults, fault.buildRecord(d.getSlotStart(fault.Slot).UnixMilli()+fault.AfterMs))
 		if !d.scenario.isPermanent(fault) {
 			d.manifest.Faults[len(d.manifest.Faults)-1].EndMs = d.getSlotStart(endSlot).UnixMilli() + fault.EndAfterMs
 		}

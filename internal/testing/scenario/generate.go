@@ -80,7 +80,8 @@ func Generate(options GeneratorOptions) ([]byte, error) {
 	var text strings.Builder
 	fmt.Fprintf(&text, "# puddlewick scenario generate --seed %d --nodes %d%s --slot-duration %s --clients %s\n",
 		options.Seed, g.nodeCount, memberFlag, options.SlotDuration, clients)
-	fmt.Fprintf(&text, "network: {nodes: %d, clients: [%s], validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d, max_transfers_per_block: %d, protocol_version: %d%s}\n",
+	fmt.Fprintf(&text, "network: {nodes: %d, clients: [%s], validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, "+
+		"slots_per_checkpoint: %d, max_transfers_per_block: %d, protocol_version: %d%s}\n",
 		g.nodeCount, clients, 8*g.nodeCount, g.memberCount, options.SlotDuration, drawValue(g, 1, 1, 4, 8), generatedMaxTransfersPerBlock, version, intervalKey)
 	fmt.Fprintf(&text, "slots: %d\nload: {rate: %d, seed: %d, unfunded_share: 0.02}\nfaults:\n", generatedSlotCount, drawValue(g, 20, 50, 100), options.Seed)
 	slots := make([]int, 3+g.IntN(5))

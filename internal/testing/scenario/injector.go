@@ -20,7 +20,7 @@ import (
 )
 
 // injector is the faultDriver of a network that the runner started. Faults may overlap, so it never
-// undoes one directly: it keeps the list of active faults, and reconcile makes the processes match it.
+// undoes one directly: it keeps the list of active faults, and reconcileProcesses makes the processes match it.
 // One goroutine owns it; only recordExit and the operations run on others.
 type injector struct {
 	*recorder
@@ -59,7 +59,7 @@ func newInjector(s *Scenario, options Options) *injector {
 func (j *injector) startNetwork(ctx context.Context) error {
 	for _, fault := range j.scenario.Faults {
 		if fault.Slot == 0 {
-			j.activate(fault)
+			j.activateFault(fault)
 		}
 	}
 	if err := errors.Join(j.writeFaultFiles(), j.reconcileInterference()); err != nil {
@@ -84,12 +84,12 @@ func (j *injector) startNetwork(ctx context.Context) error {
 
 // stopNetwork stops every process and copies the signature logs.
 func (j *injector) stopNetwork() error {
-	j.stop()
+	j.stopObservation()
 	j.operationGroup.Wait()
 	errs := []error{j.stopInterference(), j.network.StopAll(), j.stopRelays()}
 	directory := j.network.GetDirectory()
 	for index := range j.manifest.Nodes {
-		j.record(recording.Event{Kind: recording.KindDisk, Node: index, DiskBytes: measureDisk(directory.GetDataPath(index, devnetdir.NodeProcess))})
+		j.recordEvent(recording.Event{Kind: recording.KindDisk, Node: index, DiskBytes: measureDisk(directory.GetDataPath(index, devnetdir.NodeProcess))})
 		if groupID := directory.Nodes[index].GroupID; groupID != nil {
 			j.manifest.Nodes[index].GroupID = groupID
 			errs = append(errs, j.writer.CopySignatureLog(index, directory.GetSignatureLogPath(index)))
@@ -152,14 +152,14 @@ func (j *injector) applyFaults(slot uint64, afterMs int64) error {
 	firstNew, wasActive := len(j.manifest.Faults), slices.Clone(j.active)
 	for _, fault := range j.scenario.Faults {
 		if fault.Slot == slot && fault.AfterMs == afterMs && slot > 0 {
-			if err := j.begin(fault); err != nil {
+			if err := j.beginFault(fault); err != nil {
 				return err
 			}
 		}
 	}
 	// The new faults take effect before the old ones end, so that there is no gap between them.
 	if len(j.manifest.Faults) > firstNew {
-		if err := j.reconcile(); err != nil {
+		if err := j.reconcileProcesses(); err != nil {
 			return err
 		}
 		for index := firstNew; index < len(j.manifest.Faults); index++ {
@@ -174,12 +174,12 @@ func (j *injector) applyFaults(slot uint64, afterMs int64) error {
 	ended := slices.DeleteFunc(wasActive, func(fault activeFault) bool { return !hasEnded(fault) })
 	endMs := time.Now().UnixMilli()
 	for _, fault := range ended {
-		if err := j.end(fault.Fault); err != nil {
+		if err := j.endFault(fault.Fault); err != nil {
 			return err
 		}
 	}
 	// A set change adds a signer at a time of its own.
-	err := j.reconcile()
+	err := j.reconcileProcesses()
 	for _, fault := range ended {
 		j.manifest.Faults[fault.index].EndMs = time.Now().UnixMilli()
 		if isOutage(fault.Action) {
@@ -189,13 +189,13 @@ func (j *injector) applyFaults(slot uint64, afterMs int64) error {
 	return err
 }
 
-func (j *injector) activate(fault Fault) {
+func (j *injector) activateFault(fault Fault) {
 	j.active = append(j.active, activeFault{fault, len(j.manifest.Faults)})
-	j.manifest.Faults = append(j.manifest.Faults, fault.describe(time.Now().UnixMilli()))
+	j.manifest.Faults = append(j.manifest.Faults, fault.buildRecord(time.Now().UnixMilli()))
 }
 
-// begin activates a fault and carries out whatever reconcile does not derive from the active faults.
-func (j *injector) begin(fault Fault) (err error) {
+// beginFault activates a fault and carries out whatever reconcileProcesses does not derive from the active faults.
+func (j *injector) beginFault(fault Fault) (err error) {
 	if fault.SelectsProposer {
 		fault.Nodes = j.findProposerNodes(fault.Slot, fault.View)
 	}
@@ -212,17 +212,17 @@ func (j *injector) begin(fault Fault) (err error) {
 	case recording.ScheduleUpgrade:
 		j.startUpgrade(fault)
 	case recording.Restart:
-		err = j.terminate(j.listFaultTargets(fault))
+		err = j.terminateTargets(j.listFaultTargets(fault))
 	}
-	j.activate(fault)
+	j.activateFault(fault)
 	if slices.Contains(recording.GetDataLossActions(), fault.Action) {
 		return j.replaceData(fault)
 	}
 	return err
 }
 
-// end does what an operator would do after a fault: it restarts the processes that the fault has stopped.
-func (j *injector) end(fault Fault) error {
+// endFault does what an operator would do after a fault: it restarts the processes that the fault has stopped.
+func (j *injector) endFault(fault Fault) error {
 	targets := j.listFaultTargets(fault)
 	for _, target := range targets {
 		if state := j.getState(target); state.awaitedAction == fault.Action {
@@ -231,7 +231,7 @@ func (j *injector) end(fault Fault) error {
 	}
 	if fault.Action == recording.FullDisk {
 		// A signer that has failed to write signs nothing until it is restarted (SIGNER-RECORD-1).
-		return j.kill(targets)
+		return j.killTargets(targets)
 	}
 	return nil
 }
@@ -296,11 +296,11 @@ func (j *injector) listFaultTargets(fault Fault) []devnet.Target {
 	return j.listTargets(append([]int{}, fault.Nodes...), fault.Process)
 }
 
-func (f Fault) affects(target devnet.Target) bool {
+func (f Fault) affectsTarget(target devnet.Target) bool {
 	return f.Process.Includes(recording.Process(target.Process)) && slices.Contains(f.Nodes, target.Index)
 }
 
 // hasActiveFault reports whether an active fault with that action applies to a process.
 func (j *injector) hasActiveFault(target devnet.Target, action recording.Action) bool {
-	return slices.ContainsFunc(j.active, func(fault activeFault) bool { return fault.Action == action && fault.affects(target) })
+	return slices.ContainsFunc(j.active, func(fault activeFault) bool { return fault.Action == action && fault.affectsTarget(target) })
 }

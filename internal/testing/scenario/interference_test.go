@@ -101,7 +101,8 @@ func TestProxyForgesOnlyWhileItLies(t *testing.T) {
 func TestCountersGiveIncreasesAndSurviveARestart(t *testing.T) {
 	parseReading := func(startTime, count string) metricFamilies {
 		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(strings.NewReader(strings.NewReplacer("START", startTime, "COUNT", count).Replace(`# TYPE process_start_time_seconds gauge
+		replacer := strings.NewReplacer("START", startTime, "COUNT", count)
+		families, err := parser.TextToMetricFamilies(strings.NewReader(replacer.Replace(`# TYPE process_start_time_seconds gauge
 process_start_time_seconds START
 # TYPE puddlewick_grid_frames_total counter
 puddlewick_grid_frames_total{direction="sent"} COUNT

@@ -44,7 +44,7 @@ type observer struct {
 	countersMs int64
 }
 
-func (o *observer) start(ctx context.Context, goroutines *sync.WaitGroup) {
+func (o *observer) startObservation(ctx context.Context, goroutines *sync.WaitGroup) {
 	goroutines.Go(func() { o.runProbes(ctx) })
 	goroutines.Go(func() { o.runEventStream(ctx) })
 	goroutines.Go(func() { o.runCounterQueries(ctx) })
@@ -62,9 +62,9 @@ func (o *observer) start(ctx context.Context, goroutines *sync.WaitGroup) {
 	})
 }
 
-func (o *observer) record(event recording.Event) {
+func (o *observer) recordEvent(event recording.Event) {
 	event.Node = o.index
-	o.recorder.record(event)
+	o.recorder.recordEvent(event)
 }
 
 func (o *observer) getRetryInterval() time.Duration {
@@ -77,7 +77,7 @@ func (o *observer) runProbes(ctx context.Context) {
 	var recorded recording.Event
 	var stateSince time.Time
 	for {
-		probe, status := o.probe(ctx)
+		probe, status := o.probeNode(ctx)
 		if ctx.Err() != nil {
 			return
 		}
@@ -86,7 +86,7 @@ func (o *observer) runProbes(ctx context.Context) {
 		}
 		if probe.State != recording.StateUnreachable || probe.State != recorded.State || probe.TimeMs-recorded.TimeMs >= slotDuration.Milliseconds() {
 			recorded = probe
-			o.record(probe)
+			o.recordEvent(probe)
 			o.lastProbe.Store(&probe)
 		}
 		if probe.State != recording.StateUnreachable {
@@ -107,9 +107,9 @@ func (o *observer) runProbes(ctx context.Context) {
 	}
 }
 
-// probe asks for the sync status and then for the head. If the node serves the head or has
+// probeNode asks for the sync status and then for the head. If the node serves the head or has
 // subscriptions although it was not ready, the state that counts is the one that it has afterwards.
-func (o *observer) probe(ctx context.Context) (probe recording.Event, status sdk.SyncStatus) {
+func (o *observer) probeNode(ctx context.Context) (probe recording.Event, status sdk.SyncStatus) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	probe = recording.Event{Kind: recording.KindProbe, StartMs: time.Now().UnixMilli()}
@@ -172,7 +172,7 @@ func (o *observer) runEventStream(ctx context.Context) {
 		stream, err := o.client.SubscribeEvents(ctx, sdk.TopicBlock, sdk.TopicHead, sdk.TopicFinalizedBlock)
 		if err == nil {
 			for event, err := stream.Next(); err == nil; event, err = stream.Next() {
-				o.record(recording.Event{Kind: kinds[event.Topic], Slot: event.Slot, Root: event.Block, StateRoot: event.State})
+				o.recordEvent(recording.Event{Kind: kinds[event.Topic], Slot: event.Slot, Root: event.Block, StateRoot: event.State})
 			}
 			stream.Close()
 		}
@@ -190,7 +190,7 @@ func (o *observer) queryFinality(ctx context.Context, status sdk.SyncStatus) {
 	if err != nil {
 		return
 	}
-	o.record(recording.Event{Kind: recording.KindFinalized, StartMs: startMs,
+	o.recordEvent(recording.Event{Kind: recording.KindFinalized, StartMs: startMs,
 		Slot: header.Header.Position.GetSlot(), Root: header.Root, StateRoot: header.Header.StateRoot})
 	o.recorder.chain.handleFinalized(o, header.Header)
 	firstEpoch := o.lastStatus.FinalizedEpoch + 1
@@ -204,7 +204,8 @@ func (o *observer) queryFinality(ctx context.Context, status sdk.SyncStatus) {
 		} else if err != nil {
 			return
 		}
-		o.record(recording.Event{Kind: recording.KindCheckpoint, Epoch: epoch, Slot: checkpoint.Slot, Root: checkpoint.BlockRoot, StateRoot: checkpoint.StateRoot})
+		o.recordEvent(recording.Event{Kind: recording.KindCheckpoint, Epoch: epoch, Slot: checkpoint.Slot, Root: checkpoint.BlockRoot,
+			StateRoot: checkpoint.StateRoot})
 		// A node keeps the states of its two latest epoch checkpoints.
 		if o.recorder.comparesStates && epoch+1 >= status.FinalizedEpoch {
 			o.downloadState(ctx, checkpoint)
@@ -218,6 +219,6 @@ func (o *observer) downloadState(ctx context.Context, checkpoint sdk.Checkpoint)
 	o.recorder.downloads <- struct{}{}
 	defer func() { <-o.recorder.downloads }()
 	if state, _, err := o.client.GetBytes(ctx, statePathPrefix+string(sdk.AtRoot(checkpoint.StateRoot))); err == nil {
-		o.record(recording.Event{Kind: recording.KindStateDigest, Epoch: checkpoint.Epoch, StateRoot: checkpoint.StateRoot, Digest: sha256.Sum256(state)})
+		o.recordEvent(recording.Event{Kind: recording.KindStateDigest, Epoch: checkpoint.Epoch, StateRoot: checkpoint.StateRoot, Digest: sha256.Sum256(state)})
 	}
 }

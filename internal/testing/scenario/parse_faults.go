@@ -177,7 +177,8 @@ func (p *parser) checkFaultValues(f parsedFault, item *yaml.Node, rule actionRul
 	case f.Action == recording.ScheduleUpgrade && (f.Epoch < p.getEarliestUpgradeEpoch(f.Slot) || f.Epoch > maxSlotCount):
 		return newLineError(values["epoch"], "epoch=%d, expected %d to %d (GOV-UPGRADE-1)", f.Epoch, p.getEarliestUpgradeEpoch(f.Slot), maxSlotCount)
 	case f.Action == recording.LieToSigners && !p.Network.HasOwnNodesOnly():
-		return newLineError(item, "action=lie_to_signers with nodes=%d members=%d, expected every staked member to run every client, as with 12 nodes and 4 members: otherwise correct members' signers use these nodes",
+		return newLineError(item, "action=lie_to_signers with nodes=%d members=%d, expected every staked member to run every client, "+
+			"as with 12 nodes and 4 members: otherwise correct members' signers use these nodes",
 			p.Network.NodeCount, p.Network.MemberCount)
 	case f.Action == recording.ChangeSet && values["nodes"] == nil && values["count"] == nil:
 		return newLineError(item, "action=change_set changes nothing, expected nodes to remove or a count of groups to add")

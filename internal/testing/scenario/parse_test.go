@@ -43,8 +43,9 @@ func TestParseNamesLineAndCause(t *testing.T) {
 		"slots: 5\nexpect: {max_speed: 1}":      `line 2: expect has the unknown key "max_speed"`,
 		"slots: 5\nexpect: {to_slot: 6}":        "line 2: to_slot=6",
 
-		fileHeader + "- {slot: 1, action: melt}":                                               `line 4: action="melt"`,
-		fileHeader + "- {slot: 1, action: kill, nodes: 1}":                                     "line 4: action=kill has both or neither of duration_slots and duration_ms",
+		fileHeader + "- {slot: 1, action: melt}": `line 4: action="melt"`,
+		fileHeader + "- {slot: 1, action: kill, nodes: 1}": "line 4: " +
+			"action=kill has both or neither of duration_slots and duration_ms",
 		fileHeader + "- {slot: 1, action: diverge, nodes: 1}":                                  "line 4: action=diverge lacks the key duration_slots",
 		fileHeader + "- {slot: 1, action: pause, nodes: 1, duration_ms: 1, duration_slots: 1}": "line 4: action=pause has both or neither",
 		fileHeader + "- {slot: 1, action: pause, nodes: 1, duration_ms: -1}":                   "line 4: duration_ms=-1",
@@ -259,7 +260,8 @@ func TestMemberOverrideAppliesToLoadAndFaults(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add([]byte(fileHeader + "- {slot: 1, action: kill, nodes: \"30%,teal\", duration_slots: 2}\nload: {rate: 5, bursts: [{slot: 1, duration_slots: 1, factor: 2}]}\nexpect: {min_exits: 1}"))
+	f.Add([]byte(fileHeader + "- {slot: 1, action: kill, nodes: \"30%,teal\", duration_slots: 2}\n" +
+		"load: {rate: 5, bursts: [{slot: 1, duration_slots: 1, factor: 2}]}\nexpect: {min_exits: 1}"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		s, err := Parse(text, Overrides{})
 		if err != nil {

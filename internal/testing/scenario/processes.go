@@ -67,7 +67,7 @@ func (j *injector) recordStart(target devnet.Target) {
 	if state.outageIndex != 0 {
 		j.manifest.Faults[state.outageIndex].EndMs, state.outageIndex = time.Now().UnixMilli(), 0
 	}
-	j.record(recording.Event{Kind: recording.KindStart, Node: target.Index, Process: recording.Process(target.Process)})
+	j.recordEvent(recording.Event{Kind: recording.KindStart, Node: target.Index, Process: recording.Process(target.Process)})
 }
 
 func (j *injector) recordExit(target devnet.Target, state *os.ProcessState) {
@@ -78,8 +78,8 @@ func (s *processState) markStopped() {
 	s.isRunning, s.isPaused, s.isDiskFull, s.terminationDeadline = false, false, false, time.Time{}
 }
 
-// terminate sends SIGTERM and does not wait. handleExit sees the exit, and reconcile enforces terminationTimeout.
-func (j *injector) terminate(targets []devnet.Target) error {
+// terminateTargets sends SIGTERM and does not wait. handleExit sees the exit, and reconcileProcesses enforces terminationTimeout.
+func (j *injector) terminateTargets(targets []devnet.Target) error {
 	targets = j.filterTargets(targets, func(_ devnet.Target, state *processState) bool {
 		return state.isRunning && state.terminationDeadline.IsZero()
 	})
@@ -114,11 +114,11 @@ func (j *injector) handleTermination(exited exit) error {
 	state.markStopped()
 	state.outageIndex = len(j.manifest.Faults)
 	outage := Fault{Action: recording.Kill, Nodes: []int{exited.target.Index}, Process: recording.Process(exited.target.Process)}
-	j.manifest.Faults = append(j.manifest.Faults, outage.describe(exited.timeMs))
-	return j.reconcile()
+	j.manifest.Faults = append(j.manifest.Faults, outage.buildRecord(exited.timeMs))
+	return j.reconcileProcesses()
 }
 
-func (j *injector) kill(targets []devnet.Target) error {
+func (j *injector) killTargets(targets []devnet.Target) error {
 	targets = j.filterTargets(targets, func(_ devnet.Target, state *processState) bool { return state.isRunning })
 	if len(targets) == 0 {
 		return nil
@@ -139,11 +139,11 @@ func (j *injector) filterTargets(targets []devnet.Target, isSelected func(devnet
 	return slices.DeleteFunc(slices.Clone(targets), func(target devnet.Target) bool { return !isSelected(target, j.getState(target)) })
 }
 
-// reconcile makes every process match the active faults.
-func (j *injector) reconcile() error {
+// reconcileProcesses makes every process match the active faults.
+func (j *injector) reconcileProcesses() error {
 	targets := j.listTargets(nil, recording.ProcessBoth)
 	killed := j.filterTargets(targets, func(target devnet.Target, _ *processState) bool { return j.hasActiveFault(target, recording.Kill) })
-	if err := errors.Join(j.kill(killed), j.writeFaultFiles(), j.reconcileInterference(), j.addNodes(j.network.GetDirectory())); err != nil {
+	if err := errors.Join(j.killTargets(killed), j.writeFaultFiles(), j.reconcileInterference(), j.addNodes(j.network.GetDirectory())); err != nil {
 		return err
 	}
 	started := j.filterTargets(targets, func(target devnet.Target, state *processState) bool {
@@ -209,12 +209,12 @@ func (j *injector) getFaults(target devnet.Target) (faults devnet.Faults) {
 		if fault.Action == recording.Partition {
 			// Signers only dial nodes, so it is enough that each process blocks the nodes of the other side.
 			for _, node := range j.network.GetDirectory().Nodes {
-				if _, isListed := slices.BinarySearch(fault.Nodes, node.Index); isListed != fault.affects(target) {
+				if _, isListed := slices.BinarySearch(fault.Nodes, node.Index); isListed != fault.affectsTarget(target) {
 					faults.BlockedKeys = append(faults.BlockedKeys, node.PublicKey)
 				}
 			}
 		}
-		if !fault.affects(target) {
+		if !fault.affectsTarget(target) {
 			continue
 		}
 		switch fault.Action {
@@ -288,7 +288,7 @@ func (j *injector) handleExit(exited exit) error {
 		event.IsExpected, awaitedAction = false, recording.Kill
 		fmt.Fprintf(j.progress, "%s exited unexpectedly (%s): %s\n", target, exited.state, event.Message)
 	}
-	j.record(event)
+	j.recordEvent(event)
 	// A fault may have restarted the process since.
 	if current, err := j.network.GetPID(target); err != nil || current != 0 {
 		return err
@@ -299,12 +299,12 @@ func (j *injector) handleExit(exited exit) error {
 	}
 	if isRepaired {
 		repair := Fault{Action: recording.Wipe, Nodes: []int{target.Index}, Process: event.Process}
-		record := repair.describe(time.Now().UnixMilli())
+		record := repair.buildRecord(time.Now().UnixMilli())
 		record.EndMs = record.StartMs
 		j.manifest.Faults = append(j.manifest.Faults, record)
 		if err := j.replaceData(repair); err != nil {
 			return err
 		}
 	}
-	return j.reconcile()
+	return j.reconcileProcesses()
 }

@@ -62,11 +62,11 @@ func newRecorder(ctx context.Context, s *Scenario, directory *devnetdir.Director
 	}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	r.chain = newChainCollector(r, directory.GenesisRoot)
-	r.goroutines.Go(func() { r.chain.run(r.ctx) })
+	r.goroutines.Go(func() { r.chain.runCollection(r.ctx) })
 	return r, nil
 }
 
-func (r *recorder) record(event recording.Event) {
+func (r *recorder) recordEvent(event recording.Event) {
 	if event.TimeMs == 0 {
 		event.TimeMs = time.Now().UnixMilli()
 	}
@@ -102,7 +102,7 @@ func (r *recorder) addNodes(directory *devnetdir.Directory) error {
 		r.mutex.Lock()
 		r.observers = append(r.observers, o)
 		r.mutex.Unlock()
-		o.start(r.ctx, &r.goroutines)
+		o.startObservation(r.ctx, &r.goroutines)
 	}
 	return nil
 }
@@ -132,7 +132,7 @@ type networkSummary struct {
 	headSlot, finalizedSlot uint64
 }
 
-func (r *recorder) summarize() (summary networkSummary) {
+func (r *recorder) summarizeNetwork() (summary networkSummary) {
 	for _, o := range r.getObservers() {
 		summary.nodeCount++
 		if probe := o.lastProbe.Load(); probe != nil {
@@ -145,8 +145,8 @@ func (r *recorder) summarize() (summary networkSummary) {
 	return summary
 }
 
-// stop ends the periodic observation.
-func (r *recorder) stop() {
+// stopObservation ends the periodic observation.
+func (r *recorder) stopObservation() {
 	r.cancel()
 	r.goroutines.Wait()
 }
@@ -154,13 +154,13 @@ func (r *recorder) stop() {
 // recordEnd stops the recorder and downloads the last finalized state. It then observes every node
 // once more, so that the stored chain covers that state and everything that a node has claimed.
 func (r *recorder) recordEnd(ctx context.Context) error {
-	r.stop()
+	r.stopObservation()
 	stateErr := r.downloadFinalState(ctx)
 	var goroutines sync.WaitGroup
 	for _, o := range r.getObservers() {
 		goroutines.Go(func() {
-			probe, status := o.probe(ctx)
-			o.record(probe)
+			probe, status := o.probeNode(ctx)
+			o.recordEvent(probe)
 			o.lastProbe.Store(&probe)
 			if probe.State != recording.StateUnreachable {
 				o.queryFinality(ctx, status)
@@ -171,12 +171,12 @@ func (r *recorder) recordEnd(ctx context.Context) error {
 	}
 	r.manifest.EndMs = time.Now().UnixMilli()
 	goroutines.Wait()
-	return errors.Join(stateErr, r.chain.collect(ctx))
+	return errors.Join(stateErr, r.chain.collectBlocks(ctx))
 }
 
 func (r *recorder) downloadFinalState(ctx context.Context) error {
 	err := errors.New("no node serves the last finalized state")
-	finalizedSlot := r.summarize().finalizedSlot
+	finalizedSlot := r.summarizeNetwork().finalizedSlot
 	for _, o := range r.getObservers() {
 		if probe := o.lastProbe.Load(); probe != nil && probe.State != recording.StateUnreachable && probe.FinalizedSlot == finalizedSlot {
 			state, _, downloadErr := o.client.GetBytes(ctx, statePathPrefix+string(sdk.Finalized))
@@ -189,9 +189,9 @@ func (r *recorder) downloadFinalState(ctx context.Context) error {
 	return err
 }
 
-// close writes the manifest. runErr is the outcome of the run so far, and is part of the result.
-func (r *recorder) close(runErr error) error {
-	r.stop()
+// closeHistory writes the manifest. runErr is the outcome of the run so far, and is part of the result.
+func (r *recorder) closeHistory(runErr error) error {
+	r.stopObservation()
 	for _, o := range r.getObservers() {
 		o.client.Close()
 	}

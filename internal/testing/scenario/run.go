@@ -69,7 +69,7 @@ func Run(ctx context.Context, s *Scenario, options Options) (*checker.Result, er
 	injector.manifest.RowCount, injector.manifest.ClockToleranceMs = rowCount, localClockToleranceMs
 	injector.manifest.CoreCount = runtime.NumCPU()
 	err = runNetwork(ctx, injector, source)
-	err = injector.close(errors.Join(err, injector.stopNetwork()))
+	err = injector.closeHistory(errors.Join(err, injector.stopNetwork()))
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("interrupted: every process was stopped, and the history in %s is incomplete", options.OutputDirectory)
 	} else if err != nil && len(injector.manifest.Nodes) == 0 {
@@ -105,7 +105,7 @@ func runNetwork(ctx context.Context, injector *injector, source traffic.Source) 
 	loadOptions.IsNodeFaulty = func(node int) bool { return injector.proxies[node] != nil }
 	fmt.Fprintf(injector.progress, "every process has started; slot 1 starts in %s\n", time.Until(injector.getSlotStart(1)).Round(time.Second))
 	d := &driver{recorder: injector.recorder, scenario: injector.scenario, faults: injector, progress: injector.progress}
-	if err := d.run(ctx, source, loadOptions); err != nil {
+	if err := d.runScenario(ctx, source, loadOptions); err != nil {
 		return err
 	}
 	return injector.getOperationError()

@@ -90,8 +90,8 @@ func (s *Scenario) openSource() (source traffic.Source, rowCount int, err error)
 	return source, rowCount, nil
 }
 
-// describe returns the history's record of the fault.
-func (f Fault) describe(startMs int64) recording.Fault {
+// buildRecord returns the history's record of the fault.
+func (f Fault) buildRecord(startMs int64) recording.Fault {
 	record := recording.Fault{Action: f.Action, Nodes: f.Nodes, Process: f.Process, OffsetMs: f.OffsetMs, StartMs: startMs}
 	if f.Port == PortPeer || f.Port == PortBoth {
 		record.PeerDelayMs = f.DelayMs

@@ -42,7 +42,8 @@ func parseSelector(text string, network devnet.Options, nodeCount int) ([]int, e
 			var ok bool
 			first, end, ok = parseRange(term, network.NodeCount)
 			if !ok || end > nodeCount {
-				return nil, fmt.Errorf("term=%q, expected all, a client (%s), an index or range in 0-%d, a share such as 30%% or 30%%-60%%, or members: and an index, range or share",
+				return nil, fmt.Errorf("term=%q, expected all, a client (%s), an index or range in 0-%d, a share such as 30%% or 30%%-60%%, or members: and an index, "+
+					"range or share",
 					term, strings.Join(network.Clients, ", "), nodeCount-1)
 			}
 		}

@@ -47,7 +47,7 @@ func (r *recorder) startSampling(directory *devnetdir.Directory) error {
 			maps.DeleteFunc(events, func(node int, _ recording.Event) bool { return node >= observedCount })
 			for node, event := range events {
 				event.Kind, event.Node, event.Slot = recording.KindUsage, node, slot
-				r.record(event)
+				r.recordEvent(event)
 			}
 			clear(events)
 		}

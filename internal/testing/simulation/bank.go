@@ -32,10 +32,10 @@ func (b *bank) submitTransfers() {
 	b.acknowledgedCount = max(b.acknowledgedCount, b.getFinalizedNonce())
 	for nonce := b.acknowledgedCount; nonce < len(b.transfers) && nonce == b.acknowledgedCount; nonce++ {
 		recordAcknowledgement := func() {
-			w.trace("%s acknowledges nonce=%d", n.name, nonce)
+			w.writeTrace("%s acknowledges nonce=%d", n.name, nonce)
 			b.acknowledgedCount = max(b.acknowledgedCount, nonce+1)
 		}
-		n.call(func() {
+		n.callAdapter(func() {
 			n.adapter.SubmitTransfer(ssz.MarshalUnchecked(&b.transfers[nonce]), func() { n.host.queueOutput(recordAcknowledgement) })
 		})
 		if b.acknowledgedCount > nonce {

@@ -15,8 +15,8 @@ func (n *nodeProcess) checkCertified(report *direct.Certified) {
 	certified := h.blocks[report.BlockRoot]
 	if certified == nil || certified.header.Position != report.Position || !certified.hasFinalizeRound() ||
 		!h.voters[certified.GetVoteData()].AreQuorum(certified.State.Core.Sets) {
-		n.world.fail("SERVE-9", "%s reported block %s as certified in slot=%d, expected a block of version 2 or later with the votes of a quorum",
-			n.name, h.describe(report.BlockRoot), report.Position.GetSlot())
+		n.world.reportViolation("SERVE-9", "%s reported block %s as certified in slot=%d, expected a block of version 2 or later with the votes of a quorum",
+			n.name, h.describeBlock(report.BlockRoot), report.Position.GetSlot())
 		return
 	}
 	n.hasReportedCertified = true
@@ -39,8 +39,9 @@ func (l *signerLink) checkRecoveredCertificate(message direct.Message) {
 		l.certifiedPosition = types.MaxPosition(l.certifiedPosition, message.Position)
 	case *direct.NodeStatus:
 		if message.State == direct.StateReady && n.mustKeep(n.certifiedAtStart) && l.certifiedPosition.IsBefore(n.certifiedAtStart.header.Position) {
-			n.world.fail("NODE-STORE-2", "%s told %s that it is ready after Certified for slot=%d, expected at least %s, which it reported before its crash (SERVE-9)",
-				n.name, l.signer.name, l.certifiedPosition.GetSlot(), n.world.history.describe(n.certifiedAtStart.root))
+			n.world.reportViolation("NODE-STORE-2", "%s told %s that it is ready after Certified for slot=%d, expected at least %s, "+
+				"which it reported before its crash (SERVE-9)",
+				n.name, l.signer.name, l.certifiedPosition.GetSlot(), n.world.history.describeBlock(n.certifiedAtStart.root))
 		}
 	}
 }
@@ -56,6 +57,7 @@ func (n *nodeProcess) checkLooseCertificate(s *session, status *types.Status) {
 	}
 	s.bareStatusCount++
 	if s.bareStatusCount > maxBareStatusCount {
-		n.world.fail("NET-STATUS-3", "%s sent %d statuses without its loose certificate for %s", n.name, s.bareStatusCount, n.world.history.describe(certified.root))
+		n.world.reportViolation("NET-STATUS-3", "%s sent %d statuses without its loose certificate for %s",
+			n.name, s.bareStatusCount, n.world.history.describeBlock(certified.root))
 	}
 }

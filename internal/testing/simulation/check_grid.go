@@ -19,7 +19,7 @@ func (n *nodeProcess) checkLinkFrame(frame Frame) {
 	}
 	err := h.checkLinkFrame(frame)
 	if err != nil {
-		n.world.fail("GRID-VERIFY-1", "%s sent an invalid link frame of kind=%d: %v", n.name, frame.Kind, err)
+		n.world.reportViolation("GRID-VERIFY-1", "%s sent an invalid link frame of kind=%d: %v", n.name, frame.Kind, err)
 	}
 	h.isValidFrame[key] = err == nil
 }
@@ -106,7 +106,7 @@ func (h *history) checkAggregate(committee []types.SetEntry, vote types.Vote, ag
 		}
 		signatures = append(signatures, released.Signature)
 	}
-	if must(bls.AggregateSignatures(signatures)) != aggregate.Signature {
+	if requireValue(bls.AggregateSignatures(signatures)) != aggregate.Signature {
 		return fmt.Errorf("the signature for block slot=%d and commit=%t is not the sum of its bits' votes", vote.Data.GetBlockPosition().GetSlot(), vote.Commit)
 	}
 	return nil

@@ -35,7 +35,7 @@ func (w *world) checkRecovery() {
 	for _, node := range w.nodes {
 		if view := node.current.view; view.State != Ready || node.image.finalized.header.Position.GetSlot() <= endSlot {
 			problems = append(problems, fmt.Sprintf("%s has state=%d head=%s finalized=%s",
-				node.name, view.State, w.history.describe(view.HeadRoot), w.history.describe(view.FinalizedRoot)))
+				node.name, view.State, w.history.describeBlock(view.HeadRoot), w.history.describeBlock(view.FinalizedRoot)))
 		}
 	}
 	for groupID, group := range w.history.groups {
@@ -58,7 +58,7 @@ func (w *world) checkRecovery() {
 	}
 	w.isFinished = len(problems) == 0
 	if !w.isFinished && (elapsedSlots >= recoveryTimeoutSlots || !hasResumed && elapsedSlots >= finalityTimeoutSlots) {
-		w.fail(check, "%d slots after the last fault: %s", elapsedSlots, strings.Join(problems, "; "))
+		w.reportViolation(check, "%d slots after the last fault: %s", elapsedSlots, strings.Join(problems, "; "))
 	}
 }
 
@@ -80,7 +80,8 @@ func (w *world) expectFinalityInEachSlot(period interval, nodes []*nodeMachine) 
 			}
 			hasSigner := w.chain.GetProposer(&finalized.State.Core, slot) < groupCount
 			if hasSigner && finalized.State.Core.GetVersion(slot) >= types.Version2 && finalized.header.Position.GetSlot() < slot {
-				w.fail("LATENCY", "%s has finalized=%s at the end of slot=%d, expected that slot's block", node.name, w.history.describe(finalized.root), slot)
+				w.reportViolation("LATENCY", "%s has finalized=%s at the end of slot=%d, expected that slot's block",
+					node.name, w.history.describeBlock(finalized.root), slot)
 			}
 		}
 	})
@@ -92,7 +93,7 @@ func (w *world) expectFailover(period interval, healthyNodes []*nodeMachine) {
 	w.checkAtSlotEnds(period, func(slot uint64) {
 		for groupID := range uint64(groupCount) {
 			if _, hasVoted := w.history.signedVotes[groupPosition{groupID, w.history.finalized.State.Core.GetInitialPosition(slot)}]; !hasVoted {
-				w.fail("SIGNER-NODES-1", "signer%d has no vote for slot=%d, although the nodes of two clients were healthy", groupID, slot)
+				w.reportViolation("SIGNER-NODES-1", "signer%d has no vote for slot=%d, although the nodes of two clients were healthy", groupID, slot)
 			}
 		}
 	})
@@ -117,7 +118,7 @@ func (w *world) expectBoundedMemory(stall interval) {
 			}
 			early, late := samples[:len(samples)/2], samples[len(samples)-len(samples)/16-1:]
 			if limit := slices.Max(early) + (slices.Max(early)-slices.Min(early))/2 + memorySlackBytes; slices.Min(late) > limit {
-				w.fail("NODE-MEMORY-1", "%s uses at least %d bytes at the end of a stall of %d slots, expected at most %d (%d to %d in its first half)",
+				w.reportViolation("NODE-MEMORY-1", "%s uses at least %d bytes at the end of a stall of %d slots, expected at most %d (%d to %d in its first half)",
 					node.name, slices.Min(late), len(samples), limit, slices.Min(early), slices.Max(early))
 			}
 		})

@@ -102,7 +102,7 @@ func (n *nodeProcess) checkSyncState() {
 		n.beginSyncPeriod()
 	}
 	if len(n.view.Topics) > 0 {
-		n.world.fail("SYNC-STATE-1", "%s is syncing with topics=%v, expected no subscription", n.name, n.view.Topics)
+		n.world.reportViolation("SYNC-STATE-1", "%s is syncing with topics=%v, expected no subscription", n.name, n.view.Topics)
 	}
 }
 
@@ -114,16 +114,16 @@ func (n *nodeProcess) checkSyncExit(action string) {
 	isCertified := isNearClock && int64(head.JustifiedPosition.GetSlot()) >= n.getClockSlot()-4
 	switch {
 	case len(completedMembers) == 0:
-		w.fail("P4", "%s %s with head_slot=%d horizon=%d, before it caught up with any peer's status (SYNC-READY-2)",
+		w.reportViolation("P4", "%s %s with head_slot=%d horizon=%d, before it caught up with any peer's status (SYNC-READY-2)",
 			n.name, action, head.Position.GetSlot(), n.view.FinalizedHorizon)
 	case !isNearClock && !image.mayHaveSynced:
-		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d, on a disk that was never synced (SYNC-READY-2)",
+		w.reportViolation("P4", "%s %s with head_slot=%d at clock_slot=%d, on a disk that was never synced (SYNC-READY-2)",
 			n.name, action, head.Position.GetSlot(), n.getClockSlot())
 	case !isCertified && !exceedsThirdOfStake(&w.history.blocks[n.view.HeadRoot].State.Core, vouchingMembers):
-		w.fail("P4", "%s %s with justified_slot=%d at clock_slot=%d with vouching members %v, expected more than a third of the stake (SYNC-READY-2)",
+		w.reportViolation("P4", "%s %s with justified_slot=%d at clock_slot=%d with vouching members %v, expected more than a third of the stake (SYNC-READY-2)",
 			n.name, action, head.JustifiedPosition.GetSlot(), n.getClockSlot(), vouchingMembers)
 	case !isCertified && w.nowMs < n.syncStartMs+slotMs:
-		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d after %d ms of syncing, expected at least a slot (SYNC-READY-2)",
+		w.reportViolation("P4", "%s %s with head_slot=%d at clock_slot=%d after %d ms of syncing, expected at least a slot (SYNC-READY-2)",
 			n.name, action, head.Position.GetSlot(), n.getClockSlot(), w.nowMs-n.syncStartMs)
 	}
 	image.mayHaveSynced, n.isResyncDue = true, false
@@ -182,10 +182,10 @@ func (n *nodeProcess) checkReturnToSyncing() {
 	// A node whose head is recent may have left and re-entered the ready state within one call.
 	n.isResyncDue = n.isResyncDue && !n.isNearClock()
 	if n.isResyncDue && n.world.nowMs > n.syncStartMs+slotMs {
-		n.world.fail("SYNC-RETURN-1", "%s is still ready with an old head a slot after a pause or clock step of at least %d slots", n.name, resyncSlots)
+		n.world.reportViolation("SYNC-RETURN-1", "%s is still ready with an old head a slot after a pause or clock step of at least %d slots", n.name, resyncSlots)
 	}
 	if silenceMs := n.world.nowMs - max(n.lastStatusMs, n.syncStartMs); silenceMs > (liveSlots+1)*slotMs+tickMs && !n.isResyncDue {
-		n.world.fail("SYNC-RETURN-1", "%s is ready %d ms after its last status from a peer, expected syncing after %d slots", n.name, silenceMs, liveSlots)
+		n.world.reportViolation("SYNC-RETURN-1", "%s is ready %d ms after its last status from a peer, expected syncing after %d slots", n.name, silenceMs, liveSlots)
 	}
 }
 
@@ -194,7 +194,7 @@ func (n *nodeProcess) checkService(action string) {
 	if n.isResyncDue {
 		n.checkSyncExit(action + " after a pause or clock step")
 	} else if !n.wasReady && n.view.State != Ready {
-		n.world.fail("P4", "%s %s while syncing (SYNC-STATE-1)", n.name, action)
+		n.world.reportViolation("P4", "%s %s while syncing (SYNC-STATE-1)", n.name, action)
 	}
 }
 
@@ -213,7 +213,7 @@ func (n *nodeProcess) checkSignerMessage(message direct.Message) {
 		}
 	case *direct.ConfirmResponse:
 		if message.Verdict == direct.VerdictMismatch {
-			n.world.fail("P2", "%s reports a mismatch for block %s, which another instance built (SERVE-5)", n.name, message.BlockRoot)
+			n.world.reportViolation("P2", "%s reports a mismatch for block %s, which another instance built (SERVE-5)", n.name, message.BlockRoot)
 		}
 	case *direct.Certified:
 		n.checkCertified(message)
@@ -221,7 +221,7 @@ func (n *nodeProcess) checkSignerMessage(message direct.Message) {
 		n.checkService("sent an offer")
 		offered, image := h.blocks[message.Header.Root()], &n.owner.image
 		if offered == nil || offered.GetVoteData() != message.Data || offered.State.Core.RecentRoots != message.RecentRoots {
-			n.world.fail("P2", "%s offered %+v, expected the reference's vote data and recent_roots of a signed block", n.name, message.Data)
+			n.world.reportViolation("P2", "%s offered %+v, expected the reference's vote data and recent_roots of a signed block", n.name, message.Data)
 		} else if image.bestOffer == nil || offered.header.Outranks(image.bestOffer.header) {
 			image.bestOffer = offered
 		}

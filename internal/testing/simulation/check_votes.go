@@ -33,20 +33,20 @@ func (s signersByData) addVote(signed *types.SignedVote) {
 // recordVote checks P3, and P1 for every finality proof that could be assembled from the released votes.
 func (w *world) recordVote(signed *types.SignedVote) {
 	h, data, group := &w.history, signed.Vote.Data, &w.history.groups[signed.GroupID]
-	w.trace("signer%d votes for %s: is_finalize=%t source_slot=%d commit=%t",
-		signed.GroupID, h.describe(data.BlockRoot), data.IsFinalize(), data.Source.Position.GetSlot(), signed.Vote.Commit)
+	w.writeTrace("signer%d votes for %s: is_finalize=%t source_slot=%d commit=%t",
+		signed.GroupID, h.describeBlock(data.BlockRoot), data.IsFinalize(), data.Source.Position.GetSlot(), signed.Vote.Commit)
 	key := groupPosition{signed.GroupID, data.Position}
 	if earlier, exists := h.signedVotes[key]; exists && earlier.Vote != signed.Vote {
-		w.fail("P3", "group=%d signed two votes for position=%d: %+v and %+v", key.groupID, key.position, earlier.Vote, signed.Vote)
+		w.reportViolation("P3", "group=%d signed two votes for position=%d: %+v and %+v", key.groupID, key.position, earlier.Vote, signed.Vote)
 	}
 	// The source of a finalize vote is its own block, so this also checks the early lock.
 	if data.Source.Position.IsBefore(group.lock) && !group.hasLostRecord {
-		w.fail("P3", "group=%d voted with source.slot=%d, expected at least its lock_slot=%d", key.groupID, data.Source.Position, group.lock)
+		w.reportViolation("P3", "group=%d voted with source.slot=%d, expected at least its lock_slot=%d", key.groupID, data.Source.Position, group.lock)
 	}
 	h.signedVotes[key], group.lock = *signed, data.Source.Position
 	target := h.blocks[data.BlockRoot]
 	if target == nil || data != target.GetVoteData() && signed.Vote != types.NewFinalizeVote(target.header).Encode() {
-		w.fail("P2", "group=%d voted for %+v, expected the reference's vote data of a signed block", key.groupID, data)
+		w.reportViolation("P2", "group=%d voted for %+v, expected the reference's vote data of a signed block", key.groupID, data)
 		return
 	}
 	if data.IsFinalize() {
@@ -70,7 +70,8 @@ func (w *world) recordVote(signed *types.SignedVote) {
 // checkOneChain checks P3 for two blocks that a group signed, or voted for, in a row. earlier may be nil.
 func (w *world) checkOneChain(groupID uint64, earlier, later *block) {
 	if earlier != nil && earlier.header.Position.GetSlot() == later.header.Position.GetSlot() && !later.descendsFrom(earlier) {
-		w.fail("P3", "group=%d signed for %s and then %s, expected one chain in a slot", groupID, w.history.describe(earlier.root), w.history.describe(later.root))
+		w.reportViolation("P3", "group=%d signed for %s and then %s, expected one chain in a slot",
+			groupID, w.history.describeBlock(earlier.root), w.history.describeBlock(later.root))
 	}
 }
 
@@ -78,8 +79,8 @@ func (w *world) checkFinalizeVote(groupID uint64, target *block) {
 	voted := w.history.groups[groupID].voted
 	index := slices.Index(voted, target)
 	if index < 0 || slices.ContainsFunc(voted[index:], func(later *block) bool { return !later.descendsFrom(target) }) {
-		w.fail("SIGNER-FINALIZE-1", "group=%d signed a finalize vote for %s, expected a block that it voted for and that its later votes descend from",
-			groupID, w.history.describe(target.root))
+		w.reportViolation("SIGNER-FINALIZE-1", "group=%d signed a finalize vote for %s, expected a block that it voted for and that its later votes descend from",
+			groupID, w.history.describeBlock(target.root))
 	}
 }
 
@@ -89,6 +90,6 @@ func (w *world) recordProof(proof types.FinalityProof) {
 	if source := h.blocks[proof.Data.Source.Root]; source.descendsFrom(h.proven) {
 		h.proven = source
 	} else if !h.proven.descendsFrom(source) {
-		w.fail("P1", "quorums committed to the conflicting blocks %s and %s", h.describe(source.root), h.describe(h.proven.root))
+		w.reportViolation("P1", "quorums committed to the conflicting blocks %s and %s", h.describeBlock(source.root), h.describeBlock(h.proven.root))
 	}
 }

@@ -30,15 +30,15 @@ type plan struct {
 // program is a node or a signer, as a fault sees it.
 type program interface {
 	getMachine() *machine
-	start()
-	crash()
-	pause()
-	resume()
+	startProcess()
+	crashProcess()
+	pauseProcess()
+	resumeProcess()
 }
 
 func (m *machine) getMachine() *machine { return m }
 
-func (w *world) scheduleAt(timeMs int64, action func()) { w.schedule(timeMs-w.nowMs, action) }
+func (w *world) scheduleAt(timeMs int64, action func()) { w.scheduleAction(timeMs-w.nowMs, action) }
 
 // addFault plans a fault, unless it would overlap one that shares a resource, which is given by its end time.
 func (w *world) addFault(period interval, description string, apply, revert func(), busyUntilMs ...*int64) {
@@ -52,8 +52,8 @@ func (w *world) addFault(period interval, description string, apply, revert func
 	}
 	w.plan.startMs, w.plan.endMs = min(w.plan.startMs, period.startMs), max(w.plan.endMs, period.endMs)
 	w.plan.descriptions = append(w.plan.descriptions, fmt.Sprintf("%s to %s: %s", w.formatTime(period.startMs), w.formatTime(period.endMs), description))
-	w.scheduleAt(period.startMs, func() { w.trace("fault starts: %s", description); apply() })
-	w.scheduleAt(period.endMs, func() { w.trace("fault ends: %s", description); revert() })
+	w.scheduleAt(period.startMs, func() { w.writeTrace("fault starts: %s", description); apply() })
+	w.scheduleAt(period.endMs, func() { w.writeTrace("fault ends: %s", description); revert() })
 }
 
 func (w *world) addProgramFault(period interval, target program, description string, apply, revert func()) {
@@ -62,15 +62,15 @@ func (w *world) addProgramFault(period interval, target program, description str
 }
 
 func (w *world) addCrash(period interval, target program) {
-	w.addProgramFault(period, target, "is down", target.crash, target.start)
+	w.addProgramFault(period, target, "is down", target.crashProcess, target.startProcess)
 }
 
 func (w *world) addPause(period interval, target program) {
-	w.addProgramFault(period, target, "is paused", target.pause, func() {
+	w.addProgramFault(period, target, "is paused", target.pauseProcess, func() {
 		if node, isNode := target.(*nodeMachine); isNode {
 			node.current.expectResync(period.startMs, period.endMs-period.startMs)
 		}
-		target.resume()
+		target.resumeProcess()
 	})
 }
 
@@ -87,8 +87,8 @@ func (w *world) addClockStep(period interval, target program, stepMs int64) {
 // addCrashAt kills a signer at point, or else at the end of the period.
 func (w *world) addCrashAt(period interval, signer *signerMachine, point crashPoint) {
 	w.addProgramFault(period, signer, "crashes after "+string(point), func() { signer.crashPoint = point }, func() {
-		signer.crash()
-		signer.start()
+		signer.crashProcess()
+		signer.startProcess()
 	})
 }
 
@@ -102,14 +102,14 @@ func (w *world) addDiskLoss(period interval, backupMs int64) {
 		description = "is down and gets its disk of " + w.formatTime(backupMs)
 		w.scheduleAt(backupMs, func() { image, record = node.takeSnapshot(), signer.record })
 	}
-	w.addProgramFault(period, node, description, node.crash, func() {
+	w.addProgramFault(period, node, description, node.crashProcess, func() {
 		node.image, w.banks[node.index].acknowledgedCount = image, 0
-		node.start()
+		node.startProcess()
 	})
 	if w.drawPercent(60) {
-		w.addProgramFault(period, signer, description, signer.crash, func() {
+		w.addProgramFault(period, signer, description, signer.crashProcess, func() {
 			signer.record, w.history.groups[signer.index].hasLostRecord = record, true
-			signer.start()
+			signer.startProcess()
 		})
 	}
 }
@@ -118,7 +118,7 @@ func (w *world) addDiskLoss(period interval, backupMs int64) {
 func (w *world) addJoiner(joinMs int64) {
 	w.plan.hasJoiner = true
 	joiner, startMs := w.nodes[len(w.nodes)-1], min(w.plan.startMs, joinMs)
-	w.addProgramFault(interval{w.nowMs, joinMs}, joiner, "has not joined", func() {}, joiner.start)
+	w.addProgramFault(interval{w.nowMs, joinMs}, joiner, "has not joined", func() {}, joiner.startProcess)
 	w.plan.startMs = startMs
 }
 

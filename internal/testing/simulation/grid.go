@@ -39,7 +39,7 @@ type gridPeer struct {
 func (n *nodeProcess) dialLinks() {
 	for _, other := range n.world.nodes {
 		if other != n.owner {
-			n.schedule(n.world.drawDelayMs(), func() { openGridLink(n, other.current) })
+			n.scheduleAction(n.world.drawDelayMs(), func() { openGridLink(n, other.current) })
 		}
 	}
 }
@@ -48,7 +48,7 @@ func (n *nodeProcess) dialLinks() {
 func (n *nodeProcess) closeLinks() {
 	for _, peer := range n.grid {
 		if peer.link != nil {
-			peer.link.close()
+			peer.link.closeLink()
 		}
 	}
 }
@@ -62,19 +62,19 @@ func openGridLink(first, second *nodeProcess) {
 	if !first.mayLink(second) || !second.mayLink(first) {
 		return
 	}
-	first.world.trace("%s links to %s", first.name, second.name)
+	first.world.writeTrace("%s links to %s", first.name, second.name)
 	l := first.world.openLink([2]*process{first.process, second.process},
 		[2]func(){func() { first.endLink(second.index) }, func() { second.endLink(first.index) }})
 	first.grid[second.index].link, second.grid[first.index].link = &gridLink{l, second}, &gridLink{l, first}
-	first.call(func() { first.adapter.HandleLinkOpened(second.index) })
-	second.call(func() { second.adapter.HandleLinkOpened(first.index) })
+	first.callAdapter(func() { first.adapter.HandleLinkOpened(second.index) })
+	second.callAdapter(func() { second.adapter.HandleLinkOpened(first.index) })
 }
 
 // closeStaleLink closes a half-open link with an earlier process of the other node.
 func (n *nodeProcess) closeStaleLink(other *nodeProcess) {
 	existing := n.grid[other.index].link
 	if existing != nil && existing.remote != other && n.side == other.side {
-		existing.close()
+		existing.closeLink()
 	}
 }
 
@@ -84,19 +84,19 @@ func (n *nodeProcess) mayLink(other *nodeProcess) bool {
 }
 
 func (n *nodeProcess) endLink(peer int) {
-	n.world.trace("%s loses its link to node%d", n.name, peer)
+	n.world.writeTrace("%s loses its link to node%d", n.name, peer)
 	n.grid[peer].link = nil
-	n.call(func() { n.adapter.HandleLinkClosed(peer) })
+	n.callAdapter(func() { n.adapter.HandleLinkClosed(peer) })
 }
 
 func (n *nodeProcess) banLink(peer int, cause error) {
 	banned := &n.grid[peer]
 	if !banned.hasForged {
-		n.world.fail("GRID-BAN-1", "%s banned its link to node%d, whose frames were intact: %v", n.name, peer, cause)
+		n.world.reportViolation("GRID-BAN-1", "%s banned its link to node%d, whose frames were intact: %v", n.name, peer, cause)
 	}
 	banned.bannedUntilMs = n.world.nowMs + linkBanSlots*slotMs
 	if banned.link != nil {
-		banned.link.close()
+		banned.link.closeLink()
 	}
 }
 
@@ -122,8 +122,8 @@ func (n *nodeProcess) sendLinkFrame(peer int, frame Frame) {
 		}
 	}
 	l.sendOrdered(l.remote.process, func() {
-		w.trace("%s receives link frame kind=%d from %s", l.remote.name, frame.Kind, n.name)
-		l.remote.call(func() { l.remote.adapter.HandleLinkFrame(n.index, frame) })
+		w.writeTrace("%s receives link frame kind=%d from %s", l.remote.name, frame.Kind, n.name)
+		l.remote.callAdapter(func() { l.remote.adapter.HandleLinkFrame(n.index, frame) })
 	})
 }
 
@@ -131,8 +131,8 @@ func (n *nodeProcess) sendLinkFrame(peer int, frame Frame) {
 func forgeFrame(frame Frame) Frame {
 	doubleSignatures := func(votes *types.PointCertificate) {
 		for _, point := range []*bls.Point{&votes.Commit.Signature, &votes.Plain.Signature} {
-			signature := must(point.Compress())
-			*point = must(must(bls.AggregateSignatures([]bls.Signature{signature, signature})).Decompress())
+			signature := requireValue(point.Compress())
+			*point = requireValue(requireValue(bls.AggregateSignatures([]bls.Signature{signature, signature})).Decompress())
 		}
 	}
 	if isSum(frame) {
@@ -145,8 +145,8 @@ func forgeFrame(frame Frame) Frame {
 	return Frame{kindCertificate, ssz.MarshalUnchecked(certificate)}
 }
 
-// must panics on an error, which Run reports as a violation.
-func must[T any](value T, err error) T {
+// requireValue panics on an error, which Run reports as a violation.
+func requireValue[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
 	}
@@ -155,7 +155,7 @@ func must[T any](value T, err error) T {
 
 func mustDecode[T any](data []byte) *T {
 	value := new(T)
-	return must(value, ssz.Unmarshal(data, value))
+	return requireValue(value, ssz.Unmarshal(data, value))
 }
 
 func isSum(frame Frame) bool { return frame.Kind == kindSum || frame.Kind == kindUnverifiedSum }

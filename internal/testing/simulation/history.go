@@ -62,7 +62,7 @@ func newHistory(origin consensus.Snapshot) history {
 	}
 }
 
-func (h *history) describe(root types.Root) string {
+func (h *history) describeBlock(root types.Root) string {
 	if b := h.blocks[root]; b != nil {
 		return fmt.Sprintf("%s@%s", formatRoot(root), formatPosition(b.header.Position))
 	}
@@ -80,21 +80,21 @@ func formatPosition(position types.Position) string {
 // recordBlock checks P3, and P2 by executing the block with the reference.
 func (w *world) recordBlock(signed *types.SignedBlockHeader) {
 	h, header, root := &w.history, signed.Header, signed.Header.Root()
-	w.trace("signer%d signs block %s@%s on %s", header.Proposer, formatRoot(root), formatPosition(header.Position), h.describe(header.ParentRoot))
+	w.writeTrace("signer%d signs block %s@%s on %s", header.Proposer, formatRoot(root), formatPosition(header.Position), h.describeBlock(header.ParentRoot))
 	key := groupPosition{header.Proposer, header.Position}
 	if earlier, exists := h.signedBlocks[key]; exists && earlier != root {
-		w.fail("P3", "group=%d signed blocks %s and %s for position=%d", key.groupID, earlier, root, key.position)
+		w.reportViolation("P3", "group=%d signed blocks %s and %s for position=%d", key.groupID, earlier, root, key.position)
 		return
 	}
 	h.signedBlocks[key] = root
 	parent := h.blocks[header.ParentRoot]
 	if parent == nil {
-		w.fail("FC-BUILD-1", "the block of slot=%d has parent_root=%s, expected a signed block", header.Position.GetSlot(), header.ParentRoot)
+		w.reportViolation("FC-BUILD-1", "the block of slot=%d has parent_root=%s, expected a signed block", header.Position.GetSlot(), header.ParentRoot)
 		return
 	}
 	snapshot, err := transition.ApplyBlock(w.chain.Chain, parent.Snapshot, &types.SignedBlock{Header: header, Signature: signed.Signature, Body: h.bodies[root]})
 	if err != nil {
-		w.fail("P2", "the reference rejects block %s of slot=%d: %v", root, header.Position.GetSlot(), err)
+		w.reportViolation("P2", "the reference rejects block %s of slot=%d: %v", root, header.Position.GetSlot(), err)
 	} else if h.blocks[root] == nil {
 		h.blocks[root] = &block{Snapshot: snapshot, header: header, root: root, parent: parent}
 		w.checkOneChain(header.Proposer, h.groups[header.Proposer].lastSigned, h.blocks[root])
@@ -108,19 +108,21 @@ func (n *nodeProcess) checkView() bool {
 	head, finalized := h.blocks[view.HeadRoot], h.blocks[view.FinalizedRoot]
 	switch {
 	case head == nil || finalized == nil:
-		w.fail("P2", "%s has head=%#x finalized=%#x, expected blocks that a signer has signed", n.name, view.HeadRoot, view.FinalizedRoot)
+		w.reportViolation("P2", "%s has head=%#x finalized=%#x, expected blocks that a signer has signed", n.name, view.HeadRoot, view.FinalizedRoot)
 	case view.State == Diverged:
-		w.fail("P2", "%s is diverged, but the reference accepts every signed block", n.name)
+		w.reportViolation("P2", "%s is diverged, but the reference accepts every signed block", n.name)
 	case finalized.header.StateRoot != view.FinalizedStateRoot:
-		w.fail("P2", "%s has state root %#x for block %s, expected %s", n.name, view.FinalizedStateRoot, h.describe(finalized.root), finalized.header.StateRoot)
+		w.reportViolation("P2", "%s has state root %#x for block %s, expected %s",
+			n.name, view.FinalizedStateRoot, h.describeBlock(finalized.root), finalized.header.StateRoot)
 	case !h.proven.descendsFrom(finalized) || n.getHorizon().IsAfter(h.provenHorizon):
-		w.fail("P5", "%s reports finalized=%s horizon=%d, but quorums have committed only to %s horizon=%d",
-			n.name, h.describe(finalized.root), view.FinalizedHorizon, h.describe(h.proven.root), h.provenHorizon)
+		w.reportViolation("P5", "%s reports finalized=%s horizon=%d, but quorums have committed only to %s horizon=%d",
+			n.name, h.describeBlock(finalized.root), view.FinalizedHorizon, h.describeBlock(h.proven.root), h.provenHorizon)
 	case !finalized.descendsFrom(image.finalized) || n.getHorizon().IsBefore(image.finalizedHorizon):
-		w.fail("P1", "%s reports finalized=%s horizon=%d, after %s horizon=%d on the same disk (FC-FINAL-3)",
-			n.name, h.describe(finalized.root), view.FinalizedHorizon, h.describe(image.finalized.root), image.finalizedHorizon)
+		w.reportViolation("P1", "%s reports finalized=%s horizon=%d, after %s horizon=%d on the same disk (FC-FINAL-3)",
+			n.name, h.describeBlock(finalized.root), view.FinalizedHorizon, h.describeBlock(image.finalized.root), image.finalizedHorizon)
 	case !head.descendsFrom(finalized):
-		w.fail("P1", "%s has head=%s, expected a descendant of its finalized block %s", n.name, h.describe(head.root), h.describe(finalized.root))
+		w.reportViolation("P1", "%s has head=%s, expected a descendant of its finalized block %s",
+			n.name, h.describeBlock(head.root), h.describeBlock(finalized.root))
 	default:
 		image.finalized, image.finalizedHorizon = finalized, n.getHorizon()
 		if finalized.header.Position.IsAfter(h.finalized.header.Position) {
@@ -139,7 +141,7 @@ func (n *nodeProcess) checkRecoveredHead() {
 		return
 	}
 	if offer.header.Outranks(n.getHead()) {
-		w.fail("NODE-STORE-2", "%s restarted with head=%s, expected at least %s, which it had offered to a signer",
-			n.name, w.history.describe(n.view.HeadRoot), w.history.describe(offer.root))
+		w.reportViolation("NODE-STORE-2", "%s restarted with head=%s, expected at least %s, which it had offered to a signer",
+			n.name, w.history.describeBlock(n.view.HeadRoot), w.history.describeBlock(offer.root))
 	}
 }

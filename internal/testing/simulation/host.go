@@ -33,7 +33,7 @@ func (h *Host) GetMonotonicTime() time.Duration {
 // AfterFunc calls callback after delay, like a call into the Node. Timers that Tick runs do not need it.
 func (h *Host) AfterFunc(delay time.Duration, callback func()) {
 	delayMs := (delay + time.Millisecond - 1).Milliseconds()
-	h.queueOutput(func() { h.node.schedule(delayMs, func() { h.node.call(callback) }) })
+	h.queueOutput(func() { h.node.scheduleAction(delayMs, func() { h.node.callAdapter(callback) }) })
 }
 
 // SendStatus sends a Status to a peer.
@@ -64,7 +64,7 @@ func (h *Host) BanLink(peer int, cause error) {
 
 // Publish gossips a message that the node has already validated and applied. It is not delivered back.
 func (h *Host) Publish(topic string, data []byte) {
-	h.queueOutput(func() { h.node.publish(topic, data) })
+	h.queueOutput(func() { h.node.publishMessage(topic, data) })
 }
 
 // SendRequest sends a request. handleResponse is called exactly once unless the process crashes, like
@@ -91,7 +91,7 @@ func (h *Host) BanPeer(peer int, cause error) {
 
 // Fail reports a fatal error of the node, or a failed assertion of the adapter, and fails the seed.
 func (h *Host) Fail(err error) {
-	h.queueOutput(func() { h.node.world.fail("FATAL", "%s: %v", h.node.name, err) })
+	h.queueOutput(func() { h.node.world.reportViolation("FATAL", "%s: %v", h.node.name, err) })
 }
 
 func (h *Host) queueOutput(output func()) {

@@ -133,10 +133,10 @@ func (m *model) advanceSync() {
 		}
 		switch head := peer.status.Head; {
 		case head.Outranks(m.getHead()) && !m.store.IsFutureSlot(head.Position.GetSlot()):
-			m.fetch(index, Frame{Kind: kindBlocksAfter, Payload: ssz.MarshalUnchecked(&types.BlocksAfterRequest{Count: 8, Locator: m.buildLocator(peer)})})
+			m.sendRequest(index, Frame{Kind: kindBlocksAfter, Payload: ssz.MarshalUnchecked(&types.BlocksAfterRequest{Count: 8, Locator: m.buildLocator(peer)})})
 			pendingCount++
 		case peer.status.FinalizedHorizon.IsAfter(m.store.GetFinalizedHorizon()):
-			m.fetch(index, Frame{Kind: kindRecord})
+			m.sendRequest(index, Frame{Kind: kindRecord})
 			pendingCount++
 		case !m.store.IsFutureSlot(head.Position.GetSlot()):
 			hasCompletedPeer = true
@@ -167,7 +167,7 @@ func (m *model) buildLocator(peer *modelPeer) []types.Root {
 	return []types.Root{peer.lastFetched, m.getHead().Root(), m.store.GetFinalized().Block.Root()}
 }
 
-func (m *model) fetch(index int, request Frame) {
+func (m *model) sendRequest(index int, request Frame) {
 	peer := m.peers[index]
 	if m.getMonotonicMs() < peer.retryMs || slices.ContainsFunc(m.peers[:], func(other *modelPeer) bool { return other != nil && other.isFetching }) {
 		return

@@ -24,7 +24,7 @@ func (m *model) sendToLinks(kind uint8, payload any) {
 func (m *model) submitVote(vote types.PointVote) {
 	if m.state == Ready && (!vote.Vote.Data.IsFinalize() || m.defect != "drops finalize votes") {
 		m.sendToLinks(kindVote, &vote)
-		m.countVote(must(vote.Compress()))
+		m.countVote(requireValue(vote.Compress()))
 	}
 }
 
@@ -32,7 +32,7 @@ func (m *model) HandleLinkFrame(peer int, frame Frame) {
 	m.setClock()
 	defer m.announceChanges()
 	if frame.Kind == kindVote {
-		m.countVote(must(mustDecode[types.PointVote](frame.Payload).Compress()))
+		m.countVote(requireValue(mustDecode[types.PointVote](frame.Payload).Compress()))
 		return
 	}
 	received := mustDecode[types.PointCertificate](frame.Payload)
@@ -43,7 +43,7 @@ func (m *model) HandleLinkFrame(peer int, frame Frame) {
 	if m.defect == "forwards unverified certificates" && m.environment.Index == 0 {
 		m.sendToLinks(kindCertificate, received)
 	}
-	certificate := must(received.Compress())
+	certificate := requireValue(received.Compress())
 	if err := transition.VerifyCertificate(m.store.Chain, sets, certificate); err != nil || m.defect == "bans a link for a valid certificate" {
 		m.host.BanLink(peer, err)
 		return
@@ -80,10 +80,10 @@ func (m *model) countVote(vote types.SignedVote) {
 			aggregate = &certificate.Commit
 		}
 		aggregate.Bits[groupID] = true
-		aggregate.Signature = must(bls.AggregateSignatures([]bls.Signature{aggregate.Signature, counted.Signature}))
+		aggregate.Signature = requireValue(bls.AggregateSignatures([]bls.Signature{aggregate.Signature, counted.Signature}))
 	}
 	if !round.hasCertificate {
-		m.sendToLinks(kindCertificate, new(must(certificate.Decompress())))
+		m.sendToLinks(kindCertificate, new(requireValue(certificate.Decompress())))
 	}
 	m.cacheCertificate(sets, certificate)
 }

@@ -46,36 +46,36 @@ func (l *link) isPartitioned() bool { return l.ends[0].side != l.ends[1].side }
 func (l *link) sendOrdered(recipient *process, deliver func()) {
 	w, end := recipient.world, slices.Index(l.ends[:], recipient)
 	l.lastArrivalMs[end] = max(l.lastArrivalMs[end], w.nowMs+w.drawDelayMs())
-	l.transmit(recipient, l.lastArrivalMs[end]-w.nowMs, deliver)
+	l.transmitMessage(recipient, l.lastArrivalMs[end]-w.nowMs, deliver)
 }
 
 // sendUnordered may lose or reorder the message.
 func (l *link) sendUnordered(recipient *process, deliver func()) {
 	if w := recipient.world; !w.drawPercent(w.network.lossPercent) {
-		l.transmit(recipient, w.drawDelayMs(), deliver)
+		l.transmitMessage(recipient, w.drawDelayMs(), deliver)
 	}
 }
 
-// transmit still delivers what was in flight when the link broke, but nothing after it is closed.
-func (l *link) transmit(recipient *process, delayMs int64, deliver func()) {
+// transmitMessage still delivers what was in flight when the link broke, but nothing after it is closed.
+func (l *link) transmitMessage(recipient *process, delayMs int64, deliver func()) {
 	l.isBroken = l.isBroken || l.isPartitioned()
 	if l.isBroken {
 		return
 	}
-	recipient.schedule(delayMs, func() {
+	recipient.scheduleAction(delayMs, func() {
 		if !l.isClosed {
 			deliver()
 		}
 	})
 }
 
-func (l *link) close() {
+func (l *link) closeLink() {
 	if l.isClosed {
 		return
 	}
 	l.isClosed = true
 	for end, p := range l.ends {
-		p.schedule(0, l.handleClose[end])
+		p.scheduleAction(0, l.handleClose[end])
 	}
 }
 
@@ -84,14 +84,14 @@ func (w *world) maintainLinks() {
 	for _, l := range w.network.links {
 		isRefused := !l.isPartitioned() && !l.ends[0].isCrashed && !l.ends[1].isCrashed
 		if l.isBroken && (isRefused || w.drawPercent(15)) {
-			l.close()
+			l.closeLink()
 		}
 	}
 	w.network.links = slices.DeleteFunc(w.network.links, func(l *link) bool { return l.isClosed })
 	for index, first := range w.nodes {
 		for _, second := range w.nodes[:index] {
-			w.schedule(w.drawMs(1, slotMs/4), func() { connectNodes(first.current, second.current) })
-			w.schedule(w.drawMs(1, slotMs/4), func() { openGridLink(first.current, second.current) })
+			w.scheduleAction(w.drawMs(1, slotMs/4), func() { connectNodes(first.current, second.current) })
+			w.scheduleAction(w.drawMs(1, slotMs/4), func() { openGridLink(first.current, second.current) })
 		}
 	}
 }

@@ -52,12 +52,12 @@ type nodeProcess struct {
 	syncMonitor
 }
 
-func (m *nodeMachine) start() {
+func (m *nodeMachine) startProcess() {
 	w := m.world
 	if m.image.disk == nil {
 		disk, err := w.options.NewDisk(w.scratchDirectory)
 		if err != nil {
-			w.fail("FATAL", "create the disk of %s: %v", m.name, err)
+			w.reportViolation("FATAL", "create the disk of %s: %v", m.name, err)
 			return
 		}
 		m.image = diskImage{disk: disk, finalized: w.history.genesis}
@@ -70,11 +70,11 @@ func (m *nodeMachine) start() {
 		Disk: m.image.disk, Host: n.host, Seed: w.random.Uint64(), Logger: w.newLogger(m.name),
 	})
 	if err != nil {
-		w.fail("FATAL", "start %s: %v", m.name, err)
+		w.reportViolation("FATAL", "start %s: %v", m.name, err)
 		return
 	}
 	n.adapter, m.current = adapter, n
-	n.call(func() {})
+	n.callAdapter(func() {})
 	n.checkRecoveredHead()
 	n.scheduleTick()
 }
@@ -87,22 +87,22 @@ func (m *nodeMachine) takeSnapshot() diskImage {
 		// A separate generator keeps the schedule independent of how many values the disk draws.
 		image.disk, err = image.disk.Snapshot(rand.New(rand.NewPCG(m.world.random.Uint64(), 0)))
 		if err != nil {
-			m.world.fail("FATAL", "snapshot the disk of %s: %v", m.name, err)
+			m.world.reportViolation("FATAL", "snapshot the disk of %s: %v", m.name, err)
 		}
 	}
 	return image
 }
 
-func (m *nodeMachine) crash() {
+func (m *nodeMachine) crashProcess() {
 	n := m.current
 	m.image, m.current = m.takeSnapshot(), nil
 	n.markCrashed()
 	n.adapter.Close()
 }
 
-func (m *nodeMachine) pause() { m.current.isPaused = true }
+func (m *nodeMachine) pauseProcess() { m.current.isPaused = true }
 
-func (m *nodeMachine) resume() { m.current.resume(m.current.tick) }
+func (m *nodeMachine) resumeProcess() { m.current.resumeActions(m.current.handleTick) }
 
 func (n *nodeProcess) getHorizon() types.Position {
 	return types.DecodePosition(n.view.FinalizedHorizon)
@@ -112,9 +112,9 @@ func (n *nodeProcess) getClockSlot() int64 { return n.world.chain.Config.SlotAt(
 
 // scheduleTick aligns ticks with the node's own clock, so that one falls on the start of each slot.
 func (n *nodeProcess) scheduleTick() {
-	n.world.schedule(tickMs-n.getUnixMs()%tickMs, func() {
+	n.world.scheduleAction(tickMs-n.getUnixMs()%tickMs, func() {
 		if n.isResponsive() {
-			n.tick()
+			n.handleTick()
 		}
 		if !n.isCrashed {
 			n.scheduleTick()
@@ -122,19 +122,19 @@ func (n *nodeProcess) scheduleTick() {
 	})
 }
 
-func (n *nodeProcess) tick() {
-	n.call(n.adapter.Tick)
+func (n *nodeProcess) handleTick() {
+	n.callAdapter(n.adapter.Tick)
 	n.checkReturnToSyncing()
 }
 
-// call runs a function of the adapter, checks the node's new view, and then executes its outputs.
-func (n *nodeProcess) call(function func()) {
+// callAdapter runs a function of the adapter, checks the node's new view, and then executes its outputs.
+func (n *nodeProcess) callAdapter(function func()) {
 	function()
 	previous := n.view
 	n.view, n.wasReady = n.adapter.Observe(), previous.State == Ready
 	if n.view.State != previous.State || n.view.HeadRoot != previous.HeadRoot || n.view.FinalizedRoot != previous.FinalizedRoot {
-		n.world.trace("%s state=%d head=%s finalized=%s horizon=%d", n.name, n.view.State,
-			n.world.history.describe(n.view.HeadRoot), n.world.history.describe(n.view.FinalizedRoot), n.view.FinalizedHorizon)
+		n.world.writeTrace("%s state=%d head=%s finalized=%s horizon=%d", n.name, n.view.State,
+			n.world.history.describeBlock(n.view.HeadRoot), n.world.history.describeBlock(n.view.FinalizedRoot), n.view.FinalizedHorizon)
 	}
 	if n.checkView() {
 		n.checkSyncState()

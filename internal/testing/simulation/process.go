@@ -36,7 +36,7 @@ type process struct {
 }
 
 func (m *machine) newProcess() *process {
-	m.world.trace("%s starts", m.name)
+	m.world.writeTrace("%s starts", m.name)
 	return &process{machine: m, startTimeMs: m.world.nowMs}
 }
 
@@ -44,12 +44,12 @@ func (p *process) getMonotonicMs() int64 { return p.world.nowMs - p.startTimeMs 
 
 func (p *process) isResponsive() bool { return !p.isCrashed && !p.isPaused }
 
-// schedule runs action in this process after delayMs, or at the end of a pause, unless it has crashed.
-func (p *process) schedule(delayMs int64, action func()) {
-	p.world.schedule(delayMs, func() { p.execute(action) })
+// scheduleAction runs action in this process after delayMs, or at the end of a pause, unless it has crashed.
+func (p *process) scheduleAction(delayMs int64, action func()) {
+	p.world.scheduleAction(delayMs, func() { p.executeAction(action) })
 }
 
-func (p *process) execute(action func()) {
+func (p *process) executeAction(action func()) {
 	switch {
 	case p.isCrashed:
 	case p.isPaused:
@@ -59,26 +59,26 @@ func (p *process) execute(action func()) {
 	}
 }
 
-// resume ends a pause. runTimer is first or last, because a real process may handle messages before
+// resumeActions ends a pause. runTimer is first or last, because a real process may handle messages before
 // its overdue timers (SYNC-RETURN-1).
-func (p *process) resume(runTimer func()) {
+func (p *process) resumeActions(runTimer func()) {
 	backlog := p.backlog
 	p.isPaused, p.backlog = false, nil
-	for _, action := range slices.Insert(backlog, pick(p.world, 0, len(backlog)), runTimer) {
-		p.execute(action)
+	for _, action := range slices.Insert(backlog, pickRandom(p.world, 0, len(backlog)), runTimer) {
+		p.executeAction(action)
 	}
 }
 
 // markCrashed ends the process. Its connections are reset, or stay half-open as after a power loss.
 func (p *process) markCrashed() {
-	p.world.trace("%s crashes", p.name)
+	p.world.writeTrace("%s crashes", p.name)
 	p.isCrashed = true
 	resetsConnections := p.world.drawPercent(50)
 	for _, l := range p.world.network.links {
 		if slices.Contains(l.ends[:], p) {
 			l.isBroken = true
 			if resetsConnections {
-				l.close()
+				l.closeLink()
 			}
 		}
 	}

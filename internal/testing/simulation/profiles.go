@@ -41,33 +41,33 @@ func (w *world) planFaults() {
 	w.expectFinalityInEachSlot(interval{w.getSlotStartMs(1), w.plan.startMs}, w.nodes)
 	for _, node := range w.nodes {
 		if node.index < len(w.nodes)-1 || !w.plan.hasJoiner {
-			w.schedule(0, node.start)
+			w.scheduleAction(0, node.startProcess)
 		}
 	}
 	for _, signer := range w.signers {
-		w.schedule(0, signer.start)
+		w.scheduleAction(0, signer.startProcess)
 	}
 }
 
 // drawInterval returns a period that starts within startSlot and lasts minSlots to maxSlots.
 func (w *world) drawInterval(startSlot, minSlots, maxSlots int64) interval {
 	// Blocks, votes and writes cluster at the start of a slot, so half of the faults start there.
-	startMs := w.getSlotStartMs(startSlot) + w.drawMs(0, pick[int64](w, slotMs/4, slotMs-1))
+	startMs := w.getSlotStartMs(startSlot) + w.drawMs(0, pickRandom[int64](w, slotMs/4, slotMs-1))
 	return interval{startMs, startMs + w.drawMs(max(minSlots*slotMs, 1), maxSlots*slotMs)}
 }
 
 // repeatFaults calls one of addFaults every few slots from firstSlot to lastSlot.
 func (w *world) repeatFaults(firstSlot, lastSlot int64, addFaults ...func(slot int64)) {
 	for slot := firstSlot; slot <= lastSlot; slot += 1 + w.random.Int64N(6) {
-		pick(w, addFaults...)(slot)
+		pickRandom(w, addFaults...)(slot)
 	}
 }
 
 func (w *world) drawProgram() program {
 	if w.drawPercent(65) {
-		return pick(w, w.nodes...)
+		return pickRandom(w, w.nodes...)
 	}
-	return pick(w, w.signers...)
+	return pickRandom(w, w.signers...)
 }
 
 // drawSide returns count nodes with their signers.
@@ -80,9 +80,9 @@ func (w *world) drawSide(count int) (machines []*machine) {
 
 func (w *world) drawCrash(slot int64) {
 	if w.drawPercent(20) {
-		w.addCrashAt(w.drawInterval(slot, 1, 2), pick(w, w.signers...), pick(w, afterRecord, afterRecord, afterEarlyLock, afterBlockVote))
+		w.addCrashAt(w.drawInterval(slot, 1, 2), pickRandom(w, w.signers...), pickRandom(w, afterRecord, afterRecord, afterEarlyLock, afterBlockVote))
 	} else {
-		w.addCrash(w.drawInterval(slot, 0, pick[int64](w, 1, 8)), w.drawProgram())
+		w.addCrash(w.drawInterval(slot, 0, pickRandom[int64](w, 1, 8)), w.drawProgram())
 	}
 }
 
@@ -98,26 +98,26 @@ func (w *world) addPowerLoss(period interval) {
 }
 
 func (w *world) drawDiskLoss(slot int64) {
-	w.addDiskLoss(w.drawInterval(slot, 0, 3), pick(w, 0, w.drawMs(w.getSlotStartMs(0), w.getSlotStartMs(slot))))
+	w.addDiskLoss(w.drawInterval(slot, 0, 3), pickRandom(w, 0, w.drawMs(w.getSlotStartMs(0), w.getSlotStartMs(slot))))
 }
 
 func (w *world) drawPause(slot int64) { w.addPause(w.drawInterval(slot, 1, 12), w.drawProgram()) }
 
 func (w *world) drawClockStep(slot int64) {
 	period := w.drawInterval(slot, 2, 8)
-	stepMs := pick[int64](w, -1, 1) * w.drawMs(slotMs/2, pick[int64](w, 4, 12, 2400)*slotMs)
+	stepMs := pickRandom[int64](w, -1, 1) * w.drawMs(slotMs/2, pickRandom[int64](w, 4, 12, 2400)*slotMs)
 	node, signer := w.nodes[w.plan.clockVictim], w.signers[w.plan.clockVictim]
-	for _, target := range pick(w, []program{node}, []program{signer}, []program{node, signer}) {
+	for _, target := range pickRandom(w, []program{node}, []program{signer}, []program{node, signer}) {
 		w.addClockStep(period, target, stepMs)
 	}
 }
 
 func (w *world) drawPartition(slot int64) {
-	w.addPartition(w.drawInterval(slot, 1, 14), w.drawSide(pick(w, 1, 2, 2)))
+	w.addPartition(w.drawInterval(slot, 1, 14), w.drawSide(pickRandom(w, 1, 2, 2)))
 }
 
 func (w *world) drawDegradation(slot int64) {
-	w.addDegradation(w.drawInterval(slot, 2, 10), pick(w, 0, 10, 30, 70), pick[int64](w, 0, slotMs/4, slotMs, 2*slotMs))
+	w.addDegradation(w.drawInterval(slot, 2, 10), pickRandom(w, 0, 10, 30, 70), pickRandom[int64](w, 0, slotMs/4, slotMs, 2*slotMs))
 }
 
 // planSync has a joiner and replaced disks, which sync from peers that crash, are slow or lie.
@@ -139,7 +139,7 @@ func (w *world) planFailover() {
 	for slot := int64(3); slot < 40; slot += 16 {
 		period, client := w.drawInterval(slot, 8, 9), w.random.IntN(clientCount)
 		var machines []*machine
-		addFault := pick(w, w.addCrash, w.addPause, func(_ interval, target program) { machines = append(machines, target.getMachine()) })
+		addFault := pickRandom(w, w.addCrash, w.addPause, func(_ interval, target program) { machines = append(machines, target.getMachine()) })
 		var healthyNodes []*nodeMachine
 		for index, node := range w.nodes {
 			if index%clientCount == client {
@@ -188,10 +188,10 @@ func (w *world) planClocks() { w.repeatFaults(2, 36, w.drawClockStep, w.drawPaus
 
 // planOutage keeps one node away for so long that it uses checkpoint sync (SYNC-JUMP-1), and then interrupts it.
 func (w *world) planOutage() {
-	period, node := w.drawInterval(6, 78, 84), pick(w, w.nodes...)
+	period, node := w.drawInterval(6, 78, 84), pickRandom(w, w.nodes...)
 	w.addSetChange(1 + w.random.Int64N(5))
 	isolate := func(period interval, target program) { w.addPartition(period, []*machine{target.getMachine()}) }
-	pick(w, w.addCrash, w.addPause, isolate)(period, node)
+	pickRandom(w, w.addCrash, w.addPause, isolate)(period, node)
 	crashMs := period.endMs + w.drawMs(1, 2*slotMs)
 	w.addCrash(interval{crashMs, crashMs + w.drawMs(1, slotMs)}, node)
 }
@@ -212,7 +212,7 @@ func (w *world) planLocks() {
 	w.addCrashAt(w.drawInterval(4, 2, 3), w.signers[order[0]], afterBlockVote)
 	w.addCrashAt(w.drawInterval(4, 2, 3), w.signers[order[1]], afterEarlyLock)
 	w.addHiddenCertificate(18, types.MaxCertificateAge+2, w.random.Uint64N(2))
-	stopMs := w.getSlotStartMs(66) + pick(w, 3*slotMs/4, w.drawMs(slotMs/8, slotMs/3))
+	stopMs := w.getSlotStartMs(66) + pickRandom(w, 3*slotMs/4, w.drawMs(slotMs/8, slotMs/3))
 	w.addPowerLoss(interval{stopMs, stopMs + 100*slotMs})
 }
 

@@ -107,7 +107,7 @@ func Run(seed uint64, options Options) (Result, error) {
 	}
 	defer os.RemoveAll(scratchDirectory)
 	w := newWorld(seed, options, scratchDirectory)
-	w.catchPanic(w.run)
+	w.catchPanic(w.runEvents)
 	for _, node := range w.nodes {
 		if node.current != nil {
 			w.catchPanic(node.current.adapter.Close)
@@ -138,7 +138,7 @@ func (w *world) countSegments() {
 func (w *world) catchPanic(function func()) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			w.fail("FATAL", "panic: %v\n%s", cause, debug.Stack())
+			w.reportViolation("FATAL", "panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
 	function()

@@ -31,12 +31,12 @@ func connectNodes(first, second *nodeProcess) {
 	if first == nil || second == nil || !first.mayConnect(second) || !second.mayConnect(first) {
 		return
 	}
-	first.world.trace("%s connects to %s", first.name, second.name)
+	first.world.writeTrace("%s connects to %s", first.name, second.name)
 	l := first.world.openLink([2]*process{first.process, second.process},
 		[2]func(){func() { first.endSession(second.index) }, func() { second.endSession(first.index) }})
 	first.sessions[second.index], second.sessions[first.index] = &session{link: l, remote: second}, &session{link: l, remote: first}
-	first.call(func() { first.adapter.HandlePeerConnected(second.index) })
-	second.call(func() { second.adapter.HandlePeerConnected(first.index) })
+	first.callAdapter(func() { first.adapter.HandlePeerConnected(second.index) })
+	second.callAdapter(func() { second.adapter.HandlePeerConnected(first.index) })
 }
 
 // mayConnect also closes a half-open session with an earlier process of the other node.
@@ -46,16 +46,16 @@ func (n *nodeProcess) mayConnect(other *nodeProcess) bool {
 	}
 	existing := n.sessions[other.index]
 	if existing != nil && existing.remote != other {
-		existing.close()
+		existing.closeLink()
 	}
 	return existing == nil && n.world.nowMs >= n.bannedUntilMs[other.index]
 }
 
 func (n *nodeProcess) endSession(peer int) {
-	n.world.trace("%s loses node%d", n.name, peer)
+	n.world.writeTrace("%s loses node%d", n.name, peer)
 	ended := n.sessions[peer]
 	n.sessions[peer] = nil
-	n.call(func() { n.adapter.HandlePeerDisconnected(peer) })
+	n.callAdapter(func() { n.adapter.HandlePeerDisconnected(peer) })
 	for _, failRequest := range ended.failRequests {
 		failRequest(ErrRequestFailed)
 	}
@@ -63,18 +63,18 @@ func (n *nodeProcess) endSession(peer int) {
 
 func (n *nodeProcess) banPeer(peer int, cause error) {
 	if !n.hasCorruptResponse[peer] {
-		n.world.fail("NET-SCORE-1", "%s banned node%d, which sent nothing invalid: %v", n.name, peer, cause)
+		n.world.reportViolation("NET-SCORE-1", "%s banned node%d, which sent nothing invalid: %v", n.name, peer, cause)
 	}
 	n.bannedUntilMs[peer] = n.world.nowMs + banSlots*slotMs
 	if s := n.sessions[peer]; s != nil {
-		s.close()
+		s.closeLink()
 	}
 }
 
 func (n *nodeProcess) sendStatus(peer int, data []byte) {
 	var status types.Status
 	if err := ssz.Unmarshal(data, &status); err != nil {
-		n.world.fail("NET-STATUS-1", "%s sent a malformed Status: %v", n.name, err)
+		n.world.reportViolation("NET-STATUS-1", "%s sent a malformed Status: %v", n.name, err)
 	}
 	if s := n.sessions[peer]; s != nil {
 		n.checkLooseCertificate(s, &status)
@@ -83,17 +83,17 @@ func (n *nodeProcess) sendStatus(peer int, data []byte) {
 		s.isSyncedQueued = false
 		s.sendOrdered(s.remote.process, func() {
 			if hasSynced {
-				s.remote.call(func() { s.remote.adapter.HandleSynced(n.index) })
+				s.remote.callAdapter(func() { s.remote.adapter.HandleSynced(n.index) })
 			}
 			s.remote.recordStatus(n.world.peers[n.index].Member, status, isEstablished)
-			s.remote.call(func() { s.remote.adapter.HandleStatus(n.index, data) })
+			s.remote.callAdapter(func() { s.remote.adapter.HandleStatus(n.index, data) })
 		})
 	}
 }
 
 func (n *nodeProcess) sendSynced(peer int) {
 	if !n.owner.image.mayHaveSynced && n.view.State != Ready {
-		n.world.fail("NET-STATUS-4", "%s sent Synced from a disk that was never synced", n.name)
+		n.world.reportViolation("NET-STATUS-4", "%s sent Synced from a disk that was never synced", n.name)
 	}
 	if s := n.sessions[peer]; s != nil {
 		s.isEstablished, s.isSyncedQueued = true, true
@@ -102,11 +102,11 @@ func (n *nodeProcess) sendSynced(peer int) {
 
 func (n *nodeProcess) sendCertificate(peer int, data []byte) {
 	if err := checkPayload(data, n.world.history.checkCertificate); err != nil {
-		n.world.fail("NET-STATUS-3", "%s sent an invalid certificate: %v", n.name, err)
+		n.world.reportViolation("NET-STATUS-3", "%s sent an invalid certificate: %v", n.name, err)
 	}
 	if s := n.sessions[peer]; s != nil {
 		s.bareStatusCount = 0
-		s.sendOrdered(s.remote.process, func() { s.remote.call(func() { s.remote.adapter.HandleCertificate(n.index, data) }) })
+		s.sendOrdered(s.remote.process, func() { s.remote.callAdapter(func() { s.remote.adapter.HandleCertificate(n.index, data) }) })
 	}
 }
 
@@ -120,8 +120,8 @@ func (n *nodeProcess) markSeen(topic string, data []byte) bool {
 	return true
 }
 
-func (n *nodeProcess) publish(topic string, data []byte) {
-	n.world.trace("%s publishes %s", n.name, topic)
+func (n *nodeProcess) publishMessage(topic string, data []byte) {
+	n.world.writeTrace("%s publishes %s", n.name, topic)
 	n.markSeen(topic, data)
 	n.floodGossip(topic, data)
 }
@@ -139,15 +139,15 @@ func (n *nodeProcess) receiveGossip(peer int, topic string, data []byte) {
 		return
 	}
 	applyVerdict := func(verdict Verdict) {
-		n.world.trace("%s validates %s from node%d: verdict=%d", n.name, topic, peer, verdict)
+		n.world.writeTrace("%s validates %s from node%d: verdict=%d", n.name, topic, peer, verdict)
 		switch verdict {
 		case Accept:
 			n.floodGossip(topic, data)
 		case Reject:
-			n.world.fail("GOSSIP-4", "%s rejected a message that node%d accepted: topic=%s data=%#x", n.name, peer, topic, data)
+			n.world.reportViolation("GOSSIP-4", "%s rejected a message that node%d accepted: topic=%s data=%#x", n.name, peer, topic, data)
 		}
 	}
-	n.call(func() {
+	n.callAdapter(func() {
 		n.adapter.HandleGossip(peer, topic, data, func(verdict Verdict) { n.host.queueOutput(func() { applyVerdict(verdict) }) })
 	})
 }
@@ -155,27 +155,27 @@ func (n *nodeProcess) receiveGossip(peer int, topic string, data []byte) {
 func (n *nodeProcess) sendTransferBatch(peer int, batch []byte) {
 	n.world.network.hasForwardedTransfers = true
 	if s := n.sessions[peer]; s != nil {
-		s.sendUnordered(s.remote.process, func() { s.remote.call(func() { s.remote.adapter.HandleTransferBatch(n.index, batch) }) })
+		s.sendUnordered(s.remote.process, func() { s.remote.callAdapter(func() { s.remote.adapter.HandleTransferBatch(n.index, batch) }) })
 	}
 }
 
 func (n *nodeProcess) sendRequest(peer int, request Frame, handleResponse func([]Frame, error)) {
-	n.world.trace("%s sends request kind=%d to node%d", n.name, request.Kind, peer)
+	n.world.writeTrace("%s sends request kind=%d to node%d", n.name, request.Kind, peer)
 	isEnded := false
 	endRequest := func(frames []Frame, err error) {
 		if !isEnded {
 			isEnded = true
-			n.world.trace("%s ends request kind=%d to node%d: frame_count=%d has_failed=%t", n.name, request.Kind, peer, len(frames), err != nil)
-			n.call(func() { handleResponse(frames, err) })
+			n.world.writeTrace("%s ends request kind=%d to node%d: frame_count=%d has_failed=%t", n.name, request.Kind, peer, len(frames), err != nil)
+			n.callAdapter(func() { handleResponse(frames, err) })
 		}
 	}
 	s := n.sessions[peer]
 	if s == nil {
-		n.schedule(minDelayMs, func() { endRequest(nil, ErrRequestFailed) })
+		n.scheduleAction(minDelayMs, func() { endRequest(nil, ErrRequestFailed) })
 		return
 	}
 	s.failRequests = append(s.failRequests, func(err error) { endRequest(nil, err) })
-	n.schedule(requestTimeoutSlots*slotMs, func() { endRequest(nil, ErrRequestTimeout) })
+	n.scheduleAction(requestTimeoutSlots*slotMs, func() { endRequest(nil, ErrRequestTimeout) })
 	server := s.remote
 	sendResponse := func(frames []Frame) {
 		if server.owner.corruptsResponses && len(frames) > 0 {
@@ -184,7 +184,7 @@ func (n *nodeProcess) sendRequest(peer int, request Frame, handleResponse func([
 		s.sendUnordered(n.process, func() { endRequest(frames, nil) })
 	}
 	respond := func(frames []Frame) { server.host.queueOutput(func() { sendResponse(frames) }) }
-	s.sendUnordered(server.process, func() { server.call(func() { server.adapter.HandleRequest(n.index, request, respond) }) })
+	s.sendUnordered(server.process, func() { server.callAdapter(func() { server.adapter.HandleRequest(n.index, request, respond) }) })
 }
 
 // corruptFrames returns a copy of frames with one bit of one payload inverted.

@@ -69,7 +69,7 @@ type signerLink struct {
 	queuedClock *direct.NodeClock
 }
 
-func (m *signerMachine) start() {
+func (m *signerMachine) startProcess() {
 	w := m.world
 	config := core.Config{
 		Chain: w.chain.Config, GenesisRoot: w.chain.GenesisRoot, GroupID: uint64(m.index), RequiredClients: requiredClients,
@@ -83,7 +83,7 @@ func (m *signerMachine) start() {
 	m.current.handleTimer()
 }
 
-func (m *signerMachine) crash() {
+func (m *signerMachine) crashProcess() {
 	m.crashPoint = ""
 	if m.current != nil {
 		m.current.markCrashed()
@@ -91,9 +91,9 @@ func (m *signerMachine) crash() {
 	}
 }
 
-func (m *signerMachine) pause() { m.current.isPaused = true }
+func (m *signerMachine) pauseProcess() { m.current.isPaused = true }
 
-func (m *signerMachine) resume() { m.current.resume(m.current.handleTimer) }
+func (m *signerMachine) resumeProcess() { m.current.resumeActions(m.current.handleTimer) }
 
 func (s *signerProcess) readTime() core.Time {
 	return core.Time{UnixMs: s.getUnixMs(), MonotonicMs: s.getMonotonicMs()}
@@ -105,13 +105,13 @@ func (s *signerProcess) executeActions(actions []core.Action) {
 	for _, action := range actions {
 		s.executeAction(action)
 		if s.owner.crashPoint.matchesAction(action) {
-			s.owner.crash()
+			s.owner.crashProcess()
 			return
 		}
 	}
 	s.timerSequence++
 	sequence := s.timerSequence
-	s.schedule(max(s.core.GetWakeTimeMs()-s.getMonotonicMs(), 1), func() {
+	s.scheduleAction(max(s.core.GetWakeTimeMs()-s.getMonotonicMs(), 1), func() {
 		if sequence == s.timerSequence {
 			s.handleTimer()
 		}
@@ -123,11 +123,11 @@ func (s *signerProcess) executeAction(action core.Action) {
 	case core.Dial:
 		l := &signerLink{signer: s, entry: action.Node}
 		s.links[action.Node] = l
-		s.schedule(s.world.drawDelayMs(), l.completeDial)
+		s.scheduleAction(s.world.drawDelayMs(), l.completeDial)
 	case core.Close:
 		if l := s.links[action.Node]; l.link != nil {
 			// A close follows the frames that were sent before it, or waits for a timeout on a broken link.
-			l.sendOrdered(l.node.process, l.close)
+			l.sendOrdered(l.node.process, l.closeLink)
 		}
 		s.links[action.Node] = nil
 	case core.Send:
@@ -145,7 +145,8 @@ func (s *signerProcess) executeAction(action core.Action) {
 			s.world.recordVote(action.Vote)
 		}
 	case core.Stop:
-		s.world.fail("SIGNER-DUPLICATE-1", "%s stopped on a vote for slot=%d, but no second copy is running", s.name, action.Vote.Vote.Data.Position.GetSlot())
+		s.world.reportViolation("SIGNER-DUPLICATE-1", "%s stopped on a vote for slot=%d, but no second copy is running",
+			s.name, action.Vote.Vote.Data.Position.GetSlot())
 	}
 }
 
@@ -164,8 +165,8 @@ func (l *signerLink) completeDial() {
 		l.node, l.connection = target.current, w.network.connectionCount
 		l.link = w.openLink([2]*process{s.process, l.node.process}, [2]func(){l.notifySigner, l.notifyNode})
 		l.node.signerLinks[l.connection] = l
-		w.trace("%s connects to %s: connection=%d", s.name, target.name, l.connection)
-		l.node.call(func() { l.node.adapter.HandleSignerConnected(l.connection, s.owner.identity) })
+		w.writeTrace("%s connects to %s: connection=%d", s.name, target.name, l.connection)
+		l.node.callAdapter(func() { l.node.adapter.HandleSignerConnected(l.connection, s.owner.identity) })
 		peer := w.peers[target.index]
 		hello := &direct.Hello{Client: []byte(peer.Client + "/simulation"), DirectAddress: []byte(peer.DirectAddress), HighestVersion: types.LatestVersion}
 		hello.Credential.Credential.Member = peer.Member
@@ -183,19 +184,19 @@ func (l *signerLink) notifySigner() {
 func (l *signerLink) notifyNode() {
 	delete(l.node.signerLinks, l.connection)
 	n := l.node
-	n.call(func() { n.adapter.HandleSignerDisconnected(l.connection) })
+	n.callAdapter(func() { n.adapter.HandleSignerDisconnected(l.connection) })
 }
 
 func (l *signerLink) deliverToNode(frame Frame) {
-	l.node.world.trace("%s receives frame kind=%d from %s", l.node.name, frame.Kind, l.signer.name)
-	l.node.call(func() { l.node.adapter.HandleSignerFrame(l.connection, frame) })
+	l.node.world.writeTrace("%s receives frame kind=%d from %s", l.node.name, frame.Kind, l.signer.name)
+	l.node.callAdapter(func() { l.node.adapter.HandleSignerFrame(l.connection, frame) })
 }
 
 func (n *nodeProcess) sendSignerFrame(connection int, frame Frame) {
 	encoded := append(binary.LittleEndian.AppendUint32(nil, uint32(1+len(frame.Payload))), frame.Kind)
 	message, err := direct.ReadMessage(bytes.NewReader(append(encoded, frame.Payload...)))
 	if err != nil {
-		n.world.fail("DIRECT-2", "%s sent a signer an invalid frame of kind=%d: %v", n.name, frame.Kind, err)
+		n.world.reportViolation("DIRECT-2", "%s sent a signer an invalid frame of kind=%d: %v", n.name, frame.Kind, err)
 		return
 	}
 	n.checkSignerMessage(message)
@@ -212,7 +213,7 @@ func (n *nodeProcess) sendSignerFrame(connection int, frame Frame) {
 				s.executeActions(s.core.HandleMessage(s.readTime(), l.entry, clock))
 			}
 			if l.isCurrent() {
-				n.world.trace("%s receives frame kind=%d from %s", s.name, frame.Kind, n.name)
+				n.world.writeTrace("%s receives frame kind=%d from %s", s.name, frame.Kind, n.name)
 				s.executeActions(s.core.HandleMessage(s.readTime(), l.entry, message))
 			}
 		})

@@ -62,7 +62,7 @@ func selectProfile(seed uint64) profile {
 
 func (w *world) buildChain() *builder.Builder {
 	members, layout := w.profile.topology.listNodeMembers(), builder.NewSmallLayout()
-	layout.Config.SlotDurationMs, layout.Config.SlotsPerCheckpoint = slotMs, pick[uint64](w, 1, 1, 2, 4)
+	layout.Config.SlotDurationMs, layout.Config.SlotsPerCheckpoint = slotMs, pickRandom[uint64](w, 1, 1, 2, 4)
 	layout.Config.IsDevelopment = w.profile.topology == developmentTopology
 	layout.MemberCount, layout.Stakes = int(slices.Max(members))+1, layout.Stakes[:groupCount]
 	layout.ProtocolVersion = w.profile.versions.first

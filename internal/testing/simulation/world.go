@@ -68,12 +68,12 @@ func newWorld(seed uint64, options Options, scratchDirectory string) *world {
 	return w
 }
 
-func (w *world) run() {
+func (w *world) runEvents() {
 	w.planFaults()
-	w.repeat(slotMs/2, w.maintainLinks)
-	w.repeat(slotMs, w.checkRecovery)
+	w.repeatAction(slotMs/2, w.maintainLinks)
+	w.repeatAction(slotMs, w.checkRecovery)
 	for _, bank := range w.banks {
-		w.repeat(slotMs+w.drawMs(0, slotMs), bank.submitTransfers)
+		w.repeatAction(slotMs+w.drawMs(0, slotMs), bank.submitTransfers)
 	}
 	for w.violation == nil && !w.isFinished {
 		next := heap.Pop(&w.events).(event)
@@ -82,16 +82,16 @@ func (w *world) run() {
 	}
 }
 
-// schedule runs action after delayMs. Events of one millisecond run in the order of scheduling.
-func (w *world) schedule(delayMs int64, action func()) {
+// scheduleAction runs action after delayMs. Events of one millisecond run in the order of scheduling.
+func (w *world) scheduleAction(delayMs int64, action func()) {
 	w.eventCount++
 	heap.Push(&w.events, event{timeMs: w.nowMs + max(delayMs, 0), sequence: w.eventCount, action: action})
 }
 
-func (w *world) repeat(intervalMs int64, action func()) {
-	w.schedule(intervalMs, func() {
+func (w *world) repeatAction(intervalMs int64, action func()) {
+	w.scheduleAction(intervalMs, func() {
 		action()
-		w.repeat(intervalMs, action)
+		w.repeatAction(intervalMs, action)
 	})
 }
 
@@ -108,9 +108,9 @@ func (w *world) drawMs(lowMs, highMs int64) int64 { return lowMs + w.random.Int6
 
 func (w *world) drawPercent(percent int) bool { return w.random.IntN(100) < percent }
 
-func pick[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
+func pickRandom[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
 
-func (w *world) trace(format string, arguments ...any) {
+func (w *world) writeTrace(format string, arguments ...any) {
 	line := w.formatTime(w.nowMs) + " " + fmt.Sprintf(format, arguments...) + "\n"
 	w.digest.Write([]byte(line))
 	if w.options.Trace != nil {
@@ -131,8 +131,8 @@ func (w *world) newLogger(name string) *slog.Logger {
 	return slog.New(slog.NewTextHandler(w.options.Trace, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime})).With("process", name)
 }
 
-// fail records the first violation, which ends the run after the current event.
-func (w *world) fail(check, format string, arguments ...any) {
+// reportViolation records the first violation, which ends the run after the current event.
+func (w *world) reportViolation(check, format string, arguments ...any) {
 	if w.violation == nil {
 		w.violation = &Violation{Seed: w.seed, Check: check, Detail: fmt.Sprintf("%s: %s\nprofile=%s topology=%s versions=%s slots_per_checkpoint=%d faults:\n  %s",
 			w.formatTime(w.nowMs), fmt.Sprintf(format, arguments...), w.profile.name, w.profile.topology, w.profile.versions,

@@ -82,7 +82,7 @@ func (p *Peer) WriteGossip(data []byte) error {
 	if stream == nil {
 		return ErrNotConnected
 	}
-	return stream.write(data)
+	return stream.writeData(data)
 }
 
 func (p *Peer) readGossip(stream network.Stream) {
@@ -98,7 +98,7 @@ func (p *Peer) readGossip(stream network.Stream) {
 			p.recordViolation("GOSSIP-1: undecodable gossipsub RPC: %w", err)
 			return
 		}
-		p.record(func(o *Observations) { p.applyRPC(o, &rpc) })
+		p.recordObservation(func(o *Observations) { p.applyRPC(o, &rpc) })
 		for _, message := range rpc.Publish {
 			if message.From != nil || message.Seqno != nil || message.Signature != nil {
 				p.recordViolation("GOSSIP-1: a message on topic=%s has an author or a signature, expected StrictNoSign", message.GetTopic())

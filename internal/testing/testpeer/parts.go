@@ -15,7 +15,7 @@ func (p *Peer) readParts(stream network.Stream) {
 			return
 		}
 		if frame.Kind == KindPart {
-			p.record(func(o *Observations) { err = appendDecoded(&o.Parts, frame) })
+			p.recordObservation(func(o *Observations) { err = appendDecoded(&o.Parts, frame) })
 		}
 		if err != nil {
 			p.recordViolation("PART-STREAM-1: undecodable part: %w", err)

@@ -114,7 +114,7 @@ type sharedStream struct {
 	stream network.Stream
 }
 
-func (s *sharedStream) write(data []byte) error {
+func (s *sharedStream) writeData(data []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, err := s.stream.Write(data)
@@ -208,12 +208,12 @@ func (p *Peer) Observe() Observations {
 	return observed
 }
 
-func (p *Peer) record(update func(*Observations)) {
+func (p *Peer) recordObservation(update func(*Observations)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	update(&p.observed)
 }
 
 func (p *Peer) recordViolation(format string, arguments ...any) {
-	p.record(func(o *Observations) { o.Violations = append(o.Violations, fmt.Errorf(format, arguments...)) })
+	p.recordObservation(func(o *Observations) { o.Violations = append(o.Violations, fmt.Errorf(format, arguments...)) })
 }

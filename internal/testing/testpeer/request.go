@@ -19,8 +19,8 @@ import (
 // maxBlockCount is the highest count of a request (REQ-LIMIT-1).
 const maxBlockCount = 64
 
-// Unavailable returns the response of a server that lacks the data.
-func Unavailable() []Frame { return []Frame{{ResponseUnavailable, []byte("unavailable")}} }
+// NewUnavailableResponse returns the response of a server that lacks the data.
+func NewUnavailableResponse() []Frame { return []Frame{{ResponseUnavailable, []byte("unavailable")}} }
 
 // OpenRequest opens a request stream and writes data to it. The caller closes or resets it.
 func (p *Peer) OpenRequest(data []byte) (network.Stream, error) {
@@ -61,7 +61,7 @@ func (p *Peer) serveRequest(stream network.Stream) {
 	if err != nil {
 		return
 	}
-	p.record(func(o *Observations) { o.Requests = append(o.Requests, request) })
+	p.recordObservation(func(o *Observations) { o.Requests = append(o.Requests, request) })
 	response, err := p.chain.Load().BuildResponse(request)
 	if err != nil {
 		p.recordViolation("REQ-LIMIT-1: the node sent an invalid request of kind=%d: %w", request.Kind, err)
@@ -94,7 +94,7 @@ func (c *Chain) BuildResponse(request Frame) ([]Frame, error) {
 		return serveDecoded(request, c.serveAncestors)
 	case RequestRecord:
 		if c.Record == nil {
-			return Unavailable(), nil
+			return NewUnavailableResponse(), nil
 		}
 		return []Frame{NewFrame(ResponseData, c.Record)}, nil
 	case RequestHandoffs:
@@ -103,14 +103,14 @@ func (c *Chain) BuildResponse(request Frame) ([]Frame, error) {
 		if bundle := c.BuildBundle(); bundle != nil {
 			return []Frame{NewFrame(ResponseData, &bundle.Anchor)}, nil
 		}
-		return Unavailable(), nil
+		return NewUnavailableResponse(), nil
 	case RequestChunks:
 		return serveDecoded(request, c.serveChunks)
 	case RequestRoutes:
 		return nil, nil
 	case RequestCertifiedBlocksAfter:
 		if c.Loose == nil {
-			return Unavailable(), nil
+			return NewUnavailableResponse(), nil
 		}
 		return serveDecoded(request, c.Loose.Chain.serveBlocksAfter)
 	case RequestRecordAt:
@@ -149,13 +149,13 @@ func (c *Chain) serveBlocksAfter(request types.BlocksAfterRequest) ([]Frame, err
 			return encodeBlocks(c.Blocks[index+1:], request.Count)
 		}
 	}
-	return Unavailable(), nil
+	return NewUnavailableResponse(), nil
 }
 
 func (c *Chain) serveAncestors(request types.AncestorsRequest) ([]Frame, error) {
 	index := c.FindBlock(request.Root)
 	if index < 1 {
-		return Unavailable(), nil
+		return NewUnavailableResponse(), nil
 	}
 	blocks := slices.Clone(c.Blocks[1 : index+1])
 	slices.Reverse(blocks)
@@ -173,13 +173,13 @@ func (c *Chain) serveRecordAt(request types.RecordAtRequest) ([]Frame, error) {
 			return []Frame{NewFrame(ResponseData, record)}, nil
 		}
 	}
-	return Unavailable(), nil
+	return NewUnavailableResponse(), nil
 }
 
 func (c *Chain) serveChunks(request types.ChunksRequest) (response []Frame, err error) {
 	blockIndex := slices.IndexFunc(c.Blocks, func(s consensus.Snapshot) bool { return s.Block.Header.StateRoot == request.StateRoot })
 	if blockIndex < 0 {
-		return Unavailable(), nil
+		return NewUnavailableResponse(), nil
 	}
 	_, chunks := proofs.SplitState(c.Blocks[blockIndex].State)
 	for _, index := range request.Indices {

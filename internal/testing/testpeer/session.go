@@ -71,7 +71,7 @@ func (p *Peer) readSession(stream network.Stream) {
 		if (index == 0) != (frame.Kind == KindHello) {
 			p.recordViolation("NET-SESSION-1: session frame %d has kind=%d, expected Hello first and only first", index, frame.Kind)
 		}
-		p.record(func(o *Observations) {
+		p.recordObservation(func(o *Observations) {
 			switch frame.Kind {
 			case KindHello:
 				err = appendDecoded(&o.Hellos, frame)
@@ -116,7 +116,7 @@ func (p *Peer) WriteSession(data []byte) error {
 	p.mutex.Unlock()
 	err := ErrNotConnected
 	for _, session := range sessions {
-		err = session.write(data)
+		err = session.writeData(data)
 	}
 	return err
 }

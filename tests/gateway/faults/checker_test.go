@@ -86,7 +86,7 @@ func checkRecord(r record) *checker {
 	return c
 }
 
-func (c *checker) require(isTrue bool, rule, format string, values ...any) {
+func (c *checker) requireTrue(isTrue bool, rule, format string, values ...any) {
 	if !isTrue {
 		c.violations[rule] = append(c.violations[rule], fmt.Sprintf(format, values...))
 	}
@@ -104,7 +104,7 @@ func (c *checker) readOrders() {
 			OriginalUETR   string `xml:"PmtRtr>TxInf>OrgnlUETR"`
 			ReturnedAmount string `xml:"PmtRtr>TxInf>RtrdIntrBkSttlmAmt"`
 		}
-		c.require(xml.Unmarshal([]byte(e.Request), &fields) == nil, ruleValidAnswer, "request=%s is not XML", e.Request)
+		c.requireTrue(xml.Unmarshal([]byte(e.Request), &fields) == nil, ruleValidAnswer, "request=%s is not XML", e.Request)
 		o := &order{name: e.Line + fields.UETR, message: e.Request, sender: e.Member,
 			recipient: slices.Index(bics[:], fields.Agent), uetr: fields.UETR, originalUETR: fields.OriginalUETR}
 		o.amount, _ = strconv.ParseUint(strings.Replace(fields.Amount+fields.ReturnedAmount, ".", "", 1), 10, 64) // No transfer matches 0.
@@ -122,7 +122,8 @@ func (c *checker) readAcceptances() {
 		if e.Line == pollLine && json.Unmarshal([]byte(e.Response), &page) == nil {
 			for _, offered := range page.Data {
 				o := c.orders[offered.Message]
-				c.require(o != nil && o.recipient == e.Member, ruleValidAnswer, "member=%d was offered message=%s, which no bank has sent to it", e.Member, offered.Message)
+				c.requireTrue(o != nil && o.recipient == e.Member, ruleValidAnswer, "member=%d was offered message=%s, which no bank has sent to it",
+					e.Member, offered.Message)
 				orderByID[offered.ID] = o
 			}
 		}
@@ -136,7 +137,7 @@ func (c *checker) readOutcomes() {
 	for _, e := range c.Exchanges {
 		isExpected := slices.Contains([]int{0, http.StatusOK, http.StatusNoContent, http.StatusConflict,
 			http.StatusTooManyRequests, http.StatusServiceUnavailable}, e.HTTPStatus)
-		c.require(isExpected || e.HTTPStatus == http.StatusNotFound &&
+		c.requireTrue(isExpected || e.HTTPStatus == http.StatusNotFound &&
 			strings.HasPrefix(e.Line, decideLine), ruleValidAnswer, "%s has response=%s", e.Line, e.Response)
 		o, asker := c.orders[e.Request], payerSide
 		if stored := (item{}); e.Line == outcomeLine && json.Unmarshal([]byte(e.Request), &stored) == nil {
@@ -149,7 +150,7 @@ func (c *checker) readOutcomes() {
 		if e.HTTPStatus == http.StatusOK {
 			isConsistent := result.Status == e.Header.Get("Puddlewick-Status") && result.IsFinal == (result.Status != statusPending) &&
 				result.UETR != "" && (o.uetr == "" || o.uetr == result.UETR)
-			c.require(isConsistent, ruleValidAnswer, "uetr=%s has header=%v and response=%s", o.uetr, e.Header, e.Response)
+			c.requireTrue(isConsistent, ruleValidAnswer, "uetr=%s has header=%v and response=%s", o.uetr, e.Header, e.Response)
 			o.uetr = result.UETR
 		}
 		if result.IsFinal {
@@ -177,7 +178,7 @@ func (c *checker) checkOutcomes() {
 		hasOtherSettled := winners[o.name] != nil && winners[o.name] != o
 		for asker, byGateway := range o.outcomes {
 			for gatewayIndex, outcomes := range byGateway {
-				c.require(len(outcomes) > 0 || side(asker) == beneficiarySide &&
+				c.requireTrue(len(outcomes) > 0 || side(asker) == beneficiarySide &&
 					o.acceptedAt.IsZero(), ruleComplete, "uetr=%s has no outcome at side=%d gateway=%d", o.uetr, asker, gatewayIndex)
 				for _, result := range outcomes {
 					c.checkOutcome(o, side(asker), result, hasOtherSettled)
@@ -191,17 +192,17 @@ func (c *checker) checkOutcome(o *order, asker side, result outcome, hasOtherSet
 	expected, settled := o.getOutcome(), c.settledTransfers[paymentKey{o.sender, o.uetr}]
 	// The beneficiary of a message that has lost its UETR gets RJCT if the winner did not pay it in time.
 	hasLost := asker == beneficiarySide && result.Status == statusRejected && expected.Status == statusConflict
-	c.require(result.Status == expected.Status && result.TransferID == expected.TransferID ||
+	c.requireTrue(result.Status == expected.Status && result.TransferID == expected.TransferID ||
 		hasLost, ruleEqualOutcomes, "uetr=%s has outcome=%+v at side=%d, expected %+v", o.uetr, result, asker, expected)
 	switch result.Status {
 	case statusSettled:
-		c.require(slices.Equal(settled, []transfer{{result.TransferID, o.uetr, uint64(o.sender), uint64(o.recipient), o.amount, true}}),
+		c.requireTrue(slices.Equal(settled, []transfer{{result.TransferID, o.uetr, uint64(o.sender), uint64(o.recipient), o.amount, true}}),
 			ruleSettled, "outcome=%+v for amount=%d has transfers=%+v", result, o.amount, settled)
-		c.require(!o.acceptedAt.IsZero(), ruleAccepted, "uetr=%s was not accepted", o.uetr)
+		c.requireTrue(!o.acceptedAt.IsZero(), ruleAccepted, "uetr=%s was not accepted", o.uetr)
 	case statusRejected:
-		c.require(len(settled) == 0 || hasLost, ruleRejected, "outcome=%+v at side=%d has transfers=%+v", result, asker, settled)
+		c.requireTrue(len(settled) == 0 || hasLost, ruleRejected, "outcome=%+v at side=%d has transfers=%+v", result, asker, settled)
 	case statusConflict:
-		c.require(hasOtherSettled, ruleEqualOutcomes, "uetr=%s has a conflict at side=%d, but no other message has settled", o.uetr, asker)
+		c.requireTrue(hasOtherSettled, ruleEqualOutcomes, "uetr=%s has a conflict at side=%d, but no other message has settled", o.uetr, asker)
 	}
 }
 
@@ -217,20 +218,20 @@ func (c *checker) checkBooks() {
 	}
 	for _, entry := range c.Credits {
 		credits[entry.TransferID] = append(credits[entry.TransferID], entry.Message)
-		c.require(len(debits[entry.TransferID]) > 0, ruleOneCredit, "transfer=%s has a credit and no debit", entry.TransferID)
+		c.requireTrue(len(debits[entry.TransferID]) > 0, ruleOneCredit, "transfer=%s has a credit and no debit", entry.TransferID)
 		if o := c.orders[entry.Message]; o != nil {
 			balanceChanges[entry.Member] += int64(o.amount)
 		}
 	}
 	for _, transfers := range c.settledTransfers {
 		for _, t := range transfers {
-			c.require(len(debits[t.ID]) == 1 && slices.Equal(debits[t.ID], credits[t.ID]), ruleOneCredit,
+			c.requireTrue(len(debits[t.ID]) == 1 && slices.Equal(debits[t.ID], credits[t.ID]), ruleOneCredit,
 				"transfer=%+v has debits=%q and credits=%q, expected one message in both", t, debits[t.ID], credits[t.ID])
 		}
 	}
 	for member, balance := range c.Balances {
 		expected := consortium.InitialBalance + balanceChanges[member]
-		c.require(int64(balance) == expected, ruleBalance, "account=%d has balance=%d, expected %d from its bank's books", member, balance, expected)
+		c.requireTrue(int64(balance) == expected, ruleBalance, "account=%d has balance=%d, expected %d from its bank's books", member, balance, expected)
 	}
 }
 
@@ -250,7 +251,8 @@ func (c *checker) checkReturns() {
 		}
 	}
 	for original, amount := range returnedAmounts {
-		c.require(amount <= c.sumSettled(original), ruleReturnCap, "uetr=%s has returns of %d, expected at most %d", original.uetr, amount, c.sumSettled(original))
+		c.requireTrue(amount <= c.sumSettled(original), ruleReturnCap, "uetr=%s has returns of %d, expected at most %d",
+			original.uetr, amount, c.sumSettled(original))
 	}
 }
 
@@ -264,7 +266,7 @@ func (c *checker) checkCancellations() {
 		}
 		if strings.HasPrefix(e.Line, "DELETE") && json.Unmarshal([]byte(e.Response), &answer) == nil && answer.Data.Finalized {
 			isSettled := c.sumSettled(paymentKey{e.Member, answer.Data.UETR}) > 0
-			c.require(strings.Contains(e.Line, answer.Data.UETR) &&
+			c.requireTrue(strings.Contains(e.Line, answer.Data.UETR) &&
 				isSettled == (answer.Data.Status == "settled"), ruleCancellation, "%s has response=%s, but is_settled=%t", e.Line, e.Response, isSettled)
 		}
 	}

@@ -104,7 +104,8 @@ func (f *faultyPayer) buildRequest(p payment) request {
 
 func (r request) formatItem(message string) string {
 	quoted, _ := json.Marshal(message) // A string always encodes.
-	return fmt.Sprintf(`{"id":"%s","type":"pacs.008","member":"%d","to_member":"%d","uetr":"%s","sender":"%[2]d","recipient":"%[3]d","amount":"%[5]d","expiry_slot":"%[6]d","message":%[7]s}`,
+	return fmt.Sprintf(`{"id":"%s","type":"pacs.008","member":"%d","to_member":"%d","uetr":"%s",`+
+		`"sender":"%[2]d","recipient":"%[3]d","amount":"%[5]d","expiry_slot":"%[6]d","message":%[7]s}`,
 		r.id, r.sender, r.recipient, r.uetr, r.amount, r.terms.ExpirySlot, quoted)
 }
 

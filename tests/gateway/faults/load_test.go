@@ -126,7 +126,7 @@ func (n *network) runPayment(p payment, random *rand.Rand) {
 type fault func(targets []*process) (end func())
 
 func (n *network) killProcess(p *process) {
-	if !p.kill() {
+	if !p.killProcess() {
 		n.Errorf("process=%s has exited by itself", p.name)
 	}
 }

@@ -62,7 +62,7 @@ func startNetwork(t *testing.T, flags string) *network {
 	t.Cleanup(func() {
 		cancel()
 		for _, p := range n.listProcesses() {
-			p.kill()
+			p.killProcess()
 		}
 	})
 	n.Must(os.Mkdir(n.GetPath("network/gateways"), 0o755))
@@ -116,7 +116,8 @@ func (n *network) configureGateways(member *consortium.Member, flags string) {
 		n.writePolicy(g, openPolicy)
 		g.peerURL = "https://" + n.startRelay("127.0.0.1:0", &g.process, fmt.Sprint("127.0.0.1:", port+1))
 		directory += fmt.Sprintf("%d,%s\n", member.Index, g.peerURL)
-		g.line = fmt.Sprintf("puddlewick gateway --member %d --network-dir network --own-nodes 3 --mapping mapping.csv --listen 127.0.0.1:%d --peer-listen 127.0.0.1:%d", member.Index, port, port+1) +
+		g.line = fmt.Sprintf("puddlewick gateway --member %d --network-dir network --own-nodes 3 --mapping mapping.csv --listen 127.0.0.1:%d "+
+			"--peer-listen 127.0.0.1:%d", member.Index, port, port+1) +
 			fmt.Sprintf(" --token-file %s --ca-file %s --key %s --outbox %s --policy %s",
 				member.TokenPath, member.CAPath, member.AccountKeysPath, g.outboxPath, g.policyPath) +
 			fmt.Sprintf(" --caller-token-file %s/caller.tokens --peer-key %[2]s.key --peer-credential %[2]s.credential", member.Name, g.name) +
@@ -165,8 +166,8 @@ func (n *network) startProcess(p *process) {
 	n.WriteFile(p.name+".pid", fmt.Sprint(p.command.Process.Pid))
 }
 
-// kill reports whether p was still running.
-func (p *process) kill() bool {
+// killProcess reports whether p was still running.
+func (p *process) killProcess() bool {
 	if p.command == nil {
 		return false
 	}

@@ -35,7 +35,7 @@ func (n *network) checkPlantedErrors(correct *checker) {
 	deleteExchanges := func(r *record, isSelected func(exchange) bool) {
 		r.Exchanges = slices.DeleteFunc(r.Exchanges, isSelected)
 	}
-	answered := correct.clone() // Most requests have no answer, and only slow the checker down.
+	answered := correct.cloneRecord() // Most requests have no answer, and only slow the checker down.
 	deleteExchanges(&answered, func(e exchange) bool { return e.HTTPStatus == 0 && e.Request != acceptance })
 	n.reportViolations(checkRecord(answered))
 	var checks sync.WaitGroup
@@ -65,7 +65,7 @@ func (n *network) checkPlantedErrors(correct *checker) {
 		{ruleCancellation, func(r *record) { replaceText(r, "DELETE", `"status":"settled"`, `"status":"expired"`) }},
 		{ruleBalance, func(r *record) { r.Balances[0]++ }},
 	} {
-		wrong := answered.clone()
+		wrong := answered.cloneRecord()
 		planted.change(&wrong)
 		checks.Go(func() {
 			if violations := checkRecord(wrong).violations; len(violations[planted.rule]) == 0 {

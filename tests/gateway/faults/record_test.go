@@ -56,13 +56,13 @@ func (r *recorder) updateRecord(update func(*record)) {
 	update(&r.record)
 }
 
-func (r record) clone() record {
+func (r record) cloneRecord() record {
 	return record{slices.Clone(r.Exchanges), slices.Clone(r.Credits), slices.Clone(r.Transfers), r.Balances}
 }
 
 // readRecord adds the proved chain and balances to what the banks have recorded.
 func (n *network) readRecord() (result record) {
-	n.recorder.updateRecord(func(r *record) { result = r.clone() })
+	n.recorder.updateRecord(func(r *record) { result = r.cloneRecord() })
 	directory, err := sdk.OpenNetwork(n.GetPath("network"))
 	n.Must(err)
 	verifier, err := sdk.NewVerifier(directory)
