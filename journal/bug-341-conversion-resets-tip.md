@@ -8,7 +8,7 @@ Found by an independent test of the bank's stored data (model-labelled). On prun
 
 **Still open:** both need the option once. And if the account's very last transfer before 0.2.0's conversion was a repetition without a record, its hash is lost, and only a node with the history helps.
 
-**Test.** `TestFormat1KeepsNonceThatPrunedNodesCannotRestore` and `TestNonceThatConversionResetIsRestoredWithAcceptedGap`. The script's gateway was given the option. Another copy lets 0.2.0 convert the file first.
+**Test.** `TestFormat1KeepsNonceThatPrunedNodesCannotRestore` and `TestNonceThatConversionResetIsRestoredWithAcceptedGap`. The script's gateway was given the option. Another copy lets 0.2.0 convert the file first. `TestFormat1WithARepeatedReferenceIsConvertedOnPrunedNodes` is the expected failure. Its file lacks one record, which is all that a repeated reference leaves to see.
 
 **Cost.** Converting such a file needs a node.
 

@@ -22,6 +22,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/tests/knownbugs"
 )
 
 // includeSubmittedOperations puts a proxy before the node that includes each operation in an unfinalized block.
@@ -75,9 +76,8 @@ func (f *operatorFixture) writeRenewedCredential() (path string) {
 	return path
 }
 
-// Bug 786. The last submission stands for a node that republishes the orphaned operation (GOSSIP-OPERATION-5).
-func TestOrphanedRotationDoesNotOverrideItsReplacement(t *testing.T) {
-	f := newOperatorFixture(t)
+// submitOrphanedRotation stands for a node that republishes an orphaned rotation (GOSSIP-OPERATION-5) after its replacement is finalized.
+func (f *operatorFixture) submitOrphanedRotation() error {
 	f.writeRenewedCredential()
 	f.includeSubmittedOperations(func() {})
 	rotateKey := func(seed byte, fileName string) {
@@ -89,7 +89,17 @@ func TestOrphanedRotationDoesNotOverrideItsReplacement(t *testing.T) {
 	f.network.Reorganize()
 	rotateKey(2, "replacement.json")
 	f.network.Advance()
-	err := f.tryCommand("governance submit DIR/orphaned.json --wait included")
+	return f.tryCommand("governance submit DIR/orphaned.json --wait included")
+}
+
+// Bug 786 remains before version 3.
+func TestOrphanedRotationDoesNotOverrideItsReplacementInVersion2(t *testing.T) {
+	err := newOperatorFixtureAt(t, types.Version2).submitOrphanedRotation()
+	knownbugs.ExpectFailure(t, err == nil, "error=%v for the orphaned rotation after its finalized replacement, expected a refusal", err)
+}
+
+func TestOrphanedRotationDoesNotOverrideItsReplacement(t *testing.T) {
+	err := newOperatorFixture(t).submitOrphanedRotation()
 	if err == nil || !strings.Contains(err.Error(), "GOV-3") {
 		t.Errorf("error=%v for the orphaned rotation after its finalized replacement, expected a refusal by GOV-3", err)
 	}
