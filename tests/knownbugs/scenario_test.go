@@ -18,17 +18,12 @@ import (
 const repositoryRoot = "../.."
 
 // newScenarioTest expects the scenario at path, relative to repositoryRoot, to miss an expectation on one of
-// measures. Its other expectations are only logged, because they may belong to another bug. A violation of
-// any other check is a real failure.
+// measures. Its other expectations are only logged, because they may belong to another bug.
 func newScenarioTest(path string, measures ...string) func(*testing.T) {
 	measurePattern := regexp.MustCompile(`\b(` + strings.Join(measures, "|") + `)\b`)
 	return func(t *testing.T) {
 		result := runScenario(t, path)
-		for _, check := range result.Checks {
-			if check.Name != checker.Expectations && check.ViolationCount > 0 {
-				t.Fatalf("check=%s has violations=%q, expected none", check.Name, check.Violations)
-			}
-		}
+		result.requireNoViolations(t, 0)
 		var observations []string
 		isBugShown := false
 		for _, outcome := range result.Expectations {
@@ -48,9 +43,28 @@ func newScenarioTest(path string, measures ...string) func(*testing.T) {
 	}
 }
 
+// testUnreadBacklog expects the banks not to have every result at the runner's deadline, after a stall of 12 million transfers.
+func testUnreadBacklog(t *testing.T) {
+	result := runScenario(t, "scenarios/stall-flat-memory.yaml")
+	unresolvedCount := result.Transfers.Unresolved
+	result.requireNoViolations(t, unresolvedCount)
+	ExpectFailure(t, unresolvedCount > 0, "%d transfers have no final result at the deadline, expected 0", unresolvedCount)
+}
+
+// requireNoViolations fails the test for any violation but missed expectations and unresolvedCount transfers without a result.
+func (r scenarioReport) requireNoViolations(t *testing.T, unresolvedCount int) {
+	for _, check := range r.Checks {
+		isExpected := check.Name == checker.Expectations || check.Name == checker.Transfers && check.ViolationCount == unresolvedCount
+		if check.ViolationCount > 0 && !isExpected {
+			t.Fatalf("check=%s has violations=%q, expected none", check.Name, check.Violations)
+		}
+	}
+}
+
 // scenarioReport is a part of report.json. Unlike checker.Result, it distinguishes a null value from 0.
 type scenarioReport struct {
 	Checks       []checker.CheckOutcome
+	Transfers    struct{ Unresolved int }
 	Expectations []struct {
 		Description string
 		Value       json.Number
