@@ -258,3 +258,20 @@ func TestStalledUploadsOfOneSourceEvictOnlyEachOther(t *testing.T) {
 		t.Errorf("the other source's upload has status=%d and error=%v, expected 200", status, err)
 	}
 }
+
+// No handler runs here, as on an overloaded processor, so nothing else reports the evicted uploads' connections as closed.
+func TestEvictedUploadsLeaveRoomForIdleConnections(t *testing.T) {
+	server := startServer(t)
+	idle, _ := net.Pipe()
+	server.trackConnection(idle, http.StateIdle)
+	for range maxConnections + 50 {
+		connection, _ := net.Pipe()
+		ctx := addConnectionToContext(t.Context(), connection)
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "http://localhost/puddlewick/v1/transfers", strings.NewReader("[]"))
+		server.trackConnection(connection, http.StateActive)
+		testchain.Check(t, (&call{Server: server, writer: pacedWriter{httptest.NewRecorder()}, request: request}).admitRequest())
+	}
+	if err := idle.SetDeadline(time.Time{}); err != nil {
+		t.Errorf("the idle connection has error=%v, expected it to be open", err)
+	}
+}

@@ -32,7 +32,10 @@ func (r *runningRequests) addCall(added *call, limit int) error {
 		if index < 0 {
 			return newHTTPError(http.StatusTooManyRequests, types.CodeRateLimited, "%d requests of this caller are in progress (API-LIMIT-2)", limit)
 		}
-		_ = getSocket(calls[index].getConnection()).Close()
+		// Its handler may not run for long on a busy processor, and until then the connection would count as active.
+		evicted := calls[index].getConnection()
+		added.connections.Remove(evicted)
+		_ = getSocket(evicted).Close()
 		calls = slices.Delete(calls, index, index+1)
 	}
 	r.byOwner[owner] = append(calls, added)

@@ -56,7 +56,7 @@ func (c *Connection) GetPeerEntry() wire.PeerEntry { return c.Hello.ToPeerEntry(
 func (c *Connection) noteActivity() { c.lastActivity.Store(time.Now().UnixNano()) }
 
 // MakeLink checks the other side's credential from now on, exempts the connection from DIRECT-2, and
-// lets the kernel close it when data or a keepalive is unacknowledged for timeout.
+// calls SetAcknowledgeTimeout.
 func (c *Connection) MakeLink(timeout time.Duration) error {
 	c.isLink.Store(true)
 	if !c.IsInbound {
@@ -64,6 +64,11 @@ func (c *Connection) MakeLink(timeout time.Duration) error {
 			return goodbye
 		}
 	}
+	return c.SetAcknowledgeTimeout(timeout)
+}
+
+// SetAcknowledgeTimeout lets the kernel close the connection when data or a keepalive is unacknowledged for timeout.
+func (c *Connection) SetAcknowledgeTimeout(timeout time.Duration) error {
 	keepAlive := net.KeepAliveConfig{Enable: true, Idle: timeout, Interval: timeout / keepAliveProbeCount, Count: keepAliveProbeCount}
 	return errors.Join(c.socket.SetKeepAliveConfig(keepAlive), setUserTimeout(c.socket, timeout))
 }

@@ -130,11 +130,19 @@ func (p *Port) acceptConnection(connection *Connection) {
 
 // Dial connects to the node with the given key. It does not check that node's credential.
 func (p *Port) Dial(ctx context.Context, node wire.RouteNode) (*Connection, error) {
+	return p.DialRepeatedly(ctx, node, 0)
+}
+
+// DialRepeatedly is Dial with a further TCP connection attempt after each repeatInterval without an answer, unless that is 0.
+// Only the first connection gets a TLS handshake.
+func (p *Port) DialRepeatedly(ctx context.Context, node wire.RouteNode, repeatInterval time.Duration) (*Connection, error) {
 	if p.handler.IsBlocked(node.PublicKey) {
 		return nil, errBlocked
 	}
 	dialer := net.Dialer{Timeout: handshakeTimeout, Control: p.checkDialedAddress}
-	raw, err := dialer.DialContext(ctx, "tcp", string(node.DirectAddress))
+	raw, err := dialFirst(ctx, repeatInterval, func(ctx context.Context) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", string(node.DirectAddress))
+	})
 	if err != nil {
 		return nil, err
 	}

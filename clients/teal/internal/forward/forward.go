@@ -22,6 +22,8 @@ const (
 	redialsPerSlot     = 6
 	maxRedialIntervals = 2
 	maxQueuedRequests  = 8
+	// A connection whose data is unacknowledged for a slot, or for this long if that is more, has failed.
+	minAcknowledgeTimeout = 2 * time.Second
 	// maxJoinedTransfers bounds the copy with which small batches share a frame.
 	maxJoinedTransfers = 512
 )
@@ -156,14 +158,16 @@ func (f *Forwarder) RequestParts(builder wire.RouteNode, set *wire.PartSet) {
 
 func (f *Forwarder) runTarget(ctx context.Context, node wire.RouteNode, current *target) {
 	for ctx.Err() == nil {
-		connection, err := f.port.Dial(ctx, node)
+		redialDelay := f.getRedialDelay()
+		redial := time.After(redialDelay) // Counted from the dial's start, so a timeout is followed by no further delay.
+		connection, err := f.port.DialRepeatedly(ctx, node, redialDelay)
 		if err == nil {
 			err = f.serveConnection(ctx, connection, current)
 		}
 		f.logger.Debug("forwarding connection ended", "address", string(node.DirectAddress), "error", err)
 		select {
 		case <-ctx.Done():
-		case <-time.After(f.getRedialDelay()):
+		case <-redial:
 		}
 	}
 }
@@ -188,6 +192,8 @@ func (f *Forwarder) readParts(connection *direct.Connection) error {
 
 func (f *Forwarder) serveConnection(ctx context.Context, connection *direct.Connection, current *target) (err error) {
 	defer connection.Abort()
+	// Otherwise the kernel's retransmission backoff would outlast a partition by up to that partition's duration.
+	_ = connection.SetAcknowledgeTimeout(max(f.slotDuration, minAcknowledgeTimeout))
 	failed := make(chan error, 1)
 	go func() {
 		cause := f.readParts(connection)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
+	"puddlewick.example/puddlewick/clients/teal/internal/readiness"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
@@ -104,6 +105,49 @@ func TestBackfillFetchesARecordNearEachBlock(t *testing.T) {
 			if actual := record.SourceHeader.GetSlot(); actual > slot+64 {
 				t.Fatalf("slot=%d: source slot=%d, expected at most %d", slot, actual, slot+64)
 			}
+		}
+	})
+}
+
+// interceptingPorts calls afterRequest when a request has been served.
+type interceptingPorts struct {
+	servingPorts
+	afterRequest func(kind uint8)
+}
+
+func (p interceptingPorts) Request(ctx context.Context, key types.EdKey, kind uint8, request any, receive func([]byte) error) error {
+	defer p.afterRequest(kind)
+	return p.servingPorts.Request(ctx, key, kind, request, receive)
+}
+
+// passObserver calls observe instead of evaluating readiness.
+type passObserver struct {
+	*ChainService
+	observe func()
+}
+
+func (o passObserver) FinishPass(syncer.Pass) readiness.Decision {
+	o.observe()
+	return readiness.Decision{}
+}
+
+// SYNC-ROUND-1.1
+func TestPassEndsWithTheRecordThatAPeerFinalizedDuringIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, joiner := newStreamingFixture(t, 100), newFixture(t, 1, testchain.UseVersion3, func(genesis *types.Genesis) {
+			genesis.Config.MaxTransfersPerBlock = 100
+		})
+		ports := interceptingPorts{servingPorts{server: server}, func(kind uint8) {
+			if kind == wire.RequestBlocksAfter && server.builder.Block.Header.Position.IsInitial() {
+				testchain.Check(t, server.Chain.ImportFetched(server.builder.ExtendSlot(nil)))
+				server.finalizeHead()
+			}
+		}}
+		ctx, cancel := context.WithCancel(t.Context())
+		observer := passObserver{joiner.Chain, cancel}
+		syncer.New(observer, ports, syncer.SystemClock{}, joiner.store, joiner.verifier, joiner.Logger).Run(ctx)
+		if actual, expected := joiner.GetSnapshot().GetFinalized().Header, server.builder.Block.Header; actual != expected {
+			t.Errorf("after one pass: finalized position=%d, expected %d", actual.Position, expected.Position)
 		}
 	})
 }

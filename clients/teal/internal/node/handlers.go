@@ -13,8 +13,8 @@ import (
 
 const (
 	silentForwarderSlots = 8
-	// looseCertificateAgeSlots is the age from which a loose certificate follows each status (NET-STATUS-3).
-	looseCertificateAgeSlots = 2
+	// unincludedCertificateAgeSlots is the age from which an unincluded certificate follows each status (NET-STATUS-3).
+	unincludedCertificateAgeSlots = 2
 )
 
 // peerHandler implements p2p.Handler with the node's services.
@@ -41,11 +41,11 @@ func (h peerHandler) GetStatus() *wire.Status {
 	})
 }
 
-func (h peerHandler) GetLooseCertificate() *types.Certificate {
+func (h peerHandler) GetUnincludedCertificate() *types.Certificate {
 	snapshot := h.node.snapshot.Load()
 	highest := snapshot.HighestCertificate
 	if highest == nil || !highest.Data.Position.IsAfter(snapshot.GetHead().Header.JustifiedPosition) ||
-		int64(highest.Data.GetBlockSlot()) > h.node.GetClockSlot()-looseCertificateAgeSlots {
+		int64(highest.Data.GetBlockSlot()) > h.node.GetClockSlot()-unincludedCertificateAgeSlots {
 		return nil
 	}
 	return highest

@@ -47,7 +47,7 @@ func (p *previewService) newDraft(slot uint64) *pool.Draft {
 	return &pool.Draft{Slot: slot, IsCensored: p.node.Faults.IsCensored}
 }
 
-// expirePreviews drops what an import or the clock has made useless.
+// expirePreviews drops what an import or the clock has made obsolete.
 func (p *previewService) expirePreviews() {
 	importedSlot, clockSlot := p.node.Chain.lastImportedSlot, p.node.GetClockSlot()
 	if p.draft != nil && (p.draft.Slot <= importedSlot || int64(p.draft.Slot) < clockSlot) {

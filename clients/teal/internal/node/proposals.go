@@ -144,7 +144,7 @@ func (p *proposalService) collectCandidates(parent *chain.Entry, slot uint64, is
 func (p *proposalService) buildBlock(groupID, slot uint64) (block *types.SignedBlock) {
 	n, start := p.node, time.Now()
 	p.waitForParent(slot)
-	n.segments.waitForCertificate(slot)
+	n.segments.delayInitialSegment(slot)
 	n.candidates.verifyCollected()
 	n.Chain.withLock(func() {
 		parent, proposer := p.findBuildParent(slot)

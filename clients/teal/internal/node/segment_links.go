@@ -207,6 +207,21 @@ func (s *segmentLinkService) sendPing(memberIndex uint64) {
 	member.pinged.origin.Endpoint.SendFrame(wire.EncodeFrame(wire.KindPing, &wire.Ping{Sequence: s.sequence}))
 }
 
+// hasLinksToQuorum reports whether the own member and those with a link have two thirds of the stake.
+func (s *segmentLinkService) hasLinksToQuorum() bool {
+	schedule, ownMember := s.node.snapshot.Load().HeadSchedule, s.node.GetHello().GetMember()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var linkedStake, totalStake uint64
+	for _, index := range schedule.ListStakedMembers() {
+		totalStake += schedule.GetMemberStake(index)
+		if index == ownMember || s.members[index] != nil {
+			linkedStake += schedule.GetMemberStake(index)
+		}
+	}
+	return linkedStake >= totalStake-totalStake/3
+}
+
 // getRoundTripMs returns round_trip_ms.
 func (s *segmentLinkService) getRoundTripMs() uint64 {
 	schedule, ownMember := s.node.snapshot.Load().HeadSchedule, s.node.GetHello().GetMember()

@@ -22,7 +22,7 @@ const (
 )
 
 // segmentService builds the segments that are not initial (SEGMENT-BUILD-1), and tells whether the node is streaming.
-// The ChainService's lock guards it, and its methods other than serveRequest, waitForCertificate and waitUntil require that lock.
+// The ChainService's lock guards it, and its methods other than serveRequest, delayInitialSegment and waitUntil require that lock.
 type segmentService struct {
 	node *Node
 
@@ -114,13 +114,27 @@ func (s *segmentService) waitUntil(ctx context.Context, getRemaining func() time
 	return false
 }
 
-// waitForCertificate delays the initial segment of slot while signers may still lock on its parent (SEGMENT-PARENT-1).
-func (s *segmentService) waitForCertificate(slot uint64) {
+// getLinkDelay is positive while a node that has just become ready cannot push a segment to a quorum. A build waits meanwhile,
+// and its signer can ask another node. The result is the time until the next test.
+func (s *segmentService) getLinkDelay() time.Duration {
+	n := s.node
+	remaining := n.getSegmentDuration(linkSetupTimeout) - time.Since(n.snapshot.Load().StateSince)
+	if remaining <= 0 || n.GetSegmentLimit() == 1 || !n.Chain.isReady() || !n.Chain.ArePeersConfigured() || n.segmentLinks.hasLinksToQuorum() {
+		return 0
+	}
+	return min(remaining, linkPollInterval)
+}
+
+// delayInitialSegment waits for getLinkDelay, and while signers may still lock on the build parent for slot (SEGMENT-PARENT-1).
+func (s *segmentService) delayInitialSegment(slot uint64) {
 	n := s.node
 	if n.GetSegmentLimit() == 1 {
 		return
 	}
 	s.waitUntil(context.Background(), func() time.Duration {
+		if linkDelay := s.getLinkDelay(); linkDelay > 0 {
+			return linkDelay
+		}
 		parent := n.Chain.chain.SelectParent(slot, n.GetTimeMs())
 		if parent == nil || parent.Header.GetSlot()+1 != slot || parent.Header.Position.IsInitial() || n.Chain.chain.HasCertificate(parent.GetVoteData()) {
 			return 0
@@ -188,6 +202,9 @@ func (s *segmentService) serveRequest(ctx context.Context, session *signerSessio
 		}
 		if !n.Chain.chain.HasCertificate(parent.GetVoteData()) {
 			return time.Until(deadline)
+		}
+		if linkDelay := s.getLinkDelay(); linkDelay > 0 {
+			return min(linkDelay, time.Until(deadline))
 		}
 		if request.Position.IsViewChange() && n.segmentStatus.isImportingBetween(parent.Header.Position, request.Position) {
 			return min(streamingBatchInterval, time.Until(deadline)) // An assembly that stops growing causes no change.

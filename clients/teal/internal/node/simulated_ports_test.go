@@ -109,7 +109,7 @@ func (s *simulatedPorts) sendStatus(peer int) {
 		s.process.addOutput(func() { s.process.Host.SendSynced(peer) }, "status", peer)
 	}
 	s.process.addOutput(func() { s.process.Host.SendStatus(peer, status) }, "status", peer)
-	if certificate := handler.GetLooseCertificate(); certificate != nil {
+	if certificate := handler.GetUnincludedCertificate(); certificate != nil {
 		s.process.addOutput(func() { s.process.Host.SendCertificate(peer, ssz.Encode(certificate)) }, "status", peer)
 	}
 }

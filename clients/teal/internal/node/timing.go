@@ -45,10 +45,14 @@ const (
 	importingStatusInterval  = segmentTimer(250 * time.Millisecond) // SEGMENT-STATUS-1
 	assemblyProgressTimeout  = segmentTimer(500 * time.Millisecond) // SEGMENT-STATUS-1
 	parentCertificateTimeout = segmentTimer(500 * time.Millisecond) // SEGMENT-PARENT-1
+	linkSetupTimeout         = segmentTimer(750 * time.Millisecond) // How long after becoming ready a build waits for links.
 )
 
-// streamingBatchInterval follows neither the slot nor the segment interval (SEGMENT-FORWARD-1).
-const streamingBatchInterval = 25 * time.Millisecond
+// Durations that follow neither the slot nor the segment interval.
+const (
+	streamingBatchInterval = 25 * time.Millisecond // SEGMENT-FORWARD-1
+	linkPollInterval       = 5 * time.Millisecond
+)
 
 func (n *Node) getSlotDuration(timer slotTimer) time.Duration {
 	return n.Network.GetDuration(int64(timer)) / slotUnits

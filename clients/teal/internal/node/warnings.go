@@ -18,20 +18,22 @@ const (
 	credentialWarningPeriod = 30 * 24 * time.Hour
 )
 
-// warning is a condition that is logged when it begins and then once an epoch.
+// warning limits how often a lasting condition is logged (NODE-WARN-1).
 type warning struct {
-	isActive bool
-	lastSlot int64
+	// loggedSlot is the slot of the last message, or nil if the condition has ended since.
+	loggedSlot *int64
 }
 
-// updateCondition reports whether the warning must be logged now.
+// updateCondition reports whether to log: when the condition begins, after each intervalSlots, and after the clock has stepped back.
 func (w *warning) updateCondition(isActive bool, slot, intervalSlots int64) bool {
-	isDue := isActive && (!w.isActive || slot >= w.lastSlot+intervalSlots || slot < w.lastSlot)
-	w.isActive = isActive
-	if isDue {
-		w.lastSlot = slot
+	switch {
+	case !isActive:
+		w.loggedSlot = nil
+	case w.loggedSlot == nil || slot < *w.loggedSlot || slot-*w.loggedSlot >= intervalSlots:
+		w.loggedSlot = new(slot)
+		return true
 	}
-	return isDue
+	return false
 }
 
 type warningState struct {

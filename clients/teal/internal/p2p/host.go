@@ -90,8 +90,8 @@ type Handler interface {
 	ShouldProbe(credential *wire.SignedCredential, code types.Code) bool
 	// ProbePeer reports whether the peer has a valid record beyond the finalized horizon.
 	ProbePeer(ctx context.Context, status *wire.PeerStatus) bool
-	// GetLooseCertificate returns the certificate that follows each status (NET-STATUS-3), or nil.
-	GetLooseCertificate() *types.Certificate
+	// GetUnincludedCertificate returns the certificate that follows each status (NET-STATUS-3), or nil.
+	GetUnincludedCertificate() *types.Certificate
 	// IsUnresponsive is true only under fault injection.
 	IsUnresponsive() bool
 	// HandlePreviewPart receives a part of a preview with its root and its transfers' hashes.

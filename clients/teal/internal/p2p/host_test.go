@@ -74,7 +74,7 @@ func (*testHandler) GetTimeMs() int64                                      { ret
 func (h *testHandler) GetPeerHello(types.EdKey) *wire.Hello                { return &h.hello }
 func (*testHandler) HandleCredentialRefused(types.EdKey, *wire.Hello) bool { return false }
 func (*testHandler) IsDeparting(*wire.SignedCredential, types.EdKey) bool  { return false }
-func (*testHandler) GetLooseCertificate() *types.Certificate               { return nil }
+func (*testHandler) GetUnincludedCertificate() *types.Certificate          { return nil }
 func (*testHandler) IsUnresponsive() bool                                  { return false }
 
 func (h *testHandler) CountGossip(_, result string, _ int) {

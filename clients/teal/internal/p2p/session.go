@@ -182,7 +182,7 @@ func (h *Host) writeSession(current *peer, connection network.Conn, writer *sess
 			}
 			frames = append(frames, h.encodeBacking(current, writer)...)
 			frames = append(frames, wire.EncodeFrame(wire.KindStatus, status)...)
-			if certificate := h.Handler.GetLooseCertificate(); certificate != nil {
+			if certificate := h.Handler.GetUnincludedCertificate(); certificate != nil {
 				frames = append(frames, wire.EncodeFrame(wire.KindHighestCertificate, certificate)...)
 			}
 		}

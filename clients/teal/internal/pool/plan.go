@@ -78,7 +78,7 @@ func (p *Pool) UpdatePlan(plan *Plan, slot uint64, phase Phase, memberCount int,
 	}
 	bulkLimit := limit - limit/earlyReserveDivisor
 	switch phase {
-	case PhaseAwaitingBlock: // The skipped transfers may have to follow, and later nonces are useless without them.
+	case PhaseAwaitingBlock: // The skipped transfers may have to follow, and later nonces are not includable without them.
 		limit, bulkLimit = limit-plan.skippedCount, bulkLimit-plan.skippedCount
 	case PhaseAfterDeadline:
 		bulkLimit = limit - limit/lateReserveDivisor

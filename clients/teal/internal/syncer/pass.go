@@ -108,13 +108,18 @@ func (s *Syncer) newNewsPredicate(known []wire.PeerStatus, passStatuses map[type
 }
 
 func (s *Syncer) runPass(ctx context.Context, statuses []wire.PeerStatus) {
-	startCount, hasTriedCheckpointSync, sawUnavailable := s.importCount.Load(), false, false
 	s.fetchPinnedHeader(ctx)
+	s.fetchLatestRecords(ctx, s.fetchFromPeers(ctx, statuses))
+}
+
+// fetchFromPeers fetches what statuses announce, and returns the error of each peer's fetch.
+func (s *Syncer) fetchFromPeers(ctx context.Context, statuses []wire.PeerStatus) map[types.EdKey]error {
+	startCount, hasTriedCheckpointSync, sawUnavailable, fetchErrors := s.importCount.Load(), false, false, map[types.EdKey]error{}
 	for index := range statuses {
 		status, countBefore := &statuses[index], s.importCount.Load()
 		need := s.getNeed(status)
-		if need.Record && need.Blocks && s.reputation.wasSlow(status) && s.isNearHead(status) {
-			_ = s.runFetch(ctx, status, (*fetch).fetchRecordAndBlocks)
+		if s.needsParallelRequests(status) {
+			fetchErrors[status.Key] = s.runFetch(ctx, status, (*fetch).fetchRecordAndBlocks)
 			continue
 		}
 		err := s.runFetch(ctx, status, (*fetch).fetchRecord)
@@ -122,13 +127,14 @@ func (s *Syncer) runPass(ctx context.Context, statuses []wire.PeerStatus) {
 			hasTriedCheckpointSync = true
 			s.syncFromCheckpoint(ctx, false)
 			if s.importCount.Load() > countBefore {
-				return // The next pass starts at once, and has the peers that connected meanwhile.
+				return fetchErrors // The next pass starts at once, and has the peers that connected meanwhile.
 			}
 		}
 		if err == nil || errors.Is(err, wire.ErrUnavailable) {
 			err = s.runFetch(ctx, status, (*fetch).fetchBlocks)
 			sawUnavailable = sawUnavailable || errors.Is(err, wire.ErrUnavailable)
 		}
+		fetchErrors[status.Key] = err
 		if !errors.Is(err, errSlow) && s.importCount.Load() == countBefore {
 			s.checkDelivery(status, need)
 		}
@@ -136,6 +142,32 @@ func (s *Syncer) runPass(ctx context.Context, statuses []wire.PeerStatus) {
 	if sawUnavailable && s.importCount.Load() == startCount && inspect(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, true) }) {
 		s.syncFromCheckpoint(ctx, true)
 	}
+	return fetchErrors
+}
+
+// fetchLatestRecords ends a pass. A replay can take slots, and the node must not become ready with a finalized block
+// that its peers have passed meanwhile (SYNC-ROUND-1.1). It skips the peers whose fetch has failed or is slow.
+func (s *Syncer) fetchLatestRecords(ctx context.Context, fetchErrors map[types.EdKey]error) {
+	for _, status := range s.listUsable() {
+		if !status.IsLive || fetchErrors[status.Key] != nil || !s.getNeed(&status).Record {
+			continue
+		}
+		if s.needsParallelRequests(&status) {
+			_ = s.runFetch(ctx, &status, (*fetch).fetchRecordAndBlocks)
+			continue
+		}
+		err := s.runFetch(ctx, &status, (*fetch).fetchRecord)
+		// A distant source is left to the next pass, which may use checkpoint sync. The waiting proof prevents readiness.
+		if err == nil && s.node.GetView().IsProofWaiting && s.isNearHead(&status) {
+			_ = s.runFetch(ctx, &status, (*fetch).fetchBlocks)
+		}
+	}
+}
+
+// needsParallelRequests reports whether a peer must be asked with fetchRecordAndBlocks.
+func (s *Syncer) needsParallelRequests(status *wire.PeerStatus) bool {
+	need := s.getNeed(status)
+	return need.Record && need.Blocks && s.reputation.wasSlow(status) && s.isNearHead(status)
 }
 
 // isNearHead reports whether the peer's head is so few slots ahead that the pass needs no checkpoint sync.

@@ -27,7 +27,7 @@ const (
 const (
 	// FrameHeaderSize is the size of a frame's length and kind.
 	FrameHeaderSize = 5
-	// maxEagerBytes is how much a reader allocates on the word of a length field.
+	// maxEagerBytes is how much a reader allocates for an unverified length field.
 	maxEagerBytes = 2 << 20
 )
 
